@@ -1,0 +1,101 @@
+package chain
+
+import (
+	"fmt"
+
+	"github.com/wickerline/wickerline/internal/codec"
+)
+
+// Limits of one batch.
+const (
+	MaxBatchBytes      = 256 << 10
+	MaxBatchOperations = 2048
+	// MinBatchBytes is a lower bound on an encoded batch, for codec.ReadList.
+	MinBatchBytes = 128
+
+	minOperationBytes = 11
+)
+
+// Batch is a list of operations under one signature of a firm's or issuer's payment key.
+type Batch struct {
+	ChainID    Hash
+	Signer     string
+	Key        PublicKey
+	DeadlineMs int64 // The batch does not execute in a block with a later time.
+	Operations []Operation
+	Signature  Signature
+
+	// The remaining fields are derived when the batch is signed or decoded.
+	ID               Hash   // Covers the body and the signature.
+	OperationDigests []Hash // Operation.ComputeDigest of each operation.
+	Encoded          []byte
+	bodyDigest       Hash
+}
+
+// SignBatch validates operations and returns them as a signed batch.
+func SignBatch(chainID Hash, signer string, key SigningKey, deadlineMs int64, operations []Operation) (*Batch, error) {
+	if err := ValidateName("signer", signer); err != nil {
+		return nil, err
+	}
+	w := &codec.Writer{Buffer: make([]byte, 0, 192+320*len(operations))}
+	w.PutUint8(FormatVersion)
+	chainID.EncodeTo(w)
+	w.PutString8(signer)
+	key.PublicKey().EncodeTo(w)
+	w.PutInt64(deadlineMs)
+	w.PutUint32(uint32(len(operations)))
+	for index := range operations {
+		if err := operations[index].Validate(); err != nil {
+			return nil, fmt.Errorf("operation %d: %w", index, err)
+		}
+		operations[index].EncodeTo(w)
+	}
+	signature := key.Sign(buildBatchMessage(ComputeHash(tagBatchBody, w.Buffer)))
+	w.PutFixed(signature[:])
+	return DecodeBatch(w.Buffer)
+}
+
+// DecodeBatch decodes a batch and validates its form, but not its signature. The batch aliases data.
+func DecodeBatch(data []byte) (*Batch, error) { return codec.Decode(data, ReadBatch) }
+
+// EncodeTo appends the batch's bytes.
+func (b *Batch) EncodeTo(w *codec.Writer) { w.PutFixed(b.Encoded) }
+
+// ReadBatch decodes a Batch that aliases the reader's buffer.
+func ReadBatch(r *codec.Reader) *Batch {
+	start := r.Offset()
+	r.ReadVersion("batch", FormatVersion)
+	b := &Batch{ChainID: ReadHash(r), Signer: r.ReadString8(), Key: ReadPublicKey(r), DeadlineMs: r.ReadInt64()}
+	if err := ValidateName("signer", b.Signer); err != nil {
+		r.Fail("%v", err)
+	}
+	count := r.ReadCount(minOperationBytes)
+	if count < 1 || count > MaxBatchOperations {
+		r.Fail("batch has %d operations; expected 1 to %d", count, MaxBatchOperations)
+		return b
+	}
+	b.Operations, b.OperationDigests = make([]Operation, count), make([]Hash, count)
+	for index := 0; index < count && r.Err() == nil; index++ {
+		operationStart := r.Offset()
+		b.Operations[index] = ReadOperation(r)
+		b.OperationDigests[index] = computeOperationDigest(b.Signer, r.SliceFrom(operationStart))
+	}
+	b.bodyDigest = ComputeHash(tagBatchBody, r.SliceFrom(start))
+	b.Signature = ReadSignature(r)
+	b.ID = ComputeHash(tagBatchID, b.bodyDigest[:], b.Signature[:])
+	b.Encoded = r.SliceFrom(start)
+	if len(b.Encoded) > MaxBatchBytes {
+		r.Fail("batch has %d bytes; the limit is %d", len(b.Encoded), MaxBatchBytes)
+	}
+	return b
+}
+
+// GetSignatureCheck returns the check of the batch's signature under the key that it names. Whether
+// that key belongs to Signer depends on the ledger state.
+func (b *Batch) GetSignatureCheck() SignatureCheck {
+	return SignatureCheck{Key: b.Key, Message: buildBatchMessage(b.bodyDigest), Signature: b.Signature}
+}
+
+func buildBatchMessage(bodyDigest Hash) []byte {
+	return append([]byte(tagBatchSignature), bodyDigest[:]...)
+}

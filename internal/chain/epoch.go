@@ -1,0 +1,226 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+
+	"github.com/wickerline/wickerline/internal/codec"
+)
+
+// Limits of an epoch.
+const (
+	MaxValidators = 2000
+	MaxSites      = 64
+	// MaxTotalStake keeps quorum arithmetic far from overflow.
+	MaxTotalStake = 1 << 60
+	// MaxBlockBytesLimit is the largest allowed value of Parameters.MaxBlockBytes.
+	MaxBlockBytesLimit = 8 << 20
+	// IdleBlockIntervalMs is the interval of empty blocks when no operation waits.
+	IdleBlockIntervalMs = 2000
+)
+
+// Parameters are the consensus rules that governance can change.
+type Parameters struct {
+	ProtocolVersion    uint32
+	MaxBlockBytes      int // Limit on the encoded block: header, evidence and batches.
+	MinBlockIntervalMs int64
+	IDRetentionMs      int64
+}
+
+// GetDefaultParameters returns 2 MiB blocks, no minimum interval and 7 days of ID retention.
+func GetDefaultParameters() Parameters {
+	return Parameters{ProtocolVersion: 1, MaxBlockBytes: 2 << 20, IDRetentionMs: 7 * 24 * 3600 * 1000}
+}
+
+// Validate checks every parameter's range.
+func (p Parameters) Validate() error {
+	const maxIDRetentionMs = 10 * 366 * 24 * 3600 * 1000
+	switch {
+	case p.ProtocolVersion == 0:
+		return errors.New("protocol_version must be at least 1")
+	case p.MaxBlockBytes < 2*MaxBatchBytes || p.MaxBlockBytes > MaxBlockBytesLimit:
+		return fmt.Errorf("max_block_bytes %d must be from %d to %d", p.MaxBlockBytes, 2*MaxBatchBytes, MaxBlockBytesLimit)
+	case p.MinBlockIntervalMs < 0 || p.MinBlockIntervalMs > IdleBlockIntervalMs:
+		return fmt.Errorf("min_block_interval %d ms must be from 0 to %d ms", p.MinBlockIntervalMs, IdleBlockIntervalMs)
+	case p.IDRetentionMs < 1000 || p.IDRetentionMs > maxIDRetentionMs:
+		return fmt.Errorf("id_retention %d ms must be from 1 second to 10 years", p.IDRetentionMs)
+	}
+	return nil
+}
+
+// EncodeTo appends the parameters.
+func (p Parameters) EncodeTo(w *codec.Writer) {
+	w.PutUint32(p.ProtocolVersion)
+	w.PutUint32(uint32(p.MaxBlockBytes))
+	w.PutInt64(p.MinBlockIntervalMs)
+	w.PutInt64(p.IDRetentionMs)
+}
+
+// ReadParameters decodes Parameters.
+func ReadParameters(r *codec.Reader) Parameters {
+	return Parameters{r.ReadUint32(), int(r.ReadUint32()), r.ReadInt64(), r.ReadInt64()}
+}
+
+// Validator is a firm's role in consensus.
+type Validator struct {
+	Name         string    `json:"name"`
+	Site         string    `json:"site"`
+	Stake        uint64    `json:"stake"`
+	ConsensusKey PublicKey `json:"consensus_key"`
+	PeerAddress  string    `json:"peer_address"` // HOST:PORT.
+}
+
+// Validate checks the form of every field.
+func (v Validator) Validate() error {
+	if err := errors.Join(ValidateName("firm", v.Name), ValidateName("site", v.Site)); err != nil {
+		return err
+	}
+	if v.Stake == 0 || v.Stake > MaxTotalStake {
+		return fmt.Errorf("firm %s has stake %d; expected 1 to %d", v.Name, v.Stake, MaxTotalStake)
+	}
+	if _, _, err := net.SplitHostPort(v.PeerAddress); err != nil || len(v.PeerAddress) > 255 {
+		return fmt.Errorf("firm %s has peer_address %.64q; expected HOST:PORT of at most 255 bytes", v.Name, v.PeerAddress)
+	}
+	return nil
+}
+
+// EncodeTo appends the validator.
+func (v Validator) EncodeTo(w *codec.Writer) {
+	w.PutString8(v.Name)
+	w.PutString8(v.Site)
+	w.PutUint64(v.Stake)
+	v.ConsensusKey.EncodeTo(w)
+	w.PutString8(v.PeerAddress)
+}
+
+// ReadValidator decodes a Validator.
+func ReadValidator(r *codec.Reader) Validator {
+	return Validator{r.ReadString8(), r.ReadString8(), r.ReadUint64(), ReadPublicKey(r), r.ReadString8()}
+}
+
+// Epoch is the validator set and the parameters for a range of heights. Build it with NewEpoch.
+type Epoch struct {
+	Number      uint64 // 0 at genesis.
+	StartHeight uint64
+	Parameters  Parameters
+	// Sites is the order in which proposals travel around the sites. Each has a validator.
+	Sites      []string
+	Validators []Validator
+
+	hash        Hash
+	totalStake  uint64
+	indexByName map[string]int
+	siteIndexes []int
+	siteMembers [][]int
+}
+
+// NewEpoch validates its arguments and returns the epoch. Sites without a validator are dropped
+// from siteOrder, and sites that it lacks are appended.
+func NewEpoch(number, startHeight uint64, parameters Parameters, siteOrder []string, validators []Validator) (*Epoch, error) {
+	if err := parameters.Validate(); err != nil {
+		return nil, err
+	}
+	if len(validators) == 0 || len(validators) > MaxValidators {
+		return nil, fmt.Errorf("validator set has %d members; expected 1 to %d", len(validators), MaxValidators)
+	}
+	e := &Epoch{
+		Number: number, StartHeight: startHeight, Parameters: parameters, Validators: slices.Clone(validators),
+		indexByName: make(map[string]int, len(validators)),
+	}
+	keys := make(map[PublicKey]bool, len(validators))
+	var usedSites []string
+	for index, validator := range validators {
+		if err := validator.Validate(); err != nil {
+			return nil, err
+		}
+		if _, repeated := e.indexByName[validator.Name]; repeated || keys[validator.ConsensusKey] {
+			return nil, fmt.Errorf("firm %s repeats the name or consensus key of another firm", validator.Name)
+		}
+		if e.totalStake += validator.Stake; e.totalStake > MaxTotalStake {
+			return nil, fmt.Errorf("total stake exceeds %d", MaxTotalStake)
+		}
+		e.indexByName[validator.Name], keys[validator.ConsensusKey] = index, true
+		usedSites = append(usedSites, validator.Site)
+	}
+	for _, site := range slices.Concat(siteOrder, usedSites) {
+		if !slices.Contains(e.Sites, site) && slices.Contains(usedSites, site) {
+			e.Sites = append(e.Sites, site)
+		}
+	}
+	if len(e.Sites) > MaxSites {
+		return nil, fmt.Errorf("validator set has %d sites; the limit is %d", len(e.Sites), MaxSites)
+	}
+	e.siteMembers = make([][]int, len(e.Sites))
+	for index, name := range usedSites {
+		site := slices.Index(e.Sites, name)
+		e.siteIndexes, e.siteMembers[site] = append(e.siteIndexes, site), append(e.siteMembers[site], index)
+	}
+	e.hash = ComputeHash(tagEpoch, codec.Encode(e))
+	return e, nil
+}
+
+// Hash returns the value that headers name.
+func (e *Epoch) Hash() Hash { return e.hash }
+
+// TotalStake returns the stake of all validators.
+func (e *Epoch) TotalStake() uint64 { return e.totalStake }
+
+// IsQuorum reports whether stake is more than two thirds of the total.
+func (e *Epoch) IsQuorum(stake uint64) bool { return 3*stake > 2*e.totalStake }
+
+// ExceedsOneThird reports whether stake is more than one third of the total.
+func (e *Epoch) ExceedsOneThird(stake uint64) bool { return 3*stake > e.totalStake }
+
+// SumStake returns the stake of validators; inRange is false if an index is outside the epoch.
+func (e *Epoch) SumStake(validators Bitmap) (stake uint64, inRange bool) {
+	for index := range validators.Indexes() {
+		if index >= len(e.Validators) {
+			return 0, false
+		}
+		stake += e.Validators[index].Stake
+	}
+	return stake, true
+}
+
+// FindValidator returns the index of the firm with name.
+func (e *Epoch) FindValidator(name string) (index int, found bool) {
+	index, found = e.indexByName[name]
+	return index, found
+}
+
+// GetSiteIndex returns the index in Sites of a validator's site.
+func (e *Epoch) GetSiteIndex(validator int) int { return e.siteIndexes[validator] }
+
+// GetSiteMembers returns the validator indexes of a site. The caller must not modify them.
+func (e *Epoch) GetSiteMembers(site int) []int { return e.siteMembers[site] }
+
+// EncodeTo appends the epoch.
+func (e *Epoch) EncodeTo(w *codec.Writer) {
+	w.PutUint8(FormatVersion)
+	w.PutUint64(e.Number)
+	w.PutUint64(e.StartHeight)
+	e.Parameters.EncodeTo(w)
+	putStrings(w, e.Sites)
+	codec.PutList(w, e.Validators)
+}
+
+// ReadEpoch decodes and validates an Epoch. It returns nil after a decoding error.
+func ReadEpoch(r *codec.Reader) *Epoch {
+	r.ReadVersion("epoch", FormatVersion)
+	number, startHeight, parameters := r.ReadUint64(), r.ReadUint64(), ReadParameters(r)
+	sites := codec.ReadList(r, 2, (*codec.Reader).ReadString8)
+	validators := codec.ReadList(r, 45, ReadValidator)
+	if len(sites) > MaxSites {
+		r.Fail("epoch has %d sites; the limit is %d", len(sites), MaxSites)
+		return nil
+	}
+	epoch, err := NewEpoch(number, startHeight, parameters, sites, validators)
+	if err != nil {
+		r.Fail("%v", err)
+	} else if !slices.Equal(epoch.Sites, sites) {
+		r.Fail("epoch's sites do not match its validators")
+	}
+	return epoch
+}

@@ -1,0 +1,234 @@
+package chain
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/wickerline/wickerline/internal/codec"
+)
+
+// Limits and defaults of the genesis file.
+const (
+	DefaultPipelineDepth = 3
+	MaxPipelineDepth     = 8
+	MaxPaymentKeys       = 16
+)
+
+// Genesis is the initial state of a chain and a client's root of trust.
+type Genesis struct {
+	Version int       `json:"version"`
+	Name    string    `json:"name"`
+	Time    time.Time `json:"time"`
+	// PipelineDepth is the number of heights in flight. 1 is plain Tendermint.
+	PipelineDepth int              `json:"pipeline_depth"`
+	Parameters    Parameters       `json:"parameters"`
+	Sites         []string         `json:"sites"`
+	Currencies    []Currency       `json:"currencies"`
+	Firms         []Firm           `json:"firms"`
+	Issuers       []Issuer         `json:"issuers"`
+	Accounts      []GenesisAccount `json:"accounts"`
+}
+
+// Currency is a currency code with its number of decimal places.
+type Currency struct {
+	Code     string `json:"code"`
+	Decimals uint8  `json:"decimals"`
+}
+
+// Firm is a member: a validator and the keys that sign its batches.
+type Firm struct {
+	Validator
+	PaymentKeys []PublicKey `json:"payment_keys"`
+}
+
+// Issuer signs the issuance and redemption of its currencies.
+type Issuer struct {
+	Name        string      `json:"name"`
+	Currencies  []string    `json:"currencies"`
+	PaymentKeys []PublicKey `json:"payment_keys"`
+}
+
+// GenesisAccount is an account with its opening balance in minor units.
+type GenesisAccount struct {
+	Account  string `json:"account"`
+	Currency string `json:"currency"`
+	Balance  int64  `json:"balance,string"`
+}
+
+// ParseGenesis decodes and validates a genesis file. It refuses unknown keys.
+func ParseGenesis(data []byte) (*Genesis, error) {
+	genesis := new(Genesis)
+	if err := decodeStrictJSON(data, genesis); err != nil {
+		return nil, fmt.Errorf("parse genesis: %w", err)
+	}
+	if err := genesis.Validate(); err != nil {
+		return nil, fmt.Errorf("invalid genesis: %w", err)
+	}
+	return genesis, nil
+}
+
+func decodeStrictJSON(data []byte, value any) error {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(value)
+}
+
+// BuildEpoch returns epoch 0.
+func (g *Genesis) BuildEpoch() (*Epoch, error) {
+	validators := make([]Validator, len(g.Firms))
+	for index, firm := range g.Firms {
+		validators[index] = firm.Validator
+	}
+	return NewEpoch(0, 1, g.Parameters, g.Sites, validators)
+}
+
+// Validate checks every field and the references between them.
+func (g *Genesis) Validate() error {
+	if g.Version != FormatVersion {
+		return fmt.Errorf("version is %d; this release supports %d", g.Version, FormatVersion)
+	}
+	if g.PipelineDepth < 1 || g.PipelineDepth > MaxPipelineDepth {
+		return fmt.Errorf("pipeline_depth %d must be from 1 to %d", g.PipelineDepth, MaxPipelineDepth)
+	}
+	epoch, err := g.BuildEpoch()
+	if err = errors.Join(err, ValidateName("name", g.Name)); err != nil {
+		return err
+	}
+	supply := make(map[string]int64, len(g.Currencies))
+	for _, currency := range g.Currencies {
+		if err := ValidateCurrency(currency.Code); err != nil {
+			return err
+		}
+		if _, repeated := supply[currency.Code]; repeated || currency.Decimals > 18 {
+			return fmt.Errorf("currency %s is repeated or has more than 18 decimals", currency.Code)
+		}
+		supply[currency.Code] = 0
+	}
+	return errors.Join(g.validateSigners(supply), g.validateAccounts(epoch, supply))
+}
+
+func (g *Genesis) validateSigners(supply map[string]int64) error {
+	signers := make(map[string]bool)
+	validateSigner := func(name string, keys []PublicKey) error {
+		if signers[name] || len(keys) == 0 || len(keys) > MaxPaymentKeys {
+			return fmt.Errorf("signer %s must have a unique name and 1 to %d payment keys", name, MaxPaymentKeys)
+		}
+		signers[name] = true
+		return ValidateName("signer", name)
+	}
+	for _, firm := range g.Firms {
+		if err := validateSigner(firm.Name, firm.PaymentKeys); err != nil {
+			return err
+		}
+	}
+	for _, issuer := range g.Issuers {
+		if err := validateSigner(issuer.Name, issuer.PaymentKeys); err != nil {
+			return err
+		}
+		for _, currency := range issuer.Currencies {
+			if _, found := supply[currency]; !found {
+				return fmt.Errorf("issuer %s names currency %.16q, which is not in currencies", issuer.Name, currency)
+			}
+		}
+	}
+	return nil
+}
+
+func (g *Genesis) validateAccounts(epoch *Epoch, supply map[string]int64) error {
+	accounts := make(map[string]struct{}, len(g.Accounts))
+	for _, account := range g.Accounts {
+		if err := ValidateAccount("account", account.Account); err != nil {
+			return err
+		}
+		_, repeated := accounts[account.Account]
+		_, hasFirm := epoch.FindValidator(GetAccountFirm(account.Account))
+		total, hasCurrency := supply[account.Currency]
+		switch {
+		case repeated:
+			return fmt.Errorf("account %s is repeated", account.Account)
+		case !hasFirm:
+			return fmt.Errorf("account %s names a firm that is not in firms", account.Account)
+		case !hasCurrency:
+			return fmt.Errorf("account %s names currency %.16q, which is not in currencies", account.Account, account.Currency)
+		case account.Balance < 0 || account.Balance > math.MaxInt64-total:
+			return fmt.Errorf("account %s has balance %d, which is negative or overflows the supply of %s", account.Account, account.Balance, account.Currency)
+		}
+		accounts[account.Account], supply[account.Currency] = struct{}{}, total+account.Balance
+	}
+	return nil
+}
+
+// ComputeChainID returns the hash of a valid genesis. It does not depend on the JSON layout.
+func (g *Genesis) ComputeChainID() Hash {
+	w := new(codec.Writer)
+	w.PutString8(g.Name)
+	w.PutInt64(g.Time.UnixMilli())
+	w.PutUint8(uint8(g.PipelineDepth))
+	g.Parameters.EncodeTo(w)
+	putStrings(w, g.Sites)
+	w.PutUint32(uint32(len(g.Currencies)))
+	for _, currency := range g.Currencies {
+		w.PutString8(currency.Code)
+		w.PutUint8(currency.Decimals)
+	}
+	w.PutUint32(uint32(len(g.Firms)))
+	for _, firm := range g.Firms {
+		firm.EncodeTo(w)
+		codec.PutList(w, firm.PaymentKeys)
+	}
+	w.PutUint32(uint32(len(g.Issuers)))
+	for _, issuer := range g.Issuers {
+		w.PutString8(issuer.Name)
+		putStrings(w, issuer.Currencies)
+		codec.PutList(w, issuer.PaymentKeys)
+	}
+	w.PutUint32(uint32(len(g.Accounts)))
+	for _, account := range g.Accounts {
+		w.PutString8(account.Account)
+		w.PutString8(account.Currency)
+		w.PutInt64(account.Balance)
+	}
+	return ComputeHash(tagGenesis, w.Buffer)
+}
+
+func putStrings(w *codec.Writer, values []string) {
+	w.PutUint32(uint32(len(values)))
+	for _, value := range values {
+		w.PutString8(value)
+	}
+}
+
+type parametersJSON struct {
+	ProtocolVersion  uint32 `json:"protocol_version"`
+	MaxBlockBytes    int    `json:"max_block_bytes"`
+	MinBlockInterval string `json:"min_block_interval"`
+	IDRetention      string `json:"id_retention"`
+}
+
+// MarshalJSON writes intervals as Go durations, such as "2s".
+func (p Parameters) MarshalJSON() ([]byte, error) {
+	formatMs := func(value int64) string { return (time.Duration(value) * time.Millisecond).String() }
+	return json.Marshal(parametersJSON{p.ProtocolVersion, p.MaxBlockBytes, formatMs(p.MinBlockIntervalMs), formatMs(p.IDRetentionMs)})
+}
+
+// UnmarshalJSON reads the form that MarshalJSON writes.
+func (p *Parameters) UnmarshalJSON(data []byte) error {
+	var fields parametersJSON
+	if err := decodeStrictJSON(data, &fields); err != nil {
+		return err
+	}
+	interval, err := time.ParseDuration(fields.MinBlockInterval)
+	if err != nil {
+		return fmt.Errorf("min_block_interval: %w", err)
+	}
+	retention, err := time.ParseDuration(fields.IDRetention)
+	if err != nil {
+		return fmt.Errorf("id_retention: %w", err)
+	}
+	*p = Parameters{fields.ProtocolVersion, fields.MaxBlockBytes, interval.Milliseconds(), retention.Milliseconds()}
+	return nil
+}

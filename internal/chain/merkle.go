@@ -1,0 +1,78 @@
+package chain
+
+import "crypto/sha256"
+
+// One-byte prefixes separate leaves from interior nodes, as in RFC 6962.
+const (
+	merkleLeafPrefix     = 0
+	merkleInteriorPrefix = 1
+)
+
+// MerkleTree is a binary tree over leaf hashes. The last node of an odd level moves up unchanged.
+type MerkleTree struct {
+	levels [][]Hash
+}
+
+// NewMerkleTree builds the tree over leaves and retains the slice.
+func NewMerkleTree(leaves []Hash) *MerkleTree {
+	tree := &MerkleTree{levels: [][]Hash{leaves}}
+	for level := leaves; len(level) > 1; {
+		parents := make([]Hash, (len(level)+1)/2)
+		for index := range parents {
+			if 2*index+1 < len(level) {
+				parents[index] = hashInterior(level[2*index], level[2*index+1])
+			} else {
+				parents[index] = level[2*index]
+			}
+		}
+		tree.levels, level = append(tree.levels, parents), parents
+	}
+	return tree
+}
+
+// Root returns the root hash, which is zero for an empty tree.
+func (t *MerkleTree) Root() Hash {
+	if top := t.levels[len(t.levels)-1]; len(top) > 0 {
+		return top[0]
+	}
+	return Hash{}
+}
+
+// BuildPath returns the sibling hashes from leaf index to the root.
+func (t *MerkleTree) BuildPath(index int) (path []Hash) {
+	for _, level := range t.levels {
+		if index^1 < len(level) {
+			path = append(path, level[index^1])
+		}
+		index /= 2
+	}
+	return path
+}
+
+// VerifyMerklePath reports whether path places leaf at index among leafCount leaves under root.
+func VerifyMerklePath(root, leaf Hash, index, leafCount int, path []Hash) bool {
+	if index < 0 || index >= leafCount {
+		return false
+	}
+	for width := leafCount; width > 1; index, width = index/2, (width+1)/2 {
+		switch {
+		case index^1 >= width:
+			continue
+		case len(path) == 0:
+			return false
+		case index%2 == 0:
+			leaf = hashInterior(leaf, path[0])
+		default:
+			leaf = hashInterior(path[0], leaf)
+		}
+		path = path[1:]
+	}
+	return len(path) == 0 && leaf == root
+}
+
+func hashInterior(left, right Hash) Hash {
+	input := [1 + 2*len(left)]byte{merkleInteriorPrefix}
+	copy(input[1:], left[:])
+	copy(input[1+len(left):], right[:])
+	return sha256.Sum256(input[:])
+}

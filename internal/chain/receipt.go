@@ -1,0 +1,62 @@
+package chain
+
+import (
+	"fmt"
+
+	"github.com/wickerline/wickerline/internal/codec"
+)
+
+// Receipt proves the result of one operation.
+type Receipt struct {
+	Signer    string
+	Operation Operation
+	Result    Result
+	Index     int    // Position in the block's execution order.
+	Path      []Hash // From the result's leaf to Header.ResultsRoot.
+	Commit    Commit
+}
+
+// GetPosition returns the position of the operation that consumed the ID.
+func (r *Receipt) GetPosition() Position {
+	if r.Result.IsRepeat() {
+		return r.Result.Original
+	}
+	return Position{Height: r.Commit.Header.Height, Index: r.Index}
+}
+
+// VerifyInclusion checks the result against the header. The receipt is valid only if Commit is
+// valid too; see EpochHistory.VerifyCommit.
+func (r *Receipt) VerifyInclusion() error {
+	if err := ValidateName("signer", r.Signer); err != nil {
+		return err
+	}
+	if err := r.Operation.Validate(); err != nil {
+		return err
+	}
+	header := r.Commit.Header
+	leaf := r.Result.ComputeLeaf(r.Operation.ComputeDigest(r.Signer))
+	if !VerifyMerklePath(header.ResultsRoot, leaf, r.Index, header.OperationCount, r.Path) {
+		return fmt.Errorf("result of operation %q is not at index %d of block %d", r.Operation.ID, r.Index, header.Height)
+	}
+	return nil
+}
+
+// EncodeTo appends the receipt.
+func (r *Receipt) EncodeTo(w *codec.Writer) {
+	w.PutUint8(FormatVersion)
+	w.PutString8(r.Signer)
+	r.Operation.EncodeTo(w)
+	r.Result.EncodeTo(w)
+	w.PutUint32(uint32(r.Index))
+	codec.PutList(w, r.Path)
+	r.Commit.EncodeTo(w)
+}
+
+// ReadReceipt decodes a Receipt.
+func ReadReceipt(r *codec.Reader) *Receipt {
+	r.ReadVersion("receipt", FormatVersion)
+	return &Receipt{
+		Signer: r.ReadString8(), Operation: ReadOperation(r), Result: ReadResult(r), Index: int(r.ReadUint32()),
+		Path: codec.ReadList(r, len(Hash{}), ReadHash), Commit: ReadCommit(r),
+	}
+}

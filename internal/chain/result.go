@@ -1,0 +1,139 @@
+package chain
+
+import (
+	"crypto/sha256"
+
+	"github.com/wickerline/wickerline/internal/codec"
+)
+
+// Outcome is the verdict on an operation.
+type Outcome uint8
+
+// The outcomes. Settled, rejected and cancelled are final for the ID.
+const (
+	OutcomeSettled   Outcome = 1
+	OutcomeRejected  Outcome = 2
+	OutcomeCancelled Outcome = 3
+	// OutcomeConflict means that the ID already has an outcome for other content. Nothing moved.
+	OutcomeConflict Outcome = 4
+	// OutcomeRefused means that this copy did not execute and consumed no ID. It says nothing about
+	// other copies of the operation.
+	OutcomeRefused Outcome = 5
+)
+
+var outcomeNames = []string{"unknown", "settled", "rejected", "cancelled", "conflict", "refused"}
+
+func (o Outcome) String() string { return lookUpName(outcomeNames, int(o)) }
+
+// Reason is the cause of OutcomeRejected or OutcomeRefused.
+type Reason uint8
+
+// The reasons. Their numbers are hashed into receipts and never change.
+const (
+	ReasonNone Reason = iota
+	ReasonInsufficientFunds
+	ReasonUnknownDebitAccount
+	ReasonUnknownCreditAccount
+	ReasonCurrencyMismatch
+	ReasonNotAuthorized
+	ReasonSameAccount
+	ReasonOverflow
+	ReasonAccountExists
+	ReasonAccountNotEmpty
+	ReasonUnknownCurrency
+	ReasonAccountLimit
+	ReasonInvalidChange
+	ReasonInsufficientApproval
+	ReasonUnknownKey
+	ReasonBatchExpired
+	ReasonCreatedTooLongAgo
+	ReasonCreatedInFuture
+)
+
+var reasonNames = []string{
+	"", "insufficient_funds", "unknown_debit_account", "unknown_credit_account", "currency_mismatch",
+	"not_authorized", "same_account", "overflow", "account_exists", "account_not_empty", "unknown_currency",
+	"account_limit", "invalid_change", "insufficient_approval", "unknown_key", "batch_expired",
+	"created_too_long_ago", "created_in_future",
+}
+
+func (r Reason) String() string { return lookUpName(reasonNames, int(r)) }
+
+func lookUpName(names []string, index int) string {
+	if index < len(names) {
+		return names[index]
+	}
+	return "unknown"
+}
+
+// Position locates an operation in execution order.
+type Position struct {
+	Height uint64
+	Index  int
+}
+
+// MinResultBytes is the size of an encoded first result, for codec.ReadList.
+const MinResultBytes = 3
+
+// Result is what executing one operation produced.
+//
+// If the ID already had an outcome, nothing moves and Original locates the operation that consumed
+// the ID. Outcome and Reason then repeat the original's when the content is equal or either
+// operation is a cancel; otherwise Outcome is OutcomeConflict.
+type Result struct {
+	Outcome  Outcome
+	Reason   Reason
+	Original Position
+}
+
+// IsRepeat reports whether an earlier operation had consumed the ID.
+func (r Result) IsRepeat() bool { return r.Original.Height != 0 }
+
+// IsApplied reports whether this operation itself changed balances or other ledger state.
+func (r Result) IsApplied() bool { return r.Outcome == OutcomeSettled && !r.IsRepeat() }
+
+// EncodeTo appends the result.
+func (r Result) EncodeTo(w *codec.Writer) {
+	w.PutUint8(uint8(r.Outcome))
+	w.PutUint8(uint8(r.Reason))
+	w.PutBool(r.IsRepeat())
+	if r.IsRepeat() {
+		w.PutUint64(r.Original.Height)
+		w.PutUint32(uint32(r.Original.Index))
+	}
+}
+
+// ReadResult decodes a Result.
+func ReadResult(r *codec.Reader) Result {
+	result := Result{Outcome: Outcome(r.ReadUint8()), Reason: Reason(r.ReadUint8())}
+	if result.Outcome < OutcomeSettled || result.Outcome > OutcomeRefused {
+		r.Fail("outcome %d is unknown", result.Outcome)
+	}
+	if r.ReadBool() {
+		result.Original = Position{Height: r.ReadUint64(), Index: int(r.ReadUint32())}
+		if !result.IsRepeat() {
+			r.Fail("repeated result has original height 0")
+		}
+	}
+	return result
+}
+
+// ComputeLeaf returns the results tree leaf for the operation with operationDigest.
+func (r Result) ComputeLeaf(operationDigest Hash) Hash {
+	input := [48]byte{merkleLeafPrefix}
+	w := codec.Writer{Buffer: input[:1]}
+	w.PutFixed(operationDigest[:])
+	r.EncodeTo(&w)
+	return sha256.Sum256(w.Buffer)
+}
+
+// BuildResultsTree returns the tree over results, which has one element per operation of batches.
+func BuildResultsTree(batches []*Batch, results []Result) *MerkleTree {
+	leaves := make([]Hash, 0, len(results))
+	for _, batch := range batches {
+		for _, digest := range batch.OperationDigests {
+			leaves = append(leaves, results[len(leaves)].ComputeLeaf(digest))
+		}
+	}
+	return NewMerkleTree(leaves)
+}

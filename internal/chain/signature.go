@@ -1,0 +1,147 @@
+package chain
+
+import (
+	"crypto/rand"
+	"encoding/hex"
+	"slices"
+	"sync"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"github.com/wickerline/wickerline/internal/codec"
+)
+
+// PublicKey is an Ed25519 public key.
+type PublicKey [ed25519.PublicKeySize]byte
+
+func (k PublicKey) String() string { return hex.EncodeToString(k[:]) }
+
+// MarshalText returns the hexadecimal form.
+func (k PublicKey) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
+
+// UnmarshalText parses the hexadecimal form.
+func (k *PublicKey) UnmarshalText(text []byte) error { return decodeHex("public key", k[:], text) }
+
+// EncodeTo appends the 32 bytes.
+func (k PublicKey) EncodeTo(w *codec.Writer) { w.PutFixed(k[:]) }
+
+// ReadPublicKey decodes a PublicKey.
+func ReadPublicKey(r *codec.Reader) (key PublicKey) {
+	r.ReadInto(key[:])
+	return key
+}
+
+// Signature is an Ed25519 signature.
+type Signature [ed25519.SignatureSize]byte
+
+// MarshalText returns the hexadecimal form.
+func (s Signature) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, s[:]), nil }
+
+// UnmarshalText parses the hexadecimal form.
+func (s *Signature) UnmarshalText(text []byte) error { return decodeHex("signature", s[:], text) }
+
+// ReadSignature decodes a Signature.
+func ReadSignature(r *codec.Reader) (signature Signature) {
+	r.ReadInto(signature[:])
+	return signature
+}
+
+// SigningKey signs messages deterministically. PrivateKey is the production implementation.
+type SigningKey interface {
+	PublicKey() PublicKey
+	Sign(message []byte) Signature
+}
+
+// PrivateKey is an Ed25519 private key. Formatting it prints only the public key.
+type PrivateKey struct {
+	key ed25519.PrivateKey
+}
+
+// GeneratePrivateKey returns a new random key.
+func GeneratePrivateKey() *PrivateKey {
+	var seed [ed25519.SeedSize]byte
+	_, _ = rand.Read(seed[:]) // crypto/rand.Read never returns an error.
+	return NewPrivateKey(seed)
+}
+
+// NewPrivateKey derives the key from an RFC 8032 seed.
+func NewPrivateKey(seed [ed25519.SeedSize]byte) *PrivateKey {
+	return &PrivateKey{key: ed25519.NewKeyFromSeed(seed[:])}
+}
+
+// Seed returns the secret RFC 8032 seed.
+func (k *PrivateKey) Seed() [ed25519.SeedSize]byte { return [ed25519.SeedSize]byte(k.key) }
+
+// PublicKey returns the matching public key.
+func (k *PrivateKey) PublicKey() PublicKey { return PublicKey(k.key[ed25519.SeedSize:]) }
+
+// Sign returns the RFC 8032 signature of message.
+func (k *PrivateKey) Sign(message []byte) Signature { return Signature(ed25519.Sign(k.key, message)) }
+
+func (k *PrivateKey) String() string { return "private key of " + k.PublicKey().String() }
+
+// SignatureCheck is one signature to verify.
+type SignatureCheck struct {
+	Key       PublicKey
+	Message   []byte
+	Signature Signature
+}
+
+// Verifier verifies signatures. Ed25519Verifier is the production implementation.
+type Verifier interface {
+	// VerifyEach returns the validity of each check.
+	VerifyEach(checks []SignatureCheck) []bool
+}
+
+// VerifyAll reports whether every check is valid.
+func VerifyAll(verifier Verifier, checks ...SignatureCheck) bool {
+	return !slices.Contains(verifier.VerifyEach(checks), false)
+}
+
+// maxExpandedKeys bounds the key cache of an Ed25519Verifier; an entry takes about 1.5 KB.
+const maxExpandedKeys = 4096
+
+var zip215Options = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
+
+// Ed25519Verifier applies the ZIP-215 rules, under which single and batch verification agree. The
+// zero value is ready for use and safe for concurrent use.
+type Ed25519Verifier struct {
+	mutex        sync.Mutex
+	expandedKeys map[PublicKey]*ed25519.ExpandedPublicKey
+}
+
+// VerifyEach implements Verifier.
+func (v *Ed25519Verifier) VerifyEach(checks []SignatureCheck) []bool {
+	switch len(checks) {
+	case 0:
+		return nil
+	case 1:
+		key := v.expandKey(checks[0].Key)
+		return []bool{key != nil && ed25519.VerifyExpandedWithOptions(key, checks[0].Message, checks[0].Signature[:], zip215Options)}
+	}
+	batch := ed25519.NewBatchVerifierWithCapacity(len(checks))
+	for index := range checks {
+		check := &checks[index]
+		batch.AddExpandedWithOptions(v.expandKey(check.Key), check.Message, check.Signature[:], zip215Options)
+	}
+	_, validity := batch.Verify(nil)
+	return validity
+}
+
+// expandKey returns nil if key is not a curve point.
+func (v *Ed25519Verifier) expandKey(key PublicKey) *ed25519.ExpandedPublicKey {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if expanded, found := v.expandedKeys[key]; found {
+		return expanded
+	}
+	expanded, err := ed25519.NewExpandedPublicKey(slices.Clone(key[:]))
+	if err != nil {
+		return nil
+	}
+	if v.expandedKeys == nil || len(v.expandedKeys) >= maxExpandedKeys {
+		v.expandedKeys = make(map[PublicKey]*ed25519.ExpandedPublicKey)
+	}
+	v.expandedKeys[key] = expanded
+	return expanded
+}

@@ -1,0 +1,231 @@
+// Package codec implements the canonical binary encoding of all signed, hashed, stored and
+// transmitted values: big-endian fixed-width integers and length-prefixed byte strings. A value
+// has exactly one encoding.
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+)
+
+// ErrMalformed is wrapped by every decoding error.
+var ErrMalformed = errors.New("malformed encoding")
+
+// Writer appends encoded fields to Buffer. The zero value is ready for use.
+type Writer struct {
+	Buffer []byte
+}
+
+// PutUint8 appends one byte.
+func (w *Writer) PutUint8(value uint8) { w.Buffer = append(w.Buffer, value) }
+
+// PutUint16 appends two bytes.
+func (w *Writer) PutUint16(value uint16) { w.Buffer = binary.BigEndian.AppendUint16(w.Buffer, value) }
+
+// PutUint32 appends four bytes.
+func (w *Writer) PutUint32(value uint32) { w.Buffer = binary.BigEndian.AppendUint32(w.Buffer, value) }
+
+// PutUint64 appends eight bytes.
+func (w *Writer) PutUint64(value uint64) { w.Buffer = binary.BigEndian.AppendUint64(w.Buffer, value) }
+
+// PutInt32 appends four bytes in two's complement.
+func (w *Writer) PutInt32(value int32) { w.PutUint32(uint32(value)) }
+
+// PutInt64 appends eight bytes in two's complement.
+func (w *Writer) PutInt64(value int64) { w.PutUint64(uint64(value)) }
+
+// PutBool appends 0 or 1.
+func (w *Writer) PutBool(value bool) {
+	if value {
+		w.PutUint8(1)
+	} else {
+		w.PutUint8(0)
+	}
+}
+
+// PutFixed appends value without a length prefix.
+func (w *Writer) PutFixed(value []byte) { w.Buffer = append(w.Buffer, value...) }
+
+// PutString8 appends value with a one-byte length. The caller has validated the length.
+func (w *Writer) PutString8(value string) {
+	w.PutUint8(uint8(len(value)))
+	w.Buffer = append(w.Buffer, value...)
+}
+
+// PutString16 appends value with a two-byte length. The caller has validated the length.
+func (w *Writer) PutString16(value string) {
+	w.PutUint16(uint16(len(value)))
+	w.Buffer = append(w.Buffer, value...)
+}
+
+// PutBytes32 appends value with a four-byte length.
+func (w *Writer) PutBytes32(value []byte) {
+	w.PutUint32(uint32(len(value)))
+	w.PutFixed(value)
+}
+
+// Reader decodes fields from a buffer. After the first error every method returns a zero value, so
+// a decoder checks the error once, with Finish. Returned byte slices alias the buffer.
+type Reader struct {
+	buffer []byte
+	offset int
+	err    error
+}
+
+// NewReader returns a Reader at the start of buffer.
+func NewReader(buffer []byte) *Reader { return &Reader{buffer: buffer} }
+
+// Fail records a decoding error unless one is already recorded.
+func (r *Reader) Fail(format string, arguments ...any) {
+	if r.err == nil {
+		r.err = fmt.Errorf("%w at byte %d: %s", ErrMalformed, r.offset, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// Err returns the first decoding error.
+func (r *Reader) Err() error { return r.err }
+
+// Offset returns the number of bytes consumed.
+func (r *Reader) Offset() int { return r.offset }
+
+// Remaining returns the number of bytes not yet consumed.
+func (r *Reader) Remaining() int { return len(r.buffer) - r.offset }
+
+// SliceFrom returns the bytes consumed since offset.
+func (r *Reader) SliceFrom(offset int) []byte { return r.buffer[offset:r.offset:r.offset] }
+
+// Finish returns the first decoding error, or an error if bytes remain.
+func (r *Reader) Finish() error {
+	if r.Remaining() > 0 {
+		r.Fail("%d trailing bytes", r.Remaining())
+	}
+	return r.err
+}
+
+// ReadFixed returns the next length bytes, or nil after an error.
+func (r *Reader) ReadFixed(length int) []byte {
+	if r.err != nil {
+		return nil
+	}
+	if length < 0 || length > r.Remaining() {
+		r.Fail("field of %d bytes exceeds the remaining %d", length, r.Remaining())
+		return nil
+	}
+	r.offset += length
+	return r.SliceFrom(r.offset - length)
+}
+
+// ReadInto fills destination.
+func (r *Reader) ReadInto(destination []byte) { copy(destination, r.ReadFixed(len(destination))) }
+
+func (r *Reader) readInteger(length int) (value uint64) {
+	for _, octet := range r.ReadFixed(length) {
+		value = value<<8 | uint64(octet)
+	}
+	return value
+}
+
+// ReadUint8 reads one byte.
+func (r *Reader) ReadUint8() uint8 { return uint8(r.readInteger(1)) }
+
+// ReadUint16 reads two bytes.
+func (r *Reader) ReadUint16() uint16 { return uint16(r.readInteger(2)) }
+
+// ReadUint32 reads four bytes.
+func (r *Reader) ReadUint32() uint32 { return uint32(r.readInteger(4)) }
+
+// ReadUint64 reads eight bytes.
+func (r *Reader) ReadUint64() uint64 { return r.readInteger(8) }
+
+// ReadInt32 reads four bytes in two's complement.
+func (r *Reader) ReadInt32() int32 { return int32(r.ReadUint32()) }
+
+// ReadInt64 reads eight bytes in two's complement.
+func (r *Reader) ReadInt64() int64 { return int64(r.ReadUint64()) }
+
+// ReadBool reads 0 or 1 and fails on any other value.
+func (r *Reader) ReadBool() bool {
+	value := r.ReadUint8()
+	if value > 1 {
+		r.Fail("boolean has value %d", value)
+	}
+	return value == 1
+}
+
+// ReadBytes8 reads a byte string with a one-byte length.
+func (r *Reader) ReadBytes8() []byte { return r.ReadFixed(int(r.ReadUint8())) }
+
+// ReadBytes16 reads a byte string with a two-byte length.
+func (r *Reader) ReadBytes16() []byte { return r.ReadFixed(int(r.ReadUint16())) }
+
+// ReadBytes32 reads a byte string with a four-byte length.
+func (r *Reader) ReadBytes32() []byte { return r.ReadFixed(int(r.ReadUint32())) }
+
+// ReadString8 reads a copy of a string with a one-byte length.
+func (r *Reader) ReadString8() string { return string(r.ReadBytes8()) }
+
+// ReadString16 reads a copy of a string with a two-byte length.
+func (r *Reader) ReadString16() string { return string(r.ReadBytes16()) }
+
+// ReadVersion reads a one-byte format version and fails unless it equals expected.
+func (r *Reader) ReadVersion(format string, expected uint8) {
+	if version := r.ReadUint8(); version != expected {
+		r.Fail("%s format version is %d; this release supports %d", format, version, expected)
+	}
+}
+
+// ReadCount reads a four-byte element count. It fails if the remaining bytes cannot hold that many
+// elements of minElementBytes, which bounds the caller's allocation by the input size.
+func (r *Reader) ReadCount(minElementBytes int) int {
+	count := int(r.ReadUint32())
+	if count > r.Remaining()/minElementBytes {
+		r.Fail("count %d exceeds the remaining %d bytes", count, r.Remaining())
+		return 0
+	}
+	return count
+}
+
+// Encoder is a value with a canonical encoding.
+type Encoder interface {
+	EncodeTo(*Writer)
+}
+
+// Encode returns the canonical encoding of value.
+func Encode(value Encoder) []byte {
+	var writer Writer
+	value.EncodeTo(&writer)
+	return writer.Buffer
+}
+
+// Decode applies read to all of data.
+func Decode[T any](data []byte, read func(*Reader) T) (T, error) {
+	reader := NewReader(data)
+	value := read(reader)
+	if err := reader.Finish(); err != nil {
+		var zero T
+		return zero, err
+	}
+	return value, nil
+}
+
+// PutList appends a four-byte count and the elements.
+func PutList[T Encoder](w *Writer, elements []T) {
+	w.PutUint32(uint32(len(elements)))
+	for _, element := range elements {
+		element.EncodeTo(w)
+	}
+}
+
+// ReadList reads a list written by PutList. An empty list is nil.
+func ReadList[T any](r *Reader, minElementBytes int, read func(*Reader) T) []T {
+	count := r.ReadCount(minElementBytes)
+	if count == 0 {
+		return nil
+	}
+	elements := make([]T, 0, count)
+	for len(elements) < count && r.err == nil {
+		elements = append(elements, read(r))
+	}
+	return elements
+}

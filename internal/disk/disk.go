@@ -1,0 +1,37 @@
+// Package disk is the file system interface of all validator storage, so that the same code runs on
+// the operating system and on a simulated disk that can lose power.
+package disk
+
+import "io"
+
+// FS is a tree of files. Paths are slash-separated and relative to its root. A missing file gives
+// an error that wraps fs.ErrNotExist. Implementations are safe for concurrent use.
+type FS interface {
+	// Create opens an empty file for reading and writing, and truncates an existing one.
+	Create(path string) (File, error)
+	// Open opens an existing file for reading and writing.
+	Open(path string) (File, error)
+	Rename(oldPath, newPath string) error
+	Remove(path string) error
+	// MakeDirectory durably creates a directory and its parents, if they are missing.
+	MakeDirectory(path string) error
+	// ListDirectory returns the names in a directory, sorted.
+	ListDirectory(path string) ([]string, error)
+	// SyncDirectory makes earlier creates, renames and removes in a directory durable.
+	SyncDirectory(path string) error
+}
+
+// File is an open file. It stays readable after its path is removed.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Size() (int64, error)
+	Truncate(size int64) error
+	// Sync makes the contents and the size durable.
+	Sync() error
+}
+
+// Executor runs job off the consensus thread: in a goroutine in production, and as a later event in
+// the simulator. A caller must never block until a submitted job has run.
+type Executor func(job func())
