@@ -1,0 +1,158 @@
+// Package mempool holds the verified batches that wait for a block, with a fair share of the space
+// and of each block for every signer.
+package mempool
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/wickerline/wickerline/internal/chain"
+)
+
+// Reasons to refuse a batch. Only ErrFull is cured by retrying the same batch.
+var (
+	ErrFull       = errors.New("mempool has no space for this signer")
+	ErrExpired    = errors.New("batch deadline has passed")
+	ErrUnknownKey = errors.New("key is not a payment key of the signer")
+)
+
+const (
+	// relayedAllowance multiplies the limits for batches that another validator has accepted, since
+	// dropping one costs a fetch when a proposal names it.
+	relayedAllowance = 4
+	// committedGenerationSize bounds each of the two generations of remembered committed IDs.
+	committedGenerationSize = 1 << 15
+)
+
+// Limits bounds the pool. A signer within SignerBytes is always admitted; a larger backlog is
+// admitted while the whole pool is within SharedBytes.
+type Limits struct {
+	SignerBytes int
+	SharedBytes int
+}
+
+type signerQueue struct {
+	batches []*chain.Batch // In arrival order.
+	bytes   int
+}
+
+// Pool is the set of pending batches. It is not safe for concurrent use.
+type Pool struct {
+	batches map[chain.Hash]*chain.Batch
+	queues  map[string]*signerQueue
+	signers []string // The keys of queues, in insertion order.
+	bytes   int
+	// committed keeps late copies of recently committed batches from being proposed again.
+	committed [2]map[chain.Hash]struct{}
+}
+
+// New returns an empty pool.
+func New() *Pool {
+	return &Pool{
+		batches: map[chain.Hash]*chain.Batch{}, queues: map[string]*signerQueue{},
+		committed: [2]map[chain.Hash]struct{}{{}, {}},
+	}
+}
+
+// GetSize returns the number of batches and their bytes.
+func (p *Pool) GetSize() (batchCount, bytes int) { return len(p.batches), p.bytes }
+
+// Get returns a pending batch, or nil.
+func (p *Pool) Get(id chain.Hash) *chain.Batch { return p.batches[id] }
+
+// IsKnown reports whether a batch is pending or was committed recently.
+func (p *Pool) IsKnown(id chain.Hash) bool {
+	_, inNewer := p.committed[0][id]
+	_, inOlder := p.committed[1][id]
+	return inNewer || inOlder || p.batches[id] != nil
+}
+
+// Add inserts a batch whose signature and key the caller has verified. A pending batch is ignored.
+func (p *Pool) Add(batch *chain.Batch, limits Limits, isRelayed bool) error {
+	if p.batches[batch.ID] != nil {
+		return nil
+	}
+	if isRelayed {
+		limits = Limits{limits.SignerBytes * relayedAllowance, limits.SharedBytes * relayedAllowance}
+	}
+	queue := p.queues[batch.Signer]
+	if queue == nil {
+		queue = new(signerQueue)
+		p.queues[batch.Signer], p.signers = queue, append(p.signers, batch.Signer)
+	}
+	if queue.bytes >= limits.SignerBytes && p.bytes >= limits.SharedBytes {
+		return ErrFull
+	}
+	p.batches[batch.ID], queue.batches = batch, append(queue.batches, batch)
+	queue.bytes += len(batch.Encoded)
+	p.bytes += len(batch.Encoded)
+	return nil
+}
+
+// Update removes the batches of a committed block, and those whose deadline precedes its time.
+func (p *Pool) Update(committedIDs []chain.Hash, blockTimeMs int64) {
+	if len(p.committed[0]) >= committedGenerationSize {
+		clear(p.committed[1])
+		p.committed[0], p.committed[1] = p.committed[1], p.committed[0]
+	}
+	for _, id := range committedIDs {
+		p.committed[0][id] = struct{}{}
+	}
+	for _, signer := range p.signers {
+		queue := p.queues[signer]
+		queue.batches = slices.DeleteFunc(queue.batches, func(batch *chain.Batch) bool {
+			if _, isCommitted := p.committed[0][batch.ID]; !isCommitted && batch.DeadlineMs >= blockTimeMs {
+				return false
+			}
+			delete(p.batches, batch.ID)
+			queue.bytes -= len(batch.Encoded)
+			p.bytes -= len(batch.Encoded)
+			return true
+		})
+	}
+}
+
+// HasEligible reports whether Select would return a batch.
+func (p *Pool) HasEligible(isEligible func(*chain.Batch) bool) bool {
+	return len(p.batches) > 0 && slices.ContainsFunc(p.signers, func(signer string) bool {
+		return slices.ContainsFunc(p.queues[signer].batches, isEligible)
+	})
+}
+
+// Select returns eligible batches of at most maxBytes in all, each signer's in arrival order. It
+// shares the bytes by deficit round robin; rotation chooses the signer that is served first.
+func (p *Pool) Select(maxBytes int, rotation uint64, isEligible func(*chain.Batch) bool) (selected []*chain.Batch) {
+	const quantumBytes = 4 << 10
+	type cursor struct {
+		remaining   []*chain.Batch
+		creditBytes int
+	}
+	cursors := make([]cursor, len(p.signers))
+	for index := range cursors {
+		cursors[index].remaining = p.queues[p.signers[(rotation+uint64(index))%uint64(len(cursors))]].batches
+	}
+	for len(cursors) > 0 {
+		for index := range cursors {
+			c := &cursors[index]
+			for c.creditBytes += quantumBytes; len(c.remaining) > 0; c.remaining = c.remaining[1:] {
+				batch := c.remaining[0]
+				if !isEligible(batch) {
+					continue
+				}
+				if len(batch.Encoded) > maxBytes {
+					c.remaining = nil
+					break
+				}
+				// The first signer may always start, so small batches cannot starve a large one.
+				if len(batch.Encoded) > c.creditBytes && len(selected) > 0 {
+					break
+				}
+				selected = append(selected, batch)
+				c.creditBytes -= len(batch.Encoded)
+				maxBytes -= len(batch.Encoded)
+			}
+		}
+		cursors = slices.DeleteFunc(cursors, func(c cursor) bool { return len(c.remaining) == 0 })
+	}
+	return selected
+}

@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"errors"
+	"time"
+
+	"github.com/wickerline/wickerline/internal/chain"
+)
+
+// ErrNotReady refuses a submission while the validator rejoins, catches up or shuts down.
+var ErrNotReady = errors.New("validator is not ready")
+
+// Status is a snapshot of a validator's state.
+type Status struct {
+	Name string
+	// Ready means that the validator has rejoined, is level with its peers and is not stopping.
+	Ready bool
+	// Signing means that the validator votes. Otherwise SigningDetail says why not and what to do.
+	Signing       bool
+	SigningDetail string
+
+	Height      uint64 // The last committed block that is synced and applied.
+	BlockHash   chain.Hash
+	BlockTimeMs int64
+	// NetworkHeight is the highest height that peers with more than one third of stake report.
+	NetworkHeight uint64
+
+	// The remaining consensus fields describe the lowest undecided height.
+	Epoch         *chain.Epoch
+	Round         int32
+	Step          chain.Step
+	Proposer      int
+	HasProposal   bool
+	Prevoters     chain.Bitmap
+	Precommitters chain.Bitmap
+	// Absent holds the validators whose votes have not arrived in recent heights.
+	Absent chain.Bitmap
+
+	// Peers has one element per validator of Epoch.
+	Peers []PeerStatus
+	// SiteRoundTrips[a][b] is the round trip that site a measures to site b; 0 if unknown.
+	SiteRoundTrips [][]time.Duration
+
+	MempoolBatches int
+	MempoolBytes   int
+	Counters       Counters
+}
+
+// PeerStatus is what a validator knows of one peer.
+type PeerStatus struct {
+	Connected bool
+	Height    uint64
+	// ClockOffset is the peer's clock minus the local clock, from the last probe.
+	ClockOffset time.Duration
+}
+
+// Counters are totals since the process started.
+type Counters struct {
+	HeightsDecided    uint64
+	RoundsDecided     uint64 // The sum of round+1 over HeightsDecided.
+	SplitRounds       uint64 // Rounds in which both a block and nil received prevotes.
+	NilPrevotes       uint64
+	VotesSigned       uint64
+	OperationsApplied uint64
+	BlocksSynced      uint64 // Blocks obtained by catch-up.
+	BatchesFetched    uint64 // Batches requested because they had not arrived before the proposal.
+	Retransmissions   uint64
+	RejectedFrames    uint64
+	// ConsensusFrames counts sent frames that carry a vote or a proposal; DataFrames, those that carry
+	// only batches or blocks; ControlFrames, the rest.
+	ConsensusFrames uint64
+	DataFrames      uint64
+	ControlFrames   uint64
+	// CrossSiteBatchBytes counts the batch bytes sent to other sites.
+	CrossSiteBatchBytes uint64
+}
