@@ -1,0 +1,128 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"path/filepath"
+	"syscall"
+)
+
+const lockFileName = "LOCK"
+
+// ErrLocked means that another process has the directory open.
+var ErrLocked = errors.New("directory is in use by another process")
+
+// Directory is an FS on the operating system. It holds an exclusive lock until Close or process exit.
+type Directory struct {
+	root     string
+	lockFile *os.File
+}
+
+// OpenDirectory durably creates root if it is missing, and locks it.
+func OpenDirectory(root string) (*Directory, error) {
+	root, err := filepath.Abs(root)
+	if err != nil {
+		return nil, err
+	}
+	if err := makeDirectoryDurably(root); err != nil {
+		return nil, err
+	}
+	lockFile, err := os.OpenFile(filepath.Join(root, lockFileName), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(lockFile.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		if errors.Is(err, syscall.EWOULDBLOCK) {
+			err = ErrLocked
+		}
+		return nil, errors.Join(fmt.Errorf("lock %s: %w", root, err), lockFile.Close())
+	}
+	return &Directory{root: root, lockFile: lockFile}, nil
+}
+
+// Close releases the lock.
+func (d *Directory) Close() error { return d.lockFile.Close() }
+
+func (d *Directory) resolvePath(name string) string {
+	return filepath.Join(d.root, filepath.FromSlash(path.Clean("/"+name)))
+}
+
+func (d *Directory) openFile(name string, flags int) (File, error) {
+	file, err := os.OpenFile(d.resolvePath(name), flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return systemFile{file}, nil
+}
+
+// Create implements FS.
+func (d *Directory) Create(name string) (File, error) {
+	return d.openFile(name, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
+}
+
+// Open implements FS.
+func (d *Directory) Open(name string) (File, error) { return d.openFile(name, os.O_RDWR) }
+
+// Rename implements FS.
+func (d *Directory) Rename(oldName, newName string) error {
+	return os.Rename(d.resolvePath(oldName), d.resolvePath(newName))
+}
+
+// Remove implements FS.
+func (d *Directory) Remove(name string) error { return os.Remove(d.resolvePath(name)) }
+
+// MakeDirectory implements FS. It syncs each parent below the root even if the directory exists,
+// because a killed process may have created it without a sync.
+func (d *Directory) MakeDirectory(name string) error {
+	err := os.MkdirAll(d.resolvePath(name), 0o700)
+	for name = path.Clean("/" + name); err == nil && name != "/"; name = path.Dir(name) {
+		err = d.SyncDirectory(path.Dir(name))
+	}
+	return err
+}
+
+// ListDirectory implements FS.
+func (d *Directory) ListDirectory(name string) (names []string, err error) {
+	entries, err := os.ReadDir(d.resolvePath(name))
+	for _, entry := range entries {
+		names = append(names, entry.Name())
+	}
+	return names, err
+}
+
+// SyncDirectory implements FS.
+func (d *Directory) SyncDirectory(name string) error { return syncDirectory(d.resolvePath(name)) }
+
+func syncDirectory(name string) error {
+	directory, err := os.Open(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+func makeDirectoryDurably(name string) error {
+	if _, err := os.Stat(name); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(name)
+	if err := makeDirectoryDurably(parent); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(name, 0o700); err != nil {
+		return err
+	}
+	return syncDirectory(parent)
+}
+
+type systemFile struct{ *os.File }
+
+func (f systemFile) Size() (int64, error) {
+	information, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return information.Size(), nil
+}

@@ -1,0 +1,164 @@
+package disk
+
+import (
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+)
+
+// inode is a file of a Memory: what reads return, what is on the medium, and the changes between them.
+type inode struct {
+	data, durableData []byte
+	unsyncedChanges   []dataChange
+}
+
+// dataChange is a write of data at offset, or a truncation to offset.
+type dataChange struct {
+	isTruncate bool
+	offset     int
+	data       []byte
+}
+
+func (c dataChange) applyTo(contents []byte) []byte {
+	if end := c.offset + len(c.data); end > len(contents) {
+		contents = append(contents, make([]byte, end-len(contents))...)
+	} else if c.isTruncate {
+		return contents[:end]
+	}
+	copy(contents[c.offset:], c.data)
+	return contents
+}
+
+func (n *inode) applyChange(change dataChange) {
+	n.data, n.unsyncedChanges = change.applyTo(n.data), append(n.unsyncedChanges, change)
+}
+
+// buildCrashImage returns the file after a power loss. A torn write keeps a prefix, a suffix, or a
+// prefix and the new size; the other bytes keep their previous value, or are zero.
+func (n *inode) buildCrashImage(random *rand.Rand) *inode {
+	contents := slices.Clone(n.durableData)
+	for _, change := range n.unsyncedChanges {
+		if random == nil || random.IntN(3) == 0 {
+			continue
+		}
+		if !change.isTruncate && random.IntN(2) == 0 {
+			split := random.IntN(len(change.data) + 1)
+			switch random.IntN(3) {
+			case 0:
+				change.offset, change.data = change.offset+split, change.data[split:]
+			case 1:
+				contents = dataChange{offset: change.offset + len(change.data)}.applyTo(contents)
+				fallthrough
+			default:
+				change.data = change.data[:split]
+			}
+		}
+		contents = change.applyTo(contents)
+	}
+	return &inode{data: contents, durableData: slices.Clone(contents)}
+}
+
+type memoryFile struct {
+	memory     *Memory
+	name       string
+	inode      *inode
+	generation int
+	isClosed   bool
+}
+
+func (f *memoryFile) checkOpen(operation Operation) error {
+	if f.isClosed || f.generation != f.memory.generation {
+		return newPathError(operation, f.name, fs.ErrClosed)
+	}
+	return nil
+}
+
+func (f *memoryFile) checkModification(operation Operation, offset int64) error {
+	if err := f.checkOpen(operation); err != nil {
+		return err
+	}
+	if offset < 0 {
+		return newPathError(operation, f.name, fs.ErrInvalid)
+	}
+	return f.memory.checkOperation(operation, f.name, true)
+}
+
+func (f *memoryFile) ReadAt(destination []byte, offset int64) (count int, err error) {
+	f.memory.mutex.Lock()
+	defer f.memory.mutex.Unlock()
+	if err := f.checkOpen("read"); err != nil {
+		return 0, err
+	}
+	if offset < 0 {
+		return 0, newPathError("read", f.name, fs.ErrInvalid)
+	}
+	if count = copy(destination, f.inode.data[min(offset, int64(len(f.inode.data))):]); count < len(destination) {
+		return count, io.EOF
+	}
+	return count, nil
+}
+
+func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
+	f.memory.mutex.Lock()
+	defer f.memory.mutex.Unlock()
+	if err := f.checkModification(OperationWrite, offset); err != nil {
+		return 0, err
+	}
+	if f.memory.capacityBytes > 0 {
+		maxSize := int64(len(f.inode.data)) + max(0, f.memory.capacityBytes-f.memory.sumFileSizes())
+		if offset+int64(len(data)) > maxSize {
+			data, err = data[:max(0, maxSize-offset)], newPathError(OperationWrite, f.name, syscall.ENOSPC)
+		}
+	}
+	if len(data) > 0 {
+		f.inode.applyChange(dataChange{offset: int(offset), data: slices.Clone(data)})
+	}
+	return len(data), err
+}
+
+func (f *memoryFile) Truncate(size int64) error {
+	f.memory.mutex.Lock()
+	defer f.memory.mutex.Unlock()
+	err := f.checkModification(OperationTruncate, size)
+	if err == nil {
+		f.inode.applyChange(dataChange{isTruncate: true, offset: int(size)})
+	}
+	return err
+}
+
+func (f *memoryFile) Sync() error {
+	f.memory.mutex.Lock()
+	defer f.memory.mutex.Unlock()
+	if err := f.checkModification(OperationSync, 0); err != nil {
+		return err
+	}
+	node := f.inode
+	changes := node.unsyncedChanges
+	node.unsyncedChanges = nil
+	if f.memory.shouldFailSync {
+		f.memory.shouldFailSync = false
+		return newPathError(OperationSync, f.name, syscall.EIO)
+	}
+	for _, change := range changes {
+		node.durableData = change.applyTo(node.durableData)
+	}
+	// The size becomes durable even where an earlier failed sync lost the contents.
+	node.durableData = dataChange{isTruncate: true, offset: len(node.data)}.applyTo(node.durableData)
+	return nil
+}
+
+func (f *memoryFile) Size() (int64, error) {
+	f.memory.mutex.Lock()
+	defer f.memory.mutex.Unlock()
+	return int64(len(f.inode.data)), f.checkOpen("stat")
+}
+
+func (f *memoryFile) Close() error {
+	f.memory.mutex.Lock()
+	defer f.memory.mutex.Unlock()
+	err := f.checkOpen("close")
+	f.isClosed = true
+	return err
+}
