@@ -12,7 +12,9 @@ import (
 type Bitmap []byte
 
 // Has reports whether index is in the set.
-func (b Bitmap) Has(index int) bool { return index/8 < len(b) && b[index/8]&(1<<(index%8)) != 0 }
+func (b Bitmap) Has(index int) bool {
+	return index >= 0 && index/8 < len(b) && b[index/8]&(1<<(index%8)) != 0
+}
 
 // Set adds index.
 func (b *Bitmap) Set(index int) {

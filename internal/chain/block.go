@@ -48,12 +48,16 @@ func (h *Header) EncodeTo(w *codec.Writer) {
 // ReadHeader decodes a Header.
 func ReadHeader(r *codec.Reader) *Header {
 	r.ReadVersion("header", FormatVersion)
-	return &Header{
+	h := &Header{
 		ChainID: ReadHash(r), Height: r.ReadUint64(), Round: r.ReadInt32(), Proposer: int(r.ReadUint16()),
 		TimeMs: r.ReadInt64(), ParentHash: ReadHash(r), DataHash: ReadHash(r), OperationCount: int(r.ReadUint32()),
 		ResultsRoot: ReadHash(r), StateHash: ReadHash(r), EpochHash: ReadHash(r), NextEpochHash: ReadHash(r),
 		Absent: ReadBitmap(r),
 	}
+	if h.Round < 0 || h.Round > MaxRound {
+		r.Fail("header has round %d; expected 0 to %d", h.Round, MaxRound)
+	}
+	return h
 }
 
 // ComputeHash returns the block hash.
@@ -90,7 +94,11 @@ func ReadManifest(r *codec.Reader) *Manifest {
 }
 
 func readManifestPrefix(r *codec.Reader) *Manifest {
-	return &Manifest{Header: ReadHeader(r), Evidence: codec.ReadList(r, 2*MinVoteBytes, ReadEvidence)}
+	m := &Manifest{Header: ReadHeader(r), Evidence: codec.ReadList(r, 2*MinVoteBytes, ReadEvidence)}
+	if len(m.Evidence) > MaxBlockEvidence {
+		r.Fail("block has %d items of evidence; the limit is %d", len(m.Evidence), MaxBlockEvidence)
+	}
+	return m
 }
 
 func (m *Manifest) checkDataHash(r *codec.Reader) {

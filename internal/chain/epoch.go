@@ -3,7 +3,7 @@ package chain
 import (
 	"errors"
 	"fmt"
-	"net"
+	"regexp"
 	"slices"
 
 	"github.com/wickerline/wickerline/internal/codec"
@@ -80,11 +80,18 @@ func (v Validator) Validate() error {
 	if v.Stake == 0 || v.Stake > MaxTotalStake {
 		return fmt.Errorf("firm %s has stake %d; expected 1 to %d", v.Name, v.Stake, MaxTotalStake)
 	}
-	if _, _, err := net.SplitHostPort(v.PeerAddress); err != nil || len(v.PeerAddress) > 255 {
+	if err := v.ConsensusKey.Validate(); err != nil {
+		return fmt.Errorf("consensus_key of firm %s: %w", v.Name, err)
+	}
+	if len(v.PeerAddress) > 255 || !peerAddressPattern.MatchString(v.PeerAddress) {
 		return fmt.Errorf("firm %s has peer_address %.64q; expected HOST:PORT of at most 255 bytes", v.Name, v.PeerAddress)
 	}
 	return nil
 }
+
+// peerAddressPattern matches a host name, an IPv4 address or a bracketed IPv6 address, and a port.
+// It decides the validity of governance changes, so it must not vary with the Go release.
+var peerAddressPattern = regexp.MustCompile(`^([A-Za-z0-9._-]+|\[[A-Za-z0-9.:%_-]+\]):[0-9]{1,5}$`)
 
 // EncodeTo appends the validator.
 func (v Validator) EncodeTo(w *codec.Writer) {
@@ -148,9 +155,9 @@ func NewEpoch(number, startHeight uint64, parameters Parameters, siteOrder []str
 		if !slices.Contains(e.Sites, site) && slices.Contains(usedSites, site) {
 			e.Sites = append(e.Sites, site)
 		}
-	}
-	if len(e.Sites) > MaxSites {
-		return nil, fmt.Errorf("validator set has %d sites; the limit is %d", len(e.Sites), MaxSites)
+		if len(e.Sites) > MaxSites {
+			return nil, fmt.Errorf("validator set has more than %d sites", MaxSites)
+		}
 	}
 	e.siteMembers = make([][]int, len(e.Sites))
 	for index, name := range usedSites {
@@ -221,6 +228,9 @@ func ReadEpoch(r *codec.Reader) *Epoch {
 		r.Fail("%v", err)
 	} else if !slices.Equal(epoch.Sites, sites) {
 		r.Fail("epoch's sites do not match its validators")
+	}
+	if r.Err() != nil {
+		return nil
 	}
 	return epoch
 }

@@ -68,13 +68,22 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 	if err := genesis.Validate(); err != nil {
 		return nil, fmt.Errorf("invalid genesis: %w", err)
 	}
+	if genesis.Time.UnixMilli() < 0 {
+		return nil, errors.New("invalid genesis: time is missing or precedes 1970")
+	}
 	return genesis, nil
 }
 
 func decodeStrictJSON(data []byte, value any) error {
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
-	return decoder.Decode(value)
+	if err := decoder.Decode(value); err != nil {
+		return err
+	}
+	if len(bytes.TrimSpace(data[decoder.InputOffset():])) > 0 {
+		return fmt.Errorf("data follows the JSON value at byte %d", decoder.InputOffset())
+	}
+	return nil
 }
 
 // BuildEpoch returns epoch 0.
@@ -93,6 +102,11 @@ func (g *Genesis) Validate() error {
 	}
 	if g.PipelineDepth < 1 || g.PipelineDepth > MaxPipelineDepth {
 		return fmt.Errorf("pipeline_depth %d must be from 1 to %d", g.PipelineDepth, MaxPipelineDepth)
+	}
+	for _, site := range g.Sites {
+		if err := ValidateName("site", site); err != nil {
+			return err
+		}
 	}
 	epoch, err := g.BuildEpoch()
 	if err = errors.Join(err, ValidateName("name", g.Name)); err != nil {
@@ -116,6 +130,11 @@ func (g *Genesis) validateSigners(supply map[string]int64) error {
 	validateSigner := func(name string, keys []PublicKey) error {
 		if signers[name] || len(keys) == 0 || len(keys) > MaxPaymentKeys {
 			return fmt.Errorf("signer %s must have a unique name and 1 to %d payment keys", name, MaxPaymentKeys)
+		}
+		for _, key := range keys {
+			if err := key.Validate(); err != nil {
+				return fmt.Errorf("payment_keys of signer %s: %w", name, err)
+			}
 		}
 		signers[name] = true
 		return ValidateName("signer", name)

@@ -3,6 +3,7 @@ package chain
 import (
 	"crypto/rand"
 	"encoding/hex"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -21,6 +22,34 @@ func (k PublicKey) MarshalText() ([]byte, error) { return []byte(k.String()), ni
 
 // UnmarshalText parses the hexadecimal form.
 func (k *PublicKey) UnmarshalText(text []byte) error { return decodeHex("public key", k[:], text) }
+
+// smallOrderCoordinates are the encoded y coordinates of the points of order 1, 2, 4 and 8,
+// including the non-canonical p and p+1.
+var smallOrderCoordinates = func() (coordinates [7]PublicKey) {
+	for index, text := range [len(coordinates)]string{
+		"0000000000000000000000000000000000000000000000000000000000000000",
+		"0100000000000000000000000000000000000000000000000000000000000000",
+		"26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",
+		"c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
+		"ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+		"edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+		"eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+	} {
+		_, _ = hex.Decode(coordinates[index][:], []byte(text)) // The constants are hexadecimal.
+	}
+	return coordinates
+}()
+
+// Validate refuses a key of small order, such as the zero value of an omitted field. Under ZIP-215
+// anybody can sign for such a key, so it must never be registered for a validator or a signer.
+func (k PublicKey) Validate() error {
+	coordinate := k
+	coordinate[len(k)-1] &= 0x7f
+	if slices.Contains(smallOrderCoordinates[:], coordinate) {
+		return fmt.Errorf("public key %s is missing or has small order", k)
+	}
+	return nil
+}
 
 // EncodeTo appends the 32 bytes.
 func (k PublicKey) EncodeTo(w *codec.Writer) { w.PutFixed(k[:]) }
@@ -78,7 +107,10 @@ func (k *PrivateKey) PublicKey() PublicKey { return PublicKey(k.key[ed25519.Seed
 // Sign returns the RFC 8032 signature of message.
 func (k *PrivateKey) Sign(message []byte) Signature { return Signature(ed25519.Sign(k.key, message)) }
 
-func (k *PrivateKey) String() string { return "private key of " + k.PublicKey().String() }
+func (k PrivateKey) String() string { return "private key of " + k.PublicKey().String() }
+
+// Format prints String for every verb; %#v and %d would otherwise print the seed.
+func (k PrivateKey) Format(state fmt.State, _ rune) { _, _ = fmt.Fprint(state, k.String()) }
 
 // SignatureCheck is one signature to verify.
 type SignatureCheck struct {

@@ -178,12 +178,12 @@ func (r *Reader) ReadVersion(format string, expected uint8) {
 // ReadCount reads a four-byte element count. It fails if the remaining bytes cannot hold that many
 // elements of minElementBytes, which bounds the caller's allocation by the input size.
 func (r *Reader) ReadCount(minElementBytes int) int {
-	count := int(r.ReadUint32())
-	if count > r.Remaining()/minElementBytes {
+	count := r.ReadUint32() // Compared unsigned: a 32-bit int would turn negative.
+	if uint64(count) > uint64(r.Remaining()/minElementBytes) {
 		r.Fail("count %d exceeds the remaining %d bytes", count, r.Remaining())
 		return 0
 	}
-	return count
+	return int(count)
 }
 
 // Encoder is a value with a canonical encoding.
