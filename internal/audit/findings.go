@@ -1,0 +1,70 @@
+// Package audit checks the record of a benchmark run against the chain's promises. It has one
+// checker per property and its own model of the ledger, which shares no code with internal/ledger.
+package audit
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+)
+
+// Kind classifies a violation.
+type Kind string
+
+// The kinds of violation. docs/benchmark.md describes each.
+const (
+	KindForgedReceipt    Kind = "forged_receipt"
+	KindWrongOutcome     Kind = "wrong_outcome"
+	KindDoubleSettlement Kind = "double_settlement"
+	KindChangedReceipt   Kind = "changed_receipt"
+	KindFork             Kind = "fork"
+	KindWrongBalance     Kind = "wrong_balance"
+	KindNotConserved     Kind = "not_conserved"
+	KindHeightRegression Kind = "height_regression"
+	KindConflictingVotes Kind = "conflicting_votes"
+	KindUnexpectedExit   Kind = "unexpected_exit"
+	// KindIncomplete means that a check lacked its input, so the run proves nothing about it.
+	KindIncomplete Kind = "incomplete"
+)
+
+// maxViolationsPerKind bounds the report, since one wrong outcome can cause many others.
+const maxViolationsPerKind = 20
+
+// Violation is one broken promise.
+type Violation struct {
+	Kind   Kind   `json:"kind"`
+	Detail string `json:"detail"`
+}
+
+// Findings collects violations. The zero value is ready for use and safe for concurrent use.
+type Findings struct {
+	mutex       sync.Mutex
+	violations  []Violation
+	countByKind map[Kind]int
+}
+
+// Add records a violation.
+func (f *Findings) Add(kind Kind, format string, arguments ...any) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.countByKind == nil {
+		f.countByKind = make(map[Kind]int)
+	}
+	if f.countByKind[kind]++; f.countByKind[kind] <= maxViolationsPerKind {
+		f.violations = append(f.violations, Violation{kind, fmt.Sprintf(format, arguments...)})
+	}
+}
+
+// List returns the first violations of each kind and a count of the rest. It never returns nil.
+func (f *Findings) List() []Violation {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	violations := append([]Violation{}, f.violations...)
+	for _, kind := range slices.Sorted(maps.Keys(f.countByKind)) {
+		if omitted := f.countByKind[kind] - maxViolationsPerKind; omitted > 0 {
+			violations = append(violations, Violation{kind, fmt.Sprintf("%d more of this kind", omitted)})
+		}
+	}
+	return violations
+}

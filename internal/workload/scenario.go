@@ -1,0 +1,235 @@
+package workload
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// Names of the scenarios that other packages treat specially.
+const (
+	ScenarioSteady       = "steady"
+	ScenarioBurst        = "burst"
+	ScenarioLateProposal = "late-proposal"
+)
+
+// Values of Scenario.Disks.
+const (
+	DisksIntact   = "intact"
+	DisksWiped    = "wiped"
+	DisksRestored = "restored"
+	DisksMixed    = "mixed" // Intact, wiped and restored in turn.
+)
+
+// Times that all scenarios share.
+const (
+	faultStartMs   = 10_000
+	backupOffsetMs = 5_000
+	recoveryMs     = 30_000
+	steadyDuration = 60 * time.Second
+	restartDelayMs = 10_000
+)
+
+// Scenario holds the parameters of a generated workload.
+type Scenario struct {
+	Name         string  `json:"name"`
+	Seed         uint64  `json:"seed"`
+	Rate         float64 `json:"rate"`
+	AccountCount int     `json:"accounts"`
+	// Duration and FaultDuration take the scenario's defaults when zero.
+	Duration      time.Duration `json:"duration_ns"`
+	FaultDuration time.Duration `json:"fault_duration_ns"`
+	// Site is the target of crawl-site and one end of crawl-link. When empty, the seed chooses it.
+	Site string `json:"site"`
+	// Disks says what happens to the data directories of killed validators.
+	Disks string `json:"disks"`
+}
+
+type scenarioDefinition struct {
+	faultDuration time.Duration
+	extraMs       int64 // Time between the end of faultDuration and the last action.
+	minSiteCount  int
+	addFaults     func(*faultBuilder)
+}
+
+var scenarioDefinitions = map[string]scenarioDefinition{
+	ScenarioSteady:       {},
+	ScenarioBurst:        {faultDuration: 10 * time.Second},
+	"restarts":           {faultDuration: 60 * time.Second, extraMs: restartDelayMs, addFaults: (*faultBuilder).addRestarts},
+	"restarts-together":  {faultDuration: 30 * time.Second, addFaults: (*faultBuilder).addSimultaneousRestarts},
+	"crawl-site":         {faultDuration: 120 * time.Second, minSiteCount: 2, addFaults: (*faultBuilder).addCrawlingSite},
+	"crawl-link":         {faultDuration: 120 * time.Second, minSiteCount: 2, addFaults: (*faultBuilder).addCrawlingLink},
+	"lossy":              {faultDuration: 60 * time.Second, minSiteCount: 2, addFaults: (*faultBuilder).addLoss},
+	"partition":          {faultDuration: 120 * time.Second, minSiteCount: 2, addFaults: (*faultBuilder).addPartition},
+	ScenarioLateProposal: {faultDuration: 60 * time.Second, minSiteCount: 3, addFaults: (*faultBuilder).addLateProposals},
+}
+
+// ListScenarios returns the scenario names in alphabetical order.
+func ListScenarios() []string { return slices.Sorted(maps.Keys(scenarioDefinitions)) }
+
+// Generate returns the workload of scenario. Equal arguments give equal workloads.
+func Generate(scenario Scenario, network Network) (*Workload, error) {
+	if err := scenario.validate(network); err != nil {
+		return nil, err
+	}
+	definition := scenarioDefinitions[scenario.Name]
+	faultEndMs := faultStartMs + cmp.Or(scenario.FaultDuration, definition.faultDuration).Milliseconds()
+	if scenario.Name == ScenarioSteady {
+		scenario.Duration = cmp.Or(scenario.Duration, steadyDuration)
+	}
+	scenario.Duration = cmp.Or(scenario.Duration, time.Duration(faultEndMs+definition.extraMs+recoveryMs)*time.Millisecond)
+
+	traffic := newTraffic(scenario, network)
+	if scenario.Name == ScenarioBurst {
+		traffic.burstStartMs, traffic.burstEndMs = faultStartMs, faultEndMs
+	}
+	builder := &faultBuilder{scenario: scenario, network: network, endMs: faultEndMs, random: rand.New(rand.NewPCG(scenario.Seed, streamFaults))}
+	if definition.addFaults != nil {
+		definition.addFaults(builder)
+	}
+	slices.SortStableFunc(builder.faults, func(a, b Fault) int { return cmp.Compare(a.OffsetMs, b.OffsetMs) })
+	w := &Workload{
+		Accounts: traffic.accounts, Faults: builder.faults, VisitTransfers: traffic.visitTransfers,
+		RowCountByFirm: make(map[string]int), DurationMs: traffic.durationMs,
+	}
+	return w, w.VisitTransfers(w.countRow)
+}
+
+func (s Scenario) validate(network Network) error {
+	const maxRate, maxAccountCount, maxDuration = 10_000_000, 100_000_000, MaxOffsetMs / 2 * time.Millisecond
+	definition, isKnown := scenarioDefinitions[s.Name]
+	diskModes := []string{DisksIntact, DisksWiped, DisksRestored, DisksMixed}
+	switch {
+	case !isKnown:
+		return fmt.Errorf("scenario %.32q is unknown; expected one of %v", s.Name, ListScenarios())
+	case !(s.Rate > 0 && s.Rate <= maxRate):
+		return fmt.Errorf("rate %v must be above 0 and at most %d transfers per second", s.Rate, maxRate)
+	case min(s.Duration, s.FaultDuration) < 0 || max(s.Duration, s.FaultDuration) > maxDuration:
+		return fmt.Errorf("duration %s and fault duration %s must be from 0 to %s", s.Duration, s.FaultDuration, maxDuration)
+	case s.AccountCount < 2*len(network.Firms) || s.AccountCount > maxAccountCount:
+		return fmt.Errorf("account count %d must be from %d (two per firm) to %d", s.AccountCount, 2*len(network.Firms), maxAccountCount)
+	case len(network.Sites) < definition.minSiteCount:
+		return fmt.Errorf("scenario %s requires a topology of at least %d sites", s.Name, definition.minSiteCount)
+	case s.Site != "" && !slices.Contains(network.Sites, s.Site):
+		return fmt.Errorf("site %.64q is unknown; expected one of %v", s.Site, network.Sites)
+	case s.Disks != "" && !slices.Contains(diskModes, s.Disks):
+		return fmt.Errorf("disks %.32q is unknown; expected one of %v", s.Disks, diskModes)
+	}
+	return nil
+}
+
+// faultBuilder collects the faults of a scenario whose fault lasts from faultStartMs to endMs.
+type faultBuilder struct {
+	scenario Scenario
+	network  Network
+	endMs    int64
+	random   *rand.Rand
+	faults   []Fault
+}
+
+func (b *faultBuilder) add(offsetMs int64, action Action, target string, value float64) {
+	b.faults = append(b.faults, Fault{OffsetMs: offsetMs, Action: action, Target: target, Value: value})
+}
+
+func (b *faultBuilder) drawQuarterOfFirms() []string {
+	return shuffleNames(b.random, b.network.Firms)[:max(1, len(b.network.Firms)/4)]
+}
+
+// drawSites returns all sites in random order, except that Scenario.Site comes first.
+func (b *faultBuilder) drawSites() []string {
+	sites := shuffleNames(b.random, b.network.Sites)
+	if index := slices.Index(sites, b.scenario.Site); index > 0 {
+		sites[0], sites[index] = sites[index], sites[0]
+	}
+	return sites
+}
+
+func shuffleNames(random *rand.Rand, names []string) []string {
+	shuffled := slices.Clone(names)
+	random.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
+	return shuffled
+}
+
+func (b *faultBuilder) addRestarts() {
+	firms := b.drawQuarterOfFirms()
+	for index, firm := range firms {
+		killMs := faultStartMs + (b.endMs-faultStartMs)*int64(index)/int64(len(firms))
+		b.addRestart(index, firm, killMs, killMs+restartDelayMs)
+	}
+}
+
+func (b *faultBuilder) addSimultaneousRestarts() {
+	for index, firm := range b.drawQuarterOfFirms() {
+		b.addRestart(index, firm, faultStartMs, b.endMs)
+	}
+}
+
+func (b *faultBuilder) addRestart(index int, firm string, killMs, startMs int64) {
+	b.add(killMs, ActionKill, firm, 0)
+	disks := b.scenario.Disks
+	if disks == DisksMixed {
+		disks = []string{DisksWiped, DisksRestored, DisksIntact}[index%3]
+	}
+	switch disks {
+	case DisksWiped:
+		b.add((killMs+startMs)/2, ActionWipe, firm, 0)
+	case DisksRestored:
+		b.add(backupOffsetMs, ActionBackup, firm, 0)
+		b.add((killMs+startMs)/2, ActionRestore, firm, 0)
+	}
+	b.add(startMs, ActionStart, firm, 0)
+}
+
+func (b *faultBuilder) addCrawlingSite() { b.addCrawl(b.drawSites()[0]) }
+
+func (b *faultBuilder) addCrawlingLink() {
+	sites := b.drawSites()
+	b.addCrawl(sites[0] + ":" + sites[1])
+}
+
+func (b *faultBuilder) addCrawl(target string) {
+	const rateMbitPerSecond, extraDelayMs = 1, 500
+	b.add(faultStartMs, ActionRate, target, rateMbitPerSecond)
+	b.add(faultStartMs, ActionDelay, target, extraDelayMs)
+	b.add(b.endMs, ActionHeal, target, 0)
+}
+
+// addLoss names each site pair, since conditions on both sites of a link would accumulate.
+func (b *faultBuilder) addLoss() {
+	const lossPercent, reorderPercent = 1, 2
+	for index, first := range b.network.Sites {
+		for _, second := range b.network.Sites[index+1:] {
+			b.add(faultStartMs, ActionLoss, first+":"+second, lossPercent)
+			b.add(faultStartMs, ActionReorder, first+":"+second, reorderPercent)
+			b.add(b.endMs, ActionHeal, first+":"+second, 0)
+		}
+	}
+}
+
+func (b *faultBuilder) addPartition() {
+	sites := b.drawSites()
+	for _, first := range sites[:len(sites)/2] {
+		for _, second := range sites[len(sites)/2:] {
+			b.add(faultStartMs, ActionCut, first+":"+second, 0)
+			b.add(b.endMs, ActionHeal, first+":"+second, 0)
+		}
+	}
+}
+
+// addLateProposals delays the links of the farthest site throughout, and those of the second
+// farthest periodically. Two of six equal sites that prevote nil leave no quorum for the block.
+func (b *faultBuilder) addLateProposals() {
+	const extraDelayMs, periodMs, secondSiteMs = 600, 12_000, 4_000
+	farthest, second := b.network.SitesByDistance[0], b.network.SitesByDistance[1]
+	b.add(faultStartMs, ActionDelay, farthest, extraDelayMs)
+	b.add(b.endMs, ActionHeal, farthest, 0)
+	for healMs := int64(faultStartMs + 2*secondSiteMs); healMs <= b.endMs; healMs += periodMs {
+		for _, site := range b.network.SitesByDistance[2:] {
+			b.add(healMs-secondSiteMs, ActionDelay, second+":"+site, extraDelayMs)
+			b.add(healMs, ActionHeal, second+":"+site, 0)
+		}
+	}
+}
