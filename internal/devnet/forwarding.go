@@ -1,0 +1,49 @@
+package devnet
+
+import (
+	"context"
+	"io"
+	"net"
+)
+
+// startForwarders makes the API and admin ports inside the sites reachable from this machine's
+// loopback address, under the same port numbers, without a route or device in the host's namespace.
+func (n *Network) startForwarders() error {
+	for _, member := range n.Members {
+		for _, address := range []string{member.APIAddress, member.AdminAddress} {
+			listener, err := net.Listen("tcp", getForwardedAddress(address))
+			if err != nil {
+				return err
+			}
+			n.forwarders = append(n.forwarders, listener)
+			go acceptAndForward(listener, n.GetDialer(member.Site), address)
+		}
+	}
+	return nil
+}
+
+func getForwardedAddress(address string) string {
+	_, port, _ := net.SplitHostPort(address)
+	return net.JoinHostPort(loopbackHost, port)
+}
+
+func acceptAndForward(listener net.Listener, dial DialFunc, address string) {
+	for {
+		outer, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		go func() {
+			defer outer.Close()
+			inner, err := dial(context.Background(), "tcp", address)
+			if err != nil {
+				return
+			}
+			go func() {
+				defer inner.Close()
+				_, _ = io.Copy(inner, outer) // Either side's error or end of stream ends the connection.
+			}()
+			_, _ = io.Copy(outer, inner)
+		}()
+	}
+}

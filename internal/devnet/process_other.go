@@ -1,0 +1,13 @@
+//go:build !linux
+
+package devnet
+
+import (
+	"errors"
+	"syscall"
+)
+
+// buildProcessAttributes leaves validators in the parent's process group: there is no parent-death signal.
+func buildProcessAttributes() *syscall.SysProcAttr { return nil }
+
+func waitUntilStopped(int) error { return errors.New("pausing a validator needs Linux") }
