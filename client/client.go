@@ -1,0 +1,221 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
+)
+
+// Config configures a Client. A zero limit or duration selects its default.
+type Config struct {
+	// Verifier is the root of trust. Share one among the clients of a process.
+	Verifier *Verifier
+	// Signer is the firm or issuer, and Key one of its payment keys. Key signs batches and is the TLS
+	// credential. Without them the client can only read, and only on loopback.
+	Signer string
+	Key    *PrivateKey
+	// Endpoints lists validators in order of preference, each as HOST:PORT. A loopback host is reached
+	// in plaintext and any other by mutual TLS; the prefix https:// forces TLS.
+	Endpoints []string
+
+	// Timeout bounds a submission or a read, with all its retries. Default 60 s.
+	Timeout time.Duration
+	// MaxPending bounds the operations without a result. Default 200,000.
+	MaxPending int
+	// MaxBatchOperations bounds the operations under one signature. Default 2,048, the protocol's limit.
+	MaxBatchOperations int
+	// MinBatchGap is the shortest interval between batches that are not full. Default 5 ms.
+	MinBatchGap time.Duration
+	// BatchLifetime is the time from signing a batch to its deadline. Default 30 s.
+	BatchLifetime time.Duration
+	// DialContext opens TCP connections. Default: net.Dialer.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+func (c *Config) applyDefaults() error {
+	c.Timeout = cmp.Or(c.Timeout, time.Minute)
+	c.MaxPending = cmp.Or(c.MaxPending, 200_000)
+	c.MaxBatchOperations = cmp.Or(c.MaxBatchOperations, chain.MaxBatchOperations)
+	c.MinBatchGap = cmp.Or(c.MinBatchGap, 5*time.Millisecond)
+	c.BatchLifetime = cmp.Or(c.BatchLifetime, 30*time.Second)
+	if c.DialContext == nil {
+		c.DialContext = (&net.Dialer{Timeout: connectTimeout}).DialContext
+	}
+	switch {
+	case c.Verifier == nil:
+		return errors.New("client configuration has no Verifier")
+	case len(c.Endpoints) == 0:
+		return errors.New("client configuration has no endpoints")
+	case c.Timeout < 0 || c.MaxPending < 0 || c.MinBatchGap < 0 || c.BatchLifetime < 0:
+		return errors.New("client configuration has a negative Timeout, MaxPending, MinBatchGap or BatchLifetime")
+	case c.MaxBatchOperations < 0 || c.MaxBatchOperations > chain.MaxBatchOperations:
+		return fmt.Errorf("MaxBatchOperations %d must be from 1 to %d", c.MaxBatchOperations, chain.MaxBatchOperations)
+	case c.Key != nil:
+		return chain.ValidateName("signer", c.Signer)
+	}
+	return nil
+}
+
+// Client submits operations and reads the chain. It is safe for concurrent use.
+type Client struct {
+	config    Config
+	ctx       context.Context // Cancelled by Close.
+	cancel    context.CancelFunc
+	endpoints []*endpoint
+	submitter *submitter
+	height    atomic.Uint64
+}
+
+// New returns a client. It connects on first use; WaitUntilReady connects in advance.
+func New(config Config) (*Client, error) {
+	if err := config.applyDefaults(); err != nil {
+		return nil, err
+	}
+	c := &Client{config: config}
+	tlsConfig, err := c.buildTLSConfig()
+	if err != nil {
+		return nil, err
+	}
+	for _, address := range config.Endpoints {
+		e, err := c.newEndpoint(address, tlsConfig)
+		if err != nil {
+			return nil, err
+		}
+		c.endpoints = append(c.endpoints, e)
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.submitter = newSubmitter(c)
+	return c, nil
+}
+
+// Close ends every outstanding submission with a *PendingError and closes the connections.
+func (c *Client) Close() {
+	c.submitter.close()
+	c.cancel()
+}
+
+// GetVerifiedHeight returns the highest height whose commit the client has verified. No later read
+// is answered from a lower height.
+func (c *Client) GetVerifiedHeight() uint64 { return c.height.Load() }
+
+// AdvanceHeight raises the verified height, for example to the value saved by an earlier process.
+func (c *Client) AdvanceHeight(height uint64) {
+	for current := c.height.Load(); height > current && !c.height.CompareAndSwap(current, height); {
+		current = c.height.Load()
+	}
+}
+
+// SubmitAsync queues operation and returns at once. Unless it returns an error, it calls onResult
+// exactly once, with a verified receipt for exactly this operation or with an error; see the package
+// documentation. onResult may run on any goroutine. It may call SubmitAsync, and must not block.
+func (c *Client) SubmitAsync(operation Operation, onResult func(*Receipt, error)) error {
+	if c.config.Key == nil {
+		return errors.New("client configuration has no Key, so it cannot submit")
+	}
+	if err := operation.Validate(); err != nil {
+		return err
+	}
+	return c.submitter.enqueue(operation, onResult)
+}
+
+// WaitForCapacity blocks while SubmitAsync would return ErrQueueFull.
+func (c *Client) WaitForCapacity(ctx context.Context) error {
+	select {
+	case <-c.submitter.getCapacitySignal():
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Submit is the blocking form of SubmitAsync. If ctx ends first, it returns a *PendingError, and the
+// submission continues until Config.Timeout.
+func (c *Client) Submit(ctx context.Context, operation Operation) (*Receipt, error) {
+	var receipt *Receipt
+	done := make(chan error, 1)
+	onResult := func(result *Receipt, err error) {
+		receipt = result
+		done <- err
+	}
+	err := c.SubmitAsync(operation, onResult)
+	for errors.Is(err, ErrQueueFull) && c.WaitForCapacity(ctx) == nil {
+		err = c.SubmitAsync(operation, onResult)
+	}
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case err := <-done:
+		return receipt, err
+	case <-ctx.Done():
+		return nil, c.newPendingError(&operation, errors.Join(ctx.Err(), c.submitter.getLastFailure()))
+	}
+}
+
+// Cancel consumes id unless an operation already has. The receipt is the definite answer: cancelled,
+// or the outcome of the original. createdAtMs is the original's creation time.
+func (c *Client) Cancel(ctx context.Context, id string, createdAtMs int64) (*Receipt, error) {
+	return c.Submit(ctx, Operation{Kind: KindCancel, ID: id, CreatedAtMs: createdAtMs})
+}
+
+// WaitUntilReady opens the submission stream, and waits until a validator is ready and commits a block.
+func (c *Client) WaitUntilReady(ctx context.Context) error {
+	select {
+	case <-c.submitter.getReadySignal():
+		return nil
+	case <-c.ctx.Done():
+		return ErrClosed
+	case <-ctx.Done():
+		return fmt.Errorf("no validator is ready: %w", errors.Join(ctx.Err(), c.submitter.getLastFailure()))
+	}
+}
+
+func (c *Client) newPendingError(operation *Operation, cause error) *PendingError {
+	return &PendingError{Key: LookupKey{c.config.Signer, operation.ID, operation.CreatedAtMs}, Cause: cause}
+}
+
+// acceptEncodedCommit decodes a commit and applies acceptCommit.
+func (c *Client) acceptEncodedCommit(ctx context.Context, e *endpoint, encoded []byte) (Commit, error) {
+	commit, err := codec.Decode(encoded, chain.ReadCommit)
+	if err != nil {
+		return commit, fmt.Errorf("decode commit: %w", err)
+	}
+	return commit, c.acceptCommit(ctx, e, commit)
+}
+
+// acceptCommit verifies a commit from e, with e's epoch changes if needed, and advances the height.
+func (c *Client) acceptCommit(ctx context.Context, e *endpoint, commit Commit) error {
+	err := c.config.Verifier.VerifyCommit(commit)
+	if errors.Is(err, chain.ErrUnknownEpoch) {
+		if err = c.fetchEpochChanges(ctx, e.service); err == nil {
+			err = c.config.Verifier.VerifyCommit(commit)
+		}
+	}
+	if err == nil {
+		c.AdvanceHeight(commit.Header.Height)
+	}
+	return err
+}
+
+func (c *Client) fetchEpochChanges(ctx context.Context, service apiv1.SettlementServiceClient) error {
+	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
+	defer cancel()
+	for verifier := c.config.Verifier; ; {
+		number := verifier.GetLatestEpoch().Number
+		response, err := service.ListEpochChanges(ctx, &apiv1.ListEpochChangesRequest{AfterNumber: number})
+		if err != nil {
+			return fmt.Errorf("list epoch changes: %w", err)
+		}
+		if err := verifier.addEncodedChanges(response.GetChanges()); err != nil || verifier.GetLatestEpoch().Number == number {
+			return err
+		}
+	}
+}

@@ -1,0 +1,144 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/wickerline/wickerline/internal/api/credential"
+	"github.com/wickerline/wickerline/internal/chain"
+	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
+)
+
+const (
+	connectTimeout = 10 * time.Second
+	// keepaliveTimeout is both the idle time before an HTTP/2 ping and the time allowed for its reply.
+	keepaliveTimeout = 15 * time.Second
+	// maxResponseBytes admits the largest block with its results and certificate.
+	maxResponseBytes = 3 * chain.MaxBlockBytesLimit
+)
+
+// endpoint is one validator's API.
+type endpoint struct {
+	url     string
+	service apiv1.SettlementServiceClient
+}
+
+func (c *Client) buildTLSConfig() (*tls.Config, error) {
+	if c.config.Key == nil {
+		return nil, nil
+	}
+	certificate, err := credential.BuildCertificate(c.config.Signer, c.config.Key)
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2"},
+		// There is no certificate authority: checkValidatorKey pins the key instead.
+		InsecureSkipVerify: true,
+	}, err
+}
+
+func (c *Client) newEndpoint(address string, tlsConfig *tls.Config) (*endpoint, error) {
+	scheme, hostPort, hasScheme := strings.Cut(strings.TrimSuffix(address, "/"), "://")
+	if !hasScheme {
+		scheme, hostPort = "", scheme
+	}
+	host, port, err := net.SplitHostPort(hostPort)
+	if err != nil || host == "" || port == "" || hasScheme && scheme != "http" && scheme != "https" {
+		return nil, fmt.Errorf("endpoint %q must be HOST:PORT, optionally after http:// or https://", address)
+	}
+	switch isLoopback := credential.IsLoopbackHost(host); {
+	case isLoopback && scheme != "https":
+		url := "http://" + hostPort
+		return &endpoint{url: url, service: c.newService(url, nil, nil)}, nil
+	case scheme == "http":
+		return nil, fmt.Errorf("endpoint %q is not on loopback, so it requires https://", address)
+	case tlsConfig == nil:
+		return nil, fmt.Errorf("endpoint %q requires TLS, and so a signer and its payment key", address)
+	}
+	url := "https://" + hostPort
+	// Epoch changes prove themselves, so they can come from a server whose key is not yet trusted.
+	unpinnedService := c.newService(url, tlsConfig, func(context.Context, tls.ConnectionState) error { return nil })
+	checkPeer := func(ctx context.Context, state tls.ConnectionState) error {
+		return c.checkValidatorKey(ctx, state, unpinnedService)
+	}
+	return &endpoint{url: url, service: c.newService(url, tlsConfig, checkPeer)}, nil
+}
+
+// checkValidatorKey accepts a server that holds a consensus key. An unknown key may belong to a later
+// epoch, so it first fetches the server's epoch changes.
+func (c *Client) checkValidatorKey(ctx context.Context, state tls.ConnectionState, unpinnedService apiv1.SettlementServiceClient) error {
+	_, key, err := credential.ReadPeer(state)
+	if err != nil || c.config.Verifier.isValidatorKey(key, c.height.Load()) {
+		return err
+	}
+	err = c.fetchEpochChanges(ctx, unpinnedService)
+	if c.config.Verifier.isValidatorKey(key, c.height.Load()) {
+		return nil
+	}
+	if err != nil {
+		return fmt.Errorf("server key %s is not a known consensus key of chain %s: %w", key, c.config.Verifier.chainID, err)
+	}
+	return fmt.Errorf("server key %s is not a consensus key of chain %s", key, c.config.Verifier.chainID)
+}
+
+// newService returns an HTTP/2 client for url: plaintext if tlsConfig is nil.
+func (c *Client) newService(url string, tlsConfig *tls.Config, checkPeer func(context.Context, tls.ConnectionState) error) apiv1.SettlementServiceClient {
+	transport := &http.Transport{
+		Protocols: new(http.Protocols), DisableCompression: true, IdleConnTimeout: time.Minute,
+		HTTP2:       &http.HTTP2Config{SendPingTimeout: keepaliveTimeout, PingTimeout: keepaliveTimeout},
+		DialContext: c.dialConnection,
+	}
+	transport.Protocols.SetUnencryptedHTTP2(tlsConfig == nil)
+	transport.Protocols.SetHTTP2(tlsConfig != nil)
+	transport.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+		defer cancel()
+		connection, err := c.dialConnection(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		tlsConnection := tls.Client(connection, tlsConfig)
+		if err = tlsConnection.HandshakeContext(ctx); err == nil {
+			err = checkPeer(ctx, tlsConnection.ConnectionState())
+		}
+		if err != nil {
+			connection.Close()
+			return nil, err
+		}
+		return tlsConnection, nil
+	}
+	return apiv1.NewSettlementServiceClient(&http.Client{Transport: transport}, url,
+		connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil))
+}
+
+// dialConnection opens a connection that Client.Close closes.
+func (c *Client) dialConnection(ctx context.Context, network, address string) (net.Conn, error) {
+	connection, err := c.config.DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return &ownedConnection{connection, context.AfterFunc(c.ctx, func() { connection.Close() })}, nil
+}
+
+type ownedConnection struct {
+	net.Conn
+	unregister func() bool
+}
+
+func (c *ownedConnection) Close() error {
+	c.unregister()
+	return c.Conn.Close()
+}
+
+// computeBackoff returns the delay after failureCount consecutive failures: 50 ms, doubling up to
+// limit, with up to a quarter removed at random.
+func computeBackoff(failureCount int, limit time.Duration) time.Duration {
+	delay := min(50*time.Millisecond<<min(max(failureCount-1, 0), 16), limit)
+	return delay - rand.N(delay/4)
+}

@@ -1,0 +1,77 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
+)
+
+// Errors to test for with errors.Is.
+var (
+	ErrQueueFull = errors.New("the client has MaxPending operations without a result; retry later")
+	ErrClosed    = errors.New("the client is closed")
+	// ErrPruned means that the data is too old for the validators that were asked.
+	ErrPruned = errors.New("pruned")
+	// ErrAccountNotFound means that an account does not exist at the height of the answer.
+	ErrAccountNotFound = errors.New("account does not exist")
+)
+
+// PendingError means that the outcome is unknown. The operation may have executed, or may still execute.
+type PendingError struct {
+	Key   LookupKey
+	Cause error
+}
+
+func (e *PendingError) Error() string {
+	return fmt.Sprintf("outcome unknown for signer %s, id %q (%v); look it up, submit it again unchanged, or cancel it", e.Key.Signer, e.Key.ID, e.Cause)
+}
+
+func (e *PendingError) Unwrap() error { return e.Cause }
+
+// RefusalError is a validator's statement that it did not act on a request. Unlike a receipt it is
+// not a proof.
+type RefusalError struct {
+	Endpoint  string
+	Code      apiv1.RefusalCode
+	Message   string
+	Retryable bool
+}
+
+func (e *RefusalError) Error() string {
+	return fmt.Sprintf("%s refused the request: %s", e.Endpoint, e.Message)
+}
+
+// Is matches ErrPruned.
+func (e *RefusalError) Is(target error) bool {
+	return target == ErrPruned && e.Code == apiv1.RefusalCode_REFUSAL_CODE_PRUNED
+}
+
+// NotExecutedError reports a committed result with the outcome "refused": this copy of the operation
+// did not execute and consumed no ID. It says nothing about earlier submissions of the operation.
+type NotExecutedError struct {
+	Receipt *Receipt
+}
+
+func (e *NotExecutedError) Error() string {
+	return fmt.Sprintf("block %d refused operation %q without executing it: %s", e.Receipt.Commit.Header.Height, e.Receipt.Operation.ID, e.Receipt.Result.Reason)
+}
+
+func newRefusalError(endpointURL string, refusal *apiv1.Refusal) *RefusalError {
+	return &RefusalError{Endpoint: endpointURL, Code: refusal.GetCode(), Message: refusal.GetMessage(), Retryable: refusal.GetRetryable()}
+}
+
+// convertError returns the refusal that an RPC error carries, or else the error with its endpoint.
+func convertError(endpointURL string, err error) error {
+	if connectError, isConnect := errors.AsType[*connect.Error](err); isConnect {
+		for _, detail := range connectError.Details() {
+			value, _ := detail.Value()
+			if refusal, isRefusal := value.(*apiv1.Refusal); isRefusal {
+				return newRefusalError(endpointURL, refusal)
+			}
+		}
+	}
+	return fmt.Errorf("%s: %w", endpointURL, err)
+}

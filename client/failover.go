@@ -1,0 +1,327 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
+)
+
+const (
+	// initialLatency stands in for the measured latency until the first receipt.
+	initialLatency    = time.Second
+	minSilenceTimeout = 300 * time.Millisecond
+	maxSilenceTimeout = 8 * time.Second
+	maxRetryBackoff   = time.Second
+	// maxSilentProbeBackoff limits how often a validator that answers probes but no submissions can
+	// cost a silence timeout.
+	maxSilentProbeBackoff = 30 * time.Second
+	// probedRouteCount is how many of the most preferred routes are probed after a failure.
+	probedRouteCount = 3
+	// maxProbeLag is how many heights a probe reply may lie below the verified height.
+	maxProbeLag = 2
+	// permanentRefusalLimit is how many validators must refuse a batch for good before it is abandoned.
+	permanentRefusalLimit = 3
+	// windowIncrement is the least growth of the window per result, in operations.
+	windowIncrement = 16
+)
+
+// route is the submitter's view of one endpoint.
+type route struct {
+	*endpoint
+	session *session
+	// isDown excludes the route until a probe succeeds or every route is down.
+	isDown bool
+	// isOnTrial limits a route that was chosen while down to one outstanding batch.
+	isOnTrial    bool
+	failureCount int       // Since its last result.
+	probeAt      time.Time // Zero unless a probe is due.
+	// activeAt is the time of its last result, or of the send that ended its idleness.
+	activeAt           time.Time
+	outstandingBatches int
+}
+
+// failover is the part of the submitter that chooses routes and limits the load on the network.
+type failover struct {
+	routes     []*route
+	trialIndex int
+	// silenceCount counts silence timeouts since the last result. Two in a row suggest that the whole
+	// network is stalled, and then only one batch is kept outstanding.
+	silenceCount int
+	// backoffCount counts pauses since the last result. Nothing is sent before pausedUntil.
+	backoffCount int
+	pausedUntil  time.Time
+	// window bounds outstandingOperations. An overload refusal shrinks it, and results grow it.
+	window                                    int
+	outstandingOperations, outstandingBatches int
+	// The smoothed receipt latency and its mean deviation, as in RFC 6298. Zero before the first sample.
+	latency, latencyDeviation time.Duration
+	lastFailure               error
+	readySignal               chan struct{} // Non-nil while WaitUntilReady waits.
+}
+
+func newFailover(c *Client) failover {
+	f := failover{window: c.config.MaxPending, trialIndex: -1}
+	for _, e := range c.endpoints {
+		f.routes = append(f.routes, &route{endpoint: e})
+	}
+	return f
+}
+
+// selectRoute returns the route for the next batch, or nil if the batch must wait for an event.
+func (s *submitter) selectRoute(now time.Time) *route {
+	if now.Before(s.pausedUntil) {
+		s.scheduleTimer(s.pausedUntil)
+		return nil
+	}
+	index := slices.IndexFunc(s.routes, func(r *route) bool { return !r.isDown && !r.isOnTrial })
+	if index < 0 {
+		index = slices.IndexFunc(s.routes, func(r *route) bool { return !r.isDown })
+	}
+	if index < 0 {
+		s.trialIndex = (s.trialIndex + 1) % len(s.routes)
+		index = s.trialIndex
+		s.routes[index].isDown, s.routes[index].isOnTrial = false, true
+	}
+	r := s.routes[index]
+	if s.outstandingBatches > 0 && (r.isOnTrial || s.silenceCount >= 2 || s.outstandingOperations >= s.window) {
+		return nil
+	}
+	return r
+}
+
+func (s *submitter) getSession(r *route) *session {
+	if r.session == nil {
+		r.session = s.startSession(r)
+	}
+	return r.session
+}
+
+func (s *submitter) assignRoute(sub *submission, r *route, now time.Time) {
+	if r.outstandingBatches == 0 {
+		r.activeAt = now
+		s.scheduleTimer(now.Add(s.getSilenceTimeout()))
+	}
+	sub.route, sub.sentAt = r, now
+	r.outstandingBatches++
+	s.outstandingBatches++
+	s.outstandingOperations += len(sub.operations)
+}
+
+func (s *submitter) releaseRoute(sub *submission) {
+	if sub.route != nil {
+		sub.route.outstandingBatches--
+		s.outstandingBatches--
+		s.outstandingOperations -= len(sub.operations)
+		sub.route = nil
+	}
+}
+
+// getSilenceTimeout returns how long a route may hold a batch without delivering any result.
+func (s *submitter) getSilenceTimeout() time.Duration {
+	timeout := 2 * initialLatency
+	if s.latency > 0 {
+		timeout = max(s.latency*3/2+2*s.latencyDeviation, minSilenceTimeout)
+	}
+	return min(timeout<<min(s.silenceCount, 8), maxSilenceTimeout)
+}
+
+// recordProgress notes that r delivered the result of sub.
+func (s *submitter) recordProgress(r *route, sub *submission, now time.Time) {
+	// A resent batch gives no sample (Karn's rule), unless it stayed on one session: then the network
+	// has become slower, and the estimate must follow.
+	if sample := min(now.Sub(sub.sentAt), maxSilenceTimeout); sub.sendCount == 1 && s.latency == 0 {
+		s.latency, s.latencyDeviation = sample, sample/4
+	} else if sub.sendCount == 1 || len(sub.sessions) > 0 && sub.sessions[0].route == r {
+		s.latencyDeviation += ((sample - s.latency).Abs() - s.latencyDeviation) / 8
+		s.latency += (sample - s.latency) / 8
+	}
+	if !r.isDown {
+		r.isOnTrial, r.failureCount = false, 0
+	}
+	r.activeAt, s.silenceCount, s.backoffCount, s.lastFailure = now, 0, 0, nil
+	s.window = min(s.window+windowIncrement+len(sub.operations)/8, s.client.config.MaxPending)
+}
+
+// checkRoutes sends the probes that are due, and fails the routes that are silent or that hold a
+// batch past its deadline while they answer others.
+func (s *submitter) checkRoutes(now time.Time) {
+	for _, r := range s.routes {
+		if r.outstandingBatches > 0 {
+			if timeout := s.getSilenceTimeout(); now.Sub(r.activeAt) >= timeout {
+				s.silenceCount++
+				s.failRoute(r, fmt.Errorf("%s delivered no result for %s", r.url, timeout.Round(time.Millisecond)), maxSilentProbeBackoff)
+			} else {
+				s.scheduleTimer(r.activeAt.Add(timeout))
+			}
+		}
+		if now.Before(r.probeAt) {
+			s.scheduleTimer(r.probeAt)
+		} else if !r.probeAt.IsZero() {
+			s.sendProbe(r)
+		}
+	}
+	if front := s.submissions.Front(); front != nil {
+		if oldest := front.Value.(*submission); oldest.route != nil && now.Sub(oldest.sentAt) > s.client.config.BatchLifetime/2 {
+			s.failRoute(oldest.route, fmt.Errorf("%s has not answered one batch for %s", oldest.route.url, now.Sub(oldest.sentAt).Round(time.Second)), maxSilentProbeBackoff)
+		}
+	}
+}
+
+// failRoute marks r down and queues its outstanding submissions, oldest first, for another route. A
+// result that r still delivers is accepted.
+func (s *submitter) failRoute(r *route, cause error, maxProbeBackoff time.Duration) {
+	s.lastFailure = cause
+	r.isDown = true
+	r.failureCount++
+	if index := slices.Index(s.routes, r); index < probedRouteCount || s.readySignal != nil {
+		r.probeAt = time.Now().Add(computeBackoff(r.failureCount, maxProbeBackoff))
+		s.scheduleTimer(r.probeAt)
+	}
+	if r.outstandingBatches == 0 {
+		return
+	}
+	var moved []*submission
+	for element := s.submissions.Front(); element != nil; element = element.Next() {
+		if sub := element.Value.(*submission); sub.route == r {
+			s.releaseRoute(sub)
+			moved = append(moved, sub)
+		}
+	}
+	s.unsent = append(moved, s.unsent...)
+	if !slices.ContainsFunc(s.routes, func(r *route) bool { return !r.isDown }) {
+		s.pauseSending()
+	}
+}
+
+func (s *submitter) pauseSending() {
+	if now := time.Now(); !now.Before(s.pausedUntil) {
+		s.backoffCount++
+		s.pausedUntil = now.Add(computeBackoff(s.backoffCount, maxRetryBackoff))
+	}
+}
+
+// delaySubmission queues sub to be sent again after a pause.
+func (s *submitter) delaySubmission(sub *submission, cause error) {
+	s.lastFailure = cause
+	if sub.route != nil {
+		s.releaseRoute(sub)
+		index := slices.IndexFunc(s.unsent, func(other *submission) bool { return other.openedAt.After(sub.openedAt) })
+		if index < 0 {
+			index = len(s.unsent)
+		}
+		s.unsent = slices.Insert(s.unsent, index, sub)
+	}
+	s.pauseSending()
+}
+
+func (s *submitter) handleSessionEnd(ss *session, cause error) {
+	s.mutex.Lock()
+	defer s.advanceAndUnlock()
+	if ss.route.session = nil; s.isClosed {
+		return
+	}
+	s.failRoute(ss.route, cause, maxRetryBackoff)
+	if next := slices.IndexFunc(s.routes, func(r *route) bool { return !r.isDown }); s.readySignal != nil && next >= 0 {
+		s.sendProbe(s.routes[next])
+	}
+}
+
+func (s *submitter) handleRefusal(ss *session, batchID []byte, refusal *RefusalError) {
+	s.mutex.Lock()
+	defer s.advanceAndUnlock()
+	sub := s.findSubmission(batchID)
+	if sub == nil || sub.getBatch().ID != Hash(batchID) || !slices.Contains(sub.sessions, ss) {
+		return
+	}
+	sub.sessions = slices.DeleteFunc(sub.sessions, func(other *session) bool { return other == ss })
+	// These three are also sent for a batch that the validator had accepted, so it may have executed.
+	switch refusal.Code {
+	case apiv1.RefusalCode_REFUSAL_CODE_EXPIRED, apiv1.RefusalCode_REFUSAL_CODE_PRUNED, apiv1.RefusalCode_REFUSAL_CODE_INTERNAL:
+		sub.isExpired = true
+	default:
+		sub.refusalCount++
+	}
+	switch {
+	case sub.route != ss.route: // The submission has moved on.
+	case sub.isExpired:
+		s.delaySubmission(sub, refusal)
+	case refusal.Code == apiv1.RefusalCode_REFUSAL_CODE_OVERLOADED:
+		s.delaySubmission(sub, refusal)
+		s.window = max(min(s.window, s.outstandingOperations), 1)
+	case refusal.Retryable:
+		s.failRoute(ss.route, refusal, maxRetryBackoff)
+	default:
+		s.handlePermanentRefusal(sub, refusal)
+	}
+}
+
+// handlePermanentRefusal asks further validators, since one may be misconfigured or faulty.
+func (s *submitter) handlePermanentRefusal(sub *submission, refusal *RefusalError) {
+	sub.permanentRefusalCount++
+	switch {
+	case sub.permanentRefusalCount < min(permanentRefusalLimit, len(s.routes)):
+		s.failRoute(sub.route, refusal, maxSilentProbeBackoff)
+	case sub.refusalCount < sub.sendCount:
+		s.finishPending(sub, errors.New(refusal.Error()+"; an earlier copy was not refused"))
+	default:
+		s.finishSubmission(sub, func(int) (*Receipt, error) { return nil, refusal })
+	}
+}
+
+// sendProbe asks r to reply once it is ready and level. No operation waits for the reply.
+func (s *submitter) sendProbe(r *route) {
+	r.probeAt = time.Time{}
+	s.getSession(r).sendRequest(&apiv1.SubmitStreamRequest{MinHeight: s.client.height.Load()})
+}
+
+func (s *submitter) handleProbeReply(ss *session, height uint64) {
+	s.mutex.Lock()
+	defer s.advanceAndUnlock()
+	if s.isClosed {
+		return
+	}
+	if height+maxProbeLag < s.client.height.Load() {
+		s.sendProbe(ss.route)
+		return
+	}
+	// The validator has just committed a block, so the network is not stalled.
+	ss.route.isDown, ss.route.isOnTrial, s.silenceCount = false, false, min(s.silenceCount, 1)
+	if s.readySignal != nil {
+		close(s.readySignal)
+		s.readySignal = nil
+	}
+}
+
+func (s *submitter) getReadySignal() <-chan struct{} {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.readySignal == nil {
+		s.readySignal = make(chan struct{})
+	}
+	s.sendProbe(s.routes[max(slices.IndexFunc(s.routes, func(r *route) bool { return !r.isDown }), 0)])
+	return s.readySignal
+}
+
+func (s *submitter) getLastFailure() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.lastFailure
+}
+
+// listEndpoints returns the endpoints in order of preference, those that are down last.
+func (s *submitter) listEndpoints() []*endpoint {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	endpoints := make([]*endpoint, 0, len(s.routes))
+	for _, isDown := range []bool{false, true} {
+		for _, r := range s.routes {
+			if r.isDown == isDown {
+				endpoints = append(endpoints, r.endpoint)
+			}
+		}
+	}
+	return endpoints
+}

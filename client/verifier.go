@@ -1,0 +1,151 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/wickerline/wickerline/internal/chain"
+)
+
+// signatureCacheBallots is the number of recent ballots whose valid signatures are remembered.
+const signatureCacheBallots = 256
+
+// Verifier holds the root of trust and the epochs that follow from it, and verifies commits and
+// receipts without network access. It is safe for concurrent use. Clients that share one check each
+// precommit signature once, even if their certificates for a block differ.
+type Verifier struct {
+	chainID    Hash
+	signatures chain.Ed25519Verifier
+
+	mutex   sync.Mutex
+	history *chain.EpochHistory
+	changes []EpochChange
+	ballots map[chain.Ballot]*signatureCache
+	// ballotRing holds the keys of ballots, for eviction in insertion order.
+	ballotRing  [signatureCacheBallots]chain.Ballot
+	ballotCount int
+}
+
+// NewVerifier returns a Verifier that trusts genesis.
+func NewVerifier(genesis *Genesis) (*Verifier, error) {
+	epoch, err := genesis.BuildEpoch()
+	if err != nil {
+		return nil, fmt.Errorf("invalid genesis: %w", err)
+	}
+	return NewCheckpointVerifier(genesis.ComputeChainID(), epoch), nil
+}
+
+// NewCheckpointVerifier returns a Verifier that trusts epoch, and so verifies no earlier block.
+func NewCheckpointVerifier(chainID Hash, epoch *Epoch) *Verifier {
+	return &Verifier{chainID: chainID, history: chain.NewEpochHistory(chainID, epoch), ballots: map[chain.Ballot]*signatureCache{}}
+}
+
+// GetChainID returns the ID of the chain that v trusts.
+func (v *Verifier) GetChainID() Hash { return v.chainID }
+
+// GetLatestEpoch returns the last verified epoch.
+func (v *Verifier) GetLatestEpoch() *Epoch {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.history.GetLatest()
+}
+
+// AddEpochChange verifies and adopts the next epoch. It ignores an epoch that is not after the latest.
+func (v *Verifier) AddEpochChange(change EpochChange) error {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if change.Epoch.Number <= v.history.GetLatest().Number {
+		return nil
+	}
+	if err := v.history.Append(change, &v.signatures); err != nil {
+		return err
+	}
+	v.changes = append(v.changes, change)
+	return nil
+}
+
+// ListEpochChanges returns the changes that lead from the root of trust to the epoch of height.
+func (v *Verifier) ListEpochChanges(height uint64) []EpochChange {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(v.changes), func(change EpochChange) bool { return change.Epoch.StartHeight > height })
+}
+
+// VerifyCommit checks that more than two thirds of stake precommitted the header.
+func (v *Verifier) VerifyCommit(commit Commit) error {
+	v.mutex.Lock()
+	epoch, err := v.history.FindEpoch(commit.Header)
+	cache := v.getSignatureCache(commit.Certificate.Ballot)
+	v.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	return commit.Verify(v.chainID, epoch, cache)
+}
+
+// VerifyReceipt checks that receipt's result is part of a committed block.
+func (v *Verifier) VerifyReceipt(receipt *Receipt) error {
+	if receipt.Commit.Header == nil || receipt.Commit.Certificate == nil {
+		return errors.New("receipt has no commit")
+	}
+	if err := receipt.VerifyInclusion(); err != nil {
+		return err
+	}
+	return v.VerifyCommit(receipt.Commit)
+}
+
+// isValidatorKey reports whether key is a consensus key at height or in the latest epoch, which may
+// not have started yet.
+func (v *Verifier) isValidatorKey(key PublicKey, height uint64) bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	latest := v.history.GetLatest()
+	if count := len(v.changes); count > 0 {
+		height = max(height, v.changes[count-1].Commit.Header.Height)
+	}
+	return slices.ContainsFunc([]*Epoch{latest, v.history.GetAt(height)}, func(epoch *Epoch) bool {
+		return epoch != nil && slices.ContainsFunc(epoch.Validators, func(validator chain.Validator) bool { return validator.ConsensusKey == key })
+	})
+}
+
+func (v *Verifier) getSignatureCache(ballot chain.Ballot) *signatureCache {
+	cache := v.ballots[ballot]
+	if cache == nil {
+		slot := &v.ballotRing[v.ballotCount%len(v.ballotRing)]
+		delete(v.ballots, *slot)
+		cache = &signatureCache{verifier: &v.signatures, valid: map[PublicKey]chain.Signature{}}
+		v.ballots[ballot], *slot = cache, ballot
+		v.ballotCount++
+	}
+	return cache
+}
+
+// signatureCache is a chain.Verifier for the votes of one ballot, which all sign the same message.
+// Its mutex makes concurrent callers wait for the first and then reuse its work.
+type signatureCache struct {
+	verifier chain.Verifier
+	mutex    sync.Mutex
+	valid    map[PublicKey]chain.Signature
+}
+
+func (c *signatureCache) VerifyEach(checks []chain.SignatureCheck) []bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	validity := make([]bool, len(checks))
+	var newChecks []chain.SignatureCheck
+	var newIndexes []int
+	for index := range checks {
+		signature, found := c.valid[checks[index].Key]
+		if validity[index] = found && signature == checks[index].Signature; !validity[index] {
+			newChecks, newIndexes = append(newChecks, checks[index]), append(newIndexes, index)
+		}
+	}
+	for index, isValid := range c.verifier.VerifyEach(newChecks) {
+		if validity[newIndexes[index]] = isValid; isValid {
+			c.valid[newChecks[index].Key] = newChecks[index].Signature
+		}
+	}
+	return validity
+}

@@ -1,0 +1,9 @@
+# Regenerate in this directory with `buf generate`; docs/api.md lists the tool versions.
+version: v2
+plugins:
+  - local: protoc-gen-go
+    out: .
+    opt: paths=source_relative
+  - local: protoc-gen-connect-go
+    out: .
+    opt: [paths=source_relative, package_suffix, simple]
