@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // ErrMalformed is wrapped by every decoding error.
@@ -16,6 +17,9 @@ var ErrMalformed = errors.New("malformed encoding")
 type Writer struct {
 	Buffer []byte
 }
+
+// Grow reserves space for byteCount more bytes.
+func (w *Writer) Grow(byteCount int) { w.Buffer = slices.Grow(w.Buffer, byteCount) }
 
 // PutUint8 appends one byte.
 func (w *Writer) PutUint8(value uint8) { w.Buffer = append(w.Buffer, value) }

@@ -1,0 +1,116 @@
+// Package wire encodes the messages between validators. A frame holds the format version, the
+// sender's committed height, and any number of messages, so that several can share one packet.
+package wire
+
+import (
+	"github.com/wickerline/wickerline/internal/codec"
+)
+
+const (
+	// Version is the first byte of every frame.
+	Version = 1
+	// HeaderBytes is the size of a frame without messages.
+	HeaderBytes = 9
+	// MaxFrameMessages bounds the work that one frame can cause.
+	MaxFrameMessages = 1024
+)
+
+// Type is the first byte of a message.
+type Type uint8
+
+// The message types.
+const (
+	TypeProposal Type = iota + 1
+	TypeVotes
+	TypeBatches
+	TypeRelayed
+	TypeVoters
+	TypeEvidence
+	TypeStalled
+	TypeFetch
+	TypeManifest
+	TypeProbe
+	TypeSyncRequest
+	TypeSyncResponse
+	TypeRejoinRequest
+	TypeRejoinAnswer
+)
+
+// Message is one element of a frame.
+type Message interface {
+	GetType() Type
+	codec.Encoder
+}
+
+// readers holds the decoder of each Type; every message file registers its own.
+var readers = map[Type]func(*codec.Reader) Message{}
+
+func register[M Message](messageType Type, read func(*codec.Reader) M) {
+	readers[messageType] = func(r *codec.Reader) Message { return read(r) }
+}
+
+// Frame is a decoded frame. Its messages alias the frame's bytes.
+type Frame struct {
+	SenderHeight uint64
+	Messages     []Message
+}
+
+// EncodeMessage returns the bytes that message occupies in a frame.
+func EncodeMessage(message Message) []byte {
+	w := &codec.Writer{Buffer: make([]byte, 0, 256)}
+	putMessage(w, message)
+	return w.Buffer
+}
+
+func putMessage(w *codec.Writer, message Message) {
+	w.PutUint8(uint8(message.GetType()))
+	message.EncodeTo(w)
+}
+
+// JoinFrame returns a frame of messages that EncodeMessage has encoded.
+func JoinFrame(senderHeight uint64, messages ...[]byte) []byte {
+	size := HeaderBytes
+	for _, message := range messages {
+		size += len(message)
+	}
+	w := codec.Writer{Buffer: make([]byte, 0, size)}
+	w.PutUint8(Version)
+	w.PutUint64(senderHeight)
+	for _, message := range messages {
+		w.PutFixed(message)
+	}
+	return w.Buffer
+}
+
+// EncodeFrame returns a frame of messages.
+func EncodeFrame(senderHeight uint64, messages ...Message) []byte {
+	w := &codec.Writer{Buffer: JoinFrame(senderHeight)}
+	for _, message := range messages {
+		putMessage(w, message)
+	}
+	return w.Buffer
+}
+
+// DecodeFrame decodes a frame and checks the form of its messages, but no signature.
+func DecodeFrame(data []byte) (Frame, error) {
+	return codec.Decode(data, func(r *codec.Reader) Frame {
+		r.ReadVersion("frame", Version)
+		frame := Frame{SenderHeight: r.ReadUint64()}
+		for r.Remaining() > 0 && r.Err() == nil {
+			if len(frame.Messages) == MaxFrameMessages {
+				r.Fail("frame has more than %d messages", MaxFrameMessages)
+			}
+			frame.Messages = append(frame.Messages, readMessage(r, Type(r.ReadUint8())))
+		}
+		return frame
+	})
+}
+
+func readMessage(r *codec.Reader, messageType Type) Message {
+	read := readers[messageType]
+	if read == nil {
+		r.Fail("message type %d is unknown", messageType)
+		return nil
+	}
+	return read(r)
+}
