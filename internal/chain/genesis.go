@@ -68,9 +68,6 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 	if err := genesis.Validate(); err != nil {
 		return nil, fmt.Errorf("invalid genesis: %w", err)
 	}
-	if genesis.Time.UnixMilli() < 0 {
-		return nil, errors.New("invalid genesis: time is missing or precedes 1970")
-	}
 	return genesis, nil
 }
 

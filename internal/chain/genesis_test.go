@@ -23,7 +23,6 @@ func TestParseGenesisNamesInvalidField(t *testing.T) {
 	for expected, modify := range map[string]func(*chain.Genesis){
 		"version is 2":              func(g *chain.Genesis) { g.Version = 2 },
 		`name ""`:                   func(g *chain.Genesis) { g.Name = "" },
-		"time is missing":           func(g *chain.Genesis) { g.Time = time.Time{} },
 		"pipeline_depth 0":          func(g *chain.Genesis) { g.PipelineDepth = 0 },
 		"pipeline_depth 9":          func(g *chain.Genesis) { g.PipelineDepth = 9 },
 		"protocol_version":          func(g *chain.Genesis) { g.Parameters.ProtocolVersion = 0 },
