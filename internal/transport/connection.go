@@ -1,0 +1,161 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	handshakeTimeout = 12 * time.Second
+	// maxHandshakeBytes bounds what an unauthenticated connection can make this process read.
+	maxHandshakeBytes = 16 << 10
+	frameHeaderBytes  = 4
+	tlsRecordBytes    = 16 << 10
+)
+
+// connection is an authenticated TLS connection.
+type connection struct {
+	socket *socket
+	tls    *tls.Conn
+	peer   *peer
+	remote *identity
+}
+
+// socket is the TCP connection under TLS. After the handshake it collects the records that TLS
+// writes, so that the sender decides when to write them and TLS itself never blocks.
+type socket struct {
+	*net.TCPConn
+	raw syscall.RawConn
+	// isEstablished is set once, before the connection is shared between goroutines.
+	isEstablished      bool
+	handshakeByteCount int
+
+	mutex      sync.Mutex
+	ciphertext *[]byte // Non-nil during connection.encrypt.
+}
+
+func (s *socket) Read(data []byte) (int, error) {
+	if s.isEstablished {
+		return s.TCPConn.Read(data)
+	}
+	if s.handshakeByteCount > maxHandshakeBytes {
+		return 0, fmt.Errorf("handshake exceeds %d bytes", maxHandshakeBytes)
+	}
+	count, err := s.TCPConn.Read(data)
+	s.handshakeByteCount += count
+	return count, err
+}
+
+func (s *socket) Write(data []byte) (int, error) {
+	if !s.isEstablished {
+		return s.TCPConn.Write(data)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.ciphertext == nil {
+		return 0, errors.New("TLS alerts and key updates are not sent after the handshake")
+	}
+	*s.ciphertext = append(*s.ciphertext, data...)
+	return len(data), nil
+}
+
+func (s *socket) setCiphertext(ciphertext *[]byte) {
+	s.mutex.Lock()
+	s.ciphertext = ciphertext
+	s.mutex.Unlock()
+}
+
+// writeAvailable writes as much of data as the kernel accepts without blocking. An error counts as
+// nothing written; the blocking write that follows reports it.
+func (s *socket) writeAvailable(data []byte) (count int) {
+	_ = s.raw.Write(func(descriptor uintptr) bool {
+		count, _ = syscall.Write(int(descriptor), data)
+		return true
+	})
+	return max(count, 0)
+}
+
+// openConnection runs the TLS handshake and leaves the handshake's deadline set on tcp. It is the
+// client if expectedPeer is not nil.
+func (m *Mesh) openConnection(ctx context.Context, tcp *net.TCPConn, expectedPeer *peer) (*connection, error) {
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	_ = tcp.SetDeadline(time.Now().Add(handshakeTimeout))
+	c := &connection{socket: &socket{TCPConn: tcp, raw: raw}}
+	config := &tls.Config{
+		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{m.certificate},
+		// The hybrid post-quantum exchange would double the size of a handshake.
+		CurvePreferences:       []tls.CurveID{tls.X25519},
+		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
+		// There is no certificate authority; VerifyConnection checks against the validator set.
+		ClientAuth: tls.RequireAnyClientCert, InsecureSkipVerify: true,
+		VerifyConnection: func(state tls.ConnectionState) (err error) {
+			c.peer, c.remote, err = m.authenticate(state.PeerCertificates[0])
+			if err == nil && expectedPeer != nil && c.peer != expectedPeer {
+				return fmt.Errorf("address belongs to %s; expected %s", c.peer.name, expectedPeer.name)
+			}
+			return err
+		},
+	}
+	if expectedPeer != nil {
+		c.tls = tls.Client(c.socket, config)
+	} else {
+		c.tls = tls.Server(c.socket, config)
+	}
+	return c, c.tls.HandshakeContext(ctx)
+}
+
+// finishHandshake switches the connection to frames.
+func (c *connection) finishHandshake(lane Lane) {
+	c.socket.isEstablished = true
+	_ = c.socket.SetDeadline(time.Time{})
+	tuneSocket(c.socket, lane)
+}
+
+var recordPool = sync.Pool{New: func() any { return new([tlsRecordBytes]byte) }}
+
+// encrypt appends the records for frame[start:end] to ciphertext, with the frame's header if start is 0.
+func (c *connection) encrypt(ciphertext *[]byte, frame []byte, start, end int) (err error) {
+	c.socket.setCiphertext(ciphertext)
+	defer c.socket.setCiphertext(nil)
+	if start == 0 {
+		record := recordPool.Get().(*[tlsRecordBytes]byte)
+		binary.BigEndian.PutUint32(record[:], uint32(len(frame)))
+		start = copy(record[frameHeaderBytes:], frame[:end])
+		_, err = c.tls.Write(record[:frameHeaderBytes+start])
+		recordPool.Put(record)
+	}
+	if err == nil && start < end {
+		_, err = c.tls.Write(frame[start:end])
+	}
+	return err
+}
+
+// readFrames passes each frame of stream to deliver, until an error.
+func readFrames(stream io.Reader, deliver func([]byte)) error {
+	header := make([]byte, frameHeaderBytes)
+	for {
+		if _, err := io.ReadFull(stream, header); err != nil {
+			return err
+		}
+		length := binary.BigEndian.Uint32(header)
+		if length > MaxFrameBytes {
+			return fmt.Errorf("frame has %d bytes; the limit is %d", length, MaxFrameBytes)
+		}
+		frame := make([]byte, length)
+		if _, err := io.ReadFull(stream, frame); err != nil {
+			return err
+		}
+		deliver(frame)
+	}
+}

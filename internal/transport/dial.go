@@ -1,0 +1,186 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	connectTimeout = 4 * time.Second
+	minBackoff     = 100 * time.Millisecond
+	maxBackoff     = 2 * time.Second
+	// arbiterHeadStart delays the other side's first dial after a loss, so that one handshake is usual.
+	arbiterHeadStart = time.Second
+	// stableSessionAge is how long a session must last to reset the backoff.
+	stableSessionAge = 5 * time.Second
+	// congestedRoundTrip exceeds the round trip of any healthy terrestrial path.
+	congestedRoundTrip = 600 * time.Millisecond
+)
+
+var errCongested = errors.New("link to the site is congested and another handshake is in progress")
+
+// dialGate keeps redials from filling a congested link: while the last TCP handshake with a site was
+// slow, one dial to that site runs at a time.
+type dialGate struct {
+	mutex       sync.Mutex
+	isCongested bool
+	holder      *peer
+}
+
+// tryEnter reports whether p may dial now. A positive roundTrip is a new measurement.
+func (g *dialGate) tryEnter(p *peer, roundTrip time.Duration) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if roundTrip > 0 {
+		g.isCongested = roundTrip > congestedRoundTrip
+	}
+	if g.isCongested && g.holder == nil {
+		g.holder = p
+	}
+	return !g.isCongested || g.holder == p
+}
+
+func (g *dialGate) leave(p *peer) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.holder == p {
+		g.holder = nil
+	}
+}
+
+// dialForever dials whenever the peer has no session, until the peer is removed.
+func (p *peer) dialForever() {
+	var delay time.Duration
+	backoff, loggedLevel := minBackoff, slog.LevelDebug
+	for attempt := 0; p.ctx.Err() == nil; {
+		current, changed := p.watchSession()
+		if current != nil {
+			if p.waitForEnd(current) > stableSessionAge {
+				backoff, loggedLevel, attempt = minBackoff, slog.LevelDebug, 0
+			}
+			if delay = backoff; !p.isArbiter() {
+				delay += arbiterHeadStart
+			}
+			continue
+		}
+		select {
+		case <-p.ctx.Done():
+			return
+		case <-changed:
+			delay = 0
+			continue
+		case <-time.After(delay/2 + rand.N(delay/2+1)):
+		}
+		// A failure is logged once per outage, and again only if a more severe one follows.
+		if err := p.dialSession(attempt); getFailureLevel(err) > loggedLevel && p.ctx.Err() == nil {
+			loggedLevel = getFailureLevel(err)
+			p.mesh.config.Logger.Log(p.ctx, loggedLevel, "cannot connect to peer", "peer", p.name, "error", err)
+		}
+		delay, backoff, attempt = backoff, min(2*backoff, maxBackoff), attempt+1
+	}
+}
+
+// waitForEnd returns how long it waited for current to stop being the peer's session.
+func (p *peer) waitForEnd(current *session) time.Duration {
+	start := time.Now()
+	for latest, changed := p.watchSession(); latest == current && p.ctx.Err() == nil; latest, changed = p.watchSession() {
+		select {
+		case <-changed:
+		case <-p.ctx.Done():
+		}
+	}
+	return time.Since(start)
+}
+
+// dialSession opens both lanes. The dialer of the consensus lane also dials the bulk lane, since its
+// direction is known to work.
+func (p *peer) dialSession(attempt int) error {
+	record := p.getRecord()
+	if len(record.addresses) == 0 {
+		return nil // The peer was just removed.
+	}
+	if !record.gate.tryEnter(p, 0) {
+		return errCongested
+	}
+	defer record.gate.leave(p)
+	var opened *session
+	var resolvedAddress string
+	err := p.dialLane(record.addresses[attempt%len(record.addresses)], LaneConsensus, record.gate, func(c *connection) (err error) {
+		resolvedAddress = c.socket.RemoteAddr().String()
+		opened, err = c.greetAsDialer()
+		return err
+	})
+	// The session depends on its bulk lane, so a lost packet or a slow link gets a second attempt.
+	for bulkAttempt := 0; opened != nil && opened.ctx.Err() == nil; bulkAttempt++ {
+		err = p.dialLane(resolvedAddress, LaneBulk, record.gate, func(c *connection) error {
+			if err := c.writeGreeting(greeting{greetingBulk, opened.id}); err != nil {
+				return err
+			}
+			return opened.attachBulk(c)
+		})
+		if err == nil {
+			break
+		} else if bulkAttempt > 0 {
+			opened.startDraining(fmt.Errorf("dial the bulk lane: %w", err))
+			break
+		}
+	}
+	return err
+}
+
+// dialLane connects to address, which it resolves anew, and passes the connection to greet.
+func (p *peer) dialLane(address string, lane Lane, gate *dialGate, greet func(*connection) error) (err error) {
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1, Control: buildSocketControl(lane)}
+	dialed, err := dialer.DialContext(p.ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	tcp := dialed.(*net.TCPConn)
+	defer context.AfterFunc(p.ctx, func() { _ = tcp.Close() })()
+	defer func() {
+		if err != nil {
+			_ = tcp.Close()
+		}
+	}()
+	if lane == LaneConsensus {
+		if !gate.tryEnter(p, getRoundTrip(tcp)) {
+			return errCongested
+		} else if p.session.Load() != nil {
+			return errRedundant
+		}
+	}
+	c, err := p.mesh.openConnection(p.ctx, tcp, p)
+	if err != nil {
+		return fmt.Errorf("handshake with %s: %w", address, err)
+	}
+	return greet(c)
+}
+
+func nameFailedPeer(p *peer, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", p.name, err)
+}
+
+// getFailureLevel ranks the outcome of a handshake for the log.
+func getFailureLevel(err error) slog.Level {
+	switch {
+	case err == nil || errors.Is(err, errRedundant) || errors.Is(err, errCongested) || errors.Is(err, io.EOF):
+		return slog.LevelDebug
+	case errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET):
+		return slog.LevelInfo
+	case errors.Is(err, errDuplicateInstance) || errors.Is(err, errRefusedAsDuplicate):
+		return slog.LevelError
+	default:
+		return slog.LevelWarn
+	}
+}
