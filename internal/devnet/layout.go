@@ -49,6 +49,7 @@ func (m *Member) GetPaymentKeyPath() string { return filepath.Join(m.Directory, 
 type manifest struct {
 	Version     int       `json:"version"`
 	IsEmulated  bool      `json:"emulated"`
+	HasHosts    bool      `json:"hosts"`
 	TopologyCSV string    `json:"topology,omitempty"`
 	Members     []*Member `json:"members"`
 }
@@ -61,6 +62,8 @@ type Layout struct {
 	// Topology may be nil. IsEmulated says whether the sites are namespaces on this machine.
 	Topology   *wan.Topology
 	IsEmulated bool
+	// HasHosts says that the addresses came from Options.Hosts.
+	HasHosts bool
 	// Members holds the validators of the genesis file, in its order, and then the candidates.
 	Members   []*Member
 	IssuerKey *chain.PrivateKey
@@ -90,18 +93,18 @@ func generateLayout(directory string, options Options, reservation *portReservat
 	}
 
 	// Everything is built and validated in memory first, so that bad options leave no files.
-	contents := manifest{Version: manifestVersion, IsEmulated: options.isEmulated(), Members: make([]*Member, options.countHomes())}
+	contents := manifest{Version: manifestVersion, IsEmulated: options.isEmulated(), HasHosts: len(options.Hosts) > 0, Members: make([]*Member, options.countHomes())}
 	configs, consensusKeys := make([]home.Config, options.countHomes()), make([]*chain.PrivateKey, options.countHomes())
 	for index := range contents.Members {
 		if contents.Members[index], configs[index], err = options.buildMember(index, ports[index*portsPerValidator:]); err != nil {
 			return nil, err
 		}
-		contents.Members[index].PaymentKey, consensusKeys[index] = chain.GeneratePrivateKey(), chain.GeneratePrivateKey()
+		consensusKeys[index] = options.deriveKey(GetFirmName(index), "consensus")
 	}
 	if options.Topology != nil {
 		contents.TopologyCSV = string(options.Topology.Source)
 	}
-	issuerKey := chain.GeneratePrivateKey()
+	issuerKey := options.deriveKey(IssuerName, "payment")
 	genesis := buildGenesis(options, contents.Members, consensusKeys, issuerKey)
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return nil, err
@@ -131,7 +134,7 @@ func buildGenesis(options Options, members []*Member, consensusKeys []*chain.Pri
 		issuer.Currencies = append(issuer.Currencies, currency.Code)
 	}
 	genesis := &chain.Genesis{
-		Version: chain.FormatVersion, Name: "devnet", Time: time.Now().UTC().Truncate(time.Second),
+		Version: chain.FormatVersion, Name: "devnet", Time: options.GenesisTime.UTC(),
 		PipelineDepth: options.PipelineDepth, Parameters: options.Parameters,
 		Currencies: options.Currencies, Issuers: []chain.Issuer{issuer}, Accounts: options.Accounts,
 	}
@@ -161,7 +164,7 @@ func LoadLayout(directory string) (*Layout, error) {
 	if err != nil {
 		return nil, err
 	}
-	layout := &Layout{Directory: directory, IsEmulated: contents.IsEmulated, Members: contents.Members}
+	layout := &Layout{Directory: directory, IsEmulated: contents.IsEmulated, HasHosts: contents.HasHosts, Members: contents.Members}
 	if contents.TopologyCSV != "" || contents.IsEmulated {
 		if layout.Topology, err = wan.ParseTopology([]byte(contents.TopologyCSV)); err != nil {
 			return nil, fmt.Errorf("topology in %s: %w", manifestFileName, err)

@@ -48,13 +48,17 @@ func Create(directory, binaryPath string, options Options) (*Network, error) {
 }
 
 // Open prepares an existing network: it reserves the ports and creates the sites. It starts no validator.
+// For a network on separate machines, start only the validators whose host is this machine.
 func Open(directory, binaryPath string) (*Network, error) {
 	layout, err := LoadLayout(directory)
 	if err != nil {
 		return nil, err
 	}
 	n := &Network{Layout: layout, reservation: new(portReservation)}
-	if err = n.reserveMemberPorts(); err == nil && layout.IsEmulated {
+	if !layout.HasHosts {
+		err = n.reserveMemberPorts()
+	}
+	if err == nil && layout.IsEmulated {
 		n.emulator, err = wan.Start(layout.Topology)
 	}
 	return n.finishOpening(binaryPath, err)
@@ -64,8 +68,8 @@ func (n *Network) reserveMemberPorts() error {
 	for _, member := range n.Members {
 		for _, address := range []string{member.PeerAddress, member.APIAddress, member.AdminAddress} {
 			parsed, err := netip.ParseAddrPort(address)
-			if err != nil || !n.IsEmulated && !parsed.Addr().IsLoopback() {
-				return fmt.Errorf("%s has the address %s on another machine; start it there with `wickerline node`", member.Name, address)
+			if err != nil {
+				return fmt.Errorf("address of %s: %w", member.Name, err)
 			}
 			if err := n.reservation.reservePort(int(parsed.Port())); err != nil {
 				return fmt.Errorf("open network %s: %w", n.Directory, err)
@@ -171,6 +175,14 @@ func (n *Network) ListCrashes() []error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	return slices.Clone(n.crashes)
+}
+
+// TakeCrashes is ListCrashes, and also empties the list.
+func (n *Network) TakeCrashes() (crashes []error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	crashes, n.crashes = n.crashes, nil
+	return crashes
 }
 
 func (n *Network) recordCrash(crash error) {

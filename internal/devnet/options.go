@@ -3,10 +3,12 @@ package devnet
 
 import (
 	"cmp"
+	"crypto/rand"
 	"fmt"
 	"net"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/wickerline/wickerline/internal/chain"
 	"github.com/wickerline/wickerline/internal/home"
@@ -44,6 +46,10 @@ type Options struct {
 	Hosts []string
 	// FirstPort is the lowest port to use. The default is a random port, or DefaultFirstPort with Hosts.
 	FirstPort int
+	// KeySeed derives all keys, so that with GenesisTime and Hosts several machines generate the same
+	// network. Whoever knows it holds every key. The default is random.
+	KeySeed     string
+	GenesisTime time.Time // The default is the current time.
 
 	// Currencies defaults to EUR, USD and JPY. A currency that only Accounts names gets 2 decimals.
 	Currencies []chain.Currency
@@ -82,12 +88,17 @@ func (o Options) applyDefaults() (Options, error) {
 			o.Currencies = append(slices.Clip(o.Currencies), chain.Currency{Code: account.Currency, Decimals: 2})
 		}
 	}
+	o.KeySeed, o.GenesisTime = cmp.Or(o.KeySeed, rand.Text()), cmp.Or(o.GenesisTime, time.Now().Truncate(time.Second))
 	o.Parameters = cmp.Or(o.Parameters, chain.GetDefaultParameters())
 	o.PipelineDepth = cmp.Or(o.PipelineDepth, chain.DefaultPipelineDepth)
 	return o, nil
 }
 
 func (o Options) countHomes() int { return o.ValidatorCount + o.CandidateCount }
+
+func (o Options) deriveKey(signer, role string) *chain.PrivateKey {
+	return chain.NewPrivateKey(chain.ComputeHash("wickerline/devnet-key\x00", []byte(signer+"/"+role+"/"+o.KeySeed)))
+}
 
 func (o Options) isEmulated() bool { return o.Topology != nil && len(o.Hosts) == 0 }
 
@@ -120,6 +131,7 @@ func (o Options) listHostPorts() (ports []int) {
 // buildMember returns the addresses and the configuration of the firm with the given index.
 func (o Options) buildMember(index int, ports []int) (*Member, home.Config, error) {
 	member := &Member{Name: GetFirmName(index), Site: o.Sites[index%len(o.Sites)]}
+	member.PaymentKey = o.deriveKey(member.Name, "payment")
 	config := home.GetDefaultConfig(member.Name)
 	host, listenHost := loopbackHost, loopbackHost
 	if o.Topology != nil {

@@ -59,6 +59,9 @@ type AdminConfig struct {
 // LogConfig configures the JSON log on standard error.
 type LogConfig struct {
 	Level slog.Level `toml:"level" comment:"DEBUG, INFO, WARN or ERROR."`
+	// Votes logs every vote and proposal that the validator sends, so that an audit can look for
+	// conflicts. It is off because it adds about 20 lines a second; the benchmark turns it on.
+	Votes bool `toml:"votes,omitempty"`
 }
 
 // StorageConfig configures pruning and snapshots.

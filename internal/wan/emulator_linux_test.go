@@ -16,14 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const threeSites = "site,a,b,c\na,0,20,60\nb,20,0,40\nc,60,40,0\nloss_percent,0\n"
-
-func parseTopology(t testing.TB, text string) *Topology {
-	topology, err := ParseTopology([]byte(text))
-	require.NoError(t, err)
-	return topology
-}
-
 func startEmulator(t testing.TB, topologyText string) *Emulator {
 	emulator, err := Start(parseTopology(t, topologyText))
 	if errors.Is(err, ErrNoPrivileges) {

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"net"
 	"runtime"
+	"unsafe"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netns"
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -85,10 +87,30 @@ func connectSite(hub, namespace netns.NsHandle, site int) (deviceIndex int, err 
 		address := &netlink.Addr{IPNet: &net.IPNet{IP: GetSiteAddress(site).AsSlice(), Mask: net.CIDRMask(24, 32)}}
 		return errors.Join(
 			netlink.LinkSetARPOff(device),
-			netlink.LinkSetGSOMaxSegs(device, 1), // TCP then emits single packets of at most linkMTU bytes.
+			disableSegmentationOffload(siteDeviceName),
 			netlink.AddrAdd(device, address),
 			netlink.LinkSetUp(device),
 			netlink.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: "lo"}}),
 		)
 	})
+}
+
+// disableSegmentationOffload makes the kernel split TCP's large segments into packets of at most
+// linkMTU bytes before they reach the device. Netlink's route family has no such setting.
+func disableSegmentationOffload(deviceName string) error {
+	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(descriptor)
+	request := struct { // struct ifreq, pointing to a struct ethtool_value.
+		name  [unix.IFNAMSIZ]byte
+		value *[2]uint32
+		_     [16]byte
+	}{value: &[2]uint32{unix.ETHTOOL_STSO, 0}}
+	copy(request.name[:], deviceName)
+	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(descriptor), unix.SIOCETHTOOL, uintptr(unsafe.Pointer(&request))); errno != 0 {
+		return fmt.Errorf("disable TCP segmentation offload: %w", errno)
+	}
+	return nil
 }

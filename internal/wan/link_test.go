@@ -1,0 +1,65 @@
+package wan
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// sendPackets offers count packets of 1250 bytes at the given interval, and returns the delivery
+// times and delays of those that arrive, in sending order.
+func sendPackets(tested *link, count int, interval time.Duration) (deliveries, delays []time.Duration) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for index := range count {
+		arrival := time.Duration(index) * interval
+		if delivery, isDelivered := tested.schedulePacket(arrival, 1250, random); isDelivered {
+			deliveries, delays = append(deliveries, delivery), append(delays, delivery-arrival)
+		}
+	}
+	return deliveries, delays
+}
+
+func TestJitterKeepsOrder(t *testing.T) {
+	tested := &link{conditions: conditions{rateMbit: 1000, delay: 40 * time.Millisecond, jitter: time.Millisecond}}
+	deliveries, delays := sendPackets(tested, 10_000, 200*time.Microsecond)
+	require.Len(t, deliveries, 10_000)
+	require.True(t, slices.IsSorted(deliveries))
+	require.GreaterOrEqual(t, slices.Min(delays), 40*time.Millisecond)
+	require.LessOrEqual(t, slices.Max(delays), 41010*time.Microsecond)
+	require.Greater(t, slices.Max(delays)-slices.Min(delays), 800*time.Microsecond)
+}
+
+func TestRateLimitHasBoundedQueue(t *testing.T) {
+	for rateMbit, queueDelay := range map[float64]time.Duration{1: 524 * time.Millisecond, 30: queueDuration} {
+		tested := &link{conditions: conditions{rateMbit: rateMbit}}
+		deliveries, delays := sendPackets(tested, 100_000, 100*time.Microsecond) // 100 Mbit/s for 10 s.
+		require.InEpsilon(t, rateMbit, float64(tested.counters.Bytes)*8/1e6/deliveries[len(deliveries)-1].Seconds(), 0.001)
+		require.InEpsilon(t, queueDelay, slices.Max(delays), 0.03)
+		require.EqualValues(t, 100_000, tested.counters.Packets+tested.counters.QueueDrops)
+	}
+}
+
+func TestHigherRateDropsNothingForTheEarlierBacklog(t *testing.T) {
+	tested := &link{conditions: conditions{rateMbit: 1}}
+	deliveries, _ := sendPackets(tested, 1000, 0)
+	tested.setConditions(conditions{rateMbit: 1000})
+	later, _ := sendPackets(tested, 1000, 0)
+	require.Len(t, later, 1000)
+	require.True(t, slices.IsSorted(append(deliveries, later...)))
+}
+
+func TestLossAndReorderingMatchTheirProbabilities(t *testing.T) {
+	tested := &link{conditions: conditions{rateMbit: 1000, lossProbability: 0.01, reorderProbability: 0.02}}
+	deliveries, _ := sendPackets(tested, 200_000, time.Millisecond)
+	overtakenCount := 0
+	for index := range len(deliveries) - 1 {
+		if deliveries[index] > deliveries[index+1] {
+			overtakenCount++
+		}
+	}
+	require.InEpsilon(t, 2000, tested.counters.LostPackets, 0.1)
+	require.InEpsilon(t, 4000, overtakenCount, 0.1)
+}

@@ -1,0 +1,96 @@
+package wan
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const threeSites = "site,a,b,c\na,0,20,60\nb,20,0,40\nc,60,40,0\nloss_percent,0\n"
+
+func parseTopology(t testing.TB, text string) *Topology {
+	topology, err := ParseTopology([]byte(text))
+	require.NoError(t, err)
+	return topology
+}
+
+func TestReferenceTopology(t *testing.T) {
+	topology, err := LoadTopology("reference")
+	require.NoError(t, err)
+	require.Equal(t, []string{"na-east", "na-west", "asia-east", "asia-south", "eu-central", "eu-west"}, topology.FindShortestTour())
+	expected := conditions{rateMbit: 1000, delay: 140 * time.Millisecond, jitter: time.Millisecond, lossProbability: 0.0001}
+	require.Equal(t, expected, topology.computeConditions(3, 5, nil))
+}
+
+func TestTourOfManySitesEnds(t *testing.T) {
+	const siteCount = 64
+	rows := make([]string, siteCount+1)
+	for site := range siteCount {
+		rows[0] += fmt.Sprintf(",s%d", site)
+		rows[site+1] = fmt.Sprintf("s%d", site)
+		for other := range siteCount {
+			rows[site+1] += fmt.Sprintf(",%d", (site+1)*(other+1)%97)
+		}
+	}
+	topology := parseTopology(t, strings.Join(rows, "\n"))
+	require.ElementsMatch(t, topology.Sites, topology.FindShortestTour())
+}
+
+func TestParseTopologyNamesTheCause(t *testing.T) {
+	for text, expected := range map[string]string{
+		"":                               "the first row must be",
+		"site,a,b\na,0,1":                "site b has no row",
+		"site,a,a\na,0,1":                "repeated",
+		"site,a,b\na,0,1\nb,2,0":         "is both 1ms and 2ms",
+		"site,a,b\na,0\nb,1,0":           "row 2: site a must have one row of 2",
+		"site,a,b\na,0,NaN\nb,1,0":       `round trip "NaN"`,
+		"site,a\na,0\nrate,5":            `unknown site "rate"`,
+		"site,a\na,0\nloss_percent,101":  "from 0 to 100 percent",
+		"site,a:b\na:b,0\njitter_ms,0.5": `site "a:b" must have`,
+	} {
+		_, err := ParseTopology([]byte(text))
+		require.ErrorContains(t, err, expected, text)
+	}
+}
+
+func TestChangesAccumulate(t *testing.T) {
+	topology, changes := parseTopology(t, threeSites), make(map[target][]Change)
+	for _, change := range []Change{
+		{ActionRate, "a", 30}, {ActionRate, "b:a", 100}, {ActionDelay, "a", 500}, {ActionDelay, "b", 5},
+		{ActionLoss, "a:b", 50}, {ActionLoss, "b:a", 50}, {ActionCut, "b:c", 0},
+	} {
+		changed, err := topology.resolveChange(change)
+		require.NoError(t, err)
+		changes[changed] = append(changes[changed], change)
+	}
+	expected := conditions{rateMbit: 30, delay: 515 * time.Millisecond, jitter: time.Millisecond, lossProbability: 0.75}
+	require.Equal(t, expected, topology.computeConditions(0, 1, changes))
+	require.Equal(t, expected, topology.computeConditions(1, 0, changes))
+	require.Equal(t, conditions{rateMbit: 30, delay: 530 * time.Millisecond, jitter: time.Millisecond}, topology.computeConditions(2, 0, changes))
+	require.EqualValues(t, 1, topology.computeConditions(2, 1, changes).lossProbability)
+}
+
+func TestValidateChangeNamesTheCause(t *testing.T) {
+	for change, expected := range map[Change]string{
+		{"slow", "a", 1}:       `unknown link action "slow"`,
+		{ActionRate, "a", 0}:   "rate value 0 must be from",
+		{ActionDelay, "a", -1}: "delay value -1",
+		{ActionCut, "a:z", 0}:  `unknown site "z"`,
+		{ActionCut, "a:a", 0}:  "two different sites",
+	} {
+		require.ErrorContains(t, parseTopology(t, threeSites).ValidateChange(change), expected)
+	}
+}
+
+func FuzzParseTopology(f *testing.F) {
+	f.Add(threeSites)
+	f.Add(string(referenceCSV))
+	f.Fuzz(func(t *testing.T, text string) {
+		if topology, err := ParseTopology([]byte(text)); err == nil {
+			require.ElementsMatch(t, topology.Sites, topology.FindShortestTour())
+		}
+	})
+}
