@@ -1,15 +1,14 @@
 package devnet
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
+	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/chain"
 	"github.com/wickerline/wickerline/internal/home"
 	"github.com/wickerline/wickerline/internal/wan"
@@ -45,7 +44,7 @@ type Member struct {
 // GetPaymentKeyPath returns the file that holds PaymentKey.
 func (m *Member) GetPaymentKeyPath() string { return filepath.Join(m.Directory, paymentKeyPath) }
 
-// manifest is the content of devnet.json. It is written last, so it marks a complete network.
+// manifest is the content of devnet.json.
 type manifest struct {
 	Version     int       `json:"version"`
 	IsEmulated  bool      `json:"emulated"`
@@ -59,6 +58,8 @@ type Layout struct {
 	Directory string
 	Genesis   *chain.Genesis
 	ChainID   chain.Hash
+	// Verifier is shared by the clients of Network.GetClientConfig.
+	Verifier *client.Verifier
 	// Topology may be nil. IsEmulated says whether the sites are namespaces on this machine.
 	Topology   *wan.Topology
 	IsEmulated bool
@@ -125,7 +126,11 @@ func generateLayout(directory string, options Options, reservation *portReservat
 	if err := os.WriteFile(filepath.Join(directory, manifestFileName), data, 0o644); err != nil {
 		return nil, err
 	}
-	return LoadLayout(directory)
+	layout, err := LoadLayout(directory)
+	if err != nil {
+		return nil, err
+	}
+	return layout, layout.writeProfiles()
 }
 
 func buildGenesis(options Options, members []*Member, consensusKeys []*chain.PrivateKey, issuerKey *chain.PrivateKey) *chain.Genesis {
@@ -173,7 +178,10 @@ func LoadLayout(directory string) (*Layout, error) {
 	if layout.Genesis, err = home.ReadGenesis(layout.GetGenesisPath()); err != nil {
 		return nil, err
 	}
-	layout.ChainID = layout.Genesis.ComputeChainID()
+	if layout.Verifier, err = client.NewVerifier(layout.Genesis); err != nil {
+		return nil, err
+	}
+	layout.ChainID = layout.Verifier.GetChainID()
 	for index, member := range layout.Members {
 		member.Index, member.Directory = index, filepath.Join(directory, member.Name)
 		if member.PaymentKey, err = home.ReadKey(member.GetPaymentKeyPath()); err != nil {
@@ -210,38 +218,4 @@ func (l *Layout) FindMember(name string) (int, error) {
 		return index, nil
 	}
 	return 0, fmt.Errorf("unknown firm %q; the network has %s to %s", name, l.Members[0].Name, l.Members[len(l.Members)-1].Name)
-}
-
-// ListEndpoints returns API addresses in the order in which the client of the firm with the given index
-// should try them: its own validator, two more in its site, and one in each other site, nearest first.
-// A network with few sites adds further validators. Different firms fail over to different validators.
-func (l *Layout) ListEndpoints(index int) []string {
-	const localEndpointCount, minEndpointCount = 3, 6
-	own, validators := l.Members[index], l.Members[:len(l.Genesis.Firms)]
-	nextIndex := min(index+1, len(validators))
-	others := slices.Concat(validators[nextIndex:], validators[:min(index, len(validators))])
-	slices.SortStableFunc(others, func(a, b *Member) int {
-		return cmp.Compare(l.getDistance(own.Site, a.Site), l.getDistance(own.Site, b.Site))
-	})
-	endpoints, siteCounts := []string{own.APIAddress}, map[string]int{own.Site: 1}
-	var remaining []string
-	for _, other := range others {
-		if siteCounts[other.Site]++; siteCounts[other.Site] == 1 || other.Site == own.Site && siteCounts[other.Site] <= localEndpointCount {
-			endpoints = append(endpoints, other.APIAddress)
-		} else {
-			remaining = append(remaining, other.APIAddress)
-		}
-	}
-	return append(endpoints, remaining[:min(len(remaining), max(0, minEndpointCount-len(endpoints)))]...)
-}
-
-// getDistance orders sites by round trip. A site is nearer to itself than to any other.
-func (l *Layout) getDistance(source, destination string) time.Duration {
-	if source == destination {
-		return -1
-	}
-	if l.Topology == nil {
-		return 0
-	}
-	return l.Topology.RoundTrips[slices.Index(l.Topology.Sites, source)][slices.Index(l.Topology.Sites, destination)]
 }

@@ -12,6 +12,8 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/disk"
+	"github.com/wickerline/wickerline/internal/signer"
 )
 
 // Paths inside a home directory.
@@ -66,7 +68,14 @@ func Create(directory string, config Config, newKey *chain.PrivateKey) error {
 	if err := createFile(filepath.Join(directory, ConfigFileName), data, 0o644); err != nil {
 		return err
 	}
-	return WriteKey(filepath.Join(directory, ConsensusKeyPath), newKey)
+	if err := WriteKey(filepath.Join(directory, ConsensusKeyPath), newKey); err != nil {
+		return err
+	}
+	dataFS, err := disk.OpenDirectory(dataDirectory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(signer.Create(dataFS), dataFS.Close())
 }
 
 // ResolvePath returns path if it is absolute, and otherwise joins it to directory.

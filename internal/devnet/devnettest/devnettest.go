@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/devnet"
 	"github.com/wickerline/wickerline/internal/wan"
 )
@@ -75,6 +76,26 @@ func Start(t testing.TB, options devnet.Options) *devnet.Network {
 	network := Create(t, options)
 	require.NoError(t, network.StartAll(NewContext(t)))
 	return network
+}
+
+// NewClient returns the SDK client of the firm with the given index. It is closed when the test ends.
+func NewClient(t testing.TB, network *devnet.Network, index int) *client.Client {
+	t.Helper()
+	firmClient, err := client.New(network.GetClientConfig(index))
+	require.NoError(t, err)
+	t.Cleanup(firmClient.Close)
+	return firmClient
+}
+
+// RunCommand runs the wickerline program and returns its standard output. If the program fails, the
+// error includes its standard error.
+func RunCommand(t testing.TB, arguments ...string) (string, error) {
+	t.Helper()
+	output, err := exec.CommandContext(NewContext(t), BuildBinary(t), arguments...).Output()
+	if failure, hasExited := errors.AsType[*exec.ExitError](err); hasExited {
+		err = fmt.Errorf("%w: %s", err, failure.Stderr)
+	}
+	return string(output), err
 }
 
 // NewContext returns a context that ends with the test or after Timeout.
