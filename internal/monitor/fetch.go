@@ -1,0 +1,81 @@
+package monitor
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/governance"
+)
+
+const (
+	fetchTimeout     = 15 * time.Second
+	maxResponseBytes = 16 << 20
+)
+
+// adminClient uses no proxy, since the admin listener is on the local machine.
+var adminClient = &http.Client{Timeout: fetchTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
+
+// GovernanceSnapshot is a validator's committed governance state.
+type GovernanceSnapshot struct {
+	ChainID chain.Hash
+	Height  uint64
+	State   *governance.State
+}
+
+// EncodeTo appends the snapshot.
+func (s GovernanceSnapshot) EncodeTo(w *codec.Writer) {
+	w.PutUint8(reportVersion)
+	s.ChainID.EncodeTo(w)
+	w.PutUint64(s.Height)
+	s.State.EncodeTo(w)
+}
+
+// FetchGovernance reads the governance state from the admin listener at address.
+func FetchGovernance(ctx context.Context, address string) (GovernanceSnapshot, error) {
+	body, err := fetchPath(ctx, address, governancePath)
+	if err != nil {
+		return GovernanceSnapshot{}, err
+	}
+	return codec.Decode(body, func(r *codec.Reader) GovernanceSnapshot {
+		r.ReadVersion("governance snapshot", reportVersion)
+		return GovernanceSnapshot{chain.ReadHash(r), r.ReadUint64(), governance.ReadState(r)}
+	})
+}
+
+// FetchReport reads the report from the admin listener at address.
+func FetchReport(ctx context.Context, address string) (*Report, error) {
+	body, err := fetchPath(ctx, address, reportPath)
+	if err != nil {
+		return nil, err
+	}
+	report := new(Report)
+	if err := json.Unmarshal(body, report); err != nil {
+		return nil, fmt.Errorf("decode the report of %s: %w", address, err)
+	}
+	if report.Version != reportVersion {
+		return nil, fmt.Errorf("report of %s has version %d; this release supports %d", address, report.Version, reportVersion)
+	}
+	return report, nil
+}
+
+func fetchPath(ctx context.Context, address, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+path, nil)
+	if err != nil {
+		return nil, fmt.Errorf("admin address %q: %w", address, err)
+	}
+	response, err := adminClient.Do(request)
+	if err != nil {
+		return nil, fmt.Errorf("no validator answers on the admin address %s: %w", address, err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s answers %s for %s; expected a validator's admin listener", address, response.Status, path)
+	}
+	return io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
+}

@@ -1,0 +1,35 @@
+package monitor
+
+import "fmt"
+
+// StopVerdict says whether the chain keeps its quorum if the reporting validator stops now.
+type StopVerdict struct {
+	Safe   bool   `json:"safe"`
+	Reason string `json:"reason"`
+	Quorum Quorum `json:"quorum"`
+	// SpareStakeAfterStop is what further validators could withdraw once this one has stopped.
+	SpareStakeAfterStop int64 `json:"spare_stake_after_stop"`
+}
+
+// JudgeStop returns the verdict. marginStake is the spare stake that must remain, which covers other
+// firms that stop at the same moment.
+func (r *Report) JudgeStop(marginStake int64) StopVerdict {
+	verdict := StopVerdict{Quorum: r.Quorum, SpareStakeAfterStop: r.Quorum.SpareStake}
+	self := r.FindValidator(r.Name)
+	if self != nil && self.Voting {
+		verdict.SpareStakeAfterStop -= int64(self.Stake)
+	}
+	switch {
+	case self == nil && r.Ready:
+		verdict.Safe, verdict.Reason = true, fmt.Sprintf("%s is not in the validator set.", r.Name)
+	case r.isStalled():
+		verdict.Reason = fmt.Sprintf("No block has committed for %s, and the chain may need this validator to resume.", formatMs(r.CommitAgeMs))
+	case !r.Ready:
+		verdict.Reason = "This validator is not ready, so its view of the quorum may be outdated."
+	default:
+		verdict.Safe = verdict.SpareStakeAfterStop >= marginStake
+		verdict.Reason = fmt.Sprintf("Stake %d of %d votes and a quorum is %d. Without %s the spare stake is %d; the required margin is %d.",
+			r.Quorum.VotingStake, r.Quorum.TotalStake, r.Quorum.RequiredStake, r.Name, verdict.SpareStakeAfterStop, marginStake)
+	}
+	return verdict
+}
