@@ -1,0 +1,199 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/governance"
+	"github.com/wickerline/wickerline/internal/idindex"
+)
+
+// MaxClockSkewMs is how far after the block time an operation's creation time may lie.
+const MaxClockSkewMs = 5000
+
+const (
+	// A segment spans at most 1/segmentsPerRetention of the retention, or minSegmentSpanMs, which
+	// bounds how long a record outlives the retention under light load.
+	segmentsPerRetention = 16
+	minSegmentSpanMs     = 1000
+)
+
+// ErrStaleBranch means that an execution does not descend from the committed state.
+var ErrStaleBranch = errors.New("execution does not extend the committed state")
+
+// Input is the content of a block. Its batch and evidence signatures have been verified.
+type Input struct {
+	Height   uint64
+	TimeMs   int64
+	Batches  []*chain.Batch
+	Evidence []chain.Evidence
+}
+
+// Execution is the uncommitted outcome of a block. Drop it if the block loses.
+type Execution struct {
+	Results   []chain.Result
+	Tree      *chain.MerkleTree
+	StateHash chain.Hash
+	// NextEpoch certifies Height + PipelineDepth. It is the parent's pointer unless the block changed it.
+	NextEpoch *chain.Epoch
+
+	parent        *Execution // Nil once committed, so that history is not retained.
+	parentHash    chain.Hash
+	state         *state
+	changes       []balanceChange
+	openedRecords [][]byte
+	records       *idindex.Table
+}
+
+// listBranch returns the uncommitted executions from the committed state up to tip.
+func (l *Ledger) listBranch(tip *Execution) ([]*Execution, error) {
+	var branch []*Execution
+	for execution := tip; execution != nil && execution.state.height > l.state.height; execution = execution.parent {
+		branch = append(branch, execution)
+	}
+	slices.Reverse(branch)
+	if len(branch) > 0 && branch[0].parentHash != l.state.hash || len(branch) == 0 && tip != nil && tip.StateHash != l.state.hash {
+		return nil, fmt.Errorf("%w: its height is %d and the committed height is %d", ErrStaleBranch, tip.state.height, l.state.height)
+	}
+	return branch, nil
+}
+
+// Execute runs a block on top of parent, or of the committed state if parent is nil. It changes
+// nothing that the read methods show. Invalid operations fail in Results; an error means a failed
+// read of the ID index, or ErrStaleBranch.
+func (l *Ledger) Execute(parent *Execution, input Input) (*Execution, error) {
+	branch, err := l.listBranch(parent)
+	if err != nil {
+		return nil, err
+	}
+	base := l.state
+	if len(branch) > 0 {
+		base = parent.state
+	}
+	if input.Height != base.height+1 {
+		return nil, fmt.Errorf("%w: block %d cannot follow height %d", ErrStaleBranch, input.Height, base.height)
+	}
+	l.keyBuffer = l.keyBuffer[:0]
+	for _, batch := range input.Batches {
+		for index := range batch.Operations {
+			l.keyBuffer = append(l.keyBuffer, idindex.ComputeKey(batch.Signer, batch.Operations[index].ID))
+		}
+	}
+	run := l.beginBlock(base, branch, input)
+	if run.committedRecords, err = l.ids.FindAll(run.keys, run.state.ids.GetFirstLive()); err != nil {
+		return nil, fmt.Errorf("look up the IDs of block %d: %w", input.Height, err)
+	}
+	l.workspace.moveTo(branch)
+	l.workspace.applied = append(branch, run.Execution)
+	for _, batch := range input.Batches {
+		run.executeBatch(batch)
+	}
+	if err := run.finishBlock(input); err != nil {
+		return nil, fmt.Errorf("execute block %d: %w", input.Height, err)
+	}
+	return run.Execution, nil
+}
+
+// blockRun is an Execution in progress.
+type blockRun struct {
+	*Execution
+	ledger   *Ledger
+	accounts *workspace
+	timeMs   int64
+	rules    *governance.State
+	// ownsSupply is set once state.supply is no longer the parent's map.
+	ownsSupply bool
+
+	// keys and committedRecords are indexed like Results.
+	keys              []idindex.Key
+	committedRecords  map[int]idindex.Record
+	uncommittedTables []*idindex.Table
+}
+
+func (l *Ledger) beginBlock(base *state, branch []*Execution, input Input) *blockRun {
+	rules, next := base.registry.governance.BeginBlock(input.Height), *base
+	retentionMs := rules.Parameters.IDRetentionMs
+	next.height, next.groups = input.Height, slices.Clone(base.groups)
+	next.horizonMs = max(base.horizonMs, input.TimeMs-retentionMs)
+	// An operation that executed at time T was created no later than T + MaxClockSkewMs.
+	next.ids = base.ids.Advance(input.TimeMs, idindex.Limits{
+		SegmentRecords: l.options.SegmentRecords, SegmentSpanMs: max(retentionMs/segmentsPerRetention, minSegmentSpanMs),
+		ExpiryTimeMs: next.horizonMs - MaxClockSkewMs,
+	})
+	count := len(l.keyBuffer)
+	run := &blockRun{
+		Execution: &Execution{
+			Results: make([]chain.Result, 0, count), parentHash: base.hash, state: &next,
+			changes: make([]balanceChange, 0, 2*count), records: idindex.NewTable(next.ids.GetEnd(), count),
+		},
+		ledger: l, accounts: l.workspace, timeMs: input.TimeMs, rules: rules, keys: l.keyBuffer,
+	}
+	for _, ancestor := range branch {
+		run.parent, run.uncommittedTables = ancestor, append(run.uncommittedTables, ancestor.records)
+	}
+	run.uncommittedTables = append(run.uncommittedTables, run.records)
+	return run
+}
+
+func (r *blockRun) executeBatch(batch *chain.Batch) {
+	batchRefusal := chain.ReasonNone
+	if !r.rules.HasPaymentKey(batch.Signer, batch.Key) {
+		batchRefusal = chain.ReasonUnknownKey
+	} else if batch.DeadlineMs < r.timeMs {
+		batchRefusal = chain.ReasonBatchExpired
+	}
+	for index := range batch.Operations {
+		operation, result := &batch.Operations[index], chain.Result{Outcome: chain.OutcomeRefused}
+		switch {
+		case batchRefusal != chain.ReasonNone:
+			result.Reason = batchRefusal
+		case operation.CreatedAtMs < r.state.horizonMs:
+			result.Reason = chain.ReasonCreatedTooLongAgo
+		case operation.CreatedAtMs > r.timeMs+MaxClockSkewMs:
+			result.Reason = chain.ReasonCreatedInFuture
+		default:
+			result = r.executeOnce(batch.Signer, operation, idindex.ContentDigest(batch.OperationDigests[index][:]))
+		}
+		r.Results = append(r.Results, result)
+	}
+}
+
+// executeOnce executes operation unless its ID already has an outcome.
+func (r *blockRun) executeOnce(signer string, operation *chain.Operation, content idindex.ContentDigest) chain.Result {
+	index := len(r.Results)
+	record, isConsumed := r.committedRecords[index]
+	if !isConsumed {
+		record, isConsumed = idindex.Find(r.uncommittedTables, r.keys[index], r.state.ids.GetFirstLive())
+	}
+	isCancel := operation.Kind == chain.KindCancel
+	switch {
+	case isConsumed && (isCancel || record.Outcome == chain.OutcomeCancelled || record.Content == content):
+		return chain.Result{Outcome: record.Outcome, Reason: record.Reason, Original: record.Position}
+	case isConsumed:
+		return chain.Result{Outcome: chain.OutcomeConflict, Original: record.Position}
+	}
+	record = idindex.Record{Key: r.keys[index], Content: content, Position: chain.Position{Height: r.state.height, Index: index}}
+	if isCancel {
+		record.Outcome = chain.OutcomeCancelled
+	} else if record.Reason = r.applyOperation(signer, operation); record.Reason == chain.ReasonNone {
+		record.Outcome = chain.OutcomeSettled
+	} else {
+		record.Outcome = chain.OutcomeRejected
+	}
+	r.records.Add(&record)
+	return chain.Result{Outcome: record.Outcome, Reason: record.Reason}
+}
+
+func (r *blockRun) finishBlock(input Input) (err error) {
+	next := r.state
+	if next.registry, err = next.registry.advance(input.Height, r.rules, input.Evidence); err != nil {
+		return err
+	}
+	next.ids = next.ids.Append(input.TimeMs, r.records)
+	next.setBalanceRoots(&r.accounts.balances)
+	next.hash = next.computeHash()
+	r.Tree, r.StateHash, r.NextEpoch = chain.BuildResultsTree(input.Batches, r.Results), next.hash, next.registry.nextEpoch
+	return nil
+}

@@ -1,0 +1,218 @@
+// Package ledger executes blocks deterministically: accounts, currencies, governance, and one
+// outcome per operation ID. Its files are derived from the block log and written lazily; after a
+// restart the caller replays the blocks above the last checkpoint. docs/ledger.md gives the rules.
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/disk"
+	"github.com/wickerline/wickerline/internal/governance"
+	"github.com/wickerline/wickerline/internal/idindex"
+)
+
+const (
+	recentHeaderCount           = 16
+	defaultSegmentRecords       = 1 << 16
+	defaultCheckpointOperations = 1 << 16
+	defaultCheckpointBlocks     = 2000
+)
+
+// Options configures a Ledger. The zero value of each field is the production default.
+type Options struct {
+	// Executor runs checkpoints and compactions. Nil runs them inside Commit, which suits offline tools.
+	Executor disk.Executor
+	Verifier chain.Verifier
+	Logger   *slog.Logger
+
+	// A checkpoint starts after CheckpointOperations operations (more in a ledger with many accounts)
+	// or CheckpointBlocks blocks. Validators with different StaggerSeed values write at different times.
+	CheckpointOperations int
+	CheckpointBlocks     int
+	StaggerSeed          uint64
+
+	// SegmentRecords and SharedAccountLimit replace consensus constants, so that tests reach them.
+	// They must be equal on all validators.
+	SegmentRecords     int
+	SharedAccountLimit int
+}
+
+func (o *Options) applyDefaults() {
+	if o.Executor == nil {
+		o.Executor = func(job func()) { job() }
+	}
+	if o.Verifier == nil {
+		o.Verifier = new(chain.Ed25519Verifier)
+	}
+	if o.Logger == nil {
+		o.Logger = slog.New(slog.DiscardHandler)
+	}
+	o.CheckpointOperations = cmp.Or(o.CheckpointOperations, defaultCheckpointOperations)
+	o.CheckpointBlocks = cmp.Or(o.CheckpointBlocks, defaultCheckpointBlocks)
+	o.SegmentRecords = cmp.Or(o.SegmentRecords, defaultSegmentRecords)
+	o.SharedAccountLimit = cmp.Or(o.SharedAccountLimit, SharedAccountLimit)
+}
+
+// contents is everything that loading a checkpoint or installing a snapshot replaces.
+type contents struct {
+	state     *state
+	headers   []*chain.Header
+	names     *nameTable
+	balances  *balancePages
+	ids       *idindex.Index
+	order     *nameOrder
+	workspace *workspace
+}
+
+// Ledger is the replicated state. Execute, Commit and the snapshot methods are called from one
+// thread, the consensus thread. The read methods are safe from any goroutine and show committed state.
+type Ledger struct {
+	fs      disk.FS
+	chainID chain.Hash
+	options Options
+
+	// mutex guards contents against readers. The consensus thread, its only writer, reads without it.
+	mutex sync.RWMutex
+	contents
+	keyBuffer []idindex.Key
+
+	schedule         checkpointSchedule
+	checkpointHeight atomic.Uint64
+	isCheckpointing  atomic.Bool
+	isCompacting     atomic.Bool
+	// A background job holds partsMutex while it uses partDirectory, and runsMutex while it compacts.
+	partsMutex, runsMutex sync.Mutex
+	isClosed              atomic.Bool
+	failure               atomic.Pointer[error]
+}
+
+// Open returns the ledger at its last checkpoint. Without an intact one it returns the ledger at
+// genesis, which the caller advances from the block log or a snapshot. genesis must be valid.
+func Open(fs disk.FS, genesis *chain.Genesis, chainID chain.Hash, options Options) (*Ledger, error) {
+	options.applyDefaults()
+	l := &Ledger{fs: fs, chainID: chainID, options: options}
+	if err := errors.Join(fs.MakeDirectory(partDirectory), fs.MakeDirectory(runDirectory)); err != nil {
+		return nil, fmt.Errorf("open ledger: %w", err)
+	}
+	loaded, err := l.loadCheckpoint()
+	if errors.Is(err, idindex.ErrDamaged) {
+		options.Logger.Error("ledger checkpoint is damaged; the state will be rebuilt from blocks or a snapshot", "error", err)
+		loaded, err = nil, nil
+	}
+	if loaded == nil && err == nil {
+		loaded, err = l.buildGenesis(genesis)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open ledger: %w", err)
+	}
+	l.replaceContents(loaded)
+	return l, nil
+}
+
+func (l *Ledger) replaceContents(loaded *contents) {
+	l.mutex.Lock()
+	l.contents = *loaded
+	l.mutex.Unlock()
+	l.checkpointHeight.Store(l.state.height)
+	l.schedule.start(l.options, l.state.accountCount)
+}
+
+func newContents(accountCount int) *contents {
+	names := newNameTable(accountCount)
+	c := &contents{names: names, balances: new(balancePages), order: new(nameOrder), workspace: newWorkspace(names)}
+	c.workspace.balances.levels[0] = make([]byte, 0, accountCount*balanceBytes*17/16)
+	return c
+}
+
+func (l *Ledger) buildGenesis(genesis *chain.Genesis) (*contents, error) {
+	epoch, err := genesis.BuildEpoch()
+	if err != nil {
+		return nil, err
+	}
+	if len(genesis.Accounts) > maxAccounts {
+		return nil, fmt.Errorf("genesis has %d accounts; the limit is %d", len(genesis.Accounts), maxAccounts)
+	}
+	c := newContents(len(genesis.Accounts))
+	c.state = &state{supply: map[string]int64{}, registry: sealRegistry(registry{governance: governance.NewState(genesis), nextEpoch: epoch})}
+	var record []byte
+	for slot, account := range genesis.Accounts {
+		record = appendNameRecord(record[:0], account.Account, account.Currency)
+		c.state.addAccount(record)
+		c.state.supply[account.Currency] += account.Balance
+		c.names.add(record)
+		c.balances.setBalance(slot, account.Balance)
+		c.workspace.balances.setBalance(slot, account.Balance)
+	}
+	c.state.setBalanceRoots(&c.workspace.balances)
+	c.state.hash = c.state.computeHash()
+	c.ids, err = l.openIndex(c.state.ids)
+	return c, err
+}
+
+func (l *Ledger) openIndex(log idindex.Log) (*idindex.Index, error) {
+	return idindex.Open(idindex.Config{FS: l.fs, RunDirectory: runDirectory, GetSegmentPath: getPartPath, Logger: l.options.Logger}, log)
+}
+
+// Commit makes execution, a child of the committed state, the committed state. header is its
+// certified header, which the block log has synced. Commit does no I/O; it reports an earlier
+// failure of a background job. Any error is fatal to the validator.
+func (l *Ledger) Commit(execution *Execution, header *chain.Header) error {
+	switch failure := l.failure.Load(); {
+	case failure != nil:
+		return *failure
+	case execution.parentHash != l.state.hash || header.Height != execution.state.height:
+		return fmt.Errorf("commit block %d at height %d: %w", header.Height, l.state.height, ErrStaleBranch)
+	case header.StateHash != execution.StateHash || header.ResultsRoot != execution.Tree.Root():
+		return fmt.Errorf("local state diverged at height %d: state hash %s and results root %s; the certified header has %s and %s",
+			header.Height, execution.StateHash, execution.Tree.Root(), header.StateHash, header.ResultsRoot)
+	}
+	l.workspace.commit(execution)
+	execution.parent = nil
+
+	l.mutex.Lock()
+	for _, record := range execution.openedRecords {
+		l.balances.setBalance(l.names.list.getCount(), 0)
+		l.names.add(record)
+	}
+	for _, change := range execution.changes {
+		l.balances.setBalance(change.slot, change.after)
+	}
+	l.ids.Commit(execution.state.ids, execution.records)
+	l.state = execution.state
+	l.headers = append(slices.Clone(l.headers[max(0, len(l.headers)+1-recentHeaderCount):]), header)
+	l.mutex.Unlock()
+
+	if l.schedule.recordBlock(len(execution.Results)) && !l.isCheckpointing.Load() {
+		l.schedule.advance(l.options, l.state.accountCount)
+		l.StartCheckpoint()
+	}
+	return nil
+}
+
+// recordFailure makes every later Commit fail, so that the validator restarts and repairs its files.
+func (l *Ledger) recordFailure(action string, err error) {
+	if err != nil && !l.isClosed.Load() {
+		l.options.Logger.Error("ledger failed", "action", action, "error", err)
+		l.failure.CompareAndSwap(nil, new(fmt.Errorf("%s: %w", action, err)))
+	}
+}
+
+// Close waits for a running background job, cancels the others and closes the files.
+func (l *Ledger) Close() error {
+	if l.isClosed.Swap(true) {
+		return nil
+	}
+	l.ids.Interrupt()
+	l.partsMutex.Lock()
+	defer l.partsMutex.Unlock()
+	l.runsMutex.Lock()
+	defer l.runsMutex.Unlock()
+	return l.ids.Close()
+}

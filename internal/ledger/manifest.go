@@ -1,0 +1,119 @@
+package ledger
+
+import (
+	"fmt"
+
+	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/idindex"
+)
+
+const manifestVersion = 1
+
+// Manifest is the state at one height, with accounts and ID records named by the digests of their
+// parts. It is the root of a checkpoint and of a snapshot. A decoded manifest is authentic, and so
+// is every part that passes Part.Verify, if GetHeader is certified.
+type Manifest struct {
+	headers []*chain.Header
+	state   *state
+}
+
+// GetHeader returns the header of the manifest's height.
+func (m *Manifest) GetHeader() *chain.Header { return m.headers[len(m.headers)-1] }
+
+// GetNextEpoch returns the latest epoch that the state defines.
+func (m *Manifest) GetNextEpoch() *chain.Epoch { return m.state.registry.nextEpoch }
+
+// EncodeTo appends the manifest.
+func (m *Manifest) EncodeTo(w *codec.Writer) {
+	w.PutUint8(manifestVersion)
+	codec.PutList(w, m.headers)
+	m.state.EncodeTo(w)
+}
+
+// ReadManifest decodes a Manifest and checks that its last header authenticates all the rest.
+func ReadManifest(r *codec.Reader) *Manifest {
+	const minHeaderBytes = 7 * hashBytes
+	r.ReadVersion("ledger manifest", manifestVersion)
+	m := &Manifest{headers: codec.ReadList(r, minHeaderBytes, chain.ReadHeader), state: readState(r)}
+	if r.Err() != nil {
+		return nil
+	}
+	if len(m.headers) == 0 || uint64(len(m.headers)) != min(m.state.height, recentHeaderCount) {
+		r.Fail("manifest of height %d has %d headers", m.state.height, len(m.headers))
+		return nil
+	}
+	for index, header := range m.headers[1:] {
+		if header.ParentHash != m.headers[index].ComputeHash() {
+			r.Fail("header %d of the manifest does not follow the previous one", header.Height)
+		}
+	}
+	if header := m.GetHeader(); header.Height != m.state.height || header.StateHash != m.state.hash {
+		r.Fail("state of the manifest does not match header %d", header.Height)
+	}
+	return m
+}
+
+type partKind uint8
+
+const (
+	partSegment partKind = iota
+	partNames
+	partBalances
+)
+
+// Part is an ID segment, or the names or balances of one account group. Parts are addressed by
+// content, and most never change, so manifests of different heights share them.
+type Part struct {
+	Digest chain.Hash
+	Size   int
+	kind   partKind
+	group  int
+}
+
+// ListParts returns the parts: ID segments from the oldest, then names, then balances.
+func (m *Manifest) ListParts() []Part {
+	ids := m.state.ids
+	parts := make([]Part, 0, len(ids.Sealed)+1+2*len(m.state.groups))
+	addSegment := func(segment idindex.Segment) {
+		if segment.Count > 0 {
+			parts = append(parts, Part{Digest: segment.Digest, Size: segment.Count * idindex.RecordBytes, kind: partSegment})
+		}
+	}
+	for _, segment := range ids.Sealed {
+		addSegment(segment)
+	}
+	addSegment(ids.Active)
+	for index, group := range m.state.groups {
+		parts = append(parts, Part{group.namesDigest, group.nameBytes, partNames, index})
+	}
+	for index, group := range m.state.groups {
+		accountCount := min(groupAccounts, m.state.accountCount-index*groupAccounts)
+		parts = append(parts, Part{group.balanceRoot, accountCount * balanceBytes, partBalances, index})
+	}
+	return parts
+}
+
+// Verify checks that data is the part's content.
+func (p Part) Verify(data []byte) error {
+	if len(data) != p.Size {
+		return fmt.Errorf("part %s has %d bytes; expected %d", p.Digest, len(data), p.Size)
+	}
+	var digest chain.Hash
+	switch p.kind {
+	case partSegment:
+		digest = idindex.ComputeSegmentDigest(data)
+	case partNames:
+		for record := range splitNameRecords(data) {
+			digest = extendNamesDigest(digest, record)
+		}
+	case partBalances:
+		var tree balanceTree
+		tree.appendEncoded(data)
+		copy(digest[:], tree.computeRoots())
+	}
+	if digest != p.Digest {
+		return fmt.Errorf("part %s has contents with digest %s", p.Digest, digest)
+	}
+	return nil
+}

@@ -1,0 +1,118 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/governance"
+	"github.com/wickerline/wickerline/internal/idindex"
+)
+
+// Account is an open account with its balance in minor units.
+type Account struct {
+	Name     string
+	Currency string
+	Balance  int64
+}
+
+// Currency is a currency with the sum of its balances.
+type Currency struct {
+	chain.Currency
+	Supply int64
+}
+
+func (l *Ledger) getContents() contents {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return l.contents
+}
+
+// GetHeight returns the committed height.
+func (l *Ledger) GetHeight() uint64 { return l.getContents().state.height }
+
+// GetRecentHeaders returns the last 16 committed headers, or all if there are fewer, oldest first.
+func (l *Ledger) GetRecentHeaders() []*chain.Header { return slices.Clone(l.getContents().headers) }
+
+// GetCheckpointHeight returns the height that Open would return. The blocks above it must be kept.
+func (l *Ledger) GetCheckpointHeight() uint64 { return l.checkpointHeight.Load() }
+
+// GetGovernance returns the members and rules, with their height.
+func (l *Ledger) GetGovernance() (*governance.State, uint64) {
+	committed := l.getContents().state
+	return committed.registry.governance, committed.height
+}
+
+// GetNextEpoch returns the epoch that certifies GetHeight() + PipelineDepth.
+func (l *Ledger) GetNextEpoch() *chain.Epoch { return l.getContents().state.registry.nextEpoch }
+
+// GetIDHorizonMs returns the oldest creation time that can still execute. The IDs of older
+// operations may have been forgotten.
+func (l *Ledger) GetIDHorizonMs() int64 { return l.getContents().state.horizonMs }
+
+// CheckSigner reports whether key is a payment key of signer.
+func (l *Ledger) CheckSigner(signer string, key chain.PublicKey) bool {
+	return l.getContents().state.registry.governance.HasPaymentKey(signer, key)
+}
+
+// ListCurrencies returns every currency.
+func (l *Ledger) ListCurrencies() (currencies []Currency) {
+	committed := l.getContents().state
+	for _, currency := range committed.registry.governance.Currencies {
+		currencies = append(currencies, Currency{currency, committed.supply[currency.Code]})
+	}
+	return currencies
+}
+
+// HasEvidence reports whether evidence against a consensus key is recorded.
+func (l *Ledger) HasEvidence(key chain.PublicKey) bool {
+	return l.getContents().state.registry.hasEvidence(key)
+}
+
+// ListEvidence returns the recorded evidence, oldest first.
+func (l *Ledger) ListEvidence() []EvidenceRecord {
+	return slices.Clone(l.getContents().state.registry.evidence)
+}
+
+// LookUpID returns the position of the operation that consumed a signer's ID, while it is remembered.
+func (l *Ledger) LookUpID(signer, id string) (position chain.Position, found bool, err error) {
+	for {
+		index := l.getContents().ids
+		records, err := index.FindAll([]idindex.Key{idindex.ComputeKey(signer, id)}, 0)
+		if err != nil && index != l.getContents().ids {
+			continue // A snapshot has replaced the index.
+		}
+		l.recordDamage("look up an ID", err)
+		record, found := records[0]
+		return record.Position, found, err
+	}
+}
+
+// Statistics describes the size of the committed state.
+type Statistics struct {
+	AccountCount int // Closed accounts included.
+	IDs          idindex.Statistics
+}
+
+// GetStatistics returns the present size.
+func (l *Ledger) GetStatistics() Statistics {
+	committed := l.getContents()
+	return Statistics{committed.state.accountCount, committed.ids.GetStatistics()}
+}
+
+// GetAccount returns an open account, and the height at which it was or was not found.
+func (l *Ledger) GetAccount(name string) (account Account, height uint64, found bool) {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	if slot, hasSlot := l.names.findSlot(name); hasSlot {
+		account, found = l.readAccount(slot)
+	}
+	return account, l.state.height, found
+}
+
+func (l *Ledger) readAccount(slot int) (account Account, isOpen bool) {
+	record, balance := l.names.list.getRecord(slot), l.balances.getBalance(slot)
+	if balance == closedBalance {
+		return Account{}, false
+	}
+	return Account{string(getRecordName(record)), string(getRecordCurrency(record)), balance}, true
+}
