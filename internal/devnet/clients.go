@@ -25,17 +25,17 @@ func (l *Layout) GetIssuerProfilePath() string {
 
 func (l *Layout) writeProfiles() error {
 	for index, member := range l.Members {
-		profile := client.Profile{GenesisFile: "../" + home.GenesisFileName, Signer: member.Name, KeyFile: paymentKeyPath, Endpoints: l.listProfileEndpoints(index)}
+		profile := client.Profile{GenesisFile: "../" + home.GenesisFileName, Signer: member.Name, KeyFile: paymentKeyPath, Endpoints: l.ListProfileEndpoints(index)}
 		if err := client.WriteProfile(member.GetProfilePath(), profile); err != nil {
 			return err
 		}
 	}
-	profile := client.Profile{GenesisFile: home.GenesisFileName, Signer: IssuerName, KeyFile: issuerKeyFileName, Endpoints: l.listProfileEndpoints(0)}
+	profile := client.Profile{GenesisFile: home.GenesisFileName, Signer: IssuerName, KeyFile: issuerKeyFileName, Endpoints: l.ListProfileEndpoints(0)}
 	return client.WriteProfile(l.GetIssuerProfilePath(), profile)
 }
 
-// listProfileEndpoints is ListEndpoints for a program outside the emulated sites.
-func (l *Layout) listProfileEndpoints(index int) []string {
+// ListProfileEndpoints is ListEndpoints for a program outside the emulated sites.
+func (l *Layout) ListProfileEndpoints(index int) []string {
 	endpoints := l.ListEndpoints(index)
 	if l.IsEmulated {
 		for position, address := range endpoints {
