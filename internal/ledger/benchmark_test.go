@@ -1,0 +1,153 @@
+package ledger
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/disk"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
+)
+
+var (
+	benchmarkAccounts  = flag.Int("accounts", 100_000, "accounts in BenchmarkTransfers")
+	benchmarkIDs       = flag.Int("ids", 1_000_000, "transfers that BenchmarkTransfers commits before it measures")
+	benchmarkBlockSize = flag.Int("block-transfers", 400, "transfers per block in BenchmarkTransfers")
+	benchmarkUniform   = flag.Bool("uniform", false, "choose accounts uniformly, not by Zipf (s = 1.1)")
+)
+
+const benchmarkFirmCount = 120
+
+// transferSource makes blocks with one batch per transfer, of which 1% repeat a uniformly chosen earlier ID.
+type transferSource struct {
+	random  *rand.Rand
+	zipf    *rand.Zipf
+	keys    map[string]chain.PublicKey
+	created int
+}
+
+func (s *transferSource) pickAccount() string {
+	if *benchmarkUniform {
+		return ledgertest.GetAccountName(s.random.IntN(*benchmarkAccounts), benchmarkFirmCount)
+	}
+	// The multiplier scatters the busy accounts over the slots.
+	return ledgertest.GetAccountName(int(s.zipf.Uint64()*2654435761%uint64(*benchmarkAccounts)), benchmarkFirmCount)
+}
+
+func (s *transferSource) buildInput(height uint64) Input {
+	input := Input{Height: height, TimeMs: ledgertest.StartTimeMs + int64(height)}
+	for range *benchmarkBlockSize {
+		number := s.created
+		if s.created++; number%100 == 99 {
+			number = s.random.IntN(number)
+		}
+		// The debit account, and with it the signer, is a function of the ID.
+		state := rand.NewPCG(uint64(number), 1)
+		debitSource := transferSource{random: rand.New(state), zipf: rand.NewZipf(rand.New(state), 1.1, 1, uint64(*benchmarkAccounts-1))}
+		transfer := chain.Operation{
+			Kind: chain.KindTransfer, ID: fmt.Sprintf("%036d", number), CreatedAtMs: input.TimeMs,
+			Debit: debitSource.pickAccount(), Credit: s.pickAccount(), Currency: "EUR", Amount: 1,
+		}
+		signer := chain.GetAccountFirm(transfer.Debit)
+		input.Batches = append(input.Batches, ledgertest.BuildUnsignedBatch(signer, s.keys[signer], math.MaxInt64, transfer))
+	}
+	return input
+}
+
+// runPipeline commits blockCount blocks with two uncommitted ancestors each, and returns the time of
+// Execute plus Commit per block.
+func runPipeline(h *harness, source *transferSource, blockCount int) (durations []time.Duration) {
+	type pendingBlock struct {
+		input     Input
+		execution *Execution
+	}
+	var pending []pendingBlock
+	commitOldest := func() {
+		require.NoError(h.t, h.Commit(pending[0].execution, h.buildHeader(pending[0].input, pending[0].execution)))
+		pending = pending[1:]
+	}
+	var parent *Execution
+	for range blockCount {
+		input := source.buildInput(h.GetHeight() + uint64(len(pending)) + 1)
+		start := time.Now()
+		execution, err := h.Execute(parent, input)
+		require.NoError(h.t, err)
+		if parent, pending = execution, append(pending, pendingBlock{input, execution}); len(pending) == chain.DefaultPipelineDepth {
+			commitOldest()
+		}
+		durations = append(durations, time.Since(start))
+	}
+	for len(pending) > 0 {
+		commitOldest()
+	}
+	return durations
+}
+
+func measureLiveHeap() float64 {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return float64(statistics.HeapAlloc)
+}
+
+// BenchmarkTransfers measures b.N times 100 blocks on a real directory, then a restart. Run it with a fixed
+// count, such as -benchtime 25x; docs/sizing.md has the commands.
+func BenchmarkTransfers(b *testing.B) {
+	directory, err := disk.OpenDirectory(b.TempDir())
+	require.NoError(b, err)
+	defer directory.Close()
+	genesis, random := ledgertest.NewGenesis(benchmarkFirmCount, *benchmarkAccounts), rand.New(rand.NewPCG(1, 2))
+	source := &transferSource{random: random, zipf: rand.NewZipf(random, 1.1, 1, uint64(*benchmarkAccounts-1)), keys: map[string]chain.PublicKey{}}
+	for _, firm := range genesis.Firms {
+		source.keys[firm.Name] = firm.PaymentKeys[0]
+	}
+	var jobs sync.WaitGroup
+	var jobNanoseconds atomic.Int64
+	runJob := func(job func()) {
+		jobs.Go(func() {
+			start := time.Now()
+			job()
+			jobNanoseconds.Add(int64(time.Since(start)))
+		})
+	}
+	start := time.Now()
+	h := newHarness(b, directory, genesis, Options{Executor: runJob})
+	genesisTime := time.Since(start)
+	genesis.Accounts = nil
+	runPipeline(h, source, *benchmarkIDs / *benchmarkBlockSize)
+	var durations []time.Duration
+	for b.Loop() {
+		durations = append(durations, runPipeline(h, source, 100)...)
+	}
+	jobs.Wait()
+	var total time.Duration
+	for _, duration := range durations {
+		total += duration
+	}
+	slices.Sort(durations)
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(total)/float64(len(durations)**benchmarkBlockSize), "ns/transfer")
+	b.ReportMetric(float64(jobNanoseconds.Load())/float64(source.created), "background-ns/transfer")
+	b.ReportMetric(durations[len(durations)*99/100].Seconds()*1e3, "p99-ms/block")
+	b.ReportMetric(durations[len(durations)-1].Seconds()*1e3, "max-ms/block")
+	b.ReportMetric(measureLiveHeap()/1e6, "heap-MB")
+	b.ReportMetric(float64(h.GetStatistics().IDs.RunCount), "runs")
+	b.ReportMetric(genesisTime.Seconds(), "genesis-s")
+	require.NoError(b, h.Close())
+
+	start = time.Now()
+	reopened, err := Open(directory, genesis, h.chainID, Options{})
+	require.NoError(b, err)
+	b.ReportMetric(time.Since(start).Seconds(), "open-s")
+	require.NoError(b, reopened.Close())
+}
