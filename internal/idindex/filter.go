@@ -1,6 +1,9 @@
 package idindex
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"runtime"
+)
 
 const (
 	filterBlockBytes  = 64
@@ -29,7 +32,16 @@ func (f filter) add(prefix uint64) {
 	}
 }
 
-// mayContain has no data-dependent branch, so the cache misses of consecutive calls overlap.
+// prefetch reads the block of each of keys, in a loop short enough for the cache misses to overlap.
+func (f filter) prefetch(keys []Key) {
+	var sum byte
+	for index := range keys {
+		block, _ := f.locate(getPrefix(keys[index][:]))
+		sum += block[0]
+	}
+	runtime.KeepAlive(sum)
+}
+
 func (f filter) mayContain(prefix uint64) bool {
 	block, bitIndexes := f.locate(prefix)
 	words := binary.LittleEndian

@@ -117,6 +117,7 @@ func (x *Index) FindAll(keys []Key, firstLive uint64) (map[int]Record, error) {
 func (x *Index) searchRuns(log Log, runs []*run, keys []Key, firstLive uint64, found map[int]Record) error {
 	var buffer []byte
 	for _, r := range runs {
+		r.filter.prefetch(keys)
 		for index := range keys {
 			prefix := getPrefix(keys[index][:])
 			if !r.filter.mayContain(prefix) {

@@ -72,6 +72,7 @@ func (t *balanceTree) computeRoots() []byte {
 		parentBytes := (len(children) + nodeBytes - 1) / nodeBytes * hashBytes
 		parents := slices.Grow(t.levels[level+1], max(0, parentBytes-len(t.levels[level+1])))[:parentBytes]
 		t.levels[level+1], dirty = parents, slices.Compact(dirty)
+		prefetchNodes(children, dirty)
 		for index, node := range dirty {
 			if start := int(node) * nodeBytes; start < len(children) {
 				*(*[hashBytes]byte)(parents[int(node)*hashBytes:]) = sha256.Sum256(children[start:min(start+nodeBytes, len(children))])

@@ -75,10 +75,12 @@ func (l *Ledger) Execute(parent *Execution, input Input) (*Execution, error) {
 	if input.Height != base.height+1 {
 		return nil, fmt.Errorf("%w: block %d cannot follow height %d", ErrStaleBranch, input.Height, base.height)
 	}
-	l.keyBuffer = l.keyBuffer[:0]
+	l.keyBuffer, l.operationBuffer = l.keyBuffer[:0], l.operationBuffer[:0]
+	defer func() { clear(l.operationBuffer) }()
 	for _, batch := range input.Batches {
 		for index := range batch.Operations {
 			l.keyBuffer = append(l.keyBuffer, idindex.ComputeKey(batch.Signer, batch.Operations[index].ID))
+			l.operationBuffer = append(l.operationBuffer, &batch.Operations[index])
 		}
 	}
 	run := l.beginBlock(base, branch, input)
@@ -145,6 +147,9 @@ func (r *blockRun) executeBatch(batch *chain.Batch) {
 		batchRefusal = chain.ReasonBatchExpired
 	}
 	for index := range batch.Operations {
+		if remaining := r.ledger.operationBuffer[len(r.Results):]; len(r.Results)%prefetchOperations == 0 {
+			r.accounts.prefetchAccounts(remaining[:min(prefetchOperations, len(remaining))])
+		}
 		operation, result := &batch.Operations[index], chain.Result{Outcome: chain.OutcomeRefused}
 		switch {
 		case batchRefusal != chain.ReasonNone:

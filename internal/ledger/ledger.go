@@ -81,7 +81,9 @@ type Ledger struct {
 	// mutex guards contents against readers. The consensus thread, its only writer, reads without it.
 	mutex sync.RWMutex
 	contents
-	keyBuffer []idindex.Key
+	// The buffers hold one element per operation during Execute.
+	keyBuffer       []idindex.Key
+	operationBuffer []*chain.Operation
 
 	schedule         checkpointSchedule
 	checkpointHeight atomic.Uint64

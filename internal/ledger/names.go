@@ -94,6 +94,16 @@ func (s *nameShard) insert(hash uint32, slot int) {
 	s.buckets[bucket] = hash&^slotMask | uint32(slot+1)
 }
 
+func (s *nameShard) findSlot(hash uint32, isMatch func(slot int) bool) (slot int, found bool) {
+	mask := uint32(len(s.buckets) - 1)
+	for bucket := hash & mask; len(s.buckets) > 0 && s.buckets[bucket] != 0; bucket = (bucket + 1) & mask {
+		if slot = int(s.buckets[bucket]&slotMask) - 1; (s.buckets[bucket]^hash)&^slotMask == 0 && isMatch(slot) {
+			return slot, true
+		}
+	}
+	return 0, false
+}
+
 // nameTable holds the names of the committed accounts, without a pointer per account.
 type nameTable struct {
 	list   nameList
@@ -110,17 +120,11 @@ func newNameTable(expectedCount int) *nameTable {
 	return t
 }
 
+func (t *nameTable) getShard(hash uint64) *nameShard { return &t.shards[hash>>32%nameShards] }
+
 func (t *nameTable) findSlot(name string) (slot int, found bool) {
 	hash := maphash.String(nameSeed, name)
-	buckets := t.shards[hash>>32%nameShards].buckets
-	mask := uint32(len(buckets) - 1)
-	for bucket := uint32(hash) & mask; len(buckets) > 0 && buckets[bucket] != 0; bucket = (bucket + 1) & mask {
-		slot = int(buckets[bucket]&slotMask) - 1
-		if (buckets[bucket]^uint32(hash))&^slotMask == 0 && string(t.list.getName(slot)) == name {
-			return slot, true
-		}
-	}
-	return 0, false
+	return t.getShard(hash).findSlot(uint32(hash), func(slot int) bool { return string(t.list.getName(slot)) == name })
 }
 
 // add gives record the next slot.
@@ -138,7 +142,7 @@ func (t *nameTable) add(record []byte) {
 	group.records = append(group.records, record...)
 
 	hash := maphash.Bytes(nameSeed, getRecordName(record))
-	shard := &t.shards[hash>>32%nameShards]
+	shard := t.getShard(hash)
 	shard.count++
 	t.growShard(shard, shard.count)
 	shard.insert(uint32(hash), slot)
