@@ -84,7 +84,7 @@ type SettlementServiceClient interface {
 	StreamBlocks(context.Context, *StreamBlocksRequest) (*connect.ServerStreamForClient[StreamBlocksResponse], error)
 	ListEpochChanges(context.Context, *ListEpochChangesRequest) (*ListEpochChangesResponse, error)
 	ListEvidence(context.Context, *ListEvidenceRequest) (*ListEvidenceResponse, error)
-	// The only call that a validator answers while it is not ready.
+	// Answered while the validator is not ready too, as is ListEpochChanges.
 	GetNodeStatus(context.Context, *GetNodeStatusRequest) (*GetNodeStatusResponse, error)
 }
 
@@ -289,7 +289,7 @@ type SettlementServiceHandler interface {
 	StreamBlocks(context.Context, *StreamBlocksRequest, *connect.ServerStream[StreamBlocksResponse]) error
 	ListEpochChanges(context.Context, *ListEpochChangesRequest) (*ListEpochChangesResponse, error)
 	ListEvidence(context.Context, *ListEvidenceRequest) (*ListEvidenceResponse, error)
-	// The only call that a validator answers while it is not ready.
+	// Answered while the validator is not ready too, as is ListEpochChanges.
 	GetNodeStatus(context.Context, *GetNodeStatusRequest) (*GetNodeStatusResponse, error)
 }
 

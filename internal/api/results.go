@@ -1,0 +1,138 @@
+package api
+
+import (
+	"sort"
+
+	"github.com/wickerline/wickerline/internal/api/proof"
+	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
+)
+
+// maxResponseBlocks bounds the blocks that one response reads for the originals of retried operations.
+const maxResponseBlocks = 32
+
+// resultBuilder builds the results of one response, with each commit once.
+type resultBuilder struct {
+	server  *Server
+	quota   *quota
+	blocks  map[uint64]*responseBlock
+	commits [][]byte
+}
+
+type responseBlock struct {
+	*chain.CommittedBlock
+	commitIndex int   // -1 until a range uses the block.
+	batchEnds   []int // The index after each batch's last operation; built on first use.
+}
+
+func (s *Server) newResultBuilder(q *quota) *resultBuilder {
+	return &resultBuilder{server: s, quota: q, blocks: map[uint64]*responseBlock{}}
+}
+
+func (b *resultBuilder) getBlock(height uint64) (*responseBlock, *apiv1.Refusal) {
+	if b.blocks[height] == nil {
+		block, refusal := b.server.readBlock(b.quota, height)
+		if refusal != nil {
+			return nil, refusal
+		}
+		b.blocks[height] = &responseBlock{CommittedBlock: block, commitIndex: -1}
+	}
+	return b.blocks[height], nil
+}
+
+// buildBatchResult proves the results of the event's batch. If summaries is not nil, it holds one
+// element per operation, and receives the results.
+func (b *resultBuilder) buildBatchResult(event batchEvent, summaries []*apiv1.OperationSummary) (*apiv1.BatchResult, *apiv1.Refusal) {
+	if event.location.height == 0 {
+		return nil, newRefusal(codeExpired, "batch deadline passed while it waited for a block")
+	}
+	block, refusal := b.getBlock(event.location.height)
+	if refusal != nil {
+		return nil, refusal
+	}
+	batch := block.Batches[event.location.batchIndex]
+	if batch.ID != event.batchID {
+		return nil, newRefusal(codeExpired, "batch ID shares its first 8 bytes with a committed batch")
+	}
+	result := &apiv1.BatchResult{BatchId: event.batchID[:]}
+	rangeBlock, rangeStart, rangeCount := block, 0, 0
+	for offset := range batch.Operations {
+		source, index := b.findOriginal(block, int(event.location.firstIndex)+offset, batch.OperationDigests[offset])
+		if source != rangeBlock || index != rangeStart+rangeCount {
+			b.appendRange(result, rangeBlock, rangeStart, rangeCount)
+			rangeBlock, rangeStart, rangeCount = source, index, 0
+		}
+		rangeCount++
+		if summaries != nil {
+			setSummaryResult(summaries[offset], source.Results[index], chain.Position{Height: source.Header.Height, Index: index})
+		}
+	}
+	b.appendRange(result, rangeBlock, rangeStart, rangeCount)
+	return result, nil
+}
+
+// findOriginal returns the location of the original if the result at index repeats an equal operation
+// whose block is at hand. Otherwise it returns its arguments: a repeat proves the original's outcome
+// and position by itself.
+func (b *resultBuilder) findOriginal(block *responseBlock, index int, digest chain.Hash) (*responseBlock, int) {
+	result := block.Results[index]
+	if !result.IsRepeat() || result.Outcome == chain.OutcomeConflict {
+		return block, index
+	}
+	if b.blocks[result.Original.Height] == nil && (len(b.blocks) >= maxResponseBlocks || !b.quota.hasReadBudget()) {
+		return block, index
+	}
+	original, refusal := b.getBlock(result.Original.Height)
+	if refusal != nil || original.getDigest(result.Original.Index) != digest {
+		return block, index
+	}
+	return original, result.Original.Index
+}
+
+func (b *responseBlock) getDigest(index int) chain.Hash {
+	if b.batchEnds == nil {
+		end := 0
+		for _, batch := range b.Batches {
+			end += len(batch.Operations)
+			b.batchEnds = append(b.batchEnds, end)
+		}
+	}
+	batchIndex := sort.SearchInts(b.batchEnds, index+1)
+	digests := b.Batches[batchIndex].OperationDigests
+	return digests[len(digests)-(b.batchEnds[batchIndex]-index)]
+}
+
+func (b *resultBuilder) appendRange(result *apiv1.BatchResult, block *responseBlock, firstIndex, count int) {
+	if count == 0 {
+		return
+	}
+	if block.commitIndex < 0 {
+		block.commitIndex, b.commits = len(b.commits), append(b.commits, encodeCommit(block.CommittedBlock))
+	}
+	resultRange := proof.BuildRange(block.CommittedBlock, firstIndex, count)
+	resultRange.CommitIndex = uint32(block.commitIndex)
+	result.Ranges = append(result.Ranges, resultRange)
+}
+
+func encodeCommit(block *chain.CommittedBlock) []byte {
+	const headerBytes = 512
+	w := codec.Writer{Buffer: make([]byte, 0, headerBytes+len(block.Certificate.Signatures)*len(chain.Signature{}))}
+	block.GetCommit().EncodeTo(&w)
+	return w.Buffer
+}
+
+// summarizeOperation returns the readable form of a pending operation.
+func summarizeOperation(signer string, operation *chain.Operation) *apiv1.OperationSummary {
+	return &apiv1.OperationSummary{
+		Signer: signer, Id: operation.ID, CreatedAtMs: operation.CreatedAtMs, Kind: operation.Kind.String(), Outcome: "pending",
+	}
+}
+
+func setSummaryResult(summary *apiv1.OperationSummary, result chain.Result, position chain.Position) {
+	if result.IsRepeat() {
+		position = result.Original
+	}
+	summary.Outcome, summary.Reason = result.Outcome.String(), result.Reason.String()
+	summary.Height, summary.Index = position.Height, uint32(position.Index)
+}
