@@ -6,9 +6,11 @@ package credential
 import (
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -44,6 +46,13 @@ func ReadPeer(state tls.ConnectionState) (name string, key chain.PublicKey, err 
 		return "", key, fmt.Errorf("peer certificate has a %s key; expected Ed25519", certificate.PublicKeyAlgorithm)
 	}
 	return certificate.Subject.CommonName, chain.PublicKey(publicKey), nil
+}
+
+// ComputePin returns key in the form of curl's --pinnedpubkey.
+func ComputePin(key chain.PublicKey) (string, error) {
+	encoded, err := x509.MarshalPKIXPublicKey(ed25519.PublicKey(key[:]))
+	digest := sha256.Sum256(encoded)
+	return "sha256//" + base64.StdEncoding.EncodeToString(digest[:]), err
 }
 
 // IsLoopbackHost reports whether host is "localhost" or a loopback address, the only hosts on which

@@ -1,0 +1,118 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/money"
+)
+
+func init() { commandConstructors = append(commandConstructors, newAccountCommand) }
+
+func newAccountCommand() *cobra.Command {
+	open := newSubmitCommand(&cobra.Command{Use: "open FIRM/NAME CURRENCY", Short: "Open an account of your firm", Args: requireArguments(2)},
+		client.KindOpenAccount, func(operation *client.Operation, arguments []string) string {
+			operation.Credit, operation.Currency = arguments[0], arguments[1]
+			return ""
+		})
+	closeAccount := newSubmitCommand(&cobra.Command{Use: "close FIRM/NAME", Short: "Close an empty account of your firm", Args: requireArguments(1)},
+		client.KindCloseAccount, func(operation *client.Operation, arguments []string) string {
+			operation.Debit = arguments[0]
+			return ""
+		})
+	issue := newSubmitCommand(&cobra.Command{Use: "issue FIRM/NAME AMOUNT CURRENCY", Short: "Create money in an account, as its issuer", Args: requireArguments(3)},
+		client.KindIssue, func(operation *client.Operation, arguments []string) string {
+			operation.Credit, operation.Currency = arguments[0], arguments[2]
+			return arguments[1]
+		})
+	redeem := newSubmitCommand(&cobra.Command{Use: "redeem FIRM/NAME AMOUNT CURRENCY", Short: "Take money in an account out of circulation", Args: requireArguments(3)},
+		client.KindRedeem, func(operation *client.Operation, arguments []string) string {
+			operation.Debit, operation.Currency = arguments[0], arguments[2]
+			return arguments[1]
+		})
+	group := newCommandGroup("account", "Show, open and close accounts; issue and redeem money",
+		newAccountShowCommand(), newAccountListCommand(), open, closeAccount, issue, redeem)
+	group.Aliases = []string{"accounts"}
+	return group
+}
+
+type accountView struct {
+	Account    string `json:"account"`
+	Currency   string `json:"currency"`
+	Balance    string `json:"balance"`
+	MinorUnits int64  `json:"minor_units,string"`
+	Height     uint64 `json:"height"`
+}
+
+func (s *clientSession) buildAccountView(ctx context.Context, account client.Account, height uint64) (accountView, error) {
+	currency, err := s.findCurrency(ctx, account.Currency)
+	return accountView{account.Name, account.Currency, money.FormatAmount(account.Balance, currency), account.Balance, height}, err
+}
+
+func newAccountShowCommand() *cobra.Command {
+	options := new(clientOptions)
+	command := &cobra.Command{Use: "show FIRM/NAME", Short: "Show an account's balance", Args: requireArguments(1)}
+	return options.attach(command, func(command *cobra.Command, session *clientSession, arguments []string) error {
+		account, height, err := session.GetAccount(command.Context(), arguments[0])
+		if err != nil {
+			return err
+		}
+		view, err := session.buildAccountView(command.Context(), account, height)
+		if err != nil {
+			return err
+		}
+		if options.isJSON {
+			return writeJSON(command.OutOrStdout(), view)
+		}
+		return writeFields(command.OutOrStdout(), "account", view.Account, "balance", view.Balance+" "+view.Currency, "height", height)
+	})
+}
+
+func newAccountListCommand() *cobra.Command {
+	options := new(clientOptions)
+	command := &cobra.Command{
+		Use: "list [PREFIX]", Short: "List the accounts whose names start with PREFIX", Args: cobra.MaximumNArgs(1),
+		Example: "  wickerline account list firm-000/",
+	}
+	return options.attach(command, func(command *cobra.Command, session *clientSession, arguments []string) error {
+		views, err := session.listAccountViews(command.Context(), append(arguments, "")[0])
+		if err != nil {
+			return err
+		}
+		if options.isJSON {
+			return writeJSON(command.OutOrStdout(), views)
+		}
+		width := len("BALANCE")
+		for _, view := range views {
+			width = max(width, len(view.Balance))
+		}
+		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+		fmt.Fprintf(table, "ACCOUNT\t%*s\tCURRENCY\tHEIGHT\n", width, "BALANCE")
+		for _, view := range views {
+			fmt.Fprintf(table, "%s\t%*s\t%s\t%d\n", view.Account, width, view.Balance, view.Currency, view.Height)
+		}
+		return table.Flush()
+	})
+}
+
+func (s *clientSession) listAccountViews(ctx context.Context, prefix string) ([]accountView, error) {
+	const pageSize = 10_000
+	views := []accountView{}
+	for after := ""; ; after = views[len(views)-1].Account {
+		page, height, err := s.ListAccounts(ctx, prefix, after, pageSize)
+		if err != nil || len(page) == 0 {
+			return views, err
+		}
+		for _, account := range page {
+			view, err := s.buildAccountView(ctx, account, height)
+			if err != nil {
+				return nil, err
+			}
+			views = append(views, view)
+		}
+	}
+}

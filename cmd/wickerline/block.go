@@ -1,0 +1,115 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"strconv"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wickerline/wickerline/client"
+)
+
+func init() { commandConstructors = append(commandConstructors, newBlockCommand, newEvidenceCommand) }
+
+type blockView struct {
+	Height         uint64          `json:"height"`
+	Hash           client.Hash     `json:"hash"`
+	Time           string          `json:"time"`
+	Round          int32           `json:"round"`
+	PrecommitCount int             `json:"precommit_count"`
+	StateHash      client.Hash     `json:"state_hash"`
+	EvidenceCount  int             `json:"evidence_count"`
+	Operations     []operationView `json:"operations"`
+}
+
+func newBlockCommand() *cobra.Command {
+	options := new(clientOptions)
+	command := &cobra.Command{Use: "block [HEIGHT]", Short: "Verify and show a block, by default the latest", Args: cobra.MaximumNArgs(1)}
+	return options.attach(command, func(command *cobra.Command, session *clientSession, arguments []string) (err error) {
+		var height uint64
+		if len(arguments) > 0 {
+			if height, err = strconv.ParseUint(arguments[0], 10, 64); err != nil || height == 0 {
+				return fmt.Errorf("height %q must be a positive integer", arguments[0])
+			}
+		}
+		block, err := session.GetBlock(command.Context(), height)
+		if err != nil {
+			return err
+		}
+		header := block.Header
+		view := blockView{
+			header.Height, block.Certificate.BlockHash, formatTimeMs(header.TimeMs), block.Certificate.Round,
+			len(block.Certificate.Signatures), header.StateHash, len(block.Evidence), []operationView{},
+		}
+		for _, batch := range block.Batches {
+			for offset := range batch.Operations {
+				position := client.Position{Height: header.Height, Index: len(view.Operations)}
+				view.Operations = append(view.Operations, session.buildOperationView(command.Context(), batch.Signer, &batch.Operations[offset], block.Results[position.Index], position))
+			}
+		}
+		if options.isJSON {
+			return writeJSON(command.OutOrStdout(), view)
+		}
+		return writeBlock(command.OutOrStdout(), view)
+	})
+}
+
+func writeBlock(w io.Writer, view blockView) error {
+	err := writeFields(w, "height", view.Height, "hash", view.Hash, "time", view.Time, "state hash", view.StateHash,
+		"proof", fmt.Sprintf("verified: %d precommits in round %d", view.PrecommitCount, view.Round),
+		"evidence", view.EvidenceCount, "operations", len(view.Operations))
+	if err != nil || len(view.Operations) == 0 {
+		return err
+	}
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "\nINDEX\tSIGNER\tID\tKIND\tDEBIT\tCREDIT\tAMOUNT\tOUTCOME")
+	for index, operation := range view.Operations {
+		outcome := operation.describeOutcome()
+		if position := *operation.Position; position != (positionView{view.Height, index}) {
+			outcome += fmt.Sprintf(", repeats block %d index %d", position.Height, position.Index)
+		}
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", index, operation.Signer, operation.ID, operation.Kind, operation.Debit, operation.Credit, operation.describeAmount(), outcome)
+	}
+	return table.Flush()
+}
+
+type evidenceView struct {
+	Firm           string           `json:"firm"`
+	Key            client.PublicKey `json:"key"`
+	RecordedHeight uint64           `json:"recorded_height"`
+	Height         uint64           `json:"height"`
+	Round          int32            `json:"round"`
+	Step           string           `json:"step"`
+	BlockHashes    [2]client.Hash   `json:"block_hashes"`
+}
+
+func newEvidenceCommand() *cobra.Command {
+	options := new(clientOptions)
+	command := &cobra.Command{Use: "evidence", Short: "Verify and show the recorded evidence of conflicting votes", Args: cobra.NoArgs}
+	return options.attach(command, func(command *cobra.Command, session *clientSession, _ []string) error {
+		records, err := session.ListEvidence(command.Context())
+		if err != nil {
+			return err
+		}
+		views := []evidenceView{}
+		for _, record := range records {
+			first, second := record.Evidence.First, record.Evidence.Second
+			views = append(views, evidenceView{
+				record.Firm, record.Evidence.Key, record.Height, first.Height, first.Round, first.Step.String(), [2]client.Hash{first.BlockHash, second.BlockHash},
+			})
+		}
+		if options.isJSON {
+			return writeJSON(command.OutOrStdout(), views)
+		}
+		for _, view := range views {
+			fmt.Fprintf(command.OutOrStdout(), "%s (key %s) signed two different %s messages at height %d, round %d; recorded in block %d\n",
+				view.Firm, view.Key, view.Step, view.Height, view.Round, view.RecordedHeight)
+		}
+		if len(views) == 0 {
+			fmt.Fprintln(command.OutOrStdout(), "no evidence is recorded")
+		}
+		return nil
+	})
+}

@@ -1,0 +1,171 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wickerline/wickerline/client"
+)
+
+const (
+	profileVariable    = "WICKERLINE_PROFILE"
+	defaultProfilePath = "client.toml"
+)
+
+// clientOptions holds the flags that every client command shares.
+type clientOptions struct {
+	profilePath string
+	overrides   client.Profile
+	timeout     time.Duration
+	minHeight   uint64
+	isJSON      bool
+}
+
+func (o *clientOptions) addOfflineFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringVar(&o.profilePath, "profile", "", "client profile `FILE` (default $"+profileVariable+", else ./"+defaultProfilePath+")")
+	flags.StringVar(&o.overrides.GenesisFile, "genesis", "", "genesis `FILE`, in place of the profile's")
+	flags.BoolVar(&o.isJSON, "json", false, "print JSON")
+}
+
+func (o *clientOptions) addFlags(command *cobra.Command) {
+	o.addOfflineFlags(command)
+	flags := command.Flags()
+	flags.StringSliceVar(&o.overrides.Endpoints, "endpoint", nil, "validator API `HOST:PORT`, in place of the profile's; repeat it for failover")
+	flags.StringVar(&o.overrides.Signer, "signer", "", "`NAME` of the firm or issuer, in place of the profile's")
+	flags.StringVar(&o.overrides.KeyFile, "key", "", "payment key `FILE`, in place of the profile's")
+	flags.DurationVar(&o.timeout, "timeout", 30*time.Second, "time limit, with all retries")
+	flags.Uint64Var(&o.minHeight, "min-height", 0, "accept no answer from below this `HEIGHT`")
+}
+
+// readProfile returns the profile with the flags applied. With --genesis, the default file is optional.
+func (o *clientOptions) readProfile() (client.Profile, error) {
+	path := cmp.Or(o.profilePath, os.Getenv(profileVariable))
+	profile, err := client.ReadProfile(cmp.Or(path, defaultProfilePath))
+	if path == "" && errors.Is(err, fs.ErrNotExist) {
+		if err = nil; o.overrides.GenesisFile == "" {
+			err = fmt.Errorf("no client profile: pass --profile FILE or --genesis FILE, set $%s, or create ./%s with \"wickerline profile create\"", profileVariable, defaultProfilePath)
+		}
+	}
+	profile.GenesisFile = cmp.Or(o.overrides.GenesisFile, profile.GenesisFile)
+	profile.Signer, profile.KeyFile = cmp.Or(o.overrides.Signer, profile.Signer), cmp.Or(o.overrides.KeyFile, profile.KeyFile)
+	if len(o.overrides.Endpoints) > 0 {
+		profile.Endpoints = o.overrides.Endpoints
+	}
+	return profile, err
+}
+
+// clientSession is a client command's view of the chain. Client is nil for an offline command.
+type clientSession struct {
+	*client.Client
+	profile    client.Profile
+	genesis    *client.Genesis
+	verifier   *client.Verifier
+	key        *client.PrivateKey
+	currencies []client.Currency
+}
+
+// openOffline reads the profile and the genesis file.
+func (o *clientOptions) openOffline() (session *clientSession, err error) {
+	session = new(clientSession)
+	if session.profile, err = o.readProfile(); err != nil {
+		return nil, err
+	}
+	if session.genesis, err = client.ReadGenesis(session.profile.GenesisFile); err != nil {
+		return nil, err
+	}
+	session.currencies = slices.Clone(session.genesis.Currencies)
+	session.verifier, err = client.NewVerifier(session.genesis)
+	return session, err
+}
+
+// connect is openOffline with a client, which the caller closes.
+func (o *clientOptions) connect() (*clientSession, error) {
+	session, err := o.openOffline()
+	if err != nil {
+		return nil, err
+	}
+	profile := session.profile
+	if profile.KeyFile != "" {
+		if session.key, err = client.ReadKey(profile.KeyFile); err != nil {
+			return nil, err
+		}
+	}
+	if len(profile.Endpoints) == 0 {
+		return nil, errors.New("no validator to ask: pass --endpoint HOST:PORT or set endpoints in the profile")
+	}
+	if o.timeout <= 0 {
+		return nil, fmt.Errorf("--timeout %s must be positive", o.timeout)
+	}
+	session.Client, err = client.New(client.Config{
+		Verifier: session.verifier, Signer: profile.Signer, Key: session.key, Endpoints: profile.Endpoints, Timeout: o.timeout,
+	})
+	if err != nil {
+		return nil, err
+	}
+	session.AdvanceHeight(o.minHeight)
+	return session, nil
+}
+
+// attach adds the flags to command and makes it call run with a connected session.
+func (o *clientOptions) attach(command *cobra.Command, run func(command *cobra.Command, session *clientSession, arguments []string) error) *cobra.Command {
+	o.addFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		session, err := o.connect()
+		if err != nil {
+			return err
+		}
+		defer session.Close()
+		return run(command, session, arguments)
+	}
+	return command
+}
+
+// findCurrency prefers the genesis file, and asks a validator only for a currency that was added later.
+func (s *clientSession) findCurrency(ctx context.Context, code string) (client.Currency, error) {
+	hasCode := func(currency client.Currency) bool { return currency.Code == code }
+	if !slices.ContainsFunc(s.currencies, hasCode) && s.Client != nil {
+		reported, err := s.ListCurrencies(ctx)
+		if err != nil {
+			return client.Currency{}, fmt.Errorf("currency %.16q is not in the genesis file: %w", code, err)
+		}
+		s.currencies = append(s.currencies, reported...)
+	}
+	if index := slices.IndexFunc(s.currencies, hasCode); index >= 0 {
+		return s.currencies[index], nil
+	}
+	var codes []string
+	for _, currency := range s.currencies {
+		codes = append(codes, currency.Code)
+	}
+	slices.Sort(codes)
+	return client.Currency{}, fmt.Errorf("currency %.16q is unknown; the chain has %v", code, slices.Compact(codes))
+}
+
+// requireArguments is cobra.ExactArgs with an error that names the arguments.
+func requireArguments(count int) cobra.PositionalArgs {
+	return func(command *cobra.Command, arguments []string) error {
+		if len(arguments) != count {
+			return fmt.Errorf("received %d arguments; usage: %s", len(arguments), command.UseLine())
+		}
+		return nil
+	}
+}
+
+// newCommandGroup returns a command that only holds subcommands, and fails on an unknown one.
+func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{
+		Use: name, Short: summary, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	group.AddCommand(subcommands...)
+	return group
+}

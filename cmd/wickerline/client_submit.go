@@ -1,0 +1,155 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/money"
+)
+
+// signOnlyLifetime is the time from --sign-only to the batch's deadline.
+const signOnlyLifetime = 5 * time.Minute
+
+const submitHelp = `
+
+Exit status: 0 settled; 2 rejected, cancelled or conflict; 3 outcome unknown; 1 any other error.
+After status 3, run the same command with the printed --id and --created-at: it never pays twice.`
+
+// submitOptions holds the flags of the commands that submit one operation.
+type submitOptions struct {
+	clientOptions
+	id, createdAt, memo string
+	receiptPath         string
+	isSignOnly          bool
+}
+
+// newSubmitCommand completes command. fill copies the arguments into the operation, and returns the
+// decimal text of its amount, if it has one.
+func newSubmitCommand(command *cobra.Command, kind client.Kind, fill func(operation *client.Operation, arguments []string) (amount string)) *cobra.Command {
+	options := new(submitOptions)
+	flags := command.Flags()
+	if kind != client.KindCancel {
+		command.Long = command.Short + "." + submitHelp
+		flags.StringVar(&options.id, "id", "", "operation `ID`, 1 to 36 ASCII characters (default: a random UUID)")
+	}
+	if kind == client.KindTransfer || kind == client.KindIssue || kind == client.KindRedeem {
+		flags.StringVar(&options.memo, "memo", "", "`TEXT` of up to 500 bytes, visible to every member")
+	}
+	flags.StringVar(&options.createdAt, "created-at", "", "creation `TIME` in RFC 3339; a retry or a cancel passes the original's (default: now)")
+	flags.StringVar(&options.receiptPath, "receipt", "", "save the receipt to `FILE`")
+	flags.BoolVar(&options.isSignOnly, "sign-only", false, "print the body of a Submit request, valid for 5 minutes, and send nothing")
+	command.MarkFlagsMutuallyExclusive("sign-only", "receipt")
+	return options.attach(command, func(command *cobra.Command, session *clientSession, arguments []string) error {
+		if session.key == nil {
+			return errors.New("no payment key: pass --signer NAME and --key FILE, or set signer and key_file in the profile")
+		}
+		operation := client.NewOperation(kind)
+		if err := options.completeOperation(command, session, &operation, fill(&operation, arguments)); err != nil {
+			return err
+		}
+		if options.isSignOnly {
+			deadlineMs := time.Now().Add(signOnlyLifetime).UnixMilli()
+			batch, err := chain.SignBatch(session.verifier.GetChainID(), session.profile.Signer, session.key, deadlineMs, []client.Operation{operation})
+			if err != nil {
+				return err
+			}
+			return writeJSON(command.OutOrStdout(), map[string][]byte{"batch": batch.Encoded})
+		}
+		return options.submitOperation(command, session, operation)
+	})
+}
+
+func (o *submitOptions) completeOperation(command *cobra.Command, session *clientSession, operation *client.Operation, amount string) (err error) {
+	if operation.Memo = o.memo; command.Flags().Changed("id") {
+		operation.ID = o.id // An empty value, as from an unset shell variable, fails validation.
+	}
+	if command.Flags().Changed("created-at") {
+		if operation.CreatedAtMs, err = parseCreationTime(o.createdAt); err != nil {
+			return err
+		}
+	}
+	if operation.Currency != "" {
+		currency, err := session.findCurrency(command.Context(), operation.Currency)
+		if err == nil && operation.Kind != client.KindOpenAccount {
+			operation.Amount, err = money.ParseAmount(amount, currency)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return operation.Validate()
+}
+
+func parseCreationTime(text string) (int64, error) {
+	instant, err := time.Parse(time.RFC3339Nano, text)
+	if err != nil {
+		return 0, fmt.Errorf("--created-at %q must be an RFC 3339 time, such as 2027-01-06T09:30:00.250Z", text)
+	}
+	return instant.UnixMilli(), nil
+}
+
+func (o *submitOptions) submitOperation(command *cobra.Command, session *clientSession, operation client.Operation) error {
+	ctx, output := command.Context(), command.OutOrStdout()
+	// This read turns an unreachable or foreign network into a definite error instead of "outcome unknown".
+	latest, err := session.GetCommit(ctx, 0)
+	if err != nil {
+		return fmt.Errorf("nothing was sent: %w", err)
+	}
+	retentionMs := min(session.genesis.Parameters.IDRetentionMs, session.verifier.GetLatestEpoch().Parameters.IDRetentionMs)
+	if o.createdAt == "" && operation.Kind == client.KindCancel && latest.Header.TimeMs-session.genesis.Time.UnixMilli() > retentionMs {
+		return errors.New("pass the original's --created-at: this chain has forgotten old IDs, and would report one that settled as cancelled")
+	}
+	receipt, err := session.Submit(ctx, operation)
+	if pending, isPending := errors.AsType[*client.PendingError](err); isPending {
+		return reportUnknownOutcome(output, "pending", pending.Key, o.isJSON, err)
+	} else if err != nil {
+		return err
+	}
+	if receipt.Result.Outcome == client.OutcomeConflict && o.createdAt == "" {
+		receipt = session.findEqualOriginal(ctx, receipt)
+	}
+	if err := errors.Join(session.writeReceipt(ctx, output, receipt, o.isJSON), session.saveReceipt(o.receiptPath, receipt)); err != nil {
+		return fmt.Errorf("operation %q is %s, but: %w", operation.ID, receipt.Result.Outcome, err)
+	}
+	expected := client.OutcomeSettled
+	if operation.Kind == client.KindCancel {
+		expected = client.OutcomeCancelled
+	}
+	if receipt.Result.Outcome != expected {
+		return exitCodeError{fmt.Errorf("the outcome of operation %q is %s, not %s", operation.ID, receipt.Result.Outcome, expected), exitNotSettled}
+	}
+	return nil
+}
+
+// findEqualOriginal returns the original's receipt if it differs from the conflicting operation only in
+// the creation time, as it does when a command with --id runs twice.
+func (s *clientSession) findEqualOriginal(ctx context.Context, conflict *client.Receipt) *client.Receipt {
+	operation := conflict.Operation
+	original, err := s.GetOperationStatus(ctx, client.LookupKey{Signer: conflict.Signer, ID: operation.ID})
+	if err != nil {
+		return conflict
+	}
+	if operation.CreatedAtMs = original.Operation.CreatedAtMs; operation != original.Operation {
+		return conflict
+	}
+	return original
+}
+
+// saveReceipt does nothing if path is empty.
+func (s *clientSession) saveReceipt(path string, receipt *client.Receipt) error {
+	if path == "" {
+		return nil
+	}
+	data, err := s.verifier.ExportReceipt(receipt)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, data, 0o644)
+}

@@ -1,0 +1,127 @@
+package main
+
+import (
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/api/credential"
+	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/home"
+)
+
+func init() { commandConstructors = append(commandConstructors, newKeysCommand, newProfileCommand) }
+
+func newKeysCommand() *cobra.Command {
+	generate := newKeyFileCommand("generate FILE", "Create a payment key in a new file that only you can read, and print its public key",
+		func(path string) (*chain.PrivateKey, error) {
+			key := chain.GeneratePrivateKey()
+			return key, home.WriteKey(path, key)
+		})
+	show := newKeyFileCommand("show FILE", "Print the public key of a key file", home.ReadKey)
+	return newCommandGroup("keys", "Create and inspect payment keys and TLS credentials", generate, show, newCertificateCommand(), newPinCommand())
+}
+
+func newKeyFileCommand(use, summary string, getKey func(path string) (*chain.PrivateKey, error)) *cobra.Command {
+	command := &cobra.Command{Use: use, Short: summary, Args: requireArguments(1)}
+	isJSON := command.Flags().Bool("json", false, "print JSON")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		key, err := getKey(arguments[0])
+		if err != nil {
+			return err
+		}
+		if *isJSON {
+			return writeJSON(command.OutOrStdout(), map[string]any{"public_key": key.PublicKey()})
+		}
+		_, err = fmt.Fprintln(command.OutOrStdout(), key.PublicKey())
+		return err
+	}
+	return command
+}
+
+func newCertificateCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "certificate SIGNER KEY_FILE",
+		Short:   "Print the TLS client certificate of a payment key, for curl and gRPC tools",
+		Example: "  wickerline keys certificate firm-000 payment.key > client.crt",
+		Args:    requireArguments(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			key, err := home.ReadKey(arguments[1])
+			if err = errors.Join(chain.ValidateName("signer", arguments[0]), err); err != nil {
+				return err
+			}
+			certificate, err := credential.BuildCertificate(arguments[0], key)
+			if err != nil {
+				return err
+			}
+			return pem.Encode(command.OutOrStdout(), &pem.Block{Type: "CERTIFICATE", Bytes: certificate.Certificate[0]})
+		},
+	}
+}
+
+func newPinCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "pin CONSENSUS_PUBLIC_KEY",
+		Short: "Print the value of curl's --pinnedpubkey for a validator's consensus key",
+		Args:  requireArguments(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			var key chain.PublicKey
+			if err := key.UnmarshalText([]byte(arguments[0])); err != nil {
+				return err
+			}
+			pin, err := credential.ComputePin(key)
+			if err == nil {
+				_, err = fmt.Fprintln(command.OutOrStdout(), pin)
+			}
+			return err
+		},
+	}
+}
+
+func newProfileCommand() *cobra.Command {
+	var profile client.Profile
+	create := &cobra.Command{
+		Use:     "create [FILE]",
+		Short:   "Write the profile that client commands read, by default ./" + defaultProfilePath,
+		Example: "  wickerline profile create --genesis genesis.json --signer firm-000 --key payment.key --endpoint 10.0.0.1:7401 --endpoint 10.0.0.2:7401",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			return createProfile(append(arguments, defaultProfilePath)[0], profile)
+		},
+	}
+	flags := create.Flags()
+	flags.StringVar(&profile.GenesisFile, "genesis", "", "genesis `FILE`")
+	flags.StringVar(&profile.Signer, "signer", "", "`NAME` of your firm or issuer")
+	flags.StringVar(&profile.KeyFile, "key", "", "payment key `FILE`")
+	flags.StringSliceVar(&profile.Endpoints, "endpoint", nil, "validator API `HOST:PORT`; repeat it, in order of preference")
+	for _, name := range []string{"genesis", "signer", "key", "endpoint"} {
+		_ = create.MarkFlagRequired(name)
+	}
+	return newCommandGroup("profile", "Create client profiles", create)
+}
+
+func createProfile(path string, profile client.Profile) error {
+	if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("%s exists; edit or remove it", path)
+	}
+	config, err := profile.BuildConfig()
+	if err != nil {
+		return err
+	}
+	validated, err := client.New(config)
+	if err != nil {
+		return err
+	}
+	validated.Close()
+	for _, file := range []*string{&profile.GenesisFile, &profile.KeyFile} {
+		if *file, err = filepath.Abs(*file); err != nil {
+			return err
+		}
+	}
+	return client.WriteProfile(path, profile)
+}

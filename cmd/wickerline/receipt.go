@@ -1,0 +1,40 @@
+package main
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+)
+
+func init() { commandConstructors = append(commandConstructors, newReceiptCommand) }
+
+func newReceiptCommand() *cobra.Command {
+	options := new(clientOptions)
+	verify := &cobra.Command{
+		Use:   "verify FILE",
+		Short: "Verify a saved receipt offline, from the genesis file alone",
+		Long: `Verify a receipt that --receipt saved, from the genesis file alone, and print what it proves.
+
+Exit status: 0 the receipt is genuine, whatever its outcome; 1 it is not.`,
+		Example: "  wickerline receipt verify receipt.json --genesis genesis.json",
+		Args:    requireArguments(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			session, err := options.openOffline()
+			if err != nil {
+				return err
+			}
+			data, err := os.ReadFile(arguments[0])
+			if err != nil {
+				return err
+			}
+			receipt, err := session.verifier.ImportReceipt(data)
+			if err != nil {
+				return fmt.Errorf("receipt %s is NOT valid: %w", arguments[0], err)
+			}
+			return session.writeReceipt(command.Context(), command.OutOrStdout(), receipt, options.isJSON)
+		},
+	}
+	options.addOfflineFlags(verify)
+	return newCommandGroup("receipt", "Verify saved receipts", verify)
+}

@@ -1,0 +1,90 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/wickerline/wickerline/client"
+)
+
+func init() { commandConstructors = append(commandConstructors, newStatusCommand) }
+
+type statusOptions struct {
+	clientOptions
+	owner, createdAt, receiptPath string
+}
+
+func newStatusCommand() *cobra.Command {
+	options := new(statusOptions)
+	command := &cobra.Command{
+		Use:   "status [ID]",
+		Short: "Show an operation's verified outcome, or without ID the validator's status",
+		Long: `With ID, fetch and verify the receipt of the operation that consumed it. "Outcome unknown" proves
+nothing, because the operation may still execute; "wickerline cancel" gives a definite answer.
+Without ID, show the status of the first validator that answers.
+
+Exit status: 0 a receipt or a status was printed; 3 outcome unknown or pruned; 1 any other error.`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	command.Flags().StringVar(&options.owner, "of", "", "`NAME` of the firm or issuer that signed the operation (default: your own)")
+	command.Flags().StringVar(&options.createdAt, "created-at", "", "the operation's creation `TIME`, to tell a forgotten ID from a pending one")
+	command.Flags().StringVar(&options.receiptPath, "receipt", "", "save the receipt to `FILE`")
+	return options.attach(command, func(command *cobra.Command, session *clientSession, arguments []string) error {
+		if len(arguments) == 0 {
+			return options.showNodeStatus(command, session)
+		}
+		return options.showOperationStatus(command, session, arguments[0])
+	})
+}
+
+func (o *statusOptions) showOperationStatus(command *cobra.Command, session *clientSession, id string) (err error) {
+	key := client.LookupKey{Signer: cmp.Or(o.owner, session.profile.Signer), ID: id}
+	if o.createdAt != "" {
+		if key.CreatedAtMs, err = parseCreationTime(o.createdAt); err != nil {
+			return err
+		}
+	}
+	receipt, err := session.GetOperationStatus(command.Context(), key)
+	_, isPending := errors.AsType[*client.PendingError](err)
+	switch {
+	case isPending:
+		return reportUnknownOutcome(command.OutOrStdout(), "pending", key, o.isJSON, err)
+	case errors.Is(err, client.ErrPruned):
+		return reportUnknownOutcome(command.OutOrStdout(), "pruned", key, o.isJSON, err)
+	case err != nil:
+		return err
+	}
+	return errors.Join(session.writeReceipt(command.Context(), command.OutOrStdout(), receipt, o.isJSON), session.saveReceipt(o.receiptPath, receipt))
+}
+
+func (o *statusOptions) showNodeStatus(command *cobra.Command, session *clientSession) error {
+	status, err := session.GetNodeStatus(command.Context())
+	if err != nil {
+		return err
+	}
+	if o.isJSON {
+		encoded, err := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(status)
+		if err != nil {
+			return err
+		}
+		return writeJSON(command.OutOrStdout(), json.RawMessage(encoded))
+	}
+	connectedCount := 0
+	for _, peer := range status.GetPeers() {
+		if peer.GetConnected() && peer.GetName() != status.GetName() {
+			connectedCount++
+		}
+	}
+	return writeFields(command.OutOrStdout(),
+		"validator", status.GetName(), "chain", status.GetChainId(), "ready", status.GetReady(), "signing", status.GetSigning(), "detail", status.GetSigningDetail(),
+		"height", fmt.Sprintf("%d at %s (peers report %d)", status.GetHeight(), formatTimeMs(status.GetBlockTimeMs()), status.GetNetworkHeight()),
+		"oldest block", status.GetBaseHeight(), "epoch", status.GetEpoch(),
+		"consensus", fmt.Sprintf("round %d, step %s, proposer %s", status.GetRound(), status.GetStep(), status.GetProposer()),
+		"peers", fmt.Sprintf("%d of %d connected", connectedCount, max(len(status.GetPeers())-1, 0)),
+		"mempool", fmt.Sprintf("%d batches, %d bytes", status.GetMempoolBatches(), status.GetMempoolBytes()))
+}

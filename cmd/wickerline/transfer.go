@@ -1,0 +1,37 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/wickerline/wickerline/client"
+)
+
+func init() { commandConstructors = append(commandConstructors, newTransferCommand, newCancelCommand) }
+
+func newTransferCommand() *cobra.Command {
+	return newSubmitCommand(&cobra.Command{
+		Use:     "transfer DEBIT_ACCOUNT CREDIT_ACCOUNT AMOUNT CURRENCY",
+		Short:   "Transfer money and verify the receipt",
+		Example: "  wickerline transfer firm-000/EUR firm-001/EUR 12.50 EUR --id invoice-17 --receipt receipt.json",
+		Args:    requireArguments(4),
+	}, client.KindTransfer, func(operation *client.Operation, arguments []string) string {
+		operation.Debit, operation.Credit, operation.Currency = arguments[0], arguments[1], arguments[3]
+		return arguments[2]
+	})
+}
+
+func newCancelCommand() *cobra.Command {
+	return newSubmitCommand(&cobra.Command{
+		Use:   "cancel ID",
+		Short: "Get a definite answer for an operation whose outcome is unknown",
+		Long: `Consume an ID unless an operation already has. The receipt says "cancelled", after which the
+operation can never execute, or it shows the original's outcome. A cancel reverses nothing.
+
+Exit status: 0 cancelled; 2 the original had settled or was rejected; 3 outcome unknown; 1 any other error.`,
+		Example: "  wickerline cancel invoice-17 --created-at 2027-01-06T09:30:00.250Z",
+		Args:    requireArguments(1),
+	}, client.KindCancel, func(operation *client.Operation, arguments []string) string {
+		operation.ID = arguments[0]
+		return ""
+	})
+}
