@@ -29,7 +29,7 @@ func newAccountCommand() *cobra.Command {
 			operation.Credit, operation.Currency = arguments[0], arguments[2]
 			return arguments[1]
 		})
-	redeem := newSubmitCommand(&cobra.Command{Use: "redeem FIRM/NAME AMOUNT CURRENCY", Short: "Take money in an account out of circulation", Args: requireArguments(3)},
+	redeem := newSubmitCommand(&cobra.Command{Use: "redeem ISSUER/NAME AMOUNT CURRENCY", Short: "Destroy money in an issuer's own account", Args: requireArguments(3)},
 		client.KindRedeem, func(operation *client.Operation, arguments []string) string {
 			operation.Debit, operation.Currency = arguments[0], arguments[2]
 			return arguments[1]

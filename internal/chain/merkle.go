@@ -20,7 +20,7 @@ func NewMerkleTree(leaves []Hash) *MerkleTree {
 		parents := make([]Hash, (len(level)+1)/2)
 		for index := range parents {
 			if 2*index+1 < len(level) {
-				parents[index] = hashInterior(level[2*index], level[2*index+1])
+				parents[index] = HashInterior(level[2*index], level[2*index+1])
 			} else {
 				parents[index] = level[2*index]
 			}
@@ -61,16 +61,17 @@ func VerifyMerklePath(root, leaf Hash, index, leafCount int, path []Hash) bool {
 		case len(path) == 0:
 			return false
 		case index%2 == 0:
-			leaf = hashInterior(leaf, path[0])
+			leaf = HashInterior(leaf, path[0])
 		default:
-			leaf = hashInterior(path[0], leaf)
+			leaf = HashInterior(path[0], leaf)
 		}
 		path = path[1:]
 	}
 	return len(path) == 0 && leaf == root
 }
 
-func hashInterior(left, right Hash) Hash {
+// HashInterior returns the parent of two nodes.
+func HashInterior(left, right Hash) Hash {
 	input := [1 + 2*len(left)]byte{merkleInteriorPrefix}
 	copy(input[1:], left[:])
 	copy(input[1+len(left):], right[:])

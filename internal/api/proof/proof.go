@@ -119,7 +119,7 @@ func fillPaths(receipts []chain.Receipt, nodes []chain.Hash, leafCount int, firs
 		}
 		nodes = nodes[:0]
 		for index := 0; index+1 < len(row); index += 2 {
-			nodes = append(nodes, chain.NewMerkleTree(row[index:index+2]).Root())
+			nodes = append(nodes, chain.HashInterior(row[index], row[index+1]))
 		}
 		if len(row)%2 == 1 {
 			nodes = append(nodes, row[len(row)-1])
