@@ -83,3 +83,9 @@ func (s Schedule) GetProposer(round int32) int {
 	}
 	panic("consensus: proposer point exceeds the total stake")
 }
+
+// MoveTo returns the schedule of another height under the same exclusions, as a prediction.
+func (s Schedule) MoveTo(height uint64) Schedule {
+	s.height = height
+	return s
+}

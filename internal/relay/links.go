@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,8 +9,8 @@ import (
 )
 
 const (
-	// slowRoundTrip is above any terrestrial round trip. Batches are not pushed over such a path.
-	slowRoundTrip = 800 * time.Millisecond
+	// SlowRoundTrip is above any terrestrial round trip. Batches are not pushed over such a path.
+	SlowRoundTrip = 800 * time.Millisecond
 	// probeSampleCount probes go to different validators, so one slow validator or one lost packet
 	// does not make a link look slow.
 	probeSampleCount = 3
@@ -65,7 +66,7 @@ func (l *Links) updateEstimate(site int, now time.Duration) {
 	for _, sent := range slices.Backward(l.probes[site]) {
 		sample := sent.roundTrip
 		if sample == 0 {
-			if sample = now - sent.sentAt; sample <= previous || previous == 0 && sample <= slowRoundTrip {
+			if sample = now - sent.sentAt; sample <= previous || previous == 0 && sample <= SlowRoundTrip {
 				continue
 			}
 		}
@@ -85,7 +86,7 @@ func (l *Links) GetRoundTrip(site int) time.Duration { return l.roundTrips[l.sit
 // GetLongestRoundTrip returns the longest direct round trip to a site that is not slow.
 func (l *Links) GetLongestRoundTrip() (longest time.Duration) {
 	for _, roundTrip := range l.roundTrips[l.site] {
-		if roundTrip < slowRoundTrip {
+		if roundTrip < SlowRoundTrip {
 			longest = max(longest, roundTrip)
 		}
 	}
@@ -101,7 +102,7 @@ func (l *Links) CopyRoundTrips() (matrix [][]time.Duration) {
 }
 
 // buildRoute returns the shortest-path tree from the local site, in which each transit costs
-// transitPenalty. Sites beyond slowRoundTrip are left out unless includeSlow is set.
+// transitPenalty. Sites beyond SlowRoundTrip are left out unless includeSlow is set.
 func (l *Links) buildRoute(transitPenalty time.Duration, includeSlow bool) []byte {
 	costs := slices.Clone(l.roundTrips[l.site])
 	route, isFinal := make([]byte, len(costs)), make([]bool, len(costs))
@@ -117,14 +118,14 @@ func (l *Links) buildRoute(transitPenalty time.Duration, includeSlow bool) []byt
 			}
 		}
 		isFinal[nearest] = true
-		if costs[nearest] >= slowRoundTrip && !includeSlow {
+		if costs[nearest] >= SlowRoundTrip && !includeSlow {
 			route[nearest] = wire.NoSite
 		}
-		if costs[nearest] == 0 || costs[nearest] >= slowRoundTrip {
+		if costs[nearest] == 0 || costs[nearest] >= SlowRoundTrip {
 			continue
 		}
 		for site, leg := range l.roundTrips[nearest] {
-			if cost := costs[nearest] + leg + transitPenalty; !isFinal[site] && leg > 0 && cost < min(costs[site], slowRoundTrip) {
+			if cost := costs[nearest] + leg + transitPenalty; !isFinal[site] && leg > 0 && cost < min(costs[site], SlowRoundTrip) {
 				costs[site], route[site] = cost, byte(nearest)
 			}
 		}
@@ -138,11 +139,33 @@ func (l *Links) findAdoptingSite() int {
 	for site, roundTrip := range l.roundTrips[l.site] {
 		switch {
 		case site == l.site:
-		case roundTrip < slowRoundTrip:
+		case roundTrip < SlowRoundTrip:
 			return -1
 		case nearest < 0 || roundTrip < l.GetRoundTrip(nearest):
 			nearest = site
 		}
 	}
 	return nearest
+}
+
+// ComputeShortestRoundTrips returns the round trips between all sites over their fastest routes. An
+// unknown one is taken from the opposite direction, or else is 0.
+func (l *Links) ComputeShortestRoundTrips() [][]time.Duration {
+	matrix := l.CopyRoundTrips()
+	for source, row := range matrix {
+		for target := range row {
+			row[target] = cmp.Or(row[target], l.roundTrips[target][source])
+		}
+		row[source] = 0
+	}
+	for transit := range matrix {
+		for _, row := range matrix {
+			for target, leg := range matrix[transit] {
+				if row[transit] > 0 && leg > 0 {
+					row[target] = min(row[target], row[transit]+leg+fastestTransitPenalty)
+				}
+			}
+		}
+	}
+	return matrix
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/relay"
 )
 
 // ErrNotReady refuses a submission while the validator rejoins, catches up or shuts down.
@@ -73,4 +74,36 @@ type Counters struct {
 	ControlFrames   uint64
 	// CrossSiteBatchBytes counts the batch bytes sent to other sites.
 	CrossSiteBatchBytes uint64
+}
+
+// IsReady returns Status.Ready.
+func (r *Replica) IsReady() bool {
+	return r.hasRejoined() && !r.isFarBehind() && r.stopDeadline == 0 && r.failure == nil && r.applied.height >= r.rejoinHeight
+}
+
+// GetStatus returns a snapshot that shares no mutable state with the replica.
+func (r *Replica) GetStatus() Status {
+	active := r.getActive()
+	round := active.machine.GetRound()
+	status := Status{
+		Name: r.config.Name, Ready: r.IsReady(), Signing: active.isSigning, SigningDetail: r.describeSigning(),
+		Height: r.applied.height, BlockHash: r.applied.hash, BlockTimeMs: r.applied.timeMs, NetworkHeight: r.networkHeight,
+		Epoch: active.epoch, Round: round, Step: active.machine.GetStep(), Proposer: active.getProposer(),
+		HasProposal: active.machine.GetProposal(round) != nil,
+		Prevoters:   active.machine.GetVoters(round, chain.StepPrevote), Precommitters: active.machine.GetVoters(round, chain.StepPrecommit),
+		Peers: make([]PeerStatus, len(active.epoch.Validators)), SiteRoundTrips: r.router.Links.CopyRoundTrips(), Counters: r.counters,
+	}
+	for index, validator := range active.epoch.Validators {
+		if p := r.peers[validator.Name]; p != nil {
+			status.Peers[index] = PeerStatus{Connected: true, Height: p.height, ClockOffset: p.clockOffset}
+		}
+		if r.isAbsent(index) {
+			status.Absent.Set(index)
+		}
+	}
+	status.MempoolBatches, status.MempoolBytes = r.mempool.GetSize()
+	frameCounts := r.outbox.FrameCounts
+	status.Counters.ConsensusFrames, status.Counters.DataFrames = frameCounts[relay.ClassConsensus], frameCounts[relay.ClassData]
+	status.Counters.ControlFrames, status.Counters.CrossSiteBatchBytes = frameCounts[relay.ClassControl], r.router.CrossSiteBatchBytes
+	return status
 }

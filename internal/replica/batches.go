@@ -1,0 +1,176 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/mempool"
+	"github.com/wickerline/wickerline/internal/wire"
+)
+
+const (
+	// Relayed batches wait until verifyBatchCount have gathered, since a larger signature batch is
+	// cheaper per signature, unless a block needs them or verifyDelay has passed.
+	verifyBatchCount = 48
+	verifyDelay      = 100 * time.Millisecond
+
+	firstResendDelay = time.Second
+	maxResendDelay   = 8 * time.Second
+
+	// The mempool holds backlogBlocks blocks for signers above their fair share of one block.
+	backlogBlocks = 5
+)
+
+type batchState struct {
+	unverified      []*chain.Batch
+	unverifiedIDs   map[chain.Hash]bool
+	unverifiedSince time.Duration
+	// local holds the pending batches that this validator accepted from clients.
+	local            []localBatch
+	isProposerSoon   bool
+	wasLastBlockFull bool
+}
+
+type localBatch struct {
+	batch      *chain.Batch
+	sentAt     time.Duration
+	sentHeight uint64
+	delay      time.Duration
+}
+
+// Submit accepts a client's batch, whose chain ID and signature the caller has verified, and spreads
+// it. The error is ErrNotReady or one of the mempool's.
+func (r *Replica) Submit(batch *chain.Batch) error {
+	r.now = r.env.Clock.GetMonotonic()
+	switch {
+	case !r.IsReady():
+		return ErrNotReady
+	case !r.ledger.CheckSigner(batch.Signer, batch.Key):
+		return mempool.ErrUnknownKey
+	case batch.DeadlineMs < r.tip.timeMs:
+		return mempool.ErrExpired
+	case r.mempool.Get(batch.ID) != nil:
+		// The validator that first accepted it may be gone, so this one takes over the resending.
+		if !slices.ContainsFunc(r.local, func(local localBatch) bool { return local.batch.ID == batch.ID }) {
+			r.local = append(r.local, localBatch{batch, r.now, r.tip.height, firstResendDelay})
+		}
+		return nil
+	}
+	if err := r.mempool.Add(batch, r.getMempoolLimits(), false); err != nil {
+		return err
+	}
+	r.offerBatch(batch)
+	r.local = append(r.local, localBatch{batch, r.now, r.tip.height, firstResendDelay})
+	r.router.SendBatch(batch, r.isProposerSoon)
+	return nil
+}
+
+func (r *Replica) getMempoolLimits() mempool.Limits {
+	epoch := r.getActive().epoch
+	return mempool.Limits{SignerBytes: epoch.Parameters.MaxBlockBytes / len(epoch.Validators), SharedBytes: backlogBlocks * epoch.Parameters.MaxBlockBytes}
+}
+
+// resendLocalBatches spreads again the accepted batches that blocks with spare room have passed over.
+func (r *Replica) resendLocalBatches() {
+	r.local = slices.DeleteFunc(r.local, func(local localBatch) bool { return r.mempool.Get(local.batch.ID) == nil })
+	for index := range r.local {
+		local := &r.local[index]
+		delay := local.delay
+		if r.wasLastBlockFull {
+			delay = maxResendDelay
+		}
+		if r.now >= local.sentAt+delay && r.tip.height > local.sentHeight && !r.isProposed(local.batch.ID) {
+			*local = localBatch{local.batch, r.now, r.tip.height, min(2*local.delay, maxResendDelay)}
+			r.router.SendBatch(local.batch, true)
+		}
+	}
+}
+
+func (r *Replica) handleBatches(message *wire.Batches) error {
+	if r.isFarBehind() {
+		return nil // These batches will be in the blocks that catch-up downloads.
+	}
+	for _, encoded := range message.Encoded {
+		// The copy keeps one pending batch from retaining its whole frame.
+		batch, err := chain.DecodeBatch(bytes.Clone(encoded))
+		if err != nil {
+			return err
+		}
+		if batch.ChainID != r.config.ChainID {
+			return fmt.Errorf("batch of %s belongs to chain %s", batch.Signer, batch.ChainID)
+		}
+		if r.unverifiedIDs[batch.ID] || r.mempool.IsKnown(batch.ID) && !r.hasCandidate(func(c *candidate) bool { return c.isMissing(batch.ID) }) {
+			continue
+		}
+		if len(r.unverified) == 0 {
+			r.unverifiedSince, r.unverifiedIDs = r.now, map[chain.Hash]bool{}
+		}
+		r.unverified, r.unverifiedIDs[batch.ID] = append(r.unverified, batch), true
+	}
+	return nil
+}
+
+var errBatchSignature = errors.New("relayed batch has an invalid signature")
+
+// verifyBatches checks the signatures of relayed batches and passes the valid ones on.
+func (r *Replica) verifyBatches() {
+	if len(r.unverified) == 0 || len(r.unverified) < verifyBatchCount && !r.isProposerSoon &&
+		!r.hasCandidate(func(c *candidate) bool { return c.missingCount > 0 }) && !r.hasReached(r.unverifiedSince+verifyDelay) {
+		return
+	}
+	batches, checks := r.unverified, make([]chain.SignatureCheck, len(r.unverified))
+	r.unverified, r.unverifiedIDs = nil, nil
+	for index, batch := range batches {
+		checks[index] = batch.GetSignatureCheck()
+	}
+	limits, invalidCount := r.getMempoolLimits(), 0
+	for index, isValid := range r.env.Verifier.VerifyEach(checks) {
+		batch := batches[index]
+		if !isValid {
+			invalidCount++
+			continue
+		}
+		r.offerBatch(batch)
+		if !r.mempool.IsKnown(batch.ID) && batch.DeadlineMs >= r.tip.timeMs && r.ledger.CheckSigner(batch.Signer, batch.Key) {
+			_ = r.mempool.Add(batch, limits, true) // A full pool drops it; its origin sends it again.
+		}
+	}
+	if invalidCount > 0 {
+		r.counters.RejectedFrames++
+		r.log.Debug("peer message rejected", "error", errBatchSignature, "count", invalidCount)
+	}
+}
+
+// offerBatch gives a verified batch to the candidates that lack it.
+func (r *Replica) offerBatch(batch *chain.Batch) {
+	for _, state := range r.heights {
+		for _, c := range state.candidates {
+			c.addBatch(batch)
+		}
+	}
+}
+
+// findBatch returns a verified batch from the mempool or a recent block, or nil.
+func (r *Replica) findBatch(id chain.Hash) *chain.Batch {
+	if batch := r.mempool.Get(id); batch != nil {
+		return batch
+	}
+	for _, c := range r.decided {
+		if batch := c.batches[id]; batch != nil {
+			return batch
+		}
+	}
+	return nil
+}
+
+func (r *Replica) isProposed(id chain.Hash) bool {
+	return r.hasCandidate(func(c *candidate) bool { return c.batches[id] != nil })
+}
+
+func (r *Replica) hasCandidate(matches func(*candidate) bool) bool {
+	return slices.ContainsFunc(r.heights, func(state *heightState) bool { return slices.ContainsFunc(state.candidates, matches) })
+}

@@ -1,0 +1,136 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/wickerline/wickerline/internal/wire"
+)
+
+const (
+	// deferredHeightRange is how far above the heights in flight a message is kept for later.
+	deferredHeightRange = 6
+	// maxDeferredBytes bounds the deferred messages of each peer.
+	maxDeferredBytes = 1 << 20
+)
+
+// deferredMessage is a proposal or votes for a height whose epoch and schedule are not known yet.
+type deferredMessage struct {
+	sender    *peer
+	height    uint64
+	encoded   []byte // A frame of its own, so that it retains no other message.
+	arrivalMs int64
+}
+
+// HandleFrame processes a frame from an authenticated peer. The replica keeps data.
+func (r *Replica) HandleFrame(peerName string, data []byte) {
+	sender := r.peers[peerName]
+	if sender == nil || r.failure != nil {
+		return
+	}
+	r.now = r.env.Clock.GetMonotonic()
+	frame, err := wire.DecodeFrame(data)
+	if err != nil {
+		r.rejectMessage(sender, err)
+		return
+	}
+	sender.height = frame.SenderHeight
+	r.noteClaimedHeight(frame.SenderHeight)
+	arrivalMs := r.getWallMs()
+	for _, message := range frame.Messages {
+		if err := r.handleMessage(sender, message, arrivalMs); err != nil {
+			r.rejectMessage(sender, err)
+			return
+		}
+	}
+}
+
+func (r *Replica) handleMessage(sender *peer, message wire.Message, arrivalMs int64) error {
+	switch message := message.(type) {
+	case *wire.Relayed:
+		r.router.Handle(sender.name, message)
+		return r.handleMessage(sender, message.Content, arrivalMs)
+	case *wire.Proposal:
+		if state := r.findOrDefer(sender, message, message.Vote.Height, arrivalMs); state != nil {
+			return r.handleProposal(state, message, arrivalMs)
+		}
+	case *wire.Votes:
+		r.markSeen(message.Height, message.Signers)
+		if state := r.findOrDefer(sender, message, message.Height, arrivalMs); state != nil {
+			return r.handleVotes(state, message.Certificate)
+		}
+	case *wire.Voters:
+		r.markSeen(message.Height, message.Validators)
+	case *wire.Batches:
+		return r.handleBatches(message)
+	case *wire.Evidence:
+		return r.handleEvidence(message.Evidence)
+	case *wire.Stalled:
+		r.answerStalled(sender, message)
+	case *wire.Fetch:
+		r.answerFetch(sender, message)
+	case *wire.Manifest:
+		r.handleManifest(message.Manifest)
+	case *wire.Probe:
+		r.handleProbe(sender, message)
+	case *wire.SyncRequest:
+		r.answerSyncRequest(sender, message)
+	case *wire.SyncResponse:
+		r.syncer.HandleResponse(r.now, r.tip.height, sender.name, message)
+		r.nextSyncPlan = r.now
+	case *wire.RejoinRequest:
+		r.answerRejoinRequest(sender, message)
+	case *wire.RejoinAnswer:
+		r.handleRejoinAnswer(sender, message)
+	default:
+		return errors.New("message type is not expected")
+	}
+	return nil
+}
+
+// rejectMessage logs at most one error per peer and tick.
+func (r *Replica) rejectMessage(sender *peer, err error) {
+	r.counters.RejectedFrames++
+	if r.now >= sender.nextRejectionLog {
+		sender.nextRejectionLog = r.now + tickInterval
+		r.log.Warn("peer message rejected", "peer", sender.name, "error", err)
+	}
+}
+
+// findOrDefer returns the state of a height in flight. For a height just above those, it keeps message.
+func (r *Replica) findOrDefer(sender *peer, message wire.Message, height uint64, arrivalMs int64) *heightState {
+	last := r.tip.height + r.depth
+	if height > last && height <= last+deferredHeightRange {
+		if encoded := wire.EncodeFrame(0, message); sender.deferredBytes == 0 || sender.deferredBytes+len(encoded) <= maxDeferredBytes {
+			sender.deferredBytes += len(encoded)
+			r.deferred = append(r.deferred, deferredMessage{sender, height, encoded, arrivalMs})
+		}
+	}
+	return r.findHeight(height)
+}
+
+// handleDeferred processes the deferred messages whose height is now in flight.
+func (r *Replica) handleDeferred() {
+	var ready []deferredMessage
+	r.deferred = slices.DeleteFunc(r.deferred, func(deferred deferredMessage) bool {
+		isReady := deferred.height <= r.tip.height+r.depth
+		if isReady {
+			ready = append(ready, deferred)
+			deferred.sender.deferredBytes -= len(deferred.encoded)
+		}
+		return isReady
+	})
+	for _, deferred := range ready {
+		if err := r.handleMessage(deferred.sender, deferred.decode(), deferred.arrivalMs); err != nil {
+			r.rejectMessage(deferred.sender, err)
+		}
+	}
+}
+
+func (d deferredMessage) decode() wire.Message {
+	frame, err := wire.DecodeFrame(d.encoded)
+	if err != nil {
+		panic("replica: deferred message does not decode: " + err.Error())
+	}
+	return frame.Messages[0]
+}

@@ -1,0 +1,110 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/consensus"
+	"github.com/wickerline/wickerline/internal/relay"
+)
+
+const (
+	// absentAfterHeights decided heights without a vote make a validator absent.
+	absentAfterHeights = 3
+	// suspensionTime is how long a proposer whose round failed is reported unfit.
+	suspensionTime = 20 * time.Second
+)
+
+// participation is the local view of who votes and proposes. It reaches the schedule only through the
+// headers that this validator proposes.
+type participation struct {
+	participationEpoch *chain.Epoch
+	lastSeenHeights    []uint64
+	suspendedUntil     []time.Duration
+}
+
+func (r *Replica) resetParticipation(epoch *chain.Epoch) {
+	previous := r.participation
+	if previous.participationEpoch == epoch {
+		return
+	}
+	r.participation = participation{epoch, make([]uint64, len(epoch.Validators)), make([]time.Duration, len(epoch.Validators))}
+	for index, validator := range epoch.Validators {
+		r.lastSeenHeights[index] = r.tip.height
+		if previous.participationEpoch == nil {
+			continue
+		}
+		if previousIndex, found := previous.participationEpoch.FindValidator(validator.Name); found {
+			r.lastSeenHeights[index], r.suspendedUntil[index] = previous.lastSeenHeights[previousIndex], previous.suspendedUntil[previousIndex]
+		}
+	}
+}
+
+func (r *Replica) markSeen(height uint64, validators chain.Bitmap) {
+	if height > r.tip.height+r.depth+deferredHeightRange || r.epochs.GetAt(height) != r.participationEpoch {
+		return
+	}
+	for index := range validators.Indexes() {
+		if index < len(r.lastSeenHeights) {
+			r.lastSeenHeights[index] = max(r.lastSeenHeights[index], height)
+		}
+	}
+}
+
+// skipSeenHeight keeps a downloaded block, whose votes were not observed, from counting against anyone.
+func (r *Replica) skipSeenHeight() {
+	for index, height := range r.lastSeenHeights {
+		if height <= r.tip.height {
+			r.lastSeenHeights[index]++
+		}
+	}
+}
+
+// isAbsent reports whether a validator of the active epoch is disconnected or has stopped voting.
+func (r *Replica) isAbsent(index int) bool {
+	active := r.getActive()
+	if index == active.self {
+		return false
+	}
+	lastSeen := r.lastSeenHeights[index]
+	return r.peers[active.epoch.Validators[index].Name] == nil || lastSeen+absentAfterHeights <= r.tip.height ||
+		lastSeen < r.tip.height && r.router.Links.GetRoundTrip(active.epoch.GetSiteIndex(index)) >= relay.SlowRoundTrip
+}
+
+// suspendFailedProposers blames the proposers of the rounds before the decided block's, except for a
+// proposal whose parent lost.
+func (r *Replica) suspendFailedProposers(state *heightState, decidedRound int32) {
+	for round := range min(decidedRound, consensus.FilteredRoundCount) {
+		if proposal := state.machine.GetProposal(round); proposal != nil {
+			if c := state.findCandidate(proposal.BlockHash); c != nil && c.defect == errParentLost { //nolint:errorlint // Never wrapped.
+				continue
+			}
+		}
+		r.suspendedUntil[state.schedule.GetProposer(round)] = r.now + suspensionTime
+	}
+}
+
+// listUnfitProposers returns Header.Absent. The schedule excludes at most one third of stake, so the
+// strongest reasons come first.
+func (r *Replica) listUnfitProposers(epoch *chain.Epoch) (unfit chain.Bitmap) {
+	if epoch != r.participationEpoch {
+		return nil
+	}
+	var stake uint64
+	for _, isUnfit := range []func(index int) bool{
+		r.isAbsent,
+		func(index int) bool {
+			p := r.peers[epoch.Validators[index].Name]
+			return p != nil && (p.isStopping || p.fenceHeight > r.tip.height+2*r.depth) || index == r.getActive().self && r.stopDeadline != 0
+		},
+		func(index int) bool { return r.now < r.suspendedUntil[index] },
+	} {
+		for index, validator := range epoch.Validators {
+			if !unfit.Has(index) && !epoch.ExceedsOneThird(stake+validator.Stake) && isUnfit(index) {
+				unfit.Set(index)
+				stake += validator.Stake
+			}
+		}
+	}
+	return unfit
+}

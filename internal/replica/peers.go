@@ -1,0 +1,205 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/relay"
+	"github.com/wickerline/wickerline/internal/wire"
+)
+
+const (
+	// A peer may request servedBytesPerSecond, and servedBurst's worth at once.
+	servedBytesPerSecond = 32 << 20
+	servedBurst          = 300 * time.Millisecond
+	// farBehindHeights is the lag, beyond the heights in flight, from which a validator is not ready.
+	farBehindHeights = 12
+	// maxRoundTrip caps a measured round trip in timeouts; a slower link counts as failed.
+	maxRoundTrip = 400 * time.Millisecond
+)
+
+// peer is a connected peer. Everything in it is the peer's own claim.
+type peer struct {
+	name        string
+	height      uint64
+	baseHeight  uint64
+	fenceHeight uint64
+	isStopping  bool
+	clockOffset time.Duration
+
+	budgetSpentUntil time.Duration
+	deferredBytes    int
+	nextRejectionLog time.Duration
+}
+
+type peerTable struct {
+	peers    map[string]*peer
+	peerList []*peer // The values of peers, sorted by name.
+	// peerEpochs is the last argument of Environment.OnEpochs.
+	peerEpochs []*chain.Epoch
+	participation
+	// networkHeight is the highest height that more than one third of stake claims.
+	networkHeight uint64
+	// isPeerWaiting means that a validator needs a few more blocks to start or stop signing.
+	isPeerWaiting bool
+}
+
+// HandlePeerUp records a new connection.
+func (r *Replica) HandlePeerUp(name string) {
+	r.HandlePeerDown(name)
+	p := &peer{name: name, fenceHeight: signsNowhere}
+	index, _ := slices.BinarySearchFunc(r.peerList, name, func(p *peer, name string) int { return cmp.Compare(p.name, name) })
+	r.peers[name], r.peerList = p, slices.Insert(r.peerList, index, p)
+	r.router.SetConnected(name, true)
+	r.router.SendProbe(name, r.buildProbe())
+	r.requestRejoinAnswer(p)
+}
+
+// HandlePeerDown records a lost connection.
+func (r *Replica) HandlePeerDown(name string) {
+	p := r.peers[name]
+	if p == nil {
+		return
+	}
+	delete(r.peers, name)
+	r.peerList = slices.DeleteFunc(r.peerList, func(other *peer) bool { return other == p })
+	// The peer's deferred messages go too, or reconnecting would renew its allowance.
+	r.deferred = slices.DeleteFunc(r.deferred, func(deferred deferredMessage) bool { return deferred.sender == p })
+	r.router.SetConnected(name, false)
+	r.syncer.ForgetPeer(name)
+}
+
+func (r *Replica) sendControl(peerName string, message wire.Message) {
+	r.outbox.Send(peerName, relay.ClassControl, message)
+}
+
+// chargeBudget reports whether p may have an answer of byteCount bytes now.
+func (r *Replica) chargeBudget(p *peer, byteCount int) bool {
+	if p.budgetSpentUntil > r.now+servedBurst {
+		return false
+	}
+	p.budgetSpentUntil = max(p.budgetSpentUntil, r.now) + time.Duration(byteCount)*time.Second/servedBytesPerSecond
+	return true
+}
+
+func (r *Replica) buildProbe() wire.Probe {
+	baseHeight, _ := r.store.GetRange()
+	return wire.Probe{ClockMs: r.getWallMs(), BaseHeight: baseHeight, FenceHeight: r.getFence(), IsStopping: r.stopDeadline != 0}
+}
+
+func (r *Replica) sendProbeToAll() {
+	probe := r.buildProbe()
+	for _, p := range r.peerList {
+		r.router.SendProbe(p.name, probe)
+	}
+}
+
+func (r *Replica) handleProbe(sender *peer, probe *wire.Probe) {
+	isWaiting := func() bool { return sender.isStopping || r.isFenceNear(sender.fenceHeight) }
+	wasWaiting := isWaiting()
+	sender.baseHeight, sender.fenceHeight, sender.isStopping = probe.BaseHeight, probe.FenceHeight, probe.IsStopping
+	if roundTrip := r.router.HandleProbe(sender.name, probe); roundTrip > 0 {
+		sender.clockOffset = time.UnixMilli(probe.ClockMs).Sub(r.env.Clock.GetWallTime().Add(-roundTrip / 2))
+	}
+	if probe.RequestID != 0 {
+		reply := r.buildProbe()
+		reply.ReplyID = probe.RequestID
+		r.router.SendProbe(sender.name, reply)
+	}
+	if isWaiting() != wasWaiting {
+		r.updatePeerSummary()
+		r.updateRouterView()
+	}
+}
+
+func (r *Replica) isFenceNear(fence uint64) bool {
+	return fence > r.tip.height && fence <= r.tip.height+2*r.depth+2
+}
+
+// updatePeerSummary recomputes what depends on all peers' claims.
+func (r *Replica) updatePeerSummary() {
+	epoch := r.getActive().epoch
+	r.claimedHeight, r.networkHeight = 0, 0
+	r.isPeerWaiting = r.isFenceNear(r.getFence()) || r.stopDeadline != 0
+	byHeight := slices.SortedStableFunc(slices.Values(r.peerList), func(a, b *peer) int { return cmp.Compare(b.height, a.height) })
+	var stake uint64
+	for _, p := range byHeight {
+		r.claimedHeight = max(r.claimedHeight, p.height)
+		r.isPeerWaiting = r.isPeerWaiting || p.isStopping || r.isFenceNear(p.fenceHeight)
+		if index, isMember := epoch.FindValidator(p.name); isMember && r.networkHeight == 0 {
+			if stake += epoch.Validators[index].Stake; epoch.ExceedsOneThird(stake) {
+				r.networkHeight = p.height
+			}
+		}
+	}
+}
+
+func (r *Replica) isFarBehind() bool { return r.networkHeight > r.tip.height+r.depth+farBehindHeights }
+
+// canPeersCommit reports whether the peers that sign at the active height form a quorum.
+func (r *Replica) canPeersCommit() bool {
+	return r.getActive().epoch.IsQuorum(r.sumPeerStake(func(p *peer) bool { return p.fenceHeight <= max(r.tip.height, p.height) }))
+}
+
+func (r *Replica) sumPeerStake(matches func(*peer) bool) (stake uint64) {
+	for _, validator := range r.getActive().epoch.Validators {
+		if p := r.peers[validator.Name]; p != nil && matches(p) {
+			stake += validator.Stake
+		}
+	}
+	return stake
+}
+
+// getRoundTrip returns the measured round trip to the site of p.
+func (r *Replica) getRoundTrip(p *peer) time.Duration {
+	epoch := r.getActive().epoch
+	index, isMember := epoch.FindValidator(p.name)
+	if !isMember {
+		return maxRoundTrip
+	}
+	return r.getSiteRoundTrip(epoch.GetSiteIndex(index))
+}
+
+func (r *Replica) getSiteRoundTrip(site int) time.Duration {
+	return cmp.Or(r.router.Links.GetRoundTrip(site), maxRoundTrip)
+}
+
+func (r *Replica) getLongestRoundTrip() time.Duration {
+	return min(cmp.Or(r.router.Links.GetLongestRoundTrip(), maxRoundTrip), maxRoundTrip)
+}
+
+// updateEpochs tells the transport who the peers are: the validators of the heights in flight, and
+// those of the previous epoch, which may still need the blocks that end it.
+func (r *Replica) updateEpochs() {
+	current := r.getActive().epoch
+	epochs := []*chain.Epoch{current}
+	for _, state := range r.heights {
+		if !slices.Contains(epochs, state.epoch) {
+			epochs = append(epochs, state.epoch)
+		}
+	}
+	const previousEpochHeights = 100
+	if current.Number > 0 && r.tip.height < current.StartHeight+previousEpochHeights {
+		epochs = append(epochs, r.epochs.GetAt(current.StartHeight-1))
+	}
+	if !slices.Equal(epochs, r.peerEpochs) {
+		r.peerEpochs = epochs
+		r.env.OnEpochs(epochs...)
+	}
+	r.resetParticipation(current)
+}
+
+// updateRouterView keeps relay duty away from validators that the schedule excludes or that are stopping.
+func (r *Replica) updateRouterView() {
+	active, last := r.getActive(), r.heights[len(r.heights)-1]
+	var avoided chain.Bitmap
+	for index, validator := range active.epoch.Validators {
+		p := r.peers[validator.Name]
+		if last.epoch == active.epoch && last.schedule.GetExcluded().Has(index) || p != nil && p.isStopping || index == active.self && r.stopDeadline != 0 {
+			avoided.Set(index)
+		}
+	}
+	r.router.SetView(r.tip.height, active.epoch, avoided)
+}

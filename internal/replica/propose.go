@@ -1,0 +1,152 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/consensus"
+	"github.com/wickerline/wickerline/internal/ledger"
+	"github.com/wickerline/wickerline/internal/wire"
+)
+
+const (
+	// blockOverheadBytes exceeds the largest header plus MaxBlockEvidence.
+	blockOverheadBytes = 6 << 10
+	// upcomingProposerCount proposers get batches without delay.
+	upcomingProposerCount = 2
+)
+
+// proposeIfDue proposes if this validator is the round's proposer and a block is due.
+func (r *Replica) proposeIfDue(state *heightState) bool {
+	if !state.machine.CanPropose() || state.getProposer() != state.self {
+		return false
+	}
+	var c *candidate
+	quorum := state.machine.GetValidQuorum()
+	if quorum != nil {
+		c = state.findCandidate(quorum.BlockHash)
+	} else if c = r.buildBlockIfDue(state); c == nil {
+		return false
+	}
+	r.queueProposal(state, &wire.Proposal{Vote: chain.Vote{Ballot: state.machine.ClaimProposal(c.hash)}, Manifest: c.manifest, Quorum: quorum})
+	return true
+}
+
+// listAncestors returns the undecided blocks that a new block at state extends, lowest first.
+// isComplete is false if a lower height has no block that is likely to win.
+func (r *Replica) listAncestors(state *heightState) (ancestors []*candidate, isComplete bool) {
+	parentHash := r.tip.hash
+	for _, lower := range r.heights[:state.height-r.tip.height-1] {
+		c := lower.findLikelyWinner()
+		if c == nil || c.validity != consensus.Valid || c.manifest.Header.ParentHash != parentHash {
+			return nil, false
+		}
+		ancestors, parentHash = append(ancestors, c), c.hash
+	}
+	return ancestors, true
+}
+
+func (s *heightState) findLikelyWinner() *candidate {
+	round := s.machine.GetRound()
+	if certificate := s.machine.GetCommitCertificate(); certificate != nil {
+		return s.findCandidate(certificate.BlockHash)
+	}
+	if quorum := s.machine.GetQuorum(round, chain.StepPrevote); quorum != nil {
+		return s.findCandidate(quorum.BlockHash)
+	}
+	proposal, prevote := s.machine.GetProposal(round), s.sentVotes[chain.StepPrevote]
+	if proposal == nil || prevote != nil && prevote.Round == round && prevote.BlockHash.IsZero() {
+		return nil
+	}
+	return s.findCandidate(proposal.BlockHash)
+}
+
+// isBlockDue reports whether a child of parent is due: after the pace if there is work, and after the
+// idle interval otherwise.
+func (r *Replica) isBlockDue(state *heightState, parent *blockReference, hasWork func() bool) bool {
+	interval := time.Duration(state.epoch.Parameters.MinBlockIntervalMs) * time.Millisecond
+	if state.machine.GetRound() > 0 {
+		return r.hasReached(parent.proposedAt + interval)
+	}
+	return r.hasReached(parent.proposedAt+max(interval, r.pace)) &&
+		(hasWork() || r.hasReached(parent.proposedAt+chain.IdleBlockIntervalMs*time.Millisecond))
+}
+
+func (r *Replica) buildBlockIfDue(state *heightState) *candidate {
+	ancestors, isComplete := r.listAncestors(state)
+	if !isComplete {
+		return nil
+	}
+	parent := &r.tip
+	if len(ancestors) > 0 {
+		parent = &ancestors[len(ancestors)-1].blockReference
+	}
+	timeMs := max(r.getWallMs(), getEarliestChildTime(parent, state.epoch.Parameters))
+	isEligible := func(batch *chain.Batch) bool {
+		return batch.DeadlineMs >= timeMs && !slices.ContainsFunc(ancestors, func(c *candidate) bool { return c.batches[batch.ID] != nil })
+	}
+	if !r.isBlockDue(state, parent, func() bool { return r.isPeerWaiting || r.mempool.HasEligible(isEligible) }) {
+		return nil
+	}
+	batches := r.mempool.Select(state.epoch.Parameters.MaxBlockBytes-blockOverheadBytes, state.height, isEligible)
+	evidence := slices.DeleteFunc(slices.Clone(r.evidence), func(evidence chain.Evidence) bool {
+		return slices.ContainsFunc(ancestors, func(c *candidate) bool { return hasEvidenceFor(c.manifest.Evidence, evidence.Key) })
+	})
+	evidence = evidence[:min(len(evidence), chain.MaxBlockEvidence)]
+	execution, err := r.ledger.Execute(parent.execution, ledger.Input{Height: state.height, TimeMs: timeMs, Batches: batches, Evidence: evidence})
+	if err != nil {
+		r.fail(fmt.Errorf("execute block %d: %w", state.height, err))
+		return nil
+	}
+	batchIDs := chain.ListBatchIDs(batches)
+	header := &chain.Header{
+		ChainID: r.config.ChainID, Height: state.height, Round: state.machine.GetRound(), Proposer: state.self,
+		TimeMs: timeMs, ParentHash: parent.hash, DataHash: chain.ComputeDataHash(batchIDs, evidence),
+		OperationCount: len(execution.Results), ResultsRoot: execution.Tree.Root(), StateHash: execution.StateHash,
+		EpochHash: state.epoch.Hash(), NextEpochHash: execution.NextEpoch.Hash(), Absent: r.listUnfitProposers(state.epoch),
+	}
+	c := r.getCandidate(state, header.ComputeHash())
+	c.block = &chain.Block{Manifest: &chain.Manifest{Header: header, Evidence: evidence, BatchIDs: batchIDs}, Batches: batches}
+	r.setBlock(c, c.block)
+	r.acceptExecution(c, parent, execution)
+	return c
+}
+
+// updateUpcomingProposers tells the router who builds the next blocks. Beyond the heights in flight it
+// predicts from the latest schedule.
+func (r *Replica) updateUpcomingProposers() {
+	active := r.getActive()
+	next := active.height
+	for _, state := range r.heights {
+		if state.machine.GetProposal(state.machine.GetRound()) == nil {
+			break
+		}
+		next++
+	}
+	key := upcomingKey{next, active.height, active.machine.GetRound()}
+	if key == r.upcoming {
+		return
+	}
+	r.upcoming = key
+	var proposers []int
+	last := r.heights[len(r.heights)-1]
+	for height := next; height < next+upcomingProposerCount; height++ {
+		if state := r.findHeight(height); state != nil && state.epoch == active.epoch {
+			proposers = append(proposers, state.getProposer())
+		} else if last.epoch == active.epoch {
+			proposers = append(proposers, last.schedule.MoveTo(height).GetProposer(0))
+		}
+	}
+	r.router.SetUpcomingProposers(proposers)
+	if r.isProposerSoon = slices.Contains(proposers, active.self); r.isProposerSoon && len(r.unverified) > 0 {
+		r.wakeAt(r.now)
+	}
+}
+
+// upcomingKey is the state from which the upcoming proposers were last computed.
+type upcomingKey struct {
+	nextHeight, activeHeight uint64
+	activeRound              int32
+}

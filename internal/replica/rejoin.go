@@ -1,0 +1,212 @@
+package replica
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/rejoin"
+	"github.com/wickerline/wickerline/internal/wire"
+)
+
+const (
+	// signsNowhere is the fence of a validator that may not sign at any height.
+	signsNowhere = math.MaxUint64
+	// maxAnswerVotes bounds the signature checks that one rejoin answer causes.
+	maxAnswerVotes      = 256
+	rejoinRetryInterval = 900 * time.Millisecond
+)
+
+// rejoinState says where this process may sign. Package rejoin has the rules and their proof.
+type rejoinState struct {
+	attempt      *rejoin.Attempt
+	attemptCount uint64
+	nextRequest  time.Duration
+	// fence is set once enough peers have answered; the key signs only above it.
+	fence uint64
+	// hasResumed means that the chain was stalled, and the key signs from its log without a fence.
+	hasResumed bool
+	// rejoinHeight is the tip when the validator rejoined. It is ready once that block is applied.
+	rejoinHeight uint64
+	// isDuplicate means that another process signs with this key.
+	isDuplicate bool
+}
+
+func (r *Replica) startRejoin() {
+	r.attempt = rejoin.NewAttempt(r.config.Name, r.config.BootNonce+r.attemptCount)
+	r.attemptCount++
+	r.fence, r.hasResumed, r.nextRequest = 0, false, 0
+	if r.signer.IsLost() {
+		r.log.Warn("signing log is lost; this validator signs nothing until the chain passes its fence", "reason", r.signer.GetLossReason())
+	}
+}
+
+func (r *Replica) hasRejoined() bool { return r.fence != 0 || r.hasResumed }
+
+// getFence returns the height through which this validator signs nothing.
+func (r *Replica) getFence() uint64 {
+	switch {
+	case r.isDuplicate || !r.hasRejoined():
+		return signsNowhere
+	case r.hasResumed:
+		return r.signer.GetFloor()
+	}
+	return max(r.fence, r.signer.GetFloor())
+}
+
+func (r *Replica) advanceRejoin() {
+	if r.hasResumed || r.isDuplicate || r.fence != 0 && r.fence <= r.tip.height {
+		return
+	}
+	view := rejoin.Chain{
+		Height: r.tip.height, PipelineDepth: int(r.depth), ProgressAt: r.progressAt, IsNeeded: !r.canPeersCommit(),
+		GetEpoch: func(height uint64) *chain.Epoch {
+			if height > r.tip.height+r.depth {
+				return nil
+			}
+			return r.epochs.GetAt(height)
+		},
+	}
+	if r.fence == 0 {
+		if fence, found := r.attempt.FindFence(view); found {
+			r.setFence(fence)
+			r.rejoinHeight = r.tip.height
+			r.log.Info("rejoined", "height", r.tip.height, "signs_above_height", r.fence)
+			r.announceSigningState()
+		}
+	}
+	if !r.signer.IsLost() && r.attempt.CanResume(r.now, view) {
+		r.hasResumed, r.rejoinHeight = true, r.tip.height
+		r.log.Info("resumed from the signing log, since the chain needs this validator", "height", r.tip.height)
+		r.announceSigningState()
+	}
+}
+
+func (r *Replica) setFence(fence uint64) {
+	r.fence = fence
+	if r.signer.IsLost() {
+		r.requestSigningSync(r.signer.SetFence(fence))
+		r.fence = r.signer.GetFence()
+	}
+}
+
+func (r *Replica) announceSigningState() {
+	r.updateSigningHeights()
+	r.sendProbeToAll()
+	r.updatePeerSummary()
+}
+
+// pruneSigningLog keeps every record until the answers that could contradict the log are in.
+func (r *Replica) pruneSigningLog() {
+	if r.hasRejoined() {
+		r.signer.Prune(r.applied.height)
+	}
+}
+
+func (r *Replica) isCollectingAnswers() bool {
+	return !r.hasResumed && (r.fence == 0 || r.fence > r.tip.height)
+}
+
+func (r *Replica) requestRejoinAnswers() {
+	if r.now >= r.nextRequest {
+		r.nextRequest = r.now + rejoinRetryInterval
+		for _, p := range r.peerList {
+			r.requestRejoinAnswer(p)
+		}
+	}
+}
+
+func (r *Replica) requestRejoinAnswer(p *peer) {
+	if r.isCollectingAnswers() && !r.attempt.HasAnswered(p.name) {
+		r.sendControl(p.name, &wire.RejoinRequest{Nonce: r.attempt.Nonce})
+	}
+}
+
+// answerRejoinRequest sends the height and the requester's votes at undecided heights. A validator
+// with a lost log may have forgotten a higher height, so it does not answer.
+func (r *Replica) answerRejoinRequest(sender *peer, request *wire.RejoinRequest) {
+	if r.signer.IsLost() || !r.chargeBudget(sender, 64<<10) {
+		return
+	}
+	answer := &wire.RejoinAnswer{Nonce: request.Nonce, Height: r.tip.height}
+	validator := noValidator
+	for _, state := range r.heights {
+		if index, isMember := state.epoch.FindValidator(sender.name); isMember {
+			validator, answer.Votes = index, append(answer.Votes, state.machine.ListVotesOf(index)...)
+		}
+	}
+	for _, deferred := range r.deferred {
+		if group, isVotes := deferred.decode().(*wire.Votes); isVotes && validator != noValidator && group.Signers.Has(validator) {
+			answer.Votes = append(answer.Votes, slices.DeleteFunc(group.ListVotes(), func(vote chain.Vote) bool { return vote.Validator != validator })...)
+		}
+	}
+	answer.Votes = answer.Votes[:min(len(answer.Votes), maxAnswerVotes)]
+	r.sendControl(sender.name, answer)
+}
+
+func (r *Replica) handleRejoinAnswer(sender *peer, answer *wire.RejoinAnswer) {
+	if answer.Nonce != r.attempt.Nonce || r.attempt.HasAnswered(sender.name) || len(answer.Votes) > maxAnswerVotes {
+		return
+	}
+	r.attempt.AddAnswer(sender.name, answer.Height)
+	for _, vote := range answer.Votes {
+		r.checkOwnVote(vote)
+	}
+}
+
+// checkOwnSignature passes this validator's vote in group, if there is one, to checkOwnVote.
+func (r *Replica) checkOwnSignature(state *heightState, group *chain.Certificate) {
+	if state.self != noValidator && group.Signers.Has(state.self) && !r.signer.HasSigned(group.Ballot) {
+		votes := group.ListVotes()
+		r.checkOwnVote(votes[slices.IndexFunc(votes, func(vote chain.Vote) bool { return vote.Validator == state.self })])
+	}
+}
+
+// checkOwnVote reacts to a vote of this firm's key that the signing log lacks. Votes at or below the
+// log's floor prove nothing, since any peer can replay them.
+func (r *Replica) checkOwnVote(vote chain.Vote) {
+	isFenced := r.fence != 0 && !r.hasResumed
+	isExpected := r.signer.IsLost() && (!isFenced || vote.Height <= r.fence)
+	if r.isDuplicate || isExpected || vote.Height <= r.signer.GetFloor() || r.signer.HasSigned(vote.Ballot) ||
+		!slices.ContainsFunc(r.config.Keys, func(key chain.SigningKey) bool {
+			return chain.VerifyAll(r.env.Verifier, vote.GetSignatureCheck(r.config.ChainID, key.PublicKey()))
+		}) {
+		return
+	}
+	reason := fmt.Sprintf("a peer holds this key's %s at height %d, round %d, which the log lacks", vote.Step, vote.Height, vote.Round)
+	r.requestSigningSync(r.signer.MarkLost(reason))
+	switch {
+	case isFenced && vote.Height > r.fence:
+		r.isDuplicate = true
+		r.log.Error("duplicate instance: another process signs with this consensus key; this one has stopped signing", "reason", reason)
+	case isFenced:
+		r.setFence(r.fence)
+		r.log.Warn("signing log is older than this key's votes", "reason", reason, "signs_above_height", r.fence)
+	default:
+		r.startRejoin()
+	}
+	r.announceSigningState()
+}
+
+// describeSigning returns why this validator does not vote at the active height, and what to do.
+func (r *Replica) describeSigning() string {
+	active := r.getActive()
+	switch {
+	case active.isSigning:
+		return ""
+	case r.isDuplicate:
+		return "another process signs with this consensus key: stop one of them, then restart the other"
+	case active.self == noValidator:
+		return fmt.Sprintf("firm %s is not in the validator set of epoch %d", r.config.Name, active.epoch.Number)
+	case active.key == nil:
+		return fmt.Sprintf("the validator set names consensus key %s, which is not in the keys directory", active.epoch.Validators[active.self].ConsensusKey)
+	case r.signer.IsLost():
+		return fmt.Sprintf("the signing log is lost (%s): this validator votes again once the others have committed %d further blocks without it; "+
+			"if they cannot, follow the runbook for lost signing logs", r.signer.GetLossReason(), r.depth+1)
+	case r.fence == 0:
+		return "waiting for answers from more than two thirds of stake, and catching up to their height"
+	}
+	return fmt.Sprintf("rejoining: this validator votes again above height %d", r.getFence())
+}

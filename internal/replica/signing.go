@@ -1,0 +1,187 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/consensus"
+	"github.com/wickerline/wickerline/internal/signer"
+	"github.com/wickerline/wickerline/internal/store"
+	"github.com/wickerline/wickerline/internal/wire"
+)
+
+// A vote passes through two queues, which give the durability order:
+//
+//  1. unsigned: a precommit for a block waits until the block's data is synced. A lock in the signing
+//     log therefore never names a block that a power loss has erased.
+//  2. unsent: a signed message waits until the signing log has synced it, and the block log has synced
+//     the commit that it depends on.
+type signingState struct {
+	unsigned []ownMessage
+	unsent   []ownMessage
+
+	signingLog logSync[signer.Position]
+	blockLog   logSync[store.Position]
+}
+
+type ownMessage struct {
+	state    *heightState
+	vote     chain.Vote
+	lock     *chain.Certificate // For a precommit for a block.
+	proposal *wire.Proposal     // For StepPropose.
+
+	dataPosition    store.Position
+	signingPosition signer.Position
+}
+
+// logSync runs one sync of a log at a time; requests that arrive meanwhile share the next one.
+type logSync[Position ~uint64] struct {
+	requested, synced Position
+	isRunning         bool
+}
+
+func (l *logSync[Position]) request(r *Replica, name string, position Position, sync func() (Position, error)) {
+	l.requested = max(l.requested, position)
+	if l.isRunning || l.synced >= l.requested {
+		return
+	}
+	l.isRunning = true
+	r.env.RunAsync(func() func() {
+		synced, err := sync()
+		return func() {
+			if err != nil {
+				r.fail(fmt.Errorf("sync %s: %w", name, err))
+			}
+			if r.failure == nil {
+				l.synced, l.isRunning = synced, false
+				l.request(r, name, 0, sync)
+				r.handleSynced()
+			}
+		}
+	})
+}
+
+func (r *Replica) requestBlockSync(position store.Position) {
+	r.blockLog.request(r, "block log", position, r.store.Sync)
+}
+
+func (r *Replica) requestSigningSync(position signer.Position) {
+	r.signingLog.request(r, "signing log", position, r.signer.Sync)
+}
+
+func (r *Replica) handleSynced() {
+	r.now = r.env.Clock.GetMonotonic()
+	r.applySyncedBlocks()
+	r.signQueuedVotes()
+}
+
+func (r *Replica) queueVote(state *heightState, action consensus.Sign) {
+	message := ownMessage{state: state, vote: chain.Vote{Ballot: action.Ballot}, lock: action.Quorum}
+	if action.Quorum != nil {
+		message.dataPosition = state.findCandidate(action.Ballot.BlockHash).position
+	}
+	r.unsigned = append(r.unsigned, message)
+}
+
+func (r *Replica) queueProposal(state *heightState, proposal *wire.Proposal) {
+	r.unsigned = append(r.unsigned, ownMessage{state: state, vote: proposal.Vote, proposal: proposal})
+}
+
+// signQueuedVotes signs in order what no longer waits for block data, and sends what is durable.
+func (r *Replica) signQueuedVotes() {
+	for len(r.unsigned) > 0 && r.unsigned[0].dataPosition <= r.blockLog.synced && r.failure == nil {
+		message := r.unsigned[0]
+		r.unsigned = r.unsigned[1:]
+		if message.state.isSigning && message.state.height > r.tip.height {
+			r.signMessage(message)
+		}
+	}
+	r.sendDurableVotes()
+}
+
+func (r *Replica) signMessage(message ownMessage) {
+	state, ballot := message.state, message.vote.Ballot
+	if message.lock != nil {
+		r.signer.RecordLock(message.lock)
+	}
+	var err error
+	if message.vote, message.signingPosition, err = r.signer.Sign(state.key, state.self, ballot); err != nil {
+		r.log.Error("signer refused", "height", ballot.Height, "round", ballot.Round, "step", ballot.Step.String(), "error", err)
+		return
+	}
+	r.counters.VotesSigned++
+	if ballot.Step == chain.StepPrevote && ballot.BlockHash.IsZero() {
+		r.counters.NilPrevotes++
+	}
+	r.unsent = append(r.unsent, message)
+	r.requestSigningSync(message.signingPosition)
+}
+
+func (r *Replica) sendDurableVotes() {
+	r.unsent = slices.DeleteFunc(r.unsent, func(message ownMessage) bool {
+		state, vote := message.state, message.vote
+		if !state.isSigning || r.failure != nil {
+			return true
+		}
+		isEarlyStep := vote.Round == 0 && vote.Step != chain.StepPrecommit
+		if message.signingPosition > r.signingLog.synced || state.openPosition > r.blockLog.synced ||
+			!isEarlyStep && (state.height > r.tip.height+1 || state.activePosition > r.blockLog.synced) {
+			return false
+		}
+		r.sendOwnMessage(message)
+		return true
+	})
+}
+
+func (r *Replica) sendOwnMessage(message ownMessage) {
+	state, vote := message.state, message.vote
+	if r.options.LogVotes {
+		r.log.Info("vote sent", "height", vote.Height, "round", vote.Round, "step", vote.Step.String(), "block", vote.BlockHash)
+	}
+	state.sentVotes[vote.Step] = &vote
+	r.wakeAt(r.now)
+	if message.proposal != nil {
+		message.proposal.Vote = vote
+		r.router.SendProposal(message.proposal)
+		r.outbox.ExpediteAll()
+		state.machine.AddProposal(consensus.Proposal{Vote: vote, Quorum: message.proposal.Quorum, IsTimely: true})
+		return
+	}
+	if r.options.DirectVotes {
+		r.router.SendToAll(wire.NewSingleVote(vote))
+	} else {
+		r.router.SendVote(vote)
+	}
+	state.machine.AddVote(vote)
+	r.router.DeliverQuorums(state.height, state.machine)
+}
+
+// isProposing reports whether a proposal for hash is signed or queued but not yet sent.
+func (r *Replica) isProposing(hash chain.Hash) bool {
+	matches := func(message ownMessage) bool { return message.proposal != nil && message.vote.BlockHash == hash }
+	return slices.ContainsFunc(r.unsigned, matches) || slices.ContainsFunc(r.unsent, matches)
+}
+
+// updateSigningHeights starts or stops signing at each height in flight, as the rejoin state allows.
+func (r *Replica) updateSigningHeights() {
+	for _, state := range r.heights {
+		isAllowed := state.key != nil && state.height > r.getFence()
+		if isAllowed == state.isSigning {
+			continue
+		}
+		if state.isSigning = isAllowed; !isAllowed {
+			state.machine.DisableSigning()
+			state.sentVotes = [len(state.sentVotes)]*chain.Vote{}
+			continue
+		}
+		logged := r.signer.ListVotes(state.height)
+		state.machine.EnableSigning(logged, r.signer.GetLock(state.height))
+		// The process may have ended before these left. A proposal is not repeated without its manifest.
+		for _, vote := range logged {
+			if vote.Step != chain.StepPropose && vote.Round >= state.machine.GetRound()-1 {
+				r.unsent = append(r.unsent, ownMessage{state: state, vote: vote, signingPosition: r.signingLog.requested})
+			}
+		}
+	}
+}

@@ -1,0 +1,125 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/wickerline/wickerline/internal/blocksync"
+	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/relay"
+	"github.com/wickerline/wickerline/internal/wire"
+)
+
+const (
+	// syncGrace is how long consensus may take to reach a peer's height before blocks are requested.
+	syncGrace        = 200 * time.Millisecond
+	syncPlanInterval = 100 * time.Millisecond
+	// syncedBlocksPerTurn lets other inputs in between downloaded blocks.
+	syncedBlocksPerTurn = 4
+	// maxUnappliedBlocks bounds the decided blocks that wait for the disk.
+	maxUnappliedBlocks = 16
+)
+
+type syncState struct {
+	// claimedHeight is the highest height that a connected peer claims. It is not verified.
+	claimedHeight uint64
+	behindSince   time.Duration // When claimedHeight first exceeded the current tip; 0 if it does not.
+	nextSyncPlan  time.Duration
+	// catchUpHeight is the last block that came from a peer. The next one needs no grace period.
+	catchUpHeight uint64
+}
+
+func (r *Replica) noteClaimedHeight(height uint64) { r.claimedHeight = max(r.claimedHeight, height) }
+
+// advanceSync decides downloaded blocks and requests further ones.
+func (r *Replica) advanceSync() {
+	for range syncedBlocksPerTurn {
+		if r.failure != nil || r.unsupportedVersion != nil || len(r.unapplied) >= maxUnappliedBlocks {
+			return
+		}
+		downloaded, found := r.syncer.Take(r.tip.height + 1)
+		if !found {
+			break
+		}
+		r.nextSyncPlan = r.now
+		r.wakeAt(r.now)
+		if err := r.decideDownloaded(downloaded); err != nil {
+			r.counters.RejectedFrames++
+			r.log.Warn("downloaded block rejected", "peer", downloaded.Peer, "height", r.tip.height+1, "error", err)
+			r.syncer.Reject(r.now, downloaded.Peer)
+		}
+	}
+	if r.claimedHeight <= r.tip.height {
+		return
+	}
+	if r.behindSince == 0 {
+		r.behindSince = r.now
+	}
+	isUrgent := r.catchUpHeight == r.tip.height && r.getActive().findLikelyWinner() == nil || r.networkHeight > r.tip.height+r.depth
+	if !isUrgent && !r.hasReached(r.behindSince+syncGrace) || !r.hasReached(r.nextSyncPlan) {
+		return
+	}
+	r.nextSyncPlan = r.now + syncPlanInterval
+	r.wakeAt(r.nextSyncPlan)
+	var sources []blocksync.Source
+	for _, p := range r.peerList {
+		sources = append(sources, blocksync.Source{Peer: p.name, BaseHeight: p.baseHeight, Height: p.height, RoundTrip: r.getRoundTrip(p)})
+	}
+	for _, request := range r.syncer.Plan(r.now, r.tip.height, sources) {
+		r.sendControl(request.Peer, &request.Message)
+	}
+}
+
+// decideDownloaded verifies and executes the block after the tip. The certificate stands in for the
+// checks that its signers made, those of the batches' signatures included.
+func (r *Replica) decideDownloaded(downloaded blocksync.Block) error {
+	block, blockErr := codec.Decode(downloaded.Block, chain.ReadBlock)
+	certificate, certificateErr := codec.Decode(downloaded.Certificate, chain.ReadCertificate)
+	if err := errors.Join(blockErr, certificateErr); err != nil {
+		return err
+	}
+	state := r.getActive()
+	if block.Header.Height != state.height {
+		return fmt.Errorf("block has height %d", block.Header.Height)
+	}
+	if err := (chain.Commit{Header: block.Header, Certificate: certificate}).Verify(r.config.ChainID, state.epoch, r.env.Verifier); err != nil {
+		return err
+	}
+	r.checkOwnSignature(state, certificate)
+	c := r.getCandidate(state, certificate.BlockHash)
+	r.setBlock(c, block)
+	if r.validateCandidate(state, c); c.defect != nil {
+		r.fail(newDivergenceError(state.height, c.defect))
+	}
+	if r.failure == nil {
+		r.counters.BlocksSynced++
+		r.catchUpHeight = state.height
+		r.skipSeenHeight()
+		r.decideBlock(c, certificate)
+	}
+	return nil
+}
+
+// answerSyncRequest reads the blocks off the replica's thread and sends them on the bulk connection.
+func (r *Replica) answerSyncRequest(sender *peer, request *wire.SyncRequest) {
+	if !r.chargeBudget(sender, min(request.Count*(128<<10), blocksync.ResponseBytes)) {
+		return
+	}
+	r.outbox.FrameCounts[relay.ClassData]++
+	name, appliedHeight := sender.name, r.applied.height
+	r.runInBackground(func() {
+		response, responseBytes := &wire.SyncResponse{Height: request.Height}, 0
+		for height := request.Height; height <= appliedHeight && len(response.Blocks) < request.Count && responseBytes < blocksync.ResponseBytes; height++ {
+			block, certificate, err := r.store.ReadEncoded(height)
+			if err != nil {
+				r.log.Debug("block not served", "peer", name, "height", height, "error", err)
+				break
+			}
+			response.Blocks = append(response.Blocks, wire.EncodedBlock{Block: block, Certificate: certificate})
+			responseBytes += len(block)
+		}
+		r.env.Network.Send(name, true, wire.EncodeFrame(appliedHeight, response))
+	})
+}

@@ -1,0 +1,166 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/consensus"
+)
+
+const (
+	// The three timeouts of a round are capped so that recovery after any outage fits in 30 s.
+	maxProposeTimeout = 6 * time.Second
+	maxVoteTimeout    = 3 * time.Second
+	// processingAllowance covers execution and syncs on a loaded machine.
+	processingAllowance = 200 * time.Millisecond
+	// fetchExtension is added once to the propose timeout while a proposal's data is on its way.
+	fetchExtension  = time.Second
+	maxProposeSlack = 2 * time.Second
+
+	// clockTolerance bounds the difference between a new block's time and the local clock in round 0.
+	// It doubles with each round, up to maxToleranceDoublings times.
+	clockTolerance        = 2 * time.Second
+	maxToleranceDoublings = 5
+
+	// paceMargin covers the local work in one precommit cycle: two hops, a sync and the checks.
+	paceMargin = 10 * time.Millisecond
+	// pacePerValidator bounds the CPU that consensus takes where delays are short.
+	pacePerValidator = 400 * time.Microsecond
+)
+
+type timing struct {
+	// pace is the least interval between consecutive proposals.
+	pace time.Duration
+	// proposeSlack grows while proposals arrive after their timeout, and decays otherwise.
+	proposeSlack time.Duration
+}
+
+type stepTimer struct {
+	isSet      bool
+	isExtended bool
+	round      int32
+	deadline   time.Duration // 0 until the timer starts.
+}
+
+func (r *Replica) expireTimers(state *heightState) {
+	machine := state.machine
+	if state == r.getActive() && state.dueAt == 0 {
+		hasWork := func() bool {
+			batchCount, _ := r.mempool.GetSize()
+			return batchCount > 0 || len(state.candidates) > 0
+		}
+		if r.isBlockDue(state, &r.tip, hasWork) {
+			state.dueAt = r.now
+		}
+	}
+	if machine.GetStep() == chain.StepPropose && r.isProposerDown(state) {
+		machine.OnTimeout(machine.GetRound(), chain.StepPropose)
+	}
+	for step := chain.StepPropose; step <= chain.StepPrecommit; step++ {
+		timer := &state.timers[step]
+		if !timer.isSet || timer.round != machine.GetRound() || step == chain.StepPropose && state.dueAt == 0 {
+			continue
+		}
+		if timer.deadline == 0 {
+			timer.deadline = r.now + r.getTimeout(state, step)
+		}
+		if step == chain.StepPropose && r.now >= timer.deadline && !timer.isExtended && r.options.ProposeTimeout == 0 && machine.GetProposal(timer.round) != nil {
+			timer.deadline, timer.isExtended = r.now+fetchExtension, true
+		}
+		if r.hasReached(timer.deadline) {
+			timer.isSet = false
+			machine.OnTimeout(timer.round, step)
+		}
+	}
+}
+
+// isProposerDown reports whether waiting for the current round's proposal is pointless. Later rounds
+// always wait, so a wrong view of who is down costs a bounded number of rounds.
+func (r *Replica) isProposerDown(state *heightState) bool {
+	round, proposer := state.machine.GetRound(), state.getProposer()
+	if round >= consensus.FilteredRoundCount || proposer == state.self || state.machine.GetProposal(round) != nil {
+		return false
+	}
+	p := r.peers[state.epoch.Validators[proposer].Name]
+	return p == nil || state == r.getActive() && state.dueAt != 0 && r.isAbsent(proposer)
+}
+
+func (r *Replica) getTimeout(state *heightState, step chain.Step) time.Duration {
+	base, limit := processingAllowance/2+r.getLongestRoundTrip()/2, maxVoteTimeout
+	if step == chain.StepPropose {
+		// The proposer may start its round one way later, and its proposal takes one way to arrive.
+		roundTrip := min(r.getSiteRoundTrip(state.epoch.GetSiteIndex(state.getProposer())), r.getLongestRoundTrip())
+		interval := time.Duration(state.epoch.Parameters.MinBlockIntervalMs) * time.Millisecond
+		base, limit = cmp.Or(r.options.ProposeTimeout, processingAllowance+roundTrip+interval/2+r.proposeSlack), max(maxProposeTimeout, r.options.ProposeTimeout)
+	}
+	for round := int32(0); round < state.machine.GetRound() && base < limit; round++ {
+		base += base / 2
+	}
+	return min(base, limit)
+}
+
+func (r *Replica) adaptProposeTimeout(state *heightState, decidedRound int32) {
+	if proposal := state.machine.GetProposal(0); decidedRound > 0 && proposal != nil && state.getValidity(proposal.BlockHash) != consensus.Invalid {
+		r.proposeSlack = min(2*r.proposeSlack+processingAllowance/2, maxProposeSlack)
+	} else {
+		r.proposeSlack -= r.proposeSlack / 32
+	}
+}
+
+// isTimely compares a new block's time with the local clock at its arrival. A time that only follows
+// the tip's is accepted even if it is ahead, since the proposer has no earlier choice.
+func (r *Replica) isTimely(blockTimeMs, arrivalMs int64, round int32) bool {
+	toleranceMs := (clockTolerance << min(round, maxToleranceDoublings)).Milliseconds()
+	return blockTimeMs >= arrivalMs-toleranceMs && blockTimeMs <= max(arrivalMs+toleranceMs, r.tip.timeMs+int64(r.depth))
+}
+
+// estimateProposalTime converts the time of a block that has just arrived to the monotonic clock. The
+// bounds limit the effect of a wrong clock on either side.
+func (r *Replica) estimateProposalTime(blockTimeMs int64) time.Duration {
+	return r.now - min(max(r.env.Clock.GetWallTime().Sub(time.UnixMilli(blockTimeMs)), 0), maxRoundTrip)
+}
+
+// updatePace sets the pace just above the precommit cycle: precommits follow height order, so faster
+// proposals would only queue.
+func (r *Replica) updatePace() {
+	epoch := r.getActive().epoch
+	siteStakes := make([]uint64, len(epoch.Sites))
+	for index, validator := range epoch.Validators {
+		if !r.isAbsent(index) {
+			siteStakes[epoch.GetSiteIndex(index)] += validator.Stake
+		}
+	}
+	cycle := computePrecommitCycle(epoch, siteStakes, r.router.Links.ComputeShortestRoundTrips())
+	r.pace = cmp.Or(r.options.BlockPace, max(min(cycle, maxRoundTrip/2)+paceMargin, time.Duration(len(epoch.Validators))*pacePerValidator))
+}
+
+// computePrecommitCycle returns the mean interval between commits when each site precommits a height as
+// soon as it has a quorum of precommits for the previous one.
+func computePrecommitCycle(epoch *chain.Epoch, siteStakes []uint64, roundTrips [][]time.Duration) time.Duration {
+	const warmUpCount, measuredCount = 4, 6
+	sentAt, order := make([]time.Duration, len(siteStakes)), make([]int, len(siteStakes))
+	var start time.Duration
+	for iteration := range warmUpCount + measuredCount {
+		if iteration == warmUpCount {
+			start = slices.Min(sentAt)
+		}
+		committedAt := make([]time.Duration, len(sentAt))
+		for site := range committedAt {
+			getArrival := func(voter int) time.Duration { return sentAt[voter] + roundTrips[voter][site]/2 }
+			for index := range order {
+				order[index] = index
+			}
+			slices.SortFunc(order, func(a, b int) int { return cmp.Compare(getArrival(a), getArrival(b)) })
+			var stake uint64
+			for _, voter := range order {
+				if committedAt[site], stake = getArrival(voter), stake+siteStakes[voter]; epoch.IsQuorum(stake) {
+					break
+				}
+			}
+		}
+		sentAt = committedAt
+	}
+	return (slices.Min(sentAt) - start) / measuredCount
+}

@@ -1,0 +1,114 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/consensus"
+	"github.com/wickerline/wickerline/internal/wire"
+)
+
+// handleVotes verifies the votes of group that the height still needs, in one batch.
+func (r *Replica) handleVotes(state *heightState, group *chain.Certificate) error {
+	stake, inRange := state.epoch.SumStake(group.Signers)
+	if !inRange {
+		return fmt.Errorf("votes at height %d name a validator outside epoch %d", group.Height, state.epoch.Number)
+	}
+	r.checkOwnSignature(state, group)
+	defer r.router.DeliverQuorums(state.height, state.machine)
+	if state.epoch.IsQuorum(stake) {
+		if !state.machine.NeedsQuorum(group.Ballot) {
+			return nil
+		}
+		if err := group.Verify(r.config.ChainID, state.epoch, r.env.Verifier); err != nil {
+			return err
+		}
+		state.machine.AddQuorum(group)
+		return nil
+	}
+	votes := slices.DeleteFunc(group.ListVotes(), func(vote chain.Vote) bool { return !state.machine.NeedsVote(vote.Ballot, vote.Validator) })
+	if len(votes) == 0 {
+		return nil
+	}
+	checks, message := make([]chain.SignatureCheck, len(votes)), group.BuildMessage(r.config.ChainID)
+	for index, vote := range votes {
+		checks[index] = chain.SignatureCheck{Key: state.epoch.Validators[vote.Validator].ConsensusKey, Message: message, Signature: vote.Signature}
+	}
+	var err error
+	for index, isValid := range r.env.Verifier.VerifyEach(checks) {
+		if isValid {
+			state.machine.AddVote(votes[index])
+		} else {
+			err = fmt.Errorf("%s of %s at height %d has an invalid signature", group.Step, state.epoch.Validators[votes[index].Validator].Name, group.Height)
+		}
+	}
+	return err
+}
+
+func (r *Replica) handleProposal(state *heightState, message *wire.Proposal, arrivalMs int64) error {
+	vote, header := message.Vote, message.Manifest.Header
+	if known := state.machine.GetProposal(vote.Round); known != nil && known.Ballot == vote.Ballot {
+		return nil
+	}
+	// Every validator needs the batches that the proposal names before it can prevote.
+	r.outbox.ExpediteAll()
+	if vote.Validator != state.schedule.GetProposer(vote.Round) {
+		return fmt.Errorf("proposal at height %d, round %d is not from that round's proposer", vote.Height, vote.Round)
+	}
+	if vote.ValidRound == chain.NoRound && header.Round != vote.Round {
+		return fmt.Errorf("proposal at height %d, round %d holds a new block of round %d", vote.Height, vote.Round, header.Round)
+	}
+	if !chain.VerifyAll(r.env.Verifier, vote.GetSignatureCheck(r.config.ChainID, state.epoch.Validators[vote.Validator].ConsensusKey)) {
+		return fmt.Errorf("proposal at height %d, round %d has an invalid signature", vote.Height, vote.Round)
+	}
+	if message.Quorum != nil {
+		if err := message.Quorum.Verify(r.config.ChainID, state.epoch, r.env.Verifier); err != nil {
+			return err
+		}
+	}
+	if vote.Validator == state.self {
+		r.checkOwnVote(vote)
+	}
+	if state.machine.AddProposal(consensus.Proposal{Vote: vote, Quorum: message.Quorum, IsTimely: r.isTimely(header.TimeMs, arrivalMs, vote.Round)}) {
+		r.setManifest(r.getCandidate(state, vote.BlockHash), message.Manifest)
+	}
+	return nil
+}
+
+// reportEvidence sends newly found equivocations to everyone, so that any proposer records them.
+func (r *Replica) reportEvidence(state *heightState) {
+	for _, evidence := range state.machine.TakeEvidence() {
+		if r.isEvidenceNew(evidence.Key) {
+			r.addEvidence(evidence)
+			r.router.SendToAll(&wire.Evidence{Evidence: evidence})
+		}
+	}
+}
+
+func (r *Replica) handleEvidence(evidence chain.Evidence) error {
+	isMember := slices.ContainsFunc(r.getActive().epoch.Validators, func(validator chain.Validator) bool { return validator.ConsensusKey == evidence.Key })
+	if !isMember || !r.isEvidenceNew(evidence.Key) {
+		return nil
+	}
+	if err := evidence.Verify(r.config.ChainID, r.env.Verifier); err != nil {
+		return err
+	}
+	r.addEvidence(evidence)
+	return nil
+}
+
+func (r *Replica) addEvidence(evidence chain.Evidence) {
+	r.log.Error("equivocation", "key", evidence.Key, "height", evidence.First.Height, "round", evidence.First.Round, "step", evidence.First.Step.String())
+	r.evidence = append(r.evidence, evidence)
+	r.checkOwnVote(evidence.First)
+	r.checkOwnVote(evidence.Second)
+}
+
+func (r *Replica) isEvidenceNew(key chain.PublicKey) bool {
+	return !r.ledger.HasEvidence(key) && !hasEvidenceFor(r.evidence, key)
+}
+
+func hasEvidenceFor(list []chain.Evidence, key chain.PublicKey) bool {
+	return slices.ContainsFunc(list, func(evidence chain.Evidence) bool { return evidence.Key == key })
+}
