@@ -185,13 +185,14 @@ func (m *Machine) applyRule() bool {
 		m.startRound(round)
 		return true
 	}
-	if current.precommits.hasNilQuorum() && m.round < chain.MaxRound {
-		// No block can be decided in this round, so the timeout of line 47 would only cost time.
+	if current.precommits.hasNilQuorum() && (current.prevotes.hasNilQuorum() || m.round < FilteredRoundCount) && m.round < chain.MaxRound {
+		// No block can be decided in this round. In later rounds the timeout of line 47 still runs
+		// unless nobody can have locked, since it lets the next proposer learn of a lock.
 		m.startRound(m.round + 1)
 		return true
 	}
 	return m.applyProposeStep(current) || m.applyPrevoteStep(current) ||
-		current.precommits.hasAnyQuorum(m.epoch) && m.scheduleOnce(chain.StepPrecommit) // Line 47.
+		m.hasPassed(&current.precommits) && m.scheduleOnce(chain.StepPrecommit) // Line 47.
 }
 
 func (m *Machine) applyProposeStep(current *roundState) bool {
@@ -239,7 +240,7 @@ func (m *Machine) applyPrevoteStep(current *roundState) bool {
 		// Early prevotes reached a quorum on a block whose parent then lost.
 		m.precommit(nil)
 	default:
-		return current.prevotes.hasAnyQuorum(m.epoch) && m.scheduleOnce(chain.StepPrevote) // Line 34.
+		return m.hasPassed(&current.prevotes) && m.scheduleOnce(chain.StepPrevote) // Line 34.
 	}
 	return true
 }

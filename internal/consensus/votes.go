@@ -186,3 +186,15 @@ func (k *voteKeeper) findSkipRound() int32 {
 	}
 	return k.round
 }
+
+// hasPassed reports whether more than two thirds of stake has voted in counted or is in a later round.
+// A validator that skipped this round never votes in it, and after a restart it cannot show why it did.
+func (k *voteKeeper) hasPassed(counted *tally) bool {
+	stake := counted.totalStake
+	for index := range k.voters {
+		if k.voters[index].highestRound > k.round && counted.getVote(index) == nil {
+			stake += k.epoch.Validators[index].Stake
+		}
+	}
+	return counted.quorum != nil || k.epoch.IsQuorum(stake)
+}

@@ -62,7 +62,7 @@ func (r *Replica) moveWindow(commitPosition store.Position) {
 	}
 	active := r.getActive()
 	if version := active.epoch.Parameters.ProtocolVersion; version > ProtocolVersion {
-		r.unsupportedVersion = fmt.Errorf("protocol version %d is active from height %d, and this binary implements up to version %d: upgrade wickerline and start it again", version, active.height, ProtocolVersion)
+		r.unsupportedVersion = fmt.Errorf("%w: protocol version %d is active from height %d, and this binary implements up to version %d; upgrade wickerline and start it again", ErrBinaryTooOld, version, active.height, ProtocolVersion)
 		r.stopIfUnsupported()
 	}
 	active.activePosition = commitPosition

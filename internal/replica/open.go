@@ -45,13 +45,36 @@ func (r *Replica) openStorage(staggerSeed uint64) (err error) {
 	if r.signer, err = signer.Open(r.env.Disk, r.config.ChainID, signerOptions); err != nil {
 		return fmt.Errorf("open signing log: %w", err)
 	}
-	if r.store, err = store.Open(r.env.Disk, r.config.ChainID, storeOptions); err != nil {
-		return fmt.Errorf("open block log: %w", err)
-	}
 	if r.ledger, err = ledger.Open(r.env.Disk, r.config.Genesis, r.config.ChainID, ledgerOptions); err != nil {
 		return fmt.Errorf("open ledger: %w", err)
 	}
-	return nil
+	storeOptions.VerifyFromHeight = r.ledger.GetHeight() + 1
+	if r.store, err = store.Open(r.env.Disk, r.config.ChainID, storeOptions); err != nil {
+		return fmt.Errorf("open block log: %w", err)
+	}
+	return r.repairBlockLog()
+}
+
+// repairBlockLog handles a block log that has lost synced records. The validator may then lack a block
+// that it precommitted, or report too low a height, so it rejoins as one whose signing log is lost.
+func (r *Replica) repairBlockLog() error {
+	_, storedHeight := r.store.GetRange()
+	ledgerHeight := r.ledger.GetHeight()
+	if !r.store.WasDamaged() && storedHeight >= ledgerHeight {
+		return nil
+	}
+	r.signer.MarkLost(fmt.Sprintf("the block log is damaged above height %d", storedHeight))
+	synced, err := r.signer.Sync()
+	if err != nil {
+		return fmt.Errorf("sync signing log: %w", err)
+	}
+	r.signingLog.synced = synced
+	if storedHeight < ledgerHeight {
+		if err := r.store.Reset(ledgerHeight, nil); err != nil {
+			return fmt.Errorf("reset block log to height %d: %w", ledgerHeight, err)
+		}
+	}
+	return r.store.ClearDamage()
 }
 
 func (r *Replica) runInBackground(job func()) {
@@ -64,9 +87,6 @@ func (r *Replica) runInBackground(job func()) {
 // replayBlocks applies the committed blocks above the ledger's checkpoint.
 func (r *Replica) replayBlocks() error {
 	_, storedHeight := r.store.GetRange()
-	if ledgerHeight := r.ledger.GetHeight(); ledgerHeight > storedHeight {
-		return fmt.Errorf("ledger is at height %d, above the block log at height %d", ledgerHeight, storedHeight)
-	}
 	for height := r.ledger.GetHeight() + 1; height <= storedHeight; height++ {
 		block, err := r.store.ReadBlock(height)
 		if err != nil {

@@ -140,8 +140,10 @@ func (r *Replica) isFarBehind() bool { return r.networkHeight > r.tip.height+r.d
 
 // canPeersCommit reports whether the peers that sign at the active height form a quorum.
 func (r *Replica) canPeersCommit() bool {
-	return r.getActive().epoch.IsQuorum(r.sumPeerStake(func(p *peer) bool { return p.fenceHeight <= max(r.tip.height, p.height) }))
+	return r.getActive().epoch.IsQuorum(r.sumPeerStake(r.isPeerSigning))
 }
+
+func (r *Replica) isPeerSigning(p *peer) bool { return p.fenceHeight <= max(r.tip.height, p.height) }
 
 func (r *Replica) sumPeerStake(matches func(*peer) bool) (stake uint64) {
 	for _, validator := range r.getActive().epoch.Validators {
@@ -180,7 +182,7 @@ func (r *Replica) updateEpochs() {
 			epochs = append(epochs, state.epoch)
 		}
 	}
-	const previousEpochHeights = 100
+	const previousEpochHeights = 20
 	if current.Number > 0 && r.tip.height < current.StartHeight+previousEpochHeights {
 		epochs = append(epochs, r.epochs.GetAt(current.StartHeight-1))
 	}

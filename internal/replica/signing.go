@@ -153,6 +153,10 @@ func (r *Replica) sendOwnMessage(message ownMessage) {
 	} else {
 		r.router.SendVote(vote)
 	}
+	if message.lock != nil && vote.Round >= consensus.FilteredRoundCount {
+		// The next proposer must learn of this lock within the round, even if the relays are faulty.
+		r.router.SendToAll(&wire.Votes{Certificate: message.lock})
+	}
 	state.machine.AddVote(vote)
 	r.router.DeliverQuorums(state.height, state.machine)
 }

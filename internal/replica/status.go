@@ -11,6 +11,9 @@ import (
 // ErrNotReady refuses a submission while the validator rejoins, catches up or shuts down.
 var ErrNotReady = errors.New("validator is not ready")
 
+// ErrBinaryTooOld ends a validator that does not implement the active protocol version.
+var ErrBinaryTooOld = errors.New("binary is too old")
+
 // Status is a snapshot of a validator's state.
 type Status struct {
 	Name string
@@ -50,7 +53,9 @@ type Status struct {
 // PeerStatus is what a validator knows of one peer.
 type PeerStatus struct {
 	Connected bool
-	Height    uint64
+	// Signing means that the peer votes at the next height and is not stopping.
+	Signing bool
+	Height  uint64
 	// ClockOffset is the peer's clock minus the local clock, from the last probe.
 	ClockOffset time.Duration
 }
@@ -72,6 +77,8 @@ type Counters struct {
 	ConsensusFrames uint64
 	DataFrames      uint64
 	ControlFrames   uint64
+	// CommittedBatchBytes counts the batch bytes of decided blocks.
+	CommittedBatchBytes uint64
 	// CrossSiteBatchBytes counts the batch bytes sent to other sites.
 	CrossSiteBatchBytes uint64
 }
@@ -95,7 +102,7 @@ func (r *Replica) GetStatus() Status {
 	}
 	for index, validator := range active.epoch.Validators {
 		if p := r.peers[validator.Name]; p != nil {
-			status.Peers[index] = PeerStatus{Connected: true, Height: p.height, ClockOffset: p.clockOffset}
+			status.Peers[index] = PeerStatus{Connected: true, Signing: r.isPeerSigning(p) && !p.isStopping, Height: p.height, ClockOffset: p.clockOffset}
 		}
 		if r.isAbsent(index) {
 			status.Absent.Set(index)

@@ -12,7 +12,7 @@ import (
 const (
 	// The three timeouts of a round are capped so that recovery after any outage fits in 30 s.
 	maxProposeTimeout = 6 * time.Second
-	maxVoteTimeout    = 3 * time.Second
+	maxVoteTimeout    = 2 * time.Second
 	// processingAllowance covers execution and syncs on a loaded machine.
 	processingAllowance = 200 * time.Millisecond
 	// fetchExtension is added once to the propose timeout while a proposal's data is on its way.
@@ -97,6 +97,9 @@ func (r *Replica) getTimeout(state *heightState, step chain.Step) time.Duration 
 	}
 	for round := int32(0); round < state.machine.GetRound() && base < limit; round++ {
 		base += base / 2
+	}
+	if step == chain.StepPrecommit && state.machine.GetRound() >= consensus.FilteredRoundCount {
+		return 2 * min(base, limit) // A peer may lock until its prevote timeout, and must then be heard.
 	}
 	return min(base, limit)
 }
