@@ -119,6 +119,13 @@ func TestCheckReceiptFindsForgeries(t *testing.T) {
 		checker.CheckReceipt(signer, &operation, heightBefore, receipt)
 		return listKinds(findings)
 	}
+	findings, changed := new(Findings), block.BuildReceipt(0)
+	changed.Index++
+	for _, actual := range []*chain.Receipt{block.BuildReceipt(0), changed, nil} {
+		NewChainChecker(findings).CheckLookup(block.BuildReceipt(0), actual)
+	}
+	require.Len(t, findings.List(), 2, "a status query that changes or lacks the receipt is a violation")
+
 	keepReceipt := func(*chain.Receipt) {}
 	require.Empty(t, checkReceipt("a", 6, keepReceipt))
 	require.Equal(t, []Kind{KindForgedReceipt}, checkReceipt("b", 6, keepReceipt))

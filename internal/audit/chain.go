@@ -94,3 +94,14 @@ func (c *ChainChecker) CheckReceipt(signer string, submitted *chain.Operation, h
 	}
 	c.AddClaim(header.Height, Claim{header.ComputeHash(), signer})
 }
+
+// CheckLookup compares the answer to a status query with the receipt that the client already held.
+// actual is nil if a validator at or above the receipt's height answered pending.
+func (c *ChainChecker) CheckLookup(expected, actual *chain.Receipt) {
+	if actual == nil {
+		c.findings.Add(KindChangedReceipt, "ID %q of %s has a receipt at %+v, and a later status query found none", expected.Operation.ID, expected.Signer, expected.GetPosition())
+	} else if actual.Operation != expected.Operation || actual.Result != expected.Result || actual.GetPosition() != expected.GetPosition() {
+		c.findings.Add(KindChangedReceipt, "ID %q of %s was %s, and a later status query says %s", expected.Operation.ID, expected.Signer,
+			NewRecord(expected.Result, expected.GetPosition()), NewRecord(actual.Result, actual.GetPosition()))
+	}
+}

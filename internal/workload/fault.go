@@ -2,13 +2,14 @@ package workload
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/wickerline/wickerline/internal/wan"
 )
 
-// Action is the action column of faults.csv.
+// Action is the action column of faults.csv: an action on a validator, or a wan.Action.
 type Action string
 
 // Actions on a validator.
@@ -23,31 +24,20 @@ const (
 	ActionRestore Action = "restore"
 )
 
-// Actions on the links of a site, or on the link of a site pair.
+// The link actions that scenarios use.
 const (
-	ActionRate    Action = "rate"
-	ActionDelay   Action = "delay"
-	ActionLoss    Action = "loss"
-	ActionReorder Action = "reorder"
-	ActionCut     Action = "cut"
-	ActionHeal    Action = "heal"
+	ActionRate    = Action(wan.ActionRate)
+	ActionDelay   = Action(wan.ActionDelay)
+	ActionLoss    = Action(wan.ActionLoss)
+	ActionReorder = Action(wan.ActionReorder)
+	ActionCut     = Action(wan.ActionCut)
+	ActionHeal    = Action(wan.ActionHeal)
 )
 
-var (
-	validatorActions = []Action{ActionStop, ActionKill, ActionStart, ActionPause, ActionResume, ActionWipe, ActionBackup, ActionRestore}
-	linkActions      = []Action{ActionRate, ActionDelay, ActionLoss, ActionReorder, ActionCut, ActionHeal}
-	// valueRanges holds the actions that take a value.
-	valueRanges = map[Action]struct {
-		unit             string
-		minimum, maximum float64
-	}{
-		ActionRate: {"Mbit/s", 0.001, 1e6}, ActionDelay: {"ms", 0, 600_000},
-		ActionLoss: {"percent", 0, 100}, ActionReorder: {"percent", 0, 100},
-	}
-)
+var validatorActions = []Action{ActionStop, ActionKill, ActionStart, ActionPause, ActionResume, ActionWipe, ActionBackup, ActionRestore}
 
 // IsLinkAction reports whether the action's target is a site or a site pair.
-func (a Action) IsLinkAction() bool { return slices.Contains(linkActions, a) }
+func (a Action) IsLinkAction() bool { return slices.Contains(wan.Actions, wan.Action(a)) }
 
 // Fault is one row of faults.csv.
 type Fault struct {
@@ -58,40 +48,35 @@ type Fault struct {
 }
 
 func (f Fault) String() string {
-	return strings.TrimSpace(fmt.Sprintf("%s %s %s %s", f.Action, f.Target, f.formatValue(), valueRanges[f.Action].unit))
+	return strings.TrimSpace(fmt.Sprintf("%s %s %s", f.Action, f.Target, f.formatValue()))
 }
 
-// ListSites returns the one or two sites that a link action names.
-func (f Fault) ListSites() []string { return strings.Split(f.Target, ":") }
+// BuildLinkChange returns a link action in the emulator's form.
+func (f Fault) BuildLinkChange() wan.Change {
+	return wan.Change{Action: wan.Action(f.Action), Target: f.Target, Value: f.Value}
+}
 
 func (f Fault) formatValue() string {
-	if _, hasValue := valueRanges[f.Action]; !hasValue {
+	if !f.Action.IsLinkAction() || f.Action == ActionCut || f.Action == ActionHeal {
 		return ""
 	}
 	return strconv.FormatFloat(f.Value, 'f', -1, 64)
 }
 
-func parseFault(offsetMs int64, action, target, value string, network Network) (Fault, error) {
-	fault := Fault{OffsetMs: offsetMs, Action: Action(action), Target: target}
+func parseFault(offsetMs int64, action, target, value string, network Network) (fault Fault, err error) {
+	fault = Fault{OffsetMs: offsetMs, Action: Action(action), Target: target}
 	switch {
 	case slices.Contains(validatorActions, fault.Action):
 		return fault, checkFirm("target", target, slices.Contains(network.Firms, target), network)
 	case !fault.Action.IsLinkAction():
-		return fault, fmt.Errorf("action %.32q is unknown; expected one of %v", action, slices.Concat(validatorActions, linkActions))
+		return fault, fmt.Errorf("action %.32q is unknown; expected one of %v or %v", action, validatorActions, wan.Actions)
+	case network.Topology == nil:
+		return fault, fmt.Errorf("link action %s requires a topology", action)
 	}
-	sites := fault.ListSites()
-	isUnknown := func(site string) bool { return !slices.Contains(network.Sites, site) }
-	if len(sites) > 2 || slices.ContainsFunc(sites, isUnknown) || len(sites) == 2 && sites[0] == sites[1] {
-		return fault, fmt.Errorf("target %.80q must be SITE or SITE:SITE with two different sites of %v", target, network.Sites)
+	if fault.Value, err = wan.Action(action).ParseValue(value); err != nil {
+		return fault, err
 	}
-	if valueRange, hasValue := valueRanges[fault.Action]; hasValue {
-		var err error
-		fault.Value, err = strconv.ParseFloat(value, 64)
-		if err != nil || math.IsNaN(fault.Value) || fault.Value < valueRange.minimum || fault.Value > valueRange.maximum {
-			return fault, fmt.Errorf("value %.32q of action %s must be a number from %v to %v (%s)", value, action, valueRange.minimum, valueRange.maximum, valueRange.unit)
-		}
-	}
-	return fault, nil
+	return fault, network.Topology.ValidateChange(fault.BuildLinkChange())
 }
 
 // faultSequence tracks the state that validator actions produce, to refuse an impossible sequence

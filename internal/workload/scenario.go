@@ -111,10 +111,10 @@ func (s Scenario) validate(network Network) error {
 		return fmt.Errorf("duration %s and fault duration %s must be from 0 to %s", s.Duration, s.FaultDuration, maxDuration)
 	case s.AccountCount < 2*len(network.Firms) || s.AccountCount > maxAccountCount:
 		return fmt.Errorf("account count %d must be from %d (two per firm) to %d", s.AccountCount, 2*len(network.Firms), maxAccountCount)
-	case len(network.Sites) < definition.minSiteCount:
+	case len(network.listSites()) < definition.minSiteCount:
 		return fmt.Errorf("scenario %s requires a topology of at least %d sites", s.Name, definition.minSiteCount)
-	case s.Site != "" && !slices.Contains(network.Sites, s.Site):
-		return fmt.Errorf("site %.64q is unknown; expected one of %v", s.Site, network.Sites)
+	case s.Site != "" && !slices.Contains(network.listSites(), s.Site):
+		return fmt.Errorf("site %.64q is unknown; expected one of %v", s.Site, network.listSites())
 	case s.Disks != "" && !slices.Contains(diskModes, s.Disks):
 		return fmt.Errorf("disks %.32q is unknown; expected one of %v", s.Disks, diskModes)
 	}
@@ -140,7 +140,7 @@ func (b *faultBuilder) drawQuarterOfFirms() []string {
 
 // drawSites returns all sites in random order, except that Scenario.Site comes first.
 func (b *faultBuilder) drawSites() []string {
-	sites := shuffleNames(b.random, b.network.Sites)
+	sites := shuffleNames(b.random, b.network.listSites())
 	if index := slices.Index(sites, b.scenario.Site); index > 0 {
 		sites[0], sites[index] = sites[index], sites[0]
 	}
@@ -200,8 +200,8 @@ func (b *faultBuilder) addCrawl(target string) {
 // addLoss names each site pair, since conditions on both sites of a link would accumulate.
 func (b *faultBuilder) addLoss() {
 	const lossPercent, reorderPercent = 1, 2
-	for index, first := range b.network.Sites {
-		for _, second := range b.network.Sites[index+1:] {
+	for index, first := range b.network.listSites() {
+		for _, second := range b.network.listSites()[index+1:] {
 			b.add(faultStartMs, ActionLoss, first+":"+second, lossPercent)
 			b.add(faultStartMs, ActionReorder, first+":"+second, reorderPercent)
 			b.add(b.endMs, ActionHeal, first+":"+second, 0)
@@ -223,11 +223,18 @@ func (b *faultBuilder) addPartition() {
 // farthest periodically. Two of six equal sites that prevote nil leave no quorum for the block.
 func (b *faultBuilder) addLateProposals() {
 	const extraDelayMs, periodMs, secondSiteMs = 600, 12_000, 4_000
-	farthest, second := b.network.SitesByDistance[0], b.network.SitesByDistance[1]
+	topology, totalRoundTrips := b.network.Topology, make(map[string]time.Duration)
+	for index, site := range topology.Sites {
+		for _, roundTrip := range topology.RoundTrips[index] {
+			totalRoundTrips[site] += roundTrip
+		}
+	}
+	sites := slices.SortedStableFunc(slices.Values(topology.Sites), func(a, b string) int { return cmp.Compare(totalRoundTrips[b], totalRoundTrips[a]) })
+	farthest, second := sites[0], sites[1]
 	b.add(faultStartMs, ActionDelay, farthest, extraDelayMs)
 	b.add(b.endMs, ActionHeal, farthest, 0)
 	for healMs := int64(faultStartMs + 2*secondSiteMs); healMs <= b.endMs; healMs += periodMs {
-		for _, site := range b.network.SitesByDistance[2:] {
+		for _, site := range sites[2:] {
 			b.add(healMs-secondSiteMs, ActionDelay, second+":"+site, extraDelayMs)
 			b.add(healMs, ActionHeal, second+":"+site, 0)
 		}

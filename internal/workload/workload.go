@@ -9,6 +9,7 @@ import (
 	"fmt"
 
 	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/wan"
 )
 
 // Limits of a workload. They keep row numbers and times within 32 bits.
@@ -65,14 +66,16 @@ type Workload struct {
 
 // Network names the firms and sites that a workload may refer to.
 type Network struct {
-	Firms []string
-	Sites []string
-	// SitesByDistance lists Sites by decreasing mean round trip to the other sites.
-	SitesByDistance []string
+	Firms    []string
+	Topology *wan.Topology // nil if the network has no links.
 }
 
-// FormatFirmName returns the name of the firm with index.
-func FormatFirmName(index int) string { return fmt.Sprintf("firm-%03d", index) }
+func (n Network) listSites() []string {
+	if n.Topology == nil {
+		return nil
+	}
+	return n.Topology.Sites
+}
 
 // GetEndOffsetMs returns the time by which every transfer and fault has been played.
 func (w *Workload) GetEndOffsetMs() int64 {

@@ -11,19 +11,23 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/devnet"
+	"github.com/wickerline/wickerline/internal/wan"
 )
 
-func buildNetwork(firmCount int) Network {
-	network := Network{Sites: []string{"a", "b", "c", "d", "e", "f"}, SitesByDistance: []string{"f", "e", "d", "c", "b", "a"}}
+func buildNetwork(t *testing.T, firmCount int) Network {
+	topology, err := wan.LoadTopology("reference")
+	require.NoError(t, err)
+	network := Network{Topology: topology}
 	for index := range firmCount {
-		network.Firms = append(network.Firms, FormatFirmName(index))
+		network.Firms = append(network.Firms, devnet.GetFirmName(index))
 	}
 	return network
 }
 
 func generateWorkload(t *testing.T, scenario Scenario) *Workload {
 	scenario.AccountCount = 1200
-	w, err := Generate(scenario, buildNetwork(120))
+	w, err := Generate(scenario, buildNetwork(t, 120))
 	require.NoError(t, err)
 	return w
 }
@@ -85,7 +89,7 @@ func TestEveryScenarioIsSeededAndSurvivesWriteAndRead(t *testing.T) {
 			require.Len(t, generated.Faults, expected[name].faultCount)
 
 			require.NoError(t, generateWorkload(t, scenario).Write(directory))
-			read, err := Read(directory, buildNetwork(120))
+			read, err := Read(directory, buildNetwork(t, 120))
 			require.NoError(t, err)
 			require.Equal(t, generated.Accounts, read.Accounts)
 			require.Equal(t, generated.Faults, read.Faults)
@@ -98,8 +102,8 @@ func TestEveryScenarioIsSeededAndSurvivesWriteAndRead(t *testing.T) {
 }
 
 func TestCrawlSiteUsesTheChosenSite(t *testing.T) {
-	w := generateWorkload(t, Scenario{Name: "crawl-site", Rate: 1, Site: "d", FaultDuration: 5 * time.Second})
-	require.Equal(t, []Fault{{10_000, ActionRate, "d", 1}, {10_000, ActionDelay, "d", 500}, {15_000, ActionHeal, "d", 0}}, w.Faults)
+	w := generateWorkload(t, Scenario{Name: "crawl-site", Rate: 1, Site: "eu-west", FaultDuration: 5 * time.Second})
+	require.Equal(t, []Fault{{10_000, ActionRate, "eu-west", 1}, {10_000, ActionDelay, "eu-west", 500}, {15_000, ActionHeal, "eu-west", 0}}, w.Faults)
 }
 
 const (
@@ -115,7 +119,7 @@ func readFiles(t *testing.T, files map[string]string) (*Workload, error) {
 	for name, content := range contents {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
 	}
-	return Read(directory, buildNetwork(4))
+	return Read(directory, buildNetwork(t, 4))
 }
 
 func TestRetryRepeatsTheCreationTimeWithinOneFirm(t *testing.T) {
@@ -144,8 +148,8 @@ func TestReadNamesTheLineAndCause(t *testing.T) {
 		{transfersFile, transfersHeader + "5,x,firm-000/a,firm-001/a,0,EUR,\n", "amount 0 must be positive"},
 		{transfersFile, transfersHeader + "5,x\n", "row has 2 fields; expected 7"},
 		{faultsFile, faultsHeader + "1,explode,firm-000,\n", `action "explode" is unknown`},
-		{faultsFile, faultsHeader + "1,loss,a:z,1\n", `target "a:z"`},
-		{faultsFile, faultsHeader + "1,loss,a,101\n", "from 0 to 100 (percent)"},
+		{faultsFile, faultsHeader + "1,loss,eu-west:z,1\n", `unknown site "z"`},
+		{faultsFile, faultsHeader + "1,loss,eu-west,101\n", "from 0 to 100 percent"},
 		{faultsFile, faultsHeader + "1,wipe,firm-000,\n", "requires an earlier stop or kill"},
 		{faultsFile, faultsHeader + "1,kill,firm-000,\n2,restore,firm-000,\n", "line 3: action restore requires an earlier backup"},
 	} {
@@ -156,7 +160,7 @@ func TestReadNamesTheLineAndCause(t *testing.T) {
 }
 
 func FuzzRead(f *testing.F) {
-	f.Add("firm-000/a,EUR,1\n", "5,x,firm-000/a,firm-001/a,1,EUR,memo\n", "1,kill,firm-000,\n2,rate,a:b,1.5\n")
+	f.Add("firm-000/a,EUR,1\n", "5,x,firm-000/a,firm-001/a,1,EUR,memo\n", "1,kill,firm-000,\n2,rate,eu-west:na-east,1.5\n")
 	f.Fuzz(func(t *testing.T, accounts, transfers, faults string) {
 		w, err := readFiles(t, map[string]string{
 			accountsFile: accountsHeader + accounts, transfersFile: transfersHeader + transfers, faultsFile: faultsHeader + faults,
