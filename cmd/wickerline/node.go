@@ -1,0 +1,35 @@
+package main
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wickerline/wickerline/internal/home"
+	"github.com/wickerline/wickerline/internal/node"
+)
+
+func init() { commandConstructors = append(commandConstructors, newNodeCommand) }
+
+func newNodeCommand() *cobra.Command {
+	var directory string
+	command := &cobra.Command{
+		Use:   "node",
+		Short: "Run a validator",
+		Long: `Run the validator whose configuration, keys and data are in the home directory.
+
+Logs are JSON lines on standard error. SIGTERM or Ctrl-C stops it without failing a round.
+No flag is needed after a crash, a restore from backup or the loss of the data directory.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			validatorHome, err := home.Load(directory)
+			if err != nil {
+				return err
+			}
+			log := slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: validatorHome.Config.Log.Level}))
+			return node.Run(command.Context(), validatorHome, log)
+		},
+	}
+	command.Flags().StringVar(&directory, "home", ".", "the validator's home `directory`")
+	return command
+}

@@ -1,0 +1,162 @@
+// Package node runs a replica on real sockets, disks and clocks, with the client API and the admin
+// listener around it.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/wickerline/wickerline/internal/api"
+	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/disk"
+	"github.com/wickerline/wickerline/internal/home"
+	"github.com/wickerline/wickerline/internal/monitor"
+	"github.com/wickerline/wickerline/internal/replica"
+	"github.com/wickerline/wickerline/internal/transport"
+)
+
+// apiShutdownTimeout bounds the wait for clients to take their last answers.
+const apiShutdownTimeout = time.Second
+
+type node struct {
+	home     *home.Home
+	log      *slog.Logger
+	verifier *chain.Ed25519Verifier
+	loop     *loop
+	mesh     *transport.Mesh
+	api      *api.Server
+	monitor  *monitor.Monitor
+}
+
+// Run runs the validator of validatorHome until ctx ends, and then stops it gracefully.
+func Run(ctx context.Context, validatorHome *home.Home, log *slog.Logger) (err error) {
+	n := &node{home: validatorHome, log: log, verifier: new(chain.Ed25519Verifier), loop: newLoop()}
+	if err := os.MkdirAll(validatorHome.DataDirectory, 0o700); err != nil {
+		return err
+	}
+	directory, err := disk.OpenDirectory(validatorHome.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, directory.Close()) }()
+
+	// The generator is seeded by the operating system, so the nonce differs on every start.
+	bootNonce := rand.Uint64()
+	if n.mesh, err = transport.Listen(transport.Config{
+		ListenAddress: validatorHome.Config.Peer.ListenAddress, ChainID: validatorHome.ChainID, Name: validatorHome.Config.Name,
+		Keys: validatorHome.ConsensusKeys, BootNonce: bootNonce, Logger: log, Handler: n.loop,
+	}); err != nil {
+		return fmt.Errorf("peer.listen_address: %w", err)
+	}
+	stopInputs := func() {
+		n.loop.end()
+		n.mesh.Close()
+		n.loop.jobs.Wait()
+	}
+	if err := n.openReplica(directory, bootNonce); err != nil {
+		stopInputs()
+		return err
+	}
+	err = n.serve(ctx)
+	stopInputs()
+	if err = errors.Join(err, n.loop.replica.Close()); err == nil {
+		log.Info("validator stopped")
+	}
+	return err
+}
+
+func (n *node) openReplica(directory disk.FS, bootNonce uint64) (err error) {
+	config := replica.Config{
+		Name: n.home.Config.Name, Genesis: n.home.Genesis, ChainID: n.home.ChainID, BootNonce: bootNonce,
+		Options: buildReplicaOptions(n.home.Config),
+	}
+	for _, key := range n.home.ConsensusKeys {
+		config.Keys = append(config.Keys, key)
+	}
+	if n.loop.replica, err = replica.Open(config, replica.Environment{
+		Clock: n.loop.clock, Network: meshNetwork{n.mesh}, Disk: directory, Verifier: n.verifier, Logger: n.log,
+		RunAsync: n.loop.runAsync, OnCommit: n.publishCommit, OnEpochs: n.mesh.SetPeers,
+	}); err != nil {
+		return err
+	}
+	n.loop.publishStatus()
+	return nil
+}
+
+func buildReplicaOptions(config home.Config) replica.Options {
+	return replica.Options{
+		ProposeTimeout: config.Consensus.ProposeTimeout.Duration,
+		BlockPace:      config.Consensus.BlockPace.Duration,
+		DirectVotes:    config.Consensus.VoteRouting == home.VoteRoutingDirect,
+		LogVotes:       config.Log.Votes,
+	}
+}
+
+// serve opens the API and admin listeners and runs the replica.
+func (n *node) serve(ctx context.Context) error {
+	config, ledger := n.home.Config, n.loop.replica.GetLedger()
+	apiListener, err := net.Listen("tcp", config.API.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("api.listen_address: %w", err)
+	}
+	defer apiListener.Close()
+	adminListener, err := net.Listen("tcp", config.Admin.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("admin.listen_address: %w", err)
+	}
+	n.api = api.NewServer(api.Config{Keys: n.home.ConsensusKeys, Logger: n.log}, api.Backend{
+		ChainID: n.home.ChainID, Genesis: n.home.Genesis, Store: n.loop.replica.GetStore(), Ledger: ledger, Verifier: n.verifier,
+		Submit: n.loop.submit, GetStatus: n.loop.getStatus, GetTransportCounters: func() any { return n.mesh.GetCounters() },
+	})
+	n.monitor = monitor.New(monitor.Sources{
+		ChainID: n.home.ChainID, DataDirectory: n.home.DataDirectory, GetStatus: n.loop.waitForStatus,
+		GetTransportCounters: n.mesh.GetCounters, GetGovernance: ledger.GetGovernance,
+	})
+	admin := &http.Server{Handler: n.monitor, ReadHeaderTimeout: 10 * time.Second, ErrorLog: slog.NewLogLogger(n.log.Handler(), slog.LevelWarn)}
+	defer admin.Close()
+
+	running, stop := context.WithCancel(ctx)
+	defer stop()
+	listenerErrors := make(chan error, 2)
+	for _, serveListener := range []func() error{func() error { return n.api.Serve(apiListener) }, func() error { return admin.Serve(adminListener) }} {
+		go func() {
+			listenerErrors <- serveListener()
+			stop()
+		}()
+	}
+	n.log.Info("validator started", "name", config.Name, "chain_id", n.home.ChainID, "height", ledger.GetHeight(),
+		"peer_address", n.mesh.GetAddress(), "api_address", apiListener.Addr().String(), "admin_address", adminListener.Addr().String())
+	if err = n.loop.run(running); err == nil && len(listenerErrors) > 0 {
+		err = fmt.Errorf("listener failed: %w", <-listenerErrors)
+	}
+	shutdown, cancel := context.WithTimeout(context.WithoutCancel(ctx), apiShutdownTimeout)
+	defer cancel()
+	if shutdownErr := n.api.Shutdown(shutdown); shutdownErr != nil {
+		n.log.Warn("API connections were cut", "error", shutdownErr)
+	}
+	return err
+}
+
+// publishCommit updates the status first, so that no client sees a block above the status height.
+func (n *node) publishCommit(block *chain.CommittedBlock) {
+	n.loop.publishStatus()
+	n.api.PublishCommit(block)
+	n.monitor.ObserveCommit(block)
+}
+
+type meshNetwork struct{ mesh *transport.Mesh }
+
+func (m meshNetwork) Send(peer string, isBulk bool, frame []byte) {
+	lane := transport.LaneConsensus
+	if isBulk {
+		lane = transport.LaneBulk
+	}
+	m.mesh.Send(peer, lane, frame)
+}
