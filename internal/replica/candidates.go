@@ -34,6 +34,9 @@ type candidate struct {
 	block        *chain.Block // Set once no batch is missing.
 	fetch        fetchState
 
+	// The monotonic times at which the block passed each stage; 0 if it has not.
+	arrivedAt, executedAt, precommittedAt time.Duration
+
 	validity consensus.Validity
 	defect   error // Why the block can never be valid.
 	// parentExecution is what execution was built on.
@@ -84,7 +87,7 @@ func (r *Replica) setManifest(c *candidate, manifest *chain.Manifest) {
 		return
 	}
 	c.manifest, c.timeMs, c.proposedAt = manifest, manifest.Header.TimeMs, r.estimateProposalTime(manifest.Header.TimeMs)
-	c.fetch = fetchState{waiters: c.fetch.waiters}
+	c.fetch, c.arrivedAt = fetchState{waiters: c.fetch.waiters}, r.now
 	if len(manifest.BatchIDs) > chain.MaxBlockBytesLimit/chain.MinBatchBytes {
 		c.defect = fmt.Errorf("manifest names %d batches, more than any block holds", len(manifest.BatchIDs))
 		return
@@ -202,7 +205,7 @@ func (r *Replica) executeCandidate(state *heightState, c *candidate, parent *blo
 
 // acceptExecution also starts to save the block, which must be durable before a precommit for it.
 func (r *Replica) acceptExecution(c *candidate, parent *blockReference, execution *ledger.Execution) {
-	c.execution, c.parentExecution = execution, parent.execution
+	c.execution, c.parentExecution, c.executedAt = execution, parent.execution, r.env.Clock.GetMonotonic()
 	c.position = r.store.AppendBlock(c.block)
 	r.requestBlockSync(c.position)
 }

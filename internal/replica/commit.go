@@ -44,6 +44,7 @@ type unappliedBlock struct {
 func (r *Replica) decideCandidate(state *heightState, certificate *chain.Certificate) {
 	c := state.findCandidate(certificate.BlockHash)
 	r.counters.HeightsDecided++
+	r.counters.addStages(c, r.now)
 	r.counters.RoundsDecided += uint64(certificate.Round) + 1
 	for round := max(0, certificate.Round-2); round <= certificate.Round; round++ {
 		if state.machine.IsSplit(round) {

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/wickerline/wickerline/internal/chain"
 	"github.com/wickerline/wickerline/internal/consensus"
@@ -39,6 +40,8 @@ type ownMessage struct {
 type logSync[Position ~uint64] struct {
 	requested, synced Position
 	isRunning         bool
+	syncCount         uint64
+	syncTime          time.Duration
 }
 
 func (l *logSync[Position]) request(r *Replica, name string, position Position, sync func() (Position, error)) {
@@ -47,6 +50,7 @@ func (l *logSync[Position]) request(r *Replica, name string, position Position, 
 		return
 	}
 	l.isRunning = true
+	startedAt := r.env.Clock.GetMonotonic()
 	r.env.RunAsync(func() func() {
 		synced, err := sync()
 		return func() {
@@ -55,6 +59,7 @@ func (l *logSync[Position]) request(r *Replica, name string, position Position, 
 			}
 			if r.failure == nil {
 				l.synced, l.isRunning = synced, false
+				l.syncCount, l.syncTime = l.syncCount+1, l.syncTime+r.env.Clock.GetMonotonic()-startedAt
 				l.request(r, name, 0, sync)
 				r.handleSynced()
 			}
@@ -79,7 +84,8 @@ func (r *Replica) handleSynced() {
 func (r *Replica) queueVote(state *heightState, action consensus.Sign) {
 	message := ownMessage{state: state, vote: chain.Vote{Ballot: action.Ballot}, lock: action.Quorum}
 	if action.Quorum != nil {
-		message.dataPosition = state.findCandidate(action.Ballot.BlockHash).position
+		c := state.findCandidate(action.Ballot.BlockHash)
+		message.dataPosition, c.precommittedAt = c.position, r.now
 	}
 	r.unsigned = append(r.unsigned, message)
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -77,6 +78,11 @@ type Counters struct {
 	ConsensusFrames uint64
 	DataFrames      uint64
 	ControlFrames   uint64
+	// The stages of the heights counted in HeightsDecided, in microseconds: from the block time to the
+	// proposal's arrival, to the end of execution, to the own precommit, and to the decision.
+	ProposalMicros, ExecutionMicros, PrecommitMicros, DecisionMicros uint64
+	// The number and total duration of the syncs of each log.
+	BlockSyncs, BlockSyncMicros, SigningSyncs, SigningSyncMicros uint64
 	// CommittedBatchBytes counts the batch bytes of decided blocks.
 	CommittedBatchBytes uint64
 	// CrossSiteBatchBytes counts the batch bytes sent to other sites.
@@ -109,8 +115,20 @@ func (r *Replica) GetStatus() Status {
 		}
 	}
 	status.MempoolBatches, status.MempoolBytes = r.mempool.GetSize()
+	status.Counters.BlockSyncs, status.Counters.BlockSyncMicros = r.blockLog.syncCount, toMicros(r.blockLog.syncTime)
+	status.Counters.SigningSyncs, status.Counters.SigningSyncMicros = r.signingLog.syncCount, toMicros(r.signingLog.syncTime)
 	frameCounts := r.outbox.FrameCounts
 	status.Counters.ConsensusFrames, status.Counters.DataFrames = frameCounts[relay.ClassConsensus], frameCounts[relay.ClassData]
 	status.Counters.ControlFrames, status.Counters.CrossSiteBatchBytes = frameCounts[relay.ClassControl], r.router.CrossSiteBatchBytes
 	return status
 }
+
+func (c *Counters) addStages(decided *candidate, now time.Duration) {
+	precommittedAt := cmp.Or(decided.precommittedAt, now)
+	c.ProposalMicros += toMicros(decided.arrivedAt - decided.proposedAt)
+	c.ExecutionMicros += toMicros(decided.executedAt - decided.arrivedAt)
+	c.PrecommitMicros += toMicros(precommittedAt - decided.executedAt)
+	c.DecisionMicros += toMicros(now - precommittedAt)
+}
+
+func toMicros(duration time.Duration) uint64 { return uint64(max(duration, 0).Microseconds()) }
