@@ -33,7 +33,9 @@ func (l *Ledger) StartCheckpoint() {
 	if l.state.height == l.GetCheckpointHeight() || l.isCheckpointing.Swap(true) {
 		return
 	}
-	snapshot, index := l.TakeSnapshot(), l.ids
+	l.mutex.Lock()
+	snapshot, index := l.freeze(), l.ids
+	l.mutex.Unlock()
 	l.options.Executor(func() {
 		err := l.writeCheckpoint(snapshot, index)
 		l.recordFailure("write the ledger checkpoint", err)
@@ -66,7 +68,7 @@ func (l *Ledger) writeCheckpoint(snapshot *Snapshot, index *idindex.Index) error
 		if stored[part.Digest.String()] {
 			continue
 		}
-		data := snapshot.getPartData(part)
+		data := snapshot.findPartData(part.Digest)
 		if data == nil {
 			return fmt.Errorf("%w %s: it is missing", idindex.ErrDamaged, getPartPath(part.Digest))
 		}
@@ -78,11 +80,14 @@ func (l *Ledger) writeCheckpoint(snapshot *Snapshot, index *idindex.Index) error
 	if err := index.Flush(snapshot.segments); err != nil {
 		return err
 	}
-	return l.activateCheckpoint(snapshot.Manifest, stored)
+	if err := l.activateCheckpoint(snapshot.Manifest); err != nil {
+		return err
+	}
+	return l.removeObsoleteFiles()
 }
 
-// activateCheckpoint makes manifest, whose parts are among stored, the state that Open returns.
-func (l *Ledger) activateCheckpoint(manifest *Manifest, stored map[string]bool) error {
+// activateCheckpoint makes manifest, whose parts are stored, the state that Open returns.
+func (l *Ledger) activateCheckpoint(manifest *Manifest) error {
 	// A killed process may have renamed a part without syncing the directory.
 	if err := l.fs.SyncDirectory(partDirectory); err != nil {
 		return err
@@ -90,17 +95,23 @@ func (l *Ledger) activateCheckpoint(manifest *Manifest, stored map[string]bool) 
 	if err := l.writeManifestFile(checkpointPath, manifest); err != nil {
 		return err
 	}
-	l.checkpointHeight.Store(manifest.state.height)
+	l.checkpoint.Store(manifest)
+	return nil
+}
+
+// removeObsoleteFiles follows a new checkpoint. It also ends a download that the checkpoint has reached.
+func (l *Ledger) removeObsoleteFiles() error {
 	download, err := l.readManifestFile(downloadPath)
-	if err == nil && download != nil && download.state.height > manifest.state.height {
-		return l.removeUnusedParts(stored, manifest, download)
-	}
-	if err != nil || download != nil {
-		if err := l.fs.Remove(downloadPath); err != nil {
+	if err != nil || download != nil && download.state.height <= l.GetCheckpointHeight() {
+		if download, err = nil, l.fs.Remove(downloadPath); err != nil {
 			return err
 		}
 	}
-	return l.removeUnusedParts(stored, manifest)
+	stored, err := l.listPartFiles()
+	if err != nil {
+		return err
+	}
+	return l.removeUnusedParts(stored, download)
 }
 
 func (l *Ledger) listPartFiles() (map[string]bool, error) {
@@ -112,9 +123,13 @@ func (l *Ledger) listPartFiles() (map[string]bool, error) {
 	return stored, err
 }
 
-func (l *Ledger) removeUnusedParts(stored map[string]bool, manifests ...*Manifest) error {
+// removeUnusedParts keeps the parts of the checkpoint, of unreleased snapshots, and of download if it is not nil.
+func (l *Ledger) removeUnusedParts(stored map[string]bool, download *Manifest) error {
+	l.mutex.RLock()
+	manifests := append([]*Manifest{l.checkpoint.Load(), download}, l.pinned...)
+	l.mutex.RUnlock()
 	unused := maps.Clone(stored)
-	for _, manifest := range manifests {
+	for _, manifest := range slices.DeleteFunc(manifests, func(manifest *Manifest) bool { return manifest == nil }) {
 		for _, part := range manifest.ListParts() {
 			delete(unused, part.Digest.String())
 		}
@@ -165,7 +180,11 @@ func (l *Ledger) loadCheckpoint() (*contents, error) {
 	if err := l.fs.SyncDirectory("ledger"); err != nil {
 		return nil, err
 	}
-	return l.loadContents(manifest)
+	loaded, err := l.loadContents(manifest)
+	if err == nil {
+		l.checkpoint.Store(manifest)
+	}
+	return loaded, err
 }
 
 // loadContents reads and verifies the accounts of manifest, and opens its ID index.

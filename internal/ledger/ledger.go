@@ -71,24 +71,25 @@ type contents struct {
 	workspace *workspace
 }
 
-// Ledger is the replicated state. Execute, Commit and the snapshot methods are called from one
-// thread, the consensus thread. The read methods are safe from any goroutine and show committed state.
+// Ledger is the replicated state. Execute, Commit and StartCheckpoint are called from one
+// thread, the consensus thread. The other methods are safe from any goroutine and show committed state.
 type Ledger struct {
 	fs      disk.FS
 	chainID chain.Hash
 	options Options
 
-	// mutex guards contents against readers. The consensus thread, its only writer, reads without it.
+	// mutex guards contents and pinned. The consensus thread, which writes contents, reads it without.
 	mutex sync.RWMutex
 	contents
+	pinned []*Manifest // Those of unreleased snapshots.
 	// The buffers hold one element per operation during Execute.
 	keyBuffer       []idindex.Key
 	operationBuffer []*chain.Operation
 
-	schedule         checkpointSchedule
-	checkpointHeight atomic.Uint64
-	isCheckpointing  atomic.Bool
-	isCompacting     atomic.Bool
+	schedule        checkpointSchedule
+	checkpoint      atomic.Pointer[Manifest] // Nil until there is an intact one.
+	isCheckpointing atomic.Bool
+	isCompacting    atomic.Bool
 	// A background job holds partsMutex while it uses partDirectory, and runsMutex while it compacts.
 	partsMutex, runsMutex sync.Mutex
 	isClosed              atomic.Bool
@@ -122,7 +123,6 @@ func (l *Ledger) replaceContents(loaded *contents) {
 	l.mutex.Lock()
 	l.contents = *loaded
 	l.mutex.Unlock()
-	l.checkpointHeight.Store(l.state.height)
 	l.schedule.start(l.options, l.state.accountCount)
 }
 
@@ -211,7 +211,7 @@ func (l *Ledger) Close() error {
 	if l.isClosed.Swap(true) {
 		return nil
 	}
-	l.ids.Interrupt()
+	l.getContents().ids.Interrupt()
 	l.partsMutex.Lock()
 	defer l.partsMutex.Unlock()
 	l.runsMutex.Lock()

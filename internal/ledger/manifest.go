@@ -67,29 +67,30 @@ const (
 type Part struct {
 	Digest chain.Hash
 	Size   int
-	kind   partKind
-	group  int
+	// IsFinal means that later heights have the same part until it expires, so any peer may hold it.
+	IsFinal bool
+	kind    partKind
 }
 
 // ListParts returns the parts: ID segments from the oldest, then names, then balances.
 func (m *Manifest) ListParts() []Part {
 	ids := m.state.ids
 	parts := make([]Part, 0, len(ids.Sealed)+1+2*len(m.state.groups))
-	addSegment := func(segment idindex.Segment) {
+	addSegment := func(segment idindex.Segment, isSealed bool) {
 		if segment.Count > 0 {
-			parts = append(parts, Part{Digest: segment.Digest, Size: segment.Count * idindex.RecordBytes, kind: partSegment})
+			parts = append(parts, Part{segment.Digest, segment.Count * idindex.RecordBytes, isSealed, partSegment})
 		}
 	}
 	for _, segment := range ids.Sealed {
-		addSegment(segment)
+		addSegment(segment, true)
 	}
-	addSegment(ids.Active)
+	addSegment(ids.Active, false)
 	for index, group := range m.state.groups {
-		parts = append(parts, Part{group.namesDigest, group.nameBytes, partNames, index})
+		parts = append(parts, Part{group.namesDigest, group.nameBytes, index < len(m.state.groups)-1, partNames})
 	}
 	for index, group := range m.state.groups {
 		accountCount := min(groupAccounts, m.state.accountCount-index*groupAccounts)
-		parts = append(parts, Part{group.balanceRoot, accountCount * balanceBytes, partBalances, index})
+		parts = append(parts, Part{group.balanceRoot, accountCount * balanceBytes, false, partBalances})
 	}
 	return parts
 }
@@ -97,7 +98,7 @@ func (m *Manifest) ListParts() []Part {
 // Verify checks that data is the part's content.
 func (p Part) Verify(data []byte) error {
 	if len(data) != p.Size {
-		return fmt.Errorf("part %s has %d bytes; expected %d", p.Digest, len(data), p.Size)
+		return fmt.Errorf("%w %s: it has %d bytes; expected %d", ErrInvalidPart, p.Digest, len(data), p.Size)
 	}
 	var digest chain.Hash
 	switch p.kind {
@@ -113,7 +114,7 @@ func (p Part) Verify(data []byte) error {
 		copy(digest[:], tree.computeRoots())
 	}
 	if digest != p.Digest {
-		return fmt.Errorf("part %s has contents with digest %s", p.Digest, digest)
+		return fmt.Errorf("%w %s: its contents have digest %s", ErrInvalidPart, p.Digest, digest)
 	}
 	return nil
 }

@@ -1,8 +1,12 @@
 package ledger
 
 import (
+	"errors"
+	"fmt"
+	iofs "io/fs"
 	"slices"
 
+	"github.com/wickerline/wickerline/internal/chain"
 	"github.com/wickerline/wickerline/internal/idindex"
 )
 
@@ -12,32 +16,80 @@ type Snapshot struct {
 
 	names        nameList
 	balancePages [][]byte
-	segments     []idindex.SegmentData // Those that are not yet in files.
+	segments     []idindex.SegmentData // Those that were not yet in files.
 }
 
-// TakeSnapshot freezes the committed state, which must be above genesis. It copies only page
-// pointers; later commits copy the balance pages that they change.
-func (l *Ledger) TakeSnapshot() *Snapshot {
+// freeze copies only page pointers; later commits copy the balance pages that they change. The
+// caller holds mutex.
+func (l *Ledger) freeze() *Snapshot {
 	return &Snapshot{
 		Manifest: &Manifest{headers: l.headers, state: l.state},
 		names:    l.names.freeze(), balancePages: l.balances.freeze(), segments: l.ids.Freeze(),
 	}
 }
 
-// getPartData returns the content of a part of the manifest, or nil for a segment that is in its file.
-func (s *Snapshot) getPartData(part Part) []byte {
-	switch part.kind {
-	case partNames:
-		return s.names[part.group].records
-	case partBalances:
-		const groupPages = groupAccounts / pageAccounts
-		pages := s.balancePages[part.group*groupPages:]
-		return slices.Concat(pages[:min(groupPages, len(pages))]...)
+// TakeSnapshot returns the committed state, or nil at genesis, without I/O. Its files are kept until
+// ReleaseSnapshot.
+func (l *Ledger) TakeSnapshot() *Snapshot {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.state.height == 0 {
+		return nil
+	}
+	snapshot := l.freeze()
+	l.pinned = append(l.pinned, snapshot.Manifest)
+	return snapshot
+}
+
+// ReleaseSnapshot lets the next checkpoint remove the files that only snapshot needs.
+func (l *Ledger) ReleaseSnapshot(snapshot *Snapshot) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.pinned = slices.DeleteFunc(l.pinned, func(manifest *Manifest) bool { return manifest == snapshot.Manifest })
+}
+
+// findPartData returns the content of the part with digest, or nil unless it is in memory.
+func (s *Snapshot) findPartData(digest chain.Hash) []byte {
+	const groupPages = groupAccounts / pageAccounts
+	for index, group := range s.Manifest.state.groups {
+		switch digest {
+		case group.namesDigest:
+			return s.names[index].records
+		case group.balanceRoot:
+			pages := s.balancePages[index*groupPages:]
+			return slices.Concat(pages[:min(groupPages, len(pages))]...)
+		}
 	}
 	for _, segment := range s.segments {
-		if segment.Digest == part.Digest {
+		if segment.Digest == digest {
 			return segment.Records
 		}
 	}
 	return nil
+}
+
+// ReadPart returns up to maxBytes from offset of the part with digest, unverified, from snapshot
+// (which may be nil) or from the files. It returns nothing if neither has the part.
+func (l *Ledger) ReadPart(snapshot *Snapshot, digest chain.Hash, offset, maxBytes int) (data []byte, err error) {
+	if snapshot != nil {
+		if data = snapshot.findPartData(digest); data != nil {
+			data = data[min(offset, len(data)):]
+			return data[:min(maxBytes, len(data))], nil
+		}
+	}
+	file, err := l.fs.Open(getPartPath(digest))
+	if errors.Is(err, iofs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	size, err := file.Size()
+	if err == nil && int64(offset) < size {
+		data = make([]byte, min(int64(maxBytes), size-int64(offset)))
+		_, err = file.ReadAt(data, int64(offset))
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return nil, fmt.Errorf("read part %s: %w", digest, err)
+	}
+	return data, nil
 }

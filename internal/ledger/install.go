@@ -1,0 +1,86 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/wickerline/wickerline/internal/disk"
+)
+
+// The methods of this file wait for the disk, so a validator calls them from background jobs. Their
+// manifest has a certified header.
+
+// ErrInvalidPart means that received data is not the content of its part.
+var ErrInvalidPart = errors.New("invalid snapshot part")
+
+var errClosed = errors.New("ledger is closed")
+
+// BeginDownload returns the distinct parts of manifest that no file holds. Parts of the local state
+// and of earlier downloads are reused, and from now on kept across restarts.
+func (l *Ledger) BeginDownload(manifest *Manifest) (missing []Part, err error) {
+	l.partsMutex.Lock()
+	defer l.partsMutex.Unlock()
+	if l.isClosed.Load() {
+		return nil, errClosed
+	}
+	if err := l.writeManifestFile(downloadPath, manifest); err != nil {
+		return nil, err
+	}
+	stored, err := l.listPartFiles()
+	if err != nil {
+		return nil, err
+	}
+	if err := l.removeUnusedParts(stored, manifest); err != nil {
+		return nil, err
+	}
+	for _, part := range manifest.ListParts() {
+		if name := part.Digest.String(); !stored[name] {
+			missing, stored[name] = append(missing, part), true
+		}
+	}
+	return missing, nil
+}
+
+// StorePart verifies data and writes it as part.
+func (l *Ledger) StorePart(part Part, data []byte) error {
+	if err := part.Verify(data); err != nil {
+		return err
+	}
+	l.partsMutex.Lock()
+	defer l.partsMutex.Unlock()
+	if l.isClosed.Load() {
+		return errClosed
+	}
+	return disk.ReplaceFile(l.fs, getPartPath(part.Digest), data)
+}
+
+// InstallSnapshot replaces the state with that of manifest, whose parts are all stored. It calls
+// resetLog once the new state has loaded and before that state becomes the checkpoint. Execute and
+// Commit must not run meanwhile. After an error the caller closes the ledger; a damaged part is
+// then missing from the next download.
+func (l *Ledger) InstallSnapshot(manifest *Manifest, resetLog func() error) error {
+	l.partsMutex.Lock()
+	defer l.partsMutex.Unlock()
+	if l.isClosed.Load() {
+		return errClosed
+	}
+	previous := l.getContents()
+	if manifest.state.height <= previous.state.height {
+		return fmt.Errorf("snapshot of height %d is not above the ledger's height %d", manifest.state.height, previous.state.height)
+	}
+	previous.ids.Interrupt()
+	l.runsMutex.Lock()
+	defer l.runsMutex.Unlock()
+	loaded, err := l.loadContents(manifest)
+	if err != nil {
+		return fmt.Errorf("load the snapshot of height %d: %w", manifest.state.height, err)
+	}
+	if err = resetLog(); err == nil {
+		err = l.activateCheckpoint(manifest)
+	}
+	if err != nil {
+		return errors.Join(err, loaded.ids.Close())
+	}
+	l.replaceContents(loaded)
+	return errors.Join(previous.ids.Close(), l.removeObsoleteFiles())
+}
