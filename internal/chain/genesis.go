@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/wickerline/wickerline/internal/codec"
@@ -109,20 +108,20 @@ func (g *Genesis) Validate() error {
 	if err = errors.Join(err, ValidateName("name", g.Name)); err != nil {
 		return err
 	}
-	supply := make(map[string]int64, len(g.Currencies))
+	currencies := make(map[string]bool, len(g.Currencies))
 	for _, currency := range g.Currencies {
 		if err := ValidateCurrency(currency.Code); err != nil {
 			return err
 		}
-		if _, repeated := supply[currency.Code]; repeated || currency.Decimals > 18 {
+		if currencies[currency.Code] || currency.Decimals > 18 {
 			return fmt.Errorf("currency %s is repeated or has more than 18 decimals", currency.Code)
 		}
-		supply[currency.Code] = 0
+		currencies[currency.Code] = true
 	}
-	return errors.Join(g.validateSigners(supply), g.validateAccounts(epoch, supply))
+	return errors.Join(g.validateSigners(currencies), g.validateAccounts(epoch, currencies))
 }
 
-func (g *Genesis) validateSigners(supply map[string]int64) error {
+func (g *Genesis) validateSigners(currencies map[string]bool) error {
 	signers := make(map[string]bool)
 	validateSigner := func(name string, keys []PublicKey) error {
 		if signers[name] || len(keys) == 0 || len(keys) > MaxPaymentKeys {
@@ -146,7 +145,7 @@ func (g *Genesis) validateSigners(supply map[string]int64) error {
 			return err
 		}
 		for _, currency := range issuer.Currencies {
-			if _, found := supply[currency]; !found {
+			if !currencies[currency] {
 				return fmt.Errorf("issuer %s names currency %.16q, which is not in currencies", issuer.Name, currency)
 			}
 		}
@@ -154,7 +153,7 @@ func (g *Genesis) validateSigners(supply map[string]int64) error {
 	return nil
 }
 
-func (g *Genesis) validateAccounts(epoch *Epoch, supply map[string]int64) error {
+func (g *Genesis) validateAccounts(epoch *Epoch, currencies map[string]bool) error {
 	accounts := make(map[string]struct{}, len(g.Accounts))
 	for _, account := range g.Accounts {
 		if err := ValidateAccount("account", account.Account); err != nil {
@@ -162,18 +161,17 @@ func (g *Genesis) validateAccounts(epoch *Epoch, supply map[string]int64) error 
 		}
 		_, repeated := accounts[account.Account]
 		_, hasFirm := epoch.FindValidator(GetAccountFirm(account.Account))
-		total, hasCurrency := supply[account.Currency]
 		switch {
 		case repeated:
 			return fmt.Errorf("account %s is repeated", account.Account)
 		case !hasFirm:
 			return fmt.Errorf("account %s names a firm that is not in firms", account.Account)
-		case !hasCurrency:
+		case !currencies[account.Currency]:
 			return fmt.Errorf("account %s names currency %.16q, which is not in currencies", account.Account, account.Currency)
-		case account.Balance < 0 || account.Balance > math.MaxInt64-total:
-			return fmt.Errorf("account %s has balance %d, which is negative or overflows the supply of %s", account.Account, account.Balance, account.Currency)
+		case account.Balance < 0:
+			return fmt.Errorf("account %s has balance %d, which is negative", account.Account, account.Balance)
 		}
-		accounts[account.Account], supply[account.Currency] = struct{}{}, total+account.Balance
+		accounts[account.Account] = struct{}{}
 	}
 	return nil
 }

@@ -3,7 +3,6 @@ package chain_test
 import (
 	"bytes"
 	"encoding/json"
-	"math"
 	"strings"
 	"testing"
 	"time"
@@ -48,7 +47,6 @@ func TestParseGenesisNamesInvalidField(t *testing.T) {
 		"firm that is not in firms": func(g *chain.Genesis) { g.Accounts[0].Account = "BANK/main" },
 		`names currency "GBP"`:      func(g *chain.Genesis) { g.Accounts[0].Currency = "GBP" },
 		"balance -1":                func(g *chain.Genesis) { g.Accounts[0].Balance = -1 },
-		"overflows the supply":      func(g *chain.Genesis) { g.Accounts[1].Balance = math.MaxInt64 - 1 },
 	} {
 		_, err := chain.ParseGenesis(marshalGenesis(modify))
 		require.ErrorContains(t, err, expected)

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/big"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -142,12 +143,12 @@ func (l *Ledger) buildGenesis(genesis *chain.Genesis) (*contents, error) {
 		return nil, fmt.Errorf("genesis has %d accounts; the limit is %d", len(genesis.Accounts), maxAccounts)
 	}
 	c := newContents(len(genesis.Accounts))
-	c.state = &state{supply: map[string]int64{}, registry: sealRegistry(registry{governance: governance.NewState(genesis), nextEpoch: epoch})}
+	c.state = &state{supply: map[string]*big.Int{}, registry: sealRegistry(registry{governance: governance.NewState(genesis), nextEpoch: epoch})}
 	var record []byte
 	for slot, account := range genesis.Accounts {
 		record = appendNameRecord(record[:0], account.Account, account.Currency)
 		c.state.addAccount(record)
-		c.state.supply[account.Currency] += account.Balance
+		c.state.addSupply(account.Currency, account.Balance)
 		c.names.add(record)
 		c.balances.setBalance(slot, account.Balance)
 		c.workspace.balances.setBalance(slot, account.Balance)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"math/big"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -30,20 +31,18 @@ type model struct {
 	accounts map[string]Account
 	closed   map[string]string // The currency of each closed account.
 	records  map[[2]string]modelRecord
-	supply   int64 // Of EUR, the only currency with an issuer.
 }
 
 func newModel(genesis *chain.Genesis) *model {
 	m := &model{accounts: map[string]Account{}, closed: map[string]string{}, records: map[[2]string]modelRecord{}}
 	for _, account := range genesis.Accounts {
 		m.accounts[account.Account] = Account{account.Account, account.Currency, account.Balance}
-		m.supply += account.Balance
 	}
 	return m
 }
 
 func (m *model) executeBlock(input Input) (*model, []chain.Result) {
-	m, results := &model{maps.Clone(m.accounts), maps.Clone(m.closed), maps.Clone(m.records), m.supply}, []chain.Result{}
+	m, results := &model{maps.Clone(m.accounts), maps.Clone(m.closed), maps.Clone(m.records)}, []chain.Result{}
 	for _, batch := range input.Batches {
 		for _, operation := range batch.Operations {
 			position, key := chain.Position{Height: input.Height, Index: len(results)}, [2]string{batch.Signer, operation.ID}
@@ -103,15 +102,15 @@ func (m *model) applyOperation(signer string, o chain.Operation) chain.Reason {
 		return chain.ReasonCurrencyMismatch
 	case hasDebit && debit.Balance < o.Amount:
 		return chain.ReasonInsufficientFunds
-	case o.Kind == chain.KindIssue && m.supply+o.Amount < 0:
+	case credit.Balance+o.Amount < 0:
 		return chain.ReasonOverflow
 	}
 	if hasDebit {
-		debit.Balance, m.supply = debit.Balance-o.Amount, m.supply-o.Amount
+		debit.Balance -= o.Amount
 		m.accounts[o.Debit] = debit
 	}
 	if hasCredit {
-		credit.Balance, m.supply = credit.Balance+o.Amount, m.supply+o.Amount
+		credit.Balance += o.Amount
 		m.accounts[o.Credit] = credit
 	}
 	return chain.ReasonNone
@@ -259,7 +258,11 @@ func (m *modelTest) compareWithModel(t *rapid.T) {
 	accounts, height := m.ListAccounts("", "", math.MaxInt)
 	require.Equal(t, m.committed.input.Height, height)
 	require.Equal(t, slices.SortedFunc(maps.Values(expected.accounts), func(a, b Account) int { return strings.Compare(a.Name, b.Name) }), accounts)
-	require.Equal(t, expected.supply, m.ListCurrencies()[0].Supply)
+	supply := new(big.Int) // Only EUR has an issuer, so every other balance is 0.
+	for _, account := range accounts {
+		supply.Add(supply, big.NewInt(account.Balance))
+	}
+	require.Equal(t, supply.String(), m.ListCurrencies()[0].Supply.String())
 	for key, record := range expected.records {
 		position, found, err := m.LookUpID(key[0], key[1])
 		if err != nil || found && position != record.position || !found && record.operation.CreatedAtMs >= m.GetIDHorizonMs() {

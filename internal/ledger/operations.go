@@ -4,7 +4,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/wickerline/wickerline/internal/chain"
 )
@@ -81,8 +80,9 @@ func (r *blockRun) applyTransfer(signer string, transfer *chain.Operation) chain
 		return chain.ReasonCurrencyMismatch
 	case debit.balance < transfer.Amount:
 		return chain.ReasonInsufficientFunds
+	case transfer.Amount > math.MaxInt64-credit.balance:
+		return chain.ReasonOverflow
 	}
-	// The credit cannot overflow: the balances of a currency sum to its supply, which is an int64.
 	r.setBalance(debit, debit.balance-transfer.Amount)
 	r.setBalance(credit, credit.balance+transfer.Amount)
 	return chain.ReasonNone
@@ -141,7 +141,7 @@ func (r *blockRun) issueMoney(signer string, operation *chain.Operation) chain.R
 		return chain.ReasonUnknownCreditAccount
 	case string(account.currency) != operation.Currency:
 		return chain.ReasonCurrencyMismatch
-	case operation.Amount > math.MaxInt64-r.state.supply[operation.Currency]:
+	case operation.Amount > math.MaxInt64-account.balance:
 		return chain.ReasonOverflow
 	}
 	r.setBalance(account, account.balance+operation.Amount)
@@ -171,5 +171,5 @@ func (r *blockRun) addSupply(currency string, amount int64) {
 	if !r.ownsSupply {
 		r.state.supply, r.ownsSupply = maps.Clone(r.state.supply), true
 	}
-	r.state.supply[strings.Clone(currency)] += amount // currency aliases its batch.
+	r.state.addSupply(currency, amount)
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math/big"
 	"slices"
 
 	"github.com/wickerline/wickerline/internal/chain"
@@ -18,7 +19,7 @@ type Account struct {
 // Currency is a currency with the sum of its balances.
 type Currency struct {
 	chain.Currency
-	Supply int64
+	Supply *big.Int
 }
 
 func (l *Ledger) getContents() contents {
@@ -63,7 +64,7 @@ func (l *Ledger) CheckSigner(signer string, key chain.PublicKey) bool {
 func (l *Ledger) ListCurrencies() (currencies []Currency) {
 	committed := l.getContents().state
 	for _, currency := range committed.registry.governance.Currencies {
-		currencies = append(currencies, Currency{currency, committed.supply[currency.Code]})
+		currencies = append(currencies, Currency{currency, committed.getSupply(currency.Code)})
 	}
 	return currencies
 }

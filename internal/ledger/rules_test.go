@@ -34,14 +34,18 @@ func TestCancelGivesOneFinalOutcome(t *testing.T) {
 	require.EqualValues(t, ledgertest.OpeningBalance-5, h.getBalance(accountA))
 }
 
-func TestSupplyFollowsIssuanceAndNeverOverflows(t *testing.T) {
+func TestSupplyFollowsIssuanceAndBalancesNeverOverflow(t *testing.T) {
 	h := newSmallHarness(t, Options{})
-	reserve, headroom := ledgertest.Issuer+"/reserve", math.MaxInt64-h.ListCurrencies()[0].Supply
+	reserve, headroom := ledgertest.Issuer+"/reserve", int64(math.MaxInt64-ledgertest.OpeningBalance)
 	issue := chain.Operation{Kind: chain.KindIssue, ID: "too much", Credit: accountA, Currency: "EUR", Amount: headroom + 1}
 	require.Equal(t, buildRejection(chain.ReasonOverflow), h.submit(ledgertest.Issuer, issue))
 	issue.ID, issue.Amount = "all", headroom
 	require.Equal(t, buildRejection(chain.ReasonNotAuthorized), h.submit(firmA, issue))
 	require.Equal(t, settledResult, h.submit(ledgertest.Issuer, issue))
+
+	overflow := h.buildTransfer("overflow", 1)
+	overflow.Debit, overflow.Credit = accountB, accountA
+	require.Equal(t, buildRejection(chain.ReasonOverflow), h.submit(firmB, overflow))
 
 	redemption := chain.Operation{Kind: chain.KindRedeem, ID: "foreign", Debit: accountA, Currency: "EUR", Amount: 10}
 	require.Equal(t, buildRejection(chain.ReasonNotAuthorized), h.submit(ledgertest.Issuer, redemption))
@@ -51,7 +55,9 @@ func TestSupplyFollowsIssuanceAndNeverOverflows(t *testing.T) {
 	require.Equal(t, settledResult, h.submit(firmA, transfer))
 	redemption.ID, redemption.Debit = "own", reserve
 	require.Equal(t, settledResult, h.submit(ledgertest.Issuer, redemption))
-	require.EqualValues(t, math.MaxInt64-10, h.ListCurrencies()[0].Supply)
+	h.writeCheckpoint()
+	h.restart()
+	require.Equal(t, fmt.Sprint(uint64(math.MaxInt64+7*ledgertest.OpeningBalance-10)), h.ListCurrencies()[0].Supply.String())
 }
 
 func TestExpiredIDCannotPayAgainAfterRetentionGrows(t *testing.T) {

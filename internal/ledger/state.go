@@ -2,7 +2,9 @@ package ledger
 
 import (
 	"maps"
+	"math/big"
 	"slices"
+	"strings"
 
 	"github.com/wickerline/wickerline/internal/chain"
 	"github.com/wickerline/wickerline/internal/codec"
@@ -15,6 +17,9 @@ const (
 	tagNames    = "wickerline/1/account-names\x00"
 )
 
+// supplyBytes holds the sum of maxAccounts balances.
+const supplyBytes = 16
+
 // state is the preimage of the state hash at one height. It names the two large collections,
 // accounts and ID records, by the digests of their parts. It is immutable once hash is set.
 type state struct {
@@ -22,7 +27,7 @@ type state struct {
 	// horizonMs is the oldest allowed creation time. It never decreases, even if governance lengthens
 	// the retention, so an operation whose record has expired can never execute again.
 	horizonMs    int64
-	supply       map[string]int64
+	supply       map[string]*big.Int // The sum of each currency's balances. The values are immutable.
 	accountCount int
 	groups       []accountGroup
 	registry     *registry
@@ -61,6 +66,20 @@ func (s *state) addAccount(nameRecord []byte) {
 	s.accountCount++
 }
 
+// getSupply returns a copy of the supply of currency.
+func (s *state) getSupply(currency string) *big.Int {
+	if supply := s.supply[currency]; supply != nil {
+		return new(big.Int).Set(supply)
+	}
+	return new(big.Int)
+}
+
+// addSupply changes the supply of currency. The state owns its map.
+func (s *state) addSupply(currency string, amount int64) {
+	supply := s.getSupply(currency)
+	s.supply[strings.Clone(currency)] = supply.Add(supply, big.NewInt(amount)) // currency may alias a batch.
+}
+
 // setBalanceRoots copies the roots of tree into the state's groups.
 func (s *state) setBalanceRoots(tree *balanceTree) {
 	roots := tree.computeRoots()
@@ -75,7 +94,7 @@ func (s *state) encodeSummary(w *codec.Writer) {
 	w.PutUint32(uint32(len(s.supply)))
 	for _, currency := range slices.Sorted(maps.Keys(s.supply)) {
 		w.PutString8(currency)
-		w.PutInt64(s.supply[currency])
+		w.PutFixed(s.supply[currency].FillBytes(make([]byte, supplyBytes)))
 	}
 	w.PutUint32(uint32(s.accountCount))
 	codec.PutList(w, s.groups)
@@ -96,10 +115,10 @@ func (s *state) EncodeTo(w *codec.Writer) {
 
 // readState decodes a state. Nothing in it may be used before its hash has been authenticated.
 func readState(r *codec.Reader) *state {
-	s := &state{height: r.ReadUint64(), horizonMs: r.ReadInt64(), supply: map[string]int64{}}
-	for range r.ReadCount(12) {
+	s := &state{height: r.ReadUint64(), horizonMs: r.ReadInt64(), supply: map[string]*big.Int{}}
+	for range r.ReadCount(supplyBytes) {
 		currency := r.ReadString8()
-		s.supply[currency] = r.ReadInt64()
+		s.supply[currency] = new(big.Int).SetBytes(r.ReadFixed(supplyBytes))
 	}
 	s.accountCount, s.groups = int(r.ReadUint32()), codec.ReadList(r, encodedGroupBytes, readAccountGroup)
 	s.registry, s.ids = readRegistry(r), idindex.ReadLog(r)
