@@ -70,10 +70,10 @@ func (s *Snapshot) findPartData(digest chain.Hash) []byte {
 
 // ReadPart returns up to maxBytes from offset of the part with digest, unverified, from snapshot
 // (which may be nil) or from the files. It returns nothing if neither has the part.
-func (l *Ledger) ReadPart(snapshot *Snapshot, digest chain.Hash, offset, maxBytes int) (data []byte, err error) {
+func (l *Ledger) ReadPart(snapshot *Snapshot, digest chain.Hash, offset int64, maxBytes int) (data []byte, err error) {
 	if snapshot != nil {
 		if data = snapshot.findPartData(digest); data != nil {
-			data = data[min(offset, len(data)):]
+			data = data[min(offset, int64(len(data))):]
 			return data[:min(maxBytes, len(data))], nil
 		}
 	}
@@ -84,9 +84,9 @@ func (l *Ledger) ReadPart(snapshot *Snapshot, digest chain.Hash, offset, maxByte
 		return nil, err
 	}
 	size, err := file.Size()
-	if err == nil && int64(offset) < size {
-		data = make([]byte, min(int64(maxBytes), size-int64(offset)))
-		_, err = file.ReadAt(data, int64(offset))
+	if err == nil && offset < size {
+		data = make([]byte, min(int64(maxBytes), size-offset))
+		_, err = file.ReadAt(data, offset)
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
 		return nil, fmt.Errorf("read part %s: %w", digest, err)
