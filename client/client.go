@@ -166,16 +166,20 @@ func (c *Client) Cancel(ctx context.Context, id string, createdAtMs int64) (*Rec
 	return c.Submit(ctx, Operation{Kind: KindCancel, ID: id, CreatedAtMs: createdAtMs})
 }
 
-// WaitUntilReady opens the submission stream, and waits until a validator is ready and commits a block.
+// WaitUntilReady waits until a validator is ready, and then opens the submission stream, so that the
+// first operation does not pay for a handshake.
 func (c *Client) WaitUntilReady(ctx context.Context) error {
-	select {
-	case <-c.submitter.getReadySignal():
-		return nil
-	case <-c.ctx.Done():
-		return ErrClosed
-	case <-ctx.Done():
-		return fmt.Errorf("no validator is ready: %w", errors.Join(ctx.Err(), c.submitter.getLastFailure()))
+	for failureCount := 1; c.ctx.Err() == nil; failureCount++ {
+		_, err := c.GetCommit(ctx, 0)
+		if err == nil {
+			c.submitter.openSession()
+			return nil
+		}
+		if !sleep(ctx, computeBackoff(failureCount, maxRetryBackoff)) {
+			return fmt.Errorf("no validator is ready: %w", err)
+		}
 	}
+	return ErrClosed
 }
 
 func (c *Client) newPendingError(operation *Operation, cause error) *PendingError {

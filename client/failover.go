@@ -24,6 +24,8 @@ const (
 	maxProbeLag = 2
 	// permanentRefusalLimit is how many validators must refuse a batch for good before it is abandoned.
 	permanentRefusalLimit = 3
+	// maxPausesPerRoute is how many pauses without a result end the use of a route that accepts nothing.
+	maxPausesPerRoute = 3
 	// windowIncrement is the least growth of the window per result, in operations.
 	windowIncrement = 16
 )
@@ -59,7 +61,6 @@ type failover struct {
 	// The smoothed receipt latency and its mean deviation, as in RFC 6298. Zero before the first sample.
 	latency, latencyDeviation time.Duration
 	lastFailure               error
-	readySignal               chan struct{} // Non-nil while WaitUntilReady waits.
 }
 
 func newFailover(c *Client) failover {
@@ -176,7 +177,7 @@ func (s *submitter) failRoute(r *route, cause error, maxProbeBackoff time.Durati
 	s.lastFailure = cause
 	r.isDown = true
 	r.failureCount++
-	if index := slices.Index(s.routes, r); index < probedRouteCount || s.readySignal != nil {
+	if slices.Index(s.routes, r) < probedRouteCount {
 		r.probeAt = time.Now().Add(computeBackoff(r.failureCount, maxProbeBackoff))
 		s.scheduleTimer(r.probeAt)
 	}
@@ -206,8 +207,11 @@ func (s *submitter) pauseSending() {
 // delaySubmission queues sub to be sent again after a pause.
 func (s *submitter) delaySubmission(sub *submission, cause error) {
 	s.lastFailure = cause
-	if sub.route != nil {
+	if r := sub.route; r != nil {
 		s.releaseRoute(sub)
+		if r.outstandingBatches == 0 && s.backoffCount >= maxPausesPerRoute {
+			s.failRoute(r, cause, maxSilentProbeBackoff)
+		}
 		index := slices.IndexFunc(s.unsent, func(other *submission) bool { return other.openedAt.After(sub.openedAt) })
 		if index < 0 {
 			index = len(s.unsent)
@@ -220,12 +224,8 @@ func (s *submitter) delaySubmission(sub *submission, cause error) {
 func (s *submitter) handleSessionEnd(ss *session, cause error) {
 	s.mutex.Lock()
 	defer s.advanceAndUnlock()
-	if ss.route.session = nil; s.isClosed {
-		return
-	}
-	s.failRoute(ss.route, cause, maxRetryBackoff)
-	if next := slices.IndexFunc(s.routes, func(r *route) bool { return !r.isDown }); s.readySignal != nil && next >= 0 {
-		s.sendProbe(s.routes[next])
+	if ss.route.session = nil; !s.isClosed {
+		s.failRoute(ss.route, cause, maxRetryBackoff)
 	}
 }
 
@@ -289,20 +289,15 @@ func (s *submitter) handleProbeReply(ss *session, height uint64) {
 	}
 	// The validator has just committed a block, so the network is not stalled.
 	ss.route.isDown, ss.route.isOnTrial, s.silenceCount = false, false, min(s.silenceCount, 1)
-	if s.readySignal != nil {
-		close(s.readySignal)
-		s.readySignal = nil
-	}
 }
 
-func (s *submitter) getReadySignal() <-chan struct{} {
+// openSession connects the most preferred route that is not down, ahead of the first batch.
+func (s *submitter) openSession() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.readySignal == nil {
-		s.readySignal = make(chan struct{})
+	if index := slices.IndexFunc(s.routes, func(r *route) bool { return !r.isDown }); index >= 0 && !s.isClosed {
+		s.getSession(s.routes[index])
 	}
-	s.sendProbe(s.routes[max(slices.IndexFunc(s.routes, func(r *route) bool { return !r.isDown }), 0)])
-	return s.readySignal
 }
 
 func (s *submitter) getLastFailure() error {

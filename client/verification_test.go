@@ -1,0 +1,194 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/api"
+	"github.com/wickerline/wickerline/internal/api/apitest"
+	"github.com/wickerline/wickerline/internal/api/proof"
+	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/governance"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
+	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
+)
+
+func rotateConsensusKey(t testing.TB, network *apitest.Network, index int) {
+	key, validator := chain.GeneratePrivateKey(), network.Validators[index]
+	validator.StageKey(key)
+	action := governance.Action{Kind: governance.SetConsensusKey, Name: validator.Name, ConsensusKey: key.PublicKey()}
+	operation, err := ledgertest.BuildGovernance(network.ChainID, "rotate-"+validator.Name, time.Now().UnixMilli(), 4, []*chain.PrivateKey{key}, action)
+	require.NoError(t, err)
+	require.Equal(t, client.OutcomeSettled, network.CommitBlock(network.SignBatch(0, operation)).Results[0].Outcome)
+	for range network.Genesis.PipelineDepth {
+		network.CommitBlock()
+	}
+	validator.Stop()
+	validator.Start()
+}
+
+func TestReceiptsAndTLSKeysVerifyFromGenesisAcrossEpochs(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, apitest.Options{Config: api.Config{RequireTLS: true}})
+	rotateConsensusKey(t, network, 0)
+	config := network.GetClientConfig(0)
+	config.Endpoints = config.Endpoints[:1]
+	c := apitest.NewClient(t, config)
+	requireDebited(t, c, 0) // The server's TLS key is of epoch 1.
+	rotateConsensusKey(t, network, 1)
+	network.CommitContinuously(blockInterval)
+	receipt := requireSettled(t, startSubmission(t, c, apitest.NewTransfer(0, 1)))
+	require.Equal(t, uint64(2), config.Verifier.GetLatestEpoch().Number)
+
+	saved, err := config.Verifier.ExportReceipt(receipt)
+	require.NoError(t, err)
+	offline := network.GetClientConfig(0).Verifier
+	require.ErrorIs(t, offline.VerifyReceipt(receipt), chain.ErrUnknownEpoch)
+	imported, err := offline.ImportReceipt(saved)
+	require.NoError(t, err)
+	require.Equal(t, codec.Encode(receipt), codec.Encode(imported))
+
+	foreign, err := client.NewVerifier(ledgertest.NewGenesis(5, 0))
+	require.NoError(t, err)
+	_, err = foreign.ImportReceipt(saved)
+	require.ErrorContains(t, err, "belongs to chain")
+}
+
+func TestEveryAlteredByteOfASavedReceiptIsDetected(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, apitest.Options{})
+	receipt := network.CommitBlock(network.SignBatch(0, apitest.NewTransfer(0, 1), apitest.NewTransfer(0, 2))).BuildReceipt(1)
+	verifier := network.GetClientConfig(0).Verifier
+	require.NoError(t, verifier.VerifyReceipt(receipt)) // The signature cache must not vouch for altered copies.
+	encoded := codec.Encode(receipt)
+	for offset := range encoded {
+		altered := bytes.Clone(encoded)
+		altered[offset] ^= 1
+		file, err := json.Marshal(map[string]any{"version": 1, "receipt": altered})
+		require.NoError(t, err)
+		_, err = verifier.ImportReceipt(file)
+		require.Error(t, err, "byte %d", offset)
+	}
+}
+
+func FuzzImportReceipt(f *testing.F) {
+	network := apitest.Start(f, apitest.Options{})
+	expected := network.CommitBlock(network.SignBatch(0, apitest.NewTransfer(0, 1))).BuildReceipt(0)
+	verifier := network.GetClientConfig(0).Verifier
+	seed, err := verifier.ExportReceipt(expected)
+	require.NoError(f, err)
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if receipt, err := verifier.ImportReceipt(data); err == nil {
+			require.Equal(t, expected.Operation, receipt.Operation)
+		}
+	})
+}
+
+func TestASharedVerifierChecksEachCertificateOfOneBlock(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, apitest.Options{})
+	commit, verifier := network.CommitBlock().GetCommit(), network.GetClientConfig(0).Verifier
+	forged := *commit.Certificate
+	forged.Signatures = slices.Clone(forged.Signatures)
+	forged.Signatures[2] = forged.Signatures[1]
+	var group sync.WaitGroup
+	for range 8 {
+		group.Go(func() { assert.NoError(t, verifier.VerifyCommit(commit)) })
+		group.Go(func() {
+			assert.Error(t, verifier.VerifyCommit(client.Commit{Header: commit.Header, Certificate: &forged}))
+		})
+	}
+	group.Wait()
+}
+
+// faultyServer answers each batch with the output of buildResponse, and each lookup with receipt.
+type faultyServer struct {
+	apiv1.UnimplementedSettlementServiceHandler
+	buildResponse func(*chain.Batch) *apiv1.SubmitStreamResponse
+	receipt       *chain.Receipt
+}
+
+func (s *faultyServer) SubmitStream(_ context.Context, stream *connect.BidiStream[apiv1.SubmitStreamRequest, apiv1.SubmitStreamResponse]) error {
+	for {
+		request, err := stream.Receive()
+		if err != nil {
+			return err
+		}
+		if batch, err := chain.DecodeBatch(request.GetBatch()); err == nil {
+			_ = stream.Send(s.buildResponse(batch))
+		}
+	}
+}
+
+func (s *faultyServer) GetOperationStatus(context.Context, *apiv1.GetOperationStatusRequest) (*apiv1.GetOperationStatusResponse, error) {
+	return &apiv1.GetOperationStatusResponse{State: apiv1.State_STATE_COMMITTED, Receipt: codec.Encode(s.receipt)}, nil
+}
+
+func TestWrongAnswersOfOneValidatorAreNeverReturned(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, apitest.Options{})
+	other := network.CommitBlock(network.SignBatch(0, apitest.NewTransfer(0, 1)))
+	network.CommitContinuously(blockInterval)
+	answerWith := func(batch *chain.Batch, block *chain.CommittedBlock, ranges ...*apiv1.ResultRange) *apiv1.SubmitStreamResponse {
+		return &apiv1.SubmitStreamResponse{Commits: [][]byte{codec.Encode(block.GetCommit())}, Results: []*apiv1.BatchResult{{BatchId: batch.ID[:], Ranges: ranges}}}
+	}
+	for name, buildResponse := range map[string]func(*chain.Batch) *apiv1.SubmitStreamResponse{
+		"another operation's proof": func(batch *chain.Batch) *apiv1.SubmitStreamResponse {
+			return answerWith(batch, other, proof.BuildRange(other, 0, 1))
+		},
+		"no ranges": func(batch *chain.Batch) *apiv1.SubmitStreamResponse { return answerWith(batch, other) },
+		"uncertified header": func(batch *chain.Batch) *apiv1.SubmitStreamResponse {
+			header := *other.Header
+			forged := &chain.CommittedBlock{
+				Block:       &chain.Block{Manifest: &chain.Manifest{Header: &header}, Batches: []*chain.Batch{batch}},
+				Certificate: other.Certificate, Results: []chain.Result{{Outcome: chain.OutcomeRejected}},
+			}
+			header.ResultsRoot = forged.GetTree().Root()
+			return answerWith(batch, forged, proof.BuildRange(forged, 0, 1))
+		},
+		"false refusal": func(batch *chain.Batch) *apiv1.SubmitStreamResponse {
+			refusal := &apiv1.Refusal{Code: apiv1.RefusalCode_REFUSAL_CODE_BAD_SIGNATURE}
+			return &apiv1.SubmitStreamResponse{Refusals: []*apiv1.BatchRefusal{{BatchId: batch.ID[:], Refusal: refusal}}}
+		},
+		"false overload": func(batch *chain.Batch) *apiv1.SubmitStreamResponse {
+			refusal := &apiv1.Refusal{Code: apiv1.RefusalCode_REFUSAL_CODE_OVERLOADED, Retryable: true}
+			return &apiv1.SubmitStreamResponse{Refusals: []*apiv1.BatchRefusal{{BatchId: batch.ID[:], Refusal: refusal}}}
+		},
+		"false expiry": func(batch *chain.Batch) *apiv1.SubmitStreamResponse {
+			refusal := &apiv1.Refusal{Code: apiv1.RefusalCode_REFUSAL_CODE_EXPIRED}
+			return &apiv1.SubmitStreamResponse{Refusals: []*apiv1.BatchRefusal{{BatchId: batch.ID[:], Refusal: refusal}}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			_, handler := apiv1.NewSettlementServiceHandler(&faultyServer{buildResponse: buildResponse, receipt: other.BuildReceipt(0)})
+			server := httptest.NewUnstartedServer(handler)
+			server.Config.Protocols = new(http.Protocols)
+			server.Config.Protocols.SetUnencryptedHTTP2(true)
+			server.Start()
+			t.Cleanup(server.Close)
+			config := network.GetClientConfig(0)
+			config.Endpoints, config.DialContext = []string{server.URL, network.Validators[0].GetAddress()}, nil
+			transfer := apitest.NewTransfer(0, 1)
+			receipt := requireSettled(t, startSubmission(t, apitest.NewClient(t, config), transfer))
+			require.Equal(t, transfer, receipt.Operation)
+			found, err := apitest.NewClient(t, config).GetOperationStatus(t.Context(), client.LookupKey{Signer: "firm-000", ID: transfer.ID})
+			require.NoError(t, err)
+			require.Equal(t, receipt.GetPosition(), found.GetPosition())
+		})
+	}
+}
