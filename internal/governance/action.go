@@ -146,6 +146,14 @@ func (a *Action) buildFirm() chain.Firm {
 	}
 }
 
+// listKeys returns the keys that the action registers.
+func (a *Action) listKeys() []chain.PublicKey {
+	if a.ConsensusKey == (chain.PublicKey{}) {
+		return a.PaymentKeys
+	}
+	return append([]chain.PublicKey{a.ConsensusKey}, a.PaymentKeys...)
+}
+
 func admitFirm(s *State, a *Action, _ uint64) error {
 	s.Firms = append(s.Firms, a.buildFirm())
 	return nil

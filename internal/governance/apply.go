@@ -130,12 +130,9 @@ func (s *State) checkSigners(change *Change) error {
 		return fmt.Errorf("the current consensus key of %s has not signed", change.Author)
 	}
 	for _, action := range change.Actions {
-		newKeys := slices.DeleteFunc(slices.Clone(action.PaymentKeys), func(key chain.PublicKey) bool { return s.HasPaymentKey(action.Name, key) })
-		if action.ConsensusKey != (chain.PublicKey{}) {
-			newKeys = append(newKeys, action.ConsensusKey)
-		}
-		for _, key := range newKeys {
-			if !change.IsSignedBy(key) {
+		for _, key := range action.listKeys() {
+			isKept := key != action.ConsensusKey && s.HasPaymentKey(action.Name, key)
+			if !isKept && !change.IsSignedBy(key) {
 				return fmt.Errorf("new key %s of %s has not signed as proof of possession", key, action.Name)
 			}
 		}

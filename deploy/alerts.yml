@@ -1,0 +1,79 @@
+groups:
+  - name: wickerline
+    rules:
+      - alert: WickerlineDown
+        expr: up{job="wickerline"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The validator does not answer. Read its log."
+      - alert: WickerlineStalled
+        expr: wickerline_commit_age_seconds > 10
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "No block has committed for over 10 s. Run wickerline diagnose."
+      - alert: WickerlineNotSigning
+        expr: wickerline_signing == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The validator does not vote. Run wickerline diagnose."
+      - alert: WickerlineBehind
+        expr: wickerline_network_height - wickerline_height > 100
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The validator is more than 100 blocks behind."
+      - alert: WickerlineQuorumThin
+        expr: wickerline_spare_stake / wickerline_stake < 0.05 and on (instance) min by (instance) (wickerline_validator_voting) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Less than 5% of stake can be spared. Postpone maintenance."
+      - alert: WickerlineSiteDown
+        expr: max by (instance, site) (wickerline_validator_voting) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "No validator in site {{ $labels.site }} votes."
+      - alert: WickerlineSlowLink
+        expr: wickerline_site_round_trip_seconds > 0.6
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The link from {{ $labels.source }} to {{ $labels.destination }} is slow or cut."
+      - alert: WickerlineFailedRounds
+        expr: rate(wickerline_rounds_decided_total[5m]) / rate(wickerline_heights_decided_total[5m]) > 1.2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Heights take more than 1.2 rounds on average."
+      - alert: WickerlineSlowCommits
+        expr: histogram_quantile(0.99, rate(wickerline_commit_latency_seconds_bucket[5m])) > 1.5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 from proposal to commit is over 1.5 s."
+      - alert: WickerlineClockOffset
+        expr: abs(wickerline_clock_offset_seconds) > 0.5
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The local clock differs from the validators' median by over 0.5 s."
+      - alert: WickerlineDuplicateInstance
+        expr: increase(wickerline_refused_as_duplicate_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Another process runs with this validator's consensus key."
+      - alert: WickerlineDiskLow
+        expr: wickerline_disk_free_bytes / wickerline_disk_size_bytes < 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The data disk is over 90% full. The validator exits when it is full."
+      - alert: WickerlineProtocolScheduled
+        expr: wickerline_pending_protocol_version > wickerline_supported_protocol_version
+        labels: {severity: critical}
+        annotations:
+          summary: "A scheduled protocol version needs a newer binary."

@@ -1,0 +1,32 @@
+rule_files:
+  - ../../../deploy/alerts.yml
+evaluation_interval: 10s
+tests:
+  - name: a healthy validator raises no alert
+    interval: 10s
+    input_series:
+      - {series: 'up{job="wickerline", instance="v"}', values: 1x60}
+      - {series: 'wickerline_commit_age_seconds{instance="v"}', values: 2x60}
+      - {series: 'wickerline_signing{instance="v"}', values: 1x60}
+      - {series: 'wickerline_stake{instance="v"}', values: 3x60}
+      - {series: 'wickerline_spare_stake{instance="v"}', values: 0x60}
+      - {series: 'wickerline_validator_voting{instance="v", firm="a", site="east"}', values: 1x60}
+      - {series: 'wickerline_rounds_decided_total{instance="v"}', values: 0+101x60}
+      - {series: 'wickerline_heights_decided_total{instance="v"}', values: 0+100x60}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 10m, exp_samples: []}
+  - name: the loss of a site that the quorum needs
+    interval: 10s
+    input_series:
+      - {series: 'wickerline_commit_age_seconds{instance="v"}', values: 0+10x12}
+      - {series: 'wickerline_stake{instance="v"}', values: 2x12}
+      - {series: 'wickerline_spare_stake{instance="v"}', values: -1+0x12}
+      - {series: 'wickerline_validator_voting{instance="v", firm="a", site="east"}', values: 1x12}
+      - {series: 'wickerline_validator_voting{instance="v", firm="b", site="west"}', values: 0x12}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="WickerlineStalled"}', value: 1}
+          - {labels: '{alertname="WickerlineQuorumThin"}', value: 1}
+          - {labels: '{alertname="WickerlineSiteDown", site="west"}', value: 1}
