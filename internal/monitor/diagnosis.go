@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/replica"
 )
 
 // Thresholds of the diagnosis.
@@ -114,6 +115,9 @@ func (r *Report) checkProcess(findings *findingList) {
 	if r.DuplicateInstances > 0 {
 		findings.add(SeverityWarning, "duplicate_peer", "A peer has run as two processes since this validator started; the log names it.")
 	}
+	if pending := r.PendingProtocol; pending.Version > replica.ProtocolVersion {
+		findings.add(SeverityWarning, "upgrade_required", "Protocol version %d starts at height %d, where this binary stops. Upgrade it first.", pending.Version, pending.Height)
+	}
 	if float64(r.DiskFreeBytes) < minDiskFreeShare*float64(r.DiskTotalBytes) {
 		findings.add(SeverityWarning, "disk_low", "The data directory's file system has %d MiB free. The validator exits when it is full.", r.DiskFreeBytes>>20)
 	}
@@ -124,7 +128,7 @@ func (r *Report) checkParticipation(findings *findingList) {
 		findings.add(SeverityWarning, "disconnected", "Not connected (stake %d): %s.", stake, names)
 	}
 	if names, stake := r.describeValidators(func(v ValidatorReport) bool { return v.Connected && !v.Voting && v.Name != r.Name }); stake > 0 {
-		findings.add(SeverityWarning, "not_voting", "Connected but without recent votes (stake %d): %s.", stake, names)
+		findings.add(SeverityWarning, "not_voting", "Connected but not voting (stake %d): %s.", stake, names)
 	}
 	if q := r.Quorum; q.SpareStake < 0 && r.isStalled() {
 		findings.add(SeverityCritical, "no_quorum", "Stake %d of %d votes. The chain resumes when stake %d more returns.", q.VotingStake, q.TotalStake, -q.SpareStake)

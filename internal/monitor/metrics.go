@@ -81,6 +81,7 @@ func (s metricSink) addState(r *Report) {
 	s.addGauge("commit_age_seconds", float64(r.CommitAgeMs)/1000, "Time since the last local commit.")
 	s.addGauge("epoch", float64(r.Epoch), "Number of the current validator set.")
 	s.addGauge("protocol_version", float64(r.ProtocolVersion), "Active protocol version.")
+	s.addGauge("supported_protocol_version", replica.ProtocolVersion, "Highest protocol version that this binary implements.")
 	s.addGauge("pending_protocol_version", float64(r.PendingProtocol.Version), "Scheduled protocol version, or 0.")
 	s.addGauge("stake", float64(r.Quorum.TotalStake), "Stake of all validators.")
 	s.addGauge("spare_stake", float64(r.Quorum.SpareStake), "Voting stake beyond the quorum.")
@@ -92,7 +93,7 @@ func (s metricSink) addState(r *Report) {
 
 var (
 	connectedMetric = describeMetric("validator_connected", "1 if the validator has a session with this one.", "firm", "site")
-	votingMetric    = describeMetric("validator_voting", "1 if the validator is connected and its recent votes have arrived.", "firm", "site")
+	votingMetric    = describeMetric("validator_voting", "1 if the validator signs and its recent votes have arrived.", "firm", "site")
 	roundTripMetric = describeMetric("site_round_trip_seconds", "Measured round trip between two sites.", "source", "destination")
 )
 

@@ -35,7 +35,7 @@ func newFixture(t testing.TB) *fixture {
 		genesis.Firms = append(genesis.Firms, chain.Firm{PaymentKeys: []chain.PublicKey{key}, Validator: chain.Validator{
 			Name: fmt.Sprintf("firm-%d", index), Site: []string{"east", "west", "south"}[index%3], Stake: 1, ConsensusKey: key, PeerAddress: "host:1",
 		}})
-		f.status.Peers = append(f.status.Peers, replica.PeerStatus{Connected: index > 0, Height: 100})
+		f.status.Peers = append(f.status.Peers, replica.PeerStatus{Connected: index > 0, Signing: index > 0, Height: 100})
 	}
 	var err error
 	f.status.Epoch, err = genesis.BuildEpoch()
@@ -53,7 +53,7 @@ func newFixture(t testing.TB) *fixture {
 
 func (f *fixture) disconnect(indexes ...int) {
 	for _, index := range indexes {
-		f.status.Peers[index].Connected = false
+		f.status.Peers[index] = replica.PeerStatus{}
 	}
 }
 
@@ -61,7 +61,7 @@ func (f *fixture) stall() { f.lastCommitAt = time.Now().Add(-time.Minute) }
 
 func (f *fixture) commitBlock(height uint64, round int32) {
 	header := &chain.Header{Height: height, TimeMs: time.Now().UnixMilli() - 300, OperationCount: 400}
-	f.ObserveCommit(&chain.CommittedBlock{Block: &chain.Block{Manifest: &chain.Manifest{Header: header}}, Certificate: &chain.Certificate{Round: round}})
+	f.ObserveCommit(&chain.CommittedBlock{Block: &chain.Block{Manifest: &chain.Manifest{Header: header}}, Certificate: &chain.Certificate{Ballot: chain.Ballot{Round: round}}})
 }
 
 func (f *fixture) serveRequest(url string) *httptest.ResponseRecorder {
@@ -129,6 +129,9 @@ func TestStopIsSafeOnlyWhileAQuorumRemains(t *testing.T) {
 	require.False(t, judge(0).Safe)
 	require.EqualValues(t, -1, judge(0).SpareStakeAfterStop)
 
+	f = newFixture(t)
+	f.status.Peers[1].Signing, f.status.Peers[2].Signing = false, false
+	require.False(t, judge(0).Safe)
 	f = newFixture(t)
 	f.status.Ready = false
 	require.False(t, judge(0).Safe)

@@ -56,7 +56,7 @@ type ValidatorReport struct {
 	Site      string `json:"site"`
 	Stake     uint64 `json:"stake"`
 	Connected bool   `json:"connected"`
-	// Voting means that the validator is connected and that its recent votes have arrived.
+	// Voting means that the validator says that it signs, and that its recent votes have arrived.
 	Voting        bool   `json:"voting"`
 	Prevoted      bool   `json:"prevoted"`
 	Precommitted  bool   `json:"precommitted"`
@@ -122,7 +122,7 @@ func (r *Report) addValidators(status *replica.Status) {
 		} else if index < len(status.Peers) {
 			peer := status.Peers[index]
 			v.Connected, v.Height, v.ClockOffsetMs = peer.Connected, peer.Height, peer.ClockOffset.Milliseconds()
-			v.Voting = peer.Connected && !status.Absent.Has(index)
+			v.Voting = peer.Signing && !status.Absent.Has(index)
 		}
 		if v.Voting {
 			r.Quorum.VotingStake += int64(v.Stake)

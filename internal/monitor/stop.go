@@ -1,6 +1,12 @@
 package monitor
 
-import "fmt"
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"time"
+)
 
 // StopVerdict says whether the chain keeps its quorum if the reporting validator stops now.
 type StopVerdict struct {
@@ -32,4 +38,25 @@ func (r *Report) JudgeStop(marginStake int64) StopVerdict {
 			r.Quorum.VotingStake, r.Quorum.TotalStake, r.Quorum.RequiredStake, r.Name, verdict.SpareStakeAfterStop, marginStake)
 	}
 	return verdict
+}
+
+// WaitUntilSafeToStop returns the verdict of the validator at the admin address once it is safe, or
+// after timeout. It polls at random intervals, so that waiting firms do not all stop together.
+func WaitUntilSafeToStop(ctx context.Context, address string, marginStake uint64, timeout time.Duration) (StopVerdict, error) {
+	const maxPollInterval = 2 * time.Second
+	for deadline := time.Now().Add(timeout); ; {
+		report, err := FetchReport(ctx, address)
+		if err != nil {
+			return StopVerdict{}, err
+		}
+		verdict := report.JudgeStop(int64(min(marginStake, math.MaxInt64)))
+		if verdict.Safe || !time.Now().Before(deadline) {
+			return verdict, nil
+		}
+		select {
+		case <-ctx.Done():
+			return verdict, ctx.Err()
+		case <-time.After(min(rand.N(maxPollInterval), time.Until(deadline))):
+		}
+	}
 }

@@ -1,0 +1,136 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wickerline/wickerline/internal/home"
+	"github.com/wickerline/wickerline/internal/monitor"
+	"github.com/wickerline/wickerline/internal/operator"
+)
+
+func init() {
+	commandConstructors = append(commandConstructors, newDiagnoseCommand, newSafeToStopCommand, newAcceptSigningLossCommand)
+}
+
+// exitNegativeAnswer means that a check ran and its answer is no.
+const exitNegativeAnswer = 2
+
+// adminOptions holds the flags of the commands that ask the local validator.
+type adminOptions struct {
+	directory, address string
+	isJSON             bool
+}
+
+// attach adds the flags to command and makes it call run with the admin address.
+func (o *adminOptions) attach(command *cobra.Command, run func(command *cobra.Command, address string, arguments []string) error) *cobra.Command {
+	flags := command.Flags()
+	flags.StringVar(&o.address, "admin", home.GetDefaultConfig("").Admin.ListenAddress, "the validator's admin `ADDRESS`")
+	flags.StringVar(&o.directory, "home", "", "read the admin address from the validator's home `DIRECTORY`")
+	flags.BoolVar(&o.isJSON, "json", false, "print JSON")
+	command.MarkFlagsMutuallyExclusive("admin", "home")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if o.directory == "" {
+			return run(command, o.address, arguments)
+		}
+		config, err := home.ReadConfig(o.directory)
+		if err != nil {
+			return err
+		}
+		return run(command, config.Admin.ListenAddress, arguments)
+	}
+	return command
+}
+
+func newDiagnoseCommand() *cobra.Command {
+	options := new(adminOptions)
+	command := &cobra.Command{
+		Use: "diagnose", Short: "Explain a stall or a slowdown: missing votes, slow links and wrong clocks", Args: cobra.NoArgs,
+		Long: "Explain a stall or a slowdown as the local validator sees it.\n\nExit status: 0 no critical finding; 2 a critical finding; 1 the validator does not answer.",
+	}
+	return options.attach(command, func(command *cobra.Command, address string, _ []string) error {
+		report, err := monitor.FetchReport(command.Context(), address)
+		if err != nil {
+			return err
+		}
+		if options.isJSON {
+			err = writeJSON(command.OutOrStdout(), report)
+		} else {
+			writeDiagnosis(command.OutOrStdout(), report)
+		}
+		if err == nil && len(report.Findings) > 0 && report.Findings[0].Severity == monitor.SeverityCritical {
+			return exitCodeError{errors.New("the diagnosis has a critical finding"), exitNegativeAnswer}
+		}
+		return err
+	})
+}
+
+func writeDiagnosis(w io.Writer, report *monitor.Report) {
+	quorum := report.Quorum
+	fmt.Fprintf(w, "%s is at height %d. Stake %d of %d votes, and a quorum is %d.\n", report.Name, report.Height, quorum.VotingStake, quorum.TotalStake, quorum.RequiredStake)
+	for _, finding := range report.Findings {
+		fmt.Fprintf(w, "%-8s  %s\n", finding.Severity, finding.Text)
+	}
+	if len(report.Findings) == 0 {
+		fmt.Fprintln(w, "No problem found.")
+	}
+}
+
+func newSafeToStopCommand() *cobra.Command {
+	options := new(adminOptions)
+	var marginStake uint64
+	var timeout time.Duration
+	command := &cobra.Command{
+		Use: "safe-to-stop", Short: "Say whether the chain keeps its quorum if this validator stops now", Args: cobra.NoArgs,
+		Long:    "Say whether the chain keeps its quorum if this validator stops now.\n\nExit status: 0 safe; 2 not safe; 1 the validator does not answer.",
+		Example: "  wickerline safe-to-stop --margin 10 --wait 10m && systemctl restart wickerline",
+	}
+	command.Flags().Uint64Var(&marginStake, "margin", 0, "spare `STAKE` that must remain, for firms that stop at the same moment")
+	command.Flags().DurationVar(&timeout, "wait", 0, "wait up to this long for the stop to become safe")
+	return options.attach(command, func(command *cobra.Command, address string, _ []string) error {
+		verdict, err := monitor.WaitUntilSafeToStop(command.Context(), address, marginStake, timeout)
+		switch {
+		case err != nil:
+			return err
+		case options.isJSON:
+			err = writeJSON(command.OutOrStdout(), verdict)
+		case verdict.Safe:
+			fmt.Fprintln(command.OutOrStdout(), "Safe to stop.", verdict.Reason)
+		}
+		if !verdict.Safe {
+			return exitCodeError{errors.New("not safe to stop. " + verdict.Reason), exitNegativeAnswer}
+		}
+		return err
+	})
+}
+
+func newAcceptSigningLossCommand() *cobra.Command {
+	var directory string
+	var stallHeight uint64
+	command := &cobra.Command{
+		Use: "accept-signing-loss", Short: "Let a stopped validator with a lost signing log vote in a stalled chain", Args: cobra.NoArgs,
+		Long: `Let a stopped validator with a lost signing log vote in a stalled chain.
+
+This is only for a stall in which a third of stake has lost its logs; any other loss repairs itself.
+The validator may contradict votes that it has forgotten. The members must agree on who runs this:
+just enough stake to restore a quorum. If more than one third of stake does, the chain can fork.`,
+		RunE: func(command *cobra.Command, _ []string) error {
+			validatorHome, err := home.Load(directory)
+			if err != nil {
+				return err
+			}
+			if err := operator.AcceptSigningLoss(validatorHome, stallHeight); err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "%s will vote above height %d. Start it now.\n", validatorHome.Config.Name, stallHeight)
+			return nil
+		},
+	}
+	command.Flags().StringVar(&directory, "home", "", "the validator's home `DIRECTORY`")
+	command.Flags().Uint64Var(&stallHeight, "stall-height", 0, "the highest `HEIGHT` that any validator has committed")
+	return requireFlags(command, "home", "stall-height")
+}

@@ -1,0 +1,202 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/governance"
+	"github.com/wickerline/wickerline/internal/home"
+	"github.com/wickerline/wickerline/internal/monitor"
+	"github.com/wickerline/wickerline/internal/operator"
+)
+
+func init() { commandConstructors = append(commandConstructors, newGovernanceCommand) }
+
+func newGovernanceCommand() *cobra.Command {
+	return newCommandGroup("governance", "Change members, stake, keys, addresses and parameters",
+		newGovernanceShowCommand(), newGovernanceProposeCommand(), newGovernanceSignCommand(), newGovernanceCheckCommand(), newGovernanceSubmitCommand())
+}
+
+func newGovernanceShowCommand() *cobra.Command {
+	options := new(adminOptions)
+	command := &cobra.Command{Use: "show", Short: "Show the current members and parameters", Args: cobra.NoArgs}
+	return options.attach(command, func(command *cobra.Command, address string, _ []string) error {
+		snapshot, err := monitor.FetchGovernance(command.Context(), address)
+		if err != nil {
+			return err
+		}
+		if state := snapshot.State; options.isJSON {
+			return writeJSON(command.OutOrStdout(), map[string]any{
+				"chain_id": snapshot.ChainID, "height": snapshot.Height, "parameters": state.Parameters, "pending_protocol": state.PendingProtocol,
+				"firms": state.Firms, "issuers": state.Issuers, "currencies": state.Currencies,
+			})
+		}
+		return writeGovernance(command.OutOrStdout(), snapshot.ChainID, snapshot.State)
+	})
+}
+
+func newGovernanceProposeCommand() *cobra.Command {
+	var genesisPath, outputPath, author string
+	var lifetime time.Duration
+	command := &cobra.Command{
+		Use: "propose ACTION ARGUMENT... [ACTION ARGUMENT...]...", Short: "Write an unsigned change", Args: cobra.MinimumNArgs(1),
+		Long: "Write an unsigned change. Its actions apply together or not at all:\n\n" + operator.DescribeActionSyntax() +
+			"\nPARAMETER is max_block_bytes, min_block_interval_ms or id_retention_ms.",
+		Example: "  wickerline governance propose --output change.json set_stake acme 3 remove_firm initech",
+		RunE: func(command *cobra.Command, words []string) error {
+			if lifetime <= 0 || lifetime > governance.MaxLifetime {
+				return fmt.Errorf("--expires-in %s must be positive and at most %s", lifetime, governance.MaxLifetime)
+			}
+			if _, err := os.Stat(outputPath); err == nil {
+				return fmt.Errorf("%s: %w", outputPath, fs.ErrExist)
+			}
+			genesis, err := home.ReadGenesis(genesisPath)
+			if err != nil {
+				return err
+			}
+			actions, err := operator.ParseActions(words)
+			if err != nil {
+				return err
+			}
+			change, err := governance.NewChange(genesis.ComputeChainID(), author, time.Now().Add(lifetime), actions...)
+			if err != nil {
+				return err
+			}
+			return saveChange(command.OutOrStdout(), outputPath, change)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&genesisPath, "genesis", home.GenesisFileName, "genesis `FILE` of the chain")
+	flags.StringVar(&outputPath, "output", "", "change `FILE` to create")
+	flags.StringVar(&author, "author", "", "`NAME` of the firm or issuer that changes its own keys or address without a vote")
+	flags.DurationVar(&lifetime, "expires-in", 7*24*time.Hour, "time until the change can no longer apply")
+	return requireFlags(command, "output")
+}
+
+func newGovernanceSignCommand() *cobra.Command {
+	var keyPaths []string
+	command := &cobra.Command{
+		Use: "sign CHANGE_FILE", Short: "Add signatures to a change file, offline", Args: requireArguments(1),
+		RunE: func(command *cobra.Command, paths []string) error {
+			change, err := operator.ReadChange(paths[0])
+			if err != nil {
+				return err
+			}
+			for _, path := range keyPaths {
+				key, err := home.ReadKey(path)
+				if err != nil {
+					return err
+				}
+				change.Sign(key)
+			}
+			return saveChange(command.OutOrStdout(), paths[0], change)
+		},
+	}
+	command.Flags().StringArrayVar(&keyPaths, "key", nil, "private key `FILE`; repeat it for several keys")
+	return requireFlags(command, "key")
+}
+
+func newGovernanceCheckCommand() *cobra.Command {
+	options := new(adminOptions)
+	command := &cobra.Command{Use: "check CHANGE_FILE...", Short: "Show a change, and say whether it would apply now and why not", Args: cobra.MinimumNArgs(1)}
+	return options.attach(command, func(command *cobra.Command, address string, paths []string) error {
+		change, err := operator.ReadChange(paths...)
+		if err != nil {
+			return err
+		}
+		if options.isJSON {
+			err = writeJSON(command.OutOrStdout(), change)
+		} else {
+			err = writeChange(command.OutOrStdout(), change)
+		}
+		if err != nil {
+			return err
+		}
+		snapshot, err := monitor.FetchGovernance(command.Context(), address)
+		if err != nil {
+			return err
+		}
+		if _, err = snapshot.State.PreviewActions(change.Actions, snapshot.Height+1); err == nil {
+			_, err = snapshot.State.ApplyChange(snapshot.ChainID, change, snapshot.Height+1, time.Now().UnixMilli(), new(chain.Ed25519Verifier))
+		}
+		if err != nil {
+			return exitCodeError{fmt.Errorf("the change would be rejected: %w", err), exitNegativeAnswer}
+		}
+		fmt.Fprintf(command.ErrOrStderr(), "the change would apply at height %d\n", snapshot.Height+1)
+		return nil
+	})
+}
+
+func newGovernanceSubmitCommand() *cobra.Command {
+	options := new(submitOptions)
+	command := &cobra.Command{
+		Use: "submit CHANGE_FILE...", Short: "Merge the signed copies of a change and submit it", Args: cobra.MinimumNArgs(1),
+		Long: "Merge the signed copies of a change and submit it. Any member may submit, and a change applies at most once.\n" +
+			"If it is rejected, \"wickerline governance check\" names the cause.",
+	}
+	command.Flags().StringVar(&options.receiptPath, "receipt", "", "save the receipt to `FILE`")
+	return options.attach(command, func(command *cobra.Command, session *clientSession, paths []string) error {
+		change, err := operator.ReadChange(paths...)
+		if err != nil {
+			return err
+		}
+		operation := client.NewOperation(client.KindGovern)
+		operation.Payload = change.EncodePayload()
+		return options.submitOperation(command, session, operation)
+	})
+}
+
+func saveChange(w io.Writer, path string, change *governance.Change) error {
+	if err := operator.WriteJSON(path, change); err != nil {
+		return err
+	}
+	return writeChange(w, change)
+}
+
+func writeChange(w io.Writer, change *governance.Change) error {
+	fields := []any{"digest", change.ComputeDigest(), "chain ID", change.ChainID, "author", change.Author, "expires at", formatTimeMs(change.ExpiresAt.UnixMilli())}
+	for _, action := range change.Actions {
+		description, err := json.Marshal(action)
+		if err != nil {
+			return err
+		}
+		fields = append(fields, "action", string(description))
+	}
+	return writeFields(w, append(fields, "signatures", len(change.Signatures))...)
+}
+
+func writeGovernance(w io.Writer, chainID chain.Hash, state *governance.State) error {
+	parameters, err := json.Marshal(state.Parameters)
+	if err != nil {
+		return err
+	}
+	fields := []any{"chain ID", chainID, "parameters", string(parameters), "pipeline depth", state.PipelineDepth}
+	if pending := state.PendingProtocol; pending.Version != 0 {
+		fields = append(fields, "scheduled", fmt.Sprintf("protocol version %d from height %d", pending.Version, pending.Height))
+	}
+	for _, currency := range state.Currencies {
+		fields = append(fields, "currency", fmt.Sprintf("%s with %d decimals", currency.Code, currency.Decimals))
+	}
+	for _, issuer := range state.Issuers {
+		fields = append(fields, "issuer", issuer.Name+" of "+strings.Join(issuer.Currencies, ", "))
+	}
+	if err := writeFields(w, fields...); err != nil {
+		return err
+	}
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "\nFIRM\tSITE\tSTAKE\tPEER ADDRESS\tCONSENSUS KEY")
+	for _, firm := range state.Firms {
+		fmt.Fprintf(table, "%s\t%s\t%d\t%q\t%s\n", firm.Name, firm.Site, firm.Stake, firm.PeerAddress, firm.ConsensusKey)
+	}
+	return table.Flush()
+}

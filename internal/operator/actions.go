@@ -1,0 +1,101 @@
+package operator
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/governance"
+)
+
+// actionSyntaxes are the command-line forms of the actions: the kind, then its arguments.
+var actionSyntaxes = [][]string{
+	{governance.AdmitFirm, "DESCRIPTOR_FILE"},
+	{governance.RemoveFirm, "NAME"},
+	{governance.SetStake, "NAME", "STAKE"},
+	{governance.SetSite, "NAME", "SITE"},
+	{governance.SetAddress, "NAME", "HOST:PORT"},
+	{governance.SetConsensusKey, "NAME", "PUBLIC_KEY"},
+	{governance.SetPaymentKeys, "NAME", "PUBLIC_KEY,..."},
+	{governance.SetIssuer, "DESCRIPTOR_FILE"},
+	{governance.RemoveIssuer, "NAME"},
+	{governance.AddCurrency, "CODE", "DECIMALS"},
+	{governance.SetParameter, "PARAMETER", "VALUE"},
+	{governance.ActivateProtocol, "VERSION", "HEIGHT"},
+}
+
+// DescribeActionSyntax returns one indented line per kind of action.
+func DescribeActionSyntax() (description string) {
+	for _, syntax := range actionSyntaxes {
+		description += "  " + strings.Join(syntax, " ") + "\n"
+	}
+	return description
+}
+
+// ParseActions parses consecutive actions, each a kind followed by its arguments.
+func ParseActions(words []string) (actions []governance.Action, err error) {
+	for len(words) > 0 {
+		index := slices.IndexFunc(actionSyntaxes, func(syntax []string) bool { return syntax[0] == words[0] })
+		if index < 0 {
+			return nil, fmt.Errorf("action %q is unknown; expected one of:\n%s", words[0], DescribeActionSyntax())
+		}
+		syntax, action := actionSyntaxes[index], governance.Action{Kind: words[0]}
+		if len(words) < len(syntax) {
+			return nil, fmt.Errorf("action %s lacks an argument; expected: %s", action.Kind, strings.Join(syntax, " "))
+		}
+		for position := 1; position < len(syntax); position++ {
+			if err := parseArgument(&action, syntax[position], words[position]); err != nil {
+				return nil, fmt.Errorf("%s of action %s: %w", syntax[position], syntax[0], err)
+			}
+		}
+		actions, words = append(actions, action), words[len(syntax):]
+	}
+	return actions, nil
+}
+
+func parseArgument(action *governance.Action, placeholder, text string) (err error) {
+	switch placeholder {
+	case "NAME", "CODE", "PARAMETER":
+		action.Name = text
+	case "SITE":
+		action.Site = text
+	case "HOST:PORT":
+		action.PeerAddress = text
+	case "STAKE":
+		action.Stake, err = parseNumber(text)
+	case "HEIGHT":
+		action.Height, err = parseNumber(text)
+	case "DECIMALS", "VALUE", "VERSION":
+		action.Value, err = parseNumber(text)
+	case "PUBLIC_KEY":
+		err = action.ConsensusKey.UnmarshalText([]byte(text))
+	case "PUBLIC_KEY,...":
+		for keyText := range strings.SplitSeq(text, ",") {
+			var key chain.PublicKey
+			if err := key.UnmarshalText([]byte(keyText)); err != nil {
+				return err
+			}
+			action.PaymentKeys = append(action.PaymentKeys, key)
+		}
+	default:
+		descriptor, err := ReadDescriptor(text)
+		if err != nil {
+			return err
+		}
+		kind := action.Kind
+		if *action = descriptor.BuildAction(); action.Kind != kind {
+			return fmt.Errorf("%s is a descriptor for the action %s", text, action.Kind)
+		}
+	}
+	return err
+}
+
+func parseNumber(text string) (uint64, error) {
+	value, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return 0, fmt.Errorf("%q is not an unsigned 64-bit integer", text)
+	}
+	return value, nil
+}

@@ -1,0 +1,128 @@
+package operator
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strconv"
+	"strings"
+
+	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/governance"
+	"github.com/wickerline/wickerline/internal/home"
+)
+
+// DescriptorFileName is the firm's descriptor in its home directory.
+const DescriptorFileName = "descriptor.json"
+
+// loadPaymentKeys reads the keys at paths, and generates those that do not exist.
+func loadPaymentKeys(paths []string) (keys []chain.SigningKey, publicKeys []chain.PublicKey, err error) {
+	for _, path := range paths {
+		key, err := home.ReadKey(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			key = chain.GeneratePrivateKey()
+			err = home.WriteKey(path, key)
+		}
+		if err != nil {
+			return nil, nil, fmt.Errorf("payment key: %w", err)
+		}
+		keys, publicKeys = append(keys, key), append(publicKeys, key.PublicKey())
+	}
+	return keys, publicKeys, nil
+}
+
+// InitializeFirm creates a home with config and a new consensus key, and writes the descriptor of
+// validator with that key. In an existing home of the same firm it replaces only the descriptor.
+func InitializeFirm(directory string, config home.Config, validator chain.Validator, paymentKeyPaths []string) (*governance.Descriptor, error) {
+	existing, err := home.ReadConfig(directory)
+	isNew, consensusKey := errors.Is(err, fs.ErrNotExist), chain.GeneratePrivateKey()
+	switch {
+	case isNew:
+		err = config.Validate()
+	case err != nil:
+	case existing.Name != validator.Name:
+		err = fmt.Errorf("%s is the home of %s, not of %s", directory, existing.Name, validator.Name)
+	default:
+		consensusKey, err = home.ReadKey(filepath.Join(directory, home.ConsensusKeyPath))
+	}
+	if err != nil {
+		return nil, err
+	}
+	validator.ConsensusKey = consensusKey.PublicKey()
+	if err := validator.Validate(); err != nil {
+		return nil, err
+	}
+	keys, publicKeys, err := loadPaymentKeys(paymentKeyPaths)
+	if err != nil {
+		return nil, err
+	}
+	descriptor, err := governance.SignDescriptor(&chain.Firm{Validator: validator, PaymentKeys: publicKeys}, nil, append(keys, consensusKey)...)
+	if err == nil && isNew {
+		err = home.Create(directory, config, consensusKey)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return descriptor, WriteJSON(filepath.Join(directory, DescriptorFileName), descriptor)
+}
+
+// InitializeIssuer writes the descriptor of an issuer to path.
+func InitializeIssuer(path, name string, currencies, paymentKeyPaths []string) (*governance.Descriptor, error) {
+	if _, err := os.Stat(path); err == nil {
+		return nil, fmt.Errorf("%s: %w", path, fs.ErrExist)
+	}
+	keys, publicKeys, err := loadPaymentKeys(paymentKeyPaths)
+	if err != nil {
+		return nil, err
+	}
+	descriptor, err := governance.SignDescriptor(nil, &chain.Issuer{Name: name, Currencies: currencies, PaymentKeys: publicKeys}, keys...)
+	if err != nil {
+		return nil, err
+	}
+	return descriptor, WriteJSON(path, descriptor)
+}
+
+// CompleteGenesis adds currencies, each as CODE:DECIMALS, and the descriptors at descriptorPaths.
+func CompleteGenesis(genesis *chain.Genesis, currencies, descriptorPaths []string) error {
+	for _, text := range currencies {
+		code, decimalsText, _ := strings.Cut(text, ":")
+		decimals, err := strconv.ParseUint(decimalsText, 10, 8)
+		if err != nil {
+			return fmt.Errorf("currency %q must be CODE:DECIMALS, such as EUR:2", text)
+		}
+		genesis.Currencies = append(genesis.Currencies, chain.Currency{Code: code, Decimals: uint8(decimals)})
+	}
+	descriptors := make([]*governance.Descriptor, len(descriptorPaths))
+	for index, path := range descriptorPaths {
+		var err error
+		if descriptors[index], err = ReadDescriptor(path); err != nil {
+			return err
+		}
+	}
+	governance.AddDescriptors(genesis, descriptors)
+	epoch, err := genesis.BuildEpoch()
+	if err != nil {
+		return err
+	}
+	if len(genesis.Sites) > 0 && !reflect.DeepEqual(genesis.Sites, epoch.Sites) {
+		return fmt.Errorf("the site order %q does not list exactly the descriptors' sites %q", genesis.Sites, epoch.Sites)
+	}
+	genesis.Sites = epoch.Sites
+	return nil
+}
+
+// CheckDescriptor checks that genesis holds the descriptor at path unchanged, and returns its name.
+func CheckDescriptor(genesis *chain.Genesis, path string) (string, error) {
+	descriptor, err := ReadDescriptor(path)
+	if err != nil {
+		return "", err
+	}
+	state, name := governance.NewState(genesis), descriptor.BuildAction().Name
+	if !reflect.DeepEqual(descriptor.Firm, state.FindFirm(name)) || !reflect.DeepEqual(descriptor.Issuer, state.FindIssuer(name)) {
+		return "", fmt.Errorf("the genesis file lacks %s or differs from %s", name, path)
+	}
+	return name, nil
+}
