@@ -120,6 +120,9 @@ func (o Options) listHostPorts() (ports []int) {
 	usedCounts := make(map[string]int)
 	for index := range o.countHomes() {
 		host := o.Hosts[index%len(o.Hosts)]
+		if net.ParseIP(host).IsLoopback() { // All loopback addresses are one machine, with one admin address.
+			host = loopbackHost
+		}
 		for range portsPerValidator {
 			ports = append(ports, cmp.Or(o.FirstPort, DefaultFirstPort)+usedCounts[host])
 			usedCounts[host]++

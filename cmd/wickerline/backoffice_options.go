@@ -1,0 +1,154 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	"github.com/wickerline/wickerline/internal/backoffice/history"
+	"github.com/wickerline/wickerline/internal/money"
+)
+
+// progressInterval is the least time between two lines of progress.
+const progressInterval = time.Second
+
+// progressPrinter prints progress on standard error, and nothing for work that ends quickly.
+type progressPrinter struct {
+	output    io.Writer
+	lastPrint time.Time
+}
+
+func newProgressPrinter(command *cobra.Command) *progressPrinter {
+	return &progressPrinter{command.ErrOrStderr(), time.Now()}
+}
+
+func (p *progressPrinter) printProgress(format string, arguments ...any) {
+	if time.Since(p.lastPrint) >= progressInterval {
+		p.lastPrint = time.Now()
+		fmt.Fprintf(p.output, format+"\n", arguments...)
+	}
+}
+
+// listCurrencies returns the genesis file's currencies and, if isOnline, those that were added later.
+func (s *clientSession) listCurrencies(ctx context.Context, isOnline bool) (money.Currencies, error) {
+	known := s.genesis.Currencies
+	if isOnline {
+		reported, err := s.ListCurrencies(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("list currencies: %w", err)
+		}
+		known = slices.Concat(reported, known)
+	}
+	currencies := make(money.Currencies)
+	for _, currency := range known {
+		currencies[currency.Code] = currency
+	}
+	return currencies, nil
+}
+
+// writeOutput calls write with standard output or, if path is set, with a file that appears only
+// once write has succeeded.
+func writeOutput(command *cobra.Command, path string, write func(io.Writer) error) error {
+	if path == "" {
+		return write(command.OutOrStdout())
+	}
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("output %s exists and is not a regular file", path)
+	}
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)))
+	if err != nil {
+		return fmt.Errorf("create %s: %w", path, err)
+	}
+	defer func() { _ = file.Cleanup() }() // It has no effect after the rename.
+	if err := write(file); err != nil {
+		return err
+	}
+	return file.CloseAtomicallyReplace()
+}
+
+// indexOptions holds the flags of the commands that read a firm's local index.
+type indexOptions struct {
+	clientOptions
+	path, firm string
+}
+
+func (o *indexOptions) attachIndex(command *cobra.Command, run func(*cobra.Command, *clientSession, []string) error) *cobra.Command {
+	command.Flags().StringVar(&o.path, "index", "", "index `FILE` (default FIRM.index beside the profile)")
+	command.Flags().StringVar(&o.firm, "firm", "", "`NAME` of the firm whose accounts to index (default: the signer)")
+	return o.attach(command, run)
+}
+
+// attachQuery makes command call run with an index that is up to date.
+func (o *indexOptions) attachQuery(command *cobra.Command, run func(*cobra.Command, *history.Index, money.Currencies, []string) error) *cobra.Command {
+	return o.attachIndex(command, func(command *cobra.Command, session *clientSession, arguments []string) error {
+		return o.useIndex(command, session, func(index *history.Index) error {
+			if err := catchUpIndex(command, session, index); err != nil {
+				return err
+			}
+			// Listed after the catch-up, so that the currency of every indexed entry is there.
+			currencies, err := session.listCurrencies(command.Context(), true)
+			if err != nil {
+				return err
+			}
+			return run(command, index, currencies, arguments)
+		})
+	})
+}
+
+func (o *indexOptions) useIndex(command *cobra.Command, session *clientSession, use func(*history.Index) error) error {
+	firm, err := session.selectFirm(o.firm)
+	if err != nil {
+		return err
+	}
+	path := cmp.Or(o.path, filepath.Join(filepath.Dir(cmp.Or(o.profilePath, os.Getenv(profileVariable))), firm+".index"))
+	index, err := history.Open(command.Context(), path, session.verifier.GetChainID(), firm, func() { command.PrintErrln("waiting for another process that uses", path) })
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(index), index.Close())
+}
+
+func (s *clientSession) selectFirm(firmFlag string) (string, error) {
+	if firm := cmp.Or(firmFlag, s.profile.Signer); firm != "" {
+		return firm, nil
+	}
+	return "", errors.New("no firm: pass --firm NAME or set signer in the profile")
+}
+
+func catchUpIndex(command *cobra.Command, session *clientSession, index *history.Index) error {
+	progress := newProgressPrinter(command)
+	return index.CatchUp(command.Context(), session.Client, session.genesis, func(height, latestHeight uint64) {
+		progress.printProgress("indexed %d of %d blocks", height, latestHeight)
+	})
+}
+
+// periodOptions holds the flags that select a period.
+type periodOptions struct{ from, to, zone string }
+
+func (o *periodOptions) addFlags(command *cobra.Command) {
+	command.Flags().StringVar(&o.from, "from", "", "first `DATE` (2027-01-31), or first instant in RFC 3339 (default: the start of the index)")
+	command.Flags().StringVar(&o.to, "to", "", "last `DATE`, included, or the instant in RFC 3339 before which the period ends (default: now)")
+	command.Flags().StringVar(&o.zone, "time-zone", "UTC", "`ZONE` of the dates, such as Europe/Berlin")
+}
+
+// resolvePeriod returns the period that index can answer for, and says so if it ends early.
+func (o *periodOptions) resolvePeriod(command *cobra.Command, index *history.Index) (history.Period, error) {
+	requested, err := history.ParsePeriod(o.from, o.to, o.zone)
+	if err != nil {
+		return requested, err
+	}
+	period, err := index.LimitPeriod(requested)
+	if err == nil && period.ToMs < requested.ToMs {
+		command.PrintErrf("the period is not over; this report ends at %s\n", formatTimeMs(period.ToMs))
+	}
+	return period, err
+}

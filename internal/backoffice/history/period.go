@@ -1,0 +1,51 @@
+package history
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+)
+
+// Period holds the block times from FromMs up to, and not including, ToMs.
+type Period struct{ FromMs, ToMs int64 }
+
+// ParsePeriod reads each bound as an RFC 3339 instant or as a date in the named zone. A date as the
+// end includes that day. An empty bound stays zero.
+func ParsePeriod(from, to, zoneName string) (period Period, err error) {
+	zone, err := time.LoadLocation(zoneName)
+	if err != nil {
+		return period, fmt.Errorf("--time-zone: %w", err)
+	}
+	parseBound := func(flag, text string, addedDays int) (int64, error) {
+		instant, err := time.Parse(time.RFC3339Nano, text)
+		if date, dateErr := time.ParseInLocation(time.DateOnly, text, zone); dateErr == nil {
+			instant, err = date.AddDate(0, 0, addedDays), nil
+		}
+		if text != "" && (err != nil || instant.UnixMilli() <= 0) {
+			return 0, fmt.Errorf("%s %q must be a date such as 2027-01-31 or a time such as 2027-01-31T17:00:00Z, after 1970", flag, text)
+		}
+		return max(instant.UnixMilli(), 0), nil
+	}
+	if period.FromMs, err = parseBound("--from", from, 0); err == nil {
+		period.ToMs, err = parseBound("--to", to, 1)
+	}
+	return period, err
+}
+
+// LimitPeriod ends period at the last indexed block, after which entries may still come. A zero FromMs
+// selects the index's start, and a zero ToMs its end.
+func (x *Index) LimitPeriod(period Period) (Period, error) {
+	formatTime := func(timeMs int64) string { return time.UnixMilli(timeMs).UTC().Format(time.RFC3339Nano) }
+	endMs := x.state.TimeMs + 1
+	limited := Period{ToMs: min(cmp.Or(period.ToMs, endMs), endMs)}
+	limited.FromMs = cmp.Or(period.FromMs, min(x.state.StartMs, limited.ToMs))
+	switch {
+	case limited.FromMs < x.state.StartMs && !x.state.StartsAtGenesis:
+		return period, fmt.Errorf("the period starts at %s, and the index only at %s", formatTime(limited.FromMs), formatTime(x.state.StartMs))
+	case limited.FromMs > endMs:
+		return period, fmt.Errorf("the period starts at %s, after the last indexed block at %s", formatTime(limited.FromMs), formatTime(x.state.TimeMs))
+	case limited.FromMs > limited.ToMs:
+		return period, fmt.Errorf("the period starts at %s, after its end at %s", formatTime(limited.FromMs), formatTime(limited.ToMs))
+	}
+	return limited, nil
+}

@@ -1,0 +1,194 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"go.etcd.io/bbolt"
+
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/chain"
+)
+
+// An update is written after this many entries or blocks, which bounds its memory and the work that
+// an interruption loses.
+const (
+	maxBufferedEntries = 100_000
+	maxBufferedBlocks  = 10_000
+)
+
+// Source is the part of client.Client that an index reads.
+type Source interface {
+	GetCommit(ctx context.Context, height uint64) (client.Commit, error)
+	StreamEntries(ctx context.Context, firm string, after client.Cursor, onEntries func(*client.CommittedBlock, []client.Entry) error) error
+	ListAccounts(ctx context.Context, prefix, after string, limit int) ([]client.Account, uint64, error)
+}
+
+var errReachedHeight = errors.New("reached the last requested height")
+
+// streamRange calls onEntries for each block above afterHeight, through lastHeight.
+func (x *Index) streamRange(ctx context.Context, source Source, afterHeight, lastHeight uint64, onEntries func(*client.Header, []client.Entry) error) error {
+	if afterHeight >= lastHeight {
+		return nil
+	}
+	err := source.StreamEntries(ctx, x.state.Firm, client.Cursor{Height: afterHeight}, func(block *client.CommittedBlock, entries []client.Entry) error {
+		if err := onEntries(block.Header, entries); err != nil || block.Header.Height < lastHeight {
+			return err
+		}
+		return errReachedHeight
+	})
+	if errors.Is(err, errReachedHeight) {
+		return nil
+	}
+	return err
+}
+
+// CatchUp indexes every block up to the network's latest. A new index starts at genesis. It calls
+// onProgress after each block.
+func (x *Index) CatchUp(ctx context.Context, source Source, genesis *client.Genesis, onProgress func(height, latestHeight uint64)) error {
+	latest, err := source.GetCommit(ctx, 0)
+	if err != nil {
+		return err
+	}
+	pending := newChanges(x.state)
+	if !x.state.HasBalances {
+		for _, account := range genesis.Accounts {
+			if chain.GetAccountFirm(account.Account) == x.state.Firm {
+				pending.openingAccounts[account.Account] = client.Account{Name: account.Account, Currency: account.Currency, Balance: account.Balance}
+			}
+		}
+	}
+	err = x.streamRange(ctx, source, x.state.Height, latest.Header.Height, func(header *client.Header, entries []client.Entry) error {
+		if pending.addBlock(header, entries); header.Height == 1 {
+			pending.state.StartMs, pending.state.StartsAtGenesis = header.TimeMs, true
+		}
+		onProgress(header.Height, latest.Header.Height)
+		if pending.entryCount < maxBufferedEntries && header.Height-x.state.Height < maxBufferedBlocks && header.Height < latest.Header.Height {
+			return nil
+		}
+		err := x.update(pending.state, pending.write)
+		pending = newChanges(x.state)
+		return err
+	})
+	if errors.Is(err, client.ErrPruned) {
+		return fmt.Errorf("no endpoint still has the blocks after height %d; name an archive validator with --endpoint, or start a new index with `wickerline index --start-now`: %w", x.state.Height, err)
+	}
+	return err
+}
+
+// StartAtLatest starts a new index at the network's latest block, for when earlier blocks are pruned.
+// The opening balances are the word of the validator that answers.
+func (x *Index) StartAtLatest(ctx context.Context, source Source) error {
+	if x.state.HasBalances {
+		return fmt.Errorf("the index already reaches height %d; a new one needs a new file", x.state.Height)
+	}
+	// Pages come from different heights. Page i covers the names up to lastNames[i]; the last, all later ones.
+	pending := newChanges(x.state)
+	lastNames, pageHeights := []string{}, []uint64{}
+	for after := ""; ; {
+		page, height, err := source.ListAccounts(ctx, x.state.Firm+"/", after, 10_000)
+		if err != nil {
+			return err
+		}
+		if pageHeights = append(pageHeights, height); len(page) == 0 {
+			break
+		}
+		for _, account := range page {
+			pending.openingAccounts[account.Name], after = account, account.Name
+		}
+		lastNames = append(lastNames, after)
+	}
+	start, err := source.GetCommit(ctx, 0)
+	if err != nil {
+		return err
+	}
+	err = x.streamRange(ctx, source, pageHeights[0], start.Header.Height, func(header *client.Header, entries []client.Entry) error {
+		for _, entry := range entries {
+			if page, _ := slices.BinarySearch(lastNames, entry.Account); header.Height > pageHeights[page] {
+				account := pending.openingAccounts[entry.Account]
+				account.Name = strings.Clone(entry.Account)
+				pending.openingAccounts[account.Name] = applyEntry(account, &entry)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	pending.addBlock(start.Header, nil)
+	pending.state.StartMs = start.Header.TimeMs + 1
+	return x.update(pending.state, pending.write)
+}
+
+// applyEntry returns account after entry. A closed account keeps its currency, for later statements.
+func applyEntry(account client.Account, entry *client.Entry) client.Account {
+	if account.Balance += entry.Amount; entry.Kind == client.KindOpenAccount {
+		account.Currency = strings.Clone(entry.Currency)
+	}
+	return account
+}
+
+// changes holds blocks that are not written yet.
+type changes struct {
+	state           State
+	openingAccounts map[string]client.Account
+	entries         map[string][]client.Entry // By account.
+	entryCount      int
+	headers         []*client.Header // Of the blocks with entries.
+}
+
+func newChanges(state State) *changes {
+	state.HasBalances = true
+	return &changes{state: state, openingAccounts: make(map[string]client.Account), entries: make(map[string][]client.Entry)}
+}
+
+func (c *changes) addBlock(header *client.Header, entries []client.Entry) {
+	c.state.Height, c.state.TimeMs = header.Height, header.TimeMs
+	if c.entryCount += len(entries); len(entries) > 0 {
+		c.headers = append(c.headers, header)
+	}
+	for _, entry := range entries {
+		// Without copies, each entry would keep its whole block in memory.
+		for _, field := range []*string{&entry.Account, &entry.Counterparty, &entry.Currency, &entry.ID, &entry.Memo} {
+			*field = strings.Clone(*field)
+		}
+		c.entries[entry.Account] = append(c.entries[entry.Account], entry)
+	}
+}
+
+// write inserts keys in order, since bbolt splits a page only at commit and shifts its later keys on each insert.
+func (c *changes) write(transaction *bbolt.Tx) error {
+	for _, name := range slices.Sorted(maps.Keys(c.openingAccounts)) {
+		if err := putAccount(transaction, c.openingAccounts[name]); err != nil {
+			return err
+		}
+	}
+	for _, header := range c.headers {
+		if err := transaction.Bucket(heightsBucket).Put(encodeUint64(uint64(header.TimeMs)), encodeUint64(header.Height)); err != nil {
+			return err
+		}
+	}
+	bucket := transaction.Bucket(entriesBucket)
+	bucket.FillPercent = 1 // An account's entries are only ever appended.
+	for _, name := range slices.Sorted(maps.Keys(c.entries)) {
+		account, _ := getAccount(transaction, name)
+		for _, entry := range c.entries[name] {
+			account = applyEntry(account, &entry)
+			if account.Balance < 0 || account.Currency == "" {
+				return fmt.Errorf("entry %s does not fit the indexed state of %s, so the index's opening balances were wrong", entry.Cursor, name)
+			}
+			entry.Currency = account.Currency
+			if err := bucket.Put(buildEntryKey(name, entry.Cursor), encodeEntry(&Entry{entry, account.Balance})); err != nil {
+				return err
+			}
+		}
+		if err := putAccount(transaction, account); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,49 @@
+package importer
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/wickerline/wickerline/client"
+)
+
+// accountUse is an account together with a currency that a file expects it to have.
+type accountUse struct{ name, currency string }
+
+func (v *validator) recordAccountUse(line int, name, currency string) {
+	if _, isRecorded := v.accounts[accountUse{name, currency}]; !isRecorded {
+		v.accounts[accountUse{strings.Clone(name), currency}] = line // name shares memory with its whole row.
+	}
+}
+
+// checkAccounts reports the accounts for which the ledger would reject a payment, and so consume its
+// ID. It walks the network's sorted account list, and skips the parts that the file does not use.
+func (v *validator) checkAccounts() error {
+	uses := slices.SortedFunc(maps.Keys(v.accounts), func(a, b accountUse) int {
+		return cmp.Or(strings.Compare(a.name, b.name), strings.Compare(a.currency, b.currency))
+	})
+	var page []client.Account
+	lastListed, isListExhausted := "", false
+	for _, use := range uses {
+		for !isListExhausted && lastListed < use.name {
+			var err error
+			// A name without its last character sorts just before it.
+			if page, _, err = v.options.Client.ListAccounts(v.ctx, "", max(lastListed, use.name[:len(use.name)-1]), 0); err != nil {
+				return fmt.Errorf("list accounts: %w", err)
+			}
+			if isListExhausted = len(page) == 0 || page[len(page)-1].Name <= lastListed; !isListExhausted {
+				lastListed = page[len(page)-1].Name
+			}
+		}
+		index, exists := slices.BinarySearchFunc(page, use.name, func(account client.Account, name string) int { return strings.Compare(account.Name, name) })
+		if !exists {
+			v.reportProblem(v.accounts[use], "account %s does not exist (names are case-sensitive)", use.name)
+		} else if page[index].Currency != use.currency {
+			v.reportProblem(v.accounts[use], "account %s holds %s, and the payment is in %s", use.name, page[index].Currency, use.currency)
+		}
+	}
+	return nil
+}

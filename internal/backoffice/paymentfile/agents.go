@@ -1,0 +1,72 @@
+package paymentfile
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"strings"
+
+	"github.com/wickerline/wickerline/internal/chain"
+)
+
+var agentColumns = []string{"agent", "currency", "account"}
+
+// headOfficeBIC matches the 11-character form of an 8-character BIC.
+var headOfficeBIC = regexp.MustCompile(`^[A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{2}XXX$`)
+
+type agentKey struct{ agent, currency string }
+
+// AgentMap gives the account of a BIC or clearing member ID in each currency.
+type AgentMap map[agentKey]string
+
+func newAgentKey(agent, currency string) agentKey {
+	if agent = strings.ToUpper(agent); strings.HasSuffix(agent, "XXX") && headOfficeBIC.MatchString(agent) {
+		agent = strings.TrimSuffix(agent, "XXX")
+	}
+	return agentKey{agent, strings.ToUpper(currency)}
+}
+
+// ReadAgentMap reads a CSV file with the columns agent, currency and account.
+func ReadAgentMap(input io.Reader) (AgentMap, error) {
+	rows, err := openTable(newTextSource(input), agentColumns, len(agentColumns))
+	if err != nil {
+		return nil, err
+	}
+	agents := make(AgentMap)
+	var malformedRow error
+	err = rows.readRows(func(line int, values []string) error {
+		key, account := newAgentKey(values[0], values[1]), values[2]
+		err := cmp.Or(chain.ValidateCurrency(key.currency), chain.ValidateAccount("account", account))
+		if earlier, isRepeated := agents[key]; key.agent == "" {
+			err = errors.New("agent is empty")
+		} else if isRepeated && earlier != account {
+			err = fmt.Errorf("agent %.40s already has the %s account %s", key.agent, key.currency, earlier)
+		}
+		if err != nil {
+			return &Problem{line, err.Error()}
+		}
+		agents[key] = account
+		return nil
+	}, func(problem Problem) { malformedRow = cmp.Or(malformedRow, error(&problem)) })
+	return agents, cmp.Or(malformedRow, err)
+}
+
+// findAccount looks up an agent by its BIC and by its member ID. If both are listed, they must agree.
+func (m AgentMap) findAccount(role string, agent *xmlAgent, currency string) (string, error) {
+	if agent == nil {
+		return "", fmt.Errorf("the transaction names no %s", role)
+	}
+	bic, memberID := strings.TrimSpace(cmp.Or(agent.BICFI, agent.BIC)), strings.TrimSpace(agent.MemberID)
+	byBIC, byMemberID := m[newAgentKey(bic, currency)], m[newAgentKey(memberID, currency)]
+	switch {
+	case bic == "" && memberID == "":
+		return "", fmt.Errorf("%s has neither a BIC nor a clearing member ID", role)
+	case byBIC == "" && byMemberID == "":
+		return "", fmt.Errorf("%s %.40q has no %s account in the --agents file", role, cmp.Or(bic, memberID), currency)
+	case byBIC != "" && byMemberID != "" && byBIC != byMemberID:
+		return "", fmt.Errorf("%s has the account %s by its BIC and %s by its member ID", role, byBIC, byMemberID)
+	}
+	return cmp.Or(byBIC, byMemberID), nil
+}

@@ -1,0 +1,143 @@
+// Package paymentfile reads CSV and ISO 20022 pacs.008 files as transfers.
+//
+// A transfer's ID and creation time are functions of the file's bytes alone: no option, clock or
+// locale affects them. That is what lets the ledger recognize a second import of the same file.
+package paymentfile
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/money"
+)
+
+// maxRecordBytes bounds a CSV row, and an XML transaction or token.
+const maxRecordBytes = 1 << 20
+
+// Options supply what a file does not say itself.
+type Options struct {
+	Currencies money.Currencies
+	// DecimalSeparator is "." or "," for CSV amounts. If empty, an ambiguous amount is an error.
+	DecimalSeparator string
+	// Agents is required for pacs.008.
+	Agents AgentMap
+}
+
+// Payment is one CSV row or pacs.008 transaction.
+type Payment struct {
+	// Line is the line of the file on which the payment starts, counted from 1.
+	Line       int
+	Operation  client.Operation
+	References References
+	// NotBeforeMs is the earliest start of a pacs.008 settlement date, or 0.
+	NotBeforeMs int64
+}
+
+// References identify a pacs.008 transaction in a status report. They are empty for CSV.
+type References struct {
+	MessageID, MessageName                         string
+	InstructionID, EndToEndID, TransactionID, UETR string
+}
+
+// Problem is a reason why a file cannot be imported.
+type Problem struct {
+	Line    int    `json:"line"`
+	Message string `json:"message"`
+}
+
+func (p *Problem) Error() string { return fmt.Sprintf("line %d: %s", p.Line, p.Message) }
+
+// Handler receives a file's contents in order.
+type Handler interface {
+	// HandlePayment receives a payment whose operation has passed Validate. An error ends the reading.
+	HandlePayment(payment *Payment) error
+	HandleProblem(problem Problem)
+	// HandleNotice receives a remark that does not prevent the import.
+	HandleNotice(notice string)
+}
+
+// Read passes every payment and problem of a CSV or pacs.008 file to handler. It reads on after a
+// problem unless the file's structure is broken. It returns only errors of input and of handler.
+func Read(input io.Reader, options Options, handler Handler) error {
+	if separator := options.DecimalSeparator; separator != "" && separator != "." && separator != "," {
+		return fmt.Errorf(`decimal separator %q must be "." or ","`, separator)
+	}
+	source := newTextSource(input)
+	prefix, _ := source.Peek(512) // A read error recurs below.
+	read := readCSV
+	if bytes.HasPrefix(bytes.TrimSpace(prefix), []byte("<")) {
+		read = readPacs008
+	}
+	err := read(source, options, handler)
+	if problem, isProblem := errors.AsType[*Problem](err); isProblem {
+		handler.HandleProblem(*problem)
+		return nil
+	}
+	return err
+}
+
+// textSource is a file as UTF-8 text, with a limit on the bytes that one record may take.
+type textSource struct {
+	*bufio.Reader
+	limit *recordLimit
+}
+
+var errRecordTooLong = fmt.Errorf("the record has more than %d bytes", maxRecordBytes)
+
+type recordLimit struct {
+	input     io.Reader
+	byteCount int
+}
+
+func (l *recordLimit) Read(buffer []byte) (int, error) {
+	if l.byteCount > maxRecordBytes {
+		return 0, errRecordTooLong
+	}
+	count, err := l.input.Read(buffer)
+	l.byteCount += count
+	return count, err
+}
+
+func newTextSource(input io.Reader) textSource {
+	limit := &recordLimit{input: transform.NewReader(bufio.NewReaderSize(input, 1<<16), unicode.BOMOverride(transform.Nop))}
+	return textSource{bufio.NewReader(limit), limit}
+}
+
+func (s textSource) startRecord() { s.limit.byteCount = 0 }
+
+// reportPayment passes on the errors of a payment's fields or, if there are none, the payment.
+func reportPayment(handler Handler, payment *Payment, fieldErrors ...error) error {
+	if cmp.Or(fieldErrors...) == nil {
+		err := payment.Operation.Validate()
+		if err == nil {
+			return handler.HandlePayment(payment)
+		}
+		fieldErrors = []error{err}
+	}
+	for _, err := range fieldErrors {
+		if err != nil {
+			handler.HandleProblem(Problem{payment.Line, err.Error()})
+		}
+	}
+	return nil
+}
+
+// findCurrency looks up a code in any letter case.
+func (o *Options) findCurrency(code string) (client.Currency, error) {
+	currency, isKnown := o.Currencies[strings.ToUpper(code)]
+	if !isKnown {
+		return currency, fmt.Errorf("currency %.16q is not one of this network's: %s", code, strings.Join(slices.Sorted(maps.Keys(o.Currencies)), ", "))
+	}
+	return currency, nil
+}

@@ -1,0 +1,149 @@
+package paymentfile
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"unicode"
+)
+
+// maxTitleLines is the number of non-blank lines that may precede the header row.
+const maxTitleLines = 20
+
+// table is a CSV file as spreadsheets save it: any common delimiter, title rows above the header,
+// blank rows, and columns in any order and letter case.
+type table struct {
+	source     textSource
+	reader     *csv.Reader
+	headerLine int
+	cellCount  int
+	// cellIndexes holds, for each requested column, its index in a row, or -1 if it is absent.
+	cellIndexes    []int
+	ignoredColumns []string
+	values         []string
+}
+
+// normalizeColumnName makes "Debit Account" equal to "debit_account".
+func normalizeColumnName(name string) string {
+	return strings.Map(func(character rune) rune {
+		if unicode.IsSpace(character) || character == '_' || character == '-' {
+			return -1
+		}
+		return unicode.ToLower(character)
+	}, name)
+}
+
+func findColumn(columns []string, cell string) int {
+	return slices.IndexFunc(columns, func(column string) bool { return normalizeColumnName(column) == normalizeColumnName(cell) })
+}
+
+// splitHeader returns line's cells under the delimiter with which most of them are column names.
+func splitHeader(line string, columns []string) (cells []string, delimiter rune, matchCount int) {
+	for _, candidate := range ",;\t|" {
+		reader := csv.NewReader(strings.NewReader(line))
+		reader.Comma, reader.TrimLeadingSpace = candidate, candidate != '\t'
+		candidateCells, _ := reader.Read() // A line that is not CSV is a title.
+		matches := slices.DeleteFunc(slices.Clone(candidateCells), func(cell string) bool { return findColumn(columns, cell) < 0 })
+		if len(matches) > matchCount {
+			cells, delimiter, matchCount = candidateCells, candidate, len(matches)
+		}
+	}
+	return cells, delimiter, matchCount
+}
+
+// openTable finds the header row. The first requiredCount columns must be present.
+func openTable(source textSource, columns []string, requiredCount int) (*table, error) {
+	for lineNumber, titleCount := 1, 0; titleCount <= maxTitleLines; lineNumber++ {
+		line, err := source.ReadString('\n')
+		if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, errRecordTooLong) {
+			return nil, err
+		}
+		if cells, delimiter, matchCount := splitHeader(line, columns); 2*matchCount >= requiredCount {
+			t := &table{source: source, reader: csv.NewReader(source.Reader), headerLine: lineNumber, cellCount: len(cells)}
+			t.reader.Comma, t.reader.TrimLeadingSpace, t.reader.FieldsPerRecord, t.reader.ReuseRecord = delimiter, delimiter != '\t', -1, true
+			return t, t.assignColumns(cells, columns, requiredCount)
+		}
+		if err != nil {
+			break
+		}
+		if strings.Contains(line, "/") && isDataRow(line, requiredCount) {
+			return nil, &Problem{lineNumber, fmt.Sprintf("a data row comes before any header row with the columns %s", strings.Join(columns, ", "))}
+		}
+		if strings.TrimSpace(line) != "" {
+			titleCount++
+		}
+	}
+	return nil, &Problem{1, fmt.Sprintf("found no header row with the columns %s", strings.Join(columns, ", "))}
+}
+
+// isDataRow reports whether line has too many values for a title, so that skipping it could lose a payment.
+func isDataRow(line string, requiredCount int) bool {
+	return len(strings.FieldsFunc(line, func(character rune) bool { return strings.ContainsRune(",;\t|\r\n", character) })) >= requiredCount
+}
+
+func (t *table) assignColumns(cells, columns []string, requiredCount int) error {
+	t.cellIndexes, t.values = slices.Repeat([]int{-1}, len(columns)), make([]string, len(columns))
+	for index, cell := range cells {
+		switch column := findColumn(columns, cell); {
+		case column >= 0 && t.cellIndexes[column] >= 0:
+			return &Problem{t.headerLine, fmt.Sprintf("the header row has the column %s twice", columns[column])}
+		case column >= 0:
+			t.cellIndexes[column] = index
+		case strings.TrimSpace(cell) != "":
+			t.ignoredColumns = append(t.ignoredColumns, cell)
+		}
+	}
+	var missing []string
+	for column, name := range columns[:requiredCount] {
+		if t.cellIndexes[column] < 0 {
+			missing = append(missing, name)
+		}
+	}
+	if missing != nil {
+		return &Problem{t.headerLine, fmt.Sprintf("the header row lacks the required columns: %s", strings.Join(missing, ", "))}
+	}
+	return nil
+}
+
+// readRows calls onRow with the trimmed values of the requested columns of each non-blank row, and
+// onProblem for each malformed row. The slice of values is reused.
+func (t *table) readRows(onRow func(line int, values []string) error, onProblem func(Problem)) error {
+	for line := t.headerLine; ; {
+		t.source.startRecord()
+		cells, err := t.reader.Read()
+		if parseError, isMalformed := errors.AsType[*csv.ParseError](err); isMalformed {
+			line = t.headerLine + parseError.StartLine
+			onProblem(Problem{line, fmt.Sprintf("malformed CSV: %v", parseError.Err)})
+			continue
+		}
+		switch {
+		case errors.Is(err, io.EOF):
+			return nil
+		case errors.Is(err, errRecordTooLong):
+			return &Problem{line + 1, err.Error() + "; look for a quote that is not closed"}
+		case err != nil:
+			return err
+		}
+		line, _ = t.reader.FieldPos(0)
+		line += t.headerLine
+		if !slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) != "" }) {
+			continue
+		}
+		// An exact count is the only sign of an unquoted 12,50 in a file that is delimited by commas.
+		if len(cells) != t.cellCount {
+			onProblem(Problem{line, fmt.Sprintf("the row has %d cells and the header row has %d; quote any value that contains %q", len(cells), t.cellCount, t.reader.Comma)})
+			continue
+		}
+		for column, index := range t.cellIndexes {
+			if index >= 0 {
+				t.values[column] = strings.TrimSpace(cells[index])
+			}
+		}
+		if err := onRow(line, t.values); err != nil {
+			return err
+		}
+	}
+}

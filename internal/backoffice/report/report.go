@@ -1,0 +1,80 @@
+// Package report writes import results and statements as CSV and as ISO 20022 messages.
+package report
+
+import (
+	"bufio"
+	"crypto/rand"
+	"encoding/xml"
+	"io"
+	"regexp"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+)
+
+// formulaStarts holds the characters with which a spreadsheet formula can start.
+const formulaStarts = "=+-@"
+
+// innerFormula matches where a formula would start if a spreadsheet split cells at another delimiter.
+var innerFormula = regexp.MustCompile(`([;\t\r\n][\s"]*)([=+\-@])`)
+
+// escapeFormula puts an apostrophe before anything in text that a spreadsheet could evaluate.
+func escapeFormula(text string) string {
+	if strings.ContainsAny(text, ";\t\r\n") {
+		text = innerFormula.ReplaceAllString(text, "$1'$2")
+	}
+	if strings.IndexAny(text, formulaStarts+"' \t\r\n") == 0 {
+		return "'" + text
+	}
+	return text
+}
+
+// escapeMemo is escapeFormula, and also keeps a memo such as 00123 or 1/2 from becoming a number or date.
+func escapeMemo(memo string) string {
+	escaped := escapeFormula(memo)
+	if first, _ := utf8.DecodeRuneInString(escaped); memo != "" && first != '\'' && !unicode.IsLetter(first) {
+		return "'" + escaped
+	}
+	return escaped
+}
+
+// FormatTime returns Unix milliseconds in RFC 3339, in UTC.
+func FormatTime(timeMs int64) string {
+	return time.UnixMilli(timeMs).UTC().Format("2006-01-02T15:04:05.000Z")
+}
+
+// xmlWriter writes markup directly, because encoding/xml's reflection is too slow for a large statement.
+// A write error recurs at Flush.
+type xmlWriter struct{ *bufio.Writer }
+
+// startDocument writes everything up to the end of the group header of an ISO 20022 message.
+func startDocument(output io.Writer, messageName, rootElement string) xmlWriter {
+	w := xmlWriter{bufio.NewWriterSize(output, 1<<16)}
+	w.writeMarkup(xml.Header, `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:`, messageName, "\">\n<", rootElement, ">\n<GrpHdr>")
+	w.writeElement("MsgId", rand.Text())
+	w.writeElement("CreDtTm", FormatTime(time.Now().UnixMilli()))
+	w.writeMarkup("</GrpHdr>\n")
+	return w
+}
+
+func (w xmlWriter) finishDocument(rootElement string) error {
+	w.writeMarkup("</", rootElement, ">\n</Document>\n")
+	return w.Flush()
+}
+
+// writeMarkup writes parts without escaping.
+func (w xmlWriter) writeMarkup(parts ...string) {
+	for _, part := range parts {
+		_, _ = w.WriteString(part)
+	}
+}
+
+// writeElement writes nothing for an empty text, which no ISO 20022 text type allows.
+func (w xmlWriter) writeElement(name, text string) {
+	if text != "" {
+		w.writeMarkup("<", name, ">")
+		_ = xml.EscapeText(w, []byte(text))
+		w.writeMarkup("</", name, ">")
+	}
+}

@@ -1,0 +1,128 @@
+package report
+
+import (
+	"cmp"
+	"encoding/csv"
+	"fmt"
+	"io"
+	"strconv"
+
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/importer"
+	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
+	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/money"
+)
+
+// maxReferenceLength is the length of ISO 20022's Max35Text; an operation ID may have one more character.
+const maxReferenceLength = 35
+
+// ResultWriter writes the results of an import. The output is complete after Finish.
+type ResultWriter interface {
+	WriteResult(result *importer.Result) error
+	Finish() error
+}
+
+type csvResults struct {
+	writer     *csv.Writer
+	currencies money.Currencies
+}
+
+// NewCSVResults returns a writer of one CSV row per result.
+func NewCSVResults(output io.Writer, currencies money.Currencies) ResultWriter {
+	w := &csvResults{csv.NewWriter(output), currencies}
+	// A write error recurs in Finish.
+	_ = w.writer.Write([]string{"line", "id", "outcome", "reason", "height", "index", "repeat", "debit_account", "credit_account", "amount", "currency"})
+	return w
+}
+
+func (w *csvResults) WriteResult(result *importer.Result) error {
+	operation, height, index, repeat := &result.Operation, "", "", ""
+	if result.IsFinal() {
+		height, index, repeat = strconv.FormatUint(result.Position.Height, 10), strconv.Itoa(result.Position.Index), strconv.FormatBool(result.IsRepeat)
+	}
+	return w.writer.Write([]string{
+		strconv.Itoa(result.Line), escapeFormula(operation.ID), result.Outcome, result.Reason.String(), height, index, repeat,
+		escapeFormula(operation.Debit), escapeFormula(operation.Credit), money.FormatAmount(operation.Amount, w.currencies[operation.Currency]), operation.Currency,
+	})
+}
+
+func (w *csvResults) Finish() error {
+	w.writer.Flush()
+	return w.writer.Error()
+}
+
+const pacs002Root = "FIToFIPmtStsRpt"
+
+// rejectionCodes maps reasons to ISO 20022 status reason codes. Any other is NARR, with its name as text.
+var rejectionCodes = map[client.Reason]string{
+	chain.ReasonInsufficientFunds:    "AM04",
+	chain.ReasonUnknownDebitAccount:  "AC02",
+	chain.ReasonUnknownCreditAccount: "AC03",
+	chain.ReasonCurrencyMismatch:     "AM03",
+	chain.ReasonNotAuthorized:        "AG01",
+}
+
+type pacs002Results struct{ xmlWriter }
+
+// NewPacs002Results returns a writer of a pacs.002.001.10 status report.
+func NewPacs002Results(output io.Writer) ResultWriter {
+	return pacs002Results{startDocument(output, "pacs.002.001.10", pacs002Root)}
+}
+
+// getStatus returns RJCT only for a final outcome: a payment that this import did not execute may
+// have been paid by an earlier one.
+func getStatus(result *importer.Result) (status, reasonCode string) {
+	switch result.Outcome {
+	case client.OutcomeSettled.String():
+		return "ACSC", ""
+	case client.OutcomeRejected.String():
+		return "RJCT", cmp.Or(rejectionCodes[result.Reason], "NARR")
+	case client.OutcomeCancelled.String():
+		return "RJCT", "DS02"
+	case client.OutcomeConflict.String():
+		return "RJCT", "AM05"
+	}
+	return "PDNG", "NARR"
+}
+
+func (w pacs002Results) WriteResult(result *importer.Result) error {
+	references, id, longID := result.References, result.Operation.ID, ""
+	w.writeMarkup("<TxInfAndSts>")
+	switch {
+	case references.MessageID != "":
+		w.writeMarkup("<OrgnlGrpInf>")
+		w.writeElement("OrgnlMsgId", references.MessageID)
+		w.writeElement("OrgnlMsgNmId", references.MessageName)
+		w.writeMarkup("</OrgnlGrpInf>")
+	case paymentfile.IsUETR(id):
+		references.UETR = id
+	case len(id) <= maxReferenceLength:
+		references.TransactionID = id
+	default:
+		longID = "id " + id
+	}
+	w.writeElement("OrgnlInstrId", references.InstructionID)
+	w.writeElement("OrgnlEndToEndId", references.EndToEndID)
+	w.writeElement("OrgnlTxId", references.TransactionID)
+	w.writeElement("OrgnlUETR", references.UETR)
+	status, reasonCode := getStatus(result)
+	w.writeElement("TxSts", status)
+	if reasonCode != "" {
+		w.writeMarkup("<StsRsnInf><Rsn><Cd>", reasonCode, "</Cd></Rsn>")
+		w.writeElement("AddtlInf", cmp.Or(result.Reason.String(), result.Outcome))
+		w.writeMarkup("</StsRsnInf>")
+	}
+	if longID != "" {
+		w.writeMarkup("<StsRsnInf>")
+		w.writeElement("AddtlInf", longID)
+		w.writeMarkup("</StsRsnInf>")
+	}
+	if result.IsFinal() {
+		w.writeElement("ClrSysRef", fmt.Sprintf("%d-%d", result.Position.Height, result.Position.Index))
+	}
+	_, err := w.WriteString("</TxInfAndSts>\n")
+	return err
+}
+
+func (w pacs002Results) Finish() error { return w.finishDocument(pacs002Root) }

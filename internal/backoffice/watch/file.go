@@ -1,0 +1,66 @@
+package watch
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"syscall"
+
+	"github.com/wickerline/wickerline/client"
+)
+
+// maxTailBytes is how much of a file is searched for its last complete line.
+const maxTailBytes = 16 << 20
+
+// linePrefix starts every line.
+var linePrefix = []byte(`{"type":"`)
+
+// OpenFile opens or creates a file for Run, in which the data and the cursor are one and the same
+// write. It cuts off a line that a crash left incomplete, and returns the cursor of the last line, or
+// nil if there is none. Every write to the file is synced.
+func (w *Watcher) OpenFile(path string) (*os.File, *client.Cursor, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND|os.O_SYNC, 0o600)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("another process writes to %s: %w", path, err), file.Close())
+	}
+	cursor, err := w.recoverCursor(file)
+	if err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("resume %s: %w", path, err), file.Close())
+	}
+	return file, cursor, nil
+}
+
+func (w *Watcher) recoverCursor(file *os.File) (*client.Cursor, error) {
+	size, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return nil, err
+	}
+	tail := make([]byte, min(size, maxTailBytes))
+	if _, err := file.ReadAt(tail, size-int64(len(tail))); err != nil {
+		return nil, err
+	}
+	complete := tail[:bytes.LastIndexByte(tail, '\n')+1]
+	if len(complete) == 0 && size <= maxTailBytes && (bytes.HasPrefix(tail, linePrefix) || bytes.HasPrefix(linePrefix, tail)) {
+		return nil, file.Truncate(0)
+	}
+	var first, last Line
+	firstLine, _ := bufio.NewReader(io.NewSectionReader(file, 0, size)).ReadSlice('\n') // A failure shows as invalid JSON.
+	if expected := w.buildCheckpoint(client.Cursor{}); json.Unmarshal(firstLine, &first) != nil || first.ChainID != expected.ChainID || first.Firm != expected.Firm {
+		return nil, fmt.Errorf("its first line is not a checkpoint of %s on chain %s", expected.Firm, expected.ChainID)
+	}
+	if err := json.Unmarshal(complete[bytes.LastIndexByte(bytes.TrimSuffix(complete, []byte("\n")), '\n')+1:], &last); err != nil {
+		return nil, fmt.Errorf("its last line is damaged: %w", err)
+	}
+	cursor, err := client.ParseCursor(last.Cursor)
+	if err != nil {
+		return nil, err
+	}
+	return &cursor, file.Truncate(size - int64(len(tail)-len(complete)))
+}
