@@ -65,7 +65,19 @@ type LogConfig struct {
 }
 
 // StorageConfig configures pruning and snapshots.
-type StorageConfig struct{}
+type StorageConfig struct {
+	// Archive keeps every block. It is off because disk use then grows without bound; turn it on to
+	// serve receipts and statements beyond the ID retention period. See journal/snapshots.md.
+	Archive bool `toml:"archive,omitempty"`
+	// BlockRetention keeps blocks for this long, if that exceeds the ID retention period.
+	BlockRetention Duration `toml:"block_retention,omitempty"`
+	// SnapshotGap is the lag, in heights, from which the validator prefers a snapshot to blocks.
+	SnapshotGap uint64 `toml:"snapshot_gap,omitempty"`
+	// SegmentBytes is the size of a block log file, the unit of pruning.
+	SegmentBytes int64 `toml:"segment_bytes,omitempty"`
+	// CheckpointBlocks is the most blocks between ledger checkpoints.
+	CheckpointBlocks int `toml:"checkpoint_blocks,omitempty"`
+}
 
 // ConsensusConfig holds the settings that affect speed and never which blocks are valid.
 type ConsensusConfig struct {

@@ -17,8 +17,10 @@ import (
 	"github.com/wickerline/wickerline/internal/chain"
 	"github.com/wickerline/wickerline/internal/disk"
 	"github.com/wickerline/wickerline/internal/home"
+	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/monitor"
 	"github.com/wickerline/wickerline/internal/replica"
+	"github.com/wickerline/wickerline/internal/store"
 	"github.com/wickerline/wickerline/internal/transport"
 )
 
@@ -95,6 +97,11 @@ func buildReplicaOptions(config home.Config) replica.Options {
 		ProposeTimeout: config.Consensus.ProposeTimeout.Duration,
 		BlockPace:      config.Consensus.BlockPace.Duration,
 		DirectVotes:    config.Consensus.VoteRouting == home.VoteRoutingDirect,
+		Archive:        config.Storage.Archive,
+		BlockRetention: config.Storage.BlockRetention.Duration,
+		SnapshotGap:    config.Storage.SnapshotGap,
+		Store:          store.Options{SegmentBytes: config.Storage.SegmentBytes},
+		Ledger:         ledger.Options{CheckpointBlocks: config.Storage.CheckpointBlocks},
 		LogVotes:       config.Log.Votes,
 	}
 }

@@ -46,6 +46,9 @@ func (r *Replica) HandleFrame(peerName string, data []byte) {
 }
 
 func (r *Replica) handleMessage(sender *peer, message wire.Message, arrivalMs int64) error {
+	if r.handleSnapshotMessage(sender, message) {
+		return nil
+	}
 	switch message := message.(type) {
 	case *wire.Relayed:
 		r.router.Handle(sender.name, message)

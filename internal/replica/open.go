@@ -26,6 +26,7 @@ func Open(config Config, env Environment) (*Replica, error) {
 	if err := r.openStorage(uint64(nameHash)); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
+	r.openSnapshots()
 	if err := r.replayBlocks(); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
@@ -87,7 +88,7 @@ func (r *Replica) runInBackground(job func()) {
 // replayBlocks applies the committed blocks above the ledger's checkpoint.
 func (r *Replica) replayBlocks() error {
 	_, storedHeight := r.store.GetRange()
-	for height := r.ledger.GetHeight() + 1; height <= storedHeight; height++ {
+	for height := r.ledger.GetHeight() + 1; height <= storedHeight && !r.isLedgerMissing; height++ {
 		block, err := r.store.ReadBlock(height)
 		if err != nil {
 			return fmt.Errorf("replay block %d: %w", height, err)

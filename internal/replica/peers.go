@@ -186,6 +186,7 @@ func (r *Replica) updateEpochs() {
 	if current.Number > 0 && r.tip.height < current.StartHeight+previousEpochHeights {
 		epochs = append(epochs, r.epochs.GetAt(current.StartHeight-1))
 	}
+	epochs = r.addSnapshotEpoch(epochs)
 	if !slices.Equal(epochs, r.peerEpochs) {
 		r.peerEpochs = epochs
 		r.env.OnEpochs(epochs...)

@@ -48,7 +48,7 @@ func (r *Replica) hasRejoined() bool { return r.fence != 0 || r.hasResumed }
 // getFence returns the height through which this validator signs nothing.
 func (r *Replica) getFence() uint64 {
 	switch {
-	case r.isDuplicate || !r.hasRejoined():
+	case r.isDuplicate || !r.hasRejoined() || r.isSuspended():
 		return signsNowhere
 	case r.hasResumed:
 		return r.signer.GetFloor()
@@ -194,6 +194,8 @@ func (r *Replica) checkOwnVote(vote chain.Vote) {
 func (r *Replica) describeSigning() string {
 	active := r.getActive()
 	switch {
+	case r.describeSnapshot() != "":
+		return r.describeSnapshot()
 	case active.isSigning:
 		return ""
 	case r.isDuplicate:

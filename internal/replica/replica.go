@@ -39,6 +39,13 @@ type Options struct {
 	DirectVotes bool
 	// LogVotes logs each own vote and proposal as it leaves, for audits.
 	LogVotes bool
+	// Archive keeps every block and never skips blocks by a snapshot. It is off because the block log
+	// then grows without bound; it suits a firm that serves old receipts. See journal/snapshots.md.
+	Archive bool
+	// BlockRetention keeps blocks for longer than the ID retention period.
+	BlockRetention time.Duration
+	// SnapshotGap is the number of heights behind its peers from which a validator prefers a snapshot.
+	SnapshotGap uint64
 
 	Relay  relay.Options
 	Store  store.Options
@@ -104,6 +111,8 @@ type Replica struct {
 	signingState
 	rejoinState
 	syncState
+	snapshotState
+	pruneState
 	timing
 	deferred     []deferredMessage
 	evidence     []chain.Evidence // Verified and not yet on chain.
@@ -124,6 +133,10 @@ func (r *Replica) Advance() (time.Duration, error) {
 		r.runTick()
 	}
 	r.wakeAt(r.nextTick)
+	if r.advanceSnapshot(); r.isSuspended() && r.failure == nil {
+		r.flushNetwork()
+		return r.nextWake, nil
+	}
 	r.advanceRejoin()
 	r.verifyBatches()
 	for r.failure == nil && r.advanceHeights() {
@@ -142,6 +155,8 @@ func (r *Replica) runTick() {
 	r.updatePace()
 	r.resendLocalBatches()
 	r.requestRejoinAnswers()
+	r.updateSnapshotNeed()
+	r.pruneBlocks()
 }
 
 func (r *Replica) flushNetwork() {

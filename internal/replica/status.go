@@ -63,16 +63,17 @@ type PeerStatus struct {
 
 // Counters are totals since the process started.
 type Counters struct {
-	HeightsDecided    uint64
-	RoundsDecided     uint64 // The sum of round+1 over HeightsDecided.
-	SplitRounds       uint64 // Rounds in which both a block and nil received prevotes.
-	NilPrevotes       uint64
-	VotesSigned       uint64
-	OperationsApplied uint64
-	BlocksSynced      uint64 // Blocks obtained by catch-up.
-	BatchesFetched    uint64 // Batches requested because they had not arrived before the proposal.
-	Retransmissions   uint64
-	RejectedFrames    uint64
+	HeightsDecided     uint64
+	RoundsDecided      uint64 // The sum of round+1 over HeightsDecided.
+	SplitRounds        uint64 // Rounds in which both a block and nil received prevotes.
+	NilPrevotes        uint64
+	VotesSigned        uint64
+	OperationsApplied  uint64
+	BlocksSynced       uint64 // Blocks obtained by catch-up.
+	SnapshotsInstalled uint64
+	BatchesFetched     uint64 // Batches requested because they had not arrived before the proposal.
+	Retransmissions    uint64
+	RejectedFrames     uint64
 	// ConsensusFrames counts sent frames that carry a vote or a proposal; DataFrames, those that carry
 	// only batches or blocks; ControlFrames, the rest.
 	ConsensusFrames uint64
@@ -91,7 +92,7 @@ type Counters struct {
 
 // IsReady returns Status.Ready.
 func (r *Replica) IsReady() bool {
-	return r.hasRejoined() && !r.isFarBehind() && r.stopDeadline == 0 && r.failure == nil && r.applied.height >= r.rejoinHeight
+	return r.hasRejoined() && !r.isFarBehind() && !r.isSuspended() && r.stopDeadline == 0 && r.failure == nil && r.applied.height >= r.rejoinHeight
 }
 
 // GetStatus returns a snapshot that shares no mutable state with the replica.

@@ -63,13 +63,16 @@ func (r *Replica) advanceSync() {
 	}
 	r.nextSyncPlan = r.now + syncPlanInterval
 	r.wakeAt(r.nextSyncPlan)
-	var sources []blocksync.Source
+	for _, request := range r.syncer.Plan(r.now, r.tip.height, r.listSyncSources()) {
+		r.sendControl(request.Peer, &request.Message)
+	}
+}
+
+func (r *Replica) listSyncSources() (sources []blocksync.Source) {
 	for _, p := range r.peerList {
 		sources = append(sources, blocksync.Source{Peer: p.name, BaseHeight: p.baseHeight, Height: p.height, RoundTrip: r.getRoundTrip(p)})
 	}
-	for _, request := range r.syncer.Plan(r.now, r.tip.height, sources) {
-		r.sendControl(request.Peer, &request.Message)
-	}
+	return sources
 }
 
 // decideDownloaded verifies and executes the block after the tip. The certificate stands in for the

@@ -1,0 +1,236 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/wickerline/wickerline/internal/blocksync"
+	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/relay"
+	"github.com/wickerline/wickerline/internal/statesync"
+	"github.com/wickerline/wickerline/internal/wire"
+)
+
+const (
+	defaultSnapshotGap = 10_000
+	// A snapshot that only saves time discards at most historyPerGap blocks per block that it skips.
+	historyPerGap = 10
+	// prunedTimeout is how long catch-up may stand still, while peers report the next block as
+	// pruned, before a snapshot is requested.
+	prunedTimeout        = 2 * time.Second
+	snapshotPollInterval = 10 * time.Millisecond
+	snapshotLogInterval  = 5 * time.Second
+	// offerCostBytes is what an offer counts in a peer's budget.
+	offerCostBytes = 4 << 20
+)
+
+// snapshotState serves snapshots, and obtains one when blocks cannot or should not be used.
+type snapshotState struct {
+	snapshotServer *statesync.Server
+	snapshotSyncer *statesync.Syncer // Nil until first needed.
+	// snapshotHeight is the lowest height of a useful snapshot; 0 if none is needed.
+	snapshotHeight uint64
+	// prunedSince is when peers first reported the block after the tip as pruned; 0 if they do not.
+	prunedSince     time.Duration
+	nextSnapshotLog time.Duration
+	// isLedgerMissing means that the ledger is below the block log's base: its checkpoint was damaged,
+	// or a crash interrupted an installation.
+	isLedgerMissing bool
+	isInstalling    bool
+}
+
+// isSuspended reports that the ledger is unusable, so the validator takes no part in consensus.
+func (r *Replica) isSuspended() bool { return r.isLedgerMissing || r.isInstalling }
+
+func (r *Replica) openSnapshots() {
+	r.snapshotServer = statesync.NewServer(r.ledger, r.store, r.log)
+	baseHeight, _ := r.store.GetRange()
+	if r.isLedgerMissing = r.ledger.GetHeight()+1 < baseHeight; r.isLedgerMissing {
+		r.log.Warn("ledger is behind the oldest stored block; a snapshot is needed", "height", r.ledger.GetHeight(), "base_height", baseHeight)
+	}
+}
+
+// handleSnapshotMessage reports whether message needs no further handling. A suspended validator
+// ignores everything but probes and snapshots.
+func (r *Replica) handleSnapshotMessage(sender *peer, message wire.Message) (isHandled bool) {
+	switch message := message.(type) {
+	case *wire.SnapshotRequest:
+		if !r.isSuspended() && r.chargeBudget(sender, offerCostBytes) {
+			r.sendAnswer(sender.name, r.snapshotServer.AnswerSnapshotRequest(r.now, sender.name, message))
+		}
+	case *wire.PartRequest:
+		if r.chargeBudget(sender, int(min(max(message.Length, 16<<10), statesync.ChunkBytes))) {
+			r.sendAnswer(sender.name, r.snapshotServer.AnswerPartRequest(r.now, sender.name, message))
+		}
+	case *wire.SnapshotOffer:
+		if r.snapshotSyncer != nil {
+			r.snapshotSyncer.HandleOffer(r.now, sender.name, message)
+			r.updateEpochs()
+		}
+	case *wire.PartChunk:
+		if r.snapshotSyncer != nil {
+			r.snapshotSyncer.HandleChunk(r.now, sender.name, message)
+		}
+	case *wire.Probe:
+		return false
+	default:
+		return r.isSuspended()
+	}
+	return true
+}
+
+// sendAnswer builds a message off the replica's thread and sends it on the bulk connection.
+func (r *Replica) sendAnswer(peerName string, buildMessage func() wire.Message) {
+	r.outbox.FrameCounts[relay.ClassData]++
+	appliedHeight := r.applied.height
+	r.runInBackground(func() { r.env.Network.Send(peerName, true, wire.EncodeFrame(appliedHeight, buildMessage())) })
+}
+
+// updateSnapshotNeed runs on each tick.
+func (r *Replica) updateSnapshotNeed() {
+	r.snapshotServer.ExpireLeases(r.now)
+	if r.isInstalling {
+		return
+	}
+	r.snapshotHeight = r.findSnapshotHeight()
+	if r.snapshotHeight == 0 {
+		if r.snapshotSyncer != nil {
+			r.snapshotSyncer.Stop()
+		}
+		return
+	}
+	if r.now >= r.nextSnapshotLog {
+		r.nextSnapshotLog = r.now + snapshotLogInterval
+		r.log.Info("snapshot needed", "height", r.tip.height, "detail", r.describeSnapshot())
+	}
+}
+
+// findSnapshotHeight decides whether to obtain a snapshot. Installing one discards the stored blocks,
+// so no faulty peer can cause that alone: the gap is proved by the snapshot's certificate, and
+// pruning counts only on the word of more than one third of stake.
+func (r *Replica) findSnapshotHeight() uint64 {
+	baseHeight, storedHeight := r.store.GetRange()
+	blockCount := storedHeight + 1 - baseHeight
+	if r.isLedgerMissing {
+		return storedHeight
+	}
+	prunedStake := r.sumPeerStake(func(p *peer) bool { return p.baseHeight > r.tip.height+1 })
+	if isPruned := r.getActive().epoch.ExceedsOneThird(prunedStake) || prunedStake > 0 && blockCount == 0; !isPruned {
+		r.prunedSince = 0
+	} else if r.prunedSince == 0 {
+		r.prunedSince = r.now
+	}
+	gap := max(cmp.Or(r.options.SnapshotGap, defaultSnapshotGap), blockCount/historyPerGap)
+	switch {
+	case r.options.Archive:
+		r.reportArchiveGap()
+	case r.isNextBlockPruned():
+		return r.tip.height + 1
+	case r.claimedHeight >= r.tip.height+gap, r.getSnapshotProgress().Height > r.tip.height+gap/2:
+		// Catch-up continues meanwhile, and ends the download if it covers half of the gap first.
+		return r.tip.height + gap/2 + 1
+	}
+	return 0
+}
+
+func (r *Replica) isNextBlockPruned() bool {
+	return r.prunedSince != 0 && r.now >= max(r.prunedSince, r.progressAt)+prunedTimeout
+}
+
+const archiveGapDetail = "peers have pruned the next block, and storage.archive forbids a snapshot: connect an archive peer, or import a snapshot file"
+
+func (r *Replica) reportArchiveGap() {
+	if r.isNextBlockPruned() && r.now >= r.nextSnapshotLog {
+		r.nextSnapshotLog = r.now + snapshotLogInterval
+		r.log.Error("archive cannot catch up", "height", r.tip.height, "detail", archiveGapDetail)
+	}
+}
+
+// advanceSnapshot drives the download, and starts the installation once the disk is idle.
+func (r *Replica) advanceSnapshot() {
+	if r.snapshotHeight == 0 || r.isInstalling || r.snapshotSyncer == nil && !r.createSnapshotSyncer() {
+		return
+	}
+	r.wakeAt(r.now + snapshotPollInterval)
+	offer, err := r.snapshotSyncer.Advance(r.now, max(r.snapshotHeight, r.tip.height+1), r.listSyncSources())
+	if err != nil {
+		r.fail(fmt.Errorf("download snapshot: %w", err))
+	}
+	if offer == nil || r.blockLog.isRunning {
+		return
+	}
+	r.isInstalling, r.unsigned, r.unsent = true, nil, nil
+	r.log.Info("snapshot installation started", "height", offer.GetHeight())
+	r.env.RunAsync(func() func() {
+		err := offer.Install(r.ledger, r.store)
+		return func() { r.finishInstallation(err) }
+	})
+}
+
+func (r *Replica) createSnapshotSyncer() (isCreated bool) {
+	syncer, err := statesync.NewSyncer(statesync.Config{
+		Genesis: r.config.Genesis, ChainID: r.config.ChainID, StoredChanges: r.store.ListEpochChanges(0), Ledger: r.ledger,
+		Verifier: r.env.Verifier, Logger: r.log, Send: r.sendControl, RunAsync: r.env.RunAsync,
+	})
+	if err != nil {
+		r.fail(err)
+		return false
+	}
+	r.snapshotSyncer = syncer
+	return true
+}
+
+func (r *Replica) finishInstallation(err error) {
+	if err != nil {
+		r.fail(fmt.Errorf("install snapshot: %w", err))
+		return
+	}
+	r.now = r.env.Clock.GetMonotonic()
+	r.snapshotSyncer.Stop()
+	r.isInstalling, r.isLedgerMissing, r.snapshotHeight, r.prunedSince = false, false, 0, 0
+	r.syncer = blocksync.New(int(r.config.BootNonce >> 48))
+	if err := r.resumeFromLedger(); err != nil {
+		r.fail(err)
+		return
+	}
+	r.mempool.Update(nil, r.tip.timeMs)
+	r.counters.SnapshotsInstalled++
+	r.announceSigningState()
+	r.log.Info("snapshot installed", "height", r.tip.height)
+}
+
+// addSnapshotEpoch admits the validators of the latest known epoch while a snapshot is needed.
+func (r *Replica) addSnapshotEpoch(epochs []*chain.Epoch) []*chain.Epoch {
+	latest := r.epochs.GetLatest()
+	if r.snapshotSyncer != nil && r.snapshotSyncer.GetLatestEpoch().Number > latest.Number {
+		latest = r.snapshotSyncer.GetLatestEpoch()
+	}
+	if latest.Number > r.heights[len(r.heights)-1].epoch.Number {
+		return append(epochs, latest)
+	}
+	return epochs
+}
+
+func (r *Replica) getSnapshotProgress() statesync.Progress {
+	if r.snapshotSyncer == nil {
+		return statesync.Progress{}
+	}
+	return r.snapshotSyncer.GetProgress()
+}
+
+// describeSnapshot returns the progress toward a snapshot, or nothing if none is needed.
+func (r *Replica) describeSnapshot() string {
+	progress := r.getSnapshotProgress()
+	switch {
+	case r.isInstalling:
+		return fmt.Sprintf("installing the snapshot of height %d", progress.Height)
+	case progress.Height != 0:
+		return fmt.Sprintf("downloading the snapshot of height %d: %.1f of %.1f MB", progress.Height, float64(progress.StoredBytes)/1e6, float64(progress.TotalBytes)/1e6)
+	case r.isLedgerMissing || r.snapshotHeight != 0:
+		return "asking peers for a snapshot"
+	case r.options.Archive && r.isNextBlockPruned():
+		return archiveGapDetail
+	}
+	return ""
+}
