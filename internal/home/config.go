@@ -79,6 +79,17 @@ type StorageConfig struct {
 	CheckpointBlocks int `toml:"checkpoint_blocks,omitempty"`
 }
 
+func (c StorageConfig) validateRanges() error {
+	const minSegmentBytes, maxSegmentBytes = 4 << 10, 1 << 30
+	if c.SegmentBytes != 0 && (c.SegmentBytes < minSegmentBytes || c.SegmentBytes > maxSegmentBytes) {
+		return fmt.Errorf("storage.segment_bytes %d must be from %d to %d", c.SegmentBytes, minSegmentBytes, maxSegmentBytes)
+	}
+	if c.CheckpointBlocks < 0 {
+		return fmt.Errorf("storage.checkpoint_blocks %d must not be negative", c.CheckpointBlocks)
+	}
+	return nil
+}
+
 // ConsensusConfig holds the settings that affect speed and never which blocks are valid.
 type ConsensusConfig struct {
 	// ProposeTimeout fixes the propose timeout of round 0. Zero derives it from measured delay.
@@ -158,6 +169,7 @@ func (c *Config) Validate() error {
 		validateAddress("peer.listen_address", c.Peer.ListenAddress),
 		validateAddress("api.listen_address", c.API.ListenAddress),
 		validateLoopbackAddress("admin.listen_address", c.Admin.ListenAddress),
+		c.Storage.validateRanges(),
 		validateChoice("consensus.vote_routing", c.Consensus.VoteRouting, VoteRoutingRelay, VoteRoutingDirect),
 		validateChoice("consensus.block_routing", c.Consensus.BlockRouting, BlockRoutingBatches, BlockRoutingCoded),
 	)

@@ -6,12 +6,14 @@ import (
 	"embed"
 	"encoding/json"
 	"fmt"
+	"io"
 	"io/fs"
 	"net"
 	"net/http"
 	"net/http/pprof"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -43,13 +45,16 @@ type Sources struct {
 	GetTransportCounters func() transport.Counters
 	// GetGovernance returns the committed state and its height.
 	GetGovernance func() (*governance.State, uint64)
+	// ExportSnapshot writes a snapshot file of the committed state.
+	ExportSnapshot func(io.Writer) error
 }
 
 // Monitor is the admin listener's http.Handler.
 type Monitor struct {
-	sources    Sources
-	mux        *http.ServeMux
-	histograms blockHistograms
+	sources     Sources
+	mux         *http.ServeMux
+	histograms  blockHistograms
+	isExporting atomic.Bool
 
 	mutex        sync.Mutex
 	recentBlocks []BlockReport // Oldest first.
@@ -65,6 +70,7 @@ func New(sources Sources) *Monitor {
 	m.mux.HandleFunc("GET /readyz", m.serveReadiness)
 	m.mux.HandleFunc("GET "+reportPath, m.serveReport)
 	m.mux.HandleFunc("GET "+governancePath, m.serveGovernance)
+	m.mux.HandleFunc("GET "+snapshotPath, m.serveSnapshot)
 	m.mux.Handle("GET /metrics", promhttp.HandlerFor(m.newRegistry(), promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 4}))
 	m.mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	m.mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -20,6 +21,7 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/monitor"
 	"github.com/wickerline/wickerline/internal/replica"
+	"github.com/wickerline/wickerline/internal/statesync"
 	"github.com/wickerline/wickerline/internal/store"
 	"github.com/wickerline/wickerline/internal/transport"
 )
@@ -125,6 +127,7 @@ func (n *node) serve(ctx context.Context) error {
 	n.monitor = monitor.New(monitor.Sources{
 		ChainID: n.home.ChainID, DataDirectory: n.home.DataDirectory, GetStatus: n.loop.waitForStatus,
 		GetTransportCounters: n.mesh.GetCounters, GetGovernance: ledger.GetGovernance,
+		ExportSnapshot: func(output io.Writer) error { return statesync.Export(ledger, n.loop.replica.GetStore(), output) },
 	})
 	admin := &http.Server{Handler: n.monitor, ReadHeaderTimeout: 10 * time.Second, ErrorLog: slog.NewLogLogger(n.log.Handler(), slog.LevelWarn)}
 	defer admin.Close()

@@ -194,10 +194,10 @@ func (r *Replica) checkOwnVote(vote chain.Vote) {
 func (r *Replica) describeSigning() string {
 	active := r.getActive()
 	switch {
-	case r.describeSnapshot() != "":
-		return r.describeSnapshot()
 	case active.isSigning:
 		return ""
+	case r.describeSnapshot() != "":
+		return r.describeSnapshot()
 	case r.isDuplicate:
 		return "another process signs with this consensus key: stop one of them, then restart the other"
 	case active.self == noValidator:

@@ -112,7 +112,7 @@ func (r *Replica) updateSnapshotNeed() {
 func (r *Replica) findSnapshotHeight() uint64 {
 	baseHeight, storedHeight := r.store.GetRange()
 	blockCount := storedHeight + 1 - baseHeight
-	if r.isLedgerMissing {
+	if r.isLedgerMissing && (!r.options.Archive || blockCount == 0) {
 		return storedHeight
 	}
 	prunedStake := r.sumPeerStake(func(p *peer) bool { return p.baseHeight > r.tip.height+1 })
@@ -138,10 +138,15 @@ func (r *Replica) isNextBlockPruned() bool {
 	return r.prunedSince != 0 && r.now >= max(r.prunedSince, r.progressAt)+prunedTimeout
 }
 
-const archiveGapDetail = "peers have pruned the next block, and storage.archive forbids a snapshot: connect an archive peer, or import a snapshot file"
+const archiveGapDetail = "the next block is pruned, and storage.archive forbids a snapshot, which would discard the stored blocks: " +
+	"wait for an archive peer, or copy the blocks directory elsewhere and import a snapshot file"
+
+func (r *Replica) hasArchiveGap() bool {
+	return r.options.Archive && r.snapshotHeight == 0 && (r.isLedgerMissing || r.isNextBlockPruned())
+}
 
 func (r *Replica) reportArchiveGap() {
-	if r.isNextBlockPruned() && r.now >= r.nextSnapshotLog {
+	if r.hasArchiveGap() && r.now >= r.nextSnapshotLog {
 		r.nextSnapshotLog = r.now + snapshotLogInterval
 		r.log.Error("archive cannot catch up", "height", r.tip.height, "detail", archiveGapDetail)
 	}
@@ -226,11 +231,11 @@ func (r *Replica) describeSnapshot() string {
 	case r.isInstalling:
 		return fmt.Sprintf("installing the snapshot of height %d", progress.Height)
 	case progress.Height != 0:
-		return fmt.Sprintf("downloading the snapshot of height %d: %.1f of %.1f MB", progress.Height, float64(progress.StoredBytes)/1e6, float64(progress.TotalBytes)/1e6)
+		return "downloading the " + progress.String()
+	case r.hasArchiveGap():
+		return archiveGapDetail
 	case r.isLedgerMissing || r.snapshotHeight != 0:
 		return "asking peers for a snapshot"
-	case r.options.Archive && r.isNextBlockPruned():
-		return archiveGapDetail
 	}
 	return ""
 }

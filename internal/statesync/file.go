@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 
 	"github.com/wickerline/wickerline/internal/chain"
 	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/disk"
 	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/store"
 	"github.com/wickerline/wickerline/internal/wire"
@@ -63,12 +65,14 @@ type FileReader struct {
 	Offer *Offer
 	// OnProgress, if set, is called after each part.
 	OnProgress func(Progress)
-	input      *bufio.Reader
+
+	input   *bufio.Reader
+	genesis *chain.Genesis
 }
 
 // OpenFile reads the start of a snapshot file and verifies it from genesis alone.
 func OpenFile(input io.Reader, genesis *chain.Genesis, chainID chain.Hash, verifier chain.Verifier) (*FileReader, error) {
-	f := &FileReader{input: bufio.NewReader(input)}
+	f := &FileReader{input: bufio.NewReader(input), genesis: genesis}
 	prefix, err := f.readBytes(len(fileMagic) + 1 + len(chainID))
 	if err != nil || string(prefix[:len(fileMagic)]) != fileMagic {
 		return nil, errors.Join(errors.New("file is not a snapshot"), err)
@@ -162,4 +166,27 @@ func (f *FileReader) Import(target *ledger.Ledger, blockLog *store.Store) error 
 		return err
 	}
 	return f.Offer.Install(target, blockLog)
+}
+
+// ImportDirectory is Import into a validator's data directory, which it creates if needed.
+func (f *FileReader) ImportDirectory(path string) (err error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	directory, err := disk.OpenDirectory(path)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, directory.Close()) }()
+	chainID := f.Offer.Manifest.GetHeader().ChainID
+	target, err := ledger.Open(directory, f.genesis, chainID, ledger.Options{})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, target.Close()) }()
+	blockLog, err := store.Open(directory, chainID, store.Options{VerifyFromHeight: f.Offer.GetHeight()})
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Import(target, blockLog), blockLog.Close())
 }

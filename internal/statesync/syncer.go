@@ -3,6 +3,7 @@ package statesync
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -42,6 +43,10 @@ type Progress struct {
 	Height      uint64 // Of the snapshot; 0 while no peer has offered one.
 	StoredBytes int64
 	TotalBytes  int64
+}
+
+func (p Progress) String() string {
+	return fmt.Sprintf("snapshot of height %d: %.1f of %.1f MB", p.Height, float64(p.StoredBytes)/1e6, float64(p.TotalBytes)/1e6)
 }
 
 // peerRecord is the Syncer's experience with a peer.
