@@ -19,6 +19,10 @@ const (
 	// The gap between batches grows by MinBatchGap for every gapGrowthBatches outstanding batches,
 	// so that a slow network receives fewer and larger batches.
 	gapGrowthBatches = 256
+	// The gap is also at least 1/latencyPerGap of the measured latency. That adds at most 3% to a wait,
+	// and validators that are short of CPU get fewer signatures to check.
+	latencyPerGap = 32
+	maxLatencyGap = 60 * time.Millisecond
 )
 
 // submission is a group of operations that is signed, sent and resent as one batch.
@@ -148,7 +152,7 @@ func (s *submitter) enqueue(operation Operation, onResult func(*Receipt, error))
 func (s *submitter) sendSubmissions(now time.Time) {
 	for len(s.unsent) > 0 {
 		if next := s.unsent[0]; next.element != nil {
-			gap := s.client.config.MinBatchGap * time.Duration(1+s.outstandingBatches/gapGrowthBatches)
+			gap := max(s.client.config.MinBatchGap*time.Duration(1+s.outstandingBatches/gapGrowthBatches), min(s.latency/latencyPerGap, maxLatencyGap))
 			isOpen := len(s.unsent) == 1 && next.batches == nil && len(next.operations) < s.client.config.MaxBatchOperations
 			if isOpen && now.Sub(s.lastBatchAt) < gap {
 				s.scheduleTimer(s.lastBatchAt.Add(gap))

@@ -204,7 +204,9 @@ func (s *Syncer) Reject(now time.Duration, peer string) {
 }
 
 // ForgetPeer drops the request to a peer that has disconnected.
-func (s *Syncer) ForgetPeer(peer string) {
+func (s *Syncer) ForgetPeer(now time.Duration, peer string) {
+	if s.findRequest(peer) >= 0 {
+		s.penalizedAt[peer] = now
+	}
 	s.pending = slices.DeleteFunc(s.pending, func(request *pendingRequest) bool { return request.Peer == peer })
-	delete(s.penalizedAt, peer)
 }

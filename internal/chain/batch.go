@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"encoding/binary"
 	"fmt"
 
 	"github.com/wickerline/wickerline/internal/codec"
@@ -99,3 +100,12 @@ func (b *Batch) GetSignatureCheck() SignatureCheck {
 func buildBatchMessage(bodyDigest Hash) []byte {
 	return append([]byte(tagBatchSignature), bodyDigest[:]...)
 }
+
+// ShortID is the first eight bytes of a batch ID. It names a batch where a wrong match costs only time.
+type ShortID uint64
+
+// Shorten returns the ShortID of a batch ID.
+func Shorten(id Hash) ShortID { return ShortID(binary.BigEndian.Uint64(id[:])) }
+
+// GetShortID returns the batch's ShortID.
+func (b *Batch) GetShortID() ShortID { return Shorten(b.ID) }

@@ -71,7 +71,7 @@ func ComputeDataHash(batchIDs []Hash, evidence []Evidence) Hash {
 	return ComputeHash(tagBlockData, w.Buffer)
 }
 
-// Manifest is a block that names its batches by ID. Proposals carry it, since batches travel ahead.
+// Manifest is a block that names its batches by ID.
 type Manifest struct {
 	Header   *Header
 	Evidence []Evidence

@@ -38,19 +38,19 @@ type signerQueue struct {
 
 // Pool is the set of pending batches. It is not safe for concurrent use.
 type Pool struct {
-	batches map[chain.Hash]*chain.Batch
+	batches map[chain.ShortID]*chain.Batch
 	queues  map[string]*signerQueue
 	signers []string // The keys of queues, in insertion order.
 	bytes   int
 	// committed keeps late copies of recently committed batches from being proposed again.
-	committed [2]map[chain.Hash]struct{}
+	committed [2]map[chain.ShortID]struct{}
 }
 
 // New returns an empty pool.
 func New() *Pool {
 	return &Pool{
-		batches: map[chain.Hash]*chain.Batch{}, queues: map[string]*signerQueue{},
-		committed: [2]map[chain.Hash]struct{}{{}, {}},
+		batches: map[chain.ShortID]*chain.Batch{}, queues: map[string]*signerQueue{},
+		committed: [2]map[chain.ShortID]struct{}{{}, {}},
 	}
 }
 
@@ -58,10 +58,19 @@ func New() *Pool {
 func (p *Pool) GetSize() (batchCount, bytes int) { return len(p.batches), p.bytes }
 
 // Get returns a pending batch, or nil.
-func (p *Pool) Get(id chain.Hash) *chain.Batch { return p.batches[id] }
+func (p *Pool) Get(id chain.Hash) *chain.Batch {
+	if batch := p.batches[chain.Shorten(id)]; batch != nil && batch.ID == id {
+		return batch
+	}
+	return nil
+}
+
+// GetByShortID returns a pending batch, or nil. The pool holds one batch per short ID; only a signer
+// that makes two of its own collide can lose one to that.
+func (p *Pool) GetByShortID(id chain.ShortID) *chain.Batch { return p.batches[id] }
 
 // IsKnown reports whether a batch is pending or was committed recently.
-func (p *Pool) IsKnown(id chain.Hash) bool {
+func (p *Pool) IsKnown(id chain.ShortID) bool {
 	_, inNewer := p.committed[0][id]
 	_, inOlder := p.committed[1][id]
 	return inNewer || inOlder || p.batches[id] != nil
@@ -69,7 +78,7 @@ func (p *Pool) IsKnown(id chain.Hash) bool {
 
 // Add inserts a batch whose signature and key the caller has verified. A pending batch is ignored.
 func (p *Pool) Add(batch *chain.Batch, limits Limits, isRelayed bool) error {
-	if p.batches[batch.ID] != nil {
+	if p.batches[batch.GetShortID()] != nil {
 		return nil
 	}
 	if isRelayed {
@@ -83,7 +92,7 @@ func (p *Pool) Add(batch *chain.Batch, limits Limits, isRelayed bool) error {
 	if queue.bytes >= limits.SignerBytes && p.bytes >= limits.SharedBytes {
 		return ErrFull
 	}
-	p.batches[batch.ID], queue.batches = batch, append(queue.batches, batch)
+	p.batches[batch.GetShortID()], queue.batches = batch, append(queue.batches, batch)
 	queue.bytes += len(batch.Encoded)
 	p.bytes += len(batch.Encoded)
 	return nil
@@ -96,15 +105,15 @@ func (p *Pool) Update(committedIDs []chain.Hash, blockTimeMs int64) {
 		p.committed[0], p.committed[1] = p.committed[1], p.committed[0]
 	}
 	for _, id := range committedIDs {
-		p.committed[0][id] = struct{}{}
+		p.committed[0][chain.Shorten(id)] = struct{}{}
 	}
 	for _, signer := range p.signers {
 		queue := p.queues[signer]
 		queue.batches = slices.DeleteFunc(queue.batches, func(batch *chain.Batch) bool {
-			if _, isCommitted := p.committed[0][batch.ID]; !isCommitted && batch.DeadlineMs >= blockTimeMs {
+			if _, isCommitted := p.committed[0][batch.GetShortID()]; !isCommitted && batch.DeadlineMs >= blockTimeMs {
 				return false
 			}
-			delete(p.batches, batch.ID)
+			delete(p.batches, batch.GetShortID())
 			queue.bytes -= len(batch.Encoded)
 			p.bytes -= len(batch.Encoded)
 			return true

@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"runtime"
 	"time"
 
 	"github.com/wickerline/wickerline/internal/api"
@@ -42,6 +43,7 @@ type node struct {
 // Run runs the validator of validatorHome until ctx ends, and then stops it gracefully.
 func Run(ctx context.Context, validatorHome *home.Home, log *slog.Logger) (err error) {
 	n := &node{home: validatorHome, log: log, verifier: new(chain.Ed25519Verifier), loop: newLoop()}
+	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
 	if err := os.MkdirAll(validatorHome.DataDirectory, 0o700); err != nil {
 		return err
 	}

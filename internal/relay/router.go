@@ -131,6 +131,9 @@ func (r *Router) Handle(peer string, message *wire.Relayed) {
 	if message.Hop == wire.HopCross && !r.isRouteValid(message, r.epoch.GetSiteIndex(sender)) {
 		return
 	}
+	if votes, isVotes := message.Content.(*wire.Votes); isVotes && message.Hop != wire.HopCross && (len(votes.Signatures) != 1 || !votes.Signers.Has(sender)) {
+		return // A validator hands in only its own vote.
+	}
 	r.perform(message)
 }
 

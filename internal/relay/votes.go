@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -109,7 +110,9 @@ func (r *Router) findDuty(ballot chain.Ballot) *duty {
 	d := &duty{height: ballot.Height, round: ballot.Round, step: ballot.Step}
 	r.votes.duties = append(r.votes.duties, d)
 	if len(r.votes.duties) > maxDuties {
-		r.votes.duties = slices.Delete(r.votes.duties, 0, 1)
+		// Drop the duty with the fewest voters from this site: a faulty validator's has at most its own.
+		victim := slices.MinFunc(r.votes.duties[:maxDuties], func(a, b *duty) int { return cmp.Or(a.localVoters.Count()-b.localVoters.Count(), int(b.round-a.round)) })
+		r.votes.duties = slices.DeleteFunc(r.votes.duties, func(other *duty) bool { return other == victim })
 	}
 	return d
 }

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -15,8 +14,9 @@ import (
 const (
 	// Relayed batches wait until verifyBatchCount have gathered, since a larger signature batch is
 	// cheaper per signature, unless a block needs them or verifyDelay has passed.
-	verifyBatchCount = 48
-	verifyDelay      = 100 * time.Millisecond
+	verifyBatchCount     = 48
+	verifyDelay          = 100 * time.Millisecond
+	maxUnverifiedBatches = 512
 
 	firstResendDelay = time.Second
 	maxResendDelay   = 8 * time.Second
@@ -26,13 +26,18 @@ const (
 )
 
 type batchState struct {
-	unverified      []*chain.Batch
+	unverified      []unverifiedBatch
 	unverifiedIDs   map[chain.Hash]bool
 	unverifiedSince time.Duration
 	// local holds the pending batches that this validator accepted from clients.
 	local            []localBatch
 	isProposerSoon   bool
 	wasLastBlockFull bool
+}
+
+type unverifiedBatch struct {
+	*chain.Batch
+	sender *peer
 }
 
 type localBatch struct {
@@ -90,36 +95,42 @@ func (r *Replica) resendLocalBatches() {
 	}
 }
 
-func (r *Replica) handleBatches(message *wire.Batches) error {
+// handleBatches queues the useful batches for verification. A relay forwards what it has not checked,
+// so one bad batch does not discard the others.
+func (r *Replica) handleBatches(sender *peer, message *wire.Batches) (lastError error) {
 	if r.isFarBehind() {
 		return nil // These batches will be in the blocks that catch-up downloads.
 	}
 	for _, encoded := range message.Encoded {
 		// The copy keeps one pending batch from retaining its whole frame.
 		batch, err := chain.DecodeBatch(bytes.Clone(encoded))
-		if err != nil {
-			return err
+		switch {
+		case err != nil:
+			lastError = err
+		case batch.ChainID != r.config.ChainID:
+			lastError = fmt.Errorf("batch of %s belongs to chain %s", batch.Signer, batch.ChainID)
+		case r.unverifiedIDs[batch.ID]:
+		case !sender.isWasteful(r.now) && r.isAdmissible(batch) || r.hasCandidate(func(c *candidate) bool { return c.isMissing(batch.ID) }):
+			if len(r.unverified) == 0 {
+				r.unverifiedSince, r.unverifiedIDs = r.now, map[chain.Hash]bool{}
+			}
+			r.unverified, r.unverifiedIDs[batch.ID] = append(r.unverified, unverifiedBatch{batch, sender}), true
+			if len(r.unverified) >= maxUnverifiedBatches {
+				r.verifyBatches()
+			}
 		}
-		if batch.ChainID != r.config.ChainID {
-			return fmt.Errorf("batch of %s belongs to chain %s", batch.Signer, batch.ChainID)
-		}
-		if r.unverifiedIDs[batch.ID] || r.mempool.IsKnown(batch.ID) && !r.hasCandidate(func(c *candidate) bool { return c.isMissing(batch.ID) }) {
-			continue
-		}
-		if len(r.unverified) == 0 {
-			r.unverifiedSince, r.unverifiedIDs = r.now, map[chain.Hash]bool{}
-		}
-		r.unverified, r.unverifiedIDs[batch.ID] = append(r.unverified, batch), true
 	}
-	return nil
+	return lastError
 }
 
-var errBatchSignature = errors.New("relayed batch has an invalid signature")
+func (r *Replica) isAdmissible(batch *chain.Batch) bool {
+	return !r.mempool.IsKnown(batch.GetShortID()) && batch.DeadlineMs >= r.tip.timeMs && r.ledger.CheckSigner(batch.Signer, batch.Key)
+}
 
 // verifyBatches checks the signatures of relayed batches and passes the valid ones on.
 func (r *Replica) verifyBatches() {
 	if len(r.unverified) == 0 || len(r.unverified) < verifyBatchCount && !r.isProposerSoon &&
-		!r.hasCandidate(func(c *candidate) bool { return c.missingCount > 0 }) && !r.hasReached(r.unverifiedSince+verifyDelay) {
+		!r.hasCandidate((*candidate).isWaitingForBatches) && !r.hasReached(r.unverifiedSince+verifyDelay) {
 		return
 	}
 	batches, checks := r.unverified, make([]chain.SignatureCheck, len(r.unverified))
@@ -127,21 +138,18 @@ func (r *Replica) verifyBatches() {
 	for index, batch := range batches {
 		checks[index] = batch.GetSignatureCheck()
 	}
-	limits, invalidCount := r.getMempoolLimits(), 0
+	limits := r.getMempoolLimits()
 	for index, isValid := range r.env.Verifier.VerifyEach(checks) {
 		batch := batches[index]
 		if !isValid {
-			invalidCount++
+			batch.sender.chargeWaste(r.now, verifyBatchCount) // It also made the others be checked singly.
+			r.rejectMessage(batch.sender, fmt.Errorf("batch of %s has an invalid signature", batch.Signer))
 			continue
 		}
-		r.offerBatch(batch)
-		if !r.mempool.IsKnown(batch.ID) && batch.DeadlineMs >= r.tip.timeMs && r.ledger.CheckSigner(batch.Signer, batch.Key) {
-			_ = r.mempool.Add(batch, limits, true) // A full pool drops it; its origin sends it again.
+		r.offerBatch(batch.Batch)
+		if r.isAdmissible(batch.Batch) {
+			_ = r.mempool.Add(batch.Batch, limits, true) // A full pool drops it; its origin sends it again.
 		}
-	}
-	if invalidCount > 0 {
-		r.counters.RejectedFrames++
-		r.log.Debug("peer message rejected", "error", errBatchSignature, "count", invalidCount)
 	}
 }
 
@@ -152,19 +160,6 @@ func (r *Replica) offerBatch(batch *chain.Batch) {
 			c.addBatch(batch)
 		}
 	}
-}
-
-// findBatch returns a verified batch from the mempool or a recent block, or nil.
-func (r *Replica) findBatch(id chain.Hash) *chain.Batch {
-	if batch := r.mempool.Get(id); batch != nil {
-		return batch
-	}
-	for _, c := range r.decided {
-		if batch := c.batches[id]; batch != nil {
-			return batch
-		}
-	}
-	return nil
 }
 
 func (r *Replica) isProposed(id chain.Hash) bool {

@@ -13,6 +13,9 @@ import (
 	"github.com/wickerline/wickerline/internal/store"
 )
 
+// maxBlockBatches is more batches than any valid block holds.
+const maxBlockBatches = chain.MaxBlockBytesLimit / chain.MinBatchBytes
+
 // blockReference is what a child needs to know of its parent.
 type blockReference struct {
 	height uint64
@@ -26,6 +29,7 @@ type blockReference struct {
 // candidate is a block that a height may decide, on its way from a hash to an executed block.
 type candidate struct {
 	blockReference
+	outline  *outline // Only until manifest is known.
 	manifest *chain.Manifest
 	// batches has a key for each batch of manifest; the value is nil until the batch arrives.
 	batches      map[chain.Hash]*chain.Batch
@@ -41,7 +45,6 @@ type candidate struct {
 	defect   error // Why the block can never be valid.
 	// parentExecution is what execution was built on.
 	parentExecution *ledger.Execution
-	position        store.Position // Covers the block in the block log, once it is valid.
 }
 
 func (s *heightState) findCandidate(hash chain.Hash) *candidate {
@@ -86,9 +89,9 @@ func (r *Replica) setManifest(c *candidate, manifest *chain.Manifest) {
 	if c.manifest != nil {
 		return
 	}
-	c.manifest, c.timeMs, c.proposedAt = manifest, manifest.Header.TimeMs, r.estimateProposalTime(manifest.Header.TimeMs)
-	c.fetch, c.arrivedAt = fetchState{waiters: c.fetch.waiters}, r.now
-	if len(manifest.BatchIDs) > chain.MaxBlockBytesLimit/chain.MinBatchBytes {
+	c.manifest, c.outline = manifest, nil
+	r.noteArrival(c, manifest.Header)
+	if len(manifest.BatchIDs) > maxBlockBatches {
 		c.defect = fmt.Errorf("manifest names %d batches, more than any block holds", len(manifest.BatchIDs))
 		return
 	}
@@ -98,16 +101,25 @@ func (r *Replica) setManifest(c *candidate, manifest *chain.Manifest) {
 	}
 	if c.missingCount = len(c.batches); c.missingCount != len(manifest.BatchIDs) {
 		c.defect = errors.New("manifest names a batch twice")
-		return
-	}
-	for _, id := range manifest.BatchIDs {
-		if batch := r.findBatch(id); batch != nil {
-			c.addBatch(batch)
-		}
 	}
 }
 
+func (r *Replica) noteArrival(c *candidate, header *chain.Header) {
+	c.fetch = fetchState{waiters: c.fetch.waiters}
+	if c.arrivedAt == 0 {
+		c.arrivedAt, c.timeMs, c.proposedAt = r.now, header.TimeMs, r.estimateProposalTime(header.TimeMs)
+	}
+}
+
+// isWaitingForBatches reports whether the candidate knows of batches that it lacks.
+func (c *candidate) isWaitingForBatches() bool {
+	return c.missingCount > 0 || c.outline != nil && c.outline.missingCount > 0
+}
+
 func (c *candidate) isMissing(id chain.Hash) bool {
+	if c.outline != nil {
+		return c.outline.isMissing(chain.Shorten(id))
+	}
 	if c.missingCount == 0 || c.defect != nil {
 		return false
 	}
@@ -117,7 +129,9 @@ func (c *candidate) isMissing(id chain.Hash) bool {
 
 // addBatch takes a verified batch if the candidate lacks it.
 func (c *candidate) addBatch(batch *chain.Batch) {
-	if c.isMissing(batch.ID) {
+	if c.outline != nil {
+		c.outline.addBatch(batch)
+	} else if c.isMissing(batch.ID) {
 		c.batches[batch.ID] = batch
 		c.missingCount--
 		if c.batchBytes += len(batch.Encoded); c.batchBytes > chain.MaxBlockBytesLimit {
@@ -134,6 +148,7 @@ func (r *Replica) updateCandidates(state *heightState) {
 		r.getCandidate(state, hash)
 	}
 	for _, c := range state.candidates {
+		r.resolveOutline(c)
 		r.serveFetchWaiters(c)
 		if c.validity = r.validateCandidate(state, c); c.validity == consensus.Unknown && c.block == nil {
 			r.fetchCandidate(state, c)
@@ -203,11 +218,20 @@ func (r *Replica) executeCandidate(state *heightState, c *candidate, parent *blo
 	return nil
 }
 
-// acceptExecution also starts to save the block, which must be durable before a precommit for it.
+// acceptExecution starts to save a block of round 0, so that it is durable by the time of a precommit.
+// Later rounds may be many, and save their block only to precommit it.
 func (r *Replica) acceptExecution(c *candidate, parent *blockReference, execution *ledger.Execution) {
 	c.execution, c.parentExecution, c.executedAt = execution, parent.execution, r.env.Clock.GetMonotonic()
-	c.position = r.store.AppendBlock(c.block)
-	r.requestBlockSync(c.position)
+	if c.block.Header.Round == 0 {
+		r.saveBlock(c)
+	}
+}
+
+// saveBlock returns the position of the block log that covers the block.
+func (r *Replica) saveBlock(c *candidate) store.Position {
+	position := r.store.AppendBlock(c.block)
+	r.requestBlockSync(position)
+	return position
 }
 
 // checkBlock applies the validity rules that need no execution.

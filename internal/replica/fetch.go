@@ -13,6 +13,8 @@ const (
 	// firstFetchDelay lets batches that are already on their way arrive.
 	firstFetchDelay = 40 * time.Millisecond
 	maxFetchDelay   = 3 * time.Second
+	// After maxOutlineFetches the outline itself may be wrong, and the manifest is fetched instead.
+	maxOutlineFetches = 4
 	// fetchChunkBytes keeps each answer small, so that the first batches are usable early.
 	fetchChunkBytes = 128 << 10
 )
@@ -39,7 +41,13 @@ func (r *Replica) fetchCandidate(state *heightState, c *candidate) {
 		return
 	}
 	request := &wire.Fetch{Height: state.height, BlockHash: c.hash}
-	if c.manifest != nil {
+	if c.outline != nil {
+		for index, id := range c.outline.ShortIDs {
+			if c.outline.isMissing(id) {
+				request.Indexes = append(request.Indexes, uint32(index))
+			}
+		}
+	} else if c.manifest != nil {
 		for index, id := range c.manifest.BatchIDs {
 			if c.isMissing(id) {
 				request.Indexes = append(request.Indexes, uint32(index))
@@ -91,7 +99,7 @@ func (r *Replica) answerFetch(sender *peer, request *wire.Fetch) {
 	} else if index := slices.IndexFunc(r.decided, func(decided *candidate) bool { return decided.hash == request.BlockHash }); index >= 0 {
 		c = r.decided[index]
 	}
-	if c == nil || c.defect != nil || len(request.Indexes) > chain.MaxBlockBytesLimit/chain.MinBatchBytes {
+	if c == nil || c.defect != nil || len(request.Indexes) > maxBlockBatches {
 		return
 	}
 	c.fetch.waiters = slices.DeleteFunc(c.fetch.waiters, func(waiter fetchWaiter) bool { return waiter.peer == sender })
@@ -138,8 +146,13 @@ func (r *Replica) serveFetchWaiters(c *candidate) {
 
 func (r *Replica) handleManifest(manifest *chain.Manifest) {
 	if state := r.findHeight(manifest.Header.Height); state != nil {
-		if c := state.findCandidate(manifest.Header.ComputeHash()); c != nil {
+		if c := state.findCandidate(manifest.Header.ComputeHash()); c != nil && c.manifest == nil {
 			r.setManifest(c, manifest)
+			for _, id := range manifest.BatchIDs {
+				if batch := r.mempool.Get(id); batch != nil {
+					c.addBatch(batch)
+				}
+			}
 		}
 	}
 }

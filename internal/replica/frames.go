@@ -39,8 +39,7 @@ func (r *Replica) HandleFrame(peerName string, data []byte) {
 	arrivalMs := r.getWallMs()
 	for _, message := range frame.Messages {
 		if err := r.handleMessage(sender, message, arrivalMs); err != nil {
-			r.rejectMessage(sender, err)
-			return
+			r.rejectMessage(sender, err) // The frame's other messages may come from other origins.
 		}
 	}
 }
@@ -60,12 +59,12 @@ func (r *Replica) handleMessage(sender *peer, message wire.Message, arrivalMs in
 	case *wire.Votes:
 		r.markSeen(message.Height, message.Signers)
 		if state := r.findOrDefer(sender, message, message.Height, arrivalMs); state != nil {
-			return r.handleVotes(state, message.Certificate)
+			return r.handleVotes(sender, state, message.Certificate)
 		}
 	case *wire.Voters:
 		r.markSeen(message.Height, message.Validators)
 	case *wire.Batches:
-		return r.handleBatches(message)
+		return r.handleBatches(sender, message)
 	case *wire.Evidence:
 		return r.handleEvidence(message.Evidence)
 	case *wire.Stalled:

@@ -14,6 +14,8 @@ const (
 	// A peer may request servedBytesPerSecond, and servedBurst's worth at once.
 	servedBytesPerSecond = 32 << 20
 	servedBurst          = 300 * time.Millisecond
+	// wastedChecksPerSecond bounds the signature checks that one peer's invalid messages cause.
+	wastedChecksPerSecond = 500
 	// farBehindHeights is the lag, beyond the heights in flight, from which a validator is not ready.
 	farBehindHeights = 12
 	// maxRoundTrip caps a measured round trip in timeouts; a slower link counts as failed.
@@ -29,14 +31,28 @@ type peer struct {
 	isStopping  bool
 	clockOffset time.Duration
 
+	deferredBytes int
+	*allowance
+}
+
+// allowance is a peer's use of this validator's resources. It outlasts the peer's connections.
+type allowance struct {
 	budgetSpentUntil time.Duration
-	deferredBytes    int
+	wasteSpentUntil  time.Duration
 	nextRejectionLog time.Duration
 }
 
+// chargeWaste records checkCount signature checks that a peer's invalid message has caused.
+func (a *allowance) chargeWaste(now time.Duration, checkCount int) {
+	a.wasteSpentUntil = min(max(a.wasteSpentUntil, now)+time.Duration(checkCount)*time.Second/wastedChecksPerSecond, now+10*time.Second)
+}
+
+func (a *allowance) isWasteful(now time.Duration) bool { return a.wasteSpentUntil > now+servedBurst }
+
 type peerTable struct {
-	peers    map[string]*peer
-	peerList []*peer // The values of peers, sorted by name.
+	peers      map[string]*peer
+	peerList   []*peer // The values of peers, sorted by name.
+	allowances map[string]*allowance
 	// peerEpochs is the last argument of Environment.OnEpochs.
 	peerEpochs []*chain.Epoch
 	participation
@@ -49,7 +65,8 @@ type peerTable struct {
 // HandlePeerUp records a new connection.
 func (r *Replica) HandlePeerUp(name string) {
 	r.HandlePeerDown(name)
-	p := &peer{name: name, fenceHeight: signsNowhere}
+	r.allowances[name] = cmp.Or(r.allowances[name], new(allowance))
+	p := &peer{name: name, fenceHeight: signsNowhere, allowance: r.allowances[name]}
 	index, _ := slices.BinarySearchFunc(r.peerList, name, func(p *peer, name string) int { return cmp.Compare(p.name, name) })
 	r.peers[name], r.peerList = p, slices.Insert(r.peerList, index, p)
 	r.router.SetConnected(name, true)
@@ -68,7 +85,7 @@ func (r *Replica) HandlePeerDown(name string) {
 	// The peer's deferred messages go too, or reconnecting would renew its allowance.
 	r.deferred = slices.DeleteFunc(r.deferred, func(deferred deferredMessage) bool { return deferred.sender == p })
 	r.router.SetConnected(name, false)
-	r.syncer.ForgetPeer(name)
+	r.syncer.ForgetPeer(r.env.Clock.GetMonotonic(), name)
 }
 
 func (r *Replica) sendControl(peerName string, message wire.Message) {

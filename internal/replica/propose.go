@@ -30,7 +30,7 @@ func (r *Replica) proposeIfDue(state *heightState) bool {
 	} else if c = r.buildBlockIfDue(state); c == nil {
 		return false
 	}
-	r.queueProposal(state, &wire.Proposal{Vote: chain.Vote{Ballot: state.machine.ClaimProposal(c.hash)}, Manifest: c.manifest, Quorum: quorum})
+	r.queueProposal(state, &wire.Proposal{Vote: chain.Vote{Ballot: state.machine.ClaimProposal(c.hash)}, Outline: wire.NewOutline(c.manifest), Quorum: quorum})
 	return true
 }
 

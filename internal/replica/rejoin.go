@@ -127,7 +127,7 @@ func (r *Replica) requestRejoinAnswer(p *peer) {
 // answerRejoinRequest sends the height and the requester's votes at undecided heights. A validator
 // with a lost log may have forgotten a higher height, so it does not answer.
 func (r *Replica) answerRejoinRequest(sender *peer, request *wire.RejoinRequest) {
-	if r.signer.IsLost() || !r.chargeBudget(sender, 64<<10) {
+	if r.signer.IsLost() || !r.chargeBudget(sender, 2<<20) {
 		return
 	}
 	answer := &wire.RejoinAnswer{Nonce: request.Nonce, Height: r.tip.height}

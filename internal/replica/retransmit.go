@@ -46,6 +46,13 @@ func (r *Replica) retransmitIfStalled(state *heightState) {
 		}
 	}
 	round := state.machine.GetRound()
+	if lock := r.signer.GetLock(state.height); lock != nil && state.isSigning {
+		for _, proposer := range []int{state.getProposer(), state.schedule.GetProposer(round + 1)} {
+			if name := state.epoch.Validators[proposer].Name; r.peers[name] != nil {
+				r.outbox.Send(name, relay.ClassConsensus, &wire.Votes{Certificate: lock})
+			}
+		}
+	}
 	request := &wire.Stalled{Height: state.height, Round: round, HasProposal: state.machine.GetProposal(round) != nil}
 	rotation := int(state.height%1024) + max(state.self, 0) + state.stall.count
 	targets := []string{r.peerList[rotation%len(r.peerList)].name, r.router.GetLocalRelay(state.height + uint64(state.stall.count))}
@@ -74,7 +81,7 @@ func (r *Replica) answerStalled(sender *peer, request *wire.Stalled) {
 	round := state.machine.GetRound()
 	if proposal := state.machine.GetProposal(round); proposal != nil && (request.Round < round || request.Round == round && !request.HasProposal) {
 		if c := state.findCandidate(proposal.BlockHash); c != nil && c.manifest != nil {
-			r.outbox.Send(sender.name, relay.ClassConsensus, &wire.Proposal{Vote: proposal.Vote, Manifest: c.manifest, Quorum: proposal.Quorum})
+			r.outbox.Send(sender.name, relay.ClassConsensus, &wire.Proposal{Vote: proposal.Vote, Outline: wire.NewOutline(c.manifest), Quorum: proposal.Quorum})
 		}
 	}
 }

@@ -85,7 +85,7 @@ func (r *Replica) queueVote(state *heightState, action consensus.Sign) {
 	message := ownMessage{state: state, vote: chain.Vote{Ballot: action.Ballot}, lock: action.Quorum}
 	if action.Quorum != nil {
 		c := state.findCandidate(action.Ballot.BlockHash)
-		message.dataPosition, c.precommittedAt = c.position, r.now
+		message.dataPosition, c.precommittedAt = r.saveBlock(c), r.now
 	}
 	r.unsigned = append(r.unsigned, message)
 }

@@ -107,12 +107,13 @@ func (r *Replica) decideDownloaded(downloaded blocksync.Block) error {
 
 // answerSyncRequest reads the blocks off the replica's thread and sends them on the bulk connection.
 func (r *Replica) answerSyncRequest(sender *peer, request *wire.SyncRequest) {
-	if !r.chargeBudget(sender, min(request.Count*(128<<10), blocksync.ResponseBytes)) {
+	const requestCostBytes = 256 << 10 // Bounds the reads in progress until their size is known.
+	if !r.chargeBudget(sender, requestCostBytes) {
 		return
 	}
 	r.outbox.FrameCounts[relay.ClassData]++
 	name, appliedHeight := sender.name, r.applied.height
-	r.runInBackground(func() {
+	r.env.RunAsync(func() func() {
 		response, responseBytes := &wire.SyncResponse{Height: request.Height}, 0
 		for height := request.Height; height <= appliedHeight && len(response.Blocks) < request.Count && responseBytes < blocksync.ResponseBytes; height++ {
 			block, certificate, err := r.store.ReadEncoded(height)
@@ -124,5 +125,6 @@ func (r *Replica) answerSyncRequest(sender *peer, request *wire.SyncRequest) {
 			responseBytes += len(block)
 		}
 		r.env.Network.Send(name, true, wire.EncodeFrame(appliedHeight, response))
+		return func() { sender.budgetSpentUntil += time.Duration(responseBytes) * time.Second / servedBytesPerSecond }
 	})
 }

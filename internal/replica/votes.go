@@ -10,7 +10,16 @@ import (
 )
 
 // handleVotes verifies the votes of group that the height still needs, in one batch.
-func (r *Replica) handleVotes(state *heightState, group *chain.Certificate) error {
+// A peer that has wasted checks is heard only vote by vote, which is enough for liveness.
+func (r *Replica) handleVotes(sender *peer, state *heightState, group *chain.Certificate) (err error) {
+	if len(group.Signatures) > 1 && sender.isWasteful(r.now) {
+		return nil
+	}
+	defer func() {
+		if err != nil {
+			sender.chargeWaste(r.now, len(group.Signatures))
+		}
+	}()
 	stake, inRange := state.epoch.SumStake(group.Signers)
 	if !inRange {
 		return fmt.Errorf("votes at height %d name a validator outside epoch %d", group.Height, state.epoch.Number)
@@ -35,7 +44,6 @@ func (r *Replica) handleVotes(state *heightState, group *chain.Certificate) erro
 	for index, vote := range votes {
 		checks[index] = chain.SignatureCheck{Key: state.epoch.Validators[vote.Validator].ConsensusKey, Message: message, Signature: vote.Signature}
 	}
-	var err error
 	for index, isValid := range r.env.Verifier.VerifyEach(checks) {
 		if isValid {
 			state.machine.AddVote(votes[index])
@@ -47,9 +55,12 @@ func (r *Replica) handleVotes(state *heightState, group *chain.Certificate) erro
 }
 
 func (r *Replica) handleProposal(state *heightState, message *wire.Proposal, arrivalMs int64) error {
-	vote, header := message.Vote, message.Manifest.Header
+	vote, header := message.Vote, message.Outline.Header
 	if known := state.machine.GetProposal(vote.Round); known != nil && known.Ballot == vote.Ballot {
 		return nil
+	}
+	if vote.Round > state.machine.GetRound()+1 && message.Quorum == nil {
+		return nil // Retransmission repeats it if its round is reached.
 	}
 	// Every validator needs the batches that the proposal names before it can prevote.
 	r.outbox.ExpediteAll()
@@ -62,16 +73,18 @@ func (r *Replica) handleProposal(state *heightState, message *wire.Proposal, arr
 	if !chain.VerifyAll(r.env.Verifier, vote.GetSignatureCheck(r.config.ChainID, state.epoch.Validators[vote.Validator].ConsensusKey)) {
 		return fmt.Errorf("proposal at height %d, round %d has an invalid signature", vote.Height, vote.Round)
 	}
-	if message.Quorum != nil {
+	var quorum *chain.Certificate // A second proposal of a round serves only as evidence.
+	if message.Quorum != nil && state.machine.GetProposal(vote.Round) == nil {
 		if err := message.Quorum.Verify(r.config.ChainID, state.epoch, r.env.Verifier); err != nil {
 			return err
 		}
+		quorum = message.Quorum
 	}
 	if vote.Validator == state.self {
 		r.checkOwnVote(vote)
 	}
-	if state.machine.AddProposal(consensus.Proposal{Vote: vote, Quorum: message.Quorum, IsTimely: r.isTimely(header.TimeMs, arrivalMs, vote.Round)}) {
-		r.setManifest(r.getCandidate(state, vote.BlockHash), message.Manifest)
+	if state.machine.AddProposal(consensus.Proposal{Vote: vote, Quorum: quorum, IsTimely: r.isTimely(header.TimeMs, arrivalMs, vote.Round)}) {
+		r.setOutline(r.getCandidate(state, vote.BlockHash), message.Outline)
 	}
 	return nil
 }

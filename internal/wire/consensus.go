@@ -13,10 +13,46 @@ func init() {
 	register(TypeStalled, func(r *codec.Reader) *Stalled { return &Stalled{r.ReadUint64(), r.ReadInt32(), r.ReadBool()} })
 }
 
-// Proposal is a proposer's signature with the block's manifest.
+// Outline is a manifest with short batch IDs. A proposal of 250 batches then takes two packets, and a
+// much larger one still fits the initial congestion window of an idle connection.
+type Outline struct {
+	Header   *chain.Header
+	Evidence []chain.Evidence
+	ShortIDs []chain.ShortID
+}
+
+// NewOutline returns the outline of manifest.
+func NewOutline(manifest *chain.Manifest) *Outline {
+	outline := &Outline{Header: manifest.Header, Evidence: manifest.Evidence}
+	for _, id := range manifest.BatchIDs {
+		outline.ShortIDs = append(outline.ShortIDs, chain.Shorten(id))
+	}
+	return outline
+}
+
+// EncodeTo appends the outline.
+func (o *Outline) EncodeTo(w *codec.Writer) {
+	o.Header.EncodeTo(w)
+	codec.PutList(w, o.Evidence)
+	w.PutUint32(uint32(len(o.ShortIDs)))
+	for _, id := range o.ShortIDs {
+		w.PutUint64(uint64(id))
+	}
+}
+
+func readOutline(r *codec.Reader) *Outline {
+	o := &Outline{Header: chain.ReadHeader(r), Evidence: codec.ReadList(r, 2*chain.MinVoteBytes, chain.ReadEvidence)}
+	if len(o.Evidence) > chain.MaxBlockEvidence {
+		r.Fail("block has %d pieces of evidence; the limit is %d", len(o.Evidence), chain.MaxBlockEvidence)
+	}
+	o.ShortIDs = codec.ReadList(r, 8, func(r *codec.Reader) chain.ShortID { return chain.ShortID(r.ReadUint64()) })
+	return o
+}
+
+// Proposal is a proposer's signature with the block's outline.
 type Proposal struct {
-	Vote     chain.Vote
-	Manifest *chain.Manifest
+	Vote    chain.Vote
+	Outline *Outline
 	// Quorum holds the prevotes for the block in Vote.ValidRound; it is nil for a new block.
 	Quorum *chain.Certificate
 }
@@ -27,17 +63,17 @@ func (*Proposal) GetType() Type { return TypeProposal }
 // EncodeTo implements Message.
 func (m *Proposal) EncodeTo(w *codec.Writer) {
 	m.Vote.EncodeTo(w)
-	m.Manifest.EncodeTo(w)
+	m.Outline.EncodeTo(w)
 	if m.Quorum != nil {
 		m.Quorum.EncodeTo(w)
 	}
 }
 
 func readProposal(r *codec.Reader) *Proposal {
-	m := &Proposal{Vote: chain.ReadVote(r), Manifest: chain.ReadManifest(r)}
-	vote, header := m.Vote, m.Manifest.Header
+	m := &Proposal{Vote: chain.ReadVote(r), Outline: readOutline(r)}
+	vote, header := m.Vote, m.Outline.Header
 	if vote.Step != chain.StepPropose || vote.Height != header.Height || vote.BlockHash != header.ComputeHash() {
-		r.Fail("proposal at height %d does not sign its manifest", vote.Height)
+		r.Fail("proposal at height %d does not sign its header", vote.Height)
 	}
 	if vote.ValidRound != chain.NoRound {
 		m.Quorum = chain.ReadCertificate(r)

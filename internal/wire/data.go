@@ -9,7 +9,7 @@ func init() {
 	register(TypeBatches, readBatches)
 	register(TypeFetch, readFetch)
 	register(TypeManifest, func(r *codec.Reader) *Manifest { return &Manifest{chain.ReadManifest(r)} })
-	register(TypeSyncRequest, func(r *codec.Reader) *SyncRequest { return &SyncRequest{r.ReadUint64(), int(r.ReadUint8())} })
+	register(TypeSyncRequest, func(r *codec.Reader) *SyncRequest { return &SyncRequest{r.ReadUint64(), max(1, int(r.ReadUint8()))} })
 	register(TypeSyncResponse, readSyncResponse)
 }
 
