@@ -48,6 +48,16 @@ type adversary struct {
 	proposals map[uint64][]*chain.Manifest // Seen at each undecided height.
 	// oldVotes holds a sample of the honest votes that it has received, for replay.
 	oldVotes []chain.Vote
+	batchIDs map[chain.ShortID]chain.Hash // Of every batch that a client has signed.
+}
+
+// expandOutline returns the manifest of a proposal. A batch that nobody signed gets an arbitrary ID.
+func (a *adversary) expandOutline(outline *wire.Outline) *chain.Manifest {
+	manifest := &chain.Manifest{Header: outline.Header, Evidence: outline.Evidence}
+	for _, id := range outline.ShortIDs {
+		manifest.BatchIDs = append(manifest.BatchIDs, a.batchIDs[id])
+	}
+	return manifest
 }
 
 func (c *cluster) startAdversary() {
@@ -169,7 +179,7 @@ func (p *process) learnProposal(proposal *wire.Proposal) {
 	c, vote := p.cluster, proposal.Vote
 	known := c.adversary.proposals[vote.Height]
 	if !slices.ContainsFunc(known, func(manifest *chain.Manifest) bool { return manifest.Header.ComputeHash() == vote.BlockHash }) {
-		c.adversary.proposals[vote.Height] = append(known, proposal.Manifest)
+		c.adversary.proposals[vote.Height] = append(known, c.adversary.expandOutline(proposal.Outline))
 	}
 	delete(c.adversary.proposals, c.history.getHeight())
 	if p.behavior&(equivocates|forgetsLocks) != 0 && p.attackedProposal != vote.Ballot {

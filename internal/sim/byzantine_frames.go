@@ -58,7 +58,7 @@ func (p *process) corruptMessage(to *machine, message wire.Message) wire.Message
 
 func (p *process) corruptProposal(to *machine, proposal *wire.Proposal) *wire.Proposal {
 	c, ballot := p.cluster, proposal.Vote.Ballot
-	manifest, quorum := proposal.Manifest, proposal.Quorum
+	manifest, quorum := c.adversary.expandOutline(proposal.Outline), proposal.Quorum
 	drawIndex := func(count int, purpose behavior, keys ...uint64) int {
 		return p.drawStableIndex(count, append(keys, uint64(purpose), ballot.Height, uint64(ballot.Round))...)
 	}
@@ -86,7 +86,7 @@ func (p *process) corruptProposal(to *machine, proposal *wire.Proposal) *wire.Pr
 	if quorum != nil {
 		ballot.ValidRound = quorum.Round
 	}
-	return &wire.Proposal{Vote: p.signBallot(ballot), Manifest: manifest, Quorum: quorum}
+	return &wire.Proposal{Vote: p.signBallot(ballot), Outline: wire.NewOutline(manifest), Quorum: quorum}
 }
 
 var invalidations = []func(*chain.Manifest){

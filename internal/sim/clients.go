@@ -59,6 +59,7 @@ func (c *cluster) signBatch(firm int, operations ...chain.Operation) *chain.Batc
 	}
 	batch, err := chain.SignBatch(c.chainID, getFirmName(firm), getPaymentKey(firm), deadlineMs, operations)
 	c.checkSetup(err)
+	c.adversary.batchIDs[batch.GetShortID()] = batch.ID
 	return batch
 }
 

@@ -39,6 +39,7 @@ func newCluster(config config) *cluster {
 	c := &cluster{config: config, genesis: config.buildGenesis(), firmsByName: map[string]int{}, coverage: map[string]int{}}
 	c.random, c.chainID = rand.New(rand.NewPCG(config.seed, 1)), c.genesis.ComputeChainID()
 	c.signing.heights, c.adversary.proposals = map[uint64]*heightVotes{}, map[uint64][]*chain.Manifest{}
+	c.adversary.batchIDs = map[chain.ShortID]chain.Hash{}
 	c.money = newMoneyModel(c.genesis)
 	epoch, err := c.genesis.BuildEpoch()
 	c.checkSetup(err)
