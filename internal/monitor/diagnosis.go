@@ -137,25 +137,34 @@ func (r *Report) checkParticipation(findings *findingList) {
 	}
 }
 
-// checkLinks names a site whose links are all slow once, and any other slow link by its two sites.
+// checkLinks names a site whose links are all slow once, and any other slow link by its two sites. It
+// leaves out sites without a connected validator, whose probes fail whatever the state of the link.
 func (r *Report) checkLinks(findings *findingList) {
+	var sites []int
+	for index, site := range r.Sites {
+		if slices.ContainsFunc(r.Validators, func(v ValidatorReport) bool { return v.Site == site && v.Connected }) {
+			sites = append(sites, index)
+		}
+	}
 	getRoundTrip := func(a, b int) int64 { return int64(max(r.RoundTripsMs[a][b], r.RoundTripsMs[b][a])) }
-	isSlowSite := make([]bool, len(r.Sites))
-	for a, site := range r.Sites {
+	var remainingSites []int
+	for _, a := range sites {
 		var roundTrips []int64
-		for b := range r.Sites {
+		for _, b := range sites {
 			if b != a {
 				roundTrips = append(roundTrips, getRoundTrip(a, b))
 			}
 		}
-		if isSlowSite[a] = len(roundTrips) > 1 && slices.Min(roundTrips) > slowRoundTripMs; isSlowSite[a] {
-			findings.add(SeverityWarning, "slow_site", "Every link of %s is slow or cut: the best round trip is %s.", site, formatMs(slices.Min(roundTrips)))
+		if len(roundTrips) > 1 && slices.Min(roundTrips) > slowRoundTripMs {
+			findings.add(SeverityWarning, "slow_site", "Every link of %s is slow or cut: the best round trip is %s.", r.Sites[a], formatMs(slices.Min(roundTrips)))
+		} else {
+			remainingSites = append(remainingSites, a)
 		}
 	}
-	for a := range r.Sites {
-		for b := range a {
-			if roundTrip := getRoundTrip(a, b); roundTrip > slowRoundTripMs && !isSlowSite[a] && !isSlowSite[b] {
-				findings.add(SeverityWarning, "slow_link", "The link between %s and %s is slow or cut: its round trip is %s.", r.Sites[b], r.Sites[a], formatMs(roundTrip))
+	for position, a := range remainingSites {
+		for _, b := range remainingSites[position+1:] {
+			if roundTrip := getRoundTrip(a, b); roundTrip > slowRoundTripMs {
+				findings.add(SeverityWarning, "slow_link", "The link between %s and %s is slow or cut: its round trip is %s.", r.Sites[a], r.Sites[b], formatMs(roundTrip))
 			}
 		}
 	}

@@ -84,6 +84,7 @@ func TestDiagnosisNamesTheCause(t *testing.T) {
 				f.status.Prevoters.Set(index)
 			}
 			f.status.Absent.Set(8)
+			f.status.SiteRoundTrips[0][1] = time.Minute
 		}, map[string]string{
 			"stalled":          "Height 101 is in round 2, at the prevote step",
 			"proposal_missing": "of firm-4",

@@ -1,0 +1,23 @@
+package operator_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/wickerline/wickerline/internal/devnet"
+)
+
+// A file size limit makes writes fail as a full disk does, and needs no privileges.
+func TestRunbookFullDisk(t *testing.T) {
+	const fileSizeLimit = 64 << 10
+	c := startCluster(t, devnet.Options{ConfigOverrides: []string{"log.votes = false"}})
+	validator := c.Validators[3]
+	require.NoError(t, unix.Prlimit(validator.GetPID(), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: fileSizeLimit, Max: fileSizeLimit}, nil))
+	require.ErrorContains(t, c.waitForCrash()[0], unix.EFBIG.Error())
+	c.waitForReceipts()
+	require.NoError(t, validator.Start())
+	c.waitUntilVoting(validator)
+	c.auditRun(c.Validators)
+}

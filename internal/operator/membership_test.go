@@ -1,0 +1,142 @@
+package operator_test
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/devnet"
+	"github.com/wickerline/wickerline/internal/devnet/devnettest"
+	"github.com/wickerline/wickerline/internal/governance"
+	"github.com/wickerline/wickerline/internal/monitor"
+	"github.com/wickerline/wickerline/internal/operator"
+	"github.com/wickerline/wickerline/internal/wan"
+)
+
+// These flags scale TestMembershipChangesAndUpgradeUnderLoad and BenchmarkMonitoringCost.
+var (
+	validatorCount = flag.Int("validators", 5, "number of validators")
+	topologyName   = flag.String("topology", "none", `"none", "reference" or a CSV file`)
+	transferRate   = flag.Float64("rate", 100, "transfers per second")
+	maxCommitGap   = flag.Duration("max-commit-gap", 0, "if positive, fail on a longer commit gap")
+	previousBinary = flag.String("previous-binary", "", "program that the validators run before the upgrade; by default the current one")
+)
+
+// startScaledCluster starts the network that the flags describe, with one candidate. The last
+// validator's firm submits nothing, so that it can leave.
+func startScaledCluster(t testing.TB) *cluster {
+	topology, err := wan.LoadTopology(*topologyName)
+	require.NoError(t, err)
+	network := devnettest.Create(t, devnet.Options{
+		ValidatorCount: *validatorCount, CandidateCount: 1, Topology: topology, Stakes: []uint64{10}, ConfigOverrides: []string{"log.votes = true"},
+	})
+	for _, validator := range network.Validators {
+		if *previousBinary != "" {
+			validator.SetBinary(*previousBinary)
+		}
+	}
+	require.NoError(t, network.StartAll(devnettest.NewContext(t)))
+	return &cluster{network, startLoad(t, network, *validatorCount-2, *transferRate), t}
+}
+
+func (c *cluster) admitCandidate(candidate *devnet.Validator) {
+	runCommand(c.t, "init", "firm", candidate.Name, "--home", candidate.Directory, "--site", candidate.Site, "--stake", "10",
+		"--peer-address", candidate.PeerAddress, "--payment-key", candidate.GetPaymentKeyPath())
+	path := c.proposeChange(governance.AdmitFirm, filepath.Join(candidate.Directory, operator.DescriptorFileName))
+	content, err := os.ReadFile(path)
+	require.NoError(c.t, err)
+	candidateCopy := filepath.Join(c.t.TempDir(), "change.json")
+	require.NoError(c.t, os.WriteFile(candidateCopy, content, 0o644))
+	signChange(c.t, candidateCopy, getConsensusKeyPath(candidate), candidate.GetPaymentKeyPath())
+	c.applyChange(c.signByAll(path), candidateCopy)
+}
+
+func TestMembershipChangesAndUpgradeUnderLoad(t *testing.T) {
+	t.Parallel()
+	c := startScaledCluster(t)
+	observer, rotating, leaver, candidate := c.Validators[0], c.Validators[*validatorCount-2], c.Validators[*validatorCount-1], c.Validators[*validatorCount]
+	start := time.Now()
+	logStep := func(description string) { t.Logf("%6.1f s: %s", time.Since(start).Seconds(), description) }
+
+	require.NoError(t, candidate.Start())
+	c.waitForReceipts()
+	require.Zero(t, c.waitForFinding(candidate, "not_signing").Height, "a key that is not admitted receives no block")
+	c.admitCandidate(candidate)
+	c.waitUntilVoting(candidate)
+	logStep("a firm has joined")
+
+	c.applyChange(c.signByAll(c.proposeChange(governance.RemoveFirm, leaver.Name)))
+	c.waitForReport(observer, "the firm has left", func(r *monitor.Report) bool { return r.FindValidator(leaver.Name) == nil })
+	require.NoError(t, leaver.Stop())
+	logStep("a firm has left")
+
+	c.applyChange(c.signByAll(c.proposeChange(governance.SetStake, observer.Name, "14", governance.SetStake, "firm-001", "7")))
+	c.waitForReport(observer, "stakes have changed", func(r *monitor.Report) bool { return r.FindValidator(observer.Name).Stake == 14 })
+	logStep("stakes have changed")
+
+	c.rotateConsensusKey(rotating)
+	paymentKeyPath := filepath.Join(t.TempDir(), "payment.key")
+	path := c.proposeChange("--author", rotating.Name, governance.SetPaymentKeys, rotating.Name, generateKey(t, paymentKeyPath))
+	signChange(t, path, getConsensusKeyPath(rotating), rotating.GetPaymentKeyPath(), paymentKeyPath)
+	c.applyChange(path)
+	logStep("a consensus key and a payment key have rotated")
+
+	members := slices.DeleteFunc(slices.Clone(c.Validators), func(v *devnet.Validator) bool { return v == leaver })
+	var upgrades errgroup.Group
+	upgrades.SetLimit(max(1, len(members)/20))
+	for _, validator := range members {
+		validator.SetBinary(devnettest.BuildBinary(t))
+		upgrades.Go(func() error { return c.restartSafely(validator, 0) })
+	}
+	require.NoError(t, upgrades.Wait())
+	c.waitForReport(observer, "all stake votes", func(r *monitor.Report) bool { return r.Quorum.VotingStake == r.Quorum.TotalStake })
+	logStep("every validator has been upgraded")
+
+	c.auditRun(members)
+	t.Log(c.describeLatency())
+	if *maxCommitGap > 0 {
+		require.LessOrEqual(t, c.getLongestCommitGap(), *maxCommitGap)
+	}
+}
+
+func TestInvalidChangesFailAndTheProposerCanBeRemoved(t *testing.T) {
+	c := startCluster(t, devnet.Options{ValidatorCount: 5})
+	var removeAll []string
+	for _, member := range c.Members {
+		removeAll = append(removeAll, governance.RemoveFirm, member.Name)
+	}
+	for cause, words := range map[string][]string{
+		"is not a member":     {governance.RemoveFirm, "stranger"},
+		"repeats the name or": {governance.SetConsensusKey, "firm-001", c.Genesis.Firms[0].ConsensusKey.String()},
+		"has 0 members":       removeAll,
+		"total stake exceeds": {governance.SetStake, "firm-001", fmt.Sprint(chain.MaxTotalStake)},
+	} {
+		path := c.signByAll(c.proposeChange(words...))
+		_, err := devnettest.RunCommand(t, "governance", "check", "--home", c.Members[0].Directory, path)
+		require.ErrorContains(t, err, cause)
+		output, err := c.submitChange(path)
+		require.Error(t, err)
+		require.Contains(t, output, "rejected (invalid_change)")
+	}
+
+	// With most of the stake, the removed firm proposes most blocks, the first one after its removal too.
+	removed := c.Validators[4]
+	c.applyChange(c.signByAll(c.proposeChange(governance.SetStake, removed.Name, "1000")))
+	c.waitForReport(removed, "epoch 1", func(r *monitor.Report) bool { return r.Epoch == 1 })
+	c.applyChange(c.signByAll(c.proposeChange(governance.RemoveFirm, removed.Name)))
+	require.NoError(t, c.KillAll())
+	c.applyToEach(startValidator, c.Validators...)
+	for _, validator := range c.Validators[:4] {
+		c.waitForReport(validator, "epoch 2", func(r *monitor.Report) bool { return r.Epoch == 2 && len(r.Validators) == 4 })
+	}
+	require.NoError(t, removed.Kill())
+	c.auditRun(c.Validators[:4])
+}
