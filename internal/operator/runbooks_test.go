@@ -162,10 +162,14 @@ func TestRunbookWholeNetworkRestart(t *testing.T) {
 func TestRunbookStallWithLostSigningLogs(t *testing.T) {
 	c := startCluster(t, devnet.Options{})
 	lost := c.Validators[2:]
-	c.applyToEach(killValidator, lost...)
+	c.applyToEach(killValidator, c.Validators[1], lost[1])
+	c.waitForReport(c.Validators[0], "holds a vote that will be forgotten", func(r *monitor.Report) bool {
+		return r.CommitAgeMs > 1000 && r.FindValidator(lost[0].Name).Prevoted
+	})
+	require.NoError(t, lost[0].Kill())
 	c.applyToEach(wipeValidator, lost...)
-	c.applyToEach(startValidator, lost...)
-	stallHeight := max(c.waitForFinding(c.Validators[0], "stalled").Height, c.waitForFinding(c.Validators[1], "stalled").Height)
+	c.applyToEach(startValidator, c.Validators[1:]...)
+	stallHeight := c.waitForFinding(c.Validators[0], "stalled").Height
 	report := c.waitForReport(lost[0], "caught up", func(r *monitor.Report) bool { return r.Height == stallHeight })
 	require.Contains(t, report.SigningDetail, "signing log is lost")
 

@@ -12,6 +12,7 @@ import (
 	"github.com/wickerline/wickerline/internal/relay"
 	"github.com/wickerline/wickerline/internal/signer"
 	"github.com/wickerline/wickerline/internal/store"
+	"github.com/wickerline/wickerline/internal/waiver"
 )
 
 // Open recovers a validator from its disk. It signs nothing and is not ready until it has rejoined.
@@ -45,6 +46,9 @@ func (r *Replica) openStorage(staggerSeed uint64) (err error) {
 	ledgerOptions.Executor = r.runInBackground
 	if r.signer, err = signer.Open(r.env.Disk, r.config.ChainID, signerOptions); err != nil {
 		return fmt.Errorf("open signing log: %w", err)
+	}
+	if r.waivedHeight, err = waiver.ReadWaivedHeight(r.env.Disk, int(r.depth)); err != nil {
+		return err
 	}
 	if r.ledger, err = ledger.Open(r.env.Disk, r.config.Genesis, r.config.ChainID, ledgerOptions); err != nil {
 		return fmt.Errorf("open ledger: %w", err)

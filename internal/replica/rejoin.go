@@ -32,6 +32,8 @@ type rejoinState struct {
 	rejoinHeight uint64
 	// isDuplicate means that another process signs with this key.
 	isDuplicate bool
+	// waivedHeight is the height through which the operator has accepted forgotten votes.
+	waivedHeight uint64
 }
 
 func (r *Replica) startRejoin() {
@@ -169,7 +171,7 @@ func (r *Replica) checkOwnSignature(state *heightState, group *chain.Certificate
 func (r *Replica) checkOwnVote(vote chain.Vote) {
 	isFenced := r.fence != 0 && !r.hasResumed
 	isExpected := r.signer.IsLost() && (!isFenced || vote.Height <= r.fence)
-	if r.isDuplicate || isExpected || vote.Height <= r.signer.GetFloor() || r.signer.HasSigned(vote.Ballot) ||
+	if r.isDuplicate || isExpected || vote.Height <= max(r.signer.GetFloor(), r.waivedHeight) || r.signer.HasSigned(vote.Ballot) ||
 		!slices.ContainsFunc(r.config.Keys, func(key chain.SigningKey) bool {
 			return chain.VerifyAll(r.env.Verifier, vote.GetSignatureCheck(r.config.ChainID, key.PublicKey()))
 		}) {
