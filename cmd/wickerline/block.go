@@ -34,6 +34,13 @@ func newBlockCommand() *cobra.Command {
 				return fmt.Errorf("height %q must be a positive integer", arguments[0])
 			}
 		}
+		latest, err := session.GetCommit(command.Context(), 0)
+		if err != nil {
+			return err
+		}
+		if height > latest.Header.Height {
+			return fmt.Errorf("block %d does not exist yet; the latest is %d", height, latest.Header.Height)
+		}
 		block, err := session.GetBlock(command.Context(), height)
 		if err != nil {
 			return err

@@ -19,12 +19,11 @@ const (
 	exitPending    = 3
 )
 
+// exitCodeError makes the program exit with code instead of 1.
 type exitCodeError struct {
 	error
 	code int
 }
-
-func (e exitCodeError) GetExitCode() int { return e.code }
 
 func writeJSON(w io.Writer, value any) error {
 	encoder := json.NewEncoder(w)

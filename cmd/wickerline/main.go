@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -33,6 +34,9 @@ func main() {
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "wickerline:", err)
+		if coded, hasCode := errors.AsType[exitCodeError](err); hasCode {
+			os.Exit(coded.code)
+		}
 		os.Exit(1)
 	}
 }

@@ -14,17 +14,17 @@ import (
 // Limits applies to each signer separately. A zero field selects its default.
 type Limits struct {
 	// RequestsPerSecond counts calls and streamed batches. Default 40,000.
-	RequestsPerSecond int
+	RequestsPerSecond uint32
 	// OperationsPerSecond counts submitted operations. Default 200,000.
-	OperationsPerSecond int
+	OperationsPerSecond uint32
 	// Connections: default 256.
-	Connections int
+	Connections uint32
 	// ConcurrentRequests counts calls in progress, including those that wait for a commit. Default 256.
-	ConcurrentRequests int
+	ConcurrentRequests uint32
 	// Subscriptions counts block streams and other calls with large responses. Default 16.
-	Subscriptions int
+	Subscriptions uint32
 	// WaitingBatches counts batches whose result has not been written yet. Default 32,768.
-	WaitingBatches int
+	WaitingBatches uint32
 }
 
 func (l *Limits) applyDefaults() {
@@ -63,8 +63,8 @@ func (s *Server) getQuota(name string) *quota {
 		limits := s.config.Limits
 		q = &quota{
 			name:             name,
-			requests:         rate.NewLimiter(rate.Limit(limits.RequestsPerSecond), limits.RequestsPerSecond),
-			operations:       rate.NewLimiter(rate.Limit(limits.OperationsPerSecond), max(limits.OperationsPerSecond, chain.MaxBatchOperations)),
+			requests:         rate.NewLimiter(rate.Limit(limits.RequestsPerSecond), int(limits.RequestsPerSecond)),
+			operations:       rate.NewLimiter(rate.Limit(limits.OperationsPerSecond), max(int(limits.OperationsPerSecond), chain.MaxBatchOperations)),
 			readMicroseconds: rate.NewLimiter(rate.Limit(readBudgetPerSecond.Microseconds()), int(readBudgetBurst.Microseconds())),
 		}
 		q.connections.limit, q.concurrentRequests.limit = int64(limits.Connections), int64(limits.ConcurrentRequests)

@@ -50,9 +50,9 @@ type Backend struct {
 	Store    *store.Store
 	Ledger   *ledger.Ledger
 	Verifier chain.Verifier
-	// Submit hands a batch with a valid signature to the mempool. It returns nil (also for a duplicate),
-	// mempool.ErrFull, mempool.ErrExpired, mempool.ErrUnknownKey or replica.ErrNotReady.
-	Submit    func(*chain.Batch) error
+	// Submit hands batches with valid signatures to the mempool. For each it returns nil (also for a
+	// duplicate), mempool.ErrFull, mempool.ErrExpired, mempool.ErrUnknownKey or replica.ErrNotReady.
+	Submit    func([]*chain.Batch) []error
 	GetStatus func() replica.Status
 	// GetTransportCounters optionally returns a struct of uint64 totals to add to the node status.
 	GetTransportCounters func() any

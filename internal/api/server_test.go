@@ -208,12 +208,19 @@ func TestOneResponseCarriesOneCommitForAllBatchesOfABlock(t *testing.T) {
 	network := apitest.Start(t, apitest.Options{})
 	stream, err := newService(t, network.Validators[0], "", nil, connect.WithGRPC()).SubmitStream(t.Context())
 	require.NoError(t, err)
-	for range 5 {
-		require.NoError(t, stream.Send(&apiv1.SubmitStreamRequest{Batch: network.SignBatch(0, apitest.NewTransfer(0, 1)).Encoded}))
+	for index := range 6 {
+		encoded := network.SignBatch(0, apitest.NewTransfer(0, 1)).Encoded
+		if index == 3 { // An invalid signature must not affect its group.
+			encoded[len(encoded)-40] ^= 1
+		}
+		require.NoError(t, stream.Send(&apiv1.SubmitStreamRequest{Batch: encoded}))
 	}
+	response, err := stream.Receive()
+	require.NoError(t, err)
+	require.Equal(t, apiv1.RefusalCode_REFUSAL_CODE_BAD_SIGNATURE, response.GetRefusals()[0].GetRefusal().GetCode())
 	apitest.WaitUntil(t, func() bool { return network.GetPendingCount() == 5 })
 	network.CommitBlock()
-	response, err := stream.Receive()
+	response, err = stream.Receive()
 	require.NoError(t, err)
 	require.Len(t, response.GetResults(), 5)
 	require.Len(t, response.GetCommits(), 1)

@@ -49,6 +49,20 @@ type PeerConfig struct {
 // APIConfig configures the client API.
 type APIConfig struct {
 	ListenAddress string `toml:"listen_address" comment:"Plain HTTP on a loopback address; mutual TLS on any other."`
+	// RequireTLS makes local clients authenticate too. It is off so that curl works on a validator's own
+	// machine; turn it on if that machine has untrusted users or a proxy. See journal/api-access.md.
+	RequireTLS bool      `toml:"require_tls,omitempty"`
+	Limits     APILimits `toml:"limits,omitempty"`
+}
+
+// APILimits applies to each firm separately. Zero selects the default; api.Limits documents the fields.
+type APILimits struct {
+	RequestsPerSecond   uint32 `toml:"requests_per_second,omitempty"`
+	OperationsPerSecond uint32 `toml:"operations_per_second,omitempty"`
+	Connections         uint32 `toml:"connections,omitempty"`
+	ConcurrentRequests  uint32 `toml:"concurrent_requests,omitempty"`
+	Subscriptions       uint32 `toml:"subscriptions,omitempty"`
+	WaitingBatches      uint32 `toml:"waiting_batches,omitempty"`
 }
 
 // AdminConfig configures the listener for metrics, health checks and profiles.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -115,8 +116,14 @@ func call[T any](l *loop, fallback T, function func() T) T {
 	}
 }
 
-func (l *loop) submit(batch *chain.Batch) error {
-	return call(l, replica.ErrNotReady, func() error { return l.replica.Submit(batch) })
+func (l *loop) submit(batches []*chain.Batch) []error {
+	return call(l, slices.Repeat([]error{replica.ErrNotReady}, len(batches)), func() []error {
+		errs := make([]error, len(batches))
+		for index, batch := range batches {
+			errs[index] = l.replica.Submit(batch)
+		}
+		return errs
+	})
 }
 
 // waitForStatus returns a current status. It blocks while the loop does, which the liveness check uses.

@@ -122,7 +122,8 @@ func (n *node) serve(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("admin.listen_address: %w", err)
 	}
-	n.api = api.NewServer(api.Config{Keys: n.home.ConsensusKeys, Logger: n.log}, api.Backend{
+	apiConfig := api.Config{Keys: n.home.ConsensusKeys, RequireTLS: config.API.RequireTLS, Limits: api.Limits(config.API.Limits), Logger: n.log}
+	n.api = api.NewServer(apiConfig, api.Backend{
 		ChainID: n.home.ChainID, Genesis: n.home.Genesis, Store: n.loop.replica.GetStore(), Ledger: ledger, Verifier: n.verifier,
 		Submit: n.loop.submit, GetStatus: n.loop.getStatus, GetTransportCounters: func() any { return n.mesh.GetCounters() },
 	})

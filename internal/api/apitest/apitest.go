@@ -194,6 +194,13 @@ func (v *Validator) applyBlock(block *chain.CommittedBlock, input ledger.Input, 
 	v.server.Load().PublishCommit(block)
 }
 
+func (v *Validator) submitBatches(batches []*chain.Batch) (errs []error) {
+	for _, batch := range batches {
+		errs = append(errs, v.submitBatch(batch))
+	}
+	return errs
+}
+
 func (v *Validator) submitBatch(batch *chain.Batch) error {
 	n := v.network
 	n.poolMutex.Lock()
@@ -223,7 +230,7 @@ func (v *Validator) Start() {
 	config := n.options.Config
 	config.Keys = v.keys
 	server := api.NewServer(config, api.Backend{
-		ChainID: n.ChainID, Genesis: n.Genesis, Store: v.Store, Ledger: v.ledger, Verifier: new(chain.Ed25519Verifier), Submit: v.submitBatch,
+		ChainID: n.ChainID, Genesis: n.Genesis, Store: v.Store, Ledger: v.ledger, Verifier: new(chain.Ed25519Verifier), Submit: v.submitBatches,
 		GetStatus: func() replica.Status {
 			height := v.ledger.GetHeight()
 			return replica.Status{Name: v.Name, Ready: !v.IsNotReady.Load(), Height: height, Epoch: v.epoch.Load(), Counters: replica.Counters{HeightsDecided: height}}
