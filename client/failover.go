@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
@@ -60,6 +61,7 @@ type failover struct {
 	outstandingOperations, outstandingBatches int
 	// The smoothed receipt latency and its mean deviation, as in RFC 6298. Zero before the first sample.
 	latency, latencyDeviation time.Duration
+	sampledHeight             uint64
 	lastFailure               error
 }
 
@@ -126,19 +128,30 @@ func (s *submitter) getSilenceTimeout() time.Duration {
 	if s.latency > 0 {
 		timeout = max(s.latency*3/2+2*s.latencyDeviation, minSilenceTimeout)
 	}
+	timeout += time.Duration(s.client.config.Verifier.GetLatestEpoch().Parameters.MinBlockIntervalMs) * time.Millisecond
 	return min(timeout<<min(s.silenceCount, 8), maxSilenceTimeout)
+}
+
+// sampleLatency takes one sample per block, from the first batch that it answers. The later batches of
+// a block waited less, and would pull the estimate below the interval between blocks.
+func (s *submitter) sampleLatency(r *route, sub *submission, now time.Time) {
+	// A resent batch gives no sample (Karn's rule), unless the answer is to its first send: then the
+	// network has become slower, and the estimate must follow.
+	isFirstSend := sub.sendCount == 1 || len(sub.sessions) > 0 && sub.sessions[0].route == r
+	height, sample := s.client.height.Load(), min(now.Sub(sub.sentAt), maxSilenceTimeout)
+	if !isFirstSend || height == s.sampledHeight {
+		return
+	}
+	if s.sampledHeight = height; s.latency == 0 {
+		s.latency, s.latencyDeviation = sample, sample/4
+	}
+	s.latencyDeviation += ((sample - s.latency).Abs() - s.latencyDeviation) / 8
+	s.latency += (sample - s.latency) / 8
 }
 
 // recordProgress notes that r delivered the result of sub.
 func (s *submitter) recordProgress(r *route, sub *submission, now time.Time) {
-	// A resent batch gives no sample (Karn's rule), unless it stayed on one session: then the network
-	// has become slower, and the estimate must follow.
-	if sample := min(now.Sub(sub.sentAt), maxSilenceTimeout); sub.sendCount == 1 && s.latency == 0 {
-		s.latency, s.latencyDeviation = sample, sample/4
-	} else if sub.sendCount == 1 || len(sub.sessions) > 0 && sub.sessions[0].route == r {
-		s.latencyDeviation += ((sample - s.latency).Abs() - s.latencyDeviation) / 8
-		s.latency += (sample - s.latency) / 8
-	}
+	s.sampleLatency(r, sub, now)
 	if !r.isDown {
 		r.isOnTrial, r.failureCount = false, 0
 	}
@@ -212,10 +225,7 @@ func (s *submitter) delaySubmission(sub *submission, cause error) {
 		if r.outstandingBatches == 0 && s.backoffCount >= maxPausesPerRoute {
 			s.failRoute(r, cause, maxSilentProbeBackoff)
 		}
-		index := slices.IndexFunc(s.unsent, func(other *submission) bool { return other.openedAt.After(sub.openedAt) })
-		if index < 0 {
-			index = len(s.unsent)
-		}
+		index := sort.Search(len(s.unsent), func(index int) bool { return s.unsent[index].openedAt.After(sub.openedAt) })
 		s.unsent = slices.Insert(s.unsent, index, sub)
 	}
 	s.pauseSending()
