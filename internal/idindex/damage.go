@@ -26,14 +26,14 @@ func readExactly(file disk.File, path string, buffer []byte, offset int64) error
 	return err
 }
 
-func readFileRange(fs disk.FS, path string, buffer []byte, offset int64) error {
+func openSegment(fs disk.FS, path string) (disk.File, error) {
 	file, err := fs.Open(path)
 	if errors.Is(err, iofs.ErrNotExist) {
-		return &damageError{path, "it is missing"}
+		return nil, &damageError{path, "it is missing"}
 	} else if err != nil {
-		return err
+		return nil, err
 	}
-	return errors.Join(readExactly(file, path, buffer, offset), file.Close())
+	return file, nil
 }
 
 // removeIfDamaged removes the file that err reports as damaged, so that the next start rebuilds it.

@@ -2,7 +2,6 @@ package idindex
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -58,7 +57,11 @@ func (x *Index) readSegment(segment Segment) ([]byte, error) {
 		return nil, nil
 	}
 	path, records := x.config.GetSegmentPath(segment.Digest), make([]byte, segment.Count*RecordBytes)
-	if err := readFileRange(x.config.FS, path, records, 0); err != nil {
+	file, err := openSegment(x.config.FS, path)
+	if err == nil {
+		err = errors.Join(readExactly(file, path, records, 0), file.Close())
+	}
+	if err != nil {
 		return nil, err
 	}
 	if ComputeSegmentDigest(records) != segment.Digest {
@@ -101,7 +104,8 @@ func (x *Index) FindAll(keys []Key, firstLive uint64) (map[int]Record, error) {
 		}
 		x.mutex.RUnlock()
 
-		err := x.searchRuns(log, runs, keys, firstLive, found)
+		search := diskSearch{config: x.config, log: log, firstLive: firstLive}
+		err := search.searchRuns(runs, keys, found)
 		if err == nil {
 			return found, nil
 		}
@@ -112,51 +116,6 @@ func (x *Index) FindAll(keys []Key, firstLive uint64) (map[int]Record, error) {
 			return nil, removeIfDamaged(x.config.FS, err)
 		}
 	}
-}
-
-func (x *Index) searchRuns(log Log, runs []*run, keys []Key, firstLive uint64, found map[int]Record) error {
-	var buffer []byte
-	for _, r := range runs {
-		r.filter.prefetch(keys)
-		for index := range keys {
-			prefix := getPrefix(keys[index][:])
-			if !r.filter.mayContain(prefix) {
-				continue
-			}
-			if buffer == nil {
-				buffer = make([]byte, pageBytes)
-			}
-			ordinals, err := r.listOrdinals(prefix, buffer)
-			if err != nil {
-				return err
-			}
-			for _, ordinal := range ordinals {
-				if ordinal < firstLive {
-					continue
-				}
-				record, err := x.readRecord(log, ordinal, prefix, buffer[:RecordBytes])
-				if err != nil {
-					return err
-				}
-				if record.Key == keys[index] {
-					found[index] = record
-				}
-			}
-		}
-	}
-	return nil
-}
-
-func (x *Index) readRecord(log Log, ordinal, expectedPrefix uint64, buffer []byte) (Record, error) {
-	segment := log.Sealed[log.findSealed(ordinal)]
-	path := x.config.GetSegmentPath(segment.Digest)
-	if err := readFileRange(x.config.FS, path, buffer, int64(ordinal-segment.First)*int64(RecordBytes)); err != nil {
-		return Record{}, err
-	}
-	if !hasValidChecksum(buffer) || getPrefix(buffer) != expectedPrefix {
-		return Record{}, &damageError{path, fmt.Sprintf("record %d fails its checksum", ordinal-segment.First)}
-	}
-	return decodeRecord(buffer), nil
 }
 
 // SegmentData is a segment with its records.

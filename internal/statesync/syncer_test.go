@@ -43,6 +43,7 @@ func TestLargePartsArriveInChunksFromSeveralPeers(t *testing.T) {
 
 func TestManyEpochChangesTakeSeveralOffers(t *testing.T) {
 	c := newTestChain(t, ledgertest.NewGenesis(testFirmCount, 8), 10)
+	c.commitTransfers(1, 5)
 	for index := range 330 {
 		var actions []governance.Action
 		for firm := range testFirmCount {
