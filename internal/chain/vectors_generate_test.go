@@ -60,6 +60,8 @@ func generateDigestVectors() []digestVector {
 		{"epoch_hash", codec.Encode(secondEpoch), codec.Encode(secondEpoch.Hash())},
 		{"vote_message", codec.Encode(block.Certificate.Ballot), block.Certificate.BuildMessage(chainID)},
 		{"merkle_root", leaves.Buffer, codec.Encode(chain.NewMerkleTree(buildLeaves(7)).Root())},
+		{"state_hash", encodeFields(firstBlockTimeMs, signBatch(listOperations()[0])), codec.Encode(computeSpecifiedStateHash(listOperations()[0]))},
+		{"signed_change", encodeFields(deriveKey("FIRM-0").Seed()), encodeSpecifiedChange()},
 	}
 }
 
