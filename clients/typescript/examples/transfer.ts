@@ -1,0 +1,23 @@
+// Settles one transfer and prints its receipt file.
+import { randomUUID } from "node:crypto";
+import { readFileSync } from "node:fs";
+import { Client, parseGenesis, SigningKey, Verifier } from "../src/index.js";
+
+const [genesisFile, keyFile, endpoints, debit, credit, minorUnits, currency] = process.argv.slice(2);
+if (!genesisFile || !keyFile || !endpoints || !debit || !credit || !minorUnits || !currency) {
+  console.error("usage: transfer GENESIS_FILE KEY_FILE HOST:PORT[,HOST:PORT...] DEBIT CREDIT MINOR_UNITS CURRENCY");
+  process.exit(2);
+}
+
+const verifier = new Verifier(parseGenesis(readFileSync(genesisFile, "utf8")));
+const key = SigningKey.parsePem(readFileSync(keyFile, "utf8"));
+const client = new Client({ verifier, signer: debit.split("/")[0]!, key, endpoints: endpoints.split(",") });
+
+// A real caller stores id and createdAtMs before it submits, and repeats them after a crash.
+const identity = { id: randomUUID(), createdAtMs: BigInt(Date.now()) };
+const receipt = await client.submitOperation({ kind: "transfer", ...identity, debit, credit, currency, amount: BigInt(minorUnits) });
+client.closeConnections();
+
+console.error(`block ${receipt.commit.header.height}: ${receipt.result.outcome} ${receipt.result.reason}`);
+process.stdout.write(verifier.exportReceipt(receipt));
+process.exitCode = receipt.result.outcome === "settled" ? 0 : 1;

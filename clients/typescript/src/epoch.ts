@@ -1,0 +1,50 @@
+import { computeHash, encodeInt64, encodeString8, encodeTag, validateName, type Reader } from "./codec.js";
+import { requireFormat } from "./errors.js";
+import { hasSmallOrder } from "./keys.js";
+
+export interface Validator {
+  name: string;
+  site: string;
+  stake: bigint;
+  consensusKey: Buffer;
+  peerAddress: string;
+}
+
+/** The validator set from startHeight on. */
+export interface Epoch {
+  number: bigint;
+  startHeight: bigint;
+  validators: readonly Validator[];
+  hash: Buffer;
+}
+
+const PARAMETERS_BYTES = 24;
+
+export function encodeValidator({ name, site, stake, consensusKey, peerAddress }: Validator): Buffer {
+  return Buffer.concat([encodeString8(name), encodeString8(site), encodeInt64(stake), consensusKey, encodeString8(peerAddress)]);
+}
+
+function readValidator(reader: Reader): Validator {
+  const name = validateName("firm", reader.readString());
+  const site = validateName("site", reader.readString());
+  const validator = { name, site, stake: reader.readUint64(), consensusKey: reader.readFixed(32), peerAddress: reader.readString() };
+  requireFormat(validator.stake > 0n, `firm ${name} has stake 0`);
+  requireFormat(!hasSmallOrder(validator.consensusKey), `consensus key of firm ${name} has small order`);
+  return validator;
+}
+
+export function readEpoch(reader: Reader): Epoch {
+  const start = reader.offset;
+  reader.readVersion("epoch");
+  const number = reader.readUint64();
+  const startHeight = reader.readUint64();
+  reader.readFixed(PARAMETERS_BYTES);
+  const sites = reader.readList(() => reader.readString());
+  const validators = reader.readList(readValidator);
+  const listDistinct = (getValue: (validator: Validator) => string) => [...new Set(validators.map(getValue))];
+  requireFormat(validators.length > 0, `epoch ${number} has no validator`);
+  requireFormat(listDistinct(({ name }) => name).length === validators.length, `epoch ${number} repeats a firm`);
+  requireFormat(listDistinct(({ consensusKey }) => consensusKey.toString("hex")).length === validators.length, `epoch ${number} repeats a consensus key`);
+  requireFormat(JSON.stringify(listDistinct(({ site }) => site).sort()) === JSON.stringify(sites.sort()), `sites of epoch ${number} do not match its validators`);
+  return { number, startHeight, validators, hash: computeHash(encodeTag("epoch"), reader.sliceFrom(start)) };
+}

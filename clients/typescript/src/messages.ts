@@ -1,0 +1,57 @@
+// The JSON form of the responses in proto/wickerline/v1/api.proto.
+import { decode, decodeSequence } from "./codec.js";
+import { readCommit } from "./commit.js";
+import { requireProof } from "./errors.js";
+import { buildRangePaths } from "./merkle.js";
+import type { Operation } from "./operation.js";
+import { computeLeaf, encodeReceipt, readResult } from "./receipt.js";
+
+interface ResultRange {
+  commit_index?: number;
+  first_index?: number;
+  results?: string;
+  first_path?: string;
+  last_path?: string;
+}
+
+export interface SubmitResponse {
+  state?: string;
+  message?: string;
+  commits?: string[];
+  result?: { ranges?: ResultRange[] };
+}
+
+export interface GetOperationStatusResponse {
+  state?: string;
+  message?: string;
+  receipt?: string;
+}
+
+export interface ListEpochChangesResponse {
+  changes?: string[];
+}
+
+export function decodeBase64(text = ""): Buffer {
+  return Buffer.from(text, "base64");
+}
+
+function decodePath(text?: string): Buffer[] {
+  return decodeSequence(decodeBase64(text), (reader) => reader.readHash());
+}
+
+/** Expands the ranges of response into one encoded, unverified receipt for each of operations. */
+export function expandReceipts(response: SubmitResponse, signer: string, operations: readonly Operation[]): Buffer[] {
+  const receipts: Buffer[] = [];
+  for (const { commit_index: commitIndex = 0, first_index: firstIndex = 0, ...range } of response.result?.ranges ?? []) {
+    const commit = decode(decodeBase64(response.commits?.[commitIndex]), readCommit);
+    const entries = decodeSequence(decodeBase64(range.results), readResult).map((result, offset) => {
+      const operation = operations[receipts.length + offset];
+      requireProof(operation, `response has more than ${operations.length} results`);
+      return { signer, operation, result, index: firstIndex + offset, commit };
+    });
+    const paths = buildRangePaths(entries.map(computeLeaf), firstIndex, commit.header.operationCount, decodePath(range.first_path), decodePath(range.last_path));
+    receipts.push(...entries.map((entry, offset) => encodeReceipt({ ...entry, path: paths[offset]! })));
+  }
+  requireProof(receipts.length === operations.length, `response has ${receipts.length} results; expected ${operations.length}`);
+  return receipts;
+}

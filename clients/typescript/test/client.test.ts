@@ -1,0 +1,107 @@
+// The client against mock validators on loopback, which answer from the test vectors.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import http from "node:http";
+import https from "node:https";
+import type { AddressInfo } from "node:net";
+import { json } from "node:stream/consumers";
+import { test, type TestContext } from "node:test";
+import { computeHash, decode } from "../src/codec.js";
+import { buildCredential } from "../src/credential.js";
+import { Client, PendingError, RefusalError, SigningKey, type ClientOptions, type Receipt } from "../src/index.js";
+import { readReceipt } from "../src/receipt.js";
+import { createVerifier, decodeHex, vectors } from "./vectors.js";
+
+type Request = Record<string, string>;
+/** Returns the response body, or undefined to never answer. A body with a code is an error. */
+type Handler = (method: string, request: Request) => object | undefined;
+
+function deriveKey(label: string): SigningKey {
+  return SigningKey.deriveFromSeed(computeHash(Buffer.from(label)));
+}
+
+function findVector(name: string) {
+  const vector = vectors.receipts.find((candidate) => candidate.name === name)!;
+  return { receipt: decode(decodeHex(vector.receipt), readReceipt), encoded: decodeHex(vector.receipt), changes: (vector.epoch_changes ?? []).map(decodeHex) };
+}
+
+function buildSubmitResponse({ commit, index, result, path }: Receipt): object {
+  const range = { first_index: index, results: result.encoded.toString("base64"), first_path: Buffer.concat(path).toString("base64") };
+  return { state: "STATE_COMMITTED", commits: [commit.encoded.toString("base64")], result: { ranges: [range] } };
+}
+
+/** Serves the receipt vector with name, and its epoch changes one per page. */
+function serveVector(name: string): Handler {
+  const { receipt, encoded, changes } = findVector(name);
+  return (method, request) => {
+    if (method === "ListEpochChanges") return { changes: changes.slice(Number(request.after_number)).slice(0, 1).map((change) => change.toString("base64")) };
+    return method === "Submit" ? buildSubmitResponse(receipt) : { state: "STATE_COMMITTED", receipt: encoded.toString("base64") };
+  };
+}
+
+async function startValidator(context: TestContext, handle: Handler, tlsKey?: SigningKey) {
+  const submissions: Request[] = [];
+  const server = tlsKey ? https.createServer({ ...buildCredential("validator", tlsKey), requestCert: true, rejectUnauthorized: false }) : http.createServer();
+  server.on("request", async (request: http.IncomingMessage, response: http.ServerResponse) => {
+    const [method, body] = [request.url!.split("/").at(-1)!, (await json(request)) as Request];
+    if (method === "Submit") submissions.push(body);
+    const answer = handle(method, body);
+    if (answer) response.writeHead("code" in answer ? 400 : 200).end(JSON.stringify(answer));
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  return { submissions, address: `${tlsKey ? "https" : "http"}://127.0.0.1:${(server.address() as AddressInfo).port}` };
+}
+
+function createClient(validators: { address: string }[], options: Partial<ClientOptions> = {}): Client {
+  return new Client({ verifier: createVerifier(), signer: "FIRM-0", key: deriveKey("FIRM-0 payment"), endpoints: validators.map(({ address }) => address), ...options });
+}
+
+const { operation } = findVector("transfer").receipt;
+const refuseRequest: Handler = () => ({ code: "permission_denied", message: "key is unknown" });
+
+test("the same batch moves on past silent, unready, refusing and lying validators", async (context) => {
+  const handlers: Handler[] = [
+    () => undefined, () => ({ code: "unavailable" }), () => ({ state: "STATE_PENDING" }), refuseRequest, () => ({ state: "STATE_COMMITTED" }),
+    serveVector("other outcome"), serveVector("exactly two thirds of stake"), serveVector("cancel"), serveVector("transfer"),
+  ];
+  const validators = await Promise.all(handlers.map((handle) => startValidator(context, handle)));
+  const client = createClient(validators, { attemptTimeoutMs: 2000 });
+  assert.deepEqual(await client.submitOperation(operation), findVector("transfer").receipt);
+  assert.equal(new Set(validators.map(({ submissions }) => submissions[0]!.batch)).size, 1);
+
+  await client.submitOperation(operation);
+  assert.deepEqual(validators.at(-1)!.submissions.map(({ min_height }) => min_height), ["0", "5"]);
+});
+
+test("a refusal is final only if every attempt was refused", async (context) => {
+  const refusing = await startValidator(context, refuseRequest);
+  const pending = await startValidator(context, () => ({ state: "STATE_PENDING" }));
+  await assert.rejects(createClient([refusing, refusing]).submitOperation(operation), RefusalError);
+  await assert.rejects(createClient([pending, refusing], { timeoutMs: 300 }).submitOperation(operation), PendingError);
+});
+
+test("a receipt of a later epoch is verified through the epoch changes", async (context) => {
+  const validator = await startValidator(context, serveVector("epoch 2 above height 2^53"));
+  assert.equal((await createClient([validator]).submitOperation(operation)).commit.header.height, 2n ** 53n + 1n);
+});
+
+test("a look-up accepts only the receipt that consumed the requested ID", async (context) => {
+  const validators = await Promise.all(["cancel", "transfer"].map((name) => startValidator(context, serveVector(name))));
+  assert.deepEqual(await createClient(validators).getReceipt(operation.id), findVector("transfer").receipt);
+  const repeated = await startValidator(context, serveVector("close_account"));
+  await assert.rejects(createClient([repeated], { timeoutMs: 300 }).getReceipt(findVector("close_account").receipt.operation.id), PendingError);
+});
+
+test("over TLS a batch goes only to a server with a consensus key, of a later epoch too", async (context) => {
+  const handle = serveVector("epoch 2 above height 2^53");
+  const stranger = await startValidator(context, (method, request) => (method === "Submit" ? handle(method, request) : {}), deriveKey("stranger"));
+  const admittedLater = await startValidator(context, handle, deriveKey("FIRM-12"));
+  const client = createClient([stranger, admittedLater]);
+  for (const receipt of [await client.submitOperation(operation), await client.submitOperation(operation)]) assert.equal(receipt.result.outcome, "settled");
+  assert.deepEqual([stranger.submissions.length, admittedLater.submissions.length], [0, 2]);
+});
+
+test("plaintext is refused for a host that is not loopback", () => {
+  assert.throws(() => createClient([{ address: "http://validator.invalid:7401" }]), /requires https/);
+});
