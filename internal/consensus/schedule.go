@@ -73,6 +73,10 @@ func (s Schedule) GetProposer(round int32) int {
 	slot := s.height + uint64(round)
 	offset := (slot/siteCount + uint64(round)*lapsPerRound) * goldenRatio
 	fraction, _ := bits.Div64(slot%siteCount, offset, siteCount)
+	if round >= FilteredRoundCount {
+		// Steps by site can resonate with the laps and return to one validator for many rounds.
+		fraction = slot * goldenRatio
+	}
 	point, _ := bits.Mul64(fraction, totalStake)
 	for _, index := range candidates {
 		stake := s.epoch.Validators[index].Stake

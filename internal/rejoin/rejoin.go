@@ -25,6 +25,10 @@ const (
 	// answerTimeout is how long a validator that the chain needs waits for further answers, any of
 	// which may show that its log is outdated.
 	answerTimeout = 1500 * time.Millisecond
+	// fenceTimeout ends the wait for a fence on a moving chain. A faulty validator that votes but does
+	// not answer could otherwise keep this one out for ever. It could as well stall the chain, so
+	// resuming gives it nothing new.
+	fenceTimeout = 10 * time.Second
 )
 
 // Chain is the local view of the chain.
@@ -45,6 +49,7 @@ type Attempt struct {
 	name     string
 	heights  map[string]uint64
 	quorumAt time.Duration
+	hasFence bool
 }
 
 // NewAttempt starts an attempt by the firm with name. nonce must never have been used with its key.
@@ -74,6 +79,7 @@ func (a *Attempt) FindFence(view Chain) (fence uint64, found bool) {
 			break
 		}
 		if epoch := view.GetEpoch(height + 2); epoch != nil && epoch.IsQuorum(a.sumStake(epoch, height, false)) {
+			a.hasFence = true
 			return height + uint64(view.PipelineDepth) + 1, true
 		}
 	}
@@ -91,7 +97,7 @@ func (a *Attempt) CanResume(now time.Duration, view Chain) bool {
 		a.quorumAt = now
 	}
 	hasWaited := stake == epoch.TotalStake() || now >= a.quorumAt+answerTimeout
-	return hasWaited && (view.IsNeeded || now >= view.ProgressAt+stallTimeout)
+	return hasWaited && (view.IsNeeded || now >= view.ProgressAt+stallTimeout || !a.hasFence && now >= a.quorumAt+fenceTimeout)
 }
 
 // sumStake returns the stake of the responders whose height is at most maxHeight.
