@@ -18,9 +18,6 @@ const (
 	promiseMoney      = "money"
 )
 
-// diskAuditRate is the share of commits and votes at which a copy of the disk loses power and is read.
-const diskAuditRate = 0.02
-
 // history is the chain as clients of honest validators have seen it.
 type history struct {
 	blocks []*chain.CommittedBlock
@@ -131,7 +128,7 @@ func (p *process) checkDurability(block *chain.CommittedBlock) {
 	if err := block.GetCommit().Verify(c.chainID, epoch, fakeVerifier{}); err != nil || !isQuorum(epoch, certificate.Signers.Has) {
 		c.reportViolation(promiseDurability, "%s published block %d without precommits from more than two thirds of stake (%v)", p, height, err)
 	}
-	if !c.drawChance(diskAuditRate) {
+	if !c.drawChance(c.config.diskAuditRate) {
 		return
 	}
 	if _, storedHeight := p.openStore(p.buildCrashImage()).GetRange(); storedHeight < height {

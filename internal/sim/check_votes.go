@@ -130,7 +130,7 @@ func (p *process) checkVote(ballot chain.Ballot) {
 	if ballot.Step == chain.StepPrecommit {
 		p.checkPrecommit(votes, ballot)
 	}
-	if c.drawChance(diskAuditRate) {
+	if c.drawChance(c.config.diskAuditRate) {
 		p.checkVoteIsDurable(ballot)
 	}
 }

@@ -41,14 +41,16 @@ type config struct {
 	changes []governance.Action
 	// maxFaultyIsOneThird lets the faulty stake reach exactly one third, where only safety is promised.
 	maxFaultyIsOneThird bool
-	trace               io.Writer
+	// diskAuditRate is the share of commits and votes at which a copy of the disk loses power and is read.
+	diskAuditRate float64
+	trace         io.Writer
 }
 
 // newConfig returns equal validators that are spread over sites 40 ms apart.
 func newConfig(seed uint64, validatorCount, siteCount int) config {
 	c := config{
 		seed: seed, stakes: slices.Repeat([]uint64{1}, validatorCount), pipelineDepth: chain.DefaultPipelineDepth,
-		parameters: chain.GetDefaultParameters(), syncDelay: 2 * time.Millisecond, behaviors: map[int]behavior{},
+		parameters: chain.GetDefaultParameters(), syncDelay: 2 * time.Millisecond, behaviors: map[int]behavior{}, diskAuditRate: 0.02,
 	}
 	for index := range validatorCount {
 		c.sites = append(c.sites, index%siteCount)

@@ -7,7 +7,9 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/wickerline/wickerline/internal/chain"
 	"github.com/wickerline/wickerline/internal/disk"
+	"github.com/wickerline/wickerline/internal/replica"
 	"github.com/wickerline/wickerline/internal/signer"
 )
 
@@ -25,6 +27,8 @@ type machine struct {
 	site     int
 	behavior behavior
 	twin     *machine
+	genesis  *chain.Genesis
+	options  replica.Options
 
 	disk    *disk.Memory
 	backup  *disk.Memory
@@ -46,7 +50,7 @@ type machine struct {
 func (c *cluster) addMachine(firm int) *machine {
 	m := &machine{
 		cluster: c, index: len(c.machines), firm: firm, name: getFirmName(firm), site: c.config.sites[firm],
-		behavior: c.config.behaviors[firm], disk: disk.NewMemory(),
+		behavior: c.config.behaviors[firm], disk: disk.NewMemory(), genesis: c.genesis, options: c.config.options,
 	}
 	c.checkSetup(signer.Create(m.disk))
 	c.machines = append(c.machines, m)

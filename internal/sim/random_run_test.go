@@ -1,0 +1,42 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRandomRunsKeepEveryPromise(t *testing.T) {
+	const groupCount, groupSize = 6, 25
+	for group := range uint64(groupCount) {
+		first := 1 + group*groupSize
+		t.Run(fmt.Sprintf("seeds %d to %d", first, first+groupSize-1), func(t *testing.T) {
+			t.Parallel()
+			for seed := first; seed < first+groupSize; seed++ {
+				require.NoError(t, RunSeed(seed, nil).Violation, "replay it: go run ./cmd/wickerline-sim --seed %d --trace", seed)
+			}
+		})
+	}
+}
+
+// A seed takes another path whenever the code changes, so each of these bugs also has a scenario in
+// regression_test.go. journal/simulator.md describes them.
+func TestSeedsThatOnceFailed(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{3147, 3424, 5662, 6498, 7786, 7962} {
+		require.NoError(t, RunSeed(seed, nil).Violation, "seed %d", seed)
+	}
+}
+
+func TestSeedDeterminesTheRun(t *testing.T) {
+	t.Parallel()
+	digests := map[uint64]bool{}
+	for seed := uint64(1001); seed <= 1020; seed++ {
+		result := RunSeed(seed, nil)
+		require.Equal(t, result, RunSeed(seed, io.Discard), "seed %d", seed)
+		digests[result.Digest] = true
+	}
+	require.Len(t, digests, 20)
+}
