@@ -2,6 +2,7 @@ package devnet
 
 import (
 	"errors"
+	"runtime"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -23,4 +24,26 @@ func waitUntilStopped(processID int) error {
 			return err
 		}
 	}
+}
+
+// runOnCore confines the calling thread, and so any process that it starts, to one of its allowed cores
+// while action runs. slot selects the core, modulo their number.
+func runOnCore(slot int, action func() error) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var allowed, chosen unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		return err
+	}
+	for core, remaining := 0, slot%allowed.Count(); chosen.Count() == 0; core++ {
+		if allowed.IsSet(core) {
+			if remaining--; remaining < 0 {
+				chosen.Set(core)
+			}
+		}
+	}
+	if err := unix.SchedSetaffinity(0, &chosen); err != nil {
+		return err
+	}
+	return errors.Join(action(), unix.SchedSetaffinity(0, &allowed))
 }

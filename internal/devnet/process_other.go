@@ -11,3 +11,5 @@ import (
 func buildProcessAttributes() *syscall.SysProcAttr { return nil }
 
 func waitUntilStopped(int) error { return errors.New("pausing a validator needs Linux") }
+
+func runOnCore(_ int, action func() error) error { return action() }
