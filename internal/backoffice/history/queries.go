@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"go.etcd.io/bbolt"
 
@@ -107,7 +106,7 @@ func (x *Index) BuildStatement(account string, period Period) (*Statement, error
 		key, value := transaction.Bucket(entriesBucket).Cursor().Seek(buildHeightKey(account, s.heights.first))
 		next, err := decodeEntry(account, key, value)
 		if next != nil {
-			s.Currency, s.OpeningBalance = next.Currency, next.Balance-next.Amount
+			s.OpeningBalance = next.Balance - next.Amount
 		}
 		s.ClosingBalance = s.OpeningBalance
 		return cmp.Or(err, readEntries(transaction, account, s.heights, s.addEntry))
@@ -116,10 +115,6 @@ func (x *Index) BuildStatement(account string, period Period) (*Statement, error
 }
 
 func (s *Statement) addEntry(entry *Entry) error {
-	if entry.Currency != s.Currency {
-		return fmt.Errorf("%s was closed in %s and opened again in %s at %s; end the period before that",
-			s.Account, s.Currency, entry.Currency, time.UnixMilli(entry.TimeMs).UTC().Format(time.RFC3339Nano))
-	}
 	if s.ClosingBalance += entry.Amount; s.ClosingBalance != entry.Balance {
 		return fmt.Errorf("the index is damaged: the entries of %s do not add up to its balance at %s", s.Account, entry.Cursor)
 	}

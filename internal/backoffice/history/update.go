@@ -124,7 +124,7 @@ func (x *Index) StartAtLatest(ctx context.Context, source Source) error {
 	return x.update(pending.state, pending.write)
 }
 
-// applyEntry returns account after entry. A closed account keeps its currency, for later statements.
+// applyEntry returns account after entry. An account name keeps its currency for ever, also while it is closed.
 func applyEntry(account client.Account, entry *client.Entry) client.Account {
 	if account.Balance += entry.Amount; entry.Kind == client.KindOpenAccount {
 		account.Currency = strings.Clone(entry.Currency)

@@ -29,7 +29,7 @@ type Result struct {
 	Reason  client.Reason
 	// Position locates the operation that consumed the ID. It is zero unless the outcome is final.
 	Position client.Position
-	// IsRepeat means that the ID already had its outcome, so this submission moved nothing.
+	// IsRepeat means that the ID had its outcome before this import started, so this import moved nothing.
 	IsRepeat bool
 }
 
@@ -57,6 +57,10 @@ func (f *File) Submit(ctx context.Context, payer *client.Client, onResult func(*
 	if f.ProblemCount > 0 {
 		return summary, fmt.Errorf("the file has %d problems, so nothing was submitted", f.ProblemCount)
 	}
+	start, err := payer.GetCommit(ctx, 0)
+	if err != nil {
+		return summary, fmt.Errorf("nothing was submitted: %w", err)
+	}
 	submitCtx, stopSubmitting := context.WithCancelCause(ctx)
 	defer stopSubmitting(nil)
 	window := make(chan *submission, windowSize)
@@ -70,6 +74,7 @@ func (f *File) Submit(ctx context.Context, payer *client.Client, onResult func(*
 	}()
 	for next := range window {
 		result := next.waitForResult(ctx)
+		result.IsRepeat = result.IsFinal() && result.Position.Height <= start.Header.Height
 		if summary.Outcomes[result.Outcome]++; result.IsRepeat && result.Outcome == client.OutcomeSettled.String() {
 			summary.RepeatCount++
 		}
@@ -93,8 +98,7 @@ func submitPayment(ctx context.Context, stopSubmitting func(error), payer *clien
 			s.Outcome = OutcomePending
 			stopSubmitting(err)
 		} else {
-			s.Outcome, s.Reason = receipt.Result.Outcome.String(), receipt.Result.Reason
-			s.Position, s.IsRepeat = receipt.GetPosition(), receipt.Result.IsRepeat()
+			s.Outcome, s.Reason, s.Position = receipt.Result.Outcome.String(), receipt.Result.Reason, receipt.GetPosition()
 		}
 	}
 	err := ctx.Err()

@@ -1,0 +1,70 @@
+package main
+
+import (
+	"bufio"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/internal/devnet/devnettest"
+)
+
+// startProgram runs the program in the background, until the test ends at the latest.
+func startProgram(t testing.TB, arguments ...string) (*exec.Cmd, *bufio.Scanner) {
+	command := exec.CommandContext(t.Context(), devnettest.BuildBinary(t), arguments...)
+	command.Stderr = t.Output()
+	output, err := command.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	t.Cleanup(func() { _ = command.Wait() })
+	return command, bufio.NewScanner(output)
+}
+
+func readUntil(t testing.TB, lines *bufio.Scanner, marker string) (text string) {
+	for !strings.Contains(text, marker) {
+		require.True(t, lines.Scan(), "output ended before %q:\n%s", marker, text)
+		text += lines.Text() + "\n"
+	}
+	return text
+}
+
+func requireCommand(t testing.TB, arguments ...string) string {
+	t.Helper()
+	output, err := devnettest.RunCommand(t, arguments...)
+	require.NoError(t, err)
+	return output
+}
+
+func TestDevnetDemoSettlesATransfer(t *testing.T) {
+	t.Parallel()
+	require.Contains(t, requireCommand(t, "devnet", "--demo", "--first-port", "0"), "outcome   settled")
+}
+
+func TestDevnetStopsOnInterruptAndResumes(t *testing.T) {
+	t.Parallel()
+	directory := filepath.Join(t.TempDir(), "n")
+	profile := filepath.Join(directory, "firm-000", "client.toml")
+	for run, expectedBalance := range []string{"1000012.50", "1000025.00"} {
+		arguments := []string{"devnet", "--directory", directory}
+		if run == 0 {
+			arguments = append(arguments, "--first-port", "0")
+		}
+		command, lines := startProgram(t, arguments...)
+		_, printed, _ := strings.Cut(readUntil(t, lines, "Ctrl-C"), "wickerline transfer ")
+		requireCommand(t, "devnet", "apply", "kill", "firm-002", "--directory", directory)
+		requireOutcome(t, "settled", 0, profile, append([]string{"transfer"}, strings.Fields(printed)[:4]...)...)
+		requireBalance(t, expectedBalance, profile, "firm-003/EUR")
+		_, err := devnettest.RunCommand(t, "devnet", "--directory", directory)
+		require.ErrorContains(t, err, "belongs to a running network")
+
+		require.NoError(t, command.Process.Signal(os.Interrupt))
+		readUntil(t, lines, "Stopping")
+		require.NoError(t, command.Wait())
+	}
+	_, err := devnettest.RunCommand(t, "devnet", "--directory", directory, "--validators", "7")
+	require.ErrorContains(t, err, "resume it without --validators")
+}

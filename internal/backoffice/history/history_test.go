@@ -1,0 +1,200 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/api/apitest"
+	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
+)
+
+const (
+	ownFirm      = "firm-000"
+	mainAccount  = ownFirm + "/account-0"
+	extraAccount = ownFirm + "/account-00" // Its name extends mainAccount's.
+	otherAccount = "firm-001/account-0"
+)
+
+var euro = client.Currency{Code: "EUR", Decimals: 2}
+
+type fixture struct {
+	*apitest.Network
+	t      *testing.T
+	reader *client.Client
+	path   string
+}
+
+func startFixture(t *testing.T) *fixture {
+	network := apitest.Start(t, apitest.Options{})
+	return &fixture{network, t, apitest.NewClient(t, network.GetClientConfig(0)), filepath.Join(t.TempDir(), "index")}
+}
+
+func (f *fixture) openIndex() *Index {
+	index, err := Open(f.t.Context(), f.path, f.ChainID, ownFirm, func() {})
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { require.NoError(f.t, index.Close()) })
+	return index
+}
+
+func (f *fixture) catchUp(index *Index) {
+	require.NoError(f.t, index.CatchUp(f.t.Context(), f.reader, f.Genesis, func(uint64, uint64) {}))
+}
+
+// commit returns the time of a new block with operations of the firm with firmIndex.
+func (f *fixture) commit(firmIndex int, operations ...client.Operation) int64 {
+	return f.CommitBlock(f.SignBatch(firmIndex, operations...)).Header.TimeMs
+}
+
+func newAccountOperation(kind client.Kind, account, currency string) client.Operation {
+	operation := client.NewOperation(kind)
+	if kind == client.KindOpenAccount {
+		operation.Credit, operation.Currency = account, currency
+	} else {
+		operation.Debit = account
+	}
+	return operation
+}
+
+func (f *fixture) describeStatement(index *Index, account string, period Period) string {
+	statement, err := index.BuildStatement(account, period)
+	require.NoError(f.t, err)
+	description := fmt.Sprint(statement.Currency, " ", statement.OpeningBalance)
+	require.NoError(f.t, statement.ReadEntries(func(entry *Entry) error {
+		description += fmt.Sprintf(" %+d", entry.Amount)
+		return nil
+	}))
+	return fmt.Sprint(description, " = ", statement.ClosingBalance)
+}
+
+func TestStatementsAndPositionsOfPeriods(t *testing.T) {
+	f := startFixture(t)
+	payment := client.NewTransfer(mainAccount, otherAccount, 100, "EUR")
+	firstMs := f.commit(0, payment, newAccountOperation(client.KindOpenAccount, extraAccount, "EUR"), client.NewTransfer(mainAccount, extraAccount, 5, "EUR"))
+	index := f.openIndex()
+	f.catchUp(index)
+	require.NoError(t, index.Close())
+	secondMs := f.commit(0, payment, client.NewTransfer(mainAccount, otherAccount, 1<<40, "EUR")) // A repeat and a rejection.
+	thirdMs := f.commit(1, client.NewTransfer(otherAccount, mainAccount, 30, "EUR"), client.NewTransfer(otherAccount, "firm-002/account-0", 7, "EUR"))
+	index = f.openIndex()
+	f.catchUp(index)
+
+	for period, expected := range map[Period]string{
+		{}:                           "EUR 1000000 -100 -5 +30 = 999925",
+		{1, firstMs}:                 "EUR 1000000 = 1000000",
+		{firstMs, thirdMs}:           "EUR 1000000 -100 -5 = 999895",
+		{secondMs, thirdMs}:          "EUR 999895 = 999895",
+		{firstMs + 1, thirdMs + 1}:   "EUR 999895 +30 = 999925",
+		{thirdMs + 1, thirdMs + 1e6}: "EUR 999925 = 999925",
+	} {
+		require.Equal(t, expected, f.describeStatement(index, mainAccount, period), period)
+	}
+	require.Equal(t, "EUR 0 +5 = 5", f.describeStatement(index, extraAccount, Period{}))
+	account, _, err := f.reader.GetAccount(t.Context(), mainAccount)
+	require.NoError(t, err)
+	require.EqualValues(t, 999925, account.Balance)
+
+	for period, expected := range map[Period]string{{}: "-0.70", {FromMs: secondMs}: "0.30"} {
+		positions, err := index.ListPositions(period)
+		require.NoError(t, err)
+		require.Len(t, positions, 1)
+		require.Equal(t, []string{"firm-001", "0.30", expected}, []string{positions[0].Firm, positions[0].Received.FormatSum(euro), positions[0].Net.FormatSum(euro)})
+	}
+	_, err = index.BuildStatement(otherAccount, Period{})
+	require.ErrorContains(t, err, "firm-000 has no account")
+	_, err = index.BuildStatement(mainAccount, Period{FromMs: thirdMs + 2})
+	require.ErrorContains(t, err, "after the last indexed block")
+}
+
+func TestPagesHaveNoGapOrRepeat(t *testing.T) {
+	f := startFixture(t)
+	f.commit(0, newAccountOperation(client.KindOpenAccount, extraAccount, "EUR"))
+	for amount := int64(1); amount < 10; amount += 3 {
+		f.commit(0, client.NewTransfer(mainAccount, extraAccount, amount, "EUR"), client.NewTransfer(mainAccount, extraAccount, amount+1, "EUR"), client.NewTransfer(extraAccount, mainAccount, amount+2, "EUR"))
+	}
+	index := f.openIndex()
+	f.catchUp(index)
+	for account, expected := range map[string][]int64{mainAccount: {9, -8, -7, 6, -5, -4, 3, -2, -1}, extraAccount: {-9, 8, 7, -6, 5, 4, -3, 2, 1, 0}} {
+		var amounts []int64
+		var before *client.Cursor
+		for hasMore := true; hasMore; {
+			var page []*Entry
+			var err error
+			page, hasMore, err = index.ListEntries(account, before, 2)
+			require.NoError(t, err)
+			for _, entry := range page {
+				amounts, before = append(amounts, entry.Amount), &entry.Cursor
+			}
+		}
+		require.Equal(t, expected, amounts)
+	}
+}
+
+func TestClosedAccountKeepsItsStatement(t *testing.T) {
+	f := startFixture(t)
+	f.commit(0, newAccountOperation(client.KindOpenAccount, extraAccount, "EUR"), client.NewTransfer(mainAccount, extraAccount, 5, "EUR"),
+		client.NewTransfer(extraAccount, mainAccount, 5, "EUR"), newAccountOperation(client.KindCloseAccount, extraAccount, ""))
+	index := f.openIndex()
+	f.catchUp(index)
+	require.Equal(t, "EUR 0 +5 -5 = 0", f.describeStatement(index, extraAccount, Period{}))
+}
+
+// movingSource returns one account per page, and commits a block after each page.
+type movingSource struct {
+	*client.Client
+	afterPage func()
+}
+
+func (s movingSource) ListAccounts(ctx context.Context, prefix, after string, _ int) ([]client.Account, uint64, error) {
+	defer s.afterPage()
+	return s.Client.ListAccounts(ctx, prefix, after, 1)
+}
+
+func TestStartAtLatestJoinsPagesFromDifferentHeights(t *testing.T) {
+	f := startFixture(t)
+	openedMs := f.commit(0, newAccountOperation(client.KindOpenAccount, extraAccount, "EUR"))
+	index := f.openIndex()
+	transfer := func() { f.commit(0, client.NewTransfer(mainAccount, extraAccount, 1, "EUR")) }
+	require.NoError(t, index.StartAtLatest(t.Context(), movingSource{f.reader, transfer}))
+	transfer()
+	f.catchUp(index)
+	require.Equal(t, "EUR 3 +1 = 4", f.describeStatement(index, extraAccount, Period{}))
+	require.Equal(t, fmt.Sprintf("EUR %d -1 = %d", ledgertest.OpeningBalance-3, ledgertest.OpeningBalance-4), f.describeStatement(index, mainAccount, Period{}))
+	_, err := index.BuildStatement(mainAccount, Period{FromMs: openedMs})
+	require.ErrorContains(t, err, "and the index only at")
+	require.ErrorContains(t, index.StartAtLatest(t.Context(), f.reader), "needs a new file")
+}
+
+func TestOpenWaitsForTheFileAndChecksItsOwner(t *testing.T) {
+	f := startFixture(t)
+	index := f.openIndex()
+	f.catchUp(index)
+	_, err := Open(t.Context(), f.path, f.ChainID, "firm-001", func() { require.NoError(t, index.Close()) })
+	require.ErrorContains(t, err, "belongs to firm-000")
+	_, err = Open(t.Context(), f.path, chain.Hash{1}, ownFirm, func() {})
+	require.ErrorContains(t, err, "on chain "+f.ChainID.String())
+}
+
+func TestParsePeriodIncludesTheLastDate(t *testing.T) {
+	period, err := ParsePeriod("2027-01-06T12:00:00+01:00", "2027-01-06", "UTC")
+	require.NoError(t, err)
+	require.Equal(t, Period{time.Date(2027, 1, 6, 11, 0, 0, 0, time.UTC).UnixMilli(), time.Date(2027, 1, 7, 0, 0, 0, 0, time.UTC).UnixMilli()}, period)
+	_, err = ParsePeriod("01/02/2027", "", "UTC")
+	require.ErrorContains(t, err, `--from "01/02/2027" must be a date`)
+}
+
+func FuzzDecodeEntry(f *testing.F) {
+	key := buildEntryKey(mainAccount, client.Cursor{Height: 1, Side: client.SideDebit})
+	f.Add(key, encodeEntry(&Entry{Entry: client.Entry{ID: "a", Memo: "b"}}))
+	f.Fuzz(func(t *testing.T, key, value []byte) {
+		if entry, _ := decodeEntry(mainAccount, key, value); entry != nil {
+			require.Equal(t, value, encodeEntry(entry))
+		}
+	})
+}

@@ -1,0 +1,154 @@
+package report
+
+import (
+	"bytes"
+	"encoding/csv"
+	"encoding/xml"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/api/apitest"
+	"github.com/wickerline/wickerline/internal/backoffice/history"
+	"github.com/wickerline/wickerline/internal/backoffice/importer"
+	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
+	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/money"
+)
+
+var (
+	euro     = client.Currency{Code: "EUR", Decimals: 2}
+	longID   = strings.Repeat("<", chain.MaxIDLength)
+	longMemo = strings.Repeat("é&", 160)
+)
+
+// checkSchema runs as a subtest, so that a missing tool skips only this check.
+func checkSchema(t *testing.T, messageName string, document []byte) {
+	t.Run("schema", func(t *testing.T) {
+		directory := os.Getenv("WICKERLINE_ISO20022_DIRECTORY")
+		if _, err := exec.LookPath("xmllint"); err != nil || directory == "" {
+			t.Skip("needs xmllint, and WICKERLINE_ISO20022_DIRECTORY with the ISO 20022 schemas in its subdirectory xsd")
+		}
+		command := exec.Command("xmllint", "--noout", "--nonet", "--schema", filepath.Join(directory, "xsd", messageName+".xsd"), "-")
+		command.Stdin = bytes.NewReader(document)
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, string(output))
+	})
+}
+
+func TestMemosStayTextInASpreadsheet(t *testing.T) {
+	for memo, expected := range map[string]string{
+		"": "", "Müller, rent": "Müller, rent", "a=b; c-d": "a=b; c-d",
+		"=1+1": "'=1+1", "+49 30": "'+49 30", "-5": "'-5", "@SUM(A1)": "'@SUM(A1)", " =1": "' =1", "\t=1": "'\t'=1", "'a": "''a",
+		"00123": "'00123", "1/2": "'1/2", "rent;=1+1": "rent;'=1+1", "rent\n\"@a": "rent\n\"'@a",
+	} {
+		require.Equal(t, expected, escapeMemo(memo))
+	}
+}
+
+func writeResults(t *testing.T, writer ResultWriter) {
+	position := client.Position{Height: 7, Index: 3}
+	references := paymentfile.References{MessageID: "m&1", MessageName: "pacs.008.001.08", InstructionID: "i", EndToEndID: "e", TransactionID: "t"}
+	for index, result := range []importer.Result{
+		{Outcome: "settled", Position: position, IsRepeat: true},
+		{Outcome: "rejected", Reason: chain.ReasonInsufficientFunds, Position: position},
+		{Outcome: "conflict", Position: position},
+		{Outcome: "cancelled", Position: position},
+		{Outcome: importer.OutcomeRefused, Reason: chain.ReasonCreatedTooLongAgo},
+		{Outcome: importer.OutcomeNotSubmitted},
+	} {
+		result.Payment = &paymentfile.Payment{Line: index + 2, Operation: client.NewTransfer("acme/a", "beta/a", 1250, "EUR")}
+		if index < 3 {
+			result.Operation.ID = []string{"=1", "t", longID}[index]
+		}
+		if index == 1 {
+			result.References = references
+		}
+		require.NoError(t, writer.WriteResult(&result))
+	}
+	require.NoError(t, writer.Finish())
+}
+
+func TestCSVResults(t *testing.T) {
+	var output strings.Builder
+	writeResults(t, NewCSVResults(&output, money.Currencies{"EUR": euro}))
+	lines := strings.Split(output.String(), "\n")
+	require.Equal(t, "2,'=1,settled,,7,3,true,acme/a,beta/a,12.50,EUR", lines[1])
+	require.Equal(t, "3,t,rejected,insufficient_funds,7,3,false,acme/a,beta/a,12.50,EUR", lines[2])
+	require.Contains(t, lines[6], ",not_submitted,,,,,acme/a")
+}
+
+func TestPacs002RejectsOnlyFinalOutcomes(t *testing.T) {
+	var output bytes.Buffer
+	writeResults(t, NewPacs002Results(&output))
+	var document struct {
+		Statuses   []string `xml:"FIToFIPmtStsRpt>TxInfAndSts>TxSts"`
+		Reasons    []string `xml:"FIToFIPmtStsRpt>TxInfAndSts>StsRsnInf>Rsn>Cd"`
+		Details    []string `xml:"FIToFIPmtStsRpt>TxInfAndSts>StsRsnInf>AddtlInf"`
+		MessageIDs []string `xml:"FIToFIPmtStsRpt>TxInfAndSts>OrgnlGrpInf>OrgnlMsgId"`
+	}
+	require.NoError(t, xml.Unmarshal(output.Bytes(), &document))
+	require.Equal(t, []string{"ACSC", "RJCT", "RJCT", "RJCT", "PDNG", "PDNG"}, document.Statuses)
+	require.Equal(t, []string{"AM04", "AM05", "DS02", "NARR", "NARR"}, document.Reasons)
+	require.Contains(t, document.Details, "id "+longID)
+	require.Equal(t, []string{"m&1"}, document.MessageIDs)
+	checkSchema(t, "pacs.002.001.10", output.Bytes())
+}
+
+func buildStatement(t *testing.T) *history.Statement {
+	const account, counterparty = "firm-000/account-0", "firm-001/account-0"
+	network := apitest.Start(t, apitest.Options{})
+	debit, credit, plain := client.NewTransfer(account, counterparty, 1250, "EUR"), client.NewTransfer(counterparty, account, 29, "EUR"), client.NewTransfer(counterparty, account, 1, "EUR")
+	debit.ID, debit.Memo, credit.Memo, plain.ID = longID, longMemo, "=1+1\x00", "plain"
+	network.CommitBlock(network.SignBatch(0, debit), network.SignBatch(1, credit, plain))
+	index, err := history.Open(t.Context(), filepath.Join(t.TempDir(), "index"), network.ChainID, "firm-000", func() {})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, index.Close()) })
+	require.NoError(t, index.CatchUp(t.Context(), apitest.NewClient(t, network.GetClientConfig(0)), network.Genesis, func(uint64, uint64) {}))
+	statement, err := index.BuildStatement(account, history.Period{})
+	require.NoError(t, err)
+	return statement
+}
+
+func TestCSVStatementAddsUp(t *testing.T) {
+	var output bytes.Buffer
+	require.NoError(t, WriteCSVStatement(&output, buildStatement(t), euro))
+	rows, err := csv.NewReader(&output).ReadAll()
+	require.NoError(t, err)
+	var summaries [][4]string
+	for _, row := range rows[1:] {
+		summaries = append(summaries, [4]string{row[0], row[4], row[5], row[11]})
+	}
+	require.Equal(t, [][4]string{
+		{"opening", "", "10000.00", ""}, {"debit", "-12.50", "9987.50", longMemo}, {"credit", "0.29", "9987.79", "'=1+1\x00"},
+		{"credit", "0.01", "9987.80", ""}, {"closing", "", "9987.80", ""},
+	}, summaries)
+}
+
+func TestCamt053AddsUp(t *testing.T) {
+	var output bytes.Buffer
+	statement := buildStatement(t)
+	require.NoError(t, WriteCamt053(&output, statement, euro))
+	var document struct {
+		Balances   []string `xml:"BkToCstmrStmt>Stmt>Bal>Amt"`
+		Amounts    []string `xml:"BkToCstmrStmt>Stmt>Ntry>Amt"`
+		Indicators []string `xml:"BkToCstmrStmt>Stmt>Ntry>CdtDbtInd"`
+		Credits    string   `xml:"BkToCstmrStmt>Stmt>TxsSummry>TtlCdtNtries>Sum"`
+		Memos      []string `xml:"BkToCstmrStmt>Stmt>Ntry>NtryDtls>TxDtls>RmtInf>Ustrd"`
+	}
+	require.NoError(t, xml.Unmarshal(output.Bytes(), &document))
+	require.Equal(t, []string{"10000.00", "9987.80"}, document.Balances)
+	require.Equal(t, []string{"12.50", "0.29", "0.01"}, document.Amounts)
+	require.Equal(t, []string{"DBIT", "CRDT", "CRDT"}, document.Indicators)
+	require.Equal(t, "0.30", document.Credits)
+	require.Equal(t, longMemo+"=1+1\ufffd", strings.Join(document.Memos, ""))
+	checkSchema(t, "camt.053.001.08", output.Bytes())
+
+	statement.OpeningBalance = 1<<63 - 1
+	require.ErrorContains(t, WriteCamt053(&output, statement, euro), "cannot hold the amount 92233720368547758.07 EUR")
+}

@@ -1,0 +1,126 @@
+package watch
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/api/apitest"
+)
+
+const mainAccount, extraAccount, otherAccount = "firm-000/account-0", "firm-000/extra", "firm-001/account-0"
+
+func newWatcher(t *testing.T, network *apitest.Network) *Watcher {
+	config := network.GetClientConfig(0)
+	findCurrency := func(_ context.Context, code string) (client.Currency, error) {
+		return client.Currency{Code: code, Decimals: 2}, nil
+	}
+	return &Watcher{Client: apitest.NewClient(t, config), Verifier: config.Verifier, Firm: config.Signer, FindCurrency: findCurrency}
+}
+
+func readEntryLines(t *testing.T, path string) (lines []Line) {
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for text := range bytes.Lines(data[:bytes.LastIndexByte(data, '\n')+1]) {
+		var line Line
+		if require.NoError(t, json.Unmarshal(text, &line)); line.Type != TypeCheckpoint {
+			lines = append(lines, line)
+		}
+	}
+	return lines
+}
+
+// startWatching resumes path, or starts it at genesis, until the returned function is called.
+func startWatching(t *testing.T, watcher *Watcher, path string) (stop func()) {
+	file, last, err := watcher.OpenFile(path)
+	require.NoError(t, err)
+	if last == nil {
+		last = new(client.Cursor)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	result := make(chan error)
+	go func() { result <- watcher.Run(ctx, *last, file) }()
+	return func() {
+		cancel()
+		require.ErrorIs(t, <-result, context.Canceled)
+		require.NoError(t, file.Close())
+	}
+}
+
+func waitForEntries(t *testing.T, path string, count int) {
+	apitest.WaitUntil(t, func() bool { return len(readEntryLines(t, path)) >= count })
+}
+
+func TestFileResumesWithoutGapOrRepeatFromAnyCrashPoint(t *testing.T) {
+	network, path := apitest.Start(t, apitest.Options{}), filepath.Join(t.TempDir(), "entries.jsonl")
+	watcher := newWatcher(t, network)
+	opening, payment := client.NewOperation(client.KindOpenAccount), client.NewTransfer(otherAccount, mainAccount, 3, "EUR")
+	opening.Credit, opening.Currency = extraAccount, "EUR"
+	network.CommitBlock(network.SignBatch(0, opening, client.NewTransfer(mainAccount, extraAccount, 1, "EUR"), client.NewTransfer(mainAccount, otherAccount, 2, "EUR")))
+	network.CommitBlock(network.SignBatch(1, client.NewTransfer(otherAccount, mainAccount, 1<<40, "EUR"), payment, payment, client.NewTransfer(otherAccount, mainAccount, 4, "EUR")))
+
+	stop := startWatching(t, watcher, path)
+	waitForEntries(t, path, 5)
+	_, _, err := watcher.OpenFile(path)
+	require.ErrorContains(t, err, "another process writes")
+	stop()
+	expected := readEntryLines(t, path)
+	var summaries []string
+	for _, line := range expected {
+		summaries = append(summaries, line.Cursor+" "+line.Amount)
+	}
+	require.Equal(t, []string{"2-1-debit -0.01", "2-1-credit 0.01", "2-2-debit -0.02", "3-1-credit 0.03", "3-3-credit 0.04"}, summaries)
+
+	complete, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for length := range complete {
+		if length < 3 || length%97 == 0 || complete[length] == '\n' || complete[length-1] == '\n' {
+			require.NoError(t, os.WriteFile(path, complete[:length], 0o600))
+			stop := startWatching(t, watcher, path)
+			waitForEntries(t, path, len(expected))
+			stop()
+			require.Equal(t, expected, readEntryLines(t, path), length)
+		}
+	}
+}
+
+func TestEntriesSurviveFailoverAndCarryVerifiableReceipts(t *testing.T) {
+	network, path := apitest.Start(t, apitest.Options{}), filepath.Join(t.TempDir(), "entries.jsonl")
+	watcher := newWatcher(t, network)
+	watcher.HasReceipts = true
+	defer startWatching(t, watcher, path)()
+	for index, validator := range network.Validators {
+		network.CommitBlock(network.SignBatch(1, client.NewTransfer(otherAccount, mainAccount, int64(index+1), "EUR")))
+		if waitForEntries(t, path, index+1); index+1 < len(network.Validators) {
+			validator.Stop()
+		}
+	}
+	verifier, err := client.NewVerifier(network.Genesis)
+	require.NoError(t, err)
+	lines := readEntryLines(t, path)
+	require.Len(t, lines, len(network.Validators))
+	for index, line := range lines {
+		receipt, err := verifier.ImportReceipt(line.Receipt)
+		require.NoError(t, err)
+		require.Equal(t, line.ID, receipt.Operation.ID)
+		require.EqualValues(t, index+1, receipt.Operation.Amount)
+	}
+}
+
+func TestOpenFileLeavesAForeignFileAlone(t *testing.T) {
+	watcher, path := newWatcher(t, apitest.Start(t, apitest.Options{})), filepath.Join(t.TempDir(), "notes.txt")
+	for _, text := range []string{"notes", "notes\nmore", `{"type":"checkpoint","cursor":"5","firm":"firm-001"}` + "\n{"} {
+		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+		_, _, err := watcher.OpenFile(path)
+		require.ErrorContains(t, err, "is not a checkpoint of firm-000")
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, text, string(data))
+	}
+}
