@@ -125,13 +125,8 @@ func (c *cluster) signByAll(path string, extraKeyPaths ...string) string {
 	return path
 }
 
-// submitChange submits as the first firm, from its site.
 func (c *cluster) submitChange(paths ...string) (output string, err error) {
-	err = c.RunInSite(c.Members[0].Site, func() (err error) {
-		output, err = devnettest.RunCommand(c.t, append([]string{"governance", "submit", "--profile", c.Members[0].GetProfilePath()}, paths...)...)
-		return err
-	})
-	return output, err
+	return devnettest.RunCommand(c.t, append([]string{"governance", "submit", "--profile", c.Members[0].GetProfilePath()}, paths...)...)
 }
 
 // applyChange checks and submits the change, and waits until the first validator has committed it.
