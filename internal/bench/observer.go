@@ -43,6 +43,7 @@ type watchedValidator struct {
 	// status is the last answer, and isReachable says whether the last request had one.
 	status      *client.NodeStatus
 	isReachable bool
+	isLevel     bool
 	usage       usageMeter
 }
 
@@ -125,11 +126,12 @@ func (o *observer) pollStatus(ctx context.Context, connection *client.Client, va
 	}
 }
 
-// recordStatus reports whether the validator is level on a chain that commits.
+// recordStatus reports whether the validator is level.
 func (o *observer) recordStatus(validator *watchedValidator, status *client.NodeStatus, isReachable bool) bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if validator.isReachable = isReachable; !isReachable {
+	validator.isReachable, validator.isLevel = isReachable, status.GetReady() && status.GetHeight()+maxLevelLag >= o.latestCommit.Height
+	if !isReachable {
 		return false
 	}
 	sample := statusSample{o.getOffsetMs(), status.GetHeight(), status.GetReady()}
@@ -143,7 +145,19 @@ func (o *observer) recordStatus(validator *watchedValidator, status *client.Node
 	}
 	validator.status, validator.Samples = status, append(validator.Samples, sample)
 	validator.PeakMempoolBytes = max(validator.PeakMempoolBytes, status.GetMempoolBytes())
-	return sample.IsReady && sample.Height+maxLevelLag >= o.latestCommit.Height
+	return validator.isLevel
+}
+
+// countBehind returns the number of validators that were unreachable or not level at their last poll.
+func (o *observer) countBehind() (count int) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for _, validator := range o.watched {
+		if !validator.isReachable || !validator.isLevel {
+			count++
+		}
+	}
+	return count
 }
 
 func (m *validatorMeasurement) addCounters(previous, current map[string]uint64) {

@@ -159,10 +159,9 @@ func (s *session) reportProgress(ctx context.Context, l *load, o *observer) {
 	for second := int64(0); s.sleepUntil(ctx, 1000*second); second++ {
 		s.usage.addSample(os.Getpid(), s.getOffsetMs(), s.isDuringLoad(1000*second))
 		if count := l.receiptCount.Load(); second > 0 && second%progressSeconds == 0 {
-			height := o.getLatestCommit().Height
 			fmt.Fprintf(s.progress, "%4d s  height %-6d %7d receipts/s %8d outstanding  %d faults applied, %d validators behind, %d violations\n",
-				second, height, (count-previousCount)/progressSeconds, l.countOutstanding(), s.appliedFaultCount.Load(),
-				len(o.listLaggards(height-min(height, 2*maxLevelLag))), len(s.findings.List())+len(s.network.ListCrashes()))
+				second, o.getLatestCommit().Height, (count-previousCount)/progressSeconds, l.countOutstanding(), s.appliedFaultCount.Load(),
+				o.countBehind(), len(s.findings.List())+len(s.network.ListCrashes()))
 			previousCount = count
 		}
 	}

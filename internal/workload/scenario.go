@@ -222,7 +222,7 @@ func (b *faultBuilder) addPartition() {
 // addLateProposals delays the links of the farthest site throughout, and those of the second
 // farthest periodically. Two of six equal sites that prevote nil leave no quorum for the block.
 func (b *faultBuilder) addLateProposals() {
-	const extraDelayMs, periodMs, secondSiteMs = 600, 12_000, 4_000
+	const extraDelayMs, periodMs, secondSiteMs = 600, 20_000, 4_000
 	topology, totalRoundTrips := b.network.Topology, make(map[string]time.Duration)
 	for index, site := range topology.Sites {
 		for _, roundTrip := range topology.RoundTrips[index] {

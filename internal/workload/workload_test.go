@@ -79,7 +79,7 @@ func TestEveryScenarioIsSeededAndSurvivesWriteAndRead(t *testing.T) {
 	expected := map[string]struct{ durationMs, faultCount int }{
 		"steady": {60_000, 0}, "burst": {50_000, 0}, "restarts": {110_000, 90}, "restarts-together": {70_000, 90},
 		"crawl-site": {160_000, 3}, "crawl-link": {160_000, 3}, "lossy": {100_000, 45}, "partition": {160_000, 18},
-		"late-proposal": {100_000, 42},
+		"late-proposal": {100_000, 26},
 	}
 	for _, name := range ListScenarios() {
 		t.Run(name, func(t *testing.T) {
@@ -169,4 +169,13 @@ func FuzzRead(f *testing.F) {
 			require.Len(t, listTransfers(t, w), w.RowCount)
 		}
 	})
+}
+
+func BenchmarkGenerateTransfer(b *testing.B) {
+	network := Network{}
+	for index := range 120 {
+		network.Firms = append(network.Firms, devnet.GetFirmName(index))
+	}
+	_, err := Generate(Scenario{Name: ScenarioSteady, Rate: float64(b.N) / 100, Duration: 100 * time.Second, AccountCount: 100_000}, network)
+	require.NoError(b, err)
 }
