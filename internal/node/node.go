@@ -11,7 +11,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"os"
 	"runtime"
 	"time"
 
@@ -44,9 +43,6 @@ type node struct {
 func Run(ctx context.Context, validatorHome *home.Home, log *slog.Logger) (err error) {
 	n := &node{home: validatorHome, log: log, verifier: new(chain.Ed25519Verifier), loop: newLoop()}
 	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
-	if err := os.MkdirAll(validatorHome.DataDirectory, 0o700); err != nil {
-		return err
-	}
 	directory, err := disk.OpenDirectory(validatorHome.DataDirectory)
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wickerline/wickerline/internal/chain"
 	"github.com/wickerline/wickerline/internal/consensus"
+	"github.com/wickerline/wickerline/internal/relay"
 )
 
 const (
@@ -33,6 +34,8 @@ const (
 type timing struct {
 	// pace is the least interval between consecutive proposals.
 	pace time.Duration
+	// networkRoundTrip is the longest round trip between any two sites that are not slow.
+	networkRoundTrip time.Duration
 	// proposeSlack grows while proposals arrive after their timeout, and decays otherwise.
 	proposeSlack time.Duration
 }
@@ -84,16 +87,21 @@ func (r *Replica) isProposerDown(state *heightState) bool {
 		return false
 	}
 	p := r.peers[state.epoch.Validators[proposer].Name]
-	return p == nil || state == r.getActive() && state.dueAt != 0 && r.isAbsent(proposer)
+	if p == nil {
+		return true
+	}
+	// A validator that has just passed its fence has had no height at which to be seen voting.
+	hasJustRejoined := p.fenceHeight < state.height && state.height-p.fenceHeight <= absentAfterHeights
+	return state == r.getActive() && state.dueAt != 0 && r.isAbsent(proposer) && !hasJustRejoined
 }
 
 func (r *Replica) getTimeout(state *heightState, step chain.Step) time.Duration {
 	base, limit := processingAllowance/2+r.getLongestRoundTrip()/2, maxVoteTimeout
 	if step == chain.StepPropose {
 		// The proposer may start its round one way later, and its proposal takes one way to arrive.
-		roundTrip := min(r.getSiteRoundTrip(state.epoch.GetSiteIndex(state.getProposer())), r.getLongestRoundTrip())
+		// All sites use the same round trip, so that they time out together and the round does not split.
 		interval := time.Duration(state.epoch.Parameters.MinBlockIntervalMs) * time.Millisecond
-		base, limit = cmp.Or(r.options.ProposeTimeout, processingAllowance+roundTrip+interval/2+r.proposeSlack), max(maxProposeTimeout, r.options.ProposeTimeout)
+		base, limit = cmp.Or(r.options.ProposeTimeout, processingAllowance+r.networkRoundTrip+interval/2+r.proposeSlack), max(maxProposeTimeout, r.options.ProposeTimeout)
 	}
 	for round := int32(0); round < state.machine.GetRound() && base < limit; round++ {
 		base += base / 2
@@ -135,7 +143,14 @@ func (r *Replica) updatePace() {
 			siteStakes[epoch.GetSiteIndex(index)] += validator.Stake
 		}
 	}
-	cycle := computePrecommitCycle(epoch, siteStakes, r.router.Links.ComputeShortestRoundTrips())
+	roundTrips := r.router.Links.ComputeShortestRoundTrips()
+	r.networkRoundTrip = 0
+	for _, roundTrip := range slices.Concat(roundTrips...) {
+		if roundTrip < relay.SlowRoundTrip {
+			r.networkRoundTrip = max(r.networkRoundTrip, min(roundTrip, maxRoundTrip))
+		}
+	}
+	cycle := computePrecommitCycle(epoch, siteStakes, roundTrips)
 	r.pace = cmp.Or(r.options.BlockPace, max(min(cycle, maxRoundTrip/2)+paceMargin, time.Duration(len(epoch.Validators))*pacePerValidator))
 }
 
