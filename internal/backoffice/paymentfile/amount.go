@@ -47,7 +47,9 @@ func parseSpreadsheetAmount(text, decimalSeparator string, currency client.Curre
 		}
 		normalized, isValid = cmp.Or(normalized, withComma), isValid || isValidWithComma
 	}
-	if !isValid {
+	if !isValid && scientificNotation.MatchString(text) {
+		return 0, fmt.Errorf("amount %.40q is in scientific notation, which a spreadsheet may have rounded; give the column a fixed number format", text)
+	} else if !isValid {
 		return 0, fmt.Errorf("amount %.40q must be a positive decimal number, such as 1234%s56", text, cmp.Or(decimalSeparator, "."))
 	}
 	return money.ParseAmount(normalized, currency)

@@ -119,7 +119,7 @@ func TestParseSpreadsheetAmount(t *testing.T) {
 		{text: "12,50", separator: ".", currency: "EUR", message: "positive decimal number"},
 		{text: "12,34,567.00", currency: "EUR", message: "positive decimal number"},
 		{text: "1,234,567,89", currency: "EUR", message: "positive decimal number"},
-		{text: "1.2E+11", currency: "EUR", message: "positive decimal number"},
+		{text: "1.2E+11", currency: "EUR", message: "scientific notation"},
 		{text: "-5", currency: "EUR", message: "positive decimal number"},
 		{text: "", currency: "EUR", message: "positive decimal number"},
 	} {
@@ -182,7 +182,8 @@ func TestBrokenCSVStructure(t *testing.T) {
 		"":                                     "line 1: found no header row",
 		row + csvHeader:                        "line 1: a data row comes before",
 		"\nid,debit_account,amount,currency\n": "line 2: the header row lacks the required columns: created_at, credit_account",
-		"Amount," + csvHeader:                  "the column amount twice",
+		strings.ReplaceAll(csvHeader+row, "\n", "\r"):            "carriage return alone",
+		"Amount," + csvHeader:                                    "the column amount twice",
 		csvHeader + `"` + strings.Repeat(row, maxRecordBytes/10): "line 2: ",
 	} {
 		actual := readText(t, text, Options{})
@@ -191,6 +192,7 @@ func TestBrokenCSVStructure(t *testing.T) {
 		require.Empty(t, actual.payments)
 	}
 	require.Equal(t, []string{`ignored the columns ["meno"]`}, readText(t, strings.Replace(csvHeader, "memo", "meno", 1)+row, Options{}).notices)
+	require.Contains(t, readText(t, csvHeader+"007"+row[1:], Options{}).notices[0], `could change the id "007"`)
 }
 
 func FuzzRead(f *testing.F) {

@@ -61,6 +61,9 @@ func openTable(source textSource, columns []string, requiredCount int) (*table, 
 		if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, errRecordTooLong) {
 			return nil, err
 		}
+		if strings.Contains(strings.TrimRight(line, "\r\n"), "\r") {
+			return nil, &Problem{lineNumber, `lines end with a carriage return alone; save the file as "CSV UTF-8"`}
+		}
 		if cells, delimiter, matchCount := splitHeader(line, columns); 2*matchCount >= requiredCount {
 			t := &table{source: source, reader: csv.NewReader(source.Reader), headerLine: lineNumber, cellCount: len(cells)}
 			t.reader.Comma, t.reader.TrimLeadingSpace, t.reader.FieldsPerRecord, t.reader.ReuseRecord = delimiter, delimiter != '\t', -1, true
