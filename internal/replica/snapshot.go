@@ -113,7 +113,8 @@ func (r *Replica) findSnapshotHeight() uint64 {
 	baseHeight, storedHeight := r.store.GetRange()
 	blockCount := storedHeight + 1 - baseHeight
 	if r.isLedgerMissing && (!r.options.Archive || blockCount == 0) {
-		return storedHeight
+		// In a stall this validator may be one block ahead of every peer; it then replays that block.
+		return max(baseHeight, storedHeight) - 1
 	}
 	prunedStake := r.sumPeerStake(func(p *peer) bool { return p.baseHeight > r.tip.height+1 })
 	if isPruned := r.getActive().epoch.ExceedsOneThird(prunedStake) || prunedStake > 0 && blockCount == 0; !isPruned {
@@ -195,7 +196,10 @@ func (r *Replica) finishInstallation(err error) {
 	r.snapshotSyncer.Stop()
 	r.isInstalling, r.isLedgerMissing, r.snapshotHeight, r.prunedSince = false, false, 0, 0
 	r.syncer = blocksync.New(int(r.config.BootNonce >> 48))
-	if err := r.resumeFromLedger(); err != nil {
+	if err = r.replayBlocks(); err == nil {
+		err = r.resumeFromLedger()
+	}
+	if err != nil {
 		r.fail(err)
 		return
 	}

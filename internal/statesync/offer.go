@@ -28,17 +28,17 @@ type Offer struct {
 // GetHeight returns the height of the snapshot.
 func (o *Offer) GetHeight() uint64 { return o.Manifest.GetHeader().Height }
 
-// checkIsNewer refuses a snapshot that would undo a commit, or that the validator does not need.
+// checkIsNewer refuses a snapshot that is not ahead of target, or from which blockLog cannot be replayed.
 func (o *Offer) checkIsNewer(target *ledger.Ledger, blockLog *store.Store) error {
-	_, storedHeight := blockLog.GetRange()
-	if height := o.GetHeight(); height < storedHeight || height <= target.GetHeight() {
+	baseHeight, storedHeight := blockLog.GetRange()
+	if height := o.GetHeight(); height <= target.GetHeight() || height+1 < baseHeight {
 		return fmt.Errorf("snapshot of height %d is not newer than the validator's height %d", height, max(storedHeight, target.GetHeight()))
 	}
 	return nil
 }
 
 // Install makes the snapshot, whose parts are stored, the state of target, and continues blockLog
-// after it. blockLog loses its blocks unless it already ends at that height. A crash in between leaves
+// after it. blockLog loses its blocks unless it already reaches that height. A crash in between leaves
 // the ledger below the log's base; the validator then obtains a snapshot again, and reuses the parts.
 func (o *Offer) Install(target *ledger.Ledger, blockLog *store.Store) error {
 	if err := o.checkIsNewer(target, blockLog); err != nil {
@@ -46,7 +46,7 @@ func (o *Offer) Install(target *ledger.Ledger, blockLog *store.Store) error {
 	}
 	_, storedHeight := blockLog.GetRange()
 	return target.InstallSnapshot(o.Manifest, func() error {
-		if o.GetHeight() == storedHeight {
+		if o.GetHeight() <= storedHeight {
 			return nil
 		}
 		changes := o.changes
