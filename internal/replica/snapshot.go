@@ -18,7 +18,10 @@ const (
 	historyPerGap = 10
 	// prunedTimeout is how long catch-up may stand still, while peers report the next block as
 	// pruned, before a snapshot is requested.
-	prunedTimeout        = 2 * time.Second
+	prunedTimeout = 2 * time.Second
+	// After singleClaimTimeout without a block, one peer's height is reason to ask for a snapshot: most
+	// validators of an old epoch may have left.
+	singleClaimTimeout   = 5 * time.Second
 	snapshotPollInterval = 10 * time.Millisecond
 	snapshotLogInterval  = 5 * time.Second
 	// offerCostBytes is what an offer counts in a peer's budget.
@@ -123,12 +126,16 @@ func (r *Replica) findSnapshotHeight() uint64 {
 		r.prunedSince = r.now
 	}
 	gap := max(cmp.Or(r.options.SnapshotGap, defaultSnapshotGap), blockCount/historyPerGap)
+	peerHeight := r.networkHeight
+	if r.now >= r.progressAt+singleClaimTimeout {
+		peerHeight = r.claimedHeight
+	}
 	switch {
 	case r.options.Archive:
 		r.reportArchiveGap()
 	case r.isNextBlockPruned():
 		return r.tip.height + 1
-	case r.claimedHeight >= r.tip.height+gap, r.getSnapshotProgress().Height > r.tip.height+gap/2:
+	case peerHeight >= r.tip.height+gap, r.getSnapshotProgress().Height > r.tip.height+gap/2:
 		// Catch-up continues meanwhile, and ends the download if it covers half of the gap first.
 		return r.tip.height + gap/2 + 1
 	}
@@ -158,7 +165,9 @@ func (r *Replica) advanceSnapshot() {
 	if r.snapshotHeight == 0 || r.isInstalling || r.snapshotSyncer == nil && !r.createSnapshotSyncer() {
 		return
 	}
-	r.wakeAt(r.now + snapshotPollInterval)
+	if r.getSnapshotProgress().Height != 0 {
+		r.wakeAt(r.now + snapshotPollInterval)
+	}
 	offer, err := r.snapshotSyncer.Advance(r.now, max(r.snapshotHeight, r.tip.height+1), r.listSyncSources())
 	if err != nil {
 		r.fail(fmt.Errorf("download snapshot: %w", err))

@@ -51,7 +51,7 @@ func (p *process) corruptMessage(to *machine, message wire.Message) wire.Message
 		message = p.corruptRelayedContent(message)
 	}
 	if p.behavior&liesAsSyncPeer != 0 {
-		message = p.corruptAnswer(to, message)
+		message = c.corruptSnapshotAnswer(p.corruptAnswer(to, message))
 	}
 	return message
 }

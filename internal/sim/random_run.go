@@ -53,7 +53,7 @@ func RunSeed(seed uint64, trace io.Writer) (result Result) {
 	c.startLoad(drawElement(c.random, 100*time.Millisecond, 200*time.Millisecond, time.Second))
 	c.scheduleAfter(c.drawDuration(0, duration/2), func() { c.submitChanges(config.changes) })
 	c.runFor(c.drawSkewedDuration(2 * time.Second))
-	c.injectFaults(kinds, duration, drawElement(c.random, 200*time.Millisecond, 600*time.Millisecond, 2*time.Second))
+	c.injectFaults(c.prepareSnapshotRun(kinds), duration, drawElement(c.random, 200*time.Millisecond, 600*time.Millisecond, 2*time.Second))
 	c.stopLoad()
 	if config.maxFaultyIsOneThird {
 		c.coverage["runs that allow exactly one third faulty"]++
@@ -97,6 +97,7 @@ func drawConfig(seed uint64) config {
 		}
 	}
 	c.drawOptions(random)
+	c.drawSnapshotOptions()
 	if random.IntN(4) == 0 {
 		c.drawChanges(random)
 	}

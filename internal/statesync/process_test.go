@@ -101,7 +101,9 @@ func TestRetryAfterSnapshotReturnsTheOriginalOutcome(t *testing.T) {
 	require.NoError(t, err)
 	path, home := filepath.Join(t.TempDir(), "state.snapshot"), c.Members[3].Directory
 	require.NoError(t, c.Validators[3].Kill())
-	c.transferUntil(func(receipt *client.Receipt) bool { return receipt.GetPosition().Height > original.GetPosition().Height+10 })
+	c.transferUntil(func(receipt *client.Receipt) bool {
+		return receipt.GetPosition().Height > original.GetPosition().Height+10
+	})
 
 	output, err := devnettest.RunCommand(t, "snapshot", "export", "--home", c.Members[0].Directory, path)
 	require.NoError(t, err)
