@@ -152,7 +152,7 @@ func TestRestoredValidatorFollowsTheProposerScheduleAroundAMembershipChange(t *t
 			s.restoreNearChange(restored, offset)
 
 			blockCount := uint64(150)
-			if offset == 1 {
+			if offset <= 2 {
 				blockCount = 1000
 			}
 			first := s.history.getHeight() + 20
