@@ -37,10 +37,10 @@ func TestProposalsAreProportionalToStakeOverHeightsAndOverRounds(t *testing.T) {
 	})
 }
 
-func TestConsecutiveHeightsAndRoundsVisitEqualSitesInOrder(t *testing.T) {
+func TestConsecutiveHeightsAndFirstRoundsVisitEqualSitesInOrder(t *testing.T) {
 	epoch := buildEpoch(t, 6, slices.Repeat([]int{1}, 120))
 	for height := uint64(6); height < 200; height++ { // The first lap starts exactly on the boundaries of the sites.
-		for round := range int32(8) {
+		for round := range int32(consensus.FilteredRoundCount) {
 			proposer := consensus.NewSchedule(height, epoch, nil).GetProposer(round)
 			require.Equal(t, (int(height)+int(round))%6, epoch.GetSiteIndex(proposer))
 		}
@@ -71,7 +71,7 @@ func TestHeadersExcludeAtMostOneThirdAndOnlyFromFirstRounds(t *testing.T) {
 }
 
 // With one third of stake down, in one contiguous arc or spread over all sites, a running proposer
-// must follow within a few rounds for every number of sites. Two sites are the worst case.
+// must follow within a few rounds for every number of sites.
 func TestFaultyThirdHoldsFewConsecutiveRounds(t *testing.T) {
 	for siteCount := 1; siteCount <= 12; siteCount++ {
 		epoch := buildEpoch(t, siteCount, slices.Repeat([]int{1}, 120))
@@ -91,7 +91,7 @@ func TestFaultyThirdHoldsFewConsecutiveRounds(t *testing.T) {
 				}
 				longestRun = max(longestRun, int(round))
 			}
-			require.LessOrEqual(t, longestRun, 8, "%d sites, %s", siteCount, name)
+			require.LessOrEqual(t, longestRun, 6, "%d sites, %s", siteCount, name)
 		}
 	}
 }
