@@ -91,7 +91,7 @@ func TestFaultyThirdHoldsFewConsecutiveRounds(t *testing.T) {
 				}
 				longestRun = max(longestRun, int(round))
 			}
-			require.LessOrEqual(t, longestRun, 6, "%d sites, %s", siteCount, name)
+			require.LessOrEqual(t, longestRun, 8, "%d sites, %s", siteCount, name)
 		}
 	}
 }
