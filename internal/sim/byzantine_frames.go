@@ -43,7 +43,7 @@ func (p *process) corruptMessage(to *machine, message wire.Message) wire.Message
 	}
 	if p.behavior&withholdsData != 0 && p.drawStableIndex(3, uint64(to.index), uint64(c.now/time.Second)) > 0 {
 		switch message.(type) {
-		case *wire.Batches, *wire.Manifest, *wire.SyncResponse:
+		case *wire.Batches, *wire.Manifest, *wire.SyncResponse, *wire.PartChunk:
 			return nil
 		}
 	}
@@ -137,16 +137,27 @@ func (p *process) corruptRelayedContent(message wire.Message) wire.Message {
 	case *wire.Voters:
 		message.Validators = chain.Bitmap{0xFF, 0xFF}
 	case *wire.Proposal:
-		if c.drawChance(0.7) {
+		if c.drawChance(0.4) {
 			return nil
+		}
+		if shortIDs := message.Outline.ShortIDs; len(shortIDs) > 0 && c.drawChance(0.5) {
+			message.Outline.ShortIDs = shortIDs[1:]
+		} else {
+			message.Outline.ShortIDs = append(shortIDs, chain.ShortID(c.random.Uint64()))
 		}
 	case *wire.Batches:
 		for index, encoded := range message.Encoded {
-			message.Encoded[index] = slices.Clone(encoded)
-			message.Encoded[index][c.random.IntN(len(encoded))]++
+			message.Encoded[index] = c.changeOneByte(encoded)
 		}
 	}
 	return message
+}
+
+func (c *cluster) changeOneByte(data []byte) []byte {
+	if data = slices.Clone(data); len(data) > 0 {
+		data[c.random.IntN(len(data))]++
+	}
+	return data
 }
 
 func (p *process) corruptAnswer(to *machine, message wire.Message) wire.Message {
@@ -158,6 +169,12 @@ func (p *process) corruptAnswer(to *machine, message wire.Message) wire.Message 
 		}
 		index := c.random.IntN(len(message.Blocks))
 		message.Blocks[index] = c.forgeBlock(message.Blocks[index])
+	case *wire.SnapshotOffer:
+		if c.drawChance(0.5) {
+			message.Manifest = c.changeOneByte(message.Manifest)
+		}
+	case *wire.PartChunk:
+		message.Data = drawElement(c.random, message.Data, nil, c.changeOneByte(message.Data))
 	case *wire.RejoinAnswer:
 		message.Height, message.Votes = drawElement(c.random, 0, message.Height, math.MaxUint64), nil
 		for _, vote := range c.adversary.oldVotes {

@@ -18,11 +18,14 @@ const (
 	promiseMoney      = "money"
 )
 
-// history is the chain as clients of honest validators have seen it.
+// history is the committed chain. It includes blocks that only a Byzantine firm's replica has committed,
+// since their certificates are real and an honest validator may skip them by a snapshot.
 type history struct {
-	blocks []*chain.CommittedBlock
-	hashes []chain.Hash
-	epochs []*chain.Epoch
+	// publishedHeight is the highest block that an honest validator has shown to clients.
+	publishedHeight uint64
+	blocks          []*chain.CommittedBlock
+	hashes          []chain.Hash
+	epochs          []*chain.Epoch
 }
 
 func (h *history) getHeight() uint64 { return uint64(len(h.blocks)) }
@@ -60,9 +63,9 @@ func (m *machine) recordDataLoss(isRollback bool) {
 
 func (m *machine) recordResume() { m.record.faultyHeight = m.record.erasedHeight }
 
-func (c *cluster) recordEpochs(p *process, epochs []*chain.Epoch) {
+func (c *cluster) recordEpochs(epochs []*chain.Epoch) {
 	for _, epoch := range epochs {
-		if p.isHonest() && epoch.Number > c.history.epochs[len(c.history.epochs)-1].Number {
+		if epoch.Number > c.history.epochs[len(c.history.epochs)-1].Number {
 			c.history.epochs = append(c.history.epochs, epoch)
 			c.coverage["epoch changes"]++
 		}
@@ -83,12 +86,16 @@ func isQuorum(epoch *chain.Epoch, isIncluded func(validator int) bool) bool {
 // checkCommit runs when a block becomes visible to the clients of a validator.
 func (p *process) checkCommit(block *chain.CommittedBlock) {
 	c, height := p.cluster, block.Header.Height
-	if !p.isHonest() || !p.isAlive() {
+	if !p.isAlive() {
 		return
 	}
 	c.writeTrace("%s commits %d/%d %.6s with %d operations", p, height, block.Certificate.Round, block.Certificate.BlockHash, len(block.Results))
-	p.checkOrder(height)
 	c.checkAgreement(p.machine, block)
+	if !p.isHonest() {
+		return
+	}
+	c.history.publishedHeight = max(c.history.publishedHeight, height)
+	p.checkOrder(height)
 	p.checkDurability(block)
 	if c.violation == nil {
 		p.checkBalances(height)
@@ -96,7 +103,7 @@ func (p *process) checkCommit(block *chain.CommittedBlock) {
 }
 
 func (p *process) checkOrder(height uint64) {
-	if height <= max(p.publishedHeight, p.record.publishedHeight) || height > p.cluster.history.getHeight()+1 {
+	if height <= max(p.publishedHeight, p.record.publishedHeight) {
 		p.cluster.reportViolation(promiseOrder, "%s published height %d after height %d", p, height, max(p.publishedHeight, p.record.publishedHeight))
 	}
 	p.publishedHeight, p.record.publishedHeight = height, height
@@ -111,8 +118,9 @@ func (c *cluster) checkAgreement(m *machine, block *chain.CommittedBlock) {
 		}
 		return
 	}
-	if header.Height > 1 && header.ParentHash != history.hashes[len(history.hashes)-1] {
+	if header.Height > history.getHeight()+1 || header.Height > 1 && header.ParentHash != history.hashes[header.Height-2] {
 		c.reportViolation(promiseAgreement, "block %d of %s does not extend the committed chain", header.Height, m)
+		return
 	}
 	if block.Certificate.Round > 0 {
 		c.coverage["heights with several rounds"]++
@@ -168,7 +176,7 @@ func (p *process) checkReadiness() {
 // checkReplayedBlocks covers blocks that were synced but not yet published when the last process ended.
 func (p *process) checkReplayedBlocks() {
 	c := p.cluster
-	for height := c.history.getHeight() + 1; p.isHonest() && height <= p.publishedHeight; height++ {
+	for height := c.history.getHeight() + 1; height <= p.publishedHeight; height++ {
 		block, err := p.replica.GetStore().ReadBlock(height)
 		if err != nil {
 			c.reportViolation(promiseDurability, "%s cannot read block %d, which no other validator has published: %v", p, height, err)

@@ -23,7 +23,7 @@ func (c *cluster) checkLiveness() (recoveryTime time.Duration) {
 		timeout += byzantineRoundsTimeout
 	}
 	previousHeight := c.history.getHeight()
-	if !c.runUntil(timeout, func() bool { return c.history.getHeight() > previousHeight }) {
+	if !c.runUntil(timeout, func() bool { return c.history.publishedHeight > previousHeight }) {
 		c.reportViolation(promiseLiveness, "no block followed height %d within %v of normal delay%s", previousHeight, timeout, c.describeMachines())
 		return 0
 	}

@@ -129,6 +129,7 @@ func (m *machine) readOutcome(signerName string, operation chain.Operation) bool
 	case found && position != expected.position:
 		c.reportViolation(promiseMoney, "%s locates %s at %v; expected %v", m, operation.ID, position, expected.position)
 	case errors.Is(err, store.ErrPruned):
+		c.coverage["outcomes in pruned blocks"]++
 		return true
 	case err != nil && !m.hasDamage:
 		c.reportViolation(promiseDurability, "%s cannot read the outcome of %s: %v", m, operation.ID, err)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wickerline/wickerline/internal/chain"
 	"github.com/wickerline/wickerline/internal/consensus"
+	"github.com/wickerline/wickerline/internal/wire"
 )
 
 var traceFlag = flag.Bool("sim.trace", false, "print the trace of each scenario")
@@ -50,7 +51,7 @@ func (s scenario) waitUntil(description string, timeout time.Duration, condition
 func (s scenario) waitForBlocks(count uint64, timeout time.Duration) {
 	s.t.Helper()
 	target := s.history.getHeight() + count
-	s.waitUntil("blocks commit", timeout, func() bool { return s.history.getHeight() >= target })
+	s.waitUntil("blocks commit", timeout, func() bool { return s.history.publishedHeight >= target })
 }
 
 // requireRecovery checks the liveness promise, and that every operation reaches its outcome.
@@ -68,6 +69,16 @@ func (s scenario) hide(isHidden func(to *machine, vote chain.Vote) bool) (undo f
 
 func (s scenario) hideStep(step chain.Step) (undo func()) {
 	return s.hide(func(_ *machine, vote chain.Vote) bool { return vote.Step == step })
+}
+
+// dropMessages drops the messages of one type on the selected links until the result is called.
+func (s scenario) dropMessages(messageType wire.Type, selects func(from, to *machine) bool) (undo func()) {
+	return s.addLinkFault(linkFault{selects: selects, rewrite: func(_, _ *machine, message wire.Message) wire.Message {
+		if message.GetType() == messageType {
+			return nil
+		}
+		return message
+	}})
 }
 
 // recordVotes returns the ballots that m sends from now on.

@@ -82,12 +82,7 @@ func TestAcceptedBatchesReachAnOutcomeAfterTheirFirstForwardingIsLost(t *testing
 	s.hide(func(_ *machine, vote chain.Vote) bool {
 		return vote.Step == chain.StepPropose && vote.Validator == origin.firm
 	})
-	undo := s.addLinkFault(linkFault{selects: selectAllLinks, rewrite: func(_, _ *machine, message wire.Message) wire.Message {
-		if _, isBatches := message.(*wire.Batches); isBatches {
-			return nil
-		}
-		return message
-	}})
+	undo := s.dropMessages(wire.TypeBatches, selectAllLinks)
 	var accepted []*chain.Batch
 	for {
 		batch := s.buildLargeBatch(0)

@@ -59,7 +59,7 @@ func (c *cluster) addLinkFault(fault linkFault) (remove func()) {
 
 func (p *process) setPeerEpochs(epochs ...*chain.Epoch) {
 	p.peerEpochs = epochs
-	p.cluster.recordEpochs(p, epochs)
+	p.cluster.recordEpochs(epochs)
 	p.cluster.updateConnections(p.machine)
 }
 

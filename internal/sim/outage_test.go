@@ -102,12 +102,7 @@ func TestCatchUpPassesOverPeersThatDoNotServeBlocks(t *testing.T) {
 	require.NoError(t, pruned.Prune(s.history.getHeight()))
 	base, _ := pruned.GetRange()
 	require.Greater(t, base, uint64(90))
-	s.addLinkFault(linkFault{selects: selectAllLinks, rewrite: func(from, _ *machine, message wire.Message) wire.Message {
-		if _, isResponse := message.(*wire.SyncResponse); isResponse && from.firm == liarFirm {
-			return nil
-		}
-		return message
-	}})
+	s.dropMessages(wire.TypeSyncResponse, func(from, _ *machine) bool { return from.firm == liarFirm })
 	target := s.history.getHeight()
 	laggard.start()
 	s.waitUntil("it is ready", recoveryTimeout, laggard.isReady)

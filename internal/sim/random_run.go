@@ -48,6 +48,8 @@ func RunSeed(seed uint64, trace io.Writer) (result Result) {
 	duration := c.drawDuration(2*time.Second, 12*time.Second)
 	if len(config.stakes) > 20 {
 		duration /= 3
+	} else if c.drawChance(0.08) {
+		duration *= 3 // Long enough to prune blocks and forget IDs.
 	}
 	c.startAll()
 	c.startLoad(drawElement(c.random, 100*time.Millisecond, 200*time.Millisecond, time.Second))
@@ -111,10 +113,11 @@ func drawConfig(seed uint64) config {
 // drawOptions makes thresholds small, so that short runs rotate segments and write checkpoints.
 func (c *config) drawOptions(random *rand.Rand) {
 	c.parameters.MinBlockIntervalMs = drawElement[int64](random, 0, 0, 0, 0, 0, 0, 150, 2000)
-	c.parameters.IDRetentionMs = drawElement(random, c.parameters.IDRetentionMs, c.parameters.IDRetentionMs, 6000)
+	c.parameters.IDRetentionMs = drawElement(random, c.parameters.IDRetentionMs, c.parameters.IDRetentionMs, 6000, 1500)
 	options := &c.options
 	options.DirectVotes = random.IntN(4) == 0 && len(c.stakes) <= 20
 	options.BlockPace = drawElement(random, 0, 0, 100*time.Millisecond)
+	options.SnapshotGap = drawElement[uint64](random, 0, 4, 12)
 	options.Store.SegmentBytes = drawElement[int64](random, 0, 4000, 16000)
 	options.Store.CacheBytes = drawElement(random, 0, 1)
 	options.Signer.CompactionBytes = drawElement[int64](random, 3000, 20000)

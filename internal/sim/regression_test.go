@@ -30,12 +30,7 @@ func TestLaterRoundsDoNotReturnToOneProposer(t *testing.T) {
 func TestValidatorRejoinsAlthoughAVotingPeerNeverAnswers(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t, newConfig(2, 4, 2))
-	s.addLinkFault(linkFault{selects: selectAllLinks, rewrite: func(from, _ *machine, message wire.Message) wire.Message {
-		if _, isAnswer := message.(*wire.RejoinAnswer); isAnswer && from.firm == 3 {
-			return nil
-		}
-		return message
-	}})
+	s.dropMessages(wire.TypeRejoinAnswer, func(from, _ *machine) bool { return from.firm == 3 })
 	s.machines[0].kill()
 	s.waitForBlocks(5, 10*time.Second)
 	s.machines[0].start()
