@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// writeTimeout is how long a client may take to read one large response or streamed block.
-	writeTimeout = 30 * time.Second
+	// ioTimeout is how long a client may take to send a request, or to read one large response or streamed block.
+	ioTimeout = 30 * time.Second
 	// heightWaitTimeout is how long a read waits for its min_height.
 	heightWaitTimeout = 2 * time.Second
 )
@@ -49,10 +49,15 @@ func (s *Server) admitRequests(next http.Handler) http.Handler {
 			return
 		}
 		c.response = http.NewResponseController(w)
+		if request.URL.Path != apiv1.SettlementServiceSubmitStreamProcedure {
+			// Connect would read an oversized body without Content-Length to its end.
+			request.Body = http.MaxBytesReader(w, request.Body, maxRequestBytes)
+			_ = c.response.SetReadDeadline(time.Now().Add(ioTimeout))
+		}
 		slots, slotName := &c.quota.concurrentRequests, "concurrent requests"
 		if bulkProcedures[request.URL.Path] {
 			slots, slotName = &c.quota.subscriptions, "subscriptions and large reads"
-			_ = c.response.SetWriteDeadline(time.Now().Add(writeTimeout))
+			_ = c.response.SetWriteDeadline(time.Now().Add(ioTimeout))
 		}
 		if !slots.tryAcquire() {
 			refuse(newRefusal(codeOverloaded, "the limit of %d %s for %s is reached", slots.limit, slotName, c.quota.name))

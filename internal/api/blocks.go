@@ -14,26 +14,24 @@ import (
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
-// readBlock returns a committed block, and charges q if it comes from the block log.
-func (s *Server) readBlock(q *quota, height uint64) (*chain.CommittedBlock, *apiv1.Refusal) {
+// readBlock returns a committed block with its results tree.
+func (s *Server) readBlock(height uint64) (*chain.CommittedBlock, *apiv1.Refusal) {
 	if block := s.feed.getRecentBlock(height); block != nil {
 		return block, nil
 	}
-	defer q.chargeReadTime(time.Now())
 	block, err := s.backend.Store.ReadBlock(height)
 	if err != nil {
 		return nil, s.convertStoreError(height, err)
 	}
-	block.GetTree() // Part of the cost.
+	block.GetTree()
 	return block, nil
 }
 
 // readCommit returns a header and the encoded commit, without decoding the block's batches.
-func (s *Server) readCommit(q *quota, height uint64) (*chain.Header, []byte, *apiv1.Refusal) {
+func (s *Server) readCommit(height uint64) (*chain.Header, []byte, *apiv1.Refusal) {
 	if block := s.feed.getRecentBlock(height); block != nil {
 		return block.Header, encodeCommit(block), nil
 	}
-	defer q.chargeReadTime(time.Now())
 	block, certificate, err := s.backend.Store.ReadEncoded(height)
 	if err != nil {
 		return nil, nil, s.convertStoreError(height, err)
@@ -58,24 +56,24 @@ func (s *Server) convertStoreError(height uint64, err error) *apiv1.Refusal {
 }
 
 func (s *Server) buildBlockMessage(ctx context.Context, height uint64, isHeaderOnly bool) (*apiv1.Block, error) {
-	q := getCaller(ctx).quota
-	if s.feed.getRecentBlock(height) == nil {
-		if err := q.waitForReadBudget(ctx); err != nil {
+	if !isHeaderOnly || s.feed.getRecentBlock(height) == nil {
+		endRead, err := s.beginCostlyRead(ctx)
+		if err != nil {
 			return nil, err
 		}
+		defer endRead()
 	}
 	if isHeaderOnly {
-		header, commit, refusal := s.readCommit(q, height)
+		header, commit, refusal := s.readCommit(height)
 		if refusal != nil {
 			return nil, convertRefusal(refusal)
 		}
 		return summarizeBlock(header, commit), nil
 	}
-	block, refusal := s.readBlock(q, height)
+	block, refusal := s.readBlock(height)
 	if refusal != nil {
 		return nil, convertRefusal(refusal)
 	}
-	defer q.chargeReadTime(time.Now())
 	message := summarizeBlock(block.Header, encodeCommit(block))
 	message.Block, message.Results = codec.Encode(block.Block), proof.EncodeResults(block.Results)
 	return message, nil
@@ -126,7 +124,7 @@ func (s *Server) StreamBlocks(ctx context.Context, request *apiv1.StreamBlocksRe
 		if err != nil {
 			return err
 		}
-		_ = c.response.SetWriteDeadline(time.Now().Add(writeTimeout))
+		_ = c.response.SetWriteDeadline(time.Now().Add(ioTimeout))
 		if err := stream.Send(&apiv1.StreamBlocksResponse{Block: block}); err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/wickerline/wickerline/internal/chain"
@@ -36,11 +37,15 @@ func (l *Limits) applyDefaults() {
 	l.WaitingBatches = cmp.Or(l.WaitingBatches, 32_768)
 }
 
-// Each signer may keep the server busy with reads of blocks, IDs and account pages for half of the time, and for
-// readBudgetBurst at once. The cost of such a read ranges from a cache hit to decoding a full block.
+// The cost of reading a block ranges from a cache hit to decoding megabytes, so such reads are
+// limited by their measured time. journal/api-cost.md has the measurements.
 const (
-	readBudgetPerSecond = 500 * time.Millisecond
-	readBudgetBurst     = 2 * time.Second
+	// Queries and block streams of one signer.
+	readTimePerSecond = 500 * time.Millisecond
+	readTimeBurst     = 2 * time.Second
+	// Fetching the originals of retried operations, which delays the other results of a stream.
+	originalTimePerSecond = 10 * time.Millisecond
+	originalTimeBurst     = 100 * time.Millisecond
 )
 
 // localQuotaName owns the connections and reads on plaintext loopback. It is not a valid signer name.
@@ -50,7 +55,8 @@ const localQuotaName = "local clients"
 type quota struct {
 	name                                                           string
 	requests, operations                                           *rate.Limiter
-	readMicroseconds                                               *rate.Limiter
+	readTime, originalTime                                         timeBudget
+	readSlot                                                       *semaphore.Weighted
 	connections, concurrentRequests, subscriptions, waitingBatches slotCounter
 }
 
@@ -62,10 +68,12 @@ func (s *Server) getQuota(name string) *quota {
 	if q == nil {
 		limits := s.config.Limits
 		q = &quota{
-			name:             name,
-			requests:         rate.NewLimiter(rate.Limit(limits.RequestsPerSecond), int(limits.RequestsPerSecond)),
-			operations:       rate.NewLimiter(rate.Limit(limits.OperationsPerSecond), max(int(limits.OperationsPerSecond), chain.MaxBatchOperations)),
-			readMicroseconds: rate.NewLimiter(rate.Limit(readBudgetPerSecond.Microseconds()), int(readBudgetBurst.Microseconds())),
+			name:         name,
+			requests:     rate.NewLimiter(rate.Limit(limits.RequestsPerSecond), int(limits.RequestsPerSecond)),
+			operations:   rate.NewLimiter(rate.Limit(limits.OperationsPerSecond), max(int(limits.OperationsPerSecond), chain.MaxBatchOperations)),
+			readTime:     newTimeBudget(readTimePerSecond, readTimeBurst),
+			originalTime: newTimeBudget(originalTimePerSecond, originalTimeBurst),
+			readSlot:     semaphore.NewWeighted(1),
 		}
 		q.connections.limit, q.concurrentRequests.limit = int64(limits.Connections), int64(limits.ConcurrentRequests)
 		q.subscriptions.limit, q.waitingBatches.limit = int64(limits.Subscriptions), int64(limits.WaitingBatches)
@@ -74,20 +82,42 @@ func (s *Server) getQuota(name string) *quota {
 	return q
 }
 
-// chargeReadTime charges the time since start, after the fact.
-func (q *quota) chargeReadTime(start time.Time) {
-	q.readMicroseconds.ReserveN(time.Now(), int(min(time.Since(start), readBudgetBurst).Microseconds()))
-}
-
-func (q *quota) hasReadBudget() bool { return q.readMicroseconds.Tokens() > 0 }
-
-// waitForReadBudget blocks until earlier charges are paid off.
-func (q *quota) waitForReadBudget(ctx context.Context) error {
-	if err := q.readMicroseconds.Wait(ctx); err != nil {
-		return newRefusalError(codeOverloaded, "the read time budget of %s is exhausted", q.name)
+// beginCostlyRead waits for the caller's turn, and returns the function that ends the read. A signer
+// runs one costly read at a time, so signers share s.readSlots in turns.
+func (s *Server) beginCostlyRead(ctx context.Context) (endRead func(), err error) {
+	q := getCaller(ctx).quota
+	if err := q.readSlot.Acquire(ctx, 1); err != nil {
+		return nil, err
 	}
-	return nil
+	if err = q.readTime.limiter.Wait(ctx); err == nil {
+		err = s.readSlots.Acquire(ctx, 1)
+	}
+	if err != nil {
+		q.readSlot.Release(1)
+		return nil, newRefusalError(codeOverloaded, "the read time of %s is exhausted", q.name)
+	}
+	start := time.Now()
+	return func() {
+		q.readTime.chargeSince(start)
+		s.readSlots.Release(1)
+		q.readSlot.Release(1)
+	}, nil
 }
+
+// timeBudget is a token bucket of microseconds that is charged after the work, and so can go negative.
+type timeBudget struct {
+	limiter *rate.Limiter
+}
+
+func newTimeBudget(perSecond, burst time.Duration) timeBudget {
+	return timeBudget{rate.NewLimiter(rate.Limit(perSecond.Microseconds()), int(burst.Microseconds()))}
+}
+
+func (b timeBudget) chargeSince(start time.Time) {
+	b.limiter.ReserveN(time.Now(), min(int(time.Since(start).Microseconds()), b.limiter.Burst()))
+}
+
+func (b timeBudget) isExhausted() bool { return b.limiter.Tokens() <= 0 }
 
 // slotCounter is a counting semaphore that never blocks.
 type slotCounter struct {

@@ -21,11 +21,11 @@ const (
 
 // buildTip describes a read at height. Its commit lets the client verify the height and demand it
 // of the next validator.
-func (s *Server) buildTip(ctx context.Context, height, minHeight uint64) (*apiv1.Tip, error) {
+func (s *Server) buildTip(height, minHeight uint64) (*apiv1.Tip, error) {
 	if height <= minHeight {
 		return &apiv1.Tip{Height: height}, nil
 	}
-	_, commit, refusal := s.readCommit(getCaller(ctx).quota, height)
+	_, commit, refusal := s.readCommit(height)
 	if refusal != nil { // The state came from a snapshot, and no block has followed yet.
 		return nil, newRefusalError(codeNotReady, "validator does not hold the commit of its height %d", height)
 	}
@@ -37,17 +37,17 @@ func (s *Server) GetOperationStatus(ctx context.Context, request *apiv1.GetOpera
 	if err := errors.Join(chain.ValidateName("signer", request.GetSigner()), chain.ValidateID(request.GetId())); err != nil {
 		return nil, newRefusalError(codeMalformed, "%v", err)
 	}
-	q := getCaller(ctx).quota
 	if err := s.admitRead(ctx, request.GetMinHeight()); err != nil {
 		return nil, err
 	}
-	if err := q.waitForReadBudget(ctx); err != nil {
+	endRead, err := s.beginCostlyRead(ctx)
+	if err != nil {
 		return nil, err
 	}
+	defer endRead()
 	// The height is read first, so that an ID that is not found was not consumed at or below it.
-	height, start := s.backend.Ledger.GetHeight(), time.Now()
+	height := s.backend.Ledger.GetHeight()
 	position, found, err := s.backend.Ledger.LookUpID(request.GetSigner(), request.GetId())
-	q.chargeReadTime(start)
 	if err != nil {
 		return nil, convertRefusal(s.reportInternalError("read the ID index", err))
 	}
@@ -56,7 +56,7 @@ func (s *Server) GetOperationStatus(ctx context.Context, request *apiv1.GetOpera
 		Tip:       &apiv1.Tip{Height: max(height, position.Height)},
 	}
 	if found {
-		return response, s.attachReceipt(q, response, position)
+		return response, s.attachReceipt(response, position)
 	}
 	horizonMs := s.backend.Ledger.GetIDHorizonMs()
 	horizon := time.UnixMilli(horizonMs).UTC().Format(time.RFC3339)
@@ -66,12 +66,12 @@ func (s *Server) GetOperationStatus(ctx context.Context, request *apiv1.GetOpera
 	}
 	response.State, response.Operation.Outcome = apiv1.State_STATE_PENDING, "pending"
 	response.Message = fmt.Sprintf("outcome unknown: no operation created since %s has consumed this ID up to height %d; it may still execute, and only a cancel gives a definite answer", horizon, height)
-	response.Tip, err = s.buildTip(ctx, height, request.GetMinHeight())
+	response.Tip, err = s.buildTip(height, request.GetMinHeight())
 	return response, err
 }
 
-func (s *Server) attachReceipt(q *quota, response *apiv1.GetOperationStatusResponse, position chain.Position) error {
-	block, refusal := s.readBlock(q, position.Height)
+func (s *Server) attachReceipt(response *apiv1.GetOperationStatusResponse, position chain.Position) error {
+	block, refusal := s.readBlock(position.Height)
 	if refusal.GetCode() == codePruned {
 		response.State, response.Operation.Height, response.Operation.Index = apiv1.State_STATE_PRUNED, position.Height, uint32(position.Index)
 		response.Message = fmt.Sprintf("the ID was consumed in block %d, which is pruned; submit the operation again, or a cancel, for a receipt of its outcome", position.Height)
@@ -103,27 +103,27 @@ func (s *Server) GetAccount(ctx context.Context, request *apiv1.GetAccountReques
 	if found {
 		response.Account = convertAccount(account)
 	}
-	response.Tip, err = s.buildTip(ctx, height, request.GetMinHeight())
+	response.Tip, err = s.buildTip(height, request.GetMinHeight())
 	return response, err
 }
 
 // ListAccounts implements the RPC.
 func (s *Server) ListAccounts(ctx context.Context, request *apiv1.ListAccountsRequest) (response *apiv1.ListAccountsResponse, err error) {
-	q := getCaller(ctx).quota
 	if err := s.admitRead(ctx, request.GetMinHeight()); err != nil {
 		return nil, err
 	}
-	if err := q.waitForReadBudget(ctx); err != nil {
+	endRead, err := s.beginCostlyRead(ctx)
+	if err != nil {
 		return nil, err
 	}
-	limit, start := min(cmp.Or(request.GetLimit(), defaultAccountPageSize), maxAccountPageSize), time.Now()
+	defer endRead()
+	limit := min(cmp.Or(request.GetLimit(), defaultAccountPageSize), maxAccountPageSize)
 	accounts, height := s.backend.Ledger.ListAccounts(request.GetPrefix(), request.GetAfter(), int(limit))
-	q.chargeReadTime(start)
 	response = new(apiv1.ListAccountsResponse)
 	for _, account := range accounts {
 		response.Accounts = append(response.Accounts, convertAccount(account))
 	}
-	response.Tip, err = s.buildTip(ctx, height, request.GetMinHeight())
+	response.Tip, err = s.buildTip(height, request.GetMinHeight())
 	return response, err
 }
 

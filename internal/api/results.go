@@ -2,6 +2,7 @@ package api
 
 import (
 	"sort"
+	"time"
 
 	"github.com/wickerline/wickerline/internal/api/proof"
 	"github.com/wickerline/wickerline/internal/chain"
@@ -32,7 +33,7 @@ func (s *Server) newResultBuilder(q *quota) *resultBuilder {
 
 func (b *resultBuilder) getBlock(height uint64) (*responseBlock, *apiv1.Refusal) {
 	if b.blocks[height] == nil {
-		block, refusal := b.server.readBlock(b.quota, height)
+		block, refusal := b.server.readBlock(height)
 		if refusal != nil {
 			return nil, refusal
 		}
@@ -80,8 +81,11 @@ func (b *resultBuilder) findOriginal(block *responseBlock, index int, digest cha
 	if !result.IsRepeat() || result.Outcome == chain.OutcomeConflict {
 		return block, index
 	}
-	if b.blocks[result.Original.Height] == nil && (len(b.blocks) >= maxResponseBlocks || !b.quota.hasReadBudget()) {
-		return block, index
+	if b.blocks[result.Original.Height] == nil {
+		if len(b.blocks) >= maxResponseBlocks || b.quota.originalTime.isExhausted() {
+			return block, index
+		}
+		defer b.quota.originalTime.chargeSince(time.Now())
 	}
 	original, refusal := b.getBlock(result.Original.Height)
 	if refusal != nil || original.getDigest(result.Original.Index) != digest {

@@ -9,10 +9,12 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/wickerline/wickerline/internal/chain"
 	"github.com/wickerline/wickerline/internal/ledger"
@@ -68,6 +70,8 @@ type Server struct {
 	stopping    chan struct{}
 	stopOnce    sync.Once
 
+	// readSlots keeps costly reads to half of the cores, whatever the number of signers.
+	readSlots  *semaphore.Weighted
 	quotaMutex sync.Mutex
 	quotas     map[string]*quota
 }
@@ -80,14 +84,14 @@ func NewServer(config Config, backend Backend) *Server {
 	}
 	s := &Server{
 		config: config, backend: backend, feed: newCommitFeed(), errorWriter: connect.NewErrorWriter(),
-		stopping: make(chan struct{}), quotas: map[string]*quota{},
+		stopping: make(chan struct{}), quotas: map[string]*quota{}, readSlots: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
 	}
 	_, handler := apiv1.NewSettlementServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil),
 		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
 	s.httpServer = &http.Server{
 		Handler: s.admitRequests(handler), Protocols: new(http.Protocols),
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: 16 << 10,
-		HTTP2:    &http.HTTP2Config{SendPingTimeout: keepaliveTimeout, PingTimeout: keepaliveTimeout, WriteByteTimeout: writeTimeout},
+		HTTP2:    &http.HTTP2Config{SendPingTimeout: keepaliveTimeout, PingTimeout: keepaliveTimeout, WriteByteTimeout: ioTimeout},
 		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
 	}
 	s.httpServer.Protocols.SetHTTP1(true)

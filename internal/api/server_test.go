@@ -3,6 +3,7 @@ package api_test
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"encoding/base64"
 	"encoding/json"
@@ -89,6 +90,11 @@ func TestPlainJSONSubmitsAndReads(t *testing.T) {
 	statusCode, response = postJSON(t, validator, "Submit", fmt.Sprintf(`{"batch": %q}`, strings.Repeat("A", 400_000)))
 	require.Equal(t, http.StatusBadRequest, statusCode)
 	require.Contains(t, response["message"], "the limit is")
+	chunked, err := http.Post("http://"+validator.GetAddress()+apiv1.SettlementServiceSubmitProcedure, "application/json", rand.Reader)
+	if err == nil { // Otherwise the server closed the connection first; either way the endless body ends.
+		defer chunked.Body.Close()
+		require.Equal(t, http.StatusTooManyRequests, chunked.StatusCode)
+	}
 }
 
 func TestInvalidBatchesAreRefusedAndChangeNothing(t *testing.T) {

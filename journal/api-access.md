@@ -1,0 +1,34 @@
+# Access to the API
+
+## Problem
+
+Off loopback only members may use the API, and firms share no secret and trust no common authority. One
+firm must not be able to use up another's limits. This is a design argument; nothing here was timed.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| A certificate authority | Somebody would own it, and revocation would live outside the chain. |
+| Bearer tokens | Each validator would hold secrets for 119 firms. |
+| A signature on each request | A signature check per read, replay protection, and no way to use curl. |
+| **Mutual TLS with the chain's own keys** | Chosen. The ledger already lists payment keys and epochs list consensus keys, so admission, rotation and revocation follow governance. |
+
+The cost is that a payment key also signs TLS handshakes, and a consensus key too. TLS 1.3 signs messages
+that begin with 64 spaces, and ours begin with a domain tag, so neither can stand for the other. A system
+that should only read still needs a key that can pay.
+
+## Details that matter
+
+- **Charge after the handshake.** The certificate callback is no proof of possession, and public keys are
+  public. Counting connections there would let anybody exhaust a firm's limit. The listener therefore
+  completes the handshake itself, and then charges the signer.
+- **A credential submits only its own batches.** Every member sees every signed batch, and could otherwise
+  replay them against their signer's limits.
+- **A rotated server key.** A client with only the genesis file does not know it. Epoch changes prove
+  themselves, so the client fetches them over a separate unpinned connection, and then checks the pin again.
+- **Plaintext on loopback stays the default**, so that curl works on a validator's own machine.
+  `api.require_tls` closes it. The `Host` header must name loopback, against DNS rebinding.
+- **Reads are limited by measured time.** Counting requests cannot tell a cache hit from decoding 2 MB. The
+  first version checked the budget before a read and charged it afterwards, so 256 concurrent reads could all
+  pass; now a signer runs one at a time.
