@@ -67,8 +67,8 @@ func (r *Report) addCommits(commits commitLog) {
 
 // addMeasurements sets the fields that derive from the validators' counters and processes.
 func (r *Report) addMeasurements(measurements map[string]*validatorMeasurement) {
-	var cpuCores, peakRSSBytes, sentBytesPerSecond []float64
-	totalRates, committedBytesPerSecond := make(map[string]float64), 0.0
+	var cpuCores, peakRSSBytes, sentBytesPerSecond, committedRates []float64
+	totalRates := make(map[string]float64)
 	for index := range r.Validators {
 		validator := &r.Validators[index]
 		m := measurements[validator.Name]
@@ -79,7 +79,7 @@ func (r *Report) addMeasurements(measurements map[string]*validatorMeasurement) 
 		for key := range m.Counters {
 			totalRates[key] += getRate(key)
 		}
-		committedBytesPerSecond = max(committedBytesPerSecond, getRate(counterCommittedBatchBytes))
+		committedRates = append(committedRates, getRate(counterCommittedBatchBytes))
 		r.SplitRounds, r.NilPrevotes = max(r.SplitRounds, m.Counters[counterSplitRounds]), r.NilPrevotes+m.Counters[counterNilPrevotes]
 		r.VotesAudited += m.VoteCount
 		validator.Counters, validator.SentBytesPerSecond, validator.PeakMempoolBytes = m.Counters, getRate(counterSentBytes), m.PeakMempoolBytes
@@ -92,6 +92,11 @@ func (r *Report) addMeasurements(measurements map[string]*validatorMeasurement) 
 		}
 	}
 	r.CPUCores, r.PeakRSSBytes, r.SentBytesPerSecond = computeSpread(cpuCores), computeSpread(peakRSSBytes), computeSpread(sentBytesPerSecond)
+	// The median ignores validators that decided blocks twice after a wipe, or missed some.
+	var committedBytesPerSecond float64
+	if slices.Sort(committedRates); len(committedRates) > 0 {
+		committedBytesPerSecond = committedRates[len(committedRates)/2]
+	}
 	heightsPerSecond := divide(1000*float64(r.Heights), float64(r.DurationMs))
 	r.BatchBytesPerHeight = divide(committedBytesPerSecond, heightsPerSecond)
 	r.VoteMessagesPerHeight = divide(totalRates[counterConsensusFrames], heightsPerSecond)
