@@ -56,8 +56,11 @@ func TestValidatorFromASnapshotFollowsTheProposerSchedule(t *testing.T) {
 				heightCount = 1000
 			}
 			s.waitForBlocks(heightCount, 10*time.Minute)
+			// The schedule passes over a proposer for 20 s after one of its rounds has failed.
+			s.waitUntil("its own proposal commits", time.Minute, func() bool {
+				return slices.ContainsFunc(s.history.blocks[snapshotHeight:], func(block *chain.CommittedBlock) bool { return block.Header.Proposer == restored.firm })
+			})
 			require.Zero(t, s.coverage["log: peer message rejected"]+s.coverage["log: invalid block"], "validators disagree on a proposer")
-			require.True(t, slices.ContainsFunc(s.history.blocks[snapshotHeight:], func(block *chain.CommittedBlock) bool { return block.Header.Proposer == restored.firm }))
 		})
 	}
 }

@@ -64,13 +64,13 @@ func (p *process) open() {
 	}
 }
 
-func (p *process) isAlive() bool { return p.machine.process == p && !p.isPowerCut }
+func (p *process) isAlive() bool { return p.process == p && !p.isPowerCut }
 
 // finishCall applies a power cut or an error that a call into the replica met, and reports whether
 // the process still runs.
 func (p *process) finishCall(err error) bool {
 	switch {
-	case p.isPowerCut && p.machine.process == p:
+	case p.isPowerCut && p.process == p:
 		p.cluster.coverage["power cuts inside a step"]++
 		p.cutPower()
 		p.cluster.scheduleAfter(p.cluster.drawSkewedDuration(restartDelay), p.start)
