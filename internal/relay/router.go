@@ -83,8 +83,8 @@ type Router struct {
 // NewRouter returns the router of the firm with name. Call SetView before any other method.
 func NewRouter(name string, options Options, clock Clock, outbox *Outbox) *Router {
 	options.BundleInterval = cmp.Or(options.BundleInterval, 10*time.Millisecond)
-	options.DistributionDelay = cmp.Or(options.DistributionDelay, 50*time.Millisecond)
-	options.VoteBundleDelay = cmp.Or(options.VoteBundleDelay, 4*time.Millisecond)
+	options.DistributionDelay = cmp.Or(options.DistributionDelay, 150*time.Millisecond)
+	options.VoteBundleDelay = cmp.Or(options.VoteBundleDelay, 6*time.Millisecond)
 	return &Router{options: options, clock: clock, outbox: outbox, name: name, connected: map[string]bool{}}
 }
 

@@ -54,6 +54,9 @@ func (r *Replica) decideCandidate(state *heightState, certificate *chain.Certifi
 	if certificate.Round > 0 {
 		r.log.Info("height needed several rounds", "height", state.height, "round", certificate.Round, "first_proposer", state.epoch.Validators[state.schedule.GetProposer(0)].Name)
 	}
+	if certificate.Round == 0 && c.precommittedAt != 0 {
+		r.observePrecommitCycle(r.now - c.precommittedAt)
+	}
 	r.markSeen(state.height, r.router.ListVoters(state.height))
 	r.suspendFailedProposers(state, c.manifest.Header.Round)
 	r.adaptProposeTimeout(state, certificate.Round)

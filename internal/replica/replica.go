@@ -152,7 +152,7 @@ func (r *Replica) runTick() {
 	r.nextTick = r.now + tickInterval
 	r.router.SendProbes(r.buildProbe())
 	r.updatePeerSummary()
-	r.updatePace()
+	r.updateNetworkRoundTrip()
 	r.resendLocalBatches()
 	r.requestRejoinAnswers()
 	r.updateSnapshotNeed()

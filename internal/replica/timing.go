@@ -25,15 +25,14 @@ const (
 	clockTolerance        = 2 * time.Second
 	maxToleranceDoublings = 5
 
-	// paceMargin covers the local work in one precommit cycle: two hops, a sync and the checks.
-	paceMargin = 10 * time.Millisecond
-	// pacePerValidator bounds the CPU that consensus takes where delays are short.
+	pacePercent = 108
+	// minPace and pacePerValidator bound the CPU that consensus takes where delays are short.
+	minPace          = 10 * time.Millisecond
 	pacePerValidator = 400 * time.Microsecond
 )
 
 type timing struct {
-	// pace is the least interval between consecutive proposals.
-	pace time.Duration
+	precommitCycle time.Duration // A moving average.
 	// networkRoundTrip is the longest round trip between any two sites that are not slow.
 	networkRoundTrip time.Duration
 	// proposeSlack grows while proposals arrive after their timeout, and decays otherwise.
@@ -133,52 +132,27 @@ func (r *Replica) estimateProposalTime(blockTimeMs int64) time.Duration {
 	return r.now - min(max(r.env.Clock.GetWallTime().Sub(time.UnixMilli(blockTimeMs)), 0), maxRoundTrip)
 }
 
-// updatePace sets the pace just above the precommit cycle: precommits follow height order, so faster
-// proposals would only queue.
-func (r *Replica) updatePace() {
-	epoch := r.getActive().epoch
-	siteStakes := make([]uint64, len(epoch.Sites))
-	for index, validator := range epoch.Validators {
-		if !r.isAbsent(index) {
-			siteStakes[epoch.GetSiteIndex(index)] += validator.Stake
-		}
+// observePrecommitCycle takes the time from this validator's precommit to the decision. Precommits
+// follow height order, so that time is the shortest sustainable interval between blocks.
+func (r *Replica) observePrecommitCycle(sample time.Duration) {
+	const gainDivisor, minStep = 8, 10 * time.Millisecond
+	if r.precommitCycle == 0 {
+		r.precommitCycle = min(sample, r.networkRoundTrip/2)
 	}
-	roundTrips := r.router.Links.ComputeShortestRoundTrips()
+	r.precommitCycle += (min(sample, r.precommitCycle*3/2+minStep, maxRoundTrip) - r.precommitCycle) / gainDivisor
+}
+
+// getPace returns the least interval between proposals: just above the precommit cycle, since faster
+// proposals would only queue.
+func (r *Replica) getPace(epoch *chain.Epoch) time.Duration {
+	return cmp.Or(r.options.BlockPace, max(r.precommitCycle*pacePercent/100, minPace, time.Duration(len(epoch.Validators))*pacePerValidator))
+}
+
+func (r *Replica) updateNetworkRoundTrip() {
 	r.networkRoundTrip = 0
-	for _, roundTrip := range slices.Concat(roundTrips...) {
+	for _, roundTrip := range slices.Concat(r.router.Links.ComputeShortestRoundTrips()...) {
 		if roundTrip < relay.SlowRoundTrip {
 			r.networkRoundTrip = max(r.networkRoundTrip, min(roundTrip, maxRoundTrip))
 		}
 	}
-	cycle := computePrecommitCycle(epoch, siteStakes, roundTrips)
-	r.pace = cmp.Or(r.options.BlockPace, max(min(cycle, maxRoundTrip/2)+paceMargin, time.Duration(len(epoch.Validators))*pacePerValidator))
-}
-
-// computePrecommitCycle returns the mean interval between commits when each site precommits a height as
-// soon as it has a quorum of precommits for the previous one.
-func computePrecommitCycle(epoch *chain.Epoch, siteStakes []uint64, roundTrips [][]time.Duration) time.Duration {
-	const warmUpCount, measuredCount = 4, 6
-	sentAt, order := make([]time.Duration, len(siteStakes)), make([]int, len(siteStakes))
-	var start time.Duration
-	for iteration := range warmUpCount + measuredCount {
-		if iteration == warmUpCount {
-			start = slices.Min(sentAt)
-		}
-		committedAt := make([]time.Duration, len(sentAt))
-		for site := range committedAt {
-			getArrival := func(voter int) time.Duration { return sentAt[voter] + roundTrips[voter][site]/2 }
-			for index := range order {
-				order[index] = index
-			}
-			slices.SortFunc(order, func(a, b int) int { return cmp.Compare(getArrival(a), getArrival(b)) })
-			var stake uint64
-			for _, voter := range order {
-				if committedAt[site], stake = getArrival(voter), stake+siteStakes[voter]; epoch.IsQuorum(stake) {
-					break
-				}
-			}
-		}
-		sentAt = committedAt
-	}
-	return (slices.Min(sentAt) - start) / measuredCount
 }
