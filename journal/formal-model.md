@@ -23,7 +23,8 @@ synchronous rounds from arbitrary locks. The fence depends only on heights, so i
 | `rejoin.pml` with each key's highest signed height | Two wipes did not finish in 40 s |
 | Replace that height with its upper bound at the time of the disk loss | 774,357 states, 2 s |
 
-Two heights with three rounds each reached the 5 GB limit after 29 million states and 8 minutes.
+Two heights with three rounds each reached the 5 GB limit after 29 million states and 8 minutes. With hash
+compaction the search finished: 82,723,548 states, 3.6 GB, 13 minutes, no violation.
 
 ## Findings
 
