@@ -22,7 +22,7 @@ Logs are JSON lines on standard error. SIGTERM or Ctrl-C stops it without failin
 No flag is needed after a crash, a restore from backup or the loss of the data directory.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			validatorHome, err := home.Load(directory)
+			validatorHome, err := home.LoadWithoutAccounts(directory)
 			if err != nil {
 				return err
 			}

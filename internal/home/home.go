@@ -33,17 +33,26 @@ type Home struct {
 	Config        Config
 	Genesis       *chain.Genesis
 	ChainID       chain.Hash
+	// ReadAccounts, if set, supplies the accounts that Genesis omits; see LoadWithoutAccounts.
+	ReadAccounts func() ([]chain.GenesisAccount, error)
 	// ConsensusKeys holds every keys/consensus*.key. The validator set decides which one signs.
 	ConsensusKeys []*chain.PrivateKey
 }
 
 // Load reads and validates the home at directory.
 func Load(directory string) (*Home, error) {
-	config, err := ReadConfig(directory)
+	loaded, err := loadWithoutGenesis(directory)
+	if err == nil {
+		err = loaded.loadGenesis()
+	}
 	if err != nil {
 		return nil, err
 	}
-	genesis, err := ReadGenesis(ResolvePath(directory, config.GenesisFile))
+	return loaded, nil
+}
+
+func loadWithoutGenesis(directory string) (*Home, error) {
+	config, err := ReadConfig(directory)
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +60,16 @@ func Load(directory string) (*Home, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Home{directory, ResolvePath(directory, config.DataDirectory), config, genesis, genesis.ComputeChainID(), keys}, nil
+	return &Home{Directory: directory, DataDirectory: ResolvePath(directory, config.DataDirectory), Config: config, ConsensusKeys: keys}, nil
+}
+
+func (h *Home) getGenesisPath() string { return ResolvePath(h.Directory, h.Config.GenesisFile) }
+
+func (h *Home) loadGenesis() (err error) {
+	if h.Genesis, err = ReadGenesis(h.getGenesisPath()); err == nil {
+		h.ChainID = h.Genesis.ComputeChainID()
+	}
+	return err
 }
 
 // Create makes a home for a consensus key that has never signed: config.toml, the key file and the

@@ -187,6 +187,12 @@ func BenchmarkIndex(b *testing.B) {
 		}
 		b.ReportMetric(float64(x.GetStatistics().MemoryBytes)/1e6, "memory-MB")
 		b.ReportMetric(float64(x.GetStatistics().RunCount), "runs")
+		x.flushSegments()
+		for _, r := range x.runs {
+			require.NoError(b, directory.Remove(r.path))
+		}
+		require.NoError(b, x.Close())
+		b.ReportMetric(float64(measureProcessTime(b, x.reopen))/float64(*benchmarkKeys), "ns/rebuild")
 		require.NoError(b, x.Close())
 		require.NoError(b, directory.Close())
 	}

@@ -32,6 +32,8 @@ type Options struct {
 	Executor disk.Executor
 	Verifier chain.Verifier
 	Logger   *slog.Logger
+	// ReadGenesisAccounts, if set, replaces Genesis.Accounts. Open calls it only without a checkpoint.
+	ReadGenesisAccounts func() ([]chain.GenesisAccount, error)
 
 	// A checkpoint starts after CheckpointOperations operations (more in a ledger with many accounts)
 	// or CheckpointBlocks blocks. Validators with different StaggerSeed values write at different times.
@@ -136,16 +138,20 @@ func newContents(accountCount int) *contents {
 
 func (l *Ledger) buildGenesis(genesis *chain.Genesis) (*contents, error) {
 	epoch, err := genesis.BuildEpoch()
+	accounts := genesis.Accounts
+	if err == nil && l.options.ReadGenesisAccounts != nil {
+		accounts, err = l.options.ReadGenesisAccounts()
+	}
 	if err != nil {
 		return nil, err
 	}
-	if len(genesis.Accounts) > maxAccounts {
-		return nil, fmt.Errorf("genesis has %d accounts; the limit is %d", len(genesis.Accounts), maxAccounts)
+	if len(accounts) > maxAccounts {
+		return nil, fmt.Errorf("genesis has %d accounts; the limit is %d", len(accounts), maxAccounts)
 	}
-	c := newContents(len(genesis.Accounts))
+	c := newContents(len(accounts))
 	c.state = &state{supply: map[string]*big.Int{}, registry: sealRegistry(registry{governance: governance.NewState(genesis), nextEpoch: epoch})}
 	var record []byte
-	for slot, account := range genesis.Accounts {
+	for slot, account := range accounts {
 		record = appendNameRecord(record[:0], account.Account, account.Currency)
 		c.state.addAccount(record)
 		c.state.addSupply(account.Currency, account.Balance)

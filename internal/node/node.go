@@ -79,6 +79,7 @@ func (n *node) openReplica(directory disk.FS, bootNonce uint64) (err error) {
 		Name: n.home.Config.Name, Genesis: n.home.Genesis, ChainID: n.home.ChainID, BootNonce: bootNonce,
 		Options: buildReplicaOptions(n.home.Config),
 	}
+	config.Options.Ledger.ReadGenesisAccounts = n.home.ReadAccounts
 	for _, key := range n.home.ConsensusKeys {
 		config.Keys = append(config.Keys, key)
 	}
