@@ -143,3 +143,14 @@ func TestPublishedSamples(t *testing.T) {
 		require.Equal(t, expected, fmt.Sprintf("%s %s %s %d %s", o.ID, o.Debit, o.Credit, o.Amount, o.Currency))
 	}
 }
+
+func BenchmarkReadPacs008(b *testing.B) {
+	const transactionCount = 10_000
+	parties := "<ChrgBr>SLEV</ChrgBr><Dbtr><Nm>Debtor</Nm></Dbtr><DbtrAcct><Id><IBAN>DE00000000000000000000</IBAN></Id></DbtrAcct>" +
+		"<Cdtr><Nm>Creditor</Nm></Cdtr><CdtrAcct><Id><IBAN>DE00000000000000000001</IBAN></Id></CdtrAcct><RmtInf><Ustrd>Invoice 17</Ustrd></RmtInf>"
+	text := buildMessage("", transactionCount, strings.Repeat(buildTransaction("<UETR>"+testUETR+"</UETR>", "EUR", "12.50", parties), transactionCount))
+	for b.Loop() {
+		require.Len(b, readText(b, text, Options{Agents: readTestAgents(b)}).payments, transactionCount)
+	}
+	b.ReportMetric(float64(b.N*transactionCount)/b.Elapsed().Seconds(), "transactions/s")
+}
