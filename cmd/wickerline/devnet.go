@@ -183,7 +183,7 @@ func newDevnetGenerateCommand(directory *string) *cobra.Command {
 		Short: "Write a test network's files without starting it",
 		Long: `Write the genesis file and one home per validator, without starting anything. With --hosts the
 validators are spread over those machines. The directory holds every firm's keys, so it suits tests only.`,
-		Example: "  wickerline devnet generate --validators 4 --hosts node0,node1,node2,node3",
+		Example: "  wickerline devnet generate --validators 4 --hosts alpha.example,beta.example",
 		Args:    cobra.NoArgs,
 	}
 	flags := addNetworkFlags(command)

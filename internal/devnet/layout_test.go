@@ -73,7 +73,7 @@ func TestInvalidOptionsLeaveNoFiles(t *testing.T) {
 
 func TestSeparateMachinesGenerateTheSameNetwork(t *testing.T) {
 	options := Options{
-		ValidatorCount: 3, Hosts: []string{"node0", "node1"}, Topology: loadReferenceTopology(t),
+		ValidatorCount: 3, Hosts: []string{"alpha.example", "beta.example"}, Topology: loadReferenceTopology(t),
 		KeySeed: "seed", GenesisTime: time.Unix(1_800_000_000, 0),
 	}
 	first, err := Generate(t.TempDir(), options)
@@ -82,7 +82,7 @@ func TestSeparateMachinesGenerateTheSameNetwork(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, first.ChainID, second.ChainID)
 	require.False(t, first.IsEmulated)
-	require.Equal(t, []string{"node0:7401", "node1:7401", "node0:7404"}, first.ListEndpoints(0))
+	require.Equal(t, []string{"alpha.example:7401", "beta.example:7401", "alpha.example:7404"}, first.ListEndpoints(0))
 	config, err := home.ReadConfig(first.Members[2].Directory)
 	require.NoError(t, err)
 	require.Equal(t, ":7403", config.Peer.ListenAddress)
