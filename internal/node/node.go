@@ -20,6 +20,7 @@ import (
 	"github.com/wickerline/wickerline/internal/home"
 	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/monitor"
+	"github.com/wickerline/wickerline/internal/relay"
 	"github.com/wickerline/wickerline/internal/replica"
 	"github.com/wickerline/wickerline/internal/statesync"
 	"github.com/wickerline/wickerline/internal/store"
@@ -98,6 +99,7 @@ func buildReplicaOptions(config home.Config) replica.Options {
 		ProposeTimeout: config.Consensus.ProposeTimeout.Duration,
 		BlockPace:      config.Consensus.BlockPace.Duration,
 		DirectVotes:    config.Consensus.VoteRouting == home.VoteRoutingDirect,
+		Relay:          relay.Options{CodedBlocks: config.Consensus.BlockRouting == home.BlockRoutingCoded},
 		Archive:        config.Storage.Archive,
 		BlockRetention: config.Storage.BlockRetention.Duration,
 		SnapshotGap:    config.Storage.SnapshotGap,

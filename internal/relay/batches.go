@@ -98,6 +98,10 @@ func (r *Router) flushBatches() {
 		r.sendToRelay(adoption, wire.EncodeMessage(adoption), func() int { return r.chooseMember(site, uint64(sequence), noValidator) })
 	}
 	state.collected, state.collectedBytes, state.isAdopted = nil, 0, false
+	if r.options.CodedBlocks {
+		r.sendToProposers(bundle)
+		return
+	}
 	r.sendToOtherSites(bundle, sequence, paths...)
 	r.sendToDistributor(wire.Relayed{Path: paths[0], OriginSite: uint8(r.site), Sequence: sequence, Content: bundle})
 }

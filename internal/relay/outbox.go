@@ -62,8 +62,7 @@ func (o *Outbox) Send(peer string, class Class, message wire.Message) {
 // Enqueue queues an encoded message for the first Flush at or after deadline.
 func (o *Outbox) Enqueue(peer string, class Class, message []byte, deadline time.Duration) {
 	if class == ClassData && len(message) >= bulkBytes {
-		o.FrameCounts[class]++
-		o.network.Send(peer, true, wire.JoinFrame(o.SenderHeight, message))
+		o.sendBulk(peer, message)
 		return
 	}
 	queue := o.queues[peer]
@@ -76,6 +75,11 @@ func (o *Outbox) Enqueue(peer string, class Class, message []byte, deadline time
 	if queue.bytes >= 2*bulkBytes || len(queue.messages) == wire.MaxFrameMessages {
 		o.sendQueue(queue)
 	}
+}
+
+func (o *Outbox) sendBulk(peer string, message []byte) {
+	o.FrameCounts[ClassData]++
+	o.network.Send(peer, true, wire.JoinFrame(o.SenderHeight, message))
 }
 
 func (o *Outbox) sendQueue(queue *peerQueue) {

@@ -40,6 +40,10 @@ type Options struct {
 	DistributionDelay time.Duration
 	// VoteBundleDelay is how long a relay waits for the rest of its site's votes.
 	VoteBundleDelay time.Duration
+	// CodedBlocks sends batches only to the upcoming proposers, which spread each block as erasure-coded
+	// shards. That takes fewer packets at high rates, but a block's batches then travel and are verified
+	// after its proposal, so it is off. It suits validators short of CPU. See journal/block-routing.md.
+	CodedBlocks bool
 }
 
 // Clock is a validator's time.
@@ -74,6 +78,8 @@ type Router struct {
 	recentSends []recentSend
 	probeCount  uint64
 
+	expectedProposals []ExpectedProposal // Only with Options.CodedBlocks.
+
 	batches batchState
 	votes   voteState
 	// CrossSiteBatchBytes counts the batch bytes sent to other sites.
@@ -96,7 +102,7 @@ func (r *Router) SetView(height uint64, epoch *chain.Epoch, avoided chain.Bitmap
 		return
 	}
 	previous := r.epoch
-	r.epoch, r.self, r.site, r.recentSends = epoch, noValidator, 0, nil
+	r.epoch, r.self, r.site, r.recentSends, r.expectedProposals = epoch, noValidator, 0, nil, nil
 	if self, isMember := epoch.FindValidator(r.name); isMember {
 		r.self, r.site = self, epoch.GetSiteIndex(self)
 	}
@@ -161,6 +167,8 @@ func (r *Router) perform(message *wire.Relayed) {
 	switch content := message.Content.(type) {
 	case *wire.Batches:
 		r.handleBatches(message, content)
+	case *wire.Shard:
+		r.distributeShard(content)
 	case *wire.Votes:
 		r.handleVotes(message, content)
 	case *wire.Proposal:
@@ -229,13 +237,17 @@ func (r *Router) sendToRelay(message *wire.Relayed, encoded []byte, choose func(
 		return
 	}
 	class := ClassConsensus
-	if batches, isData := message.Content.(*wire.Batches); isData {
+	if batches, isData := message.Content.(interface{ CountBytes() int }); isData {
 		class = ClassData
 		if r.epoch.GetSiteIndex(validator) != r.site {
 			r.CrossSiteBatchBytes += uint64(batches.CountBytes())
 		}
 	}
-	r.outbox.Enqueue(r.epoch.Validators[validator].Name, class, encoded, 0)
+	if r.needsBulkLane(message, validator) {
+		r.outbox.sendBulk(r.epoch.Validators[validator].Name, encoded)
+	} else {
+		r.outbox.Enqueue(r.epoch.Validators[validator].Name, class, encoded, 0)
+	}
 	if len(r.recentSends) < maxRecentSends {
 		r.recentSends = append(r.recentSends, recentSend{r.clock.GetMonotonic(), validator, func() { r.sendToRelay(message, encoded, choose) }})
 	}

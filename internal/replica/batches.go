@@ -71,6 +71,7 @@ func (r *Replica) Submit(batch *chain.Batch) error {
 	r.offerBatch(batch)
 	r.local = append(r.local, localBatch{batch, r.now, r.tip.height, firstResendDelay})
 	r.router.SendBatch(batch, r.isProposerSoon)
+	r.trackForwardedBatch(batch)
 	return nil
 }
 

@@ -65,6 +65,8 @@ func (r *Replica) handleMessage(sender *peer, message wire.Message, arrivalMs in
 		r.markSeen(message.Height, message.Validators)
 	case *wire.Batches:
 		return r.handleBatches(sender, message)
+	case *wire.Shard:
+		return r.handleShard(sender, message)
 	case *wire.Evidence:
 		return r.handleEvidence(message.Evidence)
 	case *wire.Stalled:

@@ -110,6 +110,7 @@ func (r *Replica) buildBlockIfDue(state *heightState) *candidate {
 	c := r.getCandidate(state, header.ComputeHash())
 	c.block = &chain.Block{Manifest: &chain.Manifest{Header: header, Evidence: evidence, BatchIDs: batchIDs}, Batches: batches}
 	r.setBlock(c, c.block)
+	r.sendCodedBlock(c.block)
 	r.acceptExecution(c, parent, execution)
 	return c
 }
@@ -130,6 +131,7 @@ func (r *Replica) updateUpcomingProposers() {
 		return
 	}
 	r.upcoming = key
+	r.updateExpectedProposals(next)
 	var proposers []int
 	last := r.heights[len(r.heights)-1]
 	for height := next; height < next+upcomingProposerCount; height++ {

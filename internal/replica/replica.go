@@ -108,6 +108,7 @@ type Replica struct {
 	heights []*heightState
 	peerTable
 	batchState
+	codedState
 	signingState
 	rejoinState
 	syncState
