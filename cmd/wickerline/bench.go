@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime/debug"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -63,6 +64,7 @@ func addPlanFlags(command *cobra.Command, plan *bench.Plan) {
 	flags.DurationVar(&scenario.FaultDuration, "fault-duration", 0, "length of a scenario's fault (default: the scenario's own)")
 	flags.StringVar(&scenario.Site, "site", "", "the site of crawl-site, or one end of crawl-link (default: chosen by the seed)")
 	flags.StringVar(&scenario.Disks, "disks", workload.DisksIntact, "disks of restarted validators: intact, wiped, restored or mixed")
+	flags.DurationVar(&plan.WarmUp, "warm-up", 3*time.Second, "length of the unmeasured traffic before the workload, which moves no money")
 	flags.UintSliceVar(&plan.Stakes, "stakes", nil, "stakes, repeated over the validators; equal when empty")
 	flags.StringSliceVar(&plan.Sites, "sites", nil, "sites, repeated over the validators (default: the topology's)")
 	flags.BoolVar(&plan.FullBlocks, "full-blocks", false, "commit every 2s, so that 4,000 transfers/s fill the 2 MB blocks")

@@ -72,7 +72,7 @@ func newLoad(ctx context.Context, s *session, firmIndexes []int) (*load, error) 
 		name := s.network.Members[index].Name
 		config := s.network.GetClientConfig(index)
 		// Open loop: the client holds every row until the run ends, and never refuses one.
-		config.Timeout, config.MaxPending = 2*workload.MaxOffsetMs*time.Millisecond, 1+s.workload.RowCountByFirm[name]
+		config.Timeout, config.MaxPending = 2*workload.MaxOffsetMs*time.Millisecond, workload.MaxRowCount
 		config.MaxBatchOperations, config.MinBatchGap = s.plan.MaxBatchOperations, s.plan.BatchGap
 		connection, err := client.New(config)
 		if err != nil {

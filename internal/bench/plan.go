@@ -46,6 +46,8 @@ type Plan struct {
 	// WorkloadDirectory, if set, replaces Scenario.
 	WorkloadDirectory string            `json:"workload,omitempty"`
 	Scenario          workload.Scenario `json:"scenario"`
+	// WarmUp is the length of the traffic before the workload, which moves no money and is not measured.
+	WarmUp time.Duration `json:"warm_up_ns"`
 
 	// A zero value below selects the production default.
 	FullBlocks       bool          `json:"full_blocks,omitempty"`

@@ -107,6 +107,13 @@ func (s *session) startNetwork(ctx context.Context) (l *load, err error) {
 	if err = s.network.WaitUntilReady(ctx, slices.Collect(maps.Values(s.localValidators))...); err == nil {
 		l, err = newLoad(ctx, s, s.clientIndexes)
 	}
+	if err == nil && s.start.IsZero() {
+		l.waitUntilAllSign(ctx)
+	}
+	if err == nil {
+		err = l.warmUp(ctx)
+		l.waitUntilAllSign(ctx)
+	}
 	if err != nil {
 		return l, fmt.Errorf("the network was not ready by %s: %w", deadline.UTC().Format(time.RFC3339), err)
 	}
