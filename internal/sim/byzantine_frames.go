@@ -98,6 +98,7 @@ var invalidations = []func(*chain.Manifest){
 	func(m *chain.Manifest) { m.Header.TimeMs = 1 },
 	func(m *chain.Manifest) { m.Header.TimeMs += time.Hour.Milliseconds() },
 	func(m *chain.Manifest) { m.Header.TimeMs = math.MaxInt64 },
+	func(m *chain.Manifest) { m.Header.TimeMs += 1900 << min(m.Header.Round, 5) }, // Just within the tolerance.
 	func(m *chain.Manifest) { m.Header.Absent.Set(chain.MaxValidators - 1) },
 	func(m *chain.Manifest) { m.BatchIDs = append(m.BatchIDs, chain.Hash{1}) },
 	func(m *chain.Manifest) { m.BatchIDs = append(m.BatchIDs, m.BatchIDs...) },

@@ -8,19 +8,19 @@ import (
 const (
 	// recoveryTimeout is the time of normal delay after which new blocks must commit.
 	recoveryTimeout = 30 * time.Second
-	// byzantineRoundsTimeout allows a few more rounds where Byzantine proposers can waste them.
-	byzantineRoundsTimeout = 30 * time.Second
+	// faultyRoundsTimeout allows a few more rounds where Byzantine or stopped proposers can waste them.
+	faultyRoundsTimeout = 30 * time.Second
 	// convergenceTimeout is the further time in which every honest validator must be level and voting,
 	// and every operation final.
 	convergenceTimeout = 120 * time.Second
 )
 
-// checkLiveness runs once all faults but the Byzantine behaviours have ended. It returns the time
-// until the next commit.
+// checkLiveness runs once delays are normal, and less than one third of stake is Byzantine or kept
+// down. It returns the time until the next commit.
 func (c *cluster) checkLiveness() (recoveryTime time.Duration) {
 	start, timeout := c.now, recoveryTimeout
-	if len(c.config.behaviors) > 0 {
-		timeout += byzantineRoundsTimeout
+	if slices.ContainsFunc(c.machines, func(m *machine) bool { return !m.isHonest() || m.isKeptDown }) {
+		timeout += faultyRoundsTimeout
 	}
 	previousHeight := c.history.getHeight()
 	if !c.runUntil(timeout, func() bool { return c.history.publishedHeight > previousHeight }) {
@@ -29,10 +29,18 @@ func (c *cluster) checkLiveness() (recoveryTime time.Duration) {
 	}
 	recoveryTime = c.now - start
 	targetHeight := previousHeight + uint64(c.config.pipelineDepth) + 1
+	deadline := c.now + convergenceTimeout
+	if !c.runUntil(convergenceTimeout, func() bool { return c.history.publishedHeight >= targetHeight }) {
+		c.reportViolation(promiseLiveness, "commits resumed but stopped below height %d%s", targetHeight, c.describeMachines())
+	}
+	for _, m := range c.selectMachines(func(m *machine) bool { return m.isKeptDown }) {
+		m.isKeptDown = false
+		m.start()
+	}
 	isLagging := func(m *machine) bool {
 		return m.getHeight() < targetHeight || !m.isReady() || !m.process.replica.GetStatus().Signing
 	}
-	if !c.runUntil(convergenceTimeout, func() bool {
+	if !c.runUntil(deadline-c.now, func() bool {
 		return c.clients.pendingCount == 0 && !slices.ContainsFunc(c.listHonestMembers(), isLagging)
 	}) {
 		c.reportViolation(promiseLiveness, "%v after commits resumed, %d operations are pending, or a validator does not vote above height %d%s",

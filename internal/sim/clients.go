@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/wickerline/wickerline/internal/chain"
@@ -53,9 +54,13 @@ func (c *cluster) buildTransfer(firm int) chain.Operation {
 }
 
 func (c *cluster) signBatch(firm int, operations ...chain.Operation) *chain.Batch {
-	deadlineMs := c.getTimeMs() + batchLifetime.Milliseconds()
+	return c.signBatchWithLifetime(firm, batchLifetime, operations)
+}
+
+func (c *cluster) signBatchWithLifetime(firm int, lifetime time.Duration, operations []chain.Operation) *chain.Batch {
+	deadlineMs := c.getTimeMs() + lifetime.Milliseconds()
 	if height := c.history.getHeight(); height > 0 { // Wrong clocks may have moved the block time ahead.
-		deadlineMs = max(deadlineMs, c.history.blocks[height-1].Header.TimeMs+batchLifetime.Milliseconds())
+		deadlineMs = max(deadlineMs, c.history.blocks[height-1].Header.TimeMs+lifetime.Milliseconds())
 	}
 	batch, err := chain.SignBatch(c.chainID, getFirmName(firm), getPaymentKey(firm), deadlineMs, operations)
 	c.checkSetup(err)
@@ -63,11 +68,24 @@ func (c *cluster) signBatch(firm int, operations ...chain.Operation) *chain.Batc
 	return batch
 }
 
+// buildLargeBatch returns a batch of about 560 bytes per operation that does not expire during a run.
+func (c *cluster) buildLargeBatch(firm, operationCount int) *chain.Batch {
+	operations := make([]chain.Operation, operationCount)
+	for index := range operations {
+		operations[index] = c.buildTransfer(firm)
+		operations[index].Memo = strings.Repeat("m", chain.MaxMemoBytes)
+	}
+	return c.signBatchWithLifetime(firm, time.Hour, operations)
+}
+
 // submitRandomTransfer sometimes follows the transfer with a retry, a cancel or other content under its ID.
 func (c *cluster) submitRandomTransfer() {
 	firm := c.random.IntN(payerCount)
 	transfer := c.buildTransfer(firm)
 	c.submitUntilFinal(firm, transfer, nil)
+	if c.drawChance(0.01) { // Large batches take other routes and the bulk lane.
+		c.submitAnywhere(c.buildLargeBatch(firm, 30+c.random.IntN(30)))
+	}
 	second := transfer
 	switch c.random.IntN(10) {
 	case 0:

@@ -19,6 +19,9 @@ var faults = []fault{
 	{"delay", func(c *cluster) func() {
 		return c.addLinkFault(linkFault{selects: c.drawLinks(), delay: c.drawSkewedDuration(4 * time.Second)})
 	}},
+	{"slow link", func(c *cluster) func() {
+		return c.addLinkFault(linkFault{selects: c.drawLinks(), bytesPerSecond: drawElement(c.random, 5_000, 50_000)})
+	}},
 	{"loss", func(c *cluster) func() {
 		return c.addLinkFault(linkFault{selects: c.drawLinks(), lossRate: drawElement(c.random, 0.05, 0.3, 0.6)})
 	}},
@@ -91,7 +94,7 @@ var faults = []fault{
 	{"restored backup", applyToOne(func(m *machine) func() {
 		m.takeBackup()
 		return func() {
-			if m.canLoseData() {
+			if m.canBecomeFaulty() {
 				m.restoreBackup()
 				m.cluster.scheduleAfter(m.cluster.drawSkewedDuration(time.Second), m.start)
 			}
@@ -107,17 +110,20 @@ func applyToOne(inject func(*machine) func()) func(*cluster) func() {
 	}
 }
 
-// canLoseData keeps the Byzantine firms and those that have lost data within the limit on faulty stake.
-func (m *machine) canLoseData() bool {
+// isFaulty counts a machine with a damaged file for the whole run, since any later start may find it.
+func (m *machine) isFaulty() bool {
+	return !m.isHonest() || m.record.isImpaired || m.hasDamage || m.isKeptDown
+}
+
+// canBecomeFaulty reports whether the faulty stake would stay within its limit with this machine's.
+func (m *machine) canBecomeFaulty() bool {
 	c := m.cluster
-	return m.isHonest() && c.config.isWithinFaultLimit(func(firm int) bool {
-		return firm == m.firm || !c.machines[firm].isHonest() || c.machines[firm].record.isImpaired
-	})
+	return m.isHonest() && c.config.isWithinFaultLimit(func(firm int) bool { return firm == m.firm || c.machines[firm].isFaulty() })
 }
 
 func loseData(lose func(*machine)) func(*cluster) func() {
 	return applyToOne(func(m *machine) func() {
-		if !m.canLoseData() {
+		if !m.canBecomeFaulty() {
 			return nil
 		}
 		lose(m)
@@ -213,4 +219,19 @@ func (c *cluster) injectFaults(kinds []fault, duration, interval time.Duration) 
 		undo()
 	}
 	c.writeTrace("END of all faults")
+}
+
+// keepBareQuorum stops as many machines as the limit on faulty stake allows, and may silence the
+// Byzantine ones, so that the chain needs every remaining validator.
+func (c *cluster) keepBareQuorum() {
+	for _, index := range c.random.Perm(len(c.machines)) {
+		m := c.machines[index]
+		if !m.isHonest() && c.drawChance(0.7) {
+			c.writeTrace("%s falls silent", m)
+			m.behavior = staysSilent
+		} else if m.canBecomeFaulty() {
+			m.isKeptDown = true
+			m.cutPower()
+		}
+	}
 }

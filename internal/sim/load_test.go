@@ -2,7 +2,6 @@ package sim
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -16,18 +15,6 @@ import (
 
 // smallestBlockLimit keeps full blocks cheap to simulate.
 const smallestBlockLimit = 2 * chain.MaxBatchBytes
-
-// buildLargeBatch returns a batch of about 5 KB.
-func (s scenario) buildLargeBatch(firm int) *chain.Batch {
-	operations := make([]chain.Operation, 8)
-	for index := range operations {
-		operations[index] = s.buildTransfer(firm)
-		operations[index].Memo = strings.Repeat("m", chain.MaxMemoBytes)
-	}
-	batch, err := chain.SignBatch(s.chainID, getFirmName(firm), getPaymentKey(firm), s.getTimeMs()+time.Hour.Milliseconds(), operations)
-	require.NoError(s.t, err)
-	return batch
-}
 
 func (s scenario) waitUntilFinal(batches []*chain.Batch, timeout time.Duration) {
 	s.waitUntil("every accepted batch is final", timeout, func() bool {
@@ -62,7 +49,7 @@ func TestFullBlocksCommitOverSlowLinksWith120Validators(t *testing.T) {
 	s.runFor(700 * time.Millisecond)
 	// Each site gets a block's worth of batches, which reach the others long after its proposal.
 	for index := range 6 * 110 {
-		require.NoError(t, s.machines[index%6].submit(s.buildLargeBatch(index%payerCount)))
+		require.NoError(t, s.machines[index%6].submit(s.buildLargeBatch(index%payerCount, 8)))
 	}
 	s.waitForBlocks(1, recoveryTimeout)
 	full := s.history.blocks[1]
@@ -85,7 +72,7 @@ func TestAcceptedBatchesReachAnOutcomeAfterTheirFirstForwardingIsLost(t *testing
 	undo := s.dropMessages(wire.TypeBatches, selectAllLinks)
 	var accepted []*chain.Batch
 	for {
-		batch := s.buildLargeBatch(0)
+		batch := s.buildLargeBatch(0, 8)
 		if err := origin.submit(batch); err != nil {
 			require.ErrorIs(t, err, mempool.ErrFull)
 			break
@@ -96,5 +83,5 @@ func TestAcceptedBatchesReachAnOutcomeAfterTheirFirstForwardingIsLost(t *testing
 	s.runFor(500 * time.Millisecond)
 	undo()
 	s.waitUntilFinal(accepted, time.Minute)
-	require.NoError(t, origin.submit(s.buildLargeBatch(0)))
+	require.NoError(t, origin.submit(s.buildLargeBatch(0, 8)))
 }

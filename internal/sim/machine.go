@@ -30,9 +30,10 @@ type machine struct {
 	genesis  *chain.Genesis
 	options  replica.Options
 
-	disk    *disk.Memory
-	backup  *disk.Memory
-	process *process // nil while stopped.
+	disk       *disk.Memory
+	backup     *disk.Memory
+	process    *process // nil while stopped.
+	isKeptDown bool
 
 	clockOffset time.Duration
 	extraDelay  time.Duration // Of background jobs.
@@ -80,7 +81,7 @@ func (m *machine) getHeight() uint64 {
 
 // start starts a process unless one runs.
 func (m *machine) start() {
-	if m.process != nil {
+	if m.process != nil || m.isKeptDown {
 		return
 	}
 	m.cluster.writeTrace("%s starts", m)

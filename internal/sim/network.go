@@ -13,6 +13,9 @@ const (
 	maxRedialDelay   = 100 * time.Millisecond
 )
 
+// maxQueueDelays, by lane, is the age at which the transport drops a queued frame.
+var maxQueueDelays = [2]time.Duration{3 * time.Second, 10 * time.Second}
+
 // linkFault changes the directed links that it selects, while it is installed.
 type linkFault struct {
 	selects func(from, to *machine) bool
@@ -32,6 +35,8 @@ type network struct {
 	faults []*linkFault
 	// twinSeed decides which copy of a twin each peer is connected to.
 	twinSeed uint64
+	// drainedAt is when every frame sent so far has arrived, unless it is being reordered.
+	drainedAt time.Duration
 }
 
 // connection is one end of a connection.
@@ -176,13 +181,17 @@ func (p *process) transmit(firm int, isBulk bool, frame []byte) {
 			copyCount++
 		}
 		if fault.bytesPerSecond > 0 {
-			local.busyUntil[lane] = max(local.busyUntil[lane], c.now) + time.Duration(len(frame))*time.Second/time.Duration(fault.bytesPerSecond)
-			delay += local.busyUntil[lane] - c.now
+			queueDelay := max(local.busyUntil[lane]-c.now, 0) + time.Duration(len(frame))*time.Second/time.Duration(fault.bytesPerSecond)
+			if queueDelay > maxQueueDelays[lane] {
+				return
+			}
+			local.busyUntil[lane], delay = c.now+queueDelay, delay+queueDelay
 		}
 		delay, reorderingDelay = delay+fault.delay, reorderingDelay+fault.reorderingDelay
 	}
 	c.addToDigest(frame)
 	local.lastArrival[lane] = max(local.lastArrival[lane], c.now+delay+c.drawDuration(0, c.getDelay(from, to)/16))
+	c.network.drainedAt = max(c.network.drainedAt, local.lastArrival[lane])
 	for range copyCount {
 		c.scheduleAfter(local.lastArrival[lane]-c.now+c.drawSkewedDuration(reorderingDelay), func() {
 			if receiver := local.remote; receiver.connections[from.firm] == local.reverse {

@@ -59,6 +59,9 @@ func (p *process) open() {
 	})
 	if p.finishCall(err) {
 		p.publishedHeight = p.getHeight()
+		if p.hasDamage && p.publishedHeight < p.record.publishedHeight {
+			p.recordDataLoss(true) // Earlier starts did not read the damaged file.
+		}
 		p.checkReplayedBlocks()
 		p.requestAdvance(c.now)
 	}

@@ -60,9 +60,14 @@ func RunSeed(seed uint64, trace io.Writer) (result Result) {
 	if config.maxFaultyIsOneThird {
 		c.coverage["runs that allow exactly one third faulty"]++
 		c.runFor(5 * time.Second)
-	} else {
-		result.RecoveryTime = c.checkLiveness()
+		return result
 	}
+	if c.drawChance(0.5) {
+		c.coverage["runs that recover with a bare quorum"]++
+		c.keepBareQuorum()
+	}
+	c.runFor(c.network.drainedAt - c.now) // Until then, new frames wait behind delayed ones.
+	result.RecoveryTime = c.checkLiveness()
 	return result
 }
 
