@@ -43,7 +43,7 @@ func (p *process) corruptMessage(to *machine, message wire.Message) wire.Message
 	}
 	if p.behavior&withholdsData != 0 && p.drawStableIndex(3, uint64(to.index), uint64(c.now/time.Second)) > 0 {
 		switch message.(type) {
-		case *wire.Batches, *wire.Manifest, *wire.SyncResponse, *wire.PartChunk:
+		case *wire.Batches, *wire.Manifest, *wire.Shard, *wire.SyncResponse, *wire.PartChunk:
 			return nil
 		}
 	}
@@ -135,6 +135,8 @@ func (p *process) corruptRelayedContent(message wire.Message) wire.Message {
 		case 2:
 			clear(message.Signatures)
 		}
+	case *wire.Shard:
+		message.Data = c.changeOneByte(message.Data)
 	case *wire.Voters:
 		message.Validators = chain.Bitmap{0xFF, 0xFF}
 	case *wire.Proposal:
@@ -170,12 +172,6 @@ func (p *process) corruptAnswer(to *machine, message wire.Message) wire.Message 
 		}
 		index := c.random.IntN(len(message.Blocks))
 		message.Blocks[index] = c.forgeBlock(message.Blocks[index])
-	case *wire.SnapshotOffer:
-		if c.drawChance(0.5) {
-			message.Manifest = c.changeOneByte(message.Manifest)
-		}
-	case *wire.PartChunk:
-		message.Data = drawElement(c.random, message.Data, nil, c.changeOneByte(message.Data))
 	case *wire.RejoinAnswer:
 		message.Height, message.Votes = drawElement(c.random, 0, message.Height, math.MaxUint64), nil
 		for _, vote := range c.adversary.oldVotes {

@@ -45,6 +45,7 @@ type machineRecord struct {
 	publishedHeight uint64
 	unsentVotes     []ownVote
 	signedHeight    uint64
+	hasLostData bool
 	// isImpaired lasts from a loss of data until the machine votes normally again.
 	isImpaired bool
 	// erasedHeight is the highest height with votes that an undetectable rollback may have erased.
@@ -55,13 +56,21 @@ type machineRecord struct {
 }
 
 func (m *machine) recordDataLoss(isRollback bool) {
-	m.record.publishedHeight, m.record.isImpaired = 0, true
+	m.record.publishedHeight, m.record.hasLostData, m.record.isImpaired = 0, true, true
 	if isRollback {
 		m.record.erasedHeight = m.record.signedHeight
 	}
 }
 
 func (m *machine) recordResume() { m.record.faultyHeight = m.record.erasedHeight }
+
+// checkLossIsReal runs when a signing log is marked lost. If a power loss or a replayed vote could cause
+// that, it could silence a third of the stake.
+func (m *machine) checkLossIsReal() {
+	if m.isHonest() && !m.record.hasLostData {
+		m.cluster.reportViolation(promiseLiveness, "%s marked its signing log lost, but its disk has lost nothing", m)
+	}
+}
 
 func (c *cluster) recordEpochs(epochs []*chain.Epoch) {
 	for _, epoch := range epochs {

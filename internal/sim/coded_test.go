@@ -18,7 +18,7 @@ func newCodedConfig() config {
 
 func (s scenario) submitLargeBatches(count int) (batches []*chain.Batch) {
 	for index := range count {
-		batches = append(batches, s.buildLargeBatch(index%payerCount))
+		batches = append(batches, s.buildLargeBatch(index%payerCount, 8))
 		require.NoError(s.t, s.machines[index%len(s.machines)].submit(batches[index]))
 	}
 	return batches

@@ -192,6 +192,7 @@ func TestSecondInstanceOfAKeyStopsSigning(t *testing.T) {
 	s.waitUntil("it votes again", recoveryTimeout, func() bool { return victim.process.replica.GetStatus().Signing })
 	s.hideStep(chain.StepPrecommit)
 	s.runFor(time.Second)
+	victim.recordDataLoss(false) // The log lacks the other instance's vote.
 	foreign := victim.signBallot(chain.Ballot{Step: chain.StepPrevote, Height: victim.getHeight() + 1, Round: 1})
 	s.machines[1].process.injectMessages(victim.firm, wire.NewSingleVote(foreign))
 	s.runFor(time.Second)

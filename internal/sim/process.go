@@ -184,6 +184,8 @@ func (h logHandler) Handle(_ context.Context, record slog.Record) error {
 	}
 	if strings.HasPrefix(record.Message, "resumed") {
 		p.recordResume()
+	} else if strings.Contains(record.Message, "signing log is lost") {
+		p.checkLossIsReal()
 	}
 	if p.cluster.config.trace != nil {
 		text := h.attributes

@@ -67,9 +67,8 @@ func (c *cluster) corruptSnapshotAnswer(message wire.Message) wire.Message {
 		return nil
 	case choice == 1:
 		*field = nil
-	case choice == 2 && len(*field) > 0:
-		*field = slices.Clone(*field)
-		(*field)[c.random.IntN(len(*field))]++
+	case choice == 2:
+		*field = c.changeOneByte(*field)
 	}
 	return message
 }
