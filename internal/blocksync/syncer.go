@@ -172,7 +172,9 @@ func (s *Syncer) HandleResponse(now time.Duration, height uint64, peer string, r
 		}
 		responseBytes += size
 	}
-	if !request.isOverdue {
+	if len(response.Blocks) < request.Message.Count && responseBytes < ResponseBytes {
+		s.penalizedAt[peer] = now // The peer has claimed the rest of the range, and withholds it.
+	} else if !request.isOverdue {
 		delete(s.penalizedAt, peer)
 		s.requestLimit = min(s.requestLimit+1, maxRequests)
 		s.blocksPerRequest = max(1, min(2*s.blocksPerRequest, maxRequestBlocks, ResponseBytes*len(response.Blocks)/max(responseBytes, 1)))
