@@ -215,7 +215,12 @@ func (r *Router) chooseEntry(site int, message *wire.Relayed) int {
 		return r.chooseVoteRelay(site, content.Height, message.Path)
 	case *wire.Proposal:
 		if message.Path != pathFastest {
-			return r.chooseVoteRelay(site, content.Vote.Height, message.Path)
+			// The two copies enter at different validators, or one silent relay would lose both.
+			relay := r.chooseVoteRelay(site, content.Vote.Height, message.Path)
+			if relay == r.chooseDistributor(site, int(message.OriginSite)) {
+				return r.chooseVoteRelay(site, content.Vote.Height, pathFastest)
+			}
+			return relay
 		}
 	default:
 		if message.Path != pathFastest {
