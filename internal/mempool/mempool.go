@@ -138,7 +138,7 @@ func (p *Pool) Select(maxBytes int, rotation uint64, isEligible func(*chain.Batc
 	}
 	cursors := make([]cursor, len(p.signers))
 	for index := range cursors {
-		cursors[index].remaining = p.queues[p.signers[(rotation+uint64(index))%uint64(len(cursors))]].batches
+		cursors[index].remaining = p.queues[p.signers[(int(rotation%uint64(len(cursors)))+index)%len(cursors)]].batches
 	}
 	for len(cursors) > 0 {
 		for index := range cursors {
