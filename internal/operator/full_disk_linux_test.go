@@ -15,7 +15,9 @@ func TestRunbookFullDisk(t *testing.T) {
 	c := startCluster(t, devnet.Options{ConfigOverrides: []string{"log.votes = false"}})
 	validator := c.Validators[3]
 	require.NoError(t, unix.Prlimit(validator.GetPID(), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: fileSizeLimit, Max: fileSizeLimit}, nil))
-	require.ErrorContains(t, c.waitForCrash()[0], unix.EFBIG.Error())
+	crash := c.waitForCrash()[0]
+	require.ErrorContains(t, crash, "exit status 1")
+	require.ErrorContains(t, crash, unix.EFBIG.Error())
 	c.waitForReceipts()
 	require.NoError(t, validator.Start())
 	c.waitUntilVoting(validator)
