@@ -41,6 +41,7 @@ type load struct {
 type sample struct {
 	scheduledAt, receivedAt time.Time
 	height                  uint64
+	round                   int32
 }
 
 // startLoad makes the first firmCount firms pay each other, at rate transfers per second in all.
@@ -90,7 +91,7 @@ func (l *load) submitTransfer(debitIndex int, scheduledAt time.Time) {
 			return
 		}
 		l.checker.AddClaim(receipt.Commit.Header.Height, audit.Claim{Hash: receipt.Commit.Certificate.BlockHash, Source: "a receipt"})
-		l.samples = append(l.samples, sample{scheduledAt, receivedAt, receipt.Commit.Header.Height})
+		l.samples = append(l.samples, sample{scheduledAt, receivedAt, receipt.Commit.Header.Height, receipt.Commit.Certificate.Round})
 		l.balances[operation.Debit] -= operation.Amount
 		l.balances[operation.Credit] += operation.Amount
 	}
@@ -162,31 +163,42 @@ func (l *load) auditRun(validators []*devnet.Validator, forgivenFirms ...string)
 	require.Empty(l.t, l.findings.List())
 }
 
-// getLatency returns a quantile of the latency of the samples that were scheduled at a matching time.
-func (l *load) getLatency(quantile float64, matches func(time.Time) bool) time.Duration {
-	var latencies []time.Duration
-	for _, transfer := range l.samples {
-		if matches(transfer.scheduledAt) {
-			latencies = append(latencies, transfer.receivedAt.Sub(transfer.scheduledAt))
-		}
-	}
-	slices.Sort(latencies)
-	return latencies[int(quantile*float64(len(latencies)-1))].Round(100 * time.Microsecond)
+// timing summarises the transfers that were scheduled in a period.
+type timing struct {
+	p50, p99 time.Duration
+	// commitGap is the longest interval between the first receipts of successive heights.
+	commitGap                    time.Duration
+	transferCount                int
+	heightCount, laterRoundCount int
 }
 
-// getLongestCommitGap returns the longest interval between the first receipts of successive heights.
-func (l *load) getLongestCommitGap() (gap time.Duration) {
+func (t timing) String() string {
+	return fmt.Sprintf("%d transfers, p50 %s, p99 %s, longest commit gap %s, %d of %d heights after round 0", t.transferCount,
+		t.p50.Round(time.Millisecond), t.p99.Round(time.Millisecond), t.commitGap.Round(time.Millisecond), t.laterRoundCount, t.heightCount)
+}
+
+// computeTiming must follow auditRun, which ends the load.
+func (l *load) computeTiming(isInPeriod func(scheduledAt time.Time) bool) (result timing) {
+	var latencies []time.Duration
 	previous := l.samples[0]
 	for _, transfer := range l.samples {
-		if transfer.height > previous.height {
-			gap, previous = max(gap, transfer.receivedAt.Sub(previous.receivedAt)), transfer
+		isCounted := isInPeriod(transfer.scheduledAt)
+		if isCounted {
+			latencies = append(latencies, transfer.receivedAt.Sub(transfer.scheduledAt))
 		}
+		if transfer.height <= previous.height {
+			continue
+		}
+		if isCounted {
+			result.commitGap = max(result.commitGap, transfer.receivedAt.Sub(previous.receivedAt))
+			result.heightCount++
+			result.laterRoundCount += int(min(transfer.round, 1))
+		}
+		previous = transfer
 	}
-	return gap.Round(time.Millisecond)
-}
-
-func (l *load) describeLatency() string {
-	matchAll := func(time.Time) bool { return true }
-	return fmt.Sprintf("%d transfers, p50 %s, p99 %s, maximum %s, longest commit gap %s",
-		len(l.samples), l.getLatency(0.5, matchAll), l.getLatency(0.99, matchAll), l.getLatency(1, matchAll), l.getLongestCommitGap())
+	if result.transferCount = len(latencies); result.transferCount > 0 {
+		slices.Sort(latencies)
+		result.p50, result.p99 = latencies[len(latencies)/2], latencies[len(latencies)*99/100]
+	}
+	return result
 }

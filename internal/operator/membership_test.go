@@ -26,6 +26,7 @@ var (
 	validatorCount = flag.Int("validators", 5, "number of validators")
 	topologyName   = flag.String("topology", "none", `"none", "reference" or a CSV file`)
 	transferRate   = flag.Float64("rate", 100, "transfers per second")
+	steadyDuration = flag.Duration("steady-duration", 0, "length of the warm-up, and of the steady load that precedes the changes")
 	maxCommitGap   = flag.Duration("max-commit-gap", 0, "if positive, fail on a longer commit gap")
 	previousBinary = flag.String("previous-binary", "", "program that the validators run before the upgrade; by default the current one")
 )
@@ -44,7 +45,9 @@ func startScaledCluster(t testing.TB) *cluster {
 		}
 	}
 	require.NoError(t, network.StartAll(devnettest.NewContext(t)))
-	return &cluster{network, startLoad(t, network, *validatorCount-2, *transferRate), t}
+	c := &cluster{network, startLoad(t, network, *validatorCount-2, *transferRate), t}
+	time.Sleep(*steadyDuration)
+	return c
 }
 
 func (c *cluster) admitCandidate(candidate *devnet.Validator) {
@@ -63,31 +66,33 @@ func TestMembershipChangesAndUpgradeUnderLoad(t *testing.T) {
 	t.Parallel()
 	c := startScaledCluster(t)
 	observer, rotating, leaver, candidate := c.Validators[0], c.Validators[*validatorCount-2], c.Validators[*validatorCount-1], c.Validators[*validatorCount]
-	start := time.Now()
-	logStep := func(description string) { t.Logf("%6.1f s: %s", time.Since(start).Seconds(), description) }
+	stepNames, stepEnds := []string{"start"}, []time.Time{time.Now()}
+	endStep := func(name string) { stepNames, stepEnds = append(stepNames, name), append(stepEnds, time.Now()) }
+	time.Sleep(*steadyDuration)
+	endStep("steady load")
 
 	require.NoError(t, candidate.Start())
 	c.waitForReceipts()
 	require.Zero(t, c.waitForFinding(candidate, "not_signing").Height, "a key that is not admitted receives no block")
 	c.admitCandidate(candidate)
 	c.waitUntilVoting(candidate)
-	logStep("a firm has joined")
+	endStep("join")
 
 	c.applyChange(c.signByAll(c.proposeChange(governance.RemoveFirm, leaver.Name)))
 	c.waitForReport(observer, "the firm has left", func(r *monitor.Report) bool { return r.FindValidator(leaver.Name) == nil })
 	require.NoError(t, leaver.Stop())
-	logStep("a firm has left")
+	endStep("leave")
 
 	c.applyChange(c.signByAll(c.proposeChange(governance.SetStake, observer.Name, "14", governance.SetStake, "firm-001", "7")))
 	c.waitForReport(observer, "stakes have changed", func(r *monitor.Report) bool { return r.FindValidator(observer.Name).Stake == 14 })
-	logStep("stakes have changed")
+	endStep("stake change")
 
 	c.rotateConsensusKey(rotating)
 	paymentKeyPath := filepath.Join(t.TempDir(), "payment.key")
 	path := c.proposeChange("--author", rotating.Name, governance.SetPaymentKeys, rotating.Name, generateKey(t, paymentKeyPath))
 	signChange(t, path, getConsensusKeyPath(rotating), rotating.GetPaymentKeyPath(), paymentKeyPath)
 	c.applyChange(path)
-	logStep("a consensus key and a payment key have rotated")
+	endStep("key rotations")
 
 	members := slices.DeleteFunc(slices.Clone(c.Validators), func(v *devnet.Validator) bool { return v == leaver })
 	var upgrades errgroup.Group
@@ -98,12 +103,17 @@ func TestMembershipChangesAndUpgradeUnderLoad(t *testing.T) {
 	}
 	require.NoError(t, upgrades.Wait())
 	c.waitForReport(observer, "all stake votes", func(r *monitor.Report) bool { return r.Quorum.VotingStake == r.Quorum.TotalStake })
-	logStep("every validator has been upgraded")
+	endStep("rolling upgrade")
 
 	c.auditRun(members)
-	t.Log(c.describeLatency())
+	for index := 1; index < len(stepEnds); index++ {
+		start, end := stepEnds[index-1], stepEnds[index]
+		t.Logf("%s, %.1f s: %s", stepNames[index], end.Sub(start).Seconds(), c.computeTiming(func(at time.Time) bool { return at.After(start) && at.Before(end) }))
+	}
+	total := c.computeTiming(stepEnds[0].Before)
+	t.Logf("in all: %s", total)
 	if *maxCommitGap > 0 {
-		require.LessOrEqual(t, c.getLongestCommitGap(), *maxCommitGap)
+		require.LessOrEqual(t, total.commitGap, *maxCommitGap)
 	}
 }
 

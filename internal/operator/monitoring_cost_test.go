@@ -16,10 +16,9 @@ import (
 // BenchmarkMonitoringCost compares the receipt latency of alternating phases: unobserved, and with every
 // validator scraped each 5 s and its status page open. One iteration is one pair of phases.
 func BenchmarkMonitoringCost(b *testing.B) {
-	const phaseDuration, warmUpDuration = 10 * time.Second, 10 * time.Second
+	const phaseDuration = 10 * time.Second
 	c := startScaledCluster(b)
 	validators := c.Validators[:*validatorCount]
-	time.Sleep(warmUpDuration)
 	start := time.Now()
 	for b.Loop() {
 		time.Sleep(phaseDuration)
@@ -36,10 +35,10 @@ func BenchmarkMonitoringCost(b *testing.B) {
 	for parity, name := range []string{"unobserved", "observed"} {
 		getPhase := func(at time.Time) int { return int(math.Floor(float64(at.Sub(start)) / float64(phaseDuration))) }
 		isInPhase := func(at time.Time) bool { return getPhase(at) >= 0 && getPhase(at) < 2*b.N && getPhase(at)%2 == parity }
-		b.ReportMetric(c.getLatency(0.5, isInPhase).Seconds()*1000, name+"-p50-ms")
-		b.ReportMetric(c.getLatency(0.99, isInPhase).Seconds()*1000, name+"-p99-ms")
+		b.ReportMetric(c.computeTiming(isInPhase).p50.Seconds()*1000, name+"-p50-ms")
+		b.ReportMetric(c.computeTiming(isInPhase).p99.Seconds()*1000, name+"-p99-ms")
 		for phase := parity; phase < 2*b.N; phase += 2 {
-			b.Logf("phase %d, %s: p99 %s", phase, name, c.getLatency(0.99, func(at time.Time) bool { return getPhase(at) == phase }))
+			b.Logf("phase %d, %s: %s", phase, name, c.computeTiming(func(at time.Time) bool { return getPhase(at) == phase }))
 		}
 	}
 }
