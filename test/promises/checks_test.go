@@ -1,0 +1,355 @@
+package promises
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+// reporter receives one violation.
+type reporter func(format string, arguments ...any)
+
+var allChecks = map[string]func(*record, reporter){
+	"one block per height":           checkAgreement,
+	"proofs are valid":               checkProofs,
+	"receipts are final":             checkReceipts,
+	"heights never decrease":         checkHeights,
+	"no conflicting votes":           checkVotes,
+	"no answer from a stale disk":    checkStaleAnswers,
+	"no vote from a stale disk":      checkStaleVotes,
+	"progress after healing":         checkProgress,
+	"one outcome per ID":             checkOutcomes,
+	"balances follow from the chain": checkBalances,
+	"money is conserved":             checkConservation,
+	"no validator crashes":           checkCrashes,
+	"the record is complete":         checkCompleteness,
+}
+
+func listViolations(r *record, check string) (violations []string) {
+	allChecks[check](r, func(format string, arguments ...any) {
+		violations = append(violations, fmt.Sprintf(format, arguments...))
+	})
+	return violations
+}
+
+func (b block) getReceipt(index int) receipt {
+	return receipt{b.Operations[index], b.Results[index], position{b.Height, index}, b.Hash}
+}
+
+// listConsumers returns the first receipt in the chain that consumed each ID.
+func listConsumers(r *record) map[operationKey]receipt {
+	consumers := map[operationKey]receipt{}
+	for _, b := range r.Chain {
+		for index, o := range b.Operations {
+			if _, found := consumers[o.getKey()]; !found && b.Results[index].Outcome != outcomeRefused {
+				consumers[o.getKey()] = b.getReceipt(index)
+			}
+		}
+	}
+	return consumers
+}
+
+// listUnresolved returns one operation for each ID that has no definite answer.
+func listUnresolved(r *record) (unresolved []operation) {
+	isSeen := map[operationKey]bool{}
+	for _, s := range r.Submissions {
+		if s.IsTooOld || s.Receipt != nil && s.Receipt.Result.Outcome != outcomeRefused {
+			isSeen[s.Operation.getKey()] = true
+		}
+	}
+	for _, s := range r.Submissions {
+		if !isSeen[s.Operation.getKey()] {
+			isSeen[s.Operation.getKey()] = true
+			unresolved = append(unresolved, s.Operation)
+		}
+	}
+	return unresolved
+}
+
+func checkAgreement(r *record, report reporter) {
+	hashes := map[uint64]hash{0: r.ChainID}
+	for _, b := range r.Chain {
+		if b.Parent != hashes[b.Height-1] {
+			report("block %d has parent %x, expected %x", b.Height, b.Parent, hashes[b.Height-1])
+		}
+		hashes[b.Height] = b.Hash
+	}
+	for _, s := range r.Sightings {
+		if expected, found := hashes[s.Height]; found && s.Hash != expected {
+			report("%s gave block %x at height %d, expected %x", s.Source, s.Hash, s.Height, expected)
+		}
+		hashes[s.Height] = cmp.Or(hashes[s.Height], s.Hash)
+	}
+}
+
+func checkProofs(r *record, report reporter) {
+	for _, message := range r.InvalidProofs {
+		report("%s", message)
+	}
+}
+
+func checkCrashes(r *record, report reporter) {
+	for _, message := range r.Crashes {
+		report("%s", message)
+	}
+}
+
+func checkReceipts(r *record, report reporter) {
+	for _, s := range r.Submissions {
+		if s.Receipt == nil {
+			continue
+		}
+		at := s.Receipt.Position
+		if s.Receipt.Operation != s.Operation {
+			report("%s answered %+v with a receipt for %+v", s.Via, s.Operation, s.Receipt.Operation)
+		}
+		if at.Height > uint64(len(r.Chain)) || at.Index >= len(r.Chain[at.Height-1].Operations) ||
+			r.Chain[at.Height-1].getReceipt(at.Index) != *s.Receipt {
+			report("receipt %+v from %s is not in the chain", *s.Receipt, s.Via)
+		}
+	}
+	consumers := listConsumers(r)
+	for _, l := range r.Lookups {
+		expected, isConsumed := consumers[l.Key]
+		if l.Receipt != nil && *l.Receipt != expected {
+			report("%s gave receipt %+v for %v, expected %+v", l.Via, *l.Receipt, l.Key, expected)
+		}
+		if l.Receipt == nil && isConsumed && expected.Position.Height <= l.TipHeight {
+			report("%s answered pending at height %d for %v, consumed at %v", l.Via, l.TipHeight, l.Key, expected.Position)
+		}
+	}
+}
+
+func checkHeights(r *record, report reporter) {
+	previous := map[string]uint64{}
+	for _, read := range r.HeightReads {
+		if read.Height < previous[read.Session] {
+			report("%s read height %d after %d, at %s", read.Session, read.Height, previous[read.Session], formatTime(read.AnsweredAt))
+		}
+		if read.Height > uint64(len(r.Chain)) {
+			report("%s read height %d, which is not committed", read.Session, read.Height)
+		}
+		previous[read.Session] = read.Height
+	}
+	for name, heights := range r.Streams {
+		for index, height := range heights {
+			if height != uint64(index+1) {
+				report("%s delivered height %d, expected %d", name, height, index+1)
+				break
+			}
+		}
+	}
+	heightBeforeSubmission := map[operationKey]uint64{}
+	for _, s := range r.Submissions {
+		if height, found := heightBeforeSubmission[s.Operation.getKey()]; !found || s.KnownHeight < height {
+			heightBeforeSubmission[s.Operation.getKey()] = s.KnownHeight
+		}
+	}
+	for key, consumer := range listConsumers(r) {
+		if consumer.Position.Height <= heightBeforeSubmission[key] {
+			report("%v executed at %v, but was first sent after height %d", key, consumer.Position, heightBeforeSubmission[key])
+		}
+	}
+}
+
+func formatTime(t time.Time) string { return t.UTC().Format("15:04:05.000") }
+
+func checkVotes(r *record, report reporter) {
+	type slot struct {
+		validator, round int
+		height           uint64
+		step             string
+	}
+	firstVotes := map[slot]vote{}
+	for _, v := range r.Votes {
+		if r.Duplicated[v.Validator] && v.Source != sourceLog {
+			continue // Two processes with one key are a faulty validator; the original alone must still be consistent.
+		}
+		key := slot{v.Validator, v.Round, v.Height, v.Step}
+		if first, found := firstVotes[key]; !found {
+			firstVotes[key] = v
+		} else if first.Block != v.Block {
+			report("validator %d signed two of %s at height %d, round %d: %.8q (%s, %s) and %.8q (%s, %s)", v.Validator, v.Step,
+				v.Height, v.Round, first.Block, first.Source, formatTime(first.Time), v.Block, v.Source, formatTime(v.Time))
+		}
+	}
+	for index, firm := range r.Genesis.Firms {
+		if !r.Duplicated[index] && slices.Contains(r.EvidenceFirms, firm.Name) {
+			report("the chain holds evidence against %s", firm.Name)
+		}
+	}
+}
+
+// computeQuorumHeight returns the highest height that more than two thirds of stake had answered
+// before a time. A process that starts then has not caught up until it has that height.
+func computeQuorumHeight(r *record, before time.Time) uint64 {
+	heights := map[int]uint64{}
+	for _, read := range r.HeightReads {
+		if read.Validator != noValidator && read.AnsweredAt.Before(before) {
+			heights[read.Validator] = max(heights[read.Validator], read.Height)
+		}
+	}
+	var stake uint64
+	for _, validator := range slices.SortedFunc(maps.Keys(heights), func(a, b int) int { return cmp.Compare(heights[b], heights[a]) }) {
+		if stake += r.Genesis.Firms[validator].Stake; r.Genesis.isQuorum(stake) {
+			return heights[validator]
+		}
+	}
+	return 0
+}
+
+func checkStaleAnswers(r *record, report reporter) {
+	for _, start := range r.Starts {
+		floor := computeQuorumHeight(r, start.At)
+		for _, read := range r.HeightReads {
+			if read.Validator == start.Validator && read.SentAt.After(start.At) && read.Height < floor {
+				report("validator %d started at %s, when a quorum had height %d, and answered from height %d",
+					start.Validator, formatTime(start.At), floor, read.Height)
+				break
+			}
+		}
+	}
+}
+
+func checkStaleVotes(r *record, report reporter) {
+	for _, start := range r.Starts {
+		if !start.IsDiskReplaced {
+			continue
+		}
+		floor := computeQuorumHeight(r, start.At)
+		for _, v := range r.Votes {
+			if v.Validator == start.Validator && v.Source == sourceLog && v.Time.After(start.At) && v.Height <= floor {
+				report("validator %d started with a replaced disk at %s, when a quorum had height %d, and sent a %s at height %d",
+					start.Validator, formatTime(start.At), floor, v.Step, v.Height)
+				break
+			}
+		}
+	}
+}
+
+func checkProgress(r *record, report reporter) {
+	for _, recovery := range r.Recoveries {
+		if recovery.ToReceipt > recoveryLimit || recovery.ToRejoin > recoveryLimit {
+			report("after %s: receipt in %v, all signing in %v%s", recovery.Episode, recovery.ToReceipt, recovery.ToRejoin, recovery.Detail)
+		}
+	}
+	for _, s := range r.Submissions {
+		if s.Failure != "" {
+			report("%s refused %v permanently: %s", s.Via, s.Operation.getKey(), s.Failure)
+		}
+	}
+	for _, o := range listUnresolved(r) {
+		report("%v has no definite answer", o.getKey())
+	}
+}
+
+func checkOutcomes(r *record, report reporter) {
+	isSubmitted := map[operation]bool{}
+	for _, s := range r.Submissions {
+		isSubmitted[s.Operation] = true
+	}
+	model := newLedgerModel(r.Genesis)
+	for _, b := range r.Chain {
+		for index, o := range b.Operations {
+			if !isSubmitted[o] {
+				report("block %d holds %+v, which no client submitted", b.Height, o)
+			}
+			if expected := model.executeOperation(b.getReceipt(index)); expected != b.Results[index] {
+				report("%+v in block %d has result %+v, expected %+v", o, b.Height, b.Results[index], expected)
+			}
+		}
+	}
+}
+
+// replayChain calls visit with each balance read and the model at the read's height.
+func replayChain(r *record, visit func(balanceRead, *ledgerModel)) {
+	reads := map[uint64][]balanceRead{}
+	for _, read := range r.BalanceReads {
+		reads[read.Height] = append(reads[read.Height], read)
+	}
+	model := newLedgerModel(r.Genesis)
+	for _, b := range append([]block{{}}, r.Chain...) {
+		for index := range b.Operations {
+			model.executeOperation(b.getReceipt(index))
+		}
+		for _, read := range reads[b.Height] {
+			visit(read, model)
+		}
+	}
+}
+
+func checkBalances(r *record, report reporter) {
+	replayChain(r, func(read balanceRead, model *ledgerModel) {
+		if !maps.Equal(read.Balances, model.balances) {
+			report("%s gave balances %v at height %d, expected %v", read.Via, read.Balances, read.Height, model.balances)
+		}
+	})
+}
+
+// checkConservation relies on the model's totals, which only an issue or a redemption changes.
+func checkConservation(r *record, report reporter) {
+	replayChain(r, func(read balanceRead, model *ledgerModel) {
+		excess := map[string]int64{}
+		for account, balance := range model.balances {
+			excess[model.currencies[account]] -= balance
+		}
+		for account, balance := range read.Balances {
+			if excess[model.currencies[account]] += balance; balance < 0 {
+				report("%s gave %s a balance of %d at height %d", read.Via, account, balance, read.Height)
+			}
+		}
+		for currency, amount := range excess {
+			if amount != 0 {
+				report("%s gave %+d %s beyond the supply at height %d", read.Via, amount, currency, read.Height)
+			}
+		}
+	})
+}
+
+// checkCompleteness fails a run in which another check would pass for lack of input.
+func checkCompleteness(r *record, report reporter) {
+	counts := countObservations(r)
+	for _, name := range []string{"settled", "rejected", "cancelled", "conflict", "repeats", "issues", "redemptions",
+		"lookups", "balance reads", "height reads", "streamed blocks", "starts"} {
+		if counts[name] == 0 {
+			report("the record has no %s", name)
+		}
+	}
+	hasLoggedVote := map[int]bool{}
+	for _, v := range r.Votes {
+		hasLoggedVote[v.Validator] = hasLoggedVote[v.Validator] || v.Source == sourceLog
+	}
+	for index, firm := range r.Genesis.Firms {
+		if !hasLoggedVote[index] {
+			report("the log of %s has no vote", firm.Name)
+		}
+	}
+}
+
+func countObservations(r *record) map[string]int {
+	counts := map[string]int{"blocks": len(r.Chain), "submissions": len(r.Submissions), "lookups": len(r.Lookups),
+		"balance reads": len(r.BalanceReads), "height reads": len(r.HeightReads), "starts": len(r.Starts),
+		"votes": len(r.Votes), "episodes": len(r.Recoveries), "evidence": len(r.EvidenceFirms)}
+	for _, heights := range r.Streams {
+		counts["streamed blocks"] += len(heights)
+	}
+	outcomeNames := []string{"", "settled", "rejected", "cancelled", "conflict", "refused"}
+	for _, s := range r.Submissions {
+		if s.Receipt == nil {
+			counts["unknown"]++
+			continue
+		}
+		counts[outcomeNames[s.Receipt.Result.Outcome]]++
+		switch {
+		case s.Receipt.Result.Original.Height > 0:
+			counts["repeats"]++
+		case s.Receipt.Result.Outcome == outcomeSettled && s.Operation.Kind == kindIssue:
+			counts["issues"]++
+		case s.Receipt.Result.Outcome == outcomeSettled && s.Operation.Kind == kindRedeem:
+			counts["redemptions"]++
+		}
+	}
+	return counts
+}

@@ -1,0 +1,142 @@
+package promises
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// forgery changes a copy of a clean record in a way that one check must report.
+type forgery struct {
+	name, check string
+	apply       func(*record)
+}
+
+var allForgeries = []forgery{
+	{"second block at a height", "one block per height", func(r *record) { r.Sightings[0].Hash[0] ^= 1 }},
+	{"wrong parent", "one block per height", func(r *record) { r.Chain[1].Parent[0] ^= 1 }},
+	{"invalid proof", "proofs are valid", func(r *record) { r.InvalidProofs = []string{"invalid signature"} }},
+	{"lost blocks", "receipts are final", func(r *record) { r.Chain, r.Lookups = r.Chain[:len(r.Chain)/2], nil }},
+	{"changed outcome", "receipts are final", func(r *record) { findSettled(r).Receipt.Result.Outcome = outcomeRejected }},
+	{"receipt for other content", "receipts are final", func(r *record) { findSettled(r).Operation.Amount++ }},
+	{"lookup with another position", "receipts are final", func(r *record) {
+		s := findSettled(r)
+		moved := *s.Receipt
+		moved.Position.Index++
+		r.Lookups = []lookup{{Key: s.Operation.getKey(), Receipt: &moved}}
+	}},
+	{"forgotten receipt", "receipts are final", func(r *record) {
+		s := findSettled(r)
+		r.Lookups = []lookup{{Key: s.Operation.getKey(), TipHeight: s.Receipt.Position.Height}}
+	}},
+	{"lower height", "heights never decrease", func(r *record) {
+		read := r.HeightReads[len(r.HeightReads)-1]
+		read.Height--
+		r.HeightReads = append(r.HeightReads, read)
+	}},
+	{"uncommitted height", "heights never decrease", func(r *record) {
+		r.HeightReads = []heightRead{{Height: uint64(len(r.Chain) + 1)}}
+	}},
+	{"gap in a stream", "heights never decrease", func(r *record) { r.Streams = map[string][]uint64{"stream": {1, 3}} }},
+	{"execution before submission", "heights never decrease", func(r *record) {
+		s := findSettled(r)
+		s.KnownHeight = s.Receipt.Position.Height
+		r.Submissions = []submission{*s}
+	}},
+	{"second vote", "no conflicting votes", func(r *record) {
+		v := r.Votes[slices.IndexFunc(r.Votes, func(v vote) bool { return v.Source == sourceLog })]
+		v.Block = "other"
+		r.Votes = append(r.Votes, v)
+	}},
+	{"certificate against a log", "no conflicting votes", func(r *record) {
+		r.Duplicated = nil
+		r.Votes = slices.DeleteFunc(r.Votes, func(v vote) bool { return v.Source == sourceDuplicateLog })
+		r.Votes[slices.IndexFunc(r.Votes, func(v vote) bool { return v.Source == sourceCertificate })].Block = "other"
+	}},
+	{"evidence", "no conflicting votes", func(r *record) { r.Duplicated, r.EvidenceFirms = nil, []string{r.Genesis.Firms[0].Name} }},
+	{"stale answer", "no answer from a stale disk", func(r *record) {
+		start := r.Starts[len(r.Starts)-1]
+		later := start.At.Add(time.Millisecond)
+		r.HeightReads = append(r.HeightReads, heightRead{"", start.Validator, computeQuorumHeight(r, start.At) - 1, later, later})
+	}},
+	{"stale vote", "no vote from a stale disk", func(r *record) {
+		start := &r.Starts[len(r.Starts)-1]
+		start.IsDiskReplaced = true
+		r.Votes = []vote{{Validator: start.Validator, Source: sourceLog, Time: start.At.Add(time.Millisecond), Height: computeQuorumHeight(r, start.At)}}
+	}},
+	{"late receipt", "progress after healing", func(r *record) { r.Recoveries[0].ToReceipt = recoveryLimit + 1 }},
+	{"late rejoin", "progress after healing", func(r *record) { r.Recoveries[0].ToRejoin = recoveryLimit + 1 }},
+	{"permanent refusal", "progress after healing", func(r *record) { r.Submissions[0].Failure = "refused" }},
+	{"stranded transfer", "progress after healing", func(r *record) { r.Submissions = append(r.Submissions, submission{}) }},
+	{"second settlement", "one outcome per ID", func(r *record) { appendToChain(r, findSettled(r).Operation) }},
+	{"settlement after a cancel", "one outcome per ID", func(r *record) {
+		for _, consumer := range listConsumers(r) {
+			if consumer.Result.Outcome == outcomeCancelled {
+				appendToChain(r, consumer.Operation)
+				return
+			}
+		}
+	}},
+	{"unsubmitted operation", "one outcome per ID", func(r *record) { r.Submissions = nil }},
+	{"money in the wrong account", "balances follow from the chain", func(r *record) {
+		r.BalanceReads[0].Balances["firm-000/EUR"]++
+		r.BalanceReads[0].Balances["firm-001/EUR"]--
+	}},
+	{"created money", "money is conserved", func(r *record) { r.BalanceReads[0].Balances["firm-000/EUR"]++ }},
+	{"money in the wrong currency", "money is conserved", func(r *record) {
+		r.BalanceReads[0].Balances["firm-000/EUR"]++
+		r.BalanceReads[0].Balances["firm-000/JPY"]--
+	}},
+	{"crash", "no validator crashes", func(r *record) { r.Crashes = []string{"panic"} }},
+	{"no logged votes", "the record is complete", func(r *record) { r.Votes = nil }},
+	{"no lookups", "the record is complete", func(r *record) { r.Lookups = nil }},
+}
+
+// findSettled returns the first submission that moved money, with a private copy of its receipt.
+func findSettled(r *record) *submission {
+	s := &r.Submissions[slices.IndexFunc(r.Submissions, func(s submission) bool {
+		return s.Receipt != nil && s.Receipt.Result == result{Outcome: outcomeSettled}
+	})]
+	s.Receipt = new(*s.Receipt)
+	return s
+}
+
+func appendToChain(r *record, o operation) {
+	r.Chain = append(r.Chain, block{header{Height: uint64(len(r.Chain) + 1)}, []operation{o}, []result{{Outcome: outcomeSettled}}})
+}
+
+// copyRecord copies the parts of r that a forgery modifies in place.
+func copyRecord(r record) *record {
+	r.Chain, r.Sightings, r.Submissions = slices.Clone(r.Chain), slices.Clone(r.Sightings), slices.Clone(r.Submissions)
+	r.HeightReads, r.BalanceReads, r.Starts = slices.Clone(r.HeightReads), slices.Clone(r.BalanceReads), slices.Clone(r.Starts)
+	r.Votes, r.Recoveries = slices.Clone(r.Votes), slices.Clone(r.Recoveries)
+	r.BalanceReads[0].Balances = maps.Clone(r.BalanceReads[0].Balances)
+	return &r
+}
+
+// requireForgeriesDetected shows that every check can fail.
+func requireForgeriesDetected(t *testing.T, clean record) {
+	untested := maps.Clone(allChecks)
+	for _, f := range allForgeries {
+		doctored := copyRecord(clean)
+		f.apply(doctored)
+		require.NotEmpty(t, listViolations(doctored, f.check), "check %q missed the forgery %q", f.check, f.name)
+		delete(untested, f.check)
+	}
+	require.Empty(t, untested, "checks without a forgery")
+}
+
+// requireChangedReceiptsRefused shows that the proof verifier covers every byte of a receipt.
+func requireChangedReceiptsRefused(t *testing.T, verifier *proofVerifier, encoded []byte) {
+	_, err := verifier.verifyReceipt(encoded)
+	require.NoError(t, err)
+	for offset := range encoded {
+		changed := slices.Clone(encoded)
+		changed[offset] ^= 1
+		_, err := verifier.verifyReceipt(changed)
+		require.Error(t, err, "receipt with a changed byte at offset %d", offset)
+	}
+}

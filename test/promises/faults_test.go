@@ -1,0 +1,303 @@
+package promises
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/wickerline/wickerline/internal/devnet"
+	"github.com/wickerline/wickerline/internal/wan"
+)
+
+// faultScope says which validators a fault takes.
+type faultScope int
+
+const (
+	scopeAny     faultScope = iota // Up to half of the validators: a crash is safe in any number.
+	scopeFaulty                    // Less than a third of stake in an episode: these may forget or repeat votes.
+	scopeNetwork                   // Every validator; the fault is alone in its episode, except for link faults.
+	scopeLinks                     // No validator; it needs a topology.
+)
+
+// fault injects a failure and also ends it.
+type fault struct {
+	name   string
+	scope  faultScope
+	inject func(*injection)
+}
+
+var allFaults = []fault{
+	{"kill", scopeAny, forEachTarget((*injection).killValidator)},
+	{"stop", scopeAny, forEachTarget((*injection).stopValidator)},
+	{"pause", scopeAny, forEachTarget((*injection).pauseValidator)},
+	{"crash-loop", scopeAny, forEachTarget((*injection).killRepeatedly)},
+	{"wipe", scopeFaulty, forEachTarget((*injection).wipeValidator)},
+	{"restore", scopeFaulty, forEachTarget((*injection).restoreValidator)},
+	{"damage", scopeFaulty, forEachTarget((*injection).damageValidator)},
+	{"duplicate", scopeFaulty, forEachTarget((*injection).duplicateValidator)},
+	{"kill-all", scopeNetwork, forEachTarget((*injection).killAtOnce)},
+	{"restore-in-halt", scopeNetwork, func(i *injection) { i.replaceDiskInHalt((*devnet.Validator).Restore) }},
+	{"wipe-in-halt", scopeNetwork, func(i *injection) { i.replaceDiskInHalt((*devnet.Validator).Wipe) }},
+	{"partition", scopeLinks, (*injection).partitionSites},
+	{"slow-links", scopeLinks, (*injection).slowLinks},
+	{"loss", scopeLinks, (*injection).dropPackets},
+}
+
+// injection is one fault in progress, with a random source of its own.
+type injection struct {
+	*audit
+	random  *rand.Rand
+	targets []*devnet.Validator
+}
+
+func forEachTarget(inject func(*injection, *devnet.Validator)) func(*injection) {
+	return func(i *injection) {
+		var group sync.WaitGroup
+		for _, v := range i.targets {
+			child := &injection{audit: i.audit, random: deriveRandom(i.random)}
+			group.Go(func() { inject(child, v) })
+		}
+		group.Wait()
+	}
+}
+
+func (i *injection) sleepUpTo(limit time.Duration) {
+	time.Sleep(time.Duration(i.random.Int64N(int64(limit))))
+}
+
+func (a *audit) startValidator(v *devnet.Validator, isDiskReplaced bool) {
+	addEntry(&a.recorder, &a.record.Starts, processStart{v.Index, time.Now(), isDiskReplaced})
+	assert.NoError(a.t, v.Start())
+}
+
+func (i *injection) killAtOnce(v *devnet.Validator) {
+	assert.NoError(i.t, v.Kill())
+	i.sleepUpTo(*faultDuration)
+	i.startValidator(v, false)
+}
+
+func (i *injection) killValidator(v *devnet.Validator) {
+	i.sleepUpTo(*faultDuration / 4)
+	i.killAtOnce(v)
+}
+
+func (i *injection) stopValidator(v *devnet.Validator) {
+	if err := v.Stop(); err != nil {
+		addEntry(&i.recorder, &i.record.Crashes, err.Error())
+	}
+	i.sleepUpTo(*faultDuration)
+	i.startValidator(v, false)
+}
+
+func (i *injection) pauseValidator(v *devnet.Validator) {
+	assert.NoError(i.t, v.Pause())
+	i.sleepUpTo(2 * *faultDuration)
+	assert.NoError(i.t, v.Resume())
+}
+
+func (i *injection) killRepeatedly(v *devnet.Validator) {
+	for range 5 {
+		i.sleepUpTo(*faultDuration / 3)
+		assert.NoError(i.t, v.Kill())
+		i.startValidator(v, false)
+	}
+}
+
+// replaceDisk sometimes kills the validator again while it catches up.
+func (i *injection) replaceDisk(v *devnet.Validator, replace func() error) {
+	assert.NoError(i.t, v.Kill())
+	assert.NoError(i.t, replace())
+	if i.random.IntN(2) == 0 {
+		i.sleepUpTo(*faultDuration)
+	}
+	i.startValidator(v, true)
+	if i.random.IntN(3) == 0 {
+		i.killValidator(v)
+	}
+}
+
+func (i *injection) wipeValidator(v *devnet.Validator) { i.replaceDisk(v, v.Wipe) }
+
+// ageBackup leaves v with a backup that is from an earlier episode, or up to faultDuration old.
+func (i *injection) ageBackup(v *devnet.Validator) {
+	if choice := i.random.IntN(3); choice > 0 {
+		assert.NoError(i.t, v.Backup())
+		i.sleepUpTo([]time.Duration{*faultDuration / 20, *faultDuration}[choice-1])
+	}
+}
+
+func (i *injection) restoreValidator(v *devnet.Validator) {
+	i.ageBackup(v)
+	i.replaceDisk(v, v.Restore)
+}
+
+// replaceDiskInHalt kills every validator, replaces one's disk, and then starts a bare quorum that
+// includes it, so that the chain cannot move without its votes. The others start later.
+func (i *injection) replaceDiskInHalt(replace func(*devnet.Validator) error) {
+	replaced := i.targets[0]
+	i.ageBackup(replaced)
+	assert.NoError(i.t, i.network.KillAll())
+	assert.NoError(i.t, replace(replaced))
+	var stake uint64
+	for _, v := range i.targets {
+		hadQuorum := i.record.Genesis.isQuorum(stake)
+		i.startValidator(v, v == replaced)
+		if stake += i.getStake(v); !hadQuorum && i.record.Genesis.isQuorum(stake) {
+			time.Sleep(2 * *faultDuration)
+		}
+	}
+}
+
+// damageValidator flips a bit in, zeroes a part of, truncates or deletes one file of a killed validator.
+func (i *injection) damageValidator(v *devnet.Validator) {
+	assert.NoError(i.t, v.Kill())
+	directory, err := v.GetDataDirectory()
+	assert.NoError(i.t, err)
+	var paths []string
+	assert.NoError(i.t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if info, statErr := os.Stat(path); statErr == nil && !entry.IsDir() && info.Size() > 0 {
+			paths = append(paths, path)
+		}
+		return err
+	}))
+	// Choosing the directory first keeps many block segments from hiding the signing log.
+	parents := slices.Clone(paths)
+	for index := range parents {
+		parents[index] = filepath.Dir(parents[index])
+	}
+	parents = slices.Compact(parents)
+	parent := parents[i.random.IntN(len(parents))]
+	paths = slices.DeleteFunc(paths, func(path string) bool { return filepath.Dir(path) != parent })
+	assert.NoError(i.t, i.damageFile(paths[i.random.IntN(len(paths))]))
+	i.update(func(*record) { i.isDamaged[v.Index] = true })
+	i.startValidator(v, false)
+}
+
+func (i *injection) damageFile(path string) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	offset := i.random.IntN(len(data))
+	action := []string{"flip", "zero", "truncate", "delete"}[i.random.IntN(4)]
+	i.logEvent("%s %s at offset %d of %d", action, path, offset, len(data))
+	switch action {
+	case "flip":
+		data[offset] ^= 1 << i.random.IntN(8)
+	case "zero":
+		clear(data[offset:min(len(data), offset+4096)])
+	case "truncate":
+		data = data[:offset]
+	default:
+		return os.Remove(path)
+	}
+	return os.WriteFile(path, data, 0o600)
+}
+
+// duplicateValidator runs a second process with v's key, on a copy of its data or on none.
+func (i *injection) duplicateValidator(v *devnet.Validator) {
+	home, err := i.createDuplicateHome(v)
+	if !assert.NoError(i.t, err) {
+		return
+	}
+	logFile, err := os.Create(filepath.Join(home, "node.log"))
+	if !assert.NoError(i.t, err) {
+		return
+	}
+	defer logFile.Close()
+	i.update(func(r *record) { r.Duplicated[v.Index] = true })
+	ctx, cancel := context.WithTimeout(i.t.Context(), 2**faultDuration)
+	defer cancel()
+	command := exec.CommandContext(ctx, *binaryPath, "node", "--home", home)
+	command.Stderr = logFile
+	if !assert.NoError(i.t, i.network.RunInSite(v.Site, command.Start)) {
+		return
+	}
+	if err := command.Wait(); ctx.Err() == nil {
+		i.t.Errorf("the duplicate in %s exited early: %v", home, err)
+	}
+	votes, err := readVotes(logFile.Name(), v.Index, sourceDuplicateLog)
+	assert.NoError(i.t, err)
+	i.update(func(r *record) { r.Votes = append(r.Votes, votes...) })
+}
+
+func (i *injection) createDuplicateHome(v *devnet.Validator) (string, error) {
+	home, err := os.MkdirTemp(i.network.Directory, "duplicate-"+v.Name+"-")
+	if err != nil {
+		return "", err
+	}
+	sources := []string{filepath.Join(v.Directory, "keys")}
+	if i.random.IntN(3) > 0 {
+		sources = append(sources, filepath.Join(v.Directory, "data"))
+	}
+	assert.NoError(i.t, v.Pause())
+	time.Sleep(50 * time.Millisecond) // SIGSTOP takes effect asynchronously.
+	output, err := exec.Command("cp", append(append([]string{"-Rp"}, sources...), home)...).CombinedOutput()
+	assert.NoError(i.t, v.Resume())
+	if err != nil {
+		return "", fmt.Errorf("copy %v: %w: %s", sources, err, output)
+	}
+	config := fmt.Sprintf(`version = 1
+name = %q
+genesis_file = %q
+peer.listen_address = "127.0.0.1:0"
+api.listen_address = "127.0.0.1:0"
+admin.listen_address = "127.0.0.1:0"
+log.votes = true
+`, v.Name, i.network.GetGenesisPath())
+	return home, os.WriteFile(filepath.Join(home, "config.toml"), []byte(config), 0o600)
+}
+
+// changeLinks applies changes to the links between two random groups of sites, and heals them later.
+func (i *injection) changeLinks(changes ...wan.Change) {
+	var sites, links []string
+	for _, member := range i.network.Members {
+		if !slices.Contains(sites, member.Site) {
+			sites = append(sites, member.Site)
+		}
+	}
+	i.random.Shuffle(len(sites), func(a, b int) { sites[a], sites[b] = sites[b], sites[a] })
+	split := 1 + i.random.IntN(len(sites)/2)
+	for _, first := range sites[:split] {
+		for _, second := range sites[split:] {
+			if i.random.IntN(8) > 0 { // Some partitions are partial.
+				links = append(links, first+":"+second)
+			}
+		}
+	}
+	i.logEvent("%v on %v", changes, links)
+	applyChanges := func(changes ...wan.Change) {
+		for _, link := range links {
+			for _, change := range changes {
+				change.Target = link
+				assert.NoError(i.t, i.network.ChangeLinks(change))
+			}
+		}
+	}
+	applyChanges(changes...)
+	time.Sleep(*faultDuration)
+	i.sleepUpTo(4 * *faultDuration)
+	applyChanges(wan.Change{Action: wan.ActionHeal})
+}
+
+func (i *injection) partitionSites() { i.changeLinks(wan.Change{Action: wan.ActionCut}) }
+
+func (i *injection) slowLinks() {
+	i.changeLinks(wan.Change{Action: wan.ActionDelay, Value: float64(100 + i.random.IntN(900))},
+		wan.Change{Action: wan.ActionJitter, Value: float64(1 + i.random.IntN(200))},
+		wan.Change{Action: wan.ActionRate, Value: float64(1 + i.random.IntN(50))})
+}
+
+func (i *injection) dropPackets() {
+	i.changeLinks(wan.Change{Action: wan.ActionLoss, Value: float64(1 + i.random.IntN(30))},
+		wan.Change{Action: wan.ActionReorder, Value: float64(1 + i.random.IntN(10))})
+}

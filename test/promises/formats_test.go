@@ -1,0 +1,268 @@
+package promises
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// This file implements the encodings of docs/formats.md.
+
+type hash = [sha256.Size]byte
+
+const (
+	kindTransfer    = 1
+	kindCancel      = 2
+	kindOpenAccount = 3
+	kindIssue       = 5
+	kindRedeem      = 6
+
+	outcomeSettled   = 1
+	outcomeRejected  = 2
+	outcomeCancelled = 3
+	outcomeConflict  = 4
+	outcomeRefused   = 5
+
+	reasonInsufficientFunds    = 1
+	reasonUnknownDebitAccount  = 2
+	reasonUnknownCreditAccount = 3
+	reasonCurrencyMismatch     = 4
+	reasonNotAuthorized        = 5
+	reasonSameAccount          = 6
+	reasonCreatedTooLongAgo    = 16
+
+	stepPrecommit = 3
+)
+
+// operation is an operation together with the signer of its batch.
+type operation struct {
+	Signer, ID                    string
+	Kind                          uint8
+	CreatedAtMs, Amount           int64
+	Debit, Credit, Currency, Memo string
+}
+
+type operationKey struct{ Signer, ID string }
+
+type position struct {
+	Height uint64
+	Index  int
+}
+
+type result struct {
+	Outcome, Reason uint8
+	Original        position // Zero unless the result is a repeat.
+}
+
+type header struct {
+	Height                                       uint64
+	OperationCount                               int
+	Hash, ChainID, Parent, DataHash, ResultsRoot hash
+}
+
+type block struct {
+	header
+	Operations []operation
+	Results    []result
+}
+
+func (o operation) getKey() operationKey { return operationKey{o.Signer, o.ID} }
+
+func encodeTag(name string) encoder { return encoder("wickerline/1/" + name + "\x00") }
+
+func computeTaggedHash(name string, data []byte) hash {
+	return sha256.Sum256(encodeTag(name).addBytes(data))
+}
+
+type encoder []byte
+
+func (e encoder) addBytes(data []byte) encoder { return append(e, data...) }
+func (e encoder) addUint8(value uint8) encoder { return append(e, value) }
+func (e encoder) addUint32(value int) encoder  { return binary.BigEndian.AppendUint32(e, uint32(value)) }
+func (e encoder) addInt64(value int64) encoder {
+	return binary.BigEndian.AppendUint64(e, uint64(value))
+}
+func (e encoder) addString8(text string) encoder {
+	return append(e.addUint8(uint8(len(text))), text...)
+}
+
+func (e encoder) addOperation(o operation) encoder {
+	e = e.addUint8(o.Kind).addString8(o.ID).addInt64(o.CreatedAtMs)
+	if o.Kind == kindCancel {
+		return e
+	}
+	if o.Kind == kindOpenAccount {
+		return e.addString8(o.Credit).addString8(o.Currency)
+	}
+	if o.Kind != kindIssue {
+		e = e.addString8(o.Debit)
+	}
+	if o.Kind != kindRedeem {
+		e = e.addString8(o.Credit)
+	}
+	e = e.addString8(o.Currency).addInt64(o.Amount)
+	return append(binary.BigEndian.AppendUint16(e, uint16(len(o.Memo))), o.Memo...)
+}
+
+func (e encoder) addResult(r result) encoder {
+	e = e.addUint8(r.Outcome).addUint8(r.Reason)
+	if r.Original.Height == 0 {
+		return e.addUint8(0)
+	}
+	return e.addUint8(1).addInt64(int64(r.Original.Height)).addUint32(r.Original.Index)
+}
+
+func signBatch(chainID hash, key ed25519.PrivateKey, deadlineMs int64, operations []operation) []byte {
+	body := encoder{1}.addBytes(chainID[:]).addString8(operations[0].Signer).
+		addBytes(key.Public().(ed25519.PublicKey)).addInt64(deadlineMs).addUint32(len(operations))
+	for _, o := range operations {
+		body = body.addOperation(o)
+	}
+	digest := computeTaggedHash("batch-body", body)
+	return body.addBytes(ed25519.Sign(key, encodeTag("batch-signature").addBytes(digest[:])))
+}
+
+// decoder keeps its first error, and yields zero bytes after it.
+type decoder struct {
+	data []byte
+	err  error
+}
+
+func (d *decoder) require(condition bool, format string, arguments ...any) {
+	if !condition && d.err == nil {
+		d.err = fmt.Errorf(format, arguments...)
+	}
+}
+
+func (d *decoder) readBytes(length int) []byte {
+	d.require(length <= len(d.data), "field of %d bytes exceeds the remaining %d", length, len(d.data))
+	if d.err != nil {
+		return make([]byte, length)
+	}
+	field := d.data[:length]
+	d.data = d.data[length:]
+	return field
+}
+
+func (d *decoder) readUint8() uint8    { return d.readBytes(1)[0] }
+func (d *decoder) readUint32() int     { return int(binary.BigEndian.Uint32(d.readBytes(4))) }
+func (d *decoder) readUint64() uint64  { return binary.BigEndian.Uint64(d.readBytes(8)) }
+func (d *decoder) readHash() hash      { return hash(d.readBytes(sha256.Size)) }
+func (d *decoder) readString8() string { return string(d.readBytes(int(d.readUint8()))) }
+func (d *decoder) readVersion()        { d.require(d.readUint8() == 1, "version is not 1") }
+
+// readCount reads the length of a list, whose elements take at least one byte each.
+func (d *decoder) readCount() int {
+	count := d.readUint32()
+	d.require(count <= len(d.data), "list of %d elements exceeds the remaining %d bytes", count, len(d.data))
+	if d.err != nil {
+		return 0
+	}
+	return count
+}
+
+// getConsumed returns the bytes read since d.data was start.
+func (d *decoder) getConsumed(start []byte) []byte { return start[:len(start)-len(d.data)] }
+
+func (d *decoder) finish() error {
+	d.require(len(d.data) == 0, "%d trailing bytes", len(d.data))
+	return d.err
+}
+
+func (d *decoder) readOperation(signer string) operation {
+	o := operation{Signer: signer, Kind: d.readUint8(), ID: d.readString8(), CreatedAtMs: int64(d.readUint64())}
+	if o.Kind == kindCancel {
+		return o
+	}
+	if o.Kind == kindOpenAccount {
+		o.Credit, o.Currency = d.readString8(), d.readString8()
+		return o
+	}
+	d.require(o.Kind == kindTransfer || o.Kind == kindIssue || o.Kind == kindRedeem, "no client sent kind %d", o.Kind)
+	if o.Kind != kindIssue {
+		o.Debit = d.readString8()
+	}
+	if o.Kind != kindRedeem {
+		o.Credit = d.readString8()
+	}
+	o.Currency, o.Amount = d.readString8(), int64(d.readUint64())
+	o.Memo = string(d.readBytes(int(binary.BigEndian.Uint16(d.readBytes(2)))))
+	return o
+}
+
+func (d *decoder) readResult() result {
+	r := result{Outcome: d.readUint8(), Reason: d.readUint8()}
+	isRepeat := d.readUint8()
+	d.require(isRepeat <= 1, "is_repeat is %d", isRepeat)
+	if isRepeat == 1 {
+		r.Original = position{d.readUint64(), d.readUint32()}
+	}
+	return r
+}
+
+func (d *decoder) readHeader() header {
+	start := d.data
+	d.readVersion()
+	h := header{ChainID: d.readHash(), Height: d.readUint64()}
+	d.readBytes(4 + 2 + 8) // round, proposer, time
+	h.Parent, h.DataHash, h.OperationCount, h.ResultsRoot = d.readHash(), d.readHash(), d.readUint32(), d.readHash()
+	d.readHash()    // state_hash
+	d.readHash()    // epoch_hash
+	d.readHash()    // next_epoch_hash
+	d.readString8() // absent
+	h.Hash = computeTaggedHash("header", d.getConsumed(start))
+	return h
+}
+
+func (d *decoder) skipEvidenceList() {
+	for range d.readCount() {
+		d.readHash() // key
+		for range 2 {
+			if d.readUint8() == 1 {
+				d.readUint32() // valid_round
+			}
+			d.readBytes(8 + 4 + sha256.Size + 2 + ed25519.SignatureSize)
+		}
+	}
+}
+
+func (d *decoder) readBatch() (operations []operation, batchID hash) {
+	start := d.data
+	d.readVersion()
+	d.readHash() // chain_id
+	signer := d.readString8()
+	d.readBytes(ed25519.PublicKeySize + 8) // payment_key, deadline
+	for range d.readCount() {
+		operations = append(operations, d.readOperation(signer))
+	}
+	digest := computeTaggedHash("batch-body", d.getConsumed(start))
+	return operations, computeTaggedHash("batch-id", slices.Concat(digest[:], d.readBytes(ed25519.SignatureSize)))
+}
+
+// decodeBlock decodes a block and its results, and checks them against the certified header.
+func decodeBlock(certified header, encodedBlock, encodedResults []byte) (block, error) {
+	d := decoder{data: encodedBlock}
+	b := block{header: d.readHeader()}
+	d.require(b.header == certified, "block %d does not have the certified header", certified.Height)
+	start := d.data
+	d.skipEvidenceList()
+	evidence := d.getConsumed(start)
+	batchCount := d.readCount()
+	batchIDs := encoder{}.addUint32(batchCount)
+	for range batchCount {
+		operations, batchID := d.readBatch()
+		b.Operations, batchIDs = append(b.Operations, operations...), batchIDs.addBytes(batchID[:])
+	}
+	d.require(computeTaggedHash("block-data", batchIDs.addBytes(evidence)) == b.DataHash, "wrong data_hash")
+	d.require(len(b.Operations) == b.OperationCount, "wrong operation_count")
+	results := decoder{data: encodedResults}
+	var leaves []hash
+	for _, o := range b.Operations {
+		r := results.readResult()
+		b.Results, leaves = append(b.Results, r), append(leaves, computeLeaf(o, r))
+	}
+	return b, errors.Join(d.finish(), results.finish(), verifyLeaves(b.header, 0, leaves, nil, nil))
+}

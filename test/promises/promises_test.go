@@ -1,0 +1,205 @@
+package promises
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/devnet"
+	"github.com/wickerline/wickerline/internal/devnet/devnettest"
+	"github.com/wickerline/wickerline/internal/wan"
+)
+
+var (
+	validatorCount   = flag.Int("validators", 4, "number of validators, at least 4")
+	topologyName     = flag.String("topology", "none", "none, reference or a file; a topology needs root and enables link faults")
+	rate             = flag.Float64("rate", 200, "scenarios per second; a scenario makes 1 to 6 submissions")
+	duration         = flag.Duration("duration", 20*time.Second, "time during which episodes of faults begin")
+	seed             = flag.Uint64("seed", 1, "seed of the faults and the workload; timing still varies between runs")
+	faultNames       = flag.String("faults", "all", "comma-separated names from allFaults")
+	faultDuration    = flag.Duration("fault-duration", time.Second, "scale of the length of a fault")
+	overlap          = flag.Int("overlap", 1, "maximum number of concurrent faults")
+	stakes           = flag.String("stakes", "1", "comma-separated stakes, repeated over the validators; each below a third of the total")
+	pipelineDepth    = flag.Int("pipeline-depth", 0, "heights in flight; 0 selects the product's default")
+	minBlockInterval = flag.Duration("min-block-interval", 0, "genesis parameter min_block_interval")
+	idRetention      = flag.Duration("id-retention", 168*time.Hour, "genesis parameter id_retention; a short one causes pruning")
+	settings         = flag.String("set", "", "semicolon-separated TOML lines for every config.toml")
+	binaryPath       = flag.String("binary", "", "wickerline program to audit; by default it is built")
+	outputDirectory  = flag.String("directory", "", "new directory that keeps the validators' data and logs; by default a temporary one")
+)
+
+const (
+	// sdkTimeout is short, so that outages produce unknown outcomes.
+	sdkTimeout            = 5 * time.Second
+	maxReportedViolations = 8
+)
+
+// audit is one run.
+type audit struct {
+	recorder
+	t        *testing.T
+	network  *devnet.Network
+	verifier *proofVerifier
+	clients  map[string]signerClients
+	random   *rand.Rand // Used only to derive other sources.
+
+	submitters  sync.WaitGroup
+	httpSlots   chan struct{}
+	idCounts    map[string]int
+	probeCount  int
+	isDamaged   map[int]bool
+	finalErrors map[string]int
+}
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	a := newAudit(t)
+	a.recordRun()
+	t.Logf("observations: %v", countObservations(&a.record))
+	t.Logf("final reads without an answer: %v", a.finalErrors)
+	for _, check := range slices.Sorted(maps.Keys(allChecks)) {
+		if violations := listViolations(&a.record, check); len(violations) > 0 {
+			t.Errorf("VIOLATION of %q, %d times:\n%s", check, len(violations),
+				strings.Join(violations[:min(len(violations), maxReportedViolations)], "\n"))
+		}
+	}
+	if !t.Failed() {
+		requireForgeriesDetected(t, a.record)
+		requireChangedReceiptsRefused(t, a.verifier, a.record.SampleReceipt)
+	}
+}
+
+func buildNetworkOptions(t *testing.T) devnet.Options {
+	require.GreaterOrEqual(t, *validatorCount, 4, "-validators")
+	require.Positive(t, *overlap, "-overlap")
+	topology, err := wan.LoadTopology(*topologyName)
+	require.NoError(t, err)
+	options := devnet.Options{ValidatorCount: *validatorCount, Topology: topology, PipelineDepth: *pipelineDepth,
+		Parameters: chain.GetDefaultParameters(), ConfigOverrides: append(strings.Split(*settings, ";"), "log.votes = true")}
+	options.Parameters.MinBlockIntervalMs, options.Parameters.IDRetentionMs = minBlockInterval.Milliseconds(), idRetention.Milliseconds()
+	for text := range strings.SplitSeq(*stakes, ",") {
+		stake, err := strconv.ParseUint(text, 10, 64)
+		require.NoError(t, err, "-stakes")
+		options.Stakes = append(options.Stakes, stake)
+	}
+	for index := range *validatorCount {
+		for _, currency := range currencies {
+			options.Accounts = append(options.Accounts, chain.GenesisAccount{Account: devnet.GetFirmName(index) + "/" + currency, Currency: currency, Balance: openingBalance})
+		}
+	}
+	return options
+}
+
+func newAudit(t *testing.T) *audit {
+	if *binaryPath == "" {
+		*binaryPath = devnettest.BuildBinary(t)
+	}
+	directory := *outputDirectory
+	if directory == "" {
+		directory = filepath.Join(t.TempDir(), "network")
+	}
+	network, err := devnet.Create(directory, *binaryPath, buildNetworkOptions(t))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, network.Close()) })
+	genesis, err := readGenesis(network.GetGenesisPath())
+	require.NoError(t, err)
+
+	a := &audit{t: t, network: network, clients: map[string]signerClients{}, random: rand.New(rand.NewPCG(*seed, 0)),
+		httpSlots: make(chan struct{}, maxHTTPSubmissions), idCounts: map[string]int{}, isDamaged: map[int]bool{}, finalErrors: map[string]int{}}
+	a.record = record{Genesis: genesis, ChainID: network.ChainID, Streams: map[string][]uint64{}, Duplicated: map[int]bool{}}
+	a.verifier = &proofVerifier{genesis: genesis, chainID: network.ChainID, onPrecommit: func(v vote) { addEntry(&a.recorder, &a.record.Votes, v) }}
+	for index := range network.Members {
+		a.addClients(network.GetClientConfig(index))
+	}
+	issuerConfig := network.GetClientConfig(0)
+	issuerConfig.Signer, issuerConfig.Key = devnet.IssuerName, network.IssuerKey
+	a.addClients(issuerConfig)
+	return a
+}
+
+func (a *audit) addClients(config client.Config) {
+	config.Timeout = sdkTimeout
+	sdk, err := client.New(config)
+	require.NoError(a.t, err)
+	a.t.Cleanup(sdk.Close)
+	a.clients[config.Signer] = signerClients{sdk, newHTTPClient(a, config)}
+}
+
+func deriveRandom(parent *rand.Rand) *rand.Rand {
+	return rand.New(rand.NewPCG(parent.Uint64(), parent.Uint64()))
+}
+
+func (a *audit) newRandom() *rand.Rand { return deriveRandom(a.random) }
+
+func (a *audit) logEvent(format string, arguments ...any) {
+	a.t.Helper()
+	a.t.Logf("%s %s", formatTime(time.Now()), fmt.Sprintf(format, arguments...))
+}
+
+// recordRun plays the load and the faults. It ends with a crash of all validators under load, so that
+// the final reads come from disk.
+func (a *audit) recordRun() {
+	ctx := a.t.Context()
+	require.NoError(a.t, a.network.StartAll(devnettest.NewContext(a.t)))
+	require.True(a.t, a.waitForRecovery("start"), "the network did not start")
+	for _, currency := range currencies {
+		a.submitBySDK(operation{Signer: devnet.IssuerName, ID: "open-" + currency, Kind: kindOpenAccount,
+			CreatedAtMs: time.Now().UnixMilli(), Credit: devnet.IssuerName + "/" + currency, Currency: currency})
+	}
+	for _, v := range a.network.Validators {
+		require.NoError(a.t, v.Backup())
+	}
+	var readers, load sync.WaitGroup
+	readerContext, stopReaders := context.WithCancel(ctx)
+	loadContext, stopLoad := context.WithCancel(ctx)
+	defer func() { stopLoad(); stopReaders(); load.Wait(); readers.Wait(); a.submitters.Wait() }()
+	a.startReaders(readerContext, &readers)
+	loadRandom, faultRandom := a.newRandom(), a.newRandom()
+	load.Go(func() { a.generateLoad(loadContext, loadRandom) })
+
+	killAll, _ := getFault("kill-all")
+	hasRecovered := a.runEpisodes(faultRandom) && a.runEpisode(faultRandom, killAll)
+	stopLoad()
+	load.Wait()
+	if hasRecovered {
+		a.resolvePending(loadRandom)
+		a.readFinalState(ctx)
+	}
+	a.submitters.Wait()
+	stopReaders()
+	readers.Wait()
+	a.completeChain(ctx)
+	a.restartExited()
+	require.NoError(a.t, a.network.KillAll())
+	for _, v := range a.network.Validators {
+		votes, err := readVotes(v.GetLogPath(), v.Index, sourceLog)
+		require.NoError(a.t, err)
+		a.record.Votes = append(a.record.Votes, votes...)
+	}
+}
+
+// completeChain fetches the blocks up to the highest height that any answer named.
+func (a *audit) completeChain(ctx context.Context) {
+	height := a.getKnownHeight()
+	for _, read := range a.record.HeightReads {
+		height = max(height, read.Height)
+	}
+	for _, l := range a.record.Lookups {
+		height = max(height, l.TipHeight)
+	}
+	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
+	defer cancel()
+	a.followChain(ctx, a.newRandom(), height)
+}

@@ -1,0 +1,197 @@
+package promises
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+)
+
+type genesisFile struct {
+	Firms []struct {
+		Name         string
+		Stake        uint64
+		ConsensusKey string `json:"consensus_key"`
+	}
+	Accounts []struct {
+		Account, Currency string
+		Balance           int64 `json:",string"`
+	}
+}
+
+func readGenesis(path string) (genesis genesisFile, err error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return genesis, err
+	}
+	return genesis, json.Unmarshal(data, &genesis)
+}
+
+func (g genesisFile) getTotalStake() (total uint64) {
+	for _, firm := range g.Firms {
+		total += firm.Stake
+	}
+	return total
+}
+
+func (g genesisFile) isQuorum(stake uint64) bool { return 3*stake > 2*g.getTotalStake() }
+
+func (g genesisFile) getConsensusKey(validator int) ed25519.PublicKey {
+	key, _ := hex.DecodeString(g.Firms[validator].ConsensusKey) // The devnet has validated the file.
+	return key
+}
+
+// receipt is a verified result at a position of a block.
+type receipt struct {
+	Operation operation
+	Result    result
+	Position  position
+	BlockHash hash
+}
+
+// proofVerifier verifies commits against the genesis validators; the audit changes no membership.
+type proofVerifier struct {
+	genesis genesisFile
+	chainID hash
+	// onPrecommit receives each distinct valid precommit of any certificate.
+	onPrecommit     func(vote)
+	validSignatures sync.Map
+}
+
+func (v *proofVerifier) readCommit(d *decoder) header {
+	h := d.readHeader()
+	d.require(h.ChainID == v.chainID, "header has chain ID %x", h.ChainID)
+	start := d.data
+	step, height, round, blockHash := d.readUint8(), d.readUint64(), d.readUint32(), d.readHash()
+	d.require(step == stepPrecommit && height == h.Height && blockHash == h.Hash, "ballot is not a precommit for the header")
+	message := encodeTag("vote").addBytes(v.chainID[:]).addBytes(d.getConsumed(start))
+	signers := d.readString8()
+	var stake uint64
+	for index := range 8 * len(signers) {
+		if signers[index/8]>>(index%8)&1 == 0 {
+			continue
+		}
+		signature := d.readBytes(ed25519.SignatureSize)
+		d.require(index < len(v.genesis.Firms), "signer %d is not a validator", index)
+		if d.err != nil {
+			return h
+		}
+		cacheKey := sha256.Sum256(encoder{}.addUint32(index).addBytes(message).addBytes(signature))
+		if _, isCached := v.validSignatures.Load(cacheKey); !isCached {
+			d.require(ed25519.Verify(v.genesis.getConsensusKey(index), message, signature), "invalid signature of validator %d", index)
+			if d.err != nil {
+				return h
+			}
+			v.validSignatures.Store(cacheKey, true)
+			v.onPrecommit(vote{Validator: index, Source: sourceCertificate, Height: height, Round: round,
+				Step: "precommit", Block: hex.EncodeToString(blockHash[:])})
+		}
+		stake += v.genesis.Firms[index].Stake
+	}
+	d.require(v.genesis.isQuorum(stake), "stake %d is not a quorum", stake)
+	return h
+}
+
+func (v *proofVerifier) verifyCommit(encoded []byte) (header, error) {
+	d := decoder{data: encoded}
+	h := v.readCommit(&d)
+	return h, d.finish()
+}
+
+func (v *proofVerifier) verifyReceipt(encoded []byte) (receipt, error) {
+	d := decoder{data: encoded}
+	d.readVersion()
+	o := d.readOperation(d.readString8())
+	r, index := d.readResult(), d.readUint32()
+	path := d.readBytes(d.readCount() * sha256.Size)
+	h := v.readCommit(&d)
+	if err := d.finish(); err != nil {
+		return receipt{}, err
+	}
+	return receipt{o, r, position{h.Height, index}, h.Hash}, verifyLeaves(h, index, []hash{computeLeaf(o, r)}, path, path)
+}
+
+type resultRange struct {
+	CommitIndex int `json:"commit_index"`
+	FirstIndex  int `json:"first_index"`
+	Results     []byte
+	FirstPath   []byte `json:"first_path"`
+	LastPath    []byte `json:"last_path"`
+}
+
+// verifyRanges returns one receipt for each of operations, from the answer to their batch.
+func (v *proofVerifier) verifyRanges(operations []operation, commits [][]byte, ranges []resultRange) (receipts []receipt, err error) {
+	for _, r := range ranges {
+		if r.CommitIndex >= len(commits) {
+			return nil, fmt.Errorf("commit_index %d exceeds the %d commits", r.CommitIndex, len(commits))
+		}
+		h, err := v.verifyCommit(commits[r.CommitIndex])
+		if err != nil {
+			return nil, err
+		}
+		var leaves []hash
+		d := decoder{data: r.Results}
+		for len(d.data) > 0 && d.err == nil && len(receipts) < len(operations) {
+			next := receipt{operations[len(receipts)], d.readResult(), position{h.Height, r.FirstIndex + len(leaves)}, h.Hash}
+			receipts, leaves = append(receipts, next), append(leaves, computeLeaf(next.Operation, next.Result))
+		}
+		if len(leaves) == 1 {
+			r.LastPath = r.FirstPath
+		}
+		if err := errors.Join(d.finish(), verifyLeaves(h, r.FirstIndex, leaves, r.FirstPath, r.LastPath)); err != nil {
+			return nil, err
+		}
+	}
+	if len(receipts) != len(operations) {
+		return nil, fmt.Errorf("%d results for %d operations", len(receipts), len(operations))
+	}
+	return receipts, nil
+}
+
+func computeLeaf(o operation, r result) hash {
+	digest := computeTaggedHash("operation", encoder{}.addString8(o.Signer).addOperation(o))
+	return sha256.Sum256(encoder{0}.addBytes(digest[:]).addResult(r))
+}
+
+// verifyLeaves checks consecutive leaves, from index first on, against h.ResultsRoot. firstPath and
+// lastPath are the paths of the outer leaves; they are nil if the leaves are the complete tree.
+func verifyLeaves(h header, first int, nodes []hash, firstPath, lastPath []byte) error {
+	count := h.OperationCount
+	if count == 0 && len(nodes) == 0 && h.ResultsRoot == (hash{}) {
+		return nil
+	}
+	if len(nodes) == 0 || first+len(nodes) > count {
+		return fmt.Errorf("%d leaves from index %d are outside a tree of %d", len(nodes), first, count)
+	}
+	hasPaths := firstPath != nil || len(nodes) < count
+	left, right := decoder{data: firstPath}, decoder{data: lastPath}
+	for ; count > 1; first, count = first/2, (count+1)/2 {
+		last := first + len(nodes) - 1
+		if hasPaths && first^1 < count {
+			if sibling := left.readHash(); first%2 == 1 {
+				nodes = append([]hash{sibling}, nodes...)
+			}
+		}
+		if hasPaths && last^1 < count {
+			if sibling := right.readHash(); last%2 == 0 {
+				nodes = append(nodes, sibling)
+			}
+		}
+		var parents []hash
+		for pair := range slices.Chunk(nodes, 2) {
+			if len(pair) == 1 {
+				parents = append(parents, pair[0])
+			} else {
+				parents = append(parents, sha256.Sum256(encoder{1}.addBytes(pair[0][:]).addBytes(pair[1][:])))
+			}
+		}
+		nodes = parents
+	}
+	left.require(nodes[0] == h.ResultsRoot, "results do not lead to the results_root of block %d", h.Height)
+	return errors.Join(left.finish(), right.finish())
+}

@@ -1,0 +1,191 @@
+package promises
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/wickerline/wickerline/client"
+)
+
+const (
+	maxAccountPage   = 10_000
+	sdkReaderCount   = 3
+	finalLookupCount = 4000
+	finalBlockCount  = 10
+)
+
+// sleepFor reports whether duration passed before ctx ended.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// getLocalClient returns the HTTP client of a validator's own firm, which no link fault separates from it.
+func (a *audit) getLocalClient(validator int) *httpClient {
+	return a.clients[a.network.Members[validator].Name].http
+}
+
+func (a *audit) startReaders(ctx context.Context, group *sync.WaitGroup) {
+	for validator := range a.network.Members {
+		random := a.newRandom()
+		group.Go(func() { a.pollValidator(ctx, random, validator) })
+	}
+	for _, member := range a.network.Members[:sdkReaderCount] {
+		random := a.newRandom()
+		group.Go(func() { a.pollBySDK(ctx, random, member.Name) })
+		group.Go(func() { a.streamBlocks(ctx, member.Name) })
+	}
+	failoverRandom, chainRandom := a.newRandom(), a.newRandom()
+	group.Go(func() { a.pollWithFailover(ctx, failoverRandom) })
+	group.Go(func() { a.followChain(ctx, chainRandom, math.MaxUint64) })
+}
+
+// readByHTTP makes one random read, and returns its height or 0.
+func (a *audit) readByHTTP(ctx context.Context, random *rand.Rand, validator int, minHeight uint64) (height uint64, err error) {
+	if random.IntN(2) == 0 {
+		return a.getLocalClient(validator).readBalances(ctx, validator, minHeight)
+	}
+	return a.getLocalClient(validator).lookUpOperation(ctx, validator, a.pickSubmitted(random), minHeight)
+}
+
+// pollValidator reads without min_height, so that only the validator prevents a stale answer. After an
+// error it polls fast, to receive the first answer of a new process.
+func (a *audit) pollValidator(ctx context.Context, random *rand.Rand, validator int) {
+	healthyInterval := time.Duration(len(a.network.Members)) * 10 * time.Millisecond
+	for interval := time.Duration(0); sleepFor(ctx, interval); {
+		sentAt := time.Now()
+		height, err := a.getLocalClient(validator).readBalances(ctx, validator, 0)
+		if interval = healthyInterval / 10; err != nil {
+			continue
+		}
+		interval = healthyInterval
+		addEntry(&a.recorder, &a.record.HeightReads, heightRead{describeRoute(validator), validator, height, sentAt, time.Now()})
+		_, _ = a.getLocalClient(validator).lookUpOperation(ctx, validator, a.pickSubmitted(random), 0)
+	}
+}
+
+// pollWithFailover asks a random validator each time, with the previous height as min_height.
+func (a *audit) pollWithFailover(ctx context.Context, random *rand.Rand) {
+	for minHeight := uint64(0); sleepFor(ctx, 10*time.Millisecond); {
+		if height, err := a.readByHTTP(ctx, random, random.IntN(len(a.network.Members)), minHeight); err == nil && height > 0 {
+			addEntry(&a.recorder, &a.record.HeightReads, heightRead{Session: "HTTP with failover", Validator: noValidator, Height: height})
+			minHeight = height
+		}
+	}
+}
+
+func (a *audit) pollBySDK(ctx context.Context, random *rand.Rand, firm string) {
+	sdk, session := a.clients[firm].sdk, "SDK of "+firm
+	addHeight := func(height uint64) {
+		addEntry(&a.recorder, &a.record.HeightReads, heightRead{Session: session, Validator: noValidator, Height: height})
+	}
+	for sleepFor(ctx, 50*time.Millisecond) {
+		if accounts, height, err := sdk.ListAccounts(ctx, "", "", maxAccountPage); err == nil {
+			read := balanceRead{session, height, map[string]int64{}}
+			for _, account := range accounts {
+				read.Balances[account.Name] = account.Balance
+			}
+			addEntry(&a.recorder, &a.record.BalanceReads, read)
+			addHeight(height)
+		}
+		if commit, err := sdk.GetCommit(ctx, 0); err == nil {
+			a.addSighting(session, commit.Header.Height, commit.Header.ComputeHash())
+			addHeight(commit.Header.Height)
+		}
+		o := a.pickSubmitted(random)
+		l := lookup{Via: session, Key: o.getKey(), TipHeight: sdk.GetVerifiedHeight()}
+		found, err := sdk.GetOperationStatus(ctx, client.LookupKey{Signer: o.Signer, ID: o.ID, CreatedAtMs: o.CreatedAtMs})
+		if err == nil { // A *PendingError may be a timeout, and so states nothing.
+			l.Receipt = convertReceipt(found)
+			addEntry(&a.recorder, &a.record.Lookups, l)
+		}
+		addHeight(sdk.GetVerifiedHeight())
+	}
+}
+
+func (a *audit) streamBlocks(ctx context.Context, firm string) {
+	name := "stream of " + firm
+	err := a.clients[firm].sdk.StreamBlocks(ctx, 1, func(b *client.CommittedBlock) error {
+		a.addSighting(name, b.Header.Height, b.Header.ComputeHash())
+		a.update(func(r *record) { r.Streams[name] = append(r.Streams[name], b.Header.Height) })
+		return nil
+	})
+	if ctx.Err() == nil && !errors.Is(err, client.ErrPruned) {
+		a.t.Errorf("%s ended: %v", name, err)
+	}
+}
+
+func (a *audit) getChainHeight() (height uint64) {
+	a.update(func(r *record) { height = uint64(len(r.Chain)) })
+	return height
+}
+
+// followChain fetches each block once, and changes the validator after an error and every few blocks.
+func (a *audit) followChain(ctx context.Context, random *rand.Rand, lastHeight uint64) {
+	for validator := 0; ctx.Err() == nil && a.getChainHeight() < lastHeight; {
+		b, err := a.getLocalClient(validator).fetchBlock(ctx, validator, a.getChainHeight()+1)
+		if err == nil {
+			addEntry(&a.recorder, &a.record.Chain, b)
+		} else {
+			sleepFor(ctx, 10*time.Millisecond)
+		}
+		if err != nil || random.IntN(20) == 0 {
+			validator = random.IntN(len(a.network.Members))
+		}
+	}
+}
+
+// readFinalState asks every validator for its balances and evidence, and for samples of the earlier
+// receipts and of its stored blocks.
+func (a *audit) readFinalState(ctx context.Context) {
+	var group sync.WaitGroup
+	height := a.getKnownHeight()
+	for validator := range a.network.Members {
+		random, c := a.newRandom(), a.getLocalClient(validator)
+		group.Go(func() {
+			var status nodeStatus
+			a.retryFinalRead(ctx, validator, func() (err error) {
+				if _, err = c.readBalances(ctx, validator, height); err != nil {
+					return err
+				}
+				status, err = c.getNodeStatus(ctx, validator)
+				return errors.Join(err, c.readEvidence(ctx, validator, height))
+			})
+			for range finalLookupCount / len(a.network.Members) {
+				_, err := c.lookUpOperation(ctx, validator, a.pickSubmitted(random), height)
+				a.reportFinalError(validator, err)
+			}
+			for count := 0; count < finalBlockCount && status.BaseHeight <= status.Height; count++ {
+				_, err := c.fetchBlock(ctx, validator, status.BaseHeight+random.Uint64N(status.Height-status.BaseHeight+1))
+				a.reportFinalError(validator, err)
+			}
+		})
+	}
+	group.Wait()
+}
+
+func (a *audit) retryFinalRead(ctx context.Context, validator int, read func() error) {
+	err := read()
+	for start := time.Now(); err != nil && time.Since(start) < recoveryLimit && sleepFor(ctx, 100*time.Millisecond); {
+		err = read()
+	}
+	if err != nil {
+		a.t.Errorf("validator %d did not answer the final reads: %v", validator, err)
+	}
+}
+
+// reportFinalError counts a missing answer, which docs/storage.md allows after damage or pruning.
+func (a *audit) reportFinalError(validator int, err error) {
+	if err != nil {
+		a.update(func(*record) { a.finalErrors[fmt.Sprintf("validator %d: %.70v", validator, err)]++ })
+	}
+}

@@ -1,0 +1,209 @@
+package promises
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/devnet"
+)
+
+const (
+	// openingBalance is low, so that the order of execution decides whether many transfers settle.
+	openingBalance = 5000
+	maxAmount      = 1000
+	// maxHTTPSubmissions bounds the concurrent HTTP submissions; the SDK carries the rest.
+	maxHTTPSubmissions = 128
+)
+
+var currencies = []string{"EUR", "JPY"}
+
+// signerClients holds both clients of one firm or of the issuer.
+type signerClients struct {
+	sdk  *client.Client
+	http *httpClient
+}
+
+func (a *audit) addSubmission(s submission) {
+	if s.Receipt != nil {
+		a.addSighting(s.Via, s.Receipt.Position.Height, s.Receipt.BlockHash)
+		s.IsTooOld = s.Receipt.Result.Reason == reasonCreatedTooLongAgo
+	}
+	addEntry(&a.recorder, &a.record.Submissions, s)
+}
+
+// convertReceipt copies the fields of a receipt that the SDK claims to have verified.
+func convertReceipt(r *client.Receipt) *receipt {
+	o := r.Operation
+	return &receipt{
+		Operation: operation{Signer: r.Signer, ID: o.ID, Kind: uint8(o.Kind), CreatedAtMs: o.CreatedAtMs, Amount: o.Amount,
+			Debit: o.Debit, Credit: o.Credit, Currency: o.Currency, Memo: o.Memo},
+		Result:    result{uint8(r.Result.Outcome), uint8(r.Result.Reason), position{r.Result.Original.Height, int(r.Result.Original.Index)}},
+		Position:  position{r.Commit.Header.Height, r.Index},
+		BlockHash: r.Commit.Header.ComputeHash(),
+	}
+}
+
+// submitBySDK returns a channel that receives the recorded submission.
+func (a *audit) submitBySDK(o operation) <-chan submission {
+	done := make(chan submission, 1)
+	s := submission{Via: "SDK", Operation: o, KnownHeight: a.getKnownHeight()}
+	a.submitters.Add(1)
+	onResult := func(r *client.Receipt, err error) {
+		defer a.submitters.Done()
+		if refused, ok := errors.AsType[*client.NotExecutedError](err); ok {
+			r = refused.Receipt
+		}
+		if r != nil {
+			s.Receipt = convertReceipt(r)
+		}
+		_, isPending := errors.AsType[*client.PendingError](err)
+		if err != nil && !isPending && (r == nil || r.Result.Reason != reasonCreatedTooLongAgo) {
+			s.Failure = err.Error()
+		}
+		a.addSubmission(s)
+		done <- s
+	}
+	err := a.clients[o.Signer].sdk.SubmitAsync(client.Operation{Kind: client.Kind(o.Kind), ID: o.ID, CreatedAtMs: o.CreatedAtMs,
+		Debit: o.Debit, Credit: o.Credit, Currency: o.Currency, Amount: o.Amount, Memo: o.Memo}, onResult)
+	if err != nil {
+		onResult(nil, err)
+	}
+	return done
+}
+
+// submitByHTTP sends one batch to a random validator after a random delay, so that races go both ways.
+func (a *audit) submitByHTTP(random *rand.Rand, operations ...operation) {
+	validator, delay := random.IntN(len(a.network.Members)), time.Duration(random.IntN(10))*time.Millisecond
+	select {
+	case a.httpSlots <- struct{}{}:
+		a.submitters.Go(func() {
+			time.Sleep(delay)
+			a.clients[operations[0].Signer].http.submitBatch(a.t.Context(), validator, operations...)
+			<-a.httpSlots
+		})
+	default:
+		for _, o := range operations {
+			a.submitBySDK(o)
+		}
+	}
+}
+
+func buildCancel(o operation) operation {
+	return operation{Signer: o.Signer, ID: o.ID, Kind: kindCancel, CreatedAtMs: o.CreatedAtMs}
+}
+
+// pickFirm favours low indexes, so that a few accounts are much busier than the rest.
+func (a *audit) pickFirm(random *rand.Rand) string {
+	return devnet.GetFirmName(random.IntN(1 + random.IntN(len(a.network.Members))))
+}
+
+// buildTransfer numbers IDs per signer, so that different signers use equal IDs.
+func (a *audit) buildTransfer(random *rand.Rand, signer string) operation {
+	currency := currencies[random.IntN(len(currencies))]
+	a.idCounts[signer]++
+	return operation{Signer: signer, ID: fmt.Sprint("op-", a.idCounts[signer]), Kind: kindTransfer, CreatedAtMs: time.Now().UnixMilli(),
+		Debit: signer + "/" + currency, Credit: a.pickFirm(random) + "/" + currency, Currency: currency,
+		Amount: 1 + random.Int64N(maxAmount), Memo: strings.Repeat("é", random.IntN(1+random.IntN(250)))}
+}
+
+// buildOperation returns a transfer, an issue or a redemption; some are invalid on purpose.
+func (a *audit) buildOperation(random *rand.Rand) operation {
+	choice := random.IntN(100)
+	signer := a.pickFirm(random)
+	if choice < 8 {
+		signer = devnet.IssuerName
+	}
+	o := a.buildTransfer(random, signer)
+	switch {
+	case choice < 4 || choice == 8:
+		o.Kind, o.Debit = kindIssue, ""
+	case choice < 8 || choice == 9:
+		o.Kind, o.Credit = kindRedeem, ""
+	case choice < 14:
+		o.Credit = devnet.IssuerName + "/" + o.Currency
+	case choice == 14:
+		o.Debit = a.pickFirm(random) + "/" + o.Currency
+	case choice == 15:
+		o.Credit = signer + "/missing"
+	case choice == 16:
+		o.Credit = a.pickFirm(random) + "/" + currencies[0]
+	}
+	return o
+}
+
+// pickSubmitted returns an earlier operation, half of the time one of the latest.
+func (a *audit) pickSubmitted(random *rand.Rand) (o operation) {
+	a.update(func(r *record) {
+		count := len(r.Submissions)
+		window := []int{count, min(count, 50)}[random.IntN(2)]
+		o = r.Submissions[count-1-random.IntN(window)].Operation
+	})
+	return o
+}
+
+func (a *audit) submitScenario(random *rand.Rand) {
+	o := a.buildOperation(random)
+	changed := o
+	changed.Amount++
+	switch choice := random.IntN(100); {
+	case choice < 76:
+		a.submitBySDK(o)
+	case choice < 80: // A batch that mixes new operations with a retry and a copy.
+		a.submitBySDK(o)
+		second := a.buildTransfer(random, o.Signer)
+		a.submitByHTTP(random, a.buildTransfer(random, o.Signer), o, second, a.buildTransfer(random, o.Signer), second)
+	case choice < 83:
+		a.submitBySDK(o)
+		a.submitByHTTP(random, o)
+		a.submitByHTTP(random, o)
+	case choice < 86:
+		a.submitBySDK(o)
+		a.submitByHTTP(random, changed)
+	case choice < 88:
+		a.submitBySDK(o)
+		a.submitBySDK(changed)
+		a.submitBySDK(buildCancel(o))
+	case choice < 91:
+		a.submitBySDK(o)
+		a.submitByHTTP(random, buildCancel(o))
+	case choice < 94:
+		a.submitByHTTP(random, o)
+		a.submitBySDK(buildCancel(o))
+	case choice < 97:
+		a.submitBySDK(a.pickSubmitted(random))
+	default:
+		a.submitByHTTP(random, a.pickSubmitted(random))
+	}
+}
+
+// generateLoad starts scenarios in an open loop until ctx ends.
+func (a *audit) generateLoad(ctx context.Context, random *rand.Rand) {
+	start := time.Now()
+	for count := 0; sleepFor(ctx, 5*time.Millisecond); {
+		for ; float64(count) < time.Since(start).Seconds()**rate; count++ {
+			a.submitScenario(random)
+		}
+	}
+}
+
+// resolvePending resubmits or cancels every ID without a definite answer, until each has one or
+// recoveryLimit has passed.
+func (a *audit) resolvePending(random *rand.Rand) {
+	for start := time.Now(); time.Since(start) < recoveryLimit; {
+		a.submitters.Wait()
+		var unresolved []operation
+		a.update(func(r *record) { unresolved = listUnresolved(r) })
+		if len(unresolved) == 0 {
+			return
+		}
+		for _, o := range unresolved {
+			a.submitBySDK([]operation{o, buildCancel(o)}[random.IntN(2)])
+		}
+	}
+	a.submitters.Wait()
+}
