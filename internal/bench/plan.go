@@ -25,7 +25,7 @@ import (
 // batches keeps their signatures from taking a quarter of each block.
 const (
 	fullBlockInterval = 2 * time.Second
-	fullBlockBatchGap = 200 * time.Millisecond
+	fullBlockBatchGap = 500 * time.Millisecond
 )
 
 // lateProposalSetting fixes the first propose timeout of the late-proposal scenario.

@@ -115,7 +115,7 @@ func (s *session) startNetwork(ctx context.Context) (l *load, err error) {
 		l.waitUntilAllSign(ctx)
 	}
 	if err != nil {
-		return l, fmt.Errorf("the network was not ready by %s: %w", deadline.UTC().Format(time.RFC3339), err)
+		return l, fmt.Errorf("start the network (deadline %s): %w", deadline.UTC().Format(time.RFC3339), err)
 	}
 	if s.start.IsZero() {
 		s.start = time.Now().Add(leadTime)

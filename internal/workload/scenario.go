@@ -64,7 +64,7 @@ var scenarioDefinitions = map[string]scenarioDefinition{
 	"crawl-link":         {faultDuration: 120 * time.Second, minSiteCount: 2, addFaults: (*faultBuilder).addCrawlingLink},
 	"lossy":              {faultDuration: 60 * time.Second, minSiteCount: 2, addFaults: (*faultBuilder).addLoss},
 	"partition":          {faultDuration: 120 * time.Second, minSiteCount: 2, addFaults: (*faultBuilder).addPartition},
-	ScenarioLateProposal: {faultDuration: 60 * time.Second, minSiteCount: 3, addFaults: (*faultBuilder).addLateProposals},
+	ScenarioLateProposal: {faultDuration: 40 * time.Second, minSiteCount: 3, addFaults: (*faultBuilder).addLateProposals},
 }
 
 // ListScenarios returns the scenario names in alphabetical order.

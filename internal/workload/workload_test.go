@@ -79,7 +79,7 @@ func TestEveryScenarioIsSeededAndSurvivesWriteAndRead(t *testing.T) {
 	expected := map[string]struct{ durationMs, faultCount int }{
 		"steady": {60_000, 0}, "burst": {50_000, 0}, "restarts": {110_000, 90}, "restarts-together": {70_000, 90},
 		"crawl-site": {160_000, 3}, "crawl-link": {160_000, 3}, "lossy": {100_000, 45}, "partition": {160_000, 18},
-		"late-proposal": {100_000, 26},
+		"late-proposal": {80_000, 18},
 	}
 	for _, name := range ListScenarios() {
 		t.Run(name, func(t *testing.T) {
