@@ -22,7 +22,7 @@ row on a loaded machine. A row's result takes 16 bytes.
 
 **One code path for one machine and many.** Every generator produces a part, and a run on one machine merges a single
 part. Results are stored as columns of differences with the receipt's time instead of the latency, since neighbouring
-rows share it. For 180 s at 4,000/s on 12 machines, a part was 166 KB for the smallest firm (about 21,000 rows) and
+rows share it. For 180 s at 4,000/s on 12 machines, a part was 166 KB for the smallest firm (about 19,000 rows) and
 265 KB for the largest (about 230,000).
 
 | Measured on separate virtual machines | Result |
