@@ -28,11 +28,6 @@ func readLog(t *testing.T, validator *devnet.Validator) string {
 	return string(data)
 }
 
-func waitForLog(t *testing.T, validator *devnet.Validator, expected string) {
-	t.Helper()
-	require.Eventually(t, func() bool { return strings.Contains(readLog(t, validator), expected) }, devnettest.Timeout, pollInterval, "log of %s contains %q", validator.Name, expected)
-}
-
 func buildTransfer(id string) chain.Operation {
 	return chain.Operation{Kind: chain.KindTransfer, ID: id, CreatedAtMs: time.Now().UnixMilli(), Debit: "firm-000/EUR", Credit: "firm-001/EUR", Currency: "EUR", Amount: 1}
 }

@@ -10,10 +10,10 @@ import (
 )
 
 // buildLinks returns the view of site 0 in a network of three sites, from round trips in milliseconds.
-func buildLinks(toFirstMs, toSecondMs, betweenMs time.Duration) *Links {
+func buildLinks(toFirstMs, toSecondMs, betweenMs int) *Links {
 	links := newLinks(0, 3)
-	links.roundTrips[0][1], links.roundTrips[0][2] = toFirstMs*time.Millisecond, toSecondMs*time.Millisecond
-	links.roundTrips[1][2], links.roundTrips[2][1] = betweenMs*time.Millisecond, betweenMs*time.Millisecond
+	links.roundTrips[0][1], links.roundTrips[0][2] = time.Duration(toFirstMs)*time.Millisecond, time.Duration(toSecondMs)*time.Millisecond
+	links.roundTrips[1][2], links.roundTrips[2][1] = time.Duration(betweenMs)*time.Millisecond, time.Duration(betweenMs)*time.Millisecond
 	return links
 }
 
