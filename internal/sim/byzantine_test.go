@@ -93,11 +93,16 @@ func TestEachBehaviorAloneBreaksNoPromise(t *testing.T) {
 // With half of the stake faulty the adversary can fork the chain, and the checker must say so.
 func TestCheckerReportsAForkBeyondTheFaultLimit(t *testing.T) {
 	t.Parallel()
-	config := newConfig(3, 4, 1)
-	config.behaviors[2], config.behaviors[3] = runsTwin, runsTwin
-	c := newCluster(config)
-	c.addLinkFault(linkFault{selects: func(from, to *machine) bool { return from.isHonest() && to.isHonest() }, isCut: true})
-	c.startAll()
-	c.runFor(5 * time.Minute)
-	require.ErrorContains(t, c.violation, promiseAgreement)
+	for seed := range uint64(50) {
+		config := newConfig(seed, 4, 1)
+		config.behaviors[2], config.behaviors[3] = equivocates|forgetsLocks, equivocates|forgetsLocks
+		c := newCluster(config)
+		c.startAll()
+		c.startLoad(time.Second)
+		if c.runFor(20 * time.Second); c.violation != nil {
+			require.ErrorContains(t, c.violation, promiseAgreement)
+			return
+		}
+	}
+	t.Fatal("no run reported a fork")
 }

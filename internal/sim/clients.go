@@ -83,7 +83,7 @@ func (c *cluster) submitRandomTransfer() {
 	firm := c.random.IntN(payerCount)
 	transfer := c.buildTransfer(firm)
 	c.submitUntilFinal(firm, transfer, nil)
-	if c.drawChance(0.01) { // Large batches take other routes and the bulk lane.
+	if c.config.hasLargeBatches && c.drawChance(0.02) {
 		c.submitAnywhere(c.buildLargeBatch(firm, 30+c.random.IntN(30)))
 	}
 	second := transfer

@@ -43,6 +43,8 @@ type config struct {
 	maxFaultyIsOneThird bool
 	// diskAuditRate is the share of commits and votes at which a copy of the disk loses power and is read.
 	diskAuditRate float64
+	// hasLargeBatches adds batches to the load that take the striped routes and the bulk lane.
+	hasLargeBatches bool
 	// usesSnapshots makes a random run long enough for pruning, with faults that need snapshots.
 	usesSnapshots bool
 	trace         io.Writer

@@ -103,6 +103,7 @@ func drawConfig(seed uint64) config {
 			c.oneWayDelays[b][a] = c.oneWayDelays[a][b]
 		}
 	}
+	c.hasLargeBatches = random.IntN(2) == 0
 	c.drawOptions(random)
 	c.drawSnapshotOptions()
 	if random.IntN(4) == 0 {

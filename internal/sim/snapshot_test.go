@@ -147,7 +147,7 @@ func TestRestoredValidatorFollowsTheProposerScheduleAroundAMembershipChange(t *t
 			restored := s.machines[0]
 			restored.wipeDisk()
 			s.hide(func(_ *machine, vote chain.Vote) bool {
-				return vote.Step == chain.StepPropose && vote.Round == 0 && vote.Height%50 == 0
+				return vote.Step == chain.StepPropose && vote.Round == 0 && vote.Height%50 == 0 && vote.Validator != restored.firm
 			})
 			s.restoreNearChange(restored, offset)
 
@@ -155,7 +155,8 @@ func TestRestoredValidatorFollowsTheProposerScheduleAroundAMembershipChange(t *t
 			if offset <= 2 {
 				blockCount = 1000
 			}
-			first := s.history.getHeight() + 20
+			s.runFor(25 * time.Second) // The schedule passes over a proposer for 20 s after its round has failed.
+			first := s.history.getHeight()
 			s.waitUntil("the chain is long", 10*time.Minute, func() bool {
 				// The schedule of each height decides the validity of its header, so a validator with
 				// another schedule would stop with a divergence error.
