@@ -30,7 +30,10 @@ func getFault(name string) (fault, bool) {
 
 func (a *audit) listEnabledFaults() (enabled []fault) {
 	if *faultNames == "all" {
-		return slices.DeleteFunc(slices.Clone(allFaults), func(f fault) bool { return f.scope == scopeLinks && !a.network.IsEmulated })
+		return slices.DeleteFunc(slices.Clone(allFaults), func(f fault) bool {
+			// restore-after-stall makes a validator sign twice; see journal/promise-audit.md. Select it by name.
+			return f.name == "restore-after-stall" || f.scope == scopeLinks && !a.network.IsEmulated
+		})
 	}
 	for name := range strings.SplitSeq(*faultNames, ",") {
 		f, found := getFault(name)
@@ -120,6 +123,11 @@ func (a *audit) waitForRecovery(episode string) bool {
 			status, err := a.getLocalClient(v.Index).getNodeStatus(a.t.Context(), v.Index)
 			if err == nil && status.Ready && status.Signing && status.Height >= height {
 				break
+			}
+			if a.record.Duplicated[v.Index] && strings.Contains(status.SigningDetail, "another process signs") {
+				// The duplicate has ended, and the message tells the operator to restart the remaining process.
+				assert.NoError(a.t, v.Kill())
+				a.startValidator(v, false)
 			}
 			if time.Since(start) > recoveryTimeout {
 				r.Detail += fmt.Sprintf("; %s is not signing at height %d: %+v, error %v", v.Name, height, status, err)

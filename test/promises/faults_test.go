@@ -45,8 +45,9 @@ var allFaults = []fault{
 	{"damage", scopeFaulty, forEachTarget((*injection).damageValidator)},
 	{"duplicate", scopeFaulty, forEachTarget((*injection).duplicateValidator)},
 	{"kill-all", scopeNetwork, forEachTarget((*injection).killAtOnce)},
-	{"restore-in-halt", scopeNetwork, func(i *injection) { i.replaceDiskInHalt((*devnet.Validator).Restore) }},
-	{"wipe-in-halt", scopeNetwork, func(i *injection) { i.replaceDiskInHalt((*devnet.Validator).Wipe) }},
+	{"restore-in-halt", scopeNetwork, func(i *injection) { i.ageBackup(i.targets[0]); i.replaceDiskInHalt(i.targets[0].Restore) }},
+	{"wipe-in-halt", scopeNetwork, func(i *injection) { i.replaceDiskInHalt(i.targets[0].Wipe) }},
+	{"restore-after-stall", scopeNetwork, (*injection).restoreAfterStall},
 	{"partition", scopeLinks, (*injection).partitionSites},
 	{"slow-links", scopeLinks, (*injection).slowLinks},
 	{"loss", scopeLinks, (*injection).dropPackets},
@@ -140,13 +141,12 @@ func (i *injection) restoreValidator(v *devnet.Validator) {
 	i.replaceDisk(v, v.Restore)
 }
 
-// replaceDiskInHalt kills every validator, replaces one's disk, and then starts a bare quorum that
+// replaceDiskInHalt kills every validator, replaces the first target's disk, and then starts a bare quorum that
 // includes it, so that the chain cannot move without its votes. The others start later.
-func (i *injection) replaceDiskInHalt(replace func(*devnet.Validator) error) {
+func (i *injection) replaceDiskInHalt(replace func() error) {
 	replaced := i.targets[0]
-	i.ageBackup(replaced)
 	assert.NoError(i.t, i.network.KillAll())
-	assert.NoError(i.t, replace(replaced))
+	assert.NoError(i.t, replace())
 	var stake uint64
 	for _, v := range i.targets {
 		hadQuorum := i.record.Genesis.isQuorum(stake)
@@ -155,6 +155,23 @@ func (i *injection) replaceDiskInHalt(replace func(*devnet.Validator) error) {
 			time.Sleep(2 * *faultDuration)
 		}
 	}
+}
+
+// restoreAfterStall restores a backup that lacks only the votes sent while the chain had no quorum.
+func (i *injection) restoreAfterStall() {
+	i.sleepUpTo(*faultDuration)
+	for _, v := range i.targets {
+		assert.NoError(i.t, v.Pause())
+	}
+	assert.NoError(i.t, i.targets[0].Backup())
+	var stake uint64
+	for _, v := range i.targets {
+		if stake += i.getStake(v); !i.record.Genesis.isQuorum(stake) {
+			assert.NoError(i.t, v.Resume())
+		}
+	}
+	time.Sleep(2 * *faultDuration)
+	i.replaceDiskInHalt(i.targets[0].Restore)
 }
 
 // damageValidator flips a bit in, zeroes a part of, truncates or deletes one file of a killed validator.

@@ -42,7 +42,7 @@ func convertReceipt(r *client.Receipt) *receipt {
 	return &receipt{
 		Operation: operation{Signer: r.Signer, ID: o.ID, Kind: uint8(o.Kind), CreatedAtMs: o.CreatedAtMs, Amount: o.Amount,
 			Debit: o.Debit, Credit: o.Credit, Currency: o.Currency, Memo: o.Memo},
-		Result:    result{uint8(r.Result.Outcome), uint8(r.Result.Reason), position{r.Result.Original.Height, int(r.Result.Original.Index)}},
+		Result:    result{uint8(r.Result.Outcome), uint8(r.Result.Reason), position{r.Result.Original.Height, r.Result.Original.Index}},
 		Position:  position{r.Commit.Header.Height, r.Index},
 		BlockHash: r.Commit.Header.ComputeHash(),
 	}
