@@ -136,7 +136,7 @@ func (r *Replica) findSnapshotHeight() uint64 {
 	case r.isNextBlockPruned():
 		return r.tip.height + 1
 	case peerHeight >= r.tip.height+gap, r.getSnapshotProgress().Height > r.tip.height+gap/2:
-		// Catch-up continues meanwhile, and ends the download if it covers half of the gap first.
+		// Half of the gap suffices, since catch-up continues until an offer arrives.
 		return r.tip.height + gap/2 + 1
 	}
 	return 0
@@ -165,7 +165,7 @@ func (r *Replica) advanceSnapshot() {
 	if r.snapshotHeight == 0 || r.isInstalling || r.snapshotSyncer == nil && !r.createSnapshotSyncer() {
 		return
 	}
-	if r.getSnapshotProgress().Height != 0 {
+	if r.isDownloadingSnapshot() {
 		r.wakeAt(r.now + snapshotPollInterval)
 	}
 	offer, err := r.snapshotSyncer.Advance(r.now, max(r.snapshotHeight, r.tip.height+1), r.listSyncSources())
@@ -229,6 +229,9 @@ func (r *Replica) addSnapshotEpoch(epochs []*chain.Epoch) []*chain.Epoch {
 	}
 	return epochs
 }
+
+// isDownloadingSnapshot also pauses catch-up, whose blocks would use up the peers' budgets for nothing.
+func (r *Replica) isDownloadingSnapshot() bool { return r.getSnapshotProgress().Height != 0 }
 
 func (r *Replica) getSnapshotProgress() statesync.Progress {
 	if r.snapshotSyncer == nil {

@@ -51,7 +51,7 @@ func (r *Replica) advanceSync() {
 			r.syncer.Reject(r.now, downloaded.Peer)
 		}
 	}
-	if r.claimedHeight <= r.tip.height {
+	if r.claimedHeight <= r.tip.height || r.isDownloadingSnapshot() {
 		return
 	}
 	if r.behindSince == 0 {
