@@ -1,0 +1,46 @@
+# The ID index
+
+## Problem
+
+Every operation looks up its ID and inserts it: 2.4 billion live IDs at 4,000/s. The whole validator has
+33 µs per transfer at 60,000/s on two cores. The index decides outcomes, so it must be in the state hash,
+expire at the same height everywhere, and be verifiable in a snapshot.
+
+## Options
+
+**Pebble.** Not built; the figures are from an earlier measurement of Pebble 2.1.7 on this machine (24 B
+keys, 12 B values, batches of 8,000, 10-bit filters, process CPU until compaction ends). Time-first keys
+are its fast case (1.2 µs per insert), but a lookup cannot use them: the same ID with another creation time
+has to be found as a conflict. That leaves random keys. Pebble also starts goroutines, which the simulator
+cannot schedule, and its files are not canonical, so hash and snapshot would need a second structure.
+
+**A hash of local LSM files.** Ruled out by argument: merges depend on local timing.
+
+**A canonical record log, with local runs that point into it.** Chosen. Segments are what is hashed, expired
+and transferred. Merges move 8 B per record instead of 52, and a damaged run can be rebuilt.
+
+Process CPU in µs per key, with random keys, by `BenchmarkIndex`. The runs were not alternated with Pebble's.
+
+| | 1 million | 10 million | 30 million |
+|---|---|---|---|
+| Pebble, insert | 4.3 | 7.0 | 7.5 |
+| Pebble, absent key (reused iterator) | | | 3.8 to 6.0 |
+| Log and runs, insert (three runs at 1 million, two at the others) | 0.55 to 0.65 | 0.64 to 0.66 | 0.59 to 0.64 |
+| Log and runs, absent key | 0.10 to 0.20 | 0.32 to 0.49 | 0.25 to 0.32 |
+| Log and runs, present key | 2.3 to 3.1 | 3.8 | 3.9 |
+
+A new ID costs about 1 µs against 11 to 13. At 30 million keys the index holds 66 MB; Pebble's RSS was 272 to
+413 MB with its cache. Pebble is smaller on disk, 42 B per key against 62, but stored no content digest. Its
+filters also page out, while ours stay in memory: 5 GB at 2.4 billion IDs, all read at start. That is the
+cost of this design, and it breaks the 5 s restart at full size.
+
+## Details that mattered
+
+- **Content digest of 20 bytes.** With 8, a signer could find two transfers with one digest in 2^32 steps,
+  send the small one, and show the payee a "settled" repeat receipt for the large one.
+- **A horizon that never moves back.** With "block time minus retention" alone, lengthening the retention
+  would readmit operations whose records had expired.
+- **Keeping the last segment open** during a search cut a present key from 8.8 to 9.3 µs to 2.3 to 2.4 µs
+  (alternated, two runs each). Opening the file had been three quarters of the cost.
+- **No lookup at batch arrival.** The design proposed it, to take disk reads off execution. At 0.1 to 0.5 µs
+  per absent key it would save little. It would still help with a cold page cache, which was not measured.
