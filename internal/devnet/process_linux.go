@@ -2,7 +2,9 @@ package devnet
 
 import (
 	"errors"
-	"runtime"
+	"fmt"
+	"os"
+	"strconv"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -26,11 +28,9 @@ func waitUntilStopped(processID int) error {
 	}
 }
 
-// runOnCore confines the calling thread, and so any process that it starts, to one of its allowed cores
-// while action runs. slot selects the core, modulo their number.
-func runOnCore(slot int, action func() error) error {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
+// pinProcess confines every thread of a process to one of this process's cores. slot selects the core,
+// modulo their number. A thread that ends meanwhile is no error.
+func pinProcess(processID, slot int) error {
 	var allowed, chosen unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
 		return err
@@ -42,8 +42,12 @@ func runOnCore(slot int, action func() error) error {
 			}
 		}
 	}
-	if err := unix.SchedSetaffinity(0, &chosen); err != nil {
-		return err
+	threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", processID))
+	for _, thread := range threads {
+		threadID, _ := strconv.Atoi(thread.Name()) // The directory holds only numbers.
+		if err := unix.SchedSetaffinity(threadID, &chosen); err != nil && !errors.Is(err, unix.ESRCH) {
+			return err
+		}
 	}
-	return errors.Join(action(), unix.SchedSetaffinity(0, &allowed))
+	return err
 }

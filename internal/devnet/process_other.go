@@ -12,4 +12,4 @@ func buildProcessAttributes() *syscall.SysProcAttr { return nil }
 
 func waitUntilStopped(int) error { return errors.New("pausing a validator needs Linux") }
 
-func runOnCore(_ int, action func() error) error { return action() }
+func pinProcess(int, int) error { return nil }

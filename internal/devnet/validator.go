@@ -2,14 +2,12 @@ package devnet
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -22,7 +20,6 @@ const (
 	// With fewer than sharedCoreThreshold cores per validator, each gets GOMAXPROCS=2: more threads
 	// would only add wake-ups.
 	sharedCoreThreshold = 4
-	minPinnedValidators = 16
 	logTailBytes        = 2000
 )
 
@@ -112,24 +109,13 @@ func (v *Validator) Start() error {
 		if runtime.NumCPU() < sharedCoreThreshold*len(v.network.Validators) {
 			command.Env = append([]string{"GOMAXPROCS=2"}, os.Environ()...) // A later duplicate takes precedence.
 		}
-		started, err := startProcess(command, v.runOnStartingThread, v.recordExit)
+		started, err := startProcess(command, func(action func() error) error { return v.network.RunInSite(v.Site, action) }, v.recordExit)
 		if err == nil {
 			v.process, v.isPaused = started, false
+			go v.pinWhenReady(started)
 		}
 		return err
 	})
-}
-
-// runOnStartingThread runs action in the validator's site. Where many validators share the cores, each
-// stays on one, and a site's validators, which are busy at the same moments, get different ones.
-// journal/shared-machine.md has the measurements.
-func (v *Validator) runOnStartingThread(action func() error) error {
-	validators := v.network.Validators
-	if v.network.HasHosts || len(validators) < max(runtime.NumCPU(), minPinnedValidators) {
-		return v.network.RunInSite(v.Site, action)
-	}
-	bySite := slices.SortedStableFunc(slices.Values(validators), func(a, b *Validator) int { return cmp.Compare(a.Site, b.Site) })
-	return v.network.RunInSite(v.Site, func() error { return runOnCore(slices.Index(bySite, v), action) })
 }
 
 func (v *Validator) recordExit(exited *process) {

@@ -109,9 +109,14 @@ type ConsensusConfig struct {
 	// ProposeTimeout fixes the propose timeout of round 0. Zero derives it from measured delay.
 	ProposeTimeout Duration `toml:"propose_timeout,omitempty"`
 	// BlockPace fixes the least interval between proposals. Zero derives it from measured delay.
-	BlockPace    Duration `toml:"block_pace,omitempty"`
-	VoteRouting  string   `toml:"vote_routing"`
-	BlockRouting string   `toml:"block_routing"`
+	BlockPace Duration `toml:"block_pace,omitempty"`
+	// The delays of package relay, which trade packets against latency. Zero selects the default.
+	BundleInterval    Duration `toml:"bundle_interval,omitempty"`
+	DistributionDelay Duration `toml:"distribution_delay,omitempty"`
+	VoteBundleDelay   Duration `toml:"vote_bundle_delay,omitempty"`
+
+	VoteRouting  string `toml:"vote_routing"`
+	BlockRouting string `toml:"block_routing"`
 }
 
 // Duration is a time.Duration that TOML holds as a string, such as "500ms".

@@ -4,4 +4,4 @@ package node
 // small next to what its traffic allocates, so without it the collector runs several times a second. A
 // higher GOGC would do the same, but would also multiply the memory of a large ledger. The ballast is
 // never written, so it takes no physical memory itself.
-const heapBallastBytes = 96 << 20
+const heapBallastBytes = 24 << 20

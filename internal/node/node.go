@@ -96,10 +96,13 @@ func (n *node) openReplica(directory disk.FS, bootNonce uint64) (err error) {
 
 func buildReplicaOptions(config home.Config) replica.Options {
 	return replica.Options{
+		Relay: relay.Options{
+			BundleInterval: config.Consensus.BundleInterval.Duration, DistributionDelay: config.Consensus.DistributionDelay.Duration,
+			VoteBundleDelay: config.Consensus.VoteBundleDelay.Duration, CodedBlocks: config.Consensus.BlockRouting == home.BlockRoutingCoded,
+		},
 		ProposeTimeout: config.Consensus.ProposeTimeout.Duration,
 		BlockPace:      config.Consensus.BlockPace.Duration,
 		DirectVotes:    config.Consensus.VoteRouting == home.VoteRoutingDirect,
-		Relay:          relay.Options{CodedBlocks: config.Consensus.BlockRouting == home.BlockRoutingCoded},
 		Archive:        config.Storage.Archive,
 		BlockRetention: config.Storage.BlockRetention.Duration,
 		SnapshotGap:    config.Storage.SnapshotGap,

@@ -10,9 +10,6 @@ import (
 )
 
 const (
-	// stripedBytes is the size from which a bundle's bytes cost more than its packets. Such a bundle
-	// crosses each link once, and the validators of a site take turns to distribute it.
-	stripedBytes = 16 << 10
 	// maxBundleBytes ends the collection of a bundle early.
 	maxBundleBytes = 128 << 10
 	// distributorTermHeights is how long one validator distributes an origin site's small bundles.
@@ -46,7 +43,7 @@ func (r *Router) SetUpcomingProposers(validators []int) {
 // collector, so consecutive bundles use different connections and a lost packet delays only one.
 func (r *Router) SendBatch(batch *chain.Batch, isProposerSoon bool) {
 	message := &wire.Relayed{Hop: wire.HopCollect, Content: &wire.Batches{Encoded: [][]byte{batch.Encoded}}}
-	if isProposerSoon || len(batch.Encoded) >= stripedBytes {
+	if isProposerSoon || len(batch.Encoded) >= BulkBytes {
 		r.perform(message)
 		return
 	}
@@ -86,7 +83,7 @@ func (r *Router) flushBatches() {
 		return
 	}
 	bundle, paths := &wire.Batches{Encoded: state.collected}, redundantPaths
-	if state.collectedBytes >= stripedBytes {
+	if state.collectedBytes >= BulkBytes {
 		paths = []uint8{pathStriped}
 	}
 	state.bundleCount++

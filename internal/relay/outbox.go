@@ -11,8 +11,13 @@ import (
 // Never is the deadline of a component that has nothing scheduled.
 const Never = time.Duration(math.MaxInt64)
 
-// bulkBytes is the size from which data leaves at once, on the bulk connection.
-const bulkBytes = 24 << 10
+// BulkBytes is just below the initial congestion window. Data of this size leaves at once, on the bulk
+// connection. Its bytes cost more than its packets, so it crosses each link once, the validators of a
+// site take turns to distribute it, and it may need several round trips.
+const BulkBytes = 13 << 10
+
+// maxQueueBytes is the size at which a peer's queue leaves before its deadline.
+const maxQueueBytes = 48 << 10
 
 // Class is the kind of a message. A frame counts as the highest class that it holds.
 type Class uint8
@@ -61,7 +66,7 @@ func (o *Outbox) Send(peer string, class Class, message wire.Message) {
 
 // Enqueue queues an encoded message for the first Flush at or after deadline.
 func (o *Outbox) Enqueue(peer string, class Class, message []byte, deadline time.Duration) {
-	if class == ClassData && len(message) >= bulkBytes {
+	if class == ClassData && len(message) >= BulkBytes {
 		o.sendBulk(peer, message)
 		return
 	}
@@ -72,7 +77,7 @@ func (o *Outbox) Enqueue(peer string, class Class, message []byte, deadline time
 	}
 	queue.messages, queue.bytes = append(queue.messages, message), queue.bytes+len(message)
 	queue.class, queue.deadline = max(queue.class, class), min(queue.deadline, deadline)
-	if queue.bytes >= 2*bulkBytes || len(queue.messages) == wire.MaxFrameMessages {
+	if queue.bytes >= maxQueueBytes || len(queue.messages) == wire.MaxFrameMessages {
 		o.sendQueue(queue)
 	}
 }

@@ -41,8 +41,8 @@ func TestMessagesForOnePeerShareAFrameAtTheEarliestDeadline(t *testing.T) {
 func TestOnlyLargeDataTakesTheBulkLane(t *testing.T) {
 	var sent frameLog
 	outbox := NewOutbox(&sent)
-	outbox.Enqueue("data", ClassData, make([]byte, bulkBytes), time.Hour)
-	outbox.Enqueue("votes", ClassConsensus, make([]byte, bulkBytes), 0)
+	outbox.Enqueue("data", ClassData, make([]byte, BulkBytes), time.Hour)
+	outbox.Enqueue("votes", ClassConsensus, make([]byte, BulkBytes), 0)
 	outbox.Flush(0)
 	require.Len(t, sent, 2)
 	for _, frame := range sent {

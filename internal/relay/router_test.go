@@ -114,7 +114,7 @@ func buildPrevote(validator int, round int32) chain.Vote {
 }
 
 func TestBatchReachesEveryoneAndCrossesIntoEachSiteAtMostTwice(t *testing.T) {
-	for byteCount, maxCrossingCount := range map[int]int{300: 2, stripedBytes: 1} {
+	for byteCount, maxCrossingCount := range map[int]int{300: 2, BulkBytes: 1} {
 		for origin := range siteSize {
 			m := newMesh(t)
 			expected := m.sendBatch(origin, byteCount)
@@ -127,7 +127,7 @@ func TestBatchReachesEveryoneAndCrossesIntoEachSiteAtMostTwice(t *testing.T) {
 }
 
 func TestBatchReachesEveryoneWhicheverRelayDisconnects(t *testing.T) {
-	for _, byteCount := range []int{300, stripedBytes} {
+	for _, byteCount := range []int{300, BulkBytes} {
 		for failed := 1; failed < validatorCount; failed++ {
 			m := newMesh(t)
 			m.isDown[failed] = true

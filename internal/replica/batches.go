@@ -8,6 +8,7 @@ import (
 
 	"github.com/wickerline/wickerline/internal/chain"
 	"github.com/wickerline/wickerline/internal/mempool"
+	"github.com/wickerline/wickerline/internal/relay"
 	"github.com/wickerline/wickerline/internal/wire"
 )
 
@@ -29,6 +30,9 @@ type batchState struct {
 	unverified      []unverifiedBatch
 	unverifiedIDs   map[chain.Hash]bool
 	unverifiedSince time.Duration
+	// heldUntil keeps batches that travel as bulk data out of this validator's proposals until they have
+	// had time to reach everyone. Otherwise one firm's large batch would delay the whole block.
+	heldUntil map[chain.ShortID]time.Duration
 	// local holds the pending batches that this validator accepted from clients.
 	local            []localBatch
 	isProposerSoon   bool
@@ -38,6 +42,7 @@ type batchState struct {
 type unverifiedBatch struct {
 	*chain.Batch
 	sender *peer
+	isBulk bool
 }
 
 type localBatch struct {
@@ -69,11 +74,20 @@ func (r *Replica) Submit(batch *chain.Batch) error {
 		return err
 	}
 	r.offerBatch(batch)
+	if len(batch.Encoded) >= relay.BulkBytes {
+		r.holdBatch(batch)
+	}
 	r.local = append(r.local, localBatch{batch, r.now, r.tip.height, firstResendDelay})
 	r.router.SendBatch(batch, r.isProposerSoon)
 	r.trackForwardedBatch(batch)
 	return nil
 }
+
+func (r *Replica) holdBatch(batch *chain.Batch) {
+	r.heldUntil[batch.GetShortID()] = r.now + r.networkRoundTrip
+}
+
+func (r *Replica) isHeld(batch *chain.Batch) bool { return r.now < r.heldUntil[batch.GetShortID()] }
 
 func (r *Replica) getMempoolLimits() mempool.Limits {
 	epoch := r.getActive().epoch
@@ -102,6 +116,7 @@ func (r *Replica) handleBatches(sender *peer, message *wire.Batches) (lastError 
 	if r.isFarBehind() {
 		return nil // These batches will be in the blocks that catch-up downloads.
 	}
+	isBulk := message.CountBytes() >= relay.BulkBytes
 	for _, encoded := range message.Encoded {
 		// The copy keeps one pending batch from retaining its whole frame.
 		batch, err := chain.DecodeBatch(bytes.Clone(encoded))
@@ -115,7 +130,7 @@ func (r *Replica) handleBatches(sender *peer, message *wire.Batches) (lastError 
 			if len(r.unverified) == 0 {
 				r.unverifiedSince, r.unverifiedIDs = r.now, map[chain.Hash]bool{}
 			}
-			r.unverified, r.unverifiedIDs[batch.ID] = append(r.unverified, unverifiedBatch{batch, sender}), true
+			r.unverified, r.unverifiedIDs[batch.ID] = append(r.unverified, unverifiedBatch{batch, sender, isBulk}), true
 			if len(r.unverified) >= maxUnverifiedBatches {
 				r.verifyBatches()
 			}
@@ -148,8 +163,9 @@ func (r *Replica) verifyBatches() {
 			continue
 		}
 		r.offerBatch(batch.Batch)
-		if r.isAdmissible(batch.Batch) {
-			_ = r.mempool.Add(batch.Batch, limits, true) // A full pool drops it; its origin sends it again.
+		// A full pool drops the batch; its origin sends it again.
+		if r.isAdmissible(batch.Batch) && r.mempool.Add(batch.Batch, limits, true) == nil && batch.isBulk {
+			r.holdBatch(batch.Batch)
 		}
 	}
 }

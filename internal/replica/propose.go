@@ -90,7 +90,9 @@ func (r *Replica) buildBlockIfDue(state *heightState) *candidate {
 	if !r.isBlockDue(state, parent, func() bool { return r.isPeerWaiting || r.mempool.HasEligible(isEligible) }) {
 		return nil
 	}
-	batches := r.mempool.Select(state.epoch.Parameters.MaxBlockBytes-blockOverheadBytes, state.height, isEligible)
+	batches := r.mempool.Select(state.epoch.Parameters.MaxBlockBytes-blockOverheadBytes, state.height, func(batch *chain.Batch) bool {
+		return !r.isHeld(batch) && isEligible(batch)
+	})
 	evidence := slices.DeleteFunc(slices.Clone(r.evidence), func(evidence chain.Evidence) bool {
 		return slices.ContainsFunc(ancestors, func(c *candidate) bool { return hasEvidenceFor(c.manifest.Evidence, evidence.Key) })
 	})

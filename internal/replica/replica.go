@@ -9,6 +9,7 @@ package replica
 
 import (
 	"log/slog"
+	"maps"
 	"time"
 
 	"github.com/wickerline/wickerline/internal/blocksync"
@@ -155,6 +156,7 @@ func (r *Replica) runTick() {
 	r.updatePeerSummary()
 	r.updateNetworkRoundTrip()
 	r.resendLocalBatches()
+	maps.DeleteFunc(r.heldUntil, func(_ chain.ShortID, until time.Duration) bool { return until <= r.now })
 	r.requestRejoinAnswers()
 	r.updateSnapshotNeed()
 	r.pruneBlocks()

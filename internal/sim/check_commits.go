@@ -45,7 +45,7 @@ type machineRecord struct {
 	publishedHeight uint64
 	unsentVotes     []ownVote
 	signedHeight    uint64
-	hasLostData bool
+	hasLostData     bool
 	// isImpaired lasts from a loss of data until the machine votes normally again.
 	isImpaired bool
 	// erasedHeight is the highest height with votes that an undetectable rollback may have erased.
