@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -55,7 +56,7 @@ func (r *Replica) decideCandidate(state *heightState, certificate *chain.Certifi
 		r.log.Info("height needed several rounds", "height", state.height, "round", certificate.Round, "first_proposer", state.epoch.Validators[state.schedule.GetProposer(0)].Name)
 	}
 	if certificate.Round == 0 && c.precommittedAt != 0 {
-		r.observePrecommitCycle(r.now - c.precommittedAt)
+		r.observePrecommitCycle(r.now-c.precommittedAt, c.precommittedAt-cmp.Or(state.quorumAt, c.precommittedAt))
 	}
 	r.markSeen(state.height, r.router.ListVoters(state.height))
 	r.suspendFailedProposers(state, c.manifest.Header.Round)

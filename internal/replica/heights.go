@@ -34,7 +34,9 @@ type heightState struct {
 	timers    [chain.StepPrecommit + 1]stepTimer
 	// dueAt is when a proposal for the active height became due; 0 until then.
 	dueAt time.Duration
-	stall stallState
+	// quorumAt is when this height could have precommitted, had it been active; 0 if it did not wait.
+	quorumAt time.Duration
+	stall    stallState
 }
 
 func (r *Replica) findHeight(height uint64) *heightState {
@@ -117,6 +119,10 @@ func (r *Replica) advanceHeights() (hasChanged bool) {
 			break
 		}
 		r.updateCandidates(state)
+		if quorum := state.machine.GetQuorum(0, chain.StepPrevote); quorum != nil && state.quorumAt == 0 && state != r.getActive() &&
+			state.getValidity(quorum.BlockHash) == consensus.Valid {
+			state.quorumAt = r.now
+		}
 		r.expireTimers(state)
 		round := state.machine.GetRound()
 		for _, action := range state.machine.Advance() {

@@ -23,15 +23,30 @@ func (r *Replica) proposeIfDue(state *heightState) bool {
 	if !state.machine.CanPropose() || state.getProposer() != state.self {
 		return false
 	}
-	var c *candidate
-	quorum := state.machine.GetValidQuorum()
+	quorum, c := state.machine.GetValidQuorum(), r.findExtendedBlock(state)
 	if quorum != nil {
 		c = state.findCandidate(quorum.BlockHash)
-	} else if c = r.buildBlockIfDue(state); c == nil {
-		return false
+	}
+	if c == nil {
+		if c = r.buildBlockIfDue(state); c == nil {
+			return false
+		}
 	}
 	r.queueProposal(state, &wire.Proposal{Vote: chain.Vote{Ballot: state.machine.ClaimProposal(c.hash)}, Outline: wire.NewOutline(c.manifest), Quorum: quorum})
 	return true
+}
+
+// findExtendedBlock returns, in round 1, the block of round 0 if the next height's proposal extends it.
+// Any valid block may be proposed, and with this one the heights in flight keep their first round.
+func (r *Replica) findExtendedBlock(state *heightState) *candidate {
+	child := r.findHeight(state.height + 1)
+	if child == nil || state.machine.GetRound() != 1 {
+		return nil
+	}
+	if extension := child.findLikelyWinner(); extension != nil && extension.validity == consensus.Valid {
+		return state.findCandidate(extension.manifest.Header.ParentHash)
+	}
+	return nil
 }
 
 // listAncestors returns the undecided blocks that a new block at state extends, lowest first.

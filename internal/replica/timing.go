@@ -25,14 +25,17 @@ const (
 	clockTolerance        = 2 * time.Second
 	maxToleranceDoublings = 5
 
-	pacePercent = 108
+	pacePercent       = 108
+	queueDrainDivisor = 3
 	// minPace and pacePerValidator bound the CPU that consensus takes where delays are short.
 	minPace          = 10 * time.Millisecond
 	pacePerValidator = 400 * time.Microsecond
 )
 
 type timing struct {
-	precommitCycle time.Duration // A moving average.
+	// Moving averages of the time from a precommit to the decision, and of the time for which a prevote
+	// quorum waits for the previous height.
+	precommitCycle, queueDelay time.Duration
 	// networkRoundTrip is the longest round trip between any two sites that are not slow.
 	networkRoundTrip time.Duration
 	// proposeSlack grows while proposals arrive after their timeout, and decays otherwise.
@@ -134,18 +137,19 @@ func (r *Replica) estimateProposalTime(blockTimeMs int64) time.Duration {
 
 // observePrecommitCycle takes the time from this validator's precommit to the decision. Precommits
 // follow height order, so that time is the shortest sustainable interval between blocks.
-func (r *Replica) observePrecommitCycle(sample time.Duration) {
+func (r *Replica) observePrecommitCycle(sample, queueDelay time.Duration) {
 	const gainDivisor, minStep = 8, 10 * time.Millisecond
 	if r.precommitCycle == 0 {
 		r.precommitCycle = min(sample, r.networkRoundTrip/2)
 	}
 	r.precommitCycle += (min(sample, r.precommitCycle*3/2+minStep, maxRoundTrip) - r.precommitCycle) / gainDivisor
+	r.queueDelay += (min(queueDelay, r.precommitCycle) - r.queueDelay) / gainDivisor
 }
 
 // getPace returns the least interval between proposals: just above the precommit cycle, since faster
-// proposals would only queue.
+// proposals would only queue, and longer while there is a queue to drain.
 func (r *Replica) getPace(epoch *chain.Epoch) time.Duration {
-	return cmp.Or(r.options.BlockPace, max(r.precommitCycle*pacePercent/100, minPace, time.Duration(len(epoch.Validators))*pacePerValidator))
+	return cmp.Or(r.options.BlockPace, max(r.precommitCycle*pacePercent/100+r.queueDelay/queueDrainDivisor, minPace, time.Duration(len(epoch.Validators))*pacePerValidator))
 }
 
 func (r *Replica) updateNetworkRoundTrip() {

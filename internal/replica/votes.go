@@ -67,8 +67,8 @@ func (r *Replica) handleProposal(state *heightState, message *wire.Proposal, arr
 	if vote.Validator != state.schedule.GetProposer(vote.Round) {
 		return fmt.Errorf("proposal at height %d, round %d is not from that round's proposer", vote.Height, vote.Round)
 	}
-	if vote.ValidRound == chain.NoRound && header.Round != vote.Round {
-		return fmt.Errorf("proposal at height %d, round %d holds a new block of round %d", vote.Height, vote.Round, header.Round)
+	if header.Round > vote.Round {
+		return fmt.Errorf("proposal at height %d, round %d holds a block of round %d", vote.Height, vote.Round, header.Round)
 	}
 	if !chain.VerifyAll(r.env.Verifier, vote.GetSignatureCheck(r.config.ChainID, state.epoch.Validators[vote.Validator].ConsensusKey)) {
 		return fmt.Errorf("proposal at height %d, round %d has an invalid signature", vote.Height, vote.Round)
