@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -72,6 +73,10 @@ func convertError(endpointURL string, err error) error {
 				return newRefusalError(endpointURL, refusal)
 			}
 		}
+	}
+	// net/http discards a TLS alert that arrives before its first request.
+	if strings.HasPrefix(endpointURL, "https:") && strings.Contains(err.Error(), "client conn could not be established") {
+		return fmt.Errorf("%s: closed after the tls handshake; the key may not be a member's, or the firm is at its connection limit: %w", endpointURL, err)
 	}
 	return fmt.Errorf("%s: %w", endpointURL, err)
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 	"time"
@@ -164,6 +165,11 @@ func (l *admittingListener) admitConnection(counted *countedConnection) (err err
 		defer cancel()
 		tlsConnection := tls.Server(counted, l.tlsConfig)
 		if err := tlsConnection.HandshakeContext(ctx); err != nil {
+			// A TLS 1.3 client sends its request before it reads the alert. Closing with that request
+			// unread would reset the connection, and the client would report a broken pipe instead.
+			const drainTimeout, maxDrainBytes = 500 * time.Millisecond, 64 << 10
+			_ = counted.SetReadDeadline(time.Now().Add(drainTimeout))
+			_, _ = io.CopyN(io.Discard, counted, maxDrainBytes)
 			return err
 		}
 		if signer, _, err = credential.ReadPeer(tlsConnection.ConnectionState()); err != nil {
