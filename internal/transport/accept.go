@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -105,6 +106,12 @@ func (m *Mesh) serveConnection(tcp *net.TCPConn) error {
 		m.counters.handshakesFailed.Add(1)
 		return err
 	}
+	if !c.peer.inboundLimiter.Allow() {
+		return fmt.Errorf("%s exceeds its connection rate", c.peer.name)
+	}
 	defer context.AfterFunc(m.ctx, func() { _ = tcp.Close() })()
-	return nameFailedPeer(c.peer, c.greetAsListener())
+	if err := c.greetAsListener(); err != nil {
+		return fmt.Errorf("%s: %w", c.peer.name, err)
+	}
+	return nil
 }

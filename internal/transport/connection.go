@@ -19,6 +19,7 @@ const (
 	maxHandshakeBytes = 16 << 10
 	frameHeaderBytes  = 4
 	tlsRecordBytes    = 16 << 10
+	lossCheckInterval = time.Second
 )
 
 // connection is an authenticated TLS connection.
@@ -27,6 +28,9 @@ type connection struct {
 	tls    *tls.Conn
 	peer   *peer
 	remote *identity
+	// Only the goroutine that is writing frames uses these.
+	isAdaptedToLoss bool
+	lastLossCheck   time.Time
 }
 
 // socket is the TCP connection under TLS. After the handshake it collects the records that TLS
@@ -117,7 +121,7 @@ func (m *Mesh) openConnection(ctx context.Context, tcp *net.TCPConn, expectedPee
 
 // finishHandshake switches the connection to frames.
 func (c *connection) finishHandshake(lane Lane) {
-	c.socket.isEstablished = true
+	c.socket.isEstablished, c.isAdaptedToLoss = true, lane == LaneBulk
 	_ = c.socket.SetDeadline(time.Time{})
 	tuneSocket(c.socket, lane)
 }
@@ -126,6 +130,9 @@ var recordPool = sync.Pool{New: func() any { return new([tlsRecordBytes]byte) }}
 
 // encrypt appends the records for frame[start:end] to ciphertext, with the frame's header if start is 0.
 func (c *connection) encrypt(ciphertext *[]byte, frame []byte, start, end int) (err error) {
+	if !c.isAdaptedToLoss && time.Since(c.lastLossCheck) > lossCheckInterval {
+		c.isAdaptedToLoss, c.lastLossCheck = adaptToLoss(c.socket), time.Now()
+	}
 	c.socket.setCiphertext(ciphertext)
 	defer c.socket.setCiphertext(nil)
 	if start == 0 {

@@ -164,13 +164,6 @@ func (p *peer) dialLane(address string, lane Lane, gate *dialGate, greet func(*c
 	return greet(c)
 }
 
-func nameFailedPeer(p *peer, err error) error {
-	if err == nil {
-		return nil
-	}
-	return fmt.Errorf("%s: %w", p.name, err)
-}
-
 // getFailureLevel ranks the outcome of a handshake for the log.
 func getFailureLevel(err error) slog.Level {
 	switch {

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/time/rate"
+
 	"github.com/wickerline/wickerline/internal/chain"
 )
 
@@ -28,6 +30,8 @@ type peer struct {
 	ctx     context.Context // Cancelled when the peer is removed or the mesh closes.
 	cancel  context.CancelFunc
 	session atomic.Pointer[session] // Replaced under mutex.
+	// inboundLimiter bounds the sessions, and so the events and log lines, that a faulty peer causes.
+	inboundLimiter *rate.Limiter
 
 	mutex  sync.Mutex
 	record peerRecord
@@ -40,7 +44,8 @@ type peer struct {
 }
 
 func newPeer(mesh *Mesh, name string) *peer {
-	p := &peer{mesh: mesh, name: name, changed: make(chan struct{})}
+	const connectionsPerSecond, connectionBurst = 4, 32
+	p := &peer{mesh: mesh, name: name, changed: make(chan struct{}), inboundLimiter: rate.NewLimiter(connectionsPerSecond, connectionBurst)}
 	p.ctx, p.cancel = context.WithCancel(mesh.ctx)
 	return p
 }

@@ -22,7 +22,7 @@ type socketProfile struct {
 }
 
 var socketProfiles = [laneCount]socketProfile{
-	// BBR paces a lone frame on an idle connection over a large part of a round trip.
+	// BBR paces a lone frame over up to a quarter of a round trip, so it waits for adaptToLoss.
 	LaneConsensus: {[]string{"cubic", "reno"}, 16 << 10, 13 * time.Second},
 	LaneBulk:      {[]string{"bbr"}, 128 << 10, 30 * time.Second},
 }
@@ -43,8 +43,8 @@ func setCongestionControl(descriptor uintptr, lane Lane) {
 	}
 }
 
-// buildSocketControl selects the congestion control before the connection exists, because pacing
-// stays enabled on a socket that has once run BBR.
+// buildSocketControl selects the congestion control before the connection exists, so that a
+// host's default of BBR never enables pacing on it.
 func buildSocketControl(lane Lane) func(string, string, syscall.RawConn) error {
 	return func(_, _ string, raw syscall.RawConn) error {
 		return raw.Control(func(descriptor uintptr) { setCongestionControl(descriptor, lane) })
@@ -64,14 +64,30 @@ func tuneSocket(s *socket, lane Lane) {
 	})
 }
 
-// getRoundTrip returns the kernel's estimate, or 0 if it has none.
-func getRoundTrip(tcp *net.TCPConn) (roundTrip time.Duration) {
+// readTCPInfo returns zero values if the kernel does not answer.
+func readTCPInfo(tcp *net.TCPConn) (info unix.TCPInfo) {
 	if raw, err := tcp.SyscallConn(); err == nil {
 		_ = raw.Control(func(descriptor uintptr) {
-			if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				roundTrip = time.Duration(info.Rtt) * time.Microsecond
+			if result, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				info = *result
 			}
 		})
 	}
-	return roundTrip
+	return info
+}
+
+// getRoundTrip returns the kernel's estimate, or 0 if it has none.
+func getRoundTrip(tcp *net.TCPConn) time.Duration {
+	return time.Duration(readTCPInfo(tcp).Rtt) * time.Microsecond
+}
+
+// adaptToLoss moves a connection between sites to BBR after its first retransmission, and reports
+// whether it did. Loss-based control would shrink the window, and a sparse sender never regrows it.
+func adaptToLoss(s *socket) (isAdapted bool) {
+	const maxLocalRoundTripMicroseconds = 3000
+	if info := readTCPInfo(s.TCPConn); info.Total_retrans == 0 || info.Min_rtt <= maxLocalRoundTripMicroseconds {
+		return false
+	}
+	_ = s.raw.Control(func(descriptor uintptr) { setCongestionControl(descriptor, LaneBulk) })
+	return true
 }

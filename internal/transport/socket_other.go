@@ -15,3 +15,5 @@ func buildSocketControl(Lane) func(string, string, syscall.RawConn) error { retu
 func tuneSocket(s *socket, _ Lane) { _ = s.SetKeepAlive(true) }
 
 func getRoundTrip(*net.TCPConn) time.Duration { return 0 }
+
+func adaptToLoss(*socket) (isAdapted bool) { return true }
