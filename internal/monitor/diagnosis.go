@@ -124,15 +124,20 @@ func (r *Report) checkProcess(findings *findingList) {
 }
 
 func (r *Report) checkParticipation(findings *findingList) {
-	if names, stake := r.describeValidators(func(v ValidatorReport) bool { return !v.Connected }); stake > 0 {
-		findings.add(SeverityWarning, "disconnected", "Not connected (stake %d): %s.", stake, names)
+	disconnectedNames, disconnectedStake := r.describeValidators(func(v ValidatorReport) bool { return !v.Connected })
+	if disconnectedStake > 0 {
+		findings.add(SeverityWarning, "disconnected", "Not connected (stake %d): %s.", disconnectedStake, disconnectedNames)
 	}
 	if names, stake := r.describeValidators(func(v ValidatorReport) bool { return v.Connected && !v.Voting && v.Name != r.Name }); stake > 0 {
 		findings.add(SeverityWarning, "not_voting", "Connected but not voting (stake %d): %s.", stake, names)
 	}
-	if q := r.Quorum; q.SpareStake < 0 && r.isStalled() {
-		findings.add(SeverityCritical, "no_quorum", "Stake %d of %d votes. The chain resumes when stake %d more returns.", q.VotingStake, q.TotalStake, -q.SpareStake)
-	} else if q.VotingStake < q.TotalStake && q.SpareStake <= q.TotalStake/20 && r.Ready {
+	q := r.Quorum
+	switch connectedStake := q.TotalStake - disconnectedStake; {
+	case r.isStalled() && connectedStake < q.RequiredStake:
+		findings.add(SeverityCritical, "no_quorum", "Stake %d of %d is connected. A quorum needs stake %d more.", connectedStake, q.TotalStake, q.RequiredStake-connectedStake)
+	case r.isStalled() && q.SpareStake < 0:
+		findings.add(SeverityCritical, "no_quorum", "Enough stake is connected, but only %d of %d votes. Run the diagnosis on the validators that do not.", q.VotingStake, q.TotalStake)
+	case q.VotingStake < q.TotalStake && q.SpareStake <= q.TotalStake/20 && r.Ready:
 		findings.add(SeverityWarning, "quorum_thin", "The quorum has spare stake %d of %d. Postpone maintenance.", max(q.SpareStake, 0), q.TotalStake)
 	}
 }

@@ -89,7 +89,7 @@ func TestDiagnosisNamesTheCause(t *testing.T) {
 			"stalled":          "Height 101 is in round 2, at the prevote step",
 			"proposal_missing": "of firm-4",
 			"votes_missing":    "Prevotes of stake 5 have arrived and 7 is required. Missing: all 3 validators in west; firm-8 in south.",
-			"no_quorum":        "stake 2 more", "disconnected": "all 3 validators in west", "not_voting": "firm-8 in south",
+			"no_quorum":        "stake 1 more", "disconnected": "all 3 validators in west", "not_voting": "firm-8 in south",
 		}},
 		"thin quorum": {func(f *fixture) { f.disconnect(1, 2) }, map[string]string{"disconnected": "firm-1 in west; firm-2 in south", "quorum_thin": "spare stake 0"}},
 		"slow link":   {func(f *fixture) { f.status.SiteRoundTrips[2][1] = 1200 * time.Millisecond }, map[string]string{"slow_link": "between west and south is slow or cut: its round trip is 1.2s"}},

@@ -6,12 +6,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/chain"
 	"github.com/wickerline/wickerline/internal/devnet"
 	"github.com/wickerline/wickerline/internal/devnet/devnettest"
@@ -72,8 +74,6 @@ func TestMembershipChangesAndUpgradeUnderLoad(t *testing.T) {
 	endStep("steady load")
 
 	require.NoError(t, candidate.Start())
-	c.waitForReceipts()
-	require.Zero(t, c.waitForFinding(candidate, "not_signing").Height, "a key that is not admitted receives no block")
 	c.admitCandidate(candidate)
 	c.waitUntilVoting(candidate)
 	endStep("join")
@@ -149,4 +149,34 @@ func TestInvalidChangesFailAndTheProposerCanBeRemoved(t *testing.T) {
 	}
 	require.NoError(t, removed.Kill())
 	c.auditRun(c.Validators[:4])
+}
+
+func TestUnknownKeyGetsNowhereUntilItIsAdmitted(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Start(t, devnet.Options{ValidatorCount: 4, CandidateCount: 1, ConfigOverrides: []string{"api.require_tls = true"}})
+	c, member, candidate := &cluster{Network: network, t: t}, network.Validators[0], network.Validators[4]
+	profile, err := client.ReadProfile(member.GetProfilePath())
+	require.NoError(t, err)
+	profile.Endpoints = []string{"https://" + member.APIAddress}
+	require.NoError(t, os.Remove(member.GetProfilePath()))
+	require.NoError(t, client.WriteProfile(member.GetProfilePath(), profile))
+	listAccounts := func(signer string) error {
+		_, err := devnettest.RunCommand(t, "account", "list", "--genesis", c.GetGenesisPath(), "--signer", signer,
+			"--key", candidate.GetPaymentKeyPath(), "--endpoint", profile.Endpoints[0], "--timeout", "2s")
+		return err
+	}
+	require.NoError(t, candidate.Start())
+	require.ErrorContains(t, listAccounts(candidate.Name), "tls")
+	require.ErrorContains(t, listAccounts(member.Name), "tls")
+	waitUntil(t, "the peer port refuses the key", func() bool {
+		log, err := os.ReadFile(member.GetLogPath())
+		return err == nil && strings.Contains(string(log), "is not in the validator set")
+	})
+	report := c.waitForFinding(candidate, "not_signing")
+	require.Zero(t, report.Height)
+	require.False(t, slices.ContainsFunc(report.Validators, func(v monitor.ValidatorReport) bool { return v.Connected }))
+
+	c.admitCandidate(candidate)
+	c.waitUntilVoting(candidate)
+	require.NoError(t, listAccounts(candidate.Name))
 }

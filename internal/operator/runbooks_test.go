@@ -90,8 +90,7 @@ func TestRunbookSiteOutage(t *testing.T) {
 	output, err := devnettest.RunCommand(t, "diagnose", "--home", observer.Directory)
 	require.ErrorContains(t, err, "critical finding")
 	require.Contains(t, output, "Not connected (stake 2): firm-002 in south; firm-003 in west.")
-	require.Contains(t, output, "The chain resumes when stake 1 more returns.")
-	t.Log(output)
+	require.Contains(t, output, "A quorum needs stake 1 more.")
 
 	c.applyToEach(startValidator, c.Validators[2:]...)
 	c.waitUntilVoting(c.Validators...)
@@ -172,6 +171,9 @@ func TestRunbookStallWithLostSigningLogs(t *testing.T) {
 	stallHeight := c.waitForFinding(c.Validators[0], "stalled").Height
 	report := c.waitForReport(lost[0], "caught up", func(r *monitor.Report) bool { return r.Height == stallHeight })
 	require.Contains(t, report.SigningDetail, "signing log is lost")
+	c.waitForReport(c.Validators[0], "diagnosis", func(r *monitor.Report) bool {
+		return strings.Contains(fmt.Sprint(r.Findings), "Enough stake is connected")
+	})
 
 	accept := func(validator *devnet.Validator, height uint64) error {
 		_, err := devnettest.RunCommand(t, "accept-signing-loss", "--home", validator.Directory, "--stall-height", fmt.Sprint(height))
