@@ -25,8 +25,8 @@ Process CPU in µs per key, with random keys, by `BenchmarkIndex`. The runs were
 |---|---|---|---|
 | Pebble, insert | 4.3 | 7.0 | 7.5 |
 | Pebble, absent key (reused iterator) | | | 3.8 to 6.0 |
-| Log and runs, insert (three runs at 1 million, two at the others) | 0.55 to 0.65 | 0.64 to 0.66 | 0.59 to 0.64 |
-| Log and runs, absent key | 0.10 to 0.20 | 0.32 to 0.49 | 0.25 to 0.32 |
+| Log and runs, insert (six runs at 1 million, two at the others) | 0.40 to 0.65 | 0.64 to 0.66 | 0.59 to 0.64 |
+| Log and runs, absent key | 0.09 to 0.20 | 0.32 to 0.49 | 0.25 to 0.32 |
 | Log and runs, present key | 2.3 to 3.1 | 3.8 | 3.9 |
 
 A new ID costs about 1 µs against 11 to 13. At 30 million keys the index holds 66 MB; Pebble's RSS was 272 to

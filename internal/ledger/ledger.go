@@ -70,7 +70,6 @@ type contents struct {
 	names     *nameTable
 	balances  *balancePages
 	ids       *idindex.Index
-	order     *nameOrder
 	workspace *workspace
 }
 
@@ -85,6 +84,7 @@ type Ledger struct {
 	mutex sync.RWMutex
 	contents
 	pinned []*Manifest // Those of unreleased snapshots.
+	order  nameOrder
 	// The buffers hold one element per operation during Execute.
 	keyBuffer       []idindex.Key
 	operationBuffer []*chain.Operation
@@ -131,7 +131,7 @@ func (l *Ledger) replaceContents(loaded *contents) {
 
 func newContents(accountCount int) *contents {
 	names := newNameTable(accountCount)
-	c := &contents{names: names, balances: new(balancePages), order: new(nameOrder), workspace: newWorkspace(names)}
+	c := &contents{names: names, balances: new(balancePages), workspace: newWorkspace(names)}
 	c.workspace.balances.levels[0] = make([]byte, 0, accountCount*balanceBytes*17/16)
 	return c
 }

@@ -2,89 +2,60 @@ package ledger
 
 import (
 	"bytes"
-	"iter"
 	"slices"
 	"sort"
-	"strings"
 	"sync"
 )
 
 // ListAccounts returns up to limit open accounts whose names start with prefix and sort after
-// after, in byte order, all at one height.
+// after, in byte order, all at one height. It reads frozen pages, so that neither the first sort nor
+// a long scan of closed accounts delays Commit.
 func (l *Ledger) ListAccounts(prefix, after string, limit int) (accounts []Account, height uint64) {
-	l.mutex.RLock()
-	order, names := l.order, l.names.freeze()
-	l.mutex.RUnlock()
-	order.mutex.Lock()
-	defer order.mutex.Unlock()
-	order.extend(names) // The long first sort must not delay Commit.
+	l.order.mutex.Lock()
+	l.mutex.Lock()
+	names, balances, height := l.names.freeze(), &balancePages{pages: l.balances.freeze()}, l.state.height
+	l.mutex.Unlock()
+	slots := l.order.extend(names)
+	l.order.mutex.Unlock()
 
-	l.mutex.RLock()
-	if l.order != order {
-		l.mutex.RUnlock()
-		return l.ListAccounts(prefix, after, limit) // A snapshot has replaced the accounts.
-	}
-	defer l.mutex.RUnlock()
-	names = l.names.list
-	// The accounts opened since the sort are few, and are merged in as the listing advances.
-	for slot := range mergeSlots(names, prefix, after, order.slots, sortSlots(names, len(order.slots))) {
-		if len(accounts) >= limit || !strings.HasPrefix(string(names.getName(slot)), prefix) {
+	start := sort.Search(len(slots), func(index int) bool {
+		name := names.getName(int(slots[index]))
+		return string(name) >= prefix && string(name) > after
+	})
+	for _, slot := range slots[start:] {
+		if len(accounts) >= limit || !bytes.HasPrefix(names.getName(int(slot)), []byte(prefix)) {
 			break
 		}
-		if account, isOpen := l.readAccount(slot); isOpen {
+		if account, isOpen := readAccount(names, balances, int(slot)); isOpen {
 			accounts = append(accounts, account)
 		}
 	}
-	return accounts, l.state.height
+	return accounts, height
 }
 
-// nameOrder is the slots sorted by name. Readers build it on demand.
+// nameOrder is the slots sorted by name. Readers build it on demand. A slot's name never changes, so
+// it stays valid when a snapshot is installed.
 type nameOrder struct {
 	mutex sync.Mutex
 	slots []uint32
 }
 
-func (o *nameOrder) extend(names nameList) {
-	if names.getCount() <= len(o.slots) {
-		return
+// extend adds the new slots of names and returns all. It never modifies an earlier result.
+func (o *nameOrder) extend(names nameList) []uint32 {
+	added := make([]uint32, names.getCount()-len(o.slots))
+	if len(added) == 0 {
+		return o.slots
 	}
-	added := sortSlots(names, len(o.slots))
+	for index := range added {
+		added[index] = uint32(len(o.slots) + index)
+	}
+	compareNames := func(a, b uint32) int { return bytes.Compare(names.getName(int(a)), names.getName(int(b))) }
+	slices.SortFunc(added, compareNames)
 	merged, rest := make([]uint32, 0, names.getCount()), o.slots
 	for _, slot := range added {
-		name := names.getName(int(slot))
-		count := sort.Search(len(rest), func(index int) bool { return bytes.Compare(names.getName(int(rest[index])), name) > 0 })
+		count, _ := slices.BinarySearchFunc(rest, slot, compareNames)
 		merged, rest = append(append(merged, rest[:count]...), slot), rest[count:]
 	}
 	o.slots = append(merged, rest...)
-}
-
-// sortSlots returns the slots from firstSlot on, sorted by name.
-func sortSlots(names nameList, firstSlot int) []uint32 {
-	slots := make([]uint32, names.getCount()-firstSlot)
-	for index := range slots {
-		slots[index] = uint32(firstSlot + index)
-	}
-	slices.SortFunc(slots, func(a, b uint32) int { return bytes.Compare(names.getName(int(a)), names.getName(int(b))) })
-	return slots
-}
-
-// mergeSlots yields the slots of two sorted lists in order, from the first name that is at least
-// prefix and greater than after.
-func mergeSlots(names nameList, prefix, after string, first, second []uint32) iter.Seq[int] {
-	skipEarlier := func(slots []uint32) []uint32 {
-		return slots[sort.Search(len(slots), func(index int) bool {
-			name := names.getName(int(slots[index]))
-			return string(name) >= prefix && string(name) > after
-		}):]
-	}
-	return func(yield func(int) bool) {
-		for first, second = skipEarlier(first), skipEarlier(second); len(first)+len(second) > 0; first = first[1:] {
-			if len(first) == 0 || len(second) > 0 && bytes.Compare(names.getName(int(second[0])), names.getName(int(first[0]))) < 0 {
-				first, second = second, first
-			}
-			if !yield(int(first[0])) {
-				return
-			}
-		}
-	}
+	return o.slots
 }

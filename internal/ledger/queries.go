@@ -110,13 +110,13 @@ func (l *Ledger) GetAccount(name string) (account Account, height uint64, found 
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
 	if slot, hasSlot := l.names.findSlot(name); hasSlot {
-		account, found = l.readAccount(slot)
+		account, found = readAccount(l.names.list, l.balances, slot)
 	}
 	return account, l.state.height, found
 }
 
-func (l *Ledger) readAccount(slot int) (account Account, isOpen bool) {
-	record, balance := l.names.list.getRecord(slot), l.balances.getBalance(slot)
+func readAccount(names nameList, balances *balancePages, slot int) (account Account, isOpen bool) {
+	record, balance := names.getRecord(slot), balances.getBalance(slot)
 	if balance == closedBalance {
 		return Account{}, false
 	}
