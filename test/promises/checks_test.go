@@ -107,7 +107,7 @@ func checkReceipts(r *record, report reporter) {
 		}
 		if at.Height > uint64(len(r.Chain)) || at.Index >= len(r.Chain[at.Height-1].Operations) ||
 			r.Chain[at.Height-1].getReceipt(at.Index) != *s.Receipt {
-			report("receipt %+v from %s is not in the chain", *s.Receipt, s.Via)
+			report("receipt %+v from %s is not in the blocks that validators served", *s.Receipt, s.Via)
 		}
 	}
 	consumers := listConsumers(r)
@@ -129,7 +129,7 @@ func checkHeights(r *record, report reporter) {
 			report("%s read height %d after %d, at %s", read.Session, read.Height, previous[read.Session], formatTime(read.AnsweredAt))
 		}
 		if read.Height > uint64(len(r.Chain)) {
-			report("%s read height %d, which is not committed", read.Session, read.Height)
+			report("%s read height %d, above the last block that any validator served", read.Session, read.Height)
 		}
 		previous[read.Session] = read.Height
 	}

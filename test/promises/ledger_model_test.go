@@ -1,13 +1,12 @@
 package promises
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/wickerline/wickerline/internal/devnet"
 )
 
-// ledgerModel executes operations by the rules of docs/api.md and docs/formats.md.
+// ledgerModel executes operations by the rules of docs/ledger.md and docs/formats.md.
 type ledgerModel struct {
 	balances   map[string]int64
 	currencies map[string]string
@@ -22,30 +21,27 @@ func newLedgerModel(genesis genesisFile) *ledgerModel {
 	return m
 }
 
-// listReasons returns every reason for which o may be rejected.
-func (m *ledgerModel) listReasons(o operation) (reasons []uint8) {
-	addIf := func(condition bool, reason uint8) {
-		if condition {
-			reasons = append(reasons, reason)
-		}
+// findReason returns the first reason to reject a transfer, an issue or a redemption, or 0.
+func (m *ledgerModel) findReason(o operation) uint8 {
+	hasDebit, hasCredit := o.Kind != kindIssue, o.Kind != kindRedeem
+	switch {
+	case o.Kind != kindTransfer && o.Signer != devnet.IssuerName, hasDebit && !strings.HasPrefix(o.Debit, o.Signer+"/"):
+		return reasonNotAuthorized
+	case o.Debit == o.Credit:
+		return reasonSameAccount
+	case hasDebit && m.currencies[o.Debit] == "":
+		return reasonUnknownDebitAccount
+	case hasCredit && m.currencies[o.Credit] == "":
+		return reasonUnknownCreditAccount
+	case hasDebit && m.currencies[o.Debit] != o.Currency, hasCredit && m.currencies[o.Credit] != o.Currency:
+		return reasonCurrencyMismatch
+	case hasDebit && m.balances[o.Debit] < o.Amount:
+		return reasonInsufficientFunds
 	}
-	addIf(o.Kind != kindTransfer && o.Signer != devnet.IssuerName, reasonNotAuthorized)
-	addIf(o.Debit == o.Credit, reasonSameAccount)
-	if o.Kind != kindIssue {
-		addIf(!strings.HasPrefix(o.Debit, o.Signer+"/"), reasonNotAuthorized)
-		addIf(m.currencies[o.Debit] == "", reasonUnknownDebitAccount)
-		addIf(m.currencies[o.Debit] != o.Currency, reasonCurrencyMismatch)
-		addIf(m.balances[o.Debit] < o.Amount, reasonInsufficientFunds)
-	}
-	if o.Kind != kindRedeem {
-		addIf(m.currencies[o.Credit] == "", reasonUnknownCreditAccount)
-		addIf(m.currencies[o.Credit] != o.Currency, reasonCurrencyMismatch)
-	}
-	return reasons
+	return 0
 }
 
-// executeOperation applies the operation of actual and returns the expected result. Where several
-// reasons apply, it accepts the one in actual.
+// executeOperation applies the operation of actual, unless it was refused, and returns the expected result.
 func (m *ledgerModel) executeOperation(actual receipt) result {
 	o := actual.Operation
 	if actual.Result.Outcome == outcomeRefused {
@@ -58,15 +54,13 @@ func (m *ledgerModel) executeOperation(actual receipt) result {
 		return result{Outcome: outcomeConflict, Original: original.Position}
 	}
 	expected := result{Outcome: outcomeSettled}
-	switch reasons := m.listReasons(o); {
+	switch reason := m.findReason(o); {
 	case o.Kind == kindCancel:
 		expected.Outcome = outcomeCancelled
 	case o.Kind == kindOpenAccount: // The workload opens each account once.
 		m.balances[o.Credit], m.currencies[o.Credit] = 0, o.Currency
-	case slices.Contains(reasons, actual.Result.Reason):
-		expected = result{Outcome: outcomeRejected, Reason: actual.Result.Reason}
-	case len(reasons) > 0:
-		expected = result{Outcome: outcomeRejected, Reason: reasons[0]}
+	case reason != 0:
+		expected = result{Outcome: outcomeRejected, Reason: reason}
 	default:
 		if o.Kind != kindIssue {
 			m.balances[o.Debit] -= o.Amount
