@@ -158,6 +158,7 @@ func (a *audit) recordRun() {
 		a.submitBySDK(operation{Signer: devnet.IssuerName, ID: "open-" + currency, Kind: kindOpenAccount,
 			CreatedAtMs: time.Now().UnixMilli(), Credit: devnet.IssuerName + "/" + currency, Currency: currency})
 	}
+	a.resolvePending(func(o operation) operation { return o })
 	for _, v := range a.network.Validators {
 		require.NoError(a.t, v.Backup())
 	}
@@ -174,7 +175,7 @@ func (a *audit) recordRun() {
 	stopLoad()
 	load.Wait()
 	if hasRecovered {
-		a.resolvePending(loadRandom)
+		a.resolvePending(func(o operation) operation { return []operation{o, buildCancel(o)}[loadRandom.IntN(2)] })
 		a.readFinalState(ctx)
 	}
 	a.submitters.Wait()

@@ -191,9 +191,9 @@ func (a *audit) generateLoad(ctx context.Context, random *rand.Rand) {
 	}
 }
 
-// resolvePending resubmits or cancels every ID without a definite answer, until each has one or
+// resolvePending submits a retry for every ID without a definite answer, until each has one or
 // recoveryLimit has passed.
-func (a *audit) resolvePending(random *rand.Rand) {
+func (a *audit) resolvePending(buildRetry func(operation) operation) {
 	for start := time.Now(); time.Since(start) < recoveryLimit; {
 		a.submitters.Wait()
 		var unresolved []operation
@@ -202,7 +202,7 @@ func (a *audit) resolvePending(random *rand.Rand) {
 			return
 		}
 		for _, o := range unresolved {
-			a.submitBySDK([]operation{o, buildCancel(o)}[random.IntN(2)])
+			a.submitBySDK(buildRetry(o))
 		}
 	}
 	a.submitters.Wait()
