@@ -115,7 +115,8 @@ func newAcceptSigningLossCommand() *cobra.Command {
 		Use: "accept-signing-loss", Short: "Let a stopped validator with a lost signing log vote in a stalled chain", Args: cobra.NoArgs,
 		Long: `Let a stopped validator with a lost signing log vote in a stalled chain.
 
-This is only for a stall in which a third of stake has lost its logs; any other loss repairs itself.
+A restored or copied log counts as lost. This is only for a stall in which the validators with
+intact logs are not a quorum and no others can be started; any other loss repairs itself.
 The validator may contradict votes that it has forgotten. The members must agree on who runs this:
 just enough stake to restore a quorum. If more than one third of stake does, the chain can fork.`,
 		RunE: func(command *cobra.Command, _ []string) error {

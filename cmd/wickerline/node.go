@@ -19,7 +19,8 @@ func newNodeCommand() *cobra.Command {
 		Long: `Run the validator whose configuration, keys and data are in the home directory.
 
 Logs are JSON lines on standard error. SIGTERM or Ctrl-C stops it without failing a round.
-No flag is needed after a crash, a restore from backup or the loss of the data directory.`,
+No flag is needed after a crash, a restore from backup or the loss of the data directory.
+After a restore or a loss it votes again once the others have committed a few blocks without it.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			validatorHome, err := home.LoadWithoutAccounts(directory)

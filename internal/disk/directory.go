@@ -50,7 +50,14 @@ func (d *Directory) resolvePath(name string) string {
 }
 
 func (d *Directory) openFile(name string, flags int) (File, error) {
-	file, err := os.OpenFile(d.resolvePath(name), flags, 0o600)
+	return openSystemFile(d.resolvePath(name), flags)
+}
+
+// OpenOrCreateFile opens a file of the operating system that is outside any Directory.
+func OpenOrCreateFile(name string) (File, error) { return openSystemFile(name, os.O_RDWR|os.O_CREATE) }
+
+func openSystemFile(name string, flags int) (File, error) {
+	file, err := os.OpenFile(name, flags, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -125,4 +132,12 @@ func (f systemFile) Size() (int64, error) {
 		return 0, err
 	}
 	return information.Size(), nil
+}
+
+func (f systemFile) GetIdentity() (Identity, error) {
+	information, err := f.Stat()
+	if err != nil {
+		return Identity{}, err
+	}
+	return Identity{Inode: information.Sys().(*syscall.Stat_t).Ino, BirthTimeNs: readBirthTimeNs(f.File)}, nil
 }

@@ -30,6 +30,21 @@ type File interface {
 	Truncate(size int64) error
 	// Sync makes the contents and the size durable.
 	Sync() error
+	GetIdentity() (Identity, error)
+}
+
+// Identity distinguishes a file from its copies. Writes, renames and reboots preserve it, and so does
+// a snapshot of the whole volume. It omits the device number, which a reboot can change.
+type Identity struct {
+	Inode uint64
+	// BirthTimeNs detects a reused inode number. It is 0 if the file system does not report it.
+	BirthTimeNs int64
+}
+
+// Matches reports whether both can describe one file. A birth time that only one side has is ignored,
+// since a kernel upgrade can add or remove it.
+func (i Identity) Matches(other Identity) bool {
+	return i.Inode == other.Inode && (i.BirthTimeNs == other.BirthTimeNs || i.BirthTimeNs == 0 || other.BirthTimeNs == 0)
 }
 
 // Executor runs job off the consensus thread: in a goroutine in production, and as a later event in

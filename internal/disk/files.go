@@ -11,11 +11,19 @@ const TemporarySuffix = ".tmp"
 // ReplaceFile durably sets the contents of the file at name. After a crash the file has either its
 // previous contents or data.
 func ReplaceFile(fs FS, name string, data []byte) error {
+	return ReplaceFileFunc(fs, name, func(file File) error {
+		_, err := file.WriteAt(data, 0)
+		return err
+	})
+}
+
+// ReplaceFileFunc is ReplaceFile with the contents that write puts in the new, empty file.
+func ReplaceFileFunc(fs FS, name string, write func(File) error) error {
 	file, err := fs.Create(name + TemporarySuffix)
 	if err != nil {
 		return err
 	}
-	if _, err = file.WriteAt(data, 0); err == nil {
+	if err = write(file); err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err != nil {

@@ -37,6 +37,7 @@ type Memory struct {
 	durableFiles   map[string]*inode
 	unsyncedLinks  []linkChange
 	generation     int // Incremented by Crash, which invalidates open files.
+	inodeCount     uint64
 	capacityBytes  int64
 	injectFault    FaultInjector
 	shouldFailSync bool
@@ -134,19 +135,19 @@ func (m *Memory) Crash(random *rand.Rand) {
 }
 
 // Clone returns an independent copy, unsynced state included, without injected faults. Clone followed
-// by Crash gives a crash-consistent backup.
+// by Crash gives a snapshot of the volume, in which the files keep their identities.
 func (m *Memory) Clone() *Memory {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	copies := map[*inode]*inode{nil: nil}
 	cloneInode := func(node *inode) *inode {
 		if _, found := copies[node]; !found {
-			copies[node] = &inode{slices.Clone(node.data), slices.Clone(node.durableData), slices.Clone(node.unsyncedChanges)}
+			copies[node] = &inode{node.number, slices.Clone(node.data), slices.Clone(node.durableData), slices.Clone(node.unsyncedChanges)}
 		}
 		return copies[node]
 	}
 	clone := NewMemory()
-	clone.directories = maps.Clone(m.directories)
+	clone.directories, clone.inodeCount = maps.Clone(m.directories), m.inodeCount
 	for name, node := range m.files {
 		clone.files[name] = cloneInode(node)
 	}
@@ -158,6 +159,19 @@ func (m *Memory) Clone() *Memory {
 		clone.unsyncedLinks = append(clone.unsyncedLinks, change)
 	}
 	return clone
+}
+
+// CopyFiles returns a file-level backup: the same contents, all durable, in files with new identities.
+func (m *Memory) CopyFiles() *Memory {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	copied := NewMemory()
+	copied.directories, copied.inodeCount = maps.Clone(m.directories), 2*m.inodeCount
+	for name, node := range m.files {
+		copied.files[name] = &inode{number: m.inodeCount + node.number, data: slices.Clone(node.data), durableData: slices.Clone(node.data)}
+	}
+	copied.durableFiles = maps.Clone(copied.files)
+	return copied
 }
 
 // FlipBit inverts one bit of a file in the page cache and on the medium, as media damage does.
@@ -209,7 +223,8 @@ func (m *Memory) Create(name string) (File, error) {
 	if node := m.files[name]; node != nil {
 		node.applyChange(dataChange{isTruncate: true})
 	} else {
-		m.changeLink(linkChange{addedName: name, inode: new(inode)})
+		m.inodeCount++
+		m.changeLink(linkChange{addedName: name, inode: &inode{number: m.inodeCount}})
 	}
 	return &memoryFile{memory: m, name: name, inode: m.files[name], generation: m.generation}, nil
 }

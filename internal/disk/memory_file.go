@@ -10,6 +10,7 @@ import (
 
 // inode is a file of a Memory: what reads return, what is on the medium, and the changes between them.
 type inode struct {
+	number            uint64
 	data, durableData []byte
 	unsyncedChanges   []dataChange
 }
@@ -57,7 +58,7 @@ func (n *inode) buildCrashImage(random *rand.Rand) *inode {
 		}
 		contents = change.applyTo(contents)
 	}
-	return &inode{data: contents, durableData: slices.Clone(contents)}
+	return &inode{number: n.number, data: contents, durableData: slices.Clone(contents)}
 }
 
 type memoryFile struct {
@@ -154,6 +155,8 @@ func (f *memoryFile) Size() (int64, error) {
 	defer f.memory.mutex.Unlock()
 	return int64(len(f.inode.data)), f.checkOpen("stat")
 }
+
+func (f *memoryFile) GetIdentity() (Identity, error) { return Identity{Inode: f.inode.number}, nil }
 
 func (f *memoryFile) Close() error {
 	f.memory.mutex.Lock()

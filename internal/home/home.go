@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -18,10 +19,11 @@ import (
 
 // Paths inside a home directory.
 const (
-	ConfigFileName   = "config.toml"
-	GenesisFileName  = "genesis.json"
-	KeyDirectoryName = "keys"
-	ConsensusKeyPath = KeyDirectoryName + "/consensus.key"
+	ConfigFileName    = "config.toml"
+	WatermarkFileName = "signing.watermark"
+	GenesisFileName   = "genesis.json"
+	KeyDirectoryName  = "keys"
+	ConsensusKeyPath  = KeyDirectoryName + "/consensus.key"
 	// consensusKeyPattern also matches the keys that are staged for a rotation.
 	consensusKeyPattern = KeyDirectoryName + "/consensus*.key"
 )
@@ -94,6 +96,16 @@ func Create(directory string, config Config, newKey *chain.PrivateKey) error {
 		return err
 	}
 	return errors.Join(signer.Create(dataFS), dataFS.Close())
+}
+
+// OpenWatermark opens the file with which the signing log detects a rollback of the data directory. It
+// returns nil if the home directory is not writable.
+func (h *Home) OpenWatermark() (disk.File, error) {
+	file, err := disk.OpenOrCreateFile(filepath.Join(h.Directory, WatermarkFileName))
+	if errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.EROFS) {
+		return nil, nil
+	}
+	return file, err
 }
 
 // ResolvePath returns path if it is absolute, and otherwise joins it to directory.

@@ -38,8 +38,10 @@ var pureNames = map[string][]string{
 // exceptions maps a file to the impure imports that it may have.
 var exceptions = map[string][]string{
 	// The FS on the operating system, which the simulator replaces.
-	"internal/disk/directory.go":  {"os", "path/filepath", "syscall"},
-	"internal/disk/sync_linux.go": {"os", "syscall"},
+	"internal/disk/birth_time_linux.go": {"os", "golang.org/x/sys/unix"},
+	"internal/disk/birth_time_other.go": {"os"},
+	"internal/disk/directory.go":        {"os", "path/filepath", "syscall"},
+	"internal/disk/sync_linux.go":       {"os", "syscall"},
 	// Error numbers only.
 	"internal/disk/memory.go":      {"syscall"},
 	"internal/disk/memory_file.go": {"syscall"},

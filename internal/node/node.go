@@ -49,6 +49,15 @@ func Run(ctx context.Context, validatorHome *home.Home, log *slog.Logger) (err e
 		return err
 	}
 	defer func() { err = errors.Join(err, directory.Close()) }()
+	watermark, err := validatorHome.OpenWatermark()
+	switch {
+	case err != nil:
+		return err
+	case watermark == nil:
+		log.Warn("the home directory is not writable, so a rollback of the data directory's volume will not be detected", "file", home.WatermarkFileName)
+	default:
+		defer func() { err = errors.Join(err, watermark.Close()) }()
+	}
 
 	// The generator is seeded by the operating system, so the nonce differs on every start.
 	bootNonce := rand.Uint64()
@@ -63,7 +72,7 @@ func Run(ctx context.Context, validatorHome *home.Home, log *slog.Logger) (err e
 		n.mesh.Close()
 		n.loop.jobs.Wait()
 	}
-	if err := n.openReplica(directory, bootNonce); err != nil {
+	if err := n.openReplica(directory, watermark, bootNonce); err != nil {
 		stopInputs()
 		return err
 	}
@@ -75,12 +84,12 @@ func Run(ctx context.Context, validatorHome *home.Home, log *slog.Logger) (err e
 	return err
 }
 
-func (n *node) openReplica(directory disk.FS, bootNonce uint64) (err error) {
+func (n *node) openReplica(directory disk.FS, watermark disk.File, bootNonce uint64) (err error) {
 	config := replica.Config{
 		Name: n.home.Config.Name, Genesis: n.home.Genesis, ChainID: n.home.ChainID, BootNonce: bootNonce,
 		Options: buildReplicaOptions(n.home.Config),
 	}
-	config.Options.Ledger.ReadGenesisAccounts = n.home.ReadAccounts
+	config.Options.Ledger.ReadGenesisAccounts, config.Options.Signer.Watermark = n.home.ReadAccounts, watermark
 	for _, key := range n.home.ConsensusKeys {
 		config.Keys = append(config.Keys, key)
 	}

@@ -3,7 +3,9 @@ package operator
 import (
 	"errors"
 	"fmt"
+	"slices"
 
+	"github.com/wickerline/wickerline/internal/chain"
 	"github.com/wickerline/wickerline/internal/disk"
 	"github.com/wickerline/wickerline/internal/home"
 	"github.com/wickerline/wickerline/internal/signer"
@@ -11,7 +13,7 @@ import (
 	"github.com/wickerline/wickerline/internal/waiver"
 )
 
-// AcceptSigningLoss replaces the lost signing log of a stopped validator with one that signs above
+// AcceptSigningLoss lets a stopped validator with a lost signing log sign above
 // stallHeight, the last height that the stalled chain committed. The validator may then contradict
 // votes that it has forgotten, so it counts as faulty at the heights that were in flight.
 func AcceptSigningLoss(validatorHome *home.Home, stallHeight uint64) (err error) {
@@ -26,17 +28,25 @@ func AcceptSigningLoss(validatorHome *home.Home, stallHeight uint64) (err error)
 		return err
 	}
 	_, height := blocks.GetRange()
+	uncommitted := blocks.ListUncommitted()
 	if err := blocks.Close(); err != nil {
 		return err
 	}
 	if height != stallHeight {
 		return fmt.Errorf("this validator has committed height %d, not the stall height %d; run it until it has caught up", height, stallHeight)
 	}
-	log, err := signer.Open(directory, validatorHome.ChainID, signer.Options{})
+	watermark, err := validatorHome.OpenWatermark()
+	if err != nil {
+		return err
+	} else if watermark != nil {
+		defer func() { err = errors.Join(err, watermark.Close()) }()
+	}
+	options := signer.Options{Watermark: watermark}
+	log, err := signer.Open(directory, validatorHome.ChainID, options)
 	if err != nil {
 		return err
 	}
-	isLost := log.IsLost()
+	isLost, lock := log.IsLost(), log.GetLock(stallHeight+1)
 	if err := log.Close(); err != nil {
 		return err
 	}
@@ -47,13 +57,15 @@ func AcceptSigningLoss(validatorHome *home.Home, stallHeight uint64) (err error)
 	if err := waiver.WriteStallHeight(directory, stallHeight); err != nil {
 		return err
 	}
-	if err := directory.Remove(signer.LogPath); err != nil {
+	// A lock on a block that no disk holds would keep the chain stalled, so such a log is discarded.
+	if lock != nil && !slices.ContainsFunc(uncommitted, func(block *chain.Block) bool { return block.Header.ComputeHash() == lock.BlockHash }) {
+		if err := directory.Remove(signer.LogPath); err != nil {
+			return err
+		}
+	}
+	if log, err = signer.Open(directory, validatorHome.ChainID, options); err != nil {
 		return err
 	}
-	if log, err = signer.Open(directory, validatorHome.ChainID, signer.Options{}); err != nil {
-		return err
-	}
-	log.SetFence(stallHeight)
-	log.Prune(stallHeight)
+	log.AcceptLoss(stallHeight)
 	return log.Close()
 }

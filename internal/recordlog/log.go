@@ -37,9 +37,22 @@ type Log struct {
 // Create atomically and durably replaces the file at name with a log that holds frame, which
 // NewFrame allocated.
 func Create(fs disk.FS, name string, salt uint64, frame []byte) (*Log, error) {
-	log := &Log{name: name, salt: salt, endOffset: int64(FirstFrameOffset + len(frame))}
-	contents := slices.Concat(encodeFileHeader(salt), fillFrameHeader(frame, salt, FirstFrameOffset), log.buildEndMarker())
-	err := disk.ReplaceFile(fs, name, contents)
+	return CreateBound(fs, name, salt, func(disk.Identity) []byte { return frame })
+}
+
+// CreateBound is Create with a frame that depends on the identity of the new file.
+func CreateBound(fs disk.FS, name string, salt uint64, buildFrame func(disk.Identity) []byte) (*Log, error) {
+	log := &Log{name: name, salt: salt}
+	err := disk.ReplaceFileFunc(fs, name, func(file disk.File) error {
+		identity, err := file.GetIdentity()
+		if err != nil {
+			return err
+		}
+		frame := buildFrame(identity)
+		log.endOffset = int64(FirstFrameOffset + len(frame))
+		_, err = file.WriteAt(slices.Concat(encodeFileHeader(salt), fillFrameHeader(frame, salt, FirstFrameOffset), log.buildEndMarker()), 0)
+		return err
+	})
 	if err == nil {
 		log.file, err = fs.Open(name)
 	}
@@ -207,6 +220,9 @@ func (l *Log) buildEndMarker() []byte { return fillFrameHeader(NewFrame(0), l.sa
 
 // GetSize returns the offset of the next frame.
 func (l *Log) GetSize() int64 { return l.endOffset }
+
+// GetIdentity returns the identity of the file.
+func (l *Log) GetIdentity() (disk.Identity, error) { return l.file.GetIdentity() }
 
 // Close closes the file. It accepts a nil Log.
 func (l *Log) Close() error {

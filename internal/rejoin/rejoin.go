@@ -1,5 +1,5 @@
-// Package rejoin decides when a validator that has just started may sign. A validator cannot tell
-// from its disk whether the disk is a restored copy, so every start follows the same rules.
+// Package rejoin decides when a validator that has just started may sign. A validator cannot always
+// tell from its disk whether the disk is a restored copy, so every start follows the same rules.
 //
 // The fence. Suppose that other validators with more than two thirds of stake answer, after this
 // start, with committed heights of at most H. Had this key signed at height H+W+2 or above (W is the
@@ -98,6 +98,28 @@ func (a *Attempt) CanResume(now time.Duration, view Chain) bool {
 	}
 	hasWaited := stake == epoch.TotalStake() || now >= a.quorumAt+answerTimeout
 	return hasWaited && (view.IsNeeded || now >= view.ProgressAt+stallTimeout || !a.hasFence && now >= a.quorumAt+fenceTimeout)
+}
+
+// CanServeReads reports whether a validator whose log is not lost is level with a stalled chain,
+// although too few peers answer for it to rejoin. Peers with lost logs do not answer; isLevel reports
+// whether one has claimed, since this start, a height of at most view.Height.
+//
+// The signers of a certificate two heights further had synced a higher block. The quorum that is level
+// includes one of them that is honest and has its data, unless more than a third of stake is Byzantine
+// or lost. Even then one of them has answered, unless a responder lies.
+func (a *Attempt) CanServeReads(now time.Duration, view Chain, isLevel func(peer string) bool) bool {
+	epoch := view.GetEpoch(view.Height + 1)
+	answeredStake := a.sumStake(epoch, view.Height, true)
+	if now < view.ProgressAt+stallTimeout || !epoch.ExceedsOneThird(answeredStake) {
+		return false
+	}
+	levelStake := answeredStake
+	for _, validator := range epoch.Validators {
+		if !a.HasAnswered(validator.Name) && isLevel(validator.Name) {
+			levelStake += validator.Stake
+		}
+	}
+	return epoch.IsQuorum(levelStake)
 }
 
 // sumStake returns the stake of the responders whose height is at most maxHeight.

@@ -34,7 +34,7 @@ func (r *Replica) HandleFrame(peerName string, data []byte) {
 		r.rejectMessage(sender, err)
 		return
 	}
-	sender.height = frame.SenderHeight
+	sender.height, sender.hasHeight = frame.SenderHeight, true
 	r.noteClaimedHeight(frame.SenderHeight)
 	arrivalMs := r.getWallMs()
 	for _, message := range frame.Messages {

@@ -26,6 +26,7 @@ const (
 type peer struct {
 	name        string
 	height      uint64
+	hasHeight   bool
 	baseHeight  uint64
 	fenceHeight uint64
 	isStopping  bool

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wickerline/wickerline/internal/chain"
 	"github.com/wickerline/wickerline/internal/rejoin"
+	"github.com/wickerline/wickerline/internal/signer"
 	"github.com/wickerline/wickerline/internal/wire"
 )
 
@@ -30,6 +31,10 @@ type rejoinState struct {
 	hasResumed bool
 	// rejoinHeight is the tip when the validator rejoined. It is ready once that block is applied.
 	rejoinHeight uint64
+	// canServeReads means that the validator is level with a stalled chain in which it cannot rejoin.
+	canServeReads bool
+	// cleanPosition, until it is synced, is the position of the record that ended the lost state.
+	cleanPosition signer.Position
 	// isDuplicate means that another process signs with this key.
 	isDuplicate bool
 	// waivedHeight is the height through which the operator has accepted forgotten votes.
@@ -39,7 +44,7 @@ type rejoinState struct {
 func (r *Replica) startRejoin() {
 	r.attempt = rejoin.NewAttempt(r.config.Name, r.config.BootNonce+r.attemptCount)
 	r.attemptCount++
-	r.fence, r.hasResumed, r.nextRequest = 0, false, 0
+	r.fence, r.hasResumed, r.canServeReads, r.nextRequest = 0, false, false, 0
 	if r.signer.IsLost() {
 		r.log.Warn("signing log is lost; this validator signs nothing until the chain passes its fence", "reason", r.signer.GetLossReason())
 	}
@@ -84,6 +89,11 @@ func (r *Replica) advanceRejoin() {
 		r.log.Info("resumed from the signing log, since the chain needs this validator", "height", r.tip.height)
 		r.announceSigningState()
 	}
+	isLevel := func(name string) bool { p := r.peers[name]; return p != nil && p.hasHeight && p.height <= r.tip.height }
+	if !r.hasRejoined() && !r.canServeReads && !r.signer.IsLost() && r.attempt.CanServeReads(r.now, view, isLevel) {
+		r.canServeReads, r.rejoinHeight = true, r.tip.height
+		r.log.Info("serving reads in a stall, although too few peers have intact signing logs for a rejoin", "height", r.tip.height)
+	}
 }
 
 func (r *Replica) setFence(fence uint64) {
@@ -102,9 +112,28 @@ func (r *Replica) announceSigningState() {
 
 // pruneSigningLog keeps every record until the answers that could contradict the log are in.
 func (r *Replica) pruneSigningLog() {
-	if r.hasRejoined() {
-		r.signer.Prune(r.applied.height)
+	if !r.hasRejoined() {
+		return
 	}
+	wasLost := r.signer.IsLost()
+	if position := r.signer.Prune(r.applied.height); wasLost && !r.signer.IsLost() {
+		// The next vote may be far off, and until a sync a restart would find the log lost again.
+		r.cleanPosition = position
+		r.requestSigningSync(position)
+	}
+}
+
+// reportCleanLog runs after each sync.
+func (r *Replica) reportCleanLog() {
+	if r.cleanPosition != 0 && r.cleanPosition <= r.signingLog.synced && !r.signer.IsLost() {
+		r.cleanPosition = 0
+		r.log.Info("the chain passed the fence; the signing log is clean again", "fence", r.signer.GetFence())
+	}
+}
+
+// isVotingDurably reports whether the validator votes at the active height, and would after a restart.
+func (r *Replica) isVotingDurably() bool {
+	return r.getActive().isSigning && r.cleanPosition == 0 && !r.signer.IsLost()
 }
 
 func (r *Replica) isCollectingAnswers() bool {
@@ -196,8 +225,10 @@ func (r *Replica) checkOwnVote(vote chain.Vote) {
 func (r *Replica) describeSigning() string {
 	active := r.getActive()
 	switch {
-	case active.isSigning:
+	case r.isVotingDurably():
 		return ""
+	case active.isSigning:
+		return "the chain has passed the fence; the signing log is being marked clean"
 	case r.describeSnapshot() != "":
 		return r.describeSnapshot()
 	case r.isDuplicate:

@@ -77,6 +77,7 @@ func (r *Replica) requestSigningSync(position signer.Position) {
 
 func (r *Replica) handleSynced() {
 	r.now = r.env.Clock.GetMonotonic()
+	r.reportCleanLog()
 	r.applySyncedBlocks()
 	r.signQueuedVotes()
 }

@@ -18,9 +18,10 @@ var ErrBinaryTooOld = errors.New("binary is too old")
 // Status is a snapshot of a validator's state.
 type Status struct {
 	Name string
-	// Ready means that the validator has rejoined, is level with its peers and is not stopping.
+	// Ready means that the validator has established that it is level with its peers, and is not stopping.
 	Ready bool
-	// Signing means that the validator votes. Otherwise SigningDetail says why not and what to do.
+	// Signing means that the validator votes, with a signing log that is not lost on disk. Otherwise
+	// SigningDetail says why not and what to do.
 	Signing       bool
 	SigningDetail string
 
@@ -54,7 +55,7 @@ type Status struct {
 // PeerStatus is what a validator knows of one peer.
 type PeerStatus struct {
 	Connected bool
-	// Signing means that the peer votes at the next height and is not stopping.
+	// Signing means that the peer has applied the block at its fence and is not stopping.
 	Signing bool
 	Height  uint64
 	// ClockOffset is the peer's clock minus the local clock, from the last probe.
@@ -92,7 +93,7 @@ type Counters struct {
 
 // IsReady returns Status.Ready.
 func (r *Replica) IsReady() bool {
-	return r.hasRejoined() && !r.isFarBehind() && !r.isSuspended() && r.stopDeadline == 0 && r.failure == nil && r.applied.height >= r.rejoinHeight
+	return (r.hasRejoined() || r.canServeReads) && !r.isFarBehind() && !r.isSuspended() && r.stopDeadline == 0 && r.failure == nil && r.applied.height >= r.rejoinHeight
 }
 
 // GetStatus returns a snapshot that shares no mutable state with the replica.
@@ -100,7 +101,7 @@ func (r *Replica) GetStatus() Status {
 	active := r.getActive()
 	round := active.machine.GetRound()
 	status := Status{
-		Name: r.config.Name, Ready: r.IsReady(), Signing: active.isSigning, SigningDetail: r.describeSigning(),
+		Name: r.config.Name, Ready: r.IsReady(), Signing: r.isVotingDurably(), SigningDetail: r.describeSigning(),
 		Height: r.applied.height, BlockHash: r.applied.hash, BlockTimeMs: r.applied.timeMs, NetworkHeight: r.networkHeight,
 		Epoch: active.epoch, Round: round, Step: active.machine.GetStep(), Proposer: active.getProposer(),
 		HasProposal: active.machine.GetProposal(round) != nil,
@@ -109,7 +110,7 @@ func (r *Replica) GetStatus() Status {
 	}
 	for index, validator := range active.epoch.Validators {
 		if p := r.peers[validator.Name]; p != nil {
-			status.Peers[index] = PeerStatus{Connected: true, Signing: r.isPeerSigning(p) && !p.isStopping, Height: p.height, ClockOffset: p.clockOffset}
+			status.Peers[index] = PeerStatus{Connected: true, Signing: p.fenceHeight <= p.height && !p.isStopping, Height: p.height, ClockOffset: p.clockOffset}
 		}
 		if r.isAbsent(index) {
 			status.Absent.Set(index)

@@ -26,8 +26,11 @@ type Options struct {
 	// CompactionBytes is the growth of the file after which it is rewritten without pruned records.
 	CompactionBytes int64
 	// Salt replaces recordlog.GenerateSalt, for reproducible files.
-	Salt   uint64
-	Logger *slog.Logger
+	Salt uint64
+	// Watermark, if not nil, is a file that a restore of the data directory leaves as it is. The caller
+	// closes it after the Signer.
+	Watermark disk.File
+	Logger    *slog.Logger
 }
 
 // Create writes a clean log, which asserts that the key has never signed. Only key generation may
@@ -48,7 +51,8 @@ func Create(fs disk.FS) error {
 }
 
 // Open replays the log and makes it durable. A torn tail is cut. A missing or damaged log is replaced
-// by one that is durably marked lost and keeps the records before the damage.
+// by one that is durably marked lost and keeps the records before the damage. A log that is a copy, or
+// is older than the watermark, is marked lost too.
 func Open(fs disk.FS, chainID chain.Hash, options Options) (*Signer, error) {
 	options.CompactionBytes = cmp.Or(options.CompactionBytes, defaultCompactionBytes)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
@@ -71,9 +75,12 @@ func Open(fs disk.FS, chainID chain.Hash, options Options) (*Signer, error) {
 	if logged := s.contents.chainID; !logged.IsZero() && logged != chainID {
 		return nil, fmt.Errorf("signing log %s belongs to chain %s; expected chain %s", LogPath, logged, chainID)
 	}
+	if err := s.detectRollback(chainID); err != nil {
+		return nil, err
+	}
 	// Rewriting cuts a torn tail and syncs records that a killed process left in the page cache.
 	s.contents.chainID, s.position, s.pendingFrame = chainID, 0, recordlog.NewFrame(0)
-	if err := s.replaceLog(s.contents.appendAllRecords(recordlog.NewFrame(0))); err != nil {
+	if err := s.replaceLog(s.contents.appendAllRecords(recordlog.NewFrame(0)), s.contents.voteCount); err != nil {
 		return nil, fmt.Errorf("rewrite signing log: %w", err)
 	}
 	return s, nil
@@ -85,11 +92,20 @@ func (s *Signer) replayLog() error {
 		return err
 	}
 	err = log.Scan(func(_ int64, frame []byte) error { return s.contents.applyRecords(frame[recordlog.FrameHeaderBytes:]) })
+	if err == nil {
+		var identity disk.Identity
+		if identity, err = log.GetIdentity(); err == nil {
+			s.detectCopy(identity)
+		}
+	}
 	return errors.Join(err, log.Close())
 }
 
-func (s *Signer) replaceLog(frame []byte) error {
-	log, err := recordlog.Create(s.fs, LogPath, s.options.Salt, frame)
+// replaceLog renames the file together with the record of its identity, so no crash separates them.
+func (s *Signer) replaceLog(frame []byte, voteCount uint64) error {
+	log, err := recordlog.CreateBound(s.fs, LogPath, s.options.Salt, func(identity disk.Identity) []byte {
+		return appendRecord(frame, recordOrigin, origin{identity, voteCount})
+	})
 	if err != nil {
 		return err
 	}
@@ -110,13 +126,21 @@ func (s *Signer) Sync() (Position, error) {
 		return s.syncedPosition, err
 	}
 	s.pendingFrame = recordlog.NewFrame(256)
-	writeFrame := s.log.Append
-	if s.log.GetSize() >= s.compactionSize {
-		frame, writeFrame = s.contents.appendAllRecords(recordlog.NewFrame(0)), s.replaceLog
+	chainID, voteCount, shouldCompact := s.contents.chainID, s.contents.voteCount, s.log.GetSize() >= s.compactionSize
+	if shouldCompact {
+		frame = s.contents.appendAllRecords(recordlog.NewFrame(0))
 	}
 	s.mutex.Unlock()
 
-	if err := writeFrame(frame); err != nil {
+	if shouldCompact {
+		err = s.replaceLog(frame, voteCount)
+	} else {
+		err = s.log.Append(frame)
+	}
+	if err == nil {
+		err = s.writeWatermark(chainID, voteCount)
+	}
+	if err != nil {
 		return s.syncedPosition, s.recordFailure(fmt.Errorf("sync signing log: %w", err))
 	}
 	s.syncedPosition = position

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wickerline/wickerline/internal/chain"
 	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/disk"
 )
 
 // The record kinds. A frame holds a sequence of records, each a kind followed by its value.
@@ -14,6 +15,7 @@ const (
 	recordStatus = 1
 	recordVote   = 2
 	recordLock   = 3
+	recordOrigin = 4
 )
 
 // status is the part of the log that belongs to no height. The latest status record is in force.
@@ -53,6 +55,10 @@ func (h heightRecords) findVote(ballot chain.Ballot) (index int, found bool) {
 type contents struct {
 	status
 	heights map[uint64]heightRecords
+	// origin is the file that the log was written to; nil before the first Open.
+	origin *disk.Identity
+	// voteCount counts the votes and proposals ever logged, pruned ones included.
+	voteCount uint64
 }
 
 func (c *contents) applyStatus(next status) {
@@ -64,6 +70,7 @@ func (c *contents) applyVote(vote chain.Vote) {
 	records := c.heights[vote.Height]
 	records.votes = append(records.votes, vote)
 	c.heights[vote.Height] = records
+	c.voteCount++
 }
 
 func (c *contents) applyLock(quorum *chain.Certificate) {
@@ -89,6 +96,10 @@ func (c *contents) applyRecords(payload []byte) error {
 			if quorum := chain.ReadCertificate(r); r.Err() == nil {
 				c.applyLock(quorum)
 			}
+		case recordOrigin:
+			if record := readOrigin(r); r.Err() == nil {
+				c.origin, c.voteCount = &record.identity, record.voteCount
+			}
 		default:
 			r.Fail("signing record kind %d is unknown", kind)
 		}
@@ -102,7 +113,7 @@ func appendRecord(frame []byte, kind uint8, value codec.Encoder) []byte {
 	return w.Buffer
 }
 
-// appendAllRecords appends the shortest sequence of records that reproduces the contents.
+// appendAllRecords appends the shortest sequence of records that reproduces the status and the heights.
 func (c *contents) appendAllRecords(frame []byte) []byte {
 	frame = appendRecord(frame, recordStatus, c.status)
 	for _, height := range slices.Sorted(maps.Keys(c.heights)) {

@@ -136,17 +136,25 @@ func (s *Signer) GetHighestHeight() (highest uint64) {
 }
 
 // Prune raises the floor to height, whose commit must be durable. The next Sync stores the floor. A
-// lost log becomes clean once height reaches a current fence.
-func (s *Signer) Prune(height uint64) {
+// lost log becomes clean once height reaches a current fence, durably at the returned position.
+func (s *Signer) Prune(height uint64) Position {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	next := s.contents.status
 	next.floor = max(next.floor, height)
 	if next.isLost && s.isFenceCurrent && height >= next.fence {
 		next.isLost, next.lossReason = false, ""
-		s.options.Logger.Info("the chain passed the fence; the signing log is clean again", "fence", next.fence)
 	}
 	s.updateStatus(next)
+	return s.position
+}
+
+// AcceptLoss makes a lost log clean above height without a fence, on an operator's decision. The key
+// may then contradict the ballots that the log lacks, but not those that it holds.
+func (s *Signer) AcceptLoss(height uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.updateStatus(status{chainID: s.contents.chainID, floor: max(s.contents.floor, height)})
 }
 
 // MarkLost records that the key may have signed ballots that the log lacks. Sign then fails until

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"cmp"
 	"io/fs"
 	"math/rand/v2"
 	"syscall"
@@ -46,13 +47,6 @@ func signAndSync(s *Signer, ballot chain.Ballot) error {
 		_, err = s.Sync()
 	}
 	return err
-}
-
-func readLog(t *testing.T, memory *disk.Memory) []byte {
-	t.Helper()
-	data, err := disk.ReadFile(memory, LogPath)
-	require.NoError(t, err)
-	return data
 }
 
 func TestSignRefusesConflictsAndRepeatsLoggedBallots(t *testing.T) {
@@ -135,7 +129,9 @@ func TestTornTailAtEveryOffsetKeepsCompleteRecords(t *testing.T) {
 	require.NoError(t, signAndSync(s, buildPrevote(1, 1, 1)))
 	for size := start; size < s.log.GetSize(); size++ {
 		clone := memory.Clone()
-		require.NoError(t, disk.ReplaceFile(clone, LogPath, readLog(t, memory)[:size]))
+		file, err := clone.Open(LogPath)
+		require.NoError(t, err)
+		require.NoError(t, file.Truncate(size))
 		require.NoError(t, signAndSync(openSigner(t, clone), buildPrevote(1, 1, 2)))
 		clone.Crash(rand.New(rand.NewPCG(uint64(size), 0)))
 		restarted := openSigner(t, clone)
@@ -163,10 +159,11 @@ func TestPowerLossAtEveryWriteNeverPermitsAConflict(t *testing.T) {
 	for seed := range uint64(300) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		memory, _ := createSigner(t)
+		watermark := createWatermark(t)
 		released := map[int32]chain.Ballot{}
 		for range 5 {
 			memory.FailAfter(random.IntN(50))
-			s, err := Open(memory, testChainID, Options{CompactionBytes: 400})
+			s, err := Open(memory, testChainID, Options{CompactionBytes: 400, Watermark: watermark})
 			require.True(t, err != nil || !s.IsLost(), "seed %d", seed)
 			for round := int32(0); err == nil; round++ {
 				ballot := buildPrevote(1, round, byte(random.IntN(2)))
@@ -206,7 +203,8 @@ func FuzzRecords(f *testing.F) {
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		first, second := contents{heights: map[uint64]heightRecords{}}, contents{heights: map[uint64]heightRecords{}}
 		_ = first.applyRecords(payload)
-		frame := first.appendAllRecords(recordlog.NewFrame(0))
+		first.origin = cmp.Or(first.origin, new(disk.Identity))
+		frame := appendRecord(first.appendAllRecords(recordlog.NewFrame(0)), recordOrigin, origin{*first.origin, first.voteCount})
 		require.NoError(t, second.applyRecords(frame[recordlog.FrameHeaderBytes:]))
 		require.Equal(t, first, second)
 	})

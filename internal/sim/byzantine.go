@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/disk"
 	"github.com/wickerline/wickerline/internal/signer"
 	"github.com/wickerline/wickerline/internal/wire"
 )
@@ -88,6 +89,7 @@ func (p *process) attack() {
 	if status.Ready && !status.Signing && c.drawChance(0.2) {
 		// The replica has noticed the adversary's votes and stopped signing.
 		p.kill()
+		p.home = disk.NewMemory()
 		if err := errors.Join(p.disk.Remove(signer.LogPath), signer.Create(p.disk)); err != nil {
 			c.writeTrace("%s keeps its signing log: %v", p, err)
 		}

@@ -91,15 +91,21 @@ var faults = []fault{
 			m.flipBit(drawElement(m.cluster.random, files...))
 		}
 	})},
-	{"restored backup", applyToOne(func(m *machine) func() {
+	{"restored backup", restoreLater((*machine).restoreBackup)},
+	{"restored files", restoreLater((*machine).restoreFiles)},
+	{"restored volume", restoreLater((*machine).restoreVolume)},
+}
+
+func restoreLater(restore func(*machine)) func(*cluster) func() {
+	return applyToOne(func(m *machine) func() {
 		m.takeBackup()
 		return func() {
 			if m.canBecomeFaulty() {
-				m.restoreBackup()
+				restore(m)
 				m.cluster.scheduleAfter(m.cluster.drawSkewedDuration(time.Second), m.start)
 			}
 		}
-	})},
+	})
 }
 
 func applyToOne(inject func(*machine) func()) func(*cluster) func() {

@@ -30,10 +30,13 @@ type machine struct {
 	genesis  *chain.Genesis
 	options  replica.Options
 
-	disk       *disk.Memory
-	backup     *disk.Memory
-	process    *process // nil while stopped.
-	isKeptDown bool
+	disk   *disk.Memory
+	backup *disk.Memory
+	// home holds the signing watermark. It keeps unsynced writes through a power loss, which is the case
+	// in which the watermark could be ahead of the log.
+	home, homeBackup *disk.Memory
+	process          *process // nil while stopped.
+	isKeptDown       bool
 
 	clockOffset time.Duration
 	extraDelay  time.Duration // Of background jobs.
@@ -51,7 +54,7 @@ type machine struct {
 func (c *cluster) addMachine(firm int) *machine {
 	m := &machine{
 		cluster: c, index: len(c.machines), firm: firm, name: getFirmName(firm), site: c.config.sites[firm],
-		behavior: c.config.behaviors[firm], disk: disk.NewMemory(), genesis: c.genesis, options: c.config.options,
+		behavior: c.config.behaviors[firm], disk: disk.NewMemory(), home: disk.NewMemory(), genesis: c.genesis, options: c.config.options,
 	}
 	c.checkSetup(signer.Create(m.disk))
 	c.machines = append(c.machines, m)
@@ -140,15 +143,46 @@ func (m *machine) handleExit(err error) {
 
 func (m *machine) takeBackup() {
 	m.cluster.writeTrace("%s is backed up", m)
-	m.backup = m.disk.Clone()
+	m.backup, m.homeBackup = m.disk.Clone(), m.home.Clone()
 	m.backup.Crash(m.cluster.random)
 }
 
+// restoreBackup rolls the whole machine back, which only its peers can detect.
 func (m *machine) restoreBackup() {
 	m.kill()
 	m.cluster.writeTrace("%s is restored", m)
-	m.disk = m.backup.Clone()
+	m.disk, m.home = m.backup.Clone(), m.homeBackup.Clone()
 	m.recordDataLoss(true)
+}
+
+// restoreFiles copies the data directory and the watermark from the backup.
+func (m *machine) restoreFiles() {
+	m.kill()
+	m.cluster.writeTrace("%s is restored from copied files", m)
+	m.disk, m.home = m.backup.CopyFiles(), m.homeBackup.CopyFiles()
+	log, err := signer.Open(m.backup.Clone(), m.cluster.chainID, signer.Options{Salt: 1})
+	m.cluster.checkSetup(err)
+	m.recordDataLoss(log.GetFloor() == 0 && log.GetHighestHeight() == 0) // An unused log may be copied.
+}
+
+// restoreVolume rolls back the data directory, with its files' identities, but not the watermark.
+func (m *machine) restoreVolume() {
+	m.kill()
+	m.cluster.writeTrace("%s has its data volume rolled back", m)
+	m.disk = m.backup.Clone()
+	m.recordDataLoss(false)
+}
+
+func (m *machine) openWatermark() disk.File {
+	const name = "signing.watermark"
+	file, err := m.home.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		if file, err = m.home.Create(name); err == nil {
+			err = m.home.SyncDirectory(".")
+		}
+	}
+	m.cluster.checkSetup(err)
+	return file
 }
 
 func (m *machine) wipeDisk() {

@@ -49,6 +49,7 @@ func (p *process) open() {
 	c := p.cluster
 	config := replica.Config{Name: p.name, Genesis: p.genesis, ChainID: c.chainID, BootNonce: c.random.Uint64(), Options: p.options}
 	config.Options.Store.Salt, config.Options.Signer.Salt = c.random.Uint64()|1, c.random.Uint64()|1
+	config.Options.Signer.Watermark = p.openWatermark()
 	for _, key := range listConsensusKeys(p.name) {
 		config.Keys = append(config.Keys, observedKey{key, p.recordSignature})
 	}
