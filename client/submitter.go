@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// maxOperationsBytes leaves space for a batch's other fields.
-	maxOperationsBytes = chain.MaxBatchBytes - 256
+	// maxOperationsBytes lets a batch cross between sites within one initial congestion window. A larger
+	// batch would save under a microsecond of signature checking per transfer.
+	maxOperationsBytes = 12 << 10
 	// The gap between batches grows by MinBatchGap for every gapGrowthBatches outstanding batches,
 	// so that a slow network receives fewer and larger batches.
 	gapGrowthBatches = 256

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -61,7 +62,7 @@ func openSystemFile(name string, flags int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return systemFile{file}, nil
+	return &systemFile{File: file}, nil
 }
 
 // Create implements FS.
@@ -124,9 +125,13 @@ func makeDirectoryDurably(name string) error {
 	return syncDirectory(parent)
 }
 
-type systemFile struct{ *os.File }
+type systemFile struct {
+	*os.File
+	// syncedSize is the size at the previous Sync, and evictedSize the prefix dropped from the page cache.
+	syncedSize, evictedSize atomic.Int64
+}
 
-func (f systemFile) Size() (int64, error) {
+func (f *systemFile) Size() (int64, error) {
 	information, err := f.Stat()
 	if err != nil {
 		return 0, err

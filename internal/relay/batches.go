@@ -10,8 +10,12 @@ import (
 )
 
 const (
-	// maxBundleBytes ends the collection of a bundle early.
-	maxBundleBytes = 128 << 10
+	// maxBundleBytes keeps a bundle within the initial congestion window. Bundles take turns on the many
+	// connections between two sites, so none waits for TCP slow start at any rate.
+	maxBundleBytes = BulkBytes - 512
+	// stripedBytes is the size from which a bundle's bytes cost more than its packets. It crosses each
+	// link once, and the validators of a site take turns to distribute it.
+	stripedBytes = 8 << 10
 	// distributorTermHeights is how long one validator distributes an origin site's small bundles.
 	distributorTermHeights = 32
 	// collectionSlack lets a batch sent at the end of a collector's turn join that turn's bundle.
@@ -26,6 +30,8 @@ type batchState struct {
 	isAdopted      bool
 	deadline       time.Duration
 	bundleCount    uint32
+	// handedBytes counts the bytes given to collectors in the bundle interval handedTurn.
+	handedTurn, handedBytes uint64
 	// urgent holds the validators that are about to propose.
 	urgent      []int
 	distributed [2]map[chain.Hash]bool
@@ -43,12 +49,18 @@ func (r *Router) SetUpcomingProposers(validators []int) {
 // collector, so consecutive bundles use different connections and a lost packet delays only one.
 func (r *Router) SendBatch(batch *chain.Batch, isProposerSoon bool) {
 	message := &wire.Relayed{Hop: wire.HopCollect, Content: &wire.Batches{Encoded: [][]byte{batch.Encoded}}}
-	if isProposerSoon || len(batch.Encoded) >= BulkBytes {
+	if isProposerSoon && len(batch.Encoded) < stripedBytes || len(batch.Encoded) >= BulkBytes {
 		r.perform(message)
 		return
 	}
 	turn := uint64(r.clock.GetWallTime().UnixNano() / int64(r.options.BundleInterval))
-	r.sendToRelay(message, wire.EncodeMessage(message), func() int { return r.chooseMember(r.site, turn, noValidator) })
+	if turn != r.batches.handedTurn {
+		r.batches.handedTurn, r.batches.handedBytes = turn, 0
+	}
+	const collectorStride = 7 // Away from the collectors of the next turns.
+	seed := turn + r.batches.handedBytes/stripedBytes*collectorStride
+	r.batches.handedBytes += uint64(len(batch.Encoded))
+	r.sendToRelay(message, wire.EncodeMessage(message), func() int { return r.chooseMember(r.site, seed, noValidator) })
 }
 
 func (r *Router) handleBatches(message *wire.Relayed, batches *wire.Batches) {
@@ -70,8 +82,11 @@ func (r *Router) collect(batches *wire.Batches, isAdopted bool) {
 		state.deadline = r.clock.GetMonotonic() + interval - elapsed
 	}
 	for _, batch := range batches.Encoded {
+		if state.collectedBytes+len(batch) > maxBundleBytes {
+			r.flushBatches()
+		}
 		state.collected, state.collectedBytes = append(state.collected, batch), state.collectedBytes+len(batch)
-		if state.isAdopted = state.isAdopted || isAdopted; state.collectedBytes >= maxBundleBytes {
+		if state.isAdopted = state.isAdopted || isAdopted; state.collectedBytes >= maxBundleBytes-chain.MinBatchBytes {
 			r.flushBatches()
 		}
 	}
@@ -83,7 +98,7 @@ func (r *Router) flushBatches() {
 		return
 	}
 	bundle, paths := &wire.Batches{Encoded: state.collected}, redundantPaths
-	if state.collectedBytes >= BulkBytes {
+	if state.collectedBytes >= stripedBytes {
 		paths = []uint8{pathStriped}
 	}
 	state.bundleCount++
@@ -126,7 +141,7 @@ func (r *Router) distribute(message *wire.Relayed, batches *wire.Batches) {
 	}
 	for _, validator := range r.epoch.GetSiteMembers(r.site) {
 		deadline := now + r.options.DistributionDelay
-		if message.Path == pathStriped || slices.Contains(r.batches.urgent, validator) {
+		if slices.Contains(r.batches.urgent, validator) {
 			deadline = 0
 		}
 		if name := r.epoch.Validators[validator].Name; r.connected[name] {

@@ -12,8 +12,7 @@ import (
 const Never = time.Duration(math.MaxInt64)
 
 // BulkBytes is just below the initial congestion window. Data of this size leaves at once, on the bulk
-// connection. Its bytes cost more than its packets, so it crosses each link once, the validators of a
-// site take turns to distribute it, and it may need several round trips.
+// connection, and may need several round trips to cross a link.
 const BulkBytes = 13 << 10
 
 // maxQueueBytes is the size at which a peer's queue leaves before its deadline.
