@@ -67,6 +67,9 @@ func (r *Router) handleBatches(message *wire.Relayed, batches *wire.Batches) {
 	switch {
 	case message.Hop == wire.HopCollect || message.Hop == wire.HopAdopt:
 		r.collect(batches, message.Hop == wire.HopAdopt)
+	case message.Hop == wire.HopCross && r.Links.GetRoundTrip(int(message.Route[r.site])) >= SlowRoundTrip:
+		// The bundle was queued on a slow link, and other sites may get their copies seconds later.
+		r.collect(batches, true)
 	case message.Hop == wire.HopDistribute || message.Path == pathStriped:
 		r.distribute(message, batches)
 	default:

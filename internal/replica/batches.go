@@ -63,13 +63,11 @@ func (r *Replica) Submit(batch *chain.Batch) error {
 		return mempool.ErrUnknownKey
 	case batch.DeadlineMs < r.tip.timeMs:
 		return mempool.ErrExpired
-	case r.mempool.Get(batch.ID) != nil:
-		// The validator that first accepted it may be gone, so this one takes over the resending.
-		if !slices.ContainsFunc(r.local, func(local localBatch) bool { return local.batch.ID == batch.ID }) {
-			r.local = append(r.local, localBatch{batch, r.now, r.tip.height, firstResendDelay})
-		}
+	case r.mempool.Get(batch.ID) != nil && (r.isProposed(batch.ID) || slices.ContainsFunc(r.local, func(local localBatch) bool { return local.batch.ID == batch.ID })):
 		return nil
 	}
+	// A batch that another validator accepted first is spread again: the client has failed over, so
+	// that validator may have reached only some sites.
 	if err := r.mempool.Add(batch, r.getMempoolLimits(), false); err != nil {
 		return err
 	}

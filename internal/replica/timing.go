@@ -94,7 +94,9 @@ func (r *Replica) isProposerDown(state *heightState) bool {
 	}
 	// A validator that has just passed its fence has had no height at which to be seen voting.
 	hasJustRejoined := p.fenceHeight < state.height && state.height-p.fenceHeight <= absentAfterHeights
-	return state == r.getActive() && state.dueAt != 0 && r.isAbsent(proposer) && !hasJustRejoined
+	isOverdue := state == r.getActive() && state.dueAt != 0
+	isCutOff := state.epoch == r.getActive().epoch && r.router.Links.GetRoundTrip(state.epoch.GetSiteIndex(proposer)) >= relay.SlowRoundTrip
+	return (isOverdue || isCutOff) && r.isAbsent(proposer) && !hasJustRejoined
 }
 
 func (r *Replica) getTimeout(state *heightState, step chain.Step) time.Duration {
