@@ -30,10 +30,7 @@ func getFault(name string) (fault, bool) {
 
 func (a *audit) listEnabledFaults() (enabled []fault) {
 	if *faultNames == "all" {
-		return slices.DeleteFunc(slices.Clone(allFaults), func(f fault) bool {
-			// restore-after-stall makes a validator sign twice; see journal/promise-audit.md. Select it by name.
-			return f.name == "restore-after-stall" || f.scope == scopeLinks && !a.network.IsEmulated
-		})
+		return slices.DeleteFunc(slices.Clone(allFaults), func(f fault) bool { return f.scope == scopeLinks && !a.network.IsEmulated })
 	}
 	for name := range strings.SplitSeq(*faultNames, ",") {
 		f, found := getFault(name)

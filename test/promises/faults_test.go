@@ -47,7 +47,8 @@ var allFaults = []fault{
 	{"kill-all", scopeNetwork, forEachTarget((*injection).killAtOnce)},
 	{"restore-in-halt", scopeNetwork, func(i *injection) { i.ageBackup(i.targets[0]); i.replaceDiskInHalt(i.targets[0].Restore) }},
 	{"wipe-in-halt", scopeNetwork, func(i *injection) { i.replaceDiskInHalt(i.targets[0].Wipe) }},
-	{"restore-after-stall", scopeNetwork, (*injection).restoreAfterStall},
+	{"restore-after-stall", scopeNetwork, func(i *injection) { i.restoreAfterStall(i.targets[0].Backup, i.targets[0].Restore) }},
+	{"overwrite-after-stall", scopeNetwork, (*injection).overwriteAfterStall},
 	{"partition", scopeLinks, (*injection).partitionSites},
 	{"slow-links", scopeLinks, (*injection).slowLinks},
 	{"loss", scopeLinks, (*injection).dropPackets},
@@ -158,12 +159,12 @@ func (i *injection) replaceDiskInHalt(replace func() error) {
 }
 
 // restoreAfterStall restores a backup that lacks only the votes sent while the chain had no quorum.
-func (i *injection) restoreAfterStall() {
+func (i *injection) restoreAfterStall(backUp, restore func() error) {
 	i.sleepUpTo(*faultDuration)
 	for _, v := range i.targets {
 		assert.NoError(i.t, v.Pause())
 	}
-	assert.NoError(i.t, i.targets[0].Backup())
+	assert.NoError(i.t, backUp())
 	var stake uint64
 	for _, v := range i.targets {
 		if stake += i.getStake(v); !i.record.Genesis.isQuorum(stake) {
@@ -171,7 +172,17 @@ func (i *injection) restoreAfterStall() {
 		}
 	}
 	time.Sleep(2 * *faultDuration)
-	i.replaceDiskInHalt(i.targets[0].Restore)
+	i.replaceDiskInHalt(restore)
+}
+
+// overwriteAfterStall restores only the signing log, and in place, so that the file keeps its inode.
+func (i *injection) overwriteAfterStall() {
+	path := filepath.Join(i.targets[0].Directory, "data", "signing", "signing.log")
+	var backup []byte
+	i.restoreAfterStall(func() (err error) {
+		backup, err = os.ReadFile(path)
+		return err
+	}, func() error { return os.WriteFile(path, backup, 0o600) })
 }
 
 // damageValidator flips a bit in, zeroes a part of, truncates or deletes one file of a killed validator.
