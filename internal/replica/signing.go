@@ -148,20 +148,26 @@ func (r *Replica) sendOwnMessage(message ownMessage) {
 	}
 	state.sentVotes[vote.Step] = &vote
 	r.wakeAt(r.now)
+	// Later rounds must succeed even if the relays are faulty, and retransmission is slower than their timeouts.
+	isLateRound := vote.Round >= consensus.FilteredRoundCount
 	if message.proposal != nil {
 		message.proposal.Vote = vote
 		r.router.SendProposal(message.proposal)
+		if isLateRound {
+			r.router.SendToAll(message.proposal)
+		}
 		r.outbox.ExpediteAll()
 		state.machine.AddProposal(consensus.Proposal{Vote: vote, Quorum: message.proposal.Quorum, IsTimely: true})
 		return
 	}
-	if r.options.DirectVotes {
+	if r.options.DirectVotes || isLateRound {
 		r.router.SendToAll(wire.NewSingleVote(vote))
-	} else {
+	}
+	if !r.options.DirectVotes {
 		r.router.SendVote(vote)
 	}
-	if message.lock != nil && vote.Round >= consensus.FilteredRoundCount {
-		// The next proposer must learn of this lock within the round, even if the relays are faulty.
+	if message.lock != nil && isLateRound {
+		// The next proposer must learn of this lock within the round.
 		r.router.SendToAll(&wire.Votes{Certificate: message.lock})
 	}
 	state.machine.AddVote(vote)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/internal/chain"
 	"github.com/wickerline/wickerline/internal/consensus"
 	"github.com/wickerline/wickerline/internal/wire"
 )
@@ -35,4 +36,26 @@ func TestValidatorRejoinsAlthoughAVotingPeerNeverAnswers(t *testing.T) {
 	s.waitForBlocks(5, 10*time.Second)
 	s.machines[0].start()
 	s.requireRecovery()
+}
+
+// Retransmission alone is too slow: faulty votes in later rounds start the prevote timeout, which then
+// expires before the next retransmission, in every round.
+func TestLateRoundsDoNotDependOnRelays(t *testing.T) {
+	t.Parallel()
+	config := newConfig(3, 7, 2)
+	// At height 1 these are both relays of firm 1, which the quorum needs.
+	config.behaviors[3], config.behaviors[5] = staysSilent, staysSilent
+	s := newScenario(t, config)
+	s.hide(func(_ *machine, vote chain.Vote) bool {
+		return vote.Step == chain.StepPropose && vote.Round < consensus.FilteredRoundCount
+	})
+	hasProposal := false
+	for _, m := range s.listHonestMembers() {
+		m.onVoteSent = func(vote ownVote) {
+			hasProposal = hasProposal || vote.Step == chain.StepPropose && vote.Round >= consensus.FilteredRoundCount
+		}
+	}
+	s.startAll()
+	s.waitUntil("a late round has a proposal", time.Minute, func() bool { return hasProposal })
+	s.waitForBlocks(1, 4*config.oneWayDelays[0][1])
 }
