@@ -121,8 +121,9 @@ func (a *audit) waitForRecovery(episode string) bool {
 			if err == nil && status.Ready && status.Signing && status.Height >= height {
 				break
 			}
-			if a.record.Duplicated[v.Index] && strings.Contains(status.SigningDetail, "another process signs") {
+			if a.mayRestart[v.Index] && strings.Contains(status.SigningDetail, "another process signs") {
 				// The duplicate has ended, and the message tells the operator to restart the remaining process.
+				delete(a.mayRestart, v.Index)
 				assert.NoError(a.t, v.Kill())
 				a.startValidator(v, false)
 			}

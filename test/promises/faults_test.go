@@ -242,7 +242,7 @@ func (i *injection) duplicateValidator(v *devnet.Validator) {
 		return
 	}
 	defer logFile.Close()
-	i.update(func(r *record) { r.Duplicated[v.Index] = true })
+	i.update(func(r *record) { r.Duplicated[v.Index], i.mayRestart[v.Index] = true, true })
 	ctx, cancel := context.WithTimeout(i.t.Context(), 2**faultDuration)
 	defer cancel()
 	command := exec.CommandContext(ctx, *binaryPath, "node", "--home", home)

@@ -61,6 +61,7 @@ type audit struct {
 	idCounts    map[string]int
 	probeCount  int
 	isDamaged   map[int]bool
+	mayRestart  map[int]bool // One restart per injected duplicate, so that a false detection fails the run.
 	finalErrors map[string]int
 }
 
@@ -117,7 +118,8 @@ func newAudit(t *testing.T) *audit {
 	require.NoError(t, err)
 
 	a := &audit{t: t, network: network, clients: map[string]signerClients{}, random: rand.New(rand.NewPCG(*seed, 0)),
-		httpSlots: make(chan struct{}, maxHTTPSubmissions), idCounts: map[string]int{}, isDamaged: map[int]bool{}, finalErrors: map[string]int{}}
+		httpSlots: make(chan struct{}, maxHTTPSubmissions), idCounts: map[string]int{}, isDamaged: map[int]bool{},
+		mayRestart: map[int]bool{}, finalErrors: map[string]int{}}
 	a.record = record{Genesis: genesis, ChainID: network.ChainID, Streams: map[string][]uint64{}, Duplicated: map[int]bool{}}
 	a.verifier = &proofVerifier{genesis: genesis, chainID: network.ChainID, onPrecommit: func(v vote) { addEntry(&a.recorder, &a.record.Votes, v) }}
 	for index := range network.Members {
