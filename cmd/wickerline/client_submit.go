@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,7 +18,8 @@ const signOnlyLifetime = 5 * time.Minute
 
 const submitHelp = `
 
-Exit status: 0 settled; 2 rejected, cancelled or conflict; 3 outcome unknown; 1 any other error.
+Exit status: 0 settled; 2 rejected, cancelled or conflict; 3 outcome unknown or receipt not written;
+1 any other error, with nothing executed.
 After status 3, run the same command with the printed --id and --created-at: it never pays twice.`
 
 // submitOptions holds the flags of the commands that submit one operation.
@@ -37,7 +37,7 @@ func newSubmitCommand(command *cobra.Command, kind client.Kind, fill func(operat
 	flags := command.Flags()
 	if kind != client.KindCancel {
 		command.Long = command.Short + "." + submitHelp
-		flags.StringVar(&options.id, "id", "", "operation `ID`, 1 to 36 ASCII characters (default: a random UUID)")
+		flags.StringVar(&options.id, "id", "", "operation `ID`, 1 to 36 ASCII characters; give --created-at with it (default: a random UUID)")
 	}
 	if kind == client.KindTransfer || kind == client.KindIssue || kind == client.KindRedeem {
 		flags.StringVar(&options.memo, "memo", "", "`TEXT` of up to 500 bytes, visible to every member")
@@ -55,6 +55,9 @@ func newSubmitCommand(command *cobra.Command, kind client.Kind, fill func(operat
 			return err
 		}
 		if options.isSignOnly {
+			if err := options.requireCreationTime(session, operation, time.Now().UnixMilli()); err != nil {
+				return err
+			}
 			deadlineMs := time.Now().Add(signOnlyLifetime).UnixMilli()
 			batch, err := chain.SignBatch(session.verifier.GetChainID(), session.profile.Signer, session.key, deadlineMs, []client.Operation{operation})
 			if err != nil {
@@ -95,6 +98,21 @@ func parseCreationTime(text string) (int64, error) {
 	return instant.UnixMilli(), nil
 }
 
+// requireCreationTime refuses a chosen ID without --created-at once the chain may have forgotten IDs.
+// Only the original's creation time lets the ledger refuse a repeat that it no longer recognizes.
+func (o *submitOptions) requireCreationTime(session *clientSession, operation client.Operation, nowMs int64) error {
+	retentionMs := min(session.genesis.Parameters.IDRetentionMs, session.verifier.GetLatestEpoch().Parameters.IDRetentionMs)
+	switch {
+	case o.createdAt != "" || nowMs-session.genesis.Time.UnixMilli() <= retentionMs:
+		return nil
+	case operation.Kind == client.KindCancel:
+		return errors.New("pass the original's --created-at: this chain has forgotten old IDs, and would report one that settled as cancelled")
+	case o.id != "":
+		return errors.New("--id needs --created-at, the same on every attempt: this chain has forgotten old IDs, and would execute a late repeat again")
+	}
+	return nil
+}
+
 func (o *submitOptions) submitOperation(command *cobra.Command, session *clientSession, operation client.Operation) error {
 	ctx, output := command.Context(), command.OutOrStdout()
 	// This read turns an unreachable or foreign network into a definite error instead of "outcome unknown".
@@ -102,10 +120,15 @@ func (o *submitOptions) submitOperation(command *cobra.Command, session *clientS
 	if err != nil {
 		return fmt.Errorf("nothing was sent: %w", err)
 	}
-	retentionMs := min(session.genesis.Parameters.IDRetentionMs, session.verifier.GetLatestEpoch().Parameters.IDRetentionMs)
-	if o.createdAt == "" && operation.Kind == client.KindCancel && latest.Header.TimeMs-session.genesis.Time.UnixMilli() > retentionMs {
-		return errors.New("pass the original's --created-at: this chain has forgotten old IDs, and would report one that settled as cancelled")
+	if err := o.requireCreationTime(session, operation, latest.Header.TimeMs); err != nil {
+		return err
 	}
+	key := client.LookupKey{Signer: session.profile.Signer, ID: operation.ID, CreatedAtMs: operation.CreatedAtMs}
+	file, err := session.openReceiptFile(o.receiptPath, key)
+	if err != nil {
+		return fmt.Errorf("nothing was sent: %w", err)
+	}
+	defer file.close()
 	receipt, err := session.Submit(ctx, operation)
 	if pending, isPending := errors.AsType[*client.PendingError](err); isPending {
 		return reportUnknownOutcome(output, "pending", pending.Key, o.isJSON, err)
@@ -115,8 +138,11 @@ func (o *submitOptions) submitOperation(command *cobra.Command, session *clientS
 	if receipt.Result.Outcome == client.OutcomeConflict && o.createdAt == "" {
 		receipt = session.findEqualOriginal(ctx, receipt)
 	}
-	if err := errors.Join(session.writeReceipt(ctx, output, receipt, o.isJSON), session.saveReceipt(o.receiptPath, receipt)); err != nil {
-		return fmt.Errorf("operation %q is %s, but: %w", operation.ID, receipt.Result.Outcome, err)
+	if err := errors.Join(session.writeReceipt(ctx, output, receipt, o.isJSON), file.saveReceipt(receipt)); err != nil {
+		// Status 1 would invite a retry with a new ID.
+		createdAt := time.UnixMilli(receipt.Operation.CreatedAtMs).UTC().Format(time.RFC3339Nano)
+		return exitCodeError{fmt.Errorf("the operation is %s, but its receipt was not written; repeat the command with --id %q --created-at %s: %w",
+			receipt.Result.Outcome, operation.ID, createdAt, err), exitPending}
 	}
 	expected := client.OutcomeSettled
 	if operation.Kind == client.KindCancel {
@@ -140,16 +166,4 @@ func (s *clientSession) findEqualOriginal(ctx context.Context, conflict *client.
 		return conflict
 	}
 	return original
-}
-
-// saveReceipt does nothing if path is empty.
-func (s *clientSession) saveReceipt(path string, receipt *client.Receipt) error {
-	if path == "" {
-		return nil
-	}
-	data, err := s.verifier.ExportReceipt(receipt)
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(path, data, 0o644)
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -99,6 +100,53 @@ func TestClientCommandsOnARunningNetwork(t *testing.T) {
 	require.ErrorContains(t, err, "NOT valid")
 	_, err = devnettest.RunCommand(t, append(transfer, "--profile", profile)...)
 	require.ErrorContains(t, err, "nothing was sent")
+}
+
+func TestReceiptFileIsCheckedBeforeAnythingIsSent(t *testing.T) {
+	t.Parallel()
+	profile := devnettest.Start(t, devnet.Options{}).Members[0].GetProfilePath()
+	directory := t.TempDir()
+	receiptPath, otherPath := filepath.Join(directory, "receipt.json"), filepath.Join(directory, "payment.key")
+	require.NoError(t, os.WriteFile(otherPath, []byte("key"), 0o600))
+	buildTransfer := func(id, path string) []string {
+		return []string{"transfer", "firm-000/EUR", "firm-001/EUR", "1", "EUR", "--id", id, "--receipt", path}
+	}
+	original := requireOutcome(t, "settled", 0, profile, buildTransfer("first", receiptPath)...)
+	for expected, path := range map[string]string{
+		"no such file": filepath.Join(directory, "absent", "receipt.json"), `operation "first"`: receiptPath, "not a receipt": otherPath,
+	} {
+		_, err := devnettest.RunCommand(t, append(buildTransfer("second", path), "--profile", profile)...)
+		require.ErrorContains(t, err, "nothing was sent")
+		require.ErrorContains(t, err, expected)
+	}
+	_, err := devnettest.RunCommand(t, "status", "first", "--receipt", otherPath, "--profile", profile)
+	require.ErrorContains(t, err, "not a receipt")
+	requireOutcome(t, "pending", exitPending, profile, "status", "second", "--receipt", filepath.Join(directory, "unused.json"))
+	require.NoFileExists(t, filepath.Join(directory, "unused.json"))
+
+	requireOutcome(t, "settled", 0, profile, buildTransfer("first", receiptPath)...)
+	requireOutcome(t, "conflict", exitNotSettled, profile, append(buildTransfer("first", receiptPath), "--memo", "changed")...)
+	require.Equal(t, original, requireOutcome(t, "settled", 0, profile, "receipt", "verify", receiptPath))
+	requireBalance(t, "999999.00", profile, "firm-000/EUR")
+	if _, err := os.Stat("/dev/full"); err == nil {
+		requireOutcome(t, "settled", exitPending, profile, buildTransfer("third", "/dev/full")...)
+	}
+}
+
+func TestChainThatHasForgottenIDsRequiresTheCreationTime(t *testing.T) {
+	t.Parallel()
+	profile := devnettest.Start(t, devnet.Options{GenesisTime: time.Now().AddDate(0, 0, -8)}).Members[0].GetProfilePath()
+	transfer := []string{"transfer", "firm-000/EUR", "firm-001/EUR", "1", "EUR"}
+	requireOutcome(t, "settled", 0, profile, transfer...)
+	for _, arguments := range [][]string{append(transfer, "--id", "old"), append(transfer, "--id", "old", "--sign-only"), {"cancel", "old"}} {
+		_, err := devnettest.RunCommand(t, append(arguments, "--profile", profile)...)
+		require.ErrorContains(t, err, "has forgotten old IDs")
+	}
+	createdAt := time.Now().UTC().Format(time.RFC3339)
+	requireOutcome(t, "pruned", exitPending, profile, "status", "old")
+	requireOutcome(t, "pending", exitPending, profile, "status", "old", "--created-at", createdAt)
+	requireOutcome(t, "settled", 0, profile, append(transfer, "--id", "old", "--created-at", createdAt)...)
+	requireOutcome(t, "settled", 0, profile, "status", "old")
 }
 
 func TestCurlSubmitsOverMutualTLS(t *testing.T) {

@@ -49,6 +49,11 @@ func (o *statusOptions) showOperationStatus(command *cobra.Command, session *cli
 			return err
 		}
 	}
+	file, err := session.openReceiptFile(o.receiptPath, key)
+	if err != nil {
+		return err
+	}
+	defer file.close()
 	receipt, err := session.GetOperationStatus(command.Context(), key)
 	_, isPending := errors.AsType[*client.PendingError](err)
 	switch {
@@ -59,7 +64,7 @@ func (o *statusOptions) showOperationStatus(command *cobra.Command, session *cli
 	case err != nil:
 		return err
 	}
-	return errors.Join(session.writeReceipt(command.Context(), command.OutOrStdout(), receipt, o.isJSON), session.saveReceipt(o.receiptPath, receipt))
+	return errors.Join(session.writeReceipt(command.Context(), command.OutOrStdout(), receipt, o.isJSON), file.saveReceipt(receipt))
 }
 
 func (o *statusOptions) showNodeStatus(command *cobra.Command, session *clientSession) error {

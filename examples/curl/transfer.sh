@@ -12,7 +12,7 @@ call_method() {
 	echo
 }
 
-request=$(wickerline transfer firm-000/EUR firm-001/EUR 12.50 EUR --id "$id" --sign-only --profile "$profile")
+request=$(wickerline transfer firm-000/EUR firm-001/EUR 12.50 EUR --id "$id" --created-at "$(date -u +%FT%TZ)" --sign-only --profile "$profile")
 call_method Submit "$request"
 call_method GetOperationStatus "{\"signer\": \"firm-000\", \"id\": \"$id\"}"
 call_method GetAccount '{"name": "firm-001/EUR"}'

@@ -64,8 +64,13 @@ func (s *Server) GetOperationStatus(ctx context.Context, request *apiv1.GetOpera
 		response.State, response.Message = apiv1.State_STATE_PRUNED, "IDs created before "+horizon+" are no longer remembered"
 		return response, nil
 	}
+	if request.GetCreatedAtMs() <= 0 && horizonMs > s.backend.Genesis.Time.UnixMilli() {
+		response.State = apiv1.State_STATE_PRUNED
+		response.Message = "outcome unknown: IDs created before " + horizon + " are no longer remembered, and this one may have settled; ask again with its creation time"
+		return response, nil
+	}
 	response.State, response.Operation.Outcome = apiv1.State_STATE_PENDING, "pending"
-	response.Message = fmt.Sprintf("outcome unknown: no operation created since %s has consumed this ID up to height %d; it may still execute, and only a cancel gives a definite answer", horizon, height)
+	response.Message = fmt.Sprintf("outcome unknown: no operation created since %s has consumed this ID up to height %d; it may still execute, and only a cancel with the same creation time gives a definite answer", horizon, height)
 	response.Tip, err = s.buildTip(height, request.GetMinHeight())
 	return response, err
 }

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+
+	"github.com/wickerline/wickerline/client"
+)
+
+// maxReceiptFileBytes exceeds a receipt with a long history of epoch changes.
+const maxReceiptFileBytes = 256 << 20
+
+// receiptFile is the target of --receipt. It is opened before anything is sent, so that a bad path cannot
+// fail a command whose payment has settled. Its methods accept nil, which means that there is no file.
+type receiptFile struct {
+	file       *os.File
+	verifier   *client.Verifier
+	hasReceipt bool
+	isUnused   bool // Created by this command and still empty.
+}
+
+// openReceiptFile refuses a file that holds anything but a receipt for key.
+func (s *clientSession) openReceiptFile(path string, key client.LookupKey) (*receiptFile, error) {
+	if path == "" {
+		return nil, nil
+	}
+	information, err := os.Stat(path)
+	f := &receiptFile{verifier: s.verifier, isUnused: errors.Is(err, fs.ErrNotExist)}
+	f.hasReceipt = err == nil && information.Mode().IsRegular() && information.Size() > 0
+	if f.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o644); err != nil {
+		return nil, fmt.Errorf("--receipt: %w", err)
+	}
+	if f.hasReceipt {
+		if err := f.checkContents(key); err != nil {
+			f.close()
+			return nil, fmt.Errorf("--receipt would replace %s, %w; choose another file", path, err)
+		}
+	}
+	return f, nil
+}
+
+func (f *receiptFile) checkContents(key client.LookupKey) error {
+	data, err := io.ReadAll(io.NewSectionReader(f.file, 0, maxReceiptFileBytes))
+	if err != nil {
+		return fmt.Errorf("which cannot be read: %w", err)
+	}
+	existing, err := f.verifier.ImportReceipt(data)
+	if err != nil {
+		return errors.New("which is not a receipt of this chain")
+	}
+	if existing.Signer != key.Signer || existing.Operation.ID != key.ID {
+		return fmt.Errorf("the receipt of operation %q of %s", existing.Operation.ID, existing.Signer)
+	}
+	return nil
+}
+
+// saveReceipt never replaces a receipt with that of a conflicting reuse of its ID.
+func (f *receiptFile) saveReceipt(receipt *client.Receipt) error {
+	if f == nil || f.hasReceipt && receipt.Result.Outcome == client.OutcomeConflict {
+		return nil
+	}
+	data, err := f.verifier.ExportReceipt(receipt)
+	if err == nil && f.hasReceipt {
+		err = f.file.Truncate(0)
+	}
+	if err == nil {
+		_, err = f.file.Write(data)
+	}
+	if err == nil {
+		err = f.file.Close()
+	}
+	f.isUnused = f.isUnused && err != nil
+	return err
+}
+
+// close removes a file that received no receipt. saveReceipt has reported any error that matters.
+func (f *receiptFile) close() {
+	if f != nil {
+		_ = f.file.Close()
+		if f.isUnused {
+			_ = os.Remove(f.file.Name())
+		}
+	}
+}
