@@ -46,7 +46,9 @@ Of 189 machine-made variants of two CSV and two pacs.008 files, none gave a wron
 in a bare carriage return were read as one header row and no payments; that is now an error which says so. Amounts in
 scientific notation stay refused, since a spreadsheet rounds them, and the message now names the cause. `15,000` JPY is
 refused as ambiguous although only one reading is likely. A spreadsheet that turns the ID `007` into `7` cannot be
-detected afterwards, so the first import warns about such IDs.
+detected afterwards. The first version warned about such IDs and paid; a warning in a batch job's output protects nobody, so
+they are now refused unless `--allow-numeric-ids` is given. Normalizing `007` to `7` was rejected: it would merge distinct IDs,
+and cannot undo rounding.
 
 ## Where the index lives
 

@@ -26,8 +26,8 @@ func init() { commandConstructors = append(commandConstructors, newImportCommand
 
 type importOptions struct {
 	clientOptions
-	agentsPath, resultsPath, decimalSeparator string
-	isDryRun, skipsNetworkChecks              bool
+	agentsPath, resultsPath, decimalSeparator      string
+	isDryRun, skipsNetworkChecks, allowsNumericIDs bool
 }
 
 // importView is the printed summary of an import.
@@ -69,6 +69,7 @@ Exit status: 0 all settled; 2 some rejected, cancelled or in conflict; 3 some wi
 	flags.StringVar(&o.resultsPath, "results", "", "write each payment's result to `FILE`: pacs.002 if its name ends in .xml, else CSV")
 	flags.StringVar(&o.agentsPath, "agents", "", "CSV `FILE` that maps each BIC or member ID to an account")
 	flags.StringVar(&o.decimalSeparator, "decimal-separator", "", "\".\" or \",\"; needed only for a CSV amount such as 1.005, which could mean either")
+	flags.BoolVar(&o.allowsNumericIDs, "allow-numeric-ids", false, "accept CSV IDs such as 007, which a spreadsheet would change; only for a file that none opens")
 	flags.BoolVar(&o.skipsNetworkChecks, "skip-network-checks", false, "do not check accounts and dates in advance; with --dry-run, contact no validator")
 	return o.attach(command, o.runImport)
 }
@@ -106,7 +107,7 @@ func (o *importOptions) runImport(command *cobra.Command, session *clientSession
 func (o *importOptions) validateFile(command *cobra.Command, session *clientSession, currencies money.Currencies, path string) (*importer.File, error) {
 	progress := newProgressPrinter(command)
 	options := importer.Options{
-		Options: paymentfile.Options{Currencies: currencies, DecimalSeparator: o.decimalSeparator}, Signer: session.profile.Signer,
+		Options: paymentfile.Options{Currencies: currencies, DecimalSeparator: o.decimalSeparator, AllowsNumericIDs: o.allowsNumericIDs}, Signer: session.profile.Signer,
 		OnProgress: func(paymentCount int) { progress.printProgress("validated %d payments", paymentCount) },
 	}
 	if !o.skipsNetworkChecks {

@@ -15,8 +15,25 @@ var csvColumns = []string{"id", "created_at", "debit_account", "credit_account",
 // scientificNotation matches what a spreadsheet makes of a long number.
 var scientificNotation = regexp.MustCompile(`^\d([.,]\d+)?[eE][+-]\d+$`)
 
-// maxSpreadsheetDigits is the precision of a spreadsheet's numbers.
-const maxSpreadsheetDigits = 15
+// stableInteger matches the numbers that a spreadsheet saves unchanged; its precision is 15 digits.
+var stableInteger = regexp.MustCompile(`^(0|[1-9]\d{0,14})$`)
+
+// spreadsheetValue matches text that a spreadsheet reads as a number, a date or a time of day.
+var spreadsheetValue = regexp.MustCompile(`(?i)^([+-]?[.,]?\d[\d.,]*(e[+-]?\d{1,3}|%)?|\d{1,4}[-/]\d{1,2}([-/]\d{1,4})?|\d{1,2}[-/]\d{4}|\d{1,2}(:\d{1,2}){1,2}|` +
+	`(\d{1,2}[-/ ]?)?(jan|feb|mar|apr|may|jun|jul|aug|sept?|oct|nov|dec)([-/ ]?\d{1,4})?)$`)
+
+// checkCSVID refuses an id that a spreadsheet has changed or would change. The change cannot be
+// detected afterwards, and a payment with a changed id is paid again.
+func (o Options) checkCSVID(id string) error {
+	switch {
+	case strings.Contains(id, "+") && scientificNotation.MatchString(id):
+		return fmt.Errorf("id %.64q looks like a number that a spreadsheet has rounded; format the column as text", id)
+	case !o.AllowsNumericIDs && !stableInteger.MatchString(id) && spreadsheetValue.MatchString(id):
+		return fmt.Errorf("id %.64q would change if a spreadsheet saved this file, and be paid again; give new payments an id such as \"inv-%.32s\", "+
+			"or pass --allow-numeric-ids if no spreadsheet opens the file", id, id)
+	}
+	return nil
+}
 
 func readCSV(source textSource, options Options, handler Handler) error {
 	rows, err := openTable(source, csvColumns, len(csvColumns)-1)
@@ -27,17 +44,10 @@ func readCSV(source textSource, options Options, handler Handler) error {
 		handler.HandleNotice(fmt.Sprintf("ignored the columns %.40q", rows.ignoredColumns))
 	}
 	var times creationTimeParser
-	hasFragileID := false
 	return rows.readRows(func(line int, values []string) error {
 		operation := client.Operation{Kind: client.KindTransfer, ID: values[0], Debit: values[2], Credit: values[3], Memo: values[6]}
-		var idErr, timeErr, memoErr error
-		if strings.Contains(operation.ID, "+") && scientificNotation.MatchString(operation.ID) {
-			idErr = fmt.Errorf("id %.64q looks like a number that a spreadsheet has rounded; format the column as text", operation.ID)
-		}
-		if id := operation.ID; !hasFragileID && len(id) > 1 && (id[0] == '0' || len(id) > maxSpreadsheetDigits) && hasOnlyDigits(id) {
-			hasFragileID = true
-			handler.HandleNotice(fmt.Sprintf("line %d: saving this file from a spreadsheet could change the id %.64q, and a payment with a changed id is paid again; start IDs with a letter", line, id))
-		}
+		idErr := options.checkCSVID(operation.ID)
+		var timeErr, memoErr error
 		if operation.CreatedAtMs, timeErr = times.parse(values[1]); timeErr != nil {
 			timeErr = fmt.Errorf("created_at %w", timeErr)
 		}

@@ -192,7 +192,21 @@ func TestBrokenCSVStructure(t *testing.T) {
 		require.Empty(t, actual.payments)
 	}
 	require.Equal(t, []string{`ignored the columns ["meno"]`}, readText(t, strings.Replace(csvHeader, "memo", "meno", 1)+row, Options{}).notices)
-	require.Contains(t, readText(t, csvHeader+"007"+row[1:], Options{}).notices[0], `could change the id "007"`)
+}
+
+func TestIDsThatASpreadsheetChangesAreRefused(t *testing.T) {
+	readID := func(id string, options Options) *contents {
+		return readText(t, csvHeader+id+",2027-01-06,acme/a,beta/a,1,EUR,\n", options)
+	}
+	for _, id := range []string{"007", "1234567890123456", "1.10", "+7", "12e3", "2027-01", "1/2027", "3-4-27", "9:30", "MAR1", "1-Dec"} {
+		refused := readID(id, Options{})
+		require.Empty(t, refused.payments, id)
+		require.Contains(t, refused.problems[0], "--allow-numeric-ids")
+		require.Len(t, readID(id, Options{AllowsNumericIDs: true}).payments, 1, id)
+	}
+	for _, id := range []string{"7", "0", "123456789012345", "inv-007", "2027-000123", "20270106-01", "market1", "0e1f2a3b-0000-4000-8000-123456789012"} {
+		require.Len(t, readID(id, Options{}).payments, 1, id)
+	}
 }
 
 func FuzzRead(f *testing.F) {

@@ -30,6 +30,9 @@ type Options struct {
 	Currencies money.Currencies
 	// DecimalSeparator is "." or "," for CSV amounts. If empty, an ambiguous amount is an error.
 	DecimalSeparator string
+	// AllowsNumericIDs accepts CSV IDs such as 007. It is off because a spreadsheet changes them, which pays
+	// twice; turn it on for a file that no spreadsheet opens. See journal/back-office.md.
+	AllowsNumericIDs bool
 	// Agents is required for pacs.008.
 	Agents AgentMap
 }
