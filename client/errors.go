@@ -3,7 +3,9 @@ package client
 import (
 	"errors"
 	"fmt"
+	"io"
 	"strings"
+	"syscall"
 
 	"connectrpc.com/connect"
 
@@ -77,6 +79,9 @@ func convertError(endpointURL string, err error) error {
 	// net/http discards a TLS alert that arrives before its first request.
 	if strings.HasPrefix(endpointURL, "https:") && strings.Contains(err.Error(), "client conn could not be established") {
 		return fmt.Errorf("%s: closed after the tls handshake; the key may not be a member's, or the firm is at its connection limit: %w", endpointURL, err)
+	}
+	if hostPort, isPlaintext := strings.CutPrefix(endpointURL, "http://"); isPlaintext && (errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET)) {
+		return fmt.Errorf("%s: %w (if this validator requires TLS, use the endpoint https://%s)", endpointURL, err, hostPort)
 	}
 	return fmt.Errorf("%s: %w", endpointURL, err)
 }

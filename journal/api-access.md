@@ -27,8 +27,8 @@ that should only read still needs a key that can pay.
   replay them against their signer's limits.
 - **A rotated server key.** A client with only the genesis file does not know it. Epoch changes prove
   themselves, so the client fetches them over a separate unpinned connection, and then checks the pin again.
-- **Plaintext on loopback stays the default**, so that curl works on a validator's own machine.
-  `api.require_tls` closes it. The `Host` header must name loopback, against DNS rebinding.
+- **Plaintext on loopback was the default at first**, so that curl worked on a validator's own machine. The audit
+  showed that any local user or proxy could then read every firm's balances, so only a devnet has it now. The `Host` header must name loopback, against DNS rebinding.
 - **Reads are limited by measured time.** Counting requests cannot tell a cache hit from decoding 2 MB. The
   first version checked the budget before a read and charged it afterwards, so 256 concurrent reads could all
   pass; now a signer runs one at a time.

@@ -136,6 +136,7 @@ func (o Options) buildMember(index int, ports []int) (*Member, home.Config, erro
 	member := &Member{Name: GetFirmName(index), Site: o.Sites[index%len(o.Sites)]}
 	member.PaymentKey = o.deriveKey(member.Name, "payment")
 	config := home.GetDefaultConfig(member.Name)
+	config.API.RequireTLS = false // A devnet holds no real money, and plain curl should work on it.
 	host, listenHost := loopbackHost, loopbackHost
 	if o.Topology != nil {
 		site, err := o.Topology.FindSite(member.Site)

@@ -48,10 +48,9 @@ type PeerConfig struct {
 
 // APIConfig configures the client API.
 type APIConfig struct {
-	ListenAddress string `toml:"listen_address" comment:"Plain HTTP on a loopback address; mutual TLS on any other."`
-	// RequireTLS makes local clients authenticate too. It is off so that curl works on a validator's own
-	// machine; turn it on if that machine has untrusted users or a proxy. See journal/api-access.md.
-	RequireTLS bool      `toml:"require_tls,omitempty"`
+	ListenAddress string `toml:"listen_address" comment:"Clients connect here, with mutual TLS."`
+	// RequireTLS makes clients on loopback authenticate too. See journal/api-access.md.
+	RequireTLS bool      `toml:"require_tls" comment:"false makes a loopback address plain HTTP, which every local user can read."`
 	Limits     APILimits `toml:"limits,omitempty"`
 }
 
@@ -141,7 +140,7 @@ func GetDefaultConfig(name string) Config {
 		GenesisFile:   GenesisFileName,
 		DataDirectory: "data",
 		Peer:          PeerConfig{ListenAddress: ":7400"},
-		API:           APIConfig{ListenAddress: "127.0.0.1:7401"},
+		API:           APIConfig{ListenAddress: "127.0.0.1:7401", RequireTLS: true},
 		Admin:         AdminConfig{ListenAddress: "127.0.0.1:7402"},
 		Consensus:     ConsensusConfig{VoteRouting: VoteRoutingRelay, BlockRouting: BlockRoutingBatches},
 	}

@@ -42,6 +42,9 @@ func InitializeFirm(directory string, config home.Config, validator chain.Valida
 	switch {
 	case isNew:
 		err = config.Validate()
+		if _, statErr := os.Stat(filepath.Join(directory, home.ConsensusKeyPath)); statErr == nil {
+			err = fmt.Errorf("%s holds a consensus key but no %s; restore that file, since a key that may have signed must not get a clean signing log", directory, home.ConfigFileName)
+		}
 	case err != nil:
 	case existing.Name != validator.Name:
 		err = fmt.Errorf("%s is the home of %s, not of %s", directory, existing.Name, validator.Name)

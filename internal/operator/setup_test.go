@@ -66,9 +66,11 @@ func TestDeploymentGuide(t *testing.T) {
 	require.Len(t, slices.Compact(summaries), 1, "every firm assembles the same chain ID")
 
 	for _, name := range []string{"acme", "bravo", "bank"} {
-		run("profile create ./%s.toml --genesis ./acme/genesis.json --signer %[1]s --key ./%[1]s.key --endpoint %s", name, endpoint)
+		run("profile create ./%s.toml --genesis ./acme/genesis.json --signer %[1]s --key ./%[1]s.key --endpoint https://%s", name, endpoint)
 	}
 	run("account open --profile ./acme.toml acme/main EUR")
+	_, plaintextErr := devnettest.RunCommand(t, "account", "show", "acme/main", "--genesis", filepath.Join(root, "acme", "genesis.json"), "--endpoint", endpoint, "--timeout", "1s")
+	require.Error(t, plaintextErr, "a local user without a key reads nothing")
 	run("account open --profile ./bravo.toml bravo/main EUR")
 	run("account issue --profile ./bank.toml acme/main 1000.00 EUR")
 	run("transfer --profile ./acme.toml acme/main bravo/main 12.50 EUR")
