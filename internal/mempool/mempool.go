@@ -81,21 +81,26 @@ func (p *Pool) Add(batch *chain.Batch, limits Limits, isRelayed bool) error {
 	if p.batches[batch.GetShortID()] != nil {
 		return nil
 	}
-	if isRelayed {
-		limits = Limits{limits.SignerBytes * relayedAllowance, limits.SharedBytes * relayedAllowance}
-	}
 	queue := p.queues[batch.Signer]
 	if queue == nil {
 		queue = new(signerQueue)
 		p.queues[batch.Signer], p.signers = queue, append(p.signers, batch.Signer)
 	}
-	if queue.bytes >= limits.SignerBytes && p.bytes >= limits.SharedBytes {
+	if !p.HasRoom(batch.Signer, limits, isRelayed) {
 		return ErrFull
 	}
 	p.batches[batch.GetShortID()], queue.batches = batch, append(queue.batches, batch)
 	queue.bytes += len(batch.Encoded)
 	p.bytes += len(batch.Encoded)
 	return nil
+}
+
+// HasRoom reports whether Add would take a new batch of signer.
+func (p *Pool) HasRoom(signer string, limits Limits, isRelayed bool) bool {
+	if isRelayed {
+		limits = Limits{limits.SignerBytes * relayedAllowance, limits.SharedBytes * relayedAllowance}
+	}
+	return p.bytes < limits.SharedBytes || p.queues[signer] == nil || p.queues[signer].bytes < limits.SignerBytes
 }
 
 // Update removes the batches of a committed block, and those whose deadline precedes its time.

@@ -2,7 +2,7 @@
 // between sites. Content crosses into each site on two paths, and relays there pass it on.
 //
 // Relays are an optimization: they forward without verifying, any validator relays what it is asked
-// to, and validators may disagree on who relays. The replica's retransmission covers their failures.
+// to within a budget per peer, and validators may disagree on who relays. The replica's retransmission covers their failures.
 package relay
 
 import (
@@ -73,6 +73,7 @@ type Router struct {
 	// Links holds the measured round trips between the sites of the current epoch.
 	Links       *Links
 	connected   map[string]bool
+	budgets     map[string]*peerBudgets // They outlast connections.
 	height      uint64
 	avoided     chain.Bitmap
 	recentSends []recentSend
@@ -91,7 +92,7 @@ func NewRouter(name string, options Options, clock Clock, outbox *Outbox) *Route
 	options.BundleInterval = cmp.Or(options.BundleInterval, 10*time.Millisecond)
 	options.DistributionDelay = cmp.Or(options.DistributionDelay, 150*time.Millisecond)
 	options.VoteBundleDelay = cmp.Or(options.VoteBundleDelay, 6*time.Millisecond)
-	return &Router{options: options, clock: clock, outbox: outbox, name: name, connected: map[string]bool{}}
+	return &Router{options: options, clock: clock, outbox: outbox, name: name, connected: map[string]bool{}, budgets: map[string]*peerBudgets{}}
 }
 
 // SetView gives the last decided height, the epoch of the next, and the validators not to use as relays.
@@ -130,17 +131,9 @@ func (r *Router) SetConnected(peer string, isConnected bool) {
 // Handle performs the duty that message asks of this validator. The caller processes the content.
 func (r *Router) Handle(peer string, message *wire.Relayed) {
 	sender, isMember := r.epoch.FindValidator(peer)
-	if !isMember || r.self == noValidator {
-		return
+	if isMember && r.self != noValidator && r.isRequestValid(sender, message) && r.takeBudget(peer, message.Content) {
+		r.perform(message)
 	}
-	// A site accepts routed content only from its parent, and the root has none, so nothing loops.
-	if message.Hop == wire.HopCross && !r.isRouteValid(message, r.epoch.GetSiteIndex(sender)) {
-		return
-	}
-	if votes, isVotes := message.Content.(*wire.Votes); isVotes && message.Hop != wire.HopCross && (len(votes.Signatures) != 1 || !votes.Signers.Has(sender)) {
-		return // A validator hands in only its own vote.
-	}
-	r.perform(message)
 }
 
 func (r *Router) isRouteValid(message *wire.Relayed, senderSite int) bool {

@@ -124,7 +124,7 @@ func (r *Replica) handleBatches(sender *peer, message *wire.Batches) (lastError 
 		case batch.ChainID != r.config.ChainID:
 			lastError = fmt.Errorf("batch of %s belongs to chain %s", batch.Signer, batch.ChainID)
 		case r.unverifiedIDs[batch.ID]:
-		case !sender.isWasteful(r.now) && r.isAdmissible(batch) || r.hasCandidate(func(c *candidate) bool { return c.isMissing(batch.ID) }):
+		case r.shouldVerifyBatch(sender, batch):
 			if len(r.unverified) == 0 {
 				r.unverifiedSince, r.unverifiedIDs = r.now, map[chain.Hash]bool{}
 			}
@@ -156,7 +156,7 @@ func (r *Replica) verifyBatches() {
 	for index, isValid := range r.env.Verifier.VerifyEach(checks) {
 		batch := batches[index]
 		if !isValid {
-			batch.sender.chargeWaste(r.now, verifyBatchCount) // It also made the others be checked singly.
+			r.chargeInvalidBatch(batch.sender, batch.Batch)
 			r.rejectMessage(batch.sender, fmt.Errorf("batch of %s has an invalid signature", batch.Signer))
 			continue
 		}

@@ -11,10 +11,8 @@ import (
 	"github.com/wickerline/wickerline/internal/consensus"
 	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/store"
+	"github.com/wickerline/wickerline/internal/wire"
 )
-
-// maxBlockBatches is more batches than any valid block holds.
-const maxBlockBatches = chain.MaxBlockBytesLimit / chain.MinBatchBytes
 
 // blockReference is what a child needs to know of its parent.
 type blockReference struct {
@@ -91,7 +89,7 @@ func (r *Replica) setManifest(c *candidate, manifest *chain.Manifest) {
 	}
 	c.manifest, c.outline = manifest, nil
 	r.noteArrival(c, manifest.Header)
-	if len(manifest.BatchIDs) > maxBlockBatches {
+	if len(manifest.BatchIDs) > wire.MaxBlockBatches {
 		c.defect = fmt.Errorf("manifest names %d batches, more than any block holds", len(manifest.BatchIDs))
 		return
 	}

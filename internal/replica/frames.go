@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/wickerline/wickerline/internal/chain"
 	"github.com/wickerline/wickerline/internal/wire"
 )
 
@@ -16,9 +17,10 @@ const (
 
 // deferredMessage is a proposal or votes for a height whose epoch and schedule are not known yet.
 type deferredMessage struct {
-	sender    *peer
+	sender    source
 	height    uint64
-	encoded   []byte // A frame of its own, so that it retains no other message.
+	voters    chain.Bitmap // Empty for a proposal.
+	encoded   []byte       // A frame of its own, so that it retains no other message.
 	arrivalMs int64
 }
 
@@ -50,25 +52,17 @@ func (r *Replica) handleMessage(sender *peer, message wire.Message, arrivalMs in
 	}
 	switch message := message.(type) {
 	case *wire.Relayed:
-		r.router.Handle(sender.name, message)
-		return r.handleMessage(sender, message.Content, arrivalMs)
+		return r.handleRelayed(sender, message, arrivalMs)
 	case *wire.Proposal:
-		if state := r.findOrDefer(sender, message, message.Vote.Height, arrivalMs); state != nil {
-			return r.handleProposal(state, message, arrivalMs)
-		}
-	case *wire.Votes:
-		r.markSeen(message.Height, message.Signers)
-		if state := r.findOrDefer(sender, message, message.Height, arrivalMs); state != nil {
-			return r.handleVotes(sender, state, message.Certificate)
-		}
+		return r.handleConsensusMessage(source{sender, r.getProposerName(message) == sender.name}, message, arrivalMs)
+	case *wire.Votes, *wire.Evidence:
+		return r.handleConsensusMessage(source{sender, true}, message, arrivalMs)
 	case *wire.Voters:
 		r.markSeen(message.Height, message.Validators)
 	case *wire.Batches:
 		return r.handleBatches(sender, message)
 	case *wire.Shard:
 		return r.handleShard(sender, message)
-	case *wire.Evidence:
-		return r.handleEvidence(message.Evidence)
 	case *wire.Stalled:
 		r.answerStalled(sender, message)
 	case *wire.Fetch:
@@ -92,9 +86,31 @@ func (r *Replica) handleMessage(sender *peer, message wire.Message, arrivalMs in
 	return nil
 }
 
+// handleConsensusMessage processes a proposal, votes or evidence.
+func (r *Replica) handleConsensusMessage(sender source, message wire.Message, arrivalMs int64) error {
+	if sender.isMuted(r.now) {
+		return nil
+	}
+	switch message := message.(type) {
+	case *wire.Proposal:
+		if state := r.findOrDefer(sender, message, message.Vote.Height, nil, arrivalMs); state != nil {
+			return r.handleProposal(sender, state, message, arrivalMs)
+		}
+	case *wire.Votes:
+		r.markSeen(message.Height, message.Signers)
+		if state := r.findOrDefer(sender, message, message.Height, message.Signers, arrivalMs); state != nil {
+			return r.handleVotes(sender, state, message.Certificate)
+		}
+	case *wire.Evidence:
+		return r.handleEvidence(sender, message.Evidence)
+	}
+	return nil
+}
+
 // rejectMessage logs at most one error per peer and tick.
 func (r *Replica) rejectMessage(sender *peer, err error) {
 	r.counters.RejectedFrames++
+	sender.suspectUntil = r.now + suspicionTime
 	if r.now >= sender.nextRejectionLog {
 		sender.nextRejectionLog = r.now + tickInterval
 		r.log.Warn("peer message rejected", "peer", sender.name, "error", err)
@@ -102,12 +118,12 @@ func (r *Replica) rejectMessage(sender *peer, err error) {
 }
 
 // findOrDefer returns the state of a height in flight. For a height just above those, it keeps message.
-func (r *Replica) findOrDefer(sender *peer, message wire.Message, height uint64, arrivalMs int64) *heightState {
+func (r *Replica) findOrDefer(sender source, message wire.Message, height uint64, voters chain.Bitmap, arrivalMs int64) *heightState {
 	last := r.tip.height + r.depth
 	if height > last && height <= last+deferredHeightRange {
 		if encoded := wire.EncodeFrame(0, message); sender.deferredBytes == 0 || sender.deferredBytes+len(encoded) <= maxDeferredBytes {
 			sender.deferredBytes += len(encoded)
-			r.deferred = append(r.deferred, deferredMessage{sender, height, encoded, arrivalMs})
+			r.deferred = append(r.deferred, deferredMessage{sender, height, slices.Clone(voters), encoded, arrivalMs})
 		}
 	}
 	return r.findHeight(height)
@@ -125,8 +141,8 @@ func (r *Replica) handleDeferred() {
 		return isReady
 	})
 	for _, deferred := range ready {
-		if err := r.handleMessage(deferred.sender, deferred.decode(), deferred.arrivalMs); err != nil {
-			r.rejectMessage(deferred.sender, err)
+		if err := r.handleConsensusMessage(deferred.sender, deferred.decode(), deferred.arrivalMs); err != nil {
+			r.rejectMessage(deferred.sender.peer, err)
 		}
 	}
 }

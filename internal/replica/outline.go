@@ -17,7 +17,7 @@ type outline struct {
 }
 
 func (r *Replica) setOutline(c *candidate, received *wire.Outline) {
-	if c.manifest != nil || c.outline != nil || len(received.ShortIDs) > maxBlockBatches {
+	if c.manifest != nil || c.outline != nil {
 		return
 	}
 	r.noteArrival(c, received.Header)

@@ -11,11 +11,6 @@ import (
 )
 
 const (
-	// A peer may request servedBytesPerSecond, and servedBurst's worth at once.
-	servedBytesPerSecond = 32 << 20
-	servedBurst          = 300 * time.Millisecond
-	// wastedChecksPerSecond bounds the signature checks that one peer's invalid messages cause.
-	wastedChecksPerSecond = 500
 	// farBehindHeights is the lag, beyond the heights in flight, from which a validator is not ready.
 	farBehindHeights = 12
 	// maxRoundTrip caps a measured round trip in timeouts; a slower link counts as failed.
@@ -35,20 +30,6 @@ type peer struct {
 	deferredBytes int
 	*allowance
 }
-
-// allowance is a peer's use of this validator's resources. It outlasts the peer's connections.
-type allowance struct {
-	budgetSpentUntil time.Duration
-	wasteSpentUntil  time.Duration
-	nextRejectionLog time.Duration
-}
-
-// chargeWaste records checkCount signature checks that a peer's invalid message has caused.
-func (a *allowance) chargeWaste(now time.Duration, checkCount int) {
-	a.wasteSpentUntil = min(max(a.wasteSpentUntil, now)+time.Duration(checkCount)*time.Second/wastedChecksPerSecond, now+10*time.Second)
-}
-
-func (a *allowance) isWasteful(now time.Duration) bool { return a.wasteSpentUntil > now+servedBurst }
 
 type peerTable struct {
 	peers      map[string]*peer
@@ -84,22 +65,13 @@ func (r *Replica) HandlePeerDown(name string) {
 	delete(r.peers, name)
 	r.peerList = slices.DeleteFunc(r.peerList, func(other *peer) bool { return other == p })
 	// The peer's deferred messages go too, or reconnecting would renew its allowance.
-	r.deferred = slices.DeleteFunc(r.deferred, func(deferred deferredMessage) bool { return deferred.sender == p })
+	r.deferred = slices.DeleteFunc(r.deferred, func(deferred deferredMessage) bool { return deferred.sender.peer == p })
 	r.router.SetConnected(name, false)
 	r.syncer.ForgetPeer(r.env.Clock.GetMonotonic(), name)
 }
 
 func (r *Replica) sendControl(peerName string, message wire.Message) {
 	r.outbox.Send(peerName, relay.ClassControl, message)
-}
-
-// chargeBudget reports whether p may have an answer of byteCount bytes now.
-func (r *Replica) chargeBudget(p *peer, byteCount int) bool {
-	if p.budgetSpentUntil > r.now+servedBurst {
-		return false
-	}
-	p.budgetSpentUntil = max(p.budgetSpentUntil, r.now) + time.Duration(byteCount)*time.Second/servedBytesPerSecond
-	return true
 }
 
 func (r *Replica) buildProbe() wire.Probe {

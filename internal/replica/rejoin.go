@@ -169,7 +169,8 @@ func (r *Replica) answerRejoinRequest(sender *peer, request *wire.RejoinRequest)
 		}
 	}
 	for _, deferred := range r.deferred {
-		if group, isVotes := deferred.decode().(*wire.Votes); isVotes && validator != noValidator && group.Signers.Has(validator) {
+		if validator != noValidator && deferred.voters.Has(validator) && len(answer.Votes) < maxAnswerVotes {
+			group := deferred.decode().(*wire.Votes)
 			answer.Votes = append(answer.Votes, slices.DeleteFunc(group.ListVotes(), func(vote chain.Vote) bool { return vote.Validator != validator })...)
 		}
 	}
@@ -188,23 +189,26 @@ func (r *Replica) handleRejoinAnswer(sender *peer, answer *wire.RejoinAnswer) {
 }
 
 // checkOwnSignature passes this validator's vote in group, if there is one, to checkOwnVote.
-func (r *Replica) checkOwnSignature(state *heightState, group *chain.Certificate) {
-	if state.self != noValidator && group.Signers.Has(state.self) && !r.signer.HasSigned(group.Ballot) {
-		votes := group.ListVotes()
-		r.checkOwnVote(votes[slices.IndexFunc(votes, func(vote chain.Vote) bool { return vote.Validator == state.self })])
+func (r *Replica) checkOwnSignature(state *heightState, group *chain.Certificate) (isForged bool) {
+	if state.self == noValidator || !group.Signers.Has(state.self) || r.signer.HasSigned(group.Ballot) {
+		return false
 	}
+	votes := group.ListVotes()
+	return r.checkOwnVote(votes[slices.IndexFunc(votes, func(vote chain.Vote) bool { return vote.Validator == state.self })])
 }
 
 // checkOwnVote reacts to a vote of this firm's key that the signing log lacks. Votes at or below the
-// log's floor prove nothing, since any peer can replay them.
-func (r *Replica) checkOwnVote(vote chain.Vote) {
+// log's floor prove nothing, since any peer can replay them. isForged means that a check failed.
+func (r *Replica) checkOwnVote(vote chain.Vote) (isForged bool) {
 	isFenced := r.fence != 0 && !r.hasResumed
 	isExpected := r.signer.IsLost() && (!isFenced || vote.Height <= r.fence)
-	if r.isDuplicate || isExpected || vote.Height <= max(r.signer.GetFloor(), r.waivedHeight) || r.signer.HasSigned(vote.Ballot) ||
-		!slices.ContainsFunc(r.config.Keys, func(key chain.SigningKey) bool {
-			return chain.VerifyAll(r.env.Verifier, vote.GetSignatureCheck(r.config.ChainID, key.PublicKey()))
-		}) {
-		return
+	if r.isDuplicate || isExpected || vote.Height <= max(r.signer.GetFloor(), r.waivedHeight) || r.signer.HasSigned(vote.Ballot) {
+		return false
+	}
+	if !slices.ContainsFunc(r.config.Keys, func(key chain.SigningKey) bool {
+		return chain.VerifyAll(r.env.Verifier, vote.GetSignatureCheck(r.config.ChainID, key.PublicKey()))
+	}) {
+		return true
 	}
 	reason := fmt.Sprintf("a peer holds this key's %s at height %d, round %d, which the log lacks", vote.Step, vote.Height, vote.Round)
 	r.requestSigningSync(r.signer.MarkLost(reason))
@@ -219,6 +223,7 @@ func (r *Replica) checkOwnVote(vote chain.Vote) {
 		r.startRejoin()
 	}
 	r.announceSigningState()
+	return false
 }
 
 // describeSigning returns why this validator does not vote at the active height, and what to do.

@@ -10,21 +10,19 @@ import (
 )
 
 // handleVotes verifies the votes of group that the height still needs, in one batch.
-// A peer that has wasted checks is heard only vote by vote, which is enough for liveness.
-func (r *Replica) handleVotes(sender *peer, state *heightState, group *chain.Certificate) (err error) {
-	if len(group.Signatures) > 1 && sender.isWasteful(r.now) {
-		return nil
-	}
+func (r *Replica) handleVotes(sender source, state *heightState, group *chain.Certificate) (err error) {
 	defer func() {
 		if err != nil {
-			sender.chargeWaste(r.now, len(group.Signatures))
+			sender.chargeFailedChecks(r.now, len(group.Signatures))
 		}
 	}()
 	stake, inRange := state.epoch.SumStake(group.Signers)
 	if !inRange {
 		return fmt.Errorf("votes at height %d name a validator outside epoch %d", group.Height, state.epoch.Number)
 	}
-	r.checkOwnSignature(state, group)
+	if r.checkOwnSignature(state, group) {
+		sender.chargeUselessChecks(r.now, len(r.config.Keys))
+	}
 	defer r.router.DeliverQuorums(state.height, state.machine)
 	if state.epoch.IsQuorum(stake) {
 		if !state.machine.NeedsQuorum(group.Ballot) {
@@ -51,10 +49,13 @@ func (r *Replica) handleVotes(sender *peer, state *heightState, group *chain.Cer
 			err = fmt.Errorf("%s of %s at height %d has an invalid signature", group.Step, state.epoch.Validators[votes[index].Validator].Name, group.Height)
 		}
 	}
+	if group.Round > state.machine.GetRound()+1 {
+		sender.chargeUselessChecks(r.now, len(votes)) // A faulty key can sign for ever higher rounds.
+	}
 	return err
 }
 
-func (r *Replica) handleProposal(state *heightState, message *wire.Proposal, arrivalMs int64) error {
+func (r *Replica) handleProposal(sender source, state *heightState, message *wire.Proposal, arrivalMs int64) error {
 	vote, header := message.Vote, message.Outline.Header
 	if known := state.machine.GetProposal(vote.Round); known != nil && known.Ballot == vote.Ballot {
 		return nil
@@ -62,8 +63,6 @@ func (r *Replica) handleProposal(state *heightState, message *wire.Proposal, arr
 	if vote.Round > state.machine.GetRound()+1 && message.Quorum == nil {
 		return nil // Retransmission repeats it if its round is reached.
 	}
-	// Every validator needs the batches that the proposal names before it can prevote.
-	r.outbox.ExpediteAll()
 	if vote.Validator != state.schedule.GetProposer(vote.Round) {
 		return fmt.Errorf("proposal at height %d, round %d is not from that round's proposer", vote.Height, vote.Round)
 	}
@@ -71,11 +70,17 @@ func (r *Replica) handleProposal(state *heightState, message *wire.Proposal, arr
 		return fmt.Errorf("proposal at height %d, round %d holds a block of round %d", vote.Height, vote.Round, header.Round)
 	}
 	if !chain.VerifyAll(r.env.Verifier, vote.GetSignatureCheck(r.config.ChainID, state.epoch.Validators[vote.Validator].ConsensusKey)) {
+		sender.chargeFailedChecks(r.now, 1)
 		return fmt.Errorf("proposal at height %d, round %d has an invalid signature", vote.Height, vote.Round)
 	}
+	// Every validator needs the batches that the proposal names before it can prevote.
+	r.outbox.ExpediteAll()
+	checkCount := 1
 	var quorum *chain.Certificate // A second proposal of a round serves only as evidence.
 	if message.Quorum != nil && state.machine.GetProposal(vote.Round) == nil {
+		checkCount += len(message.Quorum.Signatures)
 		if err := message.Quorum.Verify(r.config.ChainID, state.epoch, r.env.Verifier); err != nil {
+			sender.chargeFailedChecks(r.now, checkCount)
 			return err
 		}
 		quorum = message.Quorum
@@ -85,6 +90,8 @@ func (r *Replica) handleProposal(state *heightState, message *wire.Proposal, arr
 	}
 	if state.machine.AddProposal(consensus.Proposal{Vote: vote, Quorum: quorum, IsTimely: r.isTimely(header.TimeMs, arrivalMs, vote.Round)}) {
 		r.setOutline(r.getCandidate(state, vote.BlockHash), message.Outline)
+	} else {
+		sender.chargeUselessChecks(r.now, checkCount)
 	}
 	return nil
 }
@@ -99,12 +106,13 @@ func (r *Replica) reportEvidence(state *heightState) {
 	}
 }
 
-func (r *Replica) handleEvidence(evidence chain.Evidence) error {
+func (r *Replica) handleEvidence(sender source, evidence chain.Evidence) error {
 	isMember := slices.ContainsFunc(r.getActive().epoch.Validators, func(validator chain.Validator) bool { return validator.ConsensusKey == evidence.Key })
 	if !isMember || !r.isEvidenceNew(evidence.Key) {
 		return nil
 	}
 	if err := evidence.Verify(r.config.ChainID, r.env.Verifier); err != nil {
+		sender.chargeFailedChecks(r.now, 2)
 		return err
 	}
 	r.addEvidence(evidence)

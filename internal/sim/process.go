@@ -16,7 +16,7 @@ import (
 // meanwhile share that call, as in a real process.
 const maxTurnDelay = 300 * time.Microsecond
 
-// process is one start of a replica. It is the replica's clock, network and log handler.
+// process is one start of a replica. It is the replica's clock, network, verifier and log handler.
 type process struct {
 	*machine
 	replica   *replica.Replica
@@ -35,6 +35,7 @@ type process struct {
 	wasReady             bool
 	votedHeight          uint64 // Of the first precommit above machineRecord.erasedHeight.
 	attackedProposal     chain.Ballot
+	checkCount           int // Of signatures verified.
 }
 
 func newProcess(m *machine) *process {
@@ -55,7 +56,7 @@ func (p *process) open() {
 	}
 	var err error
 	p.replica, err = replica.Open(config, replica.Environment{
-		Clock: p, Network: p, Disk: p.disk, Verifier: fakeVerifier{}, Logger: slog.New(logHandler{process: p}),
+		Clock: p, Network: p, Disk: p.disk, Verifier: p, Logger: slog.New(logHandler{process: p}),
 		RunAsync: p.runAsync, OnCommit: p.checkCommit, OnEpochs: p.setPeerEpochs,
 	})
 	if p.finishCall(err) {
@@ -156,6 +157,12 @@ func (p *process) runAsync(job func() func()) {
 			}
 		})
 	})
+}
+
+// VerifyEach implements chain.Verifier.
+func (p *process) VerifyEach(checks []chain.SignatureCheck) []bool {
+	p.checkCount += len(checks)
+	return fakeVerifier{}.VerifyEach(checks)
 }
 
 // GetMonotonic implements relay.Clock.

@@ -13,6 +13,9 @@ func init() {
 	register(TypeStalled, func(r *codec.Reader) *Stalled { return &Stalled{r.ReadUint64(), r.ReadInt32(), r.ReadBool()} })
 }
 
+// MaxBlockBatches is more batches than any valid block holds.
+const MaxBlockBatches = chain.MaxBlockBytesLimit / chain.MinBatchBytes
+
 // Outline is a manifest with short batch IDs. A proposal of 250 batches then takes two packets, and a
 // much larger one still fits the initial congestion window of an idle connection.
 type Outline struct {
@@ -46,6 +49,9 @@ func readOutline(r *codec.Reader) *Outline {
 		r.Fail("block has %d pieces of evidence; the limit is %d", len(o.Evidence), chain.MaxBlockEvidence)
 	}
 	o.ShortIDs = codec.ReadList(r, 8, func(r *codec.Reader) chain.ShortID { return chain.ShortID(r.ReadUint64()) })
+	if len(o.ShortIDs) > MaxBlockBatches {
+		r.Fail("outline names %d batches; the limit is %d", len(o.ShortIDs), MaxBlockBatches)
+	}
 	return o
 }
 

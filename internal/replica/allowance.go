@@ -1,0 +1,152 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/relay"
+	"github.com/wickerline/wickerline/internal/wire"
+)
+
+// Signature checks that fail or add nothing are charged to the peer that caused them, and a peer whose
+// budget is spent is not heard. Relays forward unverified content, so a faulty member can spend an honest
+// peer's budgets for that. It cannot spend the first-hand budget, which covers what the peer has signed
+// or verified itself, and liveness needs only first-hand messages. See journal/peer-budgets.md.
+
+const (
+	// A peer may request servedBytesPerSecond, and servedBurst's worth at once.
+	servedBytesPerSecond = 32 << 20
+	servedBurst          = 300 * time.Millisecond
+	// wastedCheckCost allows 100 wasted checks a second in each budget, and wasteBurst's worth at once.
+	wastedCheckCost = 10 * time.Millisecond
+	wasteBurst      = time.Second
+	// faultPenalty is the charge for an invalid first-hand signature, which proves its sender faulty.
+	faultPenalty = 10 * time.Second
+	// suspicionTime is how long after a rejected message a peer's batches are verified before they are relayed.
+	suspicionTime = time.Minute
+)
+
+// allowance is a peer's use of this validator's resources. It outlasts the peer's connections.
+type allowance struct {
+	budgetSpentUntil time.Duration
+	// missingBatchChecks covers only the batches that a candidate lacks, so fetching outlasts batchChecks.
+	firstHandChecks, relayedChecks, batchChecks, missingBatchChecks relay.Budget
+
+	suspectUntil     time.Duration
+	nextRejectionLog time.Duration
+}
+
+// chargeBudget reports whether p may have an answer of byteCount bytes now.
+func (r *Replica) chargeBudget(p *peer, byteCount int) bool {
+	if p.budgetSpentUntil > r.now+servedBurst {
+		return false
+	}
+	p.budgetSpentUntil = max(p.budgetSpentUntil, r.now) + time.Duration(byteCount)*time.Second/servedBytesPerSecond
+	return true
+}
+
+// source is the peer that delivered a proposal, votes or evidence, and whether it vouches for them.
+type source struct {
+	*peer
+	isFirstHand bool
+}
+
+func (s source) getCheckBudget() *relay.Budget {
+	if s.isFirstHand {
+		return &s.firstHandChecks
+	}
+	return &s.relayedChecks
+}
+
+func (s source) isMuted(now time.Duration) bool { return s.getCheckBudget().IsSpent(now, wasteBurst) }
+
+func (s source) chargeUselessChecks(now time.Duration, checkCount int) {
+	s.getCheckBudget().Charge(now, time.Duration(checkCount)*wastedCheckCost)
+}
+
+// chargeFailedChecks charges a failed batch of checks, which is then repeated one by one.
+func (s source) chargeFailedChecks(now time.Duration, checkCount int) {
+	if s.chargeUselessChecks(now, 2*checkCount); s.isFirstHand {
+		s.firstHandChecks.Charge(now, faultPenalty)
+	}
+}
+
+func (r *Replica) isBatchMissing(batch *chain.Batch) bool {
+	return r.hasCandidate(func(c *candidate) bool { return c.isMissing(batch.ID) })
+}
+
+// canPoolBatch reports whether the mempool would take a relayed batch if its signature is valid.
+func (r *Replica) canPoolBatch(batch *chain.Batch) bool {
+	return r.isAdmissible(batch) && r.mempool.HasRoom(batch.Signer, r.getMempoolLimits(), true)
+}
+
+// shouldVerifyBatch reports whether batch is useful and its sender may cause a check.
+func (r *Replica) shouldVerifyBatch(sender *peer, batch *chain.Batch) bool {
+	return !sender.batchChecks.IsSpent(r.now, wasteBurst) && r.canPoolBatch(batch) ||
+		!sender.missingBatchChecks.IsSpent(r.now, wasteBurst) && r.isBatchMissing(batch)
+}
+
+// chargeInvalidBatch also charges for the valid batches that the failure made be checked singly.
+func (r *Replica) chargeInvalidBatch(sender *peer, batch *chain.Batch) {
+	if sender.batchChecks.Charge(r.now, verifyBatchCount*wastedCheckCost); r.isBatchMissing(batch) {
+		sender.missingBatchChecks.Charge(r.now, verifyBatchCount*wastedCheckCost)
+	}
+}
+
+// handleRelayed takes the content, and passes it on unless it is known or suspected to be invalid.
+func (r *Replica) handleRelayed(sender *peer, message *wire.Relayed, arrivalMs int64) error {
+	from := source{sender, message.Hop == wire.HopCollect}
+	switch content := message.Content.(type) {
+	case *wire.Proposal:
+		from.isFirstHand = false
+		err := r.handleConsensusMessage(from, content, arrivalMs)
+		// A forgery in this validator's name would look first-hand to the next receiver.
+		if err == nil && !from.isMuted(r.now) && r.getProposerName(content) != r.config.Name {
+			r.router.Handle(sender.name, message)
+		}
+		return err
+	case *wire.Votes:
+		if !from.isMuted(r.now) {
+			r.router.Handle(sender.name, message)
+		}
+		return r.handleConsensusMessage(from, content, arrivalMs)
+	case *wire.Batches:
+		if r.now < sender.suspectUntil && !r.areBatchesValid(sender, content) {
+			return r.handleBatches(sender, content)
+		}
+	}
+	r.router.Handle(sender.name, message)
+	return r.handleMessage(sender, message.Content, arrivalMs)
+}
+
+// getProposerName returns the firm that proposal names as its signer, or "" if there is none.
+func (r *Replica) getProposerName(proposal *wire.Proposal) string {
+	if epoch := r.epochs.GetAt(proposal.Vote.Height); epoch != nil && proposal.Vote.Validator < len(epoch.Validators) {
+		return epoch.Validators[proposal.Vote.Validator].Name
+	}
+	return ""
+}
+
+// areBatchesValid checks a suspect's bundle at once, so that the next hop does not blame this validator.
+func (r *Replica) areBatchesValid(sender *peer, message *wire.Batches) bool {
+	if sender.batchChecks.IsSpent(r.now, wasteBurst) {
+		return false
+	}
+	var checks []chain.SignatureCheck
+	isChecked := map[chain.Hash]bool{}
+	for _, encoded := range message.Encoded {
+		batch, err := chain.DecodeBatch(encoded)
+		if err != nil || batch.ChainID != r.config.ChainID || r.unverifiedIDs[batch.ID] {
+			return false // Repeating a queued batch must not cause further checks.
+		}
+		if r.canPoolBatch(batch) && !isChecked[batch.ID] {
+			checks, isChecked[batch.ID] = append(checks, batch.GetSignatureCheck()), true
+		}
+	}
+	isValid := !slices.Contains(r.env.Verifier.VerifyEach(checks), false)
+	if !isValid {
+		sender.batchChecks.Charge(r.now, time.Duration(2*len(checks))*wastedCheckCost)
+	}
+	return isValid
+}
