@@ -41,7 +41,7 @@ var exceptions = map[string][]string{
 	"internal/disk/birth_time_linux.go": {"os", "golang.org/x/sys/unix"},
 	"internal/disk/birth_time_other.go": {"os"},
 	"internal/disk/directory.go":        {"os", "path/filepath", "syscall"},
-	"internal/disk/sync_linux.go":       {"os", "syscall"},
+	"internal/disk/sync_linux.go":       {"os", "syscall", "golang.org/x/sys/unix"},
 	// Error numbers only.
 	"internal/disk/memory.go":      {"syscall"},
 	"internal/disk/memory_file.go": {"syscall"},

@@ -29,6 +29,7 @@ type syncState struct {
 	nextSyncPlan  time.Duration
 	// catchUpHeight is the last block that came from a peer. The next one needs no grace period.
 	catchUpHeight uint64
+	syncSharing
 }
 
 func (r *Replica) noteClaimedHeight(height uint64) { r.claimedHeight = max(r.claimedHeight, height) }
@@ -63,7 +64,7 @@ func (r *Replica) advanceSync() {
 	}
 	r.nextSyncPlan = r.now + syncPlanInterval
 	r.wakeAt(r.nextSyncPlan)
-	for _, request := range r.syncer.Plan(r.now, r.tip.height, r.listSyncSources()) {
+	for _, request := range r.syncer.Plan(r.now, r.tip.height, r.preferOwnSite(r.listSyncSources())) {
 		r.sendControl(request.Peer, &request.Message)
 	}
 }
