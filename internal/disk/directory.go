@@ -139,7 +139,7 @@ func (f *systemFile) Size() (int64, error) {
 	return information.Size(), nil
 }
 
-func (f systemFile) GetIdentity() (Identity, error) {
+func (f *systemFile) GetIdentity() (Identity, error) {
 	information, err := f.Stat()
 	if err != nil {
 		return Identity{}, err

@@ -62,12 +62,12 @@ func (c *cluster) corruptSnapshotAnswer(message wire.Message) wire.Message {
 	default:
 		return message
 	}
-	switch field, choice := drawElement(c.random, fields...), c.random.IntN(5); {
-	case choice == 0:
+	switch field, choice := drawElement(c.random, fields...), c.random.IntN(5); choice {
+	case 0:
 		return nil
-	case choice == 1:
+	case 1:
 		*field = nil
-	case choice == 2:
+	case 2:
 		*field = c.changeOneByte(*field)
 	}
 	return message

@@ -53,7 +53,7 @@ func buildEpochAt(height uint64) *chain.Epoch {
 	if height%5 != 0 {
 		return nil
 	}
-	epoch, err := chain.NewEpoch(height/5, height+3, chain.GetDefaultParameters(), nil, []chain.Validator{{Name: "firm-000", Site: "a", Stake: 1, PeerAddress: "h:1"}})
+	epoch, err := chain.NewEpoch(height/5, height+3, chain.GetDefaultParameters(), nil, []chain.Validator{{Name: "firm-000", Site: "a", Stake: 1, PeerAddress: "h:1", ConsensusKey: testKey.PublicKey()}})
 	if err != nil {
 		panic(err)
 	}
