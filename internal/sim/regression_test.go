@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -58,4 +59,18 @@ func TestLateRoundsDoNotDependOnRelays(t *testing.T) {
 	s.startAll()
 	s.waitUntil("a late round has a proposal", time.Minute, func() bool { return hasProposal })
 	s.waitForBlocks(1, 4*config.oneWayDelays[0][1])
+}
+
+func TestProposerIsScheduledAgainAfterItsRoundFails(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, newConfig(5, 7, 3))
+	undo := s.hide(func(_ *machine, vote chain.Vote) bool { return vote.Step == chain.StepPropose && vote.Validator == 0 })
+	getLastHeader := func() *chain.Header { return s.history.blocks[len(s.history.blocks)-1].Header }
+	s.waitUntil("it is reported unfit", recoveryTimeout, func() bool { return getLastHeader().Absent.Has(0) })
+	undo()
+	s.waitForBlocks(10, recoveryTimeout)
+	first := len(s.history.blocks)
+	s.waitUntil("it proposes a block", 25*time.Second, func() bool {
+		return slices.ContainsFunc(s.history.blocks[first:], func(block *chain.CommittedBlock) bool { return block.Header.Proposer == 0 })
+	})
 }
