@@ -34,6 +34,9 @@ Details that decided the form:
 The price: a validator moved by a file copy during a stall now needs `accept-signing-loss`. That command used to discard
 the log. It now keeps the votes and locks, which makes it harmless for an up-to-date copy.
 
+It also broke a copied devnet, whose validators all waited for each other. `wickerline devnet` now adopts the logs if every
+one of them is a copy; the watermarks still apply.
+
 A rollback of the whole machine stays undetectable. The simulator has all three kinds of restore, and excuses a double
 signature only after that kind or after a copy of an unused log.
 
@@ -46,3 +49,12 @@ back, and with one other lost log the chain halted. The replica now syncs at onc
 In that stall the intact validators served no reads after a restart, because lost peers do not answer a rejoin request.
 Counting lost peers' heights toward a *fence* would be unsafe. For reads it is enough that a quorum, lost peers included,
 is level, and that intact responders exceed one third.
+
+## A restored validator that seemed never to propose
+
+At commit 16b9ab2 the scenario that restores a snapshot near a membership change counted 0 blocks of the restored
+validator, which looked like a permanent exclusion. It was not. The wipe hit the validator just before its turn at height
+15, that round failed, and peers reported it unfit for 20 s. The 150 counted blocks took 12.5 s. In a longer run the
+exclusion ended at height 232, 20.1 s after the failure, and the validator then proposed 57 of 368 blocks, with 3 of 27
+units of stake. Commit 89953ae starts the count after that period and keeps the threshold. It also stopped hiding the
+restored validator's own proposals, so a separate scenario now checks that a suspension ends.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/internal/devnet"
 	"github.com/wickerline/wickerline/internal/devnet/devnettest"
 )
 
@@ -67,4 +69,18 @@ func TestDevnetStopsOnInterruptAndResumes(t *testing.T) {
 	}
 	_, err := devnettest.RunCommand(t, "devnet", "--directory", directory, "--validators", "7")
 	require.ErrorContains(t, err, "resume it without --validators")
+}
+
+func TestCopyOfAStoppedDevnetResumes(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Start(t, devnet.Options{})
+	requireOutcome(t, "settled", 0, network.Members[0].GetProfilePath(), "transfer", "firm-000/EUR", "firm-001/EUR", "1", "EUR")
+	original, copied := filepath.Dir(network.Validators[0].Directory), filepath.Join(t.TempDir(), "copied")
+	require.NoError(t, errors.Join(network.StopAll(), network.Close()))
+	require.NoError(t, exec.Command("cp", "-pR", original, copied).Run())
+	for _, isFirstRun := range []bool{true, false} {
+		output, err := devnettest.RunCommand(t, "devnet", "--demo", "--directory", copied)
+		require.NoError(t, err)
+		require.Equal(t, isFirstRun, strings.Contains(output, "is a copy"))
+	}
 }

@@ -30,7 +30,10 @@ type Options struct {
 	// Watermark, if not nil, is a file that a restore of the data directory leaves as it is. The caller
 	// closes it after the Signer.
 	Watermark disk.File
-	Logger    *slog.Logger
+	// AdoptsCopy skips the check of the file's identity, but not the watermark. It is off because a copy
+	// may be old; turn it on only when all validators were copied together. See journal/restored-signing-log.md.
+	AdoptsCopy bool
+	Logger     *slog.Logger
 }
 
 // Create writes a clean log, which asserts that the key has never signed. Only key generation may
@@ -92,7 +95,7 @@ func (s *Signer) replayLog() error {
 		return err
 	}
 	err = log.Scan(func(_ int64, frame []byte) error { return s.contents.applyRecords(frame[recordlog.FrameHeaderBytes:]) })
-	if err == nil {
+	if err == nil && !s.options.AdoptsCopy {
 		var identity disk.Identity
 		if identity, err = log.GetIdentity(); err == nil {
 			s.detectCopy(identity)

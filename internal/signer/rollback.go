@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 
 	"github.com/wickerline/wickerline/internal/chain"
 	"github.com/wickerline/wickerline/internal/codec"
@@ -47,6 +48,12 @@ func (s *Signer) detectCopy(identity disk.Identity) {
 	if isUsed := c.voteCount > 0 || c.floor > 0; isUsed && !c.isLost && c.origin != nil && !c.origin.Matches(identity) {
 		s.MarkLost(LogPath + " is a copy, so it may lack later votes")
 	}
+}
+
+// IsCopy reports whether Open would mark an otherwise intact log lost for being a copy. It writes nothing.
+func IsCopy(fs disk.FS) bool {
+	s := &Signer{fs: fs, options: Options{Logger: slog.New(slog.DiscardHandler)}, contents: contents{heights: map[uint64]heightRecords{}}}
+	return s.replayLog() == nil && s.position > 0 // Only detectCopy appends a record.
 }
 
 // detectRollback marks the log lost if the watermark counts more votes. A watermark that is torn, or
