@@ -37,7 +37,7 @@ type candidate struct {
 	fetch        fetchState
 
 	// The monotonic times at which the block passed each stage; 0 if it has not.
-	arrivedAt, executedAt, precommittedAt time.Duration
+	arrivedAt, assembledAt, executedAt, precommittedAt time.Duration
 
 	validity consensus.Validity
 	defect   error // Why the block can never be valid.
@@ -167,7 +167,7 @@ func (r *Replica) validateCandidate(state *heightState, c *candidate) consensus.
 		return consensus.Unknown
 	}
 	if c.block == nil && c.missingCount == 0 {
-		c.block = &chain.Block{Manifest: c.manifest}
+		c.block, c.assembledAt = &chain.Block{Manifest: c.manifest}, r.env.Clock.GetMonotonic()
 		for _, id := range c.manifest.BatchIDs {
 			c.block.Batches = append(c.block.Batches, c.batches[id])
 		}

@@ -2,7 +2,9 @@ package replica
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -46,6 +48,7 @@ func (r *Replica) decideCandidate(state *heightState, certificate *chain.Certifi
 	c := state.findCandidate(certificate.BlockHash)
 	r.counters.HeightsDecided++
 	r.counters.addStages(c, r.now)
+	r.logStages(state, c)
 	r.counters.RoundsDecided += uint64(certificate.Round) + 1
 	for round := max(0, certificate.Round-2); round <= certificate.Round; round++ {
 		if state.machine.IsSplit(round) {
@@ -62,6 +65,17 @@ func (r *Replica) decideCandidate(state *heightState, certificate *chain.Certifi
 	r.suspendFailedProposers(state, c.manifest.Header.Round)
 	r.adaptProposeTimeout(state, certificate.Round)
 	r.decideBlock(c, certificate)
+}
+
+// logStages logs at debug level when the block passed each stage, in microseconds after its time.
+func (r *Replica) logStages(state *heightState, c *candidate) {
+	if !r.log.Enabled(context.Background(), slog.LevelDebug) {
+		return
+	}
+	getOffset := func(instant time.Duration) uint64 { return toMicros(instant - c.proposedAt) }
+	r.log.Debug("height decided", "height", state.height, "time_ms", c.timeMs, "proposer_site", state.epoch.Validators[c.block.Header.Proposer].Site,
+		"batch_bytes", c.batchBytes, "arrived", getOffset(c.arrivedAt), "assembled", getOffset(c.assembledAt), "executed", getOffset(c.executedAt),
+		"precommitted", getOffset(c.precommittedAt), "decided", getOffset(r.now))
 }
 
 // decideBlock makes the executed candidate c the tip.
