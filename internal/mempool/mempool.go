@@ -19,7 +19,7 @@ var (
 const (
 	// relayedAllowance multiplies the limits for batches that another validator has accepted, since
 	// dropping one costs a fetch when a proposal names it.
-	relayedAllowance = 4
+	relayedAllowance = 2
 	// committedGenerationSize bounds each of the two generations of remembered committed IDs.
 	committedGenerationSize = 1 << 15
 )

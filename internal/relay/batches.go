@@ -13,9 +13,9 @@ const (
 	// maxBundleBytes keeps a bundle within the initial congestion window. Bundles take turns on the many
 	// connections between two sites, so none waits for TCP slow start at any rate.
 	maxBundleBytes = BulkBytes - 512
-	// stripedBytes is the size from which a bundle's bytes cost more than its packets. It crosses each
+	// StripedBytes is the size from which a bundle's bytes cost more than its packets. It crosses each
 	// link once, and the validators of a site take turns to distribute it.
-	stripedBytes = 8 << 10
+	StripedBytes = 8 << 10
 	// distributorTermHeights is how long one validator distributes an origin site's small bundles.
 	distributorTermHeights = 32
 	// collectionSlack lets a batch sent at the end of a collector's turn join that turn's bundle.
@@ -49,7 +49,7 @@ func (r *Router) SetUpcomingProposers(validators []int) {
 // collector, so consecutive bundles use different connections and a lost packet delays only one.
 func (r *Router) SendBatch(batch *chain.Batch, isProposerSoon bool) {
 	message := &wire.Relayed{Hop: wire.HopCollect, Content: &wire.Batches{Encoded: [][]byte{batch.Encoded}}}
-	if isProposerSoon && len(batch.Encoded) < stripedBytes || len(batch.Encoded) >= BulkBytes {
+	if isProposerSoon && len(batch.Encoded) < StripedBytes || len(batch.Encoded) >= BulkBytes {
 		r.perform(message)
 		return
 	}
@@ -58,7 +58,7 @@ func (r *Router) SendBatch(batch *chain.Batch, isProposerSoon bool) {
 		r.batches.handedTurn, r.batches.handedBytes = turn, 0
 	}
 	const collectorStride = 7 // Away from the collectors of the next turns.
-	seed := turn + r.batches.handedBytes/stripedBytes*collectorStride
+	seed := turn + r.batches.handedBytes/StripedBytes*collectorStride
 	r.batches.handedBytes += uint64(len(batch.Encoded))
 	r.sendToRelay(message, wire.EncodeMessage(message), func() int { return r.chooseMember(r.site, seed, noValidator) })
 }
@@ -101,7 +101,7 @@ func (r *Router) flushBatches() {
 		return
 	}
 	bundle, paths := &wire.Batches{Encoded: state.collected}, redundantPaths
-	if state.collectedBytes >= stripedBytes {
+	if state.collectedBytes >= StripedBytes {
 		paths = []uint8{pathStriped}
 	}
 	state.bundleCount++

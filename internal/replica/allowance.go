@@ -113,7 +113,8 @@ func (r *Replica) handleRelayed(sender *peer, message *wire.Relayed, arrivalMs i
 		return r.handleConsensusMessage(from, content, arrivalMs)
 	case *wire.Batches:
 		if r.now < sender.suspectUntil && !r.areBatchesValid(sender, content) {
-			return r.handleBatches(sender, content)
+			r.handleBatches(sender, content)
+			return nil
 		}
 	}
 	r.router.Handle(sender.name, message)

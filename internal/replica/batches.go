@@ -1,48 +1,32 @@
 package replica
 
 import (
-	"bytes"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/wickerline/wickerline/internal/chain"
 	"github.com/wickerline/wickerline/internal/mempool"
 	"github.com/wickerline/wickerline/internal/relay"
-	"github.com/wickerline/wickerline/internal/wire"
 )
 
 const (
-	// Relayed batches wait until verifyBatchCount have gathered, since a larger signature batch is
-	// cheaper per signature, unless a block needs them or verifyDelay has passed.
-	verifyBatchCount     = 48
-	verifyDelay          = 100 * time.Millisecond
-	maxUnverifiedBatches = 512
-
 	firstResendDelay = time.Second
 	maxResendDelay   = 8 * time.Second
 
-	// The mempool holds backlogBlocks blocks for signers above their fair share of one block.
-	backlogBlocks = 5
+	// The mempool holds backlogBlocks blocks for signers above their fair share of one block. At
+	// full load about six of them are still spreading or are in undecided blocks.
+	backlogBlocks = 12
+	// highLoadBytes of pending batches are reached at about 35,000 transfers a second, or in a backlog.
+	highLoadBytes = 4 << 20
 )
 
 type batchState struct {
-	unverified      []unverifiedBatch
-	unverifiedIDs   map[chain.Hash]bool
-	unverifiedSince time.Duration
 	// heldUntil keeps batches that travel as bulk data out of this validator's proposals until they have
 	// had time to reach everyone. Otherwise one firm's large batch would delay the whole block.
 	heldUntil map[chain.ShortID]time.Duration
 	// local holds the pending batches that this validator accepted from clients.
-	local            []localBatch
-	isProposerSoon   bool
-	wasLastBlockFull bool
-}
-
-type unverifiedBatch struct {
-	*chain.Batch
-	sender *peer
-	isBulk bool
+	local          []localBatch
+	isProposerSoon bool
 }
 
 type localBatch struct {
@@ -72,13 +56,20 @@ func (r *Replica) Submit(batch *chain.Batch) error {
 		return err
 	}
 	r.offerBatch(batch)
-	if len(batch.Encoded) >= relay.BulkBytes {
+	if r.shouldHold(len(batch.Encoded)) {
 		r.holdBatch(batch)
 	}
 	r.local = append(r.local, localBatch{batch, r.now, r.tip.height, firstResendDelay})
 	r.router.SendBatch(batch, r.isProposerSoon)
 	r.trackForwardedBatch(batch)
 	return nil
+}
+
+// shouldHold reports whether the batches of a message of byteCount are held. Under high load all are:
+// validators then decode and verify them ahead of the proposal instead of after it.
+func (r *Replica) shouldHold(byteCount int) bool {
+	_, pendingBytes := r.mempool.GetSize()
+	return byteCount >= relay.BulkBytes || pendingBytes >= highLoadBytes
 }
 
 func (r *Replica) holdBatch(batch *chain.Batch) {
@@ -98,72 +89,12 @@ func (r *Replica) resendLocalBatches() {
 	for index := range r.local {
 		local := &r.local[index]
 		delay := local.delay
-		if r.wasLastBlockFull {
+		if r.tip.isFull {
 			delay = maxResendDelay
 		}
 		if r.now >= local.sentAt+delay && r.tip.height > local.sentHeight && !r.isProposed(local.batch.ID) {
 			*local = localBatch{local.batch, r.now, r.tip.height, min(2*local.delay, maxResendDelay)}
 			r.router.SendBatch(local.batch, true)
-		}
-	}
-}
-
-// handleBatches queues the useful batches for verification. A relay forwards what it has not checked,
-// so one bad batch does not discard the others.
-func (r *Replica) handleBatches(sender *peer, message *wire.Batches) (lastError error) {
-	if r.isFarBehind() {
-		return nil // These batches will be in the blocks that catch-up downloads.
-	}
-	isBulk := message.CountBytes() >= relay.BulkBytes
-	for _, encoded := range message.Encoded {
-		// The copy keeps one pending batch from retaining its whole frame.
-		batch, err := chain.DecodeBatch(bytes.Clone(encoded))
-		switch {
-		case err != nil:
-			lastError = err
-		case batch.ChainID != r.config.ChainID:
-			lastError = fmt.Errorf("batch of %s belongs to chain %s", batch.Signer, batch.ChainID)
-		case r.unverifiedIDs[batch.ID]:
-		case r.shouldVerifyBatch(sender, batch):
-			if len(r.unverified) == 0 {
-				r.unverifiedSince, r.unverifiedIDs = r.now, map[chain.Hash]bool{}
-			}
-			r.unverified, r.unverifiedIDs[batch.ID] = append(r.unverified, unverifiedBatch{batch, sender, isBulk}), true
-			if len(r.unverified) >= maxUnverifiedBatches {
-				r.verifyBatches()
-			}
-		}
-	}
-	return lastError
-}
-
-func (r *Replica) isAdmissible(batch *chain.Batch) bool {
-	return !r.mempool.IsKnown(batch.GetShortID()) && batch.DeadlineMs >= r.tip.timeMs && r.ledger.CheckSigner(batch.Signer, batch.Key)
-}
-
-// verifyBatches checks the signatures of relayed batches and passes the valid ones on.
-func (r *Replica) verifyBatches() {
-	if len(r.unverified) == 0 || len(r.unverified) < verifyBatchCount && !r.isProposerSoon &&
-		!r.hasCandidate((*candidate).isWaitingForBatches) && !r.hasReached(r.unverifiedSince+verifyDelay) {
-		return
-	}
-	batches, checks := r.unverified, make([]chain.SignatureCheck, len(r.unverified))
-	r.unverified, r.unverifiedIDs = nil, nil
-	for index, batch := range batches {
-		checks[index] = batch.GetSignatureCheck()
-	}
-	limits := r.getMempoolLimits()
-	for index, isValid := range r.env.Verifier.VerifyEach(checks) {
-		batch := batches[index]
-		if !isValid {
-			r.chargeInvalidBatch(batch.sender, batch.Batch)
-			r.rejectMessage(batch.sender, fmt.Errorf("batch of %s has an invalid signature", batch.Signer))
-			continue
-		}
-		r.offerBatch(batch.Batch)
-		// A full pool drops the batch; its origin sends it again.
-		if r.isAdmissible(batch.Batch) && r.mempool.Add(batch.Batch, limits, true) == nil && batch.isBulk {
-			r.holdBatch(batch.Batch)
 		}
 	}
 }

@@ -22,6 +22,7 @@ type blockReference struct {
 	// proposedAt estimates, on the local monotonic clock, when the block was proposed.
 	proposedAt time.Duration
 	execution  *ledger.Execution // nil for the ledger's state at start.
+	isFull     bool              // The block may have had no room for a pending batch.
 }
 
 // candidate is a block that a height may decide, on its way from a hash to an executed block.
@@ -220,6 +221,7 @@ func (r *Replica) executeCandidate(state *heightState, c *candidate, parent *blo
 // Later rounds may be many, and save their block only to precommit it.
 func (r *Replica) acceptExecution(c *candidate, parent *blockReference, execution *ledger.Execution) {
 	c.execution, c.parentExecution, c.executedAt = execution, parent.execution, r.env.Clock.GetMonotonic()
+	c.isFull = c.batchBytes+chain.MaxBatchBytes+blockOverheadBytes > r.getActive().epoch.Parameters.MaxBlockBytes
 	if c.block.Header.Round == 0 {
 		r.saveBlock(c)
 	}

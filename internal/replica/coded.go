@@ -45,7 +45,7 @@ func (r *Replica) updateExpectedProposals(nextHeight uint64) {
 		return
 	}
 	active, last := r.getActive(), r.heights[len(r.heights)-1]
-	interval := max(r.getPace(active.epoch), time.Duration(active.epoch.Parameters.MinBlockIntervalMs)*time.Millisecond)
+	interval := max(r.getPace(active.epoch, r.tip.isFull), time.Duration(active.epoch.Parameters.MinBlockIntervalMs)*time.Millisecond)
 	proposedAt, completeHeight := r.tip.proposedAt, r.tip.height
 	for _, state := range r.heights[:nextHeight-active.height] {
 		if c := state.findLikelyWinner(); c != nil {
@@ -113,7 +113,8 @@ func (r *Replica) handleShard(sender *peer, shard *wire.Shard) error {
 	if batches == nil {
 		return err
 	}
-	return r.handleBatches(sender, batches)
+	r.handleBatches(sender, batches)
+	return nil
 }
 
 // getFirstFetchDelay returns how long a candidate waits for batches that are already on their way.

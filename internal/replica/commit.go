@@ -2,9 +2,7 @@ package replica
 
 import (
 	"cmp"
-	"context"
 	"fmt"
-	"log/slog"
 	"slices"
 	"time"
 
@@ -69,9 +67,6 @@ func (r *Replica) decideCandidate(state *heightState, certificate *chain.Certifi
 
 // logStages logs at debug level when the block passed each stage, in microseconds after its time.
 func (r *Replica) logStages(state *heightState, c *candidate) {
-	if !r.log.Enabled(context.Background(), slog.LevelDebug) {
-		return
-	}
 	getOffset := func(instant time.Duration) uint64 { return toMicros(instant - c.proposedAt) }
 	r.log.Debug("height decided", "height", state.height, "time_ms", c.timeMs, "proposer_site", state.epoch.Validators[c.block.Header.Proposer].Site,
 		"batch_bytes", c.batchBytes, "arrived", getOffset(c.arrivedAt), "assembled", getOffset(c.assembledAt), "executed", getOffset(c.executedAt),
@@ -90,7 +85,6 @@ func (r *Replica) decideBlock(c *candidate, certificate *chain.Certificate) {
 	r.headers = appendBounded(r.headers, header, recentHeaderCount)
 	c.parentExecution = nil
 	r.decided = appendBounded(r.decided, c, decidedCandidateCount)
-	r.wasLastBlockFull = c.batchBytes+chain.MaxBatchBytes+blockOverheadBytes > r.getActive().epoch.Parameters.MaxBlockBytes
 	r.counters.CommittedBatchBytes += uint64(c.batchBytes)
 	r.mempool.Update(c.block.BatchIDs, header.TimeMs)
 	r.evidence = slices.DeleteFunc(r.evidence, func(evidence chain.Evidence) bool { return hasEvidenceFor(c.block.Evidence, evidence.Key) })

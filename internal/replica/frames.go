@@ -60,7 +60,7 @@ func (r *Replica) handleMessage(sender *peer, message wire.Message, arrivalMs in
 	case *wire.Voters:
 		r.markSeen(message.Height, message.Validators)
 	case *wire.Batches:
-		return r.handleBatches(sender, message)
+		r.handleBatches(sender, message)
 	case *wire.Shard:
 		return r.handleShard(sender, message)
 	case *wire.Stalled:

@@ -24,7 +24,7 @@ func Open(config Config, env Environment) (*Replica, error) {
 		mempool: mempool.New(), outbox: relay.NewOutbox(env.Network), syncer: blocksync.New(int(nameHash >> 16)),
 	}
 	r.router = relay.NewRouter(config.Name, config.Options.Relay, env.Clock, r.outbox)
-	r.heldUntil = map[chain.ShortID]time.Duration{}
+	r.heldUntil, r.unverifiedIDs = map[chain.ShortID]time.Duration{}, map[chain.Hash]bool{}
 	r.peers, r.allowances = map[string]*peer{}, map[string]*allowance{}
 	if err := r.openStorage(uint64(nameHash)); err != nil {
 		return nil, errors.Join(err, r.Close())

@@ -85,7 +85,7 @@ func (r *Replica) isBlockDue(state *heightState, parent *blockReference, hasWork
 	if state.machine.GetRound() > 0 {
 		return r.hasReached(parent.proposedAt + interval)
 	}
-	return r.hasReached(parent.proposedAt+max(interval, r.getPace(state.epoch))) &&
+	return r.hasReached(parent.proposedAt+max(interval, r.getPace(state.epoch, parent.isFull))) &&
 		(hasWork() || r.hasReached(parent.proposedAt+chain.IdleBlockIntervalMs*time.Millisecond))
 }
 

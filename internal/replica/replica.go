@@ -109,6 +109,7 @@ type Replica struct {
 	heights []*heightState
 	peerTable
 	batchState
+	relayedBatchState
 	codedState
 	signingState
 	rejoinState
@@ -140,6 +141,7 @@ func (r *Replica) Advance() (time.Duration, error) {
 		return r.nextWake, nil
 	}
 	r.advanceRejoin()
+	r.startDecoding()
 	r.verifyBatches()
 	for r.failure == nil && r.advanceHeights() {
 	}
