@@ -23,6 +23,13 @@ var ErrDamaged = errors.New("damaged")
 // FirstFrameOffset is the offset of the frame that Create writes.
 const FirstFrameOffset = fileHeaderBytes
 
+// A sync that changes the file size also commits the file system's journal, which takes twice as long.
+// An Append that extends the file therefore adds zeros for the next ones: a quarter of the size, in
+// whole pages, up to maxPaddingBytes.
+const pageBytes, maxPaddingBytes = 4 << 10, 64 << 10
+
+var padding [maxPaddingBytes]byte
+
 // Log is an open file. It is not safe for concurrent use. After any error the caller must stop
 // appending: a later sync can succeed without covering the failed write.
 type Log struct {
@@ -32,6 +39,8 @@ type Log struct {
 	// endOffset follows the last valid frame, which starts at lastFrameOffset.
 	endOffset, lastFrameOffset int64
 	hasEndMarker               bool
+	// paddedSize is the file size after the last Append that added zeros.
+	paddedSize int64
 }
 
 // Create atomically and durably replaces the file at name with a log that holds frame, which
@@ -205,6 +214,12 @@ func (l *Log) Append(frame []byte) error {
 		return err
 	}
 	l.endOffset += int64(len(frame))
+	if length := min(l.endOffset/4/pageBytes*pageBytes, maxPaddingBytes); length > 0 && l.endOffset+FrameHeaderBytes > l.paddedSize {
+		if _, err := l.file.WriteAt(padding[:length], l.endOffset); err != nil {
+			return err
+		}
+		l.paddedSize = l.endOffset + length
+	}
 	return l.syncAndMark()
 }
 

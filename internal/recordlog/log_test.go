@@ -88,3 +88,21 @@ func FuzzRecover(f *testing.F) {
 		require.Equal(t, append(expected, "last"), payloads)
 	})
 }
+
+func TestMostSmallAppendsKeepTheFileSizeAndSurviveACrash(t *testing.T) {
+	const appendCount = 400
+	memory, log := createLog(t)
+	require.NoError(t, log.Append(buildFrame(string(make([]byte, 4*maxPaddingBytes)))))
+	sizes := map[int64]bool{}
+	for range appendCount {
+		require.NoError(t, log.Append(buildFrame(string(make([]byte, 500)))))
+		size, err := log.file.Size()
+		require.NoError(t, err)
+		sizes[size] = true
+	}
+	require.LessOrEqual(t, len(sizes), 4)
+	memory.Crash(nil)
+	_, payloads, err := scanLog(memory)
+	require.NoError(t, err)
+	require.Len(t, payloads, 2+appendCount)
+}
