@@ -172,6 +172,10 @@ func (r *Router) perform(message *wire.Relayed) {
 // SendProposal sends this validator's proposal to everyone, behind the batches that it holds back.
 func (r *Router) SendProposal(proposal *wire.Proposal) {
 	r.flushBatches()
+	// The next block cannot be built before this one is executed, so its proposer gets a direct copy.
+	r.sendToEach(slices.DeleteFunc(slices.Clone(r.batches.urgent), func(validator int) bool {
+		return r.epoch.GetSiteIndex(validator) == r.site
+	}), wire.EncodeMessage(proposal))
 	r.sendToOtherSites(proposal, 0, redundantPaths...)
 	r.SendToSite(proposal)
 }

@@ -160,14 +160,15 @@ func TestProposalReachesEveryoneWhicheverRelayIsSilent(t *testing.T) {
 	}
 }
 
-func TestEachSitesVotesCrossAsOneBundlePerPath(t *testing.T) {
+func TestEachSitesVotesCrossInABoundedNumberOfBundles(t *testing.T) {
+	const earlyBundleCount = 2
 	m := newMesh(t)
 	for validator, router := range m.routers {
 		router.SendVote(buildPrevote(validator, 0))
 	}
 	m.runFor(20 * time.Millisecond)
 	for site := range siteCount {
-		require.Equal(t, len(redundantPaths)*(siteCount-1), m.crossingCounts[site])
+		require.LessOrEqual(t, m.crossingCounts[site], (len(redundantPaths)+earlyBundleCount)*(siteCount-1))
 		for _, path := range redundantPaths {
 			relay := m.routers[0].chooseVoteRelay(site, 1, path)
 			require.Equal(t, validatorCount, m.routers[relay].ListVoters(1).Count())

@@ -91,11 +91,19 @@ func (r *Router) handleVotes(message *wire.Relayed, votes *wire.Votes) {
 	}
 	d.localVoters.Set(vote.Validator)
 	d.path, d.unsent = message.Path, append(d.unsent, vote)
-	if !slices.ContainsFunc(r.epoch.GetSiteMembers(r.site), func(member int) bool {
+	members := r.epoch.GetSiteMembers(r.site)
+	if d.path == pathFastest && isEarlyBundleCount(d.localVoters.Count(), len(members)) || !slices.ContainsFunc(members, func(member int) bool {
 		return !d.localVoters.Has(member) && !r.avoided.Has(member) && (member == r.self || r.connected[r.epoch.Validators[member].Name])
 	}) {
 		d.deadline = 0
 	}
+}
+
+// isEarlyBundleCount reports whether a site's votes leave at voteCount without waiting for the rest. A
+// quorum rarely needs all votes of the farthest site in it. Counts, unlike a shorter delay, bound the
+// packets on a loaded machine.
+func isEarlyBundleCount(voteCount, memberCount int) bool {
+	return voteCount == (memberCount+5)/6 || voteCount == memberCount*3/4
 }
 
 func (r *Router) findDuty(ballot chain.Ballot) *duty {
