@@ -13,10 +13,13 @@ const maxWriteBytes = 256 << 10
 type queueLimit struct {
 	byteCount, frameCount int
 	age                   time.Duration
+	// directBytes is the largest frame that bypasses an empty queue. Bulk frames never do: a site's
+	// copies of one would hold the caller for milliseconds.
+	directBytes int
 }
 
 var queueLimits = [laneCount]queueLimit{
-	LaneConsensus: {byteCount: 4 << 20, frameCount: 4096, age: 3 * time.Second},
+	LaneConsensus: {byteCount: 4 << 20, frameCount: 4096, age: 3 * time.Second, directBytes: maxWriteBytes},
 	LaneBulk:      {byteCount: 24 << 20, frameCount: 4096, age: 10 * time.Second},
 }
 
@@ -48,7 +51,7 @@ func (s *sender) send(frame []byte) {
 	switch {
 	case s.isFinished:
 		s.counters.dropped.addFrame(frame)
-	case s.connection != nil && !s.isWriting && len(frame) <= maxWriteBytes:
+	case s.connection != nil && !s.isWriting && len(frame) <= s.limit.directBytes:
 		s.writeDirectly(frame)
 	default:
 		now := time.Now()
@@ -126,9 +129,14 @@ func (s *sender) startWriter(unwritten []byte) {
 	}()
 }
 
-// writeQueue writes ciphertext and then the queue, with blocking writes, until the queue is empty.
-func (s *sender) writeQueue(ciphertext []byte) error {
-	var frame []byte
+// writeQueue writes unwritten and then the queue, with blocking writes, until the queue is empty.
+func (s *sender) writeQueue(unwritten []byte) error {
+	buffer := ciphertextPool.Get().(*[]byte)
+	ciphertext, frame := append((*buffer)[:0], unwritten...), []byte(nil)
+	defer func() {
+		*buffer = ciphertext
+		ciphertextPool.Put(buffer)
+	}()
 	for offset := 0; ; {
 		if len(ciphertext) > 0 {
 			if _, err := s.connection.socket.TCPConn.Write(ciphertext); err != nil {
