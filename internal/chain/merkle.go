@@ -14,16 +14,19 @@ type MerkleTree struct {
 }
 
 // NewMerkleTree builds the tree over leaves and retains the slice.
-func NewMerkleTree(leaves []Hash) *MerkleTree {
+func NewMerkleTree(leaves []Hash) *MerkleTree { return buildMerkleTree(leaves, nil) }
+
+func buildMerkleTree(leaves []Hash, runner ParallelRunner) *MerkleTree {
 	tree := &MerkleTree{levels: [][]Hash{leaves}}
 	for level := leaves; len(level) > 1; {
 		parents := make([]Hash, (len(level)+1)/2)
-		for index := range parents {
-			if 2*index+1 < len(level) {
+		runner.RunRanges(len(level)/2, func(start, end int) {
+			for index := start; index < end; index++ {
 				parents[index] = HashInterior(level[2*index], level[2*index+1])
-			} else {
-				parents[index] = level[2*index]
 			}
+		})
+		if len(level)%2 == 1 {
+			parents[len(parents)-1] = level[len(level)-1]
 		}
 		tree.levels, level = append(tree.levels, parents), parents
 	}

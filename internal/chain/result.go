@@ -129,11 +129,19 @@ func (r Result) ComputeLeaf(operationDigest Hash) Hash {
 
 // BuildResultsTree returns the tree over results, which has one element per operation of batches.
 func BuildResultsTree(batches []*Batch, results []Result) *MerkleTree {
+	return BuildResultsTreeInParallel(batches, results, nil)
+}
+
+// BuildResultsTreeInParallel is BuildResultsTree with the hashing given to runner.
+func BuildResultsTreeInParallel(batches []*Batch, results []Result, runner ParallelRunner) *MerkleTree {
 	leaves := make([]Hash, 0, len(results))
 	for _, batch := range batches {
-		for _, digest := range batch.OperationDigests {
-			leaves = append(leaves, results[len(leaves)].ComputeLeaf(digest))
-		}
+		leaves = append(leaves, batch.OperationDigests...)
 	}
-	return NewMerkleTree(leaves)
+	runner.RunRanges(len(leaves), func(start, end int) {
+		for index := start; index < end; index++ {
+			leaves[index] = results[index].ComputeLeaf(leaves[index])
+		}
+	})
+	return buildMerkleTree(leaves, runner)
 }

@@ -75,14 +75,8 @@ func (l *Ledger) Execute(parent *Execution, input Input) (*Execution, error) {
 	if input.Height != base.height+1 {
 		return nil, fmt.Errorf("%w: block %d cannot follow height %d", ErrStaleBranch, input.Height, base.height)
 	}
-	l.keyBuffer, l.operationBuffer = l.keyBuffer[:0], l.operationBuffer[:0]
+	l.listOperations(input.Batches)
 	defer func() { clear(l.operationBuffer) }()
-	for _, batch := range input.Batches {
-		for index := range batch.Operations {
-			l.keyBuffer = append(l.keyBuffer, idindex.ComputeKey(batch.Signer, batch.Operations[index].ID))
-			l.operationBuffer = append(l.operationBuffer, &batch.Operations[index])
-		}
-	}
 	run := l.beginBlock(base, branch, input)
 	if run.committedRecords, err = l.ids.FindAll(run.keys, run.state.ids.GetFirstLive()); err != nil {
 		return nil, fmt.Errorf("look up the IDs of block %d: %w", input.Height, err)
@@ -96,6 +90,29 @@ func (l *Ledger) Execute(parent *Execution, input Input) (*Execution, error) {
 		return nil, fmt.Errorf("execute block %d: %w", input.Height, err)
 	}
 	return run.Execution, nil
+}
+
+// listOperations fills operationBuffer and keyBuffer.
+func (l *Ledger) listOperations(batches []*chain.Batch) {
+	l.operationBuffer = l.operationBuffer[:0]
+	batchEnds := make([]int, len(batches))
+	for batchIndex, batch := range batches {
+		for index := range batch.Operations {
+			l.operationBuffer = append(l.operationBuffer, &batch.Operations[index])
+		}
+		batchEnds[batchIndex] = len(l.operationBuffer)
+	}
+	count := len(l.operationBuffer)
+	l.keyBuffer = slices.Grow(l.keyBuffer[:0], count)[:count]
+	l.options.Parallel.RunRanges(count, func(start, end int) {
+		batchIndex, _ := slices.BinarySearch(batchEnds, start)
+		for index := start; index < end; index++ {
+			for batchEnds[batchIndex] <= index {
+				batchIndex++
+			}
+			l.keyBuffer[index] = idindex.ComputeKey(batches[batchIndex].Signer, l.operationBuffer[index].ID)
+		}
+	})
 }
 
 // blockRun is an Execution in progress.
@@ -196,9 +213,16 @@ func (r *blockRun) finishBlock(input Input) (err error) {
 	if next.registry, err = next.registry.advance(input.Height, r.rules, input.Evidence); err != nil {
 		return err
 	}
-	next.ids = next.ids.Append(input.TimeMs, r.records)
-	next.setBalanceRoots(&r.accounts.balances)
-	next.hash = next.computeHash()
-	r.Tree, r.StateHash, r.NextEpoch = chain.BuildResultsTree(input.Batches, r.Results), next.hash, next.registry.nextEpoch
+	runner := r.ledger.options.Parallel
+	jobs := []func(){
+		func() {
+			next.ids = next.ids.Append(input.TimeMs, r.records)
+			next.setBalanceRoots(&r.accounts.balances)
+			next.hash = next.computeHash()
+		},
+		func() { r.Tree = chain.BuildResultsTreeInParallel(input.Batches, r.Results, runner) },
+	}
+	runner.RunJobs(len(r.Results), len(jobs), func(index int) { jobs[index]() })
+	r.StateHash, r.NextEpoch = next.hash, next.registry.nextEpoch
 	return nil
 }

@@ -30,6 +30,8 @@ const (
 type Options struct {
 	// Executor runs checkpoints and compactions. Nil runs them inside Commit, which suits offline tools.
 	Executor disk.Executor
+	// Parallel spreads the hashing of a large block over several cores. Nil uses the calling thread.
+	Parallel chain.ParallelRunner
 	Verifier chain.Verifier
 	Logger   *slog.Logger
 	// ReadGenesisAccounts, if set, replaces Genesis.Accounts. Open calls it only without a checkpoint.

@@ -116,7 +116,7 @@ func buildReplicaOptions(config home.Config) replica.Options {
 		BlockRetention: config.Storage.BlockRetention.Duration,
 		SnapshotGap:    config.Storage.SnapshotGap,
 		Store:          store.Options{SegmentBytes: config.Storage.SegmentBytes},
-		Ledger:         ledger.Options{CheckpointBlocks: config.Storage.CheckpointBlocks},
+		Ledger:         ledger.Options{Parallel: runInParallel, CheckpointBlocks: config.Storage.CheckpointBlocks},
 		LogVotes:       config.Log.Votes,
 	}
 }

@@ -1,0 +1,26 @@
+package chain
+
+// ParallelRunner calls job once for each index below jobCount, in any order and possibly concurrently,
+// and returns when all calls have. The nil value calls them in order on the caller's thread.
+type ParallelRunner func(jobCount int, job func(index int))
+
+// rangeLength elements take long enough to hash that handing them to another core pays.
+const rangeLength = 512
+
+// RunJobs runs jobs that together process elementCount elements.
+func (run ParallelRunner) RunJobs(elementCount, jobCount int, job func(index int)) {
+	if run != nil && elementCount >= 2*rangeLength {
+		run(jobCount, job)
+		return
+	}
+	for index := range jobCount {
+		job(index)
+	}
+}
+
+// RunRanges calls job for disjoint ranges that cover the indexes below elementCount.
+func (run ParallelRunner) RunRanges(elementCount int, job func(start, end int)) {
+	run.RunJobs(elementCount, (elementCount+rangeLength-1)/rangeLength, func(index int) {
+		job(index*rangeLength, min((index+1)*rangeLength, elementCount))
+	})
+}
