@@ -20,10 +20,10 @@ const (
 	// The gap between batches grows by MinBatchGap for every gapGrowthBatches outstanding batches,
 	// so that a slow network receives fewer and larger batches.
 	gapGrowthBatches = 256
-	// The gap is also at least 1/latencyPerGap of the measured latency. That adds at most 3% to a wait,
-	// and validators that are short of CPU get fewer signatures to check.
-	latencyPerGap = 32
-	maxLatencyGap = 60 * time.Millisecond
+	// The gap also grows with the square of the measured latency, so that validators that are short of
+	// CPU get fewer signatures to check. It is 16 ms at 500 ms, and adds at most 6% to a wait.
+	latencyGapScale = 16 * time.Second
+	maxLatencyGap   = 60 * time.Millisecond
 )
 
 // submission is a group of operations that is signed, sent and resent as one batch.
@@ -153,7 +153,7 @@ func (s *submitter) enqueue(operation Operation, onResult func(*Receipt, error))
 func (s *submitter) sendSubmissions(now time.Time) {
 	for len(s.unsent) > 0 {
 		if next := s.unsent[0]; next.element != nil {
-			gap := max(s.client.config.MinBatchGap*time.Duration(1+s.outstandingBatches/gapGrowthBatches), min(s.latency/latencyPerGap, maxLatencyGap))
+			gap := max(s.client.config.MinBatchGap*time.Duration(1+s.outstandingBatches/gapGrowthBatches), computeLatencyGap(s.latency))
 			isOpen := len(s.unsent) == 1 && next.batches == nil && len(next.operations) < s.client.config.MaxBatchOperations
 			if isOpen && now.Sub(s.lastBatchAt) < gap {
 				s.scheduleTimer(s.lastBatchAt.Add(gap))
@@ -168,6 +168,11 @@ func (s *submitter) sendSubmissions(now time.Time) {
 		s.unsent[0] = nil
 		s.unsent = s.unsent[1:]
 	}
+}
+
+func computeLatencyGap(latency time.Duration) time.Duration {
+	latency = min(latency, time.Second)
+	return min(latency*latency/latencyGapScale, maxLatencyGap)
 }
 
 func (s *submitter) sendSubmission(sub *submission, r *route, now time.Time) {
