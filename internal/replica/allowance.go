@@ -66,9 +66,10 @@ func (s source) chargeUselessChecks(now time.Duration, checkCount int) {
 }
 
 // chargeFailedChecks charges a failed batch of checks, which is then repeated one by one.
-func (s source) chargeFailedChecks(now time.Duration, checkCount int) {
-	if s.chargeUselessChecks(now, 2*checkCount); s.isFirstHand {
-		s.firstHandChecks.Charge(now, faultPenalty)
+func (r *Replica) chargeFailedChecks(sender source, checkCount int) {
+	if sender.chargeUselessChecks(r.now, 2*checkCount); sender.isFirstHand {
+		sender.firstHandChecks.Charge(r.now, faultPenalty)
+		r.log.Warn("faulty peer: it vouched for an invalid signature, and is not heard for a while", "peer", sender.name)
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 func (r *Replica) handleVotes(sender source, state *heightState, group *chain.Certificate) (err error) {
 	defer func() {
 		if err != nil {
-			sender.chargeFailedChecks(r.now, len(group.Signatures))
+			r.chargeFailedChecks(sender, len(group.Signatures))
 		}
 	}()
 	stake, inRange := state.epoch.SumStake(group.Signers)
@@ -70,7 +70,7 @@ func (r *Replica) handleProposal(sender source, state *heightState, message *wir
 		return fmt.Errorf("proposal at height %d, round %d holds a block of round %d", vote.Height, vote.Round, header.Round)
 	}
 	if !chain.VerifyAll(r.env.Verifier, vote.GetSignatureCheck(r.config.ChainID, state.epoch.Validators[vote.Validator].ConsensusKey)) {
-		sender.chargeFailedChecks(r.now, 1)
+		r.chargeFailedChecks(sender, 1)
 		return fmt.Errorf("proposal at height %d, round %d has an invalid signature", vote.Height, vote.Round)
 	}
 	// Every validator needs the batches that the proposal names before it can prevote.
@@ -80,7 +80,7 @@ func (r *Replica) handleProposal(sender source, state *heightState, message *wir
 	if message.Quorum != nil && state.machine.GetProposal(vote.Round) == nil {
 		checkCount += len(message.Quorum.Signatures)
 		if err := message.Quorum.Verify(r.config.ChainID, state.epoch, r.env.Verifier); err != nil {
-			sender.chargeFailedChecks(r.now, checkCount)
+			r.chargeFailedChecks(sender, checkCount)
 			return err
 		}
 		quorum = message.Quorum
@@ -112,7 +112,7 @@ func (r *Replica) handleEvidence(sender source, evidence chain.Evidence) error {
 		return nil
 	}
 	if err := evidence.Verify(r.config.ChainID, r.env.Verifier); err != nil {
-		sender.chargeFailedChecks(r.now, 2)
+		r.chargeFailedChecks(sender, 2)
 		return err
 	}
 	r.addEvidence(evidence)

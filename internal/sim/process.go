@@ -194,6 +194,8 @@ func (h logHandler) Handle(_ context.Context, record slog.Record) error {
 		p.recordResume()
 	} else if strings.Contains(record.Message, "signing log is lost") {
 		p.checkLossIsReal()
+	} else if strings.HasPrefix(record.Message, "faulty peer") {
+		p.checkPeerIsFaulty(record)
 	}
 	if p.cluster.config.trace != nil {
 		text := h.attributes
