@@ -120,8 +120,12 @@ func (s *clientSession) writeReceipt(ctx context.Context, w io.Writer, receipt *
 	if view.Memo != "" {
 		memo = fmt.Sprintf("%q", view.Memo) // Another firm's memo may hold terminal control characters.
 	}
+	amountLabel := "amount"
+	if view.MinorUnits == 0 { // Opening an account names only a currency.
+		amountLabel = "currency"
+	}
 	return writeFields(w,
-		"outcome", view.describeOutcome(), "kind", view.Kind, "debit", view.Debit, "credit", view.Credit, "amount", view.describeAmount(), "memo", memo,
+		"outcome", view.describeOutcome(), "kind", view.Kind, "debit", view.Debit, "credit", view.Credit, amountLabel, view.describeAmount(), "memo", memo,
 		"signer", view.Signer, "id", view.ID, "created at", view.CreatedAt,
 		"position", fmt.Sprintf("block %d, index %d", view.Position.Height, view.Position.Index),
 		"proof", fmt.Sprintf("verified: %d precommits for block %d at %s", len(certificate.Signatures), header.Height, formatTimeMs(header.TimeMs)))
