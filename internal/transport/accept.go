@@ -82,6 +82,11 @@ func (m *Mesh) acceptConnections() {
 			time.Sleep(retryInterval)
 			continue
 		}
+		if !m.hasPeers.Load() {
+			// A handshake would make both sides log that the dialer is not a validator.
+			_ = accepted.Close()
+			continue
+		}
 		tcp := accepted.(*net.TCPConn)
 		pending.add(tcp)
 		m.goroutines.Go(func() {

@@ -99,6 +99,7 @@ type Mesh struct {
 	lastSessionDone sync.Map // See swapLastSession.
 
 	peers     atomic.Pointer[map[string]*peer] // Replaced under mutex.
+	hasPeers  atomic.Bool                      // Set by the first SetPeers.
 	mutex     sync.Mutex
 	dialGates map[string]*dialGate // By site.
 }
@@ -145,6 +146,7 @@ func (m *Mesh) SetPeers(epochs ...*chain.Epoch) {
 		next[name].setRecord(record)
 	}
 	m.peers.Store(&next)
+	m.hasPeers.Store(true)
 	for name, p := range next {
 		if previous[name] == nil {
 			m.goroutines.Go(p.dialForever)
