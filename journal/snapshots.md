@@ -51,3 +51,5 @@ only one with the last block, and would wait forever. It now accepts one from wh
 
 10,000 seeds, of which one in six prunes early or prefers snapshots, installed 823 snapshots without a violation.
 The first mix of faults had installed only 57 in 3,000 seeds, because most runs ended before anything was pruned.
+A later 20,000 seeds installed 2,437. One of them (514379, at commit 2f7f9b9) missed the liveness bound at height 4,
+with seven of ten firms Byzantine; no snapshot was downloaded in it, and its cause was not established.
