@@ -27,10 +27,12 @@ type fixture struct {
 	counters transport.Counters
 }
 
-func newFixture(t testing.TB) *fixture {
+func newFixture(t testing.TB) *fixture { return newSizedFixture(t, 9) }
+
+func newSizedFixture(t testing.TB, validatorCount int) *fixture {
 	genesis := &chain.Genesis{PipelineDepth: 3, Parameters: chain.GetDefaultParameters()}
 	f := &fixture{status: replica.Status{Name: "firm-0", Ready: true, Signing: true, Height: 100, NetworkHeight: 100, Step: chain.StepPrevote}}
-	for index := range 9 {
+	for index := range validatorCount {
 		key := chain.GeneratePrivateKey().PublicKey()
 		genesis.Firms = append(genesis.Firms, chain.Firm{PaymentKeys: []chain.PublicKey{key}, Validator: chain.Validator{
 			Name: fmt.Sprintf("firm-%d", index), Site: []string{"east", "west", "south"}[index%3], Stake: 1, ConsensusKey: key, PeerAddress: "host:1",
@@ -225,5 +227,20 @@ func TestStatusPageRendersInABrowser(t *testing.T) {
 		`<rect class="later-round"`, "does not vote: &lt;b&gt;markup&lt;/b&gt;",
 	} {
 		require.Contains(t, string(output), expected)
+	}
+}
+
+func BenchmarkRequest(b *testing.B) {
+	f := newSizedFixture(b, 120)
+	for height := range uint64(recentBlockCount) {
+		f.commitBlock(height+1, 0)
+	}
+	for _, path := range []string{"metrics", "status.json"} {
+		b.Run(path, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				require.Equal(b, http.StatusOK, f.serveRequest("http://localhost/"+path).Code)
+			}
+		})
 	}
 }
