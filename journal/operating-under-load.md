@@ -1,0 +1,55 @@
+# Membership changes, rolling upgrades and monitoring under load
+
+## Problem
+
+A join, a leave, stake changes, key rotations and a restart of every validator must cause no violation and no commit gap
+over 2 s. Metrics and the status page must cost under 3% of p99.
+
+    go test ./internal/operator -v -run MembershipChangesAnd -validators 120 -topology reference -rate 4000 \
+        -steady-duration 5s -max-commit-gap 2s
+    go test ./internal/operator -v -run none -bench MonitoringCost -benchtime 6x -validators 120 -topology reference \
+        -rate 4000 -steady-duration 5s
+
+Every run below shared its 32 cores with other work, at load averages from 50 to 470. None was made on a quiet machine.
+The "upgrade" restarts each validator on the same binary, since there is no earlier release; `-previous-binary` takes one.
+
+## Membership and upgrade
+
+Reference topology. The audit (every transfer settled once, equal chains and balances, no conflicting votes) passed in
+every run that reached its end.
+
+| Validators | Rate | Restarts at once | p99 before, during (ms) | Longest gap (ms) | Heights after round 0 |
+|---|---|---|---|---|---|
+| 24 | 1,000 | 1 | 609, 1,031 | 669 | 1 of 581 |
+| 29 | 3,000 | 3 | 540, 753 | 435 | 0 of 262 |
+| 29 | 4,000 | 1 | 999, 2,157 | 1,796 | 3 of 545 |
+| 120 | 1,000 | 6 | 1,192, 2,178 | 1,871 | 3 of 431 |
+| 120 | 4,000 | 6 | not recorded, 4,170 | **3,118** | not recorded |
+| 120 | 4,000 | 6 | 2,088, 12,764 | **5,191** | 10 of 345 |
+
+The target is missed at 120 validators and 4,000/s. A third such run hit its three-minute limit during the audit. In its logs,
+each of the nine failed rounds examined had a running proposer whose proposal came late or was not accepted in time; none
+had a proposer that had left. That points at the overloaded machine, but does not prove it.
+
+Two causes of failed rounds were found on the way:
+
+- After a quick restart a validator was scheduled at the first height above its fence. It had not voted for three heights,
+  so its peers took it for down and prevoted nil before its proposal arrived: 10 of 12 runs of
+  `TestGracefulRestartsFailNoRound` failed. A validator just past its fence is now exempt, and 20 of 20 passed.
+- Exclusions from the proposer schedule end with an epoch. A newly admitted firm that was still catching up was scheduled
+  as a proposer in both joins whose logs were read, which cost one round and 0.4 to 0.9 s each.
+
+## Cost of monitoring
+
+Metrics are computed from one status snapshot per request, so the consensus thread pays three histogram updates per block
+and one snapshot per request. With 120 validators in the report, `/metrics` takes 2.9 to 3.1 ms and `/status.json` 0.2 ms
+(`BenchmarkRequest`, three runs). A scrape every 5 s and an open page therefore use 0.08% of one core.
+
+The direct comparison could not resolve 3%. p99 in ms of alternating 10 s phases at 4,000/s:
+
+| Validators | Unobserved | Observed |
+|---|---|---|
+| 6 | 1,199; 939; 1,728; 731; 1,215; 752 | 1,116; 782; 1,139; 1,282; 979; 1,555 |
+| 29 | 2,242; 2,140; 2,871; 4,160; 3,781; 5,877; 7,044; 5,390 | 2,597; 2,126; 3,929; 1,838; 5,552; 8,262; 3,966; 9,130 |
+
+With six validators the p50 was 514 ms unobserved and 511 ms observed.
