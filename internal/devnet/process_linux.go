@@ -29,11 +29,14 @@ func waitUntilStopped(processID int) error {
 }
 
 // pinProcess confines every thread of a process to one of this process's cores. slot selects the core,
-// modulo their number. A thread that ends meanwhile is no error.
+// modulo their number, or is anyCore. A thread that ends meanwhile is no error.
 func pinProcess(processID, slot int) error {
 	var allowed, chosen unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
 		return err
+	}
+	if slot == anyCore {
+		chosen = allowed
 	}
 	for core, remaining := 0, slot%allowed.Count(); chosen.Count() == 0; core++ {
 		if allowed.IsSet(core) {

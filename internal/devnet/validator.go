@@ -112,7 +112,7 @@ func (v *Validator) Start() error {
 		started, err := startProcess(command, func(action func() error) error { return v.network.RunInSite(v.Site, action) }, v.recordExit)
 		if err == nil {
 			v.process, v.isPaused = started, false
-			go v.pinWhenReady(started)
+			go v.pinWhileReady(started)
 		}
 		return err
 	})
