@@ -109,7 +109,7 @@ func (f forger) buildOversizedBatch() []byte {
 // One validator runs alone, so its state stays at genesis unless a message changes it.
 func TestInvalidPeerMessagesAreRejectedWithTheirCauseAndChangeNothing(t *testing.T) {
 	t.Parallel()
-	network, ctx := devnettest.Create(t, devnet.Options{}), devnettest.NewContext(t)
+	network := devnettest.Create(t, devnet.Options{})
 	f, validator, sender := newForger(t, network), network.Validators[0], network.Members[3]
 	require.NoError(t, validator.Start())
 	mesh, err := transport.Listen(transport.Config{
@@ -125,6 +125,8 @@ func TestInvalidPeerMessagesAreRejectedWithTheirCauseAndChangeNothing(t *testing
 			return strings.Contains(readLog(t, validator), expectedError)
 		}, devnettest.Timeout, 5*pollInterval, "log contains %q", expectedError)
 	}
+	// Each invalid signature above mutes the sender for a while, so the remaining steps get their own timeout.
+	ctx := devnettest.NewContext(t)
 	report, err := monitor.FetchReport(ctx, validator.AdminAddress)
 	require.NoError(t, err)
 	require.Zero(t, report.Height)

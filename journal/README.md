@@ -1,0 +1,39 @@
+# Journal
+
+One entry per design decision: the problem, the options with their numbers, and what failed. Figures are as measured at
+the time; [docs/performance.md](../docs/performance.md) has the current ones.
+
+| Entry | Question |
+|---|---|
+| **Consensus and latency** | |
+| [baseline](baseline.md) | Where did the time go in the first working version? |
+| [consensus-core](consensus-core.md) | How are the rules structured, and how many heights are in flight? |
+| [pacing](pacing.md) | When should the next block be proposed? |
+| [vote-relays](vote-relays.md) | Relayed or direct votes? |
+| [dissemination](dissemination.md) | How do batches reach every validator? |
+| [block-routing](block-routing.md) | Batches ahead of the proposal, or erasure-coded blocks? |
+| [catch-up](catch-up.md) | How does a validator that is behind get its blocks? |
+| [peer-transport](peer-transport.md) | Which connections and TCP settings suit long links? |
+| [peer-budgets](peer-budgets.md) | How much work may one faulty member cause? |
+| **Storage and ledger** | |
+| [log-format](log-format.md) | How does recovery tell a torn tail from damage? |
+| [restored-signing-log](restored-signing-log.md) | How is a signing log from a backup recognized? |
+| [ledger-state](ledger-state.md) | How are millions of accounts hashed and executed speculatively? |
+| [id-index](id-index.md) | How are billions of IDs remembered? |
+| [snapshots](snapshots.md) | How does a validator get the state from untrusted peers? |
+| **Clients and operations** | |
+| [api-access](api-access.md) | How are members authenticated without an authority? |
+| [api-cost](api-cost.md) | What do the API and the SDK cost per transfer? |
+| [client-failover](client-failover.md) | When does a client try another validator? |
+| [back-office](back-office.md) | How does an import never pay twice, and where does history live? |
+| [governance](governance.md) | How is a change authorized exactly once? |
+| [operating-under-load](operating-under-load.md) | What do membership changes, upgrades and monitoring cost? |
+| **Testing and measuring** | |
+| [simulator](simulator.md) | What does the simulator model, and what did it find? |
+| [formal-model](formal-model.md) | What can be checked exhaustively? |
+| [promise-audit](promise-audit.md) | What did the black-box audit of the guarantees find? |
+| [library-assumptions](library-assumptions.md) | Do the kernel and the libraries promise what safety needs? |
+| [separate-machine-faults](separate-machine-faults.md) | Do receipts survive real power loss and replaced machines? |
+| [benchmark-design](benchmark-design.md) | How does the benchmark load, observe and audit a network? |
+| [link-emulator](link-emulator.md) | How are six sites emulated on one machine? |
+| [shared-machine](shared-machine.md) | How do 120 validators share 32 cores? |
