@@ -213,15 +213,19 @@ func (r *Replica) executeCandidate(state *heightState, c *candidate, parent *blo
 	}
 	if c.defect = checkExecution(c.block.Header, execution); c.defect == nil {
 		r.acceptExecution(c, parent, execution)
+		r.saveEarly(c)
 	}
 	return nil
 }
 
-// acceptExecution starts to save a block of round 0, so that it is durable by the time of a precommit.
-// Later rounds may be many, and save their block only to precommit it.
 func (r *Replica) acceptExecution(c *candidate, parent *blockReference, execution *ledger.Execution) {
 	c.execution, c.parentExecution, c.executedAt = execution, parent.execution, r.env.Clock.GetMonotonic()
 	c.isFull = c.batchBytes+chain.MaxBatchBytes+blockOverheadBytes > r.getActive().epoch.Parameters.MaxBlockBytes
+}
+
+// saveEarly starts to save a block of round 0, so that it is durable by the time of a precommit. Later
+// rounds may be many, and save their block only to precommit it.
+func (r *Replica) saveEarly(c *candidate) {
 	if c.block.Header.Round == 0 {
 		r.saveBlock(c)
 	}

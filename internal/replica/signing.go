@@ -157,6 +157,10 @@ func (r *Replica) sendOwnMessage(message ownMessage) {
 			r.router.SendToAll(message.proposal)
 		}
 		r.outbox.ExpediteAll()
+		// Saving the block any earlier would have slowed the sync that the proposal waited for.
+		if c := state.findCandidate(vote.BlockHash); c != nil && c.block != nil {
+			r.saveEarly(c)
+		}
 		state.machine.AddProposal(consensus.Proposal{Vote: vote, Quorum: message.proposal.Quorum, IsTimely: true})
 		return
 	}

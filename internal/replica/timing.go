@@ -26,7 +26,6 @@ const (
 	maxToleranceDoublings = 5
 
 	pacePercent       = 108
-	fullPacePercent   = 60
 	queueDrainDivisor = 3
 	// minPace and pacePerValidator bound the CPU that consensus takes where delays are short.
 	minPace          = 10 * time.Millisecond
@@ -151,11 +150,11 @@ func (r *Replica) observePrecommitCycle(sample, queueDelay time.Duration) {
 
 // getPace returns the least interval between proposals: just above the precommit cycle, since faster
 // proposals would only queue, and longer while there is a queue to drain.
-// After a full block the queue is in the mempool anyway, and a shorter pace keeps the cycle busy.
+// After a full block the queue is in the mempool anyway, and only the pipeline depth limits proposals.
 func (r *Replica) getPace(epoch *chain.Epoch, isParentFull bool) time.Duration {
 	pace := r.precommitCycle*pacePercent/100 + r.queueDelay/queueDrainDivisor
 	if isParentFull {
-		pace = r.precommitCycle * fullPacePercent / 100
+		pace = 0
 	}
 	return cmp.Or(r.options.BlockPace, max(pace, minPace, time.Duration(len(epoch.Validators))*pacePerValidator))
 }
