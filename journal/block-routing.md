@@ -33,3 +33,17 @@ changed between the two versions too, so the gain of each alone is not known.
 
 Coding was expected to save bytes between sites, and does not: the copies for the upcoming proposers
 and the parity add up to the two redundant copies of the other design.
+
+## Verdict at 120 validators
+
+120 separate two-core machines, 4,000 transfers/s, one 15 s run each, back to back:
+
+| Design | p50 / p99, ms | Cores per validator | Messages per height | Sent per validator | Copies per site |
+|---|---|---|---|---|---|
+| batches | 459 / 619 | 0.30 | 6,559 | 1.67 MB/s | 1.98 |
+| coded | 458 / 618 | 0.24 | 5,283 | 2.05 MB/s | 1.85 |
+
+The expectation was a clear win for batches, and at this rate there is none: with twenty validators per site a
+block's shards fit one congestion window each. Batches stay the default because they also win with few validators per
+site (above), and because their data travels before the proposal, so a large block does not lengthen the critical path.
+Coded blocks stay behind `consensus.block_routing` for large networks that are short of CPU at moderate rates.

@@ -86,6 +86,9 @@ func (r *Replica) getMempoolLimits() mempool.Limits {
 // resendLocalBatches spreads again the accepted batches that blocks with spare room have passed over.
 func (r *Replica) resendLocalBatches() {
 	r.local = slices.DeleteFunc(r.local, func(local localBatch) bool { return r.mempool.Get(local.batch.ID) == nil })
+	if r.isFarBehind() {
+		return // The blocks still to be downloaded may hold them.
+	}
 	for index := range r.local {
 		local := &r.local[index]
 		delay := local.delay
