@@ -18,6 +18,9 @@ const (
 	// bounds how long a record outlives the retention under light load.
 	segmentsPerRetention = 16
 	minSegmentSpanMs     = 1000
+	// Once a signer's rejected changes in one block have maxRejectedChangeBytes of payload, its further
+	// changes in that block are refused unread. A change costs a hundred times as much as a transfer.
+	maxRejectedChangeBytes = 4 << 10
 )
 
 // ErrStaleBranch means that an execution does not descend from the committed state.
@@ -124,6 +127,8 @@ type blockRun struct {
 	rules    *governance.State
 	// ownsSupply is set once state.supply is no longer the parent's map.
 	ownsSupply bool
+	// rejectedChangeBytes is indexed by signer.
+	rejectedChangeBytes map[string]int
 
 	// keys and committedRecords are indexed like Results.
 	keys              []idindex.Key
@@ -147,7 +152,7 @@ func (l *Ledger) beginBlock(base *state, branch []*Execution, input Input) *bloc
 			Results: make([]chain.Result, 0, count), parentHash: base.hash, state: &next,
 			changes: make([]balanceChange, 0, 2*count), records: idindex.NewTable(next.ids.GetEnd(), count),
 		},
-		ledger: l, accounts: l.workspace, timeMs: input.TimeMs, rules: rules, keys: l.keyBuffer,
+		ledger: l, accounts: l.workspace, timeMs: input.TimeMs, rules: rules, keys: l.keyBuffer, rejectedChangeBytes: map[string]int{},
 	}
 	for _, ancestor := range branch {
 		run.parent, run.uncommittedTables = ancestor, append(run.uncommittedTables, ancestor.records)
@@ -195,6 +200,8 @@ func (r *blockRun) executeOnce(signer string, operation *chain.Operation, conten
 		return chain.Result{Outcome: record.Outcome, Reason: record.Reason, Original: record.Position}
 	case isConsumed:
 		return chain.Result{Outcome: chain.OutcomeConflict, Original: record.Position}
+	case operation.Kind == chain.KindGovern && r.rejectedChangeBytes[signer] >= maxRejectedChangeBytes:
+		return chain.Result{Outcome: chain.OutcomeRefused, Reason: chain.ReasonChangeLimit}
 	}
 	record = idindex.Record{Key: r.keys[index], Content: content, Position: chain.Position{Height: r.state.height, Index: index}}
 	if isCancel {
@@ -203,6 +210,9 @@ func (r *blockRun) executeOnce(signer string, operation *chain.Operation, conten
 		record.Outcome = chain.OutcomeSettled
 	} else {
 		record.Outcome = chain.OutcomeRejected
+		if operation.Kind == chain.KindGovern {
+			r.rejectedChangeBytes[signer] += len(operation.Payload)
+		}
 	}
 	r.records.Add(&record)
 	return chain.Result{Outcome: record.Outcome, Reason: record.Reason}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -172,4 +173,23 @@ func TestListAccountsPagesInNameOrder(t *testing.T) {
 	require.Equal(t, []string{"firm-001/account-05"}, listNames(firmB+"/", "firm-001/account-0", 1))
 	require.Equal(t, []string{"firm-001/account-1", "firm-002/account-0"}, listNames("", "firm-001/account-05", 2))
 	require.Empty(t, listNames("firm-9", "", 10))
+}
+
+func TestOneSignersRejectedChangesAreBoundedPerBlock(t *testing.T) {
+	h := newSmallHarness(t, Options{})
+	var changes []chain.Operation
+	for index := range 100 {
+		changes = append(changes, h.buildGovernance(fmt.Sprint(index), nil, governance.Action{Kind: governance.RemoveFirm, Name: "nobody"}))
+	}
+	valid := h.buildGovernance("valid", nil, governance.Action{Kind: governance.SetStake, Name: firmA, Stake: 2})
+	results := h.commitInput(Input{Batches: []*chain.Batch{
+		buildBatch(firmA, append(changes, changes[0], h.buildTransfer("payment", 1))...), buildBatch(firmB, valid),
+	}}).Results
+
+	rejection, refusal := buildRejection(chain.ReasonInvalidChange), chain.Result{Outcome: chain.OutcomeRefused, Reason: chain.ReasonChangeLimit}
+	examinedCount := (maxRejectedChangeBytes-1)/len(changes[0].Payload) + 1
+	require.Equal(t, slices.Concat(slices.Repeat([]chain.Result{rejection}, examinedCount), slices.Repeat([]chain.Result{refusal}, 100-examinedCount)), results[:100])
+	require.True(t, results[100].IsRepeat())
+	require.Equal(t, []chain.Result{settledResult, settledResult}, results[101:])
+	require.Equal(t, rejection, h.submit(firmA, changes[99]), "a refusal consumes no ID, and the next block has a new allowance")
 }

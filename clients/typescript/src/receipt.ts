@@ -7,7 +7,7 @@ const OUTCOMES = ["settled", "rejected", "cancelled", "conflict", "refused"] as 
 const REASONS = [
   "", "insufficient_funds", "unknown_debit_account", "unknown_credit_account", "currency_mismatch", "not_authorized",
   "same_account", "overflow", "account_exists", "account_not_empty", "unknown_currency", "account_limit", "invalid_change",
-  "insufficient_approval", "unknown_key", "batch_expired", "created_too_long_ago", "created_in_future",
+  "insufficient_approval", "unknown_key", "batch_expired", "created_too_long_ago", "created_in_future", "change_limit",
 ] as const;
 
 export type Outcome = (typeof OUTCOMES)[number];
