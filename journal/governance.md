@@ -40,7 +40,16 @@ repeated keys, an empty set or overflow, so the two cannot drift apart.
 Required signers are checked by key before any signature is verified, and verification stops at the first group of 16
 with an invalid one. The costliest rejection that one firm can cause alone, an invalid action with valid signatures,
 takes 126 µs at 120 firms (`BenchmarkRejectInvalidAction`). A 2 MB block holds about 5,000 of those, or 0.6 s of
-execution. Only the firm's share of block space limits that.
+execution, on every validator. So the ledger refuses a signer's further changes in a block once 4 KiB of its payloads were
+rejected there. That leaves about ten small changes, or one large one. The limit counts bytes, because one change can carry
+over a thousand signatures. It is a refusal, not a rejection, so that a valid change behind invalid ones keeps its ID.
+
+## A new member's first heights
+
+In 3 of 3 joins at 24 validators, the admitted firm was chosen as proposer and relay while it still caught up, which failed a
+round. Exclusions come from headers of the same epoch, so the first heights have none. Prevoting nil at once for a peer that
+is not signing would only shorten the failed round, and would also hit validators during a whole-network start. Instead the
+schedule skips a firm for its first 2W + 2 heights, by which time headers report it if it still lags.
 
 ## A stall with a third of the signing logs lost
 

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/wickerline/wickerline/internal/chain"
 )
@@ -47,6 +48,29 @@ func NewSchedule(height uint64, epoch *chain.Epoch, headers []*chain.Header) Sch
 		}
 	}
 	return schedule
+}
+
+// CountNewcomerHeights returns how many heights a new validator is excluded for. It may still be catching
+// up, and headers can exclude it only after that many heights of its epoch.
+func CountNewcomerHeights(pipelineDepth uint64) uint64 {
+	return 2*pipelineDepth + AbsenceHeaderCount - 1
+}
+
+// ExcludeNewcomers also excludes the validators that are not in earlier, the epoch of
+// CountNewcomerHeights ago, while the excluded stake stays within one third.
+func (s Schedule) ExcludeNewcomers(earlier *chain.Epoch) Schedule {
+	if earlier.Number == s.epoch.Number {
+		return s
+	}
+	excludedStake, _ := s.epoch.SumStake(s.excluded)
+	s.excluded = slices.Clone(s.excluded)
+	for index, validator := range s.epoch.Validators {
+		if _, wasMember := earlier.FindValidator(validator.Name); !wasMember && !s.excluded.Has(index) && !s.epoch.ExceedsOneThird(excludedStake+validator.Stake) {
+			s.excluded.Set(index)
+			excludedStake += validator.Stake
+		}
+	}
+	return s
 }
 
 // GetExcluded returns the validators that the first rounds skip.

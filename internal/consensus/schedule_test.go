@@ -95,3 +95,11 @@ func TestFaultyThirdHoldsFewConsecutiveRounds(t *testing.T) {
 		}
 	}
 }
+
+func TestNewcomersAreExcludedWithinOneThirdOfStake(t *testing.T) {
+	earlier, epoch := buildEpoch(t, 2, slices.Repeat([]int{1}, 5)), buildEpoch(t, 2, slices.Repeat([]int{1}, 9))
+	earlier.Number++
+	schedule := consensus.NewSchedule(9, epoch, buildHeaders(epoch, []int{1}, []int{1}))
+	require.Equal(t, []int{1, 5, 6}, slices.Collect(schedule.ExcludeNewcomers(earlier).GetExcluded().Indexes()))
+	require.Equal(t, []int{1}, slices.Collect(schedule.ExcludeNewcomers(epoch).GetExcluded().Indexes()))
+}

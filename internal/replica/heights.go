@@ -90,8 +90,9 @@ func (r *Replica) openHeight(height uint64, commitPosition store.Position) *heig
 			absenceHeaders = append(absenceHeaders, header)
 		}
 	}
+	earlierEpoch := r.epochs.GetAt(height - min(height-1, consensus.CountNewcomerHeights(r.depth)))
 	state := &heightState{
-		height: height, epoch: epoch, schedule: consensus.NewSchedule(height, epoch, absenceHeaders),
+		height: height, epoch: epoch, schedule: consensus.NewSchedule(height, epoch, absenceHeaders).ExcludeNewcomers(earlierEpoch),
 		self: noValidator, proposerRound: chain.NoRound, openPosition: commitPosition,
 	}
 	state.machine = consensus.NewMachine(height, epoch, state.getValidity)

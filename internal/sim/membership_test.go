@@ -44,3 +44,25 @@ func TestInvalidChangesFailAndARemovalSurvivesARestartOfAll(t *testing.T) {
 		require.Equal(t, removal.position.Height+chain.DefaultPipelineDepth, epoch.StartHeight)
 	}
 }
+
+func TestAdmittedFirmThatIsNotVotingYetFailsNoRound(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		s := startScenario(t, newConfig(seed, 6, 2))
+		firm := s.genesis.Firms[5]
+		s.commitChange(governance.Action{Kind: governance.RemoveFirm, Name: firm.Name})
+		s.waitForBlocks(20+seed, recoveryTimeout)
+		s.machines[5].kill()
+		admission := s.commitChange(governance.Action{
+			Kind: governance.AdmitFirm, Name: firm.Name, Site: firm.Site, Stake: firm.Stake,
+			ConsensusKey: firm.ConsensusKey, PeerAddress: firm.PeerAddress, PaymentKeys: firm.PaymentKeys,
+		})
+		require.Equal(t, chain.OutcomeSettled, admission.outcome)
+		s.waitForBlocks(30, recoveryTimeout)
+		for _, block := range s.history.blocks[admission.position.Height:] {
+			require.Zero(t, block.Certificate.Round, "seed %d, height %d", seed, block.Header.Height)
+		}
+		s.machines[5].start()
+		s.requireRecovery()
+	}
+}
