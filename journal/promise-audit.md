@@ -69,7 +69,7 @@ An import of 60,000 payments and `watch --output` stayed exact while they and th
 | `--id` without `--created-at` paid again after the retention period, and only the manual said so | Now refused, by the manual; not tried again |
 | A forgotten ID was answered as pending unless the caller passed its creation time | Now `STATE_PRUNED`, by the manual; not tried again |
 | The API was open to every local user by default | `api.require_tls` is now the default; not tried again |
-| The examples passed `--created-at "$(date ...)"`, which a retry must not evaluate again | Reported |
+| The examples passed `--created-at "$(date ...)"`, which a retry must not evaluate again | Fixed |
 | A copied devnet printed nothing while it waited on its lost logs | Reported; `accept-signing-loss` recovered it |
 
 ## The audit's own mistakes
