@@ -13,8 +13,8 @@ const (
 	firstResendDelay = time.Second
 	maxResendDelay   = 8 * time.Second
 
-	// The mempool holds backlogBlocks blocks for signers above their fair share of one block. At
-	// full load about six of them are still spreading or are in undecided blocks.
+	// The mempool holds backlogBlocks blocks for any signer, and beyond that each signer's fair share of
+	// as many. At full load about six blocks are still spreading or are undecided.
 	backlogBlocks = 12
 	// highLoadBytes of pending batches are reached at about 35,000 transfers a second, or in a backlog.
 	highLoadBytes = 4 << 20
@@ -80,7 +80,8 @@ func (r *Replica) isHeld(batch *chain.Batch) bool { return r.now < r.heldUntil[b
 
 func (r *Replica) getMempoolLimits() mempool.Limits {
 	epoch := r.getActive().epoch
-	return mempool.Limits{SignerBytes: epoch.Parameters.MaxBlockBytes / len(epoch.Validators), SharedBytes: backlogBlocks * epoch.Parameters.MaxBlockBytes}
+	sharedBytes := backlogBlocks * epoch.Parameters.MaxBlockBytes
+	return mempool.Limits{SignerBytes: sharedBytes / len(epoch.Validators), SharedBytes: sharedBytes}
 }
 
 // resendLocalBatches spreads again the accepted batches that blocks with spare room have passed over.
