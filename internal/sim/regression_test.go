@@ -74,3 +74,21 @@ func TestProposerIsScheduledAgainAfterItsRoundFails(t *testing.T) {
 		return slices.ContainsFunc(s.history.blocks[first:], func(block *chain.CommittedBlock) bool { return block.Header.Proposer == 0 })
 	})
 }
+
+// Unanswered probes raise the estimated round trip without bound, and a request's timeout followed it.
+func TestSnapshotRequestLostInALongPartitionIsRepeatedSoon(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, newPruningConfig(4, 4))
+	joiner := s.machines[0]
+	joiner.wipeDisk()
+	s.waitForPruning(10)
+	s.stopLoad()
+	allowOffers := s.dropMessages(wire.TypeSnapshotOffer, selectAllLinks)
+	joiner.start()
+	s.waitUntil("it needs a snapshot", recoveryTimeout, func() bool { return s.coverage["log: snapshot needed"] > 0 })
+	heal := s.addLinkFault(linkFault{selects: func(_, to *machine) bool { return to == joiner }, lossRate: 1})
+	s.runFor(time.Minute)
+	allowOffers()
+	heal()
+	s.waitUntil("it is ready", recoveryTimeout, joiner.isReady)
+}

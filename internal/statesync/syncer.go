@@ -20,6 +20,8 @@ const (
 	baseTimeout       = time.Second
 	timeoutRoundTrips = 8
 	maxBackoff        = 3
+	// maxTimeout applies because the estimate of a round trip grows for as long as a partition lasts.
+	maxTimeout = 20 * time.Second
 	// penalty is how long a peer is left alone after it failed.
 	penalty = 2 * time.Second
 )
@@ -128,7 +130,7 @@ func (s *Syncer) isAvailable(source blocksync.Source) bool {
 }
 
 func (s *Syncer) computeDeadline(source blocksync.Source) time.Duration {
-	return s.now + (baseTimeout+timeoutRoundTrips*source.RoundTrip)<<s.backoff
+	return s.now + min((baseTimeout+timeoutRoundTrips*source.RoundTrip)<<s.backoff, maxTimeout)
 }
 
 // penalizePeer also abandons the download if it depends on peer.
