@@ -10,7 +10,7 @@ over 2 s. Metrics and the status page must cost under 3% of p99.
     go test ./internal/operator -v -run none -bench MonitoringCost -benchtime 6x -validators 120 -topology reference \
         -rate 4000 -steady-duration 5s
 
-Every run below shared its 32 cores with other work, at load averages from 50 to 470. None was made on a quiet machine.
+Unless stated, a run shared its 32 cores with other work, at load averages from 50 to 470.
 The "upgrade" restarts each validator on the same binary, since there is no earlier release; `-previous-binary` takes one.
 
 ## Membership and upgrade
@@ -53,3 +53,6 @@ The direct comparison could not resolve 3%. p99 in ms of alternating 10 s phases
 | 29 | 2,242; 2,140; 2,871; 4,160; 3,781; 5,877; 7,044; 5,390 | 2,597; 2,126; 3,929; 1,838; 5,552; 8,262; 3,966; 9,130 |
 
 With six validators the p50 was 514 ms unobserved and 511 ms observed.
+
+A later run on a nearly quiet machine did resolve it. With 18 validators at 4,000/s and eight alternating 10 s phases each,
+p99 was 569 ms unobserved (532 to 604 by phase) and 566 ms observed (530 to 594); p50 was 418 and 419 ms.
