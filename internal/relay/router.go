@@ -98,6 +98,7 @@ func NewRouter(name string, options Options, clock Clock, outbox *Outbox) *Route
 // SetView gives the last decided height, the epoch of the next, and the validators not to use as relays.
 func (r *Router) SetView(height uint64, epoch *chain.Epoch, avoided chain.Bitmap) {
 	r.height, r.avoided = height, avoided
+	r.reportLateVoters(height)
 	r.votes.prune(height)
 	if r.epoch == epoch {
 		return

@@ -214,3 +214,36 @@ func TestContentWithAnInvalidRouteIsNotForwarded(t *testing.T) {
 		require.Equal(t, test.isForwarded, len(slices.Concat(m.received...)) > 0, name)
 	}
 }
+
+// quorumTally holds a quorum for every step.
+type quorumTally struct{}
+
+func (quorumTally) GetQuorum(int32, chain.Step) *chain.Certificate    { return new(chain.Certificate) }
+func (quorumTally) HasAnyQuorum(int32, chain.Step) bool               { return true }
+func (quorumTally) ListGroups(int32, chain.Step) []*chain.Certificate { return nil }
+
+func TestVotersThatArriveAfterTheDecisionAreReportedToTheSite(t *testing.T) {
+	const lateCount = siteSize
+	m := newMesh(t)
+	sendPrecommits := func(start, end int) {
+		for validator := start; validator < end; validator++ {
+			m.routers[validator].SendVote(chain.Vote{Ballot: chain.Ballot{Step: chain.StepPrecommit, Height: 1}, Validator: validator})
+		}
+		m.runFor(20 * time.Millisecond)
+	}
+	relay := m.routers[m.routers[0].chooseVoteRelay(0, 1, pathFastest)]
+	sendPrecommits(0, validatorCount-lateCount)
+	relay.DeliverQuorums(1, quorumTally{})
+	relay.SetView(1, m.epoch, nil)
+	sendPrecommits(validatorCount-lateCount, validatorCount)
+	relay.SetView(2, m.epoch, nil)
+	m.runFor(20 * time.Millisecond)
+
+	var voterCounts []int
+	for _, message := range m.received[0] {
+		if voters, isVoters := message.(*wire.Voters); isVoters {
+			voterCounts = append(voterCounts, voters.Validators.Count())
+		}
+	}
+	require.Equal(t, []int{validatorCount - lateCount, validatorCount}, voterCounts)
+}

@@ -30,6 +30,7 @@ type duty struct {
 	voters         chain.Bitmap // From all sites; not verified.
 	deliveredCount int
 	isDelivered    bool
+	reportedCount  int // The voters at height that the local site has been told of.
 }
 
 type voteState struct {
@@ -172,7 +173,24 @@ func (r *Router) DeliverQuorums(height uint64, tally Tally) {
 		for _, group := range groups {
 			r.SendToSite(&wire.Votes{Certificate: group})
 		}
-		r.SendToSite(&wire.Voters{Height: height, Validators: r.ListVoters(height)})
+		r.reportVoters(d)
+	}
+}
+
+func (r *Router) reportVoters(d *duty) {
+	if voters := r.ListVoters(d.height); voters.Count() > d.reportedCount {
+		d.reportedCount = voters.Count()
+		r.SendToSite(&wire.Voters{Height: d.height, Validators: voters})
+	}
+}
+
+// reportLateVoters tells the local site of the votes that arrived after their height was decided. A far
+// site that no quorum needs would otherwise count as absent.
+func (r *Router) reportLateVoters(decidedHeight uint64) {
+	for _, d := range r.votes.duties {
+		if d.height < decidedHeight && d.isDelivered && d.step == chain.StepPrecommit && d.path == pathFastest {
+			r.reportVoters(d)
+		}
 	}
 }
 
