@@ -13,6 +13,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [dissemination](dissemination.md) | How do batches reach every validator? |
 | [block-routing](block-routing.md) | Batches ahead of the proposal, or erasure-coded blocks? |
 | [catch-up](catch-up.md) | How does a validator that is behind get its blocks? |
+| [throughput](throughput.md) | What limits the transfer rate, and what raised it? |
 | [peer-transport](peer-transport.md) | Which connections and TCP settings suit long links? |
 | [peer-budgets](peer-budgets.md) | How much work may one faulty member cause? |
 | **Storage and ledger** | |
