@@ -38,11 +38,14 @@ change alone, so a row holds all that were made together.
 | The same with `GOMAXPROCS=4` (not kept: within noise) | 7.4 | 939 | 2,391 |
 | No pace after a full block; the proposer saves its block after the proposal has left | 7.7 | 942 | 1,623 |
 
+The last row was repeated for 45 s on other machines: p50 921 ms, p99 2,518 ms. The rate held, but the block rate dipped for
+six seconds and the busiest firm queued. The target of 2 s was therefore met in one run of two; capacity is only 15% above 60,000/s.
+
 - A full block takes about 400 ms to decide, so three heights in flight cap the rate at about 59,000/s.
 - Holding batches cut the time from a proposal's arrival to its execution from 40-97 ms to 23-33 ms. It adds a network round
   trip to each transfer, which is why p50 is near 900 ms. It starts at 4 MiB of pending batches; at 4,000/s the pool holds about 0.5 MB.
 - Near capacity the p99 is the busiest firm's queue: the other firms had 1.1 to 1.3 s.
-- 4,000/s measured 459/608 ms after the second row and 459/619 ms after the fourth.
+- 4,000/s measured 459/608 ms with the code of the second row and 459/619 ms with that of the fourth, both with three heights in flight.
 
 ## Four cores
 
@@ -56,7 +59,7 @@ Not tried: letting one proposer build two consecutive blocks, or building a chil
 
 ## Every transfer signed singly
 
-Offered 20,000/s on two cores, the network committed about 18,000/s with a p99 of 3,962 ms. Signature checks were 46% of the CPU.
+On two cores 15,000/s holds, with p50 555 ms and p99 1,017 ms. Offered 20,000/s, the network committed about 18,000/s with a p99 of 3,962 ms. Signature checks were then 46% of the CPU.
 
 ## Twice the capacity
 
