@@ -31,6 +31,9 @@ The target is missed at 120 validators and 4,000/s. A third such run hit its thr
 each of the nine failed rounds examined had a running proposer whose proposal came late or was not accepted in time; none
 had a proposer that had left. That points at the overloaded machine, but does not prove it.
 
+On a nearly quiet machine, 24 validators at 4,000/s were upgraded from the binary of commit `41f6156`, one at a time, after
+the join, leave, stake change and key rotations: no violation, no failed round in 675 heights, and a longest gap of 540 ms.
+
 Two causes of failed rounds were found on the way:
 
 - After a quick restart a validator was scheduled at the first height above its fence. It had not voted for three heights,
