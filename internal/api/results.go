@@ -1,6 +1,7 @@
 package api
 
 import (
+	"fmt"
 	"sort"
 	"time"
 
@@ -42,19 +43,25 @@ func (b *resultBuilder) getBlock(height uint64) (*responseBlock, *apiv1.Refusal)
 	return b.blocks[height], nil
 }
 
+// newUnknownOutcome ends the wait for an admitted batch that has no provable result. The batch may have
+// executed in a block that is pruned, unreadable, or skipped by a snapshot.
+func newUnknownOutcome(cause string) *apiv1.Refusal {
+	return newRefusal(codeExpired, "outcome unknown: the batch was accepted and may have executed, but %s", cause)
+}
+
 // buildBatchResult proves the results of the event's batch. If summaries is not nil, it holds one
 // element per operation, and receives the results.
 func (b *resultBuilder) buildBatchResult(event batchEvent, summaries []*apiv1.OperationSummary) (*apiv1.BatchResult, *apiv1.Refusal) {
 	if event.location.height == 0 {
-		return nil, newRefusal(codeExpired, "batch deadline passed while it waited for a block")
+		return nil, newUnknownOutcome("its deadline has passed")
 	}
 	block, refusal := b.getBlock(event.location.height)
 	if refusal != nil {
-		return nil, refusal
+		return nil, newUnknownOutcome(fmt.Sprintf("block %d, which holds it, is not available", event.location.height))
 	}
 	batch := block.Batches[event.location.batchIndex]
 	if batch.ID != event.batchID {
-		return nil, newRefusal(codeExpired, "batch ID shares its first 8 bytes with a committed batch")
+		return nil, newUnknownOutcome("its ID shares its first 8 bytes with a committed batch")
 	}
 	result := &apiv1.BatchResult{BatchId: event.batchID[:]}
 	rangeBlock, rangeStart, rangeCount := block, 0, 0

@@ -21,6 +21,7 @@ import (
 	"github.com/wickerline/wickerline/internal/api/credential"
 	"github.com/wickerline/wickerline/internal/chain"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
+	"github.com/wickerline/wickerline/internal/store"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
@@ -231,4 +232,19 @@ func TestOneResponseCarriesOneCommitForAllBatchesOfABlock(t *testing.T) {
 	require.Len(t, response.GetResults(), 5)
 	require.Len(t, response.GetCommits(), 1)
 	require.NoError(t, stream.CloseRequest())
+}
+
+func TestAnExecutedBatchWhoseBlockIsPrunedIsPendingAndNotRefused(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, apitest.Options{Store: store.Options{SegmentBytes: 1}})
+	batch := network.SignBatch(0, apitest.NewTransfer(0, 9))
+	height := network.CommitBlock(batch).Header.Height
+	for range 10 {
+		network.CommitBlock()
+	}
+	require.NoError(t, network.Validators[0].Store.Prune(height+5))
+	response, err := newService(t, network.Validators[0], "", nil).Submit(t.Context(), &apiv1.SubmitRequest{Batch: batch.Encoded})
+	require.NoError(t, err)
+	require.Equal(t, apiv1.State_STATE_PENDING, response.GetState())
+	require.Contains(t, response.GetMessage(), "outcome unknown")
 }

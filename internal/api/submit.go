@@ -145,9 +145,10 @@ func (s *Server) Submit(ctx context.Context, request *apiv1.SubmitRequest) (*api
 	if events := s.feed.takeEvents(b); len(events) > 0 {
 		builder := s.newResultBuilder(c.quota)
 		if response.Result, refusal = builder.buildBatchResult(events[0], response.Operations); refusal != nil {
-			return nil, convertRefusal(refusal)
+			response.Message = refusal.GetMessage()
+		} else {
+			response.State, response.Message, response.Commits = apiv1.State_STATE_COMMITTED, "", builder.commits
 		}
-		response.State, response.Message, response.Commits = apiv1.State_STATE_COMMITTED, "", builder.commits
 	}
 	response.Height = s.backend.Ledger.GetHeight()
 	return response, nil
