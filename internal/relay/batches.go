@@ -67,8 +67,9 @@ func (r *Router) handleBatches(message *wire.Relayed, batches *wire.Batches) {
 	switch {
 	case message.Hop == wire.HopCollect || message.Hop == wire.HopAdopt:
 		r.collect(batches, message.Hop == wire.HopAdopt)
-	case message.Hop == wire.HopCross && r.Links.GetRoundTrip(int(message.Route[r.site])) >= SlowRoundTrip:
+	case message.Hop == wire.HopCross && !message.IsAdopted && r.Links.GetRoundTrip(int(message.Route[r.site])) >= SlowRoundTrip:
 		// The bundle was queued on a slow link, and other sites may get their copies seconds later.
+		// It is spread again only once, or sites that all find each other slow would multiply it.
 		r.collect(batches, true)
 	case message.Hop == wire.HopDistribute || message.Path == pathStriped:
 		r.distribute(message, batches)
@@ -112,12 +113,13 @@ func (r *Router) flushBatches() {
 		adoption := &wire.Relayed{Hop: wire.HopAdopt, Content: bundle}
 		r.sendToRelay(adoption, wire.EncodeMessage(adoption), func() int { return r.chooseMember(site, uint64(sequence), noValidator) })
 	}
+	isAdopted := state.isAdopted
 	state.collected, state.collectedBytes, state.isAdopted = nil, 0, false
 	if r.options.CodedBlocks {
 		r.sendToProposers(bundle)
 		return
 	}
-	r.sendToOtherSites(bundle, sequence, paths...)
+	r.sendToOtherSites(wire.Relayed{IsAdopted: isAdopted, Sequence: sequence, Content: bundle}, paths...)
 	r.sendToDistributor(wire.Relayed{Path: paths[0], OriginSite: uint8(r.site), Sequence: sequence, Content: bundle})
 }
 

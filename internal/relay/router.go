@@ -177,19 +177,21 @@ func (r *Router) SendProposal(proposal *wire.Proposal) {
 	r.sendToEach(slices.DeleteFunc(slices.Clone(r.batches.urgent), func(validator int) bool {
 		return r.epoch.GetSiteIndex(validator) == r.site
 	}), wire.EncodeMessage(proposal))
-	r.sendToOtherSites(proposal, 0, redundantPaths...)
+	r.sendToOtherSites(wire.Relayed{Content: proposal}, redundantPaths...)
 	r.SendToSite(proposal)
 }
 
-func (r *Router) sendToOtherSites(content wire.Message, sequence uint32, paths ...uint8) {
-	_, isData := content.(*wire.Batches)
+func (r *Router) sendToOtherSites(message wire.Relayed, paths ...uint8) {
+	_, isData := message.Content.(*wire.Batches)
 	for _, path := range paths {
 		penalty := directTransitPenalty
 		if path == pathFastest {
 			penalty = fastestTransitPenalty
 		}
-		route := r.Links.buildRoute(penalty, !isData && path == pathFastest)
-		r.forward(&wire.Relayed{Hop: wire.HopCross, Path: path, OriginSite: uint8(r.site), Route: route, Sequence: sequence, Content: content})
+		routed := message
+		routed.Hop, routed.Path, routed.OriginSite = wire.HopCross, path, uint8(r.site)
+		routed.Route = r.Links.buildRoute(penalty, !isData && path == pathFastest)
+		r.forward(&routed)
 	}
 }
 

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -246,4 +247,19 @@ func TestVotersThatArriveAfterTheDecisionAreReportedToTheSite(t *testing.T) {
 		}
 	}
 	require.Equal(t, []int{validatorCount - lateCount, validatorCount}, voterCounts)
+}
+
+func TestAdoptedBundleFromASlowLinkIsNotSpreadAgain(t *testing.T) {
+	for _, isAdopted := range []bool{false, true} {
+		router := newMesh(t).routers[0]
+		origin := (router.site + 1) % len(router.epoch.Sites)
+		router.Links.roundTrips[router.site][origin] = SlowRoundTrip
+		route := bytes.Repeat([]byte{wire.NoSite}, len(router.epoch.Sites))
+		route[router.site] = byte(origin)
+		router.perform(&wire.Relayed{
+			Hop: wire.HopCross, OriginSite: byte(origin), Route: route, IsAdopted: isAdopted,
+			Content: &wire.Batches{Encoded: [][]byte{make([]byte, chain.MinBatchBytes)}},
+		})
+		require.Equal(t, isAdopted, len(router.batches.collected) == 0)
+	}
 }

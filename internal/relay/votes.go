@@ -134,7 +134,7 @@ func (r *Router) flushVotes(now time.Duration) time.Duration {
 			continue
 		}
 		for _, group := range groupVotes(d.unsent) {
-			r.sendToOtherSites(&wire.Votes{Certificate: group}, 0, d.path)
+			r.sendToOtherSites(wire.Relayed{Content: &wire.Votes{Certificate: group}}, d.path)
 		}
 		d.unsent = nil
 	}

@@ -34,7 +34,9 @@ type Relayed struct {
 	Route      []byte
 	// Sequence tells a repeated sending of batches from a redundant copy.
 	Sequence uint32
-	Content  Message
+	// IsAdopted marks batches that a site other than their origin's spreads.
+	IsAdopted bool
+	Content   Message
 }
 
 // GetType implements Message.
@@ -47,11 +49,12 @@ func (m *Relayed) EncodeTo(w *codec.Writer) {
 	w.PutUint8(m.OriginSite)
 	w.PutString8(string(m.Route))
 	w.PutUint32(m.Sequence)
+	w.PutBool(m.IsAdopted)
 	putMessage(w, m.Content)
 }
 
 func readRelayed(r *codec.Reader) *Relayed {
-	m := &Relayed{Hop: Hop(r.ReadUint8()), Path: r.ReadUint8(), OriginSite: r.ReadUint8(), Route: r.ReadBytes8(), Sequence: r.ReadUint32()}
+	m := &Relayed{Hop: Hop(r.ReadUint8()), Path: r.ReadUint8(), OriginSite: r.ReadUint8(), Route: r.ReadBytes8(), Sequence: r.ReadUint32(), IsAdopted: r.ReadBool()}
 	contentType := Type(r.ReadUint8())
 	if m.Hop > HopDistribute || contentType != TypeProposal && contentType != TypeVotes && contentType != TypeBatches && contentType != TypeShard {
 		r.Fail("relayed message has hop %d and content type %d", m.Hop, contentType)
