@@ -43,6 +43,10 @@ A site now spreads again whatever reaches it over a slow link, and a validator s
 resubmits. The other sites' p99 during the crawl fell from 1,100-1,700 ms to 740-830 ms, after the first three seconds
 (again with four heights in flight in the later run).
 
+**That fix could multiply traffic.** After a partition of 120 s the backlog overloaded the shared machine, 27.8 copies of the
+transfers crossed into each site, and 189,774 of 640,260 were still pending at the end. Nothing stopped a bundle that had been
+spread again from being spread once more by the next site that measured a slow link. It now carries a mark.
+
 ## Remaining bottleneck
 
 The first three seconds of a crawl still reach 1.5 to 2 s. Exclusion takes the heights in flight plus two headers, so the
