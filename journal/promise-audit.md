@@ -2,9 +2,9 @@
 
 **Problem.** The simulator and the benchmark's audit share the product's encoders and its authors' assumptions. This
 audit, `test/promises`, was written by a model that had the design's promises, the documentation and the public API,
-and did not read the implementation.
+and did not read the implementation. A second model, under the same rule, repeated it on the final code.
 
-    go test ./test/promises                            # 4 validators, no root
+    go test -count=1 ./test/promises                   # 4 validators, no root
     sudo test/promises/run-matrix OUTPUT 1 3           # 12 profiles, seeds 1 to 3
     sudo test/promises/run-matrix OUTPUT 1 1 large     # 120 validators, reference topology
 
@@ -19,9 +19,9 @@ and did not read the implementation.
 | No conflicting votes | Logged votes, the precommits in every certificate, and evidence on chain |
 | An old or empty disk catches up first | No answer below, and no vote at or below, the height that more than two thirds of stake had answered before the start |
 | Progress after healing | Within 45 s (the promised 30 s, and 15 s for a few rounds) a new transfer has a receipt and every validator signs. Every ID ends with a definite answer |
-| One outcome per ID; repeats, conflicts, cancels and the order of reasons as documented | A model of the ledger recomputes every result. The chain holds only what clients sent |
+| One outcome per ID; repeats, conflicts, cancels and the order of reasons as documented | A model of the ledger recomputes every result except `refused`. The chain holds only what clients sent |
 | Money is conserved | Every list of balances equals the model's at its height, and sums to the supply |
-| Restarts need no operator | No validator exits by itself, except to refuse a damaged disk (which never happened) |
+| Restarts need no operator | No validator exits by itself, except to refuse a damaged disk (seen only for runs of the ID index) |
 
 Two more checks guard the audit. A run fails if it lacks any kind of observation. A clean run ends by applying 30
 forgeries to its record, at least one per check, and by changing each byte of a receipt; each must be reported.
@@ -40,11 +40,15 @@ with itself. The seed fixes the faults and the load, not the timing.
 
 **Not covered.** SIGKILL keeps the page cache, so the audit does not test a power loss or a missing sync. It has no
 Byzantine validator other than a duplicate, no membership change, no clock skew, no full disk and no rollback of a
-whole machine. It does not recompute the state hash, and takes the chain ID from the devnet.
+whole machine. It does not recompute the state hash, and takes the chain ID from the devnet. Of the details in
+`docs/guarantees.md`, it does not check the exact fence (only that no vote is at or below the quorum's height), that a
+second instance is always detected or recorded as evidence, the flood budgets, the exit after a failed sync or a
+diverged state, the reuse of an ID after its retention period, or the recovery from a third of the logs lost.
 
 ## Findings
 
-No run showed a fork, a changed receipt, a second outcome, a wrong balance, a lower height or a stale answer.
+No run showed a fork, a changed receipt, a second outcome, a wrong balance, a lower height or a stale answer. One
+showed a wrong refusal (finding 4).
 
 **1. A restored validator signed twice.** A runbook sentence warned of it. The fault `restore-after-stall` (back up,
 let the validator vote in a stall, kill all, restore, start a bare quorum) gave 14 double signatures, proposals
@@ -70,7 +74,14 @@ An import of 60,000 payments and `watch --output` stayed exact while they and th
 | A forgotten ID was answered as pending unless the caller passed its creation time | Now `STATE_PRUNED`, by the manual; not tried again |
 | The API was open to every local user by default | `api.require_tls` is now the default; not tried again |
 | The examples passed `--created-at "$(date ...)"`, which a retry must not evaluate again | Fixed |
-| A copied devnet printed nothing while it waited on its lost logs | Reported; `accept-signing-loss` recovered it |
+| A copied devnet printed nothing while it waited on its lost logs | Fixed in `b8f65f5`, and tried again: a copy, and a copy of that, resumed with the right balances, and a retry returned the original receipt |
+
+**4. A batch that executed was answered with a permanent refusal.** In `snapshots`, seed 101, at `32499b1`, a validator
+at height 531 installed the snapshot of height 604 while `Submit` calls waited on it. Seven operations got HTTP 400,
+`PRUNED`, "do not retry it here", for block 591. Two of them, sent in no other batch, had settled in that block. A
+refusal promises that the validator did not act, so a client could have paid again under a new ID. Fixed in `cc8b9cf`:
+the answer is pending. The race appeared in one run only, so the later passes are weak evidence for the fix; its test
+is `TestAnExecutedBatchWhoseBlockIsPrunedIsPendingAndNotRefused`.
 
 ## The audit's own mistakes
 
@@ -78,12 +89,18 @@ An import of 60,000 payments and `watch --output` stayed exact while they and th
   restart, which the runbooks then lacked. The audit now performs that restart. A second model reviewed the change, and
   had it limited to one restart per injected duplicate, so that a false detection still fails.
 - One run had no redemptions, because the first fault dropped the opening of the issuer's accounts. The completeness
-  check reported it, and the audit now waits for them.
+  check reported it, and the audit now waits for them (`df93894`). The second model reviewed the change: it only adds
+  retries before the first fault, and leaves the checks, the limits and the random draws as they were.
+- One run (`pruning`, seed 102, at `92cbb8e`) stalled for good because the audit exceeded its own fault budget. A
+  validator exited on a damaged run of its ID index while another had just been wiped. The audit wiped it too, although
+  `docs/ledger.md` prescribes only a restart, so two of four signing logs were lost: the documented stall. With a
+  restart instead of that wipe, seeds 101 and 102 each met the same exit and recovered within 2 s, though neither while
+  another log was lost.
 
 ## Runs
 
-Each has 60 s of faults unless stated, on 32 shared cores at the lowest priority, with a load average of 50 to 300 and
-data on tmpfs. The times are therefore upper bounds.
+Each has 60 s of faults unless stated, on 32 shared cores with data on tmpfs. Up to `eecd555` they ran at the lowest
+priority with a load average of 50 to 300, and later at normal priority. The times are therefore upper bounds.
 
 | Commit | Runs | Validators | Result |
 |---|---|---|---|
@@ -94,3 +111,13 @@ data on tmpfs. The times are therefore upper bounds.
 | `3ddb32b` | 1 | 120 | Passed: 150,032 submissions, 519 restarts; a kill of all took 11.7 s to a receipt |
 | `eecd555` | 1 | 120 | Incomplete for the same reason, at a load average above 200. Its three recoveries took 8 to 25 s to a receipt |
 | `eecd555` | 12, one per profile | 4 to 24 | All passed |
+| `32499b1` | `go test`, 20 s | 4 | Passed |
+| `32499b1` | 24: every profile, seeds 101 and 102 | 4 to 24 | 23 passed; `snapshots` 101 failed (finding 4). 601,036 submissions, 1,790 restarts; at most 6.9 s to a receipt |
+| `32499b1` | 1, seed 101 | 120 | Passed: 159,197 submissions, 538 restarts; at most 12.2 s to a receipt |
+| `92cbb8e` | `go test -count=1`, 20 s | 4 | Passed |
+| `92cbb8e` | 16: every profile with seed 101; `snapshots`, `pruning`, `wan-13` and `coded` with 102 | 4 to 24 | 15 passed; `pruning` 102 failed (a mistake of the audit) |
+| `92cbb8e`, restart instead of wipe | 2 of `pruning`, seeds 101 and 102 | 4 | Both passed |
+| `92cbb8e` | 1, seed 101 | 120 | Passed: 150,523 submissions, 538 restarts; at most 8.6 s to a receipt |
+
+At 120 validators, seed 101 reached no wipe, restore or damage within its 60 s. The audit builds the program in a
+subprocess, so `go test` can report a cached pass after the product has changed: pass `-count=1`.
