@@ -141,7 +141,8 @@ func (a *audit) waitForRecovery(episode string) bool {
 }
 
 // restartExited handles validators that exited by themselves. After damage, an exit without a panic is
-// a legitimate refusal, for which docs/storage.md prescribes an empty data directory.
+// a legitimate refusal, for which docs/storage.md prescribes an empty data directory. A damaged run of
+// the ID index needs only a restart (docs/ledger.md); a wipe would lose one more signing log.
 func (a *audit) restartExited() {
 	for _, crash := range a.network.TakeCrashes() {
 		message := crash.Error()
@@ -156,11 +157,14 @@ func (a *audit) restartExited() {
 			addEntry(&a.recorder, &a.record.Crashes, message)
 		}
 		if v.GetPID() == 0 {
-			if isRefusal {
+			needsWipe := isRefusal && !strings.Contains(message, "damaged file ledger/runs/")
+			if needsWipe {
 				assert.NoError(a.t, v.Wipe())
+			}
+			if isRefusal {
 				delete(a.isDamaged, index)
 			}
-			a.startValidator(v, isRefusal)
+			a.startValidator(v, needsWipe)
 		}
 	}
 }
