@@ -63,6 +63,7 @@ failed is passed over for 20 s, so "its block commits within 150 heights" was lu
 | 89953ae | 100,001 to 200,000 | 2,600,397 | 438 h | 17 min | 42.5 s | 1 (seed 174497) |
 | 2ce68c2 | 200,001 to 300,000 | 2,723,224 | 435 h | 19 min | 33.8 s | 1 (seed 299792) |
 | 41f6156 | 300,001 to 400,000 | 2,733,515 | 434 h | 13 min | 24.6 s | 0 |
+| 32499b1 | 1,000,001 to 1,100,000 | 2,730,285 | 434 h | 15 min | 42.1 s | 0 |
 
 The first run had 293,227 heights with several rounds, 41,158 power cuts inside a step, 10,255 snapshots installed,
 32,899 epoch changes, and 50 networks of 120 validators. Only 933 prevotes released a lock, so that rule has the
