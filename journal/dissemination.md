@@ -45,7 +45,8 @@ resubmits. The other sites' p99 during the crawl fell from 1,100-1,700 ms to 740
 
 **That fix could multiply traffic.** After a partition of 120 s the backlog overloaded the shared machine, 27.8 copies of the
 transfers crossed into each site, and 189,774 of 640,260 were still pending at the end. Nothing stopped a bundle that had been
-spread again from being spread once more by the next site that measured a slow link. It now carries a mark.
+spread again from being spread once more by the next site that measured a slow link. It now carries a mark. That was a
+wrong guess at the cause: see [partition-backlog.md](partition-backlog.md).
 
 ## Remaining bottleneck
 

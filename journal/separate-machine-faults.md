@@ -47,7 +47,7 @@ exactly a quorum. It had no violation, but p99 was 2.9 s. The kill caused a comm
 up, three heights stalled for 0.7 to 0.9 s each. The cause was not found. The validator with the intact disk voted
 4.9 s after starting; the wiped one after 4.6 s, and the restored one after 3.6 s.
 
-## Repeated on the first release's code
+## Repeated after the last fixes
 
 Commit `92cbb8e`, twelve two-core machines with 40 ms added to everything that a validator sends, 4,000 transfers/s for 90 s.
 Power was cut on one machine, on four, and twice on all twelve. All 360,050 transfers ended with a verified receipt, and the
