@@ -126,3 +126,26 @@ func TestForgeriesThroughHonestRelaysDoNotStopTheChain(t *testing.T) {
 		s.requireRecovery()
 	}
 }
+
+// A relay joins the batches that it forwards with its own messages, so a list that decodes only while
+// other bytes follow it would make the relay's peers discard whole frames.
+func TestEmptyBatchesDoNotInvalidateTheFramesOfHonestRelays(t *testing.T) {
+	t.Parallel()
+	const batchCount = 400
+	config := newConfig(1, 7, 2)
+	config.behaviors[6] = staysSilent
+	s := startScenario(t, config)
+	faulty, observer := s.machines[6], s.machines[0]
+	var sendEmptyBatches func()
+	sendEmptyBatches = func() {
+		for _, m := range s.machines[1:6] {
+			empty := &wire.Relayed{Hop: wire.HopAdopt, Content: &wire.Batches{Encoded: make([][]byte, batchCount)}}
+			faulty.process.injectMessages(m.firm, empty, &wire.PartChunk{Data: make([]byte, batchCount*chain.MinBatchBytes)})
+		}
+		s.scheduleAfter(10*time.Millisecond, sendEmptyBatches)
+	}
+	sendEmptyBatches()
+	s.runFor(5 * time.Second)
+	require.Zero(t, observer.process.replica.GetStatus().Counters.RejectedFrames, "it receives frames from honest validators only")
+	s.requireRecovery()
+}

@@ -38,8 +38,16 @@ func (m *Batches) CountBytes() (bytes int) {
 	return bytes
 }
 
+// readBatches checks each length, and not only the count: a list of shorter elements would decode only
+// while other messages follow it, and so invalidate the frame of the relay that forwards it.
 func readBatches(r *codec.Reader) *Batches {
-	return &Batches{codec.ReadList(r, chain.MinBatchBytes, (*codec.Reader).ReadBytes32)}
+	return &Batches{codec.ReadList(r, chain.MinBatchBytes, func(r *codec.Reader) []byte {
+		encoded := r.ReadBytes32()
+		if len(encoded) < chain.MinBatchBytes {
+			r.Fail("batch has %d bytes; the minimum is %d", len(encoded), chain.MinBatchBytes)
+		}
+		return encoded
+	})}
 }
 
 // Fetch asks for batches of a proposed block by their index in its manifest, or for the manifest if

@@ -85,6 +85,7 @@ func TestMalformedFramesAreRefusedWithTheirCause(t *testing.T) {
 		"more than 1024 messages":     EncodeFrame(0, slices.Repeat([]Message{&RejoinRequest{}}, MaxFrameMessages+1)...),
 		"content type 4":              EncodeFrame(0, &Relayed{Content: &Relayed{Content: new(Batches)}}),
 		"has hop 200":                 EncodeFrame(0, &Relayed{Hop: 200, Content: new(Batches)}),
+		"batch has 127 bytes":         EncodeFrame(0, &Batches{[][]byte{make([]byte, chain.MinBatchBytes-1)}}, &RejoinRequest{}),
 		"does not match its header":   EncodeFrame(0, &Manifest{manifest}),
 		"does not sign its header":    encodeChangedProposal(func(p *Proposal) { p.Outline.Header.TimeMs++ }),
 		"lacks the prevotes":          encodeChangedProposal(func(p *Proposal) { p.Quorum.Round = 0 }),
@@ -116,5 +117,12 @@ func FuzzDecodeFrame(f *testing.F) {
 		decoded, err := DecodeFrame(encoded)
 		require.NoError(t, err)
 		require.Equal(t, frame, decoded)
+		for _, message := range frame.Messages {
+			switch message.(type) {
+			case *Relayed, *Proposal, *Votes, *Batches, *Shard, *Evidence:
+				_, err := DecodeFrame(EncodeFrame(0, message))
+				require.NoError(t, err, "%T in a frame of its own", message)
+			}
+		}
 	})
 }
