@@ -5,28 +5,33 @@
 package waiver
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 
 	"github.com/wickerline/wickerline/internal/codec"
 	"github.com/wickerline/wickerline/internal/disk"
+	"github.com/wickerline/wickerline/internal/recordlog"
 	"github.com/wickerline/wickerline/internal/signer"
 )
 
 const (
 	waiverPath    = signer.Directory + "/waiver"
 	waiverVersion = 1
+	checksumBytes = 4
 )
 
 // WriteStallHeight records a waiver for the stall after stallHeight.
 func WriteStallHeight(directory disk.FS, stallHeight uint64) error {
 	w := codec.Writer{Buffer: []byte{waiverVersion}}
 	w.PutUint64(stallHeight)
+	w.PutUint32(recordlog.ComputeChecksum(w.Buffer))
 	return disk.ReplaceFile(directory, waiverPath, w.Buffer)
 }
 
 // ReadWaivedHeight returns the height through which forgotten votes are accepted, or 0 without a waiver.
+// A damaged waiver counts as none, since too high a value would hide a restored log or a second instance.
 func ReadWaivedHeight(directory disk.FS, pipelineDepth int) (uint64, error) {
 	data, err := disk.ReadFile(directory, waiverPath)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -34,7 +39,11 @@ func ReadWaivedHeight(directory disk.FS, pipelineDepth int) (uint64, error) {
 	} else if err != nil {
 		return 0, err
 	}
-	r := codec.NewReader(data)
+	length := len(data) - checksumBytes
+	if length < 1 || recordlog.ComputeChecksum(data[:length]) != binary.BigEndian.Uint32(data[length:]) {
+		return 0, nil
+	}
+	r := codec.NewReader(data[:length])
 	r.ReadVersion("waiver", waiverVersion)
 	stallHeight := r.ReadUint64()
 	if err := r.Finish(); err != nil {
