@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"math/bits"
+
 	"github.com/wickerline/wickerline/internal/chain"
 	"github.com/wickerline/wickerline/internal/codec"
 )
@@ -77,6 +79,10 @@ func readShard(r *codec.Reader) *Shard {
 	}
 	if m.PayloadBytes < 1 || m.PayloadBytes > maxPayloadBytes || m.Index >= m.GetTotalCount() || len(m.Data) != m.GetShardBytes() {
 		r.Fail("shard %d with %d bytes does not belong to a payload of %d bytes", m.Index, len(m.Data), m.PayloadBytes)
+	}
+	// A relay forwards the path unchecked, and its byte budget counts only the data.
+	if maxLength := bits.Len(uint(m.GetTotalCount() - 1)); len(m.Path) > maxLength {
+		r.Fail("shard has a path of %d hashes; the limit is %d", len(m.Path), maxLength)
 	}
 	return m
 }

@@ -86,6 +86,7 @@ func TestMalformedFramesAreRefusedWithTheirCause(t *testing.T) {
 		"content type 4":              EncodeFrame(0, &Relayed{Content: &Relayed{Content: new(Batches)}}),
 		"has hop 200":                 EncodeFrame(0, &Relayed{Hop: 200, Content: new(Batches)}),
 		"batch has 127 bytes":         EncodeFrame(0, &Batches{[][]byte{make([]byte, chain.MinBatchBytes-1)}}, &RejoinRequest{}),
+		"has a path of 2 hashes":      EncodeFrame(0, &Shard{ShardSet{7, 1, chain.Hash{1}}, 0, make([]chain.Hash, 2), []byte{1}}),
 		"does not match its header":   EncodeFrame(0, &Manifest{manifest}),
 		"does not sign its header":    encodeChangedProposal(func(p *Proposal) { p.Outline.Header.TimeMs++ }),
 		"lacks the prevotes":          encodeChangedProposal(func(p *Proposal) { p.Quorum.Round = 0 }),
