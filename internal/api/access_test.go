@@ -82,17 +82,35 @@ func TestTheClientRefusesAServerWithoutAConsensusKey(t *testing.T) {
 	require.ErrorContains(t, err, "is not a consensus key")
 }
 
-func TestARevokedKeyLosesItsOpenConnection(t *testing.T) {
-	t.Parallel()
-	network := startTLSNetwork(t, api.Limits{})
-	service, newKey := newFirmService(t, network, 1), chain.GeneratePrivateKey()
-	blocks, err := service.StreamBlocks(t.Context(), &apiv1.StreamBlocksRequest{FromHeight: 1})
-	require.NoError(t, err)
-	require.True(t, blocks.Receive())
-	action := governance.Action{Kind: governance.SetPaymentKeys, Name: "firm-001", PaymentKeys: []chain.PublicKey{newKey.PublicKey()}}
+func replacePaymentKey(t *testing.T, network *apitest.Network, signer string) *chain.PrivateKey {
+	newKey := chain.GeneratePrivateKey()
+	action := governance.Action{Kind: governance.SetPaymentKeys, Name: signer, PaymentKeys: []chain.PublicKey{newKey.PublicKey()}}
 	operation, err := ledgertest.BuildGovernance(network.ChainID, "replace", time.Now().UnixMilli(), 4, []*chain.PrivateKey{newKey}, action)
 	require.NoError(t, err)
 	network.CommitBlock(network.SignBatch(0, operation))
+	return newKey
+}
+
+func TestAnIdleStreamOfARevokedKeyReleasesItsSignersSlots(t *testing.T) {
+	t.Parallel()
+	network := startTLSNetwork(t, api.Limits{Connections: 1, ConcurrentRequests: 1})
+	stream, err := newFirmService(t, network, 1).SubmitStream(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(&apiv1.SubmitStreamRequest{Batch: network.SignBatch(1, apitest.NewTransfer(1, 1)).Encoded}))
+	apitest.WaitUntil(t, func() bool { return network.GetPendingCount() == 1 })
+
+	service := newService(t, network.Validators[0], "firm-001", replacePaymentKey(t, network, "firm-001"))
+	require.Eventually(t, func() bool { return readStatus(t, service) == nil }, apitest.Timeout, 100*time.Millisecond)
+}
+
+func TestARevokedKeyLosesItsOpenConnection(t *testing.T) {
+	t.Parallel()
+	network := startTLSNetwork(t, api.Limits{})
+	service := newFirmService(t, network, 1)
+	blocks, err := service.StreamBlocks(t.Context(), &apiv1.StreamBlocksRequest{FromHeight: 1})
+	require.NoError(t, err)
+	require.True(t, blocks.Receive())
+	newKey := replacePaymentKey(t, network, "firm-001")
 
 	require.False(t, blocks.Receive())
 	requireRefusal(t, blocks.Err(), apiv1.RefusalCode_REFUSAL_CODE_NOT_AUTHORIZED, false)

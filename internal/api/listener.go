@@ -21,6 +21,10 @@ const (
 	acceptRetryDelay     = 50 * time.Millisecond
 )
 
+// revocationCheckInterval bounds the time for which a revoked key keeps a connection. Until then its
+// requests receive a refusal that names the cause.
+const revocationCheckInterval = 5 * time.Second
+
 // admittingListener yields only connections that are authenticated and within their signer's limit.
 type admittingListener struct {
 	net.Listener
@@ -159,7 +163,7 @@ func (l *admittingListener) admitConnection(counted *countedConnection) (err err
 			counted.Close()
 		}
 	}()
-	connection, signer := net.Conn(counted), localQuotaName
+	connection, signer, key := net.Conn(counted), localQuotaName, chain.PublicKey{}
 	if l.tlsConfig != nil {
 		ctx, cancel := context.WithTimeout(l.ctx, headerTimeout)
 		defer cancel()
@@ -172,7 +176,7 @@ func (l *admittingListener) admitConnection(counted *countedConnection) (err err
 			_, _ = io.CopyN(io.Discard, counted, maxDrainBytes)
 			return err
 		}
-		if signer, _, err = credential.ReadPeer(tlsConnection.ConnectionState()); err != nil {
+		if signer, key, err = credential.ReadPeer(tlsConnection.ConnectionState()); err != nil {
 			return err
 		}
 		connection = tlsConnection
@@ -181,12 +185,34 @@ func (l *admittingListener) admitConnection(counted *countedConnection) (err err
 	if !slots.tryAcquire() {
 		return fmt.Errorf("the limit of %d connections for %s is reached", slots.limit, signer)
 	}
-	counted.release = sync.OnceFunc(slots.release)
+	closed := make(chan struct{})
+	counted.release = sync.OnceFunc(func() {
+		slots.release()
+		close(closed)
+	})
+	if l.tlsConfig != nil {
+		go l.closeOnRevocation(counted, signer, key, closed)
+	}
 	select {
 	case l.admitted <- connection:
 		return nil
 	case <-l.ctx.Done():
 		return net.ErrClosed
+	}
+}
+
+// closeOnRevocation closes connection once key is no longer a payment key of signer. Otherwise the idle
+// connections and streams of a stolen key would hold the signer's slots until the validator restarts.
+func (l *admittingListener) closeOnRevocation(connection net.Conn, signer string, key chain.PublicKey, closed <-chan struct{}) {
+	for ticks := time.Tick(revocationCheckInterval); ; {
+		select {
+		case <-closed:
+			return
+		case <-ticks:
+		}
+		if !l.server.backend.Ledger.CheckSigner(signer, key) {
+			connection.Close()
+		}
 	}
 }
 
