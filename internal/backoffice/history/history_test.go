@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/client"
@@ -187,6 +188,26 @@ func TestParsePeriodIncludesTheLastDate(t *testing.T) {
 	require.Equal(t, Period{time.Date(2027, 1, 6, 11, 0, 0, 0, time.UTC).UnixMilli(), time.Date(2027, 1, 7, 0, 0, 0, 0, time.UTC).UnixMilli()}, period)
 	_, err = ParsePeriod("01/02/2027", "", "UTC")
 	require.ErrorContains(t, err, `--from "01/02/2027" must be a date`)
+}
+
+func TestParsePeriodStartsEachDayAtItsFirstInstant(t *testing.T) {
+	for _, day := range []struct{ zone, date, expectedStart, expectedEnd string }{
+		{"Europe/Berlin", "2024-03-31", "2024-03-30T23:00:00Z", "2024-03-31T22:00:00Z"},
+		// Daylight saving time skips midnight.
+		{"America/Santiago", "2024-09-07", "2024-09-07T04:00:00Z", "2024-09-08T04:00:00Z"},
+		{"America/Santiago", "2024-09-08", "2024-09-08T04:00:00Z", "2024-09-09T03:00:00Z"},
+		{"Africa/Cairo", "2024-04-26", "2024-04-25T22:00:00Z", "2024-04-26T21:00:00Z"},
+		// The hour before or after midnight occurs twice.
+		{"America/Santiago", "2024-04-06", "2024-04-06T03:00:00Z", "2024-04-07T04:00:00Z"},
+		{"America/Havana", "2024-11-03", "2024-11-03T04:00:00Z", "2024-11-04T05:00:00Z"},
+		{"Asia/Amman", "2021-10-29", "2021-10-28T21:00:00Z", "2021-10-29T22:00:00Z"},
+	} {
+		period, err := ParsePeriod(day.date, day.date, day.zone)
+		require.NoError(t, err)
+		expected, err := ParsePeriod(day.expectedStart, day.expectedEnd, "UTC")
+		require.NoError(t, err)
+		assert.Equal(t, expected, period, day)
+	}
 }
 
 func FuzzDecodeEntry(f *testing.F) {

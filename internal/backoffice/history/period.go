@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"fmt"
+	"sort"
 	"time"
 )
 
@@ -18,8 +19,8 @@ func ParsePeriod(from, to, zoneName string) (period Period, err error) {
 	}
 	parseBound := func(flag, text string, addedDays int) (int64, error) {
 		instant, err := time.Parse(time.RFC3339Nano, text)
-		if date, dateErr := time.ParseInLocation(time.DateOnly, text, zone); dateErr == nil {
-			instant, err = date.AddDate(0, 0, addedDays), nil
+		if date, dateErr := time.Parse(time.DateOnly, text); dateErr == nil {
+			instant, err = findDayStart(date.AddDate(0, 0, addedDays), zone), nil
 		}
 		if text != "" && (err != nil || instant.UnixMilli() <= 0) {
 			return 0, fmt.Errorf("%s %q must be a date such as 2027-01-31 or a time such as 2027-01-31T17:00:00Z, after 1970", flag, text)
@@ -30,6 +31,18 @@ func ParsePeriod(from, to, zoneName string) (period Period, err error) {
 		period.ToMs, err = parseBound("--to", to, 1)
 	}
 	return period, err
+}
+
+// findDayStart returns the first instant in zone of the date that starts at utcMidnight in UTC. time.Date
+// does not: its result is unspecified where daylight saving time skips or repeats midnight.
+func findDayStart(utcMidnight time.Time, zone *time.Location) time.Time {
+	const daySeconds = 24 * 3600
+	earliest := utcMidnight.Unix() - daySeconds
+	elapsedSeconds := sort.Search(2*daySeconds, func(seconds int) bool {
+		_, offsetSeconds := time.Unix(earliest+int64(seconds), 0).In(zone).Zone()
+		return seconds+offsetSeconds >= daySeconds
+	})
+	return time.Unix(earliest+int64(elapsedSeconds), 0)
 }
 
 // LimitPeriod ends period at the last indexed block, after which entries may still come. A zero FromMs
