@@ -2,7 +2,6 @@ package paymentfile
 
 import (
 	"fmt"
-	"regexp"
 	"strings"
 	"unicode/utf8"
 
@@ -12,23 +11,13 @@ import (
 // csvColumns are the columns of a CSV payment file. All but the last are required.
 var csvColumns = []string{"id", "created_at", "debit_account", "credit_account", "amount", "currency", "memo"}
 
-// scientificNotation matches what a spreadsheet makes of a long number.
-var scientificNotation = regexp.MustCompile(`^\d([.,]\d+)?[eE][+-]\d+$`)
-
-// stableInteger matches the numbers that a spreadsheet saves unchanged; its precision is 15 digits.
-var stableInteger = regexp.MustCompile(`^(0|[1-9]\d{0,14})$`)
-
-// spreadsheetValue matches text that a spreadsheet reads as a number, a date or a time of day.
-var spreadsheetValue = regexp.MustCompile(`(?i)^([+-]?[.,]?\d[\d.,]*(e[+-]?\d{1,3}|%)?|\d{1,4}[-/]\d{1,2}([-/]\d{1,4})?|\d{1,2}[-/]\d{4}|\d{1,2}(:\d{1,2}){1,2}|` +
-	`(\d{1,2}[-/ ]?)?(jan|feb|mar|apr|may|jun|jul|aug|sept?|oct|nov|dec)([-/ ]?\d{1,4})?)$`)
-
 // checkCSVID refuses an id that a spreadsheet has changed or would change. The change cannot be
 // detected afterwards, and a payment with a changed id is paid again.
 func (o Options) checkCSVID(id string) error {
 	switch {
 	case strings.Contains(id, "+") && scientificNotation.MatchString(id):
 		return fmt.Errorf("id %.64q looks like a number that a spreadsheet has rounded; format the column as text", id)
-	case !o.AllowsNumericIDs && !stableInteger.MatchString(id) && spreadsheetValue.MatchString(id):
+	case !o.AllowsNumericIDs && IsChangedBySpreadsheet(id):
 		return fmt.Errorf("id %.64q would change if a spreadsheet saved this file, and be paid again; give new payments an id such as \"inv-%.32s\", "+
 			"or pass --allow-numeric-ids if no spreadsheet opens the file", id, id)
 	}

@@ -198,7 +198,7 @@ func TestIDsThatASpreadsheetChangesAreRefused(t *testing.T) {
 	readID := func(id string, options Options) *contents {
 		return readText(t, csvHeader+id+",2027-01-06,acme/a,beta/a,1,EUR,\n", options)
 	}
-	for _, id := range []string{"007", "1234567890123456", "1.10", "+7", "12e3", "2027-01", "1/2027", "3-4-27", "9:30", "MAR1", "1-Dec"} {
+	for _, id := range []string{"007", "1234567890123456", "1.10", "+7", "12e3", "2027-01", "1/2027", "3-4-27", "9:30", "MAR1", "1-Dec", "march-2027", "true"} {
 		refused := readID(id, Options{})
 		require.Empty(t, refused.payments, id)
 		require.Contains(t, refused.problems[0], "--allow-numeric-ids")

@@ -34,7 +34,7 @@ func FormatPositions(positions []*history.Position, currencies money.Currencies)
 func WriteCSVPositions(output io.Writer, positions []Position) error {
 	rows := [][]string{{"firm", "currency", "received_count", "received", "paid_count", "paid", "net"}}
 	for _, p := range positions {
-		rows = append(rows, []string{escapeFormula(p.Firm), p.Currency, strconv.Itoa(p.ReceivedCount), p.Received, strconv.Itoa(p.PaidCount), p.Paid, p.Net})
+		rows = append(rows, []string{escapeText(p.Firm), p.Currency, strconv.Itoa(p.ReceivedCount), p.Received, strconv.Itoa(p.PaidCount), p.Paid, p.Net})
 	}
 	return csv.NewWriter(output).WriteAll(rows)
 }

@@ -11,6 +11,8 @@ import (
 	"time"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
 )
 
 // formulaStarts holds the characters with which a spreadsheet formula can start.
@@ -30,9 +32,17 @@ func escapeFormula(text string) string {
 	return text
 }
 
-// escapeMemo is escapeFormula, and also keeps a memo such as 00123 or 1/2 from becoming a number or date.
+// escapeText is escapeFormula, and also keeps text such as 007 or Jan 2027 from becoming a number or date.
+func escapeText(text string) string {
+	if paymentfile.IsChangedBySpreadsheet(text) {
+		return "'" + text
+	}
+	return escapeFormula(text)
+}
+
+// escapeMemo is escapeText for free text, of which a spreadsheet converts more forms, such as $5 or (12).
 func escapeMemo(memo string) string {
-	escaped := escapeFormula(memo)
+	escaped := escapeText(memo)
 	if first, _ := utf8.DecodeRuneInString(escaped); memo != "" && first != '\'' && !unicode.IsLetter(first) {
 		return "'" + escaped
 	}

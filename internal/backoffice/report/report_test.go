@@ -21,6 +21,8 @@ import (
 	"github.com/wickerline/wickerline/internal/money"
 )
 
+const account, counterparty = "firm-000/account-0", "firm-001/account-0"
+
 var (
 	euro     = client.Currency{Code: "EUR", Decimals: 2}
 	longID   = strings.Repeat("<", chain.MaxIDLength)
@@ -46,9 +48,33 @@ func TestMemosStayTextInASpreadsheet(t *testing.T) {
 		"": "", "Müller, rent": "Müller, rent", "a=b; c-d": "a=b; c-d",
 		"=1+1": "'=1+1", "+49 30": "'+49 30", "-5": "'-5", "@SUM(A1)": "'@SUM(A1)", " =1": "' =1", "\t=1": "'\t'=1", "'a": "''a",
 		"00123": "'00123", "1/2": "'1/2", "rent;=1+1": "rent;'=1+1", "rent\n\"@a": "rent\n\"'@a",
+		"Jan 2027": "'Jan 2027", "March 5": "'March 5", "true": "'true", "Rent March 2027": "Rent March 2027",
 	} {
 		require.Equal(t, expected, escapeMemo(memo))
 	}
+}
+
+func TestNamesAndIDsOfOtherFirmsStayTextInASpreadsheet(t *testing.T) {
+	network := apitest.Start(t, apitest.Options{})
+	var transfers []client.Operation
+	for _, id := range []string{"007", "12345678901234567890", "2027-01", "17", "7f3a-01"} {
+		transfer := client.NewTransfer(counterparty, account, 1, "EUR")
+		transfer.ID = id
+		transfers = append(transfers, transfer)
+	}
+	network.CommitBlock(network.SignBatch(1, transfers...))
+	var output bytes.Buffer
+	require.NoError(t, WriteCSVStatement(&output, readStatement(t, network), euro))
+	rows, err := csv.NewReader(&output).ReadAll()
+	require.NoError(t, err)
+	var ids []string
+	for _, row := range rows {
+		ids = append(ids, row[9])
+	}
+	require.Equal(t, []string{"id", "", "'007", "'12345678901234567890", "'2027-01", "17", "7f3a-01", ""}, ids)
+
+	require.NoError(t, WriteCSVPositions(&output, []Position{{Firm: "007"}}))
+	require.Contains(t, output.String(), "\n'007,")
 }
 
 func writeResults(t *testing.T, writer ResultWriter) {
@@ -101,11 +127,14 @@ func TestPacs002RejectsOnlyFinalOutcomes(t *testing.T) {
 }
 
 func buildStatement(t *testing.T) *history.Statement {
-	const account, counterparty = "firm-000/account-0", "firm-001/account-0"
 	network := apitest.Start(t, apitest.Options{})
 	debit, credit, plain := client.NewTransfer(account, counterparty, 1250, "EUR"), client.NewTransfer(counterparty, account, 29, "EUR"), client.NewTransfer(counterparty, account, 1, "EUR")
 	debit.ID, debit.Memo, credit.Memo, plain.ID = longID, longMemo, "=1+1\x00", "plain"
 	network.CommitBlock(network.SignBatch(0, debit), network.SignBatch(1, credit, plain))
+	return readStatement(t, network)
+}
+
+func readStatement(t *testing.T, network *apitest.Network) *history.Statement {
 	index, err := history.Open(t.Context(), filepath.Join(t.TempDir(), "index"), network.ChainID, "firm-000", func() {})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, index.Close()) })

@@ -11,7 +11,7 @@ import (
 
 // WriteCSVStatement writes an opening row, one row per entry and a closing row.
 func WriteCSVStatement(output io.Writer, statement *history.Statement, currency client.Currency) error {
-	writer, account := csv.NewWriter(output), escapeFormula(statement.Account)
+	writer, account := csv.NewWriter(output), escapeText(statement.Account)
 	// A write error recurs at the end.
 	_ = writer.Write([]string{"record", "time", "account", "currency", "amount", "balance", "counterparty", "kind", "signer", "id", "cursor", "memo"})
 	writeBalance := func(record string, timeMs, balance int64) {
@@ -21,7 +21,7 @@ func WriteCSVStatement(output io.Writer, statement *history.Statement, currency 
 	err := statement.ReadEntries(func(entry *history.Entry) error {
 		return writer.Write([]string{
 			entry.Cursor.Side.String(), FormatTime(entry.TimeMs), account, currency.Code, money.FormatAmount(entry.Amount, currency), money.FormatAmount(entry.Balance, currency),
-			escapeFormula(entry.Counterparty), entry.Kind.String(), escapeFormula(entry.Signer), escapeFormula(entry.ID), entry.Cursor.String(), escapeMemo(entry.Memo),
+			escapeText(entry.Counterparty), entry.Kind.String(), escapeText(entry.Signer), escapeText(entry.ID), entry.Cursor.String(), escapeMemo(entry.Memo),
 		})
 	})
 	if err != nil {
