@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/wickerline/wickerline/internal/chain"
 	"github.com/wickerline/wickerline/internal/codec"
@@ -170,9 +169,6 @@ func (f *FileReader) Import(target *ledger.Ledger, blockLog *store.Store) error 
 
 // ImportDirectory is Import into a validator's data directory, which it creates if needed.
 func (f *FileReader) ImportDirectory(path string) (err error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
 	directory, err := disk.OpenDirectory(path)
 	if err != nil {
 		return err

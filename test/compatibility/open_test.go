@@ -65,7 +65,7 @@ func checkFixtures(t *testing.T, directory string) {
 	t.Run("snapshot", func(t *testing.T) {
 		snapshot, err := statesync.OpenFile(bytes.NewReader(readFile(t, directory, snapshotFileName)), genesis, genesis.ComputeChainID(), new(chain.Ed25519Verifier))
 		require.NoError(t, err)
-		dataDirectory := t.TempDir()
+		dataDirectory := filepath.Join(t.TempDir(), dataDirectoryName)
 		require.NoError(t, snapshot.ImportDirectory(dataDirectory))
 		opened, _ := openReplica(t, genesis, dataDirectory)
 		checkLedger(t, opened.GetLedger(), receipt)

@@ -15,6 +15,7 @@ import (
 	bolterrors "go.etcd.io/bbolt/errors"
 
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice"
 	"github.com/wickerline/wickerline/internal/codec"
 )
 
@@ -79,6 +80,9 @@ func Open(ctx context.Context, path string, chainID client.Hash, firm string, on
 	if state := index.state; err == nil && (state.Version != formatVersion || state.ChainID != chainID || state.Firm != firm) {
 		err = fmt.Errorf("it has version %d and belongs to %s on chain %s; expected version %d and %s on chain %s",
 			state.Version, state.Firm, state.ChainID, formatVersion, firm, chainID)
+	}
+	if err == nil && !index.state.HasBalances {
+		err = backoffice.SyncParentDirectory(path) // bbolt syncs only the file that it creates.
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open index %s: %w", path, err), database.Close())

@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice"
 )
 
 // maxTailBytes is how much of a file is searched for its last complete line.
@@ -31,6 +32,10 @@ func (w *Watcher) OpenFile(path string) (*os.File, *client.Cursor, error) {
 		return nil, nil, errors.Join(fmt.Errorf("another process writes to %s: %w", path, err), file.Close())
 	}
 	cursor, err := w.recoverCursor(file)
+	if err == nil {
+		// If a power loss removed the file, the next run would start at the latest block and omit entries.
+		err = backoffice.SyncParentDirectory(path)
+	}
 	if err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("resume %s: %w", path, err), file.Close())
 	}
