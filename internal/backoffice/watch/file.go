@@ -60,6 +60,9 @@ func (w *Watcher) recoverCursor(file *os.File) (*client.Cursor, error) {
 	if expected := w.buildCheckpoint(client.Cursor{}); json.Unmarshal(firstLine, &first) != nil || first.ChainID != expected.ChainID || first.Firm != expected.Firm {
 		return nil, fmt.Errorf("its first line is not a checkpoint of %s on chain %s", expected.Firm, expected.ChainID)
 	}
+	if first.Version != formatVersion {
+		return nil, fmt.Errorf("it has version %d; this release supports %d", first.Version, formatVersion)
+	}
 	if err := json.Unmarshal(complete[bytes.LastIndexByte(bytes.TrimSuffix(complete, []byte("\n")), '\n')+1:], &last); err != nil {
 		return nil, fmt.Errorf("its last line is damaged: %w", err)
 	}

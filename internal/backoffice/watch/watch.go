@@ -17,13 +17,17 @@ import (
 // without entries from falling behind the blocks that validators still hold.
 const TypeCheckpoint = "checkpoint"
 
-const checkpointInterval = time.Minute
+const (
+	formatVersion      = 1
+	checkpointInterval = time.Minute
+)
 
 // Line is one line of output. Type is "credit", "debit" or TypeCheckpoint.
 type Line struct {
 	Type   string `json:"type"`
 	Cursor string `json:"cursor"`
-	// ChainID and Firm are in checkpoints only.
+	// Version, ChainID and Firm are in checkpoints only.
+	Version int    `json:"version,omitempty"`
 	ChainID string `json:"chain_id,omitempty"`
 	Firm    string `json:"firm,omitempty"`
 
@@ -90,7 +94,7 @@ func (w *Watcher) Run(ctx context.Context, after client.Cursor, output io.Writer
 }
 
 func (w *Watcher) buildCheckpoint(cursor client.Cursor) Line {
-	return Line{Type: TypeCheckpoint, Cursor: cursor.String(), ChainID: w.Verifier.GetChainID().String(), Firm: w.Firm}
+	return Line{Type: TypeCheckpoint, Cursor: cursor.String(), Version: formatVersion, ChainID: w.Verifier.GetChainID().String(), Firm: w.Firm}
 }
 
 func (w *Watcher) encodeEntry(ctx context.Context, encoder *json.Encoder, block *client.CommittedBlock, entry *client.Entry) error {

@@ -113,7 +113,18 @@ func TestEntriesSurviveFailoverAndCarryVerifiableReceipts(t *testing.T) {
 	}
 }
 
-func TestOpenFileLeavesAForeignFileAlone(t *testing.T) {
+func TestOpenFileRefusesALaterVersion(t *testing.T) {
+	watcher, path := newWatcher(t, apitest.Start(t, apitest.Options{})), filepath.Join(t.TempDir(), "entries.jsonl")
+	checkpoint := watcher.buildCheckpoint(client.Cursor{})
+	checkpoint.Version++
+	data, err := json.Marshal(checkpoint)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, append(data, '\n'), 0o600))
+	_, _, err = watcher.OpenFile(path)
+	require.ErrorContains(t, err, "it has version 2")
+}
+
+func TestOpenFileDoesNotModifyAForeignFile(t *testing.T) {
 	watcher, path := newWatcher(t, apitest.Start(t, apitest.Options{})), filepath.Join(t.TempDir(), "notes.txt")
 	for _, text := range []string{"notes", "notes\nmore", `{"type":"checkpoint","cursor":"5","firm":"firm-001"}` + "\n{"} {
 		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
