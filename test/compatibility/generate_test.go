@@ -1,6 +1,9 @@
 package compatibility
 
 import (
+	"bytes"
+	"context"
+	"errors"
 	"flag"
 	"os"
 	"path/filepath"
@@ -8,10 +11,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/watch"
 	"github.com/wickerline/wickerline/internal/chain"
 	"github.com/wickerline/wickerline/internal/devnet"
 	"github.com/wickerline/wickerline/internal/devnet/devnettest"
+	"github.com/wickerline/wickerline/internal/disk"
+	"github.com/wickerline/wickerline/internal/governance"
 	"github.com/wickerline/wickerline/internal/home"
+	"github.com/wickerline/wickerline/internal/operator"
+	"github.com/wickerline/wickerline/internal/waiver"
 )
 
 var generatedName = flag.String("generate", "", "write new fixtures to testdata/`NAME`, which must not exist")
@@ -47,7 +56,7 @@ func generateFixtures(t *testing.T) string {
 	runAsFirm("account", "open", "firm-000/savings", "EUR")
 	runCommand("account", "issue", "firm-000/savings", "500.00", "EUR", "--profile", network.GetIssuerProfilePath())
 	runAsFirm("cancel", cancelledID)
-	changePath := filepath.Join(t.TempDir(), "change.json")
+	changePath := filepath.Join(directory, changeFileName)
 	runCommand("governance", "propose", "--genesis", network.GetGenesisPath(), "--output", changePath, "set_stake", "firm-003", "2")
 	for _, member := range network.Members {
 		runCommand("governance", "sign", changePath, "--key", filepath.Join(member.Directory, home.ConsensusKeyPath))
@@ -57,13 +66,63 @@ func generateFixtures(t *testing.T) string {
 	for range fillerCount {
 		runAsFirm("transfer", "firm-000/JPY", "firm-002/JPY", "1", "JPY")
 	}
-	runAsFirm("transfer", "firm-000/savings", "firm-001/EUR", "12.50", "EUR", "--id", settledID, "--memo", "Rechnung Nr. 17, Köln", "--receipt", filepath.Join(directory, receiptFileName))
+	runAsFirm("transfer", "firm-000/savings", "firm-001/EUR", "12.50", "EUR", "--id", settledID, "--memo", settledMemo, "--receipt", filepath.Join(directory, receiptFileName))
 	runCommand("snapshot", "export", "--home", validator.Directory, filepath.Join(directory, snapshotFileName))
+	runAsFirm("index", "--index", filepath.Join(directory, indexFileName))
+	generateWatchFile(t, network, filepath.Join(directory, watchFileName))
 	require.NoError(t, network.KillAll())
 
+	// A waiver of a past stall has no effect on the validator.
+	data, err := disk.OpenDirectory(filepath.Join(validator.Directory, dataDirectoryName))
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(waiver.WriteStallHeight(data, waivedStallHeight), data.Close()))
+	generateSetupFiles(t, directory)
+
 	require.NoError(t, os.CopyFS(filepath.Join(directory, dataDirectoryName), os.DirFS(filepath.Join(validator.Directory, dataDirectoryName))))
-	for _, path := range []string{network.GetGenesisPath(), filepath.Join(validator.Directory, home.ConfigFileName)} {
+	for _, path := range []string{network.GetGenesisPath(), filepath.Join(validator.Directory, home.ConfigFileName), filepath.Join(validator.Directory, home.WatermarkFileName)} {
 		require.NoError(t, os.Rename(path, filepath.Join(directory, filepath.Base(path))))
 	}
 	return directory
+}
+
+// generateWatchFile writes the entries of firm-000 from genesis through the transfer with settledID.
+func generateWatchFile(t *testing.T, network *devnet.Network, path string) {
+	config := network.GetClientConfig(0)
+	reader, err := client.New(config)
+	require.NoError(t, err)
+	defer reader.Close()
+	watcher := watch.Watcher{Client: reader, Verifier: config.Verifier, Firm: firmName, FindCurrency: func(_ context.Context, code string) (client.Currency, error) {
+		return *governance.NewState(network.Genesis).FindCurrency(code), nil
+	}}
+	ctx, cancel := context.WithCancel(devnettest.NewContext(t))
+	output := &cancellingBuffer{cancel: cancel}
+	require.ErrorIs(t, watcher.Run(ctx, client.Cursor{}, output), context.Canceled)
+	require.NoError(t, os.WriteFile(path, output.data, 0o600))
+}
+
+// cancellingBuffer calls cancel once it holds settledID.
+type cancellingBuffer struct {
+	data   []byte
+	cancel func()
+}
+
+func (b *cancellingBuffer) Write(data []byte) (int, error) {
+	if b.data = append(b.data, data...); bytes.Contains(b.data, []byte(settledID)) {
+		b.cancel()
+	}
+	return len(data), nil
+}
+
+// generateSetupFiles writes a client profile and the descriptor of a firm that is not a member.
+func generateSetupFiles(t *testing.T, directory string) {
+	profile := client.Profile{GenesisFile: home.GenesisFileName, Signer: firmName, Endpoints: []string{"127.0.0.1:7401"}}
+	require.NoError(t, client.WriteProfile(filepath.Join(directory, profileFileName), profile))
+
+	consensusKey, paymentKey := chain.GeneratePrivateKey(), chain.GeneratePrivateKey()
+	descriptor, err := governance.SignDescriptor(&chain.Firm{
+		Validator:   chain.Validator{Name: applicantName, Site: "london", Stake: 1, ConsensusKey: consensusKey.PublicKey(), PeerAddress: "acme.example:7400"},
+		PaymentKeys: []chain.PublicKey{paymentKey.PublicKey()},
+	}, nil, consensusKey, paymentKey)
+	require.NoError(t, err)
+	require.NoError(t, operator.WriteJSON(filepath.Join(directory, descriptorFileName), descriptor))
 }

@@ -11,22 +11,34 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/history"
+	"github.com/wickerline/wickerline/internal/backoffice/watch"
 	"github.com/wickerline/wickerline/internal/chain"
 	"github.com/wickerline/wickerline/internal/disk"
 	"github.com/wickerline/wickerline/internal/home"
 	"github.com/wickerline/wickerline/internal/ledger"
+	"github.com/wickerline/wickerline/internal/operator"
 	"github.com/wickerline/wickerline/internal/replica"
 	"github.com/wickerline/wickerline/internal/signer"
 	"github.com/wickerline/wickerline/internal/statesync"
+	"github.com/wickerline/wickerline/internal/waiver"
 )
 
 const (
-	dataDirectoryName = "data"
-	snapshotFileName  = "snapshot.bin"
-	receiptFileName   = "receipt.json"
+	dataDirectoryName  = "data"
+	snapshotFileName   = "snapshot.bin"
+	receiptFileName    = "receipt.json"
+	changeFileName     = "change.json"
+	descriptorFileName = "descriptor.json"
+	profileFileName    = "client.toml"
+	indexFileName      = "firm-000.index"
+	watchFileName      = "entries.jsonl"
 
-	settledID, cancelledID = "invoice-17", "invoice-16"
-	fillerCount            = 24
+	firmName, applicantName = "firm-000", "acme"
+	waivedStallHeight       = 1
+	settledID, cancelledID  = "invoice-17", "invoice-16"
+	settledMemo             = "Rechnung Nr. 17, Köln"
+	fillerCount             = 24
 )
 
 func TestCommittedFixturesOpen(t *testing.T) {
@@ -46,9 +58,7 @@ func checkFixtures(t *testing.T, directory string) {
 	receipt := verifyReceipt(t, genesis, readFile(t, directory, receiptFileName))
 
 	t.Run("data directory", func(t *testing.T) {
-		dataDirectory := t.TempDir()
-		require.NoError(t, os.CopyFS(dataDirectory, os.DirFS(filepath.Join(directory, dataDirectoryName))))
-		opened, logText := openReplica(t, genesis, dataDirectory)
+		opened, logText := openReplica(t, genesis, filepath.Join(copyFixtures(t, directory), dataDirectoryName))
 		// Opening recovers from an unreadable checkpoint or log, and only warns of it.
 		require.Empty(t, logText)
 		checkLedger(t, opened.GetLedger(), receipt)
@@ -70,6 +80,77 @@ func checkFixtures(t *testing.T, directory string) {
 		opened, _ := openReplica(t, genesis, dataDirectory)
 		checkLedger(t, opened.GetLedger(), receipt)
 	})
+	t.Run("waiver and watermark", func(t *testing.T) { checkSigningFiles(t, genesis, copyFixtures(t, directory)) })
+	t.Run("profile, descriptor and change", func(t *testing.T) { checkOperatorFiles(t, genesis, directory) })
+	t.Run("history index", func(t *testing.T) { checkIndex(t, genesis, copyFixtures(t, directory)) })
+	t.Run("watch file", func(t *testing.T) { checkWatchFile(t, genesis, copyFixtures(t, directory), receipt) })
+}
+
+// copyFixtures returns a temporary copy of directory, for the checks that write.
+func copyFixtures(t *testing.T, directory string) string {
+	copyDirectory := t.TempDir()
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(directory)))
+	return copyDirectory
+}
+
+func checkSigningFiles(t *testing.T, genesis *chain.Genesis, directory string) {
+	data, err := disk.OpenDirectory(filepath.Join(directory, dataDirectoryName))
+	require.NoError(t, err)
+	defer data.Close()
+	waivedHeight, err := waiver.ReadWaivedHeight(data, genesis.PipelineDepth)
+	require.NoError(t, err)
+	require.EqualValues(t, waivedStallHeight+genesis.PipelineDepth+1, waivedHeight)
+
+	// An unreadable watermark is ignored, so the check is that it marks a log without votes lost.
+	watermark, err := disk.OpenOrCreateFile(filepath.Join(directory, home.WatermarkFileName))
+	require.NoError(t, err)
+	defer watermark.Close()
+	emptyDisk := disk.NewMemory()
+	require.NoError(t, signer.Create(emptyDisk))
+	log, err := signer.Open(emptyDisk, genesis.ComputeChainID(), signer.Options{Watermark: watermark})
+	require.NoError(t, err)
+	require.True(t, log.IsLost())
+	require.NoError(t, log.Close())
+}
+
+func checkOperatorFiles(t *testing.T, genesis *chain.Genesis, directory string) {
+	profile, err := client.ReadProfile(filepath.Join(directory, profileFileName))
+	require.NoError(t, err)
+	config, err := profile.BuildConfig()
+	require.NoError(t, err)
+	require.Equal(t, firmName, config.Signer)
+
+	descriptor, err := operator.ReadDescriptor(filepath.Join(directory, descriptorFileName))
+	require.NoError(t, err)
+	require.Equal(t, applicantName, descriptor.Firm.Name)
+
+	change, err := operator.ReadChange(filepath.Join(directory, changeFileName))
+	require.NoError(t, err)
+	require.Len(t, change.Signatures, len(genesis.Firms))
+}
+
+func checkIndex(t *testing.T, genesis *chain.Genesis, directory string) {
+	index, err := history.Open(t.Context(), filepath.Join(directory, indexFileName), genesis.ComputeChainID(), firmName, func() {})
+	require.NoError(t, err)
+	defer index.Close()
+	statement, err := index.BuildStatement("firm-000/savings", history.Period{})
+	require.NoError(t, err)
+	require.EqualValues(t, 48_750, statement.ClosingBalance)
+	require.Equal(t, []int{1, 1}, []int{statement.Credits.Count, statement.Debits.Count})
+	entries, _, err := index.ListEntries("firm-000/savings", nil, 1)
+	require.NoError(t, err)
+	require.Equal(t, []string{settledID, settledMemo, "firm-001/EUR"}, []string{entries[0].ID, entries[0].Memo, entries[0].Counterparty})
+}
+
+func checkWatchFile(t *testing.T, genesis *chain.Genesis, directory string, receipt *client.Receipt) {
+	verifier, err := client.NewVerifier(genesis)
+	require.NoError(t, err)
+	watcher := watch.Watcher{Verifier: verifier, Firm: firmName}
+	file, cursor, err := watcher.OpenFile(filepath.Join(directory, watchFileName))
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+	position := receipt.GetPosition()
+	require.Equal(t, &client.Cursor{Height: position.Height, Index: position.Index, Side: client.SideDebit}, cursor)
 }
 
 func readFile(t *testing.T, directory, name string) []byte {
@@ -102,7 +183,7 @@ func openReplica(t *testing.T, genesis *chain.Genesis, dataDirectory string) (op
 	t.Cleanup(func() { require.NoError(t, directory.Close()) })
 	var log bytes.Buffer
 	opened, err = replica.Open(replica.Config{
-		Name: "firm-000", Genesis: genesis, ChainID: genesis.ComputeChainID(),
+		Name: firmName, Genesis: genesis, ChainID: genesis.ComputeChainID(),
 		Options: replica.Options{Signer: signer.Options{AdoptsCopy: true}},
 	}, replica.Environment{
 		Clock: stoppedClock{}, Disk: directory, Verifier: new(chain.Ed25519Verifier),
@@ -119,10 +200,10 @@ func checkLedger(t *testing.T, state *ledger.Ledger, receipt *client.Receipt) {
 		account, _, _ := state.GetAccount(name)
 		require.Equal(t, expectedBalance, account.Balance, name)
 	}
-	position, _, err := state.LookUpID("firm-000", settledID)
+	position, _, err := state.LookUpID(firmName, settledID)
 	require.NoError(t, err)
 	require.Equal(t, receipt.GetPosition(), position)
-	_, found, err := state.LookUpID("firm-000", cancelledID)
+	_, found, err := state.LookUpID(firmName, cancelledID)
 	require.NoError(t, err)
 	require.True(t, found)
 	require.EqualValues(t, 5, state.GetNextEpoch().TotalStake())
