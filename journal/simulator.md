@@ -54,6 +54,24 @@ simulator restarted every validator before it checked liveness, which is a weake
 Three scenarios depended on one order of events and broke when the random sequence changed. A proposer whose round has
 failed is passed over for 20 s, so "its block commits within 150 heights" was luck; the scenario now waits that out.
 
+### Second reading of these changes
+
+A second model read each changed test against the guarantees. No validator failed a restored check.
+
+| Change | Old test wrong? | As strict? | Now |
+|---|---|---|---|
+| Byzantine commits in the history (11777) | Yes | Yes. Liveness still counts honest commits only. | |
+| Damage found by a later start (2641) | Yes | No. Any drop in height was excused on a machine that had ever been damaged, and its votes could be exempt from the conflict check although its signing log was intact. | Only a start that reports a damaged block log may lower the height, no vote becomes exempt, and such a report without damage is a violation. |
+| The 30 s start after delayed frames arrive | Yes | Yes. The guarantee counts from normal delay, and the age limits equal the transport's. | |
+| Snapshot scenario: waits 25 s, and spares the restored proposer | Yes | No. It ignored the first 25 s, and the deletion of a similar scenario dropped the check for rejected proposals and the 1,000 heights at the epoch's start. | Every offset runs 1,000 heights with no rejected message, and each proposal since the restore must commit unless its parent may have lost. |
+| Fork by twins replaced by equivocation (89953ae) | Yes. It forked in 3 of 8 seeds. | No. Nothing showed that twins can fork, and neither version reached the comparison of committed blocks. | The twins' partition is fixed, so every seed forks; another test feeds the checker a conflicting block. |
+| Large batches left out of scenarios (89953ae) | Yes | Yes. That restored their original workload. | |
+| A separate timeout for the end of the invalid-message test (264de34) | Yes | Yes. The timeout bounds no guarantee, and each assertion is unchanged. | |
+
+Reading the decoders found two bugs that no seed could, since the adversary only alters well-formed messages. A list of
+empty batches decoded only while other bytes followed it, so the peers of a relay that forwarded it discarded the whole
+frame. And a shard's Merkle path had no limit. Both passed the relays' byte budget almost free.
+
 ## Runs
 
 32-core EPYC guest, 12 workers at the lowest priority, other work running.

@@ -90,7 +90,7 @@ func TestEachBehaviorAloneBreaksNoPromise(t *testing.T) {
 	}
 }
 
-// With half of the stake faulty the adversary can fork the chain, and the checker must say so.
+// With half of the stake faulty the adversary can certify two blocks, and the checker must say so.
 func TestCheckerReportsAForkBeyondTheFaultLimit(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(50) {
@@ -105,4 +105,33 @@ func TestCheckerReportsAForkBeyondTheFaultLimit(t *testing.T) {
 		}
 	}
 	t.Fatal("no run reported a fork")
+}
+
+// Each honest validator forms a quorum with its own copies of two twins, so every seed must fork.
+func TestCheckerReportsAForkByTwinsBeyondTheFaultLimit(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(5) {
+		config := newConfig(seed, 4, 1)
+		config.behaviors[2], config.behaviors[3] = runsTwin, runsTwin
+		c := newCluster(config)
+		c.addLinkFault(linkFault{selects: func(from, to *machine) bool { return from.isHonest() && to.isHonest() }, isCut: true})
+		var twinSeed uint64
+		for _, m := range []*machine{c.machines[1], c.machines[2].twin, c.machines[3].twin} {
+			twinSeed |= getTwinMask(m, 2) | getTwinMask(m, 3)
+		}
+		c.startAll()
+		for c.violation == nil && c.runNextEvent(recoveryTimeout) {
+			c.network.twinSeed = twinSeed
+		}
+		require.ErrorContains(t, c.violation, promiseAgreement, "seed %d", seed)
+	}
+}
+
+// The checks of votes end a run before a second block commits, so this one needs a block of another run.
+func TestCheckerReportsTwoCommittedBlocksAtOneHeight(t *testing.T) {
+	t.Parallel()
+	first, second := startScenario(t, newConfig(1, 4, 1)), startScenario(t, newConfig(2, 4, 1))
+	first.machines[0].process.checkCommit(second.history.blocks[4])
+	require.ErrorContains(t, first.violation, "at height 5; another validator committed")
+	first.violation = nil
 }

@@ -64,6 +64,15 @@ func (m *machine) recordDataLoss(isRollback bool) {
 
 func (m *machine) recordResume() { m.record.faultyHeight = m.record.erasedHeight }
 
+// recordBlockLogCut runs when a start reports damage, which earlier starts may not have read. The signing
+// log is unaffected, so no vote is exempt from the checks.
+func (m *machine) recordBlockLogCut() {
+	if !m.hasDamage {
+		m.cluster.reportViolation(promiseDurability, "%s cut its block log, but no file was damaged", m)
+	}
+	m.recordDataLoss(false)
+}
+
 // checkLossIsReal runs when a signing log is marked lost. If a power loss or a replayed vote could cause
 // that, it could silence a third of the stake.
 func (m *machine) checkLossIsReal() {

@@ -165,16 +165,18 @@ func (m *machine) readOutcome(signerName string, operation chain.Operation) bool
 	return isForgettable
 }
 
-// buildChange returns an operation that carries action, signed by every key that may have to approve it.
-func (c *cluster) buildChange(action governance.Action) chain.Operation {
-	change, err := governance.NewChange(c.chainID, "", startTime.Add(c.now+time.Hour), action)
+// buildChange returns an operation that carries actions, signed by every key that may have to approve them.
+func (c *cluster) buildChange(actions ...governance.Action) chain.Operation {
+	change, err := governance.NewChange(c.chainID, "", startTime.Add(c.now+time.Hour), actions...)
 	c.checkSetup(err)
 	for _, validator := range c.history.epochs[len(c.history.epochs)-1].Validators {
 		change.Sign(fakeKey(validator.ConsensusKey))
 	}
-	for _, key := range append([]chain.PublicKey{action.ConsensusKey}, action.PaymentKeys...) {
-		if key != (chain.PublicKey{}) {
-			change.Sign(fakeKey(key))
+	for _, action := range actions {
+		for _, key := range append([]chain.PublicKey{action.ConsensusKey}, action.PaymentKeys...) {
+			if key != (chain.PublicKey{}) {
+				change.Sign(fakeKey(key))
+			}
 		}
 	}
 	operation := c.buildOperation(chain.KindGovern)

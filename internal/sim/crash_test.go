@@ -100,6 +100,37 @@ func TestLockSurvivesRestart(t *testing.T) {
 	s.requireRecovery()
 }
 
+// After the power loss no mempool holds the block's batch, and only one validator may send it.
+func TestRestartedValidatorSuppliesTheBlockThatItPrecommitted(t *testing.T) {
+	t.Parallel()
+	config := newConfig(3, 4, 1)
+	config.pipelineDepth = 1
+	s := startIdleScenario(t, config)
+	holder, absent := s.machines[0], s.machines[3]
+	absent.kill()
+	s.waitForBlocks(8, time.Minute)
+	undo := s.hideStep(chain.StepPrecommit)
+	batch, votes := s.buildLargeBatch(0, 1), recordVotes(holder)
+	require.NoError(t, holder.submit(batch))
+	s.runFor(time.Second)
+	lock := (*votes)[len(*votes)-1]
+	require.Equal(t, chain.StepPrecommit, lock.Step)
+	for _, m := range s.machines {
+		m.cutPower()
+	}
+	allowBatches := s.dropMessages(wire.TypeBatches, func(from, _ *machine) bool { return from != holder })
+	s.startAll()
+	s.waitUntil("the absent validator has stored the undecided block", recoveryTimeout, func() bool {
+		return slices.ContainsFunc(absent.openStore(absent.buildCrashImage()).ListUncommitted(), func(block *chain.Block) bool {
+			return block.Header.ComputeHash() == lock.BlockHash && slices.Contains(block.BatchIDs, batch.ID)
+		})
+	})
+	allowBatches()
+	undo()
+	s.requireRecovery()
+	require.Equal(t, lock.BlockHash, s.history.hashes[lock.Height-1])
+}
+
 func TestOldOrMissingSigningLogSignsNothingDuringAHalt(t *testing.T) {
 	t.Parallel()
 	for name, loseData := range map[string]func(*machine){

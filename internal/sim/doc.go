@@ -3,5 +3,5 @@
 // and a commit reproduce a run. docs/simulator.md describes the faults and the checks.
 //
 // Production code has no hooks for it. Faults act on the environment, Byzantine behaviours rewrite
-// and inject frames, and the checkers observe only keys, frames, disks and client reads.
+// and inject frames, and the checkers observe only keys, frames, disks, logs and client reads.
 package sim

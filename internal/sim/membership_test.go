@@ -1,23 +1,25 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/consensus"
 	"github.com/wickerline/wickerline/internal/governance"
 )
 
-// commitChange returns the outcome of action as soon as a block holds it.
-func (s scenario) commitChange(action governance.Action) firstOutcome {
-	operation := s.buildChange(action)
+// commitChange returns the outcome of one change with actions as soon as a block holds it.
+func (s scenario) commitChange(actions ...governance.Action) firstOutcome {
+	operation := s.buildChange(actions...)
 	s.submitUntilFinal(0, operation, nil)
 	for deadline := s.now + recoveryTimeout; ; {
 		if outcome, isFinal := s.money.outcomes[operationKey{getFirmName(0), operation.ID}]; isFinal {
 			return outcome
 		}
-		require.True(s.t, s.runNextEvent(deadline), "change %s did not commit", action.Kind)
+		require.True(s.t, s.runNextEvent(deadline), "change %s did not commit", operation.ID)
 	}
 }
 
@@ -31,7 +33,12 @@ func TestInvalidChangesFailAndARemovalSurvivesARestartOfAll(t *testing.T) {
 	} {
 		require.Equal(t, chain.OutcomeRejected, s.commitChange(action).outcome)
 	}
-	removal := s.commitChange(governance.Action{Kind: governance.RemoveFirm, Name: getFirmName(5)})
+	var removeAll []governance.Action
+	for _, m := range s.machines {
+		removeAll = append(removeAll, governance.Action{Kind: governance.RemoveFirm, Name: m.name})
+	}
+	require.Equal(t, chain.OutcomeRejected, s.commitChange(removeAll...).outcome)
+	removal := s.commitChange(removeAll[5])
 	require.Equal(t, chain.OutcomeSettled, removal.outcome)
 	for _, m := range s.machines {
 		m.cutPower()
@@ -64,5 +71,50 @@ func TestAdmittedFirmThatIsNotVotingYetFailsNoRound(t *testing.T) {
 		}
 		s.machines[5].start()
 		s.requireRecovery()
+	}
+}
+
+// All validators lose power between the block that holds the removal and the first of the new epoch.
+func TestRemovalOfTheNextProposerTakesEffectAtOneHeightEverywhere(t *testing.T) {
+	t.Parallel()
+	const firm = 4
+	for offset := range uint64(chain.DefaultPipelineDepth + 1) {
+		t.Run(fmt.Sprintf("power loss %d blocks after the change", offset), func(t *testing.T) {
+			// The change is delayed block by block until the new epoch starts at the firm's turn.
+			for blockCount := range uint64(50) {
+				s := startScenario(t, newConfig(2, firm+1, 2))
+				s.waitForBlocks(blockCount, recoveryTimeout)
+				removal := s.commitChange(governance.Action{Kind: governance.RemoveFirm, Name: getFirmName(firm)})
+				require.Equal(t, chain.OutcomeSettled, removal.outcome)
+				startHeight := removal.position.Height + chain.DefaultPipelineDepth
+				if consensus.NewSchedule(startHeight, s.history.epochs[0], nil).GetProposer(0) == firm {
+					s.requireEpochAfterPowerLoss(removal.position.Height+offset, startHeight, s.machines[firm])
+					return
+				}
+			}
+			t.Fatal("no run removed the proposer of the new epoch's first height")
+		})
+	}
+}
+
+func (s scenario) requireEpochAfterPowerLoss(lossHeight, startHeight uint64, removed *machine) {
+	for deadline := s.now + recoveryTimeout; s.history.getHeight() < lossHeight; {
+		require.True(s.t, s.runNextEvent(deadline))
+	}
+	for _, m := range s.machines {
+		m.cutPower()
+	}
+	removedVotes := recordVotes(removed)
+	s.startAll()
+	s.waitForBlocks(2*chain.DefaultPipelineDepth, recoveryTimeout)
+	s.requireRecovery()
+	for _, ballot := range *removedVotes {
+		require.Less(s.t, ballot.Height, startHeight)
+	}
+	require.Len(s.t, s.listHonestMembers(), len(s.machines)-1)
+	for _, m := range s.listHonestMembers() {
+		epoch := m.process.replica.GetStatus().Epoch
+		require.Equal(s.t, startHeight, epoch.StartHeight)
+		require.Equal(s.t, epoch.Hash(), s.history.blocks[startHeight-1].Header.EpochHash)
 	}
 }

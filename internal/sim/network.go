@@ -68,10 +68,13 @@ func (p *process) setPeerEpochs(epochs ...*chain.Epoch) {
 	p.cluster.updateConnections(p.machine)
 }
 
+// getTwinMask returns the bit of network.twinSeed that connects m to the second copy of firm.
+func getTwinMask(m *machine, firm int) uint64 { return 1 << ((m.index + 7*firm) % 64) }
+
 // admits reports whether the process accepts a connection from remote.
 func (p *process) admits(remote *machine) bool {
 	c := p.cluster
-	isFirstCopy := c.network.twinSeed>>((p.index+7*remote.firm)%64)&1 == 0
+	isFirstCopy := c.network.twinSeed&getTwinMask(p.machine, remote.firm) == 0
 	return (remote.twin == nil || isFirstCopy == (remote.index == remote.firm)) &&
 		!slices.ContainsFunc(c.network.faults, func(fault *linkFault) bool { return fault.isCut && fault.selects(p.machine, remote) }) &&
 		slices.ContainsFunc(p.peerEpochs, func(epoch *chain.Epoch) bool {

@@ -61,9 +61,6 @@ func (p *process) open() {
 	})
 	if p.finishCall(err) {
 		p.publishedHeight = p.getHeight()
-		if p.hasDamage && p.publishedHeight < p.record.publishedHeight {
-			p.recordDataLoss(true) // Earlier starts did not read the damaged file.
-		}
 		p.checkReplayedBlocks()
 		p.requestAdvance(c.now)
 	}
@@ -190,11 +187,14 @@ func (h logHandler) Handle(_ context.Context, record slog.Record) error {
 	if p.isHonest() {
 		p.cluster.coverage["log: "+record.Message]++
 	}
-	if strings.HasPrefix(record.Message, "resumed") {
+	switch {
+	case strings.HasPrefix(record.Message, "resumed"):
 		p.recordResume()
-	} else if strings.Contains(record.Message, "signing log is lost") {
+	case strings.HasPrefix(record.Message, "the block log is damaged"):
+		p.recordBlockLogCut()
+	case strings.Contains(record.Message, "signing log is lost"):
 		p.checkLossIsReal()
-	} else if strings.HasPrefix(record.Message, "faulty peer") {
+	case strings.HasPrefix(record.Message, "faulty peer"):
 		p.checkPeerIsFaulty(record)
 	}
 	if p.cluster.config.trace != nil {

@@ -149,17 +149,13 @@ func TestRestoredValidatorFollowsTheProposerScheduleAroundAMembershipChange(t *t
 			s.hide(func(_ *machine, vote chain.Vote) bool {
 				return vote.Step == chain.StepPropose && vote.Round == 0 && vote.Height%50 == 0 && vote.Validator != restored.firm
 			})
+			ownVotes := recordVotes(restored)
 			s.restoreNearChange(restored, offset)
 
-			blockCount := uint64(150)
-			if offset <= 2 {
-				blockCount = 1000
-			}
+			const blockCount = 1000
 			s.runFor(25 * time.Second) // The schedule passes over a proposer for 20 s after its round has failed.
 			first := s.history.getHeight()
 			s.waitUntil("the chain is long", 10*time.Minute, func() bool {
-				// The schedule of each height decides the validity of its header, so a validator with
-				// another schedule would stop with a divergence error.
 				return restored.getHeight() >= first+blockCount
 			})
 			ownCount := 0
@@ -168,10 +164,27 @@ func TestRestoredValidatorFollowsTheProposerScheduleAroundAMembershipChange(t *t
 					ownCount++
 				}
 			}
-			require.Greater(t, ownCount, int(blockCount)/20, "blocks of the restored validator")
+			require.Greater(t, ownCount, blockCount/20, "blocks of the restored validator")
+			// A validator with another schedule would reject proposals, or have its own rejected.
+			require.Zero(t, s.coverage["log: peer message rejected"]+s.coverage["log: invalid block"])
+			s.requireProposalsCommitted(*ownVotes)
 			require.NotZero(t, s.coverage["heights with several rounds"])
 			require.EqualValues(t, 1, countSnapshots(restored))
 		})
+	}
+}
+
+// requireProposalsCommitted checks the proposals among ballots, except those of round 0 on a parent that
+// may have lost.
+func (s scenario) requireProposalsCommitted(ballots []chain.Ballot) {
+	hasLaterRound := func(block *chain.CommittedBlock) bool { return block.Header.Round > 0 }
+	for _, ballot := range ballots {
+		if ballot.Step != chain.StepPropose || ballot.Height > s.history.getHeight() {
+			continue
+		}
+		if ballot.Round > 0 || !slices.ContainsFunc(s.history.blocks[ballot.Height-chain.DefaultPipelineDepth:ballot.Height-1], hasLaterRound) {
+			require.Equal(s.t, ballot.BlockHash, s.history.hashes[ballot.Height-1], describeBallot(ballot))
+		}
 	}
 }
 
