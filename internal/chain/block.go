@@ -87,18 +87,18 @@ func (m *Manifest) EncodeTo(w *codec.Writer) {
 
 // ReadManifest decodes a Manifest and checks it against its header's DataHash.
 func ReadManifest(r *codec.Reader) *Manifest {
-	m := readManifestPrefix(r)
-	m.BatchIDs = codec.ReadList(r, len(Hash{}), ReadHash)
+	m := &Manifest{Header: ReadHeader(r), Evidence: ReadBlockEvidence(r), BatchIDs: codec.ReadList(r, len(Hash{}), ReadHash)}
 	m.checkDataHash(r)
 	return m
 }
 
-func readManifestPrefix(r *codec.Reader) *Manifest {
-	m := &Manifest{Header: ReadHeader(r), Evidence: codec.ReadList(r, 2*MinVoteBytes, ReadEvidence)}
-	if len(m.Evidence) > MaxBlockEvidence {
-		r.Fail("block has %d items of evidence; the limit is %d", len(m.Evidence), MaxBlockEvidence)
+// ReadBlockEvidence decodes the evidence of one block.
+func ReadBlockEvidence(r *codec.Reader) []Evidence {
+	evidence := codec.ReadList(r, 2*MinVoteBytes, ReadEvidence)
+	if len(evidence) > MaxBlockEvidence {
+		r.Fail("block has %d items of evidence; the limit is %d", len(evidence), MaxBlockEvidence)
 	}
-	return m
+	return evidence
 }
 
 func (m *Manifest) checkDataHash(r *codec.Reader) {
@@ -122,7 +122,7 @@ func (b *Block) EncodeTo(w *codec.Writer) {
 
 // ReadBlock decodes a Block and checks it against its header's DataHash. It aliases the buffer.
 func ReadBlock(r *codec.Reader) *Block {
-	b := &Block{Manifest: readManifestPrefix(r)}
+	b := &Block{Manifest: &Manifest{Header: ReadHeader(r), Evidence: ReadBlockEvidence(r)}}
 	b.Batches = codec.ReadList(r, MinBatchBytes, ReadBatch)
 	b.BatchIDs = ListBatchIDs(b.Batches)
 	b.checkDataHash(r)

@@ -4,7 +4,7 @@ package chain
 // and returns when all calls have. The nil value calls them in order on the caller's thread.
 type ParallelRunner func(jobCount int, job func(index int))
 
-// rangeLength elements take long enough to hash that handing them to another core pays.
+// rangeLength elements take long enough to hash to outweigh the cost of scheduling on another core.
 const rangeLength = 512
 
 // RunJobs runs jobs that together process elementCount elements.

@@ -9,7 +9,7 @@ import (
 	"github.com/wickerline/wickerline/internal/chain"
 )
 
-// fault is one kind of accident. inject starts it and returns the function that ends it, or nil.
+// fault is one kind of failure. inject starts it and returns the function that ends it, or nil.
 type fault struct {
 	name   string
 	inject func(c *cluster) (undo func())
@@ -233,7 +233,7 @@ func (c *cluster) keepBareQuorum() {
 	for _, index := range c.random.Perm(len(c.machines)) {
 		m := c.machines[index]
 		if !m.isHonest() && c.drawChance(0.7) {
-			c.writeTrace("%s falls silent", m)
+			c.writeTrace("%s stops sending", m)
 			m.behavior = staysSilent
 		} else if m.canBecomeFaulty() {
 			m.isKeptDown = true

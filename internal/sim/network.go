@@ -71,8 +71,8 @@ func (p *process) setPeerEpochs(epochs ...*chain.Epoch) {
 // getTwinMask returns the bit of network.twinSeed that connects m to the second copy of firm.
 func getTwinMask(m *machine, firm int) uint64 { return 1 << ((m.index + 7*firm) % 64) }
 
-// admits reports whether the process accepts a connection from remote.
-func (p *process) admits(remote *machine) bool {
+// acceptsPeer reports whether the process accepts a connection from remote.
+func (p *process) acceptsPeer(remote *machine) bool {
 	c := p.cluster
 	isFirstCopy := c.network.twinSeed&getTwinMask(p.machine, remote.firm) == 0
 	return (remote.twin == nil || isFirstCopy == (remote.index == remote.firm)) &&
@@ -102,7 +102,7 @@ func (c *cluster) updateConnection(a, b *process) {
 		return
 	}
 	isOpen := a.isConnectedTo(b) && b.isConnectedTo(a)
-	switch isAllowed := a.admits(b.machine) && b.admits(a.machine); {
+	switch isAllowed := a.acceptsPeer(b.machine) && b.acceptsPeer(a.machine); {
 	case isAllowed && !isOpen:
 		forward, backward := &connection{remote: b}, &connection{remote: a}
 		forward.reverse, backward.reverse = backward, forward
@@ -210,54 +210,4 @@ func (p *process) receiveFrame(from *machine, frame []byte) {
 	}
 	p.cluster.traceFrame(from, p.machine, frame)
 	p.replica.HandleFrame(from.name, frame)
-}
-
-// rewriteFrame replaces each message, or the content of a relayed one. A nil result drops the message.
-func rewriteFrame(data []byte, rewrite func(wire.Message) wire.Message) []byte {
-	frame, err := wire.DecodeFrame(data)
-	if err != nil {
-		return data
-	}
-	var messages []wire.Message
-	for _, message := range frame.Messages {
-		if relayed, isRelayed := message.(*wire.Relayed); !isRelayed {
-			message = rewrite(message)
-		} else if relayed.Content = rewrite(relayed.Content); relayed.Content == nil {
-			message = nil
-		}
-		if message != nil {
-			messages = append(messages, message)
-		}
-	}
-	return wire.EncodeFrame(frame.SenderHeight, messages...)
-}
-
-// filterVotes returns the votes that isKept selects, or nil if there are none.
-func filterVotes(votes *wire.Votes, isKept func(chain.Vote) bool) wire.Message {
-	group := &chain.Certificate{Ballot: votes.Ballot}
-	for _, vote := range votes.ListVotes() {
-		if isKept(vote) {
-			group.Signers.Set(vote.Validator)
-			group.Signatures = append(group.Signatures, vote.Signature)
-		}
-	}
-	if len(group.Signatures) == 0 {
-		return nil
-	}
-	return &wire.Votes{Certificate: group}
-}
-
-// hideVotes returns a rewrite function that removes the votes and proposals that isHidden selects.
-func hideVotes(isHidden func(to *machine, vote chain.Vote) bool) func(from, to *machine, message wire.Message) wire.Message {
-	return func(_, to *machine, message wire.Message) wire.Message {
-		switch message := message.(type) {
-		case *wire.Votes:
-			return filterVotes(message, func(vote chain.Vote) bool { return !isHidden(to, vote) })
-		case *wire.Proposal:
-			if isHidden(to, message.Vote) {
-				return nil
-			}
-		}
-		return message
-	}
 }

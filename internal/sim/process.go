@@ -1,10 +1,7 @@
 package sim
 
 import (
-	"context"
-	"fmt"
 	"log/slog"
-	"strings"
 	"time"
 
 	"github.com/wickerline/wickerline/internal/chain"
@@ -16,7 +13,7 @@ import (
 // meanwhile share that call, as in a real process.
 const maxTurnDelay = 300 * time.Microsecond
 
-// process is one start of a replica. It is the replica's clock, network, verifier and log handler.
+// process is one start of a replica. It is the replica's clock, network and verifier.
 type process struct {
 	*machine
 	replica   *replica.Replica
@@ -167,42 +164,3 @@ func (p *process) GetMonotonic() time.Duration { return p.cluster.now - p.starte
 
 // GetWallTime implements relay.Clock.
 func (p *process) GetWallTime() time.Time { return startTime.Add(p.cluster.now + p.clockOffset) }
-
-// logHandler copies a replica's log to the trace and counts its messages.
-type logHandler struct {
-	process    *process
-	attributes string
-}
-
-func (logHandler) Enabled(_ context.Context, level slog.Level) bool { return level >= slog.LevelInfo }
-
-func (h logHandler) WithGroup(string) slog.Handler { return h }
-
-func (h logHandler) WithAttrs(attributes []slog.Attr) slog.Handler {
-	return logHandler{h.process, h.attributes + fmt.Sprint(attributes)}
-}
-
-func (h logHandler) Handle(_ context.Context, record slog.Record) error {
-	p := h.process
-	if p.isHonest() {
-		p.cluster.coverage["log: "+record.Message]++
-	}
-	switch {
-	case strings.HasPrefix(record.Message, "resumed"):
-		p.recordResume()
-	case strings.HasPrefix(record.Message, "the block log is damaged"):
-		p.recordBlockLogCut()
-	case strings.Contains(record.Message, "signing log is lost"):
-		p.checkLossIsReal()
-	case strings.HasPrefix(record.Message, "faulty peer"):
-		p.checkPeerIsFaulty(record)
-	}
-	if p.cluster.config.trace != nil {
-		text := h.attributes
-		for attribute := range record.Attrs {
-			text += " " + attribute.String()
-		}
-		p.cluster.writeTrace("%s %s %s%s", p, record.Level, record.Message, text)
-	}
-	return nil
-}

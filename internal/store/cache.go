@@ -22,7 +22,7 @@ func estimateMemoryBytes(block *chain.CommittedBlock) int {
 	return estimateBlockBytes(block.Block) + 256*(len(block.Results)+len(block.Batches)) + len(block.Certificate.Signatures)*len(chain.Signature{})
 }
 
-func (c *blockCache) get(height uint64) *chain.CommittedBlock {
+func (c *blockCache) getBlock(height uint64) *chain.CommittedBlock {
 	element := c.byHeight[height]
 	if element == nil {
 		return nil
@@ -31,7 +31,7 @@ func (c *blockCache) get(height uint64) *chain.CommittedBlock {
 	return element.Value.(*chain.CommittedBlock)
 }
 
-func (c *blockCache) add(block *chain.CommittedBlock) {
+func (c *blockCache) addBlock(block *chain.CommittedBlock) {
 	if c.byHeight[block.Header.Height] != nil {
 		return
 	}

@@ -44,8 +44,8 @@ func readEpochLogCopy(fs disk.FS, name string) (changes []chain.EpochChange, err
 	return changes, errors.Join(err, log.Close())
 }
 
-// load reads the longer valid copy and rewrites both from it.
-func (e *epochLog) load(options Options) error {
+// loadCopies reads the longer valid copy and rewrites both from it.
+func (e *epochLog) loadCopies(options Options) error {
 	var damage error
 	for _, name := range epochLogPaths {
 		switch changes, err := readEpochLogCopy(e.fs, name); {
@@ -96,4 +96,4 @@ func (e *epochLog) appendChanges(changes []chain.EpochChange) error {
 	return e.writeCopies(e.changes[oldCount:])
 }
 
-func (e *epochLog) close() error { return errors.Join(e.copies[0].Close(), e.copies[1].Close()) }
+func (e *epochLog) closeCopies() error { return errors.Join(e.copies[0].Close(), e.copies[1].Close()) }

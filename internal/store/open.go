@@ -67,7 +67,7 @@ func (s *Store) recoverFiles() error {
 	if err := s.listFiles(); err != nil {
 		return err
 	}
-	if err := s.epochs.load(s.options); err != nil {
+	if err := s.epochs.loadCopies(s.options); err != nil {
 		return err
 	}
 	if len(s.segments) == 0 {

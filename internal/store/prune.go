@@ -101,11 +101,3 @@ func (s *Store) startLog(firstHeight uint64) error {
 	s.mutex.Unlock()
 	return s.removeSegmentsBefore(firstHeight)
 }
-
-// GetSize returns the size of the log in bytes. Sealed segments count at their nominal size, so that
-// the call needs no I/O.
-func (s *Store) GetSize() int64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return int64(len(s.segments)-1)*s.options.SegmentBytes + s.activeBytes
-}

@@ -26,6 +26,14 @@ func (s *Store) GetRange() (base, height uint64) {
 	return s.base, s.height
 }
 
+// GetSize returns the size of the log in bytes. Sealed segments count at their nominal size, so that
+// the call needs no I/O.
+func (s *Store) GetSize() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return int64(len(s.segments)-1)*s.options.SegmentBytes + s.activeBytes
+}
+
 func (s *Store) checkRange(height uint64) error {
 	switch base, last := s.GetRange(); {
 	case height > last || height == 0:
@@ -42,7 +50,7 @@ func (s *Store) ReadBlock(height uint64) (*chain.CommittedBlock, error) {
 		return nil, err
 	}
 	s.mutex.Lock()
-	block := s.cache.get(height)
+	block := s.cache.getBlock(height)
 	s.mutex.Unlock()
 	if block != nil {
 		return block, nil
@@ -56,7 +64,7 @@ func (s *Store) ReadBlock(height uint64) (*chain.CommittedBlock, error) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.cache.add(block)
+	s.cache.addBlock(block)
 	return block, nil
 }
 

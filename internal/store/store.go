@@ -153,7 +153,7 @@ func (s *Store) Sync() (Position, error) {
 	defer s.mutex.Unlock()
 	for _, record := range records {
 		if record.commit != nil {
-			s.cache.add(record.commit)
+			s.cache.addBlock(record.commit)
 		}
 	}
 	s.publishView()
@@ -219,4 +219,4 @@ func (s *Store) Close() error {
 	return errors.Join(err, s.closeFiles())
 }
 
-func (s *Store) closeFiles() error { return errors.Join(s.active.log.Close(), s.epochs.close()) }
+func (s *Store) closeFiles() error { return errors.Join(s.active.log.Close(), s.epochs.closeCopies()) }

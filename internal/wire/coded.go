@@ -7,9 +7,6 @@ import (
 	"github.com/wickerline/wickerline/internal/codec"
 )
 
-// TypeShard is the message type of erasure-coded blocks.
-const TypeShard Type = 48
-
 const (
 	// targetShardBytes leaves space for the proposal in the initial congestion window of an idle connection.
 	targetShardBytes = 8 << 10
@@ -19,7 +16,7 @@ const (
 	maxPayloadBytes = chain.MaxBlockBytesLimit + chain.MaxBlockBytesLimit/16
 )
 
-func init() { register(TypeShard, readShard) }
+func init() { registerReader(TypeShard, readShard) }
 
 // ShardSet identifies the Reed-Solomon encoding of one block's Batches message.
 type ShardSet struct {

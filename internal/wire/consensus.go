@@ -6,11 +6,11 @@ import (
 )
 
 func init() {
-	register(TypeProposal, readProposal)
-	register(TypeVotes, func(r *codec.Reader) *Votes { return &Votes{chain.ReadCertificate(r)} })
-	register(TypeVoters, func(r *codec.Reader) *Voters { return &Voters{r.ReadUint64(), chain.ReadBitmap(r)} })
-	register(TypeEvidence, func(r *codec.Reader) *Evidence { return &Evidence{chain.ReadEvidence(r)} })
-	register(TypeStalled, func(r *codec.Reader) *Stalled { return &Stalled{r.ReadUint64(), r.ReadInt32(), r.ReadBool()} })
+	registerReader(TypeProposal, readProposal)
+	registerReader(TypeVotes, func(r *codec.Reader) *Votes { return &Votes{chain.ReadCertificate(r)} })
+	registerReader(TypeVoters, func(r *codec.Reader) *Voters { return &Voters{r.ReadUint64(), chain.ReadBitmap(r)} })
+	registerReader(TypeEvidence, func(r *codec.Reader) *Evidence { return &Evidence{chain.ReadEvidence(r)} })
+	registerReader(TypeStalled, func(r *codec.Reader) *Stalled { return &Stalled{r.ReadUint64(), r.ReadInt32(), r.ReadBool()} })
 }
 
 // MaxBlockBatches is more batches than any valid block holds.
@@ -44,10 +44,7 @@ func (o *Outline) EncodeTo(w *codec.Writer) {
 }
 
 func readOutline(r *codec.Reader) *Outline {
-	o := &Outline{Header: chain.ReadHeader(r), Evidence: codec.ReadList(r, 2*chain.MinVoteBytes, chain.ReadEvidence)}
-	if len(o.Evidence) > chain.MaxBlockEvidence {
-		r.Fail("block has %d pieces of evidence; the limit is %d", len(o.Evidence), chain.MaxBlockEvidence)
-	}
+	o := &Outline{Header: chain.ReadHeader(r), Evidence: chain.ReadBlockEvidence(r)}
 	o.ShortIDs = codec.ReadList(r, 8, func(r *codec.Reader) chain.ShortID { return chain.ShortID(r.ReadUint64()) })
 	if len(o.ShortIDs) > MaxBlockBatches {
 		r.Fail("outline names %d batches; the limit is %d", len(o.ShortIDs), MaxBlockBatches)

@@ -8,9 +8,9 @@ import (
 )
 
 func init() {
-	register(TypeProbe, readProbe)
-	register(TypeRejoinRequest, func(r *codec.Reader) *RejoinRequest { return &RejoinRequest{r.ReadUint64()} })
-	register(TypeRejoinAnswer, func(r *codec.Reader) *RejoinAnswer {
+	registerReader(TypeProbe, readProbe)
+	registerReader(TypeRejoinRequest, func(r *codec.Reader) *RejoinRequest { return &RejoinRequest{r.ReadUint64()} })
+	registerReader(TypeRejoinAnswer, func(r *codec.Reader) *RejoinAnswer {
 		return &RejoinAnswer{r.ReadUint64(), r.ReadUint64(), codec.ReadList(r, chain.MinVoteBytes, chain.ReadVote)}
 	})
 }

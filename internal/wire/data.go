@@ -6,11 +6,11 @@ import (
 )
 
 func init() {
-	register(TypeBatches, readBatches)
-	register(TypeFetch, readFetch)
-	register(TypeManifest, func(r *codec.Reader) *Manifest { return &Manifest{chain.ReadManifest(r)} })
-	register(TypeSyncRequest, func(r *codec.Reader) *SyncRequest { return &SyncRequest{r.ReadUint64(), max(1, int(r.ReadUint8()))} })
-	register(TypeSyncResponse, readSyncResponse)
+	registerReader(TypeBatches, readBatches)
+	registerReader(TypeFetch, readFetch)
+	registerReader(TypeManifest, func(r *codec.Reader) *Manifest { return &Manifest{chain.ReadManifest(r)} })
+	registerReader(TypeSyncRequest, func(r *codec.Reader) *SyncRequest { return &SyncRequest{r.ReadUint64(), max(1, int(r.ReadUint8()))} })
+	registerReader(TypeSyncResponse, readSyncResponse)
 }
 
 // Batches holds encoded batches, which a relay forwards without decoding.

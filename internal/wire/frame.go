@@ -18,22 +18,27 @@ const (
 // Type is the first byte of a message.
 type Type uint8
 
-// The message types.
+// The message types. Their numbers are part of the peer protocol and never change.
 const (
-	TypeProposal Type = iota + 1
-	TypeVotes
-	TypeBatches
-	TypeRelayed
-	TypeVoters
-	TypeEvidence
-	TypeStalled
-	TypeFetch
-	TypeManifest
-	TypeProbe
-	TypeSyncRequest
-	TypeSyncResponse
-	TypeRejoinRequest
-	TypeRejoinAnswer
+	TypeProposal        Type = 1
+	TypeVotes           Type = 2
+	TypeBatches         Type = 3
+	TypeRelayed         Type = 4
+	TypeVoters          Type = 5
+	TypeEvidence        Type = 6
+	TypeStalled         Type = 7
+	TypeFetch           Type = 8
+	TypeManifest        Type = 9
+	TypeProbe           Type = 10
+	TypeSyncRequest     Type = 11
+	TypeSyncResponse    Type = 12
+	TypeRejoinRequest   Type = 13
+	TypeRejoinAnswer    Type = 14
+	TypeSnapshotRequest Type = 32
+	TypeSnapshotOffer   Type = 33
+	TypePartRequest     Type = 34
+	TypePartChunk       Type = 35
+	TypeShard           Type = 48
 )
 
 // Message is one element of a frame.
@@ -45,7 +50,7 @@ type Message interface {
 // readers holds the decoder of each Type; every message file registers its own.
 var readers = map[Type]func(*codec.Reader) Message{}
 
-func register[M Message](messageType Type, read func(*codec.Reader) M) {
+func registerReader[M Message](messageType Type, read func(*codec.Reader) M) {
 	readers[messageType] = func(r *codec.Reader) Message { return read(r) }
 }
 

@@ -90,7 +90,7 @@ func TestMalformedFramesAreRefusedWithTheirCause(t *testing.T) {
 		"does not match its header":   EncodeFrame(0, &Manifest{manifest}),
 		"does not sign its header":    encodeChangedProposal(func(p *Proposal) { p.Outline.Header.TimeMs++ }),
 		"lacks the prevotes":          encodeChangedProposal(func(p *Proposal) { p.Quorum.Round = 0 }),
-		"17 pieces of evidence":       encodeChangedProposal(func(p *Proposal) { p.Outline.Evidence = slices.Repeat(p.Outline.Evidence, chain.MaxBlockEvidence+1) }),
+		"17 items of evidence":        encodeChangedProposal(func(p *Proposal) { p.Outline.Evidence = slices.Repeat(p.Outline.Evidence, chain.MaxBlockEvidence+1) }),
 	} {
 		_, err := DecodeFrame(data)
 		require.ErrorContains(t, err, expectedError)

@@ -4,7 +4,7 @@ import (
 	"github.com/wickerline/wickerline/internal/codec"
 )
 
-func init() { register(TypeRelayed, readRelayed) }
+func init() { registerReader(TypeRelayed, readRelayed) }
 
 // Hop is what the receiver of a Relayed message is asked to do.
 type Hop uint8

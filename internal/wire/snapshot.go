@@ -5,19 +5,11 @@ import (
 	"github.com/wickerline/wickerline/internal/codec"
 )
 
-// The message types of snapshot transfer.
-const (
-	TypeSnapshotRequest Type = iota + 32
-	TypeSnapshotOffer
-	TypePartRequest
-	TypePartChunk
-)
-
 func init() {
-	register(TypeSnapshotRequest, func(r *codec.Reader) *SnapshotRequest { return &SnapshotRequest{r.ReadUint64(), r.ReadUint64()} })
-	register(TypeSnapshotOffer, ReadSnapshotOffer)
-	register(TypePartRequest, func(r *codec.Reader) *PartRequest { return new(readPartRequest(r)) })
-	register(TypePartChunk, func(r *codec.Reader) *PartChunk { return &PartChunk{readPartRequest(r), r.ReadBytes32()} })
+	registerReader(TypeSnapshotRequest, func(r *codec.Reader) *SnapshotRequest { return &SnapshotRequest{r.ReadUint64(), r.ReadUint64()} })
+	registerReader(TypeSnapshotOffer, ReadSnapshotOffer)
+	registerReader(TypePartRequest, func(r *codec.Reader) *PartRequest { return new(readPartRequest(r)) })
+	registerReader(TypePartChunk, func(r *codec.Reader) *PartChunk { return &PartChunk{readPartRequest(r), r.ReadBytes32()} })
 }
 
 // SnapshotRequest asks for a snapshot at MinHeight or above.
