@@ -8,18 +8,23 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/api"
 	"github.com/wickerline/wickerline/internal/api/apitest"
 	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/disk"
 	"github.com/wickerline/wickerline/internal/governance"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
+	"github.com/wickerline/wickerline/internal/store"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
@@ -197,6 +202,62 @@ func TestConnectionsAreLimitedPerFirmAndReleased(t *testing.T) {
 	first.Close()
 	second := newFirmService(t, network, 0)
 	apitest.WaitUntil(t, func() bool { return readStatus(t, second) == nil })
+}
+
+// slowDisk delays each read of its files, and records whether two reads overlapped.
+type slowDisk struct {
+	disk.FS
+	activeReadCount *atomic.Int64
+	hasOverlap      *atomic.Bool
+}
+
+type slowFile struct {
+	disk.File
+	disk slowDisk
+}
+
+func (d slowDisk) Create(path string) (disk.File, error) {
+	file, err := d.FS.Create(path)
+	return slowFile{file, d}, err
+}
+
+func (d slowDisk) Open(path string) (disk.File, error) {
+	file, err := d.FS.Open(path)
+	return slowFile{file, d}, err
+}
+
+func (f slowFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if f.disk.activeReadCount.Add(1) > 1 {
+		f.disk.hasOverlap.Store(true)
+	}
+	defer f.disk.activeReadCount.Add(-1)
+	time.Sleep(10 * time.Millisecond)
+	return f.File.ReadAt(buffer, offset)
+}
+
+func TestResubmittedBatchesReadTheirBlocksOneAtATime(t *testing.T) {
+	t.Parallel()
+	var activeReadCount atomic.Int64
+	var hasOverlap atomic.Bool
+	network := apitest.Start(t, apitest.Options{Config: api.Config{RequireTLS: true}, Store: store.Options{CacheBytes: 1}, WrapDisk: func(fs disk.FS) disk.FS {
+		return slowDisk{fs, &activeReadCount, &hasOverlap}
+	}})
+	batches := make([]*chain.Batch, 16)
+	for index := range batches {
+		batches[index] = network.SignBatch(0, apitest.NewTransfer(0, 1))
+		network.CommitBlock(batches[index])
+	}
+	service := newFirmService(t, network, 0)
+	var group sync.WaitGroup
+	for _, batch := range batches {
+		group.Go(func() {
+			response, err := service.Submit(t.Context(), &apiv1.SubmitRequest{Batch: batch.Encoded})
+			assert.NoError(t, err)
+			assert.Equal(t, apiv1.State_STATE_COMMITTED, response.GetState())
+		})
+	}
+	group.Wait()
+	require.False(t, hasOverlap.Load())
 }
 
 func measureHeapBytes() int64 {

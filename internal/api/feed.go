@@ -28,6 +28,8 @@ type batchLocation struct {
 type batchEvent struct {
 	batchID  chain.Hash
 	location batchLocation
+	// isResubmission means that the batch had committed before the wait began.
+	isResubmission bool
 }
 
 // inbox collects the events of one Submit or SubmitStream call. commitFeed.mutex guards it.
@@ -86,7 +88,7 @@ func (f *commitFeed) publishBlock(block *chain.CommittedBlock) {
 	for batchIndex, batch := range block.Batches {
 		location := batchLocation{header.Height, uint32(batchIndex), uint32(firstIndex)}
 		f.locations[0][getLocationKey(batch.ID)] = location
-		f.notifyWaiters(batchEvent{batch.ID, location})
+		f.notifyWaiters(batchEvent{batchID: batch.ID, location: location})
 		firstIndex += len(batch.Operations)
 	}
 	if header.TimeMs >= f.sweptAtMs+expirySweepIntervalMs {
@@ -144,7 +146,7 @@ func (f *commitFeed) addWaiter(b *inbox, batch *chain.Batch, slots *slotCounter)
 	b.slots[batch.ID] = slots
 	for _, locations := range f.locations {
 		if location, found := locations[getLocationKey(batch.ID)]; found {
-			b.addEvent(batchEvent{batch.ID, location})
+			b.addEvent(batchEvent{batchID: batch.ID, location: location, isResubmission: true})
 			return false
 		}
 	}

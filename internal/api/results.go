@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"fmt"
 	"sort"
 	"time"
@@ -43,6 +44,21 @@ func (b *resultBuilder) getBlock(height uint64) (*responseBlock, *apiv1.Refusal)
 	return b.blocks[height], nil
 }
 
+// findEventBlock returns nil if the block cannot be read. The block of a resubmitted batch is a costly
+// read, since a client can request it at any rate.
+func (b *resultBuilder) findEventBlock(ctx context.Context, event batchEvent) *responseBlock {
+	height := event.location.height
+	if event.isResubmission && b.blocks[height] == nil && b.server.feed.getRecentBlock(height) == nil {
+		endRead, err := b.server.beginCostlyRead(ctx)
+		if err != nil {
+			return nil
+		}
+		defer endRead()
+	}
+	block, _ := b.getBlock(height)
+	return block
+}
+
 // newUnknownOutcome ends the wait for an admitted batch that has no provable result. The batch may have
 // executed in a block that is pruned, unreadable, or skipped by a snapshot.
 func newUnknownOutcome(cause string) *apiv1.Refusal {
@@ -51,12 +67,12 @@ func newUnknownOutcome(cause string) *apiv1.Refusal {
 
 // buildBatchResult proves the results of the event's batch. If summaries is not nil, it holds one
 // element per operation, and receives the results.
-func (b *resultBuilder) buildBatchResult(event batchEvent, summaries []*apiv1.OperationSummary) (*apiv1.BatchResult, *apiv1.Refusal) {
+func (b *resultBuilder) buildBatchResult(ctx context.Context, event batchEvent, summaries []*apiv1.OperationSummary) (*apiv1.BatchResult, *apiv1.Refusal) {
 	if event.location.height == 0 {
 		return nil, newUnknownOutcome("its deadline has passed")
 	}
-	block, refusal := b.getBlock(event.location.height)
-	if refusal != nil {
+	block := b.findEventBlock(ctx, event)
+	if block == nil {
 		return nil, newUnknownOutcome(fmt.Sprintf("block %d, which holds it, is not available", event.location.height))
 	}
 	batch := block.Batches[event.location.batchIndex]

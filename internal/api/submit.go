@@ -144,7 +144,7 @@ func (s *Server) Submit(ctx context.Context, request *apiv1.SubmitRequest) (*api
 	}
 	if events := s.feed.takeEvents(b); len(events) > 0 {
 		builder := s.newResultBuilder(c.quota)
-		if response.Result, refusal = builder.buildBatchResult(events[0], response.Operations); refusal != nil {
+		if response.Result, refusal = builder.buildBatchResult(ctx, events[0], response.Operations); refusal != nil {
 			response.Message = refusal.GetMessage()
 		} else {
 			response.State, response.Message, response.Commits = apiv1.State_STATE_COMMITTED, "", builder.commits

@@ -117,7 +117,7 @@ func (ss *submitStream) writeResponses(ctx context.Context) (err error) {
 	for err == nil {
 		select {
 		case <-ss.inbox.signal:
-			err = ss.writeResults()
+			err = ss.writeResults(ctx)
 		case refusal := <-ss.refusals:
 			response := &apiv1.SubmitStreamResponse{Refusals: []*apiv1.BatchRefusal{refusal}}
 			for range len(ss.refusals) {
@@ -140,11 +140,11 @@ func (ss *submitStream) writeResponses(ctx context.Context) (err error) {
 }
 
 // writeResults writes one response per height.
-func (ss *submitStream) writeResults() error {
+func (ss *submitStream) writeResults(ctx context.Context) error {
 	for events := ss.server.feed.takeEvents(ss.inbox); len(events) > 0; events = ss.server.feed.takeEvents(ss.inbox) {
 		response, builder := new(apiv1.SubmitStreamResponse), ss.server.newResultBuilder(ss.caller.quota)
 		for index := range events {
-			if result, refusal := builder.buildBatchResult(events[index], nil); refusal != nil {
+			if result, refusal := builder.buildBatchResult(ctx, events[index], nil); refusal != nil {
 				response.Refusals = append(response.Refusals, &apiv1.BatchRefusal{BatchId: events[index].batchID[:], Refusal: refusal})
 			} else {
 				response.Results = append(response.Results, result)

@@ -37,6 +37,8 @@ type Options struct {
 	FirmCount int
 	Config    api.Config
 	Store     store.Options
+	// WrapDisk, if not nil, wraps the file system of each block log.
+	WrapDisk func(disk.FS) disk.FS
 }
 
 // Network is a chain and the validators that serve it.
@@ -94,7 +96,11 @@ func Start(t testing.TB, options Options) *Network {
 		key := ledgertest.GetConsensusKey(firm.Name)
 		if n.keys[key.PublicKey()] = key; index < serverCount {
 			v := &Validator{Name: firm.Name, network: n, ledger: n.openLedger(), keys: []*chain.PrivateKey{key}}
-			v.Store, err = store.Open(disk.NewMemory(), n.ChainID, options.Store)
+			fs := disk.FS(disk.NewMemory())
+			if options.WrapDisk != nil {
+				fs = options.WrapDisk(fs)
+			}
+			v.Store, err = store.Open(fs, n.ChainID, options.Store)
 			require.NoError(t, err)
 			v.Start()
 			t.Cleanup(v.Stop)
