@@ -97,8 +97,8 @@ func (b *resultBuilder) buildBatchResult(ctx context.Context, event batchEvent, 
 }
 
 // findOriginal returns the location of the original if the result at index repeats an equal operation
-// whose block is at hand. Otherwise it returns its arguments: a repeat proves the original's outcome
-// and position by itself.
+// whose block is readable within the limits. Otherwise it returns its arguments: a repeat proves the
+// original's outcome and position by itself.
 func (b *resultBuilder) findOriginal(block *responseBlock, index int, digest chain.Hash) (*responseBlock, int) {
 	result := block.Results[index]
 	if !result.IsRepeat() || result.Outcome == chain.OutcomeConflict {

@@ -134,7 +134,7 @@ const minActionBytes = 68
 
 func readAction(r *codec.Reader) Action {
 	kind := r.ReadString8()
-	action := NewAdmission(chain.Firm{Validator: chain.ReadValidator(r), PaymentKeys: readKeys(r)})
+	action := NewAdmission(readFirm(r))
 	action.Kind, action.Currencies, action.Value, action.Height = kind, readStrings(r), r.ReadUint64(), r.ReadUint64()
 	return action
 }

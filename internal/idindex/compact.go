@@ -58,7 +58,7 @@ type runCursor struct {
 	entryBuffer []uint64
 }
 
-func (c *runCursor) refill(buffer []byte) (err error) {
+func (c *runCursor) refillEntries(buffer []byte) (err error) {
 	pageCount := min(len(buffer)/pageBytes, c.run.getPageCount()-c.nextPage)
 	c.entryBuffer, err = c.run.readPages(c.nextPage, buffer[:pageCount*pageBytes], c.entryBuffer[:0])
 	for index := range c.entryBuffer {
@@ -75,7 +75,7 @@ func (x *Index) mergeRuns(inputs []*run) error {
 	cursors := make([]runCursor, len(inputs))
 	for index, input := range inputs {
 		cursors[index] = runCursor{run: input, offset: input.first - merged.first}
-		if err := cursors[index].refill(buffer); err != nil {
+		if err := cursors[index].refillEntries(buffer); err != nil {
 			return err
 		}
 	}
@@ -97,7 +97,7 @@ func (x *Index) mergeRuns(inputs []*run) error {
 			}
 			if cursor.nextPage == cursor.run.getPageCount() {
 				cursors = slices.Delete(cursors, lowest, lowest+1)
-			} else if err := cursor.refill(buffer); err != nil {
+			} else if err := cursor.refillEntries(buffer); err != nil {
 				return err
 			}
 		}

@@ -19,14 +19,14 @@ func getFilterBytes(keyCount int) int {
 	return (keyCount*filterBytesPerKey/filterBlockBytes + 1) * filterBlockBytes
 }
 
-func (f filter) locate(prefix uint64) (block *[filterBlockBytes]byte, bitIndexes uint64) {
+func (f filter) locateBlock(prefix uint64) (block *[filterBlockBytes]byte, bitIndexes uint64) {
 	blockIndex := prefix * uint64(len(f)/filterBlockBytes) >> prefixBits
 	mixed := prefix * 0x9e3779b97f4a7c15
 	return (*[filterBlockBytes]byte)(f[blockIndex*filterBlockBytes:]), (mixed ^ mixed>>32) * 0xd6e8feb86659fd93 >> 16
 }
 
 func (f filter) add(prefix uint64) {
-	block, bitIndexes := f.locate(prefix)
+	block, bitIndexes := f.locateBlock(prefix)
 	for offset := 0; offset < filterBlockBytes; offset, bitIndexes = offset+8, bitIndexes>>6 {
 		block[offset+int(bitIndexes&63)/8] |= 1 << (bitIndexes & 7)
 	}
@@ -36,14 +36,14 @@ func (f filter) add(prefix uint64) {
 func (f filter) prefetch(keys []Key) {
 	var sum byte
 	for index := range keys {
-		block, _ := f.locate(getPrefix(keys[index][:]))
+		block, _ := f.locateBlock(getPrefix(keys[index][:]))
 		sum += block[0]
 	}
 	runtime.KeepAlive(sum)
 }
 
 func (f filter) mayContain(prefix uint64) bool {
-	block, bitIndexes := f.locate(prefix)
+	block, bitIndexes := f.locateBlock(prefix)
 	words := binary.LittleEndian
 	return words.Uint64(block[0:])>>(bitIndexes&63)&
 		(words.Uint64(block[8:])>>(bitIndexes>>6&63))&

@@ -34,7 +34,7 @@ func (l *Ledger) StartCheckpoint() {
 		return
 	}
 	l.mutex.Lock()
-	snapshot, index := l.freeze(), l.ids
+	snapshot, index := l.buildSnapshot(), l.ids
 	l.mutex.Unlock()
 	l.options.Executor(func() {
 		err := l.writeCheckpoint(snapshot, index)

@@ -84,7 +84,7 @@ func (l *Ledger) Execute(parent *Execution, input Input) (*Execution, error) {
 	if run.committedRecords, err = l.ids.FindAll(run.keys, run.state.ids.GetFirstLive()); err != nil {
 		return nil, fmt.Errorf("look up the IDs of block %d: %w", input.Height, err)
 	}
-	l.workspace.moveTo(branch)
+	l.workspace.switchBranch(branch)
 	l.workspace.applied = append(branch, run.Execution)
 	for _, batch := range input.Batches {
 		run.executeBatch(batch)
@@ -220,7 +220,7 @@ func (r *blockRun) executeOnce(signer string, operation *chain.Operation, conten
 
 func (r *blockRun) finishBlock(input Input) (err error) {
 	next := r.state
-	if next.registry, err = next.registry.advance(input.Height, r.rules, input.Evidence); err != nil {
+	if next.registry, err = next.registry.applyBlock(input.Height, r.rules, input.Evidence); err != nil {
 		return err
 	}
 	runner := r.ledger.options.Parallel

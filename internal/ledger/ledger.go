@@ -128,7 +128,7 @@ func (l *Ledger) replaceContents(loaded *contents) {
 	l.mutex.Lock()
 	l.contents = *loaded
 	l.mutex.Unlock()
-	l.schedule.start(l.options, l.state.accountCount)
+	l.schedule.startFirstInterval(l.options, l.state.accountCount)
 }
 
 func newContents(accountCount int) *contents {
@@ -201,7 +201,7 @@ func (l *Ledger) Commit(execution *Execution, header *chain.Header) error {
 	l.mutex.Unlock()
 
 	if l.schedule.recordBlock(len(execution.Results)) && !l.isCheckpointing.Load() {
-		l.schedule.advance(l.options, l.state.accountCount)
+		l.schedule.startInterval(l.options, l.state.accountCount)
 		l.StartCheckpoint()
 	}
 	return nil

@@ -15,7 +15,7 @@ func (l *Ledger) ListAccounts(prefix, after string, limit int) (accounts []Accou
 	l.mutex.Lock()
 	names, balances, height := l.names.freeze(), &balancePages{pages: l.balances.freeze()}, l.state.height
 	l.mutex.Unlock()
-	slots := l.order.extend(names)
+	slots := l.order.addNewSlots(names)
 	l.order.mutex.Unlock()
 
 	start := sort.Search(len(slots), func(index int) bool {
@@ -40,8 +40,8 @@ type nameOrder struct {
 	slots []uint32
 }
 
-// extend adds the new slots of names and returns all. It never modifies an earlier result.
-func (o *nameOrder) extend(names nameList) []uint32 {
+// addNewSlots adds the new slots of names and returns all. It never modifies an earlier result.
+func (o *nameOrder) addNewSlots(names nameList) []uint32 {
 	added := make([]uint32, names.getCount()-len(o.slots))
 	if len(added) == 0 {
 		return o.slots

@@ -81,8 +81,8 @@ func sealRegistry(g registry) *registry {
 	return &g
 }
 
-// advance returns the registry after the block at height, which left rules and carried evidence.
-func (g *registry) advance(height uint64, rules *governance.State, evidence []chain.Evidence) (*registry, error) {
+// applyBlock returns the registry after the block at height, which left rules and carried evidence.
+func (g *registry) applyBlock(height uint64, rules *governance.State, evidence []chain.Evidence) (*registry, error) {
 	next, isChanged := *g, rules != g.governance
 	next.governance = rules
 	if isChanged && !rules.MatchesEpoch(g.nextEpoch) {

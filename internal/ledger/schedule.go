@@ -12,15 +12,15 @@ type checkpointSchedule struct {
 	remainingOperations, remainingBlocks int
 }
 
-// start shortens the first interval by a fraction that depends on Options.StaggerSeed.
-func (s *checkpointSchedule) start(options Options, accountCount int) {
-	s.advance(options, accountCount)
+// startFirstInterval shortens the first interval by a fraction that depends on Options.StaggerSeed.
+func (s *checkpointSchedule) startFirstInterval(options Options, accountCount int) {
+	s.startInterval(options, accountCount)
 	fraction := int(options.StaggerSeed * 0x9e3779b97f4a7c15 >> 54)
 	s.remainingOperations -= s.remainingOperations * fraction >> 10
 	s.remainingBlocks -= s.remainingBlocks * fraction >> 10
 }
 
-func (s *checkpointSchedule) advance(options Options, accountCount int) {
+func (s *checkpointSchedule) startInterval(options Options, accountCount int) {
 	interval := options.CheckpointOperations
 	s.remainingOperations = min(max(interval, accountCount/accountsPerOperation), maxIntervalFactor*interval)
 	s.remainingBlocks = options.CheckpointBlocks

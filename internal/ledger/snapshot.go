@@ -19,9 +19,9 @@ type Snapshot struct {
 	segments     []idindex.SegmentData // Those that were not yet in files.
 }
 
-// freeze copies only page pointers; later commits copy the balance pages that they change. The
+// buildSnapshot copies only page pointers; later commits copy the balance pages that they change. The
 // caller holds mutex.
-func (l *Ledger) freeze() *Snapshot {
+func (l *Ledger) buildSnapshot() *Snapshot {
 	return &Snapshot{
 		Manifest: &Manifest{headers: l.headers, state: l.state},
 		names:    l.names.freeze(), balancePages: l.balances.freeze(), segments: l.ids.Freeze(),
@@ -36,7 +36,7 @@ func (l *Ledger) TakeSnapshot() *Snapshot {
 	if l.state.height == 0 {
 		return nil
 	}
-	snapshot := l.freeze()
+	snapshot := l.buildSnapshot()
 	l.pinned = append(l.pinned, snapshot.Manifest)
 	return snapshot
 }

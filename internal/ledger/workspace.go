@@ -51,15 +51,15 @@ func (w *workspace) openAccount(record []byte) {
 	w.openedFirmCounts[string(getRecordFirm(record))]++
 }
 
-func (w *workspace) forgetOpened(records [][]byte) {
+func (w *workspace) removeOpenedAccounts(records [][]byte) {
 	for _, record := range records {
 		delete(w.openedSlots, string(getRecordName(record)))
 		w.openedFirmCounts[string(getRecordFirm(record))]--
 	}
 }
 
-// moveTo makes branch the applied executions.
-func (w *workspace) moveTo(branch []*Execution) {
+// switchBranch makes branch the applied executions.
+func (w *workspace) switchBranch(branch []*Execution) {
 	commonCount := 0
 	for commonCount < min(len(branch), len(w.applied)) && branch[commonCount] == w.applied[commonCount] {
 		commonCount++
@@ -69,7 +69,7 @@ func (w *workspace) moveTo(branch []*Execution) {
 			w.balances.setBalance(change.slot, change.before)
 		}
 		if count := len(execution.openedRecords); count > 0 {
-			w.forgetOpened(execution.openedRecords)
+			w.removeOpenedAccounts(execution.openedRecords)
 			w.openedRecords = w.openedRecords[:len(w.openedRecords)-count]
 			w.balances.truncate(w.balances.getCount() - count)
 		}
@@ -89,9 +89,9 @@ func (w *workspace) moveTo(branch []*Execution) {
 // then adds its accounts to names.
 func (w *workspace) commit(execution *Execution) {
 	if len(w.applied) == 0 || w.applied[0] != execution {
-		w.moveTo([]*Execution{execution})
+		w.switchBranch([]*Execution{execution})
 	}
-	w.forgetOpened(execution.openedRecords)
+	w.removeOpenedAccounts(execution.openedRecords)
 	w.openedRecords = slices.Delete(w.openedRecords, 0, len(execution.openedRecords))
 	w.applied = slices.Delete(w.applied, 0, 1)
 }

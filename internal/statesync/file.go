@@ -83,11 +83,11 @@ func OpenFile(input io.Reader, genesis *chain.Genesis, chainID chain.Hash, verif
 	} else if fileChainID != chainID {
 		return nil, fmt.Errorf("snapshot belongs to chain %s; the genesis file defines chain %s", fileChainID, chainID)
 	}
-	epochs, err := newTrust(genesis, chainID, nil, verifier)
+	offers, err := newOfferVerifier(genesis, chainID, nil, verifier)
 	for err == nil && f.Offer == nil {
 		var message *wire.SnapshotOffer
 		if message, err = f.readOffer(); err == nil {
-			f.Offer, err = epochs.verifyOffer(message)
+			f.Offer, err = offers.verifyOffer(message)
 		}
 	}
 	if err != nil {

@@ -43,7 +43,7 @@ func TestImportRefusesBadFilesAndChangesNothing(t *testing.T) {
 	require.Zero(t, n.ledger.GetHeight())
 
 	require.NoError(t, c.importFile(n, data))
-	c.requireLevel(n)
+	c.requireChainState(n)
 	require.ErrorContains(t, c.importFile(n, data), "not newer")
 }
 

@@ -155,8 +155,8 @@ func (c *testChain) commitGovernance(actions ...governance.Action) {
 	require.Equal(c.t, chain.OutcomeSettled, c.commitOperations(operation).Results[0].Outcome)
 }
 
-// requireLevel checks that n has the chain's state, by retries of old blocks and by new blocks.
-func (c *testChain) requireLevel(n *testNode) {
+// requireChainState checks that n has the chain's state, by retries of old blocks and by new blocks.
+func (c *testChain) requireChainState(n *testNode) {
 	require.Equal(c.t, c.nodes[0].ledger.GetRecentHeaders(), n.ledger.GetRecentHeaders())
 	require.Equal(c.t, encodeChanges(c.nodes[0].blockLog), encodeChanges(n.blockLog))
 	c.nodes = append(c.nodes, n)

@@ -57,40 +57,40 @@ func (o *Offer) Install(target *ledger.Ledger, blockLog *store.Store) error {
 	})
 }
 
-// trust follows the epochs from genesis through the changes in offers.
-type trust struct {
+// offerVerifier follows the epochs from genesis through the changes in offers.
+type offerVerifier struct {
 	verifier chain.Verifier
 	history  *chain.EpochHistory
 	changes  []chain.EpochChange
 }
 
-// newTrust starts after the stored changes, which this validator has verified earlier.
-func newTrust(genesis *chain.Genesis, chainID chain.Hash, stored []chain.EpochChange, verifier chain.Verifier) (*trust, error) {
+// newOfferVerifier starts after the stored changes, which this validator has verified earlier.
+func newOfferVerifier(genesis *chain.Genesis, chainID chain.Hash, stored []chain.EpochChange, verifier chain.Verifier) (*offerVerifier, error) {
 	epoch, err := genesis.BuildEpoch()
 	if err != nil {
 		return nil, err
 	}
-	t := &trust{verifier: verifier, history: chain.NewEpochHistory(chainID, epoch)}
+	v := &offerVerifier{verifier: verifier, history: chain.NewEpochHistory(chainID, epoch)}
 	for _, change := range stored {
-		t.history.AppendTrusted(change.Epoch)
+		v.history.AppendTrusted(change.Epoch)
 	}
-	return t, nil
+	return v, nil
 }
 
 // verifyOffer adds the new epoch changes of message. It returns nil if message has no manifest.
-func (t *trust) verifyOffer(message *wire.SnapshotOffer) (*Offer, error) {
+func (v *offerVerifier) verifyOffer(message *wire.SnapshotOffer) (*Offer, error) {
 	for _, encoded := range message.EpochChanges {
 		change, err := codec.Decode(encoded, chain.ReadEpochChange)
 		if err != nil {
 			return nil, fmt.Errorf("epoch change: %w", err)
 		}
-		if change.Epoch.Number <= t.history.GetLatest().Number {
+		if change.Epoch.Number <= v.history.GetLatest().Number {
 			continue
 		}
-		if err := t.history.Append(change, t.verifier); err != nil {
+		if err := v.history.Append(change, v.verifier); err != nil {
 			return nil, err
 		}
-		t.changes = append(t.changes, change)
+		v.changes = append(v.changes, change)
 	}
 	if len(message.Manifest) == 0 {
 		return nil, nil
@@ -100,15 +100,15 @@ func (t *trust) verifyOffer(message *wire.SnapshotOffer) (*Offer, error) {
 	if err := errors.Join(manifestErr, certificateErr); err != nil {
 		return nil, err
 	}
-	if err := t.history.VerifyCommit(chain.Commit{Header: manifest.GetHeader(), Certificate: certificate}, t.verifier); err != nil {
+	if err := v.history.VerifyCommit(chain.Commit{Header: manifest.GetHeader(), Certificate: certificate}, v.verifier); err != nil {
 		return nil, err
 	}
 	latest := manifest.GetNextEpoch()
-	if t.history.GetAt(latest.StartHeight).Hash() != latest.Hash() {
+	if v.history.GetAt(latest.StartHeight).Hash() != latest.Hash() {
 		return nil, fmt.Errorf("snapshot lacks the change to epoch %d", latest.Number)
 	}
 	offer := &Offer{Manifest: manifest}
-	for _, change := range t.changes {
+	for _, change := range v.changes {
 		if change.Epoch.Number <= latest.Number {
 			offer.changes = append(offer.changes, change)
 		}

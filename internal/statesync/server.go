@@ -57,8 +57,8 @@ func (s *Server) AnswerSnapshotRequest(now time.Duration, peer string, request *
 	if count := len(s.leases); count == 0 || now >= s.leases[count-1].takenAt+snapshotInterval {
 		s.releaseLeases(func(held *lease) bool { return len(held.peers) == 0 })
 		if len(s.leases) == maxLeases {
-			idlest := slices.MinFunc(s.leases, func(a, b *lease) int { return cmp.Compare(a.usedAt, b.usedAt) })
-			s.releaseLeases(func(held *lease) bool { return held == idlest })
+			leastRecentlyUsed := slices.MinFunc(s.leases, func(a, b *lease) int { return cmp.Compare(a.usedAt, b.usedAt) })
+			s.releaseLeases(func(held *lease) bool { return held == leastRecentlyUsed })
 		}
 		s.leases = append(s.leases, &lease{snapshot: s.ledger.TakeSnapshot(), takenAt: now})
 	}

@@ -22,8 +22,8 @@ const (
 	maxBackoff        = 3
 	// maxTimeout applies because the estimate of a round trip grows for as long as a partition lasts.
 	maxTimeout = 20 * time.Second
-	// penalty is how long a peer is left alone after it failed.
-	penalty = 2 * time.Second
+	// penaltyDuration is the time for which a peer receives no request after it failed.
+	penaltyDuration = 2 * time.Second
 )
 
 // Config connects a Syncer to its validator.
@@ -61,13 +61,13 @@ type peerRecord struct {
 // Syncer downloads a snapshot from peers. It is a state machine without a clock, goroutines or I/O
 // of its own, and is not safe for concurrent use.
 type Syncer struct {
-	config    Config
-	trust     *trust
-	now       time.Duration
-	minHeight uint64
-	peers     map[string]*peerRecord
-	backoff   int
-	failure   error
+	config        Config
+	offerVerifier *offerVerifier
+	now           time.Duration
+	minHeight     uint64
+	peers         map[string]*peerRecord
+	backoff       int
+	failure       error
 
 	askedPeer     string // The peer whose offer is awaited.
 	offerDeadline time.Duration
@@ -78,8 +78,8 @@ type Syncer struct {
 
 // NewSyncer returns an idle Syncer.
 func NewSyncer(config Config) (*Syncer, error) {
-	epochs, err := newTrust(config.Genesis, config.ChainID, config.StoredChanges, config.Verifier)
-	return &Syncer{config: config, trust: epochs, peers: map[string]*peerRecord{}}, err
+	verifier, err := newOfferVerifier(config.Genesis, config.ChainID, config.StoredChanges, config.Verifier)
+	return &Syncer{config: config, offerVerifier: verifier, peers: map[string]*peerRecord{}}, err
 }
 
 // Advance works toward a snapshot at minHeight or above from the connected sources. It returns the
@@ -116,7 +116,7 @@ func (s *Syncer) GetProgress() Progress {
 
 // GetLatestEpoch returns the latest epoch that offers have proved. Its validators may be the only
 // ones that still run.
-func (s *Syncer) GetLatestEpoch() *chain.Epoch { return s.trust.history.GetLatest() }
+func (s *Syncer) GetLatestEpoch() *chain.Epoch { return s.offerVerifier.history.GetLatest() }
 
 func (s *Syncer) getPeer(name string) *peerRecord {
 	if s.peers[name] == nil {
@@ -136,7 +136,7 @@ func (s *Syncer) computeDeadline(source blocksync.Source) time.Duration {
 // penalizePeer also abandons the download if it depends on peer.
 func (s *Syncer) penalizePeer(peer string, cause error) {
 	s.config.Logger.Info("snapshot peer failed", "peer", peer, "error", cause)
-	s.getPeer(peer).availableAt = s.now + penalty
+	s.getPeer(peer).availableAt = s.now + penaltyDuration
 	if s.download != nil && s.download.origin == peer {
 		s.download = nil
 	}
@@ -176,7 +176,7 @@ func (s *Syncer) HandleOffer(now time.Duration, peer string, message *wire.Snaps
 	}
 	s.askedPeer = ""
 	previousEpoch := s.GetLatestEpoch()
-	offer, err := s.trust.verifyOffer(message)
+	offer, err := s.offerVerifier.verifyOffer(message)
 	switch {
 	case err != nil:
 		s.penalizePeer(peer, err)

@@ -38,7 +38,7 @@ func TestLargePartsArriveInChunksFromSeveralPeers(t *testing.T) {
 	require.Len(t, servingPeers, 3)
 	progress := j.syncer.GetProgress()
 	require.Equal(t, Progress{5, progress.TotalBytes, progress.TotalBytes}, progress)
-	c.requireLevel(j.testNode)
+	c.requireChainState(j.testNode)
 }
 
 func TestManyEpochChangesTakeSeveralOffers(t *testing.T) {
@@ -60,11 +60,11 @@ func TestManyEpochChangesTakeSeveralOffers(t *testing.T) {
 	}
 	require.NoError(t, j.installSnapshot())
 	require.Equal(t, 2, offerCount)
-	c.requireLevel(j.testNode)
+	c.requireChainState(j.testNode)
 
 	imported := c.openNode("imported", disk.NewMemory())
 	require.NoError(t, c.importFile(imported, c.exportFile()))
-	c.requireLevel(imported)
+	c.requireChainState(imported)
 }
 
 func TestFaultyPeersCostOnlyTime(t *testing.T) {
@@ -109,7 +109,7 @@ func TestFaultyPeersCostOnlyTime(t *testing.T) {
 			require.Nil(t, offer, "no snapshot is accepted while every peer is faulty")
 			honestPeer = ledgertest.GetFirmName(2)
 			require.NoError(t, j.installSnapshot())
-			c.requireLevel(j.testNode)
+			c.requireChainState(j.testNode)
 		})
 	}
 }
@@ -120,7 +120,7 @@ func TestOfferWithoutItsPendingEpochChangeIsRefused(t *testing.T) {
 	message, err := buildOffer(c.nodes[0].ledger.TakeSnapshot().Manifest, c.nodes[0].blockLog, 0)
 	require.NoError(t, err)
 	message.EpochChanges = message.EpochChanges[:1]
-	_, err = newJoiner(c, disk.NewMemory()).syncer.trust.verifyOffer(message)
+	_, err = newJoiner(c, disk.NewMemory()).syncer.offerVerifier.verifyOffer(message)
 	require.ErrorContains(t, err, "lacks the change to epoch 2")
 }
 
@@ -151,7 +151,7 @@ func TestDownloadSurvivesCorruptChunkVanishedSnapshotAndCrash(t *testing.T) {
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, j.syncer.GetProgress().StoredBytes, stored.StoredBytes, "the download resumes")
 	require.NoError(t, j.installSnapshot())
-	c.requireLevel(j.testNode)
+	c.requireChainState(j.testNode)
 }
 
 func TestPowerLossAtEveryWriteOfAJoinIsRecovered(t *testing.T) {
@@ -177,7 +177,7 @@ func TestPowerLossAtEveryWriteOfAJoinIsRecovered(t *testing.T) {
 		require.Equal(t, c.getHeight(), storedHeight)
 		require.Equal(t, encodeChanges(c.nodes[0].blockLog), encodeChanges(j.blockLog))
 		if !isInterrupted {
-			c.requireLevel(j.testNode)
+			c.requireChainState(j.testNode)
 		}
 	}
 }
@@ -190,7 +190,7 @@ func TestOutdatedValidatorDownloadsOnlyWhatItLacks(t *testing.T) {
 	j := newJoiner(c, outdated.disk)
 	require.NoError(t, j.installSnapshot())
 	require.Less(t, 2*len(j.receivedParts), len(c.nodes[0].ledger.TakeSnapshot().Manifest.ListParts()))
-	c.requireLevel(j.testNode)
+	c.requireChainState(j.testNode)
 }
 
 func TestSnapshotKeepsExpiredSegmentsUntilItsLeaseEnds(t *testing.T) {

@@ -81,7 +81,7 @@ func (x *Index) CatchUp(ctx context.Context, source Source, genesis *client.Gene
 }
 
 // StartAtLatest starts a new index at the network's latest block, for when earlier blocks are pruned.
-// The opening balances are the word of the validator that answers.
+// The opening balances are unverified values from the validator that answers.
 func (x *Index) StartAtLatest(ctx context.Context, source Source) error {
 	if x.state.HasBalances {
 		return fmt.Errorf("the index already reaches height %d; a new one needs a new file", x.state.Height)

@@ -120,7 +120,7 @@ func (r *pacs008Reader) openElement(element *xml.StartElement, line int) error {
 	}
 	r.messageCount++
 	r.message = &message{line: line, name: defaultMessageName}
-	if name, isISO := strings.CutPrefix(element.Name.Space, namespacePrefix); isISO && len(name) <= maxReferenceLength {
+	if name, isISO := strings.CutPrefix(element.Name.Space, namespacePrefix); isISO && len(name) <= MaxReferenceLength {
 		r.message.name = name
 	}
 	return nil

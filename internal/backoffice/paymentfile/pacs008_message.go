@@ -15,8 +15,8 @@ import (
 	"github.com/wickerline/wickerline/internal/money"
 )
 
-// maxReferenceLength is the length of ISO 20022's Max35Text.
-const maxReferenceLength = 35
+// MaxReferenceLength is the length of ISO 20022's Max35Text.
+const MaxReferenceLength = 35
 
 // maxDecimals is the most decimal places that a currency has.
 const maxDecimals = 18
@@ -78,8 +78,8 @@ type message struct {
 
 func (m *message) setHeader(header *xmlGroupHeader) (err error) {
 	m.header, m.totals, header.MessageID = header, make(money.Totals), strings.TrimSpace(header.MessageID)
-	if header.MessageID == "" || utf8.RuneCountInString(header.MessageID) > maxReferenceLength {
-		return fmt.Errorf("MsgId %.40q must have 1 to %d characters", header.MessageID, maxReferenceLength)
+	if header.MessageID == "" || utf8.RuneCountInString(header.MessageID) > MaxReferenceLength {
+		return fmt.Errorf("MsgId %.40q must have 1 to %d characters", header.MessageID, MaxReferenceLength)
 	}
 	if m.createdAtMs, err = new(creationTimeParser).parse(strings.TrimSpace(header.CreatedAt)); err != nil {
 		return fmt.Errorf("CreDtTm %w", err)
@@ -140,8 +140,8 @@ func parseSettlementDate(text string) (int64, error) {
 
 func (r *References) validate() error {
 	for _, reference := range []string{r.InstructionID, r.EndToEndID, r.TransactionID} {
-		if utf8.RuneCountInString(reference) > maxReferenceLength {
-			return fmt.Errorf("reference %.64q in PmtId has more than %d characters", reference, maxReferenceLength)
+		if utf8.RuneCountInString(reference) > MaxReferenceLength {
+			return fmt.Errorf("reference %.64q in PmtId has more than %d characters", reference, MaxReferenceLength)
 		}
 	}
 	if r.UETR == "" && r.TransactionID == "" {

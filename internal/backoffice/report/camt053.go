@@ -108,7 +108,7 @@ func (w camt053Writer) writeEntry(entry *history.Entry) error {
 	w.writeMarkup("<NtryDtls><TxDtls><Refs>")
 	if paymentfile.IsUETR(entry.ID) {
 		w.writeElement("UETR", entry.ID)
-	} else if len(entry.ID) <= maxReferenceLength {
+	} else if len(entry.ID) <= paymentfile.MaxReferenceLength {
 		w.writeElement("TxId", entry.ID)
 	}
 	w.writeElement("ClrSysRef", strings.TrimSuffix(entry.Cursor.String(), "-"+entry.Cursor.Side.String()))

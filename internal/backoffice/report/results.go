@@ -14,9 +14,6 @@ import (
 	"github.com/wickerline/wickerline/internal/money"
 )
 
-// maxReferenceLength is the length of ISO 20022's Max35Text; an operation ID may have one more character.
-const maxReferenceLength = 35
-
 // ResultWriter writes the results of an import. The output is complete after Finish.
 type ResultWriter interface {
 	WriteResult(result *importer.Result) error
@@ -70,9 +67,9 @@ func NewPacs002Results(output io.Writer) ResultWriter {
 	return pacs002Results{startDocument(output, "pacs.002.001.10", pacs002Root)}
 }
 
-// getStatus returns RJCT only for a final outcome: a payment that this import did not execute may
+// getTransactionStatus returns RJCT only for a final outcome: a payment that this import did not execute may
 // have been paid by an earlier one.
-func getStatus(result *importer.Result) (status, reasonCode string) {
+func getTransactionStatus(result *importer.Result) (status, reasonCode string) {
 	switch result.Outcome {
 	case client.OutcomeSettled.String():
 		return "ACSC", ""
@@ -97,7 +94,7 @@ func (w pacs002Results) WriteResult(result *importer.Result) error {
 		w.writeMarkup("</OrgnlGrpInf>")
 	case paymentfile.IsUETR(id):
 		references.UETR = id
-	case len(id) <= maxReferenceLength:
+	case len(id) <= paymentfile.MaxReferenceLength:
 		references.TransactionID = id
 	default:
 		longID = "id " + id
@@ -106,7 +103,7 @@ func (w pacs002Results) WriteResult(result *importer.Result) error {
 	w.writeElement("OrgnlEndToEndId", references.EndToEndID)
 	w.writeElement("OrgnlTxId", references.TransactionID)
 	w.writeElement("OrgnlUETR", references.UETR)
-	status, reasonCode := getStatus(result)
+	status, reasonCode := getTransactionStatus(result)
 	w.writeElement("TxSts", status)
 	if reasonCode != "" {
 		w.writeMarkup("<StsRsnInf><Rsn><Cd>", reasonCode, "</Cd></Rsn>")
