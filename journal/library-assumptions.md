@@ -4,7 +4,8 @@
 
 Safety rests on a few guarantees of the kernel and of libraries. Each assumption was compared with the documentation
 or source, and with the code that relies on it. Sources: the Linux manual pages fsync(2), rename(2) and flock(2) of Debian 12,
-the Go 1.26 standard library, connect-go 1.21.1, curve25519-voi and @noble/curves 2.5. The validator does not use Pebble.
+the Go 1.26.8 standard library, connect-go 1.21.1, curve25519-voi 1f23a7beb09a, @noble/curves 2.5.2, bbolt 1.5.0,
+renameio 2.0.2, reedsolomon 1.14.2, x/text 0.44.0 and x/time 0.16.0. Nothing uses Pebble.
 
 ## Files
 
@@ -20,6 +21,18 @@ the Go 1.26 standard library, connect-go 1.21.1, curve25519-voi and @noble/curve
 No manual page promises that a torn append leaves the synced bytes of the same sector intact. If a device breaks that,
 the last synced frame looks like a torn tail. The validator then has, in effect, a restored disk, and the rejoin rules apply.
 
+## Files on a firm's side
+
+| Assumption | Source | Code |
+|---|---|---|
+| A bbolt transaction is atomic and durable | `Commit` syncs the data pages and then the meta page. Its README excepts a power loss while an empty file is initialized, and ext4 fast commits before Linux 5.15.27. | The history index stores entries and its height in one transaction. |
+| bbolt makes a new file's name durable | **False.** `Open` syncs only the file. | `history.Open` syncs the directory until the index has contents. |
+| bbolt detects damage | **False.** Only meta pages have a checksum. | A statement checks the running balance. Damaged text is not detected, and a damaged page structure can panic. |
+| bbolt excludes other processes | `Open` polls an exclusive `flock` until its timeout | Commands take turns. |
+| `O_SYNC` covers a new file's name | **False**, as for `fsync` | `watch --output` syncs the directory before its first line. |
+| An interrupted append leaves a prefix | No manual page promises it | `watch` checks only its first and last complete lines, so it would not detect a hole inside the last write. |
+| renameio makes the new name durable | **False.** It syncs the file and renames it. | A results file or statement is complete or absent; both can be produced again. So can a snapshot export. |
+
 ## TLS
 
 | Assumption | Source | Code |
@@ -34,7 +47,10 @@ the last synced frame looks like a torn tail. The validator then has, in effect,
 |---|---|---|
 | Messages are bounded by default | **False.** The default is unlimited. | Server and SDK set `WithReadMaxBytes`, which also covers a client's error bodies. |
 | Compression cannot exceed the limit | The limit also applies after decompression | Both sides remove gzip anyway. |
-| Reading stops at the limit | **False.** The rest of an oversized message is read and discarded. | Memory is bounded. A unary request without `Content-Length` can be sent for as long as its sender likes, within its own signer's request slots. |
+| Reading stops at the limit | **False.** The rest of an oversized message is read and discarded. | `http.MaxBytesReader` and a read deadline end every request but `SubmitStream`, where an oversized message is discarded, up to 4 GiB, and then ends the stream. |
+| A read deadline does not cancel a long HTTP/1.1 wait, and a write deadline does not outlive its request | `net/http` clears the first when the body ends, and the second after each response | `Submit` waits up to 60 s under a read deadline of 30 s. |
+| A client talks only to its endpoint | **False** by default: `http.Client` follows a 307 or 308 to any URL and sends the body again | The SDK's `http.Client` needs a `CheckRedirect` that refuses. |
+| `rate.Limiter` charges any amount | **False.** `ReserveN` and `AllowN` fail, and charge nothing, above the burst. | Time charges are capped at the burst, and the burst of operations is at least one full batch. |
 
 ## Signatures
 
@@ -47,9 +63,22 @@ the last synced frame looks like a torn tail. The validator then has, in effect,
 
 The mesh checks identity proofs with `crypto/ed25519`, whose rules are stricter. No block's validity depends on that.
 
+## Decoders and time
+
+| Assumption | Source | Code |
+|---|---|---|
+| `encoding/xml` expands no entities of the document | It resolves only the predefined ones and `Decoder.Entity`, and fetches nothing | The pacs.008 reader sets none, and bounds each token and transaction at 1 MiB. |
+| `unicode.BOMOverride` leaves invalid UTF-8 as it is | It uses `transform.Nop` after a UTF-8 mark; only UTF-16 is decoded | A memo in another encoding is refused, and not altered. |
+| Reed-Solomon reconstruction verifies its result | **False** | Shards are checked against their root, and the result is decoded like any peer's frame. |
+| `time.Date` gives the start of a day | **False** where a zone skips or repeats midnight: it picks either offset | Statement periods search for the day's first instant. Payment files use a fixed offset. |
+
 ## Faults found
 
 - **Small-order keys could be registered.** The zero key is one, so a genesis file that omitted `consensus_key` was valid,
   and anybody could vote for that firm. `PublicKey.Validate` now refuses them in the genesis file, epochs and governance.
 - **A new data directory's name was not synced.** `node.Run` created it with `os.MkdirAll`, so `disk.OpenDirectory` found it
   present and skipped the sync of its parent. A power loss could remove a wiped validator's whole directory again.
+- **Three more names were not synced**, which `strace -y -e fsync` showed: the data directory of a snapshot import, for the same
+  reason, the history index and the `watch` file. Without its file, `watch` starts at the latest block and omits entries.
+- **Daily statements omitted or repeated an hour** in zones such as America/Santiago and Africa/Cairo, on the day on which
+  daylight saving time skips midnight.
