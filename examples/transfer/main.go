@@ -11,6 +11,7 @@ import (
 	"os"
 
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/examples/connect"
 )
 
 func main() {
@@ -23,15 +24,7 @@ func main() {
 }
 
 func payInvoice(ctx context.Context, profilePath string) error {
-	profile, err := client.ReadProfile(profilePath)
-	if err != nil {
-		return err
-	}
-	config, err := profile.BuildConfig()
-	if err != nil {
-		return err
-	}
-	payer, err := client.New(config)
+	payer, firm, err := connect.OpenClient(profilePath)
 	if err != nil {
 		return err
 	}
@@ -39,7 +32,7 @@ func payInvoice(ctx context.Context, profilePath string) error {
 
 	// A real system stores the operation, with its ID and creation time, before it submits it. After a
 	// crash it submits the stored operation again, which never pays twice.
-	transfer := client.NewTransfer(profile.Signer+"/EUR", "firm-001/EUR", 1250, "EUR")
+	transfer := client.NewTransfer(firm+"/EUR", "firm-001/EUR", 1250, "EUR")
 	transfer.Memo = "invoice 17"
 	receipt, err := payer.Submit(ctx, transfer)
 	if _, isPending := errors.AsType[*client.PendingError](err); isPending {

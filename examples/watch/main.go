@@ -11,6 +11,7 @@ import (
 	"os"
 
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/examples/connect"
 )
 
 var errCreditFound = errors.New("credit found")
@@ -29,21 +30,13 @@ func waitForCredit(ctx context.Context, profilePath, cursorText string) error {
 	if err != nil {
 		return err
 	}
-	profile, err := client.ReadProfile(profilePath)
-	if err != nil {
-		return err
-	}
-	config, err := profile.BuildConfig()
-	if err != nil {
-		return err
-	}
-	payee, err := client.New(config)
+	payee, firm, err := connect.OpenClient(profilePath)
 	if err != nil {
 		return err
 	}
 	defer payee.Close()
 
-	return payee.StreamEntries(ctx, profile.Signer, after, func(_ *client.CommittedBlock, entries []client.Entry) error {
+	return payee.StreamEntries(ctx, firm, after, func(_ *client.CommittedBlock, entries []client.Entry) error {
 		for _, entry := range entries {
 			if entry.Amount > 0 {
 				// A real system books the entry and stores its cursor in one database transaction, and returns nil.
