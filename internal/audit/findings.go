@@ -1,4 +1,4 @@
-// Package audit checks the record of a benchmark run against the chain's promises. It has one
+// Package audit checks the record of a benchmark run against the chain's guarantees. It has one
 // checker per property and its own model of the ledger, which shares no code with internal/ledger.
 package audit
 
@@ -31,7 +31,7 @@ const (
 // maxViolationsPerKind bounds the report, since one wrong outcome can cause many others.
 const maxViolationsPerKind = 20
 
-// Violation is one broken promise.
+// Violation is one observed breach of a guarantee.
 type Violation struct {
 	Kind   Kind   `json:"kind"`
 	Detail string `json:"detail"`

@@ -51,7 +51,7 @@ func (m *model) reduceTransfer(transfer *workload.Transfer) modelTransfer {
 }
 
 // listRejectionReasons returns every reason that applies to t, or none if t must settle. The order
-// in which a ledger tests them is no promise, so any of them is a correct answer.
+// in which a ledger tests them is unspecified, so any of them is a correct answer.
 func (m *model) listRejectionReasons(t modelTransfer) (reasons []chain.Reason) {
 	if t.debit == absentAccount {
 		reasons = append(reasons, chain.ReasonUnknownDebitAccount)

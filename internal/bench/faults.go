@@ -5,16 +5,8 @@ import (
 	"sync"
 
 	"github.com/wickerline/wickerline/internal/audit"
-	"github.com/wickerline/wickerline/internal/devnet"
 	"github.com/wickerline/wickerline/internal/workload"
 )
-
-var validatorActions = map[workload.Action]func(*devnet.Validator) error{
-	workload.ActionStop: (*devnet.Validator).Stop, workload.ActionKill: (*devnet.Validator).Kill,
-	workload.ActionStart: (*devnet.Validator).Start, workload.ActionPause: (*devnet.Validator).Pause,
-	workload.ActionResume: (*devnet.Validator).Resume, workload.ActionWipe: (*devnet.Validator).Wipe,
-	workload.ActionBackup: (*devnet.Validator).Backup, workload.ActionRestore: (*devnet.Validator).Restore,
-}
 
 // playFaults applies the faults of the local validators and of the emulated links. Each validator has
 // its own queue, so that a slow stop or backup delays only that validator's later actions.
@@ -44,7 +36,7 @@ func (s *session) applyFault(fault workload.Fault) {
 	if fault.Action.IsLinkAction() {
 		err = s.network.ChangeLinks(fault.BuildLinkChange())
 	} else {
-		err = validatorActions[fault.Action](s.localValidators[fault.Target])
+		err = s.network.ApplyAction(string(fault.Action), fault.Target, "")
 	}
 	s.appliedFaultCount.Add(1)
 	switch {

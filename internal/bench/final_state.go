@@ -37,9 +37,9 @@ func (s *session) waitUntilLevel(ctx context.Context, l *load, o *observer) uint
 		height = max(height, firm.GetVerifiedHeight())
 	}
 	isLinked := func() bool { return o.getLatestCommit().Height >= height }
-	s.waitUntil(ctx, max(s.getDrainEndMs(), s.getOffsetMs()+minLevelWaitMs), func() bool { return isLinked() && len(o.listLaggards(height)) == 0 })
-	if laggards := o.listLaggards(height); len(laggards) > 0 {
-		s.addWarning("%d validators were not ready at height %d within %d s: %s", len(laggards), height, drainTimeoutMs/1000, strings.Join(laggards, " "))
+	s.waitUntil(ctx, max(s.getDrainEndMs(), s.getOffsetMs()+minLevelWaitMs), func() bool { return isLinked() && len(o.listLaggingValidators(height)) == 0 })
+	if lagging := o.listLaggingValidators(height); len(lagging) > 0 {
+		s.addWarning("%d validators were not ready at height %d within %d s: %s", len(lagging), height, drainTimeoutMs/1000, strings.Join(lagging, " "))
 	}
 	if !isLinked() {
 		s.findings.Add(audit.KindIncomplete, "no header stream reached height %d, so the last receipts are not linked to the chain", height)
@@ -47,7 +47,7 @@ func (s *session) waitUntilLevel(ctx context.Context, l *load, o *observer) uint
 	return height
 }
 
-// readFinalState reads the balances of this session's firms, the fate of its pending rows and the
+// readFinalState reads the balances of this session's firms, the outcomes of its pending rows and the
 // evidence on chain.
 func (s *session) readFinalState(ctx context.Context, l *load, o *observer, height uint64, p *part) {
 	config := s.network.GetClientConfig(o.findMostAdvanced())

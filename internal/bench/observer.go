@@ -188,8 +188,8 @@ func (o *observer) isIdle() bool {
 	return o.latestCommit.OffsetMs-max(o.lastOperationMs, o.workload.GetEndOffsetMs()) >= idleMs
 }
 
-// listLaggards returns the validators that should be running and have not reported ready at height.
-func (o *observer) listLaggards(height uint64) (names []string) {
+// listLaggingValidators returns the validators that should be running and have not reported ready at height.
+func (o *observer) listLaggingValidators(height uint64) (names []string) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for _, validator := range o.watched {

@@ -86,6 +86,7 @@ func TestMergeWritesResultsAndReport(t *testing.T) {
 
 	var summary bytes.Buffer
 	report.WriteSummary(&summary)
+	require.Regexp(t, `\nwarning +1 of 3 rows ended pending`, summary.String())
 	require.Regexp(t, `p50 200.5 ms, p99 inf ms\n$`, summary.String())
 }
 

@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"encoding/csv"
+	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -69,6 +70,9 @@ func (t *rowTable) addRow(transfer *workload.Transfer, result rowResult) []strin
 // addRows sets the fields that derive from the rows. Validators already lists every firm.
 func (r *Report) addRows(t *rowTable) {
 	r.RowCount, r.Outcomes = len(t.records), t.outcomes
+	if pendingCount := t.outcomes[outcomePending]; pendingCount > 0 {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("%d of %d rows ended pending, without a receipt; they count as infinitely slow", pendingCount, r.RowCount))
+	}
 	elapsedMs := max(1, r.DurationMs, int64(t.lastReceiptTick)/ticksPerMs)
 	r.CommittedPerSecond = float64(r.RowCount-t.outcomes[outcomePending]) * 1000 / float64(elapsedMs)
 

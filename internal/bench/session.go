@@ -48,7 +48,7 @@ type session struct {
 	warnings []string
 }
 
-// run returns an error only if the run could not be made; broken promises are in the part.
+// run returns an error only if the run could not be made; violations are in the part.
 func (s *session) run(ctx context.Context) (*part, error) {
 	l, err := s.startNetwork(ctx)
 	if l != nil {
