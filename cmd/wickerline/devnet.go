@@ -103,6 +103,9 @@ Running it again on the same directory resumes the chain.`,
 	command.Flags().BoolVar(&isDemo, "demo", false, "settle one transfer, print its verified receipt and exit; without --directory, leave no files")
 	flags := addNetworkFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if isDemo && flags.options.ValidatorCount < 2 {
+			return fmt.Errorf("--demo transfers between two firms, so it needs at least 2 validators, not %d", flags.options.ValidatorCount)
+		}
 		if isDemo && !command.Flags().Changed("directory") {
 			if directory, err = os.MkdirTemp("", "wickerline-demo-"); err != nil {
 				return err

@@ -9,9 +9,10 @@ import (
 
 const (
 	loopbackHost = "127.0.0.1"
-	// Ports are chosen below the range from which the kernel gives ports to outgoing connections.
+	// Random ports are below the range from which the kernel gives ports to outgoing connections.
 	lowestRandomPort = 10000
-	portLimit        = 32768
+	randomPortLimit  = 32768
+	maxPort          = 65535
 )
 
 // portReservation keeps other networks and tests off TCP ports, also while the validator that listens
@@ -37,16 +38,20 @@ func (r *portReservation) reservePort(port int) error {
 // reserveFreePorts reserves the first count free ports from firstPort, or from a random port if it is 0.
 func (r *portReservation) reserveFreePorts(firstPort, count int) (ports []int, err error) {
 	if firstPort == 0 {
-		firstPort = lowestRandomPort + rand.IntN(portLimit-lowestRandomPort-count-2000)
+		firstPort = lowestRandomPort + rand.IntN(randomPortLimit-lowestRandomPort-count-2000)
 	}
-	for port := firstPort; port < portLimit; port++ {
-		if err = r.reservePort(port); err == nil {
-			if ports = append(ports, port); len(ports) == count {
-				return ports, nil
-			}
+	if firstPort < 1 || firstPort+count-1 > maxPort {
+		return nil, fmt.Errorf("first port %d must be from 1 to %d", firstPort, maxPort-count+1)
+	}
+	var lastCause error
+	for port := firstPort; port <= maxPort; port++ {
+		if err := r.reservePort(port); err != nil {
+			lastCause = err
+		} else if ports = append(ports, port); len(ports) == count {
+			return ports, nil
 		}
 	}
-	return nil, fmt.Errorf("found %d of %d free ports from %d to %d (last error: %v)", len(ports), count, firstPort, portLimit-1, err) //nolint:errorlint // err may be nil.
+	return nil, fmt.Errorf("found %d of %d free ports from %d to %d: %w", len(ports), count, firstPort, maxPort, lastCause)
 }
 
 func (r *portReservation) release() {
