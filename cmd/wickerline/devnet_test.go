@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"errors"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -44,6 +45,8 @@ func requireCommand(t testing.TB, arguments ...string) string {
 func TestDevnetDemoSettlesATransfer(t *testing.T) {
 	t.Parallel()
 	require.Contains(t, requireCommand(t, "devnet", "--demo", "--first-port", "0"), "outcome   settled")
+	_, err := devnettest.RunCommand(t, "devnet", "--demo", "--first-port", "0", "--validators", "1")
+	require.ErrorContains(t, err, "at least 2 validators")
 }
 
 func TestDevnetStopsOnInterruptAndResumes(t *testing.T) {
@@ -83,4 +86,21 @@ func TestCopyOfAStoppedDevnetResumes(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, isFirstRun, strings.Contains(output, "is a copy"))
 	}
+}
+
+func TestSnapshotExportRequiresAccessToTheDataDirectory(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Start(t, devnet.Options{})
+	member := network.Members[0]
+	requireOutcome(t, "settled", 0, member.GetProfilePath(), "transfer", "firm-000/EUR", "firm-001/EUR", "1", "EUR")
+	for _, authorization := range []string{"", "Bearer ", "Bearer guessed"} {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+member.AdminAddress+"/snapshot", nil)
+		require.NoError(t, err)
+		request.Header.Set("Authorization", authorization)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusForbidden, response.StatusCode)
+	}
+	require.Contains(t, requireCommand(t, "snapshot", "export", "--home", member.Directory, filepath.Join(t.TempDir(), "snapshot")), "Exported")
 }

@@ -21,20 +21,17 @@ import (
 func init() { commandConstructors = append(commandConstructors, newSnapshotCommand) }
 
 func newSnapshotCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "snapshot",
-		Short: "Export, verify and import the ledger state as a file",
-		Long: `A snapshot file holds the ledger at one height, with the certificates that prove it from the
-genesis file alone, so it may come from anyone. It holds no keys and no blocks.
+	command := newCommandGroup("snapshot", "Export, verify and import the ledger state as a file")
+	command.Long = `A snapshot file holds the ledger at one height, with the certificates that prove it from the
+genesis file alone, so it may come from anyone. It holds every balance, but no keys and no blocks.
 
 Validators exchange snapshots by themselves. Use a file when the network is too slow, or when
-none of the validators in the genesis file is still a member.`,
-	}
+none of the validators in the genesis file is still a member.`
 	var directory string
-	command.PersistentFlags().StringVar(&directory, "home", ".", "the validator's home `directory`")
+	command.PersistentFlags().StringVar(&directory, "home", ".", "the validator's home `DIRECTORY`")
 	addCommand := func(name, summary, verb string, run func(*cobra.Command, *home.Home, string) (*statesync.Offer, error)) {
 		command.AddCommand(&cobra.Command{
-			Use: name + " FILE", Short: summary, Args: cobra.ExactArgs(1),
+			Use: name + " FILE", Short: summary, Args: requireArguments(1),
 			RunE: func(command *cobra.Command, arguments []string) error {
 				validatorHome, err := home.Load(directory)
 				if err != nil {
@@ -68,7 +65,7 @@ func exportSnapshot(command *cobra.Command, validatorHome *home.Home, path strin
 	if _, err := os.Lstat(path); err == nil {
 		return nil, errors.New("the file already exists")
 	}
-	stream, err := monitor.OpenSnapshot(command.Context(), validatorHome.Config.Admin.ListenAddress)
+	stream, err := monitor.OpenSnapshot(command.Context(), validatorHome.Config.Admin.ListenAddress, validatorHome.DataDirectory)
 	if err != nil {
 		return nil, err
 	}
@@ -102,12 +99,7 @@ func readSnapshot(command *cobra.Command, validatorHome *home.Home, input io.Rea
 	if err != nil {
 		return nil, err
 	}
-	printedAt := time.Now()
-	file.OnProgress = func(progress statesync.Progress) {
-		if time.Since(printedAt) >= time.Second {
-			printedAt = time.Now()
-			command.PrintErrln(progress)
-		}
-	}
+	printer := newProgressPrinter(command)
+	file.OnProgress = func(progress statesync.Progress) { printer.printProgress("%v", progress) }
 	return file.Offer, consume(file)
 }

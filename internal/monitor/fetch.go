@@ -1,10 +1,12 @@
 package monitor
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"time"
 
@@ -16,10 +18,11 @@ import (
 const (
 	fetchTimeout     = 15 * time.Second
 	maxResponseBytes = 16 << 20
+	maxErrorBytes    = 512
 )
 
 // adminClient uses no proxy, since the admin listener is on the local machine.
-var adminClient = &http.Client{Timeout: fetchTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
+var adminClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 
 // GovernanceSnapshot is a validator's committed governance state.
 type GovernanceSnapshot struct {
@@ -65,17 +68,31 @@ func FetchReport(ctx context.Context, address string) (*Report, error) {
 }
 
 func fetchPath(ctx context.Context, address, path string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	body, err := openPath(ctx, address, path, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	return io.ReadAll(io.LimitReader(body, maxResponseBytes))
+}
+
+// openPath returns the body of a successful GET request.
+func openPath(ctx context.Context, address, path string, header http.Header) (io.ReadCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+path, nil)
 	if err != nil {
 		return nil, fmt.Errorf("admin address %q: %w", address, err)
 	}
+	maps.Copy(request.Header, header)
 	response, err := adminClient.Do(request)
 	if err != nil {
 		return nil, fmt.Errorf("no validator answers on the admin address %s: %w", address, err)
 	}
-	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("%s answers %s for %s; expected a validator's admin listener", address, response.Status, path)
+		defer response.Body.Close()
+		detail, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
+		return nil, fmt.Errorf("the admin address %s answers %s for %s: %s", address, response.Status, path, bytes.TrimSpace(detail))
 	}
-	return io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
+	return response.Body, nil
 }

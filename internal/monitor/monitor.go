@@ -45,7 +45,7 @@ type Sources struct {
 	GetTransportCounters func() transport.Counters
 	// GetGovernance returns the committed state and its height.
 	GetGovernance func() (*governance.State, uint64)
-	// ExportSnapshot writes a snapshot file of the committed state.
+	// ExportSnapshot writes a snapshot file of the committed state. It is optional.
 	ExportSnapshot func(io.Writer) error
 }
 
@@ -70,7 +70,9 @@ func New(sources Sources) *Monitor {
 	m.mux.HandleFunc("GET /readyz", m.serveReadiness)
 	m.mux.HandleFunc("GET "+reportPath, m.serveReport)
 	m.mux.HandleFunc("GET "+governancePath, m.serveGovernance)
-	m.mux.HandleFunc("GET "+snapshotPath, m.serveSnapshot)
+	if sources.ExportSnapshot != nil {
+		m.mux.Handle("GET "+snapshotPath, m.newSnapshotHandler())
+	}
 	m.mux.Handle("GET /metrics", promhttp.HandlerFor(m.newRegistry(), promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 4}))
 	m.mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	m.mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)

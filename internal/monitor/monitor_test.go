@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -122,25 +123,36 @@ func TestDiagnosisNamesTheCause(t *testing.T) {
 
 func TestStopIsSafeOnlyWhileAQuorumRemains(t *testing.T) {
 	f := newFixture(t)
-	judge := func(margin int64) StopVerdict { return f.buildReport(f.status).JudgeStop(margin) }
-	require.Equal(t, Quorum{TotalStake: 9, RequiredStake: 7, VotingStake: 9, SpareStake: 2}, judge(0).Quorum)
-	require.True(t, judge(1).Safe)
-	require.False(t, judge(2).Safe)
+	evaluateStop := func(margin int64) StopVerdict { return f.buildReport(f.status).EvaluateStop(margin) }
+	require.Equal(t, Quorum{TotalStake: 9, RequiredStake: 7, VotingStake: 9, SpareStake: 2}, evaluateStop(0).Quorum)
+	require.True(t, evaluateStop(1).Safe)
+	require.False(t, evaluateStop(2).Safe)
 	f.disconnect(1)
-	require.True(t, judge(0).Safe)
+	require.True(t, evaluateStop(0).Safe)
 	f.status.Absent.Set(2)
-	require.False(t, judge(0).Safe)
-	require.EqualValues(t, -1, judge(0).SpareStakeAfterStop)
+	require.False(t, evaluateStop(0).Safe)
+	require.EqualValues(t, -1, evaluateStop(0).SpareStakeAfterStop)
 
 	f = newFixture(t)
 	f.status.Peers[1].Signing, f.status.Peers[2].Signing = false, false
-	require.False(t, judge(0).Safe)
+	require.False(t, evaluateStop(0).Safe)
 	f = newFixture(t)
 	f.status.Ready = false
-	require.False(t, judge(0).Safe)
+	require.False(t, evaluateStop(0).Safe)
 	f = newFixture(t)
 	f.stall()
-	require.False(t, judge(0).Safe)
+	require.False(t, evaluateStop(0).Safe)
+}
+
+func TestWaitForSafeStopEndsAtOnceIfTheMarginIsUnreachable(t *testing.T) {
+	server := httptest.NewServer(newFixture(t))
+	defer server.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	verdict, err := WaitUntilSafeToStop(ctx, server.Listener.Addr().String(), 2, time.Hour)
+	require.NoError(t, err)
+	require.False(t, verdict.Safe)
+	require.Contains(t, verdict.Reason, "at most 1")
 }
 
 func TestHealthEndpointsAndHostCheck(t *testing.T) {

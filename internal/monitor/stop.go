@@ -15,11 +15,14 @@ type StopVerdict struct {
 	Quorum Quorum `json:"quorum"`
 	// SpareStakeAfterStop is what further validators could withdraw once this one has stopped.
 	SpareStakeAfterStop int64 `json:"spare_stake_after_stop"`
+
+	// isFinal means that the stop stays unsafe even if every other validator votes.
+	isFinal bool
 }
 
-// JudgeStop returns the verdict. marginStake is the spare stake that must remain, which covers other
+// EvaluateStop returns the verdict. marginStake is the spare stake that must remain, which covers other
 // firms that stop at the same moment.
-func (r *Report) JudgeStop(marginStake int64) StopVerdict {
+func (r *Report) EvaluateStop(marginStake int64) StopVerdict {
 	verdict := StopVerdict{Quorum: r.Quorum, SpareStakeAfterStop: r.Quorum.SpareStake}
 	self := r.FindValidator(r.Name)
 	if self != nil && self.Voting {
@@ -36,12 +39,17 @@ func (r *Report) JudgeStop(marginStake int64) StopVerdict {
 		verdict.Safe = verdict.SpareStakeAfterStop >= marginStake
 		verdict.Reason = fmt.Sprintf("Stake %d of %d votes and a quorum is %d. Without %s the spare stake is %d; the required margin is %d.",
 			r.Quorum.VotingStake, r.Quorum.TotalStake, r.Quorum.RequiredStake, r.Name, verdict.SpareStakeAfterStop, marginStake)
+		if maxSpareStake := r.Quorum.TotalStake - int64(self.Stake) - r.Quorum.RequiredStake; maxSpareStake < marginStake {
+			verdict.isFinal = true
+			verdict.Reason += fmt.Sprintf(" With these stakes it is at most %d, so waiting cannot help.", maxSpareStake)
+		}
 	}
 	return verdict
 }
 
-// WaitUntilSafeToStop returns the verdict of the validator at the admin address once it is safe, or
-// after timeout. It polls at random intervals, so that waiting firms do not all stop together.
+// WaitUntilSafeToStop returns the verdict of the validator at the admin address once it is safe or
+// cannot become safe, or after timeout. It polls at random intervals, so that waiting firms do not all
+// stop together.
 func WaitUntilSafeToStop(ctx context.Context, address string, marginStake uint64, timeout time.Duration) (StopVerdict, error) {
 	const maxPollInterval = 2 * time.Second
 	for deadline := time.Now().Add(timeout); ; {
@@ -49,8 +57,8 @@ func WaitUntilSafeToStop(ctx context.Context, address string, marginStake uint64
 		if err != nil {
 			return StopVerdict{}, err
 		}
-		verdict := report.JudgeStop(int64(min(marginStake, math.MaxInt64)))
-		if verdict.Safe || !time.Now().Before(deadline) {
+		verdict := report.EvaluateStop(int64(min(marginStake, math.MaxInt64)))
+		if verdict.Safe || verdict.isFinal || !time.Now().Before(deadline) {
 			return verdict, nil
 		}
 		select {
