@@ -18,8 +18,7 @@ import (
 // DescriptorFileName is the firm's descriptor in its home directory.
 const DescriptorFileName = "descriptor.json"
 
-// loadPaymentKeys reads the keys at paths, and generates those that do not exist.
-func loadPaymentKeys(paths []string) (keys []chain.SigningKey, publicKeys []chain.PublicKey, err error) {
+func readOrGeneratePaymentKeys(paths []string) (keys []chain.SigningKey, publicKeys []chain.PublicKey, err error) {
 	for _, path := range paths {
 		key, err := home.ReadKey(path)
 		if errors.Is(err, fs.ErrNotExist) {
@@ -32,6 +31,17 @@ func loadPaymentKeys(paths []string) (keys []chain.SigningKey, publicKeys []chai
 		keys, publicKeys = append(keys, key), append(publicKeys, key.PublicKey())
 	}
 	return keys, publicKeys, nil
+}
+
+// requirePaymentKeys refuses an absent key file. Operators move payment keys off the validator, and a
+// key generated in place of one would leave their payment systems with a key that the chain refuses.
+func requirePaymentKeys(paths []string) error {
+	for _, path := range paths {
+		if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf(`payment key %s does not exist; copy it back to sign the descriptor again, or replace the key with "wickerline keys generate %[1]s"`, path)
+		}
+	}
+	return nil
 }
 
 // InitializeFirm creates a home with config and a new consensus key, and writes the descriptor of
@@ -50,6 +60,7 @@ func InitializeFirm(directory string, config home.Config, validator chain.Valida
 		err = fmt.Errorf("%s is the home of %s, not of %s", directory, existing.Name, validator.Name)
 	default:
 		consensusKey, err = home.ReadKey(filepath.Join(directory, home.ConsensusKeyPath))
+		err = errors.Join(err, requirePaymentKeys(paymentKeyPaths))
 	}
 	if err != nil {
 		return nil, err
@@ -58,7 +69,10 @@ func InitializeFirm(directory string, config home.Config, validator chain.Valida
 	if err := validator.Validate(); err != nil {
 		return nil, err
 	}
-	keys, publicKeys, err := loadPaymentKeys(paymentKeyPaths)
+	if err := os.MkdirAll(directory, 0o700); err != nil { // A payment key may be generated inside it.
+		return nil, err
+	}
+	keys, publicKeys, err := readOrGeneratePaymentKeys(paymentKeyPaths)
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +91,7 @@ func InitializeIssuer(path, name string, currencies, paymentKeyPaths []string) (
 	if _, err := os.Stat(path); err == nil {
 		return nil, fmt.Errorf("%s: %w", path, fs.ErrExist)
 	}
-	keys, publicKeys, err := loadPaymentKeys(paymentKeyPaths)
+	keys, publicKeys, err := readOrGeneratePaymentKeys(paymentKeyPaths)
 	if err != nil {
 		return nil, err
 	}
