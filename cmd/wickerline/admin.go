@@ -17,9 +17,6 @@ func init() {
 	commandConstructors = append(commandConstructors, newDiagnoseCommand, newSafeToStopCommand, newAcceptSigningLossCommand)
 }
 
-// exitNegativeAnswer means that a check ran and its answer is no.
-const exitNegativeAnswer = 2
-
 // adminOptions holds the flags of the commands that ask the local validator.
 type adminOptions struct {
 	directory, address string
@@ -87,7 +84,7 @@ func newSafeToStopCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "safe-to-stop", Short: "Say whether the chain keeps its quorum if this validator stops now", Args: cobra.NoArgs,
 		Long:    "Say whether the chain keeps its quorum if this validator stops now.\n\nExit status: 0 safe; 2 not safe; 1 the validator does not answer.",
-		Example: "  wickerline safe-to-stop --margin 10 --wait 10m && systemctl restart wickerline",
+		Example: "  wickerline safe-to-stop --wait 30m && systemctl restart wickerline",
 	}
 	command.Flags().Uint64Var(&marginStake, "margin", 0, "spare `STAKE` that must remain, for firms that stop at the same moment")
 	command.Flags().DurationVar(&timeout, "wait", 0, "wait up to this long for the stop to become safe")

@@ -5,38 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/money"
 )
-
-// progressInterval is the least time between two lines of progress.
-const progressInterval = time.Second
-
-// progressPrinter prints progress on standard error, and nothing for work that ends quickly.
-type progressPrinter struct {
-	output    io.Writer
-	lastPrint time.Time
-}
-
-func newProgressPrinter(command *cobra.Command) *progressPrinter {
-	return &progressPrinter{command.ErrOrStderr(), time.Now()}
-}
-
-func (p *progressPrinter) printProgress(format string, arguments ...any) {
-	if time.Since(p.lastPrint) >= progressInterval {
-		p.lastPrint = time.Now()
-		fmt.Fprintf(p.output, format+"\n", arguments...)
-	}
-}
 
 // listCurrencies returns the genesis file's currencies and, if isOnline, those that were added later.
 func (s *clientSession) listCurrencies(ctx context.Context, isOnline bool) (money.Currencies, error) {
@@ -53,26 +30,6 @@ func (s *clientSession) listCurrencies(ctx context.Context, isOnline bool) (mone
 		currencies[currency.Code] = currency
 	}
 	return currencies, nil
-}
-
-// writeOutput calls write with standard output or, if path is set, with a file that appears only
-// once write has succeeded.
-func writeOutput(command *cobra.Command, path string, write func(io.Writer) error) error {
-	if path == "" {
-		return write(command.OutOrStdout())
-	}
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		return fmt.Errorf("output %s exists and is not a regular file", path)
-	}
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)))
-	if err != nil {
-		return fmt.Errorf("create %s: %w", path, err)
-	}
-	defer func() { _ = file.Cleanup() }() // It has no effect after the rename.
-	if err := write(file); err != nil {
-		return err
-	}
-	return file.CloseAtomicallyReplace()
 }
 
 // indexOptions holds the flags of the commands that read a firm's local index.

@@ -110,3 +110,23 @@ func TestImportExitStatusAndOfflineDryRun(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, string(status), "<TxSts>RJCT</TxSts><StsRsnInf><Rsn><Cd>AM04</Cd>")
 }
+
+func TestImportThatCannotReportItsResultsExitsAsPending(t *testing.T) {
+	t.Parallel()
+	fullDevice, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
+	if err != nil {
+		t.Skip(err)
+	}
+	defer fullDevice.Close()
+	network, path := devnettest.Start(t, devnet.Options{}), filepath.Join(t.TempDir(), "payments.csv")
+	writePaymentFile(t, path, 2)
+	runImport := func(arguments ...string) (exitCode int) {
+		command := exec.CommandContext(t.Context(), devnettest.BuildBinary(t), append(arguments, "--profile", network.Members[0].GetProfilePath())...)
+		command.Stdout = fullDevice
+		require.Error(t, command.Run())
+		return command.ProcessState.ExitCode()
+	}
+	require.Equal(t, 1, runImport("import", path, "--results", filepath.Join(path, "results.csv")))
+	require.Zero(t, getPaidCents(t, devnettest.NewClient(t, network, 0)))
+	require.Equal(t, exitPending, runImport("import", path), "status 1 would mean that nothing executed")
+}

@@ -19,7 +19,7 @@ func newBenchPrepareCommand() *cobra.Command {
 		Long: `Write the homes, genesis file and plan of a run on separate machines, and print the chain ID.
 Copy DIRECTORY to every machine, or run the same command with the same --key-seed on each.`,
 		Example: "  wickerline bench prepare run --validators 4 --hosts a.test,b.test,c.test,d.test --key-seed SECRET",
-		Args:    cobra.ExactArgs(1),
+		Args:    requireArguments(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			chainID, err := bench.Prepare(plan, keySeed, arguments[0])
 			if err == nil {
@@ -45,7 +45,7 @@ func newBenchPartCommand() *cobra.Command {
 and write one .part file. A list holds firm names, firm indexes, sites, hosts or "all".`,
 		Example: `  wickerline bench part run --validators 2 --clients 2 --start 1800000000
   wickerline bench part run --clients eu-west --start 1800000000`,
-		Args: cobra.ExactArgs(1),
+		Args: requireArguments(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			debug.SetGCPercent(benchGCPercent)
 			options.Directory, options.Start, options.Progress = arguments[0], time.Unix(startUnixSeconds, 0), command.ErrOrStderr()
@@ -61,8 +61,7 @@ and write one .part file. A list holds firm names, firm indexes, sites, hosts or
 	flags.StringSliceVar(&options.Clients, "clients", nil, "the firms whose transfers this machine submits")
 	flags.Int64Var(&startUnixSeconds, "start", 0, "Unix time in seconds at which the load starts, equal on all machines (required)")
 	addRunFlags(command, &options.RunOptions)
-	cobra.CheckErr(command.MarkFlagRequired("start"))
-	return command
+	return requireFlags(command, "start")
 }
 
 func newBenchMergeCommand() *cobra.Command {

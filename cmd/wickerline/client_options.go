@@ -149,23 +149,3 @@ func (s *clientSession) findCurrency(ctx context.Context, code string) (client.C
 	slices.Sort(codes)
 	return client.Currency{}, fmt.Errorf("currency %.16q is unknown; the chain has %v", code, slices.Compact(codes))
 }
-
-// requireArguments is cobra.ExactArgs with an error that names the arguments.
-func requireArguments(count int) cobra.PositionalArgs {
-	return func(command *cobra.Command, arguments []string) error {
-		if len(arguments) != count {
-			return fmt.Errorf("received %d arguments; usage: %s", len(arguments), command.UseLine())
-		}
-		return nil
-	}
-}
-
-// newCommandGroup returns a command that only holds subcommands, and fails on an unknown one.
-func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
-	group := &cobra.Command{
-		Use: name, Short: summary, Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
-	group.AddCommand(subcommands...)
-	return group
-}

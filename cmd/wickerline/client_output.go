@@ -2,49 +2,13 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"strings"
-	"text/tabwriter"
-	"time"
 
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/money"
 )
-
-// Exit codes of the client commands, beside 0 for success and 1 for any other error.
-const (
-	exitNotSettled = 2
-	exitPending    = 3
-)
-
-// exitCodeError makes the program exit with code instead of 1.
-type exitCodeError struct {
-	error
-	code int
-}
-
-func writeJSON(w io.Writer, value any) error {
-	encoder := json.NewEncoder(w)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(value)
-}
-
-// writeFields prints alternating labels and values as aligned lines, and omits empty values.
-func writeFields(w io.Writer, labelsAndValues ...any) error {
-	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	for index := 0; index+1 < len(labelsAndValues); index += 2 {
-		if value := fmt.Sprint(labelsAndValues[index+1]); value != "" {
-			fmt.Fprintf(table, "%s\t%s\n", labelsAndValues[index], value)
-		}
-	}
-	return table.Flush()
-}
-
-func formatTimeMs(timeMs int64) string {
-	return time.UnixMilli(timeMs).UTC().Format("2006-01-02T15:04:05.000Z")
-}
 
 // operationView is the printed form of an operation and its result.
 type operationView struct {
@@ -95,13 +59,19 @@ func (v operationView) describeAmount() string {
 }
 
 func (v operationView) describeOutcome() string {
-	switch {
-	case v.Reason != "":
-		return v.Outcome + " (" + v.Reason + ")"
-	case v.Outcome == client.OutcomeConflict.String():
-		return "conflict (the ID was consumed by an operation with other content; this one moved nothing)"
+	description := v.Outcome
+	if v.Reason != "" {
+		description += " (" + v.Reason + ")"
 	}
-	return v.Outcome
+	switch v.Outcome {
+	case client.OutcomeConflict.String():
+		description += " (the ID was consumed by an operation with other content; this one moved nothing)"
+	case client.OutcomeSettled.String(), client.OutcomeRejected.String():
+		if v.Kind == client.KindCancel.String() {
+			description += ", which is the original's outcome; the cancel had no effect"
+		}
+	}
+	return description
 }
 
 // writeReceipt prints a verified receipt.
@@ -131,12 +101,17 @@ func (s *clientSession) writeReceipt(ctx context.Context, w io.Writer, receipt *
 		"proof", fmt.Sprintf("verified: %d precommits for block %d at %s", len(certificate.Signatures), header.Height, formatTimeMs(header.TimeMs)))
 }
 
+// formatLookupFlags returns the flags that repeat an operation, quoted for a shell.
+func formatLookupFlags(id string, createdAtMs int64) string {
+	return fmt.Sprintf("--id '%s' --created-at %s", strings.ReplaceAll(id, "'", `'\''`), formatTimeMs(createdAtMs))
+}
+
 // reportUnknownOutcome prints the lookup key for scripts, and returns err with the exit code for pending.
 func reportUnknownOutcome(w io.Writer, outcome string, key client.LookupKey, isJSON bool, err error) error {
 	view := operationView{Outcome: outcome, Signer: key.Signer, ID: key.ID}
 	if key.CreatedAtMs != 0 {
 		view.CreatedAt = formatTimeMs(key.CreatedAtMs)
-		err = fmt.Errorf("%w\nlookup key: --id '%s' --created-at %s", err, strings.ReplaceAll(key.ID, "'", `'\''`), view.CreatedAt)
+		err = fmt.Errorf("%w\nlookup key: %s", err, formatLookupFlags(key.ID, key.CreatedAtMs))
 	}
 	if isJSON {
 		_ = writeJSON(w, view)

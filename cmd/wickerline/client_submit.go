@@ -22,6 +22,8 @@ Exit status: 0 settled; 2 rejected, cancelled or conflict; 3 outcome unknown or 
 1 any other error, with nothing executed.
 After status 3, run the same command with the printed --id and --created-at: it never pays twice.`
 
+var errNoPaymentKey = errors.New("no payment key: pass --signer NAME and --key FILE, or set signer and key_file in the profile")
+
 // submitOptions holds the flags of the commands that submit one operation.
 type submitOptions struct {
 	clientOptions
@@ -48,7 +50,7 @@ func newSubmitCommand(command *cobra.Command, kind client.Kind, fill func(operat
 	command.MarkFlagsMutuallyExclusive("sign-only", "receipt")
 	return options.attach(command, func(command *cobra.Command, session *clientSession, arguments []string) error {
 		if session.key == nil {
-			return errors.New("no payment key: pass --signer NAME and --key FILE, or set signer and key_file in the profile")
+			return errNoPaymentKey
 		}
 		operation := client.NewOperation(kind)
 		if err := options.completeOperation(command, session, &operation, fill(&operation, arguments)); err != nil {
@@ -140,9 +142,8 @@ func (o *submitOptions) submitOperation(command *cobra.Command, session *clientS
 	}
 	if err := errors.Join(session.writeReceipt(ctx, output, receipt, o.isJSON), file.saveReceipt(receipt)); err != nil {
 		// Status 1 would invite a retry with a new ID.
-		createdAt := time.UnixMilli(receipt.Operation.CreatedAtMs).UTC().Format(time.RFC3339Nano)
-		return exitCodeError{fmt.Errorf("the operation is %s, but its receipt was not written; repeat the command with --id %q --created-at %s: %w",
-			receipt.Result.Outcome, operation.ID, createdAt, err), exitPending}
+		return exitCodeError{fmt.Errorf("the operation is %s, but its receipt was not written; repeat the command with %s: %w",
+			receipt.Result.Outcome, formatLookupFlags(operation.ID, receipt.Operation.CreatedAtMs), err), exitPending}
 	}
 	expected := client.OutcomeSettled
 	if operation.Kind == client.KindCancel {

@@ -126,7 +126,14 @@ func TestReceiptFileIsCheckedBeforeAnythingIsSent(t *testing.T) {
 
 	requireOutcome(t, "settled", 0, profile, buildTransfer("first", receiptPath)...)
 	requireOutcome(t, "conflict", exitNotSettled, profile, append(buildTransfer("first", receiptPath), "--memo", "changed")...)
-	require.Equal(t, original, requireOutcome(t, "settled", 0, profile, "receipt", "verify", receiptPath))
+	output, _ := devnettest.RunCommand(t, "cancel", "first", "--receipt", receiptPath, "--profile", profile)
+	require.Equal(t, original, requireOutcome(t, "settled", 0, profile, "receipt", "verify", receiptPath), "a cancel's receipt names no amount or payee")
+	require.Contains(t, output, "the cancel had no effect")
+
+	conflictPath := filepath.Join(directory, "conflict.json")
+	requireOutcome(t, "conflict", exitNotSettled, profile, append(buildTransfer("first", conflictPath), "--memo", "changed")...)
+	requireOutcome(t, "settled", 0, profile, buildTransfer("first", conflictPath)...)
+	require.Equal(t, original, requireOutcome(t, "settled", 0, profile, "receipt", "verify", conflictPath))
 	requireBalance(t, "999999.00", profile, "firm-000/EUR")
 	if _, err := os.Stat("/dev/full"); err == nil {
 		requireOutcome(t, "settled", exitPending, profile, buildTransfer("third", "/dev/full")...)

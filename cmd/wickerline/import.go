@@ -58,7 +58,8 @@ Importing a file again never pays twice, so after a crash or a timeout run the s
 A CSV file has the columns id, created_at, debit_account, credit_account, amount, currency and,
 optionally, memo. A pacs.008 file needs --agents, a CSV file with the columns agent, currency and account.
 
-Exit status: 0 all settled; 2 some rejected, cancelled or in conflict; 3 some without an outcome; 1 any other error.`,
+Exit status: 0 all settled; 2 some rejected, cancelled or in conflict; 3 some without an outcome, or results not
+written; 1 any other error, with nothing submitted.`,
 		Example: `  wickerline import payments.csv --dry-run
   wickerline import payments.csv --results results.csv
   wickerline import pacs008.xml --agents agents.csv --results pacs002.xml`,
@@ -76,7 +77,7 @@ Exit status: 0 all settled; 2 some rejected, cancelled or in conflict; 3 some wi
 
 func (o *importOptions) runImport(command *cobra.Command, session *clientSession, arguments []string) error {
 	if session.profile.Signer == "" || session.key == nil && !o.isDryRun {
-		return errors.New("no payment key: pass --signer NAME and --key FILE, or set signer and key_file in the profile")
+		return errNoPaymentKey
 	}
 	currencies, err := session.listCurrencies(command.Context(), !o.isDryRun || !o.skipsNetworkChecks)
 	if err != nil {
@@ -99,7 +100,10 @@ func (o *importOptions) runImport(command *cobra.Command, session *clientSession
 		view.Outcomes, view.RepeatCount = summary.Outcomes, summary.RepeatCount
 	}
 	if printErr := o.printView(command, view); err == nil {
-		return printErr
+		err = printErr
+	}
+	if _, hasCode := errors.AsType[exitCodeError](err); err != nil && !hasCode && len(view.Outcomes) > 0 {
+		return exitCodeError{fmt.Errorf("payments were submitted, but their results were not written; importing the same file again is safe: %w", err), exitPending}
 	}
 	return err
 }

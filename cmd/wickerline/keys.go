@@ -4,27 +4,24 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 
-	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/api/credential"
 	"github.com/wickerline/wickerline/internal/chain"
 	"github.com/wickerline/wickerline/internal/home"
 )
 
-func init() { commandConstructors = append(commandConstructors, newKeysCommand, newProfileCommand) }
+func init() { commandConstructors = append(commandConstructors, newKeysCommand) }
 
 func newKeysCommand() *cobra.Command {
-	generate := newKeyFileCommand("generate FILE", "Create a payment key in a new file that only you can read, and print its public key",
+	generate := newKeyFileCommand("generate FILE", "Create a payment or consensus key in a new file that only you can read, and print its public key",
 		func(path string) (*chain.PrivateKey, error) {
 			key := chain.GeneratePrivateKey()
 			return key, home.WriteKey(path, key)
 		})
 	show := newKeyFileCommand("show FILE", "Print the public key of a key file", home.ReadKey)
-	return newCommandGroup("keys", "Create and inspect payment keys and TLS credentials", generate, show, newCertificateCommand(), newPinCommand())
+	return newCommandGroup("keys", "Create and inspect keys and TLS credentials", generate, show, newCertificateCommand(), newPinCommand())
 }
 
 func newKeyFileCommand(use, summary string, getKey func(path string) (*chain.PrivateKey, error)) *cobra.Command {
@@ -81,47 +78,4 @@ func newPinCommand() *cobra.Command {
 			return err
 		},
 	}
-}
-
-func newProfileCommand() *cobra.Command {
-	var profile client.Profile
-	create := &cobra.Command{
-		Use:     "create [FILE]",
-		Short:   "Write the profile that client commands read, by default ./" + defaultProfilePath,
-		Example: "  wickerline profile create --genesis genesis.json --signer firm-000 --key payment.key --endpoint 10.0.0.1:7401 --endpoint 10.0.0.2:7401",
-		Args:    cobra.MaximumNArgs(1),
-		RunE: func(_ *cobra.Command, arguments []string) error {
-			return createProfile(append(arguments, defaultProfilePath)[0], profile)
-		},
-	}
-	flags := create.Flags()
-	flags.StringVar(&profile.GenesisFile, "genesis", "", "genesis `FILE`")
-	flags.StringVar(&profile.Signer, "signer", "", "`NAME` of your firm or issuer")
-	flags.StringVar(&profile.KeyFile, "key", "", "payment key `FILE`")
-	flags.StringSliceVar(&profile.Endpoints, "endpoint", nil, "validator API `HOST:PORT`; repeat it, in order of preference")
-	for _, name := range []string{"genesis", "signer", "key", "endpoint"} {
-		_ = create.MarkFlagRequired(name)
-	}
-	return newCommandGroup("profile", "Create client profiles", create)
-}
-
-func createProfile(path string, profile client.Profile) error {
-	if _, err := os.Lstat(path); err == nil {
-		return fmt.Errorf("%s exists; edit or remove it", path)
-	}
-	config, err := profile.BuildConfig()
-	if err != nil {
-		return err
-	}
-	validated, err := client.New(config)
-	if err != nil {
-		return err
-	}
-	validated.Close()
-	for _, file := range []*string{&profile.GenesisFile, &profile.KeyFile} {
-		if *file, err = filepath.Abs(*file); err != nil {
-			return err
-		}
-	}
-	return client.WriteProfile(path, profile)
 }

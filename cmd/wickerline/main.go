@@ -12,6 +12,21 @@ import (
 	"github.com/spf13/cobra"
 )
 
+// Exit codes, beside 0 for success and 1 for any other error.
+const (
+	exitNotSettled = 2
+	// exitNegativeAnswer means that a check ran and its answer is no.
+	exitNegativeAnswer = 2
+	// exitPending means that operations may have executed, and that repeating the command is safe.
+	exitPending = 3
+)
+
+// exitCodeError makes the program exit with code instead of 1.
+type exitCodeError struct {
+	error
+	code int
+}
+
 // commandConstructors holds one entry per top-level command; each command's file registers its own.
 var commandConstructors []func() *cobra.Command
 
@@ -33,10 +48,37 @@ func main() {
 	err := newRootCommand().ExecuteContext(ctx)
 	stop()
 	if err != nil {
-		fmt.Fprintln(os.Stderr, "wickerline:", err)
+		fmt.Fprintln(os.Stderr, "wickerline:", formatError(err))
 		if coded, hasCode := errors.AsType[exitCodeError](err); hasCode {
 			os.Exit(coded.code)
 		}
 		os.Exit(1)
 	}
+}
+
+// requireArguments is cobra.ExactArgs with an error that names the arguments.
+func requireArguments(count int) cobra.PositionalArgs {
+	return func(command *cobra.Command, arguments []string) error {
+		if len(arguments) != count {
+			return fmt.Errorf("received %d arguments; usage: %s", len(arguments), command.UseLine())
+		}
+		return nil
+	}
+}
+
+// newCommandGroup returns a command that only holds subcommands, and fails on an unknown one.
+func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{
+		Use: name, Short: summary, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	group.AddCommand(subcommands...)
+	return group
+}
+
+func requireFlags(command *cobra.Command, names ...string) *cobra.Command {
+	for _, name := range names {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+	return command
 }

@@ -31,6 +31,6 @@ After a restore or a loss it votes again once the others have committed a few bl
 			return node.Run(command.Context(), validatorHome, log)
 		},
 	}
-	command.Flags().StringVar(&directory, "home", ".", "the validator's home `directory`")
+	command.Flags().StringVar(&directory, "home", ".", "the validator's home `DIRECTORY`")
 	return command
 }

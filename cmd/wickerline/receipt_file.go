@@ -8,6 +8,7 @@ import (
 	"os"
 
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/chain"
 )
 
 // maxReceiptFileBytes exceeds a receipt with a long history of epoch changes.
@@ -16,10 +17,11 @@ const maxReceiptFileBytes = 256 << 20
 // receiptFile is the target of --receipt. It is opened before anything is sent, so that a bad path cannot
 // fail a command whose payment has settled. Its methods accept nil, which means that there is no file.
 type receiptFile struct {
-	file       *os.File
-	verifier   *client.Verifier
-	hasReceipt bool
-	isUnused   bool // Created by this command and still empty.
+	file      *os.File
+	verifier  *client.Verifier
+	existing  *client.Receipt
+	isRegular bool
+	isUnused  bool // Created by this command and still empty.
 }
 
 // openReceiptFile refuses a file that holds anything but a receipt for key.
@@ -29,12 +31,12 @@ func (s *clientSession) openReceiptFile(path string, key client.LookupKey) (*rec
 	}
 	information, err := os.Stat(path)
 	f := &receiptFile{verifier: s.verifier, isUnused: errors.Is(err, fs.ErrNotExist)}
-	f.hasReceipt = err == nil && information.Mode().IsRegular() && information.Size() > 0
+	f.isRegular = f.isUnused || err == nil && information.Mode().IsRegular()
 	if f.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o644); err != nil {
 		return nil, fmt.Errorf("--receipt: %w", err)
 	}
-	if f.hasReceipt {
-		if err := f.checkContents(key); err != nil {
+	if f.isRegular && !f.isUnused && information.Size() > 0 {
+		if err := f.readExisting(key); err != nil {
 			f.close()
 			return nil, fmt.Errorf("--receipt would replace %s, %w; choose another file", path, err)
 		}
@@ -42,7 +44,7 @@ func (s *clientSession) openReceiptFile(path string, key client.LookupKey) (*rec
 	return f, nil
 }
 
-func (f *receiptFile) checkContents(key client.LookupKey) error {
+func (f *receiptFile) readExisting(key client.LookupKey) error {
 	data, err := io.ReadAll(io.NewSectionReader(f.file, 0, maxReceiptFileBytes))
 	if err != nil {
 		return fmt.Errorf("which cannot be read: %w", err)
@@ -54,20 +56,45 @@ func (f *receiptFile) checkContents(key client.LookupKey) error {
 	if existing.Signer != key.Signer || existing.Operation.ID != key.ID {
 		return fmt.Errorf("the receipt of operation %q of %s", existing.Operation.ID, existing.Signer)
 	}
+	f.existing = existing
 	return nil
 }
 
-// saveReceipt never replaces a receipt with that of a conflicting reuse of its ID.
+// rankReceipt orders the receipts of one ID by how much they prove about the operation that consumed it.
+func rankReceipt(receipt *client.Receipt) int {
+	switch outcome := receipt.Result.Outcome; {
+	case outcome == client.OutcomeConflict || outcome == chain.OutcomeRefused:
+		return 0
+	case !receipt.Result.IsRepeat():
+		return 3 // Its content, outcome and block.
+	case receipt.Operation.Kind == client.KindCancel:
+		return 1 // Its outcome.
+	}
+	return 2 // Its content and outcome.
+}
+
+// saveReceipt replaces an existing receipt only with one that proves more.
 func (f *receiptFile) saveReceipt(receipt *client.Receipt) error {
-	if f == nil || f.hasReceipt && receipt.Result.Outcome == client.OutcomeConflict {
+	if f == nil {
 		return nil
 	}
+	if f.existing != nil {
+		if rankReceipt(f.existing) > 0 && f.existing.GetPosition() != receipt.GetPosition() {
+			return fmt.Errorf("%s holds the receipt of an earlier use of this ID; choose another file", f.file.Name())
+		}
+		if rankReceipt(receipt) <= rankReceipt(f.existing) {
+			return nil
+		}
+	}
 	data, err := f.verifier.ExportReceipt(receipt)
-	if err == nil && f.hasReceipt {
+	if err == nil && f.existing != nil {
 		err = f.file.Truncate(0)
 	}
 	if err == nil {
 		_, err = f.file.Write(data)
+	}
+	if err == nil && f.isRegular {
+		err = f.file.Sync()
 	}
 	if err == nil {
 		err = f.file.Close()

@@ -53,7 +53,7 @@ Those commands also catch up by themselves; run this one with --follow so that t
 		err := options.useIndex(command, session, update)
 		for isFollowing && state.HasBalances && !errors.Is(err, client.ErrPruned) {
 			if err != nil && command.Context().Err() == nil {
-				command.PrintErrln("will retry:", err)
+				command.PrintErrln("will retry:", formatError(err))
 			}
 			select {
 			case <-command.Context().Done():

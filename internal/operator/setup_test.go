@@ -125,3 +125,22 @@ func TestSetUpAndProposalErrorsNameTheCause(t *testing.T) {
 		require.ErrorContains(t, err, expected, commandLine)
 	}
 }
+
+func TestRepeatedInitNeverReplacesAPaymentKeyThatWasMovedAway(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	arguments := joinPaths(root, "init firm acme --home ./acme --site east --peer-address acme.example:7400 --payment-key ./payment.key")
+	runCommand(t, arguments...)
+	require.NoError(t, os.Rename(filepath.Join(root, "payment.key"), filepath.Join(root, "moved.key")))
+	_, err := devnettest.RunCommand(t, arguments...)
+	require.ErrorContains(t, err, "wickerline keys generate")
+	require.NoFileExists(t, filepath.Join(root, "payment.key"))
+}
+
+func TestInitAcceptsAPaymentKeyInTheNewHomeAndReportsKeptAddresses(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	const initFirm = "init firm acme --home ./acme --site east --payment-key ./acme/payment.key --peer-address "
+	require.NotContains(t, runCommand(t, joinPaths(root, initFirm+"acme.example:7400")...), "config.toml keeps")
+	require.Contains(t, runCommand(t, joinPaths(root, initFirm+"acme.example:8400")...), `config.toml keeps peer.listen_address ":7400"`)
+}

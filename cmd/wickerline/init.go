@@ -1,0 +1,96 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/home"
+	"github.com/wickerline/wickerline/internal/operator"
+)
+
+func init() { commandConstructors = append(commandConstructors, newInitCommand) }
+
+const paymentKeyUsage = "payment key `FILE`, generated if it does not exist; repeat it for several keys"
+
+func newInitCommand() *cobra.Command {
+	return newCommandGroup("init", "Generate a firm's or an issuer's keys and its signed public descriptor", newInitFirmCommand(), newInitIssuerCommand())
+}
+
+func newInitFirmCommand() *cobra.Command {
+	var directory, peerListenAddress string
+	var validator chain.Validator
+	var paymentKeyPaths []string
+	config := home.GetDefaultConfig("")
+	command := &cobra.Command{
+		Use: "firm NAME", Short: "Create a validator's home, with a new consensus key and the firm's descriptor", Args: requireArguments(1),
+		Long:    "Create a validator's home, with a new consensus key and the firm's descriptor.\nIn an existing home it keeps the keys and config.toml, and replaces only the descriptor;\nthe payment keys must then exist.",
+		Example: "  wickerline init firm acme --home /var/lib/wickerline --site eu-west --peer-address validator.acme.example:7400 --payment-key payment.key",
+		RunE: func(command *cobra.Command, arguments []string) error {
+			_, port, err := net.SplitHostPort(validator.PeerAddress)
+			if err != nil {
+				return fmt.Errorf("--peer-address %q must be HOST:PORT", validator.PeerAddress)
+			}
+			validator.Name, config.Name, config.Peer.ListenAddress = arguments[0], arguments[0], cmp.Or(peerListenAddress, ":"+port)
+			descriptor, err := operator.InitializeFirm(directory, config, validator, paymentKeyPaths)
+			if err != nil {
+				return err
+			}
+			stored, err := home.ReadConfig(directory)
+			if err != nil {
+				return err
+			}
+			return writeFields(command.OutOrStdout(), "consensus key", descriptor.Firm.ConsensusKey, "payment keys", descriptor.Firm.PaymentKeys,
+				"descriptor", filepath.Join(directory, operator.DescriptorFileName), "note", describeKeptAddresses(stored, config),
+				"next", "publish the descriptor, and move the payment keys off the validator's machine")
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&directory, "home", "", "the validator's home `DIRECTORY`")
+	flags.StringVar(&validator.Site, "site", "", "`NAME` shared by the validators within a few milliseconds of this one")
+	flags.Uint64Var(&validator.Stake, "stake", 1, "the stake that the members have agreed on")
+	flags.StringVar(&validator.PeerAddress, "peer-address", "", "`HOST:PORT` at which other validators reach this one")
+	flags.StringArrayVar(&paymentKeyPaths, "payment-key", nil, paymentKeyUsage)
+	flags.StringVar(&peerListenAddress, "peer-listen", "", "listen `ADDRESS` for peers (default: all interfaces, at the port of --peer-address)")
+	flags.StringVar(&config.API.ListenAddress, "api-listen", config.API.ListenAddress, "listen `ADDRESS` of the API, which requires mutual TLS")
+	flags.StringVar(&config.Admin.ListenAddress, "admin-listen", config.Admin.ListenAddress, "loopback `ADDRESS` for metrics and the status page")
+	return requireFlags(command, "home", "site", "peer-address", "payment-key")
+}
+
+// describeKeptAddresses names the listen addresses in an existing config.toml that differ from the flags.
+func describeKeptAddresses(stored, requested home.Config) string {
+	var differences []string
+	compareAddresses := func(section, storedAddress, requestedAddress string) {
+		if storedAddress != requestedAddress {
+			differences = append(differences, fmt.Sprintf("%s keeps %s.listen_address %q, not %q", home.ConfigFileName, section, storedAddress, requestedAddress))
+		}
+	}
+	compareAddresses("peer", stored.Peer.ListenAddress, requested.Peer.ListenAddress)
+	compareAddresses("api", stored.API.ListenAddress, requested.API.ListenAddress)
+	compareAddresses("admin", stored.Admin.ListenAddress, requested.Admin.ListenAddress)
+	return strings.Join(differences, "; ")
+}
+
+func newInitIssuerCommand() *cobra.Command {
+	var outputPath string
+	var currencies, paymentKeyPaths []string
+	command := &cobra.Command{
+		Use: "issuer NAME", Short: "Create an issuer's descriptor", Args: requireArguments(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			descriptor, err := operator.InitializeIssuer(outputPath, arguments[0], currencies, paymentKeyPaths)
+			if err != nil {
+				return err
+			}
+			return writeFields(command.OutOrStdout(), "payment keys", descriptor.Issuer.PaymentKeys, "descriptor", outputPath)
+		},
+	}
+	command.Flags().StringSliceVar(&currencies, "currency", nil, "currency `CODE` that the issuer creates and redeems; repeat it for several")
+	command.Flags().StringArrayVar(&paymentKeyPaths, "payment-key", nil, paymentKeyUsage)
+	command.Flags().StringVar(&outputPath, "output", operator.DescriptorFileName, "descriptor `FILE` to create")
+	return requireFlags(command, "currency", "payment-key")
+}

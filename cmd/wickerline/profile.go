@@ -1,0 +1,53 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wickerline/wickerline/client"
+)
+
+func init() { commandConstructors = append(commandConstructors, newProfileCommand) }
+
+func newProfileCommand() *cobra.Command {
+	var profile client.Profile
+	create := &cobra.Command{
+		Use:     "create [FILE]",
+		Short:   "Write the profile that client commands read, by default ./" + defaultProfilePath,
+		Example: "  wickerline profile create --genesis genesis.json --signer firm-000 --key payment.key --endpoint 10.0.0.1:7401 --endpoint 10.0.0.2:7401",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			return createProfile(append(arguments, defaultProfilePath)[0], profile)
+		},
+	}
+	flags := create.Flags()
+	flags.StringVar(&profile.GenesisFile, "genesis", "", "genesis `FILE`")
+	flags.StringVar(&profile.Signer, "signer", "", "`NAME` of your firm or issuer")
+	flags.StringVar(&profile.KeyFile, "key", "", "payment key `FILE`")
+	flags.StringSliceVar(&profile.Endpoints, "endpoint", nil, "validator API `HOST:PORT`; repeat it, in order of preference")
+	return newCommandGroup("profile", "Create client profiles", requireFlags(create, "genesis", "signer", "key", "endpoint"))
+}
+
+func createProfile(path string, profile client.Profile) error {
+	if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("%s exists; edit or remove it", path)
+	}
+	config, err := profile.BuildConfig()
+	if err != nil {
+		return err
+	}
+	validated, err := client.New(config)
+	if err != nil {
+		return err
+	}
+	validated.Close()
+	for _, file := range []*string{&profile.GenesisFile, &profile.KeyFile} {
+		if *file, err = filepath.Abs(*file); err != nil {
+			return err
+		}
+	}
+	return client.WriteProfile(path, profile)
+}
