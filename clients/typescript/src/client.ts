@@ -55,6 +55,7 @@ export class Client {
 
   /** Returns the receipts of operations, which execute in order and succeed or fail singly. */
   async submitBatch(operations: readonly Operation[]): Promise<Receipt[]> {
+    operations = structuredClone(operations); // Retries read them again, after the caller may have reused its objects.
     const { verifier, signer, key } = this.#options;
     const signNow = () => ({ signedAtMs: Date.now(), ...signBatch(verifier.chainId, signer, key, BigInt(Date.now() + BATCH_LIFETIME_MS), operations) });
     const firstBatch = signNow();

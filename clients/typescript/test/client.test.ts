@@ -74,6 +74,13 @@ test("the same batch moves on past silent, unready, refusing and lying validator
   assert.deepEqual(validators.at(-1)!.submissions.map(({ min_height }) => min_height), ["0", "5"]);
 });
 
+test("changing an operation after the call does not affect its submission", async (context) => {
+  const reused = { ...operation };
+  const result = createClient([await startValidator(context, serveVector("transfer"))], { timeoutMs: 5000 }).submitOperation(reused);
+  reused.id = "next-payment";
+  assert.deepEqual(await result, findVector("transfer").receipt);
+});
+
 test("a refusal is final only if every attempt was refused", async (context) => {
   const refusing = await startValidator(context, refuseRequest);
   const pending = await startValidator(context, () => ({ state: "STATE_PENDING" }));
