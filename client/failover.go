@@ -27,8 +27,6 @@ const (
 	permanentRefusalLimit = 3
 	// maxPausesPerRoute is how many pauses without a result end the use of a route that accepts nothing.
 	maxPausesPerRoute = 3
-	// windowIncrement is the least growth of the window per result, in operations.
-	windowIncrement = 16
 )
 
 // route is the submitter's view of one endpoint.
@@ -54,10 +52,9 @@ type failover struct {
 	// network is stalled, and then only one batch is kept outstanding.
 	silenceCount int
 	// backoffCount counts pauses since the last result. Nothing is sent before pausedUntil.
-	backoffCount int
-	pausedUntil  time.Time
-	// window bounds outstandingOperations. An overload refusal shrinks it, and results grow it.
-	window                                    int
+	backoffCount                              int
+	pausedUntil                               time.Time
+	window                                    sendWindow
 	outstandingOperations, outstandingBatches int
 	// The smoothed receipt latency and its mean deviation, as in RFC 6298. Zero before the first sample.
 	latency, latencyDeviation time.Duration
@@ -66,7 +63,7 @@ type failover struct {
 }
 
 func newFailover(c *Client) failover {
-	f := failover{window: c.config.MaxPending, trialIndex: -1}
+	f := failover{window: newSendWindow(c.config.MaxPending), trialIndex: -1}
 	for _, e := range c.endpoints {
 		f.routes = append(f.routes, &route{endpoint: e})
 	}
@@ -89,7 +86,7 @@ func (s *submitter) selectRoute(now time.Time) *route {
 		s.routes[index].isDown, s.routes[index].isOnTrial = false, true
 	}
 	r := s.routes[index]
-	if s.outstandingBatches > 0 && (r.isOnTrial || s.silenceCount >= 2 || s.outstandingOperations >= s.window) {
+	if s.outstandingBatches > 0 && (r.isOnTrial || s.silenceCount >= 2 || s.outstandingOperations >= s.window.size) {
 		return nil
 	}
 	return r
@@ -128,8 +125,11 @@ func (s *submitter) getSilenceTimeout() time.Duration {
 	if s.latency > 0 {
 		timeout = max(s.latency*3/2+2*s.latencyDeviation, minSilenceTimeout)
 	}
-	timeout += time.Duration(s.client.config.Verifier.GetLatestEpoch().Parameters.MinBlockIntervalMs) * time.Millisecond
-	return min(timeout<<min(s.silenceCount, 8), maxSilenceTimeout)
+	return min((timeout+s.getMinBlockInterval())<<min(s.silenceCount, 8), maxSilenceTimeout)
+}
+
+func (s *submitter) getMinBlockInterval() time.Duration {
+	return time.Duration(s.client.config.Verifier.GetLatestEpoch().Parameters.MinBlockIntervalMs) * time.Millisecond
 }
 
 // sampleLatency takes one sample per block, from the first batch that it answers. The later batches of
@@ -156,7 +156,8 @@ func (s *submitter) recordProgress(r *route, sub *submission, now time.Time) {
 		r.isOnTrial, r.failureCount = false, 0
 	}
 	r.activeAt, s.silenceCount, s.backoffCount, s.lastFailure = now, 0, 0, nil
-	s.window = min(s.window+windowIncrement+len(sub.operations)/8, s.client.config.MaxPending)
+	isLate := now.Sub(sub.sentAt) > s.client.config.BatchLifetime/lateResultDivisor+s.getMinBlockInterval()
+	s.window.recordResult(len(sub.operations), s.outstandingOperations, isLate)
 }
 
 // checkRoutes sends the probes that are due, and fails the routes that are silent or that hold a
@@ -165,7 +166,9 @@ func (s *submitter) checkRoutes(now time.Time) {
 	for _, r := range s.routes {
 		if r.outstandingBatches > 0 {
 			if timeout := s.getSilenceTimeout(); now.Sub(r.activeAt) >= timeout {
-				s.silenceCount++
+				if s.silenceCount++; s.silenceCount >= 2 {
+					s.window.recordStall()
+				}
 				s.failRoute(r, fmt.Errorf("%s delivered no result for %s", r.url, timeout.Round(time.Millisecond)), maxSilentProbeBackoff)
 			} else {
 				s.scheduleTimer(r.activeAt.Add(timeout))
@@ -260,7 +263,7 @@ func (s *submitter) handleRefusal(ss *session, batchID []byte, refusal *RefusalE
 		s.delaySubmission(sub, refusal)
 	case refusal.Code == apiv1.RefusalCode_REFUSAL_CODE_OVERLOADED:
 		s.delaySubmission(sub, refusal)
-		s.window = max(min(s.window, s.outstandingOperations), 1)
+		s.window.recordOverload(s.outstandingOperations)
 	case refusal.Retryable:
 		s.failRoute(ss.route, refusal, maxRetryBackoff)
 	default:

@@ -17,6 +17,9 @@ var (
 )
 
 const (
+	// The pool holds backlogBlocks blocks for any signer, and beyond that each signer's fair share of
+	// as many. At full load about six blocks are still spreading or are undecided.
+	backlogBlocks = 12
 	// relayedAllowance multiplies the limits for batches that another validator has accepted, since
 	// dropping one costs a fetch when a proposal names it.
 	relayedAllowance = 2
@@ -31,6 +34,12 @@ type Limits struct {
 	SharedBytes int
 }
 
+// GetPoolLimits returns the limits of a validator's pool.
+func (n Network) GetPoolLimits() Limits {
+	sharedBytes := backlogBlocks * n.MaxBlockBytes
+	return Limits{SignerBytes: sharedBytes / n.ValidatorCount, SharedBytes: sharedBytes}
+}
+
 type signerQueue struct {
 	batches []*chain.Batch // In arrival order.
 	bytes   int
@@ -42,6 +51,8 @@ type Pool struct {
 	queues  map[string]*signerQueue
 	signers []string // The keys of queues, in insertion order.
 	bytes   int
+	// nextSigner is the index in signers at which takeOldest starts.
+	nextSigner int
 	// committed keeps late copies of recently committed batches from being proposed again.
 	committed [2]map[chain.ShortID]struct{}
 }
@@ -100,7 +111,38 @@ func (p *Pool) HasRoom(signer string, limits Limits, isRelayed bool) bool {
 	if isRelayed {
 		limits = Limits{limits.SignerBytes * relayedAllowance, limits.SharedBytes * relayedAllowance}
 	}
-	return p.bytes < limits.SharedBytes || p.queues[signer] == nil || p.queues[signer].bytes < limits.SignerBytes
+	return p.bytes < limits.SharedBytes || p.getSignerBytes(signer) < limits.SignerBytes
+}
+
+func (p *Pool) getSignerBytes(signer string) int {
+	if queue := p.queues[signer]; queue != nil {
+		return queue.bytes
+	}
+	return 0
+}
+
+// takeOldest removes and returns the oldest batch of the next signer in turn that isAllowed, or nil.
+func (p *Pool) takeOldest(isAllowed func(signer string) bool) *chain.Batch {
+	if len(p.batches) == 0 {
+		return nil
+	}
+	for range p.signers {
+		signer := p.signers[p.nextSigner]
+		p.nextSigner = (p.nextSigner + 1) % len(p.signers)
+		if queue := p.queues[signer]; len(queue.batches) > 0 && isAllowed(signer) {
+			batch := queue.batches[0]
+			queue.batches[0], queue.batches = nil, queue.batches[1:]
+			p.forgetBatch(queue, batch)
+			return batch
+		}
+	}
+	return nil
+}
+
+func (p *Pool) forgetBatch(queue *signerQueue, batch *chain.Batch) {
+	delete(p.batches, batch.GetShortID())
+	queue.bytes -= len(batch.Encoded)
+	p.bytes -= len(batch.Encoded)
 }
 
 // Update removes the batches of a committed block, and those whose deadline precedes its time.
@@ -118,9 +160,7 @@ func (p *Pool) Update(committedIDs []chain.Hash, blockTimeMs int64) {
 			if _, isCommitted := p.committed[0][batch.GetShortID()]; !isCommitted && batch.DeadlineMs >= blockTimeMs {
 				return false
 			}
-			delete(p.batches, batch.GetShortID())
-			queue.bytes -= len(batch.Encoded)
-			p.bytes -= len(batch.Encoded)
+			p.forgetBatch(queue, batch)
 			return true
 		})
 	}

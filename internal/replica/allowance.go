@@ -79,7 +79,7 @@ func (r *Replica) isBatchMissing(batch *chain.Batch) bool {
 
 // canPoolBatch reports whether the mempool would take a relayed batch if its signature is valid.
 func (r *Replica) canPoolBatch(batch *chain.Batch) bool {
-	return r.isAdmissible(batch) && r.mempool.HasRoom(batch.Signer, r.getMempoolLimits(), true)
+	return r.isAdmissible(batch) && r.mempool.HasRoom(batch.Signer, r.describeNetwork().GetPoolLimits(), true)
 }
 
 // shouldVerifyBatch reports whether batch is useful and its sender may cause a check.

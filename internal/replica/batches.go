@@ -13,9 +13,8 @@ const (
 	firstResendDelay = time.Second
 	maxResendDelay   = 8 * time.Second
 
-	// The mempool holds backlogBlocks blocks for any signer, and beyond that each signer's fair share of
-	// as many. At full load about six blocks are still spreading or are undecided.
-	backlogBlocks = 12
+	// minFeedbackDelay covers bundling and verification, on top of the one-way delay.
+	minFeedbackDelay = 20 * time.Millisecond
 	// highLoadBytes of pending batches are reached at about 35,000 transfers a second, or in a backlog.
 	highLoadBytes = 4 << 20
 )
@@ -37,7 +36,7 @@ type localBatch struct {
 }
 
 // Submit accepts a client's batch, whose chain ID and signature the caller has verified, and spreads
-// it. The error is ErrNotReady or one of the mempool's.
+// it as soon as the pacer allows. The error is ErrNotReady or one of the mempool's.
 func (r *Replica) Submit(batch *chain.Batch) error {
 	r.now = r.env.Clock.GetMonotonic()
 	switch {
@@ -47,29 +46,71 @@ func (r *Replica) Submit(batch *chain.Batch) error {
 		return mempool.ErrUnknownKey
 	case batch.DeadlineMs < r.tip.timeMs:
 		return mempool.ErrExpired
-	case r.mempool.Get(batch.ID) != nil && (r.isProposed(batch.ID) || slices.ContainsFunc(r.local, func(local localBatch) bool { return local.batch.ID == batch.ID })):
+	case r.mempool.Get(batch.ID) != nil:
+		r.adoptPendingBatch(batch)
 		return nil
 	}
-	// A batch that another validator accepted first is spread again: the client has failed over, so
-	// that validator may have reached only some sites.
-	if err := r.mempool.Add(batch, r.getMempoolLimits(), false); err != nil {
+	if err := r.pacer.Add(batch, r.describeNetwork()); err != nil {
 		return err
 	}
-	r.offerBatch(batch)
-	if r.shouldHold(len(batch.Encoded)) {
-		r.holdBatch(batch)
+	r.spreadAcceptedBatches()
+	return nil
+}
+
+// spreadAcceptedBatches moves batches from the pacer to the mempool and to the other validators.
+func (r *Replica) spreadAcceptedBatches() {
+	network := r.describeNetwork()
+	for batch := r.pacer.Release(r.now, network); batch != nil; batch = r.pacer.Release(r.now, network) {
+		if r.mempool.Get(batch.ID) != nil {
+			r.adoptPendingBatch(batch)
+			continue
+		}
+		// The pacer's limits are within the mempool's, so Add succeeds.
+		if !r.isAdmissible(batch) || r.mempool.Add(batch, network.GetPoolLimits(), false) != nil {
+			continue
+		}
+		r.offerBatch(batch)
+		if r.shouldHold(len(batch.Encoded)) {
+			r.holdBatch(batch)
+		}
+		r.trackLocalBatch(batch)
+		r.sendLocalBatch(batch)
 	}
+	if waitingCount, _ := r.pacer.GetSize(); waitingCount > 0 {
+		r.wakeAt(r.pacer.GetIntervalEnd())
+	}
+}
+
+// adoptPendingBatch takes over a batch that another validator accepted first. The client has failed
+// over, so that validator may have reached only some sites. Under high load the likelier cause is the
+// client's timeout, and only resendLocalBatches spreads the batch again.
+func (r *Replica) adoptPendingBatch(batch *chain.Batch) {
+	if r.isProposed(batch.ID) || slices.ContainsFunc(r.local, func(local localBatch) bool { return local.batch.ID == batch.ID }) {
+		return
+	}
+	if r.trackLocalBatch(batch); !r.isLoadHigh() {
+		r.sendLocalBatch(batch)
+	}
+}
+
+func (r *Replica) trackLocalBatch(batch *chain.Batch) {
 	r.local = append(r.local, localBatch{batch, r.now, r.tip.height, firstResendDelay})
+}
+
+func (r *Replica) sendLocalBatch(batch *chain.Batch) {
 	r.router.SendBatch(batch, r.isProposerSoon)
 	r.trackForwardedBatch(batch)
-	return nil
+}
+
+func (r *Replica) isLoadHigh() bool {
+	_, pendingBytes := r.mempool.GetSize()
+	return pendingBytes >= highLoadBytes
 }
 
 // shouldHold reports whether the batches of a message of byteCount are held. Under high load all are:
 // validators then decode and verify them ahead of the proposal instead of after it.
 func (r *Replica) shouldHold(byteCount int) bool {
-	_, pendingBytes := r.mempool.GetSize()
-	return byteCount >= relay.BulkBytes || pendingBytes >= highLoadBytes
+	return byteCount >= relay.BulkBytes || r.isLoadHigh()
 }
 
 func (r *Replica) holdBatch(batch *chain.Batch) {
@@ -78,10 +119,9 @@ func (r *Replica) holdBatch(batch *chain.Batch) {
 
 func (r *Replica) isHeld(batch *chain.Batch) bool { return r.now < r.heldUntil[batch.GetShortID()] }
 
-func (r *Replica) getMempoolLimits() mempool.Limits {
+func (r *Replica) describeNetwork() mempool.Network {
 	epoch := r.getActive().epoch
-	sharedBytes := backlogBlocks * epoch.Parameters.MaxBlockBytes
-	return mempool.Limits{SignerBytes: sharedBytes / len(epoch.Validators), SharedBytes: sharedBytes}
+	return mempool.Network{MaxBlockBytes: epoch.Parameters.MaxBlockBytes, ValidatorCount: len(epoch.Validators), FeedbackDelay: r.networkRoundTrip/2 + minFeedbackDelay}
 }
 
 // resendLocalBatches spreads again the accepted batches that blocks with spare room have passed over.

@@ -86,6 +86,7 @@ func (r *Replica) decideBlock(c *candidate, certificate *chain.Certificate) {
 	c.parentExecution = nil
 	r.decided = appendBounded(r.decided, c, decidedCandidateCount)
 	r.counters.CommittedBatchBytes += uint64(c.batchBytes)
+	r.pacer.RecordCommit(c.batchBytes)
 	r.mempool.Update(c.block.BatchIDs, header.TimeMs)
 	r.evidence = slices.DeleteFunc(r.evidence, func(evidence chain.Evidence) bool { return hasEvidenceFor(c.block.Evidence, evidence.Key) })
 	r.storedBlocks = slices.DeleteFunc(r.storedBlocks, func(stored *chain.Block) bool { return stored.Header.Height <= header.Height })

@@ -23,6 +23,7 @@ func Open(config Config, env Environment) (*Replica, error) {
 		config: config, options: config.Options, env: env, log: env.Logger, depth: uint64(config.Genesis.PipelineDepth),
 		mempool: mempool.New(), outbox: relay.NewOutbox(env.Network), syncer: blocksync.New(int(nameHash >> 16)),
 	}
+	r.pacer = mempool.NewPacer(r.mempool)
 	r.router = relay.NewRouter(config.Name, config.Options.Relay, env.Clock, r.outbox)
 	r.heldUntil, r.unverifiedIDs = map[chain.ShortID]time.Duration{}, map[chain.Hash]bool{}
 	r.peers, r.allowances = map[string]*peer{}, map[string]*allowance{}

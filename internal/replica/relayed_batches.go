@@ -153,7 +153,7 @@ func (r *Replica) verifyBatches() {
 }
 
 func (r *Replica) admitBatches(batches []unverifiedBatch, validity []bool) {
-	limits := r.getMempoolLimits()
+	limits := r.describeNetwork().GetPoolLimits()
 	for index, batch := range batches {
 		delete(r.unverifiedIDs, batch.ID)
 		if !validity[index] {

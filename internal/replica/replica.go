@@ -100,6 +100,7 @@ type Replica struct {
 	signer  *signer.Signer
 	ledger  *ledger.Ledger
 	mempool *mempool.Pool
+	pacer   *mempool.Pacer
 	outbox  *relay.Outbox
 	router  *relay.Router
 	syncer  *blocksync.Syncer
@@ -146,6 +147,7 @@ func (r *Replica) Advance() (time.Duration, error) {
 	for r.failure == nil && r.advanceHeights() {
 	}
 	r.advanceSync()
+	r.spreadAcceptedBatches()
 	if r.failure == nil {
 		r.flushNetwork()
 	}

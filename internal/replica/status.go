@@ -116,7 +116,9 @@ func (r *Replica) GetStatus() Status {
 			status.Absent.Set(index)
 		}
 	}
-	status.MempoolBatches, status.MempoolBytes = r.mempool.GetSize()
+	pooledCount, pooledBytes := r.mempool.GetSize()
+	waitingCount, waitingBytes := r.pacer.GetSize()
+	status.MempoolBatches, status.MempoolBytes = pooledCount+waitingCount, pooledBytes+waitingBytes
 	status.Counters.BlockSyncs, status.Counters.BlockSyncMicros = r.blockLog.syncCount, toMicros(r.blockLog.syncTime)
 	status.Counters.SigningSyncs, status.Counters.SigningSyncMicros = r.signingLog.syncCount, toMicros(r.signingLog.syncTime)
 	frameCounts := r.outbox.FrameCounts

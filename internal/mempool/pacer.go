@@ -1,0 +1,80 @@
+package mempool
+
+import (
+	"time"
+
+	"github.com/wickerline/wickerline/internal/chain"
+)
+
+const (
+	// The validators together aim at baseSpreadBlocks blocks of pending batches, plus what they commit
+	// in spreadHorizon, up to the pool's shared limit.
+	baseSpreadBlocks = 4
+	spreadHorizon    = time.Second
+)
+
+// Network is what a Pacer needs to know of the validators.
+type Network struct {
+	MaxBlockBytes  int
+	ValidatorCount int
+	// FeedbackDelay is the time in which a spread batch reaches every pool. It must be positive.
+	FeedbackDelay time.Duration
+}
+
+// Pacer holds the batches that this validator has accepted until the network has room for them.
+// Spreading copies a batch to every validator, so a backlog must wait at its origin: after a stall,
+// all origins would otherwise flood the links that the next heights need.
+//
+// A signer within its fair share of the pool never waits. Beyond that, batches leave while the pool is
+// below its target, at a rate that at most doubles per FeedbackDelay, since the pool shows the other
+// origins' batches only that much later. See journal/partition-backlog.md.
+type Pacer struct {
+	pool, waiting *Pool
+
+	intervalEnd                time.Duration
+	spreadBytes, previousBytes int // Released in the current interval and in the one before.
+	// committedBytes decays with the time constant spreadHorizon.
+	committedBytes int
+}
+
+// NewPacer returns a pacer whose caller adds each released batch to pool.
+func NewPacer(pool *Pool) *Pacer { return &Pacer{pool: pool, waiting: New()} }
+
+// GetSize returns the number of waiting batches and their bytes.
+func (p *Pacer) GetSize() (batchCount, bytes int) { return p.waiting.GetSize() }
+
+// Add queues a verified batch. It returns ErrFull beyond one block of waiting batches, unless the
+// signer is within its share of that.
+func (p *Pacer) Add(batch *chain.Batch, network Network) error {
+	return p.waiting.Add(batch, Limits{SignerBytes: network.MaxBlockBytes / network.ValidatorCount, SharedBytes: network.MaxBlockBytes}, false)
+}
+
+// RecordCommit takes the batch bytes of a decided block.
+func (p *Pacer) RecordCommit(byteCount int) { p.committedBytes += byteCount }
+
+// GetIntervalEnd returns the time from which Release may succeed although the pool has not changed.
+func (p *Pacer) GetIntervalEnd() time.Duration { return p.intervalEnd }
+
+// Release removes and returns the next batch to spread, or nil. Each signer's leave in arrival order.
+func (p *Pacer) Release(now time.Duration, network Network) *chain.Batch {
+	if now >= p.intervalEnd {
+		p.startInterval(now, network.FeedbackDelay)
+	}
+	targetBytes := min(baseSpreadBlocks*network.MaxBlockBytes+p.committedBytes, network.GetPoolLimits().SharedBytes)
+	shareBytes := targetBytes / network.ValidatorCount
+	hasRoom := p.pool.bytes < targetBytes && p.spreadBytes < shareBytes+2*p.previousBytes
+	batch := p.waiting.takeOldest(func(signer string) bool { return hasRoom || p.pool.getSignerBytes(signer) < shareBytes })
+	if batch != nil {
+		p.spreadBytes += len(batch.Encoded)
+	}
+	return batch
+}
+
+func (p *Pacer) startInterval(now, length time.Duration) {
+	elapsed := now - p.intervalEnd + length
+	if p.previousBytes = p.spreadBytes; elapsed >= 2*length {
+		p.previousBytes = 0
+	}
+	p.committedBytes -= int(float64(p.committedBytes) * min(elapsed, spreadHorizon).Seconds() / spreadHorizon.Seconds())
+	p.intervalEnd, p.spreadBytes = now+length, 0
+}
