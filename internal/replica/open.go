@@ -68,7 +68,7 @@ func (r *Replica) openStorage(staggerSeed uint64) (err error) {
 func (r *Replica) repairBlockLog() error {
 	_, storedHeight := r.store.GetRange()
 	ledgerHeight := r.ledger.GetHeight()
-	if !r.store.WasDamaged() && storedHeight >= ledgerHeight {
+	if !r.store.WasDamaged() && storedHeight >= max(ledgerHeight, r.signer.GetFloor()) {
 		return nil
 	}
 	r.signer.MarkLost(fmt.Sprintf("the block log is damaged above height %d", storedHeight))

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/wickerline/wickerline/internal/chain"
 	"github.com/wickerline/wickerline/internal/signer"
+	"github.com/wickerline/wickerline/internal/wire"
 )
 
 // The backup lacks only votes that no running peer holds, and the chain needs the restored validator.
@@ -82,4 +84,32 @@ func TestIntactValidatorsServeReadsInAStallWithLostLogs(t *testing.T) {
 	s.waitUntil("both intact validators are ready", recoveryTimeout, func() bool { return intact.isReady() && s.machines[1].isReady() })
 	require.Empty(t, *votes)
 	require.False(t, s.machines[2].isReady())
+}
+
+// An answer with too low a height would give a rejoining peer too low a fence.
+func TestValidatorThatKeptOnlyItsSigningLogAnswersNoRejoinRequestUntilItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, newConfig(6, 4, 2))
+	victim, restarted := s.machines[0], s.machines[1]
+	height := victim.getHeight()
+	victim.kill()
+	for _, name := range listFiles(victim.disk, ".") {
+		if !strings.Contains(name, signer.Directory+"/") {
+			require.NoError(t, victim.disk.Remove(name))
+		}
+	}
+	victim.recordDataLoss(false)
+	allowBlocks := s.dropMessages(wire.TypeSyncResponse, func(_, to *machine) bool { return to == victim })
+	s.rewriteTo(restarted, func(from *machine, message wire.Message) wire.Message {
+		if answer, isAnswer := message.(*wire.RejoinAnswer); isAnswer && from == victim {
+			require.GreaterOrEqual(t, answer.Height, height)
+		}
+		return message
+	})
+	victim.start()
+	restarted.kill()
+	restarted.start()
+	s.runFor(5 * time.Second)
+	allowBlocks()
+	s.requireRecovery()
 }
