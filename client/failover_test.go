@@ -186,3 +186,27 @@ func TestWaitUntilReadySkipsValidatorsThatAreDown(t *testing.T) {
 	defer cancel()
 	require.NoError(t, c.WaitUntilReady(ctx))
 }
+
+func TestABacklogLeavesGraduallyAfterAStall(t *testing.T) {
+	t.Parallel()
+	const backlogCount, restartOperations = 3000, 256
+	network := apitest.Start(t, apitest.Options{})
+	config := network.GetClientConfig(0)
+	config.MaxBatchOperations = 1
+	c := apitest.NewClient(t, config)
+	first := startSubmission(t, c, apitest.NewTransfer(0, 1))
+	apitest.WaitUntil(t, func() bool { return network.Validators[2].SubmitCount.Load() > 0 })
+	var results []<-chan submissionResult
+	for range backlogCount {
+		results = append(results, startSubmission(t, c, apitest.NewTransfer(0, 1)))
+	}
+	network.CommitBlock()
+	requireSettled(t, first)
+	waitForPendingBatches(t, network, restartOperations)
+	require.Never(t, func() bool { return network.GetPendingCount() > 2*restartOperations }, 200*time.Millisecond, 10*time.Millisecond)
+	network.CommitContinuously(blockInterval)
+	for _, result := range results {
+		requireSettled(t, result)
+	}
+	requireDebited(t, c, backlogCount+1)
+}
