@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -113,7 +114,11 @@ func (c *Client) newService(url string, tlsConfig *tls.Config, checkPeer func(co
 		}
 		return tlsConnection, nil
 	}
-	return apiv1.NewSettlementServiceClient(&http.Client{Transport: transport}, url,
+	// A redirect would let one validator send the request, and the credential, to any other address.
+	refuseRedirect := func(*http.Request, []*http.Request) error {
+		return errors.New("the validator answered with a redirect, which is never followed")
+	}
+	return apiv1.NewSettlementServiceClient(&http.Client{Transport: transport, CheckRedirect: refuseRedirect}, url,
 		connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil))
 }
 

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"net/http"
-	"net/http/httptest"
 	"slices"
 	"sync"
 	"testing"
@@ -176,13 +174,8 @@ func TestWrongAnswersOfOneValidatorAreNeverReturned(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			_, handler := apiv1.NewSettlementServiceHandler(&faultyServer{buildResponse: buildResponse, receipt: other.BuildReceipt(0)})
-			server := httptest.NewUnstartedServer(handler)
-			server.Config.Protocols = new(http.Protocols)
-			server.Config.Protocols.SetUnencryptedHTTP2(true)
-			server.Start()
-			t.Cleanup(server.Close)
 			config := network.GetClientConfig(0)
-			config.Endpoints, config.DialContext = []string{server.URL, network.Validators[0].GetAddress()}, nil
+			config.Endpoints, config.DialContext = []string{startMockServer(t, handler), network.Validators[0].GetAddress()}, nil
 			transfer := apitest.NewTransfer(0, 1)
 			receipt := requireSettled(t, startSubmission(t, apitest.NewClient(t, config), transfer))
 			require.Equal(t, transfer, receipt.Operation)

@@ -49,7 +49,7 @@ the last synced frame looks like a torn tail. The validator then has, in effect,
 | Compression cannot exceed the limit | The limit also applies after decompression | Both sides remove gzip anyway. |
 | Reading stops at the limit | **False.** The rest of an oversized message is read and discarded. | `http.MaxBytesReader` and a read deadline end every request but `SubmitStream`, where an oversized message is discarded, up to 4 GiB, and then ends the stream. |
 | A read deadline does not cancel a long HTTP/1.1 wait, and a write deadline does not outlive its request | `net/http` clears the first when the body ends, and the second after each response | `Submit` waits up to 60 s under a read deadline of 30 s. |
-| A client talks only to its endpoint | **False** by default: `http.Client` follows a 307 or 308 to any URL and sends the body again | The SDK's `http.Client` needs a `CheckRedirect` that refuses. |
+| A client talks only to its endpoint | **False** by default: `http.Client` follows a 307 or 308 to any URL and sends the body again | The Go SDK's `CheckRedirect` refuses every redirect. The TypeScript client uses `http.request`, which follows none. Both have a test. |
 | `rate.Limiter` charges any amount | **False.** `ReserveN` and `AllowN` fail, and charge nothing, above the burst. | Time charges are capped at the burst, and the burst of operations is at least one full batch. |
 
 ## Signatures

@@ -109,6 +109,16 @@ test("over TLS a batch goes only to a server with a consensus key, of a later ep
   assert.deepEqual([stranger.submissions.length, admittedLater.submissions.length], [0, 2]);
 });
 
+test("a redirect is not followed", async (context) => {
+  const target = await startValidator(context, serveVector("transfer"));
+  const server = http.createServer((request, response) => response.writeHead(307, { location: target.address + request.url }).end("{}"));
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  const client = createClient([{ address: `127.0.0.1:${(server.address() as AddressInfo).port}` }], { timeoutMs: 300 });
+  await assert.rejects(client.submitOperation(operation), PendingError);
+  assert.equal(target.submissions.length, 0);
+});
+
 test("plaintext is refused for a host that is not loopback", () => {
   assert.throws(() => createClient([{ address: "http://validator.invalid:7401" }]), /requires https/);
 });

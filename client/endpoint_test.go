@@ -1,0 +1,38 @@
+package client_test
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/api/apitest"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
+)
+
+// startMockServer serves handler over plaintext HTTP/2 on loopback, and returns its URL.
+func startMockServer(t *testing.T, handler http.Handler) string {
+	server := httptest.NewUnstartedServer(handler)
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestARedirectIsAnErrorAndIsNotFollowed(t *testing.T) {
+	t.Parallel()
+	var requestCount atomic.Int64
+	targetURL := startMockServer(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { requestCount.Add(1) }))
+	verifier, err := client.NewVerifier(ledgertest.NewGenesis(4, 0))
+	require.NoError(t, err)
+	for _, status := range []int{http.StatusMovedPermanently, http.StatusFound, http.StatusSeeOther, http.StatusTemporaryRedirect, http.StatusPermanentRedirect} {
+		url := startMockServer(t, http.RedirectHandler(targetURL, status))
+		_, err := apitest.NewClient(t, client.Config{Verifier: verifier, Endpoints: []string{url}}).GetCommit(t.Context(), 0)
+		require.Error(t, err)
+		require.Zero(t, requestCount.Load(), "status %d", status)
+	}
+}
