@@ -120,6 +120,13 @@ func (s *segment) writeIndex(fs disk.FS) error {
 
 func readIndexEntry(fs disk.FS, segment, height uint64) (location, error) {
 	name := getIndexPath(segment)
+	version, err := readRange(fs, name, 0, 1)
+	if err != nil {
+		return location{}, err
+	}
+	if version[0] != indexVersion {
+		return location{}, fmt.Errorf("%s has version %d; this release supports %d", name, version[0], indexVersion)
+	}
 	data, err := readRange(fs, name, 1+int64(height-segment)*locationBytes, locationBytes)
 	if err != nil {
 		return location{}, err

@@ -281,6 +281,16 @@ func TestDamageInSealedSegmentOrIndexFailsTheRead(t *testing.T) {
 	}
 }
 
+func TestIndexOfAnotherVersionFailsTheRead(t *testing.T) {
+	memory := disk.NewMemory()
+	commitBlocks(t, openStore(t, memory, smallOptions), 15)
+	index := readFile(t, memory, getIndexPath(1))
+	index[0] = indexVersion + 1
+	require.NoError(t, disk.ReplaceFile(memory, getIndexPath(1), index))
+	_, err := openStore(t, memory, smallOptions).ReadBlock(1)
+	require.ErrorContains(t, err, getIndexPath(1)+" has version 2")
+}
+
 func TestMissingSegmentIsDamage(t *testing.T) {
 	memory := disk.NewMemory()
 	s := openStore(t, memory, smallOptions)
