@@ -189,6 +189,19 @@ func TestOneFirmCannotExhaustAnothersLimits(t *testing.T) {
 	}
 }
 
+func TestProbesCountAsRequests(t *testing.T) {
+	t.Parallel()
+	network := startTLSNetwork(t, api.Limits{RequestsPerSecond: 2})
+	stream, err := newFirmService(t, network, 0).SubmitStream(t.Context())
+	require.NoError(t, err)
+	for range 100 {
+		_ = stream.Send(&apiv1.SubmitStreamRequest{}) // Receive reports why the stream has ended.
+	}
+	require.NoError(t, stream.CloseRequest())
+	_, err = stream.Receive()
+	requireRefusal(t, err, overloaded, true)
+}
+
 func TestConnectionsAreLimitedPerFirmAndReleased(t *testing.T) {
 	t.Parallel()
 	network := startTLSNetwork(t, api.Limits{Connections: 1})

@@ -14,7 +14,7 @@ import (
 
 // Limits applies to each signer separately. A zero field selects its default.
 type Limits struct {
-	// RequestsPerSecond counts calls and streamed batches. Default 40,000.
+	// RequestsPerSecond counts calls, and streamed batches and probes. Default 40,000.
 	RequestsPerSecond uint32
 	// OperationsPerSecond counts submitted operations. Default 200,000.
 	OperationsPerSecond uint32

@@ -67,6 +67,9 @@ func (ss *submitStream) readRequests(ctx context.Context) error {
 			return err
 		}
 		if len(request.GetBatch()) == 0 {
+			if refusal := s.chargeRequest(ss.caller.quota); refusal != nil {
+				return convertRefusal(refusal) // There is no batch ID to attach it to.
+			}
 			select {
 			case ss.probes <- request.GetMinHeight():
 			case <-ctx.Done():
