@@ -32,3 +32,20 @@ that should only read still needs a key that can pay.
 - **Reads are limited by measured time.** Counting requests cannot tell a cache hit from decoding 2 MB. The
   first version checked the budget before a read and charged it afterwards, so 256 concurrent reads could all
   pass; now a signer runs one at a time.
+
+## Memory held by slow readers
+
+Limits per signer did not bound the total: 1,000 unread subscriptions to large blocks added about 450 MB, and 120 firms
+may open 1,920.
+
+| Option | Verdict |
+|---|---|
+| One shared limit that refuses or queues | A few firms fill it and exclude the others for 30 s at a time. |
+| A shared limit plus one reserved block per firm | Excludes nobody, but 120 blocks and their encoded copies are again about 500 MB. |
+| Share one encoding between subscribers | Readers can choose different heights, and Connect copies each message anyway. |
+| A shared limit, taken in turns, with eviction | Chosen. |
+
+Eviction closes the connection, because an HTTP/2 stream reset queues behind a write to a full socket. The cost: while
+the memory is exhausted, an honest reader that needs over 1 s for one block can be evicted too, after the signers that
+hold more. In the test, 192 unread subscriptions to a 1.9 MB block stay below 192 MiB of added heap; without the limit
+they passed that before all were open.

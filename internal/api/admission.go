@@ -2,6 +2,8 @@ package api
 
 import (
 	"context"
+	"crypto/tls"
+	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -33,9 +35,27 @@ type caller struct {
 	key      chain.PublicKey
 	quota    *quota
 	response *http.ResponseController
+	// connection carries this request, and possibly others of the same signer.
+	connection net.Conn
 }
 
-type callerContextKey struct{}
+// closeConnection never blocks: it skips the TLS alert, which the client may not read.
+func (c *caller) closeConnection() {
+	connection := c.connection
+	if tlsConnection, isTLS := connection.(*tls.Conn); isTLS {
+		connection = tlsConnection.NetConn()
+	}
+	connection.Close()
+}
+
+type (
+	callerContextKey     struct{}
+	connectionContextKey struct{}
+)
+
+func attachConnection(ctx context.Context, connection net.Conn) context.Context {
+	return context.WithValue(ctx, connectionContextKey{}, connection)
+}
 
 func getCaller(ctx context.Context) *caller { return ctx.Value(callerContextKey{}).(*caller) }
 
@@ -48,7 +68,7 @@ func (s *Server) admitRequests(next http.Handler) http.Handler {
 			refuse(refusal)
 			return
 		}
-		c.response = http.NewResponseController(w)
+		c.response, c.connection = http.NewResponseController(w), request.Context().Value(connectionContextKey{}).(net.Conn)
 		if request.URL.Path != apiv1.SettlementServiceSubmitStreamProcedure {
 			// Connect would read an oversized body without Content-Length to its end.
 			request.Body = http.MaxBytesReader(w, request.Body, maxRequestBytes)
@@ -58,6 +78,7 @@ func (s *Server) admitRequests(next http.Handler) http.Handler {
 		if bulkProcedures[request.URL.Path] {
 			slots, slotName = &c.quota.subscriptions, "subscriptions and large reads"
 			_ = c.response.SetWriteDeadline(time.Now().Add(ioTimeout))
+			defer s.responseMemory.release(c)
 		}
 		if !slots.tryAcquire() {
 			refuse(newRefusal(codeOverloaded, "the limit of %d %s for %s is reached", slots.limit, slotName, c.quota.name))

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -27,7 +28,7 @@ func (s *Server) readBlock(height uint64) (*chain.CommittedBlock, *apiv1.Refusal
 	return block, nil
 }
 
-// readCommit returns a header and the encoded commit, without decoding the block's batches.
+// readCommit returns a header and the encoded commit, without decoding or retaining the block's batches.
 func (s *Server) readCommit(height uint64) (*chain.Header, []byte, *apiv1.Refusal) {
 	if block := s.feed.getRecentBlock(height); block != nil {
 		return block.Header, encodeCommit(block), nil
@@ -41,7 +42,7 @@ func (s *Server) readCommit(height uint64) (*chain.Header, []byte, *apiv1.Refusa
 	if r.Err() != nil {
 		return nil, nil, s.convertStoreError(height, r.Err())
 	}
-	return header, append(r.SliceFrom(0), certificate...), nil
+	return header, slices.Concat(r.SliceFrom(0), certificate), nil
 }
 
 func (s *Server) convertStoreError(height uint64, err error) *apiv1.Refusal {
@@ -56,27 +57,37 @@ func (s *Server) convertStoreError(height uint64, err error) *apiv1.Refusal {
 }
 
 func (s *Server) buildBlockMessage(ctx context.Context, height uint64, isHeaderOnly bool) (*apiv1.Block, error) {
-	if !isHeaderOnly || s.feed.getRecentBlock(height) == nil {
-		endRead, err := s.beginCostlyRead(ctx)
-		if err != nil {
-			return nil, err
-		}
-		defer endRead()
-	}
 	if isHeaderOnly {
-		header, commit, refusal := s.readCommit(height)
-		if refusal != nil {
-			return nil, convertRefusal(refusal)
-		}
-		return summarizeBlock(header, commit), nil
+		return s.buildHeaderMessage(ctx, height)
 	}
+	endRead, err := s.beginLargeRead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer endRead()
 	block, refusal := s.readBlock(height)
 	if refusal != nil {
 		return nil, convertRefusal(refusal)
 	}
 	message := summarizeBlock(block.Header, encodeCommit(block))
 	message.Block, message.Results = codec.Encode(block.Block), proof.EncodeResults(block.Results)
+	s.responseMemory.recordResponse(getCaller(ctx), message)
 	return message, nil
+}
+
+func (s *Server) buildHeaderMessage(ctx context.Context, height uint64) (*apiv1.Block, error) {
+	if s.feed.getRecentBlock(height) == nil {
+		endRead, err := s.beginCostlyRead(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer endRead()
+	}
+	header, commit, refusal := s.readCommit(height)
+	if refusal != nil {
+		return nil, convertRefusal(refusal)
+	}
+	return summarizeBlock(header, commit), nil
 }
 
 func summarizeBlock(header *chain.Header, commit []byte) *apiv1.Block {
@@ -128,5 +139,6 @@ func (s *Server) StreamBlocks(ctx context.Context, request *apiv1.StreamBlocksRe
 		if err := stream.Send(&apiv1.StreamBlocksResponse{Block: block}); err != nil {
 			return err
 		}
+		s.responseMemory.release(c)
 	}
 }

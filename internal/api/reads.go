@@ -117,7 +117,7 @@ func (s *Server) ListAccounts(ctx context.Context, request *apiv1.ListAccountsRe
 	if err := s.admitRead(ctx, request.GetMinHeight()); err != nil {
 		return nil, err
 	}
-	endRead, err := s.beginCostlyRead(ctx)
+	endRead, err := s.beginLargeRead(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -129,6 +129,7 @@ func (s *Server) ListAccounts(ctx context.Context, request *apiv1.ListAccountsRe
 		response.Accounts = append(response.Accounts, convertAccount(account))
 	}
 	response.Tip, err = s.buildTip(height, request.GetMinHeight())
+	s.responseMemory.recordResponse(getCaller(ctx), response)
 	return response, err
 }
 
@@ -150,12 +151,21 @@ func (s *Server) ListCurrencies(ctx context.Context, request *apiv1.ListCurrenci
 
 // ListEpochChanges implements the RPC. It answers while the validator is not ready too: a client needs
 // it to accept a rotated TLS key, and the changes prove themselves.
-func (s *Server) ListEpochChanges(_ context.Context, request *apiv1.ListEpochChangesRequest) (*apiv1.ListEpochChangesResponse, error) {
+func (s *Server) ListEpochChanges(ctx context.Context, request *apiv1.ListEpochChangesRequest) (*apiv1.ListEpochChangesResponse, error) {
 	response := new(apiv1.ListEpochChangesResponse)
 	changes := s.backend.Store.ListEpochChanges(request.GetAfterNumber())
+	// A client that keeps up asks for one change before it accepts a receipt, and must not wait for that.
+	if len(changes) > 1 {
+		endRead, err := s.beginLargeRead(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer endRead()
+	}
 	for _, change := range changes[:min(len(changes), epochChangePageSize)] {
 		response.Changes = append(response.Changes, codec.Encode(change))
 	}
+	s.responseMemory.recordResponse(getCaller(ctx), response)
 	return response, nil
 }
 
@@ -164,9 +174,15 @@ func (s *Server) ListEvidence(ctx context.Context, request *apiv1.ListEvidenceRe
 	if err := s.admitRead(ctx, request.GetMinHeight()); err != nil {
 		return nil, err
 	}
+	endRead, err := s.beginLargeRead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer endRead()
 	response := new(apiv1.ListEvidenceResponse)
 	for _, record := range s.backend.Ledger.ListEvidence() {
 		response.Records = append(response.Records, &apiv1.EvidenceRecord{Firm: record.Firm, Height: record.Height, Evidence: codec.Encode(record.Evidence)})
 	}
+	s.responseMemory.recordResponse(getCaller(ctx), response)
 	return response, nil
 }

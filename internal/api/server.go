@@ -71,9 +71,10 @@ type Server struct {
 	stopOnce    sync.Once
 
 	// readSlots keeps costly reads to half of the cores, whatever the number of signers.
-	readSlots  *semaphore.Weighted
-	quotaMutex sync.Mutex
-	quotas     map[string]*quota
+	readSlots      *semaphore.Weighted
+	responseMemory *responseMemory
+	quotaMutex     sync.Mutex
+	quotas         map[string]*quota
 }
 
 // NewServer returns a Server that does not listen yet.
@@ -83,13 +84,13 @@ func NewServer(config Config, backend Backend) *Server {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	s := &Server{
-		config: config, backend: backend, feed: newCommitFeed(), errorWriter: connect.NewErrorWriter(),
+		config: config, backend: backend, feed: newCommitFeed(), errorWriter: connect.NewErrorWriter(), responseMemory: newResponseMemory(),
 		stopping: make(chan struct{}), quotas: map[string]*quota{}, readSlots: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
 	}
 	_, handler := apiv1.NewSettlementServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil),
 		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
 	s.httpServer = &http.Server{
-		Handler: s.admitRequests(handler), Protocols: new(http.Protocols),
+		Handler: s.admitRequests(handler), Protocols: new(http.Protocols), ConnContext: attachConnection,
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: 16 << 10,
 		HTTP2:    &http.HTTP2Config{SendPingTimeout: keepaliveTimeout, PingTimeout: keepaliveTimeout, WriteByteTimeout: ioTimeout},
 		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
