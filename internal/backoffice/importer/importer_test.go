@@ -14,6 +14,7 @@ import (
 	"github.com/wickerline/wickerline/internal/api/apitest"
 	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
 	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/governance"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/money"
 )
@@ -116,6 +117,19 @@ func TestSecondImportReturnsTheFirstResults(t *testing.T) {
 		require.Equal(t, first[index].Position, result.Position)
 	}
 	f.requireCredited(3000)
+}
+
+func TestPaymentToARemovedFirmIsReportedAsRejectedAndMovesNothing(t *testing.T) {
+	f := startFixture(t)
+	file := f.validate(buildFile(1))
+	removal, err := ledgertest.BuildGovernance(f.ChainID, "remove", time.Now().UnixMilli(), 4, nil, governance.Action{Kind: governance.RemoveFirm, Name: "firm-001"})
+	require.NoError(t, err)
+	require.Equal(t, client.OutcomeSettled, f.CommitBlock(f.SignBatch(0, removal)).Results[0].Outcome)
+	f.CommitContinuously(5 * time.Millisecond)
+	summary, results := f.submit(t.Context(), file)
+	require.Equal(t, map[string]int{"rejected": 1}, summary.Outcomes)
+	require.Equal(t, chain.ReasonUnknownCreditAccount, results[0].Reason)
+	f.requireCredited(0)
 }
 
 func TestImportAMonthLaterPaysNothing(t *testing.T) {
