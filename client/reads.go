@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wickerline/wickerline/internal/chain"
@@ -169,21 +170,39 @@ func convertAccount(account *apiv1.Account) Account {
 	return Account{Name: account.GetName(), Currency: account.GetCurrency(), Balance: account.GetBalance()}
 }
 
-// ListCurrencies returns the currencies that a validator reports. Where the genesis file lists a
-// currency, prefer its decimals.
-func (c *Client) ListCurrencies(ctx context.Context) ([]Currency, error) {
-	response, err := readWithFailover(ctx, c, func(ctx context.Context, e *endpoint) (*apiv1.ListCurrenciesResponse, error) {
-		return e.service.ListCurrencies(ctx, &apiv1.ListCurrenciesRequest{MinHeight: c.height.Load()})
+// FetchLatestEpoch verifies the latest commit and the epochs up to the one that it announces. It returns
+// that epoch or a later one, which may not have started yet.
+func (c *Client) FetchLatestEpoch(ctx context.Context) (*Epoch, error) {
+	verifier := c.config.Verifier
+	return readBlock(ctx, c, 0, true, func(ctx context.Context, e *endpoint, message *apiv1.Block) (*Epoch, error) {
+		commit, err := c.acceptBlockCommit(ctx, e, message)
+		if err != nil {
+			return nil, err
+		}
+		isAnnounced := func(epoch *Epoch) bool { return epoch.Hash() == commit.Header.NextEpochHash }
+		if verifier.findLatestEpoch(isAnnounced) == nil {
+			if err := c.fetchEpochChanges(ctx, e.service); err != nil {
+				return nil, err
+			}
+			if verifier.findLatestEpoch(isAnnounced) == nil {
+				return nil, fmt.Errorf("the validator does not supply the epoch that block %d announces", commit.Header.Height)
+			}
+		}
+		return verifier.GetLatestEpoch(), nil
 	})
-	var currencies []Currency
-	for _, currency := range response.GetCurrencies() {
-		currencies = append(currencies, Currency{Code: currency.GetCode(), Decimals: uint8(currency.GetDecimals())})
-	}
-	return currencies, err
 }
 
-// EvidenceRecord is verified evidence of conflicting votes. Firm and Height, the block that recorded
-// it, are the validator's word.
+// ListCurrencies returns the verified currencies, among them every one that exists at the verified height.
+func (c *Client) ListCurrencies(ctx context.Context) ([]Currency, error) {
+	epoch, err := c.FetchLatestEpoch(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return slices.Clone(epoch.Currencies), nil
+}
+
+// EvidenceRecord is verified evidence of conflicting votes. Firm is the owner of its key in the verified
+// epochs, or empty if none has the key. Height, the block that recorded it, is the validator's word.
 type EvidenceRecord struct {
 	Firm     string
 	Height   uint64
@@ -194,6 +213,9 @@ type EvidenceRecord struct {
 func (c *Client) ListEvidence(ctx context.Context) ([]EvidenceRecord, error) {
 	return readWithFailover(ctx, c, func(ctx context.Context, e *endpoint) (records []EvidenceRecord, err error) {
 		response, err := e.service.ListEvidence(ctx, &apiv1.ListEvidenceRequest{MinHeight: c.height.Load()})
+		if err == nil && len(response.GetRecords()) > 0 {
+			err = c.fetchEpochChanges(ctx, e.service)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -205,7 +227,7 @@ func (c *Client) ListEvidence(ctx context.Context) ([]EvidenceRecord, error) {
 			if err := evidence.Verify(c.config.Verifier.chainID, &c.config.Verifier.signatures); err != nil {
 				return nil, err
 			}
-			records = append(records, EvidenceRecord{Firm: record.GetFirm(), Height: record.GetHeight(), Evidence: evidence})
+			records = append(records, EvidenceRecord{Firm: c.config.Verifier.findKeyOwner(evidence.Key), Height: record.GetHeight(), Evidence: evidence})
 		}
 		return records, nil
 	})

@@ -96,6 +96,28 @@ func (v *Verifier) VerifyReceipt(receipt *Receipt) error {
 	return v.VerifyCommit(receipt.Commit)
 }
 
+// findLatestEpoch returns the last verified epoch that matches, or nil.
+func (v *Verifier) findLatestEpoch(matches func(*Epoch) bool) *Epoch {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for _, epoch := range v.history.IterateBackward() {
+		if matches(epoch) {
+			return epoch
+		}
+	}
+	return nil
+}
+
+// findKeyOwner returns the last firm that had key as its consensus key, or "" if no verified epoch has it.
+func (v *Verifier) findKeyOwner(key PublicKey) string {
+	hasKey := func(validator chain.Validator) bool { return validator.ConsensusKey == key }
+	epoch := v.findLatestEpoch(func(epoch *Epoch) bool { return slices.ContainsFunc(epoch.Validators, hasKey) })
+	if epoch == nil {
+		return ""
+	}
+	return epoch.Validators[slices.IndexFunc(epoch.Validators, hasKey)].Name
+}
+
 // isValidatorKey reports whether key is a consensus key at height or in the latest epoch, which may
 // not have started yet.
 func (v *Verifier) isValidatorKey(key PublicKey, height uint64) bool {

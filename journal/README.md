@@ -27,6 +27,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [api-access](api-access.md) | How are members authenticated without an authority? |
 | [api-cost](api-cost.md) | What do the API and the SDK cost per transfer? |
 | [client-failover](client-failover.md) | When does a client try another validator? |
+| [verified-answers](verified-answers.md) | How does a client verify decimals and opening balances? |
 | [back-office](back-office.md) | How does an import never pay twice, and where does history live? |
 | [governance](governance.md) | How is a change authorized exactly once? |
 | [operating-under-load](operating-under-load.md) | What do membership changes, upgrades and monitoring cost? |

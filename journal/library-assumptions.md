@@ -27,7 +27,7 @@ the last synced frame looks like a torn tail. The validator then has, in effect,
 |---|---|---|
 | A bbolt transaction is atomic and durable | `Commit` syncs the data pages and then the meta page. Its README excepts a power loss while an empty file is initialized, and ext4 fast commits before Linux 5.15.27. | The history index stores entries and its height in one transaction. |
 | bbolt makes a new file's name durable | **False.** `Open` syncs only the file. | `history.Open` syncs the directory until the index has contents. |
-| bbolt detects damage | **False.** Only meta pages have a checksum. | A statement checks the running balance. Damaged text is not detected, and a damaged page structure can panic. |
+| bbolt detects damage | **False.** Only meta pages have a checksum. | Each record of the history index has a checksum and a sequence number, and a panic or fault in bbolt becomes an error. A test flips a bit in each used byte. |
 | bbolt excludes other processes | `Open` polls an exclusive `flock` until its timeout | Commands take turns. |
 | `O_SYNC` covers a new file's name | **False**, as for `fsync` | `watch --output` syncs the directory before its first line. |
 | An interrupted append leaves a prefix | No manual page promises it | `watch` checks only its first and last complete lines, so it would not detect a hole inside the last write. |

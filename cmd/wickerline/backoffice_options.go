@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -15,18 +14,15 @@ import (
 	"github.com/wickerline/wickerline/internal/money"
 )
 
-// listCurrencies returns the genesis file's currencies and, if isOnline, those that were added later.
+// listCurrencies returns the genesis file's currencies and, if isOnline, those of the later verified epochs.
 func (s *clientSession) listCurrencies(ctx context.Context, isOnline bool) (money.Currencies, error) {
-	known := s.genesis.Currencies
 	if isOnline {
-		reported, err := s.ListCurrencies(ctx)
-		if err != nil {
+		if _, err := s.FetchLatestEpoch(ctx); err != nil {
 			return nil, fmt.Errorf("list currencies: %w", err)
 		}
-		known = slices.Concat(reported, known)
 	}
 	currencies := make(money.Currencies)
-	for _, currency := range known {
+	for _, currency := range s.verifier.GetLatestEpoch().Currencies {
 		currencies[currency.Code] = currency
 	}
 	return currencies, nil
@@ -79,6 +75,19 @@ func (s *clientSession) selectFirm(firmFlag string) (string, error) {
 		return firm, nil
 	}
 	return "", errors.New("no firm: pass --firm NAME or set signer in the profile")
+}
+
+func startIndexAtSnapshot(command *cobra.Command, session *clientSession, index *history.Index, path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	defer context.AfterFunc(command.Context(), func() { _ = file.Close() })() // Ctrl-C fails the next read.
+	if err := index.StartAtSnapshot(file, session.genesis); err != nil {
+		return fmt.Errorf("--snapshot %s: %w", path, err)
+	}
+	return nil
 }
 
 func catchUpIndex(command *cobra.Command, session *clientSession, index *history.Index) error {

@@ -66,11 +66,10 @@ func (o *clientOptions) readProfile() (client.Profile, error) {
 // clientSession is a client command's view of the chain. Client is nil for an offline command.
 type clientSession struct {
 	*client.Client
-	profile    client.Profile
-	genesis    *client.Genesis
-	verifier   *client.Verifier
-	key        *client.PrivateKey
-	currencies []client.Currency
+	profile  client.Profile
+	genesis  *client.Genesis
+	verifier *client.Verifier
+	key      *client.PrivateKey
 }
 
 // openOffline reads the profile and the genesis file.
@@ -82,7 +81,6 @@ func (o *clientOptions) openOffline() (session *clientSession, err error) {
 	if session.genesis, err = client.ReadGenesis(session.profile.GenesisFile); err != nil {
 		return nil, err
 	}
-	session.currencies = slices.Clone(session.genesis.Currencies)
 	session.verifier, err = client.NewVerifier(session.genesis)
 	return session, err
 }
@@ -129,23 +127,23 @@ func (o *clientOptions) attach(command *cobra.Command, run func(command *cobra.C
 	return command
 }
 
-// findCurrency prefers the genesis file, and asks a validator only for a currency that was added later.
+// findCurrency returns a currency of the verified epochs. It contacts a validator only if they lack code.
 func (s *clientSession) findCurrency(ctx context.Context, code string) (client.Currency, error) {
 	hasCode := func(currency client.Currency) bool { return currency.Code == code }
-	if !slices.ContainsFunc(s.currencies, hasCode) && s.Client != nil {
-		reported, err := s.ListCurrencies(ctx)
-		if err != nil {
+	epoch := s.verifier.GetLatestEpoch()
+	if !slices.ContainsFunc(epoch.Currencies, hasCode) && s.Client != nil {
+		var err error
+		if epoch, err = s.FetchLatestEpoch(ctx); err != nil {
 			return client.Currency{}, fmt.Errorf("currency %.16q is not in the genesis file: %w", code, err)
 		}
-		s.currencies = append(s.currencies, reported...)
 	}
-	if index := slices.IndexFunc(s.currencies, hasCode); index >= 0 {
-		return s.currencies[index], nil
+	if index := slices.IndexFunc(epoch.Currencies, hasCode); index >= 0 {
+		return epoch.Currencies[index], nil
 	}
 	var codes []string
-	for _, currency := range s.currencies {
+	for _, currency := range epoch.Currencies {
 		codes = append(codes, currency.Code)
 	}
 	slices.Sort(codes)
-	return client.Currency{}, fmt.Errorf("currency %.16q is unknown; the chain has %v", code, slices.Compact(codes))
+	return client.Currency{}, fmt.Errorf("currency %.16q is unknown; the chain has %v", code, codes)
 }

@@ -30,7 +30,8 @@ func init() {
 
 func newIndexCommand() *cobra.Command {
 	options := new(indexOptions)
-	var isFollowing, startsNow bool
+	var isFollowing bool
+	var snapshotPath string
 	command := &cobra.Command{
 		Use:   "index",
 		Short: "Bring the firm's local index of account entries up to date",
@@ -39,19 +40,21 @@ Those commands also catch up by themselves; run this one with --follow so that t
 		Args: requireArguments(0),
 	}
 	command.Flags().BoolVar(&isFollowing, "follow", false, "keep the index up to date until Ctrl-C")
-	command.Flags().BoolVar(&startsNow, "start-now", false, "start a new index at the latest block, with opening balances that a validator reports, instead of at genesis")
+	command.Flags().StringVar(&snapshotPath, "snapshot", "", "start a new index at the verified balances of snapshot `FILE`, instead of at genesis")
 	return options.attachIndex(command, func(command *cobra.Command, session *clientSession, _ []string) error {
 		var state history.State
 		update := func(index *history.Index) error {
 			defer func() { state = index.GetState() }()
-			if startsNow {
-				startsNow = false
-				return index.StartAtLatest(command.Context(), session.Client)
+			if snapshotPath != "" {
+				if err := startIndexAtSnapshot(command, session, index, snapshotPath); err != nil {
+					return err
+				}
+				snapshotPath = ""
 			}
 			return catchUpIndex(command, session, index)
 		}
 		err := options.useIndex(command, session, update)
-		for isFollowing && state.HasBalances && !errors.Is(err, client.ErrPruned) {
+		for isFollowing && state.HasBalances && snapshotPath == "" && !errors.Is(err, client.ErrPruned) && !errors.Is(err, history.ErrDamaged) {
 			if err != nil && command.Context().Err() == nil {
 				command.PrintErrln("will retry:", formatError(err))
 			}

@@ -13,6 +13,8 @@ import (
 const (
 	MaxValidators = 2000
 	MaxSites      = 64
+	MaxCurrencies = 256
+	maxDecimals   = 18
 	// MaxTotalStake keeps quorum arithmetic far from overflow.
 	MaxTotalStake = 1 << 60
 	// MaxBlockBytesLimit is the largest allowed value of Parameters.MaxBlockBytes.
@@ -107,7 +109,39 @@ func ReadValidator(r *codec.Reader) Validator {
 	return Validator{r.ReadString8(), r.ReadString8(), r.ReadUint64(), ReadPublicKey(r), r.ReadString8()}
 }
 
-// Epoch is the validator set and the parameters for a range of heights. Build it with NewEpoch.
+// Currency is a currency code with its number of decimal places.
+type Currency struct {
+	Code     string `json:"code"`
+	Decimals uint8  `json:"decimals"`
+}
+
+// EncodeTo appends the currency.
+func (c Currency) EncodeTo(w *codec.Writer) {
+	w.PutString8(c.Code)
+	w.PutUint8(c.Decimals)
+}
+
+// ReadCurrency decodes a Currency.
+func ReadCurrency(r *codec.Reader) Currency { return Currency{r.ReadString8(), r.ReadUint8()} }
+
+func validateCurrencies(currencies []Currency) error {
+	if len(currencies) > MaxCurrencies {
+		return fmt.Errorf("there are %d currencies; the limit is %d", len(currencies), MaxCurrencies)
+	}
+	codes := make(map[string]bool, len(currencies))
+	for _, currency := range currencies {
+		if err := ValidateCurrency(currency.Code); err != nil {
+			return err
+		}
+		if codes[currency.Code] || currency.Decimals > maxDecimals {
+			return fmt.Errorf("currency %s is repeated or has more than %d decimals", currency.Code, maxDecimals)
+		}
+		codes[currency.Code] = true
+	}
+	return nil
+}
+
+// Epoch is the validator set, the parameters and the currencies for a range of heights. Build it with NewEpoch.
 type Epoch struct {
 	Number      uint64 // 0 at genesis.
 	StartHeight uint64
@@ -115,6 +149,9 @@ type Epoch struct {
 	// Sites is the order in which proposals travel around the sites. Each has a validator.
 	Sites      []string
 	Validators []Validator
+	// Currencies lets a client verify decimals. A currency exists from the block that first names the
+	// epoch, and is never changed or removed.
+	Currencies []Currency
 
 	hash        Hash
 	totalStake  uint64
@@ -125,8 +162,8 @@ type Epoch struct {
 
 // NewEpoch validates its arguments and returns the epoch. Sites without a validator are dropped
 // from siteOrder, and sites that it lacks are appended.
-func NewEpoch(number, startHeight uint64, parameters Parameters, siteOrder []string, validators []Validator) (*Epoch, error) {
-	if err := parameters.Validate(); err != nil {
+func NewEpoch(number, startHeight uint64, parameters Parameters, siteOrder []string, validators []Validator, currencies ...Currency) (*Epoch, error) {
+	if err := errors.Join(parameters.Validate(), validateCurrencies(currencies)); err != nil {
 		return nil, err
 	}
 	if len(validators) == 0 || len(validators) > MaxValidators {
@@ -134,7 +171,7 @@ func NewEpoch(number, startHeight uint64, parameters Parameters, siteOrder []str
 	}
 	e := &Epoch{
 		Number: number, StartHeight: startHeight, Parameters: parameters, Validators: slices.Clone(validators),
-		indexByName: make(map[string]int, len(validators)),
+		Currencies: append([]Currency{}, currencies...), indexByName: make(map[string]int, len(validators)),
 	}
 	keys := make(map[PublicKey]bool, len(validators))
 	var usedSites []string
@@ -211,6 +248,7 @@ func (e *Epoch) EncodeTo(w *codec.Writer) {
 	e.Parameters.EncodeTo(w)
 	putStrings(w, e.Sites)
 	codec.PutList(w, e.Validators)
+	codec.PutList(w, e.Currencies)
 }
 
 // ReadEpoch decodes and validates an Epoch. It returns nil after a decoding error.
@@ -219,11 +257,12 @@ func ReadEpoch(r *codec.Reader) *Epoch {
 	number, startHeight, parameters := r.ReadUint64(), r.ReadUint64(), ReadParameters(r)
 	sites := codec.ReadList(r, 2, (*codec.Reader).ReadString8)
 	validators := codec.ReadList(r, 45, ReadValidator)
+	currencies := codec.ReadList(r, 2, ReadCurrency)
 	if len(sites) > MaxSites {
 		r.Fail("epoch has %d sites; the limit is %d", len(sites), MaxSites)
 		return nil
 	}
-	epoch, err := NewEpoch(number, startHeight, parameters, sites, validators)
+	epoch, err := NewEpoch(number, startHeight, parameters, sites, validators, currencies...)
 	if err != nil {
 		r.Fail("%v", err)
 	} else if !slices.Equal(epoch.Sites, sites) {

@@ -3,6 +3,8 @@ package chain
 import (
 	"errors"
 	"fmt"
+	"iter"
+	"slices"
 	"sort"
 
 	"github.com/wickerline/wickerline/internal/codec"
@@ -42,6 +44,9 @@ func NewEpochHistory(chainID Hash, trusted *Epoch) *EpochHistory {
 
 // GetLatest returns the last epoch.
 func (h *EpochHistory) GetLatest() *Epoch { return h.epochs[len(h.epochs)-1] }
+
+// IterateBackward yields the epochs from the latest to the trusted one.
+func (h *EpochHistory) IterateBackward() iter.Seq2[int, *Epoch] { return slices.Backward(h.epochs) }
 
 // GetAt returns the last known epoch that starts at or below height, or nil if there is none.
 func (h *EpochHistory) GetAt(height uint64) *Epoch {

@@ -64,7 +64,8 @@ var (
 )
 
 func buildEpoch(number, startHeight uint64, validators []chain.Validator) *chain.Epoch {
-	return mustGet(chain.NewEpoch(number, startHeight, chain.GetDefaultParameters(), nil, validators))
+	currencies := append(buildGenesis().Currencies, chain.Currency{Code: "KWD", Decimals: 3})
+	return mustGet(chain.NewEpoch(number, startHeight, chain.GetDefaultParameters(), nil, validators, currencies...))
 }
 
 // listOperations returns one operation of each kind.

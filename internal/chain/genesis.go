@@ -32,12 +32,6 @@ type Genesis struct {
 	Accounts      []GenesisAccount `json:"accounts"`
 }
 
-// Currency is a currency code with its number of decimal places.
-type Currency struct {
-	Code     string `json:"code"`
-	Decimals uint8  `json:"decimals"`
-}
-
 // Firm is a member: a validator and the keys that sign its batches.
 type Firm struct {
 	Validator
@@ -88,7 +82,7 @@ func (g *Genesis) BuildEpoch() (*Epoch, error) {
 	for index, firm := range g.Firms {
 		validators[index] = firm.Validator
 	}
-	return NewEpoch(0, 1, g.Parameters, g.Sites, validators)
+	return NewEpoch(0, 1, g.Parameters, g.Sites, validators, g.Currencies...)
 }
 
 // Validate checks every field and the references between them.
@@ -110,12 +104,6 @@ func (g *Genesis) Validate() error {
 	}
 	currencies := make(map[string]bool, len(g.Currencies))
 	for _, currency := range g.Currencies {
-		if err := ValidateCurrency(currency.Code); err != nil {
-			return err
-		}
-		if currencies[currency.Code] || currency.Decimals > 18 {
-			return fmt.Errorf("currency %s is repeated or has more than 18 decimals", currency.Code)
-		}
 		currencies[currency.Code] = true
 	}
 	return errors.Join(g.validateSigners(currencies), g.validateAccounts(epoch, currencies))
@@ -184,11 +172,7 @@ func (g *Genesis) ComputeChainID() Hash {
 	w.PutUint8(uint8(g.PipelineDepth))
 	g.Parameters.EncodeTo(w)
 	putStrings(w, g.Sites)
-	w.PutUint32(uint32(len(g.Currencies)))
-	for _, currency := range g.Currencies {
-		w.PutString8(currency.Code)
-		w.PutUint8(currency.Decimals)
-	}
+	codec.PutList(w, g.Currencies)
 	w.PutUint32(uint32(len(g.Firms)))
 	for _, firm := range g.Firms {
 		firm.EncodeTo(w)

@@ -136,6 +136,12 @@ func generateInvalidEncodings() (vectors []encodingVector) {
 	add("epoch", "validator is repeated", codec.Encode(&epoch))
 	epoch.Validators = buildValidators(0, 1, 0)
 	add("epoch", "stake 0", codec.Encode(&epoch))
+	epoch.Validators, epoch.Currencies = firstEpoch.Validators, slices.Repeat(firstEpoch.Currencies, 2)
+	add("epoch", "currency is repeated", codec.Encode(&epoch))
+	epoch.Currencies = []chain.Currency{{Code: "EUR", Decimals: 19}}
+	add("epoch", "currency has 19 decimals", codec.Encode(&epoch))
+	epoch.Currencies = []chain.Currency{{Code: "eur"}}
+	add("epoch", "currency is in lower case", codec.Encode(&epoch))
 	return vectors
 }
 

@@ -9,11 +9,8 @@ import (
 	"github.com/wickerline/wickerline/internal/codec"
 )
 
-// Limits on what actions can add.
-const (
-	maxIssuers    = 256
-	maxCurrencies = 256
-)
+// maxIssuers limits the issuers that actions can add.
+const maxIssuers = 256
 
 // The action kinds, with the fields that each uses.
 const (
@@ -106,8 +103,8 @@ func (a *Action) validate() error {
 			return fmt.Errorf("action %s requires the field %s", a.Kind, field.name)
 		}
 	}
-	if len(a.PaymentKeys) > chain.MaxPaymentKeys || len(a.Currencies) > maxCurrencies {
-		return fmt.Errorf("action %s has more than %d payment keys or %d currencies", a.Kind, chain.MaxPaymentKeys, maxCurrencies)
+	if len(a.PaymentKeys) > chain.MaxPaymentKeys || len(a.Currencies) > chain.MaxCurrencies {
+		return fmt.Errorf("action %s has more than %d payment keys or %d currencies", a.Kind, chain.MaxPaymentKeys, chain.MaxCurrencies)
 	}
 	for _, text := range append([]string{a.Name, a.Site, a.PeerAddress}, a.Currencies...) {
 		if len(text) > math.MaxUint8 || !isPrintable(text) {
@@ -208,9 +205,6 @@ func removeIssuer(s *State, a *Action, _ uint64) error {
 }
 
 func addCurrency(s *State, a *Action, _ uint64) error {
-	if len(s.Currencies) >= maxCurrencies {
-		return fmt.Errorf("the limit of %d currencies is reached", maxCurrencies)
-	}
 	s.Currencies = append(s.Currencies, chain.Currency{Code: a.Name, Decimals: uint8(min(a.Value, math.MaxUint8))})
 	return nil
 }

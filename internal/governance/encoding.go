@@ -15,10 +15,7 @@ func (s *State) EncodeTo(w *codec.Writer) {
 	putStrings(w, s.Sites)
 	putEach(w, s.Firms, func(firm chain.Firm) { putFirm(w, firm) })
 	putEach(w, s.Issuers, func(issuer chain.Issuer) { putIssuer(w, issuer) })
-	putEach(w, s.Currencies, func(currency chain.Currency) {
-		w.PutString8(currency.Code)
-		w.PutUint8(currency.Decimals)
-	})
+	codec.PutList(w, s.Currencies)
 	putEach(w, s.applied, func(change appliedChange) {
 		change.digest.EncodeTo(w)
 		w.PutString8(change.author)
@@ -37,9 +34,7 @@ func ReadState(r *codec.Reader) *State {
 	s.Issuers = codec.ReadList(r, 9, func(r *codec.Reader) chain.Issuer {
 		return chain.Issuer{Name: r.ReadString8(), Currencies: readStrings(r), PaymentKeys: readKeys(r)}
 	})
-	s.Currencies = codec.ReadList(r, 2, func(r *codec.Reader) chain.Currency {
-		return chain.Currency{Code: r.ReadString8(), Decimals: r.ReadUint8()}
-	})
+	s.Currencies = codec.ReadList(r, 2, chain.ReadCurrency)
 	s.applied = codec.ReadList(r, 41, func(r *codec.Reader) appliedChange {
 		return appliedChange{chain.ReadHash(r), r.ReadString8(), r.ReadInt64()}
 	})

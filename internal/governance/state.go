@@ -86,19 +86,19 @@ func findElement[T any](elements []T, matches func(*T) bool) *T {
 	return nil
 }
 
-// BuildEpoch returns the epoch with this state's validators and parameters.
+// BuildEpoch returns the epoch with this state's validators, parameters and currencies.
 func (s *State) BuildEpoch(number, startHeight uint64) (*chain.Epoch, error) {
 	validators := make([]chain.Validator, len(s.Firms))
 	for index, firm := range s.Firms {
 		validators[index] = firm.Validator
 	}
-	return chain.NewEpoch(number, startHeight, s.Parameters, s.Sites, validators)
+	return chain.NewEpoch(number, startHeight, s.Parameters, s.Sites, validators, s.Currencies...)
 }
 
-// MatchesEpoch reports whether epoch has this state's validators and parameters. If it does not,
-// the block that produced the state starts a new epoch.
+// MatchesEpoch reports whether epoch has this state's validators, parameters and currencies. If it
+// does not, the block that produced the state starts a new epoch.
 func (s *State) MatchesEpoch(epoch *chain.Epoch) bool {
-	return s.Parameters == epoch.Parameters && slices.EqualFunc(s.Firms, epoch.Validators,
+	return s.Parameters == epoch.Parameters && slices.Equal(s.Currencies, epoch.Currencies) && slices.EqualFunc(s.Firms, epoch.Validators,
 		func(firm chain.Firm, validator chain.Validator) bool { return firm.Validator == validator })
 }
 

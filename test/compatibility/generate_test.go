@@ -57,7 +57,7 @@ func generateFixtures(t *testing.T) string {
 	runCommand("account", "issue", "firm-000/savings", "500.00", "EUR", "--profile", network.GetIssuerProfilePath())
 	runAsFirm("cancel", cancelledID)
 	changePath := filepath.Join(directory, changeFileName)
-	runCommand("governance", "propose", "--genesis", network.GetGenesisPath(), "--output", changePath, "set_stake", "firm-003", "2")
+	runCommand("governance", "propose", "--genesis", network.GetGenesisPath(), "--output", changePath, "set_stake", "firm-003", "2", "add_currency", "KWD", "3")
 	for _, member := range network.Members {
 		runCommand("governance", "sign", changePath, "--key", filepath.Join(member.Directory, home.ConsensusKeyPath))
 	}
@@ -69,6 +69,7 @@ func generateFixtures(t *testing.T) string {
 	runAsFirm("transfer", "firm-000/savings", "firm-001/EUR", "12.50", "EUR", "--id", settledID, "--memo", settledMemo, "--receipt", filepath.Join(directory, receiptFileName))
 	runCommand("snapshot", "export", "--home", validator.Directory, filepath.Join(directory, snapshotFileName))
 	runAsFirm("index", "--index", filepath.Join(directory, indexFileName))
+	runAsFirm("index", "--index", filepath.Join(t.TempDir(), indexFileName), "--snapshot", filepath.Join(directory, snapshotFileName))
 	generateWatchFile(t, network, filepath.Join(directory, watchFileName))
 	require.NoError(t, network.KillAll())
 

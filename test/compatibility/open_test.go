@@ -168,6 +168,7 @@ func verifyReceipt(t *testing.T, genesis *chain.Genesis, data []byte) *client.Re
 	require.Equal(t, settledID, receipt.Operation.ID)
 	require.EqualValues(t, 1250, receipt.Operation.Amount)
 	require.EqualValues(t, 1, verifier.GetLatestEpoch().Number)
+	require.Contains(t, verifier.GetLatestEpoch().Currencies, chain.Currency{Code: "KWD", Decimals: 3})
 	return receipt
 }
 

@@ -2,6 +2,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { buildCredential } from "./credential.js";
 import { validateName } from "./codec.js";
 import { Endpoint, UnknownServerError } from "./endpoint.js";
+import type { Currency } from "./epoch.js";
 import { PendingError, RefusalError, requireFormat, requireProof, UnknownEpochError } from "./errors.js";
 import type { SigningKey } from "./keys.js";
 import { decodeBase64, expandReceipts, type GetOperationStatusResponse, type ListEpochChangesResponse, type SubmitResponse } from "./messages.js";
@@ -86,6 +87,20 @@ export class Client {
       requireProof(receipt?.signer === signer && receipt.operation.id === id, `validator sent a receipt for another operation than ${JSON.stringify(id)}`);
       requireProof(receipt.result.outcome !== "refused" && !receipt.result.original, `validator sent a receipt that did not consume ${JSON.stringify(id)}`);
       return receipt;
+    });
+  }
+
+  /**
+   * Returns the currency with code from the verified epochs, and fetches later epochs if they lack it.
+   * It throws a PendingError, without IDs, if no validator proves the currency within timeoutMs.
+   */
+  async getCurrency(code: string): Promise<Currency> {
+    const findCurrency = () => this.#options.verifier.getLatestEpoch().currencies.find((currency) => currency.code === code);
+    return findCurrency() ?? this.#callWithFailover([], async (attempt) => {
+      await this.#fetchEpochChanges(attempt);
+      const currency = findCurrency();
+      requireProof(currency, `no verified epoch has the currency ${JSON.stringify(code)}`);
+      return currency;
     });
   }
 

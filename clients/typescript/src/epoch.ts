@@ -10,15 +10,24 @@ export interface Validator {
   peerAddress: string;
 }
 
-/** The validator set from startHeight on. */
+export interface Currency {
+  code: string;
+  /** One unit is 10 to this power minor units. */
+  decimals: number;
+}
+
+/** The validator set from startHeight on, and the currencies. */
 export interface Epoch {
   number: bigint;
   startHeight: bigint;
   validators: readonly Validator[];
+  currencies: readonly Currency[];
   hash: Buffer;
 }
 
 const PARAMETERS_BYTES = 24;
+const MAX_CURRENCIES = 256;
+const MAX_DECIMALS = 18;
 
 export function encodeValidator({ name, site, stake, consensusKey, peerAddress }: Validator): Buffer {
   return Buffer.concat([encodeString8(name), encodeString8(site), encodeInt64(stake), consensusKey, encodeString8(peerAddress)]);
@@ -33,6 +42,13 @@ function readValidator(reader: Reader): Validator {
   return validator;
 }
 
+function readCurrency(reader: Reader): Currency {
+  const currency = { code: reader.readString(), decimals: reader.readFixed(1)[0]! };
+  requireFormat(/^[A-Z]{3}$/.test(currency.code), `currency ${JSON.stringify(currency.code)} must be three capital letters`);
+  requireFormat(currency.decimals <= MAX_DECIMALS, `currency ${currency.code} has more than ${MAX_DECIMALS} decimals`);
+  return currency;
+}
+
 export function readEpoch(reader: Reader): Epoch {
   const start = reader.offset;
   reader.readVersion("epoch");
@@ -41,10 +57,13 @@ export function readEpoch(reader: Reader): Epoch {
   reader.readFixed(PARAMETERS_BYTES);
   const sites = reader.readList(() => reader.readString());
   const validators = reader.readList(readValidator);
+  const currencies = reader.readList(readCurrency);
+  requireFormat(currencies.length <= MAX_CURRENCIES, `epoch ${number} has more than ${MAX_CURRENCIES} currencies`);
+  requireFormat(new Set(currencies.map(({ code }) => code)).size === currencies.length, `epoch ${number} repeats a currency`);
   const listDistinct = (getValue: (validator: Validator) => string) => [...new Set(validators.map(getValue))];
   requireFormat(validators.length > 0, `epoch ${number} has no validator`);
   requireFormat(listDistinct(({ name }) => name).length === validators.length, `epoch ${number} repeats a firm`);
   requireFormat(listDistinct(({ consensusKey }) => consensusKey.toString("hex")).length === validators.length, `epoch ${number} repeats a consensus key`);
   requireFormat(JSON.stringify(listDistinct(({ site }) => site).sort()) === JSON.stringify(sites.sort()), `sites of epoch ${number} do not match its validators`);
-  return { number, startHeight, validators, hash: computeHash(encodeTag("epoch"), reader.sliceFrom(start)) };
+  return { number, startHeight, validators, currencies, hash: computeHash(encodeTag("epoch"), reader.sliceFrom(start)) };
 }

@@ -130,6 +130,7 @@ export function parseGenesis(text: string): Genesis {
   const parameters = encodeParameters(genesis.getValue("parameters"));
   const sites = genesis.getList("sites", requireString);
   const firms = genesis.getList("firms", parseFirm);
+  const currencies = encodeList(genesis.getList("currencies", encodeCurrency));
   const chainId = computeHash(
     encodeTag("genesis"),
     encodeString8(genesis.getString("name")),
@@ -137,7 +138,7 @@ export function parseGenesis(text: string): Genesis {
     encodeUnsigned(1, Number(genesis.getInteger("pipeline_depth"))),
     parameters,
     encodeList(sites.map(encodeString8)),
-    encodeList(genesis.getList("currencies", encodeCurrency)),
+    currencies,
     encodeList(firms.map((firm) => Buffer.concat([firm.encodedValidator, firm.encodedKeys]))),
     encodeList(genesis.getList("issuers", encodeIssuer)),
     encodeList(genesis.getList("accounts", encodeAccount)),
@@ -151,6 +152,7 @@ export function parseGenesis(text: string): Genesis {
     parameters,
     encodeList(epochSites.map(encodeString8)),
     encodeList(firms.map(({ encodedValidator }) => encodedValidator)),
+    currencies,
   ]);
   return { chainId, epoch: decode(encodedEpoch, readEpoch) };
 }

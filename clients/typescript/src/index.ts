@@ -1,6 +1,6 @@
 export { Client, type ClientOptions } from "./client.js";
 export type { Commit, Header } from "./commit.js";
-export type { Epoch, Validator } from "./epoch.js";
+export type { Currency, Epoch, Validator } from "./epoch.js";
 export { FormatError, PendingError, RefusalError, UnknownEpochError, VerificationError } from "./errors.js";
 export { parseGenesis, type Genesis } from "./genesis.js";
 export { SigningKey } from "./keys.js";

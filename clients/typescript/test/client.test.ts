@@ -93,6 +93,14 @@ test("a receipt of a later epoch is verified through the epoch changes", async (
   assert.equal((await createClient([validator]).submitOperation(operation)).commit.header.height, 2n ** 53n + 1n);
 });
 
+test("the decimals of an added currency come from a verified epoch", async (context) => {
+  const withholding = await startValidator(context, () => ({ currencies: [{ code: "KWD", decimals: 5 }] }));
+  const honest = await startValidator(context, serveVector("epoch 2 above height 2^53"));
+  assert.deepEqual(await createClient([withholding]).getCurrency("EUR"), { code: "EUR", decimals: 2 });
+  await assert.rejects(createClient([withholding], { timeoutMs: 300 }).getCurrency("KWD"), PendingError);
+  assert.deepEqual(await createClient([withholding, honest]).getCurrency("KWD"), { code: "KWD", decimals: 3 });
+});
+
 test("a look-up accepts only the receipt that consumed the requested ID", async (context) => {
   const validators = await Promise.all(["cancel", "transfer"].map((name) => startValidator(context, serveVector(name))));
   assert.deepEqual(await createClient(validators).getReceipt(operation.id), findVector("transfer").receipt);

@@ -3,6 +3,7 @@
 package apitest
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,7 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/mempool"
 	"github.com/wickerline/wickerline/internal/replica"
+	"github.com/wickerline/wickerline/internal/statesync"
 	"github.com/wickerline/wickerline/internal/store"
 )
 
@@ -221,6 +223,13 @@ func (v *Validator) submitBatch(batch *chain.Batch) error {
 		return nil
 	}
 	return n.pool.Add(batch, mempool.Limits{SignerBytes: 1 << 30}, false)
+}
+
+// ExportSnapshot returns a snapshot file of the validator's state.
+func (v *Validator) ExportSnapshot() []byte {
+	var file bytes.Buffer
+	require.NoError(v.network.t, statesync.Export(v.ledger, v.Store, &file))
+	return file.Bytes()
 }
 
 // StageKey gives the validator a further consensus key, which its server uses after the next Start.

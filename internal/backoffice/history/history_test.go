@@ -1,7 +1,7 @@
 package history
 
 import (
-	"context"
+	"bytes"
 	"fmt"
 	"path/filepath"
 	"testing"
@@ -13,6 +13,7 @@ import (
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/api/apitest"
 	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 )
 
@@ -146,30 +147,23 @@ func TestClosedAccountKeepsItsStatement(t *testing.T) {
 	require.Equal(t, "EUR 0 +5 -5 = 0", f.describeStatement(index, extraAccount, Period{}))
 }
 
-// movingSource returns one account per page, and commits a block after each page.
-type movingSource struct {
-	*client.Client
-	afterPage func()
-}
-
-func (s movingSource) ListAccounts(ctx context.Context, prefix, after string, _ int) ([]client.Account, uint64, error) {
-	defer s.afterPage()
-	return s.Client.ListAccounts(ctx, prefix, after, 1)
-}
-
-func TestStartAtLatestJoinsPagesFromDifferentHeights(t *testing.T) {
-	f := startFixture(t)
-	openedMs := f.commit(0, newAccountOperation(client.KindOpenAccount, extraAccount, "EUR"))
-	index := f.openIndex()
-	transfer := func() { f.commit(0, client.NewTransfer(mainAccount, extraAccount, 1, "EUR")) }
-	require.NoError(t, index.StartAtLatest(t.Context(), movingSource{f.reader, transfer}))
-	transfer()
+func TestStartAtSnapshotTakesVerifiedOpeningBalances(t *testing.T) {
+	f, closedAccount := startFixture(t), ownFirm+"/closed"
+	openedMs := f.commit(0, newAccountOperation(client.KindOpenAccount, closedAccount, "EUR"), newAccountOperation(client.KindCloseAccount, closedAccount, ""),
+		newAccountOperation(client.KindOpenAccount, extraAccount, "EUR"), client.NewTransfer(mainAccount, extraAccount, 3, "EUR"))
+	snapshot, index := f.Validators[0].ExportSnapshot(), f.openIndex()
+	altered := bytes.Clone(snapshot)
+	altered[len(altered)-1]++ // The last balance.
+	require.ErrorIs(t, index.StartAtSnapshot(bytes.NewReader(altered), f.Genesis), ledger.ErrInvalidPart)
+	require.NoError(t, index.StartAtSnapshot(bytes.NewReader(snapshot), f.Genesis))
+	require.EqualValues(t, 2, index.GetState().AccountCount)
+	f.commit(0, client.NewTransfer(mainAccount, extraAccount, 1, "EUR"))
 	f.catchUp(index)
 	require.Equal(t, "EUR 3 +1 = 4", f.describeStatement(index, extraAccount, Period{}))
 	require.Equal(t, fmt.Sprintf("EUR %d -1 = %d", ledgertest.OpeningBalance-3, ledgertest.OpeningBalance-4), f.describeStatement(index, mainAccount, Period{}))
 	_, err := index.BuildStatement(mainAccount, Period{FromMs: openedMs})
 	require.ErrorContains(t, err, "and the index only at")
-	require.ErrorContains(t, index.StartAtLatest(t.Context(), f.reader), "needs a new file")
+	require.ErrorContains(t, index.StartAtSnapshot(bytes.NewReader(snapshot), f.Genesis), "needs a new file")
 }
 
 func TestOpenWaitsForTheFileAndChecksItsOwner(t *testing.T) {

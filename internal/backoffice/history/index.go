@@ -21,12 +21,14 @@ import (
 
 const formatVersion = 1
 
-// The buckets of the database.
+// The buckets of the database. Each value is stored as a record.
 var (
 	stateBucket    = []byte("state")    // stateBucket -> State as JSON.
 	accountsBucket = []byte("accounts") // Account name -> its currency and latest balance.
 	entriesBucket  = []byte("entries")  // Account name, 0, height, index, side -> entry.
 	heightsBucket  = []byte("heights")  // Block time -> height, for blocks with entries.
+
+	bucketNames = [][]byte{stateBucket, accountsBucket, entriesBucket, heightsBucket}
 )
 
 // State says which part of which chain an index covers.
@@ -42,6 +44,9 @@ type State struct {
 	TimeMs int64  `json:"time_ms"`
 	// HasBalances is false until the opening balances are stored.
 	HasBalances bool `json:"has_balances"`
+	// AccountCount and ActiveBlockCount, the number of blocks with entries, reveal missing records.
+	AccountCount     uint64 `json:"account_count"`
+	ActiveBlockCount uint64 `json:"active_block_count"`
 }
 
 // Entry is a client.Entry with the account's balance after it.
@@ -60,23 +65,23 @@ type Index struct {
 // file open, and waits for that process or for the end of ctx.
 func Open(ctx context.Context, path string, chainID client.Hash, firm string, onWait func()) (*Index, error) {
 	options := &bbolt.Options{Timeout: 200 * time.Millisecond, FreelistType: bbolt.FreelistMapType}
-	database, err := bbolt.Open(path, 0o600, options)
+	var database *bbolt.DB
+	openFile := func() (err error) {
+		database, err = bbolt.Open(path, 0o600, options)
+		return err
+	}
+	err := convertPanics(openFile)
 	if errors.Is(err, bolterrors.ErrTimeout) {
 		onWait()
 	}
 	for errors.Is(err, bolterrors.ErrTimeout) && ctx.Err() == nil {
-		database, err = bbolt.Open(path, 0o600, options)
+		err = convertPanics(openFile)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open index %s: %w", path, err)
 	}
 	index := &Index{database, State{Version: formatVersion, ChainID: chainID, Firm: firm}}
-	err = database.View(func(transaction *bbolt.Tx) error {
-		if bucket := transaction.Bucket(stateBucket); bucket != nil {
-			return json.Unmarshal(bucket.Get(stateBucket), &index.state)
-		}
-		return nil
-	})
+	err = convertPanics(func() error { return database.View(index.loadState) })
 	if state := index.state; err == nil && (state.Version != formatVersion || state.ChainID != chainID || state.Firm != firm) {
 		err = fmt.Errorf("it has version %d and belongs to %s on chain %s; expected version %d and %s on chain %s",
 			state.Version, state.Firm, state.ChainID, formatVersion, firm, chainID)
@@ -90,28 +95,49 @@ func Open(ctx context.Context, path string, chainID client.Hash, firm string, on
 	return index, nil
 }
 
+// loadState keeps the initial state if the file has no buckets.
+func (x *Index) loadState(transaction *bbolt.Tx) error {
+	if name, _ := transaction.Cursor().First(); name == nil {
+		return nil
+	}
+	for _, name := range bucketNames {
+		if transaction.Bucket(name) == nil {
+			return newDamageError("bucket %s is missing", name)
+		}
+	}
+	r, err := decodeRecord(stateBucket, transaction.Bucket(stateBucket).Get(stateBucket))
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(r.body, &x.state)
+}
+
 // Close releases the file.
 func (x *Index) Close() error { return x.database.Close() }
 
 // GetState returns what the index covers.
 func (x *Index) GetState() State { return x.state }
 
-// update runs action and stores state in one durable transaction.
-func (x *Index) update(state State, action func(*bbolt.Tx) error) error {
-	encoded, err := json.Marshal(state)
-	if err != nil {
-		return err
-	}
-	err = x.database.Update(func(transaction *bbolt.Tx) error {
-		for _, name := range [][]byte{stateBucket, accountsBucket, entriesBucket, heightsBucket} {
+// update stores pending with its state in one durable transaction.
+func (x *Index) update(pending *changes) error {
+	write := func(transaction *bbolt.Tx) error {
+		for _, name := range bucketNames {
 			if _, err := transaction.CreateBucketIfNotExists(name); err != nil {
 				return err
 			}
 		}
-		return errors.Join(action(transaction), transaction.Bucket(stateBucket).Put(stateBucket, encoded))
-	})
+		if err := pending.write(transaction); err != nil {
+			return err
+		}
+		encoded, err := json.Marshal(pending.state)
+		if err != nil {
+			return err
+		}
+		return putRecord(transaction.Bucket(stateBucket), record{key: stateBucket, body: encoded})
+	}
+	err := convertPanics(func() error { return x.database.Update(write) })
 	if err == nil {
-		x.state = state
+		x.state = pending.state
 	}
 	return err
 }
@@ -120,7 +146,7 @@ func (x *Index) view(action func(*bbolt.Tx) error) error {
 	if !x.state.HasBalances {
 		return errors.New("the index is empty; bring it up to date first")
 	}
-	return x.database.View(action)
+	return convertPanics(func() error { return x.database.View(action) })
 }
 
 // cursorKeyBytes is the length of an entry's key after the account name and its terminator.
@@ -140,7 +166,7 @@ func buildHeightKey(account string, height uint64) []byte {
 func encodeUint64(value uint64) []byte { return binary.BigEndian.AppendUint64(nil, value) }
 
 func encodeEntry(entry *Entry) []byte {
-	w := &codec.Writer{Buffer: make([]byte, 0, 32+len(entry.Currency)+len(entry.Counterparty)+len(entry.Signer)+len(entry.ID)+len(entry.Memo))}
+	w := &codec.Writer{Buffer: make([]byte, 0, 32+numberBytes+checksumBytes+len(entry.Currency)+len(entry.Counterparty)+len(entry.Signer)+len(entry.ID)+len(entry.Memo))}
 	w.PutInt64(entry.TimeMs)
 	w.PutUint8(uint8(entry.Kind))
 	w.PutInt64(entry.Amount)
@@ -153,10 +179,9 @@ func encodeEntry(entry *Entry) []byte {
 	return w.Buffer
 }
 
-// decodeEntry returns nil if key is not one of account's.
 func decodeEntry(account string, key, value []byte) (*Entry, error) {
 	if len(key) != len(account)+1+cursorKeyBytes || !bytes.HasPrefix(key, []byte(account)) {
-		return nil, nil
+		return nil, newDamageError("key %.128q is not that of an entry of %s", key, account)
 	}
 	suffix, entry, r := key[len(account)+1:], new(Entry), codec.NewReader(value)
 	entry.Account = account
@@ -167,19 +192,7 @@ func decodeEntry(account string, key, value []byte) (*Entry, error) {
 		r.Fail("side %d is unknown", side)
 	}
 	if err := r.Finish(); err != nil {
-		return nil, fmt.Errorf("the index has a damaged entry of %s: %w", account, err)
+		return nil, newDamageError("entry of %s: %v", account, err)
 	}
 	return entry, nil
-}
-
-func putAccount(transaction *bbolt.Tx, account client.Account) error {
-	return transaction.Bucket(accountsBucket).Put([]byte(account.Name), append(encodeUint64(uint64(account.Balance)), account.Currency...))
-}
-
-func getAccount(transaction *bbolt.Tx, name string) (account client.Account, exists bool) {
-	value := transaction.Bucket(accountsBucket).Get([]byte(name))
-	if len(value) < 8 {
-		return client.Account{Name: name}, false
-	}
-	return client.Account{Name: name, Currency: string(value[8:]), Balance: int64(binary.BigEndian.Uint64(value))}, true
 }

@@ -3,7 +3,6 @@ package history
 import (
 	"cmp"
 	"encoding/binary"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -19,35 +18,42 @@ import (
 type heightRange struct{ first, end uint64 }
 
 // findHeights relies on block time increasing with height.
-func (x *Index) findHeights(transaction *bbolt.Tx, period Period) heightRange {
-	findHeight := func(timeMs int64) uint64 {
-		if _, value := transaction.Bucket(heightsBucket).Cursor().Seek(encodeUint64(uint64(timeMs))); len(value) == 8 {
-			return binary.BigEndian.Uint64(value)
-		}
-		return x.state.Height + 1
+func (x *Index) findHeights(transaction *bbolt.Tx, period Period) (heightRange, error) {
+	blocks := series{bucket: transaction.Bucket(heightsBucket), count: x.state.ActiveBlockCount}
+	findHeight := func(timeMs int64) (height uint64, err error) {
+		height = x.state.Height + 1
+		err = blocks.walkForward(encodeUint64(uint64(timeMs)), func(r *record) (bool, error) {
+			height = binary.BigEndian.Uint64(r.body)
+			return false, nil
+		})
+		return height, err
 	}
-	return heightRange{findHeight(period.FromMs), findHeight(period.ToMs)}
+	first, firstErr := findHeight(period.FromMs)
+	end, endErr := findHeight(period.ToMs)
+	return heightRange{first, end}, cmp.Or(firstErr, endErr)
 }
 
-func (x *Index) findAccount(transaction *bbolt.Tx, name string) (client.Account, error) {
-	account, exists := getAccount(transaction, name)
-	if !exists {
-		return account, fmt.Errorf("%s has no account %.80q up to height %d", x.state.Firm, name, x.state.Height)
-	}
-	return account, nil
+func readEntries(transaction *bbolt.Tx, account storedAccount, heights heightRange, onEntry func(*Entry) error) error {
+	return account.getEntries(transaction).walkForward(buildHeightKey(account.Name, heights.first), func(r *record) (bool, error) {
+		entry, err := decodeEntry(account.Name, r.key, r.body)
+		if err != nil || entry.Cursor.Height >= heights.end {
+			return false, err
+		}
+		return true, onEntry(entry)
+	})
 }
 
-func readEntries(transaction *bbolt.Tx, account string, heights heightRange, onEntry func(*Entry) error) error {
-	cursor := transaction.Bucket(entriesBucket).Cursor()
-	for key, value := cursor.Seek(buildHeightKey(account, heights.first)); ; key, value = cursor.Next() {
-		entry, err := decodeEntry(account, key, value)
-		if entry == nil || entry.Cursor.Height >= heights.end {
-			return err
+// findOpeningBalance returns the balance of account before the block at height.
+func findOpeningBalance(transaction *bbolt.Tx, account storedAccount, height uint64) (balance int64, err error) {
+	balance = account.Balance
+	err = account.getEntries(transaction).walkForward(buildHeightKey(account.Name, height), func(r *record) (bool, error) {
+		next, err := decodeEntry(account.Name, r.key, r.body)
+		if err == nil {
+			balance = next.Balance - next.Amount
 		}
-		if err := onEntry(entry); err != nil {
-			return err
-		}
-	}
+		return false, err
+	})
+	return balance, err
 }
 
 // ListEntries returns up to limit entries of account that come before the cursor, newest first. A nil
@@ -60,21 +66,18 @@ func (x *Index) ListEntries(account string, before *client.Cursor, limit int) (e
 		endKey = buildEntryKey(account, *before)
 	}
 	err = x.view(func(transaction *bbolt.Tx) error {
-		if _, err := x.findAccount(transaction, account); err != nil {
+		stored, err := x.findAccount(transaction, account)
+		if err != nil {
 			return err
 		}
-		cursor := transaction.Bucket(entriesBucket).Cursor()
-		moveBack := cursor.Prev
-		if key, _ := cursor.Seek(endKey); key == nil {
-			moveBack = cursor.Last
-		}
-		for key, value := moveBack(); ; key, value = cursor.Prev() {
-			entry, err := decodeEntry(account, key, value)
-			if hasMore = entry != nil; !hasMore || len(entries) >= limit {
-				return err
+		return stored.getEntries(transaction).walkBackward(endKey, func(r *record) (bool, error) {
+			if hasMore = len(entries) >= limit; hasMore {
+				return false, nil
 			}
+			entry, err := decodeEntry(account, r.key, r.body)
 			entries = append(entries, entry)
-		}
+			return true, err
+		})
 	})
 	return entries, hasMore, err
 }
@@ -87,6 +90,7 @@ type Statement struct {
 	Credits, Debits                money.Total // Both sums are positive.
 
 	index   *Index
+	latest  storedAccount
 	heights heightRange
 }
 
@@ -98,25 +102,24 @@ func (x *Index) BuildStatement(account string, period Period) (*Statement, error
 	}
 	s := &Statement{Account: account, Period: period, index: x}
 	err = x.view(func(transaction *bbolt.Tx) error {
-		latest, err := x.findAccount(transaction, account)
-		if err != nil {
+		if s.latest, err = x.findAccount(transaction, account); err != nil {
 			return err
 		}
-		s.heights, s.Currency, s.OpeningBalance = x.findHeights(transaction, period), latest.Currency, latest.Balance
-		key, value := transaction.Bucket(entriesBucket).Cursor().Seek(buildHeightKey(account, s.heights.first))
-		next, err := decodeEntry(account, key, value)
-		if next != nil {
-			s.OpeningBalance = next.Balance - next.Amount
+		if s.heights, err = x.findHeights(transaction, period); err != nil {
+			return err
 		}
-		s.ClosingBalance = s.OpeningBalance
-		return cmp.Or(err, readEntries(transaction, account, s.heights, s.addEntry))
+		if s.OpeningBalance, err = findOpeningBalance(transaction, s.latest, s.heights.first); err != nil {
+			return err
+		}
+		s.Currency, s.ClosingBalance = s.latest.Currency, s.OpeningBalance
+		return readEntries(transaction, s.latest, s.heights, s.addEntry)
 	})
 	return s, err
 }
 
 func (s *Statement) addEntry(entry *Entry) error {
 	if s.ClosingBalance += entry.Amount; s.ClosingBalance != entry.Balance {
-		return fmt.Errorf("the index is damaged: the entries of %s do not add up to its balance at %s", s.Account, entry.Cursor)
+		return newDamageError("the entries of %s do not add up to its balance at %s", s.Account, entry.Cursor)
 	}
 	if entry.Amount > 0 {
 		s.Credits.Add(entry.Amount)
@@ -129,7 +132,7 @@ func (s *Statement) addEntry(entry *Entry) error {
 // ReadEntries calls onEntry with each credit and debit of the statement, oldest first.
 func (s *Statement) ReadEntries(onEntry func(*Entry) error) error {
 	return s.index.view(func(transaction *bbolt.Tx) error {
-		return readEntries(transaction, s.Account, s.heights, func(entry *Entry) error {
+		return readEntries(transaction, s.latest, s.heights, func(entry *Entry) error {
 			if entry.Amount == 0 {
 				return nil
 			}
@@ -171,8 +174,11 @@ func (x *Index) ListPositions(period Period) ([]*Position, error) {
 		return nil
 	}
 	err = x.view(func(transaction *bbolt.Tx) error {
-		heights := x.findHeights(transaction, period)
-		return transaction.Bucket(accountsBucket).ForEach(func(name, _ []byte) error { return readEntries(transaction, string(name), heights, addEntry) })
+		heights, err := x.findHeights(transaction, period)
+		if err != nil {
+			return err
+		}
+		return x.visitAccounts(transaction, func(account storedAccount) error { return readEntries(transaction, account, heights, addEntry) })
 	})
 	return slices.SortedFunc(maps.Values(positions), func(a, b *Position) int {
 		return cmp.Or(strings.Compare(a.Firm, b.Firm), strings.Compare(a.Currency, b.Currency))

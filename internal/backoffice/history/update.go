@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/statesync"
 )
 
 // An update is written after this many entries or blocks, which bounds its memory and the work that
@@ -25,7 +27,6 @@ const (
 type Source interface {
 	GetCommit(ctx context.Context, height uint64) (client.Commit, error)
 	StreamEntries(ctx context.Context, firm string, after client.Cursor, onEntries func(*client.CommittedBlock, []client.Entry) error) error
-	ListAccounts(ctx context.Context, prefix, after string, limit int) ([]client.Account, uint64, error)
 }
 
 var errReachedHeight = errors.New("reached the last requested height")
@@ -70,58 +71,37 @@ func (x *Index) CatchUp(ctx context.Context, source Source, genesis *client.Gene
 		if pending.entryCount < maxBufferedEntries && header.Height-x.state.Height < maxBufferedBlocks && header.Height < latest.Header.Height {
 			return nil
 		}
-		err := x.update(pending.state, pending.write)
+		err := x.update(pending)
 		pending = newChanges(x.state)
 		return err
 	})
 	if errors.Is(err, client.ErrPruned) {
-		return fmt.Errorf("no endpoint still has the blocks after height %d; name an archive validator with --endpoint, or start a new index with `wickerline index --start-now`: %w", x.state.Height, err)
+		return fmt.Errorf("no endpoint still has the blocks after height %d; name an archive validator with --endpoint, or start a new index with `wickerline index --snapshot FILE`: %w", x.state.Height, err)
 	}
 	return err
 }
 
-// StartAtLatest starts a new index at the network's latest block, for when earlier blocks are pruned.
-// The opening balances are unverified values from the validator that answers.
-func (x *Index) StartAtLatest(ctx context.Context, source Source) error {
+// StartAtSnapshot starts a new index at the height of a snapshot file, for when earlier blocks are pruned.
+// The file proves the opening balances from genesis.
+func (x *Index) StartAtSnapshot(input io.Reader, genesis *client.Genesis) error {
 	if x.state.HasBalances {
 		return fmt.Errorf("the index already reaches height %d; a new one needs a new file", x.state.Height)
 	}
-	// Pages come from different heights. Page i covers the names up to lastNames[i]; the last, all later ones.
-	pending := newChanges(x.state)
-	lastNames, pageHeights := []string{}, []uint64{}
-	for after := ""; ; {
-		page, height, err := source.ListAccounts(ctx, x.state.Firm+"/", after, 10_000)
-		if err != nil {
-			return err
-		}
-		if pageHeights = append(pageHeights, height); len(page) == 0 {
-			break
-		}
-		for _, account := range page {
-			pending.openingAccounts[account.Name], after = account, account.Name
-		}
-		lastNames = append(lastNames, after)
-	}
-	start, err := source.GetCommit(ctx, 0)
+	snapshot, err := statesync.OpenFile(input, genesis, x.state.ChainID, new(chain.Ed25519Verifier))
 	if err != nil {
 		return err
 	}
-	err = x.streamRange(ctx, source, pageHeights[0], start.Header.Height, func(header *client.Header, entries []client.Entry) error {
-		for _, entry := range entries {
-			if page, _ := slices.BinarySearch(lastNames, entry.Account); header.Height > pageHeights[page] {
-				account := pending.openingAccounts[entry.Account]
-				account.Name = strings.Clone(entry.Account)
-				pending.openingAccounts[account.Name] = applyEntry(account, &entry)
-			}
-		}
-		return nil
-	})
+	accounts, err := snapshot.ReadAccounts(x.state.Firm)
 	if err != nil {
 		return err
 	}
-	pending.addBlock(start.Header, nil)
-	pending.state.StartMs = start.Header.TimeMs + 1
-	return x.update(pending.state, pending.write)
+	pending, header := newChanges(x.state), snapshot.Offer.Manifest.GetHeader()
+	for _, account := range accounts {
+		pending.openingAccounts[account.Name] = client.Account(account)
+	}
+	pending.addBlock(header, nil)
+	pending.state.StartMs = header.TimeMs + 1
+	return x.update(pending)
 }
 
 // applyEntry returns account after entry. An account name keeps its currency for ever, also while it is closed.
@@ -163,32 +143,50 @@ func (c *changes) addBlock(header *client.Header, entries []client.Entry) {
 // write inserts keys in order, since bbolt splits a page only at commit and shifts its later keys on each insert.
 func (c *changes) write(transaction *bbolt.Tx) error {
 	for _, name := range slices.Sorted(maps.Keys(c.openingAccounts)) {
-		if err := putAccount(transaction, c.openingAccounts[name]); err != nil {
+		c.state.AccountCount++
+		if err := putAccount(transaction, storedAccount{Account: c.openingAccounts[name]}); err != nil {
 			return err
 		}
 	}
 	for _, header := range c.headers {
-		if err := transaction.Bucket(heightsBucket).Put(encodeUint64(uint64(header.TimeMs)), encodeUint64(header.Height)); err != nil {
+		c.state.ActiveBlockCount++
+		block := record{encodeUint64(uint64(header.TimeMs)), encodeUint64(header.Height), c.state.ActiveBlockCount}
+		if err := putRecord(transaction.Bucket(heightsBucket), block); err != nil {
 			return err
 		}
 	}
-	bucket := transaction.Bucket(entriesBucket)
-	bucket.FillPercent = 1 // An account's entries are only ever appended.
+	transaction.Bucket(entriesBucket).FillPercent = 1 // An account's entries are only ever appended.
 	for _, name := range slices.Sorted(maps.Keys(c.entries)) {
-		account, _ := getAccount(transaction, name)
-		for _, entry := range c.entries[name] {
-			account = applyEntry(account, &entry)
-			if account.Balance < 0 || account.Currency == "" {
-				return fmt.Errorf("entry %s does not fit the indexed state of %s, so the index's opening balances were wrong", entry.Cursor, name)
-			}
-			entry.Currency = account.Currency
-			if err := bucket.Put(buildEntryKey(name, entry.Cursor), encodeEntry(&Entry{entry, account.Balance})); err != nil {
-				return err
-			}
-		}
-		if err := putAccount(transaction, account); err != nil {
+		if err := c.writeEntries(transaction, name); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (c *changes) writeEntries(transaction *bbolt.Tx, name string) error {
+	account, exists, err := getAccount(transaction, name)
+	if err != nil {
+		return err
+	}
+	// New checksums must not vouch for a balance from an outdated or missing record of the account.
+	if _, err := account.getEntries(transaction).countBefore(buildHeightKey(name, c.state.Height+1)); err != nil {
+		return err
+	}
+	if !exists {
+		c.state.AccountCount++
+	}
+	for _, entry := range c.entries[name] {
+		account.Account = applyEntry(account.Account, &entry)
+		if account.Balance < 0 || account.Currency == "" {
+			return newDamageError("entry %s does not fit the indexed state of %s", entry.Cursor, name)
+		}
+		account.entryCount++
+		entry.Currency = account.Currency
+		stored := record{buildEntryKey(name, entry.Cursor), encodeEntry(&Entry{entry, account.Balance}), account.entryCount}
+		if err := putRecord(transaction.Bucket(entriesBucket), stored); err != nil {
+			return err
+		}
+	}
+	return putAccount(transaction, account)
 }
