@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -57,7 +58,7 @@ func newSubmitCommand(command *cobra.Command, kind client.Kind, fill func(operat
 			return err
 		}
 		if options.isSignOnly {
-			if err := options.requireCreationTime(session, operation, time.Now().UnixMilli()); err != nil {
+			if err := options.requireCreationTime(session, operation, 0); err != nil {
 				return err
 			}
 			deadlineMs := time.Now().Add(signOnlyLifetime).UnixMilli()
@@ -102,8 +103,12 @@ func parseCreationTime(text string) (int64, error) {
 
 // requireCreationTime refuses a chosen ID without --created-at once the chain may have forgotten IDs.
 // Only the original's creation time lets the ledger refuse a repeat that it no longer recognizes.
-func (o *submitOptions) requireCreationTime(session *clientSession, operation client.Operation, nowMs int64) error {
-	retentionMs := min(session.genesis.Parameters.IDRetentionMs, session.verifier.GetLatestEpoch().Parameters.IDRetentionMs)
+func (o *submitOptions) requireCreationTime(session *clientSession, operation client.Operation, blockTimeMs int64) error {
+	nowMs := max(blockTimeMs, time.Now().UnixMilli()) // A validator can present an old block as the latest.
+	retentionMs := session.genesis.Parameters.IDRetentionMs
+	for _, change := range session.verifier.ListEpochChanges(math.MaxUint64) {
+		retentionMs = min(retentionMs, change.Epoch.Parameters.IDRetentionMs)
+	}
 	switch {
 	case o.createdAt != "" || nowMs-session.genesis.Time.UnixMilli() <= retentionMs:
 		return nil
@@ -134,6 +139,9 @@ func (o *submitOptions) submitOperation(command *cobra.Command, session *clientS
 	receipt, err := session.Submit(ctx, operation)
 	if pending, isPending := errors.AsType[*client.PendingError](err); isPending {
 		return reportUnknownOutcome(output, "pending", pending.Key, o.isJSON, err)
+	} else if _, isRefusal := errors.AsType[*client.RefusalError](err); isRefusal {
+		// A faulty validator can refuse a batch and still forward it.
+		return reportUnknownOutcome(output, "pending", key, o.isJSON, fmt.Errorf("%w; a refusal is not a proof, so fix its cause and repeat the command with the lookup key", err))
 	} else if err != nil {
 		return err
 	}

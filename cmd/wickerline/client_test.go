@@ -17,6 +17,7 @@ import (
 	"github.com/wickerline/wickerline/internal/chain"
 	"github.com/wickerline/wickerline/internal/devnet"
 	"github.com/wickerline/wickerline/internal/devnet/devnettest"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
@@ -154,6 +155,25 @@ func TestChainThatHasForgottenIDsRequiresTheCreationTime(t *testing.T) {
 	requireOutcome(t, "pending", exitPending, profile, "status", "old", "--created-at", createdAt)
 	requireOutcome(t, "settled", 0, profile, append(transfer, "--id", "old", "--created-at", createdAt)...)
 	requireOutcome(t, "settled", 0, profile, "status", "old")
+}
+
+func TestAnOldLatestBlockDoesNotHideTheChainsAge(t *testing.T) {
+	genesis := ledgertest.NewGenesis(4, 0)
+	genesis.Time = time.Now().AddDate(0, 0, -8)
+	verifier, err := client.NewVerifier(genesis)
+	require.NoError(t, err)
+	err = (&submitOptions{id: "old"}).requireCreationTime(&clientSession{genesis: genesis, verifier: verifier}, client.Operation{}, genesis.Time.UnixMilli())
+	require.ErrorContains(t, err, "has forgotten old IDs")
+}
+
+func TestARefusalIsNotReportedAsProofThatNothingExecuted(t *testing.T) {
+	t.Parallel()
+	profile := devnettest.Start(t, devnet.Options{ValidatorCount: 1}).Members[0].GetProfilePath()
+	unknownKeyPath := filepath.Join(t.TempDir(), "unknown.key")
+	_, err := devnettest.RunCommand(t, "keys", "generate", unknownKeyPath)
+	require.NoError(t, err)
+	output := requireOutcome(t, "pending", exitPending, profile, "account", "open", "firm-000/new", "EUR", "--key", unknownKeyPath)
+	require.NotEmpty(t, output["created_at"])
 }
 
 func TestCurlSubmitsOverMutualTLS(t *testing.T) {
