@@ -31,7 +31,7 @@ the last synced frame looks like a torn tail. The validator then has, in effect,
 | bbolt excludes other processes | `Open` polls an exclusive `flock` until its timeout | Commands take turns. |
 | `O_SYNC` covers a new file's name | **False**, as for `fsync` | `watch --output` syncs the directory before its first line. |
 | An interrupted append leaves a prefix | No manual page promises it | `watch` checks only its first and last complete lines, so it would not detect a hole inside the last write. |
-| renameio makes the new name durable | **False.** It syncs the file and renames it. | A results file or statement is complete or absent; both can be produced again. So can a snapshot export. |
+| renameio makes the new name durable | **False.** It syncs the file and renames it. | The CLI then syncs the directory, as it does for receipts, snapshot exports, descriptors, changes and a new home. Tests check the order of the calls with `strace`. |
 
 ## TLS
 

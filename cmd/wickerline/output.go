@@ -13,6 +13,8 @@ import (
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
+
+	"github.com/wickerline/wickerline/internal/disk"
 )
 
 // escapeText replaces unprintable characters with Go escape sequences. Text from another firm's
@@ -96,5 +98,8 @@ func writeOutput(command *cobra.Command, path string, write func(io.Writer) erro
 	if err := write(file); err != nil {
 		return err
 	}
-	return file.CloseAtomicallyReplace()
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return disk.SyncParentDirectory(path)
 }

@@ -6,9 +6,11 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/disk"
 )
 
 // maxReceiptFileBytes exceeds a receipt with a long history of epoch changes.
@@ -87,20 +89,29 @@ func (f *receiptFile) saveReceipt(receipt *client.Receipt) error {
 		}
 	}
 	data, err := f.verifier.ExportReceipt(receipt)
-	if err == nil && f.existing != nil {
-		err = f.file.Truncate(0)
-	}
 	if err == nil {
-		_, err = f.file.Write(data)
-	}
-	if err == nil && f.isRegular {
-		err = f.file.Sync()
-	}
-	if err == nil {
-		err = f.file.Close()
+		err = f.writeDurably(data)
 	}
 	f.isUnused = f.isUnused && err != nil
 	return err
+}
+
+// writeDurably leaves an existing receipt intact if it fails. A pipe or a device cannot be synced.
+func (f *receiptFile) writeDurably(data []byte) error {
+	if !f.isRegular {
+		_, err := f.file.Write(data)
+		return errors.Join(err, f.file.Close())
+	}
+	information, statErr := f.file.Stat()
+	path, err := filepath.EvalSymlinks(f.file.Name())
+	if err := errors.Join(statErr, err); err != nil {
+		return err
+	}
+	if f.existing != nil {
+		return disk.ReplaceSystemFile(path, data, information.Mode().Perm())
+	}
+	_, err = f.file.Write(data)
+	return errors.Join(err, f.file.Sync(), f.file.Close(), disk.SyncParentDirectory(path))
 }
 
 // close removes a file that received no receipt. saveReceipt has reported any error that matters.

@@ -80,7 +80,10 @@ func exportSnapshot(command *cobra.Command, validatorHome *home.Home, path strin
 	if err = errors.Join(err, output.Flush(), file.Sync(), file.Close()); err != nil {
 		return nil, err
 	}
-	return offer, os.Rename(file.Name(), path)
+	if err := os.Rename(file.Name(), path); err != nil {
+		return nil, err
+	}
+	return offer, disk.SyncParentDirectory(path)
 }
 
 func readSnapshotFile(command *cobra.Command, validatorHome *home.Home, path string, consume func(*statesync.FileReader) error) (*statesync.Offer, error) {

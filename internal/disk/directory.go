@@ -27,7 +27,7 @@ func OpenDirectory(root string) (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := makeDirectoryDurably(root); err != nil {
+	if err := MakeDirectoryDurably(root); err != nil {
 		return nil, err
 	}
 	lockFile, err := os.OpenFile(filepath.Join(root, lockFileName), os.O_RDWR|os.O_CREATE, 0o600)
@@ -111,12 +111,33 @@ func syncDirectory(name string) error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
-func makeDirectoryDurably(name string) error {
+// SyncParentDirectory makes the name of a file of the operating system durable, which a sync of the file does not.
+func SyncParentDirectory(name string) error { return syncDirectory(filepath.Dir(name)) }
+
+// ReplaceSystemFile is ReplaceFile for a file of the operating system that is outside any Directory.
+func ReplaceSystemFile(name string, data []byte, mode os.FileMode) error {
+	file, err := os.OpenFile(name+TemporarySuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		err = os.Rename(file.Name(), name)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return SyncParentDirectory(name)
+}
+
+// MakeDirectoryDurably creates the directory at name and its missing parents, and syncs each new name.
+func MakeDirectoryDurably(name string) error {
+	name = filepath.Clean(name)
 	if _, err := os.Stat(name); !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	parent := filepath.Dir(name)
-	if err := makeDirectoryDurably(parent); err != nil {
+	if err := MakeDirectoryDurably(parent); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(name, 0o700); err != nil {

@@ -82,7 +82,7 @@ func Create(directory string, config Config, newKey *chain.PrivateKey) error {
 		return err
 	}
 	dataDirectory := ResolvePath(directory, config.DataDirectory)
-	if err := errors.Join(os.MkdirAll(filepath.Join(directory, KeyDirectoryName), 0o700), os.MkdirAll(dataDirectory, 0o700)); err != nil {
+	if err := errors.Join(disk.MakeDirectoryDurably(filepath.Join(directory, KeyDirectoryName)), disk.MakeDirectoryDurably(dataDirectory)); err != nil {
 		return err
 	}
 	if err := createFile(filepath.Join(directory, ConfigFileName), data, 0o644); err != nil {
@@ -136,7 +136,7 @@ func WriteConfig(directory string, config Config) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(directory, ConfigFileName), data, 0o644)
+	return disk.ReplaceSystemFile(filepath.Join(directory, ConfigFileName), data, 0o644)
 }
 
 func encodeConfig(config Config) ([]byte, error) {
@@ -196,9 +196,5 @@ func createFile(path string, data []byte, mode fs.FileMode) error {
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return disk.SyncParentDirectory(path)
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 
 	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/disk"
 	"github.com/wickerline/wickerline/internal/governance"
 )
 
@@ -32,7 +33,7 @@ func readJSON(path string, value any) error {
 	return nil
 }
 
-// WriteJSON replaces the public file at path with value, so that a failure leaves the old content.
+// WriteJSON durably replaces the public file at path with value. A failure leaves the old content.
 func WriteJSON(path string, value any) error {
 	var content bytes.Buffer
 	encoder := json.NewEncoder(&content)
@@ -40,11 +41,7 @@ func WriteJSON(path string, value any) error {
 	if err := encoder.Encode(value); err != nil {
 		return err
 	}
-	temporaryPath := path + ".tmp"
-	if err := os.WriteFile(temporaryPath, content.Bytes(), 0o644); err != nil {
-		return err
-	}
-	return os.Rename(temporaryPath, path)
+	return disk.ReplaceSystemFile(path, content.Bytes(), 0o644)
 }
 
 // ReadDescriptor reads and verifies a descriptor.

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/internal/disk"
 	"github.com/wickerline/wickerline/internal/governance"
 	"github.com/wickerline/wickerline/internal/home"
 )
@@ -69,7 +70,7 @@ func InitializeFirm(directory string, config home.Config, validator chain.Valida
 	if err := validator.Validate(); err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(directory, 0o700); err != nil { // A payment key may be generated inside it.
+	if err := disk.MakeDirectoryDurably(directory); err != nil { // A payment key may be generated inside it.
 		return nil, err
 	}
 	keys, publicKeys, err := readOrGeneratePaymentKeys(paymentKeyPaths)

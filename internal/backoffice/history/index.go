@@ -15,8 +15,8 @@ import (
 	bolterrors "go.etcd.io/bbolt/errors"
 
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/backoffice"
 	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/disk"
 )
 
 const formatVersion = 1
@@ -87,7 +87,7 @@ func Open(ctx context.Context, path string, chainID client.Hash, firm string, on
 			state.Version, state.Firm, state.ChainID, formatVersion, firm, chainID)
 	}
 	if err == nil && !index.state.HasBalances {
-		err = backoffice.SyncParentDirectory(path) // bbolt syncs only the file that it creates.
+		err = disk.SyncParentDirectory(path) // bbolt syncs only the file that it creates.
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open index %s: %w", path, err), database.Close())

@@ -11,7 +11,7 @@ import (
 	"syscall"
 
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/backoffice"
+	"github.com/wickerline/wickerline/internal/disk"
 )
 
 // maxTailBytes is how much of a file is searched for its last complete line.
@@ -34,7 +34,7 @@ func (w *Watcher) OpenFile(path string) (*os.File, *client.Cursor, error) {
 	cursor, err := w.recoverCursor(file)
 	if err == nil {
 		// If a power loss removed the file, the next run would start at the latest block and omit entries.
-		err = backoffice.SyncParentDirectory(path)
+		err = disk.SyncParentDirectory(path)
 	}
 	if err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("resume %s: %w", path, err), file.Close())
