@@ -91,7 +91,7 @@ func (c *Client) acceptBlock(ctx context.Context, e *endpoint, message *apiv1.Bl
 	for _, batch := range block.Batches {
 		operationCount += len(batch.Operations)
 	}
-	if block.Header.ComputeHash() != commit.Certificate.BlockHash || len(block.Results) != operationCount || block.GetTree().Root() != header.ResultsRoot {
+	if block.Header.ComputeHash() != commit.Certificate.BlockHash || len(block.Results) != operationCount || block.GetTree().GetRoot() != header.ResultsRoot {
 		return nil, fmt.Errorf("data or results of block %d do not match its commit", header.Height)
 	}
 	return block, nil

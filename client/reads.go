@@ -179,7 +179,7 @@ func (c *Client) FetchLatestEpoch(ctx context.Context) (*Epoch, error) {
 		if err != nil {
 			return nil, err
 		}
-		isAnnounced := func(epoch *Epoch) bool { return epoch.Hash() == commit.Header.NextEpochHash }
+		isAnnounced := func(epoch *Epoch) bool { return epoch.GetHash() == commit.Header.NextEpochHash }
 		if verifier.findLatestEpoch(isAnnounced) == nil {
 			if err := c.fetchEpochChanges(ctx, e.service); err != nil {
 				return nil, err

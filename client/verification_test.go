@@ -27,7 +27,7 @@ import (
 func rotateConsensusKey(t testing.TB, network *apitest.Network, index int) {
 	key, validator := chain.GeneratePrivateKey(), network.Validators[index]
 	validator.StageKey(key)
-	action := governance.Action{Kind: governance.SetConsensusKey, Name: validator.Name, ConsensusKey: key.PublicKey()}
+	action := governance.Action{Kind: governance.SetConsensusKey, Name: validator.Name, ConsensusKey: key.GetPublicKey()}
 	operation, err := ledgertest.BuildGovernance(network.ChainID, "rotate-"+validator.Name, time.Now().UnixMilli(), 4, []*chain.PrivateKey{key}, action)
 	require.NoError(t, err)
 	require.Equal(t, client.OutcomeSettled, network.CommitBlock(network.SignBatch(0, operation)).Results[0].Outcome)
@@ -155,7 +155,7 @@ func TestWrongAnswersOfOneValidatorAreNeverReturned(t *testing.T) {
 				Block:       &chain.Block{Manifest: &chain.Manifest{Header: &header}, Batches: []*chain.Batch{batch}},
 				Certificate: other.Certificate, Results: []chain.Result{{Outcome: chain.OutcomeRejected}},
 			}
-			header.ResultsRoot = forged.GetTree().Root()
+			header.ResultsRoot = forged.GetTree().GetRoot()
 			return answerWith(batch, forged, proof.BuildRange(forged, 0, 1))
 		},
 		"false refusal": func(batch *chain.Batch) *apiv1.SubmitStreamResponse {

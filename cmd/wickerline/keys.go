@@ -33,9 +33,9 @@ func newKeyFileCommand(use, summary string, getKey func(path string) (*chain.Pri
 			return err
 		}
 		if *isJSON {
-			return writeJSON(command.OutOrStdout(), map[string]any{"public_key": key.PublicKey()})
+			return writeJSON(command.OutOrStdout(), map[string]any{"public_key": key.GetPublicKey()})
 		}
-		_, err = fmt.Fprintln(command.OutOrStdout(), key.PublicKey())
+		_, err = fmt.Fprintln(command.OutOrStdout(), key.GetPublicKey())
 		return err
 	}
 	return command

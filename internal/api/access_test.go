@@ -78,7 +78,7 @@ func TestTheClientRefusesAServerWithoutAConsensusKey(t *testing.T) {
 	network := startTLSNetwork(t, api.Limits{})
 	config, genesis := network.GetClientConfig(0), ledgertest.NewGenesis(4, 0)
 	for index := range genesis.Firms {
-		genesis.Firms[index].ConsensusKey = chain.GeneratePrivateKey().PublicKey()
+		genesis.Firms[index].ConsensusKey = chain.GeneratePrivateKey().GetPublicKey()
 	}
 	var err error
 	config.Verifier, err = client.NewVerifier(genesis)
@@ -89,7 +89,7 @@ func TestTheClientRefusesAServerWithoutAConsensusKey(t *testing.T) {
 
 func replacePaymentKey(t *testing.T, network *apitest.Network, signer string) *chain.PrivateKey {
 	newKey := chain.GeneratePrivateKey()
-	action := governance.Action{Kind: governance.SetPaymentKeys, Name: signer, PaymentKeys: []chain.PublicKey{newKey.PublicKey()}}
+	action := governance.Action{Kind: governance.SetPaymentKeys, Name: signer, PaymentKeys: []chain.PublicKey{newKey.GetPublicKey()}}
 	operation, err := ledgertest.BuildGovernance(network.ChainID, "replace", time.Now().UnixMilli(), 4, []*chain.PrivateKey{newKey}, action)
 	require.NoError(t, err)
 	network.CommitBlock(network.SignBatch(0, operation))

@@ -39,10 +39,10 @@ func (s *Server) readCommit(height uint64) (*chain.Header, []byte, *apiv1.Refusa
 	}
 	r := codec.NewReader(block)
 	header := chain.ReadHeader(r)
-	if r.Err() != nil {
-		return nil, nil, s.convertStoreError(height, r.Err())
+	if r.GetError() != nil {
+		return nil, nil, s.convertStoreError(height, r.GetError())
 	}
-	return header, slices.Concat(r.SliceFrom(0), certificate), nil
+	return header, slices.Concat(r.GetBytesFrom(0), certificate), nil
 }
 
 func (s *Server) convertStoreError(height uint64, err error) *apiv1.Refusal {

@@ -73,7 +73,7 @@ func (s *Server) buildTLSConfig() (*tls.Config, error) {
 		if err != nil {
 			return nil, err
 		}
-		certificates[key.PublicKey()] = &certificate
+		certificates[key.GetPublicKey()] = &certificate
 	}
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, NextProtos: []string{"h2", "http/1.1"}, SessionTicketsDisabled: true,
@@ -84,7 +84,7 @@ func (s *Server) buildTLSConfig() (*tls.Config, error) {
 					return certificates[status.Epoch.Validators[index].ConsensusKey], nil
 				}
 			}
-			return certificates[s.config.Keys[0].PublicKey()], nil
+			return certificates[s.config.Keys[0].GetPublicKey()], nil
 		},
 		// This runs before the client has proved that it holds the key, so it must charge nothing.
 		VerifyConnection: func(state tls.ConnectionState) error {

@@ -106,7 +106,7 @@ func TestCheckReceiptFindsForgeries(t *testing.T) {
 	batch, err := chain.SignBatch(chain.Hash{}, "a", chain.GeneratePrivateKey(), 1, []chain.Operation{operation})
 	require.NoError(t, err)
 	batches, results := []*chain.Batch{batch}, []chain.Result{{Outcome: chain.OutcomeRejected, Reason: chain.ReasonInsufficientFunds}}
-	header := &chain.Header{Height: 7, OperationCount: 1, ResultsRoot: chain.BuildResultsTree(batches, results).Root()}
+	header := &chain.Header{Height: 7, OperationCount: 1, ResultsRoot: chain.BuildResultsTree(batches, results).GetRoot()}
 	block := &chain.CommittedBlock{
 		Block: &chain.Block{Manifest: &chain.Manifest{Header: header}, Batches: batches}, Results: results,
 		Certificate: &chain.Certificate{Ballot: chain.Ballot{BlockHash: header.ComputeHash()}},
@@ -134,7 +134,7 @@ func TestCheckReceiptFindsForgeries(t *testing.T) {
 	require.Equal(t, []Kind{KindFork}, checkReceipt("a", 6, func(r *chain.Receipt) {
 		forged := *header
 		r.Result = chain.Result{Outcome: chain.OutcomeSettled}
-		forged.ResultsRoot = chain.BuildResultsTree(batches, []chain.Result{r.Result}).Root()
+		forged.ResultsRoot = chain.BuildResultsTree(batches, []chain.Result{r.Result}).GetRoot()
 		r.Commit.Header = &forged
 	}))
 }

@@ -71,8 +71,8 @@ func New(rotation int) *Syncer {
 	return &Syncer{blocks: map[uint64]Block{}, penalizedAt: map[string]time.Duration{}, requestLimit: 1, blocksPerRequest: 1, rotation: rotation}
 }
 
-// Plan returns the requests to send for the blocks above height.
-func (s *Syncer) Plan(now time.Duration, height uint64, sources []Source) (requests []Request) {
+// PlanRequests returns the requests to send for the blocks above height.
+func (s *Syncer) PlanRequests(now time.Duration, height uint64, sources []Source) (requests []Request) {
 	activeCount := s.expireRequests(now)
 	sources = slices.DeleteFunc(sources, func(source Source) bool {
 		penalizedAt, isPenalized := s.penalizedAt[source.Peer]

@@ -20,7 +20,7 @@ var (
 
 func planOneRequest(t *testing.T, s *Syncer, now time.Duration, height uint64, sources ...Source) Request {
 	t.Helper()
-	requests := s.Plan(now, height, sources)
+	requests := s.PlanRequests(now, height, sources)
 	require.Len(t, requests, 1)
 	return requests[0]
 }
@@ -47,7 +47,7 @@ func TestEachBlockIsRequestedOnceInGrowingRanges(t *testing.T) {
 	s, height, roundCount, requestedCount := New(0), uint64(0), 0, 0
 	for ; height < nearSource.Height; roundCount++ {
 		require.Less(t, roundCount, 20)
-		for _, request := range s.Plan(startTime, height, []Source{nearSource, farSource}) {
+		for _, request := range s.PlanRequests(startTime, height, []Source{nearSource, farSource}) {
 			require.LessOrEqual(t, request.Message.Count, maxRequestBlocks)
 			requestedCount += request.Message.Count
 			answerRequest(s, startTime, height, request, make([]byte, 100))
@@ -56,7 +56,7 @@ func TestEachBlockIsRequestedOnceInGrowingRanges(t *testing.T) {
 	}
 	require.EqualValues(t, nearSource.Height, requestedCount)
 	require.Zero(t, s.bufferedBytes)
-	require.Empty(t, s.Plan(startTime, height, []Source{nearSource, farSource}))
+	require.Empty(t, s.PlanRequests(startTime, height, []Source{nearSource, farSource}))
 }
 
 func TestNearestSourceThatHoldsTheBlockIsChosen(t *testing.T) {
@@ -65,7 +65,7 @@ func TestNearestSourceThatHoldsTheBlockIsChosen(t *testing.T) {
 		request := planOneRequest(t, New(rotation), startTime, 10, farSource, pruned, nearSource, behind)
 		require.Equal(t, Request{"near", wire.SyncRequest{Height: 11, Count: 1}}, request)
 	}
-	require.Empty(t, New(0).Plan(startTime, 10, []Source{pruned, behind}))
+	require.Empty(t, New(0).PlanRequests(startTime, 10, []Source{pruned, behind}))
 }
 
 func TestFailedSourceIsReplacedEvenAfterItsPenaltyEnds(t *testing.T) {
@@ -85,7 +85,7 @@ func TestFailedSourceIsReplacedEvenAfterItsPenaltyEnds(t *testing.T) {
 			require.Equal(t, "near", planOneRequest(t, s, startTime, 0, nearSource, farSource).Peer)
 			failRequest(s)
 			require.False(t, s.Has(1))
-			request := s.Plan(time.Minute, 0, []Source{nearSource, farSource})[0]
+			request := s.PlanRequests(time.Minute, 0, []Source{nearSource, farSource})[0]
 			require.Equal(t, "far", request.Peer)
 			require.EqualValues(t, 1, request.Message.Height)
 		})
@@ -100,7 +100,7 @@ func TestOverdueResponseIsStillAcceptedButUnrequestedOnesAreNot(t *testing.T) {
 	require.Zero(t, s.bufferedBytes)
 
 	overdueAt := startTime + 2*baseTimeout
-	require.Empty(t, s.Plan(overdueAt, 0, []Source{nearSource}))
+	require.Empty(t, s.PlanRequests(overdueAt, 0, []Source{nearSource}))
 	answerRequest(s, overdueAt, 0, request, block)
 	require.True(t, s.Has(1))
 }
@@ -108,7 +108,7 @@ func TestOverdueResponseIsStillAcceptedButUnrequestedOnesAreNot(t *testing.T) {
 func TestBufferIsBoundedWhileNoBlockIsTaken(t *testing.T) {
 	s, block := New(0), make([]byte, 8<<20)
 	for range 100 {
-		for _, request := range s.Plan(startTime, 0, []Source{nearSource, farSource}) {
+		for _, request := range s.PlanRequests(startTime, 0, []Source{nearSource, farSource}) {
 			answerRequest(s, startTime, 0, request, block)
 		}
 	}
@@ -122,7 +122,7 @@ func TestNearPeerThatSendsOneBlockPerResponseDoesNotThrottleCatchUp(t *testing.T
 	for now := startTime; height < near.Height; now += baseTimeout - time.Millisecond {
 		require.Less(t, now, 20*time.Second, "height %d of %d", height, near.Height)
 		near.Height, far.Height = near.Height+5, far.Height+5
-		for _, request := range s.Plan(now, height, []Source{near, far}) {
+		for _, request := range s.PlanRequests(now, height, []Source{near, far}) {
 			if request.Peer == "near" {
 				request.Message.Count = 1
 			}

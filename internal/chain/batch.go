@@ -42,7 +42,7 @@ func SignBatch(chainID Hash, signer string, key SigningKey, deadlineMs int64, op
 	w.PutUint8(FormatVersion)
 	chainID.EncodeTo(w)
 	w.PutString8(signer)
-	key.PublicKey().EncodeTo(w)
+	key.GetPublicKey().EncodeTo(w)
 	w.PutInt64(deadlineMs)
 	w.PutUint32(uint32(len(operations)))
 	for index := range operations {
@@ -64,7 +64,7 @@ func (b *Batch) EncodeTo(w *codec.Writer) { w.PutFixed(b.Encoded) }
 
 // ReadBatch decodes a Batch that aliases the reader's buffer.
 func ReadBatch(r *codec.Reader) *Batch {
-	start := r.Offset()
+	start := r.GetOffset()
 	r.ReadVersion("batch", FormatVersion)
 	b := &Batch{ChainID: ReadHash(r), Signer: r.ReadString8(), Key: ReadPublicKey(r), DeadlineMs: r.ReadInt64()}
 	if err := ValidateName("signer", b.Signer); err != nil {
@@ -76,15 +76,15 @@ func ReadBatch(r *codec.Reader) *Batch {
 		return b
 	}
 	b.Operations, b.OperationDigests = make([]Operation, count), make([]Hash, count)
-	for index := 0; index < count && r.Err() == nil; index++ {
-		operationStart := r.Offset()
+	for index := 0; index < count && r.GetError() == nil; index++ {
+		operationStart := r.GetOffset()
 		b.Operations[index] = ReadOperation(r)
-		b.OperationDigests[index] = computeOperationDigest(b.Signer, r.SliceFrom(operationStart))
+		b.OperationDigests[index] = computeOperationDigest(b.Signer, r.GetBytesFrom(operationStart))
 	}
-	b.bodyDigest = ComputeHash(tagBatchBody, r.SliceFrom(start))
+	b.bodyDigest = ComputeHash(tagBatchBody, r.GetBytesFrom(start))
 	b.Signature = ReadSignature(r)
 	b.ID = ComputeHash(tagBatchID, b.bodyDigest[:], b.Signature[:])
-	b.Encoded = r.SliceFrom(start)
+	b.Encoded = r.GetBytesFrom(start)
 	if len(b.Encoded) > MaxBatchBytes {
 		r.Fail("batch has %d bytes; the limit is %d", len(b.Encoded), MaxBatchBytes)
 	}

@@ -24,16 +24,16 @@ func (b *Bitmap) Set(index int) {
 	(*b)[index/8] |= 1 << (index % 8)
 }
 
-// Count returns the size of the set.
-func (b Bitmap) Count() (count int) {
+// CountIndexes returns the size of the set.
+func (b Bitmap) CountIndexes() (count int) {
 	for _, octet := range b {
 		count += bits.OnesCount8(octet)
 	}
 	return count
 }
 
-// Indexes yields the indexes in increasing order.
-func (b Bitmap) Indexes() iter.Seq[int] {
+// IterateIndexes yields the indexes in increasing order.
+func (b Bitmap) IterateIndexes() iter.Seq[int] {
 	return func(yield func(int) bool) {
 		for index := range len(b) * 8 {
 			if b.Has(index) && !yield(index) {

@@ -102,7 +102,7 @@ func ReadBlockEvidence(r *codec.Reader) []Evidence {
 }
 
 func (m *Manifest) checkDataHash(r *codec.Reader) {
-	if r.Err() == nil && ComputeDataHash(m.BatchIDs, m.Evidence) != m.Header.DataHash {
+	if r.GetError() == nil && ComputeDataHash(m.BatchIDs, m.Evidence) != m.Header.DataHash {
 		r.Fail("data of block %d does not match its header", m.Header.Height)
 	}
 }
@@ -160,8 +160,8 @@ func (c Commit) Verify(chainID Hash, epoch *Epoch, verifier Verifier) error {
 	switch {
 	case header.ChainID != chainID:
 		return fmt.Errorf("block %d belongs to chain %s; expected chain %s", header.Height, header.ChainID, chainID)
-	case header.EpochHash != epoch.Hash():
-		return fmt.Errorf("block %d names epoch hash %s; expected %s", header.Height, header.EpochHash, epoch.Hash())
+	case header.EpochHash != epoch.GetHash():
+		return fmt.Errorf("block %d names epoch hash %s; expected %s", header.Height, header.EpochHash, epoch.GetHash())
 	case certificate.Step != StepPrecommit || certificate.Height != header.Height || certificate.BlockHash != header.ComputeHash():
 		return fmt.Errorf("certificate does not hold precommits for block %d", header.Height)
 	}

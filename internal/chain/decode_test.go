@@ -26,8 +26,8 @@ func newRecoder[T codec.Encoder](read func(*codec.Reader) T) recoder {
 // copiedSignature is a SigningKey that repeats the key and signature of a decoded batch.
 type copiedSignature struct{ batch *chain.Batch }
 
-func (c copiedSignature) PublicKey() chain.PublicKey  { return c.batch.Key }
-func (c copiedSignature) Sign([]byte) chain.Signature { return c.batch.Signature }
+func (c copiedSignature) GetPublicKey() chain.PublicKey { return c.batch.Key }
+func (c copiedSignature) Sign([]byte) chain.Signature   { return c.batch.Signature }
 
 // recodeBatch avoids Batch.EncodeTo, which only copies the input.
 func recodeBatch(data []byte) ([]byte, error) {

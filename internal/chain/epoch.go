@@ -205,11 +205,11 @@ func NewEpoch(number, startHeight uint64, parameters Parameters, siteOrder []str
 	return e, nil
 }
 
-// Hash returns the value that headers name.
-func (e *Epoch) Hash() Hash { return e.hash }
+// GetHash returns the value that headers name.
+func (e *Epoch) GetHash() Hash { return e.hash }
 
-// TotalStake returns the stake of all validators.
-func (e *Epoch) TotalStake() uint64 { return e.totalStake }
+// GetTotalStake returns the stake of all validators.
+func (e *Epoch) GetTotalStake() uint64 { return e.totalStake }
 
 // IsQuorum reports whether stake is more than two thirds of the total.
 func (e *Epoch) IsQuorum(stake uint64) bool { return 3*stake > 2*e.totalStake }
@@ -219,7 +219,7 @@ func (e *Epoch) ExceedsOneThird(stake uint64) bool { return 3*stake > e.totalSta
 
 // SumStake returns the stake of validators; inRange is false if an index is outside the epoch.
 func (e *Epoch) SumStake(validators Bitmap) (stake uint64, inRange bool) {
-	for index := range validators.Indexes() {
+	for index := range validators.IterateIndexes() {
 		if index >= len(e.Validators) {
 			return 0, false
 		}
@@ -268,7 +268,7 @@ func ReadEpoch(r *codec.Reader) *Epoch {
 	} else if !slices.Equal(epoch.Sites, sites) {
 		r.Fail("epoch's sites do not match its validators")
 	}
-	if r.Err() != nil {
+	if r.GetError() != nil {
 		return nil
 	}
 	return epoch

@@ -66,7 +66,7 @@ func (h *EpochHistory) Append(change EpochChange, verifier Verifier) error {
 	if next.Number != latest.Number+1 || next.StartHeight <= max(latest.StartHeight, header.Height) {
 		return fmt.Errorf("epoch %d from height %d does not follow epoch %d from height %d", next.Number, next.StartHeight, latest.Number, latest.StartHeight)
 	}
-	if header.NextEpochHash != next.Hash() {
+	if header.NextEpochHash != next.GetHash() {
 		return fmt.Errorf("block %d does not name epoch %d", header.Height, next.Number)
 	}
 	if err := h.VerifyCommit(change.Commit, verifier); err != nil {
@@ -82,7 +82,7 @@ func (h *EpochHistory) FindEpoch(header *Header) (*Epoch, error) {
 	if epoch == nil {
 		return nil, fmt.Errorf("block %d precedes the trusted epoch %d", header.Height, h.epochs[0].Number)
 	}
-	if header.ChainID == h.chainID && header.EpochHash != epoch.Hash() && epoch == h.GetLatest() {
+	if header.ChainID == h.chainID && header.EpochHash != epoch.GetHash() && epoch == h.GetLatest() {
 		return nil, fmt.Errorf("%w: block %d is not certified by epoch %d, the latest known", ErrUnknownEpoch, header.Height, epoch.Number)
 	}
 	return epoch, nil

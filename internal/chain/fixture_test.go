@@ -32,7 +32,7 @@ func buildValidators(firstNumber int, stakes ...uint64) (validators []chain.Vali
 		name := fmt.Sprintf("FIRM-%d", firstNumber+index)
 		validators = append(validators, chain.Validator{
 			Name: name, Site: []string{"london", "tokyo"}[index%2], Stake: stake,
-			ConsensusKey: deriveKey(name).PublicKey(), PeerAddress: fmt.Sprintf("127.0.0.1:%d", 7000+firstNumber+index),
+			ConsensusKey: deriveKey(name).GetPublicKey(), PeerAddress: fmt.Sprintf("127.0.0.1:%d", 7000+firstNumber+index),
 		})
 	}
 	return validators
@@ -46,14 +46,14 @@ func buildGenesis() *chain.Genesis {
 		Version: 1, Name: "vectors", Time: time.UnixMilli(genesisTimeMs + 250).UTC(), PipelineDepth: 3,
 		Parameters: chain.GetDefaultParameters(), Sites: []string{"tokyo", "unused"},
 		Currencies: []chain.Currency{{Code: "EUR", Decimals: 2}, {Code: "JPY"}},
-		Issuers:    []chain.Issuer{{Name: "BANK", Currencies: []string{"EUR", "JPY"}, PaymentKeys: []chain.PublicKey{deriveKey("BANK payment").PublicKey()}}},
+		Issuers:    []chain.Issuer{{Name: "BANK", Currencies: []string{"EUR", "JPY"}, PaymentKeys: []chain.PublicKey{deriveKey("BANK payment").GetPublicKey()}}},
 		Accounts: []chain.GenesisAccount{
 			{Account: "FIRM-0/main", Currency: "EUR", Balance: 1<<62 + 1}, {Account: "FIRM-1/main", Currency: "EUR"},
 		},
 	}
 	genesis.Parameters.MinBlockIntervalMs = 1500
 	for _, validator := range buildValidators(0, 2*unit, unit, unit+1, 2*unit-1) {
-		genesis.Firms = append(genesis.Firms, chain.Firm{Validator: validator, PaymentKeys: []chain.PublicKey{deriveKey(validator.Name + " payment").PublicKey()}})
+		genesis.Firms = append(genesis.Firms, chain.Firm{Validator: validator, PaymentKeys: []chain.PublicKey{deriveKey(validator.Name + " payment").GetPublicKey()}})
 	}
 	return genesis
 }
@@ -134,8 +134,8 @@ func buildBlock(height uint64, epoch, nextEpoch *chain.Epoch) *chain.CommittedBl
 	manifest.Header = &chain.Header{
 		ChainID: chainID, Height: height, Round: 1, Proposer: 1, TimeMs: genesisTimeMs + 100*int64(height),
 		ParentHash: chain.Hash{2}, DataHash: chain.ComputeDataHash(manifest.BatchIDs, manifest.Evidence),
-		OperationCount: len(results), ResultsRoot: chain.BuildResultsTree(batches, results).Root(), StateHash: chain.Hash{3},
-		EpochHash: epoch.Hash(), NextEpochHash: nextEpoch.Hash(), Absent: chain.Bitmap{4},
+		OperationCount: len(results), ResultsRoot: chain.BuildResultsTree(batches, results).GetRoot(), StateHash: chain.Hash{3},
+		EpochHash: epoch.GetHash(), NextEpochHash: nextEpoch.GetHash(), Absent: chain.Bitmap{4},
 	}
 	return &chain.CommittedBlock{
 		Block: &chain.Block{Manifest: manifest, Batches: batches}, Results: results,

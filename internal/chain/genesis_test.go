@@ -55,7 +55,7 @@ func TestParseGenesisNamesInvalidField(t *testing.T) {
 
 func TestChainIDCoversEveryField(t *testing.T) {
 	chainIDs := map[chain.Hash]bool{chainID: true}
-	otherKey := deriveKey("other").PublicKey()
+	otherKey := deriveKey("other").GetPublicKey()
 	for index, modify := range []func(*chain.Genesis){
 		func(g *chain.Genesis) { g.Name += "x" },
 		func(g *chain.Genesis) { g.Time = g.Time.Add(time.Millisecond) },

@@ -33,8 +33,8 @@ func buildMerkleTree(leaves []Hash, runner ParallelRunner) *MerkleTree {
 	return tree
 }
 
-// Root returns the root hash, which is zero for an empty tree.
-func (t *MerkleTree) Root() Hash {
+// GetRoot returns the root hash, which is zero for an empty tree.
+func (t *MerkleTree) GetRoot() Hash {
 	if top := t.levels[len(t.levels)-1]; len(top) > 0 {
 		return top[0]
 	}

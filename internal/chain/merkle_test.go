@@ -29,10 +29,10 @@ func computeRecursiveRoot(leaves []chain.Hash) chain.Hash {
 }
 
 func TestMerkleRootMatchesRFC6962(t *testing.T) {
-	require.Zero(t, chain.NewMerkleTree(nil).Root())
+	require.Zero(t, chain.NewMerkleTree(nil).GetRoot())
 	for count := 1; count <= 130; count++ {
 		leaves := buildLeaves(count)
-		require.Equal(t, computeRecursiveRoot(leaves), chain.NewMerkleTree(leaves).Root(), "%d leaves", count)
+		require.Equal(t, computeRecursiveRoot(leaves), chain.NewMerkleTree(leaves).GetRoot(), "%d leaves", count)
 	}
 }
 
@@ -43,15 +43,15 @@ func TestMerklePathProvesOnlyItsLeafAndIndex(t *testing.T) {
 		for index, leaf := range leaves {
 			path := tree.BuildPath(index)
 			for claimedIndex := -1; claimedIndex <= count; claimedIndex++ {
-				require.Equal(t, claimedIndex == index, chain.VerifyMerklePath(tree.Root(), leaf, claimedIndex, count, path))
+				require.Equal(t, claimedIndex == index, chain.VerifyMerklePath(tree.GetRoot(), leaf, claimedIndex, count, path))
 			}
-			require.False(t, chain.VerifyMerklePath(tree.Root(), chain.Hash{}, index, count, path))
-			require.False(t, chain.VerifyMerklePath(tree.Root(), leaf, index, count, append(slices.Clone(path), leaf)))
+			require.False(t, chain.VerifyMerklePath(tree.GetRoot(), chain.Hash{}, index, count, path))
+			require.False(t, chain.VerifyMerklePath(tree.GetRoot(), leaf, index, count, append(slices.Clone(path), leaf)))
 			for level := range path {
-				require.False(t, chain.VerifyMerklePath(tree.Root(), leaf, index, count, path[:level]))
+				require.False(t, chain.VerifyMerklePath(tree.GetRoot(), leaf, index, count, path[:level]))
 				modified := slices.Clone(path)
 				modified[level][0] ^= 1
-				require.False(t, chain.VerifyMerklePath(tree.Root(), leaf, index, count, modified))
+				require.False(t, chain.VerifyMerklePath(tree.GetRoot(), leaf, index, count, modified))
 			}
 		}
 	}

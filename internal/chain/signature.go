@@ -77,7 +77,7 @@ func ReadSignature(r *codec.Reader) (signature Signature) {
 
 // SigningKey signs messages deterministically. PrivateKey is the production implementation.
 type SigningKey interface {
-	PublicKey() PublicKey
+	GetPublicKey() PublicKey
 	Sign(message []byte) Signature
 }
 
@@ -98,16 +98,16 @@ func NewPrivateKey(seed [ed25519.SeedSize]byte) *PrivateKey {
 	return &PrivateKey{key: ed25519.NewKeyFromSeed(seed[:])}
 }
 
-// Seed returns the secret RFC 8032 seed.
-func (k *PrivateKey) Seed() [ed25519.SeedSize]byte { return [ed25519.SeedSize]byte(k.key) }
+// GetSeed returns the secret RFC 8032 seed.
+func (k *PrivateKey) GetSeed() [ed25519.SeedSize]byte { return [ed25519.SeedSize]byte(k.key) }
 
-// PublicKey returns the matching public key.
-func (k *PrivateKey) PublicKey() PublicKey { return PublicKey(k.key[ed25519.SeedSize:]) }
+// GetPublicKey returns the matching public key.
+func (k *PrivateKey) GetPublicKey() PublicKey { return PublicKey(k.key[ed25519.SeedSize:]) }
 
 // Sign returns the RFC 8032 signature of message.
 func (k *PrivateKey) Sign(message []byte) Signature { return Signature(ed25519.Sign(k.key, message)) }
 
-func (k PrivateKey) String() string { return "private key of " + k.PublicKey().String() }
+func (k PrivateKey) String() string { return "private key of " + k.GetPublicKey().String() }
 
 // Format prints String for every verb; %#v and %d would otherwise print the seed.
 func (k PrivateKey) Format(state fmt.State, _ rune) { _, _ = fmt.Fprint(state, k.String()) }

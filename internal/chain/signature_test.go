@@ -83,7 +83,7 @@ func signWithNoncePoint(noncePoint chain.PublicKey) chain.SignatureCheck {
 
 func signMessage(message string) chain.SignatureCheck {
 	key := deriveKey(message)
-	return chain.SignatureCheck{Key: key.PublicKey(), Message: []byte(message), Signature: key.Sign([]byte(message))}
+	return chain.SignatureCheck{Key: key.GetPublicKey(), Message: []byte(message), Signature: key.Sign([]byte(message))}
 }
 
 // addGroupOrder returns check with S replaced by the equivalent non-canonical S + L.
@@ -165,7 +165,7 @@ func TestBatchRefusesSignaturesWhoseErrorsCancel(t *testing.T) {
 }
 
 func TestValidateRefusesExactlyTheSmallOrderKeys(t *testing.T) {
-	for _, key := range append(listEdgeEncodings(), deriveKey("ordinary").PublicKey()) {
+	for _, key := range append(listEdgeEncodings(), deriveKey("ordinary").GetPublicKey()) {
 		require.Equal(t, hasSmallOrder(key), key.Validate() != nil, key)
 	}
 }
@@ -178,7 +178,7 @@ func TestVerifierIsCorrectUnderConcurrentCacheEviction(t *testing.T) {
 		group.Go(func() {
 			for index := range 1100 {
 				other := valid
-				other.Key = deriveKey(fmt.Sprint(worker, index)).PublicKey()
+				other.Key = deriveKey(fmt.Sprint(worker, index)).GetPublicKey()
 				results[worker] = append(results[worker], shared.VerifyEach([]chain.SignatureCheck{valid, other})...)
 			}
 		})
@@ -189,15 +189,15 @@ func TestVerifierIsCorrectUnderConcurrentCacheEviction(t *testing.T) {
 
 func TestSignatureEqualsStandardLibrarySignature(t *testing.T) {
 	key := chain.GeneratePrivateKey()
-	seed, signature := key.Seed(), key.Sign([]byte("message"))
+	seed, signature := key.GetSeed(), key.Sign([]byte("message"))
 	require.Equal(t, ed25519.Sign(ed25519.NewKeyFromSeed(seed[:]), []byte("message")), signature[:])
 }
 
 func TestFormattingPrivateKeyPrintsOnlyPublicKey(t *testing.T) {
 	key := deriveKey("secret")
 	for _, verb := range []string{"%v", "%+v", "%#v", "%s", "%d", "%x"} {
-		require.Equal(t, "private key of "+key.PublicKey().String(), fmt.Sprintf(verb, key))
-		require.Equal(t, "private key of "+key.PublicKey().String(), fmt.Sprintf(verb, *key))
+		require.Equal(t, "private key of "+key.GetPublicKey().String(), fmt.Sprintf(verb, key))
+		require.Equal(t, "private key of "+key.GetPublicKey().String(), fmt.Sprintf(verb, *key))
 	}
 }
 

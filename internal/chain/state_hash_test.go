@@ -45,7 +45,7 @@ func encodeSpecifiedChange() []byte {
 	body := encodeFields(uint8(1), chainID, "", int64(genesisTimeMs), uint32(1), "set_stake", emptyFirm, uint32(0), uint64(0), uint64(0))
 	key := deriveKey("FIRM-0")
 	signature := key.Sign(encodeFields([]byte("wickerline/1/change-signature\x00"), hashFields("change", body)))
-	return encodeFields(body, uint32(1), key.PublicKey(), signature)
+	return encodeFields(body, uint32(1), key.GetPublicKey(), signature)
 }
 
 func TestGovernanceChangeFollowsSpecification(t *testing.T) {

@@ -25,8 +25,8 @@ func generateGenesisVectors() []genesisVector {
 	replace := func(oldAndNew ...string) string { return strings.NewReplacer(oldAndNew...).Replace(text) }
 	key := genesisEpoch.Validators[0].ConsensusKey.String()
 	return []genesisVector{
-		{"compact", true, text, chainID, genesisEpoch.Hash()},
-		{"other layout, time zone and units", true, replace(`,"`, ",\n \"", "08:00:00.25Z", "09:00:00.250999+01:00", "1.5s", "1s500.9ms", "168h0m0s", "10080m", key, strings.ToUpper(key)), chainID, genesisEpoch.Hash()},
+		{"compact", true, text, chainID, genesisEpoch.GetHash()},
+		{"other layout, time zone and units", true, replace(`,"`, ",\n \"", "08:00:00.25Z", "09:00:00.250999+01:00", "1.5s", "1s500.9ms", "168h0m0s", "10080m", key, strings.ToUpper(key)), chainID, genesisEpoch.GetHash()},
 		{Name: "unknown version", Text: replace(`"version":1`, `"version":2`)},
 		{Name: "unknown key", Text: replace(`"version":1`, `"version":1,"extra":1`)},
 		{Name: "trailing data", Text: text + "{}"},
@@ -38,7 +38,7 @@ func generateGenesisVectors() []genesisVector {
 }
 
 func generateBatchVector(operations []chain.Operation) batchVector {
-	batch, seed := signBatch(operations...), deriveKey("FIRM-0 payment").Seed()
+	batch, seed := signBatch(operations...), deriveKey("FIRM-0 payment").GetSeed()
 	vector := batchVector{ChainID: chainID, Signer: batch.Signer, Seed: seed[:], DeadlineMs: batch.DeadlineMs, Encoded: batch.Encoded, ID: batch.ID}
 	for _, o := range operations {
 		vector.Operations = append(vector.Operations, operationVector{
@@ -57,11 +57,11 @@ func generateDigestVectors() []digestVector {
 	return []digestVector{
 		{"block_hash", codec.Encode(block.Header), codec.Encode(block.Header.ComputeHash())},
 		{"data_hash", data.Buffer, codec.Encode(block.Header.DataHash)},
-		{"epoch_hash", codec.Encode(secondEpoch), codec.Encode(secondEpoch.Hash())},
+		{"epoch_hash", codec.Encode(secondEpoch), codec.Encode(secondEpoch.GetHash())},
 		{"vote_message", codec.Encode(block.Certificate.Ballot), block.Certificate.BuildMessage(chainID)},
-		{"merkle_root", leaves.Buffer, codec.Encode(chain.NewMerkleTree(buildLeaves(7)).Root())},
+		{"merkle_root", leaves.Buffer, codec.Encode(chain.NewMerkleTree(buildLeaves(7)).GetRoot())},
 		{"state_hash", encodeFields(firstBlockTimeMs, signBatch(listOperations()[0])), codec.Encode(computeSpecifiedStateHash(listOperations()[0]))},
-		{"signed_change", encodeFields(deriveKey("FIRM-0").Seed()), encodeSpecifiedChange()},
+		{"signed_change", encodeFields(deriveKey("FIRM-0").GetSeed()), encodeSpecifiedChange()},
 	}
 }
 

@@ -117,7 +117,7 @@ func TestGenesisVectors(t *testing.T) {
 		require.Equal(t, vector.Valid, err == nil, "%s: %v", vector.Name, err)
 		if vector.Valid {
 			require.Equal(t, vector.ChainID, genesis.ComputeChainID(), vector.Name)
-			require.Equal(t, vector.EpochHash, mustGet(genesis.BuildEpoch()).Hash(), vector.Name)
+			require.Equal(t, vector.EpochHash, mustGet(genesis.BuildEpoch()).GetHash(), vector.Name)
 		}
 	}
 }

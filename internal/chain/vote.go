@@ -137,7 +137,7 @@ func ReadCertificate(r *codec.Reader) *Certificate {
 		r.Fail("certificate has step %s", c.Step)
 	}
 	const size = len(Signature{})
-	data := r.ReadFixed(c.Signers.Count() * size)
+	data := r.ReadFixed(c.Signers.CountIndexes() * size)
 	c.Signatures = make([]Signature, len(data)/size)
 	for index := range c.Signatures {
 		c.Signatures[index] = Signature(data[index*size:])
@@ -148,7 +148,7 @@ func ReadCertificate(r *codec.Reader) *Certificate {
 // ListVotes returns the individual votes.
 func (c *Certificate) ListVotes() []Vote {
 	votes := make([]Vote, 0, len(c.Signatures))
-	for validator := range c.Signers.Indexes() {
+	for validator := range c.Signers.IterateIndexes() {
 		votes = append(votes, Vote{Ballot: c.Ballot, Validator: validator, Signature: c.Signatures[len(votes)]})
 	}
 	return votes
@@ -157,15 +157,15 @@ func (c *Certificate) ListVotes() []Vote {
 // Verify checks that validators with more than two thirds of epoch's stake signed the ballot.
 func (c *Certificate) Verify(chainID Hash, epoch *Epoch, verifier Verifier) error {
 	stake, inRange := epoch.SumStake(c.Signers)
-	if !inRange || c.Signers.Count() != len(c.Signatures) {
+	if !inRange || c.Signers.CountIndexes() != len(c.Signatures) {
 		return fmt.Errorf("certificate at height %d has signers that do not match epoch %d", c.Height, epoch.Number)
 	}
 	if !epoch.IsQuorum(stake) {
-		return fmt.Errorf("certificate at height %d has stake %d of %d; more than two thirds is required", c.Height, stake, epoch.TotalStake())
+		return fmt.Errorf("certificate at height %d has stake %d of %d; more than two thirds is required", c.Height, stake, epoch.GetTotalStake())
 	}
 	message := c.BuildMessage(chainID)
 	checks := make([]SignatureCheck, 0, len(c.Signatures))
-	for validator := range c.Signers.Indexes() {
+	for validator := range c.Signers.IterateIndexes() {
 		checks = append(checks, SignatureCheck{epoch.Validators[validator].ConsensusKey, message, c.Signatures[len(checks)]})
 	}
 	if !VerifyAll(verifier, checks...) {

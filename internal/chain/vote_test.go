@@ -20,7 +20,7 @@ func TestCertificateRequiresMoreThanTwoThirdsOfStake(t *testing.T) {
 			signedStake += stakes[signer]
 		}
 		err := signCertificate(epoch, chain.Ballot{Step: chain.StepPrevote, Height: 1}, signers...).Verify(chainID, epoch, verifier)
-		require.Equal(t, signedStake > 2*(epoch.TotalStake()-signedStake), err == nil)
+		require.Equal(t, signedStake > 2*(epoch.GetTotalStake()-signedStake), err == nil)
 	})
 }
 
@@ -68,8 +68,8 @@ func TestBitmapBehavesAsSet(t *testing.T) {
 		for _, index := range indexes {
 			bitmap.Set(index)
 		}
-		require.Equal(t, len(indexes), bitmap.Count())
-		require.Equal(t, slices.Sorted(slices.Values(indexes)), slices.Collect(bitmap.Indexes()))
+		require.Equal(t, len(indexes), bitmap.CountIndexes())
+		require.Equal(t, slices.Sorted(slices.Values(indexes)), slices.Collect(bitmap.IterateIndexes()))
 		probe := rapid.IntRange(-9, chain.MaxValidators+9).Draw(t, "probe")
 		require.Equal(t, slices.Contains(indexes, probe), bitmap.Has(probe))
 	})

@@ -87,22 +87,22 @@ func (r *Reader) Fail(format string, arguments ...any) {
 	}
 }
 
-// Err returns the first decoding error.
-func (r *Reader) Err() error { return r.err }
+// GetError returns the first decoding error.
+func (r *Reader) GetError() error { return r.err }
 
-// Offset returns the number of bytes consumed.
-func (r *Reader) Offset() int { return r.offset }
+// GetOffset returns the number of bytes consumed.
+func (r *Reader) GetOffset() int { return r.offset }
 
-// Remaining returns the number of bytes not yet consumed.
-func (r *Reader) Remaining() int { return len(r.buffer) - r.offset }
+// CountRemainingBytes returns the number of bytes not yet consumed.
+func (r *Reader) CountRemainingBytes() int { return len(r.buffer) - r.offset }
 
-// SliceFrom returns the bytes consumed since offset.
-func (r *Reader) SliceFrom(offset int) []byte { return r.buffer[offset:r.offset:r.offset] }
+// GetBytesFrom returns the bytes consumed since offset.
+func (r *Reader) GetBytesFrom(offset int) []byte { return r.buffer[offset:r.offset:r.offset] }
 
 // Finish returns the first decoding error, or an error if bytes remain.
 func (r *Reader) Finish() error {
-	if r.Remaining() > 0 {
-		r.Fail("%d trailing bytes", r.Remaining())
+	if r.CountRemainingBytes() > 0 {
+		r.Fail("%d trailing bytes", r.CountRemainingBytes())
 	}
 	return r.err
 }
@@ -112,12 +112,12 @@ func (r *Reader) ReadFixed(length int) []byte {
 	if r.err != nil {
 		return nil
 	}
-	if length < 0 || length > r.Remaining() {
-		r.Fail("field of %d bytes exceeds the remaining %d", length, r.Remaining())
+	if length < 0 || length > r.CountRemainingBytes() {
+		r.Fail("field of %d bytes exceeds the remaining %d", length, r.CountRemainingBytes())
 		return nil
 	}
 	r.offset += length
-	return r.SliceFrom(r.offset - length)
+	return r.GetBytesFrom(r.offset - length)
 }
 
 // ReadInto fills destination.
@@ -183,8 +183,8 @@ func (r *Reader) ReadVersion(format string, expected uint8) {
 // elements of minElementBytes, which bounds the caller's allocation by the input size.
 func (r *Reader) ReadCount(minElementBytes int) int {
 	count := r.ReadUint32() // Compared unsigned: a 32-bit int would turn negative.
-	if uint64(count) > uint64(r.Remaining()/minElementBytes) {
-		r.Fail("count %d exceeds the remaining %d bytes", count, r.Remaining())
+	if uint64(count) > uint64(r.CountRemainingBytes()/minElementBytes) {
+		r.Fail("count %d exceeds the remaining %d bytes", count, r.CountRemainingBytes())
 		return 0
 	}
 	return int(count)

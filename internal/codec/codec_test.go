@@ -102,14 +102,14 @@ func TestReaderKeepsFirstErrorAndReturnsZeroValues(t *testing.T) {
 func TestReadVersionNamesBothVersions(t *testing.T) {
 	reader := codec.NewReader([]byte{2})
 	reader.ReadVersion("batch", 1)
-	require.ErrorContains(t, reader.Err(), "batch format version is 2; this release supports 1")
+	require.ErrorContains(t, reader.GetError(), "batch format version is 2; this release supports 1")
 }
 
 func TestReadListRefusesCountBeyondInput(t *testing.T) {
 	for _, input := range [][]byte{{0xff, 0xff, 0xff, 0xff, 0, 0}, {0, 0, 0, 2, 0, 0, 0}} {
 		reader := codec.NewReader(input)
 		require.Nil(t, codec.ReadList(reader, 2, readElement))
-		require.ErrorContains(t, reader.Err(), "exceeds the remaining")
+		require.ErrorContains(t, reader.GetError(), "exceeds the remaining")
 	}
 }
 

@@ -45,7 +45,7 @@ func TestTenThousandFailedRoundsTakeConstantSpace(t *testing.T) {
 			machine.AddVote(buildDistinctVote(validator, round, chain.StepPrevote))
 		}
 		machine.Advance()
-		machine.OnTimeout(round, chain.StepPrecommit)
+		machine.HandleTimeout(round, chain.StepPrecommit)
 	}
 	require.EqualValues(t, roundCount, machine.GetRound())
 	require.LessOrEqual(t, len(machine.rounds), retainedPastRounds+2)

@@ -25,7 +25,7 @@ type Sign struct {
 	Quorum *chain.Certificate
 }
 
-// ScheduleTimeout asks for a call of OnTimeout after the step's timeout.
+// ScheduleTimeout asks for a call of HandleTimeout after the step's timeout.
 type ScheduleTimeout struct {
 	Round int32
 	Step  chain.Step
@@ -147,9 +147,9 @@ func (m *Machine) GetValidQuorum() *chain.Certificate {
 	return nil
 }
 
-// OnTimeout handles an expired timeout. The caller may report the propose timeout early, even on an
+// HandleTimeout handles an expired timeout. The caller may report the propose timeout early, even on an
 // inactive height, when it knows that the proposer is down.
-func (m *Machine) OnTimeout(round int32, step chain.Step) {
+func (m *Machine) HandleTimeout(round int32, step chain.Step) {
 	switch {
 	case round != m.round || m.isDecided:
 	case step == chain.StepPropose && m.step == chain.StepPropose && m.canVote(): // Line 57.

@@ -38,7 +38,7 @@ func NewSchedule(height uint64, epoch *chain.Epoch, headers []*chain.Header) Sch
 	for index, validator := range epoch.Validators {
 		reportCount := 0
 		for _, header := range headers {
-			if header.Absent.Has(index) && header.EpochHash == epoch.Hash() {
+			if header.Absent.Has(index) && header.EpochHash == epoch.GetHash() {
 				reportCount++
 			}
 		}

@@ -13,7 +13,7 @@ import (
 
 func buildHeaders(epoch *chain.Epoch, absentLists ...[]int) (headers []*chain.Header) {
 	for _, absent := range absentLists {
-		headers = append(headers, &chain.Header{EpochHash: epoch.Hash(), Absent: buildGroup(chain.Ballot{}, absent...).Signers})
+		headers = append(headers, &chain.Header{EpochHash: epoch.GetHash(), Absent: buildGroup(chain.Ballot{}, absent...).Signers})
 	}
 	return headers
 }
@@ -30,7 +30,7 @@ func TestProposalsAreProportionalToStakeOverHeightsAndOverRounds(t *testing.T) {
 			byRound[consensus.NewSchedule(height, epoch, nil).GetProposer(int32(offset))]++
 		}
 		for index, stake := range stakes {
-			share := float64(stake) / float64(epoch.TotalStake())
+			share := float64(stake) / float64(epoch.GetTotalStake())
 			require.InDelta(t, share, byHeight[index]/sampleCount, 0.01)
 			require.InDelta(t, share, byRound[index]/sampleCount, 0.02)
 		}
@@ -50,9 +50,9 @@ func TestConsecutiveHeightsAndFirstRoundsVisitEqualSitesInOrder(t *testing.T) {
 func TestExclusionNeedsMajorityOfHeadersOfSameEpoch(t *testing.T) {
 	epoch := buildEpoch(t, 2, slices.Repeat([]int{1}, 9))
 	headers := buildHeaders(epoch, []int{1, 2, 3}, []int{2, 3}, []int{3, 4})
-	require.Equal(t, []int{2, 3}, slices.Collect(consensus.NewSchedule(9, epoch, headers).GetExcluded().Indexes()))
+	require.Equal(t, []int{2, 3}, slices.Collect(consensus.NewSchedule(9, epoch, headers).GetExcluded().IterateIndexes()))
 	headers[0].EpochHash = chain.Hash{}
-	require.Equal(t, []int{3}, slices.Collect(consensus.NewSchedule(9, epoch, headers).GetExcluded().Indexes()))
+	require.Equal(t, []int{3}, slices.Collect(consensus.NewSchedule(9, epoch, headers).GetExcluded().IterateIndexes()))
 }
 
 func TestHeadersExcludeAtMostOneThirdAndOnlyFromFirstRounds(t *testing.T) {
@@ -61,7 +61,7 @@ func TestHeadersExcludeAtMostOneThirdAndOnlyFromFirstRounds(t *testing.T) {
 	headers := buildHeaders(epoch, everyone, everyone, everyone)
 	for height := uint64(1); height < 100; height++ {
 		schedule := consensus.NewSchedule(height, epoch, headers)
-		require.Equal(t, []int{0, 1}, slices.Collect(schedule.GetExcluded().Indexes()))
+		require.Equal(t, []int{0, 1}, slices.Collect(schedule.GetExcluded().IterateIndexes()))
 		for round := range int32(consensus.FilteredRoundCount) {
 			require.False(t, schedule.GetExcluded().Has(schedule.GetProposer(round)))
 			lateRound := round + consensus.FilteredRoundCount
@@ -100,6 +100,6 @@ func TestNewcomersAreExcludedWithinOneThirdOfStake(t *testing.T) {
 	earlier, epoch := buildEpoch(t, 2, slices.Repeat([]int{1}, 5)), buildEpoch(t, 2, slices.Repeat([]int{1}, 9))
 	earlier.Number++
 	schedule := consensus.NewSchedule(9, epoch, buildHeaders(epoch, []int{1}, []int{1}))
-	require.Equal(t, []int{1, 5, 6}, slices.Collect(schedule.ExcludeNewcomers(earlier).GetExcluded().Indexes()))
-	require.Equal(t, []int{1}, slices.Collect(schedule.ExcludeNewcomers(epoch).GetExcluded().Indexes()))
+	require.Equal(t, []int{1, 5, 6}, slices.Collect(schedule.ExcludeNewcomers(earlier).GetExcluded().IterateIndexes()))
+	require.Equal(t, []int{1}, slices.Collect(schedule.ExcludeNewcomers(epoch).GetExcluded().IterateIndexes()))
 }

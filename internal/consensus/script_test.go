@@ -81,7 +81,7 @@ func (s *script) applyInput() (isKnown bool) {
 	case "prevote", "precommit":
 		s.addVotes()
 	case "timeout":
-		s.machine.OnTimeout(s.scanRound("round"), parseStep(s.scanString("step")))
+		s.machine.HandleTimeout(s.scanRound("round"), parseStep(s.scanString("step")))
 	case "propose":
 		s.proposeBlock()
 	default:
@@ -252,7 +252,7 @@ func formatBallot(ballot chain.Ballot) string {
 }
 
 func formatGroup(group *chain.Certificate) string {
-	return fmt.Sprintf("%s by %v", formatBallot(group.Ballot), slices.Collect(group.Signers.Indexes()))
+	return fmt.Sprintf("%s by %v", formatBallot(group.Ballot), slices.Collect(group.Signers.IterateIndexes()))
 }
 
 // buildGroup returns the votes of validators with zero signatures, which a Machine never checks.

@@ -23,7 +23,7 @@ const controlSocketName = "control.sock"
 var validatorActions = map[string]func(*Validator) error{
 	"start": (*Validator).Start, "stop": (*Validator).Stop, "kill": (*Validator).Kill,
 	"pause": (*Validator).Pause, "resume": (*Validator).Resume,
-	"wipe": (*Validator).Wipe, "backup": (*Validator).Backup, "restore": (*Validator).Restore,
+	"wipe": (*Validator).Wipe, "backup": (*Validator).CreateBackup, "restore": (*Validator).Restore,
 }
 
 // ApplyAction runs a validator action on the firm called target, or a wan.Action on the links that it names.

@@ -134,7 +134,7 @@ func generateLayout(directory string, options Options, reservation *portReservat
 }
 
 func buildGenesis(options Options, members []*Member, consensusKeys []*chain.PrivateKey, issuerKey *chain.PrivateKey) *chain.Genesis {
-	issuer := chain.Issuer{Name: IssuerName, PaymentKeys: []chain.PublicKey{issuerKey.PublicKey()}}
+	issuer := chain.Issuer{Name: IssuerName, PaymentKeys: []chain.PublicKey{issuerKey.GetPublicKey()}}
 	for _, currency := range options.Currencies {
 		issuer.Currencies = append(issuer.Currencies, currency.Code)
 	}
@@ -146,9 +146,9 @@ func buildGenesis(options Options, members []*Member, consensusKeys []*chain.Pri
 	for index, member := range members[:options.ValidatorCount] {
 		validator := chain.Validator{
 			Name: member.Name, Site: member.Site, Stake: options.Stakes[index%len(options.Stakes)],
-			ConsensusKey: consensusKeys[index].PublicKey(), PeerAddress: member.PeerAddress,
+			ConsensusKey: consensusKeys[index].GetPublicKey(), PeerAddress: member.PeerAddress,
 		}
-		genesis.Firms = append(genesis.Firms, chain.Firm{Validator: validator, PaymentKeys: []chain.PublicKey{member.PaymentKey.PublicKey()}})
+		genesis.Firms = append(genesis.Firms, chain.Firm{Validator: validator, PaymentKeys: []chain.PublicKey{member.PaymentKey.GetPublicKey()}})
 		if !slices.Contains(genesis.Sites, member.Site) {
 			genesis.Sites = append(genesis.Sites, member.Site)
 		}

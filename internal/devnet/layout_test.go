@@ -36,7 +36,7 @@ func TestGenerateWritesLoadableHomesAndProfiles(t *testing.T) {
 		loaded, err := home.Load(layout.Members[index].Directory)
 		require.NoError(t, err)
 		require.Equal(t, layout.ChainID, loaded.ChainID)
-		require.Equal(t, firm.ConsensusKey, loaded.ConsensusKeys[0].PublicKey())
+		require.Equal(t, firm.ConsensusKey, loaded.ConsensusKeys[0].GetPublicKey())
 		require.Equal(t, firm.PeerAddress, loaded.Config.Peer.ListenAddress)
 		require.Equal(t, 500*time.Millisecond, loaded.Config.Consensus.ProposeTimeout.Duration)
 
@@ -44,7 +44,7 @@ func TestGenerateWritesLoadableHomesAndProfiles(t *testing.T) {
 		require.NoError(t, err)
 		config, err := profile.BuildConfig()
 		require.NoError(t, err)
-		require.Equal(t, firm.PaymentKeys[0], config.Key.PublicKey())
+		require.Equal(t, firm.PaymentKeys[0], config.Key.GetPublicKey())
 		require.Len(t, config.Endpoints, 3)
 		require.Equal(t, loaded.Config.API.ListenAddress, config.Endpoints[0])
 	}

@@ -158,9 +158,9 @@ func (v *Validator) GetDataDirectory() (string, error) {
 
 func (v *Validator) getBackupDirectory() string { return filepath.Join(v.Directory, "backup") }
 
-// Backup copies the data directory as a crash would leave it, replacing any earlier backup. A running
+// CreateBackup copies the data directory as a crash would leave it, replacing any earlier backup. A running
 // validator is frozen during the copy.
-func (v *Validator) Backup() error {
+func (v *Validator) CreateBackup() error {
 	return v.runLocked("back up", func() (err error) {
 		dataDirectory, err := v.GetDataDirectory()
 		if err = errors.Join(err, os.RemoveAll(v.getBackupDirectory())); err != nil {
@@ -184,7 +184,7 @@ func (v *Validator) Wipe() error {
 	})
 }
 
-// Restore replaces the data directory of a stopped validator with the last Backup.
+// Restore replaces the data directory of a stopped validator with the copy of the last CreateBackup.
 func (v *Validator) Restore() error {
 	return v.runLocked("restore", func() error {
 		if _, err := os.Stat(v.getBackupDirectory()); err != nil {

@@ -120,7 +120,7 @@ func TestValidatorLifeCycle(t *testing.T) {
 
 	require.NoError(t, validator.Pause())
 	require.Equal(t, "T", getProcessState(firstID))
-	require.NoError(t, validator.Backup())
+	require.NoError(t, validator.CreateBackup())
 	require.Equal(t, "T", getProcessState(firstID))
 	require.NoError(t, validator.Resume())
 	require.NoError(t, network.WaitUntilReady(t.Context(), validator))
@@ -142,7 +142,7 @@ func TestBackupOfRunningValidatorIsCrashConsistent(t *testing.T) {
 	validator := network.Validators[0]
 	require.ErrorContains(t, validator.Restore(), "no backup")
 	for range 10 {
-		require.NoError(t, validator.Backup())
+		require.NoError(t, validator.CreateBackup())
 		lead := getFileSize(t, validator.getBackupDirectory(), "first") - getFileSize(t, validator.getBackupDirectory(), "second")
 		require.Contains(t, []int64{0, 1}, lead)
 		require.NoError(t, network.WaitUntilReady(t.Context(), validator))

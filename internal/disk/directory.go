@@ -152,7 +152,7 @@ type systemFile struct {
 	syncedSize, evictedSize atomic.Int64
 }
 
-func (f *systemFile) Size() (int64, error) {
+func (f *systemFile) GetSize() (int64, error) {
 	information, err := f.Stat()
 	if err != nil {
 		return 0, err

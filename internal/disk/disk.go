@@ -26,7 +26,7 @@ type File interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
-	Size() (int64, error)
+	GetSize() (int64, error)
 	Truncate(size int64) error
 	// Sync makes the contents and the size durable.
 	Sync() error

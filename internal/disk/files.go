@@ -41,7 +41,7 @@ func ReadFile(fs FS, name string) (data []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	size, err := file.Size()
+	size, err := file.GetSize()
 	if err == nil && size > 0 {
 		data = make([]byte, size)
 		_, err = file.ReadAt(data, 0)

@@ -150,7 +150,7 @@ func (f *memoryFile) Sync() error {
 	return nil
 }
 
-func (f *memoryFile) Size() (int64, error) {
+func (f *memoryFile) GetSize() (int64, error) {
 	f.memory.mutex.Lock()
 	defer f.memory.mutex.Unlock()
 	return int64(len(f.inode.data)), f.checkOpen("stat")

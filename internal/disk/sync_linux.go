@@ -33,7 +33,7 @@ func (f *systemFile) Sync() error {
 // and would otherwise displace the ID index. A file that is synced only once stays cached.
 func (f *systemFile) evictOldPages(descriptor int) {
 	const cachedBytes, stepBytes = 4 << 20, 1 << 20
-	size, err := f.Size()
+	size, err := f.GetSize()
 	if err != nil {
 		return
 	}

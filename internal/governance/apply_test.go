@@ -28,7 +28,7 @@ func deriveKey(label string) *chain.PrivateKey {
 
 func listPublicKeys(labels ...string) (keys []chain.PublicKey) {
 	for _, label := range labels {
-		keys = append(keys, deriveKey(label).PublicKey())
+		keys = append(keys, deriveKey(label).GetPublicKey())
 	}
 	return keys
 }
@@ -36,7 +36,7 @@ func listPublicKeys(labels ...string) (keys []chain.PublicKey) {
 // buildFirm returns a firm whose keys have the labels NAME and NAME-payment.
 func buildFirm(name string, stake uint64) chain.Firm {
 	return chain.Firm{
-		Validator:   chain.Validator{Name: name, Site: "site", Stake: stake, ConsensusKey: deriveKey(name).PublicKey(), PeerAddress: name + ":7400"},
+		Validator:   chain.Validator{Name: name, Site: "site", Stake: stake, ConsensusKey: deriveKey(name).GetPublicKey(), PeerAddress: name + ":7400"},
 		PaymentKeys: listPublicKeys(name + "-payment"),
 	}
 }
@@ -85,7 +85,7 @@ func TestVoteAppliesEveryKindOfAction(t *testing.T) {
 		Action{Kind: SetStake, Name: "b", Stake: 9},
 		Action{Kind: SetSite, Name: "b", Site: "other"},
 		Action{Kind: SetAddress, Name: "b", PeerAddress: "new:1"},
-		Action{Kind: SetConsensusKey, Name: "c", ConsensusKey: deriveKey("c2").PublicKey()},
+		Action{Kind: SetConsensusKey, Name: "c", ConsensusKey: deriveKey("c2").GetPublicKey()},
 		Action{Kind: SetPaymentKeys, Name: "c", PaymentKeys: listPublicKeys("c2-payment")},
 		Action{Kind: AddCurrency, Name: "JPY"},
 		Action{Kind: SetIssuer, Name: "mint", Currencies: []string{"JPY"}, PaymentKeys: listPublicKeys("mint-payment")},
@@ -97,12 +97,12 @@ func TestVoteAppliesEveryKindOfAction(t *testing.T) {
 
 	b, c := buildFirm("b", 9), buildFirm("c", 2)
 	b.Site, b.PeerAddress = "other", "new:1"
-	c.ConsensusKey, c.PaymentKeys = deriveKey("c2").PublicKey(), listPublicKeys("c2-payment")
+	c.ConsensusKey, c.PaymentKeys = deriveKey("c2").GetPublicKey(), listPublicKeys("c2-payment")
 	require.Equal(t, []chain.Firm{b, c, buildFirm("d", 2), buildFirm("e", 5)}, next.Firms)
 	require.Equal(t, chain.Parameters{ProtocolVersion: 1, MaxBlockBytes: 4 << 20, MinBlockIntervalMs: 2000, IDRetentionMs: 5000}, next.Parameters)
 	require.NotNil(t, next.FindCurrency("JPY"))
 	for label, expected := range map[string]bool{"a": false, "bank": false, "c": false, "e": true, "mint": true} {
-		require.Equal(t, expected, next.HasPaymentKey(label, deriveKey(label+"-payment").PublicKey()), label)
+		require.Equal(t, expected, next.HasPaymentKey(label, deriveKey(label+"-payment").GetPublicKey()), label)
 	}
 	require.True(t, state.MatchesEpoch(epoch))
 	require.False(t, next.MatchesEpoch(epoch))
@@ -125,7 +125,7 @@ func TestVoteNeedsMoreThanTwoThirdsOfStake(t *testing.T) {
 
 func TestInvalidChangeIsRejectedAndChangesNothing(t *testing.T) {
 	repeatedKey := buildFirm("e", 1)
-	repeatedKey.ConsensusKey = deriveKey("a").PublicKey()
+	repeatedKey.ConsensusKey = deriveKey("a").GetPublicKey()
 	var removeAll []Action
 	for _, name := range allFirms {
 		removeAll = append(removeAll, Action{Kind: RemoveFirm, Name: name})
@@ -175,7 +175,7 @@ func TestChangeIsBoundToItsChainAndLifetimeAndAppliesOnce(t *testing.T) {
 }
 
 func TestFirmActsAloneWithBothKindsOfKey(t *testing.T) {
-	rotation := Action{Kind: SetConsensusKey, Name: "a", ConsensusKey: deriveKey("a2").PublicKey()}
+	rotation := Action{Kind: SetConsensusKey, Name: "a", ConsensusKey: deriveKey("a2").GetPublicKey()}
 	for _, signers := range [][]string{{"a", "a2"}, {"a-payment", "a2"}, {"a", "a-payment"}, {"b", "b-payment", "a2"}} {
 		requireReason(t, chain.ReasonInsufficientApproval, buildState(), buildChange("a", signers, rotation), testTime)
 	}
@@ -189,7 +189,7 @@ func TestFirmActsAloneWithBothKindsOfKey(t *testing.T) {
 	keys := Action{Kind: SetPaymentKeys, Name: "bank", PaymentKeys: listPublicKeys("bank-payment", "bank2")}
 	requireReason(t, chain.ReasonInsufficientApproval, buildState(), buildChange("bank", []string{"bank-payment"}, keys), testTime)
 	next = requireReason(t, chain.ReasonNone, buildState(), buildChange("bank", []string{"bank-payment", "bank2"}, keys), testTime)
-	require.True(t, next.HasPaymentKey("bank", deriveKey("bank2").PublicKey()))
+	require.True(t, next.HasPaymentKey("bank", deriveKey("bank2").GetPublicKey()))
 }
 
 func TestFirmsOwnChangesAreRateLimited(t *testing.T) {
@@ -245,7 +245,7 @@ func TestAnySequenceOfChangesLeavesAValidState(t *testing.T) {
 		for range 10 {
 			name, number := rapid.SampledFrom(names).Draw(t, "name"), numbers.Draw(t, "number")
 			firm := buildFirm("e", number)
-			firm.Name, firm.ConsensusKey = name, deriveKey(rapid.SampledFrom(signers).Draw(t, "key")).PublicKey()
+			firm.Name, firm.ConsensusKey = name, deriveKey(rapid.SampledFrom(signers).Draw(t, "key")).GetPublicKey()
 			action := rapid.SampledFrom([]Action{
 				NewAdmission(firm), {Kind: RemoveFirm, Name: name}, {Kind: RemoveIssuer, Name: name}, {Kind: SetSite, Name: name, Site: name},
 				{Kind: SetStake, Name: name, Stake: number}, {Kind: SetConsensusKey, Name: name, ConsensusKey: firm.ConsensusKey},

@@ -96,7 +96,7 @@ func buildSignedMessage(digest chain.Hash) []byte {
 
 // Sign adds the signature of key.
 func (c *Change) Sign(key chain.SigningKey) {
-	c.addSignature(KeySignature{key.PublicKey(), key.Sign(buildSignedMessage(c.ComputeDigest()))})
+	c.addSignature(KeySignature{key.GetPublicKey(), key.Sign(buildSignedMessage(c.ComputeDigest()))})
 }
 
 func (c *Change) addSignature(signature KeySignature) {

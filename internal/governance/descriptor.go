@@ -28,7 +28,7 @@ func SignDescriptor(firm *chain.Firm, issuer *chain.Issuer, keys ...chain.Signin
 		return nil, err
 	}
 	for _, key := range keys {
-		descriptor.Signatures = append(descriptor.Signatures, KeySignature{key.PublicKey(), key.Sign(descriptor.buildSignedMessage())})
+		descriptor.Signatures = append(descriptor.Signatures, KeySignature{key.GetPublicKey(), key.Sign(descriptor.buildSignedMessage())})
 	}
 	return descriptor, descriptor.Verify(new(chain.Ed25519Verifier))
 }

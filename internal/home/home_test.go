@@ -52,10 +52,10 @@ func TestCreateThenLoad(t *testing.T) {
 	_, err := Load(directory)
 	require.ErrorContains(t, err, GenesisFileName)
 
-	validator := chain.Validator{Name: "acme", Site: "main", Stake: 1, ConsensusKey: key.PublicKey(), PeerAddress: "127.0.0.1:7400"}
+	validator := chain.Validator{Name: "acme", Site: "main", Stake: 1, ConsensusKey: key.GetPublicKey(), PeerAddress: "127.0.0.1:7400"}
 	genesis := &chain.Genesis{
 		Version: chain.FormatVersion, Name: "test", PipelineDepth: 1, Parameters: chain.GetDefaultParameters(),
-		Firms: []chain.Firm{{Validator: validator, PaymentKeys: []chain.PublicKey{key.PublicKey()}}},
+		Firms: []chain.Firm{{Validator: validator, PaymentKeys: []chain.PublicKey{key.GetPublicKey()}}},
 	}
 	require.NoError(t, WriteGenesis(filepath.Join(directory, GenesisFileName), genesis))
 	require.NoError(t, WriteKey(filepath.Join(directory, KeyDirectoryName, "consensus-next.key"), stagedKey))
@@ -90,5 +90,5 @@ func TestOpenSSLReadsKeyFile(t *testing.T) {
 	require.NoError(t, WriteKey(path, key))
 	encoded, err := exec.Command("openssl", "pkey", "-in", path, "-pubout", "-outform", "DER").Output()
 	require.NoError(t, err)
-	require.Equal(t, key.PublicKey(), chain.PublicKey(encoded[len(encoded)-len(chain.PublicKey{}):]))
+	require.Equal(t, key.GetPublicKey(), chain.PublicKey(encoded[len(encoded)-len(chain.PublicKey{}):]))
 }

@@ -14,7 +14,7 @@ const pemKeyType = "PRIVATE KEY"
 
 // WriteKey creates path as a PKCS#8 PEM file that only its owner can read. It never replaces a file.
 func WriteKey(path string, key *chain.PrivateKey) error {
-	seed := key.Seed()
+	seed := key.GetSeed()
 	encoded, err := x509.MarshalPKCS8PrivateKey(ed25519.NewKeyFromSeed(seed[:]))
 	if err != nil {
 		return err

@@ -92,7 +92,7 @@ func (h *harness) writeCheckpoint() {
 func (h *harness) buildHeader(input Input, execution *Execution) *chain.Header {
 	header := &chain.Header{
 		ChainID: h.chainID, Height: input.Height, TimeMs: input.TimeMs, ParentHash: h.chainID, OperationCount: len(execution.Results),
-		ResultsRoot: execution.Tree.Root(), StateHash: execution.StateHash, NextEpochHash: execution.NextEpoch.Hash(),
+		ResultsRoot: execution.Tree.GetRoot(), StateHash: execution.StateHash, NextEpochHash: execution.NextEpoch.GetHash(),
 	}
 	if input.Height > 1 {
 		header.ParentHash = h.headers[len(h.headers)-1].ComputeHash()
@@ -119,7 +119,7 @@ func (h *harness) commitInput(input Input) *Execution {
 func buildBatch(signer string, operations ...chain.Operation) *chain.Batch {
 	key, found := paymentKeys.Load(signer)
 	if !found {
-		key = ledgertest.GetPaymentKey(signer).PublicKey()
+		key = ledgertest.GetPaymentKey(signer).GetPublicKey()
 		paymentKeys.Store(signer, key)
 	}
 	return ledgertest.BuildUnsignedBatch(signer, key.(chain.PublicKey), math.MaxInt64, operations...)

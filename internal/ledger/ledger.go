@@ -180,9 +180,9 @@ func (l *Ledger) Commit(execution *Execution, header *chain.Header) error {
 		return *failure
 	case execution.parentHash != l.state.hash || header.Height != execution.state.height:
 		return fmt.Errorf("commit block %d at height %d: %w", header.Height, l.state.height, ErrStaleBranch)
-	case header.StateHash != execution.StateHash || header.ResultsRoot != execution.Tree.Root():
+	case header.StateHash != execution.StateHash || header.ResultsRoot != execution.Tree.GetRoot():
 		return fmt.Errorf("local state diverged at height %d: state hash %s and results root %s; the certified header has %s and %s",
-			header.Height, execution.StateHash, execution.Tree.Root(), header.StateHash, header.ResultsRoot)
+			header.Height, execution.StateHash, execution.Tree.GetRoot(), header.StateHash, header.ResultsRoot)
 	}
 	l.workspace.commit(execution)
 	execution.parent = nil

@@ -36,7 +36,7 @@ func ReadManifest(r *codec.Reader) *Manifest {
 	const minHeaderBytes = 7 * hashBytes
 	r.ReadVersion("ledger manifest", manifestVersion)
 	m := &Manifest{headers: codec.ReadList(r, minHeaderBytes, chain.ReadHeader), state: readState(r)}
-	if r.Err() != nil {
+	if r.GetError() != nil {
 		return nil
 	}
 	if len(m.headers) == 0 || uint64(len(m.headers)) != min(m.state.height, recentHeaderCount) {

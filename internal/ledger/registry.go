@@ -70,7 +70,7 @@ func readRegistry(r *codec.Reader) *registry {
 		retiredKeys: codec.ReadList(r, len(chain.PublicKey{}), readRetiredKey),
 		evidence:    codec.ReadList(r, 2*chain.MinVoteBytes, readEvidenceRecord),
 	}
-	if r.Err() != nil {
+	if r.GetError() != nil {
 		return nil
 	}
 	return sealRegistry(g)

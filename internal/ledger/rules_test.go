@@ -86,14 +86,14 @@ func TestGovernanceStartsEpochAndReplacesKeysWithinTheBlock(t *testing.T) {
 	initial := h.commitInput(Input{}).NextEpoch
 	newKey := ledgertest.DeriveKey("new payment key")
 	rotation := h.buildGovernance("rotate", []*chain.PrivateKey{newKey},
-		governance.Action{Kind: governance.SetPaymentKeys, Name: firmA, PaymentKeys: []chain.PublicKey{newKey.PublicKey()}})
+		governance.Action{Kind: governance.SetPaymentKeys, Name: firmA, PaymentKeys: []chain.PublicKey{newKey.GetPublicKey()}})
 	execution := h.commitInput(Input{Batches: []*chain.Batch{
 		buildBatch(firmB, rotation), buildBatch(firmA, h.buildTransfer("payment", 1)),
-		ledgertest.BuildUnsignedBatch(firmA, newKey.PublicKey(), h.timeMs, h.buildTransfer("payment", 1)),
+		ledgertest.BuildUnsignedBatch(firmA, newKey.GetPublicKey(), h.timeMs, h.buildTransfer("payment", 1)),
 	}})
 	require.Equal(t, []chain.Result{settledResult, {Outcome: chain.OutcomeRefused, Reason: chain.ReasonUnknownKey}, settledResult}, execution.Results)
 	require.Same(t, initial, execution.NextEpoch)
-	require.True(t, h.CheckSigner(firmA, newKey.PublicKey()))
+	require.True(t, h.CheckSigner(firmA, newKey.GetPublicKey()))
 
 	require.Equal(t, buildRejection(chain.ReasonInvalidChange), h.submit(firmB, h.buildGovernance("unknown", nil, governance.Action{Kind: governance.RemoveFirm, Name: "nobody"})))
 	require.Equal(t, settledResult, h.submit(firmB, h.buildGovernance("remove", nil, governance.Action{Kind: governance.RemoveFirm, Name: firmA})))
@@ -105,7 +105,7 @@ func TestGovernanceStartsEpochAndReplacesKeysWithinTheBlock(t *testing.T) {
 
 	h.writeCheckpoint()
 	h.restart()
-	require.Equal(t, epoch.Hash(), h.commitInput(Input{}).NextEpoch.Hash())
+	require.Equal(t, epoch.GetHash(), h.commitInput(Input{}).NextEpoch.GetHash())
 }
 
 func buildEvidence(key chain.PublicKey, height uint64) chain.Evidence {

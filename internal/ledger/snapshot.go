@@ -83,7 +83,7 @@ func (l *Ledger) ReadPart(snapshot *Snapshot, digest chain.Hash, offset int64, m
 	} else if err != nil {
 		return nil, err
 	}
-	size, err := file.Size()
+	size, err := file.GetSize()
 	if err == nil && offset < size {
 		data = make([]byte, min(int64(maxBytes), size-offset))
 		_, err = file.ReadAt(data, offset)

@@ -122,7 +122,7 @@ func readState(r *codec.Reader) *state {
 	}
 	s.accountCount, s.groups = int(r.ReadUint32()), codec.ReadList(r, encodedGroupBytes, readAccountGroup)
 	s.registry, s.ids = readRegistry(r), idindex.ReadLog(r)
-	if r.Err() == nil {
+	if r.GetError() == nil {
 		s.hash = s.computeHash()
 	}
 	return s

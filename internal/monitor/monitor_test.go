@@ -34,7 +34,7 @@ func newSizedFixture(t testing.TB, validatorCount int) *fixture {
 	genesis := &chain.Genesis{PipelineDepth: 3, Parameters: chain.GetDefaultParameters()}
 	f := &fixture{status: replica.Status{Name: "firm-0", Ready: true, Signing: true, Height: 100, NetworkHeight: 100, Step: chain.StepPrevote}}
 	for index := range validatorCount {
-		key := chain.GeneratePrivateKey().PublicKey()
+		key := chain.GeneratePrivateKey().GetPublicKey()
 		genesis.Firms = append(genesis.Firms, chain.Firm{PaymentKeys: []chain.PublicKey{key}, Validator: chain.Validator{
 			Name: fmt.Sprintf("firm-%d", index), Site: []string{"east", "west", "south"}[index%3], Stake: 1, ConsensusKey: key, PeerAddress: "host:1",
 		}})

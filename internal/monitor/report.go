@@ -110,7 +110,7 @@ func (m *Monitor) buildReport(status replica.Status) *Report {
 func (r *Report) addValidators(status *replica.Status) {
 	epoch := status.Epoch
 	r.Epoch, r.ProtocolVersion = epoch.Number, epoch.Parameters.ProtocolVersion
-	r.Quorum.TotalStake = int64(epoch.TotalStake())
+	r.Quorum.TotalStake = int64(epoch.GetTotalStake())
 	r.Quorum.RequiredStake = 2*r.Quorum.TotalStake/3 + 1
 	for index, validator := range epoch.Validators {
 		v := ValidatorReport{

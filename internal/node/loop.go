@@ -129,14 +129,14 @@ func (l *loop) submit(batches []*chain.Batch) []error {
 // waitForStatus returns a current status. It blocks while the loop does, which the liveness check uses.
 func (l *loop) waitForStatus() replica.Status { return call(l, l.getStatus(), l.replica.GetStatus) }
 
-// OnPeerUp implements transport.Handler.
-func (l *loop) OnPeerUp(peer string) { l.enqueue(func() { l.replica.HandlePeerUp(peer) }) }
+// HandlePeerUp implements transport.Handler.
+func (l *loop) HandlePeerUp(peer string) { l.enqueue(func() { l.replica.HandlePeerUp(peer) }) }
 
-// OnPeerDown implements transport.Handler.
-func (l *loop) OnPeerDown(peer string) { l.enqueue(func() { l.replica.HandlePeerDown(peer) }) }
+// HandlePeerDown implements transport.Handler.
+func (l *loop) HandlePeerDown(peer string) { l.enqueue(func() { l.replica.HandlePeerDown(peer) }) }
 
-// OnFrame implements transport.Handler.
-func (l *loop) OnFrame(peer string, frame []byte) {
+// HandleFrame implements transport.Handler.
+func (l *loop) HandleFrame(peer string, frame []byte) {
 	if l.frameBytes.Acquire(l.ended, int64(len(frame))) == nil {
 		l.enqueue(func() {
 			l.replica.HandleFrame(peer, frame)

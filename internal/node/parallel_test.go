@@ -26,7 +26,7 @@ func TestParallelExecutionEqualsSerialExecution(t *testing.T) {
 			}
 		}
 		signer := ledgertest.GetFirmName(firm)
-		input.Batches = append(input.Batches, ledgertest.BuildUnsignedBatch(signer, ledgertest.GetPaymentKey(signer).PublicKey(), input.TimeMs, operations...))
+		input.Batches = append(input.Batches, ledgertest.BuildUnsignedBatch(signer, ledgertest.GetPaymentKey(signer).GetPublicKey(), input.TimeMs, operations...))
 	}
 	var executions []*ledger.Execution
 	for _, runner := range []chain.ParallelRunner{nil, runInParallel} {

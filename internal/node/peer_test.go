@@ -23,9 +23,9 @@ import (
 // silentHandler ignores what the validator sends.
 type silentHandler struct{}
 
-func (silentHandler) OnPeerUp(string)        {}
-func (silentHandler) OnPeerDown(string)      {}
-func (silentHandler) OnFrame(string, []byte) {}
+func (silentHandler) HandlePeerUp(string)        {}
+func (silentHandler) HandlePeerDown(string)      {}
+func (silentHandler) HandleFrame(string, []byte) {}
 
 // forger holds every key of a network, so that each of its messages has exactly one defect.
 type forger struct {
@@ -68,7 +68,7 @@ func (f forger) listInvalidFrames() map[string][]byte {
 		certificate.Signers.Set(validator)
 		certificate.Signatures = append(certificate.Signatures, f.signVote(otherChainID, precommit, validator, validator).Signature)
 	}
-	evidence := chain.Evidence{Key: f.keys[1].PublicKey(), First: f.signVote(f.ChainID, prevote, 1, 1), Second: f.signVote(f.ChainID, prevote, 1, 1)}
+	evidence := chain.Evidence{Key: f.keys[1].GetPublicKey(), First: f.signVote(f.ChainID, prevote, 1, 1), Second: f.signVote(f.ChainID, prevote, 1, 1)}
 	evidence.Second.BlockHash[0]++
 	alteredBatch := f.signBatch(f.ChainID, buildTransfer("altered"))
 	alteredBatch[len(alteredBatch)-1-len(chain.Signature{})/2]++

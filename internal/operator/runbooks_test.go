@@ -28,7 +28,7 @@ var (
 func TestRunbookBackupAndRestore(t *testing.T) {
 	c := startCluster(t, devnet.Options{})
 	validator := c.Validators[1]
-	require.NoError(t, validator.Backup())
+	require.NoError(t, validator.CreateBackup())
 	c.waitUntilVoting(validator)
 	c.waitForReceipts()
 	require.NoError(t, validator.Stop())

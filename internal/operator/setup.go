@@ -29,7 +29,7 @@ func readOrGeneratePaymentKeys(paths []string) (keys []chain.SigningKey, publicK
 		if err != nil {
 			return nil, nil, fmt.Errorf("payment key: %w", err)
 		}
-		keys, publicKeys = append(keys, key), append(publicKeys, key.PublicKey())
+		keys, publicKeys = append(keys, key), append(publicKeys, key.GetPublicKey())
 	}
 	return keys, publicKeys, nil
 }
@@ -66,7 +66,7 @@ func InitializeFirm(directory string, config home.Config, validator chain.Valida
 	if err != nil {
 		return nil, err
 	}
-	validator.ConsensusKey = consensusKey.PublicKey()
+	validator.ConsensusKey = consensusKey.GetPublicKey()
 	if err := validator.Validate(); err != nil {
 		return nil, err
 	}

@@ -95,7 +95,7 @@ type Visitor func(frameOffset int64, frame []byte) error
 // Scan passes each valid frame to visit. It returns nil at the end of the log or at a torn tail, and
 // an error that wraps ErrDamaged at damage.
 func (l *Log) Scan(visit Visitor) error {
-	size, err := l.file.Size()
+	size, err := l.file.GetSize()
 	if err != nil {
 		return err
 	}
@@ -123,7 +123,7 @@ func (l *Log) Scan(visit Visitor) error {
 
 // ReadFirstFrame returns the frame that Create wrote, header included.
 func (l *Log) ReadFirstFrame() ([]byte, error) {
-	size, err := l.file.Size()
+	size, err := l.file.GetSize()
 	if err != nil {
 		return nil, err
 	}

@@ -96,7 +96,7 @@ func TestMostSmallAppendsKeepTheFileSizeAndSurviveACrash(t *testing.T) {
 	sizes := map[int64]bool{}
 	for range appendCount {
 		require.NoError(t, log.Append(buildFrame(string(make([]byte, 500)))))
-		size, err := log.file.Size()
+		size, err := log.file.GetSize()
 		require.NoError(t, err)
 		sizes[size] = true
 	}

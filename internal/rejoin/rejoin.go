@@ -96,7 +96,7 @@ func (a *Attempt) CanResume(now time.Duration, view Chain) bool {
 	if a.quorumAt == 0 {
 		a.quorumAt = now
 	}
-	hasWaited := stake == epoch.TotalStake() || now >= a.quorumAt+answerTimeout
+	hasWaited := stake == epoch.GetTotalStake() || now >= a.quorumAt+answerTimeout
 	return hasWaited && (view.IsNeeded || now >= view.ProgressAt+stallTimeout || !a.hasFence && now >= a.quorumAt+fenceTimeout)
 }
 

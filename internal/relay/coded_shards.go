@@ -60,7 +60,7 @@ func (c *BlockCoder) EncodeBatches(height uint64, batches *wire.Batches) ([]*wir
 		leaves[index] = wire.HashShard(part)
 	}
 	tree := chain.NewMerkleTree(leaves)
-	set.Root = tree.Root()
+	set.Root = tree.GetRoot()
 	for index, part := range parts {
 		shards[index] = &wire.Shard{ShardSet: set, Index: index, Path: tree.BuildPath(index), Data: part}
 	}

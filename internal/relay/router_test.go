@@ -103,7 +103,7 @@ func (m *mesh) sendBatch(origin, byteCount int) wire.Message {
 
 func (m *mesh) listReceivedVoters(validator int) (voters chain.Bitmap) {
 	for _, message := range m.received[validator] {
-		for voter := range message.(*wire.Votes).Signers.Indexes() {
+		for voter := range message.(*wire.Votes).Signers.IterateIndexes() {
 			voters.Set(voter)
 		}
 	}
@@ -172,7 +172,7 @@ func TestEachSitesVotesCrossInABoundedNumberOfBundles(t *testing.T) {
 		require.LessOrEqual(t, m.crossingCounts[site], (len(redundantPaths)+earlyBundleCount)*(siteCount-1))
 		for _, path := range redundantPaths {
 			relay := m.routers[0].chooseVoteRelay(site, 1, path)
-			require.Equal(t, validatorCount, m.routers[relay].ListVoters(1).Count())
+			require.Equal(t, validatorCount, m.routers[relay].ListVoters(1).CountIndexes())
 		}
 	}
 }
@@ -192,7 +192,7 @@ func TestForgedAndFutureVotesOfOneMemberDoNotDisplaceItsNeighbours(t *testing.T)
 	}
 	require.LessOrEqual(t, len(m.routers[localRelay].votes.duties), maxDuties)
 	m.runFor(20 * time.Millisecond)
-	require.Equal(t, []int{faulty, 2}, slices.Collect(m.listReceivedVoters(remoteRelay).Indexes()))
+	require.Equal(t, []int{faulty, 2}, slices.Collect(m.listReceivedVoters(remoteRelay).IterateIndexes()))
 }
 
 func TestContentWithAnInvalidRouteIsNotForwarded(t *testing.T) {
@@ -243,7 +243,7 @@ func TestVotersThatArriveAfterTheDecisionAreReportedToTheSite(t *testing.T) {
 	var voterCounts []int
 	for _, message := range m.received[0] {
 		if voters, isVoters := message.(*wire.Voters); isVoters {
-			voterCounts = append(voterCounts, voters.Validators.Count())
+			voterCounts = append(voterCounts, voters.Validators.CountIndexes())
 		}
 	}
 	require.Equal(t, []int{validatorCount - lateCount, validatorCount}, voterCounts)

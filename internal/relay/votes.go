@@ -77,7 +77,7 @@ func (r *Router) handleVotes(message *wire.Relayed, votes *wire.Votes) {
 	if d == nil {
 		return
 	}
-	for validator := range votes.Signers.Indexes() {
+	for validator := range votes.Signers.IterateIndexes() {
 		d.voters.Set(validator)
 	}
 	if message.Hop != wire.HopCollect || len(votes.Signatures) != 1 {
@@ -93,7 +93,7 @@ func (r *Router) handleVotes(message *wire.Relayed, votes *wire.Votes) {
 	d.localVoters.Set(vote.Validator)
 	d.path, d.unsent = message.Path, append(d.unsent, vote)
 	members := r.epoch.GetSiteMembers(r.site)
-	if d.path == pathFastest && isEarlyBundleCount(d.localVoters.Count(), len(members)) || !slices.ContainsFunc(members, func(member int) bool {
+	if d.path == pathFastest && isEarlyBundleCount(d.localVoters.CountIndexes(), len(members)) || !slices.ContainsFunc(members, func(member int) bool {
 		return !d.localVoters.Has(member) && !r.avoided.Has(member) && (member == r.self || r.connected[r.epoch.Validators[member].Name])
 	}) {
 		d.deadline = 0
@@ -120,7 +120,9 @@ func (r *Router) findDuty(ballot chain.Ballot) *duty {
 	r.votes.duties = append(r.votes.duties, d)
 	if len(r.votes.duties) > maxDuties {
 		// Drop the duty with the fewest voters from this site: a faulty validator's has at most its own.
-		victim := slices.MinFunc(r.votes.duties[:maxDuties], func(a, b *duty) int { return cmp.Or(a.localVoters.Count()-b.localVoters.Count(), int(b.round-a.round)) })
+		victim := slices.MinFunc(r.votes.duties[:maxDuties], func(a, b *duty) int {
+			return cmp.Or(a.localVoters.CountIndexes()-b.localVoters.CountIndexes(), int(b.round-a.round))
+		})
 		r.votes.duties = slices.DeleteFunc(r.votes.duties, func(other *duty) bool { return other == victim })
 	}
 	return d
@@ -178,8 +180,8 @@ func (r *Router) DeliverQuorums(height uint64, tally Tally) {
 }
 
 func (r *Router) reportVoters(d *duty) {
-	if voters := r.ListVoters(d.height); voters.Count() > d.reportedCount {
-		d.reportedCount = voters.Count()
+	if voters := r.ListVoters(d.height); voters.CountIndexes() > d.reportedCount {
+		d.reportedCount = voters.CountIndexes()
 		r.SendToSite(&wire.Voters{Height: d.height, Validators: voters})
 	}
 }
@@ -198,7 +200,7 @@ func (r *Router) reportLateVoters(decidedHeight uint64) {
 func (r *Router) ListVoters(height uint64) (voters chain.Bitmap) {
 	for _, d := range r.votes.duties {
 		if d.height == height {
-			for validator := range d.voters.Indexes() {
+			for validator := range d.voters.IterateIndexes() {
 				voters.Set(validator)
 			}
 		}

@@ -244,7 +244,7 @@ func (r *Replica) checkBlock(state *heightState, c *candidate, parent *blockRefe
 	_, isAbsentInRange := state.epoch.SumStake(header.Absent)
 	size := len(codec.Encode(&chain.Block{Manifest: c.manifest})) + c.batchBytes
 	switch {
-	case header.ChainID != r.config.ChainID || header.Height != state.height || header.EpochHash != state.epoch.Hash():
+	case header.ChainID != r.config.ChainID || header.Height != state.height || header.EpochHash != state.epoch.GetHash():
 		return errors.New("header names another chain, height or epoch")
 	case header.Round < 0 || header.Proposer != state.schedule.GetProposer(header.Round):
 		return fmt.Errorf("validator %d is not the proposer of round %d", header.Proposer, header.Round)
@@ -273,12 +273,12 @@ func (r *Replica) executeBlock(parent *ledger.Execution, block *chain.Block) (*l
 
 func checkExecution(header *chain.Header, execution *ledger.Execution) error {
 	switch {
-	case header.OperationCount != len(execution.Results) || header.ResultsRoot != execution.Tree.Root():
-		return fmt.Errorf("results root is %s; local execution gives %s", header.ResultsRoot, execution.Tree.Root())
+	case header.OperationCount != len(execution.Results) || header.ResultsRoot != execution.Tree.GetRoot():
+		return fmt.Errorf("results root is %s; local execution gives %s", header.ResultsRoot, execution.Tree.GetRoot())
 	case header.StateHash != execution.StateHash:
 		return fmt.Errorf("state hash is %s; local execution gives %s", header.StateHash, execution.StateHash)
-	case header.NextEpochHash != execution.NextEpoch.Hash():
-		return fmt.Errorf("next epoch is %s; local execution gives %s", header.NextEpochHash, execution.NextEpoch.Hash())
+	case header.NextEpochHash != execution.NextEpoch.GetHash():
+		return fmt.Errorf("next epoch is %s; local execution gives %s", header.NextEpochHash, execution.NextEpoch.GetHash())
 	}
 	return nil
 }

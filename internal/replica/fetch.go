@@ -77,7 +77,7 @@ func (r *Replica) listHolders(state *heightState, c *candidate) (holders []*peer
 		if group.BlockHash != c.hash {
 			continue
 		}
-		for validator := range group.Signers.Indexes() {
+		for validator := range group.Signers.IterateIndexes() {
 			if holder := r.peers[state.epoch.Validators[validator].Name]; holder != nil && !slices.Contains(holders, holder) {
 				holders = append(holders, holder)
 			}

@@ -99,7 +99,7 @@ func (r *Replica) openHeight(height uint64, commitPosition store.Position) *heig
 	if self, isMember := epoch.FindValidator(r.config.Name); isMember {
 		state.self = self
 		if index := slices.IndexFunc(r.config.Keys, func(key chain.SigningKey) bool {
-			return key.PublicKey() == epoch.Validators[self].ConsensusKey
+			return key.GetPublicKey() == epoch.Validators[self].ConsensusKey
 		}); index >= 0 {
 			state.key = r.config.Keys[index]
 		}

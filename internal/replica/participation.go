@@ -44,7 +44,7 @@ func (r *Replica) markSeen(height uint64, validators chain.Bitmap) {
 	if height > r.tip.height+r.depth+deferredHeightRange || r.epochs.GetAt(height) != r.participationEpoch {
 		return
 	}
-	for index := range validators.Indexes() {
+	for index := range validators.IterateIndexes() {
 		if index < len(r.lastSeenHeights) {
 			r.lastSeenHeights[index] = max(r.lastSeenHeights[index], height)
 		}

@@ -121,8 +121,8 @@ func (r *Replica) buildBlockIfDue(state *heightState) *candidate {
 	header := &chain.Header{
 		ChainID: r.config.ChainID, Height: state.height, Round: state.machine.GetRound(), Proposer: state.self,
 		TimeMs: timeMs, ParentHash: parent.hash, DataHash: chain.ComputeDataHash(batchIDs, evidence),
-		OperationCount: len(execution.Results), ResultsRoot: execution.Tree.Root(), StateHash: execution.StateHash,
-		EpochHash: state.epoch.Hash(), NextEpochHash: execution.NextEpoch.Hash(), Absent: r.listUnfitProposers(state.epoch),
+		OperationCount: len(execution.Results), ResultsRoot: execution.Tree.GetRoot(), StateHash: execution.StateHash,
+		EpochHash: state.epoch.GetHash(), NextEpochHash: execution.NextEpoch.GetHash(), Absent: r.listUnfitProposers(state.epoch),
 	}
 	c := r.getCandidate(state, header.ComputeHash())
 	c.block = &chain.Block{Manifest: &chain.Manifest{Header: header, Evidence: evidence, BatchIDs: batchIDs}, Batches: batches}

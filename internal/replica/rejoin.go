@@ -206,7 +206,7 @@ func (r *Replica) checkOwnVote(vote chain.Vote) (isForged bool) {
 		return false
 	}
 	if !slices.ContainsFunc(r.config.Keys, func(key chain.SigningKey) bool {
-		return chain.VerifyAll(r.env.Verifier, vote.GetSignatureCheck(r.config.ChainID, key.PublicKey()))
+		return chain.VerifyAll(r.env.Verifier, vote.GetSignatureCheck(r.config.ChainID, key.GetPublicKey()))
 	}) {
 		return true
 	}

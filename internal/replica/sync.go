@@ -64,7 +64,7 @@ func (r *Replica) advanceSync() {
 	}
 	r.nextSyncPlan = r.now + syncPlanInterval
 	r.wakeAt(r.nextSyncPlan)
-	for _, request := range r.syncer.Plan(r.now, r.tip.height, r.preferOwnSite(r.listSyncSources())) {
+	for _, request := range r.syncer.PlanRequests(r.now, r.tip.height, r.preferOwnSite(r.listSyncSources())) {
 		r.sendControl(request.Peer, &request.Message)
 	}
 }

@@ -61,7 +61,7 @@ func (r *Replica) expireTimers(state *heightState) {
 		}
 	}
 	if machine.GetStep() == chain.StepPropose && r.isProposerDown(state) {
-		machine.OnTimeout(machine.GetRound(), chain.StepPropose)
+		machine.HandleTimeout(machine.GetRound(), chain.StepPropose)
 	}
 	for step := chain.StepPropose; step <= chain.StepPrecommit; step++ {
 		timer := &state.timers[step]
@@ -76,7 +76,7 @@ func (r *Replica) expireTimers(state *heightState) {
 		}
 		if r.hasReached(timer.deadline) {
 			timer.isSet = false
-			machine.OnTimeout(timer.round, step)
+			machine.HandleTimeout(timer.round, step)
 		}
 	}
 }

@@ -82,29 +82,29 @@ func (c *contents) applyLock(quorum *chain.Certificate) {
 // applyRecords applies the records of a frame's payload, up to the first malformed one.
 func (c *contents) applyRecords(payload []byte) error {
 	r := codec.NewReader(payload)
-	for r.Remaining() > 0 && r.Err() == nil {
+	for r.CountRemainingBytes() > 0 && r.GetError() == nil {
 		switch kind := r.ReadUint8(); kind {
 		case recordStatus:
-			if next := readStatus(r); r.Err() == nil {
+			if next := readStatus(r); r.GetError() == nil {
 				c.applyStatus(next)
 			}
 		case recordVote:
-			if vote := chain.ReadVote(r); r.Err() == nil {
+			if vote := chain.ReadVote(r); r.GetError() == nil {
 				c.applyVote(vote)
 			}
 		case recordLock:
-			if quorum := chain.ReadCertificate(r); r.Err() == nil {
+			if quorum := chain.ReadCertificate(r); r.GetError() == nil {
 				c.applyLock(quorum)
 			}
 		case recordOrigin:
-			if record := readOrigin(r); r.Err() == nil {
+			if record := readOrigin(r); r.GetError() == nil {
 				c.origin, c.voteCount = &record.identity, record.voteCount
 			}
 		default:
 			r.Fail("signing record kind %d is unknown", kind)
 		}
 	}
-	return r.Err()
+	return r.GetError()
 }
 
 func appendRecord(frame []byte, kind uint8, value codec.Encoder) []byte {

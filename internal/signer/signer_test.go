@@ -56,7 +56,7 @@ func TestSignRefusesConflictsAndRepeatsLoggedBallots(t *testing.T) {
 	s.RecordLock(buildQuorum(5, 1))
 	vote, position, err := s.Sign(testKey, 3, buildPrevote(5, 2, 1))
 	require.NoError(t, err)
-	require.True(t, chain.VerifyAll(new(chain.Ed25519Verifier), vote.GetSignatureCheck(testChainID, testKey.PublicKey())))
+	require.True(t, chain.VerifyAll(new(chain.Ed25519Verifier), vote.GetSignatureCheck(testChainID, testKey.GetPublicKey())))
 	synced, err := s.Sync()
 	require.NoError(t, err)
 	require.Equal(t, position, synced)

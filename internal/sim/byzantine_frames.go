@@ -106,7 +106,7 @@ var invalidations = []func(*chain.Manifest){
 		vote := chain.Vote{Ballot: chain.Ballot{Step: chain.StepPrevote, Height: 1}}
 		other := vote
 		other.BlockHash[0]++
-		m.Evidence = []chain.Evidence{{Key: listConsensusKeys(getFirmName(0))[0].PublicKey(), First: vote, Second: other}}
+		m.Evidence = []chain.Evidence{{Key: listConsensusKeys(getFirmName(0))[0].GetPublicKey(), First: vote, Second: other}}
 	},
 }
 

@@ -37,7 +37,7 @@ func TestQuorumThatOnlyOneValidatorSawReachesTheOthers(t *testing.T) {
 	s.waitForBlocks(1, recoveryTimeout)
 	require.Equal(t, prevote.BlockHash, s.history.hashes[0], "the faulty firm is silent, so only the locked block can commit")
 	s.waitUntil("the conflict is recorded", recoveryTimeout, func() bool {
-		return s.machines[blindFirm].process.replica.GetLedger().HasEvidence(listConsensusKeys(faulty.name)[0].PublicKey())
+		return s.machines[blindFirm].process.replica.GetLedger().HasEvidence(listConsensusKeys(faulty.name)[0].GetPublicKey())
 	})
 }
 

@@ -61,7 +61,7 @@ func (c *cluster) applyToModel(block *chain.CommittedBlock) {
 }
 
 func (c *cluster) isExecutable(batch *chain.Batch, operation *chain.Operation, timeMs int64) bool {
-	return batch.Key == getPaymentKey(c.firmsByName[batch.Signer]).PublicKey() && timeMs <= batch.DeadlineMs &&
+	return batch.Key == getPaymentKey(c.firmsByName[batch.Signer]).GetPublicKey() && timeMs <= batch.DeadlineMs &&
 		operation.CreatedAtMs <= timeMs+maxFutureMs && operation.CreatedAtMs >= timeMs-c.config.parameters.IDRetentionMs
 }
 

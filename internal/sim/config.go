@@ -84,9 +84,9 @@ func (c *config) buildFirm(firm int, stake uint64) chain.Firm {
 	return chain.Firm{
 		Validator: chain.Validator{
 			Name: name, Site: getSiteName(c.sites[firm]), Stake: stake,
-			ConsensusKey: listConsensusKeys(name)[0].PublicKey(), PeerAddress: name + ".invalid:7400",
+			ConsensusKey: listConsensusKeys(name)[0].GetPublicKey(), PeerAddress: name + ".invalid:7400",
 		},
-		PaymentKeys: []chain.PublicKey{getPaymentKey(firm).PublicKey()},
+		PaymentKeys: []chain.PublicKey{getPaymentKey(firm).GetPublicKey()},
 	}
 }
 

@@ -161,7 +161,7 @@ func (c *cluster) drawLinks() func(from, to *machine) bool {
 		return selectAllLinks
 	}
 	direction := drawElement(c.random, "both ways", "both ways", "outward", "inward")
-	c.writeTrace("the fault is %s around machines %v", direction, slices.Collect(group.Indexes()))
+	c.writeTrace("the fault is %s around machines %v", direction, slices.Collect(group.IterateIndexes()))
 	return func(from, to *machine) bool {
 		isOutward := group.Has(from.index)
 		return isOutward != group.Has(to.index) && (direction == "both ways" || isOutward == (direction == "outward"))

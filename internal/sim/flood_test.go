@@ -43,7 +43,7 @@ func (f *forger) forgeProposal() wire.Message {
 
 func (f *forger) forgeEvidence() wire.Message {
 	first, second := chain.Vote{Ballot: f.buildBallot(chain.StepPrevote)}, chain.Vote{Ballot: f.buildBallot(chain.StepPrevote)}
-	return &wire.Evidence{Evidence: chain.Evidence{Key: listConsensusKeys(f.victim.name)[0].PublicKey(), First: first, Second: second}}
+	return &wire.Evidence{Evidence: chain.Evidence{Key: listConsensusKeys(f.victim.name)[0].GetPublicKey(), First: first, Second: second}}
 }
 
 func (f *forger) forgeBatch() wire.Message {

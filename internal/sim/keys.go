@@ -12,7 +12,7 @@ type fakeKey chain.PublicKey
 
 func deriveKey(label string) fakeKey { return sha256.Sum256([]byte(label)) }
 
-func (k fakeKey) PublicKey() chain.PublicKey { return chain.PublicKey(k) }
+func (k fakeKey) GetPublicKey() chain.PublicKey { return chain.PublicKey(k) }
 
 func (k fakeKey) Sign(message []byte) (signature chain.Signature) {
 	var buffer [192]byte

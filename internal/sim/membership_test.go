@@ -28,7 +28,7 @@ func TestInvalidChangesFailAndARemovalSurvivesARestartOfAll(t *testing.T) {
 	s := startScenario(t, newConfig(1, 6, 2))
 	for _, action := range []governance.Action{
 		{Kind: governance.RemoveFirm, Name: "unknown"},
-		{Kind: governance.SetConsensusKey, Name: getFirmName(0), ConsensusKey: listConsensusKeys(getFirmName(1))[0].PublicKey()},
+		{Kind: governance.SetConsensusKey, Name: getFirmName(0), ConsensusKey: listConsensusKeys(getFirmName(1))[0].GetPublicKey()},
 		{Kind: governance.SetStake, Name: getFirmName(0), Stake: chain.MaxTotalStake},
 	} {
 		require.Equal(t, chain.OutcomeRejected, s.commitChange(action).outcome)
@@ -115,6 +115,6 @@ func (s scenario) requireEpochAfterPowerLoss(lossHeight, startHeight uint64, rem
 	for _, m := range s.listHonestMembers() {
 		epoch := m.process.replica.GetStatus().Epoch
 		require.Equal(s.t, startHeight, epoch.StartHeight)
-		require.Equal(s.t, epoch.Hash(), s.history.blocks[startHeight-1].Header.EpochHash)
+		require.Equal(s.t, epoch.GetHash(), s.history.blocks[startHeight-1].Header.EpochHash)
 	}
 }

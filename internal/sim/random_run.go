@@ -144,7 +144,7 @@ func (c *config) drawChanges(random *rand.Rand) {
 			c.stakes, c.sites = append(c.stakes, 0), append(c.sites, random.IntN(len(c.oneWayDelays)))
 			change = governance.NewAdmission(c.buildFirm(len(c.stakes)-1, 1))
 		case kind == 2:
-			change = governance.Action{Kind: governance.SetConsensusKey, Name: name, ConsensusKey: listConsensusKeys(name)[1].PublicKey()}
+			change = governance.Action{Kind: governance.SetConsensusKey, Name: name, ConsensusKey: listConsensusKeys(name)[1].GetPublicKey()}
 		}
 		c.changes = append(c.changes, change)
 	}

@@ -20,7 +20,7 @@ func describeMessage(message wire.Message) string {
 	case *wire.Proposal:
 		return fmt.Sprintf("%s valid_round=%d", describeBallot(message.Vote.Ballot), message.Vote.ValidRound)
 	case *wire.Votes:
-		return fmt.Sprintf("%s by %v", describeBallot(message.Ballot), slices.Collect(message.Signers.Indexes()))
+		return fmt.Sprintf("%s by %v", describeBallot(message.Ballot), slices.Collect(message.Signers.IterateIndexes()))
 	case *wire.Batches:
 		return fmt.Sprintf("%d batches", len(message.Encoded))
 	case *wire.SyncResponse:

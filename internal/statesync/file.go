@@ -78,8 +78,8 @@ func OpenFile(input io.Reader, genesis *chain.Genesis, chainID chain.Hash, verif
 	}
 	r := codec.NewReader(prefix[len(fileMagic):])
 	r.ReadVersion("snapshot", fileVersion)
-	if fileChainID := chain.ReadHash(r); r.Err() != nil {
-		return nil, r.Err()
+	if fileChainID := chain.ReadHash(r); r.GetError() != nil {
+		return nil, r.GetError()
 	} else if fileChainID != chainID {
 		return nil, fmt.Errorf("snapshot belongs to chain %s; the genesis file defines chain %s", fileChainID, chainID)
 	}

@@ -126,8 +126,8 @@ func (c *testChain) buildBlock(input ledger.Input, execution *ledger.Execution) 
 	epoch, batchIDs := c.epochs.GetAt(input.Height), chain.ListBatchIDs(input.Batches)
 	header := &chain.Header{
 		ChainID: c.chainID, Height: input.Height, TimeMs: input.TimeMs, ParentHash: c.chainID, DataHash: chain.ComputeDataHash(batchIDs, nil),
-		OperationCount: len(execution.Results), ResultsRoot: execution.Tree.Root(), StateHash: execution.StateHash,
-		EpochHash: epoch.Hash(), NextEpochHash: execution.NextEpoch.Hash(),
+		OperationCount: len(execution.Results), ResultsRoot: execution.Tree.GetRoot(), StateHash: execution.StateHash,
+		EpochHash: epoch.GetHash(), NextEpochHash: execution.NextEpoch.GetHash(),
 	}
 	if len(c.blocks) > 0 {
 		header.ParentHash = c.blocks[len(c.blocks)-1].Header.ComputeHash()

@@ -104,7 +104,7 @@ func (v *offerVerifier) verifyOffer(message *wire.SnapshotOffer) (*Offer, error)
 		return nil, err
 	}
 	latest := manifest.GetNextEpoch()
-	if v.history.GetAt(latest.StartHeight).Hash() != latest.Hash() {
+	if v.history.GetAt(latest.StartHeight).GetHash() != latest.GetHash() {
 		return nil, fmt.Errorf("snapshot lacks the change to epoch %d", latest.Number)
 	}
 	offer := &Offer{Manifest: manifest}

@@ -96,7 +96,7 @@ func appendCommitBody(w *codec.Writer, block *chain.CommittedBlock, blockLocatio
 }
 
 func readCommitBody(r *codec.Reader) commitBody {
-	return commitBody{r.ReadUint64(), readLocation(r), r.ReadBytes32(), r.ReadFixed(r.Remaining())}
+	return commitBody{r.ReadUint64(), readLocation(r), r.ReadBytes32(), r.ReadFixed(r.CountRemainingBytes())}
 }
 
 // tentativeBlock is a stored block above the last commit.

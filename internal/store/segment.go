@@ -74,15 +74,15 @@ func (s *segment) replayFrame(fs disk.FS, base uint64, frameOffset int64, frame 
 	next.tentative = slices.Clone(s.tentative)
 	r := codec.NewReader(frame)
 	r.ReadFixed(recordlog.FrameHeaderBytes)
-	for r.Remaining() > 0 {
+	for r.CountRemainingBytes() > 0 {
 		kind, height, hash, body := r.ReadUint8(), r.ReadUint64(), chain.ReadHash(r), r.ReadBytes32()
 		if kind != recordBlock && (kind != recordCommit || height != next.getNextHeight()) {
 			r.Fail("record has kind %d and height %d; the next commit is at height %d", kind, height, next.getNextHeight())
 		}
-		if r.Err() != nil {
-			return r.Err()
+		if r.GetError() != nil {
+			return r.GetError()
 		}
-		bodyLocation := newLocation(s.firstHeight, frameOffset+int64(r.Offset()-len(body)), body)
+		bodyLocation := newLocation(s.firstHeight, frameOffset+int64(r.GetOffset()-len(body)), body)
 		if kind == recordBlock {
 			// A block is stored again if its first copy was found damaged.
 			next.tentative = slices.DeleteFunc(next.tentative, func(block tentativeBlock) bool { return block.hash == hash })

@@ -53,7 +53,7 @@ func buildEpochAt(height uint64) *chain.Epoch {
 	if height%5 != 0 {
 		return nil
 	}
-	epoch, err := chain.NewEpoch(height/5, height+3, chain.GetDefaultParameters(), nil, []chain.Validator{{Name: "firm-000", Site: "a", Stake: 1, PeerAddress: "h:1", ConsensusKey: testKey.PublicKey()}})
+	epoch, err := chain.NewEpoch(height/5, height+3, chain.GetDefaultParameters(), nil, []chain.Validator{{Name: "firm-000", Site: "a", Stake: 1, PeerAddress: "h:1", ConsensusKey: testKey.GetPublicKey()}})
 	if err != nil {
 		panic(err)
 	}
@@ -310,7 +310,7 @@ func TestEpochChangesSurviveDamageToOneCopy(t *testing.T) {
 		require.NoError(t, memory.FlipBit(name, 800))
 		s := openStore(t, memory, smallOptions)
 		requireHeight(t, s, 11)
-		require.Equal(t, buildEpochAt(10).Hash(), s.ListEpochChanges(1)[0].Epoch.Hash())
+		require.Equal(t, buildEpochAt(10).GetHash(), s.ListEpochChanges(1)[0].Epoch.GetHash())
 	}
 	for _, name := range epochLogPaths {
 		require.NoError(t, memory.FlipBit(name, 800))

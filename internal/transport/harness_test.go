@@ -60,11 +60,11 @@ func (n *testNode) setUp(peer string, isUp bool) {
 	}
 }
 
-func (n *testNode) OnPeerUp(peer string) { n.setUp(peer, true) }
+func (n *testNode) HandlePeerUp(peer string) { n.setUp(peer, true) }
 
-func (n *testNode) OnPeerDown(peer string) { n.setUp(peer, false) }
+func (n *testNode) HandlePeerDown(peer string) { n.setUp(peer, false) }
 
-func (n *testNode) OnFrame(peer string, frame []byte) {
+func (n *testNode) HandleFrame(peer string, frame []byte) {
 	n.mutex.Lock()
 	if !n.isUp[peer] {
 		n.t.Errorf("%s: frame from %s outside a session", n.config.Name, peer)
@@ -120,7 +120,7 @@ func (n *testNode) takeFrames(count int) (frames [][]byte) {
 }
 
 func (n *testNode) describeAt(address string) chain.Validator {
-	return chain.Validator{Name: n.config.Name, Site: "site", Stake: 1, ConsensusKey: n.config.Keys[0].PublicKey(), PeerAddress: address}
+	return chain.Validator{Name: n.config.Name, Site: "site", Stake: 1, ConsensusKey: n.config.Keys[0].GetPublicKey(), PeerAddress: address}
 }
 
 func (n *testNode) describe() chain.Validator { return n.describeAt(n.GetAddress()) }

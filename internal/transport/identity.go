@@ -92,7 +92,7 @@ func createCertificate(config Config) (tls.Certificate, error) {
 	}
 	local := &identity{chainID: config.ChainID, name: config.Name, bootNonce: config.BootNonce}
 	for _, key := range config.Keys {
-		local.proofs = append(local.proofs, keyProof{key.PublicKey(), key.Sign(local.buildSignedMessage(tlsKey))})
+		local.proofs = append(local.proofs, keyProof{key.GetPublicKey(), key.Sign(local.buildSignedMessage(tlsKey))})
 	}
 	return wrapIdentity(local, privateKey)
 }

@@ -24,7 +24,7 @@ func TestOnlyAdmittedKeysOfThisChainConnect(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			config.ListenAddress = "127.0.0.1:0"
 			node, stranger := startNode(t, "node"), startConfiguredNode(t, config)
-			member := chain.Validator{Name: "member", Site: "site", Stake: 1, ConsensusKey: memberKeys[0].PublicKey(), PeerAddress: stranger.GetAddress()}
+			member := chain.Validator{Name: "member", Site: "site", Stake: 1, ConsensusKey: memberKeys[0].GetPublicKey(), PeerAddress: stranger.GetAddress()}
 			node.SetPeers(buildEpoch(t, member))
 			stranger.SetPeers(buildEpoch(t, node.describe()))
 			waitUntil(t, "dials fail in both directions", func() bool {

@@ -36,13 +36,13 @@ const MaxFrameBytes = 10 << 20
 // closeTimeout bounds the time that Close spends on delivering queued frames.
 const closeTimeout = time.Second
 
-// Handler receives the events of a Mesh, from several goroutines. For one peer, OnPeerUp and
-// OnPeerDown alternate, and every OnFrame lies between them. Events stop when Close is called.
+// Handler receives the events of a Mesh, from several goroutines. For one peer, HandlePeerUp and
+// HandlePeerDown alternate, and every HandleFrame lies between them. Events stop when Close is called.
 type Handler interface {
-	OnPeerUp(peer string)
-	OnPeerDown(peer string)
-	// OnFrame owns frame. It may block, which stops reading from that peer's lane.
-	OnFrame(peer string, frame []byte)
+	HandlePeerUp(peer string)
+	HandlePeerDown(peer string)
+	// HandleFrame owns frame. It may block, which stops reading from that peer's lane.
+	HandleFrame(peer string, frame []byte)
 }
 
 // Config is the local end of a Mesh.

@@ -132,12 +132,12 @@ func TestSessionSurvivesKeyRotationAndAddressChange(t *testing.T) {
 	a, b := startNode(t, "a"), startNode(t, "b", chain.GeneratePrivateKey(), stagedKey)
 	connectNodes(t, a, b)
 	rotated := b.describeAt(unreachableAddress)
-	rotated.ConsensusKey = stagedKey.PublicKey()
+	rotated.ConsensusKey = stagedKey.GetPublicKey()
 	a.SetPeers(buildEpoch(t, a.describe(), rotated))
 	requireSession(t, a, b)
 	require.EqualValues(t, 1, a.GetCounters().SessionsOpened)
 
-	rotated.ConsensusKey = chain.GeneratePrivateKey().PublicKey()
+	rotated.ConsensusKey = chain.GeneratePrivateKey().GetPublicKey()
 	a.SetPeers(buildEpoch(t, a.describe(), rotated))
 	a.waitForPeer("b", false)
 }

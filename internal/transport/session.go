@@ -21,7 +21,7 @@ type session struct {
 	ctx       context.Context // Its cancellation closes the connections.
 	cancel    context.CancelCauseFunc
 	drainOnce sync.Once
-	// announced is closed after OnPeerUp, and done after OnPeerDown.
+	// announced is closed after HandlePeerUp, and done after HandlePeerDown.
 	announced, done chan struct{}
 
 	mutex      sync.Mutex
@@ -53,7 +53,7 @@ func (s *session) run(previousDone <-chan struct{}) {
 	mesh.counters.sessionsOpened.Add(1)
 	mesh.config.Logger.Debug("peer connected", "peer", name)
 	if mesh.ctx.Err() == nil {
-		mesh.config.Handler.OnPeerUp(name)
+		mesh.config.Handler.HandlePeerUp(name)
 	}
 	close(s.announced)
 
@@ -68,14 +68,14 @@ func (s *session) run(previousDone <-chan struct{}) {
 	s.bulkReader.Wait()
 	if mesh.ctx.Err() == nil {
 		mesh.config.Logger.Info("peer disconnected", "peer", name, "cause", context.Cause(s.ctx).Error())
-		mesh.config.Handler.OnPeerDown(name)
+		mesh.config.Handler.HandlePeerDown(name)
 	}
 }
 
 func (s *session) deliverFrame(frame []byte) {
 	if mesh := s.peer.mesh; mesh.ctx.Err() == nil && s.ctx.Err() == nil {
 		mesh.counters.received.addFrame(frame)
-		mesh.config.Handler.OnFrame(s.peer.name, frame)
+		mesh.config.Handler.HandleFrame(s.peer.name, frame)
 	}
 }
 

@@ -101,7 +101,7 @@ func DecodeFrame(data []byte) (Frame, error) {
 	return codec.Decode(data, func(r *codec.Reader) Frame {
 		r.ReadVersion("frame", Version)
 		frame := Frame{SenderHeight: r.ReadUint64()}
-		for r.Remaining() > 0 && r.Err() == nil {
+		for r.CountRemainingBytes() > 0 && r.GetError() == nil {
 			if len(frame.Messages) == MaxFrameMessages {
 				r.Fail("frame has more than %d messages", MaxFrameMessages)
 			}

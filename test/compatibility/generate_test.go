@@ -121,8 +121,8 @@ func generateSetupFiles(t *testing.T, directory string) {
 
 	consensusKey, paymentKey := chain.GeneratePrivateKey(), chain.GeneratePrivateKey()
 	descriptor, err := governance.SignDescriptor(&chain.Firm{
-		Validator:   chain.Validator{Name: applicantName, Site: "london", Stake: 1, ConsensusKey: consensusKey.PublicKey(), PeerAddress: "acme.example:7400"},
-		PaymentKeys: []chain.PublicKey{paymentKey.PublicKey()},
+		Validator:   chain.Validator{Name: applicantName, Site: "london", Stake: 1, ConsensusKey: consensusKey.GetPublicKey(), PeerAddress: "acme.example:7400"},
+		PaymentKeys: []chain.PublicKey{paymentKey.GetPublicKey()},
 	}, nil, consensusKey, paymentKey)
 	require.NoError(t, err)
 	require.NoError(t, operator.WriteJSON(filepath.Join(directory, descriptorFileName), descriptor))

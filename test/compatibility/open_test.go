@@ -207,5 +207,5 @@ func checkLedger(t *testing.T, state *ledger.Ledger, receipt *client.Receipt) {
 	_, found, err := state.LookUpID(firmName, cancelledID)
 	require.NoError(t, err)
 	require.True(t, found)
-	require.EqualValues(t, 5, state.GetNextEpoch().TotalStake())
+	require.EqualValues(t, 5, state.GetNextEpoch().GetTotalStake())
 }

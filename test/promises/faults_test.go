@@ -47,7 +47,7 @@ var allFaults = []fault{
 	{"kill-all", scopeNetwork, forEachTarget((*injection).killAtOnce)},
 	{"restore-in-halt", scopeNetwork, func(i *injection) { i.ageBackup(i.targets[0]); i.replaceDiskInHalt(i.targets[0].Restore) }},
 	{"wipe-in-halt", scopeNetwork, func(i *injection) { i.replaceDiskInHalt(i.targets[0].Wipe) }},
-	{"restore-after-stall", scopeNetwork, func(i *injection) { i.restoreAfterStall(i.targets[0].Backup, i.targets[0].Restore) }},
+	{"restore-after-stall", scopeNetwork, func(i *injection) { i.restoreAfterStall(i.targets[0].CreateBackup, i.targets[0].Restore) }},
 	{"overwrite-after-stall", scopeNetwork, (*injection).overwriteAfterStall},
 	{"partition", scopeLinks, (*injection).partitionSites},
 	{"slow-links", scopeLinks, (*injection).slowLinks},
@@ -132,7 +132,7 @@ func (i *injection) wipeValidator(v *devnet.Validator) { i.replaceDisk(v, v.Wipe
 // ageBackup leaves v with a backup that is from an earlier episode, or up to faultDuration old.
 func (i *injection) ageBackup(v *devnet.Validator) {
 	if choice := i.random.IntN(3); choice > 0 {
-		assert.NoError(i.t, v.Backup())
+		assert.NoError(i.t, v.CreateBackup())
 		i.sleepUpTo([]time.Duration{*faultDuration / 20, *faultDuration}[choice-1])
 	}
 }

@@ -55,7 +55,7 @@ type nodeStatus struct {
 }
 
 func newHTTPClient(a *audit, config client.Config) *httpClient {
-	seed := config.Key.Seed()
+	seed := config.Key.GetSeed()
 	key := ed25519.NewKeyFromSeed(seed[:])
 	template := &x509.Certificate{SerialNumber: big.NewInt(1), Subject: pkix.Name{CommonName: config.Signer},
 		NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().Add(24 * time.Hour)}

@@ -162,7 +162,7 @@ func (a *audit) recordRun() {
 	}
 	a.resolvePending(func(o operation) operation { return o })
 	for _, v := range a.network.Validators {
-		require.NoError(a.t, v.Backup())
+		require.NoError(a.t, v.CreateBackup())
 	}
 	var readers, load sync.WaitGroup
 	readerContext, stopReaders := context.WithCancel(ctx)

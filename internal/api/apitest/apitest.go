@@ -96,7 +96,7 @@ func Start(t testing.TB, options Options) *Network {
 	n.history, n.ledger = chain.NewEpochHistory(n.ChainID, epoch), n.openLedger()
 	for index, firm := range genesis.Firms {
 		key := ledgertest.GetConsensusKey(firm.Name)
-		if n.keys[key.PublicKey()] = key; index < serverCount {
+		if n.keys[key.GetPublicKey()] = key; index < serverCount {
 			v := &Validator{Name: firm.Name, network: n, ledger: n.openLedger(), keys: []*chain.PrivateKey{key}}
 			fs := disk.FS(disk.NewMemory())
 			if options.WrapDisk != nil {
@@ -159,8 +159,8 @@ func (n *Network) CommitBlock(extraBatches ...*chain.Batch) *chain.CommittedBloc
 	input, epoch := ledger.Input{Height: header.Height, TimeMs: header.TimeMs, Batches: batches}, n.history.GetAt(header.Height)
 	execution, err := n.ledger.Execute(nil, input)
 	require.NoError(n.t, err)
-	header.DataHash, header.OperationCount, header.ResultsRoot = chain.ComputeDataHash(batchIDs, nil), len(execution.Results), execution.Tree.Root()
-	header.StateHash, header.EpochHash, header.NextEpochHash = execution.StateHash, epoch.Hash(), execution.NextEpoch.Hash()
+	header.DataHash, header.OperationCount, header.ResultsRoot = chain.ComputeDataHash(batchIDs, nil), len(execution.Results), execution.Tree.GetRoot()
+	header.StateHash, header.EpochHash, header.NextEpochHash = execution.StateHash, epoch.GetHash(), execution.NextEpoch.GetHash()
 	require.NoError(n.t, n.ledger.Commit(execution, header))
 	n.parent = header
 	var nextEpoch *chain.Epoch
@@ -236,7 +236,7 @@ func (v *Validator) ExportSnapshot() []byte {
 func (v *Validator) StageKey(key *chain.PrivateKey) {
 	v.network.mutex.Lock()
 	defer v.network.mutex.Unlock()
-	v.keys, v.network.keys[key.PublicKey()] = append(v.keys, key), key
+	v.keys, v.network.keys[key.GetPublicKey()] = append(v.keys, key), key
 }
 
 // Start starts a new server on a free loopback port.

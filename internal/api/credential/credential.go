@@ -21,7 +21,7 @@ import (
 
 // BuildCertificate returns a self-signed certificate for key, with name as its common name.
 func BuildCertificate(name string, key *chain.PrivateKey) (tls.Certificate, error) {
-	seed := key.Seed()
+	seed := key.GetSeed()
 	privateKey := ed25519.NewKeyFromSeed(seed[:])
 	// The chain decides how long a key is valid, so the certificate does not expire (RFC 5280, 4.1.2.5).
 	template := &x509.Certificate{

@@ -39,7 +39,7 @@ func EncodeResults(results []chain.Result) []byte {
 func DecodeResults(data []byte, maxCount int) ([]chain.Result, error) {
 	results := make([]chain.Result, 0, min(maxCount, len(data)/chain.MinResultBytes))
 	r := codec.NewReader(data)
-	for len(results) < maxCount && r.Remaining() > 0 && r.Err() == nil {
+	for len(results) < maxCount && r.CountRemainingBytes() > 0 && r.GetError() == nil {
 		results = append(results, chain.ReadResult(r))
 	}
 	return results, r.Finish()

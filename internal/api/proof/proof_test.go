@@ -18,7 +18,7 @@ func buildBlock(operationCount int) *chain.CommittedBlock {
 		batch.Operations, batch.OperationDigests = append(batch.Operations, operation), append(batch.OperationDigests, operation.ComputeDigest("firm"))
 		block.Results = append(block.Results, chain.Result{Outcome: chain.OutcomeCancelled, Original: chain.Position{Height: uint64(index % 2)}})
 	}
-	block.Header = &chain.Header{Height: 2, OperationCount: operationCount, ResultsRoot: block.GetTree().Root()}
+	block.Header = &chain.Header{Height: 2, OperationCount: operationCount, ResultsRoot: block.GetTree().GetRoot()}
 	return block
 }
 

@@ -43,16 +43,16 @@ func NewGenesis(firmCount, accountCount int) *chain.Genesis {
 		Version: chain.FormatVersion, Name: "test", Time: time.UnixMilli(StartTimeMs), PipelineDepth: chain.DefaultPipelineDepth,
 		Parameters: chain.GetDefaultParameters(), Sites: []string{"main"},
 		Currencies: []chain.Currency{{Code: "EUR", Decimals: 2}, {Code: "JPY"}},
-		Issuers:    []chain.Issuer{{Name: Issuer, Currencies: []string{"EUR"}, PaymentKeys: []chain.PublicKey{GetPaymentKey(Issuer).PublicKey()}}},
+		Issuers:    []chain.Issuer{{Name: Issuer, Currencies: []string{"EUR"}, PaymentKeys: []chain.PublicKey{GetPaymentKey(Issuer).GetPublicKey()}}},
 		Accounts:   make([]chain.GenesisAccount, accountCount),
 	}
 	for index := range firmCount {
 		name := GetFirmName(index)
 		genesis.Firms = append(genesis.Firms, chain.Firm{
 			Validator: chain.Validator{
-				Name: name, Site: "main", Stake: 1, ConsensusKey: GetConsensusKey(name).PublicKey(), PeerAddress: fmt.Sprintf("127.0.0.1:%d", 1000+index),
+				Name: name, Site: "main", Stake: 1, ConsensusKey: GetConsensusKey(name).GetPublicKey(), PeerAddress: fmt.Sprintf("127.0.0.1:%d", 1000+index),
 			},
-			PaymentKeys: []chain.PublicKey{GetPaymentKey(name).PublicKey()},
+			PaymentKeys: []chain.PublicKey{GetPaymentKey(name).GetPublicKey()},
 		})
 	}
 	for index := range genesis.Accounts {
