@@ -4,6 +4,7 @@ package mempool
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/wickerline/wickerline/internal/chain"
@@ -43,6 +44,9 @@ func (n Network) GetPoolLimits() Limits {
 type signerQueue struct {
 	batches []*chain.Batch // In arrival order.
 	bytes   int
+	// Update skips a queue unless it hasCommitted batches or its earliestDeadlineMs has passed.
+	hasCommitted       bool
+	earliestDeadlineMs int64
 }
 
 // Pool is the set of pending batches. It is not safe for concurrent use.
@@ -101,7 +105,7 @@ func (p *Pool) Add(batch *chain.Batch, limits Limits, isRelayed bool) error {
 		return ErrFull
 	}
 	p.batches[batch.GetShortID()], queue.batches = batch, append(queue.batches, batch)
-	queue.bytes += len(batch.Encoded)
+	queue.bytes, queue.earliestDeadlineMs = queue.bytes+len(batch.Encoded), min(queue.earliestDeadlineMs, batch.DeadlineMs)
 	p.bytes += len(batch.Encoded)
 	return nil
 }
@@ -153,11 +157,20 @@ func (p *Pool) Update(committedIDs []chain.Hash, blockTimeMs int64) {
 	}
 	for _, id := range committedIDs {
 		p.committed[0][chain.Shorten(id)] = struct{}{}
+		if batch := p.batches[chain.Shorten(id)]; batch != nil {
+			delete(p.batches, chain.Shorten(id))
+			p.queues[batch.Signer].hasCommitted = true
+		}
 	}
 	for _, signer := range p.signers {
 		queue := p.queues[signer]
+		if !queue.hasCommitted && queue.earliestDeadlineMs >= blockTimeMs {
+			continue
+		}
+		queue.hasCommitted, queue.earliestDeadlineMs = false, math.MaxInt64
 		queue.batches = slices.DeleteFunc(queue.batches, func(batch *chain.Batch) bool {
-			if _, isCommitted := p.committed[0][batch.GetShortID()]; !isCommitted && batch.DeadlineMs >= blockTimeMs {
+			if p.batches[batch.GetShortID()] != nil && batch.DeadlineMs >= blockTimeMs {
+				queue.earliestDeadlineMs = min(queue.earliestDeadlineMs, batch.DeadlineMs)
 				return false
 			}
 			p.forgetBatch(queue, batch)
