@@ -181,18 +181,17 @@ func (s *Syncer) HandleResponse(now time.Duration, height uint64, peer string, r
 	}
 }
 
-// Take removes and returns the downloaded block at height.
-func (s *Syncer) Take(height uint64) (block Block, found bool) {
+// GetBlock returns the downloaded block at height.
+func (s *Syncer) GetBlock(height uint64) (block Block, found bool) {
 	block, found = s.blocks[height]
-	delete(s.blocks, height)
-	s.bufferedBytes -= len(block.Block) + len(block.Certificate)
 	return block, found
 }
 
-// Has reports whether the block at height is downloaded.
-func (s *Syncer) Has(height uint64) bool {
-	_, found := s.blocks[height]
-	return found
+// RemoveBlock drops the downloaded block at height, if there is one.
+func (s *Syncer) RemoveBlock(height uint64) {
+	block := s.blocks[height]
+	delete(s.blocks, height)
+	s.bufferedBytes -= len(block.Block) + len(block.Certificate)
 }
 
 // Reject discards everything from a peer that sent an invalid block.
@@ -200,7 +199,7 @@ func (s *Syncer) Reject(now time.Duration, peer string) {
 	s.penalizedAt[peer] = now
 	for height, block := range s.blocks {
 		if block.Peer == peer {
-			s.Take(height)
+			s.RemoveBlock(height)
 		}
 	}
 }

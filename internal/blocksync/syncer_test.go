@@ -36,9 +36,9 @@ func answerRequest(s *Syncer, now time.Duration, height uint64, request Request,
 }
 
 func takeBlocks(s *Syncer, height uint64) uint64 {
-	for s.Has(height + 1) {
+	for hasBlock(s, height+1) {
 		height++
-		s.Take(height)
+		s.RemoveBlock(height)
 	}
 	return height
 }
@@ -84,7 +84,7 @@ func TestFailedSourceIsReplacedEvenAfterItsPenaltyEnds(t *testing.T) {
 			s := New(0)
 			require.Equal(t, "near", planOneRequest(t, s, startTime, 0, nearSource, farSource).Peer)
 			failRequest(s)
-			require.False(t, s.Has(1))
+			require.False(t, hasBlock(s, 1))
 			request := s.PlanRequests(time.Minute, 0, []Source{nearSource, farSource})[0]
 			require.Equal(t, "far", request.Peer)
 			require.EqualValues(t, 1, request.Message.Height)
@@ -102,7 +102,7 @@ func TestOverdueResponseIsStillAcceptedButUnrequestedOnesAreNot(t *testing.T) {
 	overdueAt := startTime + 2*baseTimeout
 	require.Empty(t, s.PlanRequests(overdueAt, 0, []Source{nearSource}))
 	answerRequest(s, overdueAt, 0, request, block)
-	require.True(t, s.Has(1))
+	require.True(t, hasBlock(s, 1))
 }
 
 func TestBufferIsBoundedWhileNoBlockIsTaken(t *testing.T) {
@@ -130,4 +130,9 @@ func TestNearPeerThatSendsOneBlockPerResponseDoesNotThrottleCatchUp(t *testing.T
 		}
 		height = takeBlocks(s, height)
 	}
+}
+
+func hasBlock(s *Syncer, height uint64) bool {
+	_, found := s.GetBlock(height)
+	return found
 }

@@ -90,7 +90,7 @@ func (r *Replica) decideBlock(c *candidate, certificate *chain.Certificate) {
 	r.mempool.Update(c.block.BatchIDs, header.TimeMs)
 	r.evidence = slices.DeleteFunc(r.evidence, func(evidence chain.Evidence) bool { return hasEvidenceFor(c.block.Evidence, evidence.Key) })
 	r.storedBlocks = slices.DeleteFunc(r.storedBlocks, func(stored *chain.Block) bool { return stored.Header.Height <= header.Height })
-	r.syncer.Take(header.Height)
+	r.syncer.RemoveBlock(header.Height)
 	r.heights = slices.Delete(r.heights, 0, 1)
 	r.moveWindow(position)
 }

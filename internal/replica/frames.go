@@ -74,6 +74,7 @@ func (r *Replica) handleMessage(sender *peer, message wire.Message, arrivalMs in
 	case *wire.SyncRequest:
 		r.answerSyncRequest(sender, message)
 	case *wire.SyncResponse:
+		r.log.Debug("blocks received", "peer", sender.name, "height", message.Height, "count", len(message.Blocks))
 		r.syncer.HandleResponse(r.now, r.tip.height, sender.name, message)
 		r.nextSyncPlan = r.now
 	case *wire.RejoinRequest:

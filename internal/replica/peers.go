@@ -14,7 +14,8 @@ const (
 	// farBehindHeights is the lag, beyond the heights in flight, from which a validator is not ready.
 	farBehindHeights = 12
 	// maxRoundTrip caps a measured round trip in timeouts; a slower link counts as failed.
-	maxRoundTrip = 400 * time.Millisecond
+	maxRoundTrip   = 400 * time.Millisecond
+	localRoundTrip = 10 * time.Millisecond
 )
 
 // peer is a connected peer. Everything in it is the peer's own claim.
@@ -144,18 +145,19 @@ func (r *Replica) sumPeerStake(matches func(*peer) bool) (stake uint64) {
 	return stake
 }
 
-// getRoundTrip returns the measured round trip to the site of p.
+// getRoundTrip returns the measured round trip to the site of p. Until the first measurement it assumes
+// that only the local site is near.
 func (r *Replica) getRoundTrip(p *peer) time.Duration {
-	epoch := r.getActive().epoch
-	index, isMember := epoch.FindValidator(p.name)
+	active := r.getActive()
+	index, isMember := active.epoch.FindValidator(p.name)
 	if !isMember {
 		return maxRoundTrip
 	}
-	return r.getSiteRoundTrip(epoch.GetSiteIndex(index))
-}
-
-func (r *Replica) getSiteRoundTrip(site int) time.Duration {
-	return cmp.Or(r.router.Links.GetRoundTrip(site), maxRoundTrip)
+	site, assumed := active.epoch.GetSiteIndex(index), maxRoundTrip
+	if active.self != noValidator && site == active.epoch.GetSiteIndex(active.self) {
+		assumed = localRoundTrip
+	}
+	return cmp.Or(r.router.Links.GetRoundTrip(site), assumed)
 }
 
 func (r *Replica) getLongestRoundTrip() time.Duration {

@@ -1,13 +1,9 @@
 package replica
 
 import (
-	"errors"
-	"fmt"
 	"time"
 
 	"github.com/wickerline/wickerline/internal/blocksync"
-	"github.com/wickerline/wickerline/internal/chain"
-	"github.com/wickerline/wickerline/internal/codec"
 	"github.com/wickerline/wickerline/internal/relay"
 	"github.com/wickerline/wickerline/internal/wire"
 )
@@ -30,26 +26,29 @@ type syncState struct {
 	// catchUpHeight is the last block that came from a peer. The next one needs no grace period.
 	catchUpHeight uint64
 	syncSharing
+	downloadChecks
 }
 
 func (r *Replica) noteClaimedHeight(height uint64) { r.claimedHeight = max(r.claimedHeight, height) }
 
 // advanceSync decides downloaded blocks and requests further ones.
 func (r *Replica) advanceSync() {
+	r.checkDownloadedBlocks()
 	for range syncedBlocksPerTurn {
 		if r.failure != nil || r.unsupportedVersion != nil || len(r.unapplied) >= maxUnappliedBlocks {
 			return
 		}
-		downloaded, found := r.syncer.Take(r.tip.height + 1)
-		if !found {
+		downloaded := r.takeCheckedBlock()
+		if downloaded == nil {
 			break
 		}
 		r.nextSyncPlan = r.now
 		r.wakeAt(r.now)
 		if err := r.decideDownloaded(downloaded); err != nil {
 			r.counters.RejectedFrames++
-			r.log.Warn("downloaded block rejected", "peer", downloaded.Peer, "height", r.tip.height+1, "error", err)
-			r.syncer.Reject(r.now, downloaded.Peer)
+			r.log.Warn("downloaded block rejected", "peer", downloaded.encoded.Peer, "height", r.tip.height+1, "error", err)
+			r.syncer.Reject(r.now, downloaded.encoded.Peer)
+			r.checked = nil
 		}
 	}
 	if r.claimedHeight <= r.tip.height || r.isDownloadingSnapshot() {
@@ -65,6 +64,7 @@ func (r *Replica) advanceSync() {
 	r.nextSyncPlan = r.now + syncPlanInterval
 	r.wakeAt(r.nextSyncPlan)
 	for _, request := range r.syncer.PlanRequests(r.now, r.tip.height, r.preferOwnSite(r.listSyncSources())) {
+		r.log.Debug("blocks requested", "peer", request.Peer, "height", request.Message.Height, "count", request.Message.Count, "tip", r.tip.height, "network_height", r.networkHeight)
 		r.sendControl(request.Peer, &request.Message)
 	}
 }
@@ -76,21 +76,17 @@ func (r *Replica) listSyncSources() (sources []blocksync.Source) {
 	return sources
 }
 
-// decideDownloaded verifies and executes the block after the tip. The certificate stands in for the
-// checks that its signers made, those of the batches' signatures included.
-func (r *Replica) decideDownloaded(downloaded blocksync.Block) error {
-	block, blockErr := codec.Decode(downloaded.Block, chain.ReadBlock)
-	certificate, certificateErr := codec.Decode(downloaded.Certificate, chain.ReadCertificate)
-	if err := errors.Join(blockErr, certificateErr); err != nil {
-		return err
-	}
+// decideDownloaded executes the block after the tip. The certificate stands in for the checks that its
+// signers made, those of the batches' signatures included.
+func (r *Replica) decideDownloaded(downloaded *checkedBlock) error {
 	state := r.getActive()
-	if block.Header.Height != state.height {
-		return fmt.Errorf("block has height %d", block.Header.Height)
+	if downloaded.epoch != state.epoch {
+		downloaded.checkBlock(r.config.ChainID, state.epoch, r.env.Verifier)
 	}
-	if err := (chain.Commit{Header: block.Header, Certificate: certificate}).Verify(r.config.ChainID, state.epoch, r.env.Verifier); err != nil {
-		return err
+	if downloaded.err != nil {
+		return downloaded.err
 	}
+	block, certificate := downloaded.block, downloaded.certificate
 	r.checkOwnSignature(state, certificate)
 	c := r.getCandidate(state, certificate.BlockHash)
 	r.setBlock(c, block)
