@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// initialLatency stands in for the measured latency until the first receipt.
+	// initialLatency replaces the measured latency until the first receipt.
 	initialLatency    = time.Second
 	minSilenceTimeout = 300 * time.Millisecond
 	maxSilenceTimeout = 8 * time.Second
@@ -23,7 +23,7 @@ const (
 	probedRouteCount = 3
 	// maxProbeLag is how many heights a probe reply may lie below the verified height.
 	maxProbeLag = 2
-	// permanentRefusalLimit is how many validators must refuse a batch for good before it is abandoned.
+	// permanentRefusalLimit is how many validators must refuse a batch permanently before it is abandoned.
 	permanentRefusalLimit = 3
 	// maxPausesPerRoute is how many pauses without a result end the use of a route that accepts nothing.
 	maxPausesPerRoute = 3
@@ -258,7 +258,7 @@ func (s *submitter) handleRefusal(ss *session, batchID []byte, refusal *RefusalE
 		sub.refusalCount++
 	}
 	switch {
-	case sub.route != ss.route: // The submission has moved on.
+	case sub.route != ss.route: // The submission is queued, or outstanding on another route.
 	case sub.isExpired:
 		s.delaySubmission(sub, refusal)
 	case refusal.Code == apiv1.RefusalCode_REFUSAL_CODE_OVERLOADED:
@@ -273,9 +273,11 @@ func (s *submitter) handleRefusal(ss *session, batchID []byte, refusal *RefusalE
 
 // handlePermanentRefusal asks further validators, since one may be misconfigured or faulty.
 func (s *submitter) handlePermanentRefusal(sub *submission, refusal *RefusalError) {
-	sub.permanentRefusalCount++
+	if !slices.Contains(sub.refusingRoutes, sub.route) {
+		sub.refusingRoutes = append(sub.refusingRoutes, sub.route)
+	}
 	switch {
-	case sub.permanentRefusalCount < min(permanentRefusalLimit, len(s.routes)):
+	case len(sub.refusingRoutes) < min(permanentRefusalLimit, len(s.routes)):
 		s.failRoute(sub.route, refusal, maxSilentProbeBackoff)
 	case sub.refusalCount < sub.sendCount:
 		s.finishPending(sub, errors.New(refusal.Error()+"; an earlier copy was not refused"))
@@ -284,18 +286,22 @@ func (s *submitter) handlePermanentRefusal(sub *submission, refusal *RefusalErro
 	}
 }
 
-// sendProbe asks r to reply once it is ready and level. No operation waits for the reply.
+// sendProbe asks r to reply once it is ready and has reached the verified height. No operation waits for the reply.
 func (s *submitter) sendProbe(r *route) {
 	r.probeAt = time.Time{}
-	s.getSession(r).sendRequest(&apiv1.SubmitStreamRequest{MinHeight: s.client.height.Load()})
+	ss := s.getSession(r)
+	ss.isProbePending = true
+	ss.sendRequest(&apiv1.SubmitStreamRequest{MinHeight: s.client.height.Load()})
 }
 
 func (s *submitter) handleProbeReply(ss *session, height uint64) {
 	s.mutex.Lock()
 	defer s.advanceAndUnlock()
-	if s.isClosed {
+	// An unsolicited reply would let a faulty validator bypass the probe backoff.
+	if s.isClosed || !ss.isProbePending {
 		return
 	}
+	ss.isProbePending = false
 	if height+maxProbeLag < s.client.height.Load() {
 		s.sendProbe(ss.route)
 		return

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/wickerline/wickerline/internal/chain"
@@ -24,6 +25,9 @@ func readWithFailover[T any](ctx context.Context, c *Client, attempt func(contex
 		value, failures := readFromEach(ctx, c.submitter.listEndpoints(), attempt)
 		if failures == nil {
 			return value, nil
+		}
+		if c.ctx.Err() != nil {
+			return value, ErrClosed
 		}
 		isRetryable := false
 		for _, failure := range failures {
@@ -129,7 +133,7 @@ func (c *Client) GetOperationStatus(ctx context.Context, key LookupKey) (*Receip
 }
 
 // GetAccount returns an account and the height at which it was read, or ErrAccountNotFound. The height
-// is verified; the balance is the validator's word.
+// is verified; the balance is not.
 func (c *Client) GetAccount(ctx context.Context, name string) (Account, uint64, error) {
 	if err := chain.ValidateAccount("account", name); err != nil {
 		return Account{}, 0, err
@@ -156,6 +160,13 @@ func (c *Client) ListAccounts(ctx context.Context, prefix, after string, limit i
 		response, err := e.service.ListAccounts(ctx, request)
 		if err != nil {
 			return nil, err
+		}
+		previousName := after
+		for _, account := range response.GetAccounts() {
+			if account.GetName() <= previousName || !strings.HasPrefix(account.GetName(), prefix) {
+				return nil, fmt.Errorf("account %.128q does not follow %.128q or lacks the prefix %q", account.GetName(), previousName, prefix)
+			}
+			previousName = account.GetName()
 		}
 		return response, c.acceptTip(ctx, e, response.GetTip(), request.MinHeight)
 	})
@@ -202,7 +213,7 @@ func (c *Client) ListCurrencies(ctx context.Context) ([]Currency, error) {
 }
 
 // EvidenceRecord is verified evidence of conflicting votes. Firm is the owner of its key in the verified
-// epochs, or empty if none has the key. Height, the block that recorded it, is the validator's word.
+// epochs, or empty if none has the key. Height, the block that recorded it, is unverified.
 type EvidenceRecord struct {
 	Firm     string
 	Height   uint64

@@ -19,6 +19,8 @@ type session struct {
 	route  *route
 	cancel context.CancelCauseFunc
 	signal chan struct{}
+	// isProbePending is guarded by the submitter's mutex.
+	isProbePending bool
 
 	mutex sync.Mutex
 	queue []*apiv1.SubmitStreamRequest
@@ -98,6 +100,7 @@ func (s *submitter) handleResponse(ctx context.Context, ss *session, response *a
 			return err
 		}
 	}
+	refusals := refusalChecker{client: s.client, endpoint: ss.route.endpoint}
 	for _, result := range response.GetResults() {
 		batch := s.findBatch(result.GetBatchId())
 		if batch == nil {
@@ -105,6 +108,9 @@ func (s *submitter) handleResponse(ctx context.Context, ss *session, response *a
 		}
 		receipts, err := verifyBatchResult(result, commits, batch)
 		if err != nil {
+			return err
+		}
+		if err := refusals.checkReceipts(ctx, Hash(result.GetBatchId()), receipts); err != nil {
 			return err
 		}
 		s.handleReceipts(ss, batch, receipts)

@@ -223,6 +223,22 @@ func TestAnOperationBeyondTheRetentionPeriodIsNotExecuted(t *testing.T) {
 	require.Equal(t, chain.ReasonCreatedTooLongAgo, notExecuted.Receipt.Result.Reason)
 }
 
+func TestRefusedAndSettledOperationsOfOneBlockGetTheirOwnResults(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, apitest.Options{})
+	config := network.GetClientConfig(0)
+	config.MaxBatchOperations, config.MinBatchGap = 2, time.Hour // After the first batch, only full ones leave.
+	c, tooOld := apitest.NewClient(t, config), apitest.NewTransfer(0, 1)
+	tooOld.CreatedAtMs = 1000
+	first, second := startSubmission(t, c, apitest.NewTransfer(0, 1)), startSubmission(t, c, apitest.NewTransfer(0, 1))
+	refused := startSubmission(t, c, tooOld)
+	waitForPendingBatches(t, network, 2)
+	network.CommitBlock()
+	requireSettled(t, first)
+	requireSettled(t, second)
+	require.ErrorAs(t, (<-refused).err, new(*client.NotExecutedError))
+}
+
 func TestAnUnknownKeyEndsInARefusal(t *testing.T) {
 	t.Parallel()
 	network := apitest.Start(t, apitest.Options{})

@@ -45,7 +45,9 @@ type submission struct {
 	sentAt    time.Time
 	isExpired bool // A validator reported that the current batch's deadline has passed.
 
-	sendCount, refusalCount, permanentRefusalCount int
+	sendCount, refusalCount int
+	// refusingRoutes holds the distinct routes that have refused it permanently.
+	refusingRoutes []*route
 }
 
 // submitter owns the operations that have no result yet. This file batches and completes them;

@@ -1,0 +1,66 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/wickerline/wickerline/internal/chain"
+	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
+)
+
+// refusalChecker verifies that a refused result belongs to the submitted batch. A result's proof covers
+// the operation but not its batch, and a refusal consumes no ID. So a faulty validator could execute the
+// batch and answer with the refusal of another copy. Only the whole block tells the two apart.
+type refusalChecker struct {
+	client   *Client
+	endpoint *endpoint
+	block    *CommittedBlock // The last one fetched.
+}
+
+// checkReceipts takes the verified receipts of the batch with batchID, in order. It skips the results of
+// an expired batch, which end no submission.
+func (c *refusalChecker) checkReceipts(ctx context.Context, batchID Hash, receipts []Receipt) error {
+	for offset := range receipts {
+		receipt := &receipts[offset]
+		if receipt.Result.Outcome != chain.OutcomeRefused || receipt.Result.Reason == chain.ReasonBatchExpired {
+			continue
+		}
+		height := receipt.Commit.Header.Height
+		if err := c.fetchBlock(ctx, height); err != nil {
+			return fmt.Errorf("read block %d, which refused operation %q: %w", height, receipt.Operation.ID, err)
+		}
+		if !hasBatchAt(c.block, batchID, receipt.Index-offset) {
+			return fmt.Errorf("result %d of block %d is the refusal of another copy of operation %q", receipt.Index, height, receipt.Operation.ID)
+		}
+	}
+	return nil
+}
+
+func (c *refusalChecker) fetchBlock(ctx context.Context, height uint64) error {
+	if c.block != nil && c.block.Header.Height == height {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.client.config.Timeout)
+	defer cancel()
+	response, err := c.endpoint.service.GetBlock(ctx, &apiv1.GetBlockRequest{Height: height})
+	if err != nil {
+		return err
+	}
+	if err := checkBlockHeight(response.GetBlock(), height, 0); err != nil {
+		return err
+	}
+	c.block, err = c.client.acceptBlock(ctx, c.endpoint, response.GetBlock())
+	return err
+}
+
+// hasBatchAt reports whether the operations of the batch with batchID start at firstIndex in block.
+func hasBatchAt(block *CommittedBlock, batchID Hash, firstIndex int) bool {
+	index := 0
+	for _, batch := range block.Batches {
+		if index == firstIndex && batch.ID == batchID {
+			return true
+		}
+		index += len(batch.Operations)
+	}
+	return false
+}
