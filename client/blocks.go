@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/wickerline/wickerline/internal/api/proof"
@@ -30,7 +32,7 @@ func (c *Client) GetCommit(ctx context.Context, height uint64) (Commit, error) {
 
 // StreamBlocks calls onBlock with every verified block from fromHeight (0: the latest) on, in order,
 // without gaps or repeats across failover. It returns when ctx ends, onBlock fails, or every endpoint
-// refuses for good, for example with ErrPruned.
+// refuses permanently, for example with ErrPruned.
 func (c *Client) StreamBlocks(ctx context.Context, fromHeight uint64, onBlock func(*CommittedBlock) error) error {
 	return (&blockStream[*CommittedBlock]{client: c, nextHeight: fromHeight, accept: c.acceptBlock, deliver: onBlock}).run(ctx)
 }
@@ -107,8 +109,9 @@ type blockStream[T any] struct {
 }
 
 func (s *blockStream[T]) run(ctx context.Context) error {
+	// permanentRefusals holds each endpoint's latest refusal since the last block, if that is permanent.
+	permanentRefusals := map[*endpoint]error{}
 	for idleRoundCount := 0; ; idleRoundCount++ {
-		var permanentRefusals []error
 		for _, e := range s.client.submitter.listEndpoints() {
 			startHeight := s.nextHeight
 			err := convertError(e.url, s.readFrom(ctx, e))
@@ -120,13 +123,16 @@ func (s *blockStream[T]) run(ctx context.Context) error {
 			}
 			if s.nextHeight != startHeight {
 				idleRoundCount = 0
+				clear(permanentRefusals)
 			}
-			if refusal, isRefusal := errors.AsType[*RefusalError](err); isRefusal && !refusal.Retryable {
-				permanentRefusals = append(permanentRefusals, err)
+			if refusal, isRefusal := errors.AsType[*RefusalError](err); isRefusal && refusal.Retryable {
+				delete(permanentRefusals, e)
+			} else if isRefusal {
+				permanentRefusals[e] = err
 			}
 		}
 		if len(permanentRefusals) == len(s.client.endpoints) {
-			return errors.Join(permanentRefusals...)
+			return errors.Join(slices.Collect(maps.Values(permanentRefusals))...)
 		}
 		if !sleep(ctx, computeBackoff(idleRoundCount, maxRetryBackoff)) {
 			return ctx.Err()

@@ -137,7 +137,7 @@ func (c *Client) WaitForCapacity(ctx context.Context) error {
 }
 
 // Submit is the blocking form of SubmitAsync. If ctx ends first, it returns a *PendingError, and the
-// submission continues until Config.Timeout.
+// submission continues until Config.Timeout; or ErrQueueFull, if the operation was not yet queued.
 func (c *Client) Submit(ctx context.Context, operation Operation) (*Receipt, error) {
 	var receipt *Receipt
 	done := make(chan error, 1)

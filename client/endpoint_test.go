@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -9,7 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/api"
 	"github.com/wickerline/wickerline/internal/api/apitest"
+	"github.com/wickerline/wickerline/internal/chain"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 )
 
@@ -35,4 +38,24 @@ func TestARedirectIsAnErrorAndIsNotFollowed(t *testing.T) {
 		require.Error(t, err)
 		require.Zero(t, requestCount.Load(), "status %d", status)
 	}
+}
+
+func TestAnUnknownPaymentKeyIsNamedAndEndsAStream(t *testing.T) {
+	t.Parallel()
+	config := apitest.Start(t, apitest.Options{Config: api.Config{RequireTLS: true}}).GetClientConfig(0)
+	config.Key = chain.GeneratePrivateKey()
+	c := apitest.NewClient(t, config)
+	ctx, cancel := context.WithTimeout(t.Context(), apitest.Timeout)
+	defer cancel()
+	_, err := c.GetCommit(ctx, 0)
+	require.ErrorContains(t, err, "payment key")
+	require.ErrorContains(t, c.StreamCommits(ctx, 0, func(client.Commit) error { return nil }), "payment key")
+}
+
+func TestReadsOfAClosedClientReturnErrClosed(t *testing.T) {
+	t.Parallel()
+	c := apitest.NewClient(t, apitest.Start(t, apitest.Options{}).GetClientConfig(0))
+	c.Close()
+	_, err := c.GetCommit(t.Context(), 0)
+	require.ErrorIs(t, err, client.ErrClosed)
 }

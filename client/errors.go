@@ -52,8 +52,9 @@ func (e *RefusalError) Is(target error) bool {
 	return target == ErrPruned && e.Code == apiv1.RefusalCode_REFUSAL_CODE_PRUNED
 }
 
-// NotExecutedError reports a committed result with the outcome "refused": this copy of the operation
-// did not execute and consumed no ID. It says nothing about earlier submissions of the operation.
+// NotExecutedError reports a committed result with the outcome "refused": the block holds the batch
+// of this submission and did not execute the operation, which consumed no ID. It says nothing about other
+// submissions of the operation, or about a later block that includes the batch again before its deadline.
 type NotExecutedError struct {
 	Receipt *Receipt
 }
@@ -76,9 +77,16 @@ func convertError(endpointURL string, err error) error {
 			}
 		}
 	}
+	// crypto/tls exports no type for an alert that arrives over TCP.
+	if strings.Contains(err.Error(), "remote error: tls: bad certificate") {
+		return &RefusalError{
+			Endpoint: endpointURL, Code: apiv1.RefusalCode_REFUSAL_CODE_NOT_AUTHORIZED,
+			Message: fmt.Sprintf("the key is not a current payment key of the signer; check the signer and the key file (%v)", err),
+		}
+	}
 	// net/http discards a TLS alert that arrives before its first request.
 	if strings.HasPrefix(endpointURL, "https:") && strings.Contains(err.Error(), "client conn could not be established") {
-		return fmt.Errorf("%s: closed after the tls handshake; the key may not be a member's, or the firm is at its connection limit: %w", endpointURL, err)
+		return fmt.Errorf("%s: closed after the tls handshake; the key may not be a current payment key of the signer, or the firm is at its connection limit: %w", endpointURL, err)
 	}
 	if hostPort, isPlaintext := strings.CutPrefix(endpointURL, "http://"); isPlaintext && (errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET)) {
 		return fmt.Errorf("%s: %w (if this validator requires TLS, use the endpoint https://%s)", endpointURL, err, hostPort)

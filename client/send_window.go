@@ -1,7 +1,7 @@
 package client
 
 const (
-	// restartOperations is the window after a stall: about one firm's fair share of a mempool.
+	// restartOperations is the window after a stall: about one signer's share of a mempool.
 	restartOperations = 256
 	// windowIncrement is the least growth of the window per timely result, in operations.
 	windowIncrement = 16
