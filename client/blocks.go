@@ -134,7 +134,7 @@ func (s *blockStream[T]) run(ctx context.Context) error {
 		if len(permanentRefusals) == len(s.client.endpoints) {
 			return errors.Join(slices.Collect(maps.Values(permanentRefusals))...)
 		}
-		if !sleep(ctx, computeBackoff(idleRoundCount, maxRetryBackoff)) {
+		if !waitForDelay(ctx, computeBackoff(idleRoundCount, maxRetryBackoff)) {
 			return ctx.Err()
 		}
 	}

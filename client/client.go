@@ -175,7 +175,7 @@ func (c *Client) WaitUntilReady(ctx context.Context) error {
 			c.submitter.openSession()
 			return nil
 		}
-		if !sleep(ctx, computeBackoff(failureCount, maxRetryBackoff)) {
+		if !waitForDelay(ctx, computeBackoff(failureCount, maxRetryBackoff)) {
 			return fmt.Errorf("no validator is ready: %w", err)
 		}
 	}

@@ -1,13 +1,10 @@
 package client
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"sort"
 	"time"
-
-	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
 const (
@@ -21,10 +18,6 @@ const (
 	maxSilentProbeBackoff = 30 * time.Second
 	// probedRouteCount is how many of the most preferred routes are probed after a failure.
 	probedRouteCount = 3
-	// maxProbeLag is how many heights a probe reply may lie below the verified height.
-	maxProbeLag = 2
-	// permanentRefusalLimit is how many validators must refuse a batch permanently before it is abandoned.
-	permanentRefusalLimit = 3
 	// maxPausesPerRoute is how many pauses without a result end the use of a route that accepts nothing.
 	maxPausesPerRoute = 3
 )
@@ -240,74 +233,6 @@ func (s *submitter) handleSessionEnd(ss *session, cause error) {
 	if ss.route.session = nil; !s.isClosed {
 		s.failRoute(ss.route, cause, maxRetryBackoff)
 	}
-}
-
-func (s *submitter) handleRefusal(ss *session, batchID []byte, refusal *RefusalError) {
-	s.mutex.Lock()
-	defer s.advanceAndUnlock()
-	sub := s.findSubmission(batchID)
-	if sub == nil || sub.getBatch().ID != Hash(batchID) || !slices.Contains(sub.sessions, ss) {
-		return
-	}
-	sub.sessions = slices.DeleteFunc(sub.sessions, func(other *session) bool { return other == ss })
-	// These three are also sent for a batch that the validator had accepted, so it may have executed.
-	switch refusal.Code {
-	case apiv1.RefusalCode_REFUSAL_CODE_EXPIRED, apiv1.RefusalCode_REFUSAL_CODE_PRUNED, apiv1.RefusalCode_REFUSAL_CODE_INTERNAL:
-		sub.isExpired = true
-	default:
-		sub.refusalCount++
-	}
-	switch {
-	case sub.route != ss.route: // The submission is queued, or outstanding on another route.
-	case sub.isExpired:
-		s.delaySubmission(sub, refusal)
-	case refusal.Code == apiv1.RefusalCode_REFUSAL_CODE_OVERLOADED:
-		s.delaySubmission(sub, refusal)
-		s.window.recordOverload(s.outstandingOperations)
-	case refusal.Retryable:
-		s.failRoute(ss.route, refusal, maxRetryBackoff)
-	default:
-		s.handlePermanentRefusal(sub, refusal)
-	}
-}
-
-// handlePermanentRefusal asks further validators, since one may be misconfigured or faulty.
-func (s *submitter) handlePermanentRefusal(sub *submission, refusal *RefusalError) {
-	if !slices.Contains(sub.refusingRoutes, sub.route) {
-		sub.refusingRoutes = append(sub.refusingRoutes, sub.route)
-	}
-	switch {
-	case len(sub.refusingRoutes) < min(permanentRefusalLimit, len(s.routes)):
-		s.failRoute(sub.route, refusal, maxSilentProbeBackoff)
-	case sub.refusalCount < sub.sendCount:
-		s.finishPending(sub, errors.New(refusal.Error()+"; an earlier copy was not refused"))
-	default:
-		s.finishSubmission(sub, func(int) (*Receipt, error) { return nil, refusal })
-	}
-}
-
-// sendProbe asks r to reply once it is ready and has reached the verified height. No operation waits for the reply.
-func (s *submitter) sendProbe(r *route) {
-	r.probeAt = time.Time{}
-	ss := s.getSession(r)
-	ss.isProbePending = true
-	ss.sendRequest(&apiv1.SubmitStreamRequest{MinHeight: s.client.height.Load()})
-}
-
-func (s *submitter) handleProbeReply(ss *session, height uint64) {
-	s.mutex.Lock()
-	defer s.advanceAndUnlock()
-	// An unsolicited reply would let a faulty validator bypass the probe backoff.
-	if s.isClosed || !ss.isProbePending {
-		return
-	}
-	ss.isProbePending = false
-	if height+maxProbeLag < s.client.height.Load() {
-		s.sendProbe(ss.route)
-		return
-	}
-	// The validator has just committed a block, so the network is not stalled.
-	ss.route.isDown, ss.route.isOnTrial, s.silenceCount = false, false, min(s.silenceCount, 1)
 }
 
 // openSession connects the most preferred route that is not down, ahead of the first batch.

@@ -34,7 +34,7 @@ func readWithFailover[T any](ctx context.Context, c *Client, attempt func(contex
 			refusal, isRefusal := errors.AsType[*RefusalError](failure)
 			isRetryable = isRetryable || isRefusal && refusal.Retryable
 		}
-		if !isRetryable || !sleep(ctx, computeBackoff(roundCount, maxRetryBackoff)) {
+		if !isRetryable || !waitForDelay(ctx, computeBackoff(roundCount, maxRetryBackoff)) {
 			return value, errors.Join(failures...)
 		}
 	}
@@ -72,8 +72,8 @@ func readFromEach[T any](ctx context.Context, endpoints []*endpoint, attempt fun
 	return value, failures
 }
 
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
+// waitForDelay reports whether duration passed before ctx ended.
+func waitForDelay(ctx context.Context, duration time.Duration) bool {
 	select {
 	case <-time.After(duration):
 		return true

@@ -100,7 +100,7 @@ func (s *submitter) handleResponse(ctx context.Context, ss *session, response *a
 			return err
 		}
 	}
-	refusals := refusalChecker{client: s.client, endpoint: ss.route.endpoint}
+	origins := resultOriginChecker{client: s.client, endpoint: ss.route.endpoint}
 	for _, result := range response.GetResults() {
 		batch := s.findBatch(result.GetBatchId())
 		if batch == nil {
@@ -110,7 +110,7 @@ func (s *submitter) handleResponse(ctx context.Context, ss *session, response *a
 		if err != nil {
 			return err
 		}
-		if err := refusals.checkReceipts(ctx, Hash(result.GetBatchId()), receipts); err != nil {
+		if err := origins.checkReceipts(ctx, Hash(result.GetBatchId()), receipts); err != nil {
 			return err
 		}
 		s.handleReceipts(ss, batch, receipts)

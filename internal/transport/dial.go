@@ -17,8 +17,8 @@ const (
 	connectTimeout = 4 * time.Second
 	minBackoff     = 100 * time.Millisecond
 	maxBackoff     = 2 * time.Second
-	// arbiterHeadStart delays the other side's first dial after a loss, so that one handshake is usual.
-	arbiterHeadStart = time.Second
+	// nonArbiterRedialDelay delays the non-arbiter's first dial after a session ends, so that one handshake is usual.
+	nonArbiterRedialDelay = time.Second
 	// stableSessionAge is how long a session must last to reset the backoff.
 	stableSessionAge = 5 * time.Second
 	// congestedRoundTrip exceeds the round trip of any healthy terrestrial path.
@@ -56,8 +56,8 @@ func (g *dialGate) leave(p *peer) {
 	}
 }
 
-// dialForever dials whenever the peer has no session, until the peer is removed.
-func (p *peer) dialForever() {
+// dialUntilRemoved dials whenever the peer has no session.
+func (p *peer) dialUntilRemoved() {
 	var delay time.Duration
 	backoff, loggedLevel := minBackoff, slog.LevelDebug
 	for attempt := 0; p.ctx.Err() == nil; {
@@ -67,7 +67,7 @@ func (p *peer) dialForever() {
 				backoff, loggedLevel, attempt = minBackoff, slog.LevelDebug, 0
 			}
 			if delay = backoff; !p.isArbiter() {
-				delay += arbiterHeadStart
+				delay += nonArbiterRedialDelay
 			}
 			continue
 		}

@@ -121,8 +121,8 @@ func (c *connection) checkProcess() error {
 	return nil
 }
 
-// refuse tells the peer about cause, if a greeting expresses it, and returns cause.
-func (c *connection) refuse(cause error) error {
+// sendRefusal tells the peer about cause, if a greeting expresses it, and returns cause.
+func (c *connection) sendRefusal(cause error) error {
 	if errors.Is(cause, errRedundant) {
 		_ = c.writeGreeting(greeting{kind: greetingRedundant})
 	} else if errors.Is(cause, errDuplicateInstance) {
@@ -140,7 +140,7 @@ func (c *connection) arbitrateSession(lostSessionID uint64) (*session, error) {
 	}
 	if err != nil {
 		p.mutex.Unlock()
-		return nil, c.refuse(err)
+		return nil, c.sendRefusal(err)
 	}
 	installed, start := p.installSession(c, p.mesh.lastSessionID.Add(1))
 	p.mutex.Unlock()
@@ -160,7 +160,7 @@ func (c *connection) offerSession() (*session, error) {
 	}
 	p.mutex.Unlock()
 	if err != nil {
-		return nil, c.refuse(err)
+		return nil, c.sendRefusal(err)
 	}
 	if err := c.writeGreeting(offer); err != nil {
 		return nil, err

@@ -149,7 +149,7 @@ func (m *Mesh) SetPeers(epochs ...*chain.Epoch) {
 	m.hasPeers.Store(true)
 	for name, p := range next {
 		if previous[name] == nil {
-			m.goroutines.Go(p.dialForever)
+			m.goroutines.Go(p.dialUntilRemoved)
 		}
 	}
 	for name, p := range previous {

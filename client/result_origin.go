@@ -8,10 +8,10 @@ import (
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
-// refusalChecker verifies that a refused result belongs to the submitted batch. A result's proof covers
+// resultOriginChecker verifies that a refused result belongs to the submitted batch. A result's proof covers
 // the operation but not its batch, and a refusal consumes no ID. So a faulty validator could execute the
 // batch and answer with the refusal of another copy. Only the whole block tells the two apart.
-type refusalChecker struct {
+type resultOriginChecker struct {
 	client   *Client
 	endpoint *endpoint
 	block    *CommittedBlock // The last one fetched.
@@ -19,7 +19,7 @@ type refusalChecker struct {
 
 // checkReceipts takes the verified receipts of the batch with batchID, in order. It skips the results of
 // an expired batch, which end no submission.
-func (c *refusalChecker) checkReceipts(ctx context.Context, batchID Hash, receipts []Receipt) error {
+func (c *resultOriginChecker) checkReceipts(ctx context.Context, batchID Hash, receipts []Receipt) error {
 	for offset := range receipts {
 		receipt := &receipts[offset]
 		if receipt.Result.Outcome != chain.OutcomeRefused || receipt.Result.Reason == chain.ReasonBatchExpired {
@@ -36,7 +36,7 @@ func (c *refusalChecker) checkReceipts(ctx context.Context, batchID Hash, receip
 	return nil
 }
 
-func (c *refusalChecker) fetchBlock(ctx context.Context, height uint64) error {
+func (c *resultOriginChecker) fetchBlock(ctx context.Context, height uint64) error {
 	if c.block != nil && c.block.Header.Height == height {
 		return nil
 	}
