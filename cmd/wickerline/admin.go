@@ -83,13 +83,17 @@ func newSafeToStopCommand() *cobra.Command {
 	var timeout time.Duration
 	command := &cobra.Command{
 		Use: "safe-to-stop", Short: "Say whether the chain keeps its quorum if this validator stops now", Args: cobra.NoArgs,
-		Long:    "Say whether the chain keeps its quorum if this validator stops now.\n\nExit status: 0 safe; 2 not safe; 1 the validator does not answer.",
+		Long: `Say whether the chain keeps its quorum if this validator stops now.
+
+Before it answers "safe", it observes 12 further blocks, which take about 25 s on an idle chain.
+
+Exit status: 0 safe; 2 not safe; 1 the validator does not answer.`,
 		Example: "  wickerline safe-to-stop --wait 30m && systemctl restart wickerline",
 	}
 	command.Flags().Uint64Var(&marginStake, "margin", 0, "spare `STAKE` that must remain, for firms that stop at the same moment")
 	command.Flags().DurationVar(&timeout, "wait", 0, "wait up to this long for the stop to become safe")
 	return options.attach(command, func(command *cobra.Command, address string, _ []string) error {
-		verdict, err := monitor.WaitUntilSafeToStop(command.Context(), address, marginStake, timeout)
+		verdict, err := operator.ConfirmSafeToStop(command.Context(), address, marginStake, timeout)
 		switch {
 		case err != nil:
 			return err
