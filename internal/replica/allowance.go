@@ -139,7 +139,7 @@ func (r *Replica) areBatchesValid(sender *peer, message *wire.Batches) bool {
 	isChecked := map[chain.Hash]bool{}
 	for _, encoded := range message.Encoded {
 		batch, err := chain.DecodeBatch(encoded)
-		if err != nil || batch.ChainID != r.config.ChainID || r.unverifiedIDs[batch.ID] {
+		if err != nil || batch.ChainID != r.config.ChainID || r.relayed.unverifiedIDs[batch.ID] {
 			return false // Repeating a queued batch must not cause further checks.
 		}
 		if r.canPoolBatch(batch) && !isChecked[batch.ID] {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -24,8 +25,7 @@ type batchState struct {
 	// had time to reach everyone. Otherwise one firm's large batch would delay the whole block.
 	heldUntil map[chain.ShortID]time.Duration
 	// local holds the pending batches that this validator accepted from clients.
-	local          []localBatch
-	isProposerSoon bool
+	local []localBatch
 }
 
 type localBatch struct {
@@ -85,7 +85,7 @@ func (r *Replica) spreadAcceptedBatches() {
 // over, so that validator may have reached only some sites. Under high load the likelier cause is the
 // client's timeout, and only resendLocalBatches spreads the batch again.
 func (r *Replica) adoptPendingBatch(batch *chain.Batch) {
-	if r.isProposed(batch.ID) || slices.ContainsFunc(r.local, func(local localBatch) bool { return local.batch.ID == batch.ID }) {
+	if r.isProposed(batch.ID) || slices.ContainsFunc(r.batches.local, func(local localBatch) bool { return local.batch.ID == batch.ID }) {
 		return
 	}
 	if r.trackLocalBatch(batch); !r.isLoadHigh() {
@@ -94,11 +94,11 @@ func (r *Replica) adoptPendingBatch(batch *chain.Batch) {
 }
 
 func (r *Replica) trackLocalBatch(batch *chain.Batch) {
-	r.local = append(r.local, localBatch{batch, r.now, r.tip.height, firstResendDelay})
+	r.batches.local = append(r.batches.local, localBatch{batch, r.now, r.tip.height, firstResendDelay})
 }
 
 func (r *Replica) sendLocalBatch(batch *chain.Batch) {
-	r.router.SendBatch(batch, r.isProposerSoon)
+	r.router.SendBatch(batch, r.upcoming.includesSelf)
 	r.trackForwardedBatch(batch)
 }
 
@@ -114,24 +114,30 @@ func (r *Replica) shouldHold(byteCount int) bool {
 }
 
 func (r *Replica) holdBatch(batch *chain.Batch) {
-	r.heldUntil[batch.GetShortID()] = r.now + r.networkRoundTrip
+	r.batches.heldUntil[batch.GetShortID()] = r.now + r.timing.networkRoundTrip
 }
 
-func (r *Replica) isHeld(batch *chain.Batch) bool { return r.now < r.heldUntil[batch.GetShortID()] }
+func (r *Replica) removeExpiredHolds() {
+	maps.DeleteFunc(r.batches.heldUntil, func(_ chain.ShortID, until time.Duration) bool { return until <= r.now })
+}
+
+func (r *Replica) isHeld(batch *chain.Batch) bool {
+	return r.now < r.batches.heldUntil[batch.GetShortID()]
+}
 
 func (r *Replica) describeNetwork() mempool.Network {
 	epoch := r.getActive().epoch
-	return mempool.Network{MaxBlockBytes: epoch.Parameters.MaxBlockBytes, ValidatorCount: len(epoch.Validators), FeedbackDelay: r.networkRoundTrip/2 + minFeedbackDelay}
+	return mempool.Network{MaxBlockBytes: epoch.Parameters.MaxBlockBytes, ValidatorCount: len(epoch.Validators), FeedbackDelay: r.timing.networkRoundTrip/2 + minFeedbackDelay}
 }
 
 // resendLocalBatches spreads again the accepted batches that blocks with spare room have passed over.
 func (r *Replica) resendLocalBatches() {
-	r.local = slices.DeleteFunc(r.local, func(local localBatch) bool { return r.mempool.Get(local.batch.ID) == nil })
+	r.batches.local = slices.DeleteFunc(r.batches.local, func(local localBatch) bool { return r.mempool.Get(local.batch.ID) == nil })
 	if r.isFarBehind() {
 		return // The blocks still to be downloaded may hold them.
 	}
-	for index := range r.local {
-		local := &r.local[index]
+	for index := range r.batches.local {
+		local := &r.batches.local[index]
 		delay := local.delay
 		if r.tip.isFull {
 			delay = maxResendDelay

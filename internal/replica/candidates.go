@@ -89,7 +89,7 @@ func (r *Replica) setManifest(c *candidate, manifest *chain.Manifest) {
 		return
 	}
 	c.manifest, c.outline = manifest, nil
-	r.noteArrival(c, manifest.Header)
+	r.recordArrival(c, manifest.Header)
 	if len(manifest.BatchIDs) > wire.MaxBlockBatches {
 		c.defect = fmt.Errorf("manifest names %d batches, more than any block holds", len(manifest.BatchIDs))
 		return
@@ -103,7 +103,7 @@ func (r *Replica) setManifest(c *candidate, manifest *chain.Manifest) {
 	}
 }
 
-func (r *Replica) noteArrival(c *candidate, header *chain.Header) {
+func (r *Replica) recordArrival(c *candidate, header *chain.Header) {
 	c.fetch = fetchState{waiters: c.fetch.waiters}
 	if c.arrivedAt == 0 {
 		c.arrivedAt, c.timeMs, c.proposedAt = r.now, header.TimeMs, r.estimateProposalTime(header.TimeMs)

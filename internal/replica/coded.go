@@ -34,7 +34,7 @@ type forwardedBatch struct {
 // trackForwardedBatch records a batch that the router has just been given.
 func (r *Replica) trackForwardedBatch(batch *chain.Batch) {
 	if targets := r.router.ListForwardingTargets(); len(targets) > 0 {
-		r.forwarded = append(r.forwarded, forwardedBatch{batch, targets[len(targets)-1].Height})
+		r.coded.forwarded = append(r.coded.forwarded, forwardedBatch{batch, targets[len(targets)-1].Height})
 	}
 }
 
@@ -71,7 +71,7 @@ func (r *Replica) updateExpectedProposals(nextHeight uint64) {
 // forwardPassedOverBatches takes the height through which the contents of all blocks are known.
 func (r *Replica) forwardPassedOverBatches(completeHeight uint64) {
 	var passedOver []*chain.Batch
-	r.forwarded = slices.DeleteFunc(r.forwarded, func(entry forwardedBatch) bool {
+	r.coded.forwarded = slices.DeleteFunc(r.coded.forwarded, func(entry forwardedBatch) bool {
 		if r.mempool.Get(entry.batch.ID) == nil {
 			return true
 		}
@@ -96,7 +96,7 @@ func (r *Replica) sendCodedBlock(block *chain.Block) {
 	for _, batch := range block.Batches {
 		batches.Encoded = append(batches.Encoded, batch.Encoded)
 	}
-	shards, err := r.coder.EncodeBatches(block.Header.Height, batches)
+	shards, err := r.coded.coder.EncodeBatches(block.Header.Height, batches)
 	if err != nil {
 		r.fail(fmt.Errorf("erasure-code block %d: %w", block.Header.Height, err))
 		return
@@ -108,8 +108,8 @@ func (r *Replica) handleShard(sender *peer, shard *wire.Shard) error {
 	if shard.Height <= r.tip.height || shard.Height > r.tip.height+r.depth+deferredHeightRange {
 		return nil
 	}
-	r.coder.Prune(r.tip.height)
-	batches, err := r.coder.AddShard(sender.name, shard)
+	r.coded.coder.Prune(r.tip.height)
+	batches, err := r.coded.coder.AddShard(sender.name, shard)
 	if batches == nil {
 		return err
 	}

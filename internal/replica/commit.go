@@ -32,7 +32,6 @@ type chainState struct {
 	storedBlocks []*chain.Block
 	// unsupportedVersion is set when the next height needs a newer binary.
 	unsupportedVersion error
-	upcoming           upcomingKey
 }
 
 type unappliedBlock struct {
@@ -81,7 +80,7 @@ func (r *Replica) decideBlock(c *candidate, certificate *chain.Certificate) {
 	r.requestBlockSync(position)
 	r.unapplied = append(r.unapplied, unappliedBlock{c.blockReference, block, position})
 
-	r.tip, r.progressAt, r.behindSince = c.blockReference, r.now, 0
+	r.tip, r.progressAt, r.catchUp.behindSince = c.blockReference, r.now, 0
 	r.headers = appendBounded(r.headers, header, recentHeaderCount)
 	c.parentExecution = nil
 	r.decided = appendBounded(r.decided, c, decidedCandidateCount)

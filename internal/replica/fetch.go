@@ -54,7 +54,7 @@ func (r *Replica) fetchCandidate(state *heightState, c *candidate) {
 			}
 		}
 	}
-	source := r.peers[r.router.GetLocalRelay(state.height)]
+	source := r.peers.byName[r.router.GetLocalRelay(state.height)]
 	holders := r.listHolders(state, c)
 	if (source == nil || c.fetch.attemptCount > 0) && len(holders) > 0 {
 		source = holders[max(0, c.fetch.attemptCount-1)%len(holders)]
@@ -78,14 +78,14 @@ func (r *Replica) listHolders(state *heightState, c *candidate) (holders []*peer
 			continue
 		}
 		for validator := range group.Signers.IterateIndexes() {
-			if holder := r.peers[state.epoch.Validators[validator].Name]; holder != nil && !slices.Contains(holders, holder) {
+			if holder := r.peers.byName[state.epoch.Validators[validator].Name]; holder != nil && !slices.Contains(holders, holder) {
 				holders = append(holders, holder)
 			}
 		}
 	}
 	slices.SortStableFunc(holders, func(a, b *peer) int { return int(r.getRoundTrip(a) - r.getRoundTrip(b)) })
 	if proposal := state.machine.GetProposal(state.machine.GetRound()); proposal != nil && proposal.BlockHash == c.hash {
-		if proposer := r.peers[state.epoch.Validators[proposal.Validator].Name]; proposer != nil {
+		if proposer := r.peers.byName[state.epoch.Validators[proposal.Validator].Name]; proposer != nil {
 			holders = slices.Insert(holders, min(1, len(holders)), proposer)
 		}
 	}

@@ -26,7 +26,7 @@ type deferredMessage struct {
 
 // HandleFrame processes a frame from an authenticated peer. The replica keeps data.
 func (r *Replica) HandleFrame(peerName string, data []byte) {
-	sender := r.peers[peerName]
+	sender := r.peers.byName[peerName]
 	if sender == nil || r.failure != nil {
 		return
 	}
@@ -37,7 +37,7 @@ func (r *Replica) HandleFrame(peerName string, data []byte) {
 		return
 	}
 	sender.height, sender.hasHeight = frame.SenderHeight, true
-	r.noteClaimedHeight(frame.SenderHeight)
+	r.peers.claimedHeight = max(r.peers.claimedHeight, frame.SenderHeight)
 	arrivalMs := r.getWallMs()
 	for _, message := range frame.Messages {
 		if err := r.handleMessage(sender, message, arrivalMs); err != nil {
@@ -76,7 +76,7 @@ func (r *Replica) handleMessage(sender *peer, message wire.Message, arrivalMs in
 	case *wire.SyncResponse:
 		r.log.Debug("blocks received", "peer", sender.name, "height", message.Height, "count", len(message.Blocks))
 		r.syncer.HandleResponse(r.now, r.tip.height, sender.name, message)
-		r.nextSyncPlan = r.now
+		r.catchUp.nextPlan = r.now
 	case *wire.RejoinRequest:
 		r.answerRejoinRequest(sender, message)
 	case *wire.RejoinAnswer:

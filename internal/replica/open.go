@@ -25,8 +25,8 @@ func Open(config Config, env Environment) (*Replica, error) {
 	}
 	r.pacer = mempool.NewPacer(r.mempool)
 	r.router = relay.NewRouter(config.Name, config.Options.Relay, env.Clock, r.outbox)
-	r.heldUntil, r.unverifiedIDs = map[chain.ShortID]time.Duration{}, map[chain.Hash]bool{}
-	r.peers, r.allowances = map[string]*peer{}, map[string]*allowance{}
+	r.batches.heldUntil, r.relayed.unverifiedIDs = map[chain.ShortID]time.Duration{}, map[chain.Hash]bool{}
+	r.peers.byName, r.peers.allowances = map[string]*peer{}, map[string]*allowance{}
 	if err := r.openStorage(uint64(nameHash)); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
@@ -50,7 +50,7 @@ func (r *Replica) openStorage(staggerSeed uint64) (err error) {
 	if r.signer, err = signer.Open(r.env.Disk, r.config.ChainID, signerOptions); err != nil {
 		return fmt.Errorf("open signing log: %w", err)
 	}
-	if r.waivedHeight, err = waiver.ReadWaivedHeight(r.env.Disk, int(r.depth)); err != nil {
+	if r.rejoin.waivedHeight, err = waiver.ReadWaivedHeight(r.env.Disk, int(r.depth)); err != nil {
 		return err
 	}
 	if r.ledger, err = ledger.Open(r.env.Disk, r.config.Genesis, r.config.ChainID, ledgerOptions); err != nil {
@@ -95,7 +95,7 @@ func (r *Replica) runInBackground(job func()) {
 // replayBlocks applies the committed blocks above the ledger's checkpoint.
 func (r *Replica) replayBlocks() error {
 	_, storedHeight := r.store.GetRange()
-	for height := r.ledger.GetHeight() + 1; height <= storedHeight && !r.isLedgerMissing; height++ {
+	for height := r.ledger.GetHeight() + 1; height <= storedHeight && !r.snapshots.isLedgerMissing; height++ {
 		block, err := r.store.ReadBlock(height)
 		if err != nil {
 			return fmt.Errorf("replay block %d: %w", height, err)
@@ -134,7 +134,7 @@ func (r *Replica) resumeFromLedger() error {
 	}
 	r.tip.proposedAt = r.estimateProposalTime(r.tip.timeMs)
 	r.applied, r.outbox.SenderHeight, r.progressAt = r.tip, r.tip.height, r.now
-	r.heights = nil
+	r.heights, r.upcoming.key = nil, upcomingKey{}
 	r.moveWindow(0)
 	return r.failure
 }

@@ -20,7 +20,7 @@ func (r *Replica) setOutline(c *candidate, received *wire.Outline) {
 	if c.manifest != nil || c.outline != nil {
 		return
 	}
-	r.noteArrival(c, received.Header)
+	r.recordArrival(c, received.Header)
 	o := &outline{Outline: received, batches: make(map[chain.ShortID]*chain.Batch, len(received.ShortIDs))}
 	for _, id := range received.ShortIDs {
 		o.batches[id] = nil

@@ -18,44 +18,44 @@ const (
 // participation is the local view of who votes and proposes. It reaches the schedule only through the
 // headers that this validator proposes.
 type participation struct {
-	participationEpoch *chain.Epoch
-	lastSeenHeights    []uint64
-	suspendedUntil     []time.Duration
+	epoch           *chain.Epoch
+	lastSeenHeights []uint64
+	suspendedUntil  []time.Duration
 }
 
 func (r *Replica) resetParticipation(epoch *chain.Epoch) {
 	previous := r.participation
-	if previous.participationEpoch == epoch {
+	if previous.epoch == epoch {
 		return
 	}
 	r.participation = participation{epoch, make([]uint64, len(epoch.Validators)), make([]time.Duration, len(epoch.Validators))}
 	for index, validator := range epoch.Validators {
-		r.lastSeenHeights[index] = r.tip.height
-		if previous.participationEpoch == nil {
+		r.participation.lastSeenHeights[index] = r.tip.height
+		if previous.epoch == nil {
 			continue
 		}
-		if previousIndex, found := previous.participationEpoch.FindValidator(validator.Name); found {
-			r.lastSeenHeights[index], r.suspendedUntil[index] = previous.lastSeenHeights[previousIndex], previous.suspendedUntil[previousIndex]
+		if previousIndex, found := previous.epoch.FindValidator(validator.Name); found {
+			r.participation.lastSeenHeights[index], r.participation.suspendedUntil[index] = previous.lastSeenHeights[previousIndex], previous.suspendedUntil[previousIndex]
 		}
 	}
 }
 
 func (r *Replica) markSeen(height uint64, validators chain.Bitmap) {
-	if height > r.tip.height+r.depth+deferredHeightRange || r.epochs.GetAt(height) != r.participationEpoch {
+	if height > r.tip.height+r.depth+deferredHeightRange || r.epochs.GetAt(height) != r.participation.epoch {
 		return
 	}
 	for index := range validators.IterateIndexes() {
-		if index < len(r.lastSeenHeights) {
-			r.lastSeenHeights[index] = max(r.lastSeenHeights[index], height)
+		if index < len(r.participation.lastSeenHeights) {
+			r.participation.lastSeenHeights[index] = max(r.participation.lastSeenHeights[index], height)
 		}
 	}
 }
 
 // skipSeenHeight keeps a downloaded block, whose votes were not observed, from counting against anyone.
 func (r *Replica) skipSeenHeight() {
-	for index, height := range r.lastSeenHeights {
+	for index, height := range r.participation.lastSeenHeights {
 		if height <= r.tip.height {
-			r.lastSeenHeights[index]++
+			r.participation.lastSeenHeights[index]++
 		}
 	}
 }
@@ -66,8 +66,8 @@ func (r *Replica) isAbsent(index int) bool {
 	if index == active.self {
 		return false
 	}
-	lastSeen := r.lastSeenHeights[index]
-	return r.peers[active.epoch.Validators[index].Name] == nil || lastSeen+absentAfterHeights <= r.tip.height ||
+	lastSeen := r.participation.lastSeenHeights[index]
+	return r.peers.byName[active.epoch.Validators[index].Name] == nil || lastSeen+absentAfterHeights <= r.tip.height ||
 		lastSeen < r.tip.height && r.router.Links.GetRoundTrip(active.epoch.GetSiteIndex(index)) >= relay.SlowRoundTrip
 }
 
@@ -80,24 +80,24 @@ func (r *Replica) suspendFailedProposers(state *heightState, decidedRound int32)
 				continue
 			}
 		}
-		r.suspendedUntil[state.schedule.GetProposer(round)] = r.now + suspensionTime
+		r.participation.suspendedUntil[state.schedule.GetProposer(round)] = r.now + suspensionTime
 	}
 }
 
 // listUnfitProposers returns Header.Absent. The schedule excludes at most one third of stake, so the
 // strongest reasons come first.
 func (r *Replica) listUnfitProposers(epoch *chain.Epoch) (unfit chain.Bitmap) {
-	if epoch != r.participationEpoch {
+	if epoch != r.participation.epoch {
 		return nil
 	}
 	var stake uint64
 	for _, isUnfit := range []func(index int) bool{
 		r.isAbsent,
 		func(index int) bool {
-			p := r.peers[epoch.Validators[index].Name]
+			p := r.peers.byName[epoch.Validators[index].Name]
 			return p != nil && (p.isStopping || p.fenceHeight > r.tip.height+2*r.depth) || index == r.getActive().self && r.stopDeadline != 0
 		},
-		func(index int) bool { return r.now < r.suspendedUntil[index] },
+		func(index int) bool { return r.now < r.participation.suspendedUntil[index] },
 	} {
 		for index, validator := range epoch.Validators {
 			if !unfit.Has(index) && !epoch.ExceedsOneThird(stake+validator.Stake) && isUnfit(index) {

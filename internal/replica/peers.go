@@ -33,25 +33,26 @@ type peer struct {
 }
 
 type peerTable struct {
-	peers      map[string]*peer
-	peerList   []*peer // The values of peers, sorted by name.
+	byName     map[string]*peer
+	sorted     []*peer // The values of byName, sorted by name.
 	allowances map[string]*allowance
-	// peerEpochs is the last argument of Environment.OnEpochs.
-	peerEpochs []*chain.Epoch
-	participation
+	// epochs is the last argument of Environment.OnEpochs.
+	epochs []*chain.Epoch
+	// claimedHeight is the highest height that a connected peer claims. It is not verified.
+	claimedHeight uint64
 	// networkHeight is the highest height that more than one third of stake claims.
 	networkHeight uint64
-	// isPeerWaiting means that a validator needs a few more blocks to start or stop signing.
-	isPeerWaiting bool
+	// isAnyWaiting means that a validator needs a few more blocks to start or stop signing.
+	isAnyWaiting bool
 }
 
 // HandlePeerUp records a new connection.
 func (r *Replica) HandlePeerUp(name string) {
 	r.HandlePeerDown(name)
-	r.allowances[name] = cmp.Or(r.allowances[name], new(allowance))
-	p := &peer{name: name, fenceHeight: signsNowhere, allowance: r.allowances[name]}
-	index, _ := slices.BinarySearchFunc(r.peerList, name, func(p *peer, name string) int { return cmp.Compare(p.name, name) })
-	r.peers[name], r.peerList = p, slices.Insert(r.peerList, index, p)
+	r.peers.allowances[name] = cmp.Or(r.peers.allowances[name], new(allowance))
+	p := &peer{name: name, fenceHeight: signsNowhere, allowance: r.peers.allowances[name]}
+	index, _ := slices.BinarySearchFunc(r.peers.sorted, name, func(p *peer, name string) int { return cmp.Compare(p.name, name) })
+	r.peers.byName[name], r.peers.sorted = p, slices.Insert(r.peers.sorted, index, p)
 	r.router.SetConnected(name, true)
 	r.router.SendProbe(name, r.buildProbe())
 	r.requestRejoinAnswer(p)
@@ -59,12 +60,12 @@ func (r *Replica) HandlePeerUp(name string) {
 
 // HandlePeerDown records a lost connection.
 func (r *Replica) HandlePeerDown(name string) {
-	p := r.peers[name]
+	p := r.peers.byName[name]
 	if p == nil {
 		return
 	}
-	delete(r.peers, name)
-	r.peerList = slices.DeleteFunc(r.peerList, func(other *peer) bool { return other == p })
+	delete(r.peers.byName, name)
+	r.peers.sorted = slices.DeleteFunc(r.peers.sorted, func(other *peer) bool { return other == p })
 	// The peer's deferred messages go too, or reconnecting would renew its allowance.
 	r.deferred = slices.DeleteFunc(r.deferred, func(deferred deferredMessage) bool { return deferred.sender.peer == p })
 	r.router.SetConnected(name, false)
@@ -82,7 +83,7 @@ func (r *Replica) buildProbe() wire.Probe {
 
 func (r *Replica) sendProbeToAll() {
 	probe := r.buildProbe()
-	for _, p := range r.peerList {
+	for _, p := range r.peers.sorted {
 		r.router.SendProbe(p.name, probe)
 	}
 }
@@ -112,22 +113,24 @@ func (r *Replica) isFenceNear(fence uint64) bool {
 // updatePeerSummary recomputes what depends on all peers' claims.
 func (r *Replica) updatePeerSummary() {
 	epoch := r.getActive().epoch
-	r.claimedHeight, r.networkHeight = 0, 0
-	r.isPeerWaiting = r.isFenceNear(r.getFence()) || r.stopDeadline != 0
-	byHeight := slices.SortedStableFunc(slices.Values(r.peerList), func(a, b *peer) int { return cmp.Compare(b.height, a.height) })
+	r.peers.claimedHeight, r.peers.networkHeight = 0, 0
+	r.peers.isAnyWaiting = r.isFenceNear(r.getFence()) || r.stopDeadline != 0
+	byHeight := slices.SortedStableFunc(slices.Values(r.peers.sorted), func(a, b *peer) int { return cmp.Compare(b.height, a.height) })
 	var stake uint64
 	for _, p := range byHeight {
-		r.claimedHeight = max(r.claimedHeight, p.height)
-		r.isPeerWaiting = r.isPeerWaiting || p.isStopping || r.isFenceNear(p.fenceHeight)
-		if index, isMember := epoch.FindValidator(p.name); isMember && r.networkHeight == 0 {
+		r.peers.claimedHeight = max(r.peers.claimedHeight, p.height)
+		r.peers.isAnyWaiting = r.peers.isAnyWaiting || p.isStopping || r.isFenceNear(p.fenceHeight)
+		if index, isMember := epoch.FindValidator(p.name); isMember && r.peers.networkHeight == 0 {
 			if stake += epoch.Validators[index].Stake; epoch.ExceedsOneThird(stake) {
-				r.networkHeight = p.height
+				r.peers.networkHeight = p.height
 			}
 		}
 	}
 }
 
-func (r *Replica) isFarBehind() bool { return r.networkHeight > r.tip.height+r.depth+farBehindHeights }
+func (r *Replica) isFarBehind() bool {
+	return r.peers.networkHeight > r.tip.height+r.depth+farBehindHeights
+}
 
 // canPeersCommit reports whether the peers that sign at the active height form a quorum.
 func (r *Replica) canPeersCommit() bool {
@@ -138,7 +141,7 @@ func (r *Replica) isPeerSigning(p *peer) bool { return p.fenceHeight <= max(r.ti
 
 func (r *Replica) sumPeerStake(matches func(*peer) bool) (stake uint64) {
 	for _, validator := range r.getActive().epoch.Validators {
-		if p := r.peers[validator.Name]; p != nil && matches(p) {
+		if p := r.peers.byName[validator.Name]; p != nil && matches(p) {
 			stake += validator.Stake
 		}
 	}
@@ -179,8 +182,8 @@ func (r *Replica) updateEpochs() {
 		epochs = append(epochs, r.epochs.GetAt(current.StartHeight-1))
 	}
 	epochs = r.addSnapshotEpoch(epochs)
-	if !slices.Equal(epochs, r.peerEpochs) {
-		r.peerEpochs = epochs
+	if !slices.Equal(epochs, r.peers.epochs) {
+		r.peers.epochs = epochs
 		r.env.OnEpochs(epochs...)
 	}
 	r.resetParticipation(current)
@@ -191,7 +194,7 @@ func (r *Replica) updateRouterView() {
 	active, last := r.getActive(), r.heights[len(r.heights)-1]
 	var avoided chain.Bitmap
 	for index, validator := range active.epoch.Validators {
-		p := r.peers[validator.Name]
+		p := r.peers.byName[validator.Name]
 		if last.epoch == active.epoch && last.schedule.GetExcluded().Has(index) || p != nil && p.isStopping || index == active.self && r.stopDeadline != 0 {
 			avoided.Set(index)
 		}

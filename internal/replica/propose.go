@@ -102,7 +102,7 @@ func (r *Replica) buildBlockIfDue(state *heightState) *candidate {
 	isEligible := func(batch *chain.Batch) bool {
 		return batch.DeadlineMs >= timeMs && !slices.ContainsFunc(ancestors, func(c *candidate) bool { return c.batches[batch.ID] != nil })
 	}
-	if !r.isBlockDue(state, parent, func() bool { return r.isPeerWaiting || r.mempool.HasEligible(isEligible) }) {
+	if !r.isBlockDue(state, parent, func() bool { return r.peers.isAnyWaiting || r.mempool.HasEligible(isEligible) }) {
 		return nil
 	}
 	batches := r.mempool.Select(state.epoch.Parameters.MaxBlockBytes-blockOverheadBytes, state.height, func(batch *chain.Batch) bool {
@@ -144,10 +144,10 @@ func (r *Replica) updateUpcomingProposers() {
 		next++
 	}
 	key := upcomingKey{next, active.height, active.machine.GetRound()}
-	if key == r.upcoming {
+	if key == r.upcoming.key {
 		return
 	}
-	r.upcoming = key
+	r.upcoming.key = key
 	r.updateExpectedProposals(next)
 	var proposers []int
 	last := r.heights[len(r.heights)-1]
@@ -159,9 +159,15 @@ func (r *Replica) updateUpcomingProposers() {
 		}
 	}
 	r.router.SetUpcomingProposers(proposers)
-	if r.isProposerSoon = slices.Contains(proposers, active.self); r.isProposerSoon && len(r.unverified) > 0 {
+	if r.upcoming.includesSelf = slices.Contains(proposers, active.self); r.upcoming.includesSelf && len(r.relayed.unverified) > 0 {
 		r.wakeAt(r.now)
 	}
+}
+
+// upcomingProposers is the latest prediction of who builds the next blocks.
+type upcomingProposers struct {
+	key          upcomingKey
+	includesSelf bool
 }
 
 // upcomingKey is the state from which the upcoming proposers were last computed.

@@ -18,27 +18,27 @@ const (
 )
 
 type pruneState struct {
-	nextPrune time.Duration
-	isPruning bool
+	nextAt    time.Duration
+	isRunning bool
 }
 
 // pruneBlocks removes the blocks that a restart does not replay and that hold no receipt of an
 // operation that may still be retried. It runs on each tick.
 func (r *Replica) pruneBlocks() {
-	if r.options.Archive || r.isPruning || r.isSuspended() || r.now < r.nextPrune {
+	if r.options.Archive || r.pruning.isRunning || r.isSuspended() || r.now < r.pruning.nextAt {
 		return
 	}
 	retention := time.Duration(r.getActive().epoch.Parameters.IDRetentionMs) * time.Millisecond
-	r.nextPrune = r.now + min(retention/prunesPerRetention, maxPruneInterval)
+	r.pruning.nextAt = r.now + min(retention/prunesPerRetention, maxPruneInterval)
 	oldestTimeMs := min(r.ledger.GetIDHorizonMs()-ledger.MaxClockSkewMs, r.applied.timeMs-r.options.BlockRetention.Milliseconds())
 	if oldestTimeMs <= r.config.Genesis.Time.UnixMilli() {
 		return
 	}
-	r.isPruning = true
+	r.pruning.isRunning = true
 	r.env.RunAsync(func() func() {
 		err := r.store.Prune(findFirstBlockSince(r.store, oldestTimeMs, r.ledger.GetCheckpointHeight()))
 		return func() {
-			if r.isPruning = false; err != nil {
+			if r.pruning.isRunning = false; err != nil {
 				r.fail(fmt.Errorf("prune blocks: %w", err))
 			}
 		}

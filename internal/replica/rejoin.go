@@ -29,8 +29,8 @@ type rejoinState struct {
 	fence uint64
 	// hasResumed means that the chain was stalled, and the key signs from its log without a fence.
 	hasResumed bool
-	// rejoinHeight is the tip when the validator rejoined. It is ready once that block is applied.
-	rejoinHeight uint64
+	// height is the tip when the validator rejoined. It is ready once that block is applied.
+	height uint64
 	// canServeReads means that the validator is level with a stalled chain in which it cannot rejoin.
 	canServeReads bool
 	// cleanPosition, until it is synced, is the position of the record that ended the lost state.
@@ -42,29 +42,29 @@ type rejoinState struct {
 }
 
 func (r *Replica) startRejoin() {
-	r.attempt = rejoin.NewAttempt(r.config.Name, r.config.BootNonce+r.attemptCount)
-	r.attemptCount++
-	r.fence, r.hasResumed, r.canServeReads, r.nextRequest = 0, false, false, 0
+	r.rejoin.attempt = rejoin.NewAttempt(r.config.Name, r.config.BootNonce+r.rejoin.attemptCount)
+	r.rejoin.attemptCount++
+	r.rejoin.fence, r.rejoin.hasResumed, r.rejoin.canServeReads, r.rejoin.nextRequest = 0, false, false, 0
 	if r.signer.IsLost() {
 		r.log.Warn("signing log is lost; this validator signs nothing until the chain passes its fence", "reason", r.signer.GetLossReason())
 	}
 }
 
-func (r *Replica) hasRejoined() bool { return r.fence != 0 || r.hasResumed }
+func (r *Replica) hasRejoined() bool { return r.rejoin.fence != 0 || r.rejoin.hasResumed }
 
 // getFence returns the height through which this validator signs nothing.
 func (r *Replica) getFence() uint64 {
 	switch {
-	case r.isDuplicate || !r.hasRejoined() || r.isSuspended():
+	case r.rejoin.isDuplicate || !r.hasRejoined() || r.isSuspended():
 		return signsNowhere
-	case r.hasResumed:
+	case r.rejoin.hasResumed:
 		return r.signer.GetFloor()
 	}
-	return max(r.fence, r.signer.GetFloor())
+	return max(r.rejoin.fence, r.signer.GetFloor())
 }
 
 func (r *Replica) advanceRejoin() {
-	if r.hasResumed || r.isDuplicate || r.fence != 0 && r.fence <= r.tip.height {
+	if r.rejoin.hasResumed || r.rejoin.isDuplicate || r.rejoin.fence != 0 && r.rejoin.fence <= r.tip.height {
 		return
 	}
 	view := rejoin.Chain{
@@ -76,31 +76,34 @@ func (r *Replica) advanceRejoin() {
 			return r.epochs.GetAt(height)
 		},
 	}
-	if r.fence == 0 {
-		if fence, found := r.attempt.FindFence(view); found {
+	if r.rejoin.fence == 0 {
+		if fence, found := r.rejoin.attempt.FindFence(view); found {
 			r.setFence(fence)
-			r.rejoinHeight = r.tip.height
-			r.log.Info("rejoined", "height", r.tip.height, "signs_above_height", r.fence)
+			r.rejoin.height = r.tip.height
+			r.log.Info("rejoined", "height", r.tip.height, "signs_above_height", r.rejoin.fence)
 			r.announceSigningState()
 		}
 	}
-	if !r.signer.IsLost() && r.attempt.CanResume(r.now, view) {
-		r.hasResumed, r.rejoinHeight = true, r.tip.height
+	if !r.signer.IsLost() && r.rejoin.attempt.CanResume(r.now, view) {
+		r.rejoin.hasResumed, r.rejoin.height = true, r.tip.height
 		r.log.Info("resumed from the signing log, since the chain needs this validator", "height", r.tip.height)
 		r.announceSigningState()
 	}
-	isLevel := func(name string) bool { p := r.peers[name]; return p != nil && p.hasHeight && p.height <= r.tip.height }
-	if !r.hasRejoined() && !r.canServeReads && !r.signer.IsLost() && r.attempt.CanServeReads(r.now, view, isLevel) {
-		r.canServeReads, r.rejoinHeight = true, r.tip.height
+	isLevel := func(name string) bool {
+		p := r.peers.byName[name]
+		return p != nil && p.hasHeight && p.height <= r.tip.height
+	}
+	if !r.hasRejoined() && !r.rejoin.canServeReads && !r.signer.IsLost() && r.rejoin.attempt.CanServeReads(r.now, view, isLevel) {
+		r.rejoin.canServeReads, r.rejoin.height = true, r.tip.height
 		r.log.Info("serving reads in a stall, although too few peers have intact signing logs for a rejoin", "height", r.tip.height)
 	}
 }
 
 func (r *Replica) setFence(fence uint64) {
-	r.fence = fence
+	r.rejoin.fence = fence
 	if r.signer.IsLost() {
 		r.requestSigningSync(r.signer.SetFence(fence))
-		r.fence = r.signer.GetFence()
+		r.rejoin.fence = r.signer.GetFence()
 	}
 }
 
@@ -118,40 +121,40 @@ func (r *Replica) pruneSigningLog() {
 	wasLost := r.signer.IsLost()
 	if position := r.signer.Prune(r.applied.height); wasLost && !r.signer.IsLost() {
 		// The next vote may be far off, and until a sync a restart would find the log lost again.
-		r.cleanPosition = position
+		r.rejoin.cleanPosition = position
 		r.requestSigningSync(position)
 	}
 }
 
 // reportCleanLog runs after each sync.
 func (r *Replica) reportCleanLog() {
-	if r.cleanPosition != 0 && r.cleanPosition <= r.signingLog.synced && !r.signer.IsLost() {
-		r.cleanPosition = 0
+	if r.rejoin.cleanPosition != 0 && r.rejoin.cleanPosition <= r.signingLog.synced && !r.signer.IsLost() {
+		r.rejoin.cleanPosition = 0
 		r.log.Info("the chain passed the fence; the signing log is clean again", "fence", r.signer.GetFence())
 	}
 }
 
 // isVotingDurably reports whether the validator votes at the active height, and would after a restart.
 func (r *Replica) isVotingDurably() bool {
-	return r.getActive().isSigning && r.cleanPosition == 0 && !r.signer.IsLost()
+	return r.getActive().isSigning && r.rejoin.cleanPosition == 0 && !r.signer.IsLost()
 }
 
 func (r *Replica) isCollectingAnswers() bool {
-	return !r.hasResumed && (r.fence == 0 || r.fence > r.tip.height)
+	return !r.rejoin.hasResumed && (r.rejoin.fence == 0 || r.rejoin.fence > r.tip.height)
 }
 
 func (r *Replica) requestRejoinAnswers() {
-	if r.now >= r.nextRequest {
-		r.nextRequest = r.now + rejoinRetryInterval
-		for _, p := range r.peerList {
+	if r.now >= r.rejoin.nextRequest {
+		r.rejoin.nextRequest = r.now + rejoinRetryInterval
+		for _, p := range r.peers.sorted {
 			r.requestRejoinAnswer(p)
 		}
 	}
 }
 
 func (r *Replica) requestRejoinAnswer(p *peer) {
-	if r.isCollectingAnswers() && !r.attempt.HasAnswered(p.name) {
-		r.sendControl(p.name, &wire.RejoinRequest{Nonce: r.attempt.Nonce})
+	if r.isCollectingAnswers() && !r.rejoin.attempt.HasAnswered(p.name) {
+		r.sendControl(p.name, &wire.RejoinRequest{Nonce: r.rejoin.attempt.Nonce})
 	}
 }
 
@@ -179,10 +182,10 @@ func (r *Replica) answerRejoinRequest(sender *peer, request *wire.RejoinRequest)
 }
 
 func (r *Replica) handleRejoinAnswer(sender *peer, answer *wire.RejoinAnswer) {
-	if answer.Nonce != r.attempt.Nonce || r.attempt.HasAnswered(sender.name) || len(answer.Votes) > maxAnswerVotes {
+	if answer.Nonce != r.rejoin.attempt.Nonce || r.rejoin.attempt.HasAnswered(sender.name) || len(answer.Votes) > maxAnswerVotes {
 		return
 	}
-	r.attempt.AddAnswer(sender.name, answer.Height)
+	r.rejoin.attempt.AddAnswer(sender.name, answer.Height)
 	for _, vote := range answer.Votes {
 		r.checkOwnVote(vote)
 	}
@@ -200,9 +203,9 @@ func (r *Replica) checkOwnSignature(state *heightState, group *chain.Certificate
 // checkOwnVote reacts to a vote of this firm's key that the signing log lacks. Votes at or below the
 // log's floor prove nothing, since any peer can replay them. isForged means that a check failed.
 func (r *Replica) checkOwnVote(vote chain.Vote) (isForged bool) {
-	isFenced := r.fence != 0 && !r.hasResumed
-	isExpected := r.signer.IsLost() && (!isFenced || vote.Height <= r.fence)
-	if r.isDuplicate || isExpected || vote.Height <= max(r.signer.GetFloor(), r.waivedHeight) || r.signer.HasSigned(vote.Ballot) {
+	isFenced := r.rejoin.fence != 0 && !r.rejoin.hasResumed
+	isExpected := r.signer.IsLost() && (!isFenced || vote.Height <= r.rejoin.fence)
+	if r.rejoin.isDuplicate || isExpected || vote.Height <= max(r.signer.GetFloor(), r.rejoin.waivedHeight) || r.signer.HasSigned(vote.Ballot) {
 		return false
 	}
 	if !slices.ContainsFunc(r.config.Keys, func(key chain.SigningKey) bool {
@@ -213,12 +216,12 @@ func (r *Replica) checkOwnVote(vote chain.Vote) (isForged bool) {
 	reason := fmt.Sprintf("a peer holds this key's %s at height %d, round %d, which the log lacks", vote.Step, vote.Height, vote.Round)
 	r.requestSigningSync(r.signer.MarkLost(reason))
 	switch {
-	case isFenced && vote.Height > r.fence:
-		r.isDuplicate = true
+	case isFenced && vote.Height > r.rejoin.fence:
+		r.rejoin.isDuplicate = true
 		r.log.Error("duplicate instance: another process signs with this consensus key; this one has stopped signing", "reason", reason)
 	case isFenced:
-		r.setFence(r.fence)
-		r.log.Warn("signing log is older than this key's votes", "reason", reason, "signs_above_height", r.fence)
+		r.setFence(r.rejoin.fence)
+		r.log.Warn("signing log is older than this key's votes", "reason", reason, "signs_above_height", r.rejoin.fence)
 	default:
 		r.startRejoin()
 	}
@@ -236,7 +239,7 @@ func (r *Replica) describeSigning() string {
 		return "the chain has passed the fence; the signing log is being marked clean"
 	case r.describeSnapshot() != "":
 		return r.describeSnapshot()
-	case r.isDuplicate:
+	case r.rejoin.isDuplicate:
 		return "another process signs with this consensus key: stop one of them, then restart the other"
 	case active.self == noValidator:
 		return fmt.Sprintf("firm %s is not in the validator set of epoch %d", r.config.Name, active.epoch.Number)
@@ -245,7 +248,7 @@ func (r *Replica) describeSigning() string {
 	case r.signer.IsLost():
 		return fmt.Sprintf("the signing log is lost (%s): this validator votes again once the others have committed %d further blocks without it; "+
 			"if they cannot, follow the runbook for lost signing logs", r.signer.GetLossReason(), r.depth+1)
-	case r.fence == 0:
+	case r.rejoin.fence == 0:
 		return "waiting for answers from more than two thirds of stake, and catching up to their height"
 	}
 	return fmt.Sprintf("rejoining: this validator votes again above height %d", r.getFence())

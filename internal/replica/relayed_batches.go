@@ -54,8 +54,8 @@ func (r *Replica) handleBatches(sender *peer, message *wire.Batches) {
 		return // These batches will be in the blocks that catch-up downloads.
 	}
 	received := &receivedBatches{sender: sender, message: message}
-	if byteCount := message.CountBytes(); byteCount >= relay.StripedBytes && r.undecodedBytes+byteCount <= maxUndecodedBytes {
-		r.undecoded, r.undecodedBytes = append(r.undecoded, received), r.undecodedBytes+byteCount
+	if byteCount := message.CountBytes(); byteCount >= relay.StripedBytes && r.relayed.undecodedBytes+byteCount <= maxUndecodedBytes {
+		r.relayed.undecoded, r.relayed.undecodedBytes = append(r.relayed.undecoded, received), r.relayed.undecodedBytes+byteCount
 		return
 	}
 	received.decodeBatches(r.config.ChainID)
@@ -64,17 +64,17 @@ func (r *Replica) handleBatches(sender *peer, message *wire.Batches) {
 
 // startDecoding decodes the queued messages, in one job at a time.
 func (r *Replica) startDecoding() {
-	if len(r.undecoded) == 0 || r.isDecoding {
+	if len(r.relayed.undecoded) == 0 || r.relayed.isDecoding {
 		return
 	}
-	messages, byteCount, chainID := r.undecoded, r.undecodedBytes, r.config.ChainID
-	r.undecoded, r.isDecoding = nil, true
+	messages, byteCount, chainID := r.relayed.undecoded, r.relayed.undecodedBytes, r.config.ChainID
+	r.relayed.undecoded, r.relayed.isDecoding = nil, true
 	r.env.RunAsync(func() func() {
 		for _, received := range messages {
 			received.decodeBatches(chainID)
 		}
 		return func() {
-			r.now, r.undecodedBytes, r.isDecoding = r.env.Clock.GetMonotonic(), r.undecodedBytes-byteCount, false
+			r.now, r.relayed.undecodedBytes, r.relayed.isDecoding = r.env.Clock.GetMonotonic(), r.relayed.undecodedBytes-byteCount, false
 			for _, received := range messages {
 				r.queueUnverified(received)
 			}
@@ -105,14 +105,14 @@ func (r *Replica) queueUnverified(received *receivedBatches) {
 		r.rejectMessage(sender, received.err)
 	}
 	for _, batch := range received.batches {
-		if r.unverifiedIDs[batch.ID] || !r.shouldVerifyBatch(sender, batch) {
+		if r.relayed.unverifiedIDs[batch.ID] || !r.shouldVerifyBatch(sender, batch) {
 			continue
 		}
-		if len(r.unverified) == 0 {
-			r.unverifiedSince = r.now
+		if len(r.relayed.unverified) == 0 {
+			r.relayed.unverifiedSince = r.now
 		}
-		r.unverified, r.unverifiedIDs[batch.ID] = append(r.unverified, unverifiedBatch{batch, sender, isHeld}), true
-		if len(r.unverified) >= maxUnverifiedBatches {
+		r.relayed.unverified, r.relayed.unverifiedIDs[batch.ID] = append(r.relayed.unverified, unverifiedBatch{batch, sender, isHeld}), true
+		if len(r.relayed.unverified) >= maxUnverifiedBatches {
 			r.verifyBatches()
 		}
 	}
@@ -124,17 +124,17 @@ func (r *Replica) isAdmissible(batch *chain.Batch) bool {
 
 // verifyBatches checks the signatures of the queued batches if that is due.
 func (r *Replica) verifyBatches() {
-	if len(r.unverified) == 0 {
+	if len(r.relayed.unverified) == 0 {
 		return
 	}
-	isUrgent := len(r.unverified) >= maxUnverifiedBatches ||
-		r.isProposerSoon && slices.ContainsFunc(r.unverified, func(batch unverifiedBatch) bool { return !batch.isHeld }) ||
+	isUrgent := len(r.relayed.unverified) >= maxUnverifiedBatches ||
+		r.upcoming.includesSelf && slices.ContainsFunc(r.relayed.unverified, func(batch unverifiedBatch) bool { return !batch.isHeld }) ||
 		r.hasCandidate((*candidate).isWaitingForBatches)
-	if !isUrgent && (r.isVerifying || len(r.unverified) < verifyBatchCount && !r.hasReached(r.unverifiedSince+verifyDelay)) {
+	if !isUrgent && (r.relayed.isVerifying || len(r.relayed.unverified) < verifyBatchCount && !r.hasReached(r.relayed.unverifiedSince+verifyDelay)) {
 		return
 	}
-	batches, checks, verifier := r.unverified, make([]chain.SignatureCheck, len(r.unverified)), r.env.Verifier
-	r.unverified = nil
+	batches, checks, verifier := r.relayed.unverified, make([]chain.SignatureCheck, len(r.relayed.unverified)), r.env.Verifier
+	r.relayed.unverified = nil
 	for index, batch := range batches {
 		checks[index] = batch.GetSignatureCheck()
 	}
@@ -142,11 +142,11 @@ func (r *Replica) verifyBatches() {
 		r.admitBatches(batches, verifier.VerifyEach(checks))
 		return
 	}
-	r.isVerifying = true
+	r.relayed.isVerifying = true
 	r.env.RunAsync(func() func() {
 		validity := verifier.VerifyEach(checks)
 		return func() {
-			r.now, r.isVerifying = r.env.Clock.GetMonotonic(), false
+			r.now, r.relayed.isVerifying = r.env.Clock.GetMonotonic(), false
 			r.admitBatches(batches, validity)
 		}
 	})
@@ -155,7 +155,7 @@ func (r *Replica) verifyBatches() {
 func (r *Replica) admitBatches(batches []unverifiedBatch, validity []bool) {
 	limits := r.describeNetwork().GetPoolLimits()
 	for index, batch := range batches {
-		delete(r.unverifiedIDs, batch.ID)
+		delete(r.relayed.unverifiedIDs, batch.ID)
 		if !validity[index] {
 			r.chargeInvalidBatch(batch.sender, batch.Batch)
 			r.rejectMessage(batch.sender, fmt.Errorf("batch of %s has an invalid signature", batch.Signer))

@@ -9,7 +9,6 @@ package replica
 
 import (
 	"log/slog"
-	"maps"
 	"time"
 
 	"github.com/wickerline/wickerline/internal/blocksync"
@@ -105,19 +104,30 @@ type Replica struct {
 	router  *relay.Router
 	syncer  *blocksync.Syncer
 
+	signingLog logSync[signer.Position]
+	blockLog   logSync[store.Position]
+
+	// chainState is embedded because every file reads it.
 	chainState
 	// heights holds the heights in flight, from tip.height+1.
 	heights []*heightState
-	peerTable
-	batchState
-	relayedBatchState
-	codedState
-	signingState
-	rejoinState
-	syncState
-	snapshotState
-	pruneState
-	timing
+
+	// Each of these belongs to the file that declares its type.
+	peers         peerTable
+	participation participation
+	upcoming      upcomingProposers
+	batches       batchState
+	relayed       relayedBatchState
+	coded         codedState
+	signing       signingQueues
+	rejoin        rejoinState
+	catchUp       syncState
+	sharing       syncSharing
+	downloads     downloadChecks
+	snapshots     snapshotState
+	pruning       pruneState
+	timing        timing
+
 	deferred     []deferredMessage
 	evidence     []chain.Evidence // Verified and not yet on chain.
 	stopDeadline time.Duration    // Nonzero once BeginStop is called.
@@ -160,7 +170,7 @@ func (r *Replica) runTick() {
 	r.updatePeerSummary()
 	r.updateNetworkRoundTrip()
 	r.resendLocalBatches()
-	maps.DeleteFunc(r.heldUntil, func(_ chain.ShortID, until time.Duration) bool { return until <= r.now })
+	r.removeExpiredHolds()
 	r.requestRejoinAnswers()
 	r.updateSnapshotNeed()
 	r.pruneBlocks()

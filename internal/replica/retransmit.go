@@ -32,7 +32,7 @@ func (r *Replica) retransmitIfStalled(state *heightState) {
 	state.stall.nextAt = r.now + retransmitInterval*time.Duration(min(1+state.stall.count/2, 3))
 	state.stall.count++
 	r.wakeAt(state.stall.nextAt)
-	if r.networkHeight >= state.height || len(r.peerList) == 0 {
+	if r.peers.networkHeight >= state.height || len(r.peers.sorted) == 0 {
 		return // The height is decided; catch-up fetches its certificate.
 	}
 	r.counters.Retransmissions++
@@ -48,19 +48,19 @@ func (r *Replica) retransmitIfStalled(state *heightState) {
 	round := state.machine.GetRound()
 	if lock := r.signer.GetLock(state.height); lock != nil && state.isSigning {
 		for _, proposer := range []int{state.getProposer(), state.schedule.GetProposer(round + 1)} {
-			if name := state.epoch.Validators[proposer].Name; r.peers[name] != nil {
+			if name := state.epoch.Validators[proposer].Name; r.peers.byName[name] != nil {
 				r.outbox.Send(name, relay.ClassConsensus, &wire.Votes{Certificate: lock})
 			}
 		}
 	}
 	request := &wire.Stalled{Height: state.height, Round: round, HasProposal: state.machine.GetProposal(round) != nil}
 	rotation := int(state.height%1024) + max(state.self, 0) + state.stall.count
-	targets := []string{r.peerList[rotation%len(r.peerList)].name, r.router.GetLocalRelay(state.height + uint64(state.stall.count))}
+	targets := []string{r.peers.sorted[rotation%len(r.peers.sorted)].name, r.router.GetLocalRelay(state.height + uint64(state.stall.count))}
 	if !request.HasProposal {
 		targets = append(targets, state.epoch.Validators[state.getProposer()].Name)
 	}
 	for _, name := range targets {
-		if r.peers[name] != nil {
+		if r.peers.byName[name] != nil {
 			r.sendControl(name, request)
 		}
 	}

@@ -12,18 +12,15 @@ import (
 	"github.com/wickerline/wickerline/internal/wire"
 )
 
-// A vote passes through two queues, which give the durability order:
+// signingQueues holds the two queues through which a vote passes. They give the durability order:
 //
 //  1. unsigned: a precommit for a block waits until the block's data is synced. A lock in the signing
 //     log therefore never names a block that a power loss has erased.
 //  2. unsent: a signed message waits until the signing log has synced it, and the block log has synced
 //     the commit that it depends on.
-type signingState struct {
+type signingQueues struct {
 	unsigned []ownMessage
 	unsent   []ownMessage
-
-	signingLog logSync[signer.Position]
-	blockLog   logSync[store.Position]
 }
 
 type ownMessage struct {
@@ -88,18 +85,18 @@ func (r *Replica) queueVote(state *heightState, action consensus.Sign) {
 		c := state.findCandidate(action.Ballot.BlockHash)
 		message.dataPosition, c.precommittedAt = r.saveBlock(c), r.now
 	}
-	r.unsigned = append(r.unsigned, message)
+	r.signing.unsigned = append(r.signing.unsigned, message)
 }
 
 func (r *Replica) queueProposal(state *heightState, proposal *wire.Proposal) {
-	r.unsigned = append(r.unsigned, ownMessage{state: state, vote: proposal.Vote, proposal: proposal})
+	r.signing.unsigned = append(r.signing.unsigned, ownMessage{state: state, vote: proposal.Vote, proposal: proposal})
 }
 
 // signQueuedVotes signs in order what no longer waits for block data, and sends what is durable.
 func (r *Replica) signQueuedVotes() {
-	for len(r.unsigned) > 0 && r.unsigned[0].dataPosition <= r.blockLog.synced && r.failure == nil {
-		message := r.unsigned[0]
-		r.unsigned = r.unsigned[1:]
+	for len(r.signing.unsigned) > 0 && r.signing.unsigned[0].dataPosition <= r.blockLog.synced && r.failure == nil {
+		message := r.signing.unsigned[0]
+		r.signing.unsigned = r.signing.unsigned[1:]
 		if message.state.isSigning && message.state.height > r.tip.height {
 			r.signMessage(message)
 		}
@@ -121,12 +118,12 @@ func (r *Replica) signMessage(message ownMessage) {
 	if ballot.Step == chain.StepPrevote && ballot.BlockHash.IsZero() {
 		r.counters.NilPrevotes++
 	}
-	r.unsent = append(r.unsent, message)
+	r.signing.unsent = append(r.signing.unsent, message)
 	r.requestSigningSync(message.signingPosition)
 }
 
 func (r *Replica) sendDurableVotes() {
-	r.unsent = slices.DeleteFunc(r.unsent, func(message ownMessage) bool {
+	r.signing.unsent = slices.DeleteFunc(r.signing.unsent, func(message ownMessage) bool {
 		state, vote := message.state, message.vote
 		if !state.isSigning || r.failure != nil {
 			return true
@@ -181,7 +178,7 @@ func (r *Replica) sendOwnMessage(message ownMessage) {
 // isProposing reports whether a proposal for hash is signed or queued but not yet sent.
 func (r *Replica) isProposing(hash chain.Hash) bool {
 	matches := func(message ownMessage) bool { return message.proposal != nil && message.vote.BlockHash == hash }
-	return slices.ContainsFunc(r.unsigned, matches) || slices.ContainsFunc(r.unsent, matches)
+	return slices.ContainsFunc(r.signing.unsigned, matches) || slices.ContainsFunc(r.signing.unsent, matches)
 }
 
 // updateSigningHeights starts or stops signing at each height in flight, as the rejoin state allows.
@@ -201,7 +198,7 @@ func (r *Replica) updateSigningHeights() {
 		// The process may have ended before these left. A proposal is not repeated without its manifest.
 		for _, vote := range logged {
 			if vote.Step != chain.StepPropose && vote.Round >= state.machine.GetRound()-1 {
-				r.unsent = append(r.unsent, ownMessage{state: state, vote: vote, signingPosition: r.signingLog.requested})
+				r.signing.unsent = append(r.signing.unsent, ownMessage{state: state, vote: vote, signingPosition: r.signingLog.requested})
 			}
 		}
 	}

@@ -30,13 +30,13 @@ const (
 
 // snapshotState serves snapshots, and obtains one when blocks cannot or should not be used.
 type snapshotState struct {
-	snapshotServer *statesync.Server
-	snapshotSyncer *statesync.Syncer // Nil until first needed.
-	// snapshotHeight is the lowest height of a useful snapshot; 0 if none is needed.
-	snapshotHeight uint64
+	server *statesync.Server
+	syncer *statesync.Syncer // Nil until first needed.
+	// minHeight is the lowest height of a useful snapshot; 0 if none is needed.
+	minHeight uint64
 	// prunedSince is when peers first reported the block after the tip as pruned; 0 if they do not.
-	prunedSince     time.Duration
-	nextSnapshotLog time.Duration
+	prunedSince time.Duration
+	nextLog     time.Duration
 	// isLedgerMissing means that the ledger is below the block log's base: its checkpoint was damaged,
 	// or a crash interrupted an installation.
 	isLedgerMissing bool
@@ -44,12 +44,12 @@ type snapshotState struct {
 }
 
 // isSuspended reports that the ledger is unusable, so the validator takes no part in consensus.
-func (r *Replica) isSuspended() bool { return r.isLedgerMissing || r.isInstalling }
+func (r *Replica) isSuspended() bool { return r.snapshots.isLedgerMissing || r.snapshots.isInstalling }
 
 func (r *Replica) openSnapshots() {
-	r.snapshotServer = statesync.NewServer(r.ledger, r.store, r.log)
+	r.snapshots.server = statesync.NewServer(r.ledger, r.store, r.log)
 	baseHeight, _ := r.store.GetRange()
-	if r.isLedgerMissing = r.ledger.GetHeight()+1 < baseHeight; r.isLedgerMissing {
+	if r.snapshots.isLedgerMissing = r.ledger.GetHeight()+1 < baseHeight; r.snapshots.isLedgerMissing {
 		r.log.Warn("ledger is behind the oldest stored block; a snapshot is needed", "height", r.ledger.GetHeight(), "base_height", baseHeight)
 	}
 }
@@ -60,20 +60,20 @@ func (r *Replica) handleSnapshotMessage(sender *peer, message wire.Message) (isH
 	switch message := message.(type) {
 	case *wire.SnapshotRequest:
 		if !r.isSuspended() && r.chargeBudget(sender, offerCostBytes) {
-			r.sendAnswer(sender.name, r.snapshotServer.AnswerSnapshotRequest(r.now, sender.name, message))
+			r.sendAnswer(sender.name, r.snapshots.server.AnswerSnapshotRequest(r.now, sender.name, message))
 		}
 	case *wire.PartRequest:
 		if r.chargeBudget(sender, int(min(max(message.Length, 16<<10), statesync.ChunkBytes))) {
-			r.sendAnswer(sender.name, r.snapshotServer.AnswerPartRequest(r.now, sender.name, message))
+			r.sendAnswer(sender.name, r.snapshots.server.AnswerPartRequest(r.now, sender.name, message))
 		}
 	case *wire.SnapshotOffer:
-		if r.snapshotSyncer != nil {
-			r.snapshotSyncer.HandleOffer(r.now, sender.name, message)
+		if r.snapshots.syncer != nil {
+			r.snapshots.syncer.HandleOffer(r.now, sender.name, message)
 			r.updateEpochs()
 		}
 	case *wire.PartChunk:
-		if r.snapshotSyncer != nil {
-			r.snapshotSyncer.HandleChunk(r.now, sender.name, message)
+		if r.snapshots.syncer != nil {
+			r.snapshots.syncer.HandleChunk(r.now, sender.name, message)
 		}
 	case *wire.Probe:
 		return false
@@ -92,19 +92,19 @@ func (r *Replica) sendAnswer(peerName string, buildMessage func() wire.Message) 
 
 // updateSnapshotNeed runs on each tick.
 func (r *Replica) updateSnapshotNeed() {
-	r.snapshotServer.ExpireLeases(r.now)
-	if r.isInstalling {
+	r.snapshots.server.ExpireLeases(r.now)
+	if r.snapshots.isInstalling {
 		return
 	}
-	r.snapshotHeight = r.findSnapshotHeight()
-	if r.snapshotHeight == 0 {
-		if r.snapshotSyncer != nil {
-			r.snapshotSyncer.Stop()
+	r.snapshots.minHeight = r.findSnapshotHeight()
+	if r.snapshots.minHeight == 0 {
+		if r.snapshots.syncer != nil {
+			r.snapshots.syncer.Stop()
 		}
 		return
 	}
-	if r.now >= r.nextSnapshotLog {
-		r.nextSnapshotLog = r.now + snapshotLogInterval
+	if r.now >= r.snapshots.nextLog {
+		r.snapshots.nextLog = r.now + snapshotLogInterval
 		r.log.Info("snapshot needed", "height", r.tip.height, "detail", r.describeSnapshot())
 	}
 }
@@ -115,20 +115,20 @@ func (r *Replica) updateSnapshotNeed() {
 func (r *Replica) findSnapshotHeight() uint64 {
 	baseHeight, storedHeight := r.store.GetRange()
 	blockCount := storedHeight + 1 - baseHeight
-	if r.isLedgerMissing && (!r.options.Archive || blockCount == 0) {
+	if r.snapshots.isLedgerMissing && (!r.options.Archive || blockCount == 0) {
 		// In a stall this validator may be one block ahead of every peer; it then replays that block.
 		return max(baseHeight, storedHeight) - 1
 	}
 	prunedStake := r.sumPeerStake(func(p *peer) bool { return p.baseHeight > r.tip.height+1 })
 	if isPruned := r.getActive().epoch.ExceedsOneThird(prunedStake) || prunedStake > 0 && blockCount == 0; !isPruned {
-		r.prunedSince = 0
-	} else if r.prunedSince == 0 {
-		r.prunedSince = r.now
+		r.snapshots.prunedSince = 0
+	} else if r.snapshots.prunedSince == 0 {
+		r.snapshots.prunedSince = r.now
 	}
 	gap := max(cmp.Or(r.options.SnapshotGap, defaultSnapshotGap), blockCount/historyPerGap)
-	peerHeight := r.networkHeight
+	peerHeight := r.peers.networkHeight
 	if r.now >= r.progressAt+singleClaimTimeout {
-		peerHeight = r.claimedHeight
+		peerHeight = r.peers.claimedHeight
 	}
 	switch {
 	case r.options.Archive:
@@ -143,39 +143,39 @@ func (r *Replica) findSnapshotHeight() uint64 {
 }
 
 func (r *Replica) isNextBlockPruned() bool {
-	return r.prunedSince != 0 && r.now >= max(r.prunedSince, r.progressAt)+prunedTimeout
+	return r.snapshots.prunedSince != 0 && r.now >= max(r.snapshots.prunedSince, r.progressAt)+prunedTimeout
 }
 
 const archiveGapDetail = "the next block is pruned, and storage.archive forbids a snapshot, which would discard the stored blocks: " +
 	"wait for an archive peer, or copy the blocks directory elsewhere and import a snapshot file"
 
 func (r *Replica) hasArchiveGap() bool {
-	return r.options.Archive && r.snapshotHeight == 0 && (r.isLedgerMissing || r.isNextBlockPruned())
+	return r.options.Archive && r.snapshots.minHeight == 0 && (r.snapshots.isLedgerMissing || r.isNextBlockPruned())
 }
 
 func (r *Replica) reportArchiveGap() {
-	if r.hasArchiveGap() && r.now >= r.nextSnapshotLog {
-		r.nextSnapshotLog = r.now + snapshotLogInterval
+	if r.hasArchiveGap() && r.now >= r.snapshots.nextLog {
+		r.snapshots.nextLog = r.now + snapshotLogInterval
 		r.log.Error("archive cannot catch up", "height", r.tip.height, "detail", archiveGapDetail)
 	}
 }
 
 // advanceSnapshot drives the download, and starts the installation once the disk is idle.
 func (r *Replica) advanceSnapshot() {
-	if r.snapshotHeight == 0 || r.isInstalling || r.snapshotSyncer == nil && !r.createSnapshotSyncer() {
+	if r.snapshots.minHeight == 0 || r.snapshots.isInstalling || r.snapshots.syncer == nil && !r.createSnapshotSyncer() {
 		return
 	}
 	if r.isDownloadingSnapshot() {
 		r.wakeAt(r.now + snapshotPollInterval)
 	}
-	offer, err := r.snapshotSyncer.Advance(r.now, max(r.snapshotHeight, r.tip.height+1), r.listSyncSources())
+	offer, err := r.snapshots.syncer.Advance(r.now, max(r.snapshots.minHeight, r.tip.height+1), r.listSyncSources())
 	if err != nil {
 		r.fail(fmt.Errorf("download snapshot: %w", err))
 	}
 	if offer == nil || r.blockLog.isRunning {
 		return
 	}
-	r.isInstalling, r.unsigned, r.unsent = true, nil, nil
+	r.snapshots.isInstalling, r.signing.unsigned, r.signing.unsent = true, nil, nil
 	r.log.Info("snapshot installation started", "height", offer.GetHeight())
 	r.env.RunAsync(func() func() {
 		err := offer.Install(r.ledger, r.store)
@@ -192,7 +192,7 @@ func (r *Replica) createSnapshotSyncer() (isCreated bool) {
 		r.fail(err)
 		return false
 	}
-	r.snapshotSyncer = syncer
+	r.snapshots.syncer = syncer
 	return true
 }
 
@@ -202,8 +202,8 @@ func (r *Replica) finishInstallation(err error) {
 		return
 	}
 	r.now = r.env.Clock.GetMonotonic()
-	r.snapshotSyncer.Stop()
-	r.isInstalling, r.isLedgerMissing, r.snapshotHeight, r.prunedSince = false, false, 0, 0
+	r.snapshots.syncer.Stop()
+	r.snapshots.isInstalling, r.snapshots.isLedgerMissing, r.snapshots.minHeight, r.snapshots.prunedSince = false, false, 0, 0
 	r.syncer = blocksync.New(int(r.config.BootNonce >> 48))
 	if err = r.replayBlocks(); err == nil {
 		err = r.resumeFromLedger()
@@ -221,8 +221,8 @@ func (r *Replica) finishInstallation(err error) {
 // addSnapshotEpoch admits the validators of the latest known epoch while a snapshot is needed.
 func (r *Replica) addSnapshotEpoch(epochs []*chain.Epoch) []*chain.Epoch {
 	latest := r.epochs.GetLatest()
-	if r.snapshotSyncer != nil && r.snapshotSyncer.GetLatestEpoch().Number > latest.Number {
-		latest = r.snapshotSyncer.GetLatestEpoch()
+	if r.snapshots.syncer != nil && r.snapshots.syncer.GetLatestEpoch().Number > latest.Number {
+		latest = r.snapshots.syncer.GetLatestEpoch()
 	}
 	if latest.Number > r.heights[len(r.heights)-1].epoch.Number {
 		return append(epochs, latest)
@@ -234,23 +234,23 @@ func (r *Replica) addSnapshotEpoch(epochs []*chain.Epoch) []*chain.Epoch {
 func (r *Replica) isDownloadingSnapshot() bool { return r.getSnapshotProgress().Height != 0 }
 
 func (r *Replica) getSnapshotProgress() statesync.Progress {
-	if r.snapshotSyncer == nil {
+	if r.snapshots.syncer == nil {
 		return statesync.Progress{}
 	}
-	return r.snapshotSyncer.GetProgress()
+	return r.snapshots.syncer.GetProgress()
 }
 
 // describeSnapshot returns the progress toward a snapshot, or nothing if none is needed.
 func (r *Replica) describeSnapshot() string {
 	progress := r.getSnapshotProgress()
 	switch {
-	case r.isInstalling:
+	case r.snapshots.isInstalling:
 		return fmt.Sprintf("installing the snapshot of height %d", progress.Height)
 	case progress.Height != 0:
 		return "downloading the " + progress.String()
 	case r.hasArchiveGap():
 		return archiveGapDetail
-	case r.isLedgerMissing || r.snapshotHeight != 0:
+	case r.snapshots.isLedgerMissing || r.snapshots.minHeight != 0:
 		return "asking peers for a snapshot"
 	}
 	return ""

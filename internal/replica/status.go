@@ -93,7 +93,7 @@ type Counters struct {
 
 // IsReady returns Status.Ready.
 func (r *Replica) IsReady() bool {
-	return (r.hasRejoined() || r.canServeReads) && !r.isFarBehind() && !r.isSuspended() && r.stopDeadline == 0 && r.failure == nil && r.applied.height >= r.rejoinHeight
+	return (r.hasRejoined() || r.rejoin.canServeReads) && !r.isFarBehind() && !r.isSuspended() && r.stopDeadline == 0 && r.failure == nil && r.applied.height >= r.rejoin.height
 }
 
 // GetStatus returns a snapshot that shares no mutable state with the replica.
@@ -102,14 +102,14 @@ func (r *Replica) GetStatus() Status {
 	round := active.machine.GetRound()
 	status := Status{
 		Name: r.config.Name, Ready: r.IsReady(), Signing: r.isVotingDurably(), SigningDetail: r.describeSigning(),
-		Height: r.applied.height, BlockHash: r.applied.hash, BlockTimeMs: r.applied.timeMs, NetworkHeight: r.networkHeight,
+		Height: r.applied.height, BlockHash: r.applied.hash, BlockTimeMs: r.applied.timeMs, NetworkHeight: r.peers.networkHeight,
 		Epoch: active.epoch, Round: round, Step: active.machine.GetStep(), Proposer: active.getProposer(),
 		HasProposal: active.machine.GetProposal(round) != nil,
 		Prevoters:   active.machine.GetVoters(round, chain.StepPrevote), Precommitters: active.machine.GetVoters(round, chain.StepPrecommit),
 		Peers: make([]PeerStatus, len(active.epoch.Validators)), SiteRoundTrips: r.router.Links.CopyRoundTrips(), Counters: r.counters,
 	}
 	for index, validator := range active.epoch.Validators {
-		if p := r.peers[validator.Name]; p != nil {
+		if p := r.peers.byName[validator.Name]; p != nil {
 			status.Peers[index] = PeerStatus{Connected: true, Signing: p.fenceHeight <= p.height && !p.isStopping, Height: p.height, ClockOffset: p.clockOffset}
 		}
 		if r.isAbsent(index) {

@@ -19,17 +19,11 @@ const (
 )
 
 type syncState struct {
-	// claimedHeight is the highest height that a connected peer claims. It is not verified.
-	claimedHeight uint64
-	behindSince   time.Duration // When claimedHeight first exceeded the current tip; 0 if it does not.
-	nextSyncPlan  time.Duration
-	// catchUpHeight is the last block that came from a peer. The next one needs no grace period.
-	catchUpHeight uint64
-	syncSharing
-	downloadChecks
+	behindSince time.Duration // When a peer first claimed a height above the current tip; 0 if none does.
+	nextPlan    time.Duration
+	// lastHeight is the last block that came from a peer. The next one needs no grace period.
+	lastHeight uint64
 }
-
-func (r *Replica) noteClaimedHeight(height uint64) { r.claimedHeight = max(r.claimedHeight, height) }
 
 // advanceSync decides downloaded blocks and requests further ones.
 func (r *Replica) advanceSync() {
@@ -42,35 +36,35 @@ func (r *Replica) advanceSync() {
 		if downloaded == nil {
 			break
 		}
-		r.nextSyncPlan = r.now
+		r.catchUp.nextPlan = r.now
 		r.wakeAt(r.now)
 		if err := r.decideDownloaded(downloaded); err != nil {
 			r.counters.RejectedFrames++
 			r.log.Warn("downloaded block rejected", "peer", downloaded.encoded.Peer, "height", r.tip.height+1, "error", err)
 			r.syncer.Reject(r.now, downloaded.encoded.Peer)
-			r.checked = nil
+			r.downloads.checked = nil
 		}
 	}
-	if r.claimedHeight <= r.tip.height || r.isDownloadingSnapshot() {
+	if r.peers.claimedHeight <= r.tip.height || r.isDownloadingSnapshot() {
 		return
 	}
-	if r.behindSince == 0 {
-		r.behindSince = r.now
+	if r.catchUp.behindSince == 0 {
+		r.catchUp.behindSince = r.now
 	}
-	isUrgent := r.catchUpHeight == r.tip.height && r.getActive().findLikelyWinner() == nil || r.networkHeight > r.tip.height+r.depth
-	if !isUrgent && !r.hasReached(r.behindSince+syncGrace) || !r.hasReached(r.nextSyncPlan) {
+	isUrgent := r.catchUp.lastHeight == r.tip.height && r.getActive().findLikelyWinner() == nil || r.peers.networkHeight > r.tip.height+r.depth
+	if !isUrgent && !r.hasReached(r.catchUp.behindSince+syncGrace) || !r.hasReached(r.catchUp.nextPlan) {
 		return
 	}
-	r.nextSyncPlan = r.now + syncPlanInterval
-	r.wakeAt(r.nextSyncPlan)
+	r.catchUp.nextPlan = r.now + syncPlanInterval
+	r.wakeAt(r.catchUp.nextPlan)
 	for _, request := range r.syncer.PlanRequests(r.now, r.tip.height, r.preferOwnSite(r.listSyncSources())) {
-		r.log.Debug("blocks requested", "peer", request.Peer, "height", request.Message.Height, "count", request.Message.Count, "tip", r.tip.height, "network_height", r.networkHeight)
+		r.log.Debug("blocks requested", "peer", request.Peer, "height", request.Message.Height, "count", request.Message.Count, "tip", r.tip.height, "network_height", r.peers.networkHeight)
 		r.sendControl(request.Peer, &request.Message)
 	}
 }
 
 func (r *Replica) listSyncSources() (sources []blocksync.Source) {
-	for _, p := range r.peerList {
+	for _, p := range r.peers.sorted {
 		sources = append(sources, blocksync.Source{Peer: p.name, BaseHeight: p.baseHeight, Height: p.height, RoundTrip: r.getRoundTrip(p)})
 	}
 	return sources
@@ -95,7 +89,7 @@ func (r *Replica) decideDownloaded(downloaded *checkedBlock) error {
 	}
 	if r.failure == nil {
 		r.counters.BlocksSynced++
-		r.catchUpHeight = state.height
+		r.catchUp.lastHeight = state.height
 		r.skipSeenHeight()
 		r.decideBlock(c, certificate)
 	}

@@ -46,9 +46,9 @@ func (b *checkedBlock) checkBlock(chainID chain.Hash, epoch *chain.Epoch, verifi
 
 // takeCheckedBlock removes and returns the checked block after the tip, or nil.
 func (r *Replica) takeCheckedBlock() (next *checkedBlock) {
-	if len(r.checked) > 0 {
-		next = r.checked[0]
-		r.checked = slices.Delete(r.checked, 0, 1)
+	if len(r.downloads.checked) > 0 {
+		next = r.downloads.checked[0]
+		r.downloads.checked = slices.Delete(r.downloads.checked, 0, 1)
 	}
 	return next
 }
@@ -56,15 +56,15 @@ func (r *Replica) takeCheckedBlock() (next *checkedBlock) {
 // checkDownloadedBlocks starts a job for the next downloaded blocks. Their epoch is a guess beyond the
 // heights in flight, so decideDownloaded checks a block again if the guess was wrong.
 func (r *Replica) checkDownloadedBlocks() {
-	r.checked = slices.DeleteFunc(r.checked, func(b *checkedBlock) bool { return b.height <= r.tip.height })
-	if len(r.checked) > 0 && r.checked[0].height != r.tip.height+1 {
-		r.checked = nil // A rejected block has left a gap.
+	r.downloads.checked = slices.DeleteFunc(r.downloads.checked, func(b *checkedBlock) bool { return b.height <= r.tip.height })
+	if len(r.downloads.checked) > 0 && r.downloads.checked[0].height != r.tip.height+1 {
+		r.downloads.checked = nil // A rejected block has left a gap.
 	}
-	if r.isChecking || len(r.checked) > checkedBlocksPerJob {
+	if r.downloads.isChecking || len(r.downloads.checked) > checkedBlocksPerJob {
 		return
 	}
 	var blocks []*checkedBlock
-	for height := r.tip.height + uint64(len(r.checked)) + 1; len(blocks) < checkedBlocksPerJob; height++ {
+	for height := r.tip.height + uint64(len(r.downloads.checked)) + 1; len(blocks) < checkedBlocksPerJob; height++ {
 		encoded, found := r.syncer.GetBlock(height)
 		if !found {
 			break
@@ -75,11 +75,11 @@ func (r *Replica) checkDownloadedBlocks() {
 		return
 	}
 	chainID, verifier := r.config.ChainID, r.env.Verifier
-	r.isChecking = true
+	r.downloads.isChecking = true
 	r.env.RunAsync(func() func() {
 		for _, b := range blocks {
 			b.checkBlock(chainID, b.epoch, verifier)
 		}
-		return func() { r.checked, r.isChecking = append(r.checked, blocks...), false }
+		return func() { r.downloads.checked, r.downloads.isChecking = append(r.downloads.checked, blocks...), false }
 	})
 }

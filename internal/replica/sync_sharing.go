@@ -31,21 +31,21 @@ type syncSharing struct {
 func (r *Replica) preferOwnSite(sources []blocksync.Source) []blocksync.Source {
 	active := r.getActive()
 	if !r.isFarBehind() || active.self == noValidator {
-		r.syncSharing = syncSharing{}
+		r.sharing = syncSharing{}
 		return sources
 	}
-	if r.now >= r.windowEnd {
-		r.isSiteTooSlow = r.windowEnd != 0 && !r.isSiteTooSlow && r.tip.height < r.windowHeight+minSharedHeights
-		r.windowEnd, r.windowHeight = r.now+sharingWindow, r.tip.height
+	if r.now >= r.sharing.windowEnd {
+		r.sharing.isSiteTooSlow = r.sharing.windowEnd != 0 && !r.sharing.isSiteTooSlow && r.tip.height < r.sharing.windowHeight+minSharedHeights
+		r.sharing.windowEnd, r.sharing.windowHeight = r.now+sharingWindow, r.tip.height
 	}
-	isReportDue := r.now >= r.nextHeightReport
+	isReportDue := r.now >= r.sharing.nextHeightReport
 	if isReportDue {
-		r.nextHeightReport = r.now + heightReportInterval
+		r.sharing.nextHeightReport = r.now + heightReportInterval
 	}
 	var localNames []string
 	hasLeader := false
 	for _, index := range active.epoch.GetSiteMembers(active.epoch.GetSiteIndex(active.self)) {
-		p := r.peers[active.epoch.Validators[index].Name]
+		p := r.peers.byName[active.epoch.Validators[index].Name]
 		if p == nil {
 			continue
 		}
@@ -55,7 +55,7 @@ func (r *Replica) preferOwnSite(sources []blocksync.Source) []blocksync.Source {
 			r.router.SendProbe(p.name, r.buildProbe())
 		}
 	}
-	if !hasLeader || r.isSiteTooSlow {
+	if !hasLeader || r.sharing.isSiteTooSlow {
 		return sources
 	}
 	return slices.DeleteFunc(sources, func(source blocksync.Source) bool { return !slices.Contains(localNames, source.Peer) })

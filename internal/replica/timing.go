@@ -88,7 +88,7 @@ func (r *Replica) isProposerDown(state *heightState) bool {
 	if round >= consensus.FilteredRoundCount || proposer == state.self || state.machine.GetProposal(round) != nil {
 		return false
 	}
-	p := r.peers[state.epoch.Validators[proposer].Name]
+	p := r.peers.byName[state.epoch.Validators[proposer].Name]
 	if p == nil {
 		return true
 	}
@@ -105,7 +105,7 @@ func (r *Replica) getTimeout(state *heightState, step chain.Step) time.Duration 
 		// The proposer may start its round one way later, and its proposal takes one way to arrive.
 		// All sites use the same round trip, so that they time out together and the round does not split.
 		interval := time.Duration(state.epoch.Parameters.MinBlockIntervalMs) * time.Millisecond
-		base, limit = cmp.Or(r.options.ProposeTimeout, processingAllowance+r.networkRoundTrip+interval/2+r.proposeSlack), max(maxProposeTimeout, r.options.ProposeTimeout)
+		base, limit = cmp.Or(r.options.ProposeTimeout, processingAllowance+r.timing.networkRoundTrip+interval/2+r.timing.proposeSlack), max(maxProposeTimeout, r.options.ProposeTimeout)
 	}
 	for round := int32(0); round < state.machine.GetRound() && base < limit; round++ {
 		base += base / 2
@@ -118,9 +118,9 @@ func (r *Replica) getTimeout(state *heightState, step chain.Step) time.Duration 
 
 func (r *Replica) adaptProposeTimeout(state *heightState, decidedRound int32) {
 	if proposal := state.machine.GetProposal(0); decidedRound > 0 && proposal != nil && state.getValidity(proposal.BlockHash) != consensus.Invalid {
-		r.proposeSlack = min(2*r.proposeSlack+processingAllowance/2, maxProposeSlack)
+		r.timing.proposeSlack = min(2*r.timing.proposeSlack+processingAllowance/2, maxProposeSlack)
 	} else {
-		r.proposeSlack -= r.proposeSlack / 32
+		r.timing.proposeSlack -= r.timing.proposeSlack / 32
 	}
 }
 
@@ -141,18 +141,18 @@ func (r *Replica) estimateProposalTime(blockTimeMs int64) time.Duration {
 // follow height order, so that time is the shortest sustainable interval between blocks.
 func (r *Replica) observePrecommitCycle(sample, queueDelay time.Duration) {
 	const gainDivisor, minStep = 8, 10 * time.Millisecond
-	if r.precommitCycle == 0 {
-		r.precommitCycle = min(sample, r.networkRoundTrip/2)
+	if r.timing.precommitCycle == 0 {
+		r.timing.precommitCycle = min(sample, r.timing.networkRoundTrip/2)
 	}
-	r.precommitCycle += (min(sample, r.precommitCycle*3/2+minStep, maxRoundTrip) - r.precommitCycle) / gainDivisor
-	r.queueDelay += (min(queueDelay, r.precommitCycle) - r.queueDelay) / gainDivisor
+	r.timing.precommitCycle += (min(sample, r.timing.precommitCycle*3/2+minStep, maxRoundTrip) - r.timing.precommitCycle) / gainDivisor
+	r.timing.queueDelay += (min(queueDelay, r.timing.precommitCycle) - r.timing.queueDelay) / gainDivisor
 }
 
 // getPace returns the least interval between proposals: just above the precommit cycle, since faster
 // proposals would only queue, and longer while there is a queue to drain.
 // After a full block the queue is in the mempool anyway, and only the pipeline depth limits proposals.
 func (r *Replica) getPace(epoch *chain.Epoch, isParentFull bool) time.Duration {
-	pace := r.precommitCycle*pacePercent/100 + r.queueDelay/queueDrainDivisor
+	pace := r.timing.precommitCycle*pacePercent/100 + r.timing.queueDelay/queueDrainDivisor
 	if isParentFull {
 		pace = 0
 	}
@@ -160,10 +160,10 @@ func (r *Replica) getPace(epoch *chain.Epoch, isParentFull bool) time.Duration {
 }
 
 func (r *Replica) updateNetworkRoundTrip() {
-	r.networkRoundTrip = 0
+	r.timing.networkRoundTrip = 0
 	for _, roundTrip := range slices.Concat(r.router.Links.ComputeShortestRoundTrips()...) {
 		if roundTrip < relay.SlowRoundTrip {
-			r.networkRoundTrip = max(r.networkRoundTrip, min(roundTrip, maxRoundTrip))
+			r.timing.networkRoundTrip = max(r.timing.networkRoundTrip, min(roundTrip, maxRoundTrip))
 		}
 	}
 }
