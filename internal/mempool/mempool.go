@@ -10,7 +10,7 @@ import (
 	"github.com/wickerline/wickerline/internal/chain"
 )
 
-// Reasons to refuse a batch. Only ErrFull is cured by retrying the same batch.
+// Reasons to refuse a batch. Only ErrFull may end with a retry of the same batch.
 var (
 	ErrFull       = errors.New("mempool has no space for this signer")
 	ErrExpired    = errors.New("batch deadline has passed")
@@ -101,7 +101,7 @@ func (p *Pool) Add(batch *chain.Batch, limits Limits, isRelayed bool) error {
 		queue = new(signerQueue)
 		p.queues[batch.Signer], p.signers = queue, append(p.signers, batch.Signer)
 	}
-	if !p.HasRoom(batch.Signer, limits, isRelayed) {
+	if !p.HasCapacity(batch.Signer, limits, isRelayed) {
 		return ErrFull
 	}
 	p.batches[batch.GetShortID()], queue.batches = batch, append(queue.batches, batch)
@@ -110,8 +110,8 @@ func (p *Pool) Add(batch *chain.Batch, limits Limits, isRelayed bool) error {
 	return nil
 }
 
-// HasRoom reports whether Add would take a new batch of signer.
-func (p *Pool) HasRoom(signer string, limits Limits, isRelayed bool) bool {
+// HasCapacity reports whether Add would take a new batch of signer.
+func (p *Pool) HasCapacity(signer string, limits Limits, isRelayed bool) bool {
 	if isRelayed {
 		limits = Limits{limits.SignerBytes * relayedAllowance, limits.SharedBytes * relayedAllowance}
 	}
@@ -136,14 +136,14 @@ func (p *Pool) takeOldest(isAllowed func(signer string) bool) *chain.Batch {
 		if queue := p.queues[signer]; len(queue.batches) > 0 && isAllowed(signer) {
 			batch := queue.batches[0]
 			queue.batches[0], queue.batches = nil, queue.batches[1:]
-			p.forgetBatch(queue, batch)
+			p.removeBatch(queue, batch)
 			return batch
 		}
 	}
 	return nil
 }
 
-func (p *Pool) forgetBatch(queue *signerQueue, batch *chain.Batch) {
+func (p *Pool) removeBatch(queue *signerQueue, batch *chain.Batch) {
 	delete(p.batches, batch.GetShortID())
 	queue.bytes -= len(batch.Encoded)
 	p.bytes -= len(batch.Encoded)
@@ -173,7 +173,7 @@ func (p *Pool) Update(committedIDs []chain.Hash, blockTimeMs int64) {
 				queue.earliestDeadlineMs = min(queue.earliestDeadlineMs, batch.DeadlineMs)
 				return false
 			}
-			p.forgetBatch(queue, batch)
+			p.removeBatch(queue, batch)
 			return true
 		})
 	}

@@ -21,7 +21,7 @@ type Network struct {
 	FeedbackDelay time.Duration
 }
 
-// Pacer holds the batches that this validator has accepted until the network has room for them.
+// Pacer holds the batches that this validator has accepted until the network has capacity for them.
 // Spreading copies a batch to every validator, so a backlog must wait at its origin: after a stall,
 // all origins would otherwise flood the links that the next heights need.
 //
@@ -62,8 +62,8 @@ func (p *Pacer) Release(now time.Duration, network Network) *chain.Batch {
 	}
 	targetBytes := min(baseSpreadBlocks*network.MaxBlockBytes+p.committedBytes, network.GetPoolLimits().SharedBytes)
 	shareBytes := targetBytes / network.ValidatorCount
-	hasRoom := p.pool.bytes < targetBytes && p.spreadBytes < shareBytes+2*p.previousBytes
-	batch := p.waiting.takeOldest(func(signer string) bool { return hasRoom || p.pool.getSignerBytes(signer) < shareBytes })
+	hasCapacity := p.pool.bytes < targetBytes && p.spreadBytes < shareBytes+2*p.previousBytes
+	batch := p.waiting.takeOldest(func(signer string) bool { return hasCapacity || p.pool.getSignerBytes(signer) < shareBytes })
 	if batch != nil {
 		p.spreadBytes += len(batch.Encoded)
 	}

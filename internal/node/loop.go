@@ -104,8 +104,8 @@ func (l *loop) runAsync(job func() func()) {
 	})
 }
 
-// call runs function on the replica's thread and returns its result, or fallback if the loop has ended.
-func call[T any](l *loop, fallback T, function func() T) T {
+// callOnLoop runs function on the replica's thread and returns its result, or fallback if the loop has ended.
+func callOnLoop[T any](l *loop, fallback T, function func() T) T {
 	result := make(chan T, 1)
 	l.enqueue(func() { result <- function() })
 	select {
@@ -117,7 +117,7 @@ func call[T any](l *loop, fallback T, function func() T) T {
 }
 
 func (l *loop) submit(batches []*chain.Batch) []error {
-	return call(l, slices.Repeat([]error{replica.ErrNotReady}, len(batches)), func() []error {
+	return callOnLoop(l, slices.Repeat([]error{replica.ErrNotReady}, len(batches)), func() []error {
 		errs := make([]error, len(batches))
 		for index, batch := range batches {
 			errs[index] = l.replica.Submit(batch)
@@ -127,7 +127,9 @@ func (l *loop) submit(batches []*chain.Batch) []error {
 }
 
 // waitForStatus returns a current status. It blocks while the loop does, which the liveness check uses.
-func (l *loop) waitForStatus() replica.Status { return call(l, l.getStatus(), l.replica.GetStatus) }
+func (l *loop) waitForStatus() replica.Status {
+	return callOnLoop(l, l.getStatus(), l.replica.GetStatus)
+}
 
 // HandlePeerUp implements transport.Handler.
 func (l *loop) HandlePeerUp(peer string) { l.enqueue(func() { l.replica.HandlePeerUp(peer) }) }

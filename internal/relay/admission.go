@@ -35,8 +35,8 @@ func (b *Budget) Charge(now, cost time.Duration) {
 	b.spentUntil = min(max(b.spentUntil, now)+cost, now+maxBudgetDebt)
 }
 
-// take charges byteCount and reports true, unless the budget is spent.
-func (b *Budget) take(now, burst time.Duration, byteCount, bytesPerSecond int) bool {
+// tryCharge charges byteCount and reports true, unless the budget is spent.
+func (b *Budget) tryCharge(now, burst time.Duration, byteCount, bytesPerSecond int) bool {
 	if b.IsSpent(now, burst) {
 		return false
 	}
@@ -77,11 +77,11 @@ func (r *Router) takeBudget(peer string, content wire.Message) bool {
 	now, byteCount := r.clock.GetMonotonic(), 0
 	switch content := content.(type) {
 	case interface{ CountBytes() int }:
-		return budgets.data.take(now, dataBurst, content.CountBytes(), dataBytesPerSecond)
+		return budgets.data.tryCharge(now, dataBurst, content.CountBytes(), dataBytesPerSecond)
 	case *wire.Votes:
 		byteCount = len(content.Signatures) * len(chain.Signature{})
 	default:
 		byteCount = len(wire.EncodeMessage(content))
 	}
-	return budgets.consensus.take(now, consensusBurst, byteCount, consensusBytesPerSecond)
+	return budgets.consensus.tryCharge(now, consensusBurst, byteCount, consensusBytesPerSecond)
 }

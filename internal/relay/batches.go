@@ -50,7 +50,7 @@ func (r *Router) SetUpcomingProposers(validators []int) {
 func (r *Router) SendBatch(batch *chain.Batch, isProposerSoon bool) {
 	message := &wire.Relayed{Hop: wire.HopCollect, Content: &wire.Batches{Encoded: [][]byte{batch.Encoded}}}
 	if isProposerSoon && len(batch.Encoded) < StripedBytes || len(batch.Encoded) >= BulkBytes {
-		r.perform(message)
+		r.performDuty(message)
 		return
 	}
 	turn := uint64(r.clock.GetWallTime().UnixNano() / int64(r.options.BundleInterval))
@@ -66,19 +66,19 @@ func (r *Router) SendBatch(batch *chain.Batch, isProposerSoon bool) {
 func (r *Router) handleBatches(message *wire.Relayed, batches *wire.Batches) {
 	switch {
 	case message.Hop == wire.HopCollect || message.Hop == wire.HopAdopt:
-		r.collect(batches, message.Hop == wire.HopAdopt)
+		r.collectBatches(batches, message.Hop == wire.HopAdopt)
 	case message.Hop == wire.HopCross && !message.IsAdopted && r.Links.GetRoundTrip(int(message.Route[r.site])) >= SlowRoundTrip:
 		// The bundle was queued on a slow link, and other sites may get their copies seconds later.
 		// It is spread again only once, or sites that all find each other slow would multiply it.
-		r.collect(batches, true)
+		r.collectBatches(batches, true)
 	case message.Hop == wire.HopDistribute || message.Path == pathStriped:
-		r.distribute(message, batches)
+		r.distributeBundle(message, batches)
 	default:
 		r.sendToDistributor(*message)
 	}
 }
 
-func (r *Router) collect(batches *wire.Batches, isAdopted bool) {
+func (r *Router) collectBatches(batches *wire.Batches, isAdopted bool) {
 	state := &r.batches
 	if len(state.collected) == 0 {
 		interval := r.options.BundleInterval
@@ -138,8 +138,8 @@ func (r *Router) chooseDistributor(site, originSite int) int {
 	return r.chooseMember(site, uint64(originSite*spacing)+r.height/distributorTermHeights, noValidator)
 }
 
-// distribute sends the first copy of a bundle to the local site.
-func (r *Router) distribute(message *wire.Relayed, batches *wire.Batches) {
+// distributeBundle sends the first copy of a bundle to the local site.
+func (r *Router) distributeBundle(message *wire.Relayed, batches *wire.Batches) {
 	encoded, now := wire.EncodeMessage(batches), r.clock.GetMonotonic()
 	if message.Path != pathStriped && !r.batches.markDistributed(message.Sequence, encoded) {
 		return

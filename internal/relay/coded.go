@@ -62,7 +62,7 @@ func (r *Router) SendShards(shards []*wire.Shard) {
 	route := r.Links.buildRoute(fastestTransitPenalty, false)
 	getSequence := func(shard *wire.Shard) uint32 { return uint32(shard.Height%(1<<24))*7 + uint32(shard.Index) }
 	for _, shard := range shards {
-		r.forward(&wire.Relayed{Hop: wire.HopCross, Path: pathStriped, OriginSite: uint8(r.site), Route: route, Sequence: getSequence(shard), Content: shard})
+		r.forwardMessage(&wire.Relayed{Hop: wire.HopCross, Path: pathStriped, OriginSite: uint8(r.site), Route: route, Sequence: getSequence(shard), Content: shard})
 	}
 	for _, shard := range shards {
 		r.sendToDistributor(wire.Relayed{Path: pathStriped, OriginSite: uint8(r.site), Sequence: getSequence(shard), Content: shard})

@@ -22,7 +22,7 @@ const (
 	fastestTransitPenalty = 6 * time.Millisecond
 	directTransitPenalty  = 150 * time.Millisecond
 
-	// resendWindow covers the time between a relay's death and the news of it in the farthest site.
+	// resendWindow covers the time between a relay's failure and its detection in the farthest site.
 	resendWindow = 400 * time.Millisecond
 	// maxRecentSends bounds the messages kept for resendWindow.
 	maxRecentSends = 4096
@@ -133,7 +133,7 @@ func (r *Router) SetConnected(peer string, isConnected bool) {
 func (r *Router) Handle(peer string, message *wire.Relayed) {
 	sender, isMember := r.epoch.FindValidator(peer)
 	if isMember && r.self != noValidator && r.isRequestValid(sender, message) && r.takeBudget(peer, message.Content) {
-		r.perform(message)
+		r.performDuty(message)
 	}
 }
 
@@ -154,9 +154,9 @@ func (r *Router) isRouteValid(message *wire.Relayed, senderSite int) bool {
 	return false
 }
 
-func (r *Router) perform(message *wire.Relayed) {
+func (r *Router) performDuty(message *wire.Relayed) {
 	if message.Hop == wire.HopCross {
-		r.forward(message)
+		r.forwardMessage(message)
 	}
 	switch content := message.Content.(type) {
 	case *wire.Batches:
@@ -191,12 +191,12 @@ func (r *Router) sendToOtherSites(message wire.Relayed, paths ...uint8) {
 		routed := message
 		routed.Hop, routed.Path, routed.OriginSite = wire.HopCross, path, uint8(r.site)
 		routed.Route = r.Links.buildRoute(penalty, !isData && path == pathFastest)
-		r.forward(&routed)
+		r.forwardMessage(&routed)
 	}
 }
 
-// forward sends message to the sites that follow the local one in its route.
-func (r *Router) forward(message *wire.Relayed) {
+// forwardMessage sends message to the sites that follow the local one in its route.
+func (r *Router) forwardMessage(message *wire.Relayed) {
 	var encoded []byte
 	for site, parent := range message.Route {
 		if int(parent) != r.site {
@@ -238,7 +238,7 @@ func (r *Router) sendToRelay(message *wire.Relayed, encoded []byte, choose func(
 		return
 	}
 	if validator == r.self {
-		r.perform(message)
+		r.performDuty(message)
 		return
 	}
 	class := ClassConsensus

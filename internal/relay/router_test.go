@@ -256,7 +256,7 @@ func TestAdoptedBundleFromASlowLinkIsNotSpreadAgain(t *testing.T) {
 		router.Links.roundTrips[router.site][origin] = SlowRoundTrip
 		route := bytes.Repeat([]byte{wire.NoSite}, len(router.epoch.Sites))
 		route[router.site] = byte(origin)
-		router.perform(&wire.Relayed{
+		router.performDuty(&wire.Relayed{
 			Hop: wire.HopCross, OriginSite: byte(origin), Route: route, IsAdopted: isAdopted,
 			Content: &wire.Batches{Encoded: [][]byte{make([]byte, chain.MinBatchBytes)}},
 		})

@@ -120,10 +120,10 @@ func (r *Router) findDuty(ballot chain.Ballot) *duty {
 	r.votes.duties = append(r.votes.duties, d)
 	if len(r.votes.duties) > maxDuties {
 		// Drop the duty with the fewest voters from this site: a faulty validator's has at most its own.
-		victim := slices.MinFunc(r.votes.duties[:maxDuties], func(a, b *duty) int {
+		evicted := slices.MinFunc(r.votes.duties[:maxDuties], func(a, b *duty) int {
 			return cmp.Or(a.localVoters.CountIndexes()-b.localVoters.CountIndexes(), int(b.round-a.round))
 		})
-		r.votes.duties = slices.DeleteFunc(r.votes.duties, func(other *duty) bool { return other == victim })
+		r.votes.duties = slices.DeleteFunc(r.votes.duties, func(other *duty) bool { return other == evicted })
 	}
 	return d
 }

@@ -23,8 +23,8 @@ const (
 	wasteBurst      = time.Second
 	// faultPenalty is the charge for an invalid first-hand signature, which proves its sender faulty.
 	faultPenalty = 10 * time.Second
-	// suspicionTime is how long after a rejected message a peer's batches are verified before they are relayed.
-	suspicionTime = time.Minute
+	// suspectDuration is how long after a rejected message a peer's batches are verified before they are relayed.
+	suspectDuration = time.Minute
 )
 
 // allowance is a peer's use of this validator's resources. It outlasts the peer's connections.
@@ -79,7 +79,7 @@ func (r *Replica) isBatchMissing(batch *chain.Batch) bool {
 
 // canPoolBatch reports whether the mempool would take a relayed batch if its signature is valid.
 func (r *Replica) canPoolBatch(batch *chain.Batch) bool {
-	return r.isAdmissible(batch) && r.mempool.HasRoom(batch.Signer, r.describeNetwork().GetPoolLimits(), true)
+	return r.isAdmissible(batch) && r.mempool.HasCapacity(batch.Signer, r.describeNetwork().GetPoolLimits(), true)
 }
 
 // shouldVerifyBatch reports whether batch is useful and its sender may cause a check.
@@ -93,41 +93,6 @@ func (r *Replica) chargeInvalidBatch(sender *peer, batch *chain.Batch) {
 	if sender.batchChecks.Charge(r.now, verifyBatchCount*wastedCheckCost); r.isBatchMissing(batch) {
 		sender.missingBatchChecks.Charge(r.now, verifyBatchCount*wastedCheckCost)
 	}
-}
-
-// handleRelayed takes the content, and passes it on unless it is known or suspected to be invalid.
-func (r *Replica) handleRelayed(sender *peer, message *wire.Relayed, arrivalMs int64) error {
-	from := source{sender, message.Hop == wire.HopCollect}
-	switch content := message.Content.(type) {
-	case *wire.Proposal:
-		from.isFirstHand = false
-		err := r.handleConsensusMessage(from, content, arrivalMs)
-		// A forgery in this validator's name would look first-hand to the next receiver.
-		if err == nil && !from.isMuted(r.now) && r.getProposerName(content) != r.config.Name {
-			r.router.Handle(sender.name, message)
-		}
-		return err
-	case *wire.Votes:
-		if !from.isMuted(r.now) {
-			r.router.Handle(sender.name, message)
-		}
-		return r.handleConsensusMessage(from, content, arrivalMs)
-	case *wire.Batches:
-		if r.now < sender.suspectUntil && !r.areBatchesValid(sender, content) {
-			r.handleBatches(sender, content)
-			return nil
-		}
-	}
-	r.router.Handle(sender.name, message)
-	return r.handleMessage(sender, message.Content, arrivalMs)
-}
-
-// getProposerName returns the firm that proposal names as its signer, or "" if there is none.
-func (r *Replica) getProposerName(proposal *wire.Proposal) string {
-	if epoch := r.epochs.GetAt(proposal.Vote.Height); epoch != nil && proposal.Vote.Validator < len(epoch.Validators) {
-		return epoch.Validators[proposal.Vote.Validator].Name
-	}
-	return ""
 }
 
 // areBatchesValid checks a suspect's bundle at once, so that the next hop does not blame this validator.

@@ -130,7 +130,7 @@ func (r *Replica) describeNetwork() mempool.Network {
 	return mempool.Network{MaxBlockBytes: epoch.Parameters.MaxBlockBytes, ValidatorCount: len(epoch.Validators), FeedbackDelay: r.timing.networkRoundTrip/2 + minFeedbackDelay}
 }
 
-// resendLocalBatches spreads again the accepted batches that blocks with spare room have passed over.
+// resendLocalBatches spreads again the accepted batches that blocks with spare capacity have passed over.
 func (r *Replica) resendLocalBatches() {
 	r.batches.local = slices.DeleteFunc(r.batches.local, func(local localBatch) bool { return r.mempool.Get(local.batch.ID) == nil })
 	if r.isFarBehind() {

@@ -7,10 +7,8 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/internal/chain"
-	"github.com/wickerline/wickerline/internal/codec"
 	"github.com/wickerline/wickerline/internal/consensus"
 	"github.com/wickerline/wickerline/internal/ledger"
-	"github.com/wickerline/wickerline/internal/store"
 	"github.com/wickerline/wickerline/internal/wire"
 )
 
@@ -22,7 +20,7 @@ type blockReference struct {
 	// proposedAt estimates, on the local monotonic clock, when the block was proposed.
 	proposedAt time.Duration
 	execution  *ledger.Execution // nil for the ledger's state at start.
-	isFull     bool              // The block may have had no room for a pending batch.
+	isFull     bool              // The block may have had no capacity for a pending batch.
 }
 
 // candidate is a block that a height may decide, on its way from a hash to an executed block.
@@ -40,8 +38,8 @@ type candidate struct {
 	// The monotonic times at which the block passed each stage; 0 if it has not.
 	arrivedAt, assembledAt, executedAt, precommittedAt time.Duration
 
-	validity consensus.Validity
-	defect   error // Why the block can never be valid.
+	validity      consensus.Validity
+	validationErr error // Why the block can never be valid.
 	// parentExecution is what execution was built on.
 	parentExecution *ledger.Execution
 }
@@ -91,7 +89,7 @@ func (r *Replica) setManifest(c *candidate, manifest *chain.Manifest) {
 	c.manifest, c.outline = manifest, nil
 	r.recordArrival(c, manifest.Header)
 	if len(manifest.BatchIDs) > wire.MaxBlockBatches {
-		c.defect = fmt.Errorf("manifest names %d batches, more than any block holds", len(manifest.BatchIDs))
+		c.validationErr = fmt.Errorf("manifest names %d batches, more than any block holds", len(manifest.BatchIDs))
 		return
 	}
 	c.batches = make(map[chain.Hash]*chain.Batch, len(manifest.BatchIDs))
@@ -99,7 +97,7 @@ func (r *Replica) setManifest(c *candidate, manifest *chain.Manifest) {
 		c.batches[id] = nil
 	}
 	if c.missingCount = len(c.batches); c.missingCount != len(manifest.BatchIDs) {
-		c.defect = errors.New("manifest names a batch twice")
+		c.validationErr = errors.New("manifest names a batch twice")
 	}
 }
 
@@ -119,7 +117,7 @@ func (c *candidate) isMissing(id chain.Hash) bool {
 	if c.outline != nil {
 		return c.outline.isMissing(chain.Shorten(id))
 	}
-	if c.missingCount == 0 || c.defect != nil {
+	if c.missingCount == 0 || c.validationErr != nil {
 		return false
 	}
 	batch, isNamed := c.batches[id]
@@ -134,7 +132,7 @@ func (c *candidate) addBatch(batch *chain.Batch) {
 		c.batches[batch.ID] = batch
 		c.missingCount--
 		if c.batchBytes += len(batch.Encoded); c.batchBytes > chain.MaxBlockBytesLimit {
-			c.defect = fmt.Errorf("batches exceed %d bytes", chain.MaxBlockBytesLimit)
+			c.validationErr = fmt.Errorf("batches exceed %d bytes", chain.MaxBlockBytesLimit)
 		}
 	}
 }
@@ -155,134 +153,7 @@ func (r *Replica) updateCandidates(state *heightState) {
 	}
 	if certificate := state.machine.GetCommitCertificate(); certificate != nil && state == r.getActive() {
 		if c := state.findCandidate(certificate.BlockHash); c.validity == consensus.Invalid {
-			r.fail(newDivergenceError(state.height, c.defect))
+			r.fail(newDivergenceError(state.height, c.validationErr))
 		}
 	}
-}
-
-func (r *Replica) validateCandidate(state *heightState, c *candidate) consensus.Validity {
-	if c.defect != nil {
-		return consensus.Invalid
-	}
-	if c.manifest == nil {
-		return consensus.Unknown
-	}
-	if c.block == nil && c.missingCount == 0 {
-		c.block, c.assembledAt = &chain.Block{Manifest: c.manifest}, r.env.Clock.GetMonotonic()
-		for _, id := range c.manifest.BatchIDs {
-			c.block.Batches = append(c.block.Batches, c.batches[id])
-		}
-	}
-	parent := &r.tip
-	if parentHash := c.manifest.Header.ParentHash; state != r.getActive() {
-		parentCandidate := r.findHeight(state.height - 1).findCandidate(parentHash)
-		if parentCandidate == nil || parentCandidate.validity != consensus.Valid {
-			return consensus.Unknown
-		}
-		parent = &parentCandidate.blockReference
-	} else if parentHash != r.tip.hash {
-		c.defect = errParentLost
-		return consensus.Invalid
-	}
-	if c.block == nil {
-		return consensus.Unknown
-	}
-	if c.execution == nil || c.parentExecution != parent.execution {
-		if err := r.executeCandidate(state, c, parent); err != nil {
-			r.fail(fmt.Errorf("execute block %d: %w", state.height, err))
-			return consensus.Unknown
-		}
-	}
-	if c.defect != nil {
-		r.log.Warn("invalid block", "height", state.height, "block", c.hash, "error", c.defect)
-		return consensus.Invalid
-	}
-	return consensus.Valid
-}
-
-var errParentLost = errors.New("parent is not the committed block")
-
-// executeCandidate sets c.defect or c.execution. An error is a local failure, not a verdict.
-func (r *Replica) executeCandidate(state *heightState, c *candidate, parent *blockReference) error {
-	if c.defect = r.checkBlock(state, c, parent); c.defect != nil {
-		return nil //nolint:nilerr // An invalid block is a verdict, not a failure.
-	}
-	execution, err := r.executeBlock(parent.execution, c.block)
-	if err != nil {
-		return err
-	}
-	if c.defect = checkExecution(c.block.Header, execution); c.defect == nil {
-		r.acceptExecution(c, parent, execution)
-		r.saveEarly(c)
-	}
-	return nil
-}
-
-func (r *Replica) acceptExecution(c *candidate, parent *blockReference, execution *ledger.Execution) {
-	c.execution, c.parentExecution, c.executedAt = execution, parent.execution, r.env.Clock.GetMonotonic()
-	c.isFull = c.batchBytes+chain.MaxBatchBytes+blockOverheadBytes > r.getActive().epoch.Parameters.MaxBlockBytes
-}
-
-// saveEarly starts to save a block of round 0, so that it is durable by the time of a precommit. Later
-// rounds may be many, and save their block only to precommit it.
-func (r *Replica) saveEarly(c *candidate) {
-	if c.block.Header.Round == 0 {
-		r.saveBlock(c)
-	}
-}
-
-// saveBlock returns the position of the block log that covers the block.
-func (r *Replica) saveBlock(c *candidate) store.Position {
-	position := r.store.AppendBlock(c.block)
-	r.requestBlockSync(position)
-	return position
-}
-
-// checkBlock applies the validity rules that need no execution.
-func (r *Replica) checkBlock(state *heightState, c *candidate, parent *blockReference) error {
-	header, parameters := c.manifest.Header, state.epoch.Parameters
-	_, isAbsentInRange := state.epoch.SumStake(header.Absent)
-	size := len(codec.Encode(&chain.Block{Manifest: c.manifest})) + c.batchBytes
-	switch {
-	case header.ChainID != r.config.ChainID || header.Height != state.height || header.EpochHash != state.epoch.GetHash():
-		return errors.New("header names another chain, height or epoch")
-	case header.Round < 0 || header.Proposer != state.schedule.GetProposer(header.Round):
-		return fmt.Errorf("validator %d is not the proposer of round %d", header.Proposer, header.Round)
-	case header.TimeMs < getEarliestChildTime(parent, parameters):
-		return fmt.Errorf("time %d ms is too soon after the parent's %d ms", header.TimeMs, parent.timeMs)
-	case !isAbsentInRange:
-		return errors.New("absent validators are outside the epoch")
-	case size > parameters.MaxBlockBytes:
-		return fmt.Errorf("block has %d bytes; the limit is %d", size, parameters.MaxBlockBytes)
-	}
-	for _, evidence := range c.manifest.Evidence {
-		if err := evidence.Verify(r.config.ChainID, r.env.Verifier); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func getEarliestChildTime(parent *blockReference, parameters chain.Parameters) int64 {
-	return parent.timeMs + max(1, parameters.MinBlockIntervalMs)
-}
-
-func (r *Replica) executeBlock(parent *ledger.Execution, block *chain.Block) (*ledger.Execution, error) {
-	return r.ledger.Execute(parent, ledger.Input{Height: block.Header.Height, TimeMs: block.Header.TimeMs, Batches: block.Batches, Evidence: block.Evidence})
-}
-
-func checkExecution(header *chain.Header, execution *ledger.Execution) error {
-	switch {
-	case header.OperationCount != len(execution.Results) || header.ResultsRoot != execution.Tree.GetRoot():
-		return fmt.Errorf("results root is %s; local execution gives %s", header.ResultsRoot, execution.Tree.GetRoot())
-	case header.StateHash != execution.StateHash:
-		return fmt.Errorf("state hash is %s; local execution gives %s", header.StateHash, execution.StateHash)
-	case header.NextEpochHash != execution.NextEpoch.GetHash():
-		return fmt.Errorf("next epoch is %s; local execution gives %s", header.NextEpochHash, execution.NextEpoch.GetHash())
-	}
-	return nil
-}
-
-func newDivergenceError(height uint64, cause error) error {
-	return fmt.Errorf("local state diverges from the certified block at height %d (%w); empty the data directory and start again to rebuild it from peers", height, cause)
 }

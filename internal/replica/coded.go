@@ -44,7 +44,7 @@ func (r *Replica) updateExpectedProposals(nextHeight uint64) {
 	if !r.options.Relay.CodedBlocks {
 		return
 	}
-	active, last := r.getActive(), r.heights[len(r.heights)-1]
+	active := r.getActive()
 	interval := max(r.getPace(active.epoch, r.tip.isFull), time.Duration(active.epoch.Parameters.MinBlockIntervalMs)*time.Millisecond)
 	proposedAt, completeHeight := r.tip.proposedAt, r.tip.height
 	for _, state := range r.heights[:nextHeight-active.height] {
@@ -58,10 +58,8 @@ func (r *Replica) updateExpectedProposals(nextHeight uint64) {
 	var proposals []relay.ExpectedProposal
 	for height := nextHeight; height < nextHeight+expectedProposalCount; height++ {
 		proposedAt += interval
-		if state := r.findHeight(height); state != nil && state.epoch == active.epoch {
-			proposals = append(proposals, relay.ExpectedProposal{Height: height, Validator: state.getProposer(), At: proposedAt})
-		} else if last.epoch == active.epoch {
-			proposals = append(proposals, relay.ExpectedProposal{Height: height, Validator: last.schedule.MoveTo(height).GetProposer(0), At: proposedAt})
+		if proposer, found := r.predictProposer(height); found {
+			proposals = append(proposals, relay.ExpectedProposal{Height: height, Validator: proposer, At: proposedAt})
 		}
 	}
 	r.router.SetExpectedProposals(proposals)

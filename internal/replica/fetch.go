@@ -99,7 +99,7 @@ func (r *Replica) answerFetch(sender *peer, request *wire.Fetch) {
 	} else if index := slices.IndexFunc(r.decided, func(decided *candidate) bool { return decided.hash == request.BlockHash }); index >= 0 {
 		c = r.decided[index]
 	}
-	if c == nil || c.defect != nil || len(request.Indexes) > wire.MaxBlockBatches {
+	if c == nil || c.validationErr != nil || len(request.Indexes) > wire.MaxBlockBatches {
 		return
 	}
 	c.fetch.waiters = slices.DeleteFunc(c.fetch.waiters, func(waiter fetchWaiter) bool { return waiter.peer == sender })

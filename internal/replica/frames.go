@@ -87,6 +87,41 @@ func (r *Replica) handleMessage(sender *peer, message wire.Message, arrivalMs in
 	return nil
 }
 
+// handleRelayed takes the content, and passes it on unless it is known or suspected to be invalid.
+func (r *Replica) handleRelayed(sender *peer, message *wire.Relayed, arrivalMs int64) error {
+	from := source{sender, message.Hop == wire.HopCollect}
+	switch content := message.Content.(type) {
+	case *wire.Proposal:
+		from.isFirstHand = false
+		err := r.handleConsensusMessage(from, content, arrivalMs)
+		// A forgery in this validator's name would look first-hand to the next receiver.
+		if err == nil && !from.isMuted(r.now) && r.getProposerName(content) != r.config.Name {
+			r.router.Handle(sender.name, message)
+		}
+		return err
+	case *wire.Votes:
+		if !from.isMuted(r.now) {
+			r.router.Handle(sender.name, message)
+		}
+		return r.handleConsensusMessage(from, content, arrivalMs)
+	case *wire.Batches:
+		if r.now < sender.suspectUntil && !r.areBatchesValid(sender, content) {
+			r.handleBatches(sender, content)
+			return nil
+		}
+	}
+	r.router.Handle(sender.name, message)
+	return r.handleMessage(sender, message.Content, arrivalMs)
+}
+
+// getProposerName returns the firm that proposal names as its signer, or "" if there is none.
+func (r *Replica) getProposerName(proposal *wire.Proposal) string {
+	if epoch := r.epochs.GetAt(proposal.Vote.Height); epoch != nil && proposal.Vote.Validator < len(epoch.Validators) {
+		return epoch.Validators[proposal.Vote.Validator].Name
+	}
+	return ""
+}
+
 // handleConsensusMessage processes a proposal, votes or evidence.
 func (r *Replica) handleConsensusMessage(sender source, message wire.Message, arrivalMs int64) error {
 	if sender.isMuted(r.now) {
@@ -111,7 +146,7 @@ func (r *Replica) handleConsensusMessage(sender source, message wire.Message, ar
 // rejectMessage logs at most one error per peer and tick.
 func (r *Replica) rejectMessage(sender *peer, err error) {
 	r.counters.RejectedFrames++
-	sender.suspectUntil = r.now + suspicionTime
+	sender.suspectUntil = r.now + suspectDuration
 	if r.now >= sender.nextRejectionLog {
 		sender.nextRejectionLog = r.now + tickInterval
 		r.log.Warn("peer message rejected", "peer", sender.name, "error", err)

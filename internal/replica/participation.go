@@ -11,8 +11,8 @@ import (
 const (
 	// absentAfterHeights decided heights without a vote make a validator absent.
 	absentAfterHeights = 3
-	// suspensionTime is how long a proposer whose round failed is reported unfit.
-	suspensionTime = 20 * time.Second
+	// suspensionDuration is how long a proposer whose round failed is reported unfit.
+	suspensionDuration = 20 * time.Second
 )
 
 // participation is the local view of who votes and proposes. It reaches the schedule only through the
@@ -76,11 +76,11 @@ func (r *Replica) isAbsent(index int) bool {
 func (r *Replica) suspendFailedProposers(state *heightState, decidedRound int32) {
 	for round := range min(decidedRound, consensus.FilteredRoundCount) {
 		if proposal := state.machine.GetProposal(round); proposal != nil {
-			if c := state.findCandidate(proposal.BlockHash); c != nil && c.defect == errParentLost { //nolint:errorlint // Never wrapped.
+			if c := state.findCandidate(proposal.BlockHash); c != nil && c.validationErr == errParentLost { //nolint:errorlint // Never wrapped.
 				continue
 			}
 		}
-		r.participation.suspendedUntil[state.schedule.GetProposer(round)] = r.now + suspensionTime
+		r.participation.suspendedUntil[state.schedule.GetProposer(round)] = r.now + suspensionDuration
 	}
 }
 

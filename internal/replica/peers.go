@@ -50,7 +50,7 @@ type peerTable struct {
 func (r *Replica) HandlePeerUp(name string) {
 	r.HandlePeerDown(name)
 	r.peers.allowances[name] = cmp.Or(r.peers.allowances[name], new(allowance))
-	p := &peer{name: name, fenceHeight: signsNowhere, allowance: r.peers.allowances[name]}
+	p := &peer{name: name, fenceHeight: infiniteFence, allowance: r.peers.allowances[name]}
 	index, _ := slices.BinarySearchFunc(r.peers.sorted, name, func(p *peer, name string) int { return cmp.Compare(p.name, name) })
 	r.peers.byName[name], r.peers.sorted = p, slices.Insert(r.peers.sorted, index, p)
 	r.router.SetConnected(name, true)

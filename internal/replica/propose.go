@@ -132,8 +132,7 @@ func (r *Replica) buildBlockIfDue(state *heightState) *candidate {
 	return c
 }
 
-// updateUpcomingProposers tells the router who builds the next blocks. Beyond the heights in flight it
-// predicts from the latest schedule.
+// updateUpcomingProposers tells the router who builds the next blocks.
 func (r *Replica) updateUpcomingProposers() {
 	active := r.getActive()
 	next := active.height
@@ -150,18 +149,28 @@ func (r *Replica) updateUpcomingProposers() {
 	r.upcoming.key = key
 	r.updateExpectedProposals(next)
 	var proposers []int
-	last := r.heights[len(r.heights)-1]
 	for height := next; height < next+upcomingProposerCount; height++ {
-		if state := r.findHeight(height); state != nil && state.epoch == active.epoch {
-			proposers = append(proposers, state.getProposer())
-		} else if last.epoch == active.epoch {
-			proposers = append(proposers, last.schedule.MoveTo(height).GetProposer(0))
+		if proposer, found := r.predictProposer(height); found {
+			proposers = append(proposers, proposer)
 		}
 	}
 	r.router.SetUpcomingProposers(proposers)
 	if r.upcoming.includesSelf = slices.Contains(proposers, active.self); r.upcoming.includesSelf && len(r.relayed.unverified) > 0 {
 		r.wakeAt(r.now)
 	}
+}
+
+// predictProposer returns the proposer of height, if that height is in the active epoch. Beyond the
+// heights in flight it predicts from the latest schedule.
+func (r *Replica) predictProposer(height uint64) (proposer int, found bool) {
+	epoch, last := r.getActive().epoch, r.heights[len(r.heights)-1]
+	if state := r.findHeight(height); state != nil && state.epoch == epoch {
+		return state.getProposer(), true
+	}
+	if last.epoch != epoch {
+		return noValidator, false
+	}
+	return last.schedule.MoveTo(height).GetProposer(0), true
 }
 
 // upcomingProposers is the latest prediction of who builds the next blocks.

@@ -13,11 +13,13 @@ import (
 )
 
 const (
-	// signsNowhere is the fence of a validator that may not sign at any height.
-	signsNowhere = math.MaxUint64
+	// infiniteFence is the fence of a validator that may not sign at any height.
+	infiniteFence = math.MaxUint64
 	// maxAnswerVotes bounds the signature checks that one rejoin answer causes.
 	maxAnswerVotes      = 256
 	rejoinRetryInterval = 900 * time.Millisecond
+	// rejoinAnswerCostBytes is what an answer counts in a peer's budget.
+	rejoinAnswerCostBytes = 2 << 20
 )
 
 // rejoinState says where this process may sign. Package rejoin has the rules and their proof.
@@ -31,7 +33,7 @@ type rejoinState struct {
 	hasResumed bool
 	// height is the tip when the validator rejoined. It is ready once that block is applied.
 	height uint64
-	// canServeReads means that the validator is level with a stalled chain in which it cannot rejoin.
+	// canServeReads means that the validator has caught up with a stalled chain in which it cannot rejoin.
 	canServeReads bool
 	// cleanPosition, until it is synced, is the position of the record that ended the lost state.
 	cleanPosition signer.Position
@@ -56,7 +58,7 @@ func (r *Replica) hasRejoined() bool { return r.rejoin.fence != 0 || r.rejoin.ha
 func (r *Replica) getFence() uint64 {
 	switch {
 	case r.rejoin.isDuplicate || !r.hasRejoined() || r.isSuspended():
-		return signsNowhere
+		return infiniteFence
 	case r.rejoin.hasResumed:
 		return r.signer.GetFloor()
 	}
@@ -89,11 +91,11 @@ func (r *Replica) advanceRejoin() {
 		r.log.Info("resumed from the signing log, since the chain needs this validator", "height", r.tip.height)
 		r.announceSigningState()
 	}
-	isLevel := func(name string) bool {
+	isCaughtUpWith := func(name string) bool {
 		p := r.peers.byName[name]
 		return p != nil && p.hasHeight && p.height <= r.tip.height
 	}
-	if !r.hasRejoined() && !r.rejoin.canServeReads && !r.signer.IsLost() && r.rejoin.attempt.CanServeReads(r.now, view, isLevel) {
+	if !r.hasRejoined() && !r.rejoin.canServeReads && !r.signer.IsLost() && r.rejoin.attempt.CanServeReads(r.now, view, isCaughtUpWith) {
 		r.rejoin.canServeReads, r.rejoin.height = true, r.tip.height
 		r.log.Info("serving reads in a stall, although too few peers have intact signing logs for a rejoin", "height", r.tip.height)
 	}
@@ -161,7 +163,7 @@ func (r *Replica) requestRejoinAnswer(p *peer) {
 // answerRejoinRequest sends the height and the requester's votes at undecided heights. A validator
 // with a lost log may have forgotten a higher height, so it does not answer.
 func (r *Replica) answerRejoinRequest(sender *peer, request *wire.RejoinRequest) {
-	if r.signer.IsLost() || !r.chargeBudget(sender, 2<<20) {
+	if r.signer.IsLost() || !r.chargeBudget(sender, rejoinAnswerCostBytes) {
 		return
 	}
 	answer := &wire.RejoinAnswer{Nonce: request.Nonce, Height: r.tip.height}

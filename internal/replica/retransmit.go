@@ -11,6 +11,9 @@ import (
 // retransmitInterval separates the retransmissions of a height that stays undecided.
 const retransmitInterval = 700 * time.Millisecond
 
+// stalledAnswerCostBytes is what an answer to wire.Stalled counts in a peer's budget.
+const stalledAnswerCostBytes = 256 << 10
+
 type stallState struct {
 	nextAt time.Duration
 	count  int
@@ -72,7 +75,7 @@ func (r *Replica) answerStalled(sender *peer, request *wire.Stalled) {
 		r.router.SendProbe(sender.name, r.buildProbe()) // The frame's height starts the peer's catch-up.
 		return
 	}
-	if !r.chargeBudget(sender, 256<<10) {
+	if !r.chargeBudget(sender, stalledAnswerCostBytes) {
 		return
 	}
 	for _, group := range state.machine.ListRetransmission(request.Round) {

@@ -1,9 +1,7 @@
 package replica
 
 import (
-	"fmt"
 	"slices"
-	"time"
 
 	"github.com/wickerline/wickerline/internal/chain"
 	"github.com/wickerline/wickerline/internal/consensus"
@@ -31,52 +29,6 @@ type ownMessage struct {
 
 	dataPosition    store.Position
 	signingPosition signer.Position
-}
-
-// logSync runs one sync of a log at a time; requests that arrive meanwhile share the next one.
-type logSync[Position ~uint64] struct {
-	requested, synced Position
-	isRunning         bool
-	syncCount         uint64
-	syncTime          time.Duration
-}
-
-func (l *logSync[Position]) request(r *Replica, name string, position Position, sync func() (Position, error)) {
-	l.requested = max(l.requested, position)
-	if l.isRunning || l.synced >= l.requested {
-		return
-	}
-	l.isRunning = true
-	startedAt := r.env.Clock.GetMonotonic()
-	r.env.RunAsync(func() func() {
-		synced, err := sync()
-		return func() {
-			if err != nil {
-				r.fail(fmt.Errorf("sync %s: %w", name, err))
-			}
-			if r.failure == nil {
-				l.synced, l.isRunning = synced, false
-				l.syncCount, l.syncTime = l.syncCount+1, l.syncTime+r.env.Clock.GetMonotonic()-startedAt
-				l.request(r, name, 0, sync)
-				r.handleSynced()
-			}
-		}
-	})
-}
-
-func (r *Replica) requestBlockSync(position store.Position) {
-	r.blockLog.request(r, "block log", position, r.store.Sync)
-}
-
-func (r *Replica) requestSigningSync(position signer.Position) {
-	r.signingLog.request(r, "signing log", position, r.signer.Sync)
-}
-
-func (r *Replica) handleSynced() {
-	r.now = r.env.Clock.GetMonotonic()
-	r.reportCleanLog()
-	r.applySyncedBlocks()
-	r.signQueuedVotes()
 }
 
 func (r *Replica) queueVote(state *heightState, action consensus.Sign) {

@@ -16,7 +16,7 @@ const (
 	defaultSnapshotGap = 10_000
 	// A snapshot that only saves time discards at most historyPerGap blocks per block that it skips.
 	historyPerGap = 10
-	// prunedTimeout is how long catch-up may stand still, while peers report the next block as
+	// prunedTimeout is how long catch-up may make no progress, while peers report the next block as
 	// pruned, before a snapshot is requested.
 	prunedTimeout = 2 * time.Second
 	// After singleClaimTimeout without a block, one peer's height is reason to ask for a snapshot: most
@@ -111,7 +111,7 @@ func (r *Replica) updateSnapshotNeed() {
 
 // findSnapshotHeight decides whether to obtain a snapshot. Installing one discards the stored blocks,
 // so no faulty peer can cause that alone: the gap is proved by the snapshot's certificate, and
-// pruning counts only on the word of more than one third of stake.
+// pruning counts only if more than one third of stake reports it.
 func (r *Replica) findSnapshotHeight() uint64 {
 	baseHeight, storedHeight := r.store.GetRange()
 	blockCount := storedHeight + 1 - baseHeight

@@ -18,7 +18,7 @@ var ErrBinaryTooOld = errors.New("binary is too old")
 // Status is a snapshot of a validator's state.
 type Status struct {
 	Name string
-	// Ready means that the validator has established that it is level with its peers, and is not stopping.
+	// Ready means that the validator has established that it has caught up with its peers, and is not stopping.
 	Ready bool
 	// Signing means that the validator votes, with a signing log that is not lost on disk. Otherwise
 	// SigningDetail says why not and what to do.

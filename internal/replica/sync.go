@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// syncGrace is how long consensus may take to reach a peer's height before blocks are requested.
-	syncGrace        = 200 * time.Millisecond
+	// syncGracePeriod is how long consensus may take to reach a peer's height before blocks are requested.
+	syncGracePeriod  = 200 * time.Millisecond
 	syncPlanInterval = 100 * time.Millisecond
 	// syncedBlocksPerTurn lets other inputs in between downloaded blocks.
 	syncedBlocksPerTurn = 4
@@ -52,7 +52,7 @@ func (r *Replica) advanceSync() {
 		r.catchUp.behindSince = r.now
 	}
 	isUrgent := r.catchUp.lastHeight == r.tip.height && r.getActive().findLikelyWinner() == nil || r.peers.networkHeight > r.tip.height+r.depth
-	if !isUrgent && !r.hasReached(r.catchUp.behindSince+syncGrace) || !r.hasReached(r.catchUp.nextPlan) {
+	if !isUrgent && !r.hasReached(r.catchUp.behindSince+syncGracePeriod) || !r.hasReached(r.catchUp.nextPlan) {
 		return
 	}
 	r.catchUp.nextPlan = r.now + syncPlanInterval
@@ -70,7 +70,7 @@ func (r *Replica) listSyncSources() (sources []blocksync.Source) {
 	return sources
 }
 
-// decideDownloaded executes the block after the tip. The certificate stands in for the checks that its
+// decideDownloaded executes the block after the tip. The certificate replaces the checks that its
 // signers made, those of the batches' signatures included.
 func (r *Replica) decideDownloaded(downloaded *checkedBlock) error {
 	state := r.getActive()
@@ -84,8 +84,8 @@ func (r *Replica) decideDownloaded(downloaded *checkedBlock) error {
 	r.checkOwnSignature(state, certificate)
 	c := r.getCandidate(state, certificate.BlockHash)
 	r.setBlock(c, block)
-	if r.validateCandidate(state, c); c.defect != nil {
-		r.fail(newDivergenceError(state.height, c.defect))
+	if r.validateCandidate(state, c); c.validationErr != nil {
+		r.fail(newDivergenceError(state.height, c.validationErr))
 	}
 	if r.failure == nil {
 		r.counters.BlocksSynced++
