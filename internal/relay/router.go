@@ -104,7 +104,9 @@ func (r *Router) SetView(height uint64, epoch *chain.Epoch, avoided chain.Bitmap
 		return
 	}
 	previous := r.epoch
-	r.epoch, r.self, r.site, r.recentSends, r.expectedProposals = epoch, noValidator, 0, nil, nil
+	r.epoch, r.self, r.site = epoch, noValidator, 0
+	// These hold validator indexes of the previous epoch.
+	r.recentSends, r.expectedProposals, r.batches.urgent = nil, nil, nil
 	if self, isMember := epoch.FindValidator(r.name); isMember {
 		r.self, r.site = self, epoch.GetSiteIndex(self)
 	}

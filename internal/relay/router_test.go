@@ -263,3 +263,14 @@ func TestAdoptedBundleFromASlowLinkIsNotSpreadAgain(t *testing.T) {
 		require.Equal(t, isAdopted, len(router.batches.collected) == 0)
 	}
 }
+
+// A downloaded block can start an epoch while a proposal waits for its sync, before the next prediction.
+func TestProposalAfterAnEpochChangeIgnoresTheRemovedUpcomingProposer(t *testing.T) {
+	m := newMesh(t)
+	router := m.routers[0]
+	router.SetUpcomingProposers([]int{validatorCount - 1})
+	smallerEpoch, err := ledgertest.NewGenesis(validatorCount-1, 0).BuildEpoch()
+	require.NoError(t, err)
+	router.SetView(1, smallerEpoch, nil)
+	require.NotPanics(t, func() { router.SendProposal(&wire.Proposal{Outline: &wire.Outline{Header: new(chain.Header)}}) })
+}
