@@ -29,7 +29,7 @@ const (
 
 // allowance is a peer's use of this validator's resources. It outlasts the peer's connections.
 type allowance struct {
-	budgetSpentUntil time.Duration
+	served relay.Budget
 	// missingBatchChecks covers only the batches that a candidate lacks, so fetching outlasts batchChecks.
 	firstHandChecks, relayedChecks, batchChecks, missingBatchChecks relay.Budget
 
@@ -39,11 +39,15 @@ type allowance struct {
 
 // chargeBudget reports whether p may have an answer of byteCount bytes now.
 func (r *Replica) chargeBudget(p *peer, byteCount int) bool {
-	if p.budgetSpentUntil > r.now+servedBurst {
+	if p.served.IsSpent(r.now, servedBurst) {
 		return false
 	}
-	p.budgetSpentUntil = max(p.budgetSpentUntil, r.now) + time.Duration(byteCount)*time.Second/servedBytesPerSecond
+	p.chargeServedBytes(r.now, byteCount)
 	return true
+}
+
+func (a *allowance) chargeServedBytes(now time.Duration, byteCount int) {
+	a.served.Charge(now, time.Duration(byteCount)*time.Second/servedBytesPerSecond)
 }
 
 // source is the peer that delivered a proposal, votes or evidence, and whether it vouches for them.

@@ -113,9 +113,9 @@ func (r *Replica) answerSyncRequest(sender *peer, request *wire.SyncRequest) {
 				break
 			}
 			response.Blocks = append(response.Blocks, wire.EncodedBlock{Block: block, Certificate: certificate})
-			responseBytes += len(block)
+			responseBytes += len(block) + len(certificate)
 		}
 		r.env.Network.Send(name, true, wire.EncodeFrame(appliedHeight, response))
-		return func() { sender.budgetSpentUntil += time.Duration(responseBytes) * time.Second / servedBytesPerSecond }
+		return func() { sender.chargeServedBytes(r.now, responseBytes) }
 	})
 }
