@@ -22,7 +22,7 @@ const (
 type fetchState struct {
 	nextAt       time.Duration // 0 until something is found missing.
 	attemptCount int
-	// waiters are the requests, one per peer, for data that the candidate does not hold yet.
+	// waiters are the requests, one per peer across its connections, for data that the candidate does not hold yet.
 	waiters []fetchWaiter
 }
 
@@ -102,7 +102,7 @@ func (r *Replica) answerFetch(sender *peer, request *wire.Fetch) {
 	if c == nil || c.validationErr != nil || len(request.Indexes) > wire.MaxBlockBatches {
 		return
 	}
-	c.fetch.waiters = slices.DeleteFunc(c.fetch.waiters, func(waiter fetchWaiter) bool { return waiter.peer == sender })
+	c.fetch.waiters = slices.DeleteFunc(c.fetch.waiters, func(waiter fetchWaiter) bool { return waiter.peer.name == sender.name })
 	c.fetch.waiters = append(c.fetch.waiters, fetchWaiter{sender, request})
 	r.serveFetchWaiters(c)
 }

@@ -149,3 +149,35 @@ func TestEmptyBatchesDoNotInvalidateTheFramesOfHonestRelays(t *testing.T) {
 	require.Zero(t, observer.process.replica.GetStatus().Counters.RejectedFrames, "it receives frames from honest validators only")
 	s.requireRecovery()
 }
+
+func TestReconnectingPeerHasOneWaitingFetch(t *testing.T) {
+	t.Parallel()
+	s := startIdleScenario(t, newConfig(1, 4, 1))
+	server, requester, answerCount := s.machines[0], s.machines[1], 0
+	s.hideStep(chain.StepPrecommit)
+	s.runFor(100 * time.Millisecond)
+	selectLinksToServer := func(_, to *machine) bool { return to == server }
+	allowBatches := s.dropMessages(wire.TypeBatches, selectLinksToServer)
+	s.dropMessages(wire.TypeManifest, selectLinksToServer)
+	var request *wire.Fetch
+	s.addLinkFault(linkFault{selects: selectAllLinks, rewrite: func(from, to *machine, message wire.Message) wire.Message {
+		if fetch, isFetch := message.(*wire.Fetch); isFetch && from == server && request == nil {
+			request = &wire.Fetch{Height: fetch.Height, BlockHash: fetch.BlockHash}
+		}
+		if message.GetType() == wire.TypeManifest && from == server && to == requester {
+			answerCount++
+		}
+		return message
+	}})
+	require.NoError(t, requester.submit(s.buildLargeBatch(0, 1)))
+	s.waitUntil("the server lacks a block", recoveryTimeout, func() bool { return request != nil })
+	for range 50 {
+		server.process.deliverInput(func() {
+			server.process.replica.HandlePeerUp(requester.name)
+			server.process.receiveFrame(requester, wire.EncodeFrame(0, request))
+		})
+	}
+	allowBatches()
+	s.waitUntil("the server answers", recoveryTimeout, func() bool { return answerCount > 0 })
+	require.Equal(t, 1, answerCount)
+}
