@@ -85,10 +85,11 @@ func (r *Replica) spreadAcceptedBatches() {
 // over, so that validator may have reached only some sites. Under high load the likelier cause is the
 // client's timeout, and only resendLocalBatches spreads the batch again.
 func (r *Replica) adoptPendingBatch(batch *chain.Batch) {
-	if r.isProposed(batch.ID) || slices.ContainsFunc(r.batches.local, func(local localBatch) bool { return local.batch.ID == batch.ID }) {
+	if slices.ContainsFunc(r.batches.local, func(local localBatch) bool { return local.batch.ID == batch.ID }) {
 		return
 	}
-	if r.trackLocalBatch(batch); !r.isLoadHigh() {
+	// A proposed batch is tracked too, since its proposal may lose.
+	if r.trackLocalBatch(batch); !r.isLoadHigh() && !r.isProposed(batch.ID) {
 		r.sendLocalBatch(batch)
 	}
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/wickerline/wickerline/internal/chain"
 	"github.com/wickerline/wickerline/internal/codec"
-	"github.com/wickerline/wickerline/internal/mempool"
 	"github.com/wickerline/wickerline/internal/wire"
 )
 
@@ -70,16 +69,7 @@ func TestAcceptedBatchesReachAnOutcomeAfterTheirFirstForwardingIsLost(t *testing
 		return vote.Step == chain.StepPropose && vote.Validator == origin.firm
 	})
 	undo := s.dropMessages(wire.TypeBatches, selectAllLinks)
-	var accepted []*chain.Batch
-	for {
-		batch := s.buildLargeBatch(0, 8)
-		if err := origin.submit(batch); err != nil {
-			require.ErrorIs(t, err, mempool.ErrFull)
-			break
-		}
-		accepted = append(accepted, batch)
-		require.Less(t, len(accepted), 2000, "the mempool is not bounded")
-	}
+	accepted := s.submitUntilFull(origin)
 	s.runFor(500 * time.Millisecond)
 	undo()
 	s.waitUntilFinal(accepted, time.Minute)
