@@ -52,15 +52,15 @@ func (e *RefusalError) Is(target error) bool {
 	return target == ErrPruned && e.Code == apiv1.RefusalCode_REFUSAL_CODE_PRUNED
 }
 
-// NotExecutedError reports a committed result with the outcome "refused": the block holds the batch
-// of this submission and did not execute the operation, which consumed no ID. It says nothing about other
-// submissions of the operation, or about a later block that includes the batch again before its deadline.
-type NotExecutedError struct {
+// RefusedCopyError is the Cause of a PendingError for a committed result with the outcome "refused":
+// that block did not execute the operation, and no ID was consumed. The outcome stays unknown, since any
+// block until the batch's deadline may hold another copy.
+type RefusedCopyError struct {
 	Receipt *Receipt
 }
 
-func (e *NotExecutedError) Error() string {
-	return fmt.Sprintf("block %d refused operation %q without executing it: %s", e.Receipt.Commit.Header.Height, e.Receipt.Operation.ID, e.Receipt.Result.Reason)
+func (e *RefusedCopyError) Error() string {
+	return fmt.Sprintf("block %d refused a copy of operation %q: %s", e.Receipt.Commit.Header.Height, e.Receipt.Operation.ID, e.Receipt.Result.Reason)
 }
 
 func newRefusalError(endpointURL string, refusal *apiv1.Refusal) *RefusalError {

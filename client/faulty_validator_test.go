@@ -58,7 +58,7 @@ func newClientOfFaultyValidator(t *testing.T, network *apitest.Network, server a
 	return apitest.NewClient(t, config)
 }
 
-func TestTheRefusalOfAnEarlierCopyIsNotReportedAsNotExecuted(t *testing.T) {
+func TestTheRefusalOfAnEarlierCopyDoesNotEndASubmission(t *testing.T) {
 	t.Parallel()
 	network, transfer := apitest.Start(t, apitest.Options{}), apitest.NewTransfer(0, 1)
 	earlierCopy, err := chain.SignBatch(network.ChainID, "firm-000", chain.GeneratePrivateKey(), time.Now().Add(time.Minute).UnixMilli(), []chain.Operation{transfer})

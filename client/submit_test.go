@@ -211,16 +211,17 @@ func TestPrunedOperationsAreReportedAsPrunedAndRetriesStillProveThem(t *testing.
 	requireDebited(t, c, 9)
 }
 
-func TestAnOperationBeyondTheRetentionPeriodIsNotExecuted(t *testing.T) {
+func TestAnOperationBeyondTheRetentionPeriodIsRefusedAndStaysPending(t *testing.T) {
 	t.Parallel()
 	network := apitest.Start(t, apitest.Options{})
 	network.CommitContinuously(blockInterval)
 	transfer := apitest.NewTransfer(0, 1)
 	transfer.CreatedAtMs = 1000
 	_, err := apitest.NewClient(t, network.GetClientConfig(0)).Submit(t.Context(), transfer)
-	var notExecuted *client.NotExecutedError
-	require.ErrorAs(t, err, &notExecuted)
-	require.Equal(t, chain.ReasonCreatedTooLongAgo, notExecuted.Receipt.Result.Reason)
+	var refusedCopy *client.RefusedCopyError
+	require.ErrorAs(t, err, &refusedCopy)
+	require.Equal(t, chain.ReasonCreatedTooLongAgo, refusedCopy.Receipt.Result.Reason)
+	require.ErrorAs(t, err, new(*client.PendingError))
 }
 
 func TestRefusedAndSettledOperationsOfOneBlockGetTheirOwnResults(t *testing.T) {
@@ -236,7 +237,7 @@ func TestRefusedAndSettledOperationsOfOneBlockGetTheirOwnResults(t *testing.T) {
 	network.CommitBlock()
 	requireSettled(t, first)
 	requireSettled(t, second)
-	require.ErrorAs(t, (<-refused).err, new(*client.NotExecutedError))
+	require.ErrorAs(t, (<-refused).err, new(*client.RefusedCopyError))
 }
 
 func TestAnUnknownKeyEndsInARefusal(t *testing.T) {

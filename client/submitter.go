@@ -243,13 +243,10 @@ func (s *submitter) handleReceipts(ss *session, batch *Batch, receipts []Receipt
 	s.recordProgress(ss.route, sub, time.Now())
 	s.finishSubmission(sub, func(index int) (*Receipt, error) {
 		receipt := &receipts[index]
-		switch {
-		case receipt.Result.Outcome != chain.OutcomeRefused:
-			return receipt, nil
-		case len(sub.batches) > 1: // Another signed form may have executed.
-			return nil, s.client.newPendingError(&receipt.Operation, fmt.Errorf("one of several copies was refused: %s", receipt.Result.Reason))
+		if receipt.Result.Outcome == chain.OutcomeRefused {
+			return nil, s.client.newPendingError(&receipt.Operation, &RefusedCopyError{receipt})
 		}
-		return nil, &NotExecutedError{receipt}
+		return receipt, nil
 	})
 }
 

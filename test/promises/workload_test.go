@@ -55,14 +55,15 @@ func (a *audit) submitBySDK(o operation) <-chan submission {
 	a.submitters.Add(1)
 	onResult := func(r *client.Receipt, err error) {
 		defer a.submitters.Done()
-		if refused, ok := errors.AsType[*client.NotExecutedError](err); ok {
+		refused, isRefused := errors.AsType[*client.RefusedCopyError](err)
+		if isRefused {
 			r = refused.Receipt
 		}
 		if r != nil {
 			s.Receipt = convertReceipt(r)
 		}
 		_, isPending := errors.AsType[*client.PendingError](err)
-		if err != nil && !isPending && (r == nil || r.Result.Reason != reasonCreatedTooLongAgo) {
+		if err != nil && (!isPending || isRefused) && (r == nil || r.Result.Reason != reasonCreatedTooLongAgo) {
 			s.Failure = err.Error()
 		}
 		a.addSubmission(s)

@@ -54,7 +54,10 @@ export class Client {
     return (await this.submitBatch([operation]))[0]!;
   }
 
-  /** Returns the receipts of operations, which execute in order and succeed or fail singly. */
+  /**
+   * Returns the receipts of operations, which execute in order and succeed or fail singly. The outcome
+   * "refused" is not final: any block until the batch's deadline may hold another copy.
+   */
   async submitBatch(operations: readonly Operation[]): Promise<Receipt[]> {
     operations = structuredClone(operations); // Retries read them again, after the caller may have reused its objects.
     const { verifier, signer, key } = this.#options;

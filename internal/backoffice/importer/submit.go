@@ -92,7 +92,7 @@ func submitPayment(ctx context.Context, stopSubmitting func(error), payer *clien
 	s := &submission{Result{Payment: payment, Outcome: OutcomeNotSubmitted}, make(chan struct{})}
 	onReceipt := func(receipt *client.Receipt, err error) {
 		defer close(s.done)
-		if refusal, isRefused := errors.AsType[*client.NotExecutedError](err); isRefused {
+		if refusal, isRefused := errors.AsType[*client.RefusedCopyError](err); isRefused {
 			s.Outcome, s.Reason = OutcomeRefused, refusal.Receipt.Result.Reason
 		} else if err != nil {
 			s.Outcome = OutcomePending
