@@ -149,8 +149,12 @@ func (s *submitter) recordProgress(r *route, sub *submission, now time.Time) {
 		r.isOnTrial, r.failureCount = false, 0
 	}
 	r.activeAt, s.silenceCount, s.backoffCount, s.lastFailure = now, 0, 0, nil
-	isLate := now.Sub(sub.sentAt) > s.client.config.BatchLifetime/lateResultDivisor+s.getMinBlockInterval()
-	s.window.recordResult(len(sub.operations), s.outstandingOperations, isLate)
+	s.window.recordResult(len(sub.operations), s.outstandingOperations, s.isLate(sub, now))
+}
+
+func (s *submitter) isLate(sub *submission, now time.Time) bool {
+	config := &s.client.config
+	return now.Sub(sub.sentAt) > min(config.BatchLifetime/2, config.Timeout)/lateResultDivisor+s.getMinBlockInterval()
 }
 
 // checkRoutes sends the probes that are due, and fails the routes that are silent or that hold a
@@ -160,7 +164,7 @@ func (s *submitter) checkRoutes(now time.Time) {
 		if r.outstandingBatches > 0 {
 			if timeout := s.getSilenceTimeout(); now.Sub(r.activeAt) >= timeout {
 				if s.silenceCount++; s.silenceCount >= 2 {
-					s.window.recordStall()
+					s.window.restart()
 				}
 				s.failRoute(r, fmt.Errorf("%s delivered no result for %s", r.url, timeout.Round(time.Millisecond)), maxSilentProbeBackoff)
 			} else {

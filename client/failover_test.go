@@ -210,3 +210,19 @@ func TestABacklogLeavesGraduallyAfterAStall(t *testing.T) {
 	}
 	requireDebited(t, c, backlogCount+1)
 }
+
+func TestRetriesAfterATimeoutLeaveGradually(t *testing.T) {
+	t.Parallel()
+	const retryCount, restartOperations = 3000, 256
+	network := apitest.Start(t, apitest.Options{})
+	config := network.GetClientConfig(0)
+	config.MaxBatchOperations, config.Timeout = 1, time.Second // Below the first silence timeout.
+	c := apitest.NewClient(t, config)
+	require.ErrorAs(t, (<-startSubmission(t, c, apitest.NewTransfer(0, 1))).err, new(*client.PendingError))
+	var last <-chan submissionResult
+	for range retryCount {
+		last = startSubmission(t, c, apitest.NewTransfer(0, 1))
+	}
+	waitForPendingBatches(t, network, 2)
+	require.Never(t, func() bool { return len(last) == 0 && network.GetPendingCount() > 2*restartOperations }, 200*time.Millisecond, 10*time.Millisecond)
+}

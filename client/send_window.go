@@ -5,9 +5,9 @@ const (
 	restartOperations = 256
 	// windowIncrement is the least growth of the window per timely result, in operations.
 	windowIncrement = 16
-	// A result is late after BatchLifetime/lateResultDivisor. One more doubling of the window then
-	// still answers every batch well before its deadline.
-	lateResultDivisor = 8
+	// A result is late after 1/lateResultDivisor of the time until its batch would time out or fail over.
+	// One more doubling of the window then still answers every batch in time.
+	lateResultDivisor = 4
 )
 
 // sendWindow bounds the operations that are sent and unanswered, as TCP's congestion window does. A
@@ -20,8 +20,8 @@ type sendWindow struct {
 
 func newSendWindow(maxSize int) sendWindow { return sendWindow{size: maxSize, maxSize: maxSize} }
 
-// recordStall restarts the window, since all clients send their backlogs at once when a stall ends.
-func (w *sendWindow) recordStall() { w.size, w.isProbing = min(w.size, restartOperations), true }
+// restart follows a stall or a timeout, after which all clients would send their backlogs at once.
+func (w *sendWindow) restart() { w.size, w.isProbing = min(w.size, restartOperations), true }
 
 // recordOverload shrinks the window to what the validator has accepted.
 func (w *sendWindow) recordOverload(outstandingCount int) {

@@ -15,7 +15,7 @@ func answerWindow(w *sendWindow, isLate bool) {
 
 func TestWindowRestartsAfterAStallAndDoublesPerRoundTrip(t *testing.T) {
 	w := newSendWindow(2000)
-	w.recordStall()
+	w.restart()
 	var sizes []int
 	for range 4 {
 		sizes = append(sizes, w.size)
@@ -38,7 +38,7 @@ func TestLateResultsShrinkTheWindowButNotBelowItsRestartSize(t *testing.T) {
 
 func TestOverloadEndsTheDoubling(t *testing.T) {
 	w := newSendWindow(200_000)
-	w.recordStall()
+	w.restart()
 	w.recordOverload(128)
 	answerWindow(&w, false)
 	require.Equal(t, 128+2*(windowIncrement+8), w.size)

@@ -116,6 +116,9 @@ func (s *submitter) handleTimer() {
 			s.scheduleTimer(oldest.expiresAt)
 			break
 		}
+		if oldest.route != nil && s.isLate(oldest, now) {
+			s.window.restart() // Its batch is still queued in the network, although it no longer counts as outstanding.
+		}
 		s.finishPending(oldest, errors.Join(fmt.Errorf("no receipt within %s", s.client.config.Timeout), s.lastFailure))
 	}
 	s.checkRoutes(now)

@@ -43,10 +43,20 @@ func NewPacer(pool *Pool) *Pacer { return &Pacer{pool: pool, waiting: New()} }
 // GetSize returns the number of waiting batches and their bytes.
 func (p *Pacer) GetSize() (batchCount, bytes int) { return p.waiting.GetSize() }
 
-// Add queues a verified batch. It returns ErrFull beyond one block of waiting batches, unless the
-// signer is within its share of that.
+// Add queues a verified batch, or returns ErrFull. A signer may queue its share plus as much as it has in
+// the pool, which bounds the wait by about the pool's own. While the pool is below its target, the queue
+// also takes up to one block from any signer.
 func (p *Pacer) Add(batch *chain.Batch, network Network) error {
-	return p.waiting.Add(batch, Limits{SignerBytes: network.MaxBlockBytes / network.ValidatorCount, SharedBytes: network.MaxBlockBytes}, false)
+	targetBytes := p.getTargetBytes(network)
+	limits := Limits{SignerBytes: targetBytes/network.ValidatorCount + p.pool.getSignerBytes(batch.Signer)}
+	if p.pool.bytes < targetBytes {
+		limits.SharedBytes = network.MaxBlockBytes
+	}
+	return p.waiting.Add(batch, limits, false)
+}
+
+func (p *Pacer) getTargetBytes(network Network) int {
+	return min(baseSpreadBlocks*network.MaxBlockBytes+p.committedBytes, network.GetPoolLimits().SharedBytes)
 }
 
 // RecordCommit takes the batch bytes of a decided block.
@@ -60,7 +70,7 @@ func (p *Pacer) Release(now time.Duration, network Network) *chain.Batch {
 	if now >= p.intervalEnd {
 		p.startInterval(now, network.FeedbackDelay)
 	}
-	targetBytes := min(baseSpreadBlocks*network.MaxBlockBytes+p.committedBytes, network.GetPoolLimits().SharedBytes)
+	targetBytes := p.getTargetBytes(network)
 	shareBytes := targetBytes / network.ValidatorCount
 	hasCapacity := p.pool.bytes < targetBytes && p.spreadBytes < shareBytes+2*p.previousBytes
 	batch := p.waiting.takeOldest(func(signer string) bool { return hasCapacity || p.pool.getSignerBytes(signer) < shareBytes })

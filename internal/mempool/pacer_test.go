@@ -97,3 +97,14 @@ func TestTargetFollowsTheCommitRateUpToThePoolLimitAndFallsInAStall(t *testing.T
 	}
 	require.Equal(t, baseSpreadBlocks*pacedNetwork.MaxBlockBytes, pool.bytes)
 }
+
+func TestFullPoolLimitsTheQueueToTheSignersShareAndPendingBytes(t *testing.T) {
+	pool := New()
+	addBatches(pool, "other", 390, pacedBatchBytes, largeLimits, true)
+	addBatches(pool, "busy", 10, pacedBatchBytes, largeLimits, true)
+	pacer := NewPacer(pool)
+	for number := range 40 + 10 {
+		require.NoError(t, pacer.Add(newBatch("busy", 100+number, pacedBatchBytes), pacedNetwork))
+	}
+	require.ErrorIs(t, pacer.Add(newBatch("busy", 200, pacedBatchBytes), pacedNetwork), ErrFull)
+}
