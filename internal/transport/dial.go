@@ -23,6 +23,8 @@ const (
 	stableSessionAge = 5 * time.Second
 	// congestedRoundTrip exceeds the round trip of any healthy terrestrial path.
 	congestedRoundTrip = 600 * time.Millisecond
+	// gateProbeInterval separates the TCP handshakes that only measure a congested link.
+	gateProbeInterval = 2 * time.Second
 )
 
 var errCongested = errors.New("link to the site is congested and another handshake is in progress")
@@ -33,6 +35,7 @@ type dialGate struct {
 	mutex       sync.Mutex
 	isCongested bool
 	holder      *peer
+	nextProbeAt time.Time
 }
 
 // tryEnter reports whether p may dial now. A positive roundTrip is a new measurement.
@@ -46,6 +49,18 @@ func (g *dialGate) tryEnter(p *peer, roundTrip time.Duration) bool {
 		g.holder = p
 	}
 	return !g.isCongested || g.holder == p
+}
+
+// tryProbe reports whether a peer that may not enter may still open a TCP connection, to measure the link.
+// The holder can wait in TCP backoff until its timeouts, long after the link has recovered.
+func (g *dialGate) tryProbe(now time.Time) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if now.Before(g.nextProbeAt) {
+		return false
+	}
+	g.nextProbeAt = now.Add(gateProbeInterval)
+	return true
 }
 
 func (g *dialGate) leave(p *peer) {
@@ -107,7 +122,7 @@ func (p *peer) dialSession(attempt int) error {
 	if len(record.addresses) == 0 {
 		return nil // The peer was just removed.
 	}
-	if !record.gate.tryEnter(p, 0) {
+	if !record.gate.tryEnter(p, 0) && !record.gate.tryProbe(time.Now()) {
 		return errCongested
 	}
 	defer record.gate.leave(p)

@@ -243,3 +243,18 @@ func BenchmarkRoundTrip(b *testing.B) {
 		<-responses
 	}
 }
+
+func TestStuckHandshakeDoesNotDelayOtherPeersOfARecoveredSite(t *testing.T) {
+	a, b := startNode(t, "a"), startNode(t, "b")
+	epoch := buildEpoch(t, a.describeAt(unreachableAddress), b.describe())
+	gate := new(dialGate)
+	require.True(t, gate.tryEnter(new(peer), 2*congestedRoundTrip))
+	a.dialGates[epoch.Validators[1].Site] = gate
+	a.SetPeers(epoch)
+	b.SetPeers(epoch)
+	requireSession(t, a, b)
+
+	now := time.Now().Add(gateProbeInterval)
+	require.True(t, gate.tryProbe(now))
+	require.False(t, gate.tryProbe(now.Add(gateProbeInterval-1)))
+}
