@@ -12,7 +12,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [vote-relays](vote-relays.md) | Relayed or direct votes? |
 | [dissemination](dissemination.md) | How do batches reach every validator? |
 | [block-routing](block-routing.md) | Batches ahead of the proposal, or erasure-coded blocks? |
-| [partition-backlog](partition-backlog.md) | Why does the backlog of a long partition drain slowly? (Unsolved.) |
+| [partition-backlog](partition-backlog.md) | How does the backlog of a long stall drain without flooding the network? |
 | [catch-up](catch-up.md) | How does a validator that is behind get its blocks? |
 | [throughput](throughput.md) | What limits the transfer rate, and what raised it? |
 | [peer-transport](peer-transport.md) | Which connections and TCP settings suit long links? |
