@@ -15,6 +15,8 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [partition-backlog](partition-backlog.md) | How does the backlog of a long stall drain without flooding the network? |
 | [catch-up](catch-up.md) | How does a validator that is behind get its blocks? |
 | [throughput](throughput.md) | What limits the transfer rate, and what raised it? |
+| [separate-machines](separate-machines.md) | Where does the time go with one validator per machine? |
+| [scale](scale.md) | How do larger networks and unequal sites and stakes behave? |
 | [peer-transport](peer-transport.md) | Which connections and TCP settings suit long links? |
 | [peer-budgets](peer-budgets.md) | How much work may one faulty member cause? |
 | **Storage and ledger** | |

@@ -26,7 +26,7 @@ A snapshot would be cheaper than replay, but leaves a hole in the block log, so 
 ## Where a catch-up spends its CPU
 
 In the slow site of 120 validators on one machine: execution 24%, certificates 19%, system calls 12%, decoding 10%,
-allocation and collection 16%, and 7% in scanning the whole mempool for each block. A block of 750 transfers costs 13 ms
+garbage collection 6%, and 7% in scanning the whole mempool for each block. A block of 750 transfers costs about 13 ms
 there, and each of the twenty validators gets 0.3 to 0.5 cores.
 
 | Change | Effect |
@@ -35,8 +35,8 @@ there, and each of the twenty validators gets 0.3 to 0.5 cores.
 | The same, with the pacer, after `restarts-together` | First vote after 8.1, 7.5 and 7.2 s, against 14.1 (cold), 8.0 and 7.5 s: no clear gain. The p99 was 1,173 to 1,304 ms against 1,104 and 1,110, since the second thread takes its CPU from the other validators. |
 
 **Thirty restarts at once on one machine** stay above the 5 s target. In the first 6 s the restarted validators together got
-9.8 cores, and 6% of the machine was idle. Each needs about 2.4 s of CPU: 52% for the 170 missed blocks, 9% for 238 TLS handshakes,
-6% to open its data, and the rest in the kernel, the collector and live traffic. That is 7.3 s at that share. With two cores
+9.8 cores, and 6% of the machine was idle. Each had used 2.0 s of CPU by then: 52% for the 170 missed blocks, about 9% for 238 TLS
+handshakes, 6% to open its data, and the rest in the kernel, the collector and live traffic. With two cores
 of its own a validator votes after 1.8 to 3.0 s, and one of thirty took 4.8 s.
 
 | Not built | Why |

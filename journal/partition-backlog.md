@@ -44,7 +44,7 @@ One run each on a machine that ran other work; the load ends 30 s after the heal
 
 | Code | Pending | Backlog drained after | Copies per site | Largest mempool | Largest RSS |
 |---|---|---|---|---|---|
-| 9504946 | 79,009 | never | 27.95 | not read | 573 MB |
+| 9504946 | 79,009 | never | 27.95 | 57 MB or more | 573 MB |
 | Pacer | 0 | 58 s | 4.34 | 35 MB | 391 MB |
 | Pacer and window | 0 | 46 s | 1.89 | 48 MB | 510 MB |
 
