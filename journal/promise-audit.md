@@ -2,11 +2,11 @@
 
 **Problem.** The simulator and the benchmark's audit share the product's encoders and its authors' assumptions. This
 audit, `test/promises`, was written by a model that had the design's promises, the documentation and the public API,
-and did not read the implementation. A second model, under the same rule, repeated it on the final code.
+and did not read the implementation. A second and a third model, under the same rule, repeated and extended it.
 
     go test -count=1 ./test/promises                   # 4 validators, no root
-    sudo test/promises/run-matrix OUTPUT 1 3           # 12 profiles, seeds 1 to 3
-    sudo test/promises/run-matrix OUTPUT 1 1 large     # 120 validators, reference topology
+    sudo test/promises/run-matrix OUTPUT 1 3           # 17 profiles, seeds 1 to 3
+    sudo JOBS=1 test/promises/run-matrix OUTPUT 1 1 large large-disks large-backlog   # 120 validators
 
 ## Promises and checks
 
@@ -18,12 +18,15 @@ and did not read the implementation. A second model, under the same rule, repeat
 | Committed heights only, increasing | Per SDK client, per HTTP session with `min_height`, and per validator without it, across wipes too. Streams have no gap or repeat. No ID executes at a height known before it was first sent |
 | No conflicting votes | Logged votes, the precommits in every certificate, and evidence on chain |
 | An old or empty disk catches up first | No answer below, and no vote at or below, the height that more than two thirds of stake had answered before the start |
+| A validator that kept only its signing log counts as lost | After a kill of all it sends no vote for 12 s, while the chain cannot move without it |
+| A change applies `pipeline_depth` heights later, and clients follow it | Each epoch's start, keys and currencies are recomputed from the changes. Certificates verify against their epoch. The SDK lists a currency once it has the receipt |
+| A refused copy is an unknown outcome | The SDK returns it as a `PendingError` |
 | Progress after healing | Within 45 s (the promised 30 s, and 15 s for a few rounds) a new transfer has a receipt and every validator signs. Every ID ends with a definite answer |
 | One outcome per ID; repeats, conflicts, cancels and the order of reasons as documented | A model of the ledger recomputes every result except `refused`. The chain holds only what clients sent |
 | Money is conserved | Every list of balances equals the model's at its height, and sums to the supply |
 | Restarts need no operator | No validator exits by itself, except to refuse a damaged disk (seen only for runs of the ID index) |
 
-Two more checks guard the audit. A run fails if it lacks any kind of observation. A clean run ends by applying 30
+Two more checks guard the audit. A run fails if it lacks any kind of observation. A clean run ends by applying 33
 forgeries to its record, at least one per check, and by changing each byte of a receipt; each must be reported.
 
 ## Method
@@ -38,17 +41,30 @@ stall, partitions, slow links and loss. Crashes take any number of validators. F
 forget take less than a third of stake. A duplicated key counts as faulty, so only its original process must agree
 with itself. The seed fixes the faults and the load, not the timing.
 
+Five more faults run only where a profile names them, so the older profiles keep their random draws. `-script` fixes
+the episodes, so that a slow network reaches all of them.
+
+| Fault | Action |
+|---|---|
+| `lose-chain`, `lose-chain-in-halt` | Removes `blocks/` and `ledger/` and keeps the signing log. With the fix `da89733` reverted, the second reports a vote from a lost log |
+| `long-stall`, `long-partition` | Leaves no quorum for 45 s, beyond the batch lifetime. At 4,000 scenarios/s about 250,000 submissions wait in the SDK. From the first commit on, three waves each kill up to a sixth of stake |
+| `govern` | Rotates a consensus key and adds a currency in one vote, and kills up to half of the validators on its receipt |
+
 **Not covered.** SIGKILL keeps the page cache, so the audit does not test a power loss or a missing sync. It has no
-Byzantine validator other than a duplicate, no membership change, no clock skew, no full disk and no rollback of a
+Byzantine validator other than a duplicate, no admission, removal or change of stake, no transfer in an added
+currency, no clock skew, no full disk and no rollback of a
 whole machine. It does not recompute the state hash, and takes the chain ID from the devnet. Of the details in
 `docs/guarantees.md`, it does not check the exact fence (only that no vote is at or below the quorum's height), that a
 second instance is always detected or recorded as evidence, the flood budgets, the exit after a failed sync or a
 diverged state, the reuse of an ID after its retention period, or the recovery from a third of the logs lost.
+It exercises the pacer, the SDK's send window and the background checks of catch-up, but checks only their outcomes: not
+the pacer's shares and order, the window's sizes, or the refusal of a forged block or currency table. With 120 validators
+the waves of kills fall in the first 15 s of the drain, before the backlog has shrunk much.
 
 ## Findings
 
 No run showed a fork, a changed receipt, a second outcome, a wrong balance, a lower height or a stale answer. One
-showed a wrong refusal (finding 4).
+showed a wrong refusal (finding 4), and one left IDs without an answer (finding 5, open).
 
 **1. A restored validator signed twice.** A runbook sentence warned of it. The fault `restore-after-stall` (back up,
 let the validator vote in a stall, kill all, restore, start a bare quorum) gave 14 double signatures, proposals
@@ -83,6 +99,25 @@ refusal promises that the validator did not act, so a client could have paid aga
 the answer is pending. The race appeared in one run only, so the later passes are weak evidence for the fix; its test
 is `TestAnExecutedBatchWhoseBlockIsPrunedIsPendingAndNotRefused`.
 
+**5. Retries with a short timeout can fill the chain and resolve almost nothing. Open.** `large-disks`, seed 202, at
+`cda5bcf`, ended with 228,911 IDs that had no definite answer after 45 s of retries. No safety check failed, and every
+recovery took under 19 s. The profile's SDK timeout is 5 s, so most submissions had timed out during the faults, although
+520,069 IDs had executed. The audit then retried all unresolved IDs at once, round after round. One validator's block
+log shows the effect: the last 44 blocks, in 72 s, hold 782,537 repeats and 10,928 new IDs. Most of those results reached no
+caller, presumably because they came after the timeout, so each round added another copy. A guess, with the code unread:
+120 queues of one block each accept far more than commits in 5 s, and the send window does not shrink enough.
+
+Blocks kept committing, the machine was saturated, and `docs/guarantees.md` excludes overload from normal delay. But here
+the retries that `docs/sdk.md` prescribes caused the overload. Seed 201 passed, with 713,462 of 1,196,474 submissions
+timed out. One diagnostic run of seed 202 with the default timeout of 60 s passed, with 9,482 of 654,749 unknown. The profile and
+the check are unchanged.
+
+## Review of other authors' changes
+
+The third model read the two changes to the audit between `9504946` and `cda5bcf`. One renames methods. The other follows
+`NotExecutedError` becoming a `PendingError` that wraps a `RefusedCopyError`: a refused copy still fails the run unless its
+reason is `created_too_long_ago`. Both are as strict as before.
+
 ## The audit's own mistakes
 
 - Six runs waited in vain for a validator to sign after its duplicate had ended. It stops on purpose and asks for a
@@ -99,7 +134,7 @@ is `TestAnExecutedBatchWhoseBlockIsPrunedIsPendingAndNotRefused`.
 
 ## Runs
 
-Each has 60 s of faults unless stated, on 32 shared cores with data on tmpfs. Up to `eecd555` they ran at the lowest
+Each has 60 s of faults unless stated or scripted, on 32 shared cores with data on tmpfs. Up to `eecd555` they ran at the lowest
 priority with a load average of 50 to 300, and later at normal priority. The times are therefore upper bounds.
 
 | Commit | Runs | Validators | Result |
@@ -118,6 +153,17 @@ priority with a load average of 50 to 300, and later at normal priority. The tim
 | `92cbb8e` | 16: every profile with seed 101; `snapshots`, `pruning`, `wan-13` and `coded` with 102 | 4 to 24 | 15 passed; `pruning` 102 failed (a mistake of the audit) |
 | `92cbb8e`, restart instead of wipe | 2 of `pruning`, seeds 101 and 102 | 4 | Both passed |
 | `92cbb8e` | 1, seed 101 | 120 | Passed: 150,523 submissions, 538 restarts; at most 8.6 s to a receipt |
+| `cda5bcf`, before the new faults | `go test -count=1`; 24: the 12 older profiles, seeds 201 and 202 | 4 to 24 | All passed |
+| `cda5bcf` | 6 trials: one script of the new faults, and the 5 new profiles with seed 200 | 4 to 12 | All passed |
+| `cda5bcf` without `da89733` | 1 of `lose-chain-in-halt` | 4 | Failed, as it must |
+| `cda5bcf` | 2 of `go test -count=1` on two cores, one without root | 4 | Both passed in 28 s |
+| `cda5bcf` | 34: all 17 profiles, seeds 201 and 202 | 4 to 24 | All passed: 2,118,406 submissions, 1,987 starts, 16 epoch changes; at most 10.1 s to a receipt |
+| `cda5bcf` | `large`, seed 201 | 120 | Passed: 138,935 submissions, 544 starts; at most 4.8 s to a receipt |
+| `cda5bcf` | `large-disks`, seed 201 | 120 | Passed: 30 wipes, 39 restores, 4 damaged files, 33 lost chains, one epoch change; at most 18.1 s to a receipt |
+| `cda5bcf` | `large-disks`, seed 202 | 120 | **Failed** (finding 5): 28 wipes, 21 restores, 3 damaged files, 39 lost chains, one epoch change |
+| `cda5bcf` | The same with `-sdk-timeout 60s`, as a diagnosis | 120 | Passed; at most 15.0 s to a receipt |
+| `cda5bcf` | `large-backlog`, seed 201 | 120 | Passed: a backlog of 305,574 at the last wave of kills, and 26.2 s from that wave's restarts to a receipt |
+| `cda5bcf` | `large-backlog`, seed 202 | 120 | Passed: a backlog of 269,611; at most 10.7 s to a receipt |
 
-At 120 validators, seed 101 reached no wipe, restore or damage within its 60 s. The audit builds the program in a
+`large` reached no wipe, restore or damage fault within its 60 s with seed 101 or 201. The audit builds the program in a
 subprocess, so `go test` can report a cached pass after the product has changed: pass `-count=1`.

@@ -19,6 +19,8 @@ var allChecks = map[string]func(*record, reporter){
 	"no conflicting votes":           checkVotes,
 	"no answer from a stale disk":    checkStaleAnswers,
 	"no vote from a stale disk":      checkStaleVotes,
+	"no vote from a lost log":        checkLostVotes,
+	"epochs follow from the chain":   checkEpochs,
 	"progress after healing":         checkProgress,
 	"one outcome per ID":             checkOutcomes,
 	"balances follow from the chain": checkBalances,
@@ -223,6 +225,18 @@ func checkStaleVotes(r *record, report reporter) {
 			if v.Validator == start.Validator && v.Source == sourceLog && v.Time.After(start.At) && v.Height <= floor {
 				report("validator %d started with a replaced disk at %s, when a quorum had height %d, and sent a %s at height %d",
 					start.Validator, formatTime(start.At), floor, v.Step, v.Height)
+				break
+			}
+		}
+	}
+}
+
+func checkLostVotes(r *record, report reporter) {
+	for _, interval := range r.LostIntervals {
+		for _, v := range r.Votes {
+			if v.Validator == interval.Validator && v.Source == sourceLog && v.Time.After(interval.From) && v.Time.Before(interval.To) {
+				report("validator %d sent a %s at height %d at %s, while its log was lost and the others were not a quorum",
+					v.Validator, v.Step, v.Height, formatTime(v.Time))
 				break
 			}
 		}

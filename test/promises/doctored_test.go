@@ -67,6 +67,16 @@ var allForgeries = []forgery{
 		start.IsDiskReplaced = true
 		r.Votes = []vote{{Validator: start.Validator, Source: sourceLog, Time: start.At.Add(time.Millisecond), Height: computeQuorumHeight(r, start.At)}}
 	}},
+	{"vote from a lost log", "no vote from a lost log", func(r *record) {
+		v := r.Votes[slices.IndexFunc(r.Votes, func(v vote) bool { return v.Source == sourceLog })]
+		r.LostIntervals = []lostInterval{{v.Validator, v.Time.Add(-time.Millisecond), v.Time.Add(time.Millisecond)}}
+	}},
+	{"epoch without a change", "epochs follow from the chain", func(r *record) { r.Epochs = append(slices.Clone(r.Epochs), epoch{}) }},
+	{"epoch with other content", "epochs follow from the chain", func(r *record) {
+		s := findSettled(r)
+		r.Changes = []governanceChange{{Key: s.Operation.getKey(), Currency: currency{"XAA", 3}}}
+		r.Epochs = []epoch{{Number: 1, StartHeight: s.Receipt.Position.Height + r.Genesis.PipelineDepth}}
+	}},
 	{"late receipt", "progress after healing", func(r *record) { r.Recoveries[0].ToReceipt = recoveryLimit + 1 }},
 	{"late rejoin", "progress after healing", func(r *record) { r.Recoveries[0].ToRejoin = recoveryLimit + 1 }},
 	{"permanent refusal", "progress after healing", func(r *record) { r.Submissions[0].Failure = "refused" }},

@@ -24,17 +24,22 @@ const (
 func (a *audit) getStake(v *devnet.Validator) uint64 { return a.record.Genesis.Firms[v.Index].Stake }
 
 func getFault(name string) (fault, bool) {
-	index := slices.IndexFunc(allFaults, func(f fault) bool { return f.name == name })
-	return allFaults[max(index, 0)], index >= 0
+	faults := slices.Concat(allFaults, optionalFaults)
+	index := slices.IndexFunc(faults, func(f fault) bool { return f.name == name })
+	return faults[max(index, 0)], index >= 0
 }
 
 func (a *audit) listEnabledFaults() (enabled []fault) {
 	if *faultNames == "all" {
 		return slices.DeleteFunc(slices.Clone(allFaults), func(f fault) bool { return f.scope == scopeLinks && !a.network.IsEmulated })
 	}
-	for name := range strings.SplitSeq(*faultNames, ",") {
+	return a.parseFaults(*faultNames, ",")
+}
+
+func (a *audit) parseFaults(names, separator string) (enabled []fault) {
+	for name := range strings.SplitSeq(names, separator) {
 		f, found := getFault(name)
-		require.True(a.t, found, "-faults names the unknown fault %q", name)
+		require.True(a.t, found, "unknown fault %q", name)
 		require.True(a.t, f.scope != scopeLinks || a.network.IsEmulated, "fault %q needs -topology", name)
 		enabled = append(enabled, f)
 	}
@@ -44,6 +49,9 @@ func (a *audit) listEnabledFaults() (enabled []fault) {
 // runEpisodes leads an episode with each enabled fault in turn, in random order, until -duration has
 // passed. It reports whether the network recovered from all of them.
 func (a *audit) runEpisodes(random *rand.Rand) bool {
+	if *script != "" {
+		return a.runScript(random)
+	}
 	enabled := a.listEnabledFaults()
 	for start := time.Now(); ; {
 		for _, index := range random.Perm(len(enabled)) {
@@ -59,6 +67,16 @@ func (a *audit) runEpisodes(random *rand.Rand) bool {
 			}
 		}
 	}
+}
+
+// runScript runs every episode of -script, however long the recoveries take.
+func (a *audit) runScript(random *rand.Rand) bool {
+	for episode := range strings.SplitSeq(*script, ",") {
+		if !a.runEpisode(random, a.parseFaults(episode, "+")...) {
+			return false
+		}
+	}
+	return true
 }
 
 // runEpisode injects faults concurrently, on disjoint validators, and then waits for the recovery.
@@ -83,6 +101,7 @@ func (a *audit) runEpisode(random *rand.Rand, faults ...fault) bool {
 			}
 		}
 		if count == 0 && f.scope != scopeLinks {
+			assert.Empty(a.t, *script, "no validator is left for the scripted fault %q", f.name)
 			continue
 		}
 		i := &injection{a, deriveRandom(random), free[:count]}

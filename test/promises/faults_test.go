@@ -2,6 +2,7 @@ package promises
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
@@ -52,6 +53,15 @@ var allFaults = []fault{
 	{"partition", scopeLinks, (*injection).partitionSites},
 	{"slow-links", scopeLinks, (*injection).slowLinks},
 	{"loss", scopeLinks, (*injection).dropPackets},
+}
+
+// optionalFaults run only if -faults or -script names them, so that they do not change the random draws of "all".
+var optionalFaults = []fault{
+	{"lose-chain", scopeFaulty, forEachTarget((*injection).loseChain)},
+	{"lose-chain-in-halt", scopeNetwork, (*injection).loseChainInHalt},
+	{"long-stall", scopeNetwork, (*injection).stallByCrashes},
+	{"long-partition", scopeNetwork, (*injection).stallByPartition},
+	{"govern", scopeAny, (*injection).changeEpoch},
 }
 
 // injection is one fault in progress, with a random source of its own.
@@ -128,6 +138,40 @@ func (i *injection) replaceDisk(v *devnet.Validator, replace func() error) {
 }
 
 func (i *injection) wipeValidator(v *devnet.Validator) { i.replaceDisk(v, v.Wipe) }
+
+// removeChain removes the block log and the ledger of a killed validator, and keeps its signing log.
+func removeChain(v *devnet.Validator) error {
+	directory, err := v.GetDataDirectory()
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.RemoveAll(filepath.Join(directory, "blocks")), os.RemoveAll(filepath.Join(directory, "ledger")))
+}
+
+func (i *injection) loseChain(v *devnet.Validator) {
+	i.replaceDisk(v, func() error { return removeChain(v) })
+}
+
+// loseChainInHalt kills every validator and removes the first target's chain. It starts that target with as many
+// others as are not a quorum without it. The target's log counts as lost, so it must not vote until the rest start.
+func (i *injection) loseChainInHalt() {
+	const resumeTimeout = 10 * time.Second // After it, a validator with a clean log resumes without a fence.
+	lost, others := i.targets[0], i.targets[1:]
+	assert.NoError(i.t, i.network.KillAll())
+	assert.NoError(i.t, removeChain(lost))
+	interval := lostInterval{Validator: lost.Index, From: time.Now()}
+	i.startValidator(lost, true)
+	for stake := i.getStake(others[0]); !i.record.Genesis.isQuorum(stake); stake += i.getStake(others[0]) {
+		i.startValidator(others[0], false)
+		others = others[1:]
+	}
+	time.Sleep(resumeTimeout + 2**faultDuration)
+	interval.To = time.Now()
+	addEntry(&i.recorder, &i.record.LostIntervals, interval)
+	for _, v := range others {
+		i.startValidator(v, false)
+	}
+}
 
 // ageBackup leaves v with a backup that is from an earlier episode, or up to faultDuration old.
 func (i *injection) ageBackup(v *devnet.Validator) {
@@ -285,15 +329,20 @@ log.votes = true
 	return home, os.WriteFile(filepath.Join(home, "config.toml"), []byte(config), 0o600)
 }
 
-// changeLinks applies changes to the links between two random groups of sites, and heals them later.
-func (i *injection) changeLinks(changes ...wan.Change) {
-	var sites, links []string
+func (i *injection) listShuffledSites() (sites []string) {
 	for _, member := range i.network.Members {
 		if !slices.Contains(sites, member.Site) {
 			sites = append(sites, member.Site)
 		}
 	}
 	i.random.Shuffle(len(sites), func(a, b int) { sites[a], sites[b] = sites[b], sites[a] })
+	return sites
+}
+
+// changeLinks applies changes to the links between two random groups of sites, and heals them later.
+func (i *injection) changeLinks(changes ...wan.Change) {
+	var links []string
+	sites := i.listShuffledSites()
 	split := 1 + i.random.IntN(len(sites)/2)
 	for _, first := range sites[:split] {
 		for _, second := range sites[split:] {

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -19,6 +20,7 @@ const (
 	kindOpenAccount = 3
 	kindIssue       = 5
 	kindRedeem      = 6
+	kindGovern      = 7
 
 	outcomeSettled   = 1
 	outcomeRejected  = 2
@@ -43,6 +45,7 @@ type operation struct {
 	Kind                          uint8
 	CreatedAtMs, Amount           int64
 	Debit, Credit, Currency, Memo string
+	Payload                       string
 }
 
 type operationKey struct{ Signer, ID string }
@@ -61,6 +64,7 @@ type header struct {
 	Height                                       uint64
 	OperationCount                               int
 	Hash, ChainID, Parent, DataHash, ResultsRoot hash
+	EpochHash, NextEpochHash                     hash
 }
 
 type block struct {
@@ -93,6 +97,9 @@ func (e encoder) addOperation(o operation) encoder {
 	e = e.addUint8(o.Kind).addString8(o.ID).addInt64(o.CreatedAtMs)
 	if o.Kind == kindCancel {
 		return e
+	}
+	if o.Kind == kindGovern {
+		return append(e.addUint32(len(o.Payload)), o.Payload...)
 	}
 	if o.Kind == kindOpenAccount {
 		return e.addString8(o.Credit).addString8(o.Currency)
@@ -177,6 +184,10 @@ func (d *decoder) readOperation(signer string) operation {
 	if o.Kind == kindCancel {
 		return o
 	}
+	if o.Kind == kindGovern {
+		o.Payload = string(d.readBytes(d.readCount()))
+		return o
+	}
 	if o.Kind == kindOpenAccount {
 		o.Credit, o.Currency = d.readString8(), d.readString8()
 		return o
@@ -209,12 +220,32 @@ func (d *decoder) readHeader() header {
 	h := header{ChainID: d.readHash(), Height: d.readUint64()}
 	d.readBytes(4 + 2 + 8) // round, proposer, time
 	h.Parent, h.DataHash, h.OperationCount, h.ResultsRoot = d.readHash(), d.readHash(), d.readUint32(), d.readHash()
-	d.readHash()    // state_hash
-	d.readHash()    // epoch_hash
-	d.readHash()    // next_epoch_hash
+	d.readHash() // state_hash
+	h.EpochHash, h.NextEpochHash = d.readHash(), d.readHash()
 	d.readString8() // absent
 	h.Hash = computeTaggedHash("header", d.getConsumed(start))
 	return h
+}
+
+func (d *decoder) readEpoch() epoch {
+	start := d.data
+	d.readVersion()
+	e := epoch{Number: d.readUint64(), StartHeight: d.readUint64()}
+	d.readBytes(4 + 4 + 8 + 8) // Parameters
+	for range d.readCount() {
+		d.readString8() // site
+	}
+	for range d.readCount() {
+		name := d.readString8()
+		d.readString8() // site
+		e.Firms = append(e.Firms, firm{name, d.readUint64(), hex.EncodeToString(d.readBytes(ed25519.PublicKeySize))})
+		d.readString8() // peer_address
+	}
+	for range d.readCount() {
+		e.Currencies = append(e.Currencies, currency{d.readString8(), d.readUint8()})
+	}
+	e.Hash = computeTaggedHash("epoch", d.getConsumed(start))
+	return e
 }
 
 func (d *decoder) skipEvidenceList() {

@@ -65,8 +65,8 @@ func newHTTPClient(a *audit, config client.Config) *httpClient {
 		Certificates:       []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
 		InsecureSkipVerify: true, // There is no authority; VerifyConnection pins the consensus keys.
 		VerifyConnection: func(state tls.ConnectionState) error {
-			for index := range a.record.Genesis.Firms {
-				if a.record.Genesis.getConsensusKey(index).Equal(state.PeerCertificates[0].PublicKey) {
+			for _, key := range a.listConsensusKeys() {
+				if key.Equal(state.PeerCertificates[0].PublicKey) {
 					return nil
 				}
 			}

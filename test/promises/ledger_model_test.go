@@ -57,6 +57,7 @@ func (m *ledgerModel) executeOperation(actual receipt) result {
 	switch reason := m.findReason(o); {
 	case o.Kind == kindCancel:
 		expected.Outcome = outcomeCancelled
+	case o.Kind == kindGovern: // The audit submits only valid changes.
 	case o.Kind == kindOpenAccount: // The workload opens each account once.
 		m.balances[o.Credit], m.currencies[o.Credit] = 0, o.Currency
 	case reason != 0:

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,7 +30,10 @@ var (
 	rate             = flag.Float64("rate", 200, "scenarios per second; a scenario makes 1 to 6 submissions")
 	duration         = flag.Duration("duration", 20*time.Second, "time during which episodes of faults begin")
 	seed             = flag.Uint64("seed", 1, "seed of the faults and the workload; timing still varies between runs")
-	faultNames       = flag.String("faults", "all", "comma-separated names from allFaults")
+	faultNames       = flag.String("faults", "all", "comma-separated names from allFaults and optionalFaults; all selects allFaults")
+	script           = flag.String("script", "", "comma-separated episodes, each FAULT+FAULT..., that replace the random episodes and -duration")
+	stallDuration    = flag.Duration("stall-duration", 45*time.Second, "length of long-stall and long-partition; the batch lifetime is 30 s")
+	sdkTimeout       = flag.Duration("sdk-timeout", 5*time.Second, "the SDK's Timeout; the default is short, so that outages produce unknown outcomes")
 	faultDuration    = flag.Duration("fault-duration", time.Second, "scale of the length of a fault")
 	overlap          = flag.Int("overlap", 1, "maximum number of concurrent faults")
 	stakes           = flag.String("stakes", "1", "comma-separated stakes, repeated over the validators; each below a third of the total")
@@ -41,11 +45,7 @@ var (
 	outputDirectory  = flag.String("directory", "", "new directory that keeps the validators' data and logs; by default a temporary one")
 )
 
-const (
-	// sdkTimeout is short, so that outages produce unknown outcomes.
-	sdkTimeout            = 5 * time.Second
-	maxReportedViolations = 8
-)
+const maxReportedViolations = 8
 
 // audit is one run.
 type audit struct {
@@ -63,6 +63,9 @@ type audit struct {
 	isDamaged   map[int]bool
 	mayRestart  map[int]bool // One restart per injected duplicate, so that a false detection fails the run.
 	finalErrors map[string]int
+
+	backlogCount atomic.Int64 // SDK submissions without a result.
+	changeMutex  sync.Mutex   // Serializes governance changes.
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
@@ -122,6 +125,7 @@ func newAudit(t *testing.T) *audit {
 		mayRestart: map[int]bool{}, finalErrors: map[string]int{}}
 	a.record = record{Genesis: genesis, ChainID: network.ChainID, Streams: map[string][]uint64{}, Duplicated: map[int]bool{}}
 	a.verifier = &proofVerifier{genesis: genesis, chainID: network.ChainID, onPrecommit: func(v vote) { addEntry(&a.recorder, &a.record.Votes, v) }}
+	a.verifier.fetchEpochChanges = a.fetchEpochChanges
 	for index := range network.Members {
 		a.addClients(network.GetClientConfig(index))
 	}
@@ -132,7 +136,7 @@ func newAudit(t *testing.T) *audit {
 }
 
 func (a *audit) addClients(config client.Config) {
-	config.Timeout = sdkTimeout
+	config.Timeout = *sdkTimeout
 	sdk, err := client.New(config)
 	require.NoError(a.t, err)
 	a.t.Cleanup(sdk.Close)
@@ -184,6 +188,7 @@ func (a *audit) recordRun() {
 	stopReaders()
 	readers.Wait()
 	a.completeChain(ctx)
+	a.record.Epochs = a.verifier.listEpochs()
 	a.restartExited()
 	require.NoError(a.t, a.network.KillAll())
 	for _, v := range a.network.Validators {

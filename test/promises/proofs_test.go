@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/hex"
@@ -12,13 +13,29 @@ import (
 	"sync"
 )
 
+type firm struct {
+	Name         string
+	Stake        uint64
+	ConsensusKey string `json:"consensus_key"`
+}
+
+type currency struct {
+	Code     string
+	Decimals uint8
+}
+
+type epoch struct {
+	Number, StartHeight uint64
+	Hash                hash
+	Firms               []firm
+	Currencies          []currency
+}
+
 type genesisFile struct {
-	Firms []struct {
-		Name         string
-		Stake        uint64
-		ConsensusKey string `json:"consensus_key"`
-	}
-	Accounts []struct {
+	PipelineDepth uint64 `json:"pipeline_depth"`
+	Firms         []firm
+	Currencies    []currency
+	Accounts      []struct {
 		Account, Currency string
 		Balance           int64 `json:",string"`
 	}
@@ -41,8 +58,8 @@ func (g genesisFile) getTotalStake() (total uint64) {
 
 func (g genesisFile) isQuorum(stake uint64) bool { return 3*stake > 2*g.getTotalStake() }
 
-func (g genesisFile) getConsensusKey(validator int) ed25519.PublicKey {
-	key, _ := hex.DecodeString(g.Firms[validator].ConsensusKey) // The devnet has validated the file.
+func (f firm) getConsensusKey() ed25519.PublicKey {
+	key, _ := hex.DecodeString(f.ConsensusKey) // The devnet or readEpoch has encoded it.
 	return key
 }
 
@@ -54,21 +71,93 @@ type receipt struct {
 	BlockHash hash
 }
 
-// proofVerifier verifies commits against the genesis validators; the audit changes no membership.
+// proofVerifier verifies commits against the validators of their epoch. The audit changes keys but no stake, which
+// checkEpochs confirms, so quorums are those of the genesis file.
 type proofVerifier struct {
 	genesis genesisFile
 	chainID hash
 	// onPrecommit receives each distinct valid precommit of any certificate.
 	onPrecommit     func(vote)
 	validSignatures sync.Map
+	// fetchEpochChanges returns the encoded changes after an epoch number, or none after a timeout.
+	fetchEpochChanges func(afterNumber int) [][]byte
+
+	mutex            sync.Mutex
+	genesisEpochHash hash    // From the first valid commit.
+	epochs           []epoch // The verified epochs after genesis.
 }
 
-func (v *proofVerifier) readCommit(d *decoder) header {
+func (v *proofVerifier) listEpochs() []epoch {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.epochs
+}
+
+// getEpoch returns the last known epoch that starts at or below h.Height, and whether it is the latest known one.
+func (v *proofVerifier) getEpoch(h header) (e epoch, isLatest bool) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	e = epoch{Hash: cmp.Or(v.genesisEpochHash, h.EpochHash), Firms: v.genesis.Firms}
+	for _, later := range v.epochs {
+		if later.StartHeight <= h.Height {
+			e = later
+		}
+	}
+	return e, e.Number == uint64(len(v.epochs))
+}
+
+// resolveEpoch returns the epoch that certifies h, and fetches epoch changes if h names an unknown one.
+func (v *proofVerifier) resolveEpoch(h header) (epoch, error) {
+	for {
+		e, isLatest := v.getEpoch(h)
+		if e.Hash == h.EpochHash {
+			return e, nil
+		}
+		var changes [][]byte
+		if isLatest {
+			changes = v.fetchEpochChanges(int(e.Number))
+		}
+		if len(changes) == 0 {
+			return e, fmt.Errorf("header %d has epoch_hash %x, expected %x", h.Height, h.EpochHash, e.Hash)
+		}
+		if err := v.addEpochChange(changes[0], e); err != nil {
+			return e, err
+		}
+	}
+}
+
+// addEpochChange verifies the change that follows previous. Its commit must be of a known epoch.
+func (v *proofVerifier) addEpochChange(encoded []byte, previous epoch) error {
+	d := decoder{data: encoded}
+	h := v.readCommit(&d, func(h header) (epoch, error) { e, _ := v.getEpoch(h); return e, nil })
+	e := d.readEpoch()
+	d.require(e.Hash == h.NextEpochHash, "epoch %d is not the next_epoch_hash of header %d", e.Number, h.Height)
+	d.require(e.Number == previous.Number+1 && e.StartHeight > max(h.Height, previous.StartHeight),
+		"epoch %d with start_height %d does not follow epoch %d", e.Number, e.StartHeight, previous.Number)
+	d.require(len(e.Firms) == len(v.genesis.Firms), "epoch %d has %d validators", e.Number, len(e.Firms))
+	if err := d.finish(); err != nil {
+		return err
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if uint64(len(v.epochs)) == previous.Number { // Another goroutine may have added it.
+		v.epochs = append(v.epochs, e)
+	}
+	return nil
+}
+
+func (v *proofVerifier) readCommit(d *decoder, findEpoch func(header) (epoch, error)) header {
 	h := d.readHeader()
 	d.require(h.ChainID == v.chainID, "header has chain ID %x", h.ChainID)
 	start := d.data
 	step, height, round, blockHash := d.readUint8(), d.readUint64(), d.readUint32(), d.readHash()
 	d.require(step == stepPrecommit && height == h.Height && blockHash == h.Hash, "ballot is not a precommit for the header")
+	if d.err != nil {
+		return h
+	}
+	var e epoch
+	e, d.err = findEpoch(h)
+	d.require(e.Hash == h.EpochHash, "header %d is not of epoch %d", h.Height, e.Number)
 	message := encodeTag("vote").addBytes(v.chainID[:]).addBytes(d.getConsumed(start))
 	signers := d.readString8()
 	var stake uint64
@@ -83,7 +172,7 @@ func (v *proofVerifier) readCommit(d *decoder) header {
 		}
 		cacheKey := sha256.Sum256(encoder{}.addUint32(index).addBytes(message).addBytes(signature))
 		if _, isCached := v.validSignatures.Load(cacheKey); !isCached {
-			d.require(ed25519.Verify(v.genesis.getConsensusKey(index), message, signature), "invalid signature of validator %d", index)
+			d.require(ed25519.Verify(e.Firms[index].getConsensusKey(), message, signature), "invalid signature of validator %d", index)
 			if d.err != nil {
 				return h
 			}
@@ -94,12 +183,17 @@ func (v *proofVerifier) readCommit(d *decoder) header {
 		stake += v.genesis.Firms[index].Stake
 	}
 	d.require(v.genesis.isQuorum(stake), "stake %d is not a quorum", stake)
+	if d.err == nil && e.Number == 0 {
+		v.mutex.Lock()
+		defer v.mutex.Unlock()
+		v.genesisEpochHash = cmp.Or(v.genesisEpochHash, h.EpochHash)
+	}
 	return h
 }
 
 func (v *proofVerifier) verifyCommit(encoded []byte) (header, error) {
 	d := decoder{data: encoded}
-	h := v.readCommit(&d)
+	h := v.readCommit(&d, v.resolveEpoch)
 	return h, d.finish()
 }
 
@@ -109,7 +203,7 @@ func (v *proofVerifier) verifyReceipt(encoded []byte) (receipt, error) {
 	o := d.readOperation(d.readString8())
 	r, index := d.readResult(), d.readUint32()
 	path := d.readBytes(d.readCount() * sha256.Size)
-	h := v.readCommit(&d)
+	h := v.readCommit(&d, v.resolveEpoch)
 	if err := d.finish(); err != nil {
 		return receipt{}, err
 	}

@@ -21,6 +21,9 @@ type record struct {
 	HeightReads   []heightRead
 	Streams       map[string][]uint64 // The heights that each block stream delivered.
 	Starts        []processStart
+	LostIntervals []lostInterval
+	Changes       []governanceChange
+	Epochs        []epoch // The verified epochs after genesis.
 	Votes         []vote
 	EvidenceFirms []string
 	Duplicated    map[int]bool // Validators whose key ran in two processes, which makes them faulty.
@@ -80,6 +83,12 @@ type processStart struct {
 	At        time.Time
 	// IsDiskReplaced says that the data directory was wiped or restored since the previous process.
 	IsDiskReplaced bool
+}
+
+// lostInterval is a time in which a validator's signing log counts as lost, and the others are not a quorum.
+type lostInterval struct {
+	Validator int
+	From, To  time.Time
 }
 
 const (

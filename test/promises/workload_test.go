@@ -41,7 +41,7 @@ func convertReceipt(r *client.Receipt) *receipt {
 	o := r.Operation
 	return &receipt{
 		Operation: operation{Signer: r.Signer, ID: o.ID, Kind: uint8(o.Kind), CreatedAtMs: o.CreatedAtMs, Amount: o.Amount,
-			Debit: o.Debit, Credit: o.Credit, Currency: o.Currency, Memo: o.Memo},
+			Debit: o.Debit, Credit: o.Credit, Currency: o.Currency, Memo: o.Memo, Payload: o.Payload},
 		Result:    result{uint8(r.Result.Outcome), uint8(r.Result.Reason), position{r.Result.Original.Height, r.Result.Original.Index}},
 		Position:  position{r.Commit.Header.Height, r.Index},
 		BlockHash: r.Commit.Header.ComputeHash(),
@@ -53,8 +53,10 @@ func (a *audit) submitBySDK(o operation) <-chan submission {
 	done := make(chan submission, 1)
 	s := submission{Via: "SDK", Operation: o, KnownHeight: a.getKnownHeight()}
 	a.submitters.Add(1)
+	a.backlogCount.Add(1)
 	onResult := func(r *client.Receipt, err error) {
 		defer a.submitters.Done()
+		a.backlogCount.Add(-1)
 		refused, isRefused := errors.AsType[*client.RefusedCopyError](err)
 		if isRefused {
 			r = refused.Receipt
@@ -66,11 +68,14 @@ func (a *audit) submitBySDK(o operation) <-chan submission {
 		if err != nil && (!isPending || isRefused) && (r == nil || r.Result.Reason != reasonCreatedTooLongAgo) {
 			s.Failure = err.Error()
 		}
+		if isRefused && !isPending {
+			s.Failure = "a refused copy is not a PendingError: " + err.Error()
+		}
 		a.addSubmission(s)
 		done <- s
 	}
 	err := a.clients[o.Signer].sdk.SubmitAsync(client.Operation{Kind: client.Kind(o.Kind), ID: o.ID, CreatedAtMs: o.CreatedAtMs,
-		Debit: o.Debit, Credit: o.Credit, Currency: o.Currency, Amount: o.Amount, Memo: o.Memo}, onResult)
+		Debit: o.Debit, Credit: o.Credit, Currency: o.Currency, Amount: o.Amount, Memo: o.Memo, Payload: o.Payload}, onResult)
 	if err != nil {
 		onResult(nil, err)
 	}
