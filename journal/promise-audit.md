@@ -64,7 +64,7 @@ the waves of kills fall in the first 15 s of the drain, before the backlog has s
 ## Findings
 
 No run showed a fork, a changed receipt, a second outcome, a wrong balance, a lower height or a stale answer. One
-showed a wrong refusal (finding 4), and one left IDs without an answer (finding 5, open).
+showed a wrong refusal (finding 4), and two left IDs without an answer (finding 5, open).
 
 **1. A restored validator signed twice.** A runbook sentence warned of it. The fault `restore-after-stall` (back up,
 let the validator vote in a stall, kill all, restore, start a bare quorum) gave 14 double signatures, proposals
@@ -111,6 +111,11 @@ Blocks kept committing, the machine was saturated, and `docs/guarantees.md` excl
 the retries that `docs/sdk.md` prescribes caused the overload. Seed 201 passed, with 713,462 of 1,196,474 submissions
 timed out. One diagnostic run of seed 202 with the default timeout of 60 s passed, with 9,482 of 654,749 unknown. The profile and
 the check are unchanged.
+
+`db3f976` restarts the send window after a timeout and shortens the validators' queues. With it, the same profile and seed
+failed again: 143,020 IDs had no definite answer. In the last scripted episode a governance vote also got no receipt in 45 s, and
+a new transfer took 56.1 s, although the chain advanced by 376 heights. No safety check failed. The cause is not established.
+No other profile has been run on that change.
 
 ## Review of other authors' changes
 
@@ -164,6 +169,7 @@ priority with a load average of 50 to 300, and later at normal priority. The tim
 | `cda5bcf` | The same with `-sdk-timeout 60s`, as a diagnosis | 120 | Passed; at most 15.0 s to a receipt |
 | `cda5bcf` | `large-backlog`, seed 201 | 120 | Passed: a backlog of 305,574 at the last wave of kills, and 26.2 s from that wave's restarts to a receipt |
 | `cda5bcf` | `large-backlog`, seed 202 | 120 | Passed: a backlog of 269,611; at most 10.7 s to a receipt |
+| `ce47bc6`, with `db3f976` | `large-disks`, seed 202 | 120 | **Failed** (finding 5) |
 
 `large` reached no wipe, restore or damage fault within its 60 s with seed 101 or 201. The audit builds the program in a
 subprocess, so `go test` can report a cached pass after the product has changed: pass `-count=1`.
