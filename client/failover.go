@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sort"
@@ -63,8 +64,8 @@ func newFailover(c *Client) failover {
 	return f
 }
 
-// selectRoute returns the route for the next batch, or nil if the batch must wait for an event.
-func (s *submitter) selectRoute(now time.Time) *route {
+// selectRoute returns the route for a batch of operationCount, or nil if it must wait for an event.
+func (s *submitter) selectRoute(now time.Time, operationCount int) *route {
 	if now.Before(s.pausedUntil) {
 		s.scheduleTimer(s.pausedUntil)
 		return nil
@@ -79,7 +80,7 @@ func (s *submitter) selectRoute(now time.Time) *route {
 		s.routes[index].isDown, s.routes[index].isOnTrial = false, true
 	}
 	r := s.routes[index]
-	if s.outstandingBatches > 0 && (r.isOnTrial || s.silenceCount >= 2 || s.outstandingOperations >= s.window.size) {
+	if s.outstandingBatches > 0 && (r.isOnTrial || s.silenceCount >= 2 || s.outstandingOperations+operationCount > s.window.size) {
 		return nil
 	}
 	return r
@@ -154,7 +155,7 @@ func (s *submitter) recordProgress(r *route, sub *submission, now time.Time) {
 
 func (s *submitter) isLate(sub *submission, now time.Time) bool {
 	config := &s.client.config
-	return now.Sub(sub.sentAt) > min(config.BatchLifetime/2, config.Timeout)/lateResultDivisor+s.getMinBlockInterval()
+	return now.Sub(sub.sentAt) > max(min(config.BatchLifetime/2, config.Timeout)/lateResultDivisor, minLateDelay)+s.getMinBlockInterval()
 }
 
 // checkRoutes sends the probes that are due, and fails the routes that are silent or that hold a
@@ -177,7 +178,7 @@ func (s *submitter) checkRoutes(now time.Time) {
 			s.sendProbe(r)
 		}
 	}
-	if front := s.submissions.Front(); front != nil {
+	if front := cmp.Or(s.abandoned.Front(), s.submissions.Front()); front != nil {
 		if oldest := front.Value.(*submission); oldest.route != nil && now.Sub(oldest.sentAt) > s.client.config.BatchLifetime/2 {
 			s.failRoute(oldest.route, fmt.Errorf("%s has not answered one batch for %s", oldest.route.url, now.Sub(oldest.sentAt).Round(time.Second)), maxSilentProbeBackoff)
 		}
@@ -196,6 +197,12 @@ func (s *submitter) failRoute(r *route, cause error, maxProbeBackoff time.Durati
 	}
 	if r.outstandingBatches == 0 {
 		return
+	}
+	for element := s.abandoned.Front(); element != nil; {
+		sub := element.Value.(*submission)
+		if element = element.Next(); sub.route == r {
+			s.finishPending(sub, cause)
+		}
 	}
 	var moved []*submission
 	for element := s.submissions.Front(); element != nil; element = element.Next() {
@@ -225,8 +232,12 @@ func (s *submitter) delaySubmission(sub *submission, cause error) {
 		if r.outstandingBatches == 0 && s.backoffCount >= maxPausesPerRoute {
 			s.failRoute(r, cause, maxSilentProbeBackoff)
 		}
-		index := sort.Search(len(s.unsent), func(index int) bool { return s.unsent[index].openedAt.After(sub.openedAt) })
-		s.unsent = slices.Insert(s.unsent, index, sub)
+		if sub.isAbandoned() {
+			s.finishPending(sub, cause)
+		} else {
+			index := sort.Search(len(s.unsent), func(index int) bool { return s.unsent[index].openedAt.After(sub.openedAt) })
+			s.unsent = slices.Insert(s.unsent, index, sub)
+		}
 	}
 	s.pauseSending()
 }

@@ -216,7 +216,7 @@ func TestRetriesAfterATimeoutLeaveGradually(t *testing.T) {
 	const retryCount, restartOperations = 3000, 256
 	network := apitest.Start(t, apitest.Options{})
 	config := network.GetClientConfig(0)
-	config.MaxBatchOperations, config.Timeout = 1, time.Second // Below the first silence timeout.
+	config.MaxBatchOperations, config.Timeout = 1, 1800*time.Millisecond // Late, but before a silence timeout.
 	c := apitest.NewClient(t, config)
 	require.ErrorAs(t, (<-startSubmission(t, c, apitest.NewTransfer(0, 1))).err, new(*client.PendingError))
 	var last <-chan submissionResult
@@ -225,4 +225,25 @@ func TestRetriesAfterATimeoutLeaveGradually(t *testing.T) {
 	}
 	waitForPendingBatches(t, network, 2)
 	require.Never(t, func() bool { return len(last) == 0 && network.GetPendingCount() > 2*restartOperations }, 200*time.Millisecond, 10*time.Millisecond)
+}
+
+// Behind a standing queue every batch leaves just before its timeout, so only late results can open the window.
+func TestResultsAfterTheTimeoutEndAStall(t *testing.T) {
+	t.Parallel()
+	const batchCount = 50
+	network := apitest.Start(t, apitest.Options{})
+	config := network.GetClientConfig(0)
+	config.MaxBatchOperations, config.Timeout = 1, time.Second
+	c := apitest.NewClient(t, config)
+	// Two silence timeouts leave one batch outstanding at a time, on the third validator.
+	third := network.Validators[2]
+	for third.SubmitCount.Load() == 0 {
+		require.ErrorAs(t, (<-startSubmission(t, c, apitest.NewTransfer(0, 1))).err, new(*client.PendingError))
+	}
+	height := network.CommitBlock().Header.Height
+	apitest.WaitUntil(t, func() bool { return c.GetVerifiedHeight() >= height })
+	for range batchCount {
+		startSubmission(t, c, apitest.NewTransfer(0, 1))
+	}
+	waitForPendingBatches(t, network, batchCount)
 }

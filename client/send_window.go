@@ -1,5 +1,7 @@
 package client
 
+import "time"
+
 const (
 	// restartOperations is the window after a stall: about one signer's share of a mempool.
 	restartOperations = 256
@@ -8,6 +10,8 @@ const (
 	// A result is late after 1/lateResultDivisor of the time until its batch would time out or fail over.
 	// One more doubling of the window then still answers every batch in time.
 	lateResultDivisor = 4
+	// minLateDelay exceeds the latency of a healthy network, so that a short Timeout does not limit the rate.
+	minLateDelay = 1500 * time.Millisecond
 )
 
 // sendWindow bounds the operations that are sent and unanswered, as TCP's congestion window does. A

@@ -34,7 +34,7 @@ type submission struct {
 	// The timeout runs from the last operation, and a submission stays open for a bounded time, so
 	// that no operation times out early and none much too late.
 	openedAt, expiresAt time.Time
-	element             *list.Element // In submitter.submissions; nil once finished.
+	element             *list.Element // In submitter.submissions or submitter.abandoned; nil once finished.
 
 	// batches holds every signed form, the current one last. A result for any of them finishes it.
 	batches []*Batch
@@ -62,7 +62,8 @@ type submitter struct {
 	timer       *time.Timer
 	timerAt     time.Time
 
-	submissions    list.List     // All unfinished submissions, oldest first.
+	submissions    list.List     // Those whose callers wait, oldest first.
+	abandoned      list.List     // Those that have timed out and are still outstanding.
 	unsent         []*submission // Those without a route, in sending order; finished ones are skipped.
 	byBatchID      map[Hash]*submission
 	pendingCount   int
@@ -116,13 +117,29 @@ func (s *submitter) handleTimer() {
 			s.scheduleTimer(oldest.expiresAt)
 			break
 		}
-		if oldest.route != nil && s.isLate(oldest, now) {
-			s.window.restart() // Its batch is still queued in the network, although it no longer counts as outstanding.
-		}
-		s.finishPending(oldest, errors.Join(fmt.Errorf("no receipt within %s", s.client.config.Timeout), s.lastFailure))
+		s.expireSubmission(oldest, now)
 	}
 	s.checkRoutes(now)
 }
+
+// expireSubmission answers the callers of sub with a timeout. An outstanding batch stays outstanding, but
+// is never sent again: it still loads the network, and behind a long queue its result is the only
+// evidence that the route works and that the window may grow.
+func (s *submitter) expireSubmission(sub *submission, now time.Time) {
+	cause := errors.Join(fmt.Errorf("no receipt within %s", s.client.config.Timeout), s.lastFailure)
+	if sub.route == nil {
+		s.finishPending(sub, cause)
+		return
+	}
+	if s.isLate(sub, now) {
+		s.window.restart()
+	}
+	s.answerCallers(sub, s.buildPendingResults(sub, cause))
+	s.submissions.Remove(sub.element)
+	sub.element = s.abandoned.PushBack(sub)
+}
+
+func (sub *submission) isAbandoned() bool { return sub.callbacks == nil }
 
 func (s *submitter) enqueue(operation Operation, onResult func(*Receipt, error)) error {
 	s.mutex.Lock()
@@ -157,14 +174,15 @@ func (s *submitter) enqueue(operation Operation, onResult func(*Receipt, error))
 // sendSubmissions sends unsent submissions in order, as far as the gap and the failover state allow.
 func (s *submitter) sendSubmissions(now time.Time) {
 	for len(s.unsent) > 0 {
-		if next := s.unsent[0]; next.element != nil {
+		// A submission that would time out before its result is left to time out unsent.
+		if next := s.unsent[0]; next.element != nil && next.expiresAt.Sub(now) >= min(s.latency, s.client.config.Timeout/2) {
 			gap := max(s.client.config.MinBatchGap*time.Duration(1+s.outstandingBatches/gapGrowthBatches), computeLatencyGap(s.latency))
 			isOpen := len(s.unsent) == 1 && next.batches == nil && len(next.operations) < s.client.config.MaxBatchOperations
 			if isOpen && now.Sub(s.lastBatchAt) < gap {
 				s.scheduleTimer(s.lastBatchAt.Add(gap))
 				return
 			}
-			r := s.selectRoute(now)
+			r := s.selectRoute(now, len(next.operations))
 			if r == nil {
 				return
 			}
@@ -253,29 +271,40 @@ func (s *submitter) handleReceipts(ss *session, batch *Batch, receipts []Receipt
 	})
 }
 
-// finishSubmission removes sub, and calls each callback with getResult of its index once the mutex is free.
+// finishSubmission removes sub and answers its callers, if it still has any.
 func (s *submitter) finishSubmission(sub *submission, getResult func(index int) (*Receipt, error)) {
 	s.releaseRoute(sub)
 	s.submissions.Remove(sub.element)
+	s.abandoned.Remove(sub.element)
 	sub.element = nil
 	for _, batch := range sub.batches {
 		delete(s.byBatchID, batch.ID)
 	}
-	if s.pendingCount -= len(sub.operations); s.capacitySignal != nil {
+	s.answerCallers(sub, getResult)
+}
+
+// answerCallers calls each callback of sub with getResult of its index once the mutex is free.
+func (s *submitter) answerCallers(sub *submission, getResult func(index int) (*Receipt, error)) {
+	callbacks := sub.callbacks
+	sub.callbacks = nil
+	if s.pendingCount -= len(callbacks); s.capacitySignal != nil {
 		close(s.capacitySignal)
 		s.capacitySignal = nil
 	}
 	s.completions = append(s.completions, func() {
-		for index, callback := range sub.callbacks {
+		for index, callback := range callbacks {
 			callback(getResult(index))
 		}
 	})
 }
 
 func (s *submitter) finishPending(sub *submission, cause error) {
-	s.finishSubmission(sub, func(index int) (*Receipt, error) {
-		return nil, s.client.newPendingError(&sub.operations[index], cause)
-	})
+	s.finishSubmission(sub, s.buildPendingResults(sub, cause))
+}
+
+func (s *submitter) buildPendingResults(sub *submission, cause error) func(index int) (*Receipt, error) {
+	operations := sub.operations
+	return func(index int) (*Receipt, error) { return nil, s.client.newPendingError(&operations[index], cause) }
 }
 
 // getCapacitySignal returns a channel that is closed once pendingCount is below the limit.
