@@ -60,8 +60,16 @@ the backlog drained at 56,000 to 71,000/s, and latency was normal 16 s after the
 The promise audit then ran 120 validators with a client timeout of 5 s, and retried 290,000 IDs at once. Forty-four blocks
 held 782,537 repeats and 10,928 new IDs, and 228,911 IDs ended without an answer. Each pacer had queued a full block, so results
 came after the timeout. A client never sees a result that late, so its window stayed open, and each round of retries queued
-behind the one before. Now the timeout of a late batch restarts the window, and a validator whose mempool is at its target
+behind the one before. So the timeout of a late batch restarts the window, and a validator whose mempool is at its target
 queues only as much for a signer as that signer has pending, plus its share.
+
+**That was not enough.** The same run failed again, with 143,020 IDs unanswered, and one client got no receipt for 56 s while
+376 heights committed. The new window had made a latent trap stable. Once a client's own queue is as long as its timeout, each
+batch leaves just before it times out. The client ignored the later result, so the window never opened, the route seemed silent,
+and the queue never shortened. Default settings could reach the same state after a stall of over 60 s; the benchmark could not,
+since its clients never time out. Now a timed-out batch stays in the window until its result arrives, an operation without
+enough time left is not sent, and a batch must fit the window whole (one of cancellations had nearly doubled it). With those
+three together the run passed unchanged.
 
 Shortening a batch's deadline to the client's timeout would let validators drop abandoned work. It was not built, since a
 client with a slow clock would then never commit.

@@ -12,6 +12,9 @@ import (
 	"github.com/spf13/cobra"
 )
 
+// releaseVersion is the latest release in CHANGELOG.md.
+const releaseVersion = "0.1.0"
+
 // Exit codes, beside 0 for success and 1 for any other error.
 const (
 	exitNotSettled = 2
@@ -34,6 +37,7 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "wickerline",
 		Short:         "Settle transfers between payment firms, with receipts that anyone can verify",
+		Version:       releaseVersion,
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
