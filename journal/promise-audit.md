@@ -2,7 +2,8 @@
 
 **Problem.** The simulator and the benchmark's audit share the product's encoders and its authors' assumptions. This
 audit, `test/promises`, was written by a model that had the design's promises, the documentation and the public API,
-and did not read the implementation. A second and a third model, under the same rule, repeated and extended it.
+and did not read the implementation. A second and a third model, under the same rule, repeated and extended it, and a
+fourth repeated it on the first release, `706f28e`.
 
     go test -count=1 ./test/promises                   # 4 validators, no root
     sudo test/promises/run-matrix OUTPUT 1 3           # 17 profiles, seeds 1 to 3
@@ -14,17 +15,17 @@ and did not read the implementation. A second and a third model, under the same 
 |---|---|
 | One block per height | Every hash from any validator, receipt, stream or status equals the one in a chain of parent hashes |
 | Only a certificate saves a transfer | Every HTTP commit, block, receipt and result range verifies with a second implementation of `docs/formats.md` |
-| A receipt is never lost or changed | Each is in the chain at its position. Lookups return the original, and never "pending" at or above its height; 4,000 more follow a final kill of all validators |
+| A receipt is never lost or changed | Each is in the chain at its position. Lookups return the original, and never "pending" at or above its height; about 4,000 more follow a final kill of all validators. A lookup or block read that returns an error does not fail the run |
 | Committed heights only, increasing | Per SDK client, per HTTP session with `min_height`, and per validator without it, across wipes too. Streams have no gap or repeat. No ID executes at a height known before it was first sent |
 | No conflicting votes | Logged votes, the precommits in every certificate, and evidence on chain |
-| An old or empty disk catches up first | No answer below, and no vote at or below, the height that more than two thirds of stake had answered before the start |
+| An old or empty disk catches up first | No answer below the height that more than two thirds of stake had answered before the start, and after a wipe, a restore or a lost chain no vote at or below it |
 | A validator that kept only its signing log counts as lost | After a kill of all it sends no vote for 12 s, while the chain cannot move without it |
 | A change applies `pipeline_depth` heights later, and clients follow it | Each epoch's start, keys and currencies are recomputed from the changes. Certificates verify against their epoch. The SDK lists a currency once it has the receipt |
 | A refused copy is an unknown outcome | The SDK returns it as a `PendingError` |
 | Progress after healing | Within 45 s (the promised 30 s, and 15 s for a few rounds) a new transfer has a receipt and every validator signs. Every ID ends with a definite answer |
 | One outcome per ID; repeats, conflicts, cancels and the order of reasons as documented | A model of the ledger recomputes every result except `refused`. The chain holds only what clients sent |
 | Money is conserved | Every list of balances equals the model's at its height, and sums to the supply |
-| Restarts need no operator | No validator exits by itself, except to refuse a damaged disk (seen only for runs of the ID index) |
+| Restarts need no operator | No validator exits by itself, except to refuse a damaged disk (seen only for runs of the ID index). A validator that has detected its duplicate gets one restart |
 
 Two more checks guard the audit. A run fails if it lacks any kind of observation. A clean run ends by applying 33
 forgeries to its record, at least one per check, and by changing each byte of a receipt; each must be reported.
@@ -60,11 +61,13 @@ diverged state, the reuse of an ID after its retention period, or the recovery f
 It exercises the pacer, the SDK's send window and the background checks of catch-up, but checks only their outcomes: not
 the pacer's shares and order, the window's sizes, or the refusal of a forged block or currency table. With 120 validators
 the waves of kills fall in the first 15 s of the drain, before the backlog has shrunk much.
+It does not measure the drain's rate or each firm's share of it, and no profile has an SDK `Timeout` below 5 s. It does not
+use `StreamCommits`, statements, the TypeScript client or the data of an earlier release, and does not test access control.
 
 ## Findings
 
 No run showed a fork, a changed receipt, a second outcome, a wrong balance, a lower height or a stale answer. One
-showed a wrong refusal (finding 4), and two left IDs without an answer (finding 5, open).
+showed a wrong refusal (finding 4), and two left IDs without an answer (finding 5). Both findings are fixed.
 
 **1. A restored validator signed twice.** A runbook sentence warned of it. The fault `restore-after-stall` (back up,
 let the validator vote in a stall, kill all, restore, start a bare quorum) gave 14 double signatures, proposals
@@ -99,29 +102,39 @@ refusal promises that the validator did not act, so a client could have paid aga
 the answer is pending. The race appeared in one run only, so the later passes are weak evidence for the fix; its test
 is `TestAnExecutedBatchWhoseBlockIsPrunedIsPendingAndNotRefused`.
 
-**5. Retries with a short timeout can fill the chain and resolve almost nothing. Open.** `large-disks`, seed 202, at
-`cda5bcf`, ended with 228,911 IDs that had no definite answer after 45 s of retries. No safety check failed, and every
-recovery took under 19 s. The profile's SDK timeout is 5 s, so most submissions had timed out during the faults, although
-520,069 IDs had executed. The audit then retried all unresolved IDs at once, round after round. One validator's block
-log shows the effect: the last 44 blocks, in 72 s, hold 782,537 repeats and 10,928 new IDs. Most of those results reached no
-caller, presumably because they came after the timeout, so each round added another copy. A guess, with the code unread:
-120 queues of one block each accept far more than commits in 5 s, and the send window does not shrink enough.
+**5. Retries with a short timeout filled the chain and resolved almost nothing. Fixed in `db3f976` and `d92af71`.**
+`large-disks`, seed 202, whose SDK timeout is 5 s, failed twice. No safety check failed in either run.
 
-Blocks kept committing, the machine was saturated, and `docs/guarantees.md` excludes overload from normal delay. But here
-the retries that `docs/sdk.md` prescribes caused the overload. Seed 201 passed, with 713,462 of 1,196,474 submissions
-timed out. One diagnostic run of seed 202 with the default timeout of 60 s passed, with 9,482 of 654,749 unknown. The profile and
-the check are unchanged.
+| Commit | Result | Cause |
+|---|---|---|
+| `cda5bcf` | 228,911 IDs had no definite answer after 45 s of retries. The last 44 blocks, in 72 s, held 782,537 repeats and 10,928 new IDs | The validators queued more than commits in 5 s. The SDK never saw the late results, so its send window stayed open and each round of retries added another copy |
+| `ce47bc6`, with `db3f976` | 143,020 IDs had no definite answer. A governance vote got no receipt in 45 s and a new transfer took 56.1 s, while 376 heights committed | A timeout now restarted the window. Once a client's queue was as long as its timeout, each batch left just before it timed out, its result was ignored, and the window never opened |
 
-`db3f976` restarts the send window after a timeout and shortens the validators' queues. With it, the same profile and seed
-failed again: 143,020 IDs had no definite answer. In the last scripted episode a governance vote also got no receipt in 45 s, and
-a new transfer took 56.1 s, although the chain advanced by 376 heights. No safety check failed. The cause is not established.
-No other profile has been run on that change.
+Since `d92af71` a timed-out batch stays in the window until its result arrives; [partition-backlog.md](partition-backlog.md)
+has the analysis. The profile, the seed and the check are unchanged. The seed has since passed twice, once run by the author
+of the fix and once in the audit of `706f28e`, where every ID had an answer and a new transfer took at most 12.3 s.
+The seed does not fix the timing, and seed 201 passed before the fix too, so two passes are limited evidence. The fix's own test is
+`TestResultsAfterTheTimeoutEndAStall`. The window does not restart for a `Timeout` below 1.5 s; see the next section.
 
 ## Review of other authors' changes
 
 The third model read the two changes to the audit between `9504946` and `cda5bcf`. One renames methods. The other follows
 `NotExecutedError` becoming a `PendingError` that wraps a `RefusedCopyError`: a refused copy still fails the run unless its
 reason is `created_too_long_ago`. Both are as strict as before.
+
+The fourth model read the change of `Timeout` from 1 s to 1.8 s in `TestRetriesAfterATimeoutLeaveGradually` (`d92af71`), and ran
+both versions ten times against three versions of the SDK:
+
+| SDK | Test with 1 s | Test with 1.8 s |
+|---|---|---|
+| Before `db3f976`, with the defect | 10 failed | 10 failed |
+| `db3f976` | 10 passed | 10 passed |
+| `706f28e` | **10 failed** | 10 passed |
+
+The assertions are unchanged and the new test detects the original defect, so it is as strict for that defect. But it covers
+less, and the old test was not wrong: a batch now counts as late only after 1.5 s, so at `706f28e` a shorter `Timeout` no longer
+restarts the window, and more than 512 of the 3,000 retries leave at once. No test covers that case, and whether it can
+repeat finding 5 was not measured. The audit itself did not change between `ce47bc6` and `706f28e`.
 
 ## The audit's own mistakes
 
@@ -170,6 +183,19 @@ priority with a load average of 50 to 300, and later at normal priority. The tim
 | `cda5bcf` | `large-backlog`, seed 201 | 120 | Passed: a backlog of 305,574 at the last wave of kills, and 26.2 s from that wave's restarts to a receipt |
 | `cda5bcf` | `large-backlog`, seed 202 | 120 | Passed: a backlog of 269,611; at most 10.7 s to a receipt |
 | `ce47bc6`, with `db3f976` | `large-disks`, seed 202 | 120 | **Failed** (finding 5) |
+| With the fix `d92af71` | `large-disks`, seed 202, run and reported by the author of the fix | 120 | Passed in 183 s |
+| `706f28e` | `large`, seed 201 | 120 | Passed: 122,461 submissions, 543 starts; at most 4.5 s to a receipt |
+| `706f28e` | `large`, seed 202 | 120 | Passed: 136,193 submissions, 39 wipes, 47 damaged files; at most 5.9 s to a receipt |
+| `706f28e` | `large-disks`, seed 201 | 120 | Passed: 807,216 submissions, of which 381,274 had no receipt; at most 16.1 s to a receipt |
+| `706f28e` | `large-disks`, seed 202 | 120 | Passed in 184 s: 801,758 submissions, of which 362,262 had no receipt; at most 12.3 s to a receipt |
+| `706f28e` | `large-backlog`, seed 201 | 120 | Passed: a backlog of 263,439 at the last wave of kills; at most 16.6 s to a receipt |
+| `706f28e` | `large-backlog`, seed 202 | 120 | Passed: a backlog of 274,183; at most 11.8 s to a receipt |
+| `706f28e` | `go test -count=1` | 4 | Passed in 28 s |
+| `706f28e` | 34: all 17 profiles, seeds 201 and 202 | 4 to 24 | All passed: 2,071,083 submissions, 2,034 starts, 16 epoch changes; at most 9.9 s to a receipt and 21.9 s until all signed. In `pruning` 201 one final read failed on a validator with a truncated block index, as `docs/storage.md` allows |
+
+The other checks of `706f28e` also passed, each on its first run: [100,000 simulator seeds](simulator.md#runs), the 27 cases of
+`spec/check` (34 s), `scripts/check-mutations` (8 of 8, 51 s), `.ci/run` from a fresh clone with warm caches (131 s, with one more
+`go test` of this audit), and `go test -race` of `client`, `internal/node`, `internal/transport` and `internal/api` (74 s).
 
 `large` reached no wipe, restore or damage fault within its 60 s with seed 101 or 201. The audit builds the program in a
 subprocess, so `go test` can report a cached pass after the product has changed: pass `-count=1`.

@@ -74,7 +74,7 @@ frame. And a shard's Merkle path had no limit. Both passed the relays' byte budg
 
 ## Runs
 
-32-core EPYC guest, 12 workers at the lowest priority, other work running.
+32-core EPYC guest, 12 workers at the lowest priority, other work running. The last run had 28 workers at normal priority.
 
 | Commit | Seeds | Blocks | Simulated | Wall time | Slowest recovery | Violations |
 |---|---|---|---|---|---|---|
@@ -82,7 +82,12 @@ frame. And a shard's Merkle path had no limit. Both passed the relays' byte budg
 | 2ce68c2 | 200,001 to 300,000 | 2,723,224 | 435 h | 19 min | 33.8 s | 1 (seed 299792) |
 | 41f6156 | 300,001 to 400,000 | 2,733,515 | 434 h | 13 min | 24.6 s | 0 |
 | 32499b1 | 1,000,001 to 1,100,000 | 2,730,285 | 434 h | 15 min | 42.1 s | 0 |
+| 706f28e | 3,000,001 to 3,100,000 | 2,742,168 | 435 h | 7 min | 59.0 s | 0 |
 
 The first run had 293,227 heights with several rounds, 41,158 power cuts inside a step, 10,255 snapshots installed,
 32,899 epoch changes, and 50 networks of 120 validators. Only 933 prevotes released a lock, so that rule has the
 thinnest random coverage; the formal model covers it exhaustively for four validators.
+
+The slowest recovery at 706f28e, seed 3045013, is 1 s below the checker's limit of 60 s. Three Byzantine firms were silent,
+so the quorum needed a validator that was downloading a snapshot. Its requests to two of those firms timed out one after
+the other, which took 47 s. A third such timeout would have exceeded the limit.
