@@ -56,3 +56,36 @@ or less; I did not examine the remainder.
 
 The deployment guide was then followed on four of these machines, from key generation to a settled transfer through another
 firm's validator. They had no systemd, so the validators were started by hand as the service user.
+
+## The full schedule on the release code
+
+Commit `706f28e`, twelve two-core validators and six two-core client machines, the reference round trips, 4,000 transfers/s for
+420 s, one run. All 1,681,000 rows ended with a verified receipt. The audit found **no violation**: no lost or changed receipt,
+and no conflict among 66,583 sent votes, including those of the replaced machine before its loss. All validators ended at
+one height.
+
+Seconds count from the start of the load. A gap is the time between the first receipts of consecutive heights. "Normal" is
+the time from the repair to the first second whose p99 is below 700 ms.
+
+| Fault | Seconds | Gap over 5 s | Effect and recovery |
+|---|---|---|---|
+| Power loss on one | 10 to 20 | | Worst p99 1.4 s; it voted 2.5 s after starting |
+| Power loss on four within 2 s | 30 to 45 | 17.0 s, until 47.9 | Normal in 9 s; one voted 1.1 s after starting, three after 5.1 to 5.3 s |
+| Power loss on all | 62 to 72 | 12.4 s, until 74.5 | Normal in 6 s |
+| Power loss on all | 87 to 89 | | Gaps of 4.2 and 2.3 s; normal in 6 s |
+| One paused | 104 to 114 | | p99 0.8 to 2.2 s throughout the pause |
+| All paused | 120 to 130 | 10.1 s, until 130.2 | Normal in 3 s |
+| Three sites cut from three | 140 to 170 | 30.2 s, until 170.3 | Normal in 9 s |
+| One site and its clients cut off | 186 to 201 | | The other sites kept committing; normal in 5 s |
+| Packets from two sites dropped one way | 211 to 223 | 14.0 s, until 225.2 | Normal in 7 s |
+| Two clocks off by +30 s and -30 s | 236 to 281 | | Worst p99 0.9 s while they were the only ones |
+| Two more off by +10 s and -10 s | 256 to 281 | | Gaps up to 2.1 s, worst p99 2.6 s; normal in 1 s |
+| One machine replaced with an empty disk | 293 to 331 | | Worst p99 1.4 s; it caught up 2,118 blocks and voted 26.2 s after starting |
+
+Each of the five gaps over 5 s spans a fault that left no quorum, and ends at most 2.9 s after the repair. After a power loss,
+the processes took 0.6 to 1.5 s from the start command to open their data, and the next commit followed in about 1.5 s. The 12.2 s gap of
+the previous run exceeded its outage by at least 4.2 s. That did not recur, and this run does not explain it.
+
+Two results are worse than in the first runs, and I did not find the cause of either: the pause of one validator (worst p99
+2.2 s against 1.3 s), and the replacement's catch-up (81 blocks/s against 149). The runs used different machines, and
+this chain's blocks include the backlogs of the earlier faults.
