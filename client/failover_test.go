@@ -216,7 +216,7 @@ func TestRetriesAfterATimeoutLeaveGradually(t *testing.T) {
 	const retryCount, restartOperations = 3000, 256
 	network := apitest.Start(t, apitest.Options{})
 	config := network.GetClientConfig(0)
-	config.MaxBatchOperations, config.Timeout = 1, 1800*time.Millisecond // Late, but before a silence timeout.
+	config.MaxBatchOperations, config.Timeout = 1, time.Second // Below the first silence timeout.
 	c := apitest.NewClient(t, config)
 	require.ErrorAs(t, (<-startSubmission(t, c, apitest.NewTransfer(0, 1))).err, new(*client.PendingError))
 	var last <-chan submissionResult

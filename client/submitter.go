@@ -131,7 +131,7 @@ func (s *submitter) expireSubmission(sub *submission, now time.Time) {
 		s.finishPending(sub, cause)
 		return
 	}
-	if s.isLate(sub, now) {
+	if s.isLate(sub, now) || now.Sub(sub.sentAt) > s.client.config.Timeout/2 {
 		s.window.restart()
 	}
 	s.answerCallers(sub, s.buildPendingResults(sub, cause))

@@ -55,3 +55,7 @@ and more. Most had not survived: the 2,000 sessions came back at about 100 a sec
 site may run on a slow link, and that one stayed in TCP backoff until its timeouts, so nobody measured that the link had
 recovered. The whole site downloaded from the first peers to connect; two of them sent 730 and 618 MB, against 160 MB for most,
 and one of the two failed as a proposer. Now a bare TCP handshake measures the link every 2 s.
+
+The gain was smaller than I expected. After a 120 s crawl the site was level 14.8 s after its last link healed, against 19.1 s
+(one run each, on different machines), and the others' p99 was 1,956 against 2,129 ms. Several rounds still fail while the
+site's backlog enters. I have not found why.
