@@ -200,6 +200,6 @@ The other checks of `706f28e` also passed, each on its first run: [100,000 simul
 `large` reached no wipe, restore or damage fault within its 60 s with seed 101 or 201. The audit builds the program in a
 subprocess, so `go test` can report a cached pass after the product has changed: pass `-count=1`.
 
-The release, `a3869d4`, differs from `706f28e` by one condition in the SDK that applies only to a `Timeout` below 3 s, which no
-profile uses. Its author ran the unchanged audit on it: `go test`, the 17 smaller profiles with seed 201, and `large-disks`
+The release, `a3869d4`, differs from `706f28e` by one condition in the SDK, which also restarts the send window after a
+short `Timeout`. Its author ran the unchanged audit on it: `go test`, the 17 smaller profiles with seed 201, and `large-disks`
 with seed 202. All passed.
