@@ -70,20 +70,13 @@ func exportSnapshot(command *cobra.Command, validatorHome *home.Home, path strin
 		return nil, err
 	}
 	defer stream.Close()
-	file, err := os.OpenFile(path+disk.TemporarySuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	defer os.Remove(file.Name())
-	output := bufio.NewWriterSize(file, 1<<20)
-	offer, err := readSnapshot(command, validatorHome, io.TeeReader(stream, output), (*statesync.FileReader).Verify)
-	if err = errors.Join(err, output.Flush(), file.Sync(), file.Close()); err != nil {
-		return nil, err
-	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return nil, err
-	}
-	return offer, disk.SyncParentDirectory(path)
+	var offer *statesync.Offer
+	err = disk.StreamSystemFile(path, 0o600, func(file io.Writer) (err error) {
+		output := bufio.NewWriterSize(file, 1<<20)
+		offer, err = readSnapshot(command, validatorHome, io.TeeReader(stream, output), (*statesync.FileReader).Verify)
+		return errors.Join(err, output.Flush())
+	})
+	return offer, err
 }
 
 func readSnapshotFile(command *cobra.Command, validatorHome *home.Home, path string, consume func(*statesync.FileReader) error) (*statesync.Offer, error) {

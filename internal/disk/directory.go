@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path"
 	"path/filepath"
@@ -116,12 +117,19 @@ func SyncParentDirectory(name string) error { return syncDirectory(filepath.Dir(
 
 // ReplaceSystemFile is ReplaceFile for a file of the operating system that is outside any Directory.
 func ReplaceSystemFile(name string, data []byte, mode os.FileMode) error {
+	return StreamSystemFile(name, mode, func(file io.Writer) error {
+		_, err := file.Write(data)
+		return err
+	})
+}
+
+// StreamSystemFile is ReplaceSystemFile with the content that write produces. If write fails, name is unchanged.
+func StreamSystemFile(name string, mode os.FileMode, write func(io.Writer) error) error {
 	file, err := os.OpenFile(name+TemporarySuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+	if err = errors.Join(write(file), file.Sync(), file.Close()); err == nil {
 		err = os.Rename(file.Name(), name)
 	}
 	if err != nil {
