@@ -64,6 +64,8 @@ func newFailover(c *Client) failover {
 	return f
 }
 
+func (f *failover) isStalled() bool { return f.silenceCount >= 2 }
+
 // selectRoute returns the route for a batch of operationCount, or nil if it must wait for an event.
 func (s *submitter) selectRoute(now time.Time, operationCount int) *route {
 	if now.Before(s.pausedUntil) {
@@ -80,7 +82,7 @@ func (s *submitter) selectRoute(now time.Time, operationCount int) *route {
 		s.routes[index].isDown, s.routes[index].isOnTrial = false, true
 	}
 	r := s.routes[index]
-	if s.outstandingBatches > 0 && (r.isOnTrial || s.silenceCount >= 2 || s.outstandingOperations+operationCount > s.window.size) {
+	if s.outstandingBatches > 0 && (r.isOnTrial || s.isStalled() || s.outstandingOperations+operationCount > s.window.size) {
 		return nil
 	}
 	return r
@@ -164,7 +166,7 @@ func (s *submitter) checkRoutes(now time.Time) {
 	for _, r := range s.routes {
 		if r.outstandingBatches > 0 {
 			if timeout := s.getSilenceTimeout(); now.Sub(r.activeAt) >= timeout {
-				if s.silenceCount++; s.silenceCount >= 2 {
+				if s.silenceCount++; s.isStalled() {
 					s.window.restart()
 				}
 				s.failRoute(r, fmt.Errorf("%s delivered no result for %s", r.url, timeout.Round(time.Millisecond)), maxSilentProbeBackoff)
