@@ -10,9 +10,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wickerline/wickerline/internal/api/proof"
-	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/proof"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 

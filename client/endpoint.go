@@ -13,8 +13,8 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/wickerline/wickerline/internal/api/credential"
-	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/credential"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 

@@ -9,11 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/api"
-	"github.com/wickerline/wickerline/internal/api/apitest"
-	"github.com/wickerline/wickerline/internal/chain"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
+	"github.com/wickerline/wickerline/internal/server/api"
+	"github.com/wickerline/wickerline/internal/server/api/apitest"
 )
 
 // startMockServer serves handler over plaintext HTTP/2 on loopback, and returns its URL.

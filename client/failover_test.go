@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/api/apitest"
+	"github.com/wickerline/wickerline/internal/server/api/apitest"
 )
 
 func TestFailoverAndReturnToThePreferredValidator(t *testing.T) {

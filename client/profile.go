@@ -9,7 +9,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/wickerline/wickerline/internal/home"
+	"github.com/wickerline/wickerline/internal/server/home"
 )
 
 const profileVersion = 1

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )

@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/chain"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 

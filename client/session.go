@@ -7,7 +7,7 @@ import (
 	"io"
 	"sync"
 
-	"github.com/wickerline/wickerline/internal/api/proof"
+	"github.com/wickerline/wickerline/internal/proof"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 

@@ -9,12 +9,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/api"
-	"github.com/wickerline/wickerline/internal/api/apitest"
-	"github.com/wickerline/wickerline/internal/chain"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
-	"github.com/wickerline/wickerline/internal/store"
+	"github.com/wickerline/wickerline/internal/server/api"
+	"github.com/wickerline/wickerline/internal/server/api/apitest"
+	"github.com/wickerline/wickerline/internal/storage/store"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 

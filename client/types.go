@@ -5,8 +5,8 @@ import (
 
 	"github.com/google/uuid"
 
-	"github.com/wickerline/wickerline/internal/chain"
-	"github.com/wickerline/wickerline/internal/home"
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/server/home"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 

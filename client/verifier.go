@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/chain"
 )
 
 // signatureCacheBallots is the number of recent ballots whose valid signatures are remembered.

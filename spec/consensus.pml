@@ -1,5 +1,5 @@
 /*
- * The voting rules of internal/consensus, with heights in flight and crash recovery, under
+ * The voting rules of internal/validator/consensus, with heights in flight and crash recovery, under
  * arbitrary delay. README.md lists the abstractions. Line numbers refer to Algorithm 1 of
  * arXiv 1807.04938. Each BUG_ macro enables a known bug that must give a counterexample.
  *

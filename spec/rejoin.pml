@@ -1,5 +1,5 @@
 /*
- * The fence of internal/rejoin and the lost mark of internal/signer. Three honest validators
+ * The fence of internal/validator/rejoin and the lost mark of internal/storage/signer. Three honest validators
  * restart with intact, empty or restored disks. The Byzantine one precommits everything and answers
  * with height 0. Each BUG_ macro enables a known bug, and each LIMIT_ macro a case outside the
  * guarantee; both must give a counterexample.

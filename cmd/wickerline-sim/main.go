@@ -16,7 +16,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wickerline/wickerline/internal/sim"
+	"github.com/wickerline/wickerline/internal/testbed/sim"
 )
 
 type options struct {

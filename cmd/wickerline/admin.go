@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wickerline/wickerline/internal/home"
-	"github.com/wickerline/wickerline/internal/monitor"
 	"github.com/wickerline/wickerline/internal/operator"
+	"github.com/wickerline/wickerline/internal/server/home"
+	"github.com/wickerline/wickerline/internal/server/monitor"
 )
 
 func init() {

@@ -14,8 +14,8 @@ import (
 
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/watch"
-	"github.com/wickerline/wickerline/internal/devnet"
-	"github.com/wickerline/wickerline/internal/devnet/devnettest"
+	"github.com/wickerline/wickerline/internal/testbed/devnet"
+	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 )
 
 // These benchmarks run real commands against four validator processes. Run them with -benchtime 1x.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wickerline/wickerline/internal/bench"
-	"github.com/wickerline/wickerline/internal/workload"
+	"github.com/wickerline/wickerline/internal/testbed/bench"
+	"github.com/wickerline/wickerline/internal/testbed/workload"
 )
 
 func init() { commandConstructors = append(commandConstructors, newBenchCommand) }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wickerline/wickerline/internal/bench"
+	"github.com/wickerline/wickerline/internal/testbed/bench"
 )
 
 func newBenchPrepareCommand() *cobra.Command {

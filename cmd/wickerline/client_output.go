@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/money"
+	"github.com/wickerline/wickerline/money"
 )
 
 // operationView is the printed form of an operation and its result.

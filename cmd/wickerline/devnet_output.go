@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/devnet"
+	"github.com/wickerline/wickerline/internal/testbed/devnet"
 )
 
 // The first transfer of a devnet, as typed and in minor units.

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wickerline/wickerline/internal/chain"
-	"github.com/wickerline/wickerline/internal/home"
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/operator"
+	"github.com/wickerline/wickerline/internal/server/home"
 )
 
 func init() { commandConstructors = append(commandConstructors, newInitCommand) }

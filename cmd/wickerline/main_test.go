@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wickerline/wickerline/internal/devnet/devnettest"
+	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 )
 
 func TestUnknownSubcommandIsAnError(t *testing.T) {

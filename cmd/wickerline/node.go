@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wickerline/wickerline/internal/home"
-	"github.com/wickerline/wickerline/internal/node"
+	"github.com/wickerline/wickerline/internal/server/home"
+	"github.com/wickerline/wickerline/internal/server/node"
 )
 
 func init() { commandConstructors = append(commandConstructors, newNodeCommand) }

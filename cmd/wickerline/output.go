@@ -14,7 +14,7 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
-	"github.com/wickerline/wickerline/internal/disk"
+	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
 // escapeText replaces unprintable characters with Go escape sequences. Text from another firm's

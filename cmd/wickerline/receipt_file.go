@@ -8,9 +8,9 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/chain"
-	"github.com/wickerline/wickerline/internal/disk"
+	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
 // maxReceiptFileBytes exceeds a receipt with a long history of epoch changes.

@@ -15,7 +15,7 @@ import (
 	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/report"
 	"github.com/wickerline/wickerline/internal/backoffice/watch"
-	"github.com/wickerline/wickerline/internal/money"
+	"github.com/wickerline/wickerline/money"
 )
 
 const (

@@ -11,11 +11,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wickerline/wickerline/internal/chain"
-	"github.com/wickerline/wickerline/internal/disk"
-	"github.com/wickerline/wickerline/internal/home"
-	"github.com/wickerline/wickerline/internal/monitor"
-	"github.com/wickerline/wickerline/internal/statesync"
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/server/home"
+	"github.com/wickerline/wickerline/internal/server/monitor"
+	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/validator/statesync"
 )
 
 func init() { commandConstructors = append(commandConstructors, newSnapshotCommand) }

@@ -19,7 +19,7 @@ import (
 
 const modulePrefix = "github.com/wickerline/wickerline/"
 
-// A seed must reproduce a simulation, so internal/replica and every package of this module that it
+// A seed must reproduce a simulation, so internal/validator/replica and every package of this module that it
 // imports are pure. They may import only each other and these packages.
 var pureImports = strings.Fields(`
 	bufio bytes cmp container/heap container/list crypto/sha256 crypto/sha512 encoding/base64 encoding/binary
@@ -38,30 +38,30 @@ var pureNames = map[string][]string{
 // exceptions maps a file to the impure imports that it may have.
 var exceptions = map[string][]string{
 	// The FS on the operating system, which the simulator replaces.
-	"internal/disk/birth_time_linux.go": {"os", "golang.org/x/sys/unix"},
-	"internal/disk/birth_time_other.go": {"os"},
-	"internal/disk/directory.go":        {"os", "path/filepath", "syscall"},
-	"internal/disk/sync_linux.go":       {"os", "syscall", "golang.org/x/sys/unix"},
+	"internal/storage/disk/birth_time_linux.go": {"os", "golang.org/x/sys/unix"},
+	"internal/storage/disk/birth_time_other.go": {"os"},
+	"internal/storage/disk/directory.go":        {"os", "path/filepath", "syscall"},
+	"internal/storage/disk/sync_linux.go":       {"os", "syscall", "golang.org/x/sys/unix"},
 	// Error numbers only.
-	"internal/disk/memory.go":      {"syscall"},
-	"internal/disk/memory_file.go": {"syscall"},
+	"internal/storage/disk/memory.go":      {"syscall"},
+	"internal/storage/disk/memory_file.go": {"syscall"},
 	// Import of a snapshot file into a stopped validator's directory.
-	"internal/statesync/file.go": {"os"},
+	"internal/validator/statesync/file.go": {"os"},
 	// GeneratePrivateKey, which no validator calls.
-	"internal/chain/signature.go": {"crypto/rand"},
+	"chain/signature.go": {"crypto/rand"},
 	// GenerateSalt, which the simulator replaces with Options.Salt.
-	"internal/recordlog/frame.go": {"crypto/rand"},
+	"internal/storage/recordlog/frame.go": {"crypto/rand"},
 }
 
 var forbiddenDependencies = []struct {
 	importer, reason string
 	forbidden        []string
 }{
-	{"internal/audit", "the audit is a second implementation of the ledger's rules", []string{"internal/ledger", "internal/idindex"}},
-	{"cmd/wickerline", "the production binary has no Byzantine behaviour or test helper", []string{"internal/sim", "internal/ledger/ledgertest", "internal/devnet/devnettest", "testing"}},
-	{"internal/node", "a validator has no fault injection", []string{"internal/wan", "internal/devnet", "internal/bench"}},
-	{"internal/consensus", "the core performs no I/O and knows no ledger", []string{"internal/disk", "internal/ledger", "internal/wire"}},
-	{"client", "a client verifies receipts without running a validator", []string{"internal/replica", "internal/ledger", "internal/store"}},
+	{"internal/testbed/audit", "the audit is a second implementation of the ledger's rules", []string{"internal/ledger", "internal/ledger/idindex"}},
+	{"cmd/wickerline", "the production binary has no Byzantine behaviour or test helper", []string{"internal/testbed/sim", "internal/ledger/ledgertest", "internal/testbed/devnet/devnettest", "testing"}},
+	{"internal/server/node", "a validator has no fault injection", []string{"internal/testbed/wan", "internal/testbed/devnet", "internal/testbed/bench"}},
+	{"internal/validator/consensus", "the core performs no I/O and knows no ledger", []string{"internal/storage/disk", "internal/ledger", "internal/validator/wire"}},
+	{"client", "a client verifies receipts without running a validator", []string{"internal/validator/replica", "internal/ledger", "internal/storage/store"}},
 }
 
 // sourceFile is a parsed file, with its path relative to the module.
@@ -73,7 +73,7 @@ type sourceFile struct {
 // parseModule returns the files of each package, whatever their build tags.
 func parseModule(t *testing.T) map[string][]sourceFile {
 	root, packages := os.DirFS("../.."), map[string][]sourceFile{}
-	for _, directory := range []string{"client", "cmd", "internal", "proto"} {
+	for _, directory := range []string{"chain", "money", "client", "cmd", "internal", "proto"} {
 		require.NoError(t, fs.WalkDir(root, directory, func(name string, _ fs.DirEntry, err error) error {
 			if err != nil || !strings.HasSuffix(name, ".go") || strings.HasSuffix(name, "_test.go") {
 				return err
@@ -146,8 +146,8 @@ func listImpurities(file sourceFile) (impurities []string) {
 
 func TestReplicaAndItsDependenciesArePure(t *testing.T) {
 	packages := parseModule(t)
-	dependencies := listDependencies(packages, "internal/replica")
-	require.Subset(t, dependencies, []string{"internal/consensus", "internal/ledger", "internal/signer", "internal/store"})
+	dependencies := listDependencies(packages, "internal/validator/replica")
+	require.Subset(t, dependencies, []string{"internal/validator/consensus", "internal/ledger", "internal/storage/signer", "internal/storage/store"})
 	var impurities []string
 	for _, name := range dependencies {
 		for _, file := range packages[name] {

@@ -9,10 +9,10 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
-	"github.com/wickerline/wickerline/internal/disk"
-	"github.com/wickerline/wickerline/internal/idindex"
+	"github.com/wickerline/wickerline/internal/ledger/idindex"
+	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
 // A checkpoint is a manifest file and the part files that it names. Parts are durable before the

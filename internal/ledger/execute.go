@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/wickerline/wickerline/internal/chain"
-	"github.com/wickerline/wickerline/internal/governance"
-	"github.com/wickerline/wickerline/internal/idindex"
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/ledger/idindex"
 )
 
 // MaxClockSkewMs is how far after the block time an operation's creation time may lie.

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/wickerline/wickerline/internal/disk"
+	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
 // The methods of this file wait for the disk, so a validator calls them from background jobs. Their

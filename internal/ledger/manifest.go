@@ -3,9 +3,9 @@ package ledger
 import (
 	"fmt"
 
-	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
-	"github.com/wickerline/wickerline/internal/idindex"
+	"github.com/wickerline/wickerline/internal/ledger/idindex"
 )
 
 const manifestVersion = 1

@@ -7,7 +7,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/chain"
 )
 
 // An account's slot is its index in order of opening. Its name and currency never change, and a

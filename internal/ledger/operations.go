@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/chain"
 )
 
 // Limits on accounts, closed ones included. Any firm opens accounts until the ledger has

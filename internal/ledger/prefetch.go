@@ -4,7 +4,7 @@ import (
 	"hash/maphash"
 	"runtime"
 
-	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/chain"
 )
 
 // prefetchOperations is the number of operations whose accounts are loaded into the CPU cache at once.

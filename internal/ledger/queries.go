@@ -4,9 +4,9 @@ import (
 	"math/big"
 	"slices"
 
-	"github.com/wickerline/wickerline/internal/chain"
-	"github.com/wickerline/wickerline/internal/governance"
-	"github.com/wickerline/wickerline/internal/idindex"
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/ledger/idindex"
 )
 
 // Account is an open account with its balance in minor units.

@@ -3,9 +3,9 @@ package ledger
 import (
 	"slices"
 
-	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
-	"github.com/wickerline/wickerline/internal/governance"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	iofs "io/fs"
 	"slices"
 
-	"github.com/wickerline/wickerline/internal/chain"
-	"github.com/wickerline/wickerline/internal/idindex"
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/idindex"
 )
 
 // Snapshot is an immutable view of the committed state at one height. It is safe for concurrent use.

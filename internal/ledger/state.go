@@ -6,9 +6,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/wickerline/wickerline/internal/chain"
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
-	"github.com/wickerline/wickerline/internal/idindex"
+	"github.com/wickerline/wickerline/internal/ledger/idindex"
 )
 
 const (

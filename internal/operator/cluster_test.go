@@ -13,11 +13,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wickerline/wickerline/internal/devnet"
-	"github.com/wickerline/wickerline/internal/devnet/devnettest"
-	"github.com/wickerline/wickerline/internal/governance"
-	"github.com/wickerline/wickerline/internal/home"
-	"github.com/wickerline/wickerline/internal/monitor"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/server/home"
+	"github.com/wickerline/wickerline/internal/server/monitor"
+	"github.com/wickerline/wickerline/internal/testbed/devnet"
+	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 )
 
 const pollInterval = 50 * time.Millisecond

@@ -9,9 +9,9 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/wickerline/wickerline/internal/chain"
-	"github.com/wickerline/wickerline/internal/disk"
-	"github.com/wickerline/wickerline/internal/governance"
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
 var verifier = new(chain.Ed25519Verifier)

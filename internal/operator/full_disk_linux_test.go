@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/wickerline/wickerline/internal/devnet"
+	"github.com/wickerline/wickerline/internal/testbed/devnet"
 )
 
 // A file size limit makes writes fail as a full disk does, and needs no privileges.

@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/wickerline/wickerline/internal/chain"
-	"github.com/wickerline/wickerline/internal/monitor"
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/server/monitor"
 )
 
 const (

@@ -10,10 +10,10 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/wickerline/wickerline/internal/chain"
-	"github.com/wickerline/wickerline/internal/disk"
-	"github.com/wickerline/wickerline/internal/governance"
-	"github.com/wickerline/wickerline/internal/home"
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/server/home"
+	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
 // DescriptorFileName is the firm's descriptor in its home directory.

@@ -13,9 +13,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wickerline/wickerline/internal/devnet/devnettest"
-	"github.com/wickerline/wickerline/internal/home"
 	"github.com/wickerline/wickerline/internal/operator"
+	"github.com/wickerline/wickerline/internal/server/home"
+	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 )
 
 // findFreeAddress returns a port on a random loopback host, which no other test or connection uses.

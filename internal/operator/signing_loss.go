@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/wickerline/wickerline/internal/chain"
-	"github.com/wickerline/wickerline/internal/disk"
-	"github.com/wickerline/wickerline/internal/home"
-	"github.com/wickerline/wickerline/internal/signer"
-	"github.com/wickerline/wickerline/internal/store"
-	"github.com/wickerline/wickerline/internal/waiver"
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/server/home"
+	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/storage/signer"
+	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/storage/waiver"
 )
 
 // AcceptSigningLoss lets a stopped validator with a lost signing log sign above

@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/wickerline/wickerline/internal/devnet"
+	"github.com/wickerline/wickerline/internal/testbed/devnet"
 )
 
 // governanceChange is a vote that rotates one validator's consensus key and adds a currency.

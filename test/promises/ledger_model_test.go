@@ -3,7 +3,7 @@ package promises
 import (
 	"strings"
 
-	"github.com/wickerline/wickerline/internal/devnet"
+	"github.com/wickerline/wickerline/internal/testbed/devnet"
 )
 
 // ledgerModel executes operations by the rules of docs/ledger.md and docs/formats.md.

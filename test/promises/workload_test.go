@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/devnet"
+	"github.com/wickerline/wickerline/internal/testbed/devnet"
 )
 
 const (

@@ -15,7 +15,7 @@ interface Vectors {
 /** The tests run from clients/typescript/dist/test. */
 export const REPOSITORY_DIRECTORY = fileURLToPath(new URL("../../../../", import.meta.url));
 
-export const vectors: Vectors = JSON.parse(readFileSync(REPOSITORY_DIRECTORY + "internal/chain/testdata/vectors.json", "utf8"));
+export const vectors: Vectors = JSON.parse(readFileSync(REPOSITORY_DIRECTORY + "chain/testdata/vectors.json", "utf8"));
 
 export function decodeHex(text: string): Buffer {
   return Buffer.from(text, "hex");

@@ -16,7 +16,7 @@ import (
 
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/codec"
-	"github.com/wickerline/wickerline/internal/disk"
+	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
 const formatVersion = 1

@@ -9,9 +9,9 @@ import (
 
 	"go.etcd.io/bbolt"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/chain"
-	"github.com/wickerline/wickerline/internal/money"
+	"github.com/wickerline/wickerline/money"
 )
 
 // heightRange holds the heights from first up to, and not including, end.

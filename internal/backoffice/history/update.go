@@ -11,9 +11,9 @@ import (
 
 	"go.etcd.io/bbolt"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/chain"
-	"github.com/wickerline/wickerline/internal/statesync"
+	"github.com/wickerline/wickerline/internal/validator/statesync"
 )
 
 // An update is written after this many entries or blocks, which bounds its memory and the work that

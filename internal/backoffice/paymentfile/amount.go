@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/money"
+	"github.com/wickerline/wickerline/money"
 )
 
 // groupedDigits matches a whole number with a separator before every three digits.

@@ -12,7 +12,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/money"
+	"github.com/wickerline/wickerline/money"
 )
 
 // MaxReferenceLength is the length of ISO 20022's Max35Text.

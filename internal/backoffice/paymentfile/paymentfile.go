@@ -19,7 +19,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/money"
+	"github.com/wickerline/wickerline/money"
 )
 
 // maxRecordBytes bounds a CSV row, and an XML transaction or token.

@@ -6,7 +6,7 @@ import (
 	"strconv"
 
 	"github.com/wickerline/wickerline/internal/backoffice/history"
-	"github.com/wickerline/wickerline/internal/money"
+	"github.com/wickerline/wickerline/money"
 )
 
 // Position is a history.Position with decimal amounts.

@@ -7,11 +7,11 @@ import (
 	"io"
 	"strconv"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/importer"
 	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
-	"github.com/wickerline/wickerline/internal/chain"
-	"github.com/wickerline/wickerline/internal/money"
+	"github.com/wickerline/wickerline/money"
 )
 
 // ResultWriter writes the results of an import. The output is complete after Finish.

@@ -11,7 +11,7 @@ import (
 	"syscall"
 
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/disk"
+	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
 // maxTailBytes is how much of a file is searched for its last complete line.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/report"
-	"github.com/wickerline/wickerline/internal/money"
+	"github.com/wickerline/wickerline/money"
 )
 
 // TypeCheckpoint is the type of a line that only advances the cursor. It keeps the cursor of a firm

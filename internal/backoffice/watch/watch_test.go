@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/api/apitest"
+	"github.com/wickerline/wickerline/internal/server/api/apitest"
 )
 
 const mainAccount, extraAccount, otherAccount = "firm-000/account-0", "firm-000/extra", "firm-001/account-0"

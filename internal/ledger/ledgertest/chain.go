@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/wickerline/wickerline/internal/chain"
-	"github.com/wickerline/wickerline/internal/governance"
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
 )
 
 // The fixed names and values of NewGenesis.

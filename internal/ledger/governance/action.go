@@ -1,0 +1,241 @@
+package governance
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+)
+
+// maxIssuers limits the issuers that actions can add.
+const maxIssuers = 256
+
+// The action kinds, with the fields that each uses.
+const (
+	AdmitFirm        = "admit_firm"        // Name, Site, Stake, ConsensusKey, PeerAddress, PaymentKeys.
+	RemoveFirm       = "remove_firm"       // Name.
+	SetStake         = "set_stake"         // Name, Stake.
+	SetSite          = "set_site"          // Name, Site.
+	SetAddress       = "set_address"       // Name, PeerAddress.
+	SetConsensusKey  = "set_consensus_key" // Name, ConsensusKey.
+	SetPaymentKeys   = "set_payment_keys"  // Name (a firm or an issuer), PaymentKeys.
+	SetIssuer        = "set_issuer"        // Name, Currencies, PaymentKeys. Adds or replaces.
+	RemoveIssuer     = "remove_issuer"     // Name.
+	AddCurrency      = "add_currency"      // Name (the code), Value (the decimals).
+	SetParameter     = "set_parameter"     // Name, Value.
+	ActivateProtocol = "activate_protocol" // Value (the version), Height.
+)
+
+// The names that SetParameter accepts.
+const (
+	ParameterMaxBlockBytes      = "max_block_bytes"
+	ParameterMinBlockIntervalMs = "min_block_interval_ms"
+	ParameterIDRetentionMs      = "id_retention_ms"
+)
+
+// Action is one step of a Change. Fields that its Kind does not use are zero.
+type Action struct {
+	Kind         string            `json:"action"`
+	Name         string            `json:"name,omitempty"`
+	Site         string            `json:"site,omitempty"`
+	Stake        uint64            `json:"stake,omitempty"`
+	ConsensusKey chain.PublicKey   `json:"consensus_key,omitzero"`
+	PeerAddress  string            `json:"peer_address,omitempty"`
+	PaymentKeys  []chain.PublicKey `json:"payment_keys,omitempty"`
+	Currencies   []string          `json:"currencies,omitempty"`
+	Value        uint64            `json:"value,omitempty"`
+	Height       uint64            `json:"height,omitempty"`
+}
+
+// NewAdmission returns the action that admits firm.
+func NewAdmission(firm chain.Firm) Action {
+	return Action{
+		Kind: AdmitFirm, Name: firm.Name, Site: firm.Site, Stake: firm.Stake, ConsensusKey: firm.ConsensusKey,
+		PeerAddress: firm.PeerAddress, PaymentKeys: firm.PaymentKeys,
+	}
+}
+
+type actionRule struct {
+	fields []string // JSON names.
+	// selfService means that the firm or issuer in Name may take the action without a vote.
+	selfService bool
+	// apply modifies a private copy of the state; height is that of the executing block.
+	apply func(s *State, a *Action, height uint64) error
+}
+
+var actionRules = map[string]actionRule{
+	AdmitFirm:        {[]string{"name", "site", "stake", "consensus_key", "peer_address", "payment_keys"}, false, admitFirm},
+	RemoveFirm:       {[]string{"name"}, false, removeFirm},
+	SetStake:         {[]string{"name", "stake"}, false, updateFirm(func(f *chain.Firm, a *Action) { f.Stake = a.Stake })},
+	SetSite:          {[]string{"name", "site"}, false, updateFirm(func(f *chain.Firm, a *Action) { f.Site = a.Site })},
+	SetAddress:       {[]string{"name", "peer_address"}, true, updateFirm(func(f *chain.Firm, a *Action) { f.PeerAddress = a.PeerAddress })},
+	SetConsensusKey:  {[]string{"name", "consensus_key"}, true, updateFirm(func(f *chain.Firm, a *Action) { f.ConsensusKey = a.ConsensusKey })},
+	SetPaymentKeys:   {[]string{"name", "payment_keys"}, true, setPaymentKeys},
+	SetIssuer:        {[]string{"name", "currencies", "payment_keys"}, false, setIssuer},
+	RemoveIssuer:     {[]string{"name"}, false, removeIssuer},
+	AddCurrency:      {[]string{"name", "value"}, false, addCurrency},
+	SetParameter:     {[]string{"name", "value"}, false, setParameter},
+	ActivateProtocol: {[]string{"value", "height"}, false, activateProtocol},
+}
+
+// validate checks that the action sets exactly its kind's fields, in encodable lengths. The values
+// are checked with the state that they produce.
+func (a *Action) validate() error {
+	rule, found := actionRules[a.Kind]
+	if !found {
+		return fmt.Errorf("action %.32q is unknown", a.Kind)
+	}
+	for _, field := range []struct {
+		name  string
+		isSet bool
+	}{
+		{"name", a.Name != ""}, {"site", a.Site != ""}, {"stake", a.Stake != 0},
+		{"consensus_key", a.ConsensusKey != chain.PublicKey{}}, {"peer_address", a.PeerAddress != ""},
+		{"payment_keys", len(a.PaymentKeys) > 0}, {"currencies", len(a.Currencies) > 0},
+		{"value", a.Value != 0}, {"height", a.Height != 0},
+	} {
+		switch isUsed := slices.Contains(rule.fields, field.name); {
+		case field.isSet && !isUsed:
+			return fmt.Errorf("action %s does not use the field %s", a.Kind, field.name)
+		case !field.isSet && isUsed && field.name != "value":
+			return fmt.Errorf("action %s requires the field %s", a.Kind, field.name)
+		}
+	}
+	if len(a.PaymentKeys) > chain.MaxPaymentKeys || len(a.Currencies) > chain.MaxCurrencies {
+		return fmt.Errorf("action %s has more than %d payment keys or %d currencies", a.Kind, chain.MaxPaymentKeys, chain.MaxCurrencies)
+	}
+	for _, text := range append([]string{a.Name, a.Site, a.PeerAddress}, a.Currencies...) {
+		if len(text) > math.MaxUint8 || !isPrintable(text) {
+			return fmt.Errorf("action %s has the value %.32q; expected at most %d printable ASCII characters", a.Kind, text, math.MaxUint8)
+		}
+	}
+	return nil
+}
+
+func isPrintable(text string) bool {
+	return !slices.ContainsFunc([]byte(text), func(character byte) bool { return character < ' ' || character > '~' })
+}
+
+// EncodeTo appends every field, used or not.
+func (a Action) EncodeTo(w *codec.Writer) {
+	w.PutString8(a.Kind)
+	putFirm(w, a.buildFirm())
+	putStrings(w, a.Currencies)
+	w.PutUint64(a.Value)
+	w.PutUint64(a.Height)
+}
+
+const minActionBytes = 68
+
+func readAction(r *codec.Reader) Action {
+	kind := r.ReadString8()
+	action := NewAdmission(readFirm(r))
+	action.Kind, action.Currencies, action.Value, action.Height = kind, readStrings(r), r.ReadUint64(), r.ReadUint64()
+	return action
+}
+
+func (a *Action) buildFirm() chain.Firm {
+	return chain.Firm{
+		Validator:   chain.Validator{Name: a.Name, Site: a.Site, Stake: a.Stake, ConsensusKey: a.ConsensusKey, PeerAddress: a.PeerAddress},
+		PaymentKeys: a.PaymentKeys,
+	}
+}
+
+// listKeys returns the keys that the action registers.
+func (a *Action) listKeys() []chain.PublicKey {
+	if a.ConsensusKey == (chain.PublicKey{}) {
+		return a.PaymentKeys
+	}
+	return append([]chain.PublicKey{a.ConsensusKey}, a.PaymentKeys...)
+}
+
+func admitFirm(s *State, a *Action, _ uint64) error {
+	s.Firms = append(s.Firms, a.buildFirm())
+	return nil
+}
+
+func updateFirm(update func(*chain.Firm, *Action)) func(*State, *Action, uint64) error {
+	return func(s *State, a *Action, _ uint64) error {
+		firm := s.FindFirm(a.Name)
+		if firm == nil {
+			return fmt.Errorf("firm %q is not a member", a.Name)
+		}
+		update(firm, a)
+		return nil
+	}
+}
+
+func removeFirm(s *State, a *Action, _ uint64) error {
+	if s.FindFirm(a.Name) == nil {
+		return fmt.Errorf("firm %q is not a member", a.Name)
+	}
+	s.Firms = slices.DeleteFunc(s.Firms, func(firm chain.Firm) bool { return firm.Name == a.Name })
+	return nil
+}
+
+func setPaymentKeys(s *State, a *Action, height uint64) error {
+	if issuer := s.FindIssuer(a.Name); issuer != nil {
+		issuer.PaymentKeys = a.PaymentKeys
+		return nil
+	}
+	return updateFirm(func(f *chain.Firm, a *Action) { f.PaymentKeys = a.PaymentKeys })(s, a, height)
+}
+
+func setIssuer(s *State, a *Action, _ uint64) error {
+	issuer := chain.Issuer{Name: a.Name, Currencies: a.Currencies, PaymentKeys: a.PaymentKeys}
+	switch existing := s.FindIssuer(a.Name); {
+	case existing != nil:
+		*existing = issuer
+	case len(s.Issuers) >= maxIssuers:
+		return fmt.Errorf("the limit of %d issuers is reached", maxIssuers)
+	default:
+		s.Issuers = append(s.Issuers, issuer)
+	}
+	return nil
+}
+
+func removeIssuer(s *State, a *Action, _ uint64) error {
+	if s.FindIssuer(a.Name) == nil {
+		return fmt.Errorf("issuer %q does not exist", a.Name)
+	}
+	s.Issuers = slices.DeleteFunc(s.Issuers, func(issuer chain.Issuer) bool { return issuer.Name == a.Name })
+	return nil
+}
+
+func addCurrency(s *State, a *Action, _ uint64) error {
+	s.Currencies = append(s.Currencies, chain.Currency{Code: a.Name, Decimals: uint8(min(a.Value, math.MaxUint8))})
+	return nil
+}
+
+// setParameter saturates Value, so that an oversized one fails the range check of the parameters.
+func setParameter(s *State, a *Action, _ uint64) error {
+	switch a.Name {
+	case ParameterMaxBlockBytes:
+		s.Parameters.MaxBlockBytes = int(min(a.Value, math.MaxInt32))
+	case ParameterMinBlockIntervalMs:
+		s.Parameters.MinBlockIntervalMs = int64(min(a.Value, math.MaxInt64))
+	case ParameterIDRetentionMs:
+		s.Parameters.IDRetentionMs = int64(min(a.Value, math.MaxInt64))
+	default:
+		return fmt.Errorf("parameter %q is unknown; expected %s, %s or %s", a.Name, ParameterMaxBlockBytes, ParameterMinBlockIntervalMs, ParameterIDRetentionMs)
+	}
+	return nil
+}
+
+// activateProtocol replaces the pending activation. Naming the active version cancels it.
+func activateProtocol(s *State, a *Action, height uint64) error {
+	activeVersion, earliestHeight := uint64(s.Parameters.ProtocolVersion), height+uint64(s.PipelineDepth)+1
+	switch {
+	case a.Value < activeVersion || a.Value > math.MaxUint32:
+		return fmt.Errorf("protocol version %d must be from the active version %d to %d", a.Value, activeVersion, uint32(math.MaxUint32))
+	case a.Value == activeVersion:
+		s.PendingProtocol = Activation{}
+	case a.Height < earliestHeight:
+		return fmt.Errorf("activation height %d must be at least %d", a.Height, earliestHeight)
+	default:
+		s.PendingProtocol = Activation{Version: uint32(a.Value), Height: a.Height}
+	}
+	return nil
+}

@@ -1,0 +1,141 @@
+package governance
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+)
+
+const (
+	// MaxLifetime is how far after a block's time a change may expire. It bounds the replay records.
+	MaxLifetime = 30 * 24 * time.Hour
+	// An author has at most maxAuthorRecords replay records, each kept for at least minRecordLifetime.
+	// That limits the epochs, which are never pruned, that one firm can create.
+	maxAuthorRecords  = 16
+	minRecordLifetime = 24 * time.Hour
+)
+
+// ErrInsufficientApproval is wrapped by the errors for missing and invalid signatures.
+var ErrInsufficientApproval = errors.New("insufficient approval")
+
+// Apply executes the payload of a chain.KindGovern operation in the block with height and timeMs.
+// It returns the new state and chain.ReasonNone, or s and the reason for the rejection.
+func (s *State) Apply(chainID chain.Hash, payload string, height uint64, timeMs int64, verifier chain.Verifier) (*State, chain.Reason) {
+	change, err := DecodePayload(payload)
+	if err != nil {
+		return s, chain.ReasonInvalidChange
+	}
+	switch next, err := s.ApplyChange(chainID, change, height, timeMs, verifier); {
+	case errors.Is(err, ErrInsufficientApproval):
+		return s, chain.ReasonInsufficientApproval
+	case err != nil:
+		return s, chain.ReasonInvalidChange
+	default:
+		return next, chain.ReasonNone
+	}
+}
+
+// ApplyChange is Apply for a change that has passed Validate, with an error that names the cause.
+func (s *State) ApplyChange(chainID chain.Hash, change *Change, height uint64, timeMs int64, verifier chain.Verifier) (*State, error) {
+	if change.ChainID != chainID {
+		return nil, fmt.Errorf("change belongs to chain %s; expected %s", change.ChainID, chainID)
+	}
+	applied, err := s.recordChange(change, timeMs)
+	if err != nil {
+		return nil, err
+	}
+	if err = s.checkSigners(change); err == nil {
+		err = change.VerifySignatures(verifier)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInsufficientApproval, err)
+	}
+	next, err := s.PreviewActions(change.Actions, height)
+	if err != nil {
+		return nil, err
+	}
+	next.applied = applied
+	return next, nil
+}
+
+// PreviewActions returns the state that valid actions would produce at height, whoever signs them.
+func (s *State) PreviewActions(actions []Action, height uint64) (*State, error) {
+	next := *s
+	next.Firms, next.Issuers, next.Currencies = slices.Clone(s.Firms), slices.Clone(s.Issuers), slices.Clone(s.Currencies)
+	for index := range actions {
+		action := &actions[index]
+		if err := actionRules[action.Kind].apply(&next, action, height); err != nil {
+			return nil, fmt.Errorf("action %s: %w", action.Kind, err)
+		}
+	}
+	if err := next.validate(); err != nil {
+		return nil, err
+	}
+	next.indexPaymentKeys()
+	return &next, nil
+}
+
+// recordChange returns the replay records that follow the change. A record outlives its change's expiry.
+func (s *State) recordChange(change *Change, timeMs int64) ([]appliedChange, error) {
+	digest, expiresAtMs := change.ComputeDigest(), change.ExpiresAt.UnixMilli()
+	if expiresAtMs < timeMs {
+		return nil, fmt.Errorf("change expired at %s", change.ExpiresAt.Format(time.RFC3339))
+	}
+	if expiresAtMs > timeMs+MaxLifetime.Milliseconds() {
+		return nil, fmt.Errorf("change expires at %s, more than %s from now", change.ExpiresAt.Format(time.RFC3339), MaxLifetime)
+	}
+	var records []appliedChange
+	authorCount := 0
+	for _, record := range s.applied {
+		if record.digest == digest {
+			return nil, fmt.Errorf("change %s is already applied", digest)
+		}
+		if record.retainUntilMs >= timeMs {
+			records = append(records, record)
+			if record.author == change.Author {
+				authorCount++
+			}
+		}
+	}
+	if change.Author != "" && authorCount >= maxAuthorRecords {
+		return nil, fmt.Errorf("%s has %d changes that are unexpired or newer than %s, which is the limit", change.Author, authorCount, minRecordLifetime)
+	}
+	return append(records, appliedChange{digest, change.Author, max(expiresAtMs, timeMs+minRecordLifetime.Milliseconds())}), nil
+}
+
+// SumApprovals returns the stake whose consensus keys have signed change, and the total stake.
+func (s *State) SumApprovals(change *Change) (approvingStake, totalStake uint64) {
+	for _, firm := range s.Firms {
+		totalStake += firm.Stake
+		if change.IsSignedBy(firm.ConsensusKey) {
+			approvingStake += firm.Stake
+		}
+	}
+	return approvingStake, totalStake
+}
+
+// checkSigners checks that the required keys are among the signers. A firm that acts alone needs
+// both kinds of key, so that the theft of one cannot lock the firm out or reach the other's powers.
+func (s *State) checkSigners(change *Change) error {
+	if change.Author == "" {
+		if approvingStake, totalStake := s.SumApprovals(change); 3*approvingStake <= 2*totalStake {
+			return fmt.Errorf("stake %d of %d has signed; more than two thirds is required", approvingStake, totalStake)
+		}
+	} else if !slices.ContainsFunc(s.paymentKeys[change.Author], change.IsSignedBy) {
+		return fmt.Errorf("no current payment key of %s has signed", change.Author)
+	} else if firm := s.FindFirm(change.Author); firm != nil && !change.IsSignedBy(firm.ConsensusKey) {
+		return fmt.Errorf("the current consensus key of %s has not signed", change.Author)
+	}
+	for _, action := range change.Actions {
+		for _, key := range action.listKeys() {
+			isKept := key != action.ConsensusKey && s.HasPaymentKey(action.Name, key)
+			if !isKept && !change.IsSignedBy(key) {
+				return fmt.Errorf("new key %s of %s has not signed as proof of possession", key, action.Name)
+			}
+		}
+	}
+	return nil
+}

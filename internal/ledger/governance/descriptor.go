@@ -1,0 +1,95 @@
+package governance
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+)
+
+const tagDescriptor = "wickerline/1/descriptor\x00"
+
+// Descriptor is the public record that a firm or an issuer contributes to a genesis file or an
+// admission. Every key in it has signed it, which proves possession and reveals any later edit.
+type Descriptor struct {
+	Version    int            `json:"version"`
+	Firm       *chain.Firm    `json:"firm,omitempty"`
+	Issuer     *chain.Issuer  `json:"issuer,omitempty"`
+	Signatures []KeySignature `json:"signatures"`
+}
+
+// SignDescriptor returns the descriptor of either firm or issuer, signed by keys.
+func SignDescriptor(firm *chain.Firm, issuer *chain.Issuer, keys ...chain.SigningKey) (*Descriptor, error) {
+	descriptor := &Descriptor{Version: FormatVersion, Firm: firm, Issuer: issuer}
+	if err := descriptor.validate(); err != nil {
+		return nil, err
+	}
+	for _, key := range keys {
+		descriptor.Signatures = append(descriptor.Signatures, KeySignature{key.GetPublicKey(), key.Sign(descriptor.buildSignedMessage())})
+	}
+	return descriptor, descriptor.Verify(new(chain.Ed25519Verifier))
+}
+
+// BuildAction returns the action that adds the descriptor's firm or issuer to a running chain.
+func (d *Descriptor) BuildAction() Action {
+	if d.Firm != nil {
+		return NewAdmission(*d.Firm)
+	}
+	return Action{Kind: SetIssuer, Name: d.Issuer.Name, Currencies: d.Issuer.Currencies, PaymentKeys: d.Issuer.PaymentKeys}
+}
+
+func (d *Descriptor) buildSignedMessage() []byte {
+	w := &codec.Writer{Buffer: []byte(tagDescriptor)}
+	d.BuildAction().EncodeTo(w)
+	return w.Buffer
+}
+
+func (d *Descriptor) validate() error {
+	var err error
+	switch {
+	case d.Version != FormatVersion:
+		return fmt.Errorf("descriptor has version %d; this release supports %d", d.Version, FormatVersion)
+	case (d.Firm == nil) == (d.Issuer == nil):
+		return errors.New("descriptor must have either a firm or an issuer")
+	case d.Firm != nil:
+		err = d.Firm.Validate()
+	default:
+		err = chain.ValidateName("issuer", d.Issuer.Name)
+		for _, currency := range d.Issuer.Currencies {
+			err = errors.Join(err, chain.ValidateCurrency(currency))
+		}
+	}
+	action := d.BuildAction()
+	return cmp.Or(err, action.validate())
+}
+
+// Verify checks the form of the descriptor and that each of its keys has signed it.
+func (d *Descriptor) Verify(verifier chain.Verifier) error {
+	if err := d.validate(); err != nil {
+		return err
+	}
+	action := d.BuildAction()
+	for _, key := range action.listKeys() {
+		if !slices.ContainsFunc(d.Signatures, func(signature KeySignature) bool { return signature.Key == key }) {
+			return fmt.Errorf("key %s of %s has not signed the descriptor", key, action.Name)
+		}
+	}
+	return verifySignatures(verifier, d.buildSignedMessage(), d.Signatures)
+}
+
+// AddDescriptors adds verified descriptors to genesis in order of name, so that the order in which
+// they were collected does not change the chain ID.
+func AddDescriptors(genesis *chain.Genesis, descriptors []*Descriptor) {
+	for _, descriptor := range descriptors {
+		if descriptor.Firm != nil {
+			genesis.Firms = append(genesis.Firms, *descriptor.Firm)
+		} else {
+			genesis.Issuers = append(genesis.Issuers, *descriptor.Issuer)
+		}
+	}
+	slices.SortFunc(genesis.Firms, func(a, b chain.Firm) int { return cmp.Compare(a.Name, b.Name) })
+	slices.SortFunc(genesis.Issuers, func(a, b chain.Issuer) int { return cmp.Compare(a.Name, b.Name) })
+}

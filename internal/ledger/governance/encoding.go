@@ -1,0 +1,76 @@
+package governance
+
+import (
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+)
+
+// EncodeTo appends the state.
+func (s *State) EncodeTo(w *codec.Writer) {
+	w.PutUint8(FormatVersion)
+	w.PutUint8(uint8(s.PipelineDepth))
+	s.Parameters.EncodeTo(w)
+	w.PutUint32(s.PendingProtocol.Version)
+	w.PutUint64(s.PendingProtocol.Height)
+	putStrings(w, s.Sites)
+	putEach(w, s.Firms, func(firm chain.Firm) { putFirm(w, firm) })
+	putEach(w, s.Issuers, func(issuer chain.Issuer) { putIssuer(w, issuer) })
+	codec.PutList(w, s.Currencies)
+	putEach(w, s.applied, func(change appliedChange) {
+		change.digest.EncodeTo(w)
+		w.PutString8(change.author)
+		w.PutInt64(change.retainUntilMs)
+	})
+}
+
+// ReadState decodes and validates a State.
+func ReadState(r *codec.Reader) *State {
+	r.ReadVersion("governance state", FormatVersion)
+	s := &State{
+		PipelineDepth: int(r.ReadUint8()), Parameters: chain.ReadParameters(r),
+		PendingProtocol: Activation{r.ReadUint32(), r.ReadUint64()}, Sites: readStrings(r),
+	}
+	s.Firms = codec.ReadList(r, 45, readFirm)
+	s.Issuers = codec.ReadList(r, 9, func(r *codec.Reader) chain.Issuer {
+		return chain.Issuer{Name: r.ReadString8(), Currencies: readStrings(r), PaymentKeys: readKeys(r)}
+	})
+	s.Currencies = codec.ReadList(r, 2, chain.ReadCurrency)
+	s.applied = codec.ReadList(r, 41, func(r *codec.Reader) appliedChange {
+		return appliedChange{chain.ReadHash(r), r.ReadString8(), r.ReadInt64()}
+	})
+	if err := s.validate(); err != nil {
+		r.Fail("governance state: %v", err)
+	}
+	s.indexPaymentKeys()
+	return s
+}
+
+func putFirm(w *codec.Writer, firm chain.Firm) {
+	firm.EncodeTo(w)
+	codec.PutList(w, firm.PaymentKeys)
+}
+
+func readFirm(r *codec.Reader) chain.Firm {
+	return chain.Firm{Validator: chain.ReadValidator(r), PaymentKeys: readKeys(r)}
+}
+
+func putIssuer(w *codec.Writer, issuer chain.Issuer) {
+	w.PutString8(issuer.Name)
+	putStrings(w, issuer.Currencies)
+	codec.PutList(w, issuer.PaymentKeys)
+}
+
+func putEach[T any](w *codec.Writer, elements []T, put func(T)) {
+	w.PutUint32(uint32(len(elements)))
+	for _, element := range elements {
+		put(element)
+	}
+}
+
+func putStrings(w *codec.Writer, values []string) { putEach(w, values, w.PutString8) }
+
+func readStrings(r *codec.Reader) []string { return codec.ReadList(r, 1, (*codec.Reader).ReadString8) }
+
+func readKeys(r *codec.Reader) []chain.PublicKey {
+	return codec.ReadList(r, len(chain.PublicKey{}), chain.ReadPublicKey)
+}

@@ -1,0 +1,123 @@
+// Package governance holds the part of the ledger state that says who the members are and which
+// rules apply, and the signed changes to it. It is deterministic and does no I/O.
+package governance
+
+import (
+	"slices"
+
+	"github.com/wickerline/wickerline/chain"
+)
+
+// State is the membership and the rules at one height. It is immutable: Apply and BeginBlock return
+// a new State that shares unchanged data with the old one.
+type State struct {
+	PipelineDepth int
+	Parameters    chain.Parameters
+	Sites         []string
+	Firms         []chain.Firm
+	Issuers       []chain.Issuer
+	Currencies    []chain.Currency
+	// PendingProtocol is the scheduled protocol version; its zero value means none.
+	PendingProtocol Activation
+
+	applied     []appliedChange
+	paymentKeys map[string][]chain.PublicKey // Derived from Firms and Issuers.
+}
+
+// Activation schedules a protocol version. Height is the first block that follows it.
+type Activation struct {
+	Version uint32 `json:"version"`
+	Height  uint64 `json:"height"`
+}
+
+// appliedChange prevents the replay of a change and counts toward its author's rate limit.
+type appliedChange struct {
+	digest        chain.Hash
+	author        string
+	retainUntilMs int64
+}
+
+// NewState returns the state of a valid genesis.
+func NewState(genesis *chain.Genesis) *State {
+	state := &State{
+		PipelineDepth: genesis.PipelineDepth, Parameters: genesis.Parameters, Sites: genesis.Sites,
+		Firms: genesis.Firms, Issuers: genesis.Issuers, Currencies: genesis.Currencies,
+	}
+	state.indexPaymentKeys()
+	return state
+}
+
+func (s *State) indexPaymentKeys() {
+	s.paymentKeys = make(map[string][]chain.PublicKey, len(s.Firms)+len(s.Issuers))
+	for _, firm := range s.Firms {
+		s.paymentKeys[firm.Name] = firm.PaymentKeys
+	}
+	for _, issuer := range s.Issuers {
+		s.paymentKeys[issuer.Name] = issuer.PaymentKeys
+	}
+}
+
+// HasPaymentKey reports whether key signs for the firm or issuer named signer.
+func (s *State) HasPaymentKey(signer string, key chain.PublicKey) bool {
+	return slices.Contains(s.paymentKeys[signer], key)
+}
+
+// FindFirm returns the firm with name, or nil.
+func (s *State) FindFirm(name string) *chain.Firm {
+	return findElement(s.Firms, func(firm *chain.Firm) bool { return firm.Name == name })
+}
+
+// FindIssuer returns the issuer with name, or nil.
+func (s *State) FindIssuer(name string) *chain.Issuer {
+	return findElement(s.Issuers, func(issuer *chain.Issuer) bool { return issuer.Name == name })
+}
+
+// FindCurrency returns the currency with code, or nil.
+func (s *State) FindCurrency(code string) *chain.Currency {
+	return findElement(s.Currencies, func(currency *chain.Currency) bool { return currency.Code == code })
+}
+
+func findElement[T any](elements []T, matches func(*T) bool) *T {
+	for index := range elements {
+		if matches(&elements[index]) {
+			return &elements[index]
+		}
+	}
+	return nil
+}
+
+// BuildEpoch returns the epoch with this state's validators, parameters and currencies.
+func (s *State) BuildEpoch(number, startHeight uint64) (*chain.Epoch, error) {
+	validators := make([]chain.Validator, len(s.Firms))
+	for index, firm := range s.Firms {
+		validators[index] = firm.Validator
+	}
+	return chain.NewEpoch(number, startHeight, s.Parameters, s.Sites, validators, s.Currencies...)
+}
+
+// MatchesEpoch reports whether epoch has this state's validators, parameters and currencies. If it
+// does not, the block that produced the state starts a new epoch.
+func (s *State) MatchesEpoch(epoch *chain.Epoch) bool {
+	return s.Parameters == epoch.Parameters && slices.Equal(s.Currencies, epoch.Currencies) && slices.EqualFunc(s.Firms, epoch.Validators,
+		func(firm chain.Firm, validator chain.Validator) bool { return firm.Validator == validator })
+}
+
+// BeginBlock returns the state in which the block at height starts to execute. It is s itself,
+// except in the block whose next epoch activates PendingProtocol.
+func (s *State) BeginBlock(height uint64) *State {
+	if s.PendingProtocol.Version == 0 || height+uint64(s.PipelineDepth) < s.PendingProtocol.Height {
+		return s
+	}
+	next := *s
+	next.Parameters.ProtocolVersion, next.PendingProtocol = s.PendingProtocol.Version, Activation{}
+	return &next
+}
+
+// validate applies the rules of a genesis file, which every later state also satisfies.
+func (s *State) validate() error {
+	genesis := chain.Genesis{
+		Version: chain.FormatVersion, Name: "state", PipelineDepth: s.PipelineDepth, Parameters: s.Parameters,
+		Sites: s.Sites, Currencies: s.Currencies, Firms: s.Firms, Issuers: s.Issuers,
+	}
+	return genesis.Validate()
+}

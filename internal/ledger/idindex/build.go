@@ -1,0 +1,103 @@
+package idindex
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/wickerline/wickerline/chain"
+)
+
+// maxRebuildRecords bounds the entries that a rebuild sorts in memory at once.
+const maxRebuildRecords = 4 << 20
+
+// openRuns covers the sealed segments with the longest intact run files, builds runs for the gaps,
+// and removes every other file.
+func (x *Index) openRuns() error {
+	names, err := x.config.FS.ListDirectory(x.config.RunDirectory)
+	if err != nil {
+		return err
+	}
+	var candidates [][2]uint64
+	for _, name := range names {
+		var first, end uint64
+		_, err := fmt.Sscanf(name, runNameForm, &first, &end)
+		if err == nil && name == fmt.Sprintf(runNameForm, first, end) && end <= x.log.Active.First && end-first <= ordinalMask {
+			candidates = append(candidates, [2]uint64{first, end})
+		}
+	}
+	for ordinal := x.log.GetFirstLive(); ordinal < x.log.Active.First; ordinal = x.runs[len(x.runs)-1].end {
+		r := x.loadLongestRun(candidates, ordinal)
+		if r == nil {
+			if r, err = x.rebuildRun(candidates, ordinal); err != nil {
+				return err
+			}
+		}
+		x.runs = append(x.runs, r)
+	}
+	if names, err = x.config.FS.ListDirectory(x.config.RunDirectory); err != nil {
+		return err
+	}
+	for _, name := range names {
+		path := x.config.RunDirectory + "/" + name
+		if !slices.ContainsFunc(x.runs, func(r *run) bool { return r.path == path }) {
+			if err := x.config.FS.Remove(path); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// loadLongestRun returns an intact run that continues the cover at ordinal, or nil.
+func (x *Index) loadLongestRun(candidates [][2]uint64, ordinal uint64) *run {
+	for _, candidate := range slices.Backward(candidates) {
+		first, end := candidate[0], candidate[1]
+		startsWithExpired := first < ordinal && len(x.runs) == 0
+		if end <= ordinal || first != ordinal && !startsWithExpired {
+			continue
+		}
+		r := newRun(x.config.RunDirectory, first, end, x.log.Sealed[x.log.findSealed(end-1)].Digest)
+		err := r.load(x.config.FS)
+		if err == nil {
+			return r
+		}
+		x.config.Logger.Warn("ID index run is unusable and will be rebuilt", "path", r.path, "error", err)
+	}
+	return nil
+}
+
+// rebuildRun indexes segments from ordinal until another run file starts.
+func (x *Index) rebuildRun(candidates [][2]uint64, ordinal uint64) (*run, error) {
+	var entries []uint64
+	var lastDigest chain.Hash
+	for _, segment := range x.log.Sealed[x.log.findSealed(ordinal):] {
+		startsRun := func(candidate [2]uint64) bool { return candidate[0] == segment.First }
+		if len(entries) >= maxRebuildRecords || len(entries) > 0 && slices.ContainsFunc(candidates, startsRun) {
+			break
+		}
+		records, err := x.readSegment(segment)
+		if err != nil {
+			return nil, err
+		}
+		entries, lastDigest = appendEntries(entries, records), segment.Digest
+	}
+	return x.writeRun(ordinal, lastDigest, entries)
+}
+
+// appendEntries appends the entries of records, which follow those already in entries.
+func appendEntries(entries []uint64, records []byte) []uint64 {
+	entries = slices.Grow(entries, len(records)/RecordBytes)
+	for ; len(records) > 0; records = records[RecordBytes:] {
+		entries = append(entries, getPrefix(records)<<ordinalBits|uint64(len(entries)))
+	}
+	return entries
+}
+
+func (x *Index) writeRun(first uint64, lastDigest chain.Hash, entries []uint64) (*run, error) {
+	slices.Sort(entries)
+	r := newRun(x.config.RunDirectory, first, first+uint64(len(entries)), lastDigest)
+	return r, r.write(x.config.FS, func(destination []uint64) error {
+		entries = entries[copy(destination, entries):]
+		return nil
+	})
+}

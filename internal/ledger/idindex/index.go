@@ -1,0 +1,190 @@
+package idindex
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/storage/disk"
+)
+
+// Config says where an index keeps its files.
+type Config struct {
+	FS disk.FS
+	// RunDirectory exists and belongs to the index.
+	RunDirectory string
+	// GetSegmentPath names the file of a segment. The caller writes and removes those files.
+	GetSegmentPath func(digest chain.Hash) string
+	Logger         *slog.Logger
+}
+
+// Index finds committed records. Commit and Freeze are called from one thread; Flush and Compact
+// each from one background job at a time; the other methods from any goroutine.
+type Index struct {
+	config        Config
+	isInterrupted atomic.Bool
+
+	mutex sync.RWMutex
+	log   Log
+	// runs, then tables, cover the live records in order. The last table is the active segment.
+	// Both slices are replaced, never modified.
+	runs   []*run
+	tables []*Table
+	// generation changes before a file that a concurrent lookup may need is closed or removed.
+	generation uint64
+}
+
+// Open returns the index of log, whose segments are all in their files. It rebuilds missing and
+// damaged runs. A damaged segment gives ErrDamaged.
+func Open(config Config, log Log) (*Index, error) {
+	x := &Index{config: config, log: log, tables: []*Table{NewTable(log.Active.First, 0)}}
+	records, err := x.readSegment(log.Active)
+	if err == nil {
+		x.tables[0].addEncoded(records)
+		err = x.openRuns()
+	}
+	if err != nil {
+		return nil, errors.Join(removeIfDamaged(config.FS, err), x.Close())
+	}
+	return x, nil
+}
+
+func (x *Index) readSegment(segment Segment) ([]byte, error) {
+	if segment.Count == 0 {
+		return nil, nil
+	}
+	path, records := x.config.GetSegmentPath(segment.Digest), make([]byte, segment.Count*RecordBytes)
+	file, err := openSegment(x.config.FS, path)
+	if err == nil {
+		err = errors.Join(readExactly(file, path, records, 0), file.Close())
+	}
+	if err != nil {
+		return nil, err
+	}
+	if ComputeSegmentDigest(records) != segment.Digest {
+		return nil, &damageError{path, "its contents do not match its digest"}
+	}
+	return records, nil
+}
+
+// Commit makes log the committed log. It follows from the previous one by Advance and Append(block).
+func (x *Index) Commit(log Log, block *Table) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if active := x.tables[len(x.tables)-1]; active.first != log.Active.First {
+		x.tables = append(slices.Clip(x.tables), NewTable(log.Active.First, active.GetCount()*17/16))
+	}
+	if log.GetFirstLive() != x.log.GetFirstLive() {
+		x.generation++
+		x.dropTablesBelow(log.GetFirstLive())
+	}
+	x.log = log
+	x.tables[len(x.tables)-1].addEncoded(block.data)
+}
+
+func (x *Index) dropTablesBelow(ordinal uint64) {
+	x.tables = slices.DeleteFunc(slices.Clone(x.tables), func(t *Table) bool { return t.first < ordinal })
+}
+
+// FindAll returns the committed records of keys, by index in keys, except those whose ordinal is
+// below firstLive. It removes a file that it finds damaged.
+func (x *Index) FindAll(keys []Key, firstLive uint64) (map[int]Record, error) {
+	for {
+		found := make(map[int]Record)
+		x.mutex.RLock()
+		log, runs, generation := x.log, x.runs, x.generation
+		firstLive = max(firstLive, log.GetFirstLive())
+		for index, key := range keys {
+			if record, isFound := Find(x.tables, key, firstLive); isFound {
+				found[index] = record
+			}
+		}
+		x.mutex.RUnlock()
+
+		search := diskSearch{config: x.config, log: log, firstLive: firstLive}
+		err := search.searchRuns(runs, keys, found)
+		if err == nil {
+			return found, nil
+		}
+		x.mutex.RLock()
+		isCurrent := generation == x.generation
+		x.mutex.RUnlock()
+		if isCurrent {
+			return nil, removeIfDamaged(x.config.FS, err)
+		}
+	}
+}
+
+// SegmentData is a segment with its records.
+type SegmentData struct {
+	Segment
+	Records []byte
+}
+
+// Freeze returns the committed segments that are in memory, oldest first. The last is the active
+// one. Every other live segment is in its file.
+func (x *Index) Freeze() []SegmentData {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	sealedCount := len(x.tables) - 1
+	segments := make([]SegmentData, 0, len(x.tables))
+	for index, segment := range x.log.Sealed[len(x.log.Sealed)-sealedCount:] {
+		segments = append(segments, SegmentData{segment, x.tables[index].getData()})
+	}
+	return append(segments, SegmentData{x.log.Active, x.tables[sealedCount].getData()})
+}
+
+// Flush indexes the sealed segments of a Freeze on disk and releases their memory. The caller has
+// written their files.
+func (x *Index) Flush(frozen []SegmentData) error {
+	for _, segment := range frozen[:len(frozen)-1] {
+		entries := appendEntries(nil, segment.Records)
+		r, err := x.writeRun(segment.First, segment.Digest, entries)
+		if err != nil {
+			return err
+		}
+		x.mutex.Lock()
+		x.runs = append(slices.Clip(x.runs), r)
+		x.dropTablesBelow(r.end)
+		x.mutex.Unlock()
+	}
+	return nil
+}
+
+// Statistics describes the size of an index.
+type Statistics struct {
+	RecordCount uint64
+	RunCount    int
+	MemoryBytes int
+}
+
+// GetStatistics returns the present size.
+func (x *Index) GetStatistics() Statistics {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	statistics := Statistics{RecordCount: x.log.GetEnd() - x.log.GetFirstLive(), RunCount: len(x.runs)}
+	for _, r := range x.runs {
+		statistics.MemoryBytes += len(r.metadata)
+	}
+	for _, t := range x.tables {
+		statistics.MemoryBytes += cap(t.data) + 4*len(t.buckets)
+	}
+	return statistics
+}
+
+// Interrupt makes a running or later Compact return early.
+func (x *Index) Interrupt() { x.isInterrupted.Store(true) }
+
+// Close closes the run files. No Flush or Compact may be running.
+func (x *Index) Close() (err error) {
+	x.Interrupt()
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	for _, r := range x.runs {
+		err = errors.Join(err, r.file.Close())
+	}
+	return err
+}

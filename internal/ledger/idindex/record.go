@@ -1,0 +1,85 @@
+// Package idindex remembers the outcome of every operation ID for the retention period.
+//
+// The canonical data is a log of fixed-size records in execution order, cut into segments by rules
+// that every validator applies alike (Log). It is hashed into the ledger state, expires in whole
+// segments, and travels in snapshots as it is. Lookups use local, derived structures: hash tables
+// for the segments in memory (Table), and sorted runs behind Bloom filters for those on disk. Their
+// layout depends on local timing and never affects an answer.
+package idindex
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"hash/crc32"
+
+	"github.com/wickerline/wickerline/chain"
+)
+
+const (
+	tagKey     = "wickerline/1/id-key\x00"
+	tagSegment = "wickerline/1/id-segment\x00"
+	tagLog     = "wickerline/1/id-log\x00"
+	tagSealed  = "wickerline/1/id-sealed\x00"
+)
+
+// The layout of a record.
+const (
+	keyBytes       = 16
+	heightOffset   = keyBytes + len(ContentDigest{})
+	indexOffset    = heightOffset + 6
+	outcomeOffset  = indexOffset + 4
+	checksumOffset = outcomeOffset + 2
+	// RecordBytes is the size of an encoded record.
+	RecordBytes = checksumOffset + 4
+)
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// Key identifies an ID within its signer's scope.
+type Key [keyBytes]byte
+
+// ContentDigest is a prefix of an operation's digest. A signer who found two operations with one
+// ContentDigest could show a payee a settled receipt for the one that never executed, so it keeps
+// 80 bits of collision resistance.
+type ContentDigest [20]byte
+
+// ComputeKey returns the key of a valid signer name and ID.
+func ComputeKey(signer, id string) Key {
+	var buffer [len(tagKey) + 1 + chain.MaxNameLength + chain.MaxIDLength]byte
+	input := append(append(buffer[:0], tagKey...), byte(len(signer)))
+	digest := sha256.Sum256(append(append(input, signer...), id...))
+	return Key(digest[:])
+}
+
+// Record is the final outcome of an ID.
+type Record struct {
+	Key      Key
+	Content  ContentDigest
+	Position chain.Position
+	Outcome  chain.Outcome
+	Reason   chain.Reason
+}
+
+func (r *Record) appendTo(data []byte) []byte {
+	start := len(data)
+	data = append(append(data, r.Key[:]...), r.Content[:]...)
+	data = binary.BigEndian.AppendUint16(data, uint16(r.Position.Height>>32))
+	data = binary.BigEndian.AppendUint32(data, uint32(r.Position.Height))
+	data = binary.BigEndian.AppendUint32(data, uint32(r.Position.Index))
+	data = append(data, byte(r.Outcome), byte(r.Reason))
+	return binary.BigEndian.AppendUint32(data, crc32.Checksum(data[start:], checksumTable))
+}
+
+func decodeHeight(record []byte) uint64 { return binary.BigEndian.Uint64(record[heightOffset:]) >> 16 }
+
+func decodeRecord(record []byte) Record {
+	return Record{
+		Key: Key(record), Content: ContentDigest(record[keyBytes:]),
+		Position: chain.Position{Height: decodeHeight(record), Index: int(binary.BigEndian.Uint32(record[indexOffset:]))},
+		Outcome:  chain.Outcome(record[outcomeOffset]), Reason: chain.Reason(record[outcomeOffset+1]),
+	}
+}
+
+func hasValidChecksum(record []byte) bool {
+	return crc32.Checksum(record[:checksumOffset], checksumTable) == binary.BigEndian.Uint32(record[checksumOffset:])
+}

@@ -1,0 +1,168 @@
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/credential"
+	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
+)
+
+const (
+	// ioTimeout is how long a client may take to send a request, or to read one large response or streamed block.
+	ioTimeout = 30 * time.Second
+	// heightWaitTimeout is how long a read waits for its min_height.
+	heightWaitTimeout = 2 * time.Second
+)
+
+// bulkProcedures can hold megabytes per call, so they count against Limits.Subscriptions.
+var bulkProcedures = map[string]bool{
+	apiv1.SettlementServiceStreamBlocksProcedure:     true,
+	apiv1.SettlementServiceGetBlockProcedure:         true,
+	apiv1.SettlementServiceListAccountsProcedure:     true,
+	apiv1.SettlementServiceListEpochChangesProcedure: true,
+	apiv1.SettlementServiceListEvidenceProcedure:     true,
+}
+
+// caller is the origin of a request.
+type caller struct {
+	signer   string // Empty on plaintext loopback.
+	key      chain.PublicKey
+	quota    *quota
+	response *http.ResponseController
+	// connection carries this request, and possibly others of the same signer.
+	connection net.Conn
+}
+
+// closeConnection never blocks: it skips the TLS alert, which the client may not read.
+func (c *caller) closeConnection() {
+	connection := c.connection
+	if tlsConnection, isTLS := connection.(*tls.Conn); isTLS {
+		connection = tlsConnection.NetConn()
+	}
+	connection.Close()
+}
+
+type (
+	callerContextKey     struct{}
+	connectionContextKey struct{}
+)
+
+func attachConnection(ctx context.Context, connection net.Conn) context.Context {
+	return context.WithValue(ctx, connectionContextKey{}, connection)
+}
+
+func getCaller(ctx context.Context) *caller { return ctx.Value(callerContextKey{}).(*caller) }
+
+// admitRequests authenticates each request and holds its slots until its response is written.
+func (s *Server) admitRequests(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		refuse := func(refusal *apiv1.Refusal) { _ = s.errorWriter.Write(w, request, convertRefusal(refusal)) }
+		c, refusal := s.identifyCaller(request)
+		if refusal != nil {
+			refuse(refusal)
+			return
+		}
+		c.response, c.connection = http.NewResponseController(w), request.Context().Value(connectionContextKey{}).(net.Conn)
+		if request.URL.Path != apiv1.SettlementServiceSubmitStreamProcedure {
+			// Connect would read an oversized body without Content-Length to its end.
+			request.Body = http.MaxBytesReader(w, request.Body, maxRequestBytes)
+			_ = c.response.SetReadDeadline(time.Now().Add(ioTimeout))
+		}
+		slots, slotName := &c.quota.concurrentRequests, "concurrent requests"
+		if bulkProcedures[request.URL.Path] {
+			slots, slotName = &c.quota.subscriptions, "subscriptions and large reads"
+			_ = c.response.SetWriteDeadline(time.Now().Add(ioTimeout))
+			defer s.responseMemory.release(c)
+		}
+		if !slots.tryAcquire() {
+			refuse(newRefusal(codeOverloaded, "the limit of %d %s for %s is reached", slots.limit, slotName, c.quota.name))
+			return
+		}
+		defer slots.release()
+		next.ServeHTTP(w, request.WithContext(context.WithValue(request.Context(), callerContextKey{}, c)))
+	})
+}
+
+func (s *Server) identifyCaller(request *http.Request) (*caller, *apiv1.Refusal) {
+	c, quotaName := new(caller), localQuotaName
+	if request.TLS != nil {
+		var err error
+		if c.signer, c.key, err = s.authenticatePeer(*request.TLS); err != nil {
+			return nil, newRefusal(codeNotAuthorized, "%v", err)
+		}
+		quotaName = c.signer
+	} else if !credential.IsLoopbackHost(strings.Trim(getHost(request.Host), "[]")) {
+		// A web page could otherwise reach the plaintext API through a name that resolves to loopback.
+		return nil, newRefusal(codeNotAuthorized, "plaintext request has Host %.64q; expected localhost or a loopback address", request.Host)
+	}
+	c.quota = s.getQuota(quotaName)
+	if request.ContentLength > maxRequestBytes {
+		return nil, newRefusal(codeTooLarge, "request has %d bytes; the limit is %d", request.ContentLength, maxRequestBytes)
+	}
+	return c, s.chargeRequest(c.quota)
+}
+
+func (s *Server) chargeRequest(q *quota) *apiv1.Refusal {
+	if !q.requests.Allow() {
+		return newRefusal(codeOverloaded, "the limit of %d requests per second for %s is reached", s.config.Limits.RequestsPerSecond, q.name)
+	}
+	return nil
+}
+
+// checkCredential ends a stream whose key has been revoked since it began.
+func (s *Server) checkCredential(c *caller) error {
+	if c.signer != "" && !s.backend.Ledger.CheckSigner(c.signer, c.key) {
+		return newRefusalError(codeNotAuthorized, "certificate key %s is no longer a payment key of signer %s", c.key, c.signer)
+	}
+	return nil
+}
+
+// checkReady returns a refusal unless the validator may answer clients.
+func (s *Server) checkReady() *apiv1.Refusal {
+	select {
+	case <-s.stopping:
+		return newRefusal(codeNotReady, "validator is stopping")
+	default:
+	}
+	if status := s.backend.GetStatus(); !status.Ready {
+		return newRefusal(codeNotReady, "validator %s is not ready: it is at height %d and its peers at %d", status.Name, status.Height, status.NetworkHeight)
+	}
+	return nil
+}
+
+// admitRead returns nil once the validator is ready and has reached minHeight.
+func (s *Server) admitRead(ctx context.Context, minHeight uint64) error {
+	if refusal := s.checkReady(); refusal != nil {
+		return convertRefusal(refusal)
+	}
+	if s.backend.Ledger.GetHeight() >= minHeight {
+		return nil
+	}
+	return s.waitForHeight(ctx, minHeight, time.After(heightWaitTimeout))
+}
+
+// waitForHeight returns nil once height is committed. A nil timeout never expires.
+func (s *Server) waitForHeight(ctx context.Context, height uint64, timeout <-chan time.Time) error {
+	for {
+		committed := s.feed.getCommitSignal()
+		current := s.backend.Ledger.GetHeight()
+		if current >= height {
+			return nil
+		}
+		select {
+		case <-committed:
+		case <-timeout:
+			return newRefusalError(codeBehind, "validator is at height %d, below the requested height %d", current, height)
+		case <-s.stopping:
+			return newStoppingError()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}

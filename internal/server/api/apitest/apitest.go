@@ -1,0 +1,318 @@
+// Package apitest runs API servers over real ledgers and block logs in one process. A sequencer that
+// holds every consensus key replaces consensus, so that a test decides when blocks commit.
+package apitest
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/ledger"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
+	"github.com/wickerline/wickerline/internal/server/api"
+	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/validator/mempool"
+	"github.com/wickerline/wickerline/internal/validator/replica"
+	"github.com/wickerline/wickerline/internal/validator/statesync"
+)
+
+// Timeout is generous, because it only bounds the time that a failing test takes.
+const Timeout = 30 * time.Second
+
+const serverCount = 3
+
+// Options configures a Network. The first three firms run a server; FirmCount is at least 4.
+type Options struct {
+	FirmCount int
+	Config    api.Config
+	Store     store.Options
+	// WrapDisk, if not nil, wraps the file system of each block log.
+	WrapDisk func(disk.FS) disk.FS
+}
+
+// Network is a chain and the validators that serve it.
+type Network struct {
+	Genesis    *chain.Genesis
+	ChainID    chain.Hash
+	Validators []*Validator
+	// ClockOffsetMs is added to the time of new blocks.
+	ClockOffsetMs atomic.Int64
+
+	t       testing.TB
+	options Options
+
+	poolMutex sync.Mutex
+	pool      *mempool.Pool
+
+	// mutex guards the sequencer and the application of blocks to validators.
+	mutex   sync.Mutex
+	ledger  *ledger.Ledger
+	history *chain.EpochHistory
+	keys    map[chain.PublicKey]*chain.PrivateKey
+	parent  *chain.Header
+}
+
+// Validator is one API server.
+type Validator struct {
+	Name  string
+	Store *store.Store
+	// SubmitCount counts the batches that the server has handed to its mempool.
+	SubmitCount atomic.Int64
+	IsNotReady  atomic.Bool
+	IsFull      atomic.Bool
+	// IsCutOff makes the validator accept batches without forwarding them, and receive no blocks.
+	IsCutOff atomic.Bool
+
+	network *Network
+	ledger  *ledger.Ledger
+	keys    []*chain.PrivateKey
+	backlog []func()
+	server  atomic.Pointer[api.Server]
+	address atomic.Pointer[string] // nil while stopped.
+	epoch   atomic.Pointer[chain.Epoch]
+}
+
+// Start returns a network at height 1. Each firm has the account FIRM/account-0.
+func Start(t testing.TB, options Options) *Network {
+	options.FirmCount = max(options.FirmCount, 4)
+	genesis := ledgertest.NewGenesis(options.FirmCount, options.FirmCount)
+	genesis.Time = time.Now().Add(-time.Second)
+	epoch, err := genesis.BuildEpoch()
+	require.NoError(t, err)
+	n := &Network{Genesis: genesis, ChainID: genesis.ComputeChainID(), t: t, options: options, pool: mempool.New(), keys: map[chain.PublicKey]*chain.PrivateKey{}}
+	n.history, n.ledger = chain.NewEpochHistory(n.ChainID, epoch), n.openLedger()
+	for index, firm := range genesis.Firms {
+		key := ledgertest.GetConsensusKey(firm.Name)
+		if n.keys[key.GetPublicKey()] = key; index < serverCount {
+			v := &Validator{Name: firm.Name, network: n, ledger: n.openLedger(), keys: []*chain.PrivateKey{key}}
+			fs := disk.FS(disk.NewMemory())
+			if options.WrapDisk != nil {
+				fs = options.WrapDisk(fs)
+			}
+			v.Store, err = store.Open(fs, n.ChainID, options.Store)
+			require.NoError(t, err)
+			v.Start()
+			t.Cleanup(v.Stop)
+			n.Validators = append(n.Validators, v)
+		}
+	}
+	n.CommitBlock()
+	return n
+}
+
+func (n *Network) openLedger() *ledger.Ledger {
+	opened, err := ledger.Open(disk.NewMemory(), n.Genesis, n.ChainID, ledger.Options{})
+	require.NoError(n.t, err)
+	return opened
+}
+
+// CommitContinuously commits a block every interval until the test ends.
+func (n *Network) CommitContinuously(interval time.Duration) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	group.Go(func() {
+		for ticks := time.Tick(interval); ctx.Err() == nil; <-ticks {
+			n.CommitBlock()
+		}
+	})
+	n.t.Cleanup(func() {
+		cancel()
+		group.Wait()
+	})
+}
+
+// GetPendingCount returns the number of batches that wait for a block.
+func (n *Network) GetPendingCount() int {
+	n.poolMutex.Lock()
+	defer n.poolMutex.Unlock()
+	count, _ := n.pool.GetSize()
+	return count
+}
+
+// CommitBlock commits the pending batches, after extraBatches, on every validator that is not cut off.
+func (n *Network) CommitBlock(extraBatches ...*chain.Batch) *chain.CommittedBlock {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	header := &chain.Header{ChainID: n.ChainID, Height: 1, ParentHash: n.ChainID, TimeMs: time.Now().UnixMilli() + n.ClockOffsetMs.Load()}
+	if n.parent != nil {
+		header.Height, header.ParentHash, header.TimeMs = n.parent.Height+1, n.parent.ComputeHash(), max(header.TimeMs, n.parent.TimeMs+1)
+	}
+	n.poolMutex.Lock()
+	batches := slices.Concat(extraBatches, n.pool.Select(n.Genesis.Parameters.MaxBlockBytes, header.Height, func(batch *chain.Batch) bool { return batch.DeadlineMs >= header.TimeMs }))
+	batchIDs := chain.ListBatchIDs(batches)
+	n.pool.Update(batchIDs, header.TimeMs)
+	n.poolMutex.Unlock()
+
+	input, epoch := ledger.Input{Height: header.Height, TimeMs: header.TimeMs, Batches: batches}, n.history.GetAt(header.Height)
+	execution, err := n.ledger.Execute(nil, input)
+	require.NoError(n.t, err)
+	header.DataHash, header.OperationCount, header.ResultsRoot = chain.ComputeDataHash(batchIDs, nil), len(execution.Results), execution.Tree.GetRoot()
+	header.StateHash, header.EpochHash, header.NextEpochHash = execution.StateHash, epoch.GetHash(), execution.NextEpoch.GetHash()
+	require.NoError(n.t, n.ledger.Commit(execution, header))
+	n.parent = header
+	var nextEpoch *chain.Epoch
+	if execution.NextEpoch.Number > n.history.GetLatest().Number {
+		nextEpoch = execution.NextEpoch
+		n.history.AppendTrusted(nextEpoch)
+	}
+	block := &chain.CommittedBlock{
+		Block:       &chain.Block{Manifest: &chain.Manifest{Header: header, BatchIDs: batchIDs}, Batches: batches},
+		Certificate: n.certifyHeader(header, epoch), Results: execution.Results, Tree: execution.Tree,
+	}
+	for _, v := range n.Validators {
+		v.backlog = append(v.backlog, func() { v.applyBlock(block, input, epoch, nextEpoch) })
+		for ; len(v.backlog) > 0 && !v.IsCutOff.Load(); v.backlog = v.backlog[1:] {
+			v.backlog[0]()
+		}
+	}
+	return block
+}
+
+// certifyHeader returns the precommits of the first validators that form a quorum.
+func (n *Network) certifyHeader(header *chain.Header, epoch *chain.Epoch) *chain.Certificate {
+	certificate := &chain.Certificate{Ballot: chain.Ballot{Step: chain.StepPrecommit, Height: header.Height, BlockHash: header.ComputeHash()}}
+	for index, stake := 0, uint64(0); !epoch.IsQuorum(stake); index++ {
+		certificate.Signers.Set(index)
+		certificate.Signatures = append(certificate.Signatures, n.keys[epoch.Validators[index].ConsensusKey].Sign(certificate.BuildMessage(n.ChainID)))
+		stake += epoch.Validators[index].Stake
+	}
+	return certificate
+}
+
+func (v *Validator) applyBlock(block *chain.CommittedBlock, input ledger.Input, epoch, nextEpoch *chain.Epoch) {
+	execution, err := v.ledger.Execute(nil, input)
+	require.NoError(v.network.t, err)
+	v.Store.AppendCommit(block, nextEpoch)
+	_, err = v.Store.Sync()
+	require.NoError(v.network.t, errors.Join(err, v.ledger.Commit(execution, block.Header)))
+	v.epoch.Store(epoch)
+	v.server.Load().PublishCommit(block)
+}
+
+func (v *Validator) submitBatches(batches []*chain.Batch) (errs []error) {
+	for _, batch := range batches {
+		errs = append(errs, v.submitBatch(batch))
+	}
+	return errs
+}
+
+func (v *Validator) submitBatch(batch *chain.Batch) error {
+	n := v.network
+	n.poolMutex.Lock()
+	defer n.poolMutex.Unlock()
+	v.SubmitCount.Add(1)
+	switch {
+	case v.IsFull.Load():
+		return mempool.ErrFull
+	case batch.DeadlineMs < time.Now().UnixMilli()+n.ClockOffsetMs.Load():
+		return mempool.ErrExpired
+	case v.IsCutOff.Load():
+		return nil
+	}
+	return n.pool.Add(batch, mempool.Limits{SignerBytes: 1 << 30}, false)
+}
+
+// ExportSnapshot returns a snapshot file of the validator's state.
+func (v *Validator) ExportSnapshot() []byte {
+	var file bytes.Buffer
+	require.NoError(v.network.t, statesync.Export(v.ledger, v.Store, &file))
+	return file.Bytes()
+}
+
+// StageKey gives the validator a further consensus key, which its server uses after the next Start.
+func (v *Validator) StageKey(key *chain.PrivateKey) {
+	v.network.mutex.Lock()
+	defer v.network.mutex.Unlock()
+	v.keys, v.network.keys[key.GetPublicKey()] = append(v.keys, key), key
+}
+
+// Start starts a new server on a free loopback port.
+func (v *Validator) Start() {
+	n := v.network
+	config := n.options.Config
+	config.Keys = v.keys
+	server := api.NewServer(config, api.Backend{
+		ChainID: n.ChainID, Genesis: n.Genesis, Store: v.Store, Ledger: v.ledger, Verifier: new(chain.Ed25519Verifier), Submit: v.submitBatches,
+		GetStatus: func() replica.Status {
+			height := v.ledger.GetHeight()
+			return replica.Status{Name: v.Name, Ready: !v.IsNotReady.Load(), Height: height, Epoch: v.epoch.Load(), Counters: replica.Counters{HeightsDecided: height}}
+		},
+	})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(n.t, err)
+	v.server.Store(server)
+	v.address.Store(new(listener.Addr().String()))
+	go func() { assert.NoError(n.t, server.Serve(listener)) }()
+}
+
+// Stop shuts the server down. The validator's ledger continues to follow the chain.
+func (v *Validator) Stop() {
+	v.address.Store(nil)
+	assert.NoError(v.network.t, v.server.Load().Shutdown(context.Background()))
+}
+
+// GetAddress returns the HOST:PORT of the running server.
+func (v *Validator) GetAddress() string { return *v.address.Load() }
+
+// GetClientConfig returns the configuration of a firm's client, with every server as an endpoint, in
+// order. Its dialer maps port N to the present port of server N, and opens no other connection.
+func (n *Network) GetClientConfig(firmIndex int) client.Config {
+	verifier, err := client.NewVerifier(n.Genesis)
+	require.NoError(n.t, err)
+	signer, validators := ledgertest.GetFirmName(firmIndex), map[string]*Validator{}
+	config := client.Config{Verifier: verifier, Signer: signer, Key: ledgertest.GetPaymentKey(signer), Timeout: Timeout}
+	for index, v := range n.Validators {
+		address := fmt.Sprintf("localhost:%d", index)
+		if validators[address] = v; n.options.Config.RequireTLS {
+			address = "https://" + address
+		}
+		config.Endpoints = append(config.Endpoints, address)
+	}
+	config.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if current := validators[address].address.Load(); current != nil {
+			return new(net.Dialer).DialContext(ctx, network, *current)
+		}
+		return nil, errors.New("connection refused")
+	}
+	return config
+}
+
+// NewClient returns a client that is closed when the test ends.
+func NewClient(t testing.TB, config client.Config) *client.Client {
+	c, err := client.New(config)
+	require.NoError(t, err)
+	t.Cleanup(c.Close)
+	return c
+}
+
+// NewTransfer returns a transfer from the firm with firmIndex to another of the first four firms.
+func NewTransfer(firmIndex int, amount int64) chain.Operation {
+	return client.NewTransfer(ledgertest.GetFirmName(firmIndex)+"/account-0", ledgertest.GetFirmName((firmIndex+1)%4)+"/account-0", amount, "EUR")
+}
+
+// SignBatch signs operations with the firm's genesis payment key and a deadline in one minute.
+func (n *Network) SignBatch(firmIndex int, operations ...chain.Operation) *chain.Batch {
+	signer := ledgertest.GetFirmName(firmIndex)
+	batch, err := chain.SignBatch(n.ChainID, signer, ledgertest.GetPaymentKey(signer), time.Now().Add(time.Minute).UnixMilli(), operations)
+	require.NoError(n.t, err)
+	return batch
+}
+
+// WaitUntil fails the test unless condition becomes true within Timeout.
+func WaitUntil(t testing.TB, condition func() bool) {
+	t.Helper()
+	require.Eventually(t, condition, Timeout, time.Millisecond)
+}

@@ -1,0 +1,144 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/proof"
+	"github.com/wickerline/wickerline/internal/storage/store"
+	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
+)
+
+// readBlock returns a committed block with its results tree.
+func (s *Server) readBlock(height uint64) (*chain.CommittedBlock, *apiv1.Refusal) {
+	if block := s.feed.getRecentBlock(height); block != nil {
+		return block, nil
+	}
+	block, err := s.backend.Store.ReadBlock(height)
+	if err != nil {
+		return nil, s.convertStoreError(height, err)
+	}
+	block.GetTree()
+	return block, nil
+}
+
+// readCommit returns a header and the encoded commit, without decoding or retaining the block's batches.
+func (s *Server) readCommit(height uint64) (*chain.Header, []byte, *apiv1.Refusal) {
+	if block := s.feed.getRecentBlock(height); block != nil {
+		return block.Header, encodeCommit(block), nil
+	}
+	block, certificate, err := s.backend.Store.ReadEncoded(height)
+	if err != nil {
+		return nil, nil, s.convertStoreError(height, err)
+	}
+	r := codec.NewReader(block)
+	header := chain.ReadHeader(r)
+	if r.GetError() != nil {
+		return nil, nil, s.convertStoreError(height, r.GetError())
+	}
+	return header, slices.Concat(r.GetBytesFrom(0), certificate), nil
+}
+
+func (s *Server) convertStoreError(height uint64, err error) *apiv1.Refusal {
+	base, last := s.backend.Store.GetRange()
+	switch {
+	case errors.Is(err, store.ErrPruned):
+		return newRefusal(codePruned, "block %d is pruned; this validator holds blocks from height %d", height, base)
+	case errors.Is(err, store.ErrNotCommitted):
+		return newRefusal(codeBehind, "validator is at height %d, below the requested height %d", last, height)
+	}
+	return s.reportInternalError("read the block log", err)
+}
+
+func (s *Server) buildBlockMessage(ctx context.Context, height uint64, isHeaderOnly bool) (*apiv1.Block, error) {
+	if isHeaderOnly {
+		return s.buildHeaderMessage(ctx, height)
+	}
+	endRead, err := s.beginLargeRead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer endRead()
+	block, refusal := s.readBlock(height)
+	if refusal != nil {
+		return nil, convertRefusal(refusal)
+	}
+	message := summarizeBlock(block.Header, encodeCommit(block))
+	message.Block, message.Results = codec.Encode(block.Block), proof.EncodeResults(block.Results)
+	s.responseMemory.recordResponse(getCaller(ctx), message)
+	return message, nil
+}
+
+func (s *Server) buildHeaderMessage(ctx context.Context, height uint64) (*apiv1.Block, error) {
+	if s.feed.getRecentBlock(height) == nil {
+		endRead, err := s.beginCostlyRead(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer endRead()
+	}
+	header, commit, refusal := s.readCommit(height)
+	if refusal != nil {
+		return nil, convertRefusal(refusal)
+	}
+	return summarizeBlock(header, commit), nil
+}
+
+func summarizeBlock(header *chain.Header, commit []byte) *apiv1.Block {
+	return &apiv1.Block{
+		Height: header.Height, Hash: header.ComputeHash().String(), TimeMs: header.TimeMs,
+		OperationCount: uint32(header.OperationCount), Commit: commit,
+	}
+}
+
+// GetBlock implements the RPC.
+func (s *Server) GetBlock(ctx context.Context, request *apiv1.GetBlockRequest) (*apiv1.GetBlockResponse, error) {
+	height := request.GetHeight()
+	if err := s.admitRead(ctx, max(request.GetMinHeight(), height, 1)); err != nil {
+		return nil, err
+	}
+	if height == 0 {
+		height = s.backend.Ledger.GetHeight()
+	}
+	block, err := s.buildBlockMessage(ctx, height, request.GetHeaderOnly())
+	return &apiv1.GetBlockResponse{Block: block}, err
+}
+
+// StreamBlocks implements the RPC. Each subscriber reads the block log at its own pace, so it holds
+// one block at a time and has no queue.
+func (s *Server) StreamBlocks(ctx context.Context, request *apiv1.StreamBlocksRequest, stream *connect.ServerStream[apiv1.StreamBlocksResponse]) error {
+	if err := s.admitRead(ctx, request.GetMinHeight()); err != nil {
+		return err
+	}
+	c, height := getCaller(ctx), request.GetFromHeight()
+	if height == 0 {
+		height = max(s.backend.Ledger.GetHeight(), 1)
+	}
+	for ; ; height++ {
+		_ = c.response.SetWriteDeadline(time.Time{})
+		if err := s.waitForHeight(ctx, height, nil); err != nil {
+			return err
+		}
+		if refusal := s.checkReady(); refusal != nil {
+			return convertRefusal(refusal)
+		}
+		if err := s.checkCredential(c); err != nil {
+			return err
+		}
+		block, err := s.buildBlockMessage(ctx, height, request.GetHeaderOnly())
+		if err != nil {
+			return err
+		}
+		_ = c.response.SetWriteDeadline(time.Now().Add(ioTimeout))
+		if err := stream.Send(&apiv1.StreamBlocksResponse{Block: block}); err != nil {
+			return err
+		}
+		s.responseMemory.release(c)
+	}
+}

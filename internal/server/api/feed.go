@@ -1,0 +1,205 @@
+package api
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"github.com/wickerline/wickerline/chain"
+)
+
+const (
+	recentBlockCount = 4
+	// locationGenerationSize bounds each of the two generations of committed batches. One generation
+	// outlasts the mempool's memory of committed IDs, so a batch that the mempool drops as already
+	// committed is always found here.
+	locationGenerationSize = 80_000
+	// expirySweepIntervalMs is the block time between scans for expired batches.
+	expirySweepIntervalMs = 1000
+)
+
+// batchLocation is where a batch executed. The zero value means that it expired instead.
+type batchLocation struct {
+	height                 uint64
+	batchIndex, firstIndex uint32
+}
+
+// batchEvent ends the wait for a batch. It holds no block, so a slow reader retains none.
+type batchEvent struct {
+	batchID  chain.Hash
+	location batchLocation
+	// isResubmission means that the batch had committed before the wait began.
+	isResubmission bool
+}
+
+// inbox collects the events of one Submit or SubmitStream call. commitFeed.mutex guards it.
+type inbox struct {
+	signal chan struct{}
+	events []batchEvent
+	// slots holds the counter to release for each batch that is waited for or among events.
+	slots    map[chain.Hash]*slotCounter
+	isClosed bool
+}
+
+func newInbox() *inbox {
+	return &inbox{signal: make(chan struct{}, 1), slots: map[chain.Hash]*slotCounter{}}
+}
+
+func (b *inbox) addEvent(event batchEvent) {
+	b.events = append(b.events, event)
+	select {
+	case b.signal <- struct{}{}:
+	default:
+	}
+}
+
+type batchWaiters struct {
+	deadlineMs int64
+	inboxes    []*inbox
+}
+
+// commitFeed passes committed blocks from the consensus thread to the calls that wait for them.
+type commitFeed struct {
+	mutex        sync.Mutex
+	recentBlocks [recentBlockCount]*chain.CommittedBlock
+	commitSignal chan struct{} // nil unless a call waits for the next commit.
+	waiters      map[chain.Hash]batchWaiters
+	// locations is keyed by the first 8 bytes of the batch ID; its reader checks the full ID.
+	locations [2]map[uint64]batchLocation
+	sweptAtMs int64
+}
+
+func newCommitFeed() *commitFeed {
+	return &commitFeed{waiters: map[chain.Hash]batchWaiters{}, locations: [2]map[uint64]batchLocation{{}, {}}}
+}
+
+func getLocationKey(batchID chain.Hash) uint64 { return binary.BigEndian.Uint64(batchID[:]) }
+
+func (f *commitFeed) publishBlock(block *chain.CommittedBlock) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	header := block.Header
+	f.recentBlocks[header.Height%recentBlockCount] = block
+	if len(f.locations[0]) >= locationGenerationSize {
+		clear(f.locations[1])
+		f.locations[0], f.locations[1] = f.locations[1], f.locations[0]
+	}
+	firstIndex := 0
+	for batchIndex, batch := range block.Batches {
+		location := batchLocation{header.Height, uint32(batchIndex), uint32(firstIndex)}
+		f.locations[0][getLocationKey(batch.ID)] = location
+		f.notifyWaiters(batchEvent{batchID: batch.ID, location: location})
+		firstIndex += len(batch.Operations)
+	}
+	if header.TimeMs >= f.sweptAtMs+expirySweepIntervalMs {
+		f.sweptAtMs = header.TimeMs
+		for batchID, waiters := range f.waiters {
+			if waiters.deadlineMs < header.TimeMs {
+				f.notifyWaiters(batchEvent{batchID: batchID})
+			}
+		}
+	}
+	if f.commitSignal != nil {
+		close(f.commitSignal)
+		f.commitSignal = nil
+	}
+}
+
+func (f *commitFeed) notifyWaiters(event batchEvent) {
+	if waiters, found := f.waiters[event.batchID]; found {
+		for _, b := range waiters.inboxes {
+			b.addEvent(event)
+		}
+		delete(f.waiters, event.batchID)
+	}
+}
+
+// getCommitSignal returns a channel that the next block closes.
+func (f *commitFeed) getCommitSignal() <-chan struct{} {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.commitSignal == nil {
+		f.commitSignal = make(chan struct{})
+	}
+	return f.commitSignal
+}
+
+// getRecentBlock returns nil unless height is among the last published.
+func (f *commitFeed) getRecentBlock(height uint64) *chain.CommittedBlock {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if block := f.recentBlocks[height%recentBlockCount]; block != nil && block.Header.Height == height {
+		return block
+	}
+	return nil
+}
+
+// addWaiter makes b receive one event for batch, and takes over a slot acquired from slots. It returns
+// false if the batch need not be submitted: it has committed, or b already waits for it or is closed.
+func (f *commitFeed) addWaiter(b *inbox, batch *chain.Batch, slots *slotCounter) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if b.isClosed || b.slots[batch.ID] != nil {
+		slots.release()
+		return false
+	}
+	b.slots[batch.ID] = slots
+	for _, locations := range f.locations {
+		if location, found := locations[getLocationKey(batch.ID)]; found {
+			b.addEvent(batchEvent{batchID: batch.ID, location: location, isResubmission: true})
+			return false
+		}
+	}
+	f.waiters[batch.ID] = batchWaiters{batch.DeadlineMs, append(f.waiters[batch.ID].inboxes, b)}
+	return true
+}
+
+// removeWaiter undoes addWaiter. It returns false if the batch's event has already occurred.
+func (f *commitFeed) removeWaiter(b *inbox, batchID chain.Hash) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if !f.detachInbox(b, batchID) {
+		return false
+	}
+	b.slots[batchID].release()
+	delete(b.slots, batchID)
+	return true
+}
+
+func (f *commitFeed) detachInbox(b *inbox, batchID chain.Hash) bool {
+	waiters := f.waiters[batchID]
+	index := slices.Index(waiters.inboxes, b)
+	if index < 0 {
+		return false
+	}
+	if waiters.inboxes = slices.Delete(waiters.inboxes, index, index+1); len(waiters.inboxes) == 0 {
+		delete(f.waiters, batchID)
+	} else {
+		f.waiters[batchID] = waiters
+	}
+	return true
+}
+
+// takeEvents removes b's oldest events that share one height, and releases their slots.
+func (f *commitFeed) takeEvents(b *inbox) []batchEvent {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	count := 0
+	for ; count < len(b.events) && b.events[count].location.height == b.events[0].location.height; count++ {
+		b.slots[b.events[count].batchID].release()
+		delete(b.slots, b.events[count].batchID)
+	}
+	events := b.events[:count:count]
+	b.events = b.events[count:]
+	return events
+}
+
+func (f *commitFeed) closeInbox(b *inbox) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for batchID, slots := range b.slots {
+		f.detachInbox(b, batchID)
+		slots.release()
+	}
+	b.isClosed, b.slots, b.events = true, nil, nil
+}

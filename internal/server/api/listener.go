@@ -1,0 +1,230 @@
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/credential"
+)
+
+// Bounds on connections that have not finished the TLS handshake, and so belong to no signer yet.
+const (
+	maxHandshakes        = 4096
+	maxHandshakesPerHost = 256
+	acceptRetryDelay     = 50 * time.Millisecond
+)
+
+// revocationCheckInterval bounds the time for which a revoked key keeps a connection. Until then its
+// requests receive a refusal that names the cause.
+const revocationCheckInterval = 5 * time.Second
+
+// admittingListener yields only connections that are authenticated and within their signer's limit.
+type admittingListener struct {
+	net.Listener
+	server    *Server
+	tlsConfig *tls.Config // nil on plaintext loopback.
+	admitted  chan net.Conn
+	ctx       context.Context // Ends when the listener closes.
+
+	mutex           sync.Mutex
+	handshakeCount  int
+	handshakeCounts map[string]int // By remote host.
+}
+
+func (s *Server) newAdmittingListener(listener net.Listener) (*admittingListener, error) {
+	l := &admittingListener{Listener: listener, server: s, admitted: make(chan net.Conn), handshakeCounts: map[string]int{}}
+	if s.config.RequireTLS || !credential.IsLoopbackHost(getHost(listener.Addr().String())) {
+		var err error
+		if l.tlsConfig, err = s.buildTLSConfig(); err != nil {
+			return nil, fmt.Errorf("API on %s requires TLS: %w", listener.Addr(), err)
+		}
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	l.ctx = ctx
+	go func() {
+		l.acceptConnections()
+		cancel()
+	}()
+	return l, nil
+}
+
+// getHost returns the host of HOST:PORT, or address itself if it has no port.
+func getHost(address string) string {
+	if host, _, err := net.SplitHostPort(address); err == nil {
+		return host
+	}
+	return address
+}
+
+func (s *Server) buildTLSConfig() (*tls.Config, error) {
+	if len(s.config.Keys) == 0 {
+		return nil, errors.New("no consensus key is configured")
+	}
+	certificates := map[chain.PublicKey]*tls.Certificate{}
+	for _, key := range s.config.Keys {
+		certificate, err := credential.BuildCertificate("wickerline-validator", key)
+		if err != nil {
+			return nil, err
+		}
+		certificates[key.GetPublicKey()] = &certificate
+	}
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, NextProtos: []string{"h2", "http/1.1"}, SessionTicketsDisabled: true,
+		ClientAuth: tls.RequireAnyClientCert, DynamicRecordSizingDisabled: true,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			if status := s.backend.GetStatus(); status.Epoch != nil {
+				if index, found := status.Epoch.FindValidator(status.Name); found && certificates[status.Epoch.Validators[index].ConsensusKey] != nil {
+					return certificates[status.Epoch.Validators[index].ConsensusKey], nil
+				}
+			}
+			return certificates[s.config.Keys[0].GetPublicKey()], nil
+		},
+		// This runs before the client has proved that it holds the key, so it must charge nothing.
+		VerifyConnection: func(state tls.ConnectionState) error {
+			_, _, err := s.authenticatePeer(state)
+			return err
+		},
+	}, nil
+}
+
+// authenticatePeer checks that the client certificate holds a current payment key of the signer it names.
+func (s *Server) authenticatePeer(state tls.ConnectionState) (signer string, key chain.PublicKey, err error) {
+	if signer, key, err = credential.ReadPeer(state); err == nil && !s.backend.Ledger.CheckSigner(signer, key) {
+		err = fmt.Errorf("certificate key %s is not a payment key of signer %.64q", key, signer)
+	}
+	return signer, key, err
+}
+
+func (l *admittingListener) Accept() (net.Conn, error) {
+	select {
+	case connection := <-l.admitted:
+		return connection, nil
+	case <-l.ctx.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *admittingListener) acceptConnections() {
+	for {
+		connection, err := l.Listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			l.server.config.Logger.Warn("API cannot accept a connection", "error", err)
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		host := getHost(connection.RemoteAddr().String())
+		if !l.beginHandshake(host) {
+			connection.Close()
+			continue
+		}
+		go func() {
+			defer l.endHandshake(host)
+			if err := l.admitConnection(&countedConnection{Conn: connection}); err != nil {
+				l.server.config.Logger.Debug("API refused a connection", "remote", connection.RemoteAddr().String(), "error", err)
+			}
+		}()
+	}
+}
+
+func (l *admittingListener) beginHandshake(host string) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.handshakeCount >= maxHandshakes || l.handshakeCounts[host] >= maxHandshakesPerHost {
+		return false
+	}
+	l.handshakeCount++
+	l.handshakeCounts[host]++
+	return true
+}
+
+func (l *admittingListener) endHandshake(host string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.handshakeCount--
+	if l.handshakeCounts[host]--; l.handshakeCounts[host] == 0 {
+		delete(l.handshakeCounts, host)
+	}
+}
+
+// admitConnection hands counted to Accept, or closes it and returns the reason.
+func (l *admittingListener) admitConnection(counted *countedConnection) (err error) {
+	defer func() {
+		if err != nil {
+			counted.Close()
+		}
+	}()
+	connection, signer, key := net.Conn(counted), localQuotaName, chain.PublicKey{}
+	if l.tlsConfig != nil {
+		ctx, cancel := context.WithTimeout(l.ctx, headerTimeout)
+		defer cancel()
+		tlsConnection := tls.Server(counted, l.tlsConfig)
+		if err := tlsConnection.HandshakeContext(ctx); err != nil {
+			// A TLS 1.3 client sends its request before it reads the alert. Closing with that request
+			// unread would reset the connection, and the client would report a broken pipe instead.
+			const drainTimeout, maxDrainBytes = 500 * time.Millisecond, 64 << 10
+			_ = counted.SetReadDeadline(time.Now().Add(drainTimeout))
+			_, _ = io.CopyN(io.Discard, counted, maxDrainBytes)
+			return err
+		}
+		if signer, key, err = credential.ReadPeer(tlsConnection.ConnectionState()); err != nil {
+			return err
+		}
+		connection = tlsConnection
+	}
+	slots := &l.server.getQuota(signer).connections
+	if !slots.tryAcquire() {
+		return fmt.Errorf("the limit of %d connections for %s is reached", slots.limit, signer)
+	}
+	closed := make(chan struct{})
+	counted.release = sync.OnceFunc(func() {
+		slots.release()
+		close(closed)
+	})
+	if l.tlsConfig != nil {
+		go l.closeOnRevocation(counted, signer, key, closed)
+	}
+	select {
+	case l.admitted <- connection:
+		return nil
+	case <-l.ctx.Done():
+		return net.ErrClosed
+	}
+}
+
+// closeOnRevocation closes connection once key is no longer a payment key of signer. Otherwise the idle
+// connections and streams of a stolen key would hold the signer's slots until the validator restarts.
+func (l *admittingListener) closeOnRevocation(connection net.Conn, signer string, key chain.PublicKey, closed <-chan struct{}) {
+	for ticks := time.Tick(revocationCheckInterval); ; {
+		select {
+		case <-closed:
+			return
+		case <-ticks:
+		}
+		if !l.server.backend.Ledger.CheckSigner(signer, key) {
+			connection.Close()
+		}
+	}
+}
+
+// countedConnection releases its connection slot when it closes.
+type countedConnection struct {
+	net.Conn
+	release func()
+}
+
+func (c *countedConnection) Close() error {
+	if c.release != nil {
+		c.release()
+	}
+	return c.Conn.Close()
+}

@@ -1,0 +1,188 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/ledger"
+	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
+)
+
+const (
+	defaultAccountPageSize = 1000
+	maxAccountPageSize     = 10_000
+	epochChangePageSize    = 16
+)
+
+// buildTip describes a read at height. Its commit lets the client verify the height and demand it
+// of the next validator.
+func (s *Server) buildTip(height, minHeight uint64) (*apiv1.Tip, error) {
+	if height <= minHeight {
+		return &apiv1.Tip{Height: height}, nil
+	}
+	_, commit, refusal := s.readCommit(height)
+	if refusal != nil { // The state came from a snapshot, and no block has followed yet.
+		return nil, newRefusalError(codeNotReady, "validator does not hold the commit of its height %d", height)
+	}
+	return &apiv1.Tip{Height: height, Commit: commit}, nil
+}
+
+// GetOperationStatus implements the RPC.
+func (s *Server) GetOperationStatus(ctx context.Context, request *apiv1.GetOperationStatusRequest) (*apiv1.GetOperationStatusResponse, error) {
+	if err := errors.Join(chain.ValidateName("signer", request.GetSigner()), chain.ValidateID(request.GetId())); err != nil {
+		return nil, newRefusalError(codeMalformed, "%v", err)
+	}
+	if err := s.admitRead(ctx, request.GetMinHeight()); err != nil {
+		return nil, err
+	}
+	endRead, err := s.beginCostlyRead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer endRead()
+	// The height is read first, so that an ID that is not found was not consumed at or below it.
+	height := s.backend.Ledger.GetHeight()
+	position, found, err := s.backend.Ledger.LookUpID(request.GetSigner(), request.GetId())
+	if err != nil {
+		return nil, convertRefusal(s.reportInternalError("read the ID index", err))
+	}
+	response := &apiv1.GetOperationStatusResponse{
+		Operation: &apiv1.OperationSummary{Signer: request.GetSigner(), Id: request.GetId(), CreatedAtMs: request.GetCreatedAtMs()},
+		Tip:       &apiv1.Tip{Height: max(height, position.Height)},
+	}
+	if found {
+		return response, s.attachReceipt(response, position)
+	}
+	horizonMs := s.backend.Ledger.GetIDHorizonMs()
+	horizon := time.UnixMilli(horizonMs).UTC().Format(time.RFC3339)
+	if createdAtMs := request.GetCreatedAtMs(); createdAtMs > 0 && createdAtMs < horizonMs {
+		response.State, response.Message = apiv1.State_STATE_PRUNED, "IDs created before "+horizon+" are no longer remembered"
+		return response, nil
+	}
+	if request.GetCreatedAtMs() <= 0 && horizonMs > s.backend.Genesis.Time.UnixMilli() {
+		response.State = apiv1.State_STATE_PRUNED
+		response.Message = "outcome unknown: IDs created before " + horizon + " are no longer remembered, and this one may have settled; ask again with its creation time"
+		return response, nil
+	}
+	response.State, response.Operation.Outcome = apiv1.State_STATE_PENDING, "pending"
+	response.Message = fmt.Sprintf("outcome unknown: no operation created since %s has consumed this ID up to height %d; it may still execute, and only a cancel with the same creation time gives a definite answer", horizon, height)
+	response.Tip, err = s.buildTip(height, request.GetMinHeight())
+	return response, err
+}
+
+func (s *Server) attachReceipt(response *apiv1.GetOperationStatusResponse, position chain.Position) error {
+	block, refusal := s.readBlock(position.Height)
+	if refusal.GetCode() == codePruned {
+		response.State, response.Operation.Height, response.Operation.Index = apiv1.State_STATE_PRUNED, position.Height, uint32(position.Index)
+		response.Message = fmt.Sprintf("the ID was consumed in block %d, which is pruned; submit the operation again, or a cancel, for a receipt of its outcome", position.Height)
+		return nil
+	}
+	if refusal != nil {
+		return convertRefusal(refusal)
+	}
+	receipt := block.BuildReceipt(position.Index)
+	if receipt == nil {
+		return convertRefusal(s.reportInternalError("find the operation", fmt.Errorf("block %d has no index %d", position.Height, position.Index)))
+	}
+	response.State, response.Receipt = apiv1.State_STATE_COMMITTED, codec.Encode(receipt)
+	response.Operation = summarizeOperation(receipt.Signer, &receipt.Operation)
+	setSummaryResult(response.Operation, receipt.Result, position)
+	return nil
+}
+
+// GetAccount implements the RPC.
+func (s *Server) GetAccount(ctx context.Context, request *apiv1.GetAccountRequest) (response *apiv1.GetAccountResponse, err error) {
+	if err := chain.ValidateAccount("name", request.GetName()); err != nil {
+		return nil, newRefusalError(codeMalformed, "%v", err)
+	}
+	if err := s.admitRead(ctx, request.GetMinHeight()); err != nil {
+		return nil, err
+	}
+	response = new(apiv1.GetAccountResponse)
+	account, height, found := s.backend.Ledger.GetAccount(request.GetName())
+	if found {
+		response.Account = convertAccount(account)
+	}
+	response.Tip, err = s.buildTip(height, request.GetMinHeight())
+	return response, err
+}
+
+// ListAccounts implements the RPC.
+func (s *Server) ListAccounts(ctx context.Context, request *apiv1.ListAccountsRequest) (response *apiv1.ListAccountsResponse, err error) {
+	if err := s.admitRead(ctx, request.GetMinHeight()); err != nil {
+		return nil, err
+	}
+	endRead, err := s.beginLargeRead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer endRead()
+	limit := min(cmp.Or(request.GetLimit(), defaultAccountPageSize), maxAccountPageSize)
+	accounts, height := s.backend.Ledger.ListAccounts(request.GetPrefix(), request.GetAfter(), int(limit))
+	response = new(apiv1.ListAccountsResponse)
+	for _, account := range accounts {
+		response.Accounts = append(response.Accounts, convertAccount(account))
+	}
+	response.Tip, err = s.buildTip(height, request.GetMinHeight())
+	s.responseMemory.recordResponse(getCaller(ctx), response)
+	return response, err
+}
+
+func convertAccount(account ledger.Account) *apiv1.Account {
+	return &apiv1.Account{Name: account.Name, Currency: account.Currency, Balance: account.Balance}
+}
+
+// ListCurrencies implements the RPC.
+func (s *Server) ListCurrencies(ctx context.Context, request *apiv1.ListCurrenciesRequest) (*apiv1.ListCurrenciesResponse, error) {
+	if err := s.admitRead(ctx, request.GetMinHeight()); err != nil {
+		return nil, err
+	}
+	response := new(apiv1.ListCurrenciesResponse)
+	for _, currency := range s.backend.Ledger.ListCurrencies() {
+		response.Currencies = append(response.Currencies, &apiv1.Currency{Code: currency.Code, Decimals: uint32(currency.Decimals)})
+	}
+	return response, nil
+}
+
+// ListEpochChanges implements the RPC. It answers while the validator is not ready too: a client needs
+// it to accept a rotated TLS key, and the changes prove themselves.
+func (s *Server) ListEpochChanges(ctx context.Context, request *apiv1.ListEpochChangesRequest) (*apiv1.ListEpochChangesResponse, error) {
+	response := new(apiv1.ListEpochChangesResponse)
+	changes := s.backend.Store.ListEpochChanges(request.GetAfterNumber())
+	// A client that keeps up asks for one change before it accepts a receipt, and must not wait for that.
+	if len(changes) > 1 {
+		endRead, err := s.beginLargeRead(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer endRead()
+	}
+	for _, change := range changes[:min(len(changes), epochChangePageSize)] {
+		response.Changes = append(response.Changes, codec.Encode(change))
+	}
+	s.responseMemory.recordResponse(getCaller(ctx), response)
+	return response, nil
+}
+
+// ListEvidence implements the RPC.
+func (s *Server) ListEvidence(ctx context.Context, request *apiv1.ListEvidenceRequest) (*apiv1.ListEvidenceResponse, error) {
+	if err := s.admitRead(ctx, request.GetMinHeight()); err != nil {
+		return nil, err
+	}
+	endRead, err := s.beginLargeRead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer endRead()
+	response := new(apiv1.ListEvidenceResponse)
+	for _, record := range s.backend.Ledger.ListEvidence() {
+		response.Records = append(response.Records, &apiv1.EvidenceRecord{Firm: record.Firm, Height: record.Height, Evidence: codec.Encode(record.Evidence)})
+	}
+	s.responseMemory.recordResponse(getCaller(ctx), response)
+	return response, nil
+}

@@ -1,0 +1,130 @@
+// Package api serves the client API of proto/wickerline/v1 over Connect, gRPC and HTTP/JSON. It reads
+// committed state only, and nothing that a client does can block the consensus thread. docs/api.md is
+// the reference.
+package api
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"runtime"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger"
+	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/validator/replica"
+	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
+)
+
+const (
+	// maxRequestBytes admits the largest batch in base64.
+	maxRequestBytes = chain.MaxBatchBytes*4/3 + 4096
+	// headerTimeout bounds a TLS handshake and the reading of request headers.
+	headerTimeout = 10 * time.Second
+	idleTimeout   = 5 * time.Minute
+	// keepaliveTimeout is both the idle time before an HTTP/2 ping and the time allowed for its reply.
+	keepaliveTimeout = 30 * time.Second
+	// shutdownGrace is how long Shutdown lets clients read their last answers.
+	shutdownGrace = 500 * time.Millisecond
+)
+
+// Config configures a Server.
+type Config struct {
+	// Keys are the validator's consensus keys, current and staged. TLS presents the one in the epoch.
+	Keys []*chain.PrivateKey
+	// RequireTLS applies mutual TLS on loopback too, for a machine with untrusted local users.
+	RequireTLS bool
+	Limits     Limits
+	Logger     *slog.Logger
+}
+
+// Backend is the validator behind a Server. Everything in it is safe for concurrent use.
+type Backend struct {
+	ChainID  chain.Hash
+	Genesis  *chain.Genesis
+	Store    *store.Store
+	Ledger   *ledger.Ledger
+	Verifier chain.Verifier
+	// Submit hands batches with valid signatures to the mempool. For each it returns nil (also for a
+	// duplicate), mempool.ErrFull, mempool.ErrExpired, mempool.ErrUnknownKey or replica.ErrNotReady.
+	Submit    func([]*chain.Batch) []error
+	GetStatus func() replica.Status
+	// GetTransportCounters optionally returns a struct of uint64 totals to add to the node status.
+	GetTransportCounters func() any
+}
+
+// Server implements apiv1.SettlementServiceHandler.
+type Server struct {
+	config      Config
+	backend     Backend
+	feed        *commitFeed
+	httpServer  *http.Server
+	errorWriter *connect.ErrorWriter
+	stopping    chan struct{}
+	stopOnce    sync.Once
+
+	// readSlots keeps costly reads to half of the cores, whatever the number of signers.
+	readSlots      *semaphore.Weighted
+	responseMemory *responseMemory
+	quotaMutex     sync.Mutex
+	quotas         map[string]*quota
+}
+
+// NewServer returns a Server that does not listen yet.
+func NewServer(config Config, backend Backend) *Server {
+	config.Limits.applyDefaults()
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	s := &Server{
+		config: config, backend: backend, feed: newCommitFeed(), errorWriter: connect.NewErrorWriter(), responseMemory: newResponseMemory(),
+		stopping: make(chan struct{}), quotas: map[string]*quota{}, readSlots: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
+	}
+	_, handler := apiv1.NewSettlementServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil),
+		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
+	s.httpServer = &http.Server{
+		Handler: s.admitRequests(handler), Protocols: new(http.Protocols), ConnContext: attachConnection,
+		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: 16 << 10,
+		HTTP2:    &http.HTTP2Config{SendPingTimeout: keepaliveTimeout, PingTimeout: keepaliveTimeout, WriteByteTimeout: ioTimeout},
+		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
+	}
+	s.httpServer.Protocols.SetHTTP1(true)
+	s.httpServer.Protocols.SetHTTP2(true)
+	s.httpServer.Protocols.SetUnencryptedHTTP2(true)
+	return s
+}
+
+// Serve answers requests on a TCP listener and returns nil after Shutdown. Unless the listener is on
+// loopback, every connection must present a member's credential by mutual TLS.
+func (s *Server) Serve(listener net.Listener) error {
+	admitted, err := s.newAdmittingListener(listener)
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	if err := s.httpServer.Serve(admitted); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// Shutdown releases every waiting request with a retryable answer and closes the connections.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.stopOnce.Do(func() { close(s.stopping) })
+	ctx, cancel := context.WithTimeout(ctx, shutdownGrace)
+	defer cancel()
+	if s.httpServer.Shutdown(ctx) != nil {
+		return s.httpServer.Close()
+	}
+	return nil
+}
+
+// PublishCommit announces a block that is synced and applied. Call it for every height in order. It
+// does no I/O and waits for no client.
+func (s *Server) PublishCommit(block *chain.CommittedBlock) { s.feed.publishBlock(block) }

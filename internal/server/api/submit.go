@@ -1,0 +1,155 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/mempool"
+	"github.com/wickerline/wickerline/internal/validator/replica"
+	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
+)
+
+const (
+	defaultWait = 10 * time.Second
+	maxWait     = time.Minute
+	// maxSubmitLag is how far below min_height a validator still accepts a batch. A batch executes
+	// above every committed height, so waiting for min_height would only add latency.
+	maxSubmitLag   = 16
+	pendingMessage = "outcome unknown: the operations may still execute; look them up by signer and id, submit them again unchanged, or cancel them"
+)
+
+func decodeBatch(encoded []byte) (*chain.Batch, *apiv1.Refusal) {
+	if len(encoded) > chain.MaxBatchBytes {
+		return nil, newRefusal(codeTooLarge, "batch has %d bytes; the limit is %d", len(encoded), chain.MaxBatchBytes)
+	}
+	batch, err := chain.DecodeBatch(encoded)
+	if err != nil {
+		return nil, newRefusal(codeMalformed, "batch: %v", err)
+	}
+	return batch, nil
+}
+
+// submission is a batch on its way to the mempool.
+type submission struct {
+	batch     *chain.Batch
+	minHeight uint64
+	refusal   *apiv1.Refusal
+}
+
+// submitBatches hands the batches to the mempool in order, with one signature verification for all. It
+// sets the refusal of each submission that fails; b receives the event of every other one.
+func (s *Server) submitBatches(c *caller, b *inbox, submissions []*submission) {
+	var checked, admitted []*submission
+	var checks []chain.SignatureCheck
+	for _, sub := range submissions {
+		if sub.refusal == nil {
+			sub.refusal = s.checkBatch(c, sub.batch, sub.minHeight)
+		}
+		if sub.refusal == nil {
+			checked, checks = append(checked, sub), append(checks, sub.batch.GetSignatureCheck())
+		}
+	}
+	var batches []*chain.Batch
+	for index, isValid := range s.backend.Verifier.VerifyEach(checks) {
+		sub := checked[index]
+		if !isValid {
+			sub.refusal = newRefusal(codeBadSignature, "batch signature is not valid for key %s", sub.batch.Key)
+			continue
+		}
+		q := s.getQuota(sub.batch.Signer)
+		if sub.refusal = s.chargeBatch(q, sub.batch); sub.refusal == nil && s.feed.addWaiter(b, sub.batch, &q.waitingBatches) {
+			admitted, batches = append(admitted, sub), append(batches, sub.batch)
+		}
+	}
+	if len(batches) == 0 {
+		return
+	}
+	for index, err := range s.backend.Submit(batches) {
+		if batch := batches[index]; err != nil && s.feed.removeWaiter(b, batch.ID) {
+			admitted[index].refusal = s.convertSubmitError(batch, err)
+		}
+	}
+}
+
+// checkBatch checks everything but the signature.
+func (s *Server) checkBatch(c *caller, batch *chain.Batch, minHeight uint64) *apiv1.Refusal {
+	if batch.ChainID != s.backend.ChainID {
+		return newRefusal(codeWrongChain, "batch is for chain %s; this validator belongs to chain %s", batch.ChainID, s.backend.ChainID)
+	}
+	if refusal := s.checkReady(); refusal != nil {
+		return refusal
+	}
+	height := s.backend.Ledger.GetHeight()
+	isKnownKey := s.backend.Ledger.CheckSigner(batch.Signer, batch.Key)
+	switch {
+	case c.signer != "" && c.signer != batch.Signer:
+		return newRefusal(codeNotAuthorized, "batch of signer %s arrived under the credential of %s", batch.Signer, c.signer)
+	case height+maxSubmitLag < minHeight || !isKnownKey && height < minHeight:
+		return newRefusal(codeBehind, "validator is at height %d, below min_height %d", height, minHeight)
+	case !isKnownKey:
+		return s.convertSubmitError(batch, mempool.ErrUnknownKey)
+	}
+	return nil
+}
+
+// chargeBatch charges the operations and acquires a slot of q.waitingBatches, or returns a refusal.
+func (s *Server) chargeBatch(q *quota, batch *chain.Batch) *apiv1.Refusal {
+	if !q.operations.AllowN(time.Now(), len(batch.Operations)) {
+		return newRefusal(codeOverloaded, "the limit of %d operations per second for %s is reached", s.config.Limits.OperationsPerSecond, q.name)
+	}
+	if !q.waitingBatches.tryAcquire() {
+		return newRefusal(codeOverloaded, "the limit of %d waiting batches for %s is reached", q.waitingBatches.limit, q.name)
+	}
+	return nil
+}
+
+func (s *Server) convertSubmitError(batch *chain.Batch, err error) *apiv1.Refusal {
+	switch {
+	case errors.Is(err, mempool.ErrFull):
+		return newRefusal(codeOverloaded, "mempool has no space for signer %s", batch.Signer)
+	case errors.Is(err, mempool.ErrExpired):
+		return newRefusal(codeExpired, "batch deadline %s has passed", time.UnixMilli(batch.DeadlineMs).UTC().Format(time.RFC3339))
+	case errors.Is(err, mempool.ErrUnknownKey):
+		return newRefusal(codeNotAuthorized, "key %s is not a payment key of signer %s", batch.Key, batch.Signer)
+	case errors.Is(err, replica.ErrNotReady):
+		return newRefusal(codeNotReady, "%v", err)
+	}
+	return s.reportInternalError("submit the batch", err)
+}
+
+// Submit implements the RPC.
+func (s *Server) Submit(ctx context.Context, request *apiv1.SubmitRequest) (*apiv1.SubmitResponse, error) {
+	c, b := getCaller(ctx), newInbox()
+	defer s.feed.closeInbox(b)
+	batch, refusal := decodeBatch(request.GetBatch())
+	sub := &submission{batch, request.GetMinHeight(), refusal}
+	if s.submitBatches(c, b, []*submission{sub}); sub.refusal != nil {
+		return nil, convertRefusal(sub.refusal)
+	}
+	if !request.GetNoWait() {
+		select {
+		case <-b.signal:
+		case <-time.After(min(cmp.Or(time.Duration(request.GetWaitMs())*time.Millisecond, defaultWait), maxWait)):
+		case <-s.stopping:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	response := &apiv1.SubmitResponse{State: apiv1.State_STATE_PENDING, Message: pendingMessage}
+	for index := range batch.Operations {
+		response.Operations = append(response.Operations, summarizeOperation(batch.Signer, &batch.Operations[index]))
+	}
+	if events := s.feed.takeEvents(b); len(events) > 0 {
+		builder := s.newResultBuilder(c.quota)
+		if response.Result, refusal = builder.buildBatchResult(ctx, events[0], response.Operations); refusal != nil {
+			response.Message = refusal.GetMessage()
+		} else {
+			response.State, response.Message, response.Commits = apiv1.State_STATE_COMMITTED, "", builder.commits
+		}
+	}
+	response.Height = s.backend.Ledger.GetHeight()
+	return response, nil
+}

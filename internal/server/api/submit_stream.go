@@ -1,0 +1,167 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/wickerline/wickerline/chain"
+	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
+)
+
+// Bounds on one stream's batches that are read but not submitted, and on its unwritten refusals.
+// Beyond any of them the stream is not read.
+const (
+	maxGroupBatches   = 256
+	maxQueuedBytes    = 2 * chain.MaxBatchBytes
+	maxQueuedRefusals = 256
+)
+
+// submitStream is one SubmitStream call. One goroutine reads batches, one submits them, and the
+// handler's own writes.
+type submitStream struct {
+	server *Server
+	caller *caller
+	stream *connect.BidiStream[apiv1.SubmitStreamRequest, apiv1.SubmitStreamResponse]
+	inbox  *inbox
+	// submissions holds what was read while the previous group was being submitted.
+	submissions chan *submission
+	queuedBytes *semaphore.Weighted
+	refusals    chan *apiv1.BatchRefusal
+	probes      chan uint64
+}
+
+// SubmitStream implements the RPC. It ends when the client closes its side, without further results.
+func (s *Server) SubmitStream(ctx context.Context, stream *connect.BidiStream[apiv1.SubmitStreamRequest, apiv1.SubmitStreamResponse]) error {
+	ss := &submitStream{
+		server: s, caller: getCaller(ctx), stream: stream, inbox: newInbox(),
+		submissions: make(chan *submission, maxGroupBatches), queuedBytes: semaphore.NewWeighted(maxQueuedBytes),
+		refusals: make(chan *apiv1.BatchRefusal, maxQueuedRefusals), probes: make(chan uint64, 1),
+	}
+	defer s.feed.closeInbox(ss.inbox)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var readErr error
+	go func() {
+		readErr = ss.readRequests(ctx)
+		close(ss.submissions)
+	}()
+	go func() {
+		ss.submitQueued(ctx)
+		cancel(readErr)
+	}()
+	if err := ss.writeResponses(ctx); !errors.Is(err, io.EOF) {
+		return err
+	}
+	return nil
+}
+
+func (ss *submitStream) readRequests(ctx context.Context) error {
+	s := ss.server
+	for ctx.Err() == nil {
+		request, err := ss.stream.Receive()
+		if err != nil {
+			return err
+		}
+		if len(request.GetBatch()) == 0 {
+			if refusal := s.chargeRequest(ss.caller.quota); refusal != nil {
+				return convertRefusal(refusal) // There is no batch ID to attach it to.
+			}
+			select {
+			case ss.probes <- request.GetMinHeight():
+			case <-ctx.Done():
+			}
+			continue
+		}
+		batch, refusal := decodeBatch(request.GetBatch())
+		if refusal != nil {
+			return convertRefusal(refusal) // There is no batch ID to attach it to.
+		}
+		if err := s.checkCredential(ss.caller); err != nil {
+			return err
+		}
+		if err := ss.queuedBytes.Acquire(ctx, int64(len(batch.Encoded))); err != nil {
+			return err
+		}
+		ss.submissions <- &submission{batch, request.GetMinHeight(), s.chargeRequest(ss.caller.quota)}
+	}
+	return ctx.Err()
+}
+
+// submitQueued submits everything that is queued as one group, until the reader has ended. A lone
+// batch goes at once; under load, a group shares its signature verification.
+func (ss *submitStream) submitQueued(ctx context.Context) {
+	for first := range ss.submissions {
+		group := []*submission{first}
+		for range len(ss.submissions) {
+			group = append(group, <-ss.submissions)
+		}
+		ss.server.submitBatches(ss.caller, ss.inbox, group)
+		for _, sub := range group {
+			if sub.refusal != nil {
+				batchID := sub.batch.ID // A slice of the field would retain the whole batch.
+				select {
+				case ss.refusals <- &apiv1.BatchRefusal{BatchId: batchID[:], Refusal: sub.refusal}:
+				case <-ctx.Done():
+				}
+			}
+			ss.queuedBytes.Release(int64(len(sub.batch.Encoded)))
+		}
+	}
+}
+
+func (ss *submitStream) writeResponses(ctx context.Context) (err error) {
+	s := ss.server
+	var probeHeight uint64
+	var probeCommitSignal <-chan struct{} // nil unless a probe is unanswered.
+	for err == nil {
+		select {
+		case <-ss.inbox.signal:
+			err = ss.writeResults(ctx)
+		case refusal := <-ss.refusals:
+			response := &apiv1.SubmitStreamResponse{Refusals: []*apiv1.BatchRefusal{refusal}}
+			for range len(ss.refusals) {
+				response.Refusals = append(response.Refusals, <-ss.refusals)
+			}
+			err = ss.writeResponse(response)
+		case probeHeight = <-ss.probes:
+			probeCommitSignal = s.feed.getCommitSignal()
+		case <-probeCommitSignal:
+			if probeCommitSignal = s.feed.getCommitSignal(); s.checkReady() == nil && s.backend.Ledger.GetHeight() >= probeHeight {
+				probeCommitSignal, err = nil, ss.writeResponse(&apiv1.SubmitStreamResponse{IsProbeReply: true})
+			}
+		case <-s.stopping:
+			err = newStoppingError()
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		}
+	}
+	return err
+}
+
+// writeResults writes one response per height.
+func (ss *submitStream) writeResults(ctx context.Context) error {
+	for events := ss.server.feed.takeEvents(ss.inbox); len(events) > 0; events = ss.server.feed.takeEvents(ss.inbox) {
+		response, builder := new(apiv1.SubmitStreamResponse), ss.server.newResultBuilder(ss.caller.quota)
+		for index := range events {
+			if result, refusal := builder.buildBatchResult(ctx, events[index], nil); refusal != nil {
+				response.Refusals = append(response.Refusals, &apiv1.BatchRefusal{BatchId: events[index].batchID[:], Refusal: refusal})
+			} else {
+				response.Results = append(response.Results, result)
+			}
+		}
+		response.Commits = builder.commits
+		if err := ss.writeResponse(response); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (ss *submitStream) writeResponse(response *apiv1.SubmitStreamResponse) error {
+	response.Height = ss.server.backend.Ledger.GetHeight()
+	return ss.stream.Send(response)
+}

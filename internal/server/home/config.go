@@ -1,0 +1,215 @@
+package home
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/wickerline/wickerline/chain"
+)
+
+// ConfigVersion is the version of config.toml that this release reads and writes.
+const ConfigVersion = 1
+
+// Values of ConsensusConfig.VoteRouting and ConsensusConfig.BlockRouting.
+const (
+	VoteRoutingRelay    = "relay"
+	VoteRoutingDirect   = "direct"
+	BlockRoutingBatches = "batches"
+	BlockRoutingCoded   = "coded"
+)
+
+// Config is the content of config.toml. docs/configuration.md describes every key.
+type Config struct {
+	Version       int    `toml:"version"`
+	Name          string `toml:"name" comment:"The firm's name in the validator set."`
+	GenesisFile   string `toml:"genesis_file" comment:"Relative paths start at this file's directory."`
+	DataDirectory string `toml:"data_directory"`
+
+	Peer      PeerConfig      `toml:"peer"`
+	API       APIConfig       `toml:"api"`
+	Admin     AdminConfig     `toml:"admin"`
+	Log       LogConfig       `toml:"log"`
+	Storage   StorageConfig   `toml:"storage,omitempty"`
+	Consensus ConsensusConfig `toml:"consensus"`
+}
+
+// PeerConfig configures the connections between validators.
+type PeerConfig struct {
+	ListenAddress string `toml:"listen_address" comment:"Other validators connect here, with mutual TLS."`
+}
+
+// APIConfig configures the client API.
+type APIConfig struct {
+	ListenAddress string `toml:"listen_address" comment:"Clients connect here, with mutual TLS."`
+	// RequireTLS makes clients on loopback authenticate too. See journal/api-access.md.
+	RequireTLS bool      `toml:"require_tls" comment:"false makes a loopback address plain HTTP, which every local user can read."`
+	Limits     APILimits `toml:"limits,omitempty"`
+}
+
+// APILimits applies to each firm separately. Zero selects the default; api.Limits documents the fields.
+type APILimits struct {
+	RequestsPerSecond   uint32 `toml:"requests_per_second,omitempty"`
+	OperationsPerSecond uint32 `toml:"operations_per_second,omitempty"`
+	Connections         uint32 `toml:"connections,omitempty"`
+	ConcurrentRequests  uint32 `toml:"concurrent_requests,omitempty"`
+	Subscriptions       uint32 `toml:"subscriptions,omitempty"`
+	WaitingBatches      uint32 `toml:"waiting_batches,omitempty"`
+}
+
+// AdminConfig configures the listener for metrics, health checks and profiles.
+type AdminConfig struct {
+	ListenAddress string `toml:"listen_address" comment:"Must be a loopback address."`
+}
+
+// LogConfig configures the JSON log on standard error.
+type LogConfig struct {
+	Level slog.Level `toml:"level" comment:"DEBUG, INFO, WARN or ERROR."`
+	// Votes logs every vote and proposal that the validator sends, so that an audit can look for
+	// conflicts. It is off because it adds about 20 lines a second; the benchmark turns it on.
+	Votes bool `toml:"votes,omitempty"`
+}
+
+// StorageConfig configures pruning and snapshots.
+type StorageConfig struct {
+	// Archive keeps every block. It is off because disk use then grows without bound; turn it on to
+	// serve receipts and statements beyond the ID retention period. See journal/snapshots.md.
+	Archive bool `toml:"archive,omitempty"`
+	// BlockRetention keeps blocks for this long, if that exceeds the ID retention period.
+	BlockRetention Duration `toml:"block_retention,omitempty"`
+	// SnapshotGap is the lag, in heights, from which the validator prefers a snapshot to blocks.
+	SnapshotGap uint64 `toml:"snapshot_gap,omitempty"`
+	// SegmentBytes is the size of a block log file, the unit of pruning.
+	SegmentBytes int64 `toml:"segment_bytes,omitempty"`
+	// CheckpointBlocks is the most blocks between ledger checkpoints.
+	CheckpointBlocks int `toml:"checkpoint_blocks,omitempty"`
+}
+
+func (c StorageConfig) validateRanges() error {
+	const minSegmentBytes, maxSegmentBytes = 4 << 10, 1 << 30
+	if c.SegmentBytes != 0 && (c.SegmentBytes < minSegmentBytes || c.SegmentBytes > maxSegmentBytes) {
+		return fmt.Errorf("storage.segment_bytes %d must be from %d to %d", c.SegmentBytes, minSegmentBytes, maxSegmentBytes)
+	}
+	if c.CheckpointBlocks < 0 {
+		return fmt.Errorf("storage.checkpoint_blocks %d must not be negative", c.CheckpointBlocks)
+	}
+	return nil
+}
+
+// ConsensusConfig holds the settings that affect speed and never which blocks are valid.
+type ConsensusConfig struct {
+	// ProposeTimeout fixes the propose timeout of round 0. Zero derives it from measured delay.
+	ProposeTimeout Duration `toml:"propose_timeout,omitempty"`
+	// BlockPace fixes the least interval between proposals. Zero derives it from measured delay.
+	BlockPace Duration `toml:"block_pace,omitempty"`
+	// The delays of package relay, which trade packets against latency. Zero selects the default.
+	BundleInterval    Duration `toml:"bundle_interval,omitempty"`
+	DistributionDelay Duration `toml:"distribution_delay,omitempty"`
+	VoteBundleDelay   Duration `toml:"vote_bundle_delay,omitempty"`
+
+	VoteRouting  string `toml:"vote_routing"`
+	BlockRouting string `toml:"block_routing"`
+}
+
+// Duration is a time.Duration that TOML holds as a string, such as "500ms".
+type Duration struct{ time.Duration }
+
+// MarshalText returns the form of time.Duration.String.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// UnmarshalText parses a duration that is not negative.
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	if d.Duration, err = time.ParseDuration(string(text)); err != nil || d.Duration < 0 {
+		return fmt.Errorf(`%q must be a duration of zero or more with a unit, such as "500ms"`, text)
+	}
+	return nil
+}
+
+// GetDefaultConfig returns the configuration of the firm called name, with every other key at its default.
+func GetDefaultConfig(name string) Config {
+	return Config{
+		Version:       ConfigVersion,
+		Name:          name,
+		GenesisFile:   GenesisFileName,
+		DataDirectory: "data",
+		Peer:          PeerConfig{ListenAddress: ":7400"},
+		API:           APIConfig{ListenAddress: "127.0.0.1:7401", RequireTLS: true},
+		Admin:         AdminConfig{ListenAddress: "127.0.0.1:7402"},
+		Consensus:     ConsensusConfig{VoteRouting: VoteRoutingRelay, BlockRouting: BlockRoutingBatches},
+	}
+}
+
+// ParseConfig decodes and validates config.toml. Absent keys other than version and name take their defaults.
+func ParseConfig(data []byte) (Config, error) {
+	config := GetDefaultConfig("")
+	config.Version = 0
+	if err := config.Merge(data); err != nil {
+		return Config{}, err
+	}
+	return config, config.Validate()
+}
+
+// Merge sets the keys that the TOML document data holds. It refuses unknown keys and names them.
+func (c *Config) Merge(data []byte) error {
+	err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(c)
+	if unknown, matched := errors.AsType[*toml.StrictMissingError](err); matched {
+		descriptions := make([]string, len(unknown.Errors))
+		for index, keyError := range unknown.Errors {
+			line, _ := keyError.Position()
+			descriptions[index] = fmt.Sprintf("unknown key %q on line %d", strings.Join(keyError.Key(), "."), line)
+		}
+		return errors.New(strings.Join(descriptions, "; "))
+	}
+	if invalid, matched := errors.AsType[*toml.DecodeError](err); matched {
+		line, column := invalid.Position()
+		return fmt.Errorf("line %d, column %d: %w", line, column, err)
+	}
+	return err
+}
+
+// Validate checks every value.
+func (c *Config) Validate() error {
+	if c.Version != ConfigVersion {
+		return fmt.Errorf("version is %d; this release supports %d", c.Version, ConfigVersion)
+	}
+	if c.GenesisFile == "" || c.DataDirectory == "" {
+		return errors.New("genesis_file and data_directory must not be empty")
+	}
+	return errors.Join(
+		chain.ValidateName("name", c.Name),
+		validateAddress("peer.listen_address", c.Peer.ListenAddress),
+		validateAddress("api.listen_address", c.API.ListenAddress),
+		validateLoopbackAddress("admin.listen_address", c.Admin.ListenAddress),
+		c.Storage.validateRanges(),
+		validateChoice("consensus.vote_routing", c.Consensus.VoteRouting, VoteRoutingRelay, VoteRoutingDirect),
+		validateChoice("consensus.block_routing", c.Consensus.BlockRouting, BlockRoutingBatches, BlockRoutingCoded),
+	)
+}
+
+func validateAddress(key, address string) error {
+	if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
+		return fmt.Errorf("%s %q must be HOST:PORT", key, address)
+	}
+	return nil
+}
+
+func validateLoopbackAddress(key, address string) error {
+	if host, _, _ := net.SplitHostPort(address); !net.ParseIP(host).IsLoopback() {
+		return fmt.Errorf("%s %q must be a loopback IP address with a port, such as 127.0.0.1:7402", key, address)
+	}
+	return validateAddress(key, address)
+}
+
+func validateChoice(key, value string, choices ...string) error {
+	if !slices.Contains(choices, value) {
+		return fmt.Errorf("%s %q must be one of %q", key, value, choices)
+	}
+	return nil
+}

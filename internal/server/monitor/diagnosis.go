@@ -1,0 +1,205 @@
+package monitor
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/replica"
+)
+
+// Thresholds of the diagnosis.
+const (
+	stallAgeMs       = 3 * chain.IdleBlockIntervalMs
+	slowRoundTripMs  = 600
+	maxClockOffsetMs = 500
+	minDiskFreeShare = 0.05
+	maxNamesPerSite  = 8
+)
+
+// Severities of a Finding. Critical means that the chain or this validator is not working.
+const (
+	SeverityCritical = "critical"
+	SeverityWarning  = "warning"
+)
+
+// Finding is one observed problem.
+type Finding struct {
+	Code     string `json:"code"`
+	Severity string `json:"severity"`
+	Text     string `json:"text"`
+}
+
+type findingList []Finding
+
+func (l *findingList) add(severity, code, format string, arguments ...any) {
+	*l = append(*l, Finding{code, severity, fmt.Sprintf(format, arguments...)})
+}
+
+func formatMs(milliseconds int64) string {
+	return (time.Duration(milliseconds) * time.Millisecond).Round(100 * time.Millisecond).String()
+}
+
+func (r *Report) isStalled() bool { return r.CommitAgeMs > stallAgeMs }
+
+// diagnose returns the findings, critical ones first.
+func (r *Report) diagnose() []Finding {
+	findings := findingList{}
+	for _, check := range []func(*findingList){r.checkProgress, r.checkProcess, r.checkParticipation, r.checkLinks, r.checkClocks} {
+		check(&findings)
+	}
+	slices.SortStableFunc(findings, func(a, b Finding) int { return cmp.Compare(a.Severity, b.Severity) })
+	return findings
+}
+
+// describeValidators names the matching validators by site, and returns their stake.
+func (r *Report) describeValidators(matches func(ValidatorReport) bool) (description string, stake int64) {
+	var groups []string
+	for _, site := range r.Sites {
+		var names []string
+		memberCount := 0
+		for _, validator := range r.Validators {
+			if validator.Site != site {
+				continue
+			}
+			if memberCount++; matches(validator) {
+				names, stake = append(names, validator.Name), stake+int64(validator.Stake)
+			}
+		}
+		switch {
+		case len(names) == memberCount && memberCount > 2:
+			groups = append(groups, fmt.Sprintf("all %d validators in %s", memberCount, site))
+		case len(names) > maxNamesPerSite:
+			groups = append(groups, fmt.Sprintf("%s and %d more in %s", strings.Join(names[:maxNamesPerSite], ", "), len(names)-maxNamesPerSite, site))
+		case len(names) > 0:
+			groups = append(groups, strings.Join(names, ", ")+" in "+site)
+		}
+	}
+	return strings.Join(groups, "; "), stake
+}
+
+func (r *Report) checkProgress(findings *findingList) {
+	isBehind := r.NetworkHeight > r.Height+2*chain.MaxPipelineDepth || r.isStalled() && r.NetworkHeight > r.Height
+	if isBehind {
+		findings.add(SeverityWarning, "behind", "This validator is at height %d and the network is at %d; it is catching up.", r.Height, r.NetworkHeight)
+	}
+	if !r.isStalled() {
+		return
+	}
+	findings.add(SeverityCritical, "stalled", "No block has committed here for %s. Height %d is in round %d, at the %s step.", formatMs(r.CommitAgeMs), r.Height+1, r.Round, r.Step)
+	if isBehind {
+		return
+	}
+	if !r.HasProposal {
+		findings.add(SeverityCritical, "proposal_missing", "The proposal of %s for round %d has not arrived.", r.Proposer, r.Round)
+	}
+	voteName, isMissing := "Prevotes", func(v ValidatorReport) bool { return !v.Prevoted }
+	if r.Step == chain.StepPrecommit.String() {
+		voteName, isMissing = "Precommits", func(v ValidatorReport) bool { return !v.Precommitted }
+	}
+	if names, stake := r.describeValidators(isMissing); stake > 0 {
+		findings.add(SeverityCritical, "votes_missing", "%s of stake %d have arrived and %d is required. Missing: %s.", voteName, r.Quorum.TotalStake-stake, r.Quorum.RequiredStake, names)
+	}
+}
+
+func (r *Report) checkProcess(findings *findingList) {
+	if !r.Signing {
+		findings.add(SeverityCritical, "not_signing", "This validator does not vote: %s.", strings.TrimSuffix(r.SigningDetail, "."))
+	}
+	if r.RefusedAsDuplicate > 0 {
+		findings.add(SeverityCritical, "duplicate_self", "Peers have refused this process because another one runs as %s. Stop one of the two, and rotate the consensus key if the other is not yours.", r.Name)
+	}
+	if r.DuplicateInstances > 0 {
+		findings.add(SeverityWarning, "duplicate_peer", "A peer has run as two processes since this validator started; the log names it.")
+	}
+	if pending := r.PendingProtocol; pending.Version > replica.ProtocolVersion {
+		findings.add(SeverityWarning, "upgrade_required", "Protocol version %d starts at height %d, where this binary stops. Upgrade it first.", pending.Version, pending.Height)
+	}
+	if float64(r.DiskFreeBytes) < minDiskFreeShare*float64(r.DiskTotalBytes) {
+		findings.add(SeverityWarning, "disk_low", "The data directory's file system has %d MiB free. The validator exits when it is full.", r.DiskFreeBytes>>20)
+	}
+}
+
+func (r *Report) checkParticipation(findings *findingList) {
+	disconnectedNames, disconnectedStake := r.describeValidators(func(v ValidatorReport) bool { return !v.Connected })
+	if disconnectedStake > 0 {
+		findings.add(SeverityWarning, "disconnected", "Not connected (stake %d): %s.", disconnectedStake, disconnectedNames)
+	}
+	if names, stake := r.describeValidators(func(v ValidatorReport) bool { return v.Connected && !v.Voting && v.Name != r.Name }); stake > 0 {
+		findings.add(SeverityWarning, "not_voting", "Connected but not voting (stake %d): %s.", stake, names)
+	}
+	q := r.Quorum
+	switch connectedStake := q.TotalStake - disconnectedStake; {
+	case r.isStalled() && connectedStake < q.RequiredStake:
+		findings.add(SeverityCritical, "no_quorum", "Stake %d of %d is connected. A quorum needs stake %d more.", connectedStake, q.TotalStake, q.RequiredStake-connectedStake)
+	case r.isStalled() && q.SpareStake < 0:
+		findings.add(SeverityCritical, "no_quorum", "Enough stake is connected, but only %d of %d votes. Run the diagnosis on the validators that do not.", q.VotingStake, q.TotalStake)
+	case q.VotingStake < q.TotalStake && q.SpareStake <= q.TotalStake/20 && r.Ready:
+		findings.add(SeverityWarning, "quorum_thin", "The quorum has spare stake %d of %d. Postpone maintenance.", max(q.SpareStake, 0), q.TotalStake)
+	}
+}
+
+// checkLinks names a site whose links are all slow once, and any other slow link by its two sites. It
+// leaves out sites without a connected validator, whose probes fail whatever the state of the link.
+func (r *Report) checkLinks(findings *findingList) {
+	var sites []int
+	for index, site := range r.Sites {
+		if slices.ContainsFunc(r.Validators, func(v ValidatorReport) bool { return v.Site == site && v.Connected }) {
+			sites = append(sites, index)
+		}
+	}
+	getRoundTrip := func(a, b int) int64 { return int64(max(r.RoundTripsMs[a][b], r.RoundTripsMs[b][a])) }
+	var remainingSites []int
+	for _, a := range sites {
+		var roundTrips []int64
+		for _, b := range sites {
+			if b != a {
+				roundTrips = append(roundTrips, getRoundTrip(a, b))
+			}
+		}
+		if len(roundTrips) > 1 && slices.Min(roundTrips) > slowRoundTripMs {
+			findings.add(SeverityWarning, "slow_site", "Every link of %s is slow or cut: the best round trip is %s.", r.Sites[a], formatMs(slices.Min(roundTrips)))
+		} else {
+			remainingSites = append(remainingSites, a)
+		}
+	}
+	for position, a := range remainingSites {
+		for _, b := range remainingSites[position+1:] {
+			if roundTrip := getRoundTrip(a, b); roundTrip > slowRoundTripMs {
+				findings.add(SeverityWarning, "slow_link", "The link between %s and %s is slow or cut: its round trip is %s.", r.Sites[a], r.Sites[b], formatMs(roundTrip))
+			}
+		}
+	}
+}
+
+// getMedianClockOffsetMs returns the median clock of the connected validators minus the local clock.
+func (r *Report) getMedianClockOffsetMs() int64 {
+	var offsets []int64
+	for _, validator := range r.Validators {
+		if validator.Connected {
+			offsets = append(offsets, validator.ClockOffsetMs)
+		}
+	}
+	if len(offsets) == 0 {
+		return 0
+	}
+	slices.Sort(offsets)
+	return offsets[len(offsets)/2]
+}
+
+// checkClocks compares each clock with the median, so that a wrong local clock blames only itself.
+func (r *Report) checkClocks(findings *findingList) {
+	median := r.getMedianClockOffsetMs()
+	for _, validator := range r.Validators {
+		offset, direction := validator.ClockOffsetMs-median, "ahead of"
+		if offset < 0 {
+			offset, direction = -offset, "behind"
+		}
+		if validator.Connected && offset > maxClockOffsetMs {
+			findings.add(SeverityWarning, "clock_offset", "The clock of %s is %s %s the median of the validators.", validator.Name, formatMs(offset), direction)
+		}
+	}
+}

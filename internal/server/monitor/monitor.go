@@ -1,0 +1,135 @@
+// Package monitor serves a validator's admin listener: health checks, Prometheus metrics, profiles,
+// the status report with its diagnosis, and the status page. It changes nothing in the validator.
+package monitor
+
+import (
+	"embed"
+	"encoding/json"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"net/url"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/server/transport"
+	"github.com/wickerline/wickerline/internal/validator/replica"
+)
+
+const (
+	// livenessTimeout is how long GetStatus may take before the process counts as hung.
+	livenessTimeout  = 10 * time.Second
+	recentBlockCount = 150
+
+	reportPath     = "/status.json"
+	governancePath = "/governance"
+)
+
+//go:embed page
+var pageFiles embed.FS
+
+// Sources are the parts of a validator that a Monitor reads, from any goroutine.
+type Sources struct {
+	ChainID              chain.Hash
+	DataDirectory        string
+	GetStatus            func() replica.Status
+	GetTransportCounters func() transport.Counters
+	// GetGovernance returns the committed state and its height.
+	GetGovernance func() (*governance.State, uint64)
+	// ExportSnapshot writes a snapshot file of the committed state. It is optional.
+	ExportSnapshot func(io.Writer) error
+}
+
+// Monitor is the admin listener's http.Handler.
+type Monitor struct {
+	sources     Sources
+	mux         *http.ServeMux
+	histograms  blockHistograms
+	isExporting atomic.Bool
+
+	mutex        sync.Mutex
+	recentBlocks []BlockReport // Oldest first.
+	lastCommitAt time.Time     // The start of the process until the first commit.
+}
+
+// New returns a Monitor of sources.
+func New(sources Sources) *Monitor {
+	m := &Monitor{sources: sources, mux: http.NewServeMux(), histograms: newBlockHistograms(), lastCommitAt: time.Now()}
+	page, _ := fs.Sub(pageFiles, "page")
+	m.mux.Handle("GET /", http.FileServerFS(page))
+	m.mux.Handle("GET /healthz", http.TimeoutHandler(http.HandlerFunc(m.serveLiveness), livenessTimeout, "the consensus thread does not answer\n"))
+	m.mux.HandleFunc("GET /readyz", m.serveReadiness)
+	m.mux.HandleFunc("GET "+reportPath, m.serveReport)
+	m.mux.HandleFunc("GET "+governancePath, m.serveGovernance)
+	if sources.ExportSnapshot != nil {
+		m.mux.Handle("GET "+snapshotPath, m.newSnapshotHandler())
+	}
+	m.mux.Handle("GET /metrics", promhttp.HandlerFor(m.newRegistry(), promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 4}))
+	m.mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	m.mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	m.mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	return m
+}
+
+// ServeHTTP refuses host names other than localhost, so that a web page cannot reach the listener by
+// pointing a name of its own at the loopback address.
+func (m *Monitor) ServeHTTP(w http.ResponseWriter, request *http.Request) {
+	if host := (&url.URL{Host: request.Host}).Hostname(); host != "localhost" && net.ParseIP(host) == nil {
+		http.Error(w, "the Host header must be localhost or an IP address", http.StatusForbidden)
+		return
+	}
+	w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	m.mux.ServeHTTP(w, request)
+}
+
+// ObserveCommit records a committed block. It does not block.
+func (m *Monitor) ObserveCommit(block *chain.CommittedBlock) {
+	now := time.Now()
+	latency := now.Sub(time.UnixMilli(block.Header.TimeMs))
+	m.histograms.latency.Observe(latency.Seconds())
+	m.histograms.operations.Observe(float64(block.Header.OperationCount))
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(m.recentBlocks) > 0 {
+		m.histograms.interval.Observe(now.Sub(m.lastCommitAt).Seconds())
+	}
+	m.lastCommitAt = now
+	m.recentBlocks = append(m.recentBlocks[max(0, len(m.recentBlocks)-recentBlockCount+1):], BlockReport{
+		Height: block.Header.Height, Round: block.Certificate.Round, TimeMs: block.Header.TimeMs,
+		OperationCount: block.Header.OperationCount, LatencyMs: latency.Milliseconds(),
+	})
+}
+
+func (m *Monitor) serveLiveness(w http.ResponseWriter, _ *http.Request) {
+	_, _ = fmt.Fprintf(w, "alive at height %d\n", m.sources.GetStatus().Height)
+}
+
+func (m *Monitor) serveReadiness(w http.ResponseWriter, _ *http.Request) {
+	status := m.sources.GetStatus()
+	if !status.Ready {
+		http.Error(w, fmt.Sprintf("not ready at height %d of %d. %s", status.Height, status.NetworkHeight, status.SigningDetail), http.StatusServiceUnavailable)
+		return
+	}
+	_, _ = fmt.Fprintf(w, "ready at height %d\n", status.Height)
+}
+
+func (m *Monitor) serveReport(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(m.buildReport(m.sources.GetStatus()))
+}
+
+func (m *Monitor) serveGovernance(w http.ResponseWriter, _ *http.Request) {
+	state, height := m.sources.GetGovernance()
+	w.Header().Set("Content-Type", "application/octet-stream")
+	_, _ = w.Write(codec.Encode(GovernanceSnapshot{m.sources.ChainID, height, state}))
+}

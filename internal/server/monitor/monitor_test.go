@@ -1,0 +1,258 @@
+package monitor
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/server/transport"
+	"github.com/wickerline/wickerline/internal/validator/replica"
+)
+
+// fixture is a Monitor of firm-0 in a healthy network of nine validators; firm i is in site i mod 3.
+type fixture struct {
+	*Monitor
+	status   replica.Status
+	counters transport.Counters
+}
+
+func newFixture(t testing.TB) *fixture { return newSizedFixture(t, 9) }
+
+func newSizedFixture(t testing.TB, validatorCount int) *fixture {
+	genesis := &chain.Genesis{PipelineDepth: 3, Parameters: chain.GetDefaultParameters()}
+	f := &fixture{status: replica.Status{Name: "firm-0", Ready: true, Signing: true, Height: 100, NetworkHeight: 100, Step: chain.StepPrevote}}
+	for index := range validatorCount {
+		key := chain.GeneratePrivateKey().GetPublicKey()
+		genesis.Firms = append(genesis.Firms, chain.Firm{PaymentKeys: []chain.PublicKey{key}, Validator: chain.Validator{
+			Name: fmt.Sprintf("firm-%d", index), Site: []string{"east", "west", "south"}[index%3], Stake: 1, ConsensusKey: key, PeerAddress: "host:1",
+		}})
+		f.status.Peers = append(f.status.Peers, replica.PeerStatus{Connected: index > 0, Signing: index > 0, Height: 100})
+	}
+	var err error
+	f.status.Epoch, err = genesis.BuildEpoch()
+	require.NoError(t, err)
+	const roundTrip = 80 * time.Millisecond
+	f.status.SiteRoundTrips = [][]time.Duration{{0, roundTrip, roundTrip}, {roundTrip, 0, roundTrip}, {roundTrip, roundTrip, 0}}
+	f.Monitor = New(Sources{
+		GetStatus:            func() replica.Status { return f.status },
+		GetTransportCounters: func() transport.Counters { return f.counters },
+		GetGovernance:        func() (*governance.State, uint64) { return governance.NewState(genesis), 100 },
+	})
+	f.lastCommitAt = time.Now().Add(time.Hour) // A slow test run must not look like a stall.
+	return f
+}
+
+func (f *fixture) disconnect(indexes ...int) {
+	for _, index := range indexes {
+		f.status.Peers[index] = replica.PeerStatus{}
+	}
+}
+
+func (f *fixture) stall() { f.lastCommitAt = time.Now().Add(-time.Minute) }
+
+func (f *fixture) commitBlock(height uint64, round int32) {
+	header := &chain.Header{Height: height, TimeMs: time.Now().UnixMilli() - 300, OperationCount: 400}
+	f.ObserveCommit(&chain.CommittedBlock{Block: &chain.Block{Manifest: &chain.Manifest{Header: header}}, Certificate: &chain.Certificate{Ballot: chain.Ballot{Round: round}}})
+}
+
+func (f *fixture) serveRequest(url string) *httptest.ResponseRecorder {
+	recorder := httptest.NewRecorder()
+	f.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, url, nil))
+	return recorder
+}
+
+func TestDiagnosisNamesTheCause(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		change   func(f *fixture)
+		expected map[string]string // A part of the text, by code.
+	}{
+		"healthy": {func(*fixture) {}, nil},
+		"site outage": {func(f *fixture) {
+			f.stall()
+			f.disconnect(1, 4, 7)
+			f.status.Round, f.status.Proposer = 2, 4
+			for _, index := range []int{0, 2, 3, 5, 6} {
+				f.status.Prevoters.Set(index)
+			}
+			f.status.Absent.Set(8)
+			f.status.SiteRoundTrips[0][1] = time.Minute
+		}, map[string]string{
+			"stalled":          "Height 101 is in round 2, at the prevote step",
+			"proposal_missing": "of firm-4",
+			"votes_missing":    "Prevotes of stake 5 have arrived and 7 is required. Missing: all 3 validators in west; firm-8 in south.",
+			"no_quorum":        "stake 1 more", "disconnected": "all 3 validators in west", "not_voting": "firm-8 in south",
+		}},
+		"thin quorum": {func(f *fixture) { f.disconnect(1, 2) }, map[string]string{"disconnected": "firm-1 in west; firm-2 in south", "quorum_thin": "spare stake 0"}},
+		"slow link":   {func(f *fixture) { f.status.SiteRoundTrips[2][1] = 1200 * time.Millisecond }, map[string]string{"slow_link": "between west and south is slow or cut: its round trip is 1.2s"}},
+		"slow site":   {func(f *fixture) { f.status.SiteRoundTrips[1] = []time.Duration{time.Second, 0, time.Second} }, map[string]string{"slow_site": "Every link of west"}},
+		"peer clock":  {func(f *fixture) { f.status.Peers[3].ClockOffset = -2 * time.Second }, map[string]string{"clock_offset": "firm-3 is 2s behind"}},
+		"local clock": {func(f *fixture) {
+			for index := range f.status.Peers {
+				f.status.Peers[index].ClockOffset = -3 * time.Second
+			}
+		}, map[string]string{"clock_offset": "firm-0 is 3s ahead of"}},
+		"catching up": {func(f *fixture) {
+			f.status.NetworkHeight, f.status.Ready, f.status.Signing, f.status.SigningDetail = 900, false, false, "rejoining"
+		}, map[string]string{"behind": "the network is at 900", "not_signing": "rejoining"}},
+		"duplicate": {func(f *fixture) { f.counters.RefusedAsDuplicate = 1 }, map[string]string{"duplicate_self": "another one runs as firm-0"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			testCase.change(f)
+			findings := f.buildReport(f.status).Findings
+			require.Len(t, findings, len(testCase.expected), findings)
+			for _, finding := range findings {
+				require.Contains(t, testCase.expected, finding.Code)
+				require.Contains(t, finding.Text, testCase.expected[finding.Code])
+			}
+		})
+	}
+}
+
+func TestStopIsSafeOnlyWhileAQuorumRemains(t *testing.T) {
+	f := newFixture(t)
+	evaluateStop := func(margin int64) StopVerdict { return f.buildReport(f.status).EvaluateStop(margin) }
+	require.Equal(t, Quorum{TotalStake: 9, RequiredStake: 7, VotingStake: 9, SpareStake: 2}, evaluateStop(0).Quorum)
+	require.True(t, evaluateStop(1).Safe)
+	require.False(t, evaluateStop(2).Safe)
+	f.disconnect(1)
+	require.True(t, evaluateStop(0).Safe)
+	f.status.Absent.Set(2)
+	require.False(t, evaluateStop(0).Safe)
+	require.EqualValues(t, -1, evaluateStop(0).SpareStakeAfterStop)
+
+	f = newFixture(t)
+	f.status.Peers[1].Signing, f.status.Peers[2].Signing = false, false
+	require.False(t, evaluateStop(0).Safe)
+	f = newFixture(t)
+	f.status.Ready = false
+	require.False(t, evaluateStop(0).Safe)
+	f = newFixture(t)
+	f.stall()
+	require.False(t, evaluateStop(0).Safe)
+}
+
+func TestWaitForSafeStopEndsAtOnceIfTheMarginIsUnreachable(t *testing.T) {
+	server := httptest.NewServer(newFixture(t))
+	defer server.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	verdict, err := WaitUntilSafeToStop(ctx, server.Listener.Addr().String(), 2, time.Hour)
+	require.NoError(t, err)
+	require.False(t, verdict.Safe)
+	require.Contains(t, verdict.Reason, "at most 1")
+}
+
+func TestHealthEndpointsAndHostCheck(t *testing.T) {
+	f := newFixture(t)
+	for _, url := range []string{"http://127.0.0.1:7402/readyz", "http://localhost/healthz", "http://[::1]:7402/debug/pprof/heap"} {
+		require.Equal(t, http.StatusOK, f.serveRequest(url).Code, url)
+	}
+	require.Equal(t, http.StatusForbidden, f.serveRequest("http://rebound.example/status.json").Code)
+	f.status = replica.Status{SigningDetail: "rejoining"}
+	require.Equal(t, http.StatusServiceUnavailable, f.serveRequest("http://localhost/readyz").Code)
+	for _, path := range []string{"healthz", "metrics", "status.json"} {
+		require.Equal(t, http.StatusOK, f.serveRequest("http://localhost/"+path).Code, path)
+	}
+}
+
+func TestFetchReturnsTheReportAndTheGovernanceState(t *testing.T) {
+	f := newFixture(t)
+	for height := range uint64(2 * recentBlockCount) {
+		f.commitBlock(height+1, 0)
+	}
+	server := httptest.NewServer(f)
+	address := server.Listener.Addr().String()
+	report, err := FetchReport(t.Context(), address)
+	require.NoError(t, err)
+	require.Len(t, report.RecentBlocks, recentBlockCount)
+	require.EqualValues(t, recentBlockCount+1, report.RecentBlocks[0].Height)
+	snapshot, err := FetchGovernance(t.Context(), address)
+	require.NoError(t, err)
+	require.Len(t, snapshot.State.Firms, 9)
+	server.Close()
+	_, err = FetchReport(t.Context(), address)
+	require.ErrorContains(t, err, "no validator answers on the admin address")
+}
+
+func TestAlertRulesUseOnlyExportedMetrics(t *testing.T) {
+	metrics := newFixture(t).serveRequest("http://localhost/metrics").Body.String()
+	require.Contains(t, metrics, "\nwickerline_spare_stake 2\n")
+	rules, err := os.ReadFile("../../../deploy/alerts.yml")
+	require.NoError(t, err)
+	for _, name := range regexp.MustCompile(metricPrefix+`\w+`).FindAllString(string(rules), -1) {
+		require.Regexp(t, `\n`+name+`[ {]`, metrics)
+	}
+}
+
+func findProgram(t *testing.T, names ...string) string {
+	for _, name := range names {
+		if path, err := exec.LookPath(name); err == nil {
+			return path
+		}
+	}
+	t.Skipf("none of %q is on PATH", names)
+	return ""
+}
+
+func TestPromtoolAcceptsMetricsAndRules(t *testing.T) {
+	promtool := findProgram(t, "promtool")
+	for _, arguments := range []string{"check metrics", "check config ../../../deploy/prometheus.yml", "test rules testdata/alerts_test.yml"} {
+		command := exec.CommandContext(t.Context(), promtool, strings.Fields(arguments)...)
+		command.Stdin = newFixture(t).serveRequest("http://localhost/metrics").Body
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, "promtool %s: %s", arguments, output)
+	}
+}
+
+func TestStatusPageRendersInABrowser(t *testing.T) {
+	browser := findProgram(t, "chromium", "chromium-browser", "google-chrome")
+	f := newFixture(t)
+	f.disconnect(4)
+	f.status.Signing, f.status.SigningDetail = false, "<b>markup</b>"
+	f.status.SiteRoundTrips[0][1] = 1234 * time.Millisecond
+	f.commitBlock(99, 0)
+	f.commitBlock(100, 1)
+	server := httptest.NewServer(f)
+	defer server.Close()
+
+	arguments := strings.Fields("--headless --disable-gpu --no-first-run --disable-background-networking --disable-component-update --disable-sync --virtual-time-budget=2500 --dump-dom")
+	if os.Geteuid() == 0 {
+		arguments = append(arguments, "--no-sandbox")
+	}
+	output, err := exec.CommandContext(t.Context(), browser, slices.Concat(arguments, []string{"--user-data-dir=" + t.TempDir(), server.URL})...).Output()
+	require.NoError(t, err)
+	for _, expected := range []string{
+		"<title>firm-0 · Wickerline</title>", ">7 of 9<", `title="firm-4: disconnected`, `<td class="slow">1,234</td>`,
+		`<rect class="later-round"`, "does not vote: &lt;b&gt;markup&lt;/b&gt;",
+	} {
+		require.Contains(t, string(output), expected)
+	}
+}
+
+func BenchmarkRequest(b *testing.B) {
+	f := newSizedFixture(b, 120)
+	for height := range uint64(recentBlockCount) {
+		f.commitBlock(height+1, 0)
+	}
+	for _, path := range []string{"metrics", "status.json"} {
+		b.Run(path, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				require.Equal(b, http.StatusOK, f.serveRequest("http://localhost/"+path).Code)
+			}
+		})
+	}
+}

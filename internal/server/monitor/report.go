@@ -1,0 +1,157 @@
+package monitor
+
+import (
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/validator/replica"
+)
+
+const reportVersion = 1
+
+// Report is one validator's view of itself and of the network.
+type Report struct {
+	Version       int        `json:"version"`
+	Name          string     `json:"name"`
+	ChainID       chain.Hash `json:"chain_id"`
+	Ready         bool       `json:"ready"`
+	Signing       bool       `json:"signing"`
+	SigningDetail string     `json:"signing_detail,omitempty"`
+
+	Height        uint64 `json:"height"`
+	NetworkHeight uint64 `json:"network_height"`
+	// CommitAgeMs is the time since the last commit, or since the start if there has been none.
+	CommitAgeMs     int64                 `json:"commit_age_ms"`
+	Epoch           uint64                `json:"epoch"`
+	ProtocolVersion uint32                `json:"protocol_version"`
+	PendingProtocol governance.Activation `json:"pending_protocol,omitzero"`
+
+	// Round, Step, Proposer and HasProposal describe the lowest undecided height.
+	Round       int32  `json:"round"`
+	Step        string `json:"step"`
+	Proposer    string `json:"proposer"`
+	HasProposal bool   `json:"has_proposal"`
+
+	Quorum     Quorum            `json:"quorum"`
+	Validators []ValidatorReport `json:"validators"`
+	Sites      []string          `json:"sites"`
+	// RoundTripsMs[a][b] is what Sites[a] measures to Sites[b]; 0 if unknown.
+	RoundTripsMs [][]float64   `json:"round_trips_ms"`
+	RecentBlocks []BlockReport `json:"recent_blocks"`
+
+	MempoolBytes       int       `json:"mempool_bytes"`
+	DiskFreeBytes      uint64    `json:"disk_free_bytes"`
+	DiskTotalBytes     uint64    `json:"disk_total_bytes"`
+	DuplicateInstances uint64    `json:"duplicate_instances"`
+	RefusedAsDuplicate uint64    `json:"refused_as_duplicate"`
+	Findings           []Finding `json:"findings"`
+}
+
+// ValidatorReport is the state of one validator, as the reporting one sees it.
+type ValidatorReport struct {
+	Name      string `json:"name"`
+	Site      string `json:"site"`
+	Stake     uint64 `json:"stake"`
+	Connected bool   `json:"connected"`
+	// Voting means that the validator says that it signs, and that its recent votes have arrived.
+	Voting        bool   `json:"voting"`
+	Prevoted      bool   `json:"prevoted"`
+	Precommitted  bool   `json:"precommitted"`
+	Height        uint64 `json:"height"`
+	ClockOffsetMs int64  `json:"clock_offset_ms"`
+}
+
+// BlockReport is a committed block. LatencyMs runs from its proposal to the local commit.
+type BlockReport struct {
+	Height         uint64 `json:"height"`
+	Round          int32  `json:"round"`
+	TimeMs         int64  `json:"time_ms"`
+	OperationCount int    `json:"operation_count"`
+	LatencyMs      int64  `json:"latency_ms"`
+}
+
+// Quorum compares the stake that votes with the stake that a commit requires.
+type Quorum struct {
+	TotalStake    int64 `json:"total_stake"`
+	RequiredStake int64 `json:"required_stake"`
+	VotingStake   int64 `json:"voting_stake"`
+	// SpareStake may stop voting without halting the chain. It is negative without a quorum.
+	SpareStake int64 `json:"spare_stake"`
+}
+
+func (m *Monitor) buildReport(status replica.Status) *Report {
+	state, _ := m.sources.GetGovernance()
+	counters := m.sources.GetTransportCounters()
+	r := &Report{
+		Version: reportVersion, Name: status.Name, ChainID: m.sources.ChainID,
+		Ready: status.Ready, Signing: status.Signing, SigningDetail: status.SigningDetail,
+		Height: status.Height, NetworkHeight: status.NetworkHeight, PendingProtocol: state.PendingProtocol,
+		Round: status.Round, Step: status.Step.String(), HasProposal: status.HasProposal, MempoolBytes: status.MempoolBytes,
+		DuplicateInstances: counters.DuplicateInstances, RefusedAsDuplicate: counters.RefusedAsDuplicate,
+	}
+	m.mutex.Lock()
+	r.RecentBlocks, r.CommitAgeMs = slices.Clone(m.recentBlocks), time.Since(m.lastCommitAt).Milliseconds()
+	m.mutex.Unlock()
+	var disk syscall.Statfs_t
+	if syscall.Statfs(m.sources.DataDirectory, &disk) == nil {
+		r.DiskFreeBytes, r.DiskTotalBytes = disk.Bavail*uint64(disk.Bsize), disk.Blocks*uint64(disk.Bsize)
+	}
+	if status.Epoch != nil {
+		r.addValidators(&status)
+		r.addLinks(&status)
+	}
+	r.Findings = r.diagnose()
+	return r
+}
+
+func (r *Report) addValidators(status *replica.Status) {
+	epoch := status.Epoch
+	r.Epoch, r.ProtocolVersion = epoch.Number, epoch.Parameters.ProtocolVersion
+	r.Quorum.TotalStake = int64(epoch.GetTotalStake())
+	r.Quorum.RequiredStake = 2*r.Quorum.TotalStake/3 + 1
+	for index, validator := range epoch.Validators {
+		v := ValidatorReport{
+			Name: validator.Name, Site: validator.Site, Stake: validator.Stake,
+			Prevoted: status.Prevoters.Has(index), Precommitted: status.Precommitters.Has(index),
+		}
+		if validator.Name == status.Name {
+			v.Connected, v.Voting, v.Height = true, status.Signing, status.Height
+		} else if index < len(status.Peers) {
+			peer := status.Peers[index]
+			v.Connected, v.Height, v.ClockOffsetMs = peer.Connected, peer.Height, peer.ClockOffset.Milliseconds()
+			v.Voting = peer.Signing && !status.Absent.Has(index)
+		}
+		if v.Voting {
+			r.Quorum.VotingStake += int64(v.Stake)
+		}
+		if index == status.Proposer {
+			r.Proposer = validator.Name
+		}
+		r.Validators = append(r.Validators, v)
+	}
+	r.Quorum.SpareStake = r.Quorum.VotingStake - r.Quorum.RequiredStake
+}
+
+func (r *Report) addLinks(status *replica.Status) {
+	r.Sites = status.Epoch.Sites
+	r.RoundTripsMs = make([][]float64, len(r.Sites))
+	for source := range r.Sites {
+		r.RoundTripsMs[source] = make([]float64, len(r.Sites))
+		for destination := range r.Sites {
+			if source < len(status.SiteRoundTrips) && destination < len(status.SiteRoundTrips[source]) {
+				r.RoundTripsMs[source][destination] = float64(status.SiteRoundTrips[source][destination].Microseconds()) / 1000
+			}
+		}
+	}
+}
+
+// FindValidator returns the validator with name, or nil.
+func (r *Report) FindValidator(name string) *ValidatorReport {
+	if index := slices.IndexFunc(r.Validators, func(v ValidatorReport) bool { return v.Name == name }); index >= 0 {
+		return &r.Validators[index]
+	}
+	return nil
+}

@@ -1,0 +1,186 @@
+// Package node runs a replica on real sockets, disks and clocks, with the client API and the admin
+// listener around it.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"runtime"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger"
+	"github.com/wickerline/wickerline/internal/server/api"
+	"github.com/wickerline/wickerline/internal/server/home"
+	"github.com/wickerline/wickerline/internal/server/monitor"
+	"github.com/wickerline/wickerline/internal/server/transport"
+	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/validator/relay"
+	"github.com/wickerline/wickerline/internal/validator/replica"
+	"github.com/wickerline/wickerline/internal/validator/statesync"
+)
+
+// apiShutdownTimeout bounds the wait for clients to take their last answers.
+const apiShutdownTimeout = time.Second
+
+type node struct {
+	home     *home.Home
+	log      *slog.Logger
+	verifier *chain.Ed25519Verifier
+	loop     *loop
+	mesh     *transport.Mesh
+	api      *api.Server
+	monitor  *monitor.Monitor
+}
+
+// Run runs the validator of validatorHome until ctx ends, and then stops it gracefully.
+func Run(ctx context.Context, validatorHome *home.Home, log *slog.Logger) (err error) {
+	n := &node{home: validatorHome, log: log, verifier: new(chain.Ed25519Verifier), loop: newLoop()}
+	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
+	directory, err := disk.OpenDirectory(validatorHome.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, directory.Close()) }()
+	watermark, err := validatorHome.OpenWatermark()
+	switch {
+	case err != nil:
+		return err
+	case watermark == nil:
+		log.Warn("the home directory is not writable, so a rollback of the data directory's volume will not be detected", "file", home.WatermarkFileName)
+	default:
+		defer func() { err = errors.Join(err, watermark.Close()) }()
+	}
+
+	// The generator is seeded by the operating system, so the nonce differs on every start.
+	bootNonce := rand.Uint64()
+	if n.mesh, err = transport.Listen(transport.Config{
+		ListenAddress: validatorHome.Config.Peer.ListenAddress, ChainID: validatorHome.ChainID, Name: validatorHome.Config.Name,
+		Keys: validatorHome.ConsensusKeys, BootNonce: bootNonce, Logger: log, Handler: n.loop,
+	}); err != nil {
+		return fmt.Errorf("peer.listen_address: %w", err)
+	}
+	stopInputs := func() {
+		n.loop.end()
+		n.mesh.Close()
+		n.loop.jobs.Wait()
+	}
+	if err := n.openReplica(directory, watermark, bootNonce); err != nil {
+		stopInputs()
+		return err
+	}
+	err = n.serve(ctx)
+	stopInputs()
+	if err = errors.Join(err, n.loop.replica.Close()); err == nil {
+		log.Info("validator stopped")
+	}
+	return err
+}
+
+func (n *node) openReplica(directory disk.FS, watermark disk.File, bootNonce uint64) (err error) {
+	config := replica.Config{
+		Name: n.home.Config.Name, Genesis: n.home.Genesis, ChainID: n.home.ChainID, BootNonce: bootNonce,
+		Options: buildReplicaOptions(n.home.Config),
+	}
+	config.Options.Ledger.ReadGenesisAccounts, config.Options.Signer.Watermark = n.home.ReadAccounts, watermark
+	for _, key := range n.home.ConsensusKeys {
+		config.Keys = append(config.Keys, key)
+	}
+	if n.loop.replica, err = replica.Open(config, replica.Environment{
+		Clock: n.loop.clock, Network: meshNetwork{n.mesh}, Disk: directory, Verifier: n.verifier, Logger: n.log,
+		RunAsync: n.loop.runAsync, OnCommit: n.publishCommit, OnEpochs: n.mesh.SetPeers,
+	}); err != nil {
+		return err
+	}
+	n.loop.publishStatus()
+	return nil
+}
+
+func buildReplicaOptions(config home.Config) replica.Options {
+	return replica.Options{
+		Relay: relay.Options{
+			BundleInterval: config.Consensus.BundleInterval.Duration, DistributionDelay: config.Consensus.DistributionDelay.Duration,
+			VoteBundleDelay: config.Consensus.VoteBundleDelay.Duration, CodedBlocks: config.Consensus.BlockRouting == home.BlockRoutingCoded,
+		},
+		ProposeTimeout: config.Consensus.ProposeTimeout.Duration,
+		BlockPace:      config.Consensus.BlockPace.Duration,
+		DirectVotes:    config.Consensus.VoteRouting == home.VoteRoutingDirect,
+		Archive:        config.Storage.Archive,
+		BlockRetention: config.Storage.BlockRetention.Duration,
+		SnapshotGap:    config.Storage.SnapshotGap,
+		Store:          store.Options{SegmentBytes: config.Storage.SegmentBytes},
+		Ledger:         ledger.Options{Parallel: runInParallel, CheckpointBlocks: config.Storage.CheckpointBlocks},
+		LogVotes:       config.Log.Votes,
+	}
+}
+
+// serve opens the API and admin listeners and runs the replica.
+func (n *node) serve(ctx context.Context) error {
+	config, ledger := n.home.Config, n.loop.replica.GetLedger()
+	apiListener, err := net.Listen("tcp", config.API.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("api.listen_address: %w", err)
+	}
+	defer apiListener.Close()
+	adminListener, err := net.Listen("tcp", config.Admin.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("admin.listen_address: %w", err)
+	}
+	apiConfig := api.Config{Keys: n.home.ConsensusKeys, RequireTLS: config.API.RequireTLS, Limits: api.Limits(config.API.Limits), Logger: n.log}
+	n.api = api.NewServer(apiConfig, api.Backend{
+		ChainID: n.home.ChainID, Genesis: n.home.Genesis, Store: n.loop.replica.GetStore(), Ledger: ledger, Verifier: n.verifier,
+		Submit: n.loop.submit, GetStatus: n.loop.getStatus, GetTransportCounters: func() any { return n.mesh.GetCounters() },
+	})
+	n.monitor = monitor.New(monitor.Sources{
+		ChainID: n.home.ChainID, DataDirectory: n.home.DataDirectory, GetStatus: n.loop.waitForStatus,
+		GetTransportCounters: n.mesh.GetCounters, GetGovernance: ledger.GetGovernance,
+		ExportSnapshot: func(output io.Writer) error { return statesync.Export(ledger, n.loop.replica.GetStore(), output) },
+	})
+	admin := &http.Server{Handler: n.monitor, ReadHeaderTimeout: 10 * time.Second, ErrorLog: slog.NewLogLogger(n.log.Handler(), slog.LevelWarn)}
+	defer admin.Close()
+
+	running, stop := context.WithCancel(ctx)
+	defer stop()
+	listenerErrors := make(chan error, 2)
+	for _, serveListener := range []func() error{func() error { return n.api.Serve(apiListener) }, func() error { return admin.Serve(adminListener) }} {
+		go func() {
+			listenerErrors <- serveListener()
+			stop()
+		}()
+	}
+	n.log.Info("validator started", "name", config.Name, "chain_id", n.home.ChainID, "height", ledger.GetHeight(),
+		"peer_address", n.mesh.GetAddress(), "api_address", apiListener.Addr().String(), "admin_address", adminListener.Addr().String())
+	if err = n.loop.run(running); err == nil && len(listenerErrors) > 0 {
+		err = fmt.Errorf("listener failed: %w", <-listenerErrors)
+	}
+	shutdown, cancel := context.WithTimeout(context.WithoutCancel(ctx), apiShutdownTimeout)
+	defer cancel()
+	if shutdownErr := n.api.Shutdown(shutdown); shutdownErr != nil {
+		n.log.Warn("API connections were cut", "error", shutdownErr)
+	}
+	return err
+}
+
+// publishCommit updates the status first, so that no client sees a block above the status height.
+func (n *node) publishCommit(block *chain.CommittedBlock) {
+	n.loop.publishStatus()
+	n.api.PublishCommit(block)
+	n.monitor.ObserveCommit(block)
+}
+
+type meshNetwork struct{ mesh *transport.Mesh }
+
+func (m meshNetwork) Send(peer string, isBulk bool, frame []byte) {
+	lane := transport.LaneConsensus
+	if isBulk {
+		lane = transport.LaneBulk
+	}
+	m.mesh.Send(peer, lane, frame)
+}

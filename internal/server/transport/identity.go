@@ -1,0 +1,137 @@
+package transport
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"math/big"
+	"net/url"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+)
+
+// wireVersion is the version of the identity, the greeting and the framing.
+const wireVersion = 1
+
+const (
+	tagIdentity     = "wickerline/1/peer-identity\x00"
+	identityScheme  = "wickerline"
+	maxIdentityKeys = 8
+)
+
+// identity is what a process claims in its certificate. The TLS key is generated per process, and
+// each consensus key signs it. A validator thus proves its current and its staged key on one
+// connection, which stays valid across the rotation and suits peers on either side of it.
+type identity struct {
+	chainID   chain.Hash
+	name      string
+	bootNonce uint64
+	proofs    []keyProof
+}
+
+type keyProof struct {
+	key       chain.PublicKey
+	signature chain.Signature
+}
+
+func (p keyProof) EncodeTo(w *codec.Writer) {
+	p.key.EncodeTo(w)
+	w.PutFixed(p.signature[:])
+}
+
+func (i *identity) encodeClaims(w *codec.Writer) {
+	w.PutUint8(wireVersion)
+	i.chainID.EncodeTo(w)
+	w.PutString8(i.name)
+	w.PutUint64(i.bootNonce)
+}
+
+func (i *identity) EncodeTo(w *codec.Writer) {
+	i.encodeClaims(w)
+	codec.PutList(w, i.proofs)
+}
+
+func readIdentity(r *codec.Reader) *identity {
+	r.ReadVersion("peer wire", wireVersion)
+	i := &identity{chainID: chain.ReadHash(r), name: r.ReadString8(), bootNonce: r.ReadUint64()}
+	i.proofs = codec.ReadList(r, len(chain.PublicKey{})+len(chain.Signature{}), func(r *codec.Reader) keyProof {
+		return keyProof{chain.ReadPublicKey(r), chain.ReadSignature(r)}
+	})
+	if len(i.proofs) > maxIdentityKeys {
+		r.Fail("identity has %d keys; the limit is %d", len(i.proofs), maxIdentityKeys)
+	}
+	return i
+}
+
+func (i *identity) buildSignedMessage(tlsKey ed25519.PublicKey) []byte {
+	w := &codec.Writer{Buffer: []byte(tagIdentity)}
+	i.encodeClaims(w)
+	w.PutFixed(tlsKey)
+	return w.Buffer
+}
+
+func (i *identity) listKeys() (keys []chain.PublicKey) {
+	for _, proof := range i.proofs {
+		keys = append(keys, proof.key)
+	}
+	return keys
+}
+
+func createCertificate(config Config) (tls.Certificate, error) {
+	if len(config.Keys) == 0 || len(config.Keys) > maxIdentityKeys {
+		return tls.Certificate{}, fmt.Errorf("validator has %d consensus keys; expected 1 to %d", len(config.Keys), maxIdentityKeys)
+	}
+	tlsKey, privateKey, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	local := &identity{chainID: config.ChainID, name: config.Name, bootNonce: config.BootNonce}
+	for _, key := range config.Keys {
+		local.proofs = append(local.proofs, keyProof{key.GetPublicKey(), key.Sign(local.buildSignedMessage(tlsKey))})
+	}
+	return wrapIdentity(local, privateKey)
+}
+
+// wrapIdentity returns a self-signed certificate whose only content is the identity, as a URI.
+func wrapIdentity(local *identity, privateKey ed25519.PrivateKey) (tls.Certificate, error) {
+	uri := &url.URL{Scheme: identityScheme, Opaque: base64.RawURLEncoding.EncodeToString(codec.Encode(local))}
+	template := &x509.Certificate{SerialNumber: big.NewInt(1), URIs: []*url.URL{uri}}
+	encoded, err := x509.CreateCertificate(rand.Reader, template, template, privateKey.Public(), privateKey)
+	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: privateKey}, err
+}
+
+// authenticate returns the admitted peer that certificate belongs to. TLS proves that the remote end
+// holds the certificate's private key.
+func (m *Mesh) authenticate(certificate *x509.Certificate) (*peer, *identity, error) {
+	tlsKey, isEd25519 := certificate.PublicKey.(ed25519.PublicKey)
+	if !isEd25519 || len(certificate.URIs) != 1 || certificate.URIs[0].Scheme != identityScheme {
+		return nil, nil, errors.New("certificate is not a validator's")
+	}
+	encoded, err := base64.RawURLEncoding.DecodeString(certificate.URIs[0].Opaque)
+	if err != nil {
+		return nil, nil, fmt.Errorf("decode the certificate's identity: %w", err)
+	}
+	remote, err := codec.Decode(encoded, readIdentity)
+	if err != nil {
+		return nil, nil, err
+	}
+	if remote.chainID != m.config.ChainID {
+		return nil, nil, fmt.Errorf("peer %.32q is on chain %s; expected chain %s", remote.name, remote.chainID, m.config.ChainID)
+	}
+	p := m.findPeer(remote.name)
+	if p == nil || !p.getRecord().admits(remote) {
+		return nil, nil, fmt.Errorf("peer %.32q with keys %v is not in the validator set", remote.name, remote.listKeys())
+	}
+	message := remote.buildSignedMessage(tlsKey)
+	for _, proof := range remote.proofs {
+		if !ed25519.Verify(proof.key[:], message, proof.signature[:]) {
+			return nil, nil, fmt.Errorf("peer %q has an invalid proof for key %s", remote.name, proof.key)
+		}
+	}
+	return p, remote, nil
+}

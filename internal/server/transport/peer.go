@@ -1,0 +1,127 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/time/rate"
+
+	"github.com/wickerline/wickerline/chain"
+)
+
+// peerRecord is what the admitted epochs say about a peer.
+type peerRecord struct {
+	keys      []chain.PublicKey
+	addresses []string
+	gate      *dialGate
+}
+
+func (r peerRecord) admits(remote *identity) bool {
+	return slices.ContainsFunc(remote.proofs, func(proof keyProof) bool { return slices.Contains(r.keys, proof.key) })
+}
+
+// peer is a member of the validator set, connected or not.
+type peer struct {
+	mesh    *Mesh
+	name    string
+	ctx     context.Context // Cancelled when the peer is removed or the mesh closes.
+	cancel  context.CancelFunc
+	session atomic.Pointer[session] // Replaced under mutex.
+	// inboundLimiter bounds the sessions, and so the events and log lines, that a faulty peer causes.
+	inboundLimiter *rate.Limiter
+
+	mutex  sync.Mutex
+	record peerRecord
+	// changed is closed and replaced when session or record changes.
+	changed chan struct{}
+	// The latest session, open or not.
+	lastSessionID, lastBootNonce uint64
+	// displacedNonces are the latest processes whose open session another process took over.
+	displacedNonces []uint64
+}
+
+func newPeer(mesh *Mesh, name string) *peer {
+	const connectionsPerSecond, connectionBurst = 4, 32
+	p := &peer{mesh: mesh, name: name, changed: make(chan struct{}), inboundLimiter: rate.NewLimiter(connectionsPerSecond, connectionBurst)}
+	p.ctx, p.cancel = context.WithCancel(mesh.ctx)
+	return p
+}
+
+// isArbiter reports whether the local validator chooses among concurrent connections to the peer.
+func (p *peer) isArbiter() bool { return p.mesh.config.Name < p.name }
+
+func (p *peer) signalChange() {
+	close(p.changed)
+	p.changed = make(chan struct{})
+}
+
+// watchSession returns the current session, or nil, and a channel that is closed at the next change.
+func (p *peer) watchSession() (*session, <-chan struct{}) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.session.Load(), p.changed
+}
+
+func (p *peer) getRecord() peerRecord {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.record
+}
+
+func (p *peer) setRecord(record peerRecord) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	isChanged := !slices.Equal(record.keys, p.record.keys) || !slices.Equal(record.addresses, p.record.addresses)
+	p.record = record
+	if current := p.session.Load(); current != nil && !record.admits(current.consensus.remote) {
+		current.cancel(errors.New("its key is no longer in the validator set"))
+	}
+	if isChanged {
+		p.signalChange()
+	}
+}
+
+func (p *peer) remove() {
+	p.cancel()
+	p.setRecord(peerRecord{})
+}
+
+// installSession makes c the consensus lane of a new current session. The caller holds the mutex,
+// and starts the session with the returned function.
+func (p *peer) installSession(c *connection, id uint64) (installed *session, start func()) {
+	const maxDisplacedNonces = 8
+	if current := p.session.Load(); current != nil {
+		current.cancel(errors.New("replaced by a new connection"))
+		if p.lastBootNonce != c.remote.bootNonce {
+			p.displacedNonces = append(p.displacedNonces[max(0, len(p.displacedNonces)-maxDisplacedNonces+1):], p.lastBootNonce)
+		}
+	}
+	installed = newSession(c, id)
+	p.session.Store(installed)
+	p.lastSessionID, p.lastBootNonce = id, c.remote.bootNonce
+	p.signalChange()
+	previousDone := p.mesh.swapLastSession(p.name, installed.done)
+	return installed, func() { p.mesh.goroutines.Go(func() { installed.run(previousDone) }) }
+}
+
+func (p *peer) detachSession(ended *session) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.session.CompareAndSwap(ended, nil) {
+		p.signalChange()
+	}
+}
+
+// swapLastSession orders the events of a firm's sessions, even across its removal and readmission.
+// It records the done channel of the newest session and returns that of the one before.
+func (m *Mesh) swapLastSession(name string, done chan struct{}) <-chan struct{} {
+	if previous, found := m.lastSessionDone.Swap(name, done); found {
+		return previous.(chan struct{})
+	}
+	closed := make(chan struct{})
+	close(closed)
+	return closed
+}

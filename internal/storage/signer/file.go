@@ -1,0 +1,167 @@
+package signer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	iofs "io/fs"
+	"log/slog"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/storage/recordlog"
+)
+
+const (
+	// Directory holds the signing log, relative to the data directory.
+	Directory = "signing"
+	// LogPath is the signing log, relative to the data directory.
+	LogPath = Directory + "/signing.log"
+
+	defaultCompactionBytes = 4 << 20
+)
+
+// Options tune a Signer. The zero value is the production default.
+type Options struct {
+	// CompactionBytes is the growth of the file after which it is rewritten without pruned records.
+	CompactionBytes int64
+	// Salt replaces recordlog.GenerateSalt, for reproducible files.
+	Salt uint64
+	// Watermark, if not nil, is a file that a restore of the data directory leaves as it is. The caller
+	// closes it after the Signer.
+	Watermark disk.File
+	// AdoptsCopy skips the check of the file's identity, but not the watermark. It is off because a copy
+	// may be old; turn it on only when all validators were copied together. See journal/restored-signing-log.md.
+	AdoptsCopy bool
+	Logger     *slog.Logger
+}
+
+// Create writes a clean log, which asserts that the key has never signed. Only key generation may
+// call it. It refuses to overwrite a log.
+func Create(fs disk.FS) error {
+	if err := fs.MakeDirectory(Directory); err != nil {
+		return err
+	}
+	file, err := fs.Open(LogPath)
+	if err == nil {
+		return errors.Join(fmt.Errorf("create signing log %s: %w", LogPath, iofs.ErrExist), file.Close())
+	}
+	if !errors.Is(err, iofs.ErrNotExist) {
+		return err
+	}
+	log, err := recordlog.Create(fs, LogPath, recordlog.GenerateSalt(), new(contents).appendAllRecords(recordlog.NewFrame(0)))
+	return errors.Join(err, log.Close())
+}
+
+// Open replays the log and makes it durable. A torn tail is cut. A missing or damaged log is replaced
+// by one that is durably marked lost and keeps the records before the damage. A log that is a copy, or
+// is older than the watermark, is marked lost too.
+func Open(fs disk.FS, chainID chain.Hash, options Options) (*Signer, error) {
+	options.CompactionBytes = cmp.Or(options.CompactionBytes, defaultCompactionBytes)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if options.Salt == 0 {
+		options.Salt = recordlog.GenerateSalt()
+	}
+	s := &Signer{fs: fs, options: options, pendingFrame: recordlog.NewFrame(0)}
+	s.contents.heights = make(map[uint64]heightRecords)
+	if err := fs.MakeDirectory(Directory); err != nil {
+		return nil, err
+	}
+	switch err := s.replayLog(); {
+	case errors.Is(err, iofs.ErrNotExist):
+		s.MarkLost("the signing log " + LogPath + " is missing")
+	case errors.Is(err, recordlog.ErrDamaged):
+		s.MarkLost(err.Error())
+	case err != nil:
+		return nil, fmt.Errorf("read signing log: %w", err)
+	}
+	if logged := s.contents.chainID; !logged.IsZero() && logged != chainID {
+		return nil, fmt.Errorf("signing log %s belongs to chain %s; expected chain %s", LogPath, logged, chainID)
+	}
+	if err := s.detectRollback(chainID); err != nil {
+		return nil, err
+	}
+	// Rewriting cuts a torn tail and syncs records that a killed process left in the page cache.
+	s.contents.chainID, s.position, s.pendingFrame = chainID, 0, recordlog.NewFrame(0)
+	if err := s.replaceLog(s.contents.appendAllRecords(recordlog.NewFrame(0)), s.contents.voteCount); err != nil {
+		return nil, fmt.Errorf("rewrite signing log: %w", err)
+	}
+	return s, nil
+}
+
+func (s *Signer) replayLog() error {
+	log, err := recordlog.Open(s.fs, LogPath)
+	if err != nil {
+		return err
+	}
+	err = log.Scan(func(_ int64, frame []byte) error { return s.contents.applyRecords(frame[recordlog.FrameHeaderBytes:]) })
+	if err == nil && !s.options.AdoptsCopy {
+		var identity disk.Identity
+		if identity, err = log.GetIdentity(); err == nil {
+			s.detectCopy(identity)
+		}
+	}
+	return errors.Join(err, log.Close())
+}
+
+// replaceLog renames the file together with the record of its identity, so no crash separates them.
+func (s *Signer) replaceLog(frame []byte, voteCount uint64) error {
+	log, err := recordlog.CreateBound(s.fs, LogPath, s.options.Salt, func(identity disk.Identity) []byte {
+		return appendRecord(frame, recordOrigin, origin{identity, voteCount})
+	})
+	if err != nil {
+		return err
+	}
+	err = s.log.Close()
+	s.log, s.compactionSize = log, log.GetSize()+s.options.CompactionBytes
+	return err
+}
+
+// Sync makes all records so far durable and returns the position that they reach. It may run
+// concurrently with every other method. After one failure it always fails.
+func (s *Signer) Sync() (Position, error) {
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	s.mutex.Lock()
+	frame, position, err := s.pendingFrame, s.position, s.err
+	if err != nil || position == s.syncedPosition {
+		s.mutex.Unlock()
+		return s.syncedPosition, err
+	}
+	s.pendingFrame = recordlog.NewFrame(256)
+	chainID, voteCount, shouldCompact := s.contents.chainID, s.contents.voteCount, s.log.GetSize() >= s.compactionSize
+	if shouldCompact {
+		frame = s.contents.appendAllRecords(recordlog.NewFrame(0))
+	}
+	s.mutex.Unlock()
+
+	if shouldCompact {
+		err = s.replaceLog(frame, voteCount)
+	} else {
+		err = s.log.Append(frame)
+	}
+	if err == nil {
+		err = s.writeWatermark(chainID, voteCount)
+	}
+	if err != nil {
+		return s.syncedPosition, s.recordFailure(fmt.Errorf("sync signing log: %w", err))
+	}
+	s.syncedPosition = position
+	return position, nil
+}
+
+func (s *Signer) recordFailure(err error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.err = cmp.Or(s.err, err)
+	return s.err
+}
+
+// Close syncs and closes the log.
+func (s *Signer) Close() error {
+	_, err := s.Sync()
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	_ = s.recordFailure(fmt.Errorf("signing log: %w", iofs.ErrClosed))
+	return errors.Join(err, s.log.Close())
+}

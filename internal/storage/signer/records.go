@@ -1,0 +1,129 @@
+package signer
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/storage/disk"
+)
+
+// The record kinds. A frame holds a sequence of records, each a kind followed by its value.
+const (
+	recordStatus = 1
+	recordVote   = 2
+	recordLock   = 3
+	recordOrigin = 4
+)
+
+// status is the part of the log that belongs to no height. The latest status record is in force.
+type status struct {
+	chainID      chain.Hash // Zero until the first Open.
+	floor, fence uint64
+	isLost       bool
+	lossReason   string
+}
+
+func (s status) EncodeTo(w *codec.Writer) {
+	s.chainID.EncodeTo(w)
+	w.PutUint64(s.floor)
+	w.PutUint64(s.fence)
+	w.PutBool(s.isLost)
+	w.PutBytes32([]byte(s.lossReason))
+}
+
+func readStatus(r *codec.Reader) status {
+	return status{chain.ReadHash(r), r.ReadUint64(), r.ReadUint64(), r.ReadBool(), string(r.ReadBytes32())}
+}
+
+// heightRecords is what the log holds for one height.
+type heightRecords struct {
+	votes []chain.Vote // In increasing order of round and step.
+	lock  *chain.Certificate
+}
+
+// findVote returns the index of the vote at ballot's round and step, or where it would be inserted.
+func (h heightRecords) findVote(ballot chain.Ballot) (index int, found bool) {
+	return slices.BinarySearchFunc(h.votes, ballot, func(vote chain.Vote, target chain.Ballot) int {
+		return cmp.Or(cmp.Compare(vote.Round, target.Round), cmp.Compare(vote.Step, target.Step))
+	})
+}
+
+// contents is the result of applying a log's records in order.
+type contents struct {
+	status
+	heights map[uint64]heightRecords
+	// origin is the file that the log was written to; nil before the first Open.
+	origin *disk.Identity
+	// voteCount counts the votes and proposals ever logged, pruned ones included.
+	voteCount uint64
+}
+
+func (c *contents) applyStatus(next status) {
+	c.status = next
+	maps.DeleteFunc(c.heights, func(height uint64, _ heightRecords) bool { return height <= next.floor })
+}
+
+func (c *contents) applyVote(vote chain.Vote) {
+	records := c.heights[vote.Height]
+	records.votes = append(records.votes, vote)
+	c.heights[vote.Height] = records
+	c.voteCount++
+}
+
+func (c *contents) applyLock(quorum *chain.Certificate) {
+	records := c.heights[quorum.Height]
+	records.lock = quorum
+	c.heights[quorum.Height] = records
+}
+
+// applyRecords applies the records of a frame's payload, up to the first malformed one.
+func (c *contents) applyRecords(payload []byte) error {
+	r := codec.NewReader(payload)
+	for r.CountRemainingBytes() > 0 && r.GetError() == nil {
+		switch kind := r.ReadUint8(); kind {
+		case recordStatus:
+			if next := readStatus(r); r.GetError() == nil {
+				c.applyStatus(next)
+			}
+		case recordVote:
+			if vote := chain.ReadVote(r); r.GetError() == nil {
+				c.applyVote(vote)
+			}
+		case recordLock:
+			if quorum := chain.ReadCertificate(r); r.GetError() == nil {
+				c.applyLock(quorum)
+			}
+		case recordOrigin:
+			if record := readOrigin(r); r.GetError() == nil {
+				c.origin, c.voteCount = &record.identity, record.voteCount
+			}
+		default:
+			r.Fail("signing record kind %d is unknown", kind)
+		}
+	}
+	return r.GetError()
+}
+
+func appendRecord(frame []byte, kind uint8, value codec.Encoder) []byte {
+	w := codec.Writer{Buffer: append(frame, kind)}
+	value.EncodeTo(&w)
+	return w.Buffer
+}
+
+// appendAllRecords appends the shortest sequence of records that reproduces the status and the heights.
+func (c *contents) appendAllRecords(frame []byte) []byte {
+	frame = appendRecord(frame, recordStatus, c.status)
+	for _, height := range slices.Sorted(maps.Keys(c.heights)) {
+		records := c.heights[height]
+		for _, vote := range records.votes {
+			frame = appendRecord(frame, recordVote, vote)
+		}
+		if records.lock != nil {
+			frame = appendRecord(frame, recordLock, records.lock)
+		}
+	}
+	return frame
+}

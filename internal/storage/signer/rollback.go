@@ -1,0 +1,91 @@
+package signer
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/storage/recordlog"
+)
+
+// A restored log lacks the votes signed after its backup, and during a stall no running peer may hold
+// them. Two local checks find a restore; journal/restored-signing-log.md has the cases that they miss.
+//
+//   - The log names the file that it was written to, so a copy is recognized.
+//   - The watermark, a file outside the data directory, holds the vote count of the last sync, so a log
+//     that was overwritten in place, or rolled back with its volume, is recognized. The watermark is
+//     written after the log's sync and never synced itself: a power loss can only lower or tear it.
+
+const (
+	watermarkVersion = 1
+	watermarkBytes   = 1 + len(chain.Hash{}) + 8 + 4
+)
+
+// origin is the last record of a file's first frame.
+type origin struct {
+	identity  disk.Identity
+	voteCount uint64
+}
+
+func (o origin) EncodeTo(w *codec.Writer) {
+	w.PutUint64(o.identity.Inode)
+	w.PutUint64(uint64(o.identity.BirthTimeNs))
+	w.PutUint64(o.voteCount)
+}
+
+func readOrigin(r *codec.Reader) origin {
+	return origin{disk.Identity{Inode: r.ReadUint64(), BirthTimeNs: int64(r.ReadUint64())}, r.ReadUint64()}
+}
+
+// detectCopy marks the log lost if it was read from another file than its origin. A log that has never
+// been used may be copied, since that is how a new home reaches its machine.
+func (s *Signer) detectCopy(identity disk.Identity) {
+	c := &s.contents
+	if isUsed := c.voteCount > 0 || c.floor > 0; isUsed && !c.isLost && c.origin != nil && !c.origin.Matches(identity) {
+		s.MarkLost(LogPath + " is a copy, so it may lack later votes")
+	}
+}
+
+// IsCopy reports whether Open would mark an otherwise intact log lost for being a copy. It writes nothing.
+func IsCopy(fs disk.FS) bool {
+	s := &Signer{fs: fs, options: Options{Logger: slog.New(slog.DiscardHandler)}, contents: contents{heights: map[uint64]heightRecords{}}}
+	return s.replayLog() == nil && s.position > 0 // Only detectCopy appends a record.
+}
+
+// detectRollback marks the log lost if the watermark counts more votes. A watermark that is torn, or
+// that belongs to another chain, proves nothing.
+func (s *Signer) detectRollback(chainID chain.Hash) error {
+	if s.options.Watermark == nil {
+		return nil
+	}
+	data := make([]byte, watermarkBytes)
+	if _, err := s.options.Watermark.ReadAt(data, 0); err != nil && !errors.Is(err, io.EOF) {
+		return fmt.Errorf("read signing watermark: %w", err)
+	}
+	r := codec.NewReader(data)
+	version, markedChainID, voteCount, checksum := r.ReadUint8(), chain.ReadHash(r), r.ReadUint64(), r.ReadUint32()
+	isValid := version == watermarkVersion && markedChainID == chainID && checksum == recordlog.ComputeChecksum(data[:watermarkBytes-4])
+	if isValid && voteCount > s.contents.voteCount {
+		if !s.contents.isLost {
+			s.MarkLost(fmt.Sprintf("%s was rolled back: it counts %d votes, and the watermark %d", LogPath, s.contents.voteCount, voteCount))
+		}
+		s.contents.voteCount = voteCount
+	}
+	return nil
+}
+
+func (s *Signer) writeWatermark(chainID chain.Hash, voteCount uint64) error {
+	if s.options.Watermark == nil {
+		return nil
+	}
+	w := codec.Writer{Buffer: append(make([]byte, 0, watermarkBytes), watermarkVersion)}
+	chainID.EncodeTo(&w)
+	w.PutUint64(voteCount)
+	w.PutUint32(recordlog.ComputeChecksum(w.Buffer))
+	_, err := s.options.Watermark.WriteAt(w.Buffer, 0)
+	return err
+}

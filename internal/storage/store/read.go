@@ -1,0 +1,142 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/storage/recordlog"
+)
+
+var (
+	// ErrPruned means that the height is below the log's base.
+	ErrPruned = errors.New("block is pruned")
+	// ErrNotCommitted means that the height is above the last synced commit.
+	ErrNotCommitted = errors.New("block is not committed")
+	// ErrDamaged means that stored bytes are missing or fail their checksum.
+	ErrDamaged = recordlog.ErrDamaged
+)
+
+// GetRange returns the first and last synced committed heights. The log is empty if base > height.
+func (s *Store) GetRange() (base, height uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.base, s.height
+}
+
+// GetSize returns the size of the log in bytes. Sealed segments count at their nominal size, so that
+// the call needs no I/O.
+func (s *Store) GetSize() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return int64(len(s.segments)-1)*s.options.SegmentBytes + s.activeBytes
+}
+
+func (s *Store) checkRange(height uint64) error {
+	switch base, last := s.GetRange(); {
+	case height > last || height == 0:
+		return fmt.Errorf("%w: height %d is outside the committed heights 1 to %d", ErrNotCommitted, height, last)
+	case height < base:
+		return fmt.Errorf("%w: height %d is below the first stored height %d", ErrPruned, height, base)
+	}
+	return nil
+}
+
+// ReadBlock returns the committed block at height. The caller must not modify it.
+func (s *Store) ReadBlock(height uint64) (*chain.CommittedBlock, error) {
+	if err := s.checkRange(height); err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	block := s.cache.getBlock(height)
+	s.mutex.Unlock()
+	if block != nil {
+		return block, nil
+	}
+	encoded, commit, err := s.readCommit(height)
+	if err != nil {
+		return nil, err
+	}
+	if block, err = decodeCommittedBlock(encoded, commit); err != nil {
+		return nil, fmt.Errorf("decode block %d: %w", height, err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.cache.addBlock(block)
+	return block, nil
+}
+
+func decodeCommittedBlock(encoded []byte, commit commitBody) (*chain.CommittedBlock, error) {
+	block, blockErr := codec.Decode(encoded, chain.ReadBlock)
+	certificate, certificateErr := codec.Decode(commit.certificate, chain.ReadCertificate)
+	results, resultsErr := codec.Decode(commit.results, func(r *codec.Reader) []chain.Result {
+		return codec.ReadList(r, chain.MinResultBytes, chain.ReadResult)
+	})
+	return &chain.CommittedBlock{Block: block, Certificate: certificate, Results: results}, errors.Join(blockErr, certificateErr, resultsErr)
+}
+
+// ReadEncoded returns the encoded block and certificate at height, without decoding or caching them.
+func (s *Store) ReadEncoded(height uint64) (block, certificate []byte, err error) {
+	if err := s.checkRange(height); err != nil {
+		return nil, nil, err
+	}
+	block, commit, err := s.readCommit(height)
+	return block, commit.certificate, err
+}
+
+func (s *Store) readCommit(height uint64) (block []byte, commit commitBody, err error) {
+	if commit, err = s.readCommitBody(height); err == nil {
+		block, err = commit.block.readBody(s.fs)
+	}
+	if err == nil {
+		return block, commit, nil
+	}
+	if rangeErr := s.checkRange(height); rangeErr != nil { // Prune removed the segment during the read.
+		return nil, commitBody{}, rangeErr
+	}
+	return nil, commitBody{}, fmt.Errorf("read block %d: %w", height, err)
+}
+
+func (s *Store) readCommitBody(height uint64) (commitBody, error) {
+	entry, err := s.findCommit(height)
+	if err != nil {
+		return commitBody{}, err
+	}
+	body, err := entry.readBody(s.fs)
+	if err != nil {
+		return commitBody{}, err
+	}
+	commit, err := codec.Decode(body, readCommitBody)
+	if err != nil || commit.height != height {
+		return commitBody{}, fmt.Errorf("the index is %w: it does not locate the commit of height %d", ErrDamaged, height)
+	}
+	return commit, nil
+}
+
+func (s *Store) findCommit(height uint64) (location, error) {
+	s.mutex.Lock()
+	segments, activeCommits := s.segments, s.activeCommits
+	s.mutex.Unlock()
+	switch count, _ := slices.BinarySearch(segments, height+1); count {
+	case 0:
+		return location{}, ErrPruned
+	case len(segments):
+		return activeCommits[height-segments[count-1]], nil
+	default:
+		return readIndexEntry(s.fs, segments[count-1], height)
+	}
+}
+
+// ListEpochChanges returns the synced changes to epochs after afterNumber, in order.
+func (s *Store) ListEpochChanges(afterNumber uint64) (changes []chain.EpochChange) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, change := range s.epochChanges {
+		if change.Epoch.Number > afterNumber && change.Commit.Header.Height <= s.height {
+			changes = append(changes, change)
+		}
+	}
+	return changes
+}

@@ -1,0 +1,139 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/storage/recordlog"
+)
+
+// segment is an open segment file with the state that its frames produce.
+type segment struct {
+	firstHeight uint64
+	log         *recordlog.Log
+	start       segmentStart
+	commits     []location // Of each height from firstHeight. Only appended to, so readers share it.
+	tentative   []tentativeBlock
+}
+
+func createSegment(fs disk.FS, salt, firstHeight uint64, start segmentStart) (*segment, error) {
+	log, err := recordlog.Create(fs, getSegmentPath(firstHeight), salt, buildFrame(start))
+	return &segment{firstHeight: firstHeight, log: log, start: start, tentative: slices.Clone(start.inherited)}, err
+}
+
+func (s *segment) getNextHeight() uint64 { return s.firstHeight + uint64(len(s.commits)) }
+
+func (s *segment) addCommit(commit location) {
+	s.commits = append(s.commits, commit)
+	s.tentative = slices.DeleteFunc(s.tentative, func(block tentativeBlock) bool { return block.height < s.getNextHeight() })
+}
+
+// appendRecords writes and syncs records as one frame.
+func (s *segment) appendRecords(records []pendingRecord) error {
+	capacity := 0
+	for _, record := range records {
+		capacity += record.estimateBytes()
+	}
+	w := &codec.Writer{Buffer: recordlog.NewFrame(capacity)}
+	for _, record := range records {
+		if record.commit == nil {
+			body := s.appendRecord(w, recordBlock, record, func() { record.block.EncodeTo(w) })
+			s.tentative = append(s.tentative, tentativeBlock{record.block.Header.Height, record.hash, body})
+			continue
+		}
+		index := slices.IndexFunc(s.tentative, func(block tentativeBlock) bool { return block.hash == record.hash })
+		s.addCommit(s.appendRecord(w, recordCommit, record, func() { appendCommitBody(w, record.commit, s.tentative[index].location) }))
+	}
+	return s.log.Append(w.Buffer)
+}
+
+func (s *segment) appendRecord(w *codec.Writer, kind uint8, record pendingRecord, appendBody func()) location {
+	w.PutUint8(kind)
+	w.PutUint64(record.block.Header.Height)
+	record.hash.EncodeTo(w)
+	w.PutUint32(0)
+	bodyOffset := len(w.Buffer)
+	appendBody()
+	body := w.Buffer[bodyOffset:]
+	binary.BigEndian.PutUint32(w.Buffer[bodyOffset-4:], uint32(len(body)))
+	return newLocation(s.firstHeight, s.log.GetSize()+int64(bodyOffset), body)
+}
+
+// replayFrame applies a stored frame, wholly or not at all. Blocks below base may have been pruned.
+func (s *segment) replayFrame(fs disk.FS, base uint64, frameOffset int64, frame []byte) (err error) {
+	if frameOffset == recordlog.FirstFrameOffset {
+		s.start, err = decodeSegmentStart(frame)
+		s.tentative = slices.Clone(s.start.inherited)
+		return err
+	}
+	next := *s
+	next.tentative = slices.Clone(s.tentative)
+	r := codec.NewReader(frame)
+	r.ReadFixed(recordlog.FrameHeaderBytes)
+	for r.CountRemainingBytes() > 0 {
+		kind, height, hash, body := r.ReadUint8(), r.ReadUint64(), chain.ReadHash(r), r.ReadBytes32()
+		if kind != recordBlock && (kind != recordCommit || height != next.getNextHeight()) {
+			r.Fail("record has kind %d and height %d; the next commit is at height %d", kind, height, next.getNextHeight())
+		}
+		if r.GetError() != nil {
+			return r.GetError()
+		}
+		bodyLocation := newLocation(s.firstHeight, frameOffset+int64(r.GetOffset()-len(body)), body)
+		if kind == recordBlock {
+			// A block is stored again if its first copy was found damaged.
+			next.tentative = slices.DeleteFunc(next.tentative, func(block tentativeBlock) bool { return block.hash == hash })
+			next.tentative = append(next.tentative, tentativeBlock{height, hash, bodyLocation})
+			continue
+		}
+		if err := s.verifyInheritedBlock(fs, body); err != nil && height >= base {
+			return fmt.Errorf("commit %d: %w", height, err)
+		}
+		next.addCommit(bodyLocation)
+	}
+	*s = next
+	return nil
+}
+
+// verifyInheritedBlock checks a commit's block if the checksums of this segment do not cover it.
+func (s *segment) verifyInheritedBlock(fs disk.FS, body []byte) error {
+	commit, err := codec.Decode(body, readCommitBody)
+	if err != nil || commit.block.segment == s.firstHeight {
+		return err
+	}
+	_, err = commit.block.readBody(fs)
+	return err
+}
+
+// writeIndex stores the location of each commit, so that the sealed segment is never scanned.
+func (s *segment) writeIndex(fs disk.FS) error {
+	w := &codec.Writer{Buffer: make([]byte, 0, 1+len(s.commits)*locationBytes)}
+	w.PutUint8(indexVersion)
+	for _, commit := range s.commits {
+		commit.EncodeTo(w)
+	}
+	return disk.ReplaceFile(fs, getIndexPath(s.firstHeight), w.Buffer)
+}
+
+func readIndexEntry(fs disk.FS, segment, height uint64) (location, error) {
+	name := getIndexPath(segment)
+	version, err := readRange(fs, name, 0, 1)
+	if err != nil {
+		return location{}, err
+	}
+	if version[0] != indexVersion {
+		return location{}, fmt.Errorf("%s has version %d; this release supports %d", name, version[0], indexVersion)
+	}
+	data, err := readRange(fs, name, 1+int64(height-segment)*locationBytes, locationBytes)
+	if err != nil {
+		return location{}, err
+	}
+	entry, err := codec.Decode(data, readLocation)
+	if err != nil {
+		err = fmt.Errorf("%s is %w: %w", name, ErrDamaged, err)
+	}
+	return entry, err
+}

@@ -1,0 +1,161 @@
+// Package bench plays a workload against a network of validator processes through the public SDK,
+// audits the run and writes the report. docs/benchmark.md describes the commands and the files.
+//
+// A load generator measures one part. Run has a single load generator beside all validators; on
+// separate machines, each RunPart writes a part and Merge combines them in the same way.
+package bench
+
+import (
+	"cmp"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/server/home"
+	"github.com/wickerline/wickerline/internal/testbed/devnet"
+	"github.com/wickerline/wickerline/internal/testbed/wan"
+	"github.com/wickerline/wickerline/internal/testbed/workload"
+)
+
+// The full-block profile. At 4,000 transfers/s its blocks are full, and the longer gap between
+// batches keeps their signatures from taking a quarter of each block.
+const (
+	fullBlockInterval = 2 * time.Second
+	fullBlockBatchGap = 500 * time.Millisecond
+)
+
+// lateProposalSetting fixes the first propose timeout of the late-proposal scenario.
+const lateProposalSetting = "consensus.propose_timeout=500ms"
+
+// Plan determines the network, the workload and the clients of a run.
+type Plan struct {
+	ValidatorCount int `json:"validators"`
+	// Topology is "reference", "none" or a file. TopologyCSV is its content; resolve sets it.
+	Topology    string `json:"topology"`
+	TopologyCSV string `json:"topology_csv,omitempty"`
+	// Sites, Stakes and Hosts are each repeated over the validators.
+	Sites     []string `json:"sites,omitempty"`
+	Stakes    []uint   `json:"stakes,omitempty"`
+	Hosts     []string `json:"hosts,omitempty"`
+	FirstPort int      `json:"first_port,omitempty"`
+
+	// WorkloadDirectory, if set, replaces Scenario.
+	WorkloadDirectory string            `json:"workload,omitempty"`
+	Scenario          workload.Scenario `json:"scenario"`
+	// WarmUp is the length of the traffic before the workload, which moves no money and is not measured.
+	WarmUp time.Duration `json:"warm_up_ns"`
+
+	// A zero value below selects the production default.
+	FullBlocks       bool          `json:"full_blocks,omitempty"`
+	MinBlockInterval time.Duration `json:"min_block_interval_ns,omitempty"`
+	MaxBlockBytes    int           `json:"max_block_bytes,omitempty"`
+	IDRetention      time.Duration `json:"id_retention_ns,omitempty"`
+	PipelineDepth    int           `json:"pipeline_depth,omitempty"`
+	// Settings are KEY=VALUE overrides of every validator's config.toml.
+	Settings           []string      `json:"settings,omitempty"`
+	MaxBatchOperations int           `json:"max_batch_operations,omitempty"`
+	BatchGap           time.Duration `json:"batch_gap_ns,omitempty"`
+}
+
+func (p *Plan) String() string {
+	load := "workload " + p.WorkloadDirectory
+	if p.WorkloadDirectory == "" {
+		load = fmt.Sprintf("scenario %s at %.0f transfers/s, seed %d", p.Scenario.Name, p.Scenario.Rate, p.Scenario.Seed)
+	}
+	if len(p.Hosts) > 0 {
+		return fmt.Sprintf("%d validators on separate hosts, %s", p.ValidatorCount, load)
+	}
+	return fmt.Sprintf("%d validators, topology %s, %s", p.ValidatorCount, p.Topology, load)
+}
+
+// resolve reads the topology and expands the profiles, after which the plan stands alone.
+func (p *Plan) resolve() error {
+	if p.ValidatorCount < 1 || p.ValidatorCount > chain.MaxValidators {
+		return fmt.Errorf("validator count %d must be from 1 to %d", p.ValidatorCount, chain.MaxValidators)
+	}
+	topology, err := wan.LoadTopology(p.Topology)
+	if err != nil {
+		return err
+	}
+	if topology != nil {
+		p.TopologyCSV = string(topology.Source)
+	}
+	if p.WorkloadDirectory != "" {
+		p.Scenario = workload.Scenario{Seed: p.Scenario.Seed}
+		p.WorkloadDirectory, err = filepath.Abs(p.WorkloadDirectory)
+	}
+	if p.Scenario.Name == workload.ScenarioLateProposal {
+		p.FullBlocks, p.Settings = true, slices.Concat([]string{lateProposalSetting}, p.Settings)
+	}
+	if p.FullBlocks {
+		p.MinBlockInterval, p.BatchGap = cmp.Or(p.MinBlockInterval, fullBlockInterval), cmp.Or(p.BatchGap, fullBlockBatchGap)
+	}
+	return err
+}
+
+func (p *Plan) parseTopology() (*wan.Topology, error) {
+	if p.TopologyCSV == "" {
+		return nil, nil
+	}
+	return wan.ParseTopology([]byte(p.TopologyCSV))
+}
+
+func (p *Plan) listFirms() []string {
+	firms := make([]string, p.ValidatorCount)
+	for index := range firms {
+		firms[index] = devnet.GetFirmName(index)
+	}
+	return firms
+}
+
+func (p *Plan) loadWorkload() (*workload.Workload, error) {
+	topology, err := p.parseTopology()
+	if err != nil {
+		return nil, err
+	}
+	network := workload.Network{Firms: p.listFirms(), Topology: topology}
+	if p.WorkloadDirectory != "" {
+		return workload.Read(p.WorkloadDirectory, network)
+	}
+	return workload.Generate(p.Scenario, network)
+}
+
+// buildNetworkOptions returns production defaults, plus the log of sent votes that the audit reads.
+func (p *Plan) buildNetworkOptions(w *workload.Workload) (options devnet.Options, err error) {
+	options = devnet.Options{
+		ValidatorCount: p.ValidatorCount, Sites: p.Sites, Hosts: p.Hosts, FirstPort: p.FirstPort, PipelineDepth: p.PipelineDepth,
+		Accounts: append([]chain.GenesisAccount{}, w.Accounts...), Parameters: chain.GetDefaultParameters(),
+	}
+	parameters := &options.Parameters
+	parameters.MinBlockIntervalMs = p.MinBlockInterval.Milliseconds()
+	parameters.MaxBlockBytes = cmp.Or(p.MaxBlockBytes, parameters.MaxBlockBytes)
+	parameters.IDRetentionMs = cmp.Or(p.IDRetention.Milliseconds(), parameters.IDRetentionMs)
+	for _, stake := range p.Stakes {
+		options.Stakes = append(options.Stakes, uint64(stake))
+	}
+	for _, setting := range slices.Concat([]string{"log.votes=true"}, p.Settings) {
+		override, err := convertSetting(setting)
+		if err != nil {
+			return options, err
+		}
+		options.ConfigOverrides = append(options.ConfigOverrides, override)
+	}
+	options.Topology, err = p.parseTopology()
+	return options, err
+}
+
+// convertSetting returns KEY=VALUE as TOML. A string value needs no quotation marks.
+func convertSetting(setting string) (string, error) {
+	key, value, hasValue := strings.Cut(setting, "=")
+	if !hasValue {
+		return "", fmt.Errorf("setting %q must be KEY=VALUE, such as consensus.vote_routing=direct", setting)
+	}
+	if config := home.GetDefaultConfig(""); config.Merge([]byte(setting)) == nil {
+		return setting, nil
+	}
+	return key + "=" + strconv.Quote(value), nil
+}

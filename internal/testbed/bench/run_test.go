@@ -1,0 +1,107 @@
+package bench
+
+import (
+	"encoding/csv"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wickerline/wickerline/internal/testbed/devnet"
+	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
+	"github.com/wickerline/wickerline/internal/testbed/workload"
+)
+
+func TestRunPlaysAWorkloadWithEveryValidatorFault(t *testing.T) {
+	t.Parallel()
+	transfers := "0,a,firm-000/main,firm-001/main,9007199254740993,EUR,\"large, exact\"\n" +
+		"0,a,firm-000/main,firm-001/main,9007199254740993,EUR,\"large, exact\"\n" +
+		"0,b,firm-002/main,firm-000/main,1001,EUR,\n" +
+		"0,c,firm-002/main,nobody/main,1,EUR,\n" +
+		"0,d,firm-002/absent,firm-000/main,1,EUR,\n" +
+		"0,e,firm-002/main,firm-003/main,1,EUR,\n" +
+		"10,a,firm-000/main,firm-001/main,1,EUR,\n"
+	for index := range 100 {
+		transfers += fmt.Sprintf("%d,id-%d,firm-002/main,firm-001/main,1,EUR,\n", 20+40*index, index)
+	}
+	plan := Plan{ValidatorCount: 4, Topology: "none", WarmUp: time.Second, WorkloadDirectory: writeWorkload(t,
+		"firm-000/main,EUR,9007199254740995\nfirm-001/main,EUR,0\nfirm-002/main,EUR,1000\nfirm-003/main,CHF,5\n", transfers,
+		"300,backup,firm-002,\n600,pause,firm-002,\n900,resume,firm-002,\n1200,kill,firm-002,\n1200,restore,firm-002,\n"+
+			"1500,start,firm-002,\n2500,stop,firm-002,\n2500,wipe,firm-002,\n2800,start,firm-002,\n")}
+	output := t.TempDir()
+	report, err := Run(devnettest.NewContext(t), plan, "", RunOptions{OutputDirectory: output, BinaryPath: devnettest.BuildBinary(t), Progress: io.Discard})
+	require.NoError(t, err)
+	require.Empty(t, report.Violations)
+	require.Empty(t, report.Warnings)
+	require.Equal(t, map[string]int{"settled": 102, "rejected": 4, "conflict": 1}, report.Outcomes)
+	require.Len(t, report.Recoveries, 3)
+	require.Positive(t, report.VotesAudited)
+	require.Positive(t, report.VoteMessagesPerHeight)
+	require.Positive(t, report.SentBytesPerSecond.Mean)
+	require.Positive(t, report.BatchBytesPerHeight)
+
+	rows, err := csv.NewReader(strings.NewReader(readOutputFile(t, output, resultsFileName))).ReadAll()
+	require.NoError(t, err)
+	require.Equal(t, rows[1][3:5], rows[2][3:5], "a retry shows the position of its original")
+	require.Contains(t, readOutputFile(t, output, balancesFileName), "firm-002/main,EUR,900\n")
+	entries, err := os.ReadDir(output)
+	require.NoError(t, err)
+	require.Len(t, entries, 5, "the validators' data is deleted")
+}
+
+// One machine runs two validators and their clients, one runs only a validator, one runs only
+// clients, and the fourth validator is started by hand.
+func TestSeparateMachinesMergeIntoOneReport(t *testing.T) {
+	t.Parallel()
+	probe, err := net.Listen("tcp", "127.0.0.2:0")
+	if err != nil {
+		t.Skip("this system has only one loopback address:", err)
+	}
+	require.NoError(t, probe.Close())
+	ctx, binaryPath, root := devnettest.NewContext(t), devnettest.BuildBinary(t), t.TempDir()
+	// An unstarted network reserves the ports.
+	_, firstPort, err := net.SplitHostPort(devnettest.Create(t, devnet.Options{}).Members[0].PeerAddress)
+	require.NoError(t, err)
+	plan := Plan{
+		ValidatorCount: 4, Topology: "none", Hosts: []string{"127.0.0.2", "127.0.0.2", "127.0.0.3", "127.0.0.4"},
+		Scenario: workload.Scenario{Name: workload.ScenarioSteady, Rate: 200, Duration: 2 * time.Second, AccountCount: 40},
+	}
+	plan.FirstPort, err = net.LookupPort("tcp", firstPort)
+	require.NoError(t, err)
+	for _, machine := range []string{"a", "b", "c", "d"} {
+		_, err := Prepare(plan, "seed", filepath.Join(root, machine))
+		require.NoError(t, err)
+	}
+	byHand, err := devnet.Open(filepath.Join(root, "d"), binaryPath)
+	require.NoError(t, err)
+	defer byHand.Close()
+	require.NoError(t, byHand.Validators[3].Start())
+
+	partDirectory, start := t.TempDir(), time.Now().Add(12*time.Second)
+	var machines errgroup.Group
+	for machine, options := range map[string]PartOptions{
+		"a": {Validators: []string{"127.0.0.2"}, Clients: []string{"0", "firm-001"}}, "b": {Validators: []string{"2"}}, "c": {Clients: []string{"2", "3"}},
+	} {
+		options.Directory, options.Start = filepath.Join(root, machine), start
+		options.RunOptions = RunOptions{OutputDirectory: partDirectory, BinaryPath: binaryPath, Progress: io.Discard}
+		machines.Go(func() error {
+			_, err := RunPart(ctx, options)
+			return err
+		})
+	}
+	require.NoError(t, machines.Wait())
+	require.NoError(t, os.Link(byHand.Validators[3].GetLogPath(), filepath.Join(partDirectory, "firm-003.log")))
+	report, err := Merge([]string{partDirectory}, "", t.TempDir())
+	require.NoError(t, err)
+	require.Empty(t, report.Violations)
+	require.Empty(t, report.Warnings)
+	require.Greater(t, report.Outcomes["settled"], 300)
+	require.Zero(t, report.Outcomes[outcomePending])
+}

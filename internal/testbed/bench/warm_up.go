@@ -1,0 +1,79 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/testbed/workload"
+	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
+)
+
+const (
+	// warmUpGap separates the warm-up from a start time that other machines share.
+	warmUpGap = 2 * time.Second
+	// signingTimeout bounds the wait for every validator to take part in consensus.
+	signingTimeout = 30 * time.Second
+)
+
+// warmUp opens the congestion windows and lets the validators measure their links. It mirrors the
+// workload's first rows at a rate that rises from zero, as transfers from an account to itself: the
+// ledger rejects them, so they move no money. It returns once all have their receipts.
+func (l *load) warmUp(ctx context.Context) error {
+	begin := time.Now()
+	if !l.start.IsZero() {
+		begin = l.start.Add(-l.plan.WarmUp - warmUpGap - 2*l.plan.MinBlockInterval)
+	}
+	skippedMs, durationMs := time.Since(begin).Milliseconds(), l.plan.WarmUp.Milliseconds()
+	var outstandingCount atomic.Int64
+	errComplete := errors.New("warm-up complete")
+	err := l.workload.VisitTransfers(func(transfer *workload.Transfer) error {
+		firm := l.firms[transfer.GetFirm()]
+		if transfer.OffsetMs >= durationMs {
+			return errComplete
+		}
+		if firm == nil || transfer.OffsetMs < skippedMs || rand.N(durationMs) > transfer.OffsetMs {
+			return nil
+		}
+		if !sleep(ctx, time.Until(begin)+time.Duration(transfer.OffsetMs)*time.Millisecond) {
+			return ctx.Err()
+		}
+		operation := client.NewTransfer(transfer.Debit, transfer.Debit, 1, transfer.Currency)
+		operation.Memo = transfer.Memo
+		outstandingCount.Add(1)
+		return firm.SubmitAsync(operation, func(*chain.Receipt, error) { outstandingCount.Add(-1) })
+	})
+	if err != nil && !errors.Is(err, errComplete) {
+		return err
+	}
+	for outstandingCount.Load() > 0 {
+		if !sleep(ctx, conditionInterval) {
+			l.addWarning("%d warm-up transfers had no receipt when the load started", outstandingCount.Load())
+			break
+		}
+	}
+	return nil
+}
+
+// waitUntilAllSign waits until each client's validator votes and counts no peer as absent.
+func (l *load) waitUntilAllSign(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, signingTimeout)
+	defer cancel()
+	for _, firm := range l.firms {
+		for {
+			status, _ := firm.GetNodeStatus(ctx) // A failed request gives a status that is not signing.
+			if status.GetSigning() && !slices.ContainsFunc(status.GetPeers(), (*apiv1.PeerStatus).GetAbsent) {
+				break
+			}
+			if !sleep(ctx, conditionInterval) {
+				l.addWarning("when the load started, %s did not sign or counted a peer as absent", firm.name)
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package devnet
+
+import (
+	"cmp"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/server/home"
+)
+
+const (
+	profileFileName       = "client.toml"
+	issuerProfileFileName = "issuer.toml"
+)
+
+// GetProfilePath returns the firm's client profile, for the --profile flag.
+func (m *Member) GetProfilePath() string { return filepath.Join(m.Directory, profileFileName) }
+
+// GetIssuerProfilePath returns the issuer's client profile.
+func (l *Layout) GetIssuerProfilePath() string {
+	return filepath.Join(l.Directory, issuerProfileFileName)
+}
+
+func (l *Layout) writeProfiles() error {
+	for index, member := range l.Members {
+		profile := client.Profile{GenesisFile: "../" + home.GenesisFileName, Signer: member.Name, KeyFile: paymentKeyPath, Endpoints: l.ListProfileEndpoints(index)}
+		if err := client.WriteProfile(member.GetProfilePath(), profile); err != nil {
+			return err
+		}
+	}
+	profile := client.Profile{GenesisFile: home.GenesisFileName, Signer: IssuerName, KeyFile: issuerKeyFileName, Endpoints: l.ListProfileEndpoints(0)}
+	return client.WriteProfile(l.GetIssuerProfilePath(), profile)
+}
+
+// ListProfileEndpoints is ListEndpoints for a program outside the emulated sites.
+func (l *Layout) ListProfileEndpoints(index int) []string {
+	endpoints := l.ListEndpoints(index)
+	if l.IsEmulated {
+		for position, address := range endpoints {
+			endpoints[position] = "https://" + getForwardedAddress(address)
+		}
+	}
+	return endpoints
+}
+
+// GetClientConfig returns the SDK configuration of the firm with the given index, located in its site.
+func (n *Network) GetClientConfig(index int) client.Config {
+	member := n.Members[index]
+	return client.Config{
+		Verifier: n.Verifier, Signer: member.Name, Key: member.PaymentKey,
+		Endpoints: n.ListEndpoints(index), DialContext: n.GetDialer(member.Site),
+	}
+}
+
+// ListEndpoints returns API addresses in the order in which the client of the firm with the given index
+// should try them: its own validator, two more in its site, and one in each other site, nearest first.
+// A network with few sites adds further validators. Different firms fail over to different validators.
+func (l *Layout) ListEndpoints(index int) []string {
+	const localEndpointCount, minEndpointCount = 3, 6
+	own, validators := l.Members[index], l.Members[:len(l.Genesis.Firms)]
+	nextIndex := min(index+1, len(validators))
+	others := slices.Concat(validators[nextIndex:], validators[:min(index, len(validators))])
+	slices.SortStableFunc(others, func(a, b *Member) int {
+		return cmp.Compare(l.getDistance(own.Site, a.Site), l.getDistance(own.Site, b.Site))
+	})
+	endpoints, siteCounts := []string{own.APIAddress}, map[string]int{own.Site: 1}
+	var remaining []string
+	for _, other := range others {
+		if siteCounts[other.Site]++; siteCounts[other.Site] == 1 || other.Site == own.Site && siteCounts[other.Site] <= localEndpointCount {
+			endpoints = append(endpoints, other.APIAddress)
+		} else {
+			remaining = append(remaining, other.APIAddress)
+		}
+	}
+	return append(endpoints, remaining[:min(len(remaining), max(0, minEndpointCount-len(endpoints)))]...)
+}
+
+// getDistance orders sites by round trip. A site is nearer to itself than to any other.
+func (l *Layout) getDistance(source, destination string) time.Duration {
+	if source == destination {
+		return -1
+	}
+	if l.Topology == nil {
+		return 0
+	}
+	return l.Topology.RoundTrips[slices.Index(l.Topology.Sites, source)][slices.Index(l.Topology.Sites, destination)]
+}

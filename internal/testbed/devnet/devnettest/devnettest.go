@@ -1,0 +1,106 @@
+// Package devnettest starts networks of real validator processes for end-to-end tests.
+package devnettest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/testbed/devnet"
+	"github.com/wickerline/wickerline/internal/testbed/wan"
+)
+
+const (
+	commandPackage = "github.com/wickerline/wickerline/cmd/wickerline"
+	// Timeout is generous, because it only bounds the time that a failing test takes.
+	Timeout = 90 * time.Second
+)
+
+// buildOnce leaves the program in Go's build cache, so that all test packages share one link and no
+// temporary file needs removal. "go tool -n" prints the cached executable of a tool named in go.mod.
+var buildOnce = sync.OnceValues(func() (string, error) {
+	command := exec.Command("go", "tool", "-n", commandPackage)
+	command.Stderr = os.Stderr
+	output, err := command.Output()
+	if err != nil {
+		return "", fmt.Errorf("build %s: %w", commandPackage, err)
+	}
+	return strings.TrimSpace(string(output)), nil
+})
+
+// BuildBinary returns the path of the wickerline program, built from the current source.
+func BuildBinary(t testing.TB) string {
+	t.Helper()
+	path, err := buildOnce()
+	require.NoError(t, err)
+	return path
+}
+
+// Create generates a network, by default of four validators, without starting it. It skips the test if
+// a topology needs privileges that the process lacks. When the test ends, the network is closed, and
+// any validator that exited by itself fails the test; see devnet.Network.TakeCrashes.
+func Create(t testing.TB, options devnet.Options) *devnet.Network {
+	t.Helper()
+	if options.ValidatorCount == 0 {
+		options.ValidatorCount = 4
+	}
+	network, err := devnet.Create(filepath.Join(t.TempDir(), "network"), BuildBinary(t), options)
+	if errors.Is(err, wan.ErrNoPrivileges) {
+		t.Skip(err)
+	}
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		if t.Failed() {
+			for _, validator := range network.Validators[:min(len(network.Validators), 4)] {
+				t.Logf("log of %s ends with:\n%s", validator.Name, validator.ReadLogTail())
+			}
+		}
+		require.NoError(t, errors.Join(network.Close(), errors.Join(network.TakeCrashes()...)))
+	})
+	return network
+}
+
+// Start is Create, followed by a wait until every validator is ready.
+func Start(t testing.TB, options devnet.Options) *devnet.Network {
+	t.Helper()
+	network := Create(t, options)
+	require.NoError(t, network.StartAll(NewContext(t)))
+	return network
+}
+
+// NewClient returns the SDK client of the firm with the given index. It is closed when the test ends.
+func NewClient(t testing.TB, network *devnet.Network, index int) *client.Client {
+	t.Helper()
+	firmClient, err := client.New(network.GetClientConfig(index))
+	require.NoError(t, err)
+	t.Cleanup(firmClient.Close)
+	return firmClient
+}
+
+// RunCommand runs the wickerline program and returns its standard output. If the program fails, the
+// error includes its standard error.
+func RunCommand(t testing.TB, arguments ...string) (string, error) {
+	t.Helper()
+	output, err := exec.CommandContext(NewContext(t), BuildBinary(t), arguments...).Output()
+	if failure, hasExited := errors.AsType[*exec.ExitError](err); hasExited {
+		err = fmt.Errorf("%w: %s", err, failure.Stderr)
+	}
+	return string(output), err
+}
+
+// NewContext returns a context that ends with the test or after Timeout.
+func NewContext(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
+	t.Cleanup(cancel)
+	return ctx
+}

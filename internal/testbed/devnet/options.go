@@ -1,0 +1,165 @@
+// Package devnet generates networks of validators and runs them as processes on one machine.
+package devnet
+
+import (
+	"cmp"
+	"crypto/rand"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/server/home"
+	"github.com/wickerline/wickerline/internal/testbed/wan"
+)
+
+// Names in every generated network.
+const (
+	// IssuerName is the issuer of every currency.
+	IssuerName = "issuer"
+	// defaultSite holds all validators when the options name no sites.
+	defaultSite = "local"
+)
+
+const (
+	portsPerValidator = 3 // Peer, API and admin.
+	// DefaultFirstPort is the peer port of home.GetDefaultConfig; its API and admin ports follow.
+	DefaultFirstPort = 7400
+	// fundedUnits is the opening balance of each default account, in whole currency units.
+	fundedUnits = 1_000_000
+)
+
+// Options describe a network to generate. Only ValidatorCount is required.
+type Options struct {
+	ValidatorCount int
+	// CandidateCount adds homes, after the validators, for firms that are not in the genesis file.
+	CandidateCount int
+	// Stakes is repeated over the validators. The default is a stake of 1 each.
+	Stakes []uint64
+	// Sites is repeated over the validators. The default is the sites of Topology, or one site.
+	Sites []string
+	// Topology orders the sites in the genesis file. Unless Hosts is set, its links are emulated.
+	Topology *wan.Topology
+	// Hosts is repeated over the validators, for a network on separate machines.
+	Hosts []string
+	// FirstPort is the lowest port to use. The default is a random port, or DefaultFirstPort with Hosts.
+	FirstPort int
+	// KeySeed derives all keys, so that with GenesisTime and Hosts several machines generate the same
+	// network. Whoever knows it holds every key. The default is random.
+	KeySeed     string
+	GenesisTime time.Time // The default is the current time.
+
+	// Currencies defaults to EUR, USD and JPY. A currency that only Accounts names gets 2 decimals.
+	Currencies []chain.Currency
+	// Accounts defaults, if nil, to FIRM/CODE for each firm and currency, with a million units each.
+	Accounts      []chain.GenesisAccount
+	Parameters    chain.Parameters // The zero value selects chain.GetDefaultParameters.
+	PipelineDepth int              // 0 selects chain.DefaultPipelineDepth.
+	// ConfigOverrides are TOML documents, such as `consensus.vote_routing = "direct"`, for every config.toml.
+	ConfigOverrides []string
+}
+
+// GetFirmName returns the name of the firm with the given index, such as "firm-007".
+func GetFirmName(index int) string { return fmt.Sprintf("firm-%03d", index) }
+
+func (o Options) applyDefaults() (Options, error) {
+	if o.ValidatorCount < 1 || o.CandidateCount < 0 || o.countHomes() > chain.MaxValidators {
+		return o, fmt.Errorf("validator count %d must be from 1 to %d", o.ValidatorCount, chain.MaxValidators)
+	}
+	if len(o.Stakes) == 0 {
+		o.Stakes = []uint64{1}
+	}
+	if len(o.Sites) == 0 {
+		o.Sites = []string{defaultSite}
+		if o.Topology != nil {
+			o.Sites = o.Topology.Sites
+		}
+	}
+	if o.Currencies == nil {
+		o.Currencies = []chain.Currency{{Code: "EUR", Decimals: 2}, {Code: "USD", Decimals: 2}, {Code: "JPY", Decimals: 0}}
+	}
+	if o.Accounts == nil {
+		o.Accounts = buildFundedAccounts(o.ValidatorCount, o.Currencies)
+	}
+	for _, account := range o.Accounts {
+		if !slices.ContainsFunc(o.Currencies, func(currency chain.Currency) bool { return currency.Code == account.Currency }) {
+			o.Currencies = append(slices.Clip(o.Currencies), chain.Currency{Code: account.Currency, Decimals: 2})
+		}
+	}
+	o.KeySeed, o.GenesisTime = cmp.Or(o.KeySeed, rand.Text()), cmp.Or(o.GenesisTime, time.Now().Truncate(time.Second))
+	o.Parameters = cmp.Or(o.Parameters, chain.GetDefaultParameters())
+	o.PipelineDepth = cmp.Or(o.PipelineDepth, chain.DefaultPipelineDepth)
+	return o, nil
+}
+
+func (o Options) countHomes() int { return o.ValidatorCount + o.CandidateCount }
+
+func (o Options) deriveKey(signer, role string) *chain.PrivateKey {
+	return chain.NewPrivateKey(chain.ComputeHash("wickerline/devnet-key\x00", []byte(signer+"/"+role+"/"+o.KeySeed)))
+}
+
+func (o Options) isEmulated() bool { return o.Topology != nil && len(o.Hosts) == 0 }
+
+func buildFundedAccounts(firmCount int, currencies []chain.Currency) (accounts []chain.GenesisAccount) {
+	for index := range firmCount {
+		for _, currency := range currencies {
+			balance := int64(fundedUnits)
+			for range currency.Decimals {
+				balance *= 10
+			}
+			accounts = append(accounts, chain.GenesisAccount{Account: GetFirmName(index) + "/" + currency.Code, Currency: currency.Code, Balance: balance})
+		}
+	}
+	return accounts
+}
+
+// listHostPorts returns the ports of a network on separate machines, where each host counts up from FirstPort.
+func (o Options) listHostPorts() (ports []int) {
+	usedCounts := make(map[string]int)
+	for index := range o.countHomes() {
+		host := o.Hosts[index%len(o.Hosts)]
+		if net.ParseIP(host).IsLoopback() { // All loopback addresses are one machine, with one admin address.
+			host = loopbackHost
+		}
+		for range portsPerValidator {
+			ports = append(ports, cmp.Or(o.FirstPort, DefaultFirstPort)+usedCounts[host])
+			usedCounts[host]++
+		}
+	}
+	return ports
+}
+
+// buildMember returns the addresses and the configuration of the firm with the given index.
+func (o Options) buildMember(index int, ports []int) (*Member, home.Config, error) {
+	member := &Member{Name: GetFirmName(index), Site: o.Sites[index%len(o.Sites)]}
+	member.PaymentKey = o.deriveKey(member.Name, "payment")
+	config := home.GetDefaultConfig(member.Name)
+	config.API.RequireTLS = false // A devnet holds no real money, and plain curl should work on it.
+	host, listenHost := loopbackHost, loopbackHost
+	if o.Topology != nil {
+		site, err := o.Topology.FindSite(member.Site)
+		if err != nil {
+			return nil, config, err
+		}
+		host, listenHost = wan.GetSiteAddress(site).String(), wan.GetSiteAddress(site).String()
+	}
+	if len(o.Hosts) > 0 {
+		if host, listenHost = o.Hosts[index%len(o.Hosts)], ""; net.ParseIP(host).IsLoopback() {
+			listenHost = host
+		}
+	}
+	member.PeerAddress, config.Peer.ListenAddress = joinAddress(host, ports[0]), joinAddress(listenHost, ports[0])
+	member.APIAddress, config.API.ListenAddress = joinAddress(host, ports[1]), joinAddress(listenHost, ports[1])
+	member.AdminAddress = joinAddress(loopbackHost, ports[2])
+	config.Admin.ListenAddress, config.GenesisFile = member.AdminAddress, "../"+home.GenesisFileName
+	for _, override := range o.ConfigOverrides {
+		if err := config.Merge([]byte(override)); err != nil {
+			return nil, config, fmt.Errorf("configuration override %q: %w", override, err)
+		}
+	}
+	return member, config, config.Validate()
+}
+
+func joinAddress(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }

@@ -1,0 +1,208 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/storage/store"
+)
+
+// The promises of docs/guarantees.md, as violations name them.
+const (
+	promiseAgreement  = "agreement"
+	promiseDurability = "durability"
+	promiseOrder      = "order"
+	promiseSigning    = "signing"
+	promiseLiveness   = "liveness"
+	promiseMoney      = "money"
+)
+
+// history is the committed chain. It includes blocks that only a Byzantine firm's replica has committed,
+// since their certificates are real and an honest validator may skip them by a snapshot.
+type history struct {
+	// publishedHeight is the highest block that an honest validator has shown to clients.
+	publishedHeight uint64
+	blocks          []*chain.CommittedBlock
+	hashes          []chain.Hash
+	epochs          []*chain.Epoch
+}
+
+func (h *history) getHeight() uint64 { return uint64(len(h.blocks)) }
+
+func (h *history) getEpoch(height uint64) *chain.Epoch {
+	for _, epoch := range slices.Backward(h.epochs) {
+		if epoch.StartHeight <= height {
+			return epoch
+		}
+	}
+	return h.epochs[0]
+}
+
+// machineRecord is what the checkers remember of a machine across restarts.
+type machineRecord struct {
+	// publishedHeight is the highest block shown to clients since the disk last lost data.
+	publishedHeight uint64
+	unsentVotes     []ownVote
+	signedHeight    uint64
+	hasLostData     bool
+	// isImpaired lasts from a loss of data until the machine votes normally again.
+	isImpaired bool
+	// erasedHeight is the highest height with votes that an undetectable rollback may have erased.
+	erasedHeight uint64
+	// faultyHeight is erasedHeight once the machine has resumed from such a log in a stall. It counts
+	// among the faulty third up to that height.
+	faultyHeight uint64
+}
+
+func (m *machine) recordDataLoss(isRollback bool) {
+	m.record.publishedHeight, m.record.hasLostData, m.record.isImpaired = 0, true, true
+	if isRollback {
+		m.record.erasedHeight = m.record.signedHeight
+	}
+}
+
+func (m *machine) recordResume() { m.record.faultyHeight = m.record.erasedHeight }
+
+// recordBlockLogCut runs when a start reports damage, which earlier starts may not have read. The signing
+// log is unaffected, so no vote is exempt from the checks.
+func (m *machine) recordBlockLogCut() {
+	if !m.hasDamage {
+		m.cluster.reportViolation(promiseDurability, "%s cut its block log, but no file was damaged", m)
+	}
+	m.recordDataLoss(false)
+}
+
+// checkLossIsReal runs when a signing log is marked lost. If a power loss or a replayed vote could cause
+// that, it could silence a third of the stake.
+func (m *machine) checkLossIsReal() {
+	if m.isHonest() && !m.record.hasLostData {
+		m.cluster.reportViolation(promiseLiveness, "%s marked its signing log lost, but its disk has lost nothing", m)
+	}
+}
+
+func (c *cluster) recordEpochs(epochs []*chain.Epoch) {
+	for _, epoch := range epochs {
+		if epoch.Number > c.history.epochs[len(c.history.epochs)-1].Number {
+			c.history.epochs = append(c.history.epochs, epoch)
+			c.coverage["epoch changes"]++
+		}
+	}
+}
+
+// isQuorum repeats the arithmetic of chain.Epoch, so that a bug there cannot hide itself.
+func isQuorum(epoch *chain.Epoch, isIncluded func(validator int) bool) bool {
+	var stake, total uint64
+	for index, validator := range epoch.Validators {
+		if total += validator.Stake; isIncluded(index) {
+			stake += validator.Stake
+		}
+	}
+	return 3*stake > 2*total
+}
+
+// checkCommit runs when a block becomes visible to the clients of a validator.
+func (p *process) checkCommit(block *chain.CommittedBlock) {
+	c, height := p.cluster, block.Header.Height
+	if !p.isAlive() {
+		return
+	}
+	c.writeTrace("%s commits %d/%d %.6s with %d operations", p, height, block.Certificate.Round, block.Certificate.BlockHash, len(block.Results))
+	c.checkAgreement(p.machine, block)
+	if !p.isHonest() {
+		return
+	}
+	c.history.publishedHeight = max(c.history.publishedHeight, height)
+	p.checkOrder(height)
+	p.checkDurability(block)
+	if c.violation == nil {
+		p.checkBalances(height)
+	}
+}
+
+func (p *process) checkOrder(height uint64) {
+	if height <= max(p.publishedHeight, p.record.publishedHeight) {
+		p.cluster.reportViolation(promiseOrder, "%s published height %d after height %d", p, height, max(p.publishedHeight, p.record.publishedHeight))
+	}
+	p.publishedHeight, p.record.publishedHeight = height, height
+}
+
+// checkAgreement compares block with the history, or extends the history with it.
+func (c *cluster) checkAgreement(m *machine, block *chain.CommittedBlock) {
+	header, hash, history := block.Header, block.Header.ComputeHash(), &c.history
+	if header.Height <= history.getHeight() {
+		if expected := history.hashes[header.Height-1]; hash != expected {
+			c.reportViolation(promiseAgreement, "%s committed block %.6s at height %d; another validator committed %.6s", m, hash, header.Height, expected)
+		}
+		return
+	}
+	if header.Height > history.getHeight()+1 || header.Height > 1 && header.ParentHash != history.hashes[header.Height-2] {
+		c.reportViolation(promiseAgreement, "block %d of %s does not extend the committed chain", header.Height, m)
+		return
+	}
+	if block.Certificate.Round > 0 {
+		c.coverage["heights with several rounds"]++
+	}
+	history.blocks, history.hashes = append(history.blocks, block), append(history.hashes, hash)
+	c.applyToModel(block)
+	c.pruneVotes()
+}
+
+func (p *process) checkDurability(block *chain.CommittedBlock) {
+	c, certificate, height := p.cluster, block.Certificate, block.Header.Height
+	epoch := c.history.getEpoch(height)
+	if err := block.GetCommit().Verify(c.chainID, epoch, fakeVerifier{}); err != nil || !isQuorum(epoch, certificate.Signers.Has) {
+		c.reportViolation(promiseDurability, "%s published block %d without precommits from more than two thirds of stake (%v)", p, height, err)
+	}
+	if !c.drawChance(c.config.diskAuditRate) {
+		return
+	}
+	if _, storedHeight := p.openStore(p.buildCrashImage()).GetRange(); storedHeight < height {
+		c.reportViolation(promiseDurability, "%s published block %d, but a power loss would leave height %d", p, height, storedHeight)
+	}
+}
+
+// buildCrashImage returns what the disk would hold after a power loss that drops every unsynced write.
+func (m *machine) buildCrashImage() *disk.Memory {
+	image := m.disk.Clone()
+	image.Crash(nil)
+	return image
+}
+
+func (m *machine) openStore(image *disk.Memory) *store.Store {
+	blocks, err := store.Open(image, m.cluster.chainID, store.Options{Salt: 1})
+	m.cluster.checkSetup(err)
+	return blocks
+}
+
+// checkReadiness runs when a process first answers clients.
+func (p *process) checkReadiness() {
+	if p.wasReady || !p.isHonest() || !p.replica.IsReady() {
+		return
+	}
+	p.wasReady = true
+	c, height := p.cluster, p.getHeight()
+	if height < p.record.publishedHeight {
+		c.reportViolation(promiseOrder, "%s answers at height %d after it published height %d", p, height, p.record.publishedHeight)
+	}
+	// Only a minority may know the certificate of the last block.
+	if height+1 < p.networkHeightAtStart {
+		c.reportViolation(promiseSigning, "%s answers at height %d, but the chain had reached %d before it started", p, height, p.networkHeightAtStart)
+	}
+}
+
+// checkReplayedBlocks covers blocks that were synced but not yet published when the last process ended.
+func (p *process) checkReplayedBlocks() {
+	c := p.cluster
+	for height := c.history.getHeight() + 1; height <= p.publishedHeight; height++ {
+		block, err := p.replica.GetStore().ReadBlock(height)
+		if err != nil {
+			c.reportViolation(promiseDurability, "%s cannot read block %d, which no other validator has published: %v", p, height, err)
+			return
+		}
+		c.checkAgreement(p.machine, block)
+	}
+	if p.isHonest() && p.publishedHeight > 0 && c.violation == nil {
+		p.checkBalances(p.publishedHeight)
+	}
+}

@@ -1,0 +1,211 @@
+package sim
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/storage/signer"
+)
+
+// retainedHeights is how far below the history's height votes are remembered.
+const retainedHeights = 200
+
+// ballotPrefixBytes precede the ballot in a signed message.
+var ballotPrefixBytes = len(chain.Ballot{}.BuildMessage(chain.Hash{})) - len(codec.Encode(chain.Ballot{}))
+
+// ownVote is a ballot that a replica has signed. It counts only once its signature leaves in a frame:
+// a vote that a power loss erased before then never existed for anyone.
+type ownVote struct {
+	chain.Ballot
+	signature chain.Signature
+}
+
+type voteSlot struct {
+	firm  int
+	round int32
+	step  chain.Step
+}
+
+// heightVotes is what honest firms have voted at one height.
+type heightVotes struct {
+	signers map[chain.Ballot]chain.Bitmap // By firm index; includes votes that have not left.
+	senders map[chain.Ballot]chain.Bitmap
+	slots   map[voteSlot]chain.Ballot
+	locks   map[int]chain.Ballot // Each firm's latest precommit for a block.
+	// prevotedBlocks lists the ballots in signers that prevote a block.
+	prevotedBlocks []chain.Ballot
+	// certifiable is the block for which the faulty firms could complete a commit certificate.
+	certifiable chain.Hash
+	// hasCertificate means that enough precommits for a block have been signed, sent or not.
+	hasCertificate bool
+}
+
+type signingRecord struct {
+	heights map[uint64]*heightVotes
+}
+
+func (s *signingRecord) getHeight(height uint64) *heightVotes {
+	if s.heights[height] == nil {
+		s.heights[height] = &heightVotes{
+			signers: map[chain.Ballot]chain.Bitmap{}, senders: map[chain.Ballot]chain.Bitmap{},
+			slots: map[voteSlot]chain.Ballot{}, locks: map[int]chain.Ballot{},
+		}
+	}
+	return s.heights[height]
+}
+
+func (c *cluster) pruneVotes() {
+	if height := c.history.getHeight(); height%retainedHeights == 0 {
+		maps.DeleteFunc(c.signing.heights, func(other uint64, _ *heightVotes) bool { return other+retainedHeights < height })
+	}
+}
+
+func addFirm(sets map[chain.Ballot]chain.Bitmap, ballot chain.Ballot, firm int) {
+	set := sets[ballot]
+	set.Set(firm)
+	sets[ballot] = set
+}
+
+// canCompleteQuorum reports whether firms, together with all Byzantine ones, are a quorum at height.
+func (c *cluster) canCompleteQuorum(height uint64, firms chain.Bitmap) bool {
+	epoch := c.history.getEpoch(height)
+	return isQuorum(epoch, func(validator int) bool {
+		firm := c.firmsByName[epoch.Validators[validator].Name]
+		return firms.Has(firm) || !c.machines[firm].isHonest()
+	})
+}
+
+func (p *process) recordSignature(message []byte, signature chain.Signature) {
+	c := p.cluster
+	ballot, err := codec.Decode(message[ballotPrefixBytes:], chain.ReadBallot)
+	c.checkSetup(err)
+	p.record.unsentVotes = append(p.record.unsentVotes, ownVote{ballot, signature})
+	p.record.signedHeight = max(p.record.signedHeight, ballot.Height)
+	if !p.isHonest() {
+		return
+	}
+	votes := c.signing.getHeight(ballot.Height)
+	if ballot.Step == chain.StepPrevote && !ballot.BlockHash.IsZero() && votes.signers[ballot] == nil {
+		votes.prevotedBlocks = append(votes.prevotedBlocks, ballot)
+	}
+	addFirm(votes.signers, ballot, p.firm)
+	if ballot.Step == chain.StepPrecommit && !ballot.BlockHash.IsZero() && !votes.hasCertificate {
+		votes.hasCertificate = c.canCompleteQuorum(ballot.Height, votes.signers[ballot])
+	}
+}
+
+// checkOutgoingFrame finds the votes that leave for the first time, whatever message carries them.
+func (p *process) checkOutgoingFrame(frame []byte) {
+	var sent []ownVote
+	p.record.unsentVotes = slices.DeleteFunc(p.record.unsentVotes, func(vote ownVote) bool {
+		isSent := bytes.Contains(frame, vote.signature[:16])
+		if isSent {
+			sent = append(sent, vote)
+		}
+		return isSent || vote.Height+retainedHeights/4 < p.publishedHeight
+	})
+	for _, vote := range sent {
+		p.cluster.writeTrace("%s sends %s", p, describeBallot(vote.Ballot))
+		if p.isHonest() {
+			p.checkVote(vote.Ballot)
+		}
+		if p.onVoteSent != nil {
+			p.onVoteSent(vote)
+		}
+	}
+}
+
+func (p *process) checkVote(ballot chain.Ballot) {
+	c, votes := p.cluster, p.cluster.signing.getHeight(ballot.Height)
+	addFirm(votes.senders, ballot, p.firm)
+	if ballot.Height > p.record.faultyHeight {
+		p.checkEquivocation(votes, ballot)
+		p.checkLockingRule(votes, ballot)
+	} else {
+		c.coverage["votes after an undetected rollback"]++
+	}
+	if ballot.Step == chain.StepPrecommit {
+		p.checkPrecommit(votes, ballot)
+	}
+	if c.drawChance(c.config.diskAuditRate) {
+		p.checkVoteIsDurable(ballot)
+	}
+}
+
+func (p *process) checkEquivocation(votes *heightVotes, ballot chain.Ballot) {
+	slot := voteSlot{p.firm, ballot.Round, ballot.Step}
+	if previous, found := votes.slots[slot]; found && previous != ballot {
+		p.cluster.reportViolation(promiseSigning, "%s sent %s and then %s", p, describeBallot(previous), describeBallot(ballot))
+	}
+	votes.slots[slot] = ballot
+}
+
+// checkLockingRule catches a step toward a fork even in a run whose adversary does not exploit it.
+func (p *process) checkLockingRule(votes *heightVotes, ballot chain.Ballot) {
+	c := p.cluster
+	lock, isLocked := votes.locks[p.firm]
+	switch {
+	case ballot.BlockHash.IsZero():
+		if isLocked && ballot.Step == chain.StepPrevote {
+			c.coverage["nil prevotes while locked"]++
+		}
+	case ballot.Step == chain.StepPrecommit && (!isLocked || ballot.Round > lock.Round):
+		votes.locks[p.firm] = ballot
+	case ballot.Step == chain.StepPrevote && isLocked && ballot.Round > lock.Round && ballot.BlockHash != lock.BlockHash:
+		c.coverage["prevotes that release a lock"]++
+		if !slices.ContainsFunc(votes.prevotedBlocks, func(prevote chain.Ballot) bool {
+			others := slices.Clone(votes.signers[prevote])
+			if prevote == ballot { // The vote cannot justify itself.
+				others[p.firm/8] &^= 1 << (p.firm % 8)
+			}
+			return prevote.BlockHash != lock.BlockHash && prevote.Round >= lock.Round && prevote.Round <= ballot.Round && c.canCompleteQuorum(ballot.Height, others)
+		}) {
+			c.reportViolation(promiseAgreement, "%s sent %s after %s, without a later prevote quorum", p, describeBallot(ballot), describeBallot(lock))
+		}
+	}
+}
+
+func (p *process) checkPrecommit(votes *heightVotes, ballot chain.Ballot) {
+	c := p.cluster
+	if p.votedHeight > p.record.erasedHeight && ballot.Height > p.votedHeight+1 {
+		p.record.isImpaired = false // The sync of this vote has stored a floor above the fence.
+	}
+	if p.votedHeight <= p.record.erasedHeight {
+		p.votedHeight = ballot.Height
+	}
+	if parent := ballot.Height - 1; parent > c.history.getHeight() && !c.signing.getHeight(parent).hasCertificate {
+		c.reportViolation(promiseAgreement, "%s sent %s before height %d had a commit certificate", p, describeBallot(ballot), parent)
+	}
+	if ballot.BlockHash.IsZero() || !c.canCompleteQuorum(ballot.Height, votes.senders[ballot]) {
+		return
+	}
+	if !votes.certifiable.IsZero() && votes.certifiable != ballot.BlockHash {
+		c.reportViolation(promiseAgreement, "the faulty firms could certify both %.6s and %.6s at height %d", votes.certifiable, ballot.BlockHash, ballot.Height)
+	}
+	votes.certifiable = ballot.BlockHash
+}
+
+// checkVoteIsDurable checks what a power loss at the moment when ballot leaves would keep.
+func (p *process) checkVoteIsDurable(ballot chain.Ballot) {
+	c, image := p.cluster, p.buildCrashImage()
+	log, err := signer.Open(image, c.chainID, signer.Options{Salt: 1})
+	c.checkSetup(err)
+	if !log.HasSigned(ballot) && ballot.Height > log.GetFloor() {
+		c.reportViolation(promiseSigning, "%s sent %s before the signing log had synced it", p, describeBallot(ballot))
+	}
+	blocks := p.openStore(image)
+	_, storedHeight := blocks.GetRange()
+	if ballot.Height > storedHeight+uint64(c.config.pipelineDepth) || ballot.Step == chain.StepPrecommit && ballot.Height > storedHeight+1 || log.GetFloor() > storedHeight && !p.record.isImpaired {
+		c.reportViolation(promiseDurability, "%s sent %s with height %d synced and signing floor %d", p, describeBallot(ballot), storedHeight, log.GetFloor())
+	}
+	if ballot.Step != chain.StepPrecommit || ballot.BlockHash.IsZero() || ballot.Height <= storedHeight {
+		return
+	}
+	hasBlock := slices.ContainsFunc(blocks.ListUncommitted(), func(block *chain.Block) bool { return block.Header.ComputeHash() == ballot.BlockHash })
+	if lock := log.GetLock(ballot.Height); !hasBlock && !p.record.isImpaired || lock == nil || lock.Round < ballot.Round {
+		c.reportViolation(promiseDurability, "%s sent %s before the block and its prevote quorum were synced", p, describeBallot(ballot))
+	}
+}

@@ -1,0 +1,199 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/storage/store"
+)
+
+const (
+	batchLifetime = 20 * time.Second
+	maxRetryDelay = time.Second
+)
+
+// clients submit operations and retry them at random validators until each has a verified outcome.
+type clients struct {
+	nextID       int
+	pendingCount int
+	isLoadOn     bool
+}
+
+func (c *cluster) getTimeMs() int64 { return startTime.Add(c.now).UnixMilli() }
+
+// startLoad submits a transfer at a mean interval until stopLoad.
+func (c *cluster) startLoad(interval time.Duration) {
+	c.clients.isLoadOn = true
+	var submitNext func()
+	submitNext = func() {
+		if c.clients.isLoadOn {
+			c.submitRandomTransfer()
+			c.scheduleAfter(c.drawDuration(0, 2*interval), submitNext)
+		}
+	}
+	submitNext()
+}
+
+func (c *cluster) stopLoad() { c.clients.isLoadOn = false }
+
+func (c *cluster) buildOperation(kind chain.Kind) chain.Operation {
+	c.clients.nextID++
+	return chain.Operation{Kind: kind, ID: fmt.Sprint("id-", c.clients.nextID), CreatedAtMs: c.getTimeMs()}
+}
+
+// buildTransfer returns a transfer that may lack funds or name the same account twice.
+func (c *cluster) buildTransfer(firm int) chain.Operation {
+	transfer := c.buildOperation(chain.KindTransfer)
+	transfer.Currency, transfer.Amount = drawElement(c.random, currencies...), 1+c.random.Int64N(openingBalance/2)
+	transfer.Debit, transfer.Credit = getAccountName(firm, transfer.Currency), getAccountName(c.random.IntN(payerCount), transfer.Currency)
+	return transfer
+}
+
+func (c *cluster) signBatch(firm int, operations ...chain.Operation) *chain.Batch {
+	return c.signBatchWithLifetime(firm, batchLifetime, operations)
+}
+
+func (c *cluster) signBatchWithLifetime(firm int, lifetime time.Duration, operations []chain.Operation) *chain.Batch {
+	deadlineMs := c.getTimeMs() + lifetime.Milliseconds()
+	if height := c.history.getHeight(); height > 0 { // Wrong clocks may have moved the block time ahead.
+		deadlineMs = max(deadlineMs, c.history.blocks[height-1].Header.TimeMs+lifetime.Milliseconds())
+	}
+	batch, err := chain.SignBatch(c.chainID, getFirmName(firm), getPaymentKey(firm), deadlineMs, operations)
+	c.checkSetup(err)
+	c.adversary.batchIDs[batch.GetShortID()] = batch.ID
+	return batch
+}
+
+// buildLargeBatch returns a batch of about 560 bytes per operation that does not expire during a run.
+func (c *cluster) buildLargeBatch(firm, operationCount int) *chain.Batch {
+	operations := make([]chain.Operation, operationCount)
+	for index := range operations {
+		operations[index] = c.buildTransfer(firm)
+		operations[index].Memo = strings.Repeat("m", chain.MaxMemoBytes)
+	}
+	return c.signBatchWithLifetime(firm, time.Hour, operations)
+}
+
+// submitRandomTransfer sometimes follows the transfer with a retry, a cancel or other content under its ID.
+func (c *cluster) submitRandomTransfer() {
+	firm := c.random.IntN(payerCount)
+	transfer := c.buildTransfer(firm)
+	c.submitUntilFinal(firm, transfer, nil)
+	if c.config.hasLargeBatches && c.drawChance(0.02) {
+		c.submitAnywhere(c.buildLargeBatch(firm, 30+c.random.IntN(30)))
+	}
+	second := transfer
+	switch c.random.IntN(10) {
+	case 0:
+		second.Amount++
+	case 1:
+		second = chain.Operation{Kind: chain.KindCancel, ID: transfer.ID, CreatedAtMs: transfer.CreatedAtMs}
+	case 2:
+	default:
+		return
+	}
+	c.scheduleAfter(c.drawSkewedDuration(8*time.Second), func() { c.submitAnywhere(c.signBatch(firm, second)) })
+}
+
+func (c *cluster) submitAnywhere(batch *chain.Batch) {
+	if m := drawElement(c.random, c.machines...); m.isReady() {
+		_ = m.submit(batch) // A refusal has the same effect as a lost request.
+	}
+}
+
+func (m *machine) submit(batch *chain.Batch) (err error) {
+	p := m.process
+	p.deliverInput(func() { err = p.replica.Submit(batch) })
+	return err
+}
+
+// submitUntilFinal calls onFinal, if it is not nil, once the operation has an outcome or can get none.
+func (c *cluster) submitUntilFinal(firm int, operation chain.Operation, onFinal func()) {
+	c.clients.pendingCount++
+	batch := c.signBatch(firm, operation)
+	var retry func()
+	retry = func() {
+		if m := drawElement(c.random, c.machines...); m.isHonest() && m.isReady() && m.readOutcome(batch.Signer, operation) {
+			if c.clients.pendingCount--; onFinal != nil {
+				onFinal()
+			}
+			return
+		}
+		if c.drawChance(0.2) {
+			batch = c.signBatch(firm, operation)
+		}
+		c.submitAnywhere(batch)
+		c.scheduleAfter(c.drawDuration(maxRetryDelay/4, maxRetryDelay), retry)
+	}
+	c.submitAnywhere(batch)
+	c.scheduleAfter(c.drawDuration(0, maxRetryDelay), retry)
+}
+
+// readOutcome reads an ID as the API does, checks the answer, and reports whether it is final.
+func (m *machine) readOutcome(signerName string, operation chain.Operation) bool {
+	c, ledger := m.cluster, m.process.replica.GetLedger()
+	expected, isConsumed := c.money.outcomes[operationKey{signerName, operation.ID}]
+	position, found, err := ledger.LookUpID(signerName, operation.ID)
+	var block *chain.CommittedBlock
+	if found {
+		block, err = m.process.replica.GetStore().ReadBlock(position.Height)
+	}
+	isForgettable := operation.CreatedAtMs < ledger.GetIDHorizonMs()
+	switch {
+	case found && position != expected.position:
+		c.reportViolation(promiseMoney, "%s locates %s at %v; expected %v", m, operation.ID, position, expected.position)
+	case errors.Is(err, store.ErrPruned):
+		c.coverage["outcomes in pruned blocks"]++
+		return true
+	case err != nil && !m.hasDamage:
+		c.reportViolation(promiseDurability, "%s cannot read the outcome of %s: %v", m, operation.ID, err)
+	case err != nil:
+	case found:
+		receipt := block.BuildReceipt(position.Index)
+		if receipt.VerifyInclusion() != nil || receipt.Result.Outcome != expected.outcome || block.Header.ComputeHash() != c.history.hashes[position.Height-1] {
+			c.reportViolation(promiseDurability, "the receipt of %s from %s differs from the committed one", operation.ID, m)
+		}
+		c.coverage["receipts"]++
+		return true
+	case isConsumed && expected.position.Height <= m.getHeight() && !isForgettable:
+		c.reportViolation(promiseMoney, "%s at height %d has forgotten %s of height %d", m, m.getHeight(), operation.ID, expected.position.Height)
+	}
+	return isForgettable
+}
+
+// buildChange returns an operation that carries actions, signed by every key that may have to approve them.
+func (c *cluster) buildChange(actions ...governance.Action) chain.Operation {
+	change, err := governance.NewChange(c.chainID, "", startTime.Add(c.now+time.Hour), actions...)
+	c.checkSetup(err)
+	for _, validator := range c.history.epochs[len(c.history.epochs)-1].Validators {
+		change.Sign(fakeKey(validator.ConsensusKey))
+	}
+	for _, action := range actions {
+		for _, key := range append([]chain.PublicKey{action.ConsensusKey}, action.PaymentKeys...) {
+			if key != (chain.PublicKey{}) {
+				change.Sign(fakeKey(key))
+			}
+		}
+	}
+	operation := c.buildOperation(chain.KindGovern)
+	operation.Payload = change.EncodePayload()
+	return operation
+}
+
+// submitChanges submits each change after the previous one has settled.
+func (c *cluster) submitChanges(changes []governance.Action) {
+	if len(changes) == 0 || !c.clients.isLoadOn {
+		return
+	}
+	operation := c.buildChange(changes[0])
+	c.writeTrace("change %s: %s of %s", operation.ID, changes[0].Kind, changes[0].Name)
+	c.submitUntilFinal(0, operation, func() {
+		if c.money.outcomes[operationKey{getFirmName(0), operation.ID}].outcome == chain.OutcomeSettled {
+			c.submitChanges(changes[1:])
+		}
+	})
+}

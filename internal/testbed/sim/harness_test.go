@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"flag"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/consensus"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+var traceFlag = flag.Bool("sim.trace", false, "print the trace of each scenario")
+
+// scenario is a cluster that a test drives. Every checker runs in it, as in a random run.
+type scenario struct {
+	*cluster
+	t *testing.T
+}
+
+func newScenario(t *testing.T, config config) scenario {
+	if *traceFlag {
+		config.trace = os.Stdout
+	}
+	s := scenario{newCluster(config), t}
+	t.Cleanup(func() { require.NoError(t, s.violation) })
+	return s
+}
+
+// startScenario returns a network that has committed a few blocks and is under load.
+func startScenario(t *testing.T, config config) scenario {
+	s := newScenario(t, config)
+	s.startAll()
+	s.startLoad(100 * time.Millisecond)
+	s.waitForBlocks(8, 10*time.Second)
+	return s
+}
+
+func (s scenario) waitUntil(description string, timeout time.Duration, condition func() bool) {
+	s.t.Helper()
+	isMet := s.runUntil(timeout, condition)
+	require.NoError(s.t, s.violation)
+	if !isMet {
+		s.t.Fatalf("timeout of %v waiting until %s%s", timeout, description, s.describeMachines())
+	}
+}
+
+func (s scenario) waitForBlocks(count uint64, timeout time.Duration) {
+	s.t.Helper()
+	target := s.history.getHeight() + count
+	s.waitUntil("blocks commit", timeout, func() bool { return s.history.publishedHeight >= target })
+}
+
+// requireRecovery checks the liveness promise, and that every operation reaches its outcome.
+func (s scenario) requireRecovery() {
+	s.t.Helper()
+	s.stopLoad()
+	s.checkLiveness()
+	require.NoError(s.t, s.violation)
+}
+
+// hide removes the selected votes and proposals from every frame until the result is called.
+func (s scenario) hide(isHidden func(to *machine, vote chain.Vote) bool) (undo func()) {
+	return s.addLinkFault(linkFault{selects: selectAllLinks, rewrite: hideVotes(isHidden)})
+}
+
+func (s scenario) hideStep(step chain.Step) (undo func()) {
+	return s.hide(func(_ *machine, vote chain.Vote) bool { return vote.Step == step })
+}
+
+// dropMessages drops the messages of one type on the selected links until the result is called.
+func (s scenario) dropMessages(messageType wire.Type, selects func(from, to *machine) bool) (undo func()) {
+	return s.addLinkFault(linkFault{selects: selects, rewrite: func(_, _ *machine, message wire.Message) wire.Message {
+		if message.GetType() == messageType {
+			return nil
+		}
+		return message
+	}})
+}
+
+// recordVotes returns the ballots that m sends from now on.
+func recordVotes(m *machine) *[]chain.Ballot {
+	ballots := new([]chain.Ballot)
+	m.onVoteSent = func(vote ownVote) { *ballots = append(*ballots, vote.Ballot) }
+	return ballots
+}
+
+// getProposerAtFirstHeight returns the firm that proposes round at height 1.
+func getProposerAtFirstHeight(t *testing.T, config config, round int32) int {
+	epoch, err := config.buildGenesis().BuildEpoch()
+	require.NoError(t, err)
+	return consensus.NewSchedule(1, epoch, nil).GetProposer(round)
+}
+
+func getRound(m *machine) int32 { return m.process.replica.GetStatus().Round }

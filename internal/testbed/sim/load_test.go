@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+// smallestBlockLimit keeps full blocks cheap to simulate.
+const smallestBlockLimit = 2 * chain.MaxBatchBytes
+
+func (s scenario) waitUntilFinal(batches []*chain.Batch, timeout time.Duration) {
+	s.waitUntil("every accepted batch is final", timeout, func() bool {
+		return !slices.ContainsFunc(batches, func(batch *chain.Batch) bool {
+			_, isFinal := s.money.outcomes[operationKey{batch.Signer, batch.Operations[0].ID}]
+			return !isFinal
+		})
+	})
+}
+
+func TestFullBlocksCommitOverSlowLinksWith120Validators(t *testing.T) {
+	t.Parallel()
+	config := newConfig(1, 120, 6)
+	config.parameters.MaxBlockBytes, config.parameters.MinBlockIntervalMs = smallestBlockLimit, 2000
+	config.options.ProposeTimeout, config.diskAuditRate = 500*time.Millisecond, 0
+	for firm := 120 - chain.MaxBlockEvidence; firm < 120; firm++ {
+		config.behaviors[firm] = withholdsData
+	}
+	s := newScenario(t, config)
+	s.startAll()
+	s.waitForBlocks(1, recoveryTimeout)
+	s.addLinkFault(linkFault{selects: func(from, to *machine) bool { return from.site != to.site }, bytesPerSecond: 40_000})
+	for _, faulty := range s.selectMachines(func(m *machine) bool { return !m.isHonest() }) {
+		ballot := chain.Ballot{Step: chain.StepPrevote, Height: 1}
+		evidence := chain.Evidence{Key: listConsensusKeys(faulty.name)[0].GetPublicKey(), First: faulty.signBallot(ballot)}
+		ballot.BlockHash[0]++
+		evidence.Second = faulty.signBallot(ballot)
+		for firm := range config.stakes {
+			faulty.process.injectMessages(firm, &wire.Evidence{Evidence: evidence})
+		}
+	}
+	s.runFor(700 * time.Millisecond)
+	// Each site gets a block's worth of batches, which reach the others long after its proposal.
+	for index := range 6 * 110 {
+		require.NoError(t, s.machines[index%6].submit(s.buildLargeBatch(index%payerCount, 8)))
+	}
+	s.waitForBlocks(1, recoveryTimeout)
+	full := s.history.blocks[1]
+	require.Len(t, full.Evidence, chain.MaxBlockEvidence)
+	require.Greater(t, len(codec.Encode(full.Block)), smallestBlockLimit-8<<10)
+	require.Positive(t, full.Certificate.Round)
+	require.Zero(t, s.coverage["log: invalid block"])
+}
+
+func TestAcceptedBatchesReachAnOutcomeAfterTheirFirstForwardingIsLost(t *testing.T) {
+	t.Parallel()
+	config := newConfig(2, 4, 2)
+	config.parameters.MaxBlockBytes = smallestBlockLimit
+	s := startIdleScenario(t, config)
+	origin := s.machines[0]
+	// The origin never gets a proposal through, so only forwarding can commit its batches.
+	s.hide(func(_ *machine, vote chain.Vote) bool {
+		return vote.Step == chain.StepPropose && vote.Validator == origin.firm
+	})
+	undo := s.dropMessages(wire.TypeBatches, selectAllLinks)
+	accepted := s.submitUntilFull(origin)
+	s.runFor(500 * time.Millisecond)
+	undo()
+	s.waitUntilFinal(accepted, time.Minute)
+	require.NoError(t, origin.submit(s.buildLargeBatch(0, 8)))
+}

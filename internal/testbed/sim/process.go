@@ -1,0 +1,166 @@
+package sim
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/relay"
+	"github.com/wickerline/wickerline/internal/validator/replica"
+)
+
+// maxTurnDelay is the longest time from an input to the Advance that follows it. Inputs that arrive
+// meanwhile share that call, as in a real process.
+const maxTurnDelay = 300 * time.Microsecond
+
+// process is one start of a replica. It is the replica's clock, network and verifier.
+type process struct {
+	*machine
+	replica   *replica.Replica
+	startedAt time.Duration
+	wakeAt    time.Duration
+	// isPowerCut is set in the middle of a call; nothing that the replica does afterwards has any effect.
+	isPowerCut bool
+	isPaused   bool
+	inbox      []func() // The inputs that arrived while paused.
+
+	connections []*connection // By firm.
+	peerEpochs  []*chain.Epoch
+	// networkHeightAtStart is the highest block that any client could see when the process started.
+	networkHeightAtStart uint64
+	publishedHeight      uint64
+	wasReady             bool
+	votedHeight          uint64 // Of the first precommit above machineRecord.erasedHeight.
+	attackedProposal     chain.Ballot
+	checkCount           int // Of signatures verified.
+}
+
+func newProcess(m *machine) *process {
+	c := m.cluster
+	return &process{
+		machine: m, startedAt: c.now, wakeAt: relay.Never, connections: make([]*connection, len(c.config.stakes)),
+		networkHeightAtStart: c.history.getHeight(),
+	}
+}
+
+func (p *process) open() {
+	c := p.cluster
+	config := replica.Config{Name: p.name, Genesis: p.genesis, ChainID: c.chainID, BootNonce: c.random.Uint64(), Options: p.options}
+	config.Options.Store.Salt, config.Options.Signer.Salt = c.random.Uint64()|1, c.random.Uint64()|1
+	config.Options.Signer.Watermark = p.openWatermark()
+	for _, key := range listConsensusKeys(p.name) {
+		config.Keys = append(config.Keys, observedKey{key, p.recordSignature})
+	}
+	var err error
+	p.replica, err = replica.Open(config, replica.Environment{
+		Clock: p, Network: p, Disk: p.disk, Verifier: p, Logger: slog.New(logHandler{process: p}),
+		RunAsync: p.runAsync, OnCommit: p.checkCommit, OnEpochs: p.setPeerEpochs,
+	})
+	if p.finishCall(err) {
+		p.publishedHeight = p.getHeight()
+		p.checkReplayedBlocks()
+		p.requestAdvance(c.now)
+	}
+}
+
+func (p *process) isAlive() bool { return p.process == p && !p.isPowerCut }
+
+// finishCall applies a power cut or an error that a call into the replica met, and reports whether
+// the process still runs.
+func (p *process) finishCall(err error) bool {
+	switch {
+	case p.isPowerCut && p.process == p:
+		p.cluster.coverage["power cuts inside a step"]++
+		p.cutPower()
+		p.cluster.scheduleAfter(p.cluster.drawSkewedDuration(restartDelay), p.start)
+	case err != nil:
+		p.handleExit(err)
+	}
+	return p.isAlive()
+}
+
+// execute runs step on the process, after the pause if there is one.
+func (p *process) execute(step func()) {
+	switch {
+	case !p.isAlive():
+	case p.isPaused:
+		p.inbox = append(p.inbox, step)
+	default:
+		step()
+		p.finishCall(nil)
+	}
+}
+
+// deliverInput passes an input to the replica.
+func (p *process) deliverInput(input func()) {
+	p.execute(func() {
+		input()
+		p.requestAdvance(p.cluster.now)
+	})
+}
+
+func (p *process) resume() {
+	inbox := p.inbox
+	p.isPaused, p.inbox = false, nil
+	for _, step := range inbox {
+		p.execute(step)
+	}
+}
+
+func (p *process) requestAdvance(at time.Duration) {
+	c := p.cluster
+	if at = max(at, c.now); at >= p.wakeAt-maxTurnDelay {
+		return
+	}
+	at += c.drawDuration(time.Microsecond, maxTurnDelay)
+	p.wakeAt = at
+	c.scheduleAfter(at-c.now, func() {
+		if p.wakeAt == at {
+			p.wakeAt = relay.Never
+			p.execute(p.advance)
+		}
+	})
+}
+
+func (p *process) advance() {
+	next, err := p.replica.Advance()
+	if !p.finishCall(err) {
+		return
+	}
+	if p.replica.CanExit() {
+		p.kill()
+		p.cluster.scheduleAfter(p.cluster.drawSkewedDuration(2*restartDelay), p.start)
+		return
+	}
+	p.checkReadiness()
+	if next != relay.Never {
+		p.requestAdvance(p.cluster.now + next - p.GetMonotonic())
+	}
+}
+
+// runAsync runs a job at one instant and its completion at a later one.
+func (p *process) runAsync(job func() func()) {
+	c := p.cluster
+	drawDelay := func() time.Duration {
+		return c.drawDuration(0, c.config.syncDelay/2) + c.drawSkewedDuration(p.extraDelay)
+	}
+	c.scheduleAfter(drawDelay(), func() {
+		p.execute(func() {
+			if completion := job(); completion != nil {
+				c.scheduleAfter(drawDelay(), func() { p.deliverInput(completion) })
+			}
+		})
+	})
+}
+
+// VerifyEach implements chain.Verifier.
+func (p *process) VerifyEach(checks []chain.SignatureCheck) []bool {
+	p.checkCount += len(checks)
+	return fakeVerifier{}.VerifyEach(checks)
+}
+
+// GetMonotonic implements relay.Clock.
+func (p *process) GetMonotonic() time.Duration { return p.cluster.now - p.startedAt + time.Millisecond }
+
+// GetWallTime implements relay.Clock.
+func (p *process) GetWallTime() time.Time { return startTime.Add(p.cluster.now + p.clockOffset) }

@@ -1,0 +1,115 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/storage/signer"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+// The backup lacks only votes that no running peer holds, and the chain needs the restored validator.
+func TestRestoreAfterAStallSignsNothingAlthoughNoPeerHoldsItsVotes(t *testing.T) {
+	t.Parallel()
+	for name, restore := range map[string]func(*machine){"copied files": (*machine).restoreFiles, "volume snapshot": (*machine).restoreVolume} {
+		t.Run(name, func(t *testing.T) {
+			s := startScenario(t, newConfig(4, 4, 2))
+			victim := s.machines[0]
+			votes := recordVotes(victim)
+			victim.takeBackup()
+			undo := s.hide(func(_ *machine, vote chain.Vote) bool { return vote.Validator == victim.firm })
+			s.waitForBlocks(5, recoveryTimeout)
+			require.NotEmpty(t, *votes)
+			s.stopLoad()
+			for _, m := range s.machines {
+				m.kill()
+			}
+			undo()
+			restore(victim)
+			votes = recordVotes(victim)
+			for _, m := range s.machines[:3] {
+				m.start()
+			}
+			s.runFor(time.Minute)
+			require.Empty(t, *votes)
+			require.Contains(t, victim.process.replica.GetStatus().SigningDetail, "the signing log is lost")
+			s.machines[3].start()
+			s.requireRecovery()
+		})
+	}
+}
+
+func TestValidatorReportsSigningOnlyOnceItsLogIsCleanOnDisk(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		s := startScenario(t, newConfig(seed, 4, 2))
+		victim := s.machines[0]
+		victim.wipeDisk()
+		victim.start()
+		for deadline := s.now + time.Minute; !victim.process.replica.GetStatus().Signing; {
+			require.True(t, s.runNextEvent(deadline))
+		}
+		log, err := signer.Open(victim.buildCrashImage(), s.chainID, signer.Options{Salt: 1})
+		require.NoError(t, err)
+		require.False(t, log.IsLost(), "seed %d", seed)
+
+		victim.cutPower()
+		s.machines[1].wipeDisk()
+		s.startAll()
+		s.requireRecovery()
+	}
+}
+
+func TestIntactValidatorsServeReadsInAStallWithLostLogs(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, newConfig(5, 4, 2))
+	s.stopLoad()
+	for _, m := range s.machines {
+		m.kill()
+	}
+	s.machines[2].wipeDisk()
+	s.machines[3].wipeDisk()
+	intact := s.machines[0]
+	votes := recordVotes(intact)
+	intact.start()
+	s.machines[1].start()
+	s.runFor(time.Minute)
+	require.False(t, intact.isReady(), "half of the stake is unreachable and may be ahead")
+
+	s.startAll()
+	s.waitUntil("both intact validators are ready", recoveryTimeout, func() bool { return intact.isReady() && s.machines[1].isReady() })
+	require.Empty(t, *votes)
+	require.False(t, s.machines[2].isReady())
+}
+
+// An answer with too low a height would give a rejoining peer too low a fence.
+func TestValidatorThatKeptOnlyItsSigningLogAnswersNoRejoinRequestUntilItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, newConfig(6, 4, 2))
+	victim, restarted := s.machines[0], s.machines[1]
+	height := victim.getHeight()
+	victim.kill()
+	for _, name := range listFiles(victim.disk, ".") {
+		if !strings.Contains(name, signer.Directory+"/") {
+			require.NoError(t, victim.disk.Remove(name))
+		}
+	}
+	victim.recordDataLoss(false)
+	allowBlocks := s.dropMessages(wire.TypeSyncResponse, func(_, to *machine) bool { return to == victim })
+	s.rewriteTo(restarted, func(from *machine, message wire.Message) wire.Message {
+		if answer, isAnswer := message.(*wire.RejoinAnswer); isAnswer && from == victim {
+			require.GreaterOrEqual(t, answer.Height, height)
+		}
+		return message
+	})
+	victim.start()
+	restarted.kill()
+	restarted.start()
+	s.runFor(5 * time.Second)
+	allowBlocks()
+	s.requireRecovery()
+}

@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+func describeBallot(ballot chain.Ballot) string {
+	return fmt.Sprintf("%s %d/%d %.6s", ballot.Step, ballot.Height, ballot.Round, ballot.BlockHash)
+}
+
+func describeMessage(message wire.Message) string {
+	switch message := message.(type) {
+	case *wire.Relayed:
+		return fmt.Sprintf("hop%d(%s)", message.Hop, describeMessage(message.Content))
+	case *wire.Proposal:
+		return fmt.Sprintf("%s valid_round=%d", describeBallot(message.Vote.Ballot), message.Vote.ValidRound)
+	case *wire.Votes:
+		return fmt.Sprintf("%s by %v", describeBallot(message.Ballot), slices.Collect(message.Signers.IterateIndexes()))
+	case *wire.Batches:
+		return fmt.Sprintf("%d batches", len(message.Encoded))
+	case *wire.SyncResponse:
+		return fmt.Sprintf("%d blocks from %d", len(message.Blocks), message.Height)
+	}
+	return fmt.Sprintf("%T%.100s", message, fmt.Sprint(message))
+}
+
+func (c *cluster) traceFrame(from, to *machine, data []byte) {
+	if c.config.trace == nil {
+		return
+	}
+	frame, err := wire.DecodeFrame(data)
+	var descriptions []string
+	for _, message := range frame.Messages {
+		descriptions = append(descriptions, describeMessage(message))
+	}
+	if err != nil {
+		descriptions = append(descriptions, err.Error())
+	}
+	c.writeTrace("frame %s -> %s @%d: %s", from, to, frame.SenderHeight, strings.Join(descriptions, "; "))
+}
+
+// describeMachines returns the state of up to eight honest members, for a liveness violation.
+func (c *cluster) describeMachines() (text string) {
+	members := c.listHonestMembers()
+	for _, m := range members[:min(len(members), 8)] {
+		if m.process == nil {
+			text += fmt.Sprintf("\n  %s is stopped: %v", m, m.exitError)
+			continue
+		}
+		status := m.process.replica.GetStatus()
+		text += fmt.Sprintf("\n  %s: height %d, round %d, %s, ready %t, %d pending batches; %.90s",
+			m, status.Height, status.Round, status.Step, status.Ready, status.MempoolBatches, status.SigningDetail)
+	}
+	return text
+}

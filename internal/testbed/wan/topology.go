@@ -1,0 +1,168 @@
+// Package wan emulates a wide-area network on one Linux machine. Each site is an anonymous network
+// namespace, and every IP packet between two sites passes through a model of their link.
+package wan
+
+import (
+	"bytes"
+	"cmp"
+	_ "embed"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"math"
+	"net/netip"
+	"os"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+)
+
+// ErrNoPrivileges means that the process may not create network namespaces or packet sockets.
+var ErrNoPrivileges = errors.New("emulating a topology needs Linux and root (CAP_SYS_ADMIN, CAP_NET_ADMIN and CAP_NET_RAW); run as root, or use --topology none")
+
+//go:embed reference.csv
+var referenceCSV []byte
+
+// settingActions maps the optional rows of a topology file to the actions with the same unit.
+var settingActions = map[string]Action{"rate_mbit": ActionRate, "jitter_ms": ActionJitter, "loss_percent": ActionLoss}
+
+// Topology is a set of sites and the healthy state of the links between them.
+type Topology struct {
+	Sites []string
+	// RoundTrips[a][b] is the round trip between Sites[a] and Sites[b]. Each direction takes half.
+	RoundTrips [][]time.Duration
+	// Source is the CSV from which the topology was parsed.
+	Source []byte
+
+	// settings holds the rate, jitter and loss of every link.
+	settings map[Action]float64
+}
+
+// LoadTopology resolves a --topology flag: "reference", the path of a file, or "none", which gives nil.
+func LoadTopology(name string) (*Topology, error) {
+	switch name {
+	case "none":
+		return nil, nil
+	case "reference":
+		return ParseTopology(referenceCSV)
+	}
+	data, err := os.ReadFile(name)
+	if err != nil {
+		return nil, fmt.Errorf(`topology must be "reference", "none" or a file: %w`, err)
+	}
+	topology, err := ParseTopology(data)
+	if err != nil {
+		return nil, fmt.Errorf("topology file %s: %w", name, err)
+	}
+	return topology, nil
+}
+
+// ParseTopology parses a symmetric CSV matrix of round trips in milliseconds. Rows of the form
+// rate_mbit,N or jitter_ms,N or loss_percent,N replace the defaults of 1000, 1 and 0.01.
+func ParseTopology(data []byte) (*Topology, error) {
+	reader := csv.NewReader(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff"))))
+	reader.FieldsPerRecord, reader.TrimLeadingSpace, reader.Comment = -1, true, '#'
+	rows, err := reader.ReadAll()
+	if err != nil {
+		return nil, err
+	}
+	if len(rows) == 0 || len(rows[0]) < 2 || len(rows[0]) > chain.MaxSites+1 {
+		return nil, fmt.Errorf(`the first row must be "site" followed by 1 to %d site names`, chain.MaxSites)
+	}
+	t := &Topology{
+		Sites: rows[0][1:], RoundTrips: make([][]time.Duration, len(rows[0])-1), Source: data,
+		settings: map[Action]float64{ActionRate: 1000, ActionJitter: 1, ActionLoss: 0.01},
+	}
+	for index, row := range rows[1:] {
+		if err := t.parseRow(row[0], row[1:]); err != nil {
+			return nil, fmt.Errorf("row %d: %w", index+2, err)
+		}
+	}
+	return t, t.validate()
+}
+
+func (t *Topology) parseRow(name string, cells []string) error {
+	if action, isSetting := settingActions[name]; isSetting && len(cells) > 0 {
+		value, err := action.ParseValue(cells[0])
+		t.settings[action] = value
+		return err
+	}
+	site, err := t.FindSite(name)
+	if err != nil {
+		return err
+	}
+	if t.RoundTrips[site] != nil || len(cells) != len(t.Sites) {
+		return fmt.Errorf("site %s must have one row of %d round trips", name, len(t.Sites))
+	}
+	for _, cell := range cells {
+		milliseconds, err := strconv.ParseFloat(cell, 64)
+		if err != nil || !(milliseconds >= 0 && milliseconds <= maxDelayMs) {
+			return fmt.Errorf("round trip %q must be from 0 to %d milliseconds", cell, maxDelayMs)
+		}
+		t.RoundTrips[site] = append(t.RoundTrips[site], convertMilliseconds(milliseconds))
+	}
+	return nil
+}
+
+func (t *Topology) validate() error {
+	for site, name := range t.Sites {
+		if err := chain.ValidateName("site", name); err != nil {
+			return err
+		}
+		if t.RoundTrips[site] == nil {
+			return fmt.Errorf("site %s has no row or is repeated in the first row", name)
+		}
+		for other := range site {
+			if forward, backward := t.RoundTrips[other][site], t.RoundTrips[site][other]; forward != backward {
+				return fmt.Errorf("round trip between %s and %s is both %v and %v", t.Sites[other], name, forward, backward)
+			}
+		}
+	}
+	return nil
+}
+
+// FindSite returns the index of the site called name.
+func (t *Topology) FindSite(name string) (int, error) {
+	if index := slices.Index(t.Sites, name); index >= 0 {
+		return index, nil
+	}
+	return 0, fmt.Errorf("unknown site %q; the topology has %q", name, t.Sites)
+}
+
+// GetSiteAddress returns the IP address of the site with the given index in Topology.Sites. The
+// prefix is reserved for benchmarks (RFC 2544) and exists only inside the emulator's namespaces.
+func GetSiteAddress(site int) netip.Addr { return netip.AddrFrom4([4]byte{198, 18, 0, byte(site + 1)}) }
+
+// FindShortestTour returns the sites in the order of the shortest cycle through all of them. The
+// search tries near sites first and has a step limit, within which it is exact for up to 10 sites.
+func (t *Topology) FindShortestTour() []string {
+	remainingSteps := 1_000_000
+	var bestTour []string
+	bestLength := time.Duration(math.MaxInt64)
+	var extendTour func(tour []string, last int, unvisited []int, length time.Duration)
+	extendTour = func(tour []string, last int, unvisited []int, length time.Duration) {
+		if remainingSteps--; remainingSteps < 0 || length >= bestLength {
+			return
+		}
+		tour = append(tour, t.Sites[last])
+		if total := length + t.RoundTrips[last][0]; len(unvisited) == 0 && total < bestLength {
+			bestTour, bestLength = slices.Clone(tour), total
+		}
+		slices.SortStableFunc(unvisited, func(a, b int) int { return cmp.Compare(t.RoundTrips[last][a], t.RoundTrips[last][b]) })
+		for index, next := range unvisited {
+			extendTour(tour, next, slices.Concat(unvisited[:index], unvisited[index+1:]), length+t.RoundTrips[last][next])
+		}
+	}
+	var unvisited []int
+	for site := 1; site < len(t.Sites); site++ {
+		unvisited = append(unvisited, site)
+	}
+	extendTour(nil, 0, unvisited, 0)
+	return bestTour
+}
+
+func convertMilliseconds(milliseconds float64) time.Duration {
+	return time.Duration(milliseconds * float64(time.Millisecond))
+}

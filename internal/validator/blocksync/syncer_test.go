@@ -1,0 +1,138 @@
+package blocksync
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+const startTime = time.Second
+
+var (
+	nearSource = Source{Peer: "near", BaseHeight: 1, Height: 1000, RoundTrip: time.Millisecond}
+	farSource  = Source{Peer: "far", BaseHeight: 1, Height: 1000, RoundTrip: 100 * time.Millisecond}
+)
+
+func planOneRequest(t *testing.T, s *Syncer, now time.Duration, height uint64, sources ...Source) Request {
+	t.Helper()
+	requests := s.PlanRequests(now, height, sources)
+	require.Len(t, requests, 1)
+	return requests[0]
+}
+
+func buildResponse(height uint64, blockCount int, block []byte) *wire.SyncResponse {
+	return &wire.SyncResponse{Height: height, Blocks: slices.Repeat([]wire.EncodedBlock{{Block: block}}, blockCount)}
+}
+
+// answerRequest responds as an honest peer whose blocks all equal block.
+func answerRequest(s *Syncer, now time.Duration, height uint64, request Request, block []byte) {
+	blockCount := min(request.Message.Count, (ResponseBytes+len(block)-1)/len(block))
+	s.HandleResponse(now, height, request.Peer, buildResponse(request.Message.Height, blockCount, block))
+}
+
+func takeBlocks(s *Syncer, height uint64) uint64 {
+	for hasBlock(s, height+1) {
+		height++
+		s.RemoveBlock(height)
+	}
+	return height
+}
+
+func TestEachBlockIsRequestedOnceInGrowingRanges(t *testing.T) {
+	s, height, roundCount, requestedCount := New(0), uint64(0), 0, 0
+	for ; height < nearSource.Height; roundCount++ {
+		require.Less(t, roundCount, 20)
+		for _, request := range s.PlanRequests(startTime, height, []Source{nearSource, farSource}) {
+			require.LessOrEqual(t, request.Message.Count, maxRequestBlocks)
+			requestedCount += request.Message.Count
+			answerRequest(s, startTime, height, request, make([]byte, 100))
+		}
+		height = takeBlocks(s, height)
+	}
+	require.EqualValues(t, nearSource.Height, requestedCount)
+	require.Zero(t, s.bufferedBytes)
+	require.Empty(t, s.PlanRequests(startTime, height, []Source{nearSource, farSource}))
+}
+
+func TestNearestSourceThatHoldsTheBlockIsChosen(t *testing.T) {
+	pruned, behind := Source{Peer: "pruned", BaseHeight: 12, Height: math.MaxUint64}, Source{Peer: "behind", Height: 10}
+	for rotation := range 4 {
+		request := planOneRequest(t, New(rotation), startTime, 10, farSource, pruned, nearSource, behind)
+		require.Equal(t, Request{"near", wire.SyncRequest{Height: 11, Count: 1}}, request)
+	}
+	require.Empty(t, New(0).PlanRequests(startTime, 10, []Source{pruned, behind}))
+}
+
+func TestFailedSourceIsReplacedEvenAfterItsPenaltyEnds(t *testing.T) {
+	block := make([]byte, 100)
+	for name, failRequest := range map[string]func(s *Syncer){
+		"timeout":         func(*Syncer) {},
+		"disconnection":   func(s *Syncer) { s.ForgetPeer(startTime, "near") },
+		"empty response":  func(s *Syncer) { s.HandleResponse(startTime, 0, "near", buildResponse(1, 0, block)) },
+		"too many blocks": func(s *Syncer) { s.HandleResponse(startTime, 0, "near", buildResponse(1, 2, block)) },
+		"invalid block": func(s *Syncer) {
+			s.HandleResponse(startTime, 0, "near", buildResponse(1, 1, block))
+			s.Reject(startTime, "near")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := New(0)
+			require.Equal(t, "near", planOneRequest(t, s, startTime, 0, nearSource, farSource).Peer)
+			failRequest(s)
+			require.False(t, hasBlock(s, 1))
+			request := s.PlanRequests(time.Minute, 0, []Source{nearSource, farSource})[0]
+			require.Equal(t, "far", request.Peer)
+			require.EqualValues(t, 1, request.Message.Height)
+		})
+	}
+}
+
+func TestOverdueResponseIsStillAcceptedButUnrequestedOnesAreNot(t *testing.T) {
+	s, block := New(0), make([]byte, 100)
+	request := planOneRequest(t, s, startTime, 0, nearSource)
+	s.HandleResponse(startTime, 0, "far", buildResponse(1, 1, block))
+	s.HandleResponse(startTime, 0, "near", buildResponse(2, 1, block))
+	require.Zero(t, s.bufferedBytes)
+
+	overdueAt := startTime + 2*baseTimeout
+	require.Empty(t, s.PlanRequests(overdueAt, 0, []Source{nearSource}))
+	answerRequest(s, overdueAt, 0, request, block)
+	require.True(t, hasBlock(s, 1))
+}
+
+func TestBufferIsBoundedWhileNoBlockIsTaken(t *testing.T) {
+	s, block := New(0), make([]byte, 8<<20)
+	for range 100 {
+		for _, request := range s.PlanRequests(startTime, 0, []Source{nearSource, farSource}) {
+			answerRequest(s, startTime, 0, request, block)
+		}
+	}
+	require.GreaterOrEqual(t, s.bufferedBytes, maxBufferedBytes)
+	require.LessOrEqual(t, s.bufferedBytes, maxBufferedBytes+2*len(block))
+}
+
+// The chain grows by ten blocks a second, and the near peer yields two without ever causing a timeout.
+func TestNearPeerThatSendsOneBlockPerResponseDoesNotThrottleCatchUp(t *testing.T) {
+	s, block, height, near, far := New(0), make([]byte, 100), uint64(0), nearSource, farSource
+	for now := startTime; height < near.Height; now += baseTimeout - time.Millisecond {
+		require.Less(t, now, 20*time.Second, "height %d of %d", height, near.Height)
+		near.Height, far.Height = near.Height+5, far.Height+5
+		for _, request := range s.PlanRequests(now, height, []Source{near, far}) {
+			if request.Peer == "near" {
+				request.Message.Count = 1
+			}
+			answerRequest(s, now, height, request, block)
+		}
+		height = takeBlocks(s, height)
+	}
+}
+
+func hasBlock(s *Syncer, height uint64) bool {
+	_, found := s.GetBlock(height)
+	return found
+}

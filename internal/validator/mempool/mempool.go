@@ -1,0 +1,225 @@
+// Package mempool holds the verified batches that wait for a block, with a fair share of the space
+// and of each block for every signer.
+package mempool
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/wickerline/wickerline/chain"
+)
+
+// Reasons to refuse a batch. Only ErrFull may end with a retry of the same batch.
+var (
+	ErrFull       = errors.New("mempool has no space for this signer")
+	ErrExpired    = errors.New("batch deadline has passed")
+	ErrUnknownKey = errors.New("key is not a payment key of the signer")
+)
+
+const (
+	// The pool holds backlogBlocks blocks for any signer, and beyond that each signer's fair share of
+	// as many. At full load about six blocks are still spreading or are undecided.
+	backlogBlocks = 12
+	// relayedAllowance multiplies the limits for batches that another validator has accepted, since
+	// dropping one costs a fetch when a proposal names it.
+	relayedAllowance = 2
+	// committedGenerationSize bounds each of the two generations of remembered committed IDs.
+	committedGenerationSize = 1 << 15
+)
+
+// Limits bounds the pool. A signer within SignerBytes is always admitted; a larger backlog is
+// admitted while the whole pool is within SharedBytes.
+type Limits struct {
+	SignerBytes int
+	SharedBytes int
+}
+
+// GetPoolLimits returns the limits of a validator's pool.
+func (n Network) GetPoolLimits() Limits {
+	sharedBytes := backlogBlocks * n.MaxBlockBytes
+	return Limits{SignerBytes: sharedBytes / n.ValidatorCount, SharedBytes: sharedBytes}
+}
+
+type signerQueue struct {
+	batches []*chain.Batch // In arrival order.
+	bytes   int
+	// Update skips a queue unless it hasCommitted batches or its earliestDeadlineMs has passed.
+	hasCommitted       bool
+	earliestDeadlineMs int64
+}
+
+// Pool is the set of pending batches. It is not safe for concurrent use.
+type Pool struct {
+	batches map[chain.ShortID]*chain.Batch
+	queues  map[string]*signerQueue
+	signers []string // The keys of queues, in insertion order.
+	bytes   int
+	// nextSigner is the index in signers at which takeOldest starts.
+	nextSigner int
+	// committed keeps late copies of recently committed batches from being proposed again.
+	committed [2]map[chain.ShortID]struct{}
+}
+
+// New returns an empty pool.
+func New() *Pool {
+	return &Pool{
+		batches: map[chain.ShortID]*chain.Batch{}, queues: map[string]*signerQueue{},
+		committed: [2]map[chain.ShortID]struct{}{{}, {}},
+	}
+}
+
+// GetSize returns the number of batches and their bytes.
+func (p *Pool) GetSize() (batchCount, bytes int) { return len(p.batches), p.bytes }
+
+// Get returns a pending batch, or nil.
+func (p *Pool) Get(id chain.Hash) *chain.Batch {
+	if batch := p.batches[chain.Shorten(id)]; batch != nil && batch.ID == id {
+		return batch
+	}
+	return nil
+}
+
+// GetByShortID returns a pending batch, or nil. The pool holds one batch per short ID; only a signer
+// that makes two of its own collide can lose one to that.
+func (p *Pool) GetByShortID(id chain.ShortID) *chain.Batch { return p.batches[id] }
+
+// IsKnown reports whether a batch is pending or was committed recently.
+func (p *Pool) IsKnown(id chain.ShortID) bool {
+	_, inNewer := p.committed[0][id]
+	_, inOlder := p.committed[1][id]
+	return inNewer || inOlder || p.batches[id] != nil
+}
+
+// Add inserts a batch whose signature and key the caller has verified. A pending batch is ignored.
+func (p *Pool) Add(batch *chain.Batch, limits Limits, isRelayed bool) error {
+	if p.batches[batch.GetShortID()] != nil {
+		return nil
+	}
+	queue := p.queues[batch.Signer]
+	if queue == nil {
+		queue = new(signerQueue)
+		p.queues[batch.Signer], p.signers = queue, append(p.signers, batch.Signer)
+	}
+	if !p.HasCapacity(batch.Signer, limits, isRelayed) {
+		return ErrFull
+	}
+	p.batches[batch.GetShortID()], queue.batches = batch, append(queue.batches, batch)
+	queue.bytes, queue.earliestDeadlineMs = queue.bytes+len(batch.Encoded), min(queue.earliestDeadlineMs, batch.DeadlineMs)
+	p.bytes += len(batch.Encoded)
+	return nil
+}
+
+// HasCapacity reports whether Add would take a new batch of signer.
+func (p *Pool) HasCapacity(signer string, limits Limits, isRelayed bool) bool {
+	if isRelayed {
+		limits = Limits{limits.SignerBytes * relayedAllowance, limits.SharedBytes * relayedAllowance}
+	}
+	return p.bytes < limits.SharedBytes || p.getSignerBytes(signer) < limits.SignerBytes
+}
+
+func (p *Pool) getSignerBytes(signer string) int {
+	if queue := p.queues[signer]; queue != nil {
+		return queue.bytes
+	}
+	return 0
+}
+
+// takeOldest removes and returns the oldest batch of the next signer in turn that isAllowed, or nil.
+func (p *Pool) takeOldest(isAllowed func(signer string) bool) *chain.Batch {
+	if len(p.batches) == 0 {
+		return nil
+	}
+	for range p.signers {
+		signer := p.signers[p.nextSigner]
+		p.nextSigner = (p.nextSigner + 1) % len(p.signers)
+		if queue := p.queues[signer]; len(queue.batches) > 0 && isAllowed(signer) {
+			batch := queue.batches[0]
+			queue.batches[0], queue.batches = nil, queue.batches[1:]
+			p.removeBatch(queue, batch)
+			return batch
+		}
+	}
+	return nil
+}
+
+func (p *Pool) removeBatch(queue *signerQueue, batch *chain.Batch) {
+	delete(p.batches, batch.GetShortID())
+	queue.bytes -= len(batch.Encoded)
+	p.bytes -= len(batch.Encoded)
+}
+
+// Update removes the batches of a committed block, and those whose deadline precedes its time.
+func (p *Pool) Update(committedIDs []chain.Hash, blockTimeMs int64) {
+	if len(p.committed[0]) >= committedGenerationSize {
+		clear(p.committed[1])
+		p.committed[0], p.committed[1] = p.committed[1], p.committed[0]
+	}
+	for _, id := range committedIDs {
+		p.committed[0][chain.Shorten(id)] = struct{}{}
+		if batch := p.batches[chain.Shorten(id)]; batch != nil {
+			delete(p.batches, chain.Shorten(id))
+			p.queues[batch.Signer].hasCommitted = true
+		}
+	}
+	for _, signer := range p.signers {
+		queue := p.queues[signer]
+		if !queue.hasCommitted && queue.earliestDeadlineMs >= blockTimeMs {
+			continue
+		}
+		queue.hasCommitted, queue.earliestDeadlineMs = false, math.MaxInt64
+		queue.batches = slices.DeleteFunc(queue.batches, func(batch *chain.Batch) bool {
+			if p.batches[batch.GetShortID()] != nil && batch.DeadlineMs >= blockTimeMs {
+				queue.earliestDeadlineMs = min(queue.earliestDeadlineMs, batch.DeadlineMs)
+				return false
+			}
+			p.removeBatch(queue, batch)
+			return true
+		})
+	}
+}
+
+// HasEligible reports whether Select would return a batch.
+func (p *Pool) HasEligible(isEligible func(*chain.Batch) bool) bool {
+	return len(p.batches) > 0 && slices.ContainsFunc(p.signers, func(signer string) bool {
+		return slices.ContainsFunc(p.queues[signer].batches, isEligible)
+	})
+}
+
+// Select returns eligible batches of at most maxBytes in all, each signer's in arrival order. It
+// shares the bytes by deficit round robin; rotation chooses the signer that is served first.
+func (p *Pool) Select(maxBytes int, rotation uint64, isEligible func(*chain.Batch) bool) (selected []*chain.Batch) {
+	const quantumBytes = 4 << 10
+	type cursor struct {
+		remaining   []*chain.Batch
+		creditBytes int
+	}
+	cursors := make([]cursor, len(p.signers))
+	for index := range cursors {
+		cursors[index].remaining = p.queues[p.signers[(int(rotation%uint64(len(cursors)))+index)%len(cursors)]].batches
+	}
+	for len(cursors) > 0 {
+		for index := range cursors {
+			c := &cursors[index]
+			for c.creditBytes += quantumBytes; len(c.remaining) > 0; c.remaining = c.remaining[1:] {
+				batch := c.remaining[0]
+				if !isEligible(batch) {
+					continue
+				}
+				if len(batch.Encoded) > maxBytes {
+					c.remaining = nil
+					break
+				}
+				// The first signer may always start, so small batches cannot starve a large one.
+				if len(batch.Encoded) > c.creditBytes && len(selected) > 0 {
+					break
+				}
+				selected = append(selected, batch)
+				c.creditBytes -= len(batch.Encoded)
+				maxBytes -= len(batch.Encoded)
+			}
+		}
+		cursors = slices.DeleteFunc(cursors, func(c cursor) bool { return len(c.remaining) == 0 })
+	}
+	return selected
+}

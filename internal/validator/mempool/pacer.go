@@ -1,0 +1,90 @@
+package mempool
+
+import (
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+)
+
+const (
+	// The validators together aim at baseSpreadBlocks blocks of pending batches, plus what they commit
+	// in spreadHorizon, up to the pool's shared limit.
+	baseSpreadBlocks = 4
+	spreadHorizon    = time.Second
+)
+
+// Network is what a Pacer needs to know of the validators.
+type Network struct {
+	MaxBlockBytes  int
+	ValidatorCount int
+	// FeedbackDelay is the time in which a spread batch reaches every pool. It must be positive.
+	FeedbackDelay time.Duration
+}
+
+// Pacer holds the batches that this validator has accepted until the network has capacity for them.
+// Spreading copies a batch to every validator, so a backlog must wait at its origin: after a stall,
+// all origins would otherwise flood the links that the next heights need.
+//
+// A signer within its fair share of the pool never waits. Beyond that, batches leave while the pool is
+// below its target, at a rate that at most doubles per FeedbackDelay, since the pool shows the other
+// origins' batches only that much later. See journal/partition-backlog.md.
+type Pacer struct {
+	pool, waiting *Pool
+
+	intervalEnd                time.Duration
+	spreadBytes, previousBytes int // Released in the current interval and in the one before.
+	// committedBytes decays with the time constant spreadHorizon.
+	committedBytes int
+}
+
+// NewPacer returns a pacer whose caller adds each released batch to pool.
+func NewPacer(pool *Pool) *Pacer { return &Pacer{pool: pool, waiting: New()} }
+
+// GetSize returns the number of waiting batches and their bytes.
+func (p *Pacer) GetSize() (batchCount, bytes int) { return p.waiting.GetSize() }
+
+// Add queues a verified batch, or returns ErrFull. A signer may queue its share plus as much as it has in
+// the pool, which bounds the wait by about the pool's own. While the pool is below its target, the queue
+// also takes up to one block from any signer.
+func (p *Pacer) Add(batch *chain.Batch, network Network) error {
+	targetBytes := p.getTargetBytes(network)
+	limits := Limits{SignerBytes: targetBytes/network.ValidatorCount + p.pool.getSignerBytes(batch.Signer)}
+	if p.pool.bytes < targetBytes {
+		limits.SharedBytes = network.MaxBlockBytes
+	}
+	return p.waiting.Add(batch, limits, false)
+}
+
+func (p *Pacer) getTargetBytes(network Network) int {
+	return min(baseSpreadBlocks*network.MaxBlockBytes+p.committedBytes, network.GetPoolLimits().SharedBytes)
+}
+
+// RecordCommit takes the batch bytes of a decided block.
+func (p *Pacer) RecordCommit(byteCount int) { p.committedBytes += byteCount }
+
+// GetIntervalEnd returns the time from which Release may succeed although the pool has not changed.
+func (p *Pacer) GetIntervalEnd() time.Duration { return p.intervalEnd }
+
+// Release removes and returns the next batch to spread, or nil. Each signer's leave in arrival order.
+func (p *Pacer) Release(now time.Duration, network Network) *chain.Batch {
+	if now >= p.intervalEnd {
+		p.startInterval(now, network.FeedbackDelay)
+	}
+	targetBytes := p.getTargetBytes(network)
+	shareBytes := targetBytes / network.ValidatorCount
+	hasCapacity := p.pool.bytes < targetBytes && p.spreadBytes < shareBytes+2*p.previousBytes
+	batch := p.waiting.takeOldest(func(signer string) bool { return hasCapacity || p.pool.getSignerBytes(signer) < shareBytes })
+	if batch != nil {
+		p.spreadBytes += len(batch.Encoded)
+	}
+	return batch
+}
+
+func (p *Pacer) startInterval(now, length time.Duration) {
+	elapsed := now - p.intervalEnd + length
+	if p.previousBytes = p.spreadBytes; elapsed >= 2*length {
+		p.previousBytes = 0
+	}
+	p.committedBytes -= int(float64(p.committedBytes) * min(elapsed, spreadHorizon).Seconds() / spreadHorizon.Seconds())
+	p.intervalEnd, p.spreadBytes = now+length, 0
+}

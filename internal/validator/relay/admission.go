@@ -1,0 +1,87 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+// A relay multiplies what it is given, so each peer's requests have budgets. Exceeding one costs an
+// honest peer only time: the replica still takes the content, and retransmission bypasses the relays.
+const (
+	// dataBytesPerSecond admits the 30 MB/s of 100,000 transfers/s even where one peer carries it all.
+	dataBytesPerSecond = 48 << 20
+	// consensusBytesPerSecond admits both copies of 15 outlines a second, of 14,000 batches each.
+	consensusBytesPerSecond = 4 << 20
+	// The data burst covers what a stalled bulk connection delivers at once. The consensus burst stays
+	// well below the queue of a consensus connection, so that relayed bytes displace no vote.
+	dataBurst, consensusBurst = time.Second, 300 * time.Millisecond
+	// maxRelayedBundleBytes exceeds any bundle: one large batch, or small ones up to maxBundleBytes.
+	maxRelayedBundleBytes = chain.MaxBatchBytes + maxBundleBytes
+	// messageCostBytes is charged on top of each message's content.
+	messageCostBytes = 256
+	maxBudgetDebt    = 10 * time.Second
+)
+
+// Budget limits a rate. A charge is the time in which the permitted rate would spend it.
+type Budget struct{ spentUntil time.Duration }
+
+// IsSpent reports whether the charges are more than burst ahead of now.
+func (b *Budget) IsSpent(now, burst time.Duration) bool { return b.spentUntil > now+burst }
+
+// Charge adds cost. The debt is capped, so that a budget recovers within a bounded time.
+func (b *Budget) Charge(now, cost time.Duration) {
+	b.spentUntil = min(max(b.spentUntil, now)+cost, now+maxBudgetDebt)
+}
+
+// tryCharge charges byteCount and reports true, unless the budget is spent.
+func (b *Budget) tryCharge(now, burst time.Duration, byteCount, bytesPerSecond int) bool {
+	if b.IsSpent(now, burst) {
+		return false
+	}
+	b.Charge(now, time.Duration(byteCount+messageCostBytes)*time.Second/time.Duration(bytesPerSecond))
+	return true
+}
+
+type peerBudgets struct{ data, consensus Budget }
+
+// isRequestValid reports whether an honest sender could ask for message's hop.
+func (r *Router) isRequestValid(sender int, message *wire.Relayed) bool {
+	senderSite := r.epoch.GetSiteIndex(sender)
+	batches, isBatches := message.Content.(*wire.Batches)
+	if isBatches && batches.CountBytes() > maxRelayedBundleBytes {
+		return false
+	}
+	switch message.Hop {
+	case wire.HopCross:
+		// A site accepts routed content only from its parent, and the root has none, so nothing loops.
+		return r.isRouteValid(message, senderSite)
+	case wire.HopCollect:
+		votes, isVotes := message.Content.(*wire.Votes)
+		return senderSite == r.site && (isBatches || isVotes && len(votes.Signatures) == 1 && votes.Signers.Has(sender))
+	case wire.HopAdopt:
+		return isBatches
+	}
+	_, isShard := message.Content.(*wire.Shard)
+	return senderSite == r.site && (isBatches || isShard)
+}
+
+// takeBudget reports whether peer may have content relayed now.
+func (r *Router) takeBudget(peer string, content wire.Message) bool {
+	budgets := r.budgets[peer]
+	if budgets == nil {
+		budgets = new(peerBudgets)
+		r.budgets[peer] = budgets
+	}
+	now, byteCount := r.clock.GetMonotonic(), 0
+	switch content := content.(type) {
+	case interface{ CountBytes() int }:
+		return budgets.data.tryCharge(now, dataBurst, content.CountBytes(), dataBytesPerSecond)
+	case *wire.Votes:
+		byteCount = len(content.Signatures) * len(chain.Signature{})
+	default:
+		byteCount = len(wire.EncodeMessage(content))
+	}
+	return budgets.consensus.tryCharge(now, consensusBurst, byteCount, consensusBytesPerSecond)
+}

@@ -1,0 +1,169 @@
+package relay
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+const (
+	// maxBundleBytes keeps a bundle within the initial congestion window. Bundles take turns on the many
+	// connections between two sites, so none waits for TCP slow start at any rate.
+	maxBundleBytes = BulkBytes - 512
+	// StripedBytes is the size from which a bundle's bytes cost more than its packets. It crosses each
+	// link once, and the validators of a site take turns to distribute it.
+	StripedBytes = 8 << 10
+	// distributorTermHeights is how long one validator distributes an origin site's small bundles.
+	distributorTermHeights = 32
+	// collectionSlack lets a batch sent at the end of a collector's turn join that turn's bundle.
+	collectionSlack = time.Millisecond
+	// bundleGenerationSize bounds each of the two generations of remembered bundles.
+	bundleGenerationSize = 2048
+)
+
+type batchState struct {
+	collected      [][]byte
+	collectedBytes int
+	isAdopted      bool
+	deadline       time.Duration
+	bundleCount    uint32
+	// handedBytes counts the bytes given to collectors in the bundle interval handedTurn.
+	handedTurn, handedBytes uint64
+	// urgent holds the validators that are about to propose.
+	urgent      []int
+	distributed [2]map[chain.Hash]bool
+}
+
+// SetUpcomingProposers names the validators that get batches without delay.
+func (r *Router) SetUpcomingProposers(validators []int) {
+	r.batches.urgent = validators
+	for _, validator := range validators {
+		r.outbox.Expedite(r.epoch.Validators[validator].Name)
+	}
+}
+
+// SendBatch spreads a batch that this validator has accepted. The site's validators take turns as its
+// collector, so consecutive bundles use different connections and a lost packet delays only one.
+func (r *Router) SendBatch(batch *chain.Batch, isProposerSoon bool) {
+	message := &wire.Relayed{Hop: wire.HopCollect, Content: &wire.Batches{Encoded: [][]byte{batch.Encoded}}}
+	if isProposerSoon && len(batch.Encoded) < StripedBytes || len(batch.Encoded) >= BulkBytes {
+		r.performDuty(message)
+		return
+	}
+	turn := uint64(r.clock.GetWallTime().UnixNano() / int64(r.options.BundleInterval))
+	if turn != r.batches.handedTurn {
+		r.batches.handedTurn, r.batches.handedBytes = turn, 0
+	}
+	const collectorStride = 7 // Away from the collectors of the next turns.
+	seed := turn + r.batches.handedBytes/StripedBytes*collectorStride
+	r.batches.handedBytes += uint64(len(batch.Encoded))
+	r.sendToRelay(message, wire.EncodeMessage(message), func() int { return r.chooseMember(r.site, seed, noValidator) })
+}
+
+func (r *Router) handleBatches(message *wire.Relayed, batches *wire.Batches) {
+	switch {
+	case message.Hop == wire.HopCollect || message.Hop == wire.HopAdopt:
+		r.collectBatches(batches, message.Hop == wire.HopAdopt)
+	case message.Hop == wire.HopCross && !message.IsAdopted && r.Links.GetRoundTrip(int(message.Route[r.site])) >= SlowRoundTrip:
+		// The bundle was queued on a slow link, and other sites may get their copies seconds later.
+		// It is spread again only once, or sites that all find each other slow would multiply it.
+		r.collectBatches(batches, true)
+	case message.Hop == wire.HopDistribute || message.Path == pathStriped:
+		r.distributeBundle(message, batches)
+	default:
+		r.sendToDistributor(*message)
+	}
+}
+
+func (r *Router) collectBatches(batches *wire.Batches, isAdopted bool) {
+	state := &r.batches
+	if len(state.collected) == 0 {
+		interval := r.options.BundleInterval
+		elapsed := time.Duration(r.clock.GetWallTime().Add(-collectionSlack).UnixNano()) % interval
+		state.deadline = r.clock.GetMonotonic() + interval - elapsed
+	}
+	for _, batch := range batches.Encoded {
+		if state.collectedBytes+len(batch) > maxBundleBytes {
+			r.flushBatches()
+		}
+		state.collected, state.collectedBytes = append(state.collected, batch), state.collectedBytes+len(batch)
+		if state.isAdopted = state.isAdopted || isAdopted; state.collectedBytes >= maxBundleBytes-chain.MinBatchBytes {
+			r.flushBatches()
+		}
+	}
+}
+
+func (r *Router) flushBatches() {
+	state := &r.batches
+	if len(state.collected) == 0 {
+		return
+	}
+	bundle, paths := &wire.Batches{Encoded: state.collected}, redundantPaths
+	if state.collectedBytes >= StripedBytes {
+		paths = []uint8{pathStriped}
+	}
+	state.bundleCount++
+	sequence := state.bundleCount + uint32(r.self)*7
+	if site := r.Links.findAdoptingSite(); site >= 0 && !state.isAdopted {
+		// One copy leaves the slow site. It then reaches all other sites at about the same time, so no
+		// proposer names a batch that the others cannot have.
+		adoption := &wire.Relayed{Hop: wire.HopAdopt, Content: bundle}
+		r.sendToRelay(adoption, wire.EncodeMessage(adoption), func() int { return r.chooseMember(site, uint64(sequence), noValidator) })
+	}
+	isAdopted := state.isAdopted
+	state.collected, state.collectedBytes, state.isAdopted = nil, 0, false
+	if r.options.CodedBlocks {
+		r.sendToProposers(bundle)
+		return
+	}
+	r.sendToOtherSites(wire.Relayed{IsAdopted: isAdopted, Sequence: sequence, Content: bundle}, paths...)
+	r.sendToDistributor(wire.Relayed{Path: paths[0], OriginSite: uint8(r.site), Sequence: sequence, Content: bundle})
+}
+
+func (r *Router) sendToDistributor(message wire.Relayed) {
+	message.Hop, message.Route = wire.HopDistribute, nil
+	r.sendToRelay(&message, wire.EncodeMessage(&message), func() int {
+		if message.Path == pathStriped {
+			return r.chooseMember(r.site, uint64(message.Sequence), noValidator)
+		}
+		return r.chooseDistributor(r.site, int(message.OriginSite))
+	})
+}
+
+func (r *Router) chooseDistributor(site, originSite int) int {
+	spacing := max(1, len(r.epoch.GetSiteMembers(site))/len(r.epoch.Sites))
+	return r.chooseMember(site, uint64(originSite*spacing)+r.height/distributorTermHeights, noValidator)
+}
+
+// distributeBundle sends the first copy of a bundle to the local site.
+func (r *Router) distributeBundle(message *wire.Relayed, batches *wire.Batches) {
+	encoded, now := wire.EncodeMessage(batches), r.clock.GetMonotonic()
+	if message.Path != pathStriped && !r.batches.markDistributed(message.Sequence, encoded) {
+		return
+	}
+	for _, validator := range r.epoch.GetSiteMembers(r.site) {
+		deadline := now + r.options.DistributionDelay
+		if slices.Contains(r.batches.urgent, validator) {
+			deadline = 0
+		}
+		if name := r.epoch.Validators[validator].Name; r.connected[name] {
+			r.outbox.Enqueue(name, ClassData, encoded, deadline)
+		}
+	}
+}
+
+// markDistributed reports whether the bundle is new.
+func (s *batchState) markDistributed(sequence uint32, encoded []byte) bool {
+	digest := chain.ComputeHash("", binary.BigEndian.AppendUint32(nil, sequence), encoded)
+	if s.distributed[0][digest] || s.distributed[1][digest] {
+		return false
+	}
+	if s.distributed[0] == nil || len(s.distributed[0]) >= bundleGenerationSize {
+		s.distributed = [2]map[chain.Hash]bool{{}, s.distributed[0]}
+	}
+	s.distributed[0][digest] = true
+	return true
+}

@@ -1,0 +1,52 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+// buildLinks returns the view of site 0 in a network of three sites, from round trips in milliseconds.
+func buildLinks(toFirstMs, toSecondMs, betweenMs int) *Links {
+	links := newLinks(0, 3)
+	links.roundTrips[0][1], links.roundTrips[0][2] = time.Duration(toFirstMs)*time.Millisecond, time.Duration(toSecondMs)*time.Millisecond
+	links.roundTrips[1][2], links.roundTrips[2][1] = time.Duration(betweenMs)*time.Millisecond, time.Duration(betweenMs)*time.Millisecond
+	return links
+}
+
+func TestRouteUsesATransitSiteOnlyIfItGainsMoreThanThePenalty(t *testing.T) {
+	direct, transit := []byte{wire.NoSite, 0, 0}, []byte{wire.NoSite, 0, 1}
+	require.Equal(t, transit, buildLinks(160, 280, 70).buildRoute(fastestTransitPenalty, false))
+	require.Equal(t, direct, buildLinks(160, 280, 70).buildRoute(directTransitPenalty, false))
+	require.Equal(t, transit, buildLinks(160, 5000, 70).buildRoute(directTransitPenalty, false))
+	require.Equal(t, direct, buildLinks(0, 280, 70).buildRoute(fastestTransitPenalty, false), "an unmeasured link is no transit")
+}
+
+func TestSlowSiteIsLeftOutOfRoutesAndHandsItsBatchesToTheNearest(t *testing.T) {
+	links := buildLinks(100, 5000, 5000)
+	require.Equal(t, []byte{wire.NoSite, 0, wire.NoSite}, links.buildRoute(fastestTransitPenalty, false))
+	require.Equal(t, []byte{wire.NoSite, 0, 0}, links.buildRoute(fastestTransitPenalty, true))
+	require.Equal(t, 100*time.Millisecond, links.GetLongestRoundTrip())
+	require.Equal(t, -1, links.findAdoptingSite())
+	require.Equal(t, 2, buildLinks(5000, 4000, 100).findAdoptingSite())
+}
+
+func TestLinkIsSlowOnlyAfterSeveralUnansweredProbes(t *testing.T) {
+	const site, peer, roundTrip = 1, 4, 100 * time.Millisecond
+	links, now := newLinks(0, 2), time.Second
+	id := links.startProbe(site, peer, now)
+	require.Zero(t, links.finishProbe(site, peer+1, id, now+time.Millisecond), "only the probed peer can answer")
+	require.Equal(t, roundTrip, links.finishProbe(site, peer, id, now+roundTrip))
+	for range probeSampleCount {
+		require.Equal(t, roundTrip, links.GetRoundTrip(site))
+		links.startProbe(site, peer, now)
+		now += time.Second
+		links.updateEstimate(site, now)
+	}
+	require.GreaterOrEqual(t, links.GetRoundTrip(site), SlowRoundTrip)
+	links.finishProbe(site, peer, links.startProbe(site, peer, now), now+roundTrip)
+	require.Equal(t, roundTrip, links.GetRoundTrip(site))
+}

@@ -1,0 +1,124 @@
+package relay
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+// Never is the deadline of a component that has nothing scheduled.
+const Never = time.Duration(math.MaxInt64)
+
+// BulkBytes is just below the initial congestion window. Data of this size leaves at once, on the bulk
+// connection, and may need several round trips to cross a link.
+const BulkBytes = 13 << 10
+
+// maxQueueBytes is the size at which a peer's queue leaves before its deadline.
+const maxQueueBytes = 48 << 10
+
+// Class is the kind of a message. A frame counts as the highest class that it holds.
+type Class uint8
+
+// The classes.
+const (
+	ClassControl Class = iota
+	ClassData
+	ClassConsensus
+)
+
+// Network sends frames to peers. Send never blocks, may drop the frame, and is safe for concurrent use.
+type Network interface {
+	Send(peer string, isBulk bool, frame []byte)
+}
+
+type peerQueue struct {
+	peer     string
+	messages [][]byte
+	bytes    int
+	class    Class
+	deadline time.Duration
+}
+
+// Outbox joins the messages for each peer into frames, because a packet costs more than its bytes.
+// A message waits until its own deadline or an earlier one for the same peer.
+type Outbox struct {
+	network Network
+	queues  map[string]*peerQueue
+	pending []*peerQueue // The nonempty queues.
+	// SenderHeight goes into each frame's header.
+	SenderHeight uint64
+	// FrameCounts counts the sent frames by Class.
+	FrameCounts [ClassConsensus + 1]uint64
+}
+
+// NewOutbox returns an empty outbox.
+func NewOutbox(network Network) *Outbox {
+	return &Outbox{network: network, queues: map[string]*peerQueue{}}
+}
+
+// Send queues message for the next Flush.
+func (o *Outbox) Send(peer string, class Class, message wire.Message) {
+	o.Enqueue(peer, class, wire.EncodeMessage(message), 0)
+}
+
+// Enqueue queues an encoded message for the first Flush at or after deadline.
+func (o *Outbox) Enqueue(peer string, class Class, message []byte, deadline time.Duration) {
+	if class == ClassData && len(message) >= BulkBytes {
+		o.sendBulk(peer, message)
+		return
+	}
+	queue := o.queues[peer]
+	if queue == nil {
+		queue = &peerQueue{peer: peer, deadline: Never}
+		o.queues[peer], o.pending = queue, append(o.pending, queue)
+	}
+	queue.messages, queue.bytes = append(queue.messages, message), queue.bytes+len(message)
+	queue.class, queue.deadline = max(queue.class, class), min(queue.deadline, deadline)
+	if queue.bytes >= maxQueueBytes || len(queue.messages) == wire.MaxFrameMessages {
+		o.sendQueue(queue)
+	}
+}
+
+func (o *Outbox) sendBulk(peer string, message []byte) {
+	o.FrameCounts[ClassData]++
+	o.network.Send(peer, true, wire.JoinFrame(o.SenderHeight, message))
+}
+
+func (o *Outbox) sendQueue(queue *peerQueue) {
+	if len(queue.messages) > 0 {
+		o.FrameCounts[queue.class]++
+		o.network.Send(queue.peer, false, wire.JoinFrame(o.SenderHeight, queue.messages...))
+	}
+	*queue = peerQueue{peer: queue.peer}
+}
+
+// Expedite makes everything queued for peer leave at the next Flush.
+func (o *Outbox) Expedite(peer string) {
+	if queue := o.queues[peer]; queue != nil {
+		queue.deadline = 0
+	}
+}
+
+// ExpediteAll makes everything queued leave at the next Flush.
+func (o *Outbox) ExpediteAll() {
+	for _, queue := range o.pending {
+		queue.deadline = 0
+	}
+}
+
+// Flush sends the queues whose deadline is at or before now, and returns the next deadline.
+func (o *Outbox) Flush(now time.Duration) time.Duration {
+	next := Never
+	o.pending = slices.DeleteFunc(o.pending, func(queue *peerQueue) bool {
+		if queue.deadline > now {
+			next = min(next, queue.deadline)
+			return false
+		}
+		o.sendQueue(queue)
+		delete(o.queues, queue.peer)
+		return true
+	})
+	return next
+}

@@ -1,0 +1,71 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+type sentFrame struct {
+	peer   string
+	isBulk bool
+	data   []byte
+}
+
+// frameLog is a Network that records the frames.
+type frameLog []sentFrame
+
+func (l *frameLog) Send(peer string, isBulk bool, frame []byte) {
+	*l = append(*l, sentFrame{peer, isBulk, frame})
+}
+
+func TestMessagesForOnePeerShareAFrameAtTheEarliestDeadline(t *testing.T) {
+	var sent frameLog
+	outbox := NewOutbox(&sent)
+	outbox.SenderHeight = 5
+	outbox.Enqueue("a", ClassData, []byte{1}, 3*time.Second)
+	outbox.Enqueue("b", ClassData, []byte{2}, 4*time.Second)
+	outbox.Enqueue("a", ClassConsensus, []byte{3}, 2*time.Second)
+	require.Equal(t, 2*time.Second, outbox.Flush(time.Second))
+	require.Empty(t, sent)
+	require.Equal(t, 4*time.Second, outbox.Flush(2*time.Second))
+	outbox.Expedite("b")
+	require.Equal(t, Never, outbox.Flush(2*time.Second))
+	require.Equal(t, frameLog{{"a", false, wire.JoinFrame(5, []byte{1, 3})}, {"b", false, wire.JoinFrame(5, []byte{2})}}, sent)
+	require.Equal(t, [3]uint64{ClassData: 1, ClassConsensus: 1}, outbox.FrameCounts)
+}
+
+func TestOnlyLargeDataTakesTheBulkLane(t *testing.T) {
+	var sent frameLog
+	outbox := NewOutbox(&sent)
+	outbox.Enqueue("data", ClassData, make([]byte, BulkBytes), time.Hour)
+	outbox.Enqueue("votes", ClassConsensus, make([]byte, BulkBytes), 0)
+	outbox.Flush(0)
+	require.Len(t, sent, 2)
+	for _, frame := range sent {
+		require.Equal(t, frame.peer == "data", frame.isBulk)
+	}
+}
+
+func TestManyMessagesAreSplitIntoFramesThatDecode(t *testing.T) {
+	const messageCount = 2*wire.MaxFrameMessages + 1
+	var sent frameLog
+	outbox := NewOutbox(&sent)
+	for nonce := range uint64(messageCount) {
+		outbox.Send("a", ClassControl, &wire.RejoinRequest{Nonce: nonce})
+	}
+	outbox.Flush(0)
+	var expectedNonce uint64
+	for _, encoded := range sent {
+		frame, err := wire.DecodeFrame(encoded.data)
+		require.NoError(t, err)
+		for _, message := range frame.Messages {
+			require.Equal(t, &wire.RejoinRequest{Nonce: expectedNonce}, message)
+			expectedNonce++
+		}
+	}
+	require.EqualValues(t, messageCount, expectedNonce)
+}

@@ -1,0 +1,209 @@
+package relay
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+const (
+	// maxDuties bounds the state that votes for arbitrary heights and rounds can create.
+	maxDuties = 128
+	// dutyHeightRange is how far above the last decided height a validator relays votes.
+	dutyHeightRange = 2 * chain.MaxPipelineDepth
+)
+
+// duty is this validator's work as its site's relay for one step of one round.
+type duty struct {
+	height uint64
+	round  int32
+	step   chain.Step
+
+	path        uint8
+	localVoters chain.Bitmap
+	unsent      []chain.Vote
+	deadline    time.Duration
+
+	voters         chain.Bitmap // From all sites; not verified.
+	deliveredCount int
+	isDelivered    bool
+	reportedCount  int // The voters at height that the local site has been told of.
+}
+
+type voteState struct {
+	duties []*duty
+}
+
+func (s *voteState) prune(decidedHeight uint64) {
+	s.duties = slices.DeleteFunc(s.duties, func(d *duty) bool { return d.height < decidedHeight && len(d.unsent) == 0 })
+}
+
+// Tally is the verified votes of one height.
+type Tally interface {
+	GetQuorum(round int32, step chain.Step) *chain.Certificate
+	HasAnyQuorum(round int32, step chain.Step) bool
+	ListGroups(round int32, step chain.Step) []*chain.Certificate
+}
+
+// SendVote sends this validator's vote to its site's relays.
+func (r *Router) SendVote(vote chain.Vote) {
+	for _, path := range redundantPaths {
+		message := &wire.Relayed{Hop: wire.HopCollect, Path: path, Content: wire.NewSingleVote(vote)}
+		r.sendToRelay(message, wire.EncodeMessage(message), func() int { return r.chooseVoteRelay(r.site, vote.Height, path) })
+	}
+}
+
+// GetLocalRelay returns the name of the local site's first vote relay at height.
+func (r *Router) GetLocalRelay(height uint64) string {
+	if validator := r.chooseVoteRelay(r.site, height, pathFastest); validator != noValidator {
+		return r.epoch.Validators[validator].Name
+	}
+	return r.name
+}
+
+func (r *Router) chooseVoteRelay(site int, height uint64, path uint8) int {
+	first := r.chooseMember(site, height, noValidator)
+	if path == pathFastest {
+		return first
+	}
+	return r.chooseMember(site, height+uint64(len(r.epoch.GetSiteMembers(site))/2), first)
+}
+
+func (r *Router) handleVotes(message *wire.Relayed, votes *wire.Votes) {
+	d := r.findDuty(votes.Ballot)
+	if d == nil {
+		return
+	}
+	for validator := range votes.Signers.IterateIndexes() {
+		d.voters.Set(validator)
+	}
+	if message.Hop != wire.HopCollect || len(votes.Signatures) != 1 {
+		return
+	}
+	vote := votes.ListVotes()[0]
+	if d.localVoters.Has(vote.Validator) {
+		return
+	}
+	if len(d.unsent) == 0 {
+		d.deadline = r.clock.GetMonotonic() + r.options.VoteBundleDelay
+	}
+	d.localVoters.Set(vote.Validator)
+	d.path, d.unsent = message.Path, append(d.unsent, vote)
+	members := r.epoch.GetSiteMembers(r.site)
+	if d.path == pathFastest && isEarlyBundleCount(d.localVoters.CountIndexes(), len(members)) || !slices.ContainsFunc(members, func(member int) bool {
+		return !d.localVoters.Has(member) && !r.avoided.Has(member) && (member == r.self || r.connected[r.epoch.Validators[member].Name])
+	}) {
+		d.deadline = 0
+	}
+}
+
+// isEarlyBundleCount reports whether a site's votes leave at voteCount without waiting for the rest. A
+// quorum rarely needs all votes of the farthest site in it. Counts, unlike a shorter delay, bound the
+// packets on a loaded machine.
+func isEarlyBundleCount(voteCount, memberCount int) bool {
+	return voteCount == (memberCount+5)/6 || voteCount == memberCount*3/4
+}
+
+func (r *Router) findDuty(ballot chain.Ballot) *duty {
+	for _, d := range r.votes.duties {
+		if d.height == ballot.Height && d.round == ballot.Round && d.step == ballot.Step {
+			return d
+		}
+	}
+	if ballot.Height < r.height || ballot.Height > r.height+dutyHeightRange {
+		return nil
+	}
+	d := &duty{height: ballot.Height, round: ballot.Round, step: ballot.Step}
+	r.votes.duties = append(r.votes.duties, d)
+	if len(r.votes.duties) > maxDuties {
+		// Drop the duty with the fewest voters from this site: a faulty validator's has at most its own.
+		evicted := slices.MinFunc(r.votes.duties[:maxDuties], func(a, b *duty) int {
+			return cmp.Or(a.localVoters.CountIndexes()-b.localVoters.CountIndexes(), int(b.round-a.round))
+		})
+		r.votes.duties = slices.DeleteFunc(r.votes.duties, func(other *duty) bool { return other == evicted })
+	}
+	return d
+}
+
+func (r *Router) flushVotes(now time.Duration) time.Duration {
+	next := Never
+	for _, d := range r.votes.duties {
+		if len(d.unsent) > 0 && d.deadline > now {
+			next = min(next, d.deadline)
+			continue
+		}
+		for _, group := range groupVotes(d.unsent) {
+			r.sendToOtherSites(wire.Relayed{Content: &wire.Votes{Certificate: group}}, d.path)
+		}
+		d.unsent = nil
+	}
+	return next
+}
+
+func groupVotes(votes []chain.Vote) (groups []*chain.Certificate) {
+	slices.SortFunc(votes, func(a, b chain.Vote) int { return a.Validator - b.Validator })
+	for _, vote := range votes {
+		index := slices.IndexFunc(groups, func(group *chain.Certificate) bool { return group.Ballot == vote.Ballot })
+		if index < 0 {
+			index, groups = len(groups), append(groups, &chain.Certificate{Ballot: vote.Ballot})
+		}
+		groups[index].Signers.Set(vote.Validator)
+		groups[index].Signatures = append(groups[index].Signatures, vote.Signature)
+	}
+	return groups
+}
+
+// DeliverQuorums sends the local site each quorum at height for which this validator is a relay. If
+// the votes are split, it sends all of them, and again as more arrive.
+func (r *Router) DeliverQuorums(height uint64, tally Tally) {
+	for _, d := range r.votes.duties {
+		if d.height != height || d.isDelivered || !tally.HasAnyQuorum(d.round, d.step) {
+			continue
+		}
+		d.isDelivered = tally.GetQuorum(d.round, d.step) != nil
+		groups, voteCount := tally.ListGroups(d.round, d.step), 0
+		for _, group := range groups {
+			voteCount += len(group.Signatures)
+		}
+		if !d.isDelivered && voteCount == d.deliveredCount {
+			continue
+		}
+		d.deliveredCount = voteCount
+		for _, group := range groups {
+			r.SendToSite(&wire.Votes{Certificate: group})
+		}
+		r.reportVoters(d)
+	}
+}
+
+func (r *Router) reportVoters(d *duty) {
+	if voters := r.ListVoters(d.height); voters.CountIndexes() > d.reportedCount {
+		d.reportedCount = voters.CountIndexes()
+		r.SendToSite(&wire.Voters{Height: d.height, Validators: voters})
+	}
+}
+
+// reportLateVoters tells the local site of the votes that arrived after their height was decided. A far
+// site that no quorum needs would otherwise count as absent.
+func (r *Router) reportLateVoters(decidedHeight uint64) {
+	for _, d := range r.votes.duties {
+		if d.height < decidedHeight && d.isDelivered && d.step == chain.StepPrecommit && d.path == pathFastest {
+			r.reportVoters(d)
+		}
+	}
+}
+
+// ListVoters returns the validators whose votes at height this validator has seen as a relay.
+func (r *Router) ListVoters(height uint64) (voters chain.Bitmap) {
+	for _, d := range r.votes.duties {
+		if d.height == height {
+			for validator := range d.voters.IterateIndexes() {
+				voters.Set(validator)
+			}
+		}
+	}
+	return voters
+}

@@ -1,0 +1,204 @@
+package statesync
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger"
+	"github.com/wickerline/wickerline/internal/validator/blocksync"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+const (
+	// A request times out after baseTimeout plus timeoutRoundTrips, which allows for TCP slow start.
+	// Each timeout doubles that, up to maxBackoff times, and each stored part halves it again.
+	baseTimeout       = time.Second
+	timeoutRoundTrips = 8
+	maxBackoff        = 3
+	// maxTimeout applies because the estimate of a round trip grows for as long as a partition lasts.
+	maxTimeout = 20 * time.Second
+	// penaltyDuration is the time for which a peer receives no request after it failed.
+	penaltyDuration = 2 * time.Second
+)
+
+// Config connects a Syncer to its validator.
+type Config struct {
+	Genesis *chain.Genesis
+	ChainID chain.Hash
+	// StoredChanges are the epoch changes of the block log.
+	StoredChanges []chain.EpochChange
+	Ledger        *ledger.Ledger
+	Verifier      chain.Verifier
+	Logger        *slog.Logger
+	Send          func(peer string, message wire.Message)
+	// RunAsync runs job off the Syncer's thread, and then the completion that job returns on it.
+	RunAsync func(job func() (completion func()))
+}
+
+// Progress describes a download. TotalBytes includes the parts that were already stored.
+type Progress struct {
+	Height      uint64 // Of the snapshot; 0 while no peer has offered one.
+	StoredBytes int64
+	TotalBytes  int64
+}
+
+func (p Progress) String() string {
+	return fmt.Sprintf("snapshot of height %d: %.1f of %.1f MB", p.Height, float64(p.StoredBytes)/1e6, float64(p.TotalBytes)/1e6)
+}
+
+// peerRecord is the Syncer's experience with a peer.
+type peerRecord struct {
+	offerRequests int
+	// availableAt paces requests and ends a penalty.
+	availableAt time.Duration
+}
+
+// Syncer downloads a snapshot from peers. It is a state machine without a clock, goroutines or I/O
+// of its own, and is not safe for concurrent use.
+type Syncer struct {
+	config        Config
+	offerVerifier *offerVerifier
+	now           time.Duration
+	minHeight     uint64
+	peers         map[string]*peerRecord
+	backoff       int
+	failure       error
+
+	askedPeer     string // The peer whose offer is awaited.
+	offerDeadline time.Duration
+	download      *download
+	// runningJobs counts unfinished writes. A new download waits for them, since it lists the files.
+	runningJobs int
+}
+
+// NewSyncer returns an idle Syncer.
+func NewSyncer(config Config) (*Syncer, error) {
+	verifier, err := newOfferVerifier(config.Genesis, config.ChainID, config.StoredChanges, config.Verifier)
+	return &Syncer{config: config, offerVerifier: verifier, peers: map[string]*peerRecord{}}, err
+}
+
+// Advance works toward a snapshot at minHeight or above from the connected sources. It returns the
+// offer once all its parts are stored. Call it after each input and every 10 ms or so, to pace requests. An
+// error is a failed write.
+func (s *Syncer) Advance(now time.Duration, minHeight uint64, sources []blocksync.Source) (*Offer, error) {
+	s.now, s.minHeight = now, minHeight
+	if d := s.download; d != nil && d.offer.GetHeight() < minHeight {
+		s.download = nil
+	}
+	switch {
+	case s.failure != nil:
+		return nil, s.failure
+	case s.download == nil:
+		s.requestOffer(sources)
+	case s.download.isComplete():
+		return s.download.offer, nil
+	default:
+		s.advanceDownload(sources)
+	}
+	return nil, nil
+}
+
+// Stop ends the download. Its stored parts remain for the next one.
+func (s *Syncer) Stop() { s.download, s.askedPeer = nil, "" }
+
+// GetProgress returns the state of the download.
+func (s *Syncer) GetProgress() Progress {
+	if s.download == nil {
+		return Progress{}
+	}
+	return s.download.progress
+}
+
+// GetLatestEpoch returns the latest epoch that offers have proved. Its validators may be the only
+// ones that still run.
+func (s *Syncer) GetLatestEpoch() *chain.Epoch { return s.offerVerifier.history.GetLatest() }
+
+func (s *Syncer) getPeer(name string) *peerRecord {
+	if s.peers[name] == nil {
+		s.peers[name] = new(peerRecord)
+	}
+	return s.peers[name]
+}
+
+func (s *Syncer) isAvailable(source blocksync.Source) bool {
+	return source.Height >= s.minHeight && s.now >= s.getPeer(source.Peer).availableAt
+}
+
+func (s *Syncer) computeDeadline(source blocksync.Source) time.Duration {
+	return s.now + min((baseTimeout+timeoutRoundTrips*source.RoundTrip)<<s.backoff, maxTimeout)
+}
+
+// penalizePeer also abandons the download if it depends on peer.
+func (s *Syncer) penalizePeer(peer string, cause error) {
+	s.config.Logger.Info("snapshot peer failed", "peer", peer, "error", cause)
+	s.getPeer(peer).availableAt = s.now + penaltyDuration
+	if s.download != nil && s.download.origin == peer {
+		s.download = nil
+	}
+}
+
+// requestOffer asks the nearest of the peers that were asked least, so a faulty one cannot hold the
+// validator to old snapshots.
+func (s *Syncer) requestOffer(sources []blocksync.Source) {
+	if s.askedPeer != "" && s.now >= s.offerDeadline {
+		s.penalizePeer(s.askedPeer, errors.New("snapshot request timed out"))
+		s.askedPeer, s.backoff = "", min(s.backoff+1, maxBackoff)
+	}
+	if s.askedPeer != "" && isConnected(sources, s.askedPeer) || s.runningJobs > 0 {
+		return
+	}
+	s.askedPeer = ""
+	candidates := slices.DeleteFunc(slices.Clone(sources), func(source blocksync.Source) bool { return !s.isAvailable(source) })
+	if len(candidates) == 0 {
+		return
+	}
+	source := slices.MinFunc(candidates, func(a, b blocksync.Source) int {
+		return cmp.Or(cmp.Compare(s.getPeer(a.Peer).offerRequests, s.getPeer(b.Peer).offerRequests), cmp.Compare(a.RoundTrip, b.RoundTrip))
+	})
+	s.getPeer(source.Peer).offerRequests++
+	s.askedPeer, s.offerDeadline = source.Peer, s.computeDeadline(source)
+	s.config.Send(source.Peer, &wire.SnapshotRequest{MinHeight: s.minHeight, EpochNumber: s.GetLatestEpoch().Number})
+}
+
+func isConnected(sources []blocksync.Source, peer string) bool {
+	return slices.ContainsFunc(sources, func(source blocksync.Source) bool { return source.Peer == peer })
+}
+
+// HandleOffer verifies a requested offer and starts its download.
+func (s *Syncer) HandleOffer(now time.Duration, peer string, message *wire.SnapshotOffer) {
+	if s.now = now; peer != s.askedPeer {
+		return
+	}
+	s.askedPeer = ""
+	previousEpoch := s.GetLatestEpoch()
+	offer, err := s.offerVerifier.verifyOffer(message)
+	switch {
+	case err != nil:
+		s.penalizePeer(peer, err)
+	case offer != nil && offer.GetHeight() >= s.minHeight:
+		s.beginDownload(peer, offer)
+	case s.GetLatestEpoch() == previousEpoch:
+		s.penalizePeer(peer, errors.New("peer offers no recent snapshot"))
+	}
+}
+
+// runJob runs job in the background and passes its error to complete.
+func (s *Syncer) runJob(job func() error, complete func(error)) {
+	s.runningJobs++
+	s.config.RunAsync(func() func() {
+		err := job()
+		return func() {
+			s.runningJobs--
+			if err != nil && !errors.Is(err, ledger.ErrInvalidPart) {
+				s.failure = cmp.Or(s.failure, err)
+			} else {
+				complete(err)
+			}
+		}
+	})
+}

@@ -1,0 +1,140 @@
+package wire
+
+import (
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+)
+
+func init() {
+	registerReader(TypeProposal, readProposal)
+	registerReader(TypeVotes, func(r *codec.Reader) *Votes { return &Votes{chain.ReadCertificate(r)} })
+	registerReader(TypeVoters, func(r *codec.Reader) *Voters { return &Voters{r.ReadUint64(), chain.ReadBitmap(r)} })
+	registerReader(TypeEvidence, func(r *codec.Reader) *Evidence { return &Evidence{chain.ReadEvidence(r)} })
+	registerReader(TypeStalled, func(r *codec.Reader) *Stalled { return &Stalled{r.ReadUint64(), r.ReadInt32(), r.ReadBool()} })
+}
+
+// MaxBlockBatches is more batches than any valid block holds.
+const MaxBlockBatches = chain.MaxBlockBytesLimit / chain.MinBatchBytes
+
+// Outline is a manifest with short batch IDs. A proposal of 250 batches then takes two packets, and a
+// much larger one still fits the initial congestion window of an idle connection.
+type Outline struct {
+	Header   *chain.Header
+	Evidence []chain.Evidence
+	ShortIDs []chain.ShortID
+}
+
+// NewOutline returns the outline of manifest.
+func NewOutline(manifest *chain.Manifest) *Outline {
+	outline := &Outline{Header: manifest.Header, Evidence: manifest.Evidence}
+	for _, id := range manifest.BatchIDs {
+		outline.ShortIDs = append(outline.ShortIDs, chain.Shorten(id))
+	}
+	return outline
+}
+
+// EncodeTo appends the outline.
+func (o *Outline) EncodeTo(w *codec.Writer) {
+	o.Header.EncodeTo(w)
+	codec.PutList(w, o.Evidence)
+	w.PutUint32(uint32(len(o.ShortIDs)))
+	for _, id := range o.ShortIDs {
+		w.PutUint64(uint64(id))
+	}
+}
+
+func readOutline(r *codec.Reader) *Outline {
+	o := &Outline{Header: chain.ReadHeader(r), Evidence: chain.ReadBlockEvidence(r)}
+	o.ShortIDs = codec.ReadList(r, 8, func(r *codec.Reader) chain.ShortID { return chain.ShortID(r.ReadUint64()) })
+	if len(o.ShortIDs) > MaxBlockBatches {
+		r.Fail("outline names %d batches; the limit is %d", len(o.ShortIDs), MaxBlockBatches)
+	}
+	return o
+}
+
+// Proposal is a proposer's signature with the block's outline.
+type Proposal struct {
+	Vote    chain.Vote
+	Outline *Outline
+	// Quorum holds the prevotes for the block in Vote.ValidRound; it is nil for a new block.
+	Quorum *chain.Certificate
+}
+
+// GetType implements Message.
+func (*Proposal) GetType() Type { return TypeProposal }
+
+// EncodeTo implements Message.
+func (m *Proposal) EncodeTo(w *codec.Writer) {
+	m.Vote.EncodeTo(w)
+	m.Outline.EncodeTo(w)
+	if m.Quorum != nil {
+		m.Quorum.EncodeTo(w)
+	}
+}
+
+func readProposal(r *codec.Reader) *Proposal {
+	m := &Proposal{Vote: chain.ReadVote(r), Outline: readOutline(r)}
+	vote, header := m.Vote, m.Outline.Header
+	if vote.Step != chain.StepPropose || vote.Height != header.Height || vote.BlockHash != header.ComputeHash() {
+		r.Fail("proposal at height %d does not sign its header", vote.Height)
+	}
+	if vote.ValidRound != chain.NoRound {
+		m.Quorum = chain.ReadCertificate(r)
+		if m.Quorum.Ballot != (chain.Ballot{Step: chain.StepPrevote, Height: vote.Height, Round: vote.ValidRound, BlockHash: vote.BlockHash}) {
+			r.Fail("proposal at height %d lacks the prevotes of its valid round %d", vote.Height, vote.ValidRound)
+		}
+	}
+	return m
+}
+
+// Votes holds one or more votes on one ballot.
+type Votes struct{ *chain.Certificate }
+
+// NewSingleVote returns a prevote or precommit as a message.
+func NewSingleVote(vote chain.Vote) *Votes {
+	group := &chain.Certificate{Ballot: vote.Ballot, Signatures: []chain.Signature{vote.Signature}}
+	group.Signers.Set(vote.Validator)
+	return &Votes{group}
+}
+
+// GetType implements Message.
+func (*Votes) GetType() Type { return TypeVotes }
+
+// Voters tells a site whose votes its relay has seen at a height, including those beyond the quorum.
+// It is a hint for the proposer schedule.
+type Voters struct {
+	Height     uint64
+	Validators chain.Bitmap
+}
+
+// GetType implements Message.
+func (*Voters) GetType() Type { return TypeVoters }
+
+// EncodeTo implements Message.
+func (m *Voters) EncodeTo(w *codec.Writer) {
+	w.PutUint64(m.Height)
+	m.Validators.EncodeTo(w)
+}
+
+// Evidence passes an equivocation on to future proposers.
+type Evidence struct{ chain.Evidence }
+
+// GetType implements Message.
+func (*Evidence) GetType() Type { return TypeEvidence }
+
+// Stalled asks for the messages that a validator at Height and Round lacks.
+type Stalled struct {
+	Height      uint64
+	Round       int32
+	HasProposal bool
+}
+
+// GetType implements Message.
+func (*Stalled) GetType() Type { return TypeStalled }
+
+// EncodeTo implements Message.
+func (m *Stalled) EncodeTo(w *codec.Writer) {
+	w.PutUint64(m.Height)
+	w.PutInt32(m.Round)
+	w.PutBool(m.HasProposal)
+}

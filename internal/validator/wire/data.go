@@ -1,0 +1,130 @@
+package wire
+
+import (
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+)
+
+func init() {
+	registerReader(TypeBatches, readBatches)
+	registerReader(TypeFetch, readFetch)
+	registerReader(TypeManifest, func(r *codec.Reader) *Manifest { return &Manifest{chain.ReadManifest(r)} })
+	registerReader(TypeSyncRequest, func(r *codec.Reader) *SyncRequest { return &SyncRequest{r.ReadUint64(), max(1, int(r.ReadUint8()))} })
+	registerReader(TypeSyncResponse, readSyncResponse)
+}
+
+// Batches holds encoded batches, which a relay forwards without decoding.
+type Batches struct {
+	Encoded [][]byte
+}
+
+// GetType implements Message.
+func (*Batches) GetType() Type { return TypeBatches }
+
+// EncodeTo implements Message.
+func (m *Batches) EncodeTo(w *codec.Writer) {
+	w.Grow(4 + 4*len(m.Encoded) + m.CountBytes())
+	w.PutUint32(uint32(len(m.Encoded)))
+	for _, batch := range m.Encoded {
+		w.PutBytes32(batch)
+	}
+}
+
+// CountBytes returns the size of the batches.
+func (m *Batches) CountBytes() (bytes int) {
+	for _, batch := range m.Encoded {
+		bytes += len(batch)
+	}
+	return bytes
+}
+
+// readBatches checks each length, and not only the count: a list of shorter elements would decode only
+// while other messages follow it, and so invalidate the frame of the relay that forwards it.
+func readBatches(r *codec.Reader) *Batches {
+	return &Batches{codec.ReadList(r, chain.MinBatchBytes, func(r *codec.Reader) []byte {
+		encoded := r.ReadBytes32()
+		if len(encoded) < chain.MinBatchBytes {
+			r.Fail("batch has %d bytes; the minimum is %d", len(encoded), chain.MinBatchBytes)
+		}
+		return encoded
+	})}
+}
+
+// Fetch asks for batches of a proposed block by their index in its manifest, or for the manifest if
+// Indexes is empty.
+type Fetch struct {
+	Height    uint64
+	BlockHash chain.Hash
+	Indexes   []uint32
+}
+
+// GetType implements Message.
+func (*Fetch) GetType() Type { return TypeFetch }
+
+// EncodeTo implements Message.
+func (m *Fetch) EncodeTo(w *codec.Writer) {
+	w.PutUint64(m.Height)
+	m.BlockHash.EncodeTo(w)
+	w.PutUint32(uint32(len(m.Indexes)))
+	for _, index := range m.Indexes {
+		w.PutUint32(index)
+	}
+}
+
+func readFetch(r *codec.Reader) *Fetch {
+	return &Fetch{r.ReadUint64(), chain.ReadHash(r), codec.ReadList(r, 4, (*codec.Reader).ReadUint32)}
+}
+
+// Manifest answers a Fetch.
+type Manifest struct{ *chain.Manifest }
+
+// GetType implements Message.
+func (*Manifest) GetType() Type { return TypeManifest }
+
+// SyncRequest asks for up to Count committed blocks, at most 255, starting at Height.
+type SyncRequest struct {
+	Height uint64
+	Count  int
+}
+
+// GetType implements Message.
+func (*SyncRequest) GetType() Type { return TypeSyncRequest }
+
+// EncodeTo implements Message.
+func (m *SyncRequest) EncodeTo(w *codec.Writer) {
+	w.PutUint64(m.Height)
+	w.PutUint8(uint8(m.Count))
+}
+
+// EncodedBlock is a committed block and its certificate, not yet decoded.
+type EncodedBlock struct {
+	Block, Certificate []byte
+}
+
+// EncodeTo appends both parts.
+func (b EncodedBlock) EncodeTo(w *codec.Writer) {
+	w.PutBytes32(b.Block)
+	w.PutBytes32(b.Certificate)
+}
+
+// SyncResponse holds consecutive blocks from Height: fewer than requested if they are large, and none
+// if the sender lacks the first.
+type SyncResponse struct {
+	Height uint64
+	Blocks []EncodedBlock
+}
+
+// GetType implements Message.
+func (*SyncResponse) GetType() Type { return TypeSyncResponse }
+
+// EncodeTo implements Message.
+func (m *SyncResponse) EncodeTo(w *codec.Writer) {
+	w.PutUint64(m.Height)
+	codec.PutList(w, m.Blocks)
+}
+
+func readSyncResponse(r *codec.Reader) *SyncResponse {
+	return &SyncResponse{r.ReadUint64(), codec.ReadList(r, chain.MinCertificateBytes, func(r *codec.Reader) EncodedBlock {
+		return EncodedBlock{r.ReadBytes32(), r.ReadBytes32()}
+	})}
+}

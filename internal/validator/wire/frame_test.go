@@ -1,0 +1,129 @@
+package wire
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+)
+
+func buildVote(step chain.Step, round int32, blockHash chain.Hash) chain.Vote {
+	return chain.Vote{Ballot: chain.Ballot{Step: step, Height: 7, Round: round, BlockHash: blockHash}, Validator: 9, Signature: chain.Signature{1, 2}}
+}
+
+func buildManifest() *chain.Manifest {
+	evidence := chain.Evidence{Key: chain.PublicKey{3}, First: buildVote(chain.StepPrevote, 0, chain.Hash{1}), Second: buildVote(chain.StepPrevote, 0, chain.Hash{2})}
+	manifest := &chain.Manifest{Evidence: []chain.Evidence{evidence}, BatchIDs: []chain.Hash{{4}, {5}}}
+	manifest.Header = &chain.Header{Height: 7, Absent: chain.Bitmap{2}, DataHash: chain.ComputeDataHash(manifest.BatchIDs, manifest.Evidence)}
+	return manifest
+}
+
+// buildProposal returns a proposal of round 2 for a block with a prevote quorum in round 1.
+func buildProposal() *Proposal {
+	manifest := buildManifest()
+	hash := manifest.Header.ComputeHash()
+	proposal := &Proposal{Vote: buildVote(chain.StepPropose, 2, hash), Outline: NewOutline(manifest), Quorum: NewSingleVote(buildVote(chain.StepPrevote, 1, hash)).Certificate}
+	proposal.Vote.ValidRound = 1
+	return proposal
+}
+
+// listSampleMessages returns a message of every type.
+func listSampleMessages() []Message {
+	vote, data := buildVote(chain.StepPrecommit, 1, chain.Hash{1}), bytes.Repeat([]byte{6}, chain.MinBatchBytes)
+	partRequest := PartRequest{Digest: chain.Hash{7}, Offset: 8, Length: 9}
+	return []Message{
+		buildProposal(), NewSingleVote(vote), &Batches{[][]byte{data, data}}, &Voters{7, chain.Bitmap{5}},
+		&Relayed{Hop: HopCross, Path: 1, OriginSite: 2, Route: []byte{2, 0, NoSite}, Sequence: 3, Content: NewSingleVote(vote)},
+		&Evidence{buildManifest().Evidence[0]}, &Stalled{7, 2, true}, &Fetch{7, chain.Hash{1}, []uint32{0, 3}}, &Manifest{buildManifest()},
+		&Probe{RequestID: 1, ReplyID: 2, ClockMs: 3, BaseHeight: 4, FenceHeight: 5, IsStopping: true, RoundTrips: []time.Duration{0, time.Second}},
+		&SyncRequest{7, 64}, &SyncResponse{7, []EncodedBlock{{data, data[1:]}}}, &RejoinRequest{1}, &RejoinAnswer{1, 7, []chain.Vote{vote}},
+		&SnapshotRequest{7, 1}, &SnapshotOffer{[][]byte{data}, data[1:], data[2:]}, &partRequest, &PartChunk{partRequest, data},
+		&Shard{ShardSet{7, len(data), chain.Hash{1}}, 1, []chain.Hash{{2}}, data},
+	}
+}
+
+func TestEveryMessageTypeSurvivesEncodingInOneFrame(t *testing.T) {
+	messages := listSampleMessages()
+	var types []Type
+	var encoded [][]byte
+	for _, message := range messages {
+		types, encoded = append(types, message.GetType()), append(encoded, EncodeMessage(message))
+	}
+	require.ElementsMatch(t, slices.Collect(maps.Keys(readers)), types, "listSampleMessages needs one message of each type")
+	require.Equal(t, EncodeFrame(6, messages...), JoinFrame(6, encoded...))
+	frame, err := DecodeFrame(JoinFrame(6, encoded...))
+	require.NoError(t, err)
+	require.Equal(t, Frame{6, messages}, frame)
+}
+
+func TestEveryTruncatedMessageIsRefused(t *testing.T) {
+	for _, message := range listSampleMessages() {
+		data := EncodeFrame(6, message)
+		for length := range data {
+			_, err := DecodeFrame(data[:length])
+			require.Equal(t, length == HeaderBytes, err == nil, "%T cut to %d bytes", message, length)
+		}
+	}
+}
+
+func TestMalformedFramesAreRefusedWithTheirCause(t *testing.T) {
+	encodeChangedProposal := func(change func(*Proposal)) []byte {
+		proposal := buildProposal()
+		change(proposal)
+		return EncodeFrame(0, proposal)
+	}
+	manifest := buildManifest()
+	manifest.BatchIDs[0][0]++
+	for expectedError, data := range map[string][]byte{
+		"version":                     append([]byte{Version + 1}, JoinFrame(0)[1:]...),
+		"message type 255 is unknown": JoinFrame(0, []byte{255}),
+		"more than 1024 messages":     EncodeFrame(0, slices.Repeat([]Message{&RejoinRequest{}}, MaxFrameMessages+1)...),
+		"content type 4":              EncodeFrame(0, &Relayed{Content: &Relayed{Content: new(Batches)}}),
+		"has hop 200":                 EncodeFrame(0, &Relayed{Hop: 200, Content: new(Batches)}),
+		"batch has 127 bytes":         EncodeFrame(0, &Batches{[][]byte{make([]byte, chain.MinBatchBytes-1)}}, &RejoinRequest{}),
+		"has a path of 2 hashes":      EncodeFrame(0, &Shard{ShardSet{7, 1, chain.Hash{1}}, 0, make([]chain.Hash, 2), []byte{1}}),
+		"does not match its header":   EncodeFrame(0, &Manifest{manifest}),
+		"does not sign its header":    encodeChangedProposal(func(p *Proposal) { p.Outline.Header.TimeMs++ }),
+		"lacks the prevotes":          encodeChangedProposal(func(p *Proposal) { p.Quorum.Round = 0 }),
+		"17 items of evidence":        encodeChangedProposal(func(p *Proposal) { p.Outline.Evidence = slices.Repeat(p.Outline.Evidence, chain.MaxBlockEvidence+1) }),
+	} {
+		_, err := DecodeFrame(data)
+		require.ErrorContains(t, err, expectedError)
+	}
+}
+
+func TestProbeRoundsDelaysUpSoThatNoneBecomesUnknown(t *testing.T) {
+	frame, err := DecodeFrame(EncodeFrame(0, &Probe{RoundTrips: []time.Duration{0, time.Microsecond, time.Hour}}))
+	require.NoError(t, err)
+	require.Equal(t, []time.Duration{0, time.Millisecond, 0xFFFF * time.Millisecond}, frame.Messages[0].(*Probe).RoundTrips)
+}
+
+// Relays and the deferral of messages encode what they have decoded, and rely on its decoding again.
+func FuzzDecodeFrame(f *testing.F) {
+	for _, message := range listSampleMessages() {
+		f.Add(EncodeFrame(6, message))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		frame, err := DecodeFrame(data)
+		if err != nil {
+			return
+		}
+		encoded := EncodeFrame(frame.SenderHeight, frame.Messages...)
+		require.Len(t, encoded, len(data))
+		decoded, err := DecodeFrame(encoded)
+		require.NoError(t, err)
+		require.Equal(t, frame, decoded)
+		for _, message := range frame.Messages {
+			switch message.(type) {
+			case *Relayed, *Proposal, *Votes, *Batches, *Shard, *Evidence:
+				_, err := DecodeFrame(EncodeFrame(0, message))
+				require.NoError(t, err, "%T in a frame of its own", message)
+			}
+		}
+	})
+}
