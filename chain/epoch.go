@@ -31,9 +31,9 @@ type Parameters struct {
 	IDRetentionMs      int64
 }
 
-// GetDefaultParameters returns 2 MiB blocks, no minimum interval and 7 days of ID retention.
+// GetDefaultParameters returns the latest protocol, 2 MiB blocks, no minimum interval and 7 days of ID retention.
 func GetDefaultParameters() Parameters {
-	return Parameters{ProtocolVersion: 1, MaxBlockBytes: 2 << 20, IDRetentionMs: 7 * 24 * 3600 * 1000}
+	return Parameters{ProtocolVersion: LatestProtocolVersion, MaxBlockBytes: 2 << 20, IDRetentionMs: 7 * 24 * 3600 * 1000}
 }
 
 // Validate checks every parameter's range.

@@ -44,7 +44,7 @@ func buildGenesis() *chain.Genesis {
 	const unit = 1 << 56
 	genesis := &chain.Genesis{
 		Version: 1, Name: "vectors", Time: time.UnixMilli(genesisTimeMs + 250).UTC(), PipelineDepth: 3,
-		Parameters: chain.GetDefaultParameters(), Sites: []string{"tokyo", "unused"},
+		Parameters: getV1Parameters(), Sites: []string{"tokyo", "unused"},
 		Currencies: []chain.Currency{{Code: "EUR", Decimals: 2}, {Code: "JPY"}},
 		Issuers:    []chain.Issuer{{Name: "BANK", Currencies: []string{"EUR", "JPY"}, PaymentKeys: []chain.PublicKey{deriveKey("BANK payment").GetPublicKey()}}},
 		Accounts: []chain.GenesisAccount{
@@ -65,7 +65,7 @@ var (
 
 func buildEpoch(number, startHeight uint64, validators []chain.Validator) *chain.Epoch {
 	currencies := append(buildGenesis().Currencies, chain.Currency{Code: "KWD", Decimals: 3})
-	return mustGet(chain.NewEpoch(number, startHeight, chain.GetDefaultParameters(), nil, validators, currencies...))
+	return mustGet(chain.NewEpoch(number, startHeight, getV1Parameters(), nil, validators, currencies...))
 }
 
 // listOperations returns one operation of each kind.
@@ -153,3 +153,9 @@ var (
 	secondEpoch  = buildEpoch(2, 14, buildValidators(10, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1))
 	epochChanges = []chain.EpochChange{buildEpochChange(10, genesisEpoch, firstEpoch), buildEpochChange(11, genesisEpoch, secondEpoch)}
 )
+
+func getV1Parameters() chain.Parameters {
+	parameters := chain.GetDefaultParameters()
+	parameters.ProtocolVersion = chain.ProtocolV1
+	return parameters
+}

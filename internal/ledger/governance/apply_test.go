@@ -43,8 +43,10 @@ func buildFirm(name string, stake uint64) chain.Firm {
 
 // buildState returns the firms a, b, c and d with stakes 1, 1, 2 and 2.
 func buildState() *State {
+	parameters := chain.GetDefaultParameters()
+	parameters.ProtocolVersion = chain.ProtocolV1
 	return NewState(&chain.Genesis{
-		PipelineDepth: 3, Parameters: chain.GetDefaultParameters(),
+		PipelineDepth: 3, Parameters: parameters,
 		Firms:      []chain.Firm{buildFirm("a", 1), buildFirm("b", 1), buildFirm("c", 2), buildFirm("d", 2)},
 		Currencies: []chain.Currency{{Code: "EUR", Decimals: 2}},
 		Issuers:    []chain.Issuer{{Name: "bank", Currencies: []string{"EUR"}, PaymentKeys: listPublicKeys("bank-payment")}},

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/validator/replica"
 )
 
 // Thresholds of the diagnosis.
@@ -115,7 +114,7 @@ func (r *Report) checkProcess(findings *findingList) {
 	if r.DuplicateInstances > 0 {
 		findings.add(SeverityWarning, "duplicate_peer", "A peer has run as two processes since this validator started; the log names it.")
 	}
-	if pending := r.PendingProtocol; pending.Version > replica.ProtocolVersion {
+	if pending := r.PendingProtocol; pending.Version > chain.LatestProtocolVersion {
 		findings.add(SeverityWarning, "upgrade_required", "Protocol version %d starts at height %d, where this binary stops. Upgrade it first.", pending.Version, pending.Height)
 	}
 	if float64(r.DiskFreeBytes) < minDiskFreeShare*float64(r.DiskTotalBytes) {

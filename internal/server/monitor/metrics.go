@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/server/transport"
 	"github.com/wickerline/wickerline/internal/validator/replica"
 )
@@ -81,7 +82,7 @@ func (s metricSink) addState(r *Report) {
 	s.addGauge("commit_age_seconds", float64(r.CommitAgeMs)/1000, "Time since the last local commit.")
 	s.addGauge("epoch", float64(r.Epoch), "Number of the current validator set.")
 	s.addGauge("protocol_version", float64(r.ProtocolVersion), "Active protocol version.")
-	s.addGauge("supported_protocol_version", replica.ProtocolVersion, "Highest protocol version that this binary implements.")
+	s.addGauge("supported_protocol_version", chain.LatestProtocolVersion, "Highest protocol version that this binary implements.")
 	s.addGauge("pending_protocol_version", float64(r.PendingProtocol.Version), "Scheduled protocol version, or 0.")
 	s.addGauge("stake", float64(r.Quorum.TotalStake), "Stake of all validators.")
 	s.addGauge("spare_stake", float64(r.Quorum.SpareStake), "Voting stake beyond the quorum.")

@@ -63,8 +63,8 @@ func (r *Replica) moveWindow(commitPosition store.Position) {
 		r.heights = append(r.heights, r.openHeight(r.tip.height+uint64(len(r.heights))+1, commitPosition))
 	}
 	active := r.getActive()
-	if version := active.epoch.Parameters.ProtocolVersion; version > ProtocolVersion {
-		r.unsupportedVersion = fmt.Errorf("%w: protocol version %d is active from height %d, and this binary implements up to version %d; upgrade wickerline and start it again", ErrBinaryTooOld, version, active.height, ProtocolVersion)
+	if version := active.epoch.Parameters.ProtocolVersion; version > chain.LatestProtocolVersion {
+		r.unsupportedVersion = fmt.Errorf("%w: protocol version %d is active from height %d, and this binary implements up to version %d; upgrade wickerline and start it again", ErrBinaryTooOld, version, active.height, chain.LatestProtocolVersion)
 		r.stopIfUnsupported()
 	}
 	active.activePosition = commitPosition
@@ -116,7 +116,7 @@ func (r *Replica) advanceHeights() (hasChanged bool) {
 		return false
 	}
 	for _, state := range r.heights {
-		if state.epoch.Parameters.ProtocolVersion > ProtocolVersion {
+		if state.epoch.Parameters.ProtocolVersion > chain.LatestProtocolVersion {
 			break
 		}
 		r.updateCandidates(state)

@@ -21,9 +21,6 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/relay"
 )
 
-// ProtocolVersion is the highest Parameters.ProtocolVersion that this release implements.
-const ProtocolVersion = 1
-
 // tickInterval is the period of probes and of other work that is not urgent.
 const tickInterval = 300 * time.Millisecond
 
