@@ -10,10 +10,9 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
-)
 
-// releaseVersion is the latest release in CHANGELOG.md.
-const releaseVersion = "0.1.0"
+	"github.com/wickerline/wickerline/internal/release"
+)
 
 // Exit codes, beside 0 for success and 1 for any other error.
 const (
@@ -37,7 +36,7 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "wickerline",
 		Short:         "Settle transfers between payment firms, with receipts that anyone can verify",
-		Version:       releaseVersion,
+		Version:       release.GetVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
