@@ -1,9 +1,9 @@
-# Regenerate in this directory with `buf generate`; docs/api.md lists the tool versions.
+# Run by `go generate ./proto`. The plugins have the versions of their libraries in go.mod.
 version: v2
 plugins:
-  - local: protoc-gen-go
+  - local: [go, run, google.golang.org/protobuf/cmd/protoc-gen-go]
     out: .
     opt: paths=source_relative
-  - local: protoc-gen-connect-go
+  - local: [go, run, connectrpc.com/connect/cmd/protoc-gen-connect-go]
     out: .
     opt: [paths=source_relative, package_suffix, simple]

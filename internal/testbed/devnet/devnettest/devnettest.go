@@ -38,9 +38,13 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 	return strings.TrimSpace(string(output)), nil
 })
 
-// BuildBinary returns the path of the wickerline program, built from the current source.
+// BuildBinary returns the path of the wickerline program, built from the current source. It skips the
+// test under -short, and so does every helper here that starts a process.
 func BuildBinary(t testing.TB) string {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("the test runs real processes")
+	}
 	path, err := buildOnce()
 	require.NoError(t, err)
 	return path

@@ -1,0 +1,46 @@
+# CONTRIBUTING.md describes the targets. Tools run through `go run` at pinned versions, so Go is the only prerequisite.
+BUF := go run github.com/bufbuild/buf/cmd/buf@v1.75.0
+GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+RELEASED_API := test/compatibility/testdata/released-api.binpb
+# The packages that run goroutines. The replica and the simulator are single-threaded.
+CONCURRENT_PACKAGES := ./client/... ./internal/server/... ./internal/storage/... ./internal/ledger/... ./internal/backoffice/...
+
+.PHONY: build test-short test test-race download-tools lint generate check-generated check-api release ci
+
+build:
+	go build -o bin/ ./cmd/...
+
+test-short:
+	go test -short ./...
+
+test:
+	go test -count=1 ./...
+
+test-race:
+	go test -count=1 -short -race $(CONCURRENT_PACKAGES)
+
+download-tools:
+	$(BUF) --version
+
+lint:
+	go mod tidy -diff
+	go vet ./...
+	$(GOLANGCI_LINT) run --allow-parallel-runners ./...
+
+generate:
+	go generate ./...
+
+# Compares the files before and after, so that it also works with uncommitted changes.
+check-generated:
+	@before=$$(cksum proto/wickerline/v1/*.go) && go generate ./... && [ "$$before" = "$$(cksum proto/wickerline/v1/*.go)" ] || \
+		{ echo 'The generated code was outdated. Run `make generate` and commit the result.' >&2; exit 1; }
+
+check-api:
+	$(BUF) lint proto
+	$(BUF) breaking proto --against $(RELEASED_API)
+
+release:
+	scripts/build-release $(VERSION)
+
+ci:
+	.ci/run
