@@ -38,7 +38,7 @@ func (r *Receipt) VerifyInclusion() error {
 	if !VerifyMerklePath(header.ResultsRoot, leaf, r.Index, header.OperationCount, r.Path) {
 		return fmt.Errorf("result of operation %q is not at index %d of block %d", r.Operation.ID, r.Index, header.Height)
 	}
-	return nil
+	return r.CheckTime()
 }
 
 // EncodeTo appends the receipt.

@@ -17,6 +17,7 @@ func generateVectors() vectorFile {
 		Genesis: generateGenesisVectors(), Batches: []batchVector{generateBatchVector(listOperations()[:1]), generateBatchVector(listOperations())},
 		Digests: generateDigestVectors(), Encodings: slices.Concat(generateValidEncodings(), generateInvalidOperations(), generateInvalidEncodings()),
 		Signatures: generateSignatureVectors(), Receipts: slices.Concat(generateReceiptVectors(), generateEpochVectors()),
+		Histories: generateHistoryVectors(),
 	}
 }
 

@@ -34,6 +34,7 @@ type vectorFile struct {
 	Encodings  []encodingVector  `json:"encodings"`
 	Signatures []signatureVector `json:"signatures"`
 	Receipts   []receiptVector   `json:"receipts"`
+	Histories  []historyVector   `json:"histories"`
 }
 
 type genesisVector struct {

@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 
 	"github.com/wickerline/wickerline/chain"
@@ -49,7 +48,10 @@ func (v *Verifier) ImportReceipt(data []byte) (*Receipt, error) {
 	if err != nil {
 		return nil, fmt.Errorf("decode receipt: %w", err)
 	}
-	if err := errors.Join(v.addEncodedChanges(file.EpochChanges), v.VerifyReceipt(receipt)); err != nil {
+	if err := v.addEncodedChanges(file.EpochChanges); err != nil {
+		return nil, err
+	}
+	if err := v.VerifyReceipt(receipt); err != nil {
 		return nil, err
 	}
 	return receipt, nil

@@ -34,7 +34,9 @@ func NewVerifier(genesis *Genesis) (*Verifier, error) {
 	if err != nil {
 		return nil, fmt.Errorf("invalid genesis: %w", err)
 	}
-	return NewCheckpointVerifier(genesis.ComputeChainID(), epoch), nil
+	verifier := NewCheckpointVerifier(genesis.ComputeChainID(), epoch)
+	verifier.history.SetPipelineDepth(genesis.PipelineDepth)
+	return verifier, nil
 }
 
 // NewCheckpointVerifier returns a Verifier that trusts epoch, and so verifies no earlier block.
@@ -79,10 +81,22 @@ func (v *Verifier) VerifyCommit(commit Commit) error {
 	epoch, err := v.history.FindEpoch(commit.Header)
 	cache := v.getSignatureCache(commit.Certificate.Ballot)
 	v.mutex.Unlock()
+	if err == nil {
+		err = commit.Verify(v.chainID, epoch, cache)
+	}
 	if err != nil {
 		return err
 	}
-	return commit.Verify(v.chainID, epoch, cache)
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	// Another goroutine may have seen the epoch end while the signatures were checked.
+	if current, err := v.history.FindEpoch(commit.Header); err != nil {
+		return err
+	} else if current != epoch {
+		return fmt.Errorf("epoch %d ended before block %d", epoch.Number, commit.Header.Height)
+	}
+	v.history.RecordHeader(commit.Header)
+	return nil
 }
 
 // VerifyReceipt checks that receipt's result is part of a committed block.

@@ -73,6 +73,9 @@ func VerifyRange(resultRange *apiv1.ResultRange, commit chain.Commit, batch *cha
 		receipts[index] = chain.Receipt{
 			Signer: batch.Signer, Operation: batch.Operations[offset+index], Result: result, Index: firstIndex + index, Commit: commit,
 		}
+		if err := receipts[index].CheckTime(); err != nil {
+			return nil, err
+		}
 	}
 	lastPath := resultRange.GetLastPath()
 	if len(results) == 1 {

@@ -23,16 +23,39 @@ type Offer struct {
 	Manifest *ledger.Manifest
 	// changes lead from the epoch that was trusted to the manifest's latest epoch.
 	changes []chain.EpochChange
+	// history has verified the manifest's header.
+	history *chain.EpochHistory
 }
 
 // GetHeight returns the height of the snapshot.
 func (o *Offer) GetHeight() uint64 { return o.Manifest.GetHeader().Height }
 
-// checkIsNewer refuses a snapshot that is not ahead of target, or from which blockLog cannot be replayed.
+// checkIsNewer refuses a snapshot that does not continue target, or from which blockLog cannot be replayed.
 func (o *Offer) checkIsNewer(target *ledger.Ledger, blockLog *store.Store) error {
 	baseHeight, storedHeight := blockLog.GetRange()
 	if height := o.GetHeight(); height <= target.GetHeight() || height+1 < baseHeight {
 		return fmt.Errorf("snapshot of height %d is not newer than the validator's height %d", height, max(storedHeight, target.GetHeight()))
+	}
+	return o.checkExtends(blockLog)
+}
+
+// checkExtends refuses a snapshot whose epochs differ from those of blockLog, through the last height that both
+// cover. An offer that was verified from genesis may rest on keys that this validator has seen leave.
+func (o *Offer) checkExtends(blockLog *store.Store) error {
+	_, storedHeight := blockLog.GetRange()
+	commonHeight, storedNumber := min(storedHeight, o.GetHeight()), uint64(0)
+	for _, stored := range blockLog.ListEpochChanges(0) {
+		if height := stored.Commit.Header.Height; height <= commonHeight {
+			if o.history.GetAt(stored.Epoch.StartHeight).GetHash() != stored.Epoch.GetHash() {
+				return fmt.Errorf("snapshot lacks epoch %d, which this validator's block %d announced", stored.Epoch.Number, height)
+			}
+			storedNumber = stored.Epoch.Number
+		}
+	}
+	for _, change := range o.changes {
+		if height := change.Commit.Header.Height; height <= commonHeight && change.Epoch.Number > storedNumber {
+			return fmt.Errorf("snapshot has epoch %d, which this validator's block %d did not announce", change.Epoch.Number, height)
+		}
 	}
 	return nil
 }
@@ -71,6 +94,7 @@ func newOfferVerifier(genesis *chain.Genesis, chainID chain.Hash, stored []chain
 		return nil, err
 	}
 	v := &offerVerifier{verifier: verifier, history: chain.NewEpochHistory(chainID, epoch)}
+	v.history.SetPipelineDepth(genesis.PipelineDepth)
 	for _, change := range stored {
 		v.history.AppendTrusted(change.Epoch)
 	}
@@ -107,7 +131,7 @@ func (v *offerVerifier) verifyOffer(message *wire.SnapshotOffer) (*Offer, error)
 	if v.history.GetAt(latest.StartHeight).GetHash() != latest.GetHash() {
 		return nil, fmt.Errorf("snapshot lacks the change to epoch %d", latest.Number)
 	}
-	offer := &Offer{Manifest: manifest}
+	offer := &Offer{Manifest: manifest, history: v.history}
 	for _, change := range v.changes {
 		if change.Epoch.Number <= latest.Number {
 			offer.changes = append(offer.changes, change)

@@ -176,6 +176,9 @@ func (s *Syncer) HandleOffer(now time.Duration, peer string, message *wire.Snaps
 	}
 	s.askedPeer = ""
 	previousEpoch := s.GetLatestEpoch()
+	for _, header := range s.config.Ledger.GetRecentHeaders() {
+		s.offerVerifier.history.RecordHeader(header)
+	}
 	offer, err := s.offerVerifier.verifyOffer(message)
 	switch {
 	case err != nil:
