@@ -7,6 +7,8 @@ require (
 	github.com/spf13/cobra v1.10.2
 )
 
+require golang.org/x/term v0.48.0
+
 require (
 	connectrpc.com/connect v1.21.1
 	filippo.io/edwards25519 v1.0.0

@@ -11,6 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wickerline/wickerline/internal/terminal"
+
 	"github.com/wickerline/wickerline/internal/release"
 )
 
@@ -48,7 +50,10 @@ func newRootCommand() *cobra.Command {
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := newRootCommand().ExecuteContext(ctx)
+	root := newRootCommand()
+	root.SetOut(protectTerminal(os.Stdout))
+	root.SetErr(terminal.NewWriter(os.Stderr))
+	err := root.ExecuteContext(ctx)
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "wickerline:", formatError(err))

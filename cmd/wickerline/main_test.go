@@ -25,8 +25,8 @@ func TestUnknownSubcommandIsAnError(t *testing.T) {
 func TestControlCharactersDoNotReachTheTerminal(t *testing.T) {
 	var output bytes.Buffer
 	require.NoError(t, writeFields(&output, "detail", "é\x1b[2J\nready\ttrue\u202e\xff"))
-	require.Equal(t, `detail  é\x1b[2J\nready\ttrue\u202e`+"\ufffd\n", output.String())
+	require.Equal(t, `detail  é\u001b[2J\nready\ttrue\u202e`+"\ufffd\n", output.String())
 
 	_, err := devnettest.RunCommand(t, "keys", "show", strings.Repeat("\x1b[A", 2))
-	require.ErrorContains(t, err, `\x1b[A\x1b[A`)
+	require.ErrorContains(t, err, `\u001b[A\u001b[A`)
 }

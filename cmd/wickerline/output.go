@@ -6,42 +6,38 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
 	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/terminal"
 )
 
-// escapeText replaces unprintable characters with Go escape sequences. Text from another firm's
-// validator or file could otherwise control the terminal.
-func escapeText(text string) string {
-	var escaped strings.Builder
-	for _, character := range text {
-		if strconv.IsGraphic(character) {
-			escaped.WriteRune(character)
-		} else {
-			escaped.WriteString(strings.Trim(strconv.QuoteRune(character), "'"))
-		}
+// protectTerminal returns file or, if file is a terminal, a writer that escapes control characters.
+// A pipe or a regular file receives data, such as a CSV statement, unchanged.
+func protectTerminal(file *os.File) io.Writer {
+	if term.IsTerminal(int(file.Fd())) {
+		return terminal.NewWriter(file)
 	}
-	return escaped.String()
+	return file
 }
 
-// formatError is escapeText for each line of err.
+// formatError is terminal.EscapeText for each line of err.
 func formatError(err error) string {
 	lines := strings.Split(err.Error(), "\n")
 	for index, line := range lines {
-		lines[index] = escapeText(line)
+		lines[index] = terminal.EscapeText(line)
 	}
 	return strings.Join(lines, "\n")
 }
 
 func writeJSON(w io.Writer, value any) error {
-	encoder := json.NewEncoder(w)
+	encoder := json.NewEncoder(terminal.NewWriter(w))
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(value)
 }
@@ -51,7 +47,7 @@ func writeFields(w io.Writer, labelsAndValues ...any) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	for index := 0; index+1 < len(labelsAndValues); index += 2 {
 		if value := fmt.Sprint(labelsAndValues[index+1]); value != "" {
-			fmt.Fprintf(table, "%s\t%s\n", labelsAndValues[index], escapeText(value))
+			fmt.Fprintf(table, "%s\t%s\n", labelsAndValues[index], terminal.EscapeText(value))
 		}
 	}
 	return table.Flush()
