@@ -1,7 +1,7 @@
 # CONTRIBUTING.md describes the targets. Tools run through `go run` at pinned versions, so Go is the only prerequisite.
 BUF := go run github.com/bufbuild/buf/cmd/buf@v1.75.0
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
-RELEASED_API := test/compatibility/testdata/released-api.binpb
+RELEASED_API := proto/released-api.binpb
 # The packages that run goroutines. The replica and the simulator are single-threaded.
 CONCURRENT_PACKAGES := ./client/... ./internal/server/... ./internal/storage/... ./internal/ledger/... ./internal/backoffice/...
 
