@@ -30,7 +30,9 @@ type Batch struct {
 	ID               Hash   // Covers the body and the signature.
 	OperationDigests []Hash // Operation.ComputeDigest of each operation.
 	Encoded          []byte
-	bodyDigest       Hash
+	// RequiresProtocolV2 means that the batch is invalid in a block of protocol 1.
+	RequiresProtocolV2 bool
+	bodyDigest         Hash
 }
 
 // SignBatch validates operations and returns them as a signed batch.
@@ -46,7 +48,7 @@ func SignBatch(chainID Hash, signer string, key SigningKey, deadlineMs int64, op
 	w.PutInt64(deadlineMs)
 	w.PutUint32(uint32(len(operations)))
 	for index := range operations {
-		if err := operations[index].Validate(); err != nil {
+		if err := operations[index].validateEncodable(); err != nil {
 			return nil, fmt.Errorf("operation %d: %w", index, err)
 		}
 		operations[index].EncodeTo(w)
@@ -78,8 +80,17 @@ func ReadBatch(r *codec.Reader) *Batch {
 	b.Operations, b.OperationDigests = make([]Operation, count), make([]Hash, count)
 	for index := 0; index < count && r.GetError() == nil; index++ {
 		operationStart := r.GetOffset()
-		b.Operations[index] = ReadOperation(r)
-		b.OperationDigests[index] = computeOperationDigest(b.Signer, r.GetBytesFrom(operationStart))
+		operation := &b.Operations[index]
+		operation.decodeFields(r)
+		if err := operation.Validate(); err != nil {
+			r.Fail("%v", err)
+		}
+		if operation.Approvals == "" {
+			b.OperationDigests[index] = computeOperationDigest(b.Signer, r.GetBytesFrom(operationStart))
+		} else {
+			b.OperationDigests[index] = operation.ComputeDigest(b.Signer)
+		}
+		b.RequiresProtocolV2 = b.RequiresProtocolV2 || operation.RequiresProtocolV2()
 	}
 	b.bodyDigest = ComputeHash(tagBatchBody, r.GetBytesFrom(start))
 	b.Signature = ReadSignature(r)

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"unicode/utf8"
 	"unsafe"
@@ -15,36 +16,64 @@ const (
 	MaxPayloadBytes = 128 << 10
 )
 
+// MaxExpiryMs is the longest time from the creation of a hold or group to its expiry.
+const MaxExpiryMs = 30 * 24 * 3600 * 1000
+
 // Kind selects what an Operation does and which of its fields are encoded.
 type Kind uint8
 
-// The operation kinds, with the fields that each uses besides ID and CreatedAtMs.
+// The operation kinds, with the fields that each uses besides ID and CreatedAtMs. KindHold and the
+// later kinds require protocol 2.
 const (
-	KindTransfer     Kind = 1 // Debit, Credit, Currency, Amount, Memo.
-	KindCancel       Kind = 2 // None: ID is the ID to cancel.
-	KindOpenAccount  Kind = 3 // Credit (the account), Currency.
-	KindCloseAccount Kind = 4 // Debit (the account).
-	KindIssue        Kind = 5 // Credit, Currency, Amount, Memo.
-	KindRedeem       Kind = 6 // Debit, Currency, Amount, Memo.
-	KindGovern       Kind = 7 // Payload.
+	KindTransfer       Kind = 1  // Debit, Credit, Currency, Amount, Memo.
+	KindCancel         Kind = 2  // None: ID is the ID to cancel.
+	KindOpenAccount    Kind = 3  // Credit (the account), Currency.
+	KindCloseAccount   Kind = 4  // Debit (the account).
+	KindIssue          Kind = 5  // Credit, Currency, Amount, Memo.
+	KindRedeem         Kind = 6  // Debit, Currency, Amount, Memo.
+	KindGovern         Kind = 7  // Payload (a governance change).
+	KindHold           Kind = 8  // Debit, Credit, Currency, Amount, Memo, ExpiresAtMs.
+	KindAccept         Kind = 9  // Payload (the hold; see BuildAccept).
+	KindReject         Kind = 10 // Memo, Payload (the hold; see BuildReject).
+	KindReturn         Kind = 11 // Amount, Memo, Payload (the original; see BuildReturn).
+	KindGroup          Kind = 12 // ExpiresAtMs, Payload (the legs; see BuildGroup).
+	KindRequireHolds   Kind = 13 // Credit (the account).
+	KindAllowTransfers Kind = 14 // Credit (the account).
+)
+
+// The flags of the encoded kind.
+const (
+	flagEncrypted = 0x80
+	flagApproved  = 0x40
 )
 
 type kindLayout struct {
-	name                                     string
-	debit, credit, currency, amount, payload bool
+	name                                          string
+	debit, credit, currency, amount, memo, expiry bool
+	maxPayloadBytes                               int
 }
 
 var kindLayouts = [256]kindLayout{
-	KindTransfer:     {name: "transfer", debit: true, credit: true, currency: true, amount: true},
-	KindCancel:       {name: "cancel"},
-	KindOpenAccount:  {name: "open_account", credit: true, currency: true},
-	KindCloseAccount: {name: "close_account", debit: true},
-	KindIssue:        {name: "issue", credit: true, currency: true, amount: true},
-	KindRedeem:       {name: "redeem", debit: true, currency: true, amount: true},
-	KindGovern:       {name: "govern", payload: true},
+	KindTransfer:       {name: "transfer", debit: true, credit: true, currency: true, amount: true, memo: true},
+	KindCancel:         {name: "cancel"},
+	KindOpenAccount:    {name: "open_account", credit: true, currency: true},
+	KindCloseAccount:   {name: "close_account", debit: true},
+	KindIssue:          {name: "issue", credit: true, currency: true, amount: true, memo: true},
+	KindRedeem:         {name: "redeem", debit: true, currency: true, amount: true, memo: true},
+	KindGovern:         {name: "govern", maxPayloadBytes: MaxPayloadBytes},
+	KindHold:           {name: "hold", debit: true, credit: true, currency: true, amount: true, memo: true, expiry: true},
+	KindAccept:         {name: "accept", maxPayloadBytes: MaxPayloadBytes},
+	KindReject:         {name: "reject", memo: true, maxPayloadBytes: MaxPayloadBytes},
+	KindReturn:         {name: "return", amount: true, memo: true, maxPayloadBytes: MaxPayloadBytes},
+	KindGroup:          {name: "group", expiry: true, maxPayloadBytes: MaxGroupBytes},
+	KindRequireHolds:   {name: "require_holds", credit: true},
+	KindAllowTransfers: {name: "allow_transfers", credit: true},
 }
 
 func (k Kind) String() string { return cmp.Or(kindLayouts[k].name, "unknown") }
+
+// HasMemo reports whether an operation of the kind can carry a memo or details.
+func (k Kind) HasMemo() bool { return kindLayouts[k].memo }
 
 // Operation is one instruction to the ledger. Its ID is scoped to the signer of its batch.
 type Operation struct {
@@ -55,8 +84,21 @@ type Operation struct {
 	Credit      string
 	Currency    string
 	Amount      int64 // Minor units, positive.
-	Memo        string
-	Payload     string // An encoded governance change.
+	// Memo is encoded as plaintext. By default the SDK moves it into EncryptedDetails before it signs.
+	Memo string
+	// Details is input to the SDK, which moves it into EncryptedDetails. It is never encoded.
+	Details *Details
+	// EncryptedDetails replaces Memo in the encoding. Only the payer and the payee can decrypt it.
+	EncryptedDetails string
+	ExpiresAtMs      int64 // The first block time at which a hold is over, or a group is rejected.
+	Payload          string
+	// Approvals holds the signatures of further keys; see AddApproval. It is not part of the digest.
+	Approvals string
+}
+
+// RequiresProtocolV2 reports whether protocol 1 cannot decode the operation.
+func (o *Operation) RequiresProtocolV2() bool {
+	return o.Kind >= KindHold || o.EncryptedDetails != "" || o.Approvals != ""
 }
 
 // Validate checks the form of every field. It consults no state.
@@ -66,7 +108,9 @@ func (o *Operation) Validate() error {
 		return fmt.Errorf("operation kind %d is unknown", o.Kind)
 	}
 	if !layout.debit && o.Debit != "" || !layout.credit && o.Credit != "" || !layout.currency && o.Currency != "" ||
-		!layout.amount && (o.Amount != 0 || o.Memo != "") || !layout.payload && o.Payload != "" {
+		!layout.amount && o.Amount != 0 || !layout.expiry && o.ExpiresAtMs != 0 ||
+		!layout.memo && (o.Memo != "" || o.Details != nil || o.EncryptedDetails != "") ||
+		layout.maxPayloadBytes == 0 && o.Payload != "" {
 		return fmt.Errorf("operation sets a field that kind %s does not use", o.Kind)
 	}
 	err := ValidateID(o.ID)
@@ -90,16 +134,56 @@ func (o *Operation) Validate() error {
 		return fmt.Errorf("memo has %d bytes; the limit is %d", len(o.Memo), MaxMemoBytes)
 	case !utf8.ValidString(o.Memo):
 		return fmt.Errorf("memo %.32q is not valid UTF-8", o.Memo)
-	case len(o.Payload) > MaxPayloadBytes:
-		return fmt.Errorf("payload has %d bytes; the limit is %d", len(o.Payload), MaxPayloadBytes)
+	case len(o.Payload) > layout.maxPayloadBytes:
+		return fmt.Errorf("payload has %d bytes; the limit is %d", len(o.Payload), layout.maxPayloadBytes)
+	case o.Details != nil || o.RequiresProtocolV2():
+		return o.validatePaymentFields()
 	}
 	return nil
 }
 
+// validatePaymentFields checks the fields that protocol 2 adds.
+func (o *Operation) validatePaymentFields() (err error) {
+	switch size := len(o.EncryptedDetails); {
+	case size > 0 && (o.Memo != "" || o.Details != nil):
+		return errors.New("operation has both encrypted details and a plaintext memo or details")
+	case size > MaxEncryptedDetailsBytes:
+		return fmt.Errorf("encrypted details have %d bytes; the limit is %d", size, MaxEncryptedDetailsBytes)
+	case kindLayouts[o.Kind].expiry && (o.ExpiresAtMs <= o.CreatedAtMs || o.ExpiresAtMs-o.CreatedAtMs > MaxExpiryMs):
+		return fmt.Errorf("expiry time %d ms must be after the creation time %d ms, by at most 30 days",
+			o.ExpiresAtMs, o.CreatedAtMs)
+	case o.Details != nil:
+		_, err = o.EncodePlaintext()
+	}
+	if err == nil && o.Approvals != "" {
+		_, err = o.decodeApprovals()
+	}
+	switch {
+	case err == nil && o.Kind == KindGroup:
+		err = o.validateLegs()
+	case err == nil && o.Kind.HasOriginal():
+		err = o.validateOriginal()
+	}
+	return err
+}
+
 // EncodeTo appends the encoding of an operation that has passed Validate.
 func (o *Operation) EncodeTo(w *codec.Writer) {
-	layout := &kindLayouts[o.Kind]
-	w.PutUint8(uint8(o.Kind))
+	start := len(w.Buffer)
+	o.encodeContent(w)
+	if o.Approvals != "" {
+		w.Buffer[start] |= flagApproved
+		w.PutString16(o.Approvals)
+	}
+}
+
+// encodeContent appends the encoding of the operation without its approvals.
+func (o *Operation) encodeContent(w *codec.Writer) {
+	layout, kind, memo := &kindLayouts[o.Kind], uint8(o.Kind), o.Memo
+	if o.EncryptedDetails != "" {
+		kind, memo = kind|flagEncrypted, o.EncryptedDetails
+	}
+	w.PutUint8(kind)
 	w.PutString8(o.ID)
 	w.PutInt64(o.CreatedAtMs)
 	if layout.debit {
@@ -113,17 +197,32 @@ func (o *Operation) EncodeTo(w *codec.Writer) {
 	}
 	if layout.amount {
 		w.PutInt64(o.Amount)
-		w.PutString16(o.Memo)
 	}
-	if layout.payload {
-		w.PutBytes32([]byte(o.Payload))
+	if layout.memo {
+		w.PutString16(memo)
+	}
+	if layout.expiry {
+		w.PutInt64(o.ExpiresAtMs)
+	}
+	if layout.maxPayloadBytes > 0 {
+		w.PutBytes32(aliasBytes(o.Payload))
 	}
 }
 
 // ReadOperation decodes and validates an Operation. Its strings alias the reader's buffer, which
 // must never change; a caller that retains a string for long clones it to release the buffer.
 func ReadOperation(r *codec.Reader) (o Operation) {
-	o.Kind = Kind(r.ReadUint8())
+	o.decodeFields(r)
+	if err := o.Validate(); err != nil {
+		r.Fail("%v", err)
+	}
+	return o
+}
+
+// decodeFields is ReadOperation without the validation, into a zero Operation.
+func (o *Operation) decodeFields(r *codec.Reader) {
+	kind := r.ReadUint8()
+	o.Kind = Kind(kind &^ (flagEncrypted | flagApproved))
 	layout := &kindLayouts[o.Kind]
 	o.ID = aliasString(r.ReadBytes8())
 	o.CreatedAtMs = r.ReadInt64()
@@ -138,20 +237,34 @@ func ReadOperation(r *codec.Reader) (o Operation) {
 	}
 	if layout.amount {
 		o.Amount = r.ReadInt64()
+	}
+	if layout.memo {
 		o.Memo = aliasString(r.ReadBytes16())
 	}
-	if layout.payload {
+	if layout.expiry {
+		o.ExpiresAtMs = r.ReadInt64()
+	}
+	if layout.maxPayloadBytes > 0 {
 		o.Payload = aliasString(r.ReadBytes32())
 	}
-	if err := o.Validate(); err != nil {
-		r.Fail("%v", err)
+	if kind&flagEncrypted != 0 {
+		if o.Memo, o.EncryptedDetails = "", o.Memo; o.EncryptedDetails == "" {
+			r.Fail("operation has the encryption flag but no encrypted details")
+		}
 	}
-	return o
+	if kind&flagApproved != 0 {
+		if o.Approvals = aliasString(r.ReadBytes16()); o.Approvals == "" {
+			r.Fail("operation has the approval flag but no approvals")
+		}
+	}
 }
 
-// ComputeDigest returns the hash that identifies the operation's signer and content.
+// ComputeDigest returns the hash that identifies the operation's signer and content. It omits the
+// approvals, so a copy with other approvals is the same operation.
 func (o *Operation) ComputeDigest(signer string) Hash {
-	return computeOperationDigest(signer, codec.Encode(o))
+	var w codec.Writer
+	o.encodeContent(&w)
+	return computeOperationDigest(signer, w.Buffer)
 }
 
 func computeOperationDigest(signer string, encodedOperation []byte) Hash {
@@ -159,3 +272,6 @@ func computeOperationDigest(signer string, encodedOperation []byte) Hash {
 }
 
 func aliasString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
+
+// aliasBytes returns the bytes of text, which the caller must not modify.
+func aliasBytes(text string) []byte { return unsafe.Slice(unsafe.StringData(text), len(text)) }

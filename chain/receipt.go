@@ -45,7 +45,7 @@ func (r *Receipt) VerifyInclusion() error {
 func (r *Receipt) EncodeTo(w *codec.Writer) {
 	w.PutUint8(FormatVersion)
 	w.PutString8(r.Signer)
-	r.Operation.EncodeTo(w)
+	r.Operation.encodeContent(w) // The results tree does not cover approvals.
 	r.Result.EncodeTo(w)
 	w.PutUint32(uint32(r.Index))
 	codec.PutList(w, r.Path)
@@ -56,7 +56,7 @@ func (r *Receipt) EncodeTo(w *codec.Writer) {
 func ReadReceipt(r *codec.Reader) *Receipt {
 	r.ReadVersion("receipt", FormatVersion)
 	return &Receipt{
-		Signer: r.ReadString8(), Operation: ReadOperation(r), Result: ReadResult(r), Index: int(r.ReadUint32()),
+		Signer: r.ReadString8(), Operation: readOperationContent(r), Result: ReadResult(r), Index: int(r.ReadUint32()),
 		Path: codec.ReadList(r, len(Hash{}), ReadHash), Commit: ReadCommit(r),
 	}
 }

@@ -58,7 +58,12 @@ var reasonNames = []string{
 	"created_too_long_ago", "created_in_future", "change_limit",
 }
 
-func (r Reason) String() string { return lookUpName(reasonNames, int(r)) }
+func (r Reason) String() string {
+	if r >= firstPaymentReason {
+		return lookUpName(paymentReasonNames, int(r-firstPaymentReason))
+	}
+	return lookUpName(reasonNames, int(r))
+}
 
 func lookUpName(names []string, index int) string {
 	if index < len(names) {

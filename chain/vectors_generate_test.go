@@ -82,7 +82,7 @@ func generateInvalidOperations() (vectors []encodingVector) {
 		modify(&operation)
 		vectors = append(vectors, encodingVector{name, "operation", false, codec.Encode(&operation)})
 	}
-	add("unknown kind", func(o *chain.Operation) { o.Kind = 8 })
+	add("unknown kind", func(o *chain.Operation) { o.Kind = 63 })
 	add("empty id", func(o *chain.Operation) { o.ID = "" })
 	add("id of 37 bytes", func(o *chain.Operation) { o.ID = strings.Repeat("x", 37) })
 	add("id ends with a line feed", func(o *chain.Operation) { o.ID += "\n" })

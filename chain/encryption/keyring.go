@@ -1,0 +1,201 @@
+package encryption
+
+import (
+	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/ecdh"
+	"crypto/hkdf"
+	"crypto/hmac"
+	"crypto/sha256"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"hash"
+	"slices"
+	"sync"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+)
+
+const (
+	tagPairKey = "wickerline/2/details-key\x00"
+
+	keyBytes   = len(chain.EncryptionKey{})
+	nonceBytes = 12
+	tagBytes   = 12
+	// Overhead is the size of encrypted details less that of their plaintext.
+	Overhead = keyBytes + nonceBytes + tagBytes
+
+	// maxCachedPairs bounds a Keyring's memory; a pair takes about 1 KB.
+	maxCachedPairs = 8192
+)
+
+// ErrUnreadable means that no key of a Keyring decrypts an operation's details. Either the keyring
+// lacks the key, or the payer encrypted them wrongly.
+var ErrUnreadable = errors.New("details are not encrypted for any of the configured keys")
+
+// Keyring holds a firm's current and retired encryption keys. It is safe for concurrent use.
+type Keyring struct {
+	chainID    chain.Hash
+	keys       []PrivateKey
+	publicKeys []chain.EncryptionKey
+
+	mutex sync.Mutex
+	pairs map[[2]chain.EncryptionKey]*pairCipher // By own key and peer key.
+}
+
+// NewKeyring returns the keyring of keys for one chain.
+func NewKeyring(chainID chain.Hash, keys ...PrivateKey) (*Keyring, error) {
+	k := &Keyring{chainID: chainID, keys: slices.Clone(keys)}
+	for _, key := range keys {
+		if key.Curve() != ecdh.X25519() {
+			return nil, fmt.Errorf("encryption key is on curve %v; expected X25519", key.Curve())
+		}
+		k.publicKeys = append(k.publicKeys, GetPublicKey(key))
+	}
+	return k, nil
+}
+
+// ListPublicKeys returns the public keys, in the order of NewKeyring.
+func (k *Keyring) ListPublicKeys() []chain.EncryptionKey { return slices.Clone(k.publicKeys) }
+
+// pairCipher holds the symmetric keys of two X25519 keys.
+type pairCipher struct {
+	aead cipher.AEAD
+
+	mutex    sync.Mutex
+	nonceMAC hash.Hash
+}
+
+var errInvalidPeerKey = errors.New("key has small order")
+
+func (k *Keyring) getPairCipher(ownIndex int, peerKey chain.EncryptionKey) (*pairCipher, error) {
+	pairKeys := [2]chain.EncryptionKey{k.publicKeys[ownIndex], peerKey}
+	k.mutex.Lock()
+	pair := k.pairs[pairKeys]
+	k.mutex.Unlock()
+	if pair != nil {
+		return pair, nil
+	}
+	pair, err := k.derivePairCipher(ownIndex, peerKey)
+	if err != nil {
+		return nil, err
+	}
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.pairs == nil || len(k.pairs) >= maxCachedPairs {
+		k.pairs = map[[2]chain.EncryptionKey]*pairCipher{}
+	}
+	k.pairs[pairKeys] = pair
+	return pair, nil
+}
+
+func (k *Keyring) derivePairCipher(ownIndex int, peerKey chain.EncryptionKey) (*pairCipher, error) {
+	if peerKey.Validate() != nil {
+		return nil, errInvalidPeerKey
+	}
+	peer, err := ecdh.X25519().NewPublicKey(peerKey[:])
+	if err != nil {
+		return nil, err
+	}
+	secret, err := k.keys[ownIndex].ECDH(peer)
+	if err != nil {
+		return nil, err
+	}
+	publicKeys := [][]byte{k.publicKeys[ownIndex][:], peerKey[:]}
+	slices.SortFunc(publicKeys, bytes.Compare)
+	keys, err := hkdf.Key(sha256.New, secret, k.chainID[:], tagPairKey+string(slices.Concat(publicKeys...)), 64)
+	if err != nil {
+		return nil, err
+	}
+	block, err := aes.NewCipher(keys[:32])
+	if err != nil {
+		return nil, err
+	}
+	aead, err := cipher.NewGCMWithTagSize(block, tagBytes)
+	return &pairCipher{aead: aead, nonceMAC: hmac.New(sha256.New, keys[32:])}, err
+}
+
+// appendNonce derives the nonce from the whole input, so that only equal inputs share one.
+func (p *pairCipher) appendNonce(output, associatedData, plaintext []byte) []byte {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.nonceMAC.Reset()
+	p.nonceMAC.Write(associatedData) // The encoding is self-delimiting.
+	p.nonceMAC.Write(plaintext)
+	return p.nonceMAC.Sum(output)[:len(output)+nonceBytes]
+}
+
+// buildAssociatedData binds details to their signer and to every other field of their operation.
+func buildAssociatedData(signer string, operation chain.Operation) []byte {
+	operation.Memo, operation.EncryptedDetails, operation.Approvals = "", "", ""
+	w := codec.Writer{Buffer: make([]byte, 0, 160+len(operation.Payload))}
+	w.PutString8(signer)
+	operation.EncodeTo(&w)
+	return w.Buffer
+}
+
+// Encrypt moves the Memo and Details of signer's valid operation into its EncryptedDetails, for the
+// holders of ownKey, which is in the keyring, and of peerKey. It changes nothing if both are empty.
+func (k *Keyring) Encrypt(signer string, operation *chain.Operation, ownKey, peerKey chain.EncryptionKey) error {
+	plaintext, err := operation.EncodePlaintext()
+	if err != nil {
+		return err
+	}
+	if plaintext == nil {
+		operation.Details = nil
+		return nil
+	}
+	ownIndex := slices.Index(k.publicKeys, ownKey)
+	if ownIndex < 0 {
+		return fmt.Errorf("encryption key %s is not in the keyring", ownKey)
+	}
+	pair, err := k.getPairCipher(ownIndex, peerKey)
+	if err != nil {
+		return fmt.Errorf("encrypt details for key %s: %w", peerKey, err)
+	}
+	// Each party recovers the other's public key from the XOR of both, in half the space of two keys.
+	output := make([]byte, keyBytes, keyBytes+sha256.Size+len(plaintext))
+	subtle.XORBytes(output, ownKey[:], peerKey[:])
+	associatedData := buildAssociatedData(signer, *operation)
+	output = pair.appendNonce(output, associatedData, plaintext)
+	output = pair.aead.Seal(output, output[keyBytes:], plaintext, associatedData)
+	operation.Memo, operation.Details, operation.EncryptedDetails = "", nil, string(output)
+	return nil
+}
+
+// Decrypt returns the details of signer's operation: its decrypted EncryptedDetails, its public Memo,
+// or nil if it has neither. It uses no network. Content that the keyring cannot read gives
+// ErrUnreadable; any other error is the failure of a key in a hardware module. k may be nil.
+func (k *Keyring) Decrypt(signer string, operation *chain.Operation) (*chain.Details, error) {
+	switch {
+	case operation.EncryptedDetails == "" && operation.Memo == "":
+		return nil, nil
+	case operation.EncryptedDetails == "":
+		return &chain.Details{Memo: operation.Memo}, nil
+	case k == nil || len(operation.EncryptedDetails) < Overhead:
+		return nil, ErrUnreadable
+	}
+	input, associatedData := []byte(operation.EncryptedDetails), buildAssociatedData(signer, *operation)
+	for ownIndex, ownKey := range k.publicKeys {
+		var peerKey chain.EncryptionKey
+		subtle.XORBytes(peerKey[:], ownKey[:], input[:keyBytes])
+		pair, err := k.getPairCipher(ownIndex, peerKey)
+		if errors.Is(err, errInvalidPeerKey) {
+			continue
+		} else if err != nil {
+			return nil, fmt.Errorf("decrypt details with key %s: %w", ownKey, err)
+		}
+		nonce, ciphertext := input[keyBytes:keyBytes+nonceBytes], input[keyBytes+nonceBytes:]
+		if plaintext, err := pair.aead.Open(nil, nonce, ciphertext, associatedData); err == nil {
+			details, err := chain.DecodeDetails(plaintext)
+			if err != nil {
+				return nil, fmt.Errorf("%w in a valid form: %w", ErrUnreadable, err)
+			}
+			return details, nil
+		}
+	}
+	return nil, ErrUnreadable
+}

@@ -1,0 +1,99 @@
+package encryption_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/chain/encryption"
+)
+
+func buildKeyring(t testing.TB, chainID chain.Hash, seeds ...byte) *encryption.Keyring {
+	var keys []encryption.PrivateKey
+	for _, seed := range seeds {
+		key, err := encryption.ConvertPrivateKey(chain.NewPrivateKey([32]byte{seed}))
+		require.NoError(t, err)
+		keys = append(keys, key)
+	}
+	keyring, err := encryption.NewKeyring(chainID, keys...)
+	require.NoError(t, err)
+	return keyring
+}
+
+func getPublicKey(t testing.TB, seed byte) chain.EncryptionKey {
+	key, err := encryption.ConvertPublicKey(chain.NewPrivateKey([32]byte{seed}).GetPublicKey())
+	require.NoError(t, err)
+	return key
+}
+
+func buildTransfer(memo string) chain.Operation {
+	return chain.Operation{
+		Kind: chain.KindTransfer, ID: "pay-1", CreatedAtMs: 1, Debit: "A/main", Credit: "B/main", Currency: "EUR",
+		Amount: 5, Memo: memo,
+	}
+}
+
+// encryptTransfer encrypts memo from the key with seed 1 to the key with seed 2.
+func encryptTransfer(t testing.TB, memo string) chain.Operation {
+	transfer := buildTransfer(memo)
+	require.NoError(t, buildKeyring(t, chain.Hash{}, 1).Encrypt("A", &transfer, getPublicKey(t, 1), getPublicKey(t, 2)))
+	return transfer
+}
+
+func TestOnlyPayerAndPayeeDecrypt(t *testing.T) {
+	transfer := encryptTransfer(t, "salary of Ada Lovelace")
+	require.Empty(t, transfer.Memo)
+	require.Len(t, transfer.EncryptedDetails, encryption.Overhead+2+len("salary of Ada Lovelace"))
+	for _, seeds := range [][]byte{{1}, {2}, {7, 8, 1}, {9, 2}} {
+		details, err := buildKeyring(t, chain.Hash{}, seeds...).Decrypt("A", &transfer)
+		require.NoError(t, err)
+		require.Equal(t, "salary of Ada Lovelace", details.Memo)
+	}
+	for _, keyring := range []*encryption.Keyring{nil, buildKeyring(t, chain.Hash{}, 3), buildKeyring(t, chain.Hash{1}, 2)} {
+		_, err := keyring.Decrypt("A", &transfer)
+		require.ErrorIs(t, err, encryption.ErrUnreadable)
+	}
+}
+
+func TestRetryHasEqualBytesAndOtherContentHasAnotherNonce(t *testing.T) {
+	first := encryptTransfer(t, "invoice 17")
+	require.Equal(t, first, encryptTransfer(t, "invoice 17"))
+	require.NotEqual(t, first.EncryptedDetails[32:44], encryptTransfer(t, "invoice 18").EncryptedDetails[32:44])
+}
+
+func TestDetailsAreBoundToTheirOperation(t *testing.T) {
+	payee, original := buildKeyring(t, chain.Hash{}, 2), encryptTransfer(t, "invoice 17")
+	_, err := payee.Decrypt("C", &original)
+	require.ErrorIs(t, err, encryption.ErrUnreadable)
+	for _, modify := range []func(*chain.Operation){
+		func(o *chain.Operation) { o.ID += "x" },
+		func(o *chain.Operation) { o.CreatedAtMs++ },
+		func(o *chain.Operation) { o.Credit += "x" },
+		func(o *chain.Operation) { o.Amount++ },
+		func(o *chain.Operation) { o.EncryptedDetails = o.EncryptedDetails[:encryption.Overhead-1] },
+		func(o *chain.Operation) { o.EncryptedDetails += "x" },
+		func(o *chain.Operation) { // The payee derives the peer key 0, which has small order.
+			ownKey := getPublicKey(t, 2)
+			o.EncryptedDetails = string(ownKey[:]) + o.EncryptedDetails[32:]
+		},
+	} {
+		modified := original
+		modify(&modified)
+		_, err := payee.Decrypt("A", &modified)
+		require.ErrorIs(t, err, encryption.ErrUnreadable)
+	}
+}
+
+func BenchmarkEncrypt(b *testing.B) {
+	payer, ownKey, peerKey := buildKeyring(b, chain.Hash{}, 1), getPublicKey(b, 1), getPublicKey(b, 2)
+	plain := buildTransfer(strings.Repeat("m", 150))
+	b.ReportAllocs()
+	for b.Loop() {
+		transfer := plain
+		if err := payer.Encrypt("A", &transfer, ownKey, peerKey); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

@@ -1,0 +1,177 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/wickerline/wickerline/internal/codec"
+)
+
+// Limits of an atomic group.
+const (
+	MaxGroupLegs = 1000
+	// MaxGroupBytes bounds the encoded legs, so that a group and its approvals fit one batch.
+	MaxGroupBytes = 224 << 10
+)
+
+// GetPayer returns the owner of the debit account. Only the payer's transfer or hold can settle, so it
+// is also the scope of the ID of an original or a leg.
+func (o *Operation) GetPayer() string { return GetAccountFirm(o.Debit) }
+
+// HasOriginal reports whether an operation of the kind embeds the hold or transfer that it answers.
+func (k Kind) HasOriginal() bool { return k == KindAccept || k == KindReject || k == KindReturn }
+
+// BuildAccept returns the operation with which the payee settles hold.
+func BuildAccept(id string, createdAtMs int64, hold Operation) (Operation, error) {
+	return embedOperations(Operation{Kind: KindAccept, ID: id, CreatedAtMs: createdAtMs}, hold)
+}
+
+// BuildReject returns the operation with which the payee releases hold.
+func BuildReject(id string, createdAtMs int64, hold Operation) (Operation, error) {
+	return embedOperations(Operation{Kind: KindReject, ID: id, CreatedAtMs: createdAtMs}, hold)
+}
+
+// BuildReturn returns the operation with which the payee pays back amount minor units of original: a
+// settled transfer, a leg of a settled group, or an accepted hold.
+func BuildReturn(id string, createdAtMs int64, original Operation, amount int64) (Operation, error) {
+	return embedOperations(Operation{Kind: KindReturn, ID: id, CreatedAtMs: createdAtMs, Amount: amount}, original)
+}
+
+// BuildGroup returns the operation that settles all of legs or none. Each leg is a transfer with its
+// own ID, created no later than the group.
+func BuildGroup(id string, createdAtMs, expiresAtMs int64, legs []Operation) (Operation, error) {
+	group := Operation{Kind: KindGroup, ID: id, CreatedAtMs: createdAtMs, ExpiresAtMs: expiresAtMs}
+	return embedOperations(group, legs...)
+}
+
+func embedOperations(outer Operation, embedded ...Operation) (Operation, error) {
+	var w codec.Writer
+	for index := range embedded {
+		if err := embedded[index].validateEncodable(); err != nil {
+			return Operation{}, fmt.Errorf("operation %q: %w", embedded[index].ID, err)
+		}
+		embedded[index].encodeContent(&w)
+	}
+	if len(w.Buffer) > MaxGroupBytes {
+		return Operation{}, fmt.Errorf("the legs have %d bytes; the limit is %d", len(w.Buffer), MaxGroupBytes)
+	}
+	outer.Payload = aliasString(w.Buffer)
+	return outer, outer.Validate()
+}
+
+// validateEncodable is Validate for an operation that is about to be encoded, which would drop its Details.
+func (o *Operation) validateEncodable() error {
+	if o.Details != nil {
+		return errors.New("details are not encrypted; pass the operation to the client's EncryptDetails first")
+	}
+	return o.Validate()
+}
+
+// readOperationContent decodes an operation that must have no approvals.
+func readOperationContent(r *codec.Reader) Operation {
+	operation := ReadOperation(r)
+	if operation.Approvals != "" {
+		r.Fail("operation %q has approvals, which its digest does not cover", operation.ID)
+	}
+	return operation
+}
+
+// decodeEmbedded decodes 1 to maxCount operations from the payload, without validating them.
+func (o *Operation) decodeEmbedded(maxCount int) ([]Operation, error) {
+	var operations []Operation
+	r := codec.NewReader(aliasBytes(o.Payload))
+	for r.GetError() == nil && (len(operations) == 0 || r.CountRemainingBytes() > 0) {
+		if len(operations) == maxCount {
+			return nil, fmt.Errorf("%s embeds more than %d operations", o.Kind, maxCount)
+		}
+		operations = append(operations, Operation{})
+		operations[len(operations)-1].decodeFields(r)
+	}
+	if err := r.Finish(); err != nil {
+		return nil, fmt.Errorf("payload of %s: %w", o.Kind, err)
+	}
+	return operations, nil
+}
+
+// validateEmbedded checks the kind first, which bounds the recursion of Validate.
+func (o *Operation) validateEmbedded(isKindAllowed bool, outer Kind) error {
+	if !isKindAllowed {
+		return fmt.Errorf("%s cannot embed operation %.40q, which is of kind %s", outer, o.ID, o.Kind)
+	}
+	if o.Approvals != "" {
+		return fmt.Errorf("%s cannot embed the approvals of operation %.40q", outer, o.ID)
+	}
+	if err := o.Validate(); err != nil {
+		return fmt.Errorf("operation %.40q in %s: %w", o.ID, outer, err)
+	}
+	return nil
+}
+
+func (o *Operation) validateOriginal() error {
+	embedded, err := o.decodeEmbedded(1)
+	if err != nil {
+		return err
+	}
+	kind := embedded[0].Kind
+	return embedded[0].validateEmbedded(kind == KindHold || kind == KindTransfer && o.Kind == KindReturn, o.Kind)
+}
+
+func (o *Operation) validateLegs() error {
+	legs, err := o.decodeEmbedded(MaxGroupLegs)
+	seenIDs := make(map[[2]string]bool, len(legs))
+	for index := range legs {
+		leg := &legs[index]
+		if err := leg.validateEmbedded(leg.Kind == KindTransfer, KindGroup); err != nil {
+			return err
+		}
+		scopedID := [2]string{leg.GetPayer(), leg.ID}
+		if seenIDs[scopedID] || leg.ID == o.ID {
+			return fmt.Errorf("id %q occurs twice in the group", leg.ID)
+		}
+		if leg.CreatedAtMs > o.CreatedAtMs {
+			return fmt.Errorf("leg %q was created at %d ms, after the group at %d ms", leg.ID, leg.CreatedAtMs, o.CreatedAtMs)
+		}
+		seenIDs[scopedID] = true
+	}
+	return err
+}
+
+// GetOriginal returns the hold or transfer that a valid accept, reject or return answers, and the zero
+// Operation for any other kind.
+func (o *Operation) GetOriginal() (original Operation) {
+	if o.Kind.HasOriginal() {
+		original.decodeFields(codec.NewReader(aliasBytes(o.Payload)))
+	}
+	return original
+}
+
+// ListLegs returns the legs of a valid group, and nil for any other kind.
+func (o *Operation) ListLegs() []Operation {
+	if o.Kind != KindGroup {
+		return nil
+	}
+	legs, _ := o.decodeEmbedded(MaxGroupLegs) // Validate has decoded the payload.
+	return legs
+}
+
+// CountLegs returns len(o.ListLegs()).
+func (o *Operation) CountLegs() int { return len(o.ListLegs()) }
+
+// Terms is the accounts and the amount that an operation concerns. An unused field is zero.
+type Terms struct {
+	Debit, Credit, Currency string
+	Amount                  int64
+}
+
+// GetTerms returns the terms of a valid operation. An accept and a reject have those of their hold,
+// and a return has its original's accounts in reverse. A group has terms only in its legs.
+func (o *Operation) GetTerms() Terms {
+	if !o.Kind.HasOriginal() {
+		return Terms{o.Debit, o.Credit, o.Currency, o.Amount}
+	}
+	original := o.GetOriginal()
+	if o.Kind == KindReturn {
+		return Terms{original.Credit, original.Debit, original.Currency, o.Amount}
+	}
+	return original.GetTerms()
+}

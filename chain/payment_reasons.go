@@ -1,0 +1,24 @@
+package chain
+
+const firstPaymentReason Reason = 32
+
+// The reasons for which protocol 2 rejects a hold, return or group, or an operation outside its key's role.
+const (
+	ReasonHoldRequired Reason = firstPaymentReason + iota
+	ReasonHoldNotOpen
+	ReasonHoldLimit
+	ReasonExpired
+	ReasonUnknownOriginal
+	ReasonReturnExceedsOriginal
+	ReasonReturnLimit
+	ReasonLegIDUsed
+	ReasonLegTooOld
+	ReasonKeyLimitExceeded
+	ReasonApprovalRequired
+	ReasonInvalidApproval
+)
+
+var paymentReasonNames = []string{
+	"hold_required", "hold_not_open", "hold_limit", "expired", "unknown_original", "return_exceeds_original",
+	"return_limit", "leg_id_used", "leg_too_old", "key_limit_exceeded", "approval_required", "invalid_approval",
+}
