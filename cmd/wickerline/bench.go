@@ -62,7 +62,8 @@ func addPlanFlags(command *cobra.Command, plan *bench.Plan) {
 	flags.Uint64Var(&scenario.Seed, "seed", 1, "seed of a scenario's traffic and faults")
 	flags.IntVar(&scenario.AccountCount, "accounts", 100_000, "number of funded accounts of a scenario")
 	flags.DurationVar(&scenario.FaultDuration, "fault-duration", 0, "length of a scenario's fault (default: the scenario's own)")
-	flags.StringVar(&scenario.Site, "site", "", "the site of crawl-site, or one end of crawl-link (default: chosen by the seed)")
+	flags.StringVar(&scenario.Site, "site", "",
+		"the site of crawl-site or site-outage, or one end of crawl-link (default: chosen by the seed)")
 	flags.StringVar(&scenario.Disks, "disks", workload.DisksIntact, "disks of restarted validators: intact, wiped, restored or mixed")
 	flags.DurationVar(&plan.WarmUp, "warm-up", 3*time.Second, "length of the unmeasured traffic before the workload, which moves no money")
 	flags.UintSliceVar(&plan.Stakes, "stakes", nil, "stakes, repeated over the validators; equal when empty")
@@ -92,6 +93,12 @@ func printBenchReport(command *cobra.Command, report *bench.Report, err error) e
 	report.WriteSummary(command.OutOrStdout())
 	if len(report.Violations) > 0 {
 		return errors.Join(err, fmt.Errorf("the audit found %d violations; report.json lists them", len(report.Violations)))
+	}
+	if pendingCount := report.CountPendingRows(); pendingCount > 0 {
+		fmt.Fprintf(command.ErrOrStderr(), "WARNING: %d of %d rows ended pending\n", pendingCount, report.RowCount)
+	}
+	if report.Covered != nil && report.Covered.PendingCount > 0 {
+		return errors.Join(err, fmt.Errorf("%d rows of covered firms have no receipt", report.Covered.PendingCount))
 	}
 	return err
 }

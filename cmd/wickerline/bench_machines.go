@@ -21,7 +21,7 @@ Copy DIRECTORY to every machine, or run the same command with the same --key-see
 		Example: "  wickerline bench prepare run --validators 4 --hosts a.test,b.test,c.test,d.test --key-seed SECRET",
 		Args:    requireArguments(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			chainID, err := bench.Prepare(plan, keySeed, arguments[0])
+			chainID, err := bench.Prepare(plan, keySeed, arguments[0], command.ErrOrStderr())
 			if err == nil {
 				fmt.Fprintln(command.OutOrStdout(), "chain", chainID)
 			}

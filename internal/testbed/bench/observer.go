@@ -10,6 +10,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/testbed/workload"
 )
 
 const (
@@ -194,7 +195,7 @@ func (o *observer) listLaggingValidators(height uint64) (names []string) {
 	defer o.mutex.Unlock()
 	for _, validator := range o.watched {
 		isLevel := validator.isReachable && validator.status.GetReady() && validator.status.GetHeight() >= height
-		if !isLevel && isRunningAfter(o.workload.Faults, validator.name) {
+		if !isLevel && workload.IsRunningAfter(o.workload.Faults, validator.name) {
 			names = append(names, validator.name)
 		}
 	}

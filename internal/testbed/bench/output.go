@@ -59,7 +59,12 @@ func writeOutput(directory string, w *workload.Workload, parts []*part, logsByFi
 	}
 	r.addValidators(whole, w, logsByFirm, findings)
 
-	rows, err := writeResults(filepath.Join(directory, resultsFileName), w, whole.RowsByFirm)
+	network, err := whole.Plan.describeNetwork()
+	if err != nil {
+		return nil, err
+	}
+	coverage := workload.ComputeCoverage(network, w.Faults)
+	rows, err := writeResults(filepath.Join(directory, resultsFileName), w, whole.RowsByFirm, coverage)
 	if err == nil {
 		err = audit.Replay(w, rows.records, whole.Balances, findings)
 	}

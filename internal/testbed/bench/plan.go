@@ -112,12 +112,23 @@ func (p *Plan) listFirms() []string {
 	return firms
 }
 
-func (p *Plan) loadWorkload() (*workload.Workload, error) {
+func (p *Plan) listStakes() (stakes []uint64) {
+	for _, stake := range p.Stakes {
+		stakes = append(stakes, uint64(stake))
+	}
+	return stakes
+}
+
+func (p *Plan) describeNetwork() (workload.Network, error) {
 	topology, err := p.parseTopology()
+	return workload.Network{Firms: p.listFirms(), Topology: topology, Sites: p.Sites, Stakes: p.listStakes()}, err
+}
+
+func (p *Plan) loadWorkload() (*workload.Workload, error) {
+	network, err := p.describeNetwork()
 	if err != nil {
 		return nil, err
 	}
-	network := workload.Network{Firms: p.listFirms(), Topology: topology}
 	if p.WorkloadDirectory != "" {
 		return workload.Read(p.WorkloadDirectory, network)
 	}
@@ -134,9 +145,7 @@ func (p *Plan) buildNetworkOptions(w *workload.Workload) (options devnet.Options
 	parameters.MinBlockIntervalMs = p.MinBlockInterval.Milliseconds()
 	parameters.MaxBlockBytes = cmp.Or(p.MaxBlockBytes, parameters.MaxBlockBytes)
 	parameters.IDRetentionMs = cmp.Or(p.IDRetention.Milliseconds(), parameters.IDRetentionMs)
-	for _, stake := range p.Stakes {
-		options.Stakes = append(options.Stakes, uint64(stake))
-	}
+	options.Stakes = p.listStakes()
 	for _, setting := range slices.Concat([]string{"log.votes=true"}, p.Settings) {
 		override, err := convertSetting(setting)
 		if err != nil {

@@ -28,6 +28,9 @@ type Report struct {
 	Outcomes           map[string]int `json:"outcomes"`
 	WorstFirm          string         `json:"worst_firm"`
 	WorstFirmP99       Milliseconds   `json:"worst_firm_p99_ms"`
+	// Covered holds the rows that the latency targets cover (workload.Coverage), and Uncovered the others.
+	Covered   *RowGroupReport `json:"covered"`
+	Uncovered *RowGroupReport `json:"uncovered"`
 	// OtherSites covers the firms outside the sites whose links were all degraded, if there are any.
 	OtherSites    *GroupReport       `json:"other_sites,omitempty"`
 	LatencyBySite map[string]Latency `json:"latency_by_site_ms"`
@@ -66,6 +69,28 @@ type GroupReport struct {
 	Latency       Latency      `json:"latency_ms"`
 	WorstFirm     string       `json:"worst_firm"`
 	WorstFirmP99  Milliseconds `json:"worst_firm_p99_ms"`
+}
+
+// RowGroupReport is the latency of a subset of the rows.
+type RowGroupReport struct {
+	RowCount     int       `json:"rows"`
+	PendingCount int       `json:"pending"`
+	Latency      Latency   `json:"latency_ms"`
+	SlowestRow   RowReport `json:"slowest_row"`
+}
+
+// RowReport identifies one row of transfers.csv.
+type RowReport struct {
+	Row      int          `json:"row"`
+	Firm     string       `json:"firm"`
+	OffsetMs int64        `json:"offset_ms"`
+	Latency  Milliseconds `json:"latency_ms"`
+}
+
+func (g *RowGroupReport) String() string {
+	return fmt.Sprintf("%d rows, %d pending: p50 %s ms, p99 %s ms, max %s ms (row %d of %s at %.1f s)",
+		g.RowCount, g.PendingCount, g.Latency.P50, g.Latency.P99, g.Latency.Max,
+		g.SlowestRow.Row, g.SlowestRow.Firm, float64(g.SlowestRow.OffsetMs)/1000)
 }
 
 // ValidatorReport describes one firm: its validator and its client.
@@ -109,6 +134,7 @@ type TimelinePoint struct {
 	OfferedPerSecond   float64 `json:"offered_per_second"`
 	CommittedPerSecond float64 `json:"committed_per_second"`
 	Latency            Latency `json:"latency_ms"`
+	CoveredLatency     Latency `json:"covered_latency_ms"`
 }
 
 // Spread summarizes one value over the validators.
@@ -169,10 +195,13 @@ func computeLatency(latencyTicks []uint32) Latency {
 	}
 	slices.Sort(latencyTicks)
 	getPercentile := func(perMille int) Milliseconds {
-		return convertTicks(latencyTicks[(len(latencyTicks)*perMille+999)/1000-1])
+		return convertTicks(workload.GetPercentile(latencyTicks, perMille))
 	}
 	return Latency{getPercentile(500), getPercentile(990), getPercentile(999), getPercentile(1000)}
 }
+
+// CountPendingRows returns the number of rows that ended without a receipt.
+func (r *Report) CountPendingRows() int { return r.Outcomes[outcomePending] }
 
 // summaryRow is one line of the summary that standard output and report.html share.
 type summaryRow struct{ Label, Value string }
@@ -184,6 +213,12 @@ func (r *Report) listSummaryRows() (rows []summaryRow) {
 	addRow("rows", "%d in %.0f s: %d settled, %d rejected, %d cancelled, %d conflict, %d pending", r.RowCount, float64(r.DurationMs)/1000,
 		r.Outcomes["settled"], r.Outcomes["rejected"], r.Outcomes["cancelled"], r.Outcomes["conflict"], r.Outcomes[outcomePending])
 	addRow("latency", "p99.9 %s ms, max %s ms; worst firm %s with p99 %s ms", r.Latency.P999, r.Latency.Max, r.WorstFirm, r.WorstFirmP99)
+	if r.Covered != nil && len(r.Faults) > 0 {
+		addRow("covered", "%s", r.Covered)
+	}
+	if r.Uncovered != nil {
+		addRow("uncovered", "%s", r.Uncovered)
+	}
 	if group := r.OtherSites; group != nil {
 		addRow("other sites", "without %v: p50 %s ms, p99 %s ms; worst firm's p99 %s ms", group.ExcludedSites, group.Latency.P50, group.Latency.P99, group.WorstFirmP99)
 	}

@@ -124,7 +124,9 @@ func (r *Report) addRecoveries(commits commitLog, measurements map[string]*valid
 				r.Recoveries[last].Target += " " + fault.Target
 				continue
 			}
-			firms = slices.DeleteFunc(r.Plan.listFirms(), func(firm string) bool { return !isRunningAfter(r.Faults[:index], firm) })
+			firms = slices.DeleteFunc(r.Plan.listFirms(), func(firm string) bool {
+				return !workload.IsRunningAfter(r.Faults[:index], firm)
+			})
 		default:
 			continue
 		}
@@ -159,23 +161,4 @@ func computeTimeToLevel(commits commitLog, m *validatorMeasurement, offsetMs int
 		}
 	}
 	return infiniteMilliseconds
-}
-
-// isRunningAfter reports whether faults leave the validator of firm neither stopped nor paused.
-func isRunningAfter(faults []workload.Fault, firm string) bool {
-	isStopped, isPaused := false, false
-	for _, fault := range faults {
-		if fault.Target != firm {
-			continue
-		}
-		switch fault.Action {
-		case workload.ActionStop, workload.ActionKill:
-			isStopped, isPaused = true, false
-		case workload.ActionStart:
-			isStopped = false
-		case workload.ActionPause, workload.ActionResume:
-			isPaused = !isStopped && fault.Action == workload.ActionPause
-		}
-	}
-	return !isStopped && !isPaused
 }

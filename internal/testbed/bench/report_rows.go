@@ -26,14 +26,47 @@ type rowTable struct {
 	latencyByFirm   map[string][]uint32
 	lastReceiptTick uint32
 
+	coverage           *workload.Coverage
+	covered, uncovered rowGroup
+
 	intervalMs         int64
 	latencyByInterval  map[int64][]uint32
+	coveredByInterval  map[int64][]uint32
 	receiptsByInterval map[int64]int
 }
 
+// rowGroup collects a subset of the rows.
+type rowGroup struct {
+	latencyTicks []uint32
+	report       RowGroupReport
+}
+
+func (g *rowGroup) addRow(transfer *workload.Transfer, latencyTicks uint32) {
+	g.latencyTicks = append(g.latencyTicks, latencyTicks)
+	if latencyTicks == pendingTicks {
+		g.report.PendingCount++
+	}
+	if latency := convertTicks(latencyTicks); latency > g.report.SlowestRow.Latency {
+		g.report.SlowestRow = RowReport{transfer.Row, transfer.GetFirm(), transfer.OffsetMs, latency}
+	}
+}
+
+// buildReport returns nil for an empty group.
+func (g *rowGroup) buildReport() *RowGroupReport {
+	if len(g.latencyTicks) == 0 {
+		return nil
+	}
+	report := g.report
+	report.RowCount, report.Latency = len(g.latencyTicks), computeLatency(g.latencyTicks)
+	return &report
+}
+
 // writeResults writes results.csv and returns its rows. A firm that rowsByFirm lacks has only pending rows.
-func writeResults(path string, w *workload.Workload, rowsByFirm map[string]rowResults) (*rowTable, error) {
+func writeResults(
+	path string, w *workload.Workload, rowsByFirm map[string]rowResults, coverage *workload.Coverage,
+) (*rowTable, error) {
 	t := &rowTable{
+		coverage: coverage, coveredByInterval: make(map[int64][]uint32),
 		records: make([]audit.Record, 0, w.RowCount), outcomes: make(map[string]int), latencyByFirm: make(map[string][]uint32),
 		intervalMs: 1000 * (1 + w.DurationMs/1000/maxTimelinePoints), latencyByInterval: make(map[int64][]uint32), receiptsByInterval: make(map[int64]int),
 	}
@@ -64,12 +97,19 @@ func (t *rowTable) addRow(transfer *workload.Transfer, result rowResult) []strin
 	t.outcomes[fields[1]]++
 	t.latencyByFirm[firm] = append(t.latencyByFirm[firm], latency)
 	t.latencyByInterval[interval] = append(t.latencyByInterval[interval], latency)
+	if t.coverage.IsCovered(firm, transfer.OffsetMs) {
+		t.covered.addRow(transfer, latency)
+		t.coveredByInterval[interval] = append(t.coveredByInterval[interval], latency)
+	} else {
+		t.uncovered.addRow(transfer, latency)
+	}
 	return fields
 }
 
 // addRows sets the fields that derive from the rows. Validators already lists every firm.
 func (r *Report) addRows(t *rowTable) {
 	r.RowCount, r.Outcomes = len(t.records), t.outcomes
+	r.Covered, r.Uncovered = t.covered.buildReport(), t.uncovered.buildReport()
 	if pendingCount := t.outcomes[outcomePending]; pendingCount > 0 {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%d of %d rows ended pending, without a receipt; they count as infinitely slow", pendingCount, r.RowCount))
 	}
@@ -105,6 +145,7 @@ func (r *Report) addRows(t *rowTable) {
 		r.Timeline = append(r.Timeline, TimelinePoint{
 			OffsetMs: interval * t.intervalMs, OfferedPerSecond: float64(len(latencies)) * perSecond,
 			CommittedPerSecond: float64(t.receiptsByInterval[interval]) * perSecond, Latency: computeLatency(latencies),
+			CoveredLatency: computeLatency(t.coveredByInterval[interval]),
 		})
 	}
 }

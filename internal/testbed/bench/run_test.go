@@ -76,7 +76,7 @@ func TestSeparateMachinesMergeIntoOneReport(t *testing.T) {
 	plan.FirstPort, err = net.LookupPort("tcp", firstPort)
 	require.NoError(t, err)
 	for _, machine := range []string{"a", "b", "c", "d"} {
-		_, err := Prepare(plan, "seed", filepath.Join(root, machine))
+		_, err := Prepare(plan, "seed", filepath.Join(root, machine), io.Discard)
 		require.NoError(t, err)
 	}
 	byHand, err := devnet.Open(filepath.Join(root, "d"), binaryPath)

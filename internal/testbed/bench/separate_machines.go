@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -28,8 +29,9 @@ type planFile struct {
 }
 
 // Prepare writes the homes, the genesis file and the plan of a run on plan.Hosts into directory, and
-// returns the chain ID. All keys derive from keySeed, so equal arguments give equal networks.
-func Prepare(plan Plan, keySeed, directory string) (chainID chain.Hash, err error) {
+// returns the chain ID. All keys derive from keySeed, so equal arguments give equal networks. No part applies
+// link actions, so progress lists them for the tools of the network.
+func Prepare(plan Plan, keySeed, directory string, progress io.Writer) (chainID chain.Hash, err error) {
 	if len(plan.Hosts) == 0 {
 		return chainID, errors.New("the list of hosts is empty")
 	}
@@ -48,6 +50,11 @@ func Prepare(plan Plan, keySeed, directory string) (chainID chain.Hash, err erro
 	layout, err := devnet.Generate(directory, options)
 	if err != nil {
 		return chainID, err
+	}
+	for _, fault := range w.Faults {
+		if fault.Action.IsLinkAction() {
+			fmt.Fprintf(progress, "apply with the network's tools at offset %d ms: %s\n", fault.OffsetMs, fault)
+		}
 	}
 	encoded, err := json.MarshalIndent(planFile{planVersion, plan}, "", " ")
 	return layout.ChainID, errors.Join(err, os.WriteFile(filepath.Join(directory, planFileName), encoded, 0o644))

@@ -27,9 +27,12 @@ func startProcess(command *exec.Cmd, runOnThread func(func() error) error, onExi
 	started := make(chan error, 2)
 	go func() {
 		started <- runOnThread(func() error {
-			// The parent-death signal fires when the starting thread ends, so this one stays until the exit.
+			// The parent-death signal fires when the starting thread ends, so this one stays until the exit. It is
+			// never unlocked, so that no other goroutine inherits its restrictions.
 			runtime.LockOSThread()
-			defer runtime.UnlockOSThread()
+			if err := restrictChildPrivileges(); err != nil {
+				return fmt.Errorf("drop privileges: %w", err)
+			}
 			if err := command.Start(); err != nil {
 				return err
 			}

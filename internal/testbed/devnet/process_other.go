@@ -10,6 +10,8 @@ import (
 // buildProcessAttributes leaves validators in the parent's process group: there is no parent-death signal.
 func buildProcessAttributes() *syscall.SysProcAttr { return nil }
 
+func restrictChildPrivileges() error { return nil }
+
 func waitUntilStopped(int) error { return errors.New("pausing a validator needs Linux") }
 
 func pinProcess(int, int) error { return nil }

@@ -219,3 +219,11 @@ func TestClientsReachOtherSitesOverTheLinks(t *testing.T) {
 		require.Equal(t, strings.HasPrefix(link.Source, "na-") && strings.HasPrefix(link.Destination, "na-"), link.Bytes > 0, link)
 	}
 }
+
+func TestValidatorHasThePrivilegesOfTheServiceUnit(t *testing.T) {
+	network := startFakeNetwork(t, Options{ValidatorCount: 1})
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", network.Validators[0].GetPID()))
+	require.NoError(t, err)
+	require.Regexp(t, `CapEff:\s+0+[04]\n`, string(status), "expected no capability but CAP_DAC_READ_SEARCH")
+	require.Regexp(t, `NoNewPrivs:\s+1\n`, string(status))
+}

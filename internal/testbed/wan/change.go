@@ -97,16 +97,3 @@ func (t *Topology) resolveChange(change Change) (target, error) {
 	}
 	return target{min(first, second), max(first, second)}, err
 }
-
-// computeConditions combines the healthy state of the link between two sites with the changes in force.
-func (t *Topology) computeConditions(source, destination int, changes map[target][]Change) conditions {
-	result := conditions{rateMbit: math.Inf(1), delay: t.RoundTrips[source][destination] / 2}
-	for action, value := range t.settings {
-		result.add(action, value)
-	}
-	pair := target{min(source, destination), max(source, destination)}
-	for _, change := range slices.Concat(changes[target{source, allSites}], changes[target{destination, allSites}], changes[pair]) {
-		result.add(change.Action, change.Value)
-	}
-	return result
-}

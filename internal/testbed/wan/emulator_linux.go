@@ -26,12 +26,12 @@ type Emulator struct {
 	hub        netns.NsHandle
 	namespaces []netns.NsHandle
 	forwarders []*forwarder
-	changes    map[target][]Change
+	state      *LinkState
 }
 
 // Start creates the sites of topology. It changes nothing in the caller's network namespace.
 func Start(topology *Topology) (*Emulator, error) {
-	e := &Emulator{topology: topology, changes: make(map[target][]Change)}
+	e := &Emulator{topology: topology, state: NewLinkState(topology)}
 	var err error
 	e.hub, err = createNamespace()
 	for site := 0; site < len(topology.Sites) && err == nil; site++ {
@@ -100,21 +100,15 @@ func (e *Emulator) Dial(ctx context.Context, site, network, address string) (con
 
 // ApplyChange alters links. Packets that are already in flight keep their delivery times.
 func (e *Emulator) ApplyChange(change Change) error {
-	changed, err := e.topology.resolveChange(change)
-	if err != nil {
-		return err
-	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if change.Action == ActionHeal {
-		delete(e.changes, changed)
-	} else {
-		e.changes[changed] = append(e.changes[changed], change)
+	if err := e.state.ApplyChange(change); err != nil {
+		return err
 	}
 	for destination, forwarder := range e.forwarders {
 		forwarder.mutex.Lock()
 		for source := range forwarder.links {
-			forwarder.links[source].setConditions(e.topology.computeConditions(source, destination, e.changes))
+			forwarder.links[source].setConditions(e.state.ComputeConditions(source, destination))
 		}
 		forwarder.mutex.Unlock()
 	}

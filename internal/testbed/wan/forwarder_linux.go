@@ -68,9 +68,9 @@ func newForwarder(socket *packetSocket, topology *Topology, destination int) *fo
 	}
 	for source, name := range topology.Sites {
 		f.links[source].counters = LinkCounters{Source: name, Destination: topology.Sites[destination]}
-		f.links[source].setConditions(topology.computeConditions(source, destination, nil))
+		f.links[source].setConditions(NewLinkState(topology).ComputeConditions(source, destination))
 		if source != destination {
-			f.minDelay = min(f.minDelay, f.links[source].conditions.delay)
+			f.minDelay = min(f.minDelay, f.links[source].conditions.Delay)
 		}
 	}
 	return f

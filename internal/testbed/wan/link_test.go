@@ -23,7 +23,7 @@ func sendPackets(tested *link, count int, interval time.Duration) (deliveries, d
 }
 
 func TestJitterKeepsOrder(t *testing.T) {
-	tested := &link{conditions: conditions{rateMbit: 1000, delay: 40 * time.Millisecond, jitter: time.Millisecond}}
+	tested := &link{conditions: Conditions{RateMbit: 1000, Delay: 40 * time.Millisecond, Jitter: time.Millisecond}}
 	deliveries, delays := sendPackets(tested, 10_000, 200*time.Microsecond)
 	require.Len(t, deliveries, 10_000)
 	require.True(t, slices.IsSorted(deliveries))
@@ -34,7 +34,7 @@ func TestJitterKeepsOrder(t *testing.T) {
 
 func TestRateLimitHasBoundedQueue(t *testing.T) {
 	for rateMbit, queueDelay := range map[float64]time.Duration{1: 524 * time.Millisecond, 30: queueDuration} {
-		tested := &link{conditions: conditions{rateMbit: rateMbit}}
+		tested := &link{conditions: Conditions{RateMbit: rateMbit}}
 		deliveries, delays := sendPackets(tested, 100_000, 100*time.Microsecond) // 100 Mbit/s for 10 s.
 		require.InEpsilon(t, rateMbit, float64(tested.counters.Bytes)*8/1e6/deliveries[len(deliveries)-1].Seconds(), 0.001)
 		require.InEpsilon(t, queueDelay, slices.Max(delays), 0.03)
@@ -43,16 +43,16 @@ func TestRateLimitHasBoundedQueue(t *testing.T) {
 }
 
 func TestHigherRateDropsNothingForTheEarlierBacklog(t *testing.T) {
-	tested := &link{conditions: conditions{rateMbit: 1}}
+	tested := &link{conditions: Conditions{RateMbit: 1}}
 	deliveries, _ := sendPackets(tested, 1000, 0)
-	tested.setConditions(conditions{rateMbit: 1000})
+	tested.setConditions(Conditions{RateMbit: 1000})
 	later, _ := sendPackets(tested, 1000, 0)
 	require.Len(t, later, 1000)
 	require.True(t, slices.IsSorted(append(deliveries, later...)))
 }
 
 func TestLossAndReorderingMatchTheirProbabilities(t *testing.T) {
-	tested := &link{conditions: conditions{rateMbit: 1000, lossProbability: 0.01, reorderProbability: 0.02}}
+	tested := &link{conditions: Conditions{RateMbit: 1000, LossProbability: 0.01, ReorderProbability: 0.02}}
 	deliveries, _ := sendPackets(tested, 200_000, time.Millisecond)
 	overtakenCount := 0
 	for index := range len(deliveries) - 1 {

@@ -21,8 +21,8 @@ func TestReferenceTopology(t *testing.T) {
 	topology, err := LoadTopology("reference")
 	require.NoError(t, err)
 	require.Equal(t, []string{"na-east", "na-west", "asia-east", "asia-south", "eu-central", "eu-west"}, topology.FindShortestTour())
-	expected := conditions{rateMbit: 1000, delay: 140 * time.Millisecond, jitter: time.Millisecond, lossProbability: 0.0001}
-	require.Equal(t, expected, topology.computeConditions(3, 5, nil))
+	expected := Conditions{RateMbit: 1000, Delay: 140 * time.Millisecond, Jitter: time.Millisecond, LossProbability: 0.0001}
+	require.Equal(t, expected, NewLinkState(topology).ComputeConditions(3, 5))
 }
 
 func TestTourOfManySitesEnds(t *testing.T) {
@@ -57,20 +57,18 @@ func TestParseTopologyNamesTheCause(t *testing.T) {
 }
 
 func TestChangesAccumulate(t *testing.T) {
-	topology, changes := parseTopology(t, threeSites), make(map[target][]Change)
+	state := NewLinkState(parseTopology(t, threeSites))
 	for _, change := range []Change{
 		{ActionRate, "a", 30}, {ActionRate, "b:a", 100}, {ActionDelay, "a", 500}, {ActionDelay, "b", 5},
 		{ActionLoss, "a:b", 50}, {ActionLoss, "b:a", 50}, {ActionCut, "b:c", 0},
 	} {
-		changed, err := topology.resolveChange(change)
-		require.NoError(t, err)
-		changes[changed] = append(changes[changed], change)
+		require.NoError(t, state.ApplyChange(change))
 	}
-	expected := conditions{rateMbit: 30, delay: 515 * time.Millisecond, jitter: time.Millisecond, lossProbability: 0.75}
-	require.Equal(t, expected, topology.computeConditions(0, 1, changes))
-	require.Equal(t, expected, topology.computeConditions(1, 0, changes))
-	require.Equal(t, conditions{rateMbit: 30, delay: 530 * time.Millisecond, jitter: time.Millisecond}, topology.computeConditions(2, 0, changes))
-	require.EqualValues(t, 1, topology.computeConditions(2, 1, changes).lossProbability)
+	expected := Conditions{RateMbit: 30, Delay: 515 * time.Millisecond, Jitter: time.Millisecond, LossProbability: 0.75}
+	require.Equal(t, expected, state.ComputeConditions(0, 1))
+	require.Equal(t, expected, state.ComputeConditions(1, 0))
+	require.Equal(t, Conditions{RateMbit: 30, Delay: 530 * time.Millisecond, Jitter: time.Millisecond}, state.ComputeConditions(2, 0))
+	require.EqualValues(t, 1, state.ComputeConditions(2, 1).LossProbability)
 }
 
 func TestValidateChangeNamesTheCause(t *testing.T) {

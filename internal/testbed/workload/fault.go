@@ -81,13 +81,15 @@ func parseFault(offsetMs int64, action, target, value string, network Network) (
 
 // faultSequence tracks the state that validator actions produce, to refuse an impossible sequence
 // before the run starts. Redundant actions, such as killing a stopped validator, are allowed.
-type faultSequence map[string]struct{ isStopped, hasBackup bool }
+type faultSequence map[string]struct{ isStopped, isPaused, hasBackup bool }
 
 func (s faultSequence) apply(fault Fault) error {
 	state := s[fault.Target]
 	switch fault.Action {
 	case ActionStop, ActionKill:
-		state.isStopped = true
+		state.isStopped, state.isPaused = true, false
+	case ActionPause, ActionResume:
+		state.isPaused = !state.isStopped && fault.Action == ActionPause
 	case ActionStart:
 		state.isStopped = false
 	case ActionBackup:
@@ -102,4 +104,15 @@ func (s faultSequence) apply(fault Fault) error {
 	}
 	s[fault.Target] = state
 	return nil
+}
+
+func (s faultSequence) isRunning(firm string) bool { return !s[firm].isStopped && !s[firm].isPaused }
+
+// IsRunningAfter reports whether faults, a valid sequence, leave the validator of firm neither stopped nor paused.
+func IsRunningAfter(faults []Fault, firm string) bool {
+	states := make(faultSequence)
+	for _, fault := range faults {
+		_ = states.apply(fault)
+	}
+	return states.isRunning(firm)
 }

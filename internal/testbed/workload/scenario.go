@@ -14,6 +14,7 @@ const (
 	ScenarioSteady       = "steady"
 	ScenarioBurst        = "burst"
 	ScenarioLateProposal = "late-proposal"
+	ScenarioRandomFaults = "random-faults"
 )
 
 // Values of Scenario.Disks.
@@ -31,6 +32,8 @@ const (
 	recoveryMs     = 30_000
 	steadyDuration = 60 * time.Second
 	restartDelayMs = 10_000
+	// patchSpreadMs is the time over which patch-day stops its validators.
+	patchSpreadMs = 10_000
 )
 
 // Scenario holds the parameters of a generated workload.
@@ -42,7 +45,7 @@ type Scenario struct {
 	// Duration and FaultDuration take the scenario's defaults when zero.
 	Duration      time.Duration `json:"duration_ns"`
 	FaultDuration time.Duration `json:"fault_duration_ns"`
-	// Site is the target of crawl-site and one end of crawl-link. When empty, the seed chooses it.
+	// Site is the target of crawl-site and site-outage, and one end of crawl-link. When empty, the seed chooses it.
 	Site string `json:"site"`
 	// Disks says what happens to the data directories of killed validators.
 	Disks string `json:"disks"`
@@ -65,6 +68,12 @@ var scenarioDefinitions = map[string]scenarioDefinition{
 	"lossy":              {faultDuration: 60 * time.Second, minSiteCount: 2, addFaults: (*faultBuilder).addLoss},
 	"partition":          {faultDuration: 120 * time.Second, minSiteCount: 2, addFaults: (*faultBuilder).addPartition},
 	ScenarioLateProposal: {faultDuration: 40 * time.Second, minSiteCount: 3, addFaults: (*faultBuilder).addLateProposals},
+	"freeze":             {faultDuration: 30 * time.Second, addFaults: (*faultBuilder).addFreeze},
+	"patch-day": {
+		faultDuration: 30 * time.Second, extraMs: patchSpreadMs, addFaults: (*faultBuilder).addPatchDay,
+	},
+	"site-outage":        {faultDuration: 30 * time.Second, minSiteCount: 2, addFaults: (*faultBuilder).addSiteOutage},
+	ScenarioRandomFaults: {faultDuration: 120 * time.Second, addFaults: (*faultBuilder).addRandomFaults},
 }
 
 // ListScenarios returns the scenario names in alphabetical order.
@@ -181,6 +190,30 @@ func (b *faultBuilder) addRestart(index int, firm string, killMs, startMs int64)
 		b.add((killMs+startMs)/2, ActionRestore, firm, 0)
 	}
 	b.add(startMs, ActionStart, firm, 0)
+}
+
+func (b *faultBuilder) addFreeze() {
+	for _, firm := range shuffleNames(b.random, b.network.Firms)[:max(1, len(b.network.Firms)/5)] {
+		b.add(faultStartMs, ActionPause, firm, 0)
+		b.add(b.endMs, ActionResume, firm, 0)
+	}
+}
+
+// addPatchDay stops consecutive names, from one that the seed chooses. Each stays down for the fault's duration.
+func (b *faultBuilder) addPatchDay() {
+	count := max(1, 3*len(b.network.Firms)/10)
+	first := b.random.IntN(len(b.network.Firms) - count + 1)
+	for index, firm := range b.network.Firms[first : first+count] {
+		delayMs := patchSpreadMs * int64(index) / int64(count)
+		b.add(faultStartMs+delayMs, ActionStop, firm, 0)
+		b.add(b.endMs+delayMs, ActionStart, firm, 0)
+	}
+}
+
+func (b *faultBuilder) addSiteOutage() {
+	site := b.drawSites()[0]
+	b.add(faultStartMs, ActionCut, site, 0)
+	b.add(b.endMs, ActionHeal, site, 0)
 }
 
 func (b *faultBuilder) addCrawlingSite() { b.addCrawl(b.drawSites()[0]) }

@@ -68,6 +68,36 @@ type Workload struct {
 type Network struct {
 	Firms    []string
 	Topology *wan.Topology // nil if the network has no links.
+	// Sites and Stakes are repeated over Firms. The defaults are the sites of Topology and equal stakes.
+	Sites  []string
+	Stakes []uint64
+}
+
+// GetSite returns the site of the firm with the given index, or "" if the network has no sites.
+func (n Network) GetSite(firm int) string {
+	sites := n.Sites
+	if len(sites) == 0 {
+		sites = n.listSites()
+	}
+	if len(sites) == 0 {
+		return ""
+	}
+	return sites[firm%len(sites)]
+}
+
+// hasQuorum reports whether the firms that isCounted selects hold more than two thirds of stake.
+func (n Network) hasQuorum(isCounted func(firm int) bool) bool {
+	var countedStake, totalStake uint64
+	for firm := range n.Firms {
+		stake := uint64(1)
+		if len(n.Stakes) > 0 {
+			stake = n.Stakes[firm%len(n.Stakes)]
+		}
+		if totalStake += stake; isCounted(firm) {
+			countedStake += stake
+		}
+	}
+	return 3*countedStake > 2*totalStake
 }
 
 func (n Network) listSites() []string {

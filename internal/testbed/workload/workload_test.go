@@ -79,14 +79,17 @@ func TestEveryScenarioIsSeededAndSurvivesWriteAndRead(t *testing.T) {
 	expected := map[string]struct{ durationMs, faultCount int }{
 		"steady": {60_000, 0}, "burst": {50_000, 0}, "restarts": {110_000, 90}, "restarts-together": {70_000, 90},
 		"crawl-site": {160_000, 3}, "crawl-link": {160_000, 3}, "lossy": {100_000, 45}, "partition": {160_000, 18},
-		"late-proposal": {80_000, 18},
+		"late-proposal": {80_000, 18}, "freeze": {70_000, 48}, "patch-day": {80_000, 72}, "site-outage": {70_000, 2},
+		"random-faults": {durationMs: 160_000},
 	}
 	for _, name := range ListScenarios() {
 		t.Run(name, func(t *testing.T) {
 			scenario := Scenario{Name: name, Seed: 7, Rate: 20, Disks: DisksMixed}
 			generated, directory := generateWorkload(t, scenario), t.TempDir()
 			require.EqualValues(t, expected[name].durationMs, generated.DurationMs)
-			require.Len(t, generated.Faults, expected[name].faultCount)
+			if name != ScenarioRandomFaults {
+				require.Len(t, generated.Faults, expected[name].faultCount)
+			}
 
 			require.NoError(t, generateWorkload(t, scenario).Write(directory))
 			read, err := Read(directory, buildNetwork(t, 120))
