@@ -22,6 +22,11 @@ type Config struct {
 	// credential. Without them the client can only read, and only on loopback.
 	Signer string
 	Key    *PrivateKey
+	// EncryptionKeys read payment details, besides the X25519 form of Key: the firm's published
+	// encryption key, and its retired ones.
+	EncryptionKeys []EncryptionKey
+	// PublicMemos sends Operation.Memo as plaintext, which every member can read.
+	PublicMemos bool
 	// Endpoints lists validators in order of preference, each as HOST:PORT. A loopback host is reached
 	// in plaintext and any other by mutual TLS; the prefix https:// forces TLS.
 	Endpoints []string
@@ -71,6 +76,7 @@ type Client struct {
 	cancel    context.CancelFunc
 	endpoints []*endpoint
 	submitter *submitter
+	keyring   *Keyring
 	height    atomic.Uint64
 }
 
@@ -82,6 +88,9 @@ func New(config Config) (*Client, error) {
 	c := &Client{config: config}
 	tlsConfig, err := c.buildTLSConfig()
 	if err != nil {
+		return nil, err
+	}
+	if c.keyring, err = config.BuildKeyring(); err != nil {
 		return nil, err
 	}
 	for _, address := range config.Endpoints {
