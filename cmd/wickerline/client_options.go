@@ -78,6 +78,9 @@ func (o *clientOptions) openOffline() (session *clientSession, err error) {
 	if session.profile, err = o.readProfile(); err != nil {
 		return nil, err
 	}
+	if session.profile.GenesisFile == "" {
+		return nil, errors.New("no genesis file: pass --genesis FILE or set genesis_file in the profile")
+	}
 	if session.genesis, err = client.ReadGenesis(session.profile.GenesisFile); err != nil {
 		return nil, err
 	}
@@ -117,6 +120,7 @@ func (o *clientOptions) connect() (*clientSession, error) {
 func (o *clientOptions) attach(command *cobra.Command, run func(command *cobra.Command, session *clientSession, arguments []string) error) *cobra.Command {
 	o.addFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		defer cancelOnFatalSignals(command)()
 		session, err := o.connect()
 		if err != nil {
 			return err

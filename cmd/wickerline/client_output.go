@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 
 	"github.com/wickerline/wickerline/client"
@@ -12,8 +13,10 @@ import (
 
 // operationView is the printed form of an operation and its result.
 type operationView struct {
-	Outcome    string `json:"outcome"`
-	Reason     string `json:"reason,omitempty"`
+	Outcome string `json:"outcome"`
+	Reason  string `json:"reason,omitempty"`
+	// IsRepeat means that an earlier submission had this outcome, and that this one changed nothing.
+	IsRepeat   bool   `json:"repeat,omitempty"`
 	Signer     string `json:"signer"`
 	ID         string `json:"id"`
 	CreatedAt  string `json:"created_at,omitempty"`
@@ -42,6 +45,7 @@ func (s *clientSession) buildOperationView(ctx context.Context, signer string, o
 		CreatedAt: formatTimeMs(operation.CreatedAtMs), Kind: operation.Kind.String(), Debit: operation.Debit, Credit: operation.Credit,
 		MinorUnits: operation.Amount, Currency: operation.Currency, Memo: operation.Memo, Position: &positionView{position.Height, position.Index},
 	}
+	view.IsRepeat = result.IsRepeat() && result.Outcome != client.OutcomeConflict && !view.isLateCancel()
 	if operation.Amount != 0 {
 		// Without the currency's decimals, the view shows minor units only.
 		if currency, err := s.findCurrency(ctx, operation.Currency); err == nil {
@@ -58,25 +62,38 @@ func (v operationView) describeAmount() string {
 	return strings.TrimSpace(v.Amount + " " + v.Currency)
 }
 
+// isLateCancel reports whether the view is a cancel of an operation that had already executed.
+func (v operationView) isLateCancel() bool {
+	hasExecuted := v.Outcome == client.OutcomeSettled.String() || v.Outcome == client.OutcomeRejected.String()
+	return hasExecuted && v.Kind == client.KindCancel.String()
+}
+
 func (v operationView) describeOutcome() string {
 	description := v.Outcome
 	if v.Reason != "" {
 		description += " (" + v.Reason + ")"
 	}
-	switch v.Outcome {
-	case client.OutcomeConflict.String():
+	switch {
+	case v.Outcome == client.OutcomeConflict.String():
 		description += " (the ID was consumed by an operation with other content; this one moved nothing)"
-	case client.OutcomeSettled.String(), client.OutcomeRejected.String():
-		if v.Kind == client.KindCancel.String() {
-			description += ", which is the original's outcome; the cancel had no effect"
-		}
+	case v.isLateCancel():
+		description += ", which is the original's outcome; the cancel had no effect"
+	case v.IsRepeat:
+		description += " earlier; this repeat of the ID moved nothing"
 	}
 	return description
 }
 
 // writeReceipt prints a verified receipt.
 func (s *clientSession) writeReceipt(ctx context.Context, w io.Writer, receipt *client.Receipt, isJSON bool) error {
-	view := s.buildOperationView(ctx, receipt.Signer, &receipt.Operation, receipt.Result, receipt.GetPosition())
+	return writeReceiptView(w, s.buildReceiptView(ctx, receipt), receipt, isJSON)
+}
+
+func (s *clientSession) buildReceiptView(ctx context.Context, receipt *client.Receipt) operationView {
+	return s.buildOperationView(ctx, receipt.Signer, &receipt.Operation, receipt.Result, receipt.GetPosition())
+}
+
+func writeReceiptView(w io.Writer, view operationView, receipt *client.Receipt, isJSON bool) error {
 	header, certificate := receipt.Commit.Header, receipt.Commit.Certificate
 	if isJSON {
 		return writeJSON(w, struct {
@@ -88,7 +105,7 @@ func (s *clientSession) writeReceipt(ctx context.Context, w io.Writer, receipt *
 	}
 	memo := ""
 	if view.Memo != "" {
-		memo = fmt.Sprintf("%q", view.Memo) // Another firm's memo may hold terminal control characters.
+		memo = strconv.Quote(view.Memo)
 	}
 	amountLabel := "amount"
 	if view.MinorUnits == 0 { // Opening an account names only a currency.

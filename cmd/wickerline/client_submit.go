@@ -19,9 +19,13 @@ const signOnlyLifetime = 5 * time.Minute
 
 const submitHelp = `
 
-Exit status: 0 settled; 2 rejected, cancelled or conflict; 3 outcome unknown or receipt not written;
-1 any other error, with nothing executed.
-After status 3, run the same command with the printed --id and --created-at: it never pays twice.`
+Exit status: 0 settled; 4 rejected, cancelled or conflict; 1 an error, with nothing sent;
+3 outcome unknown or receipt not written. Any other status is a crash, and the outcome is unknown too.
+After an unknown outcome, run the same command with the printed --id and --created-at: it never pays twice.`
+
+const createdTooLongAgoAdvice = `%w
+The chain has forgotten the IDs created at %s: a repeat or a cancel cannot execute, or tell whether the original did.
+Look for the ID in "wickerline history" or in a saved receipt. Only if it is absent there, pay with a new ID and time.`
 
 var errNoPaymentKey = errors.New("no payment key: pass --signer NAME and --key FILE, or set signer and key_file in the profile")
 
@@ -74,7 +78,7 @@ func newSubmitCommand(command *cobra.Command, kind client.Kind, fill func(operat
 
 func (o *submitOptions) completeOperation(command *cobra.Command, session *clientSession, operation *client.Operation, amount string) (err error) {
 	if operation.Memo = o.memo; command.Flags().Changed("id") {
-		operation.ID = o.id // An empty value, as from an unset shell variable, fails validation.
+		operation.ID = o.id
 	}
 	if command.Flags().Changed("created-at") {
 		if operation.CreatedAtMs, err = parseCreationTime(o.createdAt); err != nil {
@@ -121,7 +125,7 @@ func (o *submitOptions) requireCreationTime(session *clientSession, operation cl
 }
 
 func (o *submitOptions) submitOperation(command *cobra.Command, session *clientSession, operation client.Operation) error {
-	ctx, output := command.Context(), command.OutOrStdout()
+	ctx := command.Context()
 	// This read turns an unreachable or foreign network into a definite error instead of "outcome unknown".
 	latest, err := session.GetCommit(ctx, 0)
 	if err != nil {
@@ -136,22 +140,31 @@ func (o *submitOptions) submitOperation(command *cobra.Command, session *clientS
 		return fmt.Errorf("nothing was sent: %w", err)
 	}
 	defer file.close()
+	lookupFlags := formatLookupFlags(key.ID, key.CreatedAtMs)
+	if o.createdAt == "" || o.id == "" && operation.Kind != client.KindCancel {
+		// After a crash, this line is the only record of the generated values.
+		command.PrintErrln("sending with", lookupFlags)
+	}
 	receipt, err := session.Submit(ctx, operation)
-	if pending, isPending := errors.AsType[*client.PendingError](err); isPending {
-		return reportUnknownOutcome(output, "pending", pending.Key, o.isJSON, err)
-	} else if _, isRefusal := errors.AsType[*client.RefusalError](err); isRefusal {
-		// A faulty validator can refuse a batch and still forward it.
-		return reportUnknownOutcome(output, "pending", key, o.isJSON, fmt.Errorf("%w; a refusal is not a proof, so fix its cause and repeat the command with the lookup key", err))
-	} else if err != nil {
-		return err
+	if err != nil {
+		return o.reportSubmitError(command, key, err)
 	}
 	if receipt.Result.Outcome == client.OutcomeConflict && o.createdAt == "" {
 		receipt = session.findEqualOriginal(ctx, receipt)
 	}
-	if err := errors.Join(session.writeReceipt(ctx, output, receipt, o.isJSON), file.saveReceipt(receipt)); err != nil {
+	saveError := file.saveReceipt(receipt) // Before the output, which may block or be closed.
+	view := session.buildReceiptView(ctx, receipt)
+	if receipt.Result.Outcome != client.OutcomeConflict && !view.isLateCancel() {
+		// A validator may answer a repeat with the original's receipt, which has no mark of its own.
+		isEarlier := view.Position.Height <= latest.Header.Height || receipt.Operation.CreatedAtMs != operation.CreatedAtMs
+		// With a generated creation time, only this command's own failover can have sent an equal copy.
+		view.IsRepeat = isEarlier || view.IsRepeat && o.createdAt != ""
+	}
+	if err := errors.Join(saveError, writeReceiptView(command.OutOrStdout(), view, receipt, o.isJSON)); err != nil {
 		// Status 1 would invite a retry with a new ID.
-		return exitCodeError{fmt.Errorf("the operation is %s, but its receipt was not written; repeat the command with %s: %w",
-			receipt.Result.Outcome, formatLookupFlags(operation.ID, receipt.Operation.CreatedAtMs), err), exitPending}
+		err = fmt.Errorf("the operation is %s, but its output is incomplete; repeat the command with %s: %w",
+			receipt.Result.Outcome, formatLookupFlags(operation.ID, receipt.Operation.CreatedAtMs), err)
+		return exitCodeError{err, exitPending}
 	}
 	expected := client.OutcomeSettled
 	if operation.Kind == client.KindCancel {
@@ -161,6 +174,25 @@ func (o *submitOptions) submitOperation(command *cobra.Command, session *clientS
 		return exitCodeError{fmt.Errorf("the outcome of operation %q is %s, not %s", operation.ID, receipt.Result.Outcome, expected), exitNotSettled}
 	}
 	return nil
+}
+
+// reportSubmitError gives every error after which the operation may have executed the exit code for pending.
+func (o *submitOptions) reportSubmitError(command *cobra.Command, key client.LookupKey, err error) error {
+	_, isPending := errors.AsType[*client.PendingError](err)
+	_, isRefusal := errors.AsType[*client.RefusalError](err)
+	refused, isRefusedCopy := errors.AsType[*client.RefusedCopyError](err)
+	switch {
+	case isRefusedCopy && refused.Receipt.Result.Reason == chain.ReasonCreatedTooLongAgo:
+		err = fmt.Errorf(createdTooLongAgoAdvice, refused, formatTimeMs(key.CreatedAtMs))
+	case isRefusedCopy && refused.Receipt.Result.Reason == chain.ReasonCreatedInFuture:
+		err = fmt.Errorf("%w; check this machine's clock, and repeat the command once its creation time has passed", refused)
+	case isPending:
+	case isRefusal: // A faulty validator can refuse a batch and still forward it.
+		err = fmt.Errorf("%w; a refusal is not a proof, so fix its cause and repeat the command with the lookup key", err)
+	default:
+		return err
+	}
+	return reportUnknownOutcome(command.OutOrStdout(), "pending", key, o.isJSON, err)
 }
 
 // findEqualOriginal returns the original's receipt if it differs from the conflicting operation only in

@@ -55,7 +55,8 @@ func TestClientCommandsOnARunningNetwork(t *testing.T) {
 	transfer := []string{"transfer", "firm-000/EUR", "firm-001/EUR", "33.95", "EUR", "--id", "invoice-1"}
 	original := requireOutcome(t, "settled", 0, profile, append(transfer, "--receipt", receiptPath)...)
 	require.Equal(t, "3395", original["minor_units"])
-	require.Equal(t, original, requireOutcome(t, "settled", 0, profile, transfer...), "the same command returns the original receipt")
+	repeat := requireOutcome(t, "settled", 0, profile, transfer...)
+	require.Subset(t, repeat, original, "the same command returns the original receipt")
 	require.Equal(t, original, requireOutcome(t, "settled", 0, network.Members[1].GetProfilePath(), "status", "invoice-1", "--of", "firm-000", "--min-height", fmt.Sprint(original["proof_height"])))
 	requireOutcome(t, "conflict", exitNotSettled, profile, append(transfer, "--memo", "changed")...)
 	requireOutcome(t, "rejected", exitNotSettled, profile, "transfer", "firm-001/EUR", "firm-000/EUR", "1", "EUR")
@@ -76,7 +77,7 @@ func TestClientCommandsOnARunningNetwork(t *testing.T) {
 	for expected, arguments := range map[string][]string{
 		"never rounded":      {"transfer", "firm-000/EUR", "firm-001/EUR", "1.005", "EUR"},
 		"is unknown":         {"transfer", "firm-000/EUR", "firm-001/EUR", "1", "XTS"},
-		"must have 1 to 36":  {"transfer", "firm-000/EUR", "firm-001/EUR", "1", "EUR", "--id", ""},
+		"must have 1 to 36":  {"transfer", "firm-000/EUR", "firm-001/EUR", "1", "EUR", "--id", "é"},
 		"does not exist yet": {"block", "99999999"},
 		"does not exist":     {"account", "show", "firm-000/absent"},
 	} {

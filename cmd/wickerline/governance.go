@@ -150,6 +150,9 @@ func newGovernanceSubmitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := warnOfFrozenBalances(command, session, change); err != nil {
+			return fmt.Errorf("nothing was sent: %w", err)
+		}
 		operation := client.NewOperation(client.KindGovern)
 		operation.Payload = change.EncodePayload()
 		return options.submitOperation(command, session, operation)
@@ -171,6 +174,9 @@ func writeChange(w io.Writer, change *governance.Change) error {
 			return err
 		}
 		fields = append(fields, "action", string(description))
+		if action.Kind == governance.RemoveFirm {
+			fields = append(fields, "warning", fmt.Sprintf(frozenBalancesWarning, action.Name))
+		}
 	}
 	return writeFields(w, append(fields, "signatures", len(change.Signatures))...)
 }

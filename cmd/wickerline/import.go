@@ -58,7 +58,7 @@ Importing a file again never pays twice, so after a crash or a timeout run the s
 A CSV file has the columns id, created_at, debit_account, credit_account, amount, currency and,
 optionally, memo. A pacs.008 file needs --agents, a CSV file with the columns agent, currency and account.
 
-Exit status: 0 all settled; 2 some rejected, cancelled or in conflict; 3 some without an outcome, or results not
+Exit status: 0 all settled; 4 some rejected, cancelled or in conflict; 3 some without an outcome, or results not
 written; 1 any other error, with nothing submitted.`,
 		Example: `  wickerline import payments.csv --dry-run
   wickerline import payments.csv --results results.csv

@@ -2,8 +2,8 @@
 package main
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -15,21 +15,6 @@ import (
 
 	"github.com/wickerline/wickerline/internal/release"
 )
-
-// Exit codes, beside 0 for success and 1 for any other error.
-const (
-	exitNotSettled = 2
-	// exitNegativeAnswer means that a check ran and its answer is no.
-	exitNegativeAnswer = 2
-	// exitPending means that operations may have executed, and that repeating the command is safe.
-	exitPending = 3
-)
-
-// exitCodeError makes the program exit with code instead of 1.
-type exitCodeError struct {
-	error
-	code int
-}
 
 // commandConstructors holds one entry per top-level command; each command's file registers its own.
 var commandConstructors []func() *cobra.Command
@@ -48,20 +33,20 @@ func newRootCommand() *cobra.Command {
 	return root
 }
 
-func main() {
+func main() { os.Exit(runProgram(os.Args[1:])) }
+
+// runProgram runs one command and returns the exit code.
+func runProgram(arguments []string) int {
+	// A write to a closed pipe must fail, not end the process before it has saved a receipt or chosen its exit code.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	root := newRootCommand()
-	root.SetOut(protectTerminal(os.Stdout))
+	defer stop()
+	root, output := newRootCommand(), &checkedWriter{output: protectTerminal(os.Stdout)}
+	root.SetOut(output)
 	root.SetErr(terminal.NewWriter(os.Stderr))
+	root.SetArgs(arguments)
 	err := root.ExecuteContext(ctx)
-	stop()
-	if err != nil {
-		fmt.Fprintln(os.Stderr, "wickerline:", formatError(err))
-		if coded, hasCode := errors.AsType[exitCodeError](err); hasCode {
-			os.Exit(coded.code)
-		}
-		os.Exit(1)
-	}
+	return reportExit(root.ErrOrStderr(), cmp.Or(err, output.getError()))
 }
 
 // requireArguments is cobra.ExactArgs with an error that names the arguments.

@@ -64,7 +64,8 @@ func (o *statusOptions) showOperationStatus(command *cobra.Command, session *cli
 	case err != nil:
 		return err
 	}
-	return errors.Join(session.writeReceipt(command.Context(), command.OutOrStdout(), receipt, o.isJSON), file.saveReceipt(receipt))
+	saveError := file.saveReceipt(receipt)
+	return errors.Join(saveError, session.writeReceipt(command.Context(), command.OutOrStdout(), receipt, o.isJSON))
 }
 
 func (o *statusOptions) showNodeStatus(command *cobra.Command, session *clientSession) error {

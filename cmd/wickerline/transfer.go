@@ -27,7 +27,8 @@ func newCancelCommand() *cobra.Command {
 		Long: `Consume an ID unless an operation already has. The receipt says "cancelled", after which the
 operation can never execute, or it shows the original's outcome. A cancel reverses nothing.
 
-Exit status: 0 cancelled; 2 the original had settled or was rejected; 3 outcome unknown; 1 any other error.`,
+Exit status: 0 cancelled; 4 the original had settled or was rejected; 1 an error, with nothing sent;
+3 or any other, outcome unknown.`,
 		Example: "  wickerline cancel invoice-17 --created-at 2027-01-06T09:30:00.250Z",
 		Args:    requireArguments(1),
 	}, client.KindCancel, func(operation *client.Operation, arguments []string) string {
