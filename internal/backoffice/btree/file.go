@@ -1,0 +1,192 @@
+// Package btree is an ordered key-value store in one file: a copy-on-write B+tree in which every reference holds
+// the checksum of its target. No byte is interpreted before it is verified, so damage is always ErrDamaged.
+// journal/history-index.md compares it with the libraries that were considered.
+//
+// The file starts with two copies of the header, one page each. A commit writes its nodes to free pages and syncs,
+// writes the first copy and syncs, and then writes the second. Either copy is thus enough to open the file.
+package btree
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/storage/disk"
+)
+
+const (
+	pageBytes         = 4096
+	headerCopyCount   = 2
+	magic             = "wickerline-btree\x01"
+	lockRetryInterval = 50 * time.Millisecond
+	// maxCachedNodes bounds the cache, which is emptied when it is full.
+	maxCachedNodes = 2048
+)
+
+// ErrDamaged means that the file does not hold what was written to it.
+var ErrDamaged = errors.New("damaged")
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// reference locates consecutive pages and verifies their content. The zero value refers to nothing.
+type reference struct {
+	page                uint64
+	byteCount, checksum uint32
+}
+
+func (r reference) EncodeTo(w *codec.Writer) {
+	w.PutUint64(r.page)
+	w.PutUint32(r.byteCount)
+	w.PutUint32(r.checksum)
+}
+
+func readReference(r *codec.Reader) reference {
+	return reference{r.ReadUint64(), r.ReadUint32(), r.ReadUint32()}
+}
+
+type header struct {
+	commitCount, pageCount uint64
+	root, freeList         reference
+}
+
+func (h header) EncodeTo(w *codec.Writer) {
+	w.PutFixed([]byte(magic))
+	w.PutUint64(h.commitCount)
+	w.PutUint64(h.pageCount)
+	h.root.EncodeTo(w)
+	h.freeList.EncodeTo(w)
+	w.PutUint32(crc32.Checksum(w.Buffer, checksumTable))
+}
+
+// Storage is the part of *os.File that a Tree uses.
+type Storage interface {
+	io.ReaderAt
+	io.WriterAt
+	Sync() error
+}
+
+// Tree is an open store. It is not safe for concurrent use.
+type Tree struct {
+	storage Storage
+	header  header
+	cache   map[reference]node
+	// hasOutdatedCopy means that a crash or damage has left the second copy of the header different.
+	hasOutdatedCopy bool
+	// commitErr is the error of a failed commit, after which either header may be on disk.
+	commitErr error
+}
+
+// LockFile opens or creates the file at path for the use of one process, until it is closed. It calls onWait once
+// if another process has the lock, and waits for that process or for the end of ctx. A file that may not be written,
+// such as a backup, is opened for reading.
+func LockFile(ctx context.Context, path string, onWait func()) (*os.File, error) {
+	for hasWaited := false; ; hasWaited = true {
+		file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+		if _, statErr := os.Stat(path); statErr == nil && (errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS)) {
+			file, err = os.Open(path)
+		}
+		if err != nil {
+			return nil, err
+		}
+		err = syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+		lockedInfo, _ := file.Stat()
+		// The previous holder may have replaced the file.
+		if currentInfo, _ := os.Stat(path); err == nil && os.SameFile(lockedInfo, currentInfo) {
+			return file, nil
+		}
+		_ = file.Close()
+		if err != nil && !errors.Is(err, syscall.EWOULDBLOCK) {
+			return nil, fmt.Errorf("lock the file: %w", err)
+		}
+		if !hasWaited {
+			onWait()
+		}
+		select {
+		case <-ctx.Done():
+			return nil, fmt.Errorf("another process uses the file: %w", context.Cause(ctx))
+		case <-time.After(lockRetryInterval):
+		}
+	}
+}
+
+// OpenFile is Open for a file on disk. It makes the name of a new file durable.
+func OpenFile(file *os.File) (*Tree, error) {
+	tree, err := Open(file)
+	if err == nil && tree.header.commitCount == 0 {
+		err = disk.SyncParentDirectory(file.Name())
+	}
+	return tree, err
+}
+
+// Open reads the header of storage, or writes one if storage is empty. The caller closes storage.
+func Open(storage Storage) (*Tree, error) {
+	tree := &Tree{storage: storage, cache: make(map[reference]node)}
+	pages := make([]byte, headerCopyCount*pageBytes)
+	byteCount, err := storage.ReadAt(pages, 0)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	if byteCount == 0 {
+		return tree, tree.writeHeader(header{pageCount: headerCopyCount})
+	}
+	for offset := 0; offset < len(pages); offset += pageBytes {
+		r := codec.NewReader(pages[offset+len(magic):])
+		candidate := header{r.ReadUint64(), r.ReadUint64(), readReference(r), readReference(r)}
+		if bytes.HasPrefix(pages[offset:], codec.Encode(candidate)) && candidate.commitCount >= tree.header.commitCount {
+			tree.header = candidate
+		}
+	}
+	if tree.header.pageCount == 0 {
+		return nil, fmt.Errorf("%w: the file has no valid header", ErrDamaged)
+	}
+	tree.hasOutdatedCopy = !bytes.HasPrefix(pages[pageBytes:], codec.Encode(tree.header))
+	return tree, nil
+}
+
+func (t *Tree) writeHeader(next header) error {
+	if _, err := t.storage.WriteAt(codec.Encode(next), 0); err != nil {
+		return err
+	}
+	if err := t.storage.Sync(); err != nil {
+		return err
+	}
+	t.header = next
+	return t.writeSecondCopy()
+}
+
+// writeSecondCopy does not sync: each commit does so before it overwrites the first copy.
+func (t *Tree) writeSecondCopy() error {
+	_, err := t.storage.WriteAt(codec.Encode(t.header), pageBytes)
+	t.hasOutdatedCopy = err != nil
+	return err
+}
+
+func (t *Tree) readVerified(target reference) ([]byte, error) {
+	data := make([]byte, target.byteCount)
+	_, err := t.storage.ReadAt(data, int64(target.page)*pageBytes)
+	switch {
+	case errors.Is(err, io.EOF):
+		return nil, fmt.Errorf("%w: the file ends before page %d does", ErrDamaged, target.page)
+	case err != nil:
+		return nil, err
+	case crc32.Checksum(data, checksumTable) != target.checksum:
+		return nil, fmt.Errorf("%w: page %d fails its checksum", ErrDamaged, target.page)
+	}
+	return data, nil
+}
+
+// Verify reads all that the file holds, and returns the first damage.
+func (t *Tree) Verify() error {
+	if _, err := t.readFreeList(); err != nil {
+		return err
+	}
+	return t.Ascend(nil, nil, func(_, _ []byte) (bool, error) { return true, nil })
+}
