@@ -41,6 +41,9 @@ func (t *MerkleTree) GetRoot() Hash {
 	return Hash{}
 }
 
+// GetNode returns the hash at index among the nodes of level. The leaves have level 0.
+func (t *MerkleTree) GetNode(level, index int) Hash { return t.levels[level][index] }
+
 // BuildPath returns the sibling hashes from leaf index to the root.
 func (t *MerkleTree) BuildPath(index int) (path []Hash) {
 	for _, level := range t.levels {

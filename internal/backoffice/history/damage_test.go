@@ -66,9 +66,8 @@ func TestAFlippedBitGivesAnErrorOrTheSameAnswers(t *testing.T) {
 	require.NoError(t, err)
 
 	directory, errorCount := t.TempDir(), 0
-	// The first two pages are bbolt's meta pages. After damage there it opens the previous transaction.
-	for offset := 2 * os.Getpagesize(); offset < len(data); offset++ {
-		if strings.Trim(string(data[offset-8:min(offset+8, len(data))]), "\x00") == "" {
+	for offset := 0; offset < len(data); offset++ {
+		if strings.Trim(string(data[max(offset-8, 0):min(offset+8, len(data))]), "\x00") == "" {
 			continue
 		}
 		path, mask := filepath.Join(directory, fmt.Sprint(offset)), byte(1)<<(offset%7)

@@ -28,14 +28,16 @@ var euro = client.Currency{Code: "EUR", Decimals: 2}
 
 type fixture struct {
 	*apitest.Network
-	t      *testing.T
-	reader *client.Client
-	path   string
+	t        *testing.T
+	reader   *client.Client
+	verifier *client.Verifier
+	path     string
 }
 
 func startFixture(t *testing.T) *fixture {
 	network := apitest.Start(t, apitest.Options{})
-	return &fixture{network, t, apitest.NewClient(t, network.GetClientConfig(0)), filepath.Join(t.TempDir(), "index")}
+	config := network.GetClientConfig(0)
+	return &fixture{network, t, apitest.NewClient(t, config), config.Verifier, filepath.Join(t.TempDir(), "index")}
 }
 
 func (f *fixture) openIndex() *Index {
@@ -46,7 +48,10 @@ func (f *fixture) openIndex() *Index {
 }
 
 func (f *fixture) catchUp(index *Index) {
-	require.NoError(f.t, index.CatchUp(f.t.Context(), f.reader, f.Genesis, func(uint64, uint64) {}))
+	latest, err := f.reader.GetCommit(f.t.Context(), 0)
+	require.NoError(f.t, err)
+	source := Source{Client: f.reader, Verifier: f.verifier, Genesis: f.Genesis}
+	require.NoError(f.t, index.CatchUp(f.t.Context(), source, latest.Header.Height))
 }
 
 // commit returns the time of a new block with operations of the firm with firmIndex.

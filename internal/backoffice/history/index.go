@@ -1,42 +1,42 @@
-// Package history keeps a firm's own index of its account entries, built from verified blocks, and
-// answers history, statement and position queries from it. Validators keep no such index.
+// Package history keeps a firm's own index of its account entries and their proofs, built from verified blocks,
+// and answers history, statement and position queries from it without a validator. Nothing is ever removed.
 package history
 
 import (
-	"bytes"
 	"context"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"time"
-
-	"go.etcd.io/bbolt"
-	bolterrors "go.etcd.io/bbolt/errors"
+	"io"
+	"os"
 
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/codec"
-	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/backoffice/btree"
 )
 
-const formatVersion = 1
+const formatVersion = 2
 
-// The buckets of the database. Each value is stored as a record.
-var (
-	stateBucket    = []byte("state")    // stateBucket -> State as JSON.
-	accountsBucket = []byte("accounts") // Account name -> its currency and latest balance.
-	entriesBucket  = []byte("entries")  // Account name, 0, height, index, side -> entry.
-	heightsBucket  = []byte("heights")  // Block time -> height, for blocks with entries.
+// ErrDamaged means that the index file does not hold what was written to it.
+var ErrDamaged = btree.ErrDamaged
 
-	bucketNames = [][]byte{stateBucket, accountsBucket, entriesBucket, heightsBucket}
-)
+func newDamageError(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, arguments...))
+}
+
+// explainDamage adds the remedy to an error that reports damage.
+func explainDamage(err error) error {
+	if errors.Is(err, ErrDamaged) {
+		return fmt.Errorf("the index is %w; restore it from a backup, or move it away so that it is rebuilt", err)
+	}
+	return err
+}
 
 // State says which part of which chain an index covers.
 type State struct {
 	Version int         `json:"version"`
 	ChainID client.Hash `json:"chain_id"`
 	Firm    string      `json:"firm"`
-	// StartMs is the time of the first indexed block or earlier. Unless StartsAtGenesis, entries before it are missing.
+	// StartMs is the time of the first indexed block or earlier. Unless StartsAtGenesis, earlier entries are missing.
 	StartMs         int64 `json:"start_ms"`
 	StartsAtGenesis bool  `json:"starts_at_genesis"`
 	// Height and TimeMs are those of the last indexed block.
@@ -44,9 +44,13 @@ type State struct {
 	TimeMs int64  `json:"time_ms"`
 	// HasBalances is false until the opening balances are stored.
 	HasBalances bool `json:"has_balances"`
-	// AccountCount and ActiveBlockCount, the number of blocks with entries, reveal missing records.
+	// AccountCount and ActiveBlockCount count the accounts, and the blocks with entries.
 	AccountCount     uint64 `json:"account_count"`
 	ActiveBlockCount uint64 `json:"active_block_count"`
+	// MigratedHeight is the last height that release 0.1.0 indexed. Entries up to it have no proofs.
+	MigratedHeight uint64 `json:"migrated_height,omitempty"`
+	// EpochNumber is that of the last stored epoch change.
+	EpochNumber uint64 `json:"epoch_number"`
 }
 
 // Entry is a client.Entry with the account's balance after it.
@@ -57,142 +61,80 @@ type Entry struct {
 
 // Index is an open index file. One process at a time has it open. It is not safe for concurrent use.
 type Index struct {
-	database *bbolt.DB
-	state    State
+	file  *os.File
+	tree  *btree.Tree
+	state State
+	// lastReceipts caches the receipts of one block.
+	lastReceipts []client.Receipt
 }
 
-// Open opens or creates the index of firm at path. It calls onWait once if another process has the
-// file open, and waits for that process or for the end of ctx.
+// Open opens or creates the index of firm at path, and migrates one of release 0.1.0. It calls onWait once if
+// another process has the file open, and waits for that process or for the end of ctx.
 func Open(ctx context.Context, path string, chainID client.Hash, firm string, onWait func()) (*Index, error) {
-	options := &bbolt.Options{Timeout: 200 * time.Millisecond, FreelistType: bbolt.FreelistMapType}
-	var database *bbolt.DB
-	openFile := func() (err error) {
-		database, err = bbolt.Open(path, 0o600, options)
-		return err
-	}
-	err := convertPanics(openFile)
-	if errors.Is(err, bolterrors.ErrTimeout) {
-		onWait()
-	}
-	for errors.Is(err, bolterrors.ErrTimeout) && ctx.Err() == nil {
-		err = convertPanics(openFile)
-	}
+	file, err := btree.LockFile(ctx, path, onWait)
 	if err != nil {
 		return nil, fmt.Errorf("open index %s: %w", path, err)
 	}
-	index := &Index{database, State{Version: formatVersion, ChainID: chainID, Firm: firm}}
-	err = convertPanics(func() error { return database.View(index.loadState) })
-	if state := index.state; err == nil && (state.Version != formatVersion || state.ChainID != chainID || state.Firm != firm) {
-		err = fmt.Errorf("it has version %d and belongs to %s on chain %s; expected version %d and %s on chain %s",
-			state.Version, state.Firm, state.ChainID, formatVersion, firm, chainID)
-	}
-	if err == nil && !index.state.HasBalances {
-		err = disk.SyncParentDirectory(path) // bbolt syncs only the file that it creates.
+	index := &Index{file: file, state: State{Version: formatVersion, ChainID: chainID, Firm: firm}}
+	if isVersion1(file) {
+		err = index.migrateVersion1()
+	} else {
+		err = index.loadState()
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("open index %s: %w", path, err), database.Close())
+		return nil, errors.Join(fmt.Errorf("open index %s: %w", path, explainDamage(err)), index.file.Close())
 	}
 	return index, nil
 }
 
-// loadState keeps the initial state if the file has no buckets.
-func (x *Index) loadState(transaction *bbolt.Tx) error {
-	if name, _ := transaction.Cursor().First(); name == nil {
-		return nil
-	}
-	for _, name := range bucketNames {
-		if transaction.Bucket(name) == nil {
-			return newDamageError("bucket %s is missing", name)
-		}
-	}
-	r, err := decodeRecord(stateBucket, transaction.Bucket(stateBucket).Get(stateBucket))
-	if err != nil {
+// loadState keeps the initial state if the file is new.
+func (x *Index) loadState() (err error) {
+	if x.tree, err = btree.OpenFile(x.file); err != nil {
 		return err
 	}
-	return json.Unmarshal(r.body, &x.state)
-}
-
-// Close releases the file.
-func (x *Index) Close() error { return x.database.Close() }
-
-// GetState returns what the index covers.
-func (x *Index) GetState() State { return x.state }
-
-// update stores pending with its state in one durable transaction.
-func (x *Index) update(pending *changes) error {
-	write := func(transaction *bbolt.Tx) error {
-		for _, name := range bucketNames {
-			if _, err := transaction.CreateBucketIfNotExists(name); err != nil {
-				return err
-			}
-		}
-		if err := pending.write(transaction); err != nil {
-			return err
-		}
-		encoded, err := json.Marshal(pending.state)
-		if err != nil {
-			return err
-		}
-		return putRecord(transaction.Bucket(stateBucket), record{key: stateBucket, body: encoded})
-	}
-	err := convertPanics(func() error { return x.database.Update(write) })
-	if err == nil {
-		x.state = pending.state
+	encoded, err := x.tree.Get([]byte{prefixState})
+	if encoded != nil {
+		x.state, err = x.decodeState(encoded, formatVersion)
 	}
 	return err
 }
 
-func (x *Index) view(action func(*bbolt.Tx) error) error {
+func (x *Index) decodeState(encoded []byte, expectedVersion int) (state State, err error) {
+	err = json.Unmarshal(encoded, &state)
+	if err == nil && (state.Version != expectedVersion || state.ChainID != x.state.ChainID || state.Firm != x.state.Firm) {
+		err = fmt.Errorf("it has version %d and belongs to %s on chain %s; expected version %d and %s on chain %s",
+			state.Version, state.Firm, state.ChainID, expectedVersion, x.state.Firm, x.state.ChainID)
+	}
+	return state, err
+}
+
+// Close releases the file. A second call has no effect.
+func (x *Index) Close() error {
+	if err := x.file.Close(); !errors.Is(err, os.ErrClosed) {
+		return err
+	}
+	return nil
+}
+
+// GetState returns what the index covers.
+func (x *Index) GetState() State { return x.state }
+
+// Verify reads the whole index, and returns the first damage.
+func (x *Index) Verify() error { return explainDamage(x.tree.Verify()) }
+
+// WriteBackup verifies the index and copies it to output.
+func (x *Index) WriteBackup(output io.Writer) error {
+	err := x.Verify()
+	if err == nil {
+		_, err = io.Copy(output, io.NewSectionReader(x.file, 0, 1<<62))
+	}
+	return err
+}
+
+// runQuery runs query unless the index is empty.
+func (x *Index) runQuery(query func() error) error {
 	if !x.state.HasBalances {
 		return errors.New("the index is empty; bring it up to date first")
 	}
-	return convertPanics(func() error { return x.database.View(action) })
-}
-
-// cursorKeyBytes is the length of an entry's key after the account name and its terminator.
-const cursorKeyBytes = 8 + 4 + 1
-
-func buildEntryKey(account string, cursor client.Cursor) []byte {
-	key := append(append(make([]byte, 0, len(account)+1+cursorKeyBytes), account...), 0)
-	key = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(key, cursor.Height), uint32(cursor.Index))
-	return append(key, byte(cursor.Side))
-}
-
-// buildHeightKey returns a key that precedes account's entries at height and follows all earlier ones.
-func buildHeightKey(account string, height uint64) []byte {
-	return buildEntryKey(account, client.Cursor{Height: height})
-}
-
-func encodeUint64(value uint64) []byte { return binary.BigEndian.AppendUint64(nil, value) }
-
-func encodeEntry(entry *Entry) []byte {
-	w := &codec.Writer{Buffer: make([]byte, 0, 32+numberBytes+checksumBytes+len(entry.Currency)+len(entry.Counterparty)+len(entry.Signer)+len(entry.ID)+len(entry.Memo))}
-	w.PutInt64(entry.TimeMs)
-	w.PutUint8(uint8(entry.Kind))
-	w.PutInt64(entry.Amount)
-	w.PutInt64(entry.Balance)
-	w.PutString8(entry.Currency)
-	w.PutString8(entry.Counterparty)
-	w.PutString8(entry.Signer)
-	w.PutString8(entry.ID)
-	w.PutString16(entry.Memo)
-	return w.Buffer
-}
-
-func decodeEntry(account string, key, value []byte) (*Entry, error) {
-	if len(key) != len(account)+1+cursorKeyBytes || !bytes.HasPrefix(key, []byte(account)) {
-		return nil, newDamageError("key %.128q is not that of an entry of %s", key, account)
-	}
-	suffix, entry, r := key[len(account)+1:], new(Entry), codec.NewReader(value)
-	entry.Account = account
-	entry.Cursor = client.Cursor{Height: binary.BigEndian.Uint64(suffix), Index: int(binary.BigEndian.Uint32(suffix[8:])), Side: client.Side(suffix[12])}
-	entry.TimeMs, entry.Kind, entry.Amount, entry.Balance = r.ReadInt64(), client.Kind(r.ReadUint8()), r.ReadInt64(), r.ReadInt64()
-	entry.Currency, entry.Counterparty, entry.Signer, entry.ID, entry.Memo = r.ReadString8(), r.ReadString8(), r.ReadString8(), r.ReadString8(), r.ReadString16()
-	if side := entry.Cursor.Side; side != client.SideDebit && side != client.SideCredit {
-		r.Fail("side %d is unknown", side)
-	}
-	if err := r.Finish(); err != nil {
-		return nil, newDamageError("entry of %s: %v", account, err)
-	}
-	return entry, nil
+	return explainDamage(query())
 }

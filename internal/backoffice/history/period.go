@@ -45,6 +45,11 @@ func findDayStart(utcMidnight time.Time, zone *time.Location) time.Time {
 	return time.Unix(earliest+int64(elapsedSeconds), 0)
 }
 
+// HoldsPeriod reports whether period has an end, and the index has reached it: no later block can be in the period.
+func (x *Index) HoldsPeriod(period Period) bool {
+	return x.state.HasBalances && period.ToMs != 0 && period.ToMs <= x.state.TimeMs+1
+}
+
 // LimitPeriod ends period at the last indexed block, after which entries may still come. A zero FromMs
 // selects the index's start, and a zero ToMs its end.
 func (x *Index) LimitPeriod(period Period) (Period, error) {

@@ -3,13 +3,11 @@ package history
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
-	"go.etcd.io/bbolt"
-
-	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/money"
 )
@@ -18,12 +16,11 @@ import (
 type heightRange struct{ first, end uint64 }
 
 // findHeights relies on block time increasing with height.
-func (x *Index) findHeights(transaction *bbolt.Tx, period Period) (heightRange, error) {
-	blocks := series{bucket: transaction.Bucket(heightsBucket), count: x.state.ActiveBlockCount}
+func (x *Index) findHeights(period Period) (heightRange, error) {
 	findHeight := func(timeMs int64) (height uint64, err error) {
-		height = x.state.Height + 1
-		err = blocks.walkForward(encodeUint64(uint64(timeMs)), func(r *record) (bool, error) {
-			height = binary.BigEndian.Uint64(r.body)
+		height, first := x.state.Height+1, buildNumberKey(prefixBlockTime, timeMs)
+		err = x.tree.Ascend(first[:1], first, func(_, value []byte) (bool, error) {
+			height = binary.BigEndian.Uint64(value)
 			return false, nil
 		})
 		return height, err
@@ -33,27 +30,24 @@ func (x *Index) findHeights(transaction *bbolt.Tx, period Period) (heightRange, 
 	return heightRange{first, end}, cmp.Or(firstErr, endErr)
 }
 
-func readEntries(transaction *bbolt.Tx, account storedAccount, heights heightRange, onEntry func(*Entry) error) error {
-	return account.getEntries(transaction).walkForward(buildHeightKey(account.Name, heights.first), func(r *record) (bool, error) {
-		entry, err := decodeEntry(account.Name, r.key, r.body)
-		if err != nil || entry.Cursor.Height >= heights.end {
-			return false, err
-		}
-		return true, onEntry(entry)
-	})
+func (x *Index) findAccount(name string) (client.Account, error) {
+	value, err := x.tree.Get(buildAccountKey(name))
+	if err == nil && value == nil {
+		err = fmt.Errorf("%s has no account %.80q up to height %d", x.state.Firm, name, x.state.Height)
+	}
+	return decodeAccount(name, value), err
 }
 
-// findOpeningBalance returns the balance of account before the block at height.
-func findOpeningBalance(transaction *bbolt.Tx, account storedAccount, height uint64) (balance int64, err error) {
-	balance = account.Balance
-	err = account.getEntries(transaction).walkForward(buildHeightKey(account.Name, height), func(r *record) (bool, error) {
-		next, err := decodeEntry(account.Name, r.key, r.body)
-		if err == nil {
-			balance = next.Balance - next.Amount
+// visitEntries visits the entries of account from firstHeight on, until visit returns false or an error.
+func (x *Index) visitEntries(account string, firstHeight uint64, visit func(*Entry) (bool, error)) error {
+	prefix, first := buildAccountPrefix(prefixEntry, account), buildHeightKey(account, firstHeight)
+	return x.tree.Ascend(prefix, first, func(key, value []byte) (bool, error) {
+		entry, err := decodeEntry(account, key, value)
+		if err != nil {
+			return false, err
 		}
-		return false, err
+		return visit(entry)
 	})
-	return balance, err
 }
 
 // ListEntries returns up to limit entries of account that come before the cursor, newest first. A nil
@@ -65,16 +59,15 @@ func (x *Index) ListEntries(account string, before *client.Cursor, limit int) (e
 	} else if before != nil {
 		endKey = buildEntryKey(account, *before)
 	}
-	err = x.view(func(transaction *bbolt.Tx) error {
-		stored, err := x.findAccount(transaction, account)
-		if err != nil {
+	err = x.runQuery(func() error {
+		if _, err := x.findAccount(account); err != nil {
 			return err
 		}
-		return stored.getEntries(transaction).walkBackward(endKey, func(r *record) (bool, error) {
+		return x.tree.Descend(buildAccountPrefix(prefixEntry, account), endKey, func(key, value []byte) (bool, error) {
 			if hasMore = len(entries) >= limit; hasMore {
 				return false, nil
 			}
-			entry, err := decodeEntry(account, r.key, r.body)
+			entry, err := decodeEntry(account, key, value)
 			entries = append(entries, entry)
 			return true, err
 		})
@@ -82,39 +75,62 @@ func (x *Index) ListEntries(account string, before *client.Cursor, limit int) (e
 	return entries, hasMore, err
 }
 
+// FindPayments returns the debit entries of the firm's own payments that have identifier in any letter case.
+func (x *Index) FindPayments(identifier string) (entries []*Entry, err error) {
+	err = x.tree.Ascend(buildIdentifierPrefix(identifier), nil, func(key, account []byte) (bool, error) {
+		entryKey := buildEntryKey(string(account), decodeCursor(key))
+		value, err := x.tree.Get(entryKey)
+		if err != nil {
+			return false, err
+		}
+		entry, err := decodeEntry(string(account), entryKey, value)
+		entries = append(entries, entry)
+		return true, err
+	})
+	return entries, explainDamage(err)
+}
+
 // Statement is one account over one period. OpeningBalance plus the entries equals ClosingBalance.
 type Statement struct {
-	Account, Currency              string
-	Period                         Period
+	ChainID           client.Hash
+	Account, Currency string
+	Period            Period
+	// IsFinal means that the requested period has an end, and that the index holds every block before it.
+	IsFinal                        bool
 	OpeningBalance, ClosingBalance int64
 	Credits, Debits                money.Total // Both sums are positive.
 
 	index   *Index
-	latest  storedAccount
 	heights heightRange
 }
 
-// BuildStatement returns the balances and totals of account over LimitPeriod(period).
-func (x *Index) BuildStatement(account string, period Period) (*Statement, error) {
-	period, err := x.LimitPeriod(period)
+// BuildStatement returns the balances and totals of account over LimitPeriod(requested).
+func (x *Index) BuildStatement(account string, requested Period) (*Statement, error) {
+	period, err := x.LimitPeriod(requested)
 	if err != nil {
 		return nil, err
 	}
-	s := &Statement{Account: account, Period: period, index: x}
-	err = x.view(func(transaction *bbolt.Tx) error {
-		if s.latest, err = x.findAccount(transaction, account); err != nil {
+	s := &Statement{ChainID: x.state.ChainID, Account: account, Period: period, IsFinal: x.HoldsPeriod(requested), index: x}
+	return s, x.runQuery(func() error {
+		latest, err := x.findAccount(account)
+		if err != nil {
 			return err
 		}
-		if s.heights, err = x.findHeights(transaction, period); err != nil {
+		if s.heights, err = x.findHeights(period); err != nil {
 			return err
 		}
-		if s.OpeningBalance, err = findOpeningBalance(transaction, s.latest, s.heights.first); err != nil {
-			return err
-		}
-		s.Currency, s.ClosingBalance = s.latest.Currency, s.OpeningBalance
-		return readEntries(transaction, s.latest, s.heights, s.addEntry)
+		s.Currency, s.OpeningBalance, s.ClosingBalance = latest.Currency, latest.Balance, latest.Balance
+		isFirst := true
+		return x.visitEntries(account, s.heights.first, func(entry *Entry) (bool, error) {
+			if isFirst {
+				s.OpeningBalance, s.ClosingBalance, isFirst = entry.Balance-entry.Amount, entry.Balance-entry.Amount, false
+			}
+			if entry.Cursor.Height >= s.heights.end {
+				return false, nil
+			}
+			return true, s.addEntry(entry)
+		})
 	})
-	return s, err
 }
 
 func (s *Statement) addEntry(entry *Entry) error {
@@ -131,55 +147,53 @@ func (s *Statement) addEntry(entry *Entry) error {
 
 // ReadEntries calls onEntry with each credit and debit of the statement, oldest first.
 func (s *Statement) ReadEntries(onEntry func(*Entry) error) error {
-	return s.index.view(func(transaction *bbolt.Tx) error {
-		return readEntries(transaction, s.latest, s.heights, func(entry *Entry) error {
-			if entry.Amount == 0 {
-				return nil
-			}
-			return onEntry(entry)
-		})
-	})
+	return explainDamage(s.index.visitEntries(s.Account, s.heights.first, func(entry *Entry) (bool, error) {
+		if isInPeriod := entry.Cursor.Height < s.heights.end; !isInPeriod || entry.Amount == 0 {
+			return isInPeriod, nil
+		}
+		return true, onEntry(entry)
+	}))
 }
 
-// Position is the flow of transfers in one currency between the index's firm and another.
+// Position is the flow of payments in one currency between the index's firm and another.
 type Position struct {
 	Firm, Currency string
 	// Net is Received minus Paid.
 	Received, Paid, Net money.Total
 }
 
-// ListPositions returns the positions over LimitPeriod(period), by firm and currency. Transfers within
-// the firm, issuance and redemption are not positions.
+func (p *Position) addFlow(f flow) {
+	total := &p.Received
+	if p.Net.Add(f.amount); f.amount < 0 {
+		total = &p.Paid
+	}
+	total.Add(max(f.amount, -f.amount))
+	total.Count += f.count - 1
+}
+
+// ListPositions returns the positions over LimitPeriod(period), by firm and currency. Payments within the firm,
+// issuance and redemption are not positions. Its time follows the period's blocks, not the number of accounts.
 func (x *Index) ListPositions(period Period) ([]*Position, error) {
 	period, err := x.LimitPeriod(period)
 	if err != nil {
 		return nil, err
 	}
-	positions := make(map[[2]string]*Position)
-	addEntry := func(entry *Entry) error {
-		firm := chain.GetAccountFirm(entry.Counterparty)
-		if entry.Kind != client.KindTransfer || firm == x.state.Firm {
-			return nil
+	positions, first := make(map[[2]string]*Position), buildNumberKey(prefixFlows, period.FromMs)
+	addFlows := func(key, value []byte) (bool, error) {
+		if int64(binary.BigEndian.Uint64(key[1:])) >= period.ToMs {
+			return false, nil
 		}
-		position := positions[[2]string{firm, entry.Currency}]
-		if position == nil {
-			position = &Position{Firm: firm, Currency: entry.Currency}
-			positions[[2]string{firm, entry.Currency}] = position
+		flows, err := decodeFlows(value)
+		for _, f := range flows {
+			key := [2]string{f.firm, f.currency}
+			if positions[key] == nil {
+				positions[key] = &Position{Firm: f.firm, Currency: f.currency}
+			}
+			positions[key].addFlow(f)
 		}
-		if position.Net.Add(entry.Amount); entry.Amount > 0 {
-			position.Received.Add(entry.Amount)
-		} else {
-			position.Paid.Add(-entry.Amount)
-		}
-		return nil
+		return true, err
 	}
-	err = x.view(func(transaction *bbolt.Tx) error {
-		heights, err := x.findHeights(transaction, period)
-		if err != nil {
-			return err
-		}
-		return x.visitAccounts(transaction, func(account storedAccount) error { return readEntries(transaction, account, heights, addEntry) })
-	})
+	err = x.runQuery(func() error { return x.tree.Ascend(first[:1], first, addFlows) })
 	return slices.SortedFunc(maps.Values(positions), func(a, b *Position) int {
 		return cmp.Or(strings.Compare(a.Firm, b.Firm), strings.Compare(a.Currency, b.Currency))
 	}), err

@@ -1,147 +1,130 @@
 package history
 
 import (
-	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
-	"errors"
-	"fmt"
-	"hash/crc32"
-	"runtime/debug"
+	"strings"
 
-	"go.etcd.io/bbolt"
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/codec"
 )
 
-// ErrDamaged means that the index file does not hold what was written to it.
-var ErrDamaged = errors.New("the index is damaged")
+// The first byte of each key, with the rest of the key and the value. Numbers are big-endian.
+const (
+	prefixState      = 's' // Nothing: State as JSON.
+	prefixAccount    = 'a' // Name: the latest balance and the currency.
+	prefixEntry      = 'e' // Account name, 0, cursor: the Entry.
+	prefixBlockTime  = 't' // Block time: the height, for blocks with entries.
+	prefixFlows      = 'f' // Block time, account name: the flows of that block, from that account on.
+	prefixIdentifier = 'i' // Hash of an identifier, cursor: the account, for payments that the firm made.
+	prefixProof      = 'p' // Height: the blockProof.
+	prefixEpoch      = 'c' // Epoch number: the epoch change.
+)
 
-func newDamageError(format string, arguments ...any) error {
-	return fmt.Errorf("%w (%s); restore it from a backup, or delete it so that it is rebuilt", ErrDamaged, fmt.Sprintf(format, arguments...))
+func buildNumberKey[T int64 | uint64](prefix byte, number T) []byte {
+	return binary.BigEndian.AppendUint64([]byte{prefix}, uint64(number))
 }
 
-// convertPanics runs action, which uses the file. bbolt trusts its pages, so damage can make it panic
-// or read outside its memory mapping.
-func convertPanics(action func() error) (err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = newDamageError("%.200s", fmt.Sprint(cause))
-		}
-	}()
-	return action()
+func buildAccountKey(account string) []byte { return append([]byte{prefixAccount}, account...) }
+
+func encodeAccount(account client.Account) []byte {
+	return append(binary.BigEndian.AppendUint64(nil, uint64(account.Balance)), account.Currency...)
 }
 
-// record is a verified key and value. bbolt has no checksums on data pages, so each value is stored as
-// body | number u64 | CRC-32C u32 of the key and the preceding bytes.
-type record struct {
-	key, body []byte
-	// number is the position in a series, from 1. For an account it is the count of its entries.
-	number uint64
+func decodeAccount(name string, value []byte) client.Account {
+	r := codec.NewReader(value)
+	return client.Account{Name: name, Balance: r.ReadInt64(), Currency: string(r.ReadFixed(r.CountRemainingBytes()))}
 }
 
-const numberBytes, checksumBytes = 8, 4
+const cursorBytes = 8 + 4 + 2 + 1
 
-var checksumTable = crc32.MakeTable(crc32.Castagnoli)
-
-func computeChecksum(key, value []byte) uint32 {
-	return crc32.Update(crc32.Checksum(key, checksumTable), checksumTable, value)
+func appendCursor(key []byte, cursor client.Cursor) []byte {
+	key = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(key, cursor.Height), uint32(cursor.Index))
+	return append(binary.BigEndian.AppendUint16(key, 0), byte(cursor.Side))
 }
 
-func putRecord(bucket *bbolt.Bucket, r record) error {
-	value := binary.BigEndian.AppendUint64(r.body, r.number)
-	return bucket.Put(r.key, binary.BigEndian.AppendUint32(value, computeChecksum(r.key, value)))
+// decodeCursor reads the cursor with which key ends.
+func decodeCursor(key []byte) client.Cursor {
+	r := codec.NewReader(key[max(len(key)-cursorBytes, 0):])
+	cursor := client.Cursor{Height: r.ReadUint64(), Index: int(r.ReadUint32())}
+	r.ReadUint16()
+	cursor.Side = client.Side(r.ReadUint8())
+	return cursor
 }
 
-func decodeRecord(key, value []byte) (*record, error) {
-	end := len(value) - checksumBytes
-	if end < numberBytes || computeChecksum(key, value[:end]) != binary.BigEndian.Uint32(value[end:]) {
-		return nil, newDamageError("the record with key %q fails its checksum", key[:min(len(key), 128)])
-	}
-	return &record{key, value[:end-numberBytes], binary.BigEndian.Uint64(value[end-numberBytes:])}, nil
+func buildAccountPrefix(prefix byte, account string) []byte {
+	return append(append(append(make([]byte, 0, 2+len(account)+cursorBytes), prefix), account...), 0)
 }
 
-// series is the records of a bucket whose keys start with prefix. They are numbered from 1 to count in
-// order of key, so a walk detects the records that a damaged page hides, repeats or reorders.
-type series struct {
-	bucket *bbolt.Bucket
-	prefix []byte
-	count  uint64
+func buildEntryKey(account string, cursor client.Cursor) []byte {
+	return appendCursor(buildAccountPrefix(prefixEntry, account), cursor)
 }
 
-// decodeMember returns nil for a position outside the series.
-func (s series) decodeMember(key, value []byte) (*record, error) {
-	if key == nil {
-		return nil, nil
-	}
-	r, err := decodeRecord(key, value)
-	if err != nil || !bytes.HasPrefix(key, s.prefix) {
-		return nil, err
-	}
-	return r, nil
+// buildHeightKey returns a key that precedes account's entries at height and follows all earlier ones.
+func buildHeightKey(account string, height uint64) []byte {
+	return buildEntryKey(account, client.Cursor{Height: height})
 }
 
-// seekBefore moves cursor to the last key below target.
-func seekBefore(cursor *bbolt.Cursor, target []byte) (key, value []byte) {
-	if key, _ := cursor.Seek(target); key == nil {
-		return cursor.Last()
-	}
-	return cursor.Prev()
+// buildIdentifierPrefix ignores letter case, which a UUID may change.
+func buildIdentifierPrefix(identifier string) []byte {
+	digest := sha256.Sum256([]byte(strings.ToLower(identifier)))
+	return append(append(make([]byte, 0, 9+cursorBytes), prefixIdentifier), digest[:8]...)
 }
 
-// countBefore returns the number of records below target, once the records on both sides of it agree.
-func (s series) countBefore(target []byte) (uint64, error) {
-	previous, err := s.decodeMember(seekBefore(s.bucket.Cursor(), target))
-	if err != nil {
-		return 0, err
-	}
-	next, err := s.decodeMember(s.bucket.Cursor().Seek(target))
-	if err != nil {
-		return 0, err
-	}
-	previousNumber, nextNumber, isOrdered := uint64(0), s.count+1, true
-	if previous != nil {
-		previousNumber, isOrdered = previous.number, bytes.Compare(previous.key, target) < 0
-	}
-	if next != nil {
-		nextNumber, isOrdered = next.number, isOrdered && bytes.Compare(next.key, target) >= 0
-	}
-	if !isOrdered || nextNumber != previousNumber+1 || previousNumber > s.count {
-		return 0, newDamageError("key %q is not between consecutive records", target)
-	}
-	return previousNumber, nil
+func encodeEntry(entry *Entry) []byte {
+	w := &codec.Writer{Buffer: make([]byte, 0, 48+len(entry.Counterparty)+len(entry.Signer)+len(entry.ID)+len(entry.Memo))}
+	w.PutInt64(entry.TimeMs)
+	w.PutUint8(uint8(entry.Kind))
+	w.PutInt64(entry.Amount)
+	w.PutInt64(entry.Balance)
+	w.PutString8(entry.Currency)
+	w.PutString8(entry.Counterparty)
+	w.PutString8(entry.Signer)
+	w.PutString8(entry.ID)
+	w.PutString16(entry.Memo)
+	return w.Buffer
 }
 
-// recordVisitor receives each record of a walk, which ends at false or an error.
-type recordVisitor func(*record) (continues bool, err error)
-
-// walkForward visits the records from target on.
-func (s series) walkForward(target []byte, visit recordVisitor) error {
-	number, err := s.countBefore(target)
-	cursor, continues := s.bucket.Cursor(), err == nil
-	for key, value := cursor.Seek(target); continues && err == nil && number < s.count; key, value = cursor.Next() {
-		number++
-		continues, err = s.visitMember(key, value, number, visit)
+// readEntryFields reads the fields that format versions 1 and 2 share.
+func readEntryFields(r *codec.Reader, account string, cursor client.Cursor) *Entry {
+	entry := &Entry{Entry: client.Entry{Account: account, Cursor: cursor}}
+	entry.TimeMs, entry.Kind = r.ReadInt64(), client.Kind(r.ReadUint8())
+	entry.Amount, entry.Balance, entry.Currency = r.ReadInt64(), r.ReadInt64(), r.ReadString8()
+	entry.Counterparty, entry.Signer = r.ReadString8(), r.ReadString8()
+	entry.ID, entry.Memo = r.ReadString8(), r.ReadString16()
+	if cursor.Side != client.SideDebit && cursor.Side != client.SideCredit {
+		r.Fail("side %d is unknown", cursor.Side)
 	}
-	return err
+	return entry
 }
 
-// walkBackward visits the records below target, from the last.
-func (s series) walkBackward(target []byte, visit recordVisitor) error {
-	number, err := s.countBefore(target)
-	cursor, continues := s.bucket.Cursor(), err == nil
-	for key, value := seekBefore(cursor, target); continues && err == nil && number > 0; key, value = cursor.Prev() {
-		continues, err = s.visitMember(key, value, number, visit)
-		number--
+func decodeEntry(account string, key, value []byte) (*Entry, error) {
+	r := codec.NewReader(value)
+	entry := readEntryFields(r, account, decodeCursor(key))
+	if err := r.Finish(); err != nil {
+		return nil, newDamageError("an entry of %s has a %v", account, err)
 	}
-	return err
+	return entry, nil
 }
 
-func (s series) visitMember(key, value []byte, expectedNumber uint64, visit recordVisitor) (continues bool, err error) {
-	r, err := s.decodeMember(key, value)
-	if err != nil {
-		return false, err
-	}
-	if r == nil || r.number != expectedNumber {
-		return false, newDamageError("record %d of %d with prefix %q is missing", expectedNumber, s.count, s.prefix)
-	}
-	return visit(r)
+// flow is a sum of one block's payments from another firm or, if negative, to it.
+type flow struct {
+	firm, currency string
+	count          int
+	amount         int64
+}
+
+func (f flow) EncodeTo(w *codec.Writer) {
+	w.PutString8(f.firm)
+	w.PutString8(f.currency)
+	w.PutUint32(uint32(f.count))
+	w.PutInt64(f.amount)
+}
+
+func decodeFlows(value []byte) ([]flow, error) {
+	return codec.Decode(value, func(r *codec.Reader) []flow {
+		return codec.ReadList(r, 1, func(r *codec.Reader) flow {
+			return flow{r.ReadString8(), r.ReadString8(), int(r.ReadUint32()), r.ReadInt64()}
+		})
+	})
 }

@@ -1,0 +1,153 @@
+package history
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"strings"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/btree"
+	"github.com/wickerline/wickerline/internal/codec"
+)
+
+// Changes are written when they reach one of these limits, which bound their memory and the work that an
+// interruption loses.
+const (
+	maxBufferedBytes    = 32 << 20
+	maxBufferedAccounts = 200_000
+	maxBufferedBlocks   = 10_000
+)
+
+// changes holds what is not written to the index yet.
+type changes struct {
+	index    *Index
+	state    State
+	batch    btree.Batch
+	accounts map[string]*client.Account
+}
+
+func (x *Index) startChanges() *changes {
+	return &changes{index: x, state: x.state, accounts: make(map[string]*client.Account)}
+}
+
+func (c *changes) isFull() bool {
+	return c.batch.CountBytes() >= maxBufferedBytes || len(c.accounts) >= maxBufferedAccounts ||
+		c.state.Height >= c.index.state.Height+maxBufferedBlocks
+}
+
+// commit stores the changes with their state in one durable transaction.
+func (c *changes) commit() error {
+	c.state.HasBalances = true
+	for name, account := range c.accounts {
+		c.batch.Put(buildAccountKey(name), encodeAccount(*account))
+	}
+	clear(c.accounts)
+	encoded, err := json.Marshal(c.state)
+	if err != nil {
+		return err
+	}
+	c.batch.Put([]byte{prefixState}, encoded)
+	if err = c.index.tree.Commit(&c.batch); err == nil {
+		c.index.state = c.state
+	}
+	return err
+}
+
+func (c *changes) addAccount(account client.Account) {
+	c.state.AccountCount++
+	c.accounts[account.Name] = &account
+}
+
+func (c *changes) loadAccount(name string) (*client.Account, error) {
+	if account := c.accounts[name]; account != nil {
+		return account, nil
+	}
+	value, err := c.index.tree.Get(buildAccountKey(name))
+	if err != nil {
+		return nil, err
+	}
+	// name shares memory with its whole block.
+	account := decodeAccount(strings.Clone(name), value)
+	if value == nil {
+		c.state.AccountCount++
+	}
+	c.accounts[account.Name] = &account
+	return &account, nil
+}
+
+// addBlock adds a block with its entries. After an error, the changes must not be committed.
+func (c *changes) addBlock(block *client.CommittedBlock, blockEntries []client.Entry) error {
+	header := block.Header
+	if c.state.Height, c.state.TimeMs = header.Height, header.TimeMs; header.Height == 1 {
+		c.state.StartMs, c.state.StartsAtGenesis = header.TimeMs, true
+	}
+	if len(blockEntries) == 0 {
+		return nil
+	}
+	entries := make([]Entry, len(blockEntries))
+	for index, entry := range blockEntries {
+		account, err := c.loadAccount(entry.Account)
+		if err != nil {
+			return err
+		}
+		// An account name keeps its currency for ever, also while it is closed.
+		if account.Balance += entry.Amount; entry.Kind == client.KindOpenAccount {
+			account.Currency = strings.Clone(entry.Currency)
+		}
+		if account.Currency == "" {
+			return newDamageError("entry %s belongs to the unknown account %s", entry.Cursor, entry.Account)
+		}
+		entry.Currency = account.Currency
+		entries[index] = Entry{entry, account.Balance}
+	}
+	c.addEntries(entries)
+	c.state.ActiveBlockCount++
+	c.batch.Put(buildNumberKey(prefixProof, header.Height), codec.Encode(buildBlockProof(block, blockEntries)))
+	return nil
+}
+
+// addEntries adds entries of one block. Two calls for a block must start with different accounts.
+func (c *changes) addEntries(entries []Entry) {
+	for index := range entries {
+		entry := &entries[index]
+		c.batch.Put(buildEntryKey(entry.Account, entry.Cursor), encodeEntry(entry))
+		if entry.Signer == c.state.Firm && entry.Cursor.Side == client.SideDebit && entry.Counterparty != "" {
+			c.batch.Put(appendCursor(buildIdentifierPrefix(entry.ID), entry.Cursor), []byte(entry.Account))
+		}
+	}
+	first := &entries[0]
+	c.batch.Put(buildNumberKey(prefixBlockTime, first.TimeMs), binary.BigEndian.AppendUint64(nil, first.Cursor.Height))
+	if flows := sumFlows(entries, c.state.Firm); len(flows) > 0 {
+		var w codec.Writer
+		codec.PutList(&w, flows)
+		c.batch.Put(append(buildNumberKey(prefixFlows, first.TimeMs), first.Account...), w.Buffer)
+	}
+}
+
+// sumFlows returns one flow per other firm, currency and direction, and another wherever a sum would overflow.
+func sumFlows(entries []Entry, ownFirm string) (flows []flow) {
+	type flowKey struct {
+		firm, currency string
+		isReceived     bool
+	}
+	indexes := make(map[flowKey]int)
+	for index := range entries {
+		entry := &entries[index]
+		key := flowKey{chain.GetAccountFirm(entry.Counterparty), entry.Currency, entry.Amount > 0}
+		if entry.Amount == 0 || key.firm == "" || key.firm == ownFirm {
+			continue
+		}
+		flowIndex, exists := indexes[key]
+		if !exists || hasOverflow(flows[flowIndex].amount, entry.Amount) {
+			flowIndex, indexes[key] = len(flows), len(flows)
+			flows = append(flows, flow{firm: key.firm, currency: key.currency})
+		}
+		flows[flowIndex].count++
+		flows[flowIndex].amount += entry.Amount
+	}
+	return flows
+}
+
+// hasOverflow reports whether the magnitude of a+b exceeds 63 bits. a and b have the same sign.
+func hasOverflow(a, b int64) bool { return max(a, -a)+max(b, -b) < 0 }

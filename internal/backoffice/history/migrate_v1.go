@@ -1,0 +1,165 @@
+package history
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/btree"
+	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/storage/disk"
+)
+
+// In format version 1, each value is body | number u64 | CRC-32C u32 of the key and the preceding bytes. The number
+// of an entry is its position among its account's entries, from 1, and that of an account is their count.
+const numberBytesV1, checksumBytesV1, cursorBytesV1 = 8, 4, 8 + 4 + 1
+
+var checksumTableV1 = crc32.MakeTable(crc32.Castagnoli)
+
+// migration copies the records of format version 1, and fails if one is altered, repeated or missing.
+type migration struct {
+	*changes
+	source  *boltFile
+	buckets map[string][]byte
+	// entryCounts holds the count of each account that has entries, until they are copied.
+	entryCounts map[string]uint64
+	// copiedCount counts the copied entries of the current account.
+	copiedCount uint64
+	// run holds consecutive entries of one account and block.
+	run []Entry
+}
+
+// migrateVersion1 converts the index in a new file, which replaces it only when it is complete. A file that may not
+// be written, such as a backup, is converted in a temporary file.
+func (x *Index) migrateVersion1() error {
+	source := x.file
+	path, err := filepath.EvalSymlinks(source.Name())
+	if err != nil {
+		return err
+	}
+	probe, err := os.OpenFile(path, os.O_WRONLY, 0)
+	isReadOnly, directory := errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS), filepath.Dir(path)
+	if _ = probe.Close(); isReadOnly {
+		directory = os.TempDir()
+	}
+	target, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory), renameio.WithExistingPermissions())
+	if err != nil {
+		return err
+	}
+	defer func() { _ = target.Cleanup() }() // It has no effect after the rename.
+	// This descriptor outlives target's, and has the lock before the file gets the index's name.
+	converted, err := btree.LockFile(context.Background(), target.Name(), func() {})
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	x.file = converted
+	if x.tree, err = btree.Open(converted); err != nil {
+		return err
+	}
+	m := &migration{
+		changes: x.startChanges(), source: openBoltFile(source),
+		buckets: make(map[string][]byte), entryCounts: make(map[string]uint64),
+	}
+	if err := m.copyRecords(); err != nil || isReadOnly {
+		return err
+	}
+	if err := target.CloseAtomicallyReplace(); err != nil {
+		return fmt.Errorf("replace the index of release 0.1.0: %w", err)
+	}
+	return disk.SyncParentDirectory(path)
+}
+
+func (m *migration) copyRecords() error {
+	err := m.source.visitBucket(m.source.rootBucket, func(name, bucket []byte) error {
+		m.buckets[string(name)] = bucket
+		return nil
+	})
+	// Release 0.1.0 created the buckets with its first update, which was bbolt's transaction 2.
+	if err != nil || len(m.buckets) == 0 && m.source.lastTransaction < 2 {
+		return err
+	}
+	var stored State
+	err = m.visitRecords("state", func(_, body []byte, _ uint64) (err error) {
+		stored, err = m.index.decodeState(body, 1)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := m.visitRecords("accounts", m.copyAccount); err != nil {
+		return err
+	}
+	if err := m.visitRecords("entries", m.copyEntry); err != nil {
+		return err
+	}
+	if !stored.HasBalances || m.state.AccountCount != stored.AccountCount || len(m.entryCounts)+len(m.run) > 0 {
+		return newDamageError("its state, an account or an entry is missing")
+	}
+	m.state = stored
+	m.state.Version, m.state.MigratedHeight = formatVersion, stored.Height
+	return m.commit()
+}
+
+func (m *migration) visitRecords(bucket string, visit func(key, body []byte, number uint64) error) error {
+	var previousKey []byte
+	return m.source.visitBucket(m.buckets[bucket], func(key, value []byte) error {
+		end := len(value) - checksumBytesV1
+		if end < numberBytesV1 || bytes.Compare(previousKey, key) >= 0 ||
+			crc32.Update(crc32.Checksum(key, checksumTableV1), checksumTableV1, value[:end]) != binary.BigEndian.Uint32(value[end:]) {
+			return newDamageError("the record with key %.128q is out of order or fails its checksum", key)
+		}
+		previousKey = key
+		err := visit(key, value[:end-numberBytesV1], binary.BigEndian.Uint64(value[end-numberBytesV1:]))
+		if err == nil && m.isFull() {
+			err = m.commit()
+		}
+		return err
+	})
+}
+
+func (m *migration) copyAccount(name, body []byte, entryCount uint64) error {
+	if m.addAccount(decodeAccount(string(name), body)); entryCount > 0 {
+		m.entryCounts[string(name)] = entryCount
+	}
+	return nil
+}
+
+func (m *migration) copyEntry(key, body []byte, number uint64) error {
+	name, suffix, _ := bytes.Cut(key, []byte{0})
+	if len(suffix) != cursorBytesV1 {
+		return newDamageError("key %.128q is not that of an entry", key)
+	}
+	cursor := client.Cursor{
+		Height: binary.BigEndian.Uint64(suffix), Index: int(binary.BigEndian.Uint32(suffix[8:])), Side: client.Side(suffix[12]),
+	}
+	account := string(name)
+	entry, err := codec.Decode(body, func(r *codec.Reader) *Entry { return readEntryFields(r, account, cursor) })
+	if m.copiedCount++; err != nil || number != m.copiedCount || len(m.run) > 0 && m.run[0].Account != account {
+		return newDamageError("the entry before %s of %s is missing", cursor, account)
+	}
+	if len(m.run) > 0 && m.run[0].Cursor.Height != cursor.Height {
+		m.copyRun()
+	}
+	if m.run = append(m.run, *entry); number == m.entryCounts[account] {
+		m.copyRun()
+		m.copiedCount = 0
+		delete(m.entryCounts, account)
+	}
+	return nil
+}
+
+func (m *migration) copyRun() {
+	m.addEntries(m.run)
+	m.run = m.run[:0]
+}
