@@ -10,9 +10,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/money"
 )
+
+const indexExtension = ".index"
 
 // listCurrencies returns the genesis file's currencies and, if isOnline, those of the later verified epochs.
 func (s *clientSession) listCurrencies(ctx context.Context, isOnline bool) (money.Currencies, error) {
@@ -28,46 +31,142 @@ func (s *clientSession) listCurrencies(ctx context.Context, isOnline bool) (mone
 	return currencies, nil
 }
 
+// getFirmFilePath returns the path of a file that a firm keeps beside its profile.
+func (o *clientOptions) getFirmFilePath(firm, extension string) string {
+	return filepath.Join(filepath.Dir(cmp.Or(o.profilePath, os.Getenv(profileVariable))), firm+extension)
+}
+
+// startLockWait returns the context and the callback with which command waits for the lock of a file. Another
+// process may hold it for a whole catch-up, so only an explicit --timeout ends the wait.
+func (o *clientOptions) startLockWait(command *cobra.Command, path string) (ctx context.Context, onWait, stop func()) {
+	ctx, stop = command.Context(), func() {}
+	if command.Flags().Changed("timeout") {
+		ctx, stop = context.WithTimeout(ctx, o.timeout)
+	}
+	return ctx, func() { command.PrintErrln("waiting for another process that uses", path) }, stop
+}
+
 // indexOptions holds the flags of the commands that read a firm's local index.
 type indexOptions struct {
 	clientOptions
 	path, firm string
+	isOffline  bool
 }
 
-func (o *indexOptions) attachIndex(command *cobra.Command, run func(*cobra.Command, *clientSession, []string) error) *cobra.Command {
-	command.Flags().StringVar(&o.path, "index", "", "index `FILE` (default FIRM.index beside the profile)")
-	command.Flags().StringVar(&o.firm, "firm", "", "`NAME` of the firm whose accounts to index (default: the signer)")
-	return o.attach(command, run)
+// indexSession is a command's open index. Its Client is nil until the index has to catch up.
+type indexSession struct {
+	*clientSession
+	command *cobra.Command
+	options *indexOptions
+	index   *history.Index
 }
 
-// attachQuery makes command call run with an index that is up to date.
-func (o *indexOptions) attachQuery(command *cobra.Command, run func(*cobra.Command, *history.Index, money.Currencies, []string) error) *cobra.Command {
-	return o.attachIndex(command, func(command *cobra.Command, session *clientSession, arguments []string) error {
-		return o.useIndex(command, session, func(index *history.Index) error {
-			if err := catchUpIndex(command, session, index); err != nil {
-				return err
-			}
-			// Listed after the catch-up, so that the currency of every indexed entry is there.
-			currencies, err := session.listCurrencies(command.Context(), true)
-			if err != nil {
-				return err
-			}
-			return run(command, index, currencies, arguments)
-		})
-	})
+func (o *indexOptions) attachIndex(command *cobra.Command, run func(*indexSession, []string) error) *cobra.Command {
+	o.addFlags(command)
+	flags := command.Flags()
+	flags.StringVar(&o.path, "index", "", "index `FILE` (default FIRM.index beside the profile)")
+	flags.StringVar(&o.firm, "firm", "", "`NAME` of the firm whose accounts to index (default: the signer)")
+	flags.BoolVar(&o.isOffline, "offline", false, "contact no validator, and answer as of the index's last block")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		offline, err := o.openOffline()
+		if err != nil {
+			return err
+		}
+		session := &indexSession{clientSession: offline, command: command, options: o}
+		if err := session.openIndex(); err != nil {
+			return err
+		}
+		err = run(session, arguments)
+		if session.Client != nil {
+			session.Close()
+		}
+		return errors.Join(err, session.index.Close())
+	}
+	return command
 }
 
-func (o *indexOptions) useIndex(command *cobra.Command, session *clientSession, use func(*history.Index) error) error {
-	firm, err := session.selectFirm(o.firm)
+func (s *indexSession) openIndex() error {
+	firm, err := s.selectFirm(s.options.firm)
 	if err != nil {
 		return err
 	}
-	path := cmp.Or(o.path, filepath.Join(filepath.Dir(cmp.Or(o.profilePath, os.Getenv(profileVariable))), firm+".index"))
-	index, err := history.Open(command.Context(), path, session.verifier.GetChainID(), firm, func() { command.PrintErrln("waiting for another process that uses", path) })
+	path := cmp.Or(s.options.path, s.options.getFirmFilePath(firm, indexExtension))
+	if _, err := os.Stat(path); err != nil && s.options.isOffline {
+		return fmt.Errorf("--offline needs an index: %w", err)
+	}
+	ctx, onWait, stop := s.options.startLockWait(s.command, path)
+	defer stop()
+	index, err := history.Open(ctx, path, s.verifier.GetChainID(), firm, onWait)
 	if err != nil {
 		return err
 	}
-	return errors.Join(use(index), index.Close())
+	if err := index.RestoreEpochs(s.verifier); err != nil {
+		return errors.Join(err, index.Close())
+	}
+	s.index = index
+	return nil
+}
+
+// catchUp brings the index to a current block. If endMs is past, that block is also at or after it.
+func (s *indexSession) catchUp(endMs int64) error {
+	if state := s.index.GetState(); s.options.isOffline && state.Height < s.options.minHeight {
+		return fmt.Errorf("the index ends at height %d, below --min-height %d", state.Height, s.options.minHeight)
+	} else if s.options.isOffline {
+		s.command.PrintErrf("offline: the index ends at height %d, at %s\n", state.Height, formatTimeMs(state.TimeMs))
+		return nil
+	}
+	if s.Client == nil {
+		connected, err := s.options.connect()
+		if err != nil {
+			return err
+		}
+		s.clientSession = connected
+		if err := s.index.RestoreEpochs(s.verifier); err != nil {
+			return err
+		}
+	}
+	s.AdvanceHeight(s.index.GetState().Height)
+	ctx, progress := s.command.Context(), newProgressPrinter(s.command)
+	latest, err := s.GetCommit(ctx, 0)
+	if err == nil {
+		// A currency can be used in the block that adds it, before its epoch starts.
+		_, err = s.FetchLatestEpoch(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	onProgress := func(height, lastHeight uint64) { progress.printProgress("indexed %d of %d blocks", height, lastHeight) }
+	source := history.Source{Client: s.Client, Verifier: s.verifier, Genesis: s.genesis, OnProgress: onProgress}
+	return s.index.CatchUp(ctx, source, latest.Header.Height)
+}
+
+// catchUpUntil contacts the validators only while isHeld says that the index lacks something that a query needs.
+func (s *indexSession) catchUpUntil(endMs int64, isHeld func() bool) error {
+	if isHeld() && s.index.GetState().Height >= s.options.minHeight {
+		return nil
+	}
+	err := s.catchUp(endMs)
+	switch state := s.index.GetState(); {
+	case err == nil || errors.Is(err, history.ErrDamaged) || !state.HasBalances || state.Height < s.options.minHeight:
+		return err
+	case isHeld():
+		s.command.PrintErrln("the index holds the requested entries, but did not reach the latest block:", formatError(err))
+		return nil
+	default:
+		return fmt.Errorf("%w\nthe index ends at %s; ask for an earlier period, or pass --offline for an answer as of then",
+			err, formatTimeMs(state.TimeMs))
+	}
+}
+
+// findCurrency needs no validator, unless release 0.1.0 indexed a currency that governance added.
+func (s *indexSession) findCurrency(code string) (client.Currency, error) {
+	currency, err := s.clientSession.findCurrency(s.command.Context(), code)
+	if err != nil && s.Client == nil && !s.options.isOffline {
+		if err = s.catchUp(0); err == nil {
+			return s.findCurrency(code)
+		}
+	}
+	return currency, err
 }
 
 func (s *clientSession) selectFirm(firmFlag string) (string, error) {
@@ -77,24 +176,17 @@ func (s *clientSession) selectFirm(firmFlag string) (string, error) {
 	return "", errors.New("no firm: pass --firm NAME or set signer in the profile")
 }
 
-func startIndexAtSnapshot(command *cobra.Command, session *clientSession, index *history.Index, path string) error {
+func (s *indexSession) startAtSnapshot(path string) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	defer context.AfterFunc(command.Context(), func() { _ = file.Close() })() // Ctrl-C fails the next read.
-	if err := index.StartAtSnapshot(file, session.genesis); err != nil {
+	defer context.AfterFunc(s.command.Context(), func() { _ = file.Close() })() // Ctrl-C fails the next read.
+	if err := s.index.StartAtSnapshot(file, s.genesis); err != nil {
 		return fmt.Errorf("--snapshot %s: %w", path, err)
 	}
 	return nil
-}
-
-func catchUpIndex(command *cobra.Command, session *clientSession, index *history.Index) error {
-	progress := newProgressPrinter(command)
-	return index.CatchUp(command.Context(), session.Client, session.genesis, func(height, latestHeight uint64) {
-		progress.printProgress("indexed %d of %d blocks", height, latestHeight)
-	})
 }
 
 // periodOptions holds the flags that select a period.
@@ -103,18 +195,21 @@ type periodOptions struct{ from, to, zone string }
 func (o *periodOptions) addFlags(command *cobra.Command) {
 	command.Flags().StringVar(&o.from, "from", "", "first `DATE` (2027-01-31), or first instant in RFC 3339 (default: the start of the index)")
 	command.Flags().StringVar(&o.to, "to", "", "last `DATE`, included, or the instant in RFC 3339 before which the period ends (default: now)")
-	command.Flags().StringVar(&o.zone, "time-zone", "UTC", "`ZONE` of the dates, such as Europe/Berlin")
+	command.Flags().StringVar(&o.zone, "time-zone", "UTC", "`ZONE` of the dates and of a statement's times, such as Europe/Berlin")
 }
 
-// resolvePeriod returns the period that index can answer for, and says so if it ends early.
-func (o *periodOptions) resolvePeriod(command *cobra.Command, index *history.Index) (history.Period, error) {
+// preparePeriod returns the requested period once the index can answer for it, and says so if it ends early.
+func (o *periodOptions) preparePeriod(session *indexSession) (history.Period, error) {
 	requested, err := history.ParsePeriod(o.from, o.to, o.zone)
 	if err != nil {
 		return requested, err
 	}
-	period, err := index.LimitPeriod(requested)
-	if err == nil && period.ToMs < requested.ToMs {
-		command.PrintErrf("the period is not over; this report ends at %s\n", formatTimeMs(period.ToMs))
+	if err := session.catchUpUntil(requested.ToMs, func() bool { return session.index.HoldsPeriod(requested) }); err != nil {
+		return requested, err
 	}
-	return period, err
+	period, err := session.index.LimitPeriod(requested)
+	if err == nil && period.ToMs < requested.ToMs {
+		session.command.PrintErrf("the period is not complete; this report ends at %s\n", formatTimeMs(period.ToMs))
+	}
+	return requested, err
 }

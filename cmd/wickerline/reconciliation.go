@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -30,64 +31,101 @@ func init() {
 
 func newIndexCommand() *cobra.Command {
 	options := new(indexOptions)
-	var isFollowing bool
-	var snapshotPath string
+	var isFollowing, isVerifying bool
+	var snapshotPath, backupPath string
 	command := &cobra.Command{
 		Use:   "index",
-		Short: "Bring the firm's local index of account entries up to date",
-		Long: `Read verified blocks into the firm's local index, which history, statement and positions use.
-Those commands also catch up by themselves; run this one with --follow so that they never have to wait.`,
+		Short: "Bring the firm's local index of account entries up to date, verify it or back it up",
+		Long: `Read verified blocks into the firm's local index, which keeps its entries and their proofs for good.
+history, statement and positions use it, and catch up by themselves. Run this command with --follow, so that they
+never have to wait and no block is pruned before it is indexed.`,
+		Example: `  wickerline index --follow
+  wickerline index --backup /backup/firm-000.index`,
 		Args: requireArguments(0),
 	}
-	command.Flags().BoolVar(&isFollowing, "follow", false, "keep the index up to date until Ctrl-C")
-	command.Flags().StringVar(&snapshotPath, "snapshot", "", "start a new index at the verified balances of snapshot `FILE`, instead of at genesis")
-	return options.attachIndex(command, func(command *cobra.Command, session *clientSession, _ []string) error {
-		var state history.State
-		update := func(index *history.Index) error {
-			defer func() { state = index.GetState() }()
-			if snapshotPath != "" {
-				if err := startIndexAtSnapshot(command, session, index, snapshotPath); err != nil {
-					return err
-				}
-				snapshotPath = ""
-			}
-			return catchUpIndex(command, session, index)
-		}
-		err := options.useIndex(command, session, update)
-		for isFollowing && state.HasBalances && snapshotPath == "" && !errors.Is(err, client.ErrPruned) && !errors.Is(err, history.ErrDamaged) {
-			if err != nil && command.Context().Err() == nil {
-				command.PrintErrln("will retry:", formatError(err))
-			}
-			select {
-			case <-command.Context().Done():
-				return nil
-			case <-time.After(followInterval):
-				err = options.useIndex(command, session, update)
+	flags := command.Flags()
+	flags.BoolVar(&isFollowing, "follow", false, "keep the index up to date until Ctrl-C")
+	flags.StringVar(&snapshotPath, "snapshot", "", "start a new index at the verified balances of snapshot `FILE`, not at genesis")
+	flags.BoolVar(&isVerifying, "verify", false, "read the whole index and report damage; contacts no validator")
+	flags.StringVar(&backupPath, "backup", "", "verify the index and copy it to `FILE`; contacts no validator")
+	options.attachIndex(command, func(session *indexSession, _ []string) (err error) {
+		if snapshotPath != "" {
+			if err := session.startAtSnapshot(snapshotPath); err != nil {
+				return err
 			}
 		}
+		switch {
+		case (isVerifying || backupPath != "") && !session.index.GetState().HasBalances:
+			return errors.New("the index is empty; name the file with --index")
+		case isVerifying:
+			err = session.index.Verify()
+		case backupPath != "":
+			err = writeOutput(command, backupPath, session.index.WriteBackup)
+		case isFollowing:
+			return followChain(session)
+		default:
+			err = session.catchUp(0)
+		}
+		state := session.index.GetState()
 		if err != nil {
 			return err
 		}
 		if options.isJSON {
 			return writeJSON(command.OutOrStdout(), state)
 		}
-		return writeFields(command.OutOrStdout(), "firm", state.Firm, "from", formatTimeMs(state.StartMs), "to", formatTimeMs(state.TimeMs), "height", state.Height)
+		return writeFields(command.OutOrStdout(),
+			"firm", state.Firm, "from", formatTimeMs(state.StartMs), "to", formatTimeMs(state.TimeMs), "height", state.Height)
 	})
+	command.MarkFlagsMutuallyExclusive("follow", "verify", "backup", "offline")
+	return command
+}
+
+// followChain ends at Ctrl-C, at an error that a retry cannot cure, or if it cannot even start the index.
+func followChain(session *indexSession) error {
+	ctx := session.command.Context()
+	for {
+		err := session.catchUp(0)
+		switch {
+		case errors.Is(ctx.Err(), context.Canceled):
+			return nil
+		case err != nil && (session.Client == nil || !session.index.GetState().HasBalances),
+			errors.Is(err, client.ErrPruned), errors.Is(err, history.ErrDamaged):
+			return err
+		case err != nil:
+			session.command.PrintErrln("will retry:", formatError(err))
+		}
+		if err = session.index.Close(); err != nil {
+			return err
+		}
+		for isOpen := false; !isOpen; isOpen = err == nil {
+			select {
+			case <-ctx.Done():
+				return nil
+			case <-time.After(followInterval):
+			}
+			if err = session.openIndex(); err != nil && ctx.Err() == nil && !errors.Is(err, context.DeadlineExceeded) {
+				return err
+			}
+		}
+	}
 }
 
 func newHistoryCommand() *cobra.Command {
 	options := new(indexOptions)
 	var beforeText string
 	var limit int
+	var hasReceipts bool
 	command := &cobra.Command{
-		Use:     "history ACCOUNT",
-		Short:   "List an account's entries, newest first, a page at a time",
-		Example: "  wickerline history firm-000/EUR --limit 20 --before 120-5-credit",
-		Args:    requireArguments(1),
+		Use:   "history ACCOUNT",
+		Short: "List an account's entries, newest first, a page at a time",
+		Example: `  wickerline history firm-000/EUR --limit 20 --before 120-5-credit
+  wickerline history firm-000/EUR --limit 1 --before 120 --receipts`,
+		Args: requireArguments(1),
 	}
 	command.Flags().StringVar(&beforeText, "before", "", "list the entries before this `CURSOR`, which the previous page printed")
 	command.Flags().IntVar(&limit, "limit", 50, "entries per page")
-	return options.attachQuery(command, func(command *cobra.Command, index *history.Index, currencies money.Currencies, arguments []string) error {
+	command.Flags().BoolVar(&hasReceipts, "receipts", false, "print JSON, with a receipt for each entry that can be verified offline")
+	return options.attachIndex(command, func(session *indexSession, arguments []string) error {
 		if limit < 1 || limit > maxHistoryPageSize {
 			return fmt.Errorf("--limit %d must be from 1 to %d", limit, maxHistoryPageSize)
 		}
@@ -95,23 +133,41 @@ func newHistoryCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		entries, hasMore, err := index.ListEntries(arguments[0], before, limit)
+		isHeld := func() bool { return before != nil && before.Height <= session.index.GetState().Height }
+		if err := session.catchUpUntil(0, isHeld); err != nil {
+			return err
+		}
+		entries, hasMore, err := session.index.ListEntries(arguments[0], before, limit)
 		if err != nil {
 			return err
 		}
-		page := historyPage{Entries: []historyLine{}}
-		for _, entry := range entries {
-			currency := currencies[entry.Currency]
-			page.Entries = append(page.Entries, historyLine{watch.NewLine(&entry.Entry, currency), money.FormatAmount(entry.Balance, currency)})
+		page := historyPage{Entries: make([]historyLine, len(entries))}
+		for index, entry := range entries {
+			if page.Entries[index], err = buildHistoryLine(session, entry, hasReceipts); err != nil {
+				return err
+			}
 			if hasMore {
 				page.NextBefore = entry.Cursor.String()
 			}
 		}
-		if options.isJSON {
+		if options.isJSON || hasReceipts {
 			return writeJSON(command.OutOrStdout(), page)
 		}
 		return page.writeTable(command.OutOrStdout())
 	})
+}
+
+func buildHistoryLine(session *indexSession, entry *history.Entry, hasReceipt bool) (historyLine, error) {
+	currency, err := session.findCurrency(entry.Currency)
+	line := historyLine{watch.NewLine(&entry.Entry, currency), money.FormatAmount(entry.Balance, currency)}
+	if err != nil || !hasReceipt || entry.Cursor.Height <= session.index.GetState().MigratedHeight {
+		return line, err
+	}
+	receipt, err := session.index.GetReceipt(entry.Cursor)
+	if err == nil {
+		line.Receipt, err = session.verifier.ExportReceipt(receipt)
+	}
+	return line, err
 }
 
 type historyLine struct {
@@ -156,15 +212,19 @@ func newStatementCommand() *cobra.Command {
 	}
 	periodFlags.addFlags(command)
 	command.Flags().StringVar(&outputPath, "output", "", "write to `FILE`: camt.053 if its name ends in .xml, else CSV (default: CSV on standard output)")
-	return options.attachQuery(command, func(command *cobra.Command, index *history.Index, currencies money.Currencies, arguments []string) error {
+	return options.attachIndex(command, func(session *indexSession, arguments []string) error {
 		if options.isJSON {
 			return errors.New("a statement is CSV or camt.053; for JSON use `wickerline history`")
 		}
-		period, err := periodFlags.resolvePeriod(command, index)
+		period, err := periodFlags.preparePeriod(session)
 		if err != nil {
 			return err
 		}
-		statement, err := index.BuildStatement(arguments[0], period)
+		statement, err := session.index.BuildStatement(arguments[0], period)
+		if err != nil {
+			return err
+		}
+		currency, err := session.findCurrency(statement.Currency)
 		if err != nil {
 			return err
 		}
@@ -172,7 +232,7 @@ func newStatementCommand() *cobra.Command {
 		if strings.EqualFold(filepath.Ext(outputPath), ".xml") {
 			write = report.WriteCamt053
 		}
-		return writeOutput(command, outputPath, func(output io.Writer) error { return write(output, statement, currencies[statement.Currency]) })
+		return writeOutput(command, outputPath, func(output io.Writer) error { return write(output, statement, currency) })
 	})
 }
 
@@ -185,14 +245,20 @@ func newPositionsCommand() *cobra.Command {
 		Args:    requireArguments(0),
 	}
 	periodFlags.addFlags(command)
-	return options.attachQuery(command, func(command *cobra.Command, index *history.Index, currencies money.Currencies, _ []string) error {
-		period, err := periodFlags.resolvePeriod(command, index)
+	return options.attachIndex(command, func(session *indexSession, _ []string) error {
+		period, err := periodFlags.preparePeriod(session)
 		if err != nil {
 			return err
 		}
-		positions, err := index.ListPositions(period)
+		positions, err := session.index.ListPositions(period)
 		if err != nil {
 			return err
+		}
+		currencies := make(money.Currencies)
+		for _, position := range positions {
+			if currencies[position.Currency], err = session.findCurrency(position.Currency); err != nil {
+				return err
+			}
 		}
 		if options.isJSON {
 			return writeJSON(command.OutOrStdout(), report.FormatPositions(positions, currencies))

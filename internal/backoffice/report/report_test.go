@@ -138,7 +138,9 @@ func readStatement(t *testing.T, network *apitest.Network) *history.Statement {
 	index, err := history.Open(t.Context(), filepath.Join(t.TempDir(), "index"), network.ChainID, "firm-000", func() {})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, index.Close()) })
-	require.NoError(t, index.CatchUp(t.Context(), apitest.NewClient(t, network.GetClientConfig(0)), network.Genesis, func(uint64, uint64) {}))
+	config := network.GetClientConfig(0)
+	source := history.Source{Client: apitest.NewClient(t, config), Verifier: config.Verifier, Genesis: network.Genesis}
+	require.NoError(t, index.CatchUp(t.Context(), source, network.CommitBlock().Header.Height))
 	statement, err := index.BuildStatement(account, history.Period{})
 	require.NoError(t, err)
 	return statement

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/report"
+	"github.com/wickerline/wickerline/internal/terminal"
 	"github.com/wickerline/wickerline/money"
 )
 
@@ -69,6 +70,7 @@ type Watcher struct {
 // Run writes a checkpoint and then every entry after the cursor, with one write per block, until an
 // error or the end of ctx.
 func (w *Watcher) Run(ctx context.Context, after client.Cursor, output io.Writer) error {
+	output = terminal.NewWriter(output) // The file or pipe may be displayed later. Escaped JSON has the same value.
 	if err := json.NewEncoder(output).Encode(w.buildCheckpoint(after)); err != nil {
 		return err
 	}
