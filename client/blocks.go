@@ -131,10 +131,10 @@ func (s *blockStream[T]) run(ctx context.Context) error {
 				permanentRefusals[e] = err
 			}
 		}
-		if len(permanentRefusals) == len(s.client.endpoints) {
+		if len(permanentRefusals) == len(s.client.endpoints.configuredURLs) {
 			return errors.Join(slices.Collect(maps.Values(permanentRefusals))...)
 		}
-		if !waitForDelay(ctx, computeBackoff(idleRoundCount, maxRetryBackoff)) {
+		if !waitForDelay(ctx, computeRetryDelay(idleRoundCount)) {
 			return ctx.Err()
 		}
 	}

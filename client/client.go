@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto"
 	"errors"
 	"fmt"
 	"net"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/submission"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
@@ -22,6 +24,9 @@ type Config struct {
 	// credential. Without them the client can only read, and only on loopback.
 	Signer string
 	Key    *PrivateKey
+	// KeySigner replaces Key for an Ed25519 key that is held elsewhere, such as in an HSM. It signs each batch
+	// and each TLS handshake, possibly at the same time.
+	KeySigner crypto.Signer
 	// EncryptionKeys read payment details, besides the X25519 form of Key: the firm's published
 	// encryption key, and its retired ones.
 	EncryptionKeys []EncryptionKey
@@ -46,11 +51,12 @@ type Config struct {
 }
 
 func (c *Config) applyDefaults() error {
-	c.Timeout = cmp.Or(c.Timeout, time.Minute)
-	c.MaxPending = cmp.Or(c.MaxPending, 200_000)
-	c.MaxBatchOperations = cmp.Or(c.MaxBatchOperations, chain.MaxBatchOperations)
-	c.MinBatchGap = cmp.Or(c.MinBatchGap, 5*time.Millisecond)
-	c.BatchLifetime = cmp.Or(c.BatchLifetime, 30*time.Second)
+	defaults := submission.GetDefaultConfig()
+	c.Timeout = cmp.Or(c.Timeout, defaults.Timeout)
+	c.MaxPending = cmp.Or(c.MaxPending, defaults.MaxPending)
+	c.MaxBatchOperations = cmp.Or(c.MaxBatchOperations, defaults.MaxBatchOperations)
+	c.MinBatchGap = cmp.Or(c.MinBatchGap, defaults.MinBatchGap)
+	c.BatchLifetime = cmp.Or(c.BatchLifetime, defaults.BatchLifetime)
 	if c.DialContext == nil {
 		c.DialContext = (&net.Dialer{Timeout: connectTimeout}).DialContext
 	}
@@ -63,7 +69,9 @@ func (c *Config) applyDefaults() error {
 		return errors.New("client configuration has a negative Timeout, MaxPending, MinBatchGap or BatchLifetime")
 	case c.MaxBatchOperations < 0 || c.MaxBatchOperations > chain.MaxBatchOperations:
 		return fmt.Errorf("MaxBatchOperations %d must be from 1 to %d", c.MaxBatchOperations, chain.MaxBatchOperations)
-	case c.Key != nil:
+	case c.Key != nil && c.KeySigner != nil:
+		return errors.New("client configuration has both Key and KeySigner")
+	case c.Key != nil || c.KeySigner != nil:
 		return chain.ValidateName("signer", c.Signer)
 	}
 	return nil
@@ -74,7 +82,8 @@ type Client struct {
 	config    Config
 	ctx       context.Context // Cancelled by Close.
 	cancel    context.CancelFunc
-	endpoints []*endpoint
+	key       *paymentKey // nil if the client can only read.
+	endpoints *endpointSet
 	submitter *submitter
 	keyring   *Keyring
 	height    atomic.Uint64
@@ -86,19 +95,12 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{config: config}
-	tlsConfig, err := c.buildTLSConfig()
-	if err != nil {
+	var err error
+	if c.key, err = newPaymentKey(config); err != nil {
 		return nil, err
 	}
-	if c.keyring, err = config.BuildKeyring(); err != nil {
+	if c.endpoints, err = newEndpointSet(c); err != nil {
 		return nil, err
-	}
-	for _, address := range config.Endpoints {
-		e, err := c.newEndpoint(address, tlsConfig)
-		if err != nil {
-			return nil, err
-		}
-		c.endpoints = append(c.endpoints, e)
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.submitter = newSubmitter(c)
@@ -126,7 +128,7 @@ func (c *Client) AdvanceHeight(height uint64) {
 // exactly once, with a verified receipt for exactly this operation or with an error; see the package
 // documentation. onResult may run on any goroutine. It may call SubmitAsync, and must not block.
 func (c *Client) SubmitAsync(operation Operation, onResult func(*Receipt, error)) error {
-	if c.config.Key == nil {
+	if c.key == nil {
 		return errors.New("client configuration has no Key, so it cannot submit")
 	}
 	if err := operation.Validate(); err != nil {
@@ -175,16 +177,16 @@ func (c *Client) Cancel(ctx context.Context, id string, createdAtMs int64) (*Rec
 	return c.Submit(ctx, Operation{Kind: KindCancel, ID: id, CreatedAtMs: createdAtMs})
 }
 
-// WaitUntilReady waits until a validator is ready, and then opens the submission stream, so that the
+// WaitUntilReady waits until a validator is ready, and then opens the submission streams, so that the
 // first operation does not pay for a handshake.
 func (c *Client) WaitUntilReady(ctx context.Context) error {
 	for failureCount := 1; c.ctx.Err() == nil; failureCount++ {
 		_, err := c.GetCommit(ctx, 0)
 		if err == nil {
-			c.submitter.openSession()
+			c.submitter.connect()
 			return nil
 		}
-		if !waitForDelay(ctx, computeBackoff(failureCount, maxRetryBackoff)) {
+		if !waitForDelay(ctx, computeRetryDelay(failureCount)) {
 			return fmt.Errorf("no validator is ready: %w", err)
 		}
 	}

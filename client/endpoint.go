@@ -8,13 +8,16 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/credential"
+	"github.com/wickerline/wickerline/internal/submission"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
@@ -32,11 +35,60 @@ type endpoint struct {
 	service apiv1.SettlementServiceClient
 }
 
+// endpointSet creates and holds a client's endpoints.
+type endpointSet struct {
+	client         *Client
+	tlsConfig      *tls.Config // nil without a key.
+	configuredURLs []string
+
+	mutex sync.Mutex
+	byURL map[string]*endpoint
+}
+
+func newEndpointSet(c *Client) (*endpointSet, error) {
+	tlsConfig, err := c.buildTLSConfig()
+	if err != nil {
+		return nil, err
+	}
+	set := &endpointSet{client: c, tlsConfig: tlsConfig, byURL: map[string]*endpoint{}}
+	for _, address := range c.config.Endpoints {
+		e, err := set.addEndpoint(address)
+		if err != nil {
+			return nil, err
+		}
+		if !slices.Contains(set.configuredURLs, e.url) {
+			set.configuredURLs = append(set.configuredURLs, e.url)
+		}
+	}
+	return set, nil
+}
+
+// addEndpoint validates address and returns its endpoint, which is the existing one for a known URL.
+func (s *endpointSet) addEndpoint(address string) (*endpoint, error) {
+	e, err := s.client.newEndpoint(address, s.tlsConfig)
+	if err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.byURL[e.url] == nil {
+		s.byURL[e.url] = e
+	}
+	return s.byURL[e.url], nil
+}
+
+// getEndpoint takes the URL of an endpoint that was added.
+func (s *endpointSet) getEndpoint(url string) *endpoint {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.byURL[url]
+}
+
 func (c *Client) buildTLSConfig() (*tls.Config, error) {
-	if c.config.Key == nil {
+	if c.key == nil {
 		return nil, nil
 	}
-	certificate, err := credential.BuildCertificate(c.config.Signer, c.config.Key)
+	certificate, err := credential.BuildSignerCertificate(c.config.Signer, c.key.signer)
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2"},
 		// There is no certificate authority: checkValidatorKey pins the key instead.
@@ -141,9 +193,7 @@ func (c *ownedConnection) Close() error {
 	return c.Conn.Close()
 }
 
-// computeBackoff returns the delay after failureCount consecutive failures: 50 ms, doubling up to
-// limit, with up to a quarter removed at random.
-func computeBackoff(failureCount int, limit time.Duration) time.Duration {
-	delay := min(50*time.Millisecond<<min(max(failureCount-1, 0), 16), limit)
-	return delay - rand.N(delay/4)
+// computeRetryDelay returns the delay after failureCount consecutive failures.
+func computeRetryDelay(failureCount int) time.Duration {
+	return submission.NewBackoff(rand.Uint64()).ComputeDelay(failureCount, submission.MaxRetryDelay)
 }

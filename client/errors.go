@@ -14,8 +14,10 @@ import (
 
 // Errors to test for with errors.Is.
 var (
+	// ErrQueueFull means that Config.MaxPending operations have no result yet. Nothing was sent.
 	ErrQueueFull = errors.New("the client has MaxPending operations without a result; retry later")
-	ErrClosed    = errors.New("the client is closed")
+	// ErrClosed means that Close was called.
+	ErrClosed = errors.New("the client is closed")
 	// ErrPruned means that the data is too old for the validators that were asked.
 	ErrPruned = errors.New("pruned")
 	// ErrAccountNotFound means that an account does not exist at the height of the answer.

@@ -8,8 +8,6 @@ import (
 	"path/filepath"
 
 	"github.com/pelletier/go-toml/v2"
-
-	"github.com/wickerline/wickerline/internal/server/home"
 )
 
 const profileVersion = 1
@@ -51,8 +49,8 @@ func ReadProfile(path string) (Profile, error) {
 		return profile, fmt.Errorf("profile %s has version %d; this release supports %d", path, profile.Version, profileVersion)
 	}
 	for _, file := range []*string{&profile.GenesisFile, &profile.KeyFile} {
-		if *file != "" {
-			*file = home.ResolvePath(filepath.Dir(path), *file)
+		if *file != "" && !filepath.IsAbs(*file) {
+			*file = filepath.Join(filepath.Dir(path), *file)
 		}
 	}
 	return profile, nil

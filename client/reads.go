@@ -34,7 +34,7 @@ func readWithFailover[T any](ctx context.Context, c *Client, attempt func(contex
 			refusal, isRefusal := errors.AsType[*RefusalError](failure)
 			isRetryable = isRetryable || isRefusal && refusal.Retryable
 		}
-		if !isRetryable || !waitForDelay(ctx, computeBackoff(roundCount, maxRetryBackoff)) {
+		if !isRetryable || !waitForDelay(ctx, computeRetryDelay(roundCount)) {
 			return value, errors.Join(failures...)
 		}
 	}

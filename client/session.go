@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/wickerline/wickerline/internal/proof"
+	"github.com/wickerline/wickerline/internal/submission"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
@@ -16,23 +18,23 @@ const maxSessionQueue = 1 << 16
 
 // session is one SubmitStream call, with a goroutine for each direction.
 type session struct {
-	route  *route
-	cancel context.CancelCauseFunc
-	signal chan struct{}
-	// isProbePending is guarded by the submitter's mutex.
-	isProbePending bool
+	id        submission.SessionID
+	submitter *submitter
+	endpoint  *endpoint
+	cancel    context.CancelCauseFunc
+	signal    chan struct{}
 
 	mutex sync.Mutex
 	queue []*apiv1.SubmitStreamRequest
 }
 
-func (s *submitter) startSession(r *route) *session {
+func startSession(s *submitter, id submission.SessionID, e *endpoint) *session {
 	ctx, cancel := context.WithCancelCause(s.client.ctx)
-	ss := &session{route: r, cancel: cancel, signal: make(chan struct{}, 1)}
+	ss := &session{id: id, submitter: s, endpoint: e, cancel: cancel, signal: make(chan struct{}, 1)}
 	go func() {
-		err := s.runSession(ctx, ss)
-		cancel(err)
-		s.handleSessionEnd(ss, convertError(r.url, context.Cause(ctx)))
+		cancel(ss.run(ctx))
+		cause := convertError(e.url, context.Cause(ctx))
+		s.applyInput(func(now time.Time) { s.machine.HandleSessionEnd(now, id, cause) })
 	}()
 	return ss
 }
@@ -72,8 +74,8 @@ func (ss *session) writeRequests(ctx context.Context, send func(*apiv1.SubmitStr
 	}
 }
 
-func (s *submitter) runSession(ctx context.Context, ss *session) error {
-	stream, err := ss.route.service.SubmitStream(ctx)
+func (ss *session) run(ctx context.Context) error {
+	stream, err := ss.endpoint.service.SubmitStream(ctx)
 	if err != nil {
 		return err
 	}
@@ -84,7 +86,7 @@ func (s *submitter) runSession(ctx context.Context, ss *session) error {
 	for err == nil {
 		var response *apiv1.SubmitStreamResponse
 		if response, err = stream.Receive(); err == nil {
-			err = s.handleResponse(ctx, ss, response)
+			err = ss.handleResponse(ctx, response)
 		}
 	}
 	ss.cancel(err)
@@ -93,35 +95,69 @@ func (s *submitter) runSession(ctx context.Context, ss *session) error {
 }
 
 // handleResponse verifies a response outside the submitter's mutex. An error ends the session.
-func (s *submitter) handleResponse(ctx context.Context, ss *session, response *apiv1.SubmitStreamResponse) (err error) {
-	commits := make([]Commit, len(response.GetCommits()))
-	for index, encoded := range response.GetCommits() {
-		if commits[index], err = s.client.acceptEncodedCommit(ctx, ss.route.endpoint, encoded); err != nil {
+func (ss *session) handleResponse(ctx context.Context, message *apiv1.SubmitStreamResponse) (err error) {
+	s := ss.submitter
+	response := submission.Response{
+		Height: message.GetHeight(), IsPingReply: message.GetIsProbeReply(),
+		IsNotReady: message.GetReadiness() == apiv1.Readiness_READINESS_NOT_READY,
+		IsLegacy:   message.GetReadiness() == apiv1.Readiness_READINESS_UNSPECIFIED,
+	}
+	if len(message.GetCommits()) > 0 || len(message.GetResults()) > 0 {
+		if response.Results, err = ss.verifyResults(ctx, message); err != nil {
 			return err
 		}
 	}
-	origins := resultOriginChecker{client: s.client, endpoint: ss.route.endpoint}
-	for _, result := range response.GetResults() {
-		batch := s.findBatch(result.GetBatchId())
-		if batch == nil {
+	for _, refusal := range message.GetRefusals() {
+		if batchID := refusal.GetBatchId(); len(batchID) == len(Hash{}) {
+			cause := newRefusalError(ss.endpoint.url, refusal.GetRefusal())
+			converted := submission.Refusal{BatchID: Hash(batchID), Kind: classifyRefusal(cause), Cause: cause}
+			response.Refusals = append(response.Refusals, converted)
+		}
+	}
+	s.applyInput(func(now time.Time) { s.machine.HandleResponse(now, ss.id, response) })
+	return nil
+}
+
+func classifyRefusal(refusal *RefusalError) submission.RefusalKind {
+	switch refusal.Code {
+	// These three are also sent for a batch that the validator had accepted, so it may have executed.
+	case apiv1.RefusalCode_REFUSAL_CODE_EXPIRED, apiv1.RefusalCode_REFUSAL_CODE_PRUNED,
+		apiv1.RefusalCode_REFUSAL_CODE_INTERNAL:
+		return submission.RefusalExpired
+	case apiv1.RefusalCode_REFUSAL_CODE_OVERLOADED:
+		return submission.RefusalOverloaded
+	}
+	if refusal.Retryable {
+		return submission.RefusalRetryable
+	}
+	return submission.RefusalPermanent
+}
+
+func (ss *session) verifyResults(
+	ctx context.Context, message *apiv1.SubmitStreamResponse,
+) (results []submission.BatchResult, err error) {
+	c, batches := ss.submitter.client, ss.submitter.beginVerification(ss.id, message.GetResults())
+	commits := make([]Commit, len(message.GetCommits()))
+	for index, encoded := range message.GetCommits() {
+		if commits[index], err = c.acceptEncodedCommit(ctx, ss.endpoint, encoded); err != nil {
+			return nil, err
+		}
+	}
+	origins := resultOriginChecker{client: c, endpoint: ss.endpoint}
+	for index, result := range message.GetResults() {
+		if batches[index] == nil {
 			continue // Another validator answered first, or the submission timed out.
 		}
-		receipts, err := verifyBatchResult(result, commits, batch)
+		receipts, err := verifyBatchResult(result, commits, batches[index])
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if err := origins.checkReceipts(ctx, Hash(result.GetBatchId()), receipts); err != nil {
-			return err
+			return nil, err
 		}
-		s.handleReceipts(ss, batch, receipts)
+		results = append(results, submission.BatchResult{BatchID: batches[index].ID, Receipts: receipts})
 	}
-	for _, refusal := range response.GetRefusals() {
-		s.handleRefusal(ss, refusal.GetBatchId(), newRefusalError(ss.route.url, refusal.GetRefusal()))
-	}
-	if response.GetIsProbeReply() {
-		s.handleProbeReply(ss, response.GetHeight())
-	}
-	return nil
+	return results, nil
 }
 
 // verifyBatchResult returns one receipt per operation of batch. commits are already verified.

@@ -1,37 +1,59 @@
 package client
 
 import (
+	"fmt"
+	"os"
 	"time"
 
 	"github.com/google/uuid"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/server/home"
+	"github.com/wickerline/wickerline/money"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
-// The chain's value types.
+// The chain's value types. Package [chain] documents their fields and methods.
 type (
-	Genesis        = chain.Genesis
-	Currency       = chain.Currency
-	Hash           = chain.Hash
-	PrivateKey     = chain.PrivateKey
-	PublicKey      = chain.PublicKey
-	Operation      = chain.Operation
-	Kind           = chain.Kind
-	Batch          = chain.Batch
-	Receipt        = chain.Receipt
-	Result         = chain.Result
-	Outcome        = chain.Outcome
-	Reason         = chain.Reason
-	Position       = chain.Position
-	Header         = chain.Header
-	Commit         = chain.Commit
+	// Genesis is the file that defines a chain, and the root of trust.
+	Genesis = chain.Genesis
+	// Currency is a code with its number of decimal places.
+	Currency = chain.Currency
+	// Hash is a SHA-256 digest, such as a chain ID or a block hash.
+	Hash = chain.Hash
+	// PrivateKey is an Ed25519 key in memory. See [ReadKey], [ParseKey] and [NewKey].
+	PrivateKey = chain.PrivateKey
+	// PublicKey is an Ed25519 public key.
+	PublicKey = chain.PublicKey
+	// Operation is a transfer or another request to the ledger. Its signer and ID identify it.
+	Operation = chain.Operation
+	// Kind says what an Operation does.
+	Kind = chain.Kind
+	// Batch is a list of operations under one signature.
+	Batch = chain.Batch
+	// Receipt proves the Result of an Operation against a Commit.
+	Receipt = chain.Receipt
+	// Result is an Outcome, with the Reason of a rejection and the Position of a repeated original.
+	Result = chain.Result
+	// Outcome is the verdict on an operation.
+	Outcome = chain.Outcome
+	// Reason is the cause of a rejection or refusal.
+	Reason = chain.Reason
+	// Position is a height and an index in that block's execution order.
+	Position = chain.Position
+	// Header is the signed summary of a block.
+	Header = chain.Header
+	// Commit is a Header with precommits from more than two thirds of stake.
+	Commit = chain.Commit
+	// CommittedBlock is a block with its certificate and results.
 	CommittedBlock = chain.CommittedBlock
-	Epoch          = chain.Epoch
-	EpochChange    = chain.EpochChange
-	Evidence       = chain.Evidence
-	NodeStatus     = apiv1.GetNodeStatusResponse
+	// Epoch is the validator set, the parameters and the currencies of a range of heights.
+	Epoch = chain.Epoch
+	// EpochChange proves an Epoch by a Commit of the one before.
+	EpochChange = chain.EpochChange
+	// Evidence is a pair of conflicting votes by one key.
+	Evidence = chain.Evidence
+	// NodeStatus is one validator's unverified diagnostics.
+	NodeStatus = apiv1.GetNodeStatusResponse
 )
 
 // The operation kinds.
@@ -51,6 +73,31 @@ const (
 	OutcomeRejected  = chain.OutcomeRejected
 	OutcomeCancelled = chain.OutcomeCancelled
 	OutcomeConflict  = chain.OutcomeConflict
+	// OutcomeRefused occurs only in blocks and in a [RefusedCopyError].
+	OutcomeRefused = chain.OutcomeRefused
+)
+
+// The reasons of a [Result]. docs/api.md gives the cause of each.
+const (
+	ReasonNone                 = chain.ReasonNone
+	ReasonInsufficientFunds    = chain.ReasonInsufficientFunds
+	ReasonUnknownDebitAccount  = chain.ReasonUnknownDebitAccount
+	ReasonUnknownCreditAccount = chain.ReasonUnknownCreditAccount
+	ReasonCurrencyMismatch     = chain.ReasonCurrencyMismatch
+	ReasonNotAuthorized        = chain.ReasonNotAuthorized
+	ReasonSameAccount          = chain.ReasonSameAccount
+	ReasonOverflow             = chain.ReasonOverflow
+	ReasonAccountExists        = chain.ReasonAccountExists
+	ReasonAccountNotEmpty      = chain.ReasonAccountNotEmpty
+	ReasonUnknownCurrency      = chain.ReasonUnknownCurrency
+	ReasonAccountLimit         = chain.ReasonAccountLimit
+	ReasonInvalidChange        = chain.ReasonInvalidChange
+	ReasonInsufficientApproval = chain.ReasonInsufficientApproval
+	ReasonUnknownKey           = chain.ReasonUnknownKey
+	ReasonBatchExpired         = chain.ReasonBatchExpired
+	ReasonCreatedTooLongAgo    = chain.ReasonCreatedTooLongAgo
+	ReasonCreatedInFuture      = chain.ReasonCreatedInFuture
+	ReasonChangeLimit          = chain.ReasonChangeLimit
 )
 
 // Account is an account's balance in minor units, as one validator reports it.
@@ -69,10 +116,30 @@ type LookupKey struct {
 }
 
 // ReadGenesis reads and validates a genesis file.
-func ReadGenesis(path string) (*Genesis, error) { return home.ReadGenesis(path) }
+func ReadGenesis(path string) (*Genesis, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read genesis file: %w", err)
+	}
+	genesis, err := ParseGenesis(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return genesis, nil
+}
 
-// ReadKey reads a private key file.
-func ReadKey(path string) (*PrivateKey, error) { return home.ReadKey(path) }
+// ParseGenesis validates the contents of a genesis file.
+func ParseGenesis(data []byte) (*Genesis, error) { return chain.ParseGenesis(data) }
+
+// ParseAmount converts a decimal such as "12.50" to minor units of currency. It refuses what is not exact.
+func ParseAmount(text string, currency Currency) (int64, error) {
+	return money.ParseAmount(text, currency)
+}
+
+// FormatAmount is the inverse of [ParseAmount].
+func FormatAmount(minorUnits int64, currency Currency) string {
+	return money.FormatAmount(minorUnits, currency)
+}
 
 // NewOperation returns an operation of kind with a random ID, created now. To survive its own crash,
 // the caller stores the complete operation before it submits it.

@@ -4,6 +4,7 @@
 package credential
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
@@ -21,8 +22,17 @@ import (
 
 // BuildCertificate returns a self-signed certificate for key, with name as its common name.
 func BuildCertificate(name string, key *chain.PrivateKey) (tls.Certificate, error) {
+	return BuildSignerCertificate(name, ConvertKey(key))
+}
+
+// ConvertKey returns key as the standard library's type.
+func ConvertKey(key *chain.PrivateKey) ed25519.PrivateKey {
 	seed := key.GetSeed()
-	privateKey := ed25519.NewKeyFromSeed(seed[:])
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+// BuildSignerCertificate is BuildCertificate for an Ed25519 key that may be held elsewhere.
+func BuildSignerCertificate(name string, privateKey crypto.Signer) (tls.Certificate, error) {
 	// The chain decides how long a key is valid, so the certificate does not expire (RFC 5280, 4.1.2.5).
 	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: name}, KeyUsage: x509.KeyUsageDigitalSignature,

@@ -61,7 +61,9 @@ var forbiddenDependencies = []struct {
 	{"cmd/wickerline", "the production binary has no Byzantine behaviour or test helper", []string{"internal/testbed/sim", "internal/ledger/ledgertest", "internal/testbed/devnet/devnettest", "testing"}},
 	{"internal/server/node", "a validator has no fault injection", []string{"internal/testbed/wan", "internal/testbed/devnet", "internal/testbed/bench"}},
 	{"internal/validator/consensus", "the core performs no I/O and knows no ledger", []string{"internal/storage/disk", "internal/ledger", "internal/validator/wire"}},
-	{"client", "a client verifies receipts without running a validator", []string{"internal/validator/replica", "internal/ledger", "internal/storage/store"}},
+	{"client", "the SDK stands alone, without validator code", []string{
+		"internal/validator", "internal/ledger", "internal/storage", "internal/server", "internal/testbed", "internal/operator",
+	}},
 }
 
 // sourceFile is a parsed file, with its path relative to the module.
@@ -155,6 +157,14 @@ func TestReplicaAndItsDependenciesArePure(t *testing.T) {
 		}
 	}
 	require.Empty(t, impurities, "the simulator runs this code: it takes time, I/O, randomness and background work as arguments")
+}
+
+func TestSubmissionMachineIsPure(t *testing.T) {
+	files := parseModule(t)["internal/submission"]
+	require.NotEmpty(t, files)
+	for _, file := range files {
+		require.Empty(t, listImpurities(file), "the simulator runs this code")
+	}
 }
 
 func TestForbiddenDependenciesAreAbsent(t *testing.T) {

@@ -62,6 +62,7 @@ type batchWaiters struct {
 type commitFeed struct {
 	mutex        sync.Mutex
 	recentBlocks [recentBlockCount]*chain.CommittedBlock
+	latestBlock  *chain.CommittedBlock
 	commitSignal chan struct{} // nil unless a call waits for the next commit.
 	waiters      map[chain.Hash]batchWaiters
 	// locations is keyed by the first 8 bytes of the batch ID; its reader checks the full ID.
@@ -79,7 +80,7 @@ func (f *commitFeed) publishBlock(block *chain.CommittedBlock) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	header := block.Header
-	f.recentBlocks[header.Height%recentBlockCount] = block
+	f.recentBlocks[header.Height%recentBlockCount], f.latestBlock = block, block
 	if len(f.locations[0]) >= locationGenerationSize {
 		clear(f.locations[1])
 		f.locations[0], f.locations[1] = f.locations[1], f.locations[0]
@@ -132,6 +133,20 @@ func (f *commitFeed) getRecentBlock(height uint64) *chain.CommittedBlock {
 		return block
 	}
 	return nil
+}
+
+// getLatestBlock returns nil until a block is published.
+func (f *commitFeed) getLatestBlock() *chain.CommittedBlock {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.latestBlock
+}
+
+// hasWaiters reports whether b waits for a batch or holds an event.
+func (f *commitFeed) hasWaiters(b *inbox) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return len(b.slots) > 0
 }
 
 // addWaiter makes b receive one event for batch, and takes over a slot acquired from slots. It returns

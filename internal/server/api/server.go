@@ -58,6 +58,8 @@ type Backend struct {
 	GetStatus func() replica.Status
 	// GetTransportCounters optionally returns a struct of uint64 totals to add to the node status.
 	GetTransportCounters func() any
+	// FindAPIAddress optionally returns the address that a firm has published, or nil.
+	FindAPIAddress func(firm string) *chain.APIAddress
 }
 
 // Server implements apiv1.SettlementServiceHandler.

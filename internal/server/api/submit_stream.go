@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
@@ -26,21 +27,29 @@ type submitStream struct {
 	server *Server
 	caller *caller
 	stream *connect.BidiStream[apiv1.SubmitStreamRequest, apiv1.SubmitStreamResponse]
+	writer *streamWriter
 	inbox  *inbox
 	// submissions holds what was read while the previous group was being submitted.
 	submissions chan *submission
 	queuedBytes *semaphore.Weighted
 	refusals    chan *apiv1.BatchRefusal
-	probes      chan uint64
+	probes      chan *apiv1.SubmitStreamRequest
+	// queuedCount counts the batches that are read but neither in inbox nor in refusals.
+	queuedCount atomic.Int64
+	// inputEnded is closed once the client has closed its side and all its batches are submitted.
+	inputEnded chan struct{}
 }
 
-// SubmitStream implements the RPC. It ends when the client closes its side, without further results.
+// SubmitStream implements the RPC. After the client has closed its side, it ends once every batch is answered.
 func (s *Server) SubmitStream(ctx context.Context, stream *connect.BidiStream[apiv1.SubmitStreamRequest, apiv1.SubmitStreamResponse]) error {
 	ss := &submitStream{
 		server: s, caller: getCaller(ctx), stream: stream, inbox: newInbox(),
 		submissions: make(chan *submission, maxGroupBatches), queuedBytes: semaphore.NewWeighted(maxQueuedBytes),
-		refusals: make(chan *apiv1.BatchRefusal, maxQueuedRefusals), probes: make(chan uint64, 1),
+		refusals: make(chan *apiv1.BatchRefusal, maxQueuedRefusals), probes: make(chan *apiv1.SubmitStreamRequest, 1),
+		inputEnded: make(chan struct{}),
 	}
+	ss.writer = newStreamWriter(s, stream.Send, ss.hasUnansweredBatches)
+	defer ss.writer.close()
 	defer s.feed.closeInbox(ss.inbox)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -50,13 +59,17 @@ func (s *Server) SubmitStream(ctx context.Context, stream *connect.BidiStream[ap
 		close(ss.submissions)
 	}()
 	go func() {
-		ss.submitQueued(ctx)
-		cancel(readErr)
+		if ss.submitQueued(ctx); errors.Is(readErr, io.EOF) {
+			close(ss.inputEnded)
+		} else {
+			cancel(readErr)
+		}
 	}()
-	if err := ss.writeResponses(ctx); !errors.Is(err, io.EOF) {
-		return err
-	}
-	return nil
+	return ss.writeResponses(ctx)
+}
+
+func (ss *submitStream) hasUnansweredBatches() bool {
+	return ss.queuedCount.Load() > 0 || len(ss.refusals) > 0 || ss.server.feed.hasWaiters(ss.inbox)
 }
 
 func (ss *submitStream) readRequests(ctx context.Context) error {
@@ -66,12 +79,13 @@ func (ss *submitStream) readRequests(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		ss.writer.setHeartbeatInterval(request.GetHeartbeatIntervalMs())
 		if len(request.GetBatch()) == 0 {
 			if refusal := s.chargeRequest(ss.caller.quota); refusal != nil {
 				return convertRefusal(refusal) // There is no batch ID to attach it to.
 			}
 			select {
-			case ss.probes <- request.GetMinHeight():
+			case ss.probes <- request:
 			case <-ctx.Done():
 			}
 			continue
@@ -83,6 +97,8 @@ func (ss *submitStream) readRequests(ctx context.Context) error {
 		if err := s.checkCredential(ss.caller); err != nil {
 			return err
 		}
+		ss.queuedCount.Add(1)
+		ss.writer.startHeartbeats()
 		if err := ss.queuedBytes.Acquire(ctx, int64(len(batch.Encoded))); err != nil {
 			return err
 		}
@@ -109,6 +125,7 @@ func (ss *submitStream) submitQueued(ctx context.Context) {
 				}
 			}
 			ss.queuedBytes.Release(int64(len(sub.batch.Encoded)))
+			ss.queuedCount.Add(-1)
 		}
 	}
 }
@@ -117,8 +134,11 @@ func (ss *submitStream) writeResponses(ctx context.Context) (err error) {
 	s := ss.server
 	var probeHeight uint64
 	var probeCommitSignal <-chan struct{} // nil unless a probe is unanswered.
-	for err == nil {
+	inputEnded := ss.inputEnded           // nil once it is closed.
+	for err == nil && (inputEnded != nil || probeCommitSignal != nil || len(ss.probes) > 0 || ss.hasUnansweredBatches()) {
 		select {
+		case <-inputEnded:
+			inputEnded = nil
 		case <-ss.inbox.signal:
 			err = ss.writeResults(ctx)
 		case refusal := <-ss.refusals:
@@ -126,12 +146,16 @@ func (ss *submitStream) writeResponses(ctx context.Context) (err error) {
 			for range len(ss.refusals) {
 				response.Refusals = append(response.Refusals, <-ss.refusals)
 			}
-			err = ss.writeResponse(response)
-		case probeHeight = <-ss.probes:
-			probeCommitSignal = s.feed.getCommitSignal()
+			err = ss.writer.writeResponse(response)
+		case probe := <-ss.probes:
+			if probe.GetHeartbeatIntervalMs() > 0 {
+				err = ss.writeProbeReply(probe.GetCommitFromHeight())
+			} else {
+				probeHeight, probeCommitSignal = probe.GetMinHeight(), s.feed.getCommitSignal()
+			}
 		case <-probeCommitSignal:
 			if probeCommitSignal = s.feed.getCommitSignal(); s.checkReady() == nil && s.backend.Ledger.GetHeight() >= probeHeight {
-				probeCommitSignal, err = nil, ss.writeResponse(&apiv1.SubmitStreamResponse{IsProbeReply: true})
+				probeCommitSignal, err = nil, ss.writer.writeResponse(&apiv1.SubmitStreamResponse{IsProbeReply: true})
 			}
 		case <-s.stopping:
 			err = newStoppingError()
@@ -144,6 +168,8 @@ func (ss *submitStream) writeResponses(ctx context.Context) (err error) {
 
 // writeResults writes one response per height.
 func (ss *submitStream) writeResults(ctx context.Context) error {
+	ss.queuedCount.Add(1) // Heartbeats continue while an event that has left the inbox waits for its block.
+	defer ss.queuedCount.Add(-1)
 	for events := ss.server.feed.takeEvents(ss.inbox); len(events) > 0; events = ss.server.feed.takeEvents(ss.inbox) {
 		response, builder := new(apiv1.SubmitStreamResponse), ss.server.newResultBuilder(ss.caller.quota)
 		for index := range events {
@@ -154,14 +180,17 @@ func (ss *submitStream) writeResults(ctx context.Context) error {
 			}
 		}
 		response.Commits = builder.commits
-		if err := ss.writeResponse(response); err != nil {
+		if err := ss.writer.writeResponse(response); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (ss *submitStream) writeResponse(response *apiv1.SubmitStreamResponse) error {
-	response.Height = ss.server.backend.Ledger.GetHeight()
-	return ss.stream.Send(response)
+func (ss *submitStream) writeProbeReply(commitFromHeight uint64) error {
+	response := &apiv1.SubmitStreamResponse{IsProbeReply: true}
+	if block := ss.server.feed.getLatestBlock(); commitFromHeight > 0 && block != nil && block.Header.Height >= commitFromHeight {
+		response.Commits = [][]byte{encodeCommit(block)}
+	}
+	return ss.writer.writeResponse(response)
 }

@@ -64,6 +64,9 @@ const (
 	// SettlementServiceListEvidenceProcedure is the fully-qualified name of the SettlementService's
 	// ListEvidence RPC.
 	SettlementServiceListEvidenceProcedure = "/wickerline.v1.SettlementService/ListEvidence"
+	// SettlementServiceListApiAddressesProcedure is the fully-qualified name of the SettlementService's
+	// ListApiAddresses RPC.
+	SettlementServiceListApiAddressesProcedure = "/wickerline.v1.SettlementService/ListApiAddresses"
 	// SettlementServiceGetNodeStatusProcedure is the fully-qualified name of the SettlementService's
 	// GetNodeStatus RPC.
 	SettlementServiceGetNodeStatusProcedure = "/wickerline.v1.SettlementService/GetNodeStatus"
@@ -74,6 +77,7 @@ type SettlementServiceClient interface {
 	// Submits one signed batch, and by default waits for its results.
 	Submit(context.Context, *SubmitRequest) (*SubmitResponse, error)
 	// Submits any number of batches; one response carries all their results in one block. Needs HTTP/2.
+	// After the client has closed its side, the stream ends once every batch is answered.
 	SubmitStream(context.Context) (*connect.BidiStreamForClientSimple[SubmitStreamRequest, SubmitStreamResponse], error)
 	GetOperationStatus(context.Context, *GetOperationStatusRequest) (*GetOperationStatusResponse, error)
 	GetAccount(context.Context, *GetAccountRequest) (*GetAccountResponse, error)
@@ -84,7 +88,9 @@ type SettlementServiceClient interface {
 	StreamBlocks(context.Context, *StreamBlocksRequest) (*connect.ServerStreamForClient[StreamBlocksResponse], error)
 	ListEpochChanges(context.Context, *ListEpochChangesRequest) (*ListEpochChangesResponse, error)
 	ListEvidence(context.Context, *ListEvidenceRequest) (*ListEvidenceResponse, error)
-	// Answered while the validator is not ready too, as is ListEpochChanges.
+	// Lists the API addresses that firms have published, on which a client can fall back.
+	ListApiAddresses(context.Context, *ListApiAddressesRequest) (*ListApiAddressesResponse, error)
+	// Answered while the validator is not ready too, as is every call whose answer does not age.
 	GetNodeStatus(context.Context, *GetNodeStatusRequest) (*GetNodeStatusResponse, error)
 }
 
@@ -159,6 +165,12 @@ func NewSettlementServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			connect.WithSchema(settlementServiceMethods.ByName("ListEvidence")),
 			connect.WithClientOptions(opts...),
 		),
+		listApiAddresses: connect.NewClient[ListApiAddressesRequest, ListApiAddressesResponse](
+			httpClient,
+			baseURL+SettlementServiceListApiAddressesProcedure,
+			connect.WithSchema(settlementServiceMethods.ByName("ListApiAddresses")),
+			connect.WithClientOptions(opts...),
+		),
 		getNodeStatus: connect.NewClient[GetNodeStatusRequest, GetNodeStatusResponse](
 			httpClient,
 			baseURL+SettlementServiceGetNodeStatusProcedure,
@@ -180,6 +192,7 @@ type settlementServiceClient struct {
 	streamBlocks       *connect.Client[StreamBlocksRequest, StreamBlocksResponse]
 	listEpochChanges   *connect.Client[ListEpochChangesRequest, ListEpochChangesResponse]
 	listEvidence       *connect.Client[ListEvidenceRequest, ListEvidenceResponse]
+	listApiAddresses   *connect.Client[ListApiAddressesRequest, ListApiAddressesResponse]
 	getNodeStatus      *connect.Client[GetNodeStatusRequest, GetNodeStatusResponse]
 }
 
@@ -265,6 +278,15 @@ func (c *settlementServiceClient) ListEvidence(ctx context.Context, req *ListEvi
 	return nil, err
 }
 
+// ListApiAddresses calls wickerline.v1.SettlementService.ListApiAddresses.
+func (c *settlementServiceClient) ListApiAddresses(ctx context.Context, req *ListApiAddressesRequest) (*ListApiAddressesResponse, error) {
+	response, err := c.listApiAddresses.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetNodeStatus calls wickerline.v1.SettlementService.GetNodeStatus.
 func (c *settlementServiceClient) GetNodeStatus(ctx context.Context, req *GetNodeStatusRequest) (*GetNodeStatusResponse, error) {
 	response, err := c.getNodeStatus.CallUnary(ctx, connect.NewRequest(req))
@@ -279,6 +301,7 @@ type SettlementServiceHandler interface {
 	// Submits one signed batch, and by default waits for its results.
 	Submit(context.Context, *SubmitRequest) (*SubmitResponse, error)
 	// Submits any number of batches; one response carries all their results in one block. Needs HTTP/2.
+	// After the client has closed its side, the stream ends once every batch is answered.
 	SubmitStream(context.Context, *connect.BidiStream[SubmitStreamRequest, SubmitStreamResponse]) error
 	GetOperationStatus(context.Context, *GetOperationStatusRequest) (*GetOperationStatusResponse, error)
 	GetAccount(context.Context, *GetAccountRequest) (*GetAccountResponse, error)
@@ -289,7 +312,9 @@ type SettlementServiceHandler interface {
 	StreamBlocks(context.Context, *StreamBlocksRequest, *connect.ServerStream[StreamBlocksResponse]) error
 	ListEpochChanges(context.Context, *ListEpochChangesRequest) (*ListEpochChangesResponse, error)
 	ListEvidence(context.Context, *ListEvidenceRequest) (*ListEvidenceResponse, error)
-	// Answered while the validator is not ready too, as is ListEpochChanges.
+	// Lists the API addresses that firms have published, on which a client can fall back.
+	ListApiAddresses(context.Context, *ListApiAddressesRequest) (*ListApiAddressesResponse, error)
+	// Answered while the validator is not ready too, as is every call whose answer does not age.
 	GetNodeStatus(context.Context, *GetNodeStatusRequest) (*GetNodeStatusResponse, error)
 }
 
@@ -360,6 +385,12 @@ func NewSettlementServiceHandler(svc SettlementServiceHandler, opts ...connect.H
 		connect.WithSchema(settlementServiceMethods.ByName("ListEvidence")),
 		connect.WithHandlerOptions(opts...),
 	)
+	settlementServiceListApiAddressesHandler := connect.NewUnaryHandlerSimple(
+		SettlementServiceListApiAddressesProcedure,
+		svc.ListApiAddresses,
+		connect.WithSchema(settlementServiceMethods.ByName("ListApiAddresses")),
+		connect.WithHandlerOptions(opts...),
+	)
 	settlementServiceGetNodeStatusHandler := connect.NewUnaryHandlerSimple(
 		SettlementServiceGetNodeStatusProcedure,
 		svc.GetNodeStatus,
@@ -388,6 +419,8 @@ func NewSettlementServiceHandler(svc SettlementServiceHandler, opts ...connect.H
 			settlementServiceListEpochChangesHandler.ServeHTTP(w, r)
 		case SettlementServiceListEvidenceProcedure:
 			settlementServiceListEvidenceHandler.ServeHTTP(w, r)
+		case SettlementServiceListApiAddressesProcedure:
+			settlementServiceListApiAddressesHandler.ServeHTTP(w, r)
 		case SettlementServiceGetNodeStatusProcedure:
 			settlementServiceGetNodeStatusHandler.ServeHTTP(w, r)
 		default:
@@ -437,6 +470,10 @@ func (UnimplementedSettlementServiceHandler) ListEpochChanges(context.Context, *
 
 func (UnimplementedSettlementServiceHandler) ListEvidence(context.Context, *ListEvidenceRequest) (*ListEvidenceResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wickerline.v1.SettlementService.ListEvidence is not implemented"))
+}
+
+func (UnimplementedSettlementServiceHandler) ListApiAddresses(context.Context, *ListApiAddressesRequest) (*ListApiAddressesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wickerline.v1.SettlementService.ListApiAddresses is not implemented"))
 }
 
 func (UnimplementedSettlementServiceHandler) GetNodeStatus(context.Context, *GetNodeStatusRequest) (*GetNodeStatusResponse, error) {

@@ -159,6 +159,56 @@ func (State) EnumDescriptor() ([]byte, []int) {
 	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{1}
 }
 
+type Readiness int32
+
+const (
+	// A validator of release 0.1.0, which sends no heartbeats.
+	Readiness_READINESS_UNSPECIFIED Readiness = 0
+	Readiness_READINESS_READY       Readiness = 1
+	Readiness_READINESS_NOT_READY   Readiness = 2
+)
+
+// Enum value maps for Readiness.
+var (
+	Readiness_name = map[int32]string{
+		0: "READINESS_UNSPECIFIED",
+		1: "READINESS_READY",
+		2: "READINESS_NOT_READY",
+	}
+	Readiness_value = map[string]int32{
+		"READINESS_UNSPECIFIED": 0,
+		"READINESS_READY":       1,
+		"READINESS_NOT_READY":   2,
+	}
+)
+
+func (x Readiness) Enum() *Readiness {
+	p := new(Readiness)
+	*p = x
+	return p
+}
+
+func (x Readiness) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Readiness) Descriptor() protoreflect.EnumDescriptor {
+	return file_wickerline_v1_api_proto_enumTypes[2].Descriptor()
+}
+
+func (Readiness) Type() protoreflect.EnumType {
+	return &file_wickerline_v1_api_proto_enumTypes[2]
+}
+
+func (x Readiness) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Readiness.Descriptor instead.
+func (Readiness) EnumDescriptor() ([]byte, []int) {
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{2}
+}
+
 // Refusal says that this validator did not act on this request. It is the detail of every RPC error.
 type Refusal struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -615,12 +665,17 @@ func (x *SubmitResponse) GetResult() *BatchResult {
 
 type SubmitStreamRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Without a batch the request is a probe: the validator sends is_probe_reply once it is ready and
-	// has committed a further block, at min_height or above.
-	Batch         []byte `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
-	MinHeight     uint64 `protobuf:"varint,2,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Without a batch the request is a probe, which the validator answers with is_probe_reply: at once if it has
+	// heartbeat_interval_ms, and otherwise once it is ready and has committed a further block, at min_height or above.
+	Batch     []byte `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	MinHeight uint64 `protobuf:"varint,2,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	// If not 0, the validator from now on is never silent for longer than this (at least 20) while it owes the
+	// stream an answer. A heartbeat is a response with only height and readiness.
+	HeartbeatIntervalMs uint32 `protobuf:"varint,3,opt,name=heartbeat_interval_ms,json=heartbeatIntervalMs,proto3" json:"heartbeat_interval_ms,omitempty"`
+	// If not 0, the reply to this probe carries the latest commit, provided that it is at least this high.
+	CommitFromHeight uint64 `protobuf:"varint,4,opt,name=commit_from_height,json=commitFromHeight,proto3" json:"commit_from_height,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SubmitStreamRequest) Reset() {
@@ -663,6 +718,20 @@ func (x *SubmitStreamRequest) GetBatch() []byte {
 func (x *SubmitStreamRequest) GetMinHeight() uint64 {
 	if x != nil {
 		return x.MinHeight
+	}
+	return 0
+}
+
+func (x *SubmitStreamRequest) GetHeartbeatIntervalMs() uint32 {
+	if x != nil {
+		return x.HeartbeatIntervalMs
+	}
+	return 0
+}
+
+func (x *SubmitStreamRequest) GetCommitFromHeight() uint64 {
+	if x != nil {
+		return x.CommitFromHeight
 	}
 	return 0
 }
@@ -726,6 +795,7 @@ type SubmitStreamResponse struct {
 	Results       []*BatchResult         `protobuf:"bytes,3,rep,name=results,proto3" json:"results,omitempty"`
 	Refusals      []*BatchRefusal        `protobuf:"bytes,4,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	IsProbeReply  bool                   `protobuf:"varint,5,opt,name=is_probe_reply,json=isProbeReply,proto3" json:"is_probe_reply,omitempty"`
+	Readiness     Readiness              `protobuf:"varint,6,opt,name=readiness,proto3,enum=wickerline.v1.Readiness" json:"readiness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -795,11 +865,18 @@ func (x *SubmitStreamResponse) GetIsProbeReply() bool {
 	return false
 }
 
+func (x *SubmitStreamResponse) GetReadiness() Readiness {
+	if x != nil {
+		return x.Readiness
+	}
+	return Readiness_READINESS_UNSPECIFIED
+}
+
 // Tip is the height at which a read was answered.
 type Tip struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	// The commit of height, if height exceeds min_height.
+	// The commit of height, if height exceeds min_height or the request has with_proof.
 	Commit        []byte `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1061,6 +1138,7 @@ type GetAccountRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	MinHeight     uint64                 `protobuf:"varint,2,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	WithProof     bool                   `protobuf:"varint,3,opt,name=with_proof,json=withProof,proto3" json:"with_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1109,11 +1187,20 @@ func (x *GetAccountRequest) GetMinHeight() uint64 {
 	return 0
 }
 
+func (x *GetAccountRequest) GetWithProof() bool {
+	if x != nil {
+		return x.WithProof
+	}
+	return false
+}
+
 type GetAccountResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if the account does not exist at the tip.
-	Account       *Account `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
-	Tip           *Tip     `protobuf:"bytes,2,opt,name=tip,proto3" json:"tip,omitempty"`
+	Account *Account `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Tip     *Tip     `protobuf:"bytes,2,opt,name=tip,proto3" json:"tip,omitempty"`
+	// With with_proof: proves the account or its absence against the tip's state hash. Empty under protocol 1.
+	Proof         []byte `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1162,6 +1249,13 @@ func (x *GetAccountResponse) GetTip() *Tip {
 	return nil
 }
 
+func (x *GetAccountResponse) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
 type ListAccountsRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
@@ -1170,6 +1264,7 @@ type ListAccountsRequest struct {
 	// Default 1,000, at most 10,000.
 	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	MinHeight     uint64 `protobuf:"varint,4,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	WithProof     bool   `protobuf:"varint,5,opt,name=with_proof,json=withProof,proto3" json:"with_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1232,10 +1327,20 @@ func (x *ListAccountsRequest) GetMinHeight() uint64 {
 	return 0
 }
 
+func (x *ListAccountsRequest) GetWithProof() bool {
+	if x != nil {
+		return x.WithProof
+	}
+	return false
+}
+
 type ListAccountsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Accounts      []*Account             `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
-	Tip           *Tip                   `protobuf:"bytes,2,opt,name=tip,proto3" json:"tip,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if there is a proof, which holds the accounts.
+	Accounts []*Account `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	Tip      *Tip       `protobuf:"bytes,2,opt,name=tip,proto3" json:"tip,omitempty"`
+	// With with_proof: proves the page, and that it omits nothing, against the tip's state hash. Empty under protocol 1.
+	Proof         []byte `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1280,6 +1385,13 @@ func (x *ListAccountsResponse) GetAccounts() []*Account {
 func (x *ListAccountsResponse) GetTip() *Tip {
 	if x != nil {
 		return x.Tip
+	}
+	return nil
+}
+
+func (x *ListAccountsResponse) GetProof() []byte {
+	if x != nil {
+		return x.Proof
 	}
 	return nil
 }
@@ -1968,6 +2080,165 @@ func (x *ListEvidenceResponse) GetRecords() []*EvidenceRecord {
 	return nil
 }
 
+type ListApiAddressesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The site from which round trips are given. Default: the validator's own.
+	Site          string `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListApiAddressesRequest) Reset() {
+	*x = ListApiAddressesRequest{}
+	mi := &file_wickerline_v1_api_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListApiAddressesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListApiAddressesRequest) ProtoMessage() {}
+
+func (x *ListApiAddressesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wickerline_v1_api_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListApiAddressesRequest.ProtoReflect.Descriptor instead.
+func (*ListApiAddressesRequest) Descriptor() ([]byte, []int) {
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *ListApiAddressesRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+type ApiAddress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The canonical record, signed by the firm's consensus key.
+	Record []byte `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	Firm   string `protobuf:"bytes,2,opt,name=firm,proto3" json:"firm,omitempty"`
+	Url    string `protobuf:"bytes,3,opt,name=url,proto3" json:"url,omitempty"`
+	// The round trip between the sites, as validators measure it: 0 within a site, 1,000,000 if unknown.
+	RoundTripUs   uint32 `protobuf:"varint,4,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApiAddress) Reset() {
+	*x = ApiAddress{}
+	mi := &file_wickerline_v1_api_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApiAddress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApiAddress) ProtoMessage() {}
+
+func (x *ApiAddress) ProtoReflect() protoreflect.Message {
+	mi := &file_wickerline_v1_api_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApiAddress.ProtoReflect.Descriptor instead.
+func (*ApiAddress) Descriptor() ([]byte, []int) {
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *ApiAddress) GetRecord() []byte {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *ApiAddress) GetFirm() string {
+	if x != nil {
+		return x.Firm
+	}
+	return ""
+}
+
+func (x *ApiAddress) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *ApiAddress) GetRoundTripUs() uint32 {
+	if x != nil {
+		return x.RoundTripUs
+	}
+	return 0
+}
+
+type ListApiAddressesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Addresses     []*ApiAddress          `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListApiAddressesResponse) Reset() {
+	*x = ListApiAddressesResponse{}
+	mi := &file_wickerline_v1_api_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListApiAddressesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListApiAddressesResponse) ProtoMessage() {}
+
+func (x *ListApiAddressesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wickerline_v1_api_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListApiAddressesResponse.ProtoReflect.Descriptor instead.
+func (*ListApiAddressesResponse) Descriptor() ([]byte, []int) {
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *ListApiAddressesResponse) GetAddresses() []*ApiAddress {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 type GetNodeStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1976,7 +2247,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[30]
+	mi := &file_wickerline_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2259,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[30]
+	mi := &file_wickerline_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2272,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 type PeerStatus struct {
@@ -2020,7 +2291,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[31]
+	mi := &file_wickerline_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2303,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[31]
+	mi := &file_wickerline_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2316,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PeerStatus) GetName() string {
@@ -2115,7 +2386,7 @@ type SiteStatus struct {
 
 func (x *SiteStatus) Reset() {
 	*x = SiteStatus{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[32]
+	mi := &file_wickerline_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +2398,7 @@ func (x *SiteStatus) String() string {
 func (*SiteStatus) ProtoMessage() {}
 
 func (x *SiteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[32]
+	mi := &file_wickerline_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +2411,7 @@ func (x *SiteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
 func (*SiteStatus) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SiteStatus) GetName() string {
@@ -2187,7 +2458,7 @@ type GetNodeStatusResponse struct {
 
 func (x *GetNodeStatusResponse) Reset() {
 	*x = GetNodeStatusResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[33]
+	mi := &file_wickerline_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2470,7 @@ func (x *GetNodeStatusResponse) String() string {
 func (*GetNodeStatusResponse) ProtoMessage() {}
 
 func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[33]
+	mi := &file_wickerline_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2483,7 @@ func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetNodeStatusResponse) GetName() string {
@@ -2398,20 +2669,23 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"operations\x18\x04 \x03(\v2\x1f.wickerline.v1.OperationSummaryR\n" +
 	"operations\x12\x18\n" +
 	"\acommits\x18\x05 \x03(\fR\acommits\x122\n" +
-	"\x06result\x18\x06 \x01(\v2\x1a.wickerline.v1.BatchResultR\x06result\"J\n" +
+	"\x06result\x18\x06 \x01(\v2\x1a.wickerline.v1.BatchResultR\x06result\"\xac\x01\n" +
 	"\x13SubmitStreamRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x1d\n" +
 	"\n" +
-	"min_height\x18\x02 \x01(\x04R\tminHeight\"[\n" +
+	"min_height\x18\x02 \x01(\x04R\tminHeight\x122\n" +
+	"\x15heartbeat_interval_ms\x18\x03 \x01(\rR\x13heartbeatIntervalMs\x12,\n" +
+	"\x12commit_from_height\x18\x04 \x01(\x04R\x10commitFromHeight\"[\n" +
 	"\fBatchRefusal\x12\x19\n" +
 	"\bbatch_id\x18\x01 \x01(\fR\abatchId\x120\n" +
-	"\arefusal\x18\x02 \x01(\v2\x16.wickerline.v1.RefusalR\arefusal\"\xdd\x01\n" +
+	"\arefusal\x18\x02 \x01(\v2\x16.wickerline.v1.RefusalR\arefusal\"\x95\x02\n" +
 	"\x14SubmitStreamResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
 	"\acommits\x18\x02 \x03(\fR\acommits\x124\n" +
 	"\aresults\x18\x03 \x03(\v2\x1a.wickerline.v1.BatchResultR\aresults\x127\n" +
 	"\brefusals\x18\x04 \x03(\v2\x1b.wickerline.v1.BatchRefusalR\brefusals\x12$\n" +
-	"\x0eis_probe_reply\x18\x05 \x01(\bR\fisProbeReply\"5\n" +
+	"\x0eis_probe_reply\x18\x05 \x01(\bR\fisProbeReply\x126\n" +
+	"\treadiness\x18\x06 \x01(\x0e2\x18.wickerline.v1.ReadinessR\treadiness\"5\n" +
 	"\x03Tip\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\fR\x06commit\"\x86\x01\n" +
@@ -2430,23 +2704,29 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\aAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x18\n" +
-	"\abalance\x18\x03 \x01(\x03R\abalance\"F\n" +
+	"\abalance\x18\x03 \x01(\x03R\abalance\"e\n" +
 	"\x11GetAccountRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"min_height\x18\x02 \x01(\x04R\tminHeight\"l\n" +
+	"min_height\x18\x02 \x01(\x04R\tminHeight\x12\x1d\n" +
+	"\n" +
+	"with_proof\x18\x03 \x01(\bR\twithProof\"\x82\x01\n" +
 	"\x12GetAccountResponse\x120\n" +
 	"\aaccount\x18\x01 \x01(\v2\x16.wickerline.v1.AccountR\aaccount\x12$\n" +
-	"\x03tip\x18\x02 \x01(\v2\x12.wickerline.v1.TipR\x03tip\"x\n" +
+	"\x03tip\x18\x02 \x01(\v2\x12.wickerline.v1.TipR\x03tip\x12\x14\n" +
+	"\x05proof\x18\x03 \x01(\fR\x05proof\"\x97\x01\n" +
 	"\x13ListAccountsRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"min_height\x18\x04 \x01(\x04R\tminHeight\"p\n" +
+	"min_height\x18\x04 \x01(\x04R\tminHeight\x12\x1d\n" +
+	"\n" +
+	"with_proof\x18\x05 \x01(\bR\twithProof\"\x86\x01\n" +
 	"\x14ListAccountsResponse\x122\n" +
 	"\baccounts\x18\x01 \x03(\v2\x16.wickerline.v1.AccountR\baccounts\x12$\n" +
-	"\x03tip\x18\x02 \x01(\v2\x12.wickerline.v1.TipR\x03tip\":\n" +
+	"\x03tip\x18\x02 \x01(\v2\x12.wickerline.v1.TipR\x03tip\x12\x14\n" +
+	"\x05proof\x18\x03 \x01(\fR\x05proof\":\n" +
 	"\bCurrency\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1a\n" +
 	"\bdecimals\x18\x02 \x01(\rR\bdecimals\"6\n" +
@@ -2494,7 +2774,17 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1a\n" +
 	"\bevidence\x18\x03 \x01(\fR\bevidence\"O\n" +
 	"\x14ListEvidenceResponse\x127\n" +
-	"\arecords\x18\x01 \x03(\v2\x1d.wickerline.v1.EvidenceRecordR\arecords\"\x16\n" +
+	"\arecords\x18\x01 \x03(\v2\x1d.wickerline.v1.EvidenceRecordR\arecords\"-\n" +
+	"\x17ListApiAddressesRequest\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\"n\n" +
+	"\n" +
+	"ApiAddress\x12\x16\n" +
+	"\x06record\x18\x01 \x01(\fR\x06record\x12\x12\n" +
+	"\x04firm\x18\x02 \x01(\tR\x04firm\x12\x10\n" +
+	"\x03url\x18\x03 \x01(\tR\x03url\x12\"\n" +
+	"\rround_trip_us\x18\x04 \x01(\rR\vroundTripUs\"S\n" +
+	"\x18ListApiAddressesResponse\x127\n" +
+	"\taddresses\x18\x01 \x03(\v2\x19.wickerline.v1.ApiAddressR\taddresses\"\x16\n" +
 	"\x14GetNodeStatusRequest\"\xea\x01\n" +
 	"\n" +
 	"PeerStatus\x12\x12\n" +
@@ -2555,7 +2845,11 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fSTATE_COMMITTED\x10\x01\x12\x11\n" +
 	"\rSTATE_PENDING\x10\x02\x12\x10\n" +
-	"\fSTATE_PRUNED\x10\x032\xef\a\n" +
+	"\fSTATE_PRUNED\x10\x03*T\n" +
+	"\tReadiness\x12\x19\n" +
+	"\x15READINESS_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fREADINESS_READY\x10\x01\x12\x17\n" +
+	"\x13READINESS_NOT_READY\x10\x022\xd4\b\n" +
 	"\x11SettlementService\x12E\n" +
 	"\x06Submit\x12\x1c.wickerline.v1.SubmitRequest\x1a\x1d.wickerline.v1.SubmitResponse\x12[\n" +
 	"\fSubmitStream\x12\".wickerline.v1.SubmitStreamRequest\x1a#.wickerline.v1.SubmitStreamResponse(\x010\x01\x12i\n" +
@@ -2567,7 +2861,8 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\bGetBlock\x12\x1e.wickerline.v1.GetBlockRequest\x1a\x1f.wickerline.v1.GetBlockResponse\x12Y\n" +
 	"\fStreamBlocks\x12\".wickerline.v1.StreamBlocksRequest\x1a#.wickerline.v1.StreamBlocksResponse0\x01\x12c\n" +
 	"\x10ListEpochChanges\x12&.wickerline.v1.ListEpochChangesRequest\x1a'.wickerline.v1.ListEpochChangesResponse\x12W\n" +
-	"\fListEvidence\x12\".wickerline.v1.ListEvidenceRequest\x1a#.wickerline.v1.ListEvidenceResponse\x12Z\n" +
+	"\fListEvidence\x12\".wickerline.v1.ListEvidenceRequest\x1a#.wickerline.v1.ListEvidenceResponse\x12c\n" +
+	"\x10ListApiAddresses\x12&.wickerline.v1.ListApiAddressesRequest\x1a'.wickerline.v1.ListApiAddressesResponse\x12Z\n" +
 	"\rGetNodeStatus\x12#.wickerline.v1.GetNodeStatusRequest\x1a$.wickerline.v1.GetNodeStatusResponseB<Z:github.com/wickerline/wickerline/proto/wickerline/v1;apiv1b\x06proto3"
 
 var (
@@ -2582,97 +2877,105 @@ func file_wickerline_v1_api_proto_rawDescGZIP() []byte {
 	return file_wickerline_v1_api_proto_rawDescData
 }
 
-var file_wickerline_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_wickerline_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_wickerline_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_wickerline_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_wickerline_v1_api_proto_goTypes = []any{
 	(RefusalCode)(0),                   // 0: wickerline.v1.RefusalCode
 	(State)(0),                         // 1: wickerline.v1.State
-	(*Refusal)(nil),                    // 2: wickerline.v1.Refusal
-	(*ResultRange)(nil),                // 3: wickerline.v1.ResultRange
-	(*BatchResult)(nil),                // 4: wickerline.v1.BatchResult
-	(*OperationSummary)(nil),           // 5: wickerline.v1.OperationSummary
-	(*SubmitRequest)(nil),              // 6: wickerline.v1.SubmitRequest
-	(*SubmitResponse)(nil),             // 7: wickerline.v1.SubmitResponse
-	(*SubmitStreamRequest)(nil),        // 8: wickerline.v1.SubmitStreamRequest
-	(*BatchRefusal)(nil),               // 9: wickerline.v1.BatchRefusal
-	(*SubmitStreamResponse)(nil),       // 10: wickerline.v1.SubmitStreamResponse
-	(*Tip)(nil),                        // 11: wickerline.v1.Tip
-	(*GetOperationStatusRequest)(nil),  // 12: wickerline.v1.GetOperationStatusRequest
-	(*GetOperationStatusResponse)(nil), // 13: wickerline.v1.GetOperationStatusResponse
-	(*Account)(nil),                    // 14: wickerline.v1.Account
-	(*GetAccountRequest)(nil),          // 15: wickerline.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),         // 16: wickerline.v1.GetAccountResponse
-	(*ListAccountsRequest)(nil),        // 17: wickerline.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),       // 18: wickerline.v1.ListAccountsResponse
-	(*Currency)(nil),                   // 19: wickerline.v1.Currency
-	(*ListCurrenciesRequest)(nil),      // 20: wickerline.v1.ListCurrenciesRequest
-	(*ListCurrenciesResponse)(nil),     // 21: wickerline.v1.ListCurrenciesResponse
-	(*Block)(nil),                      // 22: wickerline.v1.Block
-	(*GetBlockRequest)(nil),            // 23: wickerline.v1.GetBlockRequest
-	(*GetBlockResponse)(nil),           // 24: wickerline.v1.GetBlockResponse
-	(*StreamBlocksRequest)(nil),        // 25: wickerline.v1.StreamBlocksRequest
-	(*StreamBlocksResponse)(nil),       // 26: wickerline.v1.StreamBlocksResponse
-	(*ListEpochChangesRequest)(nil),    // 27: wickerline.v1.ListEpochChangesRequest
-	(*ListEpochChangesResponse)(nil),   // 28: wickerline.v1.ListEpochChangesResponse
-	(*ListEvidenceRequest)(nil),        // 29: wickerline.v1.ListEvidenceRequest
-	(*EvidenceRecord)(nil),             // 30: wickerline.v1.EvidenceRecord
-	(*ListEvidenceResponse)(nil),       // 31: wickerline.v1.ListEvidenceResponse
-	(*GetNodeStatusRequest)(nil),       // 32: wickerline.v1.GetNodeStatusRequest
-	(*PeerStatus)(nil),                 // 33: wickerline.v1.PeerStatus
-	(*SiteStatus)(nil),                 // 34: wickerline.v1.SiteStatus
-	(*GetNodeStatusResponse)(nil),      // 35: wickerline.v1.GetNodeStatusResponse
-	nil,                                // 36: wickerline.v1.GetNodeStatusResponse.CountersEntry
+	(Readiness)(0),                     // 2: wickerline.v1.Readiness
+	(*Refusal)(nil),                    // 3: wickerline.v1.Refusal
+	(*ResultRange)(nil),                // 4: wickerline.v1.ResultRange
+	(*BatchResult)(nil),                // 5: wickerline.v1.BatchResult
+	(*OperationSummary)(nil),           // 6: wickerline.v1.OperationSummary
+	(*SubmitRequest)(nil),              // 7: wickerline.v1.SubmitRequest
+	(*SubmitResponse)(nil),             // 8: wickerline.v1.SubmitResponse
+	(*SubmitStreamRequest)(nil),        // 9: wickerline.v1.SubmitStreamRequest
+	(*BatchRefusal)(nil),               // 10: wickerline.v1.BatchRefusal
+	(*SubmitStreamResponse)(nil),       // 11: wickerline.v1.SubmitStreamResponse
+	(*Tip)(nil),                        // 12: wickerline.v1.Tip
+	(*GetOperationStatusRequest)(nil),  // 13: wickerline.v1.GetOperationStatusRequest
+	(*GetOperationStatusResponse)(nil), // 14: wickerline.v1.GetOperationStatusResponse
+	(*Account)(nil),                    // 15: wickerline.v1.Account
+	(*GetAccountRequest)(nil),          // 16: wickerline.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),         // 17: wickerline.v1.GetAccountResponse
+	(*ListAccountsRequest)(nil),        // 18: wickerline.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),       // 19: wickerline.v1.ListAccountsResponse
+	(*Currency)(nil),                   // 20: wickerline.v1.Currency
+	(*ListCurrenciesRequest)(nil),      // 21: wickerline.v1.ListCurrenciesRequest
+	(*ListCurrenciesResponse)(nil),     // 22: wickerline.v1.ListCurrenciesResponse
+	(*Block)(nil),                      // 23: wickerline.v1.Block
+	(*GetBlockRequest)(nil),            // 24: wickerline.v1.GetBlockRequest
+	(*GetBlockResponse)(nil),           // 25: wickerline.v1.GetBlockResponse
+	(*StreamBlocksRequest)(nil),        // 26: wickerline.v1.StreamBlocksRequest
+	(*StreamBlocksResponse)(nil),       // 27: wickerline.v1.StreamBlocksResponse
+	(*ListEpochChangesRequest)(nil),    // 28: wickerline.v1.ListEpochChangesRequest
+	(*ListEpochChangesResponse)(nil),   // 29: wickerline.v1.ListEpochChangesResponse
+	(*ListEvidenceRequest)(nil),        // 30: wickerline.v1.ListEvidenceRequest
+	(*EvidenceRecord)(nil),             // 31: wickerline.v1.EvidenceRecord
+	(*ListEvidenceResponse)(nil),       // 32: wickerline.v1.ListEvidenceResponse
+	(*ListApiAddressesRequest)(nil),    // 33: wickerline.v1.ListApiAddressesRequest
+	(*ApiAddress)(nil),                 // 34: wickerline.v1.ApiAddress
+	(*ListApiAddressesResponse)(nil),   // 35: wickerline.v1.ListApiAddressesResponse
+	(*GetNodeStatusRequest)(nil),       // 36: wickerline.v1.GetNodeStatusRequest
+	(*PeerStatus)(nil),                 // 37: wickerline.v1.PeerStatus
+	(*SiteStatus)(nil),                 // 38: wickerline.v1.SiteStatus
+	(*GetNodeStatusResponse)(nil),      // 39: wickerline.v1.GetNodeStatusResponse
+	nil,                                // 40: wickerline.v1.GetNodeStatusResponse.CountersEntry
 }
 var file_wickerline_v1_api_proto_depIdxs = []int32{
 	0,  // 0: wickerline.v1.Refusal.code:type_name -> wickerline.v1.RefusalCode
-	3,  // 1: wickerline.v1.BatchResult.ranges:type_name -> wickerline.v1.ResultRange
+	4,  // 1: wickerline.v1.BatchResult.ranges:type_name -> wickerline.v1.ResultRange
 	1,  // 2: wickerline.v1.SubmitResponse.state:type_name -> wickerline.v1.State
-	5,  // 3: wickerline.v1.SubmitResponse.operations:type_name -> wickerline.v1.OperationSummary
-	4,  // 4: wickerline.v1.SubmitResponse.result:type_name -> wickerline.v1.BatchResult
-	2,  // 5: wickerline.v1.BatchRefusal.refusal:type_name -> wickerline.v1.Refusal
-	4,  // 6: wickerline.v1.SubmitStreamResponse.results:type_name -> wickerline.v1.BatchResult
-	9,  // 7: wickerline.v1.SubmitStreamResponse.refusals:type_name -> wickerline.v1.BatchRefusal
-	1,  // 8: wickerline.v1.GetOperationStatusResponse.state:type_name -> wickerline.v1.State
-	5,  // 9: wickerline.v1.GetOperationStatusResponse.operation:type_name -> wickerline.v1.OperationSummary
-	11, // 10: wickerline.v1.GetOperationStatusResponse.tip:type_name -> wickerline.v1.Tip
-	14, // 11: wickerline.v1.GetAccountResponse.account:type_name -> wickerline.v1.Account
-	11, // 12: wickerline.v1.GetAccountResponse.tip:type_name -> wickerline.v1.Tip
-	14, // 13: wickerline.v1.ListAccountsResponse.accounts:type_name -> wickerline.v1.Account
-	11, // 14: wickerline.v1.ListAccountsResponse.tip:type_name -> wickerline.v1.Tip
-	19, // 15: wickerline.v1.ListCurrenciesResponse.currencies:type_name -> wickerline.v1.Currency
-	22, // 16: wickerline.v1.GetBlockResponse.block:type_name -> wickerline.v1.Block
-	22, // 17: wickerline.v1.StreamBlocksResponse.block:type_name -> wickerline.v1.Block
-	30, // 18: wickerline.v1.ListEvidenceResponse.records:type_name -> wickerline.v1.EvidenceRecord
-	33, // 19: wickerline.v1.GetNodeStatusResponse.peers:type_name -> wickerline.v1.PeerStatus
-	34, // 20: wickerline.v1.GetNodeStatusResponse.sites:type_name -> wickerline.v1.SiteStatus
-	36, // 21: wickerline.v1.GetNodeStatusResponse.counters:type_name -> wickerline.v1.GetNodeStatusResponse.CountersEntry
-	6,  // 22: wickerline.v1.SettlementService.Submit:input_type -> wickerline.v1.SubmitRequest
-	8,  // 23: wickerline.v1.SettlementService.SubmitStream:input_type -> wickerline.v1.SubmitStreamRequest
-	12, // 24: wickerline.v1.SettlementService.GetOperationStatus:input_type -> wickerline.v1.GetOperationStatusRequest
-	15, // 25: wickerline.v1.SettlementService.GetAccount:input_type -> wickerline.v1.GetAccountRequest
-	17, // 26: wickerline.v1.SettlementService.ListAccounts:input_type -> wickerline.v1.ListAccountsRequest
-	20, // 27: wickerline.v1.SettlementService.ListCurrencies:input_type -> wickerline.v1.ListCurrenciesRequest
-	23, // 28: wickerline.v1.SettlementService.GetBlock:input_type -> wickerline.v1.GetBlockRequest
-	25, // 29: wickerline.v1.SettlementService.StreamBlocks:input_type -> wickerline.v1.StreamBlocksRequest
-	27, // 30: wickerline.v1.SettlementService.ListEpochChanges:input_type -> wickerline.v1.ListEpochChangesRequest
-	29, // 31: wickerline.v1.SettlementService.ListEvidence:input_type -> wickerline.v1.ListEvidenceRequest
-	32, // 32: wickerline.v1.SettlementService.GetNodeStatus:input_type -> wickerline.v1.GetNodeStatusRequest
-	7,  // 33: wickerline.v1.SettlementService.Submit:output_type -> wickerline.v1.SubmitResponse
-	10, // 34: wickerline.v1.SettlementService.SubmitStream:output_type -> wickerline.v1.SubmitStreamResponse
-	13, // 35: wickerline.v1.SettlementService.GetOperationStatus:output_type -> wickerline.v1.GetOperationStatusResponse
-	16, // 36: wickerline.v1.SettlementService.GetAccount:output_type -> wickerline.v1.GetAccountResponse
-	18, // 37: wickerline.v1.SettlementService.ListAccounts:output_type -> wickerline.v1.ListAccountsResponse
-	21, // 38: wickerline.v1.SettlementService.ListCurrencies:output_type -> wickerline.v1.ListCurrenciesResponse
-	24, // 39: wickerline.v1.SettlementService.GetBlock:output_type -> wickerline.v1.GetBlockResponse
-	26, // 40: wickerline.v1.SettlementService.StreamBlocks:output_type -> wickerline.v1.StreamBlocksResponse
-	28, // 41: wickerline.v1.SettlementService.ListEpochChanges:output_type -> wickerline.v1.ListEpochChangesResponse
-	31, // 42: wickerline.v1.SettlementService.ListEvidence:output_type -> wickerline.v1.ListEvidenceResponse
-	35, // 43: wickerline.v1.SettlementService.GetNodeStatus:output_type -> wickerline.v1.GetNodeStatusResponse
-	33, // [33:44] is the sub-list for method output_type
-	22, // [22:33] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	6,  // 3: wickerline.v1.SubmitResponse.operations:type_name -> wickerline.v1.OperationSummary
+	5,  // 4: wickerline.v1.SubmitResponse.result:type_name -> wickerline.v1.BatchResult
+	3,  // 5: wickerline.v1.BatchRefusal.refusal:type_name -> wickerline.v1.Refusal
+	5,  // 6: wickerline.v1.SubmitStreamResponse.results:type_name -> wickerline.v1.BatchResult
+	10, // 7: wickerline.v1.SubmitStreamResponse.refusals:type_name -> wickerline.v1.BatchRefusal
+	2,  // 8: wickerline.v1.SubmitStreamResponse.readiness:type_name -> wickerline.v1.Readiness
+	1,  // 9: wickerline.v1.GetOperationStatusResponse.state:type_name -> wickerline.v1.State
+	6,  // 10: wickerline.v1.GetOperationStatusResponse.operation:type_name -> wickerline.v1.OperationSummary
+	12, // 11: wickerline.v1.GetOperationStatusResponse.tip:type_name -> wickerline.v1.Tip
+	15, // 12: wickerline.v1.GetAccountResponse.account:type_name -> wickerline.v1.Account
+	12, // 13: wickerline.v1.GetAccountResponse.tip:type_name -> wickerline.v1.Tip
+	15, // 14: wickerline.v1.ListAccountsResponse.accounts:type_name -> wickerline.v1.Account
+	12, // 15: wickerline.v1.ListAccountsResponse.tip:type_name -> wickerline.v1.Tip
+	20, // 16: wickerline.v1.ListCurrenciesResponse.currencies:type_name -> wickerline.v1.Currency
+	23, // 17: wickerline.v1.GetBlockResponse.block:type_name -> wickerline.v1.Block
+	23, // 18: wickerline.v1.StreamBlocksResponse.block:type_name -> wickerline.v1.Block
+	31, // 19: wickerline.v1.ListEvidenceResponse.records:type_name -> wickerline.v1.EvidenceRecord
+	34, // 20: wickerline.v1.ListApiAddressesResponse.addresses:type_name -> wickerline.v1.ApiAddress
+	37, // 21: wickerline.v1.GetNodeStatusResponse.peers:type_name -> wickerline.v1.PeerStatus
+	38, // 22: wickerline.v1.GetNodeStatusResponse.sites:type_name -> wickerline.v1.SiteStatus
+	40, // 23: wickerline.v1.GetNodeStatusResponse.counters:type_name -> wickerline.v1.GetNodeStatusResponse.CountersEntry
+	7,  // 24: wickerline.v1.SettlementService.Submit:input_type -> wickerline.v1.SubmitRequest
+	9,  // 25: wickerline.v1.SettlementService.SubmitStream:input_type -> wickerline.v1.SubmitStreamRequest
+	13, // 26: wickerline.v1.SettlementService.GetOperationStatus:input_type -> wickerline.v1.GetOperationStatusRequest
+	16, // 27: wickerline.v1.SettlementService.GetAccount:input_type -> wickerline.v1.GetAccountRequest
+	18, // 28: wickerline.v1.SettlementService.ListAccounts:input_type -> wickerline.v1.ListAccountsRequest
+	21, // 29: wickerline.v1.SettlementService.ListCurrencies:input_type -> wickerline.v1.ListCurrenciesRequest
+	24, // 30: wickerline.v1.SettlementService.GetBlock:input_type -> wickerline.v1.GetBlockRequest
+	26, // 31: wickerline.v1.SettlementService.StreamBlocks:input_type -> wickerline.v1.StreamBlocksRequest
+	28, // 32: wickerline.v1.SettlementService.ListEpochChanges:input_type -> wickerline.v1.ListEpochChangesRequest
+	30, // 33: wickerline.v1.SettlementService.ListEvidence:input_type -> wickerline.v1.ListEvidenceRequest
+	33, // 34: wickerline.v1.SettlementService.ListApiAddresses:input_type -> wickerline.v1.ListApiAddressesRequest
+	36, // 35: wickerline.v1.SettlementService.GetNodeStatus:input_type -> wickerline.v1.GetNodeStatusRequest
+	8,  // 36: wickerline.v1.SettlementService.Submit:output_type -> wickerline.v1.SubmitResponse
+	11, // 37: wickerline.v1.SettlementService.SubmitStream:output_type -> wickerline.v1.SubmitStreamResponse
+	14, // 38: wickerline.v1.SettlementService.GetOperationStatus:output_type -> wickerline.v1.GetOperationStatusResponse
+	17, // 39: wickerline.v1.SettlementService.GetAccount:output_type -> wickerline.v1.GetAccountResponse
+	19, // 40: wickerline.v1.SettlementService.ListAccounts:output_type -> wickerline.v1.ListAccountsResponse
+	22, // 41: wickerline.v1.SettlementService.ListCurrencies:output_type -> wickerline.v1.ListCurrenciesResponse
+	25, // 42: wickerline.v1.SettlementService.GetBlock:output_type -> wickerline.v1.GetBlockResponse
+	27, // 43: wickerline.v1.SettlementService.StreamBlocks:output_type -> wickerline.v1.StreamBlocksResponse
+	29, // 44: wickerline.v1.SettlementService.ListEpochChanges:output_type -> wickerline.v1.ListEpochChangesResponse
+	32, // 45: wickerline.v1.SettlementService.ListEvidence:output_type -> wickerline.v1.ListEvidenceResponse
+	35, // 46: wickerline.v1.SettlementService.ListApiAddresses:output_type -> wickerline.v1.ListApiAddressesResponse
+	39, // 47: wickerline.v1.SettlementService.GetNodeStatus:output_type -> wickerline.v1.GetNodeStatusResponse
+	36, // [36:48] is the sub-list for method output_type
+	24, // [24:36] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_wickerline_v1_api_proto_init() }
@@ -2685,8 +2988,8 @@ func file_wickerline_v1_api_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wickerline_v1_api_proto_rawDesc), len(file_wickerline_v1_api_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   35,
+			NumEnums:      3,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

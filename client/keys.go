@@ -1,0 +1,85 @@
+package client
+
+import (
+	"crypto"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/credential"
+	"github.com/wickerline/wickerline/internal/keyfile"
+)
+
+// ReadKey reads a private key file, which other users must not be able to read.
+func ReadKey(path string) (*PrivateKey, error) { return keyfile.Read(path) }
+
+// ParseKey returns the key in the contents of a key file (PKCS#8 in PEM), for example from a secret store.
+func ParseKey(data []byte) (*PrivateKey, error) {
+	key, err := keyfile.Parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("key data %w", err)
+	}
+	return key, nil
+}
+
+// NewKey converts a key of the standard library.
+func NewKey(key ed25519.PrivateKey) (*PrivateKey, error) {
+	if len(key) != ed25519.PrivateKeySize {
+		return nil, fmt.Errorf("key has %d bytes; expected %d", len(key), ed25519.PrivateKeySize)
+	}
+	return chain.NewPrivateKey([ed25519.SeedSize]byte(key.Seed())), nil
+}
+
+// paymentKey is Config.Key or Config.KeySigner.
+type paymentKey struct {
+	signer    crypto.Signer
+	publicKey PublicKey
+	local     *PrivateKey // nil for Config.KeySigner.
+}
+
+// newPaymentKey returns nil if config has no key.
+func newPaymentKey(config Config) (*paymentKey, error) {
+	switch {
+	case config.Key != nil:
+		return &paymentKey{credential.ConvertKey(config.Key), config.Key.GetPublicKey(), config.Key}, nil
+	case config.KeySigner == nil:
+		return nil, nil
+	}
+	publicKey, isEd25519 := config.KeySigner.Public().(ed25519.PublicKey)
+	if !isEd25519 || len(publicKey) != ed25519.PublicKeySize {
+		return nil, fmt.Errorf("KeySigner has a public key of type %T; expected ed25519.PublicKey", config.KeySigner.Public())
+	}
+	return &paymentKey{signer: config.KeySigner, publicKey: PublicKey(publicKey)}, nil
+}
+
+func (k *paymentKey) signBatch(chainID Hash, signer string, deadlineMs int64, operations []Operation) (*Batch, error) {
+	if k.local != nil {
+		return chain.SignBatch(chainID, signer, k.local, deadlineMs, operations)
+	}
+	external := &externalKey{paymentKey: k}
+	batch, err := chain.SignBatch(chainID, signer, external, deadlineMs, operations)
+	if external.err != nil {
+		return nil, fmt.Errorf("KeySigner could not sign the batch: %w", external.err)
+	}
+	return batch, err
+}
+
+// externalKey is a chain.SigningKey whose signing can fail, which err then reports.
+type externalKey struct {
+	*paymentKey
+	err error
+}
+
+func (k *externalKey) GetPublicKey() PublicKey { return k.publicKey }
+
+func (k *externalKey) Sign(message []byte) (signature chain.Signature) {
+	data, err := k.signer.Sign(rand.Reader, message, crypto.Hash(0))
+	if err == nil && !ed25519.Verify(k.publicKey[:], message, data) {
+		err = errors.New("its signature does not match its public key")
+	}
+	k.err = err
+	copy(signature[:], data)
+	return signature
+}

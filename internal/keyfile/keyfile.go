@@ -1,0 +1,60 @@
+// Package keyfile reads the PKCS#8 PEM files that hold Ed25519 keys, for validators and clients alike.
+package keyfile
+
+import (
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"os"
+	"runtime"
+
+	"github.com/wickerline/wickerline/chain"
+)
+
+const pemType = "PRIVATE KEY"
+
+// Encode returns the contents of a key file.
+func Encode(key *chain.PrivateKey) ([]byte, error) {
+	seed := key.GetSeed()
+	encoded, err := x509.MarshalPKCS8PrivateKey(ed25519.NewKeyFromSeed(seed[:]))
+	return pem.EncodeToMemory(&pem.Block{Type: pemType, Bytes: encoded}), err
+}
+
+// Parse returns the key in the contents of a key file.
+func Parse(data []byte) (*chain.PrivateKey, error) {
+	block, _ := pem.Decode(data)
+	if block == nil || block.Type != pemType {
+		return nil, fmt.Errorf("holds no PEM block of type %q", pemType)
+	}
+	parsed, err := x509.ParsePKCS8PrivateKey(block.Bytes)
+	if err != nil {
+		return nil, fmt.Errorf("is not PKCS#8: %w", err)
+	}
+	key, isEd25519 := parsed.(ed25519.PrivateKey)
+	if !isEd25519 {
+		return nil, fmt.Errorf("holds a %T; expected an Ed25519 key", parsed)
+	}
+	return chain.NewPrivateKey([ed25519.SeedSize]byte(key.Seed())), nil
+}
+
+// Read returns the key in the file at path. It refuses a file that other users can access, except on Windows,
+// where the mode does not show that.
+func Read(path string) (*chain.PrivateKey, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, fmt.Errorf("read key file: %w", err)
+	}
+	if mode := info.Mode().Perm(); mode&0o077 != 0 && runtime.GOOS != "windows" {
+		return nil, fmt.Errorf("key file %s has mode %04o, so other users can access it; run: chmod 600 %s", path, mode, path)
+	}
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read key file: %w", err)
+	}
+	key, err := Parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("key file %s %w", path, err)
+	}
+	return key, nil
+}

@@ -1,0 +1,89 @@
+package api
+
+import (
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
+)
+
+const minHeartbeatInterval = 20 * time.Millisecond
+
+// streamWriter writes the responses of one SubmitStream, and heartbeats in between while the validator owes an
+// answer. Heartbeats have their own timer, so that a slow read of a block does not look like a frozen machine.
+type streamWriter struct {
+	server        *Server
+	send          func(*apiv1.SubmitStreamResponse) error
+	isAnswerOwed  func() bool
+	interval      atomic.Int64 // A time.Duration; 0 until the client asks for heartbeats.
+	timer         *time.Timer
+	isTimerActive atomic.Bool
+
+	mutex     sync.Mutex
+	writtenAt time.Time
+	isClosed  bool
+}
+
+func newStreamWriter(s *Server, send func(*apiv1.SubmitStreamResponse) error, isAnswerOwed func() bool) *streamWriter {
+	w := &streamWriter{server: s, send: send, isAnswerOwed: isAnswerOwed}
+	w.timer = time.AfterFunc(time.Hour, w.handleTimer)
+	w.timer.Stop()
+	return w
+}
+
+// setHeartbeatInterval ignores an intervalMs of 0.
+func (w *streamWriter) setHeartbeatInterval(intervalMs uint32) {
+	if intervalMs > 0 {
+		w.interval.Store(int64(max(time.Duration(intervalMs)*time.Millisecond, minHeartbeatInterval)))
+	}
+}
+
+// startHeartbeats follows a change that makes isAnswerOwed true. It never waits for a write.
+func (w *streamWriter) startHeartbeats() {
+	if interval := time.Duration(w.interval.Load()); interval > 0 && w.isTimerActive.CompareAndSwap(false, true) {
+		w.timer.Reset(interval)
+	}
+}
+
+func (w *streamWriter) handleTimer() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.isTimerActive.Store(false); w.isClosed || !w.isAnswerOwed() {
+		return
+	}
+	interval := time.Duration(w.interval.Load())
+	if time.Since(w.writtenAt) >= interval && w.writeLocked(new(apiv1.SubmitStreamResponse)) != nil {
+		return
+	}
+	w.isTimerActive.Store(true)
+	w.timer.Reset(interval - time.Since(w.writtenAt))
+}
+
+// writeResponse adds the validator's height and readiness to response.
+func (w *streamWriter) writeResponse(response *apiv1.SubmitStreamResponse) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.writeLocked(response)
+}
+
+func (w *streamWriter) writeLocked(response *apiv1.SubmitStreamResponse) error {
+	if w.isClosed {
+		return net.ErrClosed
+	}
+	response.Height, response.Readiness = w.server.backend.Ledger.GetHeight(), apiv1.Readiness_READINESS_READY
+	if w.server.checkReady() != nil {
+		response.Readiness = apiv1.Readiness_READINESS_NOT_READY
+	}
+	w.writtenAt = time.Now()
+	return w.send(response)
+}
+
+// close precedes the handler's return, after which the stream must not be written.
+func (w *streamWriter) close() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.isClosed = true
+	w.timer.Stop()
+}

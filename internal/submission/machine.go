@@ -1,0 +1,282 @@
+package submission
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+)
+
+// outageTimeout is the time without a usable endpoint after which the window restarts, as after a stall.
+const outageTimeout = 2 * time.Second
+
+// Machine submits operations until each has a result or times out. A Token identifies an operation's caller in
+// its Completion. A Machine is not safe for concurrent use.
+type Machine[Token any] struct {
+	config      Config
+	environment Environment
+	backoff     *Backoff
+	queue       queue[Token]
+	selector    *selector
+	flow        flowControl
+	latency     latencyEstimator
+
+	// checkAlarm covers all timeouts. An input that can change one schedules it for the present.
+	checkAlarm alarm
+	// outageSince is zero while an endpoint is usable.
+	outageSince time.Time
+	isClosed    bool
+}
+
+// New returns a Machine without sessions. config has at least one endpoint, and no zero limit or duration.
+func New[Token any](config Config, environment Environment) *Machine[Token] {
+	m := &Machine[Token]{
+		config: config, environment: environment, backoff: NewBackoff(config.Seed),
+		flow: flowControl{minGap: config.MinBatchGap, window: newSendWindow(config.MaxPending)},
+	}
+	m.queue.byBatchID = map[chain.Hash]*submission[Token]{}
+	m.selector = newSelector(config, environment, m.backoff, &m.checkAlarm)
+	return m
+}
+
+// Connect opens the sessions ahead of the first operation.
+func (m *Machine[Token]) Connect(now time.Time) {
+	m.selector.standby.activeAt = now
+	m.checkAlarm.schedule(now)
+}
+
+// Enqueue accepts a valid operation, for which exactly one Completion follows, or returns ErrQueueFull or ErrClosed.
+func (m *Machine[Token]) Enqueue(now time.Time, operation chain.Operation, token Token) error {
+	switch {
+	case m.isClosed:
+		return ErrClosed
+	case m.IsFull():
+		return ErrQueueFull
+	case m.queue.pendingCount == 0:
+		m.Connect(now)
+	}
+	m.queue.addOperation(now, &m.config, operation, token)
+	return nil
+}
+
+// SetPublishedEndpoints replaces the endpoints that serve as a fallback for the configured ones.
+func (m *Machine[Token]) SetPublishedEndpoints(now time.Time, published []PublishedEndpoint) {
+	for _, e := range m.selector.setPublished(published) {
+		if e.session != nil {
+			m.selector.endSession(now, e.session, fmt.Errorf("%s is no longer published", e.address))
+		}
+	}
+	m.checkAlarm.schedule(now)
+}
+
+// Close completes every operation as pending, and closes the sessions.
+func (m *Machine[Token]) Close() {
+	m.isClosed, m.queue.unsent = true, nil
+	for m.queue.waiting.Len() > 0 {
+		m.finishPending(m.queue.getFirst(&m.queue.waiting), ErrClosed)
+	}
+	for len(m.selector.sessions) > 0 {
+		m.selector.closeSession(m.selector.sessions[0])
+	}
+}
+
+// IsFull reports whether Enqueue would return ErrQueueFull.
+func (m *Machine[Token]) IsFull() bool { return m.queue.pendingCount >= m.config.MaxPending }
+
+// GetLastFailure returns the latest cause of a delay since the last result, or nil.
+func (m *Machine[Token]) GetLastFailure() error { return m.selector.lastFailure }
+
+// ListEndpoints returns all addresses in order of preference, those that are down last.
+func (m *Machine[Token]) ListEndpoints() []string { return m.selector.listAddresses() }
+
+// FindBatch returns a batch with the operations of batchID, or nil if they need no result any more.
+func (m *Machine[Token]) FindBatch(batchID chain.Hash) *chain.Batch {
+	if sub := m.queue.byBatchID[batchID]; sub != nil {
+		return sub.getBatch()
+	}
+	return nil
+}
+
+// TakeCompletions returns the completions since its last call.
+func (m *Machine[Token]) TakeCompletions() []Completion[Token] {
+	completions := m.queue.completions
+	m.queue.completions = nil
+	return completions
+}
+
+// Advance applies the timeouts and sends what may be sent. It returns when to call it again if no input arrives
+// before then, which is after now, or the zero time.
+func (m *Machine[Token]) Advance(now time.Time) time.Time {
+	for !m.isClosed {
+		if dueAt := m.checkAlarm.dueAt; !dueAt.IsZero() && !now.Before(dueAt) {
+			m.checkAlarm = alarm{}
+			m.checkTimeouts(now)
+		}
+		var next alarm
+		m.sendSubmissions(now, &next)
+		if dueAt := m.checkAlarm.dueAt; dueAt.IsZero() || !next.checkDue(now, dueAt) {
+			return next.dueAt
+		}
+	}
+	return time.Time{}
+}
+
+func (m *Machine[Token]) checkTimeouts(now time.Time) {
+	if m.queue.pendingCount > 0 {
+		m.selector.standby.activeAt = now
+	}
+	for m.queue.waiting.Len() > 0 && m.checkAlarm.checkDue(now, m.queue.getFirst(&m.queue.waiting).expiresAt) {
+		m.expireSubmission(now, m.queue.getFirst(&m.queue.waiting))
+	}
+	m.requeueFailedBatches()
+	m.checkResultTimeouts(now)
+	m.requeueFailedBatches()
+	m.selector.advance(now)
+	m.requeueFailedBatches()
+	if m.selector.current == nil {
+		m.outageSince = cmp.Or(m.outageSince, now)
+	} else if !m.outageSince.IsZero() {
+		if now.Sub(m.outageSince) > outageTimeout {
+			m.flow.window.restart()
+		}
+		m.outageSince = time.Time{}
+	}
+}
+
+// expireSubmission answers the callers of sub with a timeout. An outstanding batch stays outstanding, but
+// is never sent again: it still loads the network, and behind a long queue its result is the only
+// evidence that the endpoint works and that the window may grow.
+func (m *Machine[Token]) expireSubmission(now time.Time, sub *submission[Token]) {
+	cause := errors.Join(fmt.Errorf("no receipt within %s", m.config.Timeout), m.selector.lastFailure)
+	if sub.session == nil {
+		m.finishPending(sub, cause)
+		return
+	}
+	if m.isLate(now, sub) || now.Sub(sub.sentAt) > m.config.Timeout/2 {
+		m.flow.window.restart()
+	}
+	m.queue.abandonSubmission(sub, cause)
+}
+
+func (m *Machine[Token]) isLate(now time.Time, sub *submission[Token]) bool {
+	limit := max(min(m.config.BatchLifetime/2, m.config.Timeout)/lateResultDivisor, minLateDelay)
+	return now.Sub(sub.sentAt) > limit+m.environment.GetMinBlockInterval()
+}
+
+// checkResultTimeouts fails the endpoints that respond but deliver no results, or that hold one batch
+// for half of its lifetime while they answer others.
+func (m *Machine[Token]) checkResultTimeouts(now time.Time) {
+	for _, open := range m.selector.sessions {
+		if open.outstandingBatches == 0 {
+			continue
+		}
+		timeout := m.latency.computeResultTimeout(m.environment.GetMinBlockInterval(), m.flow.timeoutCount)
+		if m.checkAlarm.checkDue(now, open.resultAt.Add(timeout)) {
+			m.flow.recordResultTimeout()
+			cause := fmt.Errorf("%s delivered no result for %s", open.endpoint.address, timeout.Round(time.Millisecond))
+			m.selector.failEndpoint(now, open.endpoint, failureNoResult, cause)
+		}
+	}
+	oldest := cmp.Or(m.queue.getFirst(&m.queue.abandoned), m.queue.getFirst(&m.queue.waiting))
+	if oldest == nil || oldest.session == nil || oldest.session.endpoint.failure != nil {
+		return
+	}
+	if age := now.Sub(oldest.sentAt); age > m.config.BatchLifetime/2 {
+		e := oldest.session.endpoint
+		cause := fmt.Errorf("%s has not answered one batch for %s", e.address, age.Round(time.Second))
+		m.selector.failEndpoint(now, e, failureNoResult, cause)
+	}
+}
+
+// requeueFailedBatches queues the outstanding batches of failed endpoints, oldest first, for another endpoint.
+func (m *Machine[Token]) requeueFailedBatches() {
+	for _, failed := range m.selector.failedSessions {
+		for _, sub := range m.queue.listOutstanding(&m.queue.abandoned, failed) {
+			m.finishPending(sub, nil)
+		}
+		moved := m.queue.listOutstanding(&m.queue.waiting, failed)
+		for _, sub := range moved {
+			m.releaseSession(sub)
+		}
+		m.queue.unsent = append(moved, m.queue.unsent...)
+	}
+	m.selector.failedSessions = nil
+}
+
+// sendSubmissions sends in order, as far as flow control allows. It schedules sendAlarm if only time is missing.
+func (m *Machine[Token]) sendSubmissions(now time.Time, sendAlarm *alarm) {
+	for q := &m.queue; len(q.unsent) > 0; q.unsent[0], q.unsent = nil, q.unsent[1:] {
+		next := q.unsent[0]
+		// A submission that would time out before its result is left to time out unsent.
+		if next.element == nil || next.expiresAt.Sub(now) < min(m.latency.mean, m.config.Timeout/2) {
+			continue
+		}
+		canGrow := len(q.unsent) == 1 && next.batches == nil && len(next.operations) < m.config.MaxBatchOperations
+		if m.selector.current == nil || !m.flow.hasCapacity(len(next.operations)) ||
+			!sendAlarm.checkDue(now, m.flow.getSendTime(canGrow, m.latency.mean)) {
+			return
+		}
+		if err := m.signIfNeeded(now, next); err != nil {
+			m.finishSubmission(next, Completion[Token]{Cause: err, IsPending: next.sendCount > next.refusalCount})
+		} else {
+			m.sendSubmission(now, next, m.selector.getSession(now, m.selector.current))
+		}
+	}
+}
+
+// signIfNeeded keeps the batch's bytes while its deadline is far, so that validators drop a resent duplicate.
+func (m *Machine[Token]) signIfNeeded(now time.Time, sub *submission[Token]) error {
+	if sub.batches != nil && !sub.isExpired && sub.getBatch().DeadlineMs >= now.Add(m.config.BatchLifetime/3).UnixMilli() {
+		return nil
+	}
+	// The deadline moves until the ID is unused: signing is deterministic, and two submissions may be equal.
+	for deadlineMs := now.Add(m.config.BatchLifetime).UnixMilli(); ; deadlineMs++ {
+		batch, err := m.environment.SignBatch(deadlineMs, sub.operations)
+		if err != nil {
+			return err
+		}
+		if m.queue.byBatchID[batch.ID] == nil {
+			sub.operations, sub.batches = batch.Operations, append(sub.batches, batch)
+			sub.receivers, sub.isExpired = nil, false
+			m.queue.byBatchID[batch.ID], m.flow.lastBatchAt = sub, now
+			return nil
+		}
+	}
+}
+
+func (m *Machine[Token]) sendSubmission(now time.Time, sub *submission[Token], receiver *session) {
+	if !slices.Contains(sub.receivers, receiver) {
+		m.environment.Send(receiver.id, Request{Batch: sub.getBatch(), MinHeight: m.environment.GetVerifiedHeight()})
+		sub.receivers = append(sub.receivers, receiver)
+		sub.sendCount++
+	}
+	if receiver.outstandingBatches == 0 {
+		receiver.recordRequest(now)
+		receiver.resultAt = now
+		m.checkAlarm.schedule(now)
+	}
+	sub.session, sub.sentAt = receiver, now
+	receiver.outstandingBatches++
+	m.flow.acquire(len(sub.operations))
+}
+
+func (m *Machine[Token]) releaseSession(sub *submission[Token]) {
+	if sub.session != nil {
+		sub.session.outstandingBatches--
+		m.flow.release(len(sub.operations))
+		sub.session = nil
+	}
+}
+
+func (m *Machine[Token]) finishSubmission(sub *submission[Token], completion Completion[Token]) {
+	m.releaseSession(sub)
+	m.queue.removeSubmission(sub)
+	m.queue.answerCallers(sub, completion)
+}
+
+func (m *Machine[Token]) finishPending(sub *submission[Token], cause error) {
+	m.finishSubmission(sub, Completion[Token]{Cause: cause, IsPending: true})
+}

@@ -1,0 +1,121 @@
+package submission
+
+import (
+	"container/list"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+)
+
+// maxOperationsBytes lets a batch cross between sites within one initial congestion window. A larger
+// batch would save under a microsecond of signature checking per transfer.
+const maxOperationsBytes = 12 << 10
+
+// submission is a group of operations that is signed, sent and resent as one batch.
+type submission[Token any] struct {
+	operations []chain.Operation
+	tokens     []Token // Nil once the callers are answered.
+	byteCount  int
+	// The timeout runs from the last operation, and a submission stays open for a bounded time, so
+	// that no operation times out early and none much too late.
+	openedAt, expiresAt time.Time
+	element             *list.Element // In queue.waiting or queue.abandoned; nil once finished.
+
+	// batches holds every signed form, the current one last. A result for any of them finishes it.
+	batches []*chain.Batch
+	// receivers holds the sessions that have received the current batch and not refused it.
+	receivers []*session
+	// session is where the submission is outstanding; nil while it waits to be sent.
+	session   *session
+	sentAt    time.Time
+	isExpired bool // A validator reported that the current batch's deadline has passed.
+
+	sendCount, refusalCount int
+	// refusingEndpoints holds the distinct endpoints that have refused it permanently.
+	refusingEndpoints []*endpoint
+}
+
+func (s *submission[Token]) getBatch() *chain.Batch { return s.batches[len(s.batches)-1] }
+
+// queue owns the submissions that have no result yet.
+type queue[Token any] struct {
+	waiting   list.List            // Those whose callers wait, oldest first.
+	abandoned list.List            // Those that have timed out and are still outstanding.
+	unsent    []*submission[Token] // Those without a session, in sending order; finished ones are skipped.
+	byBatchID map[chain.Hash]*submission[Token]
+	// pendingCount counts the operations whose callers wait.
+	pendingCount int
+	completions  []Completion[Token]
+	scratch      codec.Writer
+}
+
+// addOperation appends to the last submission while that is unsigned and has space, or else to a new one.
+func (q *queue[Token]) addOperation(now time.Time, config *Config, operation chain.Operation, token Token) {
+	q.scratch.Buffer = q.scratch.Buffer[:0]
+	operation.EncodeTo(&q.scratch)
+	var last *submission[Token]
+	if len(q.unsent) > 0 {
+		last = q.unsent[len(q.unsent)-1]
+	}
+	if last == nil || last.element == nil || last.batches != nil || len(last.operations) >= config.MaxBatchOperations ||
+		last.byteCount+len(q.scratch.Buffer) > maxOperationsBytes || now.Sub(last.openedAt) > config.Timeout/16 {
+		last = &submission[Token]{openedAt: now}
+		last.element = q.waiting.PushBack(last)
+		q.unsent = append(q.unsent, last)
+	}
+	last.operations, last.tokens = append(last.operations, operation), append(last.tokens, token)
+	last.byteCount += len(q.scratch.Buffer)
+	last.expiresAt = now.Add(config.Timeout)
+	q.pendingCount++
+}
+
+// getFirst returns the first submission of source, or nil.
+func (q *queue[Token]) getFirst(source *list.List) *submission[Token] {
+	if front := source.Front(); front != nil {
+		return front.Value.(*submission[Token])
+	}
+	return nil
+}
+
+// listOutstanding returns the submissions of source that are outstanding on receiver, oldest first.
+func (q *queue[Token]) listOutstanding(source *list.List, receiver *session) (found []*submission[Token]) {
+	for element := source.Front(); element != nil; element = element.Next() {
+		if sub := element.Value.(*submission[Token]); sub.session == receiver {
+			found = append(found, sub)
+		}
+	}
+	return found
+}
+
+// insertUnsent queues sub again, at the position of its age.
+func (q *queue[Token]) insertUnsent(sub *submission[Token]) {
+	index := sort.Search(len(q.unsent), func(index int) bool { return q.unsent[index].openedAt.After(sub.openedAt) })
+	q.unsent = slices.Insert(q.unsent, index, sub)
+}
+
+// answerCallers completes the operations of sub, unless they have timed out before.
+func (q *queue[Token]) answerCallers(sub *submission[Token], completion Completion[Token]) {
+	if sub.tokens != nil {
+		completion.Tokens, completion.Operations, sub.tokens = sub.tokens, sub.operations, nil
+		q.pendingCount -= len(completion.Tokens)
+		q.completions = append(q.completions, completion)
+	}
+}
+
+func (q *queue[Token]) abandonSubmission(sub *submission[Token], cause error) {
+	q.answerCallers(sub, Completion[Token]{Cause: cause, IsPending: true})
+	q.waiting.Remove(sub.element)
+	sub.element = q.abandoned.PushBack(sub)
+}
+
+func (q *queue[Token]) removeSubmission(sub *submission[Token]) {
+	q.waiting.Remove(sub.element)
+	q.abandoned.Remove(sub.element)
+	sub.element = nil
+	for _, batch := range sub.batches {
+		delete(q.byBatchID, batch.ID)
+	}
+}

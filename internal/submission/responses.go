@@ -1,0 +1,132 @@
+package submission
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+)
+
+const (
+	// permanentRefusalLimit is how many validators must refuse a batch permanently before it is abandoned.
+	permanentRefusalLimit = 3
+	// maxPauseCount is how many pauses without a result end the use of an endpoint that accepts nothing.
+	maxPauseCount = 3
+)
+
+// BeginVerification announces a response that the driver has yet to verify. Until its HandleResponse, the
+// session's silence is the driver's and not the validator's. A driver that takes no time need not call it.
+func (m *Machine[Token]) BeginVerification(now time.Time, id SessionID) {
+	if sender := m.selector.findSession(id); sender != nil {
+		sender.recordArrival(now)
+		sender.isVerifying = true
+	}
+}
+
+// HandleSessionEnd takes the failure of a session, an invalid response included. It ignores a closed session.
+func (m *Machine[Token]) HandleSessionEnd(now time.Time, id SessionID, cause error) {
+	if ended := m.selector.findSession(id); ended != nil {
+		m.selector.endSession(now, ended, cause)
+		m.checkAlarm.schedule(now)
+	}
+}
+
+// HandleResponse takes a response whose commits the driver has verified. It ignores a closed session.
+func (m *Machine[Token]) HandleResponse(now time.Time, id SessionID, response Response) {
+	sender := m.selector.findSession(id)
+	if sender == nil {
+		return
+	}
+	if m.selector.handleResponse(now, sender, &response) {
+		m.flow.recordChainProgress()
+	}
+	for _, result := range response.Results {
+		if sub := m.queue.byBatchID[result.BatchID]; sub != nil {
+			m.handleReceipts(now, sender, sub, result.Receipts)
+		}
+	}
+	for _, refusal := range response.Refusals {
+		m.requeueFailedBatches()
+		sub := m.queue.byBatchID[refusal.BatchID]
+		if sub != nil && sub.getBatch().ID == refusal.BatchID && slices.Contains(sub.receivers, sender) {
+			m.handleRefusal(now, sender, sub, refusal)
+		}
+	}
+	m.checkAlarm.schedule(now)
+}
+
+func (m *Machine[Token]) handleReceipts(now time.Time, sender *session, sub *submission[Token], receipts []chain.Receipt) {
+	for index := range receipts {
+		if receipts[index].Result.Reason == chain.ReasonBatchExpired {
+			sub.isExpired = true
+			m.delaySubmission(now, sub, errors.New("batch reached a block after its deadline; check the local clock"))
+			return
+		}
+	}
+	// A resent batch gives no sample (Karn's rule), unless the answer is to its first send: then the
+	// network has become slower, and the estimate must follow.
+	if sub.sendCount == 1 || len(sub.receivers) > 0 && sub.receivers[0] == sender {
+		m.latency.addSample(m.environment.GetVerifiedHeight(), now.Sub(sub.sentAt))
+	}
+	if sender.endpoint.failure == nil {
+		sender.endpoint.failureCount = 0
+	}
+	sender.resultAt, m.selector.lastFailure = now, nil
+	m.flow.recordResult(len(sub.operations), m.isLate(now, sub))
+	m.finishSubmission(sub, Completion[Token]{Receipts: receipts})
+}
+
+func (m *Machine[Token]) handleRefusal(now time.Time, sender *session, sub *submission[Token], refusal Refusal) {
+	sub.receivers = slices.DeleteFunc(sub.receivers, func(receiver *session) bool { return receiver == sender })
+	if refusal.Kind == RefusalExpired {
+		sub.isExpired = true
+	} else {
+		sub.refusalCount++
+	}
+	switch {
+	case sub.session != sender: // The submission is queued, or outstanding elsewhere.
+	case sub.isExpired:
+		m.delaySubmission(now, sub, refusal.Cause)
+	case refusal.Kind == RefusalOverloaded:
+		m.delaySubmission(now, sub, refusal.Cause)
+		m.flow.window.recordOverload(m.flow.outstandingOperations)
+	case refusal.Kind == RefusalRetryable:
+		m.selector.failEndpoint(now, sender.endpoint, failureUnreliable, refusal.Cause)
+	default:
+		m.handlePermanentRefusal(now, sub, refusal.Cause)
+	}
+}
+
+// handlePermanentRefusal asks further validators, since one may be misconfigured or faulty.
+func (m *Machine[Token]) handlePermanentRefusal(now time.Time, sub *submission[Token], cause error) {
+	e := sub.session.endpoint
+	if !slices.Contains(sub.refusingEndpoints, e) {
+		sub.refusingEndpoints = append(sub.refusingEndpoints, e)
+	}
+	switch {
+	case len(sub.refusingEndpoints) < min(permanentRefusalLimit, len(m.selector.ranked)):
+		m.selector.failEndpoint(now, e, failureUnreliable, cause)
+	case sub.refusalCount < sub.sendCount:
+		m.finishPending(sub, errors.New(cause.Error()+"; an earlier copy was not refused"))
+	default:
+		m.finishSubmission(sub, Completion[Token]{Cause: cause})
+	}
+}
+
+// delaySubmission queues sub to be sent again after a pause.
+func (m *Machine[Token]) delaySubmission(now time.Time, sub *submission[Token], cause error) {
+	m.selector.lastFailure = cause
+	if receiver := sub.session; receiver != nil {
+		m.releaseSession(sub)
+		if receiver.outstandingBatches == 0 && m.flow.pauseCount >= maxPauseCount {
+			m.selector.failEndpoint(now, receiver.endpoint, failureUnreliable, cause)
+		}
+		if sub.tokens == nil {
+			m.finishPending(sub, cause)
+		} else {
+			m.queue.insertUnsent(sub)
+		}
+	}
+	m.flow.pauseSending(now, m.backoff)
+}

@@ -1,0 +1,117 @@
+package submission
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// preferredCount is the number of working sessions to keep. The endpoints of the first ranks are also retried soonest.
+	preferredCount = 3
+	pingInterval   = time.Second
+	// recoveryPingInterval applies while every endpoint is down.
+	recoveryPingInterval = 250 * time.Millisecond
+	// stagnationDelay is the time without a new height, on an endpoint that owes results, after which the standbys
+	// are asked whether the chain has moved on.
+	stagnationDelay = 200 * time.Millisecond
+	// idleTimeout is the time without a submission after which the client stops its pings.
+	idleTimeout = 30 * time.Second
+	// Sessions beyond the preferred ranks open at openInterval, after a burst. In a partition no validator is ready,
+	// and each client would otherwise keep connecting to all of them.
+	openInterval   = 500 * time.Millisecond
+	openBurstCount = 32
+)
+
+type standbyState struct {
+	// activeAt is the last time at which the client had work.
+	activeAt time.Time
+	// bucketFullAt is when the token bucket of session openings is full again.
+	bucketFullAt time.Time
+}
+
+// maintainStandbys keeps sessions to the first preferredCount endpoints that work, pings those that are down and
+// rank before them, and closes the rest.
+func (s *selector) maintainStandbys(now time.Time) {
+	isIdle, workingCount, lastRank := now.Sub(s.standby.activeAt) > idleTimeout, 0, -1
+	for _, e := range s.ranked {
+		if isIdle || workingCount == preferredCount {
+			break
+		}
+		lastRank = e.rank
+		if e.failure != nil && !s.alarm.checkDue(now, s.getRetryTime(e)) || e.session == nil && !s.admitOpening(now, e) {
+			continue
+		}
+		open := s.getSession(now, e)
+		if e.failure == nil && !open.isSuspected {
+			workingCount++
+			if s.current == nil {
+				s.current = e // It has not confirmed yet, but a round trip is saved if it does.
+			}
+		}
+		if !open.isPingPending && s.alarm.checkDue(now, s.computePingTime(open)) {
+			s.sendPing(now, open)
+		}
+	}
+	for _, open := range slices.Clone(s.sessions) {
+		e := open.endpoint
+		isNeeded := e.rank <= lastRank && (e.failure == nil || open.isPingPending && !open.hasResponded)
+		if !isNeeded && e.rank >= preferredCount && e != s.current && open.outstandingBatches == 0 {
+			if e.failure != nil && !now.Before(e.failure.retryAt) {
+				s.failEndpoint(now, e, failureUnavailable, e.failure.cause) // Its ping did not restore it.
+			}
+			s.closeSession(open)
+		}
+	}
+}
+
+// admitOpening takes a token for a session to e. Half of the bucket is reserved for endpoints that have not failed.
+func (s *selector) admitOpening(now time.Time, e *endpoint) bool {
+	if e.rank < preferredCount {
+		return true
+	}
+	burst := openBurstCount * openInterval
+	if e.failure != nil {
+		burst /= 2
+	}
+	if !s.alarm.checkDue(now, s.standby.bucketFullAt.Add(openInterval-burst)) {
+		return false
+	}
+	s.standby.bucketFullAt = getLater(s.standby.bucketFullAt, now).Add(openInterval)
+	return true
+}
+
+func (s *selector) computePingTime(open *session) time.Time {
+	if s.current == nil {
+		return open.pingedAt.Add(recoveryPingInterval)
+	}
+	active := s.current.session
+	if open == active {
+		return getLater(open.pingedAt, open.silentSince).Add(pingInterval)
+	}
+	regularAt := open.pingedAt.Add(pingInterval)
+	if open.endpoint.failure != nil || active == nil || active.outstandingBatches == 0 {
+		return regularAt
+	}
+	// The pings come at growing intervals, since a stalled chain looks the same as a cut-off validator.
+	progressAt := getLater(active.heightAt, active.resultAt).Add(s.environment.GetMinBlockInterval())
+	dueAt := getLater(progressAt.Add(stagnationDelay), open.pingedAt.Add(open.pingedAt.Sub(progressAt)/2))
+	if dueAt.Before(regularAt) {
+		return dueAt
+	}
+	return regularAt
+}
+
+// sendPing asks a standby to prove its height if that would show that the current endpoint lags.
+func (s *selector) sendPing(now time.Time, open *session) {
+	if open.isPingPending {
+		return
+	}
+	request := Request{MinHeight: s.environment.GetVerifiedHeight()}
+	if e := s.current; e != nil && e.session != nil && e.session != open && e.session.outstandingBatches > 0 {
+		request.CommitFromHeight = max(e.session.height+maxLagHeights, request.MinHeight) + 1
+	}
+	open.recordRequest(now)
+	open.isPingPending, open.pingedAt, open.pingHeight = true, now, request.MinHeight
+	s.alarm.schedule(open.silentSince.Add(open.computeResponseTimeout()))
+	s.environment.Send(open.id, request)
+}

@@ -1,0 +1,131 @@
+// Package submission is the SDK's submit and failover logic, as a deterministic state machine. It has no
+// goroutine, clock, network or global randomness, so the SDK, its tests and the simulator run the same code.
+//
+// The driver passes each input with the current time, then calls Machine.Advance, answers the callers of
+// Machine.TakeCompletions, and calls Advance again at the deadline that it returned. It also verifies every
+// receipt before the machine sees it. The machine has three parts:
+//
+//   - Machine batches operations, resends them and completes them.
+//   - selector detects failed endpoints, keeps standby sessions open, and names the endpoint to use.
+//   - flowControl decides how much may be outstanding, and how often a batch may leave.
+package submission
+
+import (
+	"errors"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+)
+
+// HeartbeatInterval is the longest silence of a validator that owes a session a result.
+const HeartbeatInterval = 80 * time.Millisecond
+
+// Errors of Machine.Enqueue.
+var (
+	ErrQueueFull = errors.New("the client has MaxPending operations without a result; retry later")
+	ErrClosed    = errors.New("the client is closed")
+)
+
+// Config configures a Machine. The fields are those of client.Config, and GetDefaultConfig has their defaults.
+type Config struct {
+	// Endpoints lists addresses in order of preference. The machine treats an address as an opaque name.
+	Endpoints          []string
+	Timeout            time.Duration
+	MaxPending         int
+	MaxBatchOperations int
+	MinBatchGap        time.Duration
+	BatchLifetime      time.Duration
+	// Seed determines the jitter, and the order of published endpoints at equal distance.
+	Seed uint64
+}
+
+// GetDefaultConfig returns the SDK's defaults, without endpoints.
+func GetDefaultConfig() Config {
+	return Config{
+		Timeout: time.Minute, MaxPending: 200_000, MaxBatchOperations: chain.MaxBatchOperations,
+		MinBatchGap: 5 * time.Millisecond, BatchLifetime: 30 * time.Second,
+	}
+}
+
+// SessionID names one stream to a validator. It is never zero and never reused.
+type SessionID uint64
+
+// Environment is what a Machine needs from its driver. No method may call the Machine.
+type Environment interface {
+	// OpenSession starts to connect. A failure, then or later, arrives through Machine.HandleSessionEnd.
+	OpenSession(session SessionID, address string)
+	// Send queues request, also while the session connects. Requests arrive in order.
+	Send(session SessionID, request Request)
+	CloseSession(session SessionID)
+	SignBatch(deadlineMs int64, operations []chain.Operation) (*chain.Batch, error)
+	// GetVerifiedHeight returns the highest height whose commit the driver has verified.
+	GetVerifiedHeight() uint64
+	// GetMinBlockInterval returns that parameter of the latest verified epoch.
+	GetMinBlockInterval() time.Duration
+}
+
+// Request is a batch or, if Batch is nil, a ping, which the validator answers at once.
+type Request struct {
+	Batch     *chain.Batch
+	MinHeight uint64
+	// CommitFromHeight, if not zero, asks for the latest commit with the ping's reply if it is at least this high.
+	CommitFromHeight uint64
+}
+
+// Response is one message of a validator. Without results, refusals or IsPingReply it is a heartbeat.
+type Response struct {
+	// Height is the validator's own claim.
+	Height     uint64
+	IsNotReady bool
+	// IsLegacy marks a validator of release 0.1.0, which sends no heartbeats and answers a ping at its next commit.
+	IsLegacy    bool
+	IsPingReply bool
+	Results     []BatchResult
+	Refusals    []Refusal
+}
+
+// BatchResult holds one verified receipt for each operation of a batch.
+type BatchResult struct {
+	BatchID  chain.Hash
+	Receipts []chain.Receipt
+}
+
+// RefusalKind selects the reaction to a refusal.
+type RefusalKind uint8
+
+// The kinds of refusal.
+const (
+	// RefusalRetryable means that another validator may accept the batch.
+	RefusalRetryable RefusalKind = iota
+	// RefusalOverloaded means that the same validator may accept it later.
+	RefusalOverloaded
+	// RefusalExpired means that the batch may have executed, and that only a newly signed one can get a result.
+	RefusalExpired
+	// RefusalPermanent means that no honest validator accepts it.
+	RefusalPermanent
+)
+
+// Refusal is a validator's unproven statement that it gives no result for a batch.
+type Refusal struct {
+	BatchID chain.Hash
+	Kind    RefusalKind
+	Cause   error
+}
+
+// PublishedEndpoint is an endpoint that a firm has published.
+type PublishedEndpoint struct {
+	Address string
+	// RoundTrip is an estimate from the validators' sites, which measurements replace.
+	RoundTrip time.Duration
+}
+
+// Completion ends the operations of one batch. Tokens, Operations and Receipts have equal indexes.
+type Completion[Token any] struct {
+	Tokens     []Token
+	Operations []chain.Operation
+	// Receipts is nil if Cause is set.
+	Receipts []chain.Receipt
+	Cause    error
+	// IsPending means that the operations may execute in spite of Cause.
+	IsPending bool
+}
