@@ -4,18 +4,19 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+
+	"github.com/wickerline/wickerline/chain"
 )
 
 const (
 	balanceBytes = 8
 	hashBytes    = sha256.Size
 	// nodeBytes is the input of one hash: 16 balances, or the hashes of 4 children.
-	nodeBytes = 4 * hashBytes
+	nodeBytes = chain.BalanceNodeBytes
 	// treeDepth levels of hashing reduce the balances of a group to one root.
 	treeDepth     = 7
 	groupAccounts = hashBytes << (2 * treeDepth) / balanceBytes
-	// closedBalance marks a closed account.
-	closedBalance = -1
+	closedBalance = chain.ClosedBalance
 )
 
 // balanceTree holds every balance by slot, below one Merkle tree per account group. The depth is
@@ -82,4 +83,18 @@ func (t *balanceTree) computeRoots() []byte {
 	}
 	t.dirtyLeaves = t.dirtyLeaves[:0]
 	return t.levels[treeDepth]
+}
+
+// buildLevels returns data and the depth levels of hashes above it.
+func buildLevels(data []byte, depth int) [][]byte {
+	levels := append(make([][]byte, 0, depth+1), data)
+	for level := range depth {
+		parents := make([]byte, 0, (len(levels[level])/nodeBytes+1)*hashBytes)
+		for node := range slices.Chunk(levels[level], nodeBytes) {
+			hash := sha256.Sum256(node)
+			parents = append(parents, hash[:]...)
+		}
+		levels = append(levels, parents)
+	}
+	return levels
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
 	"github.com/wickerline/wickerline/internal/ledger/idindex"
+	"github.com/wickerline/wickerline/internal/ledger/statetree"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
@@ -19,7 +20,6 @@ import (
 // manifest replaces the previous one, and are removed only once no manifest names them.
 const (
 	partDirectory  = "ledger/parts"
-	runDirectory   = "ledger/runs"
 	checkpointPath = "ledger/checkpoint"
 	// downloadPath holds the manifest of a snapshot in download, to protect its parts from removal.
 	downloadPath = "ledger/download"
@@ -34,26 +34,28 @@ func (l *Ledger) StartCheckpoint() {
 		return
 	}
 	l.mutex.Lock()
-	snapshot, index := l.buildSnapshot(), l.ids
+	snapshot, indexes := l.buildSnapshot(), l.indexes
 	l.mutex.Unlock()
 	l.options.Executor(func() {
-		err := l.writeCheckpoint(snapshot, index)
+		err := l.writeCheckpoint(snapshot, indexes)
 		l.recordFailure("write the ledger checkpoint", err)
 		l.isCheckpointing.Store(false)
 		if err == nil && !l.isCompacting.Swap(true) {
-			l.options.Executor(func() { l.compactIndex(index) })
+			l.options.Executor(func() { l.compactIndexes(indexes) })
 		}
 	})
 }
 
-func (l *Ledger) compactIndex(index *idindex.Index) {
+func (l *Ledger) compactIndexes(indexes indexSet) {
 	l.runsMutex.Lock()
 	defer l.runsMutex.Unlock()
-	l.recordFailure("compact the ID index", index.Compact())
+	for _, index := range indexes {
+		l.recordFailure("compact the ID index", index.Compact())
+	}
 	l.isCompacting.Store(false)
 }
 
-func (l *Ledger) writeCheckpoint(snapshot *Snapshot, index *idindex.Index) error {
+func (l *Ledger) writeCheckpoint(snapshot *Snapshot, indexes indexSet) error {
 	l.partsMutex.Lock()
 	defer l.partsMutex.Unlock()
 	height := snapshot.Manifest.state.height
@@ -77,8 +79,10 @@ func (l *Ledger) writeCheckpoint(snapshot *Snapshot, index *idindex.Index) error
 		}
 		stored[part.Digest.String()] = true
 	}
-	if err := index.Flush(snapshot.segments); err != nil {
-		return err
+	for kind, index := range indexes {
+		if err := index.Flush(snapshot.segments[kind]); err != nil {
+			return err
+		}
 	}
 	if err := l.activateCheckpoint(snapshot.Manifest); err != nil {
 		return err
@@ -187,14 +191,15 @@ func (l *Ledger) loadCheckpoint() (*contents, error) {
 	return loaded, err
 }
 
-// loadContents reads and verifies the accounts of manifest, and opens its ID index.
+// loadContents reads and verifies the accounts and records of manifest, and opens its ID indexes.
 func (l *Ledger) loadContents(manifest *Manifest) (*contents, error) {
 	stored, err := l.listPartFiles()
 	if err != nil {
 		return nil, err
 	}
 	c := newContents(manifest.state.accountCount)
-	c.state, c.headers = manifest.state, manifest.headers
+	c.state, c.headers = new(*manifest.state), manifest.headers
+	var records *recordTree
 	for _, part := range manifest.ListParts() {
 		if part.kind == partSegment && stored[part.Digest.String()] {
 			continue
@@ -203,17 +208,25 @@ func (l *Ledger) loadContents(manifest *Manifest) (*contents, error) {
 		if err != nil {
 			return nil, err
 		}
-		if part.kind == partNames {
+		switch part.kind {
+		case partNames:
 			for record := range splitNameRecords(data) {
 				c.names.add(record)
 			}
-		} else {
+		case partBalances:
 			c.balances.appendEncoded(data)
 			c.workspace.balances.appendEncoded(data)
+		case partRecords:
+			subtree, err := statetree.DecodeRecords(data)
+			if err != nil {
+				return nil, err
+			}
+			records = statetree.Records.Join(records, subtree)
 		}
 	}
 	c.workspace.balances.computeRoots()
-	c.ids, err = l.openIndex(c.state.ids)
+	c.state.records = records
+	c.indexes, err = l.openIndexes(c.state.logs)
 	return c, err
 }
 

@@ -13,16 +13,6 @@ import (
 // MaxClockSkewMs is how far after the block time an operation's creation time may lie.
 const MaxClockSkewMs = 5000
 
-const (
-	// A segment spans at most 1/segmentsPerRetention of the retention, or minSegmentSpanMs, which
-	// bounds how long a record outlives the retention under light load.
-	segmentsPerRetention = 16
-	minSegmentSpanMs     = 1000
-	// Once a signer's rejected changes in one block have maxRejectedChangeBytes of payload, its further
-	// changes in that block are refused unread. A change costs a hundred times as much as a transfer.
-	maxRejectedChangeBytes = 4 << 10
-)
-
 // ErrStaleBranch means that an execution does not descend from the committed state.
 var ErrStaleBranch = errors.New("execution does not extend the committed state")
 
@@ -32,6 +22,8 @@ type Input struct {
 	TimeMs   int64
 	Batches  []*chain.Batch
 	Evidence []chain.Evidence
+	// Epoch certifies Height. Nil stands for the latest epoch of the state, from its start height on.
+	Epoch *chain.Epoch
 }
 
 // Execution is the uncommitted outcome of a block. Drop it if the block loses.
@@ -47,7 +39,7 @@ type Execution struct {
 	state         *state
 	changes       []balanceChange
 	openedRecords [][]byte
-	records       *idindex.Table
+	tables        [logCount]*idindex.Table // The records that the block adds to each log.
 }
 
 // listBranch returns the uncommitted executions from the committed state up to tip.
@@ -81,8 +73,10 @@ func (l *Ledger) Execute(parent *Execution, input Input) (*Execution, error) {
 	l.listOperations(input.Batches)
 	defer func() { clear(l.operationBuffer) }()
 	run := l.beginBlock(base, branch, input)
-	if run.committedRecords, err = l.ids.FindAll(run.keys, run.state.ids.GetFirstLive()); err != nil {
-		return nil, fmt.Errorf("look up the IDs of block %d: %w", input.Height, err)
+	for _, kind := range []int{idLog, cancelLog} {
+		if err := run.logs[kind].lookUpCommitted(l.indexes[kind], run.keys, l.options.Parallel); err != nil {
+			return nil, fmt.Errorf("look up the IDs of block %d: %w", input.Height, err)
+		}
 	}
 	l.workspace.switchBranch(branch)
 	l.workspace.applied = append(branch, run.Execution)
@@ -130,34 +124,46 @@ type blockRun struct {
 	// rejectedChangeBytes is indexed by signer.
 	rejectedChangeBytes map[string]int
 
-	// keys and committedRecords are indexed like Results.
-	keys              []idindex.Key
-	committedRecords  map[int]idindex.Record
-	uncommittedTables []*idindex.Table
+	records recordWriter
+	logs    [logCount]*logWriter
+	// keys is indexed like Results.
+	keys []idindex.Key
 }
 
-func (l *Ledger) beginBlock(base *state, branch []*Execution, input Input) *blockRun {
+// beginState returns the state in which input, a child of base, starts to execute, and its rules.
+func (l *Ledger) beginState(base *state, input Input) (*state, *governance.State) {
 	rules, next := base.registry.governance.BeginBlock(input.Height), *base
+	if base.startsProtocolV2(input) {
+		upgraded := *base.registry
+		upgraded.governance = upgraded.governance.StartProtocolV2()
+		next.registry = sealRegistry(upgraded)
+		rules = upgraded.governance.BeginBlock(input.Height)
+	}
 	retentionMs := rules.Parameters.IDRetentionMs
 	next.height, next.groups = input.Height, slices.Clone(base.groups)
 	next.horizonMs = max(base.horizonMs, input.TimeMs-retentionMs)
-	// An operation that executed at time T was created no later than T + MaxClockSkewMs.
-	next.ids = base.ids.Advance(input.TimeMs, idindex.Limits{
-		SegmentRecords: l.options.SegmentRecords, SegmentSpanMs: max(retentionMs/segmentsPerRetention, minSegmentSpanMs),
-		ExpiryTimeMs: next.horizonMs - MaxClockSkewMs,
-	})
+	next.logs = base.logs.advance(input.TimeMs, next.horizonMs, retentionMs, l.options.SegmentRecords)
+	return &next, rules
+}
+
+func (l *Ledger) beginBlock(base *state, branch []*Execution, input Input) *blockRun {
+	next, rules := l.beginState(base, input)
 	count := len(l.keyBuffer)
 	run := &blockRun{
 		Execution: &Execution{
-			Results: make([]chain.Result, 0, count), parentHash: base.hash, state: &next,
-			changes: make([]balanceChange, 0, 2*count), records: idindex.NewTable(next.ids.GetEnd(), count),
+			Results: make([]chain.Result, 0, count), parentHash: base.hash, state: next,
+			changes: make([]balanceChange, 0, 2*count),
 		},
-		ledger: l, accounts: l.workspace, timeMs: input.TimeMs, rules: rules, keys: l.keyBuffer, rejectedChangeBytes: map[string]int{},
+		ledger: l, accounts: l.workspace, timeMs: input.TimeMs, rules: rules, keys: l.keyBuffer,
+		rejectedChangeBytes: map[string]int{}, records: recordWriter{tree: base.records},
 	}
-	for _, ancestor := range branch {
-		run.parent, run.uncommittedTables = ancestor, append(run.uncommittedTables, ancestor.records)
+	if len(branch) > 0 {
+		run.parent = branch[len(branch)-1]
 	}
-	run.uncommittedTables = append(run.uncommittedTables, run.records)
+	for kind, expectedCount := range [logCount]int{idLog: count, batchLog: len(input.Batches)} {
+		run.logs[kind] = newLogWriter(kind, next.logs[kind], branch, expectedCount)
+		run.tables[kind] = run.logs[kind].getBlockTable()
+	}
 	return run
 }
 
@@ -187,52 +193,40 @@ func (r *blockRun) executeBatch(batch *chain.Batch) {
 	}
 }
 
-// executeOnce executes operation unless its ID already has an outcome.
-func (r *blockRun) executeOnce(signer string, operation *chain.Operation, content idindex.ContentDigest) chain.Result {
-	index := len(r.Results)
-	record, isConsumed := r.committedRecords[index]
-	if !isConsumed {
-		record, isConsumed = idindex.Find(r.uncommittedTables, r.keys[index], r.state.ids.GetFirstLive())
-	}
-	isCancel := operation.Kind == chain.KindCancel
-	switch {
-	case isConsumed && (isCancel || record.Outcome == chain.OutcomeCancelled || record.Content == content):
-		return chain.Result{Outcome: record.Outcome, Reason: record.Reason, Original: record.Position}
-	case isConsumed:
-		return chain.Result{Outcome: chain.OutcomeConflict, Original: record.Position}
-	case operation.Kind == chain.KindGovern && r.rejectedChangeBytes[signer] >= maxRejectedChangeBytes:
-		return chain.Result{Outcome: chain.OutcomeRefused, Reason: chain.ReasonChangeLimit}
-	}
-	record = idindex.Record{Key: r.keys[index], Content: content, Position: chain.Position{Height: r.state.height, Index: index}}
-	if isCancel {
-		record.Outcome = chain.OutcomeCancelled
-	} else if record.Reason = r.applyOperation(signer, operation); record.Reason == chain.ReasonNone {
-		record.Outcome = chain.OutcomeSettled
-	} else {
-		record.Outcome = chain.OutcomeRejected
-		if operation.Kind == chain.KindGovern {
-			r.rejectedChangeBytes[signer] += len(operation.Payload)
-		}
-	}
-	r.records.Add(&record)
-	return chain.Result{Outcome: record.Outcome, Reason: record.Reason}
-}
-
 func (r *blockRun) finishBlock(input Input) (err error) {
 	next := r.state
+	if next.usesProtocolV2() && (r.rules != next.registry.governance || next.records == nil) {
+		r.records.putMembers(r.rules)
+	}
 	if next.registry, err = next.registry.applyBlock(input.Height, r.rules, input.Evidence); err != nil {
 		return err
 	}
 	runner := r.ledger.options.Parallel
 	jobs := []func(){
 		func() {
-			next.ids = next.ids.Append(input.TimeMs, r.records)
+			for kind, table := range r.tables {
+				next.logs[kind] = next.logs[kind].Append(input.TimeMs, table)
+			}
 			next.setBalanceRoots(&r.accounts.balances)
-			next.hash = next.computeHash()
 		},
+		r.updateTrees,
 		func() { r.Tree = chain.BuildResultsTreeInParallel(input.Batches, r.Results, runner) },
 	}
 	runner.RunJobs(len(r.Results), len(jobs), func(index int) { jobs[index]() })
+	next.computeHash()
 	r.StateHash, r.NextEpoch = next.hash, next.registry.nextEpoch
 	return nil
+}
+
+// updateTrees adds the block's accounts to the name index, and its changes to the records.
+func (r *blockRun) updateTrees() {
+	next, openedCount := r.state, len(r.openedRecords)
+	if openedCount > 0 {
+		schema := newNameSchema(r.accounts.getRecord)
+		next.nameIndex = next.nameIndex.addSlots(schema, next.accountCount-openedCount, next.accountCount)
+	}
+	if next.usesProtocolV2() && (openedCount > 0 || next.roots.Names.IsZero()) {
+		next.roots.Names = next.nameIndex().GetHash()
+	}
+	next.setRecords(r.records.applyChanges())
 }

@@ -68,7 +68,7 @@ func (l *Ledger) InstallSnapshot(manifest *Manifest, resetLog func() error) erro
 	if manifest.state.height <= previous.state.height {
 		return fmt.Errorf("snapshot of height %d is not above the ledger's height %d", manifest.state.height, previous.state.height)
 	}
-	previous.ids.Interrupt()
+	previous.indexes.interrupt()
 	l.runsMutex.Lock()
 	defer l.runsMutex.Unlock()
 	loaded, err := l.loadContents(manifest)
@@ -79,8 +79,8 @@ func (l *Ledger) InstallSnapshot(manifest *Manifest, resetLog func() error) erro
 		err = l.activateCheckpoint(manifest)
 	}
 	if err != nil {
-		return errors.Join(err, loaded.ids.Close())
+		return errors.Join(err, loaded.indexes.close())
 	}
 	l.replaceContents(loaded)
-	return errors.Join(previous.ids.Close(), l.removeObsoleteFiles())
+	return errors.Join(previous.indexes.close(), l.removeObsoleteFiles())
 }

@@ -70,8 +70,8 @@ type contents struct {
 	state     *state
 	headers   []*chain.Header
 	names     *nameTable
-	balances  *balancePages
-	ids       *idindex.Index
+	balances  balancePages
+	indexes   indexSet
 	workspace *workspace
 }
 
@@ -86,7 +86,6 @@ type Ledger struct {
 	mutex sync.RWMutex
 	contents
 	pinned []*Manifest // Those of unreleased snapshots.
-	order  nameOrder
 	// The buffers hold one element per operation during Execute.
 	keyBuffer       []idindex.Key
 	operationBuffer []*chain.Operation
@@ -106,8 +105,10 @@ type Ledger struct {
 func Open(fs disk.FS, genesis *chain.Genesis, chainID chain.Hash, options Options) (*Ledger, error) {
 	options.applyDefaults()
 	l := &Ledger{fs: fs, chainID: chainID, options: options}
-	if err := errors.Join(fs.MakeDirectory(partDirectory), fs.MakeDirectory(runDirectory)); err != nil {
-		return nil, fmt.Errorf("open ledger: %w", err)
+	for _, directory := range append([]string{partDirectory}, runDirectories[:]...) {
+		if err := fs.MakeDirectory(directory); err != nil {
+			return nil, fmt.Errorf("open ledger: %w", err)
+		}
 	}
 	loaded, err := l.loadCheckpoint()
 	if errors.Is(err, idindex.ErrDamaged) {
@@ -125,15 +126,20 @@ func Open(fs disk.FS, genesis *chain.Genesis, chainID chain.Hash, options Option
 }
 
 func (l *Ledger) replaceContents(loaded *contents) {
+	index := newNameIndex(loaded.names.freeze())
+	loaded.state.nameIndex = index
 	l.mutex.Lock()
 	l.contents = *loaded
 	l.mutex.Unlock()
+	if loaded.state.accountCount > groupAccounts {
+		l.options.Executor(func() { index() })
+	}
 	l.schedule.startFirstInterval(l.options, l.state.accountCount)
 }
 
 func newContents(accountCount int) *contents {
 	names := newNameTable(accountCount)
-	c := &contents{names: names, balances: new(balancePages), workspace: newWorkspace(names)}
+	c := &contents{names: names, workspace: newWorkspace(names)}
 	c.workspace.balances.levels[0] = make([]byte, 0, accountCount*balanceBytes*17/16)
 	return c
 }
@@ -162,13 +168,9 @@ func (l *Ledger) buildGenesis(genesis *chain.Genesis) (*contents, error) {
 		c.workspace.balances.setBalance(slot, account.Balance)
 	}
 	c.state.setBalanceRoots(&c.workspace.balances)
-	c.state.hash = c.state.computeHash()
-	c.ids, err = l.openIndex(c.state.ids)
+	c.state.computeHash()
+	c.indexes, err = l.openIndexes(c.state.logs)
 	return c, err
-}
-
-func (l *Ledger) openIndex(log idindex.Log) (*idindex.Index, error) {
-	return idindex.Open(idindex.Config{FS: l.fs, RunDirectory: runDirectory, GetSegmentPath: getPartPath, Logger: l.options.Logger}, log)
 }
 
 // Commit makes execution, a child of the committed state, the committed state. header is its
@@ -195,7 +197,9 @@ func (l *Ledger) Commit(execution *Execution, header *chain.Header) error {
 	for _, change := range execution.changes {
 		l.balances.setBalance(change.slot, change.after)
 	}
-	l.ids.Commit(execution.state.ids, execution.records)
+	for kind, index := range l.indexes {
+		index.Commit(execution.state.logs[kind], execution.tables[kind])
+	}
 	l.state = execution.state
 	l.headers = append(slices.Clone(l.headers[max(0, len(l.headers)+1-recentHeaderCount):]), header)
 	l.mutex.Unlock()
@@ -220,10 +224,10 @@ func (l *Ledger) Close() error {
 	if l.isClosed.Swap(true) {
 		return nil
 	}
-	l.getContents().ids.Interrupt()
+	l.getContents().indexes.interrupt()
 	l.partsMutex.Lock()
 	defer l.partsMutex.Unlock()
 	l.runsMutex.Lock()
 	defer l.runsMutex.Unlock()
-	return l.ids.Close()
+	return l.indexes.close()
 }

@@ -1,61 +1,61 @@
 package ledger
 
 import (
-	"bytes"
-	"slices"
-	"sort"
-	"sync"
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/statetree"
 )
 
 // ListAccounts returns up to limit open accounts whose names start with prefix and sort after
-// after, in byte order, all at one height. It reads frozen pages, so that neither the first sort nor
-// a long scan of closed accounts delays Commit.
+// after, in byte order, all at one height. It reads frozen pages, so that a long scan of closed
+// accounts does not delay Commit.
 func (l *Ledger) ListAccounts(prefix, after string, limit int) (accounts []Account, height uint64) {
-	l.order.mutex.Lock()
 	l.mutex.Lock()
-	names, balances, height := l.names.freeze(), &balancePages{pages: l.balances.freeze()}, l.state.height
+	names, balances, committed := l.names.freeze(), l.balances.freeze(), l.state
 	l.mutex.Unlock()
-	slots := l.order.addNewSlots(names)
-	l.order.mutex.Unlock()
-
-	start := sort.Search(len(slots), func(index int) bool {
-		name := names.getName(int(slots[index]))
-		return string(name) >= prefix && string(name) > after
-	})
-	for _, slot := range slots[start:] {
-		if len(accounts) >= limit || !bytes.HasPrefix(names.getName(int(slot)), []byte(prefix)) {
+	schema, tree := newNameSchema(names.getRecord), committed.nameIndex()
+	start, end := chain.GetNameRange(prefix, after)
+	for slot := range tree.IterateFrom(schema.FindIndex(tree, start)) {
+		if len(accounts) >= limit || schema.GetKey(slot) >= end {
 			break
 		}
 		if account, isOpen := readAccount(names, balances, int(slot)); isOpen {
 			accounts = append(accounts, account)
 		}
 	}
-	return accounts, height
+	return accounts, committed.height
 }
 
-// nameOrder is the slots sorted by name. Readers build it on demand. A slot's name never changes, so
-// it stays valid when a snapshot is installed.
-type nameOrder struct {
-	mutex sync.Mutex
-	slots []uint32
+// accountRange is the first accounts of a range of names, at one height.
+type accountRange struct {
+	contents
+	schema *statetree.Schema[uint32]
+	// slots is in order of name, from firstIndex in the nameTree.
+	slots      []uint32
+	firstIndex int
+	hasMore    bool
+	// groups holds the frozen pages of each group that has one of slots.
+	groups map[int]balancePages
 }
 
-// addNewSlots adds the new slots of names and returns all. It never modifies an earlier result.
-func (o *nameOrder) addNewSlots(names nameList) []uint32 {
-	added := make([]uint32, names.getCount()-len(o.slots))
-	if len(added) == 0 {
-		return o.slots
+// viewAccounts freezes only the groups that it needs, since Commit copies a frozen page to change it.
+func (l *Ledger) viewAccounts(start, end string, limit int) *accountRange {
+	l.getContents().state.nameIndex() // The first call after a start is too slow to hold the mutex.
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	view := &accountRange{contents: l.contents, groups: map[int]balancePages{}}
+	view.schema = newNameSchema(l.names.freeze().getRecord)
+	tree := l.state.nameIndex()
+	view.firstIndex = view.schema.FindIndex(tree, start)
+	count := view.schema.FindIndex(tree, end) - view.firstIndex
+	view.hasMore = count > limit
+	for slot := range tree.IterateFrom(view.firstIndex) {
+		if len(view.slots) == min(count, limit) {
+			break
+		}
+		view.slots = append(view.slots, slot)
+		if group := int(slot) / groupAccounts; view.groups[group] == nil {
+			view.groups[group] = l.balances.getGroup(group).freeze()
+		}
 	}
-	for index := range added {
-		added[index] = uint32(len(o.slots) + index)
-	}
-	compareNames := func(a, b uint32) int { return bytes.Compare(names.getName(int(a)), names.getName(int(b))) }
-	slices.SortFunc(added, compareNames)
-	merged, rest := make([]uint32, 0, names.getCount()), o.slots
-	for _, slot := range added {
-		count, _ := slices.BinarySearchFunc(rest, slot, compareNames)
-		merged, rest = append(append(merged, rest[:count]...), slot), rest[count:]
-	}
-	o.slots = append(merged, rest...)
-	return o.slots
+	return view
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
 	"github.com/wickerline/wickerline/internal/ledger/idindex"
+	"github.com/wickerline/wickerline/internal/ledger/statetree"
 )
 
 const manifestVersion = 1
@@ -60,10 +61,11 @@ const (
 	partSegment partKind = iota
 	partNames
 	partBalances
+	partRecords
 )
 
-// Part is an ID segment, or the names or balances of one account group. Parts are addressed by
-// content, and most never change, so manifests of different heights share them.
+// Part is an ID segment, a subtree of records, or the names or balances of one account group. Parts are
+// addressed by content, and most never change, so manifests of different heights share them.
 type Part struct {
 	Digest chain.Hash
 	Size   int
@@ -72,25 +74,29 @@ type Part struct {
 	kind    partKind
 }
 
-// ListParts returns the parts: ID segments from the oldest, then names, then balances.
+// ListParts returns the parts: ID segments from the oldest, then names, balances and records.
 func (m *Manifest) ListParts() []Part {
-	ids := m.state.ids
-	parts := make([]Part, 0, len(ids.Sealed)+1+2*len(m.state.groups))
+	parts := make([]Part, 0, len(m.state.logs[idLog].Sealed)+1+2*len(m.state.groups))
 	addSegment := func(segment idindex.Segment, isSealed bool) {
 		if segment.Count > 0 {
 			parts = append(parts, Part{segment.Digest, segment.Count * idindex.RecordBytes, isSealed, partSegment})
 		}
 	}
-	for _, segment := range ids.Sealed {
-		addSegment(segment, true)
+	for _, log := range m.state.logs {
+		for _, segment := range log.Sealed {
+			addSegment(segment, true)
+		}
+		addSegment(log.Active, false)
 	}
-	addSegment(ids.Active, false)
 	for index, group := range m.state.groups {
 		parts = append(parts, Part{group.namesDigest, group.nameBytes, index < len(m.state.groups)-1, partNames})
 	}
 	for index, group := range m.state.groups {
 		accountCount := min(groupAccounts, m.state.accountCount-index*groupAccounts)
 		parts = append(parts, Part{group.balanceRoot, accountCount * balanceBytes, false, partBalances})
+	}
+	for _, part := range m.state.recordParts {
+		parts = append(parts, Part{part.digest, part.byteCount, false, partRecords})
 	}
 	return parts
 }
@@ -112,6 +118,12 @@ func (p Part) Verify(data []byte) error {
 		var tree balanceTree
 		tree.appendEncoded(data)
 		copy(digest[:], tree.computeRoots())
+	case partRecords:
+		subtree, err := statetree.DecodeRecords(data)
+		if err != nil {
+			return fmt.Errorf("%w %s: %w", ErrInvalidPart, p.Digest, err)
+		}
+		digest = subtree.GetHash()
 	}
 	if digest != p.Digest {
 		return fmt.Errorf("%w %s: its contents have digest %s", ErrInvalidPart, p.Digest, digest)

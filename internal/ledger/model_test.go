@@ -258,6 +258,9 @@ func (m *modelTest) compareWithModel(t *rapid.T) {
 	accounts, height := m.ListAccounts("", "", math.MaxInt)
 	require.Equal(t, m.committed.input.Height, height)
 	require.Equal(t, slices.SortedFunc(maps.Values(expected.accounts), func(a, b Account) int { return strings.Compare(a.Name, b.Name) }), accounts)
+	if height > 0 {
+		require.Equal(t, accounts, m.listProvenAccounts("", 5))
+	}
 	supply := new(big.Int) // Only EUR has an issuer, so every other balance is 0.
 	for _, account := range accounts {
 		supply.Add(supply, big.NewInt(account.Balance))

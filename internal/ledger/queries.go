@@ -81,11 +81,15 @@ func (l *Ledger) ListEvidence() []EvidenceRecord {
 
 // LookUpID returns the position of the operation that consumed a signer's ID, while it is remembered.
 func (l *Ledger) LookUpID(signer, id string) (position chain.Position, found bool, err error) {
+	keys := []idindex.Key{idindex.ComputeKey(signer, id)}
 	for {
-		index := l.getContents().ids
-		records, err := index.FindAll([]idindex.Key{idindex.ComputeKey(signer, id)}, 0)
-		if err != nil && index != l.getContents().ids {
-			continue // A snapshot has replaced the index.
+		indexes := l.getContents().indexes
+		records, err := indexes[idLog].FindAll(keys, 0)
+		if err == nil && len(records) == 0 {
+			records, err = indexes[cancelLog].FindAll(keys, 0)
+		}
+		if err != nil && indexes != l.getContents().indexes {
+			continue // A snapshot has replaced the indexes.
 		}
 		l.recordDamage("look up an ID", err)
 		record, found := records[0]
@@ -102,7 +106,7 @@ type Statistics struct {
 // GetStatistics returns the present size.
 func (l *Ledger) GetStatistics() Statistics {
 	committed := l.getContents()
-	return Statistics{committed.state.accountCount, committed.ids.GetStatistics()}
+	return Statistics{committed.state.accountCount, committed.indexes[idLog].GetStatistics()}
 }
 
 // GetAccount returns an open account, and the height at which it was or was not found.
@@ -115,7 +119,7 @@ func (l *Ledger) GetAccount(name string) (account Account, height uint64, found 
 	return account, l.state.height, found
 }
 
-func readAccount(names nameList, balances *balancePages, slot int) (account Account, isOpen bool) {
+func readAccount(names nameList, balances balancePages, slot int) (account Account, isOpen bool) {
 	record, balance := names.getRecord(slot), balances.getBalance(slot)
 	if balance == closedBalance {
 		return Account{}, false

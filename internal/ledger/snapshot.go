@@ -8,24 +8,29 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/idindex"
+	"github.com/wickerline/wickerline/internal/ledger/statetree"
 )
 
 // Snapshot is an immutable view of the committed state at one height. It is safe for concurrent use.
 type Snapshot struct {
 	Manifest *Manifest
 
-	names        nameList
-	balancePages [][]byte
-	segments     []idindex.SegmentData // Those that were not yet in files.
+	names    nameList
+	balances balancePages
+	segments [logCount][]idindex.SegmentData // Those that were not yet in files.
 }
 
 // buildSnapshot copies only page pointers; later commits copy the balance pages that they change. The
 // caller holds mutex.
 func (l *Ledger) buildSnapshot() *Snapshot {
-	return &Snapshot{
+	snapshot := &Snapshot{
 		Manifest: &Manifest{headers: l.headers, state: l.state},
-		names:    l.names.freeze(), balancePages: l.balances.freeze(), segments: l.ids.Freeze(),
+		names:    l.names.freeze(), balances: l.balances.freeze(),
 	}
+	for kind, index := range l.indexes {
+		snapshot.segments[kind] = index.Freeze()
+	}
+	return snapshot
 }
 
 // TakeSnapshot returns the committed state, or nil at genesis, without I/O. Its files are kept until
@@ -50,17 +55,20 @@ func (l *Ledger) ReleaseSnapshot(snapshot *Snapshot) {
 
 // findPartData returns the content of the part with digest, or nil unless it is in memory.
 func (s *Snapshot) findPartData(digest chain.Hash) []byte {
-	const groupPages = groupAccounts / pageAccounts
 	for index, group := range s.Manifest.state.groups {
 		switch digest {
 		case group.namesDigest:
 			return s.names[index].records
 		case group.balanceRoot:
-			pages := s.balancePages[index*groupPages:]
-			return slices.Concat(pages[:min(groupPages, len(pages))]...)
+			return s.balances.getGroup(index).encode()
 		}
 	}
-	for _, segment := range s.segments {
+	for _, subtree := range s.Manifest.state.records.AppendSubtrees(nil, recordPartBytes) {
+		if subtree.GetHash() == digest {
+			return statetree.Records.EncodeEntries(subtree)
+		}
+	}
+	for _, segment := range slices.Concat(s.segments[:]...) {
 		if segment.Digest == digest {
 			return segment.Records
 		}

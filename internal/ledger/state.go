@@ -12,16 +12,16 @@ import (
 )
 
 const (
-	tagState    = "wickerline/1/state\x00"
-	tagRegistry = "wickerline/1/registry\x00"
-	tagNames    = "wickerline/1/account-names\x00"
+	tagRemainder = "wickerline/2/state-remainder\x00"
+	tagRegistry  = "wickerline/1/registry\x00"
+	tagNames     = "wickerline/1/account-names\x00"
 )
 
 // supplyBytes holds the sum of maxAccounts balances.
 const supplyBytes = 16
 
-// state is the preimage of the state hash at one height. It names the two large collections,
-// accounts and ID records, by the digests of their parts. It is immutable once hash is set.
+// state is the preimage of the state hash at one height. It names the large collections,
+// accounts, records and IDs, by the digests of their parts. It is immutable once hash is set.
 type state struct {
 	height uint64
 	// horizonMs is the oldest allowed creation time. It never decreases, even if governance lengthens
@@ -31,10 +31,19 @@ type state struct {
 	accountCount int
 	groups       []accountGroup
 	registry     *registry
-	ids          idindex.Log
+	logs         logSet
+	// roots and recordParts are empty under protocol 1.
+	roots       chain.StateRoots
+	recordParts []recordPart
 
 	hash chain.Hash
+	// The trees are not part of a decoded manifest.
+	nameIndex nameIndex
+	records   *recordTree
 }
+
+// usesProtocolV2 reports whether the block at the state's height follows protocol 2.
+func (s *state) usesProtocolV2() bool { return s.registry.governance.UsesProtocolV2 }
 
 // accountGroup authenticates groupAccounts consecutive accounts; the last group may have fewer.
 type accountGroup struct {
@@ -100,17 +109,40 @@ func (s *state) encodeSummary(w *codec.Writer) {
 	codec.PutList(w, s.groups)
 }
 
-func (s *state) computeHash() chain.Hash {
-	w := &codec.Writer{Buffer: make([]byte, 0, 128+len(s.groups)*encodedGroupBytes)}
-	s.encodeSummary(w)
-	idsHash := s.ids.ComputeHash()
-	return chain.ComputeHash(tagState, s.registry.digest[:], idsHash[:], w.Buffer)
+// buildTopLevels returns the levels of the balance tree from the roots of the groups to its own root.
+func (s *state) buildTopLevels() [][]byte {
+	roots := make([]byte, 0, len(s.groups)*hashBytes)
+	for index := range s.groups {
+		roots = append(roots, s.groups[index].balanceRoot[:]...)
+	}
+	return buildLevels(roots, chain.BalanceTreeDepth-treeDepth)
+}
+
+// computeHash sets hash and the roots that follow from the other fields.
+func (s *state) computeHash() {
+	if s.hash = s.computeHashV1(); !s.usesProtocolV2() {
+		return
+	}
+	w := new(codec.Writer)
+	s.logs[cancelLog].ComputeHash().EncodeTo(w)
+	s.logs[batchLog].ComputeHash().EncodeTo(w)
+	codec.PutList(w, s.recordParts)
+	s.roots.Remainder = chain.ComputeHash(tagRemainder, s.hash[:], w.Buffer)
+	copy(s.roots.Balances[:], s.buildTopLevels()[chain.BalanceTreeDepth-treeDepth])
+	s.hash = s.roots.ComputeHash()
 }
 
 func (s *state) EncodeTo(w *codec.Writer) {
 	s.encodeSummary(w)
 	s.registry.EncodeTo(w)
-	s.ids.EncodeTo(w)
+	s.logs[idLog].EncodeTo(w)
+	if s.usesProtocolV2() {
+		s.logs[cancelLog].EncodeTo(w)
+		s.logs[batchLog].EncodeTo(w)
+		codec.PutList(w, s.recordParts)
+		s.roots.Names.EncodeTo(w)
+		s.roots.Records.EncodeTo(w)
+	}
 }
 
 // readState decodes a state. Nothing in it may be used before its hash has been authenticated.
@@ -121,9 +153,14 @@ func readState(r *codec.Reader) *state {
 		s.supply[currency] = new(big.Int).SetBytes(r.ReadFixed(supplyBytes))
 	}
 	s.accountCount, s.groups = int(r.ReadUint32()), codec.ReadList(r, encodedGroupBytes, readAccountGroup)
-	s.registry, s.ids = readRegistry(r), idindex.ReadLog(r)
+	s.registry, s.logs[idLog] = readRegistry(r), idindex.ReadLog(r)
+	if r.GetError() == nil && s.usesProtocolV2() {
+		s.logs[cancelLog], s.logs[batchLog] = idindex.ReadLog(r), idindex.ReadLog(r)
+		s.recordParts = codec.ReadList(r, 4+hashBytes, readRecordPart)
+		s.roots.Names, s.roots.Records = chain.ReadHash(r), chain.ReadHash(r)
+	}
 	if r.GetError() == nil {
-		s.hash = s.computeHash()
+		s.computeHash()
 	}
 	return s
 }

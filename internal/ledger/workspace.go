@@ -24,15 +24,23 @@ func newWorkspace(names *nameTable) *workspace {
 	return &workspace{names: names, openedSlots: map[string]int{}, openedFirmCounts: map[string]int{}}
 }
 
+// getRecord returns bytes that start with the name record of slot.
+func (w *workspace) getRecord(slot int) []byte {
+	if committedCount := w.names.list.getCount(); slot >= committedCount {
+		return w.openedRecords[slot-committedCount]
+	}
+	return w.names.list.getRecord(slot)
+}
+
 // findAccount returns the slot and currency of an open or closed account.
 func (w *workspace) findAccount(name string) (slot int, currency []byte, found bool) {
-	if slot, found = w.names.findSlot(name); found {
-		return slot, getRecordCurrency(w.names.list.getRecord(slot)), true
+	if slot, found = w.names.findSlot(name); !found {
+		slot, found = w.openedSlots[name]
 	}
-	if slot, found = w.openedSlots[name]; found {
-		return slot, getRecordCurrency(w.openedRecords[slot-w.names.list.getCount()]), true
+	if !found {
+		return 0, nil, false
 	}
-	return 0, nil, false
+	return slot, getRecordCurrency(w.getRecord(slot)), true
 }
 
 func (w *workspace) countFirmAccounts(firm string) int {

@@ -61,23 +61,40 @@ type actionRule struct {
 	fields []string // JSON names.
 	// selfService means that the firm or issuer in Name may take the action without a vote.
 	selfService bool
+	// isProtocolV2 means that protocol 1 does not have the action.
+	isProtocolV2 bool
 	// apply modifies a private copy of the state; height is that of the executing block.
 	apply func(s *State, a *Action, height uint64) error
 }
 
 var actionRules = map[string]actionRule{
-	AdmitFirm:        {[]string{"name", "site", "stake", "consensus_key", "peer_address", "payment_keys"}, false, admitFirm},
-	RemoveFirm:       {[]string{"name"}, false, removeFirm},
-	SetStake:         {[]string{"name", "stake"}, false, updateFirm(func(f *chain.Firm, a *Action) { f.Stake = a.Stake })},
-	SetSite:          {[]string{"name", "site"}, false, updateFirm(func(f *chain.Firm, a *Action) { f.Site = a.Site })},
-	SetAddress:       {[]string{"name", "peer_address"}, true, updateFirm(func(f *chain.Firm, a *Action) { f.PeerAddress = a.PeerAddress })},
-	SetConsensusKey:  {[]string{"name", "consensus_key"}, true, updateFirm(func(f *chain.Firm, a *Action) { f.ConsensusKey = a.ConsensusKey })},
-	SetPaymentKeys:   {[]string{"name", "payment_keys"}, true, setPaymentKeys},
-	SetIssuer:        {[]string{"name", "currencies", "payment_keys"}, false, setIssuer},
-	RemoveIssuer:     {[]string{"name"}, false, removeIssuer},
-	AddCurrency:      {[]string{"name", "value"}, false, addCurrency},
-	SetParameter:     {[]string{"name", "value"}, false, setParameter},
-	ActivateProtocol: {[]string{"value", "height"}, false, activateProtocol},
+	AdmitFirm: {
+		fields: []string{"name", "site", "stake", "consensus_key", "peer_address", "payment_keys"},
+		apply:  admitFirm,
+	},
+	RemoveFirm: {fields: []string{"name"}, apply: removeFirm},
+	SetStake: {
+		fields: []string{"name", "stake"},
+		apply:  updateFirm(func(f *chain.Firm, a *Action) { f.Stake = a.Stake }),
+	},
+	SetSite: {
+		fields: []string{"name", "site"},
+		apply:  updateFirm(func(f *chain.Firm, a *Action) { f.Site = a.Site }),
+	},
+	SetAddress: {
+		fields: []string{"name", "peer_address"}, selfService: true,
+		apply: updateFirm(func(f *chain.Firm, a *Action) { f.PeerAddress = a.PeerAddress }),
+	},
+	SetConsensusKey: {
+		fields: []string{"name", "consensus_key"}, selfService: true,
+		apply: updateFirm(func(f *chain.Firm, a *Action) { f.ConsensusKey = a.ConsensusKey }),
+	},
+	SetPaymentKeys:   {fields: []string{"name", "payment_keys"}, selfService: true, apply: setPaymentKeys},
+	SetIssuer:        {fields: []string{"name", "currencies", "payment_keys"}, apply: setIssuer},
+	RemoveIssuer:     {fields: []string{"name"}, apply: removeIssuer},
+	AddCurrency:      {fields: []string{"name", "value"}, apply: addCurrency},
+	SetParameter:     {fields: []string{"name", "value"}, apply: setParameter},
+	ActivateProtocol: {fields: []string{"value", "height"}, apply: activateProtocol},
 }
 
 // validate checks that the action sets exactly its kind's fields, in encodable lengths. The values

@@ -67,6 +67,9 @@ func (s *State) PreviewActions(actions []Action, height uint64) (*State, error) 
 	next.Firms, next.Issuers, next.Currencies = slices.Clone(s.Firms), slices.Clone(s.Issuers), slices.Clone(s.Currencies)
 	for index := range actions {
 		action := &actions[index]
+		if actionRules[action.Kind].isProtocolV2 && !s.UsesProtocolV2 {
+			return nil, fmt.Errorf("action %s requires protocol %d", action.Kind, chain.ProtocolV2)
+		}
 		if err := actionRules[action.Kind].apply(&next, action, height); err != nil {
 			return nil, fmt.Errorf("action %s: %w", action.Kind, err)
 		}

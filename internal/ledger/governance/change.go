@@ -10,7 +10,7 @@ import (
 	"github.com/wickerline/wickerline/internal/codec"
 )
 
-// FormatVersion is the version of changes, descriptors and the encoded State.
+// FormatVersion is the version of changes and descriptors.
 const FormatVersion = 1
 
 const (

@@ -5,9 +5,13 @@ import (
 	"github.com/wickerline/wickerline/internal/codec"
 )
 
-// EncodeTo appends the state.
+// EncodeTo appends the state. Its format version is the protocol of its block.
 func (s *State) EncodeTo(w *codec.Writer) {
-	w.PutUint8(FormatVersion)
+	if s.UsesProtocolV2 {
+		w.PutUint8(chain.ProtocolV2)
+	} else {
+		w.PutUint8(chain.ProtocolV1)
+	}
 	w.PutUint8(uint8(s.PipelineDepth))
 	s.Parameters.EncodeTo(w)
 	w.PutUint32(s.PendingProtocol.Version)
@@ -25,9 +29,13 @@ func (s *State) EncodeTo(w *codec.Writer) {
 
 // ReadState decodes and validates a State.
 func ReadState(r *codec.Reader) *State {
-	r.ReadVersion("governance state", FormatVersion)
+	version := r.ReadUint8()
+	if version != chain.ProtocolV1 && version != chain.ProtocolV2 {
+		r.Fail("governance state has version %d; this release supports %d and %d", version, chain.ProtocolV1, chain.ProtocolV2)
+	}
 	s := &State{
-		PipelineDepth: int(r.ReadUint8()), Parameters: chain.ReadParameters(r),
+		UsesProtocolV2: version == chain.ProtocolV2,
+		PipelineDepth:  int(r.ReadUint8()), Parameters: chain.ReadParameters(r),
 		PendingProtocol: Activation{r.ReadUint32(), r.ReadUint64()}, Sites: readStrings(r),
 	}
 	s.Firms = codec.ReadList(r, 45, readFirm)

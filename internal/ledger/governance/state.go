@@ -3,6 +3,7 @@
 package governance
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/wickerline/wickerline/chain"
@@ -19,6 +20,9 @@ type State struct {
 	Currencies    []chain.Currency
 	// PendingProtocol is the scheduled protocol version; its zero value means none.
 	PendingProtocol Activation
+	// UsesProtocolV2 is set from the first block of protocol 2 on. Parameters changes PipelineDepth
+	// blocks earlier, since it describes the next epoch.
+	UsesProtocolV2 bool
 
 	applied     []appliedChange
 	paymentKeys map[string][]chain.PublicKey // Derived from Firms and Issuers.
@@ -44,7 +48,33 @@ func NewState(genesis *chain.Genesis) *State {
 		Firms: genesis.Firms, Issuers: genesis.Issuers, Currencies: genesis.Currencies,
 	}
 	state.indexPaymentKeys()
+	if genesis.Parameters.UsesProtocolV2() {
+		return state.StartProtocolV2()
+	}
 	return state
+}
+
+// StartProtocolV2 returns the state in which the first block of protocol 2 starts to execute.
+func (s *State) StartProtocolV2() *State {
+	next := *s
+	next.UsesProtocolV2 = true
+	return &next
+}
+
+// IterateMembers yields the name and the provable record of each firm and issuer.
+func (s *State) IterateMembers() iter.Seq2[string, chain.Member] {
+	return func(yield func(string, chain.Member) bool) {
+		for _, firm := range s.Firms {
+			if !yield(firm.Name, chain.Member{PaymentKeys: firm.PaymentKeys}) {
+				return
+			}
+		}
+		for _, issuer := range s.Issuers {
+			if !yield(issuer.Name, chain.Member{PaymentKeys: issuer.PaymentKeys, Currencies: issuer.Currencies}) {
+				return
+			}
+		}
+	}
 }
 
 func (s *State) indexPaymentKeys() {

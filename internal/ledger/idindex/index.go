@@ -89,7 +89,7 @@ func (x *Index) dropTablesBelow(ordinal uint64) {
 	x.tables = slices.DeleteFunc(slices.Clone(x.tables), func(t *Table) bool { return t.first < ordinal })
 }
 
-// FindAll returns the committed records of keys, by index in keys, except those whose ordinal is
+// FindAll returns the newest committed record of each of keys, by index, except those whose ordinal is
 // below firstLive. It removes a file that it finds damaged.
 func (x *Index) FindAll(keys []Key, firstLive uint64) (map[int]Record, error) {
 	for {

@@ -34,20 +34,20 @@ func readSegment(r *codec.Reader) Segment {
 	return Segment{r.ReadUint64(), int(r.ReadUint32()), r.ReadInt64(), r.ReadInt64(), chain.ReadHash(r)}
 }
 
-// ComputeSegmentDigest returns the hash chain over records, with one link per block.
-func ComputeSegmentDigest(records []byte) (digest chain.Hash) {
+// ComputeSegmentDigest returns the hash chain over records.
+func ComputeSegmentDigest(records []byte) chain.Hash { return extendDigest(chain.Hash{}, records) }
+
+// extendDigest adds one link per renewal, and one per sequence of other records of one block.
+func extendDigest(digest chain.Hash, records []byte) chain.Hash {
 	for len(records) >= RecordBytes {
 		end := RecordBytes
-		for end+RecordBytes <= len(records) && decodeHeight(records[end:]) == decodeHeight(records) {
+		for end+RecordBytes <= len(records) && decodeHeight(records[end:]) == decodeHeight(records) &&
+			!isRenewal(records) && !isRenewal(records[end:]) {
 			end += RecordBytes
 		}
-		digest, records = extendDigest(digest, records[:end]), records[end:]
+		digest, records = chain.ComputeHash(tagSegment, digest[:], records[:end]), records[end:]
 	}
 	return digest
-}
-
-func extendDigest(previous chain.Hash, blockRecords []byte) chain.Hash {
-	return chain.ComputeHash(tagSegment, previous[:], blockRecords)
 }
 
 // Log is the immutable description of all live records. The zero value is the empty log.

@@ -31,6 +31,8 @@ const (
 	checksumOffset = outcomeOffset + 2
 	// RecordBytes is the size of an encoded record.
 	RecordBytes = checksumOffset + 4
+	// renewalFlag is set in the outcome byte.
+	renewalFlag = 0x80
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -58,6 +60,10 @@ type Record struct {
 	Position chain.Position
 	Outcome  chain.Outcome
 	Reason   chain.Reason
+	// IsRenewal marks a copy of an earlier record, which a later block appended to keep it longer.
+	IsRenewal bool
+	// Ordinal is the record's index in its log. A lookup sets it; it is not encoded.
+	Ordinal uint64
 }
 
 func (r *Record) appendTo(data []byte) []byte {
@@ -67,16 +73,22 @@ func (r *Record) appendTo(data []byte) []byte {
 	data = binary.BigEndian.AppendUint32(data, uint32(r.Position.Height))
 	data = binary.BigEndian.AppendUint32(data, uint32(r.Position.Index))
 	data = append(data, byte(r.Outcome), byte(r.Reason))
+	if r.IsRenewal {
+		data[start+outcomeOffset] |= renewalFlag
+	}
 	return binary.BigEndian.AppendUint32(data, crc32.Checksum(data[start:], checksumTable))
 }
 
 func decodeHeight(record []byte) uint64 { return binary.BigEndian.Uint64(record[heightOffset:]) >> 16 }
 
-func decodeRecord(record []byte) Record {
+func isRenewal(record []byte) bool { return record[outcomeOffset]&renewalFlag != 0 }
+
+func decodeRecord(record []byte, ordinal uint64) Record {
 	return Record{
 		Key: Key(record), Content: ContentDigest(record[keyBytes:]),
 		Position: chain.Position{Height: decodeHeight(record), Index: int(binary.BigEndian.Uint32(record[indexOffset:]))},
-		Outcome:  chain.Outcome(record[outcomeOffset]), Reason: chain.Reason(record[outcomeOffset+1]),
+		Outcome:  chain.Outcome(record[outcomeOffset] &^ renewalFlag), Reason: chain.Reason(record[outcomeOffset+1]),
+		IsRenewal: isRenewal(record), Ordinal: ordinal,
 	}
 }
 

@@ -3,6 +3,7 @@ package idindex
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/wickerline/wickerline/internal/storage/disk"
 )
@@ -21,10 +22,13 @@ type diskSearch struct {
 
 func (s *diskSearch) searchRuns(runs []*run, keys []Key, found map[int]Record) (err error) {
 	defer func() { err = errors.Join(err, s.closeSegment()) }()
-	for _, r := range runs {
+	for _, r := range slices.Backward(runs) {
 		r.filter.prefetch(keys)
 		for index := range keys {
 			if !r.filter.mayContain(getPrefix(keys[index][:])) {
+				continue
+			}
+			if _, hasNewer := found[index]; hasNewer {
 				continue
 			}
 			record, isFound, err := s.searchRun(r, keys[index])
@@ -45,7 +49,7 @@ func (s *diskSearch) searchRun(r *run, key Key) (record Record, isFound bool, er
 	}
 	prefix := getPrefix(key[:])
 	ordinals, err := r.listOrdinals(prefix, s.buffer)
-	for _, ordinal := range ordinals {
+	for _, ordinal := range slices.Backward(ordinals) {
 		if ordinal < s.firstLive {
 			continue
 		}
@@ -73,7 +77,7 @@ func (s *diskSearch) readRecord(ordinal, expectedPrefix uint64) (record Record, 
 	if !hasValidChecksum(data) || getPrefix(data) != expectedPrefix {
 		return Record{}, &damageError{s.path, fmt.Sprintf("record %d fails its checksum", index)}
 	}
-	return decodeRecord(data), nil
+	return decodeRecord(data, ordinal), nil
 }
 
 func (s *diskSearch) closeSegment() (err error) {

@@ -58,10 +58,13 @@ func (t *Table) indexFrom(start int) {
 	}
 }
 
-// Find returns the record of key from one of tables, unless its ordinal is below firstLive.
+// Find returns the record of key from the last of tables that has one, unless its ordinal is below firstLive.
 func Find(tables []*Table, key Key, firstLive uint64) (record Record, found bool) {
+	if len(tables) == 1 && len(tables[0].data) == 0 {
+		return Record{}, false
+	}
 	hash := uint32(maphash.Comparable(tableSeed, key))
-	for _, t := range tables {
+	for _, t := range slices.Backward(tables) {
 		mask := uint32(len(t.buckets) - 1)
 		for bucket := hash & mask; t.buckets[bucket] != 0; bucket = (bucket + 1) & mask {
 			if (t.buckets[bucket]^hash)&^bucketIndexMask != 0 {
@@ -69,7 +72,7 @@ func Find(tables []*Table, key Key, firstLive uint64) (record Record, found bool
 			}
 			index := int(t.buckets[bucket]&bucketIndexMask) - 1
 			if data := t.data[index*RecordBytes:]; Key(data) == key && t.first+uint64(index) >= firstLive {
-				return decodeRecord(data), true
+				return decodeRecord(data, t.first+uint64(index)), true
 			}
 		}
 	}

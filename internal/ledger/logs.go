@@ -1,0 +1,129 @@
+package ledger
+
+import (
+	"errors"
+	"math"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/idindex"
+)
+
+// The state has three logs of ID records, which differ in how long they keep a record. Protocol 1 uses
+// only the first.
+const (
+	// idLog keeps a record for as long as an operation that it answered can execute.
+	idLog = iota
+	// cancelLog never forgets, since a cancel also covers operations that are dated far ahead.
+	cancelLog
+	// batchLog keeps a batch for batchRetentionMs, so that its signer is charged for it once.
+	batchLog
+	logCount
+)
+
+const (
+	// A segment spans at most 1/segmentsPerRetention of the retention, or minSegmentSpanMs, which
+	// bounds how long a record outlives the retention under light load.
+	segmentsPerRetention = 16
+	minSegmentSpanMs     = 1000
+	batchRetentionMs     = 20 * 60 * 1000
+)
+
+const runDirectory = "ledger/runs"
+
+var runDirectories = [logCount]string{runDirectory, "ledger/cancel-runs", "ledger/batch-runs"}
+
+type logSet [logCount]idindex.Log
+
+// advance returns the logs at the start of a block with timeMs.
+func (logs logSet) advance(timeMs, horizonMs, retentionMs int64, segmentRecords int) logSet {
+	for kind, limits := range [logCount]idindex.Limits{
+		// An operation that executed at time T was created no later than T + MaxClockSkewMs.
+		idLog: {
+			SegmentSpanMs: max(retentionMs/segmentsPerRetention, minSegmentSpanMs), ExpiryTimeMs: horizonMs - MaxClockSkewMs,
+		},
+		cancelLog: {SegmentSpanMs: math.MaxInt64, ExpiryTimeMs: math.MinInt64},
+		batchLog:  {SegmentSpanMs: batchRetentionMs / 4, ExpiryTimeMs: timeMs - batchRetentionMs},
+	} {
+		limits.SegmentRecords = segmentRecords
+		logs[kind] = logs[kind].Advance(timeMs, limits)
+	}
+	return logs
+}
+
+// indexSet holds the index of each log.
+type indexSet [logCount]*idindex.Index
+
+func (l *Ledger) openIndexes(logs logSet) (indexes indexSet, err error) {
+	for kind, log := range logs {
+		config := idindex.Config{
+			FS: l.fs, RunDirectory: runDirectories[kind], GetSegmentPath: getPartPath, Logger: l.options.Logger,
+		}
+		if indexes[kind], err = idindex.Open(config, log); err != nil {
+			return indexSet{}, errors.Join(err, indexes.close())
+		}
+	}
+	return indexes, nil
+}
+
+func (indexes indexSet) interrupt() {
+	for _, index := range indexes {
+		index.Interrupt()
+	}
+}
+
+func (indexes indexSet) close() (err error) {
+	for _, index := range indexes {
+		if index != nil {
+			err = errors.Join(err, index.Close())
+		}
+	}
+	return err
+}
+
+// logWriter is one log during the execution of a block.
+type logWriter struct {
+	firstLive uint64
+	// tables holds the records of the uncommitted ancestors and, last, of the block.
+	tables []*idindex.Table
+	// committed holds the committed record of each key of lookUpCommitted that has one, by index.
+	committed map[int]idindex.Record
+}
+
+func newLogWriter(kind int, log idindex.Log, branch []*Execution, expectedCount int) *logWriter {
+	w := &logWriter{firstLive: log.GetFirstLive()}
+	for _, ancestor := range branch {
+		if ancestor.tables[kind].GetCount() > 0 {
+			w.tables = append(w.tables, ancestor.tables[kind])
+		}
+	}
+	w.tables = append(w.tables, idindex.NewTable(log.GetEnd(), expectedCount))
+	return w
+}
+
+func (w *logWriter) getBlockTable() *idindex.Table { return w.tables[len(w.tables)-1] }
+
+// lookUpCommitted reads the committed records of keys. An old record costs two disk reads, which
+// runner overlaps.
+func (w *logWriter) lookUpCommitted(index *idindex.Index, keys []idindex.Key, runner chain.ParallelRunner) error {
+	const rangeKeys = 512
+	rangeCount := (len(keys) + rangeKeys - 1) / rangeKeys
+	found, failures := make([]map[int]idindex.Record, rangeCount), make([]error, rangeCount)
+	runner.RunJobs(len(keys), rangeCount, func(job int) {
+		found[job], failures[job] = index.FindAll(keys[job*rangeKeys:min((job+1)*rangeKeys, len(keys))], w.firstLive)
+	})
+	w.committed = map[int]idindex.Record{}
+	for job, records := range found {
+		for offset, record := range records {
+			w.committed[job*rangeKeys+offset] = record
+		}
+	}
+	return errors.Join(failures...)
+}
+
+// find returns the newest record of key, which lookUpCommitted had at index.
+func (w *logWriter) find(index int, key idindex.Key) (record idindex.Record, found bool) {
+	if record, found = idindex.Find(w.tables, key, w.firstLive); !found {
+		record, found = w.committed[index]
+	}
+	return record, found
+}

@@ -1,0 +1,63 @@
+package ledger
+
+import (
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/idindex"
+)
+
+// Once a signer's rejected changes in one block have maxRejectedChangeBytes of payload, its further
+// changes in that block are refused unread. A change costs a hundred times as much as a transfer.
+const maxRejectedChangeBytes = 4 << 10
+
+// executeOnce executes operation unless its ID already has an outcome.
+func (r *blockRun) executeOnce(signer string, operation *chain.Operation, content idindex.ContentDigest) chain.Result {
+	index, isCancel := len(r.Results), operation.Kind == chain.KindCancel
+	record, isConsumed := r.logs[cancelLog].find(index, r.keys[index])
+	if !isConsumed {
+		if record, isConsumed = r.logs[idLog].find(index, r.keys[index]); isConsumed && r.state.usesProtocolV2() {
+			r.renewRecord(record, content)
+		}
+	}
+	switch {
+	case isConsumed && (isCancel || record.Outcome == chain.OutcomeCancelled || record.Content == content):
+		return chain.Result{Outcome: record.Outcome, Reason: record.Reason, Original: record.Position}
+	case isConsumed:
+		return chain.Result{Outcome: chain.OutcomeConflict, Original: record.Position}
+	case operation.Kind == chain.KindGovern && r.rejectedChangeBytes[signer] >= maxRejectedChangeBytes:
+		return chain.Result{Outcome: chain.OutcomeRefused, Reason: chain.ReasonChangeLimit}
+	}
+	record = idindex.Record{
+		Key: r.keys[index], Content: content, Position: chain.Position{Height: r.state.height, Index: index},
+	}
+	log := idLog
+	if isCancel {
+		if record.Outcome = chain.OutcomeCancelled; r.state.usesProtocolV2() {
+			log = cancelLog
+		}
+	} else if record.Reason = r.applyOperation(signer, operation); record.Reason == chain.ReasonNone {
+		record.Outcome = chain.OutcomeSettled
+	} else {
+		record.Outcome = chain.OutcomeRejected
+		if operation.Kind == chain.KindGovern {
+			r.rejectedChangeBytes[signer] += len(operation.Payload)
+		}
+	}
+	r.tables[log].Add(&record)
+	return chain.Result{Outcome: record.Outcome, Reason: record.Reason}
+}
+
+// renewRecord keeps a record of idLog for as long as the operation with content, which it answers, can
+// execute. That operation may have a later creation time than the one that consumed the ID.
+func (r *blockRun) renewRecord(record idindex.Record, content idindex.ContentDigest) {
+	active := &r.state.logs[idLog].Active
+	record.IsRenewal = true
+	switch {
+	case record.Outcome == chain.OutcomeCancelled: // A cancel from before protocol 2.
+		r.tables[cancelLog].Add(&record)
+	case record.Content == content:
+	case record.Ordinal >= active.First:
+		active.LastTimeMs = r.timeMs
+	default:
+		r.tables[idLog].Add(&record)
+	}
+}

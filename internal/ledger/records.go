@@ -1,0 +1,104 @@
+package ledger
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/ledger/statetree"
+)
+
+// recordTree holds the records of protocol 2: provable values by key, in key order.
+type recordTree = statetree.Node[statetree.Record]
+
+// recordPartBytes is the most that a part of the recordTree holds, unless it is one leaf.
+const recordPartBytes = 1 << 20
+
+// recordWriter is the records during the execution of a block. Keys have 1 to 255 bytes, and values at
+// most 65,535. It copies both, which may alias a batch.
+type recordWriter struct {
+	tree    *recordTree
+	changes map[string]statetree.Change[statetree.Record]
+}
+
+func (w *recordWriter) get(key string) (value string, found bool) {
+	if change, isChanged := w.changes[key]; isChanged {
+		return change.Entry.Value, !change.IsDeleted
+	}
+	return statetree.FindRecord(w.tree, key)
+}
+
+func (w *recordWriter) put(key, value string) { w.addChange(key, value, false) }
+
+func (w *recordWriter) delete(key string) { w.addChange(key, "", true) }
+
+func (w *recordWriter) addChange(key, value string, isDeleted bool) {
+	if w.changes == nil {
+		w.changes = map[string]statetree.Change[statetree.Record]{}
+	}
+	record := statetree.Record{Key: strings.Clone(key), Value: strings.Clone(value)}
+	w.changes[record.Key] = statetree.Change[statetree.Record]{Entry: record, IsDeleted: isDeleted}
+}
+
+// list returns the first limit records whose keys are at least start and below end. It hashes the
+// changes so far, so a block calls it a few times, not once per operation.
+func (w *recordWriter) list(start, end string, limit int) []statetree.Record {
+	return statetree.Records.List(w.applyChanges(), start, end, limit)
+}
+
+func (w *recordWriter) applyChanges() *recordTree {
+	changes := slices.SortedFunc(maps.Values(w.changes), func(a, b statetree.Change[statetree.Record]) int {
+		return strings.Compare(a.Entry.Key, b.Entry.Key)
+	})
+	w.tree, w.changes = statetree.Records.Update(w.tree, changes), nil
+	return w.tree
+}
+
+// putMembers makes the member records equal to the members of rules.
+func (w *recordWriter) putMembers(rules *governance.State) {
+	for _, record := range w.list(chain.GetMemberRecordKey(""), chain.GetMemberRecordKey("\xff"), math.MaxInt) {
+		w.delete(record.Key)
+	}
+	for name, member := range rules.IterateMembers() {
+		w.put(chain.GetMemberRecordKey(name), string(codec.Encode(member)))
+	}
+}
+
+// recordPart names a subtree of the recordTree in a manifest.
+type recordPart struct {
+	byteCount int
+	digest    chain.Hash
+}
+
+func (p recordPart) EncodeTo(w *codec.Writer) {
+	w.PutUint32(uint32(p.byteCount))
+	p.digest.EncodeTo(w)
+}
+
+func readRecordPart(r *codec.Reader) recordPart {
+	return recordPart{int(r.ReadUint32()), chain.ReadHash(r)}
+}
+
+func (s *state) setRecords(tree *recordTree) {
+	if tree == s.records {
+		return
+	}
+	s.records, s.roots.Records, s.recordParts = tree, tree.GetHash(), nil
+	for _, subtree := range tree.AppendSubtrees(nil, recordPartBytes) {
+		s.recordParts = append(s.recordParts, recordPart{subtree.GetByteCount(), subtree.GetHash()})
+	}
+}
+
+// GetRecord returns the committed value of key.
+func (l *Ledger) GetRecord(key string) (value string, found bool) {
+	return statetree.FindRecord(l.getContents().state.records, key)
+}
+
+// ListRecords returns the first limit committed records whose keys are at least start and below end.
+func (l *Ledger) ListRecords(start, end string, limit int) []statetree.Record {
+	return statetree.Records.List(l.getContents().state.records, start, end, limit)
+}

@@ -1,0 +1,62 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
+	"github.com/wickerline/wickerline/internal/storage/disk"
+)
+
+func newGenesisV1(accountCount int) *chain.Genesis {
+	genesis := ledgertest.NewGenesis(testFirmCount, accountCount)
+	genesis.Parameters.ProtocolVersion = chain.ProtocolV1
+	return genesis
+}
+
+func (h *harness) voteForProtocolV2() (activationHeight uint64) {
+	action := governance.Action{Kind: governance.ActivateProtocol, Value: chain.ProtocolV2, Height: h.GetHeight() + 10}
+	require.Equal(h.t, settledResult, h.submit(firmA, h.buildGovernance("upgrade", nil, action)))
+	return action.Height
+}
+
+func (h *harness) commitUntil(height uint64) {
+	for h.GetHeight() < height {
+		h.commitInput(Input{})
+	}
+}
+
+func TestProofsStartAtTheActivationHeightWhereverTheLedgerRestarts(t *testing.T) {
+	for distance := range uint64(chain.DefaultPipelineDepth + 2) {
+		h := newHarness(t, disk.NewMemory(), newGenesisV1(100), Options{})
+		require.Equal(t, settledResult, h.submit(firmA, buildOpening(firmA+"/new")))
+		activationHeight := h.voteForProtocolV2()
+		h.commitUntil(activationHeight - 1 - distance)
+		h.writeCheckpoint()
+		h.commitUntil(activationHeight - 1)
+		_, err := h.ProveAccount(accountA)
+		require.ErrorIs(t, err, ErrNoProof)
+
+		h.commitUntil(activationHeight)
+		h.restart()
+		account, _ := h.verifyAccount(firmA + "/new")
+		require.Equal(t, chain.AccountState{Name: firmA + "/new", Currency: "EUR"}, account)
+	}
+}
+
+func TestProtocolV2StartsOnTimeWhenAnotherEpochFollowsItsOwn(t *testing.T) {
+	h := newHarness(t, disk.NewMemory(), newGenesisV1(8), Options{})
+	activationHeight := h.voteForProtocolV2()
+	h.commitUntil(activationHeight - 2)
+	epoch := h.GetNextEpoch()
+	h.submit(firmA, h.buildGovernance("stake", nil, governance.Action{Kind: governance.SetStake, Name: firmA, Stake: 2}))
+	require.Greater(t, h.GetNextEpoch().StartHeight, activationHeight)
+	h.writeCheckpoint()
+	h.restart()
+	h.commitInput(Input{Epoch: epoch})
+	_, found := h.verifyAccount(accountA)
+	require.True(t, found)
+}
