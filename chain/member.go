@@ -2,6 +2,7 @@ package chain
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/wickerline/wickerline/internal/codec"
 )
@@ -11,6 +12,11 @@ type Member struct {
 	PaymentKeys []PublicKey
 	// Currencies are those that an issuer may issue. A firm has none.
 	Currencies []string
+	// Roles has one element per payment key.
+	Roles []KeyRole
+	// EncryptionKey is the key for whose X25519 form others encrypt payment details: the one that the
+	// member has published, or else its first payment key.
+	EncryptionKey PublicKey
 }
 
 // GetMemberRecordKey returns the key of the record of the firm or issuer with name.
@@ -23,14 +29,23 @@ func (m Member) EncodeTo(w *codec.Writer) {
 	for _, currency := range m.Currencies {
 		w.PutString8(currency)
 	}
+	for _, role := range m.Roles {
+		role.EncodeTo(w)
+	}
+	m.EncryptionKey.EncodeTo(w)
 }
 
 // ReadMember decodes a Member.
 func ReadMember(r *codec.Reader) Member {
-	return Member{
+	member := Member{
 		PaymentKeys: codec.ReadList(r, len(PublicKey{}), ReadPublicKey),
 		Currencies:  codec.ReadList(r, 1, (*codec.Reader).ReadString8),
 	}
+	for range member.PaymentKeys {
+		member.Roles = append(member.Roles, ReadKeyRole(r))
+	}
+	member.EncryptionKey = ReadPublicKey(r)
+	return member
 }
 
 // VerifyMember returns the record of the firm or issuer with name, in the state after header's block.
@@ -44,4 +59,22 @@ func VerifyMember(header *Header, name string, proof []byte) (member Member, fou
 		return Member{}, false, fmt.Errorf("%w: record of member %s: %w", ErrInvalidProof, name, err)
 	}
 	return member, true, nil
+}
+
+// VerifyMembers returns the records of all firms and issuers by name, in the state after header's block.
+// The caller verifies that header is certified and recent.
+func VerifyMembers(header *Header, proof []byte) (map[string]Member, error) {
+	r, prefix := newStateProofReader(header, proof), GetMemberRecordKey("")
+	members := map[string]Member{}
+	for _, record := range r.readRecords(prefix, GetMemberRecordKey("\xff")) {
+		member, err := codec.Decode([]byte(record.Value), ReadMember)
+		if err != nil {
+			r.Fail("record %.64q: %v", record.Key, err)
+		}
+		members[strings.TrimPrefix(record.Key, prefix)] = member
+	}
+	if err := r.finishProof(header); err != nil {
+		return nil, err
+	}
+	return members, nil
 }

@@ -175,3 +175,16 @@ func (o *Operation) GetTerms() Terms {
 	}
 	return original.GetTerms()
 }
+
+// FindOperation returns the receipt's operation, or the leg of its settled group, that has signer and id.
+func (r *Receipt) FindOperation(signer, id string) (operation Operation, found bool) {
+	if r.Signer == signer && r.Operation.ID == id {
+		return r.Operation, true
+	}
+	for _, leg := range r.Operation.ListLegs() {
+		if leg.ID == id && leg.GetPayer() == signer && r.Result.Outcome == OutcomeSettled {
+			return leg, true
+		}
+	}
+	return Operation{}, false
+}

@@ -80,6 +80,7 @@ func (l *Ledger) Execute(parent *Execution, input Input) (*Execution, error) {
 	}
 	l.workspace.switchBranch(branch)
 	l.workspace.applied = append(branch, run.Execution)
+	run.releaseExpiredHolds()
 	for _, batch := range input.Batches {
 		run.executeBatch(batch)
 	}
@@ -124,8 +125,11 @@ type blockRun struct {
 	// rejectedChangeBytes is indexed by signer.
 	rejectedChangeBytes map[string]int
 
-	records recordWriter
-	logs    [logCount]*logWriter
+	records         recordWriter
+	attributeFilter attributeFilter
+	// readError is a failed read of an index while an operation executed.
+	readError error
+	logs      [logCount]*logWriter
 	// keys is indexed like Results.
 	keys []idindex.Key
 }
@@ -156,6 +160,7 @@ func (l *Ledger) beginBlock(base *state, branch []*Execution, input Input) *bloc
 		},
 		ledger: l, accounts: l.workspace, timeMs: input.TimeMs, rules: rules, keys: l.keyBuffer,
 		rejectedChangeBytes: map[string]int{}, records: recordWriter{tree: base.records},
+		attributeFilter: newAttributeFilter(base.records),
 	}
 	if len(branch) > 0 {
 		run.parent = branch[len(branch)-1]
@@ -187,13 +192,16 @@ func (r *blockRun) executeBatch(batch *chain.Batch) {
 		case operation.CreatedAtMs > r.timeMs+MaxClockSkewMs:
 			result.Reason = chain.ReasonCreatedInFuture
 		default:
-			result = r.executeOnce(batch.Signer, operation, idindex.ContentDigest(batch.OperationDigests[index][:]))
+			result = r.executeOnce(batch, operation, idindex.ContentDigest(batch.OperationDigests[index][:]))
 		}
 		r.Results = append(r.Results, result)
 	}
 }
 
 func (r *blockRun) finishBlock(input Input) (err error) {
+	if r.readError != nil {
+		return r.readError
+	}
 	next := r.state
 	if next.usesProtocolV2() && (r.rules != next.registry.governance || next.records == nil) {
 		r.records.putMembers(r.rules)

@@ -18,7 +18,7 @@ func (l *Ledger) ListAccounts(prefix, after string, limit int) (accounts []Accou
 		if len(accounts) >= limit || schema.GetKey(slot) >= end {
 			break
 		}
-		if account, isOpen := readAccount(names, balances, int(slot)); isOpen {
+		if account, isOpen := committed.readAccount(names, balances, int(slot)); isOpen {
 			accounts = append(accounts, account)
 		}
 	}

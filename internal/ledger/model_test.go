@@ -36,7 +36,7 @@ type model struct {
 func newModel(genesis *chain.Genesis) *model {
 	m := &model{accounts: map[string]Account{}, closed: map[string]string{}, records: map[[2]string]modelRecord{}}
 	for _, account := range genesis.Accounts {
-		m.accounts[account.Account] = Account{account.Account, account.Currency, account.Balance}
+		m.accounts[account.Account] = Account{Name: account.Account, Currency: account.Currency, Balance: account.Balance}
 	}
 	return m
 }

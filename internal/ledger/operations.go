@@ -17,10 +17,27 @@ const (
 )
 
 // applyOperation applies an operation other than a cancel, or changes nothing and returns the reason.
-func (r *blockRun) applyOperation(signer string, operation *chain.Operation) (reason chain.Reason) {
+func (r *blockRun) applyOperation(batch *chain.Batch, operation *chain.Operation) (reason chain.Reason) {
+	signer := batch.Signer
+	var signers signerKeys
+	if operation.Approvals != "" || operation.Kind == chain.KindGroup || r.rules.GetKeyRole(signer, batch.Key).IsRestricted() {
+		if signers, reason = r.authorizeOperation(batch, operation); reason != chain.ReasonNone {
+			return reason
+		}
+	}
 	switch operation.Kind {
 	case chain.KindTransfer:
-		return r.applyTransfer(signer, operation)
+		return r.moveMoney(signer, operation.GetTerms(), chain.KindTransfer)
+	case chain.KindHold:
+		return r.openHold(signer, operation)
+	case chain.KindAccept, chain.KindReject:
+		return r.answerHold(signer, operation)
+	case chain.KindReturn:
+		return r.applyReturn(signer, operation)
+	case chain.KindGroup:
+		return r.applyGroup(operation, signers)
+	case chain.KindRequireHolds, chain.KindAllowTransfers:
+		return r.setHoldRequirement(signer, operation)
 	case chain.KindOpenAccount:
 		return r.openAccount(signer, operation)
 	case chain.KindCloseAccount:
@@ -64,27 +81,40 @@ func (r *blockRun) setBalance(account accountView, balance int64) {
 	r.accounts.balances.setBalance(account.slot, balance)
 }
 
-func (r *blockRun) applyTransfer(signer string, transfer *chain.Operation) chain.Reason {
-	debit, hasDebit := r.findOpenAccount(transfer.Debit)
-	credit, hasCredit := r.findCreditAccount(transfer.Credit)
+// findPaymentAccounts returns the accounts of payer's payment, or the reason why they cannot take it.
+func (r *blockRun) findPaymentAccounts(payer string, terms chain.Terms) (debit, credit accountView, reason chain.Reason) {
+	debit, hasDebit := r.findOpenAccount(terms.Debit)
+	credit, hasCredit := r.findCreditAccount(terms.Credit)
 	switch {
-	case chain.GetAccountFirm(transfer.Debit) != signer:
-		return chain.ReasonNotAuthorized
-	case transfer.Debit == transfer.Credit:
-		return chain.ReasonSameAccount
+	case chain.GetAccountFirm(terms.Debit) != payer:
+		reason = chain.ReasonNotAuthorized
+	case terms.Debit == terms.Credit:
+		reason = chain.ReasonSameAccount
 	case !hasDebit:
-		return chain.ReasonUnknownDebitAccount
+		reason = chain.ReasonUnknownDebitAccount
 	case !hasCredit:
-		return chain.ReasonUnknownCreditAccount
-	case string(debit.currency) != transfer.Currency || string(credit.currency) != transfer.Currency:
-		return chain.ReasonCurrencyMismatch
-	case debit.balance < transfer.Amount:
+		reason = chain.ReasonUnknownCreditAccount
+	case string(debit.currency) != terms.Currency || string(credit.currency) != terms.Currency:
+		reason = chain.ReasonCurrencyMismatch
+	}
+	return debit, credit, reason
+}
+
+// moveMoney books the terms of a transfer, an accept or a return. An accept spends what its hold reserves.
+func (r *blockRun) moveMoney(payer string, terms chain.Terms, kind chain.Kind) chain.Reason {
+	debit, credit, reason := r.findPaymentAccounts(payer, terms)
+	switch {
+	case reason != chain.ReasonNone:
+		return reason
+	case kind == chain.KindTransfer && r.getAttributes(terms.Credit).RequiresHolds && chain.GetAccountFirm(terms.Credit) != payer:
+		return chain.ReasonHoldRequired
+	case kind != chain.KindAccept && debit.balance-r.getAttributes(terms.Debit).Held < terms.Amount:
 		return chain.ReasonInsufficientFunds
-	case transfer.Amount > math.MaxInt64-credit.balance:
+	case terms.Amount > math.MaxInt64-credit.balance:
 		return chain.ReasonOverflow
 	}
-	r.setBalance(debit, debit.balance-transfer.Amount)
-	r.setBalance(credit, credit.balance+transfer.Amount)
+	r.setBalance(debit, debit.balance-terms.Amount)
+	r.setBalance(credit, credit.balance+terms.Amount)
 	return chain.ReasonNone
 }
 
@@ -124,6 +154,9 @@ func (r *blockRun) closeAccount(signer string, operation *chain.Operation) chain
 		return chain.ReasonAccountNotEmpty
 	}
 	r.setBalance(account, closedBalance)
+	if r.getAttributes(operation.Debit).RequiresHolds {
+		r.setAttributes(operation.Debit, chain.AccountAttributes{})
+	}
 	return chain.ReasonNone
 }
 
@@ -159,7 +192,7 @@ func (r *blockRun) redeemMoney(signer string, operation *chain.Operation) chain.
 		return chain.ReasonUnknownDebitAccount
 	case string(account.currency) != operation.Currency:
 		return chain.ReasonCurrencyMismatch
-	case account.balance < operation.Amount:
+	case account.balance-r.getAttributes(operation.Debit).Held < operation.Amount:
 		return chain.ReasonInsufficientFunds
 	}
 	r.setBalance(account, account.balance-operation.Amount)

@@ -10,8 +10,8 @@ import (
 const maxRejectedChangeBytes = 4 << 10
 
 // executeOnce executes operation unless its ID already has an outcome.
-func (r *blockRun) executeOnce(signer string, operation *chain.Operation, content idindex.ContentDigest) chain.Result {
-	index, isCancel := len(r.Results), operation.Kind == chain.KindCancel
+func (r *blockRun) executeOnce(batch *chain.Batch, operation *chain.Operation, content idindex.ContentDigest) chain.Result {
+	signer, index, isCancel := batch.Signer, len(r.Results), operation.Kind == chain.KindCancel
 	record, isConsumed := r.logs[cancelLog].find(index, r.keys[index])
 	if !isConsumed {
 		if record, isConsumed = r.logs[idLog].find(index, r.keys[index]); isConsumed && r.state.usesProtocolV2() {
@@ -34,7 +34,7 @@ func (r *blockRun) executeOnce(signer string, operation *chain.Operation, conten
 		if record.Outcome = chain.OutcomeCancelled; r.state.usesProtocolV2() {
 			log = cancelLog
 		}
-	} else if record.Reason = r.applyOperation(signer, operation); record.Reason == chain.ReasonNone {
+	} else if record.Reason = r.applyOperation(batch, operation); record.Reason == chain.ReasonNone {
 		record.Outcome = chain.OutcomeSettled
 	} else {
 		record.Outcome = chain.OutcomeRejected
@@ -60,4 +60,24 @@ func (r *blockRun) renewRecord(record idindex.Record, content idindex.ContentDig
 	default:
 		r.tables[idLog].Add(&record)
 	}
+}
+
+// addSettledRecord adds a further record to idLog, at the position of the executing operation.
+func (r *blockRun) addSettledRecord(key idindex.Key, content idindex.ContentDigest) {
+	position := chain.Position{Height: r.state.height, Index: len(r.Results)}
+	r.tables[idLog].Add(&idindex.Record{Key: key, Content: content, Position: position, Outcome: chain.OutcomeSettled})
+}
+
+// findRecords returns the live records of keys in a log, by index in keys. A failed read fails the block.
+func (r *blockRun) findRecords(kind int, keys []idindex.Key) map[int]idindex.Record {
+	log, records := *r.logs[kind], map[int]idindex.Record{}
+	if err := log.lookUpCommitted(r.ledger.indexes[kind], keys, r.ledger.options.Parallel); err != nil {
+		r.readError = err
+	}
+	for index, key := range keys {
+		if record, found := log.find(index, key); found {
+			records[index] = record
+		}
+	}
+	return records
 }

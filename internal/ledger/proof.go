@@ -38,12 +38,21 @@ func putRecordRange(w *codec.Writer, tree *recordTree, start, end string) {
 
 // ProveRecord returns the proof for chain.VerifyRecord and chain.VerifyMember.
 func (l *Ledger) ProveRecord(key string) (Proof, error) {
+	return l.proveRecords(key, chain.GetNextKey(key))
+}
+
+// ProveMembers returns the proof for chain.VerifyMembers.
+func (l *Ledger) ProveMembers() (Proof, error) {
+	return l.proveRecords(chain.GetMemberRecordKey(""), chain.GetMemberRecordKey("\xff"))
+}
+
+func (l *Ledger) proveRecords(start, end string) (Proof, error) {
 	committed := l.getContents()
 	w, err := committed.beginProof()
 	if err != nil {
 		return Proof{}, err
 	}
-	putRecordRange(w, committed.state.records, key, chain.GetNextKey(key))
+	putRecordRange(w, committed.state.records, start, end)
 	return committed.finishProof(w), nil
 }
 

@@ -34,7 +34,9 @@ func (h *harness) listProvenAccounts(prefix string, pageSize int) (accounts []Ac
 		require.LessOrEqual(h.t, len(page.Accounts), pageSize)
 		for _, account := range page.Accounts {
 			if after = account.Name; !account.IsClosed {
-				accounts = append(accounts, Account{Name: account.Name, Currency: account.Currency, Balance: account.Balance})
+				accounts = append(accounts, Account{
+					account.Name, account.Currency, account.Balance, chain.DecodeAccountAttributes(account.Attributes),
+				})
 			}
 		}
 		isLast = page.IsLast

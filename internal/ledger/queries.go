@@ -14,6 +14,7 @@ type Account struct {
 	Name     string
 	Currency string
 	Balance  int64
+	chain.AccountAttributes
 }
 
 // Currency is a currency with the sum of its balances.
@@ -58,6 +59,11 @@ func (l *Ledger) GetIDHorizonMs() int64 { return l.getContents().state.horizonMs
 // CheckSigner reports whether key is a payment key of signer.
 func (l *Ledger) CheckSigner(signer string, key chain.PublicKey) bool {
 	return l.getContents().state.registry.governance.HasPaymentKey(signer, key)
+}
+
+// CheckReader reports whether key is a payment key or a read-only key of signer.
+func (l *Ledger) CheckReader(signer string, key chain.PublicKey) bool {
+	return l.getContents().state.registry.governance.HasKey(signer, key)
 }
 
 // ListCurrencies returns every currency.
@@ -114,15 +120,16 @@ func (l *Ledger) GetAccount(name string) (account Account, height uint64, found 
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
 	if slot, hasSlot := l.names.findSlot(name); hasSlot {
-		account, found = readAccount(l.names.list, l.balances, slot)
+		account, found = l.state.readAccount(l.names.list, l.balances, slot)
 	}
 	return account, l.state.height, found
 }
 
-func readAccount(names nameList, balances balancePages, slot int) (account Account, isOpen bool) {
+func (s *state) readAccount(names nameList, balances balancePages, slot int) (account Account, isOpen bool) {
 	record, balance := names.getRecord(slot), balances.getBalance(slot)
 	if balance == closedBalance {
 		return Account{}, false
 	}
-	return Account{string(getRecordName(record)), string(getRecordCurrency(record)), balance}, true
+	name := string(getRecordName(record))
+	return Account{name, string(getRecordCurrency(record)), balance, s.getAttributes(name)}, true
 }

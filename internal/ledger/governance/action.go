@@ -14,18 +14,20 @@ const maxIssuers = 256
 
 // The action kinds, with the fields that each uses.
 const (
-	AdmitFirm        = "admit_firm"        // Name, Site, Stake, ConsensusKey, PeerAddress, PaymentKeys.
-	RemoveFirm       = "remove_firm"       // Name.
-	SetStake         = "set_stake"         // Name, Stake.
-	SetSite          = "set_site"          // Name, Site.
-	SetAddress       = "set_address"       // Name, PeerAddress.
-	SetConsensusKey  = "set_consensus_key" // Name, ConsensusKey.
-	SetPaymentKeys   = "set_payment_keys"  // Name (a firm or an issuer), PaymentKeys.
-	SetIssuer        = "set_issuer"        // Name, Currencies, PaymentKeys. Adds or replaces.
-	RemoveIssuer     = "remove_issuer"     // Name.
-	AddCurrency      = "add_currency"      // Name (the code), Value (the decimals).
-	SetParameter     = "set_parameter"     // Name, Value.
-	ActivateProtocol = "activate_protocol" // Value (the version), Height.
+	AdmitFirm        = "admit_firm"         // Name, Site, Stake, ConsensusKey, PeerAddress, PaymentKeys.
+	RemoveFirm       = "remove_firm"        // Name.
+	SetStake         = "set_stake"          // Name, Stake.
+	SetSite          = "set_site"           // Name, Site.
+	SetAddress       = "set_address"        // Name, PeerAddress.
+	SetConsensusKey  = "set_consensus_key"  // Name, ConsensusKey.
+	SetPaymentKeys   = "set_payment_keys"   // Name (a firm or an issuer), PaymentKeys.
+	SetIssuer        = "set_issuer"         // Name, Currencies, PaymentKeys. Adds or replaces.
+	RemoveIssuer     = "remove_issuer"      // Name.
+	AddCurrency      = "add_currency"       // Name (the code), Value (the decimals).
+	SetParameter     = "set_parameter"      // Name, Value.
+	SetKeyRole       = "set_key_role"       // Name (a firm or an issuer), Key (one of its payment keys), Role.
+	SetEncryptionKey = "set_encryption_key" // Name (a firm or an issuer), Key.
+	ActivateProtocol = "activate_protocol"  // Value (the version), Height.
 )
 
 // The names that SetParameter accepts.
@@ -47,6 +49,8 @@ type Action struct {
 	Currencies   []string          `json:"currencies,omitempty"`
 	Value        uint64            `json:"value,omitempty"`
 	Height       uint64            `json:"height,omitempty"`
+	Key          chain.PublicKey   `json:"key,omitzero"`
+	Role         *chain.KeyRole    `json:"role,omitempty"`
 }
 
 // NewAdmission returns the action that admits firm.
@@ -94,6 +98,8 @@ var actionRules = map[string]actionRule{
 	RemoveIssuer:     {fields: []string{"name"}, apply: removeIssuer},
 	AddCurrency:      {fields: []string{"name", "value"}, apply: addCurrency},
 	SetParameter:     {fields: []string{"name", "value"}, apply: setParameter},
+	SetKeyRole:       {fields: []string{"name", "key", "role"}, selfService: true, isProtocolV2: true, apply: setKeyRole},
+	SetEncryptionKey: {fields: []string{"name", "key"}, selfService: true, isProtocolV2: true, apply: setEncryptionKey},
 	ActivateProtocol: {fields: []string{"value", "height"}, apply: activateProtocol},
 }
 
@@ -111,7 +117,7 @@ func (a *Action) validate() error {
 		{"name", a.Name != ""}, {"site", a.Site != ""}, {"stake", a.Stake != 0},
 		{"consensus_key", a.ConsensusKey != chain.PublicKey{}}, {"peer_address", a.PeerAddress != ""},
 		{"payment_keys", len(a.PaymentKeys) > 0}, {"currencies", len(a.Currencies) > 0},
-		{"value", a.Value != 0}, {"height", a.Height != 0},
+		{"value", a.Value != 0}, {"height", a.Height != 0}, {"key", a.Key != chain.PublicKey{}}, {"role", a.Role != nil},
 	} {
 		switch isUsed := slices.Contains(rule.fields, field.name); {
 		case field.isSet && !isUsed:
@@ -128,6 +134,9 @@ func (a *Action) validate() error {
 			return fmt.Errorf("action %s has the value %.32q; expected at most %d printable ASCII characters", a.Kind, text, math.MaxUint8)
 		}
 	}
+	if a.Role != nil {
+		return a.Role.Validate()
+	}
 	return nil
 }
 
@@ -135,13 +144,19 @@ func isPrintable(text string) bool {
 	return !slices.ContainsFunc([]byte(text), func(character byte) bool { return character < ' ' || character > '~' })
 }
 
-// EncodeTo appends every field, used or not.
+// EncodeTo appends every field of protocol 1, used or not, and then the later fields that are used.
 func (a Action) EncodeTo(w *codec.Writer) {
 	w.PutString8(a.Kind)
 	putFirm(w, a.buildFirm())
 	putStrings(w, a.Currencies)
 	w.PutUint64(a.Value)
 	w.PutUint64(a.Height)
+	if a.Key != (chain.PublicKey{}) {
+		a.Key.EncodeTo(w)
+	}
+	if a.Role != nil {
+		a.Role.EncodeTo(w)
+	}
 }
 
 const minActionBytes = 68
@@ -150,6 +165,12 @@ func readAction(r *codec.Reader) Action {
 	kind := r.ReadString8()
 	action := NewAdmission(readFirm(r))
 	action.Kind, action.Currencies, action.Value, action.Height = kind, readStrings(r), r.ReadUint64(), r.ReadUint64()
+	if slices.Contains(actionRules[kind].fields, "key") {
+		action.Key = chain.ReadPublicKey(r)
+	}
+	if slices.Contains(actionRules[kind].fields, "role") {
+		action.Role = new(chain.ReadKeyRole(r))
+	}
 	return action
 }
 
@@ -162,6 +183,9 @@ func (a *Action) buildFirm() chain.Firm {
 
 // listKeys returns the keys that the action registers.
 func (a *Action) listKeys() []chain.PublicKey {
+	if a.Kind == SetEncryptionKey {
+		return []chain.PublicKey{a.Key}
+	}
 	if a.ConsensusKey == (chain.PublicKey{}) {
 		return a.PaymentKeys
 	}

@@ -43,6 +43,10 @@ func (s *State) ApplyChange(chainID chain.Hash, change *Change, height uint64, t
 	if change.ChainID != chainID {
 		return nil, fmt.Errorf("change belongs to chain %s; expected %s", change.ChainID, chainID)
 	}
+	// Release 0.1.0 cannot decode an action of protocol 2, so it never gets as far as the signatures.
+	if err := s.checkProtocol(change.Actions); err != nil {
+		return nil, err
+	}
 	applied, err := s.recordChange(change, timeMs)
 	if err != nil {
 		return nil, err
@@ -63,13 +67,13 @@ func (s *State) ApplyChange(chainID chain.Hash, change *Change, height uint64, t
 
 // PreviewActions returns the state that valid actions would produce at height, whoever signs them.
 func (s *State) PreviewActions(actions []Action, height uint64) (*State, error) {
+	if err := s.checkProtocol(actions); err != nil {
+		return nil, err
+	}
 	next := *s
 	next.Firms, next.Issuers, next.Currencies = slices.Clone(s.Firms), slices.Clone(s.Issuers), slices.Clone(s.Currencies)
 	for index := range actions {
 		action := &actions[index]
-		if actionRules[action.Kind].isProtocolV2 && !s.UsesProtocolV2 {
-			return nil, fmt.Errorf("action %s requires protocol %d", action.Kind, chain.ProtocolV2)
-		}
 		if err := actionRules[action.Kind].apply(&next, action, height); err != nil {
 			return nil, fmt.Errorf("action %s: %w", action.Kind, err)
 		}
@@ -78,7 +82,19 @@ func (s *State) PreviewActions(actions []Action, height uint64) (*State, error) 
 		return nil, err
 	}
 	next.indexPaymentKeys()
+	if err := next.finishKeySettings(); err != nil {
+		return nil, err
+	}
 	return &next, nil
+}
+
+func (s *State) checkProtocol(actions []Action) error {
+	for _, action := range actions {
+		if actionRules[action.Kind].isProtocolV2 && !s.UsesProtocolV2 {
+			return fmt.Errorf("action %s requires protocol %d", action.Kind, chain.ProtocolV2)
+		}
+	}
+	return nil
 }
 
 // recordChange returns the replay records that follow the change. A record outlives its change's expiry.
@@ -127,14 +143,16 @@ func (s *State) checkSigners(change *Change) error {
 		if approvingStake, totalStake := s.SumApprovals(change); 3*approvingStake <= 2*totalStake {
 			return fmt.Errorf("stake %d of %d has signed; more than two thirds is required", approvingStake, totalStake)
 		}
-	} else if !slices.ContainsFunc(s.paymentKeys[change.Author], change.IsSignedBy) {
-		return fmt.Errorf("no current payment key of %s has signed", change.Author)
+	} else if !slices.ContainsFunc(s.paymentKeys[change.Author], func(key chain.PublicKey) bool {
+		return change.IsSignedBy(key) && s.canAuthorChange(change.Author, key)
+	}) {
+		return fmt.Errorf("no current payment key of %s has signed whose role permits changes", change.Author)
 	} else if firm := s.FindFirm(change.Author); firm != nil && !change.IsSignedBy(firm.ConsensusKey) {
 		return fmt.Errorf("the current consensus key of %s has not signed", change.Author)
 	}
 	for _, action := range change.Actions {
 		for _, key := range action.listKeys() {
-			isKept := key != action.ConsensusKey && s.HasPaymentKey(action.Name, key)
+			isKept := key != action.ConsensusKey && s.HasKey(action.Name, key)
 			if !isKept && !change.IsSignedBy(key) {
 				return fmt.Errorf("new key %s of %s has not signed as proof of possession", key, action.Name)
 			}

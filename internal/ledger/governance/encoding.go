@@ -25,6 +25,9 @@ func (s *State) EncodeTo(w *codec.Writer) {
 		w.PutString8(change.author)
 		w.PutInt64(change.retainUntilMs)
 	})
+	if s.UsesProtocolV2 {
+		s.encodeKeySettings(w)
+	}
 }
 
 // ReadState decodes and validates a State.
@@ -49,7 +52,9 @@ func ReadState(r *codec.Reader) *State {
 	if err := s.validate(); err != nil {
 		r.Fail("governance state: %v", err)
 	}
-	s.indexPaymentKeys()
+	if s.indexPaymentKeys(); s.UsesProtocolV2 && r.GetError() == nil {
+		s.readKeySettings(r)
+	}
 	return s
 }
 

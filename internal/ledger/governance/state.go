@@ -25,6 +25,7 @@ type State struct {
 	UsesProtocolV2 bool
 
 	applied     []appliedChange
+	keys        keySettings
 	paymentKeys map[string][]chain.PublicKey // Derived from Firms and Issuers.
 }
 
@@ -65,12 +66,12 @@ func (s *State) StartProtocolV2() *State {
 func (s *State) IterateMembers() iter.Seq2[string, chain.Member] {
 	return func(yield func(string, chain.Member) bool) {
 		for _, firm := range s.Firms {
-			if !yield(firm.Name, chain.Member{PaymentKeys: firm.PaymentKeys}) {
+			if !yield(firm.Name, s.buildMember(firm.Name, nil)) {
 				return
 			}
 		}
 		for _, issuer := range s.Issuers {
-			if !yield(issuer.Name, chain.Member{PaymentKeys: issuer.PaymentKeys, Currencies: issuer.Currencies}) {
+			if !yield(issuer.Name, s.buildMember(issuer.Name, issuer.Currencies)) {
 				return
 			}
 		}
@@ -87,9 +88,9 @@ func (s *State) indexPaymentKeys() {
 	}
 }
 
-// HasPaymentKey reports whether key signs for the firm or issuer named signer.
+// HasPaymentKey reports whether key signs for the firm or issuer named signer. A read-only key does not.
 func (s *State) HasPaymentKey(signer string, key chain.PublicKey) bool {
-	return slices.Contains(s.paymentKeys[signer], key)
+	return s.HasKey(signer, key) && !s.GetKeyRole(signer, key).IsReadOnly
 }
 
 // FindFirm returns the firm with name, or nil.

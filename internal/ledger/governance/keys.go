@@ -1,0 +1,120 @@
+package governance
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+)
+
+// memberKey is a payment key of a firm or issuer.
+type memberKey struct {
+	member string
+	key    chain.PublicKey
+}
+
+// keySettings is what members have set for their keys. A change replaces a map and never modifies it.
+type keySettings struct {
+	roles          map[memberKey]chain.KeyRole // Restricted keys only.
+	encryptionKeys map[string]chain.PublicKey  // By member.
+}
+
+// GetKeyRole returns the role of a payment key of member.
+func (s *State) GetKeyRole(member string, key chain.PublicKey) chain.KeyRole {
+	return s.keys.roles[memberKey{member, key}]
+}
+
+// HasKey reports whether key is registered for member, read-only or not.
+func (s *State) HasKey(member string, key chain.PublicKey) bool {
+	return slices.Contains(s.paymentKeys[member], key)
+}
+
+// canAuthorChange reports whether a payment key's signature counts for member's own change. An issuer
+// has no consensus key as a second factor, so a restricted key could otherwise lift its own limits.
+func (s *State) canAuthorChange(member string, key chain.PublicKey) bool {
+	role := s.GetKeyRole(member, key)
+	return !role.IsReadOnly && (!role.IsRestricted() || s.FindFirm(member) != nil)
+}
+
+func (s *State) buildMember(name string, currencies []string) chain.Member {
+	keys := s.paymentKeys[name]
+	member := chain.Member{PaymentKeys: keys, Currencies: currencies, EncryptionKey: cmp.Or(s.keys.encryptionKeys[name], keys[0])}
+	for _, key := range keys {
+		member.Roles = append(member.Roles, s.GetKeyRole(name, key))
+	}
+	return member
+}
+
+// withEntry returns a copy of entries that has value under key.
+func withEntry[K comparable, V any](entries map[K]V, key K, value V) map[K]V {
+	next := map[K]V{}
+	maps.Copy(next, entries)
+	next[key] = value
+	return next
+}
+
+func setKeyRole(s *State, a *Action, _ uint64) error {
+	if s.indexPaymentKeys(); !s.HasKey(a.Name, a.Key) { // An earlier action may have added the key.
+		return fmt.Errorf("key %s is not a payment key of %q", a.Key, a.Name)
+	}
+	for _, limit := range a.Role.Limits {
+		if s.FindCurrency(limit.Currency) == nil {
+			return fmt.Errorf("currency %s does not exist", limit.Currency)
+		}
+	}
+	s.keys.roles = withEntry(s.keys.roles, memberKey{a.Name, a.Key}, *a.Role)
+	return nil
+}
+
+func setEncryptionKey(s *State, a *Action, _ uint64) error {
+	if s.FindFirm(a.Name) == nil && s.FindIssuer(a.Name) == nil {
+		return fmt.Errorf("%q is neither a firm nor an issuer", a.Name)
+	}
+	s.keys.encryptionKeys = withEntry(s.keys.encryptionKeys, a.Name, a.Key)
+	return a.Key.Validate()
+}
+
+// finishKeySettings drops the settings of removed keys and members, and refuses a state in which a
+// member could never change its keys again.
+func (s *State) finishKeySettings() error {
+	s.keys = keySettings{maps.Clone(s.keys.roles), maps.Clone(s.keys.encryptionKeys)}
+	maps.DeleteFunc(s.keys.roles, func(owned memberKey, role chain.KeyRole) bool {
+		return !role.IsRestricted() || !s.HasKey(owned.member, owned.key)
+	})
+	maps.DeleteFunc(s.keys.encryptionKeys, func(name string, _ chain.PublicKey) bool { return s.paymentKeys[name] == nil })
+	for name, member := range s.IterateMembers() {
+		if !slices.ContainsFunc(member.PaymentKeys, func(key chain.PublicKey) bool { return s.canAuthorChange(name, key) }) {
+			return fmt.Errorf("%s must keep a payment key that is not read-only, and an issuer one without limits", name)
+		}
+	}
+	return nil
+}
+
+// encodeKeySettings appends, for each member in order, its published encryption key and its roles.
+func (s *State) encodeKeySettings(w *codec.Writer) {
+	for name, member := range s.IterateMembers() {
+		s.keys.encryptionKeys[name].EncodeTo(w)
+		for _, role := range member.Roles {
+			role.EncodeTo(w)
+		}
+	}
+}
+
+// readKeySettings follows the members of a valid state.
+func (s *State) readKeySettings(r *codec.Reader) {
+	settings := keySettings{map[memberKey]chain.KeyRole{}, map[string]chain.PublicKey{}}
+	for name, member := range s.IterateMembers() {
+		if key := chain.ReadPublicKey(r); key != (chain.PublicKey{}) {
+			settings.encryptionKeys[name] = key
+		}
+		for _, key := range member.PaymentKeys {
+			if role := chain.ReadKeyRole(r); role.IsRestricted() {
+				settings.roles[memberKey{name, key}] = role
+			}
+		}
+	}
+	s.keys = settings
+}

@@ -1,0 +1,65 @@
+package ledger
+
+import (
+	"encoding/binary"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/idindex"
+)
+
+// MaxReturns bounds the partial returns of one payment, and with it the index reads of a return.
+const MaxReturns = 8
+
+const tagReturnKey = "wickerline/2/return-key\x00"
+
+// Return records are in idLog, which keeps them on disk and forgets them in order of execution: none is
+// forgotten while its payment can be returned. Record n holds the sum of a payment's first n
+// returns. Record 0 exists only for a hold, and says that it was accepted.
+func computeReturnKey(paymentDigest chain.Hash, number int) idindex.Key {
+	digest := chain.ComputeHash(tagReturnKey, paymentDigest[:], []byte{byte(number)})
+	return idindex.Key(digest[:])
+}
+
+func (r *blockRun) addReturnRecord(paymentDigest chain.Hash, number int, returnedAmount int64) {
+	var content idindex.ContentDigest
+	binary.BigEndian.PutUint64(content[:], uint64(returnedAmount))
+	r.addSettledRecord(computeReturnKey(paymentDigest, number), content)
+}
+
+func (r *blockRun) applyReturn(signer string, operation *chain.Operation) chain.Reason {
+	original := operation.GetOriginal()
+	if chain.GetAccountFirm(original.Credit) != signer {
+		return chain.ReasonNotAuthorized
+	}
+	digest, keys := original.ComputeDigest(original.GetPayer()), make([]idindex.Key, 1+MaxReturns)
+	for number := range keys {
+		keys[number] = computeReturnKey(digest, number)
+	}
+	var expectedContent idindex.ContentDigest
+	if original.Kind == chain.KindTransfer {
+		// The payer can renew the record of its ID, and so make it outlast the return records.
+		if original.CreatedAtMs < r.state.horizonMs {
+			return chain.ReasonUnknownOriginal
+		}
+		keys[0], expectedContent = idindex.ComputeKey(original.GetPayer(), original.ID), idindex.ContentDigest(digest[:])
+	}
+	records := r.findRecords(idLog, keys)
+	if records[0].Outcome != chain.OutcomeSettled || records[0].Content != expectedContent {
+		return chain.ReasonUnknownOriginal
+	}
+	returnCount, returnedAmount := len(records)-1, int64(0)
+	if last := records[returnCount]; returnCount > 0 {
+		returnedAmount = int64(binary.BigEndian.Uint64(last.Content[:]))
+	}
+	switch {
+	case operation.Amount > original.Amount-returnedAmount:
+		return chain.ReasonReturnExceedsOriginal
+	case returnCount == MaxReturns:
+		return chain.ReasonReturnLimit
+	}
+	reason := r.moveMoney(signer, operation.GetTerms(), chain.KindReturn)
+	if reason == chain.ReasonNone {
+		r.addReturnRecord(digest, returnCount+1, returnedAmount+operation.Amount)
+	}
+	return reason
+}
