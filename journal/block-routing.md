@@ -47,3 +47,8 @@ The expectation was a clear win for batches, and at this rate there is none: wit
 block's shards fit one congestion window each. Batches stay the default because they also win with few validators per
 site (above), and because their data travels before the proposal, so a large block does not lengthen the critical path.
 Coded blocks stay behind `consensus.block_routing` for large networks that are short of CPU at moderate rates.
+
+## Removal
+
+The losing variant had no deployment that needed it, and each change to the relays had to carry it. Commit b0af144 is
+the last release with it, and 9969c10 the last commit.

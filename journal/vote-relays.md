@@ -37,3 +37,8 @@ signatures in one batch.
 I assumed that unverified forwarding could cost only time. A review showed how much: a relay accepted a vote in any
 validator's name as that validator's, so one faulty neighbour could displace a whole site's votes at every height. A
 validator now hands in only its own vote, and each peer has a budget for relayed bytes and failed checks.
+
+## Removal
+
+The losing variant had no deployment that needed it, and each change to the relays had to carry it. Commit b0af144 is
+the last release with it, and 9969c10 the last commit.

@@ -2,6 +2,7 @@ package home
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -18,14 +19,6 @@ import (
 // ConfigVersion is the version of config.toml that this release reads and writes.
 const ConfigVersion = 1
 
-// Values of ConsensusConfig.VoteRouting and ConsensusConfig.BlockRouting.
-const (
-	VoteRoutingRelay    = "relay"
-	VoteRoutingDirect   = "direct"
-	BlockRoutingBatches = "batches"
-	BlockRoutingCoded   = "coded"
-)
-
 // Config is the content of config.toml. docs/configuration.md describes every key.
 type Config struct {
 	Version       int    `toml:"version"`
@@ -38,7 +31,7 @@ type Config struct {
 	Admin     AdminConfig     `toml:"admin"`
 	Log       LogConfig       `toml:"log"`
 	Storage   StorageConfig   `toml:"storage,omitempty"`
-	Consensus ConsensusConfig `toml:"consensus"`
+	Consensus ConsensusConfig `toml:"consensus,omitempty"`
 }
 
 // PeerConfig configures the connections between validators.
@@ -109,13 +102,10 @@ type ConsensusConfig struct {
 	ProposeTimeout Duration `toml:"propose_timeout,omitempty"`
 	// BlockPace fixes the least interval between proposals. Zero derives it from measured delay.
 	BlockPace Duration `toml:"block_pace,omitempty"`
-	// The delays of package relay, which trade packets against latency. Zero selects the default.
-	BundleInterval    Duration `toml:"bundle_interval,omitempty"`
-	DistributionDelay Duration `toml:"distribution_delay,omitempty"`
-	VoteBundleDelay   Duration `toml:"vote_bundle_delay,omitempty"`
 
-	VoteRouting  string `toml:"vote_routing"`
-	BlockRouting string `toml:"block_routing"`
+	// Release 0.1.0 wrote these two keys with the only values that remain.
+	VoteRouting  string `toml:"vote_routing,omitempty"`
+	BlockRouting string `toml:"block_routing,omitempty"`
 }
 
 // Duration is a time.Duration that TOML holds as a string, such as "500ms".
@@ -142,7 +132,6 @@ func GetDefaultConfig(name string) Config {
 		Peer:          PeerConfig{ListenAddress: ":7400"},
 		API:           APIConfig{ListenAddress: "127.0.0.1:7401", RequireTLS: true},
 		Admin:         AdminConfig{ListenAddress: "127.0.0.1:7402"},
-		Consensus:     ConsensusConfig{VoteRouting: VoteRoutingRelay, BlockRouting: BlockRoutingBatches},
 	}
 }
 
@@ -188,8 +177,8 @@ func (c *Config) Validate() error {
 		validateAddress("api.listen_address", c.API.ListenAddress),
 		validateLoopbackAddress("admin.listen_address", c.Admin.ListenAddress),
 		c.Storage.validateRanges(),
-		validateChoice("consensus.vote_routing", c.Consensus.VoteRouting, VoteRoutingRelay, VoteRoutingDirect),
-		validateChoice("consensus.block_routing", c.Consensus.BlockRouting, BlockRoutingBatches, BlockRoutingCoded),
+		validateChoice("consensus.vote_routing", cmp.Or(c.Consensus.VoteRouting, "relay"), "relay"),
+		validateChoice("consensus.block_routing", cmp.Or(c.Consensus.BlockRouting, "batches"), "batches"),
 	)
 }
 

@@ -22,7 +22,6 @@ import (
 	"github.com/wickerline/wickerline/internal/server/transport"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/store"
-	"github.com/wickerline/wickerline/internal/validator/relay"
 	"github.com/wickerline/wickerline/internal/validator/replica"
 	"github.com/wickerline/wickerline/internal/validator/statesync"
 )
@@ -105,13 +104,8 @@ func (n *node) openReplica(directory disk.FS, watermark disk.File, bootNonce uin
 
 func buildReplicaOptions(config home.Config) replica.Options {
 	return replica.Options{
-		Relay: relay.Options{
-			BundleInterval: config.Consensus.BundleInterval.Duration, DistributionDelay: config.Consensus.DistributionDelay.Duration,
-			VoteBundleDelay: config.Consensus.VoteBundleDelay.Duration, CodedBlocks: config.Consensus.BlockRouting == home.BlockRoutingCoded,
-		},
 		ProposeTimeout: config.Consensus.ProposeTimeout.Duration,
 		BlockPace:      config.Consensus.BlockPace.Duration,
-		DirectVotes:    config.Consensus.VoteRouting == home.VoteRoutingDirect,
 		Archive:        config.Storage.Archive,
 		BlockRetention: config.Storage.BlockRetention.Duration,
 		SnapshotGap:    config.Storage.SnapshotGap,

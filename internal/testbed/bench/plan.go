@@ -161,7 +161,7 @@ func (p *Plan) buildNetworkOptions(w *workload.Workload) (options devnet.Options
 func convertSetting(setting string) (string, error) {
 	key, value, hasValue := strings.Cut(setting, "=")
 	if !hasValue {
-		return "", fmt.Errorf("setting %q must be KEY=VALUE, such as consensus.vote_routing=direct", setting)
+		return "", fmt.Errorf("setting %q must be KEY=VALUE, such as log.level=DEBUG", setting)
 	}
 	if config := home.GetDefaultConfig(""); config.Merge([]byte(setting)) == nil {
 		return setting, nil

@@ -57,7 +57,7 @@ type Options struct {
 	Accounts      []chain.GenesisAccount
 	Parameters    chain.Parameters // The zero value selects chain.GetDefaultParameters.
 	PipelineDepth int              // 0 selects chain.DefaultPipelineDepth.
-	// ConfigOverrides are TOML documents, such as `consensus.vote_routing = "direct"`, for every config.toml.
+	// ConfigOverrides are TOML documents, such as `log.level = "DEBUG"`, for every config.toml.
 	ConfigOverrides []string
 }
 

@@ -43,7 +43,7 @@ func (p *process) corruptMessage(to *machine, message wire.Message) wire.Message
 	}
 	if p.behavior&withholdsData != 0 && p.drawStableIndex(3, uint64(to.index), uint64(c.now/time.Second)) > 0 {
 		switch message.(type) {
-		case *wire.Batches, *wire.Manifest, *wire.Shard, *wire.SyncResponse, *wire.PartChunk:
+		case *wire.Batches, *wire.Manifest, *wire.SyncResponse, *wire.PartChunk:
 			return nil
 		}
 	}
@@ -135,8 +135,6 @@ func (p *process) corruptRelayedContent(message wire.Message) wire.Message {
 		case 2:
 			clear(message.Signatures)
 		}
-	case *wire.Shard:
-		message.Data = c.changeOneByte(message.Data)
 	case *wire.Voters:
 		message.Validators = chain.Bitmap{0xFF, 0xFF}
 	case *wire.Proposal:

@@ -187,7 +187,7 @@ func TestLocalSettingsAndRestartsDoNotChangeTheState(t *testing.T) {
 	s := newScenario(t, newConfig(6, 4, 2))
 	for index, m := range s.machines {
 		m.clockOffset = time.Duration(index) * 200 * time.Millisecond
-		m.options.DirectVotes, m.options.Ledger.CheckpointBlocks, m.options.Store.SegmentBytes = index%2 == 0, 3*index, int64(5000*index)
+		m.options.Ledger.CheckpointBlocks, m.options.Store.SegmentBytes = 3*index, int64(5000*index)
 	}
 	s.startAll()
 	s.startLoad(30 * time.Millisecond)

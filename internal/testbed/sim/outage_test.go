@@ -32,7 +32,6 @@ func TestCommitsResumeAfterADayWithoutQuorum(t *testing.T) {
 func TestCommitsResumeAfterTenThousandFailedRounds(t *testing.T) {
 	t.Parallel()
 	config := newConfig(2, 7, 1)
-	config.options.DirectVotes = true
 	s := startIdleScenario(t, config)
 	laggard := s.machines[6]
 	laggard.kill()

@@ -121,8 +121,6 @@ func (c *config) drawOptions(random *rand.Rand) {
 	c.parameters.MinBlockIntervalMs = drawElement[int64](random, 0, 0, 0, 0, 0, 0, 150, 2000)
 	c.parameters.IDRetentionMs = drawElement(random, c.parameters.IDRetentionMs, c.parameters.IDRetentionMs, 6000, 1500)
 	options := &c.options
-	options.DirectVotes = random.IntN(4) == 0 && len(c.stakes) <= 20
-	options.Relay.CodedBlocks = random.IntN(8) == 0
 	options.BlockPace = drawElement(random, 0, 0, 100*time.Millisecond)
 	options.SnapshotGap = drawElement[uint64](random, 0, 4, 12)
 	options.Store.SegmentBytes = drawElement[int64](random, 0, 4000, 16000)

@@ -63,8 +63,7 @@ func (r *Router) isRequestValid(sender int, message *wire.Relayed) bool {
 	case wire.HopAdopt:
 		return isBatches
 	}
-	_, isShard := message.Content.(*wire.Shard)
-	return senderSite == r.site && (isBatches || isShard)
+	return senderSite == r.site && isBatches
 }
 
 // takeBudget reports whether peer may have content relayed now.
@@ -76,7 +75,7 @@ func (r *Router) takeBudget(peer string, content wire.Message) bool {
 	}
 	now, byteCount := r.clock.GetMonotonic(), 0
 	switch content := content.(type) {
-	case interface{ CountBytes() int }:
+	case *wire.Batches:
 		return budgets.data.tryCharge(now, dataBurst, content.CountBytes(), dataBytesPerSecond)
 	case *wire.Votes:
 		byteCount = len(content.Signatures) * len(chain.Signature{})

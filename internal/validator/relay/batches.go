@@ -10,6 +10,11 @@ import (
 )
 
 const (
+	// bundleInterval is how long a site collects batches before it sends them to the other sites.
+	bundleInterval = 10 * time.Millisecond
+	// distributionDelay is how long batches wait for others on their way to a validator that is not about
+	// to propose. A proposal ends the wait.
+	distributionDelay = 150 * time.Millisecond
 	// maxBundleBytes keeps a bundle within the initial congestion window. Bundles take turns on the many
 	// connections between two sites, so none waits for TCP slow start at any rate.
 	maxBundleBytes = BulkBytes - 512
@@ -53,7 +58,7 @@ func (r *Router) SendBatch(batch *chain.Batch, isProposerSoon bool) {
 		r.performDuty(message)
 		return
 	}
-	turn := uint64(r.clock.GetWallTime().UnixNano() / int64(r.options.BundleInterval))
+	turn := uint64(r.clock.GetWallTime().UnixNano() / int64(bundleInterval))
 	if turn != r.batches.handedTurn {
 		r.batches.handedTurn, r.batches.handedBytes = turn, 0
 	}
@@ -81,9 +86,8 @@ func (r *Router) handleBatches(message *wire.Relayed, batches *wire.Batches) {
 func (r *Router) collectBatches(batches *wire.Batches, isAdopted bool) {
 	state := &r.batches
 	if len(state.collected) == 0 {
-		interval := r.options.BundleInterval
-		elapsed := time.Duration(r.clock.GetWallTime().Add(-collectionSlack).UnixNano()) % interval
-		state.deadline = r.clock.GetMonotonic() + interval - elapsed
+		elapsed := time.Duration(r.clock.GetWallTime().Add(-collectionSlack).UnixNano()) % bundleInterval
+		state.deadline = r.clock.GetMonotonic() + bundleInterval - elapsed
 	}
 	for _, batch := range batches.Encoded {
 		if state.collectedBytes+len(batch) > maxBundleBytes {
@@ -115,10 +119,6 @@ func (r *Router) flushBatches() {
 	}
 	isAdopted := state.isAdopted
 	state.collected, state.collectedBytes, state.isAdopted = nil, 0, false
-	if r.options.CodedBlocks {
-		r.sendToProposers(bundle)
-		return
-	}
 	r.sendToOtherSites(wire.Relayed{IsAdopted: isAdopted, Sequence: sequence, Content: bundle}, paths...)
 	r.sendToDistributor(wire.Relayed{Path: paths[0], OriginSite: uint8(r.site), Sequence: sequence, Content: bundle})
 }
@@ -145,7 +145,7 @@ func (r *Router) distributeBundle(message *wire.Relayed, batches *wire.Batches) 
 		return
 	}
 	for _, validator := range r.epoch.GetSiteMembers(r.site) {
-		deadline := now + r.options.DistributionDelay
+		deadline := now + distributionDelay
 		if slices.Contains(r.batches.urgent, validator) {
 			deadline = 0
 		}

@@ -6,7 +6,6 @@
 package relay
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -31,21 +30,6 @@ const (
 
 var redundantPaths = []uint8{pathFastest, pathDirect}
 
-// Options trade packets against latency. A zero field selects its default.
-type Options struct {
-	// BundleInterval is how long a site collects batches before it sends them to the other sites.
-	BundleInterval time.Duration
-	// DistributionDelay is how long batches wait for others on their way to a validator that is not
-	// about to propose. A proposal ends the wait.
-	DistributionDelay time.Duration
-	// VoteBundleDelay is how long a relay waits for the rest of its site's votes.
-	VoteBundleDelay time.Duration
-	// CodedBlocks sends batches only to the upcoming proposers, which spread each block as erasure-coded
-	// shards. That takes fewer packets at high rates, but a block's batches then travel and are verified
-	// after its proposal, so it is off. It suits validators short of CPU. See journal/block-routing.md.
-	CodedBlocks bool
-}
-
 // Clock is a validator's time.
 type Clock interface {
 	// GetMonotonic returns the time since an arbitrary origin. It is positive and never decreases.
@@ -62,10 +46,9 @@ type recentSend struct {
 
 // Router is one validator's part in dissemination. It is not safe for concurrent use.
 type Router struct {
-	options Options
-	clock   Clock
-	outbox  *Outbox
-	name    string
+	clock  Clock
+	outbox *Outbox
+	name   string
 
 	epoch *chain.Epoch
 	self  int // noValidator if the firm is not in epoch.
@@ -79,8 +62,6 @@ type Router struct {
 	recentSends []recentSend
 	probeCount  uint64
 
-	expectedProposals []ExpectedProposal // Only with Options.CodedBlocks.
-
 	batches batchState
 	votes   voteState
 	// CrossSiteBatchBytes counts the batch bytes sent to other sites.
@@ -88,11 +69,8 @@ type Router struct {
 }
 
 // NewRouter returns the router of the firm with name. Call SetView before any other method.
-func NewRouter(name string, options Options, clock Clock, outbox *Outbox) *Router {
-	options.BundleInterval = cmp.Or(options.BundleInterval, 10*time.Millisecond)
-	options.DistributionDelay = cmp.Or(options.DistributionDelay, 150*time.Millisecond)
-	options.VoteBundleDelay = cmp.Or(options.VoteBundleDelay, 6*time.Millisecond)
-	return &Router{options: options, clock: clock, outbox: outbox, name: name, connected: map[string]bool{}, budgets: map[string]*peerBudgets{}}
+func NewRouter(name string, clock Clock, outbox *Outbox) *Router {
+	return &Router{clock: clock, outbox: outbox, name: name, connected: map[string]bool{}, budgets: map[string]*peerBudgets{}}
 }
 
 // SetView gives the last decided height, the epoch of the next, and the validators not to use as relays.
@@ -106,7 +84,7 @@ func (r *Router) SetView(height uint64, epoch *chain.Epoch, avoided chain.Bitmap
 	previous := r.epoch
 	r.epoch, r.self, r.site = epoch, noValidator, 0
 	// These hold validator indexes of the previous epoch.
-	r.recentSends, r.expectedProposals, r.batches.urgent = nil, nil, nil
+	r.recentSends, r.batches.urgent = nil, nil
 	if self, isMember := epoch.FindValidator(r.name); isMember {
 		r.self, r.site = self, epoch.GetSiteIndex(self)
 	}
@@ -163,8 +141,6 @@ func (r *Router) performDuty(message *wire.Relayed) {
 	switch content := message.Content.(type) {
 	case *wire.Batches:
 		r.handleBatches(message, content)
-	case *wire.Shard:
-		r.distributeShard(content)
 	case *wire.Votes:
 		r.handleVotes(message, content)
 	case *wire.Proposal:
@@ -244,17 +220,13 @@ func (r *Router) sendToRelay(message *wire.Relayed, encoded []byte, choose func(
 		return
 	}
 	class := ClassConsensus
-	if batches, isData := message.Content.(interface{ CountBytes() int }); isData {
+	if batches, isData := message.Content.(*wire.Batches); isData {
 		class = ClassData
 		if r.epoch.GetSiteIndex(validator) != r.site {
 			r.CrossSiteBatchBytes += uint64(batches.CountBytes())
 		}
 	}
-	if r.needsBulkLane(message, validator) {
-		r.outbox.sendBulk(r.epoch.Validators[validator].Name, encoded)
-	} else {
-		r.outbox.Enqueue(r.epoch.Validators[validator].Name, class, encoded, 0)
-	}
+	r.outbox.Enqueue(r.epoch.Validators[validator].Name, class, encoded, 0)
 	if len(r.recentSends) < maxRecentSends {
 		r.recentSends = append(r.recentSends, recentSend{r.clock.GetMonotonic(), validator, func() { r.sendToRelay(message, encoded, choose) }})
 	}

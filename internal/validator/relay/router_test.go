@@ -43,7 +43,7 @@ func newMesh(t *testing.T) *mesh {
 	require.NoError(t, err)
 	m := &mesh{t: t, now: time.Second, epoch: epoch, sent: make([]frameLog, validatorCount), received: make([][]wire.Message, validatorCount)}
 	for index, validator := range epoch.Validators {
-		router := NewRouter(validator.Name, Options{}, m, NewOutbox(&m.sent[index]))
+		router := NewRouter(validator.Name, m, NewOutbox(&m.sent[index]))
 		router.SetView(0, epoch, nil)
 		for _, peer := range epoch.Validators {
 			router.SetConnected(peer.Name, peer != validator)

@@ -10,6 +10,8 @@ import (
 )
 
 const (
+	// voteBundleDelay is how long a relay waits for the rest of its site's votes.
+	voteBundleDelay = 6 * time.Millisecond
 	// maxDuties bounds the state that votes for arbitrary heights and rounds can create.
 	maxDuties = 128
 	// dutyHeightRange is how far above the last decided height a validator relays votes.
@@ -88,7 +90,7 @@ func (r *Router) handleVotes(message *wire.Relayed, votes *wire.Votes) {
 		return
 	}
 	if len(d.unsent) == 0 {
-		d.deadline = r.clock.GetMonotonic() + r.options.VoteBundleDelay
+		d.deadline = r.clock.GetMonotonic() + voteBundleDelay
 	}
 	d.localVoters.Set(vote.Validator)
 	d.path, d.unsent = message.Path, append(d.unsent, vote)

@@ -100,7 +100,6 @@ func (r *Replica) trackLocalBatch(batch *chain.Batch) {
 
 func (r *Replica) sendLocalBatch(batch *chain.Batch) {
 	r.router.SendBatch(batch, r.upcoming.includesSelf)
-	r.trackForwardedBatch(batch)
 }
 
 func (r *Replica) isLoadHigh() bool {

@@ -35,7 +35,7 @@ type fetchWaiter struct {
 // for the whole site, and then from the proposer and the validators that voted for the block.
 func (r *Replica) fetchCandidate(state *heightState, c *candidate) {
 	if c.fetch.nextAt == 0 {
-		c.fetch.nextAt = r.now + r.getFirstFetchDelay()
+		c.fetch.nextAt = r.now + firstFetchDelay
 	}
 	if !r.hasReached(c.fetch.nextAt) {
 		return

@@ -61,8 +61,6 @@ func (r *Replica) handleMessage(sender *peer, message wire.Message, arrivalMs in
 		r.markSeen(message.Height, message.Validators)
 	case *wire.Batches:
 		r.handleBatches(sender, message)
-	case *wire.Shard:
-		return r.handleShard(sender, message)
 	case *wire.Stalled:
 		r.answerStalled(sender, message)
 	case *wire.Fetch:

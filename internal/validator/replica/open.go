@@ -24,7 +24,7 @@ func Open(config Config, env Environment) (*Replica, error) {
 		mempool: mempool.New(), outbox: relay.NewOutbox(env.Network), syncer: blocksync.New(int(nameHash >> 16)),
 	}
 	r.pacer = mempool.NewPacer(r.mempool)
-	r.router = relay.NewRouter(config.Name, config.Options.Relay, env.Clock, r.outbox)
+	r.router = relay.NewRouter(config.Name, env.Clock, r.outbox)
 	r.batches.heldUntil, r.relayed.unverifiedIDs = map[chain.ShortID]time.Duration{}, map[chain.Hash]bool{}
 	r.peers.byName, r.peers.allowances = map[string]*peer{}, map[string]*allowance{}
 	if err := r.openStorage(uint64(nameHash)); err != nil {

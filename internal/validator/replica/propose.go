@@ -127,7 +127,6 @@ func (r *Replica) buildBlockIfDue(state *heightState) *candidate {
 	c := r.getCandidate(state, header.ComputeHash())
 	c.block = &chain.Block{Manifest: &chain.Manifest{Header: header, Evidence: evidence, BatchIDs: batchIDs}, Batches: batches}
 	r.setBlock(c, c.block)
-	r.sendCodedBlock(c.block)
 	r.acceptExecution(c, parent, execution)
 	return c
 }
@@ -147,7 +146,6 @@ func (r *Replica) updateUpcomingProposers() {
 		return
 	}
 	r.upcoming.key = key
-	r.updateExpectedProposals(next)
 	var proposers []int
 	for height := next; height < next+upcomingProposerCount; height++ {
 		if proposer, found := r.predictProposer(height); found {

@@ -30,10 +30,6 @@ type Options struct {
 	ProposeTimeout time.Duration
 	// BlockPace fixes the least interval between proposals instead of deriving it from measured delay.
 	BlockPace time.Duration
-	// DirectVotes sends each vote straight to every validator. It saves two hops inside a site, but
-	// takes 2n(n-1) messages per height, so it is off; it suits networks of up to about 20 validators.
-	// See journal/vote-relays.md.
-	DirectVotes bool
 	// LogVotes logs each own vote and proposal as it leaves, for audits.
 	LogVotes bool
 	// Archive keeps every block and never skips blocks by a snapshot. It is off because the block log
@@ -44,7 +40,6 @@ type Options struct {
 	// SnapshotGap is the number of heights behind its peers from which a validator prefers a snapshot.
 	SnapshotGap uint64
 
-	Relay  relay.Options
 	Store  store.Options
 	Signer signer.Options
 	Ledger ledger.Options
@@ -115,7 +110,6 @@ type Replica struct {
 	upcoming      upcomingProposers
 	batches       batchState
 	relayed       relayedBatchState
-	coded         codedState
 	signing       signingQueues
 	rejoin        rejoinState
 	catchUp       syncState

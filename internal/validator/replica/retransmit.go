@@ -42,7 +42,7 @@ func (r *Replica) retransmitIfStalled(state *heightState) {
 	for _, vote := range state.sentVotes[chain.StepPrevote:] {
 		switch {
 		case vote == nil:
-		case state.stall.count == 1 && !r.options.DirectVotes:
+		case state.stall.count == 1:
 			r.router.SendVote(*vote)
 		default:
 			r.router.SendToAll(wire.NewSingleVote(*vote))

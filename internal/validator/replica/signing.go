@@ -113,12 +113,10 @@ func (r *Replica) sendOwnMessage(message ownMessage) {
 		state.machine.AddProposal(consensus.Proposal{Vote: vote, Quorum: message.proposal.Quorum, IsTimely: true})
 		return
 	}
-	if r.options.DirectVotes || isLateRound {
+	if isLateRound {
 		r.router.SendToAll(wire.NewSingleVote(vote))
 	}
-	if !r.options.DirectVotes {
-		r.router.SendVote(vote)
-	}
+	r.router.SendVote(vote)
 	if message.lock != nil && isLateRound {
 		// The next proposer must learn of this lock within the round.
 		r.router.SendToAll(&wire.Votes{Certificate: message.lock})

@@ -38,7 +38,6 @@ const (
 	TypeSnapshotOffer   Type = 33
 	TypePartRequest     Type = 34
 	TypePartChunk       Type = 35
-	TypeShard           Type = 48
 )
 
 // Message is one element of a frame.

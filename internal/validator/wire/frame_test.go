@@ -43,7 +43,6 @@ func listSampleMessages() []Message {
 		&Probe{RequestID: 1, ReplyID: 2, ClockMs: 3, BaseHeight: 4, FenceHeight: 5, IsStopping: true, RoundTrips: []time.Duration{0, time.Second}},
 		&SyncRequest{7, 64}, &SyncResponse{7, []EncodedBlock{{data, data[1:]}}}, &RejoinRequest{1}, &RejoinAnswer{1, 7, []chain.Vote{vote}},
 		&SnapshotRequest{7, 1}, &SnapshotOffer{[][]byte{data}, data[1:], data[2:]}, &partRequest, &PartChunk{partRequest, data},
-		&Shard{ShardSet{7, len(data), chain.Hash{1}}, 1, []chain.Hash{{2}}, data},
 	}
 }
 
@@ -86,7 +85,6 @@ func TestMalformedFramesAreRefusedWithTheirCause(t *testing.T) {
 		"content type 4":              EncodeFrame(0, &Relayed{Content: &Relayed{Content: new(Batches)}}),
 		"has hop 200":                 EncodeFrame(0, &Relayed{Hop: 200, Content: new(Batches)}),
 		"batch has 127 bytes":         EncodeFrame(0, &Batches{[][]byte{make([]byte, chain.MinBatchBytes-1)}}, &RejoinRequest{}),
-		"has a path of 2 hashes":      EncodeFrame(0, &Shard{ShardSet{7, 1, chain.Hash{1}}, 0, make([]chain.Hash, 2), []byte{1}}),
 		"does not match its header":   EncodeFrame(0, &Manifest{manifest}),
 		"does not sign its header":    encodeChangedProposal(func(p *Proposal) { p.Outline.Header.TimeMs++ }),
 		"lacks the prevotes":          encodeChangedProposal(func(p *Proposal) { p.Quorum.Round = 0 }),
@@ -120,7 +118,7 @@ func FuzzDecodeFrame(f *testing.F) {
 		require.Equal(t, frame, decoded)
 		for _, message := range frame.Messages {
 			switch message.(type) {
-			case *Relayed, *Proposal, *Votes, *Batches, *Shard, *Evidence:
+			case *Relayed, *Proposal, *Votes, *Batches, *Evidence:
 				_, err := DecodeFrame(EncodeFrame(0, message))
 				require.NoError(t, err, "%T in a frame of its own", message)
 			}

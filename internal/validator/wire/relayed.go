@@ -24,7 +24,7 @@ const (
 // NoSite marks a site that a Route does not reach.
 const NoSite = 0xFF
 
-// Relayed wraps a Proposal, Votes, Batches or Shard with a request to pass it on.
+// Relayed wraps a Proposal, Votes or Batches with a request to pass it on.
 type Relayed struct {
 	Hop Hop
 	// Path tells apart the redundant copies, which use different relays and routes.
@@ -56,7 +56,7 @@ func (m *Relayed) EncodeTo(w *codec.Writer) {
 func readRelayed(r *codec.Reader) *Relayed {
 	m := &Relayed{Hop: Hop(r.ReadUint8()), Path: r.ReadUint8(), OriginSite: r.ReadUint8(), Route: r.ReadBytes8(), Sequence: r.ReadUint32(), IsAdopted: r.ReadBool()}
 	contentType := Type(r.ReadUint8())
-	if m.Hop > HopDistribute || contentType != TypeProposal && contentType != TypeVotes && contentType != TypeBatches && contentType != TypeShard {
+	if m.Hop > HopDistribute || contentType != TypeProposal && contentType != TypeVotes && contentType != TypeBatches {
 		r.Fail("relayed message has hop %d and content type %d", m.Hop, contentType)
 		return m
 	}
