@@ -1,7 +1,8 @@
 /*
  * The voting rules of internal/validator/consensus, with heights in flight and crash recovery, under
- * arbitrary delay. README.md lists the abstractions. Line numbers refer to Algorithm 1 of
- * arXiv 1807.04938. Each BUG_ macro enables a known bug that must give a counterexample.
+ * arbitrary delay. Precommits follow height order here; chained.pml covers chained ones. README.md lists
+ * the abstractions. Line numbers refer to Algorithm 1 of arXiv 1807.04938. Each BUG_ macro enables a
+ * known bug that must give a counterexample.
  *
  * Properties:
  *   agreement          at most one block per height has a commit certificate

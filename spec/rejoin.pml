@@ -1,164 +1,191 @@
 /*
- * The fence of internal/validator/rejoin and the lost mark of internal/storage/signer. Three honest validators
- * restart with intact, empty or restored disks. The Byzantine one precommits everything and answers
- * with height 0. Each BUG_ macro enables a known bug, and each LIMIT_ macro a case outside the
- * guarantee; both must give a counterexample.
+ * The height fence of internal/validator/rejoin and the lost mark of internal/storage/signer. With WIPES, three
+ * honest validators lose their disks, and the Byzantine one precommits everything and answers with height 0.
+ * With ROLLBACKS, all four are honest and validator 0 returns to any earlier disk without noticing. Each BUG_
+ * macro enables a known bug, and each LIMIT_ macro a case outside the guarantee; both must give a counterexample.
  *
- * Property: log_is_complete, no validator signs at a height where its log may lack a vote.
+ * Property: log_is_complete, the fence covers every height at which the log may lack a vote, and a lost log
+ * signs only above it. round_fence.pml covers the votes of other logs at and below their fence.
  */
 
 #ifndef DEPTH /* W, Genesis.PipelineDepth. */
 #define DEPTH 2
 #endif
-#ifndef HEIGHTS /* The highest height that gets a certificate. */
+#ifndef HEIGHTS /* The highest height that gets a precommit. */
 #define HEIGHTS 4
 #endif
 #ifndef WIPES
 #define WIPES 0
 #endif
-#ifndef RESTORES
-#define RESTORES 0
+#ifndef ROLLBACKS
+#define ROLLBACKS 0
 #endif
-#ifndef RESTARTS /* With an intact disk. */
-#define RESTARTS 1
-#endif
-
-#ifdef BUG_FENCE_ONE_LOWER
-#define FENCE(height) ((height) + DEPTH)
+#if WIPES > 0 || defined(LIMIT_BYZANTINE_AND_ROLLBACK)
+#define HONEST 3
+#define BYZANTINE_SET 8
 #else
-#define FENCE(height) ((height) + DEPTH + 1)
+#define HONEST 4
+#define BYZANTINE_SET 0
 #endif
 
-#define NO_ANSWER 255
+/* A set of validators is a bit mask. From height EPOCH_START, validator 2 holds more than two thirds of stake. */
+#ifndef EPOCH_START
+#define EPOCH_START 255
+#endif
+#define COUNT(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1))
+#define IS_QUORUM(set, height) ((height) >= EPOCH_START -> ((set) & 4) != 0 : COUNT(set) >= 3)
 
-typedef Validator {
-	byte committed;       /* The last synced commit. */
-	byte highestUnlogged; /* History variable: the highest height with a vote that the log lacks. */
-	byte fence;
-	byte answers[3];      /* By responder, for the current boot nonce. */
-	bit isLost;
-	bit isRejoining;      /* Collects answers. It signs meanwhile only above a fence. */
-	bit hasFence
-}
+/* How far above its last synced certificate a validator precommits. */
+#if defined(VERSION_1)
+#define PRECOMMIT_DISTANCE 1
+#elif defined(BUG_CERTIFICATE_NOT_SYNCED)
+#define PRECOMMIT_DISTANCE (DEPTH + 1)
+#else
+#define PRECOMMIT_DISTANCE DEPTH
+#endif
 
-Validator validators[3];
-byte certified;    /* The highest height with a commit certificate. */
-byte precommitter; /* 1 + the honest validator that has precommitted the next height, or 0. */
-byte wipes, restores, restarts;
-hidden byte log_is_complete, i;
-
-#define self validators[index]
-#define FIRST_ANSWER self.answers[(index + 1) % 3]
-#define SECOND_ANSWER self.answers[(index + 2) % 3]
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 #define MIN(a, b) ((a) < (b) -> (a) : (b))
 
-/* With the Byzantine answer, two honest ones are more than two thirds of stake among the others. */
-#ifdef BUG_FENCE_COUNTS_SELF
-#define QUORUM_HEIGHT MIN(FIRST_ANSWER, SECOND_ANSWER)
+/* The highest height that the responder may have precommitted. An answer of version 1 holds only its height H. */
+#if defined(VERSION_1) || defined(BUG_FENCE_OF_VERSION_1)
+#define ANSWER(v) (validators[v].committed + 1)
+#elif defined(VERSION_1_ANSWERS)
+#define ANSWER(v) (validators[v].committed + DEPTH)
 #else
-#define QUORUM_HEIGHT MAX(FIRST_ANSWER, SECOND_ANSWER)
+#define ANSWER(v) MAX(validators[v].committed, MIN(validators[v].precommitted, validators[v].committed + DEPTH))
 #endif
+#define NO_ANSWER 255
 
-/* A proposal or prevote follows a decision, synced or not, at most DEPTH heights below. */
-#define HIGHEST_SIGNABLE (certified + DEPTH)
-#define CAN_SIGN(height) (self.hasFence -> (height) > self.fence : !self.isRejoining)
-
-inline sign(height) {
-	log_is_complete = height > self.highestUnlogged;
-	assert(log_is_complete)
+typedef Validator {
+	byte committed;       /* The last synced certificate. */
+	byte precommitted;    /* The highest precommit in the log. */
+	byte sent;            /* The highest precommit that peers may have received. */
+	byte highestUnlogged; /* History variable: the highest height with a vote that the log may lack. */
+	byte fence;
+	byte answers[HONEST]; /* By responder, for the current nonce. */
+	bit isLost;
+	bit isRejoining       /* It has no fence yet. */
 }
 
-inline reset_answers(value) {
-	for (i : 0 .. 2) {
-		self.answers[i] = value
-	}
-}
+Validator validators[HONEST];
+byte certified; /* The highest height that has a certificate, as do all below it. */
+byte wipes, rollbacks;
+hidden byte log_is_complete, i, set;
 
-inline start() {
-#ifndef BUG_NO_FENCE
-	self.isRejoining = true;
-	reset_answers(NO_ANSWER);
-#endif
-	self.hasFence = false;
-	self.fence = 0 /* A stored fence may come from a backup, so it is not relied on. */
-}
-
-inline finish_rejoin() {
-	self.isRejoining = false;
-	self.isLost = false;
-	self.hasFence = false;
-	self.fence = 0;
-	reset_answers(0)
-}
-
-/* An answer holds the responder's height and the votes of this key that it has above that height. */
-inline receive_answer(responder) {
-	self.answers[responder] = validators[responder].committed;
-#ifndef LIMIT_NO_RESPONDER_HOLDS_THE_VOTE
-	self.isLost = self.isLost || self.highestUnlogged > MAX(self.committed, validators[responder].committed)
-#endif
-}
+#define self validators[index]
+#define HAS_SENT(v) ((validators[v].sent > certified) << (v))
+#define PRECOMMITTERS (BYZANTINE_SET | HAS_SENT(0) | HAS_SENT(1) | HAS_SENT(2) | HAS_SENT(HONEST - 1))
 
 #ifdef BUG_LOST_VALIDATOR_ANSWERS
 #define CAN_ANSWER(responder) true
 #else
 #define CAN_ANSWER(responder) !validators[responder].isLost
 #endif
-
-#ifdef BUG_LOST_VALIDATOR_RESUMES
-#define CAN_RESUME true
+#ifdef BUG_LOST_VALIDATOR_COUNTS_SELF
+#define OWN_SET (1 << index)
 #else
-#define CAN_RESUME !self.isLost
+#define OWN_SET (self.isLost -> 0 : 1 << index)
 #endif
+#ifdef BUG_LOST_VALIDATOR_RESUMES
+#define CAN_PRECOMMIT(height) true
+#else
+#define CAN_PRECOMMIT(height) (!self.isLost || !self.isRejoining && (height) > self.fence)
+#endif
+
+inline choose(variable, lowest, highest) {
+	variable = lowest;
+	do
+	:: variable < highest -> variable++
+	:: break
+	od
+}
+
+inline reset_answers(value) {
+	for (i : 0 .. HONEST - 1) {
+		self.answers[i] = value
+	}
+}
+
+/* A proposal or prevote follows a decision at most DEPTH heights below. A stored fence may come from a backup. */
+inline start_with_old_disk() {
+	self.highestUnlogged = certified + DEPTH;
+	self.fence = 0;
+	self.isRejoining = true;
+	reset_answers(NO_ANSWER)
+}
+
+inline precommit(height) {
+	log_is_complete = !self.isLost || height > self.highestUnlogged;
+	assert(log_is_complete);
+	self.precommitted = height;
+	self.sent = MAX(self.sent, height);
+	do
+	:: IS_QUORUM(PRECOMMITTERS, certified + 1) -> certified++
+	:: else -> break
+	od
+}
+
+/* If a quorum of the epoch of height had not precommitted there, that height had no certificate at the start. */
+inline find_fence(height) {
+	set = BYZANTINE_SET | OWN_SET;
+	for (i : 0 .. HONEST - 1) {
+		set = set | (self.answers[i] < height) << i
+	}
+	if
+#ifdef BUG_QUORUM_OF_EARLIER_EPOCH
+	:: IS_QUORUM(set, height - 1) ->
+#else
+	:: IS_QUORUM(set, height) ->
+#endif
+#ifdef BUG_FENCE_ONE_LOWER
+		self.fence = height + DEPTH - 2;
+#else
+		self.fence = height + DEPTH - 1;
+#endif
+		log_is_complete = self.fence >= self.highestUnlogged;
+		assert(log_is_complete);
+		self.isRejoining = false;
+		reset_answers(0)
+	:: else
+	fi
+}
 
 inline apply_rule() {
 	if
 	:: self.committed < certified -> self.committed++
-	:: self.committed == certified && certified < HEIGHTS && precommitter != index + 1 && CAN_SIGN(certified + 1) ->
-		sign(certified + 1); /* A precommit follows the sync of the previous commit. */
-		certified = certified + (precommitter != 0);
-		precommitter = (precommitter == 0 -> index + 1 : 0)
-	:: other = MAX(self.committed, self.fence) + 1; /* The lowest height is the one at risk. */
+	:: other = MAX(self.precommitted, certified) + 1; /* The parent is decided, or precommitted in this epoch. */
 		if
-		:: other <= HIGHEST_SIGNABLE && CAN_SIGN(other) -> sign(other)
+		:: other <= MIN(HEIGHTS, self.committed + PRECOMMIT_DISTANCE) && CAN_PRECOMMIT(other) &&
+		   (other != EPOCH_START || other == certified + 1) -> precommit(other)
 		:: else
 		fi
 	:: self.isRejoining ->
+		choose(other, 0, HONEST - 1);
 		if
-		:: other = (index + 1) % 3
-		:: other = (index + 2) % 3
-		fi;
-		if
-		:: self.answers[other] == NO_ANSWER && CAN_ANSWER(other) -> receive_answer(other)
+		:: other != index && self.answers[other] == NO_ANSWER && CAN_ANSWER(other) -> self.answers[other] = ANSWER(other)
 		:: else
 		fi
-	:: self.isRejoining && !self.hasFence && QUORUM_HEIGHT <= self.committed -> /* FindFence. */
-		self.fence = FENCE(QUORUM_HEIGHT);
-		self.hasFence = true
-	:: self.hasFence && self.committed >= self.fence -> finish_rejoin()
-	:: self.isRejoining && CAN_RESUME && MIN(FIRST_ANSWER, SECOND_ANSWER) <= self.committed ->
-		finish_rejoin() /* CanResume, at any time: a stall cannot be told from delay. */
-	:: restarts < RESTARTS -> restarts++; start()
-	:: wipes < WIPES ->
+	:: self.isRejoining ->
+		choose(other, 1, self.committed + DEPTH); /* The heights whose epoch it knows. */
+		find_fence(other)
+	:: !self.isRejoining && self.fence > 0 && self.committed >= self.fence ->
+		self.isLost = false;
+		self.fence = 0;
+		self.highestUnlogged = 0
+	:: wipes < WIPES && index < 2 ->
 		wipes++;
 		self.committed = 0;
-		self.highestUnlogged = HIGHEST_SIGNABLE;
+		self.precommitted = 0;
 		self.isLost = true;
-		start()
-	:: restores < RESTORES -> /* The backup is of any age and looks intact. */
-		restores++;
-		do
-		:: self.committed > 0 -> self.committed--
-		:: break
-		od;
-		self.highestUnlogged = HIGHEST_SIGNABLE;
-		do
-		:: self.highestUnlogged > self.committed -> self.highestUnlogged--
-		:: break
-		od;
-		self.isLost = false;
-		start()
+		start_with_old_disk()
+	:: rollbacks < ROLLBACKS && index == 0 ->
+		rollbacks++;
+		choose(other, 0, self.committed);
+		self.committed = other;
+		choose(other, 0, self.precommitted);
+		self.precommitted = other;
+		start_with_old_disk()
 	fi
 }
 
@@ -166,9 +193,8 @@ active proctype network() {
 	byte index, other;
 	do
 	:: atomic {
-		select(index : 0 .. 2);
+		choose(index, 0, HONEST - 1);
 		apply_rule();
-		self.highestUnlogged = (self.highestUnlogged > self.committed -> self.highestUnlogged : 0);
 		index = 0;
 		other = 0
 	}

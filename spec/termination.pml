@@ -63,6 +63,9 @@ inline choose_history() {
 		select(block : 1 .. 3);
 		for (index : 0 .. 2) {
 			if
+#ifdef BUG_ORPHAN_LOCK_KEPT /* The lock of a chained precommit, in memory or from the log, outlasts its parent's loss. */
+			:: block == ORPHAN && round == 1 -> locks[index].round = round; locks[index].block = block
+#endif
 			:: block != ORPHAN ->
 				locks[index].round = round;
 				locks[index].block = block;
