@@ -16,6 +16,10 @@ const (
 	recordVote   = 2
 	recordLock   = 3
 	recordOrigin = 4
+	// recordAbstention exists only at heights of protocol 2.
+	recordAbstention = 5
+	// recordRestoredStatus is a status with isRestored set.
+	recordRestoredStatus = 6
 )
 
 // status is the part of the log that belongs to no height. The latest status record is in force.
@@ -24,6 +28,15 @@ type status struct {
 	floor, fence uint64
 	isLost       bool
 	lossReason   string
+	// isRestored means that the log is lost only because it is, or may be, an earlier state of itself.
+	isRestored bool
+}
+
+func (s status) getRecordKind() uint8 {
+	if s.isRestored {
+		return recordRestoredStatus
+	}
+	return recordStatus
 }
 
 func (s status) EncodeTo(w *codec.Writer) {
@@ -34,14 +47,27 @@ func (s status) EncodeTo(w *codec.Writer) {
 	w.PutBytes32([]byte(s.lossReason))
 }
 
-func readStatus(r *codec.Reader) status {
-	return status{chain.ReadHash(r), r.ReadUint64(), r.ReadUint64(), r.ReadBool(), string(r.ReadBytes32())}
+func readStatus(r *codec.Reader, isRestored bool) status {
+	return status{chain.ReadHash(r), r.ReadUint64(), r.ReadUint64(), r.ReadBool(), string(r.ReadBytes32()), isRestored}
+}
+
+// abstention records that the key signs nothing more at height in the rounds below roundCount.
+type abstention struct {
+	height     uint64
+	roundCount int32
+}
+
+func (a abstention) EncodeTo(w *codec.Writer) {
+	w.PutUint64(a.height)
+	w.PutInt32(a.roundCount)
 }
 
 // heightRecords is what the log holds for one height.
 type heightRecords struct {
 	votes []chain.Vote // In increasing order of round and step.
 	lock  *chain.Certificate
+	// abstainedRounds is the roundCount of the latest abstention.
+	abstainedRounds int32
 }
 
 // findVote returns the index of the vote at ballot's round and step, or where it would be inserted.
@@ -57,7 +83,7 @@ type contents struct {
 	heights map[uint64]heightRecords
 	// origin is the file that the log was written to; nil before the first Open.
 	origin *disk.Identity
-	// voteCount counts the votes and proposals ever logged, pruned ones included.
+	// voteCount counts the votes, proposals and abstentions ever logged, pruned ones included.
 	voteCount uint64
 }
 
@@ -79,13 +105,20 @@ func (c *contents) applyLock(quorum *chain.Certificate) {
 	c.heights[quorum.Height] = records
 }
 
+func (c *contents) applyAbstention(record abstention) {
+	records := c.heights[record.height]
+	records.abstainedRounds = record.roundCount
+	c.heights[record.height] = records
+	c.voteCount++
+}
+
 // applyRecords applies the records of a frame's payload, up to the first malformed one.
 func (c *contents) applyRecords(payload []byte) error {
 	r := codec.NewReader(payload)
 	for r.CountRemainingBytes() > 0 && r.GetError() == nil {
 		switch kind := r.ReadUint8(); kind {
-		case recordStatus:
-			if next := readStatus(r); r.GetError() == nil {
+		case recordStatus, recordRestoredStatus:
+			if next := readStatus(r, kind == recordRestoredStatus); r.GetError() == nil {
 				c.applyStatus(next)
 			}
 		case recordVote:
@@ -95,6 +128,10 @@ func (c *contents) applyRecords(payload []byte) error {
 		case recordLock:
 			if quorum := chain.ReadCertificate(r); r.GetError() == nil {
 				c.applyLock(quorum)
+			}
+		case recordAbstention:
+			if record := (abstention{r.ReadUint64(), r.ReadInt32()}); r.GetError() == nil {
+				c.applyAbstention(record)
 			}
 		case recordOrigin:
 			if record := readOrigin(r); r.GetError() == nil {
@@ -115,7 +152,7 @@ func appendRecord(frame []byte, kind uint8, value codec.Encoder) []byte {
 
 // appendAllRecords appends the shortest sequence of records that reproduces the status and the heights.
 func (c *contents) appendAllRecords(frame []byte) []byte {
-	frame = appendRecord(frame, recordStatus, c.status)
+	frame = appendRecord(frame, c.getRecordKind(), c.status)
 	for _, height := range slices.Sorted(maps.Keys(c.heights)) {
 		records := c.heights[height]
 		for _, vote := range records.votes {
@@ -123,6 +160,9 @@ func (c *contents) appendAllRecords(frame []byte) []byte {
 		}
 		if records.lock != nil {
 			frame = appendRecord(frame, recordLock, records.lock)
+		}
+		if records.abstainedRounds > 0 {
+			frame = appendRecord(frame, recordAbstention, abstention{height, records.abstainedRounds})
 		}
 	}
 	return frame

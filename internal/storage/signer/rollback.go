@@ -13,7 +13,9 @@ import (
 )
 
 // A restored log lacks the votes signed after its backup, and during a stall no running peer may hold
-// them. Two local checks find a restore; journal/restored-signing-log.md has the cases that they miss.
+// them. The round fence covers that within the fault limit. Two local checks find most restores, so that
+// the chain stalls instead of forking when more than one third of stake was restored, and so that a chain
+// of protocol 1 is covered. journal/restored-signing-log.md has the cases that they miss.
 //
 //   - The log names the file that it was written to, so a copy is recognized.
 //   - The watermark, a file outside the data directory, holds the vote count of the last sync, so a log
@@ -45,8 +47,8 @@ func readOrigin(r *codec.Reader) origin {
 // been used may be copied, since that is how a new home reaches its machine.
 func (s *Signer) detectCopy(identity disk.Identity) {
 	c := &s.contents
-	if isUsed := c.voteCount > 0 || c.floor > 0; isUsed && !c.isLost && c.origin != nil && !c.origin.Matches(identity) {
-		s.MarkLost(LogPath + " is a copy, so it may lack later votes")
+	if isUsed := c.voteCount > 0 || c.floor > 0; isUsed && c.origin != nil && !c.origin.Matches(identity) {
+		s.MarkRestored(LogPath + " is a copy, so it may lack later votes")
 	}
 }
 
@@ -70,9 +72,8 @@ func (s *Signer) detectRollback(chainID chain.Hash) error {
 	version, markedChainID, voteCount, checksum := r.ReadUint8(), chain.ReadHash(r), r.ReadUint64(), r.ReadUint32()
 	isValid := version == watermarkVersion && markedChainID == chainID && checksum == recordlog.ComputeChecksum(data[:watermarkBytes-4])
 	if isValid && voteCount > s.contents.voteCount {
-		if !s.contents.isLost {
-			s.MarkLost(fmt.Sprintf("%s was rolled back: it counts %d votes, and the watermark %d", LogPath, s.contents.voteCount, voteCount))
-		}
+		s.MarkRestored(fmt.Sprintf("%s was rolled back: it counts %d votes, and the watermark %d",
+			LogPath, s.contents.voteCount, voteCount))
 		s.contents.voteCount = voteCount
 	}
 	return nil

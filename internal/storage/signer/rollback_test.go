@@ -92,6 +92,24 @@ func TestWatermarkDetectsARollbackThatKeepsTheFileIdentity(t *testing.T) {
 	require.False(t, open(memory).IsLost(), "a torn watermark proves nothing")
 }
 
+func TestRestoredLogSignsNoFirstRoundUpToItsFenceAndALostOneNoRound(t *testing.T) {
+	memory, s := createSigner(t)
+	require.NoError(t, signAndSync(s, buildPrevote(5, 0, 1)))
+	copied := memory.CopyFiles()
+	require.NoError(t, openSigner(t, copied).Close())
+	s = openSigner(t, copied)
+	require.True(t, s.IsLost() && s.IsRestored())
+	s.SetFence(8)
+	require.ErrorIs(t, signAndSync(s, buildPrevote(6, 0, 1)), ErrFenced)
+	require.NoError(t, signAndSync(s, buildPrevote(6, 2, 1)))
+	require.NoError(t, signAndSync(s, buildPrevote(9, 0, 1)))
+
+	s.MarkLost("the block log is damaged")
+	s.MarkRestored("a peer holds a later vote")
+	require.False(t, s.IsRestored())
+	require.ErrorIs(t, signAndSync(s, buildPrevote(6, 3, 1)), ErrFenced)
+}
+
 func TestAcceptedCopyStillRefusesToContradictItsVotes(t *testing.T) {
 	memory, s := createSigner(t)
 	require.NoError(t, signAndSync(s, buildPrevote(5, 0, 1)))

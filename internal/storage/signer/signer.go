@@ -52,7 +52,7 @@ func (s *Signer) appendRecord(kind uint8, value codec.Encoder) {
 func (s *Signer) updateStatus(next status) {
 	if next != s.contents.status {
 		s.contents.applyStatus(next)
-		s.appendRecord(recordStatus, next)
+		s.appendRecord(next.getRecordKind(), next)
 	}
 }
 
@@ -61,7 +61,7 @@ func (s *Signer) updateStatus(next status) {
 func (s *Signer) Sign(key chain.SigningKey, validator int, ballot chain.Ballot) (chain.Vote, Position, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err := s.checkHeight(ballot.Height); err != nil {
+	if err := s.checkFence(ballot); err != nil {
 		return chain.Vote{}, 0, err
 	}
 	records := s.contents.heights[ballot.Height]
@@ -73,16 +73,21 @@ func (s *Signer) Sign(key chain.SigningKey, validator int, ballot chain.Ballot) 
 		return chain.Vote{}, 0, fmt.Errorf("%w: %s at height %d, round %d follows the logged %s of round %d for block %s",
 			ErrConflict, ballot.Step, ballot.Height, ballot.Round, logged.Step, logged.Round, logged.BlockHash)
 	}
+	if ballot.Round < records.abstainedRounds {
+		return chain.Vote{}, 0, fmt.Errorf("%w: %s at height %d, round %d follows the logged abstention of round %d",
+			ErrConflict, ballot.Step, ballot.Height, ballot.Round, records.abstainedRounds-1)
+	}
 	vote := chain.Vote{Ballot: ballot, Validator: validator, Signature: key.Sign(ballot.BuildMessage(s.contents.chainID))}
 	s.contents.applyVote(vote)
 	s.appendRecord(recordVote, vote)
 	return vote, s.position, nil
 }
 
-func (s *Signer) checkHeight(height uint64) error {
-	switch {
+func (s *Signer) checkFence(ballot chain.Ballot) error {
+	switch height := ballot.Height; {
 	case s.err != nil:
 		return s.err
+	case s.contents.isRestored && ballot.Round > 0 && height > s.contents.floor: // The caller applies the round fence.
 	case s.contents.isLost && !s.isFenceCurrent:
 		return fmt.Errorf("%w: the log is lost and has no fence yet: %s", ErrFenced, s.contents.lossReason)
 	case height <= max(s.contents.floor, s.contents.fence):
@@ -143,7 +148,7 @@ func (s *Signer) Prune(height uint64) Position {
 	next := s.contents.status
 	next.floor = max(next.floor, height)
 	if next.isLost && s.isFenceCurrent && height >= next.fence {
-		next.isLost, next.lossReason = false, ""
+		next.isLost, next.isRestored, next.lossReason = false, false, ""
 	}
 	s.updateStatus(next)
 	return s.position
@@ -162,8 +167,23 @@ func (s *Signer) AcceptLoss(height uint64) {
 func (s *Signer) MarkLost(reason string) Position {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	return s.markLost(reason, false)
+}
+
+// MarkRestored is MarkLost for a log that is, or may be, an earlier state of itself. Sign then still accepts
+// rounds above 0, for which the caller must hold a round fence. It has no effect on a log that is lost already.
+func (s *Signer) MarkRestored(reason string) Position {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.contents.isLost {
+		return s.position
+	}
+	return s.markLost(reason, true)
+}
+
+func (s *Signer) markLost(reason string, isRestored bool) Position {
 	next := s.contents.status
-	next.isLost, next.lossReason, s.isFenceCurrent = true, reason, false
+	next.isLost, next.isRestored, next.lossReason, s.isFenceCurrent = true, isRestored, reason, false
 	s.options.Logger.Warn("the signing log is lost; signing resumes above a fence that peers establish", "reason", reason)
 	s.updateStatus(next)
 	return s.position
@@ -193,6 +213,9 @@ func (s *Signer) GetFence() uint64 { return s.getStatus().fence }
 
 // IsLost reports whether the log may lack ballots above its floor.
 func (s *Signer) IsLost() bool { return s.getStatus().isLost }
+
+// IsRestored reports whether the log is lost only through MarkRestored.
+func (s *Signer) IsRestored() bool { return s.getStatus().isRestored }
 
 // GetLossReason explains IsLost.
 func (s *Signer) GetLossReason() string { return s.getStatus().lossReason }
