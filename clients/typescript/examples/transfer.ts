@@ -15,7 +15,14 @@ const client = new Client({ verifier, signer: debit.split("/")[0]!, key, endpoin
 
 // A real caller stores id and createdAtMs before it submits, and repeats them after a crash.
 const identity = { id: randomUUID(), createdAtMs: BigInt(Date.now()) };
-const receipt = await client.submitOperation({ kind: "transfer", ...identity, debit, credit, currency, amount: BigInt(minorUnits) });
+const receipt = await client.submitOperation({
+  kind: "transfer",
+  ...identity,
+  debit,
+  credit,
+  currency,
+  amount: BigInt(minorUnits),
+});
 client.closeConnections();
 
 console.error(`block ${receipt.commit.header.height}: ${receipt.result.outcome} ${receipt.result.reason}`);

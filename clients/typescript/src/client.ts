@@ -5,7 +5,13 @@ import { Endpoint, UnknownServerError } from "./endpoint.js";
 import type { Currency } from "./epoch.js";
 import { PendingError, RefusalError, requireFormat, requireProof, UnknownEpochError } from "./errors.js";
 import type { SigningKey } from "./keys.js";
-import { decodeBase64, expandReceipts, type GetOperationStatusResponse, type ListEpochChangesResponse, type SubmitResponse } from "./messages.js";
+import {
+  decodeBase64,
+  expandReceipts,
+  type GetOperationStatusResponse,
+  type ListEpochChangesResponse,
+  type SubmitResponse,
+} from "./messages.js";
 import { signBatch, type Operation } from "./operation.js";
 import type { Receipt } from "./receipt.js";
 import type { Verifier } from "./verifier.js";
@@ -44,7 +50,10 @@ export class Client {
 
   constructor({ timeoutMs = 60_000, attemptTimeoutMs = 5000, ...options }: ClientOptions) {
     requireFormat(options.endpoints.length > 0, "endpoints must name at least one validator");
-    requireFormat(timeoutMs > 0 && attemptTimeoutMs > 0, `timeoutMs ${timeoutMs} and attemptTimeoutMs ${attemptTimeoutMs} must be positive`);
+    requireFormat(
+      timeoutMs > 0 && attemptTimeoutMs > 0,
+      `timeoutMs ${timeoutMs} and attemptTimeoutMs ${attemptTimeoutMs} must be positive`,
+    );
     const credential = buildCredential(validateName("signer", options.signer), options.key);
     this.#options = { ...options, timeoutMs, attemptTimeoutMs };
     this.#endpoints = options.endpoints.map((address) => new Endpoint(address, credential));
@@ -61,19 +70,27 @@ export class Client {
   async submitBatch(operations: readonly Operation[]): Promise<Receipt[]> {
     operations = structuredClone(operations); // Retries read them again, after the caller may have reused its objects.
     const { verifier, signer, key } = this.#options;
-    const signNow = () => ({ signedAtMs: Date.now(), ...signBatch(verifier.chainId, signer, key, BigInt(Date.now() + BATCH_LIFETIME_MS), operations) });
+    const signNow = () => ({
+      signedAtMs: Date.now(),
+      ...signBatch(verifier.chainId, signer, key, BigInt(Date.now() + BATCH_LIFETIME_MS), operations),
+    });
     const firstBatch = signNow();
     let batch = firstBatch;
-    return this.#callWithFailover(operations.map(({ id }) => id), async (attempt) => {
-      if (Date.now() > batch.signedAtMs + BATCH_REUSE_MS) batch = signNow();
-      const request = { batch: batch.encoded.toString("base64"), min_height: String(this.#verifiedHeight) };
-      const response = await this.#callValidator<SubmitResponse>(attempt, "Submit", request);
-      if (response.state !== "STATE_COMMITTED") throw new Error(`validator answered ${response.state}: ${response.message}`);
-      const receipts = await this.#verifyReceipts(attempt, expandReceipts(response, signer, operations));
-      const refused = receipts.find(({ result }) => result.outcome === "refused");
-      if (refused && batch !== firstBatch) throw new Error(`one of several signed copies was refused: ${refused.result.reason}`);
-      return receipts;
-    });
+    return this.#callWithFailover(
+      operations.map(({ id }) => id),
+      async (attempt) => {
+        if (Date.now() > batch.signedAtMs + BATCH_REUSE_MS) batch = signNow();
+        const request = { batch: batch.encoded.toString("base64"), min_height: String(this.#verifiedHeight) };
+        const response = await this.#callValidator<SubmitResponse>(attempt, "Submit", request);
+        if (response.state !== "STATE_COMMITTED")
+          throw new Error(`validator answered ${response.state}: ${response.message}`);
+        const receipts = await this.#verifyReceipts(attempt, expandReceipts(response, signer, operations));
+        const refused = receipts.find(({ result }) => result.outcome === "refused");
+        if (refused && batch !== firstBatch)
+          throw new Error(`one of several signed copies was refused: ${refused.result.reason}`);
+        return receipts;
+      },
+    );
   }
 
   /**
@@ -85,10 +102,17 @@ export class Client {
       const request = { signer, id, min_height: String(this.#verifiedHeight) };
       const response = await this.#callValidator<GetOperationStatusResponse>(attempt, "GetOperationStatus", request);
       if (response.state === "STATE_PENDING") return undefined;
-      if (response.state !== "STATE_COMMITTED") throw new Error(`validator answered ${response.state}: ${response.message}`);
+      if (response.state !== "STATE_COMMITTED")
+        throw new Error(`validator answered ${response.state}: ${response.message}`);
       const [receipt] = await this.#verifyReceipts(attempt, [decodeBase64(response.receipt)]);
-      requireProof(receipt?.signer === signer && receipt.operation.id === id, `validator sent a receipt for another operation than ${JSON.stringify(id)}`);
-      requireProof(receipt.result.outcome !== "refused" && !receipt.result.original, `validator sent a receipt that did not consume ${JSON.stringify(id)}`);
+      requireProof(
+        receipt?.signer === signer && receipt.operation.id === id,
+        `validator sent a receipt for another operation than ${JSON.stringify(id)}`,
+      );
+      requireProof(
+        receipt.result.outcome !== "refused" && !receipt.result.original,
+        `validator sent a receipt that did not consume ${JSON.stringify(id)}`,
+      );
       return receipt;
     });
   }
@@ -98,13 +122,17 @@ export class Client {
    * It throws a PendingError, without IDs, if no validator proves the currency within timeoutMs.
    */
   async getCurrency(code: string): Promise<Currency> {
-    const findCurrency = () => this.#options.verifier.getLatestEpoch().currencies.find((currency) => currency.code === code);
-    return findCurrency() ?? this.#callWithFailover([], async (attempt) => {
-      await this.#fetchEpochChanges(attempt);
-      const currency = findCurrency();
-      requireProof(currency, `no verified epoch has the currency ${JSON.stringify(code)}`);
-      return currency;
-    });
+    const findCurrency = () =>
+      this.#options.verifier.getLatestEpoch().currencies.find((currency) => currency.code === code);
+    return (
+      findCurrency() ??
+      this.#callWithFailover([], async (attempt) => {
+        await this.#fetchEpochChanges(attempt);
+        const currency = findCurrency();
+        requireProof(currency, `no verified epoch has the currency ${JSON.stringify(code)}`);
+        return currency;
+      })
+    );
   }
 
   closeConnections(): void {
@@ -118,14 +146,23 @@ export class Client {
   async #callWithFailover<T>(ids: readonly string[], call: (attempt: Attempt) => Promise<T>): Promise<T> {
     const deadlineMs = performance.now() + this.#options.timeoutMs;
     const endpointCount = this.#endpoints.length;
-    for (let index = this.#endpointIndex, attemptCount = 1, refusalCount = 0; ; index = (index + 1) % endpointCount, attemptCount++) {
+    for (
+      let index = this.#endpointIndex, attemptCount = 1, refusalCount = 0;
+      ;
+      index = (index + 1) % endpointCount, attemptCount++
+    ) {
       try {
-        const result = await call({ endpoint: this.#endpoints[index]!, deadlineMs: Math.min(deadlineMs, performance.now() + this.#options.attemptTimeoutMs) });
+        const result = await call({
+          endpoint: this.#endpoints[index]!,
+          deadlineMs: Math.min(deadlineMs, performance.now() + this.#options.attemptTimeoutMs),
+        });
         this.#endpointIndex = index;
         return result;
       } catch (error) {
-        if (error instanceof RefusalError && ++refusalCount === endpointCount && refusalCount === attemptCount) throw error;
-        const backoffMs = attemptCount % endpointCount === 0 ? Math.min(25 * 2 ** (attemptCount / endpointCount), MAX_BACKOFF_MS) : 0;
+        if (error instanceof RefusalError && ++refusalCount === endpointCount && refusalCount === attemptCount)
+          throw error;
+        const backoffMs =
+          attemptCount % endpointCount === 0 ? Math.min(25 * 2 ** (attemptCount / endpointCount), MAX_BACKOFF_MS) : 0;
         if (performance.now() + backoffMs >= deadlineMs) throw new PendingError(ids, error);
         await sleep(backoffMs * (1 - Math.random() / 4));
       }
@@ -137,14 +174,19 @@ export class Client {
     // The latest epoch may not have started yet, so the one before its start is accepted too.
     const isTrustedKey = (key: Buffer) => {
       const latest = verifier.getLatestEpoch();
-      const current = this.#verifiedHeight >= latest.startHeight ? latest : verifier.getEpochAt(latest.startHeight - 1n);
+      const current =
+        this.#verifiedHeight >= latest.startHeight ? latest : verifier.getEpochAt(latest.startHeight - 1n);
       return [...latest.validators, ...current.validators].some(({ consensusKey }) => consensusKey.equals(key));
     };
-    return this.#retryWithLaterEpochs(attempt, () => attempt.endpoint.callMethod<Response>(method, request, { timeoutMs: getRemainingMs(attempt), isTrustedKey }));
+    return this.#retryWithLaterEpochs(attempt, () =>
+      attempt.endpoint.callMethod<Response>(method, request, { timeoutMs: getRemainingMs(attempt), isTrustedKey }),
+    );
   }
 
   async #verifyReceipts(attempt: Attempt, encodedReceipts: readonly Buffer[]): Promise<Receipt[]> {
-    const receipts = await this.#retryWithLaterEpochs(attempt, async () => encodedReceipts.map((encoded) => this.#options.verifier.verifyReceipt(encoded)));
+    const receipts = await this.#retryWithLaterEpochs(attempt, async () =>
+      encodedReceipts.map((encoded) => this.#options.verifier.verifyReceipt(encoded)),
+    );
     for (const { commit } of receipts) {
       if (commit.header.height > this.#verifiedHeight) this.#verifiedHeight = commit.header.height;
     }
@@ -157,7 +199,9 @@ export class Client {
     } catch (error) {
       if (!(error instanceof UnknownEpochError || error instanceof UnknownServerError)) throw error;
       // A refusal here concerns the epoch request, not the operations, which may have executed.
-      await this.#fetchEpochChanges(attempt).catch((cause: unknown) => Promise.reject(new Error(`${error.message}; fetch epoch changes: ${String(cause)}`, { cause })));
+      await this.#fetchEpochChanges(attempt).catch((cause: unknown) =>
+        Promise.reject(new Error(`${error.message}; fetch epoch changes: ${String(cause)}`, { cause })),
+      );
       return action();
     }
   }
@@ -165,10 +209,14 @@ export class Client {
   /** Epoch changes prove themselves, so they may come from a server whose key is not yet trusted. */
   async #fetchEpochChanges(attempt: Attempt): Promise<void> {
     const { verifier } = this.#options;
-    for (let previous: bigint | undefined; previous !== verifier.getLatestEpoch().number; ) {
+    for (let previous: bigint | undefined; previous !== verifier.getLatestEpoch().number;) {
       previous = verifier.getLatestEpoch().number;
       const options = { timeoutMs: getRemainingMs(attempt), isTrustedKey: () => true };
-      const response = await attempt.endpoint.callMethod<ListEpochChangesResponse>("ListEpochChanges", { after_number: String(previous) }, options);
+      const response = await attempt.endpoint.callMethod<ListEpochChangesResponse>(
+        "ListEpochChanges",
+        { after_number: String(previous) },
+        options,
+      );
       for (const change of response.changes ?? []) verifier.addEpochChange(decodeBase64(change));
     }
   }

@@ -7,7 +7,10 @@ export const FORMAT_VERSION = 1;
 export const HASH_BYTES = 32;
 
 export function encodeUnsigned(byteCount: 1 | 2 | 4, value: number): Buffer {
-  requireFormat(Number.isInteger(value) && value >= 0 && value < 256 ** byteCount, `${value} does not fit ${byteCount} unsigned bytes`);
+  requireFormat(
+    Number.isInteger(value) && value >= 0 && value < 256 ** byteCount,
+    `${value} does not fit ${byteCount} unsigned bytes`,
+  );
   const bytes = Buffer.alloc(byteCount);
   bytes.writeUIntBE(value, 0, byteCount);
   return bytes;
@@ -90,7 +93,10 @@ export class Reader {
 
   readVersion(format: string): void {
     const version = this.readUnsigned(1);
-    requireFormat(version === FORMAT_VERSION, `${format} format version is ${version}; this release supports ${FORMAT_VERSION}`);
+    requireFormat(
+      version === FORMAT_VERSION,
+      `${format} format version is ${version}; this release supports ${FORMAT_VERSION}`,
+    );
   }
 
   /** Every element consumes input, so a false count fails without a large allocation. */
@@ -126,6 +132,9 @@ export function computeHash(...parts: Uint8Array[]): Buffer {
 }
 
 export function validateName(field: string, name: string): string {
-  requireFormat(/^[A-Za-z0-9-]{1,32}$/.test(name), `${field} ${JSON.stringify(name)} must have 1 to 32 of the characters A-Z a-z 0-9 -`);
+  requireFormat(
+    /^[A-Za-z0-9-]{1,32}$/.test(name),
+    `${field} ${JSON.stringify(name)} must have 1 to 32 of the characters A-Z a-z 0-9 -`,
+  );
   return name;
 }

@@ -21,7 +21,7 @@ export interface Commit {
 export function readBitmap(reader: Reader): number[] {
   const bytes = reader.readBytes(1);
   requireFormat(bytes.at(-1) !== 0, "bitmap ends with a zero byte");
-  return [...Array(bytes.length * 8).keys()].filter((index) => bytes[index >> 3]! & (1 << index % 8));
+  return [...Array(bytes.length * 8).keys()].filter((index) => bytes[index >> 3]! & (1 << (index % 8)));
 }
 
 function readRound(reader: Reader): number {
@@ -53,8 +53,16 @@ export function readHeader(reader: Reader) {
 
 export function readCertificate(reader: Reader) {
   const start = reader.offset;
-  const ballot = { step: reader.readUnsigned(1), height: reader.readUint64(), round: readRound(reader), blockHash: reader.readHash() };
-  requireFormat(ballot.step > STEP_PROPOSE && ballot.step <= STEP_PRECOMMIT && ballot.height > 0n, `certificate has step ${ballot.step} and height ${ballot.height}`);
+  const ballot = {
+    step: reader.readUnsigned(1),
+    height: reader.readUint64(),
+    round: readRound(reader),
+    blockHash: reader.readHash(),
+  };
+  requireFormat(
+    ballot.step > STEP_PROPOSE && ballot.step <= STEP_PRECOMMIT && ballot.height > 0n,
+    `certificate has step ${ballot.step} and height ${ballot.height}`,
+  );
   const encodedBallot = reader.sliceFrom(start);
   const votes = readBitmap(reader).map((validatorIndex) => ({ validatorIndex, signature: reader.readFixed(64) }));
   return { ...ballot, encodedBallot, votes };
@@ -71,16 +79,25 @@ export function readEpochChange(reader: Reader): { commit: Commit; epoch: Epoch 
 
 /** Checks that more than two thirds of epoch's stake precommitted the header. */
 export function verifyCertificate({ header, certificate }: Commit, epoch: Epoch): void {
-  const isForHeader = certificate.step === STEP_PRECOMMIT && certificate.height === header.height && certificate.blockHash.equals(header.hash);
+  const isForHeader =
+    certificate.step === STEP_PRECOMMIT &&
+    certificate.height === header.height &&
+    certificate.blockHash.equals(header.hash);
   requireProof(isForHeader, `certificate does not hold precommits for block ${header.height}`);
   const message = Buffer.concat([encodeTag("vote"), header.chainId, certificate.encodedBallot]);
   let signedStake = 0n;
   for (const { validatorIndex, signature } of certificate.votes) {
     const validator = epoch.validators[validatorIndex];
     requireProof(validator, `certificate has signer ${validatorIndex}, which is outside epoch ${epoch.number}`);
-    requireProof(verifySignature(validator.consensusKey, message, signature), `certificate has an invalid signature of ${validator.name}`);
+    requireProof(
+      verifySignature(validator.consensusKey, message, signature),
+      `certificate has an invalid signature of ${validator.name}`,
+    );
     signedStake += validator.stake;
   }
   const totalStake = epoch.validators.reduce((sum, { stake }) => sum + stake, 0n);
-  requireProof(3n * signedStake > 2n * totalStake, `certificate has stake ${signedStake} of ${totalStake}; more than two thirds is required`);
+  requireProof(
+    3n * signedStake > 2n * totalStake,
+    `certificate has stake ${signedStake} of ${totalStake}; more than two thirds is required`,
+  );
 }

@@ -31,11 +31,21 @@ export class Endpoint {
     const [, scheme, host, port] = /^(?:(https?):\/\/)?([^/]+):(\d+)\/?$/.exec(address) ?? [];
     requireFormat(host, `endpoint ${JSON.stringify(address)} must be HOST:PORT, optionally after http:// or https://`);
     const isLoopback = /^(localhost|127(\.\d+){3}|\[::1\])$/.test(host);
-    requireFormat(isLoopback || scheme !== "http", `endpoint ${JSON.stringify(address)} is not on loopback, so it requires https://`);
+    requireFormat(
+      isLoopback || scheme !== "http",
+      `endpoint ${JSON.stringify(address)} is not on loopback, so it requires https://`,
+    );
     this.#url = new URL(`${scheme ?? (isLoopback ? "http" : "https")}://${host}:${port}`);
     // There is no certificate authority: checkServer pins the key. A resumed session would hide it.
-    const tlsOptions = { ...credential, minVersion: "TLSv1.3", rejectUnauthorized: false, maxCachedSessions: 0 } as const;
-    this.#agent = this.#usesTls ? new https.Agent({ keepAlive: true, ...tlsOptions }) : new http.Agent({ keepAlive: true });
+    const tlsOptions = {
+      ...credential,
+      minVersion: "TLSv1.3",
+      rejectUnauthorized: false,
+      maxCachedSessions: 0,
+    } as const;
+    this.#agent = this.#usesTls
+      ? new https.Agent({ keepAlive: true, ...tlsOptions })
+      : new http.Agent({ keepAlive: true });
   }
 
   get #usesTls(): boolean {
@@ -43,7 +53,11 @@ export class Endpoint {
   }
 
   /** Returns the response, which is untrusted. It throws a RefusalError only if a retry cannot help. */
-  async callMethod<Response>(method: string, body: object, { timeoutMs, isTrustedKey }: CallOptions): Promise<Response> {
+  async callMethod<Response>(
+    method: string,
+    body: object,
+    { timeoutMs, isTrustedKey }: CallOptions,
+  ): Promise<Response> {
     const request = (this.#usesTls ? https : http).request(new URL(SERVICE_PATH + method, this.#url), {
       method: "POST",
       agent: this.#agent,
@@ -64,12 +78,16 @@ export class Endpoint {
     const message = await readJson(response);
     if (response.statusCode === 200) return message as Response;
     const [code, text] = [String(message.code), String(message.message)];
-    throw FINAL_CODES.includes(code) ? new RefusalError(this.#url.origin, code, text) : new Error(`${this.#url.origin} answered ${code}: ${text}`);
+    throw FINAL_CODES.includes(code)
+      ? new RefusalError(this.#url.origin, code, text)
+      : new Error(`${this.#url.origin} answered ${code}: ${text}`);
   }
 
   #checkServer(socket: TLSSocket, isTrustedKey: CallOptions["isTrustedKey"]): Error | undefined {
     const publicKey = socket.getPeerX509Certificate()?.publicKey;
-    const isTrusted = publicKey?.asymmetricKeyType === "ed25519" && isTrustedKey(publicKey.export({ type: "spki", format: "der" }).subarray(-32));
+    const isTrusted =
+      publicKey?.asymmetricKeyType === "ed25519" &&
+      isTrustedKey(publicKey.export({ type: "spki", format: "der" }).subarray(-32));
     return isTrusted ? undefined : new UnknownServerError(`${this.#url.origin} does not hold a known consensus key`);
   }
 

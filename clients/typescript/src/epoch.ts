@@ -30,13 +30,25 @@ const MAX_CURRENCIES = 256;
 const MAX_DECIMALS = 18;
 
 export function encodeValidator({ name, site, stake, consensusKey, peerAddress }: Validator): Buffer {
-  return Buffer.concat([encodeString8(name), encodeString8(site), encodeInt64(stake), consensusKey, encodeString8(peerAddress)]);
+  return Buffer.concat([
+    encodeString8(name),
+    encodeString8(site),
+    encodeInt64(stake),
+    consensusKey,
+    encodeString8(peerAddress),
+  ]);
 }
 
 function readValidator(reader: Reader): Validator {
   const name = validateName("firm", reader.readString());
   const site = validateName("site", reader.readString());
-  const validator = { name, site, stake: reader.readUint64(), consensusKey: reader.readFixed(32), peerAddress: reader.readString() };
+  const validator = {
+    name,
+    site,
+    stake: reader.readUint64(),
+    consensusKey: reader.readFixed(32),
+    peerAddress: reader.readString(),
+  };
   requireFormat(validator.stake > 0n, `firm ${name} has stake 0`);
   requireFormat(!hasSmallOrder(validator.consensusKey), `consensus key of firm ${name} has small order`);
   return validator;
@@ -44,7 +56,10 @@ function readValidator(reader: Reader): Validator {
 
 function readCurrency(reader: Reader): Currency {
   const currency = { code: reader.readString(), decimals: reader.readFixed(1)[0]! };
-  requireFormat(/^[A-Z]{3}$/.test(currency.code), `currency ${JSON.stringify(currency.code)} must be three capital letters`);
+  requireFormat(
+    /^[A-Z]{3}$/.test(currency.code),
+    `currency ${JSON.stringify(currency.code)} must be three capital letters`,
+  );
   requireFormat(currency.decimals <= MAX_DECIMALS, `currency ${currency.code} has more than ${MAX_DECIMALS} decimals`);
   return currency;
 }
@@ -59,11 +74,26 @@ export function readEpoch(reader: Reader): Epoch {
   const validators = reader.readList(readValidator);
   const currencies = reader.readList(readCurrency);
   requireFormat(currencies.length <= MAX_CURRENCIES, `epoch ${number} has more than ${MAX_CURRENCIES} currencies`);
-  requireFormat(new Set(currencies.map(({ code }) => code)).size === currencies.length, `epoch ${number} repeats a currency`);
+  requireFormat(
+    new Set(currencies.map(({ code }) => code)).size === currencies.length,
+    `epoch ${number} repeats a currency`,
+  );
   const listDistinct = (getValue: (validator: Validator) => string) => [...new Set(validators.map(getValue))];
   requireFormat(validators.length > 0, `epoch ${number} has no validator`);
   requireFormat(listDistinct(({ name }) => name).length === validators.length, `epoch ${number} repeats a firm`);
-  requireFormat(listDistinct(({ consensusKey }) => consensusKey.toString("hex")).length === validators.length, `epoch ${number} repeats a consensus key`);
-  requireFormat(JSON.stringify(listDistinct(({ site }) => site).sort()) === JSON.stringify(sites.sort()), `sites of epoch ${number} do not match its validators`);
-  return { number, startHeight, validators, currencies, hash: computeHash(encodeTag("epoch"), reader.sliceFrom(start)) };
+  requireFormat(
+    listDistinct(({ consensusKey }) => consensusKey.toString("hex")).length === validators.length,
+    `epoch ${number} repeats a consensus key`,
+  );
+  requireFormat(
+    JSON.stringify(listDistinct(({ site }) => site).sort()) === JSON.stringify(sites.sort()),
+    `sites of epoch ${number} do not match its validators`,
+  );
+  return {
+    number,
+    startHeight,
+    validators,
+    currencies,
+    hash: computeHash(encodeTag("epoch"), reader.sliceFrom(start)),
+  };
 }

@@ -35,7 +35,10 @@ export class PendingError extends Error {
     readonly ids: readonly string[],
     cause: unknown,
   ) {
-    super(`outcome unknown for id ${ids.join(", ")} (${String(cause)}); look it up, submit it again unchanged, or cancel it`, { cause });
+    super(
+      `outcome unknown for id ${ids.join(", ")} (${String(cause)}); look it up, submit it again unchanged, or cancel it`,
+      { cause },
+    );
   }
 }
 

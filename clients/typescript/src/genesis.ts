@@ -1,5 +1,14 @@
 import { parse, isLosslessNumber } from "lossless-json";
-import { computeHash, decode, encodeInt64, encodeList, encodeString8, encodeTag, encodeUnsigned, FORMAT_VERSION } from "./codec.js";
+import {
+  computeHash,
+  decode,
+  encodeInt64,
+  encodeList,
+  encodeString8,
+  encodeTag,
+  encodeUnsigned,
+  FORMAT_VERSION,
+} from "./codec.js";
 import { encodeValidator, readEpoch, type Epoch } from "./epoch.js";
 import { FormatError, requireFormat } from "./errors.js";
 
@@ -14,9 +23,13 @@ class Members<Key extends string> {
   readonly #values: Record<string, unknown>;
 
   constructor(value: unknown, keys: readonly Key[]) {
-    requireFormat(typeof value === "object" && value !== null && !Array.isArray(value), `expected an object with the keys ${keys.join(", ")}`);
+    requireFormat(
+      typeof value === "object" && value !== null && !Array.isArray(value),
+      `expected an object with the keys ${keys.join(", ")}`,
+    );
     this.#values = { ...value };
-    for (const key of Object.keys(value)) requireFormat(keys.includes(key as Key), `genesis key ${JSON.stringify(key)} is unknown`);
+    for (const key of Object.keys(value))
+      requireFormat(keys.includes(key as Key), `genesis key ${JSON.stringify(key)} is unknown`);
   }
 
   getValue(key: Key): unknown {
@@ -58,7 +71,10 @@ function parseKey(value: unknown): Buffer {
 
 function parseTimeMs(text: string): bigint {
   const timeMs = Date.parse(text);
-  requireFormat(/^\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d+)?(Z|[+-]\d\d:\d\d)$/.test(text) && !Number.isNaN(timeMs), `time ${JSON.stringify(text)} must follow RFC 3339`);
+  requireFormat(
+    /^\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d+)?(Z|[+-]\d\d:\d\d)$/.test(text) && !Number.isNaN(timeMs),
+    `time ${JSON.stringify(text)} must follow RFC 3339`,
+  );
   return BigInt(timeMs);
 }
 
@@ -66,7 +82,10 @@ const NANOSECONDS_BY_UNIT: Record<string, number> = { ns: 1, us: 1e3, µs: 1e3, 
 
 function parseDurationMs(text: string): bigint {
   const term = /(\d+)(?:\.(\d+))?(ns|us|µs|ms|s|m|h)/g;
-  requireFormat(text === "0" || (text !== "" && text.replace(term, "") === ""), `duration ${JSON.stringify(text)} must have a form such as "1h30m" or "1.5s"`);
+  requireFormat(
+    text === "0" || (text !== "" && text.replace(term, "") === ""),
+    `duration ${JSON.stringify(text)} must have a form such as "1h30m" or "1.5s"`,
+  );
   let nanoseconds = 0n;
   for (const [, whole, fraction = "", unit] of text.matchAll(term)) {
     nanoseconds += (BigInt(whole + fraction) * BigInt(NANOSECONDS_BY_UNIT[unit!]!)) / 10n ** BigInt(fraction.length);
@@ -86,7 +105,10 @@ function encodeParameters(value: unknown): Buffer {
 
 function encodeCurrency(value: unknown): Buffer {
   const currency = new Members(value, ["code", "decimals"]);
-  return Buffer.concat([encodeString8(currency.getString("code")), encodeUnsigned(1, Number(currency.getInteger("decimals")))]);
+  return Buffer.concat([
+    encodeString8(currency.getString("code")),
+    encodeUnsigned(1, Number(currency.getInteger("decimals"))),
+  ]);
 }
 
 function parseFirm(value: unknown): { site: string; encodedValidator: Buffer; encodedKeys: Buffer } {
@@ -98,19 +120,31 @@ function parseFirm(value: unknown): { site: string; encodedValidator: Buffer; en
     consensusKey: parseKey(firm.getString("consensus_key")),
     peerAddress: firm.getString("peer_address"),
   };
-  return { site: validator.site, encodedValidator: encodeValidator(validator), encodedKeys: encodeList(firm.getList("payment_keys", parseKey)) };
+  return {
+    site: validator.site,
+    encodedValidator: encodeValidator(validator),
+    encodedKeys: encodeList(firm.getList("payment_keys", parseKey)),
+  };
 }
 
 function encodeIssuer(value: unknown): Buffer {
   const issuer = new Members(value, ["name", "currencies", "payment_keys"]);
   const currencies = issuer.getList("currencies", requireString).map(encodeString8);
-  return Buffer.concat([encodeString8(issuer.getString("name")), encodeList(currencies), encodeList(issuer.getList("payment_keys", parseKey))]);
+  return Buffer.concat([
+    encodeString8(issuer.getString("name")),
+    encodeList(currencies),
+    encodeList(issuer.getList("payment_keys", parseKey)),
+  ]);
 }
 
 function encodeAccount(value: unknown): Buffer {
   const account = new Members(value, ["account", "currency", "balance"]);
   const balance = parseInteger("balance", account.getString("balance", "0"));
-  return Buffer.concat([encodeString8(account.getString("account")), encodeString8(account.getString("currency")), encodeInt64(balance)]);
+  return Buffer.concat([
+    encodeString8(account.getString("account")),
+    encodeString8(account.getString("currency")),
+    encodeInt64(balance),
+  ]);
 }
 
 function parseJson(text: string): unknown {
@@ -123,7 +157,18 @@ function parseJson(text: string): unknown {
 
 /** Computes the chain ID and epoch 0 of a genesis file. It does not check the ledger's references. */
 export function parseGenesis(text: string): Genesis {
-  const keys = ["version", "name", "time", "pipeline_depth", "parameters", "sites", "currencies", "firms", "issuers", "accounts"] as const;
+  const keys = [
+    "version",
+    "name",
+    "time",
+    "pipeline_depth",
+    "parameters",
+    "sites",
+    "currencies",
+    "firms",
+    "issuers",
+    "accounts",
+  ] as const;
   const genesis = new Members(parseJson(text), keys);
   const version = Number(genesis.getInteger("version"));
   requireFormat(version === FORMAT_VERSION, `genesis version is ${version}; this release supports ${FORMAT_VERSION}`);

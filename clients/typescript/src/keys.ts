@@ -10,7 +10,10 @@ export class SigningKey {
   readonly publicKey: Buffer;
 
   constructor(readonly privateKey: KeyObject) {
-    requireFormat(privateKey.asymmetricKeyType === "ed25519", `key has type ${privateKey.asymmetricKeyType}; expected ed25519`);
+    requireFormat(
+      privateKey.asymmetricKeyType === "ed25519",
+      `key has type ${privateKey.asymmetricKeyType}; expected ed25519`,
+    );
     this.publicKey = createPublicKey(privateKey).export({ type: "spki", format: "der" }).subarray(-32);
   }
 

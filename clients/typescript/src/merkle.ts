@@ -24,13 +24,26 @@ function listSiblings(leafIndex: number, leafCount: number): { level: number; in
 export function computeRoot(leaf: Buffer, leafIndex: number, leafCount: number, path: readonly Buffer[]): Buffer {
   const siblings = listSiblings(leafIndex, leafCount);
   requireProof(path.length === siblings.length, `path has ${path.length} hashes; expected ${siblings.length}`);
-  return path.reduce((node, sibling, step) => (siblings[step]!.index % 2 === 0 ? hashInterior(sibling, node) : hashInterior(node, sibling)), leaf);
+  return path.reduce(
+    (node, sibling, step) =>
+      siblings[step]!.index % 2 === 0 ? hashInterior(sibling, node) : hashInterior(node, sibling),
+    leaf,
+  );
 }
 
 /** Derives the path of each consecutive leaf from those of the first and the last. It verifies nothing. */
-export function buildRangePaths(leaves: readonly Buffer[], firstIndex: number, leafCount: number, firstPath: readonly Buffer[], lastPath: readonly Buffer[]): Buffer[][] {
+export function buildRangePaths(
+  leaves: readonly Buffer[],
+  firstIndex: number,
+  leafCount: number,
+  firstPath: readonly Buffer[],
+  lastPath: readonly Buffer[],
+): Buffer[][] {
   const nodes = new Map(leaves.map((leaf, offset) => [`0/${firstIndex + offset}`, leaf]));
-  for (const [leafIndex, path] of [[firstIndex, firstPath], [firstIndex + leaves.length - 1, lastPath]] as const) {
+  for (const [leafIndex, path] of [
+    [firstIndex, firstPath],
+    [firstIndex + leaves.length - 1, lastPath],
+  ] as const) {
     for (const [step, { level, index }] of listSiblings(leafIndex, leafCount).entries()) {
       if (path[step]) nodes.set(`${level}/${index}`, path[step]);
     }
@@ -44,5 +57,7 @@ export function buildRangePaths(leaves: readonly Buffer[], firstIndex: number, l
     nodes.set(`${level}/${index}`, node);
     return node;
   };
-  return leaves.map((_, offset) => listSiblings(firstIndex + offset, leafCount).map(({ level, index }) => getNode(level, index)));
+  return leaves.map((_, offset) =>
+    listSiblings(firstIndex + offset, leafCount).map(({ level, index }) => getNode(level, index)),
+  );
 }

@@ -42,16 +42,26 @@ function decodePath(text?: string): Buffer[] {
 /** Expands the ranges of response into one encoded, unverified receipt for each of operations. */
 export function expandReceipts(response: SubmitResponse, signer: string, operations: readonly Operation[]): Buffer[] {
   const receipts: Buffer[] = [];
-  for (const { commit_index: commitIndex = 0, first_index: firstIndex = 0, ...range } of response.result?.ranges ?? []) {
+  for (const { commit_index: commitIndex = 0, first_index: firstIndex = 0, ...range } of response.result?.ranges ??
+    []) {
     const commit = decode(decodeBase64(response.commits?.[commitIndex]), readCommit);
     const entries = decodeSequence(decodeBase64(range.results), readResult).map((result, offset) => {
       const operation = operations[receipts.length + offset];
       requireProof(operation, `response has more than ${operations.length} results`);
       return { signer, operation, result, index: firstIndex + offset, commit };
     });
-    const paths = buildRangePaths(entries.map(computeLeaf), firstIndex, commit.header.operationCount, decodePath(range.first_path), decodePath(range.last_path));
+    const paths = buildRangePaths(
+      entries.map(computeLeaf),
+      firstIndex,
+      commit.header.operationCount,
+      decodePath(range.first_path),
+      decodePath(range.last_path),
+    );
     receipts.push(...entries.map((entry, offset) => encodeReceipt({ ...entry, path: paths[offset]! })));
   }
-  requireProof(receipts.length === operations.length, `response has ${receipts.length} results; expected ${operations.length}`);
+  requireProof(
+    receipts.length === operations.length,
+    `response has ${receipts.length} results; expected ${operations.length}`,
+  );
   return receipts;
 }

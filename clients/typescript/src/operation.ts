@@ -1,4 +1,15 @@
-import { computeHash, encodeBytes, encodeInt64, encodeList, encodeString8, encodeTag, encodeUnsigned, FORMAT_VERSION, validateName, type Reader } from "./codec.js";
+import {
+  computeHash,
+  encodeBytes,
+  encodeInt64,
+  encodeList,
+  encodeString8,
+  encodeTag,
+  encodeUnsigned,
+  FORMAT_VERSION,
+  validateName,
+  type Reader,
+} from "./codec.js";
 import { requireFormat } from "./errors.js";
 import type { SigningKey } from "./keys.js";
 
@@ -48,7 +59,10 @@ const MAX_BATCH_OPERATIONS = 2048;
 const MAX_BATCH_BYTES = 256 << 10;
 
 function encodeMatching(field: string, value: string | undefined, pattern: RegExp, expectation: string): Buffer {
-  requireFormat(typeof value === "string" && pattern.test(value), `${field} ${JSON.stringify(value)} must be ${expectation}`);
+  requireFormat(
+    typeof value === "string" && pattern.test(value),
+    `${field} ${JSON.stringify(value)} must be ${expectation}`,
+  );
   return encodeString8(value);
 }
 
@@ -69,10 +83,16 @@ function encodeField(operation: AllFields, field: Field): Buffer {
       return encodePositive(field, operation.amount);
     case "memo":
       requireFormat(!/\p{Surrogate}/u.test(memo), "memo has an unpaired surrogate");
-      requireFormat(Buffer.byteLength(memo) <= MAX_MEMO_BYTES, `memo has ${Buffer.byteLength(memo)} bytes; the limit is ${MAX_MEMO_BYTES}`);
+      requireFormat(
+        Buffer.byteLength(memo) <= MAX_MEMO_BYTES,
+        `memo has ${Buffer.byteLength(memo)} bytes; the limit is ${MAX_MEMO_BYTES}`,
+      );
       return encodeBytes(2, memo);
     case "payload":
-      requireFormat(payload && payload.length <= MAX_PAYLOAD_BYTES, `payload must have at most ${MAX_PAYLOAD_BYTES} bytes`);
+      requireFormat(
+        payload && payload.length <= MAX_PAYLOAD_BYTES,
+        `payload must have at most ${MAX_PAYLOAD_BYTES} bytes`,
+      );
       return encodeBytes(4, payload);
   }
 }
@@ -112,9 +132,18 @@ export interface Batch {
   encoded: Buffer;
 }
 
-export function signBatch(chainId: Uint8Array, signer: string, key: SigningKey, deadlineMs: bigint, operations: readonly Operation[]): Batch {
+export function signBatch(
+  chainId: Uint8Array,
+  signer: string,
+  key: SigningKey,
+  deadlineMs: bigint,
+  operations: readonly Operation[],
+): Batch {
   const count = operations.length;
-  requireFormat(count >= 1 && count <= MAX_BATCH_OPERATIONS, `batch has ${count} operations; expected 1 to ${MAX_BATCH_OPERATIONS}`);
+  requireFormat(
+    count >= 1 && count <= MAX_BATCH_OPERATIONS,
+    `batch has ${count} operations; expected 1 to ${MAX_BATCH_OPERATIONS}`,
+  );
   const body = Buffer.concat([
     encodeUnsigned(1, FORMAT_VERSION),
     chainId,
@@ -126,6 +155,9 @@ export function signBatch(chainId: Uint8Array, signer: string, key: SigningKey, 
   const bodyDigest = computeHash(encodeTag("batch-body"), body);
   const signature = key.signMessage(Buffer.concat([encodeTag("batch-signature"), bodyDigest]));
   const encoded = Buffer.concat([body, signature]);
-  requireFormat(encoded.length <= MAX_BATCH_BYTES, `batch has ${encoded.length} bytes; the limit is ${MAX_BATCH_BYTES}`);
+  requireFormat(
+    encoded.length <= MAX_BATCH_BYTES,
+    `batch has ${encoded.length} bytes; the limit is ${MAX_BATCH_BYTES}`,
+  );
   return { id: computeHash(encodeTag("batch-id"), bodyDigest, signature), encoded };
 }

@@ -1,13 +1,37 @@
-import { computeHash, encodeList, encodeString8, encodeUnsigned, FORMAT_VERSION, validateName, type Reader } from "./codec.js";
+import {
+  computeHash,
+  encodeList,
+  encodeString8,
+  encodeUnsigned,
+  FORMAT_VERSION,
+  validateName,
+  type Reader,
+} from "./codec.js";
 import { readCommit, type Commit } from "./commit.js";
 import { requireFormat } from "./errors.js";
 import { computeOperationDigest, encodeOperation, readOperation, type Operation } from "./operation.js";
 
 const OUTCOMES = ["settled", "rejected", "cancelled", "conflict", "refused"] as const;
 const REASONS = [
-  "", "insufficient_funds", "unknown_debit_account", "unknown_credit_account", "currency_mismatch", "not_authorized",
-  "same_account", "overflow", "account_exists", "account_not_empty", "unknown_currency", "account_limit", "invalid_change",
-  "insufficient_approval", "unknown_key", "batch_expired", "created_too_long_ago", "created_in_future", "change_limit",
+  "",
+  "insufficient_funds",
+  "unknown_debit_account",
+  "unknown_credit_account",
+  "currency_mismatch",
+  "not_authorized",
+  "same_account",
+  "overflow",
+  "account_exists",
+  "account_not_empty",
+  "unknown_currency",
+  "account_limit",
+  "invalid_change",
+  "insufficient_approval",
+  "unknown_key",
+  "batch_expired",
+  "created_too_long_ago",
+  "created_in_future",
+  "change_limit",
 ] as const;
 
 export type Outcome = (typeof OUTCOMES)[number];
@@ -64,7 +88,12 @@ export function readReceipt(reader: Reader): Receipt {
 
 export function encodeReceipt({ signer, operation, result, index, path, commit }: Receipt): Buffer {
   return Buffer.concat([
-    encodeUnsigned(1, FORMAT_VERSION), encodeString8(signer), encodeOperation(operation), result.encoded,
-    encodeUnsigned(4, index), encodeList(path), commit.encoded,
+    encodeUnsigned(1, FORMAT_VERSION),
+    encodeString8(signer),
+    encodeOperation(operation),
+    result.encoded,
+    encodeUnsigned(4, index),
+    encodeList(path),
+    commit.encoded,
   ]);
 }

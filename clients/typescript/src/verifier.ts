@@ -36,9 +36,18 @@ export class Verifier {
     const { commit, epoch } = decode(encoded, readEpochChange);
     const latest = this.getLatestEpoch();
     if (epoch.number <= latest.number) return;
-    const isNext = epoch.number === latest.number + 1n && epoch.startHeight > latest.startHeight && epoch.startHeight > commit.header.height;
-    requireProof(isNext, `epoch ${epoch.number} from height ${epoch.startHeight} does not follow epoch ${latest.number}`);
-    requireProof(commit.header.nextEpochHash.equals(epoch.hash), `block ${commit.header.height} does not name epoch ${epoch.number}`);
+    const isNext =
+      epoch.number === latest.number + 1n &&
+      epoch.startHeight > latest.startHeight &&
+      epoch.startHeight > commit.header.height;
+    requireProof(
+      isNext,
+      `epoch ${epoch.number} from height ${epoch.startHeight} does not follow epoch ${latest.number}`,
+    );
+    requireProof(
+      commit.header.nextEpochHash.equals(epoch.hash),
+      `block ${commit.header.height} does not name epoch ${epoch.number}`,
+    );
     this.#verifyCommit(commit);
     this.#epochs.push(epoch);
     this.#changes.push(Buffer.from(encoded));
@@ -49,7 +58,10 @@ export class Verifier {
     const receipt = decode(encoded, readReceipt);
     const { header } = receipt.commit;
     const root = computeRoot(computeLeaf(receipt), receipt.index, header.operationCount, receipt.path);
-    requireProof(root.equals(header.resultsRoot), `result of operation ${JSON.stringify(receipt.operation.id)} is not at index ${receipt.index} of block ${header.height}`);
+    requireProof(
+      root.equals(header.resultsRoot),
+      `result of operation ${JSON.stringify(receipt.operation.id)} is not at index ${receipt.index} of block ${header.height}`,
+    );
     this.#verifyCommit(receipt.commit);
     return receipt;
   }
@@ -59,13 +71,23 @@ export class Verifier {
     const encoded = encodeReceipt(receipt);
     const epoch = this.getEpochAt(this.verifyReceipt(encoded).commit.header.height);
     const changes = this.#changes.slice(0, this.#epochs.indexOf(epoch)).map((change) => change.toString("base64"));
-    return JSON.stringify({ version: RECEIPT_FILE_VERSION, receipt: encoded.toString("base64"), epoch_changes: changes }, null, 2) + "\n";
+    return (
+      JSON.stringify(
+        { version: RECEIPT_FILE_VERSION, receipt: encoded.toString("base64"), epoch_changes: changes },
+        null,
+        2,
+      ) + "\n"
+    );
   }
 
   importReceipt(text: string): Receipt {
     const { version, receipt, epoch_changes: changes, ...unknownMembers } = JSON.parse(text) as Record<string, unknown>;
-    requireFormat(version === RECEIPT_FILE_VERSION, `receipt file has version ${version}; this release supports ${RECEIPT_FILE_VERSION}`);
-    const isWellFormed = typeof receipt === "string" && Array.isArray(changes) && Object.keys(unknownMembers).length === 0;
+    requireFormat(
+      version === RECEIPT_FILE_VERSION,
+      `receipt file has version ${version}; this release supports ${RECEIPT_FILE_VERSION}`,
+    );
+    const isWellFormed =
+      typeof receipt === "string" && Array.isArray(changes) && Object.keys(unknownMembers).length === 0;
     requireFormat(isWellFormed, "receipt file must have exactly the keys version, receipt and epoch_changes");
     for (const change of changes) this.addEpochChange(Buffer.from(String(change), "base64"));
     return this.verifyReceipt(Buffer.from(receipt, "base64"));
@@ -74,7 +96,10 @@ export class Verifier {
   #verifyCommit(commit: Commit): void {
     const { header } = commit;
     const epoch = this.getEpochAt(header.height);
-    requireProof(header.chainId.equals(this.chainId), `block ${header.height} belongs to chain ${header.chainId.toString("hex")}; expected ${this.chainId.toString("hex")}`);
+    requireProof(
+      header.chainId.equals(this.chainId),
+      `block ${header.height} belongs to chain ${header.chainId.toString("hex")}; expected ${this.chainId.toString("hex")}`,
+    );
     if (!header.epochHash.equals(epoch.hash) && epoch === this.getLatestEpoch()) {
       throw new UnknownEpochError(`block ${header.height} is not certified by epoch ${epoch.number}, the latest known`);
     }

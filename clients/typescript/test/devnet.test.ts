@@ -28,37 +28,83 @@ describe("devnet", { timeout: 300_000 }, () => {
   const getKeyFile = (firm: string, role: string) => join(devnetDirectory, firm, "keys", `${role}.key`);
   const readKey = (firm: string, role: string) => SigningKey.parsePem(readFileSync(getKeyFile(firm, role), "utf8"));
   const createVerifier = () => new Verifier(parseGenesis(readFileSync(genesisFile, "utf8")));
-  const createClient = (verifier = createVerifier(), key = readKey("firm-000", "payment")) => new Client({ verifier, signer: "firm-000", key, endpoints });
+  const createClient = (verifier = createVerifier(), key = readKey("firm-000", "payment")) =>
+    new Client({ verifier, signer: "firm-000", key, endpoints });
   const createIdentity = () => ({ id: randomUUID(), createdAtMs: BigInt(Date.now()) });
   const createTransfer = (amount: bigint) =>
-    ({ kind: "transfer", ...createIdentity(), debit: "firm-000/EUR", credit: "firm-001/EUR", currency: "EUR", amount, memo: "Rechnung № 7" }) as const;
+    ({
+      kind: "transfer",
+      ...createIdentity(),
+      debit: "firm-000/EUR",
+      credit: "firm-001/EUR",
+      currency: "EUR",
+      amount,
+      memo: "Rechnung № 7",
+    }) as const;
 
   async function verifyWithGoClient(receiptText: string): Promise<void> {
     const receiptFile = join(workDirectory, "receipt.json");
     writeFileSync(receiptFile, receiptText);
-    assert.match((await runProgram(binary, ["receipt", "verify", receiptFile, "--genesis", genesisFile])).stdout, /settled/);
+    assert.match(
+      (await runProgram(binary, ["receipt", "verify", receiptFile, "--genesis", genesisFile])).stdout,
+      /settled/,
+    );
   }
 
   /** Returns a governance change of docs/formats.md that doubles the stake of firm-001. */
   function createStakeChange(verifier: Verifier): Operation {
-    const firm = encodeValidator({ name: "firm-001", site: "", stake: 2n, consensusKey: Buffer.alloc(32), peerAddress: "" });
-    const action = Buffer.concat([encodeString8("set_stake"), firm, encodeList([]), encodeList([]), encodeInt64(0n), encodeInt64(0n)]);
-    const body = Buffer.concat([Buffer.of(1), verifier.chainId, encodeString8(""), encodeInt64(BigInt(Date.now() + 3_600_000)), encodeList([action])]);
+    const firm = encodeValidator({
+      name: "firm-001",
+      site: "",
+      stake: 2n,
+      consensusKey: Buffer.alloc(32),
+      peerAddress: "",
+    });
+    const action = Buffer.concat([
+      encodeString8("set_stake"),
+      firm,
+      encodeList([]),
+      encodeList([]),
+      encodeInt64(0n),
+      encodeInt64(0n),
+    ]);
+    const body = Buffer.concat([
+      Buffer.of(1),
+      verifier.chainId,
+      encodeString8(""),
+      encodeInt64(BigInt(Date.now() + 3_600_000)),
+      encodeList([action]),
+    ]);
     const message = Buffer.concat([encodeTag("change-signature"), computeHash(encodeTag("change"), body)]);
-    const signatures = ["firm-000", "firm-001", "firm-002"].map((name) => readKey(name, "consensus")).map((key) => Buffer.concat([key.publicKey, key.signMessage(message)]));
-    return { kind: "govern", ...createIdentity(), payload: Buffer.concat([body, encodeList(signatures.sort(Buffer.compare))]) };
+    const signatures = ["firm-000", "firm-001", "firm-002"]
+      .map((name) => readKey(name, "consensus"))
+      .map((key) => Buffer.concat([key.publicKey, key.signMessage(message)]));
+    return {
+      kind: "govern",
+      ...createIdentity(),
+      payload: Buffer.concat([body, encodeList(signatures.sort(Buffer.compare))]),
+    };
   }
 
   before(async () => {
-    if (!process.env.WICKERLINE_BINARY) await runProgram("go", ["build", "-o", binary, "./cmd/wickerline"], { cwd: REPOSITORY_DIRECTORY });
-    const child = spawn(binary, ["devnet", "--directory", devnetDirectory, "--first-port", String(randomInt(20_000, 30_000))], { stdio: ["ignore", "pipe", "inherit"] });
+    if (!process.env.WICKERLINE_BINARY)
+      await runProgram("go", ["build", "-o", binary, "./cmd/wickerline"], { cwd: REPOSITORY_DIRECTORY });
+    const child = spawn(
+      binary,
+      ["devnet", "--directory", devnetDirectory, "--first-port", String(randomInt(20_000, 30_000))],
+      { stdio: ["ignore", "pipe", "inherit"] },
+    );
     devnet = child;
     await new Promise<void>((resolve, reject) => {
       let output = "";
       child.stdout.on("data", (chunk) => (output += chunk).includes("The network is ready") && resolve());
-      child.once("error", reject).once("exit", (code) => reject(new Error(`devnet exited with code ${code}: ${output}`)));
+      child
+        .once("error", reject)
+        .once("exit", (code) => reject(new Error(`devnet exited with code ${code}: ${output}`)));
     });
-    const layout: { members: { api_address: string }[] } = JSON.parse(readFileSync(join(devnetDirectory, "devnet.json"), "utf8"));
+    const layout: { members: { api_address: string }[] } = JSON.parse(
+      readFileSync(join(devnetDirectory, "devnet.json"), "utf8"),
+    );
     endpoints = layout.members.map((member) => member.api_address);
   });
 
@@ -75,10 +121,17 @@ describe("devnet", { timeout: 300_000 }, () => {
     assert.deepEqual([original.result.outcome, original.result.original], ["settled", undefined]);
     const position = { height: original.commit.header.height, index: original.index };
     for (const receipt of [await client.submitOperation(transfer), (await client.getReceipt(transfer.id))!]) {
-      assert.deepEqual(receipt.result.original ?? { height: receipt.commit.header.height, index: receipt.index }, position);
+      assert.deepEqual(
+        receipt.result.original ?? { height: receipt.commit.header.height, index: receipt.index },
+        position,
+      );
     }
     assert.equal((await client.submitOperation({ ...transfer, amount: 1n })).result.outcome, "conflict");
-    assert.equal((await client.submitOperation({ kind: "cancel", id: transfer.id, createdAtMs: transfer.createdAtMs })).result.outcome, "settled");
+    assert.equal(
+      (await client.submitOperation({ kind: "cancel", id: transfer.id, createdAtMs: transfer.createdAtMs })).result
+        .outcome,
+      "settled",
+    );
   });
 
   test("each operation of a batch gets its own receipt", async () => {
@@ -86,17 +139,35 @@ describe("devnet", { timeout: 300_000 }, () => {
     const operations = Array.from({ length: 37 }, (_, index) => createTransfer(index === 20 ? 2n ** 62n + 1n : 1n));
     await client.submitOperation(operations[5]!); // The answer then spans two blocks.
     const receipts = await client.submitBatch(operations);
-    assert.deepEqual(receipts.map(({ operation }) => operation), operations);
-    assert.deepEqual(receipts.map(({ result }) => result.reason || result.outcome), operations.map(({ amount }) => (amount > 1n ? "insufficient_funds" : "settled")));
+    assert.deepEqual(
+      receipts.map(({ operation }) => operation),
+      operations,
+    );
+    assert.deepEqual(
+      receipts.map(({ result }) => result.reason || result.outcome),
+      operations.map(({ amount }) => (amount > 1n ? "insufficient_funds" : "settled")),
+    );
   });
 
   test("a key of another firm is refused", async () => {
-    await assert.rejects(createClient(createVerifier(), readKey("firm-001", "payment")).submitOperation(createTransfer(1n)), RefusalError);
+    await assert.rejects(
+      createClient(createVerifier(), readKey("firm-001", "payment")).submitOperation(createTransfer(1n)),
+      RefusalError,
+    );
   });
 
   test("the example prints a receipt file that the Go client verifies", async () => {
     const example = fileURLToPath(new URL("../examples/transfer.js", import.meta.url));
-    const { stdout } = await runProgram(process.execPath, [example, genesisFile, getKeyFile("firm-000", "payment"), endpoints.join(), "firm-000/EUR", "firm-003/EUR", "1250", "EUR"]);
+    const { stdout } = await runProgram(process.execPath, [
+      example,
+      genesisFile,
+      getKeyFile("firm-000", "payment"),
+      endpoints.join(),
+      "firm-000/EUR",
+      "firm-003/EUR",
+      "1250",
+      "EUR",
+    ]);
     await verifyWithGoClient(stdout);
   });
 
@@ -107,7 +178,10 @@ describe("devnet", { timeout: 300_000 }, () => {
     assert.deepEqual([change.result.outcome, change.result.reason], ["settled", ""]);
     let receipt = change;
     while (verifier.getLatestEpoch().number === 0n) receipt = await client.submitOperation(createTransfer(1n));
-    assert.deepEqual(verifier.getLatestEpoch().validators.map(({ stake }) => stake), [1n, 2n, 1n, 1n]);
+    assert.deepEqual(
+      verifier.getLatestEpoch().validators.map(({ stake }) => stake),
+      [1n, 2n, 1n, 1n],
+    );
     await verifyWithGoClient(verifier.exportReceipt(receipt));
   });
 

@@ -3,7 +3,15 @@ import { test } from "node:test";
 import { computeHash, decode, type Reader } from "../src/codec.js";
 import { readBitmap, readCertificate, readCommit, readEpochChange, readHeader } from "../src/commit.js";
 import { readEpoch } from "../src/epoch.js";
-import { encodeReceipt, FormatError, parseGenesis, signBatch, SigningKey, VerificationError, type Operation } from "../src/index.js";
+import {
+  encodeReceipt,
+  FormatError,
+  parseGenesis,
+  signBatch,
+  SigningKey,
+  VerificationError,
+  type Operation,
+} from "../src/index.js";
 import { verifySignature } from "../src/keys.js";
 import { buildRangePaths, computeRoot } from "../src/merkle.js";
 import { computeOperationDigest, encodeOperation, readOperation } from "../src/operation.js";
@@ -15,7 +23,11 @@ test("genesis vectors", () => {
     if (!vector.valid) assert.throws(() => parseGenesis(vector.text), FormatError, vector.name);
     else {
       const { chainId, epoch } = parseGenesis(vector.text);
-      assert.deepEqual([chainId.toString("hex"), epoch.hash.toString("hex")], [vector.chain_id, vector.epoch_hash], vector.name);
+      assert.deepEqual(
+        [chainId.toString("hex"), epoch.hash.toString("hex")],
+        [vector.chain_id, vector.epoch_hash],
+        vector.name,
+      );
     }
   }
 });
@@ -23,18 +35,40 @@ test("genesis vectors", () => {
 test("batch vectors", () => {
   for (const vector of vectors.batches) {
     const operations = vector.operations.map(
-      (fields) => ({ ...fields, createdAtMs: BigInt(fields.created_at_ms!), amount: BigInt(fields.amount ?? 0), payload: decodeHex(fields.payload ?? "") }) as unknown as Operation,
+      (fields) =>
+        ({
+          ...fields,
+          createdAtMs: BigInt(fields.created_at_ms!),
+          amount: BigInt(fields.amount ?? 0),
+          payload: decodeHex(fields.payload ?? ""),
+        }) as unknown as Operation,
     );
-    const batch = signBatch(decodeHex(vector.chain_id), vector.signer, SigningKey.deriveFromSeed(decodeHex(vector.seed)), BigInt(vector.deadline_ms), operations);
+    const batch = signBatch(
+      decodeHex(vector.chain_id),
+      vector.signer,
+      SigningKey.deriveFromSeed(decodeHex(vector.seed)),
+      BigInt(vector.deadline_ms),
+      operations,
+    );
     assert.deepEqual(batch, { id: decodeHex(vector.id), encoded: decodeHex(vector.encoded) });
-    assert.deepEqual(operations.map((operation) => computeOperationDigest(vector.signer, operation).toString("hex")), vector.operations.map(({ digest }) => digest));
+    assert.deepEqual(
+      operations.map((operation) => computeOperationDigest(vector.signer, operation).toString("hex")),
+      vector.operations.map(({ digest }) => digest),
+    );
   }
 });
 
 test("encoding vectors of the formats that a client reads", () => {
   const readers: Record<string, (reader: Reader) => unknown> = {
-    operation: readOperation, bitmap: readBitmap, certificate: readCertificate, header: readHeader, commit: readCommit,
-    result: readResult, receipt: readReceipt, epoch: readEpoch, epoch_change: readEpochChange,
+    operation: readOperation,
+    bitmap: readBitmap,
+    certificate: readCertificate,
+    header: readHeader,
+    commit: readCommit,
+    result: readResult,
+    receipt: readReceipt,
+    epoch: readEpoch,
+    epoch_change: readEpochChange,
   };
   for (const [format, read] of Object.entries(readers)) {
     const cases = vectors.encodings.filter((vector) => vector.format === format);
@@ -62,7 +96,11 @@ test("receipt vectors", () => {
     if (!vector.valid) assert.throws(verifyVector, VerificationError, vector.name);
     else {
       const receipt = verifyVector();
-      assert.deepEqual([receipt.result.outcome, receipt.result.reason], [vector.outcome, vector.reason ?? ""], vector.name);
+      assert.deepEqual(
+        [receipt.result.outcome, receipt.result.reason],
+        [vector.outcome, vector.reason ?? ""],
+        vector.name,
+      );
       assert.equal(encodeReceipt(receipt).toString("hex"), vector.receipt, vector.name);
       assert.deepEqual(createVerifier().importReceipt(verifier.exportReceipt(receipt)), receipt, vector.name);
     }
@@ -75,7 +113,11 @@ test("every byte of a receipt is authenticated, also after its commit was verifi
   verifier.verifyReceipt(encoded);
   for (const offset of encoded.keys()) {
     const modified = encoded.map((value, index) => (index === offset ? value ^ 1 : value));
-    assert.throws(() => verifier.verifyReceipt(modified), /FormatError|VerificationError|UnknownEpochError/, `byte ${offset}`);
+    assert.throws(
+      () => verifier.verifyReceipt(modified),
+      /FormatError|VerificationError|UnknownEpochError/,
+      `byte ${offset}`,
+    );
   }
 });
 
@@ -83,18 +125,32 @@ test("every range expands to the paths of the whole tree", () => {
   for (let leafCount = 1; leafCount <= 13; leafCount++) {
     const leaves = Array.from({ length: leafCount }, (_, index) => computeHash(Buffer.of(index)));
     const paths = buildRangePaths(leaves, 0, leafCount, [], []);
-    assert.equal(new Set(leaves.map((leaf, index) => computeRoot(leaf, index, leafCount, paths[index]!).toString("hex"))).size, 1);
+    assert.equal(
+      new Set(leaves.map((leaf, index) => computeRoot(leaf, index, leafCount, paths[index]!).toString("hex"))).size,
+      1,
+    );
     for (let first = 0; first < leafCount; first++) {
       for (let last = first; last < leafCount; last++) {
         const lastPath = last > first ? paths[last]! : [];
-        assert.deepEqual(buildRangePaths(leaves.slice(first, last + 1), first, leafCount, paths[first]!, lastPath), paths.slice(first, last + 1));
+        assert.deepEqual(
+          buildRangePaths(leaves.slice(first, last + 1), first, leafCount, paths[first]!, lastPath),
+          paths.slice(first, last + 1),
+        );
       }
     }
   }
 });
 
 test("values that would be rounded or replaced are refused", () => {
-  const transfer = { kind: "transfer", id: "1", createdAtMs: 1n, debit: "A/a", credit: "B/b", currency: "EUR", amount: 1n } as const;
+  const transfer = {
+    kind: "transfer",
+    id: "1",
+    createdAtMs: 1n,
+    debit: "A/a",
+    credit: "B/b",
+    currency: "EUR",
+    amount: 1n,
+  } as const;
   assert.throws(() => encodeOperation({ ...transfer, amount: 12.5 as never }), /amount 12.5 must be a positive bigint/);
   assert.throws(() => encodeOperation({ ...transfer, amount: 2n ** 63n }), /does not fit/);
   assert.throws(() => encodeOperation({ ...transfer, memo: "\ud800" }), /unpaired surrogate/);

@@ -6,7 +6,9 @@ type Case<Fields extends string> = Record<Fields | "name", string> & { valid: bo
 
 interface Vectors {
   genesis: Case<"text" | "chain_id" | "epoch_hash">[];
-  batches: (Record<"chain_id" | "signer" | "seed" | "deadline_ms" | "encoded" | "id", string> & { operations: Record<string, string>[] })[];
+  batches: (Record<"chain_id" | "signer" | "seed" | "deadline_ms" | "encoded" | "id", string> & {
+    operations: Record<string, string>[];
+  })[];
   encodings: Case<"format" | "encoded">[];
   signatures: Case<"key" | "message" | "signature">[];
   receipts: (Case<"receipt" | "outcome"> & { reason?: string; epoch_changes?: string[] })[];
