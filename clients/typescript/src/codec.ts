@@ -1,7 +1,7 @@
 // The primitive types, hashes and names of docs/formats.md.
 import { isUtf8 } from "node:buffer";
 import { createHash } from "node:crypto";
-import { requireFormat } from "./errors.js";
+import { FormatError, requireFormat } from "./errors.js";
 
 export const FORMAT_VERSION = 1;
 export const HASH_BYTES = 32;
@@ -28,6 +28,15 @@ export function encodeInt64(value: bigint): Buffer {
 export function encodeBytes(lengthBytes: 1 | 2 | 4, value: string | Uint8Array): Buffer {
   const bytes = Buffer.from(value);
   return Buffer.concat([encodeUnsigned(lengthBytes, bytes.length), bytes]);
+}
+
+/** Returns the UTF-8 of text, which must convert without a replacement. */
+export function encodeText(field: string, text: string, maxBytes: number): Buffer {
+  requireFormat(typeof text === "string", `${field} must be a string`);
+  requireFormat(!/\p{Surrogate}/u.test(text), `${field} has an unpaired surrogate`);
+  const bytes = Buffer.from(text);
+  requireFormat(bytes.length <= maxBytes, `${field} has ${bytes.length} bytes; the limit is ${maxBytes}`);
+  return bytes;
 }
 
 export function encodeString8(value: string): Buffer {
@@ -67,6 +76,12 @@ export class Reader {
 
   readUnsigned(byteCount: 1 | 2 | 4): number {
     return this.readFixed(byteCount).readUIntBE(0, byteCount);
+  }
+
+  readBoolean(): boolean {
+    const value = this.readUnsigned(1);
+    requireFormat(value <= 1, `boolean has value ${value}`);
+    return value === 1;
   }
 
   readInt32(): number {
@@ -123,18 +138,27 @@ export function decodeSequence<T>(bytes: Uint8Array, readElement: (reader: Reade
   return elements;
 }
 
-export function encodeTag(name: string): Buffer {
-  return Buffer.from(`wickerline/1/${name}\0`);
+export function encodeTag(name: string, protocolVersion = 1): Buffer {
+  return Buffer.from(`wickerline/${protocolVersion}/${name}\0`);
 }
 
 export function computeHash(...parts: Uint8Array[]): Buffer {
   return parts.reduce((hash, part) => hash.update(part), createHash("sha256")).digest();
 }
 
-export function validateName(field: string, name: string): string {
-  requireFormat(
-    /^[A-Za-z0-9-]{1,32}$/.test(name),
-    `${field} ${JSON.stringify(name)} must have 1 to 32 of the characters A-Z a-z 0-9 -`,
-  );
-  return name;
+function requireMatch(field: string, value: unknown, pattern: RegExp, expectation: string): string {
+  if (typeof value === "string" && pattern.test(value)) return value;
+  throw new FormatError(`${field} ${JSON.stringify(value)} must ${expectation}`);
+}
+
+export function validateName(field: string, name: unknown): string {
+  return requireMatch(field, name, /^[A-Za-z0-9-]{1,32}$/, "have 1 to 32 of the characters A-Z a-z 0-9 -");
+}
+
+export function validateAccount(field: string, account: unknown): string {
+  return requireMatch(field, account, /^[A-Za-z0-9-]{1,32}\/[A-Za-z0-9-]{1,34}$/, "be FIRM/NAME");
+}
+
+export function validateCurrency(code: unknown): string {
+  return requireMatch("currency", code, /^[A-Z]{3}$/, "be three upper-case letters");
 }

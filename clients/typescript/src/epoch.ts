@@ -1,4 +1,12 @@
-import { computeHash, encodeInt64, encodeString8, encodeTag, validateName, type Reader } from "./codec.js";
+import {
+  computeHash,
+  encodeInt64,
+  encodeString8,
+  encodeTag,
+  validateCurrency,
+  validateName,
+  type Reader,
+} from "./codec.js";
 import { requireFormat } from "./errors.js";
 import { hasSmallOrder } from "./keys.js";
 
@@ -20,14 +28,15 @@ export interface Currency {
 export interface Epoch {
   number: bigint;
   startHeight: bigint;
+  parameters: { protocolVersion: number; maxBlockBytes: number; minBlockIntervalMs: number; idRetentionMs: number };
   validators: readonly Validator[];
   currencies: readonly Currency[];
   hash: Buffer;
 }
 
-const PARAMETERS_BYTES = 24;
+export const MAX_TOTAL_STAKE = 2n ** 60n;
 const MAX_CURRENCIES = 256;
-const MAX_DECIMALS = 18;
+export const MAX_DECIMALS = 18;
 
 export function encodeValidator({ name, site, stake, consensusKey, peerAddress }: Validator): Buffer {
   return Buffer.concat([
@@ -39,6 +48,12 @@ export function encodeValidator({ name, site, stake, consensusKey, peerAddress }
   ]);
 }
 
+export function validatePeerAddress(address: string): string {
+  const isValid = address.length <= 255 && /^([A-Za-z0-9._-]+|\[[A-Za-z0-9.:%_-]+\]):[0-9]{1,5}$/.test(address);
+  requireFormat(isValid, `address ${JSON.stringify(address)} must be HOST:PORT of at most 255 bytes`);
+  return address;
+}
+
 function readValidator(reader: Reader): Validator {
   const name = validateName("firm", reader.readString());
   const site = validateName("site", reader.readString());
@@ -47,7 +62,7 @@ function readValidator(reader: Reader): Validator {
     site,
     stake: reader.readUint64(),
     consensusKey: reader.readFixed(32),
-    peerAddress: reader.readString(),
+    peerAddress: validatePeerAddress(reader.readString()),
   };
   requireFormat(validator.stake > 0n, `firm ${name} has stake 0`);
   requireFormat(!hasSmallOrder(validator.consensusKey), `consensus key of firm ${name} has small order`);
@@ -55,11 +70,7 @@ function readValidator(reader: Reader): Validator {
 }
 
 function readCurrency(reader: Reader): Currency {
-  const currency = { code: reader.readString(), decimals: reader.readFixed(1)[0]! };
-  requireFormat(
-    /^[A-Z]{3}$/.test(currency.code),
-    `currency ${JSON.stringify(currency.code)} must be three capital letters`,
-  );
+  const currency = { code: validateCurrency(reader.readString()), decimals: reader.readFixed(1)[0]! };
   requireFormat(currency.decimals <= MAX_DECIMALS, `currency ${currency.code} has more than ${MAX_DECIMALS} decimals`);
   return currency;
 }
@@ -69,7 +80,12 @@ export function readEpoch(reader: Reader): Epoch {
   reader.readVersion("epoch");
   const number = reader.readUint64();
   const startHeight = reader.readUint64();
-  reader.readFixed(PARAMETERS_BYTES);
+  const parameters = {
+    protocolVersion: reader.readUnsigned(4),
+    maxBlockBytes: reader.readUnsigned(4),
+    minBlockIntervalMs: Number(reader.readInt64()),
+    idRetentionMs: Number(reader.readInt64()),
+  };
   const sites = reader.readList(() => reader.readString());
   const validators = reader.readList(readValidator);
   const currencies = reader.readList(readCurrency);
@@ -78,6 +94,8 @@ export function readEpoch(reader: Reader): Epoch {
     new Set(currencies.map(({ code }) => code)).size === currencies.length,
     `epoch ${number} repeats a currency`,
   );
+  const totalStake = validators.reduce((sum, { stake }) => sum + stake, 0n);
+  requireFormat(totalStake <= MAX_TOTAL_STAKE, `total stake exceeds ${MAX_TOTAL_STAKE}`);
   const listDistinct = (getValue: (validator: Validator) => string) => [...new Set(validators.map(getValue))];
   requireFormat(validators.length > 0, `epoch ${number} has no validator`);
   requireFormat(listDistinct(({ name }) => name).length === validators.length, `epoch ${number} repeats a firm`);
@@ -92,6 +110,7 @@ export function readEpoch(reader: Reader): Epoch {
   return {
     number,
     startHeight,
+    parameters,
     validators,
     currencies,
     hash: computeHash(encodeTag("epoch"), reader.sliceFrom(start)),

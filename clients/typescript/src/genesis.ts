@@ -1,4 +1,3 @@
-import { parse, isLosslessNumber } from "lossless-json";
 import {
   computeHash,
   decode,
@@ -8,156 +7,164 @@ import {
   encodeTag,
   encodeUnsigned,
   FORMAT_VERSION,
+  validateAccount,
+  validateCurrency,
+  validateName,
 } from "./codec.js";
-import { encodeValidator, readEpoch, type Epoch } from "./epoch.js";
-import { FormatError, requireFormat } from "./errors.js";
+import { encodeValidator, MAX_DECIMALS, MAX_TOTAL_STAKE, readEpoch, validatePeerAddress, type Epoch } from "./epoch.js";
+import { requireFormat } from "./errors.js";
+import { hasSmallOrder } from "./keys.js";
+import { getAccountOwner } from "./operation.js";
+import { parseStrictJson, type JsonValue } from "./strict_json.js";
 
 /** The root of trust. */
 export interface Genesis {
   chainId: Buffer;
   epoch: Epoch;
+  pipelineDepth: number;
 }
 
-/** A JSON object whose keys are all known. An absent or null member has its type's zero value. */
-class Members<Key extends string> {
-  readonly #values: Record<string, unknown>;
+const MAX_PIPELINE_DEPTH = 8n;
+const MAX_PAYMENT_KEYS = 16;
+const MAX_ID_RETENTION_MS = 10n * 366n * 24n * 3_600_000n;
+const NANOSECONDS_BY_UNIT: Record<string, number> = { ns: 1, us: 1e3, µs: 1e3, ms: 1e6, s: 1e9, m: 60e9, h: 3600e9 };
 
-  constructor(value: unknown, keys: readonly Key[]) {
-    requireFormat(
-      typeof value === "object" && value !== null && !Array.isArray(value),
-      `expected an object with the keys ${keys.join(", ")}`,
-    );
-    this.#values = { ...value };
-    for (const key of Object.keys(value))
-      requireFormat(keys.includes(key as Key), `genesis key ${JSON.stringify(key)} is unknown`);
-  }
-
-  getValue(key: Key): unknown {
-    return this.#values[key];
-  }
-
-  getString(key: Key, fallback = ""): string {
-    return requireString(this.#values[key] ?? fallback);
-  }
-
-  getInteger(key: Key): bigint {
-    const value = this.#values[key] ?? null;
-    requireFormat(value === null || isLosslessNumber(value), `${key} must be a number`);
-    return parseInteger(key, value?.toString() ?? "0");
-  }
-
-  getList<T>(key: Key, convert: (element: unknown) => T): T[] {
-    const value = this.#values[key] ?? [];
-    requireFormat(Array.isArray(value), `${key} must be an array`);
-    return value.map((element) => convert(element));
-  }
-}
-
-function requireString(value: unknown): string {
-  requireFormat(typeof value === "string", `${String(value)} must be a string`);
-  return value;
-}
-
-function parseInteger(field: string, text: string): bigint {
-  requireFormat(/^\d+$/.test(text), `${field} ${text} must be a non-negative integer`);
-  return BigInt(text);
-}
-
-function parseKey(value: unknown): Buffer {
-  const text = requireString(value);
+function parseKey(text: string): Buffer {
   requireFormat(/^[0-9a-f]{64}$/i.test(text), `public key ${JSON.stringify(text)} must have 64 hexadecimal digits`);
-  return Buffer.from(text, "hex");
+  const key = Buffer.from(text, "hex");
+  requireFormat(!hasSmallOrder(key), `public key ${text} has small order`);
+  return key;
 }
 
 function parseTimeMs(text: string): bigint {
+  const [, dateTime] = /^(\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d)(\.\d+)?(Z|[+-]\d\d:\d\d)$/.exec(text) ?? [];
   const timeMs = Date.parse(text);
-  requireFormat(
-    /^\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d+)?(Z|[+-]\d\d:\d\d)$/.test(text) && !Number.isNaN(timeMs),
-    `time ${JSON.stringify(text)} must follow RFC 3339`,
-  );
+  // Date.parse turns 30 February into a day of March.
+  const isValid = dateTime && !Number.isNaN(timeMs) && new Date(`${dateTime}Z`).toISOString().startsWith(dateTime);
+  requireFormat(isValid, `time ${JSON.stringify(text)} must follow RFC 3339`);
   return BigInt(timeMs);
 }
 
-const NANOSECONDS_BY_UNIT: Record<string, number> = { ns: 1, us: 1e3, µs: 1e3, ms: 1e6, s: 1e9, m: 60e9, h: 3600e9 };
-
-function parseDurationMs(text: string): bigint {
-  const term = /(\d+)(?:\.(\d+))?(ns|us|µs|ms|s|m|h)/g;
-  requireFormat(
-    text === "0" || (text !== "" && text.replace(term, "") === ""),
-    `duration ${JSON.stringify(text)} must have a form such as "1h30m" or "1.5s"`,
-  );
+function parseDurationMs(text: string, minimumMs: bigint, maximumMs: bigint): bigint {
+  const term = /(?=\.?\d)(\d*)(?:\.(\d*))?(ns|us|µs|ms|s|m|h)/g;
+  const isDuration = text === "0" || (text !== "" && text.replace(term, "") === "");
+  requireFormat(isDuration, `duration ${JSON.stringify(text)} must have a form such as "1h30m" or "1.5s"`);
   let nanoseconds = 0n;
   for (const [, whole, fraction = "", unit] of text.matchAll(term)) {
     nanoseconds += (BigInt(whole + fraction) * BigInt(NANOSECONDS_BY_UNIT[unit!]!)) / 10n ** BigInt(fraction.length);
   }
-  return nanoseconds / 1_000_000n;
+  const durationMs = nanoseconds / 1_000_000n;
+  requireFormat(
+    durationMs >= minimumMs && durationMs <= maximumMs,
+    `duration ${text} must be from ${minimumMs} to ${maximumMs} ms`,
+  );
+  return durationMs;
 }
 
-function encodeParameters(value: unknown): Buffer {
-  const parameters = new Members(value, ["protocol_version", "max_block_bytes", "min_block_interval", "id_retention"]);
+function encodeParameters(value: JsonValue): Buffer {
+  const parameters = value.readObject(["protocol_version", "max_block_bytes", "min_block_interval", "id_retention"]);
   return Buffer.concat([
-    encodeUnsigned(4, Number(parameters.getInteger("protocol_version"))),
-    encodeUnsigned(4, Number(parameters.getInteger("max_block_bytes"))),
-    encodeInt64(parseDurationMs(parameters.getString("min_block_interval"))),
-    encodeInt64(parseDurationMs(parameters.getString("id_retention"))),
+    encodeUnsigned(4, Number(parameters.protocol_version.readInteger(1n, 2n ** 32n - 1n))),
+    encodeUnsigned(4, Number(parameters.max_block_bytes.readInteger(512n << 10n, 8n << 20n))),
+    encodeInt64(parameters.min_block_interval.parseString((text) => parseDurationMs(text, 0n, 2000n))),
+    encodeInt64(parameters.id_retention.parseString((text) => parseDurationMs(text, 1000n, MAX_ID_RETENTION_MS))),
   ]);
 }
 
-function encodeCurrency(value: unknown): Buffer {
-  const currency = new Members(value, ["code", "decimals"]);
-  return Buffer.concat([
-    encodeString8(currency.getString("code")),
-    encodeUnsigned(1, Number(currency.getInteger("decimals"))),
-  ]);
+function readName(field: string, value: JsonValue): string {
+  return value.parseString((text) => validateName(field, text));
 }
 
-function parseFirm(value: unknown): { site: string; encodedValidator: Buffer; encodedKeys: Buffer } {
-  const firm = new Members(value, ["name", "site", "stake", "consensus_key", "peer_address", "payment_keys"]);
-  const validator = {
-    name: firm.getString("name"),
-    site: firm.getString("site"),
-    stake: firm.getInteger("stake"),
-    consensusKey: parseKey(firm.getString("consensus_key")),
-    peerAddress: firm.getString("peer_address"),
-  };
-  return {
-    site: validator.site,
-    encodedValidator: encodeValidator(validator),
-    encodedKeys: encodeList(firm.getList("payment_keys", parseKey)),
-  };
+function encodePaymentKeys(value: JsonValue): Buffer {
+  const keys = value.readList().map((key) => key.parseString(parseKey));
+  value.requireValid(
+    keys.length > 0 && keys.length <= MAX_PAYMENT_KEYS,
+    `a signer must have 1 to ${MAX_PAYMENT_KEYS} payment keys`,
+  );
+  return encodeList(keys);
 }
 
-function encodeIssuer(value: unknown): Buffer {
-  const issuer = new Members(value, ["name", "currencies", "payment_keys"]);
-  const currencies = issuer.getList("currencies", requireString).map(encodeString8);
-  return Buffer.concat([
-    encodeString8(issuer.getString("name")),
-    encodeList(currencies),
-    encodeList(issuer.getList("payment_keys", parseKey)),
-  ]);
-}
+/** Encodes the records of a genesis file in its order, and checks the references between them. */
+class RecordEncoder {
+  /** The kind and name of each record so far. */
+  readonly #defined = new Set<string>();
 
-function encodeAccount(value: unknown): Buffer {
-  const account = new Members(value, ["account", "currency", "balance"]);
-  const balance = parseInteger("balance", account.getString("balance", "0"));
-  return Buffer.concat([
-    encodeString8(account.getString("account")),
-    encodeString8(account.getString("currency")),
-    encodeInt64(balance),
-  ]);
-}
+  constructor(private readonly checksPorts: boolean) {}
 
-function parseJson(text: string): unknown {
-  try {
-    return parse(text); // JSON.parse would round a stake above 2^53.
-  } catch (error) {
-    throw new FormatError(`parse genesis: ${String(error)}`);
+  encodeCurrency(value: JsonValue): Buffer {
+    const currency = value.readObject(["code", "decimals"]);
+    const code = this.#defineName("currency", currency.code.parseString(validateCurrency), value);
+    const decimals = currency.decimals.readInteger(0n, BigInt(MAX_DECIMALS));
+    return Buffer.concat([encodeString8(code), encodeUnsigned(1, Number(decimals))]);
+  }
+
+  encodeFirm(value: JsonValue): { site: string; encodedValidator: Buffer; encodedKeys: Buffer } {
+    const firm = value.readObject(["name", "site", "stake", "consensus_key", "peer_address", "payment_keys"]);
+    const validator = {
+      name: this.#defineName("firm", readName("firm", firm.name), value),
+      site: readName("site", firm.site),
+      stake: firm.stake.readInteger(1n, MAX_TOTAL_STAKE),
+      consensusKey: firm.consensus_key.parseString(parseKey),
+      peerAddress: firm.peer_address.parseString(validatePeerAddress),
+    };
+    this.#defineName("signer", validator.name, value);
+    this.#defineName("consensus key", validator.consensusKey.toString("hex"), value);
+    const port = validator.peerAddress.split(":").at(-1)!;
+    const isPortValid = !this.checksPorts || (port[0] !== "0" && Number(port) <= 65_535);
+    firm.peer_address.requireValid(
+      isPortValid,
+      `peer_address has the port ${port}; expected 1 to 65535 with no leading zero`,
+    );
+    return {
+      site: validator.site,
+      encodedValidator: encodeValidator(validator),
+      encodedKeys: encodePaymentKeys(firm.payment_keys),
+    };
+  }
+
+  encodeIssuer(value: JsonValue): Buffer {
+    const issuer = value.readObject(["name", "currencies", "payment_keys"]);
+    return Buffer.concat([
+      encodeString8(this.#defineName("signer", readName("issuer", issuer.name), value)),
+      encodeList(issuer.currencies.readList().map((currency) => this.#encodeCurrencyReference(currency))),
+      encodePaymentKeys(issuer.payment_keys),
+    ]);
+  }
+
+  encodeAccount(value: JsonValue): Buffer {
+    const { account, currency, balance } = value.readObject(["account", "currency", "balance"]);
+    const name = this.#defineName(
+      "account",
+      account.parseString((text) => validateAccount("account", text)),
+      account,
+    );
+    account.requireValid(
+      this.#defined.has(`firm ${getAccountOwner(name)}`),
+      `account ${name} names a firm that is not in firms`,
+    );
+    return Buffer.concat([
+      encodeString8(name),
+      this.#encodeCurrencyReference(currency),
+      encodeInt64(balance.readQuotedInteger()),
+    ]);
+  }
+
+  #defineName(kind: string, name: string, value: JsonValue): string {
+    value.requireValid(!this.#defined.has(`${kind} ${name}`), `${kind} ${name} is repeated`);
+    this.#defined.add(`${kind} ${name}`);
+    return name;
+  }
+
+  #encodeCurrencyReference(value: JsonValue): Buffer {
+    const code = value.readString();
+    value.requireValid(this.#defined.has(`currency ${code}`), `currency ${JSON.stringify(code)} is not in currencies`);
+    return encodeString8(code);
   }
 }
 
-/** Computes the chain ID and epoch 0 of a genesis file. It does not check the ledger's references. */
+/** Validates a genesis file, and computes its chain ID and epoch 0. A FormatError names its line. */
 export function parseGenesis(text: string): Genesis {
-  const keys = [
+  const genesis = parseStrictJson(text).readObject([
     "version",
     "name",
     "time",
@@ -168,25 +175,29 @@ export function parseGenesis(text: string): Genesis {
     "firms",
     "issuers",
     "accounts",
-  ] as const;
-  const genesis = new Members(parseJson(text), keys);
-  const version = Number(genesis.getInteger("version"));
-  requireFormat(version === FORMAT_VERSION, `genesis version is ${version}; this release supports ${FORMAT_VERSION}`);
-  const parameters = encodeParameters(genesis.getValue("parameters"));
-  const sites = genesis.getList("sites", requireString);
-  const firms = genesis.getList("firms", parseFirm);
-  const currencies = encodeList(genesis.getList("currencies", encodeCurrency));
+  ]);
+  const version = Number(genesis.version.readInteger());
+  genesis.version.requireValid(
+    version === FORMAT_VERSION,
+    `version is ${version}; this release supports ${FORMAT_VERSION}`,
+  );
+  const pipelineDepth = Number(genesis.pipeline_depth.readInteger(1n, MAX_PIPELINE_DEPTH));
+  const parameters = encodeParameters(genesis.parameters);
+  const records = new RecordEncoder(parameters.readUInt32BE() >= 2); // A chain that began on protocol 1 cannot correct its genesis.
+  const sites = genesis.sites.readList().map((site) => readName("site", site));
+  const currencies = encodeList(genesis.currencies.readList().map((currency) => records.encodeCurrency(currency)));
+  const firms = genesis.firms.readList().map((firm) => records.encodeFirm(firm));
   const chainId = computeHash(
     encodeTag("genesis"),
-    encodeString8(genesis.getString("name")),
-    encodeInt64(parseTimeMs(genesis.getString("time", "0001-01-01T00:00:00Z"))),
-    encodeUnsigned(1, Number(genesis.getInteger("pipeline_depth"))),
+    encodeString8(readName("name", genesis.name)),
+    encodeInt64(genesis.time.parseString(parseTimeMs)),
+    encodeUnsigned(1, pipelineDepth),
     parameters,
     encodeList(sites.map(encodeString8)),
     currencies,
     encodeList(firms.map((firm) => Buffer.concat([firm.encodedValidator, firm.encodedKeys]))),
-    encodeList(genesis.getList("issuers", encodeIssuer)),
-    encodeList(genesis.getList("accounts", encodeAccount)),
+    encodeList(genesis.issuers.readList().map((issuer) => records.encodeIssuer(issuer))),
+    encodeList(genesis.accounts.readList().map((account) => records.encodeAccount(account))),
   );
   const usedSites = firms.map(({ site }) => site);
   const epochSites = [...new Set([...sites, ...usedSites])].filter((site) => usedSites.includes(site));
@@ -199,5 +210,5 @@ export function parseGenesis(text: string): Genesis {
     encodeList(firms.map(({ encodedValidator }) => encodedValidator)),
     currencies,
   ]);
-  return { chainId, epoch: decode(encodedEpoch, readEpoch) };
+  return { chainId, pipelineDepth, epoch: genesis.firms.runCheck(() => decode(encodedEpoch, readEpoch)) };
 }

@@ -1,46 +1,88 @@
 import {
   computeHash,
+  decodeSequence,
   encodeBytes,
   encodeInt64,
   encodeList,
   encodeString8,
   encodeTag,
+  encodeText,
   encodeUnsigned,
   FORMAT_VERSION,
+  validateAccount,
+  validateCurrency,
   validateName,
   type Reader,
 } from "./codec.js";
+import type { Details } from "./details.js";
 import { requireFormat } from "./errors.js";
 import type { SigningKey } from "./keys.js";
 
-interface Identity {
+export interface Identity {
   /** 1 to 36 printable ASCII characters, unique for the signer. */
   id: string;
   /** Unix milliseconds. A retry must repeat it, so store it with the ID. */
   createdAtMs: bigint;
 }
 
-interface Money {
+/** A further key's signature over one operation: a second signature of the firm, or another firm's consent. */
+export interface Approval {
+  approver: string;
+  key: Uint8Array;
+  signature: Uint8Array;
+}
+
+/** The client replaces memo and details with encryptedDetails, which only the payer and the payee can read. */
+export interface Remittance {
+  memo?: string;
+  details?: Details;
+  encryptedDetails?: Uint8Array;
+}
+
+interface Money extends Remittance {
   currency: string;
   /** Minor units. */
   amount: bigint;
-  memo?: string;
 }
 
-/** One instruction to the ledger. Accounts have the form FIRM/NAME. */
-export type Operation = Identity &
-  (
-    | ({ kind: "transfer"; debit: string; credit: string } & Money)
-    | { kind: "cancel" }
-    | { kind: "open_account"; credit: string; currency: string }
-    | { kind: "close_account"; debit: string }
-    | ({ kind: "issue"; credit: string } & Money)
-    | ({ kind: "redeem"; debit: string } & Money)
-    | { kind: "govern"; payload: Uint8Array }
-  );
+type Common = Identity & { approvals?: readonly Approval[] };
 
-type AllFields = Identity & Partial<Money> & { kind: string; debit?: string; credit?: string; payload?: Uint8Array };
-type Field = "debit" | "credit" | "currency" | "amount" | "memo" | "payload";
+export type Transfer = Common & Money & { kind: "transfer"; debit: string; credit: string };
+export type Hold = Common & Money & { kind: "hold"; debit: string; credit: string; expiresAtMs: bigint };
+/** Each leg has its own ID, in the scope of its payer, and is created no later than the group. */
+export type Group = Common & { kind: "group"; expiresAtMs: bigint; legs: readonly Transfer[] };
+
+/** One instruction to the ledger. Accounts have the form FIRM/NAME. An original is as a receipt or entry shows it. */
+export type Operation =
+  | Transfer
+  | Hold
+  | Group
+  | (Common &
+      (
+        | { kind: "cancel" }
+        | { kind: "open_account"; credit: string; currency: string }
+        | { kind: "close_account"; debit: string }
+        | ({ kind: "issue"; credit: string } & Money)
+        | ({ kind: "redeem"; debit: string } & Money)
+        | { kind: "govern"; payload: Uint8Array }
+        | { kind: "accept"; original: Hold }
+        | ({ kind: "reject"; original: Hold } & Remittance)
+        | ({ kind: "return"; original: Transfer | Hold; amount: bigint } & Remittance)
+        | { kind: "require_holds" | "allow_transfers"; credit: string }
+      ));
+
+/** A view of any operation, in which the fields that its kind lacks are undefined. */
+export interface OperationFields extends Common, Partial<Money> {
+  kind: Operation["kind"];
+  debit?: string;
+  credit?: string;
+  expiresAtMs?: bigint;
+  payload?: Uint8Array;
+  original?: Transfer | Hold;
+  legs?: readonly Transfer[];
+}
+
+type Field = "debit" | "credit" | "currency" | "amount" | "memo" | "expiresAtMs" | "payload" | "original" | "legs";
 
 /** The fields of each kind in encoding order. The kind's number is its index plus 1. */
 const LAYOUTS: readonly { kind: Operation["kind"]; fields: readonly Field[] }[] = [
@@ -51,19 +93,36 @@ const LAYOUTS: readonly { kind: Operation["kind"]; fields: readonly Field[] }[] 
   { kind: "issue", fields: ["credit", "currency", "amount", "memo"] },
   { kind: "redeem", fields: ["debit", "currency", "amount", "memo"] },
   { kind: "govern", fields: ["payload"] },
+  { kind: "hold", fields: ["debit", "credit", "currency", "amount", "memo", "expiresAtMs"] },
+  { kind: "accept", fields: ["original"] },
+  { kind: "reject", fields: ["memo", "original"] },
+  { kind: "return", fields: ["amount", "memo", "original"] },
+  { kind: "group", fields: ["expiresAtMs", "legs"] },
+  { kind: "require_holds", fields: ["credit"] },
+  { kind: "allow_transfers", fields: ["credit"] },
 ];
 
+const FLAG_ENCRYPTED = 0x80;
+const FLAG_APPROVED = 0x40;
 const MAX_MEMO_BYTES = 500;
+const MAX_ENCRYPTED_DETAILS_BYTES = 16 << 10;
 const MAX_PAYLOAD_BYTES = 128 << 10;
-const MAX_BATCH_OPERATIONS = 2048;
-const MAX_BATCH_BYTES = 256 << 10;
+const MAX_EXPIRY_MS = 30n * 24n * 3_600_000n;
+const MAX_GROUP_LEGS = 1000;
+const MAX_GROUP_BYTES = 224 << 10;
+const MAX_APPROVALS = 64;
+export const MAX_BATCH_OPERATIONS = 2048;
+export const MAX_BATCH_BYTES = 256 << 10;
 
-function encodeMatching(field: string, value: string | undefined, pattern: RegExp, expectation: string): Buffer {
-  requireFormat(
-    typeof value === "string" && pattern.test(value),
-    `${field} ${JSON.stringify(value)} must be ${expectation}`,
-  );
-  return encodeString8(value);
+/** Returns the FIRM of FIRM/NAME. */
+export function getAccountOwner(account: string): string {
+  return account.split("/", 1)[0]!;
+}
+
+export function validateId(id: string): string {
+  const isValid = typeof id === "string" && /^[ -~]{1,36}$/.test(id);
+  requireFormat(isValid, `id ${JSON.stringify(id)} must be 1 to 36 printable ASCII characters`);
+  return id;
 }
 
 function encodePositive(field: string, value: bigint | undefined): Buffer {
@@ -71,60 +130,188 @@ function encodePositive(field: string, value: bigint | undefined): Buffer {
   return encodeInt64(value);
 }
 
-function encodeField(operation: AllFields, field: Field): Buffer {
-  const { memo = "", payload } = operation;
+function encodeMemo({ memo = "", encryptedDetails }: OperationFields): Buffer {
+  if (!encryptedDetails) return encodeBytes(2, encodeText("memo", memo, MAX_MEMO_BYTES));
+  requireFormat(memo === "", "operation has both encryptedDetails and a plaintext memo");
+  const { length } = encryptedDetails;
+  const isInRange = length > 0 && length <= MAX_ENCRYPTED_DETAILS_BYTES;
+  requireFormat(isInRange, `encryptedDetails has ${length} bytes; expected 1 to ${MAX_ENCRYPTED_DETAILS_BYTES}`);
+  return encodeBytes(2, encryptedDetails);
+}
+
+function listEmbeddedKinds(kind: Operation["kind"]): Operation["kind"][] {
+  return kind === "group" ? ["transfer"] : kind === "return" ? ["transfer", "hold"] : ["hold"];
+}
+
+function encodeEmbedded(outer: OperationFields, embedded: Operation | undefined): Buffer {
+  const kinds = listEmbeddedKinds(outer.kind);
+  requireFormat(embedded && kinds.includes(embedded.kind), `${outer.kind} must embed a ${kinds.join(" or ")}`);
+  return encodeContent(embedded);
+}
+
+function encodeLegs(group: OperationFields): Buffer {
+  const { legs = [] } = group;
+  requireFormat(
+    legs.length > 0 && legs.length <= MAX_GROUP_LEGS,
+    `group has ${legs.length} legs; expected 1 to ${MAX_GROUP_LEGS}`,
+  );
+  const encoded = Buffer.concat(legs.map((leg) => encodeEmbedded(group, leg)));
+  requireFormat(
+    encoded.length <= MAX_GROUP_BYTES,
+    `the legs have ${encoded.length} bytes; the limit is ${MAX_GROUP_BYTES}`,
+  );
+  const scopedIds = new Set<string>();
+  for (const { id, debit, createdAtMs } of legs) {
+    const scopedId = `${getAccountOwner(debit)}/${id}`;
+    requireFormat(id !== group.id && !scopedIds.has(scopedId), `id ${JSON.stringify(id)} occurs twice in the group`);
+    requireFormat(createdAtMs <= group.createdAtMs, `leg ${JSON.stringify(id)} was created after its group`);
+    scopedIds.add(scopedId);
+  }
+  return encodeBytes(4, encoded);
+}
+
+function encodeField(operation: OperationFields, field: Field): Buffer {
   switch (field) {
     case "debit":
     case "credit":
-      return encodeMatching(field, operation[field], /^[A-Za-z0-9-]{1,32}\/[A-Za-z0-9-]{1,34}$/, "FIRM/NAME");
+      return encodeString8(validateAccount(field, operation[field]));
     case "currency":
-      return encodeMatching(field, operation.currency, /^[A-Z]{3}$/, "three upper-case letters");
+      return encodeString8(validateCurrency(operation.currency));
     case "amount":
       return encodePositive(field, operation.amount);
     case "memo":
-      requireFormat(!/\p{Surrogate}/u.test(memo), "memo has an unpaired surrogate");
+      return encodeMemo(operation);
+    case "expiresAtMs": {
+      const encoded = encodePositive(field, operation.expiresAtMs);
+      const lifetimeMs = operation.expiresAtMs! - operation.createdAtMs;
       requireFormat(
-        Buffer.byteLength(memo) <= MAX_MEMO_BYTES,
-        `memo has ${Buffer.byteLength(memo)} bytes; the limit is ${MAX_MEMO_BYTES}`,
+        lifetimeMs > 0n && lifetimeMs <= MAX_EXPIRY_MS,
+        "expiresAtMs must be after createdAtMs, by at most 30 days",
       );
-      return encodeBytes(2, memo);
-    case "payload":
+      return encoded;
+    }
+    case "payload": {
+      const { payload } = operation;
       requireFormat(
         payload && payload.length <= MAX_PAYLOAD_BYTES,
         `payload must have at most ${MAX_PAYLOAD_BYTES} bytes`,
       );
       return encodeBytes(4, payload);
+    }
+    case "original":
+      return encodeBytes(4, encodeEmbedded(operation, operation.original));
+    case "legs":
+      return encodeLegs(operation);
   }
 }
 
-/** Validates and encodes operation. */
-export function encodeOperation(operation: Operation): Buffer {
-  const layout = LAYOUTS.find(({ kind }) => kind === operation.kind);
-  requireFormat(layout, `operation kind ${JSON.stringify(operation.kind)} is unknown`);
+/** Validates and encodes operation without its approvals, as in its digest and its receipt. */
+export function encodeContent(operation: OperationFields): Buffer {
+  const { kind, memo, details, encryptedDetails } = operation;
+  const layout = LAYOUTS.find((candidate) => candidate.kind === kind);
+  requireFormat(layout, `operation kind ${JSON.stringify(kind)} is unknown`);
+  requireFormat(
+    layout.fields.includes("memo") || !(memo || details || encryptedDetails),
+    `${kind} has no memo or details`,
+  );
+  requireFormat(!details, "details are not encrypted; pass the operation to the client's encryptDetails first");
   return Buffer.concat([
-    encodeUnsigned(1, LAYOUTS.indexOf(layout) + 1),
-    encodeMatching("id", operation.id, /^[ -~]{1,36}$/, "1 to 36 printable ASCII characters"),
+    encodeUnsigned(1, (LAYOUTS.indexOf(layout) + 1) | (encryptedDetails ? FLAG_ENCRYPTED : 0)),
+    encodeString8(validateId(operation.id)),
     encodePositive("createdAtMs", operation.createdAtMs),
     ...layout.fields.map((field) => encodeField(operation, field)),
   ]);
 }
 
-export function readOperation(reader: Reader): Operation {
-  const kindNumber = reader.readUnsigned(1);
-  const layout = LAYOUTS[kindNumber - 1];
-  requireFormat(layout, `operation kind ${kindNumber} is unknown`);
-  const fields: AllFields = { kind: layout.kind, id: reader.readString(), createdAtMs: reader.readInt64() };
+function encodeApproval({ approver, key, signature }: Approval): Buffer {
+  requireFormat(
+    key.length === 32 && signature.length === 64,
+    "approval must have a key of 32 bytes and a signature of 64",
+  );
+  return Buffer.concat([encodeString8(validateName("approver", approver)), key, signature]);
+}
+
+function identifyApprovalKey({ approver, key }: Approval): string {
+  return `${approver}/${Buffer.from(key).toString("hex")}`;
+}
+
+/** Validates and encodes operation. */
+export function encodeOperation(operation: Operation): Buffer {
+  const [content, approvals] = [encodeContent(operation), operation.approvals ?? []];
+  if (approvals.length === 0) return content;
+  requireFormat(approvals.length <= MAX_APPROVALS, `operation has more than ${MAX_APPROVALS} approvals`);
+  requireFormat(new Set(approvals.map(identifyApprovalKey)).size === approvals.length, "a key has approved twice");
+  content[0]! |= FLAG_APPROVED;
+  return Buffer.concat([content, encodeBytes(2, Buffer.concat(approvals.map(encodeApproval)))]);
+}
+
+function readApproval(reader: Reader): Approval {
+  return { approver: reader.readString(), key: reader.readFixed(32), signature: reader.readFixed(64) };
+}
+
+function readEmbedded(reader: Reader, outerKind: Operation["kind"]): Operation[] {
+  return decodeSequence(reader.readBytes(4), (inner) => {
+    const embedded = readFields(inner, listEmbeddedKinds(outerKind));
+    requireFormat(!embedded.approvals, `${outerKind} cannot embed approvals`);
+    return embedded;
+  });
+}
+
+/** Reads an operation without validating its values. allowedKinds bounds the recursion. */
+function readFields(reader: Reader, allowedKinds?: Operation["kind"][]): Operation {
+  const flaggedKind = reader.readUnsigned(1);
+  const layout = LAYOUTS[(flaggedKind & ~(FLAG_ENCRYPTED | FLAG_APPROVED)) - 1];
+  requireFormat(
+    layout && (allowedKinds?.includes(layout.kind) ?? true),
+    `operation kind ${flaggedKind} is not allowed here`,
+  );
+  const { kind } = layout;
+  const isEncrypted = (flaggedKind & FLAG_ENCRYPTED) !== 0;
+  requireFormat(!isEncrypted || layout.fields.includes("memo"), `${kind} cannot have encrypted details`);
+  const fields: OperationFields = { kind, id: reader.readString(), createdAtMs: reader.readInt64() };
   for (const field of layout.fields) {
-    if (field === "amount") fields.amount = reader.readInt64();
+    if (field === "amount" || field === "expiresAtMs") fields[field] = reader.readInt64();
     else if (field === "payload") fields.payload = reader.readBytes(4);
-    else fields[field] = reader.readString(field === "memo" ? 2 : 1);
+    else if (field === "memo" && isEncrypted) fields.encryptedDetails = reader.readBytes(2);
+    else if (field === "legs") fields.legs = readEmbedded(reader, kind) as Transfer[];
+    else if (field === "original") {
+      const originals = readEmbedded(reader, kind);
+      requireFormat(originals.length === 1, `${kind} embeds ${originals.length} operations; expected 1`);
+      fields.original = originals[0] as Transfer | Hold;
+    } else fields[field] = reader.readString(field === "memo" ? 2 : 1);
   }
-  encodeOperation(fields as Operation); // Validates the fields.
+  if (flaggedKind & FLAG_APPROVED) {
+    fields.approvals = decodeSequence(reader.readBytes(2), readApproval);
+    requireFormat(fields.approvals.length > 0, "operation has the approval flag but no approvals");
+  }
   return fields as Operation;
 }
 
+export function readOperation(reader: Reader): Operation {
+  const operation = readFields(reader);
+  encodeOperation(operation); // Validates the fields.
+  return operation;
+}
+
 export function computeOperationDigest(signer: string, operation: Operation): Buffer {
-  return computeHash(encodeTag("operation"), encodeString8(signer), encodeOperation(operation));
+  return computeHash(encodeTag("operation"), encodeString8(signer), encodeContent(operation));
+}
+
+/** Returns operation, which signer will submit, with the approval of approver's key added or replaced. */
+export function addApproval<T extends Operation>(
+  chainId: Uint8Array,
+  signer: string,
+  operation: T,
+  approver: string,
+  key: SigningKey,
+): T {
+  const digest = computeOperationDigest(signer, operation);
+  const signature = key.signMessage(Buffer.concat([encodeTag("approval", 2), chainId, digest, Buffer.from(approver)]));
+  const approval = { approver: validateName("approver", approver), key: key.publicKey, signature };
+  const others = (operation.approvals ?? []).filter(
+    (other) => identifyApprovalKey(other) !== identifyApprovalKey(approval),
+  );
+  return { ...operation, approvals: [...others, approval] };
 }
 
 export interface Batch {
@@ -132,6 +319,7 @@ export interface Batch {
   encoded: Buffer;
 }
 
+/** Signs operations as they are, so a memo that Client.encryptDetails has not replaced is public. */
 export function signBatch(
   chainId: Uint8Array,
   signer: string,

@@ -9,34 +9,26 @@ import {
 } from "./codec.js";
 import { readCommit, type Commit } from "./commit.js";
 import { requireFormat } from "./errors.js";
-import { computeOperationDigest, encodeOperation, readOperation, type Operation } from "./operation.js";
+import { computeOperationDigest, encodeContent, readOperation, type Operation } from "./operation.js";
 
 const OUTCOMES = ["settled", "rejected", "cancelled", "conflict", "refused"] as const;
+// prettier-ignore
 const REASONS = [
-  "",
-  "insufficient_funds",
-  "unknown_debit_account",
-  "unknown_credit_account",
-  "currency_mismatch",
-  "not_authorized",
-  "same_account",
-  "overflow",
-  "account_exists",
-  "account_not_empty",
-  "unknown_currency",
-  "account_limit",
-  "invalid_change",
-  "insufficient_approval",
-  "unknown_key",
-  "batch_expired",
-  "created_too_long_ago",
-  "created_in_future",
-  "change_limit",
+  "", "insufficient_funds", "unknown_debit_account", "unknown_credit_account", "currency_mismatch", "not_authorized",
+  "same_account", "overflow", "account_exists", "account_not_empty", "unknown_currency", "account_limit",
+  "invalid_change", "insufficient_approval", "unknown_key", "batch_expired", "created_too_long_ago",
+  "created_in_future", "change_limit",
+] as const;
+const FIRST_PAYMENT_REASON = 32;
+// prettier-ignore
+const PAYMENT_REASONS = [
+  "hold_required", "hold_not_open", "hold_limit", "expired", "unknown_original", "return_exceeds_original",
+  "return_limit", "leg_id_used", "leg_too_old", "key_limit_exceeded", "approval_required", "invalid_approval",
 ] as const;
 
 export type Outcome = (typeof OUTCOMES)[number];
 /** Empty unless the outcome is rejected or refused; "unknown" for a reason of a later release. */
-export type Reason = (typeof REASONS)[number] | "unknown";
+export type Reason = (typeof REASONS)[number] | (typeof PAYMENT_REASONS)[number] | "unknown";
 
 export interface Result {
   outcome: Outcome;
@@ -62,9 +54,9 @@ export function readResult(reader: Reader): Result {
   const outcomeNumber = reader.readUnsigned(1);
   const outcome = OUTCOMES[outcomeNumber - 1];
   requireFormat(outcome, `outcome ${outcomeNumber} is unknown`);
-  const reason = REASONS[reader.readUnsigned(1)] ?? "unknown";
-  const isRepeat = reader.readUnsigned(1);
-  requireFormat(isRepeat <= 1, `boolean has value ${isRepeat}`);
+  const reasonNumber = reader.readUnsigned(1);
+  const reason = REASONS[reasonNumber] ?? PAYMENT_REASONS[reasonNumber - FIRST_PAYMENT_REASON] ?? "unknown";
+  const isRepeat = reader.readBoolean();
   const original = isRepeat ? { height: reader.readUint64(), index: reader.readUnsigned(4) } : undefined;
   requireFormat(original?.height !== 0n, "repeated result has original height 0");
   return { outcome, reason, original, encoded: reader.sliceFrom(start) };
@@ -74,11 +66,17 @@ export function computeLeaf({ signer, operation, result }: Pick<Receipt, "signer
   return computeHash(Buffer.of(0), computeOperationDigest(signer, operation), result.encoded);
 }
 
+function readContent(reader: Reader): Operation {
+  const operation = readOperation(reader);
+  requireFormat(!operation.approvals, "receipt has approvals, which its proof does not cover");
+  return operation;
+}
+
 export function readReceipt(reader: Reader): Receipt {
   reader.readVersion("receipt");
   return {
     signer: validateName("signer", reader.readString()),
-    operation: readOperation(reader),
+    operation: readContent(reader),
     result: readResult(reader),
     index: reader.readUnsigned(4),
     path: reader.readList(() => reader.readHash()),
@@ -90,7 +88,7 @@ export function encodeReceipt({ signer, operation, result, index, path, commit }
   return Buffer.concat([
     encodeUnsigned(1, FORMAT_VERSION),
     encodeString8(signer),
-    encodeOperation(operation),
+    encodeContent(operation),
     result.encoded,
     encodeUnsigned(4, index),
     encodeList(path),

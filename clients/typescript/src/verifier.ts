@@ -1,111 +1,106 @@
 import { decode } from "./codec.js";
 import { readEpochChange, verifyCertificate, type Commit } from "./commit.js";
 import type { Epoch } from "./epoch.js";
-import { requireFormat, requireProof, UnknownEpochError } from "./errors.js";
+import { EpochHistory } from "./epoch_history.js";
+import { requireFormat, requireProof } from "./errors.js";
 import type { Genesis } from "./genesis.js";
 import { computeRoot } from "./merkle.js";
 import { computeLeaf, encodeReceipt, readReceipt, type Receipt } from "./receipt.js";
+import { parseStrictJson } from "./strict_json.js";
 
 const RECEIPT_FILE_VERSION = 1;
+/** How far the creation time of an executed operation may lie after its block's time. */
+const MAX_CREATION_LEAD_MS = 5000n;
+const CACHED_HEADER_COUNT = 16;
 
 /** Follows the epochs from genesis and verifies receipts, without network access. */
 export class Verifier {
   readonly chainId: Buffer;
-  readonly #epochs: Epoch[];
+  readonly #history: EpochHistory;
   /** The encoded change that proves each epoch after the first. */
   readonly #changes: Buffer[] = [];
-  /** The receipts of a batch share a commit, whose signatures dominate the cost. */
-  #lastVerifiedCommit: Buffer | undefined;
+  /** Many receipts share a commit, whose signatures dominate the cost. Newest first. */
+  #verifiedCommits: Buffer[] = [];
 
   constructor(genesis: Genesis) {
     this.chainId = genesis.chainId;
-    this.#epochs = [genesis.epoch];
+    this.#history = new EpochHistory(genesis.epoch, genesis.pipelineDepth);
   }
 
   getLatestEpoch(): Epoch {
-    return this.#epochs.at(-1)!;
+    return this.#history.getLatestEpoch();
   }
 
   /** Returns the last known epoch that starts at or below height. */
   getEpochAt(height: bigint): Epoch {
-    return this.#epochs.findLast(({ startHeight }) => startHeight <= height) ?? this.#epochs[0]!;
+    return this.#history.getEpochAt(height);
+  }
+
+  /** Whether a verified block has announced an epoch whose change has not been added. */
+  get hasMissingChanges(): boolean {
+    return this.#history.hasMissingChanges;
   }
 
   /** Verifies and adopts the next epoch. It ignores an epoch that is not after the latest. */
   addEpochChange(encoded: Uint8Array): void {
     const { commit, epoch } = decode(encoded, readEpochChange);
-    const latest = this.getLatestEpoch();
-    if (epoch.number <= latest.number) return;
-    const isNext =
-      epoch.number === latest.number + 1n &&
-      epoch.startHeight > latest.startHeight &&
-      epoch.startHeight > commit.header.height;
-    requireProof(
-      isNext,
-      `epoch ${epoch.number} from height ${epoch.startHeight} does not follow epoch ${latest.number}`,
-    );
-    requireProof(
-      commit.header.nextEpochHash.equals(epoch.hash),
-      `block ${commit.header.height} does not name epoch ${epoch.number}`,
-    );
-    this.#verifyCommit(commit);
-    this.#epochs.push(epoch);
+    if (epoch.number <= this.getLatestEpoch().number) return;
+    this.#history.checkChange(commit.header, epoch);
+    this.verifyCommit(commit);
+    this.#history.appendEpoch(epoch);
     this.#changes.push(Buffer.from(encoded));
   }
 
   /** Decodes a receipt and returns it if it is valid. */
   verifyReceipt(encoded: Uint8Array): Receipt {
     const receipt = decode(encoded, readReceipt);
-    const { header } = receipt.commit;
-    const root = computeRoot(computeLeaf(receipt), receipt.index, header.operationCount, receipt.path);
-    requireProof(
-      root.equals(header.resultsRoot),
-      `result of operation ${JSON.stringify(receipt.operation.id)} is not at index ${receipt.index} of block ${header.height}`,
-    );
-    this.#verifyCommit(receipt.commit);
+    this.verifyDecodedReceipt(receipt);
     return receipt;
+  }
+
+  /** @internal The commit must come from readCommit, and nobody may have changed it. */
+  verifyDecodedReceipt(receipt: Receipt): void {
+    const { operation, result, index, path, commit } = receipt;
+    const { height, operationCount, resultsRoot, timeMs } = commit.header;
+    const isIncluded = computeRoot(computeLeaf(receipt), index, operationCount, path).equals(resultsRoot);
+    requireProof(
+      isIncluded,
+      `result of operation ${JSON.stringify(operation.id)} is not at index ${index} of block ${height}`,
+    );
+    const isTimely = result.outcome === "refused" || operation.createdAtMs - MAX_CREATION_LEAD_MS <= timeMs;
+    requireProof(isTimely, `operation ${JSON.stringify(operation.id)} was created after block ${height}`);
+    this.verifyCommit(commit);
+  }
+
+  /** @internal The commit must come from readCommit, and nobody may have changed it. */
+  verifyCommit(commit: Commit): void {
+    const { header, encoded } = commit;
+    requireProof(header.chainId.equals(this.chainId), `block ${header.height} belongs to another chain`);
+    const epoch = this.#history.findCertifyingEpoch(header);
+    if (!this.#verifiedCommits.some((verified) => verified.equals(encoded))) {
+      verifyCertificate(commit, epoch);
+      this.#verifiedCommits = [Buffer.from(encoded), ...this.#verifiedCommits.slice(0, CACHED_HEADER_COUNT - 1)];
+    }
+    this.#history.recordHeader(header);
   }
 
   /** Returns a receipt file, which importReceipt and the Go client verify from the genesis file alone. */
   exportReceipt(receipt: Receipt): string {
     const encoded = encodeReceipt(receipt);
     const epoch = this.getEpochAt(this.verifyReceipt(encoded).commit.header.height);
-    const changes = this.#changes.slice(0, this.#epochs.indexOf(epoch)).map((change) => change.toString("base64"));
-    return (
-      JSON.stringify(
-        { version: RECEIPT_FILE_VERSION, receipt: encoded.toString("base64"), epoch_changes: changes },
-        null,
-        2,
-      ) + "\n"
-    );
+    const changes = this.#changes.slice(0, Number(epoch.number)).map((change) => change.toString("base64"));
+    const file = { version: RECEIPT_FILE_VERSION, receipt: encoded.toString("base64"), epoch_changes: changes };
+    return JSON.stringify(file, null, 2) + "\n";
   }
 
   importReceipt(text: string): Receipt {
-    const { version, receipt, epoch_changes: changes, ...unknownMembers } = JSON.parse(text) as Record<string, unknown>;
+    const file = parseStrictJson(text).readObject(["version", "receipt", "epoch_changes"]);
+    const version = Number(file.version.readInteger());
     requireFormat(
       version === RECEIPT_FILE_VERSION,
       `receipt file has version ${version}; this release supports ${RECEIPT_FILE_VERSION}`,
     );
-    const isWellFormed =
-      typeof receipt === "string" && Array.isArray(changes) && Object.keys(unknownMembers).length === 0;
-    requireFormat(isWellFormed, "receipt file must have exactly the keys version, receipt and epoch_changes");
-    for (const change of changes) this.addEpochChange(Buffer.from(String(change), "base64"));
-    return this.verifyReceipt(Buffer.from(receipt, "base64"));
-  }
-
-  #verifyCommit(commit: Commit): void {
-    const { header } = commit;
-    const epoch = this.getEpochAt(header.height);
-    requireProof(
-      header.chainId.equals(this.chainId),
-      `block ${header.height} belongs to chain ${header.chainId.toString("hex")}; expected ${this.chainId.toString("hex")}`,
-    );
-    if (!header.epochHash.equals(epoch.hash) && epoch === this.getLatestEpoch()) {
-      throw new UnknownEpochError(`block ${header.height} is not certified by epoch ${epoch.number}, the latest known`);
-    }
-    requireProof(header.epochHash.equals(epoch.hash), `block ${header.height} does not name epoch ${epoch.number}`);
-    if (this.#lastVerifiedCommit?.equals(commit.encoded)) return;
-    verifyCertificate(commit, epoch);
-    this.#lastVerifiedCommit = Buffer.from(commit.encoded);
+    for (const change of file.epoch_changes.readList()) this.addEpochChange(change.readBase64());
+    return this.verifyReceipt(file.receipt.readBase64());
   }
 }

@@ -16,7 +16,7 @@ import { verifySignature } from "../src/keys.js";
 import { buildRangePaths, computeRoot } from "../src/merkle.js";
 import { computeOperationDigest, encodeOperation, readOperation } from "../src/operation.js";
 import { readReceipt, readResult } from "../src/receipt.js";
-import { createVerifier, decodeHex, vectors } from "./vectors.js";
+import { createVerifier, decodeHex, readVectors, vectors } from "./vectors.js";
 
 test("genesis vectors", () => {
   for (const vector of vectors.genesis) {
@@ -29,6 +29,19 @@ test("genesis vectors", () => {
         vector.name,
       );
     }
+  }
+});
+
+test("a mistake in a genesis file is an error on the same line as in Go", () => {
+  const { text, edits } = readVectors<{ text: string[]; edits: { old: string; new: string; line: number }[] }>(
+    "genesis_edits.json",
+  );
+  const original = text.join("\n");
+  for (const edit of edits) {
+    assert.ok(original.includes(edit.old), edit.old);
+    const parseEdited = () => parseGenesis(original.replace(edit.old, edit.new));
+    if (edit.line === 0) assert.deepEqual(parseEdited(), parseGenesis(original), edit.new);
+    else assert.throws(parseEdited, new RegExp(`^FormatError: line ${edit.line}: `), edit.new);
   }
 });
 
@@ -103,6 +116,19 @@ test("receipt vectors", () => {
       );
       assert.equal(encodeReceipt(receipt).toString("hex"), vector.receipt, vector.name);
       assert.deepEqual(createVerifier().importReceipt(verifier.exportReceipt(receipt)), receipt, vector.name);
+    }
+  }
+});
+
+test("history vectors: an ended epoch extends no current history", () => {
+  assert.ok(vectors.histories.length > 0);
+  for (const { name, steps } of vectors.histories) {
+    const verifier = createVerifier();
+    for (const [index, { epoch_change: change, receipt, valid }] of steps.entries()) {
+      const applyStep = () =>
+        change ? verifier.addEpochChange(decodeHex(change)) : verifier.verifyReceipt(decodeHex(receipt!));
+      if (valid) applyStep();
+      else assert.throws(applyStep, VerificationError, `${name}, step ${index}`);
     }
   }
 });

@@ -11,13 +11,18 @@ interface Vectors {
   })[];
   encodings: Case<"format" | "encoded">[];
   signatures: Case<"key" | "message" | "signature">[];
+  histories: { name: string; steps: { epoch_change?: string; receipt?: string; valid: boolean }[] }[];
   receipts: (Case<"receipt" | "outcome"> & { reason?: string; epoch_changes?: string[] })[];
 }
 
 /** The tests run from clients/typescript/dist/test. */
 export const REPOSITORY_DIRECTORY = fileURLToPath(new URL("../../../../", import.meta.url));
 
-export const vectors: Vectors = JSON.parse(readFileSync(REPOSITORY_DIRECTORY + "chain/testdata/vectors.json", "utf8"));
+export function readVectors<T>(fileName: string): T {
+  return JSON.parse(readFileSync(`${REPOSITORY_DIRECTORY}chain/testdata/${fileName}`, "utf8"));
+}
+
+export const vectors = readVectors<Vectors>("vectors.json");
 
 export function decodeHex(text: string): Buffer {
   return Buffer.from(text, "hex");
