@@ -7,7 +7,11 @@ require (
 	github.com/spf13/cobra v1.10.2
 )
 
-require golang.org/x/term v0.48.0
+require (
+	github.com/go-json-experiment/json v1.27.2
+	github.com/moov-io/iso4217 v0.4.0
+	golang.org/x/term v0.48.0
+)
 
 require (
 	connectrpc.com/connect v1.21.1
@@ -30,7 +34,6 @@ require (
 	github.com/stretchr/testify v1.12.1
 	github.com/vishvananda/netlink v1.3.1
 	github.com/vishvananda/netns v0.0.5
-	go.etcd.io/bbolt v1.5.0
 	go.yaml.in/yaml/v3 v3.0.5 // indirect
 	golang.org/x/crypto v0.0.0-20220321153916-2c7772ba3064 // indirect
 	golang.org/x/sync v0.25.0

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/strict"
 )
 
 // Limits of an epoch.
@@ -41,13 +42,17 @@ func (p Parameters) Validate() error {
 	const maxIDRetentionMs = 10 * 366 * 24 * 3600 * 1000
 	switch {
 	case p.ProtocolVersion == 0:
-		return errors.New("protocol_version must be at least 1")
+		err := errors.New("protocol_version must be at least 1")
+		return strict.WithPath(err, "protocol_version")
 	case p.MaxBlockBytes < 2*MaxBatchBytes || p.MaxBlockBytes > MaxBlockBytesLimit:
-		return fmt.Errorf("max_block_bytes %d must be from %d to %d", p.MaxBlockBytes, 2*MaxBatchBytes, MaxBlockBytesLimit)
+		err := fmt.Errorf("max_block_bytes %d must be from %d to %d", p.MaxBlockBytes, 2*MaxBatchBytes, MaxBlockBytesLimit)
+		return strict.WithPath(err, "max_block_bytes")
 	case p.MinBlockIntervalMs < 0 || p.MinBlockIntervalMs > IdleBlockIntervalMs:
-		return fmt.Errorf("min_block_interval %d ms must be from 0 to %d ms", p.MinBlockIntervalMs, IdleBlockIntervalMs)
+		err := fmt.Errorf("min_block_interval %d ms must be from 0 to %d ms", p.MinBlockIntervalMs, IdleBlockIntervalMs)
+		return strict.WithPath(err, "min_block_interval")
 	case p.IDRetentionMs < 1000 || p.IDRetentionMs > maxIDRetentionMs:
-		return fmt.Errorf("id_retention %d ms must be from 1 second to 10 years", p.IDRetentionMs)
+		err := fmt.Errorf("id_retention %d ms must be from 1 second to 10 years", p.IDRetentionMs)
+		return strict.WithPath(err, "id_retention")
 	}
 	return nil
 }
@@ -76,17 +81,20 @@ type Validator struct {
 
 // Validate checks the form of every field.
 func (v Validator) Validate() error {
-	if err := errors.Join(ValidateName("firm", v.Name), ValidateName("site", v.Site)); err != nil {
+	nameError, siteError := ValidateName("firm", v.Name), ValidateName("site", v.Site)
+	if err := errors.Join(strict.WithPath(nameError, "name"), strict.WithPath(siteError, "site")); err != nil {
 		return err
 	}
 	if v.Stake == 0 || v.Stake > MaxTotalStake {
-		return fmt.Errorf("firm %s has stake %d; expected 1 to %d", v.Name, v.Stake, MaxTotalStake)
+		err := fmt.Errorf("firm %s has stake %d; expected 1 to %d", v.Name, v.Stake, MaxTotalStake)
+		return strict.WithPath(err, "stake")
 	}
 	if err := v.ConsensusKey.Validate(); err != nil {
-		return fmt.Errorf("consensus_key of firm %s: %w", v.Name, err)
+		return strict.WithPath(fmt.Errorf("consensus_key of firm %s: %w", v.Name, err), "consensus_key")
 	}
 	if len(v.PeerAddress) > 255 || !peerAddressPattern.MatchString(v.PeerAddress) {
-		return fmt.Errorf("firm %s has peer_address %.64q; expected HOST:PORT of at most 255 bytes", v.Name, v.PeerAddress)
+		err := fmt.Errorf("firm %s has peer_address %.64q; expected HOST:PORT of at most 255 bytes", v.Name, v.PeerAddress)
+		return strict.WithPath(err, "peer_address")
 	}
 	return nil
 }
@@ -129,12 +137,13 @@ func validateCurrencies(currencies []Currency) error {
 		return fmt.Errorf("there are %d currencies; the limit is %d", len(currencies), MaxCurrencies)
 	}
 	codes := make(map[string]bool, len(currencies))
-	for _, currency := range currencies {
+	for index, currency := range currencies {
 		if err := ValidateCurrency(currency.Code); err != nil {
-			return err
+			return strict.WithPath(err, "currencies", index, "code")
 		}
 		if codes[currency.Code] || currency.Decimals > maxDecimals {
-			return fmt.Errorf("currency %s is repeated or has more than %d decimals", currency.Code, maxDecimals)
+			err := fmt.Errorf("currency %s is repeated or has more than %d decimals", currency.Code, maxDecimals)
+			return strict.WithPath(err, "currencies", index)
 		}
 		codes[currency.Code] = true
 	}
@@ -163,7 +172,8 @@ type Epoch struct {
 // NewEpoch validates its arguments and returns the epoch. Sites without a validator are dropped
 // from siteOrder, and sites that it lacks are appended.
 func NewEpoch(number, startHeight uint64, parameters Parameters, siteOrder []string, validators []Validator, currencies ...Currency) (*Epoch, error) {
-	if err := errors.Join(parameters.Validate(), validateCurrencies(currencies)); err != nil {
+	parametersError := strict.WithPath(parameters.Validate(), "parameters")
+	if err := errors.Join(parametersError, validateCurrencies(currencies)); err != nil {
 		return nil, err
 	}
 	if len(validators) == 0 || len(validators) > MaxValidators {
@@ -177,10 +187,11 @@ func NewEpoch(number, startHeight uint64, parameters Parameters, siteOrder []str
 	var usedSites []string
 	for index, validator := range validators {
 		if err := validator.Validate(); err != nil {
-			return nil, err
+			return nil, strict.WithPath(err, "firms", index)
 		}
 		if _, repeated := e.indexByName[validator.Name]; repeated || keys[validator.ConsensusKey] {
-			return nil, fmt.Errorf("firm %s repeats the name or consensus key of another firm", validator.Name)
+			err := fmt.Errorf("firm %s repeats the name or consensus key of another firm", validator.Name)
+			return nil, strict.WithPath(err, "firms", index)
 		}
 		if e.totalStake += validator.Stake; e.totalStake > MaxTotalStake {
 			return nil, fmt.Errorf("total stake exceeds %d", MaxTotalStake)

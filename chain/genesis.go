@@ -1,13 +1,13 @@
 package chain
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/strict"
 )
 
 // Limits and defaults of the genesis file.
@@ -52,28 +52,16 @@ type GenesisAccount struct {
 	Balance  int64  `json:"balance,string"`
 }
 
-// ParseGenesis decodes and validates a genesis file. It refuses unknown keys.
+// ParseGenesis decodes and validates a genesis file. An error names its line.
 func ParseGenesis(data []byte) (*Genesis, error) {
 	genesis := new(Genesis)
-	if err := decodeStrictJSON(data, genesis); err != nil {
+	if err := strict.DecodeJSON(data, genesis); err != nil {
 		return nil, fmt.Errorf("parse genesis: %w", err)
 	}
 	if err := genesis.Validate(); err != nil {
-		return nil, fmt.Errorf("invalid genesis: %w", err)
+		return nil, fmt.Errorf("invalid genesis: %w", strict.AddJSONLines(data, err))
 	}
 	return genesis, nil
-}
-
-func decodeStrictJSON(data []byte, value any) error {
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(value); err != nil {
-		return err
-	}
-	if len(bytes.TrimSpace(data[decoder.InputOffset():])) > 0 {
-		return fmt.Errorf("data follows the JSON value at byte %d", decoder.InputOffset())
-	}
-	return nil
 }
 
 // BuildEpoch returns epoch 0.
@@ -88,25 +76,40 @@ func (g *Genesis) BuildEpoch() (*Epoch, error) {
 // Validate checks every field and the references between them.
 func (g *Genesis) Validate() error {
 	if g.Version != FormatVersion {
-		return fmt.Errorf("version is %d; this release supports %d", g.Version, FormatVersion)
+		return strict.WithPath(fmt.Errorf("version is %d; this release supports %d", g.Version, FormatVersion), "version")
 	}
 	if g.PipelineDepth < 1 || g.PipelineDepth > MaxPipelineDepth {
-		return fmt.Errorf("pipeline_depth %d must be from 1 to %d", g.PipelineDepth, MaxPipelineDepth)
+		err := fmt.Errorf("pipeline_depth %d must be from 1 to %d", g.PipelineDepth, MaxPipelineDepth)
+		return strict.WithPath(err, "pipeline_depth")
 	}
-	for _, site := range g.Sites {
+	for index, site := range g.Sites {
 		if err := ValidateName("site", site); err != nil {
-			return err
+			return strict.WithPath(err, "sites", index)
 		}
 	}
 	epoch, err := g.BuildEpoch()
-	if err = errors.Join(err, ValidateName("name", g.Name)); err != nil {
+	if err = errors.Join(err, strict.WithPath(ValidateName("name", g.Name), "name")); err != nil {
 		return err
 	}
 	currencies := make(map[string]bool, len(g.Currencies))
 	for _, currency := range g.Currencies {
 		currencies[currency.Code] = true
 	}
-	return errors.Join(g.validateSigners(currencies), g.validateAccounts(epoch, currencies))
+	err = errors.Join(g.validateSigners(currencies), g.validateAccounts(epoch, currencies))
+	if g.Parameters.UsesProtocolV2() { // A chain that began on protocol 1 cannot correct its genesis.
+		err = errors.Join(err, g.ValidatePorts())
+	}
+	return err
+}
+
+// ValidatePorts checks the port of every firm's peer address.
+func (g *Genesis) ValidatePorts() error {
+	var portErrors []error
+	for index, firm := range g.Firms {
+		err := strict.ValidatePort("peer_address", firm.PeerAddress)
+		portErrors = append(portErrors, strict.WithPath(err, "firms", index, "peer_address"))
+	}
+	return errors.Join(portErrors...)
 }
 
 func (g *Genesis) validateSigners(currencies map[string]bool) error {
@@ -115,26 +118,27 @@ func (g *Genesis) validateSigners(currencies map[string]bool) error {
 		if signers[name] || len(keys) == 0 || len(keys) > MaxPaymentKeys {
 			return fmt.Errorf("signer %s must have a unique name and 1 to %d payment keys", name, MaxPaymentKeys)
 		}
-		for _, key := range keys {
+		for index, key := range keys {
 			if err := key.Validate(); err != nil {
-				return fmt.Errorf("payment_keys of signer %s: %w", name, err)
+				return strict.WithPath(fmt.Errorf("payment_keys of signer %s: %w", name, err), "payment_keys", index)
 			}
 		}
 		signers[name] = true
-		return ValidateName("signer", name)
+		return strict.WithPath(ValidateName("signer", name), "name")
 	}
-	for _, firm := range g.Firms {
+	for index, firm := range g.Firms {
 		if err := validateSigner(firm.Name, firm.PaymentKeys); err != nil {
-			return err
+			return strict.WithPath(err, "firms", index)
 		}
 	}
-	for _, issuer := range g.Issuers {
+	for index, issuer := range g.Issuers {
 		if err := validateSigner(issuer.Name, issuer.PaymentKeys); err != nil {
-			return err
+			return strict.WithPath(err, "issuers", index)
 		}
-		for _, currency := range issuer.Currencies {
+		for currencyIndex, currency := range issuer.Currencies {
 			if !currencies[currency] {
-				return fmt.Errorf("issuer %s names currency %.16q, which is not in currencies", issuer.Name, currency)
+				err := fmt.Errorf("issuer %s names currency %.16q, which is not in currencies", issuer.Name, currency)
+				return strict.WithPath(err, "issuers", index, "currencies", currencyIndex)
 			}
 		}
 	}
@@ -143,21 +147,24 @@ func (g *Genesis) validateSigners(currencies map[string]bool) error {
 
 func (g *Genesis) validateAccounts(epoch *Epoch, currencies map[string]bool) error {
 	accounts := make(map[string]struct{}, len(g.Accounts))
-	for _, account := range g.Accounts {
-		if err := ValidateAccount("account", account.Account); err != nil {
-			return err
-		}
-		_, repeated := accounts[account.Account]
+	for index, account := range g.Accounts {
+		_, isRepeated := accounts[account.Account]
 		_, hasFirm := epoch.FindValidator(GetAccountFirm(account.Account))
-		switch {
-		case repeated:
-			return fmt.Errorf("account %s is repeated", account.Account)
+		key, err := "account", ValidateAccount("account", account.Account)
+		switch name := account.Account; {
+		case err != nil:
+		case isRepeated:
+			err = fmt.Errorf("account %s is repeated", name)
 		case !hasFirm:
-			return fmt.Errorf("account %s names a firm that is not in firms", account.Account)
+			err = fmt.Errorf("account %s names a firm that is not in firms", name)
 		case !currencies[account.Currency]:
-			return fmt.Errorf("account %s names currency %.16q, which is not in currencies", account.Account, account.Currency)
+			key = "currency"
+			err = fmt.Errorf("account %s names currency %.16q, which is not in currencies", name, account.Currency)
 		case account.Balance < 0:
-			return fmt.Errorf("account %s has balance %d, which is negative", account.Account, account.Balance)
+			key, err = "balance", fmt.Errorf("account %s has balance %d, which is negative", name, account.Balance)
+		}
+		if err != nil {
+			return strict.WithPath(err, "accounts", index, key)
 		}
 		accounts[account.Account] = struct{}{}
 	}
@@ -216,16 +223,16 @@ func (p Parameters) MarshalJSON() ([]byte, error) {
 // UnmarshalJSON reads the form that MarshalJSON writes.
 func (p *Parameters) UnmarshalJSON(data []byte) error {
 	var fields parametersJSON
-	if err := decodeStrictJSON(data, &fields); err != nil {
+	if err := strict.DecodeJSON(data, &fields); err != nil {
 		return err
 	}
 	interval, err := time.ParseDuration(fields.MinBlockInterval)
 	if err != nil {
-		return fmt.Errorf("min_block_interval: %w", err)
+		return strict.AddJSONLines(data, strict.WithPath(fmt.Errorf("min_block_interval: %w", err), "min_block_interval"))
 	}
 	retention, err := time.ParseDuration(fields.IDRetention)
 	if err != nil {
-		return fmt.Errorf("id_retention: %w", err)
+		return strict.AddJSONLines(data, strict.WithPath(fmt.Errorf("id_retention: %w", err), "id_retention"))
 	}
 	*p = Parameters{fields.ProtocolVersion, fields.MaxBlockBytes, interval.Milliseconds(), retention.Milliseconds()}
 	return nil

@@ -1,13 +1,17 @@
 package client
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/strict"
 )
 
 const profileVersion = 1
@@ -32,21 +36,18 @@ func WriteProfile(path string, profile Profile) error {
 	return os.WriteFile(path, data, 0o644)
 }
 
-// ReadProfile reads a profile and resolves its paths. It refuses unknown keys.
+// ReadProfile reads a profile and resolves its paths. An error names its line.
 func ReadProfile(path string) (Profile, error) {
 	var profile Profile
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return profile, fmt.Errorf("read profile: %w", err)
 	}
-	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(&profile); err != nil {
-		if strictError, isStrict := errors.AsType[*toml.StrictMissingError](err); isStrict {
-			return profile, fmt.Errorf("profile %s has unknown keys:\n%s", path, strictError.String())
-		}
-		return profile, fmt.Errorf("parse profile %s: %w", path, err)
+	if err = strict.DecodeTOML(data, &profile); err == nil {
+		err = strict.AddTOMLLines(data, profile.validate())
 	}
-	if profile.Version != profileVersion {
-		return profile, fmt.Errorf("profile %s has version %d; this release supports %d", path, profile.Version, profileVersion)
+	if err != nil {
+		return profile, fmt.Errorf("profile %s: %w", path, err)
 	}
 	for _, file := range []*string{&profile.GenesisFile, &profile.KeyFile} {
 		if *file != "" && !filepath.IsAbs(*file) {
@@ -54,6 +55,32 @@ func ReadProfile(path string) (Profile, error) {
 		}
 	}
 	return profile, nil
+}
+
+// validate accepts absent values, which the caller may still supply.
+func (p Profile) validate() error {
+	var problems []error
+	if p.Version != profileVersion {
+		err := fmt.Errorf("version is %d or missing; this release supports %d", p.Version, profileVersion)
+		problems = append(problems, strict.WithPath(err, "version"))
+	}
+	if p.Signer != "" {
+		problems = append(problems, strict.WithPath(chain.ValidateName("signer", p.Signer), "signer"))
+	}
+	return errors.Join(append(problems, strict.WithPath(p.ValidateEndpoints(), "endpoints"))...)
+}
+
+// ValidateEndpoints checks that every endpoint has a valid port and appears once.
+func (p Profile) ValidateEndpoints() error {
+	for index, endpoint := range p.Endpoints {
+		if slices.Contains(p.Endpoints[:index], endpoint) {
+			return fmt.Errorf("endpoint %q is repeated", endpoint)
+		}
+		if err := strict.ValidatePort("endpoint", strings.TrimSuffix(endpoint, "/")); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // BuildConfig reads the files that the profile names. Without KeyFile the client is read-only.

@@ -1,12 +1,12 @@
 package client
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/strict"
 )
 
 const receiptFileVersion = 1
@@ -36,9 +36,7 @@ func (v *Verifier) ExportReceipt(receipt *Receipt) ([]byte, error) {
 // ImportReceipt decodes and verifies the output of ExportReceipt.
 func (v *Verifier) ImportReceipt(data []byte) (*Receipt, error) {
 	var file receiptFile
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&file); err != nil {
+	if err := strict.DecodeJSON(data, &file); err != nil {
 		return nil, fmt.Errorf("parse receipt file: %w", err)
 	}
 	if file.Version != receiptFileVersion {

@@ -3,12 +3,12 @@ package main
 import (
 	"fmt"
 	"io"
-	"strconv"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/strict"
 )
 
 func init() { commandConstructors = append(commandConstructors, newBlockCommand, newEvidenceCommand) }
@@ -30,8 +30,8 @@ func newBlockCommand() *cobra.Command {
 	return options.attach(command, func(command *cobra.Command, session *clientSession, arguments []string) (err error) {
 		var height uint64
 		if len(arguments) > 0 {
-			if height, err = strconv.ParseUint(arguments[0], 10, 64); err != nil || height == 0 {
-				return fmt.Errorf("height %q must be a positive integer", arguments[0])
+			if height, err = strict.ParseUnsigned(arguments[0]); err != nil || height == 0 {
+				return fmt.Errorf("height %q must be a positive integer without a leading zero", arguments[0])
 			}
 		}
 		latest, err := session.GetCommit(command.Context(), 0)

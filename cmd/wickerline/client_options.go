@@ -58,7 +58,7 @@ func (o *clientOptions) readProfile() (client.Profile, error) {
 	profile.GenesisFile = cmp.Or(o.overrides.GenesisFile, profile.GenesisFile)
 	profile.Signer, profile.KeyFile = cmp.Or(o.overrides.Signer, profile.Signer), cmp.Or(o.overrides.KeyFile, profile.KeyFile)
 	if len(o.overrides.Endpoints) > 0 {
-		profile.Endpoints = o.overrides.Endpoints
+		profile.Endpoints, err = o.overrides.Endpoints, cmp.Or(err, o.overrides.ValidateEndpoints())
 	}
 	return profile, err
 }

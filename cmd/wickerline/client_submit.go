@@ -11,6 +11,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/commandline"
 	"github.com/wickerline/wickerline/money"
 )
 
@@ -25,7 +26,7 @@ After an unknown outcome, run the same command with the printed --id and --creat
 
 const createdTooLongAgoAdvice = `%w
 The chain has forgotten the IDs created at %s: a repeat or a cancel cannot execute, or tell whether the original did.
-Look for the ID in "wickerline history" or in a saved receipt. Only if it is absent there, pay with a new ID and time.`
+Look for the ID in "wickerline history" or in a saved receipt. Only if it is absent there, pay with a new ID and time`
 
 var errNoPaymentKey = errors.New("no payment key: pass --signer NAME and --key FILE, or set signer and key_file in the profile")
 
@@ -48,6 +49,7 @@ func newSubmitCommand(command *cobra.Command, kind client.Kind, fill func(operat
 	}
 	if kind == client.KindTransfer || kind == client.KindIssue || kind == client.KindRedeem {
 		flags.StringVar(&options.memo, "memo", "", "`TEXT` of up to 500 bytes, visible to every member")
+		commandline.AllowEmptyValue(flags, "memo")
 	}
 	flags.StringVar(&options.createdAt, "created-at", "", "creation `TIME` in RFC 3339; a retry or a cancel passes the original's (default: now)")
 	flags.StringVar(&options.receiptPath, "receipt", "", "save the receipt to `FILE`")

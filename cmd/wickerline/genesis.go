@@ -1,8 +1,10 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -11,6 +13,7 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/operator"
 	"github.com/wickerline/wickerline/internal/server/home"
+	"github.com/wickerline/wickerline/internal/strict"
 )
 
 func init() { commandConstructors = append(commandConstructors, newGenesisCommand) }
@@ -31,6 +34,9 @@ func newGenesisCreateCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, paths []string) (err error) {
 			if genesis.Time, err = time.Parse(time.DateOnly, date); err != nil || genesis.Time.After(time.Now()) {
 				return fmt.Errorf("--date %q must be YYYY-MM-DD and not in the future in UTC", date)
+			}
+			if minBlockInterval%time.Millisecond != 0 || idRetention%time.Millisecond != 0 {
+				return errors.New("--min-block-interval and --id-retention must be whole milliseconds")
 			}
 			genesis.Parameters.MinBlockIntervalMs, genesis.Parameters.IDRetentionMs = minBlockInterval.Milliseconds(), idRetention.Milliseconds()
 			if err := operator.CompleteGenesis(genesis, currencies, paths); err != nil {
@@ -63,9 +69,30 @@ func newGenesisCheckCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if err := checkGenesisValues(command, genesis, paths[0]); err != nil {
+				return err
+			}
 			return checkGenesis(command.OutOrStdout(), genesis, paths[1:])
 		},
 	}
+}
+
+// checkGenesisValues only warns about a chain that began on protocol 1, which cannot correct its genesis.
+func checkGenesisValues(command *cobra.Command, genesis *chain.Genesis, path string) error {
+	problem := operator.CheckGenesisValues(genesis)
+	if problem == nil {
+		return nil
+	}
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	problem = fmt.Errorf("%s: %w", path, strict.AddJSONLines(data, problem))
+	if genesis.Parameters.UsesProtocolV2() {
+		return problem
+	}
+	command.PrintErrln("warning:", formatError(problem))
+	return nil
 }
 
 func checkGenesis(w io.Writer, genesis *chain.Genesis, descriptorPaths []string) error {

@@ -12,6 +12,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/operator"
 	"github.com/wickerline/wickerline/internal/server/home"
+	"github.com/wickerline/wickerline/internal/strict"
 )
 
 func init() { commandConstructors = append(commandConstructors, newInitCommand) }
@@ -33,8 +34,8 @@ func newInitFirmCommand() *cobra.Command {
 		Example: "  wickerline init firm acme --home /var/lib/wickerline --site eu-west --peer-address validator.acme.example:7400 --payment-key payment.key",
 		RunE: func(command *cobra.Command, arguments []string) error {
 			_, port, err := net.SplitHostPort(validator.PeerAddress)
-			if err != nil {
-				return fmt.Errorf("--peer-address %q must be HOST:PORT", validator.PeerAddress)
+			if err = cmp.Or(strict.ValidatePort("--peer-address", validator.PeerAddress), err); err != nil {
+				return err
 			}
 			validator.Name, config.Name, config.Peer.ListenAddress = arguments[0], arguments[0], cmp.Or(peerListenAddress, ":"+port)
 			descriptor, err := operator.InitializeFirm(directory, config, validator, paymentKeyPaths)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wickerline/wickerline/internal/commandline"
 	"github.com/wickerline/wickerline/internal/terminal"
 
 	"github.com/wickerline/wickerline/internal/release"
@@ -45,7 +46,10 @@ func runProgram(arguments []string) int {
 	root.SetOut(output)
 	root.SetErr(terminal.NewWriter(os.Stderr))
 	root.SetArgs(arguments)
-	err := root.ExecuteContext(ctx)
+	err := commandline.CheckFlags(root, arguments)
+	if err == nil {
+		err = root.ExecuteContext(ctx)
+	}
 	return reportExit(root.ErrOrStderr(), cmp.Or(err, output.getError()))
 }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -36,7 +37,7 @@ func createProfile(path string, profile client.Profile) error {
 		return fmt.Errorf("%s exists; edit or remove it", path)
 	}
 	config, err := profile.BuildConfig()
-	if err != nil {
+	if err = cmp.Or(err, profile.ValidateEndpoints()); err != nil {
 		return err
 	}
 	validated, err := client.New(config)

@@ -25,7 +25,9 @@ var pureImports = strings.Fields(`
 	bufio bytes cmp container/heap container/list crypto/sha256 crypto/sha512 encoding/base64 encoding/binary
 	encoding/hex encoding/json errors fmt hash hash/crc32 hash/maphash io io/fs iter log/slog maps math math/big
 	math/bits math/rand/v2 path regexp runtime slices sort strconv strings sync sync/atomic time unicode
-	unicode/utf8 unsafe github.com/oasisprotocol/curve25519-voi/primitives/ed25519`)
+	unicode/utf8 unsafe reflect encoding github.com/oasisprotocol/curve25519-voi/primitives/ed25519
+	github.com/go-json-experiment/json github.com/go-json-experiment/json/jsontext github.com/pelletier/go-toml/v2
+	github.com/pelletier/go-toml/v2/unstable golang.org/x/text/encoding/unicode golang.org/x/text/transform`)
 
 // Of these packages, pure code may use only the listed names.
 var pureNames = map[string][]string{

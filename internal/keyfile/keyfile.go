@@ -5,11 +5,13 @@ import (
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"os"
 	"runtime"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/strict"
 )
 
 const pemType = "PRIVATE KEY"
@@ -23,9 +25,12 @@ func Encode(key *chain.PrivateKey) ([]byte, error) {
 
 // Parse returns the key in the contents of a key file.
 func Parse(data []byte) (*chain.PrivateKey, error) {
-	block, _ := pem.Decode(data)
+	block, rest := pem.Decode(strict.DecodeText(data))
 	if block == nil || block.Type != pemType {
 		return nil, fmt.Errorf("holds no PEM block of type %q", pemType)
+	}
+	if second, _ := pem.Decode(rest); second != nil && second.Type == pemType {
+		return nil, errors.New("holds more than one private key")
 	}
 	parsed, err := x509.ParsePKCS8PrivateKey(block.Bytes)
 	if err != nil {
@@ -38,15 +43,15 @@ func Parse(data []byte) (*chain.PrivateKey, error) {
 	return chain.NewPrivateKey([ed25519.SeedSize]byte(key.Seed())), nil
 }
 
-// Read returns the key in the file at path. It refuses a file that other users can access, except on Windows,
-// where the mode does not show that.
+// Read returns the key in the file at path. The file's group may read it, as in a container's secret volume. Any other
+// access by another user is refused, except on Windows, where the mode does not show it.
 func Read(path string) (*chain.PrivateKey, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, fmt.Errorf("read key file: %w", err)
 	}
-	if mode := info.Mode().Perm(); mode&0o077 != 0 && runtime.GOOS != "windows" {
-		return nil, fmt.Errorf("key file %s has mode %04o, so other users can access it; run: chmod 600 %s", path, mode, path)
+	if mode := info.Mode().Perm(); mode&0o037 != 0 && runtime.GOOS != "windows" {
+		return nil, fmt.Errorf("key file %s has mode %04o, so other users can access it; run: chmod 600 %s (or 440 for its group)", path, mode, path)
 	}
 	data, err := os.ReadFile(path)
 	if err != nil {

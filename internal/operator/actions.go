@@ -3,11 +3,11 @@ package operator
 import (
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/strict"
 )
 
 // actionSyntaxes are the command-line forms of the actions: the kind, then its arguments.
@@ -50,6 +50,9 @@ func ParseActions(words []string) (actions []governance.Action, err error) {
 				return nil, fmt.Errorf("%s of action %s: %w", syntax[position], syntax[0], err)
 			}
 		}
+		if err := validateActionValues(action); err != nil {
+			return nil, err
+		}
 		actions, words = append(actions, action), words[len(syntax):]
 	}
 	return actions, nil
@@ -64,11 +67,11 @@ func parseArgument(action *governance.Action, placeholder, text string) (err err
 	case "HOST:PORT":
 		action.PeerAddress = text
 	case "STAKE":
-		action.Stake, err = parseNumber(text)
+		action.Stake, err = strict.ParseUnsigned(text)
 	case "HEIGHT":
-		action.Height, err = parseNumber(text)
+		action.Height, err = strict.ParseUnsigned(text)
 	case "DECIMALS", "VALUE", "VERSION":
-		action.Value, err = parseNumber(text)
+		action.Value, err = strict.ParseUnsigned(text)
 	case "PUBLIC_KEY":
 		err = action.ConsensusKey.UnmarshalText([]byte(text))
 	case "PUBLIC_KEY,...":
@@ -90,12 +93,4 @@ func parseArgument(action *governance.Action, placeholder, text string) (err err
 		}
 	}
 	return err
-}
-
-func parseNumber(text string) (uint64, error) {
-	value, err := strconv.ParseUint(text, 10, 64)
-	if err != nil {
-		return 0, fmt.Errorf("%q is not an unsigned 64-bit integer", text)
-	}
-	return value, nil
 }

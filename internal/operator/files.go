@@ -12,23 +12,22 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/strict"
 )
 
 var verifier = new(chain.Ed25519Verifier)
 
-// readJSON decodes the file at path into value. It refuses unknown keys and trailing data.
-func readJSON(path string, value any) error {
+// readJSON decodes the file at path into value, and calls validate with the file's content.
+func readJSON(path string, value any, validate func(data []byte) error) error {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(value); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+	if err = strict.DecodeJSON(data, value); err == nil {
+		err = strict.AddJSONLines(data, validate(data))
 	}
-	if decoder.More() {
-		return fmt.Errorf("%s: data follows the JSON value at byte %d", path, decoder.InputOffset())
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
 }
@@ -47,11 +46,16 @@ func WriteJSON(path string, value any) error {
 // ReadDescriptor reads and verifies a descriptor.
 func ReadDescriptor(path string) (*governance.Descriptor, error) {
 	descriptor := new(governance.Descriptor)
-	if err := readJSON(path, descriptor); err != nil {
+	err := readJSON(path, descriptor, func([]byte) error {
+		if firm := descriptor.Firm; firm != nil {
+			if err := validateValidator(firm.Validator); err != nil {
+				return strict.WithPath(err, "firm")
+			}
+		}
+		return descriptor.Verify(verifier)
+	})
+	if err != nil {
 		return nil, err
-	}
-	if err := descriptor.Verify(verifier); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return descriptor, nil
 }
@@ -63,17 +67,17 @@ func ReadChange(paths ...string) (merged *governance.Change, err error) {
 	}
 	for _, path := range paths {
 		change := new(governance.Change)
-		if err := readJSON(path, change); err != nil {
-			return nil, err
-		}
 		if merged == nil {
 			merged = change
 		}
-		if err = change.Validate(); err == nil {
-			err = merged.Merge(change, verifier)
-		}
+		err := readJSON(path, change, func(data []byte) error {
+			if err := validateChangeFile(change, data); err != nil {
+				return err
+			}
+			return strict.WithPath(merged.Merge(change, verifier), "signatures")
+		})
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
+			return nil, err
 		}
 	}
 	return merged, nil

@@ -4,16 +4,17 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"reflect"
-	"strconv"
 	"strings"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/server/home"
 	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/strict"
 )
 
 // DescriptorFileName is the firm's descriptor in its home directory.
@@ -67,7 +68,7 @@ func InitializeFirm(directory string, config home.Config, validator chain.Valida
 		return nil, err
 	}
 	validator.ConsensusKey = consensusKey.GetPublicKey()
-	if err := validator.Validate(); err != nil {
+	if err := validateValidator(validator); err != nil {
 		return nil, err
 	}
 	if err := disk.MakeDirectoryDurably(directory); err != nil { // A payment key may be generated inside it.
@@ -107,8 +108,8 @@ func InitializeIssuer(path, name string, currencies, paymentKeyPaths []string) (
 func CompleteGenesis(genesis *chain.Genesis, currencies, descriptorPaths []string) error {
 	for _, text := range currencies {
 		code, decimalsText, _ := strings.Cut(text, ":")
-		decimals, err := strconv.ParseUint(decimalsText, 10, 8)
-		if err != nil {
+		decimals, err := strict.ParseUnsigned(decimalsText)
+		if err != nil || decimals > math.MaxUint8 {
 			return fmt.Errorf("currency %q must be CODE:DECIMALS, such as EUR:2", text)
 		}
 		genesis.Currencies = append(genesis.Currencies, chain.Currency{Code: code, Decimals: uint8(decimals)})
@@ -129,7 +130,7 @@ func CompleteGenesis(genesis *chain.Genesis, currencies, descriptorPaths []strin
 		return fmt.Errorf("the site order %q does not list exactly the descriptors' sites %q", genesis.Sites, epoch.Sites)
 	}
 	genesis.Sites = epoch.Sites
-	return nil
+	return CheckGenesisValues(genesis)
 }
 
 // CheckDescriptor checks that genesis holds the descriptor at path unchanged, and returns its name.

@@ -119,7 +119,7 @@ func TestSetUpAndProposalErrorsNameTheCause(t *testing.T) {
 		propose + "mint acme":                                                      `action "mint" is unknown`,
 		propose + "set_issuer ./acme/descriptor.json":                              "descriptor for the action admit_firm",
 		propose + "--author acme set_stake acme 2":                                 "needs a vote",
-		"governance sign ./genesis.json --key ./acme.key":                          "unknown field",
+		"governance sign ./genesis.json --key ./acme.key":                          "unknown key",
 	} {
 		_, err := devnettest.RunCommand(t, joinPaths(root, commandLine)...)
 		require.ErrorContains(t, err, expected, commandLine)

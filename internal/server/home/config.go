@@ -1,7 +1,6 @@
 package home
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -11,9 +10,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/pelletier/go-toml/v2"
-
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/strict"
 )
 
 // ConfigVersion is the version of config.toml that this release reads and writes.
@@ -88,10 +86,10 @@ type StorageConfig struct {
 func (c StorageConfig) validateRanges() error {
 	const minSegmentBytes, maxSegmentBytes = 4 << 10, 1 << 30
 	if c.SegmentBytes != 0 && (c.SegmentBytes < minSegmentBytes || c.SegmentBytes > maxSegmentBytes) {
-		return fmt.Errorf("storage.segment_bytes %d must be from %d to %d", c.SegmentBytes, minSegmentBytes, maxSegmentBytes)
+		return newValueError("storage.segment_bytes", "%d must be from %d to %d", c.SegmentBytes, minSegmentBytes, maxSegmentBytes)
 	}
 	if c.CheckpointBlocks < 0 {
-		return fmt.Errorf("storage.checkpoint_blocks %d must not be negative", c.CheckpointBlocks)
+		return newValueError("storage.checkpoint_blocks", "%d must not be negative", c.CheckpointBlocks)
 	}
 	return nil
 }
@@ -142,37 +140,22 @@ func ParseConfig(data []byte) (Config, error) {
 	if err := config.Merge(data); err != nil {
 		return Config{}, err
 	}
-	return config, config.Validate()
+	return config, strict.AddTOMLLines(data, config.Validate())
 }
 
-// Merge sets the keys that the TOML document data holds. It refuses unknown keys and names them.
-func (c *Config) Merge(data []byte) error {
-	err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(c)
-	if unknown, matched := errors.AsType[*toml.StrictMissingError](err); matched {
-		descriptions := make([]string, len(unknown.Errors))
-		for index, keyError := range unknown.Errors {
-			line, _ := keyError.Position()
-			descriptions[index] = fmt.Sprintf("unknown key %q on line %d", strings.Join(keyError.Key(), "."), line)
-		}
-		return errors.New(strings.Join(descriptions, "; "))
-	}
-	if invalid, matched := errors.AsType[*toml.DecodeError](err); matched {
-		line, column := invalid.Position()
-		return fmt.Errorf("line %d, column %d: %w", line, column, err)
-	}
-	return err
-}
+// Merge sets the keys that the TOML document data holds.
+func (c *Config) Merge(data []byte) error { return strict.DecodeTOML(data, c) }
 
 // Validate checks every value.
 func (c *Config) Validate() error {
 	if c.Version != ConfigVersion {
-		return fmt.Errorf("version is %d; this release supports %d", c.Version, ConfigVersion)
-	}
-	if c.GenesisFile == "" || c.DataDirectory == "" {
-		return errors.New("genesis_file and data_directory must not be empty")
+		err := fmt.Errorf("version is %d or missing; this release supports %d", c.Version, ConfigVersion)
+		return strict.WithPath(err, "version")
 	}
 	return errors.Join(
-		chain.ValidateName("name", c.Name),
+		strict.WithPath(chain.ValidateName("name", c.Name), "name"),
+		validateNotEmpty("genesis_file", c.GenesisFile),
+		validateNotEmpty("data_directory", c.DataDirectory),
 		validateAddress("peer.listen_address", c.Peer.ListenAddress),
 		validateAddress("api.listen_address", c.API.ListenAddress),
 		validateLoopbackAddress("admin.listen_address", c.Admin.ListenAddress),
@@ -182,23 +165,43 @@ func (c *Config) Validate() error {
 	)
 }
 
-func validateAddress(key, address string) error {
-	if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
-		return fmt.Errorf("%s %q must be HOST:PORT", key, address)
+// withKey records that err, which may be nil, concerns the dotted key, so that ParseConfig can name its line.
+func withKey(key string, err error) error {
+	for _, part := range slices.Backward(strings.Split(key, ".")) {
+		err = strict.WithPath(err, part)
+	}
+	return err
+}
+
+// newValueError returns an error whose message is key followed by the formatted text.
+func newValueError(key, format string, arguments ...any) error {
+	return withKey(key, errors.New(key+" "+fmt.Sprintf(format, arguments...)))
+}
+
+func validateNotEmpty(key, value string) error {
+	if value == "" {
+		return newValueError(key, "must not be empty")
 	}
 	return nil
 }
 
+func validateAddress(key, address string) error {
+	if _, _, err := net.SplitHostPort(address); err != nil {
+		return newValueError(key, "%q must be HOST:PORT", address)
+	}
+	return withKey(key, strict.ValidatePort(key, address))
+}
+
 func validateLoopbackAddress(key, address string) error {
 	if host, _, _ := net.SplitHostPort(address); !net.ParseIP(host).IsLoopback() {
-		return fmt.Errorf("%s %q must be a loopback IP address with a port, such as 127.0.0.1:7402", key, address)
+		return newValueError(key, "%q must be a loopback IP address with a port, such as 127.0.0.1:7402", address)
 	}
 	return validateAddress(key, address)
 }
 
 func validateChoice(key, value string, choices ...string) error {
 	if !slices.Contains(choices, value) {
-		return fmt.Errorf("%s %q must be one of %q", key, value, choices)
+		return newValueError(key, "%q must be one of %q", value, choices)
 	}
 	return nil
 }

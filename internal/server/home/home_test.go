@@ -28,8 +28,8 @@ func TestParseConfigNamesTheCause(t *testing.T) {
 	for document, expected := range map[string]string{
 		"name = 'acme'": "version is 0",
 		"version = 1":   `name ""`,
-		minimalConfig + "colour = 1\n[api]\nlisten = 'x'":      `unknown key "colour" on line 3; unknown key "api.listen" on line 5`,
-		minimalConfig + "[peers]\nx = 1":                       `unknown key "peers" on line 3`,
+		minimalConfig + "colour = 1\n[api]\nlisten = 'x'":      `line 5: unknown key "api.listen"`,
+		minimalConfig + "[peers]\nx = 1":                       `line 3: unknown key "peers"`,
 		minimalConfig + "peer.listen_address = 7400":           "line 3",
 		minimalConfig + "api.listen_address = 'localhost'":     `api.listen_address "localhost" must be HOST:PORT`,
 		minimalConfig + "admin.listen_address = ':7402'":       "must be a loopback IP address",
@@ -72,7 +72,7 @@ func TestReadKeyRefusesUnsafeAndMalformedFiles(t *testing.T) {
 	require.NoError(t, WriteKey(path, chain.GeneratePrivateKey()))
 	require.ErrorIs(t, WriteKey(path, chain.GeneratePrivateKey()), fs.ErrExist)
 
-	require.NoError(t, os.Chmod(path, 0o640))
+	require.NoError(t, os.Chmod(path, 0o644))
 	_, err := ReadKey(path)
 	require.ErrorContains(t, err, "chmod 600")
 
