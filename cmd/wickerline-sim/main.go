@@ -35,6 +35,7 @@ func main() {
 		SilenceUsage: true,
 		RunE:         func(command *cobra.Command, _ []string) error { return runSeeds(o, command.OutOrStdout()) },
 	}
+	command.AddCommand(newLatencyCommand())
 	flags := command.Flags()
 	flags.Uint64Var(&o.firstSeed, "seed", 1, "first seed")
 	flags.Uint64Var(&o.seedCount, "count", 1, "number of consecutive seeds")

@@ -41,6 +41,8 @@ type Memory struct {
 	capacityBytes  int64
 	injectFault    FaultInjector
 	shouldFailSync bool
+	// cannotCrash means that no durable contents are tracked.
+	cannotCrash bool
 }
 
 // linkChange is an atomic change of directory entries: a create, a remove, or a rename (both names).
@@ -73,6 +75,14 @@ func (m *Memory) SetFaultInjector(injector FaultInjector) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.injectFault = injector
+}
+
+// DisableCrashes halves the memory in use, for a simulation without power loss. Crash then loses later writes,
+// whether they were synced or not.
+func (m *Memory) DisableCrashes() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.cannotCrash = true
 }
 
 // FailNextSync makes the next File.Sync fail with EIO. As on Linux, the writes that it covered stay
@@ -221,7 +231,7 @@ func (m *Memory) Create(name string) (File, error) {
 		return nil, err
 	}
 	if node := m.files[name]; node != nil {
-		node.applyChange(dataChange{isTruncate: true})
+		m.applyChange(node, dataChange{isTruncate: true})
 	} else {
 		m.inodeCount++
 		m.changeLink(linkChange{addedName: name, inode: &inode{number: m.inodeCount}})

@@ -32,8 +32,12 @@ func (c dataChange) applyTo(contents []byte) []byte {
 	return contents
 }
 
-func (n *inode) applyChange(change dataChange) {
-	n.data, n.unsyncedChanges = change.applyTo(n.data), append(n.unsyncedChanges, change)
+func (m *Memory) applyChange(n *inode, change dataChange) {
+	n.data = change.applyTo(n.data)
+	if !m.cannotCrash {
+		change.data = slices.Clone(change.data)
+		n.unsyncedChanges = append(n.unsyncedChanges, change)
+	}
 }
 
 // buildCrashImage returns the file after a power loss. A torn write keeps a prefix, a suffix, or a
@@ -114,7 +118,7 @@ func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
 		}
 	}
 	if len(data) > 0 {
-		f.inode.applyChange(dataChange{offset: int(offset), data: slices.Clone(data)})
+		f.memory.applyChange(f.inode, dataChange{offset: int(offset), data: data})
 	}
 	return len(data), err
 }
@@ -124,7 +128,7 @@ func (f *memoryFile) Truncate(size int64) error {
 	defer f.memory.mutex.Unlock()
 	err := f.checkModification(OperationTruncate, size)
 	if err == nil {
-		f.inode.applyChange(dataChange{isTruncate: true, offset: int(size)})
+		f.memory.applyChange(f.inode, dataChange{isTruncate: true, offset: int(size)})
 	}
 	return err
 }
@@ -132,7 +136,7 @@ func (f *memoryFile) Truncate(size int64) error {
 func (f *memoryFile) Sync() error {
 	f.memory.mutex.Lock()
 	defer f.memory.mutex.Unlock()
-	if err := f.checkModification(OperationSync, 0); err != nil {
+	if err := f.checkModification(OperationSync, 0); err != nil || f.memory.cannotCrash {
 		return err
 	}
 	node := f.inode

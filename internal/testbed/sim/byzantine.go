@@ -52,6 +52,8 @@ type adversary struct {
 	batchIDs map[chain.ShortID]chain.Hash // Of every batch that a client has signed.
 }
 
+func (a *adversary) recordBatch(batch *chain.Batch) { a.batchIDs[batch.GetShortID()] = batch.ID }
+
 // expandOutline returns the manifest of a proposal. A batch that nobody signed gets an arbitrary ID.
 func (a *adversary) expandOutline(outline *wire.Outline) *chain.Manifest {
 	manifest := &chain.Manifest{Header: outline.Header, Evidence: outline.Evidence}

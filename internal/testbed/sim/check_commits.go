@@ -109,11 +109,16 @@ func (p *process) checkCommit(block *chain.CommittedBlock) {
 	}
 	c.writeTrace("%s commits %d/%d %.6s with %d operations", p, height, block.Certificate.Round, block.Certificate.BlockHash, len(block.Results))
 	c.checkAgreement(p.machine, block)
+	if c.onCommit != nil && c.violation == nil {
+		c.onCommit(p, block)
+	}
 	if !p.isHonest() {
 		return
 	}
 	c.history.publishedHeight = max(c.history.publishedHeight, height)
-	p.checkOrder(height)
+	if p.checkOrder(height); c.config.isLatencyRun() {
+		return
+	}
 	p.checkDurability(block)
 	if c.violation == nil {
 		p.checkBalances(height)

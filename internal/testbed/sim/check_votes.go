@@ -80,6 +80,9 @@ func (c *cluster) canCompleteQuorum(height uint64, firms chain.Bitmap) bool {
 
 func (p *process) recordSignature(message []byte, signature chain.Signature) {
 	c := p.cluster
+	if p.chargeTime(signingCost); c.config.isLatencyRun() {
+		return
+	}
 	ballot, err := codec.Decode(message[ballotPrefixBytes:], chain.ReadBallot)
 	c.checkSetup(err)
 	p.record.unsentVotes = append(p.record.unsentVotes, ownVote{ballot, signature})

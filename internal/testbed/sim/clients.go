@@ -64,7 +64,7 @@ func (c *cluster) signBatchWithLifetime(firm int, lifetime time.Duration, operat
 	}
 	batch, err := chain.SignBatch(c.chainID, getFirmName(firm), getPaymentKey(firm), deadlineMs, operations)
 	c.checkSetup(err)
-	c.adversary.batchIDs[batch.GetShortID()] = batch.ID
+	c.adversary.recordBatch(batch)
 	return batch
 }
 
@@ -107,9 +107,11 @@ func (c *cluster) submitAnywhere(batch *chain.Batch) {
 
 func (m *machine) submit(batch *chain.Batch) (err error) {
 	p := m.process
-	p.deliverInput(func() { err = p.replica.Submit(batch) })
+	p.deliverInput(func() { err = p.submitBatch(batch) })
 	return err
 }
+
+func (p *process) submitBatch(batch *chain.Batch) error { return p.replica.Submit(batch) }
 
 // submitUntilFinal calls onFinal, if it is not nil, once the operation has an outcome or can get none.
 func (c *cluster) submitUntilFinal(firm int, operation chain.Operation, onFinal func()) {

@@ -20,6 +20,7 @@ type cluster struct {
 	machines    []*machine
 	firmsByName map[string]int
 	network     network
+	transport   transport
 	adversary   adversary
 	clients     clients
 
@@ -29,7 +30,10 @@ type cluster struct {
 	// violation is the first broken promise. It ends the run.
 	violation error
 	// digest covers every frame and its time, so that two runs can be compared.
-	digest uint64
+	digest     uint64
+	frameCount int
+	// onCommit, if set, runs when a process shows a block to its clients.
+	onCommit func(*process, *chain.CommittedBlock)
 	// coverage counts how often the run reached situations of interest.
 	coverage map[string]int
 }
@@ -40,7 +44,7 @@ func newCluster(config config) *cluster {
 	c.random, c.chainID = rand.New(rand.NewPCG(config.seed, 1)), c.genesis.ComputeChainID()
 	c.signing.heights, c.adversary.proposals = map[uint64]*heightVotes{}, map[uint64][]*chain.Manifest{}
 	c.adversary.batchIDs = map[chain.ShortID]chain.Hash{}
-	c.money = newMoneyModel(c.genesis)
+	c.transport, c.money = c, newMoneyModel(c.genesis)
 	epoch, err := c.genesis.BuildEpoch()
 	c.checkSetup(err)
 	c.history.epochs = []*chain.Epoch{epoch}

@@ -47,7 +47,13 @@ type config struct {
 	hasLargeBatches bool
 	// usesSnapshots makes a random run long enough for pruning, with faults that need snapshots.
 	usesSnapshots bool
-	trace         io.Writer
+	// costFactor multiplies processor time. It is 0 except in a latency run, which in turn skips the checks of single
+	// votes, certificates and balances.
+	costFactor float64
+	// accounts and siteOrder, if set, replace the defaults of the genesis file.
+	accounts  []chain.GenesisAccount
+	siteOrder []string
+	trace     io.Writer
 }
 
 // newConfig returns equal validators that are spread over sites 40 ms apart.
@@ -105,8 +111,13 @@ func (c *config) buildGenesis() *chain.Genesis {
 			genesis.Accounts = append(genesis.Accounts, chain.GenesisAccount{Account: getAccountName(firm, currency), Currency: currency, Balance: openingBalance})
 		}
 	}
+	if c.accounts != nil {
+		genesis.Accounts, genesis.Sites = c.accounts, c.siteOrder
+	}
 	return genesis
 }
+
+func (c *config) isLatencyRun() bool { return c.costFactor > 0 }
 
 // isWithinFaultLimit reports whether the firms that isFaulty selects stay within the limit on faulty
 // stake, before and after each change.

@@ -20,11 +20,11 @@ var errPowerCut = errors.New("power is cut")
 
 // machine is a firm's server: its disk, its clock and its current process.
 type machine struct {
-	cluster  *cluster
-	index    int // In cluster.machines.
-	firm     int
-	name     string
-	site     int
+	cluster *cluster
+	index   int // In cluster.machines.
+	firm    int
+	name    string
+	host
 	behavior behavior
 	twin     *machine
 	genesis  *chain.Genesis
@@ -53,7 +53,7 @@ type machine struct {
 
 func (c *cluster) addMachine(firm int) *machine {
 	m := &machine{
-		cluster: c, index: len(c.machines), firm: firm, name: getFirmName(firm), site: c.config.sites[firm],
+		cluster: c, index: len(c.machines), firm: firm, name: getFirmName(firm), host: host{site: c.config.sites[firm]},
 		behavior: c.config.behaviors[firm], disk: disk.NewMemory(), home: disk.NewMemory(), genesis: c.genesis, options: c.config.options,
 	}
 	c.checkSetup(signer.Create(m.disk))
@@ -123,7 +123,10 @@ func (m *machine) endProcess(detectionDelay time.Duration) {
 	if p := m.process; p != nil {
 		m.cluster.writeTrace("%s ends", m)
 		m.process = nil
-		m.cluster.closeConnections(p, detectionDelay)
+		m.cluster.transport.closeConnections(p, detectionDelay)
+		for _, session := range p.apiSessions {
+			session.sendReset()
+		}
 	}
 }
 

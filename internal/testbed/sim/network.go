@@ -29,6 +29,14 @@ type linkFault struct {
 
 func selectAllLinks(_, _ *machine) bool { return true }
 
+// transport connects the processes. That of cluster is for random runs, and tcpMesh for latency runs.
+type transport interface {
+	// updateConnections follows a start of m or a change of its peers.
+	updateConnections(m *machine)
+	closeConnections(p *process, detectionDelay time.Duration)
+	transmitFrame(p *process, local *connection, lane int, frame []byte)
+}
+
 // network has the contract of package transport: one connection per pair of firms, with two lanes
 // that each keep their order, and frames that may be lost.
 type network struct {
@@ -43,8 +51,9 @@ type network struct {
 type connection struct {
 	remote  *process
 	reverse *connection
-	// busyUntil and lastArrival are indexed by lane.
+	// The remaining fields are indexed by lane.
 	busyUntil, lastArrival [2]time.Duration
+	streams                [2]*tcpStream
 }
 
 // addLinkFault installs fault and returns the function that removes it.
@@ -65,7 +74,7 @@ func (c *cluster) addLinkFault(fault linkFault) (remove func()) {
 func (p *process) setPeerEpochs(epochs ...*chain.Epoch) {
 	p.peerEpochs = epochs
 	p.cluster.recordEpochs(epochs)
-	p.cluster.updateConnections(p.machine)
+	p.cluster.transport.updateConnections(p.machine)
 }
 
 // getTwinMask returns the bit of network.twinSeed that connects m to the second copy of firm.
@@ -158,15 +167,18 @@ func (p *process) Send(peer string, isBulk bool, frame []byte) {
 	p.transmit(firm, isBulk, frame)
 }
 
-// transmit applies the link's faults and schedules the frame's arrival.
 func (p *process) transmit(firm int, isBulk bool, frame []byte) {
-	c, local, lane := p.cluster, p.connections[firm], 0
-	if local == nil || frame == nil {
-		return
-	}
+	local, lane := p.connections[firm], 0
 	if isBulk {
 		lane = 1
 	}
+	if local != nil && frame != nil {
+		p.cluster.transport.transmitFrame(p, local, lane, frame)
+	}
+}
+
+// transmitFrame applies the link's faults and schedules the frame's arrival.
+func (c *cluster) transmitFrame(p *process, local *connection, lane int, frame []byte) {
 	from, to := p.machine, local.remote.machine
 	delay, copyCount := c.getDelay(from, to), 1
 	var reorderingDelay time.Duration

@@ -33,6 +33,9 @@ type process struct {
 	votedHeight          uint64 // Of the first precommit above machineRecord.erasedHeight.
 	attackedProposal     chain.Ballot
 	checkCount           int // Of signatures verified.
+
+	processor   processor
+	apiSessions []*apiSession
 }
 
 func newProcess(m *machine) *process {
@@ -51,11 +54,16 @@ func (p *process) open() {
 	for _, key := range listConsensusKeys(p.name) {
 		config.Keys = append(config.Keys, observedKey{key, p.recordSignature})
 	}
-	var err error
-	p.replica, err = replica.Open(config, replica.Environment{
+	environment := replica.Environment{
 		Clock: p, Network: p, Disk: p.disk, Verifier: p, Logger: slog.New(logHandler{process: p}),
 		RunAsync: p.runAsync, OnCommit: p.checkCommit, OnEpochs: p.setPeerEpochs,
-	})
+	}
+	if c.config.isLatencyRun() {
+		p.disk.DisableCrashes()
+		environment.Disk, environment.RunAsync = chargedDisk{p.disk, p}, p.runChargedJob
+	}
+	var err error
+	p.replica, err = replica.Open(config, environment)
 	if p.finishCall(err) {
 		p.publishedHeight = p.getHeight()
 		p.checkReplayedBlocks()
@@ -109,7 +117,7 @@ func (p *process) resume() {
 
 func (p *process) requestAdvance(at time.Duration) {
 	c := p.cluster
-	if at = max(at, c.now); at >= p.wakeAt-maxTurnDelay {
+	if at = max(at, c.now, p.processor.busyUntil); at >= p.wakeAt-maxTurnDelay {
 		return
 	}
 	at += c.drawDuration(time.Microsecond, maxTurnDelay)
@@ -123,6 +131,7 @@ func (p *process) requestAdvance(at time.Duration) {
 }
 
 func (p *process) advance() {
+	p.chargeTime(advanceCost)
 	next, err := p.replica.Advance()
 	if !p.finishCall(err) {
 		return
@@ -156,6 +165,7 @@ func (p *process) runAsync(job func() func()) {
 // VerifyEach implements chain.Verifier.
 func (p *process) VerifyEach(checks []chain.SignatureCheck) []bool {
 	p.checkCount += len(checks)
+	p.chargeTime(verificationCost + time.Duration(len(checks))*signatureCheckCost)
 	return fakeVerifier{}.VerifyEach(checks)
 }
 

@@ -39,7 +39,7 @@ func Read(directory string, network Network) (*Workload, error) {
 	err := errors.Join(
 		w.readAccounts(filepath.Join(directory, accountsFile), network),
 		w.indexTransfers(filepath.Join(directory, transfersFile), network),
-		w.readFaults(filepath.Join(directory, faultsFile), network),
+		w.ReadFaults(filepath.Join(directory, faultsFile), network),
 	)
 	if err != nil {
 		return nil, err
@@ -121,7 +121,8 @@ func readTransfers(path string, visit Visitor) error {
 	})
 }
 
-func (w *Workload) readFaults(path string, network Network) error {
+// ReadFaults validates a file in the format of faults.csv against network, and sets Faults.
+func (w *Workload) ReadFaults(path string, network Network) error {
 	var offsetMs int64
 	sequence := make(faultSequence)
 	return readTable(path, faultColumns, func(fields []string) (err error) {

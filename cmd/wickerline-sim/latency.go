@@ -1,0 +1,196 @@
+package main
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wickerline/wickerline/internal/testbed/sim"
+	"github.com/wickerline/wickerline/internal/testbed/wan"
+	"github.com/wickerline/wickerline/internal/testbed/workload"
+)
+
+// latencyGCPercent is lower than that of the random runs, because 120 block logs are in memory.
+const latencyGCPercent = 150
+
+type latencyCommand struct {
+	sim.LatencyOptions
+	topologyName              string
+	seedCount                 uint64
+	workerCount               int
+	printTimeline, printTrace bool
+	// A zero limit is not checked.
+	maxP99, maxLatency, maxCommitGap time.Duration
+}
+
+func newLatencyCommand() *cobra.Command {
+	var c latencyCommand
+	command := &cobra.Command{
+		Use:   "latency",
+		Short: "Play a benchmark scenario in simulated time, and report and check the latency of receipts",
+		Example: `  wickerline-sim latency --scenario freeze --timeline
+  wickerline-sim latency --faults faults.csv --duration 60s
+  wickerline-sim latency --scenario random-faults --count 500 --max-p99 2s`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return c.runSeeds(command.OutOrStdout()) },
+	}
+	flags, scenario := command.Flags(), &c.Scenario
+	flags.SortFlags = false
+	flags.StringVar(
+		&scenario.Name,
+		"scenario",
+		workload.ScenarioSteady,
+		"one of "+strings.Join(workload.ListScenarios(), ", "),
+	)
+	flags.StringVar(&c.FaultsPath, "faults", "", "a faults.csv that replaces the scenario's faults")
+	flags.DurationVar(&scenario.Duration, "duration", 0, "length of the load (default: the faults and 30s more)")
+	flags.DurationVar(&scenario.FaultDuration, "fault-duration", 0, "length of the fault (default: the scenario's own)")
+	flags.StringVar(&scenario.Site, "site", "", "the site of a scenario's link fault (default: chosen by the seed)")
+	flags.StringVar(&scenario.Disks, "disks", "", "disks of restarted validators: intact, wiped, restored or mixed")
+	flags.Uint64Var(&scenario.Seed, "seed", 1, "first seed")
+	flags.Uint64Var(&c.seedCount, "count", 1, "number of consecutive seeds")
+	flags.IntVar(&c.workerCount, "workers", runtime.GOMAXPROCS(0), "seeds that run in parallel")
+	flags.IntVar(&c.ValidatorCount, "validators", 120, "number of validators, each with one client")
+	flags.StringVar(&c.topologyName, "topology", "reference", `sites and links: "reference" or a CSV file`)
+	flags.Float64Var(&scenario.Rate, "rate", 4000, "transfers per second whose bytes and CPU time are charged")
+	flags.Float64Var(&c.SampleRate, "sample-rate", 100, "transfers per second that are executed and measured")
+	flags.Float64Var(&c.CostFactor, "cpu-factor", 1, "multiplies all CPU time; 1 is a two-core machine")
+	flags.IntVar(&c.ProtocolVersion, "protocol", 0, "protocol version (default: the latest)")
+	flags.IntVar(&c.PipelineDepth, "pipeline-depth", 0, "heights in flight (default: that of a new genesis file)")
+	flags.DurationVar(&c.MinBlockInterval, "min-block-interval", 0, "genesis parameter min_block_interval")
+	flags.DurationVar(&c.maxP99, "max-p99", 0, "fail a seed whose covered transfers have a higher p99")
+	flags.DurationVar(&c.maxLatency, "max-latency", 0, "fail a seed with a slower covered transfer")
+	flags.DurationVar(&c.maxCommitGap, "max-commit-gap", 0, "fail a seed with a longer time between commits")
+	flags.BoolVar(&c.printTimeline, "timeline", false, "print each second's latency, heights and faults")
+	flags.BoolVar(&c.printTrace, "trace", false, "print every fault, frame, commit and log line of one seed")
+	return command
+}
+
+func (c *latencyCommand) runSeeds(output io.Writer) (err error) {
+	if c.seedCount < 1 || c.workerCount < 1 || c.printTrace && c.seedCount > 1 {
+		return errors.New("--count and --workers must be at least 1, and --trace takes one seed")
+	}
+	if c.Topology, err = wan.LoadTopology(c.topologyName); err != nil {
+		return err
+	}
+	if c.printTrace {
+		buffered := bufio.NewWriter(output)
+		defer buffered.Flush()
+		c.Trace, output = buffered, buffered
+	}
+	debug.SetGCPercent(latencyGCPercent)
+	var mutex sync.Mutex
+	var workers errgroup.Group
+	var results []*sim.LatencyResult
+	workers.SetLimit(c.workerCount)
+	for index := range c.seedCount {
+		workers.Go(func() error {
+			options := c.LatencyOptions
+			options.Scenario.Seed += index
+			result, err := sim.RunLatency(options)
+			if err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				results = append(results, result)
+				c.printResult(output, options.Scenario.Seed, result)
+			}
+			return err
+		})
+	}
+	if err := workers.Wait(); err != nil {
+		return err
+	}
+	printLatencySummary(output, results)
+	if failed := slices.DeleteFunc(
+		results,
+		func(r *sim.LatencyResult) bool { return c.checkResult(r) == nil },
+	); len(
+		failed,
+	) > 0 {
+		return fmt.Errorf("%d of %d seeds failed; replay one with --seed SEED --timeline", len(failed), c.seedCount)
+	}
+	return nil
+}
+
+func (c *latencyCommand) checkResult(result *sim.LatencyResult) error {
+	switch {
+	case result.Violation != nil:
+		return result.Violation
+	case result.Covered.PendingCount > 0:
+		return errors.New("covered transfers are pending")
+	case c.maxP99 > 0 && result.Covered.P99 > c.maxP99:
+		return fmt.Errorf("p99 exceeds %v", c.maxP99)
+	case c.maxLatency > 0 && result.Covered.Max > c.maxLatency:
+		return fmt.Errorf("a latency exceeds %v", c.maxLatency)
+	case c.maxCommitGap > 0 && result.MaxCommitGap > c.maxCommitGap:
+		return fmt.Errorf("a commit gap exceeds %v", c.maxCommitGap)
+	}
+	return nil
+}
+
+func (c *latencyCommand) printResult(output io.Writer, seed uint64, result *sim.LatencyResult) {
+	if c.printTimeline {
+		fmt.Fprintf(output, "%6s %7s %7s %7s %7s  %s\n", "second", "p50", "max", "heights", "rounds+", "faults")
+		for offset, second := range result.Timeline {
+			fmt.Fprintf(output, "%6d %7s %7s %7d %7d  %s\n", offset, sim.FormatLatency(second.Latency.P50),
+				sim.FormatLatency(second.Latency.Max), second.HeightCount, second.FailedRoundCount, second.Faults)
+		}
+	}
+	fmt.Fprintf(
+		output,
+		"seed %d: %v; gap %d ms at %.1f s; %d heights, %d failed rounds\n",
+		seed,
+		result.Covered,
+		result.MaxCommitGap.Milliseconds(),
+		result.MaxCommitGapOffset.Seconds(),
+		result.HeightCount,
+		result.FailedRoundCount,
+	)
+	if c.seedCount == 1 {
+		if result.Uncovered.RowCount > 0 {
+			fmt.Fprintf(output, "uncovered: %v\n", result.Uncovered)
+		}
+		fmt.Fprintf(output, "costs: %.0f frames per height, %.1f MB/s across sites, at most %.2f cores per validator\n",
+			result.FramesPerHeight, result.CrossSiteBytesPerSecond/1e6, result.MaxCores)
+	}
+	if err := c.checkResult(result); err != nil {
+		fmt.Fprintf(output, "seed %d FAILED: %v\n", seed, err)
+	}
+}
+
+// printLatencySummary prints the median, the 99th percentile and the worst of the seeds' figures.
+func printLatencySummary(output io.Writer, results []*sim.LatencyResult) {
+	if len(results) == 1 {
+		return
+	}
+	printRow := func(label string, getValue func(*sim.LatencyResult) time.Duration) {
+		var values []time.Duration
+		for _, result := range results {
+			values = append(values, getValue(result))
+		}
+		slices.Sort(values)
+		format := func(perMille int) string { return sim.FormatLatency(workload.GetPercentile(values, perMille)) }
+		fmt.Fprintf(
+			output,
+			"%-4s median seed %s ms, 99%% of seeds %s ms, worst %s ms\n",
+			label,
+			format(500),
+			format(990),
+			format(1000),
+		)
+	}
+	printRow("p50", func(r *sim.LatencyResult) time.Duration { return r.Covered.P50 })
+	printRow("p99", func(r *sim.LatencyResult) time.Duration { return r.Covered.P99 })
+	printRow("max", func(r *sim.LatencyResult) time.Duration { return r.Covered.Max })
+	printRow("gap", func(r *sim.LatencyResult) time.Duration { return r.MaxCommitGap })
+}
