@@ -1,47 +1,11 @@
 package chain
 
 import (
-	"encoding/hex"
 	"fmt"
 	"slices"
 
 	"github.com/wickerline/wickerline/internal/codec"
 )
-
-// EncryptionKey is an X25519 public key, for which payment details are encrypted.
-type EncryptionKey [32]byte
-
-func (k EncryptionKey) String() string { return hex.EncodeToString(k[:]) }
-
-// MarshalText returns the hexadecimal form.
-func (k EncryptionKey) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
-
-// UnmarshalText parses the hexadecimal form.
-func (k *EncryptionKey) UnmarshalText(text []byte) error {
-	return decodeHex("encryption key", k[:], text)
-}
-
-// smallOrderEncryptionKeys are the u coordinates of small order on Curve25519 and its twist, including
-// the non-canonical p and p+1.
-var smallOrderEncryptionKeys = []string{
-	"0000000000000000000000000000000000000000000000000000000000000000",
-	"0100000000000000000000000000000000000000000000000000000000000000",
-	"e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800",
-	"5f9c95bca3508c24b1d0b1559c83ef5b04445cc4581c8e86d8224eddd09f1157",
-	"ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
-	"edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
-	"eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
-}
-
-// Validate refuses a key of small order, with which every key agreement gives zero.
-func (k EncryptionKey) Validate() error {
-	coordinate := k
-	coordinate[len(k)-1] &= 0x7f
-	if slices.Contains(smallOrderEncryptionKeys, coordinate.String()) {
-		return fmt.Errorf("encryption key %s is missing or has small order", k)
-	}
-	return nil
-}
 
 // KeyRole restricts a payment key. The zero KeyRole is unrestricted.
 type KeyRole struct {

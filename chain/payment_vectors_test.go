@@ -26,10 +26,10 @@ type paymentVectorFile struct {
 }
 
 type memberKeyVector struct {
-	Firm          string              `json:"firm"`
-	Seed          hexBytes            `json:"seed"`
-	PaymentKey    chain.PublicKey     `json:"payment_key"`
-	EncryptionKey chain.EncryptionKey `json:"encryption_key"`
+	Firm          string          `json:"firm"`
+	Seed          hexBytes        `json:"seed"`
+	PaymentKey    chain.PublicKey `json:"payment_key"`
+	EncryptionKey hexBytes        `json:"encryption_key"`
 }
 
 type paymentOperationVector struct {
@@ -47,12 +47,12 @@ const paymentTimeMs = 1_800_000_000_000
 
 func getPaymentKey(firm string) *chain.PrivateKey { return deriveKey(firm + " payment") }
 
-func getEncryptionKey(firm string) chain.EncryptionKey {
+func getEncryptionKey(firm string) encryption.PublicKey {
 	return mustGet(encryption.ConvertPublicKey(getPaymentKey(firm).GetPublicKey()))
 }
 
 func buildKeyring(firm string) *encryption.Keyring {
-	return mustGet(encryption.NewKeyring(chainID, mustGet(encryption.ConvertPrivateKey(getPaymentKey(firm)))))
+	return mustGet(encryption.NewKeyring(chainID, getPaymentKey(firm)))
 }
 
 func buildPayment(id, debit, credit, currency string) chain.Operation {
@@ -172,8 +172,8 @@ func TestEncodersReproducePaymentVectors(t *testing.T) {
 	vectors := paymentVectorFile{ChainID: chainID, Operations: generatePaymentOperations(t), Encodings: generateInvalidPayments(t)}
 	for _, firm := range []string{"FIRM-0", "FIRM-1"} {
 		key := getPaymentKey(firm)
-		seed := key.GetSeed()
-		vectors.Keys = append(vectors.Keys, memberKeyVector{firm, seed[:], key.GetPublicKey(), getEncryptionKey(firm)})
+		seed, encryptionKey := key.GetSeed(), getEncryptionKey(firm)
+		vectors.Keys = append(vectors.Keys, memberKeyVector{firm, seed[:], key.GetPublicKey(), encryptionKey[:]})
 	}
 	generated := append(mustGet(json.MarshalIndent(vectors, "", " ")), '\n')
 	if *rewriteVectors {

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
 	"github.com/wickerline/wickerline/internal/submission"
@@ -27,10 +29,10 @@ type Config struct {
 	// KeySigner replaces Key for an Ed25519 key that is held elsewhere, such as in an HSM. It signs each batch
 	// and each TLS handshake, possibly at the same time.
 	KeySigner crypto.Signer
-	// EncryptionKeys read payment details, besides the X25519 form of Key: the firm's published
-	// encryption key, and its retired ones.
-	EncryptionKeys []EncryptionKey
-	// PublicMemos sends Operation.Memo as plaintext, which every member can read.
+	// EncryptionKeys read payment details, besides Key: the firm's encryption key if it is not Key, and
+	// the keys that were used for that before a rotation.
+	EncryptionKeys []*PrivateKey
+	// PublicMemos sends Operation.Memo as plaintext, which every member can read, and drops Details.Elements.
 	PublicMemos bool
 	// Endpoints lists validators in order of preference, each as HOST:PORT. A loopback host is reached
 	// in plaintext and any other by mutual TLS; the prefix https:// forces TLS.
@@ -85,8 +87,12 @@ type Client struct {
 	key       *paymentKey // nil if the client can only read.
 	endpoints *endpointSet
 	submitter *submitter
-	keyring   *Keyring
 	height    atomic.Uint64
+
+	keyring         *Keyring
+	encryptor       encryptor
+	keyQueue        keyQueue
+	conflictLookups *semaphore.Weighted
 }
 
 // New returns a client. It connects on first use; WaitUntilReady connects in advance.
@@ -94,7 +100,7 @@ func New(config Config) (*Client, error) {
 	if err := config.applyDefaults(); err != nil {
 		return nil, err
 	}
-	c := &Client{config: config}
+	c := &Client{config: config, conflictLookups: semaphore.NewWeighted(maxConflictLookups)}
 	var err error
 	if c.key, err = newPaymentKey(config); err != nil {
 		return nil, err
@@ -102,6 +108,10 @@ func New(config Config) (*Client, error) {
 	if c.endpoints, err = newEndpointSet(c); err != nil {
 		return nil, err
 	}
+	if c.keyring, err = config.BuildKeyring(); err != nil {
+		return nil, err
+	}
+	c.encryptor.client, c.keyQueue.client = c, c
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.submitter = newSubmitter(c)
 	return c, nil
@@ -127,18 +137,23 @@ func (c *Client) AdvanceHeight(height uint64) {
 // SubmitAsync queues operation and returns at once. Unless it returns an error, it calls onResult
 // exactly once, with a verified receipt for exactly this operation or with an error; see the package
 // documentation. onResult may run on any goroutine. It may call SubmitAsync, and must not block.
+//
+// Memo and Details are encrypted for the two parties, and the receipt has them in that form; see GetKeyring.
 func (c *Client) SubmitAsync(operation Operation, onResult func(*Receipt, error)) error {
 	if c.key == nil {
 		return errors.New("client configuration has no Key, so it cannot submit")
 	}
-	if err := operation.Validate(); err != nil {
+	if err := c.validateOperation(&operation); err != nil {
 		return err
 	}
-	return c.submitter.enqueue(operation, onResult)
+	return c.keyQueue.enqueue(operation, onResult)
 }
 
 // WaitForCapacity blocks while SubmitAsync would return ErrQueueFull.
 func (c *Client) WaitForCapacity(ctx context.Context) error {
+	if err := c.keyQueue.waitUntilDrained(ctx); err != nil {
+		return err
+	}
 	select {
 	case <-c.submitter.getCapacitySignal():
 		return nil
@@ -184,6 +199,7 @@ func (c *Client) WaitUntilReady(ctx context.Context) error {
 		_, err := c.GetCommit(ctx, 0)
 		if err == nil {
 			c.submitter.connect()
+			c.encryptor.prefetchDirectory(ctx)
 			return nil
 		}
 		if !waitForDelay(ctx, computeRetryDelay(failureCount)) {

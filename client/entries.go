@@ -2,11 +2,9 @@ package client
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/chain/encryption"
 )
 
 // The types of a firm's stream of entries.
@@ -29,10 +27,7 @@ const (
 func ParseCursor(text string) (Cursor, error) { return chain.ParseCursor(text) }
 
 // ListEntries is DecryptEntries without keys: it marks all encrypted details as unreadable.
-func ListEntries(block *CommittedBlock, firm string) []Entry {
-	entries, _ := DecryptEntries(block, firm, nil) // Only a key can fail.
-	return entries
-}
+func ListEntries(block *CommittedBlock, firm string) []Entry { return DecryptEntries(block, firm, nil) }
 
 // EntrySource is a *CommittedBlock or a *Receipt.
 type EntrySource interface {
@@ -41,16 +36,12 @@ type EntrySource interface {
 
 // DecryptEntries returns the entries of source for the accounts of firm, in order, with the details
 // that keyring can read. A repeated submission has none. The strings share memory with source. It uses
-// no network, and fails only if a key in a hardware module does.
-func DecryptEntries(source EntrySource, firm string, keyring *Keyring) (entries []Entry, err error) {
+// no network.
+func DecryptEntries(source EntrySource, firm string, keyring *Keyring) (entries []Entry) {
 	source.VisitEntries(firm, func(entry Entry, operation *Operation) {
 		decrypt := func(signer string, operation *Operation) *Details {
-			details, decryptErr := keyring.Decrypt(signer, operation)
-			if errors.Is(decryptErr, encryption.ErrUnreadable) {
-				entry.HasUnreadableDetails = true
-			} else if decryptErr != nil {
-				err = decryptErr
-			}
+			details, err := keyring.Decrypt(signer, operation)
+			entry.HasUnreadableDetails = entry.HasUnreadableDetails || err != nil
 			return details
 		}
 		signer, original := entry.Signer, operation.GetOriginal()
@@ -66,7 +57,7 @@ func DecryptEntries(source EntrySource, firm string, keyring *Keyring) (entries 
 		}
 		entries = append(entries, entry)
 	})
-	return entries, err
+	return entries
 }
 
 // StreamEntries calls onEntries once per verified block, with firm's entries that come after the
@@ -81,10 +72,7 @@ func (c *Client) StreamEntries(ctx context.Context, firm string, after Cursor,
 		return err
 	}
 	return c.StreamBlocks(ctx, after.GetNextHeight(), func(block *CommittedBlock) error {
-		entries, err := DecryptEntries(block, firm, c.keyring)
-		if err != nil {
-			return err
-		}
+		entries := DecryptEntries(block, firm, c.keyring)
 		return onEntries(block, slices.DeleteFunc(entries, func(entry Entry) bool { return !entry.Cursor.IsAfter(after) }))
 	})
 }

@@ -31,9 +31,7 @@ func TestCursorsParseAndOrder(t *testing.T) {
 }
 
 func TestEntriesOfPaymentOperations(t *testing.T) {
-	key, err := encryption.GenerateKey()
-	require.NoError(t, err)
-	keyring, err := encryption.NewKeyring(chain.Hash{}, key)
+	keyring, err := encryption.NewKeyring(chain.Hash{}, chain.GeneratePrivateKey())
 	require.NoError(t, err)
 	requireBuilt := func(operation chain.Operation, err error) chain.Operation {
 		require.NoError(t, err)
@@ -41,7 +39,7 @@ func TestEntriesOfPaymentOperations(t *testing.T) {
 	}
 	encrypt := func(signer string, operation chain.Operation, memo string) chain.Operation {
 		operation.Memo = memo
-		require.NoError(t, keyring.Encrypt(signer, &operation, encryption.GetPublicKey(key), encryption.GetPublicKey(key)))
+		require.NoError(t, keyring.Encrypt(signer, &operation, keyring.ListPublicKeys()[0], keyring.ListPublicKeys()[0]))
 		return operation
 	}
 	buildTransfer := func(id, debit, credit string) chain.Operation {
@@ -66,8 +64,7 @@ func TestEntriesOfPaymentOperations(t *testing.T) {
 	for range 5 {
 		block.Results = append(block.Results, chain.Result{Outcome: chain.OutcomeSettled})
 	}
-	entries, err := client.DecryptEntries(block, "B", keyring)
-	require.NoError(t, err)
+	entries := client.DecryptEntries(block, "B", keyring)
 	var lines []string
 	for _, e := range entries {
 		lines = append(lines, fmt.Sprintf("%s %s %s:%s %s amount=%d held=%d until=%d memo=%s original=%s:%s group=%s:%s",

@@ -13,21 +13,15 @@ type (
 	Details = chain.Details
 	// Element is one ISO 20022 element of Details.
 	Element = chain.Element
-	// EncryptionKey is an X25519 private key: an *ecdh.PrivateKey, or a key in a hardware module.
-	EncryptionKey = encryption.PrivateKey
 	// Keyring holds a firm's current and retired encryption keys. Its Decrypt reads an operation's details.
 	Keyring = encryption.Keyring
 )
 
-// BuildKeyring returns the keyring of EncryptionKeys and of the X25519 form of Key.
+// BuildKeyring returns the keyring of EncryptionKeys and Key.
 func (c *Config) BuildKeyring() (*Keyring, error) {
 	keys := c.EncryptionKeys
 	if c.Key != nil {
-		key, err := encryption.ConvertPrivateKey(c.Key)
-		if err != nil {
-			return nil, err
-		}
-		keys = append(slices.Clip(keys), key)
+		keys = append(slices.Clip(keys), c.Key)
 	}
 	return encryption.NewKeyring(c.Verifier.GetChainID(), keys...)
 }

@@ -66,6 +66,12 @@ func (k *paymentKey) signBatch(chainID Hash, signer string, deadlineMs int64, op
 	return batch, err
 }
 
+func (k *paymentKey) signMessage(message []byte) (chain.Signature, error) {
+	external := &externalKey{paymentKey: k}
+	signature := external.Sign(message)
+	return signature, external.err
+}
+
 // externalKey is a chain.SigningKey whose signing can fail, which err then reports.
 type externalKey struct {
 	*paymentKey

@@ -118,7 +118,7 @@ func (c *Client) GetOperationStatus(ctx context.Context, key LookupKey) (*Receip
 		if err != nil {
 			return nil, fmt.Errorf("decode receipt: %w", err)
 		}
-		if receipt.Signer != key.Signer || receipt.Operation.ID != key.ID || receipt.Result.IsRepeat() || receipt.Result.Outcome == chain.OutcomeRefused {
+		if _, found := receipt.FindOperation(key.Signer, key.ID); !found || receipt.Result.IsRepeat() || receipt.Result.Outcome == chain.OutcomeRefused {
 			return nil, fmt.Errorf("receipt is not that of the operation that consumed id %q of signer %s", key.ID, key.Signer)
 		}
 		if err := receipt.VerifyInclusion(); err != nil {
@@ -178,7 +178,10 @@ func (c *Client) ListAccounts(ctx context.Context, prefix, after string, limit i
 }
 
 func convertAccount(account *apiv1.Account) Account {
-	return Account{Name: account.GetName(), Currency: account.GetCurrency(), Balance: account.GetBalance()}
+	return Account{
+		Name: account.GetName(), Currency: account.GetCurrency(), Balance: account.GetBalance(),
+		Held: account.GetHeld(), RequiresHolds: account.GetRequiresHolds(),
+	}
 }
 
 // FetchLatestEpoch verifies the latest commit and the epochs up to the one that it announces. It returns

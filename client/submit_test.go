@@ -69,7 +69,9 @@ func TestOperationsAreBatchedAndEachGetsItsOwnReceipt(t *testing.T) {
 	}
 	for index := range operations {
 		receipt := requireSettled(t, results[index])
-		require.Equal(t, operations[index], receipt.Operation)
+		expected, err := c.EncryptDetails(t.Context(), operations[index])
+		require.NoError(t, err)
+		require.Equal(t, expected, receipt.Operation)
 		require.NoError(t, config.Verifier.VerifyReceipt(receipt))
 	}
 	require.Less(t, network.Validators[0].SubmitCount.Load(), int64(len(operations)/10))

@@ -58,13 +58,20 @@ type (
 
 // The operation kinds.
 const (
-	KindTransfer     = chain.KindTransfer
-	KindCancel       = chain.KindCancel
-	KindOpenAccount  = chain.KindOpenAccount
-	KindCloseAccount = chain.KindCloseAccount
-	KindIssue        = chain.KindIssue
-	KindRedeem       = chain.KindRedeem
-	KindGovern       = chain.KindGovern
+	KindTransfer       = chain.KindTransfer
+	KindCancel         = chain.KindCancel
+	KindOpenAccount    = chain.KindOpenAccount
+	KindCloseAccount   = chain.KindCloseAccount
+	KindIssue          = chain.KindIssue
+	KindRedeem         = chain.KindRedeem
+	KindGovern         = chain.KindGovern
+	KindHold           = chain.KindHold
+	KindAccept         = chain.KindAccept
+	KindReject         = chain.KindReject
+	KindReturn         = chain.KindReturn
+	KindGroup          = chain.KindGroup
+	KindRequireHolds   = chain.KindRequireHolds
+	KindAllowTransfers = chain.KindAllowTransfers
 )
 
 // The outcomes of a receipt. Reason.String names the cause of a rejection.
@@ -105,6 +112,10 @@ type Account struct {
 	Name     string
 	Currency string
 	Balance  int64
+	// Held is the part of Balance that open holds reserve. The rest is available.
+	Held int64
+	// RequiresHolds means that another firm's plain transfer to the account is rejected.
+	RequiresHolds bool
 }
 
 // LookupKey identifies an operation. CreatedAtMs is optional; with it, a query for an ID beyond the

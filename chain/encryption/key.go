@@ -5,7 +5,6 @@ package encryption
 
 import (
 	"crypto/ecdh"
-	"crypto/rand"
 	"crypto/sha512"
 	"fmt"
 
@@ -14,29 +13,21 @@ import (
 	"github.com/wickerline/wickerline/chain"
 )
 
-// PrivateKey is an X25519 private key: an *ecdh.PrivateKey, or a key in a hardware module.
-type PrivateKey = ecdh.KeyExchanger
-
-// GenerateKey returns a new random key.
-func GenerateKey() (*ecdh.PrivateKey, error) { return ecdh.X25519().GenerateKey(rand.Reader) }
-
-// ConvertPrivateKey returns the X25519 form of a payment key.
-func ConvertPrivateKey(paymentKey *chain.PrivateKey) (*ecdh.PrivateKey, error) {
-	seed := paymentKey.GetSeed()
+// convertPrivateKey returns the X25519 form of a key.
+func convertPrivateKey(key *chain.PrivateKey) (*ecdh.PrivateKey, error) {
+	seed := key.GetSeed()
 	digest := sha512.Sum512(seed[:]) // RFC 8032, section 5.1.5; X25519 clamps the scalar alike.
 	return ecdh.X25519().NewPrivateKey(digest[:32])
 }
 
-// ConvertPublicKey returns the X25519 form of a payment key, by the map of RFC 7748, section 4.1.
-func ConvertPublicKey(paymentKey chain.PublicKey) (chain.EncryptionKey, error) {
-	point, err := new(edwards25519.Point).SetBytes(paymentKey[:])
-	if err != nil {
-		return chain.EncryptionKey{}, fmt.Errorf("payment key %s is not a curve point: %w", paymentKey, err)
-	}
-	return chain.EncryptionKey(point.BytesMontgomery()), nil
-}
+// PublicKey is an X25519 public key.
+type PublicKey [32]byte
 
-// GetPublicKey returns the public key of an X25519 key.
-func GetPublicKey(key PrivateKey) chain.EncryptionKey {
-	return chain.EncryptionKey(key.PublicKey().Bytes())
+// ConvertPublicKey returns the X25519 form of an Ed25519 key, by the map of RFC 7748, section 4.1.
+func ConvertPublicKey(key chain.PublicKey) (PublicKey, error) {
+	point, err := new(edwards25519.Point).SetBytes(key[:])
+	if err != nil {
+		return PublicKey{}, fmt.Errorf("key %s is not a curve point: %w", key, err)
+	}
+	return PublicKey(point.BytesMontgomery()), nil
 }

@@ -22,11 +22,14 @@ import (
 const (
 	tagPairKey = "wickerline/2/details-key\x00"
 
-	keyBytes   = len(chain.EncryptionKey{})
+	keyBytes   = len(PublicKey{})
 	nonceBytes = 12
 	tagBytes   = 12
 	// Overhead is the size of encrypted details less that of their plaintext.
 	Overhead = keyBytes + nonceBytes + tagBytes
+
+	// MemoOverhead is how much encryption adds to an operation that has only a memo.
+	MemoOverhead = Overhead + 2
 
 	// maxCachedPairs bounds a Keyring's memory; a pair takes about 1 KB.
 	maxCachedPairs = 8192
@@ -39,27 +42,28 @@ var ErrUnreadable = errors.New("details are not encrypted for any of the configu
 // Keyring holds a firm's current and retired encryption keys. It is safe for concurrent use.
 type Keyring struct {
 	chainID    chain.Hash
-	keys       []PrivateKey
-	publicKeys []chain.EncryptionKey
+	keys       []*ecdh.PrivateKey
+	publicKeys []PublicKey
 
 	mutex sync.Mutex
-	pairs map[[2]chain.EncryptionKey]*pairCipher // By own key and peer key.
+	pairs map[[2]PublicKey]*pairCipher // By own key and peer key.
 }
 
 // NewKeyring returns the keyring of keys for one chain.
-func NewKeyring(chainID chain.Hash, keys ...PrivateKey) (*Keyring, error) {
-	k := &Keyring{chainID: chainID, keys: slices.Clone(keys)}
+func NewKeyring(chainID chain.Hash, keys ...*chain.PrivateKey) (*Keyring, error) {
+	k := &Keyring{chainID: chainID}
 	for _, key := range keys {
-		if key.Curve() != ecdh.X25519() {
-			return nil, fmt.Errorf("encryption key is on curve %v; expected X25519", key.Curve())
+		converted, err := convertPrivateKey(key)
+		if err != nil {
+			return nil, fmt.Errorf("use key %s for encryption: %w", key.GetPublicKey(), err)
 		}
-		k.publicKeys = append(k.publicKeys, GetPublicKey(key))
+		k.keys, k.publicKeys = append(k.keys, converted), append(k.publicKeys, PublicKey(converted.PublicKey().Bytes()))
 	}
 	return k, nil
 }
 
 // ListPublicKeys returns the public keys, in the order of NewKeyring.
-func (k *Keyring) ListPublicKeys() []chain.EncryptionKey { return slices.Clone(k.publicKeys) }
+func (k *Keyring) ListPublicKeys() []PublicKey { return slices.Clone(k.publicKeys) }
 
 // pairCipher holds the symmetric keys of two X25519 keys.
 type pairCipher struct {
@@ -69,10 +73,8 @@ type pairCipher struct {
 	nonceMAC hash.Hash
 }
 
-var errInvalidPeerKey = errors.New("key has small order")
-
-func (k *Keyring) getPairCipher(ownIndex int, peerKey chain.EncryptionKey) (*pairCipher, error) {
-	pairKeys := [2]chain.EncryptionKey{k.publicKeys[ownIndex], peerKey}
+func (k *Keyring) getPairCipher(ownIndex int, peerKey PublicKey) (*pairCipher, error) {
+	pairKeys := [2]PublicKey{k.publicKeys[ownIndex], peerKey}
 	k.mutex.Lock()
 	pair := k.pairs[pairKeys]
 	k.mutex.Unlock()
@@ -86,16 +88,13 @@ func (k *Keyring) getPairCipher(ownIndex int, peerKey chain.EncryptionKey) (*pai
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	if k.pairs == nil || len(k.pairs) >= maxCachedPairs {
-		k.pairs = map[[2]chain.EncryptionKey]*pairCipher{}
+		k.pairs = map[[2]PublicKey]*pairCipher{}
 	}
 	k.pairs[pairKeys] = pair
 	return pair, nil
 }
 
-func (k *Keyring) derivePairCipher(ownIndex int, peerKey chain.EncryptionKey) (*pairCipher, error) {
-	if peerKey.Validate() != nil {
-		return nil, errInvalidPeerKey
-	}
+func (k *Keyring) derivePairCipher(ownIndex int, peerKey PublicKey) (*pairCipher, error) {
 	peer, err := ecdh.X25519().NewPublicKey(peerKey[:])
 	if err != nil {
 		return nil, err
@@ -139,7 +138,7 @@ func buildAssociatedData(signer string, operation chain.Operation) []byte {
 
 // Encrypt moves the Memo and Details of signer's valid operation into its EncryptedDetails, for the
 // holders of ownKey, which is in the keyring, and of peerKey. It changes nothing if both are empty.
-func (k *Keyring) Encrypt(signer string, operation *chain.Operation, ownKey, peerKey chain.EncryptionKey) error {
+func (k *Keyring) Encrypt(signer string, operation *chain.Operation, ownKey, peerKey PublicKey) error {
 	plaintext, err := operation.EncodePlaintext()
 	if err != nil {
 		return err
@@ -150,11 +149,11 @@ func (k *Keyring) Encrypt(signer string, operation *chain.Operation, ownKey, pee
 	}
 	ownIndex := slices.Index(k.publicKeys, ownKey)
 	if ownIndex < 0 {
-		return fmt.Errorf("encryption key %s is not in the keyring", ownKey)
+		return fmt.Errorf("encryption key %x is not in the keyring", ownKey)
 	}
 	pair, err := k.getPairCipher(ownIndex, peerKey)
 	if err != nil {
-		return fmt.Errorf("encrypt details for key %s: %w", peerKey, err)
+		return fmt.Errorf("encrypt details for key %x: %w", peerKey, err)
 	}
 	// Each party recovers the other's public key from the XOR of both, in half the space of two keys.
 	output := make([]byte, keyBytes, keyBytes+sha256.Size+len(plaintext))
@@ -167,8 +166,7 @@ func (k *Keyring) Encrypt(signer string, operation *chain.Operation, ownKey, pee
 }
 
 // Decrypt returns the details of signer's operation: its decrypted EncryptedDetails, its public Memo,
-// or nil if it has neither. It uses no network. Content that the keyring cannot read gives
-// ErrUnreadable; any other error is the failure of a key in a hardware module. k may be nil.
+// or nil if it has neither. It uses no network. Every error matches ErrUnreadable. k may be nil.
 func (k *Keyring) Decrypt(signer string, operation *chain.Operation) (*chain.Details, error) {
 	switch {
 	case operation.EncryptedDetails == "" && operation.Memo == "":
@@ -180,13 +178,11 @@ func (k *Keyring) Decrypt(signer string, operation *chain.Operation) (*chain.Det
 	}
 	input, associatedData := []byte(operation.EncryptedDetails), buildAssociatedData(signer, *operation)
 	for ownIndex, ownKey := range k.publicKeys {
-		var peerKey chain.EncryptionKey
+		var peerKey PublicKey
 		subtle.XORBytes(peerKey[:], ownKey[:], input[:keyBytes])
 		pair, err := k.getPairCipher(ownIndex, peerKey)
-		if errors.Is(err, errInvalidPeerKey) {
+		if err != nil { // peerKey has small order.
 			continue
-		} else if err != nil {
-			return nil, fmt.Errorf("decrypt details with key %s: %w", ownKey, err)
 		}
 		nonce, ciphertext := input[keyBytes:keyBytes+nonceBytes], input[keyBytes+nonceBytes:]
 		if plaintext, err := pair.aead.Open(nil, nonce, ciphertext, associatedData); err == nil {

@@ -11,18 +11,16 @@ import (
 )
 
 func buildKeyring(t testing.TB, chainID chain.Hash, seeds ...byte) *encryption.Keyring {
-	var keys []encryption.PrivateKey
+	var keys []*chain.PrivateKey
 	for _, seed := range seeds {
-		key, err := encryption.ConvertPrivateKey(chain.NewPrivateKey([32]byte{seed}))
-		require.NoError(t, err)
-		keys = append(keys, key)
+		keys = append(keys, chain.NewPrivateKey([32]byte{seed}))
 	}
 	keyring, err := encryption.NewKeyring(chainID, keys...)
 	require.NoError(t, err)
 	return keyring
 }
 
-func getPublicKey(t testing.TB, seed byte) chain.EncryptionKey {
+func getPublicKey(t testing.TB, seed byte) encryption.PublicKey {
 	key, err := encryption.ConvertPublicKey(chain.NewPrivateKey([32]byte{seed}).GetPublicKey())
 	require.NoError(t, err)
 	return key
@@ -45,7 +43,7 @@ func encryptTransfer(t testing.TB, memo string) chain.Operation {
 func TestOnlyPayerAndPayeeDecrypt(t *testing.T) {
 	transfer := encryptTransfer(t, "salary of Ada Lovelace")
 	require.Empty(t, transfer.Memo)
-	require.Len(t, transfer.EncryptedDetails, encryption.Overhead+2+len("salary of Ada Lovelace"))
+	require.Len(t, transfer.EncryptedDetails, encryption.MemoOverhead+len("salary of Ada Lovelace"))
 	for _, seeds := range [][]byte{{1}, {2}, {7, 8, 1}, {9, 2}} {
 		details, err := buildKeyring(t, chain.Hash{}, seeds...).Decrypt("A", &transfer)
 		require.NoError(t, err)

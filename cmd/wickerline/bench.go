@@ -75,6 +75,7 @@ func addPlanFlags(command *cobra.Command, plan *bench.Plan) {
 	flags.IntVar(&plan.PipelineDepth, "pipeline-depth", 0, "heights in flight (default: that of a new genesis file)")
 	flags.StringArrayVar(&plan.Settings, "set", nil, "KEY=VALUE for every validator's config.toml, such as log.level=DEBUG; repeatable")
 	flags.IntVar(&plan.MaxBatchOperations, "max-batch-operations", 0, "most transfers under one signature; 1 signs each singly (default: the SDK's)")
+	flags.BoolVar(&scenario.PublicMemos, "public-memos", false, "send memos as plaintext, in place of encrypting them")
 	flags.DurationVar(&plan.BatchGap, "batch-gap", 0, "shortest interval between one client's batches (default: the SDK's)")
 	command.MarkFlagsMutuallyExclusive("workload", "scenario")
 }

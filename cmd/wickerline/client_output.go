@@ -13,7 +13,7 @@ import (
 
 // operationView is the printed form of an operation and its result.
 type operationView struct {
-	Outcome string `json:"outcome"`
+	Outcome string `json:"outcome,omitempty"`
 	Reason  string `json:"reason,omitempty"`
 	// IsRepeat means that an earlier submission had this outcome, and that this one changed nothing.
 	IsRepeat   bool   `json:"repeat,omitempty"`
@@ -27,6 +27,14 @@ type operationView struct {
 	MinorUnits int64  `json:"minor_units,omitempty,string"`
 	Currency   string `json:"currency,omitempty"`
 	Memo       string `json:"memo,omitempty"`
+	// Details holds the elements of the details, if the profile's keys can read them.
+	Details              []client.Element `json:"details,omitempty"`
+	HasUnreadableDetails bool             `json:"unreadable_details,omitempty"`
+	ExpiresAt            string           `json:"expires_at,omitempty"`
+	// OriginalSigner and OriginalID identify the hold or transfer of an accept, reject or return.
+	OriginalSigner string          `json:"original_signer,omitempty"`
+	OriginalID     string          `json:"original_id,omitempty"`
+	Legs           []operationView `json:"legs,omitempty"`
 	// Position is that of the operation that consumed the ID.
 	Position *positionView `json:"position,omitempty"`
 }
@@ -40,19 +48,84 @@ func (s *clientSession) buildOperationView(ctx context.Context, signer string, o
 	if result.IsRepeat() {
 		position = result.Original
 	}
-	view := operationView{
-		Outcome: result.Outcome.String(), Reason: result.Reason.String(), Signer: signer, ID: operation.ID,
-		CreatedAt: formatTimeMs(operation.CreatedAtMs), Kind: operation.Kind.String(), Debit: operation.Debit, Credit: operation.Credit,
-		MinorUnits: operation.Amount, Currency: operation.Currency, Memo: operation.Memo, Position: &positionView{position.Height, position.Index},
-	}
+	view := s.buildContentView(ctx, signer, operation)
+	view.Outcome, view.Reason = result.Outcome.String(), result.Reason.String()
+	view.Position = &positionView{position.Height, position.Index}
 	view.IsRepeat = result.IsRepeat() && result.Outcome != client.OutcomeConflict && !view.isLateCancel()
-	if operation.Amount != 0 {
+	return view
+}
+
+// buildContentView returns the view of an operation without a result.
+func (s *clientSession) buildContentView(ctx context.Context, signer string, operation *client.Operation) operationView {
+	terms, original := operation.GetTerms(), operation.GetOriginal()
+	view := operationView{
+		Signer: signer, ID: operation.ID, CreatedAt: formatTimeMs(operation.CreatedAtMs), Kind: operation.Kind.String(),
+		Debit: terms.Debit, Credit: terms.Credit, MinorUnits: terms.Amount, Currency: terms.Currency,
+		OriginalSigner: original.GetPayer(), OriginalID: original.ID,
+	}
+	if terms.Amount != 0 {
 		// Without the currency's decimals, the view shows minor units only.
-		if currency, err := s.findCurrency(ctx, operation.Currency); err == nil {
-			view.Amount = money.FormatAmount(operation.Amount, currency)
+		if currency, err := s.findCurrency(ctx, terms.Currency); err == nil {
+			view.Amount = money.FormatAmount(terms.Amount, currency)
 		}
 	}
+	if operation.ExpiresAtMs != 0 {
+		view.ExpiresAt = formatTimeMs(operation.ExpiresAtMs)
+	}
+	details, err := s.getKeyring().Decrypt(signer, operation)
+	if view.HasUnreadableDetails = err != nil; details != nil {
+		view.Memo, view.Details = details.Memo, details.Elements
+	}
+	for _, leg := range operation.ListLegs() {
+		view.Legs = append(view.Legs, s.buildContentView(ctx, leg.GetPayer(), &leg))
+	}
 	return view
+}
+
+// getKeyring returns nil, which reads no details, in an offline session.
+func (s *clientSession) getKeyring() *client.Keyring {
+	if s.Client == nil {
+		return nil
+	}
+	return s.GetKeyring()
+}
+
+// listFields returns the labels and values of the operation's content, for writeFields.
+func (v operationView) listFields() []any {
+	amountLabel := "amount"
+	if v.MinorUnits == 0 { // Opening an account names only a currency.
+		amountLabel = "currency"
+	}
+	fields := []any{"kind", v.Kind, "debit", v.Debit, "credit", v.Credit, amountLabel, v.describeAmount()}
+	fields = v.appendDetailFields(fields)
+	if v.OriginalID != "" {
+		fields = append(fields, "original", fmt.Sprintf("%q of %s", v.OriginalID, v.OriginalSigner))
+	}
+	for _, leg := range v.Legs {
+		description := fmt.Sprintf("%s from %s to %s, id %q", leg.describeAmount(), leg.Debit, leg.Credit, leg.ID)
+		fields = leg.appendDetailFields(append(fields, "leg", description))
+	}
+	return append(fields, "signer", v.Signer, "id", v.ID, "created at", v.CreatedAt, "expires at", v.ExpiresAt)
+}
+
+func (v operationView) appendDetailFields(fields []any) []any {
+	if v.Memo != "" {
+		fields = append(fields, "memo", strconv.Quote(v.Memo))
+	}
+	if v.HasUnreadableDetails {
+		fields = append(fields, "details", "encrypted for other keys")
+	}
+	return appendElementFields(fields, "", v.Details)
+}
+
+func appendElementFields(fields []any, parentPath string, elements []client.Element) []any {
+	for _, element := range elements {
+		if element.Text != "" {
+			fields = append(fields, "detail", parentPath+element.Name+"="+strconv.Quote(element.Text))
+		}
+		fields = appendElementFields(fields, parentPath+element.Name+"/", element.Children)
+	}
+	return fields
 }
 
 func (v operationView) describeAmount() string {
@@ -103,19 +176,10 @@ func writeReceiptView(w io.Writer, view operationView, receipt *client.Receipt, 
 			BlockTime   string      `json:"block_time"`
 		}{view, header.Height, certificate.BlockHash, formatTimeMs(header.TimeMs)})
 	}
-	memo := ""
-	if view.Memo != "" {
-		memo = strconv.Quote(view.Memo)
-	}
-	amountLabel := "amount"
-	if view.MinorUnits == 0 { // Opening an account names only a currency.
-		amountLabel = "currency"
-	}
-	return writeFields(w,
-		"outcome", view.describeOutcome(), "kind", view.Kind, "debit", view.Debit, "credit", view.Credit, amountLabel, view.describeAmount(), "memo", memo,
-		"signer", view.Signer, "id", view.ID, "created at", view.CreatedAt,
+	fields := append([]any{"outcome", view.describeOutcome()}, view.listFields()...)
+	return writeFields(w, append(fields,
 		"position", fmt.Sprintf("block %d, index %d", view.Position.Height, view.Position.Index),
-		"proof", fmt.Sprintf("verified: %d precommits for block %d at %s", len(certificate.Signatures), header.Height, formatTimeMs(header.TimeMs)))
+		"proof", fmt.Sprintf("verified: %d precommits for block %d at %s", len(certificate.Signatures), header.Height, formatTimeMs(header.TimeMs)))...)
 }
 
 // formatLookupFlags returns the flags that repeat an operation, quoted for a shell.

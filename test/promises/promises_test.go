@@ -137,6 +137,7 @@ func newAudit(t *testing.T) *audit {
 
 func (a *audit) addClients(config client.Config) {
 	config.Timeout = *sdkTimeout
+	config.PublicMemos = true // The suite's own decoder and model compare plaintext operations.
 	sdk, err := client.New(config)
 	require.NoError(a.t, err)
 	a.t.Cleanup(sdk.Close)

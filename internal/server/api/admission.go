@@ -26,6 +26,7 @@ var bulkProcedures = map[string]bool{
 	apiv1.SettlementServiceGetBlockProcedure:         true,
 	apiv1.SettlementServiceListAccountsProcedure:     true,
 	apiv1.SettlementServiceListEpochChangesProcedure: true,
+	apiv1.SettlementServiceListEntriesProcedure:      true,
 	apiv1.SettlementServiceListEvidenceProcedure:     true,
 }
 
@@ -117,7 +118,7 @@ func (s *Server) chargeRequest(q *quota) *apiv1.Refusal {
 
 // checkCredential ends a stream whose key has been revoked since it began.
 func (s *Server) checkCredential(c *caller) error {
-	if c.signer != "" && !s.backend.Ledger.CheckSigner(c.signer, c.key) {
+	if c.signer != "" && !s.backend.Ledger.CheckReader(c.signer, c.key) {
 		return newRefusalError(codeNotAuthorized, "certificate key %s is no longer a payment key of signer %s", c.key, c.signer)
 	}
 	return nil

@@ -134,7 +134,10 @@ func (s *Server) ListAccounts(ctx context.Context, request *apiv1.ListAccountsRe
 }
 
 func convertAccount(account ledger.Account) *apiv1.Account {
-	return &apiv1.Account{Name: account.Name, Currency: account.Currency, Balance: account.Balance}
+	return &apiv1.Account{
+		Name: account.Name, Currency: account.Currency, Balance: account.Balance,
+		Held: account.Held, RequiresHolds: account.RequiresHolds,
+	}
 }
 
 // ListCurrencies implements the RPC.

@@ -89,6 +89,8 @@ func (s *Server) checkBatch(c *caller, batch *chain.Batch, minHeight uint64) *ap
 		return newRefusal(codeNotAuthorized, "batch of signer %s arrived under the credential of %s", batch.Signer, c.signer)
 	case height+maxSubmitLag < minHeight || !isKnownKey && height < minHeight:
 		return newRefusal(codeBehind, "validator is at height %d, below min_height %d", height, minHeight)
+	case !isKnownKey && s.backend.Ledger.CheckReader(batch.Signer, batch.Key):
+		return newRefusal(codeNotAuthorized, "key %s of %s is read-only", batch.Key, batch.Signer)
 	case !isKnownKey:
 		return s.convertSubmitError(batch, mempool.ErrUnknownKey)
 	}

@@ -116,7 +116,7 @@ func TestCheckReceiptFindsForgeries(t *testing.T) {
 		checker := NewChainChecker(findings)
 		checker.AddHeader("validator", header)
 		corrupt(receipt)
-		checker.CheckReceipt(signer, &operation, heightBefore, receipt)
+		checker.CheckReceipt(signer, nil, &operation, heightBefore, receipt)
 		return listKinds(findings)
 	}
 	findings, changed := new(Findings), block.BuildReceipt(0)

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/chain/encryption"
 )
 
 // ChainChecker compares every block hash that a validator, a header or a receipt reports for a
@@ -78,15 +79,25 @@ func (c *ChainChecker) ResetHeight(validator string) {
 	delete(c.readyHeights, validator)
 }
 
+// DecryptMemo returns signer's operation as it was before encryption, or unchanged if keyring cannot read it.
+func DecryptMemo(signer string, keyring *encryption.Keyring, operation chain.Operation) chain.Operation {
+	if details, _ := keyring.Decrypt(signer, &operation); details != nil {
+		operation.Memo, operation.EncryptedDetails = details.Memo, ""
+	}
+	return operation
+}
+
 // CheckReceipt checks, independently of the SDK, that receipt proves a result for the operation that
 // signer submitted. heightBefore is the highest receipt height that the client held when it submitted.
-func (c *ChainChecker) CheckReceipt(signer string, submitted *chain.Operation, heightBefore uint64, receipt *chain.Receipt) {
+func (c *ChainChecker) CheckReceipt(
+	signer string, keyring *encryption.Keyring, submitted *chain.Operation, heightBefore uint64, receipt *chain.Receipt,
+) {
 	header := receipt.Commit.Header
 	if err := receipt.VerifyInclusion(); err != nil {
 		c.findings.Add(KindForgedReceipt, "receipt of %s for ID %q: %v", signer, submitted.ID, err)
 		return
 	}
-	if receipt.Signer != signer || receipt.Operation != *submitted {
+	if receipt.Signer != signer || DecryptMemo(signer, keyring, receipt.Operation) != *submitted {
 		c.findings.Add(KindForgedReceipt, "receipt of %s for ID %q is for another operation: %s %+v", signer, submitted.ID, receipt.Signer, receipt.Operation)
 	}
 	if header.Height <= heightBefore {

@@ -74,6 +74,7 @@ func newLoad(ctx context.Context, s *session, firmIndexes []int) (*load, error) 
 		// Open loop: the client holds every row until the run ends, and never refuses one.
 		config.Timeout, config.MaxPending = 2*workload.MaxOffsetMs*time.Millisecond, workload.MaxRowCount
 		config.MaxBatchOperations, config.MinBatchGap = s.plan.MaxBatchOperations, s.plan.BatchGap
+		config.PublicMemos = s.plan.Scenario.PublicMemos
 		connection, err := client.New(config)
 		if err != nil {
 			return l, err
@@ -164,7 +165,7 @@ func (l *load) submitRow(row *scheduledRow) {
 		*row.result = rowResult{audit.NewRecord(receipt.Result, receipt.GetPosition()), uint32(time.Since(l.start)/tick) + 1}
 		l.receiptCount.Add(1)
 		operation := row.BuildOperation(l.start.UnixMilli())
-		l.chain.CheckReceipt(row.firm.name, &operation, heightBefore, receipt)
+		l.chain.CheckReceipt(row.firm.name, row.firm.GetKeyring(), &operation, heightBefore, receipt)
 		if !receipt.Result.IsRepeat() {
 			row.firm.lastReceipt.Store(receipt)
 		}
@@ -242,10 +243,13 @@ func (l *load) resolvePendingRows(ctx context.Context, reader *client.Client, co
 	err = reader.StreamBlocks(ctx, startHeight, func(block *chain.CommittedBlock) error {
 		position := chain.Position{Height: block.Header.Height}
 		for _, batch := range block.Batches {
-			for _, digest := range batch.OperationDigests {
-				result := block.Results[position.Index]
-				if row := pendingByDigest[digest]; row != nil && !result.IsRepeat() && result.Outcome != chain.OutcomeRefused {
-					row.Record = audit.NewRecord(result, position)
+			for _, operation := range batch.Operations {
+				result, firm := block.Results[position.Index], l.firms[batch.Signer]
+				if firm != nil && !result.IsRepeat() && result.Outcome != chain.OutcomeRefused {
+					operation = audit.DecryptMemo(firm.name, firm.GetKeyring(), operation)
+					if row := pendingByDigest[operation.ComputeDigest(firm.name)]; row != nil {
+						row.Record = audit.NewRecord(result, position)
+					}
 				}
 				position.Index++
 			}

@@ -85,7 +85,7 @@ func (p *Plan) resolve() error {
 		p.TopologyCSV = string(topology.Source)
 	}
 	if p.WorkloadDirectory != "" {
-		p.Scenario = workload.Scenario{Seed: p.Scenario.Seed}
+		p.Scenario = workload.Scenario{Seed: p.Scenario.Seed, PublicMemos: p.Scenario.PublicMemos}
 		p.WorkloadDirectory, err = filepath.Abs(p.WorkloadDirectory)
 	}
 	if p.Scenario.Name == workload.ScenarioLateProposal {

@@ -49,6 +49,9 @@ type Scenario struct {
 	Site string `json:"site"`
 	// Disks says what happens to the data directories of killed validators.
 	Disks string `json:"disks"`
+	// PublicMemos means that the clients do not encrypt memos. The memos are then longer, so that an
+	// encoded transfer has the same mean size.
+	PublicMemos bool `json:"public_memos,omitempty"`
 }
 
 type scenarioDefinition struct {

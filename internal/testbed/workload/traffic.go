@@ -11,6 +11,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/chain/encryption"
 	"github.com/wickerline/wickerline/internal/codec"
 )
 
@@ -73,6 +74,9 @@ func newTraffic(scenario Scenario, network Network) *traffic {
 	sample := Transfer{ID: uuid.Nil.String(), Debit: t.accounts[0].Account, Credit: t.accounts[1].Account, Currency: trafficCurrency}
 	operation := sample.BuildOperation(1)
 	t.meanMemoBytes = float64(meanTransferBytes - len(codec.Encode(&operation)))
+	if !scenario.PublicMemos {
+		t.meanMemoBytes -= float64(encryption.MemoOverhead)
+	}
 	return t
 }
 

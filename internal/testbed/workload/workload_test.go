@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/chain/encryption"
 	"github.com/wickerline/wickerline/internal/codec"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 	"github.com/wickerline/wickerline/internal/testbed/wan"
@@ -42,10 +44,14 @@ func listTransfers(t *testing.T, w *Workload) (transfers []Transfer) {
 
 func TestSteadyTrafficHasTheDocumentedShape(t *testing.T) {
 	w := generateWorkload(t, Scenario{Name: ScenarioSteady, Seed: 1, Rate: 2000})
+	keyring, err := encryption.NewKeyring(chain.Hash{}, chain.GeneratePrivateKey())
+	require.NoError(t, err)
+	key := keyring.ListPublicKeys()[0]
 	var byteCount, retryCount, unfundedCount float64
 	for _, transfer := range listTransfers(t, w) {
 		operation := transfer.BuildOperation(1)
 		require.NoError(t, operation.Validate())
+		require.NoError(t, keyring.Encrypt("firm", &operation, key, key))
 		byteCount += float64(len(codec.Encode(&operation)))
 		if transfer.OriginalRow != transfer.Row {
 			retryCount++

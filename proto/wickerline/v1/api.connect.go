@@ -52,6 +52,12 @@ const (
 	// SettlementServiceListCurrenciesProcedure is the fully-qualified name of the SettlementService's
 	// ListCurrencies RPC.
 	SettlementServiceListCurrenciesProcedure = "/wickerline.v1.SettlementService/ListCurrencies"
+	// SettlementServiceListMembersProcedure is the fully-qualified name of the SettlementService's
+	// ListMembers RPC.
+	SettlementServiceListMembersProcedure = "/wickerline.v1.SettlementService/ListMembers"
+	// SettlementServiceListEntriesProcedure is the fully-qualified name of the SettlementService's
+	// ListEntries RPC.
+	SettlementServiceListEntriesProcedure = "/wickerline.v1.SettlementService/ListEntries"
 	// SettlementServiceGetBlockProcedure is the fully-qualified name of the SettlementService's
 	// GetBlock RPC.
 	SettlementServiceGetBlockProcedure = "/wickerline.v1.SettlementService/GetBlock"
@@ -83,6 +89,10 @@ type SettlementServiceClient interface {
 	GetAccount(context.Context, *GetAccountRequest) (*GetAccountResponse, error)
 	ListAccounts(context.Context, *ListAccountsRequest) (*ListAccountsResponse, error)
 	ListCurrencies(context.Context, *ListCurrenciesRequest) (*ListCurrenciesResponse, error)
+	// Lists every firm's and issuer's keys, with a proof. Needs protocol 2.
+	ListMembers(context.Context, *ListMembersRequest) (*ListMembersResponse, error)
+	// Lists the entries of a firm's accounts after a cursor, each with a receipt.
+	ListEntries(context.Context, *ListEntriesRequest) (*ListEntriesResponse, error)
 	GetBlock(context.Context, *GetBlockRequest) (*GetBlockResponse, error)
 	// Sends every committed block from a height on, in order and without gaps.
 	StreamBlocks(context.Context, *StreamBlocksRequest) (*connect.ServerStreamForClient[StreamBlocksResponse], error)
@@ -141,6 +151,18 @@ func NewSettlementServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			connect.WithSchema(settlementServiceMethods.ByName("ListCurrencies")),
 			connect.WithClientOptions(opts...),
 		),
+		listMembers: connect.NewClient[ListMembersRequest, ListMembersResponse](
+			httpClient,
+			baseURL+SettlementServiceListMembersProcedure,
+			connect.WithSchema(settlementServiceMethods.ByName("ListMembers")),
+			connect.WithClientOptions(opts...),
+		),
+		listEntries: connect.NewClient[ListEntriesRequest, ListEntriesResponse](
+			httpClient,
+			baseURL+SettlementServiceListEntriesProcedure,
+			connect.WithSchema(settlementServiceMethods.ByName("ListEntries")),
+			connect.WithClientOptions(opts...),
+		),
 		getBlock: connect.NewClient[GetBlockRequest, GetBlockResponse](
 			httpClient,
 			baseURL+SettlementServiceGetBlockProcedure,
@@ -188,6 +210,8 @@ type settlementServiceClient struct {
 	getAccount         *connect.Client[GetAccountRequest, GetAccountResponse]
 	listAccounts       *connect.Client[ListAccountsRequest, ListAccountsResponse]
 	listCurrencies     *connect.Client[ListCurrenciesRequest, ListCurrenciesResponse]
+	listMembers        *connect.Client[ListMembersRequest, ListMembersResponse]
+	listEntries        *connect.Client[ListEntriesRequest, ListEntriesResponse]
 	getBlock           *connect.Client[GetBlockRequest, GetBlockResponse]
 	streamBlocks       *connect.Client[StreamBlocksRequest, StreamBlocksResponse]
 	listEpochChanges   *connect.Client[ListEpochChangesRequest, ListEpochChangesResponse]
@@ -240,6 +264,24 @@ func (c *settlementServiceClient) ListAccounts(ctx context.Context, req *ListAcc
 // ListCurrencies calls wickerline.v1.SettlementService.ListCurrencies.
 func (c *settlementServiceClient) ListCurrencies(ctx context.Context, req *ListCurrenciesRequest) (*ListCurrenciesResponse, error) {
 	response, err := c.listCurrencies.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListMembers calls wickerline.v1.SettlementService.ListMembers.
+func (c *settlementServiceClient) ListMembers(ctx context.Context, req *ListMembersRequest) (*ListMembersResponse, error) {
+	response, err := c.listMembers.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListEntries calls wickerline.v1.SettlementService.ListEntries.
+func (c *settlementServiceClient) ListEntries(ctx context.Context, req *ListEntriesRequest) (*ListEntriesResponse, error) {
+	response, err := c.listEntries.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -307,6 +349,10 @@ type SettlementServiceHandler interface {
 	GetAccount(context.Context, *GetAccountRequest) (*GetAccountResponse, error)
 	ListAccounts(context.Context, *ListAccountsRequest) (*ListAccountsResponse, error)
 	ListCurrencies(context.Context, *ListCurrenciesRequest) (*ListCurrenciesResponse, error)
+	// Lists every firm's and issuer's keys, with a proof. Needs protocol 2.
+	ListMembers(context.Context, *ListMembersRequest) (*ListMembersResponse, error)
+	// Lists the entries of a firm's accounts after a cursor, each with a receipt.
+	ListEntries(context.Context, *ListEntriesRequest) (*ListEntriesResponse, error)
 	GetBlock(context.Context, *GetBlockRequest) (*GetBlockResponse, error)
 	// Sends every committed block from a height on, in order and without gaps.
 	StreamBlocks(context.Context, *StreamBlocksRequest, *connect.ServerStream[StreamBlocksResponse]) error
@@ -361,6 +407,18 @@ func NewSettlementServiceHandler(svc SettlementServiceHandler, opts ...connect.H
 		connect.WithSchema(settlementServiceMethods.ByName("ListCurrencies")),
 		connect.WithHandlerOptions(opts...),
 	)
+	settlementServiceListMembersHandler := connect.NewUnaryHandlerSimple(
+		SettlementServiceListMembersProcedure,
+		svc.ListMembers,
+		connect.WithSchema(settlementServiceMethods.ByName("ListMembers")),
+		connect.WithHandlerOptions(opts...),
+	)
+	settlementServiceListEntriesHandler := connect.NewUnaryHandlerSimple(
+		SettlementServiceListEntriesProcedure,
+		svc.ListEntries,
+		connect.WithSchema(settlementServiceMethods.ByName("ListEntries")),
+		connect.WithHandlerOptions(opts...),
+	)
 	settlementServiceGetBlockHandler := connect.NewUnaryHandlerSimple(
 		SettlementServiceGetBlockProcedure,
 		svc.GetBlock,
@@ -411,6 +469,10 @@ func NewSettlementServiceHandler(svc SettlementServiceHandler, opts ...connect.H
 			settlementServiceListAccountsHandler.ServeHTTP(w, r)
 		case SettlementServiceListCurrenciesProcedure:
 			settlementServiceListCurrenciesHandler.ServeHTTP(w, r)
+		case SettlementServiceListMembersProcedure:
+			settlementServiceListMembersHandler.ServeHTTP(w, r)
+		case SettlementServiceListEntriesProcedure:
+			settlementServiceListEntriesHandler.ServeHTTP(w, r)
 		case SettlementServiceGetBlockProcedure:
 			settlementServiceGetBlockHandler.ServeHTTP(w, r)
 		case SettlementServiceStreamBlocksProcedure:
@@ -454,6 +516,14 @@ func (UnimplementedSettlementServiceHandler) ListAccounts(context.Context, *List
 
 func (UnimplementedSettlementServiceHandler) ListCurrencies(context.Context, *ListCurrenciesRequest) (*ListCurrenciesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wickerline.v1.SettlementService.ListCurrencies is not implemented"))
+}
+
+func (UnimplementedSettlementServiceHandler) ListMembers(context.Context, *ListMembersRequest) (*ListMembersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wickerline.v1.SettlementService.ListMembers is not implemented"))
+}
+
+func (UnimplementedSettlementServiceHandler) ListEntries(context.Context, *ListEntriesRequest) (*ListEntriesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wickerline.v1.SettlementService.ListEntries is not implemented"))
 }
 
 func (UnimplementedSettlementServiceHandler) GetBlock(context.Context, *GetBlockRequest) (*GetBlockResponse, error) {

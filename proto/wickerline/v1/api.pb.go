@@ -1078,7 +1078,11 @@ type Account struct {
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Currency string                 `protobuf:"bytes,2,opt,name=currency,proto3" json:"currency,omitempty"`
 	// Minor units.
-	Balance       int64 `protobuf:"varint,3,opt,name=balance,proto3" json:"balance,omitempty"`
+	Balance int64 `protobuf:"varint,3,opt,name=balance,proto3" json:"balance,omitempty"`
+	// The part of the balance that open holds reserve.
+	Held int64 `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
+	// Whether another firm's plain transfer to the account is rejected.
+	RequiresHolds bool `protobuf:"varint,5,opt,name=requires_holds,json=requiresHolds,proto3" json:"requires_holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1132,6 +1136,20 @@ func (x *Account) GetBalance() int64 {
 		return x.Balance
 	}
 	return 0
+}
+
+func (x *Account) GetHeld() int64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *Account) GetRequiresHolds() bool {
+	if x != nil {
+		return x.RequiresHolds
+	}
+	return false
 }
 
 type GetAccountRequest struct {
@@ -1536,6 +1554,520 @@ func (x *ListCurrenciesResponse) GetCurrencies() []*Currency {
 	return nil
 }
 
+type ListMembersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MinHeight     uint64                 `protobuf:"varint,1,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListMembersRequest) Reset() {
+	*x = ListMembersRequest{}
+	mi := &file_wickerline_v1_api_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListMembersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListMembersRequest) ProtoMessage() {}
+
+func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wickerline_v1_api_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
+func (*ListMembersRequest) Descriptor() ([]byte, []int) {
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ListMembersRequest) GetMinHeight() uint64 {
+	if x != nil {
+		return x.MinHeight
+	}
+	return 0
+}
+
+type Member struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Hexadecimal: the Ed25519 key for whose X25519 form payment details are encrypted.
+	EncryptionKey string `protobuf:"bytes,2,opt,name=encryption_key,json=encryptionKey,proto3" json:"encryption_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Member) Reset() {
+	*x = Member{}
+	mi := &file_wickerline_v1_api_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Member) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Member) ProtoMessage() {}
+
+func (x *Member) ProtoReflect() protoreflect.Message {
+	mi := &file_wickerline_v1_api_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Member.ProtoReflect.Descriptor instead.
+func (*Member) Descriptor() ([]byte, []int) {
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Member) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Member) GetEncryptionKey() string {
+	if x != nil {
+		return x.EncryptionKey
+	}
+	return ""
+}
+
+type ListMembersResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Members []*Member              `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
+	// Always carries the commit.
+	Tip *Tip `protobuf:"bytes,2,opt,name=tip,proto3" json:"tip,omitempty"`
+	// Holds all member records, with their payment keys and roles, and proves them against the tip's state hash.
+	Proof         []byte `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListMembersResponse) Reset() {
+	*x = ListMembersResponse{}
+	mi := &file_wickerline_v1_api_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListMembersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListMembersResponse) ProtoMessage() {}
+
+func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wickerline_v1_api_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListMembersResponse.ProtoReflect.Descriptor instead.
+func (*ListMembersResponse) Descriptor() ([]byte, []int) {
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ListMembersResponse) GetMembers() []*Member {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *ListMembersResponse) GetTip() *Tip {
+	if x != nil {
+		return x.Tip
+	}
+	return nil
+}
+
+func (x *ListMembersResponse) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+type ListEntriesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Firm  string                 `protobuf:"bytes,1,opt,name=firm,proto3" json:"firm,omitempty"`
+	// The next of the previous response, the cursor of an entry, or a height. Default: the start of the chain.
+	After string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	// Default 100, at most 1,000.
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Only credits, and holds in the firm's favour with their accepts and rejects.
+	IncomingOnly bool `protobuf:"varint,4,opt,name=incoming_only,json=incomingOnly,proto3" json:"incoming_only,omitempty"`
+	// How long to wait for a first entry. At most 15,000.
+	WaitMs        uint32 `protobuf:"varint,5,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	MinHeight     uint64 `protobuf:"varint,6,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListEntriesRequest) Reset() {
+	*x = ListEntriesRequest{}
+	mi := &file_wickerline_v1_api_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListEntriesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListEntriesRequest) ProtoMessage() {}
+
+func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wickerline_v1_api_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListEntriesRequest.ProtoReflect.Descriptor instead.
+func (*ListEntriesRequest) Descriptor() ([]byte, []int) {
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ListEntriesRequest) GetFirm() string {
+	if x != nil {
+		return x.Firm
+	}
+	return ""
+}
+
+func (x *ListEntriesRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *ListEntriesRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListEntriesRequest) GetIncomingOnly() bool {
+	if x != nil {
+		return x.IncomingOnly
+	}
+	return false
+}
+
+func (x *ListEntriesRequest) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *ListEntriesRequest) GetMinHeight() uint64 {
+	if x != nil {
+		return x.MinHeight
+	}
+	return 0
+}
+
+// Entry is the effect of one settled operation, or of one leg of a group, on one account.
+type Entry struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Cursor       string                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	TimeMs       int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Kind         string                 `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
+	Account      string                 `protobuf:"bytes,4,opt,name=account,proto3" json:"account,omitempty"`
+	Counterparty string                 `protobuf:"bytes,5,opt,name=counterparty,proto3" json:"counterparty,omitempty"`
+	Currency     string                 `protobuf:"bytes,6,opt,name=currency,proto3" json:"currency,omitempty"`
+	// The change of the balance in minor units: negative for a debit, and 0 for a hold or reject.
+	Amount int64  `protobuf:"varint,7,opt,name=amount,proto3" json:"amount,omitempty"`
+	Signer string `protobuf:"bytes,8,opt,name=signer,proto3" json:"signer,omitempty"`
+	Id     string `protobuf:"bytes,9,opt,name=id,proto3" json:"id,omitempty"`
+	// Only a public memo. A validator cannot read encrypted details; they are in operation.
+	Memo string `protobuf:"bytes,10,opt,name=memo,proto3" json:"memo,omitempty"`
+	// The hold of a hold, accept or reject. held_amount is negative for the payer.
+	HeldAmount  int64 `protobuf:"varint,11,opt,name=held_amount,json=heldAmount,proto3" json:"held_amount,omitempty"`
+	ExpiresAtMs int64 `protobuf:"varint,12,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	// The hold or transfer of an accept, reject or return.
+	OriginalSigner string `protobuf:"bytes,13,opt,name=original_signer,json=originalSigner,proto3" json:"original_signer,omitempty"`
+	OriginalId     string `protobuf:"bytes,14,opt,name=original_id,json=originalId,proto3" json:"original_id,omitempty"`
+	GroupSigner    string `protobuf:"bytes,15,opt,name=group_signer,json=groupSigner,proto3" json:"group_signer,omitempty"`
+	GroupId        string `protobuf:"bytes,16,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// The canonical operation or leg, as an accept, reject or return embeds it.
+	Operation []byte `protobuf:"bytes,17,opt,name=operation,proto3" json:"operation,omitempty"`
+	// Index in the receipts of the response.
+	ReceiptIndex  uint32 `protobuf:"varint,18,opt,name=receipt_index,json=receiptIndex,proto3" json:"receipt_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Entry) Reset() {
+	*x = Entry{}
+	mi := &file_wickerline_v1_api_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Entry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Entry) ProtoMessage() {}
+
+func (x *Entry) ProtoReflect() protoreflect.Message {
+	mi := &file_wickerline_v1_api_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Entry.ProtoReflect.Descriptor instead.
+func (*Entry) Descriptor() ([]byte, []int) {
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Entry) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *Entry) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Entry) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Entry) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *Entry) GetCounterparty() string {
+	if x != nil {
+		return x.Counterparty
+	}
+	return ""
+}
+
+func (x *Entry) GetCurrency() string {
+	if x != nil {
+		return x.Currency
+	}
+	return ""
+}
+
+func (x *Entry) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *Entry) GetSigner() string {
+	if x != nil {
+		return x.Signer
+	}
+	return ""
+}
+
+func (x *Entry) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Entry) GetMemo() string {
+	if x != nil {
+		return x.Memo
+	}
+	return ""
+}
+
+func (x *Entry) GetHeldAmount() int64 {
+	if x != nil {
+		return x.HeldAmount
+	}
+	return 0
+}
+
+func (x *Entry) GetExpiresAtMs() int64 {
+	if x != nil {
+		return x.ExpiresAtMs
+	}
+	return 0
+}
+
+func (x *Entry) GetOriginalSigner() string {
+	if x != nil {
+		return x.OriginalSigner
+	}
+	return ""
+}
+
+func (x *Entry) GetOriginalId() string {
+	if x != nil {
+		return x.OriginalId
+	}
+	return ""
+}
+
+func (x *Entry) GetGroupSigner() string {
+	if x != nil {
+		return x.GroupSigner
+	}
+	return ""
+}
+
+func (x *Entry) GetGroupId() string {
+	if x != nil {
+		return x.GroupId
+	}
+	return ""
+}
+
+func (x *Entry) GetOperation() []byte {
+	if x != nil {
+		return x.Operation
+	}
+	return nil
+}
+
+func (x *Entry) GetReceiptIndex() uint32 {
+	if x != nil {
+		return x.ReceiptIndex
+	}
+	return 0
+}
+
+type ListEntriesResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Entries []*Entry               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// They prove the entries, but not that none is missing. Only whole blocks show that.
+	Receipts [][]byte `protobuf:"bytes,2,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	// The after of the next call. It advances also if there are no entries.
+	Next string `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	// Whether committed blocks remain after next.
+	HasMore bool `protobuf:"varint,4,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	// The time of the last block that was read, or 0. No later entry has an earlier time.
+	TimeMs        int64 `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListEntriesResponse) Reset() {
+	*x = ListEntriesResponse{}
+	mi := &file_wickerline_v1_api_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListEntriesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListEntriesResponse) ProtoMessage() {}
+
+func (x *ListEntriesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wickerline_v1_api_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListEntriesResponse.ProtoReflect.Descriptor instead.
+func (*ListEntriesResponse) Descriptor() ([]byte, []int) {
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ListEntriesResponse) GetEntries() []*Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *ListEntriesResponse) GetReceipts() [][]byte {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
+func (x *ListEntriesResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+func (x *ListEntriesResponse) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
+}
+
+func (x *ListEntriesResponse) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 type Block struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Height         uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
@@ -1553,7 +2085,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[20]
+	mi := &file_wickerline_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +2097,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[20]
+	mi := &file_wickerline_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +2110,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Block) GetHeight() uint64 {
@@ -1642,7 +2174,7 @@ type GetBlockRequest struct {
 
 func (x *GetBlockRequest) Reset() {
 	*x = GetBlockRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[21]
+	mi := &file_wickerline_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +2186,7 @@ func (x *GetBlockRequest) String() string {
 func (*GetBlockRequest) ProtoMessage() {}
 
 func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[21]
+	mi := &file_wickerline_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +2199,7 @@ func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockRequest.ProtoReflect.Descriptor instead.
 func (*GetBlockRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetBlockRequest) GetHeight() uint64 {
@@ -1700,7 +2232,7 @@ type GetBlockResponse struct {
 
 func (x *GetBlockResponse) Reset() {
 	*x = GetBlockResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[22]
+	mi := &file_wickerline_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +2244,7 @@ func (x *GetBlockResponse) String() string {
 func (*GetBlockResponse) ProtoMessage() {}
 
 func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[22]
+	mi := &file_wickerline_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +2257,7 @@ func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockResponse.ProtoReflect.Descriptor instead.
 func (*GetBlockResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetBlockResponse) GetBlock() *Block {
@@ -1747,7 +2279,7 @@ type StreamBlocksRequest struct {
 
 func (x *StreamBlocksRequest) Reset() {
 	*x = StreamBlocksRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[23]
+	mi := &file_wickerline_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +2291,7 @@ func (x *StreamBlocksRequest) String() string {
 func (*StreamBlocksRequest) ProtoMessage() {}
 
 func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[23]
+	mi := &file_wickerline_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +2304,7 @@ func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksRequest.ProtoReflect.Descriptor instead.
 func (*StreamBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StreamBlocksRequest) GetFromHeight() uint64 {
@@ -1805,7 +2337,7 @@ type StreamBlocksResponse struct {
 
 func (x *StreamBlocksResponse) Reset() {
 	*x = StreamBlocksResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[24]
+	mi := &file_wickerline_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +2349,7 @@ func (x *StreamBlocksResponse) String() string {
 func (*StreamBlocksResponse) ProtoMessage() {}
 
 func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[24]
+	mi := &file_wickerline_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +2362,7 @@ func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksResponse.ProtoReflect.Descriptor instead.
 func (*StreamBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StreamBlocksResponse) GetBlock() *Block {
@@ -1850,7 +2382,7 @@ type ListEpochChangesRequest struct {
 
 func (x *ListEpochChangesRequest) Reset() {
 	*x = ListEpochChangesRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[25]
+	mi := &file_wickerline_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +2394,7 @@ func (x *ListEpochChangesRequest) String() string {
 func (*ListEpochChangesRequest) ProtoMessage() {}
 
 func (x *ListEpochChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[25]
+	mi := &file_wickerline_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +2407,7 @@ func (x *ListEpochChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEpochChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListEpochChangesRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListEpochChangesRequest) GetAfterNumber() uint64 {
@@ -1895,7 +2427,7 @@ type ListEpochChangesResponse struct {
 
 func (x *ListEpochChangesResponse) Reset() {
 	*x = ListEpochChangesResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[26]
+	mi := &file_wickerline_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1907,7 +2439,7 @@ func (x *ListEpochChangesResponse) String() string {
 func (*ListEpochChangesResponse) ProtoMessage() {}
 
 func (x *ListEpochChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[26]
+	mi := &file_wickerline_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1920,7 +2452,7 @@ func (x *ListEpochChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEpochChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListEpochChangesResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListEpochChangesResponse) GetChanges() [][]byte {
@@ -1939,7 +2471,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[27]
+	mi := &file_wickerline_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2483,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[27]
+	mi := &file_wickerline_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2496,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListEvidenceRequest) GetMinHeight() uint64 {
@@ -1987,7 +2519,7 @@ type EvidenceRecord struct {
 
 func (x *EvidenceRecord) Reset() {
 	*x = EvidenceRecord{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[28]
+	mi := &file_wickerline_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +2531,7 @@ func (x *EvidenceRecord) String() string {
 func (*EvidenceRecord) ProtoMessage() {}
 
 func (x *EvidenceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[28]
+	mi := &file_wickerline_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +2544,7 @@ func (x *EvidenceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRecord.ProtoReflect.Descriptor instead.
 func (*EvidenceRecord) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *EvidenceRecord) GetFirm() string {
@@ -2045,7 +2577,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[29]
+	mi := &file_wickerline_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2589,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[29]
+	mi := &file_wickerline_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2602,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListEvidenceResponse) GetRecords() []*EvidenceRecord {
@@ -2090,7 +2622,7 @@ type ListApiAddressesRequest struct {
 
 func (x *ListApiAddressesRequest) Reset() {
 	*x = ListApiAddressesRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[30]
+	mi := &file_wickerline_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2102,7 +2634,7 @@ func (x *ListApiAddressesRequest) String() string {
 func (*ListApiAddressesRequest) ProtoMessage() {}
 
 func (x *ListApiAddressesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[30]
+	mi := &file_wickerline_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,7 +2647,7 @@ func (x *ListApiAddressesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApiAddressesRequest.ProtoReflect.Descriptor instead.
 func (*ListApiAddressesRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListApiAddressesRequest) GetSite() string {
@@ -2139,7 +2671,7 @@ type ApiAddress struct {
 
 func (x *ApiAddress) Reset() {
 	*x = ApiAddress{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[31]
+	mi := &file_wickerline_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2683,7 @@ func (x *ApiAddress) String() string {
 func (*ApiAddress) ProtoMessage() {}
 
 func (x *ApiAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[31]
+	mi := &file_wickerline_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2696,7 @@ func (x *ApiAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApiAddress.ProtoReflect.Descriptor instead.
 func (*ApiAddress) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ApiAddress) GetRecord() []byte {
@@ -2204,7 +2736,7 @@ type ListApiAddressesResponse struct {
 
 func (x *ListApiAddressesResponse) Reset() {
 	*x = ListApiAddressesResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[32]
+	mi := &file_wickerline_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2748,7 @@ func (x *ListApiAddressesResponse) String() string {
 func (*ListApiAddressesResponse) ProtoMessage() {}
 
 func (x *ListApiAddressesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[32]
+	mi := &file_wickerline_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2761,7 @@ func (x *ListApiAddressesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApiAddressesResponse.ProtoReflect.Descriptor instead.
 func (*ListApiAddressesResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListApiAddressesResponse) GetAddresses() []*ApiAddress {
@@ -2247,7 +2779,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[33]
+	mi := &file_wickerline_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2791,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[33]
+	mi := &file_wickerline_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2804,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 type PeerStatus struct {
@@ -2291,7 +2823,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[34]
+	mi := &file_wickerline_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2303,7 +2835,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[34]
+	mi := &file_wickerline_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2316,7 +2848,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PeerStatus) GetName() string {
@@ -2386,7 +2918,7 @@ type SiteStatus struct {
 
 func (x *SiteStatus) Reset() {
 	*x = SiteStatus{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[35]
+	mi := &file_wickerline_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2398,7 +2930,7 @@ func (x *SiteStatus) String() string {
 func (*SiteStatus) ProtoMessage() {}
 
 func (x *SiteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[35]
+	mi := &file_wickerline_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2411,7 +2943,7 @@ func (x *SiteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
 func (*SiteStatus) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SiteStatus) GetName() string {
@@ -2458,7 +2990,7 @@ type GetNodeStatusResponse struct {
 
 func (x *GetNodeStatusResponse) Reset() {
 	*x = GetNodeStatusResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[36]
+	mi := &file_wickerline_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +3002,7 @@ func (x *GetNodeStatusResponse) String() string {
 func (*GetNodeStatusResponse) ProtoMessage() {}
 
 func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[36]
+	mi := &file_wickerline_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +3015,7 @@ func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetNodeStatusResponse) GetName() string {
@@ -2700,11 +3232,13 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12=\n" +
 	"\toperation\x18\x03 \x01(\v2\x1f.wickerline.v1.OperationSummaryR\toperation\x12\x18\n" +
 	"\areceipt\x18\x04 \x01(\fR\areceipt\x12$\n" +
-	"\x03tip\x18\x05 \x01(\v2\x12.wickerline.v1.TipR\x03tip\"S\n" +
+	"\x03tip\x18\x05 \x01(\v2\x12.wickerline.v1.TipR\x03tip\"\x8e\x01\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x18\n" +
-	"\abalance\x18\x03 \x01(\x03R\abalance\"e\n" +
+	"\abalance\x18\x03 \x01(\x03R\abalance\x12\x12\n" +
+	"\x04held\x18\x04 \x01(\x03R\x04held\x12%\n" +
+	"\x0erequires_holds\x18\x05 \x01(\bR\rrequiresHolds\"e\n" +
 	"\x11GetAccountRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -2736,7 +3270,53 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\x16ListCurrenciesResponse\x127\n" +
 	"\n" +
 	"currencies\x18\x01 \x03(\v2\x17.wickerline.v1.CurrencyR\n" +
-	"currencies\"\xbd\x01\n" +
+	"currencies\"3\n" +
+	"\x12ListMembersRequest\x12\x1d\n" +
+	"\n" +
+	"min_height\x18\x01 \x01(\x04R\tminHeight\"C\n" +
+	"\x06Member\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
+	"\x0eencryption_key\x18\x02 \x01(\tR\rencryptionKey\"\x82\x01\n" +
+	"\x13ListMembersResponse\x12/\n" +
+	"\amembers\x18\x01 \x03(\v2\x15.wickerline.v1.MemberR\amembers\x12$\n" +
+	"\x03tip\x18\x02 \x01(\v2\x12.wickerline.v1.TipR\x03tip\x12\x14\n" +
+	"\x05proof\x18\x03 \x01(\fR\x05proof\"\xb1\x01\n" +
+	"\x12ListEntriesRequest\x12\x12\n" +
+	"\x04firm\x18\x01 \x01(\tR\x04firm\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12#\n" +
+	"\rincoming_only\x18\x04 \x01(\bR\fincomingOnly\x12\x17\n" +
+	"\await_ms\x18\x05 \x01(\rR\x06waitMs\x12\x1d\n" +
+	"\n" +
+	"min_height\x18\x06 \x01(\x04R\tminHeight\"\x8a\x04\n" +
+	"\x05Entry\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x12\n" +
+	"\x04kind\x18\x03 \x01(\tR\x04kind\x12\x18\n" +
+	"\aaccount\x18\x04 \x01(\tR\aaccount\x12\"\n" +
+	"\fcounterparty\x18\x05 \x01(\tR\fcounterparty\x12\x1a\n" +
+	"\bcurrency\x18\x06 \x01(\tR\bcurrency\x12\x16\n" +
+	"\x06amount\x18\a \x01(\x03R\x06amount\x12\x16\n" +
+	"\x06signer\x18\b \x01(\tR\x06signer\x12\x0e\n" +
+	"\x02id\x18\t \x01(\tR\x02id\x12\x12\n" +
+	"\x04memo\x18\n" +
+	" \x01(\tR\x04memo\x12\x1f\n" +
+	"\vheld_amount\x18\v \x01(\x03R\n" +
+	"heldAmount\x12\"\n" +
+	"\rexpires_at_ms\x18\f \x01(\x03R\vexpiresAtMs\x12'\n" +
+	"\x0foriginal_signer\x18\r \x01(\tR\x0eoriginalSigner\x12\x1f\n" +
+	"\voriginal_id\x18\x0e \x01(\tR\n" +
+	"originalId\x12!\n" +
+	"\fgroup_signer\x18\x0f \x01(\tR\vgroupSigner\x12\x19\n" +
+	"\bgroup_id\x18\x10 \x01(\tR\agroupId\x12\x1c\n" +
+	"\toperation\x18\x11 \x01(\fR\toperation\x12#\n" +
+	"\rreceipt_index\x18\x12 \x01(\rR\freceiptIndex\"\xa9\x01\n" +
+	"\x13ListEntriesResponse\x12.\n" +
+	"\aentries\x18\x01 \x03(\v2\x14.wickerline.v1.EntryR\aentries\x12\x1a\n" +
+	"\breceipts\x18\x02 \x03(\fR\breceipts\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\tR\x04next\x12\x19\n" +
+	"\bhas_more\x18\x04 \x01(\bR\ahasMore\x12\x17\n" +
+	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\xbd\x01\n" +
 	"\x05Block\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\tR\x04hash\x12\x17\n" +
@@ -2849,7 +3429,8 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\tReadiness\x12\x19\n" +
 	"\x15READINESS_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fREADINESS_READY\x10\x01\x12\x17\n" +
-	"\x13READINESS_NOT_READY\x10\x022\xd4\b\n" +
+	"\x13READINESS_NOT_READY\x10\x022\x80\n" +
+	"\n" +
 	"\x11SettlementService\x12E\n" +
 	"\x06Submit\x12\x1c.wickerline.v1.SubmitRequest\x1a\x1d.wickerline.v1.SubmitResponse\x12[\n" +
 	"\fSubmitStream\x12\".wickerline.v1.SubmitStreamRequest\x1a#.wickerline.v1.SubmitStreamResponse(\x010\x01\x12i\n" +
@@ -2857,7 +3438,9 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"GetAccount\x12 .wickerline.v1.GetAccountRequest\x1a!.wickerline.v1.GetAccountResponse\x12W\n" +
 	"\fListAccounts\x12\".wickerline.v1.ListAccountsRequest\x1a#.wickerline.v1.ListAccountsResponse\x12]\n" +
-	"\x0eListCurrencies\x12$.wickerline.v1.ListCurrenciesRequest\x1a%.wickerline.v1.ListCurrenciesResponse\x12K\n" +
+	"\x0eListCurrencies\x12$.wickerline.v1.ListCurrenciesRequest\x1a%.wickerline.v1.ListCurrenciesResponse\x12T\n" +
+	"\vListMembers\x12!.wickerline.v1.ListMembersRequest\x1a\".wickerline.v1.ListMembersResponse\x12T\n" +
+	"\vListEntries\x12!.wickerline.v1.ListEntriesRequest\x1a\".wickerline.v1.ListEntriesResponse\x12K\n" +
 	"\bGetBlock\x12\x1e.wickerline.v1.GetBlockRequest\x1a\x1f.wickerline.v1.GetBlockResponse\x12Y\n" +
 	"\fStreamBlocks\x12\".wickerline.v1.StreamBlocksRequest\x1a#.wickerline.v1.StreamBlocksResponse0\x01\x12c\n" +
 	"\x10ListEpochChanges\x12&.wickerline.v1.ListEpochChangesRequest\x1a'.wickerline.v1.ListEpochChangesResponse\x12W\n" +
@@ -2878,7 +3461,7 @@ func file_wickerline_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_wickerline_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_wickerline_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_wickerline_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_wickerline_v1_api_proto_goTypes = []any{
 	(RefusalCode)(0),                   // 0: wickerline.v1.RefusalCode
 	(State)(0),                         // 1: wickerline.v1.State
@@ -2903,24 +3486,30 @@ var file_wickerline_v1_api_proto_goTypes = []any{
 	(*Currency)(nil),                   // 20: wickerline.v1.Currency
 	(*ListCurrenciesRequest)(nil),      // 21: wickerline.v1.ListCurrenciesRequest
 	(*ListCurrenciesResponse)(nil),     // 22: wickerline.v1.ListCurrenciesResponse
-	(*Block)(nil),                      // 23: wickerline.v1.Block
-	(*GetBlockRequest)(nil),            // 24: wickerline.v1.GetBlockRequest
-	(*GetBlockResponse)(nil),           // 25: wickerline.v1.GetBlockResponse
-	(*StreamBlocksRequest)(nil),        // 26: wickerline.v1.StreamBlocksRequest
-	(*StreamBlocksResponse)(nil),       // 27: wickerline.v1.StreamBlocksResponse
-	(*ListEpochChangesRequest)(nil),    // 28: wickerline.v1.ListEpochChangesRequest
-	(*ListEpochChangesResponse)(nil),   // 29: wickerline.v1.ListEpochChangesResponse
-	(*ListEvidenceRequest)(nil),        // 30: wickerline.v1.ListEvidenceRequest
-	(*EvidenceRecord)(nil),             // 31: wickerline.v1.EvidenceRecord
-	(*ListEvidenceResponse)(nil),       // 32: wickerline.v1.ListEvidenceResponse
-	(*ListApiAddressesRequest)(nil),    // 33: wickerline.v1.ListApiAddressesRequest
-	(*ApiAddress)(nil),                 // 34: wickerline.v1.ApiAddress
-	(*ListApiAddressesResponse)(nil),   // 35: wickerline.v1.ListApiAddressesResponse
-	(*GetNodeStatusRequest)(nil),       // 36: wickerline.v1.GetNodeStatusRequest
-	(*PeerStatus)(nil),                 // 37: wickerline.v1.PeerStatus
-	(*SiteStatus)(nil),                 // 38: wickerline.v1.SiteStatus
-	(*GetNodeStatusResponse)(nil),      // 39: wickerline.v1.GetNodeStatusResponse
-	nil,                                // 40: wickerline.v1.GetNodeStatusResponse.CountersEntry
+	(*ListMembersRequest)(nil),         // 23: wickerline.v1.ListMembersRequest
+	(*Member)(nil),                     // 24: wickerline.v1.Member
+	(*ListMembersResponse)(nil),        // 25: wickerline.v1.ListMembersResponse
+	(*ListEntriesRequest)(nil),         // 26: wickerline.v1.ListEntriesRequest
+	(*Entry)(nil),                      // 27: wickerline.v1.Entry
+	(*ListEntriesResponse)(nil),        // 28: wickerline.v1.ListEntriesResponse
+	(*Block)(nil),                      // 29: wickerline.v1.Block
+	(*GetBlockRequest)(nil),            // 30: wickerline.v1.GetBlockRequest
+	(*GetBlockResponse)(nil),           // 31: wickerline.v1.GetBlockResponse
+	(*StreamBlocksRequest)(nil),        // 32: wickerline.v1.StreamBlocksRequest
+	(*StreamBlocksResponse)(nil),       // 33: wickerline.v1.StreamBlocksResponse
+	(*ListEpochChangesRequest)(nil),    // 34: wickerline.v1.ListEpochChangesRequest
+	(*ListEpochChangesResponse)(nil),   // 35: wickerline.v1.ListEpochChangesResponse
+	(*ListEvidenceRequest)(nil),        // 36: wickerline.v1.ListEvidenceRequest
+	(*EvidenceRecord)(nil),             // 37: wickerline.v1.EvidenceRecord
+	(*ListEvidenceResponse)(nil),       // 38: wickerline.v1.ListEvidenceResponse
+	(*ListApiAddressesRequest)(nil),    // 39: wickerline.v1.ListApiAddressesRequest
+	(*ApiAddress)(nil),                 // 40: wickerline.v1.ApiAddress
+	(*ListApiAddressesResponse)(nil),   // 41: wickerline.v1.ListApiAddressesResponse
+	(*GetNodeStatusRequest)(nil),       // 42: wickerline.v1.GetNodeStatusRequest
+	(*PeerStatus)(nil),                 // 43: wickerline.v1.PeerStatus
+	(*SiteStatus)(nil),                 // 44: wickerline.v1.SiteStatus
+	(*GetNodeStatusResponse)(nil),      // 45: wickerline.v1.GetNodeStatusResponse
+	nil,                                // 46: wickerline.v1.GetNodeStatusResponse.CountersEntry
 }
 var file_wickerline_v1_api_proto_depIdxs = []int32{
 	0,  // 0: wickerline.v1.Refusal.code:type_name -> wickerline.v1.RefusalCode
@@ -2940,42 +3529,49 @@ var file_wickerline_v1_api_proto_depIdxs = []int32{
 	15, // 14: wickerline.v1.ListAccountsResponse.accounts:type_name -> wickerline.v1.Account
 	12, // 15: wickerline.v1.ListAccountsResponse.tip:type_name -> wickerline.v1.Tip
 	20, // 16: wickerline.v1.ListCurrenciesResponse.currencies:type_name -> wickerline.v1.Currency
-	23, // 17: wickerline.v1.GetBlockResponse.block:type_name -> wickerline.v1.Block
-	23, // 18: wickerline.v1.StreamBlocksResponse.block:type_name -> wickerline.v1.Block
-	31, // 19: wickerline.v1.ListEvidenceResponse.records:type_name -> wickerline.v1.EvidenceRecord
-	34, // 20: wickerline.v1.ListApiAddressesResponse.addresses:type_name -> wickerline.v1.ApiAddress
-	37, // 21: wickerline.v1.GetNodeStatusResponse.peers:type_name -> wickerline.v1.PeerStatus
-	38, // 22: wickerline.v1.GetNodeStatusResponse.sites:type_name -> wickerline.v1.SiteStatus
-	40, // 23: wickerline.v1.GetNodeStatusResponse.counters:type_name -> wickerline.v1.GetNodeStatusResponse.CountersEntry
-	7,  // 24: wickerline.v1.SettlementService.Submit:input_type -> wickerline.v1.SubmitRequest
-	9,  // 25: wickerline.v1.SettlementService.SubmitStream:input_type -> wickerline.v1.SubmitStreamRequest
-	13, // 26: wickerline.v1.SettlementService.GetOperationStatus:input_type -> wickerline.v1.GetOperationStatusRequest
-	16, // 27: wickerline.v1.SettlementService.GetAccount:input_type -> wickerline.v1.GetAccountRequest
-	18, // 28: wickerline.v1.SettlementService.ListAccounts:input_type -> wickerline.v1.ListAccountsRequest
-	21, // 29: wickerline.v1.SettlementService.ListCurrencies:input_type -> wickerline.v1.ListCurrenciesRequest
-	24, // 30: wickerline.v1.SettlementService.GetBlock:input_type -> wickerline.v1.GetBlockRequest
-	26, // 31: wickerline.v1.SettlementService.StreamBlocks:input_type -> wickerline.v1.StreamBlocksRequest
-	28, // 32: wickerline.v1.SettlementService.ListEpochChanges:input_type -> wickerline.v1.ListEpochChangesRequest
-	30, // 33: wickerline.v1.SettlementService.ListEvidence:input_type -> wickerline.v1.ListEvidenceRequest
-	33, // 34: wickerline.v1.SettlementService.ListApiAddresses:input_type -> wickerline.v1.ListApiAddressesRequest
-	36, // 35: wickerline.v1.SettlementService.GetNodeStatus:input_type -> wickerline.v1.GetNodeStatusRequest
-	8,  // 36: wickerline.v1.SettlementService.Submit:output_type -> wickerline.v1.SubmitResponse
-	11, // 37: wickerline.v1.SettlementService.SubmitStream:output_type -> wickerline.v1.SubmitStreamResponse
-	14, // 38: wickerline.v1.SettlementService.GetOperationStatus:output_type -> wickerline.v1.GetOperationStatusResponse
-	17, // 39: wickerline.v1.SettlementService.GetAccount:output_type -> wickerline.v1.GetAccountResponse
-	19, // 40: wickerline.v1.SettlementService.ListAccounts:output_type -> wickerline.v1.ListAccountsResponse
-	22, // 41: wickerline.v1.SettlementService.ListCurrencies:output_type -> wickerline.v1.ListCurrenciesResponse
-	25, // 42: wickerline.v1.SettlementService.GetBlock:output_type -> wickerline.v1.GetBlockResponse
-	27, // 43: wickerline.v1.SettlementService.StreamBlocks:output_type -> wickerline.v1.StreamBlocksResponse
-	29, // 44: wickerline.v1.SettlementService.ListEpochChanges:output_type -> wickerline.v1.ListEpochChangesResponse
-	32, // 45: wickerline.v1.SettlementService.ListEvidence:output_type -> wickerline.v1.ListEvidenceResponse
-	35, // 46: wickerline.v1.SettlementService.ListApiAddresses:output_type -> wickerline.v1.ListApiAddressesResponse
-	39, // 47: wickerline.v1.SettlementService.GetNodeStatus:output_type -> wickerline.v1.GetNodeStatusResponse
-	36, // [36:48] is the sub-list for method output_type
-	24, // [24:36] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	24, // 17: wickerline.v1.ListMembersResponse.members:type_name -> wickerline.v1.Member
+	12, // 18: wickerline.v1.ListMembersResponse.tip:type_name -> wickerline.v1.Tip
+	27, // 19: wickerline.v1.ListEntriesResponse.entries:type_name -> wickerline.v1.Entry
+	29, // 20: wickerline.v1.GetBlockResponse.block:type_name -> wickerline.v1.Block
+	29, // 21: wickerline.v1.StreamBlocksResponse.block:type_name -> wickerline.v1.Block
+	37, // 22: wickerline.v1.ListEvidenceResponse.records:type_name -> wickerline.v1.EvidenceRecord
+	40, // 23: wickerline.v1.ListApiAddressesResponse.addresses:type_name -> wickerline.v1.ApiAddress
+	43, // 24: wickerline.v1.GetNodeStatusResponse.peers:type_name -> wickerline.v1.PeerStatus
+	44, // 25: wickerline.v1.GetNodeStatusResponse.sites:type_name -> wickerline.v1.SiteStatus
+	46, // 26: wickerline.v1.GetNodeStatusResponse.counters:type_name -> wickerline.v1.GetNodeStatusResponse.CountersEntry
+	7,  // 27: wickerline.v1.SettlementService.Submit:input_type -> wickerline.v1.SubmitRequest
+	9,  // 28: wickerline.v1.SettlementService.SubmitStream:input_type -> wickerline.v1.SubmitStreamRequest
+	13, // 29: wickerline.v1.SettlementService.GetOperationStatus:input_type -> wickerline.v1.GetOperationStatusRequest
+	16, // 30: wickerline.v1.SettlementService.GetAccount:input_type -> wickerline.v1.GetAccountRequest
+	18, // 31: wickerline.v1.SettlementService.ListAccounts:input_type -> wickerline.v1.ListAccountsRequest
+	21, // 32: wickerline.v1.SettlementService.ListCurrencies:input_type -> wickerline.v1.ListCurrenciesRequest
+	23, // 33: wickerline.v1.SettlementService.ListMembers:input_type -> wickerline.v1.ListMembersRequest
+	26, // 34: wickerline.v1.SettlementService.ListEntries:input_type -> wickerline.v1.ListEntriesRequest
+	30, // 35: wickerline.v1.SettlementService.GetBlock:input_type -> wickerline.v1.GetBlockRequest
+	32, // 36: wickerline.v1.SettlementService.StreamBlocks:input_type -> wickerline.v1.StreamBlocksRequest
+	34, // 37: wickerline.v1.SettlementService.ListEpochChanges:input_type -> wickerline.v1.ListEpochChangesRequest
+	36, // 38: wickerline.v1.SettlementService.ListEvidence:input_type -> wickerline.v1.ListEvidenceRequest
+	39, // 39: wickerline.v1.SettlementService.ListApiAddresses:input_type -> wickerline.v1.ListApiAddressesRequest
+	42, // 40: wickerline.v1.SettlementService.GetNodeStatus:input_type -> wickerline.v1.GetNodeStatusRequest
+	8,  // 41: wickerline.v1.SettlementService.Submit:output_type -> wickerline.v1.SubmitResponse
+	11, // 42: wickerline.v1.SettlementService.SubmitStream:output_type -> wickerline.v1.SubmitStreamResponse
+	14, // 43: wickerline.v1.SettlementService.GetOperationStatus:output_type -> wickerline.v1.GetOperationStatusResponse
+	17, // 44: wickerline.v1.SettlementService.GetAccount:output_type -> wickerline.v1.GetAccountResponse
+	19, // 45: wickerline.v1.SettlementService.ListAccounts:output_type -> wickerline.v1.ListAccountsResponse
+	22, // 46: wickerline.v1.SettlementService.ListCurrencies:output_type -> wickerline.v1.ListCurrenciesResponse
+	25, // 47: wickerline.v1.SettlementService.ListMembers:output_type -> wickerline.v1.ListMembersResponse
+	28, // 48: wickerline.v1.SettlementService.ListEntries:output_type -> wickerline.v1.ListEntriesResponse
+	31, // 49: wickerline.v1.SettlementService.GetBlock:output_type -> wickerline.v1.GetBlockResponse
+	33, // 50: wickerline.v1.SettlementService.StreamBlocks:output_type -> wickerline.v1.StreamBlocksResponse
+	35, // 51: wickerline.v1.SettlementService.ListEpochChanges:output_type -> wickerline.v1.ListEpochChangesResponse
+	38, // 52: wickerline.v1.SettlementService.ListEvidence:output_type -> wickerline.v1.ListEvidenceResponse
+	41, // 53: wickerline.v1.SettlementService.ListApiAddresses:output_type -> wickerline.v1.ListApiAddressesResponse
+	45, // 54: wickerline.v1.SettlementService.GetNodeStatus:output_type -> wickerline.v1.GetNodeStatusResponse
+	41, // [41:55] is the sub-list for method output_type
+	27, // [27:41] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_wickerline_v1_api_proto_init() }
@@ -2989,7 +3585,7 @@ func file_wickerline_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wickerline_v1_api_proto_rawDesc), len(file_wickerline_v1_api_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   38,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,181 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/chain/encryption"
+)
+
+const (
+	// After keyRefreshAge the members' encryption keys are read again in the background, and after
+	// maxKeyAge they are not used. That bounds how long a payer encrypts for a replaced key.
+	keyRefreshAge = 30 * time.Second
+	maxKeyAge     = 2 * time.Minute
+)
+
+// ErrNoPrivateDetails means that an operation has a memo or details and the chain cannot keep them
+// private. Nothing was sent.
+var ErrNoPrivateDetails = fmt.Errorf("%w, under which every member can read a memo: omit the memo, or publish it "+
+	"with --public-memo, public_memos in the profile or Config.PublicMemos", ErrProtocolV1)
+
+// keyDirectory is the members' proven encryption keys at one time. It is immutable.
+type keyDirectory struct {
+	requestedAt time.Time
+	keys        map[string]encryption.PublicKey
+}
+
+// encryptor encrypts the details of the client's operations for the current keys of their recipients.
+type encryptor struct {
+	client       *Client
+	directory    atomic.Pointer[keyDirectory]
+	fetches      singleflight.Group
+	isRefreshing atomic.Bool
+}
+
+// getRecipient returns the other party of signer's operation.
+func getRecipient(signer string, operation *Operation) string {
+	terms := operation.GetTerms()
+	for _, account := range []string{terms.Credit, terms.Debit} {
+		if owner := chain.GetAccountFirm(account); owner != "" && owner != signer {
+			return owner
+		}
+	}
+	return signer
+}
+
+// fetchDirectory reads the keys. Concurrent calls share one read, which Config.Timeout bounds.
+func (e *encryptor) fetchDirectory(ctx context.Context) error {
+	result := e.fetches.DoChan("", func() (any, error) {
+		directory := &keyDirectory{requestedAt: time.Now(), keys: map[string]encryption.PublicKey{}}
+		members, err := e.client.ListMembers(e.client.ctx)
+		if errors.Is(err, ErrProtocolV1) {
+			return nil, ErrNoPrivateDetails
+		} else if err != nil {
+			return nil, fmt.Errorf("read the members' encryption keys: %w", err)
+		}
+		for name, member := range members {
+			if key, err := encryption.ConvertPublicKey(member.EncryptionKey); err == nil {
+				directory.keys[name] = key
+			}
+		}
+		e.directory.Store(directory)
+		return nil, nil
+	})
+	select {
+	case fetch := <-result:
+		return fetch.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// prefetchDirectory saves the first operation a read. If it fails, that operation repeats it.
+func (e *encryptor) prefetchDirectory(ctx context.Context) {
+	if e.client.key != nil && !e.client.config.PublicMemos && e.directory.Load() == nil {
+		_ = e.fetchDirectory(ctx)
+	}
+}
+
+func (e *encryptor) startRefresh() {
+	if e.isRefreshing.CompareAndSwap(false, true) {
+		go func() {
+			defer e.isRefreshing.Store(false)
+			if e.fetchDirectory(e.client.ctx) != nil { // The keys in use stay valid until maxKeyAge.
+				waitForDelay(e.client.ctx, time.Second)
+			}
+		}()
+	}
+}
+
+// tryEncrypt prepares a valid operation, which the caller passed in at receivedAt, for signing. It uses
+// no network, and reports false if it needs fetchDirectory first.
+func (e *encryptor) tryEncrypt(operation *Operation, receivedAt time.Time) (isDone bool, err error) {
+	config := &e.client.config
+	if config.PublicMemos {
+		return true, publishMemo(operation)
+	}
+	if operation.Memo == "" && operation.Details == nil {
+		return true, nil
+	}
+	directory := e.directory.Load()
+	if directory == nil || receivedAt.Sub(directory.requestedAt) > maxKeyAge {
+		return false, nil
+	}
+	if receivedAt.Sub(directory.requestedAt) > keyRefreshAge {
+		e.startRefresh()
+	}
+	ownKey, err := e.selectOwnKey(directory)
+	if err != nil {
+		return true, err
+	}
+	peerKey, isMember := directory.keys[getRecipient(config.Signer, operation)]
+	if !isMember && directory.requestedAt.Before(receivedAt) {
+		return false, nil // The recipient may have joined since.
+	} else if !isMember {
+		peerKey = ownKey // The ledger rejects the operation, and nobody else can read it.
+	}
+	return true, e.client.keyring.Encrypt(config.Signer, operation, ownKey, peerKey)
+}
+
+// selectOwnKey prefers the firm's encryption key, with which all its systems can read what it sent.
+func (e *encryptor) selectOwnKey(directory *keyDirectory) (encryption.PublicKey, error) {
+	config, heldKeys := &e.client.config, e.client.keyring.ListPublicKeys()
+	switch firmKey := directory.keys[config.Signer]; {
+	case slices.Contains(heldKeys, firmKey):
+		return firmKey, nil
+	case config.Key != nil:
+		return heldKeys[len(heldKeys)-1], nil // BuildKeyring puts the payment key last.
+	}
+	return encryption.PublicKey{}, fmt.Errorf("cannot encrypt details: Config.EncryptionKeys lacks the encryption key "+
+		"of %s; a firm whose payment keys are in an HSM publishes one with set_encryption_key", config.Signer)
+}
+
+// publishMemo keeps the memo of Details, and drops the elements, which are never public.
+func publishMemo(operation *Operation) error {
+	if operation.Details == nil {
+		return nil
+	}
+	if operation.Memo == "" {
+		operation.Memo = operation.Details.Memo
+	}
+	operation.Details = nil
+	return operation.Validate()
+}
+
+// EncryptDetails returns operation as the client would sign it: with Memo and Details encrypted for the
+// client's firm and the other party. Submit does that by itself. Call it for a leg of a group, and
+// before an approval.
+func (c *Client) EncryptDetails(ctx context.Context, operation Operation) (Operation, error) {
+	err := c.validateOperation(&operation)
+	for receivedAt := time.Now(); err == nil; err = c.encryptor.fetchDirectory(ctx) {
+		if isDone, err := c.encryptor.tryEncrypt(&operation, receivedAt); isDone {
+			return operation, err
+		}
+	}
+	return Operation{}, err
+}
+
+// validateOperation also refuses plaintext that the client would publish, or could not encrypt without
+// invalidating an approval.
+func (c *Client) validateOperation(operation *Operation) error {
+	if err := operation.Validate(); err != nil || c.config.PublicMemos {
+		return err
+	}
+	if operation.Approvals != "" && (operation.Memo != "" || operation.Details != nil) {
+		return fmt.Errorf("operation %q was approved with a plaintext memo; call EncryptDetails before Approve", operation.ID)
+	}
+	for _, leg := range operation.ListLegs() {
+		if leg.Memo != "" {
+			return fmt.Errorf("leg %q has a plaintext memo; its payer %s must pass it to EncryptDetails", leg.ID, leg.GetPayer())
+		}
+	}
+	return nil
+}

@@ -1,0 +1,83 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+)
+
+// NewHold returns NewOperation for a two-phase transfer. It reserves amount minor units until the payee
+// accepts or rejects it, or lifetime has passed.
+func NewHold(debit, credit string, amount int64, currency string, lifetime time.Duration) Operation {
+	hold := NewTransfer(debit, credit, amount, currency)
+	hold.Kind, hold.ExpiresAtMs = KindHold, hold.CreatedAtMs+lifetime.Milliseconds()
+	return hold
+}
+
+// NewAccept returns NewOperation for the payee's acceptance of hold, which comes from GetPayment or a receipt.
+func NewAccept(hold Operation) (Operation, error) {
+	accept := NewOperation(KindAccept)
+	return chain.BuildAccept(accept.ID, accept.CreatedAtMs, hold)
+}
+
+// NewReject returns NewOperation for the payee's rejection of hold. Its Memo or Details can give the cause.
+func NewReject(hold Operation) (Operation, error) {
+	reject := NewOperation(KindReject)
+	return chain.BuildReject(reject.ID, reject.CreatedAtMs, hold)
+}
+
+// NewReturn returns NewOperation for paying back amount minor units of original, which comes from
+// GetPayment or a receipt.
+func NewReturn(original Operation, amount int64) (Operation, error) {
+	operation := NewOperation(KindReturn)
+	return chain.BuildReturn(operation.ID, operation.CreatedAtMs, original, amount)
+}
+
+// NewGroup returns NewOperation for transfers that settle together or not at all, within lifetime. A leg
+// with a memo or details has been through its payer's EncryptDetails. Every payer but the submitting
+// firm adds its Approve.
+func NewGroup(lifetime time.Duration, legs ...Operation) (Operation, error) {
+	group := NewOperation(KindGroup)
+	for _, leg := range legs { // Another payer's clock may be ahead.
+		group.CreatedAtMs = max(group.CreatedAtMs, leg.CreatedAtMs)
+	}
+	return chain.BuildGroup(group.ID, group.CreatedAtMs, group.CreatedAtMs+lifetime.Milliseconds(), legs)
+}
+
+// Approve returns operation with the signature of the client's key: as a second signature, or as its
+// firm's consent to a group. submitter is the firm that will submit it. Approve uses no network.
+func (c *Client) Approve(submitter string, operation Operation) (Operation, error) {
+	if c.key == nil {
+		return Operation{}, errors.New("client configuration has no Key, so it cannot approve")
+	}
+	if err := errors.Join(chain.ValidateName("submitter", submitter), c.validateOperation(&operation)); err != nil {
+		return Operation{}, err
+	}
+	if operation.Details != nil || operation.Memo != "" && !c.config.PublicMemos {
+		return Operation{}, fmt.Errorf("operation %q has a plaintext memo or details; call EncryptDetails first", operation.ID)
+	}
+	message := chain.BuildApprovalMessage(c.config.Verifier.GetChainID(), operation.ComputeDigest(submitter), c.config.Signer)
+	signature, err := c.key.signMessage(message)
+	if err == nil {
+		err = operation.AddApproval(chain.Approval{Approver: c.config.Signer, Key: c.key.publicKey, Signature: signature})
+	}
+	return operation, err
+}
+
+// GetPayment returns payer's settled transfer, leg or hold with id, as an accept, reject or return
+// embeds it. Its errors are those of GetOperationStatus, or say that the ID belongs to no such payment.
+func (c *Client) GetPayment(ctx context.Context, payer, id string) (Operation, error) {
+	receipt, err := c.GetOperationStatus(ctx, LookupKey{Signer: payer, ID: id})
+	if err != nil {
+		return Operation{}, err
+	}
+	payment, _ := receipt.FindOperation(payer, id)
+	if receipt.Result.Outcome != OutcomeSettled || payment.Kind != KindTransfer && payment.Kind != KindHold {
+		return Operation{}, fmt.Errorf("operation %q of %s has kind %s and outcome %s; expected a settled transfer or hold",
+			id, payer, payment.Kind, receipt.Result.Outcome)
+	}
+	return payment, nil
+}

@@ -1,0 +1,36 @@
+package api
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/wickerline/wickerline/chain"
+	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
+)
+
+// ListMembers implements the RPC.
+func (s *Server) ListMembers(ctx context.Context, request *apiv1.ListMembersRequest) (*apiv1.ListMembersResponse, error) {
+	if err := s.admitRead(ctx, request.GetMinHeight()); err != nil {
+		return nil, err
+	}
+	endRead, err := s.beginCostlyRead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer endRead()
+	proof, err := s.backend.Ledger.ProveMembers()
+	if err != nil {
+		return nil, newRefusalError(codeNotReady, "%v", err)
+	}
+	members, err := chain.VerifyMembers(proof.Header, proof.Encoded)
+	if err != nil {
+		return nil, convertRefusal(s.reportInternalError("read the members", err))
+	}
+	response := &apiv1.ListMembersResponse{Proof: proof.Encoded}
+	for _, name := range slices.Sorted(maps.Keys(members)) {
+		response.Members = append(response.Members, &apiv1.Member{Name: name, EncryptionKey: members[name].EncryptionKey.String()})
+	}
+	response.Tip, err = s.buildTip(proof.Header.Height, 0)
+	return response, err
+}
