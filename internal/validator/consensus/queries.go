@@ -136,3 +136,6 @@ func (m *Machine) TakeEvidence() []chain.Evidence {
 	m.evidence = nil
 	return evidence
 }
+
+// GetLock returns the prevote quorum behind the last precommit for a block, or nil.
+func (m *Machine) GetLock() *chain.Certificate { return m.lock }

@@ -140,7 +140,7 @@ func (c *candidate) addBatch(batch *chain.Batch) {
 // updateCandidates keeps the candidates that the machine may need, and completes and validates them.
 func (r *Replica) updateCandidates(state *heightState) {
 	hashes := state.machine.ListBlockHashes()
-	state.candidates = slices.DeleteFunc(state.candidates, func(c *candidate) bool { return !slices.Contains(hashes, c.hash) && !r.isProposing(c.hash) })
+	state.candidates = slices.DeleteFunc(state.candidates, func(c *candidate) bool { return !slices.Contains(hashes, c.hash) && c.hash != state.unsentProposal })
 	for _, hash := range hashes {
 		r.getCandidate(state, hash)
 	}

@@ -33,8 +33,7 @@ func (r *Replica) handleEvidence(sender source, evidence chain.Evidence) error {
 func (r *Replica) addEvidence(evidence chain.Evidence) {
 	r.log.Error("equivocation", "key", evidence.Key, "height", evidence.First.Height, "round", evidence.First.Round, "step", evidence.First.Step.String())
 	r.evidence = append(r.evidence, evidence)
-	r.checkOwnVote(evidence.First)
-	r.checkOwnVote(evidence.Second)
+	r.rejoin.ownVotes = append(r.rejoin.ownVotes, evidence.First, evidence.Second)
 }
 
 func (r *Replica) isEvidenceNew(key chain.PublicKey) bool {

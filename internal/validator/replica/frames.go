@@ -125,6 +125,7 @@ func (r *Replica) handleConsensusMessage(sender source, message wire.Message, ar
 	if sender.isMuted(r.now) {
 		return nil
 	}
+	defer r.applyRejoinChanges()
 	switch message := message.(type) {
 	case *wire.Proposal:
 		if state := r.findOrDefer(sender, message, message.Vote.Height, nil, arrivalMs); state != nil {

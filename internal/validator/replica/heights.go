@@ -22,10 +22,11 @@ type heightState struct {
 	key      chain.SigningKey // nil if the firm lacks the key that epoch names.
 	machine  *consensus.Machine
 
-	proposerRound int32
-	proposer      int // Of proposerRound.
-	candidates    []*candidate
-	isSigning     bool
+	proposerRound  int32
+	proposer       int // Of proposerRound.
+	candidates     []*candidate
+	isSigning      bool
+	unsentProposal chain.Hash
 	// openPosition covers the commit that let this height start, and activePosition its parent's.
 	// Messages wait for them, which is what bounds the rejoin fence.
 	openPosition, activePosition store.Position
@@ -72,6 +73,7 @@ func (r *Replica) moveWindow(commitPosition store.Position) {
 	r.updateEpochs()
 	r.updateRouterView()
 	r.updateSigningHeights()
+	r.applyRejoinChanges()
 	r.handleDeferred()
 }
 
@@ -141,6 +143,7 @@ func (r *Replica) advanceHeights() (hasChanged bool) {
 		}
 		r.reportEvidence(state)
 		hasChanged = r.proposeIfDue(state) || hasChanged || round != state.machine.GetRound()
+		r.applyRejoinChanges()
 		r.signQueuedVotes()
 	}
 	r.retransmitIfStalled(r.getActive())

@@ -33,7 +33,6 @@ func (l *logSync[Position]) requestSync(r *Replica, name string, position Positi
 				l.synced, l.isRunning = synced, false
 				l.syncCount, l.syncTime = l.syncCount+1, l.syncTime+r.env.Clock.GetMonotonic()-startedAt
 				l.requestSync(r, name, 0, sync)
-				r.handleSynced()
 			}
 		}
 	})

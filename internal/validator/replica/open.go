@@ -23,6 +23,20 @@ func Open(config Config, env Environment) (*Replica, error) {
 		config: config, options: config.Options, env: env, log: env.Logger, depth: uint64(config.Genesis.PipelineDepth),
 		mempool: mempool.New(), outbox: relay.NewOutbox(env.Network), syncer: blocksync.New(int(nameHash >> 16)),
 	}
+	r.env.RunAsync = func(job func() func()) {
+		env.RunAsync(func() func() {
+			completion := job()
+			if completion == nil {
+				return nil
+			}
+			return func() {
+				r.now = env.Clock.GetMonotonic()
+				if completion(); r.failure == nil {
+					r.handleSynced()
+				}
+			}
+		})
+	}
 	r.pacer = mempool.NewPacer(r.mempool)
 	r.router = relay.NewRouter(config.Name, env.Clock, r.outbox)
 	r.batches.heldUntil, r.relayed.unverifiedIDs = map[chain.ShortID]time.Duration{}, map[chain.Hash]bool{}

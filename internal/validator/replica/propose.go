@@ -32,6 +32,7 @@ func (r *Replica) proposeIfDue(state *heightState) bool {
 			return false
 		}
 	}
+	state.unsentProposal = c.hash
 	r.queueProposal(state, &wire.Proposal{Vote: chain.Vote{Ballot: state.machine.ClaimProposal(c.hash)}, Outline: wire.NewOutline(c.manifest), Quorum: quorum})
 	return true
 }

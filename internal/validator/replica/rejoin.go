@@ -41,6 +41,9 @@ type rejoinState struct {
 	isDuplicate bool
 	// waivedHeight is the height through which the operator has accepted forgotten votes.
 	waivedHeight uint64
+	// hasChanged and ownVotes wait for applyRejoinChanges.
+	hasChanged bool
+	ownVotes   []chain.Vote
 }
 
 func (r *Replica) startRejoin() {
@@ -83,13 +86,13 @@ func (r *Replica) advanceRejoin() {
 			r.setFence(fence)
 			r.rejoin.height = r.tip.height
 			r.log.Info("rejoined", "height", r.tip.height, "signs_above_height", r.rejoin.fence)
-			r.announceSigningState()
+			r.rejoin.hasChanged = true
 		}
 	}
 	if !r.signer.IsLost() && r.rejoin.attempt.CanResume(r.now, view) {
 		r.rejoin.hasResumed, r.rejoin.height = true, r.tip.height
 		r.log.Info("resumed from the signing log, since the chain needs this validator", "height", r.tip.height)
-		r.announceSigningState()
+		r.rejoin.hasChanged = true
 	}
 	isCaughtUpWith := func(name string) bool {
 		p := r.peers.byName[name]
@@ -106,6 +109,16 @@ func (r *Replica) setFence(fence uint64) {
 	if r.signer.IsLost() {
 		r.requestSigningSync(r.signer.SetFence(fence))
 		r.rejoin.fence = r.signer.GetFence()
+	}
+}
+
+func (r *Replica) applyRejoinChanges() {
+	for _, vote := range r.rejoin.ownVotes {
+		r.checkOwnVote(vote)
+	}
+	if r.rejoin.ownVotes = nil; r.rejoin.hasChanged {
+		r.rejoin.hasChanged = false
+		r.announceSigningState()
 	}
 }
 
@@ -191,6 +204,7 @@ func (r *Replica) handleRejoinAnswer(sender *peer, answer *wire.RejoinAnswer) {
 	for _, vote := range answer.Votes {
 		r.checkOwnVote(vote)
 	}
+	r.applyRejoinChanges()
 }
 
 // checkOwnSignature passes this validator's vote in group, if there is one, to checkOwnVote.
@@ -227,7 +241,7 @@ func (r *Replica) checkOwnVote(vote chain.Vote) (isForged bool) {
 	default:
 		r.startRejoin()
 	}
-	r.announceSigningState()
+	r.rejoin.hasChanged = true
 	return false
 }
 

@@ -143,6 +143,7 @@ func (r *Replica) Advance() (time.Duration, error) {
 		return r.nextWake, nil
 	}
 	r.advanceRejoin()
+	r.applyRejoinChanges()
 	r.startDecoding()
 	r.verifyBatches()
 	for r.failure == nil && r.advanceHeights() {

@@ -49,7 +49,7 @@ func (r *Replica) retransmitIfStalled(state *heightState) {
 		}
 	}
 	round := state.machine.GetRound()
-	if lock := r.signer.GetLock(state.height); lock != nil && state.isSigning {
+	if lock := state.machine.GetLock(); lock != nil && state.isSigning {
 		for _, proposer := range []int{state.getProposer(), state.schedule.GetProposer(round + 1)} {
 			if name := state.epoch.Validators[proposer].Name; r.peers.byName[name] != nil {
 				r.outbox.Send(name, relay.ClassConsensus, &wire.Votes{Certificate: lock})

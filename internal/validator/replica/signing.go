@@ -106,6 +106,12 @@ func (r *Replica) sendOwnMessage(message ownMessage) {
 			r.router.SendToAll(message.proposal)
 		}
 		r.outbox.ExpediteAll()
+		if state.height <= r.tip.height {
+			return
+		}
+		if state.unsentProposal == vote.BlockHash {
+			state.unsentProposal = chain.Hash{}
+		}
 		// Saving the block any earlier would have slowed the sync that the proposal waited for.
 		if c := state.findCandidate(vote.BlockHash); c != nil && c.block != nil {
 			r.saveEarly(c)
@@ -121,14 +127,10 @@ func (r *Replica) sendOwnMessage(message ownMessage) {
 		// The next proposer must learn of this lock within the round.
 		r.router.SendToAll(&wire.Votes{Certificate: message.lock})
 	}
-	state.machine.AddVote(vote)
-	r.router.DeliverQuorums(state.height, state.machine)
-}
-
-// isProposing reports whether a proposal for hash is signed or queued but not yet sent.
-func (r *Replica) isProposing(hash chain.Hash) bool {
-	matches := func(message ownMessage) bool { return message.proposal != nil && message.vote.BlockHash == hash }
-	return slices.ContainsFunc(r.signing.unsigned, matches) || slices.ContainsFunc(r.signing.unsent, matches)
+	if state.height > r.tip.height {
+		state.machine.AddVote(vote)
+		r.router.DeliverQuorums(state.height, state.machine)
+	}
 }
 
 // updateSigningHeights starts or stops signing at each height in flight, as the rejoin state allows.

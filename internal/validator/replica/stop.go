@@ -12,7 +12,8 @@ const stopTimeout = 3 * time.Second
 // the schedule excludes it, so that its exit fails no round.
 func (r *Replica) BeginStop() {
 	if r.stopDeadline == 0 {
-		r.stopDeadline = r.env.Clock.GetMonotonic() + stopTimeout
+		r.now = r.env.Clock.GetMonotonic()
+		r.stopDeadline = r.now + stopTimeout
 		r.sendProbeToAll()
 		r.updatePeerSummary()
 		r.updateRouterView()
@@ -25,7 +26,7 @@ func (r *Replica) CanExit() bool {
 		return false
 	}
 	active := r.getActive()
-	if !active.isSigning || r.now >= r.stopDeadline {
+	if !active.isSigning || r.snapshots.isInstalling || r.now >= r.stopDeadline {
 		return true
 	}
 	stoppingStake := active.epoch.Validators[active.self].Stake + r.sumPeerStake(func(p *peer) bool { return p.isStopping })

@@ -82,6 +82,7 @@ func (r *Replica) decideDownloaded(downloaded *checkedBlock) error {
 	}
 	block, certificate := downloaded.block, downloaded.certificate
 	r.checkOwnSignature(state, certificate)
+	r.applyRejoinChanges()
 	c := r.getCandidate(state, certificate.BlockHash)
 	r.setBlock(c, block)
 	if r.validateCandidate(state, c); c.validationErr != nil {

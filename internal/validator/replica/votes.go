@@ -16,12 +16,12 @@ func (r *Replica) handleVotes(sender source, state *heightState, group *chain.Ce
 			r.chargeFailedChecks(sender, len(group.Signatures))
 		}
 	}()
+	if r.checkOwnSignature(state, group) {
+		sender.chargeUselessChecks(r.now, len(r.config.Keys))
+	}
 	stake, inRange := state.epoch.SumStake(group.Signers)
 	if !inRange {
 		return fmt.Errorf("votes at height %d name a validator outside epoch %d", group.Height, state.epoch.Number)
-	}
-	if r.checkOwnSignature(state, group) {
-		sender.chargeUselessChecks(r.now, len(r.config.Keys))
 	}
 	defer r.router.DeliverQuorums(state.height, state.machine)
 	if state.epoch.IsQuorum(stake) {
@@ -86,7 +86,7 @@ func (r *Replica) handleProposal(sender source, state *heightState, message *wir
 		quorum = message.Quorum
 	}
 	if vote.Validator == state.self {
-		r.checkOwnVote(vote)
+		r.rejoin.ownVotes = append(r.rejoin.ownVotes, vote)
 	}
 	if state.machine.AddProposal(consensus.Proposal{Vote: vote, Quorum: quorum, IsTimely: r.isTimely(header.TimeMs, arrivalMs, vote.Round)}) {
 		r.setOutline(r.getCandidate(state, vote.BlockHash), message.Outline)
