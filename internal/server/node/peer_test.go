@@ -88,10 +88,10 @@ func (f forger) listInvalidFrames() map[string][]byte {
 		"certificate at height 1 has an invalid signature":         encodeMessage(&wire.Votes{Certificate: certificate}),
 		"evidence has an invalid signature":                        encodeMessage(&wire.Evidence{Evidence: evidence}),
 		"round 0 has an invalid signature": encodeMessage(&wire.Proposal{
-			Vote: f.signVote(otherChainID, propose, proposer, proposer), Outline: &wire.Outline{Header: header},
+			Vote: f.signVote(otherChainID, propose, proposer, proposer), CompactBlock: &wire.CompactBlock{Header: header},
 		}),
 		"is not from that round's proposer": encodeMessage(&wire.Proposal{
-			Vote: f.signVote(f.ChainID, propose, (proposer+1)%4, (proposer+1)%4), Outline: &wire.Outline{Header: header},
+			Vote: f.signVote(f.ChainID, propose, (proposer+1)%4, (proposer+1)%4), CompactBlock: &wire.CompactBlock{Header: header},
 		}),
 	}
 }

@@ -54,8 +54,8 @@ type adversary struct {
 
 func (a *adversary) recordBatch(batch *chain.Batch) { a.batchIDs[batch.GetShortID()] = batch.ID }
 
-// expandOutline returns the manifest of a proposal. A batch that nobody signed gets an arbitrary ID.
-func (a *adversary) expandOutline(outline *wire.Outline) *chain.Manifest {
+// expandCompactBlock returns the manifest of a proposal. A batch that nobody signed gets an arbitrary ID.
+func (a *adversary) expandCompactBlock(outline *wire.CompactBlock) *chain.Manifest {
 	manifest := &chain.Manifest{Header: outline.Header, Evidence: outline.Evidence}
 	for _, id := range outline.ShortIDs {
 		manifest.BatchIDs = append(manifest.BatchIDs, a.batchIDs[id])
@@ -183,7 +183,7 @@ func (p *process) learnProposal(proposal *wire.Proposal) {
 	c, vote := p.cluster, proposal.Vote
 	known := c.adversary.proposals[vote.Height]
 	if !slices.ContainsFunc(known, func(manifest *chain.Manifest) bool { return manifest.Header.ComputeHash() == vote.BlockHash }) {
-		c.adversary.proposals[vote.Height] = append(known, c.adversary.expandOutline(proposal.Outline))
+		c.adversary.proposals[vote.Height] = append(known, c.adversary.expandCompactBlock(proposal.CompactBlock))
 	}
 	delete(c.adversary.proposals, c.history.getHeight())
 	if p.behavior&(equivocates|forgetsLocks) != 0 && p.attackedProposal != vote.Ballot {

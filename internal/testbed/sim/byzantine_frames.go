@@ -58,7 +58,7 @@ func (p *process) corruptMessage(to *machine, message wire.Message) wire.Message
 
 func (p *process) corruptProposal(to *machine, proposal *wire.Proposal) *wire.Proposal {
 	c, ballot := p.cluster, proposal.Vote.Ballot
-	manifest, quorum := c.adversary.expandOutline(proposal.Outline), proposal.Quorum
+	manifest, quorum := c.adversary.expandCompactBlock(proposal.CompactBlock), proposal.Quorum
 	drawIndex := func(count int, purpose behavior, keys ...uint64) int {
 		return p.drawStableIndex(count, append(keys, uint64(purpose), ballot.Height, uint64(ballot.Round))...)
 	}
@@ -86,7 +86,7 @@ func (p *process) corruptProposal(to *machine, proposal *wire.Proposal) *wire.Pr
 	if quorum != nil {
 		ballot.ValidRound = quorum.Round
 	}
-	return &wire.Proposal{Vote: p.signBallot(ballot), Outline: wire.NewOutline(manifest), Quorum: quorum}
+	return &wire.Proposal{Vote: p.signBallot(ballot), CompactBlock: wire.NewCompactBlock(manifest), Quorum: quorum}
 }
 
 var invalidations = []func(*chain.Manifest){
@@ -141,10 +141,10 @@ func (p *process) corruptRelayedContent(message wire.Message) wire.Message {
 		if c.drawChance(0.4) {
 			return nil
 		}
-		if shortIDs := message.Outline.ShortIDs; len(shortIDs) > 0 && c.drawChance(0.5) {
-			message.Outline.ShortIDs = shortIDs[1:]
+		if shortIDs := message.CompactBlock.ShortIDs; len(shortIDs) > 0 && c.drawChance(0.5) {
+			message.CompactBlock.ShortIDs = shortIDs[1:]
 		} else {
-			message.Outline.ShortIDs = append(shortIDs, chain.ShortID(c.random.Uint64()))
+			message.CompactBlock.ShortIDs = append(shortIDs, chain.ShortID(c.random.Uint64()))
 		}
 	case *wire.Batches:
 		for index, encoded := range message.Encoded {

@@ -120,7 +120,7 @@ func TestCheckerReportsAForkByTwinsBeyondTheFaultLimit(t *testing.T) {
 			twinSeed |= getTwinMask(m, 2) | getTwinMask(m, 3)
 		}
 		c.startAll()
-		for c.violation == nil && c.runNextEvent(recoveryTimeout) {
+		for c.violation == nil && c.runNextTask(recoveryTimeout) {
 			c.network.twinSeed = twinSeed
 		}
 		require.ErrorContains(t, c.violation, promiseAgreement, "seed %d", seed)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
@@ -48,7 +49,7 @@ func TestDownloadedRangeCrossesAnEpochChange(t *testing.T) {
 		s.waitUntil("it has caught up", recoveryTimeout, func() bool { return laggard.getHeight() >= targetHeight })
 		require.True(t, hasCrossed, "no range holds blocks of both epochs")
 		require.Equal(t, startHeight, laggard.process.replica.GetStatus().Epoch.StartHeight)
-		require.Zero(t, s.coverage["log: downloaded block rejected"])
+		require.Zero(t, s.countEvents(event.DownloadRejected{}))
 		s.requireRecovery()
 	}
 }
@@ -79,7 +80,7 @@ func TestInvalidBlockInTheMiddleOfARangeIsDownloadedAgain(t *testing.T) {
 			targetHeight := s.history.getHeight()
 			laggard.start()
 			s.waitUntil("it has caught up", recoveryTimeout, func() bool { return laggard.getHeight() >= targetHeight })
-			require.Equal(t, 1, s.coverage["log: downloaded block rejected"])
+			require.Equal(t, 1, s.countEvents(event.DownloadRejected{}))
 			s.requireRecovery()
 		})
 	}

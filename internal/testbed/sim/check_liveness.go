@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"log/slog"
 	"slices"
 	"time"
 )
@@ -48,14 +47,4 @@ func (c *cluster) checkLiveness() (recoveryTime time.Duration) {
 			convergenceTimeout, c.clients.pendingCount, targetHeight, c.describeMachines())
 	}
 	return recoveryTime
-}
-
-// checkPeerIsFaulty runs when a replica mutes a peer. No Byzantine firm may cause that for an honest one.
-func (p *process) checkPeerIsFaulty(record slog.Record) {
-	c := p.cluster
-	for attribute := range record.Attrs {
-		if attribute.Key == "peer" && p.isHonest() && c.machines[c.firmsByName[attribute.Value.String()]].isHonest() {
-			c.reportViolation(promiseLiveness, "%s muted the honest %s", p, attribute.Value)
-		}
-	}
 }

@@ -76,7 +76,7 @@ func (c *cluster) startAll() {
 }
 
 func (c *cluster) runFor(duration time.Duration) {
-	for deadline := c.now + max(duration, 0); c.violation == nil && c.runNextEvent(deadline); {
+	for deadline := c.now + max(duration, 0); c.violation == nil && c.runNextTask(deadline); {
 	}
 }
 

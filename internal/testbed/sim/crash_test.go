@@ -12,6 +12,7 @@ import (
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/signer"
 	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
@@ -19,7 +20,7 @@ import (
 func (s scenario) runUntilPowerCut(m *machine, writeCount int) {
 	m.writesUntilPowerCut = writeCount
 	for deadline := s.now + time.Minute; m.process != nil; {
-		require.True(s.t, s.runNextEvent(deadline), "%s made fewer than %d disk operations", m, writeCount)
+		require.True(s.t, s.runNextTask(deadline), "%s made fewer than %d disk operations", m, writeCount)
 	}
 }
 
@@ -80,7 +81,7 @@ func TestLockSurvivesRestart(t *testing.T) {
 	locked.onVoteSent = func(vote ownVote) { lock = vote.Ballot }
 	s.startAll()
 	for lock.Step != chain.StepPrecommit {
-		require.True(t, s.runNextEvent(time.Minute))
+		require.True(t, s.runNextTask(time.Minute))
 	}
 	require.False(t, lock.BlockHash.IsZero())
 	locked.cutPower()
@@ -197,7 +198,7 @@ func TestLocalSettingsAndRestartsDoNotChangeTheState(t *testing.T) {
 		m.start()
 	}
 	s.requireRecovery()
-	require.Zero(t, s.coverage["log: invalid block"])
+	require.Zero(t, s.countEvents(event.BlockInvalid{}))
 }
 
 func TestValidatorWithAnAlteredBalanceStopsAndNamesTheHeight(t *testing.T) {

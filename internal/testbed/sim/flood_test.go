@@ -38,7 +38,7 @@ func (f *forger) forgeProposal() wire.Message {
 	ballot := f.buildBallot(chain.StepPropose)
 	header := &chain.Header{Height: ballot.Height, TimeMs: int64(f.count)}
 	ballot.BlockHash, ballot.ValidRound = header.ComputeHash(), chain.NoRound
-	return &wire.Proposal{Vote: chain.Vote{Ballot: ballot, Validator: f.victim.process.replica.GetStatus().Proposer}, Outline: &wire.Outline{Header: header}}
+	return &wire.Proposal{Vote: chain.Vote{Ballot: ballot, Validator: f.victim.process.replica.GetStatus().Proposer}, CompactBlock: &wire.CompactBlock{Header: header}}
 }
 
 func (f *forger) forgeEvidence() wire.Message {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
@@ -55,7 +56,7 @@ func TestFullBlocksCommitOverSlowLinksWith120Validators(t *testing.T) {
 	require.Len(t, full.Evidence, chain.MaxBlockEvidence)
 	require.Greater(t, len(codec.Encode(full.Block)), smallestBlockLimit-8<<10)
 	require.Positive(t, full.Certificate.Round)
-	require.Zero(t, s.coverage["log: invalid block"])
+	require.Zero(t, s.countEvents(event.BlockInvalid{}))
 }
 
 func TestAcceptedBatchesReachAnOutcomeAfterTheirFirstForwardingIsLost(t *testing.T) {

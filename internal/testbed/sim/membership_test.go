@@ -19,7 +19,7 @@ func (s scenario) commitChange(actions ...governance.Action) firstOutcome {
 		if outcome, isFinal := s.money.outcomes[operationKey{getFirmName(0), operation.ID}]; isFinal {
 			return outcome
 		}
-		require.True(s.t, s.runNextEvent(deadline), "change %s did not commit", operation.ID)
+		require.True(s.t, s.runNextTask(deadline), "change %s did not commit", operation.ID)
 	}
 }
 
@@ -99,7 +99,7 @@ func TestRemovalOfTheNextProposerTakesEffectAtOneHeightEverywhere(t *testing.T) 
 
 func (s scenario) requireEpochAfterPowerLoss(lossHeight, startHeight uint64, removed *machine) {
 	for deadline := s.now + recoveryTimeout; s.history.getHeight() < lossHeight; {
-		require.True(s.t, s.runNextEvent(deadline))
+		require.True(s.t, s.runNextTask(deadline))
 	}
 	for _, m := range s.machines {
 		m.cutPower()

@@ -55,8 +55,8 @@ func (p *process) open() {
 		config.Keys = append(config.Keys, observedKey{key, p.recordSignature})
 	}
 	environment := replica.Environment{
-		Clock: p, Network: p, Disk: p.disk, Verifier: p, Logger: slog.New(logHandler{process: p}),
-		RunAsync: p.runAsync, OnCommit: p.checkCommit, OnEpochs: p.setPeerEpochs,
+		Clock: p, Network: p, Disk: p.disk, Verifier: p, Logger: slog.New(traceHandler{process: p}),
+		RunAsync: p.runAsync, OnCommit: p.checkCommit, OnEpochs: p.setPeerEpochs, OnEvent: p.handleEvent,
 	}
 	if c.config.isLatencyRun() {
 		p.disk.DisableCrashes()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/validator/consensus"
+	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
@@ -85,7 +86,7 @@ func TestSnapshotRequestLostInALongPartitionIsRepeatedSoon(t *testing.T) {
 	s.stopLoad()
 	allowOffers := s.dropMessages(wire.TypeSnapshotOffer, selectAllLinks)
 	joiner.start()
-	s.waitUntil("it needs a snapshot", recoveryTimeout, func() bool { return s.coverage["log: snapshot needed"] > 0 })
+	s.waitUntil("it needs a snapshot", recoveryTimeout, func() bool { return s.countEvents(event.SnapshotNeeded{}) > 0 })
 	heal := s.addLinkFault(linkFault{selects: func(_, to *machine) bool { return to == joiner }, lossRate: 1})
 	s.runFor(time.Minute)
 	allowOffers()

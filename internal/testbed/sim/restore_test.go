@@ -51,7 +51,7 @@ func TestValidatorReportsSigningOnlyOnceItsLogIsCleanOnDisk(t *testing.T) {
 		victim.wipeDisk()
 		victim.start()
 		for deadline := s.now + time.Minute; !victim.process.replica.GetStatus().Signing; {
-			require.True(t, s.runNextEvent(deadline))
+			require.True(t, s.runNextTask(deadline))
 		}
 		log, err := signer.Open(victim.buildCrashImage(), s.chainID, signer.Options{Salt: 1})
 		require.NoError(t, err)

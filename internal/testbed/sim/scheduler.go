@@ -6,23 +6,23 @@ import (
 	"time"
 )
 
-type event struct {
+type task struct {
 	at       time.Duration
-	sequence uint64 // Orders events with equal times.
+	sequence uint64 // Orders tasks with equal times.
 	run      func()
 }
 
-type eventHeap []*event
+type taskHeap []*task
 
-func (h eventHeap) Len() int      { return len(h) }
-func (h eventHeap) Swap(a, b int) { h[a], h[b] = h[b], h[a] }
-func (h *eventHeap) Push(e any)   { *h = append(*h, e.(*event)) }
+func (h taskHeap) Len() int      { return len(h) }
+func (h taskHeap) Swap(a, b int) { h[a], h[b] = h[b], h[a] }
+func (h *taskHeap) Push(e any)   { *h = append(*h, e.(*task)) }
 
-func (h eventHeap) Less(a, b int) bool {
+func (h taskHeap) Less(a, b int) bool {
 	return h[a].at < h[b].at || h[a].at == h[b].at && h[a].sequence < h[b].sequence
 }
 
-func (h *eventHeap) Pop() any {
+func (h *taskHeap) Pop() any {
 	last := len(*h) - 1
 	e := (*h)[last]
 	(*h)[last], *h = nil, (*h)[:last]
@@ -31,24 +31,24 @@ func (h *eventHeap) Pop() any {
 
 // scheduler is the simulated time and the only source of randomness of a run.
 type scheduler struct {
-	now        time.Duration
-	random     *rand.Rand
-	events     eventHeap
-	eventCount uint64
+	now       time.Duration
+	random    *rand.Rand
+	tasks     taskHeap
+	taskCount uint64
 }
 
 func (s *scheduler) scheduleAfter(delay time.Duration, run func()) {
-	s.eventCount++
-	heap.Push(&s.events, &event{s.now + max(delay, 0), s.eventCount, run})
+	s.taskCount++
+	heap.Push(&s.tasks, &task{s.now + max(delay, 0), s.taskCount, run})
 }
 
-// runNextEvent runs one event. If none is due by deadline, it moves the time there and returns false.
-func (s *scheduler) runNextEvent(deadline time.Duration) bool {
-	if len(s.events) == 0 || s.events[0].at > deadline {
+// runNextTask runs one task. If none is due by deadline, it moves the time there and returns false.
+func (s *scheduler) runNextTask(deadline time.Duration) bool {
+	if len(s.tasks) == 0 || s.tasks[0].at > deadline {
 		s.now = deadline
 		return false
 	}
-	next := heap.Pop(&s.events).(*event)
+	next := heap.Pop(&s.tasks).(*task)
 	s.now = next.at
 	next.run()
 	return true

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
@@ -166,7 +167,7 @@ func TestRestoredValidatorFollowsTheProposerScheduleAroundAMembershipChange(t *t
 			}
 			require.Greater(t, ownCount, blockCount/20, "blocks of the restored validator")
 			// A validator with another schedule would reject proposals, or have its own rejected.
-			require.Zero(t, s.coverage["log: peer message rejected"]+s.coverage["log: invalid block"])
+			require.Zero(t, s.countEvents(event.MessageRejected{})+s.countEvents(event.BlockInvalid{}))
 			s.requireProposalsCommitted(*ownVotes)
 			require.NotZero(t, s.coverage["heights with several rounds"])
 			require.EqualValues(t, 1, countSnapshots(restored))
@@ -276,7 +277,7 @@ func TestPowerLossAtEveryWriteOfASnapshotJoin(t *testing.T) {
 		s.waitUntil("the validator is ready", time.Minute, joiner.isReady)
 		isInterrupted, joiner.writesUntilPowerCut = joiner.process != first, 0
 	}
-	require.NotZero(t, s.coverage["log: ledger is behind the oldest stored block; a snapshot is needed"])
+	require.NotZero(t, s.countEvents(event.LedgerMissing{}))
 	s.requireRecovery()
 }
 

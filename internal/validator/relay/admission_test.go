@@ -20,7 +20,7 @@ func (m *mesh) countReceived() (count int) {
 func TestRequestsThatNoHonestPeerMakesAreNotRelayed(t *testing.T) {
 	const receiver, neighbour, remote = 0, 1, siteSize
 	small := &wire.Batches{Encoded: [][]byte{make([]byte, 200)}}
-	proposal := &wire.Proposal{Outline: &wire.Outline{Header: new(chain.Header)}}
+	proposal := &wire.Proposal{CompactBlock: &wire.CompactBlock{Header: new(chain.Header)}}
 	for name, request := range map[string]struct {
 		sender  int
 		hop     wire.Hop
@@ -51,7 +51,7 @@ func TestBudgetAdmitsPeakLoadFromOnePeerAndBoundsAFlood(t *testing.T) {
 		require.True(t, router.takeBudget("honest", bundle), "a stalled connection delivers its queue at once")
 	}
 
-	proposal := &wire.Proposal{Outline: &wire.Outline{Header: new(chain.Header), ShortIDs: make([]chain.ShortID, wire.MaxBlockBatches)}}
+	proposal := &wire.Proposal{CompactBlock: &wire.CompactBlock{Header: new(chain.Header), ShortIDs: make([]chain.ShortID, wire.MaxBlockBatches)}}
 	countAdmitted := func(content wire.Message, attemptCount int) (count int) {
 		for range attemptCount {
 			if router.takeBudget("faulty", content) {

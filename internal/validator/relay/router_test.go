@@ -146,7 +146,7 @@ func TestBatchReachesEveryoneWhicheverRelayDisconnects(t *testing.T) {
 func TestProposalReachesEveryoneWhicheverRelayIsSilent(t *testing.T) {
 	header := &chain.Header{Height: 1}
 	ballot := chain.Ballot{Step: chain.StepPropose, Height: 1, BlockHash: header.ComputeHash(), ValidRound: chain.NoRound}
-	proposal := &wire.Proposal{Vote: chain.Vote{Ballot: ballot}, Outline: &wire.Outline{Header: header}}
+	proposal := &wire.Proposal{Vote: chain.Vote{Ballot: ballot}, CompactBlock: &wire.CompactBlock{Header: header}}
 	frame, err := wire.DecodeFrame(wire.EncodeFrame(0, proposal))
 	require.NoError(t, err)
 	for silent := 1; silent < validatorCount; silent++ {
@@ -272,5 +272,7 @@ func TestProposalAfterAnEpochChangeIgnoresTheRemovedUpcomingProposer(t *testing.
 	smallerEpoch, err := ledgertest.NewGenesis(validatorCount-1, 0).BuildEpoch()
 	require.NoError(t, err)
 	router.SetView(1, smallerEpoch, nil)
-	require.NotPanics(t, func() { router.SendProposal(&wire.Proposal{Outline: &wire.Outline{Header: new(chain.Header)}}) })
+	require.NotPanics(t, func() {
+		router.SendProposal(&wire.Proposal{CompactBlock: &wire.CompactBlock{Header: new(chain.Header)}})
+	})
 }

@@ -2,167 +2,110 @@ package replica
 
 import (
 	"errors"
-	"fmt"
 	"hash/crc32"
-	"time"
 
-	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/ledger"
-	"github.com/wickerline/wickerline/internal/storage/signer"
-	"github.com/wickerline/wickerline/internal/storage/store"
-	"github.com/wickerline/wickerline/internal/storage/waiver"
-	"github.com/wickerline/wickerline/internal/validator/blocksync"
-	"github.com/wickerline/wickerline/internal/validator/mempool"
+	"github.com/wickerline/wickerline/internal/validator/batches"
+	"github.com/wickerline/wickerline/internal/validator/catchup"
+	"github.com/wickerline/wickerline/internal/validator/commitlog"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/event"
+	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/pipeline"
 	"github.com/wickerline/wickerline/internal/validator/relay"
+	"github.com/wickerline/wickerline/internal/validator/voter"
 )
 
 // Open recovers a validator from its disk. It signs nothing and is not ready until it has rejoined.
-func Open(config Config, env Environment) (*Replica, error) {
+func Open(config Config, host Environment) (*Replica, error) {
+	r, outbox := &Replica{config: config, host: host}, relay.NewOutbox(host.Network)
+	r.env = &component.Environment{
+		Name: config.Name, ChainID: config.ChainID, PipelineDepth: uint64(config.Genesis.PipelineDepth),
+		Clock: host.Clock, Verifier: host.Verifier, Outbox: outbox, Router: relay.NewRouter(config.Name, host.Clock, outbox),
+		Emit: r.emitEvent, RunAsync: r.runAsync,
+	}
 	nameHash := crc32.ChecksumIEEE([]byte(config.Name))
-	r := &Replica{
-		config: config, options: config.Options, env: env, log: env.Logger, depth: uint64(config.Genesis.PipelineDepth),
-		mempool: mempool.New(), outbox: relay.NewOutbox(env.Network), syncer: blocksync.New(int(nameHash >> 16)),
-	}
-	r.env.RunAsync = func(job func() func()) {
-		env.RunAsync(func() func() {
-			completion := job()
-			if completion == nil {
-				return nil
-			}
-			return func() {
-				r.now = env.Clock.GetMonotonic()
-				if completion(); r.failure == nil {
-					r.handleSynced()
-				}
-			}
-		})
-	}
-	r.pacer = mempool.NewPacer(r.mempool)
-	r.router = relay.NewRouter(config.Name, env.Clock, r.outbox)
-	r.batches.heldUntil, r.relayed.unverifiedIDs = map[chain.ShortID]time.Duration{}, map[chain.Hash]bool{}
-	r.peers.byName, r.peers.allowances = map[string]*peer{}, map[string]*allowance{}
 	if err := r.openStorage(uint64(nameHash)); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
-	r.openSnapshots()
-	if err := r.replayBlocks(); err != nil {
-		return nil, errors.Join(err, r.Close())
-	}
-	r.now = env.Clock.GetMonotonic()
-	r.startRejoin()
-	if err := r.resumeFromLedger(); err != nil {
+	options := config.Options
+	r.peers = peers.NewTable(r.env, r.log.Store)
+	r.pool = batches.NewPool(r.peers, r.log.Ledger)
+	r.admission, r.receiver = batches.NewAdmission(r.env, r.pool), batches.NewReceiver(r.env, r.pool)
+	r.pipeline = pipeline.New(r.env, r.peers, r.log, r.pool, pipeline.Options{
+		ProposeTimeout: options.ProposeTimeout, BlockInterval: options.BlockPace,
+	})
+	r.downloader = catchup.NewDownloader(r.env, r.peers, int(nameHash>>16))
+	r.server = catchup.NewServer(r.env, host.Network, r.log.Store, r.log.Ledger, host.Logger)
+	r.snapshots = catchup.NewSnapshots(r.env, r.peers, catchup.SnapshotConfig{
+		Genesis: config.Genesis, BlockLog: r.log.Store, Ledger: r.log.Ledger, Logger: host.Logger,
+		IsArchive: options.Archive, Gap: options.SnapshotGap,
+	})
+	r.voter.Rejoin.StartAttempt()
+	if err := r.resumeFromStorage(); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
 	return r, nil
 }
 
 func (r *Replica) openStorage(staggerSeed uint64) (err error) {
-	signerOptions, storeOptions, ledgerOptions := r.options.Signer, r.options.Store, r.options.Ledger
-	signerOptions.Logger, storeOptions.Logger, ledgerOptions.Logger = r.log, r.log, r.log
-	ledgerOptions.Verifier, ledgerOptions.StaggerSeed = r.env.Verifier, staggerSeed
-	ledgerOptions.Executor = r.runInBackground
-	if r.signer, err = signer.Open(r.env.Disk, r.config.ChainID, signerOptions); err != nil {
-		return fmt.Errorf("open signing log: %w", err)
-	}
-	if r.rejoin.waivedHeight, err = waiver.ReadWaivedHeight(r.env.Disk, int(r.depth)); err != nil {
-		return err
-	}
-	if r.ledger, err = ledger.Open(r.env.Disk, r.config.Genesis, r.config.ChainID, ledgerOptions); err != nil {
-		return fmt.Errorf("open ledger: %w", err)
-	}
-	storeOptions.VerifyFromHeight = r.ledger.GetHeight() + 1
-	if r.store, err = store.Open(r.env.Disk, r.config.ChainID, storeOptions); err != nil {
-		return fmt.Errorf("open block log: %w", err)
-	}
-	return r.repairBlockLog()
-}
-
-// repairBlockLog handles a block log that has lost synced records. The validator may then lack a block
-// that it precommitted, or report too low a height, so it rejoins as one whose signing log is lost.
-func (r *Replica) repairBlockLog() error {
-	_, storedHeight := r.store.GetRange()
-	ledgerHeight := r.ledger.GetHeight()
-	if !r.store.WasDamaged() && storedHeight >= max(ledgerHeight, r.signer.GetFloor()) {
-		return nil
-	}
-	r.signer.MarkLost(fmt.Sprintf("the block log is damaged above height %d", storedHeight))
-	synced, err := r.signer.Sync()
-	if err != nil {
-		return fmt.Errorf("sync signing log: %w", err)
-	}
-	r.signingLog.synced = synced
-	if storedHeight < ledgerHeight {
-		if err := r.store.Reset(ledgerHeight, nil); err != nil {
-			return fmt.Errorf("reset block log to height %d: %w", ledgerHeight, err)
-		}
-	}
-	return r.store.ClearDamage()
-}
-
-func (r *Replica) runInBackground(job func()) {
-	r.env.RunAsync(func() func() {
-		job()
-		return nil
+	options, logger := r.config.Options, r.host.Logger
+	options.Signer.Logger, options.Store.Logger, options.Ledger.Logger = logger, logger, logger
+	options.Ledger.StaggerSeed = staggerSeed
+	r.voter, err = voter.Open(r.env, r.host.Disk, voter.Config{
+		Keys: r.config.Keys, BootNonce: r.config.BootNonce, Signer: options.Signer,
 	})
-}
-
-// replayBlocks applies the committed blocks above the ledger's checkpoint.
-func (r *Replica) replayBlocks() error {
-	_, storedHeight := r.store.GetRange()
-	for height := r.ledger.GetHeight() + 1; height <= storedHeight && !r.snapshots.isLedgerMissing; height++ {
-		block, err := r.store.ReadBlock(height)
-		if err != nil {
-			return fmt.Errorf("replay block %d: %w", height, err)
-		}
-		execution, err := r.executeBlock(nil, block.Block)
-		if err != nil {
-			return fmt.Errorf("replay block %d: %w", height, err)
-		}
-		if err := checkExecution(block.Header, execution); err != nil {
-			return newDivergenceError(height, err)
-		}
-		if err := r.ledger.Commit(execution, block.Header); err != nil {
-			return fmt.Errorf("replay block %d: %w", height, err)
-		}
-	}
-	return nil
-}
-
-// resumeFromLedger starts consensus at the height after the ledger's, which equals the block log's.
-func (r *Replica) resumeFromLedger() error {
-	genesisEpoch, err := r.config.Genesis.BuildEpoch()
 	if err != nil {
 		return err
 	}
-	r.chainState = chainState{
-		epochs: chain.NewEpochHistory(r.config.ChainID, genesisEpoch), headers: r.ledger.GetRecentHeaders(),
-		tip:          blockReference{hash: r.config.ChainID, timeMs: r.config.Genesis.Time.UnixMilli()},
-		storedBlocks: r.store.ListUncommitted(),
+	r.log, err = commitlog.Open(r.env, r.host.Disk, r.config.Genesis, commitlog.Options{
+		IsArchive: options.Archive, BlockRetention: options.BlockRetention, Store: options.Store, Ledger: options.Ledger,
+	})
+	if err != nil {
+		return err
 	}
-	for _, change := range r.store.ListEpochChanges(0) {
-		r.epochs.AppendTrusted(change.Epoch)
+	loss := r.log.FindLoss(r.voter.GetFloor())
+	if loss == "" {
+		return nil
 	}
-	if len(r.headers) > 0 {
-		header := r.headers[len(r.headers)-1]
-		r.tip = blockReference{height: header.Height, hash: header.ComputeHash(), timeMs: header.TimeMs}
+	if err := r.voter.MarkLost(loss); err != nil {
+		return err
 	}
-	r.tip.proposedAt = r.estimateProposalTime(r.tip.timeMs)
-	r.applied, r.outbox.SenderHeight, r.progressAt = r.tip, r.tip.height, r.now
-	r.heights, r.upcoming.key = nil, upcomingKey{}
-	r.moveWindow(0)
-	return r.failure
+	return r.log.RepairLoss()
+}
+
+// resumeFromStorage starts consensus at the height after the last stored block.
+func (r *Replica) resumeFromStorage() error {
+	if err := r.log.ReplayBlocks(); err != nil {
+		return err
+	}
+	r.readClock()
+	if err := r.log.ResumeFromLedger(r.now); err != nil {
+		return err
+	}
+	r.pipeline.ClearHeights()
+	r.moveWindow()
+	return r.env.GetFailure()
+}
+
+func (r *Replica) resumeFromSnapshot() error {
+	r.downloader.ClearRequests(int(r.config.BootNonce >> 48))
+	if err := r.resumeFromStorage(); err != nil {
+		return err
+	}
+	view := r.getView()
+	r.pool.RemoveCommitted(nil, view.TimeMs)
+	r.peers.AnnounceState(view)
+	r.env.Emit(event.SnapshotInstalled{Height: view.Height})
+	return nil
 }
 
 // Close releases the storage. No job of Environment.RunAsync may still be running.
 func (r *Replica) Close() (err error) {
-	if r.ledger != nil {
-		err = r.ledger.Close()
+	if r.log != nil {
+		err = r.log.Close()
 	}
-	if r.store != nil {
-		err = errors.Join(err, r.store.Close())
-	}
-	if r.signer != nil {
-		err = errors.Join(err, r.signer.Close())
+	if r.voter != nil {
+		err = errors.Join(err, r.voter.Close())
 	}
 	return err
 }

@@ -1,6 +1,6 @@
-// Package replica is a whole validator as a deterministic state machine: consensus over several
-// heights, dissemination, catch-up and rejoin, on top of the block log, the signing log and the
-// ledger. Package node runs it on real sockets, disks and clocks, and package sim on simulated ones.
+// Package replica is a whole validator as a deterministic state machine. It is the driver of the
+// components that docs/architecture.md lists: it gives each a view, and carries each one's results to
+// the others. Package node runs it on real sockets, disks and clocks, and package sim on simulated ones.
 //
 // All methods are called from one thread. The caller passes inputs with the Handle methods, Submit
 // and the completions of Environment.RunAsync, then calls Advance, and calls Advance again at the
@@ -8,191 +8,244 @@
 package replica
 
 import (
-	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/ledger"
-	"github.com/wickerline/wickerline/internal/storage/disk"
-	"github.com/wickerline/wickerline/internal/storage/signer"
-	"github.com/wickerline/wickerline/internal/storage/store"
-	"github.com/wickerline/wickerline/internal/validator/blocksync"
-	"github.com/wickerline/wickerline/internal/validator/mempool"
-	"github.com/wickerline/wickerline/internal/validator/relay"
+	"github.com/wickerline/wickerline/internal/validator/batches"
+	"github.com/wickerline/wickerline/internal/validator/catchup"
+	"github.com/wickerline/wickerline/internal/validator/commitlog"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/event"
+	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/pipeline"
+	"github.com/wickerline/wickerline/internal/validator/voter"
 )
-
-// tickInterval is the period of probes and of other work that is not urgent.
-const tickInterval = 300 * time.Millisecond
-
-// Options affect speed and storage, never which blocks are valid. The zero value is the default.
-type Options struct {
-	// ProposeTimeout fixes the propose timeout of round 0 instead of deriving it from measured delay.
-	ProposeTimeout time.Duration
-	// BlockPace fixes the least interval between proposals instead of deriving it from measured delay.
-	BlockPace time.Duration
-	// LogVotes logs each own vote and proposal as it leaves, for audits.
-	LogVotes bool
-	// Archive keeps every block and never skips blocks by a snapshot. It is off because the block log
-	// then grows without bound; it suits a firm that serves old receipts. See journal/snapshots.md.
-	Archive bool
-	// BlockRetention keeps blocks for longer than the ID retention period.
-	BlockRetention time.Duration
-	// SnapshotGap is the number of heights behind its peers from which a validator prefers a snapshot.
-	SnapshotGap uint64
-
-	Store  store.Options
-	Signer signer.Options
-	Ledger ledger.Options
-}
-
-// Config identifies a validator.
-type Config struct {
-	Name    string
-	Genesis *chain.Genesis
-	ChainID chain.Hash
-	// Keys are the firm's consensus keys. The epoch of each height selects the one that signs.
-	Keys []chain.SigningKey
-	// BootNonce is random and differs on every start.
-	BootNonce uint64
-	Options   Options
-}
-
-// Environment is everything outside the state machine.
-type Environment struct {
-	Clock    relay.Clock
-	Network  relay.Network
-	Disk     disk.FS
-	Verifier chain.Verifier
-	Logger   *slog.Logger
-	// RunAsync runs job off the replica's thread, and then the completion that job returns, if not
-	// nil, on it.
-	RunAsync func(job func() (completion func()))
-	// OnCommit is called for each block, in order, once it is synced and applied. It must not block.
-	OnCommit func(*chain.CommittedBlock)
-	// OnEpochs names the current epoch, then the neighbouring ones whose validators are also peers.
-	OnEpochs func(epochs ...*chain.Epoch)
-}
 
 // Replica is one validator.
 type Replica struct {
-	config  Config
-	options Options
-	env     Environment
-	log     *slog.Logger
-	depth   uint64 // Genesis.PipelineDepth.
-	now     time.Duration
-	// nextWake is the earliest deadline seen during the current Advance.
-	nextWake time.Duration
-	nextTick time.Duration
-	// failure ends the replica: a failed sync, a diverged ledger or an unsupported protocol version.
-	failure error
+	config Config
+	host   Environment
+	env    *component.Environment
 
-	store   *store.Store
-	signer  *signer.Signer
-	ledger  *ledger.Ledger
-	mempool *mempool.Pool
-	pacer   *mempool.Pacer
-	outbox  *relay.Outbox
-	router  *relay.Router
-	syncer  *blocksync.Syncer
+	peers      *peers.Table
+	log        *commitlog.Log
+	voter      *voter.Voter
+	pool       *batches.Pool
+	admission  *batches.Admission
+	receiver   *batches.Receiver
+	pipeline   *pipeline.Pipeline
+	downloader *catchup.Downloader
+	snapshots  *catchup.Snapshots
+	server     *catchup.Server
 
-	signingLog logSync[signer.Position]
-	blockLog   logSync[store.Position]
-
-	// chainState is embedded because every file reads it.
-	chainState
-	// heights holds the heights in flight, from tip.height+1.
-	heights []*heightState
-
-	// Each of these belongs to the file that declares its type.
-	peers         peerTable
-	participation participation
-	upcoming      upcomingProposers
-	batches       batchState
-	relayed       relayedBatchState
-	signing       signingQueues
-	rejoin        rejoinState
-	catchUp       syncState
-	sharing       syncSharing
-	downloads     downloadChecks
-	snapshots     snapshotState
-	pruning       pruneState
-	timing        timing
-
-	deferred     []deferredMessage
-	evidence     []chain.Evidence // Verified and not yet on chain.
-	stopDeadline time.Duration    // Nonzero once BeginStop is called.
+	now          time.Duration // When the current input arrived.
+	nextTick     time.Duration
+	stopDeadline time.Duration  // Nonzero once BeginStop is called.
+	peerEpochs   []*chain.Epoch // The last argument of Environment.OnEpochs.
 	counters     Counters
 }
+
+// getView returns the view for the next call of a component.
+func (r *Replica) getView() component.View {
+	view := r.log.GetView(r.now)
+	view.IsStopping, view.IsSuspended = r.stopDeadline != 0, r.snapshots.IsSuspended()
+	view.Fence = r.voter.Rejoin.GetFence(view.IsSuspended)
+	return view
+}
+
+func (r *Replica) readClock() { r.now = r.env.Clock.GetMonotonic() }
+
+func (r *Replica) hasFailed() bool { return r.env.GetFailure() != nil }
 
 // Advance performs all work that the inputs so far and the clock allow. It returns the monotonic time
 // of the next call. After an error the process must exit; nothing further is signed or sent.
 func (r *Replica) Advance() (time.Duration, error) {
-	if r.failure != nil {
-		return 0, r.failure
+	if r.hasFailed() {
+		return 0, r.env.GetFailure()
 	}
-	r.now, r.nextWake = r.env.Clock.GetMonotonic(), relay.Never
+	r.readClock()
+	r.env.ClearDeadline()
 	// Other validators wait for what this one relays, so that leaves before any local work.
 	r.flushNetwork()
 	if r.now >= r.nextTick {
 		r.runTick()
 	}
-	r.wakeAt(r.nextTick)
-	if r.advanceSnapshot(); r.isSuspended() && r.failure == nil {
+	r.env.WakeAt(r.nextTick)
+	if r.snapshots.Advance(r.getView(), !r.log.IsSyncing()) {
+		r.voter.ClearHeights()
+	}
+	if !r.snapshots.IsSuspended() {
+		r.voter.Rejoin.Advance(r.getView(), r.peers)
+		r.applyRejoinChanges()
+		r.receiver.Advance(r.getView())
+		for !r.hasFailed() && r.advanceHeights() {
+		}
+		r.advanceCatchUp()
+		r.admission.SpreadBatches(r.getView())
+	}
+	if !r.hasFailed() {
 		r.flushNetwork()
-		return r.nextWake, nil
 	}
-	r.advanceRejoin()
-	r.applyRejoinChanges()
-	r.startDecoding()
-	r.verifyBatches()
-	for r.failure == nil && r.advanceHeights() {
-	}
-	r.advanceSync()
-	r.spreadAcceptedBatches()
-	if r.failure == nil {
-		r.flushNetwork()
-	}
-	return r.nextWake, r.failure
-}
-
-func (r *Replica) runTick() {
-	r.nextTick = r.now + tickInterval
-	r.router.SendProbes(r.buildProbe())
-	r.updatePeerSummary()
-	r.updateNetworkRoundTrip()
-	r.resendLocalBatches()
-	r.removeExpiredHolds()
-	r.requestRejoinAnswers()
-	r.updateSnapshotNeed()
-	r.pruneBlocks()
+	return r.env.GetDeadline(), r.env.GetFailure()
 }
 
 func (r *Replica) flushNetwork() {
-	r.wakeAt(r.router.Flush())
-	r.wakeAt(r.outbox.Flush(r.now))
+	r.env.WakeAt(r.env.Router.Flush())
+	r.env.WakeAt(r.env.Outbox.Flush(r.now))
 }
 
-func (r *Replica) wakeAt(deadline time.Duration) { r.nextWake = min(r.nextWake, deadline) }
+func (r *Replica) runTick() {
+	r.nextTick = r.now + component.TickInterval
+	view := r.getView()
+	r.peers.RunTick(view)
+	r.admission.ResendBatches(view)
+	r.pool.RunTick(r.now)
+	r.voter.Rejoin.RepeatRequests(view, r.peers)
+	r.server.RunTick(r.now)
+	r.snapshots.RunTick(view)
+	r.log.PruneBlocks(view)
+}
 
-// hasReached reports whether deadline has passed, and otherwise schedules an Advance for it.
-func (r *Replica) hasReached(deadline time.Duration) bool {
-	if r.now < deadline {
-		r.wakeAt(deadline)
+// advanceHeights gives each height one turn, lowest first, and reports whether to repeat.
+func (r *Replica) advanceHeights() (hasChanged bool) {
+	view := r.getView()
+	for height := view.Height + 1; height <= view.Height+r.env.PipelineDepth; height++ {
+		if view.Epochs.GetAt(height).Parameters.ProtocolVersion > chain.LatestProtocolVersion {
+			break
+		}
+		step := r.pipeline.AdvanceHeight(view, height)
+		r.voter.QueueMessages(step.Unsigned)
+		if step.Decision != nil {
+			r.appendDecision(step.Decision)
+			return true
+		}
+		hasChanged = hasChanged || step.HasChanged
+		r.applyRejoinChanges()
+		r.sendOwnMessages()
 	}
-	return r.now >= deadline
+	if r.pipeline.FinishTurn(r.now) && r.receiver.HasUnverified() {
+		r.env.WakeAt(r.now)
+	}
+	return hasChanged
 }
 
-func (r *Replica) fail(err error) {
-	if r.failure == nil {
-		r.failure = err
+// advanceCatchUp decides downloaded blocks and requests further ones.
+func (r *Replica) advanceCatchUp() {
+	r.downloader.CheckBlocks(r.getView())
+	for range catchup.BlocksPerTurn {
+		if r.hasFailed() || !r.log.HasCapacity() {
+			return
+		}
+		downloaded := r.downloader.TakeBlock(r.getView())
+		if downloaded == nil {
+			break
+		}
+		r.voter.CheckOwnSignature(r.now, nil, downloaded.Certificate)
+		r.applyRejoinChanges()
+		if decision := r.pipeline.DecideCertified(r.getView(), downloaded.Block, downloaded.Certificate); decision != nil {
+			r.appendDecision(decision)
+		}
+	}
+	if !r.snapshots.IsDownloading() {
+		r.downloader.RequestBlocks(r.getView(), r.pipeline.HasLikelyWinner())
 	}
 }
 
-func (r *Replica) getWallMs() int64 { return r.env.Clock.GetWallTime().UnixMilli() }
+func (r *Replica) appendDecision(decision *commitlog.Decision) {
+	r.log.AppendDecision(r.now, decision)
+	r.admission.RecordCommit(decision.BatchBytes)
+	r.pool.RemoveCommitted(decision.Block.BatchIDs, decision.TimeMs)
+	r.downloader.RecordDecision(decision.Height)
+	r.moveWindow()
+}
 
-// GetStore returns the block log, whose read methods are safe from any goroutine.
-func (r *Replica) GetStore() *store.Store { return r.store }
+// moveWindow tells the components of a new tip.
+func (r *Replica) moveWindow() {
+	view := r.getView()
+	r.pipeline.MoveWindow(view, r.voter.MoveWindow(view))
+	r.updatePeerEpochs()
+	r.peers.Participation.UpdateEpoch(view)
+	r.updateRelays()
+	r.updateSigning()
+	r.applyRejoinChanges()
+	for _, message := range r.pipeline.TakeFutureMessages() {
+		if err := r.handleConsensusMessage(message.Sender, message.DecodeMessage(), message.ArrivalMs); err != nil {
+			message.Sender.RejectMessage(r.now, err)
+		}
+	}
+}
 
-// GetLedger returns the ledger, whose read methods are safe from any goroutine.
-func (r *Replica) GetLedger() *ledger.Ledger { return r.ledger }
+func (r *Replica) updatePeerEpochs() {
+	if epochs := r.log.ListPeerEpochs(r.snapshots.GetOfferedEpoch()); !slices.Equal(epochs, r.peerEpochs) {
+		r.peerEpochs = epochs
+		r.host.OnEpochs(epochs...)
+	}
+}
+
+func (r *Replica) updateRelays() { r.peers.UpdateRelays(r.getView(), r.pipeline.GetExcluded()) }
+
+func (r *Replica) updateSigning() {
+	for _, change := range r.voter.UpdateSigning(r.getView()) {
+		r.voter.RepeatVotes(r.pipeline.ApplySigningChange(change))
+	}
+}
+
+// applyRejoinChanges shows the voter the votes that may be its own, and acts on a changed fence.
+func (r *Replica) applyRejoinChanges() {
+	for _, vote := range r.pipeline.TakeOwnVotes() {
+		r.voter.Rejoin.CheckOwnVote(vote)
+	}
+	if r.voter.Rejoin.TakeChange() {
+		r.updateSigning()
+		r.peers.AnnounceState(r.getView())
+	}
+}
+
+func (r *Replica) sendOwnMessages() {
+	for _, message := range r.voter.ReleaseMessages(r.getView()) {
+		r.pipeline.SendOwnMessage(r.now, message)
+	}
+}
+
+// runAsync is component.Environment.RunAsync.
+func (r *Replica) runAsync(job func() func(component.View)) {
+	r.host.RunAsync(func() func() {
+		completion := job()
+		if completion == nil {
+			return nil
+		}
+		return func() {
+			r.readClock()
+			completion(r.getView())
+			r.handleJobResults()
+		}
+	})
+}
+
+// handleJobResults acts on what a sync or an installation may have made durable.
+func (r *Replica) handleJobResults() {
+	if r.snapshots.TakeInstalled() {
+		r.env.RecordFailure(r.resumeFromSnapshot())
+	}
+	if r.hasFailed() {
+		return
+	}
+	r.voter.Rejoin.ReportCleanLog()
+	for block := r.log.ApplyNextBlock(); block != nil; block = r.log.ApplyNextBlock() {
+		r.voter.Rejoin.PruneLog(block.Header.Height)
+		r.host.OnCommit(block)
+	}
+	r.sendOwnMessages()
+}
+
+// emitEvent is component.Environment.Emit.
+func (r *Replica) emitEvent(reported event.Event) {
+	r.counters.CountEvent(reported)
+	if _, isVote := reported.(event.VoteSent); !isVote || r.config.Options.LogVotes {
+		event.Log(r.host.Logger, reported)
+	}
+	if r.host.OnEvent != nil {
+		r.host.OnEvent(reported)
+	}
+}

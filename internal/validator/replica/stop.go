@@ -1,8 +1,9 @@
 package replica
 
 import (
-	"slices"
 	"time"
+
+	"github.com/wickerline/wickerline/internal/validator/peers"
 )
 
 // stopTimeout bounds a graceful stop when the chain does not move.
@@ -12,11 +13,10 @@ const stopTimeout = 3 * time.Second
 // the schedule excludes it, so that its exit fails no round.
 func (r *Replica) BeginStop() {
 	if r.stopDeadline == 0 {
-		r.now = r.env.Clock.GetMonotonic()
+		r.readClock()
 		r.stopDeadline = r.now + stopTimeout
-		r.sendProbeToAll()
-		r.updatePeerSummary()
-		r.updateRouterView()
+		r.peers.AnnounceState(r.getView())
+		r.updateRelays()
 	}
 }
 
@@ -25,13 +25,12 @@ func (r *Replica) CanExit() bool {
 	if r.stopDeadline == 0 {
 		return false
 	}
-	active := r.getActive()
-	if !active.isSigning || r.snapshots.isInstalling || r.now >= r.stopDeadline {
+	if !r.voter.IsSigning() || r.now >= r.stopDeadline {
 		return true
 	}
-	stoppingStake := active.epoch.Validators[active.self].Stake + r.sumPeerStake(func(p *peer) bool { return p.isStopping })
-	isBeyondExclusion := active.epoch.ExceedsOneThird(stoppingStake) || !r.canPeersCommit()
-	return isBeyondExclusion || !slices.ContainsFunc(r.heights, func(state *heightState) bool {
-		return state.self != noValidator && !state.schedule.GetExcluded().Has(state.self)
-	})
+	view := r.getView()
+	stoppingStake := view.Epoch.Validators[view.Self].Stake +
+		r.peers.SumStake(view.Epoch, func(p *peers.Peer) bool { return p.IsStopping })
+	isBeyondExclusion := view.Epoch.ExceedsOneThird(stoppingStake) || !r.peers.CanPeersCommit(view)
+	return isBeyondExclusion || r.pipeline.IsSelfExcluded()
 }

@@ -16,25 +16,25 @@ func init() {
 // MaxBlockBatches is more batches than any valid block holds.
 const MaxBlockBatches = chain.MaxBlockBytesLimit / chain.MinBatchBytes
 
-// Outline is a manifest with short batch IDs. A proposal of 250 batches then takes two packets, and a
+// CompactBlock is a manifest with short batch IDs. A proposal of 250 batches then takes two packets, and a
 // much larger one still fits the initial congestion window of an idle connection.
-type Outline struct {
+type CompactBlock struct {
 	Header   *chain.Header
 	Evidence []chain.Evidence
 	ShortIDs []chain.ShortID
 }
 
-// NewOutline returns the outline of manifest.
-func NewOutline(manifest *chain.Manifest) *Outline {
-	outline := &Outline{Header: manifest.Header, Evidence: manifest.Evidence}
+// NewCompactBlock returns the compact block of manifest.
+func NewCompactBlock(manifest *chain.Manifest) *CompactBlock {
+	compact := &CompactBlock{Header: manifest.Header, Evidence: manifest.Evidence}
 	for _, id := range manifest.BatchIDs {
-		outline.ShortIDs = append(outline.ShortIDs, chain.Shorten(id))
+		compact.ShortIDs = append(compact.ShortIDs, chain.Shorten(id))
 	}
-	return outline
+	return compact
 }
 
-// EncodeTo appends the outline.
-func (o *Outline) EncodeTo(w *codec.Writer) {
+// EncodeTo appends the compact block.
+func (o *CompactBlock) EncodeTo(w *codec.Writer) {
 	o.Header.EncodeTo(w)
 	codec.PutList(w, o.Evidence)
 	w.PutUint32(uint32(len(o.ShortIDs)))
@@ -43,19 +43,19 @@ func (o *Outline) EncodeTo(w *codec.Writer) {
 	}
 }
 
-func readOutline(r *codec.Reader) *Outline {
-	o := &Outline{Header: chain.ReadHeader(r), Evidence: chain.ReadBlockEvidence(r)}
+func readCompactBlock(r *codec.Reader) *CompactBlock {
+	o := &CompactBlock{Header: chain.ReadHeader(r), Evidence: chain.ReadBlockEvidence(r)}
 	o.ShortIDs = codec.ReadList(r, 8, func(r *codec.Reader) chain.ShortID { return chain.ShortID(r.ReadUint64()) })
 	if len(o.ShortIDs) > MaxBlockBatches {
-		r.Fail("outline names %d batches; the limit is %d", len(o.ShortIDs), MaxBlockBatches)
+		r.Fail("compact block names %d batches; the limit is %d", len(o.ShortIDs), MaxBlockBatches)
 	}
 	return o
 }
 
-// Proposal is a proposer's signature with the block's outline.
+// Proposal is a proposer's signature with the compact block.
 type Proposal struct {
-	Vote    chain.Vote
-	Outline *Outline
+	Vote         chain.Vote
+	CompactBlock *CompactBlock
 	// Quorum holds the prevotes for the block in Vote.ValidRound; it is nil for a new block.
 	Quorum *chain.Certificate
 }
@@ -66,15 +66,15 @@ func (*Proposal) GetType() Type { return TypeProposal }
 // EncodeTo implements Message.
 func (m *Proposal) EncodeTo(w *codec.Writer) {
 	m.Vote.EncodeTo(w)
-	m.Outline.EncodeTo(w)
+	m.CompactBlock.EncodeTo(w)
 	if m.Quorum != nil {
 		m.Quorum.EncodeTo(w)
 	}
 }
 
 func readProposal(r *codec.Reader) *Proposal {
-	m := &Proposal{Vote: chain.ReadVote(r), Outline: readOutline(r)}
-	vote, header := m.Vote, m.Outline.Header
+	m := &Proposal{Vote: chain.ReadVote(r), CompactBlock: readCompactBlock(r)}
+	vote, header := m.Vote, m.CompactBlock.Header
 	if vote.Step != chain.StepPropose || vote.Height != header.Height || vote.BlockHash != header.ComputeHash() {
 		r.Fail("proposal at height %d does not sign its header", vote.Height)
 	}

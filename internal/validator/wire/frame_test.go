@@ -27,7 +27,7 @@ func buildManifest() *chain.Manifest {
 func buildProposal() *Proposal {
 	manifest := buildManifest()
 	hash := manifest.Header.ComputeHash()
-	proposal := &Proposal{Vote: buildVote(chain.StepPropose, 2, hash), Outline: NewOutline(manifest), Quorum: NewSingleVote(buildVote(chain.StepPrevote, 1, hash)).Certificate}
+	proposal := &Proposal{Vote: buildVote(chain.StepPropose, 2, hash), CompactBlock: NewCompactBlock(manifest), Quorum: NewSingleVote(buildVote(chain.StepPrevote, 1, hash)).Certificate}
 	proposal.Vote.ValidRound = 1
 	return proposal
 }
@@ -86,9 +86,11 @@ func TestMalformedFramesAreRefusedWithTheirCause(t *testing.T) {
 		"has hop 200":                 EncodeFrame(0, &Relayed{Hop: 200, Content: new(Batches)}),
 		"batch has 127 bytes":         EncodeFrame(0, &Batches{[][]byte{make([]byte, chain.MinBatchBytes-1)}}, &RejoinRequest{}),
 		"does not match its header":   EncodeFrame(0, &Manifest{manifest}),
-		"does not sign its header":    encodeChangedProposal(func(p *Proposal) { p.Outline.Header.TimeMs++ }),
+		"does not sign its header":    encodeChangedProposal(func(p *Proposal) { p.CompactBlock.Header.TimeMs++ }),
 		"lacks the prevotes":          encodeChangedProposal(func(p *Proposal) { p.Quorum.Round = 0 }),
-		"17 items of evidence":        encodeChangedProposal(func(p *Proposal) { p.Outline.Evidence = slices.Repeat(p.Outline.Evidence, chain.MaxBlockEvidence+1) }),
+		"17 items of evidence": encodeChangedProposal(func(p *Proposal) {
+			p.CompactBlock.Evidence = slices.Repeat(p.CompactBlock.Evidence, chain.MaxBlockEvidence+1)
+		}),
 	} {
 		_, err := DecodeFrame(data)
 		require.ErrorContains(t, err, expectedError)

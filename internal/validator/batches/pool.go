@@ -1,0 +1,122 @@
+// Package batches owns the batches that wait for a block. Admission takes them from clients and spreads
+// them, Receiver takes them from peers and verifies them, and Pool holds them for proposals.
+package batches
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/mempool"
+	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/relay"
+)
+
+const (
+	// minFeedbackDelay covers bundling and verification, on top of the one-way delay.
+	minFeedbackDelay = 20 * time.Millisecond
+	// highLoadBytes of pending batches are reached at about 35,000 transfers a second, or in a backlog.
+	highLoadBytes = 4 << 20
+)
+
+// Registry tells whose batches may execute.
+type Registry interface {
+	CheckSigner(signer string, key chain.PublicKey) bool
+}
+
+// Pool holds the verified batches, and gives each to the proposed blocks that name it.
+type Pool struct {
+	peers    *peers.Table
+	registry Registry
+	mempool  *mempool.Pool
+
+	assemblies []*Assembly
+	// deferredUntil keeps batches that travel as bulk data out of this validator's proposals until they
+	// have had time to reach everyone. Otherwise one firm's large batch would delay the whole block.
+	deferredUntil map[chain.ShortID]time.Duration
+	// IsProposerSoon means that this validator builds one of the next blocks. The pipeline sets it.
+	IsProposerSoon bool
+}
+
+// NewPool returns an empty pool.
+func NewPool(table *peers.Table, registry Registry) *Pool {
+	return &Pool{peers: table, registry: registry, mempool: mempool.New(), deferredUntil: map[chain.ShortID]time.Duration{}}
+}
+
+// GetSize returns the number of pending batches and their bytes.
+func (p *Pool) GetSize() (batchCount, byteCount int) { return p.mempool.GetSize() }
+
+// HasEligible reports whether a pending batch is eligible, deferred or not.
+func (p *Pool) HasEligible(isEligible func(*chain.Batch) bool) bool {
+	return p.mempool.HasEligible(isEligible)
+}
+
+// SelectBatches returns eligible batches of at most maxBytes in all for the block at height.
+func (p *Pool) SelectBatches(now time.Duration, height uint64, maxBytes int, isEligible func(*chain.Batch) bool) []*chain.Batch {
+	return p.mempool.Select(maxBytes, height, func(batch *chain.Batch) bool {
+		return now >= p.deferredUntil[batch.GetShortID()] && isEligible(batch)
+	})
+}
+
+// RemoveCommitted removes the batches of a decided block, and those whose deadline precedes its time.
+func (p *Pool) RemoveCommitted(batchIDs []chain.Hash, blockTimeMs int64) {
+	p.mempool.Update(batchIDs, blockTimeMs)
+}
+
+// RunTick forgets the deferrals that have ended.
+func (p *Pool) RunTick(now time.Duration) {
+	maps.DeleteFunc(p.deferredUntil, func(_ chain.ShortID, until time.Duration) bool { return until <= now })
+}
+
+// OpenAssembly returns an empty assembly, which gets each batch that arrives until CloseAssembly.
+func (p *Pool) OpenAssembly() *Assembly {
+	assembly := &Assembly{mempool: p.mempool}
+	p.assemblies = append(p.assemblies, assembly)
+	return assembly
+}
+
+// CloseAssembly stops giving batches to assembly.
+func (p *Pool) CloseAssembly(assembly *Assembly) {
+	p.assemblies = slices.DeleteFunc(p.assemblies, func(other *Assembly) bool { return other == assembly })
+}
+
+func (p *Pool) offerBatch(batch *chain.Batch) {
+	for _, assembly := range p.assemblies {
+		assembly.addBatch(batch)
+	}
+}
+
+func (p *Pool) isProposed(id chain.Hash) bool {
+	return slices.ContainsFunc(p.assemblies, func(assembly *Assembly) bool { return assembly.FindBatch(id) != nil })
+}
+
+func (p *Pool) isMissing(id chain.Hash) bool {
+	return slices.ContainsFunc(p.assemblies, func(assembly *Assembly) bool { return assembly.isMissing(id) })
+}
+
+func (p *Pool) isAdmissible(view component.View, batch *chain.Batch) bool {
+	return !p.mempool.IsKnown(batch.GetShortID()) && batch.DeadlineMs >= view.TimeMs &&
+		p.registry.CheckSigner(batch.Signer, batch.Key)
+}
+
+func (p *Pool) isLoadHigh() bool {
+	_, pendingBytes := p.mempool.GetSize()
+	return pendingBytes >= highLoadBytes
+}
+
+// shouldDefer reports whether the batches of a message of byteCount are deferred. Under high load all
+// are: validators then decode and verify them ahead of the proposal instead of after it.
+func (p *Pool) shouldDefer(byteCount int) bool { return byteCount >= relay.BulkBytes || p.isLoadHigh() }
+
+func (p *Pool) deferBatch(now time.Duration, batch *chain.Batch) {
+	p.deferredUntil[batch.GetShortID()] = now + p.peers.GetNetworkRoundTrip()
+}
+
+func (p *Pool) describeNetwork(view component.View) mempool.Network {
+	return mempool.Network{
+		MaxBlockBytes: view.Epoch.Parameters.MaxBlockBytes, ValidatorCount: len(view.Epoch.Validators),
+		FeedbackDelay: p.peers.GetNetworkRoundTrip()/2 + minFeedbackDelay,
+	}
+}

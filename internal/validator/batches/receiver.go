@@ -1,0 +1,234 @@
+package batches
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/relay"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+const (
+	// Batches wait until verifyBatchCount have gathered, since a larger signature batch is cheaper per
+	// signature, unless a block needs them or verifyDelay has passed.
+	verifyBatchCount = 48
+	verifyDelay      = 100 * time.Millisecond
+	// Beyond these bounds the validator's thread does the work itself, which slows the senders.
+	maxUnverifiedBatches = 512
+	maxUndecodedBytes    = 4 << 20
+)
+
+// Receiver holds peers' batches on their way to the pool. Decoding and verification run off the
+// validator's thread unless a block waits for them, so that they delay no vote.
+type Receiver struct {
+	env  *component.Environment
+	pool *Pool
+
+	undecoded      []*receivedMessage
+	undecodedBytes int // Includes the messages whose decoding is running.
+	isDecoding     bool
+
+	unverified      []unverifiedBatch
+	unverifiedSince time.Duration
+	// unverifiedIDs also holds the batches whose verification is running.
+	unverifiedIDs map[chain.Hash]bool
+	isVerifying   bool
+}
+
+type unverifiedBatch struct {
+	*chain.Batch
+	sender     *peers.Peer
+	isDeferred bool
+}
+
+// receivedMessage is a peer's message, and the result of decoding it.
+type receivedMessage struct {
+	sender  *peers.Peer
+	message *wire.Batches
+	batches []*chain.Batch
+	err     error
+}
+
+// decodeBatches keeps the well-formed batches. A relay forwards what it has not checked, so one bad
+// batch does not discard the others.
+func (m *receivedMessage) decodeBatches(chainID chain.Hash) {
+	for _, encoded := range m.message.Encoded {
+		// The copy keeps one pending batch from retaining its whole frame.
+		switch batch, err := chain.DecodeBatch(bytes.Clone(encoded)); {
+		case err != nil:
+			m.err = err
+		case batch.ChainID != chainID:
+			m.err = fmt.Errorf("batch of %s belongs to chain %s", batch.Signer, batch.ChainID)
+		default:
+			m.batches = append(m.batches, batch)
+		}
+	}
+}
+
+// NewReceiver returns a receiver that feeds pool.
+func NewReceiver(env *component.Environment, pool *Pool) *Receiver {
+	return &Receiver{env: env, pool: pool, unverifiedIDs: map[chain.Hash]bool{}}
+}
+
+// HandleBatches queues the batches of message.
+func (r *Receiver) HandleBatches(view component.View, sender *peers.Peer, message *wire.Batches) {
+	if r.pool.peers.IsFarBehind(view) {
+		return // These batches will be in the blocks that catch-up downloads.
+	}
+	received, byteCount := &receivedMessage{sender: sender, message: message}, message.CountBytes()
+	if byteCount >= relay.StripedBytes && r.undecodedBytes+byteCount <= maxUndecodedBytes {
+		r.undecoded, r.undecodedBytes = append(r.undecoded, received), r.undecodedBytes+byteCount
+		return
+	}
+	received.decodeBatches(r.env.ChainID)
+	r.queueUnverified(view, received)
+}
+
+// HasUnverified reports whether decoded batches wait for their verification to start.
+func (r *Receiver) HasUnverified() bool { return len(r.unverified) > 0 }
+
+// Advance starts the decoding and the verification that are due.
+func (r *Receiver) Advance(view component.View) {
+	r.startDecoding()
+	r.verifyBatches(view)
+}
+
+// startDecoding decodes the queued messages, in one job at a time.
+func (r *Receiver) startDecoding() {
+	if len(r.undecoded) == 0 || r.isDecoding {
+		return
+	}
+	messages, byteCount := r.undecoded, r.undecodedBytes
+	r.undecoded, r.isDecoding = nil, true
+	r.env.RunAsync(func() func(component.View) {
+		for _, received := range messages {
+			received.decodeBatches(r.env.ChainID)
+		}
+		return func(view component.View) {
+			r.undecodedBytes, r.isDecoding = r.undecodedBytes-byteCount, false
+			for _, received := range messages {
+				r.queueUnverified(view, received)
+			}
+		}
+	})
+}
+
+// queueUnverified queues the useful batches for verification.
+func (r *Receiver) queueUnverified(view component.View, received *receivedMessage) {
+	sender, isDeferred := received.sender, r.pool.shouldDefer(received.message.CountBytes())
+	if received.err != nil {
+		sender.RejectMessage(view.Now, received.err)
+	}
+	for _, batch := range received.batches {
+		if r.unverifiedIDs[batch.ID] || !r.shouldVerify(view, sender, batch) {
+			continue
+		}
+		if len(r.unverified) == 0 {
+			r.unverifiedSince = view.Now
+		}
+		r.unverified, r.unverifiedIDs[batch.ID] = append(r.unverified, unverifiedBatch{batch, sender, isDeferred}), true
+		if len(r.unverified) >= maxUnverifiedBatches {
+			r.verifyBatches(view)
+		}
+	}
+}
+
+// shouldVerify reports whether batch is useful and its sender may cause a check.
+func (r *Receiver) shouldVerify(view component.View, sender *peers.Peer, batch *chain.Batch) bool {
+	return !sender.BatchChecks.IsSpent(view.Now) && r.canPool(view, batch) ||
+		!sender.MissingBatchChecks.IsSpent(view.Now) && r.pool.isMissing(batch.ID)
+}
+
+// canPool reports whether the pool would take batch if its signature is valid.
+func (r *Receiver) canPool(view component.View, batch *chain.Batch) bool {
+	return r.pool.isAdmissible(view, batch) &&
+		r.pool.mempool.HasCapacity(batch.Signer, r.pool.describeNetwork(view).GetPoolLimits(), true)
+}
+
+// verifyBatches checks the signatures of the queued batches if that is due.
+func (r *Receiver) verifyBatches(view component.View) {
+	if len(r.unverified) == 0 {
+		return
+	}
+	isUrgent := len(r.unverified) >= maxUnverifiedBatches ||
+		r.pool.IsProposerSoon && slices.ContainsFunc(r.unverified, func(b unverifiedBatch) bool { return !b.isDeferred }) ||
+		slices.ContainsFunc(r.pool.assemblies, (*Assembly).isWaitingForBatches)
+	if !isUrgent && (r.isVerifying ||
+		len(r.unverified) < verifyBatchCount && !r.env.HasReached(view.Now, r.unverifiedSince+verifyDelay)) {
+		return
+	}
+	batches, checks := r.unverified, make([]chain.SignatureCheck, len(r.unverified))
+	r.unverified = nil
+	for index, batch := range batches {
+		checks[index] = batch.GetSignatureCheck()
+	}
+	if isUrgent {
+		r.admitBatches(view, batches, r.env.Verifier.VerifyEach(checks))
+		return
+	}
+	r.isVerifying = true
+	r.env.RunAsync(func() func(component.View) {
+		validity := r.env.Verifier.VerifyEach(checks)
+		return func(view component.View) {
+			r.isVerifying = false
+			r.admitBatches(view, batches, validity)
+		}
+	})
+}
+
+func (r *Receiver) admitBatches(view component.View, batches []unverifiedBatch, validity []bool) {
+	limits := r.pool.describeNetwork(view).GetPoolLimits()
+	for index, batch := range batches {
+		delete(r.unverifiedIDs, batch.ID)
+		if !validity[index] {
+			r.rejectBatch(view.Now, batch)
+			continue
+		}
+		r.pool.offerBatch(batch.Batch)
+		// A full pool drops the batch; its origin sends it again.
+		if r.pool.isAdmissible(view, batch.Batch) && r.pool.mempool.Add(batch.Batch, limits, true) == nil && batch.isDeferred {
+			r.pool.deferBatch(view.Now, batch.Batch)
+		}
+	}
+}
+
+// rejectBatch also charges for the valid batches that the failure made be checked singly.
+func (r *Receiver) rejectBatch(now time.Duration, batch unverifiedBatch) {
+	batch.sender.BatchChecks.ChargeChecks(now, verifyBatchCount)
+	if r.pool.isMissing(batch.ID) {
+		batch.sender.MissingBatchChecks.ChargeChecks(now, verifyBatchCount)
+	}
+	batch.sender.RejectMessage(now, fmt.Errorf("batch of %s has an invalid signature", batch.Signer))
+}
+
+// CanRelay reports whether message may be passed on. It checks a suspect's bundle at once, so that the
+// next hop does not blame this validator.
+func (r *Receiver) CanRelay(view component.View, sender *peers.Peer, message *wire.Batches) bool {
+	if !sender.IsSuspect(view.Now) {
+		return true
+	}
+	if sender.BatchChecks.IsSpent(view.Now) {
+		return false
+	}
+	var checks []chain.SignatureCheck
+	isChecked := map[chain.Hash]bool{}
+	for _, encoded := range message.Encoded {
+		batch, err := chain.DecodeBatch(encoded)
+		if err != nil || batch.ChainID != r.env.ChainID || r.unverifiedIDs[batch.ID] {
+			return false // Repeating a queued batch must not cause further checks.
+		}
+		if r.canPool(view, batch) && !isChecked[batch.ID] {
+			checks, isChecked[batch.ID] = append(checks, batch.GetSignatureCheck()), true
+		}
+	}
+	isValid := !slices.Contains(r.env.Verifier.VerifyEach(checks), false)
+	if !isValid {
+		sender.BatchChecks.ChargeChecks(view.Now, 2*len(checks))
+	}
+	return isValid
+}

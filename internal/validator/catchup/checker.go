@@ -1,0 +1,90 @@
+package catchup
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/validator/blocksync"
+	"github.com/wickerline/wickerline/internal/validator/component"
+)
+
+// blocksPerJob keeps the validator's thread supplied. At most twice as many blocks are decoded ahead.
+const blocksPerJob = BlocksPerTurn
+
+// CheckedBlock is a downloaded block, and the result of checking it against an epoch.
+type CheckedBlock struct {
+	Block       *chain.Block
+	Certificate *chain.Certificate
+
+	height  uint64
+	encoded blocksync.Block
+	epoch   *chain.Epoch
+	err     error
+}
+
+func (b *CheckedBlock) checkBlock(env *component.Environment) {
+	var blockErr, certificateErr error
+	b.Block, blockErr = codec.Decode(b.encoded.Block, chain.ReadBlock)
+	b.Certificate, certificateErr = codec.Decode(b.encoded.Certificate, chain.ReadCertificate)
+	switch b.err = errors.Join(blockErr, certificateErr); {
+	case b.err != nil:
+	case b.Block.Header.Height != b.height:
+		b.err = fmt.Errorf("block has height %d", b.Block.Header.Height)
+	default:
+		b.err = chain.Commit{Header: b.Block.Header, Certificate: b.Certificate}.Verify(env.ChainID, b.epoch, env.Verifier)
+	}
+}
+
+// blockChecker decodes downloaded blocks and verifies their certificates off the validator's thread,
+// which meanwhile executes the blocks before them.
+type blockChecker struct {
+	env        *component.Environment
+	checked    []*CheckedBlock // In height order.
+	isChecking bool
+}
+
+func (c *blockChecker) startJob(view component.View, requests *blocksync.Syncer) {
+	c.checked = slices.DeleteFunc(c.checked, func(b *CheckedBlock) bool { return b.height <= view.Height })
+	if len(c.checked) > 0 && c.checked[0].height != view.Height+1 {
+		c.checked = nil // A rejected block has left a gap.
+	}
+	if c.isChecking || len(c.checked) > blocksPerJob {
+		return
+	}
+	var blocks []*CheckedBlock
+	for height := view.Height + uint64(len(c.checked)) + 1; len(blocks) < blocksPerJob; height++ {
+		encoded, found := requests.GetBlock(height)
+		if !found {
+			break
+		}
+		blocks = append(blocks, &CheckedBlock{height: height, encoded: encoded, epoch: view.Epochs.GetAt(height)})
+	}
+	if len(blocks) == 0 {
+		return
+	}
+	c.isChecking = true
+	c.env.RunAsync(func() func(component.View) {
+		for _, b := range blocks {
+			b.checkBlock(c.env)
+		}
+		return func(component.View) { c.checked, c.isChecking = append(c.checked, blocks...), false }
+	})
+}
+
+// takeBlock removes and returns the block after the tip, or nil. Its epoch was a guess if it was beyond
+// the heights in flight, so a block is checked again if that guess was wrong.
+func (c *blockChecker) takeBlock(view component.View) *CheckedBlock {
+	if len(c.checked) == 0 {
+		return nil
+	}
+	next := c.checked[0]
+	c.checked = slices.Delete(c.checked, 0, 1)
+	if next.epoch != view.Epoch {
+		next.epoch = view.Epoch
+		next.checkBlock(c.env)
+	}
+	return next
+}

@@ -1,0 +1,117 @@
+// Package catchup brings a validator that is behind to its peers' height, and serves those that are
+// behind it. Downloader obtains blocks with their certificates, Snapshots obtains the whole state, and
+// Server answers for both. They run beside consensus; there is no mode to enter or leave.
+package catchup
+
+import (
+	"time"
+
+	"github.com/wickerline/wickerline/internal/validator/blocksync"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/event"
+	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+const (
+	// gracePeriod is how long consensus may take to reach a peer's height before blocks are requested.
+	gracePeriod  = 200 * time.Millisecond
+	planInterval = 100 * time.Millisecond
+	// BlocksPerTurn is how many downloaded blocks the driver decides before it takes other inputs.
+	BlocksPerTurn = 4
+)
+
+// Downloader requests the blocks above the tip, and checks them.
+type Downloader struct {
+	env      *component.Environment
+	peers    *peers.Table
+	requests *blocksync.Syncer
+	checker  blockChecker
+	sharing  siteSharing
+
+	behindSince time.Duration // When a peer first claimed a height above the current tip; 0 if none does.
+	nextPlan    time.Duration
+	// lastHeight is the last block that came from a peer. The next one needs no grace period.
+	lastHeight uint64
+}
+
+// NewDownloader returns an idle downloader. rotation makes validators start with different sources.
+func NewDownloader(env *component.Environment, table *peers.Table, rotation int) *Downloader {
+	return &Downloader{env: env, peers: table, requests: blocksync.New(rotation), checker: blockChecker{env: env}}
+}
+
+// ClearRequests forgets the requests and the unchecked blocks, after the tip has jumped.
+func (d *Downloader) ClearRequests(rotation int) { d.requests = blocksync.New(rotation) }
+
+// ForgetPeer drops the request to a peer that has disconnected.
+func (d *Downloader) ForgetPeer(now time.Duration, name string) { d.requests.ForgetPeer(now, name) }
+
+// HandleResponse buffers the requested blocks of response.
+func (d *Downloader) HandleResponse(view component.View, sender *peers.Peer, response *wire.SyncResponse) {
+	d.env.Emit(event.BlocksReceived{Peer: sender.Name, Height: response.Height, Count: len(response.Blocks)})
+	d.requests.HandleResponse(view.Now, view.Height, sender.Name, response)
+	d.nextPlan = view.Now
+}
+
+// RecordDecision takes the height of a new tip, whether it was downloaded or not.
+func (d *Downloader) RecordDecision(height uint64) {
+	d.behindSince = 0
+	d.requests.RemoveBlock(height)
+}
+
+// CheckBlocks starts to decode and verify the next downloaded blocks.
+func (d *Downloader) CheckBlocks(view component.View) { d.checker.startJob(view, d.requests) }
+
+// TakeBlock returns the block after the tip with its verified certificate, or nil.
+func (d *Downloader) TakeBlock(view component.View) *CheckedBlock {
+	block := d.checker.takeBlock(view)
+	if block == nil {
+		return nil
+	}
+	d.nextPlan = view.Now
+	d.env.WakeAt(view.Now)
+	if block.err != nil {
+		d.env.Emit(event.DownloadRejected{Peer: block.encoded.Peer, Height: block.height, Err: block.err})
+		d.requests.Reject(view.Now, block.encoded.Peer)
+		d.checker.checked = nil
+		return nil
+	}
+	d.lastHeight = block.height
+	d.env.Emit(event.BlockDownloaded{Height: block.height})
+	return block
+}
+
+// RequestBlocks sends the requests that are due. hasProposal means that consensus holds a block that is
+// likely to follow the tip.
+func (d *Downloader) RequestBlocks(view component.View, hasProposal bool) {
+	if d.peers.GetClaimedHeight() <= view.Height {
+		return
+	}
+	if d.behindSince == 0 {
+		d.behindSince = view.Now
+	}
+	networkHeight := d.peers.GetNetworkHeight()
+	isUrgent := d.lastHeight == view.Height && !hasProposal || networkHeight > view.Height+d.env.PipelineDepth
+	if !isUrgent && !d.env.HasReached(view.Now, d.behindSince+gracePeriod) || !d.env.HasReached(view.Now, d.nextPlan) {
+		return
+	}
+	d.nextPlan = view.Now + planInterval
+	d.env.WakeAt(d.nextPlan)
+	sources := d.sharing.preferOwnSite(view, d.peers, listSources(view, d.peers))
+	for _, request := range d.requests.PlanRequests(view.Now, view.Height, sources) {
+		d.env.Emit(event.BlocksRequested{
+			Peer: request.Peer, Height: request.Message.Height, Count: request.Message.Count,
+			Tip: view.Height, NetworkHeight: networkHeight,
+		})
+		d.env.SendControl(request.Peer, &request.Message)
+	}
+}
+
+func listSources(view component.View, table *peers.Table) (sources []blocksync.Source) {
+	for _, p := range table.ListPeers() {
+		sources = append(sources, blocksync.Source{
+			Peer: p.Name, BaseHeight: p.BaseHeight, Height: p.Height, RoundTrip: table.GetRoundTrip(view, p),
+		})
+	}
+	return sources
+}

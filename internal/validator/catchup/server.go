@@ -1,0 +1,95 @@
+package catchup
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/wickerline/wickerline/internal/ledger"
+	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/validator/blocksync"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/event"
+	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/relay"
+	"github.com/wickerline/wickerline/internal/validator/statesync"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+// What requests count in a peer's budget.
+const (
+	blockRequestCostBytes = 256 << 10 // Bounds the reads in progress until their size is known.
+	offerCostBytes        = 4 << 20
+	minPartCostBytes      = 16 << 10
+)
+
+// Server answers requests for blocks and snapshots. It reads off the validator's thread, and sends on
+// the bulk connection.
+type Server struct {
+	env       *component.Environment
+	network   relay.Network
+	blockLog  *store.Store
+	snapshots *statesync.Server
+}
+
+// NewServer returns a server of blockLog and state.
+func NewServer(env *component.Environment, network relay.Network, blockLog *store.Store, state *ledger.Ledger, logger *slog.Logger) *Server {
+	return &Server{env: env, network: network, blockLog: blockLog, snapshots: statesync.NewServer(state, blockLog, logger)}
+}
+
+// RunTick releases the snapshots that no peer reads any more.
+func (s *Server) RunTick(now time.Duration) { s.snapshots.ExpireLeases(now) }
+
+// AnswerBlockRequest sends the applied blocks that request names.
+func (s *Server) AnswerBlockRequest(view component.View, sender *peers.Peer, request *wire.SyncRequest) {
+	if !sender.TryServe(view.Now, blockRequestCostBytes) {
+		return
+	}
+	s.env.Outbox.FrameCounts[relay.ClassData]++
+	s.env.RunAsync(func() func(component.View) {
+		response, byteCount, err := s.readBlocks(request, view.AppliedHeight)
+		s.network.Send(sender.Name, true, wire.EncodeFrame(view.AppliedHeight, response))
+		return func(view component.View) {
+			sender.ChargeServedBytes(view.Now, byteCount)
+			if err != nil {
+				s.env.Emit(event.BlockNotServed{Peer: sender.Name, Height: request.Height + uint64(len(response.Blocks)), Err: err})
+			}
+		}
+	})
+}
+
+// readBlocks returns the blocks that precede an error too.
+func (s *Server) readBlocks(request *wire.SyncRequest, maxHeight uint64) (response *wire.SyncResponse, byteCount int, err error) {
+	response = &wire.SyncResponse{Height: request.Height}
+	for height := request.Height; height <= maxHeight && len(response.Blocks) < request.Count; height++ {
+		block, certificate, err := s.blockLog.ReadEncoded(height)
+		if err != nil {
+			return response, byteCount, err
+		}
+		response.Blocks = append(response.Blocks, wire.EncodedBlock{Block: block, Certificate: certificate})
+		if byteCount += len(block) + len(certificate); byteCount >= blocksync.ResponseBytes {
+			break
+		}
+	}
+	return response, byteCount, nil
+}
+
+// AnswerSnapshotRequest offers a snapshot.
+func (s *Server) AnswerSnapshotRequest(view component.View, sender *peers.Peer, request *wire.SnapshotRequest) {
+	if !view.IsSuspended && sender.TryServe(view.Now, offerCostBytes) {
+		s.sendAnswer(view, sender, s.snapshots.AnswerSnapshotRequest(view.Now, sender.Name, request))
+	}
+}
+
+// AnswerPartRequest sends a chunk of an offered snapshot.
+func (s *Server) AnswerPartRequest(view component.View, sender *peers.Peer, request *wire.PartRequest) {
+	if sender.TryServe(view.Now, int(min(max(request.Length, minPartCostBytes), statesync.ChunkBytes))) {
+		s.sendAnswer(view, sender, s.snapshots.AnswerPartRequest(view.Now, sender.Name, request))
+	}
+}
+
+func (s *Server) sendAnswer(view component.View, receiver *peers.Peer, buildMessage func() wire.Message) {
+	s.env.Outbox.FrameCounts[relay.ClassData]++
+	s.env.RunInBackground(func() {
+		s.network.Send(receiver.Name, true, wire.EncodeFrame(view.AppliedHeight, buildMessage()))
+	})
+}

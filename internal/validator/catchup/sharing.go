@@ -1,0 +1,63 @@
+package catchup
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/internal/validator/blocksync"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/peers"
+)
+
+const (
+	// A validator stops relying on its own site for sharingWindow if that gave it fewer than
+	// minSharedHeights blocks in the previous window.
+	sharingWindow    = 2 * time.Second
+	minSharedHeights = 30
+	// leaderSlack keeps validators at about the same height from taking the lead from each other.
+	leaderSlack = 24
+	// heightReportInterval is how often a validator that is far behind tells its site its height.
+	heightReportInterval = 150 * time.Millisecond
+)
+
+// siteSharing lets a site that is far behind download each block once: the first of its validators at
+// the site's highest height asks other sites, and the rest ask each other.
+type siteSharing struct {
+	windowEnd        time.Duration
+	windowHeight     uint64
+	isSiteTooSlow    bool
+	nextHeightReport time.Duration
+}
+
+// preferOwnSite returns only the local sources while another local validator leads the download.
+func (s *siteSharing) preferOwnSite(view component.View, table *peers.Table, sources []blocksync.Source) []blocksync.Source {
+	if !table.IsFarBehind(view) || view.Self == component.NoValidator {
+		*s = siteSharing{}
+		return sources
+	}
+	if view.Now >= s.windowEnd {
+		s.isSiteTooSlow = s.windowEnd != 0 && !s.isSiteTooSlow && view.Height < s.windowHeight+minSharedHeights
+		s.windowEnd, s.windowHeight = view.Now+sharingWindow, view.Height
+	}
+	isReportDue := view.Now >= s.nextHeightReport
+	if isReportDue {
+		s.nextHeightReport = view.Now + heightReportInterval
+	}
+	var localNames []string
+	hasLeader := false
+	for _, index := range view.Epoch.GetSiteMembers(view.Epoch.GetSiteIndex(view.Self)) {
+		p := table.FindPeer(view.Epoch.Validators[index].Name)
+		if p == nil {
+			continue
+		}
+		localNames = append(localNames, p.Name)
+		hasLeader = hasLeader || p.Height > view.Height+leaderSlack || index < view.Self && p.Height+leaderSlack >= view.Height
+		if isReportDue {
+			table.SendProbe(view, p.Name)
+		}
+	}
+	if !hasLeader || s.isSiteTooSlow {
+		return sources
+	}
+	return slices.DeleteFunc(sources, func(source blocksync.Source) bool { return !slices.Contains(localNames, source.Peer) })
+}

@@ -1,0 +1,35 @@
+package commitlog
+
+import (
+	"fmt"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger"
+)
+
+// ExecuteBlock executes block on top of parent, or of the committed state if parent is nil. An error is
+// a local failure, not a verdict on the block.
+func (l *Log) ExecuteBlock(parent *ledger.Execution, block *chain.Block) (*ledger.Execution, error) {
+	return l.Ledger.Execute(parent, ledger.Input{
+		Height: block.Header.Height, TimeMs: block.Header.TimeMs, Batches: block.Batches, Evidence: block.Evidence,
+	})
+}
+
+// CheckExecution compares what header claims with the local execution of its block.
+func CheckExecution(header *chain.Header, execution *ledger.Execution) error {
+	switch {
+	case header.OperationCount != len(execution.Results) || header.ResultsRoot != execution.Tree.GetRoot():
+		return fmt.Errorf("results root is %s; local execution gives %s", header.ResultsRoot, execution.Tree.GetRoot())
+	case header.StateHash != execution.StateHash:
+		return fmt.Errorf("state hash is %s; local execution gives %s", header.StateHash, execution.StateHash)
+	case header.NextEpochHash != execution.NextEpoch.GetHash():
+		return fmt.Errorf("next epoch is %s; local execution gives %s", header.NextEpochHash, execution.NextEpoch.GetHash())
+	}
+	return nil
+}
+
+// NewDivergenceError reports that the certified block at height is invalid here, for cause.
+func NewDivergenceError(height uint64, cause error) error {
+	return fmt.Errorf("local state diverges from the certified block at height %d (%w); "+
+		"empty the data directory and start again to rebuild it from peers", height, cause)
+}

@@ -1,0 +1,222 @@
+// Package commitlog owns the decided chain: the tip, the epochs, the durability of the block log, the
+// ledger's committed state, and pruning.
+//
+// A block is decided once its certificate is known. It is applied, which makes it visible to clients,
+// once the block log has synced that certificate.
+package commitlog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger"
+	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/event"
+)
+
+const (
+	// recentHeaderCount covers the headers that the schedules of all heights in flight depend on.
+	recentHeaderCount = 16
+	// maxUnappliedBlocks bounds the downloaded blocks that wait for the disk.
+	maxUnappliedBlocks = 16
+	// previousEpochHeights is how long the previous epoch's validators remain peers.
+	previousEpochHeights = 20
+	// maxProposalAge bounds the effect of a wrong clock on the estimate of when a block was proposed.
+	maxProposalAge = 400 * time.Millisecond
+)
+
+// ErrBinaryTooOld ends a validator that does not implement the active protocol version.
+var ErrBinaryTooOld = errors.New("binary is too old")
+
+// BlockReference is what a child needs to know of its parent.
+type BlockReference struct {
+	Height uint64
+	Hash   chain.Hash
+	TimeMs int64
+	// ProposedAt estimates, on the local monotonic clock, when the block was proposed.
+	ProposedAt time.Duration
+	Execution  *ledger.Execution // nil for the ledger's state at start.
+	IsFull     bool              // The block may have had no capacity for a pending batch.
+}
+
+// EstimateProposalTime converts the time of a block that arrives at now to the monotonic clock.
+func EstimateProposalTime(env *component.Environment, now time.Duration, blockTimeMs int64) time.Duration {
+	return now - min(max(env.Clock.GetWallTime().Sub(time.UnixMilli(blockTimeMs)), 0), maxProposalAge)
+}
+
+// Decision is an executed child of the tip with its certificate.
+type Decision struct {
+	BlockReference
+	Block       *chain.Block
+	Certificate *chain.Certificate
+	BatchBytes  int
+}
+
+type unappliedBlock struct {
+	reference BlockReference
+	block     *chain.CommittedBlock
+	position  store.Position
+}
+
+// Log is the decided chain.
+type Log struct {
+	// Store and Ledger have read methods that are safe from any goroutine.
+	Store  *store.Store
+	Ledger *ledger.Ledger
+
+	env     *component.Environment
+	genesis *chain.Genesis
+	sync    component.LogSync[store.Position]
+	pruner  pruner
+
+	tip, applied BlockReference
+	tipPosition  store.Position
+	progressAt   time.Duration
+	unapplied    []unappliedBlock
+	headers      []*chain.Header
+	epochs       *chain.EpochHistory
+	// nextEpoch is the epoch of the height after the tip, and self this firm's index in it.
+	nextEpoch *chain.Epoch
+	self      int
+	// storedBlocks holds the undecided blocks that the block log held at start.
+	storedBlocks []*chain.Block
+}
+
+// GetView returns the fields of the view that describe the chain.
+func (l *Log) GetView(now time.Duration) component.View {
+	return component.View{
+		Now: now, Height: l.tip.Height, TimeMs: l.tip.TimeMs, IsFull: l.tip.IsFull, ProgressAt: l.progressAt,
+		TipPosition: l.tipPosition, SyncedPosition: l.sync.Synced, AppliedHeight: l.applied.Height,
+		Epoch: l.nextEpoch, Self: l.self, Epochs: l.epochs,
+	}
+}
+
+// GetTip returns the last decided block.
+func (l *Log) GetTip() BlockReference { return l.tip }
+
+// GetApplied returns the last block that clients may see.
+func (l *Log) GetApplied() BlockReference { return l.applied }
+
+// ListRecentHeaders returns the headers that end at the tip. The caller must not change the slice.
+func (l *Log) ListRecentHeaders() []*chain.Header { return l.headers }
+
+// FindStoredBlock returns an undecided block that the block log held at start, or nil.
+func (l *Log) FindStoredBlock(height uint64, hash chain.Hash) *chain.Block {
+	for _, block := range l.storedBlocks {
+		if block.Header.Height == height && block.Header.ComputeHash() == hash {
+			return block
+		}
+	}
+	return nil
+}
+
+// SaveBlock starts to make an undecided block durable, and returns the position that covers it.
+func (l *Log) SaveBlock(block *chain.Block) store.Position {
+	position := l.Store.AppendBlock(block)
+	l.sync.RequestSync(position)
+	return position
+}
+
+// IsSyncing reports whether a sync of the block log is running.
+func (l *Log) IsSyncing() bool { return l.sync.IsRunning }
+
+// HasCapacity reports whether catch-up may append another block.
+func (l *Log) HasCapacity() bool {
+	return l.isVersionSupported() && len(l.unapplied) < maxUnappliedBlocks
+}
+
+// AppendDecision makes a block the tip, and starts to make its certificate durable.
+func (l *Log) AppendDecision(now time.Duration, decision *Decision) {
+	execution := decision.Execution
+	block := &chain.CommittedBlock{
+		Block: decision.Block, Certificate: decision.Certificate, Results: execution.Results, Tree: execution.Tree,
+	}
+	position := l.Store.AppendCommit(block, l.recordEpoch(execution.NextEpoch))
+	l.sync.RequestSync(position)
+	l.unapplied = append(l.unapplied, unappliedBlock{decision.BlockReference, block, position})
+	l.headers = append(l.headers, block.Header)
+	l.headers = slices.Delete(l.headers, 0, max(0, len(l.headers)-recentHeaderCount))
+	l.storedBlocks = slices.DeleteFunc(l.storedBlocks, func(stored *chain.Block) bool {
+		return stored.Header.Height <= decision.Height
+	})
+	l.setTip(now, decision.BlockReference, position)
+	l.env.Emit(event.BlockDecided{Height: decision.Height, BatchBytes: decision.BatchBytes})
+}
+
+func (l *Log) setTip(now time.Duration, tip BlockReference, position store.Position) {
+	l.tip, l.tipPosition, l.progressAt = tip, position, now
+	l.nextEpoch = l.epochs.GetAt(tip.Height + 1)
+	l.self = component.FindIndex(l.nextEpoch, l.env.Name)
+	l.stopIfUnsupported()
+}
+
+// recordEpoch returns epoch if it is new, and otherwise nil.
+func (l *Log) recordEpoch(epoch *chain.Epoch) *chain.Epoch {
+	if epoch.Number == l.epochs.GetLatest().Number {
+		return nil
+	}
+	l.epochs.AppendTrusted(epoch)
+	l.env.Emit(event.EpochScheduled{Epoch: epoch})
+	return epoch
+}
+
+// ApplyNextBlock commits the oldest decided block to the ledger if its certificate is durable, and
+// returns it. Otherwise it returns nil.
+func (l *Log) ApplyNextBlock() *chain.CommittedBlock {
+	if len(l.unapplied) == 0 || l.unapplied[0].position > l.sync.Synced {
+		return nil
+	}
+	next := l.unapplied[0]
+	if err := l.Ledger.Commit(next.reference.Execution, next.block.Header); err != nil {
+		l.env.RecordFailure(fmt.Errorf("apply block %d: %w", next.reference.Height, err))
+		return nil
+	}
+	l.unapplied = slices.Delete(l.unapplied, 0, 1)
+	l.setApplied(next.reference)
+	l.env.Emit(event.BlockApplied{CommittedBlock: next.block})
+	l.stopIfUnsupported()
+	return next.block
+}
+
+func (l *Log) setApplied(applied BlockReference) {
+	l.applied, l.env.Outbox.SenderHeight = applied, applied.Height
+}
+
+func (l *Log) isVersionSupported() bool {
+	return l.nextEpoch.Parameters.ProtocolVersion <= chain.LatestProtocolVersion
+}
+
+// stopIfUnsupported ends the validator once the last block that it understands is applied.
+func (l *Log) stopIfUnsupported() {
+	if !l.isVersionSupported() && len(l.unapplied) == 0 {
+		l.env.RecordFailure(fmt.Errorf("%w: protocol version %d is active from height %d, and this binary implements "+
+			"up to version %d; upgrade wickerline and start it again",
+			ErrBinaryTooOld, l.nextEpoch.Parameters.ProtocolVersion, l.tip.Height+1, chain.LatestProtocolVersion))
+	}
+}
+
+// ListPeerEpochs returns the epochs whose validators are peers, the current one first: those of the
+// heights in flight, the previous one, which may still need the blocks that end it, and the latest known
+// one. offered is the latest epoch that a snapshot offer has proved, or nil.
+func (l *Log) ListPeerEpochs(offered *chain.Epoch) []*chain.Epoch {
+	var epochs []*chain.Epoch
+	for offset := range l.env.PipelineDepth {
+		epochs = append(epochs, l.epochs.GetAt(l.tip.Height+1+offset))
+	}
+	epochs = slices.Compact(epochs)
+	lastNumber, latest := epochs[len(epochs)-1].Number, l.epochs.GetLatest()
+	if l.nextEpoch.Number > 0 && l.tip.Height < l.nextEpoch.StartHeight+previousEpochHeights {
+		epochs = append(epochs, l.epochs.GetAt(l.nextEpoch.StartHeight-1))
+	}
+	if offered != nil && offered.Number > latest.Number {
+		latest = offered
+	}
+	if latest.Number > lastNumber {
+		epochs = append(epochs, latest)
+	}
+	return epochs
+}

@@ -1,0 +1,75 @@
+package component
+
+import (
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/event"
+	"github.com/wickerline/wickerline/internal/validator/relay"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+// Environment is a validator's identity, and the sinks for its components' effects. It holds no
+// component's state.
+type Environment struct {
+	Name          string
+	ChainID       chain.Hash
+	PipelineDepth uint64
+
+	Clock    relay.Clock
+	Verifier chain.Verifier
+	Outbox   *relay.Outbox
+	Router   *relay.Router
+	// Emit reports an event.
+	Emit func(event.Event)
+	// RunAsync runs job off the validator's thread, and then the completion that job returns, if not
+	// nil, on it.
+	RunAsync func(job func() (completion func(View)))
+
+	deadline time.Duration
+	failure  error
+}
+
+// ClearDeadline forgets the deadlines so far. Each component names its own again as it advances.
+func (e *Environment) ClearDeadline() { e.deadline = relay.Never }
+
+// GetDeadline returns the earliest deadline since ClearDeadline.
+func (e *Environment) GetDeadline() time.Duration { return e.deadline }
+
+// WakeAt asks the driver to advance the components again at deadline.
+func (e *Environment) WakeAt(deadline time.Duration) { e.deadline = min(e.deadline, deadline) }
+
+// HasReached reports whether deadline has passed at now, and otherwise calls WakeAt for it.
+func (e *Environment) HasReached(now, deadline time.Duration) bool {
+	if now < deadline {
+		e.WakeAt(deadline)
+	}
+	return now >= deadline
+}
+
+// RecordFailure ends the validator, for a failed sync, a diverged ledger or an unsupported protocol
+// version. The first error that is not nil stands.
+func (e *Environment) RecordFailure(err error) {
+	if e.failure == nil {
+		e.failure = err
+	}
+}
+
+// GetFailure returns the error that has ended the validator, or nil.
+func (e *Environment) GetFailure() error { return e.failure }
+
+// GetWallMs returns the time of day in Unix milliseconds.
+func (e *Environment) GetWallMs() int64 { return e.Clock.GetWallTime().UnixMilli() }
+
+// SendControl sends a message that carries neither votes nor batches.
+func (e *Environment) SendControl(peer string, message wire.Message) {
+	e.Outbox.Send(peer, relay.ClassControl, message)
+}
+
+// RunInBackground runs job off the validator's thread.
+func (e *Environment) RunInBackground(job func()) {
+	e.RunAsync(func() func(View) {
+		job()
+		return nil
+	})
+}

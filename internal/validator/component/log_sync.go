@@ -1,0 +1,44 @@
+package component
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/wickerline/wickerline/internal/validator/event"
+)
+
+// LogSync runs one sync of a log at a time; requests that arrive meanwhile share the next one.
+type LogSync[Position ~uint64] struct {
+	Environment *Environment
+	Name        string
+	// Sync makes the log durable and returns its position. It runs off the validator's thread.
+	Sync func() (Position, error)
+	// BuildEvent returns the event of a sync that took duration.
+	BuildEvent func(duration time.Duration) event.Event
+
+	Requested, Synced Position
+	IsRunning         bool
+}
+
+// RequestSync makes Synced reach position.
+func (l *LogSync[Position]) RequestSync(position Position) {
+	l.Requested = max(l.Requested, position)
+	if l.IsRunning || l.Synced >= l.Requested {
+		return
+	}
+	l.IsRunning = true
+	startedAt := l.Environment.Clock.GetMonotonic()
+	l.Environment.RunAsync(func() func(View) {
+		synced, err := l.Sync()
+		return func(view View) {
+			if err != nil {
+				l.Environment.RecordFailure(fmt.Errorf("sync %s: %w", l.Name, err))
+			}
+			if l.Environment.GetFailure() == nil {
+				l.Synced, l.IsRunning = synced, false
+				l.Environment.Emit(l.BuildEvent(view.Now - startedAt))
+				l.RequestSync(0)
+			}
+		}
+	})
+}

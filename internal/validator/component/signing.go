@@ -1,0 +1,28 @@
+package component
+
+import (
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+// OwnMessage is a vote or proposal of this validator. The pipeline asks for it with only the ballot of
+// Vote, and the voter returns it signed once it may leave.
+type OwnMessage struct {
+	Vote chain.Vote
+	// Lock holds the prevotes behind a precommit for a block, and DataPosition covers that block in the
+	// block log.
+	Lock         *chain.Certificate
+	DataPosition store.Position
+	// Proposal is set for chain.StepPropose.
+	Proposal *wire.Proposal
+}
+
+// SigningChange tells the pipeline that the voter has started or stopped signing at Height.
+type SigningChange struct {
+	Height    uint64
+	IsSigning bool
+	// LoggedVotes and Lock are the signing log's records of Height.
+	LoggedVotes []chain.Vote
+	Lock        *chain.Certificate
+}

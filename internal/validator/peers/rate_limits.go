@@ -1,0 +1,109 @@
+package peers
+
+import (
+	"time"
+
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/event"
+	"github.com/wickerline/wickerline/internal/validator/relay"
+)
+
+const (
+	// A peer may request servedBytesPerSecond, and servedBurst's worth at once.
+	servedBytesPerSecond = 32 << 20
+	servedBurst          = 300 * time.Millisecond
+	// wastedCheckCost allows 100 wasted checks a second in each budget, and wasteBurst's worth at once.
+	wastedCheckCost = 10 * time.Millisecond
+	wasteBurst      = time.Second
+	// faultPenalty is the charge for an invalid first-hand signature, which proves its sender faulty.
+	faultPenalty = 10 * time.Second
+	// suspectDuration is how long after a rejected message a peer's batches are verified before they are relayed.
+	suspectDuration = time.Minute
+)
+
+// CheckBudget limits the signature checks that a peer may cause in vain.
+type CheckBudget struct{ budget relay.Budget }
+
+// IsSpent reports whether the peer may cause no further check now.
+func (b *CheckBudget) IsSpent(now time.Duration) bool { return b.budget.IsSpent(now, wasteBurst) }
+
+// ChargeChecks charges checkCount checks that failed or added nothing.
+func (b *CheckBudget) ChargeChecks(now time.Duration, checkCount int) {
+	b.budget.Charge(now, time.Duration(checkCount)*wastedCheckCost)
+}
+
+// RateLimits is a peer's use of this validator's resources.
+//
+// Signature checks that fail or add nothing are charged to the peer that caused them, and a peer whose
+// budget is spent is ignored. Relays forward unverified content, so a faulty member can spend an honest
+// peer's budgets for that. It cannot spend the first-hand budget, which covers what the peer has signed
+// or verified itself, and liveness needs only first-hand messages. See journal/peer-budgets.md.
+type RateLimits struct {
+	env      *component.Environment
+	peerName string
+
+	served                         relay.Budget
+	firstHandChecks, relayedChecks CheckBudget
+	// MissingBatchChecks covers only the batches that a proposed block lacks, so fetching outlasts BatchChecks.
+	BatchChecks, MissingBatchChecks CheckBudget
+
+	suspectUntil     time.Duration
+	nextRejectionLog time.Duration
+}
+
+// TryServe reports whether the peer may have an answer of byteCount bytes now, and if so charges it.
+func (l *RateLimits) TryServe(now time.Duration, byteCount int) bool {
+	if l.served.IsSpent(now, servedBurst) {
+		return false
+	}
+	l.ChargeServedBytes(now, byteCount)
+	return true
+}
+
+// ChargeServedBytes charges an answer that is already sent.
+func (l *RateLimits) ChargeServedBytes(now time.Duration, byteCount int) {
+	l.served.Charge(now, time.Duration(byteCount)*time.Second/servedBytesPerSecond)
+}
+
+// RejectMessage records a malformed or invalid message.
+func (l *RateLimits) RejectMessage(now time.Duration, err error) {
+	isThrottled := now < l.nextRejectionLog
+	if !isThrottled {
+		l.nextRejectionLog = now + component.TickInterval
+	}
+	l.suspectUntil = now + suspectDuration
+	l.env.Emit(event.MessageRejected{Peer: l.peerName, Err: err, IsThrottled: isThrottled})
+}
+
+// IsSuspect reports whether a message of the peer was rejected recently.
+func (l *RateLimits) IsSuspect(now time.Duration) bool { return now < l.suspectUntil }
+
+// Source is the peer that delivered a proposal, votes or evidence, and whether it vouches for them.
+type Source struct {
+	*Peer
+	IsFirstHand bool
+}
+
+func (s Source) getCheckBudget() *CheckBudget {
+	if s.IsFirstHand {
+		return &s.firstHandChecks
+	}
+	return &s.relayedChecks
+}
+
+// IsRateLimited reports whether the source's messages are ignored now.
+func (s Source) IsRateLimited(now time.Duration) bool { return s.getCheckBudget().IsSpent(now) }
+
+// ChargeUselessChecks charges checks that added nothing.
+func (s Source) ChargeUselessChecks(now time.Duration, checkCount int) {
+	s.getCheckBudget().ChargeChecks(now, checkCount)
+}
+
+// ChargeFailedChecks charges a failed batch of checks, which is then repeated one by one.
+func (s Source) ChargeFailedChecks(now time.Duration, checkCount int) {
+	s.ChargeUselessChecks(now, 2*checkCount)
+	if s.IsFirstHand {
+		s.firstHandChecks.budget.Charge(now, faultPenalty)
+		s.env.Emit(event.PeerFaulty{Peer: s.Name})
+	}
+}

@@ -1,0 +1,227 @@
+// Package peers owns what a validator knows of the others: their connections and claims, the round
+// trips to them, their rate limits, and whether they take part in consensus.
+package peers
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/relay"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+const (
+	// farBehindHeights is the lag, beyond the heights in flight, from which a validator is not ready.
+	farBehindHeights = 12
+	// MaxRoundTrip caps a measured round trip in timeouts; a slower link counts as failed.
+	MaxRoundTrip   = 400 * time.Millisecond
+	localRoundTrip = 10 * time.Millisecond
+)
+
+// Peer is a connected peer. Apart from RateLimits, everything in it is the peer's own claim.
+type Peer struct {
+	Name        string
+	Height      uint64
+	HasHeight   bool
+	BaseHeight  uint64
+	FenceHeight uint64
+	IsStopping  bool
+	// ClockOffset is the peer's clock minus the local clock, from the last probe.
+	ClockOffset time.Duration
+
+	*RateLimits
+}
+
+// BlockLog tells which blocks this validator can serve.
+type BlockLog interface {
+	GetRange() (base, height uint64)
+}
+
+// Table holds the connected peers.
+type Table struct {
+	env      *component.Environment
+	blockLog BlockLog
+
+	byName     map[string]*Peer
+	sorted     []*Peer                // The values of byName, sorted by name.
+	rateLimits map[string]*RateLimits // They outlast connections.
+	// Participation tracks who votes and proposes.
+	Participation *Participation
+
+	claimedHeight, networkHeight uint64
+	isAnyWaiting                 bool
+	networkRoundTrip             time.Duration
+}
+
+// NewTable returns a table without peers.
+func NewTable(env *component.Environment, blockLog BlockLog) *Table {
+	t := &Table{env: env, blockLog: blockLog, byName: map[string]*Peer{}, rateLimits: map[string]*RateLimits{}}
+	t.Participation = &Participation{env: env, peersByName: t.byName}
+	return t
+}
+
+// AddPeer records a new connection to a peer that is not in the table.
+func (t *Table) AddPeer(view component.View, name string) *Peer {
+	t.rateLimits[name] = cmp.Or(t.rateLimits[name], &RateLimits{env: t.env, peerName: name})
+	p := &Peer{Name: name, FenceHeight: component.InfiniteFence, RateLimits: t.rateLimits[name]}
+	index, _ := slices.BinarySearchFunc(t.sorted, name, func(p *Peer, name string) int { return cmp.Compare(p.Name, name) })
+	t.byName[name], t.sorted = p, slices.Insert(t.sorted, index, p)
+	t.env.Router.SetConnected(name, true)
+	t.SendProbe(view, name)
+	return p
+}
+
+// RemovePeer records a lost connection.
+func (t *Table) RemovePeer(p *Peer) {
+	delete(t.byName, p.Name)
+	t.sorted = slices.DeleteFunc(t.sorted, func(other *Peer) bool { return other == p })
+	t.env.Router.SetConnected(p.Name, false)
+}
+
+// FindPeer returns the connected peer with name, or nil.
+func (t *Table) FindPeer(name string) *Peer { return t.byName[name] }
+
+// ListPeers returns the connected peers, sorted by name. The caller must not change the slice.
+func (t *Table) ListPeers() []*Peer { return t.sorted }
+
+// RecordFrame takes the height in the header of a frame from sender.
+func (t *Table) RecordFrame(sender *Peer, height uint64) {
+	sender.Height, sender.HasHeight = height, true
+	t.claimedHeight = max(t.claimedHeight, height)
+}
+
+// RunTick probes the sites and recomputes what depends on all peers.
+func (t *Table) RunTick(view component.View) {
+	t.env.Router.SendProbes(t.buildProbe(view))
+	t.updateSummary(view)
+	t.networkRoundTrip = 0
+	for _, roundTrip := range slices.Concat(t.env.Router.Links.ComputeShortestRoundTrips()...) {
+		if roundTrip < relay.SlowRoundTrip {
+			t.networkRoundTrip = max(t.networkRoundTrip, min(roundTrip, MaxRoundTrip))
+		}
+	}
+}
+
+func (t *Table) buildProbe(view component.View) wire.Probe {
+	baseHeight, _ := t.blockLog.GetRange()
+	return wire.Probe{ClockMs: t.env.GetWallMs(), BaseHeight: baseHeight, FenceHeight: view.Fence, IsStopping: view.IsStopping}
+}
+
+// SendProbe tells one peer this validator's state.
+func (t *Table) SendProbe(view component.View, name string) {
+	t.env.Router.SendProbe(name, t.buildProbe(view))
+}
+
+// AnnounceState tells all peers that this validator's fence has changed or that it is stopping.
+func (t *Table) AnnounceState(view component.View) {
+	probe := t.buildProbe(view)
+	for _, p := range t.sorted {
+		t.env.Router.SendProbe(p.Name, probe)
+	}
+	t.updateSummary(view)
+}
+
+// HandleProbe records and answers a probe. It reports whether sender has started or stopped waiting
+// for blocks, as IsAnyWaiting defines it.
+func (t *Table) HandleProbe(view component.View, sender *Peer, probe *wire.Probe) (hasChanged bool) {
+	wasWaiting := t.isWaiting(view, sender.IsStopping, sender.FenceHeight)
+	sender.BaseHeight, sender.FenceHeight, sender.IsStopping = probe.BaseHeight, probe.FenceHeight, probe.IsStopping
+	if roundTrip := t.env.Router.HandleProbe(sender.Name, probe); roundTrip > 0 {
+		sender.ClockOffset = time.UnixMilli(probe.ClockMs).Sub(t.env.Clock.GetWallTime().Add(-roundTrip / 2))
+	}
+	if probe.RequestID != 0 {
+		reply := t.buildProbe(view)
+		reply.ReplyID = probe.RequestID
+		t.env.Router.SendProbe(sender.Name, reply)
+	}
+	if hasChanged = t.isWaiting(view, sender.IsStopping, sender.FenceHeight) != wasWaiting; hasChanged {
+		t.updateSummary(view)
+	}
+	return hasChanged
+}
+
+func (t *Table) isWaiting(view component.View, isStopping bool, fence uint64) bool {
+	return isStopping || fence > view.Height && fence <= view.Height+2*t.env.PipelineDepth+2
+}
+
+func (t *Table) updateSummary(view component.View) {
+	t.claimedHeight, t.networkHeight = 0, 0
+	t.isAnyWaiting = t.isWaiting(view, view.IsStopping, view.Fence)
+	var stake uint64
+	compareHeights := func(a, b *Peer) int { return cmp.Compare(b.Height, a.Height) }
+	for _, p := range slices.SortedStableFunc(slices.Values(t.sorted), compareHeights) {
+		t.claimedHeight = max(t.claimedHeight, p.Height)
+		t.isAnyWaiting = t.isAnyWaiting || t.isWaiting(view, p.IsStopping, p.FenceHeight)
+		if index, isMember := view.Epoch.FindValidator(p.Name); isMember && t.networkHeight == 0 {
+			if stake += view.Epoch.Validators[index].Stake; view.Epoch.ExceedsOneThird(stake) {
+				t.networkHeight = p.Height
+			}
+		}
+	}
+}
+
+// GetClaimedHeight returns the highest height that a connected peer claims. It is not verified.
+func (t *Table) GetClaimedHeight() uint64 { return t.claimedHeight }
+
+// GetNetworkHeight returns the highest height that more than one third of stake claims.
+func (t *Table) GetNetworkHeight() uint64 { return t.networkHeight }
+
+// IsAnyWaiting reports whether a validator needs a few more blocks to start or stop signing.
+func (t *Table) IsAnyWaiting() bool { return t.isAnyWaiting }
+
+// IsFarBehind reports whether only catch-up can bring this validator to the network's height.
+func (t *Table) IsFarBehind(view component.View) bool {
+	return t.networkHeight > view.Height+t.env.PipelineDepth+farBehindHeights
+}
+
+// CanPeersCommit reports whether the peers that sign at the height after the tip form a quorum.
+func (t *Table) CanPeersCommit(view component.View) bool {
+	isSigning := func(p *Peer) bool { return p.FenceHeight <= max(view.Height, p.Height) }
+	return view.Epoch.IsQuorum(t.SumStake(view.Epoch, isSigning))
+}
+
+// SumStake returns the stake in epoch of the connected peers that match.
+func (t *Table) SumStake(epoch *chain.Epoch, matches func(*Peer) bool) (stake uint64) {
+	for _, validator := range epoch.Validators {
+		if p := t.byName[validator.Name]; p != nil && matches(p) {
+			stake += validator.Stake
+		}
+	}
+	return stake
+}
+
+// GetRoundTrip returns the measured round trip to the site of p. Until the first measurement it assumes
+// that only the local site is near.
+func (t *Table) GetRoundTrip(view component.View, p *Peer) time.Duration {
+	index, isMember := view.Epoch.FindValidator(p.Name)
+	if !isMember {
+		return MaxRoundTrip
+	}
+	site, assumed := view.Epoch.GetSiteIndex(index), MaxRoundTrip
+	if view.Self != component.NoValidator && site == view.Epoch.GetSiteIndex(view.Self) {
+		assumed = localRoundTrip
+	}
+	return cmp.Or(t.env.Router.Links.GetRoundTrip(site), assumed)
+}
+
+// GetLongestRoundTrip returns the longest round trip from this site to one that is not slow.
+func (t *Table) GetLongestRoundTrip() time.Duration {
+	return min(cmp.Or(t.env.Router.Links.GetLongestRoundTrip(), MaxRoundTrip), MaxRoundTrip)
+}
+
+// GetNetworkRoundTrip returns the longest round trip between any two sites that are not slow.
+func (t *Table) GetNetworkRoundTrip() time.Duration { return t.networkRoundTrip }
+
+// UpdateRelays keeps relay work away from the validators that are excluded or stopping.
+func (t *Table) UpdateRelays(view component.View, excluded chain.Bitmap) {
+	avoided := slices.Clone(excluded)
+	for index, validator := range view.Epoch.Validators {
+		if p := t.byName[validator.Name]; p != nil && p.IsStopping || index == view.Self && view.IsStopping {
+			avoided.Set(index)
+		}
+	}
+	t.env.Router.SetView(view.Height, view.Epoch, avoided)
+}

@@ -1,0 +1,178 @@
+package pipeline
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/ledger"
+	"github.com/wickerline/wickerline/internal/validator/batches"
+	"github.com/wickerline/wickerline/internal/validator/commitlog"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/consensus"
+	"github.com/wickerline/wickerline/internal/validator/event"
+)
+
+// blockOverheadBytes exceeds the largest header plus chain.MaxBlockEvidence.
+const blockOverheadBytes = 6 << 10
+
+var errParentLost = errors.New("parent is not the committed block")
+
+// candidate is a block that a height may decide, on its way from a hash to an executed block.
+type candidate struct {
+	commitlog.BlockReference
+	*batches.Assembly
+	block *chain.Block // Set once no batch is missing.
+	fetch fetchState
+
+	// The monotonic times at which the block passed each stage; 0 if it has not.
+	arrivedAt, assembledAt, executedAt, precommittedAt time.Duration
+
+	validity consensus.Validity
+	// parentExecution is what Execution was built on.
+	parentExecution *ledger.Execution
+}
+
+// assembler creates candidates and takes them through their stages.
+type assembler struct {
+	env  *component.Environment
+	log  *commitlog.Log
+	pool *batches.Pool
+}
+
+// getCandidate returns the candidate for hash, and creates it if needed.
+func (a assembler) getCandidate(now time.Duration, state *heightState, hash chain.Hash) *candidate {
+	if c := state.findCandidate(hash); c != nil {
+		return c
+	}
+	c := &candidate{BlockReference: commitlog.BlockReference{Height: state.height, Hash: hash}, Assembly: a.pool.OpenAssembly()}
+	state.candidates = append(state.candidates, c)
+	if block := a.log.FindStoredBlock(state.height, hash); block != nil {
+		a.setBlock(now, c, block)
+	}
+	return c
+}
+
+// keepCandidates drops the candidates of state that hashes does not name.
+func (a assembler) keepCandidates(state *heightState, hashes ...chain.Hash) {
+	state.candidates = slices.DeleteFunc(state.candidates, func(c *candidate) bool {
+		isDropped := !slices.Contains(hashes, c.Hash)
+		if isDropped {
+			a.pool.CloseAssembly(c.Assembly)
+		}
+		return isDropped
+	})
+}
+
+func (a assembler) setBlock(now time.Duration, c *candidate, block *chain.Block) {
+	if c.SetBlock(block) {
+		a.recordArrival(now, c, block.Header)
+	}
+}
+
+// recordArrival follows each new list of the candidate's batches.
+func (a assembler) recordArrival(now time.Duration, c *candidate, header *chain.Header) {
+	c.fetch = fetchState{waiters: c.fetch.waiters}
+	if c.arrivedAt == 0 {
+		c.arrivedAt, c.TimeMs = now, header.TimeMs
+		c.ProposedAt = commitlog.EstimateProposalTime(a.env, now, header.TimeMs)
+	}
+}
+
+// validateCandidate assembles and executes c as soon as its batches and its parent allow.
+func (a assembler) validateCandidate(view component.View, heights window, c *candidate) consensus.Validity {
+	if c.Err != nil {
+		return consensus.Invalid
+	}
+	if c.Manifest == nil {
+		return consensus.Unknown
+	}
+	if c.block == nil {
+		c.block, c.assembledAt = c.BuildBlock(), a.env.Clock.GetMonotonic()
+	}
+	parent, parentHash := a.log.GetTip(), c.Manifest.Header.ParentHash
+	if lower := heights.findHeight(c.Height - 1); lower != nil {
+		if lower.getValidity(parentHash) != consensus.Valid {
+			return consensus.Unknown
+		}
+		parent = lower.findCandidate(parentHash).BlockReference
+	} else if parentHash != parent.Hash {
+		c.Err = errParentLost
+		return consensus.Invalid
+	}
+	if c.block == nil {
+		return consensus.Unknown
+	}
+	if c.Execution == nil || c.parentExecution != parent.Execution {
+		if err := a.executeCandidate(view, heights.findHeight(c.Height), c, parent); err != nil {
+			a.env.RecordFailure(fmt.Errorf("execute block %d: %w", c.Height, err))
+			return consensus.Unknown
+		}
+	}
+	if c.Err != nil {
+		a.env.Emit(event.BlockInvalid{Height: c.Height, Hash: c.Hash, Err: c.Err})
+		return consensus.Invalid
+	}
+	return consensus.Valid
+}
+
+// executeCandidate sets c.Err or c.Execution. An error is a local failure, not a verdict.
+func (a assembler) executeCandidate(view component.View, state *heightState, c *candidate, parent commitlog.BlockReference) error {
+	if c.Err = a.checkBlock(state, c, parent); c.Err != nil {
+		return nil //nolint:nilerr // An invalid block is a verdict, not a failure.
+	}
+	execution, err := a.log.ExecuteBlock(parent.Execution, c.block)
+	if err != nil {
+		return err
+	}
+	if c.Err = commitlog.CheckExecution(c.block.Header, execution); c.Err == nil {
+		a.acceptExecution(view, c, parent, execution)
+		a.saveEarly(c)
+	}
+	return nil
+}
+
+func (a assembler) acceptExecution(view component.View, c *candidate, parent commitlog.BlockReference, execution *ledger.Execution) {
+	c.Execution, c.parentExecution, c.executedAt = execution, parent.Execution, a.env.Clock.GetMonotonic()
+	c.IsFull = c.CountBytes()+chain.MaxBatchBytes+blockOverheadBytes > view.Epoch.Parameters.MaxBlockBytes
+}
+
+// saveEarly starts to save a block of round 0, so that it is durable by the time of a precommit. Later
+// rounds may be many, and save their block only to precommit it.
+func (a assembler) saveEarly(c *candidate) {
+	if c.block.Header.Round == 0 {
+		a.log.SaveBlock(c.block)
+	}
+}
+
+// checkBlock applies the validity rules that need no execution.
+func (a assembler) checkBlock(state *heightState, c *candidate, parent commitlog.BlockReference) error {
+	header, parameters := c.Manifest.Header, state.epoch.Parameters
+	_, isAbsentInRange := state.epoch.SumStake(header.Absent)
+	size := len(codec.Encode(&chain.Block{Manifest: c.Manifest})) + c.CountBytes()
+	switch {
+	case header.ChainID != a.env.ChainID || header.Height != state.height || header.EpochHash != state.epoch.GetHash():
+		return errors.New("header names another chain, height or epoch")
+	case header.Round < 0 || header.Proposer != state.schedule.GetProposer(header.Round):
+		return fmt.Errorf("validator %d is not the proposer of round %d", header.Proposer, header.Round)
+	case header.TimeMs < getEarliestChildTime(parent, parameters):
+		return fmt.Errorf("time %d ms is too soon after the parent's %d ms", header.TimeMs, parent.TimeMs)
+	case !isAbsentInRange:
+		return errors.New("absent validators are outside the epoch")
+	case size > parameters.MaxBlockBytes:
+		return fmt.Errorf("block has %d bytes; the limit is %d", size, parameters.MaxBlockBytes)
+	}
+	for _, evidence := range c.Manifest.Evidence {
+		if err := evidence.Verify(a.env.ChainID, a.env.Verifier); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func getEarliestChildTime(parent commitlog.BlockReference, parameters chain.Parameters) int64 {
+	return parent.TimeMs + max(1, parameters.MinBlockIntervalMs)
+}

@@ -1,0 +1,69 @@
+package pipeline
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/event"
+	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+// evidencePool holds the verified equivocations that are not on chain yet, one per key.
+type evidencePool struct {
+	env     *component.Environment
+	ledger  *ledger.Ledger
+	pending []chain.Evidence
+}
+
+// reportEvidence sends an equivocation that this validator has found to everyone, so that any proposer
+// records it. It reports whether evidence is new.
+func (e *evidencePool) reportEvidence(evidence chain.Evidence) bool {
+	if !e.isNew(evidence.Key) {
+		return false
+	}
+	e.addEvidence(evidence)
+	e.env.Router.SendToAll(&wire.Evidence{Evidence: evidence})
+	return true
+}
+
+func (e *evidencePool) handleEvidence(now time.Duration, epoch *chain.Epoch, sender peers.Source, evidence chain.Evidence) (isNew bool, err error) {
+	isMember := slices.ContainsFunc(epoch.Validators, func(v chain.Validator) bool { return v.ConsensusKey == evidence.Key })
+	if !isMember || !e.isNew(evidence.Key) {
+		return false, nil
+	}
+	if err := evidence.Verify(e.env.ChainID, e.env.Verifier); err != nil {
+		sender.ChargeFailedChecks(now, 2)
+		return false, err
+	}
+	e.addEvidence(evidence)
+	return true, nil
+}
+
+func (e *evidencePool) addEvidence(evidence chain.Evidence) {
+	e.env.Emit(event.Equivocation{Evidence: evidence})
+	e.pending = append(e.pending, evidence)
+}
+
+func (e *evidencePool) isNew(key chain.PublicKey) bool {
+	return !e.ledger.HasEvidence(key) && !hasEvidenceFor(e.pending, key)
+}
+
+// selectEvidence returns the evidence for a block that extends the undecided ancestors.
+func (e *evidencePool) selectEvidence(ancestors []*candidate) []chain.Evidence {
+	selected := slices.DeleteFunc(slices.Clone(e.pending), func(evidence chain.Evidence) bool {
+		return slices.ContainsFunc(ancestors, func(c *candidate) bool { return hasEvidenceFor(c.Manifest.Evidence, evidence.Key) })
+	})
+	return selected[:min(len(selected), chain.MaxBlockEvidence)]
+}
+
+func (e *evidencePool) removeCommitted(committed []chain.Evidence) {
+	e.pending = slices.DeleteFunc(e.pending, func(evidence chain.Evidence) bool { return hasEvidenceFor(committed, evidence.Key) })
+}
+
+func hasEvidenceFor(list []chain.Evidence, key chain.PublicKey) bool {
+	return slices.ContainsFunc(list, func(evidence chain.Evidence) bool { return evidence.Key == key })
+}

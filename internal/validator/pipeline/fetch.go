@@ -1,0 +1,159 @@
+package pipeline
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/event"
+	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/relay"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+const (
+	// firstFetchDelay lets batches that are already on their way arrive.
+	firstFetchDelay = 40 * time.Millisecond
+	maxFetchDelay   = 3 * time.Second
+	// After maxCompactFetches the compact block itself may be wrong, and the manifest is fetched instead.
+	maxCompactFetches = 4
+	// fetchChunkBytes keeps each answer small, so that the first batches are usable early.
+	fetchChunkBytes = 128 << 10
+	// decidedCandidateCount blocks stay in memory for peers that are still fetching their batches.
+	decidedCandidateCount = 4
+)
+
+type fetchState struct {
+	nextAt       time.Duration // 0 until something is found missing.
+	attemptCount int
+	// waiters are the requests, one per peer across its connections, for data that the candidate does not hold yet.
+	waiters []fetchWaiter
+}
+
+type fetchWaiter struct {
+	peer    *peers.Peer
+	request *wire.Fetch
+}
+
+// fetcher asks peers for what candidates lack, and answers their requests.
+type fetcher struct {
+	env     *component.Environment
+	peers   *peers.Table
+	decided []*candidate
+}
+
+func (f *fetcher) keepDecided(c *candidate) {
+	f.decided = append(f.decided, c)
+	f.decided = slices.Delete(f.decided, 0, max(0, len(f.decided)-decidedCandidateCount))
+}
+
+// fetchCandidate asks for what c lacks: first through the site's relay, which asks the proposer once
+// for the whole site, and then from the proposer and the validators that voted for the block.
+func (f *fetcher) fetchCandidate(view component.View, state *heightState, c *candidate) {
+	if c.fetch.nextAt == 0 {
+		c.fetch.nextAt = view.Now + firstFetchDelay
+	}
+	if !f.env.HasReached(view.Now, c.fetch.nextAt) {
+		return
+	}
+	request := &wire.Fetch{Height: state.height, BlockHash: c.Hash, Indexes: c.ListMissingIndexes()}
+	source := f.peers.FindPeer(f.env.Router.GetLocalRelay(state.height))
+	holders := f.listHolders(view, state, c)
+	if (source == nil || c.fetch.attemptCount > 0) && len(holders) > 0 {
+		source = holders[max(0, c.fetch.attemptCount-1)%len(holders)]
+	}
+	// The time per batch covers TCP slow start when much of a block is missing.
+	delay := 100*time.Millisecond + f.peers.GetLongestRoundTrip() + time.Duration(len(request.Indexes))*2*time.Millisecond
+	c.fetch.nextAt = view.Now + min(delay<<min(c.fetch.attemptCount/2, 8), maxFetchDelay)
+	c.fetch.attemptCount++
+	f.env.WakeAt(c.fetch.nextAt)
+	if source != nil {
+		f.env.Emit(event.BatchesFetched{Count: len(request.Indexes)})
+		f.env.SendControl(source.Name, request)
+	}
+}
+
+// listHolders returns the connected peers that should hold c: those that voted for it, nearest first,
+// with its proposer after the nearest.
+func (f *fetcher) listHolders(view component.View, state *heightState, c *candidate) (holders []*peers.Peer) {
+	for _, group := range state.machine.ListRetransmission(0) {
+		if group.BlockHash != c.Hash {
+			continue
+		}
+		for validator := range group.Signers.IterateIndexes() {
+			if holder := f.peers.FindPeer(state.getName(validator)); holder != nil && !slices.Contains(holders, holder) {
+				holders = append(holders, holder)
+			}
+		}
+	}
+	slices.SortStableFunc(holders, func(a, b *peers.Peer) int {
+		return cmp.Compare(f.peers.GetRoundTrip(view, a), f.peers.GetRoundTrip(view, b))
+	})
+	if proposal := state.getProposal(); proposal != nil && proposal.BlockHash == c.Hash {
+		if proposer := f.peers.FindPeer(state.getName(proposal.Validator)); proposer != nil {
+			holders = slices.Insert(holders, min(1, len(holders)), proposer)
+		}
+	}
+	return holders
+}
+
+func (f *fetcher) answerFetch(now time.Duration, heights window, sender *peers.Peer, request *wire.Fetch) {
+	candidates := f.decided
+	if state := heights.findHeight(request.Height); state != nil {
+		candidates = state.candidates
+	}
+	index := slices.IndexFunc(candidates, func(c *candidate) bool { return c.Hash == request.BlockHash })
+	if index < 0 || candidates[index].Err != nil || len(request.Indexes) > wire.MaxBlockBatches {
+		return
+	}
+	c := candidates[index]
+	c.fetch.waiters = slices.DeleteFunc(c.fetch.waiters, func(w fetchWaiter) bool { return w.peer.Name == sender.Name })
+	c.fetch.waiters = append(c.fetch.waiters, fetchWaiter{sender, request})
+	f.serveWaiters(now, c)
+}
+
+// serveWaiters sends each waiter what c holds of its request.
+func (f *fetcher) serveWaiters(now time.Duration, c *candidate) {
+	if c.Manifest == nil {
+		return
+	}
+	c.fetch.waiters = slices.DeleteFunc(c.fetch.waiters, func(waiter fetchWaiter) bool {
+		if len(waiter.request.Indexes) == 0 {
+			f.sendAnswer(now, waiter.peer, &wire.Manifest{Manifest: c.Manifest}, len(c.Manifest.BatchIDs)*len(chain.Hash{}))
+		} else {
+			f.sendBatches(now, c, waiter)
+		}
+		return len(waiter.request.Indexes) == 0
+	})
+}
+
+// sendBatches removes from the waiter's request the batches that it sends.
+func (f *fetcher) sendBatches(now time.Duration, c *candidate, waiter fetchWaiter) {
+	answer, answerBytes := new(wire.Batches), 0
+	waiter.request.Indexes = slices.DeleteFunc(waiter.request.Indexes, func(index uint32) bool {
+		if int(index) >= len(c.Manifest.BatchIDs) {
+			return true
+		}
+		batch := c.FindBatch(c.Manifest.BatchIDs[index])
+		if batch == nil {
+			return false
+		}
+		answer.Encoded = append(answer.Encoded, batch.Encoded)
+		if answerBytes += len(batch.Encoded); answerBytes >= fetchChunkBytes {
+			f.sendAnswer(now, waiter.peer, answer, answerBytes)
+			answer, answerBytes = new(wire.Batches), 0
+		}
+		return true
+	})
+	if answerBytes > 0 {
+		f.sendAnswer(now, waiter.peer, answer, answerBytes)
+	}
+}
+
+func (f *fetcher) sendAnswer(now time.Duration, receiver *peers.Peer, answer wire.Message, byteCount int) {
+	if receiver.TryServe(now, byteCount) {
+		f.env.Outbox.Send(receiver.Name, relay.ClassData, answer)
+	}
+}

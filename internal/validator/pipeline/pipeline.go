@@ -1,0 +1,258 @@
+package pipeline
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/batches"
+	"github.com/wickerline/wickerline/internal/validator/commitlog"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/consensus"
+	"github.com/wickerline/wickerline/internal/validator/event"
+	"github.com/wickerline/wickerline/internal/validator/peers"
+)
+
+// Pipeline is the heights in flight.
+type Pipeline struct {
+	env     *component.Environment
+	peers   *peers.Table
+	heights window
+	future  futureQueue
+	// ownVotes holds verified votes from peers that may be by this firm's key, until TakeOwnVotes.
+	ownVotes []chain.Vote
+
+	assembler     assembler
+	proposer      proposer
+	fetcher       fetcher
+	retransmitter retransmitter
+	timekeeper    *timekeeper
+	evidence      *evidencePool
+}
+
+// Step is the result of one turn of a height.
+type Step struct {
+	// Unsigned holds the votes and the proposal to sign, in order.
+	Unsigned []component.OwnMessage
+	// Decision, if not nil, ends the active height. The caller appends it and calls MoveWindow.
+	Decision *commitlog.Decision
+	// HasChanged means that another turn may make further progress.
+	HasChanged bool
+}
+
+// New returns a pipeline without heights. Call MoveWindow before any other method.
+func New(env *component.Environment, table *peers.Table, log *commitlog.Log, pool *batches.Pool, options Options) *Pipeline {
+	p := &Pipeline{
+		env: env, peers: table, future: futureQueue{bytesByPeer: map[*peers.Peer]int{}},
+		assembler: assembler{env, log, pool}, fetcher: fetcher{env: env, peers: table}, retransmitter: retransmitter{env, table},
+		timekeeper: &timekeeper{env, table, timingPolicy{options: options}}, evidence: &evidencePool{env: env, ledger: log.Ledger},
+	}
+	p.proposer = proposer{assembler: p.assembler, peers: table, timekeeper: p.timekeeper, evidence: p.evidence}
+	return p
+}
+
+// ClearHeights forgets the heights in flight, after the tip has jumped. Call MoveWindow next.
+func (p *Pipeline) ClearHeights() {
+	for _, state := range p.heights {
+		p.assembler.keepCandidates(state)
+	}
+	p.heights, p.fetcher.decided, p.proposer.predictedFrom = nil, nil, predictionKey{}
+}
+
+// MoveWindow opens the heights that follow the tip of view, and activates the lowest. locks are the
+// signing log's locks at the heights that it opens.
+func (p *Pipeline) MoveWindow(view component.View, locks []*chain.Certificate) {
+	for uint64(len(p.heights)) < p.env.PipelineDepth {
+		height := view.Height + uint64(len(p.heights)) + 1
+		p.heights = append(p.heights, newHeightState(p.env, view, height, p.assembler.log.ListRecentHeaders()))
+	}
+	for _, lock := range locks {
+		p.heights.findHeight(lock.Height).machine.AddQuorum(lock)
+	}
+	p.heights.getActive().machine.Activate()
+}
+
+// TakeFutureMessages returns the queued messages whose height is now in flight.
+func (p *Pipeline) TakeFutureMessages() []FutureMessage {
+	return p.future.takeMessages(p.heights.getLast().height)
+}
+
+// ForgetPeer drops the queued messages of a peer that has disconnected.
+func (p *Pipeline) ForgetPeer(peer *peers.Peer) { p.future.forgetPeer(peer) }
+
+// TakeOwnVotes returns the verified votes from peers since the last call that may be by this firm's key.
+func (p *Pipeline) TakeOwnVotes() []chain.Vote {
+	votes := p.ownVotes
+	p.ownVotes = nil
+	return votes
+}
+
+// ApplySigningChange starts or stops voting at a height. It returns the logged votes to send again,
+// since the process may have ended before they left. A proposal is not repeated without its manifest.
+func (p *Pipeline) ApplySigningChange(change component.SigningChange) (repeated []chain.Vote) {
+	state := p.heights.findHeight(change.Height)
+	if state.isSigning = change.IsSigning; !change.IsSigning {
+		state.machine.DisableSigning()
+		clear(state.sentVotes[:])
+		return nil
+	}
+	state.machine.EnableSigning(change.LoggedVotes, change.Lock)
+	return slices.DeleteFunc(slices.Clone(change.LoggedVotes), func(vote chain.Vote) bool {
+		return vote.Step == chain.StepPropose || vote.Round < state.machine.GetRound()-1
+	})
+}
+
+// AdvanceHeight gives one turn to a height in flight.
+func (p *Pipeline) AdvanceHeight(view component.View, height uint64) (step Step) {
+	state := p.heights.findHeight(height)
+	p.updateCandidates(view, state)
+	p.recordWaits(view, state)
+	p.timekeeper.expireTimers(view, state)
+	round := state.machine.GetRound()
+	var certificate *chain.Certificate
+	for _, action := range state.machine.Advance() {
+		switch action := action.(type) {
+		case consensus.Sign:
+			step.Unsigned = append(step.Unsigned, p.prepareVote(view.Now, state, action))
+		case consensus.ScheduleTimeout:
+			state.timers[action.Step] = stepTimer{isSet: true, round: action.Round}
+			step.HasChanged = true
+		case consensus.Decide:
+			certificate = action.Certificate
+		}
+	}
+	for _, evidence := range state.machine.TakeEvidence() {
+		if p.evidence.reportEvidence(evidence) {
+			p.ownVotes = append(p.ownVotes, evidence.First, evidence.Second)
+		}
+	}
+	if certificate != nil {
+		p.observeDecision(view, state, certificate)
+		step.Decision = p.endActiveHeight(certificate)
+	} else if proposal := p.proposer.proposeIfDue(view, p.heights, state); proposal != nil {
+		step.Unsigned = append(step.Unsigned, component.OwnMessage{Vote: proposal.Vote, Proposal: proposal})
+		step.HasChanged = true
+	}
+	step.HasChanged = step.HasChanged || round != state.machine.GetRound()
+	return step
+}
+
+// FinishTurn follows a turn of every height. It reports whether this validator has just learned that it
+// builds one of the next blocks.
+func (p *Pipeline) FinishTurn(now time.Duration) (isProposerSoon bool) {
+	p.retransmitter.retransmitIfStalled(now, p.heights.getActive())
+	return p.proposer.updateUpcomingProposers(p.heights)
+}
+
+// updateCandidates keeps the candidates that the machine may need, and completes and validates them.
+func (p *Pipeline) updateCandidates(view component.View, state *heightState) {
+	hashes := state.machine.ListBlockHashes()
+	p.assembler.keepCandidates(state, append(hashes, state.unsentProposal)...)
+	for _, hash := range hashes {
+		p.assembler.getCandidate(view.Now, state, hash)
+	}
+	for _, c := range state.candidates {
+		if c.ResolveCompactBlock(c.fetch.attemptCount > maxCompactFetches) {
+			p.assembler.recordArrival(view.Now, c, c.Manifest.Header)
+		}
+		p.fetcher.serveWaiters(view.Now, c)
+		if c.validity = p.assembler.validateCandidate(view, p.heights, c); c.validity == consensus.Unknown && c.block == nil {
+			p.fetcher.fetchCandidate(view, state, c)
+		}
+	}
+	if certificate := state.machine.GetCommitCertificate(); certificate != nil && state.isActive(view) {
+		if c := state.findCandidate(certificate.BlockHash); c.validity == consensus.Invalid {
+			p.env.RecordFailure(commitlog.NewDivergenceError(state.height, c.Err))
+		}
+	}
+}
+
+// recordWaits notes when the active height's block became due, and when a higher one could have precommitted.
+func (p *Pipeline) recordWaits(view component.View, state *heightState) {
+	if !state.isActive(view) {
+		quorum := state.machine.GetQuorum(0, chain.StepPrevote)
+		if quorum != nil && state.quorumAt == 0 && state.getValidity(quorum.BlockHash) == consensus.Valid {
+			state.quorumAt = view.Now
+		}
+		return
+	}
+	hasWork := func() bool {
+		batchCount, _ := p.assembler.pool.GetSize()
+		return batchCount > 0 || len(state.candidates) > 0
+	}
+	if state.dueAt == 0 && p.timekeeper.isBlockDue(view.Now, state, p.assembler.log.GetTip(), hasWork) {
+		state.dueAt = view.Now
+	}
+}
+
+func (p *Pipeline) prepareVote(now time.Duration, state *heightState, action consensus.Sign) component.OwnMessage {
+	message := component.OwnMessage{Vote: chain.Vote{Ballot: action.Ballot}, Lock: action.Quorum}
+	if action.Quorum != nil {
+		c := state.findCandidate(action.Ballot.BlockHash)
+		message.DataPosition, c.precommittedAt = p.assembler.log.SaveBlock(c.block), now
+	}
+	return message
+}
+
+// observeDecision learns from a height that consensus has decided.
+func (p *Pipeline) observeDecision(view component.View, state *heightState, certificate *chain.Certificate) {
+	c := state.findCandidate(certificate.BlockHash)
+	p.env.Emit(describeDecision(view.Now, state, c, certificate.Round))
+	p.timekeeper.observeDecision(view.Now, state, c, certificate.Round)
+	p.peers.Participation.RecordVoters(view, state.height, p.env.Router.ListVoters(state.height))
+	// The proposers of the rounds before the decided block's have failed, except for one whose parent lost.
+	for round := range min(c.Manifest.Header.Round, consensus.FilteredRoundCount) {
+		if proposal := state.machine.GetProposal(round); proposal != nil {
+			if failed := state.findCandidate(proposal.BlockHash); failed != nil && errors.Is(failed.Err, errParentLost) {
+				continue
+			}
+		}
+		p.peers.Participation.SuspendProposer(view.Now, state.schedule.GetProposer(round))
+	}
+}
+
+func describeDecision(now time.Duration, state *heightState, c *candidate, decidedRound int32) event.HeightDecided {
+	decided := event.HeightDecided{
+		Height: state.height, Round: decidedRound, TimeMs: c.TimeMs, BatchBytes: c.CountBytes(),
+		ProposerSite: state.epoch.Validators[c.block.Header.Proposer].Site,
+		Arrived:      c.arrivedAt - c.ProposedAt, Assembled: c.assembledAt - c.ProposedAt, Executed: c.executedAt - c.ProposedAt,
+		Precommitted: cmp.Or(c.precommittedAt, now) - c.ProposedAt, Decided: now - c.ProposedAt,
+	}
+	if decidedRound > 0 {
+		decided.FirstProposer = state.getName(state.schedule.GetProposer(0))
+	}
+	for round := max(0, decidedRound-2); round <= decidedRound; round++ {
+		if state.machine.IsSplit(round) {
+			decided.SplitRoundCount++
+		}
+	}
+	return decided
+}
+
+// DecideCertified executes a downloaded child of the tip. Its verified certificate replaces the checks
+// that its signers made, those of the batches' signatures included. The result is nil after a failure.
+func (p *Pipeline) DecideCertified(view component.View, block *chain.Block, certificate *chain.Certificate) *commitlog.Decision {
+	c := p.assembler.getCandidate(view.Now, p.heights.getActive(), certificate.BlockHash)
+	p.assembler.setBlock(view.Now, c, block)
+	if p.assembler.validateCandidate(view, p.heights, c) == consensus.Invalid {
+		p.env.RecordFailure(commitlog.NewDivergenceError(c.Height, c.Err))
+	}
+	if p.env.GetFailure() != nil {
+		return nil
+	}
+	p.peers.Participation.SkipHeight(view)
+	return p.endActiveHeight(certificate)
+}
+
+func (p *Pipeline) endActiveHeight(certificate *chain.Certificate) *commitlog.Decision {
+	state := p.heights.getActive()
+	c := state.findCandidate(certificate.BlockHash)
+	c.parentExecution = nil
+	p.fetcher.keepDecided(c)
+	p.evidence.removeCommitted(c.block.Evidence)
+	p.assembler.keepCandidates(state)
+	p.heights = slices.Delete(p.heights, 0, 1)
+	return &commitlog.Decision{BlockReference: c.BlockReference, Block: c.block, Certificate: certificate, BatchBytes: c.CountBytes()}
+}

@@ -1,0 +1,123 @@
+package pipeline
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger"
+	"github.com/wickerline/wickerline/internal/validator/commitlog"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+// upcomingProposerCount proposers get batches without delay.
+const upcomingProposerCount = 2
+
+// proposer builds this validator's proposals, and predicts who builds the next ones.
+type proposer struct {
+	assembler
+	peers      *peers.Table
+	timekeeper *timekeeper
+	evidence   *evidencePool
+	// predictedFrom is the state from which the upcoming proposers were last computed.
+	predictedFrom predictionKey
+}
+
+type predictionKey struct {
+	nextHeight, activeHeight uint64
+	activeRound              int32
+}
+
+// proposeIfDue returns a proposal to sign if this validator is the round's proposer and a block is due.
+func (p *proposer) proposeIfDue(view component.View, heights window, state *heightState) *wire.Proposal {
+	if !state.machine.CanPropose() || state.getProposer() != state.self {
+		return nil
+	}
+	quorum, c := state.machine.GetValidQuorum(), heights.findExtendedBlock(state)
+	if quorum != nil {
+		c = state.findCandidate(quorum.BlockHash)
+	}
+	if c == nil {
+		if c = p.buildBlockIfDue(view, heights, state); c == nil {
+			return nil
+		}
+	}
+	state.unsentProposal = c.Hash
+	vote := chain.Vote{Ballot: state.machine.ClaimProposal(c.Hash)}
+	return &wire.Proposal{Vote: vote, CompactBlock: wire.NewCompactBlock(c.Manifest), Quorum: quorum}
+}
+
+func (p *proposer) buildBlockIfDue(view component.View, heights window, state *heightState) *candidate {
+	parent := p.log.GetTip()
+	ancestors, isComplete := heights.listAncestors(state.height, parent.Hash)
+	if !isComplete {
+		return nil
+	}
+	if len(ancestors) > 0 {
+		parent = ancestors[len(ancestors)-1].BlockReference
+	}
+	timeMs := max(p.env.GetWallMs(), getEarliestChildTime(parent, state.epoch.Parameters))
+	isEligible := func(batch *chain.Batch) bool {
+		return batch.DeadlineMs >= timeMs &&
+			!slices.ContainsFunc(ancestors, func(c *candidate) bool { return c.FindBatch(batch.ID) != nil })
+	}
+	hasWork := func() bool { return p.peers.IsAnyWaiting() || p.pool.HasEligible(isEligible) }
+	if !p.timekeeper.isBlockDue(view.Now, state, parent, hasWork) {
+		return nil
+	}
+	maxBytes := state.epoch.Parameters.MaxBlockBytes - blockOverheadBytes
+	return p.buildBlock(view, state, parent, ledger.Input{
+		Height: state.height, TimeMs: timeMs, Batches: p.pool.SelectBatches(view.Now, state.height, maxBytes, isEligible),
+		Evidence: p.evidence.selectEvidence(ancestors),
+	})
+}
+
+func (p *proposer) buildBlock(view component.View, state *heightState, parent commitlog.BlockReference, input ledger.Input) *candidate {
+	execution, err := p.log.Ledger.Execute(parent.Execution, input)
+	if err != nil {
+		p.env.RecordFailure(fmt.Errorf("execute block %d: %w", state.height, err))
+		return nil
+	}
+	manifest := &chain.Manifest{Evidence: input.Evidence, BatchIDs: chain.ListBatchIDs(input.Batches)}
+	manifest.Header = &chain.Header{
+		ChainID: p.env.ChainID, Height: state.height, Round: state.machine.GetRound(), Proposer: state.self,
+		TimeMs: input.TimeMs, ParentHash: parent.Hash, DataHash: chain.ComputeDataHash(manifest.BatchIDs, input.Evidence),
+		OperationCount: len(execution.Results), ResultsRoot: execution.Tree.GetRoot(), StateHash: execution.StateHash,
+		EpochHash: state.epoch.GetHash(), NextEpochHash: execution.NextEpoch.GetHash(),
+		Absent: p.peers.Participation.ListIneligible(view, state.epoch),
+	}
+	c := p.getCandidate(view.Now, state, manifest.Header.ComputeHash())
+	c.block = &chain.Block{Manifest: manifest, Batches: input.Batches}
+	p.setBlock(view.Now, c, c.block)
+	p.acceptExecution(view, c, parent, execution)
+	return c
+}
+
+// updateUpcomingProposers tells the router and the pool who builds the next blocks. It reports whether
+// the prediction is new and includes this validator.
+func (p *proposer) updateUpcomingProposers(heights window) bool {
+	active := heights.getActive()
+	next := active.height
+	for _, state := range heights {
+		if state.getProposal() == nil {
+			break
+		}
+		next++
+	}
+	key := predictionKey{next, active.height, active.machine.GetRound()}
+	if key == p.predictedFrom {
+		return false
+	}
+	p.predictedFrom = key
+	var proposers []int
+	for height := next; height < next+upcomingProposerCount; height++ {
+		if index, found := heights.predictProposer(height); found {
+			proposers = append(proposers, index)
+		}
+	}
+	p.env.Router.SetUpcomingProposers(proposers)
+	p.pool.IsProposerSoon = slices.Contains(proposers, active.self)
+	return p.pool.IsProposerSoon
+}

@@ -1,0 +1,63 @@
+package pipeline
+
+import (
+	"slices"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/component"
+)
+
+// maxListedVotes bounds the future messages that ListVotesOf decodes.
+const maxListedVotes = 256
+
+// Progress describes the active height.
+type Progress struct {
+	Round         int32
+	Step          chain.Step
+	Proposer      int
+	HasProposal   bool
+	Prevoters     chain.Bitmap
+	Precommitters chain.Bitmap
+}
+
+// GetProgress returns a snapshot that shares no mutable state with the pipeline.
+func (p *Pipeline) GetProgress() Progress {
+	active := p.heights.getActive()
+	machine, round := active.machine, active.machine.GetRound()
+	return Progress{
+		Round: round, Step: machine.GetStep(), Proposer: active.getProposer(), HasProposal: active.getProposal() != nil,
+		Prevoters: machine.GetVoters(round, chain.StepPrevote), Precommitters: machine.GetVoters(round, chain.StepPrecommit),
+	}
+}
+
+// HasLikelyWinner reports whether the active height has a block that it is likely to decide.
+func (p *Pipeline) HasLikelyWinner() bool { return p.heights.getActive().findLikelyWinner() != nil }
+
+// GetExcluded returns the validators of the active epoch that the latest schedule skips.
+func (p *Pipeline) GetExcluded() chain.Bitmap {
+	if last := p.heights.getLast(); last.epoch == p.heights.getActive().epoch {
+		return last.schedule.GetExcluded()
+	}
+	return nil
+}
+
+// IsSelfExcluded reports whether no height in flight has this validator propose in its first rounds.
+func (p *Pipeline) IsSelfExcluded() bool {
+	return !slices.ContainsFunc(p.heights, func(state *heightState) bool {
+		return state.self != component.NoValidator && !state.schedule.GetExcluded().Has(state.self)
+	})
+}
+
+// ListVotesOf returns the votes and proposals at undecided heights of the firm with name.
+func (p *Pipeline) ListVotesOf(name string) (votes []chain.Vote) {
+	validator := component.NoValidator
+	for _, state := range p.heights {
+		if index, isMember := state.epoch.FindValidator(name); isMember {
+			validator, votes = index, append(votes, state.machine.ListVotesOf(index)...)
+		}
+	}
+	if validator == component.NoValidator {
+		return nil
+	}
+	return p.future.appendVotesOf(votes, validator, maxListedVotes)
+}

@@ -1,0 +1,110 @@
+package pipeline
+
+import (
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/event"
+	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/relay"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+const (
+	// retransmitInterval separates the retransmissions of a height that stays undecided.
+	retransmitInterval = 700 * time.Millisecond
+	// stalledAnswerCostBytes is what an answer to wire.Stalled counts in a peer's budget.
+	stalledAnswerCostBytes = 256 << 10
+)
+
+type stallState struct {
+	nextAt time.Duration
+	count  int
+}
+
+// retransmitter supplies the reliable gossip that the paper assumes.
+type retransmitter struct {
+	env   *component.Environment
+	peers *peers.Table
+}
+
+// retransmitIfStalled acts while the active height is overdue. The validator asks a few peers for what
+// it lacks, and repeats its own latest votes: first through the relays, then directly to everyone.
+func (r retransmitter) retransmitIfStalled(now time.Duration, state *heightState) {
+	if state.dueAt == 0 {
+		return
+	}
+	if state.stall.nextAt == 0 {
+		state.stall.nextAt = state.dueAt + processingMargin + 2*r.peers.GetLongestRoundTrip()
+	}
+	if !r.env.HasReached(now, state.stall.nextAt) {
+		return
+	}
+	state.stall.nextAt = now + retransmitInterval*time.Duration(min(1+state.stall.count/2, 3))
+	state.stall.count++
+	r.env.WakeAt(state.stall.nextAt)
+	if r.peers.GetNetworkHeight() >= state.height || len(r.peers.ListPeers()) == 0 {
+		return // The height is decided; catch-up fetches its certificate.
+	}
+	r.env.Emit(event.Retransmitted{Height: state.height})
+	r.repeatVotes(state)
+	r.requestMessages(state)
+}
+
+func (r retransmitter) repeatVotes(state *heightState) {
+	for _, vote := range state.sentVotes[chain.StepPrevote:] {
+		switch {
+		case vote == nil:
+		case state.stall.count == 1:
+			r.env.Router.SendVote(*vote)
+		default:
+			r.env.Router.SendToAll(wire.NewSingleVote(*vote))
+		}
+	}
+	if lock := state.machine.GetLock(); lock != nil && state.isSigning {
+		for _, proposer := range []int{state.getProposer(), state.schedule.GetProposer(state.machine.GetRound() + 1)} {
+			if name := state.getName(proposer); r.peers.FindPeer(name) != nil {
+				r.env.Outbox.Send(name, relay.ClassConsensus, &wire.Votes{Certificate: lock})
+			}
+		}
+	}
+}
+
+func (r retransmitter) requestMessages(state *heightState) {
+	request := &wire.Stalled{Height: state.height, Round: state.machine.GetRound(), HasProposal: state.getProposal() != nil}
+	connected, rotation := r.peers.ListPeers(), int(state.height%1024)+max(state.self, 0)+state.stall.count
+	targets := []string{
+		connected[rotation%len(connected)].Name, r.env.Router.GetLocalRelay(state.height + uint64(state.stall.count)),
+	}
+	if !request.HasProposal {
+		targets = append(targets, state.getName(state.getProposer()))
+	}
+	for _, name := range targets {
+		if r.peers.FindPeer(name) != nil {
+			r.env.SendControl(name, request)
+		}
+	}
+}
+
+func (r retransmitter) answerStalled(view component.View, heights window, sender *peers.Peer, request *wire.Stalled) {
+	state := heights.findHeight(request.Height)
+	if state == nil {
+		r.peers.SendProbe(view, sender.Name) // The frame's height starts the peer's catch-up.
+		return
+	}
+	if !sender.TryServe(view.Now, stalledAnswerCostBytes) {
+		return
+	}
+	for _, group := range state.machine.ListRetransmission(request.Round) {
+		r.env.Outbox.Send(sender.Name, relay.ClassConsensus, &wire.Votes{Certificate: group})
+	}
+	proposal := state.getProposal()
+	if proposal == nil || request.Round > proposal.Round || request.Round == proposal.Round && request.HasProposal {
+		return
+	}
+	if c := state.findCandidate(proposal.BlockHash); c != nil && c.Manifest != nil {
+		answer := &wire.Proposal{Vote: proposal.Vote, CompactBlock: wire.NewCompactBlock(c.Manifest), Quorum: proposal.Quorum}
+		r.env.Outbox.Send(sender.Name, relay.ClassConsensus, answer)
+	}
+}

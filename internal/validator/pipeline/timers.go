@@ -1,0 +1,85 @@
+package pipeline
+
+import (
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/commitlog"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/consensus"
+	"github.com/wickerline/wickerline/internal/validator/peers"
+)
+
+type stepTimer struct {
+	isSet      bool
+	isExtended bool
+	round      int32
+	deadline   time.Duration // 0 until the timer starts.
+}
+
+// timekeeper applies the timing policy to the heights in flight.
+type timekeeper struct {
+	env    *component.Environment
+	peers  *peers.Table
+	policy timingPolicy
+}
+
+func (t *timekeeper) getRoundTrips() roundTrips {
+	return roundTrips{local: t.peers.GetLongestRoundTrip(), network: t.peers.GetNetworkRoundTrip()}
+}
+
+// isBlockDue reports whether a child of parent is due: after the block interval if there is work, and
+// after the idle interval otherwise.
+func (t *timekeeper) isBlockDue(now time.Duration, state *heightState, parent commitlog.BlockReference, hasWork func() bool) bool {
+	if state.machine.GetRound() > 0 {
+		return t.env.HasReached(now, parent.ProposedAt+getMinBlockInterval(state.epoch.Parameters))
+	}
+	return t.env.HasReached(now, parent.ProposedAt+t.policy.getBlockInterval(state.epoch, parent.IsFull)) &&
+		(hasWork() || t.env.HasReached(now, parent.ProposedAt+chain.IdleBlockIntervalMs*time.Millisecond))
+}
+
+func (t *timekeeper) expireTimers(view component.View, state *heightState) {
+	machine := state.machine
+	if machine.GetStep() == chain.StepPropose && t.isProposerDown(view, state) {
+		machine.HandleTimeout(machine.GetRound(), chain.StepPropose)
+	}
+	for step := chain.StepPropose; step <= chain.StepPrecommit; step++ {
+		timer := &state.timers[step]
+		if !timer.isSet || timer.round != machine.GetRound() || step == chain.StepPropose && state.dueAt == 0 {
+			continue
+		}
+		if timer.deadline == 0 {
+			timer.deadline = view.Now + t.policy.getTimeout(step, timer.round, state.epoch.Parameters, t.getRoundTrips())
+		}
+		canExtend := step == chain.StepPropose && !timer.isExtended && t.policy.options.ProposeTimeout == 0
+		if canExtend && view.Now >= timer.deadline && state.getProposal() != nil {
+			timer.deadline, timer.isExtended = view.Now+fetchExtension, true
+		}
+		if t.env.HasReached(view.Now, timer.deadline) {
+			timer.isSet = false
+			machine.HandleTimeout(timer.round, step)
+		}
+	}
+}
+
+// isProposerDown reports whether waiting for the current round's proposal is pointless. Later rounds
+// always wait, so a wrong view of who is down costs a bounded number of rounds.
+func (t *timekeeper) isProposerDown(view component.View, state *heightState) bool {
+	if state.machine.GetRound() >= consensus.FilteredRoundCount || state.getProposer() == state.self || state.getProposal() != nil {
+		return false
+	}
+	return t.peers.Participation.IsProposerDown(view, state.height, state.epoch, state.getProposer(), state.dueAt != 0)
+}
+
+// observeDecision adapts the policy to a height that decided c in round.
+func (t *timekeeper) observeDecision(now time.Duration, state *heightState, c *candidate, round int32) {
+	if round == 0 && c.precommittedAt != 0 {
+		var queueDelay time.Duration
+		if state.quorumAt != 0 {
+			queueDelay = c.precommittedAt - state.quorumAt
+		}
+		t.policy.observePrecommitCycle(now-c.precommittedAt, queueDelay, t.getRoundTrips())
+	}
+	first := state.machine.GetProposal(0)
+	t.policy.observeProposal(round > 0 && first != nil && state.getValidity(first.BlockHash) != consensus.Invalid)
+}

@@ -1,0 +1,153 @@
+package pipeline
+
+import (
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/consensus"
+)
+
+// heightState is one height in flight.
+type heightState struct {
+	height   uint64
+	epoch    *chain.Epoch
+	schedule consensus.Schedule
+	self     int // component.NoValidator if the firm is not in epoch.
+	machine  *consensus.Machine
+
+	proposerRound int32
+	proposer      int // Of proposerRound.
+	candidates    []*candidate
+	isSigning     bool
+	// unsentProposal is the block of this validator's latest proposal, until that has left.
+	unsentProposal chain.Hash
+	// sentVotes holds this validator's latest vote of each step that has left.
+	sentVotes [chain.StepPrecommit + 1]*chain.Vote
+	timers    [chain.StepPrecommit + 1]stepTimer
+	// dueAt is when a proposal for the active height became due; 0 until then.
+	dueAt time.Duration
+	// quorumAt is when this height could have precommitted, had it been active; 0 if it did not wait.
+	quorumAt time.Duration
+	stall    stallState
+}
+
+// newHeightState opens height. headers end at the tip.
+func newHeightState(env *component.Environment, view component.View, height uint64, headers []*chain.Header) *heightState {
+	epoch, depth := view.Epochs.GetAt(height), env.PipelineDepth
+	var absenceHeaders []*chain.Header
+	for _, header := range headers {
+		if header.Height+depth <= height && header.Height+depth+consensus.AbsenceHeaderCount > height {
+			absenceHeaders = append(absenceHeaders, header)
+		}
+	}
+	earlierEpoch := view.Epochs.GetAt(height - min(height-1, consensus.CountNewcomerHeights(depth)))
+	state := &heightState{
+		height: height, epoch: epoch, self: component.FindIndex(epoch, env.Name), proposerRound: chain.NoRound,
+		schedule: consensus.NewSchedule(height, epoch, absenceHeaders).ExcludeNewcomers(earlierEpoch),
+	}
+	state.machine = consensus.NewMachine(height, epoch, state.getValidity)
+	return state
+}
+
+func (s *heightState) isActive(view component.View) bool { return s.height == view.Height+1 }
+
+func (s *heightState) getName(validator int) string { return s.epoch.Validators[validator].Name }
+
+// getProposer returns the proposer of the current round.
+func (s *heightState) getProposer() int {
+	if round := s.machine.GetRound(); round != s.proposerRound {
+		s.proposerRound, s.proposer = round, s.schedule.GetProposer(round)
+	}
+	return s.proposer
+}
+
+// getProposal returns the proposal of the current round, or nil.
+func (s *heightState) getProposal() *consensus.Proposal {
+	return s.machine.GetProposal(s.machine.GetRound())
+}
+
+func (s *heightState) findCandidate(hash chain.Hash) *candidate {
+	for _, c := range s.candidates {
+		if c.Hash == hash {
+			return c
+		}
+	}
+	return nil
+}
+
+func (s *heightState) getValidity(hash chain.Hash) consensus.Validity {
+	if c := s.findCandidate(hash); c != nil {
+		return c.validity
+	}
+	return consensus.Unknown
+}
+
+func (s *heightState) findLikelyWinner() *candidate {
+	round := s.machine.GetRound()
+	if certificate := s.machine.GetCommitCertificate(); certificate != nil {
+		return s.findCandidate(certificate.BlockHash)
+	}
+	if quorum := s.machine.GetQuorum(round, chain.StepPrevote); quorum != nil {
+		return s.findCandidate(quorum.BlockHash)
+	}
+	proposal, prevote := s.getProposal(), s.sentVotes[chain.StepPrevote]
+	if proposal == nil || prevote != nil && prevote.Round == round && prevote.BlockHash.IsZero() {
+		return nil
+	}
+	return s.findCandidate(proposal.BlockHash)
+}
+
+// window is the heights in flight, lowest first. The lowest is active.
+type window []*heightState
+
+func (w window) getActive() *heightState { return w[0] }
+
+func (w window) getLast() *heightState { return w[len(w)-1] }
+
+func (w window) findHeight(height uint64) *heightState {
+	if height < w.getActive().height || height > w.getLast().height {
+		return nil
+	}
+	return w[height-w.getActive().height]
+}
+
+// listAncestors returns the undecided blocks that a new block at height extends, lowest first.
+// isComplete is false if a lower height has no block that is likely to win.
+func (w window) listAncestors(height uint64, tipHash chain.Hash) (ancestors []*candidate, isComplete bool) {
+	parentHash := tipHash
+	for _, lower := range w[:height-w.getActive().height] {
+		c := lower.findLikelyWinner()
+		if c == nil || c.validity != consensus.Valid || c.Manifest.Header.ParentHash != parentHash {
+			return nil, false
+		}
+		ancestors, parentHash = append(ancestors, c), c.Hash
+	}
+	return ancestors, true
+}
+
+// findExtendedBlock returns, in round 1, the block of round 0 if the next height's proposal extends it.
+// Any valid block may be proposed, and with this one the heights in flight keep their first round.
+func (w window) findExtendedBlock(state *heightState) *candidate {
+	child := w.findHeight(state.height + 1)
+	if child == nil || state.machine.GetRound() != 1 {
+		return nil
+	}
+	if extension := child.findLikelyWinner(); extension != nil && extension.validity == consensus.Valid {
+		return state.findCandidate(extension.Manifest.Header.ParentHash)
+	}
+	return nil
+}
+
+// predictProposer returns the proposer of height, if that height is in the active epoch. Beyond the
+// heights in flight it predicts from the latest schedule.
+func (w window) predictProposer(height uint64) (proposer int, found bool) {
+	epoch, last := w.getActive().epoch, w.getLast()
+	if state := w.findHeight(height); state != nil && state.epoch == epoch {
+		return state.getProposer(), true
+	}
+	if last.epoch != epoch {
+		return component.NoValidator, false
+	}
+	return last.schedule.MoveTo(height).GetProposer(0), true
+}

@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger"
+	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/storage/signer"
+	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/validator/event"
+	"github.com/wickerline/wickerline/internal/validator/relay"
+)
+
+// Options affect speed and storage, never which blocks are valid. The zero value is the default.
+type Options struct {
+	// ProposeTimeout fixes the propose timeout of round 0 instead of deriving it from measured delay.
+	ProposeTimeout time.Duration
+	// BlockPace fixes the least interval between proposals instead of deriving it from measured delay.
+	BlockPace time.Duration
+	// LogVotes logs each own vote and proposal as it leaves, for audits.
+	LogVotes bool
+	// Archive keeps every block and never skips blocks by a snapshot. It is off because the block log
+	// then grows without bound; it suits a firm that serves old receipts. See journal/snapshots.md.
+	Archive bool
+	// BlockRetention keeps blocks for longer than the ID retention period.
+	BlockRetention time.Duration
+	// SnapshotGap is the number of heights behind its peers from which a validator prefers a snapshot.
+	SnapshotGap uint64
+
+	Store  store.Options
+	Signer signer.Options
+	Ledger ledger.Options
+}
+
+// Config identifies a validator.
+type Config struct {
+	Name    string
+	Genesis *chain.Genesis
+	ChainID chain.Hash
+	// Keys are the firm's consensus keys. The epoch of each height selects the one that signs.
+	Keys []chain.SigningKey
+	// BootNonce is random and differs on every start.
+	BootNonce uint64
+	Options   Options
+}
+
+// Environment is everything outside the state machine.
+type Environment struct {
+	Clock    relay.Clock
+	Network  relay.Network
+	Disk     disk.FS
+	Verifier chain.Verifier
+	Logger   *slog.Logger
+	// RunAsync runs job off the replica's thread, and then the completion that job returns, if not
+	// nil, on it.
+	RunAsync func(job func() (completion func()))
+	// OnCommit is called for each block, in order, once it is synced and applied. It must not block.
+	OnCommit func(*chain.CommittedBlock)
+	// OnEpochs names the current epoch, then the neighbouring ones whose validators are also peers.
+	OnEpochs func(epochs ...*chain.Epoch)
+	// OnEvent, if not nil, is called for each event of a component. It must not block.
+	OnEvent func(event.Event)
+}

@@ -1,0 +1,173 @@
+package replica
+
+import (
+	"errors"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+// Submit accepts a client's batch, whose chain ID and signature the caller has verified, and spreads
+// it as soon as the pacer allows. The error is ErrNotReady or one of the mempool's.
+func (r *Replica) Submit(batch *chain.Batch) error {
+	r.readClock()
+	if !r.IsReady() {
+		return ErrNotReady
+	}
+	return r.admission.Submit(r.getView(), batch)
+}
+
+// HandlePeerUp records a new connection.
+func (r *Replica) HandlePeerUp(name string) {
+	r.HandlePeerDown(name)
+	view := r.getView()
+	r.voter.Rejoin.RequestAnswer(view, r.peers.AddPeer(view, name))
+}
+
+// HandlePeerDown records a lost connection.
+func (r *Replica) HandlePeerDown(name string) {
+	r.readClock()
+	if p := r.peers.FindPeer(name); p != nil {
+		r.pipeline.ForgetPeer(p)
+		r.peers.RemovePeer(p)
+		r.downloader.ForgetPeer(r.now, name)
+	}
+}
+
+// HandleFrame processes a frame from an authenticated peer. The replica keeps data.
+func (r *Replica) HandleFrame(peerName string, data []byte) {
+	sender := r.peers.FindPeer(peerName)
+	if sender == nil || r.hasFailed() {
+		return
+	}
+	r.readClock()
+	frame, err := wire.DecodeFrame(data)
+	if err != nil {
+		sender.RejectMessage(r.now, err)
+		return
+	}
+	r.peers.RecordFrame(sender, frame.SenderHeight)
+	arrivalMs := r.env.GetWallMs()
+	for _, message := range frame.Messages {
+		if r.handleStateless(sender, message) || r.snapshots.IsSuspended() {
+			continue
+		}
+		if err := r.handleMessage(sender, message, arrivalMs); err != nil {
+			sender.RejectMessage(r.now, err) // The frame's other messages may come from other origins.
+		}
+	}
+}
+
+// handleStateless handles message, and reports true, if it needs no usable ledger.
+func (r *Replica) handleStateless(sender *peers.Peer, message wire.Message) bool {
+	switch message := message.(type) {
+	case *wire.Probe:
+		if r.peers.HandleProbe(r.getView(), sender, message) {
+			r.updateRelays()
+		}
+	case *wire.SnapshotRequest:
+		r.server.AnswerSnapshotRequest(r.getView(), sender, message)
+	case *wire.PartRequest:
+		r.server.AnswerPartRequest(r.getView(), sender, message)
+	case *wire.SnapshotOffer:
+		r.snapshots.HandleOffer(r.now, sender, message)
+		r.updatePeerEpochs()
+	case *wire.PartChunk:
+		r.snapshots.HandleChunk(r.now, sender, message)
+	default:
+		return false
+	}
+	return true
+}
+
+func (r *Replica) handleMessage(sender *peers.Peer, message wire.Message, arrivalMs int64) error {
+	view := r.getView()
+	switch message := message.(type) {
+	case *wire.Relayed:
+		return r.handleRelayed(sender, message, arrivalMs)
+	case *wire.Proposal:
+		source := peers.Source{Peer: sender, IsFirstHand: r.getProposerName(message) == sender.Name}
+		return r.handleConsensusMessage(source, message, arrivalMs)
+	case *wire.Votes, *wire.Evidence:
+		return r.handleConsensusMessage(peers.Source{Peer: sender, IsFirstHand: true}, message, arrivalMs)
+	case *wire.Voters:
+		r.peers.Participation.RecordVoters(view, message.Height, message.Validators)
+	case *wire.Batches:
+		r.receiver.HandleBatches(view, sender, message)
+	case *wire.Stalled:
+		r.pipeline.AnswerStalled(view, sender, message)
+	case *wire.Fetch:
+		r.pipeline.AnswerFetch(r.now, sender, message)
+	case *wire.Manifest:
+		r.pipeline.HandleManifest(r.now, message.Manifest)
+	case *wire.SyncRequest:
+		r.server.AnswerBlockRequest(view, sender, message)
+	case *wire.SyncResponse:
+		r.downloader.HandleResponse(view, sender, message)
+	case *wire.RejoinRequest:
+		if r.voter.Rejoin.AdmitRequest(r.now, sender) {
+			r.voter.Rejoin.AnswerRequest(view, sender, message, r.pipeline.ListVotesOf(sender.Name))
+		}
+	case *wire.RejoinAnswer:
+		r.voter.Rejoin.HandleAnswer(sender, message)
+		r.applyRejoinChanges()
+	default:
+		return errors.New("message type is not expected")
+	}
+	return nil
+}
+
+// handleRelayed takes the content, and passes it on unless it is known or suspected to be invalid.
+func (r *Replica) handleRelayed(sender *peers.Peer, message *wire.Relayed, arrivalMs int64) error {
+	switch content := message.Content.(type) {
+	case *wire.Proposal:
+		source := peers.Source{Peer: sender}
+		err := r.handleConsensusMessage(source, content, arrivalMs)
+		// A forgery in this validator's name would look first-hand to the next receiver.
+		if err == nil && !source.IsRateLimited(r.now) && r.getProposerName(content) != r.config.Name {
+			r.env.Router.Handle(sender.Name, message)
+		}
+		return err
+	case *wire.Votes:
+		source := peers.Source{Peer: sender, IsFirstHand: message.Hop == wire.HopCollect}
+		if !source.IsRateLimited(r.now) {
+			r.env.Router.Handle(sender.Name, message)
+		}
+		return r.handleConsensusMessage(source, content, arrivalMs)
+	case *wire.Batches:
+		view := r.getView()
+		if r.receiver.CanRelay(view, sender, content) {
+			r.env.Router.Handle(sender.Name, message)
+		}
+		r.receiver.HandleBatches(view, sender, content)
+	}
+	return nil
+}
+
+// getProposerName returns the firm that proposal names as its signer, or "" if there is none.
+func (r *Replica) getProposerName(proposal *wire.Proposal) string {
+	epoch := r.getView().Epochs.GetAt(proposal.Vote.Height)
+	if epoch == nil || proposal.Vote.Validator >= len(epoch.Validators) {
+		return ""
+	}
+	return epoch.Validators[proposal.Vote.Validator].Name
+}
+
+// handleConsensusMessage processes a proposal, votes or evidence.
+func (r *Replica) handleConsensusMessage(sender peers.Source, message wire.Message, arrivalMs int64) error {
+	if sender.IsRateLimited(r.now) {
+		return nil
+	}
+	defer r.applyRejoinChanges()
+	switch message := message.(type) {
+	case *wire.Proposal:
+		return r.pipeline.HandleProposal(r.getView(), sender, message, arrivalMs)
+	case *wire.Votes:
+		r.voter.CheckOwnSignature(r.now, &sender, message.Certificate)
+		return r.pipeline.HandleVotes(r.getView(), sender, message, arrivalMs)
+	case *wire.Evidence:
+		return r.pipeline.HandleEvidence(r.getView(), sender, message.Evidence)
+	}
+	return nil
+}

@@ -1,0 +1,260 @@
+// Package voter alone decides whether a vote or proposal of this validator may be signed, and whether
+// it may leave. It owns the signing log, the queues in front of it and behind it, and the rejoin state.
+package voter
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/storage/signer"
+	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/storage/waiver"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/event"
+	"github.com/wickerline/wickerline/internal/validator/peers"
+)
+
+// Config identifies the signer.
+type Config struct {
+	// Keys are the firm's consensus keys. The epoch of each height selects the one that signs.
+	Keys []chain.SigningKey
+	// BootNonce is random and differs on every start.
+	BootNonce uint64
+	Signer    signer.Options
+}
+
+// Voter signs for one validator. A message passes two queues, which give the durability order:
+//
+//  1. unsigned: a precommit for a block waits until the block's data is synced. A lock in the signing
+//     log therefore never names a block that a power loss has erased.
+//  2. unsent: a signed message waits until the signing log has synced it, and the block log has synced
+//     the certificate that it depends on.
+type Voter struct {
+	env    *component.Environment
+	keys   []chain.SigningKey
+	signer *signer.Signer
+	sync   *component.LogSync[signer.Position]
+	// Rejoin says at which heights this process may sign.
+	Rejoin *Rejoin
+
+	heights          []*heightState // The heights in flight, lowest first.
+	unsigned, unsent []queuedMessage
+}
+
+type heightState struct {
+	height    uint64
+	self      int              // component.NoValidator if the firm is not in the height's epoch.
+	key       chain.SigningKey // nil if the firm lacks the key that the epoch names.
+	isSigning bool
+	// openPosition covers the certificate that let this height start, and activePosition its parent's.
+	// Messages wait for them, which is what bounds the rejoin fence.
+	openPosition, activePosition store.Position
+}
+
+type queuedMessage struct {
+	component.OwnMessage
+	state           *heightState
+	signingPosition signer.Position
+}
+
+// Open opens the signing log. The voter signs nothing until Rejoin.Start has been called and has succeeded.
+func Open(env *component.Environment, fs disk.FS, config Config) (*Voter, error) {
+	log, err := signer.Open(fs, env.ChainID, config.Signer)
+	if err != nil {
+		return nil, fmt.Errorf("open signing log: %w", err)
+	}
+	waivedHeight, err := waiver.ReadWaivedHeight(fs, int(env.PipelineDepth))
+	if err != nil {
+		return nil, errors.Join(err, log.Close())
+	}
+	sync := &component.LogSync[signer.Position]{
+		Environment: env, Name: "signing log", Sync: log.Sync,
+		BuildEvent: func(duration time.Duration) event.Event { return event.SigningLogSynced{Duration: duration} },
+	}
+	return &Voter{
+		env: env, keys: config.Keys, signer: log, sync: sync,
+		Rejoin: &Rejoin{env: env, keys: config.Keys, signer: log, sync: sync, nextNonce: config.BootNonce, waivedHeight: waivedHeight},
+	}, nil
+}
+
+// Close releases the signing log. No background job may still be running.
+func (v *Voter) Close() error { return v.signer.Close() }
+
+// GetFloor returns a height that the validator had applied when the signing log last recorded one.
+func (v *Voter) GetFloor() uint64 { return v.signer.GetFloor() }
+
+// MarkLost records durably, before the rejoin starts, that the key's earlier ballots are not all known.
+func (v *Voter) MarkLost(reason string) (err error) {
+	v.signer.MarkLost(reason)
+	if v.sync.Synced, err = v.signer.Sync(); err != nil {
+		return fmt.Errorf("sync signing log: %w", err)
+	}
+	return nil
+}
+
+// ClearHeights forgets the heights in flight and every queued message, before the tip jumps.
+func (v *Voter) ClearHeights() { v.heights, v.unsigned, v.unsent = nil, nil, nil }
+
+// MoveWindow drops the decided heights and opens those that follow the tip of view. It returns the
+// logged locks of the heights that it opens.
+func (v *Voter) MoveWindow(view component.View) (locks []*chain.Certificate) {
+	v.heights = slices.DeleteFunc(v.heights, func(state *heightState) bool { return state.height <= view.Height })
+	for uint64(len(v.heights)) < v.env.PipelineDepth {
+		state := &heightState{height: view.Height + uint64(len(v.heights)) + 1, openPosition: view.TipPosition}
+		epoch := view.Epochs.GetAt(state.height)
+		if state.self = component.FindIndex(epoch, v.env.Name); state.self != component.NoValidator {
+			state.key = v.findKey(epoch.Validators[state.self].ConsensusKey)
+		}
+		if lock := v.signer.GetLock(state.height); lock != nil {
+			locks = append(locks, lock)
+		}
+		v.heights = append(v.heights, state)
+	}
+	v.heights[0].activePosition = view.TipPosition
+	return locks
+}
+
+func (v *Voter) findKey(publicKey chain.PublicKey) chain.SigningKey {
+	for _, key := range v.keys {
+		if key.GetPublicKey() == publicKey {
+			return key
+		}
+	}
+	return nil
+}
+
+func (v *Voter) findHeight(height uint64) *heightState {
+	for _, state := range v.heights {
+		if state.height == height {
+			return state
+		}
+	}
+	return nil
+}
+
+// UpdateSigning starts or stops signing at each height in flight, as the rejoin state allows, and
+// returns the changes.
+func (v *Voter) UpdateSigning(view component.View) (changes []component.SigningChange) {
+	fence := v.Rejoin.GetFence(view.IsSuspended)
+	for _, state := range v.heights {
+		if isAllowed := state.key != nil && state.height > fence; isAllowed != state.isSigning {
+			state.isSigning = isAllowed
+			changes = append(changes, component.SigningChange{
+				Height: state.height, IsSigning: isAllowed,
+				LoggedVotes: v.signer.ListVotes(state.height), Lock: v.signer.GetLock(state.height),
+			})
+		}
+	}
+	return changes
+}
+
+// RepeatVotes queues logged votes of the heights in flight to leave again.
+func (v *Voter) RepeatVotes(votes []chain.Vote) {
+	for _, vote := range votes {
+		v.unsent = append(v.unsent, queuedMessage{component.OwnMessage{Vote: vote}, v.findHeight(vote.Height), v.sync.Requested})
+	}
+}
+
+// QueueMessages queues unsigned messages of the heights in flight.
+func (v *Voter) QueueMessages(messages []component.OwnMessage) {
+	for _, message := range messages {
+		v.unsigned = append(v.unsigned, queuedMessage{OwnMessage: message, state: v.findHeight(message.Vote.Height)})
+	}
+}
+
+// ReleaseMessages signs in order what no longer waits for block data, and returns the signed messages
+// that may leave now.
+func (v *Voter) ReleaseMessages(view component.View) (released []component.OwnMessage) {
+	if v.env.GetFailure() != nil {
+		return nil
+	}
+	for len(v.unsigned) > 0 && v.unsigned[0].DataPosition <= view.SyncedPosition {
+		message := v.unsigned[0]
+		v.unsigned = v.unsigned[1:]
+		if message.state.isSigning && message.state.height > view.Height {
+			v.signMessage(message)
+		}
+	}
+	v.unsent = slices.DeleteFunc(v.unsent, func(message queuedMessage) bool {
+		isReleased := message.state.isSigning && v.isDurable(view, message)
+		if isReleased {
+			v.env.Emit(event.VoteSent{Ballot: message.Vote.Ballot})
+			released = append(released, message.OwnMessage)
+		}
+		return isReleased || !message.state.isSigning
+	})
+	return released
+}
+
+func (v *Voter) signMessage(message queuedMessage) {
+	ballot := message.Vote.Ballot
+	if message.Lock != nil {
+		v.signer.RecordLock(message.Lock)
+	}
+	var err error
+	if message.Vote, message.signingPosition, err = v.signer.Sign(message.state.key, message.state.self, ballot); err != nil {
+		v.env.Emit(event.SignerRefused{Ballot: ballot, Err: err})
+		return
+	}
+	v.env.Emit(event.VoteSigned{Ballot: ballot})
+	v.unsent = append(v.unsent, message)
+	v.sync.RequestSync(message.signingPosition)
+}
+
+// isDurable reports whether everything that must precede message is synced.
+func (v *Voter) isDurable(view component.View, message queuedMessage) bool {
+	state, vote := message.state, message.Vote
+	if message.signingPosition > v.sync.Synced || state.openPosition > view.SyncedPosition {
+		return false
+	}
+	isEarlyStep := vote.Round == 0 && vote.Step != chain.StepPrecommit
+	return isEarlyStep || state.height <= view.Height+1 && state.activePosition <= view.SyncedPosition
+}
+
+// CheckOwnSignature passes this validator's vote in group, at a height in flight, to Rejoin.CheckOwnVote.
+// It charges sender, if there is one, for a forgery.
+func (v *Voter) CheckOwnSignature(now time.Duration, sender *peers.Source, group *chain.Certificate) {
+	state := v.findHeight(group.Height)
+	if state == nil || state.self == component.NoValidator || !group.Signers.Has(state.self) || v.signer.HasSigned(group.Ballot) {
+		return
+	}
+	votes := group.ListVotes()
+	own := votes[slices.IndexFunc(votes, func(vote chain.Vote) bool { return vote.Validator == state.self })]
+	if v.Rejoin.CheckOwnVote(own) && sender != nil {
+		sender.ChargeUselessChecks(now, len(v.keys))
+	}
+}
+
+// IsSigning reports whether the validator votes at the height after the tip.
+func (v *Voter) IsSigning() bool { return len(v.heights) > 0 && v.heights[0].isSigning }
+
+// IsSigningDurably reports whether the validator votes at the height after the tip, and would after a restart.
+func (v *Voter) IsSigningDurably() bool { return v.IsSigning() && v.Rejoin.isLogClean() }
+
+// DescribeSigning returns why IsSigningDurably is false and what to do, or "".
+func (v *Voter) DescribeSigning(view component.View) string {
+	switch {
+	case v.IsSigningDurably():
+		return ""
+	case v.IsSigning():
+		return "the chain has passed the fence; the signing log is being marked clean"
+	case v.Rejoin.phase == phaseDuplicate:
+		return "another process signs with this consensus key: stop one of them, then restart the other"
+	case view.Self == component.NoValidator:
+		return fmt.Sprintf("firm %s is not in the validator set of epoch %d", v.env.Name, view.Epoch.Number)
+	case v.findKey(view.Epoch.Validators[view.Self].ConsensusKey) == nil:
+		return fmt.Sprintf("the validator set names consensus key %s, which is not in the keys directory",
+			view.Epoch.Validators[view.Self].ConsensusKey)
+	case v.signer.IsLost():
+		return fmt.Sprintf("the signing log is lost (%s): this validator votes again once the others have committed %d "+
+			"further blocks without it; if they cannot, follow the runbook for lost signing logs",
+			v.signer.GetLossReason(), v.env.PipelineDepth+1)
+	case v.Rejoin.fence == 0:
+		return "waiting for answers from more than two thirds of stake, and catching up to their height"
+	}
+	return fmt.Sprintf("rejoining: this validator votes again above height %d", view.Fence)
+}
