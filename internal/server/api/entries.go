@@ -82,17 +82,16 @@ func (s *Server) ListEntries(ctx context.Context, request *apiv1.ListEntriesRequ
 	}
 	page := &entryPage{request: request, response: new(apiv1.ListEntriesResponse), cursor: cursor}
 	timeout := time.After(min(time.Duration(request.GetWaitMs())*time.Millisecond, maxEntryWait))
-	for {
+	for hasNewBlock := true; hasNewBlock; {
 		if err := s.scanEntries(ctx, page); err != nil {
 			return nil, err
 		}
-		if len(page.response.Entries) > 0 || page.response.HasMore ||
-			s.waitForHeight(ctx, page.cursor.GetNextHeight(), timeout) != nil {
-			page.response.Next = page.cursor.String()
-			s.responseMemory.recordResponse(getCaller(ctx), page.response)
-			return page.response, nil
-		}
+		hasNewBlock = len(page.response.Entries) == 0 && !page.response.HasMore &&
+			s.waitForHeight(ctx, page.cursor.GetNextHeight(), timeout) == nil
 	}
+	page.response.Next = page.cursor.String()
+	s.responseMemory.recordResponse(getCaller(ctx), page.response)
+	return page.response, nil
 }
 
 // scanEntries adds the committed blocks after the page's cursor, until it reaches a limit.
