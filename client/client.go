@@ -37,6 +37,16 @@ type Config struct {
 	// Endpoints lists validators in order of preference, each as HOST:PORT. A loopback host is reached
 	// in plaintext and any other by mutual TLS; the prefix https:// forces TLS.
 	Endpoints []string
+	// DisableFallback limits the client to Endpoints. By default it also uses the API addresses that firms have
+	// published, nearest first. Set it to ask one particular validator, or where a firewall admits only Endpoints.
+	DisableFallback bool
+	// CacheFile, if not empty, keeps the verified epochs and published addresses for the next process.
+	CacheFile string
+	// MaxBlockAge is the age of the latest block beyond which a read of the current state fails with ErrStale.
+	// Default 10 s.
+	MaxBlockAge time.Duration
+	// OnRetry, if not nil, receives the causes each time that a stream or a slow read has tried its endpoints in vain.
+	OnRetry func(error)
 
 	// Timeout bounds a submission or a read, with all its retries. Default 60 s.
 	Timeout time.Duration
@@ -59,6 +69,7 @@ func (c *Config) applyDefaults() error {
 	c.MaxBatchOperations = cmp.Or(c.MaxBatchOperations, defaults.MaxBatchOperations)
 	c.MinBatchGap = cmp.Or(c.MinBatchGap, defaults.MinBatchGap)
 	c.BatchLifetime = cmp.Or(c.BatchLifetime, defaults.BatchLifetime)
+	c.MaxBlockAge = cmp.Or(c.MaxBlockAge, defaultMaxBlockAge)
 	if c.DialContext == nil {
 		c.DialContext = (&net.Dialer{Timeout: connectTimeout}).DialContext
 	}
@@ -67,8 +78,8 @@ func (c *Config) applyDefaults() error {
 		return errors.New("client configuration has no Verifier")
 	case len(c.Endpoints) == 0:
 		return errors.New("client configuration has no endpoints")
-	case c.Timeout < 0 || c.MaxPending < 0 || c.MinBatchGap < 0 || c.BatchLifetime < 0:
-		return errors.New("client configuration has a negative Timeout, MaxPending, MinBatchGap or BatchLifetime")
+	case c.Timeout < 0 || c.MaxPending < 0 || c.MinBatchGap < 0 || c.BatchLifetime < 0 || c.MaxBlockAge < 0:
+		return errors.New("client configuration has a negative Timeout, MaxPending, MinBatchGap, BatchLifetime or MaxBlockAge")
 	case c.MaxBatchOperations < 0 || c.MaxBatchOperations > chain.MaxBatchOperations:
 		return fmt.Errorf("MaxBatchOperations %d must be from 1 to %d", c.MaxBatchOperations, chain.MaxBatchOperations)
 	case c.Key != nil && c.KeySigner != nil:
@@ -86,6 +97,9 @@ type Client struct {
 	cancel    context.CancelFunc
 	key       *paymentKey // nil if the client can only read.
 	endpoints *endpointSet
+	directory *directory
+	cache     *cacheFile
+	freshness freshnessCheck
 	submitter *submitter
 	height    atomic.Uint64
 
@@ -101,6 +115,7 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{config: config, conflictLookups: semaphore.NewWeighted(maxConflictLookups)}
+	c.freshness.turn = make(chan struct{}, 1)
 	var err error
 	if c.key, err = newPaymentKey(config); err != nil {
 		return nil, err
@@ -113,7 +128,8 @@ func New(config Config) (*Client, error) {
 	}
 	c.encryptor.client, c.keyQueue.client = c, c
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.submitter = newSubmitter(c)
+	c.submitter, c.directory, c.cache = newSubmitter(c), newDirectory(c), &cacheFile{client: c}
+	c.cache.load()
 	return c, nil
 }
 
@@ -121,6 +137,9 @@ func New(config Config) (*Client, error) {
 func (c *Client) Close() {
 	c.submitter.close()
 	c.cancel()
+	if c.height.Load() > 0 {
+		c.cache.save()
+	}
 }
 
 // GetVerifiedHeight returns the highest height whose commit the client has verified. No later read

@@ -65,7 +65,7 @@ func TestEvidenceIsAttributedToTheOwnerOfItsKey(t *testing.T) {
 		return chain.Vote{Ballot: ballot, Validator: 1, Signature: key.Sign(ballot.BuildMessage(network.ChainID))}
 	}
 	evidence := chain.Evidence{Key: key.GetPublicKey(), First: signVote(chain.Hash{1}), Second: signVote(chain.Hash{2})}
-	server := &misreportingServer{evidence: &apiv1.EvidenceRecord{Firm: "firm-002", Evidence: codec.Encode(evidence)}}
+	server := &misreportingServer{latest: network.CommitBlock(), evidence: &apiv1.EvidenceRecord{Firm: "firm-002", Evidence: codec.Encode(evidence)}}
 	records, err := newClientBehindServer(t, network, server).ListEvidence(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, "firm-001", records[0].Firm)

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -33,6 +34,8 @@ const (
 type endpoint struct {
 	url     string
 	service apiv1.SettlementServiceClient
+	// demotedAt is when it last failed a read.
+	demotedAt atomic.Pointer[time.Time]
 }
 
 // endpointSet creates and holds a client's endpoints.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -18,6 +19,9 @@ var (
 	ErrQueueFull = errors.New("the client has MaxPending operations without a result; retry later")
 	// ErrClosed means that Close was called.
 	ErrClosed = errors.New("the client is closed")
+	// ErrStale means that no validator has shown a block younger than Config.MaxBlockAge, so that the present
+	// state is unknown. Receipts and blocks of a given height can still be read.
+	ErrStale = errors.New("the validator's view is stale")
 	// ErrPruned means that the data is too old for the validators that were asked.
 	ErrPruned = errors.New("pruned")
 	// ErrAccountNotFound means that an account does not exist at the height of the answer.
@@ -31,7 +35,20 @@ type PendingError struct {
 }
 
 func (e *PendingError) Error() string {
-	return fmt.Sprintf("outcome unknown for signer %s, id %q (%v); look it up, submit it again unchanged, or cancel it", e.Key.Signer, e.Key.ID, e.Cause)
+	advice := "look it up, submit it again unchanged, or cancel it"
+	if refused, isRefused := errors.AsType[*RefusedCopyError](e.Cause); isRefused {
+		advice = cmp.Or(refusedCopyAdvice[refused.Receipt.Result.Reason], advice)
+	}
+	return fmt.Sprintf("outcome unknown for signer %s, id %q (%v); %s", e.Key.Signer, e.Key.ID, e.Cause, advice)
+}
+
+// refusedCopyAdvice replaces the usual advice where repeating or cancelling the operation would be refused too.
+var refusedCopyAdvice = map[Reason]string{
+	ReasonCreatedTooLongAgo: "its creation time is beyond the ID retention period, so it can never execute again; " +
+		"check in a statement whether it once did, and if not, pay under a new ID with the present time",
+	ReasonCreatedInFuture: "its creation time is ahead of the chain's; correct this machine's clock or the given time, " +
+		"and submit it again unchanged once that time has passed",
+	ReasonUnknownKey: "submit it again unchanged, with a current payment key",
 }
 
 func (e *PendingError) Unwrap() error { return e.Cause }

@@ -11,19 +11,15 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/codec"
-	"github.com/wickerline/wickerline/internal/proof"
 	"github.com/wickerline/wickerline/internal/server/api/apitest"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
+	"github.com/wickerline/wickerline/test/faultyvalidator"
 )
 
-// scriptedServer answers each batch with the output of buildResponse, each probe at once, each
-// block read with block and each account listing with accounts.
+// scriptedServer answers each batch with the output of buildResponse, and each probe at once.
 type scriptedServer struct {
 	apiv1.UnimplementedSettlementServiceHandler
 	buildResponse func(*chain.Batch) *apiv1.SubmitStreamResponse
-	block         *chain.CommittedBlock
-	accounts      []*apiv1.Account
 }
 
 func (s *scriptedServer) SubmitStream(_ context.Context, stream *connect.BidiStream[apiv1.SubmitStreamRequest, apiv1.SubmitStreamResponse]) error {
@@ -40,38 +36,12 @@ func (s *scriptedServer) SubmitStream(_ context.Context, stream *connect.BidiStr
 	}
 }
 
-func (s *scriptedServer) GetBlock(context.Context, *apiv1.GetBlockRequest) (*apiv1.GetBlockResponse, error) {
-	return &apiv1.GetBlockResponse{Block: &apiv1.Block{
-		Height: s.block.Header.Height, Commit: codec.Encode(s.block.GetCommit()), Block: codec.Encode(s.block.Block), Results: proof.EncodeResults(s.block.Results),
-	}}, nil
-}
-
-func (s *scriptedServer) ListAccounts(context.Context, *apiv1.ListAccountsRequest) (*apiv1.ListAccountsResponse, error) {
-	return &apiv1.ListAccountsResponse{Accounts: s.accounts}, nil
-}
-
 // newClientOfFaultyValidator returns a client whose endpoints are server and then an honest validator.
 func newClientOfFaultyValidator(t *testing.T, network *apitest.Network, server apiv1.SettlementServiceHandler) *client.Client {
 	_, handler := apiv1.NewSettlementServiceHandler(server)
 	config := network.GetClientConfig(0)
 	config.Endpoints, config.DialContext = []string{startMockServer(t, handler), network.Validators[0].GetAddress()}, nil
 	return apitest.NewClient(t, config)
-}
-
-func TestTheRefusalOfAnEarlierCopyDoesNotEndASubmission(t *testing.T) {
-	t.Parallel()
-	network, transfer := apitest.Start(t, apitest.Options{}), apitest.NewTransfer(0, 1)
-	earlierCopy, err := chain.SignBatch(network.ChainID, "firm-000", chain.GeneratePrivateKey(), time.Now().Add(time.Minute).UnixMilli(), []chain.Operation{transfer})
-	require.NoError(t, err)
-	block := network.CommitBlock(earlierCopy)
-	require.Equal(t, chain.ReasonUnknownKey, block.Results[0].Reason)
-	network.CommitContinuously(blockInterval)
-	c := newClientOfFaultyValidator(t, network, &scriptedServer{block: block, buildResponse: func(batch *chain.Batch) *apiv1.SubmitStreamResponse {
-		network.CommitBlock(batch)
-		result := &apiv1.BatchResult{BatchId: batch.ID[:], Ranges: []*apiv1.ResultRange{proof.BuildRange(block, 0, 1)}}
-		return &apiv1.SubmitStreamResponse{Commits: [][]byte{codec.Encode(block.GetCommit())}, Results: []*apiv1.BatchResult{result}}
-	}})
-	requireSettled(t, startSubmission(t, c, transfer))
 }
 
 func TestRepeatedRefusalsOfOneValidatorDoNotEndASubmission(t *testing.T) {
@@ -90,17 +60,51 @@ func TestRepeatedRefusalsOfOneValidatorDoNotEndASubmission(t *testing.T) {
 	requireSettled(t, startSubmission(t, c, apitest.NewTransfer(0, 1)))
 }
 
-func TestAnAccountPageOutsideTheRequestIsRefused(t *testing.T) {
-	t.Parallel()
-	network := apitest.Start(t, apitest.Options{})
-	for _, names := range [][]string{{"firm-000/a"}, {"firm-001/b"}, {"firm-000/c", "firm-000/b"}} {
-		server := new(scriptedServer)
-		for _, name := range names {
-			server.accounts = append(server.accounts, &apiv1.Account{Name: name})
+func runCase(ctx context.Context, t *testing.T, c *client.Client, faulty *faultyvalidator.Case) error {
+	_, err := c.GetOperationStatus(t.Context(), client.LookupKey{Signer: faulty.Signer, ID: faultyvalidator.SettledID})
+	require.NoError(t, err)
+	switch faulty.Call {
+	case faultyvalidator.CallSubmit:
+		receipt, err := c.Submit(ctx, faulty.GetOperation())
+		if err == nil {
+			require.Equal(t, faulty.GetOperation(), receipt.Operation)
+			require.Equal(t, client.OutcomeSettled, receipt.Result.Outcome)
 		}
-		accounts, _, err := newClientOfFaultyValidator(t, network, server).ListAccounts(t.Context(), "firm-000/", "firm-000/a", 0)
-		require.NoError(t, err)
-		require.Len(t, accounts, 1)
-		require.Equal(t, debitAccount, accounts[0].Name)
+		return err
+	case faultyvalidator.CallLookup:
+		receipt, err := c.GetOperationStatus(ctx, client.LookupKey{Signer: faulty.Signer, ID: faulty.Operation.ID})
+		if err == nil {
+			require.Equal(t, faulty.GetOperation(), receipt.Operation)
+			require.Equal(t, chain.Result{Outcome: client.OutcomeSettled}, receipt.Result)
+		}
+		return err
+	case faultyvalidator.CallAccount:
+		account, _, err := c.GetAccount(ctx, faulty.Account)
+		require.NotErrorIs(t, err, client.ErrAccountNotFound)
+		if err == nil {
+			require.Equal(t, client.Account{Name: faulty.Account, Currency: "EUR", Balance: faulty.ExpectedBalance}, account)
+		}
+		return err
+	}
+	currencies, err := c.ListCurrencies(ctx)
+	if err == nil {
+		require.Contains(t, currencies, client.Currency{Code: "CHF", Decimals: 2})
+	}
+	return err
+}
+
+func TestSharedFaultyValidatorCases(t *testing.T) {
+	t.Parallel()
+	for _, name := range faultyvalidator.ListNames() {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			faulty := faultyvalidator.Start(t, name)
+			// The deadline only ends a wait that must not succeed.
+			ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+			defer cancel()
+			require.Error(t, runCase(ctx, t, apitest.NewClient(t, faulty.GetClientConfig(faulty.FaultyEndpoint)), faulty))
+			withHonest := faulty.GetClientConfig(faulty.FaultyEndpoint, faulty.HonestEndpoint)
+			require.NoError(t, runCase(t.Context(), t, apitest.NewClient(t, withHonest), faulty))
+		})
 	}
 }

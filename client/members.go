@@ -25,7 +25,7 @@ func (c *Client) ListMembers(ctx context.Context) (map[string]Member, error) {
 			return nil, ErrProtocolV1
 		}
 	}
-	return readWithFailover(ctx, c, func(ctx context.Context, e *endpoint) (map[string]Member, error) {
+	return readCurrent(ctx, c, func(ctx context.Context, e *endpoint) (map[string]Member, error) {
 		request := &apiv1.ListMembersRequest{MinHeight: c.height.Load()}
 		response, err := e.service.ListMembers(ctx, request)
 		if err != nil {

@@ -24,6 +24,10 @@ type Profile struct {
 	Signer      string   `toml:"signer"`
 	KeyFile     string   `toml:"key_file"`
 	Endpoints   []string `toml:"endpoints"`
+	// DisableFallback is Config.DisableFallback.
+	DisableFallback bool `toml:"disable_fallback,omitempty"`
+	// CacheFile replaces the default of GetCacheFile.
+	CacheFile string `toml:"cache_file,omitempty"`
 }
 
 // WriteProfile writes profile with the current version.
@@ -49,7 +53,7 @@ func ReadProfile(path string) (Profile, error) {
 	if err != nil {
 		return profile, fmt.Errorf("profile %s: %w", path, err)
 	}
-	for _, file := range []*string{&profile.GenesisFile, &profile.KeyFile} {
+	for _, file := range []*string{&profile.GenesisFile, &profile.KeyFile, &profile.CacheFile} {
 		if *file != "" && !filepath.IsAbs(*file) {
 			*file = filepath.Join(filepath.Dir(path), *file)
 		}
@@ -85,13 +89,25 @@ func (p Profile) ValidateEndpoints() error {
 
 // BuildConfig reads the files that the profile names. Without KeyFile the client is read-only.
 func (p Profile) BuildConfig() (Config, error) {
-	config := Config{Signer: p.Signer, Endpoints: p.Endpoints}
+	config := Config{Signer: p.Signer, Endpoints: p.Endpoints, DisableFallback: p.DisableFallback}
 	genesis, err := ReadGenesis(p.GenesisFile)
 	if err != nil {
 		return config, err
 	}
-	if config.Verifier, err = NewVerifier(genesis); err == nil && p.KeyFile != "" {
+	if config.Verifier, err = NewVerifier(genesis); err != nil {
+		return config, err
+	}
+	if config.CacheFile = p.GetCacheFile(config.Verifier.chainID); p.KeyFile != "" {
 		config.Key, err = ReadKey(p.KeyFile)
 	}
 	return config, err
+}
+
+// GetCacheFile returns CacheFile, or else wickerline/CHAIN_ID.json in the user's cache directory, or else "".
+func (p Profile) GetCacheFile(chainID Hash) string {
+	directory, err := os.UserCacheDir()
+	if p.CacheFile != "" || err != nil {
+		return p.CacheFile
+	}
+	return filepath.Join(directory, "wickerline", chainID.String()+".json")
 }

@@ -1,100 +1,40 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
-	"time"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
-// readHedgeDelay is how long a read waits for one validator before it also asks the next.
-const readHedgeDelay = time.Second
-
-// readWithFailover returns the first successful attempt. It tries every endpoint, and repeats with
-// backoff until the timeout while a validator answers that a retry can succeed.
-func readWithFailover[T any](ctx context.Context, c *Client, attempt func(context.Context, *endpoint) (T, error)) (T, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
-	defer cancel()
-	for roundCount := 1; ; roundCount++ {
-		value, failures := readFromEach(ctx, c.submitter.listEndpoints(), attempt)
-		if failures == nil {
-			return value, nil
-		}
-		if c.ctx.Err() != nil {
-			return value, ErrClosed
-		}
-		isRetryable := false
-		for _, failure := range failures {
-			refusal, isRefusal := errors.AsType[*RefusalError](failure)
-			isRetryable = isRetryable || isRefusal && refusal.Retryable
-		}
-		if !isRetryable || !waitForDelay(ctx, computeRetryDelay(roundCount)) {
-			return value, errors.Join(failures...)
-		}
-	}
-}
-
-func readFromEach[T any](ctx context.Context, endpoints []*endpoint, attempt func(context.Context, *endpoint) (T, error)) (value T, failures []error) {
-	type answer struct {
-		value T
-		err   error
-	}
-	answers := make(chan answer, len(endpoints))
-	hedgeTimer := time.NewTimer(readHedgeDelay)
-	defer hedgeTimer.Stop()
-	for startedCount := 0; len(failures) < startedCount || startedCount < len(endpoints) && (startedCount == 0 || ctx.Err() == nil); {
-		if startedCount < len(endpoints) {
-			go func(e *endpoint) {
-				value, err := attempt(ctx, e)
-				if err != nil {
-					err = convertError(e.url, err)
-				}
-				answers <- answer{value, err}
-			}(endpoints[startedCount])
-			startedCount++
-			hedgeTimer.Reset(readHedgeDelay)
-		}
-		select {
-		case <-hedgeTimer.C:
-		case next := <-answers:
-			if next.err == nil {
-				return next.value, nil
-			}
-			failures = append(failures, next.err)
-		}
-	}
-	return value, failures
-}
-
-// waitForDelay reports whether duration passed before ctx ended.
-func waitForDelay(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
-// acceptTip checks that a read was answered at minHeight, or at a higher height that is committed.
-func (c *Client) acceptTip(ctx context.Context, e *endpoint, tip *apiv1.Tip, minHeight uint64) error {
+// acceptTip checks that a read was answered at minHeight, or at a higher height that is committed. It returns the
+// tip's verified header, or nil if the tip is at minHeight and has no commit.
+func (c *Client) acceptTip(ctx context.Context, e *endpoint, tip *apiv1.Tip, minHeight uint64) (*Header, error) {
 	if tip.GetHeight() < minHeight {
-		return fmt.Errorf("answer is from height %d, below the verified height %d", tip.GetHeight(), minHeight)
+		return nil, fmt.Errorf("answer is from height %d, below the verified height %d", tip.GetHeight(), minHeight)
 	}
-	if tip.GetHeight() == minHeight {
-		return nil
+	if tip.GetHeight() == minHeight && len(tip.GetCommit()) == 0 {
+		return nil, nil
 	}
 	commit, err := c.acceptEncodedCommit(ctx, e, tip.GetCommit())
-	if err == nil && commit.Header.Height != tip.GetHeight() {
-		err = fmt.Errorf("answer from height %d carries the commit of height %d", tip.GetHeight(), commit.Header.Height)
+	if err != nil {
+		return nil, err
 	}
-	return err
+	if commit.Header.Height != tip.GetHeight() {
+		return nil, fmt.Errorf("answer from height %d carries the commit of height %d", tip.GetHeight(), commit.Header.Height)
+	}
+	return commit.Header, nil
+}
+
+// operationStatus is a receipt, or else the height through which a validator knows none.
+type operationStatus struct {
+	receipt *Receipt
+	height  uint64
 }
 
 // GetOperationStatus returns the verified receipt of the operation that consumed key's ID. Otherwise
@@ -103,92 +43,55 @@ func (c *Client) GetOperationStatus(ctx context.Context, key LookupKey) (*Receip
 	if err := errors.Join(chain.ValidateName("signer", key.Signer), chain.ValidateID(key.ID)); err != nil {
 		return nil, err
 	}
-	receipt, err := readWithFailover(ctx, c, func(ctx context.Context, e *endpoint) (*Receipt, error) {
-		request := &apiv1.GetOperationStatusRequest{Signer: key.Signer, Id: key.ID, CreatedAtMs: key.CreatedAtMs, MinHeight: c.height.Load()}
-		response, err := e.service.GetOperationStatus(ctx, request)
-		switch {
-		case err != nil:
-			return nil, err
-		case response.GetState() == apiv1.State_STATE_PRUNED:
-			return nil, fmt.Errorf("%w: %s", ErrPruned, response.GetMessage())
-		case response.GetState() != apiv1.State_STATE_COMMITTED:
-			return nil, c.acceptTip(ctx, e, response.GetTip(), request.MinHeight)
-		}
-		receipt, err := codec.Decode(response.GetReceipt(), chain.ReadReceipt)
-		if err != nil {
-			return nil, fmt.Errorf("decode receipt: %w", err)
-		}
-		if _, found := receipt.FindOperation(key.Signer, key.ID); !found || receipt.Result.IsRepeat() || receipt.Result.Outcome == chain.OutcomeRefused {
-			return nil, fmt.Errorf("receipt is not that of the operation that consumed id %q of signer %s", key.ID, key.Signer)
-		}
-		if err := receipt.VerifyInclusion(); err != nil {
-			return nil, err
-		}
-		return receipt, c.acceptCommit(ctx, e, receipt.Commit)
-	})
-	if err == nil && receipt == nil {
-		err = &PendingError{Key: key, Cause: errors.New("the validator has no result for it")}
+	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
+	defer cancel()
+	attempt := func(ctx context.Context, e *endpoint) (operationStatus, error) { return c.fetchStatus(ctx, e, key) }
+	// A receipt does not age, so only its absence needs a current validator.
+	status, err := readWithFailover(ctx, c, attempt)
+	if err != nil || status.receipt != nil {
+		return status.receipt, err
 	}
-	return receipt, err
+	if err = c.confirmHeight(ctx); err == nil && status.height < c.height.Load() {
+		if status, err = readWithFailover(ctx, c, attempt); status.receipt != nil || errors.Is(err, ErrPruned) {
+			return status.receipt, err
+		}
+	}
+	return nil, &PendingError{Key: key, Cause: cmp.Or(err, errors.New("the validator has no result for it"))}
 }
 
-// GetAccount returns an account and the height at which it was read, or ErrAccountNotFound. The height
-// is verified; the balance is not.
-func (c *Client) GetAccount(ctx context.Context, name string) (Account, uint64, error) {
-	if err := chain.ValidateAccount("account", name); err != nil {
-		return Account{}, 0, err
+func (c *Client) fetchStatus(ctx context.Context, e *endpoint, key LookupKey) (status operationStatus, err error) {
+	request := &apiv1.GetOperationStatusRequest{
+		Signer: key.Signer, Id: key.ID, CreatedAtMs: key.CreatedAtMs, MinHeight: c.height.Load(),
 	}
-	response, err := readWithFailover(ctx, c, func(ctx context.Context, e *endpoint) (*apiv1.GetAccountResponse, error) {
-		request := &apiv1.GetAccountRequest{Name: name, MinHeight: c.height.Load()}
-		response, err := e.service.GetAccount(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		return response, c.acceptTip(ctx, e, response.GetTip(), request.MinHeight)
-	})
-	if err == nil && response.GetAccount() == nil {
-		err = fmt.Errorf("%w: %s at height %d", ErrAccountNotFound, name, response.GetTip().GetHeight())
+	response, err := e.service.GetOperationStatus(ctx, request)
+	switch {
+	case err != nil:
+		return status, err
+	case response.GetState() == apiv1.State_STATE_PRUNED:
+		return status, fmt.Errorf("%w: %s", ErrPruned, response.GetMessage())
+	case response.GetState() != apiv1.State_STATE_COMMITTED:
+		_, err := c.acceptTip(ctx, e, response.GetTip(), request.MinHeight)
+		return operationStatus{height: response.GetTip().GetHeight()}, err
 	}
-	return convertAccount(response.GetAccount()), response.GetTip().GetHeight(), err
-}
-
-// ListAccounts returns up to limit accounts (0: 1,000; at most 10,000) whose names start with prefix
-// and follow after, in order of name, and the height of the page. An empty page ends the list.
-func (c *Client) ListAccounts(ctx context.Context, prefix, after string, limit int) ([]Account, uint64, error) {
-	response, err := readWithFailover(ctx, c, func(ctx context.Context, e *endpoint) (*apiv1.ListAccountsResponse, error) {
-		request := &apiv1.ListAccountsRequest{Prefix: prefix, After: after, Limit: uint32(max(limit, 0)), MinHeight: c.height.Load()}
-		response, err := e.service.ListAccounts(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		previousName := after
-		for _, account := range response.GetAccounts() {
-			if account.GetName() <= previousName || !strings.HasPrefix(account.GetName(), prefix) {
-				return nil, fmt.Errorf("account %.128q does not follow %.128q or lacks the prefix %q", account.GetName(), previousName, prefix)
-			}
-			previousName = account.GetName()
-		}
-		return response, c.acceptTip(ctx, e, response.GetTip(), request.MinHeight)
-	})
-	var accounts []Account
-	for _, account := range response.GetAccounts() {
-		accounts = append(accounts, convertAccount(account))
+	receipt, err := codec.Decode(response.GetReceipt(), chain.ReadReceipt)
+	if err != nil {
+		return status, fmt.Errorf("decode receipt: %w", err)
 	}
-	return accounts, response.GetTip().GetHeight(), err
-}
-
-func convertAccount(account *apiv1.Account) Account {
-	return Account{
-		Name: account.GetName(), Currency: account.GetCurrency(), Balance: account.GetBalance(),
-		Held: account.GetHeld(), RequiresHolds: account.GetRequiresHolds(),
+	hasConsumedID := !receipt.Result.IsRepeat() && receipt.Result.Outcome != chain.OutcomeRefused
+	if _, found := receipt.FindOperation(key.Signer, key.ID); !found || !hasConsumedID {
+		return status, fmt.Errorf("receipt is not that of the operation that consumed id %q of signer %s", key.ID, key.Signer)
 	}
+	if err := receipt.VerifyInclusion(); err != nil {
+		return status, err
+	}
+	return operationStatus{receipt: receipt}, c.acceptCommit(ctx, e, receipt.Commit)
 }
 
 // FetchLatestEpoch verifies the latest commit and the epochs up to the one that it announces. It returns
 // that epoch or a later one, which may not have started yet.
 func (c *Client) FetchLatestEpoch(ctx context.Context) (*Epoch, error) {
 	verifier := c.config.Verifier
-	return readBlock(ctx, c, 0, true, func(ctx context.Context, e *endpoint, message *apiv1.Block) (*Epoch, error) {
+	return readBlock(ctx, c, blockQuery{isHeaderOnly: true}, func(ctx context.Context, e *endpoint, message *apiv1.Block) (*Epoch, error) {
 		commit, err := c.acceptBlockCommit(ctx, e, message)
 		if err != nil {
 			return nil, err
@@ -225,7 +128,7 @@ type EvidenceRecord struct {
 
 // ListEvidence returns the evidence recorded on chain.
 func (c *Client) ListEvidence(ctx context.Context) ([]EvidenceRecord, error) {
-	return readWithFailover(ctx, c, func(ctx context.Context, e *endpoint) (records []EvidenceRecord, err error) {
+	return readCurrent(ctx, c, func(ctx context.Context, e *endpoint) (records []EvidenceRecord, err error) {
 		response, err := e.service.ListEvidence(ctx, &apiv1.ListEvidenceRequest{MinHeight: c.height.Load()})
 		if err == nil && len(response.GetRecords()) > 0 {
 			err = c.fetchEpochChanges(ctx, e.service)
@@ -247,13 +150,21 @@ func (c *Client) ListEvidence(ctx context.Context) ([]EvidenceRecord, error) {
 	})
 }
 
-// GetNodeStatus returns the unverified diagnostics of the first endpoint that answers, ready or not.
+// GetNodeStatus returns the unverified diagnostics of the first configured endpoint that answers, ready or not.
+// They describe that validator, whose view of the chain may be stale: Ready is false if its block is.
 func (c *Client) GetNodeStatus(ctx context.Context) (*NodeStatus, error) {
-	return readWithFailover(ctx, c, func(ctx context.Context, e *endpoint) (*NodeStatus, error) {
+	round := readRound[*NodeStatus]{client: c, isConfiguredOnly: true}
+	statuses, err := round.repeat(ctx, func(ctx context.Context, e *endpoint) (*NodeStatus, error) {
 		status, err := e.service.GetNodeStatus(ctx, &apiv1.GetNodeStatusRequest{})
 		if chainID := c.config.Verifier.chainID; err == nil && status.GetChainId() != chainID.String() {
 			err = fmt.Errorf("validator belongs to chain %.64s; the genesis file is of chain %s", status.GetChainId(), chainID)
 		}
 		return status, err
 	})
+	if err != nil {
+		return nil, err
+	}
+	status := statuses[0]
+	status.Ready = status.Ready && (status.Height == 0 || c.checkBlockAge(status.Height, status.BlockTimeMs) == nil)
+	return status, nil
 }

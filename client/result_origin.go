@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/wickerline/wickerline/chain"
-	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
 // resultOriginChecker verifies that a refused result belongs to the submitted batch. A result's proof covers
@@ -26,7 +25,7 @@ func (c *resultOriginChecker) checkReceipts(ctx context.Context, batchID Hash, r
 			continue
 		}
 		height := receipt.Commit.Header.Height
-		if err := c.fetchBlock(ctx, height); err != nil {
+		if err := c.loadBlock(ctx, height); err != nil {
 			return fmt.Errorf("read block %d, which refused operation %q: %w", height, receipt.Operation.ID, err)
 		}
 		if !hasBatchAt(c.block, batchID, receipt.Index-offset) {
@@ -36,20 +35,13 @@ func (c *resultOriginChecker) checkReceipts(ctx context.Context, batchID Hash, r
 	return nil
 }
 
-func (c *resultOriginChecker) fetchBlock(ctx context.Context, height uint64) error {
+func (c *resultOriginChecker) loadBlock(ctx context.Context, height uint64) (err error) {
 	if c.block != nil && c.block.Header.Height == height {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.client.config.Timeout)
 	defer cancel()
-	response, err := c.endpoint.service.GetBlock(ctx, &apiv1.GetBlockRequest{Height: height})
-	if err != nil {
-		return err
-	}
-	if err := checkBlockHeight(response.GetBlock(), height, 0); err != nil {
-		return err
-	}
-	c.block, err = c.client.acceptBlock(ctx, c.endpoint, response.GetBlock())
+	c.block, err = fetchBlock(ctx, c.endpoint, blockQuery{height: height}, c.client.acceptBlock)
 	return err
 }
 

@@ -51,6 +51,9 @@ func (s *submitter) applyInput(input func(now time.Time)) {
 		close(s.capacitySignal)
 		s.capacitySignal = nil
 	}
+	if s.machine.IsInOutage() {
+		s.client.directory.reportOutage()
+	}
 	completions := s.machine.TakeCompletions()
 	s.mutex.Unlock()
 	for _, completion := range completions {
@@ -85,11 +88,16 @@ func convertMachineError(err error) error {
 }
 
 func (s *submitter) enqueue(operation Operation, onResult resultCallback) (err error) {
+	s.client.directory.start()
 	s.applyInput(func(now time.Time) { err = s.machine.Enqueue(now, operation, onResult) })
 	return convertMachineError(err)
 }
 
 func (s *submitter) connect() { s.applyInput(s.machine.Connect) }
+
+func (s *submitter) setPublishedEndpoints(published []submission.PublishedEndpoint) {
+	s.applyInput(func(now time.Time) { s.machine.SetPublishedEndpoints(now, published) })
+}
 
 func (s *submitter) close() {
 	s.applyInput(func(time.Time) {

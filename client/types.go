@@ -107,17 +107,6 @@ const (
 	ReasonChangeLimit          = chain.ReasonChangeLimit
 )
 
-// Account is an account's balance in minor units, as one validator reports it.
-type Account struct {
-	Name     string
-	Currency string
-	Balance  int64
-	// Held is the part of Balance that open holds reserve. The rest is available.
-	Held int64
-	// RequiresHolds means that another firm's plain transfer to the account is rejected.
-	RequiresHolds bool
-}
-
 // LookupKey identifies an operation. CreatedAtMs is optional; with it, a query for an ID beyond the
 // retention period is answered as pruned rather than pending.
 type LookupKey struct {

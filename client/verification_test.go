@@ -2,14 +2,12 @@ package client_test
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -18,10 +16,8 @@ import (
 	"github.com/wickerline/wickerline/internal/codec"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
-	"github.com/wickerline/wickerline/internal/proof"
 	"github.com/wickerline/wickerline/internal/server/api"
 	"github.com/wickerline/wickerline/internal/server/api/apitest"
-	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
 func rotateConsensusKey(t testing.TB, network *apitest.Network, index int) {
@@ -111,77 +107,4 @@ func TestASharedVerifierChecksEachCertificateOfOneBlock(t *testing.T) {
 		})
 	}
 	group.Wait()
-}
-
-// faultyServer answers each batch with the output of buildResponse, and each lookup with receipt.
-type faultyServer struct {
-	apiv1.UnimplementedSettlementServiceHandler
-	buildResponse func(*chain.Batch) *apiv1.SubmitStreamResponse
-	receipt       *chain.Receipt
-}
-
-func (s *faultyServer) SubmitStream(_ context.Context, stream *connect.BidiStream[apiv1.SubmitStreamRequest, apiv1.SubmitStreamResponse]) error {
-	for {
-		request, err := stream.Receive()
-		if err != nil {
-			return err
-		}
-		if batch, err := chain.DecodeBatch(request.GetBatch()); err == nil {
-			_ = stream.Send(s.buildResponse(batch))
-		}
-	}
-}
-
-func (s *faultyServer) GetOperationStatus(context.Context, *apiv1.GetOperationStatusRequest) (*apiv1.GetOperationStatusResponse, error) {
-	return &apiv1.GetOperationStatusResponse{State: apiv1.State_STATE_COMMITTED, Receipt: codec.Encode(s.receipt)}, nil
-}
-
-func TestWrongAnswersOfOneValidatorAreNeverReturned(t *testing.T) {
-	t.Parallel()
-	network := apitest.Start(t, apitest.Options{})
-	other := network.CommitBlock(network.SignBatch(0, apitest.NewTransfer(0, 1)))
-	network.CommitContinuously(blockInterval)
-	answerWith := func(batch *chain.Batch, block *chain.CommittedBlock, ranges ...*apiv1.ResultRange) *apiv1.SubmitStreamResponse {
-		return &apiv1.SubmitStreamResponse{Commits: [][]byte{codec.Encode(block.GetCommit())}, Results: []*apiv1.BatchResult{{BatchId: batch.ID[:], Ranges: ranges}}}
-	}
-	for name, buildResponse := range map[string]func(*chain.Batch) *apiv1.SubmitStreamResponse{
-		"another operation's proof": func(batch *chain.Batch) *apiv1.SubmitStreamResponse {
-			return answerWith(batch, other, proof.BuildRange(other, 0, 1))
-		},
-		"no ranges": func(batch *chain.Batch) *apiv1.SubmitStreamResponse { return answerWith(batch, other) },
-		"uncertified header": func(batch *chain.Batch) *apiv1.SubmitStreamResponse {
-			header := *other.Header
-			forged := &chain.CommittedBlock{
-				Block:       &chain.Block{Manifest: &chain.Manifest{Header: &header}, Batches: []*chain.Batch{batch}},
-				Certificate: other.Certificate, Results: []chain.Result{{Outcome: chain.OutcomeRejected}},
-			}
-			header.ResultsRoot = forged.GetTree().GetRoot()
-			return answerWith(batch, forged, proof.BuildRange(forged, 0, 1))
-		},
-		"false refusal": func(batch *chain.Batch) *apiv1.SubmitStreamResponse {
-			refusal := &apiv1.Refusal{Code: apiv1.RefusalCode_REFUSAL_CODE_BAD_SIGNATURE}
-			return &apiv1.SubmitStreamResponse{Refusals: []*apiv1.BatchRefusal{{BatchId: batch.ID[:], Refusal: refusal}}}
-		},
-		"false overload": func(batch *chain.Batch) *apiv1.SubmitStreamResponse {
-			refusal := &apiv1.Refusal{Code: apiv1.RefusalCode_REFUSAL_CODE_OVERLOADED, Retryable: true}
-			return &apiv1.SubmitStreamResponse{Refusals: []*apiv1.BatchRefusal{{BatchId: batch.ID[:], Refusal: refusal}}}
-		},
-		"false expiry": func(batch *chain.Batch) *apiv1.SubmitStreamResponse {
-			refusal := &apiv1.Refusal{Code: apiv1.RefusalCode_REFUSAL_CODE_EXPIRED}
-			return &apiv1.SubmitStreamResponse{Refusals: []*apiv1.BatchRefusal{{BatchId: batch.ID[:], Refusal: refusal}}}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			_, handler := apiv1.NewSettlementServiceHandler(&faultyServer{buildResponse: buildResponse, receipt: other.BuildReceipt(0)})
-			config := network.GetClientConfig(0)
-			config.Endpoints, config.DialContext = []string{startMockServer(t, handler), network.Validators[0].GetAddress()}, nil
-			transfer := apitest.NewTransfer(0, 1)
-			receipt := requireSettled(t, startSubmission(t, apitest.NewClient(t, config), transfer))
-			require.Equal(t, transfer, receipt.Operation)
-			found, err := apitest.NewClient(t, config).GetOperationStatus(t.Context(), client.LookupKey{Signer: "firm-000", ID: transfer.ID})
-			require.NoError(t, err)
-			require.Equal(t, receipt.GetPosition(), found.GetPosition())
-		})
-	}
 }

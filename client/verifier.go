@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -22,6 +23,8 @@ type Verifier struct {
 	mutex   sync.Mutex
 	history *chain.EpochHistory
 	changes []EpochChange
+	// latest is the highest verified commit.
+	latest  Commit
 	ballots map[chain.Ballot]*signatureCache
 	// ballotRing holds the keys of ballots, for eviction in insertion order.
 	ballotRing  [signatureCacheBallots]chain.Ballot
@@ -96,7 +99,23 @@ func (v *Verifier) VerifyCommit(commit Commit) error {
 		return fmt.Errorf("epoch %d ended before block %d", epoch.Number, commit.Header.Height)
 	}
 	v.history.RecordHeader(commit.Header)
+	if v.latest.Header == nil || commit.Header.Height > v.latest.Header.Height {
+		v.latest = commit
+	}
 	return nil
+}
+
+func (v *Verifier) getLatestCommit() Commit {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.latest
+}
+
+// usesProtocolV2 reports whether the verified epoch of height does.
+func (v *Verifier) usesProtocolV2(height uint64) bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return cmp.Or(v.history.GetAt(height), v.history.GetLatest()).Parameters.UsesProtocolV2()
 }
 
 // VerifyReceipt checks that receipt's result is part of a committed block.

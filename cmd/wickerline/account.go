@@ -46,11 +46,16 @@ type accountView struct {
 	Balance    string `json:"balance"`
 	MinorUnits int64  `json:"minor_units,string"`
 	Height     uint64 `json:"height"`
+	// IsUnproven is true only on a chain that still runs protocol 1.
+	IsUnproven bool `json:"unproven,omitempty"`
 }
 
 func (s *clientSession) buildAccountView(ctx context.Context, account client.Account, height uint64) (accountView, error) {
 	currency, err := s.findCurrency(ctx, account.Currency)
-	return accountView{account.Name, account.Currency, money.FormatAmount(account.Balance, currency), account.Balance, height}, err
+	return accountView{
+		Account: account.Name, Currency: account.Currency, Balance: money.FormatAmount(account.Balance, currency),
+		MinorUnits: account.Balance, Height: height, IsUnproven: account.IsUnproven,
+	}, err
 }
 
 func newAccountShowCommand() *cobra.Command {
@@ -68,7 +73,12 @@ func newAccountShowCommand() *cobra.Command {
 		if options.isJSON {
 			return writeJSON(command.OutOrStdout(), view)
 		}
-		return writeFields(command.OutOrStdout(), "account", view.Account, "balance", view.Balance+" "+view.Currency, "height", height)
+		proof := "verified against the certified header"
+		if view.IsUnproven {
+			proof = "none: protocol 1 has no balance proofs"
+		}
+		return writeFields(command.OutOrStdout(),
+			"account", view.Account, "balance", view.Balance+" "+view.Currency, "height", height, "proof", proof)
 	})
 }
 

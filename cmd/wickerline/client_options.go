@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
 
 	"github.com/wickerline/wickerline/client"
 )
@@ -18,6 +19,8 @@ import (
 const (
 	profileVariable    = "WICKERLINE_PROFILE"
 	defaultProfilePath = "client.toml"
+	// retryNoticeInterval spaces the messages of a command that waits for a validator.
+	retryNoticeInterval = 30 * time.Second
 )
 
 // clientOptions holds the flags that every client command shares.
@@ -27,6 +30,7 @@ type clientOptions struct {
 	timeout     time.Duration
 	minHeight   uint64
 	isJSON      bool
+	onRetry     func(error)
 }
 
 func (o *clientOptions) addOfflineFlags(command *cobra.Command) {
@@ -39,7 +43,7 @@ func (o *clientOptions) addOfflineFlags(command *cobra.Command) {
 func (o *clientOptions) addFlags(command *cobra.Command) {
 	o.addOfflineFlags(command)
 	flags := command.Flags()
-	flags.StringSliceVar(&o.overrides.Endpoints, "endpoint", nil, "validator API `HOST:PORT`, in place of the profile's; repeat it for failover")
+	flags.StringSliceVar(&o.overrides.Endpoints, "endpoint", nil, "validator API `HOST:PORT`, in place of the profile's and the published ones; repeat it for failover")
 	flags.StringVar(&o.overrides.Signer, "signer", "", "`NAME` of the firm or issuer, in place of the profile's")
 	flags.StringVar(&o.overrides.KeyFile, "key", "", "payment key `FILE`, in place of the profile's")
 	flags.DurationVar(&o.timeout, "timeout", 30*time.Second, "time limit, with all retries")
@@ -58,7 +62,8 @@ func (o *clientOptions) readProfile() (client.Profile, error) {
 	profile.GenesisFile = cmp.Or(o.overrides.GenesisFile, profile.GenesisFile)
 	profile.Signer, profile.KeyFile = cmp.Or(o.overrides.Signer, profile.Signer), cmp.Or(o.overrides.KeyFile, profile.KeyFile)
 	if len(o.overrides.Endpoints) > 0 {
-		profile.Endpoints, err = o.overrides.Endpoints, cmp.Or(err, o.overrides.ValidateEndpoints())
+		profile.Endpoints, profile.DisableFallback = o.overrides.Endpoints, true
+		err = cmp.Or(err, o.overrides.ValidateEndpoints())
 	}
 	return profile, err
 }
@@ -84,8 +89,11 @@ func (o *clientOptions) openOffline() (session *clientSession, err error) {
 	if session.genesis, err = client.ReadGenesis(session.profile.GenesisFile); err != nil {
 		return nil, err
 	}
-	session.verifier, err = client.NewVerifier(session.genesis)
-	return session, err
+	if session.verifier, err = client.NewVerifier(session.genesis); err != nil {
+		return nil, err
+	}
+	session.verifier.LoadCache(session.profile.GetCacheFile(session.verifier.GetChainID()))
+	return session, nil
 }
 
 // connect is openOffline with a client, which the caller closes.
@@ -108,6 +116,7 @@ func (o *clientOptions) connect() (*clientSession, error) {
 	}
 	session.Client, err = client.New(client.Config{
 		Verifier: session.verifier, Signer: profile.Signer, Key: session.key, Endpoints: profile.Endpoints, Timeout: o.timeout,
+		OnRetry: o.onRetry, DisableFallback: profile.DisableFallback, CacheFile: profile.GetCacheFile(session.verifier.GetChainID()),
 	})
 	if err != nil {
 		return nil, err
@@ -121,6 +130,10 @@ func (o *clientOptions) attach(command *cobra.Command, run func(command *cobra.C
 	o.addFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		defer cancelOnFatalSignals(command)()
+		notices := rate.Sometimes{Interval: retryNoticeInterval}
+		o.onRetry = func(cause error) {
+			notices.Do(func() { command.PrintErrf("no validator can answer; still trying:\n%v\n", cause) })
+		}
 		session, err := o.connect()
 		if err != nil {
 			return err

@@ -34,7 +34,7 @@ func traceFileCalls(t *testing.T, directory string, arguments ...string) string 
 	for _, match := range tracedCall.FindAllStringSubmatch(strings.ReplaceAll(string(trace), directory, "."), -1) {
 		if match[1] != "" {
 			calls.WriteString("sync " + filepath.Clean(match[1]) + ";")
-		} else {
+		} else if filepath.Base(match[2]) != "client-cache.json" { // The cache can be recomputed, and so is not synced.
 			calls.WriteString("rename " + filepath.Clean(match[2]) + ";")
 		}
 	}

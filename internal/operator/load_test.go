@@ -133,6 +133,7 @@ func (l *load) auditRun(validators []*devnet.Validator, forgivenFirms ...string)
 	for index, validator := range validators {
 		config := l.network.GetClientConfig(0)
 		config.Endpoints, config.DialContext = []string{validator.APIAddress}, l.network.GetDialer(validator.Site)
+		config.DisableFallback = true
 		reader, err := client.New(config)
 		require.NoError(l.t, err)
 		reader.AdvanceHeight(height)

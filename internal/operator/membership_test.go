@@ -157,7 +157,7 @@ func TestUnknownKeyGetsNowhereUntilItIsAdmitted(t *testing.T) {
 	c, member, candidate := &cluster{Network: network, t: t}, network.Validators[0], network.Validators[4]
 	profile, err := client.ReadProfile(member.GetProfilePath())
 	require.NoError(t, err)
-	profile.Endpoints = []string{"https://" + member.APIAddress}
+	profile.Endpoints, profile.DisableFallback = []string{"https://" + member.APIAddress}, true
 	require.NoError(t, os.Remove(member.GetProfilePath()))
 	require.NoError(t, client.WriteProfile(member.GetProfilePath(), profile))
 	listAccounts := func(signer string) error {

@@ -86,6 +86,9 @@ func (m *Machine[Token]) Close() {
 // IsFull reports whether Enqueue would return ErrQueueFull.
 func (m *Machine[Token]) IsFull() bool { return m.queue.pendingCount >= m.config.MaxPending }
 
+// IsInOutage reports whether every endpoint is down.
+func (m *Machine[Token]) IsInOutage() bool { return m.selector.current == nil }
+
 // GetLastFailure returns the latest cause of a delay since the last result, or nil.
 func (m *Machine[Token]) GetLastFailure() error { return m.selector.lastFailure }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wickerline/wickerline/internal/apiaddress"
 	"github.com/wickerline/wickerline/internal/codec"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
@@ -18,7 +19,7 @@ func (s *Server) ListApiAddresses(
 ) (*apiv1.ListApiAddressesResponse, error) {
 	response, status := new(apiv1.ListApiAddressesResponse), s.backend.GetStatus()
 	epoch := status.Epoch
-	if epoch == nil || s.backend.FindAPIAddress == nil {
+	if epoch == nil || s.backend.ListAPIAddresses == nil {
 		return response, nil
 	}
 	origin := slices.Index(epoch.Sites, request.GetSite())
@@ -26,11 +27,14 @@ func (s *Server) ListApiAddresses(
 		origin = epoch.GetSiteIndex(self)
 	}
 	for index, validator := range epoch.Validators {
-		if record := s.backend.FindAPIAddress(validator.Name); record != nil {
-			roundTrip := findRoundTrip(status.SiteRoundTrips, origin, epoch.GetSiteIndex(index))
-			response.Addresses = append(response.Addresses, &apiv1.ApiAddress{
-				Record: codec.Encode(record), Firm: record.Firm, Url: record.URL, RoundTripUs: uint32(roundTrip.Microseconds()),
-			})
+		for _, record := range s.backend.ListAPIAddresses(validator.Name) {
+			if url := apiaddress.ResolveURL(record, epoch); url != "" && record.Firm == validator.Name {
+				roundTrip := findRoundTrip(status.SiteRoundTrips, origin, epoch.GetSiteIndex(index))
+				response.Addresses = append(response.Addresses, &apiv1.ApiAddress{
+					Record: codec.Encode(record), Firm: record.Firm, Url: url, RoundTripUs: uint32(roundTrip.Microseconds()),
+				})
+				break
+			}
 		}
 	}
 	return response, nil

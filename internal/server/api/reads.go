@@ -104,6 +104,12 @@ func (s *Server) GetAccount(ctx context.Context, request *apiv1.GetAccountReques
 		return nil, err
 	}
 	response = new(apiv1.GetAccountResponse)
+	if request.GetWithProof() {
+		prove := func() (ledger.Proof, error) { return s.backend.Ledger.ProveAccount(request.GetName()) }
+		if response.Proof, response.Tip, err = s.buildStateProof(ctx, prove); response.Proof != nil || err != nil {
+			return response, err
+		}
+	}
 	account, height, found := s.backend.Ledger.GetAccount(request.GetName())
 	if found {
 		response.Account = convertAccount(account)
@@ -123,14 +129,41 @@ func (s *Server) ListAccounts(ctx context.Context, request *apiv1.ListAccountsRe
 	}
 	defer endRead()
 	limit := min(cmp.Or(request.GetLimit(), defaultAccountPageSize), maxAccountPageSize)
-	accounts, height := s.backend.Ledger.ListAccounts(request.GetPrefix(), request.GetAfter(), int(limit))
 	response = new(apiv1.ListAccountsResponse)
+	defer func() { s.responseMemory.recordResponse(getCaller(ctx), response) }()
+	if request.GetWithProof() {
+		response.Proof, response.Tip, err = s.attachTip(s.backend.Ledger.ProveAccounts(request.GetPrefix(), request.GetAfter(), int(limit)))
+		if response.Proof != nil || err != nil {
+			return response, err
+		}
+	}
+	accounts, height := s.backend.Ledger.ListAccounts(request.GetPrefix(), request.GetAfter(), int(limit))
 	for _, account := range accounts {
 		response.Accounts = append(response.Accounts, convertAccount(account))
 	}
 	response.Tip, err = s.buildTip(height, request.GetMinHeight())
-	s.responseMemory.recordResponse(getCaller(ctx), response)
 	return response, err
+}
+
+// buildStateProof calls prove as a costly read, and returns as attachTip does.
+func (s *Server) buildStateProof(ctx context.Context, prove func() (ledger.Proof, error)) ([]byte, *apiv1.Tip, error) {
+	endRead, err := s.beginCostlyRead(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer endRead()
+	return s.attachTip(prove())
+}
+
+// attachTip returns a proof of the ledger with the commit that certifies it. All results are nil under protocol 1.
+func (s *Server) attachTip(proof ledger.Proof, err error) ([]byte, *apiv1.Tip, error) {
+	if errors.Is(err, ledger.ErrNoProof) {
+		return nil, nil, nil
+	} else if err != nil {
+		return nil, nil, convertRefusal(s.reportInternalError("prove the state", err))
+	}
+	tip, err := s.buildTip(proof.Header.Height, 0)
+	return proof.Encoded, tip, err
 }
 
 func convertAccount(account ledger.Account) *apiv1.Account {

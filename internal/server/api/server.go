@@ -58,8 +58,8 @@ type Backend struct {
 	GetStatus func() replica.Status
 	// GetTransportCounters optionally returns a struct of uint64 totals to add to the node status.
 	GetTransportCounters func() any
-	// FindAPIAddress optionally returns the address that a firm has published, or nil.
-	FindAPIAddress func(firm string) *chain.APIAddress
+	// ListAPIAddresses optionally returns the unverified records that a firm has published, one for each of its keys.
+	ListAPIAddresses func(firm string) []*chain.APIAddress
 }
 
 // Server implements apiv1.SettlementServiceHandler.
@@ -89,8 +89,7 @@ func NewServer(config Config, backend Backend) *Server {
 		config: config, backend: backend, feed: newCommitFeed(), errorWriter: connect.NewErrorWriter(), responseMemory: newResponseMemory(),
 		stopping: make(chan struct{}), quotas: map[string]*quota{}, readSlots: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
 	}
-	_, handler := apiv1.NewSettlementServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil),
-		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
+	_, handler := apiv1.NewSettlementServiceHandler(s, ListHandlerOptions()...)
 	s.httpServer = &http.Server{
 		Handler: s.admitRequests(handler), Protocols: new(http.Protocols), ConnContext: attachConnection,
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: 16 << 10,
@@ -101,6 +100,14 @@ func NewServer(config Config, backend Backend) *Server {
 	s.httpServer.Protocols.SetHTTP2(true)
 	s.httpServer.Protocols.SetUnencryptedHTTP2(true)
 	return s
+}
+
+// ListHandlerOptions returns the size limit and the encodings of the API.
+func ListHandlerOptions() []connect.HandlerOption {
+	return []connect.HandlerOption{
+		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil),
+		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")),
+	}
 }
 
 // Serve answers requests on a TCP listener and returns nil after Shutdown. Unless the listener is on

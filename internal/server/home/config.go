@@ -37,9 +37,14 @@ type PeerConfig struct {
 	ListenAddress string `toml:"listen_address" comment:"Other validators connect here, with mutual TLS."`
 }
 
+// NoPublicAddress is the APIConfig.PublicAddress that publishes none.
+const NoPublicAddress = "none"
+
 // APIConfig configures the client API.
 type APIConfig struct {
 	ListenAddress string `toml:"listen_address" comment:"Clients connect here, with mutual TLS."`
+	// PublicAddress is the address that other firms' clients fall back on, or NoPublicAddress. Default: ListenAddress.
+	PublicAddress string `toml:"public_address,omitempty"`
 	// RequireTLS makes clients on loopback authenticate too. See journal/api-access.md.
 	RequireTLS bool      `toml:"require_tls" comment:"false makes a loopback address plain HTTP, which every local user can read."`
 	Limits     APILimits `toml:"limits,omitempty"`
@@ -158,6 +163,7 @@ func (c *Config) Validate() error {
 		validateNotEmpty("data_directory", c.DataDirectory),
 		validateAddress("peer.listen_address", c.Peer.ListenAddress),
 		validateAddress("api.listen_address", c.API.ListenAddress),
+		validatePublicAddress(c.API.PublicAddress),
 		validateLoopbackAddress("admin.listen_address", c.Admin.ListenAddress),
 		c.Storage.validateRanges(),
 		validateChoice("consensus.vote_routing", cmp.Or(c.Consensus.VoteRouting, "relay"), "relay"),
@@ -183,6 +189,13 @@ func validateNotEmpty(key, value string) error {
 		return newValueError(key, "must not be empty")
 	}
 	return nil
+}
+
+func validatePublicAddress(address string) error {
+	if address == "" || address == NoPublicAddress {
+		return nil
+	}
+	return validateAddress("api.public_address", address)
 }
 
 func validateAddress(key, address string) error {

@@ -35,7 +35,7 @@ func buildTransfer(id string) chain.Operation {
 // newDirectClient returns a client of the first firm that uses only validator.
 func newDirectClient(t *testing.T, network *devnet.Network, validator *devnet.Validator) *client.Client {
 	config := network.GetClientConfig(0)
-	config.Endpoints = []string{validator.APIAddress}
+	config.Endpoints, config.DisableFallback = []string{validator.APIAddress}, true
 	directClient, err := client.New(config)
 	require.NoError(t, err)
 	t.Cleanup(directClient.Close)

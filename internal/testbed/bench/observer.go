@@ -65,7 +65,7 @@ func startObserver(ctx context.Context, s *session, validatorIndexes []int) (*ob
 				return o, err
 			}
 		}
-		config.Endpoints, config.Timeout = config.Endpoints[:1], pollTimeout
+		config.Endpoints, config.DisableFallback, config.Timeout = config.Endpoints[:1], true, pollTimeout
 		phase := levelPollInterval * time.Duration(order) / time.Duration(len(o.watched))
 		if err := o.startWorker(config, func(c *client.Client) { o.pollStatus(ctx, c, validator, phase) }); err != nil {
 			return o, err

@@ -12,6 +12,7 @@ import (
 
 const (
 	profileFileName       = "client.toml"
+	cacheFileName         = "client-cache.json"
 	issuerProfileFileName = "issuer.toml"
 )
 
@@ -25,13 +26,27 @@ func (l *Layout) GetIssuerProfilePath() string {
 
 func (l *Layout) writeProfiles() error {
 	for index, member := range l.Members {
-		profile := client.Profile{GenesisFile: "../" + home.GenesisFileName, Signer: member.Name, KeyFile: paymentKeyPath, Endpoints: l.ListProfileEndpoints(index)}
+		profile := l.buildProfile(index, "../"+home.GenesisFileName, member.Name, paymentKeyPath)
 		if err := client.WriteProfile(member.GetProfilePath(), profile); err != nil {
 			return err
 		}
 	}
-	profile := client.Profile{GenesisFile: home.GenesisFileName, Signer: IssuerName, KeyFile: issuerKeyFileName, Endpoints: l.ListProfileEndpoints(0)}
+	profile := l.buildProfile(0, home.GenesisFileName, IssuerName, issuerKeyFileName)
 	return client.WriteProfile(l.GetIssuerProfilePath(), profile)
+}
+
+// buildProfile lists every validator if the sites are emulated, since their published addresses exist only inside them.
+func (l *Layout) buildProfile(index int, genesisFile, signer, keyFile string) client.Profile {
+	profile := client.Profile{
+		GenesisFile: genesisFile, Signer: signer, KeyFile: keyFile, CacheFile: cacheFileName,
+		Endpoints: l.ListProfileEndpoints(index), DisableFallback: l.IsEmulated,
+	}
+	for _, member := range l.Members[:len(l.Genesis.Firms)] {
+		if address := "https://" + getForwardedAddress(member.APIAddress); l.IsEmulated && !slices.Contains(profile.Endpoints, address) {
+			profile.Endpoints = append(profile.Endpoints, address)
+		}
+	}
+	return profile
 }
 
 // ListProfileEndpoints is ListEndpoints for a program outside the emulated sites.

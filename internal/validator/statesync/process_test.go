@@ -34,7 +34,7 @@ func startCluster(t *testing.T, retention time.Duration, configOverrides ...stri
 // connectTo returns a client of the first firm that uses only the validator with index.
 func (c *cluster) connectTo(index int) *client.Client {
 	config := c.GetClientConfig(0)
-	config.Endpoints = []string{c.Members[index].APIAddress}
+	config.Endpoints, config.DisableFallback = []string{c.Members[index].APIAddress}, true
 	connected, err := client.New(config)
 	require.NoError(c.t, err)
 	c.t.Cleanup(connected.Close)

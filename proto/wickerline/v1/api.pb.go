@@ -876,7 +876,7 @@ func (x *SubmitStreamResponse) GetReadiness() Readiness {
 type Tip struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	// The commit of height, if height exceeds min_height or the request has with_proof.
+	// The commit of height, if height exceeds min_height or the answer has a proof.
 	Commit        []byte `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1214,7 +1214,7 @@ func (x *GetAccountRequest) GetWithProof() bool {
 
 type GetAccountResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Absent if the account does not exist at the tip.
+	// Absent if the account does not exist at the tip, or if there is a proof, which holds it.
 	Account *Account `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
 	Tip     *Tip     `protobuf:"bytes,2,opt,name=tip,proto3" json:"tip,omitempty"`
 	// With with_proof: proves the account or its absence against the tip's state hash. Empty under protocol 1.

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -34,11 +33,20 @@ const Timeout = 30 * time.Second
 
 const serverCount = 3
 
+// TB is the part of testing.TB that a Network needs, so that a program can run one for another language's tests.
+type TB interface {
+	require.TestingT
+	Helper()
+	Cleanup(func())
+}
+
 // Options configures a Network. The first three firms run a server; FirmCount is at least 4.
 type Options struct {
 	FirmCount int
-	Config    api.Config
-	Store     store.Options
+	// Age moves the genesis time back, and is the initial negative ClockOffsetMs.
+	Age    time.Duration
+	Config api.Config
+	Store  store.Options
 	// WrapDisk, if not nil, wraps the file system of each block log.
 	WrapDisk func(disk.FS) disk.FS
 }
@@ -51,7 +59,7 @@ type Network struct {
 	// ClockOffsetMs is added to the time of new blocks.
 	ClockOffsetMs atomic.Int64
 
-	t       testing.TB
+	t       TB
 	options Options
 
 	poolMutex sync.Mutex
@@ -86,13 +94,14 @@ type Validator struct {
 }
 
 // Start returns a network at height 1. Each firm has the account FIRM/account-0.
-func Start(t testing.TB, options Options) *Network {
+func Start(t TB, options Options) *Network {
 	options.FirmCount = max(options.FirmCount, 4)
 	genesis := ledgertest.NewGenesis(options.FirmCount, options.FirmCount)
-	genesis.Time = time.Now().Add(-time.Second)
+	genesis.Time = time.Now().Add(-time.Second - options.Age)
 	epoch, err := genesis.BuildEpoch()
 	require.NoError(t, err)
 	n := &Network{Genesis: genesis, ChainID: genesis.ComputeChainID(), t: t, options: options, pool: mempool.New(), keys: map[chain.PublicKey]*chain.PrivateKey{}}
+	n.ClockOffsetMs.Store(-options.Age.Milliseconds())
 	n.history, n.ledger = chain.NewEpochHistory(n.ChainID, epoch), n.openLedger()
 	for index, firm := range genesis.Firms {
 		key := ledgertest.GetConsensusKey(firm.Name)
@@ -170,7 +179,7 @@ func (n *Network) CommitBlock(extraBatches ...*chain.Batch) *chain.CommittedBloc
 	}
 	block := &chain.CommittedBlock{
 		Block:       &chain.Block{Manifest: &chain.Manifest{Header: header, BatchIDs: batchIDs}, Batches: batches},
-		Certificate: n.certifyHeader(header, epoch), Results: execution.Results, Tree: execution.Tree,
+		Certificate: n.CertifyHeader(header, epoch), Results: execution.Results, Tree: execution.Tree,
 	}
 	for _, v := range n.Validators {
 		v.backlog = append(v.backlog, func() { v.applyBlock(block, input, epoch, nextEpoch) })
@@ -181,8 +190,8 @@ func (n *Network) CommitBlock(extraBatches ...*chain.Batch) *chain.CommittedBloc
 	return block
 }
 
-// certifyHeader returns the precommits of the first validators that form a quorum.
-func (n *Network) certifyHeader(header *chain.Header, epoch *chain.Epoch) *chain.Certificate {
+// CertifyHeader returns the precommits of the first validators that form a quorum.
+func (n *Network) CertifyHeader(header *chain.Header, epoch *chain.Epoch) *chain.Certificate {
 	certificate := &chain.Certificate{Ballot: chain.Ballot{Step: chain.StepPrecommit, Height: header.Height, BlockHash: header.ComputeHash()}}
 	for index, stake := 0, uint64(0); !epoch.IsQuorum(stake); index++ {
 		certificate.Signers.Set(index)
@@ -246,6 +255,7 @@ func (v *Validator) Start() {
 	config.Keys = v.keys
 	server := api.NewServer(config, api.Backend{
 		ChainID: n.ChainID, Genesis: n.Genesis, Store: v.Store, Ledger: v.ledger, Verifier: new(chain.Ed25519Verifier), Submit: v.submitBatches,
+		ListAPIAddresses: n.listAPIAddresses,
 		GetStatus: func() replica.Status {
 			height := v.ledger.GetHeight()
 			return replica.Status{Name: v.Name, Ready: !v.IsNotReady.Load(), Height: height, Epoch: v.epoch.Load(), Counters: replica.Counters{HeightsDecided: height}}
@@ -264,6 +274,24 @@ func (v *Validator) Stop() {
 	assert.NoError(v.network.t, v.server.Load().Shutdown(context.Background()))
 }
 
+// listAPIAddresses publishes the addresses under which GetClientConfig reaches the servers.
+func (n *Network) listAPIAddresses(firm string) []*chain.APIAddress {
+	index := slices.IndexFunc(n.Genesis.Firms, func(candidate chain.Firm) bool { return candidate.Name == firm })
+	if index < 0 || index >= serverCount {
+		return nil
+	}
+	record, err := chain.SignAPIAddress(n.ChainID, firm, n.getEndpointURL(index), 1, ledgertest.GetConsensusKey(firm))
+	require.NoError(n.t, err)
+	return []*chain.APIAddress{record}
+}
+
+func (n *Network) getEndpointURL(index int) string {
+	if n.options.Config.RequireTLS {
+		return fmt.Sprintf("https://localhost:%d", index)
+	}
+	return fmt.Sprintf("http://localhost:%d", index)
+}
+
 // GetAddress returns the HOST:PORT of the running server.
 func (v *Validator) GetAddress() string { return *v.address.Load() }
 
@@ -274,16 +302,17 @@ func (n *Network) GetClientConfig(firmIndex int) client.Config {
 	require.NoError(n.t, err)
 	signer, validators := ledgertest.GetFirmName(firmIndex), map[string]*Validator{}
 	config := client.Config{Verifier: verifier, Signer: signer, Key: ledgertest.GetPaymentKey(signer), Timeout: Timeout}
+	// A test chooses the servers that its client asks, and may leave the chain without a block for any time.
+	config.DisableFallback, config.MaxBlockAge = true, time.Hour
 	for index, v := range n.Validators {
-		address := fmt.Sprintf("localhost:%d", index)
-		if validators[address] = v; n.options.Config.RequireTLS {
-			address = "https://" + address
-		}
-		config.Endpoints = append(config.Endpoints, address)
+		validators[fmt.Sprintf("localhost:%d", index)] = v
+		config.Endpoints = append(config.Endpoints, n.getEndpointURL(index))
 	}
 	config.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		if current := validators[address].address.Load(); current != nil {
-			return new(net.Dialer).DialContext(ctx, network, *current)
+		if v := validators[address]; v != nil {
+			if current := v.address.Load(); current != nil {
+				return new(net.Dialer).DialContext(ctx, network, *current)
+			}
 		}
 		return nil, errors.New("connection refused")
 	}
@@ -291,7 +320,7 @@ func (n *Network) GetClientConfig(firmIndex int) client.Config {
 }
 
 // NewClient returns a client that is closed when the test ends.
-func NewClient(t testing.TB, config client.Config) *client.Client {
+func NewClient(t TB, config client.Config) *client.Client {
 	c, err := client.New(config)
 	require.NoError(t, err)
 	t.Cleanup(c.Close)
@@ -312,7 +341,7 @@ func (n *Network) SignBatch(firmIndex int, operations ...chain.Operation) *chain
 }
 
 // WaitUntil fails the test unless condition becomes true within Timeout.
-func WaitUntil(t testing.TB, condition func() bool) {
+func WaitUntil(t TB, condition func() bool) {
 	t.Helper()
 	require.Eventually(t, condition, Timeout, time.Millisecond)
 }

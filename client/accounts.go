@@ -1,0 +1,135 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/wickerline/wickerline/chain"
+	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
+)
+
+const (
+	defaultAccountPageSize = 1000
+	maxAccountPageSize     = 10_000
+)
+
+// Account is an account's balance in minor units, proven against the state hash of a certified header.
+type Account struct {
+	Name     string
+	Currency string
+	Balance  int64
+	// Held is the part of Balance that open holds reserve. The rest is available.
+	Held int64
+	// RequiresHolds means that another firm's plain transfer to the account is rejected.
+	RequiresHolds bool
+	// IsUnproven marks one validator's statement on a chain that still runs protocol 1, which has no such proofs.
+	IsUnproven bool
+}
+
+func convertProvenAccount(state chain.AccountState) Account {
+	attributes := chain.DecodeAccountAttributes(state.Attributes)
+	return Account{
+		Name: state.Name, Currency: state.Currency, Balance: state.Balance,
+		Held: attributes.Held, RequiresHolds: attributes.RequiresHolds,
+	}
+}
+
+// acceptProofTip is acceptTip for a request with a proof. It returns the header against which to verify that proof,
+// or nil if the tip's height is under protocol 1.
+func (c *Client) acceptProofTip(ctx context.Context, e *endpoint, tip *apiv1.Tip, minHeight uint64) (*Header, error) {
+	header, err := c.acceptTip(ctx, e, tip, minHeight)
+	if err != nil || !c.config.Verifier.usesProtocolV2(tip.GetHeight()) {
+		return nil, err
+	}
+	if header == nil {
+		return nil, fmt.Errorf("answer from height %d has no commit for its proof", tip.GetHeight())
+	}
+	return header, nil
+}
+
+// accountPage is a verified answer. lastName is the last name that it covers, or empty if no account follows.
+type accountPage struct {
+	accounts []Account
+	height   uint64
+	lastName string
+}
+
+// GetAccount returns an account and the current height at which it was read, or ErrAccountNotFound, which is proven too.
+func (c *Client) GetAccount(ctx context.Context, name string) (Account, uint64, error) {
+	if err := chain.ValidateAccount("account", name); err != nil {
+		return Account{}, 0, err
+	}
+	page, err := readCurrent(ctx, c, func(ctx context.Context, e *endpoint) (page accountPage, err error) {
+		request := &apiv1.GetAccountRequest{Name: name, MinHeight: c.height.Load(), WithProof: true}
+		response, err := e.service.GetAccount(ctx, request)
+		if err != nil {
+			return page, err
+		}
+		page.height = response.GetTip().GetHeight()
+		header, err := c.acceptProofTip(ctx, e, response.GetTip(), request.MinHeight)
+		if header == nil {
+			if response.GetAccount().GetName() == name {
+				page.accounts = []Account{convertUnprovenAccount(response.GetAccount())}
+			}
+			return page, err
+		}
+		state, found, err := chain.VerifyAccount(header, name, response.GetProof())
+		if found && !state.IsClosed {
+			page.accounts = []Account{convertProvenAccount(state)}
+		}
+		return page, err
+	})
+	if len(page.accounts) == 0 {
+		return Account{}, page.height, cmp.Or(err, fmt.Errorf("%w: %s at height %d", ErrAccountNotFound, name, page.height))
+	}
+	return page.accounts[0], page.height, nil
+}
+
+// ListAccounts returns up to limit accounts (0: 1,000; at most 10,000) whose names start with prefix and follow after,
+// in order of name, with a proof that none is omitted. An empty page ends the list. The height is current; where the
+// range holds closed accounts, the end of the page may be from a later one.
+func (c *Client) ListAccounts(ctx context.Context, prefix, after string, limit int) ([]Account, uint64, error) {
+	limit = min(cmp.Or(max(limit, 0), defaultAccountPageSize), maxAccountPageSize)
+	page, err := readCurrent(ctx, c, func(ctx context.Context, e *endpoint) (page accountPage, err error) {
+		for next, size := after, limit; ; next, size = page.lastName, max(limit, defaultAccountPageSize) {
+			part, err := c.fetchAccountPage(ctx, e, prefix, next, size)
+			page = accountPage{append(page.accounts, part.accounts...), cmp.Or(page.height, part.height), part.lastName}
+			if err != nil || page.lastName == "" || len(page.accounts) >= limit {
+				return page, err
+			}
+		}
+	})
+	return page.accounts[:min(len(page.accounts), limit)], page.height, err
+}
+
+func (c *Client) fetchAccountPage(
+	ctx context.Context, e *endpoint, prefix, after string, limit int,
+) (page accountPage, err error) {
+	request := &apiv1.ListAccountsRequest{
+		Prefix: prefix, After: after, Limit: uint32(limit), MinHeight: c.height.Load(), WithProof: true,
+	}
+	response, err := e.service.ListAccounts(ctx, request)
+	if err != nil {
+		return page, err
+	}
+	page.height = response.GetTip().GetHeight()
+	header, err := c.acceptProofTip(ctx, e, response.GetTip(), request.MinHeight)
+	if err != nil {
+		return page, err
+	}
+	if header == nil {
+		page.accounts, err = convertUnprovenPage(response.GetAccounts(), prefix, after)
+		return page, err
+	}
+	proven, err := chain.VerifyAccountPage(header, prefix, after, response.GetProof())
+	for _, state := range proven.Accounts {
+		if !state.IsClosed {
+			page.accounts = append(page.accounts, convertProvenAccount(state))
+		}
+		if !proven.IsLast {
+			page.lastName = state.Name
+		}
+	}
+	return page, err
+}

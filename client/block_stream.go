@@ -1,0 +1,192 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
+)
+
+const (
+	// A stream waits minBlockTimeout for a block before it tries the next validator, and twice as long after each
+	// round without progress. For a block that may not exist yet, it also waits the interval of an idle chain.
+	minBlockTimeout   = 1500 * time.Millisecond
+	maxBlockTimeout   = 24 * time.Second
+	idleBlockInterval = chain.IdleBlockIntervalMs * time.Millisecond
+	// noEndHeight is the last height of a stream that follows the chain.
+	noEndHeight = math.MaxUint64
+)
+
+// StreamBlocks calls onBlock with every verified block from fromHeight (0: the latest) on, in order,
+// without gaps or repeats across failover. It returns when ctx ends, onBlock fails, or every endpoint
+// refuses permanently, for example with ErrPruned. Config.OnRetry learns why it is waiting.
+func (c *Client) StreamBlocks(ctx context.Context, fromHeight uint64, onBlock func(*CommittedBlock) error) error {
+	return c.newBlockStream(fromHeight, noEndHeight, onBlock).run(ctx)
+}
+
+// ReadBlocks is StreamBlocks for the blocks from fromHeight through toHeight. It also fails once no validator
+// has supplied the next block for Config.Timeout.
+func (c *Client) ReadBlocks(ctx context.Context, fromHeight, toHeight uint64, onBlock func(*CommittedBlock) error) error {
+	return c.newBlockStream(max(fromHeight, 1), min(toHeight, noEndHeight-1), onBlock).run(ctx)
+}
+
+// StreamCommits is StreamBlocks for headers and certificates only.
+func (c *Client) StreamCommits(ctx context.Context, fromHeight uint64, onCommit func(Commit) error) error {
+	stream := blockStream[Commit]{
+		client: c, nextHeight: fromHeight, endHeight: noEndHeight, isHeaderOnly: true,
+		accept: c.acceptBlockCommit, deliver: onCommit,
+	}
+	return stream.run(ctx)
+}
+
+type blockStream[T any] struct {
+	client                *Client
+	nextHeight, endHeight uint64
+	isHeaderOnly          bool
+	accept                blockAcceptor[T]
+	deliver               func(T) error
+
+	deliverErr error
+	progressAt time.Time
+	// idleRoundCount counts the rounds over the endpoints since the last block.
+	idleRoundCount int
+}
+
+func (c *Client) newBlockStream(from, to uint64, onBlock func(*CommittedBlock) error) *blockStream[*CommittedBlock] {
+	return &blockStream[*CommittedBlock]{client: c, nextHeight: from, endHeight: to, accept: c.acceptBlock, deliver: onBlock}
+}
+
+// getRemainingTime returns how much longer the stream may wait for its next block.
+func (s *blockStream[T]) getRemainingTime() time.Duration {
+	if s.endHeight == noEndHeight {
+		return math.MaxInt64
+	}
+	return s.client.config.Timeout - time.Since(s.progressAt)
+}
+
+func (s *blockStream[T]) run(ctx context.Context) error {
+	c := s.client
+	c.directory.start()
+	for s.progressAt = time.Now(); s.nextHeight <= s.endHeight; {
+		startHeight := s.nextHeight
+		failures, isPermanent := s.runRound(ctx)
+		switch {
+		case s.deliverErr != nil || s.nextHeight > s.endHeight:
+			return s.deliverErr
+		case c.ctx.Err() != nil:
+			return ErrClosed
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case s.nextHeight != startHeight:
+			s.idleRoundCount = 0
+			continue
+		case isPermanent:
+			return joinFailures(failures)
+		}
+		s.idleRoundCount++
+		c.directory.reportOutage()
+		delay := computeRetryDelay(s.idleRoundCount)
+		if delay >= s.getRemainingTime() {
+			return fmt.Errorf("no validator has supplied block %d within %s: %w",
+				s.nextHeight, c.config.Timeout, joinFailures(failures))
+		}
+		if c.config.OnRetry != nil {
+			c.config.OnRetry(joinFailures(failures))
+		}
+		waitForDelay(ctx, delay)
+	}
+	return nil
+}
+
+// runRound reads from one endpoint after another, until one has delivered a block and then failed. isPermanent means
+// that every configured endpoint has refused permanently, and that no published one has promised more.
+func (s *blockStream[T]) runRound(ctx context.Context) (failures []error, isPermanent bool) {
+	c, startHeight := s.client, s.nextHeight
+	if startHeight == 0 {
+		if err := c.confirmHeight(ctx); err != nil {
+			refusal, isRefusal := errors.AsType[*RefusalError](err)
+			return []error{err}, isRefusal && refusal.Code == apiv1.RefusalCode_REFUSAL_CODE_NOT_AUTHORIZED
+		}
+	}
+	round, refusalCount := readRound[T]{client: c}, 0
+	for s.nextHeight == startHeight && s.deliverErr == nil && ctx.Err() == nil && s.getRemainingTime() > 0 {
+		directoryChange := c.directory.getChangeSignal()
+		e := round.takeEndpoint()
+		if e == nil && directoryChange == nil {
+			break
+		} else if e == nil {
+			select {
+			case <-directoryChange:
+			case <-time.After(s.getRemainingTime()):
+			case <-ctx.Done():
+			}
+			continue
+		}
+		if err := s.readFrom(ctx, e); err != nil && ctx.Err() == nil {
+			e.demote()
+			failures = append(failures, convertError(e.url, err))
+			refusal, isRefusal := errors.AsType[*RefusalError](failures[len(failures)-1])
+			if isRefusal && !refusal.Retryable && slices.Contains(c.endpoints.configuredURLs, e.url) {
+				refusalCount++
+			}
+		}
+	}
+	return failures, refusalCount == len(c.endpoints.configuredURLs) && !slices.ContainsFunc(failures, isRetryable)
+}
+
+func (s *blockStream[T]) computeBlockTimeout() time.Duration {
+	timeout := min(minBlockTimeout<<min(s.idleRoundCount, 8), maxBlockTimeout)
+	if s.nextHeight > s.client.height.Load() {
+		timeout += idleBlockInterval
+	}
+	return min(timeout, s.getRemainingTime())
+}
+
+// readFrom delivers blocks from e. It returns nil at the end height or after a failure of deliver.
+func (s *blockStream[T]) readFrom(ctx context.Context, e *endpoint) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(s.computeBlockTimeout(), func() { cancel(errors.New("it has sent no further block in time")) })
+	defer timer.Stop()
+	request := &apiv1.StreamBlocksRequest{FromHeight: s.nextHeight, HeaderOnly: s.isHeaderOnly}
+	if s.nextHeight == 0 {
+		request.MinHeight = s.client.height.Load()
+	}
+	stream, err := e.service.StreamBlocks(ctx, request)
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	defer func() {
+		cancel(nil) // Close would otherwise wait for the stream's end.
+		stream.Close()
+	}()
+	for requestedAt := time.Now(); stream.Receive(); requestedAt = time.Now() {
+		message, waitDuration := stream.Msg().GetBlock(), time.Since(requestedAt)
+		if err := checkBlockHeight(message, s.nextHeight, request.MinHeight); err != nil {
+			return err
+		}
+		value, err := s.accept(ctx, e, message)
+		if err != nil {
+			return cmp.Or(context.Cause(ctx), err)
+		}
+		timer.Stop()
+		s.deliverErr = s.deliver(value)
+		s.nextHeight, s.progressAt = message.GetHeight()+1, time.Now()
+		if s.deliverErr != nil || s.nextHeight > s.endHeight {
+			return nil
+		}
+		// A validator that waits before it sends an old block is itself behind.
+		if waitDuration > minBlockTimeout/2 && s.client.checkBlockAge(message.GetHeight(), message.GetTimeMs()) != nil {
+			return fmt.Errorf("%w: it has sent the old block %d late", ErrStale, message.GetHeight())
+		}
+		timer.Reset(s.computeBlockTimeout())
+	}
+	return cmp.Or(context.Cause(ctx), stream.Err(), io.EOF)
+}

@@ -1,0 +1,108 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+)
+
+// defaultMaxBlockAge covers the interval of an idle chain, a slow commit, and the 5 s by which the ledger lets a
+// client's clock run ahead.
+const defaultMaxBlockAge = 10 * time.Second
+
+// freshnessCheck lets concurrent reads share a check of the chain's height, provided that it began after them.
+type freshnessCheck struct {
+	turn      chan struct{} // Holds one element during a check.
+	startedAt time.Time     // Of the last successful check; guarded by turn.
+}
+
+// readCurrent is readWithFailover for an answer that ages. attempt must demand the verified height.
+func readCurrent[T any](ctx context.Context, c *Client, attempt readAttempt[T]) (value T, err error) {
+	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
+	defer cancel()
+	if err := c.confirmHeight(ctx); err != nil {
+		return value, err
+	}
+	return readWithFailover(ctx, c, attempt)
+}
+
+// confirmHeight raises the verified height to the chain's. A validator's own word that it is ready proves nothing,
+// so the height is the higher of two validators', and its certified time must be recent. If only one validator is
+// reachable, the time alone decides.
+func (c *Client) confirmHeight(ctx context.Context) error {
+	calledAt := time.Now()
+	select {
+	case c.freshness.turn <- struct{}{}:
+		defer func() { <-c.freshness.turn }()
+	case <-ctx.Done():
+		return fmt.Errorf("no validator has shown a current block: %w", ctx.Err())
+	}
+	if c.freshness.startedAt.After(calledAt) {
+		return nil
+	}
+	type tip struct {
+		endpoint *endpoint
+		height   uint64
+	}
+	startedAt, round := time.Now(), readRound[tip]{client: c, needsWitness: true}
+	tips, err := round.repeat(ctx, func(ctx context.Context, e *endpoint) (tip, error) {
+		commit, err := fetchBlock(ctx, e, blockQuery{isHeaderOnly: true}, c.acceptBlockCommit)
+		if err != nil {
+			return tip{}, err
+		}
+		return tip{e, commit.Header.Height}, c.checkBlockAge(commit.Header.Height, commit.Header.TimeMs)
+	})
+	if err != nil {
+		return err
+	}
+	for _, answer := range tips {
+		// A validator in the same site is rarely more than one height behind, and then catches up at once.
+		if answer.height+1 < c.height.Load() {
+			answer.endpoint.demote()
+		}
+	}
+	c.freshness.startedAt = startedAt
+	return nil
+}
+
+func (c *Client) checkBlockAge(height uint64, timeMs int64) error {
+	if age := time.Since(time.UnixMilli(timeMs)); age > c.config.MaxBlockAge {
+		return fmt.Errorf("%w: its latest block, %d, is %s old; it is cut off, the chain is stalled, or this clock is ahead",
+			ErrStale, height, age.Round(100*time.Millisecond))
+	}
+	return nil
+}
+
+// WaitForBlockTime returns a verified commit whose time is not before instant. Block times never decrease, so the
+// blocks up to it are all that the chain will ever have before instant. It fails after Config.Timeout.
+func (c *Client) WaitForBlockTime(ctx context.Context, instant time.Time) (Commit, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
+	defer cancel()
+	const minPollInterval, maxPollInterval = 100 * time.Millisecond, chain.IdleBlockIntervalMs * time.Millisecond
+	var tooEarly error
+	for {
+		commit, err := readWithFailover(ctx, c, func(ctx context.Context, e *endpoint) (Commit, error) {
+			commit, err := fetchBlock(ctx, e, blockQuery{isHeaderOnly: true}, c.acceptBlockCommit)
+			if err == nil && commit.Header.TimeMs < instant.UnixMilli() {
+				e.demote() // It may be stale, so the next poll asks another.
+				err = c.checkBlockAge(commit.Header.Height, commit.Header.TimeMs)
+			}
+			return commit, err
+		})
+		if err != nil {
+			return Commit{}, errors.Join(tooEarly, err)
+		}
+		blockTime := time.UnixMilli(commit.Header.TimeMs)
+		if !blockTime.Before(instant) {
+			return commit, nil
+		}
+		tooEarly = fmt.Errorf("the latest block, %d at %s, is before %s", commit.Header.Height,
+			blockTime.UTC().Format(time.RFC3339), instant.UTC().Format(time.RFC3339))
+		if !waitForDelay(ctx, min(max(time.Until(instant), minPollInterval), maxPollInterval)) {
+			return Commit{}, errors.Join(tooEarly, ctx.Err())
+		}
+	}
+}
