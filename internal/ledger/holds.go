@@ -83,7 +83,7 @@ func (r *blockRun) answerHold(signer string, answer *chain.Operation) chain.Reas
 		if reason := r.moveMoney(hold.GetPayer(), hold.GetTerms(), chain.KindAccept); reason != chain.ReasonNone {
 			return reason
 		}
-		r.addReturnRecord(digest, 0, 0)
+		r.addReturnRecord(digest, 0, r.timeMs)
 	}
 	r.records.delete(key)
 	r.addHeldAmount(hold.Debit, hold.Amount, -1)

@@ -1,142 +1,33 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
 	"math/big"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/ledgermodel"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
 const modelRetentionMs = 8000
 
-type modelRecord struct {
-	operation chain.Operation
-	result    chain.Result
-	position  chain.Position
-}
-
-// model is the ledger's rules on plain maps. It never forgets an ID.
-type model struct {
-	accounts map[string]Account
-	closed   map[string]string // The currency of each closed account.
-	records  map[[2]string]modelRecord
-}
-
-func newModel(genesis *chain.Genesis) *model {
-	m := &model{accounts: map[string]Account{}, closed: map[string]string{}, records: map[[2]string]modelRecord{}}
-	for _, account := range genesis.Accounts {
-		m.accounts[account.Account] = Account{Name: account.Account, Currency: account.Currency, Balance: account.Balance}
-	}
-	return m
-}
-
-func (m *model) executeBlock(input Input) (*model, []chain.Result) {
-	m, results := &model{maps.Clone(m.accounts), maps.Clone(m.closed), maps.Clone(m.records)}, []chain.Result{}
-	for _, batch := range input.Batches {
-		for _, operation := range batch.Operations {
-			position, key := chain.Position{Height: input.Height, Index: len(results)}, [2]string{batch.Signer, operation.ID}
-			result := chain.Result{Outcome: chain.OutcomeRefused}
-			original, isConsumed := m.records[key]
-			switch {
-			case batch.Key != buildBatch(batch.Signer).Key:
-				result.Reason = chain.ReasonUnknownKey
-			case batch.DeadlineMs < input.TimeMs:
-				result.Reason = chain.ReasonBatchExpired
-			case operation.CreatedAtMs < input.TimeMs-modelRetentionMs:
-				result.Reason = chain.ReasonCreatedTooLongAgo
-			case operation.CreatedAtMs > input.TimeMs+MaxClockSkewMs:
-				result.Reason = chain.ReasonCreatedInFuture
-			case isConsumed && (operation == original.operation || operation.Kind == chain.KindCancel || original.operation.Kind == chain.KindCancel):
-				result, result.Original = original.result, original.position
-			case isConsumed:
-				result = chain.Result{Outcome: chain.OutcomeConflict, Original: original.position}
-			case operation.Kind == chain.KindCancel:
-				result.Outcome = chain.OutcomeCancelled
-			default:
-				if result.Outcome, result.Reason = chain.OutcomeSettled, m.applyOperation(batch.Signer, operation); result.Reason != chain.ReasonNone {
-					result.Outcome = chain.OutcomeRejected
-				}
-			}
-			if !isConsumed && result.Outcome != chain.OutcomeRefused {
-				m.records[key] = modelRecord{operation, result, position}
-			}
-			results = append(results, result)
-		}
-	}
-	return m, results
-}
-
-func (m *model) applyOperation(signer string, o chain.Operation) chain.Reason {
-	debit, hasDebit := m.accounts[o.Debit]
-	credit, hasCredit := m.accounts[o.Credit]
-	isMint := o.Kind == chain.KindIssue || o.Kind == chain.KindRedeem
-	switch {
-	case o.Debit != "" && !strings.HasPrefix(o.Debit, signer+"/"), isMint && (signer != ledgertest.Issuer || o.Currency != "EUR"):
-		return chain.ReasonNotAuthorized
-	case o.Kind == chain.KindOpenAccount:
-		return m.openAccount(signer, o)
-	case o.Debit == o.Credit:
-		return chain.ReasonSameAccount
-	case o.Debit != "" && !hasDebit:
-		return chain.ReasonUnknownDebitAccount
-	case o.Kind == chain.KindCloseAccount && debit.Balance != 0:
-		return chain.ReasonAccountNotEmpty
-	case o.Kind == chain.KindCloseAccount:
-		m.closed[o.Debit] = debit.Currency
-		delete(m.accounts, o.Debit)
-		return chain.ReasonNone
-	case o.Credit != "" && !hasCredit:
-		return chain.ReasonUnknownCreditAccount
-	case hasDebit && debit.Currency != o.Currency, hasCredit && credit.Currency != o.Currency:
-		return chain.ReasonCurrencyMismatch
-	case hasDebit && debit.Balance < o.Amount:
-		return chain.ReasonInsufficientFunds
-	case credit.Balance+o.Amount < 0:
-		return chain.ReasonOverflow
-	}
-	if hasDebit {
-		debit.Balance -= o.Amount
-		m.accounts[o.Debit] = debit
-	}
-	if hasCredit {
-		credit.Balance += o.Amount
-		m.accounts[o.Credit] = credit
-	}
-	return chain.ReasonNone
-}
-
-func (m *model) openAccount(signer string, o chain.Operation) chain.Reason {
-	_, isOpen := m.accounts[o.Credit]
-	previousCurrency, wasOpen := m.closed[o.Credit]
-	switch {
-	case !strings.HasPrefix(o.Credit, signer+"/"):
-		return chain.ReasonNotAuthorized
-	case o.Currency == "XXX":
-		return chain.ReasonUnknownCurrency
-	case isOpen:
-		return chain.ReasonAccountExists
-	case wasOpen && previousCurrency != o.Currency:
-		return chain.ReasonCurrencyMismatch
-	}
-	m.accounts[o.Credit] = Account{Name: o.Credit, Currency: o.Currency}
-	return chain.ReasonNone
-}
-
 // generator makes operations that often collide in accounts and IDs.
 type generator struct {
 	random *rand.Rand
 	sent   map[string][]chain.Operation
+	// payments holds the transfers, legs and holds that later operations may answer.
+	payments []chain.Operation
+	chainID  chain.Hash
 }
 
 var modelSigners = []string{firmA, firmB, ledgertest.Issuer}
@@ -163,16 +54,18 @@ func (g *generator) buildOperation(signer string, timeMs int64) chain.Operation 
 		chain.Operation{Kind: chain.KindCloseAccount, Debit: own},
 		chain.Operation{Kind: chain.KindIssue, Credit: other, Currency: currency, Amount: amount},
 		chain.Operation{Kind: chain.KindRedeem, Debit: own, Currency: currency, Amount: amount})
-	sent := g.sent[signer]
-	operation.ID = fmt.Sprint(len(sent))
+	operation.ID = fmt.Sprint(len(g.sent[signer]))
 	operation.CreatedAtMs = timeMs + pickElement[int64](g.random, 0, 0, 0, 0, -modelRetentionMs-1, -modelRetentionMs, MaxClockSkewMs, MaxClockSkewMs+1)
-	if len(sent) > 0 && g.random.IntN(3) == 0 {
+	if sent := g.sent[signer]; len(sent) > 0 && g.random.IntN(4) == 0 {
 		// Other content keeps the original's creation time, so that the model need not forget IDs.
 		original := pickElement(g.random, sent[max(0, len(sent)-80):]...)
 		operation.ID, operation.CreatedAtMs = original.ID, original.CreatedAtMs
 		return pickElement(g.random, original, operation)
 	}
-	g.sent[signer] = append(sent, operation)
+	if g.random.IntN(3) > 0 {
+		operation = g.buildPaymentOperation(signer, operation)
+	}
+	g.sent[signer] = append(g.sent[signer], operation)
 	return operation
 }
 
@@ -182,10 +75,11 @@ func (g *generator) buildInput(height uint64, timeMs int64) Input {
 		signer := pickElement(g.random, modelSigners...)
 		operations := make([]chain.Operation, 1+g.random.IntN(8))
 		for index := range operations {
-			operations[index] = g.buildOperation(signer, timeMs)
+			operations[index] = g.addRandomApprovals(signer, g.buildOperation(signer, timeMs))
 		}
 		batch := buildBatch(signer, operations...)
 		batch.DeadlineMs = timeMs - int64(g.random.IntN(20)/19)
+		batch.Key = testKeys[signer][g.pickKeyIndex(signer)].GetPublicKey()
 		batch.Key[0] ^= byte(g.random.IntN(20) / 19)
 		input.Batches = append(input.Batches, batch)
 	}
@@ -197,7 +91,7 @@ type branchNode struct {
 	parent    *branchNode
 	input     Input
 	execution *Execution
-	model     *model
+	model     *ledgermodel.Model
 }
 
 type modelTest struct {
@@ -206,6 +100,8 @@ type modelTest struct {
 	generator *generator
 	committed *branchNode
 	pending   []*branchNode
+	// seenResults counts the results of all runs, by kind and reason.
+	seenResults map[string]int
 }
 
 func (m *modelTest) extendBranch(t *rapid.T) {
@@ -215,12 +111,18 @@ func (m *modelTest) extendBranch(t *rapid.T) {
 	}
 	stepMs := rapid.SampledFrom([]int64{100, 1, 400, 1000, 1000, MaxClockSkewMs, modelRetentionMs}).Draw(t, "step")
 	node := &branchNode{parent: parent, input: m.generator.buildInput(parent.input.Height+1, parent.input.TimeMs+stepMs)}
-	var expected []chain.Result
 	var err error
-	node.model, expected = parent.model.executeBlock(node.input)
 	node.execution, err = m.Execute(parent.execution, node.input)
 	require.NoError(t, err)
-	require.Equal(t, expected, node.execution.Results)
+	node.model = parent.model.Clone()
+	input, results := node.input, node.execution.Results
+	require.Equal(t, node.model.ExecuteBlock(input.Height, input.TimeMs, input.Batches, results), results)
+	for _, batch := range input.Batches {
+		for _, operation := range batch.Operations {
+			m.seenResults[operation.Kind.String()+" "+cmp.Or(results[0].Reason.String(), results[0].Outcome.String())]++
+			results = results[1:]
+		}
+	}
 	m.pending = append(m.pending, node)
 }
 
@@ -257,7 +159,13 @@ func (m *modelTest) compareWithModel(t *rapid.T) {
 	expected := m.committed.model
 	accounts, height := m.ListAccounts("", "", math.MaxInt)
 	require.Equal(t, m.committed.input.Height, height)
-	require.Equal(t, slices.SortedFunc(maps.Values(expected.accounts), func(a, b Account) int { return strings.Compare(a.Name, b.Name) }), accounts)
+	var expectedAccounts []Account
+	for _, name := range slices.Sorted(maps.Keys(expected.Accounts)) {
+		account := expected.Accounts[name]
+		attributes := chain.AccountAttributes{Held: expected.SumHolds(name), RequiresHolds: account.RequiresHolds}
+		expectedAccounts = append(expectedAccounts, Account{name, account.Currency, account.Balance, attributes})
+	}
+	require.Equal(t, expectedAccounts, accounts)
 	if height > 0 {
 		require.Equal(t, accounts, m.listProvenAccounts("", 5))
 	}
@@ -266,22 +174,31 @@ func (m *modelTest) compareWithModel(t *rapid.T) {
 		supply.Add(supply, big.NewInt(account.Balance))
 	}
 	require.Equal(t, supply.String(), m.ListCurrencies()[0].Supply.String())
-	for key, record := range expected.records {
-		position, found, err := m.LookUpID(key[0], key[1])
-		if err != nil || found && position != record.position || !found && record.operation.CreatedAtMs >= m.GetIDHorizonMs() {
-			t.Fatalf("LookUpID(%v) = %v, %v, %v; expected %v", key, position, found, err, record.position)
+	for key, record := range expected.Records {
+		position, found, err := m.LookUpID(key.Signer, key.ID)
+		if err != nil || found && position != record.Position || !found && record.Operation.CreatedAtMs >= m.GetIDHorizonMs() {
+			t.Fatalf("LookUpID(%v) = %v, %v, %v; expected %v", key, position, found, err, record.Position)
 		}
 	}
 }
 
 func TestLedgerMatchesModelAcrossBranchesAndCrashes(t *testing.T) {
+	seenResults := map[string]int{}
 	rapid.Check(t, func(t *rapid.T) {
 		genesis, memory := ledgertest.NewGenesis(testFirmCount, 8), disk.NewMemory()
 		genesis.Parameters.IDRetentionMs = modelRetentionMs
 		options := Options{SegmentRecords: rapid.IntRange(1, 40).Draw(t, "segment"), CheckpointOperations: rapid.IntRange(1, 60).Draw(t, "interval")}
 		m := &modelTest{
 			harness: newHarness(t, memory, genesis, options), memory: memory, generator: newGenerator(rapid.Uint64().Draw(t, "seed")),
-			committed: &branchNode{input: Input{TimeMs: ledgertest.StartTimeMs}, model: newModel(genesis)},
+			seenResults: seenResults,
+		}
+		m.generator.chainID = m.chainID
+		m.registerTestKeys()
+		m.committed = &branchNode{input: m.blocks[0].input, model: ledgermodel.New(genesis, new(chain.Ed25519Verifier))}
+		for _, firm := range []string{firmA, firmB} {
+			for index, role := range testRoles {
+				m.committed.model.Roles[firm][testKeys[firm][index+1].GetPublicKey()] = role
+			}
 		}
 		runJobs := func(*rapid.T) { m.runJobs() }
 		steps := []func(*rapid.T){m.extendBranch, m.commitBranch, m.extendBranch, m.commitBranch, runJobs, m.extendBranch, m.commitBranch, m.compareWithModel, m.crashDuringJobs}
@@ -296,4 +213,12 @@ func TestLedgerMatchesModelAcrossBranchesAndCrashes(t *testing.T) {
 			require.NoError(t, linear.replayBlock(block))
 		}
 	})
+	for _, result := range []string{
+		"transfer hold_required", "transfer key_limit_exceeded", "transfer approval_required", "hold insufficient_funds",
+		"accept settled", "accept expired", "accept hold_not_open", "reject settled", "return settled",
+		"return unknown_original", "group settled", "group insufficient_funds", "group approval_required",
+		"group invalid_approval", "group expired",
+	} {
+		require.NotZero(t, seenResults[result], "no run produced the result %q", result)
+	}
 }

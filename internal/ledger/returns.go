@@ -14,16 +14,20 @@ const tagReturnKey = "wickerline/2/return-key\x00"
 
 // Return records are in idLog, which keeps them on disk and forgets them in order of execution: none is
 // forgotten while its payment can be returned. Record n holds the sum of a payment's first n
-// returns. Record 0 exists only for a hold, and says that it was accepted.
+// returns. Record 0 exists only for a hold, and holds the time of its accept.
 func computeReturnKey(paymentDigest chain.Hash, number int) idindex.Key {
 	digest := chain.ComputeHash(tagReturnKey, paymentDigest[:], []byte{byte(number)})
 	return idindex.Key(digest[:])
 }
 
-func (r *blockRun) addReturnRecord(paymentDigest chain.Hash, number int, returnedAmount int64) {
+func (r *blockRun) addReturnRecord(paymentDigest chain.Hash, number int, value int64) {
 	var content idindex.ContentDigest
-	binary.BigEndian.PutUint64(content[:], uint64(returnedAmount))
+	binary.BigEndian.PutUint64(content[:], uint64(value))
 	r.addSettledRecord(computeReturnKey(paymentDigest, number), content)
+}
+
+func decodeReturnRecord(record idindex.Record) int64 {
+	return int64(binary.BigEndian.Uint64(record.Content[:]))
 }
 
 func (r *blockRun) applyReturn(signer string, operation *chain.Operation) chain.Reason {
@@ -35,21 +39,21 @@ func (r *blockRun) applyReturn(signer string, operation *chain.Operation) chain.
 	for number := range keys {
 		keys[number] = computeReturnKey(digest, number)
 	}
-	var expectedContent idindex.ContentDigest
 	if original.Kind == chain.KindTransfer {
-		// The payer can renew the record of its ID, and so make it outlast the return records.
-		if original.CreatedAtMs < r.state.horizonMs {
-			return chain.ReasonUnknownOriginal
-		}
-		keys[0], expectedContent = idindex.ComputeKey(original.GetPayer(), original.ID), idindex.ContentDigest(digest[:])
+		keys[0] = idindex.ComputeKey(original.GetPayer(), original.ID)
 	}
 	records := r.findRecords(idLog, keys)
-	if records[0].Outcome != chain.OutcomeSettled || records[0].Content != expectedContent {
+	// The period does not follow the lifetime of the payer's record, which the payer can renew.
+	isPaid, periodStartMs := records[0].Outcome == chain.OutcomeSettled, decodeReturnRecord(records[0])
+	if original.Kind == chain.KindTransfer {
+		isPaid, periodStartMs = isPaid && records[0].Content == idindex.ContentDigest(digest[:]), original.CreatedAtMs
+	}
+	if !isPaid || periodStartMs < r.state.horizonMs {
 		return chain.ReasonUnknownOriginal
 	}
 	returnCount, returnedAmount := len(records)-1, int64(0)
-	if last := records[returnCount]; returnCount > 0 {
-		returnedAmount = int64(binary.BigEndian.Uint64(last.Content[:]))
+	if returnCount > 0 {
+		returnedAmount = decodeReturnRecord(records[returnCount])
 	}
 	switch {
 	case operation.Amount > original.Amount-returnedAmount:

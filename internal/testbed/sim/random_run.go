@@ -53,6 +53,7 @@ func RunSeed(seed uint64, trace io.Writer) (result Result) {
 	}
 	c.startAll()
 	c.startLoad(drawElement(c.random, 100*time.Millisecond, 200*time.Millisecond, time.Second))
+	c.startPaymentLoad(drawElement(c.random, 300*time.Millisecond, time.Second))
 	c.scheduleAfter(c.drawDuration(0, duration/2), func() { c.submitChanges(config.changes) })
 	c.runFor(c.drawSkewedDuration(2 * time.Second))
 	c.injectFaults(c.prepareSnapshotRun(kinds), duration, drawElement(c.random, 200*time.Millisecond, 600*time.Millisecond, 2*time.Second))

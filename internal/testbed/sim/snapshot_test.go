@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/wire"
@@ -61,7 +62,7 @@ func TestPruningBoundsTheDiskAndKeepsReceiptsForTheRetention(t *testing.T) {
 	for range 60 {
 		s.runFor(time.Second)
 		horizonMs := pruning.process.replica.GetLedger().GetIDHorizonMs()
-		require.Less(t, s.history.blocks[getBaseHeight(pruning)-2].Header.TimeMs, horizonMs-maxFutureMs)
+		require.Less(t, s.history.blocks[getBaseHeight(pruning)-2].Header.TimeMs, horizonMs-ledger.MaxClockSkewMs)
 		require.Less(t, pruning.disk.GetUsedBytes(), earlyBytes*3/2)
 	}
 	require.InDelta(t, 31_000, s.getTimeMs()-s.history.blocks[getBaseHeight(longer)-2].Header.TimeMs, 1500)

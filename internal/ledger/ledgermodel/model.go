@@ -1,0 +1,216 @@
+// Package ledgermodel states the ledger's documented rules on plain maps, without the ledger's code. The
+// ledger's tests and the simulator compare every result and balance with it. It never forgets an ID, and
+// it has a fixed set of members and keys.
+package ledgermodel
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/wickerline/wickerline/chain"
+)
+
+const maxClockSkewMs = 5000
+
+// Account is an open account.
+type Account struct {
+	Currency      string
+	Balance       int64
+	RequiresHolds bool
+}
+
+// ID is an operation ID in its signer's scope.
+type ID struct{ Signer, ID string }
+
+// Record is the operation, without approvals, or the leg that consumed an ID.
+type Record struct {
+	Operation chain.Operation
+	Result    chain.Result
+	Position  chain.Position
+}
+
+// Model is the state after one block.
+type Model struct {
+	Accounts map[string]Account
+	Records  map[ID]Record
+	// Roles holds each member's payment keys.
+	Roles map[string]map[chain.PublicKey]chain.KeyRole
+
+	genesis  *chain.Genesis
+	chainID  chain.Hash
+	verifier chain.Verifier
+	timeMs   int64
+	closed   map[string]string // The currency of each closed account.
+	// openHolds and payments are keyed by whole operations, whose debit account names their signer.
+	openHolds map[chain.Operation]bool
+	payments  map[chain.Operation]payment
+}
+
+// New returns the model at genesis.
+func New(genesis *chain.Genesis, verifier chain.Verifier) *Model {
+	m := &Model{
+		Accounts: map[string]Account{}, Records: map[ID]Record{}, Roles: map[string]map[chain.PublicKey]chain.KeyRole{},
+		genesis: genesis, chainID: genesis.ComputeChainID(), verifier: verifier, closed: map[string]string{},
+		openHolds: map[chain.Operation]bool{}, payments: map[chain.Operation]payment{},
+	}
+	for _, account := range genesis.Accounts {
+		m.Accounts[account.Account] = Account{Currency: account.Currency, Balance: account.Balance}
+	}
+	addMember := func(name string, keys []chain.PublicKey) {
+		m.Roles[name] = map[chain.PublicKey]chain.KeyRole{}
+		for _, key := range keys {
+			m.Roles[name][key] = chain.KeyRole{}
+		}
+	}
+	for _, firm := range genesis.Firms {
+		addMember(firm.Name, firm.PaymentKeys)
+	}
+	for _, issuer := range genesis.Issuers {
+		addMember(issuer.Name, issuer.PaymentKeys)
+	}
+	return m
+}
+
+// Clone returns a copy on which another branch can execute.
+func (m *Model) Clone() *Model {
+	clone := *m
+	clone.Accounts, clone.Records, clone.closed = maps.Clone(m.Accounts), maps.Clone(m.Records), maps.Clone(m.closed)
+	clone.openHolds, clone.payments = maps.Clone(m.openHolds), maps.Clone(m.payments)
+	return &clone
+}
+
+// ExecuteBlock returns the expected results of a block. Governance moves no money and is not modelled:
+// the reason of a change comes from actual.
+func (m *Model) ExecuteBlock(height uint64, timeMs int64, batches []*chain.Batch, actual []chain.Result) []chain.Result {
+	m.timeMs = timeMs
+	maps.DeleteFunc(m.openHolds, func(hold chain.Operation, _ bool) bool { return hold.ExpiresAtMs <= timeMs })
+	results := []chain.Result{}
+	for _, batch := range batches {
+		for _, operation := range batch.Operations {
+			position := chain.Position{Height: height, Index: len(results)}
+			results = append(results, m.executeOperation(batch, operation, position, actual[len(results)].Reason))
+		}
+	}
+	return results
+}
+
+func (m *Model) getHorizonMs() int64 { return m.timeMs - m.genesis.Parameters.IDRetentionMs }
+
+func (m *Model) canSign(member string, key chain.PublicKey) bool {
+	role, isRegistered := m.Roles[member][key]
+	return isRegistered && !role.IsReadOnly
+}
+
+func (m *Model) executeOperation(
+	batch *chain.Batch, approved chain.Operation, position chain.Position, actualReason chain.Reason,
+) chain.Result {
+	operation, id := approved, ID{batch.Signer, approved.ID}
+	operation.Approvals = ""
+	original, isConsumed := m.Records[id]
+	result := chain.Result{Outcome: chain.OutcomeRefused}
+	switch isCancel := operation.Kind == chain.KindCancel; {
+	case !m.canSign(batch.Signer, batch.Key):
+		result.Reason = chain.ReasonUnknownKey
+	case batch.DeadlineMs < m.timeMs:
+		result.Reason = chain.ReasonBatchExpired
+	case operation.CreatedAtMs < m.getHorizonMs():
+		result.Reason = chain.ReasonCreatedTooLongAgo
+	case operation.CreatedAtMs > m.timeMs+maxClockSkewMs:
+		result.Reason = chain.ReasonCreatedInFuture
+	case isConsumed && (operation == original.Operation || isCancel || original.Operation.Kind == chain.KindCancel):
+		result, result.Original = original.Result, original.Position
+	case isConsumed:
+		result = chain.Result{Outcome: chain.OutcomeConflict, Original: original.Position}
+	case isCancel:
+		result.Outcome = chain.OutcomeCancelled
+	default:
+		result = chain.Result{Outcome: chain.OutcomeSettled, Reason: actualReason}
+		if operation.Kind != chain.KindGovern {
+			result.Reason = m.applyOperation(batch, approved, position)
+		}
+		if result.Reason != chain.ReasonNone {
+			result.Outcome = chain.OutcomeRejected
+		}
+	}
+	if !isConsumed && result.Outcome != chain.OutcomeRefused {
+		m.Records[id] = Record{operation, result, position}
+	}
+	return result
+}
+
+func (m *Model) applyOperation(batch *chain.Batch, o chain.Operation, position chain.Position) chain.Reason {
+	keys, reason := m.authorizeOperation(batch, o)
+	if reason != chain.ReasonNone {
+		return reason
+	}
+	switch o.Approvals = ""; o.Kind {
+	case chain.KindOpenAccount:
+		return m.openAccount(batch.Signer, o)
+	case chain.KindCloseAccount, chain.KindRequireHolds, chain.KindAllowTransfers:
+		return m.changeAccount(batch.Signer, o)
+	case chain.KindIssue, chain.KindRedeem:
+		return m.changeSupply(batch.Signer, o)
+	case chain.KindTransfer:
+		return m.applyTransfer(batch.Signer, o)
+	case chain.KindHold:
+		return m.openHold(batch.Signer, o)
+	case chain.KindAccept, chain.KindReject:
+		return m.answerHold(batch.Signer, o)
+	case chain.KindReturn:
+		return m.applyReturn(batch.Signer, o)
+	}
+	return m.applyGroup(o, keys, position)
+}
+
+func isOwner(member, account string) bool { return strings.HasPrefix(account, member+"/") }
+
+func (m *Model) openAccount(signer string, o chain.Operation) chain.Reason {
+	_, isOpen := m.Accounts[o.Credit]
+	previousCurrency, wasOpen := m.closed[o.Credit]
+	switch {
+	case !isOwner(signer, o.Credit):
+		return chain.ReasonNotAuthorized
+	case !slices.ContainsFunc(m.genesis.Currencies, func(c chain.Currency) bool { return c.Code == o.Currency }):
+		return chain.ReasonUnknownCurrency
+	case isOpen:
+		return chain.ReasonAccountExists
+	case wasOpen && previousCurrency != o.Currency:
+		return chain.ReasonCurrencyMismatch
+	}
+	m.Accounts[o.Credit] = Account{Currency: o.Currency}
+	return chain.ReasonNone
+}
+
+func (m *Model) changeAccount(signer string, o chain.Operation) chain.Reason {
+	name, isClose := o.Debit+o.Credit, o.Kind == chain.KindCloseAccount
+	switch account, isOpen := m.Accounts[name]; {
+	case !isOwner(signer, name):
+		return chain.ReasonNotAuthorized
+	case !isOpen && isClose:
+		return chain.ReasonUnknownDebitAccount
+	case !isOpen:
+		return chain.ReasonUnknownCreditAccount
+	case !isClose:
+		account.RequiresHolds = o.Kind == chain.KindRequireHolds
+		m.Accounts[name] = account
+	case account.Balance != 0:
+		return chain.ReasonAccountNotEmpty
+	default:
+		m.closed[name] = account.Currency
+		delete(m.Accounts, name)
+	}
+	return chain.ReasonNone
+}
+
+func (m *Model) changeSupply(signer string, o chain.Operation) chain.Reason {
+	if !slices.ContainsFunc(m.genesis.Issuers, func(issuer chain.Issuer) bool {
+		return issuer.Name == signer && slices.Contains(issuer.Currencies, o.Currency)
+	}) {
+		return chain.ReasonNotAuthorized
+	}
+	if reason := m.checkAccounts(signer, o); reason != chain.ReasonNone {
+		return reason
+	}
+	return m.bookTransfers(o)
+}

@@ -1,0 +1,184 @@
+package ledgermodel
+
+import (
+	"maps"
+	"math/big"
+	"slices"
+
+	"github.com/wickerline/wickerline/chain"
+)
+
+const maxReturns = 8
+
+// payment is a settled transfer or leg, or an accepted hold.
+type payment struct {
+	// timeMs starts the period for returns: the creation of a transfer, or the accept of a hold.
+	timeMs         int64
+	returnCount    int
+	returnedAmount int64
+}
+
+// SumHolds returns the amount that open holds reserve in account.
+func (m *Model) SumHolds(account string) (amount int64) {
+	for hold := range m.openHolds {
+		if hold.Debit == account {
+			amount += hold.Amount
+		}
+	}
+	return amount
+}
+
+// checkAccounts checks the accounts that o has.
+func (m *Model) checkAccounts(payer string, o chain.Operation) chain.Reason {
+	debit, hasDebit := m.Accounts[o.Debit]
+	credit, hasCredit := m.Accounts[o.Credit]
+	switch {
+	case o.Debit != "" && !isOwner(payer, o.Debit):
+		return chain.ReasonNotAuthorized
+	case o.Debit == o.Credit:
+		return chain.ReasonSameAccount
+	case o.Debit != "" && !hasDebit:
+		return chain.ReasonUnknownDebitAccount
+	case o.Credit != "" && !hasCredit:
+		return chain.ReasonUnknownCreditAccount
+	case hasDebit && debit.Currency != o.Currency, hasCredit && credit.Currency != o.Currency:
+		return chain.ReasonCurrencyMismatch
+	}
+	return chain.ReasonNone
+}
+
+// bookTransfers applies the net effect of transfers with valid accounts, or nothing. It is the only code
+// that changes a balance, so money is conserved except through an absent account.
+func (m *Model) bookTransfers(transfers ...chain.Operation) chain.Reason {
+	balances := map[string]*big.Int{}
+	for _, transfer := range transfers {
+		for name, amount := range map[string]int64{transfer.Debit: -transfer.Amount, transfer.Credit: transfer.Amount} {
+			if balances[name] == nil {
+				balances[name] = big.NewInt(m.Accounts[name].Balance)
+			}
+			balances[name].Add(balances[name], big.NewInt(amount))
+		}
+	}
+	delete(balances, "")
+	for name, balance := range balances {
+		if balance.Cmp(big.NewInt(m.SumHolds(name))) < 0 {
+			return chain.ReasonInsufficientFunds
+		}
+	}
+	if slices.ContainsFunc(slices.Collect(maps.Values(balances)), func(balance *big.Int) bool { return !balance.IsInt64() }) {
+		return chain.ReasonOverflow
+	}
+	for name, balance := range balances {
+		account := m.Accounts[name]
+		account.Balance = balance.Int64()
+		m.Accounts[name] = account
+	}
+	return chain.ReasonNone
+}
+
+func (m *Model) checkAndBook(o chain.Operation) chain.Reason {
+	if reason := m.checkAccounts(o.GetPayer(), o); reason != chain.ReasonNone {
+		return reason
+	}
+	return m.bookTransfers(o)
+}
+
+func (m *Model) applyTransfer(signer string, transfer chain.Operation) chain.Reason {
+	if reason := m.checkAccounts(signer, transfer); reason != chain.ReasonNone {
+		return reason
+	}
+	if m.Accounts[transfer.Credit].RequiresHolds && !isOwner(signer, transfer.Credit) {
+		return chain.ReasonHoldRequired
+	}
+	reason := m.bookTransfers(transfer)
+	if reason == chain.ReasonNone {
+		m.payments[transfer] = payment{timeMs: transfer.CreatedAtMs}
+	}
+	return reason
+}
+
+func (m *Model) openHold(signer string, hold chain.Operation) chain.Reason {
+	switch reason := m.checkAccounts(signer, hold); {
+	case reason != chain.ReasonNone:
+		return reason
+	case hold.ExpiresAtMs <= m.timeMs:
+		return chain.ReasonExpired
+	case m.Accounts[hold.Debit].Balance-m.SumHolds(hold.Debit) < hold.Amount:
+		return chain.ReasonInsufficientFunds
+	}
+	m.openHolds[hold] = true
+	return chain.ReasonNone
+}
+
+func (m *Model) answerHold(signer string, answer chain.Operation) chain.Reason {
+	hold := answer.GetOriginal()
+	switch {
+	case !isOwner(signer, hold.Credit):
+		return chain.ReasonNotAuthorized
+	case hold.ExpiresAtMs <= m.timeMs:
+		return chain.ReasonExpired
+	case !m.openHolds[hold]:
+		return chain.ReasonHoldNotOpen
+	}
+	if delete(m.openHolds, hold); answer.Kind == chain.KindReject {
+		return chain.ReasonNone
+	}
+	reason := m.checkAndBook(hold)
+	if reason == chain.ReasonNone {
+		m.payments[hold] = payment{timeMs: m.timeMs}
+	} else {
+		m.openHolds[hold] = true
+	}
+	return reason
+}
+
+func (m *Model) applyReturn(signer string, o chain.Operation) chain.Reason {
+	original := o.GetOriginal()
+	paid, isPaid := m.payments[original]
+	switch {
+	case !isOwner(signer, original.Credit):
+		return chain.ReasonNotAuthorized
+	case !isPaid || paid.timeMs < m.getHorizonMs():
+		return chain.ReasonUnknownOriginal
+	case o.Amount > original.Amount-paid.returnedAmount:
+		return chain.ReasonReturnExceedsOriginal
+	case paid.returnCount == maxReturns:
+		return chain.ReasonReturnLimit
+	}
+	reverse := chain.Operation{Debit: original.Credit, Credit: original.Debit, Currency: original.Currency, Amount: o.Amount}
+	reason := m.checkAndBook(reverse)
+	if reason == chain.ReasonNone {
+		m.payments[original] = payment{paid.timeMs, paid.returnCount + 1, paid.returnedAmount + o.Amount}
+	}
+	return reason
+}
+
+func (m *Model) applyGroup(group chain.Operation, keys signingKeys, position chain.Position) chain.Reason {
+	if group.ExpiresAtMs <= m.timeMs {
+		return chain.ReasonExpired
+	}
+	legs, isIDUsed := group.ListLegs(), false
+	for _, leg := range legs {
+		switch reason := m.checkAccounts(leg.GetPayer(), leg); {
+		case reason != chain.ReasonNone:
+			return reason
+		case m.Accounts[leg.Credit].RequiresHolds && len(keys[chain.GetAccountFirm(leg.Credit)]) == 0:
+			return chain.ReasonHoldRequired
+		case leg.CreatedAtMs < m.getHorizonMs():
+			return chain.ReasonLegTooOld
+		}
+		_, isConsumed := m.Records[ID{leg.GetPayer(), leg.ID}]
+		isIDUsed = isIDUsed || isConsumed
+	}
+	if isIDUsed {
+		return chain.ReasonLegIDUsed
+	}
+	if reason := m.bookTransfers(legs...); reason != chain.ReasonNone {
+		return reason
+	}
+	for _, leg := range legs {
+		m.Records[ID{leg.GetPayer(), leg.ID}] = Record{leg, chain.Result{Outcome: chain.OutcomeSettled}, position}
+		m.payments[leg] = payment{timeMs: leg.CreatedAtMs}
+	}
+	return chain.ReasonNone
+}

@@ -1,0 +1,145 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
+)
+
+// testRoles are the roles of the further keys of firmA and firmB, whose first key is unrestricted.
+var testRoles = []chain.KeyRole{
+	{Limits: []chain.KeyLimit{{Currency: "EUR", MaxAmount: 8, ApprovalThreshold: 1}}},
+	{Limits: []chain.KeyLimit{{Currency: "JPY"}, {Currency: "EUR", ApprovalThreshold: 7}}},
+	{IsReadOnly: true},
+}
+
+// testKeys holds each model signer's first key, and then a firm's keys with testRoles.
+var testKeys = func() map[string][]*chain.PrivateKey {
+	keys := map[string][]*chain.PrivateKey{ledgertest.Issuer: {ledgertest.GetPaymentKey(ledgertest.Issuer)}}
+	for _, firm := range []string{firmA, firmB} {
+		keys[firm] = []*chain.PrivateKey{ledgertest.GetPaymentKey(firm)}
+		for index := range testRoles {
+			keys[firm] = append(keys[firm], ledgertest.DeriveKey(fmt.Sprint(firm, index)))
+		}
+	}
+	return keys
+}()
+
+// registerTestKeys commits a block that registers testKeys with their roles.
+func (h *harness) registerTestKeys() {
+	var actions []governance.Action
+	for _, firm := range []string{firmA, firmB} {
+		setKeys := governance.Action{Kind: governance.SetPaymentKeys, Name: firm}
+		for _, key := range testKeys[firm] {
+			setKeys.PaymentKeys = append(setKeys.PaymentKeys, key.GetPublicKey())
+		}
+		actions = append(actions, setKeys)
+		for index, role := range testRoles {
+			actions = append(actions, governance.Action{Kind: governance.SetKeyRole, Name: firm, Key: setKeys.PaymentKeys[index+1], Role: &role})
+		}
+	}
+	change := h.buildGovernance("keys", slices.Concat(testKeys[firmA], testKeys[firmB]), actions...)
+	require.Equal(h.t, chain.Result{Outcome: chain.OutcomeSettled}, h.submit(firmA, change))
+}
+
+func mustBuild(operation chain.Operation, err error) chain.Operation {
+	if err != nil {
+		panic(err)
+	}
+	return operation
+}
+
+// addApproval returns submitter's operation with the approval of approver's key at keyIndex in testKeys.
+func addApproval(chainID chain.Hash, submitter string, operation chain.Operation, approver string, keyIndex int) chain.Operation {
+	key := testKeys[approver][keyIndex]
+	signature := key.Sign(chain.BuildApprovalMessage(chainID, operation.ComputeDigest(submitter), approver))
+	err := operation.AddApproval(chain.Approval{Approver: approver, Key: key.GetPublicKey(), Signature: signature})
+	return mustBuild(operation, err)
+}
+
+func (g *generator) pickKeyIndex(signer string) int {
+	return pickElement(g.random, 0, 0, 0, 0, 0, 0, 0, 0, 1, 1, 2, 2, 3) % len(testKeys[signer])
+}
+
+// pickPayment returns a recent transfer or hold, which is usually to payee and may not have settled.
+func (g *generator) pickPayment(payee string, kinds ...chain.Kind) (payment chain.Operation, found bool) {
+	for range 20 {
+		if len(g.payments) > 0 {
+			payment = pickElement(g.random, g.payments[max(0, len(g.payments)-24):]...)
+		}
+		if slices.Contains(kinds, payment.Kind) && (chain.GetAccountFirm(payment.Credit) == payee || g.random.IntN(20) == 0) {
+			payment.Amount += int64(g.random.IntN(20) / 19) // Sometimes a forged copy.
+			return payment, true
+		}
+	}
+	return payment, false
+}
+
+// buildLikelyTransfer returns a transfer between genesis accounts, which usually can settle.
+func (g *generator) buildLikelyTransfer(payer string, base chain.Operation) chain.Operation {
+	pickAccount := func(owner string) string { return fmt.Sprintf("%s/account-%d", owner, g.random.IntN(2)) }
+	return chain.Operation{
+		Kind: chain.KindTransfer, ID: base.ID, CreatedAtMs: base.CreatedAtMs, Currency: "EUR",
+		Debit: pickAccount(payer), Credit: pickAccount(pickElement(g.random, firmA, firmB)),
+		Amount: pickElement[int64](g.random, 1, 7, 20, ledgertest.OpeningBalance/2),
+	}
+}
+
+// buildPaymentOperation returns an operation of protocol 2 with the ID and the creation time of base, or base.
+func (g *generator) buildPaymentOperation(signer string, base chain.Operation) chain.Operation {
+	transfer := g.buildLikelyTransfer(signer, base)
+	expiresAtMs := base.CreatedAtMs + pickElement[int64](g.random, 1, 400, 1000, 3000, 3*modelRetentionMs)
+	hold, hasHold := g.pickPayment(signer, chain.KindHold)
+	original, hasOriginal := g.pickPayment(signer, chain.KindHold, chain.KindTransfer)
+	switch choice := g.random.IntN(16); {
+	case choice < 3:
+		transfer.Kind, transfer.ExpiresAtMs = chain.KindHold, expiresAtMs
+	case choice < 6 && hasHold:
+		return mustBuild(pickElement(g.random, chain.BuildAccept, chain.BuildAccept, chain.BuildReject)(base.ID, base.CreatedAtMs, hold))
+	case choice < 10 && hasOriginal:
+		return mustBuild(chain.BuildReturn(base.ID, base.CreatedAtMs, original, pickElement(g.random, 1, 4, original.Amount)))
+	case choice < 13:
+		return g.buildGroup(base, expiresAtMs)
+	case choice < 14:
+		kind := pickElement(g.random, chain.KindRequireHolds, chain.KindAllowTransfers, chain.KindAllowTransfers)
+		return chain.Operation{Kind: kind, ID: base.ID, CreatedAtMs: base.CreatedAtMs, Credit: transfer.Credit}
+	}
+	g.payments = append(g.payments, transfer)
+	return transfer
+}
+
+// buildGroup registers each new leg as sent, so that retries and cancels race with the group.
+func (g *generator) buildGroup(base chain.Operation, expiresAtMs int64) chain.Operation {
+	var legs []chain.Operation
+	for range 1 + g.random.IntN(4) {
+		payer := pickElement(g.random, firmA, firmB)
+		leg := g.buildLikelyTransfer(payer, chain.Operation{ID: fmt.Sprint("leg-", len(g.sent[payer])), CreatedAtMs: base.CreatedAtMs})
+		g.sent[payer], g.payments, legs = append(g.sent[payer], leg), append(g.payments, leg), append(legs, leg)
+	}
+	if used, found := g.pickPayment(firmA, chain.KindTransfer); found && g.random.IntN(4) == 0 {
+		if group, err := chain.BuildGroup(base.ID, base.CreatedAtMs, expiresAtMs, append(legs, used)); err == nil {
+			return group
+		}
+	}
+	group, err := chain.BuildGroup(base.ID, base.CreatedAtMs, expiresAtMs, legs)
+	if err != nil { // The group has the ID of one of its legs.
+		return base
+	}
+	return group
+}
+
+// addRandomApprovals usually gives a group what it needs, and sometimes adds a second or an invalid signature.
+func (g *generator) addRandomApprovals(signer string, operation chain.Operation) chain.Operation {
+	for _, approver := range []string{firmA, firmB} {
+		if operation.Kind == chain.KindGroup && g.random.IntN(8) > 0 || approver == signer && g.random.IntN(12) == 0 {
+			submitter := pickElement(g.random, append(slices.Repeat([]string{signer}, 20), firmA)...)
+			operation = addApproval(g.chainID, submitter, operation, approver, g.pickKeyIndex(approver))
+		}
+	}
+	return operation
+}
