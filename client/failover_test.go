@@ -78,49 +78,19 @@ func TestSubmissionsSurviveTheRestartOfEveryValidator(t *testing.T) {
 	requireDebited(t, c, 3)
 }
 
-func TestAFullMempoolIsRetriedWithOneBatchAtATime(t *testing.T) {
+func TestAFullMempoolIsRetried(t *testing.T) {
 	t.Parallel()
-	const batchCount = 100
 	network := apitest.Start(t, apitest.Options{})
 	network.CommitContinuously(blockInterval)
 	config := network.GetClientConfig(0)
-	config.MaxBatchOperations, config.Endpoints = 1, config.Endpoints[:1]
+	config.Endpoints = config.Endpoints[:1]
 	c, validator := apitest.NewClient(t, config), network.Validators[0]
 	validator.IsFull.Store(true)
-	var results []<-chan submissionResult
-	for range batchCount {
-		results = append(results, startSubmission(t, c, apitest.NewTransfer(0, 1)))
-	}
-	require.Never(t, func() bool { return validator.SubmitCount.Load() > 2*batchCount }, 500*time.Millisecond, 10*time.Millisecond)
+	result := startSubmission(t, c, apitest.NewTransfer(0, 1))
+	apitest.WaitUntil(t, func() bool { return validator.SubmitCount.Load() > 1 })
 	validator.IsFull.Store(false)
-	for _, result := range results {
-		requireSettled(t, result)
-	}
-	requireDebited(t, c, batchCount)
-}
-
-func TestAStalledNetworkReceivesEachBatchAtMostTwice(t *testing.T) {
-	t.Parallel()
-	const batchCount = 100
-	network := apitest.Start(t, apitest.Options{})
-	config := network.GetClientConfig(0)
-	config.MaxBatchOperations = 1
-	c := apitest.NewClient(t, config)
-	results := []<-chan submissionResult{startSubmission(t, c, apitest.NewTransfer(0, 1))}
-	waitForPendingBatches(t, network, 1)
-	network.CommitBlock()
-	requireSettled(t, results[0]) // Sets the latency estimate.
-	for range batchCount {
-		results = append(results, startSubmission(t, c, apitest.NewTransfer(0, 1)))
-	}
-	third := network.Validators[2]
-	apitest.WaitUntil(t, func() bool { return third.SubmitCount.Load() > 0 })
-	require.Never(t, func() bool { return third.SubmitCount.Load() > 1 }, 200*time.Millisecond, 10*time.Millisecond)
-	network.CommitContinuously(blockInterval)
-	for _, result := range results[1:] {
-		requireSettled(t, result)
-	}
-	requireDebited(t, c, batchCount+1)
+	requireSettled(t, result)
+	requireDebited(t, c, 1)
 }
 
 func TestAnExpiredBatchIsSignedAgainWithTheSameOperation(t *testing.T) {
@@ -187,63 +157,3 @@ func TestWaitUntilReadySkipsValidatorsThatAreDown(t *testing.T) {
 	require.NoError(t, c.WaitUntilReady(ctx))
 }
 
-func TestABacklogLeavesGraduallyAfterAStall(t *testing.T) {
-	t.Parallel()
-	const backlogCount, restartOperations = 3000, 256
-	network := apitest.Start(t, apitest.Options{})
-	config := network.GetClientConfig(0)
-	config.MaxBatchOperations = 1
-	c := apitest.NewClient(t, config)
-	first := startSubmission(t, c, apitest.NewTransfer(0, 1))
-	apitest.WaitUntil(t, func() bool { return network.Validators[2].SubmitCount.Load() > 0 })
-	var results []<-chan submissionResult
-	for range backlogCount {
-		results = append(results, startSubmission(t, c, apitest.NewTransfer(0, 1)))
-	}
-	network.CommitBlock()
-	requireSettled(t, first)
-	waitForPendingBatches(t, network, restartOperations)
-	require.Never(t, func() bool { return network.GetPendingCount() > 2*restartOperations }, 200*time.Millisecond, 10*time.Millisecond)
-	network.CommitContinuously(blockInterval)
-	for _, result := range results {
-		requireSettled(t, result)
-	}
-	requireDebited(t, c, backlogCount+1)
-}
-
-func TestRetriesAfterATimeoutLeaveGradually(t *testing.T) {
-	t.Parallel()
-	const retryCount, restartOperations = 3000, 256
-	network := apitest.Start(t, apitest.Options{})
-	config := network.GetClientConfig(0)
-	config.MaxBatchOperations, config.Timeout = 1, time.Second // Below the first silence timeout.
-	c := apitest.NewClient(t, config)
-	require.ErrorAs(t, (<-startSubmission(t, c, apitest.NewTransfer(0, 1))).err, new(*client.PendingError))
-	var last <-chan submissionResult
-	for range retryCount {
-		last = startSubmission(t, c, apitest.NewTransfer(0, 1))
-	}
-	waitForPendingBatches(t, network, 2)
-	require.Never(t, func() bool { return len(last) == 0 && network.GetPendingCount() > 2*restartOperations }, 200*time.Millisecond, 10*time.Millisecond)
-}
-
-// Behind a standing queue every batch leaves just before its timeout, so only late results can open the window.
-func TestResultsAfterTheTimeoutEndAStall(t *testing.T) {
-	t.Parallel()
-	const batchCount = 50
-	network := apitest.Start(t, apitest.Options{})
-	config := network.GetClientConfig(0)
-	config.MaxBatchOperations, config.Timeout = 1, time.Second
-	c := apitest.NewClient(t, config)
-	// Two silence timeouts leave one batch outstanding at a time, on the third validator.
-	third := network.Validators[2]
-	for third.SubmitCount.Load() == 0 {
-		require.ErrorAs(t, (<-startSubmission(t, c, apitest.NewTransfer(0, 1))).err, new(*client.PendingError))
-	}
-	height := network.CommitBlock().Header.Height
-	apitest.WaitUntil(t, func() bool { return c.GetVerifiedHeight() >= height })
-	for range batchCount {
-		startSubmission(t, c, apitest.NewTransfer(0, 1))
-	}
-	waitForPendingBatches(t, network, batchCount)
-}

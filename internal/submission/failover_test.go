@@ -1,0 +1,175 @@
+package submission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestHealthyEndpointGetsEveryBatchOnce(t *testing.T) {
+	n := newFakeNetwork(t, 120, 3, withSingleOperationBatches)
+	n.runLoad(20 * time.Second)
+	require.LessOrEqual(t, n.finishLoad(), healthyLatency)
+	require.Equal(t, n.operationCount, n.validators[0].batchCount)
+	require.Zero(t, countBatches(n.validators[1:]...))
+	require.Len(t, n.sessions, preferredCount)
+	require.LessOrEqual(t, n.validators[1].pingCount, 25, "a standby is pinged about once a second")
+}
+
+func TestFailedEndpointCostsLittleAndIsUsedAgain(t *testing.T) {
+	for name, fault := range map[string]struct {
+		getFlag func(*fakeValidator) *bool
+		// maxDelay is the time to notice the fault, rounded up to blocks.
+		maxDelay time.Duration
+	}{
+		"stopped":       {func(v *fakeValidator) *bool { return &v.isStopped }, 0},
+		"not ready":     {func(v *fakeValidator) *bool { return &v.isNotReady }, 0},
+		"frozen":        {func(v *fakeValidator) *bool { return &v.isFrozen }, 200 * time.Millisecond},
+		"cut off":       {func(v *fakeValidator) *bool { return &v.isCutOff }, 500 * time.Millisecond},
+		"drops batches": {func(v *fakeValidator) *bool { return &v.dropsBatches }, 3 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newFakeNetwork(t, 120, 3)
+			preferred := n.validators[0]
+			n.runLoad(3 * time.Second)
+			*fault.getFlag(preferred) = true
+			n.runLoad(2 * time.Second)
+			batchCount := preferred.batchCount
+			n.runLoad(20 * time.Second)
+			require.LessOrEqual(t, n.finishLoad(), healthyLatency+fault.maxDelay)
+			if !preferred.dropsBatches {
+				require.Equal(t, batchCount, preferred.batchCount, "no operation serves as a probe")
+			}
+			*fault.getFlag(preferred) = false
+			n.runLoad(maxUnreliableDelay + 2*time.Second)
+			n.finishLoad()
+			batchCount = countBatches(n.validators[1:]...)
+			n.runLoad(time.Second)
+			require.Equal(t, batchCount, countBatches(n.validators[1:]...))
+		})
+	}
+}
+
+func TestFrozenStandbyIsSkippedWithoutFurtherDelay(t *testing.T) {
+	n := newFakeNetwork(t, 120, 3)
+	n.runLoad(3 * time.Second)
+	n.validators[0].isFrozen, n.validators[1].isFrozen = true, true
+	n.runLoad(3 * time.Second)
+	require.LessOrEqual(t, n.finishLoad(), healthyLatency+200*time.Millisecond)
+}
+
+func TestPublishedEndpointsReplaceAllConfiguredOnesNearestFirst(t *testing.T) {
+	const siteCount = 6
+	n := newFakeNetwork(t, 120, 8)
+	var remote []*fakeValidator
+	for index, v := range n.validators {
+		if v.roundTrip = time.Duration(index%siteCount) * 40 * time.Millisecond; v.roundTrip > 0 {
+			remote = append(remote, v)
+		}
+	}
+	n.publishEndpoints()
+	n.runLoad(3 * time.Second)
+	for _, v := range n.validators[:39] {
+		v.isStopped = true
+	}
+	n.runLoad(10 * time.Second)
+	require.LessOrEqual(t, n.finishLoad(), healthyLatency+blockInterval)
+	require.Zero(t, countBatches(remote...))
+}
+
+func TestNewClientPassesFrozenEndpoints(t *testing.T) {
+	n := newFakeNetwork(t, 120, 3)
+	for _, v := range n.validators[:3] {
+		v.isFrozen = true
+	}
+	n.submitOperations(1)
+	require.LessOrEqual(t, n.finishLoad(), healthyLatency+200*time.Millisecond)
+}
+
+func TestPauseOfTheClientMovesNoBatch(t *testing.T) {
+	n := newFakeNetwork(t, 120, 3)
+	n.runLoad(3 * time.Second)
+	n.isClientPaused = true
+	n.runFor(300 * time.Millisecond)
+	n.isClientPaused = false
+	n.runLoad(time.Second)
+	n.finishLoad()
+	require.Zero(t, countBatches(n.validators[1:]...))
+}
+
+func TestDistantEndpointIsNotSuspected(t *testing.T) {
+	n := newFakeNetwork(t, 3, 3)
+	for _, v := range n.validators {
+		v.roundTrip = 280 * time.Millisecond
+	}
+	n.runLoad(20 * time.Second)
+	n.finishLoad()
+	require.Zero(t, countBatches(n.validators[1:]...))
+}
+
+func TestValidatorsWithoutHeartbeatsAreUsedAndLeftAfterTheResultTimeout(t *testing.T) {
+	n := newFakeNetwork(t, 3, 3)
+	for _, v := range n.validators {
+		v.isLegacy = true
+	}
+	n.runLoad(5 * time.Second)
+	require.Zero(t, countBatches(n.validators[1:]...))
+	n.validators[0].isFrozen = true
+	n.runLoad(5 * time.Second)
+	require.Less(t, n.finishLoad(), 3*healthyLatency)
+}
+
+func TestPartitionCausesFewConnectionsAndEndsQuickly(t *testing.T) {
+	const partitionSeconds = 40
+	n := newFakeNetwork(t, 120, 8)
+	n.runLoad(3 * time.Second)
+	setPartitioned := func(isPartitioned bool) {
+		for _, v := range n.validators {
+			n.isStalled, v.isNotReady = isPartitioned, isPartitioned
+		}
+	}
+	setPartitioned(true)
+	n.runLoad(partitionSeconds * time.Second)
+	sessionCount := 0
+	for _, v := range n.validators {
+		sessionCount += v.sessionCount
+	}
+	require.LessOrEqual(t, sessionCount, preferredCount+openBurstCount+2*partitionSeconds)
+	setPartitioned(false)
+	healedAt := n.now
+	n.finishLoad()
+	require.Less(t, n.now.Sub(healedAt), 3*time.Second)
+}
+
+func TestOnlyTheReplyToAPingRestoresAnEndpoint(t *testing.T) {
+	n := newFakeNetwork(t, 3, 3)
+	n.validators[0].refusal = new(RefusalRetryable)
+	n.submitOperations(1)
+	n.runFor(10 * time.Millisecond)
+	preferred := n.machine.selector.ranked[0]
+	n.machine.HandleResponse(n.now.Add(time.Hour), preferred.session.id, Response{Height: 1000, IsPingReply: true})
+	require.NotNil(t, preferred.failure)
+	n.runUntil(func() bool { return preferred.failure == nil })
+}
+
+func TestPermanentRefusalNeedsThreeValidators(t *testing.T) {
+	n := newFakeNetwork(t, 4, 4)
+	n.validators[0].refusal, n.validators[1].refusal = new(RefusalPermanent), new(RefusalPermanent)
+	n.submitOperations(1)
+	n.finishLoad()
+	n.validators[2].refusal, n.validators[3].refusal = new(RefusalPermanent), new(RefusalPermanent)
+	n.submitOperations(1)
+	n.runUntil(func() bool { return len(n.failures) > 0 })
+	require.False(t, n.failures[0].IsPending)
+}
+
+func TestIdleClientStopsItsPings(t *testing.T) {
+	n := newFakeNetwork(t, 3, 3)
+	n.submitOperations(1)
+	n.runFor(idleTimeout + 3*time.Second)
+	require.True(t, n.deadline.IsZero())
+	n.validators[0].isFrozen = true
+	n.submitOperations(1)
+	require.LessOrEqual(t, n.finishLoad(), healthyLatency+200*time.Millisecond)
+}

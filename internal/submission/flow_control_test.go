@@ -1,0 +1,78 @@
+package submission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func withShortTimeout(config *Config) { config.Timeout = time.Second } // Below the first result timeout.
+
+func TestFullMempoolIsRetriedWithOneBatchAtATime(t *testing.T) {
+	const batchCount = 100
+	n := newFakeNetwork(t, 1, 1, withSingleOperationBatches)
+	n.validators[0].refusal = new(RefusalOverloaded)
+	n.submitOperations(batchCount)
+	n.runFor(10 * time.Second)
+	require.LessOrEqual(t, n.validators[0].batchCount, batchCount+20)
+	n.validators[0].refusal = nil
+	n.finishLoad()
+}
+
+func TestStalledNetworkReceivesEachBatchAtMostTwice(t *testing.T) {
+	const batchCount = 100
+	n := newFakeNetwork(t, 120, 3, withSingleOperationBatches)
+	n.submitOperations(1)
+	n.finishLoad() // Sets the latency estimate.
+	n.isStalled = true
+	n.submitOperations(batchCount)
+	n.runFor(40 * time.Second)
+	require.Equal(t, 1+2*batchCount, countBatches(n.validators[:2]...))
+	require.Equal(t, 1, n.validators[2].batchCount)
+	require.LessOrEqual(t, countBatches(n.validators[2:]...), 8)
+	n.isStalled = false
+	n.finishLoad()
+}
+
+func TestBacklogLeavesGraduallyAfterAStall(t *testing.T) {
+	n := newFakeNetwork(t, 3, 3, withSingleOperationBatches)
+	n.isStalled = true
+	n.submitOperations(1)
+	n.runUntil(func() bool { return n.validators[2].batchCount > 0 })
+	n.submitOperations(3000)
+	n.isStalled = false
+	n.runUntil(func() bool { return len(n.latencies) > 0 })
+	n.runFor(commitDelay / 2)
+	require.GreaterOrEqual(t, len(n.mempool), restartOperations)
+	require.LessOrEqual(t, len(n.mempool), 2*restartOperations)
+	n.finishLoad()
+}
+
+func TestRetriesAfterATimeoutLeaveGradually(t *testing.T) {
+	n := newFakeNetwork(t, 3, 3, withSingleOperationBatches, withShortTimeout)
+	n.isStalled = true
+	n.submitOperations(1)
+	n.runUntil(func() bool { return len(n.failures) > 0 })
+	require.True(t, n.failures[0].IsPending)
+	n.submitOperations(3000)
+	n.runFor(900 * time.Millisecond)
+	require.Greater(t, len(n.mempool), 1)
+	require.LessOrEqual(t, len(n.mempool), 2*restartOperations)
+}
+
+// Behind a standing queue every batch leaves just before its timeout, so only late results can open the window.
+func TestResultsAfterTheTimeoutEndAStall(t *testing.T) {
+	const batchCount = 50
+	n := newFakeNetwork(t, 3, 3, withSingleOperationBatches, withShortTimeout)
+	n.isStalled = true
+	for n.validators[2].batchCount == 0 { // Two result timeouts leave one batch outstanding, on the third validator.
+		n.submitOperations(1)
+		n.runUntil(func() bool { return n.machine.queue.pendingCount == 0 })
+	}
+	n.isStalled = false
+	n.runUntil(func() bool { return n.machine.flow.outstandingBatches == 0 })
+	n.submitOperations(batchCount)
+	n.runFor(10 * time.Millisecond)
+	require.Len(t, n.mempool, batchCount)
+}
