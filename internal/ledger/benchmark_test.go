@@ -3,7 +3,6 @@ package ledger
 import (
 	"flag"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -59,7 +58,7 @@ func (s *transferSource) buildInput(height uint64) Input {
 			Debit: debitSource.pickAccount(), Credit: s.pickAccount(), Currency: "EUR", Amount: 1,
 		}
 		signer := chain.GetAccountFirm(transfer.Debit)
-		input.Batches = append(input.Batches, ledgertest.BuildUnsignedBatch(signer, s.keys[signer], math.MaxInt64, transfer))
+		input.Batches = append(input.Batches, ledgertest.BuildUnsignedBatch(signer, s.keys[signer], input.TimeMs+30_000, transfer))
 	}
 	return input
 }

@@ -24,6 +24,19 @@ type Input struct {
 	Evidence []chain.Evidence
 	// Epoch certifies Height. Nil stands for the latest epoch of the state, from its start height on.
 	Epoch *chain.Epoch
+	// Proposer is the name of the firm that built the block.
+	Proposer string
+	// IsProposal means that the block has no certificate, which would prove that it is within the quotas.
+	IsProposal bool
+}
+
+// NewInput returns the content of a block that epoch certifies.
+func NewInput(block *chain.Block, epoch *chain.Epoch) Input {
+	header := block.Header
+	return Input{
+		Height: header.Height, TimeMs: header.TimeMs, Batches: block.Batches, Evidence: block.Evidence,
+		Epoch: epoch, Proposer: epoch.Validators[header.Proposer].Name,
+	}
 }
 
 // Execution is the uncommitted outcome of a block. Drop it if the block loses.
@@ -55,24 +68,36 @@ func (l *Ledger) listBranch(tip *Execution) ([]*Execution, error) {
 	return branch, nil
 }
 
-// Execute runs a block on top of parent, or of the committed state if parent is nil. It changes
-// nothing that the read methods show. Invalid operations fail in Results; an error means a failed
-// read of the ID index, or ErrStaleBranch.
-func (l *Ledger) Execute(parent *Execution, input Input) (*Execution, error) {
-	branch, err := l.listBranch(parent)
-	if err != nil {
-		return nil, err
+// findBase returns the state that a block at height on top of parent starts from, and its uncommitted ancestors.
+func (l *Ledger) findBase(parent *Execution, height uint64) (base *state, branch []*Execution, err error) {
+	if branch, err = l.listBranch(parent); err != nil {
+		return nil, nil, err
 	}
-	base := l.state
-	if len(branch) > 0 {
+	if base = l.state; len(branch) > 0 {
 		base = parent.state
 	}
-	if input.Height != base.height+1 {
-		return nil, fmt.Errorf("%w: block %d cannot follow height %d", ErrStaleBranch, input.Height, base.height)
+	if height != base.height+1 {
+		return nil, nil, fmt.Errorf("%w: block %d cannot follow height %d", ErrStaleBranch, height, base.height)
+	}
+	return base, branch, nil
+}
+
+// Execute runs a block on top of parent, or of the committed state if parent is nil. It changes
+// nothing that the read methods show. Invalid operations fail in Results; an error means a failed
+// read of an ID index, ErrStaleBranch or, for a proposal, ErrInvalidBlock.
+func (l *Ledger) Execute(parent *Execution, input Input) (*Execution, error) {
+	base, branch, err := l.findBase(parent, input.Height)
+	if err != nil {
+		return nil, err
 	}
 	l.listOperations(input.Batches)
 	defer func() { clear(l.operationBuffer) }()
 	run := l.beginBlock(base, branch, input)
+	for _, batch := range input.Batches {
+		if err := run.selection.addBatch(batch, input.IsProposal); err != nil {
+			return nil, err
+		}
+	}
 	for _, kind := range []int{idLog, cancelLog} {
 		if err := run.logs[kind].lookUpCommitted(l.indexes[kind], run.keys, l.options.Parallel); err != nil {
 			return nil, fmt.Errorf("look up the IDs of block %d: %w", input.Height, err)
@@ -129,7 +154,8 @@ type blockRun struct {
 	attributeFilter attributeFilter
 	// readError is a failed read of an index while an operation executed.
 	readError error
-	logs      [logCount]*logWriter
+	selection *Selection
+	logs      [logCount]*logWriter // Those of selection.
 	// keys is indexed like Results.
 	keys []idindex.Key
 }
@@ -165,9 +191,9 @@ func (l *Ledger) beginBlock(base *state, branch []*Execution, input Input) *bloc
 	if len(branch) > 0 {
 		run.parent = branch[len(branch)-1]
 	}
-	for kind, expectedCount := range [logCount]int{idLog: count, batchLog: len(input.Batches)} {
-		run.logs[kind] = newLogWriter(kind, next.logs[kind], branch, expectedCount)
-		run.tables[kind] = run.logs[kind].getBlockTable()
+	run.selection = l.newSelection(next, branch, input, count)
+	for kind, log := range run.selection.logs {
+		run.logs[kind], run.tables[kind] = log, log.getBlockTable()
 	}
 	return run
 }
@@ -203,6 +229,9 @@ func (r *blockRun) finishBlock(input Input) (err error) {
 		return r.readError
 	}
 	next := r.state
+	if next.usesProtocolV2() {
+		next.usage = r.selection.finishUsage(r.Results)
+	}
 	if next.usesProtocolV2() && (r.rules != next.registry.governance || next.records == nil) {
 		r.records.putMembers(r.rules)
 	}

@@ -15,7 +15,7 @@ const (
 	idLog = iota
 	// cancelLog never forgets, since a cancel also covers operations that are dated far ahead.
 	cancelLog
-	// batchLog keeps a batch for batchRetentionMs, so that its signer is charged for it once.
+	// batchLog keeps a batch for up to batchRetentionMs, so that its signer is charged for it once.
 	batchLog
 	logCount
 )
@@ -36,13 +36,12 @@ type logSet [logCount]idindex.Log
 
 // advance returns the logs at the start of a block with timeMs.
 func (logs logSet) advance(timeMs, horizonMs, retentionMs int64, segmentRecords int) logSet {
+	// An operation that executed at time T was created no later than T + MaxClockSkewMs.
+	spanMs, expiryTimeMs := max(retentionMs/segmentsPerRetention, minSegmentSpanMs), horizonMs-MaxClockSkewMs
 	for kind, limits := range [logCount]idindex.Limits{
-		// An operation that executed at time T was created no later than T + MaxClockSkewMs.
-		idLog: {
-			SegmentSpanMs: max(retentionMs/segmentsPerRetention, minSegmentSpanMs), ExpiryTimeMs: horizonMs - MaxClockSkewMs,
-		},
+		idLog:     {SegmentSpanMs: spanMs, ExpiryTimeMs: expiryTimeMs},
 		cancelLog: {SegmentSpanMs: math.MaxInt64, ExpiryTimeMs: math.MinInt64},
-		batchLog:  {SegmentSpanMs: batchRetentionMs / 4, ExpiryTimeMs: timeMs - batchRetentionMs},
+		batchLog:  {SegmentSpanMs: min(spanMs, batchRetentionMs/4), ExpiryTimeMs: max(expiryTimeMs, timeMs-batchRetentionMs)},
 	} {
 		limits.SegmentRecords = segmentRecords
 		logs[kind] = logs[kind].Advance(timeMs, limits)

@@ -8,14 +8,6 @@ import (
 	"github.com/wickerline/wickerline/chain"
 )
 
-// Limits on accounts, closed ones included. Any firm opens accounts until the ledger has
-// SharedAccountLimit; beyond that, only a firm with fewer than ReservedFirmAccounts does.
-const (
-	SharedAccountLimit   = 16_000_000
-	ReservedFirmAccounts = 4096
-	maxAccounts          = slotMask - 1
-)
-
 // applyOperation applies an operation other than a cancel, or changes nothing and returns the reason.
 func (r *blockRun) applyOperation(batch *chain.Batch, operation *chain.Operation) (reason chain.Reason) {
 	signer := batch.Signer
@@ -120,7 +112,6 @@ func (r *blockRun) moveMoney(payer string, terms chain.Terms, kind chain.Kind) c
 
 func (r *blockRun) openAccount(signer string, operation *chain.Operation) chain.Reason {
 	slot, currency, hasSlot := r.accounts.findAccount(operation.Credit)
-	count := r.state.accountCount
 	switch {
 	case chain.GetAccountFirm(operation.Credit) != signer:
 		return chain.ReasonNotAuthorized
@@ -133,7 +124,7 @@ func (r *blockRun) openAccount(signer string, operation *chain.Operation) chain.
 	case hasSlot:
 		r.setBalance(accountView{slot: slot, balance: closedBalance}, 0)
 		return chain.ReasonNone
-	case count >= maxAccounts, count >= r.ledger.options.SharedAccountLimit && r.accounts.countFirmAccounts(signer) >= ReservedFirmAccounts:
+	case r.isAtAccountLimit(signer):
 		return chain.ReasonAccountLimit
 	}
 	record := appendNameRecord(make([]byte, 0, 1+len(operation.Credit)+currencyBytes), operation.Credit, operation.Currency)

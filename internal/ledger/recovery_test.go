@@ -27,7 +27,9 @@ func (h *harness) commitTransfers(blockCount int) {
 		for index := range operations {
 			operations[index] = h.buildTransfer(fmt.Sprint(h.GetHeight()+1, "-", index), 1)
 		}
-		h.commitInput(Input{Batches: []*chain.Batch{buildBatch(firmA, operations...)}})
+		batch := buildBatch(firmA, operations...)
+		batch.DeadlineMs = h.timeMs + 300_000
+		h.commitInput(Input{Batches: []*chain.Batch{batch}})
 	}
 }
 

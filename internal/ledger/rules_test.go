@@ -128,10 +128,10 @@ func TestEvidenceIsRecordedOncePerKnownKey(t *testing.T) {
 	require.Equal(t, []EvidenceRecord{{firmA, 1, buildEvidence(keyA, 1)}, {firmB, 3, buildEvidence(keyB, 1)}}, h.ListEvidence())
 }
 
-func TestOneFirmCannotExhaustTheAccountsOfOthers(t *testing.T) {
-	h := newSmallHarness(t, Options{SharedAccountLimit: ReservedFirmAccounts + 100})
+func TestProtocolV1ReservesAFewAccountsPerOwner(t *testing.T) {
+	h := newHarness(t, disk.NewMemory(), newGenesisV1(8), Options{SharedAccountLimit: reservedAccountsV1 + 100})
 	var openings []chain.Operation
-	for index := range ReservedFirmAccounts + 100 {
+	for index := range reservedAccountsV1 + 100 {
 		openings = append(openings, buildOpening(fmt.Sprintf("%s/new-%d", firmA, index)))
 	}
 	results := h.commitInput(Input{Batches: []*chain.Batch{buildBatch(firmA, openings...)}}).Results

@@ -9,6 +9,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
 	"github.com/wickerline/wickerline/internal/ledger/idindex"
+	"github.com/wickerline/wickerline/internal/ledger/quota"
 )
 
 const (
@@ -32,7 +33,8 @@ type state struct {
 	groups       []accountGroup
 	registry     *registry
 	logs         logSet
-	// roots and recordParts are empty under protocol 1.
+	// usage, roots and recordParts are empty under protocol 1.
+	usage       quota.Usage
 	roots       chain.StateRoots
 	recordParts []recordPart
 
@@ -127,6 +129,7 @@ func (s *state) computeHash() {
 	s.logs[cancelLog].ComputeHash().EncodeTo(w)
 	s.logs[batchLog].ComputeHash().EncodeTo(w)
 	codec.PutList(w, s.recordParts)
+	s.usage.EncodeTo(w)
 	s.roots.Remainder = chain.ComputeHash(tagRemainder, s.hash[:], w.Buffer)
 	copy(s.roots.Balances[:], s.buildTopLevels()[chain.BalanceTreeDepth-treeDepth])
 	s.hash = s.roots.ComputeHash()
@@ -140,6 +143,7 @@ func (s *state) EncodeTo(w *codec.Writer) {
 		s.logs[cancelLog].EncodeTo(w)
 		s.logs[batchLog].EncodeTo(w)
 		codec.PutList(w, s.recordParts)
+		s.usage.EncodeTo(w)
 		s.roots.Names.EncodeTo(w)
 		s.roots.Records.EncodeTo(w)
 	}
@@ -156,7 +160,7 @@ func readState(r *codec.Reader) *state {
 	s.registry, s.logs[idLog] = readRegistry(r), idindex.ReadLog(r)
 	if r.GetError() == nil && s.usesProtocolV2() {
 		s.logs[cancelLog], s.logs[batchLog] = idindex.ReadLog(r), idindex.ReadLog(r)
-		s.recordParts = codec.ReadList(r, 4+hashBytes, readRecordPart)
+		s.recordParts, s.usage = codec.ReadList(r, 4+hashBytes, readRecordPart), quota.ReadUsage(r)
 		s.roots.Names, s.roots.Records = chain.ReadHash(r), chain.ReadHash(r)
 	}
 	if r.GetError() == nil {

@@ -7,6 +7,9 @@ import (
 
 const tagStateV1 = "wickerline/1/state\x00"
 
+// Under protocol 1, an owner with reservedAccountsV1 accounts opens none beyond SharedAccountLimit.
+const reservedAccountsV1 = 4096
+
 // computeHashV1 returns the state hash of protocol 1. Protocol 2 includes it in its own.
 func (s *state) computeHashV1() chain.Hash {
 	w := &codec.Writer{Buffer: make([]byte, 0, 128+len(s.groups)*encodedGroupBytes)}
@@ -24,4 +27,11 @@ func (s *state) startsProtocolV2(input Input) bool {
 		epoch = s.registry.nextEpoch
 	}
 	return !s.usesProtocolV2() && epoch.Parameters.UsesProtocolV2() && input.Height >= epoch.StartHeight
+}
+
+func checkBatchV1(batch *chain.Batch) error {
+	if batch.RequiresProtocolV2 {
+		return ErrRequiresProtocolV2
+	}
+	return nil
 }

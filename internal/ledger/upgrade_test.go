@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -59,4 +60,28 @@ func TestProtocolV2StartsOnTimeWhenAnotherEpochFollowsItsOwn(t *testing.T) {
 	h.commitInput(Input{Epoch: epoch})
 	_, found := h.verifyAccount(accountA)
 	require.True(t, found)
+}
+
+func TestLaterProtocolActivatesOnlyOnceAQuorumHasDeclaredIt(t *testing.T) {
+	const version = chain.LatestProtocolVersion + 1
+	h := newSmallHarness(t, Options{})
+	vote := governance.Action{Kind: governance.ActivateProtocol, Value: version, Height: 10}
+	require.Equal(t, settledResult, h.submit(firmA, h.buildGovernance("vote", nil, vote)))
+	for index := range 3 {
+		h.commitUntil(h.GetHeight() + 20)
+		h.writeCheckpoint()
+		h.restart()
+		require.EqualValues(t, chain.LatestProtocolVersion, h.GetNextEpoch().Parameters.ProtocolVersion)
+
+		firm := ledgertest.GetFirmName(index)
+		action := governance.Action{Kind: governance.DeclareProtocol, Name: firm, Value: version}
+		change, err := governance.NewChange(h.chainID, firm, time.UnixMilli(h.timeMs).Add(time.Hour), action)
+		require.NoError(t, err)
+		change.Sign(ledgertest.GetPaymentKey(firm))
+		change.Sign(ledgertest.GetConsensusKey(firm))
+		require.Equal(t, settledResult, h.submit(firm, chain.Operation{Kind: chain.KindGovern, ID: "declare", Payload: change.EncodePayload()}))
+	}
+	epoch := h.commitInput(Input{}).NextEpoch
+	require.EqualValues(t, version, epoch.Parameters.ProtocolVersion)
+	require.Equal(t, h.GetHeight()+chain.DefaultPipelineDepth, epoch.StartHeight)
 }

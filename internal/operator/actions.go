@@ -24,6 +24,8 @@ var actionSyntaxes = [][]string{
 	{governance.AddCurrency, "CODE", "DECIMALS"},
 	{governance.SetParameter, "PARAMETER", "VALUE"},
 	{governance.ActivateProtocol, "VERSION", "HEIGHT"},
+	{governance.DeclareProtocol, "NAME", "VERSION"},
+	{governance.SetQuota, "MEMBER|'*'", "QUOTA", "VALUE"},
 }
 
 // DescribeActionSyntax returns one indented line per kind of action.
@@ -60,8 +62,12 @@ func ParseActions(words []string) (actions []governance.Action, err error) {
 
 func parseArgument(action *governance.Action, placeholder, text string) (err error) {
 	switch placeholder {
-	case "NAME", "CODE", "PARAMETER":
+	case "NAME", "CODE", "PARAMETER", "QUOTA":
 		action.Name = text
+	case "MEMBER|'*'":
+		if text != "*" {
+			action.Member = text
+		}
 	case "SITE":
 		action.Site = text
 	case "HOST:PORT":

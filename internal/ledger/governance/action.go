@@ -28,6 +28,8 @@ const (
 	SetKeyRole       = "set_key_role"       // Name (a firm or an issuer), Key (one of its payment keys), Role.
 	SetEncryptionKey = "set_encryption_key" // Name (a firm or an issuer), Key.
 	ActivateProtocol = "activate_protocol"  // Value (the version), Height.
+	DeclareProtocol  = "declare_protocol"   // Name, Value (the highest version that the firm's validator runs).
+	SetQuota         = "set_quota"          // Name, Value (0 removes the setting), and Member unless it is for all.
 )
 
 // The names that SetParameter accepts.
@@ -51,6 +53,7 @@ type Action struct {
 	Height       uint64            `json:"height,omitempty"`
 	Key          chain.PublicKey   `json:"key,omitzero"`
 	Role         *chain.KeyRole    `json:"role,omitempty"`
+	Member       string            `json:"member,omitempty"`
 }
 
 // NewAdmission returns the action that admits firm.
@@ -101,6 +104,8 @@ var actionRules = map[string]actionRule{
 	SetKeyRole:       {fields: []string{"name", "key", "role"}, selfService: true, isProtocolV2: true, apply: setKeyRole},
 	SetEncryptionKey: {fields: []string{"name", "key"}, selfService: true, isProtocolV2: true, apply: setEncryptionKey},
 	ActivateProtocol: {fields: []string{"value", "height"}, apply: activateProtocol},
+	DeclareProtocol:  {fields: []string{"name", "value"}, selfService: true, isProtocolV2: true, apply: declareProtocol},
+	SetQuota:         {fields: []string{"name", "value", "member"}, isProtocolV2: true, apply: setQuota},
 }
 
 // validate checks that the action sets exactly its kind's fields, in encodable lengths. The values
@@ -118,18 +123,19 @@ func (a *Action) validate() error {
 		{"consensus_key", a.ConsensusKey != chain.PublicKey{}}, {"peer_address", a.PeerAddress != ""},
 		{"payment_keys", len(a.PaymentKeys) > 0}, {"currencies", len(a.Currencies) > 0},
 		{"value", a.Value != 0}, {"height", a.Height != 0}, {"key", a.Key != chain.PublicKey{}}, {"role", a.Role != nil},
+		{"member", a.Member != ""},
 	} {
 		switch isUsed := slices.Contains(rule.fields, field.name); {
 		case field.isSet && !isUsed:
 			return fmt.Errorf("action %s does not use the field %s", a.Kind, field.name)
-		case !field.isSet && isUsed && field.name != "value":
+		case !field.isSet && isUsed && field.name != "value" && field.name != "member":
 			return fmt.Errorf("action %s requires the field %s", a.Kind, field.name)
 		}
 	}
 	if len(a.PaymentKeys) > chain.MaxPaymentKeys || len(a.Currencies) > chain.MaxCurrencies {
 		return fmt.Errorf("action %s has more than %d payment keys or %d currencies", a.Kind, chain.MaxPaymentKeys, chain.MaxCurrencies)
 	}
-	for _, text := range append([]string{a.Name, a.Site, a.PeerAddress}, a.Currencies...) {
+	for _, text := range append([]string{a.Name, a.Site, a.PeerAddress, a.Member}, a.Currencies...) {
 		if len(text) > math.MaxUint8 || !isPrintable(text) {
 			return fmt.Errorf("action %s has the value %.32q; expected at most %d printable ASCII characters", a.Kind, text, math.MaxUint8)
 		}
@@ -157,6 +163,9 @@ func (a Action) EncodeTo(w *codec.Writer) {
 	if a.Role != nil {
 		a.Role.EncodeTo(w)
 	}
+	if a.Kind == SetQuota {
+		w.PutString8(a.Member)
+	}
 }
 
 const minActionBytes = 68
@@ -170,6 +179,9 @@ func readAction(r *codec.Reader) Action {
 	}
 	if slices.Contains(actionRules[kind].fields, "role") {
 		action.Role = new(chain.ReadKeyRole(r))
+	}
+	if kind == SetQuota {
+		action.Member = r.ReadString8()
 	}
 	return action
 }
@@ -213,7 +225,14 @@ func removeFirm(s *State, a *Action, _ uint64) error {
 		return fmt.Errorf("firm %q is not a member", a.Name)
 	}
 	s.Firms = slices.DeleteFunc(s.Firms, func(firm chain.Firm) bool { return firm.Name == a.Name })
+	s.removeMemberSettings(a.Name)
 	return nil
+}
+
+// removeMemberSettings keeps a later member with the same name from inheriting them.
+func (s *State) removeMemberSettings(name string) {
+	s.Quotas = slices.DeleteFunc(slices.Clone(s.Quotas), func(q QuotaSetting) bool { return q.Member == name })
+	s.Declarations = slices.DeleteFunc(slices.Clone(s.Declarations), func(d Declaration) bool { return d.Firm == name })
 }
 
 func setPaymentKeys(s *State, a *Action, height uint64) error {
@@ -242,6 +261,7 @@ func removeIssuer(s *State, a *Action, _ uint64) error {
 		return fmt.Errorf("issuer %q does not exist", a.Name)
 	}
 	s.Issuers = slices.DeleteFunc(s.Issuers, func(issuer chain.Issuer) bool { return issuer.Name == a.Name })
+	s.removeMemberSettings(a.Name)
 	return nil
 }
 
@@ -261,22 +281,6 @@ func setParameter(s *State, a *Action, _ uint64) error {
 		s.Parameters.IDRetentionMs = int64(min(a.Value, math.MaxInt64))
 	default:
 		return fmt.Errorf("parameter %q is unknown; expected %s, %s or %s", a.Name, ParameterMaxBlockBytes, ParameterMinBlockIntervalMs, ParameterIDRetentionMs)
-	}
-	return nil
-}
-
-// activateProtocol replaces the pending activation. Naming the active version cancels it.
-func activateProtocol(s *State, a *Action, height uint64) error {
-	activeVersion, earliestHeight := uint64(s.Parameters.ProtocolVersion), height+uint64(s.PipelineDepth)+1
-	switch {
-	case a.Value < activeVersion || a.Value > math.MaxUint32:
-		return fmt.Errorf("protocol version %d must be from the active version %d to %d", a.Value, activeVersion, uint32(math.MaxUint32))
-	case a.Value == activeVersion:
-		s.PendingProtocol = Activation{}
-	case a.Height < earliestHeight:
-		return fmt.Errorf("activation height %d must be at least %d", a.Height, earliestHeight)
-	default:
-		s.PendingProtocol = Activation{Version: uint32(a.Value), Height: a.Height}
 	}
 	return nil
 }

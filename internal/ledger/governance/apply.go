@@ -16,6 +16,8 @@ const (
 	// That limits the epochs, which are never pruned, that one firm can create.
 	maxAuthorRecords  = 16
 	minRecordLifetime = 24 * time.Hour
+	// maxAuthorSignatures bounds the signature checks that one member can cause with one change.
+	maxAuthorSignatures = 64
 )
 
 // ErrInsufficientApproval is wrapped by the errors for missing and invalid signatures.
@@ -52,7 +54,7 @@ func (s *State) ApplyChange(chainID chain.Hash, change *Change, height uint64, t
 		return nil, err
 	}
 	if err = s.checkSigners(change); err == nil {
-		err = change.VerifySignatures(verifier)
+		err = s.verifyConsent(change, verifier)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInsufficientApproval, err)
@@ -82,6 +84,7 @@ func (s *State) PreviewActions(actions []Action, height uint64) (*State, error) 
 		return nil, err
 	}
 	next.indexPaymentKeys()
+	next.indexQuotas()
 	if err := next.finishKeySettings(); err != nil {
 		return nil, err
 	}
@@ -159,4 +162,33 @@ func (s *State) checkSigners(change *Change) error {
 		}
 	}
 	return nil
+}
+
+// verifyConsent checks the signatures that checkSigners has counted. Under protocol 2 it ignores all
+// others, and checks a vote's approvals before the proofs of possession, which anyone can make.
+func (s *State) verifyConsent(change *Change, verifier chain.Verifier) error {
+	if !s.UsesProtocolV2 {
+		return change.VerifySignatures(verifier)
+	}
+	if change.Author != "" {
+		if len(change.Signatures) > maxAuthorSignatures {
+			return fmt.Errorf("change has %d signatures; the limit without a vote is %d", len(change.Signatures), maxAuthorSignatures)
+		}
+		return change.VerifySignatures(verifier)
+	}
+	var keys []chain.PublicKey
+	for _, firm := range s.Firms {
+		keys = append(keys, firm.ConsensusKey)
+	}
+	for _, action := range change.Actions {
+		keys = append(keys, action.listKeys()...)
+	}
+	counted := *change
+	counted.Signatures = nil
+	for _, key := range keys {
+		if index, found := slices.BinarySearchFunc(change.Signatures, key, compareKeys); found {
+			counted.Signatures = append(counted.Signatures, change.Signatures[index])
+		}
+	}
+	return counted.VerifySignatures(verifier)
 }

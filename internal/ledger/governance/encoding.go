@@ -27,6 +27,8 @@ func (s *State) EncodeTo(w *codec.Writer) {
 	})
 	if s.UsesProtocolV2 {
 		s.encodeKeySettings(w)
+		codec.PutList(w, s.Quotas)
+		codec.PutList(w, s.Declarations)
 	}
 }
 
@@ -54,7 +56,9 @@ func ReadState(r *codec.Reader) *State {
 	}
 	if s.indexPaymentKeys(); s.UsesProtocolV2 && r.GetError() == nil {
 		s.readKeySettings(r)
+		s.Quotas, s.Declarations = codec.ReadList(r, 10, readQuotaSetting), codec.ReadList(r, 5, readDeclaration)
 	}
+	s.indexQuotas()
 	return s
 }
 

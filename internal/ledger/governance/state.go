@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/quota"
 )
 
 // State is the membership and the rules at one height. It is immutable: Apply and BeginBlock return
@@ -23,16 +24,14 @@ type State struct {
 	// UsesProtocolV2 is set from the first block of protocol 2 on. Parameters changes PipelineDepth
 	// blocks earlier, since it describes the next epoch.
 	UsesProtocolV2 bool
+	// Quotas is ascending by member and name. It and Declarations are empty under protocol 1.
+	Quotas       []QuotaSetting
+	Declarations []Declaration
 
 	applied     []appliedChange
 	keys        keySettings
 	paymentKeys map[string][]chain.PublicKey // Derived from Firms and Issuers.
-}
-
-// Activation schedules a protocol version. Height is the first block that follows it.
-type Activation struct {
-	Version uint32 `json:"version"`
-	Height  uint64 `json:"height"`
+	limits      map[string]*quota.Limits     // Derived from Quotas.
 }
 
 // appliedChange prevents the replay of a change and counts toward its author's rate limit.
@@ -49,6 +48,7 @@ func NewState(genesis *chain.Genesis) *State {
 		Firms: genesis.Firms, Issuers: genesis.Issuers, Currencies: genesis.Currencies,
 	}
 	state.indexPaymentKeys()
+	state.indexQuotas()
 	if genesis.Parameters.UsesProtocolV2() {
 		return state.StartProtocolV2()
 	}
@@ -131,17 +131,6 @@ func (s *State) BuildEpoch(number, startHeight uint64) (*chain.Epoch, error) {
 func (s *State) MatchesEpoch(epoch *chain.Epoch) bool {
 	return s.Parameters == epoch.Parameters && slices.Equal(s.Currencies, epoch.Currencies) && slices.EqualFunc(s.Firms, epoch.Validators,
 		func(firm chain.Firm, validator chain.Validator) bool { return firm.Validator == validator })
-}
-
-// BeginBlock returns the state in which the block at height starts to execute. It is s itself,
-// except in the block whose next epoch activates PendingProtocol.
-func (s *State) BeginBlock(height uint64) *State {
-	if s.PendingProtocol.Version == 0 || height+uint64(s.PipelineDepth) < s.PendingProtocol.Height {
-		return s
-	}
-	next := *s
-	next.Parameters.ProtocolVersion, next.PendingProtocol = s.PendingProtocol.Version, Activation{}
-	return &next
 }
 
 // validate applies the rules of a genesis file, which every later state also satisfies.

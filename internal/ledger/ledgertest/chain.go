@@ -83,6 +83,7 @@ func BuildUnsignedBatch(signer string, key chain.PublicKey, deadlineMs int64, op
 	batch := &chain.Batch{Signer: signer, Key: key, DeadlineMs: deadlineMs, Operations: operations}
 	for index := range operations {
 		batch.OperationDigests = append(batch.OperationDigests, operations[index].ComputeDigest(signer))
+		batch.ID = chain.ComputeHash("", batch.ID[:], batch.OperationDigests[index][:])
 	}
 	return batch
 }

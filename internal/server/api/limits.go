@@ -53,8 +53,10 @@ const localQuotaName = "local clients"
 
 // quota is one signer's use of its Limits.
 type quota struct {
-	name                                                           string
-	requests, operations                                           *rate.Limiter
+	name                 string
+	requests, operations *rate.Limiter
+	// refusedBytes limits the batches in which nothing can execute.
+	refusedBytes                                                   *rate.Limiter
 	readTime, originalTime                                         timeBudget
 	readSlot                                                       *semaphore.Weighted
 	connections, concurrentRequests, subscriptions, waitingBatches slotCounter
@@ -71,6 +73,7 @@ func (s *Server) getQuota(name string) *quota {
 			name:         name,
 			requests:     rate.NewLimiter(rate.Limit(limits.RequestsPerSecond), int(limits.RequestsPerSecond)),
 			operations:   rate.NewLimiter(rate.Limit(limits.OperationsPerSecond), max(int(limits.OperationsPerSecond), chain.MaxBatchOperations)),
+			refusedBytes: rate.NewLimiter(refusedBytesPerSecond, chain.MaxBatchBytes),
 			readTime:     newTimeBudget(readTimePerSecond, readTimeBurst),
 			originalTime: newTimeBudget(originalTimePerSecond, originalTimeBurst),
 			readSlot:     semaphore.NewWeighted(1),

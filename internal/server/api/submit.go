@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger"
+	ledgerquota "github.com/wickerline/wickerline/internal/ledger/quota"
 	"github.com/wickerline/wickerline/internal/validator/mempool"
 	"github.com/wickerline/wickerline/internal/validator/replica"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
@@ -17,8 +19,11 @@ const (
 	maxWait     = time.Minute
 	// maxSubmitLag is how far below min_height a validator still accepts a batch. A batch executes
 	// above every committed height, so waiting for min_height would only add latency.
-	maxSubmitLag   = 16
-	pendingMessage = "outcome unknown: the operations may still execute; look them up by signer and id, submit them again unchanged, or cancel them"
+	maxSubmitLag = 16
+	// refusedBytesPerSecond of a signer's batches reach a block although nothing in them can execute, since
+	// only a receipt proves that to the client. Further ones are refused at once.
+	refusedBytesPerSecond = 1 << 10
+	pendingMessage        = "outcome unknown: the operations may still execute; look them up by signer and id, submit them again unchanged, or cancel them"
 )
 
 func decodeBatch(encoded []byte) (*chain.Batch, *apiv1.Refusal) {
@@ -102,6 +107,9 @@ func (s *Server) chargeBatch(q *quota, batch *chain.Batch) *apiv1.Refusal {
 	if !q.operations.AllowN(time.Now(), len(batch.Operations)) {
 		return newRefusal(codeOverloaded, "the limit of %d operations per second for %s is reached", s.config.Limits.OperationsPerSecond, q.name)
 	}
+	if err := s.backend.Ledger.CheckBatch(batch); err != nil && !q.refusedBytes.AllowN(time.Now(), len(batch.Encoded)) {
+		return newRefusal(codeMalformed, "%v", err)
+	}
 	if !q.waitingBatches.tryAcquire() {
 		return newRefusal(codeOverloaded, "the limit of %d waiting batches for %s is reached", q.waitingBatches.limit, q.name)
 	}
@@ -109,7 +117,13 @@ func (s *Server) chargeBatch(q *quota, batch *chain.Batch) *apiv1.Refusal {
 }
 
 func (s *Server) convertSubmitError(batch *chain.Batch, err error) *apiv1.Refusal {
-	switch {
+	switch _, isAtQuota := errors.AsType[*ledgerquota.ExceededError](err); {
+	case isAtQuota:
+		return newRefusal(codeOverloaded, "%v; the batch can be sent again once the quota has refilled", err)
+	case errors.Is(err, ledger.ErrRequiresProtocolV2) && s.backend.Ledger.GetNextEpoch().Parameters.UsesProtocolV2():
+		return newRefusal(codeBehind, "%v, which starts within a few heights", err)
+	case errors.Is(err, ledger.ErrRequiresProtocolV2):
+		return newRefusal(codeMalformed, "%v, and this chain runs protocol 1", err)
 	case errors.Is(err, mempool.ErrFull):
 		return newRefusal(codeOverloaded, "mempool has no space for signer %s", batch.Signer)
 	case errors.Is(err, mempool.ErrExpired):

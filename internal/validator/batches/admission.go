@@ -42,7 +42,7 @@ func (a *Admission) GetSize() (batchCount, byteCount int) { return a.pacer.GetSi
 func (a *Admission) RecordCommit(byteCount int) { a.pacer.RecordCommit(byteCount) }
 
 // Submit accepts a batch whose chain ID and signature the caller has verified, and spreads it as soon
-// as the pacer allows. The error is one of package mempool's.
+// as the pacer allows. The error is one of package mempool's, or that of Registry.CheckPending.
 func (a *Admission) Submit(view component.View, batch *chain.Batch) error {
 	switch {
 	case !a.pool.registry.CheckSigner(batch.Signer, batch.Key):
@@ -52,6 +52,9 @@ func (a *Admission) Submit(view component.View, batch *chain.Batch) error {
 	case a.pool.mempool.Get(batch.ID) != nil:
 		a.trackResubmission(view, batch)
 		return nil
+	}
+	if err := a.pool.registry.CheckPending(batch, a.pacer.GetSignerCost(batch.Signer)); err != nil {
+		return err
 	}
 	if err := a.pacer.Add(batch, a.pool.describeNetwork(view)); err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/quota"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/mempool"
 	"github.com/wickerline/wickerline/internal/validator/peers"
@@ -18,12 +19,14 @@ const (
 	// minFeedbackDelay covers bundling and verification, on top of the one-way delay.
 	minFeedbackDelay = 20 * time.Millisecond
 	// highLoadBytes of pending batches are reached at about 35,000 transfers a second, or in a backlog.
-	highLoadBytes = 4 << 20
+	// The busiest signer's do not count, so that one member's flood defers nobody else's batches.
+	highLoadBytes = 3 << 20
 )
 
 // Registry tells whose batches may execute.
 type Registry interface {
 	CheckSigner(signer string, key chain.PublicKey) bool
+	CheckPending(batch *chain.Batch, pending quota.Cost) error
 }
 
 // Pool holds the verified batches, and gives each to the proposed blocks that name it.
@@ -53,11 +56,14 @@ func (p *Pool) HasEligible(isEligible func(*chain.Batch) bool) bool {
 	return p.mempool.HasEligible(isEligible)
 }
 
-// SelectBatches returns eligible batches of at most maxBytes in all for the block at height.
-func (p *Pool) SelectBatches(now time.Duration, height uint64, maxBytes int, isEligible func(*chain.Batch) bool) []*chain.Batch {
-	return p.mempool.Select(maxBytes, height, func(batch *chain.Batch) bool {
+// SelectBatches returns eligible batches of at most maxBytes in all for the block at height. It keeps
+// those that tryAdd accepts, in block order.
+func (p *Pool) SelectBatches(
+	now time.Duration, height uint64, maxBytes int, isEligible, tryAdd func(*chain.Batch) bool,
+) []*chain.Batch {
+	return p.mempool.SelectWith(maxBytes, height, func(batch *chain.Batch) bool {
 		return now >= p.deferredUntil[batch.GetShortID()] && isEligible(batch)
-	})
+	}, tryAdd)
 }
 
 // RemoveCommitted removes the batches of a decided block, and those whose deadline precedes its time.
@@ -101,10 +107,17 @@ func (p *Pool) isAdmissible(view component.View, batch *chain.Batch) bool {
 		p.registry.CheckSigner(batch.Signer, batch.Key)
 }
 
-func (p *Pool) isLoadHigh() bool {
-	_, pendingBytes := p.mempool.GetSize()
-	return pendingBytes >= highLoadBytes
+// isWithinQuota reports whether a relayed batch may join its signer's pending ones. It allows half as
+// much again as the origin does, which may have committed a block more.
+func (p *Pool) isWithinQuota(batch *chain.Batch) bool {
+	pending := p.mempool.GetSignerCost(batch.Signer)
+	for bucket := range pending {
+		pending[bucket] = pending[bucket] * 2 / 3
+	}
+	return p.registry.CheckPending(batch, pending) == nil
 }
+
+func (p *Pool) isLoadHigh() bool { return p.mempool.HasSharedLoad(highLoadBytes) }
 
 // shouldDefer reports whether the batches of a message of byteCount are deferred. Under high load all
 // are: validators then decode and verify them ahead of the proposal instead of after it.

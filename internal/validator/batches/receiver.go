@@ -146,7 +146,7 @@ func (r *Receiver) shouldVerify(view component.View, sender *peers.Peer, batch *
 
 // canPool reports whether the pool would take batch if its signature is valid.
 func (r *Receiver) canPool(view component.View, batch *chain.Batch) bool {
-	return r.pool.isAdmissible(view, batch) &&
+	return r.pool.isAdmissible(view, batch) && r.pool.isWithinQuota(batch) &&
 		r.pool.mempool.HasCapacity(batch.Signer, r.pool.describeNetwork(view).GetPoolLimits(), true)
 }
 
@@ -191,7 +191,7 @@ func (r *Receiver) admitBatches(view component.View, batches []unverifiedBatch, 
 		}
 		r.pool.offerBatch(batch.Batch)
 		// A full pool drops the batch; its origin sends it again.
-		if r.pool.isAdmissible(view, batch.Batch) && r.pool.mempool.Add(batch.Batch, limits, true) == nil && batch.isDeferred {
+		if r.canPool(view, batch.Batch) && r.pool.mempool.Add(batch.Batch, limits, true) == nil && batch.isDeferred {
 			r.pool.deferBatch(view.Now, batch.Batch)
 		}
 	}

@@ -72,6 +72,9 @@ func (l *Log) RepairLoss() error {
 
 // ReplayBlocks applies the stored blocks above the ledger's checkpoint. It applies none if the first is pruned.
 func (l *Log) ReplayBlocks() error {
+	if err := l.loadEpochs(); err != nil {
+		return err
+	}
 	baseHeight, storedHeight := l.Store.GetRange()
 	for height := l.Ledger.GetHeight() + 1; height >= baseHeight && height <= storedHeight; height++ {
 		if err := l.replayBlock(height); err != nil {
@@ -86,7 +89,11 @@ func (l *Log) replayBlock(height uint64) error {
 	if err != nil {
 		return err
 	}
-	execution, err := l.ExecuteBlock(nil, block.Block)
+	epoch := l.epochs.GetAt(height)
+	if epoch.GetHash() != block.Header.EpochHash {
+		return fmt.Errorf("block log lacks its epoch %s", block.Header.EpochHash)
+	}
+	execution, err := l.Ledger.Execute(nil, ledger.NewInput(block.Block, epoch))
 	if err != nil {
 		return err
 	}
@@ -96,8 +103,7 @@ func (l *Log) replayBlock(height uint64) error {
 	return l.Ledger.Commit(execution, block.Header)
 }
 
-// ResumeFromLedger makes the ledger's last block the tip, at start and after a snapshot is installed.
-func (l *Log) ResumeFromLedger(now time.Duration) error {
+func (l *Log) loadEpochs() error {
 	genesisEpoch, err := l.genesis.BuildEpoch()
 	if err != nil {
 		return err
@@ -105,6 +111,14 @@ func (l *Log) ResumeFromLedger(now time.Duration) error {
 	l.epochs = chain.NewEpochHistory(l.env.ChainID, genesisEpoch)
 	for _, change := range l.Store.ListEpochChanges(0) {
 		l.epochs.AppendTrusted(change.Epoch)
+	}
+	return nil
+}
+
+// ResumeFromLedger makes the ledger's last block the tip, at start and after a snapshot is installed.
+func (l *Log) ResumeFromLedger(now time.Duration) error {
+	if err := l.loadEpochs(); err != nil {
+		return err
 	}
 	l.headers, l.storedBlocks, l.unapplied = l.Ledger.GetRecentHeaders(), l.Store.ListUncommitted(), nil
 	tip := BlockReference{Hash: l.env.ChainID, TimeMs: l.genesis.Time.UnixMilli()}

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/quota"
 )
 
 // Reasons to refuse a batch. Only ErrFull may end with a retry of the same batch.
@@ -44,6 +45,7 @@ func (n Network) GetPoolLimits() Limits {
 type signerQueue struct {
 	batches []*chain.Batch // In arrival order.
 	bytes   int
+	cost    quota.Cost
 	// Update skips a queue unless it hasCommitted batches or its earliestDeadlineMs has passed.
 	hasCommitted       bool
 	earliestDeadlineMs int64
@@ -107,6 +109,8 @@ func (p *Pool) Add(batch *chain.Batch, limits Limits, isRelayed bool) error {
 	p.batches[batch.GetShortID()], queue.batches = batch, append(queue.batches, batch)
 	queue.bytes, queue.earliestDeadlineMs = queue.bytes+len(batch.Encoded), min(queue.earliestDeadlineMs, batch.DeadlineMs)
 	p.bytes += len(batch.Encoded)
+	cost, _ := quota.ComputeCost(batch)
+	queue.cost.Add(cost, 1)
 	return nil
 }
 
@@ -123,6 +127,21 @@ func (p *Pool) getSignerBytes(signer string) int {
 		return queue.bytes
 	}
 	return 0
+}
+
+// GetSignerCost returns the sum of the costs of a signer's pending batches.
+func (p *Pool) GetSignerCost(signer string) quota.Cost {
+	if queue := p.queues[signer]; queue != nil {
+		return queue.cost
+	}
+	return quota.Cost{}
+}
+
+// HasSharedLoad reports whether the pool holds minBytes besides the batches of its busiest signer.
+func (p *Pool) HasSharedLoad(minBytes int) bool {
+	return p.bytes >= minBytes && !slices.ContainsFunc(p.signers, func(signer string) bool {
+		return p.bytes-p.queues[signer].bytes < minBytes
+	})
 }
 
 // takeOldest removes and returns the oldest batch of the next signer in turn that isAllowed, or nil.
@@ -147,6 +166,8 @@ func (p *Pool) removeBatch(queue *signerQueue, batch *chain.Batch) {
 	delete(p.batches, batch.GetShortID())
 	queue.bytes -= len(batch.Encoded)
 	p.bytes -= len(batch.Encoded)
+	cost, _ := quota.ComputeCost(batch)
+	queue.cost.Add(cost, -1)
 }
 
 // Update removes the batches of a committed block, and those whose deadline precedes its time.
@@ -188,7 +209,13 @@ func (p *Pool) HasEligible(isEligible func(*chain.Batch) bool) bool {
 
 // Select returns eligible batches of at most maxBytes in all, each signer's in arrival order. It
 // shares the bytes by deficit round robin; rotation chooses the signer that is served first.
-func (p *Pool) Select(maxBytes int, rotation uint64, isEligible func(*chain.Batch) bool) (selected []*chain.Batch) {
+func (p *Pool) Select(maxBytes int, rotation uint64, isEligible func(*chain.Batch) bool) []*chain.Batch {
+	return p.SelectWith(maxBytes, rotation, isEligible, func(*chain.Batch) bool { return true })
+}
+
+// SelectWith is Select that calls tryAdd once for each batch whose turn has come, in block order, and
+// skips the batch if that fails.
+func (p *Pool) SelectWith(maxBytes int, rotation uint64, isEligible, tryAdd func(*chain.Batch) bool) (selected []*chain.Batch) {
 	const quantumBytes = 4 << 10
 	type cursor struct {
 		remaining   []*chain.Batch
@@ -213,6 +240,9 @@ func (p *Pool) Select(maxBytes int, rotation uint64, isEligible func(*chain.Batc
 				// The first signer may always start, so small batches cannot starve a large one.
 				if len(batch.Encoded) > c.creditBytes && len(selected) > 0 {
 					break
+				}
+				if !tryAdd(batch) {
+					continue
 				}
 				selected = append(selected, batch)
 				c.creditBytes -= len(batch.Encoded)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/quota"
 )
 
 const (
@@ -42,6 +43,13 @@ func NewPacer(pool *Pool) *Pacer { return &Pacer{pool: pool, waiting: New()} }
 
 // GetSize returns the number of waiting batches and their bytes.
 func (p *Pacer) GetSize() (batchCount, bytes int) { return p.waiting.GetSize() }
+
+// GetSignerCost returns the sum of the costs of a signer's batches, here and in the pool.
+func (p *Pacer) GetSignerCost(signer string) quota.Cost {
+	cost := p.waiting.GetSignerCost(signer)
+	cost.Add(p.pool.GetSignerCost(signer), 1)
+	return cost
+}
 
 // Add queues a verified batch, or returns ErrFull. A signer may queue its share plus as much as it has in
 // the pool, which bounds the wait by about the pool's own. While the pool is below its target, the queue

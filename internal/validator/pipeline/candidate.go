@@ -124,8 +124,13 @@ func (a assembler) executeCandidate(view component.View, state *heightState, c *
 	if c.Err = a.checkBlock(state, c, parent); c.Err != nil {
 		return nil //nolint:nilerr // An invalid block is a verdict, not a failure.
 	}
-	execution, err := a.log.ExecuteBlock(parent.Execution, c.block)
-	if err != nil {
+	input := ledger.NewInput(c.block, state.epoch)
+	input.IsProposal = true
+	execution, err := a.log.Ledger.Execute(parent.Execution, input)
+	if errors.Is(err, ledger.ErrInvalidBlock) {
+		c.Err = err
+		return nil
+	} else if err != nil {
 		return err
 	}
 	if c.Err = commitlog.CheckExecution(c.block.Header, execution); c.Err == nil {

@@ -67,11 +67,20 @@ func (p *proposer) buildBlockIfDue(view component.View, heights window, state *h
 	if !p.timekeeper.isBlockDue(view.Now, state, parent, hasWork) {
 		return nil
 	}
+	input := ledger.Input{
+		Height: state.height, TimeMs: timeMs, Evidence: p.evidence.selectEvidence(ancestors),
+		Epoch: state.epoch, Proposer: state.epoch.Validators[state.self].Name,
+	}
+	selection, err := p.log.Ledger.BeginSelection(parent.Execution, input)
+	if err != nil {
+		p.env.RecordFailure(fmt.Errorf("select the batches of block %d: %w", state.height, err))
+		return nil
+	}
 	maxBytes := state.epoch.Parameters.MaxBlockBytes - blockOverheadBytes
-	return p.buildBlock(view, state, parent, ledger.Input{
-		Height: state.height, TimeMs: timeMs, Batches: p.pool.SelectBatches(view.Now, state.height, maxBytes, isEligible),
-		Evidence: p.evidence.selectEvidence(ancestors),
+	input.Batches = p.pool.SelectBatches(view.Now, state.height, maxBytes, isEligible, func(batch *chain.Batch) bool {
+		return selection.Add(batch) == nil
 	})
+	return p.buildBlock(view, state, parent, input)
 }
 
 func (p *proposer) buildBlock(view component.View, state *heightState, parent commitlog.BlockReference, input ledger.Input) *candidate {

@@ -1,0 +1,69 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/idindex"
+	"github.com/wickerline/wickerline/internal/ledger/quota"
+)
+
+// pendingReplayBytes is how much a signer may have pending when it adds a batch that a proposer pays for.
+const pendingReplayBytes = 4 * chain.MaxBatchBytes
+
+// RefusalError means that every operation of a batch would be refused with Reason.
+type RefusalError struct {
+	Reason chain.Reason
+	// LimitMs is the earliest or the latest creation time that could execute.
+	LimitMs int64
+}
+
+func (e *RefusalError) Error() string {
+	side := "before"
+	if e.Reason == chain.ReasonCreatedInFuture {
+		side = "after"
+	}
+	return fmt.Sprintf("%s: every operation of the batch was created %s %s",
+		e.Reason, side, time.UnixMilli(e.LimitMs).UTC().Format(time.RFC3339))
+}
+
+// CheckBatch returns a *RefusalError if nothing in batch can execute.
+func (l *Ledger) CheckBatch(batch *chain.Batch) error {
+	committed := l.getContents().state
+	isInTime := func(operation chain.Operation) bool { return operation.CreatedAtMs-MaxClockSkewMs <= batch.DeadlineMs }
+	switch {
+	case findLatestCreationMs(batch) < committed.horizonMs:
+		return &RefusalError{chain.ReasonCreatedTooLongAgo, committed.horizonMs}
+	case !slices.ContainsFunc(batch.Operations, isInTime):
+		return &RefusalError{chain.ReasonCreatedInFuture, batch.DeadlineMs + MaxClockSkewMs}
+	}
+	return nil
+}
+
+// CheckPending reports why batch may not join its signer's pending batches, which cost pending:
+// ErrRequiresProtocolV2 or a *quota.ExceededError. A backlog that the quotas will not pay for soon would
+// only fill every validator's mempool.
+func (l *Ledger) CheckPending(batch *chain.Batch, pending quota.Cost) error {
+	committed := l.getContents()
+	if !committed.state.usesProtocolV2() {
+		return checkBatchV1(batch)
+	}
+	rules := committed.state.registry.governance
+	cost, _ := quota.ComputeCost(batch)
+	if pending.ConvertToReplay()[quota.Replay] > pendingReplayBytes {
+		// Execute reports a failed read.
+		records, _ := committed.indexes[selectBatchLog(batch)].FindAll([]idindex.Key{getBatchKey(batch)}, 0)
+		if len(records) > 0 || findLatestCreationMs(batch) < committed.state.horizonMs {
+			return &quota.ExceededError{Member: batch.Signer, Quota: quota.Replay.String()}
+		}
+	}
+	return committed.state.usage.CheckPending(rules, batch.Signer, cost, pending)
+}
+
+// ListQuotaStatuses returns the committed use of every bucket that is not full.
+func (l *Ledger) ListQuotaStatuses() []quota.Status {
+	committed := l.getContents().state
+	return committed.usage.ListStatuses(committed.registry.governance)
+}

@@ -1,0 +1,91 @@
+package governance
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/wickerline/wickerline/internal/codec"
+)
+
+// Activation schedules a protocol version. Height is the first block that may follow it.
+type Activation struct {
+	Version uint32 `json:"version"`
+	Height  uint64 `json:"height"`
+}
+
+// Declaration is a firm's statement that its validator implements the protocol up to Version.
+type Declaration struct {
+	Firm    string `json:"firm"`
+	Version uint32 `json:"version"`
+}
+
+// EncodeTo appends the declaration.
+func (d Declaration) EncodeTo(w *codec.Writer) {
+	w.PutString8(d.Firm)
+	w.PutUint32(d.Version)
+}
+
+func readDeclaration(r *codec.Reader) Declaration {
+	return Declaration{r.ReadString8(), r.ReadUint32()}
+}
+
+// activateProtocol replaces the pending activation. Naming the active version cancels it.
+func activateProtocol(s *State, a *Action, height uint64) error {
+	activeVersion, earliestHeight := uint64(s.Parameters.ProtocolVersion), height+uint64(s.PipelineDepth)+1
+	switch {
+	case a.Value < activeVersion || a.Value > math.MaxUint32:
+		return fmt.Errorf("protocol version %d must be from the active version %d to %d",
+			a.Value, activeVersion, uint32(math.MaxUint32))
+	case a.Value == activeVersion:
+		s.PendingProtocol = Activation{}
+	case a.Height < earliestHeight:
+		return fmt.Errorf("activation height %d must be at least %d", a.Height, earliestHeight)
+	default:
+		s.PendingProtocol = Activation{Version: uint32(a.Value), Height: a.Height}
+	}
+	return nil
+}
+
+// declareProtocol replaces a firm's declaration. A lower version than before withdraws it.
+func declareProtocol(s *State, a *Action, _ uint64) error {
+	if s.FindFirm(a.Name) == nil {
+		return fmt.Errorf("firm %q is not a member", a.Name)
+	}
+	if activeVersion := uint64(s.Parameters.ProtocolVersion); a.Value < activeVersion || a.Value > math.MaxUint32 {
+		return fmt.Errorf("protocol version %d must be from the active version %d to %d",
+			a.Value, activeVersion, uint32(math.MaxUint32))
+	}
+	others := slices.DeleteFunc(slices.Clone(s.Declarations), func(d Declaration) bool { return d.Firm == a.Name })
+	s.Declarations = append(others, Declaration{a.Name, uint32(a.Value)})
+	return nil
+}
+
+// SumDeclarations returns the stake of the firms that have declared at least version, and the total stake.
+func (s *State) SumDeclarations(version uint32) (readyStake, totalStake uint64) {
+	versions := make(map[string]uint32, len(s.Declarations))
+	for _, declaration := range s.Declarations {
+		versions[declaration.Firm] = declaration.Version
+	}
+	for _, firm := range s.Firms {
+		if totalStake += firm.Stake; versions[firm.Name] >= version {
+			readyStake += firm.Stake
+		}
+	}
+	return readyStake, totalStake
+}
+
+// BeginBlock returns the state in which the block at height starts to execute. It is s itself, except in
+// the block whose next epoch activates PendingProtocol. Under protocol 2 that waits until a quorum has
+// declared the version, since no vote could undo an activation that stops the chain.
+func (s *State) BeginBlock(height uint64) *State {
+	if s.PendingProtocol.Version == 0 || height+uint64(s.PipelineDepth) < s.PendingProtocol.Height {
+		return s
+	}
+	if readyStake, totalStake := s.SumDeclarations(s.PendingProtocol.Version); s.UsesProtocolV2 && 3*readyStake <= 2*totalStake {
+		return s
+	}
+	next := *s
+	next.Parameters.ProtocolVersion, next.PendingProtocol = s.PendingProtocol.Version, Activation{}
+	return &next
+}

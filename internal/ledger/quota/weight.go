@@ -1,0 +1,77 @@
+package quota
+
+import "github.com/wickerline/wickerline/chain"
+
+// Weights in bytes, which a batch pays besides its own size.
+const (
+	// operationWeight exceeds what a validator stores per operation or batch: an ID record, its index
+	// entry, a result or a batch ID.
+	operationWeight = 128
+	// The following count toward Load only. A signature check takes as long as several transfers.
+	signatureWeight = 2048
+	treeWeight      = 1024 // An operation that changes the name tree or the records.
+	repeatWeight    = 512  // An ID that has an outcome, which may need two disk reads.
+	// changeWeight counts toward Governance. Each change validates the whole registry.
+	changeWeight = 16 << 10
+	// An operation that is refused, rejected or repeated counts wasteFactor times toward Volume.
+	wasteFactor = 16
+)
+
+// Cost is what a batch takes from each bucket before it executes.
+type Cost [BucketCount]int64
+
+// ComputeCost returns the cost of batch to its signer, and its number of operations and legs.
+func ComputeCost(batch *chain.Batch) (cost Cost, operationCount int) {
+	changeCount, operationCount := 0, len(batch.Operations)
+	for index := range batch.Operations {
+		operation := &batch.Operations[index]
+		switch operation.Kind {
+		case chain.KindCancel:
+			cost[Cancels]++
+		case chain.KindGovern:
+			changeCount++
+			cost[Governance] += changeWeight + int64(len(operation.Payload))
+		case chain.KindGroup:
+			operationCount += operation.CountLegs()
+		case chain.KindTransfer, chain.KindIssue, chain.KindRedeem, chain.KindCloseAccount:
+		default:
+			cost[Load] += treeWeight
+		}
+		if operation.Approvals != "" {
+			cost[Load] += signatureWeight * int64(operation.CountApprovals())
+		}
+	}
+	if changeCount == len(batch.Operations) {
+		return Cost{Governance: cost[Governance]}, operationCount
+	}
+	cost[Volume] = int64(len(batch.Encoded) + operationWeight*(1+operationCount))
+	cost[Load] += signatureWeight + cost[Volume]
+	return cost, operationCount
+}
+
+// Add adds other, times factor.
+func (c *Cost) Add(other Cost, factor int64) {
+	for bucket := range c {
+		c[bucket] += other[bucket] * factor
+	}
+}
+
+// ConvertToReplay returns the cost of the same batch to a proposer.
+func (c Cost) ConvertToReplay() Cost { return Cost{Replay: c[Load] + c[Governance]} }
+
+// computePenalty returns what a batch with cost c takes once its results are known.
+func (c Cost) computePenalty(results []chain.Result) (penalty Cost) {
+	var wastedCount int64
+	for _, result := range results {
+		if result.IsRepeat() {
+			penalty[Load] += repeatWeight
+		}
+		if result.IsRepeat() || result.Outcome == chain.OutcomeRejected || result.Outcome == chain.OutcomeRefused {
+			wastedCount++
+		}
+	}
+	if wastedCount > 0 {
+		penalty[Volume] = (wasteFactor - 1) * c[Volume] * wastedCount / int64(len(results))
+	}
+	return penalty
+}

@@ -1,0 +1,153 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/ledger/idindex"
+	"github.com/wickerline/wickerline/internal/ledger/quota"
+)
+
+var (
+	// ErrInvalidBlock means that a block has a batch that its protocol or a quota does not allow.
+	ErrInvalidBlock = errors.New("invalid block")
+	// ErrRequiresProtocolV2 means that protocol 1 applies and cannot decode a batch.
+	ErrRequiresProtocolV2 = errors.New("batch has an operation that requires protocol 2")
+)
+
+// Selection decides which batches a block may hold. A proposer adds batches to it in block order, and
+// Execute applies the same rules to a proposal. It is valid until the next Commit.
+type Selection struct {
+	ledger *Ledger
+	input  Input
+	state  *state // At the start of the block.
+	logs   [logCount]*logWriter
+	meter  *quota.Meter // Nil under protocol 1.
+	// signerCosts has one element per added batch; it is zero if the proposer paid.
+	signerCosts []quota.Cost
+}
+
+// BeginSelection starts the block that input describes, without its batches, on top of parent.
+func (l *Ledger) BeginSelection(parent *Execution, input Input) (*Selection, error) {
+	base, branch, err := l.findBase(parent, input.Height)
+	if err != nil {
+		return nil, err
+	}
+	next, _ := l.beginState(base, input)
+	return l.newSelection(next, branch, input, 0), nil
+}
+
+func (l *Ledger) newSelection(next *state, branch []*Execution, input Input, operationCount int) *Selection {
+	s := &Selection{ledger: l, input: input, state: next, signerCosts: make([]quota.Cost, 0, len(input.Batches))}
+	for kind, expectedCount := range [logCount]int{idLog: operationCount, batchLog: len(input.Batches)} {
+		s.logs[kind] = newLogWriter(kind, next.logs[kind], branch, expectedCount)
+	}
+	if next.usesProtocolV2() {
+		s.meter = next.usage.BeginBlock(next.registry.governance, input.TimeMs)
+	}
+	return s
+}
+
+// Add appends batch to the block, or changes nothing and returns why it is not allowed.
+func (s *Selection) Add(batch *chain.Batch) error { return s.addBatch(batch, true) }
+
+func (s *Selection) addBatch(batch *chain.Batch, isChecked bool) error {
+	charge, err := s.computeCharge(batch)
+	if err == nil && isChecked {
+		err = s.checkCharge(batch, charge)
+	}
+	if err != nil || s.meter == nil {
+		return err
+	}
+	s.meter.Charge(charge.payer, charge.cost, charge.operationCount)
+	if charge.cost[quota.Replay] > 0 {
+		charge.cost = quota.Cost{}
+	} else {
+		record := idindex.Record{Key: getBatchKey(batch), Position: chain.Position{Height: s.input.Height}}
+		s.logs[selectBatchLog(batch)].getBlockTable().Add(&record)
+	}
+	s.signerCosts = append(s.signerCosts, charge.cost)
+	return nil
+}
+
+type batchCharge struct {
+	payer          string
+	cost           quota.Cost
+	operationCount int
+}
+
+func (s *Selection) computeCharge(batch *chain.Batch) (charge batchCharge, err error) {
+	if s.meter == nil {
+		return charge, nil
+	}
+	charge.payer = batch.Signer
+	charge.cost, charge.operationCount = quota.ComputeCost(batch)
+	if isReplay, err := s.isReplay(batch); err != nil {
+		return charge, fmt.Errorf("look up batch %s: %w", batch.ID, err)
+	} else if isReplay {
+		charge.payer, charge.cost = s.input.Proposer, charge.cost.ConvertToReplay()
+	}
+	return charge, nil
+}
+
+func (s *Selection) checkCharge(batch *chain.Batch, charge batchCharge) (err error) {
+	if s.meter != nil {
+		err = s.meter.Check(charge.payer, charge.cost, charge.operationCount)
+	} else {
+		err = checkBatchV1(batch)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidBlock, err)
+	}
+	return nil
+}
+
+// isReplay reports whether the proposer pays for batch. A signer pays once for each batch that it has
+// signed and that can still execute; otherwise a proposer could empty its buckets with its old batches.
+func (s *Selection) isReplay(batch *chain.Batch) (bool, error) {
+	if isObsolete(batch, s.state.registry.governance, s.input.TimeMs, s.state.horizonMs) {
+		return true, nil
+	}
+	kind, key := selectBatchLog(batch), getBatchKey(batch)
+	if _, found := idindex.Find(s.logs[kind].tables, key, s.logs[kind].firstLive); found {
+		return true, nil
+	}
+	records, err := s.ledger.indexes[kind].FindAll([]idindex.Key{key}, s.logs[kind].firstLive)
+	s.ledger.recordDamage("look up a batch", err)
+	return len(records) > 0, err
+}
+
+func isObsolete(batch *chain.Batch, rules *governance.State, timeMs, horizonMs int64) bool {
+	return batch.DeadlineMs < timeMs || findLatestCreationMs(batch) < horizonMs || !rules.HasPaymentKey(batch.Signer, batch.Key)
+}
+
+func findLatestCreationMs(batch *chain.Batch) (latestMs int64) {
+	for index := range batch.Operations {
+		latestMs = max(latestMs, batch.Operations[index].CreatedAtMs)
+	}
+	return latestMs
+}
+
+func getBatchKey(batch *chain.Batch) idindex.Key { return idindex.Key(batch.ID[:]) }
+
+// selectBatchLog returns the log that remembers batch until it is obsolete. Most batches expire soon
+// after their operations were created, and need not be kept for the whole ID retention.
+func selectBatchLog(batch *chain.Batch) int {
+	if batch.DeadlineMs-findLatestCreationMs(batch) <= batchRetentionMs/2 {
+		return batchLog
+	}
+	return idLog
+}
+
+// finishUsage returns the buckets after the block, whose batches gave results.
+func (s *Selection) finishUsage(results []chain.Result) quota.Usage {
+	for index, batch := range s.input.Batches {
+		if cost := s.signerCosts[index]; cost[quota.Volume] > 0 {
+			s.meter.ChargePenalty(batch.Signer, cost, results[:len(batch.Operations)])
+		}
+		results = results[len(batch.Operations):]
+	}
+	return s.meter.Finish()
+}
