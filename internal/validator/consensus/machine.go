@@ -54,6 +54,9 @@ type Machine struct {
 	// lock is the prevote quorum behind the last precommit for a block: lockedValue and lockedRound.
 	lock        *chain.Certificate
 	hasProposed bool
+	// firstRound is the round fence. hasAbstained refers to the current round.
+	firstRound   int32
+	hasAbstained bool
 	// isScheduled, indexed by step, implements the paper's "for the first time" in the current round.
 	isScheduled [chain.StepPrecommit + 1]bool
 	actions     []Action
@@ -74,7 +77,7 @@ func (m *Machine) Activate() { m.isActive = true }
 // height, and lock the quorum behind its last precommit for a block, if any.
 func (m *Machine) EnableSigning(logged []chain.Vote, lock *chain.Certificate) {
 	clear(m.isScheduled[:]) // A timeout that expired while the machine was not signing had no effect.
-	m.isSigning = true
+	m.isSigning, m.hasAbstained = true, false
 	for _, vote := range logged {
 		if vote.Round > m.round {
 			m.startRound(vote.Round)
@@ -191,6 +194,10 @@ func (m *Machine) applyRule() bool {
 		m.startRound(m.round + 1)
 		return true
 	}
+	if m.isEndedByAbstentions(current) {
+		m.startRound(m.round + 1)
+		return true
+	}
 	return m.applyProposeStep(current) || m.applyPrevoteStep(current) ||
 		m.hasPassed(&current.precommits) && m.scheduleOnce(chain.StepPrecommit) // Line 47.
 }
@@ -245,10 +252,12 @@ func (m *Machine) applyPrevoteStep(current *roundState) bool {
 	return true
 }
 
-func (m *Machine) canVote() bool { return m.isSigning && !m.isDecided && (m.isActive || m.round == 0) }
+func (m *Machine) canVote() bool {
+	return m.isSigning && !m.isDecided && m.round >= m.firstRound && (m.isActive || m.round == 0)
+}
 
 func (m *Machine) startRound(round int32) { // Line 11.
-	m.step, m.hasProposed = chain.StepPropose, false
+	m.step, m.hasProposed, m.hasAbstained = chain.StepPropose, false, false
 	clear(m.isScheduled[:])
 	m.setRound(round)
 }

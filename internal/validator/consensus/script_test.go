@@ -23,6 +23,8 @@ import (
 //	validity [valid=(A,B)] [invalid=(C)]  other blocks are unknown
 //	proposal round=R block=B [valid-round=V] [untimely]
 //	prevote|precommit round=R block=B|nil from=(1,2) [quorum]   with quorum: as one certificate
+//	round-fence round=R                   votes from round R, and abstains below it
+//	abstention round=R from=(1,2)
 //	timeout round=R step=propose|prevote|precommit
 //	propose block=B                       as the proposer, with B as the new block
 //	needs step=S round=R block=B [from=V] a vote of V, or else a quorum
@@ -35,7 +37,9 @@ func TestScripts(t *testing.T) {
 			if !s.applyInput() && !s.printQuery() {
 				data.Fatalf(t, "command %q is unknown", data.Cmd)
 			}
-			s.performActions()
+			for s.performActions(); s.machine.CanAbstain(); s.performActions() {
+				s.abstain()
+			}
 			return strings.Join(s.output, "\n")
 		})
 	})
@@ -53,6 +57,8 @@ type script struct {
 	validity map[chain.Hash]consensus.Validity
 	logged   []chain.Vote
 	lock     *chain.Certificate
+	// abstainedRounds is the round after the last logged abstention.
+	abstainedRounds int32
 }
 
 func (s *script) applyInput() (isKnown bool) {
@@ -80,6 +86,12 @@ func (s *script) applyInput() (isKnown bool) {
 		s.addProposal()
 	case "prevote", "precommit":
 		s.addVotes()
+	case "round-fence":
+		s.machine.SetRoundFence(s.scanRound("round"), s.abstainedRounds)
+	case "abstention":
+		for _, validator := range s.scanValidators() {
+			s.machine.AddAbstention(validator, s.scanRound("round"))
+		}
 	case "timeout":
 		s.machine.HandleTimeout(s.scanRound("round"), parseStep(s.scanString("step")))
 	case "propose":
@@ -171,8 +183,17 @@ func (s *script) proposeBlock() {
 	s.printLine("sign %s, valid round %d", formatBallot(ballot), ballot.ValidRound)
 }
 
+func (s *script) abstain() {
+	s.machine.ClaimAbstention()
+	round := s.machine.GetRound()
+	s.abstainedRounds = max(s.abstainedRounds, round+1)
+	s.printLine("abstain in round %d", round)
+	s.machine.AddAbstention(0, round)
+}
+
 // logVote fails the script if the signer would refuse ballot.
 func (s *script) logVote(ballot chain.Ballot) {
+	require.GreaterOrEqual(s.t, ballot.Round, s.abstainedRounds, "%s: %s follows an abstention", s.data.Pos, formatBallot(ballot))
 	for _, vote := range s.logged {
 		require.True(s.t, vote.Round < ballot.Round || vote.Round == ballot.Round && vote.Step < ballot.Step,
 			"%s: %s follows %s", s.data.Pos, formatBallot(ballot), formatBallot(vote.Ballot))

@@ -42,7 +42,12 @@ type voterState struct {
 	// futureVotes holds the prevote and precommit of highestRound while that round has no roundState.
 	futureVotes   [2]*chain.Vote
 	isEquivocator bool
+	// abstainedRounds is the round after the validator's latest abstention; 0 without one.
+	abstainedRounds int32
 }
+
+// getReachedRound returns the highest round in which the validator has voted or abstained.
+func (v *voterState) getReachedRound() int32 { return max(v.highestRound, v.abstainedRounds-1) }
 
 // voteKeeper stores the messages of one height in bounded space.
 type voteKeeper struct {
@@ -52,6 +57,8 @@ type voteKeeper struct {
 	voters []voterState
 	// hasLaterVotes is set when a vote above round arrives, and cleared by findSkipRound.
 	hasLaterVotes bool
+	// abstainedRounds is the highest value among the voters.
+	abstainedRounds int32
 	// blockQuorums holds the highest prevote quorum of each block, by decreasing round.
 	blockQuorums      []*chain.Certificate
 	commitCertificate *chain.Certificate
@@ -173,26 +180,28 @@ func (k *voteKeeper) findSkipRound() int32 {
 	k.hasLaterVotes = false
 	var ahead []int
 	for index := range k.voters {
-		if k.voters[index].highestRound > k.round {
+		if k.voters[index].getReachedRound() > k.round {
 			ahead = append(ahead, index)
 		}
 	}
-	slices.SortFunc(ahead, func(a, b int) int { return cmp.Compare(k.voters[b].highestRound, k.voters[a].highestRound) })
+	slices.SortFunc(ahead, func(a, b int) int {
+		return cmp.Compare(k.voters[b].getReachedRound(), k.voters[a].getReachedRound())
+	})
 	var stake uint64
 	for _, index := range ahead {
 		if stake += k.epoch.Validators[index].Stake; k.epoch.ExceedsOneThird(stake) {
-			return k.voters[index].highestRound
+			return k.voters[index].getReachedRound()
 		}
 	}
 	return k.round
 }
 
-// hasPassed reports whether more than two thirds of stake has voted in counted or is in a later round.
+// hasPassed reports whether more than two thirds of stake has voted in counted, abstains or is in a later round.
 // A validator that skipped this round never votes in it, and after a restart it cannot show why it did.
 func (k *voteKeeper) hasPassed(counted *tally) bool {
 	stake := counted.totalStake
 	for index := range k.voters {
-		if k.voters[index].highestRound > k.round && counted.getVote(index) == nil {
+		if voter := &k.voters[index]; max(voter.highestRound, voter.abstainedRounds) > k.round && counted.getVote(index) == nil {
 			stake += k.epoch.Validators[index].Stake
 		}
 	}
