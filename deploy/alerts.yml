@@ -7,6 +7,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The validator does not answer. Read its log."
+      - alert: WickerlineFork
+        expr: wickerline_fork_detected == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Two conflicting blocks are certified. Keep all data, and follow the runbook for forks."
       - alert: WickerlineStalled
         expr: wickerline_commit_age_seconds > 10
         for: 10s

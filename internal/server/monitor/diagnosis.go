@@ -47,6 +47,11 @@ func (r *Report) isStalled() bool { return r.CommitAgeMs > stallAgeMs }
 // diagnose returns the findings, critical ones first.
 func (r *Report) diagnose() []Finding {
 	findings := findingList{}
+	if r.Fork != nil { // Every other finding would be its consequence.
+		findings.add(SeverityCritical, "fork", "This validator has stopped because %s. More than one third of stake was "+
+			"faulty or rolled back. Keep the data of every validator, and follow the runbook for forks.", r.Fork)
+		return findings
+	}
 	for _, check := range []func(*findingList){r.checkProgress, r.checkProcess, r.checkParticipation, r.checkLinks, r.checkClocks} {
 		check(&findings)
 	}

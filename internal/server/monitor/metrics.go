@@ -76,6 +76,7 @@ func convertBool(value bool) float64 {
 func (s metricSink) addState(r *Report) {
 	s.addGauge("ready", convertBool(r.Ready), "1 if the validator is level with its peers and serves clients.")
 	s.addGauge("signing", convertBool(r.Signing), "1 if the validator votes.")
+	s.addGauge("fork_detected", convertBool(r.Fork != nil), "1 if two conflicting blocks are certified.")
 	s.addGauge("height", float64(r.Height), "Last committed height.")
 	s.addGauge("network_height", float64(r.NetworkHeight), "Highest height that more than one third of stake reports.")
 	s.addGauge("round", float64(r.Round), "Round of the lowest undecided height.")

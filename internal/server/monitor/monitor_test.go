@@ -18,6 +18,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/server/transport"
+	"github.com/wickerline/wickerline/internal/validator/fork"
 	"github.com/wickerline/wickerline/internal/validator/replica"
 )
 
@@ -106,6 +107,7 @@ func TestDiagnosisNamesTheCause(t *testing.T) {
 		"catching up": {func(f *fixture) {
 			f.status.NetworkHeight, f.status.Ready, f.status.Signing, f.status.SigningDetail = 900, false, false, "rejoining"
 		}, map[string]string{"behind": "the network is at 900", "not_signing": "rejoining"}},
+		"fork":      {func(f *fixture) { f.status.Signing, f.status.Fork = false, &fork.Summary{Height: 7} }, map[string]string{"fork": "both certified at height 7"}},
 		"duplicate": {func(f *fixture) { f.counters.RefusedAsDuplicate = 1 }, map[string]string{"duplicate_self": "another one runs as firm-0"}},
 	} {
 		t.Run(name, func(t *testing.T) {

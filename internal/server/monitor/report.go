@@ -7,6 +7,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/validator/fork"
 	"github.com/wickerline/wickerline/internal/validator/replica"
 )
 
@@ -20,6 +21,8 @@ type Report struct {
 	Ready         bool       `json:"ready"`
 	Signing       bool       `json:"signing"`
 	SigningDetail string     `json:"signing_detail,omitempty"`
+	// Fork, if present, has stopped the validator.
+	Fork *fork.Summary `json:"fork,omitempty"`
 
 	Height        uint64 `json:"height"`
 	NetworkHeight uint64 `json:"network_height"`
@@ -87,7 +90,7 @@ func (m *Monitor) buildReport(status replica.Status) *Report {
 	counters := m.sources.GetTransportCounters()
 	r := &Report{
 		Version: reportVersion, Name: status.Name, ChainID: m.sources.ChainID,
-		Ready: status.Ready, Signing: status.Signing, SigningDetail: status.SigningDetail,
+		Ready: status.Ready, Signing: status.Signing, SigningDetail: status.SigningDetail, Fork: status.Fork,
 		Height: status.Height, NetworkHeight: status.NetworkHeight, PendingProtocol: state.PendingProtocol,
 		Round: status.Round, Step: status.Step.String(), HasProposal: status.HasProposal, MempoolBytes: status.MempoolBytes,
 		DuplicateInstances: counters.DuplicateInstances, RefusedAsDuplicate: counters.RefusedAsDuplicate,

@@ -88,7 +88,7 @@ func (c *cluster) startAdversary() {
 // attack performs the behaviours that no frame triggers.
 func (p *process) attack() {
 	c, status := p.cluster, p.replica.GetStatus()
-	if status.Ready && !status.Signing && c.drawChance(0.2) {
+	if status.Ready && status.IsSigningLogLost && c.drawChance(0.2) {
 		// The replica has noticed the adversary's votes and stopped signing.
 		p.kill()
 		p.home = disk.NewMemory()

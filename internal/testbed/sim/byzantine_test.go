@@ -15,6 +15,7 @@ func TestQuorumThatOnlyOneValidatorSawReachesTheOthers(t *testing.T) {
 	t.Parallel()
 	config := newConfig(1, 4, 1)
 	config.pipelineDepth = 1
+	config.parameters.ProtocolVersion = 1 // Under protocol 2, nobody votes in round 0 of height 1.
 	lockedFirm := getProposerAtFirstHeight(t, config, 0)
 	blindFirm, faultyFirm := (lockedFirm+1)%4, (lockedFirm+2)%4
 	config.behaviors[faultyFirm] = staysSilent

@@ -50,15 +50,17 @@ type machineRecord struct {
 	isImpaired bool
 	// erasedHeight is the highest height with votes that an undetectable rollback may have erased.
 	erasedHeight uint64
-	// faultyHeight is erasedHeight once the machine has resumed from such a log in a stall. It counts
-	// among the faulty third up to that height.
+	// restoredHeight is the highest height at which any restore may have erased a lock.
+	restoredHeight uint64
+	// faultyHeight is erasedHeight once the machine has resumed from such a log in a stall. Protocol 1 has no
+	// round fence, so at its heights up to this one the machine may sign twice.
 	faultyHeight uint64
 }
 
 func (m *machine) recordDataLoss(isRollback bool) {
 	m.record.publishedHeight, m.record.hasLostData, m.record.isImpaired = 0, true, true
 	if isRollback {
-		m.record.erasedHeight = m.record.signedHeight
+		m.record.erasedHeight, m.record.restoredHeight = m.record.signedHeight, m.record.signedHeight
 	}
 }
 

@@ -124,11 +124,13 @@ func (p *process) checkOutgoingFrame(frame []byte) {
 func (p *process) checkVote(ballot chain.Ballot) {
 	c, votes := p.cluster, p.cluster.signing.getHeight(ballot.Height)
 	addFirm(votes.senders, ballot, p.firm)
-	if ballot.Height > p.record.faultyHeight {
+	if ballot.Height > p.record.faultyHeight || c.history.getEpoch(ballot.Height).Parameters.UsesProtocolV2() {
 		p.checkEquivocation(votes, ballot)
+	}
+	if ballot.Height > p.record.restoredHeight {
 		p.checkLockingRule(votes, ballot)
 	} else {
-		c.coverage["votes after an undetected rollback"]++
+		c.coverage["votes at a height that a rollback may have erased"]++
 	}
 	if ballot.Step == chain.StepPrecommit {
 		p.checkPrecommit(votes, ballot)
@@ -173,10 +175,10 @@ func (p *process) checkLockingRule(votes *heightVotes, ballot chain.Ballot) {
 
 func (p *process) checkPrecommit(votes *heightVotes, ballot chain.Ballot) {
 	c := p.cluster
-	if p.votedHeight > p.record.erasedHeight && ballot.Height > p.votedHeight+1 {
+	if p.votedHeight > p.record.erasedHeight && ballot.Height > p.votedHeight+uint64(c.config.pipelineDepth) {
 		p.record.isImpaired = false // The sync of this vote has stored a floor above the fence.
 	}
-	if p.votedHeight <= p.record.erasedHeight {
+	if p.votedHeight <= p.record.erasedHeight && ballot.Round == 0 {
 		p.votedHeight = ballot.Height
 	}
 	if parent := ballot.Height - 1; parent > c.history.getHeight() && !c.signing.getHeight(parent).hasCertificate {

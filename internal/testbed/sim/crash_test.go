@@ -66,6 +66,7 @@ func TestLockSurvivesRestart(t *testing.T) {
 	t.Parallel()
 	config := newConfig(3, 4, 1)
 	config.pipelineDepth = 1
+	config.parameters.ProtocolVersion = 1 // Under protocol 2, nobody votes in round 0 of height 1.
 	s := newScenario(t, config)
 	locked := s.machines[getProposerAtFirstHeight(t, config, 0)]
 	blind := s.machines[(locked.firm+1)%4]

@@ -18,6 +18,8 @@ func (p *process) handleEvent(reported event.Event) {
 		p.recordBlockLogCut()
 	case event.SigningLogLost, event.SigningLogOutdated, event.DuplicateInstance:
 		p.checkLossIsReal()
+	case event.ForkDetected:
+		p.cluster.reportViolation(promiseAgreement, "%s found a fork at height %d", p, reported.Height)
 	case event.PeerFaulty:
 		p.checkPeerIsFaulty(reported.Peer)
 	}

@@ -94,6 +94,8 @@ var faults = []fault{
 	{"restored backup", restoreLater((*machine).restoreBackup)},
 	{"restored files", restoreLater((*machine).restoreFiles)},
 	{"restored volume", restoreLater((*machine).restoreVolume)},
+	{"repeated rollbacks", applyToOne(rollBackRepeatedly)},
+	{"unobserved rollback", applyToOne(rollBackUnobserved)},
 }
 
 func restoreLater(restore func(*machine)) func(*cluster) func() {

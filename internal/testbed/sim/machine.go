@@ -166,6 +166,7 @@ func (m *machine) restoreFiles() {
 	log, err := signer.Open(m.backup.Clone(), m.cluster.chainID, signer.Options{Salt: 1})
 	m.cluster.checkSetup(err)
 	m.recordDataLoss(log.GetFloor() == 0 && log.GetHighestHeight() == 0) // An unused log may be copied.
+	m.record.restoredHeight = m.record.signedHeight
 }
 
 // restoreVolume rolls back the data directory, with its files' identities, but not the watermark.
@@ -174,6 +175,7 @@ func (m *machine) restoreVolume() {
 	m.cluster.writeTrace("%s has its data volume rolled back", m)
 	m.disk = m.backup.Clone()
 	m.recordDataLoss(false)
+	m.record.restoredHeight = m.record.signedHeight
 }
 
 func (m *machine) openWatermark() disk.File {

@@ -55,6 +55,9 @@ func RunSeed(seed uint64, trace io.Writer) (result Result) {
 	c.startLoad(drawElement(c.random, 100*time.Millisecond, 200*time.Millisecond, time.Second))
 	c.startPaymentLoad(drawElement(c.random, 300*time.Millisecond, time.Second))
 	c.scheduleAfter(c.drawDuration(0, duration/2), func() { c.submitChanges(config.changes) })
+	if !config.parameters.UsesProtocolV2() && c.drawChance(0.7) {
+		c.scheduleAfter(c.drawDuration(0, duration/2), c.submitActivation)
+	}
 	c.runFor(c.drawSkewedDuration(2 * time.Second))
 	c.injectFaults(c.prepareSnapshotRun(kinds), duration, drawElement(c.random, 200*time.Millisecond, 600*time.Millisecond, 2*time.Second))
 	c.stopLoad()
@@ -113,6 +116,9 @@ func drawConfig(seed uint64) config {
 	c.maxFaultyIsOneThird = validatorCount%3 == 0 && !isStakeUnequal && random.IntN(2) == 0
 	if random.IntN(2) == 0 {
 		c.drawByzantineFirms(random)
+	}
+	if random.IntN(6) == 0 {
+		c.parameters.ProtocolVersion = 1
 	}
 	return c
 }

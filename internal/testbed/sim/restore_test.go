@@ -13,11 +13,13 @@ import (
 )
 
 // The backup lacks only votes that no running peer holds, and the chain needs the restored validator.
-func TestRestoreAfterAStallSignsNothingAlthoughNoPeerHoldsItsVotes(t *testing.T) {
+func TestRestoreAfterAStallSignsNothingUnderProtocol1(t *testing.T) {
 	t.Parallel()
 	for name, restore := range map[string]func(*machine){"copied files": (*machine).restoreFiles, "volume snapshot": (*machine).restoreVolume} {
 		t.Run(name, func(t *testing.T) {
-			s := startScenario(t, newConfig(4, 4, 2))
+			config := newConfig(4, 4, 2)
+			config.parameters.ProtocolVersion = 1
+			s := startScenario(t, config)
 			victim := s.machines[0]
 			votes := recordVotes(victim)
 			victim.takeBackup()

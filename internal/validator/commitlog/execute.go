@@ -31,5 +31,5 @@ func CheckExecution(header *chain.Header, execution *ledger.Execution) error {
 // NewDivergenceError reports that the certified block at height is invalid here, for cause.
 func NewDivergenceError(height uint64, cause error) error {
 	return fmt.Errorf("local state diverges from the certified block at height %d (%w); "+
-		"empty the data directory and start again to rebuild it from peers", height, cause)
+		"keep the data directory and follow the runbook for a diverged validator", height, cause)
 }

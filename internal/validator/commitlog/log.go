@@ -98,6 +98,17 @@ func (l *Log) GetView(now time.Duration) component.View {
 // GetTip returns the last decided block.
 func (l *Log) GetTip() BlockReference { return l.tip }
 
+// ReadTipCommit returns the tip's header and certificate. The block log lacks them right after a snapshot.
+func (l *Log) ReadTipCommit() (commit chain.Commit, err error) {
+	var block *chain.CommittedBlock
+	if len(l.unapplied) > 0 {
+		block = l.unapplied[len(l.unapplied)-1].block
+	} else if block, err = l.Store.ReadBlock(l.tip.Height); err != nil {
+		return chain.Commit{}, err
+	}
+	return chain.Commit{Header: block.Header, Certificate: block.Certificate}, nil
+}
+
 // GetApplied returns the last block that clients may see.
 func (l *Log) GetApplied() BlockReference { return l.applied }
 

@@ -16,13 +16,18 @@ type OwnMessage struct {
 	DataPosition store.Position
 	// Proposal is set for chain.StepPropose.
 	Proposal *wire.Proposal
+	// IsAbstention means that nothing is signed, and that Vote holds only a height and a round.
+	IsAbstention bool
 }
 
-// SigningChange tells the pipeline that the voter has started or stopped signing at Height.
+// SigningChange tells the pipeline that the voter has started or stopped signing at Height, or has a new round fence.
 type SigningChange struct {
 	Height    uint64
 	IsSigning bool
-	// LoggedVotes and Lock are the signing log's records of Height.
-	LoggedVotes []chain.Vote
-	Lock        *chain.Certificate
+	// FirstRound is the round fence.
+	FirstRound int32
+	// AbstainedRounds, LoggedVotes and Lock are the signing log's records of Height.
+	AbstainedRounds int32
+	LoggedVotes     []chain.Vote
+	Lock            *chain.Certificate
 }

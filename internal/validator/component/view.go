@@ -45,10 +45,10 @@ type View struct {
 		GetAt(height uint64) *chain.Epoch
 	}
 
-	// Fence is the height through which this validator signs nothing.
+	// Fence is the height through which this validator signs nothing in round 0.
 	Fence      uint64
 	IsStopping bool
-	// IsSuspended means that the ledger is unusable, so the validator takes no part in consensus.
+	// IsSuspended means that the ledger is unusable or the chain has forked, so the validator takes no part in consensus.
 	IsSuspended bool
 }
 

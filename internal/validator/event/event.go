@@ -37,6 +37,11 @@ type (
 	}
 	// BlockApplied reports a block that clients may now see.
 	BlockApplied struct{ *chain.CommittedBlock }
+	// ForkDetected reports, once per process, that both blocks are certified at Height.
+	ForkDetected struct {
+		Height      uint64
+		BlockHashes [2]chain.Hash
+	}
 	// EpochScheduled reports an epoch that a decided block starts.
 	EpochScheduled struct{ *chain.Epoch }
 )
@@ -58,7 +63,17 @@ type (
 	DuplicateInstance struct{ Reason string }
 	// Rejoined reports that the validator signs above Fence.
 	Rejoined struct{ Height, Fence uint64 }
-	// Resumed reports that the validator signs from its log without a fence.
+	// RoundFenceSet reports that the validator votes at Height, which is not above its fence, from FirstRound.
+	RoundFenceSet struct {
+		Height     uint64
+		FirstRound int32
+	}
+	// AbstentionSent reports an abstention as it leaves.
+	AbstentionSent struct {
+		Height uint64
+		Round  int32
+	}
+	// Resumed reports that the validator signs from its log, without a fence, at heights of protocol 1.
 	Resumed struct{ Height uint64 }
 	// ReadsServedInStall reports that the validator answers clients although it cannot rejoin.
 	ReadsServedInStall struct{ Height uint64 }

@@ -15,11 +15,14 @@ func Log(logger *slog.Logger, reported Event) {
 		}
 	case PeerFaulty:
 		logger.Warn("faulty peer: it vouched for an invalid signature, and is rate-limited", "peer", e.Peer)
+	case ForkDetected:
+		logger.Error("the chain has forked; this validator signs and answers nothing; keep its data and follow the runbook for forks",
+			"height", e.Height, "first_block", e.BlockHashes[0], "second_block", e.BlockHashes[1])
 	case EpochScheduled:
 		logger.Info("epoch scheduled", "epoch", e.Number, "start_height", e.StartHeight, "validators", len(e.Validators))
 
 	case SigningLogLost:
-		logger.Warn("signing log is lost; this validator signs nothing until the chain passes its fence",
+		logger.Warn("signing log is lost; this validator signs only above its fences",
 			"reason", e.Reason)
 	case SigningLogOutdated:
 		logger.Warn("signing log is older than this key's votes", "reason", e.Reason, "signs_above_height", e.Fence)
@@ -30,6 +33,8 @@ func Log(logger *slog.Logger, reported Event) {
 			"reason", e.Reason)
 	case Rejoined:
 		logger.Info("rejoined", "height", e.Height, "signs_above_height", e.Fence)
+	case RoundFenceSet:
+		logger.Debug("round fence set", "height", e.Height, "first_round", e.FirstRound)
 	case Resumed:
 		logger.Info("resumed from the signing log, since the chain needs this validator", "height", e.Height)
 	case ReadsServedInStall:

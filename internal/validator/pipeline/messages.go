@@ -152,6 +152,10 @@ func (p *Pipeline) AnswerStalled(view component.View, sender *peers.Peer, reques
 func (p *Pipeline) SendOwnMessage(now time.Duration, message component.OwnMessage) {
 	router, vote := p.env.Router, message.Vote
 	p.env.WakeAt(now)
+	if message.IsAbstention {
+		p.sendAbstention(vote.Ballot)
+		return
+	}
 	// Later rounds must succeed even if the relays are faulty, and retransmission is slower than their timeouts.
 	isLateRound := vote.Round >= consensus.FilteredRoundCount
 	if message.Proposal != nil {

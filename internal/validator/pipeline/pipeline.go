@@ -23,6 +23,8 @@ type Pipeline struct {
 	future  futureQueue
 	// ownVotes holds verified votes from peers that may be by this firm's key, until TakeOwnVotes.
 	ownVotes []chain.Vote
+	// conflict is a certified block of the active height that does not extend the tip, until TakeConflict.
+	conflict *chain.Commit
 
 	assembler     assembler
 	proposer      proposer
@@ -93,9 +95,13 @@ func (p *Pipeline) TakeOwnVotes() []chain.Vote {
 // since the process may have ended before they left. A proposal is not repeated without its manifest.
 func (p *Pipeline) ApplySigningChange(change component.SigningChange) (repeated []chain.Vote) {
 	state := p.heights.findHeight(change.Height)
+	wasSigning := state.isSigning
 	if state.isSigning = change.IsSigning; !change.IsSigning {
 		state.machine.DisableSigning()
 		clear(state.sentVotes[:])
+		return nil
+	}
+	if state.machine.SetRoundFence(change.FirstRound, change.AbstainedRounds); wasSigning {
 		return nil
 	}
 	state.machine.EnableSigning(change.LoggedVotes, change.Lock)
@@ -123,6 +129,7 @@ func (p *Pipeline) AdvanceHeight(view component.View, height uint64) (step Step)
 			certificate = action.Certificate
 		}
 	}
+	step.Unsigned = append(step.Unsigned, claimAbstention(view, p.peers, state)...)
 	for _, evidence := range state.machine.TakeEvidence() {
 		if p.evidence.reportEvidence(evidence) {
 			p.ownVotes = append(p.ownVotes, evidence.First, evidence.Second)
@@ -164,7 +171,7 @@ func (p *Pipeline) updateCandidates(view component.View, state *heightState) {
 	}
 	if certificate := state.machine.GetCommitCertificate(); certificate != nil && state.isActive(view) {
 		if c := state.findCandidate(certificate.BlockHash); c.validity == consensus.Invalid {
-			p.env.RecordFailure(commitlog.NewDivergenceError(state.height, c.Err))
+			p.rejectCertified(c, certificate)
 		}
 	}
 }
@@ -202,8 +209,12 @@ func (p *Pipeline) observeDecision(view component.View, state *heightState, cert
 	p.env.Emit(describeDecision(view.Now, state, c, certificate.Round))
 	p.timekeeper.observeDecision(view.Now, state, c, certificate.Round)
 	p.peers.Participation.RecordVoters(view, state.height, p.env.Router.ListVoters(state.height))
-	// The proposers of the rounds before the decided block's have failed, except for one whose parent lost.
+	// The proposers of the rounds before the decided block's have failed, except for one whose parent lost
+	// and one who had too few voters.
 	for round := range min(c.Manifest.Header.Round, consensus.FilteredRoundCount) {
+		if state.machine.IsBlockedByAbstentions(round) {
+			continue
+		}
 		if proposal := state.machine.GetProposal(round); proposal != nil {
 			if failed := state.findCandidate(proposal.BlockHash); failed != nil && errors.Is(failed.Err, errParentLost) {
 				continue
@@ -232,18 +243,34 @@ func describeDecision(now time.Duration, state *heightState, c *candidate, decid
 }
 
 // DecideCertified executes a downloaded child of the tip. Its verified certificate replaces the checks
-// that its signers made, those of the batches' signatures included. The result is nil after a failure.
+// that its signers made, those of the batches' signatures included. The result is nil for an invalid block.
 func (p *Pipeline) DecideCertified(view component.View, block *chain.Block, certificate *chain.Certificate) *commitlog.Decision {
 	c := p.assembler.getCandidate(view.Now, p.heights.getActive(), certificate.BlockHash)
 	p.assembler.setBlock(view.Now, c, block)
 	if p.assembler.validateCandidate(view, p.heights, c) == consensus.Invalid {
-		p.env.RecordFailure(commitlog.NewDivergenceError(c.Height, c.Err))
+		p.rejectCertified(c, certificate)
 	}
-	if p.env.GetFailure() != nil {
+	if p.env.GetFailure() != nil || p.conflict != nil {
 		return nil
 	}
 	p.peers.Participation.SkipHeight(view)
 	return p.endActiveHeight(certificate)
+}
+
+// rejectCertified handles a certified block of the active height that is invalid here.
+func (p *Pipeline) rejectCertified(c *candidate, certificate *chain.Certificate) {
+	if errors.Is(c.Err, errParentLost) {
+		p.conflict = &chain.Commit{Header: c.Manifest.Header, Certificate: certificate}
+	} else {
+		p.env.RecordFailure(commitlog.NewDivergenceError(c.Height, c.Err))
+	}
+}
+
+// TakeConflict returns a certified block of the active height that does not extend the tip, or nil.
+func (p *Pipeline) TakeConflict() *chain.Commit {
+	conflict := p.conflict
+	p.conflict = nil
+	return conflict
 }
 
 func (p *Pipeline) endActiveHeight(certificate *chain.Certificate) *commitlog.Decision {

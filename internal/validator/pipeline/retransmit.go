@@ -62,6 +62,14 @@ func (r retransmitter) repeatVotes(state *heightState) {
 			r.env.Router.SendToAll(wire.NewSingleVote(*vote))
 		}
 	}
+	if state.sentAbstention != nil {
+		r.env.Router.SendToAll(state.sentAbstention)
+	}
+	r.sendLock(state)
+}
+
+// sendLock sends the lock to the proposers of the current and the next round.
+func (r retransmitter) sendLock(state *heightState) {
 	if lock := state.machine.GetLock(); lock != nil && state.isSigning {
 		for _, proposer := range []int{state.getProposer(), state.schedule.GetProposer(state.machine.GetRound() + 1)} {
 			if name := state.getName(proposer); r.peers.FindPeer(name) != nil {

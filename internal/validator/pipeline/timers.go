@@ -65,6 +65,9 @@ func (t *timekeeper) expireTimers(view component.View, state *heightState) {
 // isProposerDown reports whether waiting for the current round's proposal is pointless. Later rounds
 // always wait, so a wrong view of who is down costs a bounded number of rounds.
 func (t *timekeeper) isProposerDown(view component.View, state *heightState) bool {
+	if state.getProposal() == nil && state.machine.HasAbstained(state.getProposer(), state.machine.GetRound()) {
+		return true
+	}
 	if state.machine.GetRound() >= consensus.FilteredRoundCount || state.getProposer() == state.self || state.getProposal() != nil {
 		return false
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/consensus"
+	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
 // heightState is one height in flight.
@@ -23,8 +24,9 @@ type heightState struct {
 	// unsentProposal is the block of this validator's latest proposal, until that has left.
 	unsentProposal chain.Hash
 	// sentVotes holds this validator's latest vote of each step that has left.
-	sentVotes [chain.StepPrecommit + 1]*chain.Vote
-	timers    [chain.StepPrecommit + 1]stepTimer
+	sentVotes      [chain.StepPrecommit + 1]*chain.Vote
+	sentAbstention *wire.Abstention
+	timers         [chain.StepPrecommit + 1]stepTimer
 	// dueAt is when a proposal for the active height became due; 0 until then.
 	dueAt time.Duration
 	// quorumAt is when this height could have precommitted, had it been active; 0 if it did not wait.

@@ -1,18 +1,22 @@
-// Package rejoin decides when a validator that has just started may sign. A validator cannot always
-// tell from its disk whether the disk is a restored copy, so every start follows the same rules.
+// Package rejoin decides where a validator that has just started may sign. A validator cannot always tell
+// from its disk whether the disk is a restored copy, so every start follows the same rules. It asks its peers,
+// with a fresh nonce, how many rounds they have passed at each undecided height, and derives two bounds on what
+// its key may have signed before the start.
 //
-// The fence. Suppose that other validators with more than two thirds of stake answer, after this
-// start, with committed heights of at most H. Had this key signed at height H+W+2 or above (W is the
-// pipeline depth), it would have seen a certificate for H+2, whose signers had all synced H+1; one of
-// them is an honest responder, which is a contradiction. So the key signs nothing through H+W+1, and
-// what its log may lack no longer matters.
+// The height fence. If a quorum has passed no round of height C, then C had no certificate: the signers of one
+// would share an honest validator with that quorum. The key therefore signed nothing above C+W-1, where W is
+// the pipeline depth, and above that fence the validator votes as usual.
 //
-// The stall. If the chain cannot pass the fence without this validator, it resumes from its log,
-// unless that log is lost or a peer has shown a vote that the log lacks.
+// The round fence. At a height up to the fence, if a quorum has passed at most P rounds, then nobody had entered
+// round P+1, because entering a round takes a quorum that has durably passed the previous one. The validator
+// abstains through round P and votes from round P+1.
+//
+// Both quorums may include the validator itself: either its log is complete and prevents a conflict, or it
+// counts toward the faulty third, and the two quorums share another validator that does not.
+// spec/rejoin.pml and spec/round_fence.pml check these rules.
 package rejoin
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -22,111 +26,187 @@ import (
 const (
 	// stallTimeout exceeds the idle block interval plus a slow round.
 	stallTimeout = 3500 * time.Millisecond
-	// answerTimeout is how long a validator that the chain needs waits for further answers, any of
-	// which may show that its log is outdated.
+	// answerTimeout is how long a validator waits for further answers before it counts itself toward a quorum.
+	// Safety within the fault limit does not need it; a further answer may show that the limit is exceeded.
 	answerTimeout = 1500 * time.Millisecond
-	// fenceTimeout ends the wait for a fence on a moving chain. A faulty validator that votes but does
-	// not answer could otherwise keep this one out for ever. It could as well stall the chain, so
-	// resuming gives it nothing new.
-	fenceTimeout = 10 * time.Second
+)
+
+// LogState is what a validator knows about its signing log.
+type LogState uint8
+
+const (
+	// LogIntact means that nothing shows a loss. The log may still have been rolled back.
+	LogIntact LogState = iota
+	// LogRestored means that the log is, or may be, an earlier state of itself. Its stake counts toward a
+	// quorum only while all stake that is known to be restored is at most one third.
+	LogRestored
+	// LogLost means that the log is missing or damaged. The validator does not answer, does not count itself and
+	// gets no round fence, so it uses none of the fault limit.
+	LogLost
 )
 
 // Chain is the local view of the chain.
 type Chain struct {
-	Height        uint64 // The last decided height.
-	PipelineDepth int
-	// GetEpoch returns the epoch of a height, or nil if it is not known yet.
-	GetEpoch func(height uint64) *chain.Epoch
+	Now    time.Duration
+	Height uint64 // The last decided height.
+	// Epochs holds the epoch of each height in flight, from Height+1. Its length is the pipeline depth.
+	Epochs []*chain.Epoch
 	// ProgressAt is when Height last changed, or when the validator started.
 	ProgressAt time.Duration
-	// IsNeeded reports that the peers that sign at the next height lack a quorum.
-	IsNeeded bool
+	Log        LogState
+}
+
+// Answer is a peer's state at some time after the start.
+type Answer struct {
+	Height uint64 // The peer's last decided height.
+	// PassedRounds holds the number of rounds that the peer has passed at each height from Height+1. It is nil in
+	// an answer of protocol 1.
+	PassedRounds []int32
+	IsRestored   bool
+}
+
+// countPassedRounds returns the rounds that the peer has passed at a height in flight. isKnown is false if the
+// answer gives no bound.
+func (a Answer) countPassedRounds(view Chain, height uint64) (roundCount int32, isKnown bool) {
+	switch {
+	case a.Height > view.Height:
+		return 0, false // It counts once the validator has caught up with it.
+	case a.PassedRounds == nil:
+		return 0, !a.mayHavePrecommittedV1(view, height)
+	case height-a.Height > uint64(len(a.PassedRounds)):
+		return 0, true
+	}
+	return a.PassedRounds[height-a.Height-1], true
+}
+
+// isProvisional reports whether a later answer of the same peer may count where this one does not.
+func (a Answer) isProvisional(view Chain) bool {
+	return a.IsRestored || a.PassedRounds == nil && view.Epochs[0].Parameters.UsesProtocolV2()
 }
 
 // Attempt collects the answers to one nonce.
 type Attempt struct {
-	Nonce    uint64
-	name     string
-	heights  map[string]uint64
+	Nonce   uint64
+	name    string
+	answers map[string]Answer
+	// quorumAt is when the responders and the validator first had a quorum; 0 until then.
 	quorumAt time.Duration
-	hasFence bool
 }
 
 // NewAttempt starts an attempt by the firm with name. nonce must never have been used with its key.
 func NewAttempt(name string, nonce uint64) *Attempt {
-	return &Attempt{Nonce: nonce, name: name, heights: map[string]uint64{}}
+	return &Attempt{Nonce: nonce, name: name, answers: map[string]Answer{}}
 }
 
-// AddAnswer records a peer's committed height. Its first answer stands.
-func (a *Attempt) AddAnswer(peer string, height uint64) {
-	if !a.HasAnswered(peer) && peer != a.name {
-		a.heights[peer] = height
+// NeedsAnswer reports whether peer has yet to give an answer that stands.
+func (a *Attempt) NeedsAnswer(view Chain, peer string) bool {
+	answer, hasAnswered := a.answers[peer]
+	return peer != a.name && (!hasAnswered || answer.isProvisional(view))
+}
+
+// AddAnswer records a peer's answer and reports whether it did. The first one stands, so that the fences do not
+// follow a moving chain. A provisional one yields only to a better one, so a peer gets few answers recorded.
+func (a *Attempt) AddAnswer(view Chain, peer string, answer Answer) bool {
+	previous, hasAnswered := a.answers[peer]
+	isBetter := answer.PassedRounds != nil && (previous.PassedRounds == nil || !answer.IsRestored)
+	if !a.NeedsAnswer(view, peer) || hasAnswered && !isBetter {
+		return false
 	}
+	a.answers[peer] = answer
+	return true
 }
 
-// HasAnswered reports whether peer has answered.
-func (a *Attempt) HasAnswered(peer string) bool {
-	_, hasAnswered := a.heights[peer]
-	return hasAnswered
-}
-
-// FindFence returns the height through which the key may have signed. It uses only heights that the
-// validator has reached itself, so a false claim cannot raise the fence, and a validator with a fence
-// has caught up.
+// FindFence returns the height through which the key may have signed. It uses only answers whose height the
+// validator has reached, so a false claim cannot raise the fence, and a validator with a fence has caught up.
 func (a *Attempt) FindFence(view Chain) (fence uint64, found bool) {
-	for _, height := range slices.Compact(slices.Sorted(maps.Values(a.heights))) {
-		if height > view.Height {
-			break
-		}
-		if epoch := view.GetEpoch(height + 2); epoch != nil && epoch.IsQuorum(a.sumStake(epoch, height, false)) {
-			a.hasFence = true
-			return height + uint64(view.PipelineDepth) + 1, true
+	for offset, epoch := range view.Epochs {
+		if height := view.Height + 1 + uint64(offset); a.hasQuorum(view, epoch, height, 0) {
+			return height + uint64(len(view.Epochs)) - 1, true
 		}
 	}
 	return 0, false
 }
 
-// CanResume reports whether a validator whose log is not lost may sign from that log without a fence.
-func (a *Attempt) CanResume(now time.Duration, view Chain) bool {
-	epoch := view.GetEpoch(view.Height + 1)
-	stake := a.sumStake(epoch, view.Height, true)
+// FindFirstRound returns the round fence of height view.Height+1: the lowest round in which the key cannot have
+// signed. Further answers may lower it, so a false claim delays the validator only until the honest ones arrive.
+func (a *Attempt) FindFirstRound(view Chain) (round int32, found bool) {
+	epoch, height := view.Epochs[0], view.Height+1
+	if view.Log == LogLost || view.Log == LogRestored && a.exceedsFaultLimit(view, epoch) {
+		return 0, false
+	}
+	roundCounts := []int32{0}
+	for _, answer := range a.answers {
+		if roundCount, _ := answer.countPassedRounds(view, height); !slices.Contains(roundCounts, roundCount) {
+			roundCounts = append(roundCounts, roundCount)
+		}
+	}
+	slices.Sort(roundCounts)
+	for _, roundCount := range roundCounts {
+		if a.hasQuorum(view, epoch, height, roundCount) {
+			return roundCount + 1, true
+		}
+	}
+	return 0, false
+}
+
+// hasQuorum reports whether a quorum of epoch has passed at most maxRoundCount rounds at height.
+func (a *Attempt) hasQuorum(view Chain, epoch *chain.Epoch, height uint64, maxRoundCount int32) bool {
+	countsSelf := view.Log != LogLost && a.hasWaited(view)
+	countsRestored := countsSelf && !a.exceedsFaultLimit(view, epoch)
+	countsSelf = countsSelf && (view.Log == LogIntact || countsRestored)
+	return epoch.IsQuorum(a.sumStake(epoch, countsSelf, func(answer Answer) bool {
+		roundCount, isKnown := answer.countPassedRounds(view, height)
+		return isKnown && roundCount <= maxRoundCount && (countsRestored || !answer.IsRestored)
+	}))
+}
+
+// exceedsFaultLimit reports whether more than one third of stake is known to be restored.
+func (a *Attempt) exceedsFaultLimit(view Chain, epoch *chain.Epoch) bool {
+	isRestored := func(answer Answer) bool { return answer.IsRestored }
+	return epoch.ExceedsOneThird(a.sumStake(epoch, view.Log == LogRestored, isRestored))
+}
+
+// hasWaited reports whether the validator has caught up with a quorum, and with all others unless
+// answerTimeout has passed since.
+func (a *Attempt) hasWaited(view Chain) bool {
+	epoch := view.Epochs[0]
+	stake := a.sumStake(epoch, true, func(answer Answer) bool { return answer.Height <= view.Height })
 	if !epoch.IsQuorum(stake) {
 		return false
 	}
 	if a.quorumAt == 0 {
-		a.quorumAt = now
+		a.quorumAt = view.Now
 	}
-	hasWaited := stake == epoch.GetTotalStake() || now >= a.quorumAt+answerTimeout
-	return hasWaited && (view.IsNeeded || now >= view.ProgressAt+stallTimeout || !a.hasFence && now >= a.quorumAt+fenceTimeout)
+	return stake == epoch.GetTotalStake() || view.Now >= a.quorumAt+answerTimeout
 }
 
-// CanServeReads reports whether a validator whose log is not lost is level with a stalled chain,
-// although too few peers answer for it to rejoin. Peers with lost logs do not answer; isLevel reports
-// whether one has claimed, since this start, a height of at most view.Height.
+// CanServeReads reports whether a validator with an intact log has caught up with a stalled chain, although too
+// few peers answer for a fence. Peers with lost logs do not answer; isCaughtUpWith reports whether one has
+// claimed, since this start, a height of at most view.Height.
 //
-// The signers of a certificate two heights further had synced a higher block. The quorum that is level
-// includes one of them that is honest and has its data, unless more than a third of stake is Byzantine
-// or lost. Even then one of them has answered, unless a responder lies.
-func (a *Attempt) CanServeReads(now time.Duration, view Chain, isLevel func(peer string) bool) bool {
-	epoch := view.GetEpoch(view.Height + 1)
-	answeredStake := a.sumStake(epoch, view.Height, true)
-	if now < view.ProgressAt+stallTimeout || !epoch.ExceedsOneThird(answeredStake) {
+// The signers of a certificate more than W heights further had synced a higher block. The quorum includes one of
+// them that is honest and has its data, unless more than a third of stake is Byzantine or lost. Even then one of
+// them has answered, unless a responder lies.
+func (a *Attempt) CanServeReads(view Chain, isCaughtUpWith func(peer string) bool) bool {
+	epoch := view.Epochs[0]
+	stake := a.sumStake(epoch, true, func(answer Answer) bool { return answer.Height <= view.Height && !answer.IsRestored })
+	if view.Log != LogIntact || view.Now < view.ProgressAt+stallTimeout || !epoch.ExceedsOneThird(stake) {
 		return false
 	}
-	levelStake := answeredStake
 	for _, validator := range epoch.Validators {
-		if !a.HasAnswered(validator.Name) && isLevel(validator.Name) {
-			levelStake += validator.Stake
+		answer, hasAnswered := a.answers[validator.Name]
+		if (!hasAnswered || answer.IsRestored) && isCaughtUpWith(validator.Name) {
+			stake += validator.Stake
 		}
 	}
-	return epoch.IsQuorum(levelStake)
+	return epoch.IsQuorum(stake)
 }
 
-// sumStake returns the stake of the responders whose height is at most maxHeight.
-func (a *Attempt) sumStake(epoch *chain.Epoch, maxHeight uint64, includeSelf bool) (stake uint64) {
+// sumStake returns the stake of the responders whose answer matches.
+func (a *Attempt) sumStake(epoch *chain.Epoch, includesSelf bool, matches func(Answer) bool) (stake uint64) {
 	for _, validator := range epoch.Validators {
-		height, hasAnswered := a.heights[validator.Name]
-		if hasAnswered && height <= maxHeight || includeSelf && validator.Name == a.name {
+		answer, hasAnswered := a.answers[validator.Name]
+		if hasAnswered && matches(answer) || includesSelf && validator.Name == a.name {
 			stake += validator.Stake
 		}
 	}

@@ -2,6 +2,7 @@ package rejoin
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,11 +14,13 @@ import (
 
 const (
 	pipelineDepth = 3
+	localHeight   = 10
 	startTime     = time.Second
 )
 
-func buildEpoch(t *testing.T, stakes ...uint64) *chain.Epoch {
+func buildEpoch(t *testing.T, protocolVersion uint32, stakes ...uint64) *chain.Epoch {
 	genesis := ledgertest.NewGenesis(len(stakes), 0)
+	genesis.Parameters.ProtocolVersion = protocolVersion
 	for index, stake := range stakes {
 		genesis.Firms[index].Stake = stake
 	}
@@ -26,71 +29,133 @@ func buildEpoch(t *testing.T, stakes ...uint64) *chain.Epoch {
 	return epoch
 }
 
-func buildView(epoch *chain.Epoch, height uint64) Chain {
-	return Chain{Height: height, PipelineDepth: pipelineDepth, GetEpoch: func(uint64) *chain.Epoch { return epoch }, ProgressAt: startTime}
+func buildView(epoch *chain.Epoch, log LogState) Chain {
+	epochs := slices.Repeat([]*chain.Epoch{epoch}, pipelineDepth)
+	return Chain{Now: startTime, Height: localHeight, Epochs: epochs, ProgressAt: startTime, Log: log}
+}
+
+// buildAnswer returns an answer of protocol 2 at localHeight.
+func buildAnswer(passedRounds ...int32) Answer {
+	answer := Answer{Height: localHeight, PassedRounds: make([]int32, pipelineDepth)}
+	copy(answer.PassedRounds, passedRounds)
+	return answer
 }
 
 // buildAttempt returns the attempt of firm 0, with answers from firms 1 and up.
-func buildAttempt(answeredHeights ...uint64) *Attempt {
+func buildAttempt(view Chain, answers ...Answer) *Attempt {
 	attempt := NewAttempt(ledgertest.GetFirmName(0), 1)
-	for index, height := range answeredHeights {
-		attempt.AddAnswer(ledgertest.GetFirmName(index+1), height)
+	for index, answer := range answers {
+		attempt.AddAnswer(view, ledgertest.GetFirmName(index+1), answer)
 	}
 	return attempt
 }
 
-func TestFenceNeedsAQuorumOfOthersAtHeightsThatTheValidatorHasReached(t *testing.T) {
-	equalStakes := []uint64{1, 1, 1, 1, 1, 1}
+// findFences returns both fences after answerTimeout; 0 means none.
+func findFences(attempt *Attempt, view Chain) (fence uint64, firstRound int32) {
+	attempt.FindFence(view)
+	view.Now += answerTimeout
+	fence, _ = attempt.FindFence(view)
+	firstRound, _ = attempt.FindFirstRound(view)
+	return fence, firstRound
+}
+
+func TestFencesFollowFromAQuorumOfAnswers(t *testing.T) {
+	idle, restored, ahead, behind := buildAnswer(), buildAnswer(), buildAnswer(), buildAnswer(7)
+	restored.IsRestored, ahead.Height, behind.Height = true, localHeight+1, localHeight-1
+	const lowestFence = localHeight + pipelineDepth
 	for name, test := range map[string]struct {
-		stakes, answeredHeights    []uint64
-		localHeight, expectedFence uint64
+		log           LogState
+		answers       []Answer
+		expectedFence uint64
+		expectedRound int32
 	}{
-		"highest answer of the quorum":    {equalStakes, []uint64{8, 10, 9, 9, 0}, 12, 10 + pipelineDepth + 1},
-		"exactly two thirds":              {equalStakes, []uint64{10, 10, 10, 10}, 10, 0},
-		"not caught up":                   {equalStakes, []uint64{10, 10, 10, 10, 11}, 10, 0},
-		"false claim outside the quorum":  {[]uint64{1, 3, 3, 1}, []uint64{10, 10, math.MaxUint64}, 20, 10 + pipelineDepth + 1},
-		"many responders, little stake":   {[]uint64{1, 1, 1, 1, 9}, []uint64{10, 10, 10}, 10, 0},
-		"own stake is above one third":    {[]uint64{2, 1, 1, 1}, []uint64{10, 10, 10}, 10, 0},
-		"responders outside of the epoch": {[]uint64{1, 1, 1}, []uint64{10, 10, 10, 10}, 10, 0},
+		"no precommits":                 {LogIntact, []Answer{idle, idle}, lowestFence, 1},
+		"highest answer of the quorum":  {LogIntact, []Answer{idle, buildAnswer(5, 1)}, lowestFence + 2, 6},
+		"precommits at every height":    {LogIntact, []Answer{idle, buildAnswer(1, 1, 1)}, 0, 2},
+		"false claim outside it":        {LogIntact, []Answer{buildAnswer(math.MaxInt32, 1, 1), idle, idle}, lowestFence, 1},
+		"rounds of a decided height":    {LogIntact, []Answer{idle, behind}, lowestFence, 1},
+		"no quorum":                     {LogIntact, []Answer{idle}, 0, 0},
+		"not caught up":                 {LogIntact, []Answer{idle, ahead}, 0, 0},
+		"a restored peer":               {LogIntact, []Answer{idle, restored}, lowestFence, 1},
+		"two restored peers":            {LogIntact, []Answer{idle, restored, restored}, 0, 0},
+		"restored":                      {LogRestored, []Answer{idle, idle}, lowestFence, 1},
+		"restored, and so is a peer":    {LogRestored, []Answer{idle, idle, restored}, 0, 0},
+		"lost, with a quorum of others": {LogLost, []Answer{idle, idle, idle}, lowestFence, 0},
+		"lost, and needed for a quorum": {LogLost, []Answer{idle, idle}, 0, 0},
+		"lost, and a peer is restored":  {LogLost, []Answer{idle, idle, restored}, 0, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			fence, found := buildAttempt(test.answeredHeights...).FindFence(buildView(buildEpoch(t, test.stakes...), test.localHeight))
+			view := buildView(buildEpoch(t, 2, 1, 1, 1, 1), test.log)
+			fence, firstRound := findFences(buildAttempt(view, test.answers...), view)
 			require.Equal(t, test.expectedFence, fence)
-			require.Equal(t, test.expectedFence != 0, found)
+			require.Equal(t, test.expectedRound, firstRound)
 		})
 	}
 }
 
-func TestOwnAndRepeatedAnswersAreIgnored(t *testing.T) {
-	attempt, view := buildAttempt(10, 10), buildView(buildEpoch(t, 1, 1, 1, 1), 10)
-	attempt.AddAnswer(ledgertest.GetFirmName(0), 10)
-	attempt.AddAnswer(ledgertest.GetFirmName(3), 11)
-	attempt.AddAnswer(ledgertest.GetFirmName(3), 10)
-	_, found := attempt.FindFence(view)
-	require.False(t, found)
-}
-
-func TestFenceCountsTheStakeOfTheEpochTwoHeightsAboveTheAnswers(t *testing.T) {
-	oldEpoch, newEpoch := buildEpoch(t, 1, 1, 1, 1, 9), buildEpoch(t, 1, 1, 1, 1)
-	for newStartHeight, isExpected := range map[uint64]bool{12: true, 13: false} {
-		view := buildView(nil, 10)
-		view.GetEpoch = func(height uint64) *chain.Epoch {
-			if height >= newStartHeight {
-				return newEpoch
-			}
-			return oldEpoch
-		}
-		_, found := buildAttempt(10, 10, 10).FindFence(view)
-		require.Equal(t, isExpected, found, "new epoch from height %d", newStartHeight)
+func TestQuorumIsMoreThanTwoThirdsOfTheStakeOfTheHeightWithoutPrecommits(t *testing.T) {
+	answers := []Answer{buildAnswer(1), buildAnswer(1), buildAnswer(1)}
+	for _, test := range []struct {
+		laterStakes   []uint64
+		expectedFence uint64
+	}{{[]uint64{1, 1, 1, 1, 1}, localHeight + pipelineDepth + 1}, {[]uint64{1, 1, 1, 1, 2}, 0}, {[]uint64{1, 1, 1, 1, 9}, 0}} {
+		view := buildView(buildEpoch(t, 2, test.laterStakes...), LogIntact)
+		view.Epochs[0] = buildEpoch(t, 2, 1, 1, 1, 1)
+		fence, _ := findFences(buildAttempt(view, answers...), view)
+		require.Equal(t, test.expectedFence, fence, "stakes %v", test.laterStakes)
 	}
-	_, found := buildAttempt(10, 10, 10).FindFence(buildView(nil, 10))
-	require.False(t, found, "the epoch is unknown")
 }
 
-func TestResumingWaitsForAnswersAndForAStall(t *testing.T) {
+func TestValidatorCountsItselfOnlyAfterAllAnswersOrATimeout(t *testing.T) {
+	view := buildView(buildEpoch(t, 2, 1, 1, 1, 1), LogIntact)
+	attempt := buildAttempt(view, buildAnswer(), buildAnswer())
+	_, found := attempt.FindFirstRound(view)
+	require.False(t, found)
+	attempt.AddAnswer(view, ledgertest.GetFirmName(3), buildAnswer(4))
+	firstRound, _ := attempt.FindFirstRound(view)
+	require.EqualValues(t, 1, firstRound)
+}
+
+func TestFirstAnswerStandsUnlessItIsProvisional(t *testing.T) {
+	view, peer := buildView(buildEpoch(t, 2, 1, 1, 1, 1), LogLost), ledgertest.GetFirmName(3)
+	restored, ahead := buildAnswer(), buildAnswer()
+	restored.IsRestored, ahead.Height = true, localHeight+1
+	for _, test := range []struct {
+		first      Answer
+		isReplaced bool
+	}{{ahead, false}, {restored, true}, {Answer{Height: localHeight}, true}} {
+		attempt := buildAttempt(view, buildAnswer(), buildAnswer(), test.first)
+		attempt.AddAnswer(view, ledgertest.GetFirmName(0), buildAnswer())
+		require.Equal(t, test.isReplaced, attempt.NeedsAnswer(view, peer))
+		_, found := attempt.FindFence(view)
+		require.False(t, found)
+		attempt.AddAnswer(view, peer, buildAnswer())
+		_, found = attempt.FindFence(view)
+		require.Equal(t, test.isReplaced, found, "first answer %+v", test.first)
+	}
+}
+
+func TestAnswersOfProtocol1CoverChainedPrecommitsFromTheActivationHeight(t *testing.T) {
+	version1, version2 := buildEpoch(t, 1, 1, 1, 1, 1), buildEpoch(t, 2, 1, 1, 1, 1)
+	view, answer := buildView(version1, LogIntact), Answer{Height: localHeight}
+	attempt := buildAttempt(view, answer, answer, answer)
+	fence, _ := findFences(attempt, view)
+	require.EqualValues(t, localHeight+pipelineDepth+1, fence)
+
+	view.Epochs = []*chain.Epoch{version1, version2, version2}
+	fence, _ = findFences(attempt, view)
+	require.Zero(t, fence)
+	view.Height, view.Epochs[0] = localHeight+1, version2
+	fence, firstRound := findFences(attempt, view)
+	require.EqualValues(t, localHeight+2*pipelineDepth, fence)
+	require.Zero(t, firstRound)
+}
+
+func TestResumingUnderProtocol1WaitsForAnswersAndForAStall(t *testing.T) {
 	const never = time.Minute
 	for name, test := range map[string]struct {
 		answeredHeights    []uint64
+		log                LogState
 		isNeeded, isMoving bool
 		expectedDelay      time.Duration
 	}{
@@ -98,21 +163,23 @@ func TestResumingWaitsForAnswersAndForAStall(t *testing.T) {
 		"needed, and one is silent":      {answeredHeights: []uint64{10, 10}, isNeeded: true, expectedDelay: answerTimeout},
 		"needed, without a quorum":       {answeredHeights: []uint64{10}, isNeeded: true, expectedDelay: never},
 		"needed, but behind":             {answeredHeights: []uint64{10, 11, 11}, isNeeded: true, expectedDelay: never},
+		"needed, but restored":           {answeredHeights: []uint64{10, 10, 10}, log: LogRestored, isNeeded: true, expectedDelay: never},
 		"not needed, on a stalled chain": {answeredHeights: []uint64{10, 10, 10}, expectedDelay: stallTimeout},
-		"moving chain, with a fence":     {answeredHeights: []uint64{10, 10, 10}, isMoving: true, expectedDelay: never},
-		"moving chain, without a fence":  {answeredHeights: []uint64{10, 10}, isMoving: true, expectedDelay: fenceTimeout},
+		"moving chain":                   {answeredHeights: []uint64{10, 10, 10}, isMoving: true, expectedDelay: never},
 	} {
 		t.Run(name, func(t *testing.T) {
-			attempt, view := buildAttempt(test.answeredHeights...), buildView(buildEpoch(t, 1, 1, 1, 1), 10)
-			view.IsNeeded = test.isNeeded
-			attempt.FindFence(view)
-			var delay time.Duration
-			for ; delay < never && !attempt.CanResume(startTime+delay, view); delay += 100 * time.Millisecond {
+			view := buildView(buildEpoch(t, 1, 1, 1, 1, 1), test.log)
+			var answers []Answer
+			for _, height := range test.answeredHeights {
+				answers = append(answers, Answer{Height: height})
+			}
+			attempt := buildAttempt(view, answers...)
+			for ; view.Now < startTime+never && !attempt.CanResumeV1(view, test.isNeeded); view.Now += 100 * time.Millisecond {
 				if test.isMoving {
-					view.ProgressAt = startTime + delay
+					view.ProgressAt = view.Now
 				}
 			}
-			require.Equal(t, test.expectedDelay, delay)
+			require.Equal(t, test.expectedDelay, view.Now-startTime)
 		})
 	}
 }

@@ -23,6 +23,7 @@ func (r *Replica) HandlePeerUp(name string) {
 	r.HandlePeerDown(name)
 	view := r.getView()
 	r.voter.Rejoin.RequestAnswer(view, r.peers.AddPeer(view, name))
+	r.forks.GreetPeer(view, name, r.log.GetApplied().Hash)
 }
 
 // HandlePeerDown records a lost connection.
@@ -50,7 +51,7 @@ func (r *Replica) HandleFrame(peerName string, data []byte) {
 	r.peers.RecordFrame(sender, frame.SenderHeight)
 	arrivalMs := r.env.GetWallMs()
 	for _, message := range frame.Messages {
-		if r.handleStateless(sender, message) || r.snapshots.IsSuspended() {
+		if r.handleForkMessage(sender, message) || r.handleStateless(sender, message) || r.snapshots.IsSuspended() {
 			continue
 		}
 		if err := r.handleMessage(sender, message, arrivalMs); err != nil {
@@ -106,12 +107,17 @@ func (r *Replica) handleMessage(sender *peers.Peer, message wire.Message, arriva
 	case *wire.SyncResponse:
 		r.downloader.HandleResponse(view, sender, message)
 	case *wire.RejoinRequest:
-		if r.voter.Rejoin.AdmitRequest(r.now, sender) {
+		if r.voter.Rejoin.AdmitRequest(view, sender) {
 			r.voter.Rejoin.AnswerRequest(view, sender, message, r.pipeline.ListVotesOf(sender.Name))
+			r.pipeline.RepeatAbstention(sender)
 		}
 	case *wire.RejoinAnswer:
-		r.voter.Rejoin.HandleAnswer(sender, message)
+		return r.handleMessage(sender, &wire.RoundAnswer{RejoinAnswer: *message}, arrivalMs)
+	case *wire.RoundAnswer:
+		r.voter.Rejoin.HandleAnswer(view, sender, message)
 		r.applyRejoinChanges()
+	case *wire.Abstention:
+		r.pipeline.HandleAbstention(view, sender, message)
 	default:
 		return errors.New("message type is not expected")
 	}

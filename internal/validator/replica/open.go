@@ -9,6 +9,7 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/commitlog"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
+	"github.com/wickerline/wickerline/internal/validator/fork"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/pipeline"
 	"github.com/wickerline/wickerline/internal/validator/relay"
@@ -63,6 +64,11 @@ func (r *Replica) openStorage(staggerSeed uint64) (err error) {
 	if err != nil {
 		return err
 	}
+	forkLog, err := fork.Open(r.host.Disk)
+	if err != nil {
+		return err
+	}
+	r.forks = fork.NewDetector(r.env, forkLog, r.log.Store)
 	loss := r.log.FindLoss(r.voter.GetFloor())
 	if loss == "" {
 		return nil

@@ -17,6 +17,7 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/commitlog"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
+	"github.com/wickerline/wickerline/internal/validator/fork"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/pipeline"
 	"github.com/wickerline/wickerline/internal/validator/voter"
@@ -38,6 +39,7 @@ type Replica struct {
 	downloader *catchup.Downloader
 	snapshots  *catchup.Snapshots
 	server     *catchup.Server
+	forks      *fork.Detector
 
 	now          time.Duration // When the current input arrived.
 	nextTick     time.Duration
@@ -49,8 +51,8 @@ type Replica struct {
 // getView returns the view for the next call of a component.
 func (r *Replica) getView() component.View {
 	view := r.log.GetView(r.now)
-	view.IsStopping, view.IsSuspended = r.stopDeadline != 0, r.snapshots.IsSuspended()
-	view.Fence = r.voter.Rejoin.GetFence(view.IsSuspended)
+	view.IsStopping, view.IsSuspended = r.stopDeadline != 0, r.snapshots.IsSuspended() || r.hasForked()
+	view.Fence = r.voter.Rejoin.GetFence(view)
 	return view
 }
 
@@ -66,6 +68,9 @@ func (r *Replica) Advance() (time.Duration, error) {
 	}
 	r.readClock()
 	r.env.ClearDeadline()
+	if r.hasForked() {
+		return r.advanceForked(), nil
+	}
 	// Other validators wait for what this one relays, so that leaves before any local work.
 	r.flushNetwork()
 	if r.now >= r.nextTick {
@@ -79,7 +84,7 @@ func (r *Replica) Advance() (time.Duration, error) {
 		r.voter.Rejoin.Advance(r.getView(), r.peers)
 		r.applyRejoinChanges()
 		r.receiver.Advance(r.getView())
-		for !r.hasFailed() && r.advanceHeights() {
+		for !r.hasStopped() && r.advanceHeights() {
 		}
 		r.advanceCatchUp()
 		r.admission.SpreadBatches(r.getView())
@@ -115,6 +120,9 @@ func (r *Replica) advanceHeights() (hasChanged bool) {
 			break
 		}
 		step := r.pipeline.AdvanceHeight(view, height)
+		if r.recordConflict() {
+			return false
+		}
 		r.voter.QueueMessages(step.Unsigned)
 		if step.Decision != nil {
 			r.appendDecision(step.Decision)
@@ -134,7 +142,7 @@ func (r *Replica) advanceHeights() (hasChanged bool) {
 func (r *Replica) advanceCatchUp() {
 	r.downloader.CheckBlocks(r.getView())
 	for range catchup.BlocksPerTurn {
-		if r.hasFailed() || !r.log.HasCapacity() {
+		if r.hasStopped() || !r.log.HasCapacity() {
 			return
 		}
 		downloaded := r.downloader.TakeBlock(r.getView())
@@ -146,6 +154,7 @@ func (r *Replica) advanceCatchUp() {
 		if decision := r.pipeline.DecideCertified(r.getView(), downloaded.Block, downloaded.Certificate); decision != nil {
 			r.appendDecision(decision)
 		}
+		r.recordConflict()
 	}
 	if !r.snapshots.IsDownloading() {
 		r.downloader.RequestBlocks(r.getView(), r.pipeline.HasLikelyWinner())
@@ -167,6 +176,7 @@ func (r *Replica) moveWindow() {
 	r.updatePeerEpochs()
 	r.peers.Participation.UpdateEpoch(view)
 	r.updateRelays()
+	r.voter.Rejoin.Advance(view, r.peers)
 	r.updateSigning()
 	r.applyRejoinChanges()
 	for _, message := range r.pipeline.TakeFutureMessages() {
@@ -228,7 +238,7 @@ func (r *Replica) handleJobResults() {
 	if r.snapshots.TakeInstalled() {
 		r.env.RecordFailure(r.resumeFromSnapshot())
 	}
-	if r.hasFailed() {
+	if r.hasStopped() {
 		return
 	}
 	r.voter.Rejoin.ReportCleanLog()

@@ -9,6 +9,7 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/validator/event"
+	"github.com/wickerline/wickerline/internal/validator/fork"
 	"github.com/wickerline/wickerline/internal/validator/relay"
 )
 
@@ -27,6 +28,10 @@ type Status struct {
 	// SigningDetail says why not and what to do.
 	Signing       bool
 	SigningDetail string
+	// IsSigningLogLost means that the log may lack ballots that the key has signed.
+	IsSigningLogLost bool
+	// Fork, if not nil, has stopped the validator.
+	Fork *fork.Summary
 
 	Height      uint64 // The last committed block that is synced and applied.
 	BlockHash   chain.Hash
@@ -82,14 +87,17 @@ func (r *Replica) IsReady() bool {
 func (r *Replica) GetStatus() Status {
 	view, applied, progress := r.getView(), r.log.GetApplied(), r.pipeline.GetProgress()
 	status := Status{
-		Name: r.config.Name, Ready: r.IsReady(), Signing: r.voter.IsSigningDurably(),
+		Name: r.config.Name, Ready: r.IsReady(), Signing: r.voter.IsSigningDurably() && !r.hasForked(),
+		IsSigningLogLost: r.voter.IsLogLost(), Fork: r.forks.DescribeFork(),
 		Height: applied.Height, BlockHash: applied.Hash, BlockTimeMs: applied.TimeMs, NetworkHeight: r.peers.GetNetworkHeight(),
 		Epoch: view.Epoch, Round: progress.Round, Step: progress.Step, Proposer: progress.Proposer,
 		HasProposal: progress.HasProposal, Prevoters: progress.Prevoters, Precommitters: progress.Precommitters,
 		Peers: make([]PeerStatus, len(view.Epoch.Validators)), SiteRoundTrips: r.env.Router.Links.CopyRoundTrips(),
 		Counters: r.counters,
 	}
-	if !status.Signing {
+	if status.Fork != nil {
+		status.SigningDetail = status.Fork.String()
+	} else if !status.Signing {
 		status.SigningDetail = cmp.Or(r.snapshots.DescribeProgress(view), r.voter.DescribeSigning(view))
 	}
 	for index, validator := range view.Epoch.Validators {

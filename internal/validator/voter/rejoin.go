@@ -11,15 +11,6 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/rejoin"
-	"github.com/wickerline/wickerline/internal/validator/wire"
-)
-
-const (
-	// maxAnswerVotes bounds the signature checks that one rejoin answer causes.
-	maxAnswerVotes      = 256
-	rejoinRetryInterval = 900 * time.Millisecond
-	// rejoinAnswerCostBytes is what an answer counts in a peer's budget.
-	rejoinAnswerCostBytes = 2 << 20
 )
 
 type phase uint8
@@ -29,9 +20,9 @@ const (
 	phaseAsking phase = iota
 	// phaseReading: as phaseAsking, but the validator has caught up with a stalled chain and answers clients.
 	phaseReading
-	// phaseFenced: the key signs above the fence.
+	// phaseFenced: the key signs above the height fence, and below it from each height's round fence.
 	phaseFenced
-	// phaseResumed: the chain was stalled, and the key signs from its log without a fence.
+	// phaseResumed: as phaseFenced, but a stall has made the key sign from its log at heights of protocol 1.
 	phaseResumed
 	// phaseDuplicate: another process signs with this key. This one never signs again.
 	phaseDuplicate
@@ -51,7 +42,10 @@ type Rejoin struct {
 	nextRequest time.Duration
 
 	phase phase
-	fence uint64 // 0 until enough peers have answered.
+	fence uint64 // The height fence; 0 until enough peers have answered.
+	// firstRound is the round fence of roundFenceHeight, which is the active height or 0.
+	roundFenceHeight uint64
+	firstRound       int32
 	// readyHeight is the tip when the phase began. Clients get answers once that block is applied.
 	readyHeight uint64
 	// cleanPosition, until it is synced, is the position of the record that ended the lost state.
@@ -63,13 +57,13 @@ type Rejoin struct {
 func (r *Rejoin) StartAttempt() {
 	r.attempt = rejoin.NewAttempt(r.env.Name, r.nextNonce)
 	r.nextNonce++
-	r.phase, r.fence, r.nextRequest = phaseAsking, 0, 0
+	r.phase, r.fence, r.roundFenceHeight, r.nextRequest = phaseAsking, 0, 0, 0
 	if r.signer.IsLost() {
 		r.env.Emit(event.SigningLogLost{Reason: r.signer.GetLossReason()})
 	}
 }
 
-// TakeChange reports whether the result of GetFence may have jumped since the last call.
+// TakeChange reports whether a fence may have changed since the last call.
 func (r *Rejoin) TakeChange() bool {
 	hasChanged := r.hasChanged
 	r.hasChanged = false
@@ -83,56 +77,103 @@ func (r *Rejoin) CanAnswerClients(view component.View) bool {
 	return r.phase != phaseAsking && view.AppliedHeight >= r.readyHeight
 }
 
-// GetFence returns the height through which this validator signs nothing.
-func (r *Rejoin) GetFence(isSuspended bool) uint64 {
+// GetFence returns the height through which this validator signs nothing in round 0.
+func (r *Rejoin) GetFence(view component.View) uint64 {
 	switch {
-	case isSuspended:
-	case r.phase == phaseResumed:
+	case view.IsSuspended || r.phase == phaseDuplicate:
+	case r.hasResumedV1(view.Epoch):
 		return r.signer.GetFloor()
-	case r.phase == phaseFenced:
+	case r.fence != 0:
 		return max(r.fence, r.signer.GetFloor())
 	}
 	return component.InfiniteFence
 }
 
-func (r *Rejoin) isCollectingAnswers(view component.View) bool {
-	return r.phase != phaseResumed && (r.fence == 0 || r.fence > view.Height)
+// findFirstRound returns the round from which the key may sign at a height in flight.
+func (r *Rejoin) findFirstRound(view component.View, height uint64) (round int32, isAllowed bool) {
+	switch {
+	case view.IsSuspended || r.phase == phaseDuplicate || height <= r.signer.GetFloor():
+		return 0, false
+	case r.isAboveFences(height, 0) || r.hasResumedV1(view.Epochs.GetAt(height)):
+		return 0, true
+	case height == r.roundFenceHeight:
+		return r.firstRound, true
+	}
+	return 0, false
 }
 
-// Advance moves to the phase that the answers so far allow.
+// isAboveFences reports whether the key cannot have signed at height and round before this start.
+func (r *Rejoin) isAboveFences(height uint64, round int32) bool {
+	return r.fence != 0 && height > r.fence || height == r.roundFenceHeight && round >= r.firstRound
+}
+
+func (r *Rejoin) isCollectingAnswers(view component.View) bool {
+	return r.phase != phaseDuplicate && (r.fence == 0 || r.fence > view.Height)
+}
+
+// getLogState counts a restored log as lost under protocol 1, which has no round fence.
+func (r *Rejoin) getLogState(view component.View) rejoin.LogState {
+	switch {
+	case r.signer.IsRestored() && view.Epoch.Parameters.UsesProtocolV2():
+		return rejoin.LogRestored
+	case r.signer.IsLost():
+		return rejoin.LogLost
+	}
+	return rejoin.LogIntact
+}
+
+func (r *Rejoin) buildChain(view component.View) rejoin.Chain {
+	chainView := rejoin.Chain{Now: view.Now, Height: view.Height, ProgressAt: view.ProgressAt, Log: r.getLogState(view)}
+	for offset := range r.env.PipelineDepth {
+		chainView.Epochs = append(chainView.Epochs, view.Epochs.GetAt(view.Height+1+offset))
+	}
+	return chainView
+}
+
+// Advance derives the fences and the phase from the answers so far.
 func (r *Rejoin) Advance(view component.View, table *peers.Table) {
-	if r.phase == phaseDuplicate || !r.isCollectingAnswers(view) {
+	if !r.isCollectingAnswers(view) {
 		return
 	}
-	chainView := rejoin.Chain{
-		Height: view.Height, PipelineDepth: int(r.env.PipelineDepth), ProgressAt: view.ProgressAt,
-		IsNeeded: !table.CanPeersCommit(view),
-		GetEpoch: func(height uint64) *chain.Epoch {
-			if height > view.Height+r.env.PipelineDepth {
-				return nil
-			}
-			return view.Epochs.GetAt(height)
-		},
-	}
+	chainView := r.buildChain(view)
 	if r.fence == 0 {
 		if fence, found := r.attempt.FindFence(chainView); found {
 			r.setFence(fence)
-			r.phase, r.readyHeight, r.hasChanged = phaseFenced, view.Height, true
+			r.enterPhase(view, phaseFenced)
 			r.env.Emit(event.Rejoined{Height: view.Height, Fence: r.fence})
 		}
+	}
+	if view.Epoch.Parameters.UsesProtocolV2() {
+		r.updateRoundFence(view, chainView)
+	} else {
+		r.resumeIfStalledV1(view, chainView, table)
 	}
 	isCaughtUpWith := func(name string) bool {
 		p := table.FindPeer(name)
 		return p != nil && p.HasHeight && p.Height <= view.Height
 	}
-	switch {
-	case r.signer.IsLost():
-	case r.attempt.CanResume(view.Now, chainView):
-		r.phase, r.readyHeight, r.hasChanged = phaseResumed, view.Height, true
-		r.env.Emit(event.Resumed{Height: view.Height})
-	case r.phase == phaseAsking && r.attempt.CanServeReads(view.Now, chainView, isCaughtUpWith):
-		r.phase, r.readyHeight = phaseReading, view.Height
+	if r.phase == phaseAsking && r.attempt.CanServeReads(chainView, isCaughtUpWith) {
+		r.enterPhase(view, phaseReading)
 		r.env.Emit(event.ReadsServedInStall{Height: view.Height})
+	}
+}
+
+// enterPhase raises the phase to at least next.
+func (r *Rejoin) enterPhase(view component.View, next phase) {
+	if r.hasChanged = true; r.phase < next {
+		r.phase, r.readyHeight = next, view.Height
+	}
+}
+
+func (r *Rejoin) updateRoundFence(view component.View, chainView rejoin.Chain) {
+	round, found := r.attempt.FindFirstRound(chainView)
+	switch {
+	case !found && r.roundFenceHeight != 0:
+		r.roundFenceHeight, r.hasChanged = 0, true
+	case found && (r.roundFenceHeight != view.Height+1 || r.firstRound != round):
+		r.roundFenceHeight, r.firstRound = view.Height+1, round
+		r.enterPhase(view, phaseFenced)
+		r.env.Emit(event.RoundFenceSet{Height: r.roundFenceHeight, FirstRound: round})
 	}
 }
 
@@ -168,51 +209,11 @@ func (r *Rejoin) ReportCleanLog() {
 
 func (r *Rejoin) isLogClean() bool { return r.cleanPosition == 0 && !r.signer.IsLost() }
 
-// RepeatRequests asks the peers that have not answered, if that is due.
-func (r *Rejoin) RepeatRequests(view component.View, table *peers.Table) {
-	if view.Now >= r.nextRequest {
-		r.nextRequest = view.Now + rejoinRetryInterval
-		for _, p := range table.ListPeers() {
-			r.RequestAnswer(view, p)
-		}
-	}
-}
-
-// RequestAnswer asks p, if its answer is still of use.
-func (r *Rejoin) RequestAnswer(view component.View, p *peers.Peer) {
-	if r.isCollectingAnswers(view) && !r.attempt.HasAnswered(p.Name) {
-		r.env.SendControl(p.Name, &wire.RejoinRequest{Nonce: r.attempt.Nonce})
-	}
-}
-
-// AdmitRequest reports whether a request of sender gets an answer, and charges for it. A validator with
-// a lost log may have forgotten a higher height, so it does not answer.
-func (r *Rejoin) AdmitRequest(now time.Duration, sender *peers.Peer) bool {
-	return !r.signer.IsLost() && sender.TryServe(now, rejoinAnswerCostBytes)
-}
-
-// AnswerRequest sends the height, and votes, which are the requester's own at undecided heights.
-func (r *Rejoin) AnswerRequest(view component.View, sender *peers.Peer, request *wire.RejoinRequest, votes []chain.Vote) {
-	votes = votes[:min(len(votes), maxAnswerVotes)]
-	r.env.SendControl(sender.Name, &wire.RejoinAnswer{Nonce: request.Nonce, Height: view.Height, Votes: votes})
-}
-
-// HandleAnswer records a peer's first answer to the current attempt.
-func (r *Rejoin) HandleAnswer(sender *peers.Peer, answer *wire.RejoinAnswer) {
-	if answer.Nonce != r.attempt.Nonce || r.attempt.HasAnswered(sender.Name) || len(answer.Votes) > maxAnswerVotes {
-		return
-	}
-	r.attempt.AddAnswer(sender.Name, answer.Height)
-	for _, vote := range answer.Votes {
-		r.CheckOwnVote(vote)
-	}
-}
-
 // CheckOwnVote reacts to a vote of this firm's key that the signing log lacks. Votes at or below the
 // log's floor prove nothing, since any peer can replay them. isForged means that a check failed.
 func (r *Rejoin) CheckOwnVote(vote chain.Vote) (isForged bool) {
-	isFenced := r.phase == phaseFenced
-	isExpected := r.signer.IsLost() && (!isFenced || vote.Height <= r.fence)
+	isAboveFences := r.isAboveFences(vote.Height, vote.Round)
+	isExpected := r.signer.IsLost() && !isAboveFences
 	if r.phase == phaseDuplicate || isExpected || vote.Height <= max(r.signer.GetFloor(), r.waivedHeight) ||
 		r.signer.HasSigned(vote.Ballot) {
 		return false
@@ -224,13 +225,15 @@ func (r *Rejoin) CheckOwnVote(vote chain.Vote) (isForged bool) {
 	}
 	reason := fmt.Sprintf("a peer holds this key's %s at height %d, round %d, which the log lacks",
 		vote.Step, vote.Height, vote.Round)
-	r.sync.RequestSync(r.signer.MarkLost(reason))
+	r.sync.RequestSync(r.signer.MarkRestored(reason))
 	r.hasChanged = true
 	switch {
-	case isFenced && vote.Height > r.fence:
+	case isAboveFences:
+		r.sync.RequestSync(r.signer.MarkLost(reason))
 		r.phase = phaseDuplicate
 		r.env.Emit(event.DuplicateInstance{Reason: reason})
-	case isFenced:
+	case r.fence != 0:
+		r.phase = phaseFenced
 		r.setFence(r.fence)
 		r.env.Emit(event.SigningLogOutdated{Reason: reason, Fence: r.fence})
 	default:

@@ -46,10 +46,11 @@ type Voter struct {
 }
 
 type heightState struct {
-	height    uint64
-	self      int              // component.NoValidator if the firm is not in the height's epoch.
-	key       chain.SigningKey // nil if the firm lacks the key that the epoch names.
-	isSigning bool
+	height     uint64
+	self       int              // component.NoValidator if the firm is not in the height's epoch.
+	key        chain.SigningKey // nil if the firm lacks the key that the epoch names.
+	isSigning  bool
+	firstRound int32
 	// openPosition covers the certificate that let this height start, and activePosition its parent's.
 	// Messages wait for them, which is what bounds the rejoin fence.
 	openPosition, activePosition store.Position
@@ -139,12 +140,13 @@ func (v *Voter) findHeight(height uint64) *heightState {
 // UpdateSigning starts or stops signing at each height in flight, as the rejoin state allows, and
 // returns the changes.
 func (v *Voter) UpdateSigning(view component.View) (changes []component.SigningChange) {
-	fence := v.Rejoin.GetFence(view.IsSuspended)
 	for _, state := range v.heights {
-		if isAllowed := state.key != nil && state.height > fence; isAllowed != state.isSigning {
-			state.isSigning = isAllowed
+		firstRound, isAllowed := v.Rejoin.findFirstRound(view, state.height)
+		if isAllowed = isAllowed && state.key != nil; isAllowed != state.isSigning || isAllowed && firstRound != state.firstRound {
+			state.isSigning, state.firstRound = isAllowed, firstRound
 			changes = append(changes, component.SigningChange{
 				Height: state.height, IsSigning: isAllowed,
+				FirstRound: firstRound, AbstainedRounds: v.signer.CountAbstainedRounds(state.height),
 				LoggedVotes: v.signer.ListVotes(state.height), Lock: v.signer.GetLock(state.height),
 			})
 		}
@@ -175,19 +177,31 @@ func (v *Voter) ReleaseMessages(view component.View) (released []component.OwnMe
 	for len(v.unsigned) > 0 && v.unsigned[0].DataPosition <= view.SyncedPosition {
 		message := v.unsigned[0]
 		v.unsigned = v.unsigned[1:]
-		if message.state.isSigning && message.state.height > view.Height {
+		switch state := message.state; {
+		case !state.isSigning || state.height <= view.Height:
+		case message.IsAbstention:
+			message.signingPosition = v.signer.Abstain(state.height, message.Vote.Round)
+			v.queueForSync(message)
+		case message.Vote.Round >= state.firstRound:
 			v.signMessage(message)
 		}
 	}
 	v.unsent = slices.DeleteFunc(v.unsent, func(message queuedMessage) bool {
 		isReleased := message.state.isSigning && v.isDurable(view, message)
 		if isReleased {
-			v.env.Emit(event.VoteSent{Ballot: message.Vote.Ballot})
+			v.env.Emit(describeRelease(message.OwnMessage))
 			released = append(released, message.OwnMessage)
 		}
 		return isReleased || !message.state.isSigning
 	})
 	return released
+}
+
+func describeRelease(message component.OwnMessage) event.Event {
+	if message.IsAbstention {
+		return event.AbstentionSent{Height: message.Vote.Height, Round: message.Vote.Round}
+	}
+	return event.VoteSent{Ballot: message.Vote.Ballot}
 }
 
 func (v *Voter) signMessage(message queuedMessage) {
@@ -201,6 +215,10 @@ func (v *Voter) signMessage(message queuedMessage) {
 		return
 	}
 	v.env.Emit(event.VoteSigned{Ballot: ballot})
+	v.queueForSync(message)
+}
+
+func (v *Voter) queueForSync(message queuedMessage) {
 	v.unsent = append(v.unsent, message)
 	v.sync.RequestSync(message.signingPosition)
 }
@@ -229,11 +247,16 @@ func (v *Voter) CheckOwnSignature(now time.Duration, sender *peers.Source, group
 	}
 }
 
-// IsSigning reports whether the validator votes at the height after the tip.
-func (v *Voter) IsSigning() bool { return len(v.heights) > 0 && v.heights[0].isSigning }
+// IsSigning reports whether the validator votes at the height after the tip, from round 0.
+func (v *Voter) IsSigning() bool {
+	return len(v.heights) > 0 && v.heights[0].isSigning && v.heights[0].firstRound == 0
+}
 
 // IsSigningDurably reports whether the validator votes at the height after the tip, and would after a restart.
 func (v *Voter) IsSigningDurably() bool { return v.IsSigning() && v.Rejoin.isLogClean() }
+
+// IsLogLost reports whether the signing log may lack ballots that the key has signed.
+func (v *Voter) IsLogLost() bool { return !v.Rejoin.isLogClean() }
 
 // DescribeSigning returns why IsSigningDurably is false and what to do, or "".
 func (v *Voter) DescribeSigning(view component.View) string {
@@ -249,10 +272,16 @@ func (v *Voter) DescribeSigning(view component.View) string {
 	case v.findKey(view.Epoch.Validators[view.Self].ConsensusKey) == nil:
 		return fmt.Sprintf("the validator set names consensus key %s, which is not in the keys directory",
 			view.Epoch.Validators[view.Self].ConsensusKey)
+	case v.Rejoin.roundFenceHeight == view.Height+1 && v.signer.IsLost():
+		return fmt.Sprintf("the signing log is lost (%s): for a few blocks this validator votes only in rounds that it "+
+			"cannot have signed, which at height %d start with round %d", v.signer.GetLossReason(), view.Height+1, v.Rejoin.firstRound)
+	case v.Rejoin.roundFenceHeight == view.Height+1:
+		return fmt.Sprintf("rejoining: for a few blocks this validator votes only in rounds that it cannot have signed, "+
+			"which at height %d start with round %d", view.Height+1, v.Rejoin.firstRound)
 	case v.signer.IsLost():
-		return fmt.Sprintf("the signing log is lost (%s): this validator votes again once the others have committed %d "+
+		return fmt.Sprintf("the signing log is lost (%s): this validator votes again once the others have committed a few "+
 			"further blocks without it; if they cannot, follow the runbook for lost signing logs",
-			v.signer.GetLossReason(), v.env.PipelineDepth+1)
+			v.signer.GetLossReason())
 	case v.Rejoin.fence == 0:
 		return "waiting for answers from more than two thirds of stake, and catching up to their height"
 	}

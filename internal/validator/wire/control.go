@@ -10,9 +10,7 @@ import (
 func init() {
 	registerReader(TypeProbe, readProbe)
 	registerReader(TypeRejoinRequest, func(r *codec.Reader) *RejoinRequest { return &RejoinRequest{r.ReadUint64()} })
-	registerReader(TypeRejoinAnswer, func(r *codec.Reader) *RejoinAnswer {
-		return &RejoinAnswer{r.ReadUint64(), r.ReadUint64(), codec.ReadList(r, chain.MinVoteBytes, chain.ReadVote)}
-	})
+	registerReader(TypeRejoinAnswer, readRejoinAnswer)
 }
 
 // Probe carries a validator's state and measures the round trip.
@@ -82,4 +80,8 @@ func (m *RejoinAnswer) EncodeTo(w *codec.Writer) {
 	w.PutUint64(m.Nonce)
 	w.PutUint64(m.Height)
 	codec.PutList(w, m.Votes)
+}
+
+func readRejoinAnswer(r *codec.Reader) *RejoinAnswer {
+	return &RejoinAnswer{r.ReadUint64(), r.ReadUint64(), codec.ReadList(r, chain.MinVoteBytes, chain.ReadVote)}
 }

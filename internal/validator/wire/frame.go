@@ -20,24 +20,29 @@ type Type uint8
 
 // The message types. Their numbers are part of the peer protocol and never change.
 const (
-	TypeProposal        Type = 1
-	TypeVotes           Type = 2
-	TypeBatches         Type = 3
-	TypeRelayed         Type = 4
-	TypeVoters          Type = 5
-	TypeEvidence        Type = 6
-	TypeStalled         Type = 7
-	TypeFetch           Type = 8
-	TypeManifest        Type = 9
-	TypeProbe           Type = 10
-	TypeSyncRequest     Type = 11
-	TypeSyncResponse    Type = 12
-	TypeRejoinRequest   Type = 13
-	TypeRejoinAnswer    Type = 14
-	TypeSnapshotRequest Type = 32
-	TypeSnapshotOffer   Type = 33
-	TypePartRequest     Type = 34
-	TypePartChunk       Type = 35
+	TypeProposal          Type = 1
+	TypeVotes             Type = 2
+	TypeBatches           Type = 3
+	TypeRelayed           Type = 4
+	TypeVoters            Type = 5
+	TypeEvidence          Type = 6
+	TypeStalled           Type = 7
+	TypeFetch             Type = 8
+	TypeManifest          Type = 9
+	TypeProbe             Type = 10
+	TypeSyncRequest       Type = 11
+	TypeSyncResponse      Type = 12
+	TypeRejoinRequest     Type = 13
+	TypeRejoinAnswer      Type = 14
+	TypeRoundAnswer       Type = 15
+	TypeAbstention        Type = 16
+	TypeTip               Type = 17
+	TypeConflictingCommit Type = 18
+	TypeFork              Type = 19
+	TypeSnapshotRequest   Type = 32
+	TypeSnapshotOffer     Type = 33
+	TypePartRequest       Type = 34
+	TypePartChunk         Type = 35
 )
 
 // Message is one element of a frame.

@@ -1,0 +1,135 @@
+package operator_test
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/internal/server/monitor"
+	"github.com/wickerline/wickerline/internal/testbed/audit"
+	"github.com/wickerline/wickerline/internal/testbed/devnet"
+	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
+)
+
+// homeImage holds the files of a home by path, except for the log of the process.
+type homeImage map[string][]byte
+
+func readHome(t *testing.T, validator *devnet.Validator) homeImage {
+	image := homeImage{}
+	require.NoError(t, filepath.WalkDir(validator.Directory, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() && path != validator.GetLogPath() {
+			image[path], err = os.ReadFile(path)
+		}
+		return err
+	}))
+	return image
+}
+
+// copyHome returns the home of a running validator as a snapshot of its volume would hold it.
+func copyHome(t *testing.T, validator *devnet.Validator) homeImage {
+	require.NoError(t, validator.Pause())
+	defer func() { require.NoError(t, validator.Resume()) }()
+	return readHome(t, validator)
+}
+
+// restoreHome rolls a stopped validator back. In place, files keep their inodes, and no local check can notice.
+func restoreHome(t *testing.T, validator *devnet.Validator, image homeImage, isInPlace bool) {
+	for path := range readHome(t, validator) {
+		if _, isKept := image[path]; !isKept || !isInPlace {
+			require.NoError(t, os.Remove(path))
+		}
+	}
+	for path, data := range image {
+		require.NoError(t, os.WriteFile(path, data, 0o600))
+	}
+}
+
+func startIdleCluster(t *testing.T) *cluster {
+	t.Parallel()
+	return &cluster{Network: devnettest.Start(t, devnet.Options{ConfigOverrides: []string{"log.votes = true"}}), t: t}
+}
+
+// The restored validator prevotes a block whose proposer then stays down, and the chain needs its next vote.
+func TestValidatorRolledBackInAStallSignsNothingTwiceAndTheChainResumes(t *testing.T) {
+	c := startIdleCluster(t)
+	for _, isInPlace := range []bool{true, false, true} {
+		c.waitUntilVoting(c.Validators...)
+		report := c.waitForReport(c.Validators[0], "is idle", func(r *monitor.Report) bool { return !r.HasProposal && r.CommitAgeMs > 300 })
+		isProposer := func(validator *devnet.Validator) bool { return validator.Name == report.Proposer }
+		proposer := c.Validators[slices.IndexFunc(c.Validators, isProposer)]
+		others := slices.DeleteFunc(slices.Clone(c.Validators), isProposer)
+		restored := others[0]
+		c.applyToEach(killValidator, others[1:]...)
+		image := copyHome(t, restored)
+		c.waitForReport(restored, "has prevoted", func(r *monitor.Report) bool { return r.FindValidator(r.Name).Prevoted })
+		c.applyToEach(killValidator, restored, proposer)
+		restoreHome(t, restored, image, isInPlace)
+		c.applyToEach(startValidator, others...)
+		c.waitUntilVoting(others...)
+		require.NoError(t, proposer.Start())
+
+		var findings audit.Findings
+		log, err := os.Open(restored.GetLogPath())
+		require.NoError(t, err)
+		require.NoError(t, audit.NewVoteChecker(restored.Name, &findings).ReadLog(log))
+		require.NoError(t, log.Close())
+		require.Empty(t, findings.List())
+	}
+}
+
+func TestRunbookFork(t *testing.T) {
+	c := startIdleCluster(t)
+	rolledBack, holder, lagging := c.Validators[:2], c.Validators[2], c.Validators[3]
+	c.waitUntilVoting(c.Validators...)
+	c.applyToEach(killValidator, holder, lagging)
+	images := []homeImage{copyHome(t, rolledBack[0]), copyHome(t, rolledBack[1])}
+	require.NoError(t, holder.Start())
+	c.waitUntilVoting(holder)
+	c.applyToEach(killValidator, c.Validators[:3]...)
+	for index, validator := range rolledBack {
+		restoreHome(t, validator, images[index], true)
+	}
+	majority := []*devnet.Validator{rolledBack[0], rolledBack[1], lagging}
+	c.applyToEach(startValidator, majority...)
+	c.waitUntilVoting(majority...)
+
+	require.NoError(t, holder.Start())
+	var highest uint64
+	for _, validator := range c.Validators {
+		report := c.waitForFinding(validator, "fork")
+		require.False(t, report.Ready || report.Signing)
+		highest = max(highest, report.Height)
+	}
+	require.Empty(t, c.TakeCrashes())
+	require.NoError(t, holder.Kill())
+	require.NoError(t, holder.Start())
+	holderReport := c.waitForFinding(holder, "fork")
+	output, err := devnettest.RunCommand(t, "diagnose", "--home", holder.Directory)
+	require.Error(t, err)
+	require.Contains(t, output, holderReport.Fork.BlockHashes[0].String())
+	require.Contains(t, output, holderReport.Fork.BlockHashes[1].String())
+
+	c.applyToEach(stopValidator, c.Validators...)
+	keptHash := holderReport.Fork.BlockHashes[0]
+	if keptHash == holderReport.Fork.LocalBlock {
+		keptHash = holderReport.Fork.BlockHashes[1]
+	}
+	resolve := func(validator *devnet.Validator) error {
+		_, err := devnettest.RunCommand(t, "resolve-fork", "--home", validator.Directory, "--keep-block", keptHash.String(),
+			"--keep-height", fmt.Sprint(holderReport.Fork.Height), "--through-height", fmt.Sprint(highest))
+		return err
+	}
+	require.ErrorContains(t, resolve(holder), "is on the abandoned branch")
+	dataDirectory, err := holder.GetDataDirectory()
+	require.NoError(t, err)
+	require.NoError(t, os.Rename(dataDirectory, dataDirectory+".abandoned"))
+	require.NoError(t, os.Mkdir(dataDirectory, 0o700))
+	c.applyToEach(resolve, c.Validators...)
+	c.applyToEach(startValidator, c.Validators...)
+	c.waitUntilVoting(c.Validators...)
+}

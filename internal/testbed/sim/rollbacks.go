@@ -1,0 +1,49 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/wickerline/wickerline/internal/ledger/governance"
+)
+
+// rollBackRepeatedly returns a machine to one backup again and again, each time soon after it has voted.
+func rollBackRepeatedly(m *machine) func() {
+	c, isActive := m.cluster, true
+	m.takeBackup()
+	m.onVoteSent = func(ownVote) {
+		p := m.process
+		c.scheduleAfter(c.drawSkewedDuration(300*time.Millisecond), func() {
+			if isActive && m.process == p && c.drawChance(0.3) && m.canBecomeFaulty() {
+				c.coverage["repeated rollbacks"]++
+				m.restoreBackup()
+				m.start()
+			}
+		})
+	}
+	return func() { m.onVoteSent, isActive = nil, false }
+}
+
+// rollBackUnobserved erases the latest votes of a machine from its disk and, by a power loss, from every peer's
+// memory. The others start at different times, so the chain often needs the machine in the same round again.
+func rollBackUnobserved(m *machine) func() {
+	c := m.cluster
+	m.takeBackup()
+	undo := hideRandomVotes(c)
+	return func() {
+		undo()
+		if !m.canBecomeFaulty() {
+			return
+		}
+		for _, other := range c.machines {
+			other.cutPower()
+			c.scheduleAfter(c.drawSkewedDuration(4*time.Second), other.start)
+		}
+		m.restoreBackup()
+	}
+}
+
+// submitActivation asks for protocol 2 from a height that the change can still reach in time.
+func (c *cluster) submitActivation() {
+	height := c.history.getHeight() + 2*uint64(c.config.pipelineDepth) + 3 + c.random.Uint64N(6)
+	c.submitChanges([]governance.Action{{Kind: governance.ActivateProtocol, Value: 2, Height: height}})
+}

@@ -1,0 +1,89 @@
+// Package fork keeps the proof that two conflicting blocks have commit certificates, which takes more than one
+// third of stake faulty. A validator that holds such a proof cannot know which branch the members will keep. It
+// keeps its data, signs and answers nothing, and passes the proof on, until an operator records a resolution.
+package fork
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+// ErrRetiredKeys refuses a proof that the keys of an ended epoch could have forged.
+var ErrRetiredKeys = errors.New("the signers' keys hold at most one third of the current stake")
+
+// Summary names the two blocks of a fork.
+type Summary struct {
+	Height      uint64        `json:"height"`
+	BlockHashes [2]chain.Hash `json:"block_hashes"`
+	// LocalBlock is the block that this validator has stored at Height; zero if it has none.
+	LocalBlock chain.Hash `json:"local_block,omitzero"`
+}
+
+func (s Summary) String() string {
+	local := "neither"
+	if !s.LocalBlock.IsZero() {
+		local = s.LocalBlock.String()
+	}
+	return fmt.Sprintf("the chain has forked: blocks %s and %s are both certified at height %d, and this validator holds %s",
+		s.BlockHashes[0], s.BlockHashes[1], s.Height, local)
+}
+
+// Summarize returns the two blocks at the height of evidence.First, or an error if the headers do not conflict. A
+// certificate also proves its block's parent, so evidence.Second may be one height above.
+func Summarize(evidence *wire.Fork) (Summary, error) {
+	first, second := evidence.First.Header, evidence.Second.Header
+	summary := Summary{Height: first.Height, BlockHashes: [2]chain.Hash{first.ComputeHash(), second.ComputeHash()}}
+	if second.Height == first.Height+1 {
+		summary.BlockHashes[1] = second.ParentHash
+	} else if second.Height != first.Height {
+		return Summary{}, fmt.Errorf("fork evidence holds heights %d and %d", first.Height, second.Height)
+	}
+	if summary.BlockHashes[0] == summary.BlockHashes[1] {
+		return Summary{}, fmt.Errorf("fork evidence holds blocks that agree at height %d", first.Height)
+	}
+	return summary, nil
+}
+
+// Chain is the local view against which a peer's evidence is verified.
+type Chain struct {
+	ID       chain.Hash
+	GetEpoch func(height uint64) *chain.Epoch
+	Current  *chain.Epoch
+	Verifier chain.Verifier
+}
+
+// Verify checks both certificates, and that keys of the current epoch are at fault.
+func (c Chain) Verify(evidence *wire.Fork) error {
+	if _, err := Summarize(evidence); err != nil {
+		return err
+	}
+	for _, commit := range []chain.Commit{evidence.First, evidence.Second} {
+		epoch := c.GetEpoch(commit.Header.Height)
+		if epoch == nil {
+			return fmt.Errorf("fork evidence holds height %d, whose epoch is unknown", commit.Header.Height)
+		}
+		if err := commit.Verify(c.ID, epoch, c.Verifier); err != nil {
+			return fmt.Errorf("fork evidence: %w", err)
+		}
+		if !c.Current.ExceedsOneThird(c.sumCurrentStake(epoch, commit.Certificate.Signers)) {
+			return fmt.Errorf("fork evidence at height %d: %w", commit.Header.Height, ErrRetiredKeys)
+		}
+	}
+	return nil
+}
+
+func (c Chain) sumCurrentStake(epoch *chain.Epoch, signers chain.Bitmap) (stake uint64) {
+	keys := map[chain.PublicKey]bool{}
+	for index := range signers.IterateIndexes() {
+		keys[epoch.Validators[index].ConsensusKey] = true
+	}
+	for _, validator := range c.Current.Validators {
+		if keys[validator.ConsensusKey] {
+			stake += validator.Stake
+		}
+	}
+	return stake
+}

@@ -1,0 +1,54 @@
+package pipeline
+
+import (
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+// claimAbstention returns this validator's abstention from a round below its round fence, if the height needs it.
+// An abstention starts the others' timeouts sooner, so round 0 gets none while they can decide without one.
+func claimAbstention(view component.View, table *peers.Table, state *heightState) []component.OwnMessage {
+	round := state.machine.GetRound()
+	if !state.machine.CanAbstain() || round == 0 && state.stall.count == 0 && table.CanPeersCommit(view) {
+		return nil
+	}
+	state.machine.ClaimAbstention()
+	ballot := chain.Ballot{Height: state.height, Round: round}
+	return []component.OwnMessage{{Vote: chain.Vote{Ballot: ballot}, IsAbstention: true}}
+}
+
+// sendAbstention sends an abstention that the voter has released. The lock precedes it, so that after a restart of
+// all validators the first proposer above the fence knows the block to propose.
+func (p *Pipeline) sendAbstention(ballot chain.Ballot) {
+	state := p.heights.findHeight(ballot.Height)
+	if state == nil {
+		return
+	}
+	state.sentAbstention = &wire.Abstention{Height: ballot.Height, Round: ballot.Round}
+	p.retransmitter.sendLock(state)
+	p.env.Router.SendToAll(state.sentAbstention)
+	state.machine.AddAbstention(state.self, ballot.Round)
+}
+
+// RepeatAbstention sends the latest abstention at the active height to a peer that may have missed it.
+func (p *Pipeline) RepeatAbstention(peer *peers.Peer) {
+	if abstention := p.heights.getActive().sentAbstention; abstention != nil {
+		p.env.SendControl(peer.Name, abstention)
+	}
+}
+
+// HandleAbstention counts the abstention of sender.
+func (p *Pipeline) HandleAbstention(view component.View, sender *peers.Peer, abstention *wire.Abstention) {
+	state := p.heights.findHeight(abstention.Height)
+	if state == nil || !state.epoch.Parameters.UsesProtocolV2() {
+		return
+	}
+	if index, isMember := state.epoch.FindValidator(sender.Name); isMember {
+		state.machine.AddAbstention(index, abstention.Round)
+		var voters chain.Bitmap
+		voters.Set(index)
+		p.peers.Participation.RecordVoters(view, state.height, voters)
+	}
+}

@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"errors"
+	"time"
+
+	"github.com/wickerline/wickerline/internal/validator/commitlog"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+func (r *Replica) hasForked() bool { return r.forks.GetSummary() != nil }
+
+// hasStopped reports whether the validator must decide, apply, prune and sign nothing further.
+func (r *Replica) hasStopped() bool { return r.hasFailed() || r.hasForked() }
+
+// advanceForked replaces Advance after a fork. The validator only stays connected and passes the evidence on.
+func (r *Replica) advanceForked() time.Duration {
+	if r.now >= r.nextTick {
+		r.nextTick = r.now + component.TickInterval
+		r.peers.RunTick(r.getView())
+	}
+	r.env.WakeAt(r.nextTick)
+	r.forks.BroadcastEvidence(r.getView())
+	r.env.WakeAt(r.env.Outbox.Flush(r.now))
+	return r.env.GetDeadline()
+}
+
+// recordConflict reports whether the pipeline has found a certified block that does not extend the tip.
+func (r *Replica) recordConflict() bool {
+	child := r.pipeline.TakeConflict()
+	if child == nil {
+		return false
+	}
+	if tip, err := r.log.ReadTipCommit(); err != nil || !r.forks.RecordConflict(tip, *child) {
+		cause := errors.Join(errors.New("the block extends another branch of the chain"), err)
+		r.env.RecordFailure(commitlog.NewDivergenceError(child.Header.Height, cause))
+	}
+	r.env.WakeAt(r.now)
+	return true
+}
+
+// handleForkMessage reports whether message needs no further handling, as does any but a probe after a fork.
+func (r *Replica) handleForkMessage(sender *peers.Peer, message wire.Message) bool {
+	switch message := message.(type) {
+	case *wire.Probe:
+		return false
+	case *wire.Tip:
+		r.forks.HandleTip(r.getView(), sender, message)
+	case *wire.ConflictingCommit:
+		r.forks.HandleConflictingCommit(r.getView(), sender, message.Commit)
+	case *wire.Fork:
+		r.forks.HandleEvidence(r.getView(), sender, message)
+	default:
+		return r.hasForked()
+	}
+	return true
+}

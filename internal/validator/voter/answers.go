@@ -1,0 +1,71 @@
+package voter
+
+import (
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/rejoin"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+const (
+	// maxAnswerVotes bounds the signature checks that one rejoin answer causes.
+	maxAnswerVotes      = 256
+	rejoinRetryInterval = 900 * time.Millisecond
+	// rejoinAnswerCostBytes is what an answer counts in a peer's budget.
+	rejoinAnswerCostBytes = 2 << 20
+)
+
+// RepeatRequests asks the peers that have not answered, if that is due.
+func (r *Rejoin) RepeatRequests(view component.View, table *peers.Table) {
+	if view.Now >= r.nextRequest {
+		r.nextRequest = view.Now + rejoinRetryInterval
+		for _, p := range table.ListPeers() {
+			r.RequestAnswer(view, p)
+		}
+	}
+}
+
+// RequestAnswer asks p, if its answer is still of use.
+func (r *Rejoin) RequestAnswer(view component.View, p *peers.Peer) {
+	if r.isCollectingAnswers(view) && r.attempt.NeedsAnswer(r.buildChain(view), p.Name) {
+		r.env.SendControl(p.Name, &wire.RejoinRequest{Nonce: r.attempt.Nonce})
+	}
+}
+
+// AdmitRequest reports whether a request of sender gets an answer, and charges for it. A validator with
+// a lost log may have forgotten a higher height or round, so it does not answer.
+func (r *Rejoin) AdmitRequest(view component.View, sender *peers.Peer) bool {
+	return r.getLogState(view) != rejoin.LogLost && sender.TryServe(view.Now, rejoinAnswerCostBytes)
+}
+
+// AnswerRequest sends the height, the passed rounds, and votes, which are the requester's own at undecided heights.
+func (r *Rejoin) AnswerRequest(view component.View, sender *peers.Peer, request *wire.RejoinRequest, votes []chain.Vote) {
+	answer := &wire.RoundAnswer{
+		RejoinAnswer: wire.RejoinAnswer{Nonce: request.Nonce, Height: view.Height, Votes: votes[:min(len(votes), maxAnswerVotes)]},
+		IsRestored:   r.signer.IsRestored(),
+	}
+	if !view.Epoch.Parameters.UsesProtocolV2() {
+		r.env.SendControl(sender.Name, &answer.RejoinAnswer)
+		return
+	}
+	for offset := range r.env.PipelineDepth {
+		answer.PassedRounds = append(answer.PassedRounds, r.signer.CountPassedRounds(view.Height+1+offset))
+	}
+	r.env.SendControl(sender.Name, answer)
+}
+
+// HandleAnswer records a peer's answer to the current attempt. One of protocol 1 has no PassedRounds.
+func (r *Rejoin) HandleAnswer(view component.View, sender *peers.Peer, answer *wire.RoundAnswer) {
+	if answer.Nonce != r.attempt.Nonce || len(answer.Votes) > maxAnswerVotes {
+		return
+	}
+	reported := rejoin.Answer{Height: answer.Height, PassedRounds: answer.PassedRounds, IsRestored: answer.IsRestored}
+	if r.attempt.AddAnswer(r.buildChain(view), sender.Name, reported) {
+		for _, vote := range answer.Votes {
+			r.CheckOwnVote(vote)
+		}
+	}
+}

@@ -1,0 +1,119 @@
+package wire
+
+import (
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+)
+
+// A validator sends the messages of this file only while its lowest undecided height uses protocol 2.
+
+func init() {
+	registerReader(TypeRoundAnswer, readRoundAnswer)
+	registerReader(TypeAbstention, readAbstention)
+	registerReader(TypeTip, func(r *codec.Reader) *Tip { return &Tip{r.ReadUint64(), chain.ReadHash(r)} })
+	registerReader(TypeConflictingCommit, func(r *codec.Reader) *ConflictingCommit {
+		return &ConflictingCommit{chain.ReadCommit(r)}
+	})
+	registerReader(TypeFork, ReadFork)
+}
+
+// RoundAnswer answers a RejoinRequest under protocol 2.
+type RoundAnswer struct {
+	RejoinAnswer
+	// PassedRounds holds the number of rounds that the sender has passed at each height in flight.
+	PassedRounds []int32
+	// IsRestored means that the sender's signing log is known to be a copy or an earlier state.
+	IsRestored bool
+}
+
+// GetType implements Message.
+func (*RoundAnswer) GetType() Type { return TypeRoundAnswer }
+
+// EncodeTo implements Message.
+func (m *RoundAnswer) EncodeTo(w *codec.Writer) {
+	m.RejoinAnswer.EncodeTo(w)
+	w.PutBool(m.IsRestored)
+	w.PutUint8(uint8(len(m.PassedRounds)))
+	for _, roundCount := range m.PassedRounds {
+		w.PutInt32(roundCount)
+	}
+}
+
+func readRoundAnswer(r *codec.Reader) *RoundAnswer {
+	m := &RoundAnswer{RejoinAnswer: *readRejoinAnswer(r), IsRestored: r.ReadBool()}
+	heightCount := r.ReadUint8()
+	if heightCount == 0 || heightCount > chain.MaxPipelineDepth {
+		r.Fail("rejoin answer covers %d heights; expected 1 to %d", heightCount, chain.MaxPipelineDepth)
+	}
+	for range heightCount {
+		m.PassedRounds = append(m.PassedRounds, readRound(r))
+	}
+	return m
+}
+
+func readRound(r *codec.Reader) int32 {
+	round := r.ReadInt32()
+	if round < 0 || round > chain.MaxRound {
+		r.Fail("round %d is outside 0 to %d", round, chain.MaxRound)
+	}
+	return round
+}
+
+// Abstention says that its sender signs nothing more at Height through Round. It is never relayed and needs no
+// signature, since the connection identifies the sender.
+type Abstention struct {
+	Height uint64
+	Round  int32
+}
+
+// GetType implements Message.
+func (*Abstention) GetType() Type { return TypeAbstention }
+
+// EncodeTo implements Message.
+func (m *Abstention) EncodeTo(w *codec.Writer) {
+	w.PutUint64(m.Height)
+	w.PutInt32(m.Round)
+}
+
+func readAbstention(r *codec.Reader) *Abstention { return &Abstention{r.ReadUint64(), readRound(r)} }
+
+// Tip names the sender's last committed block. A peer that holds another block at that height answers with a
+// ConflictingCommit.
+type Tip struct {
+	Height    uint64
+	BlockHash chain.Hash
+}
+
+// GetType implements Message.
+func (*Tip) GetType() Type { return TypeTip }
+
+// EncodeTo implements Message.
+func (m *Tip) EncodeTo(w *codec.Writer) {
+	w.PutUint64(m.Height)
+	m.BlockHash.EncodeTo(w)
+}
+
+// ConflictingCommit answers a Tip with the sender's own block at that height.
+type ConflictingCommit struct {
+	chain.Commit
+}
+
+// GetType implements Message.
+func (*ConflictingCommit) GetType() Type { return TypeConflictingCommit }
+
+// Fork holds two certified headers that cannot lie on one chain. Second is at the height of First or the next.
+type Fork struct {
+	First, Second chain.Commit
+}
+
+// GetType implements Message.
+func (*Fork) GetType() Type { return TypeFork }
+
+// EncodeTo implements Message.
+func (m *Fork) EncodeTo(w *codec.Writer) {
+	m.First.EncodeTo(w)
+	m.Second.EncodeTo(w)
+}
+
+// ReadFork decodes a Fork.
+func ReadFork(r *codec.Reader) *Fork { return &Fork{chain.ReadCommit(r), chain.ReadCommit(r)} }
