@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -53,12 +54,14 @@ type indexOptions struct {
 	isOffline  bool
 }
 
-// indexSession is a command's open index. Its Client is nil until the index has to catch up.
+// indexSession is a command's open index.
 type indexSession struct {
 	*clientSession
 	command *cobra.Command
 	options *indexOptions
 	index   *history.Index
+	// connectErr says why Client is nil. A period that the index holds needs neither an endpoint nor a key.
+	connectErr error
 }
 
 func (o *indexOptions) attachIndex(command *cobra.Command, run func(*indexSession, []string) error) *cobra.Command {
@@ -68,19 +71,19 @@ func (o *indexOptions) attachIndex(command *cobra.Command, run func(*indexSessio
 	flags.StringVar(&o.firm, "firm", "", "`NAME` of the firm whose accounts to index (default: the signer)")
 	flags.BoolVar(&o.isOffline, "offline", false, "contact no validator, and answer as of the index's last block")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		offline, err := o.openOffline()
-		if err != nil {
+		o.reportRetries(command)
+		session := &indexSession{command: command, options: o}
+		var err error
+		if session.clientSession, session.connectErr = o.connect(); session.connectErr == nil {
+			defer session.Close()
+		} else if session.clientSession, err = o.openOffline(); err != nil {
 			return err
 		}
-		session := &indexSession{clientSession: offline, command: command, options: o}
 		if err := session.openIndex(); err != nil {
 			return err
 		}
-		err = run(session, arguments)
-		if session.Client != nil {
-			session.Close()
-		}
-		return errors.Join(err, session.index.Close())
+		defer session.closeIndex()
+		return run(session, arguments)
 	}
 	return command
 }
@@ -103,8 +106,17 @@ func (s *indexSession) openIndex() error {
 	if err := index.RestoreEpochs(s.verifier); err != nil {
 		return errors.Join(err, index.Close())
 	}
-	s.index = index
+	if s.index = index; s.Client != nil {
+		index.UseKeyring(s.GetKeyring())
+	}
 	return nil
+}
+
+// closeIndex ignores errors, since every update was synced.
+func (s *indexSession) closeIndex() {
+	if s.index != nil {
+		_ = s.index.Close()
+	}
 }
 
 // catchUp brings the index to a current block. If endMs is past, that block is also at or after it.
@@ -115,19 +127,15 @@ func (s *indexSession) catchUp(endMs int64) error {
 		s.command.PrintErrf("offline: the index ends at height %d, at %s\n", state.Height, formatTimeMs(state.TimeMs))
 		return nil
 	}
-	if s.Client == nil {
-		connected, err := s.options.connect()
-		if err != nil {
-			return err
-		}
-		s.clientSession = connected
-		if err := s.index.RestoreEpochs(s.verifier); err != nil {
-			return err
-		}
+	if s.connectErr != nil {
+		return s.connectErr
 	}
 	s.AdvanceHeight(s.index.GetState().Height)
 	ctx, progress := s.command.Context(), newProgressPrinter(s.command)
 	latest, err := s.GetCommit(ctx, 0)
+	if err == nil && latest.Header.TimeMs+1 < endMs && endMs <= time.Now().UnixMilli() {
+		latest, err = s.WaitForBlockTime(ctx, time.UnixMilli(endMs))
+	}
 	if err == nil {
 		// A currency can be used in the block that adds it, before its epoch starts.
 		_, err = s.FetchLatestEpoch(ctx)
@@ -160,13 +168,11 @@ func (s *indexSession) catchUpUntil(endMs int64, isHeld func() bool) error {
 
 // findCurrency needs no validator, unless release 0.1.0 indexed a currency that governance added.
 func (s *indexSession) findCurrency(code string) (client.Currency, error) {
-	currency, err := s.clientSession.findCurrency(s.command.Context(), code)
-	if err != nil && s.Client == nil && !s.options.isOffline {
-		if err = s.catchUp(0); err == nil {
-			return s.findCurrency(code)
-		}
+	session := *s.clientSession
+	if s.options.isOffline {
+		session.Client = nil
 	}
-	return currency, err
+	return session.findCurrency(s.command.Context(), code)
 }
 
 func (s *clientSession) selectFirm(firmFlag string) (string, error) {

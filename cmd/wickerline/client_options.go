@@ -125,15 +125,20 @@ func (o *clientOptions) connect() (*clientSession, error) {
 	return session, nil
 }
 
+// reportRetries makes the next connection say on standard error why it waits.
+func (o *clientOptions) reportRetries(command *cobra.Command) {
+	notices := rate.Sometimes{Interval: retryNoticeInterval}
+	o.onRetry = func(cause error) {
+		notices.Do(func() { command.PrintErrf("no validator can answer; still trying:\n%v\n", cause) })
+	}
+}
+
 // attach adds the flags to command and makes it call run with a connected session.
 func (o *clientOptions) attach(command *cobra.Command, run func(command *cobra.Command, session *clientSession, arguments []string) error) *cobra.Command {
 	o.addFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		defer cancelOnFatalSignals(command)()
-		notices := rate.Sometimes{Interval: retryNoticeInterval}
-		o.onRetry = func(cause error) {
-			notices.Do(func() { command.PrintErrf("no validator can answer; still trying:\n%v\n", cause) })
-		}
+		o.reportRetries(command)
 		session, err := o.connect()
 		if err != nil {
 			return err

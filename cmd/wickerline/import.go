@@ -1,18 +1,23 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/importer"
 	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
 	"github.com/wickerline/wickerline/internal/backoffice/report"
@@ -22,12 +27,18 @@ import (
 // maxPrintedProblems applies to text output; --json lists far more.
 const maxPrintedProblems = 100
 
+// batchLifetimeMargin covers the 30 s for which the last copy of a batch stays valid, and 5 s between clocks.
+const batchLifetimeMargin = 35 * time.Second
+
 func init() { commandConstructors = append(commandConstructors, newImportCommand) }
 
 type importOptions struct {
 	clientOptions
-	agentsPath, resultsPath, decimalSeparator      string
-	isDryRun, skipsNetworkChecks, allowsNumericIDs bool
+	agentsPath, resultsPath, decimalSeparator, timeZone string
+	journalPath, indexPath                              string
+	isAtomic, isHeld                                    bool
+	holdLifetime                                        time.Duration
+	isDryRun, skipsNetworkChecks, allowsNumericIDs      bool
 }
 
 // importView is the printed summary of an import.
@@ -51,15 +62,16 @@ func newImportCommand() *cobra.Command {
 	o := new(importOptions)
 	command := &cobra.Command{
 		Use:   "import FILE",
-		Short: "Validate a CSV or pacs.008 payment file, and settle its payments",
+		Short: "Validate a CSV, pacs.008 or pacs.004 payment file, and settle its payments",
 		Long: `Validate a whole payment file and then settle its payments. If any payment is invalid, none is submitted.
 Importing a file again never pays twice, so after a crash or a timeout run the same command again.
 
 A CSV file has the columns id, created_at, debit_account, credit_account, amount, currency and,
-optionally, memo. A pacs.008 file needs --agents, a CSV file with the columns agent, currency and account.
+optionally, memo. A pacs.008 file, or a pacs.004 file of returns, needs --agents, a CSV file with the columns agent,
+currency and account. Memos, parties and remittance data are encrypted for the payee.
 
-Exit status: 0 all settled; 4 some rejected, cancelled or in conflict; 3 some without an outcome, or results not
-written; 1 any other error, with nothing submitted.`,
+Exit status: 0 all settled; 4 some rejected, cancelled or in conflict; 3 some held or without an outcome, or results
+not written; 1 any other error, with nothing submitted.`,
 		Example: `  wickerline import payments.csv --dry-run
   wickerline import payments.csv --results results.csv
   wickerline import pacs008.xml --agents agents.csv --results pacs002.xml`,
@@ -71,7 +83,15 @@ written; 1 any other error, with nothing submitted.`,
 	flags.StringVar(&o.agentsPath, "agents", "", "CSV `FILE` that maps each BIC or member ID to an account")
 	flags.StringVar(&o.decimalSeparator, "decimal-separator", "", "\".\" or \",\"; needed only for a CSV amount such as 1.005, which could mean either")
 	flags.BoolVar(&o.allowsNumericIDs, "allow-numeric-ids", false, "accept CSV IDs such as 007, which a spreadsheet would change; only for a file that none opens")
-	flags.BoolVar(&o.skipsNetworkChecks, "skip-network-checks", false, "do not check accounts and dates in advance; with --dry-run, contact no validator")
+	flags.BoolVar(&o.skipsNetworkChecks, "skip-network-checks", false,
+		"leave accounts and the age of payments to the ledger; with --dry-run, contact no validator")
+	flags.StringVar(&o.timeZone, "time-zone", "", "`ZONE` of settlement dates and times that name none, such as Asia/Tokyo")
+	flags.BoolVar(&o.isAtomic, "atomic", false, fmt.Sprintf("settle all payments or none; at most %d", chain.MaxGroupLegs))
+	flags.BoolVar(&o.isHeld, "hold", false, "send every payment as a hold, not only those to an account that requires it")
+	flags.DurationVar(&o.holdLifetime, "hold-for", 24*time.Hour, "time that the payee has to accept a hold")
+	flags.StringVar(&o.journalPath, "journal", "", "`FILE` that remembers imported payments (default FIRM.imports beside the profile)")
+	flags.StringVar(&o.indexPath, "index", "", "index `FILE` in which to look for earlier payments (default FIRM.index, if it exists)")
+	command.MarkFlagsMutuallyExclusive("atomic", "hold")
 	return o.attach(command, o.runImport)
 }
 
@@ -83,7 +103,19 @@ func (o *importOptions) runImport(command *cobra.Command, session *clientSession
 	if err != nil {
 		return err
 	}
-	file, err := o.validateFile(command, session, currencies, arguments[0])
+	options, err := o.buildOptions(session, currencies, arguments[0])
+	if err != nil {
+		return err
+	}
+	if options.Journal, err = o.openJournal(command, session); err != nil {
+		return err
+	} else if options.Journal != nil {
+		defer options.Journal.Close()
+	}
+	holdIndex := &indexSession{clientSession: session, command: command, options: &indexOptions{clientOptions: o.clientOptions, path: o.indexPath}}
+	options.OpenCurrentIndex = holdIndex.openForHolds
+	defer holdIndex.closeIndex()
+	file, err := o.validateFile(command, session, options, arguments[0])
 	if err != nil {
 		return err
 	}
@@ -108,36 +140,87 @@ func (o *importOptions) runImport(command *cobra.Command, session *clientSession
 	return err
 }
 
-func (o *importOptions) validateFile(command *cobra.Command, session *clientSession, currencies money.Currencies, path string) (*importer.File, error) {
-	progress := newProgressPrinter(command)
-	options := importer.Options{
-		Options: paymentfile.Options{Currencies: currencies, DecimalSeparator: o.decimalSeparator, AllowsNumericIDs: o.allowsNumericIDs}, Signer: session.profile.Signer,
-		OnProgress: func(paymentCount int) { progress.printProgress("validated %d payments", paymentCount) },
+func (o *importOptions) buildOptions(session *clientSession, currencies money.Currencies, path string) (options importer.Options, err error) {
+	options = importer.Options{
+		Options: paymentfile.Options{Currencies: currencies, DecimalSeparator: o.decimalSeparator, AllowsNumericIDs: o.allowsNumericIDs},
+		Signer:  session.profile.Signer, SkipsAccounts: o.skipsNetworkChecks,
+		IsAtomic: o.isAtomic, IsHeld: o.isHeld, HoldLifetime: o.holdLifetime, DeadlineMargin: o.timeout + batchLifetimeMargin,
 	}
-	if !o.skipsNetworkChecks {
+	if !o.isDryRun || !o.skipsNetworkChecks {
 		options.Client, options.Verifier = session.Client, session.verifier
 	}
-	for _, inputPath := range []string{path, o.agentsPath} {
+	if o.holdLifetime < time.Second || o.holdLifetime.Milliseconds() > chain.MaxExpiryMs {
+		return options, fmt.Errorf("--hold-for %v must be from 1s to %v", o.holdLifetime, chain.MaxExpiryMs*time.Millisecond)
+	}
+	if o.timeZone != "" {
+		if options.TimeZone, err = time.LoadLocation(o.timeZone); err != nil {
+			return options, fmt.Errorf("--time-zone: %w", err)
+		}
+	}
+	firm := session.profile.Signer
+	for _, inputPath := range []string{path, o.agentsPath, o.getJournalPath(firm), o.getIndexPath(firm)} {
 		inputInfo, _ := os.Stat(inputPath)
 		if resultsInfo, _ := os.Stat(o.resultsPath); os.SameFile(inputInfo, resultsInfo) {
-			return nil, fmt.Errorf("--results would replace the input file %s", inputPath)
+			return options, fmt.Errorf("--results would replace the input file %s", inputPath)
 		}
 	}
-	if o.agentsPath != "" {
-		agentsFile, err := os.Open(o.agentsPath)
-		if err != nil {
-			return nil, err
-		}
-		defer agentsFile.Close()
-		if options.Agents, err = paymentfile.ReadAgentMap(agentsFile); err != nil {
-			return nil, fmt.Errorf("%s: %w", o.agentsPath, err)
-		}
+	if o.agentsPath == "" {
+		return options, nil
 	}
+	agentsFile, err := os.Open(o.agentsPath)
+	if err != nil {
+		return options, err
+	}
+	defer agentsFile.Close()
+	if options.Agents, err = paymentfile.ReadAgentMap(agentsFile); err != nil {
+		return options, fmt.Errorf("%s: %w", o.agentsPath, err)
+	}
+	return options, nil
+}
+
+func (o *importOptions) getJournalPath(firm string) string {
+	return cmp.Or(o.journalPath, o.getFirmFilePath(firm, ".imports"))
+}
+
+func (o *importOptions) getIndexPath(firm string) string {
+	return cmp.Or(o.indexPath, o.getFirmFilePath(firm, indexExtension))
+}
+
+// openJournal returns nil for a dry run that has no journal to read.
+func (o *importOptions) openJournal(command *cobra.Command, session *clientSession) (*importer.Journal, error) {
+	path := o.getJournalPath(session.profile.Signer)
+	if _, err := os.Stat(path); o.isDryRun && errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	ctx, onWait, stop := o.startLockWait(command, path)
+	defer stop()
+	journal, err := importer.OpenJournal(ctx, path, session.verifier.GetChainID(), session.profile.Signer, onWait)
+	if err != nil {
+		return nil, fmt.Errorf("%w; --journal names another file", err)
+	}
+	return journal, nil
+}
+
+// validateFile reads the index as it is: a catch-up could delay the payments by a week of blocks.
+func (o *importOptions) validateFile(command *cobra.Command, session *clientSession, options importer.Options, path string) (*importer.File, error) {
 	input, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer input.Close()
+	indexPath, progress := o.getIndexPath(options.Signer), newProgressPrinter(command)
+	if _, err := os.Stat(indexPath); err == nil {
+		ctx, onWait, stop := o.startLockWait(command, indexPath)
+		defer stop()
+		if options.Index, err = history.Open(ctx, indexPath, session.verifier.GetChainID(), options.Signer, onWait); err != nil {
+			return nil, err
+		}
+		defer options.Index.Close()
+		options.Index.UseKeyring(session.GetKeyring())
+	} else if o.indexPath != "" {
+		return nil, fmt.Errorf("--index: %w", err)
+	}
+	options.OnProgress = func(paymentCount int) { progress.printProgress("validated %d payments", paymentCount) }
 	return importer.Validate(command.Context(), input, options)
 }
 
@@ -154,9 +237,9 @@ func (o *importOptions) submitFile(command *cobra.Command, session *clientSessio
 		summary, err = file.Submit(command.Context(), session.Client, func(result *importer.Result) error {
 			resultCount++
 			progress.printProgress("finished %d of %d payments", resultCount, file.PaymentCount)
-			if result.Outcome != client.OutcomeSettled.String() && (result.IsFinal() || result.Reason != 0) {
+			if result.Outcome != client.OutcomeSettled.String() && (result.IsFinal() || result.Reason != "") {
 				if unsettledCount++; unsettledCount <= maxPrintedProblems {
-					command.PrintErrf("line %d: id %q: %s\n", result.Line, result.Operation.ID, operationView{Outcome: result.Outcome, Reason: result.Reason.String()}.describeOutcome())
+					command.PrintErrf("line %d: id %q: %s\n", result.Line, result.Operation.ID, describeResult(result))
 				}
 			}
 			return results.WriteResult(result)
@@ -169,10 +252,33 @@ func (o *importOptions) submitFile(command *cobra.Command, session *clientSessio
 		return summary, err
 	case unknownCount > 0:
 		return summary, exitCodeError{errors.Join(fmt.Errorf("%d payments have no outcome; importing the same file again is safe", unknownCount), summary.StopCause), exitPending}
+	case summary.Outcomes[importer.OutcomeHeld] > 0:
+		return summary, exitCodeError{fmt.Errorf("%d payments are held until their payees accept them; import the same file again for their outcomes",
+			summary.Outcomes[importer.OutcomeHeld]), exitPending}
 	case unsettledCount > 0:
 		return summary, exitCodeError{fmt.Errorf("%d of %d payments did not settle", unsettledCount, file.PaymentCount), exitNotSettled}
 	}
 	return summary, nil
+}
+
+// openForHolds returns the index as current as it can be, or nil. Without it, the holds of an import are reported as held.
+func (s *indexSession) openForHolds() *history.Index {
+	err := s.openIndex()
+	if err == nil {
+		err = s.catchUp(0)
+	}
+	if err != nil {
+		s.command.PrintErrln("cannot tell which holds have ended:", formatError(err))
+	}
+	return s.index
+}
+
+func describeResult(result *importer.Result) string {
+	if result.Reason == importer.ReasonPossibleDuplicate {
+		return fmt.Sprintf("conflict (%s): nothing moved, because the payment that settled in block %d at index %d has its identifier and "+
+			"amount; if this is another payment, give it new identifiers", result.Reason, result.Position.Height, result.Position.Index)
+	}
+	return operationView{Outcome: result.Outcome, Reason: result.Reason}.describeOutcome()
 }
 
 func (o *importOptions) printView(command *cobra.Command, view importView) error {

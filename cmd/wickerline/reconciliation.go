@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -94,9 +95,7 @@ func followChain(session *indexSession) error {
 		case err != nil:
 			session.command.PrintErrln("will retry:", formatError(err))
 		}
-		if err = session.index.Close(); err != nil {
-			return err
-		}
+		session.closeIndex()
 		for isOpen := false; !isOpen; isOpen = err == nil {
 			select {
 			case <-ctx.Done():
@@ -184,7 +183,14 @@ func (p historyPage) writeTable(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "TIME\tKIND\tAMOUNT\tBALANCE\tCOUNTERPARTY\tID\tMEMO")
 	for _, line := range p.Entries { // The memo is quoted, since it may hold terminal control characters.
-		fmt.Fprintf(table, "%s\t%s\t%s %s\t%s\t%s\t%s\t%q\n", line.Time, line.Kind, line.Amount, line.Currency, line.Balance, line.Counterparty, line.ID, line.Memo)
+		amount, memo := line.Amount+" "+line.Currency, strconv.Quote(line.Memo)
+		if line.MinorUnits == 0 && line.HeldAmount != "" {
+			amount = "(" + line.HeldAmount + " " + line.Currency + ")"
+		}
+		if line.HasUnreadableDetails {
+			memo = "(encrypted)"
+		}
+		fmt.Fprintln(table, strings.Join([]string{line.Time, line.Kind, amount, line.Balance, line.Counterparty, line.ID, memo}, "\t"))
 	}
 	if p.NextBefore != "" {
 		fmt.Fprintf(table, "older entries: --before %s\n", p.NextBefore)
@@ -202,7 +208,7 @@ func parseOptionalCursor(text string) (*client.Cursor, error) {
 
 func newStatementCommand() *cobra.Command {
 	options, periodFlags := new(indexOptions), new(periodOptions)
-	var outputPath string
+	var outputPath, camtVersion string
 	command := &cobra.Command{
 		Use:   "statement ACCOUNT",
 		Short: "Write an account's statement for a period, as CSV or camt.053",
@@ -212,9 +218,13 @@ func newStatementCommand() *cobra.Command {
 	}
 	periodFlags.addFlags(command)
 	command.Flags().StringVar(&outputPath, "output", "", "write to `FILE`: camt.053 if its name ends in .xml, else CSV (default: CSV on standard output)")
+	command.Flags().StringVar(&camtVersion, "camt-version", "08", "08 or 02: the `VERSION` of camt.053.001; 02 holds fewer details")
 	return options.attachIndex(command, func(session *indexSession, arguments []string) error {
 		if options.isJSON {
 			return errors.New("a statement is CSV or camt.053; for JSON use `wickerline history`")
+		}
+		if camtVersion != "08" && camtVersion != "02" {
+			return fmt.Errorf("--camt-version %q must be 08 or 02", camtVersion)
 		}
 		period, err := periodFlags.preparePeriod(session)
 		if err != nil {
@@ -224,15 +234,19 @@ func newStatementCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		currency, err := session.findCurrency(statement.Currency)
-		if err != nil {
+		format := report.StatementFormat{IsVersion2: camtVersion == "02"}
+		format.Zone, _ = time.LoadLocation(periodFlags.zone) // preparePeriod has checked it.
+		if format.Currency, err = session.findCurrency(statement.Currency); err != nil {
 			return err
+		}
+		if !statement.HasAllHolds {
+			command.PrintErrln("the statement lists no open holds, since the index starts less than 30 days before its end")
 		}
 		write := report.WriteCSVStatement
 		if strings.EqualFold(filepath.Ext(outputPath), ".xml") {
 			write = report.WriteCamt053
 		}
-		return writeOutput(command, outputPath, func(output io.Writer) error { return write(output, statement, currency) })
+		return writeOutput(command, outputPath, func(output io.Writer) error { return write(output, statement, format) })
 	})
 }
 

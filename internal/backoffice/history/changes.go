@@ -101,19 +101,27 @@ func (c *changes) addBlock(block *client.CommittedBlock, blockEntries []client.E
 		entry.Currency = account.Currency
 		entries[index] = Entry{entry, account.Balance}
 	}
-	c.addEntries(entries)
 	c.state.ActiveBlockCount++
 	c.batch.Put(buildNumberKey(prefixProof, header.Height), codec.Encode(buildBlockProof(block, blockEntries)))
-	return nil
+	return c.addEntries(entries)
 }
 
 // addEntries adds entries of one block. Two calls for a block must start with different accounts.
-func (c *changes) addEntries(entries []Entry) {
+func (c *changes) addEntries(entries []Entry) error {
 	for index := range entries {
 		entry := &entries[index]
-		c.batch.Put(buildEntryKey(entry.Account, entry.Cursor), encodeEntry(entry))
-		if entry.Signer == c.state.Firm && entry.Cursor.Side == client.SideDebit && entry.Counterparty != "" {
-			c.batch.Put(appendCursor(buildIdentifierPrefix(entry.ID), entry.Cursor), []byte(entry.Account))
+		encoded, err := encodeEntry(entry)
+		if err != nil {
+			return err
+		}
+		if c.batch.Put(buildEntryKey(entry.Account, entry.Cursor), encoded); entry.HeldAmount != 0 {
+			c.addHoldEvent(entry)
+		}
+		isPayment := entry.Kind == client.KindTransfer || entry.Kind == chain.KindHold || entry.Kind == chain.KindReturn
+		if isPayment && entry.Cursor.Side == client.SideDebit {
+			for _, identifier := range listIdentifiers(entry) {
+				c.batch.Put(appendCursor(buildIdentifierPrefix(identifier), entry.Cursor), []byte(entry.Account))
+			}
 		}
 	}
 	first := &entries[0]
@@ -123,6 +131,7 @@ func (c *changes) addEntries(entries []Entry) {
 		codec.PutList(&w, flows)
 		c.batch.Put(append(buildNumberKey(prefixFlows, first.TimeMs), first.Account...), w.Buffer)
 	}
+	return nil
 }
 
 // sumFlows returns one flow per other firm, currency and direction, and another wherever a sum would overflow.

@@ -211,10 +211,17 @@ func TestParsePeriodStartsEachDayAtItsFirstInstant(t *testing.T) {
 
 func FuzzDecodeEntry(f *testing.F) {
 	key := buildEntryKey(mainAccount, client.Cursor{Height: 1, Side: client.SideDebit})
-	f.Add(key, encodeEntry(&Entry{Entry: client.Entry{ID: "a", Memo: "b"}}))
+	details := &chain.Details{Memo: "b", Elements: []chain.Element{{Name: "MsgId", Text: "c"}}}
+	seed, err := encodeEntry(&Entry{Entry: client.Entry{ID: "a", Memo: "b", Details: details, HeldAmount: 1, GroupID: "d"}})
+	require.NoError(f, err)
+	f.Add(key, seed)
 	f.Fuzz(func(t *testing.T, key, value []byte) {
-		if entry, _ := decodeEntry(mainAccount, key, value); entry != nil {
-			require.Equal(t, value, encodeEntry(entry))
+		if entry, _ := decodeEntry(mainAccount, key, value, true); entry != nil {
+			encoded, err := encodeEntry(entry)
+			require.NoError(t, err)
+			decoded, err := decodeEntry(mainAccount, key, encoded, true)
+			require.NoError(t, err)
+			require.Equal(t, []any{entry.Cursor, entry.ID, entry.Details}, []any{decoded.Cursor, decoded.ID, decoded.Details})
 		}
 	})
 }

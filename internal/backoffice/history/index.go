@@ -61,9 +61,10 @@ type Entry struct {
 
 // Index is an open index file. One process at a time has it open. It is not safe for concurrent use.
 type Index struct {
-	file  *os.File
-	tree  *btree.Tree
-	state State
+	file    *os.File
+	tree    *btree.Tree
+	state   State
+	keyring *client.Keyring
 	// lastReceipts caches the receipts of one block.
 	lastReceipts []client.Receipt
 }

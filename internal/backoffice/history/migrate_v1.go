@@ -149,17 +149,17 @@ func (m *migration) copyEntry(key, body []byte, number uint64) error {
 		return newDamageError("the entry before %s of %s is missing", cursor, account)
 	}
 	if len(m.run) > 0 && m.run[0].Cursor.Height != cursor.Height {
-		m.copyRun()
+		err = m.copyRun()
 	}
-	if m.run = append(m.run, *entry); number == m.entryCounts[account] {
-		m.copyRun()
-		m.copiedCount = 0
+	if m.run = append(m.run, *entry); err == nil && number == m.entryCounts[account] {
+		m.copiedCount, err = 0, m.copyRun()
 		delete(m.entryCounts, account)
 	}
-	return nil
+	return err
 }
 
-func (m *migration) copyRun() {
-	m.addEntries(m.run)
-	m.run = m.run[:0]
+func (m *migration) copyRun() error {
+	run := m.run
+	m.run = run[:0]
+	return m.addEntries(run)
 }

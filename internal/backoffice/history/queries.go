@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/btree"
 	"github.com/wickerline/wickerline/money"
 )
 
@@ -38,18 +39,6 @@ func (x *Index) findAccount(name string) (client.Account, error) {
 	return decodeAccount(name, value), err
 }
 
-// visitEntries visits the entries of account from firstHeight on, until visit returns false or an error.
-func (x *Index) visitEntries(account string, firstHeight uint64, visit func(*Entry) (bool, error)) error {
-	prefix, first := buildAccountPrefix(prefixEntry, account), buildHeightKey(account, firstHeight)
-	return x.tree.Ascend(prefix, first, func(key, value []byte) (bool, error) {
-		entry, err := decodeEntry(account, key, value)
-		if err != nil {
-			return false, err
-		}
-		return visit(entry)
-	})
-}
-
 // ListEntries returns up to limit entries of account that come before the cursor, newest first. A nil
 // cursor selects the newest. hasMore says whether older entries exist.
 func (x *Index) ListEntries(account string, before *client.Cursor, limit int) (entries []*Entry, hasMore bool, err error) {
@@ -67,27 +56,12 @@ func (x *Index) ListEntries(account string, before *client.Cursor, limit int) (e
 			if hasMore = len(entries) >= limit; hasMore {
 				return false, nil
 			}
-			entry, err := decodeEntry(account, key, value)
+			entry, err := x.decodeWholeEntry(account, key, value)
 			entries = append(entries, entry)
 			return true, err
 		})
 	})
 	return entries, hasMore, err
-}
-
-// FindPayments returns the debit entries of the firm's own payments that have identifier in any letter case.
-func (x *Index) FindPayments(identifier string) (entries []*Entry, err error) {
-	err = x.tree.Ascend(buildIdentifierPrefix(identifier), nil, func(key, account []byte) (bool, error) {
-		entryKey := buildEntryKey(string(account), decodeCursor(key))
-		value, err := x.tree.Get(entryKey)
-		if err != nil {
-			return false, err
-		}
-		entry, err := decodeEntry(string(account), entryKey, value)
-		entries = append(entries, entry)
-		return true, err
-	})
-	return entries, explainDamage(err)
 }
 
 // Statement is one account over one period. OpeningBalance plus the entries equals ClosingBalance.
@@ -99,6 +73,11 @@ type Statement struct {
 	IsFinal                        bool
 	OpeningBalance, ClosingBalance int64
 	Credits, Debits                money.Total // Both sums are positive.
+	// OpenHolds holds the outgoing and incoming holds that are open at the period's end, and HeldAmount the sum of the
+	// outgoing ones. Unless HasAllHolds, the index starts too late to know them.
+	OpenHolds   []*Entry
+	HeldAmount  int64
+	HasAllHolds bool
 
 	index   *Index
 	heights heightRange
@@ -120,17 +99,26 @@ func (x *Index) BuildStatement(account string, requested Period) (*Statement, er
 			return err
 		}
 		s.Currency, s.OpeningBalance, s.ClosingBalance = latest.Currency, latest.Balance, latest.Balance
+		if err := s.addOpenHolds(); err != nil {
+			return err
+		}
 		isFirst := true
-		return x.visitEntries(account, s.heights.first, func(entry *Entry) (bool, error) {
-			if isFirst {
+		return s.scanEntries(func(key, value []byte) (bool, error) {
+			entry, err := decodeEntry(account, key, value, false)
+			if err == nil && isFirst {
 				s.OpeningBalance, s.ClosingBalance, isFirst = entry.Balance-entry.Amount, entry.Balance-entry.Amount, false
 			}
-			if entry.Cursor.Height >= s.heights.end {
-				return false, nil
+			if err != nil || entry.Cursor.Height >= s.heights.end {
+				return false, err
 			}
 			return true, s.addEntry(entry)
 		})
 	})
+}
+
+// scanEntries visits the account's entries from the start of the period on.
+func (s *Statement) scanEntries(visit btree.Visitor) error {
+	return s.index.tree.Ascend(buildAccountPrefix(prefixEntry, s.Account), buildHeightKey(s.Account, s.heights.first), visit)
 }
 
 func (s *Statement) addEntry(entry *Entry) error {
@@ -147,11 +135,15 @@ func (s *Statement) addEntry(entry *Entry) error {
 
 // ReadEntries calls onEntry with each credit and debit of the statement, oldest first.
 func (s *Statement) ReadEntries(onEntry func(*Entry) error) error {
-	return explainDamage(s.index.visitEntries(s.Account, s.heights.first, func(entry *Entry) (bool, error) {
-		if isInPeriod := entry.Cursor.Height < s.heights.end; !isInPeriod || entry.Amount == 0 {
-			return isInPeriod, nil
+	return explainDamage(s.scanEntries(func(key, value []byte) (bool, error) {
+		if decodeCursor(key).Height >= s.heights.end {
+			return false, nil
 		}
-		return true, onEntry(entry)
+		entry, err := s.index.decodeWholeEntry(s.Account, key, value)
+		if err == nil && entry.Amount != 0 {
+			err = onEntry(entry)
+		}
+		return true, err
 	}))
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"strings"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/codec"
 )
@@ -17,6 +18,7 @@ const (
 	prefixBlockTime  = 't' // Block time: the height, for blocks with entries.
 	prefixFlows      = 'f' // Block time, account name: the flows of that block, from that account on.
 	prefixIdentifier = 'i' // Hash of an identifier, cursor: the account, for payments that the firm made.
+	prefixHold       = 'h' // Account name, 0, expiry, signer, 0, ID, 0, cursor: the time and kind of a hold's event.
 	prefixProof      = 'p' // Height: the blockProof.
 	prefixEpoch      = 'c' // Epoch number: the epoch change.
 )
@@ -40,16 +42,13 @@ const cursorBytes = 8 + 4 + 2 + 1
 
 func appendCursor(key []byte, cursor client.Cursor) []byte {
 	key = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(key, cursor.Height), uint32(cursor.Index))
-	return append(binary.BigEndian.AppendUint16(key, 0), byte(cursor.Side))
+	return append(binary.BigEndian.AppendUint16(key, uint16(cursor.Leg)), byte(cursor.Side))
 }
 
 // decodeCursor reads the cursor with which key ends.
 func decodeCursor(key []byte) client.Cursor {
 	r := codec.NewReader(key[max(len(key)-cursorBytes, 0):])
-	cursor := client.Cursor{Height: r.ReadUint64(), Index: int(r.ReadUint32())}
-	r.ReadUint16()
-	cursor.Side = client.Side(r.ReadUint8())
-	return cursor
+	return client.Cursor{Height: r.ReadUint64(), Index: int(r.ReadUint32()), Leg: int(r.ReadUint16()), Side: client.Side(r.ReadUint8())}
 }
 
 func buildAccountPrefix(prefix byte, account string) []byte {
@@ -71,7 +70,17 @@ func buildIdentifierPrefix(identifier string) []byte {
 	return append(append(make([]byte, 0, 9+cursorBytes), prefixIdentifier), digest[:8]...)
 }
 
-func encodeEntry(entry *Entry) []byte {
+// The flags that say which optional fields follow in an entry.
+const (
+	hasHold = 1 << iota
+	hasOriginal
+	hasGroup
+	hasUnreadableDetails
+	hasDetails
+	hasOriginalDetails
+)
+
+func encodeEntry(entry *Entry) ([]byte, error) {
 	w := &codec.Writer{Buffer: make([]byte, 0, 48+len(entry.Counterparty)+len(entry.Signer)+len(entry.ID)+len(entry.Memo))}
 	w.PutInt64(entry.TimeMs)
 	w.PutUint8(uint8(entry.Kind))
@@ -82,7 +91,40 @@ func encodeEntry(entry *Entry) []byte {
 	w.PutString8(entry.Signer)
 	w.PutString8(entry.ID)
 	w.PutString16(entry.Memo)
-	return w.Buffer
+	flagsOffset := len(w.Buffer)
+	w.PutUint8(0)
+	setFlag := func(flag byte, isSet bool) bool {
+		if isSet {
+			w.Buffer[flagsOffset] |= flag
+		}
+		return isSet
+	}
+	if setFlag(hasHold, entry.HeldAmount != 0) {
+		w.PutInt64(entry.HeldAmount)
+		w.PutInt64(entry.ExpiresAtMs)
+	}
+	if setFlag(hasOriginal, entry.OriginalID != "") {
+		w.PutString8(entry.OriginalSigner)
+		w.PutString8(entry.OriginalID)
+	}
+	if setFlag(hasGroup, entry.GroupID != "") {
+		w.PutString8(entry.GroupSigner)
+		w.PutString8(entry.GroupID)
+	}
+	setFlag(hasUnreadableDetails, entry.HasUnreadableDetails)
+	putDetails := func(details *chain.Details) error {
+		encoded, err := details.Encode()
+		w.PutBytes32(encoded)
+		return err
+	}
+	var err error
+	if setFlag(hasDetails, entry.Details != nil) {
+		err = putDetails(&chain.Details{Elements: entry.Details.Elements}) // Its memo is the entry's.
+	}
+	if setFlag(hasOriginalDetails, entry.OriginalDetails != nil) && err == nil {
+		err = putDetails(entry.OriginalDetails)
+	}
+	return w.Buffer, err
 }
 
 // readEntryFields reads the fields that format versions 1 and 2 share.
@@ -98,9 +140,35 @@ func readEntryFields(r *codec.Reader, account string, cursor client.Cursor) *Ent
 	return entry
 }
 
-func decodeEntry(account string, key, value []byte) (*Entry, error) {
+// decodeEntry skips the details, which take most of its time, unless needsDetails is set.
+func decodeEntry(account string, key, value []byte, needsDetails bool) (*Entry, error) {
 	r := codec.NewReader(value)
-	entry := readEntryFields(r, account, decodeCursor(key))
+	entry, flags := readEntryFields(r, account, decodeCursor(key)), r.ReadUint8()
+	if flags&hasHold != 0 {
+		entry.HeldAmount, entry.ExpiresAtMs = r.ReadInt64(), r.ReadInt64()
+	}
+	if flags&hasOriginal != 0 {
+		entry.OriginalSigner, entry.OriginalID = r.ReadString8(), r.ReadString8()
+	}
+	if flags&hasGroup != 0 {
+		entry.GroupSigner, entry.GroupID = r.ReadString8(), r.ReadString8()
+	}
+	entry.HasUnreadableDetails = flags&hasUnreadableDetails != 0
+	readDetails := func(flag byte) (details *chain.Details) {
+		if flags&flag == 0 {
+			return nil
+		}
+		if encoded := r.ReadBytes32(); needsDetails {
+			var err error
+			if details, err = chain.DecodeDetails(encoded); err != nil {
+				r.Fail("%v", err)
+			}
+		}
+		return details
+	}
+	if entry.Details, entry.OriginalDetails = readDetails(hasDetails), readDetails(hasOriginalDetails); entry.Details != nil {
+		entry.Details.Memo = entry.Memo
+	}
 	if err := r.Finish(); err != nil {
 		return nil, newDamageError("an entry of %s has a %v", account, err)
 	}

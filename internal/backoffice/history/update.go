@@ -23,8 +23,6 @@ type Source struct {
 	OnProgress func(height, lastHeight uint64)
 }
 
-var errReachedHeight = errors.New("reached the last requested height")
-
 // CatchUp indexes every block up to lastHeight. A new index starts at genesis. If it fails, it keeps the blocks
 // that it has read.
 func (x *Index) CatchUp(ctx context.Context, source Source, lastHeight uint64) error {
@@ -44,22 +42,16 @@ func (x *Index) CatchUp(ctx context.Context, source Source, lastHeight uint64) e
 		return pending.commit()
 	}
 	var writeErr error
-	onEntries := func(block *client.CommittedBlock, entries []client.Entry) error {
+	err := source.Client.ReadBlocks(ctx, x.state.Height+1, lastHeight, func(block *client.CommittedBlock) error {
+		entries := client.DecryptEntries(block, x.state.Firm, source.Client.GetKeyring())
 		if writeErr = pending.addBlock(block, entries); writeErr == nil && pending.isFull() {
 			writeErr = commit()
 		}
 		if source.OnProgress != nil {
 			source.OnProgress(block.Header.Height, lastHeight)
 		}
-		if writeErr == nil && block.Header.Height == lastHeight {
-			return errReachedHeight
-		}
 		return writeErr
-	}
-	err := source.Client.StreamEntries(ctx, x.state.Firm, client.Cursor{Height: x.state.Height}, onEntries)
-	if errors.Is(err, errReachedHeight) {
-		err = nil
-	}
+	})
 	if writeErr == nil && pending.state.Height > x.state.Height {
 		writeErr = commit()
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 )
 
@@ -43,6 +44,10 @@ func (v *validator) checkAccounts() error {
 			v.reportProblem(v.accounts[use], "account %s does not exist (names are case-sensitive)", use.name)
 		} else if page[index].Currency != use.currency {
 			v.reportProblem(v.accounts[use], "account %s holds %s, and the payment is in %s", use.name, page[index].Currency, use.currency)
+		} else if page[index].RequiresHolds && chain.GetAccountFirm(use.name) != v.options.Signer {
+			if v.screenedAccounts[use.name] = true; v.options.IsAtomic {
+				v.reportProblem(v.accounts[use], "account %s requires holds, which an all-or-nothing file cannot have", use.name)
+			}
 		}
 	}
 	return nil

@@ -1,13 +1,14 @@
 // Package importer validates a payment file as a whole and then settles its payments.
 //
-// It keeps no record of earlier imports. The ledger's rule of one outcome per ID makes a second import
-// return the first one's results, and its limit on an operation's age covers IDs that it has forgotten.
+// The ledger's rule of one outcome per ID makes a second import of a file return the first one's results, on any
+// machine. A payment that comes again with another ID or date is found through the Journal and the firm's index.
 package importer
 
 import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
 	"github.com/wickerline/wickerline/money"
 )
@@ -30,12 +32,32 @@ type Options struct {
 	paymentfile.Options
 	// Signer is the firm whose accounts the file debits.
 	Signer string
-	// Client, if not nil, lets Validate check accounts and dates against the network.
+	// Client, if not nil, lets Validate check accounts, dates and returns against the network. Submit requires that.
 	Client *client.Client
+	// SkipsAccounts leaves the check of accounts, and of the age of payments, to the ledger.
+	SkipsAccounts bool
+	// Journal and Index, where not nil, reveal earlier imports of a payment.
+	Journal *Journal
+	Index   *history.Index
+	// OpenCurrentIndex, if not nil, returns the firm's index at a current height, or nil. Submit calls it at most once,
+	// to learn how the holds of an earlier import have ended.
+	OpenCurrentIndex func() *history.Index
+	// IsAtomic settles all payments or none.
+	IsAtomic bool
+	// IsHeld sends every payment as a hold, not only those to an account that requires it. Each lasts HoldLifetime.
+	IsHeld       bool
+	HoldLifetime time.Duration
+	// DeadlineMargin is the longest time from the submission of a payment to its execution.
+	DeadlineMargin time.Duration
 	// Verifier is Client's.
 	Verifier *client.Verifier
 	// OnProgress, if not nil, receives the number of payments read so far.
 	OnProgress func(paymentCount int)
+}
+
+// isTooLate reports whether a payment that is submitted at nowMs could execute at or after deadlineMs, if that is not 0.
+func (o *Options) isTooLate(deadlineMs, nowMs int64) bool {
+	return deadlineMs != 0 && nowMs+o.DeadlineMargin.Milliseconds() >= deadlineMs
 }
 
 // File is a payment file that has been read to its end. Its valid payments are held in a temporary
@@ -48,46 +70,59 @@ type File struct {
 	Problems     []paymentfile.Problem
 	ProblemCount int
 
-	spool *spool
+	options                      Options
+	instructions, journalRecords *spool
+	// screenedAccounts holds the credit accounts of other firms that require holds.
+	screenedAccounts map[string]bool
 }
 
-// Close removes the temporary file.
-func (f *File) Close() error { return f.spool.close() }
+// Close removes the temporary files.
+func (f *File) Close() error { return errors.Join(f.instructions.close(), f.journalRecords.close()) }
 
 // validator is the paymentfile.Handler that builds a File.
 type validator struct {
 	*File
-	ctx     context.Context
-	options Options
-	// nowMs and retention are zero without a client.
-	nowMs     int64
-	retention time.Duration
-	// linesByID holds a 128-bit hash of each ID, which takes half the memory of the text.
-	linesByID map[[16]byte]int
+	ctx context.Context
+	// blockTimeMs is the time of the latest block, before which nothing can settle; nowMs is the later of it and the
+	// local clock. Without a client, both are the local clock, and retention and horizonMs are zero.
+	blockTimeMs, nowMs, horizonMs int64
+	retention                     time.Duration
+	// linesByID holds a 128-bit hash of each identifier, which takes half the memory of the text.
+	linesByID map[[16]byte]int32
 	accounts  map[accountUse]int // The line of the first use.
+	// lateCount counts the payments whose settlement date is over.
+	lateCount int
+	// firstPrivateLine is that of the first payment with a memo or details, or 0.
+	firstPrivateLine int
+	buffer           []byte
 }
 
 // Validate reads input completely. Problems in the file are in the result; an error means that it
 // could not be checked. The caller closes the result.
 func Validate(ctx context.Context, input io.Reader, options Options) (*File, error) {
+	nowMs := time.Now().UnixMilli()
 	v := &validator{
-		File: &File{Totals: make(money.Totals)}, ctx: ctx, options: options,
-		linesByID: make(map[[16]byte]int), accounts: make(map[accountUse]int),
+		File: &File{Totals: make(money.Totals), options: options, screenedAccounts: make(map[string]bool)},
+		ctx:  ctx, blockTimeMs: nowMs, nowMs: nowMs, linesByID: make(map[[16]byte]int32), accounts: make(map[accountUse]int),
 	}
 	if options.Client != nil {
 		latest, err := options.Client.GetCommit(ctx, 0)
 		if err != nil {
 			return nil, fmt.Errorf("read the latest block: %w", err)
 		}
-		v.nowMs = max(time.Now().UnixMilli(), latest.Header.TimeMs)
+		v.blockTimeMs, v.nowMs = latest.Header.TimeMs, max(nowMs, latest.Header.TimeMs)
 		v.retention = time.Duration(options.Verifier.GetLatestEpoch().Parameters.IDRetentionMs) * time.Millisecond
+		v.horizonMs = v.nowMs - v.retention.Milliseconds()
 	}
 	var err error
-	if v.spool, err = createSpool(); err != nil {
-		return nil, err
+	if v.instructions, err = createSpool(); err == nil {
+		v.journalRecords, err = createSpool()
 	}
-	if err = paymentfile.Read(input, options.Options, v); err == nil && options.Client != nil {
-		err = v.checkAccounts()
+	if err == nil {
+		err = paymentfile.Read(input, options.Options, v)
+	}
+	if err == nil && options.Client != nil {
+		err = v.checkWithNetwork()
 	}
 	if err != nil {
 		_ = v.Close()
@@ -95,6 +130,9 @@ func Validate(ctx context.Context, input io.Reader, options Options) (*File, err
 	}
 	if v.PaymentCount == 0 && v.ProblemCount == 0 {
 		v.HandleProblem(paymentfile.Problem{Line: 1, Message: "the file holds no payments"})
+	}
+	if v.lateCount > 0 {
+		v.HandleNotice(fmt.Sprintf("%d payments have a settlement date that is over; those that are not paid yet settle now", v.lateCount))
 	}
 	slices.SortStableFunc(v.Problems, func(a, b paymentfile.Problem) int { return cmp.Compare(a.Line, b.Line) })
 	return v.File, nil
@@ -122,34 +160,89 @@ func (v *validator) HandlePayment(payment *paymentfile.Payment) error {
 	if v.options.OnProgress != nil {
 		v.options.OnProgress(v.PaymentCount)
 	}
-	digest := sha256.Sum256([]byte(operation.ID))
-	if earlierLine, isRepeated := v.linesByID[[16]byte(digest[:])]; isRepeated {
-		v.reportProblem(payment.Line, "id %q is already used on line %d", operation.ID, earlierLine)
-	} else {
-		v.linesByID[[16]byte(digest[:])] = payment.Line
+	v.checkIsUnique(payment.Line, operation.ID)
+	if payment.SecondID != "" && payment.SecondID != operation.ID {
+		v.checkIsUnique(payment.Line, payment.SecondID)
 	}
 	if chain.GetAccountFirm(operation.Debit) != v.options.Signer {
 		v.reportProblem(payment.Line, "id %q debits %s, which is not an account of the signer %q", operation.ID, operation.Debit, v.options.Signer)
 	} else if operation.Debit == operation.Credit {
 		v.reportProblem(payment.Line, "id %q debits and credits the same account, %s", operation.ID, operation.Debit)
 	}
-	if v.options.Client != nil {
-		v.checkDates(payment)
+	if v.firstPrivateLine == 0 && (operation.Memo != "" || operation.Details != nil) {
+		v.firstPrivateLine = payment.Line
+	}
+	if v.options.IsAtomic && (v.PaymentCount == chain.MaxGroupLegs+1 || payment.Original != nil) {
+		v.reportProblem(payment.Line, "an all-or-nothing file has at most %d payments, and no returns", chain.MaxGroupLegs)
+	}
+	v.checkDates(payment)
+	if v.options.Client != nil && !v.options.SkipsAccounts {
 		v.recordAccountUse(payment.Line, operation.Debit, operation.Currency)
 		v.recordAccountUse(payment.Line, operation.Credit, operation.Currency)
 	}
-	return cmp.Or(v.ctx.Err(), v.spool.appendPayment(payment))
+	return cmp.Or(v.ctx.Err(), v.storeInstruction(&instruction{Payment: *payment}))
 }
 
-func (v *validator) checkDates(payment *paymentfile.Payment) {
-	formatTime := func(timeMs int64) string { return time.UnixMilli(timeMs).UTC().Format(time.RFC3339) }
-	switch operation := &payment.Operation; {
-	case operation.CreatedAtMs < v.nowMs-v.retention.Milliseconds():
-		v.reportProblem(payment.Line, "id %q was created at %s, more than the network's ID retention of %v ago; an earlier import may have paid it, so check a statement before you give it a new date",
-			operation.ID, formatTime(operation.CreatedAtMs), v.retention)
-	case operation.CreatedAtMs > v.nowMs:
-		v.reportProblem(payment.Line, "id %q has the creation time %s, which is in the future", operation.ID, formatTime(operation.CreatedAtMs))
-	case payment.NotBeforeMs > v.nowMs:
-		v.reportProblem(payment.Line, "id %q has a settlement date in the future, and transfers settle at once; import the file on that date", operation.ID)
+func (v *validator) storeInstruction(i *instruction) error {
+	err := v.checkEarlierImports(i)
+	if err == nil && i.Original != nil && v.options.Client != nil {
+		err = v.findReturnedPayment(i)
 	}
+	if err == nil {
+		v.buffer, err = i.appendEncoding(v.buffer[:0])
+	}
+	if err == nil {
+		err = v.instructions.appendRecord(v.buffer)
+	}
+	return err
+}
+
+func (v *validator) checkIsUnique(line int, identifier string) {
+	normalized, _ := normalizeIdentifier(identifier)
+	digest := sha256.Sum256([]byte(normalized))
+	if earlierLine, isRepeated := v.linesByID[[16]byte(digest[:])]; isRepeated {
+		v.reportProblem(line, "id %q is already used on line %d", identifier, earlierLine)
+	} else {
+		v.linesByID[[16]byte(digest[:])] = int32(line)
+	}
+}
+
+func formatTime(timeMs int64) string { return time.UnixMilli(timeMs).UTC().Format(time.RFC3339) }
+
+func (v *validator) checkDates(payment *paymentfile.Payment) {
+	switch line, operation := payment.Line, &payment.Operation; {
+	case payment.NotBeforeMs > v.blockTimeMs:
+		v.reportProblem(line, "id %q must not settle before %s, and payments settle at once; import the file from then on",
+			operation.ID, formatTime(payment.NotBeforeMs))
+	case v.options.isTooLate(payment.DeadlineMs, v.nowMs):
+		v.reportProblem(line, "id %q must settle before %s, which is past or less than %v away; a statement shows whether an earlier import paid it",
+			operation.ID, formatTime(payment.DeadlineMs), v.options.DeadlineMargin)
+	case operation.CreatedAtMs < v.horizonMs && !v.options.SkipsAccounts:
+		v.reportProblem(line, "id %q is dated %s, more than the network's ID retention of %v ago; an earlier import may have paid it, "+
+			"so check a statement before you give it a new date", operation.ID, formatTime(operation.CreatedAtMs), v.retention)
+	case operation.CreatedAtMs > v.nowMs:
+		v.reportProblem(line, "id %q has the creation time %s, which is in the future", operation.ID, formatTime(operation.CreatedAtMs))
+	case payment.SettlementDayEndMs != 0 && payment.SettlementDayEndMs <= v.nowMs:
+		v.lateCount++
+	}
+}
+
+// checkWithNetwork finds, before anything is submitted, what would otherwise stop the import part of the way.
+func (v *validator) checkWithNetwork() error {
+	if err := v.checkAccounts(); err != nil {
+		return err
+	}
+	if v.firstPrivateLine != 0 {
+		probe := client.NewTransfer(v.options.Signer+"/a", v.options.Signer+"/b", 1, "EUR")
+		probe.Memo = "probe"
+		if _, err := v.options.Client.EncryptDetails(v.ctx, probe); errors.Is(err, client.ErrNoPrivateDetails) {
+			v.reportProblem(v.firstPrivateLine, "%v", err)
+		}
+	}
+	if v.options.IsAtomic && v.ProblemCount == 0 && v.PaymentCount > 0 {
+		if _, _, err := v.buildGroup(v.ctx, v.options.Client); err != nil {
+			v.reportProblem(1, "the file cannot settle as one group: %v", err)
+		}
+	}
+	return nil
 }

@@ -29,13 +29,15 @@ type fixture struct {
 	*apitest.Network
 	t       *testing.T
 	options Options
+	// journalPath is empty for a firm without a journal.
+	journalPath string
 }
 
 func startFixture(t *testing.T) *fixture {
 	network := apitest.Start(t, apitest.Options{})
 	config := network.GetClientConfig(0)
 	currencies := money.Currencies{"EUR": {Code: "EUR", Decimals: 2}, "JPY": {Code: "JPY"}}
-	return &fixture{network, t, Options{
+	return &fixture{Network: network, t: t, options: Options{
 		Options: paymentfile.Options{Currencies: currencies}, Signer: config.Signer, Client: apitest.NewClient(t, config), Verifier: config.Verifier,
 	}}
 }
@@ -54,7 +56,14 @@ func buildFile(rowCount int) string {
 }
 
 func (f *fixture) validate(text string) *File {
-	file, err := Validate(f.t.Context(), strings.NewReader(text), f.options)
+	options := f.options
+	if f.journalPath != "" {
+		journal, err := OpenJournal(f.t.Context(), f.journalPath, f.ChainID, options.Signer, func() {})
+		require.NoError(f.t, err)
+		f.t.Cleanup(func() { require.NoError(f.t, journal.Close()) })
+		options.Journal = journal
+	}
+	file, err := Validate(f.t.Context(), strings.NewReader(text), options)
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { require.NoError(f.t, file.Close()) })
 	return file
@@ -108,7 +117,7 @@ func TestSecondImportReturnsTheFirstResults(t *testing.T) {
 	require.Equal(t, "92233720368547788.07", file.Totals["EUR"].FormatSum(f.options.Currencies["EUR"]))
 	summary, first := f.submit(t.Context(), file)
 	require.Equal(t, Summary{Outcomes: map[string]int{"settled": 3000, "rejected": 1}}, summary)
-	require.Equal(t, chain.ReasonInsufficientFunds, first[3000].Reason)
+	require.Equal(t, chain.ReasonInsufficientFunds.String(), first[3000].Reason)
 
 	summary, second := f.submit(t.Context(), f.validate(strings.Replace(text, "0.01", "0.02", 1)))
 	require.Equal(t, Summary{Outcomes: map[string]int{"conflict": 1, "settled": 2999, "rejected": 1}, RepeatCount: 2999}, summary)
@@ -128,7 +137,7 @@ func TestPaymentToARemovedFirmIsReportedAsRejectedAndMovesNothing(t *testing.T) 
 	f.CommitContinuously(5 * time.Millisecond)
 	summary, results := f.submit(t.Context(), file)
 	require.Equal(t, map[string]int{"rejected": 1}, summary.Outcomes)
-	require.Equal(t, chain.ReasonUnknownCreditAccount, results[0].Reason)
+	require.Equal(t, chain.ReasonUnknownCreditAccount.String(), results[0].Reason)
 	f.requireCredited(0)
 }
 
@@ -148,7 +157,7 @@ func TestImportAMonthLaterPaysNothing(t *testing.T) {
 	_, results := f.submit(t.Context(), file)
 	require.False(t, results[0].IsFinal())
 	require.Equal(t, OutcomeRefused, results[0].Outcome)
-	require.Equal(t, chain.ReasonCreatedTooLongAgo, results[0].Reason)
+	require.Equal(t, chain.ReasonCreatedTooLongAgo.String(), results[0].Reason)
 
 	f.ClockOffsetMs.Store(31 * 24 * time.Hour.Milliseconds())
 	f.CommitBlock()

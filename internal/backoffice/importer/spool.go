@@ -2,22 +2,19 @@ package importer
 
 import (
 	"bufio"
-	"encoding/gob"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-
-	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
 )
 
 const spoolBufferBytes = 1 << 18
 
-// spool is a list of payments in a temporary file that has no name, so that no exit leaves it behind.
+// spool is a list of records in a temporary file that has no name, so that no exit leaves it behind.
 type spool struct {
-	file    *os.File
-	writer  *bufio.Writer
-	encoder *gob.Encoder
+	file   *os.File
+	writer *bufio.Writer
 }
 
 func createSpool() (*spool, error) {
@@ -28,26 +25,32 @@ func createSpool() (*spool, error) {
 	if err := os.Remove(file.Name()); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	writer := bufio.NewWriterSize(file, spoolBufferBytes)
-	return &spool{file, writer, gob.NewEncoder(writer)}, nil
+	return &spool{file, bufio.NewWriterSize(file, spoolBufferBytes)}, nil
 }
 
-func (s *spool) appendPayment(payment *paymentfile.Payment) error { return s.encoder.Encode(payment) }
+func (s *spool) appendRecord(record []byte) error {
+	_, _ = s.writer.Write(binary.AppendUvarint(s.writer.AvailableBuffer(), uint64(len(record)))) // An error recurs below.
+	_, err := s.writer.Write(record)
+	return err
+}
 
-// readPayments calls onPayment with every payment from the first, until it returns an error.
-func (s *spool) readPayments(onPayment func(*paymentfile.Payment) error) error {
+// readRecords calls onRecord with every record from the first, until it returns an error. It may keep the record.
+func (s *spool) readRecords(onRecord func([]byte) error) error {
 	if err := s.writer.Flush(); err != nil {
 		return err
 	}
-	decoder := gob.NewDecoder(bufio.NewReaderSize(io.NewSectionReader(s.file, 0, 1<<62), spoolBufferBytes))
+	reader := bufio.NewReaderSize(io.NewSectionReader(s.file, 0, 1<<62), spoolBufferBytes)
 	for {
-		payment := new(paymentfile.Payment)
-		err := decoder.Decode(payment)
+		byteCount, err := binary.ReadUvarint(reader)
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
+		record := make([]byte, byteCount)
 		if err == nil {
-			err = onPayment(payment)
+			_, err = io.ReadFull(reader, record)
+		}
+		if err == nil {
+			err = onRecord(record)
 		}
 		if err != nil {
 			return err
@@ -55,4 +58,9 @@ func (s *spool) readPayments(onPayment func(*paymentfile.Payment) error) error {
 	}
 }
 
-func (s *spool) close() error { return s.file.Close() }
+func (s *spool) close() error {
+	if s == nil {
+		return nil
+	}
+	return s.file.Close()
+}

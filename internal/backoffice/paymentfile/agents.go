@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/backoffice/iso20022"
 )
 
 var agentColumns = []string{"agent", "currency", "account"}
@@ -54,19 +55,36 @@ func ReadAgentMap(input io.Reader) (AgentMap, error) {
 }
 
 // findAccount looks up an agent by its BIC and by its member ID. If both are listed, they must agree.
-func (m AgentMap) findAccount(role string, agent *xmlAgent, currency string) (string, error) {
+//
+// Member IDs of different clearing systems collide, so a row may name the system, as in USABA:021000021. A row that
+// does not is accepted for one system per file, which usedSystems records unless it is nil.
+func (m AgentMap) findAccount(agent *chain.Element, currency string, usedSystems map[string]string) (string, error) {
 	if agent == nil {
-		return "", fmt.Errorf("the transaction names no %s", role)
+		return "", errors.New("the agent is missing")
 	}
-	bic, memberID := strings.TrimSpace(cmp.Or(agent.BICFI, agent.BIC)), strings.TrimSpace(agent.MemberID)
+	getText := func(path string) string { return iso20022.GetText(agent, path) }
+	bic, memberID := getText("FinInstnId/BICFI"), getText("FinInstnId/ClrSysMmbId/MmbId")
+	system := cmp.Or(getText("FinInstnId/ClrSysMmbId/ClrSysId/Cd"), getText("FinInstnId/ClrSysMmbId/ClrSysId/Prtry"))
 	byBIC, byMemberID := m[newAgentKey(bic, currency)], m[newAgentKey(memberID, currency)]
+	if system != "" {
+		qualifiedID := system + ":" + memberID
+		if account := m[newAgentKey(qualifiedID, currency)]; account != "" {
+			byMemberID = account
+		} else if byBIC == "" && byMemberID != "" && usedSystems != nil {
+			if usedSystems[memberID] = cmp.Or(usedSystems[memberID], system); usedSystems[memberID] != system || bic != "" {
+				return "", fmt.Errorf("%s %.80q may be another bank than member %.40q of the --agents file; give it a row of its own",
+					agent.Name, qualifiedID, memberID)
+			}
+		}
+		memberID = qualifiedID
+	}
 	switch {
 	case bic == "" && memberID == "":
-		return "", fmt.Errorf("%s has neither a BIC nor a clearing member ID", role)
+		return "", fmt.Errorf("%s has neither a BIC nor a clearing member ID", agent.Name)
 	case byBIC == "" && byMemberID == "":
-		return "", fmt.Errorf("%s %.40q has no %s account in the --agents file", role, cmp.Or(bic, memberID), currency)
+		return "", fmt.Errorf("%s %.80q has no %s account in the --agents file", agent.Name, cmp.Or(bic, memberID), currency)
 	case byBIC != "" && byMemberID != "" && byBIC != byMemberID:
-		return "", fmt.Errorf("%s has the account %s by its BIC and %s by its member ID", role, byBIC, byMemberID)
+		return "", fmt.Errorf("%s has the account %s by its BIC and %s by its member ID", agent.Name, byBIC, byMemberID)
 	}
 	return cmp.Or(byBIC, byMemberID), nil
 }

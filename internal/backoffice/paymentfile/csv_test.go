@@ -219,3 +219,21 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+func TestTypingSlipsThatShiftOrSwallowRowsAreProblems(t *testing.T) {
+	const start = "a,2027-01-06,acme/a,beta/a,"
+	for text, expected := range map[string]string{
+		csvHeader + start + "1,EUR,\"Order 17\n" + start + "2000,EUR,Monitor 27\"\n":              "line 2: a quoted value continues",
+		csvHeader + start + "1,EUR,\"Order 17\r\nb,,acme/a,27\"\n":                                "line 2: a quoted value continues",
+		"note," + csvHeader + "\"x," + start + "1,EUR,\ny\"," + start + "1,EUR,\n":                "line 2: a quoted value continues",
+		"id,created_at,debit_account,credit_account,currency,amount,memo\n" + start + "EUR,12,50": `the one amount "12,50"`,
+		"Value Date," + csvHeader: `the column "Value Date" may say when or whether to pay`,
+		csvHeader + "#N/" + strings.ToUpper(start[:1]) + start[1:] + "1,EUR,": "is a placeholder",
+	} {
+		actual := readText(t, text, Options{})
+		requireProblems(t, actual, expected)
+		require.Empty(t, actual.payments)
+	}
+	address := readText(t, csvHeader+start+"1,EUR,\"Acme Ltd\n1 High Street, Leeds, UK\"\n", Options{})
+	require.Len(t, address.payments, 1)
+}

@@ -47,9 +47,11 @@ func TestPacs008EnvelopesGiveTheSameTransfers(t *testing.T) {
 		{Kind: client.KindTransfer, ID: testUETR, CreatedAtMs: createdAtMs, Debit: "acme/EUR", Credit: "beta/EUR", Amount: 1250, Currency: "EUR", Memo: "Müller & Co rent"},
 		{Kind: client.KindTransfer, ID: "t-2", CreatedAtMs: createdAtMs, Debit: "acme/JPY", Credit: "beta/JPY", Amount: 500, Currency: "JPY", Memo: "e2e"},
 	}
+	expectedDetails := readText(t, plain, Options{Agents: readTestAgents(t)}).payments[0].Operation.Details
+	require.Equal(t, "BETAFRPPXXX", expectedDetails.GetText("CdtrAgt/FinInstnId/BICFI"))
 	for name, text := range map[string]string{
 		"plain":      plain,
-		"envelope":   "\ufeff<?xml version=\"1.0\"?>\n<!-- note --><Envelope><AppHdr><MsgId>other</MsgId></AppHdr>" + plain + "</Envelope>",
+		"envelope":   "\ufeff<?xml version=\"1.0\"?>\n<!-- note --><Envelope><Route>17</Route><AppHdr><BizMsgIdr>other</BizMsgIdr></AppHdr>" + plain + "</Envelope>",
 		"prefixed":   strings.NewReplacer("</", "</p:", "<", "<p:", "xmlns=", "xmlns:p=").Replace(plain),
 		"version 02": strings.ReplaceAll(plain, "BICFI", "BIC"),
 		"UTF-16":     encodeUTF16(`<?xml version="1.0" encoding="UTF-16"?>` + plain),
@@ -57,7 +59,10 @@ func TestPacs008EnvelopesGiveTheSameTransfers(t *testing.T) {
 	} {
 		actual := readText(t, text, Options{Agents: readTestAgents(t)})
 		require.Empty(t, actual.problems, name)
-		require.Equal(t, expected, actual.listOperations(), name)
+		operations := actual.listOperations()
+		require.Equal(t, expectedDetails, operations[0].Details, name)
+		operations[0].Details, operations[1].Details = nil, nil
+		require.Equal(t, expected, operations, name)
 		require.Equal(t, References{"m-1", "pacs.008.001.13", "", "e2e", "t-1", testUETR}, actual.payments[0].References, name)
 	}
 	require.Len(t, readText(t, "<Bulk>"+plain+plain+"</Bulk>", Options{Agents: readTestAgents(t)}).payments, 4)
@@ -93,17 +98,18 @@ func TestPacs008ProblemsNameTheirCause(t *testing.T) {
 		`CtrlSum is "1.0", and the transactions add up to 10`: buildMessage("<CtrlSum>1.0</CtrlSum>", 1, valid),
 		`TtlIntrBkSttlmAmt is in "USD"`:                       buildMessage(`<TtlIntrBkSttlmAmt Ccy="USD">10</TtlIntrBkSttlmAmt>`, 1, valid),
 		"neither UETR nor TxId":                               buildMessage("", 1, buildTransaction("", "EUR", "1", "")),
+		`TxId "NOTPROVIDED" is a placeholder`:                 buildMessage("", 1, buildTransaction("<TxId>NOTPROVIDED</TxId>", "EUR", "1", "")),
 		"must be a version 4 UUID":                            buildMessage("", 1, buildTransaction("<UETR>17</UETR>", "EUR", "1", "")),
-		"found 2 IntrBkSttlmAmt":                              buildMessage("", 1, buildTransaction("<TxId>a</TxId>", "EUR", "1", `<IntrBkSttlmAmt Ccy="EUR">2</IntrBkSttlmAmt>`)),
+		"IntrBkSttlmAmt is one element too many":              buildMessage("", 1, buildTransaction("<TxId>a</TxId>", "EUR", "1", `<IntrBkSttlmAmt Ccy="EUR">2</IntrBkSttlmAmt>`)),
 		`"OTHRFRPPXXX" has no EUR account`:                    buildMessage("", 1, strings.Replace(valid, "BETA", "OTHR", 1)),
 		"by its BIC and gamma/EUR by its member ID":           buildMessage("", 1, strings.Replace(valid, "</BICFI>", "</BICFI><ClrSysMmbId><MmbId>0042</MmbId></ClrSysMmbId>", 1)),
 		"line 2: CreDtTm":                                     strings.Replace(buildMessage("", 1, valid), "2027-01-06T", "", 1),
 		"line 4: malformed XML: unexpected EOF":               strings.TrimSuffix(buildMessage("", 1, valid), "</FIToFICstmrCdtTrf></Document>\n"),
 		"unexpected element CdtTrfTxInf":                      "<FIToFICstmrCdtTrf>" + valid,
-		"not a pacs.008 message":                              "<Document><FIToFIPmtStsRpt/></Document>",
+		"not a pacs.008 or pacs.004 message":                  "<Document><FIToFIPmtStsRpt/></Document>",
 		"invalid character entity":                            `<!DOCTYPE a [<!ENTITY b "c">]><a>&b;</a>`,
 		"nested more than":                                    strings.Repeat("<a>", 1000),
-		"the record has more than":                            "<a>" + strings.Repeat("b", 2*maxRecordBytes),
+		"the record has more than":                            "<a" + strings.Repeat("b", 2*maxRecordBytes),
 	} {
 		requireProblems(t, readText(t, text, Options{Agents: readTestAgents(t)}), expected)
 	}

@@ -1,4 +1,4 @@
-// Package paymentfile reads CSV and ISO 20022 pacs.008 files as transfers.
+// Package paymentfile reads CSV files and ISO 20022 pacs.008 and pacs.004 files as payments.
 //
 // A transfer's ID and creation time are functions of the file's bytes alone: no option, clock or
 // locale affects them. That is what lets the ledger recognize a second import of the same file.
@@ -14,6 +14,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -33,21 +34,43 @@ type Options struct {
 	// AllowsNumericIDs accepts CSV IDs such as 007. It is off because a spreadsheet changes them, which pays
 	// twice; turn it on for a file that no spreadsheet opens. See journal/back-office.md.
 	AllowsNumericIDs bool
-	// Agents is required for pacs.008.
+	// Agents is required for XML.
 	Agents AgentMap
+	// TimeZone is that of settlement dates and times without a zone. If it is nil, such a time is an error.
+	TimeZone *time.Location
 }
 
-// Payment is one CSV row or pacs.008 transaction.
+// Payment is one CSV row or ISO 20022 transaction.
 type Payment struct {
 	// Line is the line of the file on which the payment starts, counted from 1.
-	Line       int
+	Line int
+	// Operation is a transfer. That of a return has the return's own ID, amount and direction.
 	Operation  client.Operation
 	References References
-	// NotBeforeMs is the earliest start of a pacs.008 settlement date, or 0.
-	NotBeforeMs int64
+	// SecondID is the TxId of a payment whose ID is its UETR, or "".
+	SecondID string
+	// Original is nil unless the payment is a return.
+	Original *Original
+	// WrittenAtMs is the creation time that the file states. That of Operation is later for a forward-dated payment.
+	WrittenAtMs int64
+	// The payment settles from NotBeforeMs on and before DeadlineMs. SettlementDayEndMs is the end of its settlement
+	// date. Each is 0 if the file does not state it.
+	NotBeforeMs, DeadlineMs, SettlementDayEndMs int64
 }
 
-// References identify a pacs.008 transaction in a status report. They are empty for CSV.
+// Amount is minor units of a currency.
+type Amount struct {
+	MinorUnits int64
+	Currency   string
+}
+
+// Original is what a return says about the payment that it returns. It has UETR or TransactionID.
+type Original struct {
+	UETR, TransactionID, EndToEndID string
+	Amount                          Amount
+}
+
+// References identify an ISO 20022 transaction in a status report. They are empty for CSV.
 type References struct {
 	MessageID, MessageName                         string
 	InstructionID, EndToEndID, TransactionID, UETR string
@@ -70,7 +93,7 @@ type Handler interface {
 	HandleNotice(notice string)
 }
 
-// Read passes every payment and problem of a CSV or pacs.008 file to handler. It reads on after a
+// Read passes every payment and problem of a CSV or XML file to handler. It reads on after a
 // problem unless the file's structure is broken. It returns only errors of input and of handler.
 func Read(input io.Reader, options Options, handler Handler) error {
 	if separator := options.DecimalSeparator; separator != "" && separator != "." && separator != "," {
@@ -80,7 +103,7 @@ func Read(input io.Reader, options Options, handler Handler) error {
 	prefix, _ := source.Peek(512) // A read error recurs below.
 	read := readCSV
 	if bytes.HasPrefix(bytes.TrimSpace(prefix), []byte("<")) {
-		read = readPacs008
+		read = readXML
 	}
 	err := read(source, options, handler)
 	if problem, isProblem := errors.AsType[*Problem](err); isProblem {
@@ -123,6 +146,9 @@ func (s textSource) startRecord() { s.limit.byteCount = 0 }
 func reportPayment(handler Handler, payment *Payment, fieldErrors ...error) error {
 	if cmp.Or(fieldErrors...) == nil {
 		err := payment.Operation.Validate()
+		if err == nil && payment.Operation.Details != nil {
+			_, err = payment.Operation.EncodePlaintext()
+		}
 		if err == nil {
 			return handler.HandlePayment(payment)
 		}

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+
+	"github.com/wickerline/wickerline/chain"
 )
 
 // maxTitleLines is the number of non-blank lines that may precede the header row.
@@ -23,7 +25,8 @@ type table struct {
 	// cellIndexes holds, for each requested column, its index in a row, or -1 if it is absent.
 	cellIndexes    []int
 	ignoredColumns []string
-	values         []string
+	// cells is the current row, and values its requested columns.
+	cells, values []string
 }
 
 // normalizeColumnName makes "Debit Account" equal to "debit_account".
@@ -111,6 +114,24 @@ func (t *table) assignColumns(cells, columns []string, requiredCount int) error 
 	return nil
 }
 
+// hasSwallowedRow reports whether a cell has several lines, one of which has an account name after a delimiter, or
+// nearly the cells of a row.
+func (t *table) hasSwallowedRow(cell string) bool {
+	if !strings.ContainsAny(cell, "\r\n") {
+		return false
+	}
+	for line := range strings.FieldsFuncSeq(cell, func(character rune) bool { return character == '\r' || character == '\n' }) {
+		parts := strings.Split(line, string(t.reader.Comma))
+		isAccount := func(part string) bool {
+			return chain.ValidateAccount("", strings.TrimSpace(part)) == nil && strings.ContainsFunc(part, unicode.IsLetter)
+		}
+		if len(parts) >= max(t.cellCount-1, 2) || len(parts) >= 3 && slices.ContainsFunc(parts[1:], isAccount) {
+			return true
+		}
+	}
+	return false
+}
+
 // readRows calls onRow with the trimmed values of the requested columns of each non-blank row, and
 // onProblem for each malformed row. The slice of values is reused.
 func (t *table) readRows(onRow func(line int, values []string) error, onProblem func(Problem)) error {
@@ -133,6 +154,10 @@ func (t *table) readRows(onRow func(line int, values []string) error, onProblem 
 		line, _ = t.reader.FieldPos(0)
 		line += t.headerLine
 		if !slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) != "" }) {
+			continue
+		}
+		if t.cells = cells; slices.ContainsFunc(cells, t.hasSwallowedRow) {
+			onProblem(Problem{line, "a quoted value continues over lines that look like rows; look for a quote that is not closed"})
 			continue
 		}
 		// An exact count is the only sign of an unquoted 12,50 in a file that is delimited by commas.

@@ -2,140 +2,187 @@ package report
 
 import (
 	"cmp"
-	"crypto/rand"
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"strconv"
 	"strings"
+	"time"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/history"
-	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
+	"github.com/wickerline/wickerline/internal/backoffice/iso20022"
 	"github.com/wickerline/wickerline/money"
 )
 
-// Limits of camt.053's types.
 const (
-	maxAmountDigits       = 18
-	maxFractionDigits     = 5
-	maxRemittanceRunes    = 140
-	camt053Root           = "BkToCstmrStmt"
-	indicatorCredit       = "CRDT"
-	indicatorDebit        = "DBIT"
-	familyReceivedPayment = "RCDT"
-	familyIssuedPayment   = "ICDT"
+	camt053Root = "BkToCstmrStmt"
+	// maxAccountIDLength is that of Max34Text.
+	maxAccountIDLength = 34
 )
+
+// StatementFormat says how a statement shows its amounts and times.
+type StatementFormat struct {
+	Currency client.Currency
+	Zone     *time.Location
+	// IsVersion2 selects camt.053.001.02, which many accounting systems require, in place of camt.053.001.08.
+	IsVersion2 bool
+}
+
+func (f StatementFormat) formatTime(timeMs int64) string {
+	return time.UnixMilli(timeMs).In(f.Zone).Format(timeLayout)
+}
 
 type camt053Writer struct {
 	xmlWriter
-	currency client.Currency
+	StatementFormat
 }
 
-// WriteCamt053 writes a camt.053.001.08 statement. It fails on an amount that the schema cannot hold.
-func WriteCamt053(output io.Writer, statement *history.Statement, currency client.Currency) error {
-	w := camt053Writer{startDocument(output, "camt.053.001.08", camt053Root), currency}
-	w.writeMarkup("<Stmt><Id>", rand.Text(), "</Id>")
+// WriteCamt053 writes a statement as camt.053. It fails on an amount that the schema cannot hold.
+func WriteCamt053(output io.Writer, statement *history.Statement, format StatementFormat) error {
+	period, messageName := statement.Period, "camt.053.001.08"
+	if format.IsVersion2 {
+		messageName = "camt.053.001.02"
+	}
+	// Every export of a period has the same ID, so that an accounting system recognizes a second one.
+	digest := sha256.Sum256(fmt.Appendln(nil, statement.ChainID, statement.Account, period, statement.IsFinal))
+	id, createdAt := fmt.Sprintf("S%X", digest[:16]), format.formatTime(time.Now().UnixMilli())
+	w := camt053Writer{startDocument(output, messageName, camt053Root, id, createdAt), format}
 	// ToDtTm is inclusive, and the period's end is not.
-	lastMs := max(statement.Period.ToMs-1, statement.Period.FromMs)
-	w.writeMarkup("<FrToDt><FrDtTm>", FormatTime(statement.Period.FromMs), "</FrDtTm><ToDtTm>", FormatTime(lastMs), "</ToDtTm></FrToDt>\n<Acct>")
-	w.writeAccountID(statement.Account)
-	w.writeMarkup("<Ccy>", currency.Code, "</Ccy></Acct>\n")
-	err := cmp.Or(w.writeBalance("OPBD", statement.OpeningBalance, statement.Period.FromMs), w.writeBalance("CLBD", statement.ClosingBalance, lastMs))
+	firstTime, lastTime := w.formatTime(period.FromMs), w.formatTime(max(period.ToMs-1, period.FromMs))
+	w.writeMarkup("<Stmt><Id>", id, "</Id><CreDtTm>", createdAt, "</CreDtTm>")
+	w.writeMarkup("<FrToDt><FrDtTm>", firstTime, "</FrDtTm><ToDtTm>", lastTime, "</ToDtTm></FrToDt>\n<Acct>")
+	w.writeLedgerAccount(statement.Account)
+	w.writeMarkup("<Ownr><Nm>", chain.GetAccountFirm(statement.Account), "</Nm></Ownr>")
+	w.writeMarkup("<Svcr><FinInstnId><Nm>Wickerline</Nm><Othr><Id>W", statement.ChainID.String()[:32], "</Id></Othr>")
+	w.writeMarkup("</FinInstnId></Svcr></Acct>\n")
+	bookedCode, availableCode := "ITBD", "ITAV"
+	if statement.IsFinal {
+		bookedCode, availableCode = "CLBD", "CLAV"
+	}
+	err := cmp.Or(w.writeBalance("OPBD", statement.OpeningBalance, firstTime), w.writeBalance(bookedCode, statement.ClosingBalance, lastTime))
+	if err == nil && statement.HeldAmount > 0 {
+		err = w.writeBalance(availableCode, statement.ClosingBalance-statement.HeldAmount, lastTime)
+	}
 	if err != nil {
 		return err
 	}
-	w.writeMarkup("<TxsSummry>")
+	w.writeMarkup("<TxsSummry><TtlNtries><NbOfNtries>", strconv.Itoa(statement.Credits.Count+statement.Debits.Count))
+	w.writeMarkup("</NbOfNtries></TtlNtries>")
 	w.writeTotal("TtlCdtNtries", &statement.Credits)
 	w.writeTotal("TtlDbtNtries", &statement.Debits)
 	w.writeMarkup("</TxsSummry>\n")
 	if err := statement.ReadEntries(w.writeEntry); err != nil {
 		return err
 	}
+	w.writeOpenHolds(statement.OpenHolds)
 	w.writeMarkup("</Stmt>\n")
 	return w.finishDocument(camt053Root)
 }
 
-// writeAccountID splits FIRM/NAME, since the identifier holds only the 34 characters of NAME.
-func (w camt053Writer) writeAccountID(account string) {
-	firm, name, _ := strings.Cut(account, "/")
-	w.writeMarkup("<Id><Othr><Id>", name, "</Id><Issr>", firm, "</Issr></Othr></Id>")
+// formatAccountID returns FIRM/NAME or, if that is too long for ISO 20022, its start and a hash of it.
+func formatAccountID(account string) string {
+	if len(account) <= maxAccountIDLength {
+		return account
+	}
+	digest := sha256.Sum256([]byte(account))
+	return fmt.Sprintf("%s.%x", account[:maxAccountIDLength-17], digest[:8])
 }
 
-func fitsAmountType(decimal string) bool {
-	whole, fraction, _ := strings.Cut(decimal, ".")
-	fraction = strings.TrimRight(fraction, "0")
-	return len(fraction) <= maxFractionDigits && len(whole)+len(fraction) <= maxAmountDigits
+func (w camt053Writer) writeLedgerAccount(account string) {
+	w.writeMarkup("<Id><Othr><Id>", formatAccountID(account), "</Id><Issr>", chain.GetAccountFirm(account), "</Issr></Othr></Id>")
+	w.writeMarkup("<Ccy>", w.Currency.Code, "</Ccy><Nm>", account, "</Nm>")
 }
 
 func (w camt053Writer) writeAmount(minorUnits int64) error {
-	decimal, indicator := money.FormatAmount(max(minorUnits, -minorUnits), w.currency), indicatorCredit
+	decimal, indicator := money.FormatAmount(max(minorUnits, -minorUnits), w.Currency), "CRDT"
 	if minorUnits < 0 {
-		indicator = indicatorDebit
+		indicator = "DBIT"
 	}
-	if !fitsAmountType(decimal) {
-		return fmt.Errorf("camt.053 cannot hold the amount %s %s, as it allows %d digits and %d decimal places; use CSV", decimal, w.currency.Code, maxAmountDigits, maxFractionDigits)
+	if !iso20022.IsAmount(decimal) {
+		return fmt.Errorf("camt.053 cannot hold the amount %s %s, as it allows 18 digits and 5 decimal places; use CSV", decimal, w.Currency.Code)
 	}
-	w.writeMarkup(`<Amt Ccy="`, w.currency.Code, `">`, decimal, "</Amt><CdtDbtInd>", indicator, "</CdtDbtInd>")
+	w.writeMarkup(`<Amt Ccy="`, w.Currency.Code, `">`, decimal, "</Amt><CdtDbtInd>", indicator, "</CdtDbtInd>")
 	return nil
 }
 
-func (w camt053Writer) writeBalance(code string, balance, timeMs int64) error {
+func (w camt053Writer) writeBalance(code string, balance int64, formattedTime string) error {
 	w.writeMarkup("<Bal><Tp><CdOrPrtry><Cd>", code, "</Cd></CdOrPrtry></Tp>")
 	err := w.writeAmount(balance)
-	w.writeMarkup("<Dt><DtTm>", FormatTime(timeMs), "</DtTm></Dt></Bal>\n")
+	w.writeMarkup("<Dt><DtTm>", formattedTime, "</DtTm></Dt></Bal>\n")
 	return err
 }
 
 func (w camt053Writer) writeTotal(element string, total *money.Total) {
 	w.writeMarkup("<", element, "><NbOfNtries>", strconv.Itoa(total.Count), "</NbOfNtries>")
-	if sum := total.FormatSum(w.currency); fitsAmountType(sum) { // Sum is optional.
+	if sum := total.FormatSum(w.Currency); iso20022.IsAmount(sum) { // Sum is optional.
 		w.writeElement("Sum", sum)
 	}
 	w.writeMarkup("</", element, ">")
 }
 
+// writeOpenHolds writes no entries: camt.053 lists booked ones only, and readers that ignore the status would book these.
+func (w camt053Writer) writeOpenHolds(holds []*history.Entry) {
+	var outgoing, incoming money.Total
+	for _, hold := range holds {
+		if hold.HeldAmount < 0 {
+			outgoing.Add(-hold.HeldAmount)
+		} else {
+			incoming.Add(hold.HeldAmount)
+		}
+	}
+	if len(holds) > 0 {
+		w.writeElement("AddtlStmtInf", fmt.Sprintf("Open holds: %d outgoing of %s, %d incoming of %s",
+			outgoing.Count, outgoing.FormatSum(w.Currency), incoming.Count, incoming.FormatSum(w.Currency)))
+	}
+}
+
 func (w camt053Writer) writeEntry(entry *history.Entry) error {
-	w.writeMarkup("<Ntry><NtryRef>", entry.Cursor.String(), "</NtryRef>")
+	cursor := entry.Cursor.String()
+	w.writeMarkup("<Ntry><NtryRef>", cursor, "</NtryRef>")
 	if err := w.writeAmount(entry.Amount); err != nil {
 		return err
 	}
-	bookingTime, family, counterpartyElement := FormatTime(entry.TimeMs), familyReceivedPayment, "DbtrAcct"
-	if entry.Amount < 0 {
-		family, counterpartyElement = familyIssuedPayment, "CdtrAcct"
+	// A return belongs to the family of the payment that it returns.
+	status, bookingTime, family, subfamily := "<Cd>BOOK</Cd>", w.formatTime(entry.TimeMs), "RCDT", "BOOK"
+	if isOriginalPayer(entry) {
+		family = "ICDT"
 	}
-	w.writeMarkup("<Sts><Cd>BOOK</Cd></Sts><BookgDt><DtTm>", bookingTime, "</DtTm></BookgDt><ValDt><DtTm>", bookingTime, "</DtTm></ValDt>")
-	w.writeMarkup("<BkTxCd><Domn><Cd>PMNT</Cd><Fmly><Cd>", family, "</Cd><SubFmlyCd>BOOK</SubFmlyCd></Fmly></Domn><Prtry><Cd>", entry.Kind.String(), "</Cd></Prtry></BkTxCd>")
-	w.writeMarkup("<NtryDtls><TxDtls><Refs>")
-	if paymentfile.IsUETR(entry.ID) {
-		w.writeElement("UETR", entry.ID)
-	} else if len(entry.ID) <= paymentfile.MaxReferenceLength {
-		w.writeElement("TxId", entry.ID)
+	if entry.Kind == chain.KindReturn {
+		subfamily = "RRTN"
 	}
-	w.writeElement("ClrSysRef", strings.TrimSuffix(entry.Cursor.String(), "-"+entry.Cursor.Side.String()))
-	w.writeMarkup("</Refs>")
-	if entry.Counterparty != "" {
-		w.writeMarkup("<RltdPties><", counterpartyElement, ">")
-		w.writeAccountID(entry.Counterparty)
-		w.writeMarkup("</", counterpartyElement, "></RltdPties>")
+	if w.IsVersion2 {
+		status = "BOOK"
 	}
-	w.writeRemittance(entry.Memo)
-	w.writeElement("AddtlTxInf", entry.Signer+" "+entry.ID)
-	_, err := w.WriteString("</TxDtls></NtryDtls></Ntry>\n")
+	w.writeMarkup("<Sts>", status, "</Sts><BookgDt><DtTm>", bookingTime, "</DtTm></BookgDt><ValDt><DtTm>", bookingTime, "</DtTm></ValDt>")
+	w.writeMarkup("<AcctSvcrRef>", cursor, "</AcctSvcrRef><BkTxCd><Domn><Cd>PMNT</Cd><Fmly><Cd>", family, "</Cd><SubFmlyCd>", subfamily)
+	w.writeMarkup("</SubFmlyCd></Fmly></Domn><Prtry><Cd>", entry.Kind.String(), "</Cd></Prtry></BkTxCd><NtryDtls><TxDtls>")
+	w.writeTransaction(entry, cursor)
+	w.writeMarkup("</TxDtls></NtryDtls>")
+	w.writeElement("AddtlNtryInf", describeEntry(entry))
+	_, err := w.WriteString("</Ntry>\n")
 	return err
 }
 
-func (w camt053Writer) writeRemittance(memo string) {
-	if memo == "" {
-		return
+func isOriginalPayer(entry *history.Entry) bool {
+	return entry.Amount < 0 != (entry.Kind == chain.KindReturn)
+}
+
+// describeEntry returns what the ledger has verified about an entry, as opposed to the details that its sender states.
+func describeEntry(entry *history.Entry) string {
+	var facts []string
+	if entry.Counterparty != "" {
+		facts = append(facts, "counterparty "+entry.Counterparty)
 	}
-	w.writeMarkup("<RmtInf>")
-	start, runeCount := 0, 0
-	for offset := range memo {
-		if runeCount++; runeCount > maxRemittanceRunes {
-			w.writeElement("Ustrd", memo[start:offset])
-			start, runeCount = offset, 1
-		}
+	if entry.OriginalID != "" {
+		facts = append(facts, "original "+entry.OriginalSigner+" "+entry.OriginalID)
 	}
-	w.writeElement("Ustrd", memo[start:])
-	w.writeMarkup("</RmtInf>")
+	if entry.GroupID != "" {
+		facts = append(facts, "group "+entry.GroupSigner+" "+entry.GroupID)
+	}
+	if entry.HasUnreadableDetails {
+		facts = append(facts, "details unreadable")
+	}
+	return strings.Join(facts, "; ")
 }

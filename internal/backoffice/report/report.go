@@ -3,15 +3,16 @@ package report
 
 import (
 	"bufio"
-	"crypto/rand"
 	"encoding/xml"
 	"io"
 	"regexp"
+	"strconv"
 	"strings"
 	"time"
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
 )
 
@@ -49,9 +50,15 @@ func escapeMemo(memo string) string {
 	return escaped
 }
 
+const timeLayout = "2006-01-02T15:04:05.000Z07:00"
+
 // FormatTime returns Unix milliseconds in RFC 3339, in UTC.
 func FormatTime(timeMs int64) string {
-	return time.UnixMilli(timeMs).UTC().Format("2006-01-02T15:04:05.000Z")
+	return time.UnixMilli(timeMs).UTC().Format(timeLayout)
+}
+
+func formatPosition(position chain.Position) string {
+	return strconv.FormatUint(position.Height, 10) + "-" + strconv.Itoa(position.Index)
 }
 
 // xmlWriter writes markup directly, because encoding/xml's reflection is too slow for a large statement.
@@ -59,11 +66,11 @@ func FormatTime(timeMs int64) string {
 type xmlWriter struct{ *bufio.Writer }
 
 // startDocument writes everything up to the end of the group header of an ISO 20022 message.
-func startDocument(output io.Writer, messageName, rootElement string) xmlWriter {
+func startDocument(output io.Writer, messageName, rootElement, messageID, createdAt string) xmlWriter {
 	w := xmlWriter{bufio.NewWriterSize(output, 1<<16)}
 	w.writeMarkup(xml.Header, `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:`, messageName, "\">\n<", rootElement, ">\n<GrpHdr>")
-	w.writeElement("MsgId", rand.Text())
-	w.writeElement("CreDtTm", FormatTime(time.Now().UnixMilli()))
+	w.writeElement("MsgId", messageID)
+	w.writeElement("CreDtTm", createdAt)
 	w.writeMarkup("</GrpHdr>\n")
 	return w
 }
@@ -84,7 +91,16 @@ func (w xmlWriter) writeMarkup(parts ...string) {
 func (w xmlWriter) writeElement(name, text string) {
 	if text != "" {
 		w.writeMarkup("<", name, ">")
-		_ = xml.EscapeText(w, []byte(text))
+		w.writeText(text)
 		w.writeMarkup("</", name, ">")
+	}
+}
+
+func (w xmlWriter) writeText(text string) {
+	isSpecial := func(character rune) bool { return character < ' ' || character > '~' }
+	if strings.ContainsAny(text, `"&<>`) || strings.ContainsFunc(text, isSpecial) {
+		_ = xml.EscapeText(w, []byte(text))
+	} else {
+		w.writeMarkup(text)
 	}
 }

@@ -4,11 +4,10 @@ import (
 	"bytes"
 	"encoding/csv"
 	"encoding/xml"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,6 +15,7 @@ import (
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/importer"
+	"github.com/wickerline/wickerline/internal/backoffice/iso20022/iso20022test"
 	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
 	"github.com/wickerline/wickerline/internal/server/api/apitest"
 	"github.com/wickerline/wickerline/money"
@@ -24,24 +24,11 @@ import (
 const account, counterparty = "firm-000/account-0", "firm-001/account-0"
 
 var (
-	euro     = client.Currency{Code: "EUR", Decimals: 2}
-	longID   = strings.Repeat("<", chain.MaxIDLength)
-	longMemo = strings.Repeat("é&", 160)
+	euro      = client.Currency{Code: "EUR", Decimals: 2}
+	euroInUTC = StatementFormat{Currency: euro, Zone: time.UTC}
+	longID    = strings.Repeat("<", chain.MaxIDLength)
+	longMemo  = strings.Repeat("é&", 160)
 )
-
-// checkSchema runs as a subtest, so that a missing tool skips only this check.
-func checkSchema(t *testing.T, messageName string, document []byte) {
-	t.Run("schema", func(t *testing.T) {
-		directory := os.Getenv("WICKERLINE_ISO20022_DIRECTORY")
-		if _, err := exec.LookPath("xmllint"); err != nil || directory == "" {
-			t.Skip("needs xmllint, and WICKERLINE_ISO20022_DIRECTORY with the ISO 20022 schemas in its subdirectory xsd")
-		}
-		command := exec.Command("xmllint", "--noout", "--nonet", "--schema", filepath.Join(directory, "xsd", messageName+".xsd"), "-")
-		command.Stdin = bytes.NewReader(document)
-		output, err := command.CombinedOutput()
-		require.NoError(t, err, string(output))
-	})
-}
 
 func TestMemosStayTextInASpreadsheet(t *testing.T) {
 	for memo, expected := range map[string]string{
@@ -64,7 +51,7 @@ func TestNamesAndIDsOfOtherFirmsStayTextInASpreadsheet(t *testing.T) {
 	}
 	network.CommitBlock(network.SignBatch(1, transfers...))
 	var output bytes.Buffer
-	require.NoError(t, WriteCSVStatement(&output, readStatement(t, network), euro))
+	require.NoError(t, WriteCSVStatement(&output, readStatement(t, network), euroInUTC))
 	rows, err := csv.NewReader(&output).ReadAll()
 	require.NoError(t, err)
 	var ids []string
@@ -82,11 +69,13 @@ func writeResults(t *testing.T, writer ResultWriter) {
 	references := paymentfile.References{MessageID: "m&1", MessageName: "pacs.008.001.08", InstructionID: "i", EndToEndID: "e", TransactionID: "t"}
 	for index, result := range []importer.Result{
 		{Outcome: "settled", Position: position, IsRepeat: true},
-		{Outcome: "rejected", Reason: chain.ReasonInsufficientFunds, Position: position},
+		{Outcome: "rejected", Reason: chain.ReasonInsufficientFunds.String(), Position: position},
 		{Outcome: "conflict", Position: position},
 		{Outcome: "cancelled", Position: position},
-		{Outcome: importer.OutcomeRefused, Reason: chain.ReasonCreatedTooLongAgo},
+		{Outcome: importer.OutcomeRefused, Reason: chain.ReasonCreatedTooLongAgo.String()},
 		{Outcome: importer.OutcomeNotSubmitted},
+		{Outcome: "conflict", Reason: importer.ReasonPossibleDuplicate, Position: position},
+		{Outcome: importer.OutcomeHeld, Position: position},
 	} {
 		result.Payment = &paymentfile.Payment{Line: index + 2, Operation: client.NewTransfer("acme/a", "beta/a", 1250, "EUR")}
 		if index < 3 {
@@ -119,11 +108,11 @@ func TestPacs002RejectsOnlyFinalOutcomes(t *testing.T) {
 		MessageIDs []string `xml:"FIToFIPmtStsRpt>TxInfAndSts>OrgnlGrpInf>OrgnlMsgId"`
 	}
 	require.NoError(t, xml.Unmarshal(output.Bytes(), &document))
-	require.Equal(t, []string{"ACSC", "RJCT", "RJCT", "RJCT", "PDNG", "PDNG"}, document.Statuses)
-	require.Equal(t, []string{"AM04", "AM05", "DS02", "NARR", "NARR"}, document.Reasons)
+	require.Equal(t, []string{"ACSC", "RJCT", "RJCT", "RJCT", "PDNG", "PDNG", "PDNG", "PDNG"}, document.Statuses)
+	require.Equal(t, []string{"AM04", "AM05", "DS02", "NARR", "NARR", "NARR", "NARR"}, document.Reasons)
 	require.Contains(t, document.Details, "id "+longID)
 	require.Equal(t, []string{"m&1"}, document.MessageIDs)
-	checkSchema(t, "pacs.002.001.10", output.Bytes())
+	iso20022test.CheckSchema(t, "pacs.002.001.10", output.Bytes())
 }
 
 func buildStatement(t *testing.T) *history.Statement {
@@ -134,21 +123,30 @@ func buildStatement(t *testing.T) *history.Statement {
 	return readStatement(t, network)
 }
 
-func readStatement(t *testing.T, network *apitest.Network) *history.Statement {
+func readIndex(t *testing.T, network *apitest.Network) *history.Index {
+	return readIndexAs(t, network, 0)
+}
+
+// readIndexAs returns the index of firm-000, built with the keys of the firm with firmIndex.
+func readIndexAs(t *testing.T, network *apitest.Network, firmIndex int) *history.Index {
 	index, err := history.Open(t.Context(), filepath.Join(t.TempDir(), "index"), network.ChainID, "firm-000", func() {})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, index.Close()) })
-	config := network.GetClientConfig(0)
+	config := network.GetClientConfig(firmIndex)
 	source := history.Source{Client: apitest.NewClient(t, config), Verifier: config.Verifier, Genesis: network.Genesis}
 	require.NoError(t, index.CatchUp(t.Context(), source, network.CommitBlock().Header.Height))
-	statement, err := index.BuildStatement(account, history.Period{})
+	return index
+}
+
+func readStatement(t *testing.T, network *apitest.Network) *history.Statement {
+	statement, err := readIndex(t, network).BuildStatement(account, history.Period{})
 	require.NoError(t, err)
 	return statement
 }
 
 func TestCSVStatementAddsUp(t *testing.T) {
 	var output bytes.Buffer
-	require.NoError(t, WriteCSVStatement(&output, buildStatement(t), euro))
+	require.NoError(t, WriteCSVStatement(&output, buildStatement(t), euroInUTC))
 	rows, err := csv.NewReader(&output).ReadAll()
 	require.NoError(t, err)
 	var summaries [][4]string
@@ -164,7 +162,7 @@ func TestCSVStatementAddsUp(t *testing.T) {
 func TestCamt053AddsUp(t *testing.T) {
 	var output bytes.Buffer
 	statement := buildStatement(t)
-	require.NoError(t, WriteCamt053(&output, statement, euro))
+	require.NoError(t, WriteCamt053(&output, statement, euroInUTC))
 	var document struct {
 		Balances   []string `xml:"BkToCstmrStmt>Stmt>Bal>Amt"`
 		Amounts    []string `xml:"BkToCstmrStmt>Stmt>Ntry>Amt"`
@@ -178,8 +176,8 @@ func TestCamt053AddsUp(t *testing.T) {
 	require.Equal(t, []string{"DBIT", "CRDT", "CRDT"}, document.Indicators)
 	require.Equal(t, "0.30", document.Credits)
 	require.Equal(t, longMemo+"=1+1\ufffd", strings.Join(document.Memos, ""))
-	checkSchema(t, "camt.053.001.08", output.Bytes())
+	iso20022test.CheckSchema(t, "camt.053.001.08", output.Bytes())
 
 	statement.OpeningBalance = 1<<63 - 1
-	require.ErrorContains(t, WriteCamt053(&output, statement, euro), "cannot hold the amount 92233720368547758.07 EUR")
+	require.ErrorContains(t, WriteCamt053(&output, statement, euroInUTC), "cannot hold the amount 92233720368547758.07 EUR")
 }

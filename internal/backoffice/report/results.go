@@ -2,15 +2,16 @@ package report
 
 import (
 	"cmp"
+	"crypto/rand"
 	"encoding/csv"
-	"fmt"
 	"io"
 	"strconv"
+	"time"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/importer"
-	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
+	"github.com/wickerline/wickerline/internal/backoffice/iso20022"
 	"github.com/wickerline/wickerline/money"
 )
 
@@ -35,11 +36,11 @@ func NewCSVResults(output io.Writer, currencies money.Currencies) ResultWriter {
 
 func (w *csvResults) WriteResult(result *importer.Result) error {
 	operation, height, index, repeat := &result.Operation, "", "", ""
-	if result.IsFinal() {
+	if result.Position.Height != 0 {
 		height, index, repeat = strconv.FormatUint(result.Position.Height, 10), strconv.Itoa(result.Position.Index), strconv.FormatBool(result.IsRepeat)
 	}
 	return w.writer.Write([]string{
-		strconv.Itoa(result.Line), escapeFormula(operation.ID), result.Outcome, result.Reason.String(), height, index, repeat,
+		strconv.Itoa(result.Line), escapeFormula(operation.ID), result.Outcome, result.Reason, height, index, repeat,
 		escapeFormula(operation.Debit), escapeFormula(operation.Credit), money.FormatAmount(operation.Amount, w.currencies[operation.Currency]), operation.Currency,
 	})
 }
@@ -52,19 +53,21 @@ func (w *csvResults) Finish() error {
 const pacs002Root = "FIToFIPmtStsRpt"
 
 // rejectionCodes maps reasons to ISO 20022 status reason codes. Any other is NARR, with its name as text.
-var rejectionCodes = map[client.Reason]string{
-	chain.ReasonInsufficientFunds:    "AM04",
-	chain.ReasonUnknownDebitAccount:  "AC02",
-	chain.ReasonUnknownCreditAccount: "AC03",
-	chain.ReasonCurrencyMismatch:     "AM03",
-	chain.ReasonNotAuthorized:        "AG01",
+var rejectionCodes = map[string]string{
+	chain.ReasonInsufficientFunds.String():     "AM04",
+	chain.ReasonUnknownDebitAccount.String():   "AC02",
+	chain.ReasonUnknownCreditAccount.String():  "AC03",
+	chain.ReasonCurrencyMismatch.String():      "AM03",
+	chain.ReasonNotAuthorized.String():         "AG01",
+	chain.ReasonKeyLimitExceeded.String():      "AM02",
+	chain.ReasonReturnExceedsOriginal.String(): "AM09",
 }
 
 type pacs002Results struct{ xmlWriter }
 
 // NewPacs002Results returns a writer of a pacs.002.001.10 status report.
 func NewPacs002Results(output io.Writer) ResultWriter {
-	return pacs002Results{startDocument(output, "pacs.002.001.10", pacs002Root)}
+	return pacs002Results{startDocument(output, "pacs.002.001.10", pacs002Root, rand.Text(), FormatTime(time.Now().UnixMilli()))}
 }
 
 // getTransactionStatus returns RJCT only for a final outcome: a payment that this import did not execute may
@@ -78,7 +81,9 @@ func getTransactionStatus(result *importer.Result) (status, reasonCode string) {
 	case client.OutcomeCancelled.String():
 		return "RJCT", "DS02"
 	case client.OutcomeConflict.String():
-		return "RJCT", "AM05"
+		if result.Reason != importer.ReasonPossibleDuplicate {
+			return "RJCT", "AM05"
+		}
 	}
 	return "PDNG", "NARR"
 }
@@ -92,9 +97,9 @@ func (w pacs002Results) WriteResult(result *importer.Result) error {
 		w.writeElement("OrgnlMsgId", references.MessageID)
 		w.writeElement("OrgnlMsgNmId", references.MessageName)
 		w.writeMarkup("</OrgnlGrpInf>")
-	case paymentfile.IsUETR(id):
+	case iso20022.IsUETR(id):
 		references.UETR = id
-	case len(id) <= paymentfile.MaxReferenceLength:
+	case len(id) <= iso20022.MaxReferenceLength:
 		references.TransactionID = id
 	default:
 		longID = "id " + id
@@ -107,7 +112,7 @@ func (w pacs002Results) WriteResult(result *importer.Result) error {
 	w.writeElement("TxSts", status)
 	if reasonCode != "" {
 		w.writeMarkup("<StsRsnInf><Rsn><Cd>", reasonCode, "</Cd></Rsn>")
-		w.writeElement("AddtlInf", cmp.Or(result.Reason.String(), result.Outcome))
+		w.writeElement("AddtlInf", cmp.Or(result.Reason, result.Outcome))
 		w.writeMarkup("</StsRsnInf>")
 	}
 	if longID != "" {
@@ -115,8 +120,8 @@ func (w pacs002Results) WriteResult(result *importer.Result) error {
 		w.writeElement("AddtlInf", longID)
 		w.writeMarkup("</StsRsnInf>")
 	}
-	if result.IsFinal() {
-		w.writeElement("ClrSysRef", fmt.Sprintf("%d-%d", result.Position.Height, result.Position.Index))
+	if result.Position.Height != 0 {
+		w.writeElement("ClrSysRef", formatPosition(result.Position))
 	}
 	_, err := w.WriteString("</TxInfAndSts>\n")
 	return err

@@ -8,6 +8,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/report"
 	"github.com/wickerline/wickerline/internal/terminal"
@@ -23,7 +24,8 @@ const (
 	checkpointInterval = time.Minute
 )
 
-// Line is one line of output. Type is "credit", "debit" or TypeCheckpoint.
+// Line is one line of output. Type is "credit" or "debit" if money moved, "hold" or "release" if a hold started or was
+// rejected, or TypeCheckpoint.
 type Line struct {
 	Type   string `json:"type"`
 	Cursor string `json:"cursor"`
@@ -43,20 +45,47 @@ type Line struct {
 	Signer     string `json:"signer,omitempty"`
 	ID         string `json:"id,omitempty"`
 	Memo       string `json:"memo,omitempty"`
+	// Details and OriginalDetails are the payer's statement, which no validator has checked.
+	Details              *chain.Details `json:"details,omitempty"`
+	HasUnreadableDetails bool           `json:"details_unreadable,omitempty"`
+	// HeldAmount is negative for the payer.
+	HeldAmount      string         `json:"held_amount,omitempty"`
+	ExpiresAt       string         `json:"expires_at,omitempty"`
+	OriginalSigner  string         `json:"original_signer,omitempty"`
+	OriginalID      string         `json:"original_id,omitempty"`
+	OriginalDetails *chain.Details `json:"original_details,omitempty"`
+	GroupSigner     string         `json:"group_signer,omitempty"`
+	GroupID         string         `json:"group_id,omitempty"`
 	// Receipt is a document for client.Verifier.ImportReceipt.
 	Receipt json.RawMessage `json:"receipt,omitempty"`
 }
 
 // NewLine returns the line of entry, without a receipt.
 func NewLine(entry *client.Entry, currency client.Currency) Line {
-	return Line{
-		Type: entry.Cursor.Side.String(), Cursor: entry.Cursor.String(), Time: report.FormatTime(entry.TimeMs), Kind: entry.Kind.String(),
-		Account: entry.Account, Counterparty: entry.Counterparty, Amount: money.FormatAmount(entry.Amount, currency), MinorUnits: entry.Amount,
-		Currency: entry.Currency, Signer: entry.Signer, ID: entry.ID, Memo: entry.Memo,
+	line := Line{
+		Type: entry.Cursor.Side.String(), Cursor: entry.Cursor.String(), Time: report.FormatTime(entry.TimeMs),
+		Kind: entry.Kind.String(), Account: entry.Account, Counterparty: entry.Counterparty,
+		Amount: money.FormatAmount(entry.Amount, currency), MinorUnits: entry.Amount, Currency: entry.Currency,
+		Signer: entry.Signer, ID: entry.ID, Memo: entry.Memo, HasUnreadableDetails: entry.HasUnreadableDetails,
+		OriginalSigner: entry.OriginalSigner, OriginalID: entry.OriginalID, OriginalDetails: entry.OriginalDetails,
+		GroupSigner: entry.GroupSigner, GroupID: entry.GroupID,
 	}
+	if entry.Details != nil && len(entry.Details.Elements) > 0 {
+		line.Details = entry.Details
+	}
+	if entry.HeldAmount != 0 {
+		line.HeldAmount, line.ExpiresAt = money.FormatAmount(entry.HeldAmount, currency), report.FormatTime(entry.ExpiresAtMs)
+	}
+	switch entry.Kind {
+	case chain.KindHold:
+		line.Type = "hold"
+	case chain.KindReject:
+		line.Type = "release"
+	}
+	return line
 }
 
-// Watcher streams the credits and debits of Firm.
+// Watcher streams the credits, debits and holds of Firm.
 type Watcher struct {
 	Client       *client.Client
 	Verifier     *client.Verifier
@@ -100,7 +129,7 @@ func (w *Watcher) buildCheckpoint(cursor client.Cursor) Line {
 }
 
 func (w *Watcher) encodeEntry(ctx context.Context, encoder *json.Encoder, block *client.CommittedBlock, entry *client.Entry) error {
-	if entry.Amount == 0 {
+	if entry.Amount == 0 && entry.HeldAmount == 0 {
 		return nil
 	}
 	currency, err := w.FindCurrency(ctx, entry.Currency)

@@ -1,0 +1,58 @@
+package history
+
+import (
+	"slices"
+
+	"github.com/wickerline/wickerline/client"
+)
+
+// UseKeyring lets queries decrypt, from the stored proofs, the details whose key was missing when they were indexed.
+func (x *Index) UseKeyring(keyring *client.Keyring) { x.keyring = keyring }
+
+// decodeWholeEntry decodes an entry with its details.
+func (x *Index) decodeWholeEntry(account string, key, value []byte) (*Entry, error) {
+	entry, err := decodeEntry(account, key, value, true)
+	if err != nil || !entry.HasUnreadableDetails || x.keyring == nil {
+		return entry, err
+	}
+	receipt, err := x.GetReceipt(entry.Cursor)
+	if err != nil {
+		return nil, err
+	}
+	decrypted := client.DecryptEntries(receipt, x.state.Firm, x.keyring)
+	if index := slices.IndexFunc(decrypted, func(other client.Entry) bool { return other.Cursor == entry.Cursor }); index >= 0 {
+		entry.Entry = decrypted[index]
+	}
+	return entry, nil
+}
+
+func (x *Index) getEntry(account string, cursor client.Cursor) (*Entry, error) {
+	key := buildEntryKey(account, cursor)
+	value, err := x.tree.Get(key)
+	if err != nil {
+		return nil, err
+	}
+	return x.decodeWholeEntry(account, key, value)
+}
+
+// listIdentifiers returns the ID of a payment and, if they differ from it, the UETR and TxId in its details.
+func listIdentifiers(entry *Entry) []string {
+	identifiers := []string{entry.ID}
+	for _, path := range []string{"PmtId/UETR", "PmtId/TxId"} {
+		if identifier := entry.Details.GetText(path); identifier != "" && identifier != entry.ID {
+			identifiers = append(identifiers, identifier)
+		}
+	}
+	return identifiers
+}
+
+// FindPayments returns the debit entries of the firm's own transfers, holds and returns that have identifier, in any
+// letter case, as their ID, UETR or TxId.
+func (x *Index) FindPayments(identifier string) (entries []*Entry, err error) {
+	err = x.tree.Ascend(buildIdentifierPrefix(identifier), nil, func(key, account []byte) (bool, error) {
+		entry, err := x.getEntry(string(account), decodeCursor(key))
+		entries = append(entries, entry)
+		return true, err
+	})
+	return entries, explainDamage(err)
+}

@@ -1,0 +1,78 @@
+package history
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+)
+
+// addHoldEvent records a hold, accept or reject. Keys sort by expiry, so that a query skips the expired holds, and
+// then by hold, so that the end of a hold follows it.
+func (c *changes) addHoldEvent(entry *Entry) {
+	signer, id := entry.Signer, entry.ID
+	if entry.Kind != chain.KindHold {
+		signer, id = entry.OriginalSigner, entry.OriginalID
+	}
+	key := buildHoldPrefix(entry.Account, entry.ExpiresAtMs, signer, id)
+	value := append(binary.BigEndian.AppendUint64(nil, uint64(entry.TimeMs)), byte(entry.Kind))
+	c.batch.Put(appendCursor(key, entry.Cursor), value)
+}
+
+func buildHoldPrefix(account string, expiresAtMs int64, signer, id string) []byte {
+	key := binary.BigEndian.AppendUint64(buildAccountPrefix(prefixHold, account), uint64(expiresAtMs))
+	return append(append(append(append(key, signer...), 0), id...), 0)
+}
+
+// FindHoldEnd reports whether a hold of the firm was accepted, or was rejected or has expired, as far as the index knows.
+func (x *Index) FindHoldEnd(hold *client.Operation) (isAccepted, isReleased bool, err error) {
+	prefix := buildHoldPrefix(hold.Debit, hold.ExpiresAtMs, hold.GetPayer(), hold.ID)
+	err = x.tree.Ascend(prefix, nil, func(_, value []byte) (bool, error) {
+		kind := client.Kind(value[8])
+		isAccepted = kind == chain.KindAccept
+		isReleased = kind == chain.KindReject || kind == chain.KindHold && x.state.TimeMs >= hold.ExpiresAtMs
+		return true, nil
+	})
+	return isAccepted, isReleased, explainDamage(err)
+}
+
+// listOpenHolds returns the cursors of the holds of account that are open at the last instant before endMs.
+func (x *Index) listOpenHolds(account string, endMs int64) (cursors []client.Cursor, err error) {
+	prefix := buildAccountPrefix(prefixHold, account)
+	var openHold []byte
+	first := binary.BigEndian.AppendUint64(slices.Clip(prefix), uint64(endMs))
+	err = x.tree.Ascend(prefix, first, func(key, value []byte) (bool, error) {
+		switch hold := key[:len(key)-cursorBytes]; {
+		case int64(binary.BigEndian.Uint64(value)) >= endMs:
+		case client.Kind(value[8]) == chain.KindHold:
+			openHold, cursors = hold, append(cursors, decodeCursor(key))
+		case bytes.Equal(hold, openHold):
+			openHold, cursors = nil, cursors[:len(cursors)-1]
+		}
+		return true, nil
+	})
+	return cursors, err
+}
+
+// addOpenHolds sets the holds of the statement.
+func (s *Statement) addOpenHolds() error {
+	state := s.index.state
+	// A snapshot does not list the holds that were open at its height.
+	if s.HasAllHolds = state.StartsAtGenesis || s.Period.ToMs > state.StartMs+chain.MaxExpiryMs; !s.HasAllHolds {
+		return nil
+	}
+	cursors, err := s.index.listOpenHolds(s.Account, s.Period.ToMs)
+	if err != nil {
+		return err
+	}
+	for _, cursor := range cursors {
+		hold, err := s.index.getEntry(s.Account, cursor)
+		if err != nil {
+			return err
+		}
+		s.OpenHolds, s.HeldAmount = append(s.OpenHolds, hold), s.HeldAmount+max(-hold.HeldAmount, 0)
+	}
+	return nil
+}

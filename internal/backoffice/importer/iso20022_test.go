@@ -1,0 +1,281 @@
+package importer
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/history"
+	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
+	"github.com/wickerline/wickerline/internal/server/api/apitest"
+)
+
+const (
+	firstUETR  = "<UETR>0b9f2d4e-1c3a-4e5f-8a7b-6c5d4e3f2a1b</UETR>"
+	secondUETR = "<UETR>6c1d9a40-2b7e-4f35-8a19-5e0d7c3b2f01</UETR>"
+	payerAgent = "<FinInstnId><BICFI>PAYRDEFF</BICFI></FinInstnId>"
+	payeeAgent = "<FinInstnId><BICFI>PAYEFRPP</BICFI></FinInstnId>"
+)
+
+// startXMLFixture returns a running chain, and a firm that has a journal.
+func startXMLFixture(t *testing.T) *fixture {
+	f := startFixture(t)
+	f.CommitContinuously(5 * time.Millisecond)
+	var err error
+	f.options.Agents, err = paymentfile.ReadAgentMap(strings.NewReader(
+		"agent,currency,account\nPAYRDEFF,EUR," + debitAccount + "\nPAYEFRPP,EUR," + creditAccount))
+	require.NoError(t, err)
+	f.options.HoldLifetime, f.options.DeadlineMargin = time.Hour, time.Minute
+	f.moveToAnotherMachine()
+	return f
+}
+
+func (f *fixture) moveToAnotherMachine() { f.journalPath = filepath.Join(f.t.TempDir(), "journal") }
+
+func buildMessage(root string, createdAt time.Time, transactions ...string) string {
+	return fmt.Sprintf("<%s><GrpHdr><MsgId>m</MsgId><CreDtTm>%s</CreDtTm><NbOfTxs>%d</NbOfTxs></GrpHdr>%s</%[1]s>",
+		root, createdAt.Format(time.RFC3339), len(transactions), strings.Join(transactions, ""))
+}
+
+func buildTransaction(identifiers, extra string) string {
+	return "<CdtTrfTxInf><PmtId><EndToEndId>customer-a</EndToEndId>" + identifiers + `</PmtId><IntrBkSttlmAmt Ccy="EUR">0.25</IntrBkSttlmAmt>` +
+		"<DbtrAgt>" + payerAgent + "</DbtrAgt><CdtrAgt>" + payeeAgent + "</CdtrAgt><RmtInf><Ustrd>Fee</Ustrd></RmtInf>" + extra + "</CdtTrfTxInf>"
+}
+
+// buildCreditTransfer returns a message with one payment of 25 cents.
+func buildCreditTransfer(createdAt time.Time, identifiers, extra string) string {
+	return buildMessage("FIToFICstmrCdtTrf", createdAt, buildTransaction(identifiers, extra))
+}
+
+// importText returns the first problem of text or, if it has none, the results of importing it.
+func (f *fixture) importText(text string) string {
+	file := f.validate(text)
+	if file.ProblemCount > 0 {
+		require.NoError(f.t, file.options.Journal.Close())
+		return file.Problems[0].Message
+	}
+	_, results := f.submit(f.t.Context(), file)
+	var descriptions []string
+	for _, result := range results {
+		description := strings.TrimSpace(result.Outcome + " " + result.Reason)
+		if result.IsRepeat && result.Outcome != "conflict" {
+			description += " earlier"
+		}
+		descriptions = append(descriptions, description)
+	}
+	return strings.Join(descriptions, ", ")
+}
+
+func (f *fixture) publishMemos() {
+	config := f.GetClientConfig(0)
+	config.PublicMemos, config.Verifier = true, f.options.Verifier
+	f.options.Client = apitest.NewClient(f.t, config)
+}
+
+func (f *fixture) useIndex() {
+	index, err := history.Open(f.t.Context(), filepath.Join(f.t.TempDir(), "index"), f.ChainID, f.options.Signer, func() {})
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { require.NoError(f.t, index.Close()) })
+	source := history.Source{Client: f.options.Client, Verifier: f.options.Verifier, Genesis: f.Genesis}
+	require.NoError(f.t, index.CatchUp(f.t.Context(), source, f.CommitBlock().Header.Height))
+	f.options.Index = index
+}
+
+func TestSecondFileWithASharedIdentifier(t *testing.T) {
+	const id, otherCreditor = "<TxId>1</TxId>", "<Cdtr><Nm>Other</Nm></Cdtr>"
+	now := time.Now().Add(-time.Minute)
+	later, yesterday, plain := now.Add(5*time.Second), now.Add(-24*time.Hour), buildCreditTransfer(now, id, "")
+	buildCSV := func(createdAt time.Time) string {
+		return csvHeader + buildRow("rent", createdAt, debitAccount, creditAccount, "0.25,EUR")
+	}
+	useIndexElsewhere := func(f *fixture) {
+		f.moveToAnotherMachine()
+		f.useIndex()
+	}
+	for _, row := range []struct {
+		name, first, second, expected string
+		between                       func(*fixture)
+	}{
+		{"same file", plain, plain, "settled earlier", (*fixture).moveToAnotherMachine},
+		{"TxId reused for another customer", plain, strings.Replace(plain, "customer-a", "customer-b", 1), "conflict", nil},
+		{"TxId reused for another amount", plain, strings.Replace(plain, "0.25", "0.26", 1), "conflict", nil},
+		{"details corrected", plain, buildCreditTransfer(now, id, otherCreditor), "conflict possible_duplicate", nil},
+		{"regenerated", plain, buildCreditTransfer(later, id, ""), "settled earlier", nil},
+		{"regenerated elsewhere with a new MsgId", plain, strings.Replace(buildCreditTransfer(later, id, ""), ">m<", ">n<", 1),
+			"settled earlier", (*fixture).moveToAnotherMachine},
+		{"CSV regenerated", buildCSV(now), buildCSV(later), "settled earlier", (*fixture).moveToAnotherMachine},
+		{"CSV of the next day", buildCSV(yesterday), buildCSV(now), "conflict possible_duplicate", nil},
+		{"UETR on the next day", buildCreditTransfer(yesterday, firstUETR, ""), buildCreditTransfer(now, firstUETR, ""), "settled earlier", nil},
+		{"UETR added", plain, buildCreditTransfer(now, id+firstUETR, ""), "settled earlier", nil},
+		{"UETR added elsewhere", plain, buildCreditTransfer(now, id+firstUETR, ""), "settled earlier", (*fixture).moveToAnotherMachine},
+		{"UETR and details added", plain, buildCreditTransfer(now, id+firstUETR, otherCreditor), "conflict possible_duplicate", nil},
+		{"UETR removed", buildCreditTransfer(now, id+firstUETR, ""), plain, "settled earlier", nil},
+		{"UETR removed elsewhere", buildCreditTransfer(now, id+firstUETR, ""), plain, "settled earlier", useIndexElsewhere},
+		{"UETR drawn again", buildCreditTransfer(now, id+firstUETR, ""), buildCreditTransfer(later, id+secondUETR, ""), "conflict possible_duplicate", nil},
+		{"TxId reused under a new UETR", buildCreditTransfer(now, id+firstUETR, ""), buildCreditTransfer(now, id+secondUETR, otherCreditor), "settled", nil},
+	} {
+		t.Run(row.name, func(t *testing.T) {
+			t.Parallel()
+			f := startXMLFixture(t)
+			require.Equal(t, "settled", f.importText(row.first))
+			if row.between != nil {
+				row.between(f)
+			}
+			require.Equal(t, row.expected, f.importText(row.second))
+			require.Equal(t, "settled earlier", f.importText(row.first))
+			if row.expected == "settled" {
+				f.requireCredited(50)
+			} else {
+				require.Equal(t, row.expected, f.importText(row.second))
+				f.requireCredited(25)
+			}
+		})
+	}
+}
+
+func TestReusedTransactionIDIsAConflictAlsoWithPublicMemos(t *testing.T) {
+	f, first := startXMLFixture(t), buildCreditTransfer(time.Now(), "<TxId>1</TxId>", "")
+	f.publishMemos()
+	require.Equal(t, "settled", f.importText(first))
+	require.Equal(t, "conflict possible_duplicate", f.importText(strings.Replace(first, "customer-a", "customer-b", 1)))
+	require.Equal(t, "settled earlier", f.importText(first))
+	f.requireCredited(25)
+}
+
+func TestPaymentOfTheFirstReleaseIsNotPaidAgain(t *testing.T) {
+	f, writtenAt := startXMLFixture(t), time.Now().AddDate(0, 0, -3).Truncate(time.Second)
+	// Release 0.1.0 made these operations of the two transactions.
+	var operations []client.Operation
+	for _, id := range []string{"1", firstUETR[6:42]} {
+		operation := client.NewTransfer(debitAccount, creditAccount, 25, "EUR")
+		operation.ID, operation.CreatedAtMs, operation.Memo = id, writtenAt.UnixMilli(), "Fee"
+		operations = append(operations, operation)
+	}
+	f.CommitBlock(f.SignBatch(0, operations...))
+	today := "<IntrBkSttlmDt>" + time.Now().UTC().Format(time.DateOnly) + "</IntrBkSttlmDt>"
+	text := buildMessage("FIToFICstmrCdtTrf", writtenAt, buildTransaction("<TxId>1</TxId>", today), buildTransaction("<TxId>2</TxId>"+firstUETR, ""))
+	require.Equal(t, "settled earlier, settled earlier", f.importText(text))
+	require.Equal(t, "settled earlier, settled earlier", f.importText(text))
+	f.requireCredited(50)
+}
+
+func TestPaymentWithANewDateAfterTheRetentionPeriodIsRefused(t *testing.T) {
+	f := startXMLFixture(t)
+	require.Equal(t, "settled", f.importText(buildCreditTransfer(time.Now(), "<TxId>1</TxId>"+firstUETR, "")))
+	const month = 31 * 24 * time.Hour
+	f.ClockOffsetMs.Store(month.Milliseconds())
+	f.CommitBlock()
+	later := time.Now().Add(month - time.Minute)
+	requireRefused := func() {
+		require.Contains(t, f.importText(buildCreditTransfer(later, firstUETR, "<Cdtr><Nm>Other</Nm></Cdtr>")), "was already imported")
+		require.Contains(t, f.importText(buildCreditTransfer(later, "<TxId>1</TxId>", "")), "was already imported")
+	}
+	requireRefused()
+	f.moveToAnotherMachine()
+	f.useIndex()
+	requireRefused()
+	require.Empty(t, f.validate(strings.Replace(buildCreditTransfer(later, "<TxId>1</TxId>", ""), "Fee", "Next fee", 1)).Problems)
+}
+
+func TestNothingSettlesOutsideItsTimes(t *testing.T) {
+	f, now := startXMLFixture(t), time.Now().UTC()
+	buildDate := func(instant time.Time) string {
+		return "<IntrBkSttlmDt>" + instant.Format(time.DateOnly) + "</IntrBkSttlmDt>"
+	}
+	buildLimit := func(name string, instant time.Time) string {
+		return fmt.Sprintf("%s<SttlmTmReq><%s>%sZ</%[2]s></SttlmTmReq>", buildDate(instant), name, instant.Format(time.TimeOnly))
+	}
+	for _, f.options.SkipsAccounts = range []bool{false, true} {
+		for extra, expected := range map[string]string{
+			buildDate(now.Add(25 * time.Hour)): "must not settle before", buildLimit("FrTm", now.Add(time.Hour)): "must not settle before",
+			buildLimit("RjctTm", now.Add(-time.Second)): "must settle before", buildLimit("TillTm", now.Add(30*time.Second)): "must settle before",
+		} {
+			require.Contains(t, f.importText(buildCreditTransfer(now, "<TxId>1</TxId>", extra)), expected)
+		}
+	}
+	file := f.validate(buildCreditTransfer(now, "<TxId>1</TxId>", buildLimit("RjctTm", now.Add(time.Hour))))
+	file.options.DeadlineMargin = 2 * time.Hour // As if the earlier payments of a long file had taken that time.
+	_, results := f.submit(t.Context(), file)
+	require.Equal(t, []string{OutcomeNotSubmitted, ReasonDeadline}, []string{results[0].Outcome, results[0].Reason})
+	f.requireCredited(0)
+
+	forwardDated := buildCreditTransfer(now.AddDate(0, 0, -10), "<TxId>2</TxId>", buildDate(now))
+	require.Equal(t, "settled", f.importText(forwardDated))
+	f.moveToAnotherMachine()
+	require.Equal(t, "settled earlier", f.importText(forwardDated))
+	repeatedID := buildMessage("FIToFICstmrCdtTrf", now, buildTransaction("<TxId>3</TxId>"+firstUETR, ""), buildTransaction("<TxId>3</TxId>", ""))
+	require.Contains(t, f.importText(repeatedID), `id "3" is already used`)
+	f.requireCredited(25)
+}
+
+func TestReturnsFromAFileNeverExceedTheirOriginal(t *testing.T) {
+	f, now := startXMLFixture(t), time.Now()
+	require.Equal(t, "settled", f.importText(buildCreditTransfer(now, "<TxId>1</TxId>"+firstUETR, "")))
+	config := f.GetClientConfig(1)
+	f.options.Signer, f.options.Client, f.options.Verifier = config.Signer, apitest.NewClient(t, config), config.Verifier
+	buildReturn := func(id, amount, extra string) string {
+		return buildMessage("PmtRtr", now, "<TxInf><RtrId>"+id+"</RtrId>"+strings.ReplaceAll(firstUETR, "UETR", "OrgnlUETR")+extra+
+			`<RtrdIntrBkSttlmAmt Ccy="EUR">`+amount+"</RtrdIntrBkSttlmAmt><InstgAgt>"+payeeAgent+"</InstgAgt><InstdAgt>"+payerAgent+"</InstdAgt>"+
+			"<RtrRsnInf><Rsn><Cd>AC04</Cd></Rsn></RtrRsnInf></TxInf>")
+	}
+	require.Contains(t, f.importText(buildReturn("r1", "0.26", "")), "has a smaller amount")
+	require.Contains(t, f.importText(buildReturn("r1", "0.20", "<OrgnlEndToEndId>other</OrgnlEndToEndId>")), "another UETR, TxId or EndToEndId")
+	require.Contains(t, f.importText(strings.Replace(buildReturn("r1", "0.20", ""), "0b9f", "1b9f", 1)), "which the network does not know")
+	require.Equal(t, "settled", f.importText(buildReturn("r1", "0.20", "<OrgnlTxId>1</OrgnlTxId>")))
+	require.Equal(t, "settled earlier", f.importText(buildReturn("r1", "0.20", "<OrgnlTxId>1</OrgnlTxId>")))
+	require.Equal(t, "rejected return_exceeds_original", f.importText(buildReturn("r2", "0.20", "")))
+	f.requireCredited(5)
+}
+
+func TestPaymentsToAScreenedAccountAreHeldUntilThePayeeAnswers(t *testing.T) {
+	f, requirement := startXMLFixture(t), client.NewOperation(chain.KindRequireHolds)
+	requirement.Credit = creditAccount
+	f.CommitBlock(f.SignBatch(1, requirement))
+	text := buildFile(3)
+	require.Equal(t, "held, held, held", f.importText(text))
+	f.requireCredited(0)
+	for id, buildAnswer := range map[string]func(client.Operation) (client.Operation, error){"row-0": client.NewAccept, "row-1": client.NewReject} {
+		hold, err := f.options.Client.GetPayment(t.Context(), f.options.Signer, id)
+		require.NoError(t, err)
+		answer, err := buildAnswer(hold)
+		require.NoError(t, err)
+		f.CommitBlock(f.SignBatch(1, answer))
+	}
+	require.Equal(t, "held earlier, held earlier, held earlier", f.importText(text))
+	f.useIndex()
+	f.options.OpenCurrentIndex = func() *history.Index { return f.options.Index }
+	require.Equal(t, "settled earlier, rejected hold_released earlier, held earlier", f.importText(text))
+	f.requireCredited(1)
+	f.options.IsAtomic = true
+	require.Contains(t, f.importText(text), "requires holds")
+}
+
+func TestAtomicFileSettlesWholeOrNotAtAll(t *testing.T) {
+	f, now := startXMLFixture(t), time.Now()
+	f.options.IsAtomic = true
+	text := buildFile(2)
+	tooLarge := text + buildRow("large", now, debitAccount, creditAccount, "10000,EUR")
+	require.Equal(t, strings.TrimSuffix(strings.Repeat("rejected insufficient_funds, ", 3), ", "), f.importText(tooLarge))
+	f.requireCredited(0)
+	require.Equal(t, "settled, settled", f.importText(text))
+	require.Equal(t, "settled earlier, settled earlier", f.importText(text))
+	require.Equal(t, "settled earlier, settled earlier, not_submitted", f.importText(tooLarge))
+	f.options.IsAtomic = false
+	f.moveToAnotherMachine()
+	require.Equal(t, "settled earlier, settled earlier", f.importText(text))
+	f.requireCredited(2)
+
+	f.options.IsAtomic = true
+	require.Contains(t, f.importText(buildFile(chain.MaxGroupLegs+1)), "at most 1000 payments")
+	longMemos := strings.ReplaceAll(buildFile(500), "EUR\n", "EUR,"+strings.Repeat("m", 500)+"\n")
+	require.Contains(t, f.importText(strings.Replace(longMemos, "\n", ",memo\n", 1)), "the limit is 229376")
+	outcomes := f.importText(strings.ReplaceAll(buildFile(chain.MaxGroupLegs), "row-", "leg-"))
+	require.Equal(t, chain.MaxGroupLegs, strings.Count(outcomes+",", "settled,"))
+	f.requireCredited(2 + chain.MaxGroupLegs)
+}

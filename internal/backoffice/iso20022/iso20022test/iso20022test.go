@@ -1,0 +1,73 @@
+// Package iso20022test builds ISO 20022 samples, and checks documents against the published schemas.
+package iso20022test
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/backoffice/iso20022"
+)
+
+// sampleTexts has a value of every type of text.
+var sampleTexts = strings.Fields(`Müller&Co TEXT 1.5 1 2020-01-06 2020-01-06T09:30:00Z 09:30:00Z DE EUR ACMEDEFF ADDR DOCT +49-30 LETT
+	529900T8BM49AURSDO55 DE89370400440532013000 DUPL CLRG HIGH RTGS DEBT CHQB PHOA MM01 FAXI MSIN RADM CRDT
+	0b9f2d4e-1c3a-4e5f-8a7b-6c5d4e3f2a1b`)
+
+// BuildSample returns an element with all that its type allows. variant selects the field of each choice.
+func BuildSample(name string, elementType *iso20022.Type, variant int) chain.Element {
+	element := chain.Element{Name: name}
+	for index, field := range elementType.Fields {
+		if !field.IsOfOtherVersion && (!elementType.IsChoice || index == variant%len(elementType.Fields)) {
+			element.Children = append(element.Children, BuildSample(field.Name, field.Type, variant))
+		}
+	}
+	for _, text := range sampleTexts {
+		if element.Text = text; elementType.IsValid(&element) || elementType.IsAny() {
+			return element
+		}
+	}
+	element.Text = ""
+	return element
+}
+
+// FormatXML returns element as XML on one line.
+func FormatXML(element chain.Element) string {
+	var attributes, content string
+	for _, child := range element.Children {
+		if name, isAttribute := strings.CutPrefix(child.Name, "@"); isAttribute {
+			attributes += " " + name + `="` + child.Text + `"`
+		} else {
+			content += FormatXML(child)
+		}
+	}
+	return "<" + element.Name + attributes + ">" + strings.ReplaceAll(element.Text, "&", "&amp;") + content + "</" + element.Name + ">"
+}
+
+// FindSchema returns the path of the schema of messageName, or skips the test. The schemas are not redistributed.
+func FindSchema(t *testing.T, messageName string) string {
+	path := filepath.Join(os.Getenv("WICKERLINE_ISO20022_DIRECTORY"), "xsd", messageName+".xsd")
+	if _, err := os.Stat(path); err != nil {
+		t.Skipf("WICKERLINE_ISO20022_DIRECTORY does not name a directory with xsd/%s.xsd", messageName)
+	}
+	return path
+}
+
+// CheckSchema validates document in a subtest, so that a missing tool or schema skips only this check.
+func CheckSchema(t *testing.T, messageName string, document []byte) {
+	t.Run(messageName, func(t *testing.T) {
+		if _, err := exec.LookPath("xmllint"); err != nil {
+			t.Skip(err)
+		}
+		command := exec.Command("xmllint", "--noout", "--nonet", "--schema", FindSchema(t, messageName), "-")
+		command.Stdin = bytes.NewReader(document)
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, string(output))
+	})
+}

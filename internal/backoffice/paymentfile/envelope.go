@@ -1,0 +1,215 @@
+package paymentfile
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/encoding/htmlindex"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/backoffice/iso20022"
+)
+
+const (
+	namespacePrefix = "urn:iso:std:iso:20022:tech:xsd:"
+	// maxEnvelopeDepth bounds the decoder's stack in envelopes.
+	maxEnvelopeDepth = 100
+	// maxEnvelopeTextBytes is more than a transport header needs, and less than an encoded message.
+	maxEnvelopeTextBytes = 200
+	maxNotices           = 20
+)
+
+var (
+	// messagePart matches the elements that only a message has, whatever its namespace.
+	messagePart = regexp.MustCompile(`^(GrpHdr|MsgHdr|Assgnmt|PmtInf|PmtId|\w*TxInf\w*|\w*SttlmAmt)$`)
+	// embeddedMessage matches the start of an XML or SWIFT MT message in text.
+	embeddedMessage = regexp.MustCompile(`<\w|\{[14]:|:20:`)
+	testIndicator   = regexp.MustCompile(`(?i)^(TstCode|TstInd|Test\w*|IsTest)=(T|TEST|true|1|Y|yes)$`)
+)
+
+// xmlReader finds pacs.008 and pacs.004 messages at any depth, so it accepts every envelope and version.
+type xmlReader struct {
+	source  textSource
+	decoder *xml.Decoder
+	options Options
+	handler Handler
+	// envelope holds the open elements around a message.
+	envelope []string
+	// businessHeader is the AppHdr that waits for its message, or nil.
+	businessHeader *chain.Element
+	messageCount   int
+	notices        []string
+	// clearingSystems holds the clearing system with which the file first used a member ID.
+	clearingSystems map[string]string
+}
+
+func readXML(source textSource, options Options, handler Handler) error {
+	r := &xmlReader{
+		source: source, decoder: xml.NewDecoder(source.Reader), options: options, handler: handler,
+		clearingSystems: make(map[string]string),
+	}
+	r.decoder.CharsetReader = func(label string, input io.Reader) (io.Reader, error) {
+		if strings.EqualFold(label, "UTF-16") { // The source has decoded it, by its byte order mark.
+			return input, nil
+		}
+		encoding, err := htmlindex.Get(label)
+		if err != nil {
+			return nil, &Problem{1, fmt.Sprintf("the encoding %.40q is not supported; use UTF-8", label)}
+		}
+		return encoding.NewDecoder().Reader(input), nil
+	}
+	err := r.readEnvelope()
+	line, _ := r.decoder.InputPos()
+	if syntaxError, isMalformed := errors.AsType[*xml.SyntaxError](err); isMalformed {
+		return &Problem{syntaxError.Line, fmt.Sprintf("malformed XML: %.200s", syntaxError.Msg)}
+	}
+	switch {
+	case errors.Is(err, errRecordTooLong), errors.Is(err, iso20022.ErrTooDeep):
+		return &Problem{line, err.Error()}
+	case !errors.Is(err, io.EOF):
+		return err
+	case r.messageCount == 0:
+		return &Problem{1, "the XML has no FIToFICstmrCdtTrf or PmtRtr element, so it is not a pacs.008 or pacs.004 message"}
+	case r.businessHeader != nil:
+		return &Problem{line, "an AppHdr has no message after it"}
+	}
+	return nil
+}
+
+func (r *xmlReader) readToken() (token xml.Token, line int, err error) {
+	r.source.startRecord()
+	line, _ = r.decoder.InputPos()
+	token, err = r.decoder.Token()
+	return token, line, err
+}
+
+func (r *xmlReader) addNotice(format string, arguments ...any) {
+	if notice := fmt.Sprintf(format, arguments...); len(r.notices) < maxNotices && !slices.Contains(r.notices, notice) {
+		r.notices = append(r.notices, notice)
+		r.handler.HandleNotice(notice)
+	}
+}
+
+// readEnvelope returns io.EOF at the end of a well-formed file.
+func (r *xmlReader) readEnvelope() error {
+	for {
+		token, line, err := r.readToken()
+		switch token := token.(type) {
+		case xml.StartElement:
+			err = r.openElement(&token, line)
+		case xml.EndElement:
+			r.envelope = r.envelope[:len(r.envelope)-1]
+		case xml.CharData:
+			err = r.checkEnvelopeText(string(bytes.TrimSpace(token)), line)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (r *xmlReader) getParentName() string {
+	if len(r.envelope) == 0 {
+		return ""
+	}
+	return r.envelope[len(r.envelope)-1]
+}
+
+func newOtherMessageProblem(line int, name string) *Problem {
+	return &Problem{line, fmt.Sprintf("%.60s is not a pacs.008 or pacs.004 message, and the import would skip it; "+
+		"remove it from the file", name)}
+}
+
+func (r *xmlReader) openElement(start *xml.StartElement, line int) error {
+	name, kind := start.Name.Local, messageKinds[start.Name.Local]
+	messageName, isISO := strings.CutPrefix(start.Name.Space, namespacePrefix)
+	hasCurrency := slices.ContainsFunc(start.Attr, func(attribute xml.Attr) bool { return attribute.Name.Local == "Ccy" })
+	switch {
+	case kind != nil:
+		if !isISO || !strings.HasPrefix(messageName, kind.family) || len(messageName) > iso20022.MaxReferenceLength {
+			messageName = kind.defaultName
+		}
+		return r.readMessage(&message{reader: r, kind: kind, name: messageName, line: line})
+	case name == "AppHdr":
+		return r.readBusinessHeader(start, line)
+	case r.getParentName() == "Document" && isISO:
+		return newOtherMessageProblem(line, fmt.Sprintf("%.30s (%s)", name, messageName))
+	case r.getParentName() == "Document" || hasCurrency || messagePart.MatchString(name):
+		return newOtherMessageProblem(line, r.getParentName()+"/"+name)
+	case len(r.envelope) == maxEnvelopeDepth:
+		return &Problem{line, fmt.Sprintf("elements are nested more than %d deep", maxEnvelopeDepth)}
+	case isISO && name != "Document" && !strings.HasPrefix(messageName, "head.") &&
+		!strings.HasPrefix(messageName, "pacs.008") && !strings.HasPrefix(messageName, "pacs.004"):
+		return newOtherMessageProblem(line, fmt.Sprintf("%.30s (%s)", name, messageName))
+	}
+	r.envelope = append(r.envelope, name)
+	return nil
+}
+
+func (r *xmlReader) checkEnvelopeText(text string, line int) error {
+	switch parent := r.getParentName(); {
+	case text == "" || text == "\x1a" || text == "\ufeff":
+	case parent == "" || len(text) > maxEnvelopeTextBytes || embeddedMessage.MatchString(text):
+		return newOtherMessageProblem(line, fmt.Sprintf("the text %.40q", text))
+	case testIndicator.MatchString(parent + "=" + text):
+		return &Problem{line, fmt.Sprintf("the envelope marks the file as a test (%.40s is %s), and the import moves real money", parent, text)}
+	default:
+		r.addNotice("ignored the envelope's element %.40s", parent)
+	}
+	return nil
+}
+
+// readKnownElement reads the element that start opens. A problem with its content is in contentErr.
+func (r *xmlReader) readKnownElement(start *xml.StartElement, typeName string) (element *chain.Element, contentErr, err error) {
+	read, err := iso20022.ReadElement(r.decoder, start)
+	if err != nil {
+		return nil, nil, err
+	}
+	return &read, cmp.Or(iso20022.GetType(typeName).Normalize(&read), findRefusedElement(&read)), nil
+}
+
+func (r *xmlReader) readBusinessHeader(start *xml.StartElement, line int) error {
+	if r.businessHeader != nil {
+		return &Problem{line, "the AppHdr before this one has no message"}
+	}
+	header, contentErr, err := r.readKnownElement(start, "AppHdr")
+	if mark := iso20022.GetText(header, "CpyDplct"); mark != "" && mark != "DUPL" {
+		contentErr = fmt.Errorf("AppHdr/CpyDplct is %.10q: the message is a copy for information, not an instruction", mark)
+	}
+	if r.businessHeader = header; contentErr != nil {
+		return &Problem{line, contentErr.Error()}
+	}
+	return err
+}
+
+// readMessage reads up to the end of the message's root element.
+func (r *xmlReader) readMessage(m *message) error {
+	if r.options.Agents == nil {
+		return &Problem{m.line, "an ISO 20022 file needs --agents, the file that maps each BIC or member ID to an account"}
+	}
+	m.businessHeader, r.businessHeader = r.businessHeader, nil
+	for r.messageCount++; ; {
+		token, line, err := r.readToken()
+		switch token := token.(type) {
+		case xml.StartElement:
+			err = m.readChild(&token, line)
+		case xml.EndElement:
+			m.checkTotals()
+			return nil
+		case xml.CharData:
+			if text := bytes.TrimSpace(token); len(text) > 0 {
+				err = &Problem{line, fmt.Sprintf("the message has the text %.40q between its elements", text)}
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,163 @@
+package paymentfile
+
+import (
+	"cmp"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"math/big"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/backoffice/iso20022"
+	"github.com/wickerline/wickerline/money"
+)
+
+// maxDecimals is the most decimal places that a currency has.
+const maxDecimals = 18
+
+// messageKind holds the names in which pacs.008 and pacs.004 differ.
+type messageKind struct {
+	// defaultName stands in for the version of a message without a namespace.
+	family, defaultName                    string
+	headerType, transaction, amount, total string
+	// debitAgents and creditAgents are the paths of the agents that settle in place of InstgAgt and InstdAgt.
+	debitAgents, creditAgents []string
+}
+
+var (
+	creditTransferKind = &messageKind{
+		family: "pacs.008", defaultName: "pacs.008.001.08",
+		headerType: "GrpHdr", transaction: "CdtTrfTxInf", amount: "IntrBkSttlmAmt", total: "TtlIntrBkSttlmAmt",
+		debitAgents: []string{"DbtrAgt"}, creditAgents: []string{"CdtrAgt"},
+	}
+	returnKind = &messageKind{
+		family: "pacs.004", defaultName: "pacs.004.001.09",
+		headerType: "ReturnGrpHdr", transaction: "TxInf", amount: "RtrdIntrBkSttlmAmt", total: "TtlRtrdIntrBkSttlmAmt",
+		debitAgents:  []string{"RtrChain/DbtrAgt", "OrgnlTxRef/CdtrAgt"},
+		creditAgents: []string{"RtrChain/CdtrAgt", "OrgnlTxRef/DbtrAgt"},
+	}
+	// messageKinds has the root element as its key.
+	messageKinds = map[string]*messageKind{"FIToFICstmrCdtTrf": creditTransferKind, "PmtRtr": returnKind}
+)
+
+// message is the state of one message that is being read.
+type message struct {
+	reader *xmlReader
+	kind   *messageKind
+	name   string
+	line   int
+	// businessHeader and originalGroup may be nil.
+	businessHeader, header, originalGroup *chain.Element
+	id                                    string
+	writtenAtMs                           int64
+
+	transactionCount int
+	totals           money.Totals
+	// hasInvalidAmount means that totals is incomplete.
+	hasInvalidAmount bool
+}
+
+func (m *message) readChild(start *xml.StartElement, line int) (err error) {
+	var contentErr error
+	switch name := start.Name.Local; {
+	case name == "GrpHdr" && m.header == nil:
+		if m.header, contentErr, err = m.reader.readKnownElement(start, m.kind.headerType); err == nil && contentErr == nil {
+			contentErr = m.checkHeader()
+		}
+	case name == "OrgnlGrpInf" && m.kind == returnKind && m.originalGroup == nil && m.transactionCount == 0:
+		m.originalGroup, contentErr, err = m.reader.readKnownElement(start, name)
+	case name == m.kind.transaction && m.header != nil:
+		return m.readTransaction(start, line)
+	case refusedElements[name] != "":
+		contentErr = fmt.Errorf("%s is refused: %s", name, refusedElements[name])
+	default:
+		contentErr = fmt.Errorf("unexpected element %.40s; a message has one GrpHdr and then %s elements", name, m.kind.transaction)
+	}
+	if contentErr != nil {
+		return &Problem{line, contentErr.Error()}
+	}
+	return err
+}
+
+func (m *message) checkHeader() (err error) {
+	m.totals, m.id = make(money.Totals), iso20022.GetText(m.header, "MsgId")
+	definition, method := iso20022.GetText(m.businessHeader, "MsgDefIdr"), iso20022.GetText(m.header, "SttlmInf/SttlmMtd")
+	switch {
+	case m.id == "" || utf8.RuneCountInString(m.id) > iso20022.MaxReferenceLength:
+		return fmt.Errorf("MsgId %.40q must have 1 to %d characters", m.id, iso20022.MaxReferenceLength)
+	case definition != "" && !strings.HasPrefix(definition, m.kind.family):
+		return fmt.Errorf("AppHdr/MsgDefIdr is %.40q, and the message is a %s", definition, m.kind.family)
+	case method == "COVE":
+		return errors.New("SttlmInf/SttlmMtd COVE is refused: " + refusalCover)
+	case !slices.Contains([]string{"", "CLRG", "INDA", "INGA"}, method):
+		return fmt.Errorf("SttlmInf/SttlmMtd is %.10q; expected CLRG, INDA or INGA", method)
+	case !slices.Contains([]string{"", "false", "0"}, iso20022.GetText(m.header, "GrpRtr")):
+		return errors.New("GrpHdr/GrpRtr is refused: list each returned payment in a TxInf element")
+	}
+	if system := iso20022.FindChild(m.header, "SttlmInf/ClrSys"); system != nil {
+		m.reader.addNotice("the file names the clearing system %.40q; the import settles it on this network", system.Children[0].Text)
+	}
+	if m.writtenAtMs, err = new(creationTimeParser).parse(iso20022.GetText(m.header, "CreDtTm")); err != nil {
+		return fmt.Errorf("CreDtTm %w", err)
+	}
+	return nil
+}
+
+func (m *message) readTransaction(start *xml.StartElement, line int) error {
+	transaction, contentErr, err := m.reader.readKnownElement(start, m.kind.transaction)
+	if err != nil {
+		return err
+	}
+	m.transactionCount++
+	payment, fieldErrors := &Payment{Line: line, WrittenAtMs: m.writtenAtMs}, []error{contentErr}
+	if contentErr == nil {
+		fieldErrors = m.convertTransaction(transaction, payment)
+	}
+	m.hasInvalidAmount = m.hasInvalidAmount || payment.Operation.Amount == 0
+	for index, err := range fieldErrors {
+		if err != nil { // Lines do not locate anything in a file without line breaks.
+			fieldErrors[index] = fmt.Errorf("transaction %d: %w", m.transactionCount, err)
+		}
+	}
+	return reportPayment(m.reader.handler, payment, fieldErrors...)
+}
+
+// checkTotals compares the transactions with the count and the sums in the group header.
+func (m *message) checkTotals() {
+	report := func(format string, arguments ...any) {
+		m.reader.handler.HandleProblem(Problem{m.line, fmt.Sprintf(format, arguments...)})
+	}
+	if m.header == nil {
+		report("the message has no GrpHdr")
+		return
+	}
+	countText := iso20022.GetText(m.header, "NbOfTxs")
+	if count, err := strconv.Atoi(countText); err != nil || count != m.transactionCount {
+		report("NbOfTxs is %.20q, and the message has %d transactions", countText, m.transactionCount)
+	}
+	if m.hasInvalidAmount {
+		return
+	}
+	sum := new(big.Rat)
+	for code, total := range m.totals {
+		sum.Add(sum, total.ConvertToUnits(m.reader.options.Currencies[code]))
+	}
+	actual, _ := normalizeAmount(sum.FloatString(maxDecimals), ".")
+	for _, name := range []string{"CtrlSum", m.kind.total} {
+		element := iso20022.FindChild(m.header, name)
+		if element == nil {
+			continue
+		}
+		if stated, _ := normalizeAmount(element.Text, "."); strings.TrimLeft(stated, "0") != strings.TrimLeft(actual, "0") {
+			report("%s is %.40q, and the transactions add up to %s", name, element.Text, actual)
+		}
+		currency := iso20022.GetText(element, iso20022.CurrencyAttribute)
+		if name == m.kind.total && (len(m.totals) != 1 || m.totals[strings.ToUpper(currency)] == nil) {
+			report("%s is in %.16q, but not every transaction is", name, cmp.Or(currency, "no currency"))
+		}
+	}
+}

@@ -1,0 +1,182 @@
+package paymentfile
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/iso20022"
+)
+
+// inheritedElements apply from the group header to each transaction that lacks them.
+var inheritedElements = []string{"PmtTpInf", "IntrBkSttlmDt", "InstgAgt", "InstdAgt"}
+
+// convertTransaction fills payment from a normalized transaction, and returns an error or nil for each field.
+func (m *message) convertTransaction(transaction *chain.Element, payment *Payment) []error {
+	operation := &payment.Operation
+	operation.Kind, payment.References = client.KindTransfer, References{MessageID: m.id, MessageName: m.name}
+	readIdentifiers := readPaymentIdentifiers
+	if m.kind == returnKind {
+		readIdentifiers = m.readReturnIdentifiers
+	}
+	fieldErrors := []error{readIdentifiers(transaction, payment), m.readSchedule(transaction, payment)}
+	amount, err := m.parseAmount(iso20022.FindChild(transaction, m.kind.amount), m.kind.amount)
+	if err != nil {
+		return append(fieldErrors, err)
+	}
+	operation.Amount, operation.Currency = amount.MinorUnits, amount.Currency
+	m.totals.Add(amount.Currency, amount.MinorUnits)
+	fieldErrors = append(fieldErrors, m.findAccounts(transaction, operation))
+	operation.Details = m.buildDetails(transaction)
+	operation.Memo = iso20022.DeriveMemo(operation.Details.Elements)
+	return fieldErrors
+}
+
+func (m *message) parseAmount(element *chain.Element, name string) (Amount, error) {
+	if element == nil {
+		return Amount{}, fmt.Errorf("%s is missing", name)
+	}
+	currency, err := m.reader.options.findCurrency(iso20022.GetText(element, iso20022.CurrencyAttribute))
+	if err != nil {
+		return Amount{}, err
+	}
+	minorUnits, err := parseXMLAmount(element.Text, currency)
+	return Amount{minorUnits, currency.Code}, err
+}
+
+// buildDetails returns all of a transaction but its amount, with what it inherits and the ID of its message.
+func (m *message) buildDetails(transaction *chain.Element) *chain.Details {
+	elements := slices.DeleteFunc(transaction.Children, func(child chain.Element) bool { return child.Name == m.kind.amount })
+	details := &chain.Details{Elements: append(elements, chain.Element{Name: "MsgId", Text: m.id})}
+	inherit := func(parent *chain.Element, name string) {
+		if inherited := iso20022.FindChild(parent, name); inherited != nil && details.FindElement(name) == nil {
+			details.Elements = append(details.Elements, *inherited)
+		}
+	}
+	for _, name := range inheritedElements {
+		inherit(m.header, name)
+	}
+	inherit(m.originalGroup, "RtrRsnInf")
+	iso20022.GetType(m.kind.transaction).SortElements(details.Elements)
+	return details
+}
+
+func checkReferences(references ...string) error {
+	for _, reference := range references {
+		if utf8.RuneCountInString(reference) > iso20022.MaxReferenceLength {
+			return fmt.Errorf("reference %.64q has more than %d characters", reference, iso20022.MaxReferenceLength)
+		}
+	}
+	return nil
+}
+
+// readIdentifierPair returns a UETR in lower case and a transaction ID, of which at least one identifies a payment.
+// Beside a UETR, a transaction ID that is a placeholder counts as absent.
+func readIdentifierPair(parent *chain.Element, uetrName, idName string) (uetr, id string, err error) {
+	if element := iso20022.FindChild(parent, uetrName); element != nil {
+		element.Text = strings.ToLower(element.Text)
+		uetr = element.Text
+	}
+	id = iso20022.GetText(parent, idName)
+	isPlaceholder := id != "" && isPlaceholderID(id)
+	switch {
+	case uetr == "" && id == "":
+		err = fmt.Errorf("it has neither %s nor %s, so nothing identifies the payment", uetrName, idName)
+	case uetr != "" && !iso20022.IsUETR(uetr):
+		err = fmt.Errorf("%s %.64q must be a version 4 UUID", uetrName, uetr)
+	case uetr != "" && iso20022.IsPlaceholder(uetr):
+		err = fmt.Errorf("%s %q is a placeholder, which cannot identify a payment", uetrName, uetr)
+	case isPlaceholder && uetr == "":
+		err = fmt.Errorf("%s %.64q is a placeholder, which cannot identify a payment", idName, id)
+	case isPlaceholder:
+		id = ""
+	}
+	return uetr, id, err
+}
+
+func isPlaceholderID(id string) bool {
+	return iso20022.IsPlaceholder(id) || strings.Trim(id, "0") == ""
+}
+
+func readPaymentIdentifiers(transaction *chain.Element, payment *Payment) error {
+	identifiers, r := iso20022.FindChild(transaction, "PmtId"), &payment.References
+	r.InstructionID, r.EndToEndID = iso20022.GetText(identifiers, "InstrId"), iso20022.GetText(identifiers, "EndToEndId")
+	uetr, id, err := readIdentifierPair(identifiers, "UETR", "TxId")
+	r.UETR, r.TransactionID, payment.Operation.ID = uetr, iso20022.GetText(identifiers, "TxId"), cmp.Or(uetr, id)
+	if uetr != "" {
+		payment.SecondID = id
+	}
+	return cmp.Or(checkReferences(r.InstructionID, r.EndToEndID, r.TransactionID), err)
+}
+
+func (m *message) readReturnIdentifiers(transaction *chain.Element, payment *Payment) error {
+	id := iso20022.GetText(transaction, "RtrId")
+	if isPlaceholderID(id) {
+		return fmt.Errorf("RtrId %.64q is missing or a placeholder, so nothing identifies the return", id)
+	}
+	original := &Original{EndToEndID: iso20022.GetText(transaction, "OrgnlEndToEndId")}
+	var amountErr, idErr error
+	original.UETR, original.TransactionID, idErr = readIdentifierPair(transaction, "OrgnlUETR", "OrgnlTxId")
+	if element := iso20022.FindChild(transaction, "OrgnlIntrBkSttlmAmt"); element != nil {
+		original.Amount, amountErr = m.parseAmount(element, element.Name)
+	}
+	r := &payment.References
+	payment.Operation.ID, payment.Original = id, original
+	r.TransactionID, r.EndToEndID, r.UETR = id, original.EndToEndID, original.UETR
+	return cmp.Or(checkReferences(id, original.EndToEndID, original.TransactionID), idErr, amountErr)
+}
+
+// findAccounts sets the accounts of the two agents between which the transaction settles.
+func (m *message) findAccounts(transaction *chain.Element, operation *client.Operation) error {
+	var debitErr, creditErr error
+	operation.Debit, debitErr = m.findAccount(transaction, operation.Currency, "InstgAgt", "PrvsInstgAgt", m.kind.debitAgents)
+	operation.Credit, creditErr = m.findAccount(transaction, operation.Currency, "InstdAgt", "IntrmyAgt", m.kind.creditAgents)
+	if err := cmp.Or(debitErr, creditErr); err != nil {
+		return err
+	}
+	// The account of any other agent is in the books of the payer or the payee.
+	for index := range transaction.Children {
+		agentName, isAccount := strings.CutSuffix(transaction.Children[index].Name, "Acct")
+		if !isAccount || !strings.Contains(agentName, "Agt") {
+			continue
+		}
+		account, _ := m.reader.options.Agents.findAccount(iso20022.FindChild(transaction, agentName), operation.Currency, nil)
+		if account == operation.Debit || account == operation.Credit {
+			return fmt.Errorf("%sAcct is refused: that agent settles, and its account is %s by the --agents file", agentName, account)
+		}
+	}
+	return nil
+}
+
+// findAccount returns the account of the agent with name. Without one, that of the chain's last agent applies, unless
+// the transaction has agents in between, whose names start with intermediaryPrefix.
+func (m *message) findAccount(transaction *chain.Element, currency, name, intermediaryPrefix string, lastAgents []string) (string, error) {
+	agents := []*chain.Element{iso20022.FindChild(transaction, name), iso20022.FindChild(m.header, name)}
+	if agents = slices.DeleteFunc(agents, func(agent *chain.Element) bool { return agent == nil }); len(agents) == 0 {
+		siblings := cmp.Or(iso20022.FindChild(transaction, "RtrChain"), transaction).Children
+		isIntermediary := func(sibling chain.Element) bool { return strings.HasPrefix(sibling.Name, intermediaryPrefix) }
+		if index := slices.IndexFunc(siblings, isIntermediary); index >= 0 {
+			return "", fmt.Errorf("it has %s but no %s, so the agent that settles is unclear; add %s", siblings[index].Name, name, name)
+		}
+		for _, path := range lastAgents {
+			if agent := iso20022.FindChild(transaction, path); agent != nil && len(agents) == 0 {
+				agents = append(agents, agent)
+			}
+		}
+	}
+	if len(agents) == 0 {
+		return "", errors.New("it names neither " + name + " nor " + lastAgents[0])
+	}
+	account, err := m.reader.options.Agents.findAccount(agents[0], currency, m.reader.clearingSystems)
+	if err == nil && len(agents) > 1 {
+		if other, _ := m.reader.options.Agents.findAccount(agents[1], currency, nil); other != account {
+			err = fmt.Errorf("%s of the transaction and of the GrpHdr are different agents", name)
+		}
+	}
+	return account, err
+}

@@ -1,0 +1,249 @@
+package report
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/backoffice/history"
+	"github.com/wickerline/wickerline/internal/backoffice/iso20022"
+)
+
+const (
+	maxRemittanceRunes   = 140
+	maxReturnReasonRunes = 105
+	// supplementNamespace is that of the details for which camt.053 has no element.
+	supplementNamespace = "urn:wickerline:details"
+)
+
+// pendingDetails holds the details that are not written yet. Another firm wrote them, so an element enters the
+// statement's own structure only if the schema accepts it there, and otherwise remains for the supplement.
+type pendingDetails struct {
+	chain.Element
+	isVersion2 bool
+}
+
+// take removes and returns the first element at path, if it is valid as typeName. Otherwise it returns nil.
+func (d *pendingDetails) take(path, typeName string) *chain.Element {
+	element := iso20022.FindChild(&d.Element, path)
+	if element == nil || !iso20022.GetType(typeName).IsValid(element) {
+		return nil
+	}
+	taken := *element
+	if *element = (chain.Element{}); d.isVersion2 {
+		return convertToVersion2(taken)
+	}
+	return &taken
+}
+
+func (d *pendingDetails) takeText(path, typeName string) string {
+	if element := d.take(path, typeName); element != nil {
+		return element.Text
+	}
+	return ""
+}
+
+// takeReference returns the verified reference, or the one at path if verified is empty.
+func (d *pendingDetails) takeReference(verified, path, typeName string) string {
+	if verified == "" || verified == iso20022.GetText(&d.Element, path) {
+		return cmp.Or(d.takeText(path, typeName), verified)
+	}
+	return verified
+}
+
+func (w camt053Writer) startDetails(details *chain.Details) *pendingDetails {
+	pending := &pendingDetails{isVersion2: w.IsVersion2}
+	if details != nil {
+		pending.Children = cloneElements(details.Elements)
+	}
+	return pending
+}
+
+func cloneElements(elements []chain.Element) []chain.Element {
+	elements = slices.Clone(elements)
+	for index := range elements {
+		elements[index].Children = cloneElements(elements[index].Children)
+	}
+	return elements
+}
+
+// writeTransaction writes the content of TxDtls. As is usual in camt.053, a return has the references, the parties in
+// their roles, and the remittance data of the payment that it returns.
+func (w camt053Writer) writeTransaction(entry *history.Entry, cursor string) {
+	own := w.startDetails(entry.Details)
+	payment, paymentID, memo := own, cmp.Or(entry.OriginalID, entry.ID), entry.Memo
+	if entry.Kind == chain.KindReturn {
+		payment, memo = w.startDetails(entry.OriginalDetails), cmp.Or(entry.OriginalDetails, new(chain.Details)).Memo
+	}
+	if memo == iso20022.DeriveMemo(payment.Children) {
+		memo = ""
+	}
+	w.writeReferences(payment, paymentID, cursor, chain.Position{Height: entry.Cursor.Height, Index: entry.Cursor.Index})
+	w.writeNested(payment.take("InstdAmt", "amount"), "AmtDtls", "InstdAmt", "Amt")
+	w.writeParties(payment, entry)
+	agentNames := []string{"InstgAgt", "InstdAgt", "DbtrAgt", "CdtrAgt", "IntrmyAgt1", "IntrmyAgt2", "IntrmyAgt3"}
+	if w.IsVersion2 {
+		agentNames = agentNames[2:]
+	}
+	var agents chain.Element
+	for _, name := range agentNames {
+		appendChild(&agents, addGenericID(payment.take(name, "Agent")))
+	}
+	w.writeNested(&agents, "RltdAgts")
+	if !w.IsVersion2 {
+		w.writeNested(payment.take("PmtTpInf/LclInstrm", "Code35"), "LclInstrm")
+	}
+	w.writeNested(payment.take("Purp", "Code4"), "Purp")
+	for count := 0; count < 10 && !w.IsVersion2; count++ {
+		w.writeNested(payment.take("RltdRmtInf", "RemittanceLocation"), "RltdRmtInf")
+	}
+	w.writeRemittance(payment, memo)
+	var dates chain.Element
+	appendChild(&dates, payment.take("AccptncDtTm", "dateTime"))
+	appendChild(&dates, payment.take("IntrBkSttlmDt", "date"))
+	if w.writeNested(&dates, "RltdDts"); !w.IsVersion2 {
+		w.writeNested(payment.take("Tax", "TaxInformation"), "Tax")
+	}
+	if entry.Kind == chain.KindReturn {
+		reason := cmp.Or(own.take("RtrRsnInf", "PaymentReturnReason"), new(chain.Element))
+		reason.Children = append(reason.Children, splitText("AddtlInf", entry.Memo, maxReturnReasonRunes)...)
+		w.writeNested(reason, "RtrInf")
+	}
+	w.writeElement("AddtlTxInf", entry.Signer+" "+entry.ID)
+	if hasContent(own.Element) && !w.IsVersion2 {
+		w.writeMarkup(`<SplmtryData><Envlp><Details xmlns="`, supplementNamespace, `">`)
+		w.writeChildren(own.Children)
+		w.writeMarkup("</Details></Envlp></SplmtryData>")
+	}
+}
+
+// addGenericID repeats the identifier of an agent, which may be nil, as Othr/Id unless it has that or version 02's BIC.
+// Readers such as iso20022.js know only those two forms, and fail on a statement with another.
+func addGenericID(agent *chain.Element) *chain.Element {
+	institution := iso20022.FindChild(agent, "FinInstnId")
+	if institution != nil && iso20022.GetText(institution, "Othr/Id")+iso20022.GetText(institution, "BIC") == "" {
+		id := cmp.Or(iso20022.GetText(institution, "BICFI"), iso20022.GetText(institution, "ClrSysMmbId/MmbId"), "NOTPROVIDED")
+		appendChild(institution, &chain.Element{Name: "Othr", Children: []chain.Element{{Name: "Id", Text: id}}})
+	}
+	return agent
+}
+
+func (w camt053Writer) writeReferences(payment *pendingDetails, id, cursor string, position chain.Position) {
+	var uetr, transactionID string
+	if iso20022.IsUETR(id) {
+		uetr = id
+	} else if len(id) <= iso20022.MaxReferenceLength {
+		transactionID = id
+	}
+	w.writeMarkup("<Refs>")
+	w.writeElement("MsgId", payment.takeText("MsgId", "35"))
+	w.writeElement("AcctSvcrRef", cursor)
+	w.writeElement("InstrId", payment.takeText("PmtId/InstrId", "35"))
+	w.writeElement("EndToEndId", payment.takeText("PmtId/EndToEndId", "35"))
+	if uetr = payment.takeReference(uetr, "PmtId/UETR", "UUIDv4"); !w.IsVersion2 {
+		w.writeElement("UETR", uetr)
+	}
+	w.writeElement("TxId", payment.takeReference(transactionID, "PmtId/TxId", "35"))
+	w.writeElement("ClrSysRef", formatPosition(position))
+	w.writeMarkup("</Refs>")
+}
+
+// writeParties writes the customers of a payment. A side without one is the firm itself, with its ledger account.
+func (w camt053Writer) writeParties(payment *pendingDetails, entry *history.Entry) {
+	wrapper := []string{"Pty"}
+	if w.IsVersion2 {
+		wrapper = nil
+	}
+	writeParty := func(name string, party *chain.Element) { w.writeNested(party, append([]string{name}, wrapper...)...) }
+	writeSide := func(name, ledgerAccount string) {
+		hasCustomer := slices.ContainsFunc(payment.Children, func(child chain.Element) bool { return child.Name == name || child.Name == name+"Acct" })
+		if hasCustomer {
+			writeParty(name, payment.take(name, "Party"))
+			w.writeNested(payment.take(name+"Acct", "Account"), name+"Acct")
+		} else if ledgerAccount != "" {
+			writeParty(name, &chain.Element{Children: []chain.Element{{Name: "Nm", Text: chain.GetAccountFirm(ledgerAccount)}}})
+			w.writeMarkup("<", name, "Acct>")
+			w.writeLedgerAccount(ledgerAccount)
+			w.writeMarkup("</", name, "Acct>")
+		}
+		writeParty("Ultmt"+name, payment.take("Ultmt"+name, "Party"))
+	}
+	debtorAccount, creditorAccount := entry.Counterparty, entry.Account
+	if isOriginalPayer(entry) {
+		debtorAccount, creditorAccount = creditorAccount, debtorAccount
+	}
+	w.writeMarkup("<RltdPties>")
+	writeParty("InitgPty", payment.take("InitgPty", "Party"))
+	writeSide("Dbtr", debtorAccount)
+	writeSide("Cdtr", creditorAccount)
+	w.writeMarkup("</RltdPties>")
+}
+
+// writeRemittance cuts text that is too long for a line into several.
+func (w camt053Writer) writeRemittance(payment *pendingDetails, memo string) {
+	remittance := chain.Element{Children: splitText("Ustrd", memo, maxRemittanceRunes)}
+	for line := payment.takeText("RmtInf/Ustrd", "2048"); line != ""; line = payment.takeText("RmtInf/Ustrd", "2048") {
+		remittance.Children = append(remittance.Children, splitText("Ustrd", line, maxRemittanceRunes)...)
+	}
+	for appendChild(&remittance, payment.take("RmtInf/Strd", "StructuredRemittanceInformation")) {
+	}
+	w.writeNested(&remittance, "RmtInf")
+}
+
+func splitText(name, text string, maxRunes int) (elements []chain.Element) {
+	start, runeCount := 0, 0
+	for offset := range text {
+		if runeCount++; runeCount > maxRunes {
+			elements = append(elements, chain.Element{Name: name, Text: text[start:offset]})
+			start, runeCount = offset, 1
+		}
+	}
+	if text != "" {
+		elements = append(elements, chain.Element{Name: name, Text: text[start:]})
+	}
+	return elements
+}
+
+// appendChild reports whether child is not nil.
+func appendChild(parent, child *chain.Element) bool {
+	if child != nil {
+		parent.Children = append(parent.Children, *child)
+	}
+	return child != nil
+}
+
+func hasContent(element chain.Element) bool {
+	return element.Text != "" || slices.ContainsFunc(element.Children, hasContent)
+}
+
+// writeNested writes the content of element inside the elements that path names, unless it is nil or empty.
+func (w xmlWriter) writeNested(element *chain.Element, path ...string) {
+	if element == nil || !hasContent(*element) {
+		return
+	}
+	w.writeMarkup("<", path[0])
+	if len(path) > 1 {
+		w.writeMarkup(">")
+		w.writeNested(element, path[1:]...)
+	} else {
+		children := element.Children
+		if len(children) > 0 && children[0].Name == iso20022.CurrencyAttribute {
+			w.writeMarkup(` Ccy="`)
+			w.writeText(children[0].Text)
+			w.writeMarkup(`"`)
+			children = children[1:]
+		}
+		w.writeMarkup(">")
+		w.writeText(element.Text)
+		w.writeChildren(children)
+	}
+	w.writeMarkup("</", path[0], ">")
+}
+
+// writeChildren writes any further attribute as an element, since it could repeat a name or change the namespace.
+func (w xmlWriter) writeChildren(children []chain.Element) {
+	for index := range children {
+		w.writeNested(&children[index], strings.TrimPrefix(children[index].Name, "@"))
+	}
+}
