@@ -86,7 +86,7 @@ func (v Validator) Validate() error {
 		return err
 	}
 	if v.Stake == 0 || v.Stake > MaxTotalStake {
-		err := fmt.Errorf("firm %s has stake %d; expected 1 to %d", v.Name, v.Stake, MaxTotalStake)
+		err := fmt.Errorf("firm %s has stake %d; expected 1 to %d", v.Name, v.Stake, uint64(MaxTotalStake))
 		return strict.WithPath(err, "stake")
 	}
 	if err := v.ConsensusKey.Validate(); err != nil {
@@ -194,7 +194,7 @@ func NewEpoch(number, startHeight uint64, parameters Parameters, siteOrder []str
 			return nil, strict.WithPath(err, "firms", index)
 		}
 		if e.totalStake += validator.Stake; e.totalStake > MaxTotalStake {
-			return nil, fmt.Errorf("total stake exceeds %d", MaxTotalStake)
+			return nil, fmt.Errorf("total stake exceeds %d", uint64(MaxTotalStake))
 		}
 		e.indexByName[validator.Name], keys[validator.ConsensusKey] = index, true
 		usedSites = append(usedSites, validator.Site)

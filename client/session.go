@@ -163,7 +163,7 @@ func (ss *session) verifyResults(
 // verifyBatchResult returns one receipt per operation of batch. commits are already verified.
 func verifyBatchResult(result *apiv1.BatchResult, commits []Commit, batch *Batch) (receipts []Receipt, err error) {
 	for _, resultRange := range result.GetRanges() {
-		if int(resultRange.GetCommitIndex()) >= len(commits) {
+		if resultRange.GetCommitIndex() >= uint32(len(commits)) {
 			return nil, fmt.Errorf("result names commit %d of %d", resultRange.GetCommitIndex(), len(commits))
 		}
 		rangeReceipts, err := proof.VerifyRange(resultRange, commits[resultRange.GetCommitIndex()], batch, len(receipts))

@@ -61,7 +61,7 @@ func VerifyRange(resultRange *apiv1.ResultRange, commit chain.Commit, batch *cha
 		return nil, fmt.Errorf("decode results: %w", err)
 	}
 	header, firstIndex := commit.Header, int(resultRange.GetFirstIndex())
-	if len(results) == 0 || firstIndex+len(results) > header.OperationCount {
+	if len(results) == 0 || firstIndex < 0 || firstIndex > header.OperationCount-len(results) {
 		return nil, fmt.Errorf("%d results from index %d do not fit block %d", len(results), firstIndex, header.Height)
 	}
 	leaves := make([]chain.Hash, len(results))

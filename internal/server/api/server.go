@@ -20,7 +20,6 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/validator/replica"
-	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
 const (
@@ -89,9 +88,8 @@ func NewServer(config Config, backend Backend) *Server {
 		config: config, backend: backend, feed: newCommitFeed(), errorWriter: connect.NewErrorWriter(), responseMemory: newResponseMemory(),
 		stopping: make(chan struct{}), quotas: map[string]*quota{}, readSlots: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
 	}
-	_, handler := apiv1.NewSettlementServiceHandler(s, ListHandlerOptions()...)
 	s.httpServer = &http.Server{
-		Handler: s.admitRequests(handler), Protocols: new(http.Protocols), ConnContext: attachConnection,
+		Handler: s.admitRequests(s.buildHandler()), Protocols: new(http.Protocols), ConnContext: attachConnection,
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: 16 << 10,
 		HTTP2:    &http.HTTP2Config{SendPingTimeout: keepaliveTimeout, PingTimeout: keepaliveTimeout, WriteByteTimeout: ioTimeout},
 		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),

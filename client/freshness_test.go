@@ -1,0 +1,125 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
+	"github.com/wickerline/wickerline/internal/server/api/apitest"
+	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
+)
+
+func TestNoReadOfANewClientComesFromACutOffValidatorThatClaimsToBeReady(t *testing.T) {
+	t.Parallel()
+	network, transfer := apitest.Start(t, apitest.Options{}), apitest.NewTransfer(0, 6)
+	network.Validators[0].IsCutOff.Store(true)
+	height := network.CommitBlock(network.SignBatch(0, transfer)).Header.Height
+	newClient := func() *client.Client { return apitest.NewClient(t, network.GetClientConfig(0)) }
+
+	requireDebited(t, newClient(), 6)
+	accounts, _, err := newClient().ListAccounts(t.Context(), "firm-000/", "", 0)
+	require.NoError(t, err)
+	require.Equal(t, []client.Account{{Name: debitAccount, Currency: "EUR", Balance: ledgertest.OpeningBalance - 6}}, accounts)
+	commit, err := newClient().GetCommit(t.Context(), 0)
+	require.NoError(t, err)
+	require.Equal(t, height, commit.Header.Height)
+	_, err = newClient().GetOperationStatus(t.Context(), client.LookupKey{Signer: "firm-000", ID: transfer.ID})
+	require.NoError(t, err)
+	errFinished := errors.New("finished")
+	require.Equal(t, errFinished, newClient().StreamCommits(t.Context(), 0, func(first client.Commit) error {
+		require.Equal(t, height, first.Header.Height)
+		return errFinished
+	}))
+	complete, err := newClient().WaitForBlockTime(t.Context(), time.UnixMilli(commit.Header.TimeMs))
+	require.NoError(t, err)
+	require.Equal(t, height, complete.Header.Height)
+}
+
+func TestStalledChainGivesReceiptsAndStatusButNoBalance(t *testing.T) {
+	t.Parallel()
+	network, transfer := apitest.Start(t, apitest.Options{Age: time.Minute}), apitest.NewTransfer(0, 6)
+	transfer.CreatedAtMs -= time.Minute.Milliseconds()
+	network.CommitBlock(network.SignBatch(0, transfer))
+	config := network.GetClientConfig(0)
+	ctx, cancel := context.WithCancel(t.Context())
+	config.MaxBlockAge, config.OnRetry = 0, func(error) { cancel() }
+	c := apitest.NewClient(t, config)
+	_, _, err := c.GetAccount(ctx, debitAccount)
+	require.ErrorIs(t, err, client.ErrStale)
+	_, err = c.GetOperationStatus(t.Context(), client.LookupKey{Signer: "firm-000", ID: transfer.ID})
+	require.NoError(t, err)
+	status, err := c.GetNodeStatus(t.Context())
+	require.NoError(t, err)
+	require.False(t, status.GetReady())
+}
+
+func TestAccountPagesAreFullInSpiteOfClosedAccounts(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, apitest.Options{})
+	var operations []client.Operation
+	for _, name := range []string{"firm-000/b", "firm-000/c", "firm-000/d", "firm-000/e", "firm-000/f"} {
+		opening, closing := client.NewOperation(client.KindOpenAccount), client.NewOperation(client.KindCloseAccount)
+		opening.Credit, opening.Currency, closing.Debit = name, "EUR", name
+		if operations = append(operations, opening); name < "firm-000/d" {
+			operations = append(operations, closing)
+		}
+	}
+	network.CommitBlock(network.SignBatch(0, operations...))
+	c := apitest.NewClient(t, network.GetClientConfig(0))
+	accounts, _, err := c.ListAccounts(t.Context(), "firm-000/", debitAccount, 2)
+	require.NoError(t, err)
+	require.Equal(t, []client.Account{{Name: "firm-000/d", Currency: "EUR"}, {Name: "firm-000/e", Currency: "EUR"}}, accounts)
+	_, _, err = c.GetAccount(t.Context(), "firm-000/b")
+	require.ErrorIs(t, err, client.ErrAccountNotFound)
+}
+
+// damagedServer has a block log that it cannot read.
+type damagedServer struct {
+	apiv1.UnimplementedSettlementServiceHandler
+}
+
+func (damagedServer) StreamBlocks(
+	context.Context, *apiv1.StreamBlocksRequest, *connect.ServerStream[apiv1.StreamBlocksResponse],
+) error {
+	return connect.NewError(connect.CodeInternal, errors.New("validator could not read the block log"))
+}
+
+func TestReadBlocksFailsOverAndEndsAtItsTimeoutIfNoValidatorCanReadABlock(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, apitest.Options{})
+	for range 5 {
+		network.CommitBlock()
+	}
+	_, handler := apiv1.NewSettlementServiceHandler(damagedServer{})
+	config := network.GetClientConfig(0)
+	config.Endpoints, config.DialContext, config.Timeout = []string{startMockServer(t, handler)}, nil, 300*time.Millisecond
+	err := apitest.NewClient(t, config).ReadBlocks(t.Context(), 1, 5, func(*client.CommittedBlock) error { return nil })
+	require.ErrorContains(t, err, "no validator has supplied block 1 within 300ms")
+
+	var heights []uint64
+	c := newClientOfFaultyValidator(t, network, damagedServer{})
+	require.NoError(t, c.ReadBlocks(t.Context(), 2, 4, func(block *client.CommittedBlock) error {
+		heights = append(heights, block.Header.Height)
+		return nil
+	}))
+	require.Equal(t, []uint64{2, 3, 4}, heights)
+}
+
+func TestStreamWithoutAnyValidatorReportsTheCause(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, apitest.Options{})
+	for _, validator := range network.Validators {
+		validator.Stop()
+	}
+	ctx, cancel := context.WithCancelCause(t.Context())
+	config := network.GetClientConfig(0)
+	config.OnRetry = cancel
+	require.Error(t, apitest.NewClient(t, config).StreamCommits(ctx, 1, func(client.Commit) error { return nil }))
+	require.ErrorContains(t, context.Cause(ctx), "connection refused")
+}
