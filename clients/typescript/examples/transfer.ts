@@ -6,7 +6,7 @@ import { Client, parseGenesis, SigningKey, Verifier } from "../src/index.js";
 const [genesisFile, keyFile, endpoints, debit, credit, minorUnits, currency] = process.argv.slice(2);
 if (!genesisFile || !keyFile || !endpoints || !debit || !credit || !minorUnits || !currency) {
   console.error("usage: transfer GENESIS_FILE KEY_FILE HOST:PORT[,HOST:PORT...] DEBIT CREDIT MINOR_UNITS CURRENCY");
-  process.exit(2);
+  process.exit(1);
 }
 
 const verifier = new Verifier(parseGenesis(readFileSync(genesisFile, "utf8")));
@@ -27,4 +27,4 @@ client.closeConnections();
 
 console.error(`block ${receipt.commit.header.height}: ${receipt.result.outcome} ${receipt.result.reason}`);
 process.stdout.write(verifier.exportReceipt(receipt));
-process.exitCode = receipt.result.outcome === "settled" ? 0 : 1;
+process.exitCode = receipt.result.outcome === "settled" ? 0 : 4; // An uncaught PendingError exits with 1.

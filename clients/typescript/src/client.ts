@@ -1,19 +1,21 @@
-import { setTimeout as sleep } from "node:timers/promises";
+import { decode, validateAccount, validateCurrency, validateName } from "./codec.js";
 import { buildCredential } from "./credential.js";
-import { validateName } from "./codec.js";
-import { Endpoint, UnknownServerError } from "./endpoint.js";
+import type { Details } from "./details.js";
+import { Directory } from "./directory.js";
+import { Encryptor } from "./encryptor.js";
+import { fetchEntries, type Entry, type EntryPage, type EntryQuery } from "./entries.js";
 import type { Currency } from "./epoch.js";
-import { PendingError, RefusalError, requireFormat, requireProof, UnknownEpochError } from "./errors.js";
+import { FormatError, PendingError, PrunedError, requireFormat, requireProof } from "./errors.js";
+import type { Attempt } from "./failover.js";
+import { mergeDetails } from "./keyring.js";
 import type { SigningKey } from "./keys.js";
-import {
-  decodeBase64,
-  expandReceipts,
-  type GetOperationStatusResponse,
-  type ListEpochChangesResponse,
-  type SubmitResponse,
-} from "./messages.js";
-import { signBatch, type Operation } from "./operation.js";
-import type { Receipt } from "./receipt.js";
+import { decodeBase64, type GetOperationStatusResponse } from "./messages.js";
+import { Network } from "./network.js";
+import { addApproval, validateId, type Operation, type OperationFields } from "./operation.js";
+import { findOperation, readReceipt, type Receipt } from "./receipt.js";
+import { getKeyRange, getPrefixRange } from "./state_proof.js";
+import { fetchAccounts, fetchMembers, usesProtocolV2, type Account, type Member } from "./state_reads.js";
+import { Submitter } from "./submitter.js";
 import type { Verifier } from "./verifier.js";
 
 export interface ClientOptions {
@@ -23,98 +25,175 @@ export interface ClientOptions {
   key: SigningKey;
   /** HOST:PORT of validators, in order of preference: plaintext on loopback, mutual TLS elsewhere. */
   endpoints: readonly string[];
+  /** The firm's published encryption key and its retired keys, which read details that key cannot. */
+  encryptionKeys?: readonly SigningKey[];
+  /** Sends memos as plaintext, which every member can read, and drops the elements of details. Default false. */
+  publicMemos?: boolean;
+  /** Contacts only endpoints, and no address that a firm has published. Default false. */
+  disableFallback?: boolean;
   /** The time after which a call throws a PendingError. Default 60,000. */
   timeoutMs?: number;
-  /** The time after which a call moves on to the next validator. Default 5,000. */
+  /** The time after which a call gives up one request. It asks further validators much sooner. Default 5,000. */
   attemptTimeoutMs?: number;
+  /** The age of the latest block beyond which no read counts as current. Default 10,000. */
+  maxBlockAgeMs?: number;
 }
 
-/** A retry after this time signs the same operations again, with a later deadline. */
-const BATCH_REUSE_MS = 20_000;
-const BATCH_LIFETIME_MS = 60_000;
-const MAX_BACKOFF_MS = 1000;
+const DEFAULT_OPTIONS = {
+  encryptionKeys: [],
+  publicMemos: false,
+  disableFallback: false,
+  timeoutMs: 60_000,
+  attemptTimeoutMs: 5000,
+  maxBlockAgeMs: 10_000,
+};
+const ACCOUNT_PAGE_SIZE = 1000;
+const STREAM_WAIT_MS = 2000;
 
-/** One try on one validator. */
-interface Attempt {
-  endpoint: Endpoint;
-  /** On the clock of performance.now. */
-  deadlineMs: number;
+function completeOptions(options: ClientOptions): Required<ClientOptions> {
+  const stated = Object.entries(options).filter(([, value]) => value !== undefined);
+  const complete = { ...DEFAULT_OPTIONS, ...(Object.fromEntries(stated) as ClientOptions) };
+  for (const [name, value] of stated) {
+    requireFormat(
+      name in DEFAULT_OPTIONS || ["verifier", "signer", "key", "endpoints"].includes(name),
+      `option ${name} is unknown`,
+    );
+    const defaultValue = DEFAULT_OPTIONS[name as keyof typeof DEFAULT_OPTIONS] ?? value;
+    requireFormat(typeof value === typeof defaultValue, `option ${name} must be a ${typeof defaultValue}`);
+    requireFormat(typeof value !== "number" || value > 0, `option ${name} ${value} must be positive`);
+  }
+  validateName("signer", complete.signer);
+  requireFormat(complete.endpoints?.length > 0, "endpoints must name at least one validator");
+  return complete;
 }
 
-/** Submits operations and returns only receipts that it has verified. */
+/** Submits operations and reads the ledger. It returns only what it has verified. */
 export class Client {
   readonly #options: Required<ClientOptions>;
-  readonly #endpoints: Endpoint[];
-  #endpointIndex = 0;
-  #verifiedHeight = 0n;
+  readonly #directory: Directory;
+  readonly #network: Network;
+  readonly #submitter: Submitter;
+  readonly #encryptor: Encryptor;
 
-  constructor({ timeoutMs = 60_000, attemptTimeoutMs = 5000, ...options }: ClientOptions) {
-    requireFormat(options.endpoints.length > 0, "endpoints must name at least one validator");
-    requireFormat(
-      timeoutMs > 0 && attemptTimeoutMs > 0,
-      `timeoutMs ${timeoutMs} and attemptTimeoutMs ${attemptTimeoutMs} must be positive`,
-    );
-    const credential = buildCredential(validateName("signer", options.signer), options.key);
-    this.#options = { ...options, timeoutMs, attemptTimeoutMs };
-    this.#endpoints = options.endpoints.map((address) => new Endpoint(address, credential));
+  constructor(options: ClientOptions) {
+    this.#options = completeOptions(options);
+    const { signer, key } = this.#options;
+    this.#directory = new Directory(this.#options, buildCredential(signer, key));
+    this.#network = new Network(this.#options, this.#directory);
+    this.#submitter = new Submitter(this.#network, signer, key);
+    this.#encryptor = new Encryptor(this.#options, this.#network);
   }
 
+  /** Returns the final receipt of operation. Concurrent calls share batches. */
   async submitOperation(operation: Operation): Promise<Receipt> {
     return (await this.submitBatch([operation]))[0]!;
   }
 
-  /**
-   * Returns the receipts of operations, which execute in order and succeed or fail singly. The outcome
-   * "refused" is not final: any block until the batch's deadline may hold another copy.
-   */
+  /** Returns the final receipts of operations, which execute in order and succeed or fail singly. */
   async submitBatch(operations: readonly Operation[]): Promise<Receipt[]> {
-    operations = structuredClone(operations); // Retries read them again, after the caller may have reused its objects.
-    const { verifier, signer, key } = this.#options;
-    const signNow = () => ({
-      signedAtMs: Date.now(),
-      ...signBatch(verifier.chainId, signer, key, BigInt(Date.now() + BATCH_LIFETIME_MS), operations),
-    });
-    const firstBatch = signNow();
-    let batch = firstBatch;
-    return this.#callWithFailover(
-      operations.map(({ id }) => id),
-      async (attempt) => {
-        if (Date.now() > batch.signedAtMs + BATCH_REUSE_MS) batch = signNow();
-        const request = { batch: batch.encoded.toString("base64"), min_height: String(this.#verifiedHeight) };
-        const response = await this.#callValidator<SubmitResponse>(attempt, "Submit", request);
-        if (response.state !== "STATE_COMMITTED")
-          throw new Error(`validator answered ${response.state}: ${response.message}`);
-        const receipts = await this.#verifyReceipts(attempt, expandReceipts(response, signer, operations));
-        const refused = receipts.find(({ result }) => result.outcome === "refused");
-        if (refused && batch !== firstBatch)
-          throw new Error(`one of several signed copies was refused: ${refused.result.reason}`);
-        return receipts;
-      },
+    operations = structuredClone(operations); // The caller may reuse its objects while keys are fetched.
+    const deadlineMs = this.#computeDeadlineMs();
+    const prepared = Promise.all(operations.map((operation) => this.#prepareOperation(operation, deadlineMs)));
+    // An earlier call with the same IDs may have been sent.
+    const ready = await prepared.catch((error) =>
+      throwWithIds(
+        error,
+        operations.map(({ id }) => id),
+      ),
     );
+    const receipts = await this.#submitter.submitOperations(ready, deadlineMs);
+    for (const [index, receipt] of receipts.entries()) {
+      if (receipt.result.outcome === "conflict") receipts[index] = await this.#resolveConflict(receipt);
+    }
+    return receipts;
+  }
+
+  /** Returns operation as submitOperation would sign it. Call it before an approval, and for a leg of another firm's group. */
+  async encryptDetails<T extends Operation>(operation: T): Promise<T> {
+    return (await this.#encryptor.encryptDetails(structuredClone(operation), this.#computeDeadlineMs())) as T;
+  }
+
+  /** Returns the details of signer's operation, or undefined if no key of the client reads them. It uses no network. */
+  decryptDetails(signer: string, operation: Operation): Details | undefined {
+    return this.#encryptor.keyring.decryptDetails(signer, operation);
+  }
+
+  /** Returns operation, which submitter will submit, with the client's second signature or its firm's consent to a group. */
+  approveOperation<T extends Operation>(operation: T, submitter = this.#options.signer): T {
+    const { verifier, signer, key, publicMemos } = this.#options;
+    const { legs = [] }: OperationFields = operation;
+    requireFormat(
+      publicMemos || ![operation, ...legs].some(mergeDetails),
+      "operation has a plaintext memo or details; call encryptDetails first",
+    );
+    return addApproval(verifier.chainId, validateName("submitter", submitter), operation, signer, key);
   }
 
   /**
-   * Returns the receipt that consumed id, or undefined if the validator knows none. That proves
-   * nothing: only the receipt of a cancel operation shows that an operation will never execute.
+   * Returns the receipt that consumed id, which for a leg is that of its group, or undefined if two current validators
+   * know none. That proves nothing: only the receipt of a cancel shows that an operation will never execute.
    */
   async getReceipt(id: string, signer = this.#options.signer): Promise<Receipt | undefined> {
-    return this.#callWithFailover([id], async (attempt) => {
-      const request = { signer, id, min_height: String(this.#verifiedHeight) };
-      const response = await this.#callValidator<GetOperationStatusResponse>(attempt, "GetOperationStatus", request);
-      if (response.state === "STATE_PENDING") return undefined;
-      if (response.state !== "STATE_COMMITTED")
-        throw new Error(`validator answered ${response.state}: ${response.message}`);
-      const [receipt] = await this.#verifyReceipts(attempt, [decodeBase64(response.receipt)]);
-      requireProof(
-        receipt?.signer === signer && receipt.operation.id === id,
-        `validator sent a receipt for another operation than ${JSON.stringify(id)}`,
+    const request = { signer: validateName("signer", signer), id: validateId(id) };
+    const deadlineMs = this.#computeDeadlineMs();
+    const fetchReceipt = (attempt: Attempt) => this.#fetchReceipt(attempt, request);
+    try {
+      const receipt = await this.#network.fetchAnswer(deadlineMs, fetchReceipt);
+      if (receipt) return receipt; // A receipt does not age, so only its absence needs current validators.
+      await this.#network.confirmHeight(deadlineMs);
+      return (await this.#network.collectAnswers({ deadlineMs, needsWitness: true }, fetchReceipt)).find(Boolean);
+    } catch (error) {
+      throwWithIds(error, [id]);
+    }
+  }
+
+  /** Returns the current state of the account, or undefined if it is proven not to exist or to be closed. */
+  async getAccount(name: string): Promise<Account | undefined> {
+    const range = getKeyRange(validateAccount("account", name));
+    return (await fetchAccounts(this.#network, this.#computeDeadlineMs(), "GetAccount", { name }, range)).accounts[0];
+  }
+
+  /** Yields every open account whose name starts with prefix, in order of name. Each page of 1,000 has its own height. */
+  async *listAccounts(prefix = ""): AsyncGenerator<Account> {
+    requireFormat(
+      /^[A-Za-z0-9/-]{0,67}$/.test(prefix),
+      `prefix ${JSON.stringify(prefix)} cannot start an account name`,
+    );
+    for (let after: string | undefined = ""; after !== undefined;) {
+      const request = { prefix, after, limit: ACCOUNT_PAGE_SIZE };
+      const page = await fetchAccounts(
+        this.#network,
+        this.#computeDeadlineMs(),
+        "ListAccounts",
+        request,
+        getPrefixRange(prefix, after),
       );
-      requireProof(
-        receipt.result.outcome !== "refused" && !receipt.result.original,
-        `validator sent a receipt that did not consume ${JSON.stringify(id)}`,
-      );
-      return receipt;
-    });
+      yield* page.accounts;
+      after = page.nextAfter;
+    }
+  }
+
+  /** Returns the firms and issuers by name, with their current keys and roles. It needs protocol 2. */
+  async listMembers(): Promise<Map<string, Member>> {
+    const members = await fetchMembers(this.#network, this.#computeDeadlineMs());
+    if (!members) throw new FormatError("the chain still runs protocol 1, which has no proofs of members");
+    return members;
+  }
+
+  /** Returns the next entries of a firm's accounts, each with its verified receipt and its decrypted details. */
+  async listEntries(query: EntryQuery = {}): Promise<EntryPage> {
+    const { firm = this.#options.signer, after = "0", incomingOnly = false, limit = 100, waitMs = 0 } = query;
+    const complete = { firm: validateName("firm", firm), after, incomingOnly, limit, waitMs };
+    return fetchEntries(this.#network, this.#computeDeadlineMs(), this.#encryptor.keyring, complete);
+  }
+
+  /** Yields the entries of listEntries as they commit, until signal aborts or a call fails. */
+  async *streamEntries(query: Omit<EntryQuery, "waitMs"> = {}, signal?: AbortSignal): AsyncGenerator<Entry> {
+    for (let { after } = query; !signal?.aborted;) {
+      const page = await this.listEntries({ limit: 1000, ...query, after, waitMs: STREAM_WAIT_MS });
+      yield* page.entries;
+      after = page.next;
+    }
   }
 
   /**
@@ -122,106 +201,73 @@ export class Client {
    * It throws a PendingError, without IDs, if no validator proves the currency within timeoutMs.
    */
   async getCurrency(code: string): Promise<Currency> {
+    validateCurrency(code);
     const findCurrency = () =>
       this.#options.verifier.getLatestEpoch().currencies.find((currency) => currency.code === code);
     return (
       findCurrency() ??
-      this.#callWithFailover([], async (attempt) => {
-        await this.#fetchEpochChanges(attempt);
+      this.#network.fetchAnswer(this.#computeDeadlineMs(), async (attempt) => {
+        await this.#network.fetchEpochChanges(attempt);
         const currency = findCurrency();
-        requireProof(currency, `no verified epoch has the currency ${JSON.stringify(code)}`);
+        requireProof(currency, `no verified epoch has the currency ${code}`);
         return currency;
       })
     );
   }
 
+  /** Idle connections also close by themselves, and keep no process alive. */
   closeConnections(): void {
-    for (const endpoint of this.#endpoints) endpoint.closeConnections();
+    this.#directory.closeConnections();
   }
 
-  /**
-   * Repeats call on one validator after another until timeoutMs. A refusal is thrown only if every
-   * validator refused and nothing else happened, since any other attempt may have executed.
-   */
-  async #callWithFailover<T>(ids: readonly string[], call: (attempt: Attempt) => Promise<T>): Promise<T> {
-    const deadlineMs = performance.now() + this.#options.timeoutMs;
-    const endpointCount = this.#endpoints.length;
-    for (
-      let index = this.#endpointIndex, attemptCount = 1, refusalCount = 0;
-      ;
-      index = (index + 1) % endpointCount, attemptCount++
-    ) {
-      try {
-        const result = await call({
-          endpoint: this.#endpoints[index]!,
-          deadlineMs: Math.min(deadlineMs, performance.now() + this.#options.attemptTimeoutMs),
-        });
-        this.#endpointIndex = index;
-        return result;
-      } catch (error) {
-        if (error instanceof RefusalError && ++refusalCount === endpointCount && refusalCount === attemptCount)
-          throw error;
-        const backoffMs =
-          attemptCount % endpointCount === 0 ? Math.min(25 * 2 ** (attemptCount / endpointCount), MAX_BACKOFF_MS) : 0;
-        if (performance.now() + backoffMs >= deadlineMs) throw new PendingError(ids, error);
-        await sleep(backoffMs * (1 - Math.random() / 4));
-      }
+  #computeDeadlineMs(): number {
+    return performance.now() + this.#options.timeoutMs;
+  }
+
+  async #prepareOperation(operation: Operation, deadlineMs: number): Promise<Operation> {
+    if (operation.kind !== "cancel" || !(operation.createdAtMs > Date.now())) {
+      return this.#encryptor.encryptDetails(operation, deadlineMs);
     }
+    // The ledger refuses a future time. Under protocol 2 a cancel of any time covers its ID forever.
+    await this.#network.confirmHeight(deadlineMs);
+    return usesProtocolV2(this.#network) ? { ...operation, createdAtMs: BigInt(Date.now()) } : operation;
   }
 
-  async #callValidator<Response>(attempt: Attempt, method: string, request: object): Promise<Response> {
-    const { verifier } = this.#options;
-    // The latest epoch may not have started yet, so the one before its start is accepted too.
-    const isTrustedKey = (key: Buffer) => {
-      const latest = verifier.getLatestEpoch();
-      const current =
-        this.#verifiedHeight >= latest.startHeight ? latest : verifier.getEpochAt(latest.startHeight - 1n);
-      return [...latest.validators, ...current.validators].some(({ consensusKey }) => consensusKey.equals(key));
-    };
-    return this.#retryWithLaterEpochs(attempt, () =>
-      attempt.endpoint.callMethod<Response>(method, request, { timeoutMs: getRemainingMs(attempt), isTrustedKey }),
-    );
-  }
-
-  async #verifyReceipts(attempt: Attempt, encodedReceipts: readonly Buffer[]): Promise<Receipt[]> {
-    const receipts = await this.#retryWithLaterEpochs(attempt, async () =>
-      encodedReceipts.map((encoded) => this.#options.verifier.verifyReceipt(encoded)),
-    );
-    for (const { commit } of receipts) {
-      if (commit.header.height > this.#verifiedHeight) this.#verifiedHeight = commit.header.height;
-    }
-    return receipts;
-  }
-
-  async #retryWithLaterEpochs<T>(attempt: Attempt, action: () => Promise<T>): Promise<T> {
+  /** The ledger compares bytes, so to it a retry under other encryption keys is a conflict. The client compares plaintext. */
+  async #resolveConflict(conflict: Receipt): Promise<Receipt> {
+    const { signer, operation } = conflict;
+    const { memo, encryptedDetails, legs }: OperationFields = operation;
+    if (!memo && !encryptedDetails && !legs) return conflict;
     try {
-      return await action();
+      const original = await this.getReceipt(operation.id);
+      if (!original)
+        throw new PendingError([operation.id], new Error("no validator shows the operation that consumed the ID"));
+      return this.#encryptor.isSameOperation(signer, findOperation(original, signer, operation.id)!, operation)
+        ? original
+        : conflict;
     } catch (error) {
-      if (!(error instanceof UnknownEpochError || error instanceof UnknownServerError)) throw error;
-      // A refusal here concerns the epoch request, not the operations, which may have executed.
-      await this.#fetchEpochChanges(attempt).catch((cause: unknown) =>
-        Promise.reject(new Error(`${error.message}; fetch epoch changes: ${String(cause)}`, { cause })),
-      );
-      return action();
+      if (!(error instanceof PendingError)) throw new PendingError([operation.id], error);
+      if (error.cause instanceof PrunedError) return conflict;
+      throw error;
     }
   }
 
-  /** Epoch changes prove themselves, so they may come from a server whose key is not yet trusted. */
-  async #fetchEpochChanges(attempt: Attempt): Promise<void> {
-    const { verifier } = this.#options;
-    for (let previous: bigint | undefined; previous !== verifier.getLatestEpoch().number;) {
-      previous = verifier.getLatestEpoch().number;
-      const options = { timeoutMs: getRemainingMs(attempt), isTrustedKey: () => true };
-      const response = await attempt.endpoint.callMethod<ListEpochChangesResponse>(
-        "ListEpochChanges",
-        { after_number: String(previous) },
-        options,
-      );
-      for (const change of response.changes ?? []) verifier.addEpochChange(decodeBase64(change));
-    }
+  async #fetchReceipt(attempt: Attempt, { signer, id }: { signer: string; id: string }): Promise<Receipt | undefined> {
+    const response = await this.#network.callMethod<GetOperationStatusResponse>(attempt, "GetOperationStatus", {
+      signer,
+      id,
+    });
+    if (response.state === "STATE_PENDING") return undefined;
+    if (response.state === "STATE_PRUNED") throw new PrunedError(JSON.stringify(response.message));
+    const receipt = decode(decodeBase64(response.receipt), readReceipt);
+    const hasConsumedId =
+      findOperation(receipt, signer, id) && receipt.result.outcome !== "refused" && !receipt.result.original;
+    requireProof(hasConsumedId, `validator sent a receipt that did not consume ${JSON.stringify(id)}`);
+    await this.#network.verifyReceipts(attempt, [receipt]);
+    return receipt;
   }
 }
 
-function getRemainingMs({ deadlineMs }: Attempt): number {
-  return Math.max(deadlineMs - performance.now(), 1);
+function throwWithIds(error: unknown, ids: readonly string[]): never {
+  throw error instanceof PendingError ? new PendingError(ids, error.cause) : error;
 }

@@ -23,8 +23,13 @@ function encodeElement(tag: number, ...parts: Uint8Array[]): Buffer {
   return Buffer.concat([Buffer.of(tag, ...encodedLength), content]);
 }
 
+export interface Credential {
+  cert: string;
+  key: string | Buffer;
+}
+
 /** Returns the PEM certificate and key for tls.connect. The chain decides how long the key is valid. */
-export function buildCredential(signer: string, key: SigningKey): { cert: string; key: string | Buffer } {
+export function buildCredential(signer: string, key: SigningKey): Credential {
   const algorithm = encodeElement(DER.sequence, encodeElement(DER.objectId, ED25519_OBJECT_ID));
   const commonName = encodeElement(
     DER.sequence,

@@ -1,108 +1,117 @@
-// Unary Connect calls with JSON bodies: plaintext on loopback, mutual TLS elsewhere.
-import { once } from "node:events";
-import http from "node:http";
-import https from "node:https";
-import type { TLSSocket } from "node:tls";
-import type { buildCredential } from "./credential.js";
-import { RefusalError, requireFormat, requireProof, VerificationError } from "./errors.js";
+import { Connection } from "./connection.js";
+import type { Credential } from "./credential.js";
+import { PrunedError, RefusalError, requireFormat, VerificationError } from "./errors.js";
 
-const SERVICE_PATH = "/wickerline.v1.SettlementService/";
-const MAX_RESPONSE_BYTES = 24 << 20;
 /** The Connect codes with which the same request fails on every validator. */
-const FINAL_CODES = ["invalid_argument", "permission_denied", "unauthenticated", "failed_precondition"];
+const FINAL_CODES = ["invalid_argument", "permission_denied", "unauthenticated"];
+const PRUNED_CODE = "out_of_range";
+const MIN_RESPONSE_TIMEOUT_MS = 100;
+const MIN_HANDSHAKE_TIMEOUT_MS = 300;
+const MIN_DEMOTION_MS = 1000;
+const MAX_DEMOTION_MS = 30_000;
 
 /** The server's key is no known consensus key. It may belong to a later epoch. */
 export class UnknownServerError extends VerificationError {
   override name = "UnknownServerError";
 }
 
-export interface CallOptions {
-  timeoutMs: number;
-  /** Decides, before the request is sent, whether a TLS server's Ed25519 key is acceptable. */
-  isTrustedKey: (key: Buffer) => boolean;
+export function isLoopbackHost(host: string): boolean {
+  return /^(localhost|127(\.\d+){3}|\[::1\])$/.test(host);
 }
 
-/** One validator's API. */
+/** Returns the URL of address: plaintext on loopback unless it says https://, and mutual TLS elsewhere. */
+export function parseEndpoint(address: string): URL {
+  const [, scheme, host = "", port = ""] = /^(?:(https?):\/\/)?([^/@?#\\]+):([1-9]\d*)\/?$/.exec(address) ?? [];
+  const url = `${scheme ?? (isLoopbackHost(host) ? "http" : "https")}://${host}:${port}`;
+  const quoted = JSON.stringify(address);
+  requireFormat(
+    URL.canParse(url),
+    `endpoint ${quoted} must be HOST:PORT, with a port from 1 to 65535, optionally after http:// or https://`,
+  );
+  requireFormat(
+    isLoopbackHost(host) || scheme !== "http",
+    `endpoint ${quoted} is not on loopback, so it requires https://`,
+  );
+  return new URL(url);
+}
+
+/** One validator's API and its health. It holds at most one connection. */
 export class Endpoint {
-  readonly #url: URL;
-  readonly #agent: http.Agent;
+  /** The distance that the validators have reported, until a ping measures it. */
+  estimatedRoundTripMs = 0;
+  /** Until this time, on the clock of performance.now, other endpoints come first. */
+  demotedUntilMs = 0;
+  readonly #credential: Credential | undefined;
+  #connection: Connection | undefined;
+  #demotionCount = 0;
 
-  constructor(address: string, credential: ReturnType<typeof buildCredential>) {
-    const [, scheme, host, port] = /^(?:(https?):\/\/)?([^/]+):(\d+)\/?$/.exec(address) ?? [];
-    requireFormat(host, `endpoint ${JSON.stringify(address)} must be HOST:PORT, optionally after http:// or https://`);
-    const isLoopback = /^(localhost|127(\.\d+){3}|\[::1\])$/.test(host);
-    requireFormat(
-      isLoopback || scheme !== "http",
-      `endpoint ${JSON.stringify(address)} is not on loopback, so it requires https://`,
-    );
-    this.#url = new URL(`${scheme ?? (isLoopback ? "http" : "https")}://${host}:${port}`);
-    // There is no certificate authority: checkServer pins the key. A resumed session would hide it.
-    const tlsOptions = {
-      ...credential,
-      minVersion: "TLSv1.3",
-      rejectUnauthorized: false,
-      maxCachedSessions: 0,
-    } as const;
-    this.#agent = this.#usesTls
-      ? new https.Agent({ keepAlive: true, ...tlsOptions })
-      : new http.Agent({ keepAlive: true });
+  constructor(
+    readonly url: URL,
+    credential: Credential,
+  ) {
+    this.#credential = url.protocol === "https:" ? credential : undefined;
   }
 
-  get #usesTls(): boolean {
-    return this.#url.protocol === "https:";
-  }
-
-  /** Returns the response, which is untrusted. It throws a RefusalError only if a retry cannot help. */
+  /** Returns the response, which is untrusted. isTrustedKey decides about a TLS server before the request is sent. */
   async callMethod<Response>(
     method: string,
     body: object,
-    { timeoutMs, isTrustedKey }: CallOptions,
+    signal: AbortSignal,
+    isTrustedKey: (key: Buffer) => boolean,
   ): Promise<Response> {
-    const request = (this.#usesTls ? https : http).request(new URL(SERVICE_PATH + method, this.#url), {
-      method: "POST",
-      agent: this.#agent,
-      headers: { "content-type": "application/json", "connect-protocol-version": "1" },
-      signal: AbortSignal.timeout(Math.ceil(timeoutMs)),
+    signal.throwIfAborted();
+    if (!this.#connection?.isUsable) this.#connection = new Connection(this.url, this.#credential);
+    const [connection, { origin }] = [this.#connection, this.url];
+    const checkServer = () => {
+      if (!this.#credential || (connection.serverKey && isTrustedKey(connection.serverKey))) return;
+      throw new UnknownServerError(`${origin} does not hold a known consensus key`);
+    };
+    const { status, text } = await connection.sendRequest(method, body, signal, checkServer).catch((error) => {
+      throw this.#explainError(error);
     });
-    request.once("socket", (socket) => {
-      const sendBody = () => {
-        const error = this.#usesTls ? this.#checkServer(socket as TLSSocket, isTrustedKey) : undefined;
-        if (error) request.destroy(error);
-        else request.end(JSON.stringify(body));
-      };
-      if (this.#usesTls && !request.reusedSocket) socket.once("secureConnect", sendBody);
-      else sendBody();
-    });
-    request.on("error", () => {}); // After the headers, readJson reports the failure.
-    const [response] = (await once(request, "response")) as [http.IncomingMessage];
-    const message = await readJson(response);
-    if (response.statusCode === 200) return message as Response;
-    const [code, text] = [String(message.code), String(message.message)];
-    throw FINAL_CODES.includes(code)
-      ? new RefusalError(this.#url.origin, code, text)
-      : new Error(`${this.#url.origin} answered ${code}: ${text}`);
+    if (!text.startsWith("{")) throw new Error(`${origin} answered ${method} with HTTP status ${status} and no JSON`);
+    const message = JSON.parse(text);
+    if (status === 200) return message;
+    const [code, description] = [String(message.code), JSON.stringify(message.message)];
+    if (FINAL_CODES.includes(code)) throw new RefusalError(origin, code, description);
+    throw new (code === PRUNED_CODE ? PrunedError : Error)(
+      `${origin} answered ${JSON.stringify(code)}: ${description}`,
+    );
   }
 
-  #checkServer(socket: TLSSocket, isTrustedKey: CallOptions["isTrustedKey"]): Error | undefined {
-    const publicKey = socket.getPeerX509Certificate()?.publicKey;
-    const isTrusted =
-      publicKey?.asymmetricKeyType === "ed25519" &&
-      isTrustedKey(publicKey.export({ type: "spki", format: "der" }).subarray(-32));
-    return isTrusted ? undefined : new UnknownServerError(`${this.#url.origin} does not hold a known consensus key`);
+  /** Reports whether the validator's process or the route to it seems frozen. Callers poll it while they wait. */
+  checkSilence(): boolean {
+    const connection = this.#connection;
+    if (!connection) return false;
+    const minTimeoutMs = connection.roundTripMs === undefined ? MIN_HANDSHAKE_TIMEOUT_MS : MIN_RESPONSE_TIMEOUT_MS;
+    return connection.measureSilenceMs() > minTimeoutMs + 3 * (connection.roundTripMs ?? this.estimatedRoundTripMs);
   }
 
-  closeConnections(): void {
-    this.#agent.destroy();
+  /** The failures of concurrent calls count as one. */
+  recordFailure(): void {
+    if (performance.now() < this.demotedUntilMs) return;
+    this.demotedUntilMs = performance.now() + Math.min(MIN_DEMOTION_MS * 2 ** this.#demotionCount++, MAX_DEMOTION_MS);
   }
-}
 
-async function readJson(response: http.IncomingMessage): Promise<Record<string, unknown>> {
-  const chunks: Buffer[] = [];
-  let byteCount = 0;
-  for await (const chunk of response as AsyncIterable<Buffer>) {
-    byteCount += chunk.length;
-    requireProof(byteCount <= MAX_RESPONSE_BYTES, `response exceeds ${MAX_RESPONSE_BYTES} bytes`);
-    chunks.push(chunk);
+  /** Ends the backoff, but no demotion in progress: a validator that answers one kind of call may fail another. */
+  recordSuccess(): void {
+    if (performance.now() > this.demotedUntilMs + MAX_DEMOTION_MS) this.#demotionCount = 0;
   }
-  return JSON.parse(Buffer.concat(chunks).toString());
+
+  closeConnection(): void {
+    this.#connection?.close();
+  }
+
+  #explainError(error: NodeJS.ErrnoException): Error {
+    const { origin, host } = this.url;
+    if (error instanceof UnknownServerError) return error;
+    if (error.code?.endsWith?.("ALERT_BAD_CERTIFICATE")) {
+      return new RefusalError(origin, "unauthenticated", "the key is not a current payment key of the signer");
+    }
+    const isProtocolError = !this.#credential && ["ERR_HTTP2_ERROR", "ECONNRESET"].includes(error.code ?? "");
+    const hint = isProtocolError
+      ? `; the client needs HTTP/2, and the endpoint https://${host} if the validator requires TLS`
+      : "";
+    return new Error(`${origin}: ${error.message}${hint}`, { cause: error });
+  }
 }

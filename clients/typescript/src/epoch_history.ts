@@ -28,11 +28,6 @@ export class EpochHistory {
     return this.#entries[this.#findIndex(height)]!.epoch;
   }
 
-  /** Whether a verified header has announced an epoch that the history lacks. */
-  get hasMissingChanges(): boolean {
-    return this.#announcements.size > 0;
-  }
-
   /** Returns the epoch that must have certified header, unless header contradicts a verified one. */
   findCertifyingEpoch({ height, epochHash, timeMs }: Header): Epoch {
     const index = this.#findIndex(height);

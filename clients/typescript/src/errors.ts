@@ -1,3 +1,5 @@
+import type { Receipt } from "./receipt.js";
+
 /** Bytes or fields violate docs/formats.md. */
 export class FormatError extends Error {
   override name = "FormatError";
@@ -13,8 +15,11 @@ export class UnknownEpochError extends VerificationError {
   override name = "UnknownEpochError";
 }
 
+/** An answer that a retry on the same validator would repeat. A call ends once a few validators have given one. */
+export class NonRetryableError extends Error {}
+
 /** A validator states that it did not act on a request. Unlike a receipt, this is not a proof. */
-export class RefusalError extends Error {
+export class RefusalError extends NonRetryableError {
   override name = "RefusalError";
 
   constructor(
@@ -27,18 +32,51 @@ export class RefusalError extends Error {
   }
 }
 
-/** The outcome is unknown: the operations may have executed, or may still execute. */
+/** The cause of a PendingError if a block refused a copy of an operation. Another copy may still execute. */
+export class RefusedCopyError extends NonRetryableError {
+  override name = "RefusedCopyError";
+
+  constructor(readonly receipt: Receipt) {
+    const { commit, operation, result } = receipt;
+    super(
+      `block ${commit.header.height} refused a copy of operation ${JSON.stringify(operation.id)}: ${result.reason}`,
+    );
+  }
+}
+
+/** The cause of a PendingError if the validators no longer hold the requested data. */
+export class PrunedError extends NonRetryableError {
+  override name = "PrunedError";
+}
+
+/** The cause of a PendingError if no validator shows a recent block. */
+export class StaleError extends Error {
+  override name = "StaleError";
+}
+
+/** The client holds too many operations without a result. Nothing was sent. */
+export class QueueFullError extends Error {
+  override name = "QueueFullError";
+}
+
+function describeNextStep(cause: unknown): string {
+  return cause instanceof RefusedCopyError && cause.receipt.result.reason === "created_too_long_ago"
+    ? "it can never execute now, so pay with a new ID only if your records show that it never did"
+    : "look it up, submit it again unchanged, or cancel it";
+}
+
+/** No verified answer arrived. The operations with ids, if any, may have executed or may still execute. */
 export class PendingError extends Error {
   override name = "PendingError";
 
   constructor(
     readonly ids: readonly string[],
     cause: unknown,
+    /** The final receipts of the other operations of a submitBatch call. */
+    readonly receipts: readonly Receipt[] = [],
   ) {
-    super(
-      `outcome unknown for id ${ids.join(", ")} (${String(cause)}); look it up, submit it again unchanged, or cancel it`,
-      { cause },
-    );
+    const outcomeUnknown = `outcome unknown for id ${ids.join(", ")} (${String(cause)}); ${describeNextStep(cause)}`;
+    super(ids.length > 0 ? outcomeUnknown : `no validator gave a verified answer (${String(cause)})`, { cause });
   }
 }
 

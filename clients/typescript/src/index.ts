@@ -1,9 +1,31 @@
 export { Client, type ClientOptions } from "./client.js";
 export type { Commit, Header } from "./commit.js";
+export { findElement, type Details, type Element } from "./details.js";
+export { listReceiptEntries, type Entry, type EntryPage, type EntryQuery } from "./entries.js";
 export type { Currency, Epoch, Validator } from "./epoch.js";
-export { FormatError, PendingError, RefusalError, UnknownEpochError, VerificationError } from "./errors.js";
+export {
+  FormatError,
+  PendingError,
+  PrunedError,
+  QueueFullError,
+  RefusalError,
+  RefusedCopyError,
+  StaleError,
+  UnknownEpochError,
+  VerificationError,
+} from "./errors.js";
 export { parseGenesis, type Genesis } from "./genesis.js";
+export { Keyring } from "./keyring.js";
 export { SigningKey } from "./keys.js";
-export { signBatch, type Batch, type Operation } from "./operation.js";
-export { encodeReceipt, type Outcome, type Reason, type Receipt, type Result } from "./receipt.js";
+export {
+  signBatch,
+  type Approval,
+  type Batch,
+  type Group,
+  type Hold,
+  type Operation,
+  type Transfer,
+} from "./operation.js";
+export { encodeReceipt, findOperation, type Outcome, type Reason, type Receipt, type Result } from "./receipt.js";
+export type { Account, KeyRole, Member } from "./state_reads.js";
 export { Verifier } from "./verifier.js";

@@ -3,7 +3,7 @@ import { createCipheriv, createDecipheriv, createHmac, diffieHellman, hkdfSync, 
 import { encodeString8, encodeTag } from "./codec.js";
 import { decodeDetails, encodeDetails, type Details } from "./details.js";
 import { requireFormat } from "./errors.js";
-import { exportPublicKey, importPublicKey } from "./keys.js";
+import { exportPublicKey, importPublicKey, type SigningKey } from "./keys.js";
 import { encodeContent, type Operation, type OperationFields } from "./operation.js";
 
 const KEY_BYTES = 32;
@@ -21,7 +21,7 @@ function computeXor(left: Uint8Array, right: Uint8Array): Buffer {
   return Buffer.from(left.map((byte, index) => byte ^ right[index]!));
 }
 
-function removeRemittance(operation: OperationFields): OperationFields {
+export function removeRemittance(operation: OperationFields): OperationFields {
   const { memo: _memo, details: _details, encryptedDetails: _encryptedDetails, ...rest } = operation;
   return rest;
 }
@@ -36,21 +36,17 @@ export function mergeDetails({ memo, details }: OperationFields): Details | unde
   return memo || details?.memo || details?.elements?.length ? { ...details, memo: memo || details?.memo } : undefined;
 }
 
-/** A firm's current and retired X25519 keys. It uses no network. */
+/** The X25519 forms of a firm's current and retired keys. It uses no network. */
 export class Keyring {
   readonly publicKeys: readonly Buffer[];
   readonly #chainId: Buffer;
   readonly #privateKeys: readonly KeyObject[];
   readonly #pairs = new Map<string, PairKeys>();
 
-  constructor(chainId: Buffer, privateKeys: readonly KeyObject[]) {
-    for (const { type, asymmetricKeyType } of privateKeys) {
-      const isValid = type === "private" && asymmetricKeyType === "x25519";
-      requireFormat(isValid, `encryption key is a ${type} ${asymmetricKeyType} key; expected a private x25519 key`);
-    }
+  constructor(chainId: Buffer, keys: readonly SigningKey[]) {
     this.#chainId = chainId;
-    this.#privateKeys = [...privateKeys];
-    this.publicKeys = privateKeys.map(exportPublicKey);
+    this.#privateKeys = keys.map((key) => key.deriveEncryptionKey());
+    this.publicKeys = this.#privateKeys.map(exportPublicKey);
   }
 
   /** Returns signer's operation with memo and details encrypted for the holders of ownKey and peerKey. */

@@ -1,7 +1,7 @@
 import { computeHash } from "./codec.js";
 import { requireProof } from "./errors.js";
 
-function hashInterior(left: Buffer, right: Buffer): Buffer {
+export function hashInterior(left: Buffer, right: Buffer): Buffer {
   return computeHash(Buffer.of(1), left, right);
 }
 

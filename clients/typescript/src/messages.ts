@@ -4,7 +4,7 @@ import { readCommit } from "./commit.js";
 import { requireProof } from "./errors.js";
 import { buildRangePaths } from "./merkle.js";
 import type { Operation } from "./operation.js";
-import { computeLeaf, encodeReceipt, readResult } from "./receipt.js";
+import { computeLeaf, readResult, type Receipt } from "./receipt.js";
 
 interface ResultRange {
   commit_index?: number;
@@ -21,10 +21,43 @@ export interface SubmitResponse {
   result?: { ranges?: ResultRange[] };
 }
 
+export interface Tip {
+  height?: string;
+  commit?: string;
+}
+
 export interface GetOperationStatusResponse {
   state?: string;
   message?: string;
   receipt?: string;
+}
+
+export interface GetBlockResponse {
+  block?: { commit?: string };
+}
+
+export interface UnprovenAccount {
+  name: string;
+  currency: string;
+  balance: string;
+}
+
+/** The response of GetAccount, ListAccounts or ListMembers. */
+export interface StateResponse {
+  tip?: Tip;
+  proof?: string;
+  account?: UnprovenAccount;
+  accounts?: UnprovenAccount[];
+}
+
+export interface ListEntriesResponse {
+  receipts?: string[];
+  next?: string;
+  has_more?: boolean;
+}
+
+export interface ListApiAddressesResponse {
+  addresses?: { record?: string; round_trip_us?: number }[];
 }
 
 export interface ListEpochChangesResponse {
@@ -39,9 +72,9 @@ function decodePath(text?: string): Buffer[] {
   return decodeSequence(decodeBase64(text), (reader) => reader.readHash());
 }
 
-/** Expands the ranges of response into one encoded, unverified receipt for each of operations. */
-export function expandReceipts(response: SubmitResponse, signer: string, operations: readonly Operation[]): Buffer[] {
-  const receipts: Buffer[] = [];
+/** Expands the ranges of response into one unverified receipt for each of operations. */
+export function expandReceipts(response: SubmitResponse, signer: string, operations: readonly Operation[]): Receipt[] {
+  const receipts: Receipt[] = [];
   for (const { commit_index: commitIndex = 0, first_index: firstIndex = 0, ...range } of response.result?.ranges ??
     []) {
     const commit = decode(decodeBase64(response.commits?.[commitIndex]), readCommit);
@@ -57,7 +90,7 @@ export function expandReceipts(response: SubmitResponse, signer: string, operati
       decodePath(range.first_path),
       decodePath(range.last_path),
     );
-    receipts.push(...entries.map((entry, offset) => encodeReceipt({ ...entry, path: paths[offset]! })));
+    receipts.push(...entries.map((entry, offset) => ({ ...entry, path: paths[offset]! })));
   }
   requireProof(
     receipts.length === operations.length,

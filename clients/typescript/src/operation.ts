@@ -119,6 +119,15 @@ export function getAccountOwner(account: string): string {
   return account.split("/", 1)[0]!;
 }
 
+/** Returns what operation moves. An accept and a reject have the terms of their hold, and a return its original's in reverse. */
+export function getTerms(
+  operation: OperationFields,
+): Pick<OperationFields, "debit" | "credit" | "currency" | "amount"> {
+  const { kind, original, amount } = operation;
+  if (!original || kind !== "return") return original ?? operation;
+  return { debit: original.credit, credit: original.debit, currency: original.currency, amount };
+}
+
 export function validateId(id: string): string {
   const isValid = typeof id === "string" && /^[ -~]{1,36}$/.test(id);
   requireFormat(isValid, `id ${JSON.stringify(id)} must be 1 to 36 printable ASCII characters`);

@@ -9,7 +9,7 @@ import {
 } from "./codec.js";
 import { readCommit, type Commit } from "./commit.js";
 import { requireFormat } from "./errors.js";
-import { computeOperationDigest, encodeContent, readOperation, type Operation } from "./operation.js";
+import { computeOperationDigest, encodeContent, getAccountOwner, readOperation, type Operation } from "./operation.js";
 
 const OUTCOMES = ["settled", "rejected", "cancelled", "conflict", "refused"] as const;
 // prettier-ignore
@@ -94,4 +94,12 @@ export function encodeReceipt({ signer, operation, result, index, path, commit }
     encodeList(path),
     commit.encoded,
   ]);
+}
+
+/** Returns the operation of receipt, or the leg of its settled group, that has signer and id. */
+export function findOperation(receipt: Receipt, signer: string, id: string): Operation | undefined {
+  const { operation, result } = receipt;
+  if (receipt.signer === signer && operation.id === id) return operation;
+  if (operation.kind !== "group" || result.outcome !== "settled") return undefined;
+  return operation.legs.find((leg) => leg.id === id && getAccountOwner(leg.debit) === signer);
 }

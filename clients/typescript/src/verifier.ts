@@ -36,11 +36,6 @@ export class Verifier {
     return this.#history.getEpochAt(height);
   }
 
-  /** Whether a verified block has announced an epoch whose change has not been added. */
-  get hasMissingChanges(): boolean {
-    return this.#history.hasMissingChanges;
-  }
-
   /** Verifies and adopts the next epoch. It ignores an epoch that is not after the latest. */
   addEpochChange(encoded: Uint8Array): void {
     const { commit, epoch } = decode(encoded, readEpochChange);

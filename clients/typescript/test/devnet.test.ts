@@ -1,121 +1,46 @@
-// The client against four validator processes. It builds wickerline with Go, unless
-// WICKERLINE_BINARY names one.
+// Submissions and reads against four validator processes.
 import assert from "node:assert/strict";
-import { execFile, spawn, type ChildProcess } from "node:child_process";
-import { randomInt, randomUUID } from "node:crypto";
-import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { tmpdir } from "node:os";
+import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 import { fileURLToPath } from "node:url";
-import { promisify } from "node:util";
-import { computeHash, encodeInt64, encodeList, encodeString8, encodeTag } from "../src/codec.js";
-import { encodeValidator } from "../src/epoch.js";
-import { Client, parseGenesis, RefusalError, SigningKey, Verifier, type Operation } from "../src/index.js";
-import { REPOSITORY_DIRECTORY } from "./vectors.js";
+import { PendingError, RefusalError, RefusedCopyError, type Account, type Operation } from "../src/index.js";
+import { createIdentity, createTransfer, runProgram, startDevnet, type Devnet } from "./devnet.js";
 
-const runProgram = promisify(execFile);
+function countSockets(): number {
+  const { libuv } = process.report.getReport() as { libuv: { type: string }[] };
+  return libuv.filter(({ type }) => type === "tcp").length;
+}
 
 describe("devnet", { timeout: 300_000 }, () => {
-  const workDirectory = mkdtempSync(join(tmpdir(), "wickerline-typescript-"));
-  const devnetDirectory = join(workDirectory, "devnet");
-  const genesisFile = join(devnetDirectory, "genesis.json");
-  const binary = process.env.WICKERLINE_BINARY ?? join(workDirectory, "wickerline");
-  let devnet: ChildProcess | undefined;
-  let endpoints: string[];
-
-  const getKeyFile = (firm: string, role: string) => join(devnetDirectory, firm, "keys", `${role}.key`);
-  const readKey = (firm: string, role: string) => SigningKey.parsePem(readFileSync(getKeyFile(firm, role), "utf8"));
-  const createVerifier = () => new Verifier(parseGenesis(readFileSync(genesisFile, "utf8")));
-  const createClient = (verifier = createVerifier(), key = readKey("firm-000", "payment")) =>
-    new Client({ verifier, signer: "firm-000", key, endpoints });
-  const createIdentity = () => ({ id: randomUUID(), createdAtMs: BigInt(Date.now()) });
-  const createTransfer = (amount: bigint) =>
-    ({
-      kind: "transfer",
-      ...createIdentity(),
-      debit: "firm-000/EUR",
-      credit: "firm-001/EUR",
-      currency: "EUR",
-      amount,
-      memo: "Rechnung № 7",
-    }) as const;
+  let devnet: Devnet;
+  before(async () => (devnet = await startDevnet()));
+  after(() => devnet.stop());
 
   async function verifyWithGoClient(receiptText: string): Promise<void> {
-    const receiptFile = join(workDirectory, "receipt.json");
-    writeFileSync(receiptFile, receiptText);
+    writeFileSync(join(devnet.workDirectory, "receipt.json"), receiptText);
     assert.match(
-      (await runProgram(binary, ["receipt", "verify", receiptFile, "--genesis", genesisFile])).stdout,
+      await devnet.runCommand("receipt", "verify", "receipt.json", "--genesis", devnet.genesisFile),
       /settled/,
     );
   }
 
-  /** Returns a governance change of docs/formats.md that doubles the stake of firm-001. */
-  function createStakeChange(verifier: Verifier): Operation {
-    const firm = encodeValidator({
-      name: "firm-001",
-      site: "",
-      stake: 2n,
-      consensusKey: Buffer.alloc(32),
-      peerAddress: "",
-    });
-    const action = Buffer.concat([
-      encodeString8("set_stake"),
-      firm,
-      encodeList([]),
-      encodeList([]),
-      encodeInt64(0n),
-      encodeInt64(0n),
-    ]);
-    const body = Buffer.concat([
-      Buffer.of(1),
-      verifier.chainId,
-      encodeString8(""),
-      encodeInt64(BigInt(Date.now() + 3_600_000)),
-      encodeList([action]),
-    ]);
-    const message = Buffer.concat([encodeTag("change-signature"), computeHash(encodeTag("change"), body)]);
-    const signatures = ["firm-000", "firm-001", "firm-002"]
-      .map((name) => readKey(name, "consensus"))
-      .map((key) => Buffer.concat([key.publicKey, key.signMessage(message)]));
-    return {
-      kind: "govern",
-      ...createIdentity(),
-      payload: Buffer.concat([body, encodeList(signatures.sort(Buffer.compare))]),
-    };
-  }
-
-  before(async () => {
-    if (!process.env.WICKERLINE_BINARY)
-      await runProgram("go", ["build", "-o", binary, "./cmd/wickerline"], { cwd: REPOSITORY_DIRECTORY });
-    const child = spawn(
-      binary,
-      ["devnet", "--directory", devnetDirectory, "--first-port", String(randomInt(20_000, 30_000))],
-      { stdio: ["ignore", "pipe", "inherit"] },
-    );
-    devnet = child;
-    await new Promise<void>((resolve, reject) => {
-      let output = "";
-      child.stdout.on("data", (chunk) => (output += chunk).includes("The network is ready") && resolve());
-      child
-        .once("error", reject)
-        .once("exit", (code) => reject(new Error(`devnet exited with code ${code}: ${output}`)));
-    });
-    const layout: { members: { api_address: string }[] } = JSON.parse(
-      readFileSync(join(devnetDirectory, "devnet.json"), "utf8"),
-    );
-    endpoints = layout.members.map((member) => member.api_address);
-  });
-
-  after(async () => {
-    if (devnet?.kill("SIGINT")) await once(devnet, "exit");
-    rmSync(workDirectory, { recursive: true });
+  test("concurrent transfers, and one after them, share one connection to a validator", async () => {
+    const client = devnet.createClient("firm-000", { endpoints: devnet.endpoints.slice(0, 1), disableFallback: true });
+    const initialCount = countSockets();
+    const submissions = [];
+    for (let index = 0; index < 600; index++) {
+      submissions.push(client.submitOperation(createTransfer(1n)));
+      await new Promise(setImmediate); // Each is then a batch of its own, up to the limit of outstanding ones.
+    }
+    const receipts = [...(await Promise.all(submissions)), await client.submitOperation(createTransfer(1n))];
+    assert.deepEqual(new Set(receipts.map(({ result }) => result.outcome)), new Set(["settled"]));
+    assert.equal(countSockets(), initialCount + 1);
   });
 
   test("an ID has one outcome across retry, conflict, cancel and look-up", async () => {
-    const client = createClient();
-    const transfer = createTransfer(1250n);
+    const client = devnet.createClient();
+    const transfer = createTransfer(1250n, { memo: "Rechnung № 7" });
     assert.equal(await client.getReceipt(transfer.id), undefined);
     const original = await client.submitOperation(transfer);
     assert.deepEqual([original.result.outcome, original.result.original], ["settled", undefined]);
@@ -126,17 +51,18 @@ describe("devnet", { timeout: 300_000 }, () => {
         position,
       );
     }
-    assert.equal((await client.submitOperation({ ...transfer, amount: 1n })).result.outcome, "conflict");
-    assert.equal(
-      (await client.submitOperation({ kind: "cancel", id: transfer.id, createdAtMs: transfer.createdAtMs })).result
-        .outcome,
-      "settled",
-    );
+    for (const change of [{ amount: 1n }, { memo: "Rechnung № 8" }]) {
+      assert.equal((await client.submitOperation({ ...transfer, ...change })).result.outcome, "conflict");
+    }
+    const cancel = await client.submitOperation({ kind: "cancel", id: transfer.id, createdAtMs: transfer.createdAtMs });
+    assert.equal(cancel.result.outcome, "settled");
   });
 
   test("each operation of a batch gets its own receipt", async () => {
-    const client = createClient();
-    const operations = Array.from({ length: 37 }, (_, index) => createTransfer(index === 20 ? 2n ** 62n + 1n : 1n));
+    const client = devnet.createClient();
+    const operations = Array.from({ length: 37 }, (_, index) =>
+      createTransfer(index === 20 ? 2n ** 62n + 1n : 1n, { memo: "" }),
+    );
     await client.submitOperation(operations[5]!); // The answer then spans two blocks.
     const receipts = await client.submitBatch(operations);
     assert.deepEqual(
@@ -149,20 +75,61 @@ describe("devnet", { timeout: 300_000 }, () => {
     );
   });
 
+  test("a refused operation stays pending, can be cancelled, and does not affect its batch", async () => {
+    const client = devnet.createClient();
+    const [current, future] = [
+      createTransfer(1n),
+      createTransfer(1n, { createdAtMs: BigInt(Date.now() + 86_400_000) }),
+    ];
+    const [concurrent, error] = await Promise.all([
+      client.submitOperation(createTransfer(1n)),
+      client.submitBatch([current, future]).catch((error) => error),
+    ]);
+    assert.equal(concurrent.result.outcome, "settled");
+    assert.ok(error instanceof PendingError && error.cause instanceof RefusedCopyError, String(error));
+    assert.deepEqual([error.ids, error.receipts.map(({ operation }) => operation.id)], [[future.id], [current.id]]);
+    const cancel = await client.submitOperation({ kind: "cancel", id: future.id, createdAtMs: future.createdAtMs });
+    assert.equal(cancel.result.outcome, "cancelled");
+  });
+
   test("a key of another firm is refused", async () => {
-    await assert.rejects(
-      createClient(createVerifier(), readKey("firm-001", "payment")).submitOperation(createTransfer(1n)),
-      RefusalError,
+    const client = devnet.createClient("firm-000", { key: devnet.readKey(devnet.getKeyFile("firm-001")) });
+    await assert.rejects(client.submitOperation(createTransfer(1n)), RefusalError);
+  });
+
+  test("balances are proven, and include what another client has just paid", async () => {
+    const reader = devnet.createClient("firm-002", { endpoints: devnet.endpoints.toReversed() });
+    const { balance } = (await reader.getAccount("firm-002/USD"))!;
+    await devnet.runClientCommand("firm-003", "transfer", "firm-003/USD", "firm-002/USD", "0.05", "USD");
+    const account = (await reader.getAccount("firm-002/USD"))!;
+    assert.deepEqual([account.balance, account.currency, account.isProven], [balance + 5n, "USD", true]);
+    assert.equal(await reader.getAccount("firm-002/absent"), undefined);
+  });
+
+  test("a listing spans pages and omits closed accounts", async () => {
+    const client = devnet.createClient("firm-002");
+    const names = Array.from({ length: 1100 }, (_, index) => `firm-002/customer-${1000 + index}`);
+    const openings = names.map((credit): Operation => ({
+      kind: "open_account",
+      ...createIdentity(),
+      credit,
+      currency: "EUR",
+    }));
+    await client.submitBatch([...openings, { kind: "close_account", ...createIdentity(), debit: names[999]! }]);
+    const accounts: Account[] = [];
+    for await (const account of client.listAccounts("firm-002/customer-")) accounts.push(account);
+    assert.deepEqual(
+      accounts.map(({ name }) => name),
+      names.toSpliced(999, 1),
     );
   });
 
   test("the example prints a receipt file that the Go client verifies", async () => {
     const example = fileURLToPath(new URL("../examples/transfer.js", import.meta.url));
+    const connection = [devnet.genesisFile, devnet.getKeyFile("firm-000"), devnet.endpoints.join()];
     const { stdout } = await runProgram(process.execPath, [
       example,
-      genesisFile,
-      getKeyFile("firm-000", "payment"),
-      endpoints.join(),
+      ...connection,
       "firm-000/EUR",
       "firm-003/EUR",
       "1250",
@@ -172,23 +139,17 @@ describe("devnet", { timeout: 300_000 }, () => {
   });
 
   test("receipts verify through a change of stake", async () => {
-    const verifier = createVerifier();
-    const client = createClient(verifier);
-    const change = await client.submitOperation(createStakeChange(verifier));
-    assert.deepEqual([change.result.outcome, change.result.reason], ["settled", ""]);
-    let receipt = change;
-    while (verifier.getLatestEpoch().number === 0n) receipt = await client.submitOperation(createTransfer(1n));
+    const verifier = devnet.createVerifier();
+    const client = devnet.createClient("firm-000", { verifier });
+    const voters = ["firm-000", "firm-001", "firm-002"].map((firm) => devnet.getKeyFile(firm, "consensus"));
+    await devnet.applyChange(voters, "set_stake", "firm-001", "2");
+    let receipt;
+    do receipt = await client.submitOperation(createTransfer(1n));
+    while (verifier.getEpochAt(receipt.commit.header.height).number === 0n);
     assert.deepEqual(
       verifier.getLatestEpoch().validators.map(({ stake }) => stake),
       [1n, 2n, 1n, 1n],
     );
     await verifyWithGoClient(verifier.exportReceipt(receipt));
-  });
-
-  test("a submission fails over when the first validator is killed", async () => {
-    const client = createClient();
-    await client.submitOperation(createTransfer(1n));
-    await runProgram(binary, ["devnet", "apply", "kill", "firm-000", "--directory", devnetDirectory]);
-    assert.equal((await client.submitOperation(createTransfer(1n))).result.outcome, "settled");
   });
 });

@@ -18,7 +18,7 @@ const vectors = readVectors<{
 const chainId = decodeHex(vectors.chain_id);
 const firms = vectors.keys.map(({ firm, seed }) => {
   const key = SigningKey.deriveFromSeed(decodeHex(seed));
-  return { name: firm, key, keyring: new Keyring(chainId, [key.deriveEncryptionKey()]) };
+  return { name: firm, key, keyring: new Keyring(chainId, [key]) };
 });
 
 test("payment keys convert to the encryption keys of the vectors", () => {
@@ -29,7 +29,7 @@ test("payment keys convert to the encryption keys of the vectors", () => {
 });
 
 test("payment operations encode, encrypt and take approvals as in the vectors", () => {
-  const nonMember = new Keyring(chainId, [SigningKey.deriveFromSeed(Buffer.alloc(32)).deriveEncryptionKey()]);
+  const nonMember = new Keyring(chainId, [SigningKey.deriveFromSeed(Buffer.alloc(32))]);
   for (const { kind, signer, encoded, digest, details, plaintext } of vectors.operations) {
     const operation = decode(decodeHex(encoded), readOperation);
     assert.equal(operation.kind, kind);

@@ -16,6 +16,7 @@ import { verifySignature } from "../src/keys.js";
 import { buildRangePaths, computeRoot } from "../src/merkle.js";
 import { computeOperationDigest, encodeOperation, readOperation } from "../src/operation.js";
 import { readReceipt, readResult } from "../src/receipt.js";
+import { getKeyRange, getPrefixRange, verifyAccounts, verifyRecords } from "../src/state_proof.js";
 import { createVerifier, decodeHex, readVectors, vectors } from "./vectors.js";
 
 test("genesis vectors", () => {
@@ -130,6 +131,30 @@ test("history vectors: an ended epoch extends no current history", () => {
       if (valid) applyStep();
       else assert.throws(applyStep, VerificationError, `${name}, step ${index}`);
     }
+  }
+});
+
+test("state proof vectors", () => {
+  type Vector = Record<"name" | "state_hash" | "call" | "key" | "after" | "proof", string> & {
+    expected: { is_valid: boolean };
+  };
+  for (const { name, call, key, after, expected, ...vector } of readVectors<Vector[]>("state_proofs.json")) {
+    const range = call === "page" ? getPrefixRange(key, after) : getKeyRange(key);
+    const proofArguments = [decodeHex(vector.state_hash), range, decodeHex(vector.proof)] as const;
+    const verifyProof = () => {
+      if (call === "record") return { value: verifyRecords(...proofArguments)[0]?.value.toString("hex") };
+      const { accounts, isLast } = verifyAccounts(...proofArguments);
+      const listed = accounts.map((a) => ({
+        name: a.name,
+        currency: a.currency,
+        balance: `${a.balance}`,
+        is_closed: a.isClosed,
+      }));
+      return { accounts: listed.length > 0 ? listed : undefined, is_last: (call === "page" && isLast) || undefined };
+    };
+    if (expected.is_valid)
+      assert.deepEqual(JSON.parse(JSON.stringify({ is_valid: true, ...verifyProof() })), expected, name);
+    else assert.throws(verifyProof, /FormatError|VerificationError/, name);
   }
 });
 

@@ -1,0 +1,137 @@
+import { isDeepStrictEqual } from "node:util";
+import { FormatError, requireFormat } from "./errors.js";
+import { Keyring, mergeDetails, removeRemittance } from "./keyring.js";
+import { convertPublicKey, type SigningKey } from "./keys.js";
+import type { Network } from "./network.js";
+import { encodeContent, getAccountOwner, getTerms, type Operation, type OperationFields } from "./operation.js";
+import { fetchMembers, type Member } from "./state_reads.js";
+
+/** After the first, the members' keys are read again in the background; after the second, they are not used. */
+const KEY_REFRESH_AGE_MS = 30_000;
+const MAX_KEY_AGE_MS = 120_000;
+
+export interface EncryptorOptions {
+  signer: string;
+  key: SigningKey;
+  encryptionKeys: readonly SigningKey[];
+  publicMemos: boolean;
+}
+
+/** The members' proven keys at one time. */
+interface KeyDirectory {
+  requestedAtMs: number;
+  members: Map<string, Member>;
+  /** The X25519 form of the encryption keys that were needed so far, by member. */
+  convertedKeys: Map<string, Buffer>;
+}
+
+/** Encrypts the details of a client's operations for the current keys of their recipients. */
+export class Encryptor {
+  readonly keyring: Keyring;
+  #directory: KeyDirectory | undefined;
+  #fetch: Promise<KeyDirectory> | undefined;
+
+  constructor(
+    private readonly options: EncryptorOptions,
+    private readonly network: Network,
+  ) {
+    this.keyring = new Keyring(network.verifier.chainId, [options.key, ...options.encryptionKeys]);
+  }
+
+  /** Returns operation as it will be signed: with its memo and details, and those of its own legs, encrypted. */
+  async encryptDetails(operation: Operation, deadlineMs: number): Promise<Operation> {
+    const { signer, publicMemos } = this.options;
+    if (operation.kind === "group" && operation.legs?.some(mergeDetails)) {
+      const legs = operation.legs.map(async (leg) => {
+        const isPermitted =
+          publicMemos || !mergeDetails(leg) || (getAccountOwner(leg.debit) === signer && !operation.approvals?.length);
+        requireFormat(
+          isPermitted,
+          `leg ${JSON.stringify(leg.id)} has plaintext; its payer must pass it to encryptDetails before any approval`,
+        );
+        return (await this.encryptDetails(leg, deadlineMs)) as typeof leg;
+      });
+      return { ...operation, legs: await Promise.all(legs) };
+    }
+    const details = mergeDetails(operation);
+    const { encryptedDetails, approvals }: OperationFields = operation;
+    requireFormat(!details || !encryptedDetails, "operation has both encryptedDetails and a plaintext memo or details");
+    if (!details) return { ...operation, details: undefined } as Operation;
+    const withPublicMemo = { ...removeRemittance(operation), memo: details.memo } as Operation;
+    if (publicMemos) return withPublicMemo; // Elements are never public.
+    encodeContent({ ...withPublicMemo, memo: (operation as OperationFields).memo }); // Validates before any read.
+    requireFormat(
+      !approvals?.length,
+      `operation ${JSON.stringify(operation.id)} has plaintext; call encryptDetails before any approval`,
+    );
+    const { debit, credit } = getTerms(operation);
+    const recipient = [credit, debit]
+      .map((account) => account && getAccountOwner(account))
+      .find((owner) => owner && owner !== signer);
+    const directory = await this.#getDirectory(recipient ?? signer, deadlineMs);
+    // The firm's encryption key lets all its systems read what this one sent.
+    const firmKey = findEncryptionKey(directory, signer);
+    const ownKey = this.keyring.publicKeys.find((key) => firmKey?.equals(key)) ?? this.keyring.publicKeys[0]!;
+    // The ledger rejects a payment to a non-member, and nobody else can read it.
+    return this.keyring.encryptDetails(
+      signer,
+      operation,
+      ownKey,
+      findEncryptionKey(directory, recipient ?? signer) ?? ownKey,
+    );
+  }
+
+  /**
+   * Reports whether retry differs from signer's original only in how its details are encrypted. If the keyring no
+   * longer has the original's key, only the length of the details is compared.
+   */
+  isSameOperation(signer: string, original: Operation, retry: Operation): boolean {
+    if (original.kind === "group" && retry.kind === "group") {
+      const hasSameLegs =
+        original.legs.length === retry.legs.length &&
+        original.legs.every((leg, index) => this.isSameOperation(getAccountOwner(leg.debit), leg, retry.legs[index]!));
+      return hasSameLegs && isDeepStrictEqual({ ...original, legs: [] }, { ...retry, legs: [] });
+    }
+    if (!encodeContent(removeRemittance(original)).equals(encodeContent(removeRemittance(retry)))) return false;
+    const [left, right]: OperationFields[] = [original, retry];
+    const [leftDetails, rightDetails] = [original, retry].map((operation) =>
+      this.keyring.decryptDetails(signer, operation),
+    );
+    if (!leftDetails || !rightDetails) return left!.encryptedDetails?.length === right!.encryptedDetails?.length;
+    return left!.memo || right!.memo
+      ? leftDetails.memo === rightDetails.memo
+      : isDeepStrictEqual(leftDetails, rightDetails);
+  }
+
+  async #getDirectory(recipient: string, deadlineMs: number): Promise<KeyDirectory> {
+    const calledAtMs = performance.now();
+    let directory = this.#directory;
+    if (directory && calledAtMs - directory.requestedAtMs > KEY_REFRESH_AGE_MS) {
+      this.#fetchDirectory(deadlineMs).catch(() => {}); // The keys in use stay valid until MAX_KEY_AGE_MS.
+    }
+    // An unknown recipient may have joined since.
+    const isUsable = ({ requestedAtMs, members }: KeyDirectory) =>
+      calledAtMs - requestedAtMs <= (members.has(recipient) ? MAX_KEY_AGE_MS : 0);
+    while (!directory || !isUsable(directory)) directory = await this.#fetchDirectory(deadlineMs);
+    return directory;
+  }
+
+  /** Concurrent calls share one read. */
+  #fetchDirectory(deadlineMs: number): Promise<KeyDirectory> {
+    const requestedAtMs = performance.now();
+    return (this.#fetch ??= fetchMembers(this.network, deadlineMs)
+      .then((members) => {
+        if (members) return (this.#directory = { requestedAtMs, members, convertedKeys: new Map() });
+        throw new FormatError(
+          "the chain still runs protocol 1, under which every member can read a memo: omit it, or set publicMemos",
+        );
+      })
+      .finally(() => (this.#fetch = undefined)));
+  }
+}
+
+function findEncryptionKey({ members, convertedKeys }: KeyDirectory, name: string): Buffer | undefined {
+  const member = members.get(name);
+  if (member && !convertedKeys.has(name)) convertedKeys.set(name, convertPublicKey(member.encryptionKey));
+  return convertedKeys.get(name);
+}

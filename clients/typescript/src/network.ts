@@ -1,0 +1,134 @@
+import { decode } from "./codec.js";
+import { readCommit, type Header } from "./commit.js";
+import { UnknownServerError } from "./endpoint.js";
+import { requireProof, StaleError, UnknownEpochError } from "./errors.js";
+import { FailoverCall, type Attempt, type EndpointSource, type FailoverPolicy } from "./failover.js";
+import { decodeBase64, type GetBlockResponse, type ListEpochChangesResponse } from "./messages.js";
+import type { Receipt } from "./receipt.js";
+import type { Verifier } from "./verifier.js";
+
+const READ_HEDGE_DELAY_MS = 1000;
+
+export interface NetworkOptions {
+  verifier: Verifier;
+  attemptTimeoutMs: number;
+  maxBlockAgeMs: number;
+}
+
+/** The validators as a client sees them: calls with failover, and the highest height that it has verified. */
+export class Network {
+  readonly verifier: Verifier;
+  readonly attemptTimeoutMs: number;
+  verifiedHeight = 0n;
+  /** The check of confirmHeight that has not started yet, which concurrent reads share. */
+  #nextHeightCheck: Promise<void> | undefined;
+
+  constructor(
+    private readonly options: NetworkOptions,
+    private readonly source: EndpointSource,
+  ) {
+    this.verifier = options.verifier;
+    this.attemptTimeoutMs = options.attemptTimeoutMs;
+  }
+
+  collectAnswers<T>(
+    policy: Partial<FailoverPolicy> & { deadlineMs: number },
+    call: (attempt: Attempt) => Promise<T>,
+  ): Promise<T[]> {
+    const defaults = { attemptTimeoutMs: this.attemptTimeoutMs, hedgeDelayMs: READ_HEDGE_DELAY_MS };
+    return new FailoverCall(this.source, { ...defaults, ...policy }, call).collectAnswers();
+  }
+
+  async fetchAnswer<T>(deadlineMs: number, call: (attempt: Attempt) => Promise<T>): Promise<T> {
+    return (await this.collectAnswers({ deadlineMs }, call))[0]!;
+  }
+
+  /**
+   * Raises verifiedHeight to the chain's, before a read whose answer ages. A validator's word that it is ready proves
+   * nothing, so the height is the higher of two validators', and its certified time must be recent.
+   */
+  confirmHeight(deadlineMs: number): Promise<void> {
+    return (this.#nextHeightCheck ??= new Promise(setImmediate).then(async () => {
+      this.#nextHeightCheck = undefined;
+      await this.collectAnswers({ deadlineMs, needsWitness: true }, (attempt) => this.#checkLatestBlock(attempt));
+    }));
+  }
+
+  /** Calls method with min_height set, on a server that holds a consensus key. */
+  callMethod<Response>(attempt: Attempt, method: string, request: object): Promise<Response> {
+    const { verifier } = this;
+    // The latest epoch may not have started yet, so the one before its start is accepted too.
+    const isTrustedKey = (key: Buffer) => {
+      const latest = verifier.getLatestEpoch();
+      const current = this.verifiedHeight >= latest.startHeight ? latest : verifier.getEpochAt(latest.startHeight - 1n);
+      return [latest, current].some(({ validators }) =>
+        validators.some(({ consensusKey }) => consensusKey.equals(key)),
+      );
+    };
+    const body = { min_height: String(this.verifiedHeight), ...request };
+    return this.#retryWithLaterEpochs(attempt, () =>
+      attempt.endpoint.callMethod<Response>(method, body, attempt.signal, isTrustedKey),
+    );
+  }
+
+  /** Returns the header of the base64 commit, which must be valid and at minHeight or above. */
+  async verifyCommit(attempt: Attempt, encoded: string | undefined, minHeight: bigint): Promise<Header> {
+    const commit = decode(decodeBase64(encoded), readCommit);
+    const { height } = commit.header;
+    requireProof(height >= minHeight, `answer is from height ${height}, below the verified height ${minHeight}`);
+    await this.#retryWithLaterEpochs(attempt, async () => this.verifier.verifyCommit(commit));
+    this.#recordHeight(height);
+    return commit.header;
+  }
+
+  async verifyReceipts(attempt: Attempt, receipts: readonly Receipt[]): Promise<void> {
+    await this.#retryWithLaterEpochs(attempt, async () => {
+      for (const receipt of receipts) this.verifier.verifyDecodedReceipt(receipt);
+    });
+    for (const { commit } of receipts) this.#recordHeight(commit.header.height);
+  }
+
+  /** Epoch changes prove themselves, so they may come from a server whose key is not yet trusted. */
+  async fetchEpochChanges({ endpoint, signal }: Attempt): Promise<void> {
+    for (let previous: bigint | undefined; previous !== this.verifier.getLatestEpoch().number;) {
+      previous = this.verifier.getLatestEpoch().number;
+      const request = { after_number: String(previous) };
+      const { changes = [] } = await endpoint.callMethod<ListEpochChangesResponse>(
+        "ListEpochChanges",
+        request,
+        signal,
+        () => true,
+      );
+      for (const change of changes) this.verifier.addEpochChange(decodeBase64(change));
+    }
+  }
+
+  async #checkLatestBlock(attempt: Attempt): Promise<void> {
+    const minHeight = this.verifiedHeight;
+    const { block } = await this.callMethod<GetBlockResponse>(attempt, "GetBlock", { header_only: true });
+    const { height, timeMs } = await this.verifyCommit(attempt, block?.commit, minHeight);
+    const ageMs = Date.now() - Number(timeMs);
+    if (ageMs <= this.options.maxBlockAgeMs) return;
+    const causes = "it is cut off, the chain is stalled, or this clock is ahead";
+    throw new StaleError(
+      `the latest block of ${attempt.endpoint.url.origin}, ${height}, is ${ageMs} ms old; ${causes}`,
+    );
+  }
+
+  #recordHeight(height: bigint): void {
+    if (height > this.verifiedHeight) this.verifiedHeight = height;
+  }
+
+  async #retryWithLaterEpochs<T>(attempt: Attempt, action: () => Promise<T>): Promise<T> {
+    try {
+      return await action();
+    } catch (error) {
+      if (!(error instanceof UnknownEpochError || error instanceof UnknownServerError)) throw error;
+      await this.fetchEpochChanges(attempt).catch((cause: unknown) => {
+        // A refusal here concerns the epoch request, not the operations, which may have executed.
+        throw new Error(`${error.message}; fetch epoch changes: ${String(cause)}`, { cause });
+      });
+      return action();
+    }
+  }
+}

@@ -1,0 +1,178 @@
+import { decode } from "./codec.js";
+import { PendingError, QueueFullError, RefusedCopyError, requireFormat } from "./errors.js";
+import type { Attempt } from "./failover.js";
+import type { SigningKey } from "./keys.js";
+import { expandReceipts, type SubmitResponse } from "./messages.js";
+import type { Network } from "./network.js";
+import {
+  encodeOperation,
+  MAX_BATCH_BYTES,
+  MAX_BATCH_OPERATIONS,
+  readOperation,
+  signBatch,
+  type Operation,
+} from "./operation.js";
+import type { Receipt } from "./receipt.js";
+
+/** A retry after this time signs the same operations again, with a later deadline. */
+const BATCH_REUSE_MS = 20_000;
+const BATCH_LIFETIME_MS = 60_000;
+/** The bytes of a batch without its operations and the name of its signer. */
+const BATCH_OVERHEAD_BYTES = 142;
+/** An eighth of a firm's default limit of concurrent requests, which its other clients share. */
+const MAX_OUTSTANDING_BATCHES = 32;
+const MAX_PENDING_OPERATIONS = 65_536;
+const MIN_HEDGE_DELAY_MS = 300;
+const INITIAL_LATENCY_MS = 1000;
+
+/** The operations of one call, which stay together in one batch. */
+interface Submission {
+  operations: readonly Operation[];
+  byteCount: number;
+  deadlineMs: number;
+  /** The best receipt so far of each operation: a final one, or else that of a refused copy. */
+  receipts: Receipt[];
+  resolve: (receipts: Receipt[]) => void;
+  reject: (error: unknown) => void;
+}
+
+function isFinal(receipt: Receipt | undefined): boolean {
+  return receipt !== undefined && receipt.result.outcome !== "refused";
+}
+
+function removeApprovals({ approvals: _approvals, ...content }: Operation): Operation {
+  return content as Operation;
+}
+
+/** Signs the operations that are waiting as one batch, with a bounded number of batches outstanding. */
+export class Submitter {
+  readonly #queue: Submission[] = [];
+  readonly #maxOperationBytes: number;
+  #pendingOperationCount = 0;
+  #outstandingBatchCount = 0;
+  #isFlushScheduled = false;
+  #meanLatencyMs: number | undefined;
+
+  constructor(
+    private readonly network: Network,
+    private readonly signer: string,
+    private readonly key: SigningKey,
+  ) {
+    this.#maxOperationBytes = MAX_BATCH_BYTES - BATCH_OVERHEAD_BYTES - signer.length;
+  }
+
+  /** Returns the final receipts of operations, whose details are encrypted already. */
+  async submitOperations(operations: readonly Operation[], deadlineMs: number): Promise<Receipt[]> {
+    const encodings = operations.map(encodeOperation);
+    const [count, byteCount] = [operations.length, encodings.reduce((sum, { length }) => sum + length, 0)];
+    requireFormat(
+      count >= 1 && count <= MAX_BATCH_OPERATIONS,
+      `batch has ${count} operations; expected 1 to ${MAX_BATCH_OPERATIONS}`,
+    );
+    requireFormat(
+      byteCount <= this.#maxOperationBytes,
+      `the operations have ${byteCount} bytes; the limit is ${this.#maxOperationBytes}`,
+    );
+    if (this.#pendingOperationCount + count > MAX_PENDING_OPERATIONS) {
+      throw new QueueFullError(
+        `the limit of ${MAX_PENDING_OPERATIONS} operations without a result is reached; retry later`,
+      );
+    }
+    this.#pendingOperationCount += count;
+    try {
+      return await new Promise<Receipt[]>((resolve, reject) => {
+        const canonical = encodings.map((encoded) => decode(encoded, readOperation));
+        this.#queue.push({ operations: canonical, byteCount, deadlineMs, receipts: [], resolve, reject });
+        this.#scheduleFlush();
+      });
+    } finally {
+      this.#pendingOperationCount -= count;
+    }
+  }
+
+  #scheduleFlush(): void {
+    if (this.#isFlushScheduled) return;
+    this.#isFlushScheduled = true;
+    setImmediate(() => {
+      this.#isFlushScheduled = false;
+      while (this.#queue.length > 0 && this.#outstandingBatchCount < MAX_OUTSTANDING_BATCHES) {
+        void this.#sendBatch(this.#takeSubmissions());
+      }
+    });
+  }
+
+  #takeSubmissions(): Submission[] {
+    let [operationCount, byteCount] = [0, 0];
+    const excessIndex = this.#queue.findIndex((next) => {
+      operationCount += next.operations.length;
+      byteCount += next.byteCount;
+      return operationCount > MAX_BATCH_OPERATIONS || byteCount > this.#maxOperationBytes;
+    });
+    return this.#queue.splice(0, excessIndex < 0 ? this.#queue.length : excessIndex);
+  }
+
+  async #sendBatch(submissions: readonly Submission[]): Promise<void> {
+    const { verifier } = this.network;
+    const { minBlockIntervalMs } = verifier.getLatestEpoch().parameters;
+    const hedgeDelayMs =
+      Math.max(2 * (this.#meanLatencyMs ?? INITIAL_LATENCY_MS), MIN_HEDGE_DELAY_MS) + minBlockIntervalMs;
+    const policy = { deadlineMs: Math.min(...submissions.map(({ deadlineMs }) => deadlineMs)), hedgeDelayMs };
+    const operations = submissions.flatMap((submission) => submission.operations);
+    let [batch, signedAtMs] = ["", -Infinity];
+    this.#outstandingBatchCount++;
+    try {
+      await this.network.collectAnswers(policy, async (attempt) => {
+        if (Date.now() > signedAtMs + BATCH_REUSE_MS) {
+          signedAtMs = Date.now();
+          const deadlineMs = BigInt(signedAtMs + BATCH_LIFETIME_MS);
+          batch = signBatch(verifier.chainId, this.signer, this.key, deadlineMs, operations).encoded.toString("base64");
+        }
+        this.#deliverReceipts(submissions, await this.#fetchReceipts(attempt, batch, operations));
+      });
+    } catch (error) {
+      for (const submission of submissions) this.#rejectSubmission(submission, error);
+    } finally {
+      this.#outstandingBatchCount--;
+      this.#scheduleFlush();
+    }
+  }
+
+  async #fetchReceipts(attempt: Attempt, batch: string, operations: readonly Operation[]): Promise<Receipt[]> {
+    const sentAtMs = performance.now();
+    const response = await this.network.callMethod<SubmitResponse>(attempt, "Submit", { batch });
+    if (response.state !== "STATE_COMMITTED")
+      throw new Error(`validator answered ${JSON.stringify([response.state, response.message])}`);
+    const receipts = expandReceipts(response, this.signer, operations.map(removeApprovals));
+    await this.network.verifyReceipts(attempt, receipts);
+    const latencyMs = performance.now() - sentAtMs;
+    this.#meanLatencyMs = (7 * (this.#meanLatencyMs ?? latencyMs) + latencyMs) / 8;
+    return receipts;
+  }
+
+  /**
+   * Completes the submissions whose receipts are all final, and throws if one is not. A proof covers an operation but
+   * not its batch, so a faulty validator can execute the batch and answer with the refusal of another copy.
+   */
+  #deliverReceipts(submissions: readonly Submission[], receipts: Receipt[]): void {
+    let offset = 0;
+    for (const submission of submissions) {
+      const previous = submission.receipts;
+      submission.receipts = submission.operations.map(
+        (_, index) => (isFinal(previous[index]) ? previous[index] : receipts[offset + index])!,
+      );
+      offset += submission.operations.length;
+      if (submission.receipts.every(isFinal)) submission.resolve(submission.receipts);
+    }
+    const refused = submissions.flatMap((submission) => submission.receipts).find((receipt) => !isFinal(receipt));
+    if (refused?.result.reason === "batch_expired")
+      throw new Error("batch reached a block after its deadline; check the local clock");
+    if (refused) throw new RefusedCopyError(refused);
+  }
+
+  #rejectSubmission({ operations, receipts, reject }: Submission, error: unknown): void {
+    if (!(error instanceof PendingError)) return reject(error);
+    const ids = operations.filter((_, index) => !isFinal(receipts[index])).map(({ id }) => id);
+    const refused = receipts.find((receipt) => !isFinal(receipt));
+    reject(new PendingError(ids, refused ? new RefusedCopyError(refused) : error.cause, receipts.filter(isFinal)));
+  }
+}

@@ -1,0 +1,68 @@
+// The cases of test/faultyvalidator, which the Go SDK passes too.
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { createInterface } from "node:readline";
+import { test } from "node:test";
+import { Client, parseGenesis, PendingError, SigningKey, Verifier } from "../src/index.js";
+import { decodeHex, REPOSITORY_DIRECTORY } from "./vectors.js";
+
+type Case = Record<
+  "name" | "call" | "genesis" | "signer" | "key_seed" | "faulty_endpoint" | "honest_endpoint" | "account",
+  string
+> & {
+  operation: Record<"id" | "debit" | "credit" | "currency", string> & { created_at_ms: number; amount: number };
+  expected_balance: number;
+};
+
+/** Returns a client that is current, and knows nothing but the genesis file and endpoints. */
+async function createClient({ genesis, signer, key_seed: seed }: Case, endpoints: string[], timeoutMs: number) {
+  const [verifier, key] = [new Verifier(parseGenesis(genesis)), SigningKey.deriveFromSeed(decodeHex(seed))];
+  const client = new Client({ verifier, signer, key, endpoints, timeoutMs, disableFallback: true });
+  while (!(await client.getReceipt("settled-earlier").catch(() => undefined))); // timeoutMs may be short for a busy machine.
+  return client;
+}
+
+/** Returns the answer, and the true one. */
+async function makeCall(
+  client: Client,
+  { call, operation, account, expected_balance: balance }: Case,
+): Promise<unknown[]> {
+  const { created_at_ms: createdAtMs, amount, ...fields } = operation;
+  const transfer = { kind: "transfer", ...fields, createdAtMs: BigInt(createdAtMs), amount: BigInt(amount) } as const;
+  switch (call) {
+    case "submit":
+      return [(await client.submitOperation(transfer)).result.outcome, "settled"];
+    case "lookup":
+      return [(await client.getReceipt(transfer.id))?.result.outcome ?? "pending", "settled"];
+    case "account":
+      return [(await client.getAccount(account))?.balance, BigInt(balance)];
+    case "currencies":
+      return [(await client.getCurrency("CHF")).decimals, 2];
+  }
+  assert.fail(`call ${call} is unknown`);
+}
+
+test("faulty validators", { timeout: 600_000, concurrency: 4 }, async (context) => {
+  const server = spawn("go", ["run", "./test/faultyvalidator/serve"], {
+    cwd: REPOSITORY_DIRECTORY,
+    stdio: ["pipe", "pipe", "inherit"],
+  });
+  context.after(() => void server.stdin.end());
+  const [line] = await once(createInterface(server.stdout), "line");
+  const { cases }: { cases: Case[] } = JSON.parse(line);
+  assert.ok(cases.length > 0);
+  const runCase = async (faultyCase: Case) => {
+    const { faulty_endpoint: faulty, honest_endpoint: honest } = faultyCase;
+    const [answer] = await makeCall(await createClient(faultyCase, [faulty], 1000), faultyCase).catch((error) => [
+      error,
+    ]);
+    assert.ok(
+      answer === "pending" || answer instanceof PendingError || answer?.name === "RefusalError",
+      String(answer),
+    );
+    const [actual, expected] = await makeCall(await createClient(faultyCase, [faulty, honest], 60_000), faultyCase);
+    assert.equal(actual, expected);
+  };
+  await Promise.all(cases.map((faultyCase) => context.test(faultyCase.name, () => runCase(faultyCase))));
+});
