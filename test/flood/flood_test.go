@@ -1,0 +1,222 @@
+// Package flood measures what one firm's flood costs the others, with real processes.
+package flood
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"io/fs"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/ledger/quota"
+	"github.com/wickerline/wickerline/internal/testbed/devnet"
+	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
+	"github.com/wickerline/wickerline/internal/testbed/wan"
+	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
+)
+
+var (
+	validatorCount  = flag.Int("validators", 12, "validators in BenchmarkFlood")
+	topologyName    = flag.String("topology", "reference", "topology in BenchmarkFlood")
+	honestRate      = flag.Int("rate", 4000, "transfers per second of the other firms in BenchmarkFlood")
+	healthyDuration = flag.Duration("healthy", 30*time.Second, "duration of the phases before and after the flood")
+	floodDuration   = flag.Duration("flood", 5*time.Minute, "duration of the flood in BenchmarkFlood")
+)
+
+// floodKinds alters a transfer that would settle. number counts the flood's operations.
+var floodKinds = map[string]func(transfer *chain.Operation, number int64){
+	"settled":  func(*chain.Operation, int64) {},
+	"rejected": func(transfer *chain.Operation, _ int64) { transfer.Amount = math.MaxInt64 },
+	// A batch in which nothing can execute would not get past Submit.
+	"refused": func(transfer *chain.Operation, number int64) {
+		if number%500 != 0 {
+			transfer.CreatedAtMs = 1
+		}
+	},
+	"repeated": func(transfer *chain.Operation, number int64) {
+		transfer.ID, transfer.Memo = fmt.Sprint(rand.Int64N(min(number, 300_000)+1)), ""
+	},
+}
+
+// testNetwork has the flooding firm at index 0. No validator has local limits.
+type testNetwork struct {
+	*devnet.Network
+	t       testing.TB
+	clients []*client.Client // Of the other firms.
+}
+
+func startNetwork(t testing.TB, options devnet.Options) *testNetwork {
+	for _, name := range []string{"requests_per_second", "operations_per_second", "waiting_batches"} {
+		options.ConfigOverrides = append(options.ConfigOverrides, "api.limits."+name+" = 1000000000")
+	}
+	n := &testNetwork{Network: devnettest.Start(t, options), t: t}
+	for index := range n.Validators[1:] {
+		n.clients = append(n.clients, devnettest.NewClient(t, n.Network, 1+index))
+		require.NoError(t, n.clients[index].WaitUntilReady(devnettest.NewContext(t)))
+	}
+	return n
+}
+
+var memo = strings.Repeat("m", 150)
+
+func (n *testNetwork) buildTransfer(firmIndex int, id string) chain.Operation {
+	return chain.Operation{
+		Kind: chain.KindTransfer, ID: id, CreatedAtMs: time.Now().UnixMilli(), Currency: "EUR", Amount: 1, Memo: memo,
+		Debit: devnet.GetFirmName(firmIndex) + "/EUR", Credit: devnet.GetFirmName((firmIndex+1)%len(n.Validators)) + "/EUR",
+	}
+}
+
+// startFlood submits signed batches to the firm's own validator as fast as it takes them, without waiting
+// for receipts. stop returns the number of operations that it took.
+func (n *testNetwork) startFlood(kind string) (stop func() int64) {
+	const senderCount, batchOperations = 3, 1000
+	firm := n.Validators[0]
+	httpClient := &http.Client{Transport: &http.Transport{DialContext: n.GetDialer(firm.Site), MaxIdleConnsPerHost: senderCount}}
+	service := apiv1.NewSettlementServiceClient(httpClient, "http://"+firm.APIAddress)
+	ctx, cancel := context.WithCancel(n.t.Context())
+	var senders sync.WaitGroup
+	var builtCount, acceptedCount atomic.Int64
+	for range senderCount {
+		senders.Go(func() {
+			for ctx.Err() == nil {
+				operations := make([]chain.Operation, batchOperations)
+				for index := range operations {
+					number := builtCount.Add(1)
+					operations[index] = n.buildTransfer(0, fmt.Sprint(number))
+					floodKinds[kind](&operations[index], number)
+				}
+				batch, err := chain.SignBatch(n.ChainID, firm.Name, firm.PaymentKey, time.Now().Add(time.Minute).UnixMilli(), operations)
+				for assert.NoError(n.t, err) && ctx.Err() == nil {
+					if _, err := service.Submit(ctx, &apiv1.SubmitRequest{Batch: batch.Encoded, NoWait: true}); err == nil {
+						acceptedCount.Add(batchOperations)
+						break
+					}
+					time.Sleep(20 * time.Millisecond)
+				}
+			}
+		})
+	}
+	return func() int64 {
+		cancel()
+		senders.Wait()
+		return acceptedCount.Load()
+	}
+}
+
+// phase is what the other firms saw, and how much the last validator's data grew.
+type phase struct {
+	p50, p99    time.Duration
+	growthBytes int64
+}
+
+// runPhase plays an open-loop load of the other firms, and requires that every transfer settles.
+func (n *testNetwork) runPhase(name string, rate int, duration time.Duration) phase {
+	latencies, start, startBytes := make([]time.Duration, int(duration.Seconds())*rate), time.Now(), n.measureDataBytes()
+	var results sync.WaitGroup
+	results.Add(len(latencies))
+	for index := range latencies {
+		scheduledAt, firm := start.Add(time.Duration(index)*time.Second/time.Duration(rate)), index%len(n.clients)
+		time.Sleep(time.Until(scheduledAt))
+		transfer := n.buildTransfer(1+firm, fmt.Sprint(name, index))
+		require.NoError(n.t, n.clients[firm].SubmitAsync(transfer, func(receipt *client.Receipt, err error) {
+			latencies[index] = time.Since(scheduledAt)
+			if assert.NoError(n.t, err) {
+				assert.Equal(n.t, chain.OutcomeSettled, receipt.Result.Outcome)
+			}
+			results.Done()
+		}))
+	}
+	results.Wait()
+	slices.Sort(latencies)
+	return phase{latencies[len(latencies)/2], latencies[len(latencies)*99/100], n.measureDataBytes() - startBytes}
+}
+
+func (n *testNetwork) measureDataBytes() (byteCount int64) {
+	directory, err := n.Validators[len(n.Validators)-1].GetDataDirectory()
+	require.NoError(n.t, err)
+	// The validator may remove a file during the walk.
+	require.NoError(n.t, filepath.WalkDir(directory, func(_ string, entry fs.DirEntry, _ error) error {
+		if info, err := entry.Info(); err == nil {
+			byteCount += info.Size()
+		}
+		return nil
+	}))
+	return byteCount
+}
+
+// applyVote has every firm sign the actions, through the commands that an operator uses.
+func (n *testNetwork) applyVote(actions ...string) {
+	path := filepath.Join(n.t.TempDir(), "change.json")
+	signing := []string{"sign", path}
+	for _, validator := range n.Validators {
+		signing = append(signing, "--key", filepath.Join(validator.Directory, "keys", "consensus.key"))
+	}
+	for _, arguments := range [][]string{
+		append([]string{"propose", "--genesis", n.GetGenesisPath(), "--output", path}, actions...),
+		signing,
+		{"submit", "--profile", n.Validators[0].GetProfilePath(), path},
+	} {
+		_, err := devnettest.RunCommand(n.t, append([]string{"governance"}, arguments...)...)
+		require.NoError(n.t, err)
+	}
+}
+
+func TestFloodStaysWithinItsQuotaWhileOthersSettle(t *testing.T) {
+	const burstBytes, bytesPerSecond, rate, duration = 8 << 20, 64 << 10, 100, 4 * time.Second
+	n := startNetwork(t, devnet.Options{})
+	flooder := n.Validators[0].Name
+	n.applyVote("set_quota", flooder, "volume_burst", fmt.Sprint(burstBytes),
+		"set_quota", flooder, "volume_per_second", fmt.Sprint(bytesPerSecond))
+	start, stop := time.Now(), n.startFlood("rejected")
+	flooded := n.runPhase("flooded", rate, duration)
+	acceptedCount := stop()
+	boundBytes := burstBytes + int64(time.Since(start).Seconds()*bytesPerSecond)
+	require.Positive(t, acceptedCount)
+	require.Less(t, flooded.growthBytes, boundBytes)
+}
+
+// BenchmarkFlood compares the other firms' latency during a flood with that before and after it.
+// docs/sizing.md has the command.
+func BenchmarkFlood(b *testing.B) {
+	topology, err := wan.LoadTopology(*topologyName)
+	require.NoError(b, err)
+	for _, kind := range []string{"settled", "rejected", "refused", "repeated"} {
+		b.Run(kind, func(b *testing.B) {
+			n := startNetwork(b, devnet.Options{ValidatorCount: *validatorCount, Topology: topology})
+			n.runPhase("warm-up", *honestRate, 5*time.Second)
+			before := n.runPhase("before", *honestRate, *healthyDuration)
+			stop := n.startFlood(kind)
+			flooded := n.runPhase("flooded", *honestRate, *floodDuration)
+			acceptedCount := stop()
+			time.Sleep(2 * time.Second)
+			after := n.runPhase("after", *honestRate, *healthyDuration)
+
+			limits, seconds := quota.GetDefaults(), floodDuration.Seconds()
+			healthyGrowth := float64(before.growthBytes) * seconds / healthyDuration.Seconds()
+			b.ReportMetric(0, "ns/op")
+			for unit, latency := range map[string]time.Duration{
+				"before-p50-ms": before.p50, "before-p99-ms": before.p99, "after-p99-ms": after.p99,
+				"flooded-p50-ms": flooded.p50, "flooded-p99-ms": flooded.p99,
+			} {
+				b.ReportMetric(latency.Seconds()*1e3, unit)
+			}
+			b.ReportMetric(float64(acceptedCount)/seconds, "flood-operations/s")
+			b.ReportMetric((float64(flooded.growthBytes)-healthyGrowth)/1e6, "flood-MB")
+			b.ReportMetric((float64(limits.GetBurst(quota.Volume))+seconds*float64(limits.GetRate(quota.Volume)))/1e6, "bound-MB")
+		})
+	}
+}
