@@ -147,10 +147,13 @@ func (s *Syncer) startTransfers(sources []blocksync.Source) {
 }
 
 func (s *Syncer) requestChunk(t *transfer) {
-	request := t.buildRequest()
 	t.attempts, t.deadline = t.attempts+1, s.computeDeadline(t.source)
-	s.getPeer(t.source.Peer).availableAt = s.now + time.Duration(request.Length)*time.Second/peerBytesPerSecond
-	s.config.Send(t.source.Peer, &request)
+	s.sendPartRequest(t.source.Peer, t.buildRequest())
+}
+
+func (s *Syncer) sendPartRequest(peer string, request wire.PartRequest) {
+	s.getPeer(peer).availableAt = s.now + time.Duration(request.Length)*time.Second/peerBytesPerSecond
+	s.config.Send(peer, &request)
 }
 
 // failTransfer leaves the part to the origin. If the origin itself failed, the download ends.
@@ -163,7 +166,7 @@ func (s *Syncer) failTransfer(d *download, t *transfer, cause error) {
 // HandleChunk accepts a requested chunk, and stores its part after the last one.
 func (s *Syncer) HandleChunk(now time.Duration, peer string, chunk *wire.PartChunk) {
 	d := s.download
-	if s.now = now; d == nil {
+	if s.now = now; s.handleManifestChunk(peer, chunk) || d == nil {
 		return
 	}
 	t := d.findTransfer(peer)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/wickerline/wickerline/internal/ledger"
@@ -29,6 +30,7 @@ type lease struct {
 	snapshot        *ledger.Snapshot
 	peers           []string
 	takenAt, usedAt time.Duration
+	largeManifest   atomic.Pointer[largeManifest]
 }
 
 // Server answers peers' requests. It takes a snapshot of the committed state when one is requested.
@@ -38,11 +40,13 @@ type Server struct {
 	blockLog *store.Store
 	logger   *slog.Logger
 	leases   []*lease // Oldest first.
+	// maxInlineBytes is the largest manifest that an offer holds.
+	maxInlineBytes int
 }
 
 // NewServer returns a server without snapshots.
 func NewServer(source *ledger.Ledger, blockLog *store.Store, logger *slog.Logger) *Server {
-	return &Server{ledger: source, blockLog: blockLog, logger: logger}
+	return &Server{ledger: source, blockLog: blockLog, logger: logger, maxInlineBytes: maxInlineManifestBytes}
 }
 
 // AnswerSnapshotRequest returns the job that builds the offer.
@@ -74,6 +78,9 @@ func (s *Server) AnswerSnapshotRequest(now time.Duration, peer string, request *
 			s.logger.Debug("snapshot not offered", "peer", peer, "error", err)
 			return decline()
 		}
+		if len(offer.Manifest) > s.maxInlineBytes {
+			newest.offerByReference(offer)
+		}
 		return offer
 	}
 }
@@ -84,6 +91,9 @@ func (s *Server) AnswerPartRequest(now time.Duration, peer string, request *wire
 	for _, held := range s.leases {
 		if slices.Contains(held.peers, peer) {
 			snapshot, held.usedAt = held.snapshot, now
+			if data := held.readManifest(request); data != nil {
+				return func() wire.Message { return &wire.PartChunk{Request: *request, Data: data} }
+			}
 		}
 	}
 	return func() wire.Message {

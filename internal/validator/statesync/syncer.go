@@ -69,9 +69,10 @@ type Syncer struct {
 	backoff       int
 	failure       error
 
-	askedPeer     string // The peer whose offer is awaited.
-	offerDeadline time.Duration
-	download      *download
+	askedPeer                   string // The peer whose offer is awaited.
+	offerTimeout, offerDeadline time.Duration
+	manifestFetch               *manifestFetch
+	download                    *download
 	// runningJobs counts unfinished writes. A new download waits for them, since it lists the files.
 	runningJobs int
 }
@@ -95,6 +96,7 @@ func (s *Syncer) Advance(now time.Duration, minHeight uint64, sources []blocksyn
 		return nil, s.failure
 	case s.download == nil:
 		s.requestOffer(sources)
+		s.requestManifestChunk()
 	case s.download.isComplete():
 		return s.download.offer, nil
 	default:
@@ -162,6 +164,7 @@ func (s *Syncer) requestOffer(sources []blocksync.Source) {
 	})
 	s.getPeer(source.Peer).offerRequests++
 	s.askedPeer, s.offerDeadline = source.Peer, s.computeDeadline(source)
+	s.offerTimeout, s.manifestFetch = s.offerDeadline-s.now, nil
 	s.config.Send(source.Peer, &wire.SnapshotRequest{MinHeight: s.minHeight, EpochNumber: s.GetLatestEpoch().Number})
 }
 
@@ -171,7 +174,11 @@ func isConnected(sources []blocksync.Source, peer string) bool {
 
 // HandleOffer verifies a requested offer and starts its download.
 func (s *Syncer) HandleOffer(now time.Duration, peer string, message *wire.SnapshotOffer) {
-	if s.now = now; peer != s.askedPeer {
+	if s.now = now; peer != s.askedPeer || s.manifestFetch != nil {
+		return
+	}
+	if isReference(message.Manifest) {
+		s.beginManifestFetch(message)
 		return
 	}
 	s.askedPeer = ""
