@@ -3,6 +3,7 @@ package flood
 
 import (
 	"context"
+	"crypto/tls"
 	"flag"
 	"fmt"
 	"io/fs"
@@ -22,6 +23,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/credential"
 	"github.com/wickerline/wickerline/internal/ledger/quota"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
@@ -85,8 +87,17 @@ func (n *testNetwork) buildTransfer(firmIndex int, id string) chain.Operation {
 func (n *testNetwork) startFlood(kind string) (stop func() int64) {
 	const senderCount, batchOperations = 3, 1000
 	firm := n.Validators[0]
-	httpClient := &http.Client{Transport: &http.Transport{DialContext: n.GetDialer(firm.Site), MaxIdleConnsPerHost: senderCount}}
-	service := apiv1.NewSettlementServiceClient(httpClient, "http://"+firm.APIAddress)
+	certificate, err := credential.BuildCertificate(firm.Name, firm.PaymentKey)
+	require.NoError(n.t, err)
+	transport := &http.Transport{
+		DialContext: n.GetDialer(firm.Site), MaxIdleConnsPerHost: senderCount,
+		TLSClientConfig: &tls.Config{Certificates: []tls.Certificate{certificate}, InsecureSkipVerify: true},
+	}
+	url := "http://" + firm.APIAddress
+	if n.IsEmulated {
+		url = "https://" + firm.APIAddress
+	}
+	service := apiv1.NewSettlementServiceClient(&http.Client{Transport: transport}, url)
 	ctx, cancel := context.WithCancel(n.t.Context())
 	var senders sync.WaitGroup
 	var builtCount, acceptedCount atomic.Int64
@@ -202,6 +213,7 @@ func BenchmarkFlood(b *testing.B) {
 			stop := n.startFlood(kind)
 			flooded := n.runPhase("flooded", *honestRate, *floodDuration)
 			acceptedCount := stop()
+			require.Positive(b, acceptedCount)
 			time.Sleep(2 * time.Second)
 			after := n.runPhase("after", *honestRate, *healthyDuration)
 

@@ -56,7 +56,7 @@ func startLedger(b *testing.B, accountCount int) *ledgerUnderTest {
 	return l
 }
 
-// consumeIDs cancels count unused IDs, the cheapest way to make the ledger remember them.
+// consumeIDs settles count transfers, so that the ledger remembers their IDs.
 func (l *ledgerUnderTest) consumeIDs(b *testing.B, count int) {
 	var senders, results sync.WaitGroup
 	onResult := func(_ *client.Receipt, err error) {
@@ -64,10 +64,13 @@ func (l *ledgerUnderTest) consumeIDs(b *testing.B, count int) {
 		results.Done()
 	}
 	results.Add(count / validatorCount * validatorCount)
-	for _, sender := range l.clients {
+	for firm, sender := range l.clients {
 		senders.Go(func() {
 			for index := range count / validatorCount {
-				operation := chain.Operation{Kind: chain.KindCancel, ID: "c" + strconv.FormatInt(int64(index), 36), CreatedAtMs: time.Now().UnixMilli()}
+				operation := chain.Operation{
+					Kind: chain.KindTransfer, ID: "c" + strconv.FormatInt(int64(index), 36), CreatedAtMs: time.Now().UnixMilli(),
+					Debit: getAccountName(firm), Credit: getAccountName(firm + 1), Currency: "EUR", Amount: 1,
+				}
 				for errors.Is(sender.SubmitAsync(operation, onResult), client.ErrQueueFull) {
 					time.Sleep(time.Millisecond)
 				}
