@@ -156,4 +156,3 @@ func TestWaitUntilReadySkipsValidatorsThatAreDown(t *testing.T) {
 	defer cancel()
 	require.NoError(t, c.WaitUntilReady(ctx))
 }
-

@@ -105,6 +105,19 @@ const (
 	ReasonCreatedTooLongAgo    = chain.ReasonCreatedTooLongAgo
 	ReasonCreatedInFuture      = chain.ReasonCreatedInFuture
 	ReasonChangeLimit          = chain.ReasonChangeLimit
+
+	ReasonHoldRequired          = chain.ReasonHoldRequired
+	ReasonHoldNotOpen           = chain.ReasonHoldNotOpen
+	ReasonHoldLimit             = chain.ReasonHoldLimit
+	ReasonExpired               = chain.ReasonExpired
+	ReasonUnknownOriginal       = chain.ReasonUnknownOriginal
+	ReasonReturnExceedsOriginal = chain.ReasonReturnExceedsOriginal
+	ReasonReturnLimit           = chain.ReasonReturnLimit
+	ReasonLegIDUsed             = chain.ReasonLegIDUsed
+	ReasonLegTooOld             = chain.ReasonLegTooOld
+	ReasonKeyLimitExceeded      = chain.ReasonKeyLimitExceeded
+	ReasonApprovalRequired      = chain.ReasonApprovalRequired
+	ReasonInvalidApproval       = chain.ReasonInvalidApproval
 )
 
 // LookupKey identifies an operation. CreatedAtMs is optional; with it, a query for an ID beyond the
