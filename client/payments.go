@@ -53,11 +53,8 @@ func (c *Client) Approve(submitter string, operation Operation) (Operation, erro
 	if c.key == nil {
 		return Operation{}, errors.New("client configuration has no Key, so it cannot approve")
 	}
-	if err := errors.Join(chain.ValidateName("submitter", submitter), c.validateOperation(&operation)); err != nil {
+	if err := c.validateSignedForm(submitter, &operation); err != nil {
 		return Operation{}, err
-	}
-	if operation.Details != nil || operation.Memo != "" && !c.config.PublicMemos {
-		return Operation{}, fmt.Errorf("operation %q has a plaintext memo or details; call EncryptDetails first", operation.ID)
 	}
 	message := chain.BuildApprovalMessage(c.config.Verifier.GetChainID(), operation.ComputeDigest(submitter), c.config.Signer)
 	signature, err := c.key.signMessage(message)
@@ -65,6 +62,14 @@ func (c *Client) Approve(submitter string, operation Operation) (Operation, erro
 		err = operation.AddApproval(chain.Approval{Approver: c.config.Signer, Key: c.key.publicKey, Signature: signature})
 	}
 	return operation, err
+}
+
+// validateSignedForm refuses an operation that EncryptDetails would still change.
+func (c *Client) validateSignedForm(submitter string, operation *Operation) error {
+	if operation.Details != nil || operation.Memo != "" && !c.config.PublicMemos {
+		return fmt.Errorf("operation %q has a plaintext memo or details; call EncryptDetails first, or allow public memos", operation.ID)
+	}
+	return errors.Join(chain.ValidateName("submitter", submitter), c.validateOperation(operation))
 }
 
 // GetPayment returns payer's settled transfer, leg or hold with id, as an accept, reject or return

@@ -24,6 +24,10 @@ type Profile struct {
 	Signer      string   `toml:"signer"`
 	KeyFile     string   `toml:"key_file"`
 	Endpoints   []string `toml:"endpoints"`
+	// EncryptionKeyFiles holds Config.EncryptionKeys.
+	EncryptionKeyFiles []string `toml:"encryption_key_files,omitempty"`
+	// PublicMemos is Config.PublicMemos.
+	PublicMemos bool `toml:"public_memos,omitempty"`
 	// DisableFallback is Config.DisableFallback.
 	DisableFallback bool `toml:"disable_fallback,omitempty"`
 	// CacheFile replaces the default of GetCacheFile.
@@ -53,7 +57,11 @@ func ReadProfile(path string) (Profile, error) {
 	if err != nil {
 		return profile, fmt.Errorf("profile %s: %w", path, err)
 	}
-	for _, file := range []*string{&profile.GenesisFile, &profile.KeyFile, &profile.CacheFile} {
+	files := []*string{&profile.GenesisFile, &profile.KeyFile, &profile.CacheFile}
+	for index := range profile.EncryptionKeyFiles {
+		files = append(files, &profile.EncryptionKeyFiles[index])
+	}
+	for _, file := range files {
 		if *file != "" && !filepath.IsAbs(*file) {
 			*file = filepath.Join(filepath.Dir(path), *file)
 		}
@@ -89,15 +97,31 @@ func (p Profile) ValidateEndpoints() error {
 
 // BuildConfig reads the files that the profile names. Without KeyFile the client is read-only.
 func (p Profile) BuildConfig() (Config, error) {
-	config := Config{Signer: p.Signer, Endpoints: p.Endpoints, DisableFallback: p.DisableFallback}
 	genesis, err := ReadGenesis(p.GenesisFile)
 	if err != nil {
-		return config, err
+		return Config{}, err
 	}
-	if config.Verifier, err = NewVerifier(genesis); err != nil {
-		return config, err
+	verifier, err := NewVerifier(genesis)
+	if err != nil {
+		return Config{}, err
 	}
-	if config.CacheFile = p.GetCacheFile(config.Verifier.chainID); p.KeyFile != "" {
+	return p.BuildConfigWithVerifier(verifier)
+}
+
+// BuildConfigWithVerifier is BuildConfig for a caller that has already read the genesis file.
+func (p Profile) BuildConfigWithVerifier(verifier *Verifier) (config Config, err error) {
+	config = Config{
+		Verifier: verifier, Signer: p.Signer, Endpoints: p.Endpoints, DisableFallback: p.DisableFallback,
+		PublicMemos: p.PublicMemos, CacheFile: p.GetCacheFile(verifier.chainID),
+	}
+	for _, path := range p.EncryptionKeyFiles {
+		key, err := ReadKey(path)
+		if err != nil {
+			return config, err
+		}
+		config.EncryptionKeys = append(config.EncryptionKeys, key)
+	}
+	if p.KeyFile != "" {
 		config.Key, err = ReadKey(p.KeyFile)
 	}
 	return config, err

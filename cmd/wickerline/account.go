@@ -34,8 +34,18 @@ func newAccountCommand() *cobra.Command {
 			operation.Debit, operation.Currency = arguments[0], arguments[2]
 			return arguments[1]
 		})
+	setCredit := func(operation *client.Operation, arguments []string) string {
+		operation.Credit = arguments[0]
+		return ""
+	}
+	requireHolds := newSubmitCommand(&cobra.Command{
+		Use: "require-holds FIRM/NAME", Short: "Reject other firms' payments to an account unless they are holds", Args: requireArguments(1),
+	}, client.KindRequireHolds, setCredit)
+	allowTransfers := newSubmitCommand(&cobra.Command{
+		Use: "allow-transfers FIRM/NAME", Short: "Let an account receive plain transfers again", Args: requireArguments(1),
+	}, client.KindAllowTransfers, setCredit)
 	group := newCommandGroup("account", "Show, open and close accounts; issue and redeem money",
-		newAccountShowCommand(), newAccountListCommand(), open, closeAccount, issue, redeem)
+		newAccountShowCommand(), newAccountListCommand(), open, closeAccount, requireHolds, allowTransfers, issue, redeem)
 	group.Aliases = []string{"accounts"}
 	return group
 }
@@ -46,16 +56,24 @@ type accountView struct {
 	Balance    string `json:"balance"`
 	MinorUnits int64  `json:"minor_units,string"`
 	Height     uint64 `json:"height"`
+	// Held is the part of the balance that open holds reserve, and Available the rest.
+	Held          string `json:"held,omitempty"`
+	Available     string `json:"available,omitempty"`
+	RequiresHolds bool   `json:"requires_holds,omitempty"`
 	// IsUnproven is true only on a chain that still runs protocol 1.
 	IsUnproven bool `json:"unproven,omitempty"`
 }
 
 func (s *clientSession) buildAccountView(ctx context.Context, account client.Account, height uint64) (accountView, error) {
 	currency, err := s.findCurrency(ctx, account.Currency)
-	return accountView{
+	view := accountView{
 		Account: account.Name, Currency: account.Currency, Balance: money.FormatAmount(account.Balance, currency),
-		MinorUnits: account.Balance, Height: height, IsUnproven: account.IsUnproven,
-	}, err
+		MinorUnits: account.Balance, Height: height, IsUnproven: account.IsUnproven, RequiresHolds: account.RequiresHolds,
+	}
+	if account.Held > 0 {
+		view.Held, view.Available = money.FormatAmount(account.Held, currency), money.FormatAmount(account.Balance-account.Held, currency)
+	}
+	return view, err
 }
 
 func newAccountShowCommand() *cobra.Command {
@@ -77,8 +95,14 @@ func newAccountShowCommand() *cobra.Command {
 		if view.IsUnproven {
 			proof = "none: protocol 1 has no balance proofs"
 		}
-		return writeFields(command.OutOrStdout(),
-			"account", view.Account, "balance", view.Balance+" "+view.Currency, "height", height, "proof", proof)
+		fields := []any{"account", view.Account, "balance", view.Balance + " " + view.Currency}
+		if view.Held != "" {
+			fields = append(fields, "held", view.Held+" "+view.Currency, "available", view.Available+" "+view.Currency)
+		}
+		if view.RequiresHolds {
+			fields = append(fields, "receives", "from other firms only through holds")
+		}
+		return writeFields(command.OutOrStdout(), append(fields, "height", height, "proof", proof)...)
 	})
 }
 

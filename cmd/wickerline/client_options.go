@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/money"
 )
 
 const (
@@ -37,6 +38,8 @@ func (o *clientOptions) addOfflineFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&o.profilePath, "profile", "", "client profile `FILE` (default $"+profileVariable+", else ./"+defaultProfilePath+")")
 	flags.StringVar(&o.overrides.GenesisFile, "genesis", "", "genesis `FILE`, in place of the profile's")
+	flags.StringArrayVar(&o.overrides.EncryptionKeyFiles, "encryption-key", nil,
+		"key `FILE` that reads payment details, besides the profile's; repeat it for retired keys")
 	flags.BoolVar(&o.isJSON, "json", false, "print JSON")
 }
 
@@ -46,6 +49,7 @@ func (o *clientOptions) addFlags(command *cobra.Command) {
 	flags.StringSliceVar(&o.overrides.Endpoints, "endpoint", nil, "validator API `HOST:PORT`, in place of the profile's and the published ones; repeat it for failover")
 	flags.StringVar(&o.overrides.Signer, "signer", "", "`NAME` of the firm or issuer, in place of the profile's")
 	flags.StringVar(&o.overrides.KeyFile, "key", "", "payment key `FILE`, in place of the profile's")
+	flags.BoolVar(&o.overrides.PublicMemos, "public-memo", false, "send memos as plaintext that every member can read, and no other details")
 	flags.DurationVar(&o.timeout, "timeout", 30*time.Second, "time limit, with all retries")
 	flags.Uint64Var(&o.minHeight, "min-height", 0, "accept no answer from below this `HEIGHT`")
 }
@@ -61,6 +65,8 @@ func (o *clientOptions) readProfile() (client.Profile, error) {
 	}
 	profile.GenesisFile = cmp.Or(o.overrides.GenesisFile, profile.GenesisFile)
 	profile.Signer, profile.KeyFile = cmp.Or(o.overrides.Signer, profile.Signer), cmp.Or(o.overrides.KeyFile, profile.KeyFile)
+	profile.EncryptionKeyFiles = append(profile.EncryptionKeyFiles, o.overrides.EncryptionKeyFiles...)
+	profile.PublicMemos = profile.PublicMemos || o.overrides.PublicMemos
 	if len(o.overrides.Endpoints) > 0 {
 		profile.Endpoints, profile.DisableFallback = o.overrides.Endpoints, true
 		err = cmp.Or(err, o.overrides.ValidateEndpoints())
@@ -75,6 +81,8 @@ type clientSession struct {
 	genesis  *client.Genesis
 	verifier *client.Verifier
 	key      *client.PrivateKey
+	// keyring is nil, and reads no details, until connect or loadKeyring.
+	keyring *client.Keyring
 }
 
 // openOffline reads the profile and the genesis file.
@@ -103,10 +111,9 @@ func (o *clientOptions) connect() (*clientSession, error) {
 		return nil, err
 	}
 	profile := session.profile
-	if profile.KeyFile != "" {
-		if session.key, err = client.ReadKey(profile.KeyFile); err != nil {
-			return nil, err
-		}
+	config, err := profile.BuildConfigWithVerifier(session.verifier)
+	if err != nil {
+		return nil, err
 	}
 	if len(profile.Endpoints) == 0 {
 		return nil, errors.New("no validator to ask: pass --endpoint HOST:PORT or set endpoints in the profile")
@@ -114,13 +121,11 @@ func (o *clientOptions) connect() (*clientSession, error) {
 	if o.timeout <= 0 {
 		return nil, fmt.Errorf("--timeout %s must be positive", o.timeout)
 	}
-	session.Client, err = client.New(client.Config{
-		Verifier: session.verifier, Signer: profile.Signer, Key: session.key, Endpoints: profile.Endpoints, Timeout: o.timeout,
-		OnRetry: o.onRetry, DisableFallback: profile.DisableFallback, CacheFile: profile.GetCacheFile(session.verifier.GetChainID()),
-	})
-	if err != nil {
+	session.key, config.Timeout, config.OnRetry = config.Key, o.timeout, o.onRetry
+	if session.Client, err = client.New(config); err != nil {
 		return nil, err
 	}
+	session.keyring = session.GetKeyring()
 	session.AdvanceHeight(o.minHeight)
 	return session, nil
 }
@@ -131,6 +136,15 @@ func (o *clientOptions) reportRetries(command *cobra.Command) {
 	o.onRetry = func(cause error) {
 		notices.Do(func() { command.PrintErrf("no validator can answer; still trying:\n%v\n", cause) })
 	}
+}
+
+// loadKeyring reads the profile's keys for an offline command.
+func (s *clientSession) loadKeyring() error {
+	config, err := s.profile.BuildConfigWithVerifier(s.verifier)
+	if err == nil {
+		s.keyring, err = config.BuildKeyring()
+	}
+	return err
 }
 
 // attach adds the flags to command and makes it call run with a connected session.
@@ -168,4 +182,13 @@ func (s *clientSession) findCurrency(ctx context.Context, code string) (client.C
 	}
 	slices.Sort(codes)
 	return client.Currency{}, fmt.Errorf("currency %.16q is unknown; the chain has %v", code, codes)
+}
+
+// parseAmount returns the minor units of a decimal amount in the currency with code.
+func (s *clientSession) parseAmount(ctx context.Context, text, code string) (int64, error) {
+	currency, err := s.findCurrency(ctx, code)
+	if err != nil {
+		return 0, err
+	}
+	return money.ParseAmount(text, currency)
 }

@@ -72,7 +72,7 @@ func (s *clientSession) buildContentView(ctx context.Context, signer string, ope
 	if operation.ExpiresAtMs != 0 {
 		view.ExpiresAt = formatTimeMs(operation.ExpiresAtMs)
 	}
-	details, err := s.getKeyring().Decrypt(signer, operation)
+	details, err := s.keyring.Decrypt(signer, operation)
 	if view.HasUnreadableDetails = err != nil; details != nil {
 		view.Memo, view.Details = details.Memo, details.Elements
 	}
@@ -80,14 +80,6 @@ func (s *clientSession) buildContentView(ctx context.Context, signer string, ope
 		view.Legs = append(view.Legs, s.buildContentView(ctx, leg.GetPayer(), &leg))
 	}
 	return view
-}
-
-// getKeyring returns nil, which reads no details, in an offline session.
-func (s *clientSession) getKeyring() *client.Keyring {
-	if s.Client == nil {
-		return nil
-	}
-	return s.GetKeyring()
 }
 
 // listFields returns the labels and values of the operation's content, for writeFields.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,16 +13,17 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/commandline"
-	"github.com/wickerline/wickerline/money"
 )
 
 // signOnlyLifetime is the time from --sign-only to the batch's deadline.
 const signOnlyLifetime = 5 * time.Minute
 
-const submitHelp = `
+const exitStatusHelp = `
 
 Exit status: 0 settled; 4 rejected, cancelled or conflict; 1 an error, with nothing sent;
-3 outcome unknown or receipt not written. Any other status is a crash, and the outcome is unknown too.
+3 outcome unknown or receipt not written. Any other status is a crash, and the outcome is unknown too.`
+
+const submitHelp = exitStatusHelp + `
 After an unknown outcome, run the same command with the printed --id and --created-at: it never pays twice.`
 
 const createdTooLongAgoAdvice = `%w
@@ -33,70 +35,115 @@ var errNoPaymentKey = errors.New("no payment key: pass --signer NAME and --key F
 // submitOptions holds the flags of the commands that submit one operation.
 type submitOptions struct {
 	clientOptions
-	id, createdAt, memo string
-	receiptPath         string
-	isSignOnly          bool
+	id, createdAt, memo       string
+	details                   []string
+	receiptPath, preparedPath string
+	isSignOnly                bool
 }
 
 // newSubmitCommand completes command. fill copies the arguments into the operation, and returns the
 // decimal text of its amount, if it has one.
 func newSubmitCommand(command *cobra.Command, kind client.Kind, fill func(operation *client.Operation, arguments []string) (amount string)) *cobra.Command {
+	return newOperationCommand(command, kind,
+		func(ctx context.Context, session *clientSession, operation *client.Operation, arguments []string) (err error) {
+			if amount := fill(operation, arguments); kind == client.KindOpenAccount {
+				_, err = session.findCurrency(ctx, operation.Currency)
+			} else if operation.Currency != "" {
+				operation.Amount, err = session.parseAmount(ctx, amount, operation.Currency)
+			}
+			return err
+		})
+}
+
+// operationBuilder completes an operation that has its kind, ID and creation time.
+type operationBuilder func(ctx context.Context, session *clientSession, operation *client.Operation, arguments []string) error
+
+// newOperationCommand completes a command that submits, signs or prepares one operation.
+func newOperationCommand(command *cobra.Command, kind client.Kind, build operationBuilder) *cobra.Command {
 	options := new(submitOptions)
 	flags := command.Flags()
 	if kind != client.KindCancel {
 		command.Long = command.Short + "." + submitHelp
 		flags.StringVar(&options.id, "id", "", "operation `ID`, 1 to 36 ASCII characters; give --created-at with it (default: a random UUID)")
 	}
-	if kind == client.KindTransfer || kind == client.KindIssue || kind == client.KindRedeem {
-		flags.StringVar(&options.memo, "memo", "", "`TEXT` of up to 500 bytes, visible to every member")
+	if kind.HasMemo() {
+		flags.StringArrayVar(&options.details, "detail", nil,
+			"ISO 20022 element as `PATH=TEXT`, such as Dbtr/Nm=Ada, encrypted like the memo; repeat it for more")
+		flags.StringVar(&options.memo, "memo", "", "`TEXT` of up to 500 bytes, which only the two firms can read")
 		commandline.AllowEmptyValue(flags, "memo")
 	}
 	flags.StringVar(&options.createdAt, "created-at", "", "creation `TIME` in RFC 3339; a retry or a cancel passes the original's (default: now)")
 	flags.StringVar(&options.receiptPath, "receipt", "", "save the receipt to `FILE`")
 	flags.BoolVar(&options.isSignOnly, "sign-only", false, "print the body of a Submit request, valid for 5 minutes, and send nothing")
-	command.MarkFlagsMutuallyExclusive("sign-only", "receipt")
+	flags.StringVar(&options.preparedPath, "prepare", "", "save the operation to a new `FILE` for approvals or a group, and send nothing")
+	command.MarkFlagsMutuallyExclusive("sign-only", "receipt", "prepare")
 	return options.attach(command, func(command *cobra.Command, session *clientSession, arguments []string) error {
 		if session.key == nil {
 			return errNoPaymentKey
 		}
-		operation := client.NewOperation(kind)
-		if err := options.completeOperation(command, session, &operation, fill(&operation, arguments)); err != nil {
-			return err
+		operation, err := options.startOperation(command, kind)
+		if err == nil {
+			err = build(command.Context(), session, &operation, arguments)
 		}
-		if options.isSignOnly {
-			if err := options.requireCreationTime(session, operation, 0); err != nil {
-				return err
-			}
-			deadlineMs := time.Now().Add(signOnlyLifetime).UnixMilli()
-			batch, err := chain.SignBatch(session.verifier.GetChainID(), session.profile.Signer, session.key, deadlineMs, []client.Operation{operation})
-			if err != nil {
-				return err
-			}
-			return writeJSON(command.OutOrStdout(), map[string][]byte{"batch": batch.Encoded})
+		if err == nil {
+			err = options.addDetails(&operation, session.profile.PublicMemos)
+		}
+		switch {
+		case err != nil:
+			return err
+		case options.isSignOnly || options.preparedPath != "":
+			return options.writeUnsent(command, session, operation)
 		}
 		return options.submitOperation(command, session, operation)
 	})
 }
 
-func (o *submitOptions) completeOperation(command *cobra.Command, session *clientSession, operation *client.Operation, amount string) (err error) {
-	if operation.Memo = o.memo; command.Flags().Changed("id") {
+// startOperation returns an operation with the ID and the creation time of the flags.
+func (o *submitOptions) startOperation(command *cobra.Command, kind client.Kind) (operation client.Operation, err error) {
+	if operation = client.NewOperation(kind); command.Flags().Changed("id") {
 		operation.ID = o.id
 	}
 	if command.Flags().Changed("created-at") {
-		if operation.CreatedAtMs, err = parseCreationTime(o.createdAt); err != nil {
-			return err
-		}
+		operation.CreatedAtMs, err = parseCreationTime(o.createdAt)
 	}
-	if operation.Currency != "" {
-		currency, err := session.findCurrency(command.Context(), operation.Currency)
-		if err == nil && operation.Kind != client.KindOpenAccount {
-			operation.Amount, err = money.ParseAmount(amount, currency)
-		}
-		if err != nil {
-			return err
+	return operation, err
+}
+
+func (o *submitOptions) addDetails(operation *client.Operation, hasPublicMemos bool) error {
+	if operation.Memo = o.memo; len(o.details) > 0 {
+		operation.Details = new(client.Details)
+	}
+	for _, detail := range o.details {
+		switch path, text, _ := strings.Cut(detail, "="); {
+		case hasPublicMemos:
+			return errors.New("--detail is always private, so it cannot be combined with public memos")
+		case text == "" || operation.Details.GetText(path) != "":
+			return fmt.Errorf("--detail %q must be PATH=TEXT, with a PATH that no other --detail has", detail)
+		default:
+			operation.Details.SetText(path, text)
 		}
 	}
 	return operation.Validate()
+}
+
+// writeUnsent serves --sign-only and --prepare. It contacts a validator only for the key of a memo's recipient.
+func (o *submitOptions) writeUnsent(command *cobra.Command, session *clientSession, operation client.Operation) error {
+	if err := o.requireCreationTime(session, operation, 0); err != nil {
+		return err
+	}
+	operation, err := session.EncryptDetails(command.Context(), operation)
+	if err != nil {
+		return err
+	}
+	if !o.isSignOnly {
+		return session.prepareOperation(command, o.preparedPath, operation, o.isJSON)
+	}
+	deadlineMs := time.Now().Add(signOnlyLifetime).UnixMilli()
+	batch, err := chain.SignBatch(session.verifier.GetChainID(), session.profile.Signer, session.key, deadlineMs, []client.Operation{operation})
+	if err != nil {
+		return err
+	}
+	return writeJSON(command.OutOrStdout(), map[string][]byte{"batch": batch.Encoded})
 }
 
 func parseCreationTime(text string) (int64, error) {
@@ -136,6 +183,14 @@ func (o *submitOptions) submitOperation(command *cobra.Command, session *clientS
 	if err := o.requireCreationTime(session, operation, latest.Header.TimeMs); err != nil {
 		return err
 	}
+	encrypted, err := session.EncryptDetails(ctx, operation)
+	if err != nil {
+		return fmt.Errorf("nothing was sent: %w", err)
+	}
+	if payers := listMissingApprovers(client.PreparedOperation{Submitter: session.profile.Signer, Operation: operation}); payers != nil {
+		return fmt.Errorf("nothing was sent: the group needs the approval of %s; save it with --prepare, and have each "+
+			"run \"wickerline prepared approve\"", strings.Join(payers, ", "))
+	}
 	key := client.LookupKey{Signer: session.profile.Signer, ID: operation.ID, CreatedAtMs: operation.CreatedAtMs}
 	file, err := session.openReceiptFile(o.receiptPath, key)
 	if err != nil {
@@ -147,12 +202,12 @@ func (o *submitOptions) submitOperation(command *cobra.Command, session *clientS
 		// After a crash, this line is the only record of the generated values.
 		command.PrintErrln("sending with", lookupFlags)
 	}
-	receipt, err := session.Submit(ctx, operation)
+	receipt, err := session.Submit(ctx, encrypted)
 	if err != nil {
 		return o.reportSubmitError(command, key, err)
 	}
 	if receipt.Result.Outcome == client.OutcomeConflict && o.createdAt == "" {
-		receipt = session.findEqualOriginal(ctx, receipt)
+		receipt = session.findEqualOriginal(ctx, receipt, operation)
 	}
 	saveError := file.saveReceipt(receipt) // Before the output, which may block or be closed.
 	view := session.buildReceiptView(ctx, receipt)
@@ -199,13 +254,17 @@ func (o *submitOptions) reportSubmitError(command *cobra.Command, key client.Loo
 
 // findEqualOriginal returns the original's receipt if it differs from the conflicting operation only in
 // the creation time, as it does when a command with --id runs twice.
-func (s *clientSession) findEqualOriginal(ctx context.Context, conflict *client.Receipt) *client.Receipt {
-	operation := conflict.Operation
+func (s *clientSession) findEqualOriginal(ctx context.Context, conflict *client.Receipt, operation client.Operation) *client.Receipt {
 	original, err := s.GetOperationStatus(ctx, client.LookupKey{Signer: conflict.Signer, ID: operation.ID})
 	if err != nil {
 		return conflict
 	}
-	if operation.CreatedAtMs = original.Operation.CreatedAtMs; operation != original.Operation {
+	consumer, _ := original.FindOperation(conflict.Signer, operation.ID)
+	if operation.ExpiresAtMs != 0 {
+		operation.ExpiresAtMs += consumer.CreatedAtMs - operation.CreatedAtMs
+	}
+	operation.CreatedAtMs = consumer.CreatedAtMs
+	if operation, err = s.EncryptDetails(ctx, operation); err != nil || !s.IsSameOperation(conflict.Signer, consumer, operation) {
 		return conflict
 	}
 	return original

@@ -51,6 +51,7 @@ func newGovernanceProposeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "propose ACTION ARGUMENT... [ACTION ARGUMENT...]...", Short: "Write an unsigned change", Args: cobra.MinimumNArgs(1),
 		Long: "Write an unsigned change. Its actions apply together or not at all:\n\n" + operator.DescribeActionSyntax() +
+			"\nKEY is a public key. " + operator.KeyRoleSyntax +
 			"\nPARAMETER is max_block_bytes, min_block_interval_ms or id_retention_ms.",
 		Example: "  wickerline governance propose --output change.json set_stake acme 3 remove_firm initech",
 		RunE: func(command *cobra.Command, words []string) error {

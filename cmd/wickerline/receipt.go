@@ -32,6 +32,9 @@ Exit status: 0 the receipt is genuine, whatever its outcome; 1 it is not.`,
 			if err != nil {
 				return fmt.Errorf("receipt %s is NOT valid: %w", arguments[0], err)
 			}
+			if err := session.loadKeyring(); err != nil { // The verdict needs no key.
+				command.PrintErrln("encrypted details are not shown:", err)
+			}
 			return session.writeReceipt(command.Context(), command.OutOrStdout(), receipt, options.isJSON)
 		},
 	}

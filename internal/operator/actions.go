@@ -19,6 +19,8 @@ var actionSyntaxes = [][]string{
 	{governance.SetAddress, "NAME", "HOST:PORT"},
 	{governance.SetConsensusKey, "NAME", "PUBLIC_KEY"},
 	{governance.SetPaymentKeys, "NAME", "PUBLIC_KEY,..."},
+	{governance.SetKeyRole, "NAME", "KEY", "ROLE"},
+	{governance.SetEncryptionKey, "NAME", "KEY"},
 	{governance.SetIssuer, "DESCRIPTOR_FILE"},
 	{governance.RemoveIssuer, "NAME"},
 	{governance.AddCurrency, "CODE", "DECIMALS"},
@@ -78,6 +80,10 @@ func parseArgument(action *governance.Action, placeholder, text string) (err err
 		action.Height, err = strict.ParseUnsigned(text)
 	case "DECIMALS", "VALUE", "VERSION":
 		action.Value, err = strict.ParseUnsigned(text)
+	case "KEY":
+		err = action.Key.UnmarshalText([]byte(text))
+	case "ROLE":
+		action.Role, err = parseKeyRole(text)
 	case "PUBLIC_KEY":
 		err = action.ConsensusKey.UnmarshalText([]byte(text))
 	case "PUBLIC_KEY,...":

@@ -1,0 +1,115 @@
+package client_test
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/chain/encryption"
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
+	"github.com/wickerline/wickerline/internal/server/api/apitest"
+)
+
+func startCommittingNetwork(t *testing.T, options apitest.Options) *apitest.Network {
+	t.Parallel()
+	network := apitest.Start(t, options)
+	network.CommitContinuously(2 * time.Millisecond)
+	return network
+}
+
+func buildTransferWithMemo(memo string) client.Operation {
+	transfer := apitest.NewTransfer(0, 1)
+	transfer.Memo = memo
+	return transfer
+}
+
+func TestOperationsKeepTheirOrderWhileKeysAreRead(t *testing.T) {
+	c := apitest.NewClient(t, startCommittingNetwork(t, apitest.Options{}).GetClientConfig(0))
+	toNonMember := buildTransferWithMemo("secret")
+	toNonMember.Credit = "nobody/main"
+	var results []<-chan submissionResult
+	for _, operation := range []client.Operation{buildTransferWithMemo("a"), buildTransferWithMemo(""), toNonMember, buildTransferWithMemo("")} {
+		results = append(results, startSubmission(t, c, operation))
+	}
+	var previous client.Cursor
+	for index, pending := range results {
+		result := <-pending
+		require.NoError(t, result.err)
+		require.Empty(t, result.receipt.Operation.Memo)
+		require.Equal(t, index == 2, result.receipt.Result.Reason == chain.ReasonUnknownCreditAccount)
+		cursor := client.Cursor{Height: result.receipt.GetPosition().Height, Index: result.receipt.Index, Side: client.SideDebit}
+		require.True(t, cursor.IsAfter(previous))
+		previous = cursor
+	}
+}
+
+func TestMemoWithoutAnyValidatorEndsPending(t *testing.T) {
+	network := startCommittingNetwork(t, apitest.Options{})
+	config := network.GetClientConfig(0)
+	config.Endpoints, config.Timeout = []string{"localhost:9"}, 50*time.Millisecond // The test's dialer refuses it.
+	_, err := apitest.NewClient(t, config).Submit(t.Context(), buildTransferWithMemo("secret"))
+	_, isPending := errors.AsType[*client.PendingError](err)
+	require.True(t, isPending, err)
+}
+
+func TestProtocolV1GetsAMemoOnlyOnRequest(t *testing.T) {
+	network := startCommittingNetwork(t, apitest.Options{ProtocolVersion: chain.ProtocolV1})
+	config := network.GetClientConfig(0)
+	private := apitest.NewClient(t, config)
+	_, err := private.Submit(t.Context(), buildTransferWithMemo("secret"))
+	require.ErrorIs(t, err, client.ErrNoPrivateDetails)
+	require.Zero(t, network.Validators[0].SubmitCount.Load())
+	requireSettled(t, startSubmission(t, private, buildTransferWithMemo("")))
+
+	config.PublicMemos = true
+	transfer := buildTransferWithMemo("public")
+	transfer.Details = &client.Details{Elements: []client.Element{{Name: "Dbtr", Text: "secret"}}}
+	sent := requireSettled(t, startSubmission(t, apitest.NewClient(t, config), transfer)).Operation
+	transfer.Details = nil
+	require.Equal(t, transfer, sent)
+}
+
+func TestRetryOfAPublicMemoIsTheSameOperation(t *testing.T) {
+	config := startCommittingNetwork(t, apitest.Options{}).GetClientConfig(0)
+	private, transfer := apitest.NewClient(t, config), buildTransferWithMemo("invoice 17")
+	config.PublicMemos = true
+	original := requireSettled(t, startSubmission(t, apitest.NewClient(t, config), transfer))
+	require.Equal(t, original.GetPosition(), requireSettled(t, startSubmission(t, private, transfer)).GetPosition())
+	transfer.Memo = "invoice 18"
+	receipt, err := private.Submit(t.Context(), transfer)
+	require.NoError(t, err)
+	require.Equal(t, client.OutcomeConflict, receipt.Result.Outcome)
+}
+
+func TestExternalPaymentKeyNeedsTheFirmsEncryptionKey(t *testing.T) {
+	network := startCommittingNetwork(t, apitest.Options{})
+	config := network.GetClientConfig(0)
+	key, seed := config.Key, config.Key.GetSeed()
+	config.Key, config.KeySigner = nil, ed25519.NewKeyFromSeed(seed[:])
+	_, err := apitest.NewClient(t, config).Submit(t.Context(), buildTransferWithMemo("secret"))
+	require.ErrorContains(t, err, "lacks the encryption key of firm-000")
+
+	config.EncryptionKeys = []*client.PrivateKey{key}
+	receipt := requireSettled(t, startSubmission(t, apitest.NewClient(t, config), buildTransferWithMemo("secret")))
+	payee := apitest.NewClient(t, network.GetClientConfig(1))
+	require.Equal(t, "secret", client.DecryptEntries(receipt, ledgertest.GetFirmName(1), payee.GetKeyring())[0].Memo)
+	_, err = apitest.NewClient(t, network.GetClientConfig(2)).GetKeyring().Decrypt(receipt.Signer, &receipt.Operation)
+	require.ErrorIs(t, err, encryption.ErrUnreadable)
+}
+
+func TestPlaintextIsRefusedInALegAndBeforeAnApproval(t *testing.T) {
+	network := startCommittingNetwork(t, apitest.Options{})
+	c := apitest.NewClient(t, network.GetClientConfig(0))
+	group, err := client.NewGroup(time.Minute, buildTransferWithMemo("secret"))
+	require.NoError(t, err)
+	_, err = c.Submit(t.Context(), group)
+	require.ErrorContains(t, err, "has a plaintext memo")
+	_, err = c.Approve("firm-000", buildTransferWithMemo("secret"))
+	require.ErrorContains(t, err, "call EncryptDetails first")
+	require.Zero(t, network.Validators[0].SubmitCount.Load())
+}

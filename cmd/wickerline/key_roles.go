@@ -1,0 +1,70 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/money"
+)
+
+type keyView struct {
+	Key  chain.PublicKey `json:"key"`
+	Role chain.KeyRole   `json:"role"`
+}
+
+func newKeyListCommand() *cobra.Command {
+	options := new(clientOptions)
+	command := &cobra.Command{
+		Use: "list [NAME]", Short: "Show a member's payment keys with their roles, and its encryption key", Args: cobra.MaximumNArgs(1),
+	}
+	return options.attach(command, func(command *cobra.Command, session *clientSession, arguments []string) error {
+		name := append(arguments, session.profile.Signer)[0]
+		members, err := session.ListMembers(command.Context())
+		if err != nil {
+			return err
+		}
+		member, found := members[name]
+		if !found {
+			return fmt.Errorf("%.64q is neither a firm nor an issuer", name)
+		}
+		views, fields := []keyView{}, []any{"member", name, "encryption key", member.EncryptionKey}
+		for index, key := range member.PaymentKeys {
+			description, err := session.describeRole(command.Context(), member.Roles[index])
+			if err != nil {
+				return err
+			}
+			views, fields = append(views, keyView{key, member.Roles[index]}), append(fields, "payment key", key.String()+" "+description)
+		}
+		if options.isJSON {
+			return writeJSON(command.OutOrStdout(), map[string]any{"member": name, "encryption_key": member.EncryptionKey, "payment_keys": views})
+		}
+		return writeFields(command.OutOrStdout(), fields...)
+	})
+}
+
+func (s *clientSession) describeRole(ctx context.Context, role chain.KeyRole) (string, error) {
+	if role.IsReadOnly {
+		return "read-only", nil
+	}
+	var descriptions []string
+	for _, limit := range role.Limits {
+		currency, err := s.findCurrency(ctx, limit.Currency)
+		if err != nil {
+			return "", err
+		}
+		description := limit.Currency
+		if limit.MaxAmount > 0 {
+			description += " up to " + money.FormatAmount(limit.MaxAmount, currency)
+		}
+		if limit.ApprovalThreshold > 0 {
+			description += " with a second signature above " + money.FormatAmount(limit.ApprovalThreshold, currency)
+		}
+		descriptions = append(descriptions, description)
+	}
+	return cmp.Or(strings.Join(descriptions, "; "), "unrestricted"), nil
+}

@@ -1,0 +1,152 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+)
+
+func init() {
+	commandConstructors = append(commandConstructors,
+		newHoldCommand, newAcceptCommand, newRejectCommand, newReturnCommand, newGroupCommand)
+}
+
+// addExpiryFlag returns a function that gives the expiry of an operation with the creation time createdAtMs.
+func addExpiryFlag(command *cobra.Command, usage string) func(createdAtMs int64) (int64, error) {
+	const maxLifetime = chain.MaxExpiryMs * time.Millisecond
+	lifetime := command.Flags().Duration("expires-in", time.Hour, "time from the creation until "+usage+", at most 720h")
+	return func(createdAtMs int64) (int64, error) {
+		if *lifetime < time.Millisecond || *lifetime > maxLifetime {
+			return 0, fmt.Errorf("--expires-in %s must be from 1ms to %s", *lifetime, maxLifetime)
+		}
+		return createdAtMs + lifetime.Milliseconds(), nil
+	}
+}
+
+func newHoldCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "hold DEBIT_ACCOUNT CREDIT_ACCOUNT AMOUNT CURRENCY",
+		Short:   "Reserve money for a payee, who accepts or rejects it",
+		Example: "  wickerline hold firm-000/EUR firm-001/EUR 12.50 EUR --id invoice-17 --expires-in 20s",
+		Args:    requireArguments(4),
+	}
+	getExpiry := addExpiryFlag(command, "the money is released")
+	return newOperationCommand(command, client.KindHold,
+		func(ctx context.Context, session *clientSession, hold *client.Operation, arguments []string) (err error) {
+			hold.Debit, hold.Credit, hold.Currency = arguments[0], arguments[1], arguments[3]
+			if hold.ExpiresAtMs, err = getExpiry(hold.CreatedAtMs); err == nil {
+				hold.Amount, err = session.parseAmount(ctx, arguments[2], hold.Currency)
+			}
+			return err
+		})
+}
+
+// answerBuilder returns the operation that answers original, with the ID and the creation time of base.
+type answerBuilder func(
+	ctx context.Context, session *clientSession, base, original client.Operation, arguments []string,
+) (client.Operation, error)
+
+// newAnswerCommand completes a command whose first arguments name a payment to the session's firm.
+func newAnswerCommand(command *cobra.Command, kind client.Kind, build answerBuilder) *cobra.Command {
+	receiptPath := command.Flags().String("original", "", "receipt `FILE` of the payment, if the validators have pruned it")
+	return newOperationCommand(command, kind,
+		func(ctx context.Context, session *clientSession, answer *client.Operation, arguments []string) error {
+			original, err := session.findPayment(ctx, arguments[0], arguments[1], *receiptPath)
+			switch {
+			case err != nil:
+				// The cause is not wrapped: it concerns the original, and must not mark the answer as pending.
+				return fmt.Errorf("nothing was sent: cannot find payment %q of %s: %s", arguments[1], arguments[0], err.Error())
+			case chain.GetAccountFirm(original.Credit) != session.profile.Signer:
+				return fmt.Errorf("%s %q is to %s; only that account's owner can %s it", original.Kind, original.ID, original.Credit, kind)
+			case kind != client.KindReturn && original.Kind != client.KindHold:
+				return fmt.Errorf("%q is a transfer, which has settled; to pay it back, use \"wickerline return\"", original.ID)
+			}
+			*answer, err = build(ctx, session, *answer, original, arguments)
+			return err
+		})
+}
+
+func (s *clientSession) findPayment(ctx context.Context, payer, id, receiptPath string) (client.Operation, error) {
+	if receiptPath == "" {
+		return s.GetPayment(ctx, payer, id)
+	}
+	data, err := os.ReadFile(receiptPath)
+	if err != nil {
+		return client.Operation{}, err
+	}
+	receipt, err := s.verifier.ImportReceipt(data)
+	if err != nil {
+		return client.Operation{}, err
+	}
+	payment, found := receipt.FindOperation(payer, id)
+	if !found {
+		return payment, errors.New(receiptPath + " is the receipt of another operation")
+	}
+	return payment, nil
+}
+
+func newAcceptCommand() *cobra.Command {
+	return newAnswerCommand(&cobra.Command{
+		Use: "accept PAYER HOLD_ID", Short: "Settle a hold in your firm's favour", Args: requireArguments(2),
+		Example: "  wickerline accept firm-000 invoice-17",
+	}, client.KindAccept, func(_ context.Context, _ *clientSession, base, hold client.Operation, _ []string) (client.Operation, error) {
+		return chain.BuildAccept(base.ID, base.CreatedAtMs, hold)
+	})
+}
+
+func newRejectCommand() *cobra.Command {
+	return newAnswerCommand(&cobra.Command{
+		Use: "reject PAYER HOLD_ID", Short: "Release a hold in your firm's favour to its payer", Args: requireArguments(2),
+		Example: "  wickerline reject firm-000 invoice-17 --memo 'account closed'",
+	}, client.KindReject, func(_ context.Context, _ *clientSession, base, hold client.Operation, _ []string) (client.Operation, error) {
+		return chain.BuildReject(base.ID, base.CreatedAtMs, hold)
+	})
+}
+
+func newReturnCommand() *cobra.Command {
+	return newAnswerCommand(&cobra.Command{
+		Use: "return PAYER PAYMENT_ID [AMOUNT]", Short: "Pay back a payment to your firm, or a part of it",
+		Example: "  wickerline return firm-000 invoice-17 2.50 --memo overpaid", Args: cobra.RangeArgs(2, 3),
+	}, client.KindReturn, func(
+		ctx context.Context, session *clientSession, base, original client.Operation, arguments []string,
+	) (_ client.Operation, err error) {
+		amount := original.Amount
+		if len(arguments) == 3 {
+			if amount, err = session.parseAmount(ctx, arguments[2], original.Currency); err != nil {
+				return base, err
+			}
+		}
+		return chain.BuildReturn(base.ID, base.CreatedAtMs, original, amount)
+	})
+}
+
+func newGroupCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "group LEG_FILE...", Short: "Settle transfers that were saved with --prepare together, or not at all",
+		Example: "  wickerline group euro.json yen.json --expires-in 10m --prepare trade.json", Args: cobra.MinimumNArgs(1),
+	}
+	getExpiry := addExpiryFlag(command, "the group can no longer settle")
+	return newOperationCommand(command, client.KindGroup,
+		func(_ context.Context, session *clientSession, group *client.Operation, paths []string) error {
+			var legs []client.Operation
+			for _, path := range paths {
+				leg, err := session.readPreparedOperation(path)
+				if err != nil {
+					return err
+				}
+				legs = append(legs, leg.Operation)
+			}
+			expiresAtMs, err := getExpiry(group.CreatedAtMs)
+			if err == nil {
+				*group, err = chain.BuildGroup(group.ID, group.CreatedAtMs, expiresAtMs, legs)
+			}
+			return err
+		})
+}

@@ -1,0 +1,39 @@
+package operator
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/wickerline/wickerline/chain"
+)
+
+// KeyRoleSyntax describes the ROLE argument of set_key_role.
+const KeyRoleSyntax = `ROLE is unrestricted, read-only, or the currencies that the key may pay, with bounds per operation in
+minor units: CODE[:max=AMOUNT][:approval=AMOUNT],... Above approval, a second key must sign.`
+
+func parseKeyRole(text string) (*chain.KeyRole, error) {
+	role := &chain.KeyRole{IsReadOnly: text == "read-only"}
+	if role.IsReadOnly || text == "unrestricted" {
+		return role, nil
+	}
+	for limitText := range strings.SplitSeq(text, ",") {
+		parts := strings.Split(limitText, ":")
+		limit := chain.KeyLimit{Currency: parts[0]}
+		for _, part := range parts[1:] {
+			name, amountText, _ := strings.Cut(part, "=")
+			bound := map[string]*int64{"max": &limit.MaxAmount, "approval": &limit.ApprovalThreshold}[name]
+			amount, err := strconv.ParseInt(amountText, 10, 64)
+			if bound == nil || *bound != 0 || err != nil || amount <= 0 {
+				return nil, fmt.Errorf("%q must be max=AMOUNT or approval=AMOUNT, once each, with a positive whole number "+
+					"of minor units", part)
+			}
+			*bound = amount
+		}
+		role.Limits = append(role.Limits, limit)
+	}
+	if err := role.Validate(); err != nil {
+		return nil, fmt.Errorf("%w\n%s", err, KeyRoleSyntax)
+	}
+	return role, nil
+}
