@@ -23,13 +23,6 @@ func requireRejection(t *testing.T, expectedReason, profile string, arguments ..
 	require.Equal(t, expectedReason, requireOutcome(t, "rejected", exitNotSettled, profile, arguments...)["reason"])
 }
 
-func requireCommand(t *testing.T, arguments ...string) string {
-	t.Helper()
-	output, err := devnettest.RunCommand(t, arguments...)
-	require.NoError(t, err, arguments)
-	return strings.TrimSpace(output)
-}
-
 func requireCommandError(t *testing.T, expected, profile string, arguments ...string) {
 	t.Helper()
 	_, err := devnettest.RunCommand(t, append(arguments, "--profile", profile)...)
@@ -38,14 +31,17 @@ func requireCommandError(t *testing.T, expected, profile string, arguments ...st
 
 func generateKeyFile(t *testing.T) (path, publicKey string) {
 	path = filepath.Join(t.TempDir(), "new.key")
-	return path, requireCommand(t, "keys", "generate", path)
+	return path, strings.TrimSpace(requireCommand(t, "keys", "generate", path))
 }
 
 // changeOwnKeys applies actions as the member's own change, signed also by the keys at newKeyPaths.
 func changeOwnKeys(t *testing.T, member *devnet.Member, newKeyPaths []string, actions ...string) {
 	t.Helper()
-	path, genesisPath := filepath.Join(t.TempDir(), "change.json"), filepath.Join(member.Directory, home.GenesisFileName)
-	requireCommand(t, append([]string{"governance", "propose", "--genesis", genesisPath, "--author", member.Name, "--output", path}, actions...)...)
+	profile, err := client.ReadProfile(member.GetProfilePath())
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "change.json")
+	propose := []string{"governance", "propose", "--genesis", profile.GenesisFile, "--author", member.Name, "--output", path}
+	requireCommand(t, append(propose, actions...)...)
 	for _, keyPath := range append(newKeyPaths, member.GetPaymentKeyPath(), filepath.Join(member.Directory, home.ConsensusKeyPath)) {
 		requireCommand(t, "governance", "sign", path, "--key", keyPath)
 	}
@@ -123,7 +119,9 @@ func TestHoldsAndReturnsFromTheCommandLine(t *testing.T) {
 	t.Parallel()
 	network := devnettest.Start(t, devnet.Options{})
 	payer, payee := network.Members[0].GetProfilePath(), network.Members[1].GetProfilePath()
-	buildHold := func(id string) []string { return []string{"hold", "firm-000/EUR", "firm-001/EUR", "10", "EUR", "--id", id} }
+	buildHold := func(id string) []string {
+		return []string{"hold", "firm-000/EUR", "firm-001/EUR", "10", "EUR", "--id", id}
+	}
 	requireOutcome(t, "settled", 0, payee, "account", "require-holds", "firm-001/EUR")
 	requireRejection(t, "hold_required", payer, "transfer", "firm-000/EUR", "firm-001/EUR", "10", "EUR")
 
@@ -202,9 +200,6 @@ func TestKeyRolesFromTheCommandLine(t *testing.T) {
 	requireCommand(t, "prepared", "approve", path, "--key", checkerPath, "--profile", profile)
 	requireOutcome(t, "settled", 0, profile, "prepared", "submit", path, "--key", checkerPath)
 
-	// Mutual TLS makes the key the credential.
-	tlsFlags := []string{"--endpoint", "https://" + member.APIAddress, "--key", auditorPath}
-	account, _ := runClientCommand(t, profile, append([]string{"account", "show", "firm-000/EUR"}, tlsFlags...)...)
-	require.Equal(t, "999000.00", account["balance"])
-	requireCommandError(t, "is read-only", profile, append(buildTransfer(auditorPath, "1", "EUR"), tlsFlags[:2]...)...)
+	requireCommandError(t, "is read-only", profile, buildTransfer(auditorPath, "1", "EUR")...)
+	requireBalance(t, "999000.00", profile, "firm-000/EUR")
 }

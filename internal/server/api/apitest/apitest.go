@@ -4,6 +4,7 @@ package apitest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,6 +44,8 @@ type TB interface {
 // Options configures a Network. The first three firms run a server; FirmCount is at least 4.
 type Options struct {
 	FirmCount int
+	// ProtocolVersion, if not 0, replaces that of the genesis file.
+	ProtocolVersion uint32
 	// Age moves the genesis time back, and is the initial negative ClockOffsetMs.
 	Age    time.Duration
 	Config api.Config
@@ -98,6 +101,7 @@ func Start(t TB, options Options) *Network {
 	options.FirmCount = max(options.FirmCount, 4)
 	genesis := ledgertest.NewGenesis(options.FirmCount, options.FirmCount)
 	genesis.Time = time.Now().Add(-time.Second - options.Age)
+	genesis.Parameters.ProtocolVersion = cmp.Or(options.ProtocolVersion, genesis.Parameters.ProtocolVersion)
 	epoch, err := genesis.BuildEpoch()
 	require.NoError(t, err)
 	n := &Network{Genesis: genesis, ChainID: genesis.ComputeChainID(), t: t, options: options, pool: mempool.New(), keys: map[chain.PublicKey]*chain.PrivateKey{}}
