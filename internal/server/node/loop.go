@@ -7,30 +7,24 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/server/transport"
+	"github.com/wickerline/wickerline/internal/server/inbox"
 	"github.com/wickerline/wickerline/internal/validator/replica"
 )
 
 const (
-	// The queue of inputs is bounded in count and bytes. A full queue stops reading from the sockets.
-	maxQueuedInputs     = 1024
-	maxQueuedFrameBytes = 3 * transport.MaxFrameBytes
-	// inputsPerAdvance lets a burst of inputs share one Advance, and so its packets and syncs.
-	inputsPerAdvance = 64
+	// maxInputTimePerAdvance lets a burst of inputs share one Advance, and so its packets and syncs.
+	maxInputTimePerAdvance = 2 * time.Millisecond
 	// statusInterval bounds the age of the status snapshot, apart from height and readiness.
 	statusInterval = 250 * time.Millisecond
 )
 
 // loop is the replica's thread. Every other goroutine reaches the replica by queueing an input.
 type loop struct {
-	replica    *replica.Replica
-	clock      systemClock
-	inputs     chan func()
-	frameBytes *semaphore.Weighted
-	jobs       sync.WaitGroup
+	replica *replica.Replica
+	clock   systemClock
+	inputs  *inbox.Inbox
+	jobs    sync.WaitGroup
 	// ended is cancelled when run returns.
 	ended context.Context
 	end   context.CancelFunc
@@ -40,8 +34,10 @@ type loop struct {
 }
 
 func newLoop() *loop {
-	l := &loop{clock: systemClock{time.Now()}, inputs: make(chan func(), maxQueuedInputs), frameBytes: semaphore.NewWeighted(maxQueuedFrameBytes)}
+	l := &loop{clock: systemClock{time.Now()}}
+	l.inputs = inbox.New(l.clock.GetMonotonic)
 	l.ended, l.end = context.WithCancel(context.Background())
+	context.AfterFunc(l.ended, l.inputs.Close)
 	return l
 }
 
@@ -52,11 +48,8 @@ func (l *loop) run(ctx context.Context) error {
 	defer timer.Stop()
 	for {
 		select {
-		case input := <-l.inputs:
-			input()
-			for count := 1; count < inputsPerAdvance && len(l.inputs) > 0; count++ {
-				(<-l.inputs)()
-			}
+		case <-l.inputs.GetReadySignal():
+			l.inputs.Serve(maxInputTimePerAdvance, l.handleInput)
 		case <-timer.C:
 			timerDeadline = 0
 		case <-stopRequested:
@@ -86,20 +79,18 @@ func (l *loop) publishStatus() {
 
 func (l *loop) getStatus() replica.Status { return *l.status.Load() }
 
-// enqueue reports false if the loop has ended.
-func (l *loop) enqueue(input func()) bool {
-	select {
-	case l.inputs <- input:
-		return true
-	case <-l.ended.Done():
-		return false
+func (l *loop) handleInput(input inbox.Input) {
+	if input.Run != nil {
+		input.Run()
+	} else {
+		l.replica.HandleFrame(input.Peer, input.Frame)
 	}
 }
 
 func (l *loop) runAsync(job func() func()) {
 	l.jobs.Go(func() {
 		if completion := job(); completion != nil {
-			l.enqueue(completion)
+			l.inputs.PushCompletion(completion)
 		}
 	})
 }
@@ -107,7 +98,7 @@ func (l *loop) runAsync(job func() func()) {
 // callOnLoop runs function on the replica's thread and returns its result, or fallback if the loop has ended.
 func callOnLoop[T any](l *loop, fallback T, function func() T) T {
 	result := make(chan T, 1)
-	l.enqueue(func() { result <- function() })
+	l.inputs.PushFromClient(func() { result <- function() })
 	select {
 	case value := <-result:
 		return value
@@ -132,19 +123,18 @@ func (l *loop) waitForStatus() replica.Status {
 }
 
 // HandlePeerUp implements transport.Handler.
-func (l *loop) HandlePeerUp(peer string) { l.enqueue(func() { l.replica.HandlePeerUp(peer) }) }
+func (l *loop) HandlePeerUp(peer string) {
+	l.inputs.PushFromPeer(inbox.Input{Peer: peer, Run: func() { l.replica.HandlePeerUp(peer) }})
+}
 
 // HandlePeerDown implements transport.Handler.
-func (l *loop) HandlePeerDown(peer string) { l.enqueue(func() { l.replica.HandlePeerDown(peer) }) }
+func (l *loop) HandlePeerDown(peer string) {
+	l.inputs.PushFromPeer(inbox.Input{Peer: peer, Run: func() { l.replica.HandlePeerDown(peer) }})
+}
 
 // HandleFrame implements transport.Handler.
 func (l *loop) HandleFrame(peer string, frame []byte) {
-	if l.frameBytes.Acquire(l.ended, int64(len(frame))) == nil {
-		l.enqueue(func() {
-			l.replica.HandleFrame(peer, frame)
-			l.frameBytes.Release(int64(len(frame)))
-		})
-	}
+	l.inputs.PushFromPeer(inbox.Input{Peer: peer, Frame: frame})
 }
 
 type systemClock struct{ start time.Time }
