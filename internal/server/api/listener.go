@@ -12,13 +12,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/credential"
-)
-
-// Bounds on connections that have not finished the TLS handshake, and so belong to no signer yet.
-const (
-	maxHandshakes        = 4096
-	maxHandshakesPerHost = 256
-	acceptRetryDelay     = 50 * time.Millisecond
+	"github.com/wickerline/wickerline/internal/server/connlimit"
 )
 
 // revocationCheckInterval bounds the time for which a revoked key keeps a connection. Until then its
@@ -28,31 +22,40 @@ const revocationCheckInterval = 5 * time.Second
 // admittingListener yields only connections that are authenticated and within their signer's limit.
 type admittingListener struct {
 	net.Listener
-	server    *Server
-	tlsConfig *tls.Config // nil on plaintext loopback.
-	admitted  chan net.Conn
-	ctx       context.Context // Ends when the listener closes.
-
-	mutex           sync.Mutex
-	handshakeCount  int
-	handshakeCounts map[string]int // By remote host.
+	server     *Server
+	tlsConfig  *tls.Config // nil on plaintext loopback.
+	admitted   chan net.Conn
+	ctx        context.Context // Ends when the listener closes.
+	cancel     context.CancelFunc
+	handshakes *connlimit.Gate
+	// connections holds the admitted connections, by signer.
+	connections *connlimit.Pool
 }
 
 func (s *Server) newAdmittingListener(listener net.Listener) (*admittingListener, error) {
-	l := &admittingListener{Listener: listener, server: s, admitted: make(chan net.Conn), handshakeCounts: map[string]int{}}
+	budget := connlimit.GetBudget()
+	l := &admittingListener{
+		Listener: listener, server: s, admitted: make(chan net.Conn),
+		handshakes: connlimit.NewGate(budget.APIHandshakes), connections: connlimit.NewPool(budget.APIConnections),
+	}
 	if s.config.RequireTLS || !credential.IsLoopbackHost(getHost(listener.Addr().String())) {
 		var err error
 		if l.tlsConfig, err = s.buildTLSConfig(); err != nil {
 			return nil, fmt.Errorf("API on %s requires TLS: %w", listener.Addr(), err)
 		}
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	l.ctx = ctx
-	go func() {
-		l.acceptConnections()
-		cancel()
-	}()
+	l.ctx, l.cancel = context.WithCancel(context.Background())
+	go l.handshakes.Serve(listener, s.config.Logger, func(tcp *net.TCPConn) {
+		if err := l.admitConnection(&countedConnection{Conn: tcp}); err != nil {
+			s.config.Logger.Debug("API refused a connection", "remote", tcp.RemoteAddr().String(), "error", err)
+		}
+	})
 	return l, nil
+}
+
+func (l *admittingListener) Close() error {
+	l.cancel()
+	return l.Listener.Close()
 }
 
 // getHost returns the host of HOST:PORT, or address itself if it has no port.
@@ -111,51 +114,6 @@ func (l *admittingListener) Accept() (net.Conn, error) {
 	}
 }
 
-func (l *admittingListener) acceptConnections() {
-	for {
-		connection, err := l.Listener.Accept()
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
-		if err != nil {
-			l.server.config.Logger.Warn("API cannot accept a connection", "error", err)
-			time.Sleep(acceptRetryDelay)
-			continue
-		}
-		host := getHost(connection.RemoteAddr().String())
-		if !l.beginHandshake(host) {
-			connection.Close()
-			continue
-		}
-		go func() {
-			defer l.endHandshake(host)
-			if err := l.admitConnection(&countedConnection{Conn: connection}); err != nil {
-				l.server.config.Logger.Debug("API refused a connection", "remote", connection.RemoteAddr().String(), "error", err)
-			}
-		}()
-	}
-}
-
-func (l *admittingListener) beginHandshake(host string) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.handshakeCount >= maxHandshakes || l.handshakeCounts[host] >= maxHandshakesPerHost {
-		return false
-	}
-	l.handshakeCount++
-	l.handshakeCounts[host]++
-	return true
-}
-
-func (l *admittingListener) endHandshake(host string) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.handshakeCount--
-	if l.handshakeCounts[host]--; l.handshakeCounts[host] == 0 {
-		delete(l.handshakeCounts, host)
-	}
-}
-
 // admitConnection hands counted to Accept, or closes it and returns the reason.
 func (l *admittingListener) admitConnection(counted *countedConnection) (err error) {
 	defer func() {
@@ -181,12 +139,14 @@ func (l *admittingListener) admitConnection(counted *countedConnection) (err err
 		}
 		connection = tlsConnection
 	}
+	l.handshakes.TrustAddress(signer, counted.RemoteAddr())
 	slots := &l.server.getQuota(signer).connections
 	if !slots.tryAcquire() {
 		return fmt.Errorf("the limit of %d connections for %s is reached", slots.limit, signer)
 	}
-	closed := make(chan struct{})
+	closed, poolSlot := make(chan struct{}), l.connections.Add(counted.Conn, connlimit.Group{Owner: signer})
 	counted.release = sync.OnceFunc(func() {
+		poolSlot.Release()
 		slots.release()
 		close(closed)
 	})

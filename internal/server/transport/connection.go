@@ -98,8 +98,8 @@ func (m *Mesh) openConnection(ctx context.Context, tcp *net.TCPConn, expectedPee
 	c := &connection{socket: &socket{TCPConn: tcp, raw: raw}}
 	config := &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{m.certificate},
-		// The hybrid post-quantum exchange would double the size of a handshake.
-		CurvePreferences:       []tls.CurveID{tls.X25519},
+		// The hybrid post-quantum exchange would double the size of a handshake. FIPS mode leaves only P-256.
+		CurvePreferences:       []tls.CurveID{tls.X25519, tls.CurveP256},
 		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
 		// There is no certificate authority; VerifyConnection checks against the validator set.
 		ClientAuth: tls.RequireAnyClientCert, InsecureSkipVerify: true,
@@ -116,7 +116,11 @@ func (m *Mesh) openConnection(ctx context.Context, tcp *net.TCPConn, expectedPee
 	} else {
 		c.tls = tls.Server(c.socket, config)
 	}
-	return c, c.tls.HandshakeContext(ctx)
+	if err := c.tls.HandshakeContext(ctx); err != nil {
+		return nil, err
+	}
+	m.inboundGate.TrustAddress(c.peer.name, tcp.RemoteAddr())
+	return c, nil
 }
 
 // finishHandshake switches the connection to frames.

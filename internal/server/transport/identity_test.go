@@ -12,6 +12,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/server/connlimit"
 )
 
 func TestOnlyAdmittedKeysOfThisChainConnect(t *testing.T) {
@@ -60,7 +61,7 @@ func TestIdentityIsValidOnlyWithItsOwnTLSKey(t *testing.T) {
 
 func TestIdleConnectionsDoNotKeepValidatorsOut(t *testing.T) {
 	a, b := startNode(t, "a"), startNode(t, "b")
-	idle := make([]net.Conn, maxPendingHandshakes+1)
+	idle := make([]net.Conn, connlimit.GetBudget().PeerHandshakes+1)
 	for index := range idle {
 		var err error
 		idle[index], err = net.Dial("tcp", a.GetAddress())

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/server/connlimit"
 )
 
 // Lane selects the connection that carries a frame, so that votes never queue behind bulk data.
@@ -90,6 +91,7 @@ type Mesh struct {
 	config      Config
 	certificate tls.Certificate
 	listener    net.Listener
+	inboundGate *connlimit.Gate
 	ctx         context.Context // Cancelled by Close.
 	cancel      context.CancelFunc
 	goroutines  sync.WaitGroup
@@ -120,6 +122,7 @@ func Listen(config Config) (*Mesh, error) {
 		return nil, fmt.Errorf("open the peer port: %w", err)
 	}
 	m := &Mesh{config: config, certificate: certificate, listener: listener, dialGates: map[string]*dialGate{}}
+	m.inboundGate = connlimit.NewGate(connlimit.GetBudget().PeerHandshakes)
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.peers.Store(&map[string]*peer{})
 	m.goroutines.Go(m.acceptConnections)

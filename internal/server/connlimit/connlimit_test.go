@@ -1,0 +1,132 @@
+package connlimit
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/netip"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+type testConnection struct{ isClosed bool }
+
+func (c *testConnection) Close() error {
+	c.isClosed = true
+	return nil
+}
+
+func addConnections(pool *Pool, group Group, count int) (connections []*testConnection) {
+	for range count {
+		connections = append(connections, new(testConnection))
+		pool.Add(connections[len(connections)-1], group)
+	}
+	return connections
+}
+
+func countOpen(connections []*testConnection) (count int) {
+	for _, connection := range connections {
+		if !connection.isClosed {
+			count++
+		}
+	}
+	return count
+}
+
+func TestListenersGetHalfOfTheDescriptors(t *testing.T) {
+	for _, limit := range []int{256, 1024, 65536, 1 << 20} {
+		b := divideDescriptors(limit)
+		require.Equal(t, limit/2, b.PeerHandshakes+b.APIHandshakes+b.APIConnections+b.AdminConnections)
+		require.Positive(t, min(b.PeerHandshakes, b.APIHandshakes, b.APIConnections, b.AdminConnections))
+	}
+	require.LessOrEqual(t, ComputeRequiredLimit(120), 1024)
+}
+
+func TestAFullPoolEvictsTheOldestOfTheLargestGroup(t *testing.T) {
+	pool := NewPool(100)
+	member := addConnections(pool, Group{Owner: "member"}, 3)
+	var flood []*testConnection
+	for host := range 24 {
+		flood = append(flood, addConnections(pool, Group{Owner: fmt.Sprint(host)}, 256)...)
+	}
+	require.Equal(t, 3, countOpen(member))
+	require.Equal(t, 97, countOpen(flood))
+	require.True(t, flood[0].isClosed)
+	require.False(t, flood[len(flood)-1].isClosed)
+	require.EqualValues(t, len(flood)-97, pool.CountEvictions())
+}
+
+func TestMoreSourcesThanSlotsDoNotEvictATrustedSource(t *testing.T) {
+	pool := NewPool(100)
+	member := addConnections(pool, Group{Owner: "member", IsTrusted: true}, trustedWeight-1)
+	for host := range 1000 {
+		addConnections(pool, Group{Owner: fmt.Sprint(host)}, 1)
+	}
+	require.Equal(t, len(member), countOpen(member))
+}
+
+func TestATrustedSourceDoesNotKeepANewOneOut(t *testing.T) {
+	pool := NewPool(100)
+	addConnections(pool, Group{Owner: "faulty", IsTrusted: true}, 1000)
+	member := addConnections(pool, Group{Owner: "member"}, 2)
+	addConnections(pool, Group{Owner: "faulty", IsTrusted: true}, 1000)
+	require.Equal(t, 2, countOpen(member))
+}
+
+func TestAReleasedConnectionFreesItsSlotAndStaysOpen(t *testing.T) {
+	pool, connection := NewPool(1), new(testConnection)
+	slot := pool.Add(connection, Group{})
+	slot.Release()
+	slot.Release()
+	slot.SetActive(true)
+	require.Equal(t, 1, countOpen(addConnections(pool, Group{}, 3)))
+	require.False(t, connection.isClosed)
+}
+
+func TestAMemberHasABoundedNumberOfTrustedSources(t *testing.T) {
+	gate := NewGate(1)
+	parseAddress := func(text string) net.Addr { return net.TCPAddrFromAddrPort(netip.MustParseAddrPort(text)) }
+	gate.TrustAddress("honest", parseAddress("[::ffff:127.0.0.1]:1"))
+	for host := range 100 {
+		gate.TrustAddress("faulty", parseAddress(fmt.Sprintf("127.0.0.%d:1", host)))
+	}
+	require.Len(t, gate.memberCounts, maxSourcesPerMember+1)
+	require.True(t, gate.isTrusted("127.0.0.1"))
+	require.Equal(t, GetSource(parseAddress("[2001:db8::1]:1")), GetSource(parseAddress("[2001:db8::2:3]:2")))
+}
+
+func TestSilentConnectionsDoNotEvictAHandshakeFromTheSameAddress(t *testing.T) {
+	const capacity = 8
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	served := make(chan struct{})
+	go func() {
+		NewGate(capacity).Serve(listener, slog.Default(), func(tcp *net.TCPConn) { _, _ = io.Copy(tcp, tcp) })
+		close(served)
+	}()
+	dial := func() net.Conn {
+		connection, err := net.Dial("tcp", listener.Addr().String())
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = connection.Close() })
+		return connection
+	}
+	member := dial()
+	requireEcho := func() {
+		_, err := member.Write([]byte{1})
+		require.NoError(t, err)
+		_, err = member.Read(make([]byte, 1))
+		require.NoError(t, err)
+	}
+	requireEcho()
+	var silent []net.Conn
+	for range 5 * capacity {
+		silent = append(silent, dial())
+	}
+	_, err = silent[len(silent)-capacity].Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
+	requireEcho()
+	require.NoError(t, listener.Close())
+	<-served
+}
