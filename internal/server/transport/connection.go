@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -20,17 +21,24 @@ const (
 	frameHeaderBytes  = 4
 	tlsRecordBytes    = 16 << 10
 	lossCheckInterval = time.Second
+	// serviceFramesProtocol is the ALPN name by which both ends state that they accept service frames.
+	serviceFramesProtocol = "wickerline-services/1"
 )
 
 // connection is an authenticated TLS connection.
 type connection struct {
-	socket *socket
-	tls    *tls.Conn
-	peer   *peer
-	remote *identity
+	socket               *socket
+	tls                  *tls.Conn
+	peer                 *peer
+	remote               *identity
+	acceptsServiceFrames bool
 	// Only the goroutine that is writing frames uses these.
 	isAdaptedToLoss bool
 	lastLossCheck   time.Time
+	// remainingChecks is how often monitorLinks must still find all data acknowledged before it stops
+	// asking the kernel. Only that goroutine uses delivery.
+	remainingChecks atomic.Int32
+	delivery        deliveryTracker
 }
 
 // socket is the TCP connection under TLS. After the handshake it collects the records that TLS
@@ -100,6 +108,7 @@ func (m *Mesh) openConnection(ctx context.Context, tcp *net.TCPConn, expectedPee
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{m.certificate},
 		// The hybrid post-quantum exchange would double the size of a handshake. FIPS mode leaves only P-256.
 		CurvePreferences:       []tls.CurveID{tls.X25519, tls.CurveP256},
+		NextProtos:             []string{serviceFramesProtocol},
 		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
 		// There is no certificate authority; VerifyConnection checks against the validator set.
 		ClientAuth: tls.RequireAnyClientCert, InsecureSkipVerify: true,
@@ -119,6 +128,7 @@ func (m *Mesh) openConnection(ctx context.Context, tcp *net.TCPConn, expectedPee
 	if err := c.tls.HandshakeContext(ctx); err != nil {
 		return nil, err
 	}
+	c.acceptsServiceFrames = c.tls.ConnectionState().NegotiatedProtocol == serviceFramesProtocol
 	m.inboundGate.TrustAddress(c.peer.name, tcp.RemoteAddr())
 	return c, nil
 }
@@ -137,6 +147,7 @@ func (c *connection) encrypt(ciphertext *[]byte, frame []byte, start, end int) (
 	if !c.isAdaptedToLoss && time.Since(c.lastLossCheck) > lossCheckInterval {
 		c.isAdaptedToLoss, c.lastLossCheck = adaptToLoss(c.socket), time.Now()
 	}
+	c.remainingChecks.Store(2) // The first check may precede the write.
 	c.socket.setCiphertext(ciphertext)
 	defer c.socket.setCiphertext(nil)
 	if start == 0 {

@@ -23,8 +23,6 @@ const (
 	stableSessionAge = 5 * time.Second
 	// congestedRoundTrip exceeds the round trip of any healthy terrestrial path.
 	congestedRoundTrip = 600 * time.Millisecond
-	// gateProbeInterval separates the TCP handshakes that only measure a congested link.
-	gateProbeInterval = 2 * time.Second
 )
 
 var errCongested = errors.New("link to the site is congested and another handshake is in progress")
@@ -35,7 +33,6 @@ type dialGate struct {
 	mutex       sync.Mutex
 	isCongested bool
 	holder      *peer
-	nextProbeAt time.Time
 }
 
 // tryEnter reports whether p may dial now. A positive roundTrip is a new measurement.
@@ -51,16 +48,11 @@ func (g *dialGate) tryEnter(p *peer, roundTrip time.Duration) bool {
 	return !g.isCongested || g.holder == p
 }
 
-// tryProbe reports whether a peer that may not enter may still open a TCP connection, to measure the link.
-// The holder can wait in TCP backoff until its timeouts, long after the link has recovered.
-func (g *dialGate) tryProbe(now time.Time) bool {
+// clearCongestion records a prompt probe. The holder can wait in TCP backoff long after the link has recovered.
+func (g *dialGate) clearCongestion() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if now.Before(g.nextProbeAt) {
-		return false
-	}
-	g.nextProbeAt = now.Add(gateProbeInterval)
-	return true
+	g.isCongested = false
 }
 
 func (g *dialGate) leave(p *peer) {
@@ -92,15 +84,42 @@ func (p *peer) dialUntilRemoved() {
 		case <-changed:
 			delay = 0
 			continue
+		case <-p.redial:
 		case <-time.After(delay/2 + rand.N(delay/2+1)):
 		}
+		start := time.Now()
 		// A failure is logged once per outage, and again only if a more severe one follows.
 		if err := p.dialSession(attempt); getFailureLevel(err) > loggedLevel && p.ctx.Err() == nil {
 			loggedLevel = getFailureLevel(err)
 			p.mesh.config.Logger.Log(p.ctx, loggedLevel, "cannot connect to peer", "peer", p.name, "error", err)
 		}
-		delay, backoff, attempt = backoff, min(2*backoff, maxBackoff), attempt+1
+		// A paused peer leaves a handshake waiting, so the next one starts at once and is answered when it resumes.
+		delay, backoff, attempt = max(backoff-time.Since(start), 0), min(2*backoff, maxBackoff), attempt+1
 	}
+}
+
+// restartDial abandons the current dial or backoff and dials now, unless the peer has a session.
+func (p *peer) restartDial() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.session.Load() != nil {
+		return
+	}
+	p.cancelDial()
+	p.unansweredSince.Store(nil)
+	select {
+	case p.redial <- struct{}{}:
+	default:
+	}
+}
+
+// beginDial returns a context that restartDial cancels.
+func (p *peer) beginDial() (ctx context.Context, cancel context.CancelFunc) {
+	p.unansweredSince.CompareAndSwap(nil, new(time.Now()))
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	ctx, p.cancelDial = context.WithCancel(p.ctx)
+	return ctx, p.cancelDial
 }
 
 // waitForEnd returns how long it waited for current to stop being the peer's session.
@@ -122,20 +141,23 @@ func (p *peer) dialSession(attempt int) error {
 	if len(record.addresses) == 0 {
 		return nil // The peer was just removed.
 	}
-	if !record.gate.tryEnter(p, 0) && !record.gate.tryProbe(time.Now()) {
+	ctx, cancel := p.beginDial()
+	defer cancel()
+	if !record.gate.tryEnter(p, 0) {
 		return errCongested
 	}
 	defer record.gate.leave(p)
 	var opened *session
 	var resolvedAddress string
-	err := p.dialLane(record.addresses[attempt%len(record.addresses)], LaneConsensus, record.gate, func(c *connection) (err error) {
+	address := record.addresses[attempt%len(record.addresses)]
+	err := p.dialLane(ctx, address, LaneConsensus, record.gate, func(c *connection) (err error) {
 		resolvedAddress = c.socket.RemoteAddr().String()
 		opened, err = c.greetAsDialer()
 		return err
 	})
 	// The session depends on its bulk lane, so a lost packet or a slow link gets a second attempt.
 	for bulkAttempt := 0; opened != nil && opened.ctx.Err() == nil; bulkAttempt++ {
-		err = p.dialLane(resolvedAddress, LaneBulk, record.gate, func(c *connection) error {
+		err = p.dialLane(ctx, resolvedAddress, LaneBulk, record.gate, func(c *connection) error {
 			if err := c.writeGreeting(greeting{greetingBulk, opened.id}); err != nil {
 				return err
 			}
@@ -152,14 +174,20 @@ func (p *peer) dialSession(attempt int) error {
 }
 
 // dialLane connects to address, which it resolves anew, and passes the connection to greet.
-func (p *peer) dialLane(address string, lane Lane, gate *dialGate, greet func(*connection) error) (err error) {
+func (p *peer) dialLane(
+	ctx context.Context, address string, lane Lane, gate *dialGate, greet func(*connection) error,
+) (err error) {
 	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1, Control: buildSocketControl(lane)}
-	dialed, err := dialer.DialContext(p.ctx, "tcp", address)
+	start := time.Now()
+	dialed, err := dialer.DialContext(ctx, "tcp", address)
+	if (err == nil || errors.Is(err, syscall.ECONNREFUSED)) && time.Since(start) < congestedRoundTrip {
+		p.unansweredSince.Store(nil)
+	}
 	if err != nil {
 		return err
 	}
 	tcp := dialed.(*net.TCPConn)
-	defer context.AfterFunc(p.ctx, func() { _ = tcp.Close() })()
+	defer context.AfterFunc(ctx, func() { _ = tcp.Close() })()
 	defer func() {
 		if err != nil {
 			_ = tcp.Close()
@@ -172,7 +200,7 @@ func (p *peer) dialLane(address string, lane Lane, gate *dialGate, greet func(*c
 			return errRedundant
 		}
 	}
-	c, err := p.mesh.openConnection(p.ctx, tcp, p)
+	c, err := p.mesh.openConnection(ctx, tcp, p)
 	if err != nil {
 		return fmt.Errorf("handshake with %s: %w", address, err)
 	}
@@ -182,7 +210,8 @@ func (p *peer) dialLane(address string, lane Lane, gate *dialGate, greet func(*c
 // getFailureLevel ranks the outcome of a handshake for the log.
 func getFailureLevel(err error) slog.Level {
 	switch {
-	case err == nil || errors.Is(err, errRedundant) || errors.Is(err, errCongested) || errors.Is(err, io.EOF):
+	case err == nil || errors.Is(err, errRedundant) || errors.Is(err, errCongested) || errors.Is(err, io.EOF),
+		errors.Is(err, context.Canceled):
 		return slog.LevelDebug
 	case errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET):
 		return slog.LevelInfo

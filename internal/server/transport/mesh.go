@@ -55,8 +55,10 @@ type Config struct {
 	Keys []*chain.PrivateKey
 	// BootNonce is random per process. It tells a restart from a reconnection.
 	BootNonce uint64
-	Logger    *slog.Logger
-	Handler   Handler
+	// PeerAddresses, by firm, are dialed before the addresses on chain.
+	PeerAddresses map[string]string
+	Logger        *slog.Logger
+	Handler       Handler
 }
 
 // Counters are totals since Listen. Bytes are those of frames, without TLS and TCP overhead.
@@ -66,6 +68,10 @@ type Counters struct {
 	// FramesDropped counts frames without a session, and frames that were too old or too many to queue.
 	FramesDropped, BytesDropped uint64
 	SessionsOpened              uint64
+	// SessionsReset counts sessions that were replaced because their data was not acknowledged.
+	SessionsReset uint64
+	// HandshakesEvicted counts unauthenticated connections that were closed to make room for others.
+	HandshakesEvicted uint64
 	// HandshakesFailed counts inbound connections that did not authenticate.
 	HandshakesFailed uint64
 	// DuplicateInstances counts connections refused because a peer runs as two processes.
@@ -84,6 +90,7 @@ func (c *trafficCounter) addFrame(frame []byte) {
 type counters struct {
 	sent, received, dropped                                                  trafficCounter
 	sessionsOpened, handshakesFailed, duplicateInstances, refusedAsDuplicate atomic.Uint64
+	sessionsReset                                                            atomic.Uint64
 }
 
 // Mesh maintains a session with every peer. It is safe for concurrent use.
@@ -126,6 +133,7 @@ func Listen(config Config) (*Mesh, error) {
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.peers.Store(&map[string]*peer{})
 	m.goroutines.Go(m.acceptConnections)
+	m.goroutines.Go(m.monitorLinks)
 	return m, nil
 }
 
@@ -174,6 +182,9 @@ func (m *Mesh) buildPeerRecords(epochs []*chain.Epoch) map[string]peerRecord {
 				record.gate = m.dialGates[validator.Site]
 			}
 			record.keys = appendUnique(record.keys, validator.ConsensusKey)
+			if address := m.config.PeerAddresses[validator.Name]; address != "" {
+				record.addresses = appendUnique(record.addresses, address)
+			}
 			record.addresses = appendUnique(record.addresses, validator.PeerAddress)
 			records[validator.Name] = record
 		}
@@ -203,6 +214,17 @@ func (m *Mesh) Send(peer string, lane Lane, frame []byte) {
 	m.counters.dropped.addFrame(frame)
 }
 
+// ListServicePeers returns the connected peers that accept service frames, which are those that the node
+// handles outside the replica. Release 0.1.0 would reject them as malformed.
+func (m *Mesh) ListServicePeers() (names []string) {
+	for name, p := range *m.peers.Load() {
+		if current := p.session.Load(); current != nil && current.consensus.acceptsServiceFrames {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 // GetCounters returns the current totals.
 func (m *Mesh) GetCounters() Counters {
 	c := &m.counters
@@ -211,6 +233,7 @@ func (m *Mesh) GetCounters() Counters {
 		FramesReceived: c.received.frames.Load(), BytesReceived: c.received.bytes.Load(),
 		FramesDropped: c.dropped.frames.Load(), BytesDropped: c.dropped.bytes.Load(),
 		SessionsOpened: c.sessionsOpened.Load(), HandshakesFailed: c.handshakesFailed.Load(),
+		SessionsReset: c.sessionsReset.Load(), HandshakesEvicted: m.inboundGate.CountEvictions(),
 		DuplicateInstances: c.duplicateInstances.Load(), RefusedAsDuplicate: c.refusedAsDuplicate.Load(),
 	}
 }

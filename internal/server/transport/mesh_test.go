@@ -253,8 +253,28 @@ func TestStuckHandshakeDoesNotDelayOtherPeersOfARecoveredSite(t *testing.T) {
 	a.SetPeers(epoch)
 	b.SetPeers(epoch)
 	requireSession(t, a, b)
+}
 
-	now := time.Now().Add(gateProbeInterval)
-	require.True(t, gate.tryProbe(now))
-	require.False(t, gate.tryProbe(now.Add(gateProbeInterval-1)))
+func TestALocalAddressIsDialedWhenTheOneOnChainIsWrong(t *testing.T) {
+	b := startNode(t, "b")
+	a := startConfiguredNode(t, Config{
+		ListenAddress: "127.0.0.1:0", ChainID: testChainID, Name: "a", Keys: []*chain.PrivateKey{chain.GeneratePrivateKey()},
+		PeerAddresses: map[string]string{"b": b.GetAddress()},
+	})
+	epoch := buildEpoch(t, a.describeAt(unreachableAddress), b.describeAt(unreachableAddress))
+	a.SetPeers(epoch)
+	b.SetPeers(epoch)
+	requireSession(t, a, b)
+	require.Equal(t, []string{"b"}, a.ListServicePeers())
+}
+
+func TestABlockedQueueKeepsOnlyRecentFrames(t *testing.T) {
+	s := &sender{limit: queueLimits[LaneBulk], counters: new(counters)}
+	s.send([]byte("batch"))
+	queuedAt := s.queue[0].queuedAt
+	s.writeStartedAt.Store(&queuedAt)
+	s.trimQueue(queuedAt.Add(blockedWriteTime))
+	require.Len(t, s.queue, 1)
+	s.trimQueue(queuedAt.Add(blockedWriteTime + 1))
+	require.Empty(t, s.queue)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -32,11 +33,20 @@ type peer struct {
 	session atomic.Pointer[session] // Replaced under mutex.
 	// inboundLimiter bounds the sessions, and so the events and log lines, that a faulty peer causes.
 	inboundLimiter *rate.Limiter
+	// unansweredSince is when dials began to get no prompt answer, or nil.
+	unansweredSince atomic.Pointer[time.Time]
+	// redial ends the dialer's backoff.
+	redial chan struct{}
+	// Only monitorLinks uses these.
+	probedAt   time.Time
+	probeCount int
 
 	mutex  sync.Mutex
 	record peerRecord
 	// changed is closed and replaced when session or record changes.
 	changed chan struct{}
+	// cancelDial aborts the latest dial.
+	cancelDial context.CancelFunc
 	// The latest session, open or not.
 	lastSessionID, lastBootNonce uint64
 	// displacedNonces are the latest processes whose open session another process took over.
@@ -45,7 +55,10 @@ type peer struct {
 
 func newPeer(mesh *Mesh, name string) *peer {
 	const connectionsPerSecond, connectionBurst = 4, 32
-	p := &peer{mesh: mesh, name: name, changed: make(chan struct{}), inboundLimiter: rate.NewLimiter(connectionsPerSecond, connectionBurst)}
+	p := &peer{
+		mesh: mesh, name: name, changed: make(chan struct{}), redial: make(chan struct{}, 1), cancelDial: func() {},
+		inboundLimiter: rate.NewLimiter(connectionsPerSecond, connectionBurst),
+	}
 	p.ctx, p.cancel = context.WithCancel(mesh.ctx)
 	return p
 }
@@ -94,13 +107,14 @@ func (p *peer) remove() {
 func (p *peer) installSession(c *connection, id uint64) (installed *session, start func()) {
 	const maxDisplacedNonces = 8
 	if current := p.session.Load(); current != nil {
-		current.cancel(errors.New("replaced by a new connection"))
+		current.reset(errors.New("replaced by a new connection"))
 		if p.lastBootNonce != c.remote.bootNonce {
 			p.displacedNonces = append(p.displacedNonces[max(0, len(p.displacedNonces)-maxDisplacedNonces+1):], p.lastBootNonce)
 		}
 	}
 	installed = newSession(c, id)
 	p.session.Store(installed)
+	p.unansweredSince.Store(nil)
 	p.lastSessionID, p.lastBootNonce = id, c.remote.bootNonce
 	p.signalChange()
 	previousDone := p.mesh.swapLastSession(p.name, installed.done)

@@ -2,11 +2,19 @@ package transport
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 // maxWriteBytes is the most frame data that is encrypted for one write.
 const maxWriteBytes = 256 << 10
+
+const (
+	// A peer is silent or crawling once one write has blocked for blockedWriteTime. Its queue then keeps
+	// frames for at most blockedQueueAge, so that it reads recent ones when it returns.
+	blockedWriteTime = 3 * time.Second
+	blockedQueueAge  = time.Second
+)
 
 // queueLimit bounds a send queue. The oldest frames are dropped first, since newer messages
 // supersede them and the protocol retransmits what it still needs. One frame of any size fits.
@@ -19,7 +27,7 @@ type queueLimit struct {
 }
 
 var queueLimits = [laneCount]queueLimit{
-	LaneConsensus: {byteCount: 4 << 20, frameCount: 4096, age: 3 * time.Second, directBytes: maxWriteBytes},
+	LaneConsensus: {byteCount: 4 << 20, frameCount: 4096, age: time.Second, directBytes: maxWriteBytes},
 	LaneBulk:      {byteCount: 24 << 20, frameCount: 4096, age: 10 * time.Second},
 }
 
@@ -43,6 +51,9 @@ type sender struct {
 	queuedBytes int
 	isWriting   bool // The writer goroutine owns the connection.
 	isFinished  bool
+
+	// writeStartedAt is when the writer goroutine began its latest write, or nil while there is none.
+	writeStartedAt atomic.Pointer[time.Time]
 }
 
 func (s *sender) send(frame []byte) {
@@ -76,7 +87,11 @@ func (s *sender) writeDirectly(frame []byte) {
 }
 
 func (s *sender) trimQueue(now time.Time) {
-	for len(s.queue) > 0 && now.Sub(s.queue[0].queuedAt) > s.limit.age ||
+	maxAge := s.limit.age
+	if startedAt := s.writeStartedAt.Load(); startedAt != nil && now.Sub(*startedAt) > blockedWriteTime {
+		maxAge = blockedQueueAge
+	}
+	for len(s.queue) > 0 && now.Sub(s.queue[0].queuedAt) > maxAge ||
 		len(s.queue) > 1 && (s.queuedBytes > s.limit.byteCount || len(s.queue) > s.limit.frameCount) {
 		s.counters.dropped.addFrame(s.popFrame())
 	}
@@ -97,6 +112,12 @@ func (s *sender) attach(c *connection) {
 	if len(s.queue) > 0 || s.isFinished {
 		s.startWriter(nil)
 	}
+}
+
+func (s *sender) getConnection() *connection {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.connection
 }
 
 // finish refuses further frames and ends the stream after the queued ones.
@@ -139,6 +160,7 @@ func (s *sender) writeQueue(unwritten []byte) error {
 	}()
 	for offset := 0; ; {
 		if len(ciphertext) > 0 {
+			s.writeStartedAt.Store(new(time.Now()))
 			if _, err := s.connection.socket.TCPConn.Write(ciphertext); err != nil {
 				return err
 			}
@@ -164,6 +186,7 @@ func (s *sender) takeFrame() (frame []byte, found bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.trimQueue(time.Now())
+	s.writeStartedAt.Store(nil)
 	if len(s.queue) > 0 {
 		s.counters.sent.addFrame(s.queue[0].frame)
 		return s.popFrame(), true

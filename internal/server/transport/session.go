@@ -16,6 +16,7 @@ const drainTimeout = 500 * time.Millisecond
 type session struct {
 	peer      *peer
 	id        uint64
+	openedAt  time.Time
 	consensus *connection
 	senders   [laneCount]*sender
 	ctx       context.Context // Its cancellation closes the connections.
@@ -30,7 +31,8 @@ type session struct {
 }
 
 func newSession(c *connection, id uint64) *session {
-	s := &session{peer: c.peer, id: id, consensus: c, announced: make(chan struct{}), done: make(chan struct{})}
+	s := &session{peer: c.peer, id: id, openedAt: time.Now(), consensus: c}
+	s.announced, s.done = make(chan struct{}), make(chan struct{})
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	for lane := range laneCount {
 		s.senders[lane] = &sender{limit: queueLimits[lane], counters: &c.peer.mesh.counters, onError: s.startDraining}
@@ -41,6 +43,16 @@ func newSession(c *connection, id uint64) *session {
 
 func (s *session) startDraining(cause error) {
 	s.drainOnce.Do(func() { time.AfterFunc(drainTimeout, func() { s.cancel(cause) }) })
+}
+
+// reset ends the session and discards what the kernel has not sent, which would otherwise still use the link.
+func (s *session) reset(cause error) {
+	for _, laneSender := range s.senders {
+		if c := laneSender.getConnection(); c != nil {
+			_ = c.socket.SetLinger(0)
+		}
+	}
+	s.cancel(cause)
 }
 
 // run delivers the session's events. previousDone is closed after the events of the one before.

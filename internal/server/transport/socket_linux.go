@@ -13,7 +13,8 @@ const tcpRTOMaxMs = 44
 
 // socketProfile is the TCP tuning of a lane. journal/peer-transport.md has the measurements.
 type socketProfile struct {
-	// congestionControls are in order of preference; the host may not allow all of them.
+	// congestionControls are in order of preference. Every kernel allows reno without privileges, and BBR
+	// once its module is loaded. It allows cubic if that is the host's default.
 	congestionControls []string
 	// unsentBytes limits the kernel's backlog, from which old frames cannot be dropped.
 	unsentBytes int
@@ -22,25 +23,37 @@ type socketProfile struct {
 }
 
 var socketProfiles = [laneCount]socketProfile{
-	// BBR paces a lone frame over up to a quarter of a round trip, so it waits for adaptToLoss.
-	LaneConsensus: {[]string{"cubic", "reno"}, 16 << 10, 13 * time.Second},
-	LaneBulk:      {[]string{"bbr"}, 128 << 10, 30 * time.Second},
+	// BBR paces a lone frame over up to a quarter of a round trip, so it waits for adaptToLoss. Until
+	// that first loss a connection is in slow start, where reno equals cubic.
+	LaneConsensus: {[]string{"reno"}, 16 << 10, 13 * time.Second},
+	LaneBulk:      {[]string{preferredBulkControl, "cubic", "reno"}, 128 << 10, 30 * time.Second},
 }
 
 // keepAlive sends four probes within the consensus lane's timeout. The bulk lane needs none, since it
 // ends with its session.
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 6 * time.Second, Interval: 2 * time.Second, Count: 4}
 
-// maxRetransmissionTimeout bounds the silence of a surviving connection after a link heals.
+// maxRetransmissionTimeout bounds the silence of a connection that monitorLinks cannot probe.
 const maxRetransmissionTimeout = 4 * time.Second
 
 // Socket options are best effort: an unsupported one costs speed, never correctness.
-func setCongestionControl(descriptor uintptr, lane Lane) {
+func setCongestionControl(descriptor uintptr, lane Lane) (selected string) {
 	for _, name := range socketProfiles[lane].congestionControls {
 		if unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, name) == nil {
-			return
+			return name
 		}
 	}
+	return ""
+}
+
+// probeCongestionControl returns the algorithm that the kernel grants to a new socket of lane.
+func probeCongestionControl(lane Lane) string {
+	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return ""
+	}
+	defer unix.Close(descriptor)
+	return setCongestionControl(uintptr(descriptor), lane)
 }
 
 // buildSocketControl selects the congestion control before the connection exists, so that a
@@ -74,6 +87,18 @@ func readTCPInfo(tcp *net.TCPConn) (info unix.TCPInfo) {
 		})
 	}
 	return info
+}
+
+func readDeliveryState(tcp *net.TCPConn) deliveryState {
+	info := readTCPInfo(tcp)
+	isWindowOpen := info.Snd_wnd >= info.Snd_mss
+	return deliveryState{
+		writtenBytes:      info.Bytes_sent - info.Bytes_retrans + uint64(info.Notsent_bytes),
+		acknowledgedBytes: info.Bytes_acked,
+		isWaitingForLink:  info.Unacked > 0 || info.Notsent_bytes > 0 && isWindowOpen,
+		minRoundTrip:      min(time.Duration(info.Min_rtt)*time.Microsecond, congestedRoundTrip),
+		receiveIdle:       time.Duration(info.Last_data_recv) * time.Millisecond,
+	}
 }
 
 // getRoundTrip returns the kernel's estimate, or 0 if it has none.

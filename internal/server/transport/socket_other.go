@@ -17,3 +17,7 @@ func tuneSocket(s *socket, _ Lane) { _ = s.SetKeepAlive(true) }
 func getRoundTrip(*net.TCPConn) time.Duration { return 0 }
 
 func adaptToLoss(*socket) (isAdapted bool) { return true }
+
+func probeCongestionControl(Lane) string { return "" }
+
+func readDeliveryState(*net.TCPConn) deliveryState { return deliveryState{} }
