@@ -1,4 +1,4 @@
-# For a Prometheus server or agent on the validator's machine; the admin listener is loopback only.
+# For a Prometheus server or agent on the validator's machine. For one elsewhere, change admin.listen_address and the target.
 global:
   scrape_interval: 5s
   evaluation_interval: 5s

@@ -59,7 +59,7 @@ func newInitFirmCommand() *cobra.Command {
 	flags.StringArrayVar(&paymentKeyPaths, "payment-key", nil, paymentKeyUsage)
 	flags.StringVar(&peerListenAddress, "peer-listen", "", "listen `ADDRESS` for peers (default: all interfaces, at the port of --peer-address)")
 	flags.StringVar(&config.API.ListenAddress, "api-listen", config.API.ListenAddress, "listen `ADDRESS` of the API, which requires mutual TLS")
-	flags.StringVar(&config.Admin.ListenAddress, "admin-listen", config.Admin.ListenAddress, "loopback `ADDRESS` for metrics and the status page")
+	flags.StringVar(&config.Admin.ListenAddress, "admin-listen", config.Admin.ListenAddress, "`ADDRESS` for metrics, health checks and the status page")
 	return requireFlags(command, "home", "site", "peer-address", "payment-key")
 }
 

@@ -2,10 +2,14 @@ package main
 
 import (
 	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/wickerline/wickerline/internal/server/home"
+	"github.com/wickerline/wickerline/internal/server/logqueue"
 	"github.com/wickerline/wickerline/internal/server/node"
 )
 
@@ -19,6 +23,7 @@ func newNodeCommand() *cobra.Command {
 		Long: `Run the validator whose configuration, keys and data are in the home directory.
 
 Logs are JSON lines on standard error. SIGTERM or Ctrl-C stops it without failing a round.
+It keeps running after SIGHUP, and when its standard error is closed or not read.
 No flag is needed after a crash, a restore from backup or the loss of the data directory.
 After a restore or a loss it votes again once the others have committed a few blocks without it.`,
 		Args: cobra.NoArgs,
@@ -27,7 +32,15 @@ After a restore or a loss it votes again once the others have committed a few bl
 			if err != nil {
 				return err
 			}
-			log := slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: validatorHome.Config.Log.Level}))
+			signal.Ignore(syscall.SIGHUP)
+			output := command.ErrOrStderr()
+			// A file needs no reader, and writing it directly keeps the last lines before a crash.
+			if information, err := os.Stderr.Stat(); err == nil && !information.Mode().IsRegular() {
+				queue := logqueue.NewWriter(output)
+				defer queue.Flush()
+				output = queue
+			}
+			log := slog.New(slog.NewJSONHandler(output, &slog.HandlerOptions{Level: validatorHome.Config.Log.Level}))
 			return node.Run(command.Context(), validatorHome, log)
 		},
 	}

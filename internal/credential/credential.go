@@ -1,6 +1,6 @@
-// Package credential maps chain keys to the self-signed TLS certificates of the API. There is no
-// certificate authority: each side reads the key out of the peer's certificate and looks it up on
-// chain, and the TLS handshake proves that the peer holds it.
+// Package credential maps chain keys to the TLS certificates of the API. Each side reads a key out of the
+// peer's certificate and looks it up on chain, and the TLS handshake proves that the peer holds it. For
+// stock TLS libraries, see Authority and IssueDelegation.
 package credential
 
 import (
@@ -15,7 +15,6 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"time"
 
 	"github.com/wickerline/wickerline/chain"
 )
@@ -33,10 +32,9 @@ func ConvertKey(key *chain.PrivateKey) ed25519.PrivateKey {
 
 // BuildSignerCertificate is BuildCertificate for an Ed25519 key that may be held elsewhere.
 func BuildSignerCertificate(name string, privateKey crypto.Signer) (tls.Certificate, error) {
-	// The chain decides how long a key is valid, so the certificate does not expire (RFC 5280, 4.1.2.5).
 	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: name}, KeyUsage: x509.KeyUsageDigitalSignature,
-		NotBefore: time.Unix(0, 0), NotAfter: time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC),
+		NotBefore: validFrom, NotAfter: validUntil,
 	}
 	encoded, err := x509.CreateCertificate(rand.Reader, template, template, privateKey.Public(), privateKey)
 	if err != nil {

@@ -19,7 +19,7 @@ func DecodeTOML(data []byte, target any) error {
 	keys, root := listTOMLKeys(text), reflect.ValueOf(target).Elem()
 	var keyErrors []error
 	isReported := make(map[string]bool) // Every key of an unknown table has the error of that table.
-	for _, key := range keys { // The library would match a key in any case.
+	for _, key := range keys {          // The library would match a key in any case.
 		if _, _, err := resolveTOMLKey(root, key.path); err != nil && !isReported[err.Error()] {
 			keyErrors, isReported[err.Error()] = append(keyErrors, &LineError{key.line, err}), true
 		}

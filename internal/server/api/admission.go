@@ -73,7 +73,8 @@ func (s *Server) admitRequests(next http.Handler) http.Handler {
 		if request.URL.Path != apiv1.SettlementServiceSubmitStreamProcedure {
 			// Connect would read an oversized body without Content-Length to its end.
 			request.Body = http.MaxBytesReader(w, request.Body, maxRequestBytes)
-			_ = c.response.SetReadDeadline(time.Now().Add(ioTimeout))
+		} else if request.ProtoMajor > 1 {
+			_ = c.response.SetReadDeadline(time.Time{}) // A stream may be idle; HTTP/2 pings detect a dead client.
 		}
 		slots, slotName := &c.quota.concurrentRequests, "concurrent requests"
 		if bulkProcedures[request.URL.Path] {

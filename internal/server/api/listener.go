@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -70,36 +71,39 @@ func (s *Server) buildTLSConfig() (*tls.Config, error) {
 	if len(s.config.Keys) == 0 {
 		return nil, errors.New("no consensus key is configured")
 	}
-	certificates := map[chain.PublicKey]*tls.Certificate{}
+	authorities := map[chain.PublicKey]*credential.Authority{}
 	for _, key := range s.config.Keys {
-		certificate, err := credential.BuildCertificate("wickerline-validator", key)
+		authority, err := credential.NewAuthority(s.backend.GetStatus().Name, credential.ConvertKey(key))
 		if err != nil {
 			return nil, err
 		}
-		certificates[key.GetPublicKey()] = &certificate
+		authorities[key.GetPublicKey()] = authority
 	}
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, NextProtos: []string{"h2", "http/1.1"}, SessionTicketsDisabled: true,
 		ClientAuth: tls.RequireAnyClientCert, DynamicRecordSizingDisabled: true,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			authority := authorities[s.config.Keys[0].GetPublicKey()]
 			if status := s.backend.GetStatus(); status.Epoch != nil {
-				if index, found := status.Epoch.FindValidator(status.Name); found && certificates[status.Epoch.Validators[index].ConsensusKey] != nil {
-					return certificates[status.Epoch.Validators[index].ConsensusKey], nil
+				if index, found := status.Epoch.FindValidator(status.Name); found {
+					authority = cmp.Or(authorities[status.Epoch.Validators[index].ConsensusKey], authority)
 				}
 			}
-			return certificates[s.config.Keys[0].GetPublicKey()], nil
+			return authority.IssueCertificate(hello)
 		},
 		// This runs before the client has proved that it holds the key, so it must charge nothing.
 		VerifyConnection: func(state tls.ConnectionState) error {
-			_, _, err := s.authenticatePeer(state)
-			return err
+			if _, _, err := s.authenticatePeer(state); err != nil {
+				return err
+			}
+			return credential.VerifyDelegation(state)
 		},
 	}, nil
 }
 
 // authenticatePeer checks that the client certificate holds a current payment key of the signer it names.
 func (s *Server) authenticatePeer(state tls.ConnectionState) (signer string, key chain.PublicKey, err error) {
-	if signer, key, err = credential.ReadPeer(state); err == nil && !s.backend.Ledger.CheckSigner(signer, key) {
+	if signer, key, err = credential.ReadClient(state); err == nil && !s.backend.Ledger.CheckSigner(signer, key) {
 		err = fmt.Errorf("certificate key %s is not a payment key of signer %.64q", key, signer)
 	}
 	return signer, key, err
@@ -134,7 +138,7 @@ func (l *admittingListener) admitConnection(counted *countedConnection) (err err
 			_, _ = io.CopyN(io.Discard, counted, maxDrainBytes)
 			return err
 		}
-		if signer, key, err = credential.ReadPeer(tlsConnection.ConnectionState()); err != nil {
+		if signer, key, err = credential.ReadClient(tlsConnection.ConnectionState()); err != nil {
 			return err
 		}
 		connection = tlsConnection

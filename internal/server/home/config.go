@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"slices"
 	"strings"
@@ -35,6 +36,19 @@ type Config struct {
 // PeerConfig configures the connections between validators.
 type PeerConfig struct {
 	ListenAddress string `toml:"listen_address" comment:"Other validators connect here, with mutual TLS."`
+	// Addresses, by firm, are dialed before the addresses on chain, which only a block can change.
+	Addresses map[string]string `toml:"addresses,omitempty"`
+}
+
+func (c PeerConfig) validateAddresses() (err error) {
+	for _, name := range slices.Sorted(maps.Keys(c.Addresses)) {
+		key := "peer.addresses." + name
+		if strings.HasPrefix(c.Addresses[name], ":") {
+			err = errors.Join(err, newValueError(key, "%q must name a host", c.Addresses[name]))
+		}
+		err = errors.Join(err, withKey(key, chain.ValidateName("firm", name)), validateAddress(key, c.Addresses[name]))
+	}
+	return err
 }
 
 // NoPublicAddress is the APIConfig.PublicAddress that publishes none.
@@ -62,7 +76,7 @@ type APILimits struct {
 
 // AdminConfig configures the listener for metrics, health checks and profiles.
 type AdminConfig struct {
-	ListenAddress string `toml:"listen_address" comment:"Must be a loopback address."`
+	ListenAddress string `toml:"listen_address" comment:"Other hosts get only /healthz, /readyz and /metrics."`
 }
 
 // LogConfig configures the JSON log on standard error.
@@ -164,7 +178,8 @@ func (c *Config) Validate() error {
 		validateAddress("peer.listen_address", c.Peer.ListenAddress),
 		validateAddress("api.listen_address", c.API.ListenAddress),
 		validatePublicAddress(c.API.PublicAddress),
-		validateLoopbackAddress("admin.listen_address", c.Admin.ListenAddress),
+		c.Peer.validateAddresses(),
+		validateAddress("admin.listen_address", c.Admin.ListenAddress),
 		c.Storage.validateRanges(),
 		validateChoice("consensus.vote_routing", cmp.Or(c.Consensus.VoteRouting, "relay"), "relay"),
 		validateChoice("consensus.block_routing", cmp.Or(c.Consensus.BlockRouting, "batches"), "batches"),
@@ -203,13 +218,6 @@ func validateAddress(key, address string) error {
 		return newValueError(key, "%q must be HOST:PORT", address)
 	}
 	return withKey(key, strict.ValidatePort(key, address))
-}
-
-func validateLoopbackAddress(key, address string) error {
-	if host, _, _ := net.SplitHostPort(address); !net.ParseIP(host).IsLoopback() {
-		return newValueError(key, "%q must be a loopback IP address with a port, such as 127.0.0.1:7402", address)
-	}
-	return validateAddress(key, address)
 }
 
 func validateChoice(key, value string, choices ...string) error {

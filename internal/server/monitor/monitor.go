@@ -8,15 +8,14 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"net"
 	"net/http"
 	"net/http/pprof"
-	"net/url"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/time/rate"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
@@ -30,6 +29,9 @@ const (
 	livenessTimeout  = 10 * time.Second
 	recentBlockCount = 150
 
+	livenessPath   = "/healthz"
+	readinessPath  = "/readyz"
+	metricsPath    = "/metrics"
 	reportPath     = "/status.json"
 	governancePath = "/governance"
 )
@@ -51,10 +53,11 @@ type Sources struct {
 
 // Monitor is the admin listener's http.Handler.
 type Monitor struct {
-	sources     Sources
-	mux         *http.ServeMux
-	histograms  blockHistograms
-	isExporting atomic.Bool
+	sources       Sources
+	mux           *http.ServeMux
+	histograms    blockHistograms
+	isExporting   atomic.Bool
+	remoteScrapes *rate.Limiter
 
 	mutex        sync.Mutex
 	recentBlocks []BlockReport // Oldest first.
@@ -64,32 +67,21 @@ type Monitor struct {
 // New returns a Monitor of sources.
 func New(sources Sources) *Monitor {
 	m := &Monitor{sources: sources, mux: http.NewServeMux(), histograms: newBlockHistograms(), lastCommitAt: time.Now()}
+	m.remoteScrapes = rate.NewLimiter(remoteScrapesPerSecond, remoteScrapesPerSecond)
 	page, _ := fs.Sub(pageFiles, "page")
 	m.mux.Handle("GET /", http.FileServerFS(page))
-	m.mux.Handle("GET /healthz", http.TimeoutHandler(http.HandlerFunc(m.serveLiveness), livenessTimeout, "the consensus thread does not answer\n"))
-	m.mux.HandleFunc("GET /readyz", m.serveReadiness)
+	m.mux.Handle("GET "+livenessPath, http.TimeoutHandler(http.HandlerFunc(m.serveLiveness), livenessTimeout, "the consensus thread does not answer\n"))
+	m.mux.HandleFunc("GET "+readinessPath, m.serveReadiness)
 	m.mux.HandleFunc("GET "+reportPath, m.serveReport)
 	m.mux.HandleFunc("GET "+governancePath, m.serveGovernance)
 	if sources.ExportSnapshot != nil {
 		m.mux.Handle("GET "+snapshotPath, m.newSnapshotHandler())
 	}
-	m.mux.Handle("GET /metrics", promhttp.HandlerFor(m.newRegistry(), promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 4}))
+	m.mux.Handle("GET "+metricsPath, promhttp.HandlerFor(m.newRegistry(), promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 4}))
 	m.mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	m.mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	m.mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	return m
-}
-
-// ServeHTTP refuses host names other than localhost, so that a web page cannot reach the listener by
-// pointing a name of its own at the loopback address.
-func (m *Monitor) ServeHTTP(w http.ResponseWriter, request *http.Request) {
-	if host := (&url.URL{Host: request.Host}).Hostname(); host != "localhost" && net.ParseIP(host) == nil {
-		http.Error(w, "the Host header must be localhost or an IP address", http.StatusForbidden)
-		return
-	}
-	w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
-	w.Header().Set("X-Content-Type-Options", "nosniff")
-	m.mux.ServeHTTP(w, request)
 }
 
 // ObserveCommit records a committed block. It does not block.

@@ -17,6 +17,8 @@ const (
 	maxInputTimePerAdvance = 2 * time.Millisecond
 	// statusInterval bounds the age of the status snapshot, apart from height and readiness.
 	statusInterval = 250 * time.Millisecond
+	// currentStatusAge bounds the thread time that callers of the admin listener can use.
+	currentStatusAge = 10 * time.Millisecond
 )
 
 // loop is the replica's thread. Every other goroutine reaches the replica by queueing an input.
@@ -30,7 +32,7 @@ type loop struct {
 	end   context.CancelFunc
 
 	status   atomic.Pointer[replica.Status]
-	statusAt time.Duration
+	statusAt atomic.Int64 // A time.Duration of clock.
 }
 
 func newLoop() *loop {
@@ -65,7 +67,7 @@ func (l *loop) run(ctx context.Context) error {
 			timerDeadline = deadline
 			timer.Reset(deadline - now)
 		}
-		if now >= l.statusAt+statusInterval || l.replica.IsReady() != l.status.Load().Ready {
+		if l.getStatusAge(now) >= statusInterval || l.replica.IsReady() != l.status.Load().Ready {
 			l.publishStatus()
 		}
 	}
@@ -74,7 +76,11 @@ func (l *loop) run(ctx context.Context) error {
 func (l *loop) publishStatus() {
 	status := l.replica.GetStatus()
 	l.status.Store(&status)
-	l.statusAt = l.clock.GetMonotonic()
+	l.statusAt.Store(int64(l.clock.GetMonotonic()))
+}
+
+func (l *loop) getStatusAge(now time.Duration) time.Duration {
+	return now - time.Duration(l.statusAt.Load())
 }
 
 func (l *loop) getStatus() replica.Status { return *l.status.Load() }
@@ -119,7 +125,13 @@ func (l *loop) submit(batches []*chain.Batch) []error {
 
 // waitForStatus returns a current status. It blocks while the loop does, which the liveness check uses.
 func (l *loop) waitForStatus() replica.Status {
-	return callOnLoop(l, l.getStatus(), l.replica.GetStatus)
+	if l.getStatusAge(l.clock.GetMonotonic()) < currentStatusAge {
+		return l.getStatus()
+	}
+	return callOnLoop(l, l.getStatus(), func() replica.Status {
+		l.publishStatus()
+		return l.getStatus()
+	})
 }
 
 // HandlePeerUp implements transport.Handler.

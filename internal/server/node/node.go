@@ -10,13 +10,13 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"net/http"
 	"runtime"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/server/api"
+	"github.com/wickerline/wickerline/internal/server/connlimit"
 	"github.com/wickerline/wickerline/internal/server/home"
 	"github.com/wickerline/wickerline/internal/server/monitor"
 	"github.com/wickerline/wickerline/internal/server/transport"
@@ -63,6 +63,7 @@ func Run(ctx context.Context, validatorHome *home.Home, log *slog.Logger) (err e
 	if n.mesh, err = transport.Listen(transport.Config{
 		ListenAddress: validatorHome.Config.Peer.ListenAddress, ChainID: validatorHome.ChainID, Name: validatorHome.Config.Name,
 		Keys: validatorHome.ConsensusKeys, BootNonce: bootNonce, Logger: log, Handler: n.loop,
+		PeerAddresses: validatorHome.Config.Peer.Addresses,
 	}); err != nil {
 		return fmt.Errorf("peer.listen_address: %w", err)
 	}
@@ -137,7 +138,7 @@ func (n *node) serve(ctx context.Context) error {
 		GetTransportCounters: n.mesh.GetCounters, GetGovernance: ledger.GetGovernance,
 		ExportSnapshot: func(output io.Writer) error { return statesync.Export(ledger, n.loop.replica.GetStore(), output) },
 	})
-	admin := &http.Server{Handler: n.monitor, ReadHeaderTimeout: 10 * time.Second, ErrorLog: slog.NewLogLogger(n.log.Handler(), slog.LevelWarn)}
+	admin := n.monitor.NewServer(connlimit.GetBudget().AdminConnections, n.log)
 	defer admin.Close()
 
 	running, stop := context.WithCancel(ctx)
@@ -151,6 +152,7 @@ func (n *node) serve(ctx context.Context) error {
 	}
 	n.log.Info("validator started", "name", config.Name, "chain_id", n.home.ChainID, "height", ledger.GetHeight(),
 		"peer_address", n.mesh.GetAddress(), "api_address", apiListener.Addr().String(), "admin_address", adminListener.Addr().String())
+	n.logHostLimits()
 	if err = n.loop.run(running); err == nil && len(listenerErrors) > 0 {
 		err = fmt.Errorf("listener failed: %w", <-listenerErrors)
 	}
@@ -160,6 +162,21 @@ func (n *node) serve(ctx context.Context) error {
 		n.log.Warn("API connections were cut", "error", shutdownErr)
 	}
 	return err
+}
+
+// logHostLimits reports what the host grants to this process, and warns where that is too little.
+func (n *node) logHostLimits() {
+	control, budget := transport.GetCongestionControl(), connlimit.GetBudget()
+	n.log.Info("host limits", "consensus_congestion_control", control.Consensus, "bulk_congestion_control", control.Bulk,
+		"descriptor_limit", budget.DescriptorLimit, "max_api_connections", budget.APIConnections)
+	if control.IsDegraded() {
+		n.log.Warn("BBR is not available, so lossy links between sites are slower; load it with modprobe tcp_bbr")
+	}
+	required := connlimit.ComputeRequiredLimit(len(n.loop.getStatus().Epoch.Validators))
+	if budget.DescriptorLimit < required {
+		n.log.Warn("the descriptor limit leaves too small a reserve for storage and peers; raise LimitNOFILE",
+			"descriptor_limit", budget.DescriptorLimit, "required", required)
+	}
 }
 
 // publishCommit updates the status first, so that no client sees a block above the status height.

@@ -55,6 +55,8 @@ type Config struct {
 	Keys []*chain.PrivateKey
 	// BootNonce is random per process. It tells a restart from a reconnection.
 	BootNonce uint64
+	// APIAddresses are published in the certificate.
+	APIAddresses []*chain.APIAddress
 	// PeerAddresses, by firm, are dialed before the addresses on chain.
 	PeerAddresses map[string]string
 	Logger        *slog.Logger
