@@ -69,8 +69,9 @@ func (f *fixture) commitBlock(height uint64, round int32) {
 }
 
 func (f *fixture) serveRequest(url string) *httptest.ResponseRecorder {
-	recorder := httptest.NewRecorder()
-	f.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, url, nil))
+	recorder, request := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, url, nil)
+	request.RemoteAddr = "127.0.0.1:1"
+	f.ServeHTTP(recorder, request)
 	return recorder
 }
 
