@@ -16,6 +16,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wickerline/wickerline/internal/commandline"
 	"github.com/wickerline/wickerline/internal/testbed/sim"
 )
 
@@ -44,6 +45,7 @@ func main() {
 	flags.BoolVar(&o.printTrace, "trace", false, "print every fault, frame, vote, commit and log line of one seed")
 	flags.BoolVar(&o.printCoverage, "coverage", false, "print how often each fault and situation occurred")
 	debug.SetGCPercent(800) // A run's heap is small, so the default would collect very often.
+	cobra.CheckErr(commandline.CheckFlags(command, os.Args[1:]))
 	if command.Execute() != nil {
 		os.Exit(1)
 	}

@@ -9,14 +9,19 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"io"
+	"maps"
 	"math"
 	"net/netip"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/strict"
 )
 
 // ErrNoPrivileges means that the process may not create network namespaces or packet sockets.
@@ -24,6 +29,9 @@ var ErrNoPrivileges = errors.New("emulating a topology needs Linux and root (CAP
 
 //go:embed reference.csv
 var referenceCSV []byte
+
+// delimiterPattern finds the first delimiter outside a comment.
+var delimiterPattern = regexp.MustCompile(`(?m)^[^#\n]*?([,;\t])`)
 
 // settingActions maps the optional rows of a topology file to the actions with the same unit.
 var settingActions = map[string]Action{"rate_mbit": ActionRate, "jitter_ms": ActionJitter, "loss_percent": ActionLoss}
@@ -62,31 +70,65 @@ func LoadTopology(name string) (*Topology, error) {
 // ParseTopology parses a symmetric CSV matrix of round trips in milliseconds. Rows of the form
 // rate_mbit,N or jitter_ms,N or loss_percent,N replace the defaults of 1000, 1 and 0.01.
 func ParseTopology(data []byte) (*Topology, error) {
-	reader := csv.NewReader(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff"))))
-	reader.FieldsPerRecord, reader.TrimLeadingSpace, reader.Comment = -1, true, '#'
-	rows, err := reader.ReadAll()
+	rows, err := readRows(data)
 	if err != nil {
 		return nil, err
 	}
-	if len(rows) == 0 || len(rows[0]) < 2 || len(rows[0]) > chain.MaxSites+1 {
+	if len(rows) == 0 || len(rows[0].cells) < 2 || len(rows[0].cells) > chain.MaxSites+1 {
 		return nil, fmt.Errorf(`the first row must be "site" followed by 1 to %d site names`, chain.MaxSites)
 	}
-	t := &Topology{
-		Sites: rows[0][1:], RoundTrips: make([][]time.Duration, len(rows[0])-1), Source: data,
-		settings: map[Action]float64{ActionRate: 1000, ActionJitter: 1, ActionLoss: 0.01},
-	}
-	for index, row := range rows[1:] {
-		if err := t.parseRow(row[0], row[1:]); err != nil {
-			return nil, fmt.Errorf("row %d: %w", index+2, err)
+	sites := rows[0].cells[1:]
+	t := &Topology{Sites: sites, RoundTrips: make([][]time.Duration, len(sites)), Source: data, settings: map[Action]float64{}}
+	for _, row := range rows[1:] {
+		if err := t.parseRow(row.cells[0], row.cells[1:]); err != nil {
+			return nil, &strict.LineError{Line: row.line, Err: err}
 		}
 	}
+	stated := t.settings
+	t.settings = map[Action]float64{ActionRate: 1000, ActionJitter: 1, ActionLoss: 0.01}
+	maps.Copy(t.settings, stated)
 	return t, t.validate()
 }
 
-func (t *Topology) parseRow(name string, cells []string) error {
-	if action, isSetting := settingActions[name]; isSetting && len(cells) > 0 {
-		value, err := action.ParseValue(cells[0])
-		t.settings[action] = value
+type csvRow struct {
+	line  int
+	cells []string
+}
+
+// readRows returns the rows that are not blank, without the spaces and empty last cells that spreadsheets add.
+func readRows(data []byte) (rows []csvRow, err error) {
+	text := strict.DecodeText(data)
+	reader := csv.NewReader(bytes.NewReader(text))
+	reader.FieldsPerRecord, reader.Comment = -1, '#'
+	if match := delimiterPattern.FindSubmatch(text); match != nil {
+		reader.Comma = rune(match[1][0])
+	}
+	reader.TrimLeadingSpace = reader.Comma != '\t'
+	for {
+		cells, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			return rows, nil
+		} else if err != nil {
+			return nil, err
+		}
+		usedCount := 0
+		for index := range cells {
+			if cells[index] = strings.TrimSpace(cells[index]); cells[index] != "" {
+				usedCount = index + 1
+			}
+		}
+		if line, _ := reader.FieldPos(0); usedCount > 0 {
+			rows = append(rows, csvRow{line, cells[:usedCount]})
+		}
+	}
+}
+
+func (t *Topology) parseRow(name string, cells []string) (err error) {
+	if action, isSetting := settingActions[name]; isSetting {
+		if _, isRepeated := t.settings[action]; isRepeated || len(cells) != 1 {
+			return fmt.Errorf("%s must have one row with one value", name)
+		}
+		t.settings[action], err = action.ParseValue(cells[0])
 		return err
 	}
 	site, err := t.FindSite(name)

@@ -41,18 +41,32 @@ func TestTourOfManySitesEnds(t *testing.T) {
 
 func TestParseTopologyNamesTheCause(t *testing.T) {
 	for text, expected := range map[string]string{
-		"":                               "the first row must be",
-		"site,a,b\na,0,1":                "site b has no row",
-		"site,a,a\na,0,1":                "repeated",
-		"site,a,b\na,0,1\nb,2,0":         "is both 1ms and 2ms",
-		"site,a,b\na,0\nb,1,0":           "row 2: site a must have one row of 2",
-		"site,a,b\na,0,NaN\nb,1,0":       `round trip "NaN"`,
-		"site,a\na,0\nrate,5":            `unknown site "rate"`,
-		"site,a\na,0\nloss_percent,101":  "from 0 to 100 percent",
-		"site,a:b\na:b,0\njitter_ms,0.5": `site "a:b" must have`,
+		"":                         "the first row must be",
+		"site,a,b\na,0,1":          "site b has no row",
+		"site,a,a\na,0,1":          "repeated",
+		"site,a,b\na,0,1\nb,2,0":   "is both 1ms and 2ms",
+		"site,a,b\na,0\nb,1,0":     "line 2: site a must have one row of 2",
+		"site,a,b\na,0,NaN\nb,1,0": `round trip "NaN"`,
+		"# comment\nsite,a\n\na,0\njitter_ms,1\njitter_ms,2": "line 6: jitter_ms must have one row",
+		"site,a\na,0\nloss_percent,0,5":                      "line 3: loss_percent must have one row with one value",
+		"site,a\na,0\nrate,5":                                `unknown site "rate"`,
+		"site,a\na,0\nloss_percent,101":                      "from 0 to 100 percent",
+		"site,a:b\na:b,0\njitter_ms,0.5":                     `site "a:b" must have`,
 	} {
 		_, err := ParseTopology([]byte(text))
 		require.ErrorContains(t, err, expected, text)
+	}
+}
+
+func TestTopologyParsesAsSpreadsheetsSaveIt(t *testing.T) {
+	expected := parseTopology(t, "site,a,b\na,0,70\nb,70,0\nrate_mbit,5")
+	for _, text := range []string{
+		"\ufeffsite;a;b;\r\n;;;\r\na;0;70;\r\nb;70;0;\r\nrate_mbit;5;;\r\n",
+		"# a, b\nsite\ta \tb\na\t0\t 70\nb\t70\t0\nrate_mbit\t5\t\n",
+	} {
+		actual := parseTopology(t, text)
+		actual.Source = expected.Source
+		require.Equal(t, expected, actual)
 	}
 }
 
