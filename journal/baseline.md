@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `b038131`: the first version that settled transfers from start to finish under
+The baseline is commit `b038131`: the first version that settled transfers from start to finish under
 `wickerline bench` with 120 validators on the reference network.
 
 It was not a naive design. The core had heights in flight (three), and votes and batches already went through

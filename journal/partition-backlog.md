@@ -72,7 +72,7 @@ enough time left is not sent, and a batch must fit the window whole (one of canc
 three together the run passed unchanged.
 
 That change also stopped the restart for a timeout below 1.5 s, and I had lengthened the timeout of the unit test that showed
-it. A second model found the test narrower. The restart and the original test are both back.
+it. A separate review found the test narrower. The restart and the original test are both back.
 
 Shortening a batch's deadline to the client's timeout would let validators drop abandoned work. It was not built, since a
 client with a slow clock would then never commit.

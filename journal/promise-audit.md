@@ -139,10 +139,10 @@ repeat finding 5 was not measured. The audit itself did not change between `ce47
 ## The audit's own mistakes
 
 - Six runs waited in vain for a validator to sign after its duplicate had ended. It stops on purpose and asks for a
-  restart, which the runbooks then lacked. The audit now performs that restart. A second model reviewed the change, and
+  restart, which the runbooks then lacked. The audit now performs that restart. A separate review of the change
   had it limited to one restart per injected duplicate, so that a false detection still fails.
 - One run had no redemptions, because the first fault dropped the opening of the issuer's accounts. The completeness
-  check reported it, and the audit now waits for them (`df93894`). The second model reviewed the change: it only adds
+  check reported it, and the audit now waits for them (`df93894`). A separate review found that the change only adds
   retries before the first fault, and leaves the checks, the limits and the random draws as they were.
 - One run (`pruning`, seed 102, at `92cbb8e`) stalled for good because the audit exceeded its own fault budget. A
   validator exited on a damaged run of its ID index while another had just been wiped. The audit wiped it too, although

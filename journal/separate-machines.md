@@ -9,7 +9,7 @@ and p99 493 ms.
 
 | Run, all on one later set of machines | p50, ms | p99, ms | Worst firm's p99 | Longest gap, ms | Cores | MB/s sent |
 |---|---|---|---|---|---|---|
-| `baseline` tag, 60 s | 467 | 617 | 747 | 294 | 0.34 | 1.97 |
+| Baseline (`b038131`), 60 s | 467 | 617 | 747 | 294 | 0.34 | 1.97 |
 | 32499b1, 180 s, seed 1 | 451 | 603 | 746 | 507 | 0.30 | 1.71 |
 | 32499b1, 180 s, seed 2 | 461 | 599 | 645 | 232 | 0.30 | 1.71 |
 

@@ -56,7 +56,7 @@ failed is passed over for 20 s, so "its block commits within 150 heights" was lu
 
 ### Second reading of these changes
 
-A second model read each changed test against the guarantees. No validator failed a restored check.
+A separate review compared each changed test with the guarantees. No validator failed a restored check.
 
 | Change | Old test wrong? | As strict? | Now |
 |---|---|---|---|
