@@ -160,7 +160,9 @@ func (c *Client) newService(url string, tlsConfig *tls.Config, checkPeer func(co
 			return nil, err
 		}
 		tlsConnection := tls.Client(connection, tlsConfig)
-		if err = tlsConnection.HandshakeContext(ctx); err == nil {
+		if err = tlsConnection.HandshakeContext(ctx); err == nil && tlsConnection.ConnectionState().NegotiatedProtocol != "h2" {
+			err = errNoHTTP2
+		} else if err == nil {
 			err = checkPeer(ctx, tlsConnection.ConnectionState())
 		}
 		if err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -103,12 +104,33 @@ func convertError(endpointURL string, err error) error {
 			Message: fmt.Sprintf("the key is not a current payment key of the signer; check the signer and the key file (%v)", err),
 		}
 	}
-	// net/http discards a TLS alert that arrives before its first request.
-	if strings.HasPrefix(endpointURL, "https:") && strings.Contains(err.Error(), "client conn could not be established") {
-		return fmt.Errorf("%s: closed after the tls handshake; the key may not be a current payment key of the signer, or the firm is at its connection limit: %w", endpointURL, err)
-	}
-	if hostPort, isPlaintext := strings.CutPrefix(endpointURL, "http://"); isPlaintext && (errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET)) {
-		return fmt.Errorf("%s: %w (if this validator requires TLS, use the endpoint https://%s)", endpointURL, err, hostPort)
+	if advice := findConnectionAdvice(endpointURL, err); advice != "" {
+		return fmt.Errorf("%s: %w (%s)", endpointURL, err, advice)
 	}
 	return fmt.Errorf("%s: %w", endpointURL, err)
+}
+
+var errNoHTTP2 = errors.New("the server has not negotiated HTTP/2")
+
+// findConnectionAdvice returns the likely cause of a failed connection, or "". net/http and crypto/tls export no types
+// for these errors.
+func findConnectionAdvice(endpointURL string, err error) string {
+	const proxyAdvice = "the client needs HTTP/2 from end to end: connect to the validator itself, " +
+		"or through a proxy that passes TCP through"
+	hasText := func(texts ...string) bool {
+		return slices.ContainsFunc(texts, func(text string) bool { return strings.Contains(err.Error(), text) })
+	}
+	hostPort, isPlaintext := strings.CutPrefix(endpointURL, "http://")
+	isClosedEarly := hasText("client conn could not be established")
+	switch {
+	case errors.Is(err, errNoHTTP2), hasText("HTTP/1.1 header", "no application protocol", "HTTP status 505"):
+		return proxyAdvice
+	case isClosedEarly && !isPlaintext: // net/http discards a TLS alert that arrives before its first request.
+		return "closed after the tls handshake; the key may not be a current payment key of the signer, " +
+			"or the firm is at its connection limit"
+	case isPlaintext && (isClosedEarly || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET) ||
+		errors.Is(err, syscall.EPIPE)):
+		return "if this validator requires TLS, use the endpoint https://" + hostPort + "; if it is a proxy, " + proxyAdvice
+	}
+	return ""
 }

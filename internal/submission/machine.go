@@ -180,6 +180,9 @@ func (m *Machine[Token]) checkResultTimeouts(now time.Time) {
 		if m.checkAlarm.checkDue(now, open.resultAt.Add(timeout)) {
 			m.flow.recordResultTimeout()
 			cause := fmt.Errorf("%s delivered no result for %s", open.endpoint.address, timeout.Round(time.Millisecond))
+			if open.isSuspected {
+				cause = newSilenceError(now, open)
+			}
 			m.selector.failEndpoint(now, open.endpoint, failureNoResult, cause)
 		}
 	}

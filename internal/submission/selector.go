@@ -1,6 +1,7 @@
 package submission
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -165,6 +166,10 @@ func (s *selector) advance(now time.Time) {
 
 func newSilenceError(now time.Time, silent *session) error {
 	duration := now.Sub(silent.silentSince).Round(time.Millisecond)
+	if !silent.hasResponded {
+		return fmt.Errorf("%s has sent nothing on a new stream for %s; it is unreachable, or behind a proxy that buffers streams",
+			silent.endpoint.address, duration)
+	}
 	return fmt.Errorf("%s has not responded for %s", silent.endpoint.address, duration)
 }
 
@@ -174,6 +179,7 @@ func (s *selector) checkResponseTimeout(now time.Time, open *session) {
 	}
 	if !open.isSuspected && s.alarm.checkDue(now, open.silentSince.Add(open.computeResponseTimeout())) {
 		if open.isSuspected = true; open.endpoint == s.current || open.outstandingBatches > 0 {
+			s.lastFailure = cmp.Or(s.lastFailure, newSilenceError(now, open))
 			s.reconfirmStandbys(now, open)
 		}
 	}
