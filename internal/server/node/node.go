@@ -58,12 +58,16 @@ func Run(ctx context.Context, validatorHome *home.Home, log *slog.Logger) (err e
 		defer func() { err = errors.Join(err, watermark.Close()) }()
 	}
 
+	apiAddresses, err := signAPIAddresses(validatorHome)
+	if err != nil {
+		return err
+	}
 	// The generator is seeded by the operating system, so the nonce differs on every start.
 	bootNonce := rand.Uint64()
 	if n.mesh, err = transport.Listen(transport.Config{
 		ListenAddress: validatorHome.Config.Peer.ListenAddress, ChainID: validatorHome.ChainID, Name: validatorHome.Config.Name,
 		Keys: validatorHome.ConsensusKeys, BootNonce: bootNonce, Logger: log, Handler: n.loop,
-		PeerAddresses: validatorHome.Config.Peer.Addresses,
+		PeerAddresses: validatorHome.Config.Peer.Addresses, APIAddresses: apiAddresses,
 	}); err != nil {
 		return fmt.Errorf("peer.listen_address: %w", err)
 	}
@@ -132,6 +136,7 @@ func (n *node) serve(ctx context.Context) error {
 	n.api = api.NewServer(apiConfig, api.Backend{
 		ChainID: n.home.ChainID, Genesis: n.home.Genesis, Store: n.loop.replica.GetStore(), Ledger: ledger, Verifier: n.verifier,
 		Submit: n.loop.submit, GetStatus: n.loop.getStatus, GetTransportCounters: func() any { return n.mesh.GetCounters() },
+		ListAPIAddresses: n.mesh.ListAPIAddresses,
 	})
 	n.monitor = monitor.New(monitor.Sources{
 		ChainID: n.home.ChainID, DataDirectory: n.home.DataDirectory, GetStatus: n.loop.waitForStatus,

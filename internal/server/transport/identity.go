@@ -12,6 +12,7 @@ import (
 	"net/url"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/apiaddress"
 	"github.com/wickerline/wickerline/internal/codec"
 )
 
@@ -32,6 +33,8 @@ type identity struct {
 	name      string
 	bootNonce uint64
 	proofs    []keyProof
+	// apiAddresses travel in an extension of the certificate, which release 0.1.0 ignores.
+	apiAddresses []*chain.APIAddress
 }
 
 type keyProof struct {
@@ -90,17 +93,18 @@ func createCertificate(config Config) (tls.Certificate, error) {
 	if err != nil {
 		return tls.Certificate{}, err
 	}
-	local := &identity{chainID: config.ChainID, name: config.Name, bootNonce: config.BootNonce}
+	local := &identity{chainID: config.ChainID, name: config.Name, bootNonce: config.BootNonce, apiAddresses: config.APIAddresses}
 	for _, key := range config.Keys {
 		local.proofs = append(local.proofs, keyProof{key.GetPublicKey(), key.Sign(local.buildSignedMessage(tlsKey))})
 	}
 	return wrapIdentity(local, privateKey)
 }
 
-// wrapIdentity returns a self-signed certificate whose only content is the identity, as a URI.
+// wrapIdentity returns a self-signed certificate with the identity as its one URI.
 func wrapIdentity(local *identity, privateKey ed25519.PrivateKey) (tls.Certificate, error) {
 	uri := &url.URL{Scheme: identityScheme, Opaque: base64.RawURLEncoding.EncodeToString(codec.Encode(local))}
 	template := &x509.Certificate{SerialNumber: big.NewInt(1), URIs: []*url.URL{uri}}
+	template.ExtraExtensions = append(template.ExtraExtensions, apiaddress.BuildExtension(local.apiAddresses))
 	encoded, err := x509.CreateCertificate(rand.Reader, template, template, privateKey.Public(), privateKey)
 	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: privateKey}, err
 }
@@ -133,5 +137,6 @@ func (m *Mesh) authenticate(certificate *x509.Certificate) (*peer, *identity, er
 			return nil, nil, fmt.Errorf("peer %q has an invalid proof for key %s", remote.name, proof.key)
 		}
 	}
+	remote.apiAddresses = apiaddress.ReadCertificate(certificate)
 	return p, remote, nil
 }

@@ -49,6 +49,7 @@ type peer struct {
 	cancelDial context.CancelFunc
 	// The latest session, open or not.
 	lastSessionID, lastBootNonce uint64
+	apiAddresses                 []*chain.APIAddress
 	// displacedNonces are the latest processes whose open session another process took over.
 	displacedNonces []uint64
 }
@@ -115,7 +116,7 @@ func (p *peer) installSession(c *connection, id uint64) (installed *session, sta
 	installed = newSession(c, id)
 	p.session.Store(installed)
 	p.unansweredSince.Store(nil)
-	p.lastSessionID, p.lastBootNonce = id, c.remote.bootNonce
+	p.lastSessionID, p.lastBootNonce, p.apiAddresses = id, c.remote.bootNonce, c.remote.apiAddresses
 	p.signalChange()
 	previousDone := p.mesh.swapLastSession(p.name, installed.done)
 	return installed, func() { p.mesh.goroutines.Go(func() { installed.run(previousDone) }) }

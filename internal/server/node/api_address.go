@@ -1,0 +1,38 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/credential"
+	"github.com/wickerline/wickerline/internal/server/home"
+)
+
+// signAPIAddresses returns the statement of this validator's API address, once for each of its consensus keys.
+// The default is the listen address, in which a wildcard stands for the host of the peer address.
+func signAPIAddresses(validatorHome *home.Home) (records []*chain.APIAddress, err error) {
+	config := validatorHome.Config
+	if config.API.PublicAddress == home.NoPublicAddress {
+		return nil, nil
+	}
+	host, port, err := net.SplitHostPort(cmp.Or(config.API.PublicAddress, config.API.ListenAddress))
+	if err != nil {
+		return nil, fmt.Errorf("api.public_address: %w", err)
+	}
+	scheme := "https://"
+	if credential.IsLoopbackHost(host) && !config.API.RequireTLS {
+		scheme = "http://"
+	}
+	url := scheme + net.JoinHostPort(cmp.Or(host, net.IPv4zero.String()), port)
+	for _, key := range validatorHome.ConsensusKeys {
+		record, err := chain.SignAPIAddress(validatorHome.ChainID, config.Name, url, time.Now().UnixMilli(), key)
+		if err != nil {
+			return nil, fmt.Errorf("api.public_address: %w", err)
+		}
+		records = append(records, record)
+	}
+	return records, nil
+}
