@@ -208,6 +208,12 @@ func (c *Client) Submit(ctx context.Context, operation Operation) (*Receipt, err
 // Cancel consumes id unless an operation already has. The receipt is the definite answer: cancelled,
 // or the outcome of the original. createdAtMs is the original's creation time.
 func (c *Client) Cancel(ctx context.Context, id string, createdAtMs int64) (*Receipt, error) {
+	// The ledger refuses a future time. Under protocol 2 a cancel of any time covers its ID forever.
+	if nowMs := time.Now().UnixMilli(); createdAtMs > nowMs {
+		if latest, err := c.GetCommit(ctx, 0); err == nil && c.config.Verifier.usesProtocolV2(latest.Header.Height) {
+			createdAtMs = nowMs
+		}
+	}
 	return c.Submit(ctx, Operation{Kind: KindCancel, ID: id, CreatedAtMs: createdAtMs})
 }
 

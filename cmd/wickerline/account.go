@@ -2,8 +2,6 @@ package main
 
 import (
 	"context"
-	"fmt"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -104,49 +102,4 @@ func newAccountShowCommand() *cobra.Command {
 		}
 		return writeFields(command.OutOrStdout(), append(fields, "height", height, "proof", proof)...)
 	})
-}
-
-func newAccountListCommand() *cobra.Command {
-	options := new(clientOptions)
-	command := &cobra.Command{
-		Use: "list [PREFIX]", Short: "List the accounts whose names start with PREFIX", Args: cobra.MaximumNArgs(1),
-		Example: "  wickerline account list firm-000/",
-	}
-	return options.attach(command, func(command *cobra.Command, session *clientSession, arguments []string) error {
-		views, err := session.listAccountViews(command.Context(), append(arguments, "")[0])
-		if err != nil {
-			return err
-		}
-		if options.isJSON {
-			return writeJSON(command.OutOrStdout(), views)
-		}
-		width := len("BALANCE")
-		for _, view := range views {
-			width = max(width, len(view.Balance))
-		}
-		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
-		fmt.Fprintf(table, "ACCOUNT\t%*s\tCURRENCY\tHEIGHT\n", width, "BALANCE")
-		for _, view := range views {
-			fmt.Fprintf(table, "%s\t%*s\t%s\t%d\n", view.Account, width, view.Balance, view.Currency, view.Height)
-		}
-		return table.Flush()
-	})
-}
-
-func (s *clientSession) listAccountViews(ctx context.Context, prefix string) ([]accountView, error) {
-	const pageSize = 10_000
-	views := []accountView{}
-	for after := ""; ; after = views[len(views)-1].Account {
-		page, height, err := s.ListAccounts(ctx, prefix, after, pageSize)
-		if err != nil || len(page) == 0 {
-			return views, err
-		}
-		for _, account := range page {
-			view, err := s.buildAccountView(ctx, account, height)
-			if err != nil {
-				return nil, err
-			}
-			views = append(views, view)
-		}
-	}
 }

@@ -163,8 +163,10 @@ func (o *submitOptions) requireCreationTime(session *clientSession, operation cl
 		retentionMs = min(retentionMs, change.Epoch.Parameters.IDRetentionMs)
 	}
 	switch {
-	case o.createdAt != "" || nowMs-session.genesis.Time.UnixMilli() <= retentionMs:
-		return nil
+	case o.createdAt != "":
+	case operation.Kind == client.KindCancel && !session.verifier.GetLatestEpoch().Parameters.UsesProtocolV2():
+		return errors.New("pass the original's --created-at: under protocol 1 a cancel does not cover a later creation time")
+	case nowMs-session.genesis.Time.UnixMilli() <= retentionMs:
 	case operation.Kind == client.KindCancel:
 		return errors.New("pass the original's --created-at: this chain has forgotten old IDs, and would report one that settled as cancelled")
 	case o.id != "":
@@ -202,18 +204,24 @@ func (o *submitOptions) submitOperation(command *cobra.Command, session *clientS
 		// After a crash, this line is the only record of the generated values.
 		command.PrintErrln("sending with", lookupFlags)
 	}
-	receipt, err := session.Submit(ctx, encrypted)
+	var receipt *client.Receipt
+	if operation.Kind == client.KindCancel {
+		receipt, err = session.Cancel(ctx, operation.ID, operation.CreatedAtMs)
+	} else {
+		receipt, err = session.Submit(ctx, encrypted)
+	}
 	if err != nil {
 		return o.reportSubmitError(command, key, err)
 	}
-	if receipt.Result.Outcome == client.OutcomeConflict && o.createdAt == "" {
+	isConflict := receipt.Result.Outcome == client.OutcomeConflict
+	if isConflict && o.createdAt == "" {
 		receipt = session.findEqualOriginal(ctx, receipt, operation)
 	}
 	saveError := file.saveReceipt(receipt) // Before the output, which may block or be closed.
 	view := session.buildReceiptView(ctx, receipt)
 	if receipt.Result.Outcome != client.OutcomeConflict && !view.isLateCancel() {
 		// A validator may answer a repeat with the original's receipt, which has no mark of its own.
-		isEarlier := view.Position.Height <= latest.Header.Height || receipt.Operation.CreatedAtMs != operation.CreatedAtMs
+		isEarlier := isConflict || view.Position.Height <= latest.Header.Height
 		// With a generated creation time, only this command's own failover can have sent an equal copy.
 		view.IsRepeat = isEarlier || view.IsRepeat && o.createdAt != ""
 	}

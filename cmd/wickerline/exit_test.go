@@ -91,6 +91,7 @@ func TestARepeatIsMarked(t *testing.T) {
 		{"transfer firm-000/EUR firm-001/EUR 1 EUR --id wages --created-at " + createdAt, "settled", 0},
 		{"transfer firm-000/EUR firm-001/EUR 9999999 EUR --id large", "rejected", exitNotSettled},
 		{"cancel unused --created-at " + createdAt, "cancelled", 0},
+		{"cancel future --created-at " + time.Now().AddDate(0, 0, 1).Format(time.RFC3339), "cancelled", 0},
 	} {
 		arguments := strings.Fields(row.commandLine)
 		require.NotContains(t, requireOutcome(t, row.outcome, row.exitCode, profile, arguments...), "repeat")

@@ -1,8 +1,6 @@
 package main
 
 import (
-	"slices"
-
 	"github.com/spf13/cobra"
 
 	"github.com/wickerline/wickerline/internal/ledger/governance"
@@ -18,17 +16,24 @@ func warnOfFrozenBalances(command *cobra.Command, session *clientSession, change
 		if action.Kind != governance.RemoveFirm {
 			continue
 		}
-		views, err := session.listAccountViews(command.Context(), action.Name+"/")
+		fundedCount := 0
+		err := session.visitAccountPages(command.Context(), action.Name+"/", func(views []accountView) error {
+			for _, view := range views {
+				if view.MinorUnits == 0 {
+					continue
+				}
+				if fundedCount++; fundedCount <= maxPrintedAccounts {
+					command.PrintErrf("warning: %s holds %s %s\n", view.Account, view.Balance, view.Currency)
+				}
+			}
+			return nil
+		})
 		if err != nil {
 			return err
 		}
-		views = slices.DeleteFunc(views, func(view accountView) bool { return view.MinorUnits == 0 })
-		if len(views) > 0 {
-			command.PrintErrf("warning: this change freezes the money in %d accounts until a firm named %s is admitted:\n",
-				len(views), action.Name)
-		}
-		for _, view := range views[:min(len(views), maxPrintedAccounts)] {
-			command.PrintErrf("  %s holds %s %s\n", view.Account, view.Balance, view.Currency)
+		if fundedCount > 0 {
+			command.PrintErrf("warning: this change freezes the money in %d accounts until a firm named %s is admitted\n",
+				fundedCount, action.Name)
 		}
 	}
 	return nil
