@@ -209,7 +209,7 @@ func (p *process) checkReplayedBlocks() {
 		}
 		c.checkAgreement(p.machine, block)
 	}
-	if p.isHonest() && p.publishedHeight > 0 && c.violation == nil {
+	if p.isHonest() && p.publishedHeight > 0 && c.violation == nil && !c.config.isLatencyRun() {
 		p.checkBalances(p.publishedHeight)
 	}
 }

@@ -83,6 +83,9 @@ func (p *Pacer) Release(now time.Duration, network Network) *chain.Batch {
 	hasCapacity := p.pool.bytes < targetBytes && p.spreadBytes < shareBytes+2*p.previousBytes
 	batch := p.waiting.takeOldest(func(signer string) bool { return hasCapacity || p.pool.getSignerBytes(signer) < shareBytes })
 	if batch != nil {
+		if p.spreadBytes == 0 && p.previousBytes == 0 {
+			p.intervalEnd = now + network.FeedbackDelay // A burst gets a whole interval before its rate doubles.
+		}
 		p.spreadBytes += len(batch.Encoded)
 	}
 	return batch

@@ -5,7 +5,6 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/validator/component"
-	"github.com/wickerline/wickerline/internal/validator/relay"
 )
 
 const (
@@ -20,6 +19,7 @@ const (
 type Participation struct {
 	env         *component.Environment
 	peersByName map[string]*Peer
+	detector    *detector
 
 	epoch           *chain.Epoch
 	lastSeenHeights []uint64
@@ -73,18 +73,21 @@ func (p *Participation) SuspendProposer(now time.Duration, index int) {
 	p.suspendedUntil[index] = now + suspensionDuration
 }
 
-// IsAbsent reports whether a validator is disconnected or has stopped voting.
+// IsAbsent reports whether a validator is disconnected, is silent or has stopped voting.
 func (p *Participation) IsAbsent(view component.View, index int) bool {
 	if index == view.Self {
 		return false
 	}
-	lastSeen := p.lastSeenHeights[index]
-	return p.peersByName[view.Epoch.Validators[index].Name] == nil || lastSeen+absentAfterHeights <= view.Height ||
-		lastSeen < view.Height && p.isSiteSlow(view, index)
+	return !p.detector.isResponsive(index) || p.hasStoppedVoting(view, index) ||
+		p.lastSeenHeights[index] < view.Height && p.isSiteSlow(view, index)
+}
+
+func (p *Participation) hasStoppedVoting(view component.View, index int) bool {
+	return p.lastSeenHeights[index]+absentAfterHeights <= view.Height
 }
 
 func (p *Participation) isSiteSlow(view component.View, index int) bool {
-	return p.env.Router.Links.GetRoundTrip(view.Epoch.GetSiteIndex(index)) >= relay.SlowRoundTrip
+	return p.detector.isSiteSlow(view.Now, view.Epoch.GetSiteIndex(index))
 }
 
 // IsProposerDown reports whether waiting for the proposal at height of the validator with index in

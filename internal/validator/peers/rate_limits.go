@@ -49,6 +49,17 @@ type RateLimits struct {
 
 	suspectUntil     time.Duration
 	nextRejectionLog time.Duration
+	// hintDebtUntil is when the peer's wrong hints are forgiven, and lastWrongHint when the last one arrived.
+	hintDebtUntil, lastWrongHint time.Duration
+}
+
+func (l *RateLimits) mayHint(now time.Duration) bool { return l.hintDebtUntil <= now+hintBurst }
+
+// chargeWrongHint charges once for the hint that arrived at arrivedAt, however many failures it reported.
+func (l *RateLimits) chargeWrongHint(now, arrivedAt time.Duration) {
+	if arrivedAt != l.lastWrongHint {
+		l.hintDebtUntil, l.lastWrongHint = max(l.hintDebtUntil, now)+wrongHintCost, arrivedAt
+	}
 }
 
 // TryServe reports whether the peer may have an answer of byteCount bytes now, and if so charges it.

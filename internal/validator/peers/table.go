@@ -33,6 +33,8 @@ type Peer struct {
 	ClockOffset time.Duration
 
 	*RateLimits
+	liveness
+	index int // In the epoch after the tip, or component.NoValidator.
 }
 
 // BlockLog tells which blocks this validator can serve.
@@ -48,6 +50,7 @@ type Table struct {
 	byName     map[string]*Peer
 	sorted     []*Peer                // The values of byName, sorted by name.
 	rateLimits map[string]*RateLimits // They outlast connections.
+	detector   detector
 	// Participation tracks who votes and proposes.
 	Participation *Participation
 
@@ -59,7 +62,8 @@ type Table struct {
 // NewTable returns a table without peers.
 func NewTable(env *component.Environment, blockLog BlockLog) *Table {
 	t := &Table{env: env, blockLog: blockLog, byName: map[string]*Peer{}, rateLimits: map[string]*RateLimits{}}
-	t.Participation = &Participation{env: env, peersByName: t.byName}
+	t.Participation = &Participation{env: env, peersByName: t.byName, detector: &t.detector}
+	t.detector = detector{env: env, buildProbe: t.buildProbe}
 	return t
 }
 
@@ -69,6 +73,7 @@ func (t *Table) AddPeer(view component.View, name string) *Peer {
 	p := &Peer{Name: name, FenceHeight: component.InfiniteFence, RateLimits: t.rateLimits[name]}
 	index, _ := slices.BinarySearchFunc(t.sorted, name, func(p *Peer, name string) int { return cmp.Compare(p.Name, name) })
 	t.byName[name], t.sorted = p, slices.Insert(t.sorted, index, p)
+	t.detector.addPeer(p)
 	t.env.Router.SetConnected(name, true)
 	t.SendProbe(view, name)
 	return p
@@ -78,6 +83,7 @@ func (t *Table) AddPeer(view component.View, name string) *Peer {
 func (t *Table) RemovePeer(p *Peer) {
 	delete(t.byName, p.Name)
 	t.sorted = slices.DeleteFunc(t.sorted, func(other *Peer) bool { return other == p })
+	t.detector.removePeer(p)
 	t.env.Router.SetConnected(p.Name, false)
 }
 
@@ -87,15 +93,24 @@ func (t *Table) FindPeer(name string) *Peer { return t.byName[name] }
 // ListPeers returns the connected peers, sorted by name. The caller must not change the slice.
 func (t *Table) ListPeers() []*Peer { return t.sorted }
 
-// RecordFrame takes the height in the header of a frame from sender.
-func (t *Table) RecordFrame(sender *Peer, height uint64) {
+// RecordFrame takes a frame from sender, with the height in its header.
+func (t *Table) RecordFrame(view component.View, sender *Peer, height uint64) {
 	sender.Height, sender.HasHeight = height, true
 	t.claimedHeight = max(t.claimedHeight, height)
+	t.detector.recordFrame(view, sender)
 }
 
-// RunTick probes the sites and recomputes what depends on all peers.
+// Advance sends the heartbeats and probes that are due, and acts on those that are overdue.
+func (t *Table) Advance(view component.View) { t.detector.advance(view) }
+
+// HandleSuspicion takes a peer's hint that validators or links have failed.
+func (t *Table) HandleSuspicion(view component.View, sender *Peer, hint *wire.Suspicion) {
+	t.detector.handleHint(view, sender, hint)
+}
+
+// RunTick recomputes what depends on all peers.
 func (t *Table) RunTick(view component.View) {
-	t.env.Router.SendProbes(t.buildProbe(view))
+	t.detector.runTick(view)
 	t.updateSummary(view)
 	t.networkRoundTrip = 0
 	for _, roundTrip := range slices.Concat(t.env.Router.Links.ComputeShortestRoundTrips()...) {
@@ -107,19 +122,23 @@ func (t *Table) RunTick(view component.View) {
 
 func (t *Table) buildProbe(view component.View) wire.Probe {
 	baseHeight, _ := t.blockLog.GetRange()
-	return wire.Probe{ClockMs: t.env.GetWallMs(), BaseHeight: baseHeight, FenceHeight: view.Fence, IsStopping: view.IsStopping}
+	return wire.Probe{
+		ClockMs: t.env.GetWallMs(), BaseHeight: baseHeight, FenceHeight: view.Fence, IsStopping: view.IsStopping,
+		RoundTrips: t.env.Router.Links.ListRoundTrips(),
+	}
 }
 
 // SendProbe tells one peer this validator's state.
 func (t *Table) SendProbe(view component.View, name string) {
-	t.env.Router.SendProbe(name, t.buildProbe(view))
+	state := t.buildProbe(view)
+	t.env.SendControl(name, &state)
 }
 
 // AnnounceState tells all peers that this validator's fence has changed or that it is stopping.
 func (t *Table) AnnounceState(view component.View) {
 	probe := t.buildProbe(view)
 	for _, p := range t.sorted {
-		t.env.Router.SendProbe(p.Name, probe)
+		t.env.SendControl(p.Name, &probe)
 	}
 	t.updateSummary(view)
 }
@@ -129,18 +148,34 @@ func (t *Table) AnnounceState(view component.View) {
 func (t *Table) HandleProbe(view component.View, sender *Peer, probe *wire.Probe) (hasChanged bool) {
 	wasWaiting := t.isWaiting(view, sender.IsStopping, sender.FenceHeight)
 	sender.BaseHeight, sender.FenceHeight, sender.IsStopping = probe.BaseHeight, probe.FenceHeight, probe.IsStopping
-	if roundTrip := t.env.Router.HandleProbe(sender.Name, probe); roundTrip > 0 {
-		sender.ClockOffset = time.UnixMilli(probe.ClockMs).Sub(t.env.Clock.GetWallTime().Add(-roundTrip / 2))
+	if sender.index != component.NoValidator {
+		t.recordRoundTrips(view, sender, probe)
 	}
 	if probe.RequestID != 0 {
 		reply := t.buildProbe(view)
 		reply.ReplyID = probe.RequestID
-		t.env.Router.SendProbe(sender.Name, reply)
+		t.env.SendControl(sender.Name, &reply)
 	}
 	if hasChanged = t.isWaiting(view, sender.IsStopping, sender.FenceHeight) != wasWaiting; hasChanged {
 		t.updateSummary(view)
 	}
 	return hasChanged
+}
+
+func (t *Table) recordRoundTrips(view component.View, sender *Peer, probe *wire.Probe) {
+	if site := view.Epoch.GetSiteIndex(sender.index); site != t.detector.site && len(probe.RoundTrips) == len(view.Epoch.Sites) {
+		for target, roundTrip := range probe.RoundTrips {
+			if roundTrip > 0 {
+				t.env.Router.SetRoundTrip(site, target, roundTrip)
+			}
+		}
+	}
+	if probe.ReplyID == 0 {
+		return
+	}
+	if roundTrip := t.detector.handleAnswer(view, sender, probe.ReplyID); roundTrip > 0 {
+		sender.ClockOffset = time.UnixMilli(probe.ClockMs).Sub(t.env.Clock.GetWallTime().Add(-roundTrip / 2))
+	}
 }
 
 func (t *Table) isWaiting(view component.View, isStopping bool, fence uint64) bool {
@@ -215,11 +250,15 @@ func (t *Table) GetLongestRoundTrip() time.Duration {
 // GetNetworkRoundTrip returns the longest round trip between any two sites that are not slow.
 func (t *Table) GetNetworkRoundTrip() time.Duration { return t.networkRoundTrip }
 
-// UpdateRelays keeps relay work away from the validators that are excluded or stopping.
+// UpdateRelays keeps relay work away from the validators that are excluded, stopping or not voting.
 func (t *Table) UpdateRelays(view component.View, excluded chain.Bitmap) {
 	avoided := slices.Clone(excluded)
-	for index, validator := range view.Epoch.Validators {
-		if p := t.byName[validator.Name]; p != nil && p.IsStopping || index == view.Self && view.IsStopping {
+	if t.detector.epoch != view.Epoch {
+		t.detector.setEpoch(view, t.byName)
+	}
+	for index, p := range t.detector.members {
+		if p != nil && (p.IsStopping || t.Participation.hasStoppedVoting(view, index)) ||
+			index == view.Self && (view.IsStopping || view.Fence > view.Height) {
 			avoided.Set(index)
 		}
 	}

@@ -63,7 +63,8 @@ func (r *Router) isRequestValid(sender int, message *wire.Relayed) bool {
 	case wire.HopAdopt:
 		return isBatches
 	}
-	return senderSite == r.site && isBatches
+	_, isVotes := message.Content.(*wire.Votes)
+	return senderSite == r.site && (isBatches || isVotes)
 }
 
 // takeBudget reports whether peer may have content relayed now.

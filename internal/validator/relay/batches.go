@@ -65,7 +65,7 @@ func (r *Router) SendBatch(batch *chain.Batch, isProposerSoon bool) {
 	const collectorStride = 7 // Away from the collectors of the next turns.
 	seed := turn + r.batches.handedBytes/StripedBytes*collectorStride
 	r.batches.handedBytes += uint64(len(batch.Encoded))
-	r.sendToRelay(message, wire.EncodeMessage(message), func() int { return r.chooseMember(r.site, seed, noValidator) })
+	r.sendToRelay(message, nil, func() int { return r.chooseMember(r.site, seed, noValidator) })
 }
 
 func (r *Router) handleBatches(message *wire.Relayed, batches *wire.Batches) {
@@ -115,7 +115,7 @@ func (r *Router) flushBatches() {
 		// One copy leaves the slow site. It then reaches all other sites at about the same time, so no
 		// proposer names a batch that the others cannot have.
 		adoption := &wire.Relayed{Hop: wire.HopAdopt, Content: bundle}
-		r.sendToRelay(adoption, wire.EncodeMessage(adoption), func() int { return r.chooseMember(site, uint64(sequence), noValidator) })
+		r.sendToRelay(adoption, nil, func() int { return r.chooseMember(site, uint64(sequence), noValidator) })
 	}
 	isAdopted := state.isAdopted
 	state.collected, state.collectedBytes, state.isAdopted = nil, 0, false
@@ -125,7 +125,7 @@ func (r *Router) flushBatches() {
 
 func (r *Router) sendToDistributor(message wire.Relayed) {
 	message.Hop, message.Route = wire.HopDistribute, nil
-	r.sendToRelay(&message, wire.EncodeMessage(&message), func() int {
+	r.sendToRelay(&message, nil, func() int {
 		if message.Path == pathStriped {
 			return r.chooseMember(r.site, uint64(message.Sequence), noValidator)
 		}
@@ -149,8 +149,8 @@ func (r *Router) distributeBundle(message *wire.Relayed, batches *wire.Batches) 
 		if slices.Contains(r.batches.urgent, validator) {
 			deadline = 0
 		}
-		if name := r.epoch.Validators[validator].Name; r.connected[name] {
-			r.outbox.Enqueue(name, ClassData, encoded, deadline)
+		if r.isConnected[validator] {
+			r.outbox.Enqueue(r.epoch.Validators[validator].Name, ClassData, encoded, deadline)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -8,77 +9,25 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
-const (
-	// SlowRoundTrip is above any terrestrial round trip. Batches are not pushed over such a path.
-	SlowRoundTrip = 800 * time.Millisecond
-	// probeSampleCount probes go to different validators, so one slow validator or one lost packet
-	// does not make a link look slow.
-	probeSampleCount = 3
-	// maxProbes bounds the probes remembered per site; a reply to an older one is ignored.
-	maxProbes = 16
-)
+// SlowRoundTrip is above any terrestrial round trip. Batches are not pushed over such a path.
+const SlowRoundTrip = 800 * time.Millisecond
 
-type probe struct {
-	id        uint32
-	peer      int
-	sentAt    time.Duration
-	roundTrip time.Duration // 0 until answered.
-}
-
-// Links estimates the round trips between sites from probes and from other sites' reports.
+// Links holds the round trips between sites, which package peers measures, and finds routes over them.
 type Links struct {
-	site        int
-	probes      [][]probe // By site, oldest first.
-	lastProbeID uint32
-	roundTrips  [][]time.Duration // 0 if unknown.
+	site       int
+	roundTrips [][]time.Duration // 0 if unknown.
 }
 
 func newLinks(site, siteCount int) *Links {
-	links := &Links{site: site, probes: make([][]probe, siteCount), roundTrips: make([][]time.Duration, siteCount)}
+	links := &Links{site: site, roundTrips: make([][]time.Duration, siteCount)}
 	for index := range links.roundTrips {
 		links.roundTrips[index] = make([]time.Duration, siteCount)
 	}
 	return links
 }
 
-func (l *Links) startProbe(site, peer int, now time.Duration) uint32 {
-	l.lastProbeID = max(l.lastProbeID+1, 1)
-	probes := append(l.probes[site], probe{id: l.lastProbeID, peer: peer, sentAt: now})
-	l.probes[site] = probes[max(0, len(probes)-maxProbes):]
-	return l.lastProbeID
-}
-
-func (l *Links) finishProbe(site, peer int, id uint32, now time.Duration) (roundTrip time.Duration) {
-	for index := range l.probes[site] {
-		if sent := &l.probes[site][index]; sent.id == id && sent.peer == peer && sent.roundTrip == 0 {
-			sent.roundTrip = max(now-sent.sentAt, 1)
-			roundTrip = sent.roundTrip
-		}
-	}
-	l.updateEstimate(site, now)
-	return roundTrip
-}
-
-// updateEstimate takes the minimum of the latest samples. An unanswered probe is a sample once it is
-// overdue, with its age as a lower bound.
-func (l *Links) updateEstimate(site int, now time.Duration) {
-	previous, estimate, sampleCount := l.roundTrips[l.site][site], Never, 0
-	for _, sent := range slices.Backward(l.probes[site]) {
-		sample := sent.roundTrip
-		if sample == 0 {
-			if sample = now - sent.sentAt; sample <= previous || previous == 0 && sample <= SlowRoundTrip {
-				continue
-			}
-		}
-		estimate = min(estimate, sample)
-		if sampleCount++; sampleCount == probeSampleCount {
-			break
-		}
-	}
-	if sampleCount > 0 {
-		l.roundTrips[l.site][site] = estimate
-	}
-}
+// ListRoundTrips returns the direct round trip to each site. The caller must not change the slice.
+func (l *Links) ListRoundTrips() []time.Duration { return l.roundTrips[l.site] }
 
 // GetRoundTrip returns the direct round trip to site, or 0 if it is unknown.
 func (l *Links) GetRoundTrip(site int) time.Duration { return l.roundTrips[l.site][site] }
@@ -131,6 +80,33 @@ func (l *Links) buildRoute(transitPenalty time.Duration, includeSlow bool) []byt
 		}
 	}
 	return route
+}
+
+// crossesSlowLink reports whether route reaches site over a slow link.
+func (l *Links) crossesSlowLink(route []byte, site int) bool {
+	for ; route[site] != wire.NoSite; site = int(route[site]) {
+		if l.roundTrips[route[site]][site] >= SlowRoundTrip {
+			return true
+		}
+	}
+	return false
+}
+
+// buildDetour returns the branches of replacement that reach, without a slow link, the sites that
+// previous reaches over one. It returns nil if there are none.
+func (l *Links) buildDetour(previous, replacement []byte) (detour []byte) {
+	for target := range previous {
+		if replacement[target] == wire.NoSite || !l.crossesSlowLink(previous, target) || l.crossesSlowLink(replacement, target) {
+			continue
+		}
+		if detour == nil {
+			detour = bytes.Repeat([]byte{wire.NoSite}, len(previous))
+		}
+		for site := target; site != l.site; site = int(replacement[site]) {
+			detour[site] = replacement[site]
+		}
+	}
+	return detour
 }
 
 // findAdoptingSite returns the nearest other site if the links to all of them are slow, or else -1.

@@ -33,20 +33,3 @@ func TestSlowSiteIsLeftOutOfRoutesAndHandsItsBatchesToTheNearest(t *testing.T) {
 	require.Equal(t, -1, links.findAdoptingSite())
 	require.Equal(t, 2, buildLinks(5000, 4000, 100).findAdoptingSite())
 }
-
-func TestLinkIsSlowOnlyAfterSeveralUnansweredProbes(t *testing.T) {
-	const site, peer, roundTrip = 1, 4, 100 * time.Millisecond
-	links, now := newLinks(0, 2), time.Second
-	id := links.startProbe(site, peer, now)
-	require.Zero(t, links.finishProbe(site, peer+1, id, now+time.Millisecond), "only the probed peer can answer")
-	require.Equal(t, roundTrip, links.finishProbe(site, peer, id, now+roundTrip))
-	for range probeSampleCount {
-		require.Equal(t, roundTrip, links.GetRoundTrip(site))
-		links.startProbe(site, peer, now)
-		now += time.Second
-		links.updateEstimate(site, now)
-	}
-	require.GreaterOrEqual(t, links.GetRoundTrip(site), SlowRoundTrip)
-	links.finishProbe(site, peer, links.startProbe(site, peer, now), now+roundTrip)
-	require.Equal(t, roundTrip, links.GetRoundTrip(site))
-}

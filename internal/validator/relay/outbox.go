@@ -63,6 +63,9 @@ func (o *Outbox) Send(peer string, class Class, message wire.Message) {
 	o.Enqueue(peer, class, wire.EncodeMessage(message), 0)
 }
 
+// SendHeartbeat makes a frame leave for peer at the next Flush, with no message unless one is queued.
+func (o *Outbox) SendHeartbeat(peer string) { o.Enqueue(peer, ClassControl, nil, 0) }
+
 // Enqueue queues an encoded message for the first Flush at or after deadline.
 func (o *Outbox) Enqueue(peer string, class Class, message []byte, deadline time.Duration) {
 	if class == ClassData && len(message) >= BulkBytes {

@@ -21,11 +21,7 @@ const (
 	fastestTransitPenalty = 6 * time.Millisecond
 	directTransitPenalty  = 150 * time.Millisecond
 
-	// resendWindow covers the time between a relay's failure and its detection in the farthest site.
-	resendWindow = 400 * time.Millisecond
-	// maxRecentSends bounds the messages kept for resendWindow.
-	maxRecentSends = 4096
-	noValidator    = -1
+	noValidator = -1
 )
 
 var redundantPaths = []uint8{pathFastest, pathDirect}
@@ -38,12 +34,6 @@ type Clock interface {
 	GetWallTime() time.Time
 }
 
-type recentSend struct {
-	sentAt    time.Duration
-	validator int
-	resend    func()
-}
-
 // Router is one validator's part in dissemination. It is not safe for concurrent use.
 type Router struct {
 	clock  Clock
@@ -54,13 +44,17 @@ type Router struct {
 	self  int // noValidator if the firm is not in epoch.
 	site  int
 	// Links holds the measured round trips between the sites of the current epoch.
-	Links       *Links
-	connected   map[string]bool
-	budgets     map[string]*peerBudgets // They outlast connections.
-	height      uint64
-	avoided     chain.Bitmap
-	recentSends []recentSend
-	probeCount  uint64
+	Links   *Links
+	budgets map[string]*peerBudgets // They outlast connections.
+	height  uint64
+
+	connected map[string]bool
+	// isConnected repeats connected by index in epoch.
+	isConnected []bool
+	// A suspected validator seems to have failed, and an avoided one is alive but a poor relay.
+	suspected, avoided chain.Bitmap
+	recentSends        []recentSend
+	recentRoutes       []recentRoute
 
 	batches batchState
 	votes   voteState
@@ -75,18 +69,28 @@ func NewRouter(name string, clock Clock, outbox *Outbox) *Router {
 
 // SetView gives the last decided height, the epoch of the next, and the validators not to use as relays.
 func (r *Router) SetView(height uint64, epoch *chain.Epoch, avoided chain.Bitmap) {
+	hasChanged := !slices.Equal(r.avoided, avoided)
 	r.height, r.avoided = height, avoided
 	r.reportLateVoters(height)
 	r.votes.prune(height)
-	if r.epoch == epoch {
-		return
+	if r.epoch != epoch {
+		r.setEpoch(epoch)
+	} else if hasChanged {
+		r.resendToNewRelays()
 	}
+}
+
+func (r *Router) setEpoch(epoch *chain.Epoch) {
 	previous := r.epoch
 	r.epoch, r.self, r.site = epoch, noValidator, 0
-	// These hold validator indexes of the previous epoch.
-	r.recentSends, r.batches.urgent = nil, nil
+	// These hold indexes of the previous epoch.
+	r.recentSends, r.recentRoutes, r.batches.urgent, r.suspected = nil, nil, nil, nil
 	if self, isMember := epoch.FindValidator(r.name); isMember {
 		r.self, r.site = self, epoch.GetSiteIndex(self)
+	}
+	r.isConnected = make([]bool, len(epoch.Validators))
+	for index, validator := range epoch.Validators {
+		r.isConnected[index] = r.connected[validator.Name]
 	}
 	if previous == nil || !slices.Equal(previous.Sites, epoch.Sites) || r.Links.site != r.site {
 		r.Links = newLinks(r.site, len(epoch.Sites))
@@ -95,17 +99,28 @@ func (r *Router) SetView(height uint64, epoch *chain.Epoch, avoided chain.Bitmap
 
 // SetConnected records a peer's state, and sends again what a lost peer may not have passed on.
 func (r *Router) SetConnected(peer string, isConnected bool) {
-	if isConnected {
-		r.connected[peer] = true
-		return
-	}
-	delete(r.connected, peer)
+	r.connected[peer] = isConnected
 	if validator, isMember := r.epoch.FindValidator(peer); isMember {
-		for _, sent := range slices.Clone(r.recentSends) {
-			if sent.validator == validator {
-				sent.resend()
-			}
-		}
+		r.isConnected[validator] = isConnected
+		r.resendToNewRelays()
+	}
+}
+
+// SetSuspected names the validators that seem to have failed, and sends again what they may not have passed on.
+func (r *Router) SetSuspected(suspected chain.Bitmap) {
+	if !slices.Equal(r.suspected, suspected) {
+		r.suspected = suspected
+		r.resendToNewRelays()
+	}
+}
+
+// SetRoundTrip records the round trip that the site source measures to the site target. If that link has
+// become slow, it sends again, by another route, what may be lost on it.
+func (r *Router) SetRoundTrip(source, target int, roundTrip time.Duration) {
+	wasSlow := r.Links.roundTrips[source][target] >= SlowRoundTrip
+	r.Links.roundTrips[source][target] = roundTrip
+	if !wasSlow && roundTrip >= SlowRoundTrip {
+		r.resendOnDetours()
 	}
 }
 
@@ -160,17 +175,21 @@ func (r *Router) SendProposal(proposal *wire.Proposal) {
 }
 
 func (r *Router) sendToOtherSites(message wire.Relayed, paths ...uint8) {
-	_, isData := message.Content.(*wire.Batches)
 	for _, path := range paths {
-		penalty := directTransitPenalty
-		if path == pathFastest {
-			penalty = fastestTransitPenalty
-		}
 		routed := message
 		routed.Hop, routed.Path, routed.OriginSite = wire.HopCross, path, uint8(r.site)
-		routed.Route = r.Links.buildRoute(penalty, !isData && path == pathFastest)
+		routed.Route = r.buildRoute(&routed)
 		r.forwardMessage(&routed)
+		r.rememberRoute(routed)
 	}
+}
+
+func (r *Router) buildRoute(message *wire.Relayed) []byte {
+	if message.Path != pathFastest {
+		return r.Links.buildRoute(directTransitPenalty, false)
+	}
+	_, isData := message.Content.(*wire.Batches)
+	return r.Links.buildRoute(fastestTransitPenalty, !isData)
 }
 
 // forwardMessage sends message to the sites that follow the local one in its route.
@@ -209,44 +228,25 @@ func (r *Router) chooseEntry(site int, message *wire.Relayed) int {
 	return r.chooseDistributor(site, int(message.OriginSite))
 }
 
-// sendToRelay sends message to the validator that choose returns, and again if that one disconnects soon.
-func (r *Router) sendToRelay(message *wire.Relayed, encoded []byte, choose func() int) {
-	validator := choose()
-	if validator == noValidator {
-		return
-	}
-	if validator == r.self {
-		r.performDuty(message)
-		return
-	}
-	class := ClassConsensus
-	if batches, isData := message.Content.(*wire.Batches); isData {
-		class = ClassData
-		if r.epoch.GetSiteIndex(validator) != r.site {
-			r.CrossSiteBatchBytes += uint64(batches.CountBytes())
-		}
-	}
-	r.outbox.Enqueue(r.epoch.Validators[validator].Name, class, encoded, 0)
-	if len(r.recentSends) < maxRecentSends {
-		r.recentSends = append(r.recentSends, recentSend{r.clock.GetMonotonic(), validator, func() { r.sendToRelay(message, encoded, choose) }})
-	}
-}
-
-// chooseMember returns the first reachable member of site from position seed, other than skipped. It
-// takes an avoided validator only if there is no other.
+// chooseMember returns the first connected member of site from the offset seed, other than skipped. It
+// takes an avoided validator only if there is no better one, and a suspected one only if there is no other.
 func (r *Router) chooseMember(site int, seed uint64, skipped int) int {
 	members, fallback := r.epoch.GetSiteMembers(site), noValidator
 	for offset := range members {
 		validator := members[(seed+uint64(offset))%uint64(len(members))]
 		switch {
-		case validator == skipped || validator != r.self && !r.connected[r.epoch.Validators[validator].Name]:
-		case !r.avoided.Has(validator):
+		case validator == skipped || validator != r.self && !r.isConnected[validator]:
+		case r.isPreferred(validator):
 			return validator
-		case fallback == noValidator:
+		case fallback == noValidator || r.suspected.Has(fallback) && !r.suspected.Has(validator):
 			fallback = validator
 		}
 	}
 	return fallback
+}
+
+func (r *Router) isPreferred(validator int) bool {
+	return (validator == r.self || r.isConnected[validator]) && !r.suspected.Has(validator) && !r.avoided.Has(validator)
 }
 
 // SendToSite sends a consensus message to the other validators of the local site.
@@ -264,8 +264,8 @@ func (r *Router) SendToAll(message wire.Message) {
 
 func (r *Router) sendToEach(validators []int, encoded []byte) {
 	for _, validator := range validators {
-		if name := r.epoch.Validators[validator].Name; r.connected[name] {
-			r.outbox.Enqueue(name, ClassConsensus, encoded, 0)
+		if r.isConnected[validator] {
+			r.outbox.Enqueue(r.epoch.Validators[validator].Name, ClassConsensus, encoded, 0)
 		}
 	}
 }
@@ -273,11 +273,7 @@ func (r *Router) sendToEach(validators []int, encoded []byte) {
 // Flush queues the bundles that are due, and returns when the next one is.
 func (r *Router) Flush() time.Duration {
 	now := r.clock.GetMonotonic()
-	expired := 0
-	for expired < len(r.recentSends) && r.recentSends[expired].sentAt+resendWindow < now {
-		expired++
-	}
-	r.recentSends = slices.Delete(r.recentSends, 0, expired)
+	r.forgetOldSends(now)
 	next := r.flushVotes(now)
 	if len(r.batches.collected) > 0 && r.batches.deadline > now {
 		return min(next, r.batches.deadline)

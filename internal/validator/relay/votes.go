@@ -54,7 +54,7 @@ type Tally interface {
 func (r *Router) SendVote(vote chain.Vote) {
 	for _, path := range redundantPaths {
 		message := &wire.Relayed{Hop: wire.HopCollect, Path: path, Content: wire.NewSingleVote(vote)}
-		r.sendToRelay(message, wire.EncodeMessage(message), func() int { return r.chooseVoteRelay(r.site, vote.Height, path) })
+		r.sendToRelay(message, nil, func() int { return r.chooseVoteRelay(r.site, vote.Height, path) })
 	}
 }
 
@@ -75,6 +75,10 @@ func (r *Router) chooseVoteRelay(site int, height uint64, path uint8) int {
 }
 
 func (r *Router) handleVotes(message *wire.Relayed, votes *wire.Votes) {
+	if message.Hop == wire.HopCross {
+		r.passToLocalRelay(votes, message.Path)
+		return
+	}
 	d := r.findDuty(votes.Ballot)
 	if d == nil {
 		return
@@ -96,10 +100,17 @@ func (r *Router) handleVotes(message *wire.Relayed, votes *wire.Votes) {
 	d.path, d.unsent = message.Path, append(d.unsent, vote)
 	members := r.epoch.GetSiteMembers(r.site)
 	if d.path == pathFastest && isEarlyBundleCount(d.localVoters.CountIndexes(), len(members)) || !slices.ContainsFunc(members, func(member int) bool {
-		return !d.localVoters.Has(member) && !r.avoided.Has(member) && (member == r.self || r.connected[r.epoch.Validators[member].Name])
+		return !d.localVoters.Has(member) && r.isPreferred(member)
 	}) {
 		d.deadline = 0
 	}
+}
+
+// passToLocalRelay gives votes to the local site's relay, which is usually this validator. Other sites
+// may disagree on who that is, and a quorum forms only if all votes of a path meet in one place.
+func (r *Router) passToLocalRelay(votes *wire.Votes, path uint8) {
+	message := &wire.Relayed{Hop: wire.HopDistribute, Path: path, Content: votes}
+	r.sendToRelay(message, nil, func() int { return r.chooseVoteRelay(r.site, votes.Height, path) })
 }
 
 // isEarlyBundleCount reports whether a site's votes leave at voteCount without waiting for the rest. A
@@ -138,7 +149,9 @@ func (r *Router) flushVotes(now time.Duration) time.Duration {
 			continue
 		}
 		for _, group := range groupVotes(d.unsent) {
-			r.sendToOtherSites(wire.Relayed{Content: &wire.Votes{Certificate: group}}, d.path)
+			votes := &wire.Votes{Certificate: group}
+			r.sendToOtherSites(wire.Relayed{Content: votes}, d.path)
+			r.passToLocalRelay(votes, d.path)
 		}
 		d.unsent = nil
 	}

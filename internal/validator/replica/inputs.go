@@ -48,7 +48,7 @@ func (r *Replica) HandleFrame(peerName string, data []byte) {
 		sender.RejectMessage(r.now, err)
 		return
 	}
-	r.peers.RecordFrame(sender, frame.SenderHeight)
+	r.peers.RecordFrame(r.getView(), sender, frame.SenderHeight)
 	arrivalMs := r.env.GetWallMs()
 	for _, message := range frame.Messages {
 		if r.handleForkMessage(sender, message) || r.handleStateless(sender, message) || r.snapshots.IsSuspended() {
@@ -67,6 +67,8 @@ func (r *Replica) handleStateless(sender *peers.Peer, message wire.Message) bool
 		if r.peers.HandleProbe(r.getView(), sender, message) {
 			r.updateRelays()
 		}
+	case *wire.Suspicion:
+		r.peers.HandleSuspicion(r.getView(), sender, message)
 	case *wire.SnapshotRequest:
 		r.server.AnswerSnapshotRequest(r.getView(), sender, message)
 	case *wire.PartRequest:

@@ -77,6 +77,7 @@ func (r *Replica) Advance() (time.Duration, error) {
 		r.runTick()
 	}
 	r.env.WakeAt(r.nextTick)
+	r.peers.Advance(r.getView())
 	if r.snapshots.Advance(r.getView(), !r.log.IsSyncing()) {
 		r.voter.ClearHeights()
 	}

@@ -42,6 +42,7 @@ func listSampleMessages() []Message {
 		&Relayed{Hop: HopCross, Path: 1, OriginSite: 2, Route: []byte{2, 0, NoSite}, Sequence: 3, Content: NewSingleVote(vote)},
 		&Evidence{buildManifest().Evidence[0]}, &Stalled{7, 2, true}, &Fetch{7, chain.Hash{1}, []uint32{0, 3}}, &Manifest{buildManifest()},
 		&Probe{RequestID: 1, ReplyID: 2, ClockMs: 3, BaseHeight: 4, FenceHeight: 5, IsStopping: true, RoundTrips: []time.Duration{0, time.Second}},
+		&Suspicion{EpochNumber: 1, Validators: chain.Bitmap{2}, Sites: chain.Bitmap{4}},
 		&SyncRequest{7, 64}, &SyncResponse{7, []EncodedBlock{{data, data[1:]}}}, &RejoinRequest{1}, &RejoinAnswer{1, 7, []chain.Vote{vote}},
 		&RoundAnswer{RejoinAnswer{1, 7, []chain.Vote{vote}}, []int32{2, 0}, true}, &Abstention{7, 2},
 		&Tip{7, chain.Hash{1}}, &ConflictingCommit{commit}, &Fork{commit, commit},

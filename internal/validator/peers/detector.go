@@ -1,0 +1,420 @@
+package peers
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/relay"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+const (
+	heartbeatInterval = 50 * time.Millisecond
+	// sweepInterval bounds how often missed heartbeats make a validator probe its whole site.
+	sweepInterval = time.Second
+	// monitorInterval separates the probes of a link's monitor, and backgroundInterval those of the others.
+	monitorInterval    = 35 * time.Millisecond
+	backgroundInterval = 1500 * time.Millisecond
+	// Heartbeats and monitors rest after activeDuration without a block; background probes continue.
+	activeDuration = 10 * time.Second
+
+	// An answer may be late by minMargin plus the recent peak of the delays inside the site, which follows
+	// the load of the machines. A delay above maxPeakDelay is a failure and not load.
+	minMargin, maxPeakDelay = 50 * time.Millisecond, 250 * time.Millisecond
+	// lateWakeTolerance is how far past a deadline this validator may wake and still trust that deadline.
+	lateWakeTolerance = 20 * time.Millisecond
+	// recheckInterval separates the probes to a suspected peer that sends nothing.
+	recheckInterval = 3 * time.Second
+	// unreachableRoundTrip stands for the round trip of a link that answers no probe.
+	unreachableRoundTrip = 10 * time.Second
+
+	// A hint that turns out wrong costs its sender wrongHintCost, and hints beyond hintBurst are ignored.
+	wrongHintCost, hintBurst = 20 * time.Second, 30 * time.Second
+)
+
+// liveness is the detector's record of one connected peer.
+type liveness struct {
+	heardAt time.Duration
+	// check is the latest probe to the peer.
+	check       *probe
+	isSuspected bool
+	// accuser is the peer whose hint is the only reason for isSuspected.
+	accuser *Peer
+}
+
+// detector is the one failure detector. It works by time, so a stalled chain does not blind it.
+//
+// A peer is suspected from when a probe to it is overdue until it answers one in time, and a link has
+// failed after several such probes in a row. Probing everyone often would cost more than consensus, so
+// each failure has one validator that looks for it closely:
+//
+//   - The validators of a site form a ring, and each sends heartbeats to the next. One that misses a
+//     heartbeat probes its whole site, since failures come in groups.
+//   - Each link to another site has a monitor at this end, which probes it every monitorInterval.
+//
+// Whoever finds a failure sends a hint to everyone. A receiver acts on the hint at once and checks it
+// with its own probes, so a lie lasts one round trip, and a liar is soon ignored. Everyone also probes each
+// site now and then, which covers a watcher that stays silent. See journal/failure-detector.md.
+type detector struct {
+	env *component.Environment
+	// buildProbe returns this validator's state.
+	buildProbe func(component.View) wire.Probe
+
+	epoch      *chain.Epoch
+	self, site int
+	members    []*Peer // By index in epoch; nil unless connected.
+	links      []link  // By site. The own site's gives only its round trip.
+	pending    []*probe
+	lastID     uint32
+	peakDelay  time.Duration
+
+	// watched is the predecessor in the ring, since watchedAt.
+	watched                        *Peer
+	watchedAt, nextSweep, nextBeat time.Duration
+	nextDeadline                   time.Duration
+	// hint gathers the failures that this validator has found since the last advance.
+	hint wire.Suspicion
+}
+
+func (d *detector) setEpoch(view component.View, byName map[string]*Peer) {
+	previous, previousSite := d.epoch, d.site
+	d.epoch, d.self, d.site = view.Epoch, view.Self, 0
+	if view.Self != component.NoValidator {
+		d.site = view.Epoch.GetSiteIndex(view.Self)
+	}
+	if previous == nil || !slices.Equal(previous.Sites, d.epoch.Sites) || previousSite != d.site {
+		d.links, d.pending = make([]link, len(d.epoch.Sites)), nil
+	}
+	d.members, d.hint = make([]*Peer, len(d.epoch.Validators)), wire.Suspicion{}
+	for _, p := range byName {
+		d.addPeer(p)
+	}
+}
+
+func (d *detector) addPeer(p *Peer) {
+	if p.index = component.FindIndex(d.epoch, p.Name); p.index != component.NoValidator {
+		d.members[p.index] = p
+	}
+	d.nextDeadline = 0
+}
+
+func (d *detector) removePeer(p *Peer) {
+	if p.index != component.NoValidator {
+		d.members[p.index], p.index = nil, component.NoValidator
+	}
+	d.nextDeadline = 0
+}
+
+func (d *detector) isLocal(p *Peer) bool {
+	return p.index != component.NoValidator && d.self != component.NoValidator && d.epoch.GetSiteIndex(p.index) == d.site
+}
+
+// isResponsive reports whether the validator with index is connected and answers.
+func (d *detector) isResponsive(index int) bool {
+	return index == d.self || d.members[index] != nil && !d.members[index].isSuspected
+}
+
+func (d *detector) isSiteSlow(now time.Duration, site int) bool {
+	return site != d.site && d.links[site].isSlow(now)
+}
+
+func (d *detector) getMargin() time.Duration { return minMargin + d.peakDelay }
+
+// recordFrame takes a frame from p as a heartbeat, and as a reason to check a suspicion again.
+func (d *detector) recordFrame(view component.View, p *Peer) {
+	if p == d.watched && p.heardAt >= d.watchedAt && d.isActive(view) {
+		d.recordDelay(view, p, view.Now-p.heardAt-heartbeatInterval)
+	}
+	p.heardAt = view.Now
+	if p.isSuspected && p.index != component.NoValidator && view.Now >= p.check.deadline+d.getMargin() {
+		d.checkPeer(view, p)
+	}
+}
+
+// recordDelay ignores a peer that is catching up, whose delays say nothing of the others.
+func (d *detector) recordDelay(view component.View, p *Peer, delay time.Duration) {
+	if delay <= maxPeakDelay && p.Height+d.env.PipelineDepth >= view.AppliedHeight {
+		d.peakDelay = max(d.peakDelay, delay)
+	}
+}
+
+// checkPeer probes p, which must be in the epoch.
+func (d *detector) checkPeer(view component.View, p *Peer) *probe {
+	sent := d.startProbe(view.Now, d.epoch.GetSiteIndex(p.index))
+	sent.peer, p.check = p, sent
+	request := d.buildProbe(view)
+	request.RequestID = sent.id
+	d.env.SendControl(p.Name, &request)
+	return sent
+}
+
+func (d *detector) startProbe(now time.Duration, site int) *probe {
+	d.lastID = max(d.lastID+1, 1)
+	sent := &probe{id: d.lastID, site: site, sentAt: now, deadline: now + d.links[site].getTimeout() + d.getMargin()}
+	d.pending, d.nextDeadline = append(d.pending, sent), min(d.nextDeadline, sent.deadline)
+	return sent
+}
+
+// probeSite samples the link to site, through a validator that the previous samples did not use.
+func (d *detector) probeSite(view component.View, site int) {
+	const stride = 7 // Validators that fail together often have consecutive indexes.
+	l := &d.links[site]
+	l.probeCount++
+	var candidates, suspects []*Peer
+	for _, index := range d.epoch.GetSiteMembers(site) {
+		if p := d.members[index]; p != nil && p.isSuspected {
+			suspects = append(suspects, p)
+		} else if p != nil {
+			candidates = append(candidates, p)
+		}
+	}
+	if len(candidates) == 0 {
+		candidates = suspects
+	}
+	switch count := len(candidates); {
+	case count == 0:
+		l.addSample(d.startProbe(view.Now, site)) // It stays unanswered, so the site counts as unreachable.
+	case count%stride == 0:
+		l.addSample(d.checkPeer(view, candidates[(d.self+1+l.probeCount)%count]))
+	default:
+		l.addSample(d.checkPeer(view, candidates[(d.self+1+l.probeCount*stride)%count]))
+	}
+}
+
+// handleAnswer returns the round trip of the probe with id to p, or 0 if there is no such probe.
+func (d *detector) handleAnswer(view component.View, p *Peer, id uint32) time.Duration {
+	site := d.epoch.GetSiteIndex(p.index)
+	l, sent := &d.links[site], p.check
+	sample := l.findSample(id)
+	if sample != nil {
+		sent = sample
+	}
+	if sent == nil || sent.id != id || sent.peer != p || sent.roundTrip != 0 {
+		return 0
+	}
+	sent.roundTrip = max(view.Now-sent.sentAt, 1)
+	if d.isLocal(p) && l.measured != 0 {
+		d.recordDelay(view, p, sent.roundTrip-l.measured)
+	}
+	if sample != nil {
+		l.measureRoundTrip()
+		if l.accuser != nil && sample.sentAt >= l.accusedAt && !sample.isOverdue {
+			l.accuser.chargeWrongHint(view.Now, l.accusedAt)
+			l.accuser = nil
+		}
+		d.updateLink(view.Now, site)
+	}
+	switch {
+	case !p.isSuspected || sent != p.check:
+	case sent.roundTrip > l.getTimeout()+d.getMargin():
+		d.checkPeer(view, p)
+	default:
+		if p.accuser != nil {
+			p.accuser.chargeWrongHint(view.Now, sent.sentAt)
+		}
+		p.isSuspected, p.accuser, d.nextDeadline = false, nil, 0
+	}
+	return sent.roundTrip
+}
+
+func (d *detector) updateLink(now time.Duration, site int) {
+	l := &d.links[site]
+	if site == d.site {
+		d.env.Router.SetRoundTrip(site, site, l.measured)
+		return
+	}
+	if wasAccused := l.accuser != nil; l.updateFailure(now) && !wasAccused {
+		d.hint.Sites.Set(site)
+		d.nextDeadline = 0
+	}
+	d.env.Router.SetRoundTrip(d.site, site, l.getRoundTrip(now))
+}
+
+// handleHint suspects what sender reports of its own site, and starts to check that.
+func (d *detector) handleHint(view component.View, sender *Peer, hint *wire.Suspicion) {
+	if hint.EpochNumber != d.epoch.Number || sender.index == component.NoValidator || !sender.mayHint(view.Now) {
+		return
+	}
+	senderSite := d.epoch.GetSiteIndex(sender.index)
+	for _, index := range d.epoch.GetSiteMembers(senderSite) {
+		if p := d.members[index]; p != nil && hint.Validators.Has(index) && !p.isSuspected {
+			p.isSuspected, p.accuser, d.nextDeadline = true, sender, 0
+			d.checkPeer(view, p)
+		}
+	}
+	for site := range d.links {
+		switch l := &d.links[site]; {
+		case !hint.Sites.Has(site) || site == senderSite:
+		case senderSite != d.site:
+			d.env.Router.SetRoundTrip(senderSite, site, unreachableRoundTrip)
+		case !l.isSlow(view.Now):
+			l.accuser, l.accusedAt, l.nextProbe = sender, view.Now, view.Now+component.TickInterval
+			for range failedSampleCount {
+				d.probeSite(view, site)
+			}
+			d.updateLink(view.Now, site)
+		}
+	}
+}
+
+// runTick lets the margin decay, and checks the suspects whose last probe may have been dropped.
+func (d *detector) runTick(view component.View) {
+	d.peakDelay -= d.peakDelay / 16
+	for _, p := range d.members {
+		if p != nil && p.isSuspected && view.Now >= p.check.sentAt+recheckInterval {
+			d.checkPeer(view, p)
+		}
+	}
+	d.nextDeadline = 0
+}
+
+func (d *detector) isActive(view component.View) bool {
+	return d.self != component.NoValidator && view.Now < view.ProgressAt+activeDuration
+}
+
+// advance does what is due, and tells the router who is suspected.
+func (d *detector) advance(view component.View) {
+	if view.Now >= d.nextDeadline {
+		d.nextDeadline = relay.Never
+		d.expireProbes(view.Now)
+		d.advanceLinks(view)
+		if d.isActive(view) {
+			d.advanceRing(view)
+		}
+		var suspected chain.Bitmap
+		for index, p := range d.members {
+			if p != nil && p.isSuspected {
+				suspected.Set(index)
+			}
+		}
+		d.sendHint()
+		d.env.Router.SetSuspected(suspected)
+	}
+	d.env.WakeAt(d.nextDeadline)
+}
+
+func (d *detector) hasReached(now, deadline time.Duration) bool {
+	if now < deadline {
+		d.nextDeadline = min(d.nextDeadline, deadline)
+	}
+	return now >= deadline
+}
+
+func (d *detector) expireProbes(now time.Duration) {
+	d.pending = slices.DeleteFunc(d.pending, func(sent *probe) bool {
+		if now > sent.deadline+lateWakeTolerance && !sent.isExtended {
+			// The answer may wait in this validator's own queue.
+			sent.deadline, sent.isExtended = now+minMargin, true
+		}
+		if sent.roundTrip != 0 || !d.hasReached(now, sent.deadline) {
+			return sent.roundTrip != 0
+		}
+		sent.isOverdue = true
+		d.updateLink(now, sent.site)
+		if p := sent.peer; p != nil && p.check.roundTrip == 0 {
+			if !p.isSuspected && d.isLocal(p) {
+				d.hint.Validators.Set(p.index)
+			}
+			p.isSuspected, p.accuser = true, nil
+		}
+		return true
+	})
+}
+
+func (d *detector) advanceLinks(view component.View) {
+	for site := range d.links {
+		l := &d.links[site]
+		if l.heldUntil != 0 && d.hasReached(view.Now, l.heldUntil) {
+			l.heldUntil = 0
+			d.updateLink(view.Now, site)
+		}
+		interval := backgroundInterval
+		switch {
+		case l.measured == 0 || l.hasFailed || l.countOverdue() > 0 && !d.isMonitor(view, site):
+			interval = component.TickInterval
+		case d.isMonitor(view, site):
+			interval = monitorInterval
+		}
+		l.nextProbe = min(l.nextProbe, view.Now+interval)
+		if view.Now >= l.nextProbe {
+			l.nextProbe = view.Now + interval
+			d.probeSite(view, site)
+		}
+		if interval == monitorInterval { // The others wait for a tick, to save a wake-up.
+			d.hasReached(view.Now, l.nextProbe)
+		}
+	}
+}
+
+// isMonitor reports whether this validator watches the link to site. The links of a site have different
+// monitors, which change every few seconds so that a faulty one hides a failure only that long.
+func (d *detector) isMonitor(view component.View, site int) bool {
+	const termHeights = 64
+	if site == d.site || !d.isActive(view) {
+		return false
+	}
+	members := d.epoch.GetSiteMembers(d.site)
+	first := uint64(site*max(1, len(members)/len(d.links))) + view.Height/termHeights
+	for offset := range uint64(len(members)) {
+		if index := members[(first+offset)%uint64(len(members))]; d.isResponsive(index) {
+			return index == d.self
+		}
+	}
+	return false
+}
+
+// findNeighbor returns the next responsive validator of the site's ring in direction 1 or -1, or nil.
+func (d *detector) findNeighbor(direction int) *Peer {
+	members := d.epoch.GetSiteMembers(d.site)
+	own := slices.Index(members, d.self) + len(members)
+	for distance := 1; distance < len(members); distance++ {
+		if index := members[(own+direction*distance)%len(members)]; d.isResponsive(index) {
+			return d.members[index]
+		}
+	}
+	return nil
+}
+
+func (d *detector) advanceRing(view component.View) {
+	if predecessor := d.findNeighbor(-1); predecessor != d.watched {
+		d.watched, d.watchedAt = predecessor, view.Now
+	}
+	if d.watched == nil {
+		return
+	}
+	if view.Now >= d.nextBeat {
+		d.nextBeat = view.Now + heartbeatInterval
+		d.env.Outbox.SendHeartbeat(d.findNeighbor(1).Name)
+	}
+	d.hasReached(view.Now, d.nextBeat)
+	silentAt := max(d.watched.heardAt, d.watchedAt) + heartbeatInterval + d.getMargin()/2
+	if p := d.watched; p.check != nil && p.check.roundTrip == 0 && !p.check.isOverdue || !d.hasReached(view.Now, silentAt) {
+		return
+	}
+	if view.Now < d.nextSweep {
+		d.checkPeer(view, d.watched)
+		return
+	}
+	d.nextSweep = view.Now + sweepInterval
+	for _, index := range d.epoch.GetSiteMembers(d.site) {
+		if p := d.members[index]; p != nil && !p.isSuspected {
+			d.checkPeer(view, p)
+		}
+	}
+}
+
+func (d *detector) sendHint() {
+	hint := d.hint
+	d.hint = wire.Suspicion{}
+	if len(hint.Validators)+len(hint.Sites) == 0 || d.self == component.NoValidator || !d.epoch.Parameters.UsesProtocolV2() {
+		return
+	}
+	hint.EpochNumber = d.epoch.Number
+	for index, p := range d.members {
+		if p != nil && !p.isSuspected && !hint.Sites.Has(d.epoch.GetSiteIndex(index)) {
+			d.env.SendControl(p.Name, &hint)
+		}
+	}
+}
