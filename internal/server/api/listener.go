@@ -103,7 +103,7 @@ func (s *Server) buildTLSConfig() (*tls.Config, error) {
 
 // authenticatePeer checks that the client certificate holds a current payment key of the signer it names.
 func (s *Server) authenticatePeer(state tls.ConnectionState) (signer string, key chain.PublicKey, err error) {
-	if signer, key, err = credential.ReadClient(state); err == nil && !s.backend.Ledger.CheckSigner(signer, key) {
+	if signer, key, err = credential.ReadClient(state); err == nil && !s.backend.Ledger.CheckReader(signer, key) {
 		err = fmt.Errorf("certificate key %s is not a payment key of signer %.64q", key, signer)
 	}
 	return signer, key, err
@@ -174,7 +174,7 @@ func (l *admittingListener) closeOnRevocation(connection net.Conn, signer string
 			return
 		case <-ticks:
 		}
-		if !l.server.backend.Ledger.CheckSigner(signer, key) {
+		if !l.server.backend.Ledger.CheckReader(signer, key) {
 			connection.Close()
 		}
 	}
