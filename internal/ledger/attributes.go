@@ -1,40 +1,64 @@
 package ledger
 
 import (
+	"math"
+	"strings"
+
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
 	"github.com/wickerline/wickerline/internal/ledger/statetree"
 )
 
-// attributeFilter tells which owners may have accounts with attributes, so that a transfer between
-// other owners reads no record. It lasts for one block.
-type attributeFilter struct {
-	isUsed bool // Some account has attributes.
-	owners map[string]bool
+// attributeBounds holds, by slot, an upper bound of the attributes that an account has had on any branch
+// since the workspace was loaded. It spares most transfers the records, and never decides a result.
+type attributeBounds struct {
+	isLoaded bool
+	// An element is the highest held amount, with requiresHoldsBit if that was ever set.
+	bounds []uint64
 }
 
-func hasAccountRecords(tree *recordTree, namePrefix string) bool {
-	start := chain.GetAccountRecordKey(namePrefix)
-	return len(statetree.Records.List(tree, start, start+"\xff", 1)) > 0
+const requiresHoldsBit = 1 << 63
+
+func (b *attributeBounds) getBound(slot int) chain.AccountAttributes {
+	if slot >= len(b.bounds) {
+		return chain.AccountAttributes{}
+	}
+	return chain.AccountAttributes{Held: int64(b.bounds[slot] &^ requiresHoldsBit), RequiresHolds: b.bounds[slot] >= requiresHoldsBit}
 }
 
-func newAttributeFilter(tree *recordTree) attributeFilter {
-	return attributeFilter{isUsed: hasAccountRecords(tree, ""), owners: map[string]bool{}}
+func (w *workspace) raiseAttributeBound(account string, attributes chain.AccountAttributes) {
+	slot, _, _ := w.findAccount(account)
+	b := &w.attributeBounds
+	b.bounds = append(b.bounds, make([]uint64, max(0, slot+1-len(b.bounds)))...)
+	previous := b.getBound(slot)
+	if b.bounds[slot] = uint64(max(previous.Held, attributes.Held)); previous.RequiresHolds || attributes.RequiresHolds {
+		b.bounds[slot] |= requiresHoldsBit
+	}
+}
+
+// loadAttributeBounds reads the committed records before the workspace's first block.
+func (w *workspace) loadAttributeBounds(records *recordTree) {
+	if w.attributeBounds.isLoaded {
+		return
+	}
+	w.attributeBounds.isLoaded = true
+	prefix := chain.GetAccountRecordKey("")
+	for _, record := range statetree.Records.List(records, prefix, prefix+"\xff", math.MaxInt) {
+		w.raiseAttributeBound(strings.TrimPrefix(record.Key, prefix), chain.DecodeAccountAttributes(record.Value))
+	}
+}
+
+// hasAvailableFunds reports whether the account with name has amount besides what its holds reserve.
+func (r *blockRun) hasAvailableFunds(name string, account accountView, amount int64) bool {
+	return account.balance-r.accounts.attributeBounds.getBound(account.slot).Held >= amount ||
+		account.balance >= amount && account.balance-r.getAttributes(name).Held >= amount
+}
+
+func (r *blockRun) requiresHolds(name string, account accountView) bool {
+	return r.accounts.attributeBounds.getBound(account.slot).RequiresHolds && r.getAttributes(name).RequiresHolds
 }
 
 func (r *blockRun) getAttributes(account string) chain.AccountAttributes {
-	if !r.attributeFilter.isUsed {
-		return chain.AccountAttributes{}
-	}
-	owner := chain.GetAccountFirm(account)
-	hasRecords, isKnown := r.attributeFilter.owners[owner]
-	if !isKnown {
-		hasRecords = hasAccountRecords(r.records.tree, owner+"/")
-		r.attributeFilter.owners[owner] = hasRecords
-	}
-	if !hasRecords {
-		return chain.AccountAttributes{}
-	}
 	value, _ := r.records.get(chain.GetAccountRecordKey(account))
 	return chain.DecodeAccountAttributes(value)
 }
@@ -44,7 +68,7 @@ func (r *blockRun) setAttributes(account string, attributes chain.AccountAttribu
 		r.records.delete(key)
 	} else {
 		r.records.put(key, string(codec.Encode(attributes)))
-		r.attributeFilter.isUsed, r.attributeFilter.owners[chain.GetAccountFirm(account)] = true, true
+		r.accounts.raiseAttributeBound(account, attributes)
 	}
 }
 

@@ -22,6 +22,7 @@ var (
 	benchmarkAccounts  = flag.Int("accounts", 100_000, "accounts in BenchmarkTransfers")
 	benchmarkIDs       = flag.Int("ids", 1_000_000, "transfers that BenchmarkTransfers commits before it measures")
 	benchmarkBlockSize = flag.Int("block-transfers", 400, "transfers per block in BenchmarkTransfers")
+	benchmarkHolds     = flag.Int("holds", 0, "holds that stay open during BenchmarkTransfers")
 	benchmarkUniform   = flag.Bool("uniform", false, "choose accounts uniformly, not by Zipf (s = 1.1)")
 )
 
@@ -59,6 +60,18 @@ func (s *transferSource) buildInput(height uint64) Input {
 		}
 		signer := chain.GetAccountFirm(transfer.Debit)
 		input.Batches = append(input.Batches, ledgertest.BuildUnsignedBatch(signer, s.keys[signer], input.TimeMs+30_000, transfer))
+	}
+	return input
+}
+
+// buildHolds returns a block that opens holdCount holds on the accounts that transfers use.
+func (s *transferSource) buildHolds(holdCount int) (input Input) {
+	for number := range holdCount {
+		hold := chain.Operation{
+			Kind: chain.KindHold, ID: fmt.Sprint("hold-", number), CreatedAtMs: ledgertest.StartTimeMs, Debit: s.pickAccount(),
+			Credit: s.pickAccount(), Currency: "EUR", Amount: 1, ExpiresAtMs: ledgertest.StartTimeMs + chain.MaxExpiryMs,
+		}
+		input.Batches = append(input.Batches, ledgertest.BuildUnsignedBatch(hold.GetPayer(), s.keys[hold.GetPayer()], hold.CreatedAtMs, hold))
 	}
 	return input
 }
@@ -123,6 +136,9 @@ func BenchmarkTransfers(b *testing.B) {
 	h := newHarness(b, directory, genesis, Options{Executor: runJob})
 	genesisTime := time.Since(start)
 	genesis.Accounts = nil
+	if *benchmarkHolds > 0 {
+		h.commitInput(source.buildHolds(*benchmarkHolds))
+	}
 	runPipeline(h, source, *benchmarkIDs / *benchmarkBlockSize)
 	var durations []time.Duration
 	for b.Loop() {

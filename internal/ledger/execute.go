@@ -105,6 +105,7 @@ func (l *Ledger) Execute(parent *Execution, input Input) (*Execution, error) {
 	}
 	l.workspace.switchBranch(branch)
 	l.workspace.applied = append(branch, run.Execution)
+	l.workspace.loadAttributeBounds(l.state.records)
 	run.releaseExpiredHolds()
 	for _, batch := range input.Batches {
 		run.executeBatch(batch)
@@ -150,8 +151,7 @@ type blockRun struct {
 	// rejectedChangeBytes is indexed by signer.
 	rejectedChangeBytes map[string]int
 
-	records         recordWriter
-	attributeFilter attributeFilter
+	records recordWriter
 	// readError is a failed read of an index while an operation executed.
 	readError error
 	selection *Selection
@@ -186,7 +186,6 @@ func (l *Ledger) beginBlock(base *state, branch []*Execution, input Input) *bloc
 		},
 		ledger: l, accounts: l.workspace, timeMs: input.TimeMs, rules: rules, keys: l.keyBuffer,
 		rejectedChangeBytes: map[string]int{}, records: recordWriter{tree: base.records},
-		attributeFilter: newAttributeFilter(base.records),
 	}
 	if len(branch) > 0 {
 		run.parent = branch[len(branch)-1]

@@ -43,7 +43,7 @@ func (r *blockRun) applyGroup(group *chain.Operation, signers signerKeys) chain.
 		switch {
 		case reason != chain.ReasonNone:
 			return reason
-		case r.getAttributes(leg.Credit).RequiresHolds && signers[chain.GetAccountFirm(leg.Credit)] == nil:
+		case r.requiresHolds(leg.Credit, credit) && signers[chain.GetAccountFirm(leg.Credit)] == nil:
 			return chain.ReasonHoldRequired
 		case leg.CreatedAtMs < r.state.horizonMs:
 			return chain.ReasonLegTooOld

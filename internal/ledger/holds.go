@@ -55,7 +55,7 @@ func (r *blockRun) openHold(signer string, hold *chain.Operation) chain.Reason {
 		return reason
 	case hold.ExpiresAtMs <= r.timeMs:
 		return chain.ReasonExpired
-	case debit.balance-r.getAttributes(hold.Debit).Held < hold.Amount:
+	case !r.hasAvailableFunds(hold.Debit, debit, hold.Amount):
 		return chain.ReasonInsufficientFunds
 	case r.countOpenHolds(signer) >= MaxOpenHolds:
 		return chain.ReasonHoldLimit

@@ -98,9 +98,9 @@ func (r *blockRun) moveMoney(payer string, terms chain.Terms, kind chain.Kind) c
 	switch {
 	case reason != chain.ReasonNone:
 		return reason
-	case kind == chain.KindTransfer && r.getAttributes(terms.Credit).RequiresHolds && chain.GetAccountFirm(terms.Credit) != payer:
+	case kind == chain.KindTransfer && r.requiresHolds(terms.Credit, credit) && chain.GetAccountFirm(terms.Credit) != payer:
 		return chain.ReasonHoldRequired
-	case kind != chain.KindAccept && debit.balance-r.getAttributes(terms.Debit).Held < terms.Amount:
+	case kind != chain.KindAccept && !r.hasAvailableFunds(terms.Debit, debit, terms.Amount):
 		return chain.ReasonInsufficientFunds
 	case terms.Amount > math.MaxInt64-credit.balance:
 		return chain.ReasonOverflow
@@ -145,7 +145,7 @@ func (r *blockRun) closeAccount(signer string, operation *chain.Operation) chain
 		return chain.ReasonAccountNotEmpty
 	}
 	r.setBalance(account, closedBalance)
-	if r.getAttributes(operation.Debit).RequiresHolds {
+	if r.requiresHolds(operation.Debit, account) {
 		r.setAttributes(operation.Debit, chain.AccountAttributes{})
 	}
 	return chain.ReasonNone
@@ -183,7 +183,7 @@ func (r *blockRun) redeemMoney(signer string, operation *chain.Operation) chain.
 		return chain.ReasonUnknownDebitAccount
 	case string(account.currency) != operation.Currency:
 		return chain.ReasonCurrencyMismatch
-	case account.balance-r.getAttributes(operation.Debit).Held < operation.Amount:
+	case !r.hasAvailableFunds(operation.Debit, account, operation.Amount):
 		return chain.ReasonInsufficientFunds
 	}
 	r.setBalance(account, account.balance-operation.Amount)

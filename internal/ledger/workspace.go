@@ -11,9 +11,10 @@ type balanceChange struct {
 // committed state. A block that extends the last one runs in place. Switching to another branch,
 // which only a failed round causes, undoes and redoes the recorded changes.
 type workspace struct {
-	names    *nameTable // Committed accounts.
-	balances balanceTree
-	applied  []*Execution
+	names           *nameTable // Committed accounts.
+	balances        balanceTree
+	applied         []*Execution
+	attributeBounds attributeBounds
 	// The accounts that applied opened, from the first uncommitted slot on.
 	openedRecords    [][]byte
 	openedSlots      map[string]int
