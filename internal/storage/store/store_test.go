@@ -316,7 +316,7 @@ func TestEpochChangesSurviveDamageToOneCopy(t *testing.T) {
 		require.NoError(t, memory.FlipBit(name, 800))
 	}
 	_, err := Open(memory, testChainID, smallOptions)
-	require.ErrorContains(t, err, "empty the data directory")
+	require.ErrorContains(t, err, "keep the data directory")
 }
 
 func TestFailedSyncIsPermanent(t *testing.T) {
