@@ -36,6 +36,7 @@ var (
 	topologyName    = flag.String("topology", "reference", "topology in BenchmarkFlood")
 	honestRate      = flag.Int("rate", 4000, "transfers per second of the other firms in BenchmarkFlood")
 	healthyDuration = flag.Duration("healthy", 30*time.Second, "duration of the phases before and after the flood")
+	vote            = flag.String("vote", "", "governance actions that BenchmarkFlood applies first")
 	floodDuration   = flag.Duration("flood", 5*time.Minute, "duration of the flood in BenchmarkFlood")
 )
 
@@ -152,6 +153,11 @@ func (n *testNetwork) runPhase(name string, rate int, duration time.Duration) ph
 		}))
 	}
 	results.Wait()
+	var timeline []int64
+	for window := range slices.Chunk(latencies, 2*rate) {
+		timeline = append(timeline, slices.Sorted(slices.Values(window))[len(window)*99/100].Milliseconds())
+	}
+	n.t.Logf("%s: p99 in ms per 2 s: %v", name, timeline)
 	slices.Sort(latencies)
 	return phase{latencies[len(latencies)/2], latencies[len(latencies)*99/100], n.measureDataBytes() - startBytes}
 }
@@ -208,6 +214,9 @@ func BenchmarkFlood(b *testing.B) {
 	for _, kind := range []string{"settled", "rejected", "refused", "repeated"} {
 		b.Run(kind, func(b *testing.B) {
 			n := startNetwork(b, devnet.Options{ValidatorCount: *validatorCount, Topology: topology})
+			if *vote != "" {
+				n.applyVote(strings.Fields(*vote)...)
+			}
 			n.runPhase("warm-up", *honestRate, 5*time.Second)
 			before := n.runPhase("before", *honestRate, *healthyDuration)
 			stop := n.startFlood(kind)
