@@ -77,6 +77,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The data disk is over 90% full. The validator exits when it is full."
+      - alert: WickerlineQuotaExhausted
+        expr: wickerline_quota_used_ratio > 0.9
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.member }} is at its quota {{ $labels.quota }}."
       - alert: WickerlineProtocolScheduled
         expr: wickerline_pending_protocol_version > wickerline_supported_protocol_version
         labels: {severity: critical}

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -39,6 +41,7 @@ func newGovernanceShowCommand() *cobra.Command {
 			return writeJSON(command.OutOrStdout(), map[string]any{
 				"chain_id": snapshot.ChainID, "height": snapshot.Height, "parameters": state.Parameters, "pending_protocol": state.PendingProtocol,
 				"firms": state.Firms, "issuers": state.Issuers, "currencies": state.Currencies,
+				"quotas": state.ListQuotas(), "declarations": state.Declarations,
 			})
 		}
 		return writeGovernance(command.OutOrStdout(), snapshot.ChainID, snapshot.State)
@@ -52,7 +55,7 @@ func newGovernanceProposeCommand() *cobra.Command {
 		Use: "propose ACTION ARGUMENT... [ACTION ARGUMENT...]...", Short: "Write an unsigned change", Args: cobra.MinimumNArgs(1),
 		Long: "Write an unsigned change. Its actions apply together or not at all:\n\n" + operator.DescribeActionSyntax() +
 			"\nKEY is a public key. " + operator.KeyRoleSyntax +
-			"\nPARAMETER is max_block_bytes, min_block_interval_ms or id_retention_ms.",
+			"\nPARAMETER is max_block_bytes, min_block_interval_ms or id_retention_ms.\n\"wickerline governance show\" lists each QUOTA; the VALUE 0 removes a setting.",
 		Example: "  wickerline governance propose --output change.json set_stake acme 3 remove_firm initech",
 		RunE: func(command *cobra.Command, words []string) error {
 			if lifetime <= 0 || lifetime > governance.MaxLifetime {
@@ -127,6 +130,9 @@ func newGovernanceCheckCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := checkUpgradeReadiness(command, address, snapshot.State, change); err != nil {
+			return err
+		}
 		if _, err = snapshot.State.PreviewActions(change.Actions, snapshot.Height+1); err == nil {
 			_, err = snapshot.State.ApplyChange(snapshot.ChainID, change, snapshot.Height+1, time.Now().UnixMilli(), new(chain.Ed25519Verifier))
 		}
@@ -151,7 +157,7 @@ func newGovernanceSubmitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := warnOfFrozenBalances(command, session, change); err != nil {
+		if err := errors.Join(refuseUnknownProtocol(command, session, change), warnOfFrozenBalances(command, session, change)); err != nil {
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
 		operation := client.NewOperation(client.KindGovern)
@@ -188,8 +194,11 @@ func writeGovernance(w io.Writer, chainID chain.Hash, state *governance.State) e
 		return err
 	}
 	fields := []any{"chain ID", chainID, "parameters", string(parameters), "pipeline depth", state.PipelineDepth}
-	if pending := state.PendingProtocol; pending.Version != 0 {
-		fields = append(fields, "scheduled", fmt.Sprintf("protocol version %d from height %d", pending.Version, pending.Height))
+	if state.PendingProtocol.Version != 0 {
+		fields = append(fields, "scheduled", describePendingProtocol(state))
+	}
+	for _, setting := range state.ListQuotas() {
+		fields = append(fields, "quota", fmt.Sprintf("%s %d for %s", setting.Name, setting.Value, cmp.Or(setting.Member, "all")))
 	}
 	for _, currency := range state.Currencies {
 		fields = append(fields, "currency", fmt.Sprintf("%s with %d decimals", currency.Code, currency.Decimals))

@@ -62,8 +62,17 @@ func (l *Ledger) CheckPending(batch *chain.Batch, pending quota.Cost) error {
 	return committed.state.usage.CheckPending(rules, batch.Signer, cost, pending)
 }
 
-// ListQuotaStatuses returns the committed use of every bucket that is not full.
+// ListQuotaStatuses returns the committed use of every bucket that is not full, and of each member's accounts.
 func (l *Ledger) ListQuotaStatuses() []quota.Status {
-	committed := l.getContents().state
-	return committed.usage.ListStatuses(committed.registry.governance)
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	rules := l.state.registry.governance
+	statuses := l.state.usage.ListStatuses(rules)
+	for name := range rules.IterateMembers() {
+		if count := l.names.firmCounts[name]; count != nil && rules.UsesProtocolV2 {
+			fraction := float64(*count) / float64(rules.GetQuotas(name)[quota.Accounts])
+			statuses = append(statuses, quota.Status{Member: name, Quota: quota.Accounts.String(), UsedFraction: fraction})
+		}
+	}
+	return statuses
 }

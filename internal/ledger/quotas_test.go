@@ -53,7 +53,7 @@ func (h *harness) setQuota(member, name string, value uint64) {
 
 func (h *harness) getUsedFraction(signer string, bucket quota.Bucket) float64 {
 	for _, status := range h.ListQuotaStatuses() {
-		if status.Signer == signer && status.Bucket == bucket {
+		if status.Member == signer && status.Quota == bucket.String() {
 			return status.UsedFraction
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/ledger/quota"
 	"github.com/wickerline/wickerline/internal/strict"
 )
 
@@ -52,6 +53,12 @@ func validateActionValues(action governance.Action) error {
 	problems := []error{validateUnique("payment_keys", action.PaymentKeys), validateUnique("currencies", action.Currencies)}
 	if action.PeerAddress != "" {
 		problems = append(problems, strict.WithPath(strict.ValidatePort("peer_address", action.PeerAddress), "peer_address"))
+	}
+	if action.Kind == governance.SetQuota {
+		limit, err := quota.ParseLimit(action.Name)
+		if problems = append(problems, strict.WithPath(err, "name")); err == nil && action.Value != 0 {
+			problems = append(problems, strict.WithPath(limit.ValidateValue(action.Value), "value"))
+		}
 	}
 	if action.Kind == governance.AddCurrency {
 		problems = append(problems,

@@ -200,6 +200,10 @@ func TestFloodStaysWithinItsQuotaWhileOthersSettle(t *testing.T) {
 		"set_quota", flooder, "volume_per_second", fmt.Sprint(bytesPerSecond))
 	start, stop := time.Now(), n.startFlood("rejected")
 	flooded := n.runPhase("flooded", rate, duration)
+	require.Eventually(t, func() bool {
+		diagnosis, _ := devnettest.RunCommand(t, "diagnose", "--admin", n.Validators[1].AdminAddress)
+		return strings.Contains(diagnosis, flooder+" has used") && strings.Contains(diagnosis, "quota volume")
+	}, devnettest.Timeout, 100*time.Millisecond)
 	acceptedCount := stop()
 	boundBytes := burstBytes + int64(time.Since(start).Seconds()*bytesPerSecond)
 	require.Positive(t, acceptedCount)

@@ -69,3 +69,15 @@ func (s *State) GetQuotas(signer string) *quota.Limits { return cmp.Or(s.limits[
 
 // CountValidators returns the number of firms.
 func (s *State) CountValidators() int { return len(s.Firms) }
+
+// ListQuotas returns the value of every quota for all members, and then the settings for single members.
+// Protocol 1 has none.
+func (s *State) ListQuotas() (settings []QuotaSetting) {
+	if !s.UsesProtocolV2 {
+		return nil
+	}
+	for limit, value := range s.GetQuotas("") {
+		settings = append(settings, QuotaSetting{Name: quota.Limit(limit).String(), Value: uint64(value)})
+	}
+	return append(settings, slices.DeleteFunc(slices.Clone(s.Quotas), func(q QuotaSetting) bool { return q.Member == "" })...)
+}

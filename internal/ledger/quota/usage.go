@@ -108,10 +108,9 @@ func (u Usage) CheckPending(rules Rules, signer string, cost, pending Cost) erro
 	return nil
 }
 
-// Status is the use of one bucket.
+// Status is the use of one bucket or limit.
 type Status struct {
-	Signer string
-	Bucket Bucket
+	Member, Quota string
 	// UsedFraction is 0 for a full bucket, and 1 or more for an empty one.
 	UsedFraction float64
 }
@@ -122,7 +121,8 @@ func (u Usage) ListStatuses(rules Rules) (statuses []Status) {
 		b := u.getBuckets(rules, usage.signer, u.timeMs)
 		for bucket := range BucketCount {
 			if b.used[bucket] > 0 {
-				statuses = append(statuses, Status{usage.signer, bucket, float64(b.used[bucket]) / float64(b.getBurst(bucket)*scale)})
+				fraction := float64(b.used[bucket]) / float64(b.getBurst(bucket)*scale)
+				statuses = append(statuses, Status{usage.signer, bucket.String(), fraction})
 			}
 		}
 	}

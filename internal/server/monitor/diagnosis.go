@@ -52,7 +52,9 @@ func (r *Report) diagnose() []Finding {
 			"faulty or rolled back. Keep the data of every validator, and follow the runbook for forks.", r.Fork)
 		return findings
 	}
-	for _, check := range []func(*findingList){r.checkProgress, r.checkProcess, r.checkParticipation, r.checkLinks, r.checkClocks} {
+	for _, check := range []func(*findingList){
+		r.checkProgress, r.checkProcess, r.checkParticipation, r.checkLinks, r.checkClocks, r.checkQuotas, r.checkPeerVersions,
+	} {
 		check(&findings)
 	}
 	slices.SortStableFunc(findings, func(a, b Finding) int { return cmp.Compare(a.Severity, b.Severity) })

@@ -48,6 +48,8 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	report := c.monitor.buildReport(status)
 	sink.addState(report)
 	sink.addNetwork(report)
+	sink.addVersions(report)
+	sink.addQuotas(report)
 	sink.addReplicaCounters(status.Counters)
 	sink.addTransportCounters(c.monitor.sources.GetTransportCounters())
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/ledger/quota"
 	"github.com/wickerline/wickerline/internal/server/transport"
 	"github.com/wickerline/wickerline/internal/validator/replica"
 )
@@ -45,6 +46,8 @@ type Sources struct {
 	DataDirectory        string
 	GetStatus            func() replica.Status
 	GetTransportCounters func() transport.Counters
+	GetPeerVersion       func(name string) transport.Version
+	ListQuotaStatuses    func() []quota.Status
 	// GetGovernance returns the committed state and its height.
 	GetGovernance func() (*governance.State, uint64)
 	// ExportSnapshot writes a snapshot file of the committed state. It is optional.

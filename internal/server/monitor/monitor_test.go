@@ -17,6 +17,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/ledger/quota"
 	"github.com/wickerline/wickerline/internal/server/transport"
 	"github.com/wickerline/wickerline/internal/validator/fork"
 	"github.com/wickerline/wickerline/internal/validator/replica"
@@ -49,6 +50,8 @@ func newSizedFixture(t testing.TB, validatorCount int) *fixture {
 	f.Monitor = New(Sources{
 		GetStatus:            func() replica.Status { return f.status },
 		GetTransportCounters: func() transport.Counters { return f.counters },
+		GetPeerVersion:       func(string) transport.Version { return transport.GetLocalVersion() },
+		ListQuotaStatuses:    func() []quota.Status { return []quota.Status{{Member: "firm-001", Quota: "volume", UsedFraction: 0.5}} },
 		GetGovernance:        func() (*governance.State, uint64) { return governance.NewState(genesis), 100 },
 	})
 	f.lastCommitAt = time.Now().Add(time.Hour) // A slow test run must not look like a stall.

@@ -44,6 +44,7 @@ type Report struct {
 	// RoundTripsMs[a][b] is what Sites[a] measures to Sites[b]; 0 if unknown.
 	RoundTripsMs [][]float64   `json:"round_trips_ms"`
 	RecentBlocks []BlockReport `json:"recent_blocks"`
+	Quotas       []QuotaReport `json:"quotas,omitempty"`
 
 	MempoolBytes       int       `json:"mempool_bytes"`
 	DiskFreeBytes      uint64    `json:"disk_free_bytes"`
@@ -65,6 +66,9 @@ type ValidatorReport struct {
 	Precommitted  bool   `json:"precommitted"`
 	Height        uint64 `json:"height"`
 	ClockOffsetMs int64  `json:"clock_offset_ms"`
+	// Release and SupportedProtocol are the validator's own claims, and empty unless it is connected.
+	Release           string `json:"release,omitempty"`
+	SupportedProtocol uint32 `json:"supported_protocol,omitempty"`
 }
 
 // BlockReport is a committed block. LatencyMs runs from its proposal to the local commit.
@@ -105,7 +109,9 @@ func (m *Monitor) buildReport(status replica.Status) *Report {
 	if status.Epoch != nil {
 		r.addValidators(&status)
 		r.addLinks(&status)
+		r.addVersions(m.sources.GetPeerVersion)
 	}
+	r.addQuotas(m.sources.ListQuotaStatuses())
 	r.Findings = r.diagnose()
 	return r
 }

@@ -141,6 +141,7 @@ func (n *node) serve(ctx context.Context) error {
 	n.monitor = monitor.New(monitor.Sources{
 		ChainID: n.home.ChainID, DataDirectory: n.home.DataDirectory, GetStatus: n.loop.waitForStatus,
 		GetTransportCounters: n.mesh.GetCounters, GetGovernance: ledger.GetGovernance,
+		GetPeerVersion: n.mesh.GetPeerVersion, ListQuotaStatuses: ledger.ListQuotaStatuses,
 		ExportSnapshot: func(output io.Writer) error { return statesync.Export(ledger, n.loop.replica.GetStore(), output) },
 	})
 	admin := n.monitor.NewServer(connlimit.GetBudget().AdminConnections, n.log)

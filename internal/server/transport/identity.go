@@ -105,6 +105,7 @@ func wrapIdentity(local *identity, privateKey ed25519.PrivateKey) (tls.Certifica
 	uri := &url.URL{Scheme: identityScheme, Opaque: base64.RawURLEncoding.EncodeToString(codec.Encode(local))}
 	template := &x509.Certificate{SerialNumber: big.NewInt(1), URIs: []*url.URL{uri}}
 	template.ExtraExtensions = append(template.ExtraExtensions, apiaddress.BuildExtension(local.apiAddresses))
+	template.Subject = GetLocalVersion().buildSubject()
 	encoded, err := x509.CreateCertificate(rand.Reader, template, template, privateKey.Public(), privateKey)
 	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: privateKey}, err
 }

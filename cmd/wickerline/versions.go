@@ -1,0 +1,36 @@
+package main
+
+import (
+	"fmt"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wickerline/wickerline/internal/server/monitor"
+)
+
+func init() { commandConstructors = append(commandConstructors, newVersionsCommand) }
+
+func newVersionsCommand() *cobra.Command {
+	options := new(adminOptions)
+	command := &cobra.Command{Use: "versions", Short: "Show the release and protocol version of each validator", Args: cobra.NoArgs}
+	return options.attach(command, func(command *cobra.Command, address string, _ []string) error {
+		report, err := monitor.FetchReport(command.Context(), address)
+		if err != nil {
+			return err
+		}
+		if options.isJSON {
+			return writeJSON(command.OutOrStdout(), report.Validators)
+		}
+		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "FIRM\tSTAKE\tRELEASE\tHIGHEST PROTOCOL")
+		for _, v := range report.Validators {
+			if v.SupportedProtocol == 0 {
+				fmt.Fprintf(table, "%s\t%d\tnot connected\n", v.Name, v.Stake)
+			} else {
+				fmt.Fprintf(table, "%s\t%d\t%s\t%d\n", v.Name, v.Stake, v.Release, v.SupportedProtocol)
+			}
+		}
+		return table.Flush()
+	})
+}

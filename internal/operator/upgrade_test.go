@@ -1,0 +1,60 @@
+package operator_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/server/monitor"
+	"github.com/wickerline/wickerline/internal/testbed/devnet"
+	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
+)
+
+func (c *cluster) runAdminCommand(arguments ...string) (output string, err error) {
+	return devnettest.RunCommand(c.t, append(arguments, "--admin", c.Validators[0].AdminAddress)...)
+}
+
+func TestVoteForAVersionThatNoBinaryHasDoesNotStopTheChain(t *testing.T) {
+	c := startCluster(t, devnet.Options{})
+	c.waitUntilVoting(c.Validators...)
+
+	path := c.signByAll(c.proposeChange(governance.ActivateProtocol, "3", "1000000"))
+	_, err := c.runAdminCommand("governance", "check", path)
+	require.ErrorContains(t, err, "stake 0 of 4 runs protocol version 3")
+	declaration := c.proposeChange("--author", "firm-001", governance.DeclareProtocol, "firm-001", "3")
+	_, err = c.runAdminCommand("governance", "check", declaration)
+	require.ErrorContains(t, err, "does not run protocol version 3")
+
+	height := c.waitForReport(c.Validators[0], "running", func(*monitor.Report) bool { return true }).Height + 100
+	c.applyChange(c.signByAll(c.proposeChange(governance.ActivateProtocol, "3", fmt.Sprint(height))))
+	c.waitForReport(c.Validators[0], "past the activation height", func(r *monitor.Report) bool { return r.Height > height })
+	output, err := c.runAdminCommand("governance", "show")
+	require.NoError(t, err)
+	require.Contains(t, output, "has declared it (0 of 4 has)")
+}
+
+func TestFirstUpgradeIsCheckedAgainstTheRunningVersions(t *testing.T) {
+	parameters := chain.GetDefaultParameters()
+	parameters.ProtocolVersion = chain.ProtocolV1
+	c := startCluster(t, devnet.Options{Parameters: parameters})
+	c.waitUntilVoting(c.Validators...)
+	_, err := c.submitChange(c.signByAll(c.proposeChange(governance.ActivateProtocol, "3", "1000000")))
+	require.ErrorContains(t, err, "would stop the chain for good")
+
+	height := c.waitForReport(c.Validators[0], "connected", func(r *monitor.Report) bool {
+		return r.Quorum.VotingStake == r.Quorum.TotalStake
+	}).Height + 100
+	output, err := c.runAdminCommand("versions")
+	require.NoError(t, err)
+	require.Regexp(t, `firm-003 +1 +\S+ +2\n`, output)
+	_, err = c.runAdminCommand("governance", "check", c.signByAll(c.proposeChange(governance.ActivateProtocol, "2", "1000000")))
+	require.NoError(t, err)
+	c.applyChange(c.signByAll(c.proposeChange(governance.ActivateProtocol, "2", fmt.Sprint(height))))
+	c.waitForReport(c.Validators[0], "on protocol 2", func(r *monitor.Report) bool { return r.Height > height && r.ProtocolVersion == 2 })
+	require.NoError(t, c.restartSafely(c.Validators[1], 0))
+	c.waitUntilVoting(c.Validators...)
+	c.auditRun(c.Validators)
+}
