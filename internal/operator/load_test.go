@@ -52,7 +52,12 @@ func startLoad(t testing.TB, network *devnet.Network, firmCount int, rate float6
 		l.balances[account.Account] = account.Balance
 	}
 	for index := range firmCount {
-		l.clients = append(l.clients, devnettest.NewClient(t, network, index))
+		config := network.GetClientConfig(index)
+		config.PublicMemos = !network.Genesis.Parameters.UsesProtocolV2()
+		firmClient, err := client.New(config)
+		require.NoError(t, err)
+		t.Cleanup(firmClient.Close)
+		l.clients = append(l.clients, firmClient)
 	}
 	var generator sync.WaitGroup
 	for _, firmClient := range l.clients {

@@ -207,12 +207,12 @@ func TestGracefulRestartsFailNoRound(t *testing.T) {
 
 func TestBinaryStopsAtAProtocolVersionThatItLacks(t *testing.T) {
 	c := startCluster(t, devnet.Options{})
-	c.applyChange(c.signByAll(c.proposeChange(governance.ActivateProtocol, "3", "1000000")))
+	c.submitUncheckedVote(governance.ActivateProtocol, "3", "1000000")
 	var declarations []string
 	for _, validator := range c.Validators {
 		declarations = append(declarations, governance.DeclareProtocol, validator.Name, "3")
 	}
-	c.applyChange(c.signByAll(c.proposeChange(declarations...)))
+	c.submitUncheckedVote(declarations...)
 	height := c.waitForFinding(c.Validators[0], "upgrade_required").Height + 60
 	_, _ = c.submitChange(c.signByAll(c.proposeChange(governance.ActivateProtocol, "3", fmt.Sprint(height))))
 	var messages string

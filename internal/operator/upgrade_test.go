@@ -17,6 +17,11 @@ func (c *cluster) runAdminCommand(arguments ...string) (output string, err error
 	return devnettest.RunCommand(c.t, append(arguments, "--admin", c.Validators[0].AdminAddress)...)
 }
 
+func (c *cluster) submitUncheckedVote(actions ...string) {
+	_, err := c.submitChange(c.signByAll(c.proposeChange(actions...)))
+	require.NoError(c.t, err)
+}
+
 func TestVoteForAVersionThatNoBinaryHasDoesNotStopTheChain(t *testing.T) {
 	c := startCluster(t, devnet.Options{})
 	c.waitUntilVoting(c.Validators...)
@@ -29,7 +34,7 @@ func TestVoteForAVersionThatNoBinaryHasDoesNotStopTheChain(t *testing.T) {
 	require.ErrorContains(t, err, "does not run protocol version 3")
 
 	height := c.waitForReport(c.Validators[0], "running", func(*monitor.Report) bool { return true }).Height + 100
-	c.applyChange(c.signByAll(c.proposeChange(governance.ActivateProtocol, "3", fmt.Sprint(height))))
+	c.submitUncheckedVote(governance.ActivateProtocol, "3", fmt.Sprint(height))
 	c.waitForReport(c.Validators[0], "past the activation height", func(r *monitor.Report) bool { return r.Height > height })
 	output, err := c.runAdminCommand("governance", "show")
 	require.NoError(t, err)
