@@ -103,10 +103,10 @@ type Client struct {
 	submitter *submitter
 	height    atomic.Uint64
 
-	keyring         *Keyring
-	encryptor       encryptor
-	keyQueue        keyQueue
-	conflictLookups *semaphore.Weighted
+	keyring                         *Keyring
+	encryptor                       encryptor
+	keyQueue, unknownRecipientQueue keyQueue
+	conflictLookups                 *semaphore.Weighted
 }
 
 // New returns a client. It connects on first use; WaitUntilReady connects in advance.
@@ -126,7 +126,7 @@ func New(config Config) (*Client, error) {
 	if c.keyring, err = config.BuildKeyring(); err != nil {
 		return nil, err
 	}
-	c.encryptor.client, c.keyQueue.client = c, c
+	c.encryptor.client, c.keyQueue.client, c.unknownRecipientQueue.client = c, c, c
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.submitter, c.directory, c.cache = newSubmitter(c), newDirectory(c), &cacheFile{client: c}
 	c.cache.load()
@@ -165,12 +165,12 @@ func (c *Client) SubmitAsync(operation Operation, onResult func(*Receipt, error)
 	if err := c.validateOperation(&operation); err != nil {
 		return err
 	}
-	return c.keyQueue.enqueue(operation, onResult)
+	return c.encryptAndEnqueue(operation, onResult)
 }
 
 // WaitForCapacity blocks while SubmitAsync would return ErrQueueFull.
 func (c *Client) WaitForCapacity(ctx context.Context) error {
-	if err := c.keyQueue.waitUntilDrained(ctx); err != nil {
+	if err := cmp.Or(c.keyQueue.waitForCapacity(ctx), c.unknownRecipientQueue.waitForCapacity(ctx)); err != nil {
 		return err
 	}
 	select {

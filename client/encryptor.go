@@ -51,6 +51,14 @@ func getRecipient(signer string, operation *Operation) string {
 	return signer
 }
 
+// getDirectory returns nil unless the keys are recent enough for an operation of receivedAt.
+func (e *encryptor) getDirectory(receivedAt time.Time) *keyDirectory {
+	if directory := e.directory.Load(); directory != nil && receivedAt.Sub(directory.requestedAt) <= maxKeyAge {
+		return directory
+	}
+	return nil
+}
+
 // fetchDirectory reads the keys. Concurrent calls share one read, which Config.Timeout bounds.
 func (e *encryptor) fetchDirectory(ctx context.Context) error {
 	result := e.fetches.DoChan("", func() (any, error) {
@@ -105,8 +113,8 @@ func (e *encryptor) tryEncrypt(operation *Operation, receivedAt time.Time) (isDo
 	if operation.Memo == "" && operation.Details == nil {
 		return true, nil
 	}
-	directory := e.directory.Load()
-	if directory == nil || receivedAt.Sub(directory.requestedAt) > maxKeyAge {
+	directory := e.getDirectory(receivedAt)
+	if directory == nil {
 		return false, nil
 	}
 	if receivedAt.Sub(directory.requestedAt) > keyRefreshAge {

@@ -14,8 +14,7 @@ type queuedOperation struct {
 	receivedAt time.Time
 }
 
-// keyQueue passes operations through the encryptor to the submitter. While one waits for its
-// recipient's key, later ones wait behind it, so that they are sent in the caller's order.
+// keyQueue holds operations until the encryptor has their recipients' keys, and sends them in order.
 type keyQueue struct {
 	client *Client
 	// isDraining is set, under mutex, while the goroutine of drainQueue runs.
@@ -26,15 +25,25 @@ type keyQueue struct {
 	drained chan struct{} // Closed when drainQueue ends.
 }
 
-func (q *keyQueue) enqueue(operation Operation, onResult resultCallback) error {
-	now := time.Now()
-	if !q.isDraining.Load() {
-		if isDone, err := q.client.encryptor.tryEncrypt(&operation, now); err != nil {
+// encryptAndEnqueue passes a valid operation to the submitter. While one operation waits for the members'
+// keys, later ones wait behind it, to keep the caller's order. An operation whose recipient is unknown
+// waits apart: it is most likely to be rejected, and would delay all others by a read.
+func (c *Client) encryptAndEnqueue(operation Operation, onResult resultCallback) error {
+	now, queue := time.Now(), &c.keyQueue
+	if !queue.isDraining.Load() {
+		switch isDone, err := c.encryptor.tryEncrypt(&operation, now); {
+		case err != nil:
 			return err
-		} else if isDone {
-			return q.client.submitEncrypted(operation, onResult)
+		case isDone:
+			return c.submitEncrypted(operation, onResult)
+		case c.encryptor.getDirectory(now) != nil:
+			queue = &c.unknownRecipientQueue
 		}
 	}
+	return queue.enqueue(queuedOperation{operation, onResult, now})
+}
+
+func (q *keyQueue) enqueue(next queuedOperation) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	switch {
@@ -46,18 +55,18 @@ func (q *keyQueue) enqueue(operation Operation, onResult resultCallback) error {
 		q.drained = make(chan struct{})
 		go q.drainQueue()
 	}
-	q.waiting = append(q.waiting, queuedOperation{operation, onResult, now})
+	q.waiting = append(q.waiting, next)
 	return nil
 }
 
-// waitUntilDrained returns once the operations that were waiting have left the queue.
-func (q *keyQueue) waitUntilDrained(ctx context.Context) error {
-	if !q.isDraining.Load() {
+// waitForCapacity returns at once unless the queue is full, and then once it is empty.
+func (q *keyQueue) waitForCapacity(ctx context.Context) error {
+	q.mutex.Lock()
+	drained, isFull := q.drained, len(q.waiting) >= q.client.config.MaxPending
+	q.mutex.Unlock()
+	if !isFull {
 		return nil
 	}
-	q.mutex.Lock()
-	drained := q.drained
-	q.mutex.Unlock()
 	select {
 	case <-drained:
 		return nil

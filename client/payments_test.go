@@ -11,6 +11,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/chain/encryption"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/server/api/apitest"
 )
@@ -30,22 +31,44 @@ func buildTransferWithMemo(memo string) client.Operation {
 
 func TestOperationsKeepTheirOrderWhileKeysAreRead(t *testing.T) {
 	c := apitest.NewClient(t, startCommittingNetwork(t, apitest.Options{}).GetClientConfig(0))
-	toNonMember := buildTransferWithMemo("secret")
-	toNonMember.Credit = "nobody/main"
 	var results []<-chan submissionResult
-	for _, operation := range []client.Operation{buildTransferWithMemo("a"), buildTransferWithMemo(""), toNonMember, buildTransferWithMemo("")} {
-		results = append(results, startSubmission(t, c, operation))
+	for _, memo := range []string{"a", "", "b", ""} {
+		results = append(results, startSubmission(t, c, buildTransferWithMemo(memo)))
 	}
 	var previous client.Cursor
-	for index, pending := range results {
-		result := <-pending
-		require.NoError(t, result.err)
-		require.Empty(t, result.receipt.Operation.Memo)
-		require.Equal(t, index == 2, result.receipt.Result.Reason == chain.ReasonUnknownCreditAccount)
-		cursor := client.Cursor{Height: result.receipt.GetPosition().Height, Index: result.receipt.Index, Side: client.SideDebit}
+	for _, result := range results {
+		receipt := requireSettled(t, result)
+		cursor := client.Cursor{Height: receipt.GetPosition().Height, Index: receipt.Index, Side: client.SideDebit}
 		require.True(t, cursor.IsAfter(previous))
 		previous = cursor
 	}
+}
+
+func TestMemoReachesAMemberThatJoinedAfterTheKeysWereRead(t *testing.T) {
+	network := startCommittingNetwork(t, apitest.Options{})
+	c, key := apitest.NewClient(t, network.GetClientConfig(0)), chain.GeneratePrivateKey()
+	require.NoError(t, c.WaitUntilReady(t.Context()))
+	keyring, err := encryption.NewKeyring(network.ChainID, key)
+	require.NoError(t, err)
+	sendAndDecrypt := func() (*client.Details, error) {
+		transfer := buildTransferWithMemo("secret")
+		transfer.Credit = "newcomer/main"
+		receipt, err := c.Submit(t.Context(), transfer)
+		require.NoError(t, err)
+		require.Empty(t, receipt.Operation.Memo)
+		return keyring.Decrypt(receipt.Signer, &receipt.Operation)
+	}
+	_, err = sendAndDecrypt()
+	require.ErrorIs(t, err, encryption.ErrUnreadable)
+
+	admission, err := ledgertest.BuildGovernance(network.ChainID, "admit", time.Now().UnixMilli(), 4, []*chain.PrivateKey{key}, governance.Action{
+		Kind: governance.SetIssuer, Name: "newcomer", Currencies: []string{"EUR"}, PaymentKeys: []chain.PublicKey{key.GetPublicKey()},
+	})
+	require.NoError(t, err)
+	requireSettled(t, startSubmission(t, c, admission))
+	details, err := sendAndDecrypt()
+	require.NoError(t, err)
+	require.Equal(t, "secret", details.Memo)
 }
 
 func TestMemoWithoutAnyValidatorEndsPending(t *testing.T) {
