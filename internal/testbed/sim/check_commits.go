@@ -192,8 +192,13 @@ func (p *process) checkReadiness() {
 	if height < p.record.publishedHeight {
 		c.reportViolation(promiseOrder, "%s answers at height %d after it published height %d", p, height, p.record.publishedHeight)
 	}
-	// Only a minority may know the certificate of the last block.
-	if height+1 < p.networkHeightAtStart {
+	// Only a minority may know the certificate of the last block. Without a quorum's answers, that holds for all
+	// the heights that chained precommits can have certified.
+	maxLag := uint64(1)
+	if p.servesReadsInStall && c.history.getEpoch(p.networkHeightAtStart).Parameters.UsesProtocolV2() {
+		maxLag = uint64(c.config.pipelineDepth)
+	}
+	if height+maxLag < p.networkHeightAtStart {
 		c.reportViolation(promiseSigning, "%s answers at height %d, but the chain had reached %d before it started", p, height, p.networkHeightAtStart)
 	}
 }

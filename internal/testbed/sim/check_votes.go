@@ -39,8 +39,10 @@ type heightVotes struct {
 	prevotedBlocks []chain.Ballot
 	// certifiable is the block for which the faulty firms could complete a commit certificate.
 	certifiable chain.Hash
-	// hasCertificate means that enough precommits for a block have been signed, sent or not.
-	hasCertificate bool
+	// certified is the block for which enough precommits have been signed, sent or not.
+	certified chain.Hash
+	// parents holds the parent of each block that a validator has executed.
+	parents map[chain.Hash]chain.Hash
 }
 
 type signingRecord struct {
@@ -51,7 +53,7 @@ func (s *signingRecord) getHeight(height uint64) *heightVotes {
 	if s.heights[height] == nil {
 		s.heights[height] = &heightVotes{
 			signers: map[chain.Ballot]chain.Bitmap{}, senders: map[chain.Ballot]chain.Bitmap{},
-			slots: map[voteSlot]chain.Ballot{}, locks: map[int]chain.Ballot{},
+			slots: map[voteSlot]chain.Ballot{}, locks: map[int]chain.Ballot{}, parents: map[chain.Hash]chain.Hash{},
 		}
 	}
 	return s.heights[height]
@@ -95,8 +97,8 @@ func (p *process) recordSignature(message []byte, signature chain.Signature) {
 		votes.prevotedBlocks = append(votes.prevotedBlocks, ballot)
 	}
 	addFirm(votes.signers, ballot, p.firm)
-	if ballot.Step == chain.StepPrecommit && !ballot.BlockHash.IsZero() && !votes.hasCertificate {
-		votes.hasCertificate = c.canCompleteQuorum(ballot.Height, votes.signers[ballot])
+	if ballot.Step == chain.StepPrecommit && !ballot.BlockHash.IsZero() && c.canCompleteQuorum(ballot.Height, votes.signers[ballot]) {
+		votes.certified = ballot.BlockHash
 	}
 }
 
@@ -159,6 +161,8 @@ func (p *process) checkLockingRule(votes *heightVotes, ballot chain.Ballot) {
 		}
 	case ballot.Step == chain.StepPrecommit && (!isLocked || ballot.Round > lock.Round):
 		votes.locks[p.firm] = ballot
+	case ballot.Step == chain.StepPrevote && isLocked && c.isLockVoid(lock):
+		c.coverage["prevotes after a chained lock lost its parent"]++
 	case ballot.Step == chain.StepPrevote && isLocked && ballot.Round > lock.Round && ballot.BlockHash != lock.BlockHash:
 		c.coverage["prevotes that release a lock"]++
 		if !slices.ContainsFunc(votes.prevotedBlocks, func(prevote chain.Ballot) bool {
@@ -181,16 +185,10 @@ func (p *process) checkPrecommit(votes *heightVotes, ballot chain.Ballot) {
 	if p.votedHeight <= p.record.erasedHeight && ballot.Round == 0 {
 		p.votedHeight = ballot.Height
 	}
-	if parent := ballot.Height - 1; parent > c.history.getHeight() && !c.signing.getHeight(parent).hasCertificate {
-		c.reportViolation(promiseAgreement, "%s sent %s before height %d had a commit certificate", p, describeBallot(ballot), parent)
+	p.checkPrecommitOrder(ballot)
+	if !ballot.BlockHash.IsZero() && c.canCompleteQuorum(ballot.Height, votes.senders[ballot]) {
+		c.recordCertifiable(ballot.Height, ballot.BlockHash)
 	}
-	if ballot.BlockHash.IsZero() || !c.canCompleteQuorum(ballot.Height, votes.senders[ballot]) {
-		return
-	}
-	if !votes.certifiable.IsZero() && votes.certifiable != ballot.BlockHash {
-		c.reportViolation(promiseAgreement, "the faulty firms could certify both %.6s and %.6s at height %d", votes.certifiable, ballot.BlockHash, ballot.Height)
-	}
-	votes.certifiable = ballot.BlockHash
 }
 
 // checkVoteIsDurable checks what a power loss at the moment when ballot leaves would keep.
@@ -203,7 +201,8 @@ func (p *process) checkVoteIsDurable(ballot chain.Ballot) {
 	}
 	blocks := p.openStore(image)
 	_, storedHeight := blocks.GetRange()
-	if ballot.Height > storedHeight+uint64(c.config.pipelineDepth) || ballot.Step == chain.StepPrecommit && ballot.Height > storedHeight+1 || log.GetFloor() > storedHeight && !p.record.isImpaired {
+	isEarly := ballot.Round == 0 && (ballot.Step != chain.StepPrecommit || c.history.getEpoch(ballot.Height).Parameters.UsesProtocolV2())
+	if ballot.Height > storedHeight+uint64(c.config.pipelineDepth) || !isEarly && ballot.Height > storedHeight+1 || log.GetFloor() > storedHeight && !p.record.isImpaired {
 		c.reportViolation(promiseDurability, "%s sent %s with height %d synced and signing floor %d", p, describeBallot(ballot), storedHeight, log.GetFloor())
 	}
 	if ballot.Step != chain.StepPrecommit || ballot.BlockHash.IsZero() || ballot.Height <= storedHeight {

@@ -14,6 +14,10 @@ func (p *process) handleEvent(reported event.Event) {
 	switch reported := reported.(type) {
 	case event.Resumed:
 		p.recordResume()
+	case event.ReadsServedInStall:
+		p.servesReadsInStall = true
+	case event.BlockExecuted:
+		p.cluster.signing.getHeight(reported.Height).parents[reported.Hash] = reported.ParentHash
 	case event.BlockLogDamaged:
 		p.recordBlockLogCut()
 	case event.SigningLogLost, event.SigningLogOutdated, event.DuplicateInstance:

@@ -30,6 +30,7 @@ type process struct {
 	networkHeightAtStart uint64
 	publishedHeight      uint64
 	wasReady             bool
+	servesReadsInStall   bool
 	votedHeight          uint64 // Of the first precommit of round 0 above machineRecord.erasedHeight.
 	attackedProposal     chain.Ballot
 	checkCount           int // Of signatures verified.

@@ -91,7 +91,7 @@ func drawConfig(seed uint64) config {
 	random := rand.New(rand.NewPCG(seed, 0))
 	validatorCount := drawValidatorCount(random)
 	c := newConfig(seed, validatorCount, 1+random.IntN(min(validatorCount, 6)))
-	c.pipelineDepth, c.syncDelay = 1+random.IntN(4), drawElement(random, time.Millisecond, 5*time.Millisecond, 40*time.Millisecond)
+	c.pipelineDepth, c.syncDelay = drawElement(random, 1, 2, 3, 4, 6), drawElement(random, time.Millisecond, 5*time.Millisecond, 40*time.Millisecond)
 	isStakeUnequal, areSitesUnequal := random.IntN(3) == 0, random.IntN(3) == 0
 	for firm := range c.stakes {
 		if isStakeUnequal {

@@ -26,12 +26,23 @@ type Environment struct {
 	// nil, on it.
 	RunAsync func(job func() (completion func(View)))
 
-	deadline time.Duration
-	failure  error
+	deadline, schedulingDelay time.Duration
+	failure                   error
 }
 
-// ClearDeadline forgets the deadlines so far. Each component names its own again as it advances.
-func (e *Environment) ClearDeadline() { e.deadline = relay.Never }
+// ClearDeadline forgets the deadlines so far, and measures how late the earliest is met. Each component names its
+// own again as it advances.
+func (e *Environment) ClearDeadline() {
+	const gainDivisor, maxSample = 128, 20 * time.Millisecond // A paused process says nothing about load.
+	if now := e.Clock.GetMonotonic(); e.deadline != 0 && now >= e.deadline {
+		e.schedulingDelay += (min(now-e.deadline, maxSample) - e.schedulingDelay) / gainDivisor
+	}
+	e.deadline = relay.Never
+}
+
+// GetSchedulingDelay returns the mean time for which work that is due waits for the validator's thread, whether
+// that is busy or the machine is.
+func (e *Environment) GetSchedulingDelay() time.Duration { return e.schedulingDelay }
 
 // GetDeadline returns the earliest deadline since ClearDeadline.
 func (e *Environment) GetDeadline() time.Duration { return e.deadline }

@@ -54,6 +54,8 @@ type Machine struct {
 	// lock is the prevote quorum behind the last precommit for a block: lockedValue and lockedRound.
 	lock        *chain.Certificate
 	hasProposed bool
+	// chainedBlock may be precommitted in round 0 while the height is inactive.
+	chainedBlock chain.Hash
 	// firstRound is the round fence. hasAbstained refers to the current round.
 	firstRound   int32
 	hasAbstained bool
@@ -177,7 +179,7 @@ func (m *Machine) Advance() []Action {
 func (m *Machine) applyRule() bool {
 	current := m.getRound(m.round)
 	if !m.isActive {
-		return m.applyProposeStep(current)
+		return m.applyProposeStep(current) || m.applyChainedPrecommit(current)
 	}
 	if certificate := m.commitCertificate; certificate != nil && m.getValidity(certificate.BlockHash) == Valid { // Line 49.
 		m.isDecided = true

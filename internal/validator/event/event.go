@@ -104,6 +104,11 @@ type (
 		// the validator did not precommit.
 		Arrived, Assembled, Executed, Precommitted, Decided time.Duration
 	}
+	// BlockExecuted reports a proposed or downloaded block that is valid on its parent.
+	BlockExecuted struct {
+		Height           uint64
+		Hash, ParentHash chain.Hash
+	}
 	// BlockInvalid reports a proposed block that breaks a validity rule.
 	BlockInvalid struct {
 		Height uint64

@@ -142,6 +142,7 @@ func (a assembler) executeCandidate(view component.View, state *heightState, c *
 
 func (a assembler) acceptExecution(view component.View, c *candidate, parent commitlog.BlockReference, execution *ledger.Execution) {
 	c.Execution, c.parentExecution, c.executedAt = execution, parent.Execution, a.env.Clock.GetMonotonic()
+	a.env.Emit(event.BlockExecuted{Height: c.Height, Hash: c.Hash, ParentHash: parent.Hash})
 	c.IsFull = c.CountBytes()+chain.MaxBatchBytes+blockOverheadBytes > view.Epoch.Parameters.MaxBlockBytes
 }
 

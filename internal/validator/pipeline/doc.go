@@ -5,12 +5,13 @@
 // half of that again for the next proposal if heights ran one after another. So the W heights above the
 // tip are open at once, each with its own consensus.Machine:
 //
-//	height h     propose ── prevote ── precommit ── decide                       active
-//	height h+1        propose ── prevote ───────────── precommit ── decide
-//	height h+2             propose ── prevote ──────────────────────── precommit
+//	height h     propose ── prevote ── precommit ── decide             active
+//	height h+1        propose ── prevote ── precommit ── decide
+//	height h+2             propose ── prevote ── precommit ── decide
 //
-// The lowest height is active and follows every rule of Tendermint. The others only propose and prevote
-// in round 0, where nobody holds a lock, so the paper's safety argument applies height by height. Their
+// The lowest height is active and follows every rule of Tendermint. The others act only in round 0. They
+// precommit a block once this validator has precommitted its parent in round 0 (see chained.go); under
+// protocol 1 they wait for its decision. They decide only once they are active. Their
 // blocks extend an undecided parent, which the ledger has executed speculatively. If that parent loses,
 // its child is invalid and the child's height goes to round 1. The validator set of a height follows
 // from the block W heights below it, so every open height knows its own.

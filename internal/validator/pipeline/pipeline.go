@@ -114,6 +114,7 @@ func (p *Pipeline) ApplySigningChange(change component.SigningChange) (repeated 
 func (p *Pipeline) AdvanceHeight(view component.View, height uint64) (step Step) {
 	state := p.heights.findHeight(height)
 	p.updateCandidates(view, state)
+	p.heights.applyChainingRules(state)
 	p.recordWaits(view, state)
 	p.timekeeper.expireTimers(view, state)
 	round := state.machine.GetRound()

@@ -82,6 +82,7 @@ func (t *timekeeper) observeDecision(now time.Duration, state *heightState, c *c
 			queueDelay = c.precommittedAt - state.quorumAt
 		}
 		t.policy.observePrecommitCycle(now-c.precommittedAt, queueDelay, t.getRoundTrips())
+		t.policy.observeLoad((now-c.ProposedAt)/time.Duration(t.env.PipelineDepth), t.env.GetSchedulingDelay())
 	}
 	first := state.machine.GetProposal(0)
 	t.policy.observeProposal(round > 0 && first != nil && state.getValidity(first.BlockHash) != consensus.Invalid)

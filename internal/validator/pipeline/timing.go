@@ -26,6 +26,9 @@ const (
 
 	intervalPercent   = 108
 	queueDrainDivisor = 3
+	// schedulingDelayFactor turns the wait for the CPU into a block interval. A transfer meets that wait about
+	// twenty times, and half of the interval once. See journal/chained-precommits.md.
+	schedulingDelayFactor = 40
 	// minInterval and intervalPerValidator bound the CPU that consensus takes where delays are short.
 	minInterval          = 10 * time.Millisecond
 	intervalPerValidator = 400 * time.Microsecond
@@ -51,6 +54,11 @@ type timingPolicy struct {
 	// Moving averages of the time from a precommit to the decision, and of the time for which a prevote
 	// quorum waits for the previous height.
 	precommitCycle, queueDelay time.Duration
+	// windowInterval is a moving average of the time from a proposal to its decision, divided by the number of
+	// heights in flight.
+	windowInterval time.Duration
+	// schedulingDelay is the latest value of component.Environment.GetSchedulingDelay.
+	schedulingDelay time.Duration
 	// proposeSlack grows while proposals arrive after their timeout, and decays otherwise.
 	proposeSlack time.Duration
 }
@@ -81,8 +89,8 @@ func (t *timingPolicy) observeProposal(wasLate bool) {
 	}
 }
 
-// observePrecommitCycle takes the time from this validator's precommit to the decision. Precommits
-// follow height order, so that time is the shortest sustainable interval between blocks.
+// observePrecommitCycle takes the time from this validator's precommit to the decision. Where precommits
+// follow height order, that time is the shortest sustainable interval between blocks.
 func (t *timingPolicy) observePrecommitCycle(sample, queueDelay time.Duration, trips roundTrips) {
 	const gainDivisor, minStep = 8, 10 * time.Millisecond
 	if t.precommitCycle == 0 {
@@ -92,11 +100,22 @@ func (t *timingPolicy) observePrecommitCycle(sample, queueDelay time.Duration, t
 	t.queueDelay += (min(queueDelay, t.precommitCycle) - t.queueDelay) / gainDivisor
 }
 
-// getBlockInterval returns the least interval between proposals: just above the precommit cycle, since
-// faster proposals would only queue, and longer while there is a queue to drain. After a full block the
+// observeLoad takes what limits the rate of heights with chained precommits.
+func (t *timingPolicy) observeLoad(windowInterval, schedulingDelay time.Duration) {
+	const gainDivisor = 8
+	t.windowInterval += (min(windowInterval, t.precommitCycle) - t.windowInterval) / gainDivisor
+	t.schedulingDelay = schedulingDelay
+}
+
+// getBlockInterval returns the least interval between proposals. For precommits in height order it is just above
+// the precommit cycle, since faster proposals would only queue, and longer while there is a queue to drain.
+// Chained precommits shorten it as far as the heights in flight and the CPU allow. After a full block the
 // queue is in the mempool anyway, and only the pipeline depth limits proposals.
 func (t *timingPolicy) getBlockInterval(epoch *chain.Epoch, isParentFull bool) time.Duration {
 	interval := t.precommitCycle*intervalPercent/100 + t.queueDelay/queueDrainDivisor
+	if epoch.Parameters.UsesProtocolV2() {
+		interval = min(interval, max(t.windowInterval, schedulingDelayFactor*t.schedulingDelay))
+	}
 	if isParentFull {
 		interval = 0
 	}

@@ -46,7 +46,7 @@ type Rejoin struct {
 	// firstRound is the round fence of roundFenceHeight, which is the active height or 0.
 	roundFenceHeight uint64
 	firstRound       int32
-	// readyHeight is the tip when the phase began. Clients get answers once that block is applied.
+	// readyHeight is the block that must be applied before clients get answers.
 	readyHeight uint64
 	// cleanPosition, until it is synced, is the position of the record that ended the lost state.
 	cleanPosition signer.Position
@@ -139,7 +139,7 @@ func (r *Rejoin) Advance(view component.View, table *peers.Table) {
 	if r.fence == 0 {
 		if fence, found := r.attempt.FindFence(chainView); found {
 			r.setFence(fence)
-			r.enterPhase(view, phaseFenced)
+			r.enterFencedPhase(view, fence-r.env.PipelineDepth)
 			r.env.Emit(event.Rejoined{Height: view.Height, Fence: r.fence})
 		}
 	}
@@ -165,6 +165,20 @@ func (r *Rejoin) enterPhase(view component.View, next phase) {
 	}
 }
 
+// enterFencedPhase takes the highest height that, by the answers, may have had a certificate at the start. Chained
+// precommits put that up to W above the peers' tips. Clients get answers from one block below it.
+func (r *Rejoin) enterFencedPhase(view component.View, certifiedHeight uint64) {
+	hadRejoined := r.hasRejoined()
+	if r.enterPhase(view, phaseFenced); hadRejoined {
+		return
+	}
+	for height := view.Height + 1; height <= view.Height+r.env.PipelineDepth; height++ {
+		if height <= certifiedHeight || r.signer.CountPassedRounds(height) > 0 { // The quorum may include this validator.
+			r.readyHeight = max(r.readyHeight, height-1)
+		}
+	}
+}
+
 func (r *Rejoin) updateRoundFence(view component.View, chainView rejoin.Chain) {
 	round, found := r.attempt.FindFirstRound(chainView)
 	switch {
@@ -172,7 +186,7 @@ func (r *Rejoin) updateRoundFence(view component.View, chainView rejoin.Chain) {
 		r.roundFenceHeight, r.hasChanged = 0, true
 	case found && (r.roundFenceHeight != view.Height+1 || r.firstRound != round):
 		r.roundFenceHeight, r.firstRound = view.Height+1, round
-		r.enterPhase(view, phaseFenced)
+		r.enterFencedPhase(view, view.Height+r.env.PipelineDepth)
 		r.env.Emit(event.RoundFenceSet{Height: r.roundFenceHeight, FirstRound: round})
 	}
 }

@@ -229,7 +229,8 @@ func (v *Voter) isDurable(view component.View, message queuedMessage) bool {
 	if message.signingPosition > v.sync.Synced || state.openPosition > view.SyncedPosition {
 		return false
 	}
-	isEarlyStep := vote.Round == 0 && vote.Step != chain.StepPrecommit
+	isEarlyStep := vote.Round == 0 && !message.IsAbstention &&
+		(vote.Step != chain.StepPrecommit || view.Epochs.GetAt(state.height).Parameters.UsesProtocolV2())
 	return isEarlyStep || state.height <= view.Height+1 && state.activePosition <= view.SyncedPosition
 }
 

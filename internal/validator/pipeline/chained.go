@@ -1,0 +1,31 @@
+package pipeline
+
+import (
+	"errors"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/consensus"
+)
+
+// applyChainingRules tells the machine of state what the previous height means for its precommit and its lock.
+func (w window) applyChainingRules(state *heightState) {
+	if lock := state.machine.GetLock(); lock != nil {
+		if c := state.findCandidate(lock.BlockHash); c != nil && errors.Is(c.Err, errParentLost) {
+			state.machine.ReleaseLock()
+		}
+	}
+	lower, quorum := w.findHeight(state.height-1), state.machine.GetQuorum(0, chain.StepPrevote)
+	if lower == nil || quorum == nil || state.getValidity(quorum.BlockHash) != consensus.Valid {
+		return
+	}
+	// Quorums of two epochs need not intersect.
+	if !state.epoch.Parameters.UsesProtocolV2() || lower.epoch != state.epoch {
+		return
+	}
+	// A precommit that has left is durable with its lock and block, and by induction so are those below it. One
+	// that is only queued may never be signed.
+	precommit, parentHash := lower.sentVotes[chain.StepPrecommit], state.findCandidate(quorum.BlockHash).Manifest.Header.ParentHash
+	if precommit != nil && precommit.Round == 0 && precommit.BlockHash == parentHash {
+		state.machine.PermitChainedPrecommit(quorum.BlockHash)
+	}
+}
