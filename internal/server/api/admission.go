@@ -132,7 +132,10 @@ func (s *Server) checkReady() *apiv1.Refusal {
 		return newRefusal(codeNotReady, "validator is stopping")
 	default:
 	}
-	if status := s.backend.GetStatus(); !status.Ready {
+	if status := s.backend.GetStatus(); status.IsCutOff {
+		return newRefusal(codeNotReady, "validator %s is not ready: since height %d it is cut off from the others, "+
+			"or is no longer in the validator set", status.Name, status.Height)
+	} else if !status.Ready {
 		return newRefusal(codeNotReady, "validator %s is not ready: it is at height %d and its peers at %d", status.Name, status.Height, status.NetworkHeight)
 	}
 	return nil
@@ -147,6 +150,14 @@ func (s *Server) admitRead(ctx context.Context, minHeight uint64) error {
 		return nil
 	}
 	return s.waitForHeight(ctx, minHeight, time.After(heightWaitTimeout))
+}
+
+// admitHistoryRead is admitRead for an answer that does not age, which a cut-off validator gives if it has height.
+func (s *Server) admitHistoryRead(ctx context.Context, height uint64) error {
+	if s.backend.GetStatus().IsCutOff && s.backend.Ledger.GetHeight() >= height {
+		return nil
+	}
+	return s.admitRead(ctx, height)
 }
 
 // waitForHeight returns nil once height is committed. A nil timeout never expires.

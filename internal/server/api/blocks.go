@@ -99,8 +99,11 @@ func summarizeBlock(header *chain.Header, commit []byte) *apiv1.Block {
 
 // GetBlock implements the RPC.
 func (s *Server) GetBlock(ctx context.Context, request *apiv1.GetBlockRequest) (*apiv1.GetBlockResponse, error) {
-	height := request.GetHeight()
-	if err := s.admitRead(ctx, max(request.GetMinHeight(), height, 1)); err != nil {
+	height, admit := request.GetHeight(), s.admitHistoryRead
+	if height == 0 {
+		admit = s.admitRead
+	}
+	if err := admit(ctx, max(request.GetMinHeight(), height, 1)); err != nil {
 		return nil, err
 	}
 	if height == 0 {
@@ -113,20 +116,20 @@ func (s *Server) GetBlock(ctx context.Context, request *apiv1.GetBlockRequest) (
 // StreamBlocks implements the RPC. Each subscriber reads the block log at its own pace, so it holds
 // one block at a time and has no queue.
 func (s *Server) StreamBlocks(ctx context.Context, request *apiv1.StreamBlocksRequest, stream *connect.ServerStream[apiv1.StreamBlocksResponse]) error {
-	if err := s.admitRead(ctx, request.GetMinHeight()); err != nil {
+	c, height, admit := getCaller(ctx), request.GetFromHeight(), s.admitHistoryRead
+	if height == 0 {
+		admit = s.admitRead
+	}
+	if err := admit(ctx, request.GetMinHeight()); err != nil {
 		return err
 	}
-	c, height := getCaller(ctx), request.GetFromHeight()
 	if height == 0 {
 		height = max(s.backend.Ledger.GetHeight(), 1)
 	}
 	for ; ; height++ {
 		_ = c.response.SetWriteDeadline(time.Time{})
-		if err := s.waitForHeight(ctx, height, nil); err != nil {
+		if err := s.waitForStreamedHeight(ctx, height); err != nil {
 			return err
-		}
-		if refusal := s.checkReady(); refusal != nil {
-			return convertRefusal(refusal)
 		}
 		if err := s.checkCredential(c); err != nil {
 			return err
@@ -140,5 +143,14 @@ func (s *Server) StreamBlocks(ctx context.Context, request *apiv1.StreamBlocksRe
 			return err
 		}
 		s.responseMemory.release(c)
+	}
+}
+
+// waitForStreamedHeight waits for as long as the validator stays ready, so that a cut-off one ends the stream.
+func (s *Server) waitForStreamedHeight(ctx context.Context, height uint64) error {
+	for {
+		if err := s.admitHistoryRead(ctx, height); err == nil || s.checkReady() != nil || ctx.Err() != nil {
+			return err
+		}
 	}
 }

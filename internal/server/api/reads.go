@@ -37,7 +37,7 @@ func (s *Server) GetOperationStatus(ctx context.Context, request *apiv1.GetOpera
 	if err := errors.Join(chain.ValidateName("signer", request.GetSigner()), chain.ValidateID(request.GetId())); err != nil {
 		return nil, newRefusalError(codeMalformed, "%v", err)
 	}
-	if err := s.admitRead(ctx, request.GetMinHeight()); err != nil {
+	if err := s.admitHistoryRead(ctx, request.GetMinHeight()); err != nil {
 		return nil, err
 	}
 	endRead, err := s.beginCostlyRead(ctx)
@@ -57,6 +57,9 @@ func (s *Server) GetOperationStatus(ctx context.Context, request *apiv1.GetOpera
 	}
 	if found {
 		return response, s.attachReceipt(response, position)
+	}
+	if refusal := s.checkReady(); refusal != nil {
+		return nil, convertRefusal(refusal)
 	}
 	horizonMs := s.backend.Ledger.GetIDHorizonMs()
 	horizon := time.UnixMilli(horizonMs).UTC().Format(time.RFC3339)

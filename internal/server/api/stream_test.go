@@ -106,3 +106,29 @@ func TestReflectionDescribesEveryListedService(t *testing.T) {
 		require.NotEmpty(t, files)
 	}
 }
+
+func TestCutOffValidatorServesItsHistoryButNotItsState(t *testing.T) {
+	t.Parallel()
+	network, transfer, ctx := apitest.Start(t, apitest.Options{}), apitest.NewTransfer(0, 1), t.Context()
+	validator, height := network.Validators[0], network.CommitBlock(network.SignBatch(0, transfer)).Header.Height
+	validator.IsNotReady.Store(true)
+	validator.ReportsCutOff.Store(true)
+	service := apiv1.NewSettlementServiceClient(newHTTP2Client(t), "http://"+validator.GetAddress())
+
+	status, err := service.GetOperationStatus(ctx, &apiv1.GetOperationStatusRequest{Signer: "firm-000", Id: transfer.ID})
+	require.NoError(t, err)
+	require.NotEmpty(t, status.GetReceipt())
+	_, err = service.GetBlock(ctx, &apiv1.GetBlockRequest{Height: height})
+	require.NoError(t, err)
+	stream, err := service.StreamBlocks(ctx, &apiv1.StreamBlocksRequest{FromHeight: height})
+	require.NoError(t, err)
+	require.True(t, stream.Receive())
+	require.False(t, stream.Receive())
+
+	_, statusErr := service.GetOperationStatus(ctx, &apiv1.GetOperationStatusRequest{Signer: "firm-000", Id: "other"})
+	_, blockErr := service.GetBlock(ctx, &apiv1.GetBlockRequest{})
+	_, accountErr := service.GetAccount(ctx, &apiv1.GetAccountRequest{Name: transfer.Debit})
+	for _, err := range []error{stream.Err(), statusErr, blockErr, accountErr} {
+		require.ErrorContains(t, err, "cut off")
+	}
+}

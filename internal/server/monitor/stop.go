@@ -29,7 +29,7 @@ func (r *Report) EvaluateStop(marginStake int64) StopVerdict {
 		verdict.SpareStakeAfterStop -= int64(self.Stake)
 	}
 	switch {
-	case self == nil && r.Ready:
+	case self == nil: // It signs nothing, whatever it has yet to learn.
 		verdict.Safe, verdict.Reason = true, fmt.Sprintf("%s is not in the validator set.", r.Name)
 	case r.isStalled():
 		verdict.Reason = fmt.Sprintf("No block has committed for %s, and the chain may need this validator to resume.", formatMs(r.CommitAgeMs))

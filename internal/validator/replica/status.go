@@ -8,12 +8,13 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/fork"
 	"github.com/wickerline/wickerline/internal/validator/relay"
 )
 
-// ErrNotReady refuses a submission while the validator rejoins, catches up or shuts down.
+// ErrNotReady refuses a submission while the validator rejoins, catches up, is cut off or shuts down.
 var ErrNotReady = errors.New("validator is not ready")
 
 // Counters are totals since the process started.
@@ -22,8 +23,11 @@ type Counters = event.Counters
 // Status is a snapshot of a validator's state.
 type Status struct {
 	Name string
-	// Ready means that the validator has established that it has caught up with its peers, and is not stopping.
+	// Ready means that the validator has established that it has caught up with its peers, and is neither cut off nor stopping.
 	Ready bool
+	// IsCutOff means that it would be ready, but the chain can commit without its knowledge. Its blocks are
+	// valid, and its state may be stale.
+	IsCutOff bool
 	// Signing means that the validator votes, with a signing log that is not lost on disk. Otherwise
 	// SigningDetail says why not and what to do.
 	Signing       bool
@@ -79,6 +83,10 @@ func (r *Replica) GetLedger() *ledger.Ledger { return r.log.Ledger }
 // IsReady returns Status.Ready.
 func (r *Replica) IsReady() bool {
 	view := r.getView()
+	return r.hasCaughtUp(view) && !r.peers.IsCutOff(view)
+}
+
+func (r *Replica) hasCaughtUp(view component.View) bool {
 	return r.voter.Rejoin.CanAnswerClients(view) && !r.peers.IsFarBehind(view) && !view.IsSuspended && !view.IsStopping &&
 		!r.hasFailed()
 }
@@ -100,6 +108,7 @@ func (r *Replica) GetStatus() Status {
 	} else if !status.Signing {
 		status.SigningDetail = cmp.Or(r.snapshots.DescribeProgress(view), r.voter.DescribeSigning(view))
 	}
+	status.IsCutOff = !status.Ready && r.hasCaughtUp(view)
 	for index, validator := range view.Epoch.Validators {
 		if p := r.peers.FindPeer(validator.Name); p != nil {
 			status.Peers[index] = PeerStatus{

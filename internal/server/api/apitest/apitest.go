@@ -83,7 +83,9 @@ type Validator struct {
 	// SubmitCount counts the batches that the server has handed to its mempool.
 	SubmitCount atomic.Int64
 	IsNotReady  atomic.Bool
-	IsFull      atomic.Bool
+	// ReportsCutOff makes a validator with IsNotReady give that as the cause.
+	ReportsCutOff atomic.Bool
+	IsFull        atomic.Bool
 	// IsCutOff makes the validator accept batches without forwarding them, and receive no blocks.
 	IsCutOff atomic.Bool
 
@@ -262,7 +264,10 @@ func (v *Validator) Start() {
 		ListAPIAddresses: n.listAPIAddresses,
 		GetStatus: func() replica.Status {
 			height := v.ledger.GetHeight()
-			return replica.Status{Name: v.Name, Ready: !v.IsNotReady.Load(), Height: height, Epoch: v.epoch.Load(), Counters: replica.Counters{HeightsDecided: height}}
+			return replica.Status{
+				Name: v.Name, Ready: !v.IsNotReady.Load(), IsCutOff: v.ReportsCutOff.Load(), Height: height,
+				Epoch: v.epoch.Load(), Counters: replica.Counters{HeightsDecided: height},
+			}
 		},
 	})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
