@@ -12,6 +12,9 @@ const (
 	MaxIDLength          = 36
 )
 
+// MaxLookupIDs bounds the IDs of one request to a validator.
+const MaxLookupIDs = 1000
+
 // ValidateName checks the name of a firm, issuer or site: 1 to 32 of A-Z, a-z, 0-9 and "-".
 func ValidateName(field, name string) error {
 	if !isName(name, MaxNameLength) {

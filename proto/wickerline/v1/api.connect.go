@@ -43,6 +43,9 @@ const (
 	// SettlementServiceGetOperationStatusProcedure is the fully-qualified name of the
 	// SettlementService's GetOperationStatus RPC.
 	SettlementServiceGetOperationStatusProcedure = "/wickerline.v1.SettlementService/GetOperationStatus"
+	// SettlementServiceFindConsumedIdsProcedure is the fully-qualified name of the SettlementService's
+	// FindConsumedIds RPC.
+	SettlementServiceFindConsumedIdsProcedure = "/wickerline.v1.SettlementService/FindConsumedIds"
 	// SettlementServiceGetAccountProcedure is the fully-qualified name of the SettlementService's
 	// GetAccount RPC.
 	SettlementServiceGetAccountProcedure = "/wickerline.v1.SettlementService/GetAccount"
@@ -86,6 +89,8 @@ type SettlementServiceClient interface {
 	// After the client has closed its side, the stream ends once every batch is answered.
 	SubmitStream(context.Context) (*connect.BidiStreamForClientSimple[SubmitStreamRequest, SubmitStreamResponse], error)
 	GetOperationStatus(context.Context, *GetOperationStatusRequest) (*GetOperationStatusResponse, error)
+	// Tells which of many IDs are consumed, and where. The answer has no proof.
+	FindConsumedIds(context.Context, *FindConsumedIdsRequest) (*FindConsumedIdsResponse, error)
 	GetAccount(context.Context, *GetAccountRequest) (*GetAccountResponse, error)
 	ListAccounts(context.Context, *ListAccountsRequest) (*ListAccountsResponse, error)
 	ListCurrencies(context.Context, *ListCurrenciesRequest) (*ListCurrenciesResponse, error)
@@ -131,6 +136,12 @@ func NewSettlementServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			httpClient,
 			baseURL+SettlementServiceGetOperationStatusProcedure,
 			connect.WithSchema(settlementServiceMethods.ByName("GetOperationStatus")),
+			connect.WithClientOptions(opts...),
+		),
+		findConsumedIds: connect.NewClient[FindConsumedIdsRequest, FindConsumedIdsResponse](
+			httpClient,
+			baseURL+SettlementServiceFindConsumedIdsProcedure,
+			connect.WithSchema(settlementServiceMethods.ByName("FindConsumedIds")),
 			connect.WithClientOptions(opts...),
 		),
 		getAccount: connect.NewClient[GetAccountRequest, GetAccountResponse](
@@ -207,6 +218,7 @@ type settlementServiceClient struct {
 	submit             *connect.Client[SubmitRequest, SubmitResponse]
 	submitStream       *connect.Client[SubmitStreamRequest, SubmitStreamResponse]
 	getOperationStatus *connect.Client[GetOperationStatusRequest, GetOperationStatusResponse]
+	findConsumedIds    *connect.Client[FindConsumedIdsRequest, FindConsumedIdsResponse]
 	getAccount         *connect.Client[GetAccountRequest, GetAccountResponse]
 	listAccounts       *connect.Client[ListAccountsRequest, ListAccountsResponse]
 	listCurrencies     *connect.Client[ListCurrenciesRequest, ListCurrenciesResponse]
@@ -237,6 +249,15 @@ func (c *settlementServiceClient) SubmitStream(ctx context.Context) (*connect.Bi
 // GetOperationStatus calls wickerline.v1.SettlementService.GetOperationStatus.
 func (c *settlementServiceClient) GetOperationStatus(ctx context.Context, req *GetOperationStatusRequest) (*GetOperationStatusResponse, error) {
 	response, err := c.getOperationStatus.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// FindConsumedIds calls wickerline.v1.SettlementService.FindConsumedIds.
+func (c *settlementServiceClient) FindConsumedIds(ctx context.Context, req *FindConsumedIdsRequest) (*FindConsumedIdsResponse, error) {
+	response, err := c.findConsumedIds.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -346,6 +367,8 @@ type SettlementServiceHandler interface {
 	// After the client has closed its side, the stream ends once every batch is answered.
 	SubmitStream(context.Context, *connect.BidiStream[SubmitStreamRequest, SubmitStreamResponse]) error
 	GetOperationStatus(context.Context, *GetOperationStatusRequest) (*GetOperationStatusResponse, error)
+	// Tells which of many IDs are consumed, and where. The answer has no proof.
+	FindConsumedIds(context.Context, *FindConsumedIdsRequest) (*FindConsumedIdsResponse, error)
 	GetAccount(context.Context, *GetAccountRequest) (*GetAccountResponse, error)
 	ListAccounts(context.Context, *ListAccountsRequest) (*ListAccountsResponse, error)
 	ListCurrencies(context.Context, *ListCurrenciesRequest) (*ListCurrenciesResponse, error)
@@ -387,6 +410,12 @@ func NewSettlementServiceHandler(svc SettlementServiceHandler, opts ...connect.H
 		SettlementServiceGetOperationStatusProcedure,
 		svc.GetOperationStatus,
 		connect.WithSchema(settlementServiceMethods.ByName("GetOperationStatus")),
+		connect.WithHandlerOptions(opts...),
+	)
+	settlementServiceFindConsumedIdsHandler := connect.NewUnaryHandlerSimple(
+		SettlementServiceFindConsumedIdsProcedure,
+		svc.FindConsumedIds,
+		connect.WithSchema(settlementServiceMethods.ByName("FindConsumedIds")),
 		connect.WithHandlerOptions(opts...),
 	)
 	settlementServiceGetAccountHandler := connect.NewUnaryHandlerSimple(
@@ -463,6 +492,8 @@ func NewSettlementServiceHandler(svc SettlementServiceHandler, opts ...connect.H
 			settlementServiceSubmitStreamHandler.ServeHTTP(w, r)
 		case SettlementServiceGetOperationStatusProcedure:
 			settlementServiceGetOperationStatusHandler.ServeHTTP(w, r)
+		case SettlementServiceFindConsumedIdsProcedure:
+			settlementServiceFindConsumedIdsHandler.ServeHTTP(w, r)
 		case SettlementServiceGetAccountProcedure:
 			settlementServiceGetAccountHandler.ServeHTTP(w, r)
 		case SettlementServiceListAccountsProcedure:
@@ -504,6 +535,10 @@ func (UnimplementedSettlementServiceHandler) SubmitStream(context.Context, *conn
 
 func (UnimplementedSettlementServiceHandler) GetOperationStatus(context.Context, *GetOperationStatusRequest) (*GetOperationStatusResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wickerline.v1.SettlementService.GetOperationStatus is not implemented"))
+}
+
+func (UnimplementedSettlementServiceHandler) FindConsumedIds(context.Context, *FindConsumedIdsRequest) (*FindConsumedIdsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wickerline.v1.SettlementService.FindConsumedIds is not implemented"))
 }
 
 func (UnimplementedSettlementServiceHandler) GetAccount(context.Context, *GetAccountRequest) (*GetAccountResponse, error) {

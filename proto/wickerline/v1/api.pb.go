@@ -1554,6 +1554,182 @@ func (x *ListCurrenciesResponse) GetCurrencies() []*Currency {
 	return nil
 }
 
+type FindConsumedIdsRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Signer string                 `protobuf:"bytes,1,opt,name=signer,proto3" json:"signer,omitempty"`
+	// At most 1,000.
+	Ids           []string `protobuf:"bytes,2,rep,name=ids,proto3" json:"ids,omitempty"`
+	MinHeight     uint64   `protobuf:"varint,3,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindConsumedIdsRequest) Reset() {
+	*x = FindConsumedIdsRequest{}
+	mi := &file_wickerline_v1_api_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindConsumedIdsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindConsumedIdsRequest) ProtoMessage() {}
+
+func (x *FindConsumedIdsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wickerline_v1_api_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindConsumedIdsRequest.ProtoReflect.Descriptor instead.
+func (*FindConsumedIdsRequest) Descriptor() ([]byte, []int) {
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *FindConsumedIdsRequest) GetSigner() string {
+	if x != nil {
+		return x.Signer
+	}
+	return ""
+}
+
+func (x *FindConsumedIdsRequest) GetIds() []string {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *FindConsumedIdsRequest) GetMinHeight() uint64 {
+	if x != nil {
+		return x.MinHeight
+	}
+	return 0
+}
+
+type ConsumedId struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Index in the request's ids.
+	IdIndex uint32 `protobuf:"varint,1,opt,name=id_index,json=idIndex,proto3" json:"id_index,omitempty"`
+	// The position of the operation that consumed the ID.
+	Height        uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Index         uint32 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConsumedId) Reset() {
+	*x = ConsumedId{}
+	mi := &file_wickerline_v1_api_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConsumedId) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConsumedId) ProtoMessage() {}
+
+func (x *ConsumedId) ProtoReflect() protoreflect.Message {
+	mi := &file_wickerline_v1_api_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConsumedId.ProtoReflect.Descriptor instead.
+func (*ConsumedId) Descriptor() ([]byte, []int) {
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ConsumedId) GetIdIndex() uint32 {
+	if x != nil {
+		return x.IdIndex
+	}
+	return 0
+}
+
+func (x *ConsumedId) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *ConsumedId) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+type FindConsumedIdsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Omits the IDs that the ledger does not remember at the tip.
+	Consumed      []*ConsumedId `protobuf:"bytes,1,rep,name=consumed,proto3" json:"consumed,omitempty"`
+	Tip           *Tip          `protobuf:"bytes,2,opt,name=tip,proto3" json:"tip,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindConsumedIdsResponse) Reset() {
+	*x = FindConsumedIdsResponse{}
+	mi := &file_wickerline_v1_api_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindConsumedIdsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindConsumedIdsResponse) ProtoMessage() {}
+
+func (x *FindConsumedIdsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wickerline_v1_api_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindConsumedIdsResponse.ProtoReflect.Descriptor instead.
+func (*FindConsumedIdsResponse) Descriptor() ([]byte, []int) {
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *FindConsumedIdsResponse) GetConsumed() []*ConsumedId {
+	if x != nil {
+		return x.Consumed
+	}
+	return nil
+}
+
+func (x *FindConsumedIdsResponse) GetTip() *Tip {
+	if x != nil {
+		return x.Tip
+	}
+	return nil
+}
+
 type ListMembersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	MinHeight     uint64                 `protobuf:"varint,1,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
@@ -1563,7 +1739,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[20]
+	mi := &file_wickerline_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1751,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[20]
+	mi := &file_wickerline_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1764,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListMembersRequest) GetMinHeight() uint64 {
@@ -1609,7 +1785,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[21]
+	mi := &file_wickerline_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1797,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[21]
+	mi := &file_wickerline_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1810,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Member) GetName() string {
@@ -1664,7 +1840,7 @@ type ListMembersResponse struct {
 
 func (x *ListMembersResponse) Reset() {
 	*x = ListMembersResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[22]
+	mi := &file_wickerline_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1852,7 @@ func (x *ListMembersResponse) String() string {
 func (*ListMembersResponse) ProtoMessage() {}
 
 func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[22]
+	mi := &file_wickerline_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1865,7 @@ func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersResponse.ProtoReflect.Descriptor instead.
 func (*ListMembersResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListMembersResponse) GetMembers() []*Member {
@@ -1731,7 +1907,7 @@ type ListEntriesRequest struct {
 
 func (x *ListEntriesRequest) Reset() {
 	*x = ListEntriesRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[23]
+	mi := &file_wickerline_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1919,7 @@ func (x *ListEntriesRequest) String() string {
 func (*ListEntriesRequest) ProtoMessage() {}
 
 func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[23]
+	mi := &file_wickerline_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1932,7 @@ func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntriesRequest.ProtoReflect.Descriptor instead.
 func (*ListEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListEntriesRequest) GetFirm() string {
@@ -1834,7 +2010,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[24]
+	mi := &file_wickerline_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +2022,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[24]
+	mi := &file_wickerline_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +2035,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Entry) GetCursor() string {
@@ -2005,7 +2181,7 @@ type ListEntriesResponse struct {
 
 func (x *ListEntriesResponse) Reset() {
 	*x = ListEntriesResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[25]
+	mi := &file_wickerline_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2193,7 @@ func (x *ListEntriesResponse) String() string {
 func (*ListEntriesResponse) ProtoMessage() {}
 
 func (x *ListEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[25]
+	mi := &file_wickerline_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2206,7 @@ func (x *ListEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntriesResponse.ProtoReflect.Descriptor instead.
 func (*ListEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListEntriesResponse) GetEntries() []*Entry {
@@ -2085,7 +2261,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[26]
+	mi := &file_wickerline_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2273,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[26]
+	mi := &file_wickerline_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2286,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Block) GetHeight() uint64 {
@@ -2174,7 +2350,7 @@ type GetBlockRequest struct {
 
 func (x *GetBlockRequest) Reset() {
 	*x = GetBlockRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[27]
+	mi := &file_wickerline_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2362,7 @@ func (x *GetBlockRequest) String() string {
 func (*GetBlockRequest) ProtoMessage() {}
 
 func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[27]
+	mi := &file_wickerline_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2375,7 @@ func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockRequest.ProtoReflect.Descriptor instead.
 func (*GetBlockRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetBlockRequest) GetHeight() uint64 {
@@ -2232,7 +2408,7 @@ type GetBlockResponse struct {
 
 func (x *GetBlockResponse) Reset() {
 	*x = GetBlockResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[28]
+	mi := &file_wickerline_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2244,7 +2420,7 @@ func (x *GetBlockResponse) String() string {
 func (*GetBlockResponse) ProtoMessage() {}
 
 func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[28]
+	mi := &file_wickerline_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2257,7 +2433,7 @@ func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockResponse.ProtoReflect.Descriptor instead.
 func (*GetBlockResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetBlockResponse) GetBlock() *Block {
@@ -2279,7 +2455,7 @@ type StreamBlocksRequest struct {
 
 func (x *StreamBlocksRequest) Reset() {
 	*x = StreamBlocksRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[29]
+	mi := &file_wickerline_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2467,7 @@ func (x *StreamBlocksRequest) String() string {
 func (*StreamBlocksRequest) ProtoMessage() {}
 
 func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[29]
+	mi := &file_wickerline_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2480,7 @@ func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksRequest.ProtoReflect.Descriptor instead.
 func (*StreamBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *StreamBlocksRequest) GetFromHeight() uint64 {
@@ -2337,7 +2513,7 @@ type StreamBlocksResponse struct {
 
 func (x *StreamBlocksResponse) Reset() {
 	*x = StreamBlocksResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[30]
+	mi := &file_wickerline_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2525,7 @@ func (x *StreamBlocksResponse) String() string {
 func (*StreamBlocksResponse) ProtoMessage() {}
 
 func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[30]
+	mi := &file_wickerline_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2538,7 @@ func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksResponse.ProtoReflect.Descriptor instead.
 func (*StreamBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StreamBlocksResponse) GetBlock() *Block {
@@ -2382,7 +2558,7 @@ type ListEpochChangesRequest struct {
 
 func (x *ListEpochChangesRequest) Reset() {
 	*x = ListEpochChangesRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[31]
+	mi := &file_wickerline_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2394,7 +2570,7 @@ func (x *ListEpochChangesRequest) String() string {
 func (*ListEpochChangesRequest) ProtoMessage() {}
 
 func (x *ListEpochChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[31]
+	mi := &file_wickerline_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2407,7 +2583,7 @@ func (x *ListEpochChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEpochChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListEpochChangesRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListEpochChangesRequest) GetAfterNumber() uint64 {
@@ -2427,7 +2603,7 @@ type ListEpochChangesResponse struct {
 
 func (x *ListEpochChangesResponse) Reset() {
 	*x = ListEpochChangesResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[32]
+	mi := &file_wickerline_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2615,7 @@ func (x *ListEpochChangesResponse) String() string {
 func (*ListEpochChangesResponse) ProtoMessage() {}
 
 func (x *ListEpochChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[32]
+	mi := &file_wickerline_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2628,7 @@ func (x *ListEpochChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEpochChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListEpochChangesResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListEpochChangesResponse) GetChanges() [][]byte {
@@ -2471,7 +2647,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[33]
+	mi := &file_wickerline_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2659,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[33]
+	mi := &file_wickerline_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2672,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListEvidenceRequest) GetMinHeight() uint64 {
@@ -2519,7 +2695,7 @@ type EvidenceRecord struct {
 
 func (x *EvidenceRecord) Reset() {
 	*x = EvidenceRecord{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[34]
+	mi := &file_wickerline_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +2707,7 @@ func (x *EvidenceRecord) String() string {
 func (*EvidenceRecord) ProtoMessage() {}
 
 func (x *EvidenceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[34]
+	mi := &file_wickerline_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2544,7 +2720,7 @@ func (x *EvidenceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRecord.ProtoReflect.Descriptor instead.
 func (*EvidenceRecord) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *EvidenceRecord) GetFirm() string {
@@ -2577,7 +2753,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[35]
+	mi := &file_wickerline_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2589,7 +2765,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[35]
+	mi := &file_wickerline_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2602,7 +2778,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListEvidenceResponse) GetRecords() []*EvidenceRecord {
@@ -2622,7 +2798,7 @@ type ListApiAddressesRequest struct {
 
 func (x *ListApiAddressesRequest) Reset() {
 	*x = ListApiAddressesRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[36]
+	mi := &file_wickerline_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2634,7 +2810,7 @@ func (x *ListApiAddressesRequest) String() string {
 func (*ListApiAddressesRequest) ProtoMessage() {}
 
 func (x *ListApiAddressesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[36]
+	mi := &file_wickerline_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2647,7 +2823,7 @@ func (x *ListApiAddressesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApiAddressesRequest.ProtoReflect.Descriptor instead.
 func (*ListApiAddressesRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListApiAddressesRequest) GetSite() string {
@@ -2671,7 +2847,7 @@ type ApiAddress struct {
 
 func (x *ApiAddress) Reset() {
 	*x = ApiAddress{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[37]
+	mi := &file_wickerline_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2683,7 +2859,7 @@ func (x *ApiAddress) String() string {
 func (*ApiAddress) ProtoMessage() {}
 
 func (x *ApiAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[37]
+	mi := &file_wickerline_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2696,7 +2872,7 @@ func (x *ApiAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApiAddress.ProtoReflect.Descriptor instead.
 func (*ApiAddress) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ApiAddress) GetRecord() []byte {
@@ -2736,7 +2912,7 @@ type ListApiAddressesResponse struct {
 
 func (x *ListApiAddressesResponse) Reset() {
 	*x = ListApiAddressesResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[38]
+	mi := &file_wickerline_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2748,7 +2924,7 @@ func (x *ListApiAddressesResponse) String() string {
 func (*ListApiAddressesResponse) ProtoMessage() {}
 
 func (x *ListApiAddressesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[38]
+	mi := &file_wickerline_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +2937,7 @@ func (x *ListApiAddressesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApiAddressesResponse.ProtoReflect.Descriptor instead.
 func (*ListApiAddressesResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListApiAddressesResponse) GetAddresses() []*ApiAddress {
@@ -2779,7 +2955,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[39]
+	mi := &file_wickerline_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2791,7 +2967,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[39]
+	mi := &file_wickerline_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2804,7 +2980,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 type PeerStatus struct {
@@ -2823,7 +2999,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[40]
+	mi := &file_wickerline_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2835,7 +3011,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[40]
+	mi := &file_wickerline_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2848,7 +3024,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PeerStatus) GetName() string {
@@ -2918,7 +3094,7 @@ type SiteStatus struct {
 
 func (x *SiteStatus) Reset() {
 	*x = SiteStatus{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[41]
+	mi := &file_wickerline_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2930,7 +3106,7 @@ func (x *SiteStatus) String() string {
 func (*SiteStatus) ProtoMessage() {}
 
 func (x *SiteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[41]
+	mi := &file_wickerline_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2943,7 +3119,7 @@ func (x *SiteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
 func (*SiteStatus) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SiteStatus) GetName() string {
@@ -2990,7 +3166,7 @@ type GetNodeStatusResponse struct {
 
 func (x *GetNodeStatusResponse) Reset() {
 	*x = GetNodeStatusResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[42]
+	mi := &file_wickerline_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3002,7 +3178,7 @@ func (x *GetNodeStatusResponse) String() string {
 func (*GetNodeStatusResponse) ProtoMessage() {}
 
 func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[42]
+	mi := &file_wickerline_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3015,7 +3191,7 @@ func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetNodeStatusResponse) GetName() string {
@@ -3270,7 +3446,20 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\x16ListCurrenciesResponse\x127\n" +
 	"\n" +
 	"currencies\x18\x01 \x03(\v2\x17.wickerline.v1.CurrencyR\n" +
-	"currencies\"3\n" +
+	"currencies\"a\n" +
+	"\x16FindConsumedIdsRequest\x12\x16\n" +
+	"\x06signer\x18\x01 \x01(\tR\x06signer\x12\x10\n" +
+	"\x03ids\x18\x02 \x03(\tR\x03ids\x12\x1d\n" +
+	"\n" +
+	"min_height\x18\x03 \x01(\x04R\tminHeight\"U\n" +
+	"\n" +
+	"ConsumedId\x12\x19\n" +
+	"\bid_index\x18\x01 \x01(\rR\aidIndex\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\rR\x05index\"v\n" +
+	"\x17FindConsumedIdsResponse\x125\n" +
+	"\bconsumed\x18\x01 \x03(\v2\x19.wickerline.v1.ConsumedIdR\bconsumed\x12$\n" +
+	"\x03tip\x18\x02 \x01(\v2\x12.wickerline.v1.TipR\x03tip\"3\n" +
 	"\x12ListMembersRequest\x12\x1d\n" +
 	"\n" +
 	"min_height\x18\x01 \x01(\x04R\tminHeight\"C\n" +
@@ -3429,12 +3618,13 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\tReadiness\x12\x19\n" +
 	"\x15READINESS_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fREADINESS_READY\x10\x01\x12\x17\n" +
-	"\x13READINESS_NOT_READY\x10\x022\x80\n" +
+	"\x13READINESS_NOT_READY\x10\x022\xe2\n" +
 	"\n" +
 	"\x11SettlementService\x12E\n" +
 	"\x06Submit\x12\x1c.wickerline.v1.SubmitRequest\x1a\x1d.wickerline.v1.SubmitResponse\x12[\n" +
 	"\fSubmitStream\x12\".wickerline.v1.SubmitStreamRequest\x1a#.wickerline.v1.SubmitStreamResponse(\x010\x01\x12i\n" +
-	"\x12GetOperationStatus\x12(.wickerline.v1.GetOperationStatusRequest\x1a).wickerline.v1.GetOperationStatusResponse\x12Q\n" +
+	"\x12GetOperationStatus\x12(.wickerline.v1.GetOperationStatusRequest\x1a).wickerline.v1.GetOperationStatusResponse\x12`\n" +
+	"\x0fFindConsumedIds\x12%.wickerline.v1.FindConsumedIdsRequest\x1a&.wickerline.v1.FindConsumedIdsResponse\x12Q\n" +
 	"\n" +
 	"GetAccount\x12 .wickerline.v1.GetAccountRequest\x1a!.wickerline.v1.GetAccountResponse\x12W\n" +
 	"\fListAccounts\x12\".wickerline.v1.ListAccountsRequest\x1a#.wickerline.v1.ListAccountsResponse\x12]\n" +
@@ -3461,7 +3651,7 @@ func file_wickerline_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_wickerline_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_wickerline_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_wickerline_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_wickerline_v1_api_proto_goTypes = []any{
 	(RefusalCode)(0),                   // 0: wickerline.v1.RefusalCode
 	(State)(0),                         // 1: wickerline.v1.State
@@ -3486,30 +3676,33 @@ var file_wickerline_v1_api_proto_goTypes = []any{
 	(*Currency)(nil),                   // 20: wickerline.v1.Currency
 	(*ListCurrenciesRequest)(nil),      // 21: wickerline.v1.ListCurrenciesRequest
 	(*ListCurrenciesResponse)(nil),     // 22: wickerline.v1.ListCurrenciesResponse
-	(*ListMembersRequest)(nil),         // 23: wickerline.v1.ListMembersRequest
-	(*Member)(nil),                     // 24: wickerline.v1.Member
-	(*ListMembersResponse)(nil),        // 25: wickerline.v1.ListMembersResponse
-	(*ListEntriesRequest)(nil),         // 26: wickerline.v1.ListEntriesRequest
-	(*Entry)(nil),                      // 27: wickerline.v1.Entry
-	(*ListEntriesResponse)(nil),        // 28: wickerline.v1.ListEntriesResponse
-	(*Block)(nil),                      // 29: wickerline.v1.Block
-	(*GetBlockRequest)(nil),            // 30: wickerline.v1.GetBlockRequest
-	(*GetBlockResponse)(nil),           // 31: wickerline.v1.GetBlockResponse
-	(*StreamBlocksRequest)(nil),        // 32: wickerline.v1.StreamBlocksRequest
-	(*StreamBlocksResponse)(nil),       // 33: wickerline.v1.StreamBlocksResponse
-	(*ListEpochChangesRequest)(nil),    // 34: wickerline.v1.ListEpochChangesRequest
-	(*ListEpochChangesResponse)(nil),   // 35: wickerline.v1.ListEpochChangesResponse
-	(*ListEvidenceRequest)(nil),        // 36: wickerline.v1.ListEvidenceRequest
-	(*EvidenceRecord)(nil),             // 37: wickerline.v1.EvidenceRecord
-	(*ListEvidenceResponse)(nil),       // 38: wickerline.v1.ListEvidenceResponse
-	(*ListApiAddressesRequest)(nil),    // 39: wickerline.v1.ListApiAddressesRequest
-	(*ApiAddress)(nil),                 // 40: wickerline.v1.ApiAddress
-	(*ListApiAddressesResponse)(nil),   // 41: wickerline.v1.ListApiAddressesResponse
-	(*GetNodeStatusRequest)(nil),       // 42: wickerline.v1.GetNodeStatusRequest
-	(*PeerStatus)(nil),                 // 43: wickerline.v1.PeerStatus
-	(*SiteStatus)(nil),                 // 44: wickerline.v1.SiteStatus
-	(*GetNodeStatusResponse)(nil),      // 45: wickerline.v1.GetNodeStatusResponse
-	nil,                                // 46: wickerline.v1.GetNodeStatusResponse.CountersEntry
+	(*FindConsumedIdsRequest)(nil),     // 23: wickerline.v1.FindConsumedIdsRequest
+	(*ConsumedId)(nil),                 // 24: wickerline.v1.ConsumedId
+	(*FindConsumedIdsResponse)(nil),    // 25: wickerline.v1.FindConsumedIdsResponse
+	(*ListMembersRequest)(nil),         // 26: wickerline.v1.ListMembersRequest
+	(*Member)(nil),                     // 27: wickerline.v1.Member
+	(*ListMembersResponse)(nil),        // 28: wickerline.v1.ListMembersResponse
+	(*ListEntriesRequest)(nil),         // 29: wickerline.v1.ListEntriesRequest
+	(*Entry)(nil),                      // 30: wickerline.v1.Entry
+	(*ListEntriesResponse)(nil),        // 31: wickerline.v1.ListEntriesResponse
+	(*Block)(nil),                      // 32: wickerline.v1.Block
+	(*GetBlockRequest)(nil),            // 33: wickerline.v1.GetBlockRequest
+	(*GetBlockResponse)(nil),           // 34: wickerline.v1.GetBlockResponse
+	(*StreamBlocksRequest)(nil),        // 35: wickerline.v1.StreamBlocksRequest
+	(*StreamBlocksResponse)(nil),       // 36: wickerline.v1.StreamBlocksResponse
+	(*ListEpochChangesRequest)(nil),    // 37: wickerline.v1.ListEpochChangesRequest
+	(*ListEpochChangesResponse)(nil),   // 38: wickerline.v1.ListEpochChangesResponse
+	(*ListEvidenceRequest)(nil),        // 39: wickerline.v1.ListEvidenceRequest
+	(*EvidenceRecord)(nil),             // 40: wickerline.v1.EvidenceRecord
+	(*ListEvidenceResponse)(nil),       // 41: wickerline.v1.ListEvidenceResponse
+	(*ListApiAddressesRequest)(nil),    // 42: wickerline.v1.ListApiAddressesRequest
+	(*ApiAddress)(nil),                 // 43: wickerline.v1.ApiAddress
+	(*ListApiAddressesResponse)(nil),   // 44: wickerline.v1.ListApiAddressesResponse
+	(*GetNodeStatusRequest)(nil),       // 45: wickerline.v1.GetNodeStatusRequest
+	(*PeerStatus)(nil),                 // 46: wickerline.v1.PeerStatus
+	(*SiteStatus)(nil),                 // 47: wickerline.v1.SiteStatus
+	(*GetNodeStatusResponse)(nil),      // 48: wickerline.v1.GetNodeStatusResponse
+	nil,                                // 49: wickerline.v1.GetNodeStatusResponse.CountersEntry
 }
 var file_wickerline_v1_api_proto_depIdxs = []int32{
 	0,  // 0: wickerline.v1.Refusal.code:type_name -> wickerline.v1.RefusalCode
@@ -3529,49 +3722,53 @@ var file_wickerline_v1_api_proto_depIdxs = []int32{
 	15, // 14: wickerline.v1.ListAccountsResponse.accounts:type_name -> wickerline.v1.Account
 	12, // 15: wickerline.v1.ListAccountsResponse.tip:type_name -> wickerline.v1.Tip
 	20, // 16: wickerline.v1.ListCurrenciesResponse.currencies:type_name -> wickerline.v1.Currency
-	24, // 17: wickerline.v1.ListMembersResponse.members:type_name -> wickerline.v1.Member
-	12, // 18: wickerline.v1.ListMembersResponse.tip:type_name -> wickerline.v1.Tip
-	27, // 19: wickerline.v1.ListEntriesResponse.entries:type_name -> wickerline.v1.Entry
-	29, // 20: wickerline.v1.GetBlockResponse.block:type_name -> wickerline.v1.Block
-	29, // 21: wickerline.v1.StreamBlocksResponse.block:type_name -> wickerline.v1.Block
-	37, // 22: wickerline.v1.ListEvidenceResponse.records:type_name -> wickerline.v1.EvidenceRecord
-	40, // 23: wickerline.v1.ListApiAddressesResponse.addresses:type_name -> wickerline.v1.ApiAddress
-	43, // 24: wickerline.v1.GetNodeStatusResponse.peers:type_name -> wickerline.v1.PeerStatus
-	44, // 25: wickerline.v1.GetNodeStatusResponse.sites:type_name -> wickerline.v1.SiteStatus
-	46, // 26: wickerline.v1.GetNodeStatusResponse.counters:type_name -> wickerline.v1.GetNodeStatusResponse.CountersEntry
-	7,  // 27: wickerline.v1.SettlementService.Submit:input_type -> wickerline.v1.SubmitRequest
-	9,  // 28: wickerline.v1.SettlementService.SubmitStream:input_type -> wickerline.v1.SubmitStreamRequest
-	13, // 29: wickerline.v1.SettlementService.GetOperationStatus:input_type -> wickerline.v1.GetOperationStatusRequest
-	16, // 30: wickerline.v1.SettlementService.GetAccount:input_type -> wickerline.v1.GetAccountRequest
-	18, // 31: wickerline.v1.SettlementService.ListAccounts:input_type -> wickerline.v1.ListAccountsRequest
-	21, // 32: wickerline.v1.SettlementService.ListCurrencies:input_type -> wickerline.v1.ListCurrenciesRequest
-	23, // 33: wickerline.v1.SettlementService.ListMembers:input_type -> wickerline.v1.ListMembersRequest
-	26, // 34: wickerline.v1.SettlementService.ListEntries:input_type -> wickerline.v1.ListEntriesRequest
-	30, // 35: wickerline.v1.SettlementService.GetBlock:input_type -> wickerline.v1.GetBlockRequest
-	32, // 36: wickerline.v1.SettlementService.StreamBlocks:input_type -> wickerline.v1.StreamBlocksRequest
-	34, // 37: wickerline.v1.SettlementService.ListEpochChanges:input_type -> wickerline.v1.ListEpochChangesRequest
-	36, // 38: wickerline.v1.SettlementService.ListEvidence:input_type -> wickerline.v1.ListEvidenceRequest
-	39, // 39: wickerline.v1.SettlementService.ListApiAddresses:input_type -> wickerline.v1.ListApiAddressesRequest
-	42, // 40: wickerline.v1.SettlementService.GetNodeStatus:input_type -> wickerline.v1.GetNodeStatusRequest
-	8,  // 41: wickerline.v1.SettlementService.Submit:output_type -> wickerline.v1.SubmitResponse
-	11, // 42: wickerline.v1.SettlementService.SubmitStream:output_type -> wickerline.v1.SubmitStreamResponse
-	14, // 43: wickerline.v1.SettlementService.GetOperationStatus:output_type -> wickerline.v1.GetOperationStatusResponse
-	17, // 44: wickerline.v1.SettlementService.GetAccount:output_type -> wickerline.v1.GetAccountResponse
-	19, // 45: wickerline.v1.SettlementService.ListAccounts:output_type -> wickerline.v1.ListAccountsResponse
-	22, // 46: wickerline.v1.SettlementService.ListCurrencies:output_type -> wickerline.v1.ListCurrenciesResponse
-	25, // 47: wickerline.v1.SettlementService.ListMembers:output_type -> wickerline.v1.ListMembersResponse
-	28, // 48: wickerline.v1.SettlementService.ListEntries:output_type -> wickerline.v1.ListEntriesResponse
-	31, // 49: wickerline.v1.SettlementService.GetBlock:output_type -> wickerline.v1.GetBlockResponse
-	33, // 50: wickerline.v1.SettlementService.StreamBlocks:output_type -> wickerline.v1.StreamBlocksResponse
-	35, // 51: wickerline.v1.SettlementService.ListEpochChanges:output_type -> wickerline.v1.ListEpochChangesResponse
-	38, // 52: wickerline.v1.SettlementService.ListEvidence:output_type -> wickerline.v1.ListEvidenceResponse
-	41, // 53: wickerline.v1.SettlementService.ListApiAddresses:output_type -> wickerline.v1.ListApiAddressesResponse
-	45, // 54: wickerline.v1.SettlementService.GetNodeStatus:output_type -> wickerline.v1.GetNodeStatusResponse
-	41, // [41:55] is the sub-list for method output_type
-	27, // [27:41] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	24, // 17: wickerline.v1.FindConsumedIdsResponse.consumed:type_name -> wickerline.v1.ConsumedId
+	12, // 18: wickerline.v1.FindConsumedIdsResponse.tip:type_name -> wickerline.v1.Tip
+	27, // 19: wickerline.v1.ListMembersResponse.members:type_name -> wickerline.v1.Member
+	12, // 20: wickerline.v1.ListMembersResponse.tip:type_name -> wickerline.v1.Tip
+	30, // 21: wickerline.v1.ListEntriesResponse.entries:type_name -> wickerline.v1.Entry
+	32, // 22: wickerline.v1.GetBlockResponse.block:type_name -> wickerline.v1.Block
+	32, // 23: wickerline.v1.StreamBlocksResponse.block:type_name -> wickerline.v1.Block
+	40, // 24: wickerline.v1.ListEvidenceResponse.records:type_name -> wickerline.v1.EvidenceRecord
+	43, // 25: wickerline.v1.ListApiAddressesResponse.addresses:type_name -> wickerline.v1.ApiAddress
+	46, // 26: wickerline.v1.GetNodeStatusResponse.peers:type_name -> wickerline.v1.PeerStatus
+	47, // 27: wickerline.v1.GetNodeStatusResponse.sites:type_name -> wickerline.v1.SiteStatus
+	49, // 28: wickerline.v1.GetNodeStatusResponse.counters:type_name -> wickerline.v1.GetNodeStatusResponse.CountersEntry
+	7,  // 29: wickerline.v1.SettlementService.Submit:input_type -> wickerline.v1.SubmitRequest
+	9,  // 30: wickerline.v1.SettlementService.SubmitStream:input_type -> wickerline.v1.SubmitStreamRequest
+	13, // 31: wickerline.v1.SettlementService.GetOperationStatus:input_type -> wickerline.v1.GetOperationStatusRequest
+	23, // 32: wickerline.v1.SettlementService.FindConsumedIds:input_type -> wickerline.v1.FindConsumedIdsRequest
+	16, // 33: wickerline.v1.SettlementService.GetAccount:input_type -> wickerline.v1.GetAccountRequest
+	18, // 34: wickerline.v1.SettlementService.ListAccounts:input_type -> wickerline.v1.ListAccountsRequest
+	21, // 35: wickerline.v1.SettlementService.ListCurrencies:input_type -> wickerline.v1.ListCurrenciesRequest
+	26, // 36: wickerline.v1.SettlementService.ListMembers:input_type -> wickerline.v1.ListMembersRequest
+	29, // 37: wickerline.v1.SettlementService.ListEntries:input_type -> wickerline.v1.ListEntriesRequest
+	33, // 38: wickerline.v1.SettlementService.GetBlock:input_type -> wickerline.v1.GetBlockRequest
+	35, // 39: wickerline.v1.SettlementService.StreamBlocks:input_type -> wickerline.v1.StreamBlocksRequest
+	37, // 40: wickerline.v1.SettlementService.ListEpochChanges:input_type -> wickerline.v1.ListEpochChangesRequest
+	39, // 41: wickerline.v1.SettlementService.ListEvidence:input_type -> wickerline.v1.ListEvidenceRequest
+	42, // 42: wickerline.v1.SettlementService.ListApiAddresses:input_type -> wickerline.v1.ListApiAddressesRequest
+	45, // 43: wickerline.v1.SettlementService.GetNodeStatus:input_type -> wickerline.v1.GetNodeStatusRequest
+	8,  // 44: wickerline.v1.SettlementService.Submit:output_type -> wickerline.v1.SubmitResponse
+	11, // 45: wickerline.v1.SettlementService.SubmitStream:output_type -> wickerline.v1.SubmitStreamResponse
+	14, // 46: wickerline.v1.SettlementService.GetOperationStatus:output_type -> wickerline.v1.GetOperationStatusResponse
+	25, // 47: wickerline.v1.SettlementService.FindConsumedIds:output_type -> wickerline.v1.FindConsumedIdsResponse
+	17, // 48: wickerline.v1.SettlementService.GetAccount:output_type -> wickerline.v1.GetAccountResponse
+	19, // 49: wickerline.v1.SettlementService.ListAccounts:output_type -> wickerline.v1.ListAccountsResponse
+	22, // 50: wickerline.v1.SettlementService.ListCurrencies:output_type -> wickerline.v1.ListCurrenciesResponse
+	28, // 51: wickerline.v1.SettlementService.ListMembers:output_type -> wickerline.v1.ListMembersResponse
+	31, // 52: wickerline.v1.SettlementService.ListEntries:output_type -> wickerline.v1.ListEntriesResponse
+	34, // 53: wickerline.v1.SettlementService.GetBlock:output_type -> wickerline.v1.GetBlockResponse
+	36, // 54: wickerline.v1.SettlementService.StreamBlocks:output_type -> wickerline.v1.StreamBlocksResponse
+	38, // 55: wickerline.v1.SettlementService.ListEpochChanges:output_type -> wickerline.v1.ListEpochChangesResponse
+	41, // 56: wickerline.v1.SettlementService.ListEvidence:output_type -> wickerline.v1.ListEvidenceResponse
+	44, // 57: wickerline.v1.SettlementService.ListApiAddresses:output_type -> wickerline.v1.ListApiAddressesResponse
+	48, // 58: wickerline.v1.SettlementService.GetNodeStatus:output_type -> wickerline.v1.GetNodeStatusResponse
+	44, // [44:59] is the sub-list for method output_type
+	29, // [29:44] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_wickerline_v1_api_proto_init() }
@@ -3585,7 +3782,7 @@ func file_wickerline_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wickerline_v1_api_proto_rawDesc), len(file_wickerline_v1_api_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   44,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
