@@ -1,7 +1,7 @@
 // Reads the JSON files that people edit by the rules of docs/configuration.md, as the Go programs do. JSON.parse would
 // round a stake above 2^53, keep the last of two equal keys and name no line.
-import { parseTree, printParseErrorCode, type Node, type ParseError } from "jsonc-parser";
-import { FormatError, requireFormat } from "./errors.js";
+import { createScanner, printParseErrorCode, visit, type JSONScanner, type ParseErrorCode } from "jsonc-parser";
+import { FormatError } from "./errors.js";
 
 function newLineError(text: string, offset: number, message: string): FormatError {
   return new FormatError(`line ${text.slice(0, offset).split("\n").length}: ${message}`);
@@ -9,18 +9,52 @@ function newLineError(text: string, offset: number, message: string): FormatErro
 
 export function parseStrictJson(text: string): JsonValue {
   text = text.replace(/^\ufeff/, "");
-  const errors: ParseError[] = [];
-  const root = parseTree(text, errors, { disallowComments: true });
-  if (errors[0]) throw newLineError(text, errors[0].offset, `invalid JSON: ${printParseErrorCode(errors[0].error)}`);
-  return new JsonValue(text, "the file", root, 0);
+  const onError = (code: ParseErrorCode, offset: number) => {
+    throw newLineError(text, offset, `invalid JSON: ${printParseErrorCode(code)}`);
+  };
+  visit(text, { onError }, { disallowComments: true });
+  return new JsonValue(new Source(text), "the file", text.search(/\S/), 0);
 }
 
-/** A value of a file, or an absent one. Every FormatError of its methods names its line. */
+/** Random access to a text that is valid JSON. */
+class Source {
+  readonly #scanner: JSONScanner;
+
+  constructor(readonly text: string) {
+    this.#scanner = createScanner(text, true);
+  }
+
+  /** Returns the offset of each element of the list at offset, or of each key and value of the object. */
+  listChildren(offset: number): number[] {
+    const offsets: number[] = [];
+    this.#scanner.setPosition(offset + 1);
+    for (let depth = 0; depth >= 0;) {
+      this.#scanner.scan();
+      const firstCharacter = this.text[this.#scanner.getTokenOffset()]!;
+      if (depth === 0 && !",:]}".includes(firstCharacter)) offsets.push(this.#scanner.getTokenOffset());
+      if (firstCharacter === "[" || firstCharacter === "{") depth++;
+      else if (firstCharacter === "]" || firstCharacter === "}") depth--;
+    }
+    return offsets;
+  }
+
+  /** Returns the value of the string at offset, or the text of the number. */
+  scanToken(offset: number): string {
+    this.#scanner.setPosition(offset);
+    this.#scanner.scan();
+    return this.#scanner.getTokenValue();
+  }
+}
+
+/**
+ * A value of a file, or an absent one. Every FormatError of its methods names its line. It is read on demand, since a
+ * syntax tree of a genesis file with millions of accounts would not fit the heap.
+ */
 export class JsonValue {
   constructor(
-    private readonly text: string,
+    private readonly source: Source,
     private readonly key: string,
-    private readonly node: Node | undefined,
+    private readonly offset: number | undefined,
     private readonly parentOffset: number,
   ) {}
 
@@ -30,41 +64,43 @@ export class JsonValue {
       return check();
     } catch (error) {
       if (!(error instanceof FormatError) || /^line \d/.test(error.message)) throw error;
-      throw newLineError(this.text, this.node?.offset ?? this.parentOffset, error.message);
+      throw newLineError(this.source.text, this.offset ?? this.parentOffset, error.message);
     }
   }
 
   requireValid(condition: boolean, message: string): void {
-    this.runCheck(() => requireFormat(condition, message));
+    if (!condition) throw newLineError(this.source.text, this.offset ?? this.parentOffset, message);
   }
 
   readObject<Key extends string>(keys: readonly Key[]): Record<Key, JsonValue> {
-    const object = this.#getNode("object", "an object");
-    const nodes = new Map<string, Node | undefined>();
-    for (const { children: [name, value] = [], offset } of object.children!) {
-      const key = String(name!.value);
+    const objectOffset = this.#getOffset("{", "an object");
+    const members: Record<string, JsonValue> = {};
+    const offsets = this.source.listChildren(objectOffset);
+    for (let index = 0; index < offsets.length; index += 2) {
+      const [keyOffset, key] = [offsets[index]!, this.source.scanToken(offsets[index]!)];
       if (!keys.includes(key as Key)) {
         throw newLineError(
-          this.text,
-          offset,
+          this.source.text,
+          keyOffset,
           `unknown key ${JSON.stringify(key)}; expected one of: ${keys.join(", ")}`,
         );
       }
-      if (nodes.has(key)) throw newLineError(this.text, offset, `key ${JSON.stringify(key)} is repeated`);
-      nodes.set(key, value);
+      if (members[key]) throw newLineError(this.source.text, keyOffset, `key ${JSON.stringify(key)} is repeated`);
+      members[key] = new JsonValue(this.source, key, offsets[index + 1], objectOffset);
     }
-    const members = keys.map((key) => [key, new JsonValue(this.text, key, nodes.get(key), object.offset)]);
-    return Object.fromEntries(members);
+    for (const key of keys) members[key] ??= new JsonValue(this.source, key, undefined, objectOffset);
+    return members;
   }
 
   /** An absent or null list is empty. */
   readList(): JsonValue[] {
-    if (!this.node || this.node.type === "null") return [];
-    return this.#getNode("array", "a list").children!.map((child) => new JsonValue(this.text, this.key, child, 0));
+    if (this.offset === undefined || this.source.text[this.offset] === "n") return [];
+    const offsets = this.source.listChildren(this.#getOffset("[", "a list"));
+    return offsets.map((offset) => new JsonValue(this.source, this.key, offset, offset));
   }
 
   readString(): string {
-    return this.#getNode("string", "a string").value;
+    return this.source.scanToken(this.#getOffset('"', "a string"));
   }
 
   /** Returns the result of parse for a string. */
@@ -73,8 +109,7 @@ export class JsonValue {
   }
 
   readInteger(minimum = 0n, maximum = 2n ** 63n - 1n): bigint {
-    const { offset, length } = this.#getNode("number", "an integer");
-    return this.#parseInteger(this.text.slice(offset, offset + length), minimum, maximum);
+    return this.#parseInteger(this.source.scanToken(this.#getOffset("-0123456789", "an integer")), minimum, maximum);
   }
 
   readQuotedInteger(): bigint {
@@ -93,9 +128,10 @@ export class JsonValue {
     return BigInt(text);
   }
 
-  #getNode(type: Node["type"], description: string): Node {
-    this.requireValid(this.node !== undefined, `key "${this.key}" is missing`);
-    this.requireValid(this.node!.type === type, `${this.key} must be ${description}`);
-    return this.node!;
+  /** Returns the offset of the value, which must start with one of firstCharacters. */
+  #getOffset(firstCharacters: string, description: string): number {
+    this.requireValid(this.offset !== undefined, `key "${this.key}" is missing`);
+    this.requireValid(firstCharacters.includes(this.source.text[this.offset!]!), `${this.key} must be ${description}`);
+    return this.offset!;
   }
 }
