@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -18,6 +19,13 @@ import (
 func (c *Client) FindConsumedIDs(ctx context.Context, signer string, ids []string) ([]Position, error) {
 	if len(ids) > chain.MaxLookupIDs {
 		return nil, fmt.Errorf("ids has %d elements; the limit is %d", len(ids), chain.MaxLookupIDs)
+	}
+	err := chain.ValidateName("signer", signer)
+	for _, id := range ids {
+		err = cmp.Or(err, chain.ValidateID(id))
+	}
+	if err != nil {
+		return nil, err
 	}
 	return readCurrent(ctx, c, func(ctx context.Context, e *endpoint) ([]Position, error) {
 		request := &apiv1.FindConsumedIdsRequest{Signer: signer, Ids: ids, MinHeight: c.height.Load()}

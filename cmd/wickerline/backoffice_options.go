@@ -37,6 +37,12 @@ func (o *clientOptions) getFirmFilePath(firm, extension string) string {
 	return filepath.Join(filepath.Dir(cmp.Or(o.profilePath, os.Getenv(profileVariable))), firm+extension)
 }
 
+func isSameFile(path, otherPath string) bool {
+	info, _ := os.Stat(path)
+	otherInfo, _ := os.Stat(otherPath)
+	return os.SameFile(info, otherInfo)
+}
+
 // startLockWait returns the context and the callback with which command waits for the lock of a file. Another
 // process may hold it for a whole catch-up, so only an explicit --timeout ends the wait.
 func (o *clientOptions) startLockWait(command *cobra.Command, path string) (ctx context.Context, onWait, stop func()) {
@@ -60,6 +66,7 @@ type indexSession struct {
 	command *cobra.Command
 	options *indexOptions
 	index   *history.Index
+	path string
 	// connectErr says why Client is nil. A period that the index holds needs neither an endpoint nor a key.
 	connectErr error
 }
@@ -78,6 +85,8 @@ func (o *indexOptions) attachIndex(command *cobra.Command, run func(*indexSessio
 			defer session.Close()
 		} else if session.clientSession, err = o.openOffline(); err != nil {
 			return err
+		} else {
+			_ = session.loadKeyring() // The index already holds the details that it could decrypt.
 		}
 		if err := session.openIndex(); err != nil {
 			return err
@@ -94,6 +103,7 @@ func (s *indexSession) openIndex() error {
 		return err
 	}
 	path := cmp.Or(s.options.path, s.options.getFirmFilePath(firm, indexExtension))
+	s.path = path
 	if _, err := os.Stat(path); err != nil && s.options.isOffline {
 		return fmt.Errorf("--offline needs an index: %w", err)
 	}
@@ -106,9 +116,8 @@ func (s *indexSession) openIndex() error {
 	if err := index.RestoreEpochs(s.verifier); err != nil {
 		return errors.Join(err, index.Close())
 	}
-	if s.index = index; s.Client != nil {
-		index.UseKeyring(s.GetKeyring())
-	}
+	s.index = index
+	index.UseKeyring(s.keyring)
 	return nil
 }
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -35,7 +36,7 @@ func init() { commandConstructors = append(commandConstructors, newImportCommand
 type importOptions struct {
 	clientOptions
 	agentsPath, resultsPath, decimalSeparator, timeZone string
-	journalPath, indexPath                              string
+	journalPath, indexPath, preparedPath                              string
 	isAtomic, isHeld                                    bool
 	holdLifetime                                        time.Duration
 	isDryRun, skipsNetworkChecks, allowsNumericIDs      bool
@@ -91,7 +92,10 @@ not written; 1 any other error, with nothing submitted.`,
 	flags.DurationVar(&o.holdLifetime, "hold-for", 24*time.Hour, "time that the payee has to accept a hold")
 	flags.StringVar(&o.journalPath, "journal", "", "`FILE` that remembers imported payments (default FIRM.imports beside the profile)")
 	flags.StringVar(&o.indexPath, "index", "", "index `FILE` in which to look for earlier payments (default FIRM.index, if it exists)")
+	flags.StringVar(&o.preparedPath, "prepare", "", "with --atomic, write the group to `FILE` for a second signature, and submit nothing")
 	command.MarkFlagsMutuallyExclusive("atomic", "hold")
+	command.MarkFlagsMutuallyExclusive("prepare", "dry-run")
+	command.MarkFlagsMutuallyExclusive("prepare", "results")
 	return o.attach(command, o.runImport)
 }
 
@@ -106,6 +110,11 @@ func (o *importOptions) runImport(command *cobra.Command, session *clientSession
 	options, err := o.buildOptions(session, currencies, arguments[0])
 	if err != nil {
 		return err
+	}
+	if options.Client != nil {
+		if options.KeyRole, err = session.findKeyRole(command.Context()); err != nil {
+			return err
+		}
 	}
 	if options.Journal, err = o.openJournal(command, session); err != nil {
 		return err
@@ -126,6 +135,12 @@ func (o *importOptions) runImport(command *cobra.Command, session *clientSession
 	}
 	if file.ProblemCount > 0 {
 		err = fmt.Errorf("%s is not valid, so nothing was submitted; problems found: %d", arguments[0], file.ProblemCount)
+	} else if options.IsPrepared {
+		group, err := file.Prepare(command.Context(), session.Client)
+		if err != nil {
+			return err
+		}
+		return session.prepareOperation(command, o.preparedPath, group, o.isJSON)
 	} else if !o.isDryRun {
 		var summary importer.Summary
 		summary, err = o.submitFile(command, session, currencies, file)
@@ -144,10 +159,14 @@ func (o *importOptions) buildOptions(session *clientSession, currencies money.Cu
 	options = importer.Options{
 		Options: paymentfile.Options{Currencies: currencies, DecimalSeparator: o.decimalSeparator, AllowsNumericIDs: o.allowsNumericIDs},
 		Signer:  session.profile.Signer, SkipsAccounts: o.skipsNetworkChecks,
-		IsAtomic: o.isAtomic, IsHeld: o.isHeld, HoldLifetime: o.holdLifetime, DeadlineMargin: o.timeout + batchLifetimeMargin,
+		IsAtomic: o.isAtomic, IsPrepared: o.preparedPath != "",
+ IsHeld: o.isHeld, HoldLifetime: o.holdLifetime, DeadlineMargin: o.timeout + batchLifetimeMargin,
 	}
 	if !o.isDryRun || !o.skipsNetworkChecks {
 		options.Client, options.Verifier = session.Client, session.verifier
+	}
+	if options.IsPrepared && !o.isAtomic {
+		return options, errors.New("--prepare needs --atomic, since a second key signs one operation")
 	}
 	if o.holdLifetime < time.Second || o.holdLifetime.Milliseconds() > chain.MaxExpiryMs {
 		return options, fmt.Errorf("--hold-for %v must be from 1s to %v", o.holdLifetime, chain.MaxExpiryMs*time.Millisecond)
@@ -159,8 +178,7 @@ func (o *importOptions) buildOptions(session *clientSession, currencies money.Cu
 	}
 	firm := session.profile.Signer
 	for _, inputPath := range []string{path, o.agentsPath, o.getJournalPath(firm), o.getIndexPath(firm)} {
-		inputInfo, _ := os.Stat(inputPath)
-		if resultsInfo, _ := os.Stat(o.resultsPath); os.SameFile(inputInfo, resultsInfo) {
+		if isSameFile(inputPath, o.resultsPath) {
 			return options, fmt.Errorf("--results would replace the input file %s", inputPath)
 		}
 	}
@@ -176,6 +194,20 @@ func (o *importOptions) buildOptions(session *clientSession, currencies money.Cu
 		return options, fmt.Errorf("%s: %w", o.agentsPath, err)
 	}
 	return options, nil
+}
+
+// findKeyRole returns no restriction without a key, for a key that the ledger will refuse, and under protocol 1.
+func (s *clientSession) findKeyRole(ctx context.Context) (chain.KeyRole, error) {
+	members, err := s.ListMembers(ctx)
+	if err != nil && !errors.Is(err, client.ErrProtocolV1) {
+		return chain.KeyRole{}, fmt.Errorf("read the role of the key: %w", err)
+	}
+	if member := members[s.profile.Signer]; s.key != nil {
+		if index := slices.Index(member.PaymentKeys, s.key.GetPublicKey()); index >= 0 {
+			return member.Roles[index], nil
+		}
+	}
+	return chain.KeyRole{}, nil
 }
 
 func (o *importOptions) getJournalPath(firm string) string {

@@ -223,6 +223,9 @@ func newStatementCommand() *cobra.Command {
 		if options.isJSON {
 			return errors.New("a statement is CSV or camt.053; for JSON use `wickerline history`")
 		}
+		if isSameFile(outputPath, session.path) {
+			return fmt.Errorf("--output would replace the index %s", session.path)
+		}
 		if camtVersion != "08" && camtVersion != "02" {
 			return fmt.Errorf("--camt-version %q must be 08 or 02", camtVersion)
 		}

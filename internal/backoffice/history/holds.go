@@ -59,8 +59,9 @@ func (x *Index) listOpenHolds(account string, endMs int64) (cursors []client.Cur
 // addOpenHolds sets the holds of the statement.
 func (s *Statement) addOpenHolds() error {
 	state := s.index.state
-	// A snapshot does not list the holds that were open at its height.
-	if s.HasAllHolds = state.StartsAtGenesis || s.Period.ToMs > state.StartMs+chain.MaxExpiryMs; !s.HasAllHolds {
+	// A snapshot does not list the holds that were open at its height. Release 0.1.0 had none.
+	s.HasAllHolds = state.StartsAtGenesis || state.MigratedHeight > 0 || s.Period.ToMs > state.StartMs+chain.MaxExpiryMs
+	if !s.HasAllHolds {
 		return nil
 	}
 	cursors, err := s.index.listOpenHolds(s.Account, s.Period.ToMs)

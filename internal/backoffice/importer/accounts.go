@@ -11,6 +11,8 @@ import (
 	"github.com/wickerline/wickerline/client"
 )
 
+const minAccountPageSize, maxAccountPageSize = 64, 1000
+
 // accountUse is an account together with a currency that a file expects it to have.
 type accountUse struct{ name, currency string }
 
@@ -28,17 +30,24 @@ func (v *validator) checkAccounts() error {
 	})
 	var page []client.Account
 	lastListed, isListExhausted := "", false
+	// A page grows while the file uses much of it, so that scattered accounts cost a small proof each.
+	pageSize, usedCount := minAccountPageSize, 0
 	for _, use := range uses {
 		for !isListExhausted && lastListed < use.name {
 			var err error
+			if pageSize *= 2; 8*usedCount < len(page) {
+				pageSize /= 4
+			}
+			pageSize, usedCount = min(max(pageSize, minAccountPageSize), maxAccountPageSize), 0
 			// A name without its last character sorts just before it.
-			if page, _, err = v.options.Client.ListAccounts(v.ctx, "", max(lastListed, use.name[:len(use.name)-1]), 0); err != nil {
+			if page, _, err = v.options.Client.ListAccounts(v.ctx, "", max(lastListed, use.name[:len(use.name)-1]), pageSize); err != nil {
 				return fmt.Errorf("list accounts: %w", err)
 			}
 			if isListExhausted = len(page) == 0 || page[len(page)-1].Name <= lastListed; !isListExhausted {
 				lastListed = page[len(page)-1].Name
 			}
 		}
+		usedCount++
 		index, exists := slices.BinarySearchFunc(page, use.name, func(account client.Account, name string) int { return strings.Compare(account.Name, name) })
 		if !exists {
 			v.reportProblem(v.accounts[use], "account %s does not exist (names are case-sensitive)", use.name)

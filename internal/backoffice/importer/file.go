@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -42,8 +43,10 @@ type Options struct {
 	// OpenCurrentIndex, if not nil, returns the firm's index at a current height, or nil. Submit calls it at most once,
 	// to learn how the holds of an earlier import have ended.
 	OpenCurrentIndex func() *history.Index
-	// IsAtomic settles all payments or none.
-	IsAtomic bool
+	// IsAtomic settles all payments or none. IsPrepared means that the caller will use Prepare, not Submit.
+	IsAtomic, IsPrepared bool
+	// KeyRole is that of the key that signs.
+	KeyRole chain.KeyRole
 	// IsHeld sends every payment as a hold, not only those to an account that requires it. Each lasts HoldLifetime.
 	IsHeld       bool
 	HoldLifetime time.Duration
@@ -94,7 +97,10 @@ type validator struct {
 	lateCount int
 	// firstPrivateLine is that of the first payment with a memo or details, or 0.
 	firstPrivateLine int
-	buffer           []byte
+	// hasNewPayments means that not every ID is known to be consumed.
+	hasNewPayments bool
+	queue          []*instruction
+	buffer         []byte
 }
 
 // Validate reads input completely. Problems in the file are in the result; an error means that it
@@ -120,6 +126,9 @@ func Validate(ctx context.Context, input io.Reader, options Options) (*File, err
 	}
 	if err == nil {
 		err = paymentfile.Read(input, options.Options, v)
+	}
+	if err == nil {
+		err = v.flushInstructions()
 	}
 	if err == nil && options.Client != nil {
 		err = v.checkWithNetwork()
@@ -180,21 +189,18 @@ func (v *validator) HandlePayment(payment *paymentfile.Payment) error {
 		v.recordAccountUse(payment.Line, operation.Debit, operation.Currency)
 		v.recordAccountUse(payment.Line, operation.Credit, operation.Currency)
 	}
-	return cmp.Or(v.ctx.Err(), v.storeInstruction(&instruction{Payment: *payment}))
+	return cmp.Or(v.ctx.Err(), v.queueInstruction(&instruction{Payment: *payment}))
 }
 
-func (v *validator) storeInstruction(i *instruction) error {
-	err := v.checkEarlierImports(i)
-	if err == nil && i.Original != nil && v.options.Client != nil {
-		err = v.findReturnedPayment(i)
+// checkKeyRole keeps the ledger from consuming the ID of a payment that the key may not sign alone.
+func (v *validator) checkKeyRole(line int, operation *client.Operation) {
+	limit, isPermitted := v.options.KeyRole.FindLimit(operation.Currency)
+	switch {
+	case !isPermitted || limit.MaxAmount > 0 && operation.Amount > limit.MaxAmount:
+		v.reportProblem(line, "id %q is outside the limits of this payment key", operation.ID)
+	case limit.ApprovalThreshold > 0 && operation.Amount > limit.ApprovalThreshold && !v.options.IsPrepared:
+		v.reportProblem(line, "id %q needs a second signature; import it with --atomic --prepare FILE", operation.ID)
 	}
-	if err == nil {
-		v.buffer, err = i.appendEncoding(v.buffer[:0])
-	}
-	if err == nil {
-		err = v.instructions.appendRecord(v.buffer)
-	}
-	return err
 }
 
 func (v *validator) checkIsUnique(line int, identifier string) {
@@ -243,6 +249,20 @@ func (v *validator) checkWithNetwork() error {
 		if _, _, err := v.buildGroup(v.ctx, v.options.Client); err != nil {
 			v.reportProblem(1, "the file cannot settle as one group: %v", err)
 		}
+		if v.hasNewPayments {
+			v.checkGroupTotals()
+		}
 	}
 	return nil
+}
+
+// checkGroupTotals applies the key's role to the sum per currency, as the ledger does for a group.
+func (v *validator) checkGroupTotals() {
+	for currency, total := range v.Totals {
+		sum := total.ConvertToUnits(client.Currency{}).Num()
+		if !sum.IsInt64() {
+			sum.SetInt64(math.MaxInt64)
+		}
+		v.checkKeyRole(1, &client.Operation{ID: "total " + currency, Currency: currency, Amount: sum.Int64()})
+	}
 }

@@ -40,6 +40,21 @@ func (f *File) buildGroup(ctx context.Context, payer *client.Client) (instructio
 	return instructions, group, err
 }
 
+// Prepare returns an all-or-nothing file as a group for a second signature, and records its payments in the journal.
+// Once that group is submitted, Submit on the same file gives the results.
+func (f *File) Prepare(ctx context.Context, payer *client.Client) (client.Operation, error) {
+	instructions, group, err := f.buildGroup(ctx, payer)
+	for _, i := range instructions {
+		if i.consumedAt.Height != 0 || len(i.otherIDs) > 0 {
+			return group, fmt.Errorf("line %d: an identifier of %q already has an outcome", i.Line, i.Operation.ID)
+		}
+	}
+	if err == nil {
+		err = f.recordPayments()
+	}
+	return group, err
+}
+
 // findEarlierResults returns the result of each instruction that has one under any of its IDs, and their count.
 func (r *run) findEarlierResults(ctx context.Context, instructions []*instruction) (results []Result, foundCount int, err error) {
 	results = make([]Result, len(instructions))
@@ -52,8 +67,11 @@ func (r *run) findEarlierResults(ctx context.Context, instructions []*instructio
 				results[index] = result
 				return err
 			}
-			receipt, err := findOutcome(ctx, r.payer, r.file.options.Signer, i.submittedID)
-			if receipt != nil && err == nil {
+			if i.consumedAt.Height == 0 {
+				return nil
+			}
+			receipt, err := r.fetchConsumer(ctx, i.submittedID)
+			if err == nil {
 				results[index], err = r.interpretReceipt(ctx, i, receipt)
 			}
 			return err
@@ -88,7 +106,7 @@ func (r *run) submitGroup(ctx context.Context, handleResult func(*Result)) error
 	}
 	if err == nil && receipt.Result.Outcome == client.OutcomeConflict {
 		// An earlier group had the same IDs with other content. No leg has an outcome, so it was rejected.
-		receipt, err = r.payer.GetOperationStatus(ctx, client.LookupKey{Signer: r.file.options.Signer, ID: group.ID})
+		receipt, err = r.fetchConsumer(ctx, group.ID)
 	}
 	if err == nil && (receipt.Result.Reason == chain.ReasonLegIDUsed || receipt.Operation.Kind == chain.KindGroup &&
 		receipt.Result.Outcome == client.OutcomeSettled && !r.payer.IsSameOperation(r.file.options.Signer, receipt.Operation, group)) {

@@ -14,6 +14,8 @@ type instruction struct {
 	submittedAtMs int64
 	// otherIDs holds the IDs under which the payment may have been paid.
 	otherIDs []string
+	// consumedAt is where a validator says that submittedID is consumed, if validation has asked.
+	consumedAt chain.Position
 	// isKnown means that an earlier import had the same payment. hasLookalike means that it had another one instead, which
 	// the ledger cannot tell from this one without private details.
 	isKnown, hasLookalike bool
@@ -43,6 +45,8 @@ func (i *instruction) appendEncoding(buffer []byte) ([]byte, error) {
 	for _, field := range i.listNumberFields() {
 		w.PutInt64(*field)
 	}
+	w.PutUint64(i.consumedAt.Height)
+	w.PutUint32(uint32(i.consumedAt.Index))
 	w.PutBool(i.isKnown)
 	w.PutBool(i.hasLookalike)
 	w.PutUint32(uint32(len(i.otherIDs)))
@@ -68,6 +72,7 @@ func decodeInstruction(record []byte) (i *instruction, err error) {
 	for _, field := range i.listNumberFields() {
 		*field = r.ReadInt64()
 	}
+	i.consumedAt = chain.Position{Height: r.ReadUint64(), Index: int(r.ReadUint32())}
 	i.isKnown, i.hasLookalike, i.otherIDs = r.ReadBool(), r.ReadBool(), codec.ReadList(r, 1, (*codec.Reader).ReadString8)
 	if r.ReadBool() {
 		i.returned = new(chain.ReadOperation(r))

@@ -180,7 +180,11 @@ func TestPaymentWithANewDateAfterTheRetentionPeriodIsRefused(t *testing.T) {
 	f.moveToAnotherMachine()
 	f.useIndex()
 	requireRefused()
-	require.Empty(t, f.validate(strings.Replace(buildCreditTransfer(later, "<TxId>1</TxId>", ""), "Fee", "Next fee", 1)).Problems)
+	config := f.GetClientConfig(0)
+	config.BatchLifetime = month + 30*time.Second // The chain's clock is ahead by a month.
+	f.options.Client, f.options.Verifier = apitest.NewClient(t, config), config.Verifier
+	next := strings.Replace(buildCreditTransfer(later, "<TxId>1</TxId>"+secondUETR, ""), "Fee", "Next fee", 1)
+	require.Equal(t, "settled", f.importText(next))
 }
 
 func TestNothingSettlesOutsideItsTimes(t *testing.T) {
@@ -278,4 +282,21 @@ func TestAtomicFileSettlesWholeOrNotAtAll(t *testing.T) {
 	outcomes := f.importText(strings.ReplaceAll(buildFile(chain.MaxGroupLegs), "row-", "leg-"))
 	require.Equal(t, chain.MaxGroupLegs, strings.Count(outcomes+",", "settled,"))
 	f.requireCredited(2 + chain.MaxGroupLegs)
+}
+
+func TestPaymentsOutsideTheKeysRoleAreFoundBeforeTheyConsumeTheirIDs(t *testing.T) {
+	f, now := startXMLFixture(t), time.Now()
+	f.options.KeyRole.Limits = []chain.KeyLimit{{Currency: "EUR", MaxAmount: 100, ApprovalThreshold: 2}}
+	require.Contains(t, f.importText(csvHeader+buildRow("a", now, debitAccount, creditAccount, "1.01,EUR")), "outside the limits")
+	require.Contains(t, f.importText(csvHeader+buildRow("a", now, debitAccount, creditAccount, "0.03,EUR")), "a second signature")
+	f.options.IsAtomic = true
+	text := buildFile(3)
+	require.Contains(t, f.importText(text), `"total EUR" needs a second signature`)
+
+	f.options.IsPrepared = true
+	group, err := f.validate(text).Prepare(t.Context(), f.options.Client)
+	require.NoError(t, err)
+	f.CommitBlock(f.SignBatch(0, group))
+	f.options.IsPrepared = false
+	require.Equal(t, "settled earlier, settled earlier, settled earlier", f.importText(text))
 }

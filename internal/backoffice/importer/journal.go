@@ -16,7 +16,7 @@ import (
 )
 
 // maxJournalBatchBytes bounds the memory of one commit.
-const maxJournalBatchBytes = 16 << 20
+const maxJournalBatchBytes = 32 << 20
 
 // Journal remembers for good the identity of each payment that an import was about to submit, under each of its
 // identifiers. It holds no outcomes, and no text but the identifiers. One process at a time has it open.
@@ -79,11 +79,20 @@ func (j *Journal) buildRecord(identifier string, payment *identity) (key, value 
 	} else {
 		w.PutString8(payment.id)
 	}
-	fields := []digest{payment.amount, payment.summary, payment.content, payment.customers, payment.uetr, payment.date}
-	for _, field := range fields {
-		w.PutUint64(uint64(field))
+	w.PutUint8(0) // One bit per digest that is present.
+	maskOffset := len(w.Buffer) - 1
+	for index, field := range payment.listDigests() {
+		if *field != 0 {
+			w.Buffer[maskOffset] |= 1 << index
+			w.PutUint64(uint64(*field))
+		}
 	}
-	return binary.BigEndian.AppendUint64(j.buildPrefix(identifier, payment), uint64(emptyDigest.addTexts(string(w.Buffer)))), w.Buffer
+	suffix := uint32(emptyDigest.addTexts(string(w.Buffer)) >> 32)
+	return binary.BigEndian.AppendUint32(j.buildPrefix(identifier, payment), suffix), w.Buffer
+}
+
+func (i *identity) listDigests() []*digest {
+	return []*digest{&i.amount, &i.summary, &i.content, &i.customers, &i.uetr, &i.date}
 }
 
 // findPayments returns the recorded payments with identifier that can be related to payment.
@@ -91,8 +100,11 @@ func (j *Journal) findPayments(identifier string, payment *identity) (found []id
 	err = j.tree.Ascend(j.buildPrefix(identifier, payment), nil, func(_, value []byte) (bool, error) {
 		r := codec.NewReader(value)
 		earlier := identity{createdAtMs: r.ReadInt64(), id: cmp.Or(r.ReadString8(), strings.ToLower(identifier))}
-		for _, field := range []*digest{&earlier.amount, &earlier.summary, &earlier.content, &earlier.customers, &earlier.uetr, &earlier.date} {
-			*field = digest(r.ReadUint64())
+		mask := r.ReadUint8()
+		for index, field := range earlier.listDigests() {
+			if mask&(1<<index) != 0 {
+				*field = digest(r.ReadUint64())
+			}
 		}
 		found = append(found, earlier)
 		return true, r.Finish()

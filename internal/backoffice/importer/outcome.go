@@ -2,8 +2,6 @@ package importer
 
 import (
 	"context"
-	"errors"
-	"fmt"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
@@ -102,22 +100,15 @@ func (r *run) addHoldEnd(hold *client.Operation, result *Result) error {
 // findEarlierResult returns the result of an instruction that was paid, or may have been, under another ID.
 func (r *run) findEarlierResult(ctx context.Context, i *instruction) (result Result, isFound bool, err error) {
 	for _, id := range i.otherIDs {
-		receipt, err := findOutcome(ctx, r.payer, r.file.options.Signer, id)
+		receipt, err := r.fetchConsumer(ctx, id)
 		if err != nil {
-			return result, false, fmt.Errorf("look up id %q: %w", id, err)
-		}
-		if receipt == nil || receipt.Result.Outcome != client.OutcomeSettled {
-			continue
+			return result, false, err
 		}
 		relation := r.compareWithLedger(i, receipt, id)
-		if relation == relationDifferent {
+		// An outcome under its own ID leaves no doubt.
+		if receipt.Result.Outcome != client.OutcomeSettled || relation == relationDifferent ||
+			relation == relationUnclear && i.consumedAt.Height != 0 {
 			continue
-		}
-		if relation == relationUnclear {
-			// An outcome under its own ID leaves no doubt.
-			if own, err := findOutcome(ctx, r.payer, r.file.options.Signer, i.submittedID); own != nil || err != nil {
-				return result, false, err
-			}
 		}
 		result, err = r.buildResult(i, receipt, relation)
 		return result, true, err
@@ -129,11 +120,8 @@ func (r *run) findEarlierResult(ctx context.Context, i *instruction) (result Res
 func (r *run) interpretReceipt(ctx context.Context, i *instruction, receipt *client.Receipt) (result Result, err error) {
 	if receipt.Result.Outcome == client.OutcomeConflict {
 		// The ledger compares bytes, to which a new export of a paid payment is another payment.
-		if receipt, err = findOutcome(ctx, r.payer, r.file.options.Signer, i.submittedID); receipt == nil && err == nil {
-			err = errors.New("the validator does not know it")
-		}
-		if err != nil {
-			return result, fmt.Errorf("read the operation that consumed id %q: %w", i.submittedID, err)
+		if receipt, err = r.fetchConsumer(ctx, i.submittedID); err != nil {
+			return result, err
 		}
 	}
 	return r.buildResult(i, receipt, r.compareWithLedger(i, receipt, i.submittedID))

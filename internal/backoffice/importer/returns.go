@@ -12,42 +12,33 @@ import (
 	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
 )
 
-// findOutcome returns the receipt of the operation that consumed signer's id, or nil if the ledger knows none.
-func findOutcome(ctx context.Context, reader *client.Client, signer, id string) (*client.Receipt, error) {
-	receipt, err := reader.GetOperationStatus(ctx, client.LookupKey{Signer: signer, ID: id})
-	if _, isUnknown := errors.AsType[*client.PendingError](err); isUnknown {
-		return nil, nil
-	}
-	return receipt, err
-}
-
-// findReturnedPayment sets the payment that a return names, and checks it against all that the return says about it.
-func (v *validator) findReturnedPayment(i *instruction) error {
+// findReturnedPayment sets the payment that a return names, unless that is unknown or contradicts the return.
+func (v *validator) findReturnedPayment(ctx context.Context, i *instruction) (problem string, err error) {
 	stated, refund := i.Original, &i.Operation
 	payer := chain.GetAccountFirm(refund.Credit)
 	for _, id := range []string{stated.UETR, stated.TransactionID} {
 		if chain.ValidateID(id) != nil {
 			continue
 		}
-		receipt, err := findOutcome(v.ctx, v.options.Client, payer, id)
-		if err != nil {
-			return fmt.Errorf("line %d: look up the returned payment: %w", i.Line, err)
-		}
-		if receipt == nil {
+		// Without a creation time, an unknown ID counts as pruned once the chain has forgotten any.
+		receipt, err := v.options.Client.GetOperationStatus(ctx, client.LookupKey{Signer: payer, ID: id, CreatedAtMs: v.nowMs})
+		_, isUnknown := errors.AsType[*client.PendingError](err)
+		if isUnknown && !errors.Is(err, client.ErrStale) || errors.Is(err, client.ErrPruned) {
 			continue
+		} else if err != nil {
+			return "", fmt.Errorf("line %d: look up the returned payment: %w", i.Line, err)
 		}
 		original, _ := receipt.FindOperation(payer, id)
 		details, _ := v.options.Client.GetKeyring().Decrypt(payer, &original) // Unreadable details contradict nothing.
 		if mismatch := describeMismatch(i, receipt.Result, &original, details); mismatch != "" {
-			v.reportProblem(i.Line, "return %q names the payment %q of %s, which %s", refund.ID, id, payer, mismatch)
-		} else {
-			original.Approvals, i.returned = "", &original
+			return fmt.Sprintf("return %q names the payment %q of %s, which %s", refund.ID, id, payer, mismatch), nil
 		}
-		return nil
+		original.Approvals, i.returned = "", &original
+		return "", nil
 	}
-	v.reportProblem(i.Line, "return %q names the payment %q of %s, which the network does not know; a payment can be returned "+
-		"for %v, and after that only paid back as a new one", refund.ID, cmp.Or(stated.UETR, stated.TransactionID), payer, v.retention)
-	return nil
+	return fmt.Sprintf("return %q names the payment %q of %s, which the network does not know; a payment can be "+
+		"returned for %v, and after that only paid back as a new one",
+		refund.ID, cmp.Or(stated.UETR, stated.TransactionID), payer, v.retention), nil
 }
 
 func describeMismatch(i *instruction, result client.Result, original *chain.Operation, details *chain.Details) string {

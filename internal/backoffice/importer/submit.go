@@ -42,6 +42,7 @@ type run struct {
 	submitCtx      context.Context
 	stopSubmitting context.CancelCauseFunc
 	lookups        *semaphore.Weighted
+	blocks         map[uint64]*client.CommittedBlock
 	// indexMutex guards the use of getCurrentIndex and of its result.
 	indexMutex      sync.Mutex
 	getCurrentIndex func() *history.Index
@@ -60,18 +61,15 @@ type submission struct {
 // in the journal, and closes that.
 func (f *File) Submit(ctx context.Context, payer *client.Client, onResult func(*Result) error) (Summary, error) {
 	summary := Summary{Outcomes: make(map[string]int)}
-	if f.ProblemCount > 0 {
-		return summary, fmt.Errorf("the file has %d problems, so nothing was submitted", f.ProblemCount)
-	}
 	start, err := payer.GetCommit(ctx, 0)
-	if journal := f.options.Journal; err == nil && journal != nil {
-		err = errors.Join(journal.storeRecords(f.journalRecords), journal.Close())
-		f.options.Journal = nil
+	if err == nil {
+		err = f.recordPayments()
 	}
 	if err != nil {
 		return summary, fmt.Errorf("nothing was submitted: %w", err)
 	}
 	r := &run{file: f, payer: payer, startHeight: start.Header.Height, lookups: semaphore.NewWeighted(maxLookups)}
+	r.blocks = make(map[uint64]*client.CommittedBlock)
 	r.submitCtx, r.stopSubmitting = context.WithCancelCause(ctx)
 	defer r.stopSubmitting(nil)
 	if r.getCurrentIndex = func() *history.Index { return nil }; f.options.OpenCurrentIndex != nil {
@@ -101,6 +99,18 @@ func (f *File) Submit(ctx context.Context, payer *client.Client, onResult func(*
 	}
 	summary.StopCause = context.Cause(r.submitCtx)
 	return summary, errors.Join(err, handlerErr)
+}
+
+// recordPayments precedes whatever lets a payment execute.
+func (f *File) recordPayments() error {
+	journal := f.options.Journal
+	if f.ProblemCount > 0 {
+		return fmt.Errorf("the file has %d problems", f.ProblemCount)
+	} else if journal == nil {
+		return nil
+	}
+	f.options.Journal = nil
+	return errors.Join(journal.storeRecords(f.journalRecords), journal.Close())
 }
 
 func (r *run) submitEach(ctx context.Context, handleResult func(*Result)) (readErr error) {
@@ -150,7 +160,12 @@ func (r *run) explainFailure(i *instruction, err error, outcome string) Result {
 
 func (r *run) startSubmission(ctx context.Context, s *submission) {
 	if len(s.otherIDs) == 0 {
-		r.sendOperation(ctx, s)
+		if receipt := r.readConsumer(s.instruction); receipt != nil {
+			result, err := r.interpretReceipt(ctx, s.instruction, receipt)
+			r.finish(s, result, err, OutcomePending)
+		} else {
+			r.sendOperation(ctx, s)
+		}
 	} else if err := r.lookups.Acquire(r.submitCtx, 1); err != nil {
 		r.finish(s, Result{}, err, OutcomeNotSubmitted)
 	} else {

@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -134,4 +137,25 @@ func TestOpenFileDoesNotModifyAForeignFile(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, text, string(data))
 	}
+}
+
+func TestOnlyLinesThatMoveMoneyAreCreditsOrDebits(t *testing.T) {
+	network := apitest.Start(t, apitest.Options{})
+	accepted := client.NewHold("firm-000/account-0", "firm-001/account-0", 500, "EUR", time.Hour)
+	rejected := client.NewHold("firm-000/account-0", "firm-001/account-0", 70, "EUR", time.Hour)
+	accepted.ID, rejected.ID = "first", "second"
+	accept, acceptErr := client.NewAccept(accepted)
+	reject, rejectErr := client.NewReject(rejected)
+	refund, refundErr := client.NewReturn(accepted, 200)
+	require.NoError(t, errors.Join(acceptErr, rejectErr, refundErr))
+	block := network.CommitBlock(network.SignBatch(0, accepted, rejected), network.SignBatch(1, accept, reject, refund))
+	var descriptions []string
+	for _, entry := range client.ListEntries(block, "firm-001") {
+		line := NewLine(&entry, client.Currency{Code: "EUR", Decimals: 2})
+		descriptions = append(descriptions, strings.Join([]string{line.Type, line.Kind, line.Amount, line.HeldAmount, line.OriginalID}, ","))
+	}
+	require.Equal(t, []string{
+		"hold,hold,0.00,5.00,", "hold,hold,0.00,0.70,", "credit,accept,5.00,5.00,first", "release,reject,0.00,0.70,second",
+		"debit,return,-2.00,,first",
+	}, descriptions)
 }
