@@ -25,10 +25,10 @@ const latencyGCPercent = 150
 
 type latencyCommand struct {
 	sim.LatencyOptions
-	topologyName              string
-	seedCount                 uint64
-	workerCount               int
-	printTimeline, printTrace bool
+	topologyName                           string
+	seedCount                              uint64
+	workerCount                            int
+	printTimeline, printEvents, printTrace bool
 	// A zero limit is not checked.
 	maxP99, maxLatency, maxCommitGap time.Duration
 }
@@ -72,6 +72,7 @@ func newLatencyCommand() *cobra.Command {
 	flags.DurationVar(&c.maxLatency, "max-latency", 0, "fail a seed with a slower covered transfer")
 	flags.DurationVar(&c.maxCommitGap, "max-commit-gap", 0, "fail a seed with a longer time between commits")
 	flags.BoolVar(&c.printTimeline, "timeline", false, "print each second's latency, heights and faults")
+	flags.BoolVar(&c.printEvents, "events", false, "print how often honest validators reported each kind of event")
 	flags.BoolVar(&c.printTrace, "trace", false, "print every fault, frame, commit and log line of one seed")
 	return command
 }
@@ -139,6 +140,9 @@ func (c *latencyCommand) checkResult(result *sim.LatencyResult) error {
 }
 
 func (c *latencyCommand) printResult(output io.Writer, seed uint64, result *sim.LatencyResult) {
+	if c.printEvents {
+		printCounts(output, result.EventCounts)
+	}
 	if c.printTimeline {
 		fmt.Fprintf(output, "%6s %7s %7s %7s %7s  %s\n", "second", "p50", "max", "heights", "rounds+", "faults")
 		for offset, second := range result.Timeline {

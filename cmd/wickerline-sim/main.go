@@ -103,10 +103,8 @@ func runSeeds(o options, output io.Writer) error {
 		})
 	}
 	workers.Wait()
-	for _, name := range slices.Sorted(maps.Keys(total.coverage)) {
-		if o.printCoverage {
-			_, _ = fmt.Fprintf(output, "%10d  %s\n", total.coverage[name], name)
-		}
+	if o.printCoverage {
+		printCounts(output, total.coverage)
 	}
 	_, _ = fmt.Fprintf(output, "%d seeds, %d blocks and %.1f simulated hours in %v; slowest recovery %.1f s (seed %d)\n",
 		total.seedCount, total.blockCount, total.simulatedTime.Hours(), time.Since(start).Round(time.Second), total.maxRecoveryTime.Seconds(), total.slowestSeed)
@@ -114,4 +112,10 @@ func runSeeds(o options, output io.Writer) error {
 		return fmt.Errorf("%d seeds broke a guarantee; replay one with --seed SEED --trace", total.violationCount)
 	}
 	return nil
+}
+
+func printCounts(output io.Writer, counts map[string]int) {
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		_, _ = fmt.Fprintf(output, "%10d  %s\n", counts[name], name)
+	}
 }

@@ -120,13 +120,18 @@ func (p *process) attack() {
 
 // signBallot signs with the firm's key at the ballot's height, without any signing log.
 func (m *machine) signBallot(ballot chain.Ballot) chain.Vote {
-	epoch := m.cluster.history.getEpoch(ballot.Height)
-	index, isMember := epoch.FindValidator(m.name)
-	key := listConsensusKeys(m.name)[0]
-	if isMember {
-		key = fakeKey(epoch.Validators[index].ConsensusKey)
-	}
+	key, index := m.findConsensusKey(ballot.Height)
 	return chain.Vote{Ballot: ballot, Validator: index, Signature: key.Sign(ballot.BuildMessage(m.cluster.chainID))}
+}
+
+// findConsensusKey returns the firm's key and index at height.
+func (m *machine) findConsensusKey(height uint64) (key fakeKey, index int) {
+	epoch := m.cluster.history.getEpoch(height)
+	index, isMember := epoch.FindValidator(m.name)
+	if !isMember {
+		return listConsensusKeys(m.name)[0], index
+	}
+	return fakeKey(epoch.Validators[index].ConsensusKey), index
 }
 
 func (p *process) injectMessages(firm int, messages ...wire.Message) {

@@ -86,7 +86,20 @@ func (p *process) corruptProposal(to *machine, proposal *wire.Proposal) *wire.Pr
 	if quorum != nil {
 		ballot.ValidRound = quorum.Round
 	}
-	return &wire.Proposal{Vote: p.signBallot(ballot), CompactBlock: wire.NewCompactBlock(manifest), Quorum: quorum}
+	changed := *proposal
+	changed.Vote.Ballot, changed.CompactBlock, changed.Quorum = ballot, wire.NewCompactBlock(manifest), quorum
+	return p.signProposal(changed)
+}
+
+// signProposal replaces the signatures of an altered proposal of this firm.
+func (m *machine) signProposal(proposal wire.Proposal) *wire.Proposal {
+	proposal.Vote = m.signBallot(proposal.Vote.Ballot)
+	if proposal.Authorization != nil {
+		key, _ := m.findConsensusKey(proposal.Vote.Height)
+		signature := key.Sign(proposal.CompactBlock.BuildMessage())
+		proposal.Authorization = &wire.Authorization{Signature: signature, Skip: proposal.Authorization.Skip}
+	}
+	return &proposal
 }
 
 var invalidations = []func(*chain.Manifest){

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"crypto/sha256"
 
 	"github.com/wickerline/wickerline/chain"
@@ -31,7 +32,10 @@ func (fakeVerifier) VerifyEach(checks []chain.SignatureCheck) []bool {
 	return validity
 }
 
-// observedKey is a replica's consensus key. It reports each signature.
+// ballotTag starts the signed bytes of every ballot.
+var ballotTag = bytes.SplitAfter(chain.Ballot{}.BuildMessage(chain.Hash{}), []byte{0})[0]
+
+// observedKey is a replica's consensus key. It reports each signature on a ballot.
 type observedKey struct {
 	fakeKey
 	onSign func(message []byte, signature chain.Signature)
@@ -39,6 +43,8 @@ type observedKey struct {
 
 func (k observedKey) Sign(message []byte) chain.Signature {
 	signature := k.fakeKey.Sign(message)
-	k.onSign(message, signature)
+	if bytes.HasPrefix(message, ballotTag) {
+		k.onSign(message, signature)
+	}
 	return signature
 }

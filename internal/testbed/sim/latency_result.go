@@ -37,18 +37,9 @@ func FormatLatency(latency time.Duration) string {
 }
 
 func (l Latency) String() string {
-	return fmt.Sprintf(
-		"p50 %s, p99 %s, max %s ms (%s at %.1f s); %d rows, %d pending",
-		FormatLatency(l.P50),
-		FormatLatency(
-			l.P99,
-		),
-		FormatLatency(l.Max),
-		l.SlowestFirm,
-		l.SlowestOffset.Seconds(),
-		l.RowCount,
-		l.PendingCount,
-	)
+	p50, p99, worst := FormatLatency(l.P50), FormatLatency(l.P99), FormatLatency(l.Max)
+	return fmt.Sprintf("p50 %s, p99 %s, max %s ms (%s at %.1f s); %d rows, %d pending",
+		p50, p99, worst, l.SlowestFirm, l.SlowestOffset.Seconds(), l.RowCount, l.PendingCount)
 }
 
 func computeLatency(rows []latencyRow, isIncluded func(latencyRow) bool) (l Latency) {
@@ -89,13 +80,16 @@ type LatencyResult struct {
 	HeightCount, HonestHeightCount, FailedRoundCount int
 	// The costs cover the whole run, with its start. MaxCores is the processor use of the busiest process.
 	FramesPerHeight, CrossSiteBytesPerSecond, MaxCores float64
-	Timeline                                           []TimelineSecond
+	// EventCounts counts the events of the honest validators during the workload, by type.
+	EventCounts map[string]int
+	Timeline    []TimelineSecond
 }
 
 func (r *latencyRun) buildResult() *LatencyResult {
 	duration := time.Duration(r.workload.DurationMs) * time.Millisecond
 	result := &LatencyResult{
-		Violation: r.violation, Timeline: make([]TimelineSecond, (duration+time.Second-1)/time.Second),
+		Violation: r.violation, EventCounts: r.cluster.coverage,
+		Timeline:                make([]TimelineSecond, (duration+time.Second-1)/time.Second),
 		FramesPerHeight:         float64(r.frameCount) / float64(max(1, r.history.getHeight())),
 		CrossSiteBytesPerSecond: float64(r.mesh.crossSiteBytes) / r.now.Seconds(),
 	}

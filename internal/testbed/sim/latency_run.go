@@ -194,6 +194,7 @@ func (r *latencyRun) submitTransfer(operation chain.Operation, row int) {
 }
 
 func (r *latencyRun) playWorkload() {
+	clear(r.cluster.coverage)
 	for _, fault := range r.workload.Faults {
 		r.scheduleAfter(time.Duration(fault.OffsetMs)*time.Millisecond, func() { r.applyFault(fault) })
 	}

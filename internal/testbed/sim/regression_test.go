@@ -62,9 +62,11 @@ func TestLateRoundsDoNotDependOnRelays(t *testing.T) {
 	s.waitForBlocks(1, 4*config.oneWayDelays[0][1])
 }
 
-func TestProposerIsScheduledAgainAfterItsRoundFails(t *testing.T) {
+func TestProposerIsScheduledAgainAfterItsRoundFailsUnderProtocol1(t *testing.T) {
 	t.Parallel()
-	s := startScenario(t, newConfig(5, 7, 3))
+	config := newConfig(5, 7, 3)
+	config.parameters.ProtocolVersion = chain.ProtocolV1
+	s := startScenario(t, config)
 	undo := s.hide(func(_ *machine, vote chain.Vote) bool { return vote.Step == chain.StepPropose && vote.Validator == 0 })
 	getLastHeader := func() *chain.Header { return s.history.blocks[len(s.history.blocks)-1].Header }
 	s.waitUntil("it is reported unfit", recoveryTimeout, func() bool { return getLastHeader().Absent.Has(0) })

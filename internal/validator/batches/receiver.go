@@ -54,7 +54,7 @@ type receivedMessage struct {
 	err     error
 }
 
-// decodeBatches keeps the well-formed batches. A relay forwards what it has not checked, so one bad
+// decodeBatches keeps the well-formed batches. A relay of release 0.1.0 forwards what it has not checked, so one bad
 // batch does not discard the others.
 func (m *receivedMessage) decodeBatches(chainID chain.Hash) {
 	for _, encoded := range m.message.Encoded {
@@ -162,11 +162,8 @@ func (r *Receiver) verifyBatches(view component.View) {
 		len(r.unverified) < verifyBatchCount && !r.env.HasReached(view.Now, r.unverifiedSince+verifyDelay)) {
 		return
 	}
-	batches, checks := r.unverified, make([]chain.SignatureCheck, len(r.unverified))
+	batches, checks := r.unverified, listChecks(r.unverified)
 	r.unverified = nil
-	for index, batch := range batches {
-		checks[index] = batch.GetSignatureCheck()
-	}
 	if isUrgent {
 		r.admitBatches(view, batches, r.env.Verifier.VerifyEach(checks))
 		return
@@ -206,29 +203,39 @@ func (r *Receiver) rejectBatch(now time.Duration, batch unverifiedBatch) {
 	batch.sender.RejectMessage(now, fmt.Errorf("batch of %s has an invalid signature", batch.Signer))
 }
 
-// CanRelay reports whether message may be passed on. It checks a suspect's bundle at once, so that the
-// next hop does not blame this validator.
-func (r *Receiver) CanRelay(view component.View, sender *peers.Peer, message *wire.Batches) bool {
-	if !sender.IsSuspect(view.Now) {
-		return true
+// SelectRelayable verifies the batches of message at once, and returns those that the pool then holds, or nil. No
+// honest validator passes on an invalid batch, so the next hop can blame the peer that sends one.
+func (r *Receiver) SelectRelayable(view component.View, sender *peers.Peer, message *wire.Batches) *wire.Batches {
+	received := &receivedMessage{sender: sender, message: message}
+	if received.decodeBatches(r.env.ChainID); received.err != nil {
+		sender.RejectMessage(view.Now, received.err)
 	}
-	if sender.BatchChecks.IsSpent(view.Now) {
-		return false
-	}
-	var checks []chain.SignatureCheck
-	isChecked := map[chain.Hash]bool{}
-	for _, encoded := range message.Encoded {
-		batch, err := chain.DecodeBatch(encoded)
-		if err != nil || batch.ChainID != r.env.ChainID || r.unverifiedIDs[batch.ID] {
-			return false // Repeating a queued batch must not cause further checks.
-		}
-		if r.canPool(view, batch) && !isChecked[batch.ID] {
-			checks, isChecked[batch.ID] = append(checks, batch.GetSignatureCheck()), true
+	var unverified []unverifiedBatch
+	isListed, isDeferred := map[chain.Hash]bool{}, r.pool.shouldDefer(message.CountBytes())
+	for _, batch := range received.batches {
+		if !isListed[batch.ID] && r.shouldVerify(view, sender, batch) {
+			unverified, isListed[batch.ID] = append(unverified, unverifiedBatch{batch, sender, isDeferred}), true
 		}
 	}
-	isValid := !slices.Contains(r.env.Verifier.VerifyEach(checks), false)
-	if !isValid {
-		sender.BatchChecks.ChargeChecks(view.Now, 2*len(checks))
+	if len(unverified) > 0 {
+		r.admitBatches(view, unverified, r.env.Verifier.VerifyEach(listChecks(unverified)))
 	}
-	return isValid
+	relayable := new(wire.Batches)
+	for _, batch := range received.batches {
+		if r.pool.mempool.Get(batch.ID) != nil {
+			relayable.Encoded = append(relayable.Encoded, batch.Encoded)
+		}
+	}
+	if len(relayable.Encoded) == 0 {
+		return nil
+	}
+	return relayable
+}
+
+func listChecks(batches []unverifiedBatch) []chain.SignatureCheck {
+	checks := make([]chain.SignatureCheck, len(batches))
+	for index, batch := range batches {
+		checks[index] = batch.GetSignatureCheck()
+	}
+	return checks
 }

@@ -2,118 +2,123 @@ package consensus
 
 import (
 	"math/bits"
-	"slices"
 
 	"github.com/wickerline/wickerline/chain"
 )
 
 const (
-	// AbsenceHeaderCount is the number of consecutive headers whose majority excludes a validator.
-	AbsenceHeaderCount = 3
-	// FilteredRoundCount is the number of rounds that honour exclusions. Later rounds rotate over
-	// all validators, so that biased headers cannot stop the chain.
+	// FilteredRoundCount is the number of rounds whose proposer can be replaced. Later rounds rotate over all
+	// validators, so that no wrong view of who is down can stop the chain.
 	FilteredRoundCount = 3
+	// MaxRank is the rank of a round's last candidate. The scheduled proposer has rank 0.
+	MaxRank = 15
 
-	goldenRatio = 0x9E3779B97F4A7C15 // 2^64 divided by the golden ratio.
+	// ranksPerSite consecutive candidates of a round are from one site.
+	ranksPerSite = 2
+	goldenRatio  = 0x9E3779B97F4A7C15 // 2^64 divided by the golden ratio.
+	// lapsPerRound keeps round 1 from reusing the proposer of the next height.
+	lapsPerRound = 7919
+	// Every lapsPerPhase laps, each site's sequence moves by a new pseudorandom phase. Otherwise the same
+	// validators would always follow each other.
+	lapsPerPhase = 64
 )
 
-// Schedule chooses the proposers of one height.
+// Schedule chooses the proposers of one height. Under protocol 2 it depends on the epoch and the height alone, so
+// nothing that a validator proposes or signs changes it.
 //
-// The validators lie on a circle in site order, each with an arc proportional to its stake.
-// Consecutive heights and rounds advance around the circle by one equal step per site, and each lap
-// starts at the next offset of a low-discrepancy sequence. Proposals are therefore shared in
-// proportion to stake and move to a neighbouring site, without any state carried between heights.
+// The validators lie on a circle in site order, each with an arc proportional to its stake. Consecutive heights and
+// rounds advance around the circle by one equal step per site, and each lap takes the next offset within the step
+// from a low-discrepancy sequence. Proposals are therefore shared in proportion to stake and move to a neighbouring
+// site. Each of the first rounds has further candidates, in the same way, who may propose with a skip certificate.
 type Schedule struct {
 	height   uint64
 	epoch    *chain.Epoch
 	excluded chain.Bitmap
 }
 
-// NewSchedule returns the schedule for height. headers are the AbsenceHeaderCount committed headers
-// that end at height minus the pipeline depth, or fewer near genesis. At most one third of stake is
-// excluded, so honest validators always keep a share of the first rounds.
+// NewSchedule returns the schedule for height. Only protocol 1 reads headers: the AbsenceHeaderCount committed
+// headers that end at height minus the pipeline depth, or fewer near genesis.
 func NewSchedule(height uint64, epoch *chain.Epoch, headers []*chain.Header) Schedule {
 	schedule := Schedule{height: height, epoch: epoch}
-	var excludedStake uint64
-	for index, validator := range epoch.Validators {
-		reportCount := 0
-		for _, header := range headers {
-			if header.Absent.Has(index) && header.EpochHash == epoch.GetHash() {
-				reportCount++
-			}
-		}
-		if 2*reportCount > AbsenceHeaderCount && !epoch.ExceedsOneThird(excludedStake+validator.Stake) {
-			schedule.excluded.Set(index)
-			excludedStake += validator.Stake
-		}
+	if !epoch.Parameters.UsesProtocolV2() {
+		schedule.excluded = computeExcludedV1(epoch, headers)
 	}
 	return schedule
 }
 
-// CountNewcomerHeights returns how many heights a new validator is excluded for. It may still be catching
-// up, and headers can exclude it only after that many heights of its epoch.
-func CountNewcomerHeights(pipelineDepth uint64) uint64 {
-	return 2*pipelineDepth + AbsenceHeaderCount - 1
-}
-
-// ExcludeNewcomers also excludes the validators that are not in earlier, the epoch of
-// CountNewcomerHeights ago, while the excluded stake stays within one third.
-func (s Schedule) ExcludeNewcomers(earlier *chain.Epoch) Schedule {
-	if earlier.Number == s.epoch.Number {
-		return s
-	}
-	excludedStake, _ := s.epoch.SumStake(s.excluded)
-	s.excluded = slices.Clone(s.excluded)
-	for index, validator := range s.epoch.Validators {
-		if _, wasMember := earlier.FindValidator(validator.Name); !wasMember && !s.excluded.Has(index) && !s.epoch.ExceedsOneThird(excludedStake+validator.Stake) {
-			s.excluded.Set(index)
-			excludedStake += validator.Stake
-		}
-	}
+// MoveTo returns the schedule of another height of the epoch. Under protocol 1 that is a prediction.
+func (s Schedule) MoveTo(height uint64) Schedule {
+	s.height = height
 	return s
 }
 
-// GetExcluded returns the validators that the first rounds skip.
-func (s Schedule) GetExcluded() chain.Bitmap { return s.excluded }
+// GetProposer returns the index of the scheduled proposer of round.
+func (s Schedule) GetProposer(round int32) int { return s.GetCandidate(round, 0) }
 
-// GetProposer returns the index of the proposer of round.
-func (s Schedule) GetProposer(round int32) int {
-	candidates := make([]int, 0, len(s.epoch.Validators))
-	var siteCount, totalStake uint64
-	for site := range s.epoch.Sites {
-		previousLength := len(candidates)
-		for _, index := range s.epoch.GetSiteMembers(site) {
-			if round >= FilteredRoundCount || !s.excluded.Has(index) {
-				candidates = append(candidates, index)
-				totalStake += s.epoch.Validators[index].Stake
-			}
-		}
-		if len(candidates) > previousLength {
-			siteCount++
-		}
+// GetMaxRank returns the highest rank of round's candidates.
+func (s Schedule) GetMaxRank(round int32) int {
+	if round >= FilteredRoundCount || !s.epoch.Parameters.UsesProtocolV2() {
+		return 0
 	}
-	// A different lap per round keeps round 1 from reusing the proposer of the next height.
-	const lapsPerRound = 7919
-	slot := s.height + uint64(round)
-	offset := (slot/siteCount + uint64(round)*lapsPerRound) * goldenRatio
-	fraction, _ := bits.Div64(slot%siteCount, offset, siteCount)
-	if round >= FilteredRoundCount {
+	return MaxRank
+}
+
+// GetCandidate returns the index of the validator with rank, from 0 to GetMaxRank, in round. One validator may have
+// several ranks.
+func (s Schedule) GetCandidate(round int32, rank int) int {
+	switch {
+	case round >= FilteredRoundCount:
 		// Steps by site can resonate with the laps and return to one validator for many rounds.
-		fraction = slot * goldenRatio
+		return findValidator(s.epoch, nil, (s.height+uint64(round))*goldenRatio)
+	case !s.epoch.Parameters.UsesProtocolV2():
+		return s.getEarlyProposerV1(round)
 	}
-	point, _ := bits.Mul64(fraction, totalStake)
-	for _, index := range candidates {
-		stake := s.epoch.Validators[index].Stake
-		if point < stake {
-			return index
+	siteCount := uint64(len(s.epoch.Sites))
+	step := s.height + uint64(round)
+	lap := step / siteCount
+	phase := mixBits(lap/lapsPerPhase*siteCount + step%siteCount)
+	offset := phase + (lap+uint64(round)*lapsPerRound+uint64(rank))*goldenRatio
+	return findValidator(s.epoch, nil, computeFraction(step+uint64(rank/ranksPerSite), siteCount, offset))
+}
+
+// IsCandidate reports whether validator has any rank in round.
+func (s Schedule) IsCandidate(round int32, validator int) bool {
+	for rank := range s.GetMaxRank(round) + 1 {
+		if s.GetCandidate(round, rank) == validator {
+			return true
 		}
-		point -= stake
+	}
+	return false
+}
+
+// computeFraction returns, in units of 2^-64, the point on the circle at offset within step of stepCount.
+func computeFraction(step, stepCount, offset uint64) uint64 {
+	fraction, _ := bits.Div64(step%stepCount, offset, stepCount)
+	return fraction
+}
+
+// findValidator returns the validator at fraction of the circle of those that are not excluded.
+func findValidator(epoch *chain.Epoch, excluded chain.Bitmap, fraction uint64) int {
+	excludedStake, _ := epoch.SumStake(excluded)
+	point, _ := bits.Mul64(fraction, epoch.GetTotalStake()-excludedStake)
+	for site := range epoch.Sites {
+		for _, index := range epoch.GetSiteMembers(site) {
+			if excluded.Has(index) {
+				continue
+			}
+			if point < epoch.Validators[index].Stake {
+				return index
+			}
+			point -= epoch.Validators[index].Stake
+		}
 	}
 	panic("consensus: proposer point exceeds the total stake")
 }
 
-// MoveTo returns the schedule of another height under the same exclusions, as a prediction.
-func (s Schedule) MoveTo(height uint64) Schedule {
-	s.height = height
-	return s
+// mixBits is the output function of the SplitMix64 generator.
+func mixBits(value uint64) uint64 {
+	value *= goldenRatio
+	value = (value ^ value>>30) * 0xBF58476D1CE4E5B9
+	value = (value ^ value>>27) * 0x94D049BB133111EB
+	return value ^ value>>31
 }

@@ -7,16 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/validator/consensus"
 )
-
-func buildHeaders(epoch *chain.Epoch, absentLists ...[]int) (headers []*chain.Header) {
-	for _, absent := range absentLists {
-		headers = append(headers, &chain.Header{EpochHash: epoch.GetHash(), Absent: buildGroup(chain.Ballot{}, absent...).Signers})
-	}
-	return headers
-}
 
 func TestProposalsAreProportionalToStakeOverHeightsAndOverRounds(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
@@ -47,29 +39,6 @@ func TestConsecutiveHeightsAndFirstRoundsVisitEqualSitesInOrder(t *testing.T) {
 	}
 }
 
-func TestExclusionNeedsMajorityOfHeadersOfSameEpoch(t *testing.T) {
-	epoch := buildEpoch(t, 2, slices.Repeat([]int{1}, 9))
-	headers := buildHeaders(epoch, []int{1, 2, 3}, []int{2, 3}, []int{3, 4})
-	require.Equal(t, []int{2, 3}, slices.Collect(consensus.NewSchedule(9, epoch, headers).GetExcluded().IterateIndexes()))
-	headers[0].EpochHash = chain.Hash{}
-	require.Equal(t, []int{3}, slices.Collect(consensus.NewSchedule(9, epoch, headers).GetExcluded().IterateIndexes()))
-}
-
-func TestHeadersExcludeAtMostOneThirdAndOnlyFromFirstRounds(t *testing.T) {
-	epoch := buildEpoch(t, 3, slices.Repeat([]int{1}, 6))
-	everyone := []int{0, 1, 2, 3, 4, 5}
-	headers := buildHeaders(epoch, everyone, everyone, everyone)
-	for height := uint64(1); height < 100; height++ {
-		schedule := consensus.NewSchedule(height, epoch, headers)
-		require.Equal(t, []int{0, 1}, slices.Collect(schedule.GetExcluded().IterateIndexes()))
-		for round := range int32(consensus.FilteredRoundCount) {
-			require.False(t, schedule.GetExcluded().Has(schedule.GetProposer(round)))
-			lateRound := round + consensus.FilteredRoundCount
-			require.Equal(t, consensus.NewSchedule(height, epoch, nil).GetProposer(lateRound), schedule.GetProposer(lateRound))
-		}
-	}
-}
-
 // With one third of stake down, in one contiguous arc or spread over all sites, a running proposer
 // must follow within a few rounds for every number of sites.
 func TestFaultyThirdHoldsFewConsecutiveRounds(t *testing.T) {
@@ -96,10 +65,36 @@ func TestFaultyThirdHoldsFewConsecutiveRounds(t *testing.T) {
 	}
 }
 
-func TestNewcomersAreExcludedWithinOneThirdOfStake(t *testing.T) {
-	earlier, epoch := buildEpoch(t, 2, slices.Repeat([]int{1}, 5)), buildEpoch(t, 2, slices.Repeat([]int{1}, 9))
-	earlier.Number++
-	schedule := consensus.NewSchedule(9, epoch, buildHeaders(epoch, []int{1}, []int{1}))
-	require.Equal(t, []int{1, 5, 6}, slices.Collect(schedule.ExcludeNewcomers(earlier).GetExcluded().IterateIndexes()))
-	require.Equal(t, []int{1}, slices.Collect(schedule.ExcludeNewcomers(epoch).GetExcluded().IterateIndexes()))
+func TestHeadersChangeNothingUnderProtocol2(t *testing.T) {
+	epoch := buildEpoch(t, 3, slices.Repeat([]int{1}, 9))
+	headers := buildHeaders(epoch, []int{1, 2, 3}, []int{1, 2, 3}, []int{1, 2, 3})
+	for height := uint64(1); height < 100; height++ {
+		require.Equal(t, consensus.NewSchedule(height, epoch, nil), consensus.NewSchedule(height, epoch, headers))
+	}
+}
+
+func TestFirstSubstituteIsInTheSameSiteAndTheNextOnesFollowTheCircle(t *testing.T) {
+	epoch := buildEpoch(t, 6, slices.Repeat([]int{1}, 120))
+	for height := uint64(1); height < 500; height++ {
+		schedule := consensus.NewSchedule(height, epoch, nil)
+		require.NotEqual(t, schedule.GetCandidate(0, 0), schedule.GetCandidate(0, 1))
+		for rank := range consensus.MaxRank + 1 {
+			site := (epoch.GetSiteIndex(schedule.GetProposer(0)) + rank/2) % 6
+			require.Equal(t, site, epoch.GetSiteIndex(schedule.GetCandidate(0, rank)))
+		}
+	}
+}
+
+// Under protocol 1, the firms with equal indexes in their sites always propose six blocks in a row.
+func TestOneFirmOfEachSiteRarelyProposesThreeBlocksInARow(t *testing.T) {
+	const heightCount = 50_000
+	epoch, runLength, longRunCount := buildEpoch(t, 6, slices.Repeat([]int{1}, 120)), 0, 0
+	for height := range uint64(heightCount) {
+		if runLength++; consensus.NewSchedule(height, epoch, nil).GetProposer(0)/6 != 2 {
+			runLength = 0
+		} else if runLength == 3 {
+			longRunCount++
+		}
+	}
+	require.Less(t, longRunCount, heightCount/1000)
 }

@@ -109,6 +109,17 @@ type (
 		Height           uint64
 		Hash, ParentHash chain.Hash
 	}
+	// ProposerSkipped reports a certificate that lets another candidate propose in place of the scheduled one.
+	ProposerSkipped struct {
+		Height uint64
+		Round  int32
+		Name   string
+	}
+	// ProposerPenalized reports a validator that this one skips for Duration, because its turns were late or failed.
+	ProposerPenalized struct {
+		Name     string
+		Duration time.Duration
+	}
 	// BlockInvalid reports a proposed block that breaks a validity rule.
 	BlockInvalid struct {
 		Height uint64

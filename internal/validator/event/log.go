@@ -53,6 +53,10 @@ func Log(logger *slog.Logger, reported Event) {
 			logger.Info("height needed several rounds", "height", e.Height, "round", e.Round,
 				"first_proposer", e.FirstProposer)
 		}
+	case ProposerSkipped:
+		logger.Debug("proposer skipped", "height", e.Height, "round", e.Round, "proposer", e.Name)
+	case ProposerPenalized:
+		logger.Info("proposer was late or failed, and is skipped", "proposer", e.Name, "duration", e.Duration)
 	case BlockInvalid:
 		logger.Warn("invalid block", "height", e.Height, "block", e.Hash, "error", e.Err)
 	case Equivocation:

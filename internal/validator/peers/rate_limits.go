@@ -17,8 +17,6 @@ const (
 	wasteBurst      = time.Second
 	// faultPenalty is the charge for an invalid first-hand signature, which proves its sender faulty.
 	faultPenalty = 10 * time.Second
-	// suspectDuration is how long after a rejected message a peer's batches are verified before they are relayed.
-	suspectDuration = time.Minute
 )
 
 // CheckBudget limits the signature checks that a peer may cause in vain.
@@ -35,8 +33,8 @@ func (b *CheckBudget) ChargeChecks(now time.Duration, checkCount int) {
 // RateLimits is a peer's use of this validator's resources.
 //
 // Signature checks that fail or add nothing are charged to the peer that caused them, and a peer whose
-// budget is spent is ignored. Relays forward unverified content, so a faulty member can spend an honest
-// peer's budgets for that. It cannot spend the first-hand budget, which covers what the peer has signed
+// budget is spent is ignored. A relay of release 0.1.0 forwards unverified content, and a newer one may verify with
+// a guessed epoch, so relayed content has a budget of its own. The first-hand budget covers what the peer has signed
 // or verified itself, and liveness needs only first-hand messages. See journal/peer-budgets.md.
 type RateLimits struct {
 	env      *component.Environment
@@ -47,7 +45,6 @@ type RateLimits struct {
 	// MissingBatchChecks covers only the batches that a proposed block lacks, so fetching outlasts BatchChecks.
 	BatchChecks, MissingBatchChecks CheckBudget
 
-	suspectUntil     time.Duration
 	nextRejectionLog time.Duration
 	// hintDebtUntil is when the peer's wrong hints are forgiven, and lastWrongHint when the last one arrived.
 	hintDebtUntil, lastWrongHint time.Duration
@@ -82,12 +79,8 @@ func (l *RateLimits) RejectMessage(now time.Duration, err error) {
 	if !isThrottled {
 		l.nextRejectionLog = now + component.TickInterval
 	}
-	l.suspectUntil = now + suspectDuration
 	l.env.Emit(event.MessageRejected{Peer: l.peerName, Err: err, IsThrottled: isThrottled})
 }
-
-// IsSuspect reports whether a message of the peer was rejected recently.
-func (l *RateLimits) IsSuspect(now time.Duration) bool { return now < l.suspectUntil }
 
 // Source is the peer that delivered a proposal, votes or evidence, and whether it vouches for them.
 type Source struct {

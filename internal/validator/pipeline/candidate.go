@@ -162,8 +162,8 @@ func (a assembler) checkBlock(state *heightState, c *candidate, parent commitlog
 	switch {
 	case header.ChainID != a.env.ChainID || header.Height != state.height || header.EpochHash != state.epoch.GetHash():
 		return errors.New("header names another chain, height or epoch")
-	case header.Round < 0 || header.Proposer != state.schedule.GetProposer(header.Round):
-		return fmt.Errorf("validator %d is not the proposer of round %d", header.Proposer, header.Round)
+	case header.Round < 0 || !state.schedule.IsCandidate(header.Round, header.Proposer):
+		return fmt.Errorf("validator %d is no proposer of round %d", header.Proposer, header.Round)
 	case header.TimeMs < getEarliestChildTime(parent, parameters):
 		return fmt.Errorf("time %d ms is too soon after the parent's %d ms", header.TimeMs, parent.TimeMs)
 	case !isAbsentInRange:

@@ -19,7 +19,7 @@ func (p *Pipeline) HandleVotes(view component.View, sender peers.Source, message
 	if state == nil {
 		return nil
 	}
-	err := addVotes(p.env, view.Now, sender, state, message.Certificate)
+	err := p.addVotes(view.Now, sender, state, message.Certificate)
 	if err != nil {
 		sender.ChargeFailedChecks(view.Now, len(message.Signatures))
 	}
@@ -35,7 +35,10 @@ func (p *Pipeline) findOrQueue(sender peers.Source, message wire.Message, height
 }
 
 // addVotes verifies the needed votes of group in one batch.
-func addVotes(env *component.Environment, now time.Duration, sender peers.Source, state *heightState, group *chain.Certificate) (err error) {
+func (p *Pipeline) addVotes(
+	now time.Duration, sender peers.Source, state *heightState, group *chain.Certificate,
+) (err error) {
+	env := p.env
 	stake, isInRange := state.epoch.SumStake(group.Signers)
 	if !isInRange {
 		return fmt.Errorf("votes at height %d name a validator outside epoch %d", group.Height, state.epoch.Number)
@@ -57,12 +60,7 @@ func addVotes(env *component.Environment, now time.Duration, sender peers.Source
 	if len(votes) == 0 {
 		return nil
 	}
-	checks, signed := make([]chain.SignatureCheck, len(votes)), group.BuildMessage(env.ChainID)
-	for index, vote := range votes {
-		key := state.epoch.Validators[vote.Validator].ConsensusKey
-		checks[index] = chain.SignatureCheck{Key: key, Message: signed, Signature: vote.Signature}
-	}
-	for index, isValid := range env.Verifier.VerifyEach(checks) {
+	for index, isValid := range p.authenticator.verifyVotes(state.epoch, votes) {
 		if isValid {
 			state.machine.AddVote(votes[index])
 		} else {
@@ -70,7 +68,7 @@ func addVotes(env *component.Environment, now time.Duration, sender peers.Source
 				group.Step, state.getName(votes[index].Validator), group.Height)
 		}
 	}
-	if group.Round > state.machine.GetRound()+1 {
+	if group.Round > max(state.machine.GetRound()+1, consensus.FilteredRoundCount) {
 		sender.ChargeUselessChecks(now, len(votes)) // A faulty key can sign for ever higher rounds.
 	}
 	return err
@@ -85,23 +83,23 @@ func (p *Pipeline) HandleProposal(view component.View, sender peers.Source, mess
 	}
 	known := state.machine.GetProposal(vote.Round)
 	switch {
-	case known != nil && known.Ballot == vote.Ballot:
+	case state.findProposal(vote) != nil:
 		return nil
 	case vote.Round > state.machine.GetRound()+1 && message.Quorum == nil:
 		return nil // Retransmission repeats it if its round is reached.
-	case vote.Validator != state.schedule.GetProposer(vote.Round):
-		return fmt.Errorf("proposal at height %d, round %d is not from that round's proposer", vote.Height, vote.Round)
-	case header.Round > vote.Round:
-		return fmt.Errorf("proposal at height %d, round %d holds a block of round %d", vote.Height, vote.Round, header.Round)
-	case !chain.VerifyAll(p.env.Verifier, vote.GetSignatureCheck(p.env.ChainID, state.epoch.Validators[vote.Validator].ConsensusKey)):
-		sender.ChargeFailedChecks(view.Now, 1)
-		return fmt.Errorf("proposal at height %d, round %d has an invalid signature", vote.Height, vote.Round)
+	case known != nil && known.Validator != vote.Validator &&
+		message.GetRank() < state.findProposal(known.Vote).GetRank():
+		return nil // Its signer has been skipped.
+	}
+	if err := p.verifyProposer(view, sender, state, message); err != nil {
+		return err
 	}
 	// Every validator needs the batches that the proposal names before it can prevote.
 	p.env.Outbox.ExpediteAll()
-	checkCount, forcedTimeMs := 1, view.TimeMs+int64(p.env.PipelineDepth)
-	proposal := consensus.Proposal{Vote: vote, IsTimely: isTimely(header.TimeMs, arrivalMs, forcedTimeMs, vote.Round)}
-	if message.Quorum != nil && known == nil { // A second proposal of a round serves only as evidence.
+	checkCount := 1
+	proposal := consensus.Proposal{Vote: vote, IsTimely: p.isAcceptableAsNew(view, state, message, arrivalMs)}
+	// A signer's second proposal of a round serves only as evidence.
+	if message.Quorum != nil && (known == nil || known.Validator != vote.Validator) {
 		checkCount += len(message.Quorum.Signatures)
 		if err := message.Quorum.Verify(p.env.ChainID, state.epoch, p.env.Verifier); err != nil {
 			sender.ChargeFailedChecks(view.Now, checkCount)
@@ -112,12 +110,54 @@ func (p *Pipeline) HandleProposal(view component.View, sender peers.Source, mess
 	if vote.Validator == state.self {
 		p.ownVotes = append(p.ownVotes, vote)
 	}
-	if !state.machine.AddProposal(proposal) {
+	if !state.addProposal(message, proposal) {
 		sender.ChargeUselessChecks(view.Now, checkCount)
 	} else if c := p.assembler.getCandidate(view.Now, state, vote.BlockHash); c.SetCompactBlock(message.CompactBlock) {
 		p.assembler.recordArrival(view.Now, c, header)
 	}
 	return nil
+}
+
+// verifyProposer checks that the signer of message has the right to propose, and has signed it.
+func (p *Pipeline) verifyProposer(
+	view component.View, sender peers.Source, state *heightState, message *wire.Proposal,
+) error {
+	if err := checkProposer(state.epoch, state.schedule, message); err != nil {
+		return err
+	}
+	if message.GetRank() == 0 {
+		return p.authenticator.verifyProposal(view, sender, state.epoch, message, nil)
+	}
+	selection := p.selector.FindRound(view, state.height, message.Vote.Round)
+	err := p.authenticator.verifyProposal(view, sender, state.epoch, message, selection.GetCertificate())
+	if err == nil {
+		p.selector.AddCertificate(selection, message.Authorization.Skip)
+	}
+	return err
+}
+
+// isAcceptableAsNew reports whether the block of message may get a prevote without an earlier quorum. Its time must
+// be close to the local clock. The ledger charges the header's proposer, so that validator must have proposed it.
+func (p *Pipeline) isAcceptableAsNew(
+	view component.View, state *heightState, message *wire.Proposal, arrivalMs int64,
+) bool {
+	vote, header := message.Vote, message.CompactBlock.Header
+	if state.epoch.Parameters.UsesProtocolV2() && header.Proposer != vote.Validator &&
+		!slices.ContainsFunc(state.proposals, func(earlier *wire.Proposal) bool {
+			return earlier.Vote.BlockHash == vote.BlockHash && earlier.Vote.Validator == header.Proposer
+		}) {
+		return false
+	}
+	// After a block whose time is ahead, its successors' times are too. They may not gain on the clock.
+	elapsed := view.Now - p.assembler.log.GetTip().ProposedAt + peers.MaxRoundTrip
+	intervalsMs := int64(state.height-view.Height) * state.epoch.Parameters.MinBlockIntervalMs
+	forcedStepMs := min(intervalsMs, elapsed.Milliseconds())
+	return isTimely(header.TimeMs, arrivalMs, view.TimeMs+int64(p.env.PipelineDepth)+forcedStepMs, vote.Round)
+}
+
+// HandleSkip takes a skip request or certificate.
+func (p *Pipeline) HandleSkip(view component.View, sender peers.Source, message *wire.Skip) error {
+	return p.selector.HandleSkip(view, sender, message)
 }
 
 // HandleEvidence keeps a valid equivocation for this validator's next proposal.
@@ -195,5 +235,5 @@ func (p *Pipeline) countOwnMessage(state *heightState, message component.OwnMess
 	if c := state.findCandidate(vote.BlockHash); c != nil && c.block != nil {
 		p.assembler.saveEarly(c)
 	}
-	state.machine.AddProposal(consensus.Proposal{Vote: vote, Quorum: message.Proposal.Quorum, IsTimely: true})
+	state.addProposal(message.Proposal, consensus.Proposal{Vote: vote, Quorum: message.Proposal.Quorum, IsTimely: true})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/consensus"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/proposers"
 )
 
 // Pipeline is the heights in flight.
@@ -32,6 +33,9 @@ type Pipeline struct {
 	retransmitter retransmitter
 	timekeeper    *timekeeper
 	evidence      *evidencePool
+	selector      *proposers.Selector
+	watcher       *turnWatcher
+	authenticator *authenticator
 }
 
 // Step is the result of one turn of a height.
@@ -45,13 +49,23 @@ type Step struct {
 }
 
 // New returns a pipeline without heights. Call MoveWindow before any other method.
-func New(env *component.Environment, table *peers.Table, log *commitlog.Log, pool *batches.Pool, options Options) *Pipeline {
+func New(
+	env *component.Environment, table *peers.Table, log *commitlog.Log, pool *batches.Pool,
+	selector *proposers.Selector, options Options,
+) *Pipeline {
 	p := &Pipeline{
 		env: env, peers: table, future: futureQueue{bytesByPeer: map[*peers.Peer]int{}},
 		assembler: assembler{env, log, pool}, fetcher: fetcher{env: env, peers: table}, retransmitter: retransmitter{env, table},
 		timekeeper: &timekeeper{env, table, timingPolicy{options: options}}, evidence: &evidencePool{env: env, ledger: log.Ledger},
 	}
-	p.proposer = proposer{assembler: p.assembler, peers: table, timekeeper: p.timekeeper, evidence: p.evidence}
+	p.selector, p.authenticator = selector, newAuthenticator(env)
+	p.proposer = proposer{
+		assembler: p.assembler, peers: table, timekeeper: p.timekeeper, evidence: p.evidence, selector: selector,
+	}
+	p.watcher = &turnWatcher{
+		assembler: p.assembler, peers: table, timekeeper: p.timekeeper, selector: selector,
+		overdueSlack: minOverdueSlack,
+	}
 	return p
 }
 
@@ -70,6 +84,8 @@ func (p *Pipeline) MoveWindow(view component.View, locks []*chain.Certificate) {
 		height := view.Height + uint64(len(p.heights)) + 1
 		p.heights = append(p.heights, newHeightState(p.env, view, height, p.assembler.log.ListRecentHeaders()))
 	}
+	last := p.heights.getLast()
+	p.authenticator.forgetHeights(view, last.height == last.epoch.StartHeight)
 	for _, lock := range locks {
 		p.heights.findHeight(lock.Height).machine.AddQuorum(lock)
 	}
@@ -116,6 +132,7 @@ func (p *Pipeline) AdvanceHeight(view component.View, height uint64) (step Step)
 	p.updateCandidates(view, state)
 	p.heights.applyChainingRules(state)
 	p.recordWaits(view, state)
+	p.watcher.watchTurn(view, p.heights, state)
 	p.timekeeper.expireTimers(view, state)
 	round := state.machine.GetRound()
 	var certificate *chain.Certificate
@@ -135,6 +152,7 @@ func (p *Pipeline) AdvanceHeight(view component.View, height uint64) (step Step)
 		if p.evidence.reportEvidence(evidence) {
 			p.ownVotes = append(p.ownVotes, evidence.First, evidence.Second)
 		}
+		p.selector.Penalties.RecordOutcome(view, state.getName(evidence.First.Validator), proposers.OutcomeFaulty)
 	}
 	if certificate != nil {
 		p.observeDecision(view, state, certificate)
@@ -149,15 +167,16 @@ func (p *Pipeline) AdvanceHeight(view component.View, height uint64) (step Step)
 
 // FinishTurn follows a turn of every height. It reports whether this validator has just learned that it
 // builds one of the next blocks.
-func (p *Pipeline) FinishTurn(now time.Duration) (isProposerSoon bool) {
-	p.retransmitter.retransmitIfStalled(now, p.heights.getActive())
-	return p.proposer.updateUpcomingProposers(p.heights)
+func (p *Pipeline) FinishTurn(view component.View) (isProposerSoon bool) {
+	p.selector.Advance(view)
+	p.retransmitter.retransmitIfStalled(view.Now, p.heights.getActive())
+	return p.proposer.updateUpcomingProposers(view, p.heights)
 }
 
 // updateCandidates keeps the candidates that the machine may need, and completes and validates them.
 func (p *Pipeline) updateCandidates(view component.View, state *heightState) {
 	hashes := state.machine.ListBlockHashes()
-	p.assembler.keepCandidates(state, append(hashes, state.unsentProposal)...)
+	p.assembler.keepCandidates(state, state.listProposedHashes(append(hashes, state.unsentProposal))...)
 	for _, hash := range hashes {
 		p.assembler.getCandidate(view.Now, state, hash)
 	}
@@ -166,7 +185,8 @@ func (p *Pipeline) updateCandidates(view component.View, state *heightState) {
 			p.assembler.recordArrival(view.Now, c, c.Manifest.Header)
 		}
 		p.fetcher.serveWaiters(view.Now, c)
-		if c.validity = p.assembler.validateCandidate(view, p.heights, c); c.validity == consensus.Unknown && c.block == nil {
+		c.validity = p.assembler.validateCandidate(view, p.heights, c)
+		if c.validity == consensus.Unknown && c.block == nil && slices.Contains(hashes, c.Hash) {
 			p.fetcher.fetchCandidate(view, state, c)
 		}
 	}
@@ -210,6 +230,10 @@ func (p *Pipeline) observeDecision(view component.View, state *heightState, cert
 	p.env.Emit(describeDecision(view.Now, state, c, certificate.Round))
 	p.timekeeper.observeDecision(view.Now, state, c, certificate.Round)
 	p.peers.Participation.RecordVoters(view, state.height, p.env.Router.ListVoters(state.height))
+	if state.epoch.Parameters.UsesProtocolV2() {
+		p.watcher.recordOutcomes(view, state, c, certificate.Round)
+		return
+	}
 	// The proposers of the rounds before the decided block's have failed, except for one whose parent lost
 	// and one who had too few voters.
 	for round := range min(c.Manifest.Header.Round, consensus.FilteredRoundCount) {

@@ -9,6 +9,7 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/commitlog"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/proposers"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
@@ -21,6 +22,7 @@ type proposer struct {
 	peers      *peers.Table
 	timekeeper *timekeeper
 	evidence   *evidencePool
+	selector   *proposers.Selector
 	// predictedFrom is the state from which the upcoming proposers were last computed.
 	predictedFrom predictionKey
 }
@@ -28,11 +30,22 @@ type proposer struct {
 type predictionKey struct {
 	nextHeight, activeHeight uint64
 	activeRound              int32
+	expectationCount         uint64
 }
 
 // proposeIfDue returns a proposal to sign if this validator is the round's proposer and a block is due.
 func (p *proposer) proposeIfDue(view component.View, heights window, state *heightState) *wire.Proposal {
-	if !state.machine.CanPropose() || state.getProposer() != state.self {
+	if !state.machine.CanPropose() {
+		return nil
+	}
+	var skip *wire.Skip
+	entitled := state.getProposer()
+	if state.turn.round != state.machine.GetRound() {
+		return nil // The round has just begun, and gets another turn.
+	} else if selection := state.turn.selection; selection != nil {
+		entitled, skip = selection.GetEntitled(), selection.GetCertificate()
+	}
+	if entitled != state.self {
 		return nil
 	}
 	quorum, c := state.machine.GetValidQuorum(), heights.findExtendedBlock(state)
@@ -46,23 +59,29 @@ func (p *proposer) proposeIfDue(view component.View, heights window, state *heig
 	}
 	state.unsentProposal = c.Hash
 	vote := chain.Vote{Ballot: state.machine.ClaimProposal(c.Hash)}
-	return &wire.Proposal{Vote: vote, CompactBlock: wire.NewCompactBlock(c.Manifest), Quorum: quorum}
+	proposal := &wire.Proposal{Vote: vote, CompactBlock: wire.NewCompactBlock(c.Manifest), Quorum: quorum}
+	if state.epoch.Parameters.UsesProtocolV2() {
+		signature, _ := p.selector.SignMessage(state.epoch, state.self, proposal.CompactBlock.BuildMessage())
+		proposal.Authorization = &wire.Authorization{Signature: signature, Skip: skip}
+	}
+	return proposal
 }
 
-func (p *proposer) buildBlockIfDue(view component.View, heights window, state *heightState) *candidate {
-	parent := p.log.GetTip()
-	ancestors, isComplete := heights.listAncestors(state.height, parent.Hash)
-	if !isComplete {
-		return nil
-	}
-	if len(ancestors) > 0 {
-		parent = ancestors[len(ancestors)-1].BlockReference
-	}
-	timeMs := max(p.env.GetWallMs(), getEarliestChildTime(parent, state.epoch.Parameters))
-	isEligible := func(batch *chain.Batch) bool {
+// buildEligibility returns the test of a batch for a block at timeMs that extends ancestors.
+func buildEligibility(timeMs int64, ancestors []*candidate) func(*chain.Batch) bool {
+	return func(batch *chain.Batch) bool {
 		return batch.DeadlineMs >= timeMs &&
 			!slices.ContainsFunc(ancestors, func(c *candidate) bool { return c.FindBatch(batch.ID) != nil })
 	}
+}
+
+func (p *proposer) buildBlockIfDue(view component.View, heights window, state *heightState) *candidate {
+	parent, ancestors, isComplete := heights.findParent(state.height, p.log.GetTip())
+	if !isComplete {
+		return nil
+	}
+	timeMs := max(p.env.GetWallMs(), getEarliestChildTime(parent, state.epoch.Parameters))
+	isEligible := buildEligibility(timeMs, ancestors)
 	hasWork := func() bool { return p.peers.IsAnyWaiting() || p.pool.HasEligible(isEligible) }
 	if !p.timekeeper.isBlockDue(view.Now, state, parent, hasWork) {
 		return nil
@@ -95,7 +114,9 @@ func (p *proposer) buildBlock(view component.View, state *heightState, parent co
 		TimeMs: input.TimeMs, ParentHash: parent.Hash, DataHash: chain.ComputeDataHash(manifest.BatchIDs, input.Evidence),
 		OperationCount: len(execution.Results), ResultsRoot: execution.Tree.GetRoot(), StateHash: execution.StateHash,
 		EpochHash: state.epoch.GetHash(), NextEpochHash: execution.NextEpoch.GetHash(),
-		Absent: p.peers.Participation.ListIneligible(view, state.epoch),
+	}
+	if !state.epoch.Parameters.UsesProtocolV2() {
+		manifest.Header.Absent = p.peers.Participation.ListIneligible(view, state.epoch)
 	}
 	c := p.getCandidate(view.Now, state, manifest.Header.ComputeHash())
 	c.block = &chain.Block{Manifest: manifest, Batches: input.Batches}
@@ -106,7 +127,7 @@ func (p *proposer) buildBlock(view component.View, state *heightState, parent co
 
 // updateUpcomingProposers tells the router and the pool who builds the next blocks. It reports whether
 // the prediction is new and includes this validator.
-func (p *proposer) updateUpcomingProposers(heights window) bool {
+func (p *proposer) updateUpcomingProposers(view component.View, heights window) bool {
 	active := heights.getActive()
 	next := active.height
 	for _, state := range heights {
@@ -115,18 +136,21 @@ func (p *proposer) updateUpcomingProposers(heights window) bool {
 		}
 		next++
 	}
-	key := predictionKey{next, active.height, active.machine.GetRound()}
+	key := predictionKey{next, active.height, active.machine.GetRound(), p.selector.CountExpectations()}
 	if key == p.predictedFrom {
 		return false
 	}
 	p.predictedFrom = key
-	var proposers []int
+	var upcoming []int
 	for height := next; height < next+upcomingProposerCount; height++ {
-		if index, found := heights.predictProposer(height); found {
-			proposers = append(proposers, index)
+		selection := p.selector.FindRound(view, height, 0)
+		if selection != nil && height > active.height && view.Epochs.GetAt(height) == active.epoch {
+			upcoming = append(upcoming, selection.GetExpected())
+		} else if index, found := heights.predictProposer(height); found {
+			upcoming = append(upcoming, index)
 		}
 	}
-	p.env.Router.SetUpcomingProposers(proposers)
-	p.pool.IsProposerSoon = slices.Contains(proposers, active.self)
+	p.env.Router.SetUpcomingProposers(upcoming)
+	p.pool.IsProposerSoon = slices.Contains(upcoming, active.self)
 	return p.pool.IsProposerSoon
 }

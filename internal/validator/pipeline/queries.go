@@ -41,8 +41,13 @@ func (p *Pipeline) GetExcluded() chain.Bitmap {
 	return nil
 }
 
-// IsSelfExcluded reports whether no height in flight has this validator propose in its first rounds.
-func (p *Pipeline) IsSelfExcluded() bool {
+// IsSelfExcluded reports whether no height in flight has this validator propose in its first rounds. It has been
+// stopping since the tip was stopHeight.
+func (p *Pipeline) IsSelfExcluded(stopHeight uint64) bool {
+	if active := p.heights.getActive(); active.epoch.Parameters.UsesProtocolV2() {
+		// The others have requested to skip it at every height that has opened since.
+		return active.height > stopHeight+p.env.PipelineDepth+1
+	}
 	return !slices.ContainsFunc(p.heights, func(state *heightState) bool {
 		return state.self != component.NoValidator && !state.schedule.GetExcluded().Has(state.self)
 	})

@@ -111,8 +111,5 @@ func (r retransmitter) answerStalled(view component.View, heights window, sender
 	if proposal == nil || request.Round > proposal.Round || request.Round == proposal.Round && request.HasProposal {
 		return
 	}
-	if c := state.findCandidate(proposal.BlockHash); c != nil && c.Manifest != nil {
-		answer := &wire.Proposal{Vote: proposal.Vote, CompactBlock: wire.NewCompactBlock(c.Manifest), Quorum: proposal.Quorum}
-		r.env.Outbox.Send(sender.Name, relay.ClassConsensus, answer)
-	}
+	r.env.Outbox.Send(sender.Name, relay.ClassConsensus, state.findProposal(proposal.Vote))
 }

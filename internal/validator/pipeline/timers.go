@@ -62,7 +62,7 @@ func (t *timekeeper) expireTimers(view component.View, state *heightState) {
 	}
 }
 
-// isProposerDown reports whether waiting for the current round's proposal is pointless. Later rounds
+// isProposerDown reports, under protocol 1, whether waiting for the current round's proposal is pointless. Later rounds
 // always wait, so a wrong view of who is down costs a bounded number of rounds.
 func (t *timekeeper) isProposerDown(view component.View, state *heightState) bool {
 	if state.getProposal() == nil && state.machine.HasAbstained(state.getProposer(), state.machine.GetRound()) {
@@ -71,7 +71,8 @@ func (t *timekeeper) isProposerDown(view component.View, state *heightState) boo
 	if state.machine.GetRound() >= consensus.FilteredRoundCount || state.getProposer() == state.self || state.getProposal() != nil {
 		return false
 	}
-	return t.peers.Participation.IsProposerDown(view, state.height, state.epoch, state.getProposer(), state.dueAt != 0)
+	return !state.epoch.Parameters.UsesProtocolV2() &&
+		t.peers.Participation.IsProposerDown(view, state.height, state.epoch, state.getProposer(), state.dueAt != 0)
 }
 
 // observeDecision adapts the policy to a height that decided c in round.

@@ -1,9 +1,11 @@
 package pipeline
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/commitlog"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/consensus"
 	"github.com/wickerline/wickerline/internal/validator/wire"
@@ -19,8 +21,13 @@ type heightState struct {
 
 	proposerRound int32
 	proposer      int // Of proposerRound.
-	candidates    []*candidate
-	isSigning     bool
+	// proposals holds the verified proposals of the recent rounds, in order of arrival.
+	proposals []*wire.Proposal
+	turn      turn
+	// overdue holds the candidates that this validator has skipped as overdue in any round.
+	overdue    chain.Bitmap
+	candidates []*candidate
+	isSigning  bool
 	// unsentProposal is the block of this validator's latest proposal, until that has left.
 	unsentProposal chain.Hash
 	// sentVotes holds this validator's latest vote of each step that has left.
@@ -48,7 +55,7 @@ func newHeightState(env *component.Environment, view component.View, height uint
 		height: height, epoch: epoch, self: component.FindIndex(epoch, env.Name), proposerRound: chain.NoRound,
 		schedule: consensus.NewSchedule(height, epoch, absenceHeaders).ExcludeNewcomers(earlierEpoch),
 	}
-	state.machine = consensus.NewMachine(height, epoch, state.getValidity)
+	state.machine, state.turn.round = consensus.NewMachine(height, epoch, state.getVerdict), chain.NoRound
 	return state
 }
 
@@ -56,8 +63,14 @@ func (s *heightState) isActive(view component.View) bool { return s.height == vi
 
 func (s *heightState) getName(validator int) string { return s.epoch.Validators[validator].Name }
 
-// getProposer returns the proposer of the current round.
+// getProposer returns the signer of the current round's proposal, or the validator from which that is expected.
 func (s *heightState) getProposer() int {
+	if proposal := s.getProposal(); proposal != nil {
+		return proposal.Validator
+	}
+	if s.turn.selection != nil && s.turn.round == s.machine.GetRound() {
+		return s.turn.selection.GetExpected()
+	}
 	if round := s.machine.GetRound(); round != s.proposerRound {
 		s.proposerRound, s.proposer = round, s.schedule.GetProposer(round)
 	}
@@ -67,6 +80,49 @@ func (s *heightState) getProposer() int {
 // getProposal returns the proposal of the current round, or nil.
 func (s *heightState) getProposal() *consensus.Proposal {
 	return s.machine.GetProposal(s.machine.GetRound())
+}
+
+// findProposal returns the verified proposal that vote signs, or nil.
+func (s *heightState) findProposal(vote chain.Vote) *wire.Proposal {
+	for _, proposal := range s.proposals {
+		if proposal.Vote.Ballot == vote.Ballot && proposal.Vote.Validator == vote.Validator {
+			return proposal
+		}
+	}
+	return nil
+}
+
+// addProposal gives a verified proposal to the machine, and reports whether that has stored it. Of two signers in
+// one round, the one with the higher rank prevails.
+func (s *heightState) addProposal(message *wire.Proposal, proposal consensus.Proposal) (isStored bool) {
+	switch known := s.machine.GetProposal(proposal.Round); {
+	case known == nil || known.Validator == proposal.Validator:
+		isStored = s.machine.AddProposal(proposal)
+	case message.GetRank() > s.findProposal(known.Vote).GetRank():
+		isStored = s.machine.ReplaceProposal(proposal)
+	}
+	if isStored {
+		s.proposals = append(slices.DeleteFunc(s.proposals, func(old *wire.Proposal) bool {
+			return s.machine.GetProposal(old.Vote.Round) == nil
+		}), message)
+	}
+	return isStored
+}
+
+// listProposedHashes returns the blocks of proposals, which include those that a higher rank has replaced.
+func (s *heightState) listProposedHashes(hashes []chain.Hash) []chain.Hash {
+	for _, proposal := range s.proposals {
+		hashes = append(hashes, proposal.Vote.BlockHash)
+	}
+	return hashes
+}
+
+// getVerdict is getValidity as the machine sees it.
+func (s *heightState) getVerdict(hash chain.Hash) consensus.Validity {
+	if hash == s.turn.deferredHash {
+		return consensus.Unknown
+	}
+	return s.getValidity(hash)
 }
 
 func (s *heightState) findCandidate(hash chain.Hash) *candidate {
@@ -94,7 +150,8 @@ func (s *heightState) findLikelyWinner() *candidate {
 		return s.findCandidate(quorum.BlockHash)
 	}
 	proposal, prevote := s.getProposal(), s.sentVotes[chain.StepPrevote]
-	if proposal == nil || prevote != nil && prevote.Round == round && prevote.BlockHash.IsZero() {
+	if proposal == nil || proposal.BlockHash == s.turn.deferredHash ||
+		prevote != nil && prevote.Round == round && prevote.BlockHash.IsZero() {
 		return nil
 	}
 	return s.findCandidate(proposal.BlockHash)
@@ -114,18 +171,20 @@ func (w window) findHeight(height uint64) *heightState {
 	return w[height-w.getActive().height]
 }
 
-// listAncestors returns the undecided blocks that a new block at height extends, lowest first.
+// findParent returns the block that a new one at height extends, and its undecided ancestors, lowest first.
 // isComplete is false if a lower height has no block that is likely to win.
-func (w window) listAncestors(height uint64, tipHash chain.Hash) (ancestors []*candidate, isComplete bool) {
-	parentHash := tipHash
+func (w window) findParent(
+	height uint64, tip commitlog.BlockReference,
+) (parent commitlog.BlockReference, ancestors []*candidate, isComplete bool) {
+	parent = tip
 	for _, lower := range w[:height-w.getActive().height] {
 		c := lower.findLikelyWinner()
-		if c == nil || c.validity != consensus.Valid || c.Manifest.Header.ParentHash != parentHash {
-			return nil, false
+		if c == nil || c.validity != consensus.Valid || c.Manifest.Header.ParentHash != parent.Hash {
+			return parent, nil, false
 		}
-		ancestors, parentHash = append(ancestors, c), c.Hash
+		ancestors, parent = append(ancestors, c), c.BlockReference
 	}
-	return ancestors, true
+	return parent, ancestors, true
 }
 
 // findExtendedBlock returns, in round 1, the block of round 0 if the next height's proposal extends it.

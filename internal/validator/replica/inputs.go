@@ -92,7 +92,7 @@ func (r *Replica) handleMessage(sender *peers.Peer, message wire.Message, arriva
 	case *wire.Proposal:
 		source := peers.Source{Peer: sender, IsFirstHand: r.getProposerName(message) == sender.Name}
 		return r.handleConsensusMessage(source, message, arrivalMs)
-	case *wire.Votes, *wire.Evidence:
+	case *wire.Votes, *wire.Evidence, *wire.Skip:
 		return r.handleConsensusMessage(peers.Source{Peer: sender, IsFirstHand: true}, message, arrivalMs)
 	case *wire.Voters:
 		r.peers.Participation.RecordVoters(view, message.Height, message.Validators)
@@ -126,29 +126,35 @@ func (r *Replica) handleMessage(sender *peers.Peer, message wire.Message, arriva
 	return nil
 }
 
-// handleRelayed takes the content, and passes it on unless it is known or suspected to be invalid.
+// handleRelayed takes the content, and passes on only what it has verified.
 func (r *Replica) handleRelayed(sender *peers.Peer, message *wire.Relayed, arrivalMs int64) error {
+	view, source := r.getView(), peers.Source{Peer: sender}
+	passOn := func(verified wire.Message) {
+		message.Content = verified
+		r.env.Router.Handle(sender.Name, message)
+	}
 	switch content := message.Content.(type) {
 	case *wire.Proposal:
-		source := peers.Source{Peer: sender}
-		err := r.handleConsensusMessage(source, content, arrivalMs)
-		// A forgery in this validator's name would look first-hand to the next receiver.
-		if err == nil && !source.IsRateLimited(r.now) && r.getProposerName(content) != r.config.Name {
-			r.env.Router.Handle(sender.Name, message)
+		if err := r.handleConsensusMessage(source, content, arrivalMs); err != nil || source.IsRateLimited(r.now) {
+			return err
 		}
-		return err
+		if verified := r.pipeline.FindRelayableProposal(view, source, content); verified != nil {
+			passOn(verified)
+		}
 	case *wire.Votes:
-		source := peers.Source{Peer: sender, IsFirstHand: message.Hop == wire.HopCollect}
-		if !source.IsRateLimited(r.now) {
-			r.env.Router.Handle(sender.Name, message)
+		if source.IsFirstHand = message.Hop == wire.HopCollect; source.IsRateLimited(r.now) {
+			return nil
+		}
+		if message.Hop == wire.HopDistribute {
+			passOn(content) // These leave only in a quorum that the machine has verified.
+		} else if verified := r.pipeline.SelectRelayableVotes(view, source, content.Certificate); verified != nil {
+			passOn(verified)
 		}
 		return r.handleConsensusMessage(source, content, arrivalMs)
 	case *wire.Batches:
-		view := r.getView()
-		if r.receiver.CanRelay(view, sender, content) {
-			r.env.Router.Handle(sender.Name, message)
+		if verified := r.receiver.SelectRelayable(view, sender, content); verified != nil {
+			passOn(verified)
 		}
-		r.receiver.HandleBatches(view, sender, content)
 	}
 	return nil
 }
@@ -162,7 +168,7 @@ func (r *Replica) getProposerName(proposal *wire.Proposal) string {
 	return epoch.Validators[proposal.Vote.Validator].Name
 }
 
-// handleConsensusMessage processes a proposal, votes or evidence.
+// handleConsensusMessage processes a proposal, votes, a skip or evidence.
 func (r *Replica) handleConsensusMessage(sender peers.Source, message wire.Message, arrivalMs int64) error {
 	if sender.IsRateLimited(r.now) {
 		return nil
@@ -174,6 +180,8 @@ func (r *Replica) handleConsensusMessage(sender peers.Source, message wire.Messa
 	case *wire.Votes:
 		r.voter.CheckOwnSignature(r.now, &sender, message.Certificate)
 		return r.pipeline.HandleVotes(r.getView(), sender, message, arrivalMs)
+	case *wire.Skip:
+		return r.pipeline.HandleSkip(r.getView(), sender, message)
 	case *wire.Evidence:
 		return r.pipeline.HandleEvidence(r.getView(), sender, message.Evidence)
 	}

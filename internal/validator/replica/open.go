@@ -12,6 +12,7 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/fork"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/pipeline"
+	"github.com/wickerline/wickerline/internal/validator/proposers"
 	"github.com/wickerline/wickerline/internal/validator/relay"
 	"github.com/wickerline/wickerline/internal/validator/voter"
 )
@@ -32,7 +33,8 @@ func Open(config Config, host Environment) (*Replica, error) {
 	r.peers = peers.NewTable(r.env, r.log.Store)
 	r.pool = batches.NewPool(r.peers, r.log.Ledger)
 	r.admission, r.receiver = batches.NewAdmission(r.env, r.pool), batches.NewReceiver(r.env, r.pool)
-	r.pipeline = pipeline.New(r.env, r.peers, r.log, r.pool, pipeline.Options{
+	selector := proposers.NewSelector(r.env, r.peers, config.Keys)
+	r.pipeline = pipeline.New(r.env, r.peers, r.log, r.pool, selector, pipeline.Options{
 		ProposeTimeout: options.ProposeTimeout, BlockInterval: options.BlockPace,
 	})
 	r.downloader = catchup.NewDownloader(r.env, r.peers, int(nameHash>>16))

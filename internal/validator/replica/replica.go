@@ -44,6 +44,7 @@ type Replica struct {
 	now          time.Duration // When the current input arrived.
 	nextTick     time.Duration
 	stopDeadline time.Duration  // Nonzero once BeginStop is called.
+	stopHeight   uint64         // The tip at that time.
 	peerEpochs   []*chain.Epoch // The last argument of Environment.OnEpochs.
 	counters     Counters
 }
@@ -133,7 +134,7 @@ func (r *Replica) advanceHeights() (hasChanged bool) {
 		r.applyRejoinChanges()
 		r.sendOwnMessages()
 	}
-	if r.pipeline.FinishTurn(r.now) && r.receiver.HasUnverified() {
+	if r.pipeline.FinishTurn(view) && r.receiver.HasUnverified() {
 		r.env.WakeAt(r.now)
 	}
 	return hasChanged

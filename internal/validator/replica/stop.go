@@ -14,7 +14,7 @@ const stopTimeout = 3 * time.Second
 func (r *Replica) BeginStop() {
 	if r.stopDeadline == 0 {
 		r.readClock()
-		r.stopDeadline = r.now + stopTimeout
+		r.stopDeadline, r.stopHeight = r.now+stopTimeout, r.getView().Height
 		r.peers.AnnounceState(r.getView())
 		r.updateRelays()
 	}
@@ -32,5 +32,5 @@ func (r *Replica) CanExit() bool {
 	stoppingStake := view.Epoch.Validators[view.Self].Stake +
 		r.peers.SumStake(view.Epoch, func(p *peers.Peer) bool { return p.IsStopping })
 	isBeyondExclusion := view.Epoch.ExceedsOneThird(stoppingStake) || !r.peers.CanPeersCommit(view)
-	return isBeyondExclusion || r.pipeline.IsSelfExcluded()
+	return isBeyondExclusion || r.pipeline.IsSelfExcluded(r.stopHeight)
 }

@@ -58,10 +58,17 @@ type Proposal struct {
 	CompactBlock *CompactBlock
 	// Quorum holds the prevotes for the block in Vote.ValidRound; it is nil for a new block.
 	Quorum *chain.Certificate
+	// Authorization is nil under protocol 1.
+	Authorization *Authorization
 }
 
 // GetType implements Message.
-func (*Proposal) GetType() Type { return TypeProposal }
+func (m *Proposal) GetType() Type {
+	if m.Authorization != nil {
+		return TypeProposalV2
+	}
+	return TypeProposal
+}
 
 // EncodeTo implements Message.
 func (m *Proposal) EncodeTo(w *codec.Writer) {
@@ -69,6 +76,9 @@ func (m *Proposal) EncodeTo(w *codec.Writer) {
 	m.CompactBlock.EncodeTo(w)
 	if m.Quorum != nil {
 		m.Quorum.EncodeTo(w)
+	}
+	if m.Authorization != nil {
+		m.Authorization.EncodeTo(w)
 	}
 }
 

@@ -39,6 +39,8 @@ const (
 	TypeTip               Type = 17
 	TypeConflictingCommit Type = 18
 	TypeFork              Type = 19
+	TypeProposalV2        Type = 24
+	TypeSkip              Type = 25
 	TypeSnapshotRequest   Type = 32
 	TypeSnapshotOffer     Type = 33
 	TypePartRequest       Type = 34

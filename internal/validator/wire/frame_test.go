@@ -37,7 +37,12 @@ func listSampleMessages() []Message {
 	vote, data := buildVote(chain.StepPrecommit, 1, chain.Hash{1}), bytes.Repeat([]byte{6}, chain.MinBatchBytes)
 	partRequest := PartRequest{Digest: chain.Hash{7}, Offset: 8, Length: 9}
 	commit := chain.Commit{Header: buildManifest().Header, Certificate: NewSingleVote(vote).Certificate}
+	skip := &Skip{EpochNumber: 1, Height: 7, Round: 2, Rank: 3, Signers: chain.Bitmap{5}}
+	skip.Signatures = []chain.Signature{{1}, {2}}
+	authorized := buildProposal()
+	authorized.Authorization = &Authorization{Signature: chain.Signature{3}, Skip: skip}
 	return []Message{
+		skip, authorized,
 		buildProposal(), NewSingleVote(vote), &Batches{[][]byte{data, data}}, &Voters{7, chain.Bitmap{5}},
 		&Relayed{Hop: HopCross, Path: 1, OriginSite: 2, Route: []byte{2, 0, NoSite}, Sequence: 3, Content: NewSingleVote(vote)},
 		&Evidence{buildManifest().Evidence[0]}, &Stalled{7, 2, true}, &Fetch{7, chain.Hash{1}, []uint32{0, 3}}, &Manifest{buildManifest()},

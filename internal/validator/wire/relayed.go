@@ -1,10 +1,14 @@
 package wire
 
 import (
+	"slices"
+
 	"github.com/wickerline/wickerline/internal/codec"
 )
 
 func init() { registerReader(TypeRelayed, readRelayed) }
+
+var relayedTypes = []Type{TypeProposal, TypeProposalV2, TypeVotes, TypeBatches}
 
 // Hop is what the receiver of a Relayed message is asked to do.
 type Hop uint8
@@ -56,7 +60,7 @@ func (m *Relayed) EncodeTo(w *codec.Writer) {
 func readRelayed(r *codec.Reader) *Relayed {
 	m := &Relayed{Hop: Hop(r.ReadUint8()), Path: r.ReadUint8(), OriginSite: r.ReadUint8(), Route: r.ReadBytes8(), Sequence: r.ReadUint32(), IsAdopted: r.ReadBool()}
 	contentType := Type(r.ReadUint8())
-	if m.Hop > HopDistribute || contentType != TypeProposal && contentType != TypeVotes && contentType != TypeBatches {
+	if m.Hop > HopDistribute || !slices.Contains(relayedTypes, contentType) {
 		r.Fail("relayed message has hop %d and content type %d", m.Hop, contentType)
 		return m
 	}

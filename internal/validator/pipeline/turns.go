@@ -1,0 +1,213 @@
+package pipeline
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/consensus"
+	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/proposers"
+)
+
+const (
+	// A proposal is overdue minOverdueSlack after its expected arrival, plus twice the usual lateness.
+	minOverdueSlack, maxOverdueSlack = 90 * time.Millisecond, 2 * time.Second
+	// The usual lateness is a quantile of latenessSampleCount turns that a third of the proposers cannot raise.
+	latenessSampleCount, latenessPercent = 24, 60
+	// maxOverdueSkips candidates of a round are skipped for being overdue. Then the propose timeout ends the round.
+	maxOverdueSkips = 2
+)
+
+// turn is the wait for the proposal of a height's current round, under protocol 2.
+type turn struct {
+	round int32
+	// selection is nil in a round without further candidates.
+	selection *proposers.Round
+	// dueAt is when this validator could have proposed a child of parentHash; 0 until then.
+	dueAt      time.Duration
+	parentHash chain.Hash
+	// wasIdle means that the block had to wait for work, which reaches each validator at another time.
+	wasIdle bool
+	// expected is the candidate that has been awaited since expectedAt.
+	expected   int
+	expectedAt time.Duration
+	// skipCount counts the candidates skipped as overdue, the last at skippedAt.
+	skipCount int
+	skippedAt time.Duration
+	isEnded   bool
+	// deferredHash is an invalid block or a penalized proposer's, which gets no prevote while a substitute may propose.
+	deferredHash chain.Hash
+}
+
+// turnWatcher skips the proposers that are overdue, and reports how each has used its turn.
+type turnWatcher struct {
+	assembler
+	peers      *peers.Table
+	timekeeper *timekeeper
+	selector   *proposers.Selector
+	// latenessSamples holds the delay of recent valid proposals after their expected arrival.
+	latenessSamples []time.Duration
+	overdueSlack    time.Duration
+}
+
+// watchTurn precedes each turn of the height's machine.
+func (w *turnWatcher) watchTurn(view component.View, heights window, state *heightState) {
+	t := &state.turn
+	if round := state.machine.GetRound(); t.round != round {
+		*t = turn{round: round, selection: w.selector.FindRound(view, state.height, round)}
+	}
+	if t.deferredHash = (chain.Hash{}); t.selection == nil || t.isEnded {
+		return
+	}
+	if state.machine.GetStep() != chain.StepPropose || state.machine.GetQuorum(t.round, chain.StepPrevote) != nil ||
+		state.machine.GetCommitCertificate() != nil {
+		t.isEnded = true
+		return
+	}
+	if !state.machine.CanPropose() {
+		return // This validator is fenced, or has proposed.
+	}
+	var c *candidate
+	proposal := state.getProposal()
+	if proposal != nil {
+		c = state.findCandidate(proposal.BlockHash)
+	} else if t.dueAt != 0 || t.round > 0 {
+		w.selector.RequestSkips(view, t.selection)
+	}
+	isDue := w.updateDueTime(view, heights, state)
+	isInvalid := c != nil && c.validity == consensus.Invalid
+	isAtFault := c != nil && (isInvalid || w.selector.IsPenalized(t.selection, proposal.Validator))
+	switch {
+	case isInvalid && (errors.Is(c.Err, errParentLost) || t.skipCount == maxOverdueSkips):
+		t.isEnded = true
+		return
+	case isInvalid && proposal.Validator == t.selection.GetExpected():
+		w.skipExpected(view, state)
+	case c != nil && c.validity == consensus.Valid && !isAtFault:
+		w.recordLateness(view, state)
+		t.isEnded = true
+		return
+	}
+	if isAtFault && c.validity != consensus.Unknown {
+		// The substitute needs one way to collect the requests, and its proposal one way back.
+		since := max(t.skippedAt, t.dueAt, c.arrivedAt-w.peers.GetNetworkRoundTrip())
+		if t.isEnded = w.env.HasReached(view.Now, since+w.peers.GetNetworkRoundTrip()+w.overdueSlack); !t.isEnded {
+			t.deferredHash = proposal.BlockHash
+		}
+	} else if isDue && t.skipCount < maxOverdueSkips && w.env.HasReached(view.Now, w.computeDeadline(view, state)) {
+		w.skipExpected(view, state)
+	}
+}
+
+// updateDueTime reports whether a proposal is due.
+func (w *turnWatcher) updateDueTime(view component.View, heights window, state *heightState) bool {
+	t := &state.turn
+	parent, ancestors, isComplete := heights.findParent(state.height, w.log.GetTip())
+	if !isComplete || w.timekeeper.policy.options.ProposeTimeout != 0 || t.round > 0 && !state.isActive(view) {
+		t.dueAt = 0
+		return false
+	}
+	hasWork := func() bool {
+		isWaiting := len(state.candidates) > 0 || w.pool.HasEligible(buildEligibility(view.TimeMs, ancestors))
+		t.wasIdle = t.wasIdle || !isWaiting
+		return isWaiting
+	}
+	if t.dueAt == 0 || t.parentHash != parent.Hash {
+		if t.dueAt = 0; !w.timekeeper.isBlockDue(view.Now, state, parent, hasWork) {
+			return false
+		}
+		t.dueAt, t.parentHash, t.expected, t.expectedAt = view.Now, parent.Hash, t.selection.GetExpected(), 0
+		w.selector.RepeatEarlyRequests(view, t.selection)
+		w.selector.RequestSkips(view, t.selection)
+	}
+	if expected := t.selection.GetExpected(); expected != t.expected {
+		t.expected, t.expectedAt = expected, view.Now
+	}
+	return true
+}
+
+// computeExpectedArrival returns when the awaited proposal should arrive.
+func (w *turnWatcher) computeExpectedArrival(view component.View, state *heightState) time.Duration {
+	t, roundTrip := &state.turn, w.peers.GetNetworkRoundTrip()
+	startAt, oneWayDelay := t.dueAt, roundTrip/2
+	if peer := w.peers.FindPeer(state.getName(t.expected)); peer != nil {
+		oneWayDelay = min(w.peers.GetRoundTrip(view, peer)/2, oneWayDelay)
+	}
+	if t.expectedAt != 0 || t.round > 0 {
+		// A substitute needs the requests of validators that may be farther and later than this one.
+		startAt = max(startAt, t.expectedAt) + roundTrip
+	}
+	if t.wasIdle {
+		startAt += roundTrip
+	}
+	return startAt + oneWayDelay
+}
+
+func (w *turnWatcher) computeDeadline(view component.View, state *heightState) time.Duration {
+	deadline := w.computeExpectedArrival(view, state) + w.overdueSlack
+	if proposal := state.getProposal(); proposal != nil && proposal.Validator == state.turn.expected {
+		deadline += w.peers.GetNetworkRoundTrip() + w.overdueSlack // Its batches may need one fetch.
+	}
+	return deadline
+}
+
+func (w *turnWatcher) skipExpected(view component.View, state *heightState) {
+	t := &state.turn
+	if expected := t.selection.GetExpected(); !t.wasIdle {
+		state.overdue.Set(expected)
+	}
+	t.skipCount, t.skippedAt = t.skipCount+1, view.Now
+	w.selector.SkipOverdue(view, t.selection)
+	w.env.WakeAt(view.Now)
+	if timer := &state.timers[chain.StepPropose]; timer.round == t.round && timer.deadline != 0 {
+		timer.deadline = max(timer.deadline, view.Now+w.peers.GetNetworkRoundTrip()+2*w.overdueSlack)
+	}
+}
+
+// recordLateness adapts the slack, so that a slow machine or large blocks make no proposer overdue.
+func (w *turnWatcher) recordLateness(view component.View, state *heightState) {
+	var lateness time.Duration
+	if t := &state.turn; t.dueAt != 0 {
+		lateness = max(0, view.Now-w.computeExpectedArrival(view, state))
+	}
+	w.addLatenessSample(lateness)
+}
+
+func (w *turnWatcher) addLatenessSample(lateness time.Duration) {
+	w.latenessSamples = append(w.latenessSamples, lateness)
+	w.latenessSamples = slices.Delete(w.latenessSamples, 0, max(0, len(w.latenessSamples)-latenessSampleCount))
+	sorted := slices.Sorted(slices.Values(w.latenessSamples))
+	w.overdueSlack = min(minOverdueSlack+2*sorted[len(sorted)*latenessPercent/100], maxOverdueSlack)
+}
+
+// recordOutcomes reports the turns of a height that has decided the block c in decidedRound.
+func (w *turnWatcher) recordOutcomes(view component.View, state *heightState, c *candidate, decidedRound int32) {
+	outcomes, winner := map[int]proposers.Outcome{}, c.Manifest.Header.Proposer
+	for validator := range state.overdue.IterateIndexes() {
+		outcomes[validator] = proposers.OutcomeMissed
+		w.addLatenessSample(w.overdueSlack) // If most turns are overdue, the slack is too short.
+	}
+	if outcomes[winner] = proposers.OutcomeTimely; state.overdue.Has(winner) {
+		outcomes[winner] = proposers.OutcomeLate
+	}
+	for _, proposal := range state.proposals {
+		vote, proposed := proposal.Vote, state.findCandidate(proposal.Vote.BlockHash)
+		switch {
+		case proposed == nil || errors.Is(proposed.Err, errParentLost):
+			delete(outcomes, vote.Validator)
+		case proposed.Err != nil:
+			outcomes[vote.Validator] = proposers.OutcomeFaulty
+		case vote.Round < decidedRound && !state.machine.IsBlockedByAbstentions(vote.Round),
+			proposed.block == nil && state.overdue.Has(vote.Validator):
+			outcomes[vote.Validator] = proposers.OutcomeFailed
+		}
+	}
+	for validator := range state.epoch.Validators {
+		if outcome, hasOutcome := outcomes[validator]; hasOutcome {
+			w.selector.Penalties.RecordOutcome(view, state.getName(validator), outcome)
+		}
+	}
+}

@@ -1,0 +1,117 @@
+package proposers
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/consensus"
+	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+// tally holds the requests for one rank. They are verified together, once they amount to a quorum.
+type tally struct {
+	// senders also holds those whose signature was invalid, so that each causes one check.
+	senders, verified chain.Bitmap
+	signatures        map[int]chain.Signature
+	stake             uint64
+}
+
+// HandleSkip takes a request for a rank of this validator, or the certificate of a later candidate.
+func (s *Selector) HandleSkip(view component.View, sender peers.Source, message *wire.Skip) error {
+	r := s.FindRound(view, message.Height, message.Round)
+	if r == nil || r.epoch.Number != message.EpochNumber || message.Rank <= r.getCertifiedRank() {
+		return nil
+	}
+	index := component.FindIndex(r.epoch, sender.Name)
+	switch {
+	case message.Rank > consensus.MaxRank:
+		return fmt.Errorf("skip at height %d has rank %d; the limit is %d", r.height, message.Rank, consensus.MaxRank)
+	case r.GetCandidate(message.Rank) == r.self && len(message.Signatures) == 1 && message.Signers.Has(index):
+		s.addRequest(view, r, index, message)
+	case r.GetCandidate(message.Rank) == index:
+		if err := VerifyCertificate(s.env, r.epoch, message); err != nil {
+			sender.ChargeUselessChecks(view.Now, 2*len(message.Signatures))
+			return err
+		}
+		s.AddCertificate(r, message)
+	}
+	return nil
+}
+
+func (s *Selector) addRequest(view component.View, r *Round, signer int, request *wire.Skip) {
+	if r.requests == nil {
+		r.requests = map[int]*tally{}
+	}
+	t := r.requests[request.Rank]
+	if t == nil {
+		t = &tally{signatures: map[int]chain.Signature{}}
+		r.requests[request.Rank] = t
+	}
+	if t.senders.Has(signer) {
+		return
+	}
+	t.senders.Set(signer)
+	t.signatures[signer], t.stake = request.Signatures[0], t.stake+r.epoch.Validators[signer].Stake
+	if !r.epoch.IsQuorum(t.stake) || request.Rank <= r.getCertifiedRank() {
+		return
+	}
+	if s.removeInvalidRequests(view, r, t, request.BuildMessage(s.env.ChainID)); !r.epoch.IsQuorum(t.stake) {
+		return
+	}
+	certificate := *request
+	certificate.Signers, certificate.Signatures = slices.Clone(t.verified), nil
+	for validator := range t.verified.IterateIndexes() {
+		certificate.Signatures = append(certificate.Signatures, t.signatures[validator])
+	}
+	s.AddCertificate(r, &certificate)
+	// A skipped candidate that has recovered would otherwise propose too.
+	for rank := range certificate.Rank {
+		if !slices.Contains(r.candidates[:rank], r.candidates[rank]) {
+			s.sendSkip(view, r, r.candidates[rank], &certificate)
+		}
+	}
+	s.env.WakeAt(view.Now)
+}
+
+func (s *Selector) removeInvalidRequests(view component.View, r *Round, t *tally, signed []byte) {
+	signers := slices.DeleteFunc(slices.Sorted(maps.Keys(t.signatures)), t.verified.Has)
+	checks := make([]chain.SignatureCheck, len(signers))
+	for index, signer := range signers {
+		key := r.epoch.Validators[signer].ConsensusKey
+		checks[index] = chain.SignatureCheck{Key: key, Message: signed, Signature: t.signatures[signer]}
+	}
+	for index, isValid := range s.env.Verifier.VerifyEach(checks) {
+		validator := &r.epoch.Validators[signers[index]]
+		if isValid {
+			t.verified.Set(signers[index])
+			continue
+		}
+		delete(t.signatures, signers[index])
+		t.stake -= validator.Stake
+		if peer := s.peers.FindPeer(validator.Name); peer != nil {
+			peers.Source{Peer: peer, IsFirstHand: true}.ChargeFailedChecks(view.Now, 1)
+		}
+	}
+}
+
+// VerifyCertificate checks that validators with more than two thirds of epoch's stake signed certificate.
+func VerifyCertificate(env *component.Environment, epoch *chain.Epoch, certificate *wire.Skip) error {
+	stake, isInRange := epoch.SumStake(certificate.Signers)
+	if !isInRange || !epoch.IsQuorum(stake) || certificate.EpochNumber != epoch.Number {
+		return fmt.Errorf("skip certificate at height %d lacks a quorum of epoch %d", certificate.Height, epoch.Number)
+	}
+	signed := certificate.BuildMessage(env.ChainID)
+	checks := make([]chain.SignatureCheck, 0, len(certificate.Signatures))
+	for signer := range certificate.Signers.IterateIndexes() {
+		key, signature := epoch.Validators[signer].ConsensusKey, certificate.Signatures[len(checks)]
+		checks = append(checks, chain.SignatureCheck{Key: key, Message: signed, Signature: signature})
+	}
+	if !chain.VerifyAll(env.Verifier, checks...) {
+		return fmt.Errorf("skip certificate at height %d has an invalid signature", certificate.Height)
+	}
+	return nil
+}

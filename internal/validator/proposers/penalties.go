@@ -1,0 +1,120 @@
+package proposers
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/event"
+)
+
+const (
+	// A validator's first penalty lasts firstPenalty, and each further one four times as long, up to maxPenalty.
+	firstPenalty, maxPenalty = 2 * time.Minute, 2 * time.Hour
+	// Faults that prove nothing penalize at most one part in unprovenStakeDivisor of the stake. A faulty proposer
+	// can make its successor late, and so a third of the stake must leave the others most of the blocks.
+	unprovenStakeDivisor = 5
+	// A late turn adds 1 to a validator's score, a missed one missedScore, and a timely one takes 1 away.
+	missedScore, penaltyScore = 2, 4
+)
+
+// Outcome is how a validator has used its turn to propose.
+type Outcome uint8
+
+// The outcomes.
+const (
+	OutcomeTimely Outcome = iota
+	// OutcomeLate is a block that was overdue and was decided all the same.
+	OutcomeLate
+	// OutcomeMissed is a turn that a substitute took because no proposal arrived.
+	OutcomeMissed
+	// OutcomeFailed is a proposal whose batches did not arrive, or whose round failed.
+	OutcomeFailed
+	// OutcomeFaulty is a signed invalid block or an equivocation, which no honest validator produces.
+	OutcomeFaulty
+)
+
+// Penalties holds the validators whose recent turns have cost the network time. Penalties end by block time, so
+// validators that have seen the same turns agree on them.
+type Penalties struct {
+	env *component.Environment
+	// records is in the order of each validator's first fault.
+	records   []*record
+	penalized map[string]bool
+}
+
+type record struct {
+	name                string
+	score, penaltyCount int
+	untilMs             int64
+	isProven            bool
+}
+
+func newPenalties(env *component.Environment) *Penalties {
+	return &Penalties{env: env, penalized: map[string]bool{}}
+}
+
+func (p *Penalties) isPenalized(epoch *chain.Epoch, validator int) bool {
+	return len(p.penalized) > 0 && p.penalized[epoch.Validators[validator].Name]
+}
+
+// RecordOutcome takes a turn of the validator with name.
+func (p *Penalties) RecordOutcome(view component.View, name string, outcome Outcome) {
+	index := slices.IndexFunc(p.records, func(r *record) bool { return r.name == name })
+	if index < 0 && outcome == OutcomeTimely || name == p.env.Name {
+		return
+	}
+	if index < 0 {
+		index, p.records = len(p.records), append(p.records, &record{name: name, untilMs: view.TimeMs})
+	}
+	r := p.records[index]
+	if outcome <= OutcomeLate && !r.isProven {
+		r.untilMs = min(r.untilMs, view.TimeMs) // Too few validators share the penalty, so it only costs time.
+	}
+	switch outcome {
+	case OutcomeTimely:
+		r.score = max(0, r.score-1)
+	case OutcomeLate:
+		r.score++
+	case OutcomeMissed:
+		r.score += missedScore
+	case OutcomeFailed, OutcomeFaulty:
+		r.score, r.isProven = penaltyScore, r.isProven || outcome == OutcomeFaulty
+	}
+	if r.score >= penaltyScore && !p.penalized[name] {
+		duration := min(firstPenalty<<min(2*r.penaltyCount, 16), maxPenalty)
+		r.penaltyCount, r.untilMs = r.penaltyCount+1, view.TimeMs+duration.Milliseconds()
+		p.env.Emit(event.ProposerPenalized{Name: name, Duration: duration})
+	}
+	if r.score >= penaltyScore {
+		r.score = missedScore // One more missed turn renews the penalty.
+	}
+	p.update(view)
+}
+
+// update ends the penalties that have expired, and applies the limit on stake. The most frequent offenders come first.
+func (p *Penalties) update(view component.View) {
+	p.records = slices.DeleteFunc(p.records, func(r *record) bool {
+		return view.TimeMs > r.untilMs+maxPenalty.Milliseconds() ||
+			component.FindIndex(view.Epoch, r.name) == component.NoValidator
+	})
+	clear(p.penalized)
+	var unprovenStake uint64
+	compareCounts := func(a, b *record) int { return cmp.Compare(b.penaltyCount, a.penaltyCount) }
+	for _, r := range slices.SortedStableFunc(slices.Values(p.records), compareCounts) {
+		if view.TimeMs >= r.untilMs {
+			continue
+		}
+		stake := view.Epoch.Validators[component.FindIndex(view.Epoch, r.name)].Stake
+		// In a small network one validator exceeds the limit by itself.
+		isWithinLimit := unprovenStakeDivisor*(unprovenStake+stake) <= view.Epoch.GetTotalStake() ||
+			unprovenStake == 0 && !view.Epoch.ExceedsOneThird(stake)
+		if r.isProven {
+			p.penalized[r.name] = true
+		} else if isWithinLimit {
+			p.penalized[r.name], unprovenStake = true, unprovenStake+stake
+		}
+	}
+}

@@ -1,0 +1,229 @@
+package proposers
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/consensus"
+	"github.com/wickerline/wickerline/internal/validator/event"
+	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/relay"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+const (
+	// lookaheadHeights above those in flight get skip requests, so that a certificate exists before it is needed.
+	lookaheadHeights = 3
+	// lookaheadInterval is the longest time between two checks of those heights while inputs arrive.
+	lookaheadInterval = 20 * time.Millisecond
+)
+
+// Selector holds the candidates of the rounds near the tip, and exchanges their skip requests.
+type Selector struct {
+	env   *component.Environment
+	peers *peers.Table
+	keys  []chain.SigningKey
+	// Penalties holds the validators that are skipped although they are up.
+	Penalties *Penalties
+
+	rounds           map[roundID]*Round
+	checkedHeight    uint64
+	nextLookaheadAt  time.Duration
+	expectationCount uint64
+}
+
+type roundID struct {
+	height uint64
+	round  int32
+}
+
+// Round is the selection of one round's proposer.
+type Round struct {
+	roundID
+	epoch    *chain.Epoch
+	schedule consensus.Schedule
+	self     int
+	// candidates holds the validators of the ranks that have been looked up.
+	candidates []int
+	// requestedRank is the highest rank for which this validator has signed a request.
+	requestedRank int
+	// earlyRank is the highest rank that it has requested before epoch began.
+	earlyRank int
+	// overdue holds the candidates whose proposal this validator has stopped waiting for.
+	overdue chain.Bitmap
+	// certificate is the verified one of the highest rank, or nil.
+	certificate *wire.Skip
+	// requests holds, for each rank of this validator, the requests that it has received.
+	requests map[int]*tally
+}
+
+// NewSelector returns a selector that signs with the one of keys that an epoch names.
+func NewSelector(env *component.Environment, table *peers.Table, keys []chain.SigningKey) *Selector {
+	return &Selector{env: env, peers: table, keys: keys, Penalties: newPenalties(env), rounds: map[roundID]*Round{}}
+}
+
+// FindRound returns nil for a round without further candidates, or at a height that is not near the tip.
+func (s *Selector) FindRound(view component.View, height uint64, round int32) *Round {
+	if height <= view.Height || height > view.Height+s.env.PipelineDepth+component.FutureHeightRange {
+		return nil
+	}
+	id, epoch := roundID{height, round}, view.Epochs.GetAt(height)
+	if known := s.rounds[id]; known != nil && known.epoch == epoch {
+		return known
+	}
+	schedule := consensus.NewSchedule(height, epoch, nil)
+	if schedule.GetMaxRank(round) == 0 {
+		return nil
+	}
+	s.rounds[id] = &Round{roundID: id, epoch: epoch, schedule: schedule, self: component.FindIndex(epoch, s.env.Name)}
+	return s.rounds[id]
+}
+
+// GetCandidate returns the validator with rank.
+func (r *Round) GetCandidate(rank int) int {
+	for len(r.candidates) <= rank {
+		r.candidates = append(r.candidates, r.schedule.GetCandidate(r.round, len(r.candidates)))
+	}
+	return r.candidates[rank]
+}
+
+// GetCertificate returns the skip certificate of the highest known rank, or nil.
+func (r *Round) GetCertificate() *wire.Skip { return r.certificate }
+
+func (r *Round) getCertifiedRank() int {
+	if r.certificate == nil {
+		return 0
+	}
+	return r.certificate.Rank
+}
+
+// isFenced reports whether a validator with the height fence cannot sign in r. Its round fence may allow later rounds.
+func (r *Round) isFenced(fence uint64) bool {
+	return fence == component.InfiniteFence || r.round == 0 && fence >= r.height
+}
+
+// GetEntitled returns the validator that may propose, as far as this one knows.
+func (r *Round) GetEntitled() int { return r.GetCandidate(r.getCertifiedRank()) }
+
+// GetExpected returns the validator that will propose if the others share this one's view.
+func (r *Round) GetExpected() int { return r.GetCandidate(max(r.requestedRank, r.getCertifiedRank())) }
+
+// CountExpectations returns a number that grows whenever GetExpected may have changed in some round.
+func (s *Selector) CountExpectations() uint64 { return s.expectationCount }
+
+// Advance sends the requests for round 0 of the coming heights.
+func (s *Selector) Advance(view component.View) {
+	if view.Height != s.checkedHeight {
+		maps.DeleteFunc(s.rounds, func(id roundID, _ *Round) bool { return id.height <= view.Height })
+		s.Penalties.update(view)
+	} else if view.Now < s.nextLookaheadAt {
+		return
+	}
+	s.checkedHeight, s.nextLookaheadAt = view.Height, view.Now+lookaheadInterval
+	for offset := range s.env.PipelineDepth + lookaheadHeights {
+		if r := s.FindRound(view, view.Height+1+offset, 0); r != nil {
+			s.RequestSkips(view, r)
+		}
+	}
+}
+
+// SkipOverdue stops waiting for the expected proposer of r.
+func (s *Selector) SkipOverdue(view component.View, r *Round) {
+	r.overdue.Set(r.GetExpected())
+	r.requestedRank = max(r.requestedRank, r.getCertifiedRank())
+	s.RequestSkips(view, r)
+}
+
+// IsPenalized reports whether this validator has requested to skip validator in r for a penalty. That one may still
+// propose, to race with its substitute.
+func (s *Selector) IsPenalized(r *Round, validator int) bool {
+	return r.GetExpected() != validator && s.Penalties.isPenalized(r.epoch, validator)
+}
+
+// RequestSkips requests every rank of r up to the first candidate that is worth waiting for. The lower ranks are
+// requested too, since other validators may stop at one of them.
+func (s *Selector) RequestSkips(view component.View, r *Round) {
+	for r.requestedRank < consensus.MaxRank && s.shouldSkip(view, r, r.GetCandidate(r.requestedRank)) {
+		if s.peers.IsFarBehind(view) || r.isFenced(view.Fence) && !s.peers.CanPeersCommit(view) {
+			return // The round is over, or it has too few voters whoever proposes.
+		}
+		r.requestedRank++
+		if r.epoch != view.Epoch {
+			r.earlyRank = r.requestedRank
+		}
+		s.expectationCount++
+		s.sendRequest(view, r, r.requestedRank)
+	}
+}
+
+// RepeatEarlyRequests follows when the block of r is due. It repeats the requests that left when their receivers may
+// not have known r's epoch yet.
+func (s *Selector) RepeatEarlyRequests(view component.View, r *Round) {
+	for rank := r.getCertifiedRank() + 1; rank <= r.earlyRank; rank++ {
+		s.sendRequest(view, r, rank)
+	}
+	r.earlyRank = 0
+}
+
+func (s *Selector) shouldSkip(view component.View, r *Round, validator int) bool {
+	if validator == r.self {
+		return view.IsStopping || r.isFenced(view.Fence) || r.overdue.Has(validator)
+	}
+	name := r.epoch.Validators[validator].Name
+	peer, index := s.peers.FindPeer(name), validator
+	if r.epoch != view.Epoch {
+		index = component.FindIndex(view.Epoch, name)
+	}
+	return peer == nil || peer.IsStopping || r.isFenced(peer.FenceHeight) || r.overdue.Has(validator) ||
+		index != component.NoValidator && s.peers.IsSuspected(view, index) ||
+		s.Penalties.isPenalized(r.epoch, validator)
+}
+
+func (s *Selector) sendRequest(view component.View, r *Round, rank int) {
+	request := &wire.Skip{EpochNumber: r.epoch.Number, Height: r.height, Round: r.round, Rank: rank}
+	signature, hasKey := s.SignMessage(r.epoch, r.self, request.BuildMessage(s.env.ChainID))
+	if !hasKey {
+		return
+	}
+	request.Signers.Set(r.self)
+	request.Signatures = []chain.Signature{signature}
+	if receiver := r.GetCandidate(request.Rank); receiver == r.self {
+		s.addRequest(view, r, r.self, request)
+	} else {
+		s.sendSkip(view, r, receiver, request)
+	}
+}
+
+func (s *Selector) sendSkip(view component.View, r *Round, receiver int, message *wire.Skip) {
+	if name := r.epoch.Validators[receiver].Name; s.peers.FindPeer(name) != nil {
+		s.env.Outbox.Send(name, relay.ClassConsensus, message)
+		s.env.WakeAt(view.Now)
+	}
+}
+
+// SignMessage signs with the consensus key of validator self in epoch, if this firm has it.
+func (s *Selector) SignMessage(epoch *chain.Epoch, self int, message []byte) (_ chain.Signature, hasKey bool) {
+	index := slices.IndexFunc(s.keys, func(key chain.SigningKey) bool {
+		return self != component.NoValidator && key.GetPublicKey() == epoch.Validators[self].ConsensusKey
+	})
+	if index < 0 {
+		return chain.Signature{}, false
+	}
+	return s.keys[index].Sign(message), true
+}
+
+// AddCertificate takes a verified certificate of r.
+func (s *Selector) AddCertificate(r *Round, certificate *wire.Skip) {
+	if certificate.Rank <= r.getCertifiedRank() {
+		return
+	}
+	if r.certificate == nil {
+		skipped := r.epoch.Validators[r.GetCandidate(0)].Name
+		s.env.Emit(event.ProposerSkipped{Height: r.height, Round: r.round, Name: skipped})
+	}
+	r.certificate = certificate
+	s.expectationCount++
+}
