@@ -46,7 +46,7 @@ func AcceptSigningLoss(validatorHome *home.Home, stallHeight uint64) (err error)
 	if err != nil {
 		return err
 	}
-	isLost, lock := log.IsLost(), log.GetLock(stallHeight+1)
+	isLost, lacksLockedBlock := log.IsLost(), hasLockWithoutBlock(log, stallHeight, uncommitted)
 	if err := log.Close(); err != nil {
 		return err
 	}
@@ -58,7 +58,7 @@ func AcceptSigningLoss(validatorHome *home.Home, stallHeight uint64) (err error)
 		return err
 	}
 	// A lock on a block that no disk holds would keep the chain stalled, so such a log is discarded.
-	if lock != nil && !slices.ContainsFunc(uncommitted, func(block *chain.Block) bool { return block.Header.ComputeHash() == lock.BlockHash }) {
+	if lacksLockedBlock {
 		if err := directory.Remove(signer.LogPath); err != nil {
 			return err
 		}
@@ -68,4 +68,15 @@ func AcceptSigningLoss(validatorHome *home.Home, stallHeight uint64) (err error)
 	}
 	log.AcceptLoss(stallHeight)
 	return log.Close()
+}
+
+// hasLockWithoutBlock checks every height above stallHeight, since chained precommits lock at each one in flight.
+func hasLockWithoutBlock(log *signer.Signer, stallHeight uint64, blocks []*chain.Block) bool {
+	for height := stallHeight + 1; height <= stallHeight+chain.MaxPipelineDepth; height++ {
+		lock := log.GetLock(height)
+		if lock != nil && !slices.ContainsFunc(blocks, func(block *chain.Block) bool { return block.Header.ComputeHash() == lock.BlockHash }) {
+			return true
+		}
+	}
+	return false
 }
