@@ -24,6 +24,7 @@ import (
 //	proposal round=R block=B [valid-round=V] [untimely]
 //	prevote|precommit round=R block=B|nil from=(1,2) [quorum]   with quorum: as one certificate
 //	round-fence round=R                   votes from round R, and abstains below it
+//	permit-precommit block=B | release-lock
 //	abstention round=R from=(1,2)
 //	timeout round=R step=propose|prevote|precommit
 //	propose block=B                       as the proposer, with B as the new block
@@ -88,6 +89,10 @@ func (s *script) applyInput() (isKnown bool) {
 		s.addVotes()
 	case "round-fence":
 		s.machine.SetRoundFence(s.scanRound("round"), s.abstainedRounds)
+	case "permit-precommit":
+		s.machine.PermitChainedPrecommit(parseBlock(s.scanString("block")))
+	case "release-lock":
+		s.machine.ReleaseLock()
 	case "abstention":
 		for _, validator := range s.scanValidators() {
 			s.machine.AddAbstention(validator, s.scanRound("round"))

@@ -1,0 +1,153 @@
+package voter
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
+	"github.com/wickerline/wickerline/internal/storage/signer"
+	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/component/componenttest"
+	"github.com/wickerline/wickerline/internal/validator/event"
+	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+// fixture is the voter of one of four validators, at genesis.
+type fixture struct {
+	*componenttest.Fixture
+	voter *Voter
+	table *peers.Table
+}
+
+func newFixture(t *testing.T, protocolVersion uint32) *fixture {
+	f := &fixture{Fixture: componenttest.New(t, 1, 4)}
+	f.Genesis.Parameters.ProtocolVersion = protocolVersion
+	epoch, err := f.Genesis.BuildEpoch()
+	require.NoError(t, err)
+	f.View.Epoch, f.View.Epochs = epoch, chain.NewEpochHistory(f.Env.ChainID, epoch)
+	blockLog, err := store.Open(f.Disk, f.Env.ChainID, store.Options{})
+	require.NoError(t, err)
+	f.table = peers.NewTable(f.Env, blockLog)
+	require.NoError(t, signer.Create(f.Disk))
+	f.voter, err = Open(f.Env, f.Disk, Config{Keys: []chain.SigningKey{ledgertest.GetConsensusKey(f.Env.Name)}})
+	require.NoError(t, err)
+	f.voter.Rejoin.StartAttempt()
+	f.voter.MoveWindow(f.View)
+	return f
+}
+
+// answerRejoin gives the voter the answers of all peers, and returns the changes that follow.
+func (f *fixture) answerRejoin(passedRounds ...int32) []component.SigningChange {
+	for index := 1; index < 4; index++ {
+		answer := &wire.RoundAnswer{PassedRounds: passedRounds}
+		f.voter.Rejoin.HandleAnswer(f.View, &peers.Peer{Name: ledgertest.GetFirmName(index)}, answer)
+	}
+	f.voter.Rejoin.Advance(f.View, f.table)
+	return f.voter.UpdateSigning(f.View)
+}
+
+// decideThrough moves the tip one height at a time. The certificate of height h has position h.
+func (f *fixture) decideThrough(height uint64) {
+	for f.View.Height < height {
+		f.View.Height++
+		f.View.TipPosition = store.Position(f.View.Height)
+		f.voter.MoveWindow(f.View)
+		f.voter.Rejoin.Advance(f.View, f.table)
+		f.voter.UpdateSigning(f.View)
+	}
+}
+
+func TestMessageLeavesOnlyAfterWhatMustBeDurableBeforeIt(t *testing.T) {
+	const tip, depth, blockPosition = 20, chain.DefaultPipelineDepth, 50
+	buildMessage := func(step chain.Step, height uint64, round int32) component.OwnMessage {
+		return component.OwnMessage{Vote: chain.Vote{Ballot: chain.Ballot{Step: step, Height: height, Round: round}}}
+	}
+	locking, abstention := buildMessage(chain.StepPrecommit, tip+1, 0), buildMessage(0, tip+1, 0)
+	locking.Lock, locking.DataPosition = &chain.Certificate{Ballot: chain.Ballot{Height: tip + 1}}, blockPosition
+	abstention.IsAbstention = true
+	for name, test := range map[string]struct {
+		protocolVersion  uint32
+		message          component.OwnMessage
+		expectedPosition store.Position
+	}{
+		"proposal of round 0":     {2, buildMessage(chain.StepPropose, tip+2, 0), tip + 2 - depth},
+		"prevote of round 0":      {2, buildMessage(chain.StepPrevote, tip+depth, 0), tip},
+		"chained precommit":       {2, buildMessage(chain.StepPrecommit, tip+2, 0), tip + 2 - depth},
+		"precommit of protocol 1": {1, buildMessage(chain.StepPrecommit, tip+1, 0), tip},
+		"vote of a later round":   {2, buildMessage(chain.StepPrevote, tip+1, 1), tip},
+		"abstention":              {2, abstention, tip},
+		"precommit for a block":   {2, locking, blockPosition},
+	} {
+		for _, isBlockLogLast := range []bool{false, true} {
+			f := newFixture(t, test.protocolVersion)
+			f.answerRejoin(0)
+			f.decideThrough(tip)
+			f.voter.QueueMessages([]component.OwnMessage{test.message})
+			f.View.SyncedPosition = test.expectedPosition - 1
+			require.Empty(t, f.voter.ReleaseMessages(f.View), name)
+			require.Equal(t, test.message.Lock == nil, f.voter.signer.GetHighestHeight() > 0, "%s: it is logged", name)
+			if isBlockLogLast {
+				f.RunJobs()
+				require.Empty(t, f.voter.ReleaseMessages(f.View), name)
+			}
+			f.View.SyncedPosition++
+			if !isBlockLogLast || test.message.Lock != nil {
+				require.Empty(t, f.voter.ReleaseMessages(f.View), "%s: the signing log is not synced", name)
+				f.RunJobs()
+			}
+			require.Len(t, f.voter.ReleaseMessages(f.View), 1, name)
+			require.Equal(t, test.message.Lock, f.voter.signer.GetLock(tip+1), name)
+		}
+	}
+}
+
+func TestBelowTheHeightFenceOnlyTheActiveHeightSignsAndOnlyFromItsRoundFence(t *testing.T) {
+	f := newFixture(t, 2)
+	require.Empty(t, f.voter.UpdateSigning(f.View))
+	require.Equal(t, []component.SigningChange{{Height: 1, IsSigning: true, FirstRound: 4}}, f.answerRejoin(3, 0))
+	require.Equal(t, 1+f.Env.PipelineDepth, f.voter.Rejoin.GetFence(f.View))
+	for _, ballot := range []chain.Ballot{{Height: 1, Round: 3}, {Height: 2}, {Height: 1, Round: 4}} {
+		ballot.Step = chain.StepPrevote
+		f.voter.QueueMessages([]component.OwnMessage{{Vote: chain.Vote{Ballot: ballot}}})
+	}
+	f.voter.ReleaseMessages(f.View)
+	expected := event.VoteSigned{Ballot: chain.Ballot{Step: chain.StepPrevote, Height: 1, Round: 4}}
+	require.Equal(t, []event.VoteSigned{expected}, componenttest.ListEvents[event.VoteSigned](f.Fixture))
+}
+
+func TestUnloggedOwnVoteMeansARestoreBelowTheFencesAndASecondInstanceAbove(t *testing.T) {
+	for name, test := range map[string]struct {
+		height      uint64
+		round       int32
+		isDuplicate bool
+	}{
+		"below the round fence":  {1, 1, false},
+		"at the round fence":     {1, 2, true},
+		"at the height fence":    {chain.DefaultPipelineDepth + 1, 0, false},
+		"above the height fence": {chain.DefaultPipelineDepth + 2, 0, true},
+	} {
+		f := newFixture(t, 2)
+		f.answerRejoin(1)
+		ballot := chain.Ballot{Step: chain.StepPrevote, Height: test.height, Round: test.round}
+		require.True(t, f.voter.Rejoin.CheckOwnVote(f.SignVote(1, ballot)), "%s: another key is a forgery", name)
+		require.False(t, f.voter.IsLogLost(), name)
+		require.False(t, f.voter.Rejoin.CheckOwnVote(f.SignVote(0, ballot)), name)
+		require.True(t, f.voter.IsLogLost(), name)
+		_, isAllowed := f.voter.Rejoin.findFirstRound(f.View, 1)
+		require.Equal(t, !test.isDuplicate, isAllowed, name)
+	}
+}
+
+func TestClientsWaitForAllButTheLastHeightThatChainedPrecommitsMayHaveCertified(t *testing.T) {
+	f := newFixture(t, 2)
+	require.False(t, f.voter.Rejoin.CanAnswerClients(f.View))
+	f.answerRejoin(1, 1, 1)
+	f.View.AppliedHeight = 1
+	require.False(t, f.voter.Rejoin.CanAnswerClients(f.View))
+	f.View.AppliedHeight = 2
+	require.True(t, f.voter.Rejoin.CanAnswerClients(f.View))
+}
