@@ -12,7 +12,7 @@ import (
 
 // Limits and defaults of the genesis file.
 const (
-	DefaultPipelineDepth = 4
+	DefaultPipelineDepth = 6
 	MaxPipelineDepth     = 8
 	MaxPaymentKeys       = 16
 )
