@@ -15,7 +15,9 @@ func startChainingScenario(t *testing.T, config config) (s scenario, height uint
 	s = startScenario(t, config)
 	s.waitForBlocks(2*uint64(config.pipelineDepth), recoveryTimeout)
 	height = s.history.getHeight() + uint64(config.pipelineDepth) + 1
-	return s, height, s.hide(func(_ *machine, vote chain.Vote) bool { return vote.Step == chain.StepPrecommit && vote.Height >= height })
+	return s, height, s.hide(func(_ *machine, vote chain.Vote) bool {
+		return vote.Step == chain.StepPrecommit && vote.Height >= height
+	})
 }
 
 func TestOnlyProtocol2PrecommitsAboveAnUndecidedHeightAndThoseBlocksSurviveAPowerLoss(t *testing.T) {
