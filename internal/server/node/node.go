@@ -19,6 +19,7 @@ import (
 	"github.com/wickerline/wickerline/internal/server/connlimit"
 	"github.com/wickerline/wickerline/internal/server/home"
 	"github.com/wickerline/wickerline/internal/server/monitor"
+	"github.com/wickerline/wickerline/internal/server/repair"
 	"github.com/wickerline/wickerline/internal/server/transport"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/store"
@@ -37,6 +38,7 @@ type node struct {
 	mesh     *transport.Mesh
 	api      *api.Server
 	monitor  *monitor.Monitor
+	repair   *repair.Service
 }
 
 // Run runs the validator of validatorHome until ctx ends, and then stops it gracefully.
@@ -62,11 +64,12 @@ func Run(ctx context.Context, validatorHome *home.Home, log *slog.Logger) (err e
 	if err != nil {
 		return err
 	}
+	n.repair = n.newRepairService()
 	// The generator is seeded by the operating system, so the nonce differs on every start.
 	bootNonce := rand.Uint64()
 	if n.mesh, err = transport.Listen(transport.Config{
 		ListenAddress: validatorHome.Config.Peer.ListenAddress, ChainID: validatorHome.ChainID, Name: validatorHome.Config.Name,
-		Keys: validatorHome.ConsensusKeys, BootNonce: bootNonce, Logger: log, Handler: n.loop,
+		Keys: validatorHome.ConsensusKeys, BootNonce: bootNonce, Logger: log, Handler: peerHandler{n.loop, n.repair},
 		PeerAddresses: validatorHome.Config.Peer.Addresses, APIAddresses: apiAddresses,
 	}); err != nil {
 		return fmt.Errorf("peer.listen_address: %w", err)
@@ -94,6 +97,7 @@ func (n *node) openReplica(directory disk.FS, watermark disk.File, bootNonce uin
 		Options: buildReplicaOptions(n.home.Config),
 	}
 	config.Options.Ledger.ReadGenesisAccounts, config.Options.Signer.Watermark = n.home.ReadAccounts, watermark
+	config.Options.Store.OnReadError = n.repair.ReportReadError
 	for _, key := range n.home.ConsensusKeys {
 		config.Keys = append(config.Keys, key)
 	}
@@ -159,6 +163,7 @@ func (n *node) serve(ctx context.Context) error {
 	n.log.Info("validator started", "name", config.Name, "chain_id", n.home.ChainID, "height", ledger.GetHeight(),
 		"peer_address", n.mesh.GetAddress(), "api_address", apiListener.Addr().String(), "admin_address", adminListener.Addr().String())
 	n.logHostLimits()
+	n.loop.jobs.Go(func() { n.repair.Run(n.loop.ended, n.loop.replica.GetStore()) })
 	if err = n.loop.run(running); err == nil && len(listenerErrors) > 0 {
 		err = fmt.Errorf("listener failed: %w", <-listenerErrors)
 	}

@@ -40,6 +40,8 @@ type Options struct {
 	// Salt replaces recordlog.GenerateSalt, for reproducible files.
 	Salt   uint64
 	Logger *slog.Logger
+	// OnReadError, if set, is called for each failed read of a stored block, on the reader's goroutine.
+	OnReadError func(height uint64, err error)
 }
 
 // Open recovers the block log and makes it durable. A torn tail is cut. At damage the log is cut too,
@@ -55,10 +57,11 @@ func Open(fs disk.FS, chainID chain.Hash, options Options) (*Store, error) {
 		cache: newBlockCache(cmp.Or(options.CacheBytes, defaultCacheBytes)), appended: make(map[chain.Hash]appendedBlock),
 		active: new(segment),
 	}
-	if err := s.recoverFiles(); err != nil {
+	if err := errors.Join(s.recoverFiles(), s.listExtents()); err != nil {
 		return nil, errors.Join(fmt.Errorf("open block log: %w", err), s.closeFiles())
 	}
 	s.appendedHeight = s.active.getNextHeight() - 1
+	s.setLogBase(s.logBase)
 	s.publishView()
 	return s, nil
 }
@@ -77,12 +80,12 @@ func (s *Store) recoverFiles() error {
 		return err
 	}
 	if s.active.start.isFirst { // Completes an interrupted Reset.
-		s.base = s.active.firstHeight
+		s.logBase = s.active.firstHeight
 		if err := s.removeSegmentsBefore(s.active.firstHeight); err != nil {
 			return err
 		}
 	}
-	if s.base > s.active.getNextHeight() { // A cut left only commits of pruned blocks.
+	if s.logBase > s.active.getNextHeight() { // A cut left only commits of pruned blocks.
 		return s.startLog(s.active.getNextHeight())
 	}
 	return s.loadTentativeBlocks()
@@ -118,7 +121,7 @@ func (s *Store) listFiles() error {
 
 // scanSegments checks the segments from Options.VerifyFromHeight and activates the last valid one.
 func (s *Store) scanSegments() (err error) {
-	if s.base, err = readBase(s.fs, s.segments[0]); err != nil && !errors.Is(err, ErrDamaged) {
+	if s.logBase, err = readBase(s.fs, s.segments[0]); err != nil && !errors.Is(err, ErrDamaged) {
 		return err
 	}
 	index := len(s.segments) - 1
@@ -169,7 +172,7 @@ func (s *Store) scanSegment(firstHeight uint64) (err error) {
 		return err
 	}
 	err = s.active.log.Scan(func(frameOffset int64, frame []byte) error {
-		return s.active.replayFrame(s.fs, s.base, frameOffset, frame)
+		return s.active.replayFrame(s.fs, s.logBase, frameOffset, frame)
 	})
 	if stored := s.active.start.chainID; s.active.log.HasFrames() && stored != s.chainID {
 		return fmt.Errorf("%s belongs to chain %s; expected chain %s", getSegmentPath(firstHeight), stored, s.chainID)

@@ -17,6 +17,9 @@ func (s *Store) Prune(belowHeight uint64) error {
 	s.mutex.Lock()
 	segments, belowHeight := s.segments, min(belowHeight, s.height)
 	s.mutex.Unlock()
+	if err := s.pruneExtents(belowHeight); err != nil {
+		return err
+	}
 	count, _ := slices.BinarySearch(segments, belowHeight+1)
 	for index := count - 1; index > 0; index-- {
 		base, err := readBase(s.fs, segments[index])
@@ -25,7 +28,7 @@ func (s *Store) Prune(belowHeight uint64) error {
 		}
 		if err == nil && base <= belowHeight {
 			s.mutex.Lock()
-			s.base = max(s.base, base)
+			s.setLogBase(max(s.logBase, base))
 			s.mutex.Unlock()
 			return s.removeSegmentsBefore(segments[index])
 		}
@@ -94,7 +97,8 @@ func (s *Store) startLog(firstHeight uint64) error {
 		return err
 	}
 	s.mutex.Lock()
-	s.base, s.appendedHeight, s.syncedPosition = firstHeight, firstHeight-1, s.position
+	s.setLogBase(firstHeight)
+	s.appendedHeight, s.syncedPosition = firstHeight-1, s.position
 	s.pending, s.uncommitted = nil, nil
 	clear(s.appended)
 	s.publishView()

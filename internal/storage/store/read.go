@@ -26,12 +26,13 @@ func (s *Store) GetRange() (base, height uint64) {
 	return s.base, s.height
 }
 
-// GetSize returns the size of the log in bytes. Sealed segments count at their nominal size, so that
-// the call needs no I/O.
+// GetSize returns the size of the log in bytes. Sealed segments count at their nominal size, and the blocks
+// below them at the same mean, so that the call needs no I/O.
 func (s *Store) GetSize() int64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return int64(len(s.segments)-1)*s.options.SegmentBytes + s.activeBytes
+	size := int64(len(s.segments)-1)*s.options.SegmentBytes + s.activeBytes
+	return size + size/int64(max(s.height+1, s.logBase+1)-s.logBase)*int64(s.logBase-s.base)
 }
 
 func (s *Store) checkRange(height uint64) error {
@@ -55,11 +56,11 @@ func (s *Store) ReadBlock(height uint64) (*chain.CommittedBlock, error) {
 	if block != nil {
 		return block, nil
 	}
-	encoded, commit, err := s.readCommit(height)
+	stored, err := s.ReadStored(height)
 	if err != nil {
 		return nil, err
 	}
-	if block, err = decodeCommittedBlock(encoded, commit); err != nil {
+	if block, err = stored.Decode(); err != nil {
 		return nil, fmt.Errorf("decode block %d: %w", height, err)
 	}
 	s.mutex.Lock()
@@ -68,35 +69,40 @@ func (s *Store) ReadBlock(height uint64) (*chain.CommittedBlock, error) {
 	return block, nil
 }
 
-func decodeCommittedBlock(encoded []byte, commit commitBody) (*chain.CommittedBlock, error) {
-	block, blockErr := codec.Decode(encoded, chain.ReadBlock)
-	certificate, certificateErr := codec.Decode(commit.certificate, chain.ReadCertificate)
-	results, resultsErr := codec.Decode(commit.results, func(r *codec.Reader) []chain.Result {
-		return codec.ReadList(r, chain.MinResultBytes, chain.ReadResult)
-	})
-	return &chain.CommittedBlock{Block: block, Certificate: certificate, Results: results}, errors.Join(blockErr, certificateErr, resultsErr)
-}
-
 // ReadEncoded returns the encoded block and certificate at height, without decoding or caching them.
 func (s *Store) ReadEncoded(height uint64) (block, certificate []byte, err error) {
-	if err := s.checkRange(height); err != nil {
-		return nil, nil, err
-	}
-	block, commit, err := s.readCommit(height)
-	return block, commit.certificate, err
+	stored, err := s.ReadStored(height)
+	return stored.Block, stored.Certificate, err
 }
 
-func (s *Store) readCommit(height uint64) (block []byte, commit commitBody, err error) {
-	if commit, err = s.readCommitBody(height); err == nil {
-		block, err = commit.block.readBody(s.fs)
+// ReadStored returns the committed block at height from the disk, and not from the cache.
+func (s *Store) ReadStored(height uint64) (StoredBlock, error) {
+	if err := s.checkRange(height); err != nil {
+		return StoredBlock{}, err
+	}
+	stored, err := s.readFromSegment(height)
+	if err != nil {
+		stored, err = s.readRestored(height, err)
 	}
 	if err == nil {
-		return block, commit, nil
+		return stored, nil
 	}
 	if rangeErr := s.checkRange(height); rangeErr != nil { // Prune removed the segment during the read.
-		return nil, commitBody{}, rangeErr
+		return StoredBlock{}, rangeErr
 	}
-	return nil, commitBody{}, fmt.Errorf("read block %d: %w", height, err)
+	if s.options.OnReadError != nil {
+		s.options.OnReadError(height, err)
+	}
+	return StoredBlock{}, fmt.Errorf("read block %d: %w", height, err)
+}
+
+func (s *Store) readFromSegment(height uint64) (StoredBlock, error) {
+	commit, err := s.readCommitBody(height)
+	if err != nil {
+		return StoredBlock{}, err
+	}
+	block, err := commit.block.readBody(s.fs)
+	return StoredBlock{block, commit.certificate, commit.results}, err
 }
 
 func (s *Store) readCommitBody(height uint64) (commitBody, error) {
@@ -125,7 +131,7 @@ func (s *Store) findCommit(height uint64) (location, error) {
 	case len(segments):
 		return activeCommits[height-segments[count-1]], nil
 	default:
-		return readIndexEntry(s.fs, segments[count-1], height)
+		return readIndexEntry(s.fs, getIndexPath(segments[count-1]), height-segments[count-1])
 	}
 }
 

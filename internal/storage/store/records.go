@@ -72,7 +72,10 @@ func readRange(fs disk.FS, name string, offset int64, length uint32) ([]byte, er
 }
 
 func (l location) readBody(fs disk.FS) ([]byte, error) {
-	name := getSegmentPath(l.segment)
+	return l.readFrom(fs, getSegmentPath(l.segment))
+}
+
+func (l location) readFrom(fs disk.FS, name string) ([]byte, error) {
 	body, err := readRange(fs, name, l.offset, l.length)
 	if err == nil && recordlog.ComputeChecksum(body) != l.checksum {
 		err = fmt.Errorf("%s is %w: checksum mismatch in %d bytes at byte %d", name, ErrDamaged, l.length, l.offset)

@@ -118,8 +118,7 @@ func (s *segment) writeIndex(fs disk.FS) error {
 	return disk.ReplaceFile(fs, getIndexPath(s.firstHeight), w.Buffer)
 }
 
-func readIndexEntry(fs disk.FS, segment, height uint64) (location, error) {
-	name := getIndexPath(segment)
+func readIndexEntry(fs disk.FS, name string, index uint64) (location, error) {
 	version, err := readRange(fs, name, 0, 1)
 	if err != nil {
 		return location{}, err
@@ -127,7 +126,7 @@ func readIndexEntry(fs disk.FS, segment, height uint64) (location, error) {
 	if version[0] != indexVersion {
 		return location{}, fmt.Errorf("%s has version %d; this release supports %d", name, version[0], indexVersion)
 	}
-	data, err := readRange(fs, name, 1+int64(height-segment)*locationBytes, locationBytes)
+	data, err := readRange(fs, name, 1+int64(index)*locationBytes, locationBytes)
 	if err != nil {
 		return location{}, err
 	}

@@ -73,6 +73,8 @@ type Store struct {
 	err            error
 	// The state of reads, which publishView updates.
 	base, height  uint64
+	logBase       uint64   // The base without extents.
+	extents       []extent // Sorted. Replaced on each change, so readers share it.
 	segments      []uint64 // The first height of each segment; the last one is active.
 	activeCommits []location
 	activeBytes   int64

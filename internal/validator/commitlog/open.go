@@ -103,16 +103,9 @@ func (l *Log) replayBlock(height uint64) error {
 	return l.Ledger.Commit(execution, block.Header)
 }
 
-func (l *Log) loadEpochs() error {
-	genesisEpoch, err := l.genesis.BuildEpoch()
-	if err != nil {
-		return err
-	}
-	l.epochs = chain.NewEpochHistory(l.env.ChainID, genesisEpoch)
-	for _, change := range l.Store.ListEpochChanges(0) {
-		l.epochs.AppendTrusted(change.Epoch)
-	}
-	return nil
+func (l *Log) loadEpochs() (err error) {
+	l.epochs, err = l.Store.BuildEpochHistory(l.genesis)
+	return err
 }
 
 // ResumeFromLedger makes the ledger's last block the tip, at start and after a snapshot is installed.

@@ -34,7 +34,7 @@ func (l *Log) PruneBlocks(view component.View) {
 	}
 	retention := time.Duration(view.Epoch.Parameters.IDRetentionMs) * time.Millisecond
 	p.nextAt = view.Now + min(retention/prunesPerRetention, maxPruneInterval)
-	oldestTimeMs := min(l.Ledger.GetIDHorizonMs()-ledger.MaxClockSkewMs, l.applied.TimeMs-p.blockRetention.Milliseconds())
+	oldestTimeMs := ComputeOldestTimeMs(l.Ledger, l.applied.TimeMs, p.blockRetention)
 	if oldestTimeMs <= l.genesis.Time.UnixMilli() {
 		return
 	}
@@ -48,6 +48,12 @@ func (l *Log) PruneBlocks(view component.View) {
 			}
 		}
 	})
+}
+
+// ComputeOldestTimeMs returns the time from which blocks are kept: those that may hold the receipt of an ID
+// that state remembers, and those within blockRetention of the last one.
+func ComputeOldestTimeMs(state *ledger.Ledger, lastBlockTimeMs int64, blockRetention time.Duration) int64 {
+	return min(state.GetIDHorizonMs()-ledger.MaxClockSkewMs, lastBlockTimeMs-blockRetention.Milliseconds())
 }
 
 // findFirstBlockSince returns the lowest stored height whose time is at least timeMs, or maxHeight if

@@ -1,0 +1,117 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/storage/store"
+)
+
+const (
+	responseTimeout = 10 * time.Second
+	// A peer whose answer is empty, invalid or slower than slowResponseTime is asked last for demotionPeriod,
+	// which is long enough for every other peer to be tried first.
+	slowResponseTime = 2 * time.Second
+	demotionPeriod   = time.Hour
+	// maxPeersPerFetch bounds the time that a block which nobody has can delay other work.
+	maxPeersPerFetch = 8
+	// verificationIdleFactor is the idle time per unit of verification time, which leaves the CPU to consensus.
+	verificationIdleFactor = 3
+)
+
+type pendingRequest struct {
+	peer     string
+	height   uint64
+	response chan response
+}
+
+// fetcher has one request outstanding. Only deliverResponse may be called from other goroutines.
+type fetcher struct {
+	config    Config
+	pending   atomic.Pointer[pendingRequest]
+	demotedAt map[string]time.Time
+}
+
+func newFetcher(config Config) *fetcher {
+	return &fetcher{config: config, demotedAt: map[string]time.Time{}}
+}
+
+func (f *fetcher) deliverResponse(peer string, answer response) (isExpected bool) {
+	pending := f.pending.Load()
+	if pending == nil || pending.peer != peer || pending.height != answer.height || !f.pending.CompareAndSwap(pending, nil) {
+		return false
+	}
+	pending.response <- answer
+	return true
+}
+
+// listSources returns nearby peers, then the others, then the demoted ones with the earliest demotion first.
+func (f *fetcher) listSources() []string {
+	peers := f.config.ListPeers()
+	rand.Shuffle(len(peers), func(a, b int) { peers[a], peers[b] = peers[b], peers[a] })
+	ranks := map[string]int64{}
+	for _, peer := range peers {
+		if demotedAt := f.demotedAt[peer]; time.Since(demotedAt) < demotionPeriod {
+			ranks[peer] = demotedAt.UnixNano()
+		} else if f.config.IsNearby(peer) {
+			ranks[peer] = -1
+		}
+	}
+	slices.SortStableFunc(peers, func(a, b string) int { return cmp.Compare(ranks[a], ranks[b]) })
+	return peers[:min(len(peers), maxPeersPerFetch)]
+}
+
+// fetchAncestors returns up to count verified blocks below child, highest first, and the header of the lowest.
+func (f *fetcher) fetchAncestors(
+	ctx context.Context, child *chain.Header, count int, epochs *chain.EpochHistory,
+) (ancestors []store.StoredBlock, lowest *chain.Header) {
+	for _, peer := range f.listSources() {
+		requestedAt := time.Now()
+		received := f.requestBlocks(ctx, peer, request{child.Height - 1, uint16(count)})
+		receivedAt := time.Now()
+		ancestors = received[:min(len(received), count)]
+		var err error
+		if lowest, err = f.verifyAncestors(ancestors, child, epochs); err != nil {
+			f.config.Logger.Warn("peer sent an invalid block for repair", "peer", peer, "error", err)
+			ancestors = nil
+		}
+		if len(ancestors) == 0 || receivedAt.Sub(requestedAt) > slowResponseTime {
+			f.demotedAt[peer] = receivedAt
+		}
+		if !sleep(ctx, verificationIdleFactor*time.Since(receivedAt)) || len(ancestors) > 0 {
+			break
+		}
+	}
+	return ancestors, lowest
+}
+
+func (f *fetcher) requestBlocks(ctx context.Context, peer string, q request) []store.StoredBlock {
+	pending := &pendingRequest{peer, q.height, make(chan response, 1)}
+	f.pending.Store(pending)
+	defer f.pending.Store(nil)
+	f.config.Send(peer, codec.Encode(q))
+	select {
+	case answer := <-pending.response:
+		return answer.blocks
+	case <-time.After(responseTimeout):
+	case <-ctx.Done():
+	}
+	return nil
+}
+
+func (f *fetcher) verifyAncestors(
+	ancestors []store.StoredBlock, child *chain.Header, epochs *chain.EpochHistory,
+) (lowest *chain.Header, err error) {
+	for _, block := range ancestors {
+		if child, err = block.Verify(f.config.ChainID, child, epochs, f.config.Verifier); err != nil {
+			return nil, err
+		}
+	}
+	return child, nil
+}

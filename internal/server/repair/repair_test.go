@@ -1,0 +1,221 @@
+package repair
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"math"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
+	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/storage/store"
+)
+
+const (
+	blockCount       = 300
+	firstSegmentPath = store.Directory + "/00000000000000000001.log"
+)
+
+// fixture is a chain of one validator whose block at height h has the time h, and one Service under test.
+type fixture struct {
+	t       *testing.T
+	genesis *chain.Genesis
+	chain   []*chain.CommittedBlock
+	source  *store.Store
+	// peers holds the function by which each peer alters the honest response. It returns false to send none.
+	peers        map[string]func(*response) bool
+	requestCount atomic.Int64
+
+	fs      *disk.Memory
+	blocks  *store.Store
+	service *Service
+}
+
+func answerHonestly(*response) bool { return true }
+
+func (f *fixture) buildBlock(height uint64, parentHash chain.Hash, id string) *chain.CommittedBlock {
+	epoch, err := f.genesis.BuildEpoch()
+	require.NoError(f.t, err)
+	chainID, firm := f.genesis.ComputeChainID(), ledgertest.GetFirmName(0)
+	operations := []chain.Operation{{Kind: chain.KindCancel, ID: id, CreatedAtMs: 1}}
+	batch, err := chain.SignBatch(chainID, firm, ledgertest.GetPaymentKey(firm), 1, operations)
+	require.NoError(f.t, err)
+	block := &chain.CommittedBlock{
+		Block:   &chain.Block{Manifest: &chain.Manifest{BatchIDs: []chain.Hash{batch.ID}}, Batches: []*chain.Batch{batch}},
+		Results: []chain.Result{{Outcome: chain.OutcomeCancelled}},
+	}
+	block.Header = &chain.Header{
+		ChainID: chainID, Height: height, TimeMs: int64(height), ParentHash: parentHash, EpochHash: epoch.GetHash(),
+		DataHash: chain.ComputeDataHash(block.BatchIDs, nil), OperationCount: 1, ResultsRoot: block.GetTree().GetRoot(),
+	}
+	ballot := chain.Ballot{Step: chain.StepPrecommit, Height: height, BlockHash: block.Header.ComputeHash()}
+	signature := ledgertest.GetConsensusKey(firm).Sign(ballot.BuildMessage(chainID))
+	block.Certificate = &chain.Certificate{Ballot: ballot, Signers: chain.Bitmap{1}, Signatures: []chain.Signature{signature}}
+	return block
+}
+
+func (f *fixture) openStore(fs disk.FS, firstHeight uint64, onReadError func(uint64, error)) *store.Store {
+	blocks, err := store.Open(fs, f.genesis.ComputeChainID(), store.Options{SegmentBytes: 4096, CacheBytes: 1, OnReadError: onReadError})
+	require.NoError(f.t, err)
+	require.NoError(f.t, blocks.Reset(firstHeight-1, nil))
+	for _, block := range f.chain[firstHeight-1:] {
+		blocks.AppendCommit(block, nil)
+		_, err = blocks.Sync()
+		require.NoError(f.t, err)
+	}
+	return blocks
+}
+
+// runWithFixture runs test on a simulated clock. The log under test starts at firstHeight.
+func runWithFixture(t *testing.T, firstHeight uint64, oldestTimeMs int64, test func(f *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{t: t, genesis: ledgertest.NewGenesis(1, 0), fs: disk.NewMemory()}
+		for parentHash := f.genesis.ComputeChainID(); len(f.chain) < blockCount; {
+			f.chain = append(f.chain, f.buildBlock(uint64(len(f.chain)+1), parentHash, "original"))
+			parentHash = f.chain[len(f.chain)-1].Header.ComputeHash()
+		}
+		f.service = New(Config{
+			ChainID: f.genesis.ComputeChainID(), Genesis: f.genesis, Verifier: new(chain.Ed25519Verifier),
+			Logger: slog.New(slog.DiscardHandler), Send: f.answerRequest, GetOldestTimeMs: func() int64 { return oldestTimeMs },
+			ListPeers: func() []string { return slices.Collect(maps.Keys(f.peers)) },
+			IsNearby:  func(peer string) bool { return peer != "honest" },
+		})
+		f.source, f.blocks = f.openStore(disk.NewMemory(), 1, nil), f.openStore(f.fs, firstHeight, f.service.ReportReadError)
+		test(f)
+	})
+}
+
+func (f *fixture) answerRequest(peer string, frame []byte) {
+	f.requestCount.Add(1)
+	decoded, err := codec.Decode(frame, readRequest)
+	require.NoError(f.t, err)
+	if answer := buildResponse(f.source, decoded); f.peers[peer](&answer) {
+		f.service.HandleFrame(peer, codec.Encode(answer))
+	}
+}
+
+func (f *fixture) runFor(duration time.Duration) Status {
+	ctx, cancel := context.WithTimeout(f.t.Context(), duration)
+	defer cancel()
+	f.service.Run(ctx, f.blocks)
+	return f.service.GetStatus()
+}
+
+func (f *fixture) requireCompleteFrom(expectedBase uint64) {
+	base, _ := f.blocks.GetRange()
+	require.Equal(f.t, expectedBase, base)
+	for height := base; height <= blockCount; height++ {
+		expected, _ := f.source.ReadStored(height)
+		actual, err := f.blocks.ReadStored(height)
+		require.NoError(f.t, err)
+		require.Equal(f.t, expected, actual)
+	}
+}
+
+func TestTheScanFindsDamageAndNoForgeryRepairsIt(t *testing.T) {
+	runWithFixture(t, 1, 0, func(f *fixture) {
+		alterFirst := func(alter func(*store.StoredBlock, uint64)) func(*response) bool {
+			return func(answer *response) bool {
+				alter(&answer.blocks[0], answer.height)
+				return true
+			}
+		}
+		f.peers = map[string]func(*response) bool{
+			"silent": func(*response) bool { return false },
+			"wrong-result": alterFirst(func(block *store.StoredBlock, _ uint64) {
+				var w codec.Writer
+				codec.PutList(&w, []chain.Result{{Outcome: chain.OutcomeSettled}})
+				block.Results = w.Buffer
+			}),
+			"no-results":      alterFirst(func(block *store.StoredBlock, _ uint64) { block.Results = make([]byte, 4) }),
+			"wrong-signature": alterFirst(func(block *store.StoredBlock, _ uint64) { block.Certificate[len(block.Certificate)-40]++ }),
+			"truncated":       alterFirst(func(block *store.StoredBlock, _ uint64) { block.Block = block.Block[:100] }),
+			"certified-by-old-keys": alterFirst(func(block *store.StoredBlock, height uint64) {
+				forged := f.buildBlock(height, f.chain[height-1].Header.ParentHash, "forged")
+				block.Block, block.Certificate = codec.Encode(forged.Block), codec.Encode(forged.Certificate)
+			}),
+		}
+		require.NoError(t, f.fs.FlipBit(firstSegmentPath, 8*300))
+		status := f.runFor(time.Minute)
+		require.Equal(t, Status{DamagedBlocks: 1, FirstDamagedHeight: 1, ScannedBlocks: status.ScannedBlocks}, status)
+		_, err := f.blocks.ReadBlock(1)
+		require.ErrorIs(t, err, store.ErrDamaged)
+
+		f.peers["honest"] = answerHonestly
+		status = f.runFor(time.Second)
+		require.Zero(t, status.DamagedBlocks)
+		require.EqualValues(t, 1, status.RepairedBlocks)
+		f.requireCompleteFrom(1)
+	})
+}
+
+func TestOneFailedReadRepairsEverySegmentThatIsMissingAroundIt(t *testing.T) {
+	runWithFixture(t, 1, 0, func(f *fixture) {
+		f.peers = map[string]func(*response) bool{"honest": answerHonestly}
+		names, err := f.fs.ListDirectory(store.Directory)
+		require.NoError(t, err)
+		for _, name := range names[:len(names)-4] {
+			require.NoError(t, f.fs.Remove(store.Directory+"/"+name))
+		}
+		_, err = f.blocks.ReadBlock(100)
+		require.ErrorIs(t, err, store.ErrDamaged)
+		require.Zero(t, f.runFor(firstScanDelay/2).DamagedBlocks)
+		f.requireCompleteFrom(1)
+	})
+}
+
+func TestBackfillCoversTheRetentionPeriodAndThenStops(t *testing.T) {
+	for _, testCase := range []struct {
+		oldestTimeMs int64
+		expectedBase uint64
+	}{{math.MinInt64, 1}, {100, 290 - maxResponseBlocks}, {291, 290}} {
+		runWithFixture(t, 290, testCase.oldestTimeMs, func(f *fixture) {
+			if status := f.runFor(time.Second); testCase.expectedBase < 290 {
+				require.EqualValues(t, 290, status.BackfillBelow)
+			}
+			f.peers = map[string]func(*response) bool{"honest": answerHonestly}
+			require.Zero(t, f.runFor(time.Second).BackfillBelow)
+			f.requireCompleteFrom(testCase.expectedBase)
+			requestCount := f.requestCount.Load()
+			f.runFor(2 * time.Minute)
+			require.Equal(t, requestCount, f.requestCount.Load())
+		})
+	}
+}
+
+func TestRequestsOfAllPeersShareOneByteRate(t *testing.T) {
+	runWithFixture(t, 1, 0, func(f *fixture) {
+		responseCounts := map[string]int{}
+		s := newServer(func(peer string, _ []byte) { responseCounts[peer]++ })
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		for peer, interval := range map[string]time.Duration{"faulty": time.Millisecond, "honest": time.Second} {
+			go func() {
+				for sleep(ctx, interval) {
+					s.queueRequest(peer, request{blockCount, math.MaxUint16})
+				}
+			}()
+		}
+		s.answerUntilDone(ctx, f.blocks)
+		require.Equal(t, 9, responseCounts["honest"])
+		require.LessOrEqual(t, responseCounts["faulty"], 10*servedBytesPerSecond/(maxResponseBlocks*minScannedBytes))
+	})
+}
+
+func FuzzHandleFrame(f *testing.F) {
+	f.Add(codec.Encode(request{7, 3}))
+	f.Add(codec.Encode(response{7, []store.StoredBlock{{Block: []byte{1}}}}))
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		isHandled, isUseful := New(Config{}).HandleFrame("peer", frame)
+		require.True(t, !isUseful || isHandled && frame[0] == kindRequest)
+	})
+}

@@ -1,0 +1,127 @@
+package repair
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/storage/store"
+)
+
+// maxExtentBytes is the amount of fetched blocks that is held in memory before it is written as one file.
+const maxExtentBytes = 16 << 20
+
+// restoreUntilDone alternates between repair and backfill. It polls for the latter, which costs one read.
+func (s *Service) restoreUntilDone(ctx context.Context, blocks *store.Store) {
+	for retryDelay := minRetryDelay; ctx.Err() == nil; {
+		repairedCount := s.repairDamage(ctx, blocks)
+		backfilledCount, isIncomplete := s.backfillBlocks(ctx, blocks)
+		if repairedCount+backfilledCount > 0 {
+			retryDelay = minRetryDelay
+			continue
+		}
+		if !isIncomplete && len(s.listDamagedHeights()) == 0 {
+			retryDelay = minRetryDelay
+		}
+		select {
+		case <-ctx.Done():
+		case <-s.damageFound:
+		case <-time.After(retryDelay):
+			retryDelay = min(2*retryDelay, maxRetryDelay)
+		}
+	}
+}
+
+func readHeader(blocks *store.Store, height uint64) (*chain.Header, error) {
+	block, err := blocks.ReadStored(height)
+	if err != nil {
+		return nil, err
+	}
+	return chain.ReadHeader(codec.NewReader(block.Block)), nil
+}
+
+// repairDamage tries each range of damaged blocks once, from the top, and returns the number of blocks restored.
+func (s *Service) repairDamage(ctx context.Context, blocks *store.Store) (repairedCount int) {
+	lowestTried := uint64(math.MaxUint64)
+	for _, height := range slices.Backward(s.listDamagedHeights()) {
+		if ctx.Err() != nil || !s.isDamaged(blocks, height) || height >= lowestTried {
+			continue
+		}
+		first, last := height, height
+		for s.isDamaged(blocks, last+1) {
+			last++
+		}
+		for s.isDamaged(blocks, first-1) {
+			first--
+		}
+		lowestTried = first
+		child, err := readHeader(blocks, last+1)
+		if err != nil {
+			continue // The last block is damaged, and has no child to verify it by yet.
+		}
+		if count := s.restoreAncestors(ctx, blocks, child, first, math.MinInt64); count > 0 {
+			s.config.Logger.Info("damaged blocks were repaired from peers", "first_height", last+1-uint64(count), "last_height", last)
+			s.updateStatus(func(status *Status) { status.RepairedBlocks += uint64(count) })
+			repairedCount += count
+		}
+	}
+	return repairedCount
+}
+
+// backfillBlocks extends the log backward by one extent, if it lacks blocks that this validator should keep.
+func (s *Service) backfillBlocks(ctx context.Context, blocks *store.Store) (count int, isIncomplete bool) {
+	base, _ := blocks.GetRange()
+	oldestTimeMs, backfillBelow := s.config.GetOldestTimeMs(), uint64(0)
+	var child *chain.Header
+	if base > 1 {
+		child, _ = readHeader(blocks, base) // The log is empty just after a snapshot is installed.
+	}
+	if child != nil && child.TimeMs >= oldestTimeMs {
+		backfillBelow = base
+	}
+	s.updateStatus(func(status *Status) { status.BackfillBelow = backfillBelow })
+	if s.config.IsArchive {
+		oldestTimeMs = math.MinInt64
+	}
+	if child == nil || child.TimeMs < oldestTimeMs {
+		return 0, false
+	}
+	count = s.restoreAncestors(ctx, blocks, child, 1, oldestTimeMs)
+	s.updateStatus(func(status *Status) { status.BackfilledBlocks += uint64(count) })
+	return count, true
+}
+
+// restoreAncestors fetches and stores up to one extent of the blocks below child. It stops at firstHeight,
+// and after a block that is older than oldestTimeMs. It returns the number of blocks stored.
+func (s *Service) restoreAncestors(
+	ctx context.Context, blocks *store.Store, child *chain.Header, firstHeight uint64, oldestTimeMs int64,
+) int {
+	epochs, err := blocks.BuildEpochHistory(s.config.Genesis)
+	var fetched []store.StoredBlock // Highest first.
+	for byteCount := 0; err == nil && child.Height > firstHeight && child.TimeMs >= oldestTimeMs; {
+		count := min(child.Height-firstHeight, maxResponseBlocks, uint64(store.MaxRestoredBlocks-len(fetched)))
+		if count == 0 || byteCount >= maxExtentBytes {
+			break
+		}
+		ancestors, lowest := s.fetcher.fetchAncestors(ctx, child, int(count), epochs)
+		if len(ancestors) == 0 {
+			break
+		}
+		for _, block := range ancestors {
+			byteCount += block.CountBytes()
+		}
+		fetched, child = append(fetched, ancestors...), lowest
+	}
+	if len(fetched) > 0 {
+		slices.Reverse(fetched)
+		err = blocks.RestoreBlocks(child.Height, fetched)
+	}
+	if err != nil {
+		s.config.Logger.Error("cannot store blocks from peers", "height", child.Height, "error", err)
+		return 0
+	}
+	return len(fetched)
+}

@@ -1,0 +1,88 @@
+package store
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/internal/storage/disk"
+)
+
+// restoreFrom copies the blocks from first to last of a complete log into s.
+func restoreFrom(t *testing.T, s *Store, first, last uint64) error {
+	source := openStore(t, disk.NewMemory(), smallOptions)
+	commitBlocks(t, source, int(last))
+	var blocks []StoredBlock
+	for height := first; height <= last; height++ {
+		block, err := source.ReadStored(height)
+		require.NoError(t, err)
+		blocks = append(blocks, block)
+	}
+	return s.RestoreBlocks(first, blocks)
+}
+
+func requireBase(t *testing.T, s *Store, expected uint64) {
+	t.Helper()
+	base, _ := verifyContents(t, s)
+	require.Equal(t, expected, base)
+}
+
+func TestRestoredBlocksReplaceALostSegmentAndADamagedCopyOfThemselves(t *testing.T) {
+	fs, options := disk.NewMemory(), smallOptions
+	var reportedHeights []uint64
+	options.OnReadError = func(height uint64, _ error) { reportedHeights = append(reportedHeights, height) }
+	s := openStore(t, fs, options)
+	commitBlocks(t, s, 20)
+	require.NoError(t, fs.Remove(getIndexPath(1)))
+	_, err := s.ReadBlock(1)
+	require.ErrorIs(t, err, ErrDamaged)
+	require.Equal(t, []uint64{1}, reportedHeights)
+
+	require.NoError(t, restoreFrom(t, s, 1, 10))
+	requireBase(t, s, 1)
+	require.NoError(t, fs.FlipBit(extent{1, 10}.getPath(), 8*(1+10*locationBytes+50)))
+	_, err = s.ReadBlock(1)
+	require.ErrorIs(t, err, ErrDamaged)
+	require.NoError(t, restoreFrom(t, s, 1, 1))
+	fs.Crash(rand.New(rand.NewPCG(1, 1)))
+	requireBase(t, openStore(t, fs, smallOptions), 1)
+}
+
+func TestRestoredBlocksLowerTheBaseOnlyWithoutAGapAndArePruned(t *testing.T) {
+	fs := disk.NewMemory()
+	s := openStore(t, fs, smallOptions)
+	commitBlocks(t, s, 30)
+	require.NoError(t, s.Prune(25))
+	base, _ := s.GetRange()
+	require.NoError(t, restoreFrom(t, s, 3, 9))
+	requireBase(t, s, base)
+	require.NoError(t, restoreFrom(t, s, 10, base-1))
+	requireBase(t, s, 3)
+	require.NoError(t, s.Close())
+
+	s = openStore(t, fs, smallOptions)
+	requireBase(t, s, 3)
+	require.NoError(t, s.Prune(12))
+	requireBase(t, s, 10)
+	require.NoError(t, s.Prune(25))
+	requireBase(t, s, base)
+	names, err := fs.ListDirectory(restoredDirectory)
+	require.NoError(t, err)
+	require.Empty(t, names)
+}
+
+func TestPowerLossDuringARestoreKeepsAllOrNoneOfItsBlocks(t *testing.T) {
+	for operationCount, isComplete := 0, false; !isComplete; operationCount++ {
+		fs := disk.NewMemory()
+		s := openStore(t, fs, smallOptions)
+		commitBlocks(t, s, 15)
+		require.NoError(t, s.Prune(12))
+		prunedBase, _ := s.GetRange()
+		fs.FailAfter(operationCount)
+		isComplete = restoreFrom(t, s, 1, prunedBase-1) == nil
+		fs.Crash(rand.New(rand.NewPCG(uint64(operationCount), 1)))
+		base, _ := verifyContents(t, openStore(t, fs, smallOptions))
+		require.True(t, base == 1 || base == prunedBase && !isComplete, "base %d", base)
+	}
+}
