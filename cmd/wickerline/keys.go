@@ -21,7 +21,8 @@ func newKeysCommand() *cobra.Command {
 			return key, home.WriteKey(path, key)
 		})
 	show := newKeyFileCommand("show FILE", "Print the public key of a key file", home.ReadKey)
-	return newCommandGroup("keys", "Create and inspect keys and TLS credentials", generate, show, newKeyListCommand(), newCertificateCommand(), newPinCommand())
+	return newCommandGroup("keys", "Create and inspect keys and TLS credentials", generate, show, newKeyListCommand(),
+		newTLSCommand(), newCertificateCommand(), newPinCommand())
 }
 
 func newKeyFileCommand(use, summary string, getKey func(path string) (*chain.PrivateKey, error)) *cobra.Command {

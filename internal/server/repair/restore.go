@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
 	"github.com/wickerline/wickerline/internal/storage/store"
 )
 
@@ -35,14 +34,6 @@ func (s *Service) restoreUntilDone(ctx context.Context, blocks *store.Store) {
 	}
 }
 
-func readHeader(blocks *store.Store, height uint64) (*chain.Header, error) {
-	block, err := blocks.ReadStored(height)
-	if err != nil {
-		return nil, err
-	}
-	return chain.ReadHeader(codec.NewReader(block.Block)), nil
-}
-
 // repairDamage tries each range of damaged blocks once, from the top, and returns the number of blocks restored.
 func (s *Service) repairDamage(ctx context.Context, blocks *store.Store) (repairedCount int) {
 	lowestTried := uint64(math.MaxUint64)
@@ -58,7 +49,7 @@ func (s *Service) repairDamage(ctx context.Context, blocks *store.Store) (repair
 			first--
 		}
 		lowestTried = first
-		child, err := readHeader(blocks, last+1)
+		child, err := blocks.ReadHeader(last + 1)
 		if err != nil {
 			continue // The last block is damaged, and has no child to verify it by yet.
 		}
@@ -77,7 +68,7 @@ func (s *Service) backfillBlocks(ctx context.Context, blocks *store.Store) (coun
 	oldestTimeMs, backfillBelow := s.config.GetOldestTimeMs(), uint64(0)
 	var child *chain.Header
 	if base > 1 {
-		child, _ = readHeader(blocks, base) // The log is empty just after a snapshot is installed.
+		child, _ = blocks.ReadHeader(base) // The log is empty just after a snapshot is installed.
 	}
 	if child != nil && child.TimeMs >= oldestTimeMs {
 		backfillBelow = base

@@ -52,14 +52,16 @@ func (d *Directory) resolvePath(name string) string {
 }
 
 func (d *Directory) openFile(name string, flags int) (File, error) {
-	return openSystemFile(d.resolvePath(name), flags)
+	return openSystemFile(d.resolvePath(name), flags, 0o600)
 }
 
 // OpenOrCreateFile opens a file of the operating system that is outside any Directory.
-func OpenOrCreateFile(name string) (File, error) { return openSystemFile(name, os.O_RDWR|os.O_CREATE) }
+func OpenOrCreateFile(name string) (File, error) {
+	return openSystemFile(name, os.O_RDWR|os.O_CREATE, 0o600)
+}
 
-func openSystemFile(name string, flags int) (File, error) {
-	file, err := os.OpenFile(name, flags, 0o600)
+func openSystemFile(name string, flags int, mode os.FileMode) (File, error) {
+	file, err := os.OpenFile(name, flags, mode)
 	if err != nil {
 		return nil, err
 	}
@@ -125,18 +127,25 @@ func ReplaceSystemFile(name string, data []byte, mode os.FileMode) error {
 
 // StreamSystemFile is ReplaceSystemFile with the content that write produces. If write fails, name is unchanged.
 func StreamSystemFile(name string, mode os.FileMode, write func(io.Writer) error) error {
-	file, err := os.OpenFile(name+TemporarySuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
-	if err != nil {
-		return err
-	}
-	if err = errors.Join(write(file), file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), name)
-	}
-	if err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
-	}
-	return SyncParentDirectory(name)
+	// No lock excludes other processes here, so each has a temporary name of its own.
+	temporaryName := fmt.Sprintf("%s.%d%s", name, os.Getpid(), TemporarySuffix)
+	return replaceThrough(systemFiles{mode}, name, temporaryName, func(file File) error {
+		return write(io.NewOffsetWriter(file, 0))
+	})
 }
+
+// systemFiles is a replacingFS for the operating system's paths. It creates files with mode.
+type systemFiles struct{ mode os.FileMode }
+
+// Create never writes through a link, or keeps the mode of a file, that has this name already.
+func (s systemFiles) Create(name string) (File, error) {
+	_ = os.Remove(name)
+	return openSystemFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL, s.mode)
+}
+
+func (systemFiles) Rename(oldName, newName string) error { return os.Rename(oldName, newName) }
+func (systemFiles) Remove(name string) error             { return os.Remove(name) }
+func (systemFiles) SyncDirectory(name string) error      { return syncDirectory(name) }
 
 // MakeDirectoryDurably creates the directory at name and its missing parents, and syncs each new name.
 func MakeDirectoryDurably(name string) error {

@@ -19,17 +19,32 @@ func ReplaceFile(fs FS, name string, data []byte) error {
 
 // ReplaceFileFunc is ReplaceFile with the contents that write puts in the new, empty file.
 func ReplaceFileFunc(fs FS, name string, write func(File) error) error {
-	file, err := fs.Create(name + TemporarySuffix)
+	return replaceThrough(fs, name, name+TemporarySuffix, write)
+}
+
+// replacingFS is the part of FS that a replacement needs.
+type replacingFS interface {
+	Create(path string) (File, error)
+	Rename(oldPath, newPath string) error
+	Remove(path string) error
+	SyncDirectory(path string) error
+}
+
+// replaceThrough is the one procedure by which files are replaced. After a failure it removes the temporary
+// file, which on a full disk would hold the space that a restart needs.
+func replaceThrough(fs replacingFS, name, temporaryName string, write func(File) error) error {
+	file, err := fs.Create(temporaryName)
 	if err != nil {
 		return err
 	}
 	if err = write(file); err == nil {
 		err = file.Sync()
 	}
-	if err = errors.Join(err, file.Close()); err != nil {
-		return err
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = fs.Rename(temporaryName, name)
 	}
-	if err := fs.Rename(name+TemporarySuffix, name); err != nil {
+	if err != nil {
+		_ = fs.Remove(temporaryName) // err is the cause to report.
 		return err
 	}
 	return fs.SyncDirectory(path.Dir(name))

@@ -75,6 +75,15 @@ func (s *Store) ReadEncoded(height uint64) (block, certificate []byte, err error
 	return stored.Block, stored.Certificate, err
 }
 
+// ReadHeader returns the header of the committed block at height, from the disk.
+func (s *Store) ReadHeader(height uint64) (*chain.Header, error) {
+	stored, err := s.ReadStored(height)
+	if err != nil {
+		return nil, err
+	}
+	return chain.ReadHeader(codec.NewReader(stored.Block)), nil
+}
+
 // ReadStored returns the committed block at height from the disk, and not from the cache.
 func (s *Store) ReadStored(height uint64) (StoredBlock, error) {
 	if err := s.checkRange(height); err != nil {

@@ -4,11 +4,13 @@ import (
 	"bufio"
 	"encoding/csv"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"strconv"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
 // Write creates directory and writes the workload's three files into it.
@@ -45,17 +47,12 @@ func WriteAccounts(path string, accounts []chain.GenesisAccount) error {
 // WriteTable writes a CSV file with a header row. It replaces path only once the file is complete,
 // so writeRows may read the file that it replaces.
 func WriteTable(path string, columns []string, writeRows func(*csv.Writer) error) error {
-	file, err := os.Create(path + ".tmp")
-	if err != nil {
-		return err
-	}
-	table := csv.NewWriter(bufio.NewWriterSize(file, 256<<10))
-	err = errors.Join(table.Write(columns), writeRows(table))
-	table.Flush()
-	if err = errors.Join(err, table.Error(), file.Close()); err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
-	}
-	return os.Rename(file.Name(), path)
+	return disk.StreamSystemFile(path, 0o666, func(file io.Writer) error {
+		table := csv.NewWriter(bufio.NewWriterSize(file, 256<<10))
+		err := errors.Join(table.Write(columns), writeRows(table))
+		table.Flush()
+		return errors.Join(err, table.Error())
+	})
 }
 
 func formatInteger(value int64) string { return strconv.FormatInt(value, 10) }

@@ -5,8 +5,6 @@ import (
 	"sort"
 	"time"
 
-	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
 	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/validator/component"
@@ -64,7 +62,7 @@ func findFirstBlockSince(blockLog *store.Store, timeMs int64, maxHeight uint64) 
 		return maxHeight
 	}
 	return baseHeight + uint64(sort.Search(int(maxHeight-baseHeight), func(offset int) bool {
-		encoded, _, err := blockLog.ReadEncoded(baseHeight + uint64(offset))
-		return err != nil || chain.ReadHeader(codec.NewReader(encoded)).TimeMs >= timeMs
+		header, err := blockLog.ReadHeader(baseHeight + uint64(offset))
+		return err != nil || header.TimeMs >= timeMs
 	}))
 }

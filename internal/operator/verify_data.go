@@ -1,0 +1,172 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"runtime"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger"
+	"github.com/wickerline/wickerline/internal/server/home"
+	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/storage/recordlog"
+	"github.com/wickerline/wickerline/internal/storage/signer"
+	"github.com/wickerline/wickerline/internal/storage/store"
+)
+
+const (
+	// maxListedProblems bounds DataReport.Problems.
+	maxListedProblems = 100
+	blocksPerJob      = 256
+)
+
+// DataReport is the result of VerifyData.
+type DataReport struct {
+	// FirstHeight exceeds LastHeight if no block is stored.
+	FirstHeight      uint64   `json:"first_height"`
+	LastHeight       uint64   `json:"last_height"`
+	CheckpointHeight uint64   `json:"checkpoint_height"`
+	ProblemCount     int      `json:"problem_count"`
+	Problems         []string `json:"problems"`
+}
+
+// dataVerifier is also the slog.Handler by which the stores report the damage that they repair when they open.
+type dataVerifier struct {
+	slog.Handler
+	home     *home.Home
+	fs       disk.FS
+	verifier *chain.Ed25519Verifier
+
+	mutex  sync.Mutex
+	report DataReport
+}
+
+// VerifyData checks the data directory of a stopped validator, or a copy of one, and changes none of its data.
+// It verifies each block's batches, results, certificate and link to its child, the ledger's files, and the
+// checksums of the signing log. onProgress is called with the heights in increasing order.
+func VerifyData(ctx context.Context, validatorHome *home.Home, onProgress func(height, lastHeight uint64)) (DataReport, error) {
+	if _, err := os.Stat(validatorHome.DataDirectory); err != nil {
+		return DataReport{}, err
+	}
+	directory, err := disk.OpenDirectory(validatorHome.DataDirectory)
+	if errors.Is(err, disk.ErrLocked) {
+		err = fmt.Errorf("stop the validator, or verify a snapshot of its file system; "+
+			"a running one scans its blocks by itself and reports to wickerline diagnose: %w", err)
+	}
+	if err != nil {
+		return DataReport{}, err
+	}
+	defer directory.Close()
+	v := &dataVerifier{
+		Handler: slog.DiscardHandler, home: validatorHome, fs: disk.NewOverlay(directory),
+		verifier: new(chain.Ed25519Verifier), report: DataReport{FirstHeight: 1, Problems: []string{}},
+	}
+	v.addProblems(v.verifySigningLog())
+	checkpoint, err := v.verifyLedger()
+	v.addProblems(err)
+	v.addProblems(v.verifyBlockLog(ctx, checkpoint, onProgress))
+	return v.report, ctx.Err()
+}
+
+func (v *dataVerifier) addProblems(err error) {
+	if err == nil {
+		return
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for line := range strings.SplitSeq(err.Error(), "\n") {
+		if v.report.ProblemCount++; v.report.ProblemCount <= maxListedProblems {
+			v.report.Problems = append(v.report.Problems, line)
+		}
+	}
+}
+
+func (*dataVerifier) Enabled(_ context.Context, level slog.Level) bool {
+	return level >= slog.LevelWarn
+}
+
+func (v *dataVerifier) Handle(_ context.Context, record slog.Record) error {
+	text := record.Message
+	record.Attrs(func(attribute slog.Attr) bool {
+		text += ": " + attribute.Value.String()
+		return true
+	})
+	v.addProblems(errors.New(text))
+	return nil
+}
+
+func (v *dataVerifier) verifySigningLog() error {
+	log, err := recordlog.Open(v.fs, signer.LogPath)
+	if err != nil {
+		return fmt.Errorf("signing log: %w", err)
+	}
+	return errors.Join(log.Scan(func(int64, []byte) error { return nil }), log.Close())
+}
+
+// verifyLedger returns the header of the checkpoint's last block, or nil if it has none.
+func (v *dataVerifier) verifyLedger() (*chain.Header, error) {
+	state, err := ledger.Open(v.fs, v.home.Genesis, v.home.ChainID, ledger.Options{
+		Logger: slog.New(v), Verifier: v.verifier, ReadGenesisAccounts: v.home.ReadAccounts,
+		Executor: func(job func()) { job() },
+	})
+	if err != nil {
+		return nil, err
+	}
+	var last *chain.Header
+	if headers := state.GetRecentHeaders(); len(headers) > 0 {
+		last = headers[len(headers)-1]
+	}
+	v.report.CheckpointHeight = state.GetHeight()
+	return last, errors.Join(state.VerifyFiles(), state.Close())
+}
+
+func (v *dataVerifier) verifyBlockLog(ctx context.Context, checkpoint *chain.Header, onProgress func(uint64, uint64)) error {
+	blocks, err := store.Open(v.fs, v.home.ChainID, store.Options{Logger: slog.New(v)})
+	if err != nil {
+		return err
+	}
+	defer blocks.Close()
+	base, last := blocks.GetRange()
+	v.report.FirstHeight, v.report.LastHeight = base, last
+	if height := v.report.CheckpointHeight; height > last || height+1 < base {
+		v.addProblems(fmt.Errorf("the ledger is at height %d, which the stored blocks %d to %d do not continue", height, base, last))
+	} else if checkpoint != nil {
+		if stored, err := blocks.ReadHeader(height); err == nil && stored.ComputeHash() != checkpoint.ComputeHash() {
+			v.addProblems(fmt.Errorf("the ledger and the block log hold different blocks at height %d", height))
+		}
+	}
+	epochs, err := blocks.BuildEpochHistory(v.home.Genesis)
+	if err != nil {
+		return err
+	}
+	var jobs errgroup.Group
+	jobs.SetLimit(runtime.GOMAXPROCS(0))
+	for first := base; first <= last && ctx.Err() == nil; first += blocksPerJob {
+		onProgress(first, last)
+		jobs.Go(func() error {
+			v.verifyBlocks(blocks, epochs, first, min(first+blocksPerJob-1, last))
+			return nil
+		})
+	}
+	return jobs.Wait()
+}
+
+func (v *dataVerifier) verifyBlocks(blocks *store.Store, epochs *chain.EpochHistory, first, last uint64) {
+	child, _ := blocks.ReadHeader(last + 1) // The job of that height reports a failure.
+	for height := last; height >= first; height-- {
+		block, err := blocks.ReadStored(height)
+		if err != nil {
+			child = nil
+		} else if child, err = block.Verify(v.home.ChainID, child, epochs, v.verifier); err != nil {
+			err = fmt.Errorf("verify block %d: %w", height, err)
+		}
+		v.addProblems(err)
+	}
+}
