@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"runtime"
 	"strings"
 	"sync"
@@ -52,10 +51,7 @@ type dataVerifier struct {
 // It verifies each block's batches, results, certificate and link to its child, the ledger's files, and the
 // checksums of the signing log. onProgress is called with the heights in increasing order.
 func VerifyData(ctx context.Context, validatorHome *home.Home, onProgress func(height, lastHeight uint64)) (DataReport, error) {
-	if _, err := os.Stat(validatorHome.DataDirectory); err != nil {
-		return DataReport{}, err
-	}
-	directory, err := disk.OpenDirectory(validatorHome.DataDirectory)
+	directory, err := disk.OpenDirectoryReadOnly(validatorHome.DataDirectory)
 	if errors.Is(err, disk.ErrLocked) {
 		err = fmt.Errorf("stop the validator, or verify a snapshot of its file system; "+
 			"a running one scans its blocks by itself and reports to wickerline diagnose: %w", err)

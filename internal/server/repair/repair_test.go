@@ -196,7 +196,7 @@ func TestRequestsOfAllPeersShareOneByteRate(t *testing.T) {
 	runWithFixture(t, 1, 0, func(f *fixture) {
 		responseCounts := map[string]int{}
 		s := newServer(func(peer string, _ []byte) { responseCounts[peer]++ })
-		ctx, cancel := context.WithTimeout(f.t.Context(), 10*time.Second)
+		ctx, cancel := context.WithTimeout(f.t.Context(), 9500*time.Millisecond)
 		defer cancel()
 		for peer, interval := range map[string]time.Duration{"faulty": time.Millisecond, "honest": time.Second} {
 			go func() {

@@ -20,6 +20,8 @@ var ErrLocked = errors.New("directory is in use by another process")
 type Directory struct {
 	root     string
 	lockFile *os.File
+	// accessMode is os.O_RDWR or os.O_RDONLY.
+	accessMode int
 }
 
 // OpenDirectory durably creates root if it is missing, and locks it.
@@ -35,13 +37,29 @@ func OpenDirectory(root string) (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
+	return lockDirectory(root, lockFile, os.O_RDWR)
+}
+
+// OpenDirectoryReadOnly locks an existing directory, which may be on a read-only file system. Its files refuse writes.
+func OpenDirectoryReadOnly(root string) (*Directory, error) {
+	lockFile, err := os.Open(filepath.Join(root, lockFileName))
+	if errors.Is(err, os.ErrNotExist) { // A backup may omit the file.
+		lockFile, err = os.Open(root)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return lockDirectory(root, lockFile, os.O_RDONLY)
+}
+
+func lockDirectory(root string, lockFile *os.File, accessMode int) (*Directory, error) {
 	if err := syscall.Flock(int(lockFile.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		if errors.Is(err, syscall.EWOULDBLOCK) {
 			err = ErrLocked
 		}
 		return nil, errors.Join(fmt.Errorf("lock %s: %w", root, err), lockFile.Close())
 	}
-	return &Directory{root: root, lockFile: lockFile}, nil
+	return &Directory{root: root, lockFile: lockFile, accessMode: accessMode}, nil
 }
 
 // Close releases the lock.
@@ -74,7 +92,7 @@ func (d *Directory) Create(name string) (File, error) {
 }
 
 // Open implements FS.
-func (d *Directory) Open(name string) (File, error) { return d.openFile(name, os.O_RDWR) }
+func (d *Directory) Open(name string) (File, error) { return d.openFile(name, d.accessMode) }
 
 // Rename implements FS.
 func (d *Directory) Rename(oldName, newName string) error {
