@@ -16,6 +16,7 @@ import (
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/server/api/apitest"
 	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 )
 
@@ -88,10 +89,10 @@ func TestStatementEndsAtItsTimeoutIfBlocksAreUnreadable(t *testing.T) {
 	devnettest.BuildBinary(t)
 	var isDamaged atomic.Bool
 	wrapDisk := func(fs disk.FS) disk.FS { return unreadableDisk{fs, &isDamaged} }
-	network := apitest.Start(t, apitest.Options{WrapDisk: wrapDisk})
-	network.Validators[0].Stop()
-	network.Validators[0].Start() // The new server has no block in memory.
-	network.CommitBlock()
+	network := apitest.Start(t, apitest.Options{WrapDisk: wrapDisk, Store: store.Options{CacheBytes: 1}})
+	for range 20 { // More than a server keeps in memory.
+		network.CommitBlock()
+	}
 	network.CommitContinuously(20 * time.Millisecond)
 	isDamaged.Store(true)
 	_, err := devnettest.RunCommand(t, append([]string{"statement", payeeAccount, "--timeout", "1s"}, buildReaderFlags(t, network, 1)...)...)
