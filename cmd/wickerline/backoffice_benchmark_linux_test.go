@@ -24,7 +24,8 @@ const benchmarkRowCount = 1_000_000
 
 // measureCommand returns the duration and the peak resident memory of one run of the program.
 func measureCommand(b *testing.B, profile string, arguments ...string) (seconds, peakMegabytes float64) {
-	command, start := exec.CommandContext(b.Context(), devnettest.BuildBinary(b), append(arguments, "--profile", profile)...), time.Now()
+	command, start := exec.CommandContext(b.Context(), devnettest.BuildBinary(b),
+		append(arguments, "--profile", profile)...), time.Now()
 	output, err := command.CombinedOutput()
 	require.NoError(b, err, string(output))
 	return time.Since(start).Seconds(), float64(command.ProcessState.SysUsage().(*syscall.Rusage).Maxrss) / 1024
@@ -75,7 +76,9 @@ func BenchmarkNotification(b *testing.B) {
 	go func() {
 		for index, start := 0, time.Now(); index < transferCount; index++ {
 			time.Sleep(time.Until(start.Add(time.Duration(index) * interval)))
-			if err := payer.SubmitAsync(client.NewTransfer("firm-000/EUR", "firm-001/EUR", 1, "EUR"), func(*client.Receipt, error) {}); err != nil {
+			err := payer.SubmitAsync(client.NewTransfer("firm-000/EUR", "firm-001/EUR", 1, "EUR"),
+				func(*client.Receipt, error) {})
+			if err != nil {
 				b.Error(err)
 			}
 		}

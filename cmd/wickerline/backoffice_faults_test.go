@@ -22,14 +22,16 @@ import (
 
 const payeeAccount = "firm-001/account-0"
 
-// buildReaderFlags returns the flags with which a command reads network as firm-001, through the first serverCount servers.
+// buildReaderFlags returns the flags with which a command reads network as firm-001, through the first serverCount
+// servers.
 func buildReaderFlags(t *testing.T, network *apitest.Network, serverCount int) []string {
 	genesis, err := json.Marshal(network.Genesis)
 	require.NoError(t, err)
 	directory := t.TempDir()
 	profile := filepath.Join(directory, "client.toml")
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "genesis.json"), genesis, 0o600))
-	require.NoError(t, os.WriteFile(profile, []byte("version = 1\ngenesis_file = 'genesis.json'\nsigner = 'firm-001'\n"), 0o600))
+	require.NoError(t,
+		os.WriteFile(profile, []byte("version = 1\ngenesis_file = 'genesis.json'\nsigner = 'firm-001'\n"), 0o600))
 	flags := []string{"--profile", profile}
 	for _, validator := range network.Validators[:serverCount] {
 		flags = append(flags, "--endpoint", validator.GetAddress())
@@ -48,9 +50,11 @@ func TestReportsDoNotPresentAStaleValidatorsViewAsCurrent(t *testing.T) {
 	for _, arguments := range [][]string{
 		{"statement", payeeAccount, "--to", end}, {"statement", payeeAccount}, {"positions"}, {"history", payeeAccount},
 	} {
-		require.Contains(t, requireCommand(t, append(arguments, buildReaderFlags(t, network, 3)...)...), "12.50", arguments)
+		require.Contains(t, requireCommand(t, append(arguments, buildReaderFlags(t, network, 3)...)...), "12.50",
+			arguments)
 	}
-	arguments := append([]string{"statement", payeeAccount, "--to", end, "--timeout", "1s"}, buildReaderFlags(t, network, 1)...)
+	arguments := append([]string{"statement", payeeAccount, "--to", end, "--timeout", "1s"},
+		buildReaderFlags(t, network, 1)...)
 	output, err := devnettest.RunCommand(t, arguments...)
 	require.Error(t, err)
 	require.NotContains(t, output, "closing")
@@ -95,7 +99,8 @@ func TestStatementEndsAtItsTimeoutIfBlocksAreUnreadable(t *testing.T) {
 	}
 	network.CommitContinuously(20 * time.Millisecond)
 	isDamaged.Store(true)
-	_, err := devnettest.RunCommand(t, append([]string{"statement", payeeAccount, "--timeout", "1s"}, buildReaderFlags(t, network, 1)...)...)
+	_, err := devnettest.RunCommand(t,
+		append([]string{"statement", payeeAccount, "--timeout", "1s"}, buildReaderFlags(t, network, 1)...)...)
 	require.ErrorContains(t, err, "block 1")
 	require.ErrorContains(t, err, "exit status 1")
 }
@@ -107,7 +112,8 @@ func TestWatchEscapesMemosAndSaysWhyItWaits(t *testing.T) {
 	payment.Memo = "a\x1b[2J\x00\u202e\u009bb"
 	network.CommitBlock(network.SignBatch(0, payment))
 	network.CommitContinuously(20 * time.Millisecond)
-	command := exec.CommandContext(t.Context(), binary, append([]string{"watch", "--after", "0"}, buildReaderFlags(t, network, 1)...)...)
+	command := exec.CommandContext(t.Context(), binary,
+		append([]string{"watch", "--after", "0"}, buildReaderFlags(t, network, 1)...)...)
 	output, err := command.StdoutPipe()
 	require.NoError(t, err)
 	command.Stderr = command.Stdout

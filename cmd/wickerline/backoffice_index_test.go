@@ -29,7 +29,8 @@ func TestBackupOfTheIndexAnswersAndProvesWithoutAValidator(t *testing.T) {
 	requireCommand(t, "index", "--backup", backupPath, "--profile", payee)
 	require.NoError(t, os.Chmod(backupPath, 0o400))
 	runOnBackup := func(arguments ...string) (string, error) {
-		return devnettest.RunCommand(t, append(arguments, "--index", backupPath, "--profile", payee, "--timeout", "1s")...)
+		return devnettest.RunCommand(t,
+			append(arguments, "--index", backupPath, "--profile", payee, "--timeout", "1s")...)
 	}
 	statement, err := runOnBackup("statement", "firm-001/EUR", "--to", end)
 	require.NoError(t, err)

@@ -66,7 +66,7 @@ type indexSession struct {
 	command *cobra.Command
 	options *indexOptions
 	index   *history.Index
-	path string
+	path    string
 	// connectErr says why Client is nil. A period that the index holds needs neither an endpoint nor a key.
 	connectErr error
 }
@@ -152,7 +152,9 @@ func (s *indexSession) catchUp(endMs int64) error {
 	if err != nil {
 		return err
 	}
-	onProgress := func(height, lastHeight uint64) { progress.printProgress("indexed %d of %d blocks", height, lastHeight) }
+	onProgress := func(height, lastHeight uint64) {
+		progress.printProgress("indexed %d of %d blocks", height, lastHeight)
+	}
 	source := history.Source{Client: s.Client, Verifier: s.verifier, Genesis: s.genesis, OnProgress: onProgress}
 	return s.index.CatchUp(ctx, source, latest.Header.Height)
 }
@@ -167,10 +169,12 @@ func (s *indexSession) catchUpUntil(endMs int64, isHeld func() bool) error {
 	case err == nil || errors.Is(err, history.ErrDamaged) || !state.HasBalances || state.Height < s.options.minHeight:
 		return err
 	case isHeld():
-		s.command.PrintErrln("the index holds the requested entries, but did not reach the latest block:", formatError(err))
+		s.command.PrintErrln("the index holds the requested entries, but did not reach the latest block:",
+			formatError(err))
 		return nil
 	default:
-		return fmt.Errorf("%w\nthe index ends at %s; ask for an earlier period, or pass --offline for an answer as of then",
+		return fmt.Errorf(
+			"%w\nthe index ends at %s; ask for an earlier period, or pass --offline for an answer as of then",
 			err, formatTimeMs(state.TimeMs))
 	}
 }
@@ -208,9 +212,12 @@ func (s *indexSession) startAtSnapshot(path string) error {
 type periodOptions struct{ from, to, zone string }
 
 func (o *periodOptions) addFlags(command *cobra.Command) {
-	command.Flags().StringVar(&o.from, "from", "", "first `DATE` (2027-01-31), or first instant in RFC 3339 (default: the start of the index)")
-	command.Flags().StringVar(&o.to, "to", "", "last `DATE`, included, or the instant in RFC 3339 before which the period ends (default: now)")
-	command.Flags().StringVar(&o.zone, "time-zone", "UTC", "`ZONE` of the dates and of a statement's times, such as Europe/Berlin")
+	command.Flags().StringVar(&o.from, "from", "",
+		"first `DATE` (2027-01-31), or first instant in RFC 3339 (default: the start of the index)")
+	command.Flags().StringVar(&o.to, "to", "",
+		"last `DATE`, included, or the instant in RFC 3339 before which the period ends (default: now)")
+	command.Flags().StringVar(&o.zone, "time-zone", "UTC",
+		"`ZONE` of the dates and of a statement's times, such as Europe/Berlin")
 }
 
 // preparePeriod returns the requested period once the index can answer for it, and says so if it ends early.
@@ -219,7 +226,8 @@ func (o *periodOptions) preparePeriod(session *indexSession) (history.Period, er
 	if err != nil {
 		return requested, err
 	}
-	if err := session.catchUpUntil(requested.ToMs, func() bool { return session.index.HoldsPeriod(requested) }); err != nil {
+	err = session.catchUpUntil(requested.ToMs, func() bool { return session.index.HoldsPeriod(requested) })
+	if err != nil {
 		return requested, err
 	}
 	period, err := session.index.LimitPeriod(requested)

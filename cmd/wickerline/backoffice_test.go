@@ -50,7 +50,8 @@ func getPaidCents(t testing.TB, reader *client.Client) int {
 func killImportMidway(t testing.TB, network *devnet.Network, path string, paidCents int) {
 	command, _ := startProgram(t, "import", path, "--profile", network.Members[0].GetProfilePath())
 	reader := devnettest.NewClient(t, network, 0)
-	require.Eventually(t, func() bool { return getPaidCents(t, reader) >= paidCents }, devnettest.Timeout, 5*time.Millisecond)
+	require.Eventually(t, func() bool { return getPaidCents(t, reader) >= paidCents }, devnettest.Timeout,
+		5*time.Millisecond)
 	require.NoError(t, command.Process.Kill())
 }
 
@@ -61,7 +62,8 @@ func TestKilledImportPaysEachRowOnceAndReconciles(t *testing.T) {
 	payer, payee := network.Members[0].GetProfilePath(), network.Members[2].GetProfilePath()
 	path, resultsPath := filepath.Join(directory, "payments.csv"), filepath.Join(directory, "results.csv")
 	writePaymentFile(t, path, rowCount)
-	require.Contains(t, requireCommand(t, "import", path, "--dry-run", "--profile", payer), "total EUR  500.00 (count 50000)")
+	require.Contains(t, requireCommand(t, "import", path, "--dry-run", "--profile", payer),
+		"total EUR  500.00 (count 50000)")
 	_, notifications := startProgram(t, "watch", "--after", "0", "--profile", payee)
 
 	killImportMidway(t, network, path, 1)
@@ -73,7 +75,8 @@ func TestKilledImportPaysEachRowOnceAndReconciles(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, rowCount, strings.Count(string(results), ",settled,"))
 
-	requireOutcome(t, "settled", 0, payee, "transfer", "firm-002/EUR", "firm-000/EUR", "1.50", "EUR", "--memo", "=refund")
+	requireOutcome(t, "settled", 0, payee, "transfer", "firm-002/EUR", "firm-000/EUR", "1.50", "EUR", "--memo",
+		"=refund")
 	require.Equal(t, rowCount/100, strings.Count(readUntil(t, notifications, "=refund"), `"type":"credit"`))
 	statement := requireCommand(t, "statement", "firm-002/EUR", "--profile", payee)
 	require.Equal(t, rowCount/100, strings.Count(statement, "\ncredit,"))
@@ -87,10 +90,12 @@ func TestKilledImportPaysEachRowOnceAndReconciles(t *testing.T) {
 
 func TestImportExitStatusAndOfflineDryRun(t *testing.T) {
 	t.Parallel()
-	network, path := devnettest.Create(t, devnet.Options{ValidatorCount: 1, CandidateCount: 1}), filepath.Join(t.TempDir(), "payments.csv")
+	network, path := devnettest.Create(t, devnet.Options{ValidatorCount: 1, CandidateCount: 1}),
+		filepath.Join(t.TempDir(), "payments.csv")
 	profile := network.Members[0].GetProfilePath()
 	writeRow := func(amount string) {
-		row := fmt.Sprintf("a,%s,firm-000/EUR,firm-000/savings,%s,EUR,\n", time.Now().UTC().Format(time.DateOnly), amount)
+		row := fmt.Sprintf("a,%s,firm-000/EUR,firm-000/savings,%s,EUR,\n", time.Now().UTC().Format(time.DateOnly),
+			amount)
 		require.NoError(t, os.WriteFile(path, []byte(paymentHeader+row), 0o600))
 	}
 	writeRow("1.005")
@@ -121,7 +126,8 @@ func TestImportThatCannotReportItsResultsExitsAsPending(t *testing.T) {
 	network, path := devnettest.Start(t, devnet.Options{}), filepath.Join(t.TempDir(), "payments.csv")
 	writePaymentFile(t, path, 2)
 	runImport := func(arguments ...string) (exitCode int) {
-		command := exec.CommandContext(t.Context(), devnettest.BuildBinary(t), append(arguments, "--profile", network.Members[0].GetProfilePath())...)
+		command := exec.CommandContext(t.Context(), devnettest.BuildBinary(t),
+			append(arguments, "--profile", network.Members[0].GetProfilePath())...)
 		command.Stdout = fullDevice
 		require.Error(t, command.Run())
 		return command.ProcessState.ExitCode()

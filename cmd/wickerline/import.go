@@ -36,7 +36,7 @@ func init() { commandConstructors = append(commandConstructors, newImportCommand
 type importOptions struct {
 	clientOptions
 	agentsPath, resultsPath, decimalSeparator, timeZone string
-	journalPath, indexPath, preparedPath                              string
+	journalPath, indexPath, preparedPath                string
 	isAtomic, isHeld                                    bool
 	holdLifetime                                        time.Duration
 	isDryRun, skipsNetworkChecks, allowsNumericIDs      bool
@@ -80,19 +80,28 @@ not written; 1 any other error, with nothing submitted.`,
 	}
 	flags := command.Flags()
 	flags.BoolVar(&o.isDryRun, "dry-run", false, "validate, print the totals per currency, and submit nothing")
-	flags.StringVar(&o.resultsPath, "results", "", "write each payment's result to `FILE`: pacs.002 if its name ends in .xml, else CSV")
+	flags.StringVar(&o.resultsPath, "results", "",
+		"write each payment's result to `FILE`: pacs.002 if its name ends in .xml, else CSV")
 	flags.StringVar(&o.agentsPath, "agents", "", "CSV `FILE` that maps each BIC or member ID to an account")
-	flags.StringVar(&o.decimalSeparator, "decimal-separator", "", "\".\" or \",\"; needed only for a CSV amount such as 1.005, which could mean either")
-	flags.BoolVar(&o.allowsNumericIDs, "allow-numeric-ids", false, "accept CSV IDs such as 007, which a spreadsheet would change; only for a file that none opens")
+	flags.StringVar(&o.decimalSeparator, "decimal-separator", "",
+		"\".\" or \",\"; needed only for a CSV amount such as 1.005, which could mean either")
+	flags.BoolVar(&o.allowsNumericIDs, "allow-numeric-ids", false,
+		"accept CSV IDs such as 007, which a spreadsheet would change; only for a file that none opens")
 	flags.BoolVar(&o.skipsNetworkChecks, "skip-network-checks", false,
 		"leave accounts and the age of payments to the ledger; with --dry-run, contact no validator")
-	flags.StringVar(&o.timeZone, "time-zone", "", "`ZONE` of settlement dates and times that name none, such as Asia/Tokyo")
-	flags.BoolVar(&o.isAtomic, "atomic", false, fmt.Sprintf("settle all payments or none; at most %d", chain.MaxGroupLegs))
-	flags.BoolVar(&o.isHeld, "hold", false, "send every payment as a hold, not only those to an account that requires it")
+	flags.StringVar(&o.timeZone, "time-zone", "",
+		"`ZONE` of settlement dates and times that name none, such as Asia/Tokyo")
+	flags.BoolVar(&o.isAtomic, "atomic", false,
+		fmt.Sprintf("settle all payments or none; at most %d", chain.MaxGroupLegs))
+	flags.BoolVar(&o.isHeld, "hold", false,
+		"send every payment as a hold, not only those to an account that requires it")
 	flags.DurationVar(&o.holdLifetime, "hold-for", 24*time.Hour, "time that the payee has to accept a hold")
-	flags.StringVar(&o.journalPath, "journal", "", "`FILE` that remembers imported payments (default FIRM.imports beside the profile)")
-	flags.StringVar(&o.indexPath, "index", "", "index `FILE` in which to look for earlier payments (default FIRM.index, if it exists)")
-	flags.StringVar(&o.preparedPath, "prepare", "", "with --atomic, write the group to `FILE` for a second signature, and submit nothing")
+	flags.StringVar(&o.journalPath, "journal", "",
+		"`FILE` that remembers imported payments (default FIRM.imports beside the profile)")
+	flags.StringVar(&o.indexPath, "index", "",
+		"index `FILE` in which to look for earlier payments (default FIRM.index, if it exists)")
+	flags.StringVar(&o.preparedPath, "prepare", "",
+		"with --atomic, write the group to `FILE` for a second signature, and submit nothing")
 	command.MarkFlagsMutuallyExclusive("atomic", "hold")
 	command.MarkFlagsMutuallyExclusive("prepare", "dry-run")
 	command.MarkFlagsMutuallyExclusive("prepare", "results")
@@ -121,7 +130,8 @@ func (o *importOptions) runImport(command *cobra.Command, session *clientSession
 	} else if options.Journal != nil {
 		defer options.Journal.Close()
 	}
-	holdIndex := &indexSession{clientSession: session, command: command, options: &indexOptions{clientOptions: o.clientOptions, path: o.indexPath}}
+	indexFlags := &indexOptions{clientOptions: o.clientOptions, path: o.indexPath}
+	holdIndex := &indexSession{clientSession: session, command: command, options: indexFlags}
 	options.OpenCurrentIndex = holdIndex.openForHolds
 	defer holdIndex.closeIndex()
 	file, err := o.validateFile(command, session, options, arguments[0])
@@ -129,12 +139,18 @@ func (o *importOptions) runImport(command *cobra.Command, session *clientSession
 		return err
 	}
 	defer file.Close()
-	view := importView{PaymentCount: file.PaymentCount, Totals: []totalView{}, Notices: file.Notices, ProblemCount: file.ProblemCount, Problems: file.Problems}
+	view := importView{
+		PaymentCount: file.PaymentCount, Totals: []totalView{}, Notices: file.Notices, ProblemCount: file.ProblemCount,
+		Problems: file.Problems,
+	}
 	for _, code := range slices.Sorted(maps.Keys(file.Totals)) {
-		view.Totals = append(view.Totals, totalView{code, file.Totals[code].Count, file.Totals[code].FormatSum(currencies[code])})
+		view.Totals = append(view.Totals, totalView{
+			code, file.Totals[code].Count, file.Totals[code].FormatSum(currencies[code]),
+		})
 	}
 	if file.ProblemCount > 0 {
-		err = fmt.Errorf("%s is not valid, so nothing was submitted; problems found: %d", arguments[0], file.ProblemCount)
+		err = fmt.Errorf("%s is not valid, so nothing was submitted; problems found: %d", arguments[0],
+			file.ProblemCount)
 	} else if options.IsPrepared {
 		group, err := file.Prepare(command.Context(), session.Client)
 		if err != nil {
@@ -150,17 +166,24 @@ func (o *importOptions) runImport(command *cobra.Command, session *clientSession
 		err = printErr
 	}
 	if _, hasCode := errors.AsType[exitCodeError](err); err != nil && !hasCode && len(view.Outcomes) > 0 {
-		return exitCodeError{fmt.Errorf("payments were submitted, but their results were not written; importing the same file again is safe: %w", err), exitPending}
+		return exitCodeError{
+			fmt.Errorf("payments were submitted, but their results were not written; importing the same file again "+
+				"is safe: %w", err), exitPending,
+		}
 	}
 	return err
 }
 
-func (o *importOptions) buildOptions(session *clientSession, currencies money.Currencies, path string) (options importer.Options, err error) {
+func (o *importOptions) buildOptions(
+	session *clientSession, currencies money.Currencies, path string,
+) (options importer.Options, err error) {
 	options = importer.Options{
-		Options: paymentfile.Options{Currencies: currencies, DecimalSeparator: o.decimalSeparator, AllowsNumericIDs: o.allowsNumericIDs},
-		Signer:  session.profile.Signer, SkipsAccounts: o.skipsNetworkChecks,
+		Options: paymentfile.Options{
+			Currencies: currencies, DecimalSeparator: o.decimalSeparator, AllowsNumericIDs: o.allowsNumericIDs,
+		},
+		Signer: session.profile.Signer, SkipsAccounts: o.skipsNetworkChecks,
 		IsAtomic: o.isAtomic, IsPrepared: o.preparedPath != "",
- IsHeld: o.isHeld, HoldLifetime: o.holdLifetime, DeadlineMargin: o.timeout + batchLifetimeMargin,
+		IsHeld: o.isHeld, HoldLifetime: o.holdLifetime, DeadlineMargin: o.timeout + batchLifetimeMargin,
 	}
 	if !o.isDryRun || !o.skipsNetworkChecks {
 		options.Client, options.Verifier = session.Client, session.verifier
@@ -169,7 +192,8 @@ func (o *importOptions) buildOptions(session *clientSession, currencies money.Cu
 		return options, errors.New("--prepare needs --atomic, since a second key signs one operation")
 	}
 	if o.holdLifetime < time.Second || o.holdLifetime.Milliseconds() > chain.MaxExpiryMs {
-		return options, fmt.Errorf("--hold-for %v must be from 1s to %v", o.holdLifetime, chain.MaxExpiryMs*time.Millisecond)
+		return options,
+			fmt.Errorf("--hold-for %v must be from 1s to %v", o.holdLifetime, chain.MaxExpiryMs*time.Millisecond)
 	}
 	if o.timeZone != "" {
 		if options.TimeZone, err = time.LoadLocation(o.timeZone); err != nil {
@@ -234,7 +258,9 @@ func (o *importOptions) openJournal(command *cobra.Command, session *clientSessi
 }
 
 // validateFile reads the index as it is: a catch-up could delay the payments by a week of blocks.
-func (o *importOptions) validateFile(command *cobra.Command, session *clientSession, options importer.Options, path string) (*importer.File, error) {
+func (o *importOptions) validateFile(
+	command *cobra.Command, session *clientSession, options importer.Options, path string,
+) (*importer.File, error) {
 	input, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -244,7 +270,8 @@ func (o *importOptions) validateFile(command *cobra.Command, session *clientSess
 	if _, err := os.Stat(indexPath); err == nil {
 		ctx, onWait, stop := o.startLockWait(command, indexPath)
 		defer stop()
-		if options.Index, err = history.Open(ctx, indexPath, session.verifier.GetChainID(), options.Signer, onWait); err != nil {
+		options.Index, err = history.Open(ctx, indexPath, session.verifier.GetChainID(), options.Signer, onWait)
+		if err != nil {
 			return nil, err
 		}
 		defer options.Index.Close()
@@ -256,7 +283,9 @@ func (o *importOptions) validateFile(command *cobra.Command, session *clientSess
 	return importer.Validate(command.Context(), input, options)
 }
 
-func (o *importOptions) submitFile(command *cobra.Command, session *clientSession, currencies money.Currencies, file *importer.File) (summary importer.Summary, err error) {
+func (o *importOptions) submitFile(
+	command *cobra.Command, session *clientSession, currencies money.Currencies, file *importer.File,
+) (summary importer.Summary, err error) {
 	progress, resultCount, unsettledCount := newProgressPrinter(command), 0, 0
 	err = writeOutput(command, o.resultsPath, func(output io.Writer) (err error) {
 		if o.resultsPath == "" {
@@ -278,22 +307,30 @@ func (o *importOptions) submitFile(command *cobra.Command, session *clientSessio
 		})
 		return errors.Join(err, results.Finish())
 	})
-	unknownCount := summary.Outcomes[importer.OutcomePending] + summary.Outcomes[importer.OutcomeNotSubmitted] + summary.Outcomes[importer.OutcomeRefused]
+	unknownCount := summary.Outcomes[importer.OutcomePending] + summary.Outcomes[importer.OutcomeNotSubmitted] +
+		summary.Outcomes[importer.OutcomeRefused]
 	switch {
 	case err != nil:
 		return summary, err
 	case unknownCount > 0:
-		return summary, exitCodeError{errors.Join(fmt.Errorf("%d payments have no outcome; importing the same file again is safe", unknownCount), summary.StopCause), exitPending}
+		return summary, exitCodeError{
+			errors.Join(fmt.Errorf("%d payments have no outcome; importing the same file again is safe", unknownCount),
+				summary.StopCause), exitPending,
+		}
 	case summary.Outcomes[importer.OutcomeHeld] > 0:
-		return summary, exitCodeError{fmt.Errorf("%d payments are held until their payees accept them; import the same file again for their outcomes",
+		return summary, exitCodeError{fmt.Errorf(
+			"%d payments are held until their payees accept them; import the same file again for their outcomes",
 			summary.Outcomes[importer.OutcomeHeld]), exitPending}
 	case unsettledCount > 0:
-		return summary, exitCodeError{fmt.Errorf("%d of %d payments did not settle", unsettledCount, file.PaymentCount), exitNotSettled}
+		return summary, exitCodeError{
+			fmt.Errorf("%d of %d payments did not settle", unsettledCount, file.PaymentCount), exitNotSettled,
+		}
 	}
 	return summary, nil
 }
 
-// openForHolds returns the index as current as it can be, or nil. Without it, the holds of an import are reported as held.
+// openForHolds returns the index as current as it can be, or nil. Without it, the holds of an import are reported as
+// held.
 func (s *indexSession) openForHolds() *history.Index {
 	err := s.openIndex()
 	if err == nil {
@@ -307,8 +344,9 @@ func (s *indexSession) openForHolds() *history.Index {
 
 func describeResult(result *importer.Result) string {
 	if result.Reason == importer.ReasonPossibleDuplicate {
-		return fmt.Sprintf("conflict (%s): nothing moved, because the payment that settled in block %d at index %d has its identifier and "+
-			"amount; if this is another payment, give it new identifiers", result.Reason, result.Position.Height, result.Position.Index)
+		return fmt.Sprintf("conflict (%s): nothing moved, because the payment that settled in block %d at index %d "+
+			"has its identifier and amount; if this is another payment, give it new identifiers",
+			result.Reason, result.Position.Height, result.Position.Index)
 	}
 	return operationView{Outcome: result.Outcome, Reason: result.Reason}.describeOutcome()
 }
@@ -334,7 +372,8 @@ func (o *importOptions) printView(command *cobra.Command, view importView) error
 		fields = append(fields, "total "+total.Currency, fmt.Sprintf("%s (count %d)", total.Amount, total.Count))
 	}
 	for _, outcome := range slices.Sorted(maps.Keys(view.Outcomes)) {
-		if fields = append(fields, outcome, view.Outcomes[outcome]); outcome == client.OutcomeSettled.String() && view.RepeatCount > 0 {
+		fields = append(fields, outcome, view.Outcomes[outcome])
+		if outcome == client.OutcomeSettled.String() && view.RepeatCount > 0 {
 			fields = append(fields, "  of these, earlier", view.RepeatCount)
 		}
 	}

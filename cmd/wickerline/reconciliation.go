@@ -27,7 +27,8 @@ const (
 )
 
 func init() {
-	commandConstructors = append(commandConstructors, newIndexCommand, newHistoryCommand, newStatementCommand, newPositionsCommand)
+	commandConstructors = append(commandConstructors, newIndexCommand, newHistoryCommand, newStatementCommand,
+		newPositionsCommand)
 }
 
 func newIndexCommand() *cobra.Command {
@@ -46,7 +47,8 @@ never have to wait and no block is pruned before it is indexed.`,
 	}
 	flags := command.Flags()
 	flags.BoolVar(&isFollowing, "follow", false, "keep the index up to date until Ctrl-C")
-	flags.StringVar(&snapshotPath, "snapshot", "", "start a new index at the verified balances of snapshot `FILE`, not at genesis")
+	flags.StringVar(&snapshotPath, "snapshot", "",
+		"start a new index at the verified balances of snapshot `FILE`, not at genesis")
 	flags.BoolVar(&isVerifying, "verify", false, "read the whole index and report damage; contacts no validator")
 	flags.StringVar(&backupPath, "backup", "", "verify the index and copy it to `FILE`; contacts no validator")
 	options.attachIndex(command, func(session *indexSession, _ []string) (err error) {
@@ -75,7 +77,8 @@ never have to wait and no block is pruned before it is indexed.`,
 			return writeJSON(command.OutOrStdout(), state)
 		}
 		return writeFields(command.OutOrStdout(),
-			"firm", state.Firm, "from", formatTimeMs(state.StartMs), "to", formatTimeMs(state.TimeMs), "height", state.Height)
+			"firm", state.Firm, "from", formatTimeMs(state.StartMs), "to", formatTimeMs(state.TimeMs), "height",
+			state.Height)
 	})
 	command.MarkFlagsMutuallyExclusive("follow", "verify", "backup", "offline")
 	return command
@@ -121,9 +124,11 @@ func newHistoryCommand() *cobra.Command {
   wickerline history firm-000/EUR --limit 1 --before 120 --receipts`,
 		Args: requireArguments(1),
 	}
-	command.Flags().StringVar(&beforeText, "before", "", "list the entries before this `CURSOR`, which the previous page printed")
+	command.Flags().StringVar(&beforeText, "before", "",
+		"list the entries before this `CURSOR`, which the previous page printed")
 	command.Flags().IntVar(&limit, "limit", 50, "entries per page")
-	command.Flags().BoolVar(&hasReceipts, "receipts", false, "print JSON, with a receipt for each entry that can be verified offline")
+	command.Flags().BoolVar(&hasReceipts, "receipts", false,
+		"print JSON, with a receipt for each entry that can be verified offline")
 	return options.attachIndex(command, func(session *indexSession, arguments []string) error {
 		if limit < 1 || limit > maxHistoryPageSize {
 			return fmt.Errorf("--limit %d must be from 1 to %d", limit, maxHistoryPageSize)
@@ -190,7 +195,8 @@ func (p historyPage) writeTable(output io.Writer) error {
 		if line.HasUnreadableDetails {
 			memo = "(encrypted)"
 		}
-		fmt.Fprintln(table, strings.Join([]string{line.Time, line.Kind, amount, line.Balance, line.Counterparty, line.ID, memo}, "\t"))
+		fmt.Fprintln(table,
+			strings.Join([]string{line.Time, line.Kind, amount, line.Balance, line.Counterparty, line.ID, memo}, "\t"))
 	}
 	if p.NextBefore != "" {
 		fmt.Fprintf(table, "older entries: --before %s\n", p.NextBefore)
@@ -217,8 +223,10 @@ func newStatementCommand() *cobra.Command {
 		Args: requireArguments(1),
 	}
 	periodFlags.addFlags(command)
-	command.Flags().StringVar(&outputPath, "output", "", "write to `FILE`: camt.053 if its name ends in .xml, else CSV (default: CSV on standard output)")
-	command.Flags().StringVar(&camtVersion, "camt-version", "08", "08 or 02: the `VERSION` of camt.053.001; 02 holds fewer details")
+	command.Flags().StringVar(&outputPath, "output", "",
+		"write to `FILE`: camt.053 if its name ends in .xml, else CSV (default: CSV on standard output)")
+	command.Flags().StringVar(&camtVersion, "camt-version", "08",
+		"08 or 02: the `VERSION` of camt.053.001; 02 holds fewer details")
 	return options.attachIndex(command, func(session *indexSession, arguments []string) error {
 		if options.isJSON {
 			return errors.New("a statement is CSV or camt.053; for JSON use `wickerline history`")
@@ -243,13 +251,16 @@ func newStatementCommand() *cobra.Command {
 			return err
 		}
 		if !statement.HasAllHolds {
-			command.PrintErrln("the statement lists no open holds, since the index starts less than 30 days before its end")
+			command.PrintErrln(
+				"the statement lists no open holds, since the index starts less than 30 days before its end")
 		}
 		write := report.WriteCSVStatement
 		if strings.EqualFold(filepath.Ext(outputPath), ".xml") {
 			write = report.WriteCamt053
 		}
-		return writeOutput(command, outputPath, func(output io.Writer) error { return write(output, statement, format) })
+		return writeOutput(command, outputPath, func(output io.Writer) error {
+			return write(output, statement, format)
+		})
 	})
 }
 

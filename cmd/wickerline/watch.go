@@ -25,10 +25,13 @@ or use --output, which resumes where its file ends.`,
   wickerline watch --output entries.jsonl`,
 		Args: requireArguments(0),
 	}
-	command.Flags().StringVar(&afterText, "after", "", "start after this `CURSOR`; 0 is the start of the chain (default: the latest block)")
-	command.Flags().StringVar(&outputPath, "output", "", "append to `FILE`; if it has lines, its last cursor takes the place of --after")
+	command.Flags().StringVar(&afterText, "after", "",
+		"start after this `CURSOR`; 0 is the start of the chain (default: the latest block)")
+	command.Flags().StringVar(&outputPath, "output", "",
+		"append to `FILE`; if it has lines, its last cursor takes the place of --after")
 	command.Flags().StringVar(&watcher.Firm, "firm", "", "`NAME` of the firm (default: the signer)")
-	command.Flags().BoolVar(&watcher.HasReceipts, "receipts", false, "add to each entry a receipt that can be verified offline")
+	command.Flags().BoolVar(&watcher.HasReceipts, "receipts", false,
+		"add to each entry a receipt that can be verified offline")
 	return new(clientOptions).attach(command, func(command *cobra.Command, session *clientSession, _ []string) error {
 		ctx, output := command.Context(), command.OutOrStdout()
 		after, err := parseOptionalCursor(afterText)
@@ -52,7 +55,8 @@ or use --output, which resumes where its file ends.`,
 			defer file.Close()
 			output, after = file, cmp.Or(last, after)
 		}
-		if err = watcher.Run(ctx, *cmp.Or(after, &client.Cursor{Height: latest.Header.Height}), output); ctx.Err() == nil {
+		err = watcher.Run(ctx, *cmp.Or(after, &client.Cursor{Height: latest.Header.Height}), output)
+		if ctx.Err() == nil {
 			return err
 		}
 		return nil

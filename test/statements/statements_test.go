@@ -19,7 +19,8 @@ import (
 
 const creditTransfer = `<?xml version="1.0" encoding="UTF-8"?>
 <Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><FIToFICstmrCdtTrf>
-<GrpHdr><MsgId>MSG-7</MsgId><CreDtTm>NOW</CreDtTm><NbOfTxs>1</NbOfTxs><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>
+<GrpHdr><MsgId>MSG-7</MsgId><CreDtTm>NOW</CreDtTm><NbOfTxs>1</NbOfTxs>
+  <SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>
 <CdtTrfTxInf>
   <PmtId><EndToEndId>ORDER-4711</EndToEndId><TxId>TX-1</TxId><UETR>0b9f2d4e-1c3a-4e5f-8a7b-6c5d4e3f2a1b</UETR></PmtId>
   <IntrBkSttlmAmt Ccy="EUR">1234.50</IntrBkSttlmAmt><ChrgBr>SLEV</ChrgBr>
@@ -56,7 +57,8 @@ func TestThirdPartyParsersReadThePartiesAndReferencesOfAnImport(t *testing.T) {
 	}
 	network, directory := devnettest.Start(t, devnet.Options{}), t.TempDir()
 	runAs := func(firmIndex int, arguments ...string) string {
-		output, err := devnettest.RunCommand(t, append(arguments, "--profile", network.Members[firmIndex].GetProfilePath())...)
+		output, err := devnettest.RunCommand(t,
+			append(arguments, "--profile", network.Members[firmIndex].GetProfilePath())...)
 		require.NoError(t, err)
 		return output
 	}
@@ -65,7 +67,8 @@ func TestThirdPartyParsersReadThePartiesAndReferencesOfAnImport(t *testing.T) {
 		return filepath.Join(directory, name)
 	}
 	agents := writeFile("agents.csv", "agent,currency,account\nPAYRDEFF,EUR,firm-000/EUR\nPAYEFRPP,EUR,firm-001/EUR\n")
-	runAs(0, "import", writeFile("in.xml", strings.Replace(creditTransfer, "NOW", time.Now().Format(time.RFC3339), 1)), "--agents", agents)
+	runAs(0, "import", writeFile("in.xml", strings.Replace(creditTransfer, "NOW", time.Now().Format(time.RFC3339), 1)),
+		"--agents", agents)
 	readStatement := func(version string) []byte {
 		path := filepath.Join(directory, version+".xml")
 		runAs(1, "statement", "firm-001/EUR", "--output", path, "--camt-version", version)
@@ -82,27 +85,33 @@ func TestThirdPartyParsersReadThePartiesAndReferencesOfAnImport(t *testing.T) {
 	inBothVersions := map[string]any{
 		"camtParser.account.name": "firm-001/EUR", "camtParser.account.owner.name": "firm-001",
 		"iso20022.account.accountNumber": "firm-001/EUR", "iso20022.entries.0.amount": 123450,
-		camtDetails + "references.endToEndId":                                                   "ORDER-4711",
-		camtDetails + "relatedParties.creditorAccount.iban":                                     "FR7630006000011234567890189",
+		camtDetails + "references.endToEndId": "ORDER-4711",
+		camtDetails +
+			"relatedParties.creditorAccount.iban": "FR7630006000011234567890189",
 		camtDetails + "remittanceInformation.structured.creditorReferenceInformation.reference": "RF18539007547034",
-		isoDetails + "messageId":                                                                "MSG-7", isoDetails + "remittanceInformation": "Thank you",
+		isoDetails + "messageId":             "MSG-7",
+		isoDetails + "remittanceInformation": "Thank you",
 		isoDetails + "debtor.account.iban":   "DE89370400440532013000",
 		isoDetails + "creditor.account.iban": "FR7630006000011234567890189",
 	}
 	version8 := readStatement("08")
 	requireValues(t, version8, inBothVersions)
 	requireValues(t, version8, map[string]any{
-		camtDetails + "relatedParties.creditor.name": "Atelier Lefèvre", camtDetails + "relatedParties.creditor.postalAddress.addressLine.0": "3 rue Haute",
+		camtDetails + "relatedParties.creditor.name":                        "Atelier Lefèvre",
+		camtDetails + "relatedParties.creditor.postalAddress.addressLine.0": "3 rue Haute",
 	})
 	// iso20022.js looks for names and BICs where version 02 has them.
 	version2 := readStatement("02")
 	requireValues(t, version2, inBothVersions)
 	requireValues(t, version2, map[string]any{
-		isoDetails + "debtor.name": "Müller & Söhne", isoDetails + "creditor.name": "Atelier Lefèvre", isoDetails + "debtor.agent.bic": "PAYRDEFF",
+		isoDetails + "debtor.name": "Müller & Söhne", isoDetails + "creditor.name": "Atelier Lefèvre",
+		isoDetails + "debtor.agent.bic": "PAYRDEFF",
 	})
 
 	require.Contains(t, runAs(1, "history", "firm-001/EUR", "--json"), "INV-7001")
 	seenByThirdFirm := runAs(2, "history", "firm-001/EUR", "--firm", "firm-001", "--json")
-	requireValues(t, []byte(seenByThirdFirm), map[string]any{"entries.0.amount": "1234.50", "entries.0.details_unreadable": true})
+	requireValues(t, []byte(seenByThirdFirm), map[string]any{
+		"entries.0.amount": "1234.50", "entries.0.details_unreadable": true,
+	})
 	require.NotRegexp(t, "Thank you|INV-7001|ORDER-4711|Atelier", seenByThirdFirm)
 }

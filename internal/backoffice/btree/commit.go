@@ -45,7 +45,9 @@ func (t *Tree) Commit(batch *Batch) error {
 	if t.commitErr != nil || len(changes) == 0 {
 		return t.commitErr
 	}
-	slices.SortFunc(changes, func(a, b change) int { return cmp.Or(bytes.Compare(a.key, b.key), b.sequence-a.sequence) })
+	slices.SortFunc(changes, func(a, b change) int {
+		return cmp.Or(bytes.Compare(a.key, b.key), b.sequence-a.sequence)
+	})
 	changes = slices.CompactFunc(changes, func(a, b change) bool { return bytes.Equal(a.key, b.key) })
 	t.commitErr = t.commitChanges(changes)
 	return t.commitErr
@@ -72,7 +74,9 @@ func (t *Tree) commitChanges(changes []change) error {
 	if err != nil {
 		return err
 	}
-	x := &transaction{tree: t, next: header{commitCount: t.header.commitCount + 1, pageCount: t.header.pageCount}, free: free}
+	x := &transaction{
+		tree: t, next: header{commitCount: t.header.commitCount + 1, pageCount: t.header.pageCount}, free: free,
+	}
 	children, level := x.rewriteNode(t.header.root, changes)
 	for len(children) > 1 {
 		level++
@@ -152,7 +156,8 @@ func (x *transaction) writeNodes(level uint8, pairs []pair, firstChange int) (ch
 	for start, end := 0, 0; start < len(pairs); start = end {
 		byteCount, isLastSplit := 0, remainingBytes > capacityBytes && remainingBytes <= 2*capacityBytes
 		for ; end < len(pairs); end++ {
-			isFull := byteCount+pairs[end].countBytes() > capacityBytes || isLastSplit && end > firstChange && 2*byteCount >= remainingBytes
+			isFull := byteCount+pairs[end].countBytes() > capacityBytes ||
+				isLastSplit && end > firstChange && 2*byteCount >= remainingBytes
 			if isFull && end-start > min(int(level), 1) {
 				break
 			}
@@ -202,7 +207,9 @@ func (t *Tree) readFreeList() ([]pageRange, error) {
 		return nil, err
 	}
 	r := codec.NewReader(data)
-	ranges := codec.ReadList(r, pageRangeBytes, func(r *codec.Reader) pageRange { return pageRange{r.ReadUint64(), r.ReadUint64()} })
+	ranges := codec.ReadList(r, pageRangeBytes, func(r *codec.Reader) pageRange {
+		return pageRange{r.ReadUint64(), r.ReadUint64()}
+	})
 	if err := r.GetError(); err != nil {
 		return nil, fmt.Errorf("%w: the list of free pages has a %w", ErrDamaged, err)
 	}

@@ -90,7 +90,8 @@ type Tree struct {
 func LockFile(ctx context.Context, path string, onWait func()) (*os.File, error) {
 	for hasWaited := false; ; hasWaited = true {
 		file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
-		if _, statErr := os.Stat(path); statErr == nil && (errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS)) {
+		_, statErr := os.Stat(path)
+		if statErr == nil && (errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS)) {
 			file, err = os.Open(path)
 		}
 		if err != nil {
@@ -140,7 +141,8 @@ func Open(storage Storage) (*Tree, error) {
 	for offset := 0; offset < len(pages); offset += pageBytes {
 		r := codec.NewReader(pages[offset+len(magic):])
 		candidate := header{r.ReadUint64(), r.ReadUint64(), readReference(r), readReference(r)}
-		if bytes.HasPrefix(pages[offset:], codec.Encode(candidate)) && candidate.commitCount >= tree.header.commitCount {
+		if bytes.HasPrefix(pages[offset:], codec.Encode(candidate)) &&
+			candidate.commitCount >= tree.header.commitCount {
 			tree.header = candidate
 		}
 	}

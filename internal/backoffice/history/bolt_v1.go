@@ -38,9 +38,11 @@ func readBoltMeta(file io.ReaderAt) (latest []byte) {
 		meta, checksum := make([]byte, boltMetaBytes), fnv.New64a()
 		_, _ = file.ReadAt(meta, offset+boltPageHeaderBytes) // A failure shows in the checksum.
 		checksum.Write(meta[:56])
-		isValid := binary.LittleEndian.Uint32(meta) == boltMagic && binary.LittleEndian.Uint64(meta[56:]) == checksum.Sum64() &&
+		isValid := binary.LittleEndian.Uint32(meta) == boltMagic &&
+			binary.LittleEndian.Uint64(meta[56:]) == checksum.Sum64() &&
 			(offset == 0 || offset == int64(binary.LittleEndian.Uint32(meta[8:])))
-		if isValid && (latest == nil || binary.LittleEndian.Uint64(meta[48:]) > binary.LittleEndian.Uint64(latest[48:])) {
+		if isValid &&
+			(latest == nil || binary.LittleEndian.Uint64(meta[48:]) > binary.LittleEndian.Uint64(latest[48:])) {
 			latest = meta
 		}
 	}
@@ -53,7 +55,8 @@ func openBoltFile(file *os.File) *boltFile {
 	meta := readBoltMeta(file)
 	return &boltFile{
 		file: file, pageBytes: int64(binary.LittleEndian.Uint32(meta[8:])), rootBucket: meta[16:32],
-		remainingReads: int64(binary.LittleEndian.Uint64(meta[40:])), lastTransaction: binary.LittleEndian.Uint64(meta[48:]),
+		remainingReads:  int64(binary.LittleEndian.Uint64(meta[40:])),
+		lastTransaction: binary.LittleEndian.Uint64(meta[48:]),
 	}
 }
 

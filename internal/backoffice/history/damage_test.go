@@ -35,7 +35,8 @@ func (f *fixture) runQueries(path string, period Period) (answers string, err er
 		if err := errors.Join(err, listErr); err != nil {
 			return "", err
 		}
-		values = append(values, statement.Currency, statement.OpeningBalance, statement.ClosingBalance, entries, hasMore)
+		values = append(values, statement.Currency, statement.OpeningBalance, statement.ClosingBalance, entries,
+			hasMore)
 	}
 	positions, err := index.ListPositions(period)
 	if err != nil {
@@ -55,7 +56,8 @@ func TestAFlippedBitGivesAnErrorOrTheSameAnswers(t *testing.T) {
 	for amount := int64(1); amount <= 12; amount++ {
 		payment := client.NewTransfer(mainAccount, otherAccount, amount, "EUR")
 		payment.Memo = strings.Repeat("m", 100)
-		blockTimesMs = append(blockTimesMs, f.commit(0, payment, client.NewTransfer(mainAccount, extraAccount, amount, "EUR")))
+		blockTimesMs = append(blockTimesMs,
+			f.commit(0, payment, client.NewTransfer(mainAccount, extraAccount, amount, "EUR")))
 	}
 	index, period := f.openIndex(), Period{FromMs: blockTimesMs[3], ToMs: blockTimesMs[9]}
 	f.catchUp(index)

@@ -20,7 +20,8 @@ func (x *Index) decodeWholeEntry(account string, key, value []byte) (*Entry, err
 		return nil, err
 	}
 	decrypted := client.DecryptEntries(receipt, x.state.Firm, x.keyring)
-	if index := slices.IndexFunc(decrypted, func(other client.Entry) bool { return other.Cursor == entry.Cursor }); index >= 0 {
+	index := slices.IndexFunc(decrypted, func(other client.Entry) bool { return other.Cursor == entry.Cursor })
+	if index >= 0 {
 		entry.Entry = decrypted[index]
 	}
 	return entry, nil

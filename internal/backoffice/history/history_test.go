@@ -83,12 +83,15 @@ func (f *fixture) describeStatement(index *Index, account string, period Period)
 func TestStatementsAndPositionsOfPeriods(t *testing.T) {
 	f := startFixture(t)
 	payment := client.NewTransfer(mainAccount, otherAccount, 100, "EUR")
-	firstMs := f.commit(0, payment, newAccountOperation(client.KindOpenAccount, extraAccount, "EUR"), client.NewTransfer(mainAccount, extraAccount, 5, "EUR"))
+	firstMs := f.commit(0, payment, newAccountOperation(client.KindOpenAccount, extraAccount, "EUR"),
+		client.NewTransfer(mainAccount, extraAccount, 5, "EUR"))
 	index := f.openIndex()
 	f.catchUp(index)
 	require.NoError(t, index.Close())
-	secondMs := f.commit(0, payment, client.NewTransfer(mainAccount, otherAccount, 1<<40, "EUR")) // A repeat and a rejection.
-	thirdMs := f.commit(1, client.NewTransfer(otherAccount, mainAccount, 30, "EUR"), client.NewTransfer(otherAccount, "firm-002/account-0", 7, "EUR"))
+	// A repeat and a rejection.
+	secondMs := f.commit(0, payment, client.NewTransfer(mainAccount, otherAccount, 1<<40, "EUR"))
+	thirdMs := f.commit(1, client.NewTransfer(otherAccount, mainAccount, 30, "EUR"),
+		client.NewTransfer(otherAccount, "firm-002/account-0", 7, "EUR"))
 	index = f.openIndex()
 	f.catchUp(index)
 
@@ -111,7 +114,8 @@ func TestStatementsAndPositionsOfPeriods(t *testing.T) {
 		positions, err := index.ListPositions(period)
 		require.NoError(t, err)
 		require.Len(t, positions, 1)
-		require.Equal(t, []string{"firm-001", "0.30", expected}, []string{positions[0].Firm, positions[0].Received.FormatSum(euro), positions[0].Net.FormatSum(euro)})
+		require.Equal(t, []string{"firm-001", "0.30", expected},
+			[]string{positions[0].Firm, positions[0].Received.FormatSum(euro), positions[0].Net.FormatSum(euro)})
 	}
 	_, err = index.BuildStatement(otherAccount, Period{})
 	require.ErrorContains(t, err, "firm-000 has no account")
@@ -123,11 +127,13 @@ func TestPagesHaveNoGapOrRepeat(t *testing.T) {
 	f := startFixture(t)
 	f.commit(0, newAccountOperation(client.KindOpenAccount, extraAccount, "EUR"))
 	for amount := int64(1); amount < 10; amount += 3 {
-		f.commit(0, client.NewTransfer(mainAccount, extraAccount, amount, "EUR"), client.NewTransfer(mainAccount, extraAccount, amount+1, "EUR"), client.NewTransfer(extraAccount, mainAccount, amount+2, "EUR"))
+		f.commit(0, client.NewTransfer(mainAccount, extraAccount, amount, "EUR"), client.NewTransfer(mainAccount,
+			extraAccount, amount+1, "EUR"), client.NewTransfer(extraAccount, mainAccount, amount+2, "EUR"))
 	}
 	index := f.openIndex()
 	f.catchUp(index)
-	for account, expected := range map[string][]int64{mainAccount: {9, -8, -7, 6, -5, -4, 3, -2, -1}, extraAccount: {-9, 8, 7, -6, 5, 4, -3, 2, 1, 0}} {
+	for account, expected := range map[string][]int64{mainAccount: {9, -8, -7, 6, -5, -4, 3, -2, -1},
+		extraAccount: {-9, 8, 7, -6, 5, 4, -3, 2, 1, 0}} {
 		var amounts []int64
 		var before *client.Cursor
 		for hasMore := true; hasMore; {
@@ -145,8 +151,10 @@ func TestPagesHaveNoGapOrRepeat(t *testing.T) {
 
 func TestClosedAccountKeepsItsStatement(t *testing.T) {
 	f := startFixture(t)
-	f.commit(0, newAccountOperation(client.KindOpenAccount, extraAccount, "EUR"), client.NewTransfer(mainAccount, extraAccount, 5, "EUR"),
-		client.NewTransfer(extraAccount, mainAccount, 5, "EUR"), newAccountOperation(client.KindCloseAccount, extraAccount, ""))
+	f.commit(0, newAccountOperation(client.KindOpenAccount, extraAccount, "EUR"),
+		client.NewTransfer(mainAccount, extraAccount, 5, "EUR"),
+		client.NewTransfer(extraAccount, mainAccount, 5, "EUR"),
+		newAccountOperation(client.KindCloseAccount, extraAccount, ""))
 	index := f.openIndex()
 	f.catchUp(index)
 	require.Equal(t, "EUR 0 +5 -5 = 0", f.describeStatement(index, extraAccount, Period{}))
@@ -154,8 +162,10 @@ func TestClosedAccountKeepsItsStatement(t *testing.T) {
 
 func TestStartAtSnapshotTakesVerifiedOpeningBalances(t *testing.T) {
 	f, closedAccount := startFixture(t), ownFirm+"/closed"
-	openedMs := f.commit(0, newAccountOperation(client.KindOpenAccount, closedAccount, "EUR"), newAccountOperation(client.KindCloseAccount, closedAccount, ""),
-		newAccountOperation(client.KindOpenAccount, extraAccount, "EUR"), client.NewTransfer(mainAccount, extraAccount, 3, "EUR"))
+	openedMs := f.commit(0, newAccountOperation(client.KindOpenAccount, closedAccount, "EUR"),
+		newAccountOperation(client.KindCloseAccount, closedAccount, ""),
+		newAccountOperation(client.KindOpenAccount, extraAccount, "EUR"),
+		client.NewTransfer(mainAccount, extraAccount, 3, "EUR"))
 	snapshot, index := f.Validators[0].ExportSnapshot(), f.openIndex()
 	altered := bytes.Clone(snapshot)
 	altered[len(altered)-1]++ // The last balance.
@@ -165,7 +175,8 @@ func TestStartAtSnapshotTakesVerifiedOpeningBalances(t *testing.T) {
 	f.commit(0, client.NewTransfer(mainAccount, extraAccount, 1, "EUR"))
 	f.catchUp(index)
 	require.Equal(t, "EUR 3 +1 = 4", f.describeStatement(index, extraAccount, Period{}))
-	require.Equal(t, fmt.Sprintf("EUR %d -1 = %d", ledgertest.OpeningBalance-3, ledgertest.OpeningBalance-4), f.describeStatement(index, mainAccount, Period{}))
+	require.Equal(t, fmt.Sprintf("EUR %d -1 = %d", ledgertest.OpeningBalance-3, ledgertest.OpeningBalance-4),
+		f.describeStatement(index, mainAccount, Period{}))
 	_, err := index.BuildStatement(mainAccount, Period{FromMs: openedMs})
 	require.ErrorContains(t, err, "and the index only at")
 	require.ErrorContains(t, index.StartAtSnapshot(bytes.NewReader(snapshot), f.Genesis), "needs a new file")
@@ -184,7 +195,8 @@ func TestOpenWaitsForTheFileAndChecksItsOwner(t *testing.T) {
 func TestParsePeriodIncludesTheLastDate(t *testing.T) {
 	period, err := ParsePeriod("2027-01-06T12:00:00+01:00", "2027-01-06", "UTC")
 	require.NoError(t, err)
-	require.Equal(t, Period{time.Date(2027, 1, 6, 11, 0, 0, 0, time.UTC).UnixMilli(), time.Date(2027, 1, 7, 0, 0, 0, 0, time.UTC).UnixMilli()}, period)
+	require.Equal(t, Period{time.Date(2027, 1, 6, 11, 0, 0, 0, time.UTC).UnixMilli(),
+		time.Date(2027, 1, 7, 0, 0, 0, 0, time.UTC).UnixMilli()}, period)
 	_, err = ParsePeriod("01/02/2027", "", "UTC")
 	require.ErrorContains(t, err, `--from "01/02/2027" must be a date`)
 }
@@ -212,7 +224,9 @@ func TestParsePeriodStartsEachDayAtItsFirstInstant(t *testing.T) {
 func FuzzDecodeEntry(f *testing.F) {
 	key := buildEntryKey(mainAccount, client.Cursor{Height: 1, Side: client.SideDebit})
 	details := &chain.Details{Memo: "b", Elements: []chain.Element{{Name: "MsgId", Text: "c"}}}
-	seed, err := encodeEntry(&Entry{Entry: client.Entry{ID: "a", Memo: "b", Details: details, HeldAmount: 1, GroupID: "d"}})
+	seed, err := encodeEntry(&Entry{
+		Entry: client.Entry{ID: "a", Memo: "b", Details: details, HeldAmount: 1, GroupID: "d"},
+	})
 	require.NoError(f, err)
 	f.Add(key, seed)
 	f.Fuzz(func(t *testing.T, key, value []byte) {
@@ -221,7 +235,8 @@ func FuzzDecodeEntry(f *testing.F) {
 			require.NoError(t, err)
 			decoded, err := decodeEntry(mainAccount, key, encoded, true)
 			require.NoError(t, err)
-			require.Equal(t, []any{entry.Cursor, entry.ID, entry.Details}, []any{decoded.Cursor, decoded.ID, decoded.Details})
+			require.Equal(t, []any{entry.Cursor, entry.ID, entry.Details},
+				[]any{decoded.Cursor, decoded.ID, decoded.Details})
 		}
 	})
 }

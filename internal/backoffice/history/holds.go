@@ -26,7 +26,8 @@ func buildHoldPrefix(account string, expiresAtMs int64, signer, id string) []byt
 	return append(append(append(append(key, signer...), 0), id...), 0)
 }
 
-// FindHoldEnd reports whether a hold of the firm was accepted, or was rejected or has expired, as far as the index knows.
+// FindHoldEnd reports whether a hold of the firm was accepted, or was rejected or has expired, as far as the index
+// knows.
 func (x *Index) FindHoldEnd(hold *client.Operation) (isAccepted, isReleased bool, err error) {
 	prefix := buildHoldPrefix(hold.Debit, hold.ExpiresAtMs, hold.GetPayer(), hold.ID)
 	err = x.tree.Ascend(prefix, nil, func(_, value []byte) (bool, error) {

@@ -102,7 +102,8 @@ func (x *Index) loadState() (err error) {
 
 func (x *Index) decodeState(encoded []byte, expectedVersion int) (state State, err error) {
 	err = json.Unmarshal(encoded, &state)
-	if err == nil && (state.Version != expectedVersion || state.ChainID != x.state.ChainID || state.Firm != x.state.Firm) {
+	if err == nil &&
+		(state.Version != expectedVersion || state.ChainID != x.state.ChainID || state.Firm != x.state.Firm) {
 		err = fmt.Errorf("it has version %d and belongs to %s on chain %s; expected version %d and %s on chain %s",
 			state.Version, state.Firm, state.ChainID, expectedVersion, x.state.Firm, x.state.ChainID)
 	}

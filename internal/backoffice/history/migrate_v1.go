@@ -115,8 +115,9 @@ func (m *migration) visitRecords(bucket string, visit func(key, body []byte, num
 	var previousKey []byte
 	return m.source.visitBucket(m.buckets[bucket], func(key, value []byte) error {
 		end := len(value) - checksumBytesV1
+		checksum := crc32.Update(crc32.Checksum(key, checksumTableV1), checksumTableV1, value[:max(end, 0)])
 		if end < numberBytesV1 || bytes.Compare(previousKey, key) >= 0 ||
-			crc32.Update(crc32.Checksum(key, checksumTableV1), checksumTableV1, value[:end]) != binary.BigEndian.Uint32(value[end:]) {
+			checksum != binary.BigEndian.Uint32(value[end:]) {
 			return newDamageError("the record with key %.128q is out of order or fails its checksum", key)
 		}
 		previousKey = key
@@ -141,7 +142,8 @@ func (m *migration) copyEntry(key, body []byte, number uint64) error {
 		return newDamageError("key %.128q is not that of an entry", key)
 	}
 	cursor := client.Cursor{
-		Height: binary.BigEndian.Uint64(suffix), Index: int(binary.BigEndian.Uint32(suffix[8:])), Side: client.Side(suffix[12]),
+		Height: binary.BigEndian.Uint64(suffix), Index: int(binary.BigEndian.Uint32(suffix[8:])),
+		Side: client.Side(suffix[12]),
 	}
 	account := string(name)
 	entry, err := codec.Decode(body, func(r *codec.Reader) *Entry { return readEntryFields(r, account, cursor) })

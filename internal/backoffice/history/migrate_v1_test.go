@@ -22,7 +22,8 @@ func readReleasedIndex(t *testing.T) (data []byte, chainID chain.Hash) {
 	require.NoError(t, err)
 	data, err = io.ReadAll(reader)
 	require.NoError(t, err)
-	require.NoError(t, chainID.UnmarshalText([]byte("7f9db7909fab12889e19ed92359fd4beceb7cc018b129684b544a5e4ba4b21ea")))
+	require.NoError(t,
+		chainID.UnmarshalText([]byte("7f9db7909fab12889e19ed92359fd4beceb7cc018b129684b544a5e4ba4b21ea")))
 	return data, chainID
 }
 
@@ -61,7 +62,8 @@ func TestIndexOfTheFirstReleaseOpensWhole(t *testing.T) {
 	require.NoError(t, err)
 	// Release 0.1.0 printed these figures for the file.
 	for _, line := range []string{
-		"firm-001 EUR 0 60 -1215.00\nfirm-001 JPY 1 0 5.00\nfirm-002 EUR 0 60 -1275.00\n", "EUR 100000000 121 99750500\n",
+		"firm-001 EUR 0 60 -1215.00\nfirm-001 JPY 1 0 5.00\nfirm-002 EUR 0 60 -1275.00\n",
+		"EUR 100000000 121 99750500\n",
 		"4-0-debit 1799327561872 -125 99999875 firm-001/EUR firm-000 p0-0 Invoice 0\n", "savings 0 0 500\n",
 	} {
 		require.Contains(t, migrated, line)

@@ -23,7 +23,8 @@ func ParsePeriod(from, to, zoneName string) (period Period, err error) {
 			instant, err = findDayStart(date.AddDate(0, 0, addedDays), zone), nil
 		}
 		if text != "" && (err != nil || instant.UnixMilli() <= 0) {
-			return 0, fmt.Errorf("%s %q must be a date such as 2027-01-31 or a time such as 2027-01-31T17:00:00Z, after 1970", flag, text)
+			return 0, fmt.Errorf("%s %q must be a date such as 2027-01-31 or a time such as 2027-01-31T17:00:00Z, "+
+				"after 1970", flag, text)
 		}
 		return max(instant.UnixMilli(), 0), nil
 	}
@@ -59,11 +60,14 @@ func (x *Index) LimitPeriod(period Period) (Period, error) {
 	limited.FromMs = cmp.Or(period.FromMs, min(x.state.StartMs, limited.ToMs))
 	switch {
 	case limited.FromMs < x.state.StartMs && !x.state.StartsAtGenesis:
-		return period, fmt.Errorf("the period starts at %s, and the index only at %s", formatTime(limited.FromMs), formatTime(x.state.StartMs))
+		return period, fmt.Errorf("the period starts at %s, and the index only at %s", formatTime(limited.FromMs),
+			formatTime(x.state.StartMs))
 	case limited.FromMs > endMs:
-		return period, fmt.Errorf("the period starts at %s, after the last indexed block at %s", formatTime(limited.FromMs), formatTime(x.state.TimeMs))
+		return period, fmt.Errorf("the period starts at %s, after the last indexed block at %s",
+			formatTime(limited.FromMs), formatTime(x.state.TimeMs))
 	case limited.FromMs > limited.ToMs:
-		return period, fmt.Errorf("the period starts at %s, after its end at %s", formatTime(limited.FromMs), formatTime(limited.ToMs))
+		return period, fmt.Errorf("the period starts at %s, after its end at %s", formatTime(limited.FromMs),
+			formatTime(limited.ToMs))
 	}
 	return limited, nil
 }

@@ -32,7 +32,8 @@ type treeNode struct {
 // visitMissingSiblings computes the results tree above nodes, which are sorted leaves. For each level from the leaves
 // it calls getSibling for each node whose sibling is not among the nodes, and then onLevel with all of them.
 func visitMissingSiblings(
-	nodes []treeNode, leafCount int, getSibling func(level, index int) chain.Hash, onLevel func(level int, row []treeNode),
+	nodes []treeNode, leafCount int, getSibling func(level, index int) chain.Hash,
+	onLevel func(level int, row []treeNode),
 ) {
 	var row []treeNode
 	for level, width := 0, leafCount; width > 1; level, width = level+1, (width+1)/2 {
@@ -42,7 +43,8 @@ func visitMissingSiblings(
 				row = append(row, treeNode{node.index - 1, getSibling(level, node.index)})
 			}
 			row = append(row, node)
-			if next := node.index + 1; next%2 == 1 && next < width && (offset+1 == len(nodes) || nodes[offset+1].index != next) {
+			next := node.index + 1
+			if next%2 == 1 && next < width && (offset+1 == len(nodes) || nodes[offset+1].index != next) {
 				row = append(row, treeNode{next, getSibling(level, node.index)})
 			}
 		}
@@ -72,7 +74,8 @@ func buildBlockProof(block *client.CommittedBlock, entries []client.Entry) *bloc
 		}
 		leaves = append(leaves, treeNode{index: index})
 		proof.receipts = append(proof.receipts, client.Receipt{
-			Signer: batches[0].Signer, Operation: batches[0].Operations[index-batchStart], Result: block.Results[index], Index: index,
+			Signer: batches[0].Signer, Operation: batches[0].Operations[index-batchStart], Result: block.Results[index],
+			Index: index,
 		})
 	}
 	visitMissingSiblings(leaves, len(block.Results), func(level, index int) chain.Hash {
@@ -97,10 +100,12 @@ func (p *blockProof) EncodeTo(w *codec.Writer) {
 
 // readReceipts decodes a blockProof and completes its receipts.
 func readReceipts(r *codec.Reader) []client.Receipt {
-	commit, siblings := chain.ReadCommit(r), codec.NewReader(r.ReadFixed(r.ReadCount(len(chain.Hash{}))*len(chain.Hash{})))
+	commit := chain.ReadCommit(r)
+	siblings := codec.NewReader(r.ReadFixed(r.ReadCount(len(chain.Hash{})) * len(chain.Hash{})))
 	receipts := codec.ReadList(r, chain.MinResultBytes, func(r *codec.Reader) client.Receipt {
 		return client.Receipt{
-			Signer: r.ReadString8(), Operation: chain.ReadOperation(r), Result: chain.ReadResult(r), Index: int(r.ReadUint32()),
+			Signer: r.ReadString8(), Operation: chain.ReadOperation(r), Result: chain.ReadResult(r),
+			Index:  int(r.ReadUint32()),
 			Commit: commit,
 		}
 	})
@@ -110,7 +115,9 @@ func readReceipts(r *codec.Reader) []client.Receipt {
 	leaves := make([]treeNode, len(receipts))
 	for index := range receipts {
 		receipt := &receipts[index]
-		leaves[index] = treeNode{receipt.Index, receipt.Result.ComputeLeaf(receipt.Operation.ComputeDigest(receipt.Signer))}
+		leaves[index] = treeNode{
+			receipt.Index, receipt.Result.ComputeLeaf(receipt.Operation.ComputeDigest(receipt.Signer)),
+		}
 	}
 	readSibling := func(int, int) chain.Hash { return chain.ReadHash(siblings) }
 	visitMissingSiblings(leaves, commit.Header.OperationCount, readSibling, func(level int, row []treeNode) {

@@ -41,7 +41,9 @@ func (x *Index) findAccount(name string) (client.Account, error) {
 
 // ListEntries returns up to limit entries of account that come before the cursor, newest first. A nil
 // cursor selects the newest. hasMore says whether older entries exist.
-func (x *Index) ListEntries(account string, before *client.Cursor, limit int) (entries []*Entry, hasMore bool, err error) {
+func (x *Index) ListEntries(
+	account string, before *client.Cursor, limit int,
+) (entries []*Entry, hasMore bool, err error) {
 	endKey := buildHeightKey(account, x.state.Height+1)
 	if before != nil && before.Side == 0 {
 		endKey = buildHeightKey(account, before.Height+1)
@@ -89,7 +91,9 @@ func (x *Index) BuildStatement(account string, requested Period) (*Statement, er
 	if err != nil {
 		return nil, err
 	}
-	s := &Statement{ChainID: x.state.ChainID, Account: account, Period: period, IsFinal: x.HoldsPeriod(requested), index: x}
+	s := &Statement{
+		ChainID: x.state.ChainID, Account: account, Period: period, IsFinal: x.HoldsPeriod(requested), index: x,
+	}
 	return s, x.runQuery(func() error {
 		latest, err := x.findAccount(account)
 		if err != nil {
@@ -106,7 +110,8 @@ func (x *Index) BuildStatement(account string, requested Period) (*Statement, er
 		return s.scanEntries(func(key, value []byte) (bool, error) {
 			entry, err := decodeEntry(account, key, value, false)
 			if err == nil && isFirst {
-				s.OpeningBalance, s.ClosingBalance, isFirst = entry.Balance-entry.Amount, entry.Balance-entry.Amount, false
+				s.OpeningBalance = entry.Balance - entry.Amount
+				s.ClosingBalance, isFirst = s.OpeningBalance, false
 			}
 			if err != nil || entry.Cursor.Height >= s.heights.end {
 				return false, err
@@ -118,7 +123,8 @@ func (x *Index) BuildStatement(account string, requested Period) (*Statement, er
 
 // scanEntries visits the account's entries from the start of the period on.
 func (s *Statement) scanEntries(visit btree.Visitor) error {
-	return s.index.tree.Ascend(buildAccountPrefix(prefixEntry, s.Account), buildHeightKey(s.Account, s.heights.first), visit)
+	return s.index.tree.Ascend(buildAccountPrefix(prefixEntry, s.Account), buildHeightKey(s.Account, s.heights.first),
+		visit)
 }
 
 func (s *Statement) addEntry(entry *Entry) error {

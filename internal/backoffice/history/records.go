@@ -48,7 +48,9 @@ func appendCursor(key []byte, cursor client.Cursor) []byte {
 // decodeCursor reads the cursor with which key ends.
 func decodeCursor(key []byte) client.Cursor {
 	r := codec.NewReader(key[max(len(key)-cursorBytes, 0):])
-	return client.Cursor{Height: r.ReadUint64(), Index: int(r.ReadUint32()), Leg: int(r.ReadUint16()), Side: client.Side(r.ReadUint8())}
+	return client.Cursor{
+		Height: r.ReadUint64(), Index: int(r.ReadUint32()), Leg: int(r.ReadUint16()), Side: client.Side(r.ReadUint8()),
+	}
 }
 
 func buildAccountPrefix(prefix byte, account string) []byte {
@@ -81,7 +83,9 @@ const (
 )
 
 func encodeEntry(entry *Entry) ([]byte, error) {
-	w := &codec.Writer{Buffer: make([]byte, 0, 48+len(entry.Counterparty)+len(entry.Signer)+len(entry.ID)+len(entry.Memo))}
+	w := &codec.Writer{
+		Buffer: make([]byte, 0, 48+len(entry.Counterparty)+len(entry.Signer)+len(entry.ID)+len(entry.Memo)),
+	}
 	w.PutInt64(entry.TimeMs)
 	w.PutUint8(uint8(entry.Kind))
 	w.PutInt64(entry.Amount)
@@ -166,7 +170,8 @@ func decodeEntry(account string, key, value []byte, needsDetails bool) (*Entry, 
 		}
 		return details
 	}
-	if entry.Details, entry.OriginalDetails = readDetails(hasDetails), readDetails(hasOriginalDetails); entry.Details != nil {
+	entry.Details, entry.OriginalDetails = readDetails(hasDetails), readDetails(hasOriginalDetails)
+	if entry.Details != nil {
 		entry.Details.Memo = entry.Memo
 	}
 	if err := r.Finish(); err != nil {

@@ -33,7 +33,9 @@ func (x *Index) CatchUp(ctx context.Context, source Source, lastHeight uint64) e
 	if !x.state.HasBalances {
 		for _, account := range source.Genesis.Accounts {
 			if chain.GetAccountFirm(account.Account) == x.state.Firm {
-				pending.addAccount(client.Account{Name: account.Account, Currency: account.Currency, Balance: account.Balance})
+				pending.addAccount(client.Account{
+					Name: account.Account, Currency: account.Currency, Balance: account.Balance,
+				})
 			}
 		}
 	}
@@ -59,8 +61,10 @@ func (x *Index) CatchUp(ctx context.Context, source Source, lastHeight uint64) e
 	case writeErr != nil:
 		return explainDamage(writeErr)
 	case errors.Is(err, client.ErrPruned):
-		return fmt.Errorf("no endpoint still has the blocks after height %d; name an archive validator with --endpoint, "+
-			"or keep this file for its periods and start another with `wickerline index --snapshot FILE`: %w", x.state.Height, err)
+		return fmt.Errorf(
+			"no endpoint still has the blocks after height %d; name an archive validator with --endpoint, "+
+				"or keep this file for its periods and start another with `wickerline index --snapshot FILE`: %w",
+			x.state.Height, err)
 	}
 	return err
 }

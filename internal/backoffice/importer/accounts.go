@@ -40,7 +40,9 @@ func (v *validator) checkAccounts() error {
 			}
 			pageSize, usedCount = min(max(pageSize, minAccountPageSize), maxAccountPageSize), 0
 			// A name without its last character sorts just before it.
-			if page, _, err = v.options.Client.ListAccounts(v.ctx, "", max(lastListed, use.name[:len(use.name)-1]), pageSize); err != nil {
+			page, _, err = v.options.Client.ListAccounts(v.ctx, "", max(lastListed, use.name[:len(use.name)-1]),
+				pageSize)
+			if err != nil {
 				return fmt.Errorf("list accounts: %w", err)
 			}
 			if isListExhausted = len(page) == 0 || page[len(page)-1].Name <= lastListed; !isListExhausted {
@@ -48,14 +50,18 @@ func (v *validator) checkAccounts() error {
 			}
 		}
 		usedCount++
-		index, exists := slices.BinarySearchFunc(page, use.name, func(account client.Account, name string) int { return strings.Compare(account.Name, name) })
+		index, exists := slices.BinarySearchFunc(page, use.name, func(account client.Account, name string) int {
+			return strings.Compare(account.Name, name)
+		})
 		if !exists {
 			v.reportProblem(v.accounts[use], "account %s does not exist (names are case-sensitive)", use.name)
 		} else if page[index].Currency != use.currency {
-			v.reportProblem(v.accounts[use], "account %s holds %s, and the payment is in %s", use.name, page[index].Currency, use.currency)
+			v.reportProblem(v.accounts[use], "account %s holds %s, and the payment is in %s", use.name,
+				page[index].Currency, use.currency)
 		} else if page[index].RequiresHolds && chain.GetAccountFirm(use.name) != v.options.Signer {
 			if v.screenedAccounts[use.name] = true; v.options.IsAtomic {
-				v.reportProblem(v.accounts[use], "account %s requires holds, which an all-or-nothing file cannot have", use.name)
+				v.reportProblem(v.accounts[use], "account %s requires holds, which an all-or-nothing file cannot have",
+					use.name)
 			}
 		}
 	}

@@ -7,7 +7,9 @@ import (
 )
 
 // findEarlierPayments returns the payments in the journal and the index that have identifier.
-func (v *validator) findEarlierPayments(identifier string, payment *identity) (journaled, indexed []identity, err error) {
+func (v *validator) findEarlierPayments(
+	identifier string, payment *identity,
+) (journaled, indexed []identity, err error) {
 	if journal := v.options.Journal; journal != nil {
 		if journaled, err = journal.findPayments(identifier, payment); err != nil {
 			return nil, nil, err
@@ -45,9 +47,11 @@ func (v *validator) checkEarlierImports(i *instruction) error {
 			relation := payment.compareWith(&earlier)
 			switch isForgotten := earlier.createdAtMs < v.horizonMs; {
 			case isForgotten && payment.createdAtMs < v.horizonMs: // Too old to execute in any case.
-			case isForgotten && (payment.sharesUETR(&earlier) || relation != relationDifferent && payment.hasSameContent(&earlier)):
-				v.reportProblem(i.Line, "id %q was already imported as id %q, dated %s, and the network has forgotten the outcome; "+
-					"check a statement, and give the payment new identifiers only if it is to be paid now",
+			case isForgotten &&
+				(payment.sharesUETR(&earlier) || relation != relationDifferent && payment.hasSameContent(&earlier)):
+				v.reportProblem(i.Line,
+					"id %q was already imported as id %q, dated %s, and the network has forgotten the outcome; "+
+						"check a statement, and give the payment new identifiers only if it is to be paid now",
 					payment.id, earlier.id, formatTime(earlier.createdAtMs))
 				return nil
 			case isForgotten:
@@ -55,7 +59,8 @@ func (v *validator) checkEarlierImports(i *instruction) error {
 				// Under the earlier ID, the ledger executes only one of the two, also if the first is still in flight.
 				i.submittedID, i.submittedAtMs, i.isKnown = earlier.id, earlier.createdAtMs, true
 			case relation != relationSame && earlier.id == payment.id:
-				i.hasLookalike = i.hasLookalike || earlier.amount == payment.amount && earlier.summary == payment.summary
+				i.hasLookalike = i.hasLookalike ||
+					earlier.amount == payment.amount && earlier.summary == payment.summary
 			case relation != relationDifferent:
 				ids = append(ids, earlier.id)
 			}

@@ -58,7 +58,8 @@ type Options struct {
 	OnProgress func(paymentCount int)
 }
 
-// isTooLate reports whether a payment that is submitted at nowMs could execute at or after deadlineMs, if that is not 0.
+// isTooLate reports whether a payment that is submitted at nowMs could execute at or after deadlineMs, if that is not
+// 0.
 func (o *Options) isTooLate(deadlineMs, nowMs int64) bool {
 	return deadlineMs != 0 && nowMs+o.DeadlineMargin.Milliseconds() >= deadlineMs
 }
@@ -109,7 +110,8 @@ func Validate(ctx context.Context, input io.Reader, options Options) (*File, err
 	nowMs := time.Now().UnixMilli()
 	v := &validator{
 		File: &File{Totals: make(money.Totals), options: options, screenedAccounts: make(map[string]bool)},
-		ctx:  ctx, blockTimeMs: nowMs, nowMs: nowMs, linesByID: make(map[[16]byte]int32), accounts: make(map[accountUse]int),
+		ctx:  ctx, blockTimeMs: nowMs, nowMs: nowMs, linesByID: make(map[[16]byte]int32),
+		accounts: make(map[accountUse]int),
 	}
 	if options.Client != nil {
 		latest, err := options.Client.GetCommit(ctx, 0)
@@ -141,7 +143,8 @@ func Validate(ctx context.Context, input io.Reader, options Options) (*File, err
 		v.HandleProblem(paymentfile.Problem{Line: 1, Message: "the file holds no payments"})
 	}
 	if v.lateCount > 0 {
-		v.HandleNotice(fmt.Sprintf("%d payments have a settlement date that is over; those that are not paid yet settle now", v.lateCount))
+		v.HandleNotice(fmt.Sprintf(
+			"%d payments have a settlement date that is over; those that are not paid yet settle now", v.lateCount))
 	}
 	slices.SortStableFunc(v.Problems, func(a, b paymentfile.Problem) int { return cmp.Compare(a.Line, b.Line) })
 	return v.File, nil
@@ -161,7 +164,9 @@ func (v *validator) reportProblem(line int, format string, arguments ...any) {
 
 func (v *validator) HandlePayment(payment *paymentfile.Payment) error {
 	if v.PaymentCount == maxPayments {
-		return &paymentfile.Problem{Line: payment.Line, Message: fmt.Sprintf("the file has more than %d payments; split it", maxPayments)}
+		return &paymentfile.Problem{
+			Line: payment.Line, Message: fmt.Sprintf("the file has more than %d payments; split it", maxPayments),
+		}
 	}
 	operation := &payment.Operation
 	v.PaymentCount++
@@ -174,7 +179,8 @@ func (v *validator) HandlePayment(payment *paymentfile.Payment) error {
 		v.checkIsUnique(payment.Line, payment.SecondID)
 	}
 	if chain.GetAccountFirm(operation.Debit) != v.options.Signer {
-		v.reportProblem(payment.Line, "id %q debits %s, which is not an account of the signer %q", operation.ID, operation.Debit, v.options.Signer)
+		v.reportProblem(payment.Line, "id %q debits %s, which is not an account of the signer %q", operation.ID,
+			operation.Debit, v.options.Signer)
 	} else if operation.Debit == operation.Credit {
 		v.reportProblem(payment.Line, "id %q debits and credits the same account, %s", operation.ID, operation.Debit)
 	}
@@ -182,7 +188,8 @@ func (v *validator) HandlePayment(payment *paymentfile.Payment) error {
 		v.firstPrivateLine = payment.Line
 	}
 	if v.options.IsAtomic && (v.PaymentCount == chain.MaxGroupLegs+1 || payment.Original != nil) {
-		v.reportProblem(payment.Line, "an all-or-nothing file has at most %d payments, and no returns", chain.MaxGroupLegs)
+		v.reportProblem(payment.Line, "an all-or-nothing file has at most %d payments, and no returns",
+			chain.MaxGroupLegs)
 	}
 	v.checkDates(payment)
 	if v.options.Client != nil && !v.options.SkipsAccounts {
@@ -218,16 +225,21 @@ func formatTime(timeMs int64) string { return time.UnixMilli(timeMs).UTC().Forma
 func (v *validator) checkDates(payment *paymentfile.Payment) {
 	switch line, operation := payment.Line, &payment.Operation; {
 	case payment.NotBeforeMs > v.blockTimeMs:
-		v.reportProblem(line, "id %q must not settle before %s, and payments settle at once; import the file from then on",
+		v.reportProblem(line,
+			"id %q must not settle before %s, and payments settle at once; import the file from then on",
 			operation.ID, formatTime(payment.NotBeforeMs))
 	case v.options.isTooLate(payment.DeadlineMs, v.nowMs):
-		v.reportProblem(line, "id %q must settle before %s, which is past or less than %v away; a statement shows whether an earlier import paid it",
+		v.reportProblem(line, "id %q must settle before %s, which is past or less than %v away; a statement shows "+
+			"whether an earlier import paid it",
 			operation.ID, formatTime(payment.DeadlineMs), v.options.DeadlineMargin)
 	case operation.CreatedAtMs < v.horizonMs && !v.options.SkipsAccounts:
-		v.reportProblem(line, "id %q is dated %s, more than the network's ID retention of %v ago; an earlier import may have paid it, "+
-			"so check a statement before you give it a new date", operation.ID, formatTime(operation.CreatedAtMs), v.retention)
+		v.reportProblem(line,
+			"id %q is dated %s, more than the network's ID retention of %v ago; an earlier import may have paid it, "+
+				"so check a statement before you give it a new date", operation.ID, formatTime(operation.CreatedAtMs),
+			v.retention)
 	case operation.CreatedAtMs > v.nowMs:
-		v.reportProblem(line, "id %q has the creation time %s, which is in the future", operation.ID, formatTime(operation.CreatedAtMs))
+		v.reportProblem(line, "id %q has the creation time %s, which is in the future", operation.ID,
+			formatTime(operation.CreatedAtMs))
 	case payment.SettlementDayEndMs != 0 && payment.SettlementDayEndMs <= v.nowMs:
 		v.lateCount++
 	}

@@ -14,7 +14,9 @@ import (
 
 // buildGroup returns the file as one operation. Its ID follows from those of the legs, so that a second import has the
 // first one's outcome, a rejection included.
-func (f *File) buildGroup(ctx context.Context, payer *client.Client) (instructions []*instruction, group client.Operation, err error) {
+func (f *File) buildGroup(
+	ctx context.Context, payer *client.Client,
+) (instructions []*instruction, group client.Operation, err error) {
 	var legs []client.Operation
 	var createdAtMs, deadlineMs int64
 	hash := sha256.New()
@@ -56,7 +58,9 @@ func (f *File) Prepare(ctx context.Context, payer *client.Client) (client.Operat
 }
 
 // findEarlierResults returns the result of each instruction that has one under any of its IDs, and their count.
-func (r *run) findEarlierResults(ctx context.Context, instructions []*instruction) (results []Result, foundCount int, err error) {
+func (r *run) findEarlierResults(
+	ctx context.Context, instructions []*instruction,
+) (results []Result, foundCount int, err error) {
 	results = make([]Result, len(instructions))
 	lookups, ctx := errgroup.WithContext(ctx)
 	lookups.SetLimit(maxLookups)
@@ -99,7 +103,8 @@ func (r *run) submitGroup(ctx context.Context, handleResult func(*Result)) error
 	var receipt *client.Receipt
 	fallbackOutcome := OutcomeNotSubmitted
 	if foundCount > 0 {
-		err = fmt.Errorf("%d payments already have an outcome, so the file cannot settle as a whole; remove them from it", foundCount)
+		err = fmt.Errorf("%d payments already have an outcome, so the file cannot settle as a whole; remove them "+
+			"from it", foundCount)
 	} else {
 		receipt, err = r.payer.Submit(ctx, group)
 		fallbackOutcome = OutcomePending
@@ -109,7 +114,8 @@ func (r *run) submitGroup(ctx context.Context, handleResult func(*Result)) error
 		receipt, err = r.fetchConsumer(ctx, group.ID)
 	}
 	if err == nil && (receipt.Result.Reason == chain.ReasonLegIDUsed || receipt.Operation.Kind == chain.KindGroup &&
-		receipt.Result.Outcome == client.OutcomeSettled && !r.payer.IsSameOperation(r.file.options.Signer, receipt.Operation, group)) {
+		receipt.Result.Outcome == client.OutcomeSettled &&
+		!r.payer.IsSameOperation(r.file.options.Signer, receipt.Operation, group)) {
 		err = errors.New("another submission used an ID of the file at the same time")
 	}
 	for index, i := range instructions {

@@ -42,8 +42,9 @@ func (d digest) addTexts(texts ...string) digest {
 
 // transmissionElements may change when a system exports or forwards the same payment again.
 var transmissionElements = map[string]bool{
-	"MsgId": true, "InstrId": true, "TxId": true, "UETR": true, "ClrSysRef": true, "IntrBkSttlmDt": true, "AccptncDtTm": true,
-	"InstgAgt": true, "InstdAgt": true, "SttlmTmReq": true, "AddtlDtTm": true, "PmtSgntr": true,
+	"MsgId": true, "InstrId": true, "TxId": true, "UETR": true, "ClrSysRef": true, "IntrBkSttlmDt": true,
+	"AccptncDtTm": true, "InstgAgt": true, "InstdAgt": true, "SttlmTmReq": true, "AddtlDtTm": true,
+	"PmtSgntr": true,
 }
 
 func (d digest) addElements(elements []chain.Element) digest {
@@ -62,14 +63,18 @@ type identity struct {
 	amount                   digest // With the currency.
 	// summary covers what release 0.1.0 recorded besides the amount: the accounts and the memo.
 	summary digest
-	// content covers all details but transmissionElements. customers covers the EndToEndId or, without one, the parties.
+	// content covers all details but transmissionElements. customers covers the EndToEndId or, without one, the
+	// parties.
 	content, customers digest
 	uetr, date         digest
 }
 
 func computeIdentity(id string, createdAtMs int64, terms chain.Terms, details *chain.Details) identity {
 	amountBytes := binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(terms.Amount))
-	i := identity{id: id, createdAtMs: createdAtMs, writtenAtMs: createdAtMs, amount: emptyDigest.addTexts(string(amountBytes), terms.Currency)}
+	i := identity{
+		id: id, createdAtMs: createdAtMs, writtenAtMs: createdAtMs,
+		amount: emptyDigest.addTexts(string(amountBytes), terms.Currency),
+	}
 	if details == nil {
 		details = new(chain.Details)
 	}
@@ -96,8 +101,10 @@ func computeIdentity(id string, createdAtMs int64, terms chain.Terms, details *c
 	return i
 }
 
-var customerPaths = strings.Fields(`Dbtr/Nm DbtrAcct/Id/IBAN DbtrAcct/Id/Othr/Id Cdtr/Nm CdtrAcct/Id/IBAN CdtrAcct/Id/Othr/Id
-	OrgnlUETR OrgnlTxId`)
+var customerPaths = []string{
+	"Dbtr/Nm", "DbtrAcct/Id/IBAN", "DbtrAcct/Id/Othr/Id", "Cdtr/Nm", "CdtrAcct/Id/IBAN", "CdtrAcct/Id/Othr/Id",
+	"OrgnlUETR", "OrgnlTxId",
+}
 
 // normalizeIdentifier puts a version 4 UUID in lower case. Unlike any other identifier, it is never reused.
 func normalizeIdentifier(identifier string) (normalized string, isUETR bool) {
@@ -122,7 +129,10 @@ func identifyPayment(payment *paymentfile.Payment) identity {
 // identifyEntry takes the block's time for the creation time, which an entry lacks. The ledger remembers the ID for as
 // long as that time is within the retention period.
 func identifyEntry(entry *client.Entry) identity {
-	terms := chain.Terms{Debit: entry.Account, Credit: entry.Counterparty, Currency: entry.Currency, Amount: -entry.Amount - entry.HeldAmount}
+	terms := chain.Terms{
+		Debit: entry.Account, Credit: entry.Counterparty, Currency: entry.Currency,
+		Amount: -entry.Amount - entry.HeldAmount,
+	}
 	details := entry.Details
 	if details == nil {
 		details = &chain.Details{Memo: entry.Memo}
@@ -134,7 +144,8 @@ func (i *identity) sharesUETR(other *identity) bool { return i.uetr != 0 && i.ue
 
 // hasSameContent compares as much as both identities know.
 func (i *identity) hasSameContent(other *identity) bool {
-	return i.amount == other.amount && i.summary == other.summary && (i.content == other.content || i.content == 0 || other.content == 0)
+	return i.amount == other.amount && i.summary == other.summary &&
+		(i.content == other.content || i.content == 0 || other.content == 0)
 }
 
 // compareWith returns the relation of i to an earlier payment with which it shares an identifier.

@@ -38,7 +38,8 @@ func startFixture(t *testing.T) *fixture {
 	config := network.GetClientConfig(0)
 	currencies := money.Currencies{"EUR": {Code: "EUR", Decimals: 2}, "JPY": {Code: "JPY"}}
 	return &fixture{Network: network, t: t, options: Options{
-		Options: paymentfile.Options{Currencies: currencies}, Signer: config.Signer, Client: apitest.NewClient(t, config), Verifier: config.Verifier,
+		Options: paymentfile.Options{Currencies: currencies}, Signer: config.Signer,
+		Client: apitest.NewClient(t, config), Verifier: config.Verifier,
 	}}
 }
 
@@ -95,9 +96,12 @@ func TestOneProblemPreventsEverySubmission(t *testing.T) {
 		buildRow("f", now.Add(time.Hour), debitAccount, creditAccount, "1,EUR") +
 		buildRow("g", now, debitAccount, creditAccount, "1,JPY"))
 	expected := []string{
-		`line 3: id "row-0" is already used on line 2`, `line 4: id "b" debits firm-001/account-0, which is not an account of the signer`,
-		`line 5: id "c" debits and credits the same account`, "line 6: account firm-001/Account-0 does not exist", "line 7: account zeta/a does not exist",
-		"which is in the future", "line 9: account firm-000/account-0 holds EUR", "line 9: account firm-001/account-0 holds EUR",
+		`line 3: id "row-0" is already used on line 2`,
+		`line 4: id "b" debits firm-001/account-0, which is not an account of the signer`,
+		`line 5: id "c" debits and credits the same account`, "line 6: account firm-001/Account-0 does not exist",
+		"line 7: account zeta/a does not exist",
+		"which is in the future", "line 9: account firm-000/account-0 holds EUR",
+		"line 9: account firm-001/account-0 holds EUR",
 	}
 	require.Len(t, file.Problems, len(expected))
 	for index, text := range expected {
@@ -120,7 +124,8 @@ func TestSecondImportReturnsTheFirstResults(t *testing.T) {
 	require.Equal(t, chain.ReasonInsufficientFunds.String(), first[3000].Reason)
 
 	summary, second := f.submit(t.Context(), f.validate(strings.Replace(text, "0.01", "0.02", 1)))
-	require.Equal(t, Summary{Outcomes: map[string]int{"conflict": 1, "settled": 2999, "rejected": 1}, RepeatCount: 2999}, summary)
+	require.Equal(t,
+		Summary{Outcomes: map[string]int{"conflict": 1, "settled": 2999, "rejected": 1}, RepeatCount: 2999}, summary)
 	for index, result := range second {
 		require.Equal(t, index+2, result.Line)
 		require.Equal(t, first[index].Position, result.Position)
@@ -131,7 +136,8 @@ func TestSecondImportReturnsTheFirstResults(t *testing.T) {
 func TestPaymentToARemovedFirmIsReportedAsRejectedAndMovesNothing(t *testing.T) {
 	f := startFixture(t)
 	file := f.validate(buildFile(1))
-	removal, err := ledgertest.BuildGovernance(f.ChainID, "remove", time.Now().UnixMilli(), 4, nil, governance.Action{Kind: governance.RemoveFirm, Name: "firm-001"})
+	removal, err := ledgertest.BuildGovernance(f.ChainID, "remove", time.Now().UnixMilli(), 4, nil,
+		governance.Action{Kind: governance.RemoveFirm, Name: "firm-001"})
 	require.NoError(t, err)
 	require.Equal(t, client.OutcomeSettled, f.CommitBlock(f.SignBatch(0, removal)).Results[0].Outcome)
 	f.CommitContinuously(5 * time.Millisecond)

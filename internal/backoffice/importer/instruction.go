@@ -16,8 +16,8 @@ type instruction struct {
 	otherIDs []string
 	// consumedAt is where a validator says that submittedID is consumed, if validation has asked.
 	consumedAt chain.Position
-	// isKnown means that an earlier import had the same payment. hasLookalike means that it had another one instead, which
-	// the ledger cannot tell from this one without private details.
+	// isKnown means that an earlier import had the same payment. hasLookalike means that it had another one instead,
+	// which the ledger cannot tell from this one without private details.
 	isKnown, hasLookalike bool
 	// returned is the payment that a return pays back.
 	returned *chain.Operation
@@ -73,7 +73,8 @@ func decodeInstruction(record []byte) (i *instruction, err error) {
 		*field = r.ReadInt64()
 	}
 	i.consumedAt = chain.Position{Height: r.ReadUint64(), Index: int(r.ReadUint32())}
-	i.isKnown, i.hasLookalike, i.otherIDs = r.ReadBool(), r.ReadBool(), codec.ReadList(r, 1, (*codec.Reader).ReadString8)
+	i.isKnown, i.hasLookalike = r.ReadBool(), r.ReadBool()
+	i.otherIDs = codec.ReadList(r, 1, (*codec.Reader).ReadString8)
 	if r.ReadBool() {
 		i.returned = new(chain.ReadOperation(r))
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
@@ -14,6 +15,7 @@ import (
 	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
 	"github.com/wickerline/wickerline/internal/server/api/apitest"
+	"github.com/wickerline/wickerline/money"
 )
 
 const (
@@ -23,14 +25,18 @@ const (
 	payeeAgent = "<FinInstnId><BICFI>PAYEFRPP</BICFI></FinInstnId>"
 )
 
+func readAgents(t testing.TB) paymentfile.AgentMap {
+	agents, err := paymentfile.ReadAgentMap(strings.NewReader(
+		"agent,currency,account\nPAYRDEFF,EUR," + debitAccount + "\nPAYEFRPP,EUR," + creditAccount))
+	require.NoError(t, err)
+	return agents
+}
+
 // startXMLFixture returns a running chain, and a firm that has a journal.
 func startXMLFixture(t *testing.T) *fixture {
 	f := startFixture(t)
 	f.CommitContinuously(5 * time.Millisecond)
-	var err error
-	f.options.Agents, err = paymentfile.ReadAgentMap(strings.NewReader(
-		"agent,currency,account\nPAYRDEFF,EUR," + debitAccount + "\nPAYEFRPP,EUR," + creditAccount))
-	require.NoError(t, err)
+	f.options.Agents = readAgents(t)
 	f.options.HoldLifetime, f.options.DeadlineMargin = time.Hour, time.Minute
 	f.moveToAnotherMachine()
 	return f
@@ -44,8 +50,10 @@ func buildMessage(root string, createdAt time.Time, transactions ...string) stri
 }
 
 func buildTransaction(identifiers, extra string) string {
-	return "<CdtTrfTxInf><PmtId><EndToEndId>customer-a</EndToEndId>" + identifiers + `</PmtId><IntrBkSttlmAmt Ccy="EUR">0.25</IntrBkSttlmAmt>` +
-		"<DbtrAgt>" + payerAgent + "</DbtrAgt><CdtrAgt>" + payeeAgent + "</CdtrAgt><RmtInf><Ustrd>Fee</Ustrd></RmtInf>" + extra + "</CdtTrfTxInf>"
+	return "<CdtTrfTxInf><PmtId><EndToEndId>customer-a</EndToEndId>" + identifiers +
+		`</PmtId><IntrBkSttlmAmt Ccy="EUR">0.25</IntrBkSttlmAmt>` +
+		"<DbtrAgt>" + payerAgent + "</DbtrAgt><CdtrAgt>" + payeeAgent +
+		"</CdtrAgt><RmtInf><Ustrd>Fee</Ustrd></RmtInf>" + extra + "</CdtTrfTxInf>"
 }
 
 // buildCreditTransfer returns a message with one payment of 25 cents.
@@ -79,7 +87,8 @@ func (f *fixture) publishMemos() {
 }
 
 func (f *fixture) useIndex() {
-	index, err := history.Open(f.t.Context(), filepath.Join(f.t.TempDir(), "index"), f.ChainID, f.options.Signer, func() {})
+	index, err := history.Open(f.t.Context(), filepath.Join(f.t.TempDir(), "index"), f.ChainID, f.options.Signer,
+		func() {})
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { require.NoError(f.t, index.Close()) })
 	source := history.Source{Client: f.options.Client, Verifier: f.options.Verifier, Genesis: f.Genesis}
@@ -103,22 +112,30 @@ func TestSecondFileWithASharedIdentifier(t *testing.T) {
 		between                       func(*fixture)
 	}{
 		{"same file", plain, plain, "settled earlier", (*fixture).moveToAnotherMachine},
-		{"TxId reused for another customer", plain, strings.Replace(plain, "customer-a", "customer-b", 1), "conflict", nil},
+		{"TxId reused for another customer", plain, strings.Replace(plain, "customer-a", "customer-b", 1), "conflict",
+			nil},
 		{"TxId reused for another amount", plain, strings.Replace(plain, "0.25", "0.26", 1), "conflict", nil},
 		{"details corrected", plain, buildCreditTransfer(now, id, otherCreditor), "conflict possible_duplicate", nil},
 		{"regenerated", plain, buildCreditTransfer(later, id, ""), "settled earlier", nil},
-		{"regenerated elsewhere with a new MsgId", plain, strings.Replace(buildCreditTransfer(later, id, ""), ">m<", ">n<", 1),
+		{"regenerated elsewhere with a new MsgId", plain,
+			strings.Replace(buildCreditTransfer(later, id, ""), ">m<", ">n<", 1),
 			"settled earlier", (*fixture).moveToAnotherMachine},
 		{"CSV regenerated", buildCSV(now), buildCSV(later), "settled earlier", (*fixture).moveToAnotherMachine},
 		{"CSV of the next day", buildCSV(yesterday), buildCSV(now), "conflict possible_duplicate", nil},
-		{"UETR on the next day", buildCreditTransfer(yesterday, firstUETR, ""), buildCreditTransfer(now, firstUETR, ""), "settled earlier", nil},
+		{"UETR on the next day", buildCreditTransfer(yesterday, firstUETR, ""), buildCreditTransfer(now, firstUETR, ""),
+			"settled earlier", nil},
 		{"UETR added", plain, buildCreditTransfer(now, id+firstUETR, ""), "settled earlier", nil},
-		{"UETR added elsewhere", plain, buildCreditTransfer(now, id+firstUETR, ""), "settled earlier", (*fixture).moveToAnotherMachine},
-		{"UETR and details added", plain, buildCreditTransfer(now, id+firstUETR, otherCreditor), "conflict possible_duplicate", nil},
+		{"UETR added elsewhere", plain, buildCreditTransfer(now, id+firstUETR, ""), "settled earlier",
+			(*fixture).moveToAnotherMachine},
+		{"UETR and details added", plain, buildCreditTransfer(now, id+firstUETR, otherCreditor),
+			"conflict possible_duplicate", nil},
 		{"UETR removed", buildCreditTransfer(now, id+firstUETR, ""), plain, "settled earlier", nil},
-		{"UETR removed elsewhere", buildCreditTransfer(now, id+firstUETR, ""), plain, "settled earlier", useIndexElsewhere},
-		{"UETR drawn again", buildCreditTransfer(now, id+firstUETR, ""), buildCreditTransfer(later, id+secondUETR, ""), "conflict possible_duplicate", nil},
-		{"TxId reused under a new UETR", buildCreditTransfer(now, id+firstUETR, ""), buildCreditTransfer(now, id+secondUETR, otherCreditor), "settled", nil},
+		{"UETR removed elsewhere", buildCreditTransfer(now, id+firstUETR, ""), plain, "settled earlier",
+			useIndexElsewhere},
+		{"UETR drawn again", buildCreditTransfer(now, id+firstUETR, ""), buildCreditTransfer(later, id+secondUETR, ""),
+			"conflict possible_duplicate", nil},
+		{"TxId reused under a new UETR", buildCreditTransfer(now, id+firstUETR, ""),
+			buildCreditTransfer(now, id+secondUETR, otherCreditor), "settled", nil},
 	} {
 		t.Run(row.name, func(t *testing.T) {
 			t.Parallel()
@@ -159,7 +176,8 @@ func TestPaymentOfTheFirstReleaseIsNotPaidAgain(t *testing.T) {
 	}
 	f.CommitBlock(f.SignBatch(0, operations...))
 	today := "<IntrBkSttlmDt>" + time.Now().UTC().Format(time.DateOnly) + "</IntrBkSttlmDt>"
-	text := buildMessage("FIToFICstmrCdtTrf", writtenAt, buildTransaction("<TxId>1</TxId>", today), buildTransaction("<TxId>2</TxId>"+firstUETR, ""))
+	text := buildMessage("FIToFICstmrCdtTrf", writtenAt, buildTransaction("<TxId>1</TxId>", today),
+		buildTransaction("<TxId>2</TxId>"+firstUETR, ""))
 	require.Equal(t, "settled earlier, settled earlier", f.importText(text))
 	require.Equal(t, "settled earlier, settled earlier", f.importText(text))
 	f.requireCredited(50)
@@ -173,7 +191,8 @@ func TestPaymentWithANewDateAfterTheRetentionPeriodIsRefused(t *testing.T) {
 	f.CommitBlock()
 	later := time.Now().Add(month - time.Minute)
 	requireRefused := func() {
-		require.Contains(t, f.importText(buildCreditTransfer(later, firstUETR, "<Cdtr><Nm>Other</Nm></Cdtr>")), "was already imported")
+		require.Contains(t, f.importText(buildCreditTransfer(later, firstUETR, "<Cdtr><Nm>Other</Nm></Cdtr>")),
+			"was already imported")
 		require.Contains(t, f.importText(buildCreditTransfer(later, "<TxId>1</TxId>", "")), "was already imported")
 	}
 	requireRefused()
@@ -193,12 +212,15 @@ func TestNothingSettlesOutsideItsTimes(t *testing.T) {
 		return "<IntrBkSttlmDt>" + instant.Format(time.DateOnly) + "</IntrBkSttlmDt>"
 	}
 	buildLimit := func(name string, instant time.Time) string {
-		return fmt.Sprintf("%s<SttlmTmReq><%s>%sZ</%[2]s></SttlmTmReq>", buildDate(instant), name, instant.Format(time.TimeOnly))
+		return fmt.Sprintf("%s<SttlmTmReq><%s>%sZ</%[2]s></SttlmTmReq>", buildDate(instant), name,
+			instant.Format(time.TimeOnly))
 	}
 	for _, f.options.SkipsAccounts = range []bool{false, true} {
 		for extra, expected := range map[string]string{
-			buildDate(now.Add(25 * time.Hour)): "must not settle before", buildLimit("FrTm", now.Add(time.Hour)): "must not settle before",
-			buildLimit("RjctTm", now.Add(-time.Second)): "must settle before", buildLimit("TillTm", now.Add(30*time.Second)): "must settle before",
+			buildDate(now.Add(25 * time.Hour)):            "must not settle before",
+			buildLimit("FrTm", now.Add(time.Hour)):        "must not settle before",
+			buildLimit("RjctTm", now.Add(-time.Second)):   "must settle before",
+			buildLimit("TillTm", now.Add(30*time.Second)): "must settle before",
 		} {
 			require.Contains(t, f.importText(buildCreditTransfer(now, "<TxId>1</TxId>", extra)), expected)
 		}
@@ -213,7 +235,8 @@ func TestNothingSettlesOutsideItsTimes(t *testing.T) {
 	require.Equal(t, "settled", f.importText(forwardDated))
 	f.moveToAnotherMachine()
 	require.Equal(t, "settled earlier", f.importText(forwardDated))
-	repeatedID := buildMessage("FIToFICstmrCdtTrf", now, buildTransaction("<TxId>3</TxId>"+firstUETR, ""), buildTransaction("<TxId>3</TxId>", ""))
+	repeatedID := buildMessage("FIToFICstmrCdtTrf", now, buildTransaction("<TxId>3</TxId>"+firstUETR, ""),
+		buildTransaction("<TxId>3</TxId>", ""))
 	require.Contains(t, f.importText(repeatedID), `id "3" is already used`)
 	f.requireCredited(25)
 }
@@ -222,15 +245,20 @@ func TestReturnsFromAFileNeverExceedTheirOriginal(t *testing.T) {
 	f, now := startXMLFixture(t), time.Now()
 	require.Equal(t, "settled", f.importText(buildCreditTransfer(now, "<TxId>1</TxId>"+firstUETR, "")))
 	config := f.GetClientConfig(1)
-	f.options.Signer, f.options.Client, f.options.Verifier = config.Signer, apitest.NewClient(t, config), config.Verifier
+	f.options.Signer, f.options.Client, f.options.Verifier = config.Signer, apitest.NewClient(t, config),
+		config.Verifier
 	buildReturn := func(id, amount, extra string) string {
-		return buildMessage("PmtRtr", now, "<TxInf><RtrId>"+id+"</RtrId>"+strings.ReplaceAll(firstUETR, "UETR", "OrgnlUETR")+extra+
-			`<RtrdIntrBkSttlmAmt Ccy="EUR">`+amount+"</RtrdIntrBkSttlmAmt><InstgAgt>"+payeeAgent+"</InstgAgt><InstdAgt>"+payerAgent+"</InstdAgt>"+
-			"<RtrRsnInf><Rsn><Cd>AC04</Cd></Rsn></RtrRsnInf></TxInf>")
+		return buildMessage("PmtRtr", now,
+			"<TxInf><RtrId>"+id+"</RtrId>"+strings.ReplaceAll(firstUETR, "UETR", "OrgnlUETR")+extra+
+				`<RtrdIntrBkSttlmAmt Ccy="EUR">`+amount+"</RtrdIntrBkSttlmAmt><InstgAgt>"+payeeAgent+
+				"</InstgAgt><InstdAgt>"+payerAgent+"</InstdAgt>"+
+				"<RtrRsnInf><Rsn><Cd>AC04</Cd></Rsn></RtrRsnInf></TxInf>")
 	}
 	require.Contains(t, f.importText(buildReturn("r1", "0.26", "")), "has a smaller amount")
-	require.Contains(t, f.importText(buildReturn("r1", "0.20", "<OrgnlEndToEndId>other</OrgnlEndToEndId>")), "another UETR, TxId or EndToEndId")
-	require.Contains(t, f.importText(strings.Replace(buildReturn("r1", "0.20", ""), "0b9f", "1b9f", 1)), "which the network does not know")
+	require.Contains(t, f.importText(buildReturn("r1", "0.20", "<OrgnlEndToEndId>other</OrgnlEndToEndId>")),
+		"another UETR, TxId or EndToEndId")
+	require.Contains(t, f.importText(strings.Replace(buildReturn("r1", "0.20", ""), "0b9f", "1b9f", 1)),
+		"which the network does not know")
 	require.Equal(t, "settled", f.importText(buildReturn("r1", "0.20", "<OrgnlTxId>1</OrgnlTxId>")))
 	require.Equal(t, "settled earlier", f.importText(buildReturn("r1", "0.20", "<OrgnlTxId>1</OrgnlTxId>")))
 	require.Equal(t, "rejected return_exceeds_original", f.importText(buildReturn("r2", "0.20", "")))
@@ -244,7 +272,8 @@ func TestPaymentsToAScreenedAccountAreHeldUntilThePayeeAnswers(t *testing.T) {
 	text := buildFile(3)
 	require.Equal(t, "held, held, held", f.importText(text))
 	f.requireCredited(0)
-	for id, buildAnswer := range map[string]func(client.Operation) (client.Operation, error){"row-0": client.NewAccept, "row-1": client.NewReject} {
+	for id, buildAnswer := range map[string]func(client.Operation) (client.Operation, error){"row-0": client.NewAccept,
+		"row-1": client.NewReject} {
 		hold, err := f.options.Client.GetPayment(t.Context(), f.options.Signer, id)
 		require.NoError(t, err)
 		answer, err := buildAnswer(hold)
@@ -265,7 +294,8 @@ func TestAtomicFileSettlesWholeOrNotAtAll(t *testing.T) {
 	f.options.IsAtomic = true
 	text := buildFile(2)
 	tooLarge := text + buildRow("large", now, debitAccount, creditAccount, "10000,EUR")
-	require.Equal(t, strings.TrimSuffix(strings.Repeat("rejected insufficient_funds, ", 3), ", "), f.importText(tooLarge))
+	require.Equal(t, strings.TrimSuffix(strings.Repeat("rejected insufficient_funds, ", 3), ", "),
+		f.importText(tooLarge))
 	f.requireCredited(0)
 	require.Equal(t, "settled, settled", f.importText(text))
 	require.Equal(t, "settled earlier, settled earlier", f.importText(text))
@@ -287,8 +317,10 @@ func TestAtomicFileSettlesWholeOrNotAtAll(t *testing.T) {
 func TestPaymentsOutsideTheKeysRoleAreFoundBeforeTheyConsumeTheirIDs(t *testing.T) {
 	f, now := startXMLFixture(t), time.Now()
 	f.options.KeyRole.Limits = []chain.KeyLimit{{Currency: "EUR", MaxAmount: 100, ApprovalThreshold: 2}}
-	require.Contains(t, f.importText(csvHeader+buildRow("a", now, debitAccount, creditAccount, "1.01,EUR")), "outside the limits")
-	require.Contains(t, f.importText(csvHeader+buildRow("a", now, debitAccount, creditAccount, "0.03,EUR")), "a second signature")
+	require.Contains(t, f.importText(csvHeader+buildRow("a", now, debitAccount, creditAccount, "1.01,EUR")),
+		"outside the limits")
+	require.Contains(t, f.importText(csvHeader+buildRow("a", now, debitAccount, creditAccount, "0.03,EUR")),
+		"a second signature")
 	f.options.IsAtomic = true
 	text := buildFile(3)
 	require.Contains(t, f.importText(text), `"total EUR" needs a second signature`)
@@ -299,4 +331,25 @@ func TestPaymentsOutsideTheKeysRoleAreFoundBeforeTheyConsumeTheirIDs(t *testing.
 	f.CommitBlock(f.SignBatch(0, group))
 	f.options.IsPrepared = false
 	require.Equal(t, "settled earlier, settled earlier, settled earlier", f.importText(text))
+}
+
+func BenchmarkValidatePacs008(b *testing.B) {
+	const transactionCount = 20_000
+	const parties = "<Dbtr><Nm>Debtor</Nm></Dbtr><DbtrAcct><Id><IBAN>DE00000000000000000000</IBAN></Id></DbtrAcct>" +
+		"<Cdtr><Nm>Creditor</Nm></Cdtr><CdtrAcct><Id><IBAN>DE00000000000000000001</IBAN></Id></CdtrAcct>"
+	transactions := make([]string, transactionCount)
+	for index := range transactions {
+		transactions[index] = buildTransaction(fmt.Sprintf("<TxId>t-%d</TxId><UETR>%s</UETR>", index, uuid.New()),
+			parties)
+	}
+	text := buildMessage("FIToFICstmrCdtTrf", time.Now(), transactions...)
+	options := Options{Signer: "firm-000"}
+	options.Currencies, options.Agents = money.Currencies{"EUR": {Code: "EUR", Decimals: 2}}, readAgents(b)
+	for b.Loop() {
+		file, err := Validate(b.Context(), strings.NewReader(text), options)
+		require.NoError(b, err)
+		require.Equal(b, transactionCount, file.PaymentCount)
+		require.NoError(b, file.Close())
+	}
+	b.ReportMetric(float64(b.N*transactionCount)/b.Elapsed().Seconds(), "transactions/s")
 }

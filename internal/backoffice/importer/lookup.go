@@ -101,8 +101,8 @@ func (v *validator) findReturnedPayments() error {
 }
 
 // readConsumer returns the receipt of the operation at the position where an instruction's ID is said to be consumed,
-// or nil if that block is unreadable or says otherwise. Reading blocks is much faster than submitting repeats, and costs
-// no quota. It is not safe for concurrent use.
+// or nil if that block is unreadable or says otherwise. Reading blocks is much faster than submitting repeats, and
+// costs no quota. It is not safe for concurrent use.
 func (r *run) readConsumer(i *instruction) *client.Receipt {
 	height := i.consumedAt.Height
 	if height == 0 {

@@ -46,13 +46,15 @@ func (r *Result) IsFinal() bool { return r.Position.Height != 0 && r.Outcome != 
 func (r *run) compareWithLedger(i *instruction, receipt *client.Receipt, id string) relation {
 	operation, _ := receipt.FindOperation(r.file.options.Signer, id)
 	details, err := r.payer.GetKeyring().Decrypt(r.file.options.Signer, &operation)
-	payment, earlier := identifyPayment(&i.Payment), computeIdentity(id, operation.CreatedAtMs, operation.GetTerms(), details)
+	payment := identifyPayment(&i.Payment)
+	earlier := computeIdentity(id, operation.CreatedAtMs, operation.GetTerms(), details)
 	switch isOwnID := id == i.submittedID; {
 	case err != nil && isOwnID && i.isKnown && operation.GetTerms() == i.Operation.GetTerms():
 		return relationSame
 	case (err != nil || earlier.content == 0 && isOwnID && i.hasLookalike) && payment.amount == earlier.amount:
 		return relationUnclear
-	case isOwnID && i.isKnown && operation.CreatedAtMs == i.submittedAtMs && earlier.content == 0 && payment.hasSameContent(&earlier):
+	case isOwnID && i.isKnown && operation.CreatedAtMs == i.submittedAtMs && earlier.content == 0 &&
+		payment.hasSameContent(&earlier):
 		return relationSame // The journal has compared the dates, which a public memo lacks.
 	}
 	return payment.compareWith(&earlier)
@@ -61,14 +63,16 @@ func (r *run) compareWithLedger(i *instruction, receipt *client.Receipt, id stri
 // buildResult returns the result of an instruction, given the operation that receipt proves and their relation.
 func (r *run) buildResult(i *instruction, receipt *client.Receipt, relation relation) (Result, error) {
 	result := Result{
-		Payment: &i.Payment, Outcome: receipt.Result.Outcome.String(), Reason: receipt.Result.Reason.String(), Position: receipt.GetPosition(),
+		Payment: &i.Payment, Outcome: receipt.Result.Outcome.String(), Reason: receipt.Result.Reason.String(),
+		Position: receipt.GetPosition(),
 	}
 	result.IsRepeat = result.Position.Height <= r.startHeight
 	isSettled := receipt.Result.Outcome == client.OutcomeSettled
 	switch {
 	case receipt.Result.Outcome == client.OutcomeCancelled:
 	case relation != relationSame:
-		if result.Outcome, result.Reason = client.OutcomeConflict.String(), ""; relation == relationUnclear && isSettled {
+		result.Outcome, result.Reason = client.OutcomeConflict.String(), ""
+		if relation == relationUnclear && isSettled {
 			result.Reason = ReasonPossibleDuplicate
 		}
 	case isSettled && receipt.Operation.Kind == chain.KindHold:
@@ -117,7 +121,9 @@ func (r *run) findEarlierResult(ctx context.Context, i *instruction) (result Res
 }
 
 // interpretReceipt returns the result of an instruction from the receipt of its submission.
-func (r *run) interpretReceipt(ctx context.Context, i *instruction, receipt *client.Receipt) (result Result, err error) {
+func (r *run) interpretReceipt(
+	ctx context.Context, i *instruction, receipt *client.Receipt,
+) (result Result, err error) {
 	if receipt.Result.Outcome == client.OutcomeConflict {
 		// The ledger compares bytes, to which a new export of a paid payment is another payment.
 		if receipt, err = r.fetchConsumer(ctx, i.submittedID); err != nil {

@@ -21,7 +21,8 @@ func (v *validator) findReturnedPayment(ctx context.Context, i *instruction) (pr
 			continue
 		}
 		// Without a creation time, an unknown ID counts as pruned once the chain has forgotten any.
-		receipt, err := v.options.Client.GetOperationStatus(ctx, client.LookupKey{Signer: payer, ID: id, CreatedAtMs: v.nowMs})
+		receipt, err := v.options.Client.GetOperationStatus(ctx,
+			client.LookupKey{Signer: payer, ID: id, CreatedAtMs: v.nowMs})
 		_, isUnknown := errors.AsType[*client.PendingError](err)
 		if isUnknown && !errors.Is(err, client.ErrStale) || errors.Is(err, client.ErrPruned) {
 			continue
@@ -45,10 +46,12 @@ func describeMismatch(i *instruction, result client.Result, original *chain.Oper
 	stated, refund := i.Original, &i.Operation
 	differs := func(stated, path string) bool {
 		actual := details.GetText(path)
-		return stated != "" && actual != "" && stated != actual && !iso20022.IsPlaceholder(stated) && !iso20022.IsPlaceholder(actual)
+		return stated != "" && actual != "" && stated != actual && !iso20022.IsPlaceholder(stated) &&
+			!iso20022.IsPlaceholder(actual)
 	}
 	switch amount := (paymentfile.Amount{MinorUnits: original.Amount, Currency: original.Currency}); {
-	case result.Outcome != client.OutcomeSettled || original.Kind != chain.KindTransfer && original.Kind != chain.KindHold:
+	case result.Outcome != client.OutcomeSettled ||
+		original.Kind != chain.KindTransfer && original.Kind != chain.KindHold:
 		return fmt.Sprintf("is a %s with the outcome %s", original.Kind, result.Outcome)
 	case original.Debit != refund.Credit || original.Credit != refund.Debit:
 		return fmt.Sprintf("went from %s to %s", original.Debit, original.Credit)
@@ -56,7 +59,8 @@ func describeMismatch(i *instruction, result client.Result, original *chain.Oper
 		return "has a smaller amount or another currency"
 	case stated.Amount.Currency != "" && stated.Amount != amount:
 		return "has another amount than OrgnlIntrBkSttlmAmt"
-	case differs(stated.UETR, "PmtId/UETR"), differs(stated.TransactionID, "PmtId/TxId"), differs(stated.EndToEndID, "PmtId/EndToEndId"):
+	case differs(stated.UETR, "PmtId/UETR"), differs(stated.TransactionID, "PmtId/TxId"),
+		differs(stated.EndToEndID, "PmtId/EndToEndId"):
 		return "has another UETR, TxId or EndToEndId"
 	}
 	return ""

@@ -29,7 +29,8 @@ func createSpool() (*spool, error) {
 }
 
 func (s *spool) appendRecord(record []byte) error {
-	_, _ = s.writer.Write(binary.AppendUvarint(s.writer.AvailableBuffer(), uint64(len(record)))) // An error recurs below.
+	// An error recurs below.
+	_, _ = s.writer.Write(binary.AppendUvarint(s.writer.AvailableBuffer(), uint64(len(record))))
 	_, err := s.writer.Write(record)
 	return err
 }

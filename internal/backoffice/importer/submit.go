@@ -191,7 +191,8 @@ func (r *run) buildOperation(i *instruction) (client.Operation, error) {
 		return refund, err
 	case options.IsHeld || r.file.screenedAccounts[operation.Credit]:
 		operation.Kind = chain.KindHold
-		operation.ExpiresAtMs = limitExpiry(time.Now().Add(options.HoldLifetime).UnixMilli(), operation.CreatedAtMs, i.DeadlineMs)
+		operation.ExpiresAtMs = limitExpiry(time.Now().Add(options.HoldLifetime).UnixMilli(), operation.CreatedAtMs,
+			i.DeadlineMs)
 	}
 	return operation, nil
 }

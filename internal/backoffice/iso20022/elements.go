@@ -27,14 +27,16 @@ func IsUETR(text string) bool {
 	}
 	for index, character := range []byte(text) {
 		isDigit := character >= '0' && character <= '9' || character >= 'a' && character <= 'f'
-		if isSeparator := index == 8 || index == 13 || index == 18 || index == 23; isSeparator && character != '-' || !isSeparator && !isDigit {
+		isSeparator := index == 8 || index == 13 || index == 18 || index == 23
+		if isSeparator && character != '-' || !isSeparator && !isDigit {
 			return false
 		}
 	}
 	return true
 }
 
-var placeholderWord = regexp.MustCompile(`(?i)^(not[ _-]?(provided|available|used)|no[n ]?ref|#?n[/.]?a\.?|none|null|nil|unknown|undefined|tbd|[-?.*x ]+)$`)
+var placeholderWord = regexp.MustCompile(
+	`(?i)^(not[ _-]?(provided|available|used)|no[n ]?ref|#?n[/.]?a\.?|none|null|nil|unknown|undefined|tbd|[-?.*x ]+)$`)
 
 // IsPlaceholder reports whether a reference only says that there is none, such as NOTPROVIDED or a UUID of zeros.
 func IsPlaceholder(reference string) bool {
@@ -57,7 +59,9 @@ func readElement(decoder *xml.Decoder, start *xml.StartElement, depth int) (chai
 	}
 	for _, attribute := range start.Attr {
 		if attribute.Name.Local == CurrencyAttribute[1:] {
-			element.Children = append(element.Children, chain.Element{Name: CurrencyAttribute, Text: strings.TrimSpace(attribute.Value)})
+			element.Children = append(element.Children, chain.Element{
+				Name: CurrencyAttribute, Text: strings.TrimSpace(attribute.Value),
+			})
 		}
 	}
 	var buffer [64]byte

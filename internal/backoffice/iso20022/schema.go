@@ -28,6 +28,8 @@ const CurrencyAttribute = "@Ccy"
 type Type struct {
 	Fields   []Field
 	IsChoice bool
+	// fieldNumbers holds the index of each field, plus one.
+	fieldNumbers map[string]int
 	// isValidText is nil unless the content is text.
 	isValidText func(string) bool
 }
@@ -42,6 +44,8 @@ type Field struct {
 	IsOfOtherVersion, HasOtherForms bool
 }
 
+var anyType Type
+
 var getTypes = sync.OnceValue(parseSchema)
 
 // GetType returns a type that schema.txt defines or uses.
@@ -52,7 +56,7 @@ func parseSchema() map[string]*Type {
 	types := make(map[string]*Type)
 	findType := func(name string) *Type {
 		if types[name] == nil {
-			types[name] = &Type{isValidText: buildTextCheck(name)}
+			types[name] = &Type{fieldNumbers: make(map[string]int), isValidText: buildTextCheck(name)}
 		}
 		return types[name]
 	}
@@ -72,16 +76,17 @@ func parseSchema() map[string]*Type {
 		for _, word := range words[1:] {
 			parts := fieldPattern.FindStringSubmatch(word)
 			field := Field{
-				Name: parts[2], Type: findType(parts[7]), IsOptional: parts[1]+parts[3] != "" || defined.IsChoice, MaxCount: 1,
+				Name: parts[2], Type: findType(parts[7]), IsOptional: parts[1]+parts[3] != "" || defined.IsChoice,
+				MaxCount:         1,
 				IsOfOtherVersion: parts[1] != "", HasOtherForms: parts[6] != "",
 			}
 			if limit, _ := strconv.Atoi(parts[5]); parts[4] != "" {
 				field.MaxCount = cmp.Or(limit, math.MaxInt)
 			}
-			defined.Fields = append(defined.Fields, field)
+			defined.addField(field)
 		}
 	}
-	findType("amount").Fields = []Field{{Name: CurrencyAttribute, Type: findType("Currency"), MaxCount: 1}}
+	findType("amount").addField(Field{Name: CurrencyAttribute, Type: findType("Currency"), MaxCount: 1})
 	return types
 }
 
@@ -126,7 +131,8 @@ func buildTextCheck(name string) func(string) bool {
 func IsDecimal(text string, maxDigits, maxFractionDigits int) bool {
 	whole, fraction, _ := strings.Cut(text, ".")
 	significant := strings.TrimRight(fraction, "0")
-	return whole != "" && strings.Trim(whole+fraction, "0123456789") == "" && len(text) <= maxDigits+maxFractionDigits &&
+	return whole != "" && strings.Trim(whole+fraction, "0123456789") == "" &&
+		len(text) <= maxDigits+maxFractionDigits &&
 		len(significant) <= maxFractionDigits && len(strings.TrimLeft(whole, "0"))+len(significant) <= maxDigits
 }
 
@@ -134,8 +140,11 @@ func IsDecimal(text string, maxDigits, maxFractionDigits int) bool {
 func IsAmount(text string) bool { return IsDecimal(text, 18, 5) }
 
 // FindField returns the index of the field with name, or -1.
-func (t *Type) FindField(name string) int {
-	return slices.IndexFunc(t.Fields, func(field Field) bool { return field.Name == name })
+func (t *Type) FindField(name string) int { return t.fieldNumbers[name] - 1 }
+
+func (t *Type) addField(field Field) {
+	t.Fields = append(t.Fields, field)
+	t.fieldNumbers[field.Name] = len(t.Fields)
 }
 
 // IsAny reports whether the type allows any content.
@@ -145,7 +154,8 @@ func (t *Type) IsAny() bool { return t.Fields == nil && t.isValidText == nil }
 var currentNames = map[string]string{"BIC": "BICFI", "BICOrBEI": "AnyBIC"}
 
 // Normalize puts the content of element in the schema's order, renames that of older versions, and removes empty
-// elements. It fails on an unknown, repeated or misplaced element, and leaves values and missing elements to the caller.
+// elements. It fails on an unknown, repeated or misplaced element, and leaves values and missing elements to the
+// caller.
 func (t *Type) Normalize(element *chain.Element) error {
 	children := element.Children
 	if element.Text != "" && t.isValidText == nil && !t.IsAny() {
@@ -153,7 +163,7 @@ func (t *Type) Normalize(element *chain.Element) error {
 	}
 	isSorted, previousIndex, seenFields := true, -1, uint64(0)
 	for offset := range children {
-		child, childType := &children[offset], GetType("any")
+		child, childType := &children[offset], &anyType
 		child.Name = cmp.Or(currentNames[child.Name], child.Name)
 		if !t.IsAny() {
 			index := t.FindField(child.Name)
@@ -174,7 +184,9 @@ func (t *Type) Normalize(element *chain.Element) error {
 	if !isSorted {
 		t.SortElements(children)
 	}
-	element.Children = slices.DeleteFunc(children, func(child chain.Element) bool { return child.Text == "" && len(child.Children) == 0 })
+	element.Children = slices.DeleteFunc(children, func(child chain.Element) bool {
+		return child.Text == "" && len(child.Children) == 0
+	})
 	return nil
 }
 
@@ -185,7 +197,8 @@ func (t *Type) SortElements(elements []chain.Element) {
 
 // IsValid reports whether a schema validator accepts the content of element as this type, and no part of it is empty.
 func (t *Type) IsValid(element *chain.Element) bool {
-	if t.IsAny() || t.isValidText == nil && (element.Text != "" || len(element.Children) == 0) || t.isValidText != nil && !t.isValidText(element.Text) ||
+	if t.IsAny() || t.isValidText == nil && (element.Text != "" || len(element.Children) == 0) ||
+		t.isValidText != nil && !t.isValidText(element.Text) ||
 		t.IsChoice && len(element.Children) != 1 {
 		return false
 	}

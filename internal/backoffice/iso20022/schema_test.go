@@ -32,7 +32,9 @@ func compareWithSchema(t *testing.T, published []complexType, publishedName stri
 		return
 	}
 	expected := slices.Concat(published[index].Sequence, published[index].Choice)
-	fields := slices.DeleteFunc(slices.Clone(actual.Fields), func(field iso20022.Field) bool { return field.IsOfOtherVersion })
+	fields := slices.DeleteFunc(slices.Clone(actual.Fields), func(field iso20022.Field) bool {
+		return field.IsOfOtherVersion
+	})
 	require.Len(t, fields, len(expected), publishedName)
 	for offset, element := range expected {
 		field := fields[offset]
@@ -46,7 +48,9 @@ func TestTypesMatchThePublishedSchemas(t *testing.T) {
 	for messageName, typeNames := range map[string]map[string]string{
 		"head.001.001.02": {"BusinessApplicationHeaderV02": "AppHdr"},
 		"pacs.008.001.08": {"GroupHeader93": "GrpHdr", "CreditTransferTransaction39": "CdtTrfTxInf"},
-		"pacs.004.001.09": {"GroupHeader90": "ReturnGrpHdr", "OriginalGroupHeader18": "OrgnlGrpInf", "PaymentTransaction112": "TxInf"},
+		"pacs.004.001.09": {
+			"GroupHeader90": "ReturnGrpHdr", "OriginalGroupHeader18": "OrgnlGrpInf", "PaymentTransaction112": "TxInf",
+		},
 	} {
 		t.Run(messageName, func(t *testing.T) {
 			data, err := os.ReadFile(iso20022test.FindSchema(t, messageName))
@@ -78,7 +82,8 @@ func TestValuesAreValidOnlyInTheFormsOfXMLSchema(t *testing.T) {
 }
 
 func TestPlaceholders(t *testing.T) {
-	for _, reference := range []string{"NOTPROVIDED", "not provided", "NONREF", "#N/A", "null", "XXX", "-", "00000000-0000-4000-8000-000000000000"} {
+	for _, reference := range []string{"NOTPROVIDED", "not provided", "NONREF", "#N/A", "null", "XXX", "-",
+		"00000000-0000-4000-8000-000000000000"} {
 		require.True(t, iso20022.IsPlaceholder(reference), reference)
 	}
 	for _, reference := range []string{"1", "nadia", "x1", "00000000-0000-4000-8000-000000000001"} {

@@ -71,8 +71,10 @@ func (m AgentMap) findAccount(agent *chain.Element, currency string, usedSystems
 		if account := m[newAgentKey(qualifiedID, currency)]; account != "" {
 			byMemberID = account
 		} else if byBIC == "" && byMemberID != "" && usedSystems != nil {
-			if usedSystems[memberID] = cmp.Or(usedSystems[memberID], system); usedSystems[memberID] != system || bic != "" {
-				return "", fmt.Errorf("%s %.80q may be another bank than member %.40q of the --agents file; give it a row of its own",
+			usedSystems[memberID] = cmp.Or(usedSystems[memberID], system)
+			if usedSystems[memberID] != system || bic != "" {
+				return "", fmt.Errorf(
+					"%s %.80q may be another bank than member %.40q of the --agents file; give it a row of its own",
 					agent.Name, qualifiedID, memberID)
 			}
 		}
@@ -82,7 +84,8 @@ func (m AgentMap) findAccount(agent *chain.Element, currency string, usedSystems
 	case bic == "" && memberID == "":
 		return "", fmt.Errorf("%s has neither a BIC nor a clearing member ID", agent.Name)
 	case byBIC == "" && byMemberID == "":
-		return "", fmt.Errorf("%s %.80q has no %s account in the --agents file", agent.Name, cmp.Or(bic, memberID), currency)
+		return "",
+			fmt.Errorf("%s %.80q has no %s account in the --agents file", agent.Name, cmp.Or(bic, memberID), currency)
 	case byBIC != "" && byMemberID != "" && byBIC != byMemberID:
 		return "", fmt.Errorf("%s has the account %s by its BIC and %s by its member ID", agent.Name, byBIC, byMemberID)
 	}

@@ -11,7 +11,8 @@ import (
 )
 
 // groupedDigits matches a whole number with a separator before every three digits.
-var groupedDigits = regexp.MustCompile(`^[1-9]\d{0,2}(?:(?:,\d{3})+|(?:\.\d{3})+|(?:[ \x{a0}\x{202f}]\d{3})+|(?:['’]\d{3})+)$`)
+var groupedDigits = regexp.MustCompile(
+	`^[1-9]\d{0,2}(?:(?:,\d{3})+|(?:\.\d{3})+|(?:[ \x{a0}\x{202f}]\d{3})+|(?:['’]\d{3})+)$`)
 
 func isDigit(character rune) bool { return character >= '0' && character <= '9' }
 
@@ -42,15 +43,18 @@ func parseSpreadsheetAmount(text, decimalSeparator string, currency client.Curre
 	if decimalSeparator == "" {
 		withComma, isValidWithComma := normalizeAmount(text, ",")
 		if isValid && isValidWithComma && normalized != withComma {
-			return 0, fmt.Errorf("amount %.40q is ambiguous: it is %s with a decimal point and %s with a decimal comma (%s has %d decimal places, and amounts are never rounded); state which with --decimal-separator",
+			return 0, fmt.Errorf("amount %.40q is ambiguous: it is %s with a decimal point and %s with a decimal "+
+				"comma (%s has %d decimal places, and amounts are never rounded); state which with --decimal-separator",
 				text, normalized, withComma, currency.Code, currency.Decimals)
 		}
 		normalized, isValid = cmp.Or(normalized, withComma), isValid || isValidWithComma
 	}
 	if !isValid && scientificNotation.MatchString(text) {
-		return 0, fmt.Errorf("amount %.40q is in scientific notation, which a spreadsheet may have rounded; give the column a fixed number format", text)
+		return 0, fmt.Errorf("amount %.40q is in scientific notation, which a spreadsheet may have rounded; give "+
+			"the column a fixed number format", text)
 	} else if !isValid {
-		return 0, fmt.Errorf("amount %.40q must be a positive decimal number, such as 1234%s56", text, cmp.Or(decimalSeparator, "."))
+		return 0, fmt.Errorf("amount %.40q must be a positive decimal number, such as 1234%s56", text,
+			cmp.Or(decimalSeparator, "."))
 	}
 	return money.ParseAmount(normalized, currency)
 }

@@ -18,8 +18,10 @@ var csvColumns = []string{"id", "created_at", "debit_account", "credit_account",
 const amountColumn = 4
 
 // instructionColumn matches the normalized names of columns that say when or whether to pay.
-var instructionColumn = regexp.MustCompile(`^((requested)?(value|execution|settlement|payment|pay|due|release|send)(date|day|time|at|on)|` +
-	`due|(execute|settle)(at|on)|notbefore|scheduled?\w*|(payment)?status|(is)?(cancell?ed|approved|paid|onhold|hold|skip|test))$`)
+var instructionColumn = regexp.MustCompile(
+	`^((requested)?(value|execution|settlement|payment|pay|due|release|send)(date|day|time|at|on)|` +
+		`due|(execute|settle)(at|on)|notbefore|scheduled?\w*|(payment)?status|` +
+		`(is)?(cancell?ed|approved|paid|onhold|hold|skip|test))$`)
 
 // amountRemainder matches what follows the comma in 12,50 or 1,234.50.
 var amountRemainder = regexp.MustCompile(`^(\d{1,3}|\d{3}\.\d+)$`)
@@ -28,11 +30,14 @@ var amountRemainder = regexp.MustCompile(`^(\d{1,3}|\d{3}\.\d+)$`)
 // of cells is right.
 func checkSplitAmount(rows *table) error {
 	index := rows.cellIndexes[amountColumn]
-	if rows.reader.Comma != ',' || index+1 == len(rows.cells) || index != slices.Max(rows.cellIndexes[:len(csvColumns)-1]) {
+	if rows.reader.Comma != ',' || index+1 == len(rows.cells) ||
+		index != slices.Max(rows.cellIndexes[:len(csvColumns)-1]) {
 		return nil
 	}
-	if amount, next := strings.TrimSpace(rows.cells[index]), rows.cells[index+1]; hasOnlyDigits(amount) && amountRemainder.MatchString(next) {
-		return fmt.Errorf(`amount %.40[1]q and the next cell may be the one amount "%.40[1]s,%[2]s"; quote that, or write %.40[1]s.0`, amount, next)
+	amount, next := strings.TrimSpace(rows.cells[index]), rows.cells[index+1]
+	if hasOnlyDigits(amount) && amountRemainder.MatchString(next) {
+		return fmt.Errorf(`amount %.40[1]q and the next cell may be the one amount "%.40[1]s,%[2]s"; quote that, or `+
+			`write %.40[1]s.0`, amount, next)
 	}
 	return nil
 }
@@ -46,7 +51,8 @@ func (o Options) checkCSVID(id string) error {
 	case strings.Contains(id, "+") && scientificNotation.MatchString(id):
 		return fmt.Errorf("id %.64q looks like a number that a spreadsheet has rounded; format the column as text", id)
 	case !o.AllowsNumericIDs && IsChangedBySpreadsheet(id):
-		return fmt.Errorf("id %.64q would change if a spreadsheet saved this file, and be paid again; give new payments an id such as \"inv-%.32s\", "+
+		return fmt.Errorf("id %.64q would change if a spreadsheet saved this file, and be paid again; give new "+
+			"payments an id such as \"inv-%.32s\", "+
 			"or pass --allow-numeric-ids if no spreadsheet opens the file", id, id)
 	}
 	return nil
@@ -59,8 +65,9 @@ func readCSV(source textSource, options Options, handler Handler) error {
 	}
 	for _, column := range rows.ignoredColumns {
 		if instructionColumn.MatchString(normalizeColumnName(column)) {
-			return &Problem{rows.headerLine, fmt.Sprintf("the column %.40q may say when or whether to pay, and the import pays "+
-				"every row at once; remove the rows that are not to be paid now, and then the column", column)}
+			return &Problem{rows.headerLine,
+				fmt.Sprintf("the column %.40q may say when or whether to pay, and the import pays "+
+					"every row at once; remove the rows that are not to be paid now, and then the column", column)}
 		}
 	}
 	if rows.ignoredColumns != nil {
@@ -68,7 +75,9 @@ func readCSV(source textSource, options Options, handler Handler) error {
 	}
 	var times creationTimeParser
 	return rows.readRows(func(line int, values []string) error {
-		operation := client.Operation{Kind: client.KindTransfer, ID: values[0], Debit: values[2], Credit: values[3], Memo: values[6]}
+		operation := client.Operation{
+			Kind: client.KindTransfer, ID: values[0], Debit: values[2], Credit: values[3], Memo: values[6],
+		}
 		idErr := options.checkCSVID(operation.ID)
 		var timeErr, memoErr error
 		if operation.CreatedAtMs, timeErr = times.parse(values[1]); timeErr != nil {
@@ -79,7 +88,8 @@ func readCSV(source textSource, options Options, handler Handler) error {
 		}
 		currency, amountErr := options.findCurrency(values[5])
 		if operation.Currency = currency.Code; amountErr == nil {
-			operation.Amount, amountErr = parseSpreadsheetAmount(values[amountColumn], options.DecimalSeparator, currency)
+			operation.Amount, amountErr = parseSpreadsheetAmount(values[amountColumn], options.DecimalSeparator,
+				currency)
 		}
 		payment := &Payment{Line: line, Operation: operation, WrittenAtMs: operation.CreatedAtMs}
 		return reportPayment(handler, payment, idErr, timeErr, cmp.Or(amountErr, checkSplitAmount(rows)), memoErr)

@@ -14,7 +14,10 @@ import (
 
 const csvHeader = "id,created_at,debit_account,credit_account,amount,currency,memo\n"
 
-var testCurrencies = money.Currencies{"EUR": {Code: "EUR", Decimals: 2}, "USD": {Code: "USD", Decimals: 2}, "JPY": {Code: "JPY"}, "KWD": {Code: "KWD", Decimals: 3}}
+var testCurrencies = money.Currencies{
+	"EUR": {Code: "EUR", Decimals: 2}, "USD": {Code: "USD", Decimals: 2}, "JPY": {Code: "JPY"},
+	"KWD": {Code: "KWD", Decimals: 3},
+}
 
 type contents struct {
 	payments []Payment
@@ -61,22 +64,29 @@ func encodeUTF16(text string) string {
 }
 
 func TestSpreadsheetFormsGiveTheSameTransfers(t *testing.T) {
-	const plain = csvHeader + "a-1,2027-01-26,acme/EUR,beta/EUR,1234.50,EUR,\"Müller, rent\"\na-2,2027-01-26 09:30,acme/JPY,beta/JPY,500,JPY,\n"
+	const plain = csvHeader + "a-1,2027-01-26,acme/EUR,beta/EUR,1234.50,EUR,\"Müller, rent\"\na-2,2027-01-26 " +
+		"09:30,acme/JPY,beta/JPY,500,JPY,\n"
 	midnightMs := time.Date(2027, 1, 25, 10, 0, 0, 0, time.UTC).UnixMilli()
 	expected := []client.Operation{
-		{Kind: client.KindTransfer, ID: "a-1", CreatedAtMs: midnightMs, Debit: "acme/EUR", Credit: "beta/EUR", Amount: 123450, Currency: "EUR", Memo: "Müller, rent"},
-		{Kind: client.KindTransfer, ID: "a-2", CreatedAtMs: midnightMs + 34_200_000, Debit: "acme/JPY", Credit: "beta/JPY", Amount: 500, Currency: "JPY"},
+		{Kind: client.KindTransfer, ID: "a-1", CreatedAtMs: midnightMs, Debit: "acme/EUR", Credit: "beta/EUR",
+			Amount: 123450, Currency: "EUR", Memo: "Müller, rent"},
+		{Kind: client.KindTransfer, ID: "a-2", CreatedAtMs: midnightMs + 34_200_000, Debit: "acme/JPY",
+			Credit: "beta/JPY", Amount: 500, Currency: "JPY"},
 	}
 	for name, text := range map[string]string{
 		"plain":                    plain,
 		"byte order mark and CRLF": "\ufeff" + strings.ReplaceAll(plain, "\n", "\r\n"),
 		"UTF-16":                   encodeUTF16(plain),
 		"no final line break":      strings.TrimSpace(plain),
-		"title and blank rows":     "\nPayments \"January\",,,,,,\nExported 26/01/2027\n,,,,,,\n" + strings.ReplaceAll(plain, "\n", "\n,,,,,,\n\n"),
+		"title and blank rows": "\nPayments \"January\",,,,,,\nExported 26/01/2027\n,,,,,,\n" +
+			strings.ReplaceAll(plain, "\n", "\n,,,,,,\n\n"),
 		"German": "sep=;\nID;Created At;Debit Account;Credit Account;Amount;Currency;Memo\n" +
-			"a-1;26.01.2027;acme/EUR;beta/EUR;1.234,5;eur;Müller, rent\na-2;26.01.2027 09:30:00;acme/JPY;beta/JPY;500,00;jpy;\n",
-		"American, with tabs and other column order": "MEMO\tCURRENCY\tAMOUNT\tCREDIT_ACCOUNT\tDEBIT_ACCOUNT\tCREATED_AT\tID\t\n" +
-			"Müller, rent\tEUR\t1,234.50\tbeta/EUR\tacme/EUR\t1/26/2027\ta-1\t\n\tJPY\t 500 \tbeta/JPY\tacme/JPY\t1/26/2027 9:30 AM\ta-2\t\n",
+			"a-1;26.01.2027;acme/EUR;beta/EUR;1.234,5;eur;Müller, rent\na-2;26.01.2027 " +
+			"09:30:00;acme/JPY;beta/JPY;500,00;jpy;\n",
+		"American, with tabs and other column order": "MEMO\tCURRENCY\tAMOUNT\tCREDIT_ACCOUNT\t" +
+			"DEBIT_ACCOUNT\tCREATED_AT\tID\t\n" +
+			"Müller, rent\tEUR\t1,234.50\tbeta/EUR\tacme/EUR\t1/26/2027\ta-1\t\n\tJPY\t 500 " +
+			"\tbeta/JPY\tacme/JPY\t1/26/2027 9:30 AM\ta-2\t\n",
 	} {
 		actual := readText(t, text, Options{})
 		require.Empty(t, actual.problems, name)
@@ -94,7 +104,8 @@ func TestCSVAmountsAreExactOrRefusedWithTheirLine(t *testing.T) {
 		require.Len(t, actual.payments, 2)
 		require.EqualValues(t, 3395, actual.payments[0].Operation.Amount)
 		require.EqualValues(t, 29, actual.payments[1].Operation.Amount)
-		requireProblems(t, actual, `line 4: amount "1.005"`, `line 5: amount "1.5" has 1 decimal places; JPY has 0`, `line 6: amount "92233720368547758.08" exceeds`)
+		requireProblems(t, actual, `line 4: amount "1.005"`, `line 5: amount "1.5" has 1 decimal places; JPY has 0`,
+			`line 6: amount "92233720368547758.08" exceeds`)
 	}
 }
 
@@ -170,7 +181,8 @@ func TestEveryCSVProblemNamesItsLine(t *testing.T) {
 		",2027-01-06,acme/a,beta/a,1,EUR,",
 		"h,2027-01-06,acme/a,beta/a,1,EUR,",
 	}, "\n"), Options{})
-	requireProblems(t, actual, "line 5: the row has 8 cells", "line 6: id", "line 6: created_at", `line 6: currency "XYZ"`, "line 6: memo",
+	requireProblems(t, actual, "line 5: the row has 8 cells", "line 6: id", "line 6: created_at",
+		`line 6: currency "XYZ"`, "line 6: memo",
 		"line 7: debit account", "line 8: amount 0 must be positive", "line 9: malformed CSV", `line 10: id ""`)
 	require.Len(t, actual.payments, 2)
 	require.Equal(t, 11, actual.payments[1].Line)
@@ -179,9 +191,10 @@ func TestEveryCSVProblemNamesItsLine(t *testing.T) {
 func TestBrokenCSVStructure(t *testing.T) {
 	const row = "a,2027-01-06,acme/a,beta/a,1,EUR,\n"
 	for text, expected := range map[string]string{
-		"":                                     "line 1: found no header row",
-		row + csvHeader:                        "line 1: a data row comes before",
-		"\nid,debit_account,amount,currency\n": "line 2: the header row lacks the required columns: created_at, credit_account",
+		"":              "line 1: found no header row",
+		row + csvHeader: "line 1: a data row comes before",
+		"\nid,debit_account,amount,currency\n": "line 2: the header row lacks the required columns: " +
+			"created_at, credit_account",
 		strings.ReplaceAll(csvHeader+row, "\n", "\r"):            "carriage return alone",
 		"Amount," + csvHeader:                                    "the column amount twice",
 		csvHeader + `"` + strings.Repeat(row, maxRecordBytes/10): "line 2: ",
@@ -191,20 +204,23 @@ func TestBrokenCSVStructure(t *testing.T) {
 		require.Contains(t, actual.problems[0], expected)
 		require.Empty(t, actual.payments)
 	}
-	require.Equal(t, []string{`ignored the columns ["meno"]`}, readText(t, strings.Replace(csvHeader, "memo", "meno", 1)+row, Options{}).notices)
+	require.Equal(t, []string{`ignored the columns ["meno"]`},
+		readText(t, strings.Replace(csvHeader, "memo", "meno", 1)+row, Options{}).notices)
 }
 
 func TestIDsThatASpreadsheetChangesAreRefused(t *testing.T) {
 	readID := func(id string, options Options) *contents {
 		return readText(t, csvHeader+id+",2027-01-06,acme/a,beta/a,1,EUR,\n", options)
 	}
-	for _, id := range []string{"007", "1234567890123456", "1.10", "+7", "12e3", "2027-01", "1/2027", "3-4-27", "9:30", "MAR1", "1-Dec", "march-2027", "true"} {
+	for _, id := range []string{"007", "1234567890123456", "1.10", "+7", "12e3", "2027-01", "1/2027", "3-4-27", "9:30",
+		"MAR1", "1-Dec", "march-2027", "true"} {
 		refused := readID(id, Options{})
 		require.Empty(t, refused.payments, id)
 		require.Contains(t, refused.problems[0], "--allow-numeric-ids")
 		require.Len(t, readID(id, Options{AllowsNumericIDs: true}).payments, 1, id)
 	}
-	for _, id := range []string{"7", "0", "123456789012345", "inv-007", "2027-000123", "20270106-01", "market1", "0e1f2a3b-0000-4000-8000-123456789012"} {
+	for _, id := range []string{"7", "0", "123456789012345", "inv-007", "2027-000123", "20270106-01", "market1",
+		"0e1f2a3b-0000-4000-8000-123456789012"} {
 		require.Len(t, readID(id, Options{}).payments, 1, id)
 	}
 }
@@ -223,10 +239,14 @@ func FuzzRead(f *testing.F) {
 func TestTypingSlipsThatShiftOrSwallowRowsAreProblems(t *testing.T) {
 	const start = "a,2027-01-06,acme/a,beta/a,"
 	for text, expected := range map[string]string{
-		csvHeader + start + "1,EUR,\"Order 17\n" + start + "2000,EUR,Monitor 27\"\n":              "line 2: a quoted value continues",
-		csvHeader + start + "1,EUR,\"Order 17\r\nb,,acme/a,27\"\n":                                "line 2: a quoted value continues",
-		"note," + csvHeader + "\"x," + start + "1,EUR,\ny\"," + start + "1,EUR,\n":                "line 2: a quoted value continues",
-		"id,created_at,debit_account,credit_account,currency,amount,memo\n" + start + "EUR,12,50": `the one amount "12,50"`,
+		csvHeader + start + "1,EUR,\"Order 17\n" + start +
+			"2000,EUR,Monitor 27\"\n": "line 2: a quoted value continues",
+		csvHeader + start +
+			"1,EUR,\"Order 17\r\nb,,acme/a,27\"\n": "line 2: a quoted value continues",
+		"note," + csvHeader + "\"x," + start + "1,EUR,\ny\"," + start +
+			"1,EUR,\n": "line 2: a quoted value continues",
+		"id,created_at,debit_account,credit_account,currency,amount,memo\n" + start +
+			"EUR,12,50": `the one amount "12,50"`,
 		"Value Date," + csvHeader: `the column "Value Date" may say when or whether to pay`,
 		csvHeader + "#N/" + strings.ToUpper(start[:1]) + start[1:] + "1,EUR,": "is a placeholder",
 	} {

@@ -18,13 +18,19 @@ const (
 	acmeAgent = "<FinInstnId><BICFI>ACMEDEFF</BICFI></FinInstnId>"
 	betaAgent = "<FinInstnId><BICFI>BETAFRPP</BICFI></FinInstnId>"
 	// The templates have {TYPE} where a further child of that type can go.
-	headerTemplate = "<MsgId>m-1</MsgId><CreDtTm>2027-01-06T09:30:00Z</CreDtTm><NbOfTxs>1</NbOfTxs><SttlmInf>{SttlmInf}</SttlmInf>"
-	creditTemplate = "<Envelope><AppHdr>{AppHdr}</AppHdr><FIToFICstmrCdtTrf><GrpHdr>" + headerTemplate + "{GrpHdr}</GrpHdr><CdtTrfTxInf>" +
-		`<PmtId><TxId>a</TxId>{PmtId}</PmtId><IntrBkSttlmAmt Ccy="EUR">1</IntrBkSttlmAmt><SttlmTmReq>{SttlmTmReq}</SttlmTmReq>` +
-		"<AddtlDtTm>{AdditionalTimes}</AddtlDtTm><DbtrAgt>" + acmeAgent + "</DbtrAgt><CdtrAgt>" + betaAgent + "</CdtrAgt>" +
+	headerTemplate = "<MsgId>m-1</MsgId><CreDtTm>2027-01-06T09:30:00Z</CreDtTm><NbOfTxs>1</NbOfTxs>" +
+		"<SttlmInf>{SttlmInf}</SttlmInf>"
+	creditTemplate = "<Envelope><AppHdr>{AppHdr}</AppHdr><FIToFICstmrCdtTrf><GrpHdr>" + headerTemplate +
+		"{GrpHdr}</GrpHdr><CdtTrfTxInf>" +
+		`<PmtId><TxId>a</TxId>{PmtId}</PmtId><IntrBkSttlmAmt ` +
+		`Ccy="EUR">1</IntrBkSttlmAmt><SttlmTmReq>{SttlmTmReq}</SttlmTmReq>` +
+		"<AddtlDtTm>{AdditionalTimes}</AddtlDtTm><DbtrAgt>" + acmeAgent + "</DbtrAgt><CdtrAgt>" + betaAgent +
+		"</CdtrAgt>" +
 		"{CdtTrfTxInf}</CdtTrfTxInf>{Message}</FIToFICstmrCdtTrf>{Envelope}</Envelope>"
-	returnTemplate = "<PmtRtr><GrpHdr>" + headerTemplate + "{ReturnGrpHdr}</GrpHdr><TxInf><RtrId>r</RtrId><OrgnlTxId>a</OrgnlTxId>" +
-		`<RtrdIntrBkSttlmAmt Ccy="EUR">1</RtrdIntrBkSttlmAmt><InstgAgt>` + betaAgent + "</InstgAgt><InstdAgt>" + acmeAgent + "</InstdAgt>" +
+	returnTemplate = "<PmtRtr><GrpHdr>" + headerTemplate +
+		"{ReturnGrpHdr}</GrpHdr><TxInf><RtrId>r</RtrId><OrgnlTxId>a</OrgnlTxId>" +
+		`<RtrdIntrBkSttlmAmt Ccy="EUR">1</RtrdIntrBkSttlmAmt><InstgAgt>` + betaAgent + "</InstgAgt><InstdAgt>" +
+		acmeAgent + "</InstdAgt>" +
 		"{TxInf}</TxInf></PmtRtr>"
 )
 
@@ -63,10 +69,13 @@ func readTreatments(t *testing.T) map[string]map[string]string {
 
 func TestEveryElementIsTreatedAsDocumented(t *testing.T) {
 	treatments := readTreatments(t)
-	typeNames := strings.Fields("AppHdr GrpHdr SttlmInf CdtTrfTxInf PmtId SttlmTmReq AdditionalTimes ReturnGrpHdr TxInf")
+	typeNames := strings.Fields(
+		"AppHdr GrpHdr SttlmInf CdtTrfTxInf PmtId SttlmTmReq AdditionalTimes ReturnGrpHdr TxInf")
 	require.Len(t, treatments, len(typeNames))
 	describeSettlement := func(p Payment) []any {
-		return []any{p.Operation.ID, p.Operation.CreatedAtMs, p.Operation.GetTerms(), p.NotBeforeMs, p.DeadlineMs, p.Original}
+		return []any{
+			p.Operation.ID, p.Operation.CreatedAtMs, p.Operation.GetTerms(), p.NotBeforeMs, p.DeadlineMs, p.Original,
+		}
 	}
 	for _, typeName := range typeNames {
 		fields, expected := iso20022.GetType(typeName).Fields, readTemplate(t, Options{}, typeName, "")
@@ -79,7 +88,8 @@ func TestEveryElementIsTreatedAsDocumented(t *testing.T) {
 				requireProblems(t, actual, field.Name+" is refused")
 			case "harmless":
 				require.Empty(t, actual.problems, field.Name)
-				require.Equal(t, describeSettlement(expected.payments[0]), describeSettlement(actual.payments[0]), field.Name)
+				require.Equal(t, describeSettlement(expected.payments[0]), describeSettlement(actual.payments[0]),
+					field.Name)
 			case "used":
 				require.NotContains(t, refusedElements, field.Name)
 			default:
@@ -92,7 +102,8 @@ func TestEveryElementIsTreatedAsDocumented(t *testing.T) {
 
 func TestInstructionsThatCannotBeHonouredAreProblems(t *testing.T) {
 	const otherDocument = `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.009.001.08"><FICdtTrf/></Document>`
-	const date, memberAgent = "<IntrBkSttlmDt>2027-01-06</IntrBkSttlmDt>", "<FinInstnId><ClrSysMmbId><MmbId>0042</MmbId></ClrSysMmbId></FinInstnId>"
+	const date, memberAgent = "<IntrBkSttlmDt>2027-01-06</IntrBkSttlmDt>",
+		"<FinInstnId><ClrSysMmbId><MmbId>0042</MmbId></ClrSysMmbId></FinInstnId>"
 	for expected, additions := range map[string][]string{
 		"FICdtTrf (pacs.009.001.08) is not a pacs.008": {"Envelope", otherDocument},
 		"FIDrctDbt/GrpHdr is not":                      {"Envelope", "<FIDrctDbt><GrpHdr/></FIDrctDbt>"},
@@ -105,20 +116,31 @@ func TestInstructionsThatCannotBeHonouredAreProblems(t *testing.T) {
 		"a copy for information":                       {"AppHdr", "<CpyDplct>COPY</CpyDplct>"},
 		`MsgDefIdr is "camt.056.001.08"`:               {"AppHdr", "<MsgDefIdr>camt.056.001.08</MsgDefIdr>"},
 		"COVE is refused":                              {"SttlmInf", "<SttlmMtd>COVE</SttlmMtd>"},
-		"SplmtryData is refused":                       {"Message", "<SplmtryData><Envlp>" + otherDocument + "</Envlp></SplmtryData>"},
-		"GrpRtr is refused":                            {"ReturnGrpHdr", "<GrpRtr>true</GrpRtr>"},
-		"PmtId/TxId is one element too many":           {"PmtId", "<TxId>b</TxId>"},
-		"Cdtr/PstlAdr/Planet is not an element":        {"CdtTrfTxInf", "<Cdtr><PstlAdr><Planet>Mars</Planet></PstlAdr></Cdtr>"},
-		"is a placeholder":                             {"PmtId", "<UETR>00000000-0000-4000-8000-000000000000</UETR>"},
-		"has IntrmyAgt1 but no InstdAgt":               {"CdtTrfTxInf", "<IntrmyAgt1>" + memberAgent + "</IntrmyAgt1>"},
-		"has PrvsInstgAgt1 but no InstgAgt":            {"CdtTrfTxInf", "<PrvsInstgAgt1>" + memberAgent + "</PrvsInstgAgt1>"},
-		"CdtrAgtAcct is refused":                       {"CdtTrfTxInf", "<CdtrAgtAcct><Id><IBAN>DE00</IBAN></Id></CdtrAgtAcct>"},
-		"needs an IntrBkSttlmDt":                       {"SttlmTmReq", "<FrTm>10:00:00Z</FrTm>"},
-		"has no zone":                                  {"SttlmTmReq", "<FrTm>10:00:00</FrTm>", "GrpHdr", date},
-		`IntrBkSttlmDt "2027-01-0612" must`:            {"CdtTrfTxInf", "<IntrBkSttlmDt>2027-01-0612</IntrBkSttlmDt>"},
-		`and "2027-01-06" in the GrpHdr`:               {"GrpHdr", date, "CdtTrfTxInf", strings.Replace(date, "06", "05", 1)},
+		"SplmtryData is refused": {
+			"Message", "<SplmtryData><Envlp>" + otherDocument + "</Envlp></SplmtryData>",
+		},
+		"GrpRtr is refused":                  {"ReturnGrpHdr", "<GrpRtr>true</GrpRtr>"},
+		"PmtId/TxId is one element too many": {"PmtId", "<TxId>b</TxId>"},
+		"Cdtr/PstlAdr/Planet is not an element": {
+			"CdtTrfTxInf", "<Cdtr><PstlAdr><Planet>Mars</Planet></PstlAdr></Cdtr>",
+		},
+		"is a placeholder":               {"PmtId", "<UETR>00000000-0000-4000-8000-000000000000</UETR>"},
+		"has IntrmyAgt1 but no InstdAgt": {"CdtTrfTxInf", "<IntrmyAgt1>" + memberAgent + "</IntrmyAgt1>"},
+		"has PrvsInstgAgt1 but no InstgAgt": {
+			"CdtTrfTxInf", "<PrvsInstgAgt1>" + memberAgent + "</PrvsInstgAgt1>",
+		},
+		"CdtrAgtAcct is refused": {
+			"CdtTrfTxInf", "<CdtrAgtAcct><Id><IBAN>DE00</IBAN></Id></CdtrAgtAcct>",
+		},
+		"needs an IntrBkSttlmDt":            {"SttlmTmReq", "<FrTm>10:00:00Z</FrTm>"},
+		"has no zone":                       {"SttlmTmReq", "<FrTm>10:00:00</FrTm>", "GrpHdr", date},
+		`IntrBkSttlmDt "2027-01-0612" must`: {"CdtTrfTxInf", "<IntrBkSttlmDt>2027-01-0612</IntrBkSttlmDt>"},
+		`and "2027-01-06" in the GrpHdr`: {
+			"GrpHdr", date, "CdtTrfTxInf", strings.Replace(date, "06", "05", 1),
+		},
 		"are different agents": {
-			"GrpHdr", "<InstdAgt>" + betaAgent + "</InstdAgt>", "CdtTrfTxInf", "<InstdAgt>" + memberAgent + "</InstdAgt>",
+			"GrpHdr", "<InstdAgt>" + betaAgent + "</InstdAgt>", "CdtTrfTxInf",
+			"<InstdAgt>" + memberAgent + "</InstdAgt>",
 		},
 	} {
 		requireProblems(t, readTemplate(t, Options{}, additions...), expected)
@@ -142,26 +164,34 @@ func TestSettlementTimes(t *testing.T) {
 		{"2027-01-20-05:00", "", nil, "01-19 10:00", "01-20 05:00", ""},
 		{"2027-01-20", "", loadZone("Asia/Tokyo"), "01-19 10:00", "01-19 15:00", ""},
 		{"2027-09-05", "", loadZone("America/Santiago"), "09-04 10:00", "09-05 04:00", ""},
-		{"2027-01-06", "<TillTm>17:00:00+01:00</TillTm><FrTm>12:00:00Z</FrTm><RjctTm>18:00:00Z</RjctTm>", nil, "01-06 09:30", "01-06 12:00", "01-06 16:00"},
-		{"2027-01-06", "<CLSTm>12:00:00.5</CLSTm>", loadZone("Europe/Berlin"), "01-06 09:30", "01-05 23:00", "01-06 11:00"},
+		{"2027-01-06", "<TillTm>17:00:00+01:00</TillTm><FrTm>12:00:00Z</FrTm><RjctTm>18:00:00Z</RjctTm>", nil,
+			"01-06 09:30", "01-06 12:00", "01-06 16:00"},
+		{"2027-01-06", "<CLSTm>12:00:00.5</CLSTm>", loadZone("Europe/Berlin"), "01-06 09:30", "01-05 23:00",
+			"01-06 11:00"},
 	} {
-		actual := readTemplate(t, Options{TimeZone: row.zone}, "GrpHdr", "<IntrBkSttlmDt>"+row.date+"</IntrBkSttlmDt>", "SttlmTmReq", row.times)
+		actual := readTemplate(t, Options{TimeZone: row.zone}, "GrpHdr", "<IntrBkSttlmDt>"+row.date+"</IntrBkSttlmDt>",
+			"SttlmTmReq", row.times)
 		require.Empty(t, actual.problems)
 		payment := actual.payments[0]
 		require.Equal(t, []string{row.createdAt, row.notBefore, cmp.Or(row.deadline, formatTime(0))},
-			[]string{formatTime(payment.Operation.CreatedAtMs), formatTime(payment.NotBeforeMs), formatTime(payment.DeadlineMs)}, row.date)
+			[]string{formatTime(payment.Operation.CreatedAtMs), formatTime(payment.NotBeforeMs),
+				formatTime(payment.DeadlineMs)}, row.date)
 	}
-	payment := readTemplate(t, Options{}, "AppHdr", "<BizPrcgDt>2027-01-08T08:00:00Z</BizPrcgDt>", "GrpHdr", "<XpryDtTm>2027-01-09T08:00:00Z</XpryDtTm>").payments[0]
+	payment := readTemplate(t, Options{}, "AppHdr", "<BizPrcgDt>2027-01-08T08:00:00Z</BizPrcgDt>", "GrpHdr",
+		"<XpryDtTm>2027-01-09T08:00:00Z</XpryDtTm>").payments[0]
 	require.Equal(t, "01-08 08:00 01-09 08:00", formatTime(payment.NotBeforeMs)+" "+formatTime(payment.DeadlineMs))
 
-	written := strings.Replace(buildMessage("<IntrBkSttlmDt>2027-01-07</IntrBkSttlmDt>", 1, buildTransaction("<TxId>a</TxId>", "EUR", "1", "")), "00Z", "00-08:00", 1)
-	require.Equal(t, "01-07 08:00", formatTime(readText(t, written, Options{Agents: readTestAgents(t)}).payments[0].NotBeforeMs))
+	written := strings.Replace(buildMessage("<IntrBkSttlmDt>2027-01-07</IntrBkSttlmDt>", 1,
+		buildTransaction("<TxId>a</TxId>", "EUR", "1", "")), "00Z", "00-08:00", 1)
+	require.Equal(t, "01-07 08:00",
+		formatTime(readText(t, written, Options{Agents: readTestAgents(t)}).payments[0].NotBeforeMs))
 }
 
 func TestMemberIDsOfTwoClearingSystemsAreTwoAgents(t *testing.T) {
 	buildPayment := func(system string) string {
 		return buildTransaction("<TxId>a</TxId>", "EUR", "1",
-			"<InstdAgt><FinInstnId><ClrSysMmbId><ClrSysId><Cd>"+system+"</Cd></ClrSysId><MmbId>0042</MmbId></ClrSysMmbId></FinInstnId></InstdAgt>")
+			"<InstdAgt><FinInstnId><ClrSysMmbId><ClrSysId><Cd>"+system+
+				"</Cd></ClrSysId><MmbId>0042</MmbId></ClrSysMmbId></FinInstnId></InstdAgt>")
 	}
 	text := buildMessage("", 2, buildPayment("DEBLZ"), buildPayment("ATBLZ"))
 	requireProblems(t, readText(t, text, Options{Agents: readTestAgents(t)}), `"ATBLZ:0042" may be another bank`)
@@ -173,11 +203,13 @@ func TestMemberIDsOfTwoClearingSystemsAreTwoAgents(t *testing.T) {
 
 func TestFourFullRemittanceLinesAreCarriedWhole(t *testing.T) {
 	line := " " + strings.Repeat("é", 139)
-	actual := readTemplate(t, Options{}, "CdtTrfTxInf", "<RmtInf>"+strings.Repeat("<Ustrd>"+line+"</Ustrd>", 4)+"</RmtInf>")
+	actual := readTemplate(t, Options{}, "CdtTrfTxInf",
+		"<RmtInf>"+strings.Repeat("<Ustrd>"+line+"</Ustrd>", 4)+"</RmtInf>")
 	require.Empty(t, actual.problems)
 	lines := actual.payments[0].Operation.Details.FindElement("RmtInf").Children
 	require.Len(t, lines, 4)
 	require.Equal(t, line, lines[3].Text)
-	tooLong := readTemplate(t, Options{}, "CdtTrfTxInf", "<RmtInf>"+strings.Repeat("<Ustrd>"+line+"</Ustrd>", 60)+"</RmtInf>")
+	tooLong := readTemplate(t, Options{}, "CdtTrfTxInf",
+		"<RmtInf>"+strings.Repeat("<Ustrd>"+line+"</Ustrd>", 60)+"</RmtInf>")
 	requireProblems(t, tooLong, "the limit is 16000")
 }

@@ -76,7 +76,9 @@ func readXML(source textSource, options Options, handler Handler) error {
 	case !errors.Is(err, io.EOF):
 		return err
 	case r.messageCount == 0:
-		return &Problem{1, "the XML has no FIToFICstmrCdtTrf or PmtRtr element, so it is not a pacs.008 or pacs.004 message"}
+		return &Problem{
+			1, "the XML has no FIToFICstmrCdtTrf or PmtRtr element, so it is not a pacs.008 or pacs.004 message",
+		}
 	case r.businessHeader != nil:
 		return &Problem{line, "an AppHdr has no message after it"}
 	}
@@ -130,7 +132,9 @@ func newOtherMessageProblem(line int, name string) *Problem {
 func (r *xmlReader) openElement(start *xml.StartElement, line int) error {
 	name, kind := start.Name.Local, messageKinds[start.Name.Local]
 	messageName, isISO := strings.CutPrefix(start.Name.Space, namespacePrefix)
-	hasCurrency := slices.ContainsFunc(start.Attr, func(attribute xml.Attr) bool { return attribute.Name.Local == "Ccy" })
+	hasCurrency := slices.ContainsFunc(start.Attr, func(attribute xml.Attr) bool {
+		return attribute.Name.Local == "Ccy"
+	})
 	switch {
 	case kind != nil:
 		if !isISO || !strings.HasPrefix(messageName, kind.family) || len(messageName) > iso20022.MaxReferenceLength {
@@ -159,7 +163,10 @@ func (r *xmlReader) checkEnvelopeText(text string, line int) error {
 	case parent == "" || len(text) > maxEnvelopeTextBytes || embeddedMessage.MatchString(text):
 		return newOtherMessageProblem(line, fmt.Sprintf("the text %.40q", text))
 	case testIndicator.MatchString(parent + "=" + text):
-		return &Problem{line, fmt.Sprintf("the envelope marks the file as a test (%.40s is %s), and the import moves real money", parent, text)}
+		return &Problem{
+			line, fmt.Sprintf("the envelope marks the file as a test (%.40s is %s), and the import moves real money",
+				parent, text),
+		}
 	default:
 		r.addNotice("ignored the envelope's element %.40s", parent)
 	}
@@ -167,7 +174,9 @@ func (r *xmlReader) checkEnvelopeText(text string, line int) error {
 }
 
 // readKnownElement reads the element that start opens. A problem with its content is in contentErr.
-func (r *xmlReader) readKnownElement(start *xml.StartElement, typeName string) (element *chain.Element, contentErr, err error) {
+func (r *xmlReader) readKnownElement(
+	start *xml.StartElement, typeName string,
+) (element *chain.Element, contentErr, err error) {
 	read, err := iso20022.ReadElement(r.decoder, start)
 	if err != nil {
 		return nil, nil, err
@@ -181,7 +190,8 @@ func (r *xmlReader) readBusinessHeader(start *xml.StartElement, line int) error 
 	}
 	header, contentErr, err := r.readKnownElement(start, "AppHdr")
 	if mark := iso20022.GetText(header, "CpyDplct"); mark != "" && mark != "DUPL" {
-		contentErr = fmt.Errorf("AppHdr/CpyDplct is %.10q: the message is a copy for information, not an instruction", mark)
+		contentErr = fmt.Errorf("AppHdr/CpyDplct is %.10q: the message is a copy for information, not an instruction",
+			mark)
 	}
 	if r.businessHeader = header; contentErr != nil {
 		return &Problem{line, contentErr.Error()}
@@ -192,7 +202,9 @@ func (r *xmlReader) readBusinessHeader(start *xml.StartElement, line int) error 
 // readMessage reads up to the end of the message's root element.
 func (r *xmlReader) readMessage(m *message) error {
 	if r.options.Agents == nil {
-		return &Problem{m.line, "an ISO 20022 file needs --agents, the file that maps each BIC or member ID to an account"}
+		return &Problem{
+			m.line, "an ISO 20022 file needs --agents, the file that maps each BIC or member ID to an account",
+		}
 	}
 	m.businessHeader, r.businessHeader = r.businessHeader, nil
 	for r.messageCount++; ; {

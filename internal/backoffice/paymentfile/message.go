@@ -65,7 +65,8 @@ func (m *message) readChild(start *xml.StartElement, line int) (err error) {
 	var contentErr error
 	switch name := start.Name.Local; {
 	case name == "GrpHdr" && m.header == nil:
-		if m.header, contentErr, err = m.reader.readKnownElement(start, m.kind.headerType); err == nil && contentErr == nil {
+		m.header, contentErr, err = m.reader.readKnownElement(start, m.kind.headerType)
+		if err == nil && contentErr == nil {
 			contentErr = m.checkHeader()
 		}
 	case name == "OrgnlGrpInf" && m.kind == returnKind && m.originalGroup == nil && m.transactionCount == 0:
@@ -75,7 +76,8 @@ func (m *message) readChild(start *xml.StartElement, line int) (err error) {
 	case refusedElements[name] != "":
 		contentErr = fmt.Errorf("%s is refused: %s", name, refusedElements[name])
 	default:
-		contentErr = fmt.Errorf("unexpected element %.40s; a message has one GrpHdr and then %s elements", name, m.kind.transaction)
+		contentErr = fmt.Errorf("unexpected element %.40s; a message has one GrpHdr and then %s elements", name,
+			m.kind.transaction)
 	}
 	if contentErr != nil {
 		return &Problem{line, contentErr.Error()}
@@ -85,7 +87,8 @@ func (m *message) readChild(start *xml.StartElement, line int) (err error) {
 
 func (m *message) checkHeader() (err error) {
 	m.totals, m.id = make(money.Totals), iso20022.GetText(m.header, "MsgId")
-	definition, method := iso20022.GetText(m.businessHeader, "MsgDefIdr"), iso20022.GetText(m.header, "SttlmInf/SttlmMtd")
+	definition, method := iso20022.GetText(m.businessHeader, "MsgDefIdr"),
+		iso20022.GetText(m.header, "SttlmInf/SttlmMtd")
 	switch {
 	case m.id == "" || utf8.RuneCountInString(m.id) > iso20022.MaxReferenceLength:
 		return fmt.Errorf("MsgId %.40q must have 1 to %d characters", m.id, iso20022.MaxReferenceLength)
@@ -99,7 +102,8 @@ func (m *message) checkHeader() (err error) {
 		return errors.New("GrpHdr/GrpRtr is refused: list each returned payment in a TxInf element")
 	}
 	if system := iso20022.FindChild(m.header, "SttlmInf/ClrSys"); system != nil {
-		m.reader.addNotice("the file names the clearing system %.40q; the import settles it on this network", system.Children[0].Text)
+		m.reader.addNotice("the file names the clearing system %.40q; the import settles it on this network",
+			system.Children[0].Text)
 	}
 	if m.writtenAtMs, err = new(creationTimeParser).parse(iso20022.GetText(m.header, "CreDtTm")); err != nil {
 		return fmt.Errorf("CreDtTm %w", err)
@@ -152,7 +156,8 @@ func (m *message) checkTotals() {
 		if element == nil {
 			continue
 		}
-		if stated, _ := normalizeAmount(element.Text, "."); strings.TrimLeft(stated, "0") != strings.TrimLeft(actual, "0") {
+		stated, _ := normalizeAmount(element.Text, ".")
+		if strings.TrimLeft(stated, "0") != strings.TrimLeft(actual, "0") {
 			report("%s is %.40q, and the transactions add up to %s", name, element.Text, actual)
 		}
 		currency := iso20022.GetText(element, iso20022.CurrencyAttribute)

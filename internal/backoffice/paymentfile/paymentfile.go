@@ -84,7 +84,7 @@ type Problem struct {
 
 func (p *Problem) Error() string { return fmt.Sprintf("line %d: %s", p.Line, p.Message) }
 
-// Handler receives a file's contents in order.
+// Handler receives a file's contents in order, one call at a time.
 type Handler interface {
 	// HandlePayment receives a payment whose operation has passed Validate. An error ends the reading.
 	HandlePayment(payment *Payment) error
@@ -105,7 +105,9 @@ func Read(input io.Reader, options Options, handler Handler) error {
 	if bytes.HasPrefix(bytes.TrimSpace(prefix), []byte("<")) {
 		read = readXML
 	}
-	err := read(source, options, handler)
+	pipeline := startPipeline(handler)
+	err := read(source, options, pipeline)
+	err = cmp.Or(pipeline.finish(), err)
 	if problem, isProblem := errors.AsType[*Problem](err); isProblem {
 		handler.HandleProblem(*problem)
 		return nil
@@ -136,7 +138,9 @@ func (l *recordLimit) Read(buffer []byte) (int, error) {
 }
 
 func newTextSource(input io.Reader) textSource {
-	limit := &recordLimit{input: transform.NewReader(bufio.NewReaderSize(input, 1<<16), unicode.BOMOverride(transform.Nop))}
+	limit := &recordLimit{
+		input: transform.NewReader(bufio.NewReaderSize(input, 1<<16), unicode.BOMOverride(transform.Nop)),
+	}
 	return textSource{bufio.NewReader(limit), limit}
 }
 
@@ -145,14 +149,7 @@ func (s textSource) startRecord() { s.limit.byteCount = 0 }
 // reportPayment passes on the errors of a payment's fields or, if there are none, the payment.
 func reportPayment(handler Handler, payment *Payment, fieldErrors ...error) error {
 	if cmp.Or(fieldErrors...) == nil {
-		err := payment.Operation.Validate()
-		if err == nil && payment.Operation.Details != nil {
-			_, err = payment.Operation.EncodePlaintext()
-		}
-		if err == nil {
-			return handler.HandlePayment(payment)
-		}
-		fieldErrors = []error{err}
+		return handler.HandlePayment(payment)
 	}
 	for _, err := range fieldErrors {
 		if err != nil {
@@ -162,11 +159,21 @@ func reportPayment(handler Handler, payment *Payment, fieldErrors ...error) erro
 	return nil
 }
 
+// handleValidFields passes on a payment whose fields are valid, or the problem of its operation as a whole.
+func handleValidFields(handler Handler, payment *Payment) error {
+	err := payment.Operation.Validate()
+	if err == nil && payment.Operation.Details != nil {
+		_, err = payment.Operation.EncodePlaintext()
+	}
+	return reportPayment(handler, payment, err)
+}
+
 // findCurrency looks up a code in any letter case.
 func (o *Options) findCurrency(code string) (client.Currency, error) {
 	currency, isKnown := o.Currencies[strings.ToUpper(code)]
 	if !isKnown {
-		return currency, fmt.Errorf("currency %.16q is not one of this network's: %s", code, strings.Join(slices.Sorted(maps.Keys(o.Currencies)), ", "))
+		return currency, fmt.Errorf("currency %.16q is not one of this network's: %s", code,
+			strings.Join(slices.Sorted(maps.Keys(o.Currencies)), ", "))
 	}
 	return currency, nil
 }

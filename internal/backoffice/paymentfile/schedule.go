@@ -44,7 +44,8 @@ func (m *message) getDateZone() *time.Location {
 // readSchedule sets the creation time of payment, and the times between which it may settle.
 func (m *message) readSchedule(transaction *chain.Element, payment *Payment) error {
 	payment.Operation.CreatedAtMs = m.writtenAtMs
-	dateText, groupDateText := iso20022.GetText(transaction, "IntrBkSttlmDt"), iso20022.GetText(m.header, "IntrBkSttlmDt")
+	dateText, groupDateText := iso20022.GetText(transaction, "IntrBkSttlmDt"),
+		iso20022.GetText(m.header, "IntrBkSttlmDt")
 	if dateText = cmp.Or(dateText, groupDateText); groupDateText != "" && dateText != groupDateText {
 		return fmt.Errorf("IntrBkSttlmDt is %.20q in the transaction and %.20q in the GrpHdr", dateText, groupDateText)
 	}
@@ -58,7 +59,8 @@ func (m *message) readSchedule(transaction *chain.Element, payment *Payment) err
 		if day = dateText[:len(time.DateOnly)]; start.Format(time.DateOnly) != day {
 			start = start.Add(time.Hour)
 		}
-		// No payment executes before this instant, so its ID is remembered for as long as this creation time is accepted.
+		// No payment executes before this instant, so its ID is remembered for as long as this creation time is
+		// accepted.
 		earliestStart := time.Date(start.Year(), start.Month(), start.Day(), 0, 0, 0, 0, earliestZone)
 		payment.Operation.CreatedAtMs = max(m.writtenAtMs, earliestStart.UnixMilli())
 		payment.NotBeforeMs, payment.SettlementDayEndMs = start.UnixMilli(), start.AddDate(0, 0, 1).UnixMilli()
@@ -91,7 +93,8 @@ func applyTimeLimits(limits []timeLimit, zone *time.Location, payment *Payment) 
 		if err != nil {
 			return err
 		}
-		if timeMs := instant.UnixMilli(); strings.HasSuffix(limit.path, "/FrTm") || strings.HasSuffix(limit.path, "/BizPrcgDt") {
+		timeMs := instant.UnixMilli()
+		if strings.HasSuffix(limit.path, "/FrTm") || strings.HasSuffix(limit.path, "/BizPrcgDt") {
 			payment.NotBeforeMs = max(payment.NotBeforeMs, timeMs)
 		} else if payment.DeadlineMs == 0 || timeMs < payment.DeadlineMs {
 			payment.DeadlineMs = max(timeMs, 1)

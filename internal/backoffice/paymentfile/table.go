@@ -40,7 +40,9 @@ func normalizeColumnName(name string) string {
 }
 
 func findColumn(columns []string, cell string) int {
-	return slices.IndexFunc(columns, func(column string) bool { return normalizeColumnName(column) == normalizeColumnName(cell) })
+	return slices.IndexFunc(columns, func(column string) bool {
+		return normalizeColumnName(column) == normalizeColumnName(cell)
+	})
 }
 
 // splitHeader returns line's cells under the delimiter with which most of them are column names.
@@ -49,7 +51,9 @@ func splitHeader(line string, columns []string) (cells []string, delimiter rune,
 		reader := csv.NewReader(strings.NewReader(line))
 		reader.Comma, reader.TrimLeadingSpace = candidate, candidate != '\t'
 		candidateCells, _ := reader.Read() // A line that is not CSV is a title.
-		matches := slices.DeleteFunc(slices.Clone(candidateCells), func(cell string) bool { return findColumn(columns, cell) < 0 })
+		matches := slices.DeleteFunc(slices.Clone(candidateCells), func(cell string) bool {
+			return findColumn(columns, cell) < 0
+		})
 		if len(matches) > matchCount {
 			cells, delimiter, matchCount = candidateCells, candidate, len(matches)
 		}
@@ -68,15 +72,21 @@ func openTable(source textSource, columns []string, requiredCount int) (*table, 
 			return nil, &Problem{lineNumber, `lines end with a carriage return alone; save the file as "CSV UTF-8"`}
 		}
 		if cells, delimiter, matchCount := splitHeader(line, columns); 2*matchCount >= requiredCount {
-			t := &table{source: source, reader: csv.NewReader(source.Reader), headerLine: lineNumber, cellCount: len(cells)}
-			t.reader.Comma, t.reader.TrimLeadingSpace, t.reader.FieldsPerRecord, t.reader.ReuseRecord = delimiter, delimiter != '\t', -1, true
+			t := &table{
+				source: source, reader: csv.NewReader(source.Reader), headerLine: lineNumber, cellCount: len(cells),
+			}
+			t.reader.Comma, t.reader.TrimLeadingSpace, t.reader.FieldsPerRecord, t.reader.ReuseRecord = delimiter,
+				delimiter != '\t', -1, true
 			return t, t.assignColumns(cells, columns, requiredCount)
 		}
 		if err != nil {
 			break
 		}
 		if strings.Contains(line, "/") && isDataRow(line, requiredCount) {
-			return nil, &Problem{lineNumber, fmt.Sprintf("a data row comes before any header row with the columns %s", strings.Join(columns, ", "))}
+			return nil, &Problem{
+				lineNumber, fmt.Sprintf("a data row comes before any header row with the columns %s",
+					strings.Join(columns, ", ")),
+			}
 		}
 		if strings.TrimSpace(line) != "" {
 			titleCount++
@@ -87,7 +97,8 @@ func openTable(source textSource, columns []string, requiredCount int) (*table, 
 
 // isDataRow reports whether line has too many values for a title, so that skipping it could lose a payment.
 func isDataRow(line string, requiredCount int) bool {
-	return len(strings.FieldsFunc(line, func(character rune) bool { return strings.ContainsRune(",;\t|\r\n", character) })) >= requiredCount
+	return len(strings.FieldsFunc(line,
+		func(character rune) bool { return strings.ContainsRune(",;\t|\r\n", character) })) >= requiredCount
 }
 
 func (t *table) assignColumns(cells, columns []string, requiredCount int) error {
@@ -109,7 +120,9 @@ func (t *table) assignColumns(cells, columns []string, requiredCount int) error 
 		}
 	}
 	if missing != nil {
-		return &Problem{t.headerLine, fmt.Sprintf("the header row lacks the required columns: %s", strings.Join(missing, ", "))}
+		return &Problem{
+			t.headerLine, fmt.Sprintf("the header row lacks the required columns: %s", strings.Join(missing, ", ")),
+		}
 	}
 	return nil
 }
@@ -120,10 +133,12 @@ func (t *table) hasSwallowedRow(cell string) bool {
 	if !strings.ContainsAny(cell, "\r\n") {
 		return false
 	}
-	for line := range strings.FieldsFuncSeq(cell, func(character rune) bool { return character == '\r' || character == '\n' }) {
+	for line := range strings.FieldsFuncSeq(cell,
+		func(character rune) bool { return character == '\r' || character == '\n' }) {
 		parts := strings.Split(line, string(t.reader.Comma))
 		isAccount := func(part string) bool {
-			return chain.ValidateAccount("", strings.TrimSpace(part)) == nil && strings.ContainsFunc(part, unicode.IsLetter)
+			return chain.ValidateAccount("", strings.TrimSpace(part)) == nil &&
+				strings.ContainsFunc(part, unicode.IsLetter)
 		}
 		if len(parts) >= max(t.cellCount-1, 2) || len(parts) >= 3 && slices.ContainsFunc(parts[1:], isAccount) {
 			return true
@@ -157,12 +172,17 @@ func (t *table) readRows(onRow func(line int, values []string) error, onProblem 
 			continue
 		}
 		if t.cells = cells; slices.ContainsFunc(cells, t.hasSwallowedRow) {
-			onProblem(Problem{line, "a quoted value continues over lines that look like rows; look for a quote that is not closed"})
+			onProblem(Problem{
+				line, "a quoted value continues over lines that look like rows; look for a quote that is not closed",
+			})
 			continue
 		}
 		// An exact count is the only sign of an unquoted 12,50 in a file that is delimited by commas.
 		if len(cells) != t.cellCount {
-			onProblem(Problem{line, fmt.Sprintf("the row has %d cells and the header row has %d; quote any value that contains %q", len(cells), t.cellCount, t.reader.Comma)})
+			onProblem(Problem{
+				line, fmt.Sprintf("the row has %d cells and the header row has %d; quote any value that contains %q",
+					len(cells), t.cellCount, t.reader.Comma),
+			})
 			continue
 		}
 		for column, index := range t.cellIndexes {

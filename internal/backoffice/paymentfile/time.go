@@ -45,9 +45,11 @@ func (p *creationTimeParser) parse(text string) (int64, error) {
 	}
 	switch {
 	case instants == nil || instants[0].UnixMilli() <= 0:
-		return 0, fmt.Errorf("%.40q must be a date or time with a four-digit year, such as 2027-01-31 or 2027-01-31T09:30:00Z", text)
+		return 0, fmt.Errorf(
+			"%.40q must be a date or time with a four-digit year, such as 2027-01-31 or 2027-01-31T09:30:00Z", text)
 	case !instants[0].Equal(instants[len(instants)-1]):
-		return 0, fmt.Errorf("%.40q is ambiguous; write it as %s or as %s", text, instants[0].Format(time.DateOnly), instants[1].Format(time.DateOnly))
+		return 0, fmt.Errorf("%.40q is ambiguous; write it as %s or as %s", text, instants[0].Format(time.DateOnly),
+			instants[1].Format(time.DateOnly))
 	}
 	p.lastText, p.lastMs = text, instants[0].UnixMilli()
 	return p.lastMs, nil

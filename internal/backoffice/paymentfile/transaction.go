@@ -51,7 +51,9 @@ func (m *message) parseAmount(element *chain.Element, name string) (Amount, erro
 
 // buildDetails returns all of a transaction but its amount, with what it inherits and the ID of its message.
 func (m *message) buildDetails(transaction *chain.Element) *chain.Details {
-	elements := slices.DeleteFunc(transaction.Children, func(child chain.Element) bool { return child.Name == m.kind.amount })
+	elements := slices.DeleteFunc(transaction.Children, func(child chain.Element) bool {
+		return child.Name == m.kind.amount
+	})
 	details := &chain.Details{Elements: append(elements, chain.Element{Name: "MsgId", Text: m.id})}
 	inherit := func(parent *chain.Element, name string) {
 		if inherited := iso20022.FindChild(parent, name); inherited != nil && details.FindElement(name) == nil {
@@ -105,7 +107,8 @@ func isPlaceholderID(id string) bool {
 
 func readPaymentIdentifiers(transaction *chain.Element, payment *Payment) error {
 	identifiers, r := iso20022.FindChild(transaction, "PmtId"), &payment.References
-	r.InstructionID, r.EndToEndID = iso20022.GetText(identifiers, "InstrId"), iso20022.GetText(identifiers, "EndToEndId")
+	r.InstructionID, r.EndToEndID = iso20022.GetText(identifiers, "InstrId"),
+		iso20022.GetText(identifiers, "EndToEndId")
 	uetr, id, err := readIdentifierPair(identifiers, "UETR", "TxId")
 	r.UETR, r.TransactionID, payment.Operation.ID = uetr, iso20022.GetText(identifiers, "TxId"), cmp.Or(uetr, id)
 	if uetr != "" {
@@ -134,8 +137,10 @@ func (m *message) readReturnIdentifiers(transaction *chain.Element, payment *Pay
 // findAccounts sets the accounts of the two agents between which the transaction settles.
 func (m *message) findAccounts(transaction *chain.Element, operation *client.Operation) error {
 	var debitErr, creditErr error
-	operation.Debit, debitErr = m.findAccount(transaction, operation.Currency, "InstgAgt", "PrvsInstgAgt", m.kind.debitAgents)
-	operation.Credit, creditErr = m.findAccount(transaction, operation.Currency, "InstdAgt", "IntrmyAgt", m.kind.creditAgents)
+	operation.Debit, debitErr = m.findAccount(transaction, operation.Currency, "InstgAgt", "PrvsInstgAgt",
+		m.kind.debitAgents)
+	operation.Credit, creditErr = m.findAccount(transaction, operation.Currency, "InstdAgt", "IntrmyAgt",
+		m.kind.creditAgents)
 	if err := cmp.Or(debitErr, creditErr); err != nil {
 		return err
 	}
@@ -145,9 +150,11 @@ func (m *message) findAccounts(transaction *chain.Element, operation *client.Ope
 		if !isAccount || !strings.Contains(agentName, "Agt") {
 			continue
 		}
-		account, _ := m.reader.options.Agents.findAccount(iso20022.FindChild(transaction, agentName), operation.Currency, nil)
+		account, _ := m.reader.options.Agents.findAccount(iso20022.FindChild(transaction, agentName),
+			operation.Currency, nil)
 		if account == operation.Debit || account == operation.Credit {
-			return fmt.Errorf("%sAcct is refused: that agent settles, and its account is %s by the --agents file", agentName, account)
+			return fmt.Errorf("%sAcct is refused: that agent settles, and its account is %s by the --agents file",
+				agentName, account)
 		}
 	}
 	return nil
@@ -155,13 +162,18 @@ func (m *message) findAccounts(transaction *chain.Element, operation *client.Ope
 
 // findAccount returns the account of the agent with name. Without one, that of the chain's last agent applies, unless
 // the transaction has agents in between, whose names start with intermediaryPrefix.
-func (m *message) findAccount(transaction *chain.Element, currency, name, intermediaryPrefix string, lastAgents []string) (string, error) {
+func (m *message) findAccount(
+	transaction *chain.Element, currency, name, intermediaryPrefix string, lastAgents []string,
+) (string, error) {
 	agents := []*chain.Element{iso20022.FindChild(transaction, name), iso20022.FindChild(m.header, name)}
 	if agents = slices.DeleteFunc(agents, func(agent *chain.Element) bool { return agent == nil }); len(agents) == 0 {
 		siblings := cmp.Or(iso20022.FindChild(transaction, "RtrChain"), transaction).Children
-		isIntermediary := func(sibling chain.Element) bool { return strings.HasPrefix(sibling.Name, intermediaryPrefix) }
+		isIntermediary := func(sibling chain.Element) bool {
+			return strings.HasPrefix(sibling.Name, intermediaryPrefix)
+		}
 		if index := slices.IndexFunc(siblings, isIntermediary); index >= 0 {
-			return "", fmt.Errorf("it has %s but no %s, so the agent that settles is unclear; add %s", siblings[index].Name, name, name)
+			return "", fmt.Errorf("it has %s but no %s, so the agent that settles is unclear; add %s",
+				siblings[index].Name, name, name)
 		}
 		for _, path := range lastAgents {
 			if agent := iso20022.FindChild(transaction, path); agent != nil && len(agents) == 0 {

@@ -61,7 +61,8 @@ func WriteCamt053(output io.Writer, statement *history.Statement, format Stateme
 	if statement.IsFinal {
 		bookedCode, availableCode = "CLBD", "CLAV"
 	}
-	err := cmp.Or(w.writeBalance("OPBD", statement.OpeningBalance, firstTime), w.writeBalance(bookedCode, statement.ClosingBalance, lastTime))
+	err := cmp.Or(w.writeBalance("OPBD", statement.OpeningBalance, firstTime),
+		w.writeBalance(bookedCode, statement.ClosingBalance, lastTime))
 	if err == nil && statement.HeldAmount > 0 {
 		err = w.writeBalance(availableCode, statement.ClosingBalance-statement.HeldAmount, lastTime)
 	}
@@ -91,7 +92,8 @@ func formatAccountID(account string) string {
 }
 
 func (w camt053Writer) writeLedgerAccount(account string) {
-	w.writeMarkup("<Id><Othr><Id>", formatAccountID(account), "</Id><Issr>", chain.GetAccountFirm(account), "</Issr></Othr></Id>")
+	w.writeMarkup("<Id><Othr><Id>", formatAccountID(account), "</Id><Issr>", chain.GetAccountFirm(account),
+		"</Issr></Othr></Id>")
 	w.writeMarkup("<Ccy>", w.Currency.Code, "</Ccy><Nm>", account, "</Nm>")
 }
 
@@ -101,7 +103,8 @@ func (w camt053Writer) writeAmount(minorUnits int64) error {
 		indicator = "DBIT"
 	}
 	if !iso20022.IsAmount(decimal) {
-		return fmt.Errorf("camt.053 cannot hold the amount %s %s, as it allows 18 digits and 5 decimal places; use CSV", decimal, w.Currency.Code)
+		return fmt.Errorf("camt.053 cannot hold the amount %s %s, as it allows 18 digits and 5 decimal places; use CSV",
+			decimal, w.Currency.Code)
 	}
 	w.writeMarkup(`<Amt Ccy="`, w.Currency.Code, `">`, decimal, "</Amt><CdtDbtInd>", indicator, "</CdtDbtInd>")
 	return nil
@@ -122,7 +125,8 @@ func (w camt053Writer) writeTotal(element string, total *money.Total) {
 	w.writeMarkup("</", element, ">")
 }
 
-// writeOpenHolds writes no entries: camt.053 lists booked ones only, and readers that ignore the status would book these.
+// writeOpenHolds writes no entries: camt.053 lists booked ones only, and readers that ignore the status would book
+// these.
 func (w camt053Writer) writeOpenHolds(holds []*history.Entry) {
 	var outgoing, incoming money.Total
 	for _, hold := range holds {
@@ -155,9 +159,12 @@ func (w camt053Writer) writeEntry(entry *history.Entry) error {
 	if w.IsVersion2 {
 		status = "BOOK"
 	}
-	w.writeMarkup("<Sts>", status, "</Sts><BookgDt><DtTm>", bookingTime, "</DtTm></BookgDt><ValDt><DtTm>", bookingTime, "</DtTm></ValDt>")
-	w.writeMarkup("<AcctSvcrRef>", cursor, "</AcctSvcrRef><BkTxCd><Domn><Cd>PMNT</Cd><Fmly><Cd>", family, "</Cd><SubFmlyCd>", subfamily)
-	w.writeMarkup("</SubFmlyCd></Fmly></Domn><Prtry><Cd>", entry.Kind.String(), "</Cd></Prtry></BkTxCd><NtryDtls><TxDtls>")
+	w.writeMarkup("<Sts>", status, "</Sts><BookgDt><DtTm>", bookingTime, "</DtTm></BookgDt><ValDt><DtTm>", bookingTime,
+		"</DtTm></ValDt>")
+	w.writeMarkup("<AcctSvcrRef>", cursor, "</AcctSvcrRef><BkTxCd><Domn><Cd>PMNT</Cd><Fmly><Cd>", family,
+		"</Cd><SubFmlyCd>", subfamily)
+	w.writeMarkup("</SubFmlyCd></Fmly></Domn><Prtry><Cd>", entry.Kind.String(),
+		"</Cd></Prtry></BkTxCd><NtryDtls><TxDtls>")
 	w.writeTransaction(entry, cursor)
 	w.writeMarkup("</TxDtls></NtryDtls>")
 	w.writeElement("AddtlNtryInf", describeEntry(entry))

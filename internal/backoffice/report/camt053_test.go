@@ -31,7 +31,9 @@ func writeValidCamt053(t *testing.T, statement *history.Statement) string {
 }
 
 // settle commits an operation of the firm with firmIndex, with its details encrypted. It returns its form on the chain.
-func settle(t *testing.T, network *apitest.Network, firmIndex int, operation client.Operation) (client.Operation, int64) {
+func settle(
+	t *testing.T, network *apitest.Network, firmIndex int, operation client.Operation,
+) (client.Operation, int64) {
 	operation, err := apitest.NewClient(t, network.GetClientConfig(firmIndex)).EncryptDetails(t.Context(), operation)
 	require.NoError(t, err)
 	block := network.CommitBlock(network.SignBatch(firmIndex, operation))
@@ -64,7 +66,8 @@ func TestEveryElementOfAPaymentReachesTheStatement(t *testing.T) {
 	}
 	document := writeValidCamt053(t, readStatement(t, network))
 	for text, expectedCount := range expectedCounts {
-		require.GreaterOrEqual(t, strings.Count(document, ">"+text+"<")+strings.Count(document, `"`+text+`"`), expectedCount, text)
+		require.GreaterOrEqual(t, strings.Count(document, ">"+text+"<")+strings.Count(document, `"`+text+`"`),
+			expectedCount, text)
 	}
 	supplements := strings.Join(regexp.MustCompile("<Details .*</Details>").FindAllString(document, -1), "")
 	require.Contains(t, supplements, "<InstrForCdtrAgt>")
@@ -74,11 +77,13 @@ func TestEveryElementOfAPaymentReachesTheStatement(t *testing.T) {
 func TestInvalidDetailsOfAnotherFirmLeaveTheStatementValid(t *testing.T) {
 	network, payment := apitest.Start(t, apitest.Options{}), client.NewTransfer(counterparty, account, 1, "EUR")
 	payment.Details = &chain.Details{Memo: "memo", Elements: []chain.Element{{
-		Name: "InstdAmt", Text: "1", Children: []chain.Element{{Name: "@Ccy", Text: `"`}, {Name: "@Ccy", Text: "B"}, {Name: "@xmlns", Text: "a"}},
+		Name: "InstdAmt", Text: "1",
+		Children: []chain.Element{{Name: "@Ccy", Text: `"`}, {Name: "@Ccy", Text: "B"}, {Name: "@xmlns", Text: "a"}},
 	}, {Name: "DbtrAgt", Children: []chain.Element{{Name: "FinInstnId"}}}}}
 	for path, text := range map[string]string{
-		"Dbtr/Nm": strings.Repeat("n", 141), "Cdtr/Unknown": "</Cdtr>", "CdtrAcct/Id/IBAN": "not an IBAN", "IntrBkSttlmDt": "today",
-		"PmtId/UETR": "6c1d9a40-2b7e-4f35-8a19-5e0d7c3b2f01", "RmtInf/Ustrd": strings.Repeat("u", 300),
+		"Dbtr/Nm": strings.Repeat("n", 141), "Cdtr/Unknown": "</Cdtr>", "CdtrAcct/Id/IBAN": "not an IBAN",
+		"IntrBkSttlmDt": "today",
+		"PmtId/UETR":    "6c1d9a40-2b7e-4f35-8a19-5e0d7c3b2f01", "RmtInf/Ustrd": strings.Repeat("u", 300),
 	} {
 		payment.Details.SetText(path, text)
 	}
@@ -108,7 +113,10 @@ func TestHoldsReturnsAndGroupsInStatementsAndPositions(t *testing.T) {
 	refund.Details = new(chain.Details)
 	refund.Details.SetText("RtrRsnInf/Rsn/Cd", "AC04")
 	settle(t, network, 1, refund)
-	legs := []client.Operation{client.NewTransfer(account, counterparty, 10, "EUR"), client.NewTransfer(account, "firm-002/account-0", 20, "EUR")}
+	legs := []client.Operation{
+		client.NewTransfer(account, counterparty, 10, "EUR"),
+		client.NewTransfer(account, "firm-002/account-0", 20, "EUR"),
+	}
 	settle(t, network, 0, requireOperation(client.NewGroup(time.Hour, legs...)))
 	network.ClockOffsetMs.Store(21_000)
 	index := readIndex(t, network)
@@ -127,24 +135,29 @@ func TestHoldsReturnsAndGroupsInStatementsAndPositions(t *testing.T) {
 	}
 	rows, statement := describeRows(heldAtMs + 1)
 	require.ElementsMatch(t, []string{
-		"held,hold,,-5.00", "held,hold,,-0.70", "held,hold,,-0.03", "held,hold,,0.09", "available,,,9994.27", "closing,,,10000.00",
+		"held,hold,,-5.00", "held,hold,,-0.70", "held,hold,,-0.03", "held,hold,,0.09", "available,,,9994.27",
+		"closing,,,10000.00",
 	}, rows)
 	require.Regexp(t, `CLAV.*>9994.27<(?s:.*)3 outgoing of 5.73, 1 incoming of 0.09`, writeValidCamt053(t, statement))
 	rows, _ = describeRows(expiring.ExpiresAtMs)
 	require.Contains(t, rows, "available,,,9996.67")
 	rows, statement = describeRows(expiring.ExpiresAtMs + 1)
 	require.Equal(t, []string{
-		"debit,accept,-5.00,9995.00", "credit,return,2.00,9997.00", "debit,transfer,-0.10,9996.90", "debit,transfer,-0.20,9996.70",
+		"debit,accept,-5.00,9995.00", "credit,return,2.00,9997.00", "debit,transfer,-0.10,9996.90",
+		"debit,transfer,-0.20,9996.70",
 		"held,hold,,0.09", "closing,,,9996.70",
 	}, rows)
 	entries := strings.Split(writeValidCamt053(t, statement), "<Ntry>")[1:]
 	require.Regexp(t, "<UETR>"+accepted.ID+".*<Cdtr><Pty><Nm>Customer<", entries[0])
-	require.Regexp(t, "CRDT.*ICDT.*RRTN.*<UETR>"+accepted.ID+".*<Cdtr><Pty><Nm>Customer<.*<RtrInf><Rsn><Cd>AC04<", entries[1])
+	require.Regexp(t, "CRDT.*ICDT.*RRTN.*<UETR>"+accepted.ID+".*<Cdtr><Pty><Nm>Customer<.*<RtrInf><Rsn><Cd>AC04<",
+		entries[1])
 	require.Regexp(t, `-0\.2-debit.*<UETR>`+legs[1].ID+".*group firm-000 ", entries[3])
 
 	positions, err := index.ListPositions(history.Period{})
 	require.NoError(t, err)
-	require.Equal(t, []Position{{"firm-001", "EUR", 1, "2.00", 2, "5.10", "-3.10"}, {"firm-002", "EUR", 0, "0.00", 1, "0.20", "-0.20"}},
+	require.Equal(t, []Position{
+		{"firm-001", "EUR", 1, "2.00", 2, "5.10", "-3.10"}, {"firm-002", "EUR", 0, "0.00", 1, "0.20", "-0.20"},
+	},
 		FormatPositions(positions, map[string]client.Currency{"EUR": euro}))
 }
 

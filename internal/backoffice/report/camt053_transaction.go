@@ -79,7 +79,9 @@ func (w camt053Writer) writeTransaction(entry *history.Entry, cursor string) {
 	if memo == iso20022.DeriveMemo(payment.Children) {
 		memo = ""
 	}
-	w.writeReferences(payment, paymentID, cursor, chain.Position{Height: entry.Cursor.Height, Index: entry.Cursor.Index})
+	w.writeReferences(payment, paymentID, cursor, chain.Position{
+		Height: entry.Cursor.Height, Index: entry.Cursor.Index,
+	})
 	w.writeNested(payment.take("InstdAmt", "amount"), "AmtDtls", "InstdAmt", "Amt")
 	w.writeParties(payment, entry)
 	agentNames := []string{"InstgAgt", "InstdAgt", "DbtrAgt", "CdtrAgt", "IntrmyAgt1", "IntrmyAgt2", "IntrmyAgt3"}
@@ -123,7 +125,8 @@ func (w camt053Writer) writeTransaction(entry *history.Entry, cursor string) {
 func addGenericID(agent *chain.Element) *chain.Element {
 	institution := iso20022.FindChild(agent, "FinInstnId")
 	if institution != nil && iso20022.GetText(institution, "Othr/Id")+iso20022.GetText(institution, "BIC") == "" {
-		id := cmp.Or(iso20022.GetText(institution, "BICFI"), iso20022.GetText(institution, "ClrSysMmbId/MmbId"), "NOTPROVIDED")
+		id := cmp.Or(iso20022.GetText(institution, "BICFI"), iso20022.GetText(institution, "ClrSysMmbId/MmbId"),
+			"NOTPROVIDED")
 		appendChild(institution, &chain.Element{Name: "Othr", Children: []chain.Element{{Name: "Id", Text: id}}})
 	}
 	return agent
@@ -155,14 +158,19 @@ func (w camt053Writer) writeParties(payment *pendingDetails, entry *history.Entr
 	if w.IsVersion2 {
 		wrapper = nil
 	}
-	writeParty := func(name string, party *chain.Element) { w.writeNested(party, append([]string{name}, wrapper...)...) }
+	writeParty := func(name string, party *chain.Element) {
+		w.writeNested(party, append([]string{name}, wrapper...)...)
+	}
 	writeSide := func(name, ledgerAccount string) {
-		hasCustomer := slices.ContainsFunc(payment.Children, func(child chain.Element) bool { return child.Name == name || child.Name == name+"Acct" })
+		hasCustomer := slices.ContainsFunc(payment.Children, func(child chain.Element) bool {
+			return child.Name == name || child.Name == name+"Acct"
+		})
 		if hasCustomer {
 			writeParty(name, payment.take(name, "Party"))
 			w.writeNested(payment.take(name+"Acct", "Account"), name+"Acct")
 		} else if ledgerAccount != "" {
-			writeParty(name, &chain.Element{Children: []chain.Element{{Name: "Nm", Text: chain.GetAccountFirm(ledgerAccount)}}})
+			writeParty(name,
+				&chain.Element{Children: []chain.Element{{Name: "Nm", Text: chain.GetAccountFirm(ledgerAccount)}}})
 			w.writeMarkup("<", name, "Acct>")
 			w.writeLedgerAccount(ledgerAccount)
 			w.writeMarkup("</", name, "Acct>")

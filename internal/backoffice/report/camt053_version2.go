@@ -10,7 +10,8 @@ import (
 
 // laterElements holds, as PARENT/CHILD or as CHILD under any parent, what version 02 lacks or gives another form.
 var laterElements = strings.Fields(`LEI Prxy CtctDtls BrnchId AdrTp BldgNm Flr PstBx Room TwnLctnNm DstrctNm
-	DbtrAcct/Tp CdtrAcct/Tp RfrdDocInf/LineDtls RfrdDocInf/Tp RfrdDocAmt/DscntApldAmt RfrdDocAmt/TaxAmt TaxRmt GrnshmtRmt`)
+	DbtrAcct/Tp CdtrAcct/Tp RfrdDocInf/LineDtls RfrdDocInf/Tp RfrdDocAmt/DscntApldAmt
+	RfrdDocAmt/TaxAmt TaxRmt GrnshmtRmt`)
 
 var version2Names = map[string]string{"BICFI": "BIC", "AnyBIC": "BICOrBEI"}
 
@@ -23,7 +24,8 @@ func convertToVersion2(element chain.Element) *chain.Element {
 	for _, child := range element.Children {
 		if name, isBIC := version2Names[child.Name]; isBIC && version2BIC.MatchString(child.Text) {
 			child.Name = name
-		} else if isBIC || slices.Contains(laterElements, child.Name) || slices.Contains(laterElements, element.Name+"/"+child.Name) {
+		} else if isBIC || slices.Contains(laterElements, child.Name) ||
+			slices.Contains(laterElements, element.Name+"/"+child.Name) {
 			continue
 		}
 		if child = *convertToVersion2(child); hasContent(child) {

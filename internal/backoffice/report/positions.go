@@ -25,7 +25,10 @@ func FormatPositions(positions []*history.Position, currencies money.Currencies)
 	formatted := make([]Position, len(positions))
 	for index, p := range positions {
 		currency := currencies[p.Currency]
-		formatted[index] = Position{p.Firm, p.Currency, p.Received.Count, p.Received.FormatSum(currency), p.Paid.Count, p.Paid.FormatSum(currency), p.Net.FormatSum(currency)}
+		formatted[index] = Position{
+			p.Firm, p.Currency, p.Received.Count, p.Received.FormatSum(currency), p.Paid.Count,
+			p.Paid.FormatSum(currency), p.Net.FormatSum(currency),
+		}
 	}
 	return formatted
 }
@@ -34,7 +37,10 @@ func FormatPositions(positions []*history.Position, currencies money.Currencies)
 func WriteCSVPositions(output io.Writer, positions []Position) error {
 	rows := [][]string{{"firm", "currency", "received_count", "received", "paid_count", "paid", "net"}}
 	for _, p := range positions {
-		rows = append(rows, []string{escapeText(p.Firm), p.Currency, strconv.Itoa(p.ReceivedCount), p.Received, strconv.Itoa(p.PaidCount), p.Paid, p.Net})
+		rows = append(rows, []string{
+			escapeText(p.Firm), p.Currency, strconv.Itoa(p.ReceivedCount), p.Received, strconv.Itoa(p.PaidCount),
+			p.Paid, p.Net,
+		})
 	}
 	return csv.NewWriter(output).WriteAll(rows)
 }

@@ -68,7 +68,8 @@ type xmlWriter struct{ *bufio.Writer }
 // startDocument writes everything up to the end of the group header of an ISO 20022 message.
 func startDocument(output io.Writer, messageName, rootElement, messageID, createdAt string) xmlWriter {
 	w := xmlWriter{bufio.NewWriterSize(output, 1<<16)}
-	w.writeMarkup(xml.Header, `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:`, messageName, "\">\n<", rootElement, ">\n<GrpHdr>")
+	w.writeMarkup(xml.Header, `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:`, messageName, "\">\n<", rootElement,
+		">\n<GrpHdr>")
 	w.writeElement("MsgId", messageID)
 	w.writeElement("CreDtTm", createdAt)
 	w.writeMarkup("</GrpHdr>\n")

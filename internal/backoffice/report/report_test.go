@@ -33,7 +33,8 @@ var (
 func TestMemosStayTextInASpreadsheet(t *testing.T) {
 	for memo, expected := range map[string]string{
 		"": "", "Müller, rent": "Müller, rent", "a=b; c-d": "a=b; c-d",
-		"=1+1": "'=1+1", "+49 30": "'+49 30", "-5": "'-5", "@SUM(A1)": "'@SUM(A1)", " =1": "' =1", "\t=1": "'\t'=1", "'a": "''a",
+		"=1+1": "'=1+1", "+49 30": "'+49 30", "-5": "'-5", "@SUM(A1)": "'@SUM(A1)", " =1": "' =1", "\t=1": "'\t'=1",
+		"'a":    "''a",
 		"00123": "'00123", "1/2": "'1/2", "rent;=1+1": "rent;'=1+1", "rent\n\"@a": "rent\n\"'@a",
 		"Jan 2027": "'Jan 2027", "March 5": "'March 5", "true": "'true", "Rent March 2027": "Rent March 2027",
 	} {
@@ -66,7 +67,9 @@ func TestNamesAndIDsOfOtherFirmsStayTextInASpreadsheet(t *testing.T) {
 
 func writeResults(t *testing.T, writer ResultWriter) {
 	position := client.Position{Height: 7, Index: 3}
-	references := paymentfile.References{MessageID: "m&1", MessageName: "pacs.008.001.08", InstructionID: "i", EndToEndID: "e", TransactionID: "t"}
+	references := paymentfile.References{
+		MessageID: "m&1", MessageName: "pacs.008.001.08", InstructionID: "i", EndToEndID: "e", TransactionID: "t",
+	}
 	for index, result := range []importer.Result{
 		{Outcome: "settled", Position: position, IsRepeat: true},
 		{Outcome: "rejected", Reason: chain.ReasonInsufficientFunds.String(), Position: position},
@@ -77,7 +80,9 @@ func writeResults(t *testing.T, writer ResultWriter) {
 		{Outcome: "conflict", Reason: importer.ReasonPossibleDuplicate, Position: position},
 		{Outcome: importer.OutcomeHeld, Position: position},
 	} {
-		result.Payment = &paymentfile.Payment{Line: index + 2, Operation: client.NewTransfer("acme/a", "beta/a", 1250, "EUR")}
+		result.Payment = &paymentfile.Payment{
+			Line: index + 2, Operation: client.NewTransfer("acme/a", "beta/a", 1250, "EUR"),
+		}
 		if index < 3 {
 			result.Operation.ID = []string{"=1", "t", longID}[index]
 		}
@@ -117,7 +122,8 @@ func TestPacs002RejectsOnlyFinalOutcomes(t *testing.T) {
 
 func buildStatement(t *testing.T) *history.Statement {
 	network := apitest.Start(t, apitest.Options{})
-	debit, credit, plain := client.NewTransfer(account, counterparty, 1250, "EUR"), client.NewTransfer(counterparty, account, 29, "EUR"), client.NewTransfer(counterparty, account, 1, "EUR")
+	debit, credit, plain := client.NewTransfer(account, counterparty, 1250, "EUR"),
+		client.NewTransfer(counterparty, account, 29, "EUR"), client.NewTransfer(counterparty, account, 1, "EUR")
 	debit.ID, debit.Memo, credit.Memo, plain.ID = longID, longMemo, "=1+1\x00", "plain"
 	network.CommitBlock(network.SignBatch(0, debit), network.SignBatch(1, credit, plain))
 	return readStatement(t, network)
@@ -154,7 +160,8 @@ func TestCSVStatementAddsUp(t *testing.T) {
 		summaries = append(summaries, [4]string{row[0], row[4], row[5], row[11]})
 	}
 	require.Equal(t, [][4]string{
-		{"opening", "", "10000.00", ""}, {"debit", "-12.50", "9987.50", longMemo}, {"credit", "0.29", "9987.79", "'=1+1\x00"},
+		{"opening", "", "10000.00", ""}, {"debit", "-12.50", "9987.50", longMemo},
+		{"credit", "0.29", "9987.79", "'=1+1\x00"},
 		{"credit", "0.01", "9987.80", ""}, {"closing", "", "9987.80", ""},
 	}, summaries)
 }
@@ -179,5 +186,6 @@ func TestCamt053AddsUp(t *testing.T) {
 	iso20022test.CheckSchema(t, "camt.053.001.08", output.Bytes())
 
 	statement.OpeningBalance = 1<<63 - 1
-	require.ErrorContains(t, WriteCamt053(&output, statement, euroInUTC), "cannot hold the amount 92233720368547758.07 EUR")
+	require.ErrorContains(t, WriteCamt053(&output, statement, euroInUTC),
+		"cannot hold the amount 92233720368547758.07 EUR")
 }

@@ -30,18 +30,23 @@ type csvResults struct {
 func NewCSVResults(output io.Writer, currencies money.Currencies) ResultWriter {
 	w := &csvResults{csv.NewWriter(output), currencies}
 	// A write error recurs in Finish.
-	_ = w.writer.Write([]string{"line", "id", "outcome", "reason", "height", "index", "repeat", "debit_account", "credit_account", "amount", "currency"})
+	_ = w.writer.Write([]string{
+		"line", "id", "outcome", "reason", "height", "index", "repeat", "debit_account", "credit_account", "amount",
+		"currency",
+	})
 	return w
 }
 
 func (w *csvResults) WriteResult(result *importer.Result) error {
 	operation, height, index, repeat := &result.Operation, "", "", ""
 	if result.Position.Height != 0 {
-		height, index, repeat = strconv.FormatUint(result.Position.Height, 10), strconv.Itoa(result.Position.Index), strconv.FormatBool(result.IsRepeat)
+		height, index, repeat = strconv.FormatUint(result.Position.Height, 10), strconv.Itoa(result.Position.Index),
+			strconv.FormatBool(result.IsRepeat)
 	}
 	return w.writer.Write([]string{
 		strconv.Itoa(result.Line), escapeFormula(operation.ID), result.Outcome, result.Reason, height, index, repeat,
-		escapeFormula(operation.Debit), escapeFormula(operation.Credit), money.FormatAmount(operation.Amount, w.currencies[operation.Currency]), operation.Currency,
+		escapeFormula(operation.Debit), escapeFormula(operation.Credit),
+		money.FormatAmount(operation.Amount, w.currencies[operation.Currency]), operation.Currency,
 	})
 }
 
@@ -67,7 +72,9 @@ type pacs002Results struct{ xmlWriter }
 
 // NewPacs002Results returns a writer of a pacs.002.001.10 status report.
 func NewPacs002Results(output io.Writer) ResultWriter {
-	return pacs002Results{startDocument(output, "pacs.002.001.10", pacs002Root, rand.Text(), FormatTime(time.Now().UnixMilli()))}
+	return pacs002Results{
+		startDocument(output, "pacs.002.001.10", pacs002Root, rand.Text(), FormatTime(time.Now().UnixMilli())),
+	}
 }
 
 // getTransactionStatus returns RJCT only for a final outcome: a payment that this import did not execute may

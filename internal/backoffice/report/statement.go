@@ -13,15 +13,18 @@ import (
 func WriteCSVStatement(output io.Writer, statement *history.Statement, format StatementFormat) error {
 	writer, account, currency := csv.NewWriter(output), escapeText(statement.Account), format.Currency
 	// A write error recurs at the end.
-	_ = writer.Write(strings.Split("record,time,account,currency,amount,balance,counterparty,kind,signer,id,cursor,memo", ","))
+	_ = writer.Write(
+		strings.Split("record,time,account,currency,amount,balance,counterparty,kind,signer,id,cursor,memo", ","))
 	writeBalance := func(record string, timeMs, balance int64, kind string) {
 		_ = writer.Write([]string{
-			record, format.formatTime(timeMs), account, currency.Code, "", money.FormatAmount(balance, currency), "", kind, "", "", "", "",
+			record, format.formatTime(timeMs), account, currency.Code, "", money.FormatAmount(balance, currency), "",
+			kind, "", "", "", "",
 		})
 	}
 	writeEntry := func(record string, entry *history.Entry, amount string, balance int64) error {
 		return writer.Write([]string{
-			record, format.formatTime(entry.TimeMs), account, currency.Code, amount, money.FormatAmount(balance, currency),
+			record, format.formatTime(entry.TimeMs), account, currency.Code, amount,
+			money.FormatAmount(balance, currency),
 			escapeText(entry.Counterparty), entry.Kind.String(), escapeText(entry.Signer), escapeText(entry.ID),
 			entry.Cursor.String(), escapeMemo(entry.Memo),
 		})

@@ -52,18 +52,22 @@ func (w *Watcher) recoverCursor(file *os.File) (*client.Cursor, error) {
 		return nil, err
 	}
 	complete := tail[:bytes.LastIndexByte(tail, '\n')+1]
-	if len(complete) == 0 && size <= maxTailBytes && (bytes.HasPrefix(tail, linePrefix) || bytes.HasPrefix(linePrefix, tail)) {
+	if len(complete) == 0 && size <= maxTailBytes &&
+		(bytes.HasPrefix(tail, linePrefix) || bytes.HasPrefix(linePrefix, tail)) {
 		return nil, file.Truncate(0)
 	}
 	var first, last Line
-	firstLine, _ := bufio.NewReader(io.NewSectionReader(file, 0, size)).ReadSlice('\n') // A failure shows as invalid JSON.
-	if expected := w.buildCheckpoint(client.Cursor{}); json.Unmarshal(firstLine, &first) != nil || first.ChainID != expected.ChainID || first.Firm != expected.Firm {
+	// A failure shows as invalid JSON.
+	firstLine, _ := bufio.NewReader(io.NewSectionReader(file, 0, size)).ReadSlice('\n')
+	expected := w.buildCheckpoint(client.Cursor{})
+	if json.Unmarshal(firstLine, &first) != nil || first.ChainID != expected.ChainID || first.Firm != expected.Firm {
 		return nil, fmt.Errorf("its first line is not a checkpoint of %s on chain %s", expected.Firm, expected.ChainID)
 	}
 	if first.Version != formatVersion {
 		return nil, fmt.Errorf("it has version %d; this release supports %d", first.Version, formatVersion)
 	}
-	if err := json.Unmarshal(complete[bytes.LastIndexByte(bytes.TrimSuffix(complete, []byte("\n")), '\n')+1:], &last); err != nil {
+	err = json.Unmarshal(complete[bytes.LastIndexByte(bytes.TrimSuffix(complete, []byte("\n")), '\n')+1:], &last)
+	if err != nil {
 		return nil, fmt.Errorf("its last line is damaged: %w", err)
 	}
 	cursor, err := client.ParseCursor(last.Cursor)

@@ -74,7 +74,8 @@ func NewLine(entry *client.Entry, currency client.Currency) Line {
 		line.Details = entry.Details
 	}
 	if entry.HeldAmount != 0 {
-		line.HeldAmount, line.ExpiresAt = money.FormatAmount(entry.HeldAmount, currency), report.FormatTime(entry.ExpiresAtMs)
+		line.HeldAmount, line.ExpiresAt = money.FormatAmount(entry.HeldAmount, currency),
+			report.FormatTime(entry.ExpiresAtMs)
 	}
 	switch entry.Kind {
 	case chain.KindHold:
@@ -125,10 +126,15 @@ func (w *Watcher) Run(ctx context.Context, after client.Cursor, output io.Writer
 }
 
 func (w *Watcher) buildCheckpoint(cursor client.Cursor) Line {
-	return Line{Type: TypeCheckpoint, Cursor: cursor.String(), Version: formatVersion, ChainID: w.Verifier.GetChainID().String(), Firm: w.Firm}
+	return Line{
+		Type: TypeCheckpoint, Cursor: cursor.String(), Version: formatVersion,
+		ChainID: w.Verifier.GetChainID().String(), Firm: w.Firm,
+	}
 }
 
-func (w *Watcher) encodeEntry(ctx context.Context, encoder *json.Encoder, block *client.CommittedBlock, entry *client.Entry) error {
+func (w *Watcher) encodeEntry(
+	ctx context.Context, encoder *json.Encoder, block *client.CommittedBlock, entry *client.Entry,
+) error {
 	if entry.Amount == 0 && entry.HeldAmount == 0 {
 		return nil
 	}

@@ -24,7 +24,10 @@ func newWatcher(t *testing.T, network *apitest.Network) *Watcher {
 	findCurrency := func(_ context.Context, code string) (client.Currency, error) {
 		return client.Currency{Code: code, Decimals: 2}, nil
 	}
-	return &Watcher{Client: apitest.NewClient(t, config), Verifier: config.Verifier, Firm: config.Signer, FindCurrency: findCurrency}
+	return &Watcher{
+		Client: apitest.NewClient(t, config), Verifier: config.Verifier, Firm: config.Signer,
+		FindCurrency: findCurrency,
+	}
 }
 
 func readEntryLines(t *testing.T, path string) (lines []Line) {
@@ -63,10 +66,13 @@ func waitForEntries(t *testing.T, path string, count int) {
 func TestFileResumesWithoutGapOrRepeatFromAnyCrashPoint(t *testing.T) {
 	network, path := apitest.Start(t, apitest.Options{}), filepath.Join(t.TempDir(), "entries.jsonl")
 	watcher := newWatcher(t, network)
-	opening, payment := client.NewOperation(client.KindOpenAccount), client.NewTransfer(otherAccount, mainAccount, 3, "EUR")
+	opening, payment := client.NewOperation(client.KindOpenAccount),
+		client.NewTransfer(otherAccount, mainAccount, 3, "EUR")
 	opening.Credit, opening.Currency = extraAccount, "EUR"
-	network.CommitBlock(network.SignBatch(0, opening, client.NewTransfer(mainAccount, extraAccount, 1, "EUR"), client.NewTransfer(mainAccount, otherAccount, 2, "EUR")))
-	network.CommitBlock(network.SignBatch(1, client.NewTransfer(otherAccount, mainAccount, 1<<40, "EUR"), payment, payment, client.NewTransfer(otherAccount, mainAccount, 4, "EUR")))
+	network.CommitBlock(network.SignBatch(0, opening, client.NewTransfer(mainAccount, extraAccount, 1, "EUR"),
+		client.NewTransfer(mainAccount, otherAccount, 2, "EUR")))
+	network.CommitBlock(network.SignBatch(1, client.NewTransfer(otherAccount, mainAccount, 1<<40, "EUR"), payment,
+		payment, client.NewTransfer(otherAccount, mainAccount, 4, "EUR")))
 
 	stop := startWatching(t, watcher, path)
 	waitForEntries(t, path, 5)
@@ -78,7 +84,8 @@ func TestFileResumesWithoutGapOrRepeatFromAnyCrashPoint(t *testing.T) {
 	for _, line := range expected {
 		summaries = append(summaries, line.Cursor+" "+line.Amount)
 	}
-	require.Equal(t, []string{"2-1-debit -0.01", "2-1-credit 0.01", "2-2-debit -0.02", "3-1-credit 0.03", "3-3-credit 0.04"}, summaries)
+	require.Equal(t, []string{"2-1-debit -0.01", "2-1-credit 0.01", "2-2-debit -0.02", "3-1-credit 0.03",
+		"3-3-credit 0.04"}, summaries)
 
 	complete, err := os.ReadFile(path)
 	require.NoError(t, err)
@@ -129,7 +136,8 @@ func TestOpenFileRefusesALaterVersion(t *testing.T) {
 
 func TestOpenFileDoesNotModifyAForeignFile(t *testing.T) {
 	watcher, path := newWatcher(t, apitest.Start(t, apitest.Options{})), filepath.Join(t.TempDir(), "notes.txt")
-	for _, text := range []string{"notes", "notes\nmore", `{"type":"checkpoint","cursor":"5","firm":"firm-001"}` + "\n{"} {
+	for _, text := range []string{"notes", "notes\nmore",
+		`{"type":"checkpoint","cursor":"5","firm":"firm-001"}` + "\n{"} {
 		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 		_, _, err := watcher.OpenFile(path)
 		require.ErrorContains(t, err, "is not a checkpoint of firm-000")
@@ -152,10 +160,12 @@ func TestOnlyLinesThatMoveMoneyAreCreditsOrDebits(t *testing.T) {
 	var descriptions []string
 	for _, entry := range client.ListEntries(block, "firm-001") {
 		line := NewLine(&entry, client.Currency{Code: "EUR", Decimals: 2})
-		descriptions = append(descriptions, strings.Join([]string{line.Type, line.Kind, line.Amount, line.HeldAmount, line.OriginalID}, ","))
+		descriptions = append(descriptions,
+			strings.Join([]string{line.Type, line.Kind, line.Amount, line.HeldAmount, line.OriginalID}, ","))
 	}
 	require.Equal(t, []string{
-		"hold,hold,0.00,5.00,", "hold,hold,0.00,0.70,", "credit,accept,5.00,5.00,first", "release,reject,0.00,0.70,second",
+		"hold,hold,0.00,5.00,", "hold,hold,0.00,0.70,", "credit,accept,5.00,5.00,first",
+		"release,reject,0.00,0.70,second",
 		"debit,return,-2.00,,first",
 	}, descriptions)
 }

@@ -16,7 +16,8 @@ import (
 )
 
 // sampleTexts has a value of every type of text.
-var sampleTexts = strings.Fields(`Müller&Co TEXT 1.5 1 2020-01-06 2020-01-06T09:30:00Z 09:30:00Z DE EUR ACMEDEFF ADDR DOCT +49-30 LETT
+var sampleTexts = strings.Fields(`Müller&Co TEXT 1.5 1 2020-01-06 2020-01-06T09:30:00Z 09:30:00Z DE EUR
+	ACMEDEFF ADDR DOCT +49-30 LETT
 	529900T8BM49AURSDO55 DE89370400440532013000 DUPL CLRG HIGH RTGS DEBT CHQB PHOA MM01 FAXI MSIN RADM CRDT
 	0b9f2d4e-1c3a-4e5f-8a7b-6c5d4e3f2a1b`)
 
@@ -47,7 +48,8 @@ func FormatXML(element chain.Element) string {
 			content += FormatXML(child)
 		}
 	}
-	return "<" + element.Name + attributes + ">" + strings.ReplaceAll(element.Text, "&", "&amp;") + content + "</" + element.Name + ">"
+	return "<" + element.Name + attributes + ">" + strings.ReplaceAll(element.Text, "&", "&amp;") + content + "</" +
+		element.Name + ">"
 }
 
 // FindSchema returns the path of the schema of messageName, or skips the test. The schemas are not redistributed.

@@ -1,0 +1,73 @@
+package paymentfile
+
+// callsPerBatch makes the cost of passing calls to another goroutine negligible.
+const callsPerBatch = 256
+
+// pipelinedHandler passes its calls on in order, on another goroutine, so that parsing and handling use two cores.
+type pipelinedHandler struct {
+	target  Handler
+	calls   []func() error
+	batches chan []func() error
+	// done is closed after the last call to target, and err is then that of the call that failed, or nil.
+	done chan struct{}
+	err  error
+}
+
+func startPipeline(target Handler) *pipelinedHandler {
+	p := &pipelinedHandler{target: target, batches: make(chan []func() error, 2), done: make(chan struct{})}
+	go func() {
+		defer close(p.done)
+		for batch := range p.batches {
+			for _, call := range batch {
+				if p.err = call(); p.err != nil {
+					return
+				}
+			}
+		}
+	}()
+	return p
+}
+
+func (p *pipelinedHandler) queueCall(call func() error) error {
+	if p.calls = append(p.calls, call); len(p.calls) < callsPerBatch {
+		return nil
+	}
+	return p.sendCalls()
+}
+
+func (p *pipelinedHandler) sendCalls() error {
+	calls := p.calls
+	p.calls = make([]func() error, 0, callsPerBatch)
+	select {
+	case p.batches <- calls:
+		return nil
+	case <-p.done:
+		return p.err
+	}
+}
+
+// finish waits for the remaining calls, and returns the error of any call.
+func (p *pipelinedHandler) finish() error {
+	_ = p.sendCalls() // Its error is returned below.
+	close(p.batches)
+	<-p.done
+	return p.err
+}
+
+func (p *pipelinedHandler) HandlePayment(payment *Payment) error {
+	return p.queueCall(func() error { return handleValidFields(p.target, payment) })
+}
+
+func (p *pipelinedHandler) HandleProblem(problem Problem) {
+	_ = p.queueCall(func() error { // An error recurs in finish.
+		p.target.HandleProblem(problem)
+		return nil
+	})
+}
+
+func (p *pipelinedHandler) HandleNotice(notice string) {
+	_ = p.queueCall(func() error { // An error recurs in finish.
+		p.target.HandleNotice(notice)
+		return nil
+	})
+}
