@@ -58,8 +58,9 @@ func (v *validator) checkEarlierImports(i *instruction) error {
 			case relation == relationSame && !i.isKnown && index < len(journaled):
 				// Under the earlier ID, the ledger executes only one of the two, also if the first is still in flight.
 				i.submittedID, i.submittedAtMs, i.isKnown = earlier.id, earlier.createdAtMs, true
-			case relation != relationSame && earlier.id == payment.id:
-				i.hasLookalike = i.hasLookalike ||
+			case earlier.id == payment.id:
+				// The ledger has all that the index knows, and all of a CSV row.
+				i.hasLookalike = i.hasLookalike || index < len(journaled) && payment.content != 0 &&
 					earlier.amount == payment.amount && earlier.summary == payment.summary
 			case relation != relationDifferent:
 				ids = append(ids, earlier.id)

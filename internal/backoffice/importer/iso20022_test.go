@@ -175,6 +175,7 @@ func TestPaymentOfTheFirstReleaseIsNotPaidAgain(t *testing.T) {
 		operations = append(operations, operation)
 	}
 	f.CommitBlock(f.SignBatch(0, operations...))
+	f.useIndex()
 	today := "<IntrBkSttlmDt>" + time.Now().UTC().Format(time.DateOnly) + "</IntrBkSttlmDt>"
 	text := buildMessage("FIToFICstmrCdtTrf", writtenAt, buildTransaction("<TxId>1</TxId>", today),
 		buildTransaction("<TxId>2</TxId>"+firstUETR, ""))
