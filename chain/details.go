@@ -84,19 +84,21 @@ func (d *Details) SetText(path, text string) {
 }
 
 // Encode validates the details and returns their encoding.
-func (d *Details) Encode() ([]byte, error) {
+func (d *Details) Encode() ([]byte, error) { return d.appendEncoded(nil) }
+
+func (d *Details) appendEncoded(buffer []byte) ([]byte, error) {
 	if !utf8.ValidString(d.Memo) {
 		return nil, fmt.Errorf("memo %.32q is not valid UTF-8", d.Memo)
 	}
 	if err := validateElements(d.Elements, 1); err != nil {
 		return nil, err
 	}
-	w := codec.Writer{Buffer: make([]byte, 0, 2+len(d.Memo)+128*len(d.Elements))}
+	w := codec.Writer{Buffer: slices.Grow(buffer, 2+len(d.Memo)+128*len(d.Elements))}
 	w.PutString16(d.Memo)
 	encodeElements(&w, d.Elements)
 	// The limit also covers a length or count that overflowed its field.
-	if len(w.Buffer) > MaxDetailsBytes {
-		return nil, fmt.Errorf("details have %d bytes; the limit is %d", len(w.Buffer), MaxDetailsBytes)
+	if size := len(w.Buffer) - len(buffer); size > MaxDetailsBytes {
+		return nil, fmt.Errorf("details have %d bytes; the limit is %d", size, MaxDetailsBytes)
 	}
 	return w.Buffer, nil
 }
@@ -165,8 +167,8 @@ func isForbiddenInXML(character rune) bool {
 	return character < ' ' && !strings.ContainsRune("\t\n\r", character) || character == 0xfffe || character == 0xffff
 }
 
-// EncodePlaintext returns the encoded Details that Memo and Details form together, or nil if both are empty.
-func (o *Operation) EncodePlaintext() ([]byte, error) {
+// AppendPlaintext appends the encoded Details that Memo and Details form together, unless both are empty.
+func (o *Operation) AppendPlaintext(buffer []byte) ([]byte, error) {
 	details := Details{Memo: o.Memo}
 	if o.Details != nil {
 		if o.Memo != "" && o.Details.Memo != "" && o.Memo != o.Details.Memo {
@@ -178,7 +180,7 @@ func (o *Operation) EncodePlaintext() ([]byte, error) {
 		}
 	}
 	if details.Memo == "" && len(details.Elements) == 0 {
-		return nil, nil
+		return buffer, nil
 	}
-	return details.Encode()
+	return details.appendEncoded(buffer)
 }

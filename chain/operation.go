@@ -153,7 +153,7 @@ func (o *Operation) validatePaymentFields() (err error) {
 		return fmt.Errorf("expiry time %d ms must be after the creation time %d ms, by at most 30 days",
 			o.ExpiresAtMs, o.CreatedAtMs)
 	case o.Details != nil:
-		_, err = o.EncodePlaintext()
+		_, err = o.AppendPlaintext(nil)
 	}
 	if err == nil && o.Approvals != "" {
 		_, err = o.decodeApprovals()

@@ -90,7 +90,7 @@ func generatePaymentOperations(t *testing.T) (vectors []paymentOperationVector) 
 	// add encrypts details, if any, between FIRM-0 and FIRM-1.
 	add := func(signer string, o chain.Operation, details *chain.Details) chain.Operation {
 		o.Details = details
-		plaintext := mustGet(o.EncodePlaintext())
+		plaintext := mustGet(o.AppendPlaintext(nil))
 		if details != nil {
 			peer := map[string]string{"FIRM-0": "FIRM-1", "FIRM-1": "FIRM-0"}[signer]
 			require.NoError(t, buildKeyring(signer).Encrypt(signer, &o, getEncryptionKey(signer), getEncryptionKey(peer)))

@@ -30,6 +30,9 @@ var ErrNoPrivateDetails = fmt.Errorf("%w, under which every member can read a me
 type keyDirectory struct {
 	requestedAt time.Time
 	keys        map[string]encryption.PublicKey
+	// ownKey and ownKeyError are the results of selectOwnKey.
+	ownKey      encryption.PublicKey
+	ownKeyError error
 }
 
 // encryptor encrypts the details of the client's operations for the current keys of their recipients.
@@ -74,6 +77,7 @@ func (e *encryptor) fetchDirectory(ctx context.Context) error {
 				directory.keys[name] = key
 			}
 		}
+		directory.ownKey, directory.ownKeyError = e.selectOwnKey(directory)
 		e.directory.Store(directory)
 		return nil, nil
 	})
@@ -120,17 +124,16 @@ func (e *encryptor) tryEncrypt(operation *Operation, receivedAt time.Time) (isDo
 	if receivedAt.Sub(directory.requestedAt) > keyRefreshAge {
 		e.startRefresh()
 	}
-	ownKey, err := e.selectOwnKey(directory)
-	if err != nil {
-		return true, err
+	if directory.ownKeyError != nil {
+		return true, directory.ownKeyError
 	}
 	peerKey, isMember := directory.keys[getRecipient(config.Signer, operation)]
 	if !isMember && directory.requestedAt.Before(receivedAt) {
 		return false, nil // The recipient may have joined since.
 	} else if !isMember {
-		peerKey = ownKey // The ledger rejects the operation, and nobody else can read it.
+		peerKey = directory.ownKey // The ledger rejects the operation, and nobody else can read it.
 	}
-	return true, e.client.keyring.Encrypt(config.Signer, operation, ownKey, peerKey)
+	return true, e.client.keyring.Encrypt(config.Signer, operation, directory.ownKey, peerKey)
 }
 
 // selectOwnKey prefers the firm's encryption key, with which all its systems can read what it sent.

@@ -117,20 +117,25 @@ func (k *Keyring) derivePairCipher(ownIndex int, peerKey PublicKey) (*pairCipher
 	return &pairCipher{aead: aead, nonceMAC: hmac.New(sha256.New, keys[32:])}, err
 }
 
-// appendNonce derives the nonce from the whole input, so that only equal inputs share one.
-func (p *pairCipher) appendNonce(output, associatedData, plaintext []byte) []byte {
+// appendNonce derives the nonce from the associated data and the plaintext, so that only equal inputs
+// share one. Their concatenation is unambiguous, because the associated data is self-delimiting.
+func (p *pairCipher) appendNonce(output, input []byte) []byte {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.nonceMAC.Reset()
-	p.nonceMAC.Write(associatedData) // The encoding is self-delimiting.
-	p.nonceMAC.Write(plaintext)
+	p.nonceMAC.Write(input)
 	return p.nonceMAC.Sum(output)[:len(output)+nonceBytes]
 }
 
-// buildAssociatedData binds details to their signer and to every other field of their operation.
-func buildAssociatedData(signer string, operation chain.Operation) []byte {
+// scratch holds the buffers of one call, so that only its result is allocated.
+type scratch struct{ input, output []byte }
+
+var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
+
+// appendAssociatedData binds details to their signer and to every other field of their operation.
+func appendAssociatedData(buffer []byte, signer string, operation chain.Operation) []byte {
 	operation.Memo, operation.EncryptedDetails, operation.Approvals = "", "", ""
-	w := codec.Writer{Buffer: make([]byte, 0, 160+len(operation.Payload))}
+	w := codec.Writer{Buffer: buffer}
 	w.PutString8(signer)
 	operation.EncodeTo(&w)
 	return w.Buffer
@@ -139,11 +144,15 @@ func buildAssociatedData(signer string, operation chain.Operation) []byte {
 // Encrypt moves the Memo and Details of signer's valid operation into its EncryptedDetails, for the
 // holders of ownKey, which is in the keyring, and of peerKey. It changes nothing if both are empty.
 func (k *Keyring) Encrypt(signer string, operation *chain.Operation, ownKey, peerKey PublicKey) error {
-	plaintext, err := operation.EncodePlaintext()
+	buffers := scratchPool.Get().(*scratch)
+	defer scratchPool.Put(buffers)
+	associatedData := appendAssociatedData(buffers.input[:0], signer, *operation)
+	input, err := operation.AppendPlaintext(associatedData)
 	if err != nil {
 		return err
 	}
-	if plaintext == nil {
+	plaintext := input[len(associatedData):]
+	if len(plaintext) == 0 {
 		operation.Details = nil
 		return nil
 	}
@@ -156,11 +165,11 @@ func (k *Keyring) Encrypt(signer string, operation *chain.Operation, ownKey, pee
 		return fmt.Errorf("encrypt details for key %x: %w", peerKey, err)
 	}
 	// Each party recovers the other's public key from the XOR of both, in half the space of two keys.
-	output := make([]byte, keyBytes, keyBytes+sha256.Size+len(plaintext))
-	subtle.XORBytes(output, ownKey[:], peerKey[:])
-	associatedData := buildAssociatedData(signer, *operation)
-	output = pair.appendNonce(output, associatedData, plaintext)
+	output := append(buffers.output[:0], ownKey[:]...)
+	subtle.XORBytes(output, output, peerKey[:])
+	output = pair.appendNonce(output, input)
 	output = pair.aead.Seal(output, output[keyBytes:], plaintext, associatedData)
+	buffers.input, buffers.output = input, output
 	operation.Memo, operation.Details, operation.EncryptedDetails = "", nil, string(output)
 	return nil
 }
@@ -176,7 +185,11 @@ func (k *Keyring) Decrypt(signer string, operation *chain.Operation) (*chain.Det
 	case k == nil || len(operation.EncryptedDetails) < Overhead:
 		return nil, ErrUnreadable
 	}
-	input, associatedData := []byte(operation.EncryptedDetails), buildAssociatedData(signer, *operation)
+	buffers := scratchPool.Get().(*scratch)
+	defer scratchPool.Put(buffers)
+	buffers.input = append(buffers.input[:0], operation.EncryptedDetails...)
+	buffers.input = appendAssociatedData(buffers.input, signer, *operation)
+	input, associatedData := buffers.input[:len(operation.EncryptedDetails)], buffers.input[len(operation.EncryptedDetails):]
 	for ownIndex, ownKey := range k.publicKeys {
 		var peerKey PublicKey
 		subtle.XORBytes(peerKey[:], ownKey[:], input[:keyBytes])
@@ -185,7 +198,8 @@ func (k *Keyring) Decrypt(signer string, operation *chain.Operation) (*chain.Det
 			continue
 		}
 		nonce, ciphertext := input[keyBytes:keyBytes+nonceBytes], input[keyBytes+nonceBytes:]
-		if plaintext, err := pair.aead.Open(nil, nonce, ciphertext, associatedData); err == nil {
+		if plaintext, err := pair.aead.Open(buffers.output[:0], nonce, ciphertext, associatedData); err == nil {
+			buffers.output = plaintext
 			details, err := chain.DecodeDetails(plaintext)
 			if err != nil {
 				return nil, fmt.Errorf("%w in a valid form: %w", ErrUnreadable, err)

@@ -95,3 +95,13 @@ func BenchmarkEncrypt(b *testing.B) {
 		}
 	}
 }
+
+func BenchmarkDecrypt(b *testing.B) {
+	payee, transfer := buildKeyring(b, chain.Hash{}, 2), encryptTransfer(b, strings.Repeat("m", 150))
+	b.ReportAllocs()
+	for b.Loop() {
+		if _, err := payee.Decrypt("A", &transfer); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

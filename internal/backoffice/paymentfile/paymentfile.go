@@ -163,7 +163,7 @@ func reportPayment(handler Handler, payment *Payment, fieldErrors ...error) erro
 func handleValidFields(handler Handler, payment *Payment) error {
 	err := payment.Operation.Validate()
 	if err == nil && payment.Operation.Details != nil {
-		_, err = payment.Operation.EncodePlaintext()
+		_, err = payment.Operation.AppendPlaintext(nil)
 	}
 	return reportPayment(handler, payment, err)
 }
