@@ -20,6 +20,13 @@ type (
 		Err         error
 		IsThrottled bool
 	}
+	// PeerSuspected reports a validator of the own site that has not answered this validator's probe.
+	PeerSuspected struct{ Peer string }
+	// LinkChanged reports that this validator's probes have found the link to Site failed or slow, or recovered.
+	LinkChanged struct {
+		Site      string
+		HasFailed bool
+	}
 	// PeerFaulty reports a peer that vouched for an invalid signature.
 	PeerFaulty struct{ Peer string }
 )

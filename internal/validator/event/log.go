@@ -18,6 +18,10 @@ func Log(logger *slog.Logger, reported Event) {
 	case ForkDetected:
 		logger.Error("the chain has forked; this validator signs and answers nothing; keep its data and follow the runbook for forks",
 			"height", e.Height, "first_block", e.BlockHashes[0], "second_block", e.BlockHashes[1])
+	case PeerSuspected:
+		logger.Info("peer does not answer", "peer", e.Peer)
+	case LinkChanged:
+		logger.Info("link changed", "site", e.Site, "has_failed", e.HasFailed)
 	case EpochScheduled:
 		logger.Info("epoch scheduled", "epoch", e.Number, "start_height", e.StartHeight, "validators", len(e.Validators))
 

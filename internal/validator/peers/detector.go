@@ -6,6 +6,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/relay"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
@@ -204,7 +205,7 @@ func (d *detector) handleAnswer(view component.View, p *Peer, id uint32) time.Du
 			l.accuser.chargeWrongHint(view.Now, l.accusedAt)
 			l.accuser = nil
 		}
-		d.updateLink(view.Now, site)
+		d.updateLink(view, site)
 	}
 	switch {
 	case !p.isSuspected || sent != p.check:
@@ -219,17 +220,30 @@ func (d *detector) handleAnswer(view component.View, p *Peer, id uint32) time.Du
 	return sent.roundTrip
 }
 
-func (d *detector) updateLink(now time.Duration, site int) {
-	l := &d.links[site]
+func (d *detector) updateLink(view component.View, site int) {
+	l, now := &d.links[site], view.Now
 	if site == d.site {
 		d.env.Router.SetRoundTrip(site, site, l.measured)
 		return
 	}
-	if wasAccused := l.accuser != nil; l.updateFailure(now) && !wasAccused {
-		d.hint.Sites.Set(site)
-		d.nextDeadline = 0
-	}
+	wasAccused, hadFailed := l.accuser != nil, l.hasFailed
+	l.updateFailure(now)
 	d.env.Router.SetRoundTrip(d.site, site, l.getRoundTrip(now))
+	if l.hasFailed == hadFailed {
+		return
+	}
+	d.env.Emit(event.LinkChanged{Site: d.epoch.Sites[site], HasFailed: l.hasFailed})
+	if l.hasFailed && !wasAccused {
+		d.hint.Sites.Set(site)
+	}
+	// Each connection recovers from a failure of its link in its own time, and must show that it has.
+	for _, index := range d.epoch.GetSiteMembers(site) {
+		if p := d.members[index]; p != nil && !l.hasFailed {
+			p.isSuspected = true
+			d.checkPeer(view, p)
+		}
+	}
+	d.nextDeadline = 0
 }
 
 // handleHint suspects what sender reports of its own site, and starts to check that.
@@ -254,7 +268,7 @@ func (d *detector) handleHint(view component.View, sender *Peer, hint *wire.Susp
 			for range failedSampleCount {
 				d.probeSite(view, site)
 			}
-			d.updateLink(view.Now, site)
+			d.updateLink(view, site)
 		}
 	}
 }
@@ -278,7 +292,7 @@ func (d *detector) isActive(view component.View) bool {
 func (d *detector) advance(view component.View) {
 	if view.Now >= d.nextDeadline {
 		d.nextDeadline = relay.Never
-		d.expireProbes(view.Now)
+		d.expireProbes(view)
 		d.advanceLinks(view)
 		if d.isActive(view) {
 			d.advanceRing(view)
@@ -302,7 +316,8 @@ func (d *detector) hasReached(now, deadline time.Duration) bool {
 	return now >= deadline
 }
 
-func (d *detector) expireProbes(now time.Duration) {
+func (d *detector) expireProbes(view component.View) {
+	now, expired := view.Now, []*probe{}
 	d.pending = slices.DeleteFunc(d.pending, func(sent *probe) bool {
 		if now > sent.deadline+lateWakeTolerance && !sent.isExtended {
 			// The answer may wait in this validator's own queue.
@@ -311,16 +326,19 @@ func (d *detector) expireProbes(now time.Duration) {
 		if sent.roundTrip != 0 || !d.hasReached(now, sent.deadline) {
 			return sent.roundTrip != 0
 		}
-		sent.isOverdue = true
-		d.updateLink(now, sent.site)
+		sent.isOverdue, expired = true, append(expired, sent)
+		return true
+	})
+	for _, sent := range expired {
+		d.updateLink(view, sent.site)
 		if p := sent.peer; p != nil && p.check.roundTrip == 0 {
 			if !p.isSuspected && d.isLocal(p) {
 				d.hint.Validators.Set(p.index)
+				d.env.Emit(event.PeerSuspected{Peer: p.Name})
 			}
 			p.isSuspected, p.accuser = true, nil
 		}
-		return true
-	})
+	}
 }
 
 func (d *detector) advanceLinks(view component.View) {
@@ -328,7 +346,7 @@ func (d *detector) advanceLinks(view component.View) {
 		l := &d.links[site]
 		if l.heldUntil != 0 && d.hasReached(view.Now, l.heldUntil) {
 			l.heldUntil = 0
-			d.updateLink(view.Now, site)
+			d.updateLink(view, site)
 		}
 		interval := backgroundInterval
 		switch {

@@ -87,8 +87,7 @@ func (l *link) countOverdue() (count int) {
 	return count
 }
 
-// updateFailure reports whether the samples have just shown that the link has failed.
-func (l *link) updateFailure(now time.Duration) (hasJustFailed bool) {
+func (l *link) updateFailure(now time.Duration) {
 	hadFailed := l.hasFailed
 	l.hasFailed = l.countOverdue() >= failedSampleCount || l.measured >= relay.SlowRoundTrip
 	switch {
@@ -100,7 +99,6 @@ func (l *link) updateFailure(now time.Duration) (hasJustFailed bool) {
 	case hadFailed && !l.hasFailed:
 		l.recoveredAt = max(now, l.heldUntil)
 	}
-	return l.hasFailed && !hadFailed
 }
 
 func (l *link) isSlow(now time.Duration) bool {
