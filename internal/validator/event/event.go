@@ -22,10 +22,10 @@ type (
 	}
 	// PeerSuspected reports a validator of the own site that has not answered this validator's probe.
 	PeerSuspected struct{ Peer string }
-	// LinkChanged reports that this validator's probes have found the link to Site failed or slow, or recovered.
+	// LinkChanged reports that this validator's probes have found the link to Site slow or cut, or recovered.
 	LinkChanged struct {
-		Site      string
-		HasFailed bool
+		Site   string
+		IsSlow bool
 	}
 	// PeerFaulty reports a peer that vouched for an invalid signature.
 	PeerFaulty struct{ Peer string }

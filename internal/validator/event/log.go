@@ -21,7 +21,7 @@ func Log(logger *slog.Logger, reported Event) {
 	case PeerSuspected:
 		logger.Info("peer does not answer", "peer", e.Peer)
 	case LinkChanged:
-		logger.Info("link changed", "site", e.Site, "has_failed", e.HasFailed)
+		logger.Info("link changed", "site", e.Site, "is_slow", e.IsSlow)
 	case EpochScheduled:
 		logger.Info("epoch scheduled", "epoch", e.Number, "start_height", e.StartHeight, "validators", len(e.Validators))
 

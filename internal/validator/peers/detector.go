@@ -28,8 +28,6 @@ const (
 	lateWakeTolerance = 20 * time.Millisecond
 	// recheckInterval separates the probes to a suspected peer that sends nothing.
 	recheckInterval = 3 * time.Second
-	// unreachableRoundTrip stands for the round trip of a link that answers no probe.
-	unreachableRoundTrip = 10 * time.Second
 
 	// A hint that turns out wrong costs its sender wrongHintCost, and hints beyond hintBurst are ignored.
 	wrongHintCost, hintBurst = 20 * time.Second, 30 * time.Second
@@ -117,9 +115,7 @@ func (d *detector) isResponsive(index int) bool {
 	return index == d.self || d.members[index] != nil && !d.members[index].isSuspected
 }
 
-func (d *detector) isSiteSlow(now time.Duration, site int) bool {
-	return site != d.site && d.links[site].isSlow(now)
-}
+func (d *detector) isSiteSlow(site int) bool { return d.links[site].state != linkHealthy }
 
 func (d *detector) getMargin() time.Duration { return minMargin + d.peakDelay }
 
@@ -200,6 +196,10 @@ func (d *detector) handleAnswer(view component.View, p *Peer, id uint32) time.Du
 		d.recordDelay(view, p, sent.roundTrip-l.measured)
 	}
 	if sample != nil {
+		if delay := sent.roundTrip - l.measured; l.measured != 0 && delay <= maxPeakDelay && site != d.site {
+			l.peakDelay = max(l.peakDelay, delay-minMargin)
+		}
+		l.answeredAt = view.Now
 		l.measureRoundTrip()
 		if l.accuser != nil && sample.sentAt >= l.accusedAt && !sample.isOverdue {
 			l.accuser.chargeWrongHint(view.Now, l.accusedAt)
@@ -221,29 +221,29 @@ func (d *detector) handleAnswer(view component.View, p *Peer, id uint32) time.Du
 }
 
 func (d *detector) updateLink(view component.View, site int) {
-	l, now := &d.links[site], view.Now
-	if site == d.site {
-		d.env.Router.SetRoundTrip(site, site, l.measured)
+	l := &d.links[site]
+	previous := l.state
+	if site != d.site {
+		l.updateState(view.Now)
+	}
+	d.env.Router.SetRoundTrip(d.site, site, l.getRoundTrip(view.Now))
+	if l.state == previous {
 		return
 	}
-	wasAccused, hadFailed := l.accuser != nil, l.hasFailed
-	l.updateFailure(now)
-	d.env.Router.SetRoundTrip(d.site, site, l.getRoundTrip(now))
-	if l.hasFailed == hadFailed {
-		return
-	}
-	d.env.Emit(event.LinkChanged{Site: d.epoch.Sites[site], HasFailed: l.hasFailed})
-	if l.hasFailed && !wasAccused {
+	d.nextDeadline = 0
+	if previous == linkHealthy && l.accuser == nil {
 		d.hint.Sites.Set(site)
+	}
+	if l.state == linkSlow || previous == linkSlow {
+		d.env.Emit(event.LinkChanged{Site: d.epoch.Sites[site], IsSlow: l.state == linkSlow})
 	}
 	// Each connection recovers from a failure of its link in its own time, and must show that it has.
 	for _, index := range d.epoch.GetSiteMembers(site) {
-		if p := d.members[index]; p != nil && !l.hasFailed {
+		if p := d.members[index]; p != nil && previous == linkSlow && p.heardAt+l.holdDown < view.Now {
 			p.isSuspected = true
 			d.checkPeer(view, p)
 		}
 	}
-	d.nextDeadline = 0
 }
 
 // handleHint suspects what sender reports of its own site, and starts to check that.
@@ -262,8 +262,8 @@ func (d *detector) handleHint(view component.View, sender *Peer, hint *wire.Susp
 		switch l := &d.links[site]; {
 		case !hint.Sites.Has(site) || site == senderSite:
 		case senderSite != d.site:
-			d.env.Router.SetRoundTrip(senderSite, site, unreachableRoundTrip)
-		case !l.isSlow(view.Now):
+			d.env.Router.SetRoundTrip(senderSite, site, relay.LateRoundTrip)
+		case l.state == linkHealthy:
 			l.accuser, l.accusedAt, l.nextProbe = sender, view.Now, view.Now+component.TickInterval
 			for range failedSampleCount {
 				d.probeSite(view, site)
@@ -276,6 +276,9 @@ func (d *detector) handleHint(view component.View, sender *Peer, hint *wire.Susp
 // runTick lets the margin decay, and checks the suspects whose last probe may have been dropped.
 func (d *detector) runTick(view component.View) {
 	d.peakDelay -= d.peakDelay / 16
+	for site := range d.links {
+		d.links[site].peakDelay -= d.links[site].peakDelay / 8
+	}
 	for _, p := range d.members {
 		if p != nil && p.isSuspected && view.Now >= p.check.sentAt+recheckInterval {
 			d.checkPeer(view, p)
@@ -344,13 +347,12 @@ func (d *detector) expireProbes(view component.View) {
 func (d *detector) advanceLinks(view component.View) {
 	for site := range d.links {
 		l := &d.links[site]
-		if l.heldUntil != 0 && d.hasReached(view.Now, l.heldUntil) {
-			l.heldUntil = 0
+		if l.state != linkHealthy || l.hasOverdue {
 			d.updateLink(view, site)
 		}
 		interval := backgroundInterval
 		switch {
-		case l.measured == 0 || l.hasFailed || l.countOverdue() > 0 && !d.isMonitor(view, site):
+		case l.measured == 0 || l.state != linkHealthy || l.hasOverdue && !d.isMonitor(view, site):
 			interval = component.TickInterval
 		case d.isMonitor(view, site):
 			interval = monitorInterval

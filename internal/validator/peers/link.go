@@ -16,9 +16,9 @@ const (
 	// maxSamples bounds the probes remembered per site.
 	maxSamples = 64
 
-	// A link that has failed stays out of use for a hold-down time. That doubles if the link fails again
-	// within stableDuration, as one does that is slow only under load.
-	minHoldDown, maxHoldDown = 500 * time.Millisecond, 8 * time.Second
+	// A slow link stays out of use for a hold-down time after it recovers. That doubles if the link is slow
+	// again within stableDuration, as one is that is slow only under load.
+	minHoldDown, maxHoldDown = 300 * time.Millisecond, 5 * time.Second
 	stableDuration           = 10 * time.Second
 )
 
@@ -33,6 +33,18 @@ type probe struct {
 	isExtended, isOverdue bool
 }
 
+// linkState has two degrees of failure, because the quick verdict is often wrong on overloaded machines.
+// It therefore only adds traffic on other routes, and withholds none.
+type linkState uint8
+
+const (
+	linkHealthy linkState = iota
+	// linkLate: answers are overdue. Routes go around the link where they can.
+	linkLate
+	// linkSlow: answers take relay.SlowRoundTrip or never come. Batches are not pushed over the link.
+	linkSlow
+)
+
 // link is what this validator's own probes and its neighbours' hints say of the way to one site.
 type link struct {
 	samples []*probe // Oldest first.
@@ -42,10 +54,14 @@ type link struct {
 	accuser   *Peer
 	accusedAt time.Duration
 
-	hasFailed              bool
-	holdDown, heldUntil    time.Duration
-	recoveredAt, nextProbe time.Duration
-	probeCount             int
+	// peakDelay is the decaying maximum by which answers have exceeded measured.
+	peakDelay time.Duration
+
+	state                 linkState
+	hasOverdue            bool
+	holdDown, heldUntil   time.Duration
+	answeredAt, nextProbe time.Duration
+	probeCount            int
 }
 
 func (l *link) addSample(sent *probe) {
@@ -74,49 +90,61 @@ func (l *link) measureRoundTrip() {
 	}
 }
 
-// countOverdue returns how many of the latest probes that have had their time are unanswered.
-func (l *link) countOverdue() (count int) {
+// countFailures returns how many probes have been overdue since the last that was not, and how many have
+// taken relay.SlowRoundTrip since the last that was answered sooner.
+func (l *link) countFailures(now time.Duration) (overdueCount, slowCount int) {
+	hasTimely, hasFast := false, false
 	for _, sent := range slices.Backward(l.samples) {
-		if sent.roundTrip != 0 {
+		isAnswered, isSlow := sent.roundTrip != 0, cmp.Or(sent.roundTrip, now-sent.sentAt) >= relay.SlowRoundTrip
+		hasTimely, hasFast = hasTimely || isAnswered && !sent.isOverdue, hasFast || isAnswered && !isSlow
+		if !hasTimely && sent.isOverdue {
+			overdueCount++
+		}
+		if !hasFast && isSlow {
+			slowCount++
+		}
+		if hasTimely && hasFast {
 			break
 		}
-		if sent.isOverdue {
-			count++
-		}
 	}
-	return count
+	return overdueCount, slowCount
 }
 
-func (l *link) updateFailure(now time.Duration) {
-	hadFailed := l.hasFailed
-	l.hasFailed = l.countOverdue() >= failedSampleCount || l.measured >= relay.SlowRoundTrip
+func (l *link) updateState(now time.Duration) {
+	overdueCount, slowCount := l.countFailures(now)
+	l.hasOverdue = overdueCount > 0
 	switch {
-	case l.hasFailed && !hadFailed:
-		if l.holdDown = min(2*l.holdDown, maxHoldDown); l.holdDown == 0 || now >= l.recoveredAt+stableDuration {
-			l.holdDown = minHoldDown
+	case slowCount >= failedSampleCount || l.measured >= relay.SlowRoundTrip:
+		if l.state != linkSlow {
+			if l.holdDown = min(2*l.holdDown, maxHoldDown); l.holdDown == 0 || now >= l.heldUntil+stableDuration {
+				l.holdDown = minHoldDown
+			}
 		}
-		l.accuser, l.heldUntil = nil, now+l.holdDown
-	case hadFailed && !l.hasFailed:
-		l.recoveredAt = max(now, l.heldUntil)
+		l.state, l.accuser, l.heldUntil = linkSlow, nil, now+l.holdDown
+	case now < l.heldUntil:
+	case overdueCount >= failedSampleCount:
+		l.state, l.accuser = linkLate, nil
+	case l.accuser != nil:
+		l.state = linkLate
+	default:
+		l.state = linkHealthy
 	}
 }
 
-func (l *link) isSlow(now time.Duration) bool {
-	return l.hasFailed || l.accuser != nil || now < l.heldUntil
-}
-
-// getRoundTrip returns the round trip for routing, which is at least relay.SlowRoundTrip if the link is slow.
+// getRoundTrip returns the round trip for routing.
 func (l *link) getRoundTrip(now time.Duration) time.Duration {
-	switch {
-	case !l.isSlow(now):
+	switch l.state {
+	case linkHealthy:
 		return l.measured
-	case l.countOverdue() >= failedSampleCount:
-		return max(l.measured, unreachableRoundTrip)
+	case linkLate:
+		return relay.LateRoundTrip
+	default:
+		// Of several slow links, one that answers is the better.
+		return max(l.measured, now-l.answeredAt, relay.SlowRoundTrip)
 	}
-	return max(l.measured, relay.SlowRoundTrip)
 }
 
 // getTimeout returns how long an answer may take, apart from the margin for scheduling.
 func (l *link) getTimeout() time.Duration {
-	return cmp.Or(l.measured+l.measured/8, relay.SlowRoundTrip)
+	return cmp.Or(l.measured+l.measured/8, relay.SlowRoundTrip) + l.peakDelay
 }

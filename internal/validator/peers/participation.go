@@ -87,7 +87,7 @@ func (p *Participation) hasStoppedVoting(view component.View, index int) bool {
 }
 
 func (p *Participation) isSiteSlow(view component.View, index int) bool {
-	return p.detector.isSiteSlow(view.Now, view.Epoch.GetSiteIndex(index))
+	return p.detector.isSiteSlow(view.Epoch.GetSiteIndex(index))
 }
 
 // IsProposerDown reports whether waiting for the proposal at height of the validator with index in

@@ -114,7 +114,7 @@ func (t *Table) RunTick(view component.View) {
 	t.updateSummary(view)
 	t.networkRoundTrip = 0
 	for _, roundTrip := range slices.Concat(t.env.Router.Links.ComputeShortestRoundTrips()...) {
-		if roundTrip < relay.SlowRoundTrip {
+		if roundTrip < relay.LateRoundTrip {
 			t.networkRoundTrip = max(t.networkRoundTrip, min(roundTrip, MaxRoundTrip))
 		}
 	}

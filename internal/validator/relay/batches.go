@@ -72,7 +72,8 @@ func (r *Router) handleBatches(message *wire.Relayed, batches *wire.Batches) {
 	switch {
 	case message.Hop == wire.HopCollect || message.Hop == wire.HopAdopt:
 		r.collectBatches(batches, message.Hop == wire.HopAdopt)
-	case message.Hop == wire.HopCross && !message.IsAdopted && r.Links.GetRoundTrip(int(message.Route[r.site])) >= SlowRoundTrip:
+	case message.Hop == wire.HopCross && !message.IsAdopted && r.Links.GetRoundTrip(int(message.Route[r.site])) >= SlowRoundTrip &&
+		r.Links.findAdoptingSite() < 0:
 		// The bundle was queued on a slow link, and other sites may get their copies seconds later.
 		// It is spread again only once, or sites that all find each other slow would multiply it.
 		r.collectBatches(batches, true)

@@ -9,8 +9,12 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
-// SlowRoundTrip is above any terrestrial round trip. Batches are not pushed over such a path.
-const SlowRoundTrip = 800 * time.Millisecond
+const (
+	// SlowRoundTrip is above any terrestrial round trip. Batches are not pushed over such a path.
+	SlowRoundTrip = 800 * time.Millisecond
+	// LateRoundTrip stands for a link that may just have failed. Routes prefer any other way to it.
+	LateRoundTrip = SlowRoundTrip - time.Millisecond
+)
 
 // Links holds the round trips between sites, which package peers measures, and finds routes over them.
 type Links struct {
@@ -35,7 +39,7 @@ func (l *Links) GetRoundTrip(site int) time.Duration { return l.roundTrips[l.sit
 // GetLongestRoundTrip returns the longest direct round trip to a site that is not slow.
 func (l *Links) GetLongestRoundTrip() (longest time.Duration) {
 	for _, roundTrip := range l.roundTrips[l.site] {
-		if roundTrip < SlowRoundTrip {
+		if roundTrip < LateRoundTrip {
 			longest = max(longest, roundTrip)
 		}
 	}
@@ -82,21 +86,21 @@ func (l *Links) buildRoute(transitPenalty time.Duration, includeSlow bool) []byt
 	return route
 }
 
-// crossesSlowLink reports whether route reaches site over a slow link.
-func (l *Links) crossesSlowLink(route []byte, site int) bool {
+// crossesFailedLink reports whether route reaches site over a late or slow link.
+func (l *Links) crossesFailedLink(route []byte, site int) bool {
 	for ; route[site] != wire.NoSite; site = int(route[site]) {
-		if l.roundTrips[route[site]][site] >= SlowRoundTrip {
+		if l.roundTrips[route[site]][site] >= LateRoundTrip {
 			return true
 		}
 	}
 	return false
 }
 
-// buildDetour returns the branches of replacement that reach, without a slow link, the sites that
+// buildDetour returns the branches of replacement that reach, without a late or slow link, the sites that
 // previous reaches over one. It returns nil if there are none.
 func (l *Links) buildDetour(previous, replacement []byte) (detour []byte) {
 	for target := range previous {
-		if replacement[target] == wire.NoSite || !l.crossesSlowLink(previous, target) || l.crossesSlowLink(replacement, target) {
+		if replacement[target] == wire.NoSite || !l.crossesFailedLink(previous, target) || l.crossesFailedLink(replacement, target) {
 			continue
 		}
 		if detour == nil {

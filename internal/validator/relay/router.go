@@ -115,11 +115,11 @@ func (r *Router) SetSuspected(suspected chain.Bitmap) {
 }
 
 // SetRoundTrip records the round trip that the site source measures to the site target. If that link has
-// become slow, it sends again, by another route, what may be lost on it.
+// become late or slow, it sends again, by another route, what may be lost on it.
 func (r *Router) SetRoundTrip(source, target int, roundTrip time.Duration) {
-	wasSlow := r.Links.roundTrips[source][target] >= SlowRoundTrip
+	wasLate := r.Links.roundTrips[source][target] >= LateRoundTrip
 	r.Links.roundTrips[source][target] = roundTrip
-	if !wasSlow && roundTrip >= SlowRoundTrip {
+	if !wasLate && roundTrip >= LateRoundTrip {
 		r.resendOnDetours()
 	}
 }
@@ -185,11 +185,13 @@ func (r *Router) sendToOtherSites(message wire.Relayed, paths ...uint8) {
 }
 
 func (r *Router) buildRoute(message *wire.Relayed) []byte {
+	// If the adopting site finds all its links slow too, the machines are overloaded or there is no better way.
+	isLastResort := message.IsAdopted && r.Links.findAdoptingSite() >= 0
 	if message.Path != pathFastest {
-		return r.Links.buildRoute(directTransitPenalty, false)
+		return r.Links.buildRoute(directTransitPenalty, isLastResort && message.Path == pathStriped)
 	}
 	_, isData := message.Content.(*wire.Batches)
-	return r.Links.buildRoute(fastestTransitPenalty, !isData)
+	return r.Links.buildRoute(fastestTransitPenalty, !isData || isLastResort)
 }
 
 // forwardMessage sends message to the sites that follow the local one in its route.
