@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 )
@@ -34,6 +35,15 @@ type transferSource struct {
 	zipf    *rand.Zipf
 	keys    map[string]chain.PublicKey
 	created int
+}
+
+func newTransferSource(genesis *chain.Genesis, random *rand.Rand) *transferSource {
+	zipf := rand.NewZipf(random, 1.1, 1, uint64(*benchmarkAccounts-1))
+	source := &transferSource{random: random, zipf: zipf, keys: map[string]chain.PublicKey{}}
+	for _, firm := range genesis.Firms {
+		source.keys[firm.Name] = firm.PaymentKeys[0]
+	}
+	return source
 }
 
 func (s *transferSource) pickAccount() string {
@@ -119,10 +129,7 @@ func BenchmarkTransfers(b *testing.B) {
 	require.NoError(b, err)
 	defer directory.Close()
 	genesis, random := ledgertest.NewGenesis(benchmarkFirmCount, *benchmarkAccounts), rand.New(rand.NewPCG(1, 2))
-	source := &transferSource{random: random, zipf: rand.NewZipf(random, 1.1, 1, uint64(*benchmarkAccounts-1)), keys: map[string]chain.PublicKey{}}
-	for _, firm := range genesis.Firms {
-		source.keys[firm.Name] = firm.PaymentKeys[0]
-	}
+	source := newTransferSource(genesis, random)
 	var jobs sync.WaitGroup
 	var jobNanoseconds atomic.Int64
 	runJob := func(job func()) {
@@ -165,4 +172,51 @@ func BenchmarkTransfers(b *testing.B) {
 	require.NoError(b, err)
 	b.ReportMetric(time.Since(start).Seconds(), "open-s")
 	require.NoError(b, reopened.Close())
+}
+
+// BenchmarkProofs measures the name index, the first block of protocol 2, and proofs between blocks of transfers.
+func BenchmarkProofs(b *testing.B) {
+	genesis, random := ledgertest.NewGenesis(benchmarkFirmCount, *benchmarkAccounts), rand.New(rand.NewPCG(1, 2))
+	genesis.Parameters.ProtocolVersion = chain.ProtocolV1
+	h := newHarness(b, disk.NewMemory(), genesis, Options{})
+	measureMs := func(action func()) float64 {
+		start := time.Now()
+		action()
+		return time.Since(start).Seconds() * 1e3
+	}
+	metrics := map[string]float64{"ns/op": 0, "index-ms": measureMs(h.runJobs)}
+	activation := governance.Action{Kind: governance.ActivateProtocol, Value: chain.ProtocolV2, Height: 10}
+	vote, err := ledgertest.BuildGovernance(h.chainID, "vote", h.timeMs, benchmarkFirmCount, nil, activation)
+	require.NoError(b, err)
+	h.submit(firmA, vote)
+	h.commitUntil(activation.Height - 1)
+	metrics["activation-ms"] = measureMs(func() { h.commitInput(Input{}) })
+
+	source := newTransferSource(genesis, random)
+	var proof Proof
+	totals := map[string]float64{}
+	for b.Loop() {
+		h.timeMs = ledgertest.StartTimeMs + 10_000
+		h.commitInput(source.buildInput(h.GetHeight() + 1))
+		name := ledgertest.GetAccountName(random.IntN(*benchmarkAccounts), benchmarkFirmCount)
+		totals["account-ms"] += measureMs(func() { proof, _ = h.ProveAccount(name) })
+		totals["account-B"] += float64(len(proof.Encoded))
+		totals["verify-ms"] += measureMs(func() { _, _, err = chain.VerifyAccount(proof.Header, name, proof.Encoded) })
+		require.NoError(b, err)
+		totals["page-ms"] += measureMs(func() { proof, _ = h.ProveAccounts("", name, 1000) })
+		totals["page-B"] += float64(len(proof.Encoded))
+		totals["list-ms"] += measureMs(func() { h.ListAccounts("", name, 1000) })
+		openings := make([]chain.Operation, 100)
+		for index := range openings {
+			openings[index] = buildOpening(fmt.Sprintf("%s/account-%dx", firmA, random.Int64()))
+		}
+		input := Input{Batches: []*chain.Batch{buildBatch(firmA, openings...)}}
+		totals["100-openings-ms"] += measureMs(func() { h.commitInput(input) })
+	}
+	for unit, total := range totals {
+		metrics[unit] = total / float64(b.N)
+	}
+	for unit, value := range metrics {
+		b.ReportMetric(value, unit)
+	}
 }

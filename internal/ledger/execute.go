@@ -93,10 +93,8 @@ func (l *Ledger) Execute(parent *Execution, input Input) (*Execution, error) {
 	l.listOperations(input.Batches)
 	defer func() { clear(l.operationBuffer) }()
 	run := l.beginBlock(base, branch, input)
-	for _, batch := range input.Batches {
-		if err := run.selection.addBatch(batch, input.IsProposal); err != nil {
-			return nil, err
-		}
+	if err := run.selection.addInput(); err != nil {
+		return nil, err
 	}
 	for _, kind := range []int{idLog, cancelLog} {
 		if err := run.logs[kind].lookUpCommitted(l.indexes[kind], run.keys, l.options.Parallel); err != nil {

@@ -27,6 +27,8 @@ type Selection struct {
 	meter  *quota.Meter // Nil under protocol 1.
 	// signerCosts has one element per added batch; it is zero if the proposer paid.
 	signerCosts []quota.Cost
+	// isCommitted is indexed like input.Batches once addInput has looked them up.
+	isCommitted []bool
 }
 
 // BeginSelection starts the block that input describes, without its batches, on top of parent.
@@ -52,6 +54,47 @@ func (l *Ledger) newSelection(next *state, branch []*Execution, input Input, ope
 
 // Add appends batch to the block, or changes nothing and returns why it is not allowed.
 func (s *Selection) Add(batch *chain.Batch) error { return s.addBatch(batch, true) }
+
+// addInput adds the batches of the block. It looks them up together, so that the cache misses overlap.
+func (s *Selection) addInput() (err error) {
+	if s.meter != nil {
+		if s.isCommitted, err = s.lookUpBatches(s.input.Batches); err != nil {
+			return err
+		}
+	}
+	for _, batch := range s.input.Batches {
+		if err := s.addBatch(batch, s.input.IsProposal); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// lookUpBatches reports for each of batches whether a committed block has charged its signer for it.
+func (s *Selection) lookUpBatches(batches []*chain.Batch) (isCommitted []bool, err error) {
+	var keys [logCount][]idindex.Key
+	var indexes [logCount][]int
+	keys[batchLog], indexes[batchLog] = make([]idindex.Key, 0, len(batches)), make([]int, 0, len(batches))
+	for index, batch := range batches {
+		kind := selectBatchLog(batch)
+		keys[kind], indexes[kind] = append(keys[kind], getBatchKey(batch)), append(indexes[kind], index)
+	}
+	isCommitted = make([]bool, len(batches))
+	for kind := range logCount {
+		if len(keys[kind]) == 0 {
+			continue
+		}
+		records, err := s.ledger.indexes[kind].FindAll(keys[kind], s.logs[kind].firstLive)
+		if err != nil {
+			s.ledger.recordDamage("look up a batch", err)
+			return nil, fmt.Errorf("look up the batches of block %d: %w", s.input.Height, err)
+		}
+		for keyIndex := range records {
+			isCommitted[indexes[kind][keyIndex]] = true
+		}
+	}
+	return isCommitted, nil
+}
 
 func (s *Selection) addBatch(batch *chain.Batch, isChecked bool) error {
 	charge, err := s.computeCharge(batch)
@@ -85,7 +128,7 @@ func (s *Selection) computeCharge(batch *chain.Batch) (charge batchCharge, err e
 	charge.payer = batch.Signer
 	charge.cost, charge.operationCount = quota.ComputeCost(batch)
 	if isReplay, err := s.isReplay(batch); err != nil {
-		return charge, fmt.Errorf("look up batch %s: %w", batch.ID, err)
+		return charge, err
 	} else if isReplay {
 		charge.payer, charge.cost = s.input.Proposer, charge.cost.ConvertToReplay()
 	}
@@ -110,13 +153,15 @@ func (s *Selection) isReplay(batch *chain.Batch) (bool, error) {
 	if isObsolete(batch, s.state.registry.governance, s.input.TimeMs, s.state.horizonMs) {
 		return true, nil
 	}
-	kind, key := selectBatchLog(batch), getBatchKey(batch)
-	if _, found := idindex.Find(s.logs[kind].tables, key, s.logs[kind].firstLive); found {
+	log := s.logs[selectBatchLog(batch)]
+	if _, found := idindex.Find(log.tables, getBatchKey(batch), log.firstLive); found {
 		return true, nil
 	}
-	records, err := s.ledger.indexes[kind].FindAll([]idindex.Key{key}, s.logs[kind].firstLive)
-	s.ledger.recordDamage("look up a batch", err)
-	return len(records) > 0, err
+	if s.isCommitted != nil {
+		return s.isCommitted[len(s.signerCosts)], nil
+	}
+	isCommitted, err := s.lookUpBatches([]*chain.Batch{batch})
+	return err == nil && isCommitted[0], err
 }
 
 func isObsolete(batch *chain.Batch, rules *governance.State, timeMs, horizonMs int64) bool {

@@ -97,6 +97,9 @@ func (x *Index) FindAll(keys []Key, firstLive uint64) (map[int]Record, error) {
 		x.mutex.RLock()
 		log, runs, generation := x.log, x.runs, x.generation
 		firstLive = max(firstLive, log.GetFirstLive())
+		for _, t := range x.tables {
+			t.prefetch(keys)
+		}
 		for index, key := range keys {
 			if record, isFound := Find(x.tables, key, firstLive); isFound {
 				found[index] = record

@@ -3,6 +3,7 @@ package idindex
 import (
 	"hash/maphash"
 	"math/bits"
+	"runtime"
 	"slices"
 )
 
@@ -56,6 +57,15 @@ func (t *Table) indexFrom(start int) {
 		}
 		t.buckets[bucket] = hash&^bucketIndexMask | uint32(index+1)
 	}
+}
+
+// prefetch reads the first bucket of each of keys, in a loop short enough for the cache misses to overlap.
+func (t *Table) prefetch(keys []Key) {
+	var sum uint32
+	for index := 0; index < len(keys) && len(t.data) > 0; index++ {
+		sum += t.buckets[uint32(maphash.Comparable(tableSeed, keys[index]))&uint32(len(t.buckets)-1)]
+	}
+	runtime.KeepAlive(sum)
 }
 
 // Find returns the record of key from the last of tables that has one, unless its ordinal is below firstLive.
