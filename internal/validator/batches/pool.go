@@ -39,13 +39,17 @@ type Pool struct {
 	// deferredUntil keeps batches that travel as bulk data out of this validator's proposals until they
 	// have had time to reach everyone. Otherwise one firm's large batch would delay the whole block.
 	deferredUntil map[chain.ShortID]time.Duration
+	slowStarts    map[string]*slowStart // By signer.
 	// IsProposerSoon means that this validator builds one of the next blocks. The pipeline sets it.
 	IsProposerSoon bool
 }
 
 // NewPool returns an empty pool.
 func NewPool(table *peers.Table, registry Registry) *Pool {
-	return &Pool{peers: table, registry: registry, mempool: mempool.New(), deferredUntil: map[chain.ShortID]time.Duration{}}
+	return &Pool{
+		peers: table, registry: registry, mempool: mempool.New(),
+		deferredUntil: map[chain.ShortID]time.Duration{}, slowStarts: map[string]*slowStart{},
+	}
 }
 
 // GetSize returns the number of pending batches and their bytes.
@@ -124,7 +128,15 @@ func (p *Pool) isLoadHigh() bool { return p.mempool.HasSharedLoad(highLoadBytes)
 func (p *Pool) shouldDefer(byteCount int) bool { return byteCount >= relay.BulkBytes || p.isLoadHigh() }
 
 func (p *Pool) deferBatch(now time.Duration, batch *chain.Batch) {
-	p.deferredUntil[batch.GetShortID()] = now + p.peers.GetNetworkRoundTrip()
+	roundTrip := p.peers.GetNetworkRoundTrip()
+	until := now + roundTrip
+	if len(batch.Encoded) >= relay.BulkBytes {
+		if p.slowStarts[batch.Signer] == nil {
+			p.slowStarts[batch.Signer] = new(slowStart)
+		}
+		until = max(until, p.slowStarts[batch.Signer].addBatch(now, roundTrip, len(batch.Encoded)))
+	}
+	p.deferredUntil[batch.GetShortID()] = until
 }
 
 func (p *Pool) describeNetwork(view component.View) mempool.Network {

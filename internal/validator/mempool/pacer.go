@@ -12,6 +12,9 @@ const (
 	// in spreadHorizon, up to the pool's shared limit.
 	baseSpreadBlocks = 4
 	spreadHorizon    = time.Second
+	// maxInitialBytes is the most that a signer sends at once. A small network has larger shares, but fewer
+	// connections to carry them. See journal/quotas.md.
+	maxInitialBytes = 72 << 10
 )
 
 // Network is what a Pacer needs to know of the validators.
@@ -26,8 +29,8 @@ type Network struct {
 // Spreading copies a batch to every validator, so a backlog must wait at its origin: after a stall,
 // all origins would otherwise flood the links that the next heights need.
 //
-// A signer within its fair share of the pool never waits. Beyond that, batches leave while the pool is
-// below its target, at a rate that at most doubles per FeedbackDelay, since the pool shows the other
+// A signer with few pending batches never waits. Beyond that, batches leave while the signer is within
+// its fair share or the pool is below its target, at a rate that at most doubles per FeedbackDelay, since the pool shows the other
 // origins' batches only that much later. See journal/partition-backlog.md.
 type Pacer struct {
 	pool, waiting *Pool
@@ -80,8 +83,12 @@ func (p *Pacer) Release(now time.Duration, network Network) *chain.Batch {
 	}
 	targetBytes := p.getTargetBytes(network)
 	shareBytes := targetBytes / network.ValidatorCount
-	hasCapacity := p.pool.bytes < targetBytes && p.spreadBytes < shareBytes+2*p.previousBytes
-	batch := p.waiting.takeOldest(func(signer string) bool { return hasCapacity || p.pool.getSignerBytes(signer) < shareBytes })
+	initialBytes := min(shareBytes, maxInitialBytes)
+	isWithinRate := p.spreadBytes < initialBytes+2*p.previousBytes
+	batch := p.waiting.takeOldest(func(signer string) bool {
+		signerBytes := p.pool.getSignerBytes(signer)
+		return signerBytes < initialBytes || isWithinRate && (p.pool.bytes < targetBytes || signerBytes < shareBytes)
+	})
 	if batch != nil {
 		if p.spreadBytes == 0 && p.previousBytes == 0 {
 			p.intervalEnd = now + network.FeedbackDelay // A burst gets a whole interval before its rate doubles.
