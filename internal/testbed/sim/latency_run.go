@@ -162,7 +162,7 @@ func (r *latencyRun) countFrameBytes(frame []byte) int {
 // startNetwork returns once every validator signs, the clients are connected, and the warm-up has ended.
 func (r *latencyRun) startNetwork() {
 	r.startAll()
-	r.mesh.checkKeepalives()
+	r.mesh.checkLinks()
 	isSigning := func(m *machine) bool { return m.isReady() && m.process.replica.GetStatus().Signing }
 	if !r.runUntil(startupTimeout, func() bool { return len(r.selectMachines(isSigning)) == len(r.machines) }) {
 		r.reportViolation(
@@ -182,7 +182,8 @@ func (r *latencyRun) startNetwork() {
 	r.startedAt = r.now + warmUpDuration
 	for r.now < r.startedAt && r.violation == nil {
 		operation, account := r.buildOperation(chain.KindTransfer), drawElement(r.random, r.workload.Accounts...)
-		operation.Debit, operation.Credit, operation.Currency, operation.Amount = account.Account, account.Account, account.Currency, 1
+		operation.Debit, operation.Credit = account.Account, account.Account
+		operation.Currency, operation.Amount = account.Currency, 1
 		r.submitTransfer(operation, noRow)
 		r.runFor(min(time.Duration(float64(time.Second)/r.options.SampleRate), r.startedAt-r.now))
 	}

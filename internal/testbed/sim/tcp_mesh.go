@@ -9,6 +9,9 @@ const (
 	maxRedialInterval                   = 2500 * time.Millisecond
 	// Above congestedRoundTrip, a process makes one handshake with a site at a time.
 	congestedRoundTrip = 600 * time.Millisecond
+	// Every linkCheckInterval, a connection that has waited for minStallTime and two round trips is reset if a
+	// new one to its site would be prompt.
+	linkCheckInterval, minStallTime = 250 * time.Millisecond, time.Second
 )
 
 // tcpMesh is the transport of a latency run. Only the end of a process closes its connections at once; a pause,
@@ -68,19 +71,38 @@ func (t *tcpMesh) closeConnections(p *process, _ time.Duration) {
 	}
 }
 
-// checkKeepalives closes the connections over links that have been cut for long, and repeats every second.
-func (t *tcpMesh) checkKeepalives() {
+// checkLinks closes the connections that keepalive probes or the link monitor would, and repeats.
+func (t *tcpMesh) checkLinks() {
+	t.scheduleAfter(linkCheckInterval, t.checkLinks)
 	for _, m := range t.cluster.machines {
-		if m.process == nil {
+		if m.process == nil || !t.hasChanged {
 			continue
 		}
 		for _, local := range m.process.connections {
-			if local != nil && t.hasKeepaliveFailed(&m.host, &local.remote.host) {
-				peerSession{t, m.process, local}.closeLocalEnd()
+			switch session := (peerSession{t, m.process, local}); {
+			case local == nil:
+			case t.hasKeepaliveFailed(&m.host, &local.remote.host):
+				session.closeLocalEnd()
+			case !m.process.isPaused && t.shouldReset(m, local):
+				session.handleTimeout()
 			}
 		}
 	}
-	t.scheduleAfter(time.Second, t.checkKeepalives)
+}
+
+func (t *tcpMesh) shouldReset(m *machine, local *connection) bool {
+	for _, stream := range local.streams {
+		lag, isStalled := stream.getLag()
+		if lag < minStallTime {
+			continue
+		}
+		link, roundTrip := &t.links[m.site][local.remote.site], t.getRoundTrip(&m.host, &local.remote.host)
+		if lag >= minStallTime+2*roundTrip && roundTrip < congestedRoundTrip && !t.drawChance(link.LossProbability) &&
+			(isStalled || t.now-link.changedAt < 2*minStallTime) {
+			return true
+		}
+	}
+	return false
 }
 
 func (t *tcpMesh) updateConnections(m *machine) {
@@ -110,7 +132,11 @@ func (t *tcpMesh) dialPeer(a, b *process) {
 	duration, gate := handshakeRoundTrips*t.getRoundTrip(&a.host, &b.host), dialGateKey{a, b.site}
 	isCongested := duration > handshakeRoundTrips*congestedRoundTrip
 	if a.isPaused || b.isPaused || isCongested && t.now < t.dialingUntil[gate] || !t.exchangeHandshake(a, b) {
-		t.scheduleAfter(t.drawDuration(minRedialInterval, maxRedialInterval), func() { t.dialPeer(a, b) })
+		delay := t.drawDuration(minRedialInterval, maxRedialInterval)
+		if t.links[a.site][b.site].cutSince != 0 || isCongested && t.now < t.dialingUntil[gate] {
+			delay = t.drawDuration(linkCheckInterval, 2*linkCheckInterval) // A prompt probe restarts the dials.
+		}
+		t.scheduleAfter(delay, func() { t.dialPeer(a, b) })
 		return
 	}
 	t.dialingUntil[gate] = t.now + duration

@@ -16,6 +16,8 @@ const (
 	maxRetransmissionTimeout                 = 4 * time.Second
 	// receiveBufferBytes is what the kernel accepts for a process that does not read.
 	receiveBufferBytes = 256 << 10
+	// blockedQueueDelay replaces a longer maxQueueDelay once a write has been blocked for blockedWriteTimeout.
+	blockedQueueDelay, blockedWriteTimeout = time.Second, 3 * time.Second
 	// idleConnectionTimeout is the time in which keepalive probes find a dead connection.
 	idleConnectionTimeout = 14 * time.Second
 )
@@ -32,7 +34,7 @@ type streamLimits struct {
 
 // peerLaneLimits are those of package transport, by lane.
 var peerLaneLimits = [2]streamLimits{
-	{maxQueueDelay: maxQueueDelays[0], maxQueueBytes: 4 << 20, kernelBytes: 16 << 10, timeout: 13 * time.Second},
+	{maxQueueDelay: blockedQueueDelay, maxQueueBytes: 4 << 20, kernelBytes: 16 << 10, timeout: 13 * time.Second},
 	{maxQueueDelay: maxQueueDelays[1], maxQueueBytes: 24 << 20, kernelBytes: 128 << 10, timeout: 30 * time.Second},
 }
 
@@ -67,7 +69,9 @@ type tcpStream struct {
 	// windowBytes may leave in the round trip that ends at windowEnd.
 	windowBytes, sentBytes int
 	windowEnd, lastArrival time.Duration
-	unreadBytes            int
+	// sentAt is when the stream last made progress.
+	sentAt      time.Duration
+	unreadBytes int
 
 	// resumeAt is the time of the next attempt to send, or 0 if the stream is not waiting.
 	resumeAt time.Duration
@@ -82,6 +86,9 @@ func (w *wideArea) newStream(from, to *host, limits *streamLimits, owner streamO
 
 func (s *tcpStream) sendFrame(byteCount int, readyAt time.Duration, onArrival func()) {
 	now := s.network.now
+	if len(s.queue) == 0 {
+		s.sentAt = now
+	}
 	isInKernel := s.queuedBytes < s.limits.kernelBytes
 	s.queue = append(s.queue, queuedFrame{byteCount, now, readyAt, isInKernel, onArrival})
 	s.queuedBytes += byteCount
@@ -111,8 +118,7 @@ func (s *tcpStream) sendQueue() {
 	doneCount := 0
 	for doneCount < len(s.queue) && s.resumeAt == 0 {
 		frame := &s.queue[doneCount]
-		if !frame.isInKernel &&
-			(s.network.now-frame.queuedAt > s.limits.maxQueueDelay || s.queuedBytes > s.limits.maxQueueBytes+frame.remainingBytes) {
+		if s.isDropped(frame) {
 			s.queuedBytes, frame.remainingBytes = s.queuedBytes-frame.remainingBytes, 0
 		} else {
 			s.sendBurst(frame)
@@ -127,6 +133,26 @@ func (s *tcpStream) sendQueue() {
 	} else {
 		s.queue = s.queue[doneCount:]
 	}
+}
+
+func (s *tcpStream) isDropped(frame *queuedFrame) bool {
+	maxDelay := s.limits.maxQueueDelay
+	if s.network.now-s.sentAt > blockedWriteTimeout {
+		maxDelay = blockedQueueDelay
+	}
+	return !frame.isInKernel &&
+		(s.network.now-frame.queuedAt > maxDelay || s.queuedBytes > s.limits.maxQueueBytes+frame.remainingBytes)
+}
+
+// getLag returns how long the oldest frame has waited for the link. isStalled means that none of it is acknowledged.
+func (s *tcpStream) getLag() (lag time.Duration, isStalled bool) {
+	switch {
+	case s == nil || len(s.queue) == 0 || s.unreadBytes >= receiveBufferBytes:
+		return 0, false
+	case s.failureCount > 0:
+		return s.network.now - s.failingSince, true
+	}
+	return s.network.now - s.queue[0].queuedAt, false
 }
 
 // sendBurst sends as much of frame as the congestion window and the link accept, or makes the stream wait.
@@ -155,6 +181,7 @@ func (s *tcpStream) sendBurst(frame *queuedFrame) {
 	if isPaused {
 		s.unreadBytes += byteCount
 	}
+	s.sentAt = w.now
 	s.failureCount, s.sentBytes, s.queuedBytes = 0, s.sentBytes+byteCount, s.queuedBytes-byteCount
 	s.lastArrival = max(s.lastArrival, max(w.now, frame.readyAt)+delay)
 	if frame.remainingBytes -= byteCount; frame.remainingBytes == 0 {

@@ -28,7 +28,7 @@ type siteLink struct {
 	wan.Conditions
 	busyUntil time.Duration
 	// cutSince is 0 unless the link loses every packet.
-	cutSince time.Duration
+	cutSince, changedAt time.Duration
 }
 
 // wideArea is the network of a latency run. It has the links of package wan, and works in bursts of packets.
@@ -39,6 +39,8 @@ type wideArea struct {
 	// initialWindowBytes exceeds TCP's by two sampled transfers, since those of a real run are not sent in lumps.
 	initialWindowBytes int
 	crossSiteBytes     int64
+	// hasChanged means that some link has had a fault.
+	hasChanged bool
 }
 
 func newWideArea(s *scheduler, topology *wan.Topology, sampledTransferBytes int) *wideArea {
@@ -58,6 +60,9 @@ func (w *wideArea) updateLinks() {
 	for source := range w.links {
 		for destination := range w.links {
 			link, conditions := &w.links[source][destination], w.state.ComputeConditions(source, destination)
+			if conditions != link.Conditions {
+				link.changedAt, w.hasChanged = w.now, w.now > 0
+			}
 			if conditions.RateMbit != link.RateMbit {
 				link.busyUntil = 0
 			}
