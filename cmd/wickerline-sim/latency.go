@@ -31,6 +31,7 @@ type latencyCommand struct {
 	printTimeline, printEvents, printTrace bool
 	// A zero limit is not checked.
 	maxP99, maxLatency, maxCommitGap time.Duration
+	minHonestPercent                 float64
 }
 
 func newLatencyCommand() *cobra.Command {
@@ -64,6 +65,8 @@ func newLatencyCommand() *cobra.Command {
 	flags.StringVar(&c.topologyName, "topology", "reference", `sites and links: "reference" or a CSV file`)
 	flags.Float64Var(&scenario.Rate, "rate", 4000, "transfers per second whose bytes and CPU time are charged")
 	flags.Float64Var(&c.SampleRate, "sample-rate", 100, "transfers per second that are executed and measured")
+	flags.IntVar(&c.FaultyCount, "faulty", 0, "number of firms that follow --strategy; their transfers do not count")
+	flags.StringVar(&c.Strategy, "strategy", "mixed", "one of "+strings.Join(sim.ListStrategies(), ", "))
 	flags.Float64Var(&c.CostFactor, "cpu-factor", 1, "multiplies all CPU time; 1 is a two-core machine")
 	flags.IntVar(&c.ProtocolVersion, "protocol", 0, "protocol version (default: the latest)")
 	flags.IntVar(&c.PipelineDepth, "pipeline-depth", 0, "heights in flight (default: that of a new genesis file)")
@@ -71,6 +74,7 @@ func newLatencyCommand() *cobra.Command {
 	flags.DurationVar(&c.maxP99, "max-p99", 0, "fail a seed whose covered transfers have a higher p99")
 	flags.DurationVar(&c.maxLatency, "max-latency", 0, "fail a seed with a slower covered transfer")
 	flags.DurationVar(&c.maxCommitGap, "max-commit-gap", 0, "fail a seed with a longer time between commits")
+	flags.Float64Var(&c.minHonestPercent, "min-honest-percent", 0, "fail a seed with fewer blocks by honest proposers")
 	flags.BoolVar(&c.printTimeline, "timeline", false, "print each second's latency, heights and faults")
 	flags.BoolVar(&c.printEvents, "events", false, "print how often honest validators reported each kind of event")
 	flags.BoolVar(&c.printTrace, "trace", false, "print every fault, frame, commit and log line of one seed")
@@ -135,6 +139,8 @@ func (c *latencyCommand) checkResult(result *sim.LatencyResult) error {
 		return fmt.Errorf("a latency exceeds %v", c.maxLatency)
 	case c.maxCommitGap > 0 && result.MaxCommitGap > c.maxCommitGap:
 		return fmt.Errorf("a commit gap exceeds %v", c.maxCommitGap)
+	case result.GetHonestPercent() < c.minHonestPercent:
+		return fmt.Errorf("honest proposers have less than %v%% of the blocks", c.minHonestPercent)
 	}
 	return nil
 }
@@ -150,16 +156,9 @@ func (c *latencyCommand) printResult(output io.Writer, seed uint64, result *sim.
 				sim.FormatLatency(second.Latency.Max), second.HeightCount, second.FailedRoundCount, second.Faults)
 		}
 	}
-	fmt.Fprintf(
-		output,
-		"seed %d: %v; gap %d ms at %.1f s; %d heights, %d failed rounds\n",
-		seed,
-		result.Covered,
-		result.MaxCommitGap.Milliseconds(),
-		result.MaxCommitGapOffset.Seconds(),
-		result.HeightCount,
-		result.FailedRoundCount,
-	)
+	fmt.Fprintf(output, "seed %d: %v; gap %d ms at %.1f s; %d heights, %.0f%% honest, %d failed rounds\n",
+		seed, result.Covered, result.MaxCommitGap.Milliseconds(), result.MaxCommitGapOffset.Seconds(),
+		result.HeightCount, result.GetHonestPercent(), result.FailedRoundCount)
 	if c.seedCount == 1 {
 		if result.Uncovered.RowCount > 0 {
 			fmt.Fprintf(output, "uncovered: %v\n", result.Uncovered)
@@ -197,4 +196,9 @@ func printLatencySummary(output io.Writer, results []*sim.LatencyResult) {
 	printRow("p99", func(r *sim.LatencyResult) time.Duration { return r.Covered.P99 })
 	printRow("max", func(r *sim.LatencyResult) time.Duration { return r.Covered.Max })
 	printRow("gap", func(r *sim.LatencyResult) time.Duration { return r.MaxCommitGap })
+	lowestPercent := 100.0
+	for _, result := range results {
+		lowestPercent = min(lowestPercent, result.GetHonestPercent())
+	}
+	fmt.Fprintf(output, "honest proposers had at least %.0f%% of the blocks\n", lowestPercent)
 }

@@ -64,7 +64,7 @@ func (c *cluster) signBatchWithLifetime(firm int, lifetime time.Duration, operat
 	}
 	batch, err := chain.SignBatch(c.chainID, getFirmName(firm), getPaymentKey(firm), deadlineMs, operations)
 	c.checkSetup(err)
-	c.adversary.recordBatch(batch)
+	c.recordBatch(batch)
 	return batch
 }
 

@@ -3,7 +3,6 @@ package sim
 import (
 	"fmt"
 	"hash/crc32"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -22,6 +21,7 @@ type cluster struct {
 	network     network
 	transport   transport
 	adversary   adversary
+	coalition   *coalition // nil except in a latency run with faulty firms.
 	clients     clients
 
 	history history
@@ -41,7 +41,7 @@ type cluster struct {
 // newCluster returns a cluster whose machines are all stopped.
 func newCluster(config config) *cluster {
 	c := &cluster{config: config, genesis: config.buildGenesis(), firmsByName: map[string]int{}, coverage: map[string]int{}}
-	c.random, c.chainID = rand.New(rand.NewPCG(config.seed, 1)), c.genesis.ComputeChainID()
+	c.random, c.chainID = newRandom(config.seed, 1), c.genesis.ComputeChainID()
 	c.signing.heights, c.adversary.proposals = map[uint64]*heightVotes{}, map[uint64][]*chain.Manifest{}
 	c.adversary.batchIDs = map[chain.ShortID]chain.Hash{}
 	c.transport, c.money = c, newMoneyModel(c.genesis)
@@ -58,7 +58,9 @@ func newCluster(config config) *cluster {
 			c.machines[firm].twin.twin = c.machines[firm]
 		}
 	}
-	c.startAdversary()
+	if !config.isLatencyRun() {
+		c.startAdversary()
+	}
 	return c
 }
 

@@ -85,6 +85,11 @@ type LatencyResult struct {
 	Timeline    []TimelineSecond
 }
 
+// GetHonestPercent returns the share of the blocks that honest validators have proposed.
+func (r *LatencyResult) GetHonestPercent() float64 {
+	return 100 * float64(r.HonestHeightCount) / float64(max(1, r.HeightCount))
+}
+
 func (r *latencyRun) buildResult() *LatencyResult {
 	duration := time.Duration(r.workload.DurationMs) * time.Millisecond
 	result := &LatencyResult{

@@ -22,7 +22,7 @@ const (
 	// fullTransferBytes is a benchmark transfer with its share of a batch's signature and framing, and
 	// sampleTransferBytes is what a sampled one really takes.
 	fullTransferBytes, sampleTransferBytes = 330, 290
-	warmUpDuration                         = 3 * time.Second
+	warmUpDuration                         = 2 * time.Second
 	startupTimeout, drainTimeout           = 60 * time.Second, 30 * time.Second
 	// processStartDelay is the time from a start action until the process has opened its files.
 	processStartDelay = 200 * time.Millisecond
@@ -40,6 +40,9 @@ type LatencyOptions struct {
 	FaultsPath string
 	// SampleRate transfers a second are really executed and measured. Each stands for Rate / SampleRate.
 	SampleRate float64
+	// FaultyCount firms follow Strategy, one of ListStrategies, from offset 0.
+	FaultyCount int
+	Strategy    string
 	// CostFactor multiplies all processor time.
 	CostFactor float64
 	// A zero ProtocolVersion or PipelineDepth selects that of a new chain.
@@ -91,6 +94,9 @@ func newLatencyRun(options LatencyOptions) (*latencyRun, error) {
 	if !(options.SampleRate > 0 && options.SampleRate <= options.Scenario.Rate && options.CostFactor > 0) {
 		return nil, errors.New("the sample rate must be above 0 and at most the rate, and the CPU factor above 0")
 	}
+	if options.FaultyCount < 0 || 3*options.FaultyCount >= options.ValidatorCount {
+		return nil, fmt.Errorf("faulty firm count %d must be below a third of the validators", options.FaultyCount)
+	}
 	network := workload.Network{Topology: options.Topology}
 	for firm := range options.ValidatorCount {
 		network.Firms = append(network.Firms, getFirmName(firm))
@@ -110,7 +116,10 @@ func newLatencyRun(options LatencyOptions) (*latencyRun, error) {
 		isDialing: map[[2]*process]bool{}, dialingUntil: map[dialGateKey]time.Duration{},
 	}
 	run.transport, run.onCommit = run.mesh, run.handleCommit
-	return run, nil
+	if options.FaultyCount > 0 {
+		run.coalition, err = newCoalition(run.cluster, options.Strategy, w.RowCountByFirm)
+	}
+	return run, err
 }
 
 func (o LatencyOptions) loadWorkload(network workload.Network) (*workload.Workload, error) {
@@ -144,6 +153,9 @@ func (o LatencyOptions) buildConfig(w *workload.Workload) config {
 	if o.Scenario.Name == workload.ScenarioLateProposal {
 		c.parameters.MinBlockIntervalMs, c.options.ProposeTimeout = 2000, 500*time.Millisecond
 	}
+	for _, firm := range chooseFaultyFirms(&c, o.FaultyCount) {
+		c.behaviors[firm] = followsStrategy
+	}
 	// Small segments and caches keep the memory of 120 validators low.
 	c.options.Store.SegmentBytes, c.options.Store.CacheBytes = 1<<20, 256<<10
 	for _, name := range o.Topology.FindShortestTour() {
@@ -163,14 +175,9 @@ func (r *latencyRun) countFrameBytes(frame []byte) int {
 func (r *latencyRun) startNetwork() {
 	r.startAll()
 	r.mesh.checkLinks()
-	isSigning := func(m *machine) bool { return m.isReady() && m.process.replica.GetStatus().Signing }
-	if !r.runUntil(startupTimeout, func() bool { return len(r.selectMachines(isSigning)) == len(r.machines) }) {
-		r.reportViolation(
-			promiseLiveness,
-			"not all validators sign %v after the start%s",
-			startupTimeout,
-			r.describeMachines(),
-		)
+	isStarting := func(m *machine) bool { return !m.isReady() || !m.process.replica.GetStatus().Signing }
+	if !r.runUntil(startupTimeout, func() bool { return !slices.ContainsFunc(r.machines, isStarting) }) {
+		r.reportViolation(promiseLiveness, "not all validators sign after %v%s", startupTimeout, r.describeMachines())
 	}
 	layout := devnet.Layout{Genesis: r.genesis, Topology: r.options.Topology}
 	for _, m := range r.machines {
@@ -196,6 +203,9 @@ func (r *latencyRun) submitTransfer(operation chain.Operation, row int) {
 
 func (r *latencyRun) playWorkload() {
 	clear(r.cluster.coverage)
+	if r.coalition != nil {
+		r.coalition.startAttack()
+	}
 	for _, fault := range r.workload.Faults {
 		r.scheduleAfter(time.Duration(fault.OffsetMs)*time.Millisecond, func() { r.applyFault(fault) })
 	}
@@ -207,7 +217,9 @@ func (r *latencyRun) playWorkload() {
 			firm: firm, offset: r.now - r.startedAt, latency: Pending,
 			isCovered: r.coverage.IsCovered(transfer.GetFirm(), transfer.OffsetMs),
 		})
-		r.pendingCount++
+		if r.machines[firm].isHonest() {
+			r.pendingCount++
+		}
 		r.submitTransfer(transfer.BuildOperation(startTime.Add(r.startedAt).UnixMilli()), len(r.rows)-1)
 		return r.violation
 	})
@@ -286,6 +298,8 @@ func (r *latencyRun) handleCommit(p *process, block *chain.CommittedBlock) {
 func (r *latencyRun) recordReceipt(row int, receipt *chain.Receipt) {
 	if row != noRow && receipt.Result.Outcome != chain.OutcomeRefused {
 		r.rows[row].latency = r.now - r.startedAt - r.rows[row].offset
-		r.pendingCount--
+		if r.machines[r.rows[row].firm].isHonest() {
+			r.pendingCount--
+		}
 	}
 }

@@ -161,8 +161,10 @@ func (p *process) Send(peer string, isBulk bool, frame []byte) {
 		return
 	}
 	p.checkOutgoingFrame(frame)
-	if !p.isHonest() {
-		frame = p.corruptFrame(p.connections[firm].remote.machine, frame)
+	if to := p.connections[firm].remote.machine; p.behavior == followsStrategy {
+		frame = p.cluster.coalition.changeOutgoing(p, to, frame)
+	} else if !p.isHonest() {
+		frame = p.corruptFrame(to, frame)
 	}
 	p.transmit(firm, isBulk, frame)
 }
@@ -217,7 +219,9 @@ func (c *cluster) transmitFrame(p *process, local *connection, lane int, frame [
 }
 
 func (p *process) receiveFrame(from *machine, frame []byte) {
-	if !p.isHonest() {
+	if p.behavior == followsStrategy {
+		frame = p.cluster.coalition.changeIncoming(p, from, frame)
+	} else if !p.isHonest() {
 		frame = p.inspectFrame(frame)
 	}
 	p.cluster.traceFrame(from, p.machine, frame)

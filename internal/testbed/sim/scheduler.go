@@ -69,3 +69,5 @@ func (s *scheduler) drawSkewedDuration(high time.Duration) time.Duration {
 func drawElement[T any](random *rand.Rand, elements ...T) T {
 	return elements[random.IntN(len(elements))]
 }
+
+func newRandom(seed, stream uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, stream)) }

@@ -116,7 +116,7 @@ func (c *sdkClient) CloseSession(id submission.SessionID) { delete(c.sessions, i
 func (c *sdkClient) SignBatch(deadlineMs int64, operations []chain.Operation) (*chain.Batch, error) {
 	batch, err := chain.SignBatch(c.run.chainID, getFirmName(c.firm), getPaymentKey(c.firm), deadlineMs, operations)
 	if err == nil {
-		c.run.adversary.recordBatch(batch)
+		c.run.recordBatch(batch)
 	}
 	return batch, err
 }

@@ -1,0 +1,213 @@
+package sim
+
+import (
+	"encoding/binary"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/consensus"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+// strategies are described in docs/simulator.md. A latency run has one epoch, in which a firm's index is its number.
+var strategies = map[string]*strategy{
+	"steer": {
+		actPeriodically: accuseHonestFirms, interval: 200 * time.Millisecond,
+		isCensored: func(*coalition, *chain.Batch) bool { return true },
+	},
+	"censor":       {isCensored: func(c *coalition, batch *chain.Batch) bool { return batch.Signer == c.victim }},
+	"late":         {changeProposal: delayProposal},
+	"race":         {changeProposal: raceWithSubstitute},
+	"equivocate":   {changeProposal: proposeTwoBlocks},
+	"withhold":     {changeProposal: proposeUnusableBlock},
+	"drop":         {isSent: isOwnMessage},
+	"hide-batches": {actPeriodically: sendBatchToNextProposer, interval: 80 * time.Millisecond},
+	"tamper":       {onProposal: forwardAlteredProposal},
+	"forge":        {actPeriodically: relayForgeries, interval: time.Second},
+	"flood":        {actPeriodically: submitUntilRefused, interval: 20 * time.Millisecond},
+}
+
+func (c *coalition) getSchedule(height uint64) consensus.Schedule {
+	return consensus.NewSchedule(height, c.history.getEpoch(height), nil)
+}
+
+// accuseHonestFirms asks to skip the honest candidates before each member, denies the honest firms' votes, reports
+// them silent, and lies about round trips.
+func accuseHonestFirms(c *coalition, p *process) {
+	const heightsPerCall, maxRank = 4, 4
+	tip, depth := p.getHeight(), uint64(c.config.pipelineDepth)
+	for height := tip + depth; height < tip+depth+heightsPerCall; height++ {
+		schedule := c.getSchedule(height)
+		for rank := 1; rank <= min(maxRank, schedule.GetMaxRank(0)); rank++ {
+			key, index := p.findConsensusKey(height)
+			request := &wire.Skip{Height: height, Rank: rank}
+			request.Signers.Set(index)
+			request.Signatures = []chain.Signature{key.Sign(request.BuildMessage(c.chainID))}
+			if !c.machines[schedule.GetCandidate(0, rank-1)].isHonest() {
+				break
+			}
+			p.injectMessages(schedule.GetCandidate(0, rank), request)
+		}
+	}
+	hint := new(wire.Suspicion)
+	for _, m := range c.machines {
+		if m.isHonest() {
+			hint.Validators.Set(m.firm)
+		}
+	}
+	probe := &wire.Probe{RoundTrips: slices.Repeat([]time.Duration{time.Millisecond}, len(c.config.oneWayDelays))}
+	for range 1 + len(c.machines)/5 {
+		p.injectMessages(c.random.IntN(len(c.machines)), hint, probe)
+	}
+}
+
+func delayProposal(_ *coalition, _ *process, _ *machine, own *wire.Proposal) (*wire.Proposal, time.Duration) {
+	return own, 650 * time.Millisecond
+}
+
+// raceWithSubstitute sends a proposal at about the time of the substitute's, so that the prevotes split.
+func raceWithSubstitute(_ *coalition, p *process, _ *machine, own *wire.Proposal) (*wire.Proposal, time.Duration) {
+	const minDelayMs, delayRangeMs = 150, 350
+	return own, time.Duration(minDelayMs+p.drawStableIndex(delayRangeMs, own.Vote.Height)) * time.Millisecond
+}
+
+// alterProposal returns own with a changed copy of its header and short IDs, signed again.
+func (p *process) alterProposal(own *wire.Proposal, change func(*wire.CompactBlock)) *wire.Proposal {
+	if own.Quorum != nil {
+		return own
+	}
+	altered, compact, header := *own, *own.CompactBlock, *own.CompactBlock.Header
+	compact.Header, compact.ShortIDs = &header, slices.Clone(compact.ShortIDs)
+	change(&compact)
+	altered.CompactBlock, altered.Vote.BlockHash = &compact, header.ComputeHash()
+	return p.signProposal(altered)
+}
+
+// proposeTwoBlocks gives half of the sites another valid block.
+func proposeTwoBlocks(_ *coalition, p *process, to *machine, own *wire.Proposal) (*wire.Proposal, time.Duration) {
+	if to.site%2 == 0 {
+		return own, 0
+	}
+	return p.alterProposal(own, func(compact *wire.CompactBlock) { compact.Header.Absent = chain.Bitmap{1} }), 0
+}
+
+// proposeUnusableBlock names a batch that nobody has, or claims a wrong state.
+func proposeUnusableBlock(_ *coalition, p *process, _ *machine, own *wire.Proposal) (*wire.Proposal, time.Duration) {
+	return p.alterProposal(own, func(compact *wire.CompactBlock) {
+		if p.drawStableIndex(4, own.Vote.Height) == 0 {
+			compact.Header.StateHash[0]++
+		} else {
+			compact.Header.DataHash[0]++
+			compact.ShortIDs = append(compact.ShortIDs, 1)
+		}
+	}), 0
+}
+
+// isOwnMessage drops the votes, proposals and batches that the member should pass on or serve.
+func isOwnMessage(p *process, message wire.Message) bool {
+	switch content := getContent(message).(type) {
+	case *wire.Votes:
+		return len(content.Signatures) == 1 && content.Signers.Has(p.firm)
+	case *wire.Proposal:
+		return content.Vote.Validator == p.firm
+	case *wire.Batches:
+		_, isRelayed := message.(*wire.Relayed)
+		batch, err := chain.DecodeBatch(content.Encoded[0])
+		return err == nil && isRelayed && len(content.Encoded) == 1 && batch.Signer == p.name
+	case *wire.Voters, *wire.Manifest, *wire.SyncResponse:
+		return false
+	}
+	return true
+}
+
+// buildOwnBatch returns transfers of the member that the ledger rejects.
+func (c *coalition) buildOwnBatch(p *process, operationCount, memoBytes int) *chain.Batch {
+	operations := make([]chain.Operation, operationCount)
+	for index := range operations {
+		transfer := c.buildOperation(chain.KindTransfer)
+		transfer.Debit, transfer.Credit, transfer.Memo = p.name+"/none", p.name+"/none", strings.Repeat("m", memoBytes)
+		transfer.Currency, transfer.Amount = currencies[0], 1
+		operations[index] = transfer
+	}
+	return c.signBatch(p.firm, operations...)
+}
+
+// sendBatchToNextProposer makes honest proposers name a batch that nobody else has.
+func sendBatchToNextProposer(c *coalition, p *process) {
+	height := c.history.getHeight() + uint64(c.config.pipelineDepth) + 1
+	batch := c.buildOwnBatch(p, 1, 0)
+	p.injectMessages(c.getSchedule(height).GetProposer(0), &wire.Batches{Encoded: [][]byte{batch.Encoded}})
+}
+
+// buildRequest returns the request that the receiver pass content on in its site and, if that is not the member's,
+// to every other site.
+func (c *coalition) buildRequest(p *process, receiver *machine, content wire.Message) *wire.Relayed {
+	if receiver.site == p.site {
+		return &wire.Relayed{Hop: wire.HopDistribute, Sequence: c.random.Uint32(), Content: content}
+	}
+	epoch := c.history.epochs[0]
+	origin, transit := epoch.GetSiteIndex(p.firm), epoch.GetSiteIndex(receiver.firm)
+	route := slices.Repeat([]byte{byte(transit)}, len(epoch.Sites))
+	route[origin], route[transit] = wire.NoSite, byte(origin)
+	return &wire.Relayed{Hop: wire.HopCross, OriginSite: uint8(origin), Route: route, Content: content}
+}
+
+// forwardAlteredProposal adds unknown short IDs to a proposal of the member's site, and sends it to the other sites
+// ahead of their relays.
+func forwardAlteredProposal(c *coalition, p *process, proposal *wire.Proposal) {
+	const unknownIDCount = 1500
+	if c.machines[proposal.Vote.Validator].site != p.site {
+		return
+	}
+	altered, compact := *proposal, *proposal.CompactBlock
+	altered.CompactBlock, compact.ShortIDs = &compact, slices.Clone(compact.ShortIDs)
+	for id := range chain.ShortID(unknownIDCount) {
+		compact.ShortIDs = append(compact.ShortIDs, id)
+	}
+	// The members of a site share the receivers, or their copies would fill the links.
+	members := c.selectMachines(func(m *machine) bool { return !m.isHonest() && m.site == p.site })
+	for index, m := range c.listHonestMembers() {
+		if m.site != p.site && members[index%len(members)] == p.machine {
+			p.injectMessages(m.firm, c.buildRequest(p, m, &altered))
+		}
+	}
+}
+
+// relayForgeries asks honest validators to pass on batches and quorums with invalid signatures.
+func relayForgeries(c *coalition, p *process) {
+	const batchCount, quorumCount = 24, 4
+	template, honest := c.buildOwnBatch(p, 1, 0), c.listHonestMembers()
+	for range 1 + len(honest)/len(c.strategiesByFirm) {
+		receiver, bundle := drawElement(c.random, honest...), new(wire.Batches)
+		for range batchCount {
+			c.forgeryCount++
+			encoded := slices.Clone(template.Encoded)
+			binary.BigEndian.PutUint64(encoded[len(encoded)-8:], c.forgeryCount)
+			bundle.Encoded = append(bundle.Encoded, encoded)
+		}
+		requests := []wire.Message{c.buildRequest(p, receiver, bundle)}
+		for offset := range uint64(quorumCount) {
+			height := c.history.getHeight() + uint64(c.config.pipelineDepth) + offset
+			forged := &chain.Certificate{Ballot: chain.Ballot{Step: chain.StepPrecommit, Height: height}}
+			binary.BigEndian.PutUint64(forged.BlockHash[:], c.forgeryCount)
+			for firm := range c.machines {
+				forged.Signers.Set(firm)
+				forged.Signatures = append(forged.Signatures, chain.Signature{})
+			}
+			requests = append(requests, c.buildRequest(p, receiver, &wire.Votes{Certificate: forged}))
+		}
+		p.injectMessages(receiver.firm, requests...)
+	}
+}
+
+// submitUntilRefused floods the member's own validator, as a client without any limit of the API.
+func submitUntilRefused(c *coalition, p *process) {
+	const maxBatchCount, operationCount, memoBytes = 16, 20, 450
+	for range maxBatchCount {
+		if p.machine.submit(c.buildOwnBatch(p, operationCount, memoBytes)) != nil {
+			return
+		}
+	}
+}
