@@ -123,7 +123,8 @@ func findConnectionAdvice(endpointURL string, err error) string {
 	hostPort, isPlaintext := strings.CutPrefix(endpointURL, "http://")
 	isClosedEarly := hasText("client conn could not be established")
 	switch {
-	case errors.Is(err, errNoHTTP2), hasText("HTTP/1.1 header", "no application protocol", "HTTP status 505"):
+	case errors.Is(err, errNoHTTP2),
+		hasText("HTTP/1.1 header", "http2: frame too large", "no application protocol", "HTTP status 505"):
 		return proxyAdvice
 	case isClosedEarly && !isPlaintext: // net/http discards a TLS alert that arrives before its first request.
 		return "closed after the tls handshake; the key may not be a current payment key of the signer, " +

@@ -117,4 +117,14 @@ func TestErrorsGiveAStepThatCanSucceed(t *testing.T) {
 	require.Contains(t, output, "accounts of firm-003 is frozen")
 	_, err = devnettest.RunCommand(t, "governance", "submit", changePath, "--profile", profile)
 	require.ErrorContains(t, err, "firm-003/EUR holds 1000000.00 EUR")
+
+	directory := t.TempDir()
+	descriptorPath, admissionPath := filepath.Join(directory, "descriptor.json"), filepath.Join(directory, "admit.json")
+	_, err = devnettest.RunCommand(t, "init", "firm", "large", "--home", directory, "--site", "local", "--stake", "2",
+		"--peer-address", "127.0.0.1:1", "--payment-key", filepath.Join(directory, "payment.key"))
+	require.NoError(t, err)
+	_, err = devnettest.RunCommand(t, "governance", "propose", "--genesis", genesisPath, "--output", admissionPath, "admit_firm", descriptorPath)
+	require.NoError(t, err)
+	_, err = devnettest.RunCommand(t, "governance", "check", admissionPath, "--admin", network.Members[0].AdminAddress)
+	require.ErrorContains(t, err, "of 6 stake, so the chain halts unless")
 }

@@ -130,6 +130,9 @@ func newGovernanceCheckCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := warnOfLostQuorum(command, address, snapshot, change); err != nil {
+			return err
+		}
 		if err := checkUpgradeReadiness(command, address, snapshot.State, change); err != nil {
 			return err
 		}

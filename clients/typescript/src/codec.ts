@@ -1,6 +1,6 @@
 // The primitive types, hashes and names of docs/formats.md.
 import { isUtf8 } from "node:buffer";
-import { createHash } from "node:crypto";
+import { hash } from "node:crypto";
 import { FormatError, requireFormat } from "./errors.js";
 
 export const FORMAT_VERSION = 1;
@@ -11,7 +11,7 @@ export function encodeUnsigned(byteCount: 1 | 2 | 4, value: number): Buffer {
     Number.isInteger(value) && value >= 0 && value < 256 ** byteCount,
     `${value} does not fit ${byteCount} unsigned bytes`,
   );
-  const bytes = Buffer.alloc(byteCount);
+  const bytes = Buffer.allocUnsafe(byteCount);
   bytes.writeUIntBE(value, 0, byteCount);
   return bytes;
 }
@@ -19,7 +19,7 @@ export function encodeUnsigned(byteCount: 1 | 2 | 4, value: number): Buffer {
 /** Encodes an i64, or a u64 below 2^63. */
 export function encodeInt64(value: bigint): Buffer {
   requireFormat(BigInt.asIntN(64, value) === value, `${value} does not fit a signed 64-bit integer`);
-  const bytes = Buffer.alloc(8);
+  const bytes = Buffer.allocUnsafe(8);
   bytes.writeBigInt64BE(value);
   return bytes;
 }
@@ -143,7 +143,7 @@ export function encodeTag(name: string, protocolVersion = 1): Buffer {
 }
 
 export function computeHash(...parts: Uint8Array[]): Buffer {
-  return parts.reduce((hash, part) => hash.update(part), createHash("sha256")).digest();
+  return hash("sha256", Buffer.concat(parts), "buffer");
 }
 
 function requireMatch(field: string, value: unknown, pattern: RegExp, expectation: string): string {

@@ -114,7 +114,7 @@ export class Connection {
       requireProof(byteCount <= MAX_RESPONSE_BYTES, `response exceeds ${MAX_RESPONSE_BYTES} bytes`);
       chunks.push(chunk);
     }
-    if (status === 0) throw new Error("the connection ended without a response");
+    if (status === 0) throw Object.assign(new Error("the connection ended without a response"), { code: "ECONNRESET" });
     return { status, text: Buffer.concat(chunks).toString() };
   }
 }

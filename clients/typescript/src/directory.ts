@@ -37,8 +37,7 @@ export class Directory implements EndpointSource {
   /** By firm. */
   readonly #published = new Map<string, PublishedEndpoint>();
   #ranked: Endpoint[];
-  #controller = new AbortController();
-  #fetchCount = 0;
+  readonly #fetches = new Set<AbortController>();
   #refreshCount = 0;
   #refreshedAtMs = -Infinity;
   #searchedAtMs = -Infinity;
@@ -52,7 +51,7 @@ export class Directory implements EndpointSource {
   }
 
   get isSearching(): boolean {
-    return this.#fetchCount > 0 && this.#published.size === 0;
+    return this.#fetches.size > 0 && this.#published.size === 0;
   }
 
   listEndpoints(): Endpoint[] {
@@ -88,8 +87,7 @@ export class Directory implements EndpointSource {
   }
 
   closeConnections(): void {
-    this.#controller.abort();
-    this.#controller = new AbortController();
+    for (const controller of this.#fetches) controller.abort();
     for (const endpoint of this.#ranked) endpoint.closeConnection();
   }
 
@@ -101,16 +99,13 @@ export class Directory implements EndpointSource {
   /** A failure is ignored: the next refresh repeats the fetch, and the caller reports the errors of its own attempts. */
   #startFetch(fetchRecords: (signal: AbortSignal) => Promise<void>): void {
     const controller = new AbortController();
-    const abortFetch = () => controller.abort();
-    const timer = setTimeout(abortFetch, FETCH_TIMEOUT_MS);
-    this.#controller.signal.addEventListener("abort", abortFetch, { signal: controller.signal });
-    this.#fetchCount++;
+    const timer = setTimeout(() => controller.abort(), FETCH_TIMEOUT_MS);
+    this.#fetches.add(controller);
     fetchRecords(controller.signal)
       .catch(() => {})
       .finally(() => {
-        this.#fetchCount--;
+        this.#fetches.delete(controller);
         clearTimeout(timer);
-        abortFetch();
         this.#rankEndpoints();
       });
   }

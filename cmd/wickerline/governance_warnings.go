@@ -1,9 +1,12 @@
 package main
 
 import (
+	"strings"
+
 	"github.com/spf13/cobra"
 
 	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/server/monitor"
 )
 
 const frozenBalancesWarning = `any money in the accounts of %[1]s is frozen until a firm of that name is admitted, ` +
@@ -35,6 +38,34 @@ func warnOfFrozenBalances(command *cobra.Command, session *clientSession, change
 			command.PrintErrf("warning: this change freezes the money in %d accounts until a firm named %s is admitted\n",
 				fundedCount, action.Name)
 		}
+	}
+	return nil
+}
+
+// warnOfLostQuorum names the validators that must start if change would leave those that vote now without a quorum.
+// No vote can undo a change that halts the chain.
+func warnOfLostQuorum(command *cobra.Command, address string, snapshot monitor.GovernanceSnapshot, change *governance.Change) error {
+	next, err := snapshot.State.PreviewActions(change.Actions, snapshot.Height+1)
+	if err != nil {
+		return nil //nolint:nilerr // The check reports why the change would be rejected.
+	}
+	report, err := monitor.FetchReport(command.Context(), address)
+	if err != nil {
+		return err
+	}
+	var votingStake, totalStake uint64
+	var absentNames []string
+	for _, firm := range next.Firms {
+		totalStake += firm.Stake
+		if validator := report.FindValidator(firm.Name); validator != nil && validator.Voting {
+			votingStake += firm.Stake
+		} else {
+			absentNames = append(absentNames, firm.Name)
+		}
+	}
+	if 3*votingStake <= 2*totalStake {
+		command.PrintErrf("warning: after this change the validators that vote now hold %d of %d stake, "+
+			"so the chain halts unless enough of these run: %s\n", votingStake, totalStake, strings.Join(absentNames, ", "))
 	}
 	return nil
 }
