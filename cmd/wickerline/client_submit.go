@@ -199,10 +199,9 @@ func (o *submitOptions) submitOperation(command *cobra.Command, session *clientS
 		return fmt.Errorf("nothing was sent: %w", err)
 	}
 	defer file.close()
-	lookupFlags := formatLookupFlags(key.ID, key.CreatedAtMs)
-	if o.createdAt == "" || o.id == "" && operation.Kind != client.KindCancel {
+	if (o.createdAt == "" || o.id == "" && operation.Kind != client.KindCancel) && operation.Kind != client.KindGovern {
 		// After a crash, this line is the only record of the generated values.
-		command.PrintErrln("sending with", lookupFlags)
+		command.PrintErrln("sending with", formatLookupFlags(key.ID, key.CreatedAtMs))
 	}
 	var receipt *client.Receipt
 	if operation.Kind == client.KindCancel {

@@ -81,7 +81,16 @@ func TestAClosedOutputLosesNoReceipt(t *testing.T) {
 
 func TestARepeatIsMarked(t *testing.T) {
 	t.Parallel()
-	profile := devnettest.Start(t, devnet.Options{}).Members[0].GetProfilePath()
+	network := devnettest.Start(t, devnet.Options{})
+	member, changePath := network.Members[0], filepath.Join(t.TempDir(), "change.json")
+	profile, homeDirectory := member.GetProfilePath(), filepath.Dir(member.GetProfilePath())
+	for _, arguments := range [][]string{
+		{"propose", "--genesis", homeDirectory + "/../genesis.json", "--output", changePath, "--author", member.Name, "set_address", member.Name, member.PeerAddress},
+		{"sign", changePath, "--key", member.GetPaymentKeyPath(), "--key", homeDirectory + "/keys/consensus.key"},
+	} {
+		_, err := devnettest.RunCommand(t, append([]string{"governance"}, arguments...)...)
+		require.NoError(t, err)
+	}
 	createdAt := time.Now().UTC().Format(time.RFC3339)
 	for _, row := range []struct {
 		commandLine, outcome string
@@ -90,6 +99,7 @@ func TestARepeatIsMarked(t *testing.T) {
 		{"transfer firm-000/EUR firm-001/EUR 1 EUR --id rent", "settled", 0},
 		{"transfer firm-000/EUR firm-001/EUR 1 EUR --id wages --created-at " + createdAt, "settled", 0},
 		{"transfer firm-000/EUR firm-001/EUR 9999999 EUR --id large", "rejected", exitNotSettled},
+		{"governance submit " + changePath, "settled", 0},
 		{"cancel unused --created-at " + createdAt, "cancelled", 0},
 		{"cancel future --created-at " + time.Now().AddDate(0, 0, 1).Format(time.RFC3339), "cancelled", 0},
 	} {

@@ -2,6 +2,8 @@ package main
 
 import (
 	"cmp"
+	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -152,6 +154,7 @@ func newGovernanceSubmitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "submit CHANGE_FILE...", Short: "Merge the signed copies of a change and submit it", Args: cobra.MinimumNArgs(1),
 		Long: "Merge the signed copies of a change and submit it. Any member may submit, and a change applies at most once.\n" +
+			"After an unknown outcome, run the same command again.\n" +
 			"If it is rejected, \"wickerline governance check\" names the cause.",
 	}
 	command.Flags().StringVar(&options.receiptPath, "receipt", "", "save the receipt to `FILE`")
@@ -165,8 +168,22 @@ func newGovernanceSubmitCommand() *cobra.Command {
 		}
 		operation := client.NewOperation(client.KindGovern)
 		operation.Payload = change.EncodePayload()
+		operation.ID = session.selectChangeID(command.Context(), operation.Payload)
 		return options.submitOperation(command, session, operation)
 	})
+}
+
+// selectChangeID derives the operation's ID from payload, so that a command that is run again after an unknown outcome
+// reports the first outcome. Only a rejected change, which may be valid by now, gets the next ID.
+func (s *clientSession) selectChangeID(ctx context.Context, payload string) string {
+	digest := sha256.Sum256([]byte(payload))
+	for attemptNumber := 1; ; attemptNumber++ {
+		id := fmt.Sprintf("change-%x-%d", digest[:10], attemptNumber)
+		receipt, err := s.GetOperationStatus(ctx, client.LookupKey{Signer: s.profile.Signer, ID: id})
+		if err != nil || receipt.Result.Outcome == client.OutcomeSettled {
+			return id
+		}
+	}
 }
 
 func saveChange(w io.Writer, path string, change *governance.Change) error {
