@@ -17,6 +17,9 @@ import (
 // tracedCall matches a sync with the path of its file, or a rename with its target.
 var tracedCall = regexp.MustCompile(`sync\(\d+<([^>]*)>|rename\w*\([^"]*"[^"]*"[^"]*"([^"]*)"`)
 
+// temporarySuffix matches the end of a temporary file's name, which differs between processes.
+var temporarySuffix = regexp.MustCompile(`\.\d+\.tmp`)
+
 // traceFileCalls runs the program in directory, and returns its syncs and renames with relative paths.
 func traceFileCalls(t *testing.T, directory string, arguments ...string) string {
 	tracePath := filepath.Join(t.TempDir(), "trace")
@@ -38,7 +41,7 @@ func traceFileCalls(t *testing.T, directory string, arguments ...string) string 
 			calls.WriteString("rename " + filepath.Clean(match[2]) + ";")
 		}
 	}
-	return calls.String()
+	return temporarySuffix.ReplaceAllString(calls.String(), ".tmp")
 }
 
 func TestInitSyncsTheHomeItsParentsAndTheDescriptor(t *testing.T) {
