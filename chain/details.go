@@ -172,7 +172,8 @@ func (o *Operation) AppendPlaintext(buffer []byte) ([]byte, error) {
 	details := Details{Memo: o.Memo}
 	if o.Details != nil {
 		if o.Memo != "" && o.Details.Memo != "" && o.Memo != o.Details.Memo {
-			return nil, fmt.Errorf("operation has the memo %.32q and its details have the memo %.32q", o.Memo, o.Details.Memo)
+			return nil, fmt.Errorf("operation has the memo %.32q and its details have the memo %.32q", o.Memo,
+				o.Details.Memo)
 		}
 		details.Elements = o.Details.Elements
 		if o.Memo == "" {

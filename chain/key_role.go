@@ -28,7 +28,8 @@ func (k KeyRole) IsRestricted() bool { return k.IsReadOnly || len(k.Limits) > 0 
 
 // FindLimit returns the limit of currency, and whether the role permits that currency.
 func (k KeyRole) FindLimit(currency string) (limit KeyLimit, isPermitted bool) {
-	if index := slices.IndexFunc(k.Limits, func(limit KeyLimit) bool { return limit.Currency == currency }); index >= 0 {
+	index := slices.IndexFunc(k.Limits, func(limit KeyLimit) bool { return limit.Currency == currency })
+	if index >= 0 {
 		return k.Limits[index], true
 	}
 	return KeyLimit{}, !k.IsRestricted()
@@ -40,7 +41,8 @@ const MaxKeyLimits = 32
 // Validate checks the form of the role.
 func (k KeyRole) Validate() error {
 	if k.IsReadOnly && len(k.Limits) > 0 || len(k.Limits) > MaxKeyLimits {
-		return fmt.Errorf("role has %d limits; expected at most %d, and none with read_only", len(k.Limits), MaxKeyLimits)
+		return fmt.Errorf("role has %d limits; expected at most %d, and none with read_only", len(k.Limits),
+			MaxKeyLimits)
 	}
 	seenCurrencies := map[string]bool{}
 	for _, limit := range k.Limits {

@@ -129,7 +129,8 @@ func (o *Operation) validateLegs() error {
 			return fmt.Errorf("id %q occurs twice in the group", leg.ID)
 		}
 		if leg.CreatedAtMs > o.CreatedAtMs {
-			return fmt.Errorf("leg %q was created at %d ms, after the group at %d ms", leg.ID, leg.CreatedAtMs, o.CreatedAtMs)
+			return fmt.Errorf("leg %q was created at %d ms, after the group at %d ms", leg.ID, leg.CreatedAtMs,
+				o.CreatedAtMs)
 		}
 		seenIDs[scopedID] = true
 	}

@@ -82,7 +82,8 @@ func buildSampleDetails() *chain.Details {
 func addApproval(t *testing.T, operation chain.Operation, signer, approver string) chain.Operation {
 	key := getPaymentKey(approver)
 	signature := key.Sign(chain.BuildApprovalMessage(chainID, operation.ComputeDigest(signer), approver))
-	require.NoError(t, operation.AddApproval(chain.Approval{Approver: approver, Key: key.GetPublicKey(), Signature: signature}))
+	require.NoError(t,
+		operation.AddApproval(chain.Approval{Approver: approver, Key: key.GetPublicKey(), Signature: signature}))
 	return operation
 }
 
@@ -93,28 +94,35 @@ func generatePaymentOperations(t *testing.T) (vectors []paymentOperationVector) 
 		plaintext := mustGet(o.AppendPlaintext(nil))
 		if details != nil {
 			peer := map[string]string{"FIRM-0": "FIRM-1", "FIRM-1": "FIRM-0"}[signer]
-			require.NoError(t, buildKeyring(signer).Encrypt(signer, &o, getEncryptionKey(signer), getEncryptionKey(peer)))
+			require.NoError(t,
+				buildKeyring(signer).Encrypt(signer, &o, getEncryptionKey(signer), getEncryptionKey(peer)))
 		}
 		vectors = append(vectors, paymentOperationVector{
 			operationVector{
-				o.Kind.String(), o.ID, o.CreatedAtMs, o.Debit, o.Credit, o.Currency, o.Amount, o.Memo, hexBytes(o.Payload),
-				o.ComputeDigest(signer),
+				o.Kind.String(), o.ID, o.CreatedAtMs, o.Debit, o.Credit, o.Currency, o.Amount, o.Memo,
+				hexBytes(o.Payload), o.ComputeDigest(signer),
 			},
-			signer, o.ExpiresAtMs, details, plaintext, hexBytes(o.EncryptedDetails), hexBytes(o.Approvals), codec.Encode(&o),
+			signer, o.ExpiresAtMs, details, plaintext, hexBytes(o.EncryptedDetails), hexBytes(o.Approvals),
+			codec.Encode(&o),
 		})
 		return o
 	}
-	euroLeg := add("FIRM-0", buildPayment("pay-1", "FIRM-0/main", "FIRM-1/main", "EUR"), &chain.Details{Memo: "invoice 17"})
+	euroLeg := add("FIRM-0", buildPayment("pay-1", "FIRM-0/main", "FIRM-1/main", "EUR"),
+		&chain.Details{Memo: "invoice 17"})
 	yenLeg := add("FIRM-1", buildPayment("pay-2", "FIRM-1/yen", "FIRM-0/yen", "JPY"), buildSampleDetails())
 	hold := add("FIRM-0", buildHold(), buildSampleDetails())
 	add("FIRM-1", mustGet(chain.BuildAccept("accept-1", paymentTimeMs+1, hold)), nil)
 	add("FIRM-1", mustGet(chain.BuildReject("reject-1", paymentTimeMs+1, hold)), &chain.Details{Memo: "AC04"})
-	add("FIRM-1", mustGet(chain.BuildReturn("return-1", paymentTimeMs+2, euroLeg, 250)), &chain.Details{Memo: "overpaid"})
-	group := mustGet(chain.BuildGroup("trade-1", paymentTimeMs, paymentTimeMs+60_000, []chain.Operation{euroLeg, yenLeg}))
+	add("FIRM-1", mustGet(chain.BuildReturn("return-1", paymentTimeMs+2, euroLeg, 250)),
+		&chain.Details{Memo: "overpaid"})
+	group := mustGet(
+		chain.BuildGroup("trade-1", paymentTimeMs, paymentTimeMs+60_000, []chain.Operation{euroLeg, yenLeg}),
+	)
 	add("FIRM-0", group, nil)
 	add("FIRM-0", addApproval(t, group, "FIRM-0", "FIRM-1"), nil)
 	for _, kind := range []chain.Kind{chain.KindRequireHolds, chain.KindAllowTransfers} {
-		add("FIRM-1", chain.Operation{Kind: kind, ID: kind.String(), CreatedAtMs: paymentTimeMs, Credit: "FIRM-1/main"}, nil)
+		add("FIRM-1", chain.Operation{Kind: kind, ID: kind.String(), CreatedAtMs: paymentTimeMs, Credit: "FIRM-1/main"},
+			nil)
 	}
 	return vectors
 }
@@ -137,7 +145,8 @@ func generateInvalidPayments(t *testing.T) (vectors []encodingVector) {
 	transfer, hold := buildPayment("pay-1", "FIRM-0/main", "FIRM-1/main", "EUR"), buildHold()
 	approved := addApproval(t, transfer, "FIRM-0", "FIRM-0")
 	addBytes("operation", "encryption flag without details", slices.Concat([]byte{0x81}, codec.Encode(&transfer)[1:]))
-	addBytes("operation", "approval flag without approvals", slices.Concat([]byte{0x41}, codec.Encode(&transfer)[1:], []byte{0, 0}))
+	addBytes("operation", "approval flag without approvals",
+		slices.Concat([]byte{0x41}, codec.Encode(&transfer)[1:], []byte{0, 0}))
 	add("encryption flag on an accept", chain.Operation{
 		Kind: chain.KindAccept, ID: "a", CreatedAtMs: 1, Payload: string(codec.Encode(&hold)), EncryptedDetails: "x",
 	})
@@ -169,7 +178,11 @@ func generateInvalidPayments(t *testing.T) (vectors []encodingVector) {
 }
 
 func TestEncodersReproducePaymentVectors(t *testing.T) {
-	vectors := paymentVectorFile{ChainID: chainID, Operations: generatePaymentOperations(t), Encodings: generateInvalidPayments(t)}
+	vectors := paymentVectorFile{
+		ChainID:    chainID,
+		Operations: generatePaymentOperations(t),
+		Encodings:  generateInvalidPayments(t),
+	}
 	for _, firm := range []string{"FIRM-0", "FIRM-1"} {
 		key := getPaymentKey(firm)
 		seed, encryptionKey := key.GetSeed(), getEncryptionKey(firm)
@@ -185,7 +198,9 @@ func TestEncodersReproducePaymentVectors(t *testing.T) {
 func TestPaymentVectorsDecodeAndDecrypt(t *testing.T) {
 	for _, vector := range generatePaymentOperations(t) {
 		operation := mustGet(codec.Decode(vector.Encoded, chain.ReadOperation))
-		batch := mustGet(chain.SignBatch(chainID, vector.Signer, getPaymentKey(vector.Signer), 1, []chain.Operation{operation}))
+		batch := mustGet(
+			chain.SignBatch(chainID, vector.Signer, getPaymentKey(vector.Signer), 1, []chain.Operation{operation}),
+		)
 		require.Equal(t, vector.Digest, batch.OperationDigests[0])
 		require.Equal(t, operation, batch.Operations[0])
 		require.True(t, batch.RequiresProtocolV2)

@@ -35,7 +35,8 @@ func (c *Client) resolveConflict(conflict *Receipt) (*Receipt, error) {
 	case errors.Is(err, ErrPruned):
 		return conflict, nil
 	case err != nil:
-		return nil, c.newPendingError(&conflict.Operation, fmt.Errorf("read the operation that consumed the ID: %w", err))
+		return nil, c.newPendingError(&conflict.Operation,
+			fmt.Errorf("read the operation that consumed the ID: %w", err))
 	}
 	operation, _ := original.FindOperation(conflict.Signer, conflict.Operation.ID)
 	if c.IsSameOperation(conflict.Signer, operation, conflict.Operation) {

@@ -181,11 +181,13 @@ func (c *Client) validateOperation(operation *Operation) error {
 		return err
 	}
 	if operation.Approvals != "" && (operation.Memo != "" || operation.Details != nil) {
-		return fmt.Errorf("operation %q was approved with a plaintext memo; call EncryptDetails before Approve", operation.ID)
+		return fmt.Errorf("operation %q was approved with a plaintext memo; call EncryptDetails before Approve",
+			operation.ID)
 	}
 	for _, leg := range operation.ListLegs() {
 		if leg.Memo != "" {
-			return fmt.Errorf("leg %q has a plaintext memo; its payer %s must pass it to EncryptDetails", leg.ID, leg.GetPayer())
+			return fmt.Errorf("leg %q has a plaintext memo; its payer %s must pass it to EncryptDetails", leg.ID,
+				leg.GetPayer())
 		}
 	}
 	return nil

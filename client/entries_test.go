@@ -24,7 +24,9 @@ func TestCursorsParseAndOrder(t *testing.T) {
 		}
 		earlier = append(earlier, cursor)
 	}
-	for _, text := range []string{"", "-1", "9-", "9-2", "9-2-", "9-x-debit", "9-2-both", "9-2.0-debit", "18446744073709551615"} {
+	for _, text := range []string{
+		"", "-1", "9-", "9-2", "9-2-", "9-x-debit", "9-2-both", "9-2.0-debit", "18446744073709551615",
+	} {
 		_, err := client.ParseCursor(text)
 		require.ErrorContains(t, err, "must be HEIGHT", text)
 	}
@@ -39,7 +41,8 @@ func TestEntriesOfPaymentOperations(t *testing.T) {
 	}
 	encrypt := func(signer string, operation chain.Operation, memo string) chain.Operation {
 		operation.Memo = memo
-		require.NoError(t, keyring.Encrypt(signer, &operation, keyring.ListPublicKeys()[0], keyring.ListPublicKeys()[0]))
+		require.NoError(t,
+			keyring.Encrypt(signer, &operation, keyring.ListPublicKeys()[0], keyring.ListPublicKeys()[0]))
 		return operation
 	}
 	buildTransfer := func(id, debit, credit string) chain.Operation {
@@ -50,13 +53,18 @@ func TestEntriesOfPaymentOperations(t *testing.T) {
 	hold := buildTransfer("h", "A/a", "B/b")
 	hold.Kind, hold.ExpiresAtMs = chain.KindHold, 77
 	hold = encrypt("A", hold, "invoice")
-	legs := []chain.Operation{buildTransfer("l1", "A/a", "C/c"), encrypt("C", buildTransfer("l2", "C/c", "B/b"), "trade")}
+	legs := []chain.Operation{
+		buildTransfer("l1", "A/a", "C/c"),
+		encrypt("C", buildTransfer("l2", "C/c", "B/b"), "trade"),
+	}
 	block := &chain.CommittedBlock{Block: &chain.Block{
 		Manifest: &chain.Manifest{Header: &chain.Header{Height: 3}},
 		Batches: []*chain.Batch{
 			{Signer: "A", Operations: []chain.Operation{hold, requireBuilt(chain.BuildGroup("g", 1, 2, legs))}},
 			{Signer: "B", Operations: []chain.Operation{
-				requireBuilt(chain.BuildAccept("a", 1, hold)), encrypt("B", requireBuilt(chain.BuildReject("r", 1, hold)), "closed"),
+				requireBuilt(
+					chain.BuildAccept("a", 1, hold),
+				), encrypt("B", requireBuilt(chain.BuildReject("r", 1, hold)), "closed"),
 				encrypt("B", requireBuilt(chain.BuildReturn("t", 1, hold, 4)), "refund"),
 			}},
 		},
@@ -67,9 +75,12 @@ func TestEntriesOfPaymentOperations(t *testing.T) {
 	entries := client.DecryptEntries(block, "B", keyring)
 	var lines []string
 	for _, e := range entries {
-		lines = append(lines, fmt.Sprintf("%s %s %s:%s %s amount=%d held=%d until=%d memo=%s original=%s:%s group=%s:%s",
-			e.Cursor, e.Kind, e.Signer, e.ID, e.Counterparty, e.Amount, e.HeldAmount, e.ExpiresAtMs, e.Memo, e.OriginalSigner,
-			e.OriginalID, e.GroupSigner, e.GroupID))
+		lines = append(
+			lines,
+			fmt.Sprintf("%s %s %s:%s %s amount=%d held=%d until=%d memo=%s original=%s:%s group=%s:%s", e.Cursor,
+				e.Kind, e.Signer, e.ID, e.Counterparty, e.Amount, e.HeldAmount, e.ExpiresAtMs, e.Memo, e.OriginalSigner,
+				e.OriginalID, e.GroupSigner, e.GroupID),
+		)
 	}
 	require.Equal(t, []string{
 		"3-0-credit hold A:h A/a amount=0 held=9 until=77 memo=invoice original=: group=:",

@@ -63,7 +63,9 @@ func BenchmarkHoldAndAccept(b *testing.B) {
 		c := devnettest.NewClient(b, network, index)
 		require.NoError(b, c.WaitUntilReady(ctx))
 		clients = append(clients, c)
-		payees.Go(func() { acceptHolds(ctx, b, c, member.Name, func(id string) { recordLatency(client.KindHold, id) }) })
+		payees.Go(
+			func() { acceptHolds(ctx, b, c, member.Name, func(id string) { recordLatency(client.KindHold, id) }) },
+		)
 	}
 	for b.Loop() {
 		payer := rand.IntN(firmCount)

@@ -56,10 +56,13 @@ func (c *Client) Approve(submitter string, operation Operation) (Operation, erro
 	if err := c.validateSignedForm(submitter, &operation); err != nil {
 		return Operation{}, err
 	}
-	message := chain.BuildApprovalMessage(c.config.Verifier.GetChainID(), operation.ComputeDigest(submitter), c.config.Signer)
+	message := chain.BuildApprovalMessage(c.config.Verifier.GetChainID(), operation.ComputeDigest(submitter),
+		c.config.Signer)
 	signature, err := c.key.signMessage(message)
 	if err == nil {
-		err = operation.AddApproval(chain.Approval{Approver: c.config.Signer, Key: c.key.publicKey, Signature: signature})
+		err = operation.AddApproval(
+			chain.Approval{Approver: c.config.Signer, Key: c.key.publicKey, Signature: signature},
+		)
 	}
 	return operation, err
 }
@@ -67,7 +70,10 @@ func (c *Client) Approve(submitter string, operation Operation) (Operation, erro
 // validateSignedForm refuses an operation that EncryptDetails would still change.
 func (c *Client) validateSignedForm(submitter string, operation *Operation) error {
 	if operation.Details != nil || operation.Memo != "" && !c.config.PublicMemos {
-		return fmt.Errorf("operation %q has a plaintext memo or details; call EncryptDetails first, or allow public memos", operation.ID)
+		return fmt.Errorf(
+			"operation %q has a plaintext memo or details; call EncryptDetails first, or allow public memos",
+			operation.ID,
+		)
 	}
 	return errors.Join(chain.ValidateName("submitter", submitter), c.validateOperation(operation))
 }
@@ -81,8 +87,10 @@ func (c *Client) GetPayment(ctx context.Context, payer, id string) (Operation, e
 	}
 	payment, _ := receipt.FindOperation(payer, id)
 	if receipt.Result.Outcome != OutcomeSettled || payment.Kind != KindTransfer && payment.Kind != KindHold {
-		return Operation{}, fmt.Errorf("operation %q of %s has kind %s and outcome %s; expected a settled transfer or hold",
-			id, payer, payment.Kind, receipt.Result.Outcome)
+		return Operation{}, fmt.Errorf(
+			"operation %q of %s has kind %s and outcome %s; expected a settled transfer or hold", id, payer,
+			payment.Kind, receipt.Result.Outcome,
+		)
 	}
 	return payment, nil
 }

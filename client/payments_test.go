@@ -61,9 +61,17 @@ func TestMemoReachesAMemberThatJoinedAfterTheKeysWereRead(t *testing.T) {
 	_, err = sendAndDecrypt()
 	require.ErrorIs(t, err, encryption.ErrUnreadable)
 
-	admission, err := ledgertest.BuildGovernance(network.ChainID, "admit", time.Now().UnixMilli(), 4, []*chain.PrivateKey{key}, governance.Action{
-		Kind: governance.SetIssuer, Name: "newcomer", Currencies: []string{"EUR"}, PaymentKeys: []chain.PublicKey{key.GetPublicKey()},
-	})
+	admission, err := ledgertest.BuildGovernance(
+		network.ChainID,
+		"admit",
+		time.Now().UnixMilli(),
+		4,
+		[]*chain.PrivateKey{key},
+		governance.Action{
+			Kind: governance.SetIssuer, Name: "newcomer", Currencies: []string{"EUR"},
+			PaymentKeys: []chain.PublicKey{key.GetPublicKey()},
+		},
+	)
 	require.NoError(t, err)
 	requireSettled(t, startSubmission(t, c, admission))
 	details, err := sendAndDecrypt()

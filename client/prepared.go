@@ -32,7 +32,12 @@ func (c *Client) ExportPrepared(prepared PreparedOperation) ([]byte, error) {
 	if err := c.validateSignedForm(prepared.Submitter, &prepared.Operation); err != nil {
 		return nil, err
 	}
-	file := preparedFile{preparedFileVersion, c.config.Verifier.GetChainID(), prepared.Submitter, codec.Encode(&prepared.Operation)}
+	file := preparedFile{
+		preparedFileVersion,
+		c.config.Verifier.GetChainID(),
+		prepared.Submitter,
+		codec.Encode(&prepared.Operation),
+	}
 	data, err := json.MarshalIndent(file, "", "  ")
 	return append(data, '\n'), err
 }
@@ -44,9 +49,11 @@ func (c *Client) ImportPrepared(data []byte) (PreparedOperation, error) {
 	case err != nil:
 		return PreparedOperation{}, err
 	case file.Version != preparedFileVersion:
-		return PreparedOperation{}, fmt.Errorf("version is %d; this release supports %d", file.Version, preparedFileVersion)
+		return PreparedOperation{}, fmt.Errorf("version is %d; this release supports %d", file.Version,
+			preparedFileVersion)
 	case file.ChainID != c.config.Verifier.GetChainID():
-		return PreparedOperation{}, fmt.Errorf("operation is for chain %s; expected %s", file.ChainID, c.config.Verifier.GetChainID())
+		return PreparedOperation{}, fmt.Errorf("operation is for chain %s; expected %s", file.ChainID,
+			c.config.Verifier.GetChainID())
 	}
 	operation, err := codec.Decode(file.Operation, chain.ReadOperation)
 	if err == nil {

@@ -189,7 +189,8 @@ func (k *Keyring) Decrypt(signer string, operation *chain.Operation) (*chain.Det
 	defer scratchPool.Put(buffers)
 	buffers.input = append(buffers.input[:0], operation.EncryptedDetails...)
 	buffers.input = appendAssociatedData(buffers.input, signer, *operation)
-	input, associatedData := buffers.input[:len(operation.EncryptedDetails)], buffers.input[len(operation.EncryptedDetails):]
+	input := buffers.input[:len(operation.EncryptedDetails)]
+	associatedData := buffers.input[len(input):]
 	for ownIndex, ownKey := range k.publicKeys {
 		var peerKey PublicKey
 		subtle.XORBytes(peerKey[:], ownKey[:], input[:keyBytes])

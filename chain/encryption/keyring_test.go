@@ -49,7 +49,8 @@ func TestOnlyPayerAndPayeeDecrypt(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "salary of Ada Lovelace", details.Memo)
 	}
-	for _, keyring := range []*encryption.Keyring{nil, buildKeyring(t, chain.Hash{}, 3), buildKeyring(t, chain.Hash{1}, 2)} {
+	thirdFirm, otherChain := buildKeyring(t, chain.Hash{}, 3), buildKeyring(t, chain.Hash{1}, 2)
+	for _, keyring := range []*encryption.Keyring{nil, thirdFirm, otherChain} {
 		_, err := keyring.Decrypt("A", &transfer)
 		require.ErrorIs(t, err, encryption.ErrUnreadable)
 	}

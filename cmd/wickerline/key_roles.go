@@ -20,7 +20,8 @@ type keyView struct {
 func newKeyListCommand() *cobra.Command {
 	options := new(clientOptions)
 	command := &cobra.Command{
-		Use: "list [NAME]", Short: "Show a member's payment keys with their roles, and its encryption key", Args: cobra.MaximumNArgs(1),
+		Use: "list [NAME]", Short: "Show a member's payment keys with their roles, and its encryption key",
+		Args: cobra.MaximumNArgs(1),
 	}
 	return options.attach(command, func(command *cobra.Command, session *clientSession, arguments []string) error {
 		name := append(arguments, session.profile.Signer)[0]
@@ -38,10 +39,15 @@ func newKeyListCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			views, fields = append(views, keyView{key, member.Roles[index]}), append(fields, "payment key", key.String()+" "+description)
+			views, fields = append(views, keyView{key, member.Roles[index]}), append(
+				fields,
+				"payment key",
+				key.String()+" "+description,
+			)
 		}
 		if options.isJSON {
-			return writeJSON(command.OutOrStdout(), map[string]any{"member": name, "encryption_key": member.EncryptionKey, "payment_keys": views})
+			return writeJSON(command.OutOrStdout(),
+				map[string]any{"member": name, "encryption_key": member.EncryptionKey, "payment_keys": views})
 		}
 		return writeFields(command.OutOrStdout(), fields...)
 	})

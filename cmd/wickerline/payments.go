@@ -21,7 +21,8 @@ func init() {
 // addExpiryFlag returns a function that gives the expiry of an operation with the creation time createdAtMs.
 func addExpiryFlag(command *cobra.Command, usage string) func(createdAtMs int64) (int64, error) {
 	const maxLifetime = chain.MaxExpiryMs * time.Millisecond
-	lifetime := command.Flags().Duration("expires-in", time.Hour, "time from the creation until "+usage+", at most 720h")
+	lifetime := command.Flags().Duration("expires-in", time.Hour,
+		"time from the creation until "+usage+", at most 720h")
 	return func(createdAtMs int64) (int64, error) {
 		if *lifetime < time.Millisecond || *lifetime > maxLifetime {
 			return 0, fmt.Errorf("--expires-in %s must be from 1ms to %s", *lifetime, maxLifetime)
@@ -55,18 +56,22 @@ type answerBuilder func(
 
 // newAnswerCommand completes a command whose first arguments name a payment to the session's firm.
 func newAnswerCommand(command *cobra.Command, kind client.Kind, build answerBuilder) *cobra.Command {
-	receiptPath := command.Flags().String("original", "", "receipt `FILE` of the payment, if the validators have pruned it")
+	receiptPath := command.Flags().String("original", "",
+		"receipt `FILE` of the payment, if the validators have pruned it")
 	return newOperationCommand(command, kind,
 		func(ctx context.Context, session *clientSession, answer *client.Operation, arguments []string) error {
 			original, err := session.findPayment(ctx, arguments[0], arguments[1], *receiptPath)
 			switch {
 			case err != nil:
 				// The cause is not wrapped: it concerns the original, and must not mark the answer as pending.
-				return fmt.Errorf("nothing was sent: cannot find payment %q of %s: %s", arguments[1], arguments[0], err.Error())
+				return fmt.Errorf("nothing was sent: cannot find payment %q of %s: %s", arguments[1], arguments[0],
+					err.Error())
 			case chain.GetAccountFirm(original.Credit) != session.profile.Signer:
-				return fmt.Errorf("%s %q is to %s; only that account's owner can %s it", original.Kind, original.ID, original.Credit, kind)
+				return fmt.Errorf("%s %q is to %s; only that account's owner can %s it", original.Kind, original.ID,
+					original.Credit, kind)
 			case kind != client.KindReturn && original.Kind != client.KindHold:
-				return fmt.Errorf("%q is a transfer, which has settled; to pay it back, use \"wickerline return\"", original.ID)
+				return fmt.Errorf("%q is a transfer, which has settled; to pay it back, use \"wickerline return\"",
+					original.ID)
 			}
 			*answer, err = build(ctx, session, *answer, original, arguments)
 			return err
@@ -96,16 +101,21 @@ func newAcceptCommand() *cobra.Command {
 	return newAnswerCommand(&cobra.Command{
 		Use: "accept PAYER HOLD_ID", Short: "Settle a hold in your firm's favour", Args: requireArguments(2),
 		Example: "  wickerline accept firm-000 invoice-17",
-	}, client.KindAccept, func(_ context.Context, _ *clientSession, base, hold client.Operation, _ []string) (client.Operation, error) {
+	}, client.KindAccept, func(
+		_ context.Context, _ *clientSession, base, hold client.Operation, _ []string,
+	) (client.Operation, error) {
 		return chain.BuildAccept(base.ID, base.CreatedAtMs, hold)
 	})
 }
 
 func newRejectCommand() *cobra.Command {
 	return newAnswerCommand(&cobra.Command{
-		Use: "reject PAYER HOLD_ID", Short: "Release a hold in your firm's favour to its payer", Args: requireArguments(2),
+		Use: "reject PAYER HOLD_ID", Short: "Release a hold in your firm's favour to its payer",
+		Args:    requireArguments(2),
 		Example: "  wickerline reject firm-000 invoice-17 --memo 'account closed'",
-	}, client.KindReject, func(_ context.Context, _ *clientSession, base, hold client.Operation, _ []string) (client.Operation, error) {
+	}, client.KindReject, func(
+		_ context.Context, _ *clientSession, base, hold client.Operation, _ []string,
+	) (client.Operation, error) {
 		return chain.BuildReject(base.ID, base.CreatedAtMs, hold)
 	})
 }
@@ -130,7 +140,8 @@ func newReturnCommand() *cobra.Command {
 func newGroupCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "group LEG_FILE...", Short: "Settle transfers that were saved with --prepare together, or not at all",
-		Example: "  wickerline group euro.json yen.json --expires-in 10m --prepare trade.json", Args: cobra.MinimumNArgs(1),
+		Example: "  wickerline group euro.json yen.json --expires-in 10m --prepare trade.json",
+		Args:    cobra.MinimumNArgs(1),
 	}
 	getExpiry := addExpiryFlag(command, "the group can no longer settle")
 	return newOperationCommand(command, client.KindGroup,

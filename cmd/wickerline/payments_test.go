@@ -40,9 +40,19 @@ func changeOwnKeys(t *testing.T, member *devnet.Member, newKeyPaths []string, ac
 	profile, err := client.ReadProfile(member.GetProfilePath())
 	require.NoError(t, err)
 	path := filepath.Join(t.TempDir(), "change.json")
-	propose := []string{"governance", "propose", "--genesis", profile.GenesisFile, "--author", member.Name, "--output", path}
+	propose := []string{
+		"governance",
+		"propose",
+		"--genesis",
+		profile.GenesisFile,
+		"--author",
+		member.Name,
+		"--output",
+		path,
+	}
 	requireCommand(t, append(propose, actions...)...)
-	for _, keyPath := range append(newKeyPaths, member.GetPaymentKeyPath(), filepath.Join(member.Directory, home.ConsensusKeyPath)) {
+	consensusKeyPath := filepath.Join(member.Directory, home.ConsensusKeyPath)
+	for _, keyPath := range append(newKeyPaths, member.GetPaymentKeyPath(), consensusKeyPath) {
 		requireCommand(t, "governance", "sign", path, "--key", keyPath)
 	}
 	requireOutcome(t, "settled", 0, member.GetProfilePath(), "governance", "submit", path)
@@ -70,7 +80,19 @@ func TestOnlyPayerAndPayeeReadDetailsAcrossKeyRotations(t *testing.T) {
 	payer, payee, third := network.Members[0], network.Members[1], network.Members[2]
 	const memo, name = "salary for January", "Ada Lovelace"
 	buildTransfer := func(id string) []string {
-		return []string{"transfer", "firm-000/EUR", "firm-001/EUR", "5", "EUR", "--id", id, "--memo", memo, "--detail", "Cdtr/Nm=" + name}
+		return []string{
+			"transfer",
+			"firm-000/EUR",
+			"firm-001/EUR",
+			"5",
+			"EUR",
+			"--id",
+			id,
+			"--memo",
+			memo,
+			"--detail",
+			"Cdtr/Nm=" + name,
+		}
 	}
 	first := requireOutcome(t, "settled", 0, payer.GetProfilePath(), buildTransfer("before-rotation")...)
 
@@ -88,14 +110,17 @@ func TestOnlyPayerAndPayeeReadDetailsAcrossKeyRotations(t *testing.T) {
 
 	retry := append(buildTransfer("before-rotation"), "--created-at", first["created_at"].(string))
 	for _, flags := range [][]string{payerFlags, payerFlags[:2]} {
-		require.Subset(t, runAsPayer("settled", 0, retry, flags), map[string]any{"repeat": true, "position": first["position"]})
+		require.Subset(t, runAsPayer("settled", 0, retry, flags),
+			map[string]any{"repeat": true, "position": first["position"]})
 	}
 	runAsPayer("conflict", exitNotSettled, retry, payerFlags, []string{"--detail", "Dbtr/Nm=Other"})
 	requireBalance(t, "1000010.00", payee.GetProfilePath(), "firm-001/EUR")
 
 	lookUp := func(reader *devnet.Member, id string, flags []string) string {
 		arguments := []string{"status", id, "--of", payer.Name, "--min-height", fmt.Sprint(second["proof_height"])}
-		output, err := json.Marshal(requireOutcome(t, "settled", 0, reader.GetProfilePath(), append(arguments, flags...)...))
+		output, err := json.Marshal(
+			requireOutcome(t, "settled", 0, reader.GetProfilePath(), append(arguments, flags...)...),
+		)
 		require.NoError(t, err)
 		return string(output)
 	}
@@ -126,8 +151,14 @@ func TestHoldsAndReturnsFromTheCommandLine(t *testing.T) {
 	requireRejection(t, "hold_required", payer, "transfer", "firm-000/EUR", "firm-001/EUR", "10", "EUR")
 
 	receiptPath := filepath.Join(t.TempDir(), "hold.json")
-	requireOutcome(t, "settled", 0, payer, append(buildHold("accepted"), "--memo", "invoice 17", "--receipt", receiptPath)...)
-	require.Equal(t, true, requireOutcome(t, "settled", 0, payer, append(buildHold("accepted"), "--memo", "invoice 17")...)["repeat"])
+	requireOutcome(
+		t,
+		"settled",
+		0,
+		payer,
+		append(buildHold("accepted"), "--memo", "invoice 17", "--receipt", receiptPath)...)
+	require.Equal(t, true,
+		requireOutcome(t, "settled", 0, payer, append(buildHold("accepted"), "--memo", "invoice 17")...)["repeat"])
 	requireOutcome(t, "settled", 0, payer, buildHold("rejected")...)
 	account, _ := runClientCommand(t, payer, "account", "show", "firm-000/EUR")
 	require.Subset(t, account, map[string]any{"balance": "1000000.00", "held": "20.00", "available": "999980.00"})
@@ -154,8 +185,10 @@ func TestPaymentVersusPaymentFromTheCommandLine(t *testing.T) {
 	seller, buyer := network.Members[0].GetProfilePath(), network.Members[1].GetProfilePath()
 	prepareTrade := func(id, dollars string) (path string) {
 		path = filepath.Join(directory, id)
-		requireCommand(t, "transfer", "firm-000/EUR", "firm-001/EUR", "100", "EUR", "--memo", "deal 7", "--prepare", path+"-eur", "--profile", seller)
-		requireCommand(t, "transfer", "firm-001/USD", "firm-000/USD", dollars, "USD", "--id", id, "--prepare", path+"-usd", "--profile", buyer)
+		requireCommand(t, "transfer", "firm-000/EUR", "firm-001/EUR", "100", "EUR", "--memo", "deal 7", "--prepare",
+			path+"-eur", "--profile", seller)
+		requireCommand(t, "transfer", "firm-001/USD", "firm-000/USD", dollars, "USD", "--id", id, "--prepare",
+			path+"-usd", "--profile", buyer)
 		requireCommand(t, "group", path+"-eur", path+"-usd", "--prepare", path, "--profile", seller)
 		requireCommandError(t, "needs the approval of firm-001", seller, "prepared", "submit", path)
 		require.Contains(t, requireCommand(t, "prepared", "show", path, "--profile", buyer), "deal 7")
@@ -182,11 +215,12 @@ func TestKeyRolesFromTheCommandLine(t *testing.T) {
 	clerkPath, clerk := generateKeyFile(t)
 	checkerPath, checker := generateKeyFile(t)
 	auditorPath, auditor := generateKeyFile(t)
-	changeOwnKeys(t, member, []string{clerkPath, checkerPath, auditorPath},
-		"set_payment_keys", member.Name, strings.Join([]string{member.PaymentKey.GetPublicKey().String(), clerk, checker, auditor}, ","),
-		"set_key_role", member.Name, clerk, "EUR:max=100000:approval=1000", "set_key_role", member.Name, checker, "EUR:approval=1",
+	changeOwnKeys(t, member, []string{clerkPath, checkerPath, auditorPath}, "set_payment_keys", member.Name,
+		strings.Join([]string{member.PaymentKey.GetPublicKey().String(), clerk, checker, auditor}, ","), "set_key_role",
+		member.Name, clerk, "EUR:max=100000:approval=1000", "set_key_role", member.Name, checker, "EUR:approval=1",
 		"set_key_role", member.Name, auditor, "read-only")
-	require.Contains(t, requireCommand(t, "keys", "list", "--profile", profile), "EUR up to 1000.00 with a second signature above 10.00")
+	require.Contains(t, requireCommand(t, "keys", "list", "--profile", profile),
+		"EUR up to 1000.00 with a second signature above 10.00")
 
 	buildTransfer := func(keyPath, amount, currency string) []string {
 		return []string{"transfer", "firm-000/" + currency, "firm-001/" + currency, amount, currency, "--key", keyPath}
@@ -196,7 +230,9 @@ func TestKeyRolesFromTheCommandLine(t *testing.T) {
 	requireRejection(t, "key_limit_exceeded", profile, buildTransfer(clerkPath, "1000.01", "EUR")...)
 	requireRejection(t, "key_limit_exceeded", profile, buildTransfer(clerkPath, "1", "USD")...)
 	path := filepath.Join(t.TempDir(), "large.json")
-	requireCommand(t, append(buildTransfer(clerkPath, "990", "EUR"), "--memo", "rent", "--prepare", path, "--profile", profile)...)
+	requireCommand(
+		t,
+		append(buildTransfer(clerkPath, "990", "EUR"), "--memo", "rent", "--prepare", path, "--profile", profile)...)
 	requireCommand(t, "prepared", "approve", path, "--key", checkerPath, "--profile", profile)
 	requireOutcome(t, "settled", 0, profile, "prepared", "submit", path, "--key", checkerPath)
 

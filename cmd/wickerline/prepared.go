@@ -79,14 +79,19 @@ func (s *clientSession) readPreparedOperation(path string) (client.PreparedOpera
 
 // prepareOperation saves an operation in its signed form to a new file. It adds the session's own
 // approval, so that the second key can also be the one that submits.
-func (s *clientSession) prepareOperation(command *cobra.Command, path string, operation client.Operation, isJSON bool) error {
+func (s *clientSession) prepareOperation(
+	command *cobra.Command, path string, operation client.Operation, isJSON bool,
+) error {
 	if _, err := os.Lstat(path); err == nil {
 		return fmt.Errorf("%s: %w", path, fs.ErrExist)
 	}
-	return s.approveAndSave(command, path, client.PreparedOperation{Submitter: s.profile.Signer, Operation: operation}, isJSON)
+	return s.approveAndSave(command, path, client.PreparedOperation{Submitter: s.profile.Signer, Operation: operation},
+		isJSON)
 }
 
-func (s *clientSession) approveAndSave(command *cobra.Command, path string, prepared client.PreparedOperation, isJSON bool) (err error) {
+func (s *clientSession) approveAndSave(
+	command *cobra.Command, path string, prepared client.PreparedOperation, isJSON bool,
+) (err error) {
 	if s.key == nil {
 		return errNoPaymentKey
 	}
@@ -135,7 +140,8 @@ func listMissingApprovers(prepared client.PreparedOperation) (payers []string) {
 	approvals := prepared.Operation.ListApprovals()
 	for _, leg := range prepared.Operation.ListLegs() {
 		payer := leg.GetPayer()
-		isApproved := slices.ContainsFunc(approvals, func(approval chain.Approval) bool { return approval.Approver == payer })
+		isApproved := slices.ContainsFunc(approvals,
+			func(approval chain.Approval) bool { return approval.Approver == payer })
 		if payer != prepared.Submitter && !isApproved && !slices.Contains(payers, payer) {
 			payers = append(payers, payer)
 		}

@@ -23,7 +23,10 @@ func (b *attributeBounds) getBound(slot int) chain.AccountAttributes {
 	if slot >= len(b.bounds) {
 		return chain.AccountAttributes{}
 	}
-	return chain.AccountAttributes{Held: int64(b.bounds[slot] &^ requiresHoldsBit), RequiresHolds: b.bounds[slot] >= requiresHoldsBit}
+	return chain.AccountAttributes{
+		Held:          int64(b.bounds[slot] &^ requiresHoldsBit),
+		RequiresHolds: b.bounds[slot] >= requiresHoldsBit,
+	}
 }
 
 func (w *workspace) raiseAttributeBound(account string, attributes chain.AccountAttributes) {
@@ -31,7 +34,8 @@ func (w *workspace) raiseAttributeBound(account string, attributes chain.Account
 	b := &w.attributeBounds
 	b.bounds = append(b.bounds, make([]uint64, max(0, slot+1-len(b.bounds)))...)
 	previous := b.getBound(slot)
-	if b.bounds[slot] = uint64(max(previous.Held, attributes.Held)); previous.RequiresHolds || attributes.RequiresHolds {
+	if b.bounds[slot] = uint64(max(previous.Held, attributes.Held)); previous.RequiresHolds ||
+		attributes.RequiresHolds {
 		b.bounds[slot] |= requiresHoldsBit
 	}
 }

@@ -19,7 +19,8 @@ func (r *blockRun) verifyApprovals(batch *chain.Batch, operation *chain.Operatio
 			return nil
 		}
 		message := chain.BuildApprovalMessage(r.ledger.chainID, digest, approval.Approver)
-		checks = append(checks, chain.SignatureCheck{Key: approval.Key, Message: message, Signature: approval.Signature})
+		checks = append(checks,
+			chain.SignatureCheck{Key: approval.Key, Message: message, Signature: approval.Signature})
 		if !slices.Contains(signers[approval.Approver], approval.Key) {
 			signers[approval.Approver] = append(signers[approval.Approver], approval.Key)
 		}

@@ -12,7 +12,8 @@ import (
 func (r *blockRun) applyOperation(batch *chain.Batch, operation *chain.Operation) (reason chain.Reason) {
 	signer := batch.Signer
 	var signers signerKeys
-	if operation.Approvals != "" || operation.Kind == chain.KindGroup || r.rules.GetKeyRole(signer, batch.Key).IsRestricted() {
+	if operation.Approvals != "" || operation.Kind == chain.KindGroup ||
+		r.rules.GetKeyRole(signer, batch.Key).IsRestricted() {
 		if signers, reason = r.authorizeOperation(batch, operation); reason != chain.ReasonNone {
 			return reason
 		}
@@ -39,7 +40,8 @@ func (r *blockRun) applyOperation(batch *chain.Batch, operation *chain.Operation
 	case chain.KindRedeem:
 		return r.redeemMoney(signer, operation)
 	}
-	r.rules, reason = r.rules.Apply(r.ledger.chainID, operation.Payload, r.state.height, r.timeMs, r.ledger.options.Verifier)
+	r.rules, reason = r.rules.Apply(r.ledger.chainID, operation.Payload, r.state.height, r.timeMs,
+		r.ledger.options.Verifier)
 	return reason
 }
 
@@ -74,7 +76,9 @@ func (r *blockRun) setBalance(account accountView, balance int64) {
 }
 
 // findPaymentAccounts returns the accounts of payer's payment, or the reason why they cannot take it.
-func (r *blockRun) findPaymentAccounts(payer string, terms chain.Terms) (debit, credit accountView, reason chain.Reason) {
+func (r *blockRun) findPaymentAccounts(
+	payer string, terms chain.Terms,
+) (debit, credit accountView, reason chain.Reason) {
 	debit, hasDebit := r.findOpenAccount(terms.Debit)
 	credit, hasCredit := r.findCreditAccount(terms.Credit)
 	switch {
@@ -98,7 +102,8 @@ func (r *blockRun) moveMoney(payer string, terms chain.Terms, kind chain.Kind) c
 	switch {
 	case reason != chain.ReasonNone:
 		return reason
-	case kind == chain.KindTransfer && r.requiresHolds(terms.Credit, credit) && chain.GetAccountFirm(terms.Credit) != payer:
+	case kind == chain.KindTransfer && r.requiresHolds(terms.Credit, credit) &&
+		chain.GetAccountFirm(terms.Credit) != payer:
 		return chain.ReasonHoldRequired
 	case kind != chain.KindAccept && !r.hasAvailableFunds(terms.Debit, debit, terms.Amount):
 		return chain.ReasonInsufficientFunds
@@ -127,7 +132,8 @@ func (r *blockRun) openAccount(signer string, operation *chain.Operation) chain.
 	case r.isAtAccountLimit(signer):
 		return chain.ReasonAccountLimit
 	}
-	record := appendNameRecord(make([]byte, 0, 1+len(operation.Credit)+currencyBytes), operation.Credit, operation.Currency)
+	record := appendNameRecord(make([]byte, 0, 1+len(operation.Credit)+currencyBytes), operation.Credit,
+		operation.Currency)
 	r.openedRecords = append(r.openedRecords, record)
 	r.accounts.openAccount(record)
 	r.state.addAccount(record)

@@ -40,7 +40,15 @@ func (h *harness) registerTestKeys() {
 		}
 		actions = append(actions, setKeys)
 		for index, role := range testRoles {
-			actions = append(actions, governance.Action{Kind: governance.SetKeyRole, Name: firm, Key: setKeys.PaymentKeys[index+1], Role: &role})
+			actions = append(
+				actions,
+				governance.Action{
+					Kind: governance.SetKeyRole,
+					Name: firm,
+					Key:  setKeys.PaymentKeys[index+1],
+					Role: &role,
+				},
+			)
 		}
 	}
 	change := h.buildGovernance("keys", slices.Concat(testKeys[firmA], testKeys[firmB]), actions...)
@@ -55,7 +63,9 @@ func mustBuild(operation chain.Operation, err error) chain.Operation {
 }
 
 // addApproval returns submitter's operation with the approval of approver's key at keyIndex in testKeys.
-func addApproval(chainID chain.Hash, submitter string, operation chain.Operation, approver string, keyIndex int) chain.Operation {
+func addApproval(
+	chainID chain.Hash, submitter string, operation chain.Operation, approver string, keyIndex int,
+) chain.Operation {
 	key := testKeys[approver][keyIndex]
 	signature := key.Sign(chain.BuildApprovalMessage(chainID, operation.ComputeDigest(submitter), approver))
 	err := operation.AddApproval(chain.Approval{Approver: approver, Key: key.GetPublicKey(), Signature: signature})
@@ -72,7 +82,8 @@ func (g *generator) pickPayment(payee string, kinds ...chain.Kind) (payment chai
 		if len(g.payments) > 0 {
 			payment = pickElement(g.random, g.payments[max(0, len(g.payments)-24):]...)
 		}
-		if slices.Contains(kinds, payment.Kind) && (chain.GetAccountFirm(payment.Credit) == payee || g.random.IntN(20) == 0) {
+		if slices.Contains(kinds, payment.Kind) &&
+			(chain.GetAccountFirm(payment.Credit) == payee || g.random.IntN(20) == 0) {
 			payment.Amount += int64(g.random.IntN(20) / 19) // Sometimes a forged copy.
 			return payment, true
 		}
@@ -100,9 +111,17 @@ func (g *generator) buildPaymentOperation(signer string, base chain.Operation) c
 	case choice < 3:
 		transfer.Kind, transfer.ExpiresAtMs = chain.KindHold, expiresAtMs
 	case choice < 6 && hasHold:
-		return mustBuild(pickElement(g.random, chain.BuildAccept, chain.BuildAccept, chain.BuildReject)(base.ID, base.CreatedAtMs, hold))
+		return mustBuild(
+			pickElement(g.random, chain.BuildAccept, chain.BuildAccept, chain.BuildReject)(
+				base.ID,
+				base.CreatedAtMs,
+				hold,
+			),
+		)
 	case choice < 10 && hasOriginal:
-		return mustBuild(chain.BuildReturn(base.ID, base.CreatedAtMs, original, pickElement(g.random, 1, 4, original.Amount)))
+		return mustBuild(
+			chain.BuildReturn(base.ID, base.CreatedAtMs, original, pickElement(g.random, 1, 4, original.Amount)),
+		)
 	case choice < 13:
 		return g.buildGroup(base, expiresAtMs)
 	case choice < 14:
@@ -118,7 +137,8 @@ func (g *generator) buildGroup(base chain.Operation, expiresAtMs int64) chain.Op
 	var legs []chain.Operation
 	for range 1 + g.random.IntN(4) {
 		payer := pickElement(g.random, firmA, firmB)
-		leg := g.buildLikelyTransfer(payer, chain.Operation{ID: fmt.Sprint("leg-", len(g.sent[payer])), CreatedAtMs: base.CreatedAtMs})
+		leg := g.buildLikelyTransfer(payer,
+			chain.Operation{ID: fmt.Sprint("leg-", len(g.sent[payer])), CreatedAtMs: base.CreatedAtMs})
 		g.sent[payer], g.payments, legs = append(g.sent[payer], leg), append(g.payments, leg), append(legs, leg)
 	}
 	if used, found := g.pickPayment(firmA, chain.KindTransfer); found && g.random.IntN(4) == 0 {

@@ -62,7 +62,8 @@ func TestOpenHoldsAndReleasesPerBlockAreBounded(t *testing.T) {
 	h.timeMs += 1000
 	for heldAmount := int64(MaxOpenHolds); heldAmount > 0; heldAmount = max(0, heldAmount-maxReleasesPerBlock) {
 		require.Equal(t, heldAmount, h.getHeldAmount(accountA))
-		h.requireReason(chain.ReasonExpired, firmB, mustBuild(chain.BuildAccept(fmt.Sprint(heldAmount), h.timeMs, holds[0])))
+		h.requireReason(chain.ReasonExpired, firmB,
+			mustBuild(chain.BuildAccept(fmt.Sprint(heldAmount), h.timeMs, holds[0])))
 	}
 	h.requireReason(chain.ReasonNone, firmA, h.buildHold("again", 1, 1000))
 }
@@ -139,7 +140,11 @@ func TestKeySettingsAreProvenAndSurviveARestart(t *testing.T) {
 	limitedKey, readOnlyKey := testKeys[firmA][1].GetPublicKey(), testKeys[firmA][3].GetPublicKey()
 	require.True(t, h.CheckReader(firmA, readOnlyKey) && !h.CheckSigner(firmA, readOnlyKey))
 
-	rotate := governance.Action{Kind: governance.SetPaymentKeys, Name: firmA, PaymentKeys: []chain.PublicKey{readOnlyKey}}
+	rotate := governance.Action{
+		Kind:        governance.SetPaymentKeys,
+		Name:        firmA,
+		PaymentKeys: []chain.PublicKey{readOnlyKey},
+	}
 	h.requireReason(chain.ReasonInvalidChange, firmA, h.buildGovernance("lock-out", nil, rotate))
 	rotate.PaymentKeys = append(rotate.PaymentKeys, limitedKey)
 	h.requireReason(chain.ReasonNone, firmA, h.buildGovernance("rotate", nil, rotate))
@@ -177,6 +182,10 @@ func TestProtocolV1RejectsKeySettingsAsInvalid(t *testing.T) {
 	genesis := ledgertest.NewGenesis(testFirmCount, 8)
 	genesis.Parameters.ProtocolVersion = chain.ProtocolV1
 	h := newHarness(t, disk.NewMemory(), genesis, Options{})
-	publish := governance.Action{Kind: governance.SetEncryptionKey, Name: firmA, Key: ledgertest.DeriveKey("new").GetPublicKey()}
+	publish := governance.Action{
+		Kind: governance.SetEncryptionKey,
+		Name: firmA,
+		Key:  ledgertest.DeriveKey("new").GetPublicKey(),
+	}
 	h.requireReason(chain.ReasonInvalidChange, firmA, h.buildGovernance("unproven", nil, publish))
 }

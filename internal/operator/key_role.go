@@ -9,8 +9,8 @@ import (
 )
 
 // KeyRoleSyntax describes the ROLE argument of set_key_role.
-const KeyRoleSyntax = `ROLE is unrestricted, read-only, or the currencies that the key may pay, with bounds per operation in
-minor units: CODE[:max=AMOUNT][:approval=AMOUNT],... Above approval, a second key must sign.`
+const KeyRoleSyntax = `ROLE is unrestricted, read-only, or the currencies that the key may pay, with bounds per
+operation in minor units: CODE[:max=AMOUNT][:approval=AMOUNT],... Above approval, a second key must sign.`
 
 func parseKeyRole(text string) (*chain.KeyRole, error) {
 	role := &chain.KeyRole{IsReadOnly: text == "read-only"}
@@ -25,8 +25,11 @@ func parseKeyRole(text string) (*chain.KeyRole, error) {
 			bound := map[string]*int64{"max": &limit.MaxAmount, "approval": &limit.ApprovalThreshold}[name]
 			amount, err := strconv.ParseInt(amountText, 10, 64)
 			if bound == nil || *bound != 0 || err != nil || amount <= 0 {
-				return nil, fmt.Errorf("%q must be max=AMOUNT or approval=AMOUNT, once each, with a positive whole number "+
-					"of minor units", part)
+				return nil, fmt.Errorf(
+					"%q must be max=AMOUNT or approval=AMOUNT, once each, with a positive whole number "+
+						"of minor units",
+					part,
+				)
 			}
 			*bound = amount
 		}

@@ -10,16 +10,19 @@ import (
 
 func TestParseKeyRole(t *testing.T) {
 	for text, expected := range map[string]chain.KeyRole{
-		"unrestricted":             {},
-		"read-only":                {IsReadOnly: true},
-		"EUR:approval=5:max=9,JPY": {Limits: []chain.KeyLimit{{Currency: "EUR", MaxAmount: 9, ApprovalThreshold: 5}, {Currency: "JPY"}}},
+		"unrestricted": {},
+		"read-only":    {IsReadOnly: true},
+		"EUR:approval=5:max=9,JPY": {Limits: []chain.KeyLimit{
+			{Currency: "EUR", MaxAmount: 9, ApprovalThreshold: 5}, {Currency: "JPY"},
+		}},
 	} {
 		role, err := parseKeyRole(text)
 		require.NoError(t, err)
 		require.Equal(t, expected, *role)
 	}
 	for _, text := range []string{
-		"", "readonly", "EUR:max=1.50", "EUR:max=0", "EUR:max=1:max=2", "EUR:limit=1", "EUR,EUR", "EUR:max=1:approval=2",
+		"", "readonly", "EUR:max=1.50", "EUR:max=0", "EUR:max=1:max=2", "EUR:limit=1", "EUR,EUR",
+		"EUR:max=1:approval=2",
 	} {
 		_, err := parseKeyRole(text)
 		require.Error(t, err, text)

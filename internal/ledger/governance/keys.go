@@ -41,7 +41,11 @@ func (s *State) canAuthorChange(member string, key chain.PublicKey) bool {
 
 func (s *State) buildMember(name string, currencies []string) chain.Member {
 	keys := s.paymentKeys[name]
-	member := chain.Member{PaymentKeys: keys, Currencies: currencies, EncryptionKey: cmp.Or(s.keys.encryptionKeys[name], keys[0])}
+	member := chain.Member{
+		PaymentKeys:   keys,
+		Currencies:    currencies,
+		EncryptionKey: cmp.Or(s.keys.encryptionKeys[name], keys[0]),
+	}
 	for _, key := range keys {
 		member.Roles = append(member.Roles, s.GetKeyRole(name, key))
 	}
@@ -84,10 +88,13 @@ func (s *State) finishKeySettings() error {
 	maps.DeleteFunc(s.keys.roles, func(owned memberKey, role chain.KeyRole) bool {
 		return !role.IsRestricted() || !s.HasKey(owned.member, owned.key)
 	})
-	maps.DeleteFunc(s.keys.encryptionKeys, func(name string, _ chain.PublicKey) bool { return s.paymentKeys[name] == nil })
+	maps.DeleteFunc(s.keys.encryptionKeys,
+		func(name string, _ chain.PublicKey) bool { return s.paymentKeys[name] == nil })
 	for name, member := range s.IterateMembers() {
-		if !slices.ContainsFunc(member.PaymentKeys, func(key chain.PublicKey) bool { return s.canAuthorChange(name, key) }) {
-			return fmt.Errorf("%s must keep a payment key that is not read-only, and an issuer one without limits", name)
+		if !slices.ContainsFunc(member.PaymentKeys,
+			func(key chain.PublicKey) bool { return s.canAuthorChange(name, key) }) {
+			return fmt.Errorf("%s must keep a payment key that is not read-only, and an issuer one without limits",
+				name)
 		}
 	}
 	return nil

@@ -82,7 +82,9 @@ func (m *Model) Clone() *Model {
 
 // ExecuteBlock returns the expected results of a block. Governance moves no money and is not modelled:
 // the reason of a change comes from actual.
-func (m *Model) ExecuteBlock(height uint64, timeMs int64, batches []*chain.Batch, actual []chain.Result) []chain.Result {
+func (m *Model) ExecuteBlock(
+	height uint64, timeMs int64, batches []*chain.Batch, actual []chain.Result,
+) []chain.Result {
 	m.timeMs = timeMs
 	maps.DeleteFunc(m.openHolds, func(hold chain.Operation, _ bool) bool { return hold.ExpiresAtMs <= timeMs })
 	results := []chain.Result{}

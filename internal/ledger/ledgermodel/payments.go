@@ -65,7 +65,8 @@ func (m *Model) bookTransfers(transfers ...chain.Operation) chain.Reason {
 			return chain.ReasonInsufficientFunds
 		}
 	}
-	if slices.ContainsFunc(slices.Collect(maps.Values(balances)), func(balance *big.Int) bool { return !balance.IsInt64() }) {
+	if slices.ContainsFunc(slices.Collect(maps.Values(balances)),
+		func(balance *big.Int) bool { return !balance.IsInt64() }) {
 		return chain.ReasonOverflow
 	}
 	for name, balance := range balances {
@@ -145,7 +146,12 @@ func (m *Model) applyReturn(signer string, o chain.Operation) chain.Reason {
 	case paid.returnCount == maxReturns:
 		return chain.ReasonReturnLimit
 	}
-	reverse := chain.Operation{Debit: original.Credit, Credit: original.Debit, Currency: original.Currency, Amount: o.Amount}
+	reverse := chain.Operation{
+		Debit:    original.Credit,
+		Credit:   original.Debit,
+		Currency: original.Currency,
+		Amount:   o.Amount,
+	}
 	reason := m.checkAndBook(reverse)
 	if reason == chain.ReasonNone {
 		m.payments[original] = payment{paid.timeMs, paid.returnCount + 1, paid.returnedAmount + o.Amount}

@@ -62,7 +62,8 @@ func checkRoles(keys map[chain.PublicKey]chain.KeyRole, payments []chain.Operati
 	for _, role := range keys {
 		if isCovered(role, func(limit chain.KeyLimit) int64 { return limit.MaxAmount }) {
 			keyCount++
-			canPayAlone = canPayAlone || isCovered(role, func(limit chain.KeyLimit) int64 { return limit.ApprovalThreshold })
+			canPayAlone = canPayAlone ||
+				isCovered(role, func(limit chain.KeyLimit) int64 { return limit.ApprovalThreshold })
 		}
 	}
 	switch {

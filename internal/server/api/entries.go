@@ -44,7 +44,8 @@ func (p *entryPage) addBlock(block *chain.CommittedBlock) {
 		if !isSelected || p.isFull() || !entry.Cursor.IsAfter(p.cursor) {
 			return
 		}
-		if position := (chain.Position{Height: entry.Cursor.Height, Index: entry.Cursor.Index}); position != p.receiptPosition {
+		position := chain.Position{Height: entry.Cursor.Height, Index: entry.Cursor.Index}
+		if position != p.receiptPosition {
 			receipt := codec.Encode(block.BuildReceipt(position.Index))
 			p.response.Receipts, p.receiptPosition = append(p.response.Receipts, receipt), position
 			p.byteCount += len(receipt)
@@ -72,7 +73,9 @@ func convertEntry(entry chain.Entry, operation chain.Operation) *apiv1.Entry {
 }
 
 // ListEntries implements the RPC.
-func (s *Server) ListEntries(ctx context.Context, request *apiv1.ListEntriesRequest) (*apiv1.ListEntriesResponse, error) {
+func (s *Server) ListEntries(
+	ctx context.Context, request *apiv1.ListEntriesRequest,
+) (*apiv1.ListEntriesResponse, error) {
 	cursor, err := chain.ParseCursor(cmp.Or(request.GetAfter(), "0"))
 	if err = cmp.Or(chain.ValidateName("firm", request.GetFirm()), err); err != nil {
 		return nil, newRefusalError(codeMalformed, "%v", err)

@@ -18,9 +18,11 @@ import (
 func TestEntriesArePagedWithoutGapsAndProvenByReceipts(t *testing.T) {
 	t.Parallel()
 	network := apitest.Start(t, apitest.Options{})
-	group, err := client.NewGroup(time.Minute, apitest.NewTransfer(0, 2), apitest.NewTransfer(0, 3), apitest.NewTransfer(0, 4))
+	group, err := client.NewGroup(time.Minute, apitest.NewTransfer(0, 2), apitest.NewTransfer(0, 3),
+		apitest.NewTransfer(0, 4))
 	require.NoError(t, err)
-	network.CommitBlock(network.SignBatch(0, apitest.NewTransfer(0, 1), group), network.SignBatch(1, apitest.NewTransfer(1, 9)))
+	network.CommitBlock(network.SignBatch(0, apitest.NewTransfer(0, 1), group),
+		network.SignBatch(1, apitest.NewTransfer(1, 9)))
 	network.CommitBlock()
 	network.CommitBlock(network.SignBatch(0, apitest.NewTransfer(0, 5)))
 	service := newService(t, network.Validators[0], "", nil)
@@ -55,7 +57,8 @@ func TestAPayeeWaitsForEntriesWithPlainJSON(t *testing.T) {
 		network.CommitBlock()
 		network.CommitBlock(network.SignBatch(0, hold))
 	}()
-	status, response := postJSON(t, network.Validators[0], "ListEntries", `{"firm": "firm-001", "after": "1", "wait_ms": 15000}`)
+	status, response := postJSON(t, network.Validators[0], "ListEntries",
+		`{"firm": "firm-001", "after": "1", "wait_ms": 15000}`)
 	require.Equal(t, http.StatusOK, status)
 	require.Subset(t, response["entries"].([]any)[0], map[string]any{
 		"kind": "hold", "id": hold.ID, "held_amount": "7", "expires_at_ms": fmt.Sprint(hold.ExpiresAtMs),

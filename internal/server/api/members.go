@@ -10,7 +10,9 @@ import (
 )
 
 // ListMembers implements the RPC.
-func (s *Server) ListMembers(ctx context.Context, request *apiv1.ListMembersRequest) (*apiv1.ListMembersResponse, error) {
+func (s *Server) ListMembers(
+	ctx context.Context, request *apiv1.ListMembersRequest,
+) (*apiv1.ListMembersResponse, error) {
 	if err := s.admitRead(ctx, request.GetMinHeight()); err != nil {
 		return nil, err
 	}
@@ -29,7 +31,8 @@ func (s *Server) ListMembers(ctx context.Context, request *apiv1.ListMembersRequ
 	}
 	response := &apiv1.ListMembersResponse{Proof: proof.Encoded}
 	for _, name := range slices.Sorted(maps.Keys(members)) {
-		response.Members = append(response.Members, &apiv1.Member{Name: name, EncryptionKey: members[name].EncryptionKey.String()})
+		response.Members = append(response.Members,
+			&apiv1.Member{Name: name, EncryptionKey: members[name].EncryptionKey.String()})
 	}
 	response.Tip, err = s.buildTip(proof.Header.Height, 0)
 	return response, err

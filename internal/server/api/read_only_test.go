@@ -19,9 +19,20 @@ func TestAReadOnlyKeyConnectsAndCannotPay(t *testing.T) {
 	const firm = "firm-001"
 	network, key := startTLSNetwork(t, api.Limits{}), chain.GeneratePrivateKey()
 	keys := []chain.PublicKey{ledgertest.GetPaymentKey(firm).GetPublicKey(), key.GetPublicKey()}
-	change, err := ledgertest.BuildGovernance(network.ChainID, "add", time.Now().UnixMilli(), 4, []*chain.PrivateKey{key},
+	change, err := ledgertest.BuildGovernance(
+		network.ChainID,
+		"add",
+		time.Now().UnixMilli(),
+		4,
+		[]*chain.PrivateKey{key},
 		governance.Action{Kind: governance.SetPaymentKeys, Name: firm, PaymentKeys: keys},
-		governance.Action{Kind: governance.SetKeyRole, Name: firm, Key: keys[1], Role: &chain.KeyRole{IsReadOnly: true}})
+		governance.Action{
+			Kind: governance.SetKeyRole,
+			Name: firm,
+			Key:  keys[1],
+			Role: &chain.KeyRole{IsReadOnly: true},
+		},
+	)
 	require.NoError(t, err)
 	network.CommitBlock(network.SignBatch(0, change))
 

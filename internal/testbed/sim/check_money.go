@@ -24,7 +24,11 @@ type moneyModel struct {
 }
 
 func newMoneyModel(genesis *chain.Genesis) moneyModel {
-	m := moneyModel{model: ledgermodel.New(genesis, fakeVerifier{}), opening: genesis.Accounts, outcomes: map[operationKey]firstOutcome{}}
+	m := moneyModel{
+		model:    ledgermodel.New(genesis, fakeVerifier{}),
+		opening:  genesis.Accounts,
+		outcomes: map[operationKey]firstOutcome{},
+	}
 	m.recordAccounts()
 	return m
 }
@@ -44,7 +48,8 @@ func (c *cluster) applyToModel(block *chain.CommittedBlock) {
 	expectedResults := c.money.model.ExecuteBlock(position.Height, block.Header.TimeMs, block.Batches, block.Results)
 	for _, batch := range block.Batches {
 		if !chain.VerifyAll(fakeVerifier{}, batch.GetSignatureCheck()) {
-			c.reportViolation(promiseMoney, "block %d holds a batch that %s did not sign", position.Height, batch.Signer)
+			c.reportViolation(promiseMoney, "block %d holds a batch that %s did not sign", position.Height,
+				batch.Signer)
 		}
 		for _, operation := range batch.Operations {
 			result, expected := block.Results[position.Index], expectedResults[position.Index]
@@ -70,7 +75,8 @@ func (c *cluster) applyToModel(block *chain.CommittedBlock) {
 // checkBalances compares a ledger at height with the model, which conserves money by construction.
 func (p *process) checkBalances(height uint64) {
 	for _, expected := range p.cluster.money.accounts[height] {
-		if account, readHeight, _ := p.replica.GetLedger().GetAccount(expected.Name); account != expected || readHeight != height {
+		if account, readHeight, _ := p.replica.GetLedger().GetAccount(expected.Name); account != expected ||
+			readHeight != height {
 			p.cluster.reportViolation(promiseMoney, "%s shows %+v at height %d; expected %+v at height %d",
 				p, account, readHeight, expected, height)
 		}

@@ -12,13 +12,17 @@ func (c *cluster) startPaymentLoad(interval time.Duration) {
 		return
 	}
 	if epochs := c.history.epochs; epochs[len(epochs)-1].Parameters.UsesProtocolV2() {
-		drawElement(c.random, c.submitHold, c.submitHold, c.submitReturnedTransfer, c.submitGroup)(c.random.IntN(payerCount))
+		drawElement(c.random, c.submitHold, c.submitHold, c.submitReturnedTransfer, c.submitGroup)(
+			c.random.IntN(payerCount),
+		)
 	}
 	c.scheduleAfter(c.drawDuration(0, 2*interval), func() { c.startPaymentLoad(interval) })
 }
 
 // submitAnswer makes the payee of original submit what build returns, after a random delay.
-func (c *cluster) submitAnswer(original chain.Operation, build func(id string, createdAtMs int64) (chain.Operation, error)) {
+func (c *cluster) submitAnswer(
+	original chain.Operation, build func(id string, createdAtMs int64) (chain.Operation, error),
+) {
 	c.scheduleAfter(c.drawSkewedDuration(2*time.Second), func() {
 		base := c.buildOperation(chain.KindAccept)
 		answer, err := build(base.ID, base.CreatedAtMs)
@@ -44,7 +48,8 @@ func (c *cluster) submitHold(firm int) {
 	c.submitUntilFinal(firm, hold, func() {
 		for range c.random.IntN(4) {
 			build := drawElement(c.random, chain.BuildAccept, chain.BuildAccept, chain.BuildReject)
-			c.submitAnswer(hold, func(id string, createdAtMs int64) (chain.Operation, error) { return build(id, createdAtMs, hold) })
+			c.submitAnswer(hold,
+				func(id string, createdAtMs int64) (chain.Operation, error) { return build(id, createdAtMs, hold) })
 		}
 		c.submitReturns(hold)
 	})
@@ -70,7 +75,9 @@ func (c *cluster) submitGroup(submitter int) {
 		name, key := getFirmName(payer), getPaymentKey(payer)
 		signature := key.Sign(chain.BuildApprovalMessage(c.chainID, group.ComputeDigest(getFirmName(submitter)), name))
 		if c.drawChance(0.95) {
-			c.checkSetup(group.AddApproval(chain.Approval{Approver: name, Key: key.GetPublicKey(), Signature: signature}))
+			c.checkSetup(
+				group.AddApproval(chain.Approval{Approver: name, Key: key.GetPublicKey(), Signature: signature}),
+			)
 		}
 	}
 	if c.drawChance(0.2) {
