@@ -31,6 +31,8 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [client-failover](client-failover.md) | When does a client try another validator? |
 | [verified-answers](verified-answers.md) | How does a client verify decimals and opening balances? |
 | [back-office](back-office.md) | How does an import never pay twice, and where does history live? |
+| [private-details](private-details.md) | How do only payer and payee read a payment, at a microsecond each? |
+| [holds-returns-groups](holds-returns-groups.md) | How do holds, returns, groups and key roles leave plain transfers alone? |
 | [governance](governance.md) | How is a change authorized exactly once? |
 | [operating-under-load](operating-under-load.md) | What do membership changes, upgrades and monitoring cost? |
 | **Testing and measuring** | |

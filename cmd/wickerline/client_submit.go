@@ -189,6 +189,9 @@ func (o *submitOptions) submitOperation(command *cobra.Command, session *clientS
 	if err != nil {
 		return fmt.Errorf("nothing was sent: %w", err)
 	}
+	if encrypted.RequiresProtocolV2() && !session.verifier.GetLatestEpoch().Parameters.UsesProtocolV2() {
+		return fmt.Errorf("nothing was sent: %w, which has no holds, returns, groups or approvals", client.ErrProtocolV1)
+	}
 	if payers := listMissingApprovers(client.PreparedOperation{Submitter: session.profile.Signer, Operation: operation}); payers != nil {
 		return fmt.Errorf("nothing was sent: the group needs the approval of %s; save it with --prepare, and have each "+
 			"run \"wickerline prepared approve\"", strings.Join(payers, ", "))
