@@ -83,6 +83,34 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.member }} is at its quota {{ $labels.quota }}."
+      - alert: WickerlineDiskFilling
+        expr: predict_linear(wickerline_disk_free_bytes[30m], 86400) < 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "At the rate of the last 30 minutes, the data disk is full within a day."
+      - alert: WickerlineDiskFullSoon
+        expr: wickerline_disk_free_bytes < 3600 * wickerline_block_log_growth_bytes_per_second
+        labels: {severity: critical}
+        annotations:
+          summary: "The block log fills the data disk within an hour. The validator exits when it is full."
+      - alert: WickerlineBlocksDamaged
+        expr: wickerline_damaged_blocks > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Stored blocks are unreadable, and no peer has supplied them. Follow the runbook for damaged data."
+      - alert: WickerlineBlocksRepaired
+        expr: increase(wickerline_repaired_blocks_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Damaged blocks were repaired from peers. Check the disk."
+      - alert: WickerlinePeerFlooding
+        expr: wickerline_peer_rate_limited == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.firm }} exceeds its share of the consensus thread, and is slowed down."
       - alert: WickerlineProtocolScheduled
         expr: wickerline_pending_protocol_version > wickerline_supported_protocol_version
         labels: {severity: critical}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -68,6 +69,9 @@ func newDiagnoseCommand() *cobra.Command {
 
 func writeDiagnosis(w io.Writer, report *monitor.Report) {
 	quorum := report.Quorum
+	if verdict := report.Verdict; verdict.Text != "" { // Release 0.1.0 sends none.
+		fmt.Fprintln(w, strings.TrimSpace(verdict.Text+" "+verdict.Margin))
+	}
 	fmt.Fprintf(w, "%s is at height %d. Stake %d of %d votes, and a quorum is %d.\n", report.Name, report.Height, quorum.VotingStake, quorum.TotalStake, quorum.RequiredStake)
 	for _, finding := range report.Findings {
 		fmt.Fprintf(w, "%-8s  %s\n", finding.Severity, finding.Text)

@@ -15,8 +15,9 @@ const (
 	stallAgeMs       = 3 * chain.IdleBlockIntervalMs
 	slowRoundTripMs  = 600
 	maxClockOffsetMs = 500
-	minDiskFreeShare = 0.05
-	maxNamesPerSite  = 8
+	// startPeriodMs is the time that a new process needs to connect to its peers and hear their votes.
+	startPeriodMs   = 5000
+	maxNamesPerSite = 8
 )
 
 // Severities of a Finding. Critical means that the chain or this validator is not working.
@@ -44,6 +45,14 @@ func formatMs(milliseconds int64) string {
 
 func (r *Report) isStalled() bool { return r.CommitAgeMs > stallAgeMs }
 
+func (r *Report) isStarting() bool {
+	return r.StartingForMs != nil && *r.StartingForMs < startPeriodMs
+}
+
+func (r *Report) isBehind() bool {
+	return r.NetworkHeight > r.Height+2*chain.MaxPipelineDepth || r.isStalled() && r.NetworkHeight > r.Height
+}
+
 // diagnose returns the findings, critical ones first.
 func (r *Report) diagnose() []Finding {
 	findings := findingList{}
@@ -52,9 +61,15 @@ func (r *Report) diagnose() []Finding {
 			"faulty or rolled back. Keep the data of every validator, and follow the runbook for forks.", r.Fork)
 		return findings
 	}
-	for _, check := range []func(*findingList){
-		r.checkProgress, r.checkProcess, r.checkParticipation, r.checkLinks, r.checkClocks, r.checkQuotas, r.checkPeerVersions,
-	} {
+	checks := []func(*findingList){
+		r.checkProgress, r.checkProcess, r.checkParticipation, r.checkLinks, r.checkClocks, r.checkResources, r.checkQuotas,
+		r.checkPeerVersions,
+	}
+	if r.isStarting() { // The others would blame peers that it has not heard from yet.
+		findings.add(SeverityWarning, "starting", "This validator has just started; ask again in a few seconds.")
+		checks = []func(*findingList){r.checkProcess, r.checkResources}
+	}
+	for _, check := range checks {
 		check(&findings)
 	}
 	slices.SortStableFunc(findings, func(a, b Finding) int { return cmp.Compare(a.Severity, b.Severity) })
@@ -88,7 +103,7 @@ func (r *Report) describeValidators(matches func(ValidatorReport) bool) (descrip
 }
 
 func (r *Report) checkProgress(findings *findingList) {
-	isBehind := r.NetworkHeight > r.Height+2*chain.MaxPipelineDepth || r.isStalled() && r.NetworkHeight > r.Height
+	isBehind := r.isBehind()
 	if isBehind {
 		findings.add(SeverityWarning, "behind", "This validator is at height %d and the network is at %d; it is catching up.", r.Height, r.NetworkHeight)
 	}
@@ -124,9 +139,6 @@ func (r *Report) checkProcess(findings *findingList) {
 	if pending := r.PendingProtocol; pending.Version > chain.LatestProtocolVersion {
 		findings.add(SeverityWarning, "upgrade_required", "Protocol version %d starts at height %d, where this binary stops. Upgrade it first.", pending.Version, pending.Height)
 	}
-	if float64(r.DiskFreeBytes) < minDiskFreeShare*float64(r.DiskTotalBytes) {
-		findings.add(SeverityWarning, "disk_low", "The data directory's file system has %d MiB free. The validator exits when it is full.", r.DiskFreeBytes>>20)
-	}
 }
 
 func (r *Report) checkParticipation(findings *findingList) {
@@ -134,13 +146,17 @@ func (r *Report) checkParticipation(findings *findingList) {
 	if disconnectedStake > 0 {
 		findings.add(SeverityWarning, "disconnected", "Not connected (stake %d): %s.", disconnectedStake, disconnectedNames)
 	}
-	if names, stake := r.describeValidators(func(v ValidatorReport) bool { return v.Connected && !v.Voting && v.Name != r.Name }); stake > 0 {
+	silentNames, silentStake := r.describeValidators(func(v ValidatorReport) bool { return v.Silent })
+	if silentStake > 0 {
+		findings.add(SeverityWarning, "not_answering", "Connected but not answering (stake %d): %s.", silentStake, silentNames)
+	}
+	if names, stake := r.describeValidators(func(v ValidatorReport) bool { return v.isReachable() && !v.Voting && v.Name != r.Name }); stake > 0 {
 		findings.add(SeverityWarning, "not_voting", "Connected but not voting (stake %d): %s.", stake, names)
 	}
 	q := r.Quorum
-	switch connectedStake := q.TotalStake - disconnectedStake; {
+	switch connectedStake := q.TotalStake - disconnectedStake - silentStake; {
 	case r.isStalled() && connectedStake < q.RequiredStake:
-		findings.add(SeverityCritical, "no_quorum", "Stake %d of %d is connected. A quorum needs stake %d more.", connectedStake, q.TotalStake, q.RequiredStake-connectedStake)
+		findings.add(SeverityCritical, "no_quorum", "Stake %d of %d answers. A quorum needs stake %d more.", connectedStake, q.TotalStake, q.RequiredStake-connectedStake)
 	case r.isStalled() && q.SpareStake < 0:
 		findings.add(SeverityCritical, "no_quorum", "Enough stake is connected, but only %d of %d votes. Run the diagnosis on the validators that do not.", q.VotingStake, q.TotalStake)
 	case q.VotingStake < q.TotalStake && q.SpareStake <= q.TotalStake/20 && r.Ready:
@@ -153,7 +169,7 @@ func (r *Report) checkParticipation(findings *findingList) {
 func (r *Report) checkLinks(findings *findingList) {
 	var sites []int
 	for index, site := range r.Sites {
-		if slices.ContainsFunc(r.Validators, func(v ValidatorReport) bool { return v.Site == site && v.Connected }) {
+		if slices.ContainsFunc(r.Validators, func(v ValidatorReport) bool { return v.Site == site && v.isReachable() }) {
 			sites = append(sites, index)
 		}
 	}

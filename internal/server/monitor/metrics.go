@@ -48,6 +48,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	report := c.monitor.buildReport(status)
 	sink.addState(report)
 	sink.addNetwork(report)
+	sink.addResources(report)
 	sink.addVersions(report)
 	sink.addQuotas(report)
 	sink.addReplicaCounters(status.Counters)
@@ -91,8 +92,6 @@ func (s metricSink) addState(r *Report) {
 	s.addGauge("spare_stake", float64(r.Quorum.SpareStake), "Voting stake beyond the quorum.")
 	s.addGauge("clock_offset_seconds", float64(-r.getMedianClockOffsetMs())/1000, "Local clock minus the median clock of the validators.")
 	s.addGauge("mempool_bytes", float64(r.MempoolBytes), "Size of the batches that wait for a block.")
-	s.addGauge("disk_free_bytes", float64(r.DiskFreeBytes), "Free space of the data directory's file system.")
-	s.addGauge("disk_size_bytes", float64(r.DiskTotalBytes), "Size of the data directory's file system.")
 }
 
 var (
@@ -136,6 +135,8 @@ func (s metricSink) addTransportCounters(c transport.Counters) {
 	s.addCounter("peer_received_bytes", c.BytesReceived, "Size of the frames received from peers.")
 	s.addCounter("peer_dropped_frames", c.FramesDropped, "Frames dropped for lack of a session or at a send queue's limit.")
 	s.addCounter("peer_sessions", c.SessionsOpened, "Sessions opened with peers.")
+	s.addCounter("peer_reset_sessions", c.SessionsReset, "Sessions replaced because their data was not acknowledged.")
+	s.addCounter("peer_evicted_handshakes", c.HandshakesEvicted, "Unauthenticated connections closed to admit others.")
 	s.addCounter("peer_failed_handshakes", c.HandshakesFailed, "Inbound connections that did not authenticate.")
 	s.addCounter("peer_duplicate_instances", c.DuplicateInstances, "Connections refused because a peer runs as two processes.")
 	s.addCounter("refused_as_duplicate", c.RefusedAsDuplicate, "Refusals by peers that are connected to another process with this key.")

@@ -48,6 +48,9 @@ type Sources struct {
 	GetTransportCounters func() transport.Counters
 	GetPeerVersion       func(name string) transport.Version
 	ListQuotaStatuses    func() []quota.Status
+	GetResourceState     func() ResourceState
+	// GetBlockLogBytes must not block.
+	GetBlockLogBytes func() int64
 	// GetGovernance returns the committed state and its height.
 	GetGovernance func() (*governance.State, uint64)
 	// ExportSnapshot writes a snapshot file of the committed state. It is optional.
@@ -65,6 +68,8 @@ type Monitor struct {
 	mutex        sync.Mutex
 	recentBlocks []BlockReport // Oldest first.
 	lastCommitAt time.Time     // The start of the process until the first commit.
+	hasCommitted bool
+	growth       growthMeter
 }
 
 // New returns a Monitor of sources.
@@ -95,10 +100,11 @@ func (m *Monitor) ObserveCommit(block *chain.CommittedBlock) {
 	m.histograms.operations.Observe(float64(block.Header.OperationCount))
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if len(m.recentBlocks) > 0 {
+	if m.hasCommitted {
 		m.histograms.interval.Observe(now.Sub(m.lastCommitAt).Seconds())
 	}
-	m.lastCommitAt = now
+	m.lastCommitAt, m.hasCommitted = now, true
+	m.growth.addSample(now, m.sources.GetBlockLogBytes)
 	m.recentBlocks = append(m.recentBlocks[max(0, len(m.recentBlocks)-recentBlockCount+1):], BlockReport{
 		Height: block.Header.Height, Round: block.Certificate.Round, TimeMs: block.Header.TimeMs,
 		OperationCount: block.Header.OperationCount, LatencyMs: latency.Milliseconds(),

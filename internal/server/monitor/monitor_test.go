@@ -18,6 +18,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/ledger/quota"
+	"github.com/wickerline/wickerline/internal/server/repair"
 	"github.com/wickerline/wickerline/internal/server/transport"
 	"github.com/wickerline/wickerline/internal/validator/fork"
 	"github.com/wickerline/wickerline/internal/validator/replica"
@@ -26,8 +27,9 @@ import (
 // fixture is a Monitor of firm-0 in a healthy network of nine validators; firm i is in site i mod 3.
 type fixture struct {
 	*Monitor
-	status   replica.Status
-	counters transport.Counters
+	status    replica.Status
+	counters  transport.Counters
+	resources ResourceState
 }
 
 func newFixture(t testing.TB) *fixture { return newSizedFixture(t, 9) }
@@ -49,11 +51,14 @@ func newSizedFixture(t testing.TB, validatorCount int) *fixture {
 	f.status.SiteRoundTrips = [][]time.Duration{{0, roundTrip, roundTrip}, {roundTrip, 0, roundTrip}, {roundTrip, roundTrip, 0}}
 	f.Monitor = New(Sources{
 		GetStatus:            func() replica.Status { return f.status },
+		GetResourceState:     func() ResourceState { return f.resources },
+		GetBlockLogBytes:     func() int64 { return 0 },
 		GetTransportCounters: func() transport.Counters { return f.counters },
 		GetPeerVersion:       func(string) transport.Version { return transport.GetLocalVersion() },
 		ListQuotaStatuses:    func() []quota.Status { return []quota.Status{{Member: "firm-001", Quota: "volume", UsedFraction: 0.5}} },
 		GetGovernance:        func() (*governance.State, uint64) { return governance.NewState(genesis), 100 },
 	})
+	f.hasCommitted = true
 	f.lastCommitAt = time.Now().Add(time.Hour) // A slow test run must not look like a stall.
 	return f
 }
@@ -111,7 +116,11 @@ func TestDiagnosisNamesTheCause(t *testing.T) {
 		"catching up": {func(f *fixture) {
 			f.status.NetworkHeight, f.status.Ready, f.status.Signing, f.status.SigningDetail = 900, false, false, "rejoining"
 		}, map[string]string{"behind": "the network is at 900", "not_signing": "rejoining"}},
-		"fork":      {func(f *fixture) { f.status.Signing, f.status.Fork = false, &fork.Summary{Height: 7} }, map[string]string{"fork": "both certified at height 7"}},
+		"fork": {func(f *fixture) { f.status.Signing, f.status.Fork = false, &fork.Summary{Height: 7} }, map[string]string{"fork": "both certified at height 7"}},
+		"damage": {func(f *fixture) { f.resources.Repair = repair.Status{DamagedBlocks: 2, FirstDamagedHeight: 7} },
+			map[string]string{"blocks_damaged": "2, the first at height 7"}},
+		"flood":     {func(f *fixture) { f.resources.RateLimitedPeers = []string{"firm-3"} }, map[string]string{"peer_rate_limited": "firm-3"}},
+		"no BBR":    {func(f *fixture) { f.resources.CongestionControl.Bulk = "cubic" }, map[string]string{"bbr_unavailable": "uses cubic"}},
 		"duplicate": {func(f *fixture) { f.counters.RefusedAsDuplicate = 1 }, map[string]string{"duplicate_self": "another one runs as firm-0"}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -194,7 +203,9 @@ func TestFetchReturnsTheReportAndTheGovernanceState(t *testing.T) {
 }
 
 func TestAlertRulesUseOnlyExportedMetrics(t *testing.T) {
-	metrics := newFixture(t).serveRequest("http://localhost/metrics").Body.String()
+	f := newFixture(t)
+	f.resources.RateLimitedPeers = []string{"firm-1"}
+	metrics := f.serveRequest("http://localhost/metrics").Body.String()
 	require.Contains(t, metrics, "\nwickerline_spare_stake 2\n")
 	rules, err := os.ReadFile("../../../deploy/alerts.yml")
 	require.NoError(t, err)

@@ -2,7 +2,6 @@ package monitor
 
 import (
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
@@ -18,6 +17,7 @@ type Report struct {
 	Version       int        `json:"version"`
 	Name          string     `json:"name"`
 	ChainID       chain.Hash `json:"chain_id"`
+	Verdict       Verdict    `json:"verdict"`
 	Ready         bool       `json:"ready"`
 	Signing       bool       `json:"signing"`
 	SigningDetail string     `json:"signing_detail,omitempty"`
@@ -26,7 +26,11 @@ type Report struct {
 
 	Height        uint64 `json:"height"`
 	NetworkHeight uint64 `json:"network_height"`
-	// CommitAgeMs is the time since the last commit, or since the start if there has been none.
+	// BlockAgeMs is the age of the block at Height by its own time.
+	BlockAgeMs int64 `json:"block_age_ms"`
+	// StartingForMs is the time since the process started, or absent once it has committed a block.
+	StartingForMs *int64 `json:"starting_for_ms,omitempty"`
+	// CommitAgeMs is the time since the last commit. Before the first of this process it is at least BlockAgeMs.
 	CommitAgeMs     int64                 `json:"commit_age_ms"`
 	Epoch           uint64                `json:"epoch"`
 	ProtocolVersion uint32                `json:"protocol_version"`
@@ -46,9 +50,12 @@ type Report struct {
 	RecentBlocks []BlockReport `json:"recent_blocks"`
 	Quotas       []QuotaReport `json:"quotas,omitempty"`
 
-	MempoolBytes       int       `json:"mempool_bytes"`
-	DiskFreeBytes      uint64    `json:"disk_free_bytes"`
-	DiskTotalBytes     uint64    `json:"disk_total_bytes"`
+	MempoolBytes   int    `json:"mempool_bytes"`
+	DiskFreeBytes  uint64 `json:"disk_free_bytes"`
+	DiskTotalBytes uint64 `json:"disk_total_bytes"`
+	// DiskGrowthBytesPerSecond is the recent net growth of the block log.
+	DiskGrowthBytesPerSecond float64 `json:"disk_growth_bytes_per_second"`
+	ResourceState
 	DuplicateInstances uint64    `json:"duplicate_instances"`
 	RefusedAsDuplicate uint64    `json:"refused_as_duplicate"`
 	Findings           []Finding `json:"findings"`
@@ -60,6 +67,10 @@ type ValidatorReport struct {
 	Site      string `json:"site"`
 	Stake     uint64 `json:"stake"`
 	Connected bool   `json:"connected"`
+	// Silent means that the validator is connected but does not answer, as when it is paused.
+	Silent bool `json:"silent"`
+	// MayStop means that the other voting validators are a quorum.
+	MayStop bool `json:"may_stop"`
 	// Voting means that the validator says that it signs, and that its recent votes have arrived.
 	Voting        bool   `json:"voting"`
 	Prevoted      bool   `json:"prevoted"`
@@ -70,6 +81,8 @@ type ValidatorReport struct {
 	Release           string `json:"release,omitempty"`
 	SupportedProtocol uint32 `json:"supported_protocol,omitempty"`
 }
+
+func (v ValidatorReport) isReachable() bool { return v.Connected && !v.Silent }
 
 // BlockReport is a committed block. LatencyMs runs from its proposal to the local commit.
 type BlockReport struct {
@@ -99,13 +112,18 @@ func (m *Monitor) buildReport(status replica.Status) *Report {
 		Round: status.Round, Step: status.Step.String(), HasProposal: status.HasProposal, MempoolBytes: status.MempoolBytes,
 		DuplicateInstances: counters.DuplicateInstances, RefusedAsDuplicate: counters.RefusedAsDuplicate,
 	}
+	if status.Height > 0 && status.BlockTimeMs > 0 {
+		r.BlockAgeMs = max(time.Now().UnixMilli()-status.BlockTimeMs, 0)
+	}
 	m.mutex.Lock()
 	r.RecentBlocks, r.CommitAgeMs = slices.Clone(m.recentBlocks), time.Since(m.lastCommitAt).Milliseconds()
-	m.mutex.Unlock()
-	var disk syscall.Statfs_t
-	if syscall.Statfs(m.sources.DataDirectory, &disk) == nil {
-		r.DiskFreeBytes, r.DiskTotalBytes = disk.Bavail*uint64(disk.Bsize), disk.Blocks*uint64(disk.Bsize)
+	if !m.hasCommitted {
+		r.StartingForMs, r.CommitAgeMs = new(r.CommitAgeMs), max(r.CommitAgeMs, r.BlockAgeMs)
 	}
+	r.DiskGrowthBytesPerSecond = m.growth.getBytesPerSecond()
+	m.mutex.Unlock()
+	r.ResourceState = m.sources.GetResourceState()
+	r.addDiskSpace(m.sources.DataDirectory)
 	if status.Epoch != nil {
 		r.addValidators(&status)
 		r.addLinks(&status)
@@ -113,6 +131,7 @@ func (m *Monitor) buildReport(status replica.Status) *Report {
 	}
 	r.addQuotas(m.sources.ListQuotaStatuses())
 	r.Findings = r.diagnose()
+	r.Verdict = r.buildVerdict()
 	return r
 }
 
@@ -142,15 +161,26 @@ func (r *Report) addValidators(status *replica.Status) {
 		r.Validators = append(r.Validators, v)
 	}
 	r.Quorum.SpareStake = r.Quorum.VotingStake - r.Quorum.RequiredStake
+	for index, v := range r.Validators {
+		r.Validators[index].MayStop = !v.Voting || int64(v.Stake) <= r.Quorum.SpareStake
+	}
 }
 
+// addLinks leaves out a site without a reachable validator: probes to it fail whatever the state of the link.
 func (r *Report) addLinks(status *replica.Status) {
 	r.Sites = status.Epoch.Sites
+	isReachable := make([]bool, len(r.Sites))
+	for _, validator := range r.Validators {
+		if validator.isReachable() {
+			isReachable[slices.Index(r.Sites, validator.Site)] = true
+		}
+	}
 	r.RoundTripsMs = make([][]float64, len(r.Sites))
 	for source := range r.Sites {
 		r.RoundTripsMs[source] = make([]float64, len(r.Sites))
 		for destination := range r.Sites {
-			if source < len(status.SiteRoundTrips) && destination < len(status.SiteRoundTrips[source]) {
+			if isReachable[source] && isReachable[destination] &&
+				source < len(status.SiteRoundTrips) && destination < len(status.SiteRoundTrips[source]) {
 				r.RoundTripsMs[source][destination] = float64(status.SiteRoundTrips[source][destination].Microseconds()) / 1000
 			}
 		}

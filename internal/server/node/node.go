@@ -146,6 +146,7 @@ func (n *node) serve(ctx context.Context) error {
 		ChainID: n.home.ChainID, DataDirectory: n.home.DataDirectory, GetStatus: n.loop.waitForStatus,
 		GetTransportCounters: n.mesh.GetCounters, GetGovernance: ledger.GetGovernance,
 		GetPeerVersion: n.mesh.GetPeerVersion, ListQuotaStatuses: ledger.ListQuotaStatuses,
+		GetResourceState: n.getResourceState, GetBlockLogBytes: n.loop.replica.GetStore().GetSize,
 		ExportSnapshot: func(output io.Writer) error { return statesync.Export(ledger, n.loop.replica.GetStore(), output) },
 	})
 	admin := n.monitor.NewServer(connlimit.GetBudget().AdminConnections, n.log)
@@ -173,6 +174,13 @@ func (n *node) serve(ctx context.Context) error {
 		n.log.Warn("API connections were cut", "error", shutdownErr)
 	}
 	return err
+}
+
+func (n *node) getResourceState() monitor.ResourceState {
+	return monitor.ResourceState{
+		Repair: n.repair.GetStatus(), CongestionControl: transport.GetCongestionControl(),
+		RateLimitedPeers: n.loop.inputs.ListRateLimitedPeers(monitor.RateLimitPeriod),
+	}
 }
 
 // logHostLimits reports what the host grants to this process, and warns where that is too little.

@@ -2,11 +2,29 @@
 "use strict";
 
 const POLL_INTERVAL_MS = 1000;
+const FETCH_TIMEOUT_MS = 3000;
 const SLOW_ROUND_TRIP_MS = 600;
-const CHART = { left: 44, top: 8, width: 552, height: 122, barCount: 150 };
+// Rates and latencies cover this period before the report, so that they fall to nothing in a stall.
+const RATE_WINDOW_MS = 10_000;
+const CHART = { left: 48, top: 8, height: 120, barCount: 150 };
+const SEVERITIES = {
+  healthy: "healthy", degraded: "warning", catching_up: "warning", starting: "neutral",
+  stalled: "critical", isolated: "critical", forked: "critical",
+};
+
+let latestReport = null;
+let receivedAtMs = 0;
+let selectedName = null;
 
 const formatNumber = (value) => Math.round(value).toLocaleString("en-US");
 const setChildren = (id, ...children) => document.getElementById(id).replaceChildren(...children);
+
+function formatAge(milliseconds) {
+  const seconds = Math.max(milliseconds, 0) / 1000;
+  if (seconds < 10) return `${seconds.toFixed(1)} s`;
+  if (seconds < 120) return `${Math.round(seconds)} s`;
+  return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${formatNumber(seconds / 3600)} h`;
+}
 
 function fillElement(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
@@ -18,33 +36,62 @@ const createElement = (tag, attributes, ...children) => fillElement(document.cre
 const createShape = (tag, attributes, ...children) =>
   fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 
-function renderState(severity, text) {
-  document.getElementById("state").className = `badge ${severity}`;
-  setChildren("state", text);
+function renderVerdict(severity, text, detail) {
+  document.getElementById("verdict").className = severity;
+  setChildren("verdict", createElement("strong", {}, text), createElement("span", {}, detail ?? ""));
+}
+
+// The window is in block time, and excludes the blocks that have been proposed but have not committed yet.
+function selectRecentBlocks(report, blocks) {
+  const lastTimeMs = blocks.at(-1)?.time_ms ?? 0;
+  const endMs = lastTimeMs + report.commit_age_ms;
+  const startMs = Math.max(endMs - RATE_WINDOW_MS, blocks[0]?.time_ms ?? 0);
+  const isCurrent = ["healthy", "degraded"].includes(report.verdict.state);
+  return { recent: blocks.filter((block) => isCurrent && block.time_ms > startMs), seconds: (endMs - startMs) / 1000 || 1 };
 }
 
 function renderFigures(report, blocks, validators) {
-  const latencies = blocks.map((block) => block.latency_ms).sort((a, b) => a - b);
-  const seconds = blocks.length > 1 ? (blocks.at(-1).time_ms - blocks[0].time_ms) / 1000 : Infinity;
-  const operationCount = blocks.slice(1).reduce((sum, block) => sum + block.operation_count, 0);
+  const { recent, seconds } = selectRecentBlocks(report, blocks);
+  const latencies = recent.map((block) => block.latency_ms).sort((a, b) => a - b);
+  const operationCount = recent.reduce((sum, block) => sum + block.operation_count, 0);
   const laterRoundCount = blocks.filter((block) => block.round > 0).length;
+  const votingCount = validators.filter((validator) => validator.voting).length;
   const { quorum } = report;
   const figures = [
-    ["Height", formatNumber(report.height), `committed ${(report.commit_age_ms / 1000).toFixed(1)} s ago`],
+    ["Height", formatNumber(report.height), report.height ? `block is ${formatAge(report.block_age_ms)} old` : "no block yet"],
+    ["Validators voting", `${votingCount} of ${validators.length}`, `this one ${report.signing ? "votes" : "does not"}`],
+    ["Spare stake", formatNumber(quorum.spare_stake),
+      `quorum ${formatNumber(quorum.required_stake)} of ${formatNumber(quorum.total_stake)}`],
+    ["Operations per second", formatNumber(operationCount / seconds), `${(recent.length / seconds).toFixed(1)} blocks per second`],
+    ["Commit latency, p50", recent.length ? `${formatNumber(latencies[latencies.length >> 1])} ms` : "–",
+      recent.length ? `maximum ${formatNumber(latencies.at(-1))} ms` : "no recent block"],
     ["Round", String(report.round), `${laterRoundCount} of last ${blocks.length} above 0`],
-    ["Commit latency, p50", blocks.length ? `${formatNumber(latencies[latencies.length >> 1])} ms` : "–", `maximum ${formatNumber(latencies.at(-1) ?? 0)} ms`],
-    ["Operations per second", formatNumber(operationCount / seconds), `${(Math.max(blocks.length - 1, 0) / seconds).toFixed(1)} blocks per second`],
-    ["Validators voting", `${validators.filter((validator) => validator.voting).length} of ${validators.length}`, `epoch ${report.epoch}, protocol ${report.protocol_version}`],
-    ["Spare stake", formatNumber(quorum.spare_stake), `quorum ${formatNumber(quorum.required_stake)} of ${formatNumber(quorum.total_stake)}`],
   ];
   setChildren("figures", ...figures.map(([label, value, detail]) => createElement("div", {},
-    createElement("dt", {}, label), createElement("dd", { class: "value" }, value), createElement("dd", { class: "muted" }, detail))));
+    createElement("dt", {}, label),
+    createElement("dd", { class: "value" }, value),
+    createElement("dd", { class: "muted" }, detail))));
+}
+
+function classifyValidator(validator) {
+  if (!validator.connected) return ["disconnected", "×", "disconnected"];
+  if (validator.silent) return ["silent", "?", "not answering"];
+  if (!validator.voting) return ["absent", "!", "not voting"];
+  return validator.may_stop ? ["voting", "", "voting, may stop"] : ["voting required", "•", "voting, must not stop"];
 }
 
 function createValidatorCell(validator, isSelf) {
-  const [state, symbol] = validator.voting ? ["voting", ""] : validator.connected ? ["absent", "!"] : ["disconnected", "×"];
-  const title = `${validator.name}: ${state}, stake ${validator.stake}, height ${validator.height}, clock offset ${validator.clock_offset_ms} ms`;
-  return createElement("i", { class: `cell ${state}${isSelf ? " self" : ""}`, title, role: "img", "aria-label": title }, symbol);
+  const [className, symbol, state] = classifyValidator(validator);
+  let title = `${validator.name}: ${state}, stake ${validator.stake}`;
+  if (validator.connected) title += `, height ${validator.height}, clock offset ${validator.clock_offset_ms} ms`;
+  if (validator.release) title += `, version ${validator.release}`;
+  if (validator.name === selectedName) setChildren("selection", title);
+  const cell = createElement("i", { class: `cell ${className}${isSelf ? " self" : ""}`, title, role: "img", "aria-label": title }, symbol);
+  cell.addEventListener("pointerdown", () => {
+    selectedName = validator.name;
+    setChildren("selection", title);
+  });
+  return cell;
 }
 
 function renderValidators(report, sites, validators) {
@@ -58,21 +105,25 @@ function renderValidators(report, sites, validators) {
   }));
 }
 
+// Columns are numbered, so that the table fits a phone whatever the sites are called.
 function renderLinks(report, sites) {
-  const createCell = (roundTripMs) =>
-    createElement("td", { class: roundTripMs > SLOW_ROUND_TRIP_MS ? "slow" : "" }, roundTripMs ? formatNumber(roundTripMs) : "–");
+  const createCell = (roundTripMs) => createElement("td", { class: roundTripMs > SLOW_ROUND_TRIP_MS ? "slow" : "" },
+    roundTripMs ? formatNumber(roundTripMs) : "–");
   setChildren("links",
-    createElement("tr", {}, ...["from \\ to", ...sites].map((site) => createElement("th", {}, site))),
-    ...sites.map((site, index) => createElement("tr", {}, createElement("th", {}, site), ...report.round_trips_ms[index].map(createCell))));
+    createElement("tr", {}, createElement("th", {}, "from \\ to"),
+      ...sites.map((site, index) => createElement("th", { title: site }, String(index + 1)))),
+    ...sites.map((site, index) =>
+      createElement("tr", {}, createElement("th", {}, `${index + 1} ${site}`), ...report.round_trips_ms[index].map(createCell))));
 }
 
+// The chart is drawn in CSS pixels, so that its labels keep their size at any width.
 function renderChart(id, blocks, field) {
   const highest = Math.max(10, ...blocks.map((block) => block[field]));
   const step = 10 ** Math.floor(Math.log10(highest));
   const limit = Math.ceil(highest / step) * step;
   const getY = (value) => CHART.top + CHART.height * (1 - Math.max(value, 0) / limit);
-  const right = CHART.left + CHART.width;
-  const barWidth = CHART.width / CHART.barCount;
+  const right = document.getElementById(id).clientWidth;
+  const barWidth = Math.max(right - CHART.left, 0) / CHART.barCount;
   const grid = [0, limit / 2, limit].flatMap((value) => [
     createShape("line", { x1: CHART.left, x2: right, y1: getY(value), y2: getY(value) }),
     createShape("text", { x: CHART.left - 6, y: getY(value) + 4, "text-anchor": "end" }, formatNumber(value)),
@@ -81,16 +132,20 @@ function renderChart(id, blocks, field) {
     class: block.round > 0 ? "later-round" : "", x: right - (blocks.length - index) * barWidth, width: barWidth * 0.75,
     y: getY(block[field]), height: getY(0) - getY(block[field]),
   }, createShape("title", {}, `height ${block.height}, round ${block.round}: ${formatNumber(block[field])}`)));
-  const range = blocks.length ? `heights ${formatNumber(blocks[0].height)} to ${formatNumber(blocks.at(-1).height)}` : "no blocks yet";
+  const range = blocks.length
+    ? `heights ${formatNumber(blocks[0].height)} to ${formatNumber(blocks.at(-1).height)}`
+    : "no block since this validator started";
   setChildren(id, ...grid, ...bars, createShape("text", { x: right, y: 146, "text-anchor": "end" }, range));
 }
 
 function renderReport(report) {
   const [blocks, validators, sites] = [report.recent_blocks ?? [], report.validators ?? [], report.sites ?? []];
   document.title = `${report.name} · Wickerline`;
+  document.querySelector("main").hidden = false;
+  document.body.classList.remove("stale");
   setChildren("name", report.name);
-  setChildren("chain", `chain ${report.chain_id.slice(0, 16)}`);
-  renderState(report.findings[0]?.severity ?? "healthy", `${report.ready ? "ready" : "not ready"}, ${report.signing ? "voting" : "not voting"}`);
+  setChildren("identity", `chain ${report.chain_id.slice(0, 16)}, epoch ${report.epoch}, protocol ${report.protocol_version}`);
+  renderVerdict(SEVERITIES[report.verdict.state], report.verdict.text, report.verdict.margin);
   setChildren("findings", ...report.findings.map((finding) => createElement("li", { class: finding.severity }, finding.text)));
   renderFigures(report, blocks, validators);
   renderValidators(report, sites, validators);
@@ -99,16 +154,21 @@ function renderReport(report) {
   renderChart("operations", blocks, "operation_count");
 }
 
+function renderStale() {
+  document.body.classList.add("stale");
+  const detail = latestReport
+    ? `The figures below are ${formatAge(Date.now() - receivedAtMs)} old, from ${new Date(receivedAtMs).toLocaleString()}.`
+    : "";
+  renderVerdict("critical", "This validator does not answer, so the state of the chain is unknown.", detail);
+}
+
 async function pollReport() {
-  if (!document.hidden) {
-    try {
-      const response = await fetch("status.json", { signal: AbortSignal.timeout(5 * POLL_INTERVAL_MS) });
-      renderReport(await response.json());
-      document.body.classList.remove("stale");
-    } catch {
-      document.body.classList.add("stale");
-      renderState("critical", "the validator does not answer");
-    }
+  try {
+    const response = await fetch("status.json", { signal: AbortSignal.timeout(FETCH_TIMEOUT_MS) });
+    [latestReport, receivedAtMs] = [await response.json(), Date.now()];
+    renderReport(latestReport);
+  } catch {
+    renderStale();
   }
   setTimeout(pollReport, POLL_INTERVAL_MS);
 }

@@ -1,0 +1,100 @@
+package monitor
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// States of a Verdict.
+const (
+	StateHealthy  = "healthy"
+	StateDegraded = "degraded"
+	// StateStalled means that no block commits anywhere.
+	StateStalled = "stalled"
+	// StateIsolated means that no block commits here, and that the unreachable validators may be a quorum.
+	StateIsolated   = "isolated"
+	StateCatchingUp = "catching_up"
+	StateStarting   = "starting"
+	StateForked     = "forked"
+)
+
+// Verdict is the state of the chain as one validator can tell it.
+type Verdict struct {
+	State string `json:"state"`
+	Text  string `json:"text"`
+	// Margin says which validators may still stop. It is empty unless blocks commit.
+	Margin string `json:"margin,omitempty"`
+}
+
+func (r *Report) countValidators(matches func(ValidatorReport) bool) (count int, stake int64) {
+	for _, validator := range r.Validators {
+		if matches(validator) {
+			count, stake = count+1, stake+int64(validator.Stake)
+		}
+	}
+	return count, stake
+}
+
+func (r *Report) buildVerdict() Verdict {
+	votingCount, _ := r.countValidators(func(v ValidatorReport) bool { return v.Voting })
+	reachableCount, reachableStake := r.countValidators(ValidatorReport.isReachable)
+	voting := fmt.Sprintf("%d of %d validators vote", votingCount, len(r.Validators))
+	switch q := r.Quorum; {
+	case r.Fork != nil:
+		return Verdict{State: StateForked, Text: "The chain has forked, and this validator has stopped."}
+	case r.isStarting():
+		return Verdict{State: StateStarting, Text: "This validator has just started and is connecting to its peers."}
+	case r.isBehind():
+		return Verdict{State: StateCatchingUp, Text: fmt.Sprintf(
+			"This validator is catching up: it is at height %d and the network is at %d.", r.Height, r.NetworkHeight)}
+	case r.isStalled() && q.TotalStake-reachableStake >= q.RequiredStake:
+		return Verdict{State: StateIsolated, Text: fmt.Sprintf(
+			"This validator reaches %d of its %d peers and has seen no block for %s. The chain may be running without it.",
+			max(reachableCount-1, 0), len(r.Validators)-1, formatMs(r.CommitAgeMs))}
+	case r.isStalled() && q.SpareStake < 0:
+		return Verdict{State: StateStalled, Text: fmt.Sprintf(
+			"The chain is stalled: no block for %s. Only %s, and a quorum needs stake %d more.",
+			formatMs(r.CommitAgeMs), voting, -q.SpareStake)}
+	case r.isStalled():
+		return Verdict{State: StateStalled, Text: fmt.Sprintf("The chain is stalled: no block for %s.", formatMs(r.CommitAgeMs))}
+	case q.SpareStake < 0:
+		return Verdict{State: StateDegraded, Text: fmt.Sprintf("The chain is losing its quorum: only %s.", voting)}
+	case len(r.Findings) > 0 || votingCount < len(r.Validators):
+		return Verdict{StateDegraded, fmt.Sprintf("The chain is committing, with problems: %s.", voting), r.describeMargin()}
+	}
+	return Verdict{StateHealthy, fmt.Sprintf("The chain is healthy: %s.", voting), r.describeMargin()}
+}
+
+// describeMargin says which voting validators, and which sites, may stop without a stall.
+func (r *Report) describeMargin() string {
+	voters := slices.DeleteFunc(slices.Clone(r.Validators), func(v ValidatorReport) bool { return !v.Voting })
+	slices.SortFunc(voters, func(a, b ValidatorReport) int { return cmp.Compare(b.Stake, a.Stake) })
+	count := 0
+	for spare := r.Quorum.SpareStake; count < len(voters) && spare >= int64(voters[count].Stake); count++ {
+		spare -= int64(voters[count].Stake)
+	}
+	if count == 0 {
+		names, stake := r.describeValidators(func(v ValidatorReport) bool { return v.Voting && !v.MayStop })
+		if stake == r.Quorum.VotingStake {
+			return "No further validator may stop."
+		}
+		return fmt.Sprintf("These must not stop: %s. Any other one may.", names)
+	}
+	text := fmt.Sprintf("Any %d of them may stop without halting it.", count)
+	var requiredSites []string
+	for _, site := range r.Sites {
+		_, stake := r.countValidators(func(v ValidatorReport) bool { return v.Voting && v.Site == site })
+		if stake > r.Quorum.SpareStake {
+			requiredSites = append(requiredSites, site)
+		}
+	}
+	switch {
+	case len(r.Sites) == 1:
+		return text
+	case len(requiredSites) == 0:
+		return text + " So may any one site."
+	}
+	return fmt.Sprintf("%s The loss of one of these sites would halt it: %s.", text, strings.Join(requiredSites, ", "))
+}

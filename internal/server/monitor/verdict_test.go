@@ -1,0 +1,99 @@
+package monitor
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+)
+
+func TestTheVerdictStatesTheChainAndItsMargin(t *testing.T) {
+	restart := func(f *fixture, uptime time.Duration) {
+		f.hasCommitted, f.lastCommitAt = false, time.Now().Add(-uptime)
+		f.status.BlockTimeMs = time.Now().Add(-time.Hour).UnixMilli()
+	}
+	for name, testCase := range map[string]struct {
+		change                      func(f *fixture)
+		expectedState, expectedText string
+	}{
+		"healthy": {func(*fixture) {}, StateHealthy,
+			"9 of 9 validators vote. Any 2 of them may stop without halting it. The loss of one of these sites would halt it: east, west, south."},
+		"no margin": {func(f *fixture) { f.disconnect(1, 2) }, StateDegraded, "7 of 9 validators vote. No further validator may stop."},
+		"one large stake": {func(f *fixture) { f.status.Epoch = buildEpochWithStake(t, f, 4, 6) }, StateHealthy,
+			"These must not stop: firm-4 in west. Any other one may."},
+		"killed": {func(f *fixture) {
+			f.disconnect(1, 2, 3)
+			f.stall()
+		}, StateStalled, "Only 6 of 9 validators vote, and a quorum needs stake 1 more."},
+		"cut off": {func(f *fixture) {
+			f.disconnect(1, 2, 3, 4, 5, 6, 7)
+			f.stall()
+		}, StateIsolated, "reaches 1 of its 8 peers"},
+		"behind": {func(f *fixture) { f.status.NetworkHeight = 900 }, StateCatchingUp, "the network is at 900"},
+		"just restarted": {func(f *fixture) {
+			restart(f, -time.Hour) // A slow test run must not end the start period.
+			f.disconnect(1, 2, 3, 4, 5, 6, 7, 8)
+		}, StateStarting, "has just started"},
+		"restarted in a stall": {func(f *fixture) { restart(f, time.Minute) }, StateStalled, "no block for 1h0m"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			testCase.change(f)
+			report := f.buildReport(f.status)
+			require.Equal(t, testCase.expectedState, report.Verdict.State)
+			require.Contains(t, report.Verdict.Text+" "+report.Verdict.Margin, testCase.expectedText)
+			if testCase.expectedState == StateStarting {
+				require.Len(t, report.Findings, 1)
+			}
+		})
+	}
+}
+
+func buildEpochWithStake(t *testing.T, f *fixture, index int, stake uint64) *chain.Epoch {
+	validators := slices.Clone(f.status.Epoch.Validators)
+	validators[index].Stake = stake
+	epoch, err := chain.NewEpoch(0, 1, f.status.Epoch.Parameters, f.status.Epoch.Sites, validators)
+	require.NoError(t, err)
+	return epoch
+}
+
+func TestASiteWithoutValidatorsHasNoRoundTrips(t *testing.T) {
+	f := newFixture(t)
+	f.disconnect(1, 4, 7)
+	f.status.SiteRoundTrips[0][1] = 4800 * time.Millisecond
+	require.Equal(t, [][]float64{{0, 0, 80}, {0, 0, 0}, {80, 0, 0}}, f.buildReport(f.status).RoundTripsMs)
+}
+
+func TestAFillingDiskIsReportedLongBeforeItIsLow(t *testing.T) {
+	var meter growthMeter
+	for start, second := time.Now(), int64(0); second <= 3600; second++ {
+		meter.addSample(start.Add(time.Duration(second)*time.Second), func() int64 { return max(second-1800, 0) * (30 << 20) })
+	}
+	report, findings := &Report{DiskFreeBytes: 900 << 30, DiskTotalBytes: 1000 << 30}, findingList{}
+	report.checkResources(&findings)
+	require.Empty(t, findings)
+	report.DiskGrowthBytesPerSecond = meter.getBytesPerSecond()
+	report.checkResources(&findings)
+	require.Len(t, findings, 1)
+	require.Contains(t, findings[0].Text, "30.00 MiB/s, which fills the disk's 921600 MiB in about 8h32m")
+}
+
+func TestOtherHostsGetOnlyHealthChecksAndMetrics(t *testing.T) {
+	f := newFixture(t)
+	for path, expectedStatus := range map[string]int{
+		"/healthz": http.StatusOK, "/readyz": http.StatusOK, "/metrics": http.StatusOK,
+		"/": http.StatusForbidden, "/status.json": http.StatusForbidden, "/governance": http.StatusForbidden,
+		"/snapshot": http.StatusForbidden, "/debug/pprof/heap": http.StatusForbidden, "/metrics/../status.json": http.StatusForbidden,
+	} {
+		for _, host := range []string{"validator.example", "localhost"} {
+			recorder := httptest.NewRecorder() // httptest.NewRequest gives a source that is not loopback.
+			f.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "http://"+host+path, nil))
+			require.Equal(t, expectedStatus, recorder.Code, host+path)
+		}
+	}
+}
