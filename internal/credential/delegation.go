@@ -41,16 +41,21 @@ func isDelegated(state tls.ConnectionState) bool {
 	return len(state.PeerCertificates) > 1 && state.PeerCertificates[0].PublicKeyAlgorithm != x509.Ed25519
 }
 
+// getLeafAndIssuer takes the last certificate as the issuer, since some clients repeat the leaf in the chain.
+func getLeafAndIssuer(state tls.ConnectionState) (leaf, issuer *x509.Certificate) {
+	return state.PeerCertificates[0], state.PeerCertificates[len(state.PeerCertificates)-1]
+}
+
 // ReadClient returns the signer and the payment key that a client's certificates name. For a delegated
 // credential they are authentic only if VerifyDelegation has passed on the same connection.
 func ReadClient(state tls.ConnectionState) (signer string, key chain.PublicKey, err error) {
 	if !isDelegated(state) {
 		return ReadPeer(state)
 	}
-	leaf, issuer := state.PeerCertificates[0], state.PeerCertificates[1]
+	leaf, issuer := getLeafAndIssuer(state)
 	paymentKey, isEd25519 := issuer.PublicKey.(ed25519.PublicKey)
 	if !isEd25519 {
-		return "", key, fmt.Errorf("second certificate has a %s key; expected an Ed25519 payment key", issuer.PublicKeyAlgorithm)
+		return "", key, fmt.Errorf("last certificate has a %s key; expected an Ed25519 payment key", issuer.PublicKeyAlgorithm)
 	}
 	if now := time.Now(); now.Before(leaf.NotBefore) || now.After(leaf.NotAfter) {
 		return "", key, fmt.Errorf("client certificate is valid only from %s to %s",
@@ -64,7 +69,7 @@ func VerifyDelegation(state tls.ConnectionState) error {
 	if !isDelegated(state) {
 		return nil
 	}
-	leaf, issuer := state.PeerCertificates[0], state.PeerCertificates[1]
+	leaf, issuer := getLeafAndIssuer(state)
 	if err := issuer.CheckSignature(leaf.SignatureAlgorithm, leaf.RawTBSCertificate, leaf.Signature); err != nil {
 		return fmt.Errorf("client certificate is not signed by the payment key: %w", err)
 	}

@@ -26,6 +26,9 @@ const (
 	SeverityWarning  = "warning"
 )
 
+const cutOffText = "This validator answers no reads, because the chain can commit without its knowledge: " +
+	"it is not a member, or the validators that it cannot reach are a quorum."
+
 // Finding is one observed problem.
 type Finding struct {
 	Code     string `json:"code"`
@@ -129,6 +132,9 @@ func (r *Report) checkProgress(findings *findingList) {
 func (r *Report) checkProcess(findings *findingList) {
 	if !r.Signing {
 		findings.add(SeverityCritical, "not_signing", "This validator does not vote: %s.", strings.TrimSuffix(r.SigningDetail, "."))
+	}
+	if r.IsCutOff {
+		findings.add(SeverityCritical, "cut_off", cutOffText)
 	}
 	if r.RefusedAsDuplicate > 0 {
 		findings.add(SeverityCritical, "duplicate_self", "Peers have refused this process because another one runs as %s. Stop one of the two, and rotate the consensus key if the other is not yours.", r.Name)

@@ -118,7 +118,12 @@ func (m *Monitor) serveLiveness(w http.ResponseWriter, _ *http.Request) {
 func (m *Monitor) serveReadiness(w http.ResponseWriter, _ *http.Request) {
 	status := m.sources.GetStatus()
 	if !status.Ready {
-		http.Error(w, fmt.Sprintf("not ready at height %d of %d. %s", status.Height, status.NetworkHeight, status.SigningDetail), http.StatusServiceUnavailable)
+		detail := status.SigningDetail
+		if status.IsCutOff {
+			detail = cutOffText
+		}
+		text := fmt.Sprintf("not ready at height %d of %d. %s", status.Height, status.NetworkHeight, detail)
+		http.Error(w, text, http.StatusServiceUnavailable)
 		return
 	}
 	_, _ = fmt.Fprintf(w, "ready at height %d\n", status.Height)

@@ -14,13 +14,15 @@ const reportVersion = 1
 
 // Report is one validator's view of itself and of the network.
 type Report struct {
-	Version       int        `json:"version"`
-	Name          string     `json:"name"`
-	ChainID       chain.Hash `json:"chain_id"`
-	Verdict       Verdict    `json:"verdict"`
-	Ready         bool       `json:"ready"`
-	Signing       bool       `json:"signing"`
-	SigningDetail string     `json:"signing_detail,omitempty"`
+	Version int        `json:"version"`
+	Name    string     `json:"name"`
+	ChainID chain.Hash `json:"chain_id"`
+	Verdict Verdict    `json:"verdict"`
+	Ready   bool       `json:"ready"`
+	// IsCutOff means that the chain can commit without this validator's knowledge.
+	IsCutOff      bool   `json:"cut_off,omitempty"`
+	Signing       bool   `json:"signing"`
+	SigningDetail string `json:"signing_detail,omitempty"`
 	// Fork, if present, has stopped the validator.
 	Fork *fork.Summary `json:"fork,omitempty"`
 
@@ -108,7 +110,8 @@ func (m *Monitor) buildReport(status replica.Status) *Report {
 	r := &Report{
 		Version: reportVersion, Name: status.Name, ChainID: m.sources.ChainID,
 		Ready: status.Ready, Signing: status.Signing, SigningDetail: status.SigningDetail, Fork: status.Fork,
-		Height: status.Height, NetworkHeight: status.NetworkHeight, PendingProtocol: state.PendingProtocol,
+		IsCutOff: status.IsCutOff,
+		Height:   status.Height, NetworkHeight: status.NetworkHeight, PendingProtocol: state.PendingProtocol,
 		Round: status.Round, Step: status.Step.String(), HasProposal: status.HasProposal, MempoolBytes: status.MempoolBytes,
 		DuplicateInstances: counters.DuplicateInstances, RefusedAsDuplicate: counters.RefusedAsDuplicate,
 	}
@@ -150,7 +153,7 @@ func (r *Report) addValidators(status *replica.Status) {
 		} else if index < len(status.Peers) {
 			peer := status.Peers[index]
 			v.Connected, v.Height, v.ClockOffsetMs = peer.Connected, peer.Height, peer.ClockOffset.Milliseconds()
-			v.Voting = peer.Signing && !status.Absent.Has(index)
+			v.Silent, v.Voting = peer.IsSilent, peer.Signing && !peer.IsSilent && !status.Absent.Has(index)
 		}
 		if v.Voting {
 			r.Quorum.VotingStake += int64(v.Stake)

@@ -49,7 +49,9 @@ func (r *Report) buildVerdict() Verdict {
 	case r.isBehind():
 		return Verdict{State: StateCatchingUp, Text: fmt.Sprintf(
 			"This validator is catching up: it is at height %d and the network is at %d.", r.Height, r.NetworkHeight)}
-	case r.isStalled() && q.TotalStake-reachableStake >= q.RequiredStake:
+	case len(r.Validators) > 0 && r.FindValidator(r.Name) == nil && r.IsCutOff:
+		return Verdict{State: StateIsolated, Text: "This validator is not in the validator set, so its view may be outdated."}
+	case (r.isStalled() || r.IsCutOff) && q.TotalStake-reachableStake >= q.RequiredStake:
 		return Verdict{State: StateIsolated, Text: fmt.Sprintf(
 			"This validator reaches %d of its %d peers and has seen no block for %s. The chain may be running without it.",
 			max(reachableCount-1, 0), len(r.Validators)-1, formatMs(r.CommitAgeMs))}

@@ -179,7 +179,7 @@ func (p *peer) dialLane(
 ) (err error) {
 	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1, Control: buildSocketControl(lane)}
 	start := time.Now()
-	dialed, err := dialer.DialContext(ctx, "tcp", address)
+	dialed, err := p.mesh.dialAddress(ctx, &dialer, address)
 	if (err == nil || errors.Is(err, syscall.ECONNREFUSED)) && time.Since(start) < congestedRoundTrip {
 		p.unansweredSince.Store(nil)
 	}
@@ -205,6 +205,13 @@ func (p *peer) dialLane(
 		return fmt.Errorf("handshake with %s: %w", address, err)
 	}
 	return greet(c)
+}
+
+func (m *Mesh) dialAddress(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {
+	if m.config.dialInNamespace != nil {
+		return m.config.dialInNamespace(ctx, dialer, address)
+	}
+	return dialer.DialContext(ctx, "tcp", address)
 }
 
 // getFailureLevel ranks the outcome of a handshake for the log.

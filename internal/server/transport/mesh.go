@@ -61,6 +61,8 @@ type Config struct {
 	PeerAddresses map[string]string
 	Logger        *slog.Logger
 	Handler       Handler
+	// dialInNamespace, if set, replaces dialer.DialContext, so that one process can hold meshes in several sites.
+	dialInNamespace func(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error)
 }
 
 // Counters are totals since Listen. Bytes are those of frames, without TLS and TCP overhead.

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"context"
 	"errors"
 	"net"
 	"syscall"
@@ -20,8 +19,10 @@ const (
 	minStallTime = time.Second
 	// impairedProbeCount consecutive failures mean that the link was down or slow, and not that one packet was lost.
 	impairedProbeCount = 3
+	// healPeriod is how long after an impaired link answers again a lagging session is still blamed on the fault.
+	healPeriod = 3 * time.Second
 	// minLaggingSessionAge keeps a link that is saturated and intermittently fast from being reset repeatedly.
-	minLaggingSessionAge = 10 * time.Second
+	minLaggingSessionAge = 5 * time.Second
 )
 
 var errStalled = errors.New("its data was not acknowledged, while a new connection to its site was prompt")
@@ -133,9 +134,9 @@ func chooseProbeTarget(suspects []suspect) *peer {
 }
 
 // probeAddress reports whether the host at address accepts or refuses a connection within congestedRoundTrip.
-func probeAddress(ctx context.Context, address string) (isPrompt bool) {
+func (m *Mesh) probeAddress(address string) (isPrompt bool) {
 	dialer := net.Dialer{Timeout: congestedRoundTrip, KeepAlive: -1}
-	connection, err := dialer.DialContext(ctx, "tcp", address)
+	connection, err := m.dialAddress(m.ctx, &dialer, address)
 	if err == nil {
 		_ = connection.Close()
 	}
@@ -150,7 +151,7 @@ type probeResult struct {
 // monitorLinks runs until the mesh closes.
 func (m *Mesh) monitorLinks() {
 	ticks, results := time.Tick(linkCheckInterval), make(chan probeResult)
-	failedProbeCounts := map[*dialGate]int{}
+	failedProbeCounts, healedAt := map[*dialGate]int{}, map[*dialGate]time.Time{}
 	for {
 		select {
 		case <-m.ctx.Done():
@@ -165,8 +166,11 @@ func (m *Mesh) monitorLinks() {
 				failedProbeCounts[result.gate]++
 				continue
 			}
-			m.recoverSite(result.gate, failedProbeCounts[result.gate] >= impairedProbeCount)
+			if failedProbeCounts[result.gate] >= impairedProbeCount {
+				healedAt[result.gate] = time.Now()
+			}
 			delete(failedProbeCounts, result.gate)
+			m.recoverSite(result.gate, time.Since(healedAt[result.gate]) < healPeriod)
 		}
 	}
 }
@@ -180,14 +184,14 @@ func (m *Mesh) startProbe(gate *dialGate, target *peer, now time.Time, results c
 	target.probedAt, target.probeCount = now, target.probeCount+1
 	m.goroutines.Go(func() {
 		select {
-		case results <- probeResult{gate, probeAddress(m.ctx, address)}:
+		case results <- probeResult{gate, m.probeAddress(address)}:
 		case <-m.ctx.Done():
 		}
 	})
 }
 
 // recoverSite acts on a prompt probe. A lagging session may only lack bandwidth, which a new one would lack
-// too, so it is reset only if the link wasImpaired before this probe.
+// too, so it is reset only if the link wasImpaired just before.
 func (m *Mesh) recoverSite(gate *dialGate, wasImpaired bool) {
 	gate.clearCongestion()
 	now := time.Now()

@@ -67,6 +67,8 @@ type Status struct {
 // PeerStatus is what a validator knows of one peer.
 type PeerStatus struct {
 	Connected bool
+	// IsSilent means that the peer is connected but does not answer.
+	IsSilent bool
 	// Signing means that the peer has applied the block at its fence and is not stopping.
 	Signing bool
 	Height  uint64
@@ -113,6 +115,7 @@ func (r *Replica) GetStatus() Status {
 		if p := r.peers.FindPeer(validator.Name); p != nil {
 			status.Peers[index] = PeerStatus{
 				Connected: true, Signing: p.FenceHeight <= p.Height && !p.IsStopping, Height: p.Height, ClockOffset: p.ClockOffset,
+				IsSilent: p.IsSilent(),
 			}
 		}
 		if r.peers.Participation.IsAbsent(view, index) {
