@@ -31,7 +31,9 @@ var errStalled = errors.New("its data was not acknowledged, while a new connecti
 type deliveryState struct {
 	writtenBytes, acknowledgedBytes uint64
 	// isWaitingForLink means that data is outstanding, and not because the receiver has stopped reading.
-	isWaitingForLink          bool
+	isWaitingForLink bool
+	// isBackedOff means that a retransmission timer has expired since the last acknowledgement.
+	isBackedOff               bool
 	minRoundTrip, receiveIdle time.Duration
 }
 
@@ -67,7 +69,7 @@ func (t *deliveryTracker) updateHealth(state deliveryState, now time.Time) deliv
 		t.markedBytes, t.markedAt = state.writtenBytes, now
 	}
 	switch limit := minStallTime + 2*state.minRoundTrip; {
-	case now.Sub(t.acknowledgedAt) >= limit:
+	case state.isBackedOff && now.Sub(t.acknowledgedAt) >= limit:
 		return deliveryStalled
 	case now.Sub(t.markedAt) >= limit:
 		return deliveryLagging
@@ -77,7 +79,7 @@ func (t *deliveryTracker) updateHealth(state deliveryState, now time.Time) deliv
 
 // checkDelivery returns the health of the session's worse lane, and whether that lane still receives data.
 // Only monitorLinks calls it.
-func (s *session) checkDelivery(now time.Time) (worst deliveryHealth, isReceiving bool) {
+func (s *session) checkDelivery() (worst deliveryHealth, isReceiving bool) {
 	for _, laneSender := range s.senders {
 		c := laneSender.getConnection()
 		if c == nil || c.remainingChecks.Load() <= 0 {
@@ -87,7 +89,7 @@ func (s *session) checkDelivery(now time.Time) (worst deliveryHealth, isReceivin
 		if state.acknowledgedBytes >= state.writtenBytes {
 			c.remainingChecks.Add(-1)
 		}
-		if health := c.delivery.updateHealth(state, now); health > worst {
+		if health := c.delivery.updateHealth(state, time.Now()); health > worst {
 			worst, isReceiving = health, state.receiveIdle < minStallTime
 		}
 	}
@@ -108,7 +110,7 @@ func (m *Mesh) findSuspects(now time.Time) map[*dialGate][]suspect {
 	for _, p := range *m.peers.Load() {
 		candidate := suspect{peer: p, session: p.session.Load()}
 		if candidate.session != nil {
-			candidate.health, candidate.isReceiving = candidate.session.checkDelivery(now)
+			candidate.health, candidate.isReceiving = candidate.session.checkDelivery()
 		} else if since := p.unansweredSince.Load(); since != nil && now.Sub(*since) > congestedRoundTrip {
 			candidate.health = deliveryStalled
 		}

@@ -20,7 +20,7 @@ func TestDeliveryHealthFollowsAcknowledgements(t *testing.T) {
 		"paused receiver": {0, false, deliveryHealthy},
 	} {
 		tracker, start := new(deliveryTracker), time.Now()
-		state := deliveryState{isWaitingForLink: testCase.isWaitingForLink, minRoundTrip: roundTrip}
+		state := deliveryState{isWaitingForLink: testCase.isWaitingForLink, isBackedOff: true, minRoundTrip: roundTrip}
 		for elapsed := time.Duration(0); elapsed < 5*time.Second; elapsed += linkCheckInterval {
 			state.writtenBytes += bytesPerCheck
 			expected := testCase.expected

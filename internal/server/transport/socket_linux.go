@@ -96,6 +96,7 @@ func readDeliveryState(tcp *net.TCPConn) deliveryState {
 		writtenBytes:      info.Bytes_sent - info.Bytes_retrans + uint64(info.Notsent_bytes),
 		acknowledgedBytes: info.Bytes_acked,
 		isWaitingForLink:  info.Unacked > 0 || info.Notsent_bytes > 0 && isWindowOpen,
+		isBackedOff:       info.Retransmits > 0,
 		minRoundTrip:      min(time.Duration(info.Min_rtt)*time.Microsecond, congestedRoundTrip),
 		receiveIdle:       time.Duration(info.Last_data_recv) * time.Millisecond,
 	}
