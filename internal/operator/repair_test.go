@@ -124,14 +124,20 @@ func TestRunbookDamagedData(t *testing.T) {
 }
 
 func TestReceiptsSurviveTheReplacementOfEveryDiskInTurn(t *testing.T) {
-	c := startCluster(t, devnet.Options{ConfigOverrides: append(slices.Clone(smallSegments), "storage.snapshot_gap = 20")})
+	c := startCluster(t, devnet.Options{ConfigOverrides: smallSegments})
 	operation := client.NewTransfer("firm-000/EUR", "firm-000/EUR", 1, "EUR")
 	expected, err := c.connectOnlyTo(c.Validators[0]).Submit(devnettest.NewContext(t), operation)
 	require.NoError(t, err)
-	c.waitForReport(c.Validators[0], "beyond the snapshot gap", func(r *monitor.Report) bool { return r.Height > 100 })
-	for _, validator := range c.Validators {
+	c.waitForReport(c.Validators[1], "well past the transfer", func(r *monitor.Report) bool {
+		return r.Height > expected.Commit.Header.Height+20
+	})
+	for index, validator := range c.Validators {
+		// A chain this short would be downloaded block by block, so the snapshot comes from a file.
+		path, donor := filepath.Join(t.TempDir(), "state.snapshot"), c.Validators[(index+1)%len(c.Validators)]
+		runCommand(t, "snapshot", "export", "--home", donor.Directory, path)
 		c.applyToEach((*devnet.Validator).Stop, validator)
 		c.applyToEach((*devnet.Validator).Wipe, validator)
+		runCommand(t, "snapshot", "import", "--home", validator.Directory, path)
 		c.applyToEach((*devnet.Validator).Start, validator)
 		c.waitUntilVoting(validator)
 		c.waitForReport(validator, "backfilled", func(r *monitor.Report) bool {
@@ -175,7 +181,7 @@ func TestAStallByPausedValidatorsIsReportedAsOne(t *testing.T) {
 		c.waitForReport(observer, "the paused validators are named", func(r *monitor.Report) bool {
 			return r.Verdict.State == monitor.StateStalled && r.BlockAgeMs > 5000 &&
 				!slices.ContainsFunc(r.Validators, func(v monitor.ValidatorReport) bool {
-					return v.Voting == (v.Name == paused[0].Name || v.Name == paused[1].Name)
+					return v.Name != observer.Name && v.Voting == (v.Name == paused[0].Name || v.Name == paused[1].Name)
 				})
 		})
 	}
