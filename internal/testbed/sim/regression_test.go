@@ -95,3 +95,24 @@ func TestSnapshotRequestLostInALongPartitionIsRepeatedSoon(t *testing.T) {
 	heal()
 	s.waitUntil("it is ready", recoveryTimeout, joiner.isReady)
 }
+
+// The validators that hold the block may all be faulty, and the chain may need those that lack it.
+func TestInstalledSnapshotIsOfferedBeforeAnyFurtherBlock(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, newPruningConfig(1, 7))
+	s.waitForPruning(3)
+	s.requireRecovery()
+	undo := s.hideStep(chain.StepPrecommit)
+	s.runFor(5 * time.Second)
+	height, first, second := s.history.getHeight(), s.machines[0], s.machines[1]
+	s.dropMessages(wire.TypeSnapshotOffer, func(from, to *machine) bool { return to == second && from != first })
+	for _, joiner := range []*machine{first, second} {
+		joiner.wipeDisk()
+		joiner.start()
+		s.waitUntil("it has installed a snapshot", 2*time.Minute, func() bool { return joiner.getHeight() == height })
+		joiner.cutPower()
+		joiner.start()
+	}
+	undo()
+	s.requireRecovery()
+}

@@ -98,15 +98,17 @@ func (l *Log) GetView(now time.Duration) component.View {
 // GetTip returns the last decided block.
 func (l *Log) GetTip() BlockReference { return l.tip }
 
-// ReadTipCommit returns the tip's header and certificate. The block log lacks them right after a snapshot.
-func (l *Log) ReadTipCommit() (commit chain.Commit, err error) {
-	var block *chain.CommittedBlock
+// ReadTipCommit returns the tip's header and certificate.
+func (l *Log) ReadTipCommit() (chain.Commit, error) {
 	if len(l.unapplied) > 0 {
-		block = l.unapplied[len(l.unapplied)-1].block
-	} else if block, err = l.Store.ReadBlock(l.tip.Height); err != nil {
+		block := l.unapplied[len(l.unapplied)-1].block
+		return chain.Commit{Header: block.Header, Certificate: block.Certificate}, nil
+	}
+	certificate, err := l.Store.ReadCertificate(l.tip.Height)
+	if err != nil {
 		return chain.Commit{}, err
 	}
-	return chain.Commit{Header: block.Header, Certificate: block.Certificate}, nil
+	return chain.Commit{Header: l.headers[len(l.headers)-1], Certificate: certificate}, nil
 }
 
 // GetApplied returns the last block that clients may see.

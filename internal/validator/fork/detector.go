@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
 	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
@@ -41,21 +40,11 @@ func NewDetector(env *component.Environment, log *Log, blockLog *store.Store) *D
 // DescribeFork returns the fork that is not resolved, with the local block, or nil.
 func (d *Detector) DescribeFork() *Summary {
 	if d.summary != nil && d.summary.LocalBlock.IsZero() { // The block may still have been on its way to the disk.
-		if certificate := d.readCertificate(d.summary.Height); certificate != nil {
+		if certificate, err := d.blockLog.ReadCertificate(d.summary.Height); err == nil {
 			d.summary = &Summary{d.summary.Height, d.summary.BlockHashes, certificate.BlockHash}
 		}
 	}
 	return d.summary
-}
-
-// readCertificate returns nil if the block log cannot supply the block. It is safe from any goroutine.
-func (d *Detector) readCertificate(height uint64) *chain.Certificate {
-	_, encoded, readErr := d.blockLog.ReadEncoded(height)
-	certificate, err := codec.Decode(encoded, chain.ReadCertificate)
-	if readErr != nil || err != nil {
-		return nil
-	}
-	return certificate
 }
 
 // RecordConflict takes the tip, and a verified commit of the next height that does not extend it. It reports
@@ -118,8 +107,8 @@ func (d *Detector) findConflict(view component.View, sender *peers.Peer, tip wir
 		return
 	}
 	d.env.RunAsync(func() func(component.View) {
-		certificate := d.readCertificate(tip.Height)
-		if certificate == nil || certificate.BlockHash == tip.BlockHash {
+		certificate, err := d.blockLog.ReadCertificate(tip.Height)
+		if err != nil || certificate.BlockHash == tip.BlockHash {
 			return nil
 		}
 		block, err := d.blockLog.ReadBlock(tip.Height)

@@ -20,7 +20,8 @@ import (
 
 // Offer is a verified description of a snapshot.
 type Offer struct {
-	Manifest *ledger.Manifest
+	Manifest    *ledger.Manifest
+	certificate *chain.Certificate
 	// changes lead from the epoch that was trusted to the manifest's latest epoch.
 	changes []chain.EpochChange
 	// history has verified the manifest's header.
@@ -75,6 +76,9 @@ func (o *Offer) Install(target *ledger.Ledger, blockLog *store.Store) error {
 		changes := o.changes
 		for len(changes) > 0 && changes[0].Commit.Header.Height <= storedHeight {
 			changes = changes[1:]
+		}
+		if err := blockLog.SaveSnapshotCertificate(o.certificate); err != nil {
+			return err
 		}
 		return blockLog.Reset(o.GetHeight(), changes)
 	})
@@ -131,7 +135,7 @@ func (v *offerVerifier) verifyOffer(message *wire.SnapshotOffer) (*Offer, error)
 	if v.history.GetAt(latest.StartHeight).GetHash() != latest.GetHash() {
 		return nil, fmt.Errorf("snapshot lacks the change to epoch %d", latest.Number)
 	}
-	offer := &Offer{Manifest: manifest, history: v.history}
+	offer := &Offer{Manifest: manifest, certificate: certificate, history: v.history}
 	for _, change := range v.changes {
 		if change.Epoch.Number <= latest.Number {
 			offer.changes = append(offer.changes, change)
@@ -148,7 +152,7 @@ const maxOfferChangeBytes = 512 << 10
 // changes after it are too large, the offer holds only the first of them.
 func buildOffer(manifest *ledger.Manifest, blockLog *store.Store, epochNumber uint64) (*wire.SnapshotOffer, error) {
 	height := manifest.GetHeader().Height
-	_, certificate, err := blockLog.ReadEncoded(height)
+	certificate, err := blockLog.ReadCertificate(height)
 	if err != nil {
 		return nil, fmt.Errorf("read the certificate of height %d: %w", height, err)
 	}
@@ -163,6 +167,6 @@ func buildOffer(manifest *ledger.Manifest, blockLog *store.Store, epochNumber ui
 		encoded := codec.Encode(change)
 		offer.EpochChanges, changeBytes = append(offer.EpochChanges, encoded), changeBytes+len(encoded)
 	}
-	offer.Manifest, offer.Certificate = codec.Encode(manifest), certificate
+	offer.Manifest, offer.Certificate = codec.Encode(manifest), codec.Encode(certificate)
 	return offer, nil
 }
