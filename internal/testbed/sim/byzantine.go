@@ -106,7 +106,8 @@ func (p *process) attack() {
 				Step: drawElement(c.random, chain.StepPrevote, chain.StepPrecommit), Height: height + c.random.Uint64N(1<<c.random.IntN(8)),
 				Round: c.random.Int32N(chain.MaxRound >> c.random.IntN(30)),
 			}
-			messages = append(messages, &wire.Relayed{Hop: wire.HopCollect, Content: wire.NewSingleVote(p.signBallot(ballot))})
+			messages = append(messages, &wire.Relayed{Hop: wire.HopCollect, Content: wire.NewSingleVote(p.signBallot(ballot))},
+				&wire.Abstention{Height: ballot.Height, Round: ballot.Round})
 		}
 		p.injectMessages(drawElement(c.random, c.machines...).firm, messages...)
 	}

@@ -184,11 +184,12 @@ func (p *process) corruptAnswer(to *machine, message wire.Message) wire.Message 
 		index := c.random.IntN(len(message.Blocks))
 		message.Blocks[index] = c.forgeBlock(message.Blocks[index])
 	case *wire.RejoinAnswer:
-		message.Height, message.Votes = drawElement(c.random, 0, message.Height, math.MaxUint64), nil
-		for _, vote := range c.adversary.oldVotes {
-			if index, _ := c.history.getEpoch(vote.Height).FindValidator(to.name); vote.Validator == index && len(message.Votes) < 100 {
-				message.Votes = append(message.Votes, vote)
-			}
+		c.falsifyRejoinAnswer(to, message)
+	case *wire.RoundAnswer:
+		c.falsifyRejoinAnswer(to, &message.RejoinAnswer)
+		message.IsRestored = c.drawChance(0.3)
+		for index, roundCount := range message.PassedRounds {
+			message.PassedRounds[index] = drawElement(c.random, 0, roundCount, chain.MaxRound)
 		}
 	case *wire.Probe:
 		message.BaseHeight, message.FenceHeight = drawElement(c.random, 0, uint64(math.MaxUint64)), drawElement(c.random, 0, p.getHeight()+2, math.MaxUint64)
@@ -209,4 +210,13 @@ func (c *cluster) forgeBlock(encoded wire.EncodedBlock) wire.EncodedBlock {
 		encoded.Certificate = codec.Encode(c.assembleVotes(chain.Ballot{Step: chain.StepPrecommit, Height: block.Header.Height, BlockHash: block.Header.ComputeHash()}))
 	}
 	return encoded
+}
+
+func (c *cluster) falsifyRejoinAnswer(to *machine, message *wire.RejoinAnswer) {
+	message.Height, message.Votes = drawElement(c.random, 0, message.Height, math.MaxUint64), nil
+	for _, vote := range c.adversary.oldVotes {
+		if index, _ := c.history.getEpoch(vote.Height).FindValidator(to.name); vote.Validator == index && len(message.Votes) < 100 {
+			message.Votes = append(message.Votes, vote)
+		}
+	}
 }

@@ -33,7 +33,7 @@ func TestLaterRoundsDoNotReturnToOneProposer(t *testing.T) {
 func TestValidatorRejoinsAlthoughAVotingPeerNeverAnswers(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t, newConfig(2, 4, 2))
-	s.dropMessages(wire.TypeRejoinAnswer, func(from, _ *machine) bool { return from.firm == 3 })
+	s.dropMessages(wire.TypeRoundAnswer, func(from, _ *machine) bool { return from.firm == 3 })
 	s.machines[0].kill()
 	s.waitForBlocks(5, 10*time.Second)
 	s.machines[0].start()

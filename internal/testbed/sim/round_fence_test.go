@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/testbed/wan"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
@@ -117,6 +118,34 @@ func TestCommitsResumeSoonAfterAPowerLossOnAllValidators(t *testing.T) {
 			s.requireRecovery()
 		})
 	}
+}
+
+func TestCommitsResumeSoonAfterAPowerLossOn120ValidatorsOfTheReferenceNetwork(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it simulates 120 validators")
+	}
+	t.Parallel()
+	topology, err := wan.LoadTopology("reference")
+	require.NoError(t, err)
+	config := newConfig(1, 120, len(topology.Sites))
+	config.diskAuditRate = 0
+	for from, roundTrips := range topology.RoundTrips {
+		for to, roundTrip := range roundTrips {
+			config.oneWayDelays[from][to] = max(roundTrip/2, config.oneWayDelays[from][from])
+		}
+	}
+	s := startScenario(t, config)
+	for _, m := range s.machines {
+		m.cutPower()
+	}
+	s.startAll()
+	s.waitForBlocks(1, restartTimeout)
+	restarted := s.machines[0]
+	s.waitUntil("it votes in round 0", recoveryTimeout, func() bool { return restarted.process.replica.GetStatus().Signing })
+	restarted.cutPower()
+	votes := recordVotes(restarted)
+	restarted.start()
+	s.waitUntil("it votes again", restartTimeout, func() bool { return restarted.process.replica.GetStatus().Signing && len(*votes) > 0 })
 }
 
 func TestRestartedValidatorVotesSoonWithoutAbstainingOnAMovingOrIdleChain(t *testing.T) {
