@@ -126,7 +126,7 @@ func Open(fs disk.FS, genesis *chain.Genesis, chainID chain.Hash, options Option
 }
 
 func (l *Ledger) replaceContents(loaded *contents) {
-	index := newNameIndex(loaded.names.freeze())
+	index := newNameIndex(loaded.names.freeze(), l.options.Parallel)
 	loaded.state.nameIndex = index
 	l.mutex.Lock()
 	l.contents = *loaded

@@ -3,11 +3,13 @@ package ledger
 import (
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"slices"
 	"strings"
 	"sync"
 	"unsafe"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
 	"github.com/wickerline/wickerline/internal/ledger/statetree"
 )
@@ -20,8 +22,22 @@ type nameTree = statetree.Node[uint32]
 // for millions of accounts, and transfers do not wait for it.
 type nameIndex func() *nameTree
 
-func newNameIndex(names nameList) nameIndex {
-	return sync.OnceValue(func() *nameTree { return newNameSchema(names.getRecord).Build(sortSlots(names)) })
+func newNameIndex(names nameList, runner chain.ParallelRunner) nameIndex {
+	return sync.OnceValue(func() (tree *nameTree) {
+		items := make([]sortItem, names.getCount())
+		for index := range items {
+			items[index].slot = uint32(index)
+		}
+		schema, ranges := newNameSchema(names.getRecord), slices.Collect(sortByWord(names, items, 0))
+		subtrees := make([]*nameTree, len(ranges))
+		runner.RunJobs(len(items), len(ranges), func(index int) {
+			subtrees[index] = schema.Build(appendSortedSlots(make([]uint32, 0, len(ranges[index])), names, ranges[index], wordBytes))
+		})
+		for _, subtree := range subtrees {
+			tree = schema.Join(tree, subtree)
+		}
+		return tree
+	})
 }
 
 // newNameSchema returns the schema of a nameTree. An entry's value is the currency and the slot.
@@ -53,41 +69,42 @@ func (x nameIndex) addSlots(schema *statetree.Schema[uint32], start, end int) na
 	return func() *nameTree { return tree }
 }
 
-// sortItem is a slot with eight bytes of its name, so that a comparison causes no cache miss.
+const wordBytes = 8
+
+// sortItem is a slot with wordBytes of its name, so that a comparison causes no cache miss.
 type sortItem struct {
 	word uint64
 	slot uint32
 }
 
-func sortSlots(names nameList) []uint32 {
-	items, slots := make([]sortItem, names.getCount()), make([]uint32, names.getCount())
-	for index := range items {
-		items[index].slot = uint32(index)
+// appendSortedSlots appends the slots of items, whose names agree in their first offset bytes, in order.
+func appendSortedSlots(slots []uint32, names nameList, items []sortItem, offset int) []uint32 {
+	if len(items) == 1 {
+		return append(slots, items[0].slot)
 	}
-	sortFromOffset(names, items, 0)
-	for index, item := range items {
-		slots[index] = item.slot
+	for equalItems := range sortByWord(names, items, offset) {
+		slots = appendSortedSlots(slots, names, equalItems, offset+wordBytes)
 	}
 	return slots
 }
 
-// sortFromOffset sorts items whose names are distinct and agree in their first offset bytes.
-func sortFromOffset(names nameList, items []sortItem, offset int) {
+// sortByWord sorts items by the wordBytes of their names from offset, and yields the ranges that agree in them.
+func sortByWord(names nameList, items []sortItem, offset int) iter.Seq[[]sortItem] {
 	for index := range items {
-		var word [8]byte
+		var word [wordBytes]byte
 		name := names.getName(int(items[index].slot))
 		copy(word[:], name[min(offset, len(name)):])
 		items[index].word = binary.BigEndian.Uint64(word[:])
 	}
 	slices.SortFunc(items, func(a, b sortItem) int { return cmp.Compare(a.word, b.word) })
-	for len(items) > 0 {
-		count := 1
-		for count < len(items) && items[count].word == items[0].word {
-			count++
+	return func(yield func([]sortItem) bool) {
+		for start, end := 0, 1; start < len(items); end++ {
+			if end == len(items) || items[end].word != items[start].word {
+				if !yield(items[start:end]) {
+					return
+				}
+				start = end
+			}
 		}
-		if count > 1 && offset < maxNameRecordBytes {
-			sortFromOffset(names, items[:count], offset+8)
-		}
-		items = items[count:]
 	}
 }

@@ -61,7 +61,7 @@ var definitions = [LimitCount]struct {
 	{"volume_per_second", 1 << 20, 1 << 10}, {"volume_burst", 8 << 30, 1 << 10},
 	{"cancels_per_second", 2, 1}, {"cancels_burst", 1_000_000, 1},
 	{"governance_per_second", 2 << 10, 1 << 10}, {"governance_burst", 4 << 20, 1 << 10},
-	{"replay_per_second", 256 << 10, chain.MaxValidators}, {"replay_burst", 256 << 20, chain.MaxValidators},
+	{"replay_per_second", 32 << 10, chain.MaxValidators}, {"replay_burst", 256 << 20, chain.MaxValidators},
 	{"accounts", 2_000_000, 1},
 	{"signer_block_operations", 8192, 1},
 	{"block_operations", 32768, 1},
