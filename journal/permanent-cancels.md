@@ -1,0 +1,35 @@
+# One outcome per ID, although IDs are forgotten
+
+## Problem
+
+A transfer dated a day ahead is refused and consumes nothing. A cancel then consumed its ID, the record expired after
+seven days, and the transfer, by then six days old, settled. Release 0.1.0 kept a record for the operations that could
+have *consumed* it. The same gap had neighbours: any operation that a record *answered* (a conflict, a late cancel, a
+regenerated transfer after a cancel) may have a later creation time, outlive the record, and get a second result.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Remember every ID forever | 150 GB a week at the design load |
+| Keep a cancel until the creation time that it names | A signed transfer can be dated years ahead, and the caller may name the wrong time |
+| Bind batches to a recent block, so that nothing can be dated ahead | Batches of version 1 must stay valid |
+| Keep cancels forever, and renew other records when they answer a later operation | Chosen |
+
+Cancels go to a second log with the same index code and no expiry. That is permanent state, so it has its own quota:
+62 bytes each, a million at once and then two a second.
+
+A renewal is a copy of the record in the active segment. Copying at every conflict would let one signer put 65,536 equal
+keys into one hash table, so a record that is already in the active segment only moves that segment's expiry. A segment's
+digest had one link per block, found by the records' heights; a copy carries an old height, so it is flagged and forms
+its own link.
+
+Accepting a cancel that is dated in the future was planned and dropped: the receipt verifier uses "created no later than
+the block" to refuse receipts from ended epochs, and an exemption would have weakened that. The SDK dates such a cancel now.
+
+## What remains
+
+An operation with a forgotten ID and a new creation time is new. Cancels from protocol 1 are not migrated, since that
+would read every retained record at the activation height; a repeat promotes one.
+
+`TestOperationKeepsItsFirstFinalResult` sends five operations with one ID while the retention changes.
