@@ -169,7 +169,12 @@ func (h *EpochHistory) FindEpoch(header *Header) (*Epoch, error) {
 	}
 	for height := range h.announcements {
 		if header.Height >= height && header.Height-height >= h.maxLead {
-			return nil, fmt.Errorf("%w: block %d announces a change before block %d", ErrUnknownEpoch, height, header.Height)
+			return nil, fmt.Errorf(
+				"%w: block %d announces a change before block %d",
+				ErrUnknownEpoch,
+				height,
+				header.Height,
+			)
 		}
 	}
 	for _, later := range h.firstHeaders[index+1:] {

@@ -63,7 +63,12 @@ func generateHistoryVectors() []historyVector {
 			first, second, current, forgeChange(false, 12, 3, 15), newReceiptStep(true, 101, secondEpoch, secondEpoch),
 		}},
 		{"change at or below a verified header", []historyStep{
-			newReceiptStep(true, 9, genesisEpoch, genesisEpoch), forgeChange(false, 5, 1, 8), forgeChange(false, 9, 1, 12), first,
+			newReceiptStep(
+				true,
+				9,
+				genesisEpoch,
+				genesisEpoch,
+			), forgeChange(false, 5, 1, 8), forgeChange(false, 9, 1, 12), first,
 		}},
 		{"changes follow the headers that announce them", []historyStep{
 			newReceiptStep(true, 12, genesisEpoch, secondEpoch), newReceiptStep(true, 10, genesisEpoch, firstEpoch),

@@ -55,7 +55,8 @@ type accountPage struct {
 	lastName string
 }
 
-// GetAccount returns an account and the current height at which it was read, or ErrAccountNotFound, which is proven too.
+// GetAccount returns an account and the current height at which it was read, or ErrAccountNotFound,
+// which is proven too.
 func (c *Client) GetAccount(ctx context.Context, name string) (Account, uint64, error) {
 	if err := chain.ValidateAccount("account", name); err != nil {
 		return Account{}, 0, err
@@ -81,7 +82,10 @@ func (c *Client) GetAccount(ctx context.Context, name string) (Account, uint64, 
 		return page, err
 	})
 	if len(page.accounts) == 0 {
-		return Account{}, page.height, cmp.Or(err, fmt.Errorf("%w: %s at height %d", ErrAccountNotFound, name, page.height))
+		return Account{}, page.height, cmp.Or(
+			err,
+			fmt.Errorf("%w: %s at height %d", ErrAccountNotFound, name, page.height),
+		)
 	}
 	return page.accounts[0], page.height, nil
 }

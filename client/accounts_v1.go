@@ -19,7 +19,12 @@ func convertUnprovenAccount(account *apiv1.Account) Account {
 func convertUnprovenPage(page []*apiv1.Account, prefix, after string) (accounts []Account, err error) {
 	for _, account := range page {
 		if account.GetName() <= after || !strings.HasPrefix(account.GetName(), prefix) {
-			return nil, fmt.Errorf("account %.128q does not follow %.128q or lacks the prefix %q", account.GetName(), after, prefix)
+			return nil, fmt.Errorf(
+				"account %.128q does not follow %.128q or lacks the prefix %q",
+				account.GetName(),
+				after,
+				prefix,
+			)
 		}
 		accounts, after = append(accounts, convertUnprovenAccount(account)), account.GetName()
 	}

@@ -21,7 +21,10 @@ func BenchmarkSubmit(b *testing.B) {
 	for _, batchSize := range []int{1, 500} {
 		b.Run(fmt.Sprintf("batch=%d", batchSize), func(b *testing.B) {
 			limits := api.Limits{RequestsPerSecond: 1 << 30, OperationsPerSecond: 1 << 30}
-			network := apitest.Start(b, apitest.Options{FirmCount: 120, Config: api.Config{RequireTLS: true, Limits: limits}})
+			network := apitest.Start(
+				b,
+				apitest.Options{FirmCount: 120, Config: api.Config{RequireTLS: true, Limits: limits}},
+			)
 			network.CommitContinuously(20 * time.Millisecond)
 			config := network.GetClientConfig(0)
 			config.MaxBatchOperations, config.MaxPending = batchSize, 2000+20*batchSize

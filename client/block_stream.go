@@ -33,7 +33,11 @@ func (c *Client) StreamBlocks(ctx context.Context, fromHeight uint64, onBlock fu
 
 // ReadBlocks is StreamBlocks for the blocks from fromHeight through toHeight. It also fails once no validator
 // has supplied the next block for Config.Timeout.
-func (c *Client) ReadBlocks(ctx context.Context, fromHeight, toHeight uint64, onBlock func(*CommittedBlock) error) error {
+func (c *Client) ReadBlocks(
+	ctx context.Context,
+	fromHeight, toHeight uint64,
+	onBlock func(*CommittedBlock) error,
+) error {
 	return c.newBlockStream(max(fromHeight, 1), min(toHeight, noEndHeight-1), onBlock).run(ctx)
 }
 
@@ -41,7 +45,7 @@ func (c *Client) ReadBlocks(ctx context.Context, fromHeight, toHeight uint64, on
 func (c *Client) StreamCommits(ctx context.Context, fromHeight uint64, onCommit func(Commit) error) error {
 	stream := blockStream[Commit]{
 		client: c, nextHeight: fromHeight, endHeight: noEndHeight, isHeaderOnly: true,
-		accept: c.acceptBlockCommit, deliver: onCommit,
+		accept: c.acceptBlockCommit, getCommit: func(commit Commit) Commit { return commit }, deliver: onCommit,
 	}
 	return stream.run(ctx)
 }
@@ -51,8 +55,11 @@ type blockStream[T any] struct {
 	nextHeight, endHeight uint64
 	isHeaderOnly          bool
 	accept                blockAcceptor[T]
+	getCommit             func(T) Commit
 	deliver               func(T) error
 
+	// lastHash is that of the last delivered block, or zero.
+	lastHash   Hash
 	deliverErr error
 	progressAt time.Time
 	// idleRoundCount counts the rounds over the endpoints since the last block.
@@ -60,7 +67,10 @@ type blockStream[T any] struct {
 }
 
 func (c *Client) newBlockStream(from, to uint64, onBlock func(*CommittedBlock) error) *blockStream[*CommittedBlock] {
-	return &blockStream[*CommittedBlock]{client: c, nextHeight: from, endHeight: to, accept: c.acceptBlock, deliver: onBlock}
+	return &blockStream[*CommittedBlock]{
+		client: c, nextHeight: from, endHeight: to,
+		accept: c.acceptBlock, getCommit: (*CommittedBlock).GetCommit, deliver: onBlock,
+	}
 }
 
 // getRemainingTime returns how much longer the stream may wait for its next block.
@@ -153,7 +163,10 @@ func (s *blockStream[T]) computeBlockTimeout() time.Duration {
 func (s *blockStream[T]) readFrom(ctx context.Context, e *endpoint) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timer := time.AfterFunc(s.computeBlockTimeout(), func() { cancel(errors.New("it has sent no further block in time")) })
+	timer := time.AfterFunc(
+		s.computeBlockTimeout(),
+		func() { cancel(errors.New("it has sent no further block in time")) },
+	)
 	defer timer.Stop()
 	request := &apiv1.StreamBlocksRequest{FromHeight: s.nextHeight, HeaderOnly: s.isHeaderOnly}
 	if s.nextHeight == 0 {
@@ -176,8 +189,12 @@ func (s *blockStream[T]) readFrom(ctx context.Context, e *endpoint) error {
 		if err != nil {
 			return cmp.Or(context.Cause(ctx), err)
 		}
+		commit := s.getCommit(value)
+		if s.lastHash != (Hash{}) && commit.Header.ParentHash != s.lastHash {
+			return fmt.Errorf("block %d is not a child of the block that was delivered before it", message.GetHeight())
+		}
 		timer.Stop()
-		s.deliverErr = s.deliver(value)
+		s.lastHash, s.deliverErr = commit.Certificate.BlockHash, s.deliver(value)
 		s.nextHeight, s.progressAt = message.GetHeight()+1, time.Now()
 		if s.deliverErr != nil || s.nextHeight > s.endHeight {
 			return nil

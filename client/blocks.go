@@ -43,7 +43,12 @@ func readBlock[T any](ctx context.Context, c *Client, query blockQuery, accept b
 	})
 }
 
-func fetchBlock[T any](ctx context.Context, e *endpoint, query blockQuery, accept blockAcceptor[T]) (value T, err error) {
+func fetchBlock[T any](
+	ctx context.Context,
+	e *endpoint,
+	query blockQuery,
+	accept blockAcceptor[T],
+) (value T, err error) {
 	request := &apiv1.GetBlockRequest{Height: query.height, MinHeight: query.minHeight, HeaderOnly: query.isHeaderOnly}
 	response, err := e.service.GetBlock(ctx, request)
 	if err != nil {
@@ -86,7 +91,8 @@ func (c *Client) acceptBlock(ctx context.Context, e *endpoint, message *apiv1.Bl
 	for _, batch := range block.Batches {
 		operationCount += len(batch.Operations)
 	}
-	if block.Header.ComputeHash() != commit.Certificate.BlockHash || len(block.Results) != operationCount || block.GetTree().GetRoot() != header.ResultsRoot {
+	if block.Header.ComputeHash() != commit.Certificate.BlockHash || len(block.Results) != operationCount ||
+		block.GetTree().GetRoot() != header.ResultsRoot {
 		return nil, fmt.Errorf("data or results of block %d do not match its commit", header.Height)
 	}
 	return block, nil

@@ -56,7 +56,10 @@ func (f *cacheFile) load() {
 	var entries []directoryEntry
 	for _, address := range config.Verifier.loadCache(config.CacheFile).Addresses {
 		if record, err := codec.Decode(address.Record, chain.ReadAPIAddress); err == nil {
-			entries = append(entries, directoryEntry{record, time.Duration(max(address.RoundTripUs, 0)) * time.Microsecond})
+			entries = append(
+				entries,
+				directoryEntry{record, time.Duration(max(address.RoundTripUs, 0)) * time.Microsecond},
+			)
 		}
 	}
 	if !config.DisableFallback {
@@ -83,7 +86,10 @@ func (f *cacheFile) save() {
 	if entries := f.client.directory.listEntries(); len(entries) > 0 {
 		contents.Addresses = nil
 		for _, entry := range entries {
-			contents.Addresses = append(contents.Addresses, cachedAddress{codec.Encode(entry.record), entry.roundTrip.Microseconds()})
+			contents.Addresses = append(
+				contents.Addresses,
+				cachedAddress{codec.Encode(entry.record), entry.roundTrip.Microseconds()},
+			)
 		}
 	}
 	if data, err := json.Marshal(contents); err == nil && !bytes.Equal(data, f.saved) {

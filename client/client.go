@@ -79,7 +79,9 @@ func (c *Config) applyDefaults() error {
 	case len(c.Endpoints) == 0:
 		return errors.New("client configuration has no endpoints")
 	case c.Timeout < 0 || c.MaxPending < 0 || c.MinBatchGap < 0 || c.BatchLifetime < 0 || c.MaxBlockAge < 0:
-		return errors.New("client configuration has a negative Timeout, MaxPending, MinBatchGap, BatchLifetime or MaxBlockAge")
+		return errors.New(
+			"client configuration has a negative Timeout, MaxPending, MinBatchGap, BatchLifetime or MaxBlockAge",
+		)
 	case c.MaxBatchOperations < 0 || c.MaxBatchOperations > chain.MaxBatchOperations:
 		return fmt.Errorf("MaxBatchOperations %d must be from 1 to %d", c.MaxBatchOperations, chain.MaxBatchOperations)
 	case c.Key != nil && c.KeySigner != nil:
@@ -249,6 +251,15 @@ func (c *Client) acceptEncodedCommit(ctx context.Context, e *endpoint, encoded [
 
 // acceptCommit verifies a commit from e, with e's epoch changes if needed, and advances the height.
 func (c *Client) acceptCommit(ctx context.Context, e *endpoint, commit Commit) error {
+	if startHeight := c.config.Verifier.findUntimedStart(commit.Header.Height); startHeight != 0 {
+		ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
+		defer cancel()
+		query := blockQuery{height: startHeight, isHeaderOnly: true}
+		if _, err := fetchBlock(ctx, e, query, c.acceptEpochStart); err != nil {
+			return fmt.Errorf("read block %d, before which the epoch of block %d ended: %w",
+				startHeight, commit.Header.Height, err)
+		}
+	}
 	err := c.config.Verifier.VerifyCommit(commit)
 	if errors.Is(err, chain.ErrUnknownEpoch) {
 		if err = c.fetchEpochChanges(ctx, e.service); err == nil {
@@ -261,6 +272,16 @@ func (c *Client) acceptCommit(ctx context.Context, e *endpoint, commit Commit) e
 	return err
 }
 
+// acceptEpochStart verifies a commit of a known epoch. Unlike acceptBlockCommit it makes no further call, which a
+// faulty validator could repeat without end.
+func (c *Client) acceptEpochStart(_ context.Context, _ *endpoint, message *apiv1.Block) (Commit, error) {
+	commit, err := codec.Decode(message.GetCommit(), chain.ReadCommit)
+	if err != nil || commit.Header.Height != message.GetHeight() {
+		return commit, errors.Join(fmt.Errorf("block %d does not carry its commit", message.GetHeight()), err)
+	}
+	return commit, c.config.Verifier.VerifyCommit(commit)
+}
+
 func (c *Client) fetchEpochChanges(ctx context.Context, service apiv1.SettlementServiceClient) error {
 	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
 	defer cancel()
@@ -270,7 +291,8 @@ func (c *Client) fetchEpochChanges(ctx context.Context, service apiv1.Settlement
 		if err != nil {
 			return fmt.Errorf("list epoch changes: %w", err)
 		}
-		if err := verifier.addEncodedChanges(response.GetChanges()); err != nil || verifier.GetLatestEpoch().Number == number {
+		if err := verifier.addEncodedChanges(response.GetChanges()); err != nil ||
+			verifier.GetLatestEpoch().Number == number {
 			return err
 		}
 	}

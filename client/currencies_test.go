@@ -24,37 +24,62 @@ type misreportingServer struct {
 }
 
 func (s *misreportingServer) GetBlock(context.Context, *apiv1.GetBlockRequest) (*apiv1.GetBlockResponse, error) {
-	return &apiv1.GetBlockResponse{Block: &apiv1.Block{Height: s.latest.Header.Height, Commit: codec.Encode(s.latest.GetCommit())}}, nil
+	return &apiv1.GetBlockResponse{
+		Block: &apiv1.Block{Height: s.latest.Header.Height, Commit: codec.Encode(s.latest.GetCommit())},
+	}, nil
 }
 
-func (*misreportingServer) ListEpochChanges(context.Context, *apiv1.ListEpochChangesRequest) (*apiv1.ListEpochChangesResponse, error) {
+func (*misreportingServer) ListEpochChanges(
+	context.Context,
+	*apiv1.ListEpochChangesRequest,
+) (*apiv1.ListEpochChangesResponse, error) {
 	return new(apiv1.ListEpochChangesResponse), nil
 }
 
-func (*misreportingServer) ListCurrencies(context.Context, *apiv1.ListCurrenciesRequest) (*apiv1.ListCurrenciesResponse, error) {
+func (*misreportingServer) ListCurrencies(
+	context.Context,
+	*apiv1.ListCurrenciesRequest,
+) (*apiv1.ListCurrenciesResponse, error) {
 	return &apiv1.ListCurrenciesResponse{Currencies: []*apiv1.Currency{{Code: "CHF", Decimals: 4}}}, nil
 }
 
-func (s *misreportingServer) ListEvidence(context.Context, *apiv1.ListEvidenceRequest) (*apiv1.ListEvidenceResponse, error) {
+func (s *misreportingServer) ListEvidence(
+	context.Context,
+	*apiv1.ListEvidenceRequest,
+) (*apiv1.ListEvidenceResponse, error) {
 	return &apiv1.ListEvidenceResponse{Records: []*apiv1.EvidenceRecord{s.evidence}}, nil
 }
 
 func newClientBehindServer(t *testing.T, network *apitest.Network, server *misreportingServer) *client.Client {
 	_, handler := apiv1.NewSettlementServiceHandler(server)
 	config := network.GetClientConfig(0)
-	config.Endpoints, config.DialContext = []string{startMockServer(t, handler), network.Validators[0].GetAddress()}, nil
+	config.Endpoints, config.DialContext = []string{
+		startMockServer(t, handler),
+		network.Validators[0].GetAddress(),
+	}, nil
 	return apitest.NewClient(t, config)
 }
 
 func TestDecimalsOfAnAddedCurrencyAreVerifiedFromItsFirstBlock(t *testing.T) {
 	t.Parallel()
 	network := apitest.Start(t, apitest.Options{})
-	operation, err := ledgertest.BuildGovernance(network.ChainID, "add", time.Now().UnixMilli(), 4, nil, governance.Action{Kind: governance.AddCurrency, Name: "CHF", Value: 2})
+	operation, err := ledgertest.BuildGovernance(
+		network.ChainID,
+		"add",
+		time.Now().UnixMilli(),
+		4,
+		nil,
+		governance.Action{Kind: governance.AddCurrency, Name: "CHF", Value: 2},
+	)
 	require.NoError(t, err)
 	server := &misreportingServer{latest: network.CommitBlock(network.SignBatch(0, operation))}
 	currencies, err := newClientBehindServer(t, network, server).ListCurrencies(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, []client.Currency{{Code: "EUR", Decimals: 2}, {Code: "JPY"}, {Code: "CHF", Decimals: 2}}, currencies)
+	require.Equal(
+		t,
+		[]client.Currency{{Code: "EUR", Decimals: 2}, {Code: "JPY"}, {Code: "CHF", Decimals: 2}},
+		currencies,
+	)
 }
 
 func TestEvidenceIsAttributedToTheOwnerOfItsKey(t *testing.T) {
@@ -65,7 +90,10 @@ func TestEvidenceIsAttributedToTheOwnerOfItsKey(t *testing.T) {
 		return chain.Vote{Ballot: ballot, Validator: 1, Signature: key.Sign(ballot.BuildMessage(network.ChainID))}
 	}
 	evidence := chain.Evidence{Key: key.GetPublicKey(), First: signVote(chain.Hash{1}), Second: signVote(chain.Hash{2})}
-	server := &misreportingServer{latest: network.CommitBlock(), evidence: &apiv1.EvidenceRecord{Firm: "firm-002", Evidence: codec.Encode(evidence)}}
+	server := &misreportingServer{
+		latest:   network.CommitBlock(),
+		evidence: &apiv1.EvidenceRecord{Firm: "firm-002", Evidence: codec.Encode(evidence)},
+	}
 	records, err := newClientBehindServer(t, network, server).ListEvidence(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, "firm-001", records[0].Firm)

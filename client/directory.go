@@ -155,7 +155,10 @@ func (d *directory) fetchList(ctx context.Context, refreshCount int) (isAnswered
 	var entries []directoryEntry
 	for _, address := range lists[0][:min(len(lists[0]), chain.MaxValidators)] {
 		if record, err := codec.Decode(address.GetRecord(), chain.ReadAPIAddress); err == nil {
-			entries = append(entries, directoryEntry{record, time.Duration(address.GetRoundTripUs()) * time.Microsecond})
+			entries = append(
+				entries,
+				directoryEntry{record, time.Duration(address.GetRoundTripUs()) * time.Microsecond},
+			)
 		}
 	}
 	d.addEntries(entries)
@@ -245,7 +248,8 @@ func (d *directory) addEntries(entries []directoryEntry) bool {
 	}
 	for index, isValid := range verifier.signatures.VerifyEach(checks) {
 		entry := unverified[index]
-		if known := d.entries[entry.record.Firm].record; isValid && (known == nil || known.IssuedAtMs < entry.record.IssuedAtMs) {
+		if known := d.entries[entry.record.Firm].record; isValid &&
+			(known == nil || known.IssuedAtMs < entry.record.IssuedAtMs) {
 			d.entries[entry.record.Firm], isAnyValid = entry, true
 		}
 	}

@@ -51,7 +51,10 @@ func TestCacheTellsAnOfflineVerifierThatAnEpochHasEnded(t *testing.T) {
 	genesisEpoch := verifier.GetLatestEpoch()
 	header := &chain.Header{ChainID: network.ChainID, Height: 1000, EpochHash: genesisEpoch.GetHash()}
 	verifier.LoadCache(cacheFile)
-	require.Error(t, verifier.VerifyCommit(client.Commit{Header: header, Certificate: network.CertifyHeader(header, genesisEpoch)}))
+	require.Error(
+		t,
+		verifier.VerifyCommit(client.Commit{Header: header, Certificate: network.CertifyHeader(header, genesisEpoch)}),
+	)
 }
 
 type addressServer struct {
@@ -59,7 +62,10 @@ type addressServer struct {
 	addresses []*apiv1.ApiAddress
 }
 
-func (s *addressServer) ListApiAddresses(context.Context, *apiv1.ListApiAddressesRequest) (*apiv1.ListApiAddressesResponse, error) {
+func (s *addressServer) ListApiAddresses(
+	context.Context,
+	*apiv1.ListApiAddressesRequest,
+) (*apiv1.ListApiAddressesResponse, error) {
 	return &apiv1.ListApiAddressesResponse{Addresses: s.addresses}, nil
 }
 

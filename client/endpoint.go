@@ -128,7 +128,11 @@ func (c *Client) newEndpoint(address string, tlsConfig *tls.Config) (*endpoint, 
 
 // checkValidatorKey accepts a server that holds a consensus key. An unknown key may belong to a later
 // epoch, so it first fetches the server's epoch changes.
-func (c *Client) checkValidatorKey(ctx context.Context, state tls.ConnectionState, unpinnedService apiv1.SettlementServiceClient) error {
+func (c *Client) checkValidatorKey(
+	ctx context.Context,
+	state tls.ConnectionState,
+	unpinnedService apiv1.SettlementServiceClient,
+) error {
 	_, key, err := credential.ReadPeer(state)
 	if err != nil || c.config.Verifier.isValidatorKey(key, c.height.Load()) {
 		return err
@@ -138,13 +142,22 @@ func (c *Client) checkValidatorKey(ctx context.Context, state tls.ConnectionStat
 		return nil
 	}
 	if err != nil {
-		return fmt.Errorf("server key %s is not a known consensus key of chain %s: %w", key, c.config.Verifier.chainID, err)
+		return fmt.Errorf(
+			"server key %s is not a known consensus key of chain %s: %w",
+			key,
+			c.config.Verifier.chainID,
+			err,
+		)
 	}
 	return fmt.Errorf("server key %s is not a consensus key of chain %s", key, c.config.Verifier.chainID)
 }
 
 // newService returns an HTTP/2 client for url: plaintext if tlsConfig is nil.
-func (c *Client) newService(url string, tlsConfig *tls.Config, checkPeer func(context.Context, tls.ConnectionState) error) apiv1.SettlementServiceClient {
+func (c *Client) newService(
+	url string,
+	tlsConfig *tls.Config,
+	checkPeer func(context.Context, tls.ConnectionState) error,
+) apiv1.SettlementServiceClient {
 	transport := &http.Transport{
 		Protocols: new(http.Protocols), DisableCompression: true, IdleConnTimeout: time.Minute,
 		HTTP2:       &http.HTTP2Config{SendPingTimeout: keepaliveTimeout, PingTimeout: keepaliveTimeout},
@@ -160,7 +173,8 @@ func (c *Client) newService(url string, tlsConfig *tls.Config, checkPeer func(co
 			return nil, err
 		}
 		tlsConnection := tls.Client(connection, tlsConfig)
-		if err = tlsConnection.HandshakeContext(ctx); err == nil && tlsConnection.ConnectionState().NegotiatedProtocol != "h2" {
+		if err = tlsConnection.HandshakeContext(ctx); err == nil &&
+			tlsConnection.ConnectionState().NegotiatedProtocol != "h2" {
 			err = errNoHTTP2
 		} else if err == nil {
 			err = checkPeer(ctx, tlsConnection.ConnectionState())

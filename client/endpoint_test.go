@@ -34,7 +34,8 @@ func TestARedirectIsAnErrorAndIsNotFollowed(t *testing.T) {
 	require.NoError(t, err)
 	for _, status := range []int{http.StatusMovedPermanently, http.StatusFound, http.StatusSeeOther, http.StatusTemporaryRedirect, http.StatusPermanentRedirect} {
 		url := startMockServer(t, http.RedirectHandler(targetURL, status))
-		_, err := apitest.NewClient(t, client.Config{Verifier: verifier, Endpoints: []string{url}}).GetCommit(t.Context(), 0)
+		_, err := apitest.NewClient(t, client.Config{Verifier: verifier, Endpoints: []string{url}}).
+			GetCommit(t.Context(), 0)
 		require.Error(t, err)
 		require.Zero(t, requestCount.Load(), "status %d", status)
 	}

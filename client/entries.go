@@ -73,6 +73,9 @@ func (c *Client) StreamEntries(ctx context.Context, firm string, after Cursor,
 	}
 	return c.StreamBlocks(ctx, after.GetNextHeight(), func(block *CommittedBlock) error {
 		entries := DecryptEntries(block, firm, c.keyring)
-		return onEntries(block, slices.DeleteFunc(entries, func(entry Entry) bool { return !entry.Cursor.IsAfter(after) }))
+		return onEntries(
+			block,
+			slices.DeleteFunc(entries, func(entry Entry) bool { return !entry.Cursor.IsAfter(after) }),
+		)
 	})
 }

@@ -16,7 +16,11 @@ import (
 func TestAnEndpointWithoutHTTP2IsNamedAsTheCause(t *testing.T) {
 	t.Parallel()
 	network := apitest.Start(t, apitest.Options{})
-	plaintext, encrypted := httptest.NewServer(http.NotFoundHandler()), httptest.NewUnstartedServer(http.NotFoundHandler())
+	plaintext, encrypted := httptest.NewServer(
+		http.NotFoundHandler(),
+	), httptest.NewUnstartedServer(
+		http.NotFoundHandler(),
+	)
 	encrypted.TLS = &tls.Config{NextProtos: []string{"http/1.1"}}
 	encrypted.StartTLS()
 	t.Cleanup(plaintext.Close)

@@ -32,7 +32,8 @@ func TestFailoverAndReturnToThePreferredValidator(t *testing.T) {
 			settleTransfer()
 			fault.begin(preferred)
 			settleTransfer()
-			require.Positive(t, network.Validators[1].SubmitCount.Load())
+			// The batch goes to the standby that answers first.
+			require.Positive(t, network.Validators[1].SubmitCount.Load()+network.Validators[2].SubmitCount.Load())
 
 			submitCount := preferred.SubmitCount.Load()
 			for range 20 {
@@ -130,18 +131,19 @@ func TestTheBlockStreamHasNoGapsAcrossFailover(t *testing.T) {
 	network.CommitBlock(network.SignBatch(0, apitest.NewTransfer(0, 1), apitest.NewTransfer(0, 1<<40)))
 	network.CommitContinuously(blockInterval)
 	errFinished, expectedHeight := errors.New("finished"), uint64(1)
-	err := apitest.NewClient(t, network.GetClientConfig(0)).StreamBlocks(t.Context(), 1, func(block *client.CommittedBlock) error {
-		require.Equal(t, expectedHeight, block.Header.Height)
-		switch expectedHeight++; block.Header.Height {
-		case 2:
-			require.Equal(t, client.OutcomeRejected, block.Results[1].Outcome)
-		case 10:
-			network.Validators[0].Stop()
-		case 300:
-			return errFinished
-		}
-		return nil
-	})
+	err := apitest.NewClient(t, network.GetClientConfig(0)).
+		StreamBlocks(t.Context(), 1, func(block *client.CommittedBlock) error {
+			require.Equal(t, expectedHeight, block.Header.Height)
+			switch expectedHeight++; block.Header.Height {
+			case 2:
+				require.Equal(t, client.OutcomeRejected, block.Results[1].Outcome)
+			case 10:
+				network.Validators[0].Stop()
+			case 300:
+				return errFinished
+			}
+			return nil
+		})
 	require.ErrorIs(t, err, errFinished)
 }
 

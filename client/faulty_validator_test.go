@@ -22,7 +22,10 @@ type scriptedServer struct {
 	buildResponse func(*chain.Batch) *apiv1.SubmitStreamResponse
 }
 
-func (s *scriptedServer) SubmitStream(_ context.Context, stream *connect.BidiStream[apiv1.SubmitStreamRequest, apiv1.SubmitStreamResponse]) error {
+func (s *scriptedServer) SubmitStream(
+	_ context.Context,
+	stream *connect.BidiStream[apiv1.SubmitStreamRequest, apiv1.SubmitStreamResponse],
+) error {
 	for {
 		request, err := stream.Receive()
 		if err != nil {
@@ -37,10 +40,17 @@ func (s *scriptedServer) SubmitStream(_ context.Context, stream *connect.BidiStr
 }
 
 // newClientOfFaultyValidator returns a client whose endpoints are server and then an honest validator.
-func newClientOfFaultyValidator(t *testing.T, network *apitest.Network, server apiv1.SettlementServiceHandler) *client.Client {
+func newClientOfFaultyValidator(
+	t *testing.T,
+	network *apitest.Network,
+	server apiv1.SettlementServiceHandler,
+) *client.Client {
 	_, handler := apiv1.NewSettlementServiceHandler(server)
 	config := network.GetClientConfig(0)
-	config.Endpoints, config.DialContext = []string{startMockServer(t, handler), network.Validators[0].GetAddress()}, nil
+	config.Endpoints, config.DialContext = []string{
+		startMockServer(t, handler),
+		network.Validators[0].GetAddress(),
+	}, nil
 	return apitest.NewClient(t, config)
 }
 
@@ -50,13 +60,19 @@ func TestRepeatedRefusalsOfOneValidatorDoNotEndASubmission(t *testing.T) {
 	network.CommitContinuously(blockInterval)
 	network.Validators[0].IsNotReady.Store(true)
 	var refusalCount atomic.Int64
-	c := newClientOfFaultyValidator(t, network, &scriptedServer{buildResponse: func(batch *chain.Batch) *apiv1.SubmitStreamResponse {
-		if refusalCount.Add(1) == 4 {
-			network.Validators[0].IsNotReady.Store(false)
-		}
-		refusal := &apiv1.Refusal{Code: apiv1.RefusalCode_REFUSAL_CODE_BAD_SIGNATURE, Message: "invalid signature"}
-		return &apiv1.SubmitStreamResponse{Refusals: []*apiv1.BatchRefusal{{BatchId: batch.ID[:], Refusal: refusal}}}
-	}})
+	c := newClientOfFaultyValidator(
+		t,
+		network,
+		&scriptedServer{buildResponse: func(batch *chain.Batch) *apiv1.SubmitStreamResponse {
+			if refusalCount.Add(1) == 4 {
+				network.Validators[0].IsNotReady.Store(false)
+			}
+			refusal := &apiv1.Refusal{Code: apiv1.RefusalCode_REFUSAL_CODE_BAD_SIGNATURE, Message: "invalid signature"}
+			return &apiv1.SubmitStreamResponse{
+				Refusals: []*apiv1.BatchRefusal{{BatchId: batch.ID[:], Refusal: refusal}},
+			}
+		}},
+	)
 	requireSettled(t, startSubmission(t, c, apitest.NewTransfer(0, 1)))
 }
 
@@ -82,7 +98,11 @@ func runCase(ctx context.Context, t *testing.T, c *client.Client, faulty *faulty
 		account, _, err := c.GetAccount(ctx, faulty.Account)
 		require.NotErrorIs(t, err, client.ErrAccountNotFound)
 		if err == nil {
-			require.Equal(t, client.Account{Name: faulty.Account, Currency: "EUR", Balance: faulty.ExpectedBalance}, account)
+			require.Equal(
+				t,
+				client.Account{Name: faulty.Account, Currency: "EUR", Balance: faulty.ExpectedBalance},
+				account,
+			)
 		}
 		return err
 	}
@@ -91,6 +111,17 @@ func runCase(ctx context.Context, t *testing.T, c *client.Client, faulty *faulty
 		require.Contains(t, currencies, client.Currency{Code: "CHF", Decimals: 2})
 	}
 	return err
+}
+
+func TestNewClientRefusesTheAnswerOfAnEndedEpochToANewOperation(t *testing.T) {
+	t.Parallel()
+	faulty := faultyvalidator.Start(t, "ended epoch rewrites its last block with the present time")
+	c := apitest.NewClient(t, faulty.GetClientConfig(faulty.FaultyEndpoint, faulty.HonestEndpoint))
+	// The forged time is below that of every block that this client will have verified.
+	faulty.ForgedTimeOffsetMs.Store(-2000)
+	_, err := c.GetCommit(t.Context(), 0)
+	require.NoError(t, err)
+	requireSettled(t, startSubmission(t, c, faulty.GetOperation()))
 }
 
 func TestSharedFaultyValidatorCases(t *testing.T) {
@@ -102,7 +133,10 @@ func TestSharedFaultyValidatorCases(t *testing.T) {
 			// The deadline only ends a wait that must not succeed.
 			ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 			defer cancel()
-			require.Error(t, runCase(ctx, t, apitest.NewClient(t, faulty.GetClientConfig(faulty.FaultyEndpoint)), faulty))
+			require.Error(
+				t,
+				runCase(ctx, t, apitest.NewClient(t, faulty.GetClientConfig(faulty.FaultyEndpoint)), faulty),
+			)
 			withHonest := faulty.GetClientConfig(faulty.FaultyEndpoint, faulty.HonestEndpoint)
 			require.NoError(t, runCase(t.Context(), t, apitest.NewClient(t, withHonest), faulty))
 		})

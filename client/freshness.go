@@ -70,8 +70,12 @@ func (c *Client) confirmHeight(ctx context.Context) error {
 
 func (c *Client) checkBlockAge(height uint64, timeMs int64) error {
 	if age := time.Since(time.UnixMilli(timeMs)); age > c.config.MaxBlockAge {
-		return fmt.Errorf("%w: its latest block, %d, is %s old; it is cut off, the chain is stalled, or this clock is ahead",
-			ErrStale, height, age.Round(100*time.Millisecond))
+		return fmt.Errorf(
+			"%w: its latest block, %d, is %s old; it is cut off, the chain is stalled, or this clock is ahead",
+			ErrStale,
+			height,
+			age.Round(100*time.Millisecond),
+		)
 	}
 	return nil
 }

@@ -25,7 +25,11 @@ func TestNoReadOfANewClientComesFromACutOffValidatorThatClaimsToBeReady(t *testi
 	requireDebited(t, newClient(), 6)
 	accounts, _, err := newClient().ListAccounts(t.Context(), "firm-000/", "", 0)
 	require.NoError(t, err)
-	require.Equal(t, []client.Account{{Name: debitAccount, Currency: "EUR", Balance: ledgertest.OpeningBalance - 6}}, accounts)
+	require.Equal(
+		t,
+		[]client.Account{{Name: debitAccount, Currency: "EUR", Balance: ledgertest.OpeningBalance - 6}},
+		accounts,
+	)
 	commit, err := newClient().GetCommit(t.Context(), 0)
 	require.NoError(t, err)
 	require.Equal(t, height, commit.Header.Height)
@@ -74,7 +78,11 @@ func TestAccountPagesAreFullInSpiteOfClosedAccounts(t *testing.T) {
 	c := apitest.NewClient(t, network.GetClientConfig(0))
 	accounts, _, err := c.ListAccounts(t.Context(), "firm-000/", debitAccount, 2)
 	require.NoError(t, err)
-	require.Equal(t, []client.Account{{Name: "firm-000/d", Currency: "EUR"}, {Name: "firm-000/e", Currency: "EUR"}}, accounts)
+	require.Equal(
+		t,
+		[]client.Account{{Name: "firm-000/d", Currency: "EUR"}, {Name: "firm-000/e", Currency: "EUR"}},
+		accounts,
+	)
 	_, _, err = c.GetAccount(t.Context(), "firm-000/b")
 	require.ErrorIs(t, err, client.ErrAccountNotFound)
 }
@@ -98,7 +106,9 @@ func TestReadBlocksFailsOverAndEndsAtItsTimeoutIfNoValidatorCanReadABlock(t *tes
 	}
 	_, handler := apiv1.NewSettlementServiceHandler(damagedServer{})
 	config := network.GetClientConfig(0)
-	config.Endpoints, config.DialContext, config.Timeout = []string{startMockServer(t, handler)}, nil, 300*time.Millisecond
+	config.Endpoints, config.DialContext, config.Timeout = []string{
+		startMockServer(t, handler),
+	}, nil, 300*time.Millisecond
 	err := apitest.NewClient(t, config).ReadBlocks(t.Context(), 1, 5, func(*client.CommittedBlock) error { return nil })
 	require.ErrorContains(t, err, "no validator has supplied block 1 within 300ms")
 

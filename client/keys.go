@@ -49,7 +49,10 @@ func newPaymentKey(config Config) (*paymentKey, error) {
 	}
 	publicKey, isEd25519 := config.KeySigner.Public().(ed25519.PublicKey)
 	if !isEd25519 || len(publicKey) != ed25519.PublicKeySize {
-		return nil, fmt.Errorf("KeySigner has a public key of type %T; expected ed25519.PublicKey", config.KeySigner.Public())
+		return nil, fmt.Errorf(
+			"KeySigner has a public key of type %T; expected ed25519.PublicKey",
+			config.KeySigner.Public(),
+		)
 	}
 	return &paymentKey{signer: config.KeySigner, publicKey: PublicKey(publicKey)}, nil
 }

@@ -26,13 +26,19 @@ func TestEveryTransferSettlesOnceWhileTheFirmsValidatorProcessFails(t *testing.T
 		for range 50 {
 			transferCount++
 			group.Add(1)
-			require.NoError(t, c.SubmitAsync(client.NewTransfer("firm-000/EUR", "firm-001/EUR", 1, "EUR"), func(receipt *client.Receipt, err error) {
-				defer group.Done()
-				if assert.NoError(t, err) && assert.Equal(t, client.OutcomeSettled, receipt.Result.Outcome) {
-					_, isRepeated := positions.LoadOrStore(receipt.GetPosition(), true)
-					assert.False(t, isRepeated)
-				}
-			}))
+			require.NoError(
+				t,
+				c.SubmitAsync(
+					client.NewTransfer("firm-000/EUR", "firm-001/EUR", 1, "EUR"),
+					func(receipt *client.Receipt, err error) {
+						defer group.Done()
+						if assert.NoError(t, err) && assert.Equal(t, client.OutcomeSettled, receipt.Result.Outcome) {
+							_, isRepeated := positions.LoadOrStore(receipt.GetPosition(), true)
+							assert.False(t, isRepeated)
+						}
+					},
+				),
+			)
 			time.Sleep(time.Millisecond) // Spreads the transfers over several batches.
 		}
 	}

@@ -26,7 +26,11 @@ func (c *Client) acceptTip(ctx context.Context, e *endpoint, tip *apiv1.Tip, min
 		return nil, err
 	}
 	if commit.Header.Height != tip.GetHeight() {
-		return nil, fmt.Errorf("answer from height %d carries the commit of height %d", tip.GetHeight(), commit.Header.Height)
+		return nil, fmt.Errorf(
+			"answer from height %d carries the commit of height %d",
+			tip.GetHeight(),
+			commit.Header.Height,
+		)
 	}
 	return commit.Header, nil
 }
@@ -79,7 +83,11 @@ func (c *Client) fetchStatus(ctx context.Context, e *endpoint, key LookupKey) (s
 	}
 	hasConsumedID := !receipt.Result.IsRepeat() && receipt.Result.Outcome != chain.OutcomeRefused
 	if _, found := receipt.FindOperation(key.Signer, key.ID); !found || !hasConsumedID {
-		return status, fmt.Errorf("receipt is not that of the operation that consumed id %q of signer %s", key.ID, key.Signer)
+		return status, fmt.Errorf(
+			"receipt is not that of the operation that consumed id %q of signer %s",
+			key.ID,
+			key.Signer,
+		)
 	}
 	if err := receipt.VerifyInclusion(); err != nil {
 		return status, err
@@ -90,23 +98,25 @@ func (c *Client) fetchStatus(ctx context.Context, e *endpoint, key LookupKey) (s
 // FetchLatestEpoch verifies the latest commit and the epochs up to the one that it announces. It returns
 // that epoch or a later one, which may not have started yet.
 func (c *Client) FetchLatestEpoch(ctx context.Context) (*Epoch, error) {
-	verifier := c.config.Verifier
-	return readBlock(ctx, c, blockQuery{isHeaderOnly: true}, func(ctx context.Context, e *endpoint, message *apiv1.Block) (*Epoch, error) {
-		commit, err := c.acceptBlockCommit(ctx, e, message)
-		if err != nil {
+	return readBlock(ctx, c, blockQuery{isHeaderOnly: true}, c.acceptAnnouncedEpoch)
+}
+
+func (c *Client) acceptAnnouncedEpoch(ctx context.Context, e *endpoint, message *apiv1.Block) (*Epoch, error) {
+	commit, err := c.acceptBlockCommit(ctx, e, message)
+	if err != nil {
+		return nil, err
+	}
+	verifier, header := c.config.Verifier, commit.Header
+	isAnnounced := func(epoch *Epoch) bool { return epoch.GetHash() == header.NextEpochHash }
+	if verifier.findLatestEpoch(isAnnounced) == nil {
+		if err := c.fetchEpochChanges(ctx, e.service); err != nil {
 			return nil, err
 		}
-		isAnnounced := func(epoch *Epoch) bool { return epoch.GetHash() == commit.Header.NextEpochHash }
 		if verifier.findLatestEpoch(isAnnounced) == nil {
-			if err := c.fetchEpochChanges(ctx, e.service); err != nil {
-				return nil, err
-			}
-			if verifier.findLatestEpoch(isAnnounced) == nil {
-				return nil, fmt.Errorf("the validator does not supply the epoch that block %d announces", commit.Header.Height)
-			}
+			return nil, fmt.Errorf("the validator does not supply the epoch that block %d announces", header.Height)
 		}
-		return verifier.GetLatestEpoch(), nil
-	})
+	}
+	return verifier.GetLatestEpoch(), nil
 }
 
 // ListCurrencies returns the verified currencies, among them every one that exists at the verified height.
@@ -144,7 +154,14 @@ func (c *Client) ListEvidence(ctx context.Context) ([]EvidenceRecord, error) {
 			if err := evidence.Verify(c.config.Verifier.chainID, &c.config.Verifier.signatures); err != nil {
 				return nil, err
 			}
-			records = append(records, EvidenceRecord{Firm: c.config.Verifier.findKeyOwner(evidence.Key), Height: record.GetHeight(), Evidence: evidence})
+			records = append(
+				records,
+				EvidenceRecord{
+					Firm:     c.config.Verifier.findKeyOwner(evidence.Key),
+					Height:   record.GetHeight(),
+					Evidence: evidence,
+				},
+			)
 		}
 		return records, nil
 	})
@@ -157,7 +174,11 @@ func (c *Client) GetNodeStatus(ctx context.Context) (*NodeStatus, error) {
 	statuses, err := round.repeat(ctx, func(ctx context.Context, e *endpoint) (*NodeStatus, error) {
 		status, err := e.service.GetNodeStatus(ctx, &apiv1.GetNodeStatusRequest{})
 		if chainID := c.config.Verifier.chainID; err == nil && status.GetChainId() != chainID.String() {
-			err = fmt.Errorf("validator belongs to chain %.64s; the genesis file is of chain %s", status.GetChainId(), chainID)
+			err = fmt.Errorf(
+				"validator belongs to chain %.64s; the genesis file is of chain %s",
+				status.GetChainId(),
+				chainID,
+			)
 		}
 		return status, err
 	})

@@ -40,7 +40,11 @@ func (v *Verifier) ImportReceipt(data []byte) (*Receipt, error) {
 		return nil, fmt.Errorf("parse receipt file: %w", err)
 	}
 	if file.Version != receiptFileVersion {
-		return nil, fmt.Errorf("receipt file has version %d; this release supports %d", file.Version, receiptFileVersion)
+		return nil, fmt.Errorf(
+			"receipt file has version %d; this release supports %d",
+			file.Version,
+			receiptFileVersion,
+		)
 	}
 	receipt, err := codec.Decode(file.Receipt, chain.ReadReceipt)
 	if err != nil {

@@ -29,7 +29,12 @@ func (c *resultOriginChecker) checkReceipts(ctx context.Context, batchID Hash, r
 			return fmt.Errorf("read block %d, which refused operation %q: %w", height, receipt.Operation.ID, err)
 		}
 		if !hasBatchAt(c.block, batchID, receipt.Index-offset) {
-			return fmt.Errorf("result %d of block %d is the refusal of another copy of operation %q", receipt.Index, height, receipt.Operation.ID)
+			return fmt.Errorf(
+				"result %d of block %d is the refusal of another copy of operation %q",
+				receipt.Index,
+				height,
+				receipt.Operation.ID,
+			)
 		}
 	}
 	return nil

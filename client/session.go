@@ -166,7 +166,12 @@ func verifyBatchResult(result *apiv1.BatchResult, commits []Commit, batch *Batch
 		if resultRange.GetCommitIndex() >= uint32(len(commits)) {
 			return nil, fmt.Errorf("result names commit %d of %d", resultRange.GetCommitIndex(), len(commits))
 		}
-		rangeReceipts, err := proof.VerifyRange(resultRange, commits[resultRange.GetCommitIndex()], batch, len(receipts))
+		rangeReceipts, err := proof.VerifyRange(
+			resultRange,
+			commits[resultRange.GetCommitIndex()],
+			batch,
+			len(receipts),
+		)
 		if err != nil {
 			return nil, err
 		}

@@ -30,7 +30,13 @@ type submissionResult struct {
 
 func startSubmission(t *testing.T, c *client.Client, operation client.Operation) <-chan submissionResult {
 	results := make(chan submissionResult, 1)
-	require.NoError(t, c.SubmitAsync(operation, func(receipt *client.Receipt, err error) { results <- submissionResult{receipt, err} }))
+	require.NoError(
+		t,
+		c.SubmitAsync(
+			operation,
+			func(receipt *client.Receipt, err error) { results <- submissionResult{receipt, err} },
+		),
+	)
 	return results
 }
 
@@ -97,7 +103,11 @@ func TestTimeoutIsPendingAndRetriesReturnTheOriginalReceipt(t *testing.T) {
 	var pending *client.PendingError
 	require.ErrorAs(t, err, &pending)
 	require.ErrorContains(t, err, "outcome unknown")
-	require.Equal(t, client.LookupKey{Signer: "firm-000", ID: transfer.ID, CreatedAtMs: transfer.CreatedAtMs}, pending.Key)
+	require.Equal(
+		t,
+		client.LookupKey{Signer: "firm-000", ID: transfer.ID, CreatedAtMs: transfer.CreatedAtMs},
+		pending.Key,
+	)
 
 	c := apitest.NewClient(t, network.GetClientConfig(0))
 	_, err = c.GetOperationStatus(t.Context(), pending.Key)
@@ -205,7 +215,11 @@ func TestPrunedOperationsAreReportedAsPrunedAndRetriesStillProveThem(t *testing.
 	require.ErrorIs(t, err, client.ErrPruned)
 	_, err = c.GetBlock(t.Context(), height)
 	require.ErrorIs(t, err, client.ErrPruned)
-	require.ErrorIs(t, c.StreamCommits(t.Context(), height, func(client.Commit) error { return errors.New("unexpected block") }), client.ErrPruned)
+	require.ErrorIs(
+		t,
+		c.StreamCommits(t.Context(), height, func(client.Commit) error { return errors.New("unexpected block") }),
+		client.ErrPruned,
+	)
 
 	repeat := requireSettled(t, startSubmission(t, c, transfer))
 	require.True(t, repeat.Result.IsRepeat())

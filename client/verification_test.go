@@ -23,8 +23,19 @@ import (
 func rotateConsensusKey(t testing.TB, network *apitest.Network, index int) {
 	key, validator := chain.GeneratePrivateKey(), network.Validators[index]
 	validator.StageKey(key)
-	action := governance.Action{Kind: governance.SetConsensusKey, Name: validator.Name, ConsensusKey: key.GetPublicKey()}
-	operation, err := ledgertest.BuildGovernance(network.ChainID, "rotate-"+validator.Name, time.Now().UnixMilli(), 4, []*chain.PrivateKey{key}, action)
+	action := governance.Action{
+		Kind:         governance.SetConsensusKey,
+		Name:         validator.Name,
+		ConsensusKey: key.GetPublicKey(),
+	}
+	operation, err := ledgertest.BuildGovernance(
+		network.ChainID,
+		"rotate-"+validator.Name,
+		time.Now().UnixMilli(),
+		4,
+		[]*chain.PrivateKey{key},
+		action,
+	)
 	require.NoError(t, err)
 	require.Equal(t, client.OutcomeSettled, network.CommitBlock(network.SignBatch(0, operation)).Results[0].Outcome)
 	for range network.Genesis.PipelineDepth {
@@ -64,7 +75,8 @@ func TestReceiptsAndTLSKeysVerifyFromGenesisAcrossEpochs(t *testing.T) {
 func TestEveryAlteredByteOfASavedReceiptIsDetected(t *testing.T) {
 	t.Parallel()
 	network := apitest.Start(t, apitest.Options{})
-	receipt := network.CommitBlock(network.SignBatch(0, apitest.NewTransfer(0, 1), apitest.NewTransfer(0, 2))).BuildReceipt(1)
+	receipt := network.CommitBlock(network.SignBatch(0, apitest.NewTransfer(0, 1), apitest.NewTransfer(0, 2))).
+		BuildReceipt(1)
 	verifier := network.GetClientConfig(0).Verifier
 	require.NoError(t, verifier.VerifyReceipt(receipt)) // The signature cache must not vouch for altered copies.
 	encoded := codec.Encode(receipt)

@@ -23,6 +23,8 @@ type Verifier struct {
 	mutex   sync.Mutex
 	history *chain.EpochHistory
 	changes []EpochChange
+	// timedStartHeight is the highest StartHeight of an epoch whose first block is verified.
+	timedStartHeight uint64
 	// latest is the highest verified commit.
 	latest  Commit
 	ballots map[chain.Ballot]*signatureCache
@@ -44,7 +46,11 @@ func NewVerifier(genesis *Genesis) (*Verifier, error) {
 
 // NewCheckpointVerifier returns a Verifier that trusts epoch, and so verifies no earlier block.
 func NewCheckpointVerifier(chainID Hash, epoch *Epoch) *Verifier {
-	return &Verifier{chainID: chainID, history: chain.NewEpochHistory(chainID, epoch), ballots: map[chain.Ballot]*signatureCache{}}
+	return &Verifier{
+		chainID: chainID,
+		history: chain.NewEpochHistory(chainID, epoch),
+		ballots: map[chain.Ballot]*signatureCache{},
+	}
 }
 
 // GetChainID returns the ID of the chain that v trusts.
@@ -57,7 +63,7 @@ func (v *Verifier) GetLatestEpoch() *Epoch {
 	return v.history.GetLatest()
 }
 
-// AddEpochChange verifies and adopts the next epoch. It ignores an epoch that is not after the latest.
+// AddEpochChange verifies and appends the next epoch. It ignores an epoch that is not after the latest.
 func (v *Verifier) AddEpochChange(change EpochChange) error {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
@@ -75,7 +81,10 @@ func (v *Verifier) AddEpochChange(change EpochChange) error {
 func (v *Verifier) ListEpochChanges(height uint64) []EpochChange {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	return slices.DeleteFunc(slices.Clone(v.changes), func(change EpochChange) bool { return change.Epoch.StartHeight > height })
+	return slices.DeleteFunc(
+		slices.Clone(v.changes),
+		func(change EpochChange) bool { return change.Epoch.StartHeight > height },
+	)
 }
 
 // VerifyCommit checks that more than two thirds of stake precommitted the header.
@@ -99,10 +108,28 @@ func (v *Verifier) VerifyCommit(commit Commit) error {
 		return fmt.Errorf("epoch %d ended before block %d", epoch.Number, commit.Header.Height)
 	}
 	v.history.RecordHeader(commit.Header)
+	if commit.Header.Height == epoch.StartHeight {
+		v.timedStartHeight = max(v.timedStartHeight, epoch.StartHeight)
+	}
 	if v.latest.Header == nil || commit.Header.Height > v.latest.Header.Height {
 		v.latest = commit
 	}
 	return nil
+}
+
+// findUntimedStart returns the first height of the current epoch, if height lies before it and that block is not
+// verified, or else 0. That block's time bounds what the keys of every ended epoch can claim.
+func (v *Verifier) findUntimedStart(height uint64) uint64 {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.latest.Header == nil {
+		return 0
+	}
+	startHeight := v.history.GetAt(v.latest.Header.Height).StartHeight
+	if height >= startHeight || v.timedStartHeight >= startHeight {
+		return 0
+	}
+	return startHeight
 }
 
 func (v *Verifier) getLatestCommit() Commit {
@@ -161,7 +188,11 @@ func (v *Verifier) isValidatorKey(key PublicKey, height uint64) bool {
 		height = max(height, v.changes[count-1].Commit.Header.Height)
 	}
 	return slices.ContainsFunc([]*Epoch{latest, v.history.GetAt(height)}, func(epoch *Epoch) bool {
-		return epoch != nil && slices.ContainsFunc(epoch.Validators, func(validator chain.Validator) bool { return validator.ConsensusKey == key })
+		return epoch != nil &&
+			slices.ContainsFunc(
+				epoch.Validators,
+				func(validator chain.Validator) bool { return validator.ConsensusKey == key },
+			)
 	})
 }
 

@@ -29,6 +29,8 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [api-access](api-access.md) | How are members authenticated without an authority? |
 | [api-cost](api-cost.md) | What do the API and the SDK cost per transfer? |
 | [client-failover](client-failover.md) | When does a client try another validator? |
+| [silent-endpoints](silent-endpoints.md) | How does a client leave a frozen validator in 150 ms, and find others? |
+| [stale-answers](stale-answers.md) | How does a client know that an answer is current, and not from an ended epoch? |
 | [verified-answers](verified-answers.md) | How does a client verify decimals and opening balances? |
 | [back-office](back-office.md) | How does an import never pay twice, and where does history live? |
 | [private-details](private-details.md) | How do only payer and payee read a payment, at a microsecond each? |

@@ -20,7 +20,13 @@ func TestResolvedURLNeverDropsTLSOrPointsAtTheClientsMachine(t *testing.T) {
 		{"firm.example:7400", "http://localhost:7401", ""},
 		{"127.0.0.1:7400", "http://127.0.0.1:7401", "http://127.0.0.1:7401"},
 	} {
-		validator := chain.Validator{Name: "firm", Site: "a", Stake: 1, ConsensusKey: key.GetPublicKey(), PeerAddress: row.peerAddress}
+		validator := chain.Validator{
+			Name:         "firm",
+			Site:         "a",
+			Stake:        1,
+			ConsensusKey: key.GetPublicKey(),
+			PeerAddress:  row.peerAddress,
+		}
 		epoch, err := chain.NewEpoch(0, 1, chain.GetDefaultParameters(), nil, []chain.Validator{validator})
 		require.NoError(t, err)
 		record, err := chain.SignAPIAddress(chain.Hash{}, "firm", row.url, 1, key)

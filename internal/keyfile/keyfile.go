@@ -51,7 +51,12 @@ func Read(path string) (*chain.PrivateKey, error) {
 		return nil, fmt.Errorf("read key file: %w", err)
 	}
 	if mode := info.Mode().Perm(); mode&0o037 != 0 && runtime.GOOS != "windows" {
-		return nil, fmt.Errorf("key file %s has mode %04o, so other users can access it; run: chmod 600 %s (or 440 for its group)", path, mode, path)
+		return nil, fmt.Errorf(
+			"key file %s has mode %04o, so other users can access it; run: chmod 600 %s (or 440 for its group)",
+			path,
+			mode,
+			path,
+		)
 	}
 	data, err := os.ReadFile(path)
 	if err != nil {

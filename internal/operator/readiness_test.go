@@ -16,13 +16,21 @@ func TestRemovedValidatorIsNotReadyAndItsClientsReadElsewhere(t *testing.T) {
 	network := devnettest.Start(t, devnet.Options{ValidatorCount: 5})
 	c, removed := &cluster{Network: network, t: t}, network.Validators[4]
 	c.applyChange(c.signByAll(c.proposeChange(governance.RemoveFirm, removed.Name)))
-	c.waitForReport(removed, "it has left", func(r *monitor.Report) bool { return r.FindValidator(removed.Name) == nil })
+	c.waitForReport(
+		removed,
+		"it has left",
+		func(r *monitor.Report) bool { return r.FindValidator(removed.Name) == nil },
+	)
 	require.Error(t, removed.CheckReady(t.Context()))
 
 	profile := network.Members[0].GetProfilePath()
 	runCommand(t, "transfer", "firm-000/EUR", "firm-001/EUR", "1.00", "EUR", "--profile", profile)
 	showAccount := []string{"account", "show", "firm-000/EUR", "--profile", profile, "--endpoint", removed.APIAddress}
-	require.Contains(t, runCommand(t, append(showAccount, "--endpoint", network.Members[1].APIAddress)...), "999999.00 EUR")
+	require.Contains(
+		t,
+		runCommand(t, append(showAccount, "--endpoint", network.Members[1].APIAddress)...),
+		"999999.00 EUR",
+	)
 	_, err := devnettest.RunCommand(t, append(showAccount, "--timeout", "1s")...)
 	require.ErrorContains(t, err, "no longer in the validator set")
 }

@@ -55,7 +55,12 @@ func encodePath(path []chain.Hash) []byte {
 
 // VerifyRange checks resultRange against the header of commit, as the results of the operations of
 // batch from offset on, and returns their receipts. The caller verifies commit.
-func VerifyRange(resultRange *apiv1.ResultRange, commit chain.Commit, batch *chain.Batch, offset int) ([]chain.Receipt, error) {
+func VerifyRange(
+	resultRange *apiv1.ResultRange,
+	commit chain.Commit,
+	batch *chain.Batch,
+	offset int,
+) ([]chain.Receipt, error) {
 	results, err := DecodeResults(resultRange.GetResults(), len(batch.Operations)-offset)
 	if err != nil {
 		return nil, fmt.Errorf("decode results: %w", err)
@@ -83,14 +88,22 @@ func VerifyRange(resultRange *apiv1.ResultRange, commit chain.Commit, batch *cha
 	}
 	root, err := fillPaths(receipts, leaves, header.OperationCount, resultRange.GetFirstPath(), lastPath)
 	if err != nil || root != header.ResultsRoot {
-		return nil, errors.Join(fmt.Errorf("results from index %d do not match block %d", firstIndex, header.Height), err)
+		return nil, errors.Join(
+			fmt.Errorf("results from index %d do not match block %d", firstIndex, header.Height),
+			err,
+		)
 	}
 	return receipts, nil
 }
 
 // fillPaths rebuilds the part of the tree above the consecutive leaves nodes, sets the path of each
 // receipt and returns the root. Only the siblings at the two edges come from firstPath and lastPath.
-func fillPaths(receipts []chain.Receipt, nodes []chain.Hash, leafCount int, firstPath, lastPath []byte) (chain.Hash, error) {
+func fillPaths(
+	receipts []chain.Receipt,
+	nodes []chain.Hash,
+	leafCount int,
+	firstPath, lastPath []byte,
+) (chain.Hash, error) {
 	depth := 0
 	for width := leafCount; width > 1; width = (width + 1) / 2 {
 		depth++

@@ -15,8 +15,17 @@ func buildBlock(operationCount int) *chain.CommittedBlock {
 	block := &chain.CommittedBlock{Block: &chain.Block{Manifest: new(chain.Manifest), Batches: []*chain.Batch{batch}}}
 	for index := range operationCount {
 		operation := chain.Operation{Kind: chain.KindCancel, ID: fmt.Sprint(index), CreatedAtMs: 1}
-		batch.Operations, batch.OperationDigests = append(batch.Operations, operation), append(batch.OperationDigests, operation.ComputeDigest("firm"))
-		block.Results = append(block.Results, chain.Result{Outcome: chain.OutcomeCancelled, Original: chain.Position{Height: uint64(index % 2)}})
+		batch.Operations, batch.OperationDigests = append(
+			batch.Operations,
+			operation,
+		), append(
+			batch.OperationDigests,
+			operation.ComputeDigest("firm"),
+		)
+		block.Results = append(
+			block.Results,
+			chain.Result{Outcome: chain.OutcomeCancelled, Original: chain.Position{Height: uint64(index % 2)}},
+		)
 	}
 	block.Header = &chain.Header{Height: 2, OperationCount: operationCount, ResultsRoot: block.GetTree().GetRoot()}
 	return block
@@ -27,7 +36,12 @@ func TestEveryRangeYieldsTheReceiptsOfTheFullTree(t *testing.T) {
 		block := buildBlock(operationCount)
 		for first := range operationCount {
 			for count := 1; first+count <= operationCount; count++ {
-				receipts, err := VerifyRange(BuildRange(block, first, count), block.GetCommit(), block.Batches[0], first)
+				receipts, err := VerifyRange(
+					BuildRange(block, first, count),
+					block.GetCommit(),
+					block.Batches[0],
+					first,
+				)
 				require.NoError(t, err)
 				require.Len(t, receipts, count)
 				for offset, receipt := range receipts {
@@ -65,7 +79,12 @@ func FuzzVerifyRange(f *testing.F) {
 	seed := BuildRange(block, 0, 5)
 	f.Add(seed.FirstIndex, seed.Results, seed.FirstPath, seed.LastPath)
 	f.Fuzz(func(t *testing.T, firstIndex uint32, results, firstPath, lastPath []byte) {
-		resultRange := &apiv1.ResultRange{FirstIndex: firstIndex, Results: results, FirstPath: firstPath, LastPath: lastPath}
+		resultRange := &apiv1.ResultRange{
+			FirstIndex: firstIndex,
+			Results:    results,
+			FirstPath:  firstPath,
+			LastPath:   lastPath,
+		}
 		receipts, _ := VerifyRange(resultRange, block.GetCommit(), block.Batches[0], 0)
 		for _, receipt := range receipts {
 			require.NoError(t, receipt.VerifyInclusion())

@@ -242,7 +242,10 @@ func (n *fakeNetwork) serveSession(s *fakeSession) {
 	s.waiting = slices.DeleteFunc(s.waiting, func(batch *chain.Batch) bool {
 		height, isCommitted := n.committedAt[batch.ID]
 		if isCommitted = isCommitted && height <= v.height && !v.dropsBatches; isCommitted {
-			response.Results = append(response.Results, BatchResult{batch.ID, make([]chain.Receipt, len(batch.Operations))})
+			response.Results = append(
+				response.Results,
+				BatchResult{batch.ID, make([]chain.Receipt, len(batch.Operations))},
+			)
 		}
 		return isCommitted
 	})

@@ -235,7 +235,8 @@ func (m *Machine[Token]) sendSubmissions(now time.Time, sendAlarm *alarm) {
 
 // signIfNeeded keeps the batch's bytes while its deadline is far, so that validators drop a resent duplicate.
 func (m *Machine[Token]) signIfNeeded(now time.Time, sub *submission[Token]) error {
-	if sub.batches != nil && !sub.isExpired && sub.getBatch().DeadlineMs >= now.Add(m.config.BatchLifetime/3).UnixMilli() {
+	if sub.batches != nil && !sub.isExpired &&
+		sub.getBatch().DeadlineMs >= now.Add(m.config.BatchLifetime/3).UnixMilli() {
 		return nil
 	}
 	// The deadline moves until the ID is unused: signing is deterministic, and two submissions may be equal.

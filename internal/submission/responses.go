@@ -56,7 +56,12 @@ func (m *Machine[Token]) HandleResponse(now time.Time, id SessionID, response Re
 	m.checkAlarm.schedule(now)
 }
 
-func (m *Machine[Token]) handleReceipts(now time.Time, sender *session, sub *submission[Token], receipts []chain.Receipt) {
+func (m *Machine[Token]) handleReceipts(
+	now time.Time,
+	sender *session,
+	sub *submission[Token],
+	receipts []chain.Receipt,
+) {
 	for index := range receipts {
 		if receipts[index].Result.Reason == chain.ReasonBatchExpired {
 			sub.isExpired = true

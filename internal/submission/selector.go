@@ -49,7 +49,13 @@ type selector struct {
 
 func newSelector(config Config, environment Environment, backoff *Backoff, alarm *alarm) *selector {
 	ranking := newRanking(config.Endpoints, rand.New(rand.NewPCG(config.Seed, 1)))
-	return &selector{ranking: ranking, environment: environment, backoff: backoff, alarm: alarm, current: ranking.ranked[0]}
+	return &selector{
+		ranking:     ranking,
+		environment: environment,
+		backoff:     backoff,
+		alarm:       alarm,
+		current:     ranking.ranked[0],
+	}
 }
 
 func (s *selector) findSession(id SessionID) *session {
@@ -117,7 +123,8 @@ func (s *selector) reconfirmStandbys(now time.Time, except *session) {
 	}
 }
 
-// handleResponse updates the health of the sender. It reports whether that has committed a block after a result timeout.
+// handleResponse updates the health of the sender. It reports whether that has committed a block after
+// a result timeout.
 func (s *selector) handleResponse(now time.Time, sender *session, response *Response) (hasResumed bool) {
 	e, verifiedHeight := sender.endpoint, s.environment.GetVerifiedHeight()
 	distance := getDistance(e)
@@ -140,7 +147,12 @@ func (s *selector) handleResponse(now time.Time, sender *session, response *Resp
 	case response.IsNotReady:
 		s.failEndpoint(now, e, failureUnavailable, fmt.Errorf("%s is not ready", e.address))
 	case isLagging || isBehindPing:
-		cause := fmt.Errorf("%s is at height %d, below the verified height %d", e.address, response.Height, verifiedHeight)
+		cause := fmt.Errorf(
+			"%s is at height %d, below the verified height %d",
+			e.address,
+			response.Height,
+			verifiedHeight,
+		)
 		s.failEndpoint(now, e, failureUnreliable, cause)
 	}
 	return false
@@ -167,8 +179,11 @@ func (s *selector) advance(now time.Time) {
 func newSilenceError(now time.Time, silent *session) error {
 	duration := now.Sub(silent.silentSince).Round(time.Millisecond)
 	if !silent.hasResponded {
-		return fmt.Errorf("%s has sent nothing on a new stream for %s; it is unreachable, or behind a proxy that buffers streams",
-			silent.endpoint.address, duration)
+		return fmt.Errorf(
+			"%s has sent nothing on a new stream for %s; it is unreachable, or behind a proxy that buffers streams",
+			silent.endpoint.address,
+			duration,
+		)
 	}
 	return fmt.Errorf("%s has not responded for %s", silent.endpoint.address, duration)
 }

@@ -6,7 +6,8 @@ import (
 )
 
 const (
-	// preferredCount is the number of working sessions to keep. The endpoints of the first ranks are also retried soonest.
+	// preferredCount is the number of working sessions to keep. The endpoints of the first ranks are also
+	// retried soonest.
 	preferredCount = 3
 	pingInterval   = time.Second
 	// recoveryPingInterval applies while every endpoint is down.
@@ -38,7 +39,8 @@ func (s *selector) maintainStandbys(now time.Time) {
 			break
 		}
 		lastRank = e.rank
-		if e.failure != nil && !s.alarm.checkDue(now, s.getRetryTime(e)) || e.session == nil && !s.admitOpening(now, e) {
+		if e.failure != nil && !s.alarm.checkDue(now, s.getRetryTime(e)) ||
+			e.session == nil && !s.admitOpening(now, e) {
 			continue
 		}
 		open := s.getSession(now, e)

@@ -37,7 +37,13 @@ var faults = map[string]fault{
 		return buildAnswer(batch, forged)
 	}),
 	"refusal of a copy under another key": onBatch(func(c *Case, batch *chain.Batch) batchAnswer {
-		other, err := chain.SignBatch(batch.ChainID, batch.Signer, chain.GeneratePrivateKey(), batch.DeadlineMs, batch.Operations)
+		other, err := chain.SignBatch(
+			batch.ChainID,
+			batch.Signer,
+			chain.GeneratePrivateKey(),
+			batch.DeadlineMs,
+			batch.Operations,
+		)
 		require.NoError(c.t, err)
 		return buildAnswer(batch, c.network.CommitBlock(other, batch))
 	}),
@@ -94,7 +100,9 @@ var faults = map[string]fault{
 	"withheld epoch change": {CallCurrencies, func(c *Case, s *faultyServer) {
 		s.listEpochChanges = func(ctx context.Context, request *apiv1.ListEpochChangesRequest) (*apiv1.ListEpochChangesResponse, error) {
 			response, err := c.honest.ListEpochChanges(ctx, request)
-			return &apiv1.ListEpochChangesResponse{Changes: response.GetChanges()[:max(len(response.GetChanges())-1, 0)]}, err
+			return &apiv1.ListEpochChangesResponse{
+				Changes: response.GetChanges()[:max(len(response.GetChanges())-1, 0)],
+			}, err
 		}
 	}},
 }
@@ -129,7 +137,7 @@ func (c *Case) forgeByEpoch(epoch *chain.Epoch, batch *chain.Batch, header chain
 
 func (c *Case) forgeByGenesisEpoch(batch *chain.Batch, height uint64, timeMs int64) *chain.CommittedBlock {
 	header := *c.oldBlock.Header
-	header.Height, header.TimeMs = height, timeMs
+	header.Height, header.TimeMs = height, timeMs+c.ForgedTimeOffsetMs.Load()
 	return c.forgeByEpoch(c.getGenesisEpoch(), batch, header)
 }
 
@@ -147,7 +155,9 @@ func onBatch(answer func(*Case, *chain.Batch) batchAnswer) fault {
 
 func onRefusal(code apiv1.RefusalCode, isRetryable bool) fault {
 	return onBatch(func(*Case, *chain.Batch) batchAnswer {
-		return batchAnswer{refusal: &apiv1.Refusal{Code: code, Message: "refused without cause", Retryable: isRetryable}}
+		return batchAnswer{
+			refusal: &apiv1.Refusal{Code: code, Message: "refused without cause", Retryable: isRetryable},
+		}
 	})
 }
 
@@ -160,7 +170,13 @@ func onForgedEpoch(getHeights func(*Case) (height, startHeight uint64)) fault {
 	return fault{CallSubmit, func(c *Case, s *faultyServer) {
 		genesis, header := c.getGenesisEpoch(), *c.oldBlock.Header
 		height, startHeight := getHeights(c)
-		epoch, err := chain.NewEpoch(2, startHeight, genesis.Parameters, genesis.Sites, genesis.Validators, genesis.Currencies...)
+		epoch, err := chain.NewEpoch(
+			2,
+			startHeight,
+			genesis.Parameters,
+			genesis.Sites,
+			genesis.Validators,
+			genesis.Currencies...)
 		require.NoError(c.t, err)
 		header.Height, header.NextEpochHash = height, epoch.GetHash()
 		commit := chain.Commit{Header: &header, Certificate: c.network.CertifyHeader(&header, genesis)}
@@ -170,7 +186,9 @@ func onForgedEpoch(getHeights func(*Case) (height, startHeight uint64)) fault {
 				return c.honest.ListEpochChanges(ctx, request)
 			}
 			isForging.Store(false)
-			return &apiv1.ListEpochChangesResponse{Changes: [][]byte{codec.Encode(chain.EpochChange{Commit: commit, Epoch: epoch})}}, nil
+			return &apiv1.ListEpochChangesResponse{
+				Changes: [][]byte{codec.Encode(chain.EpochChange{Commit: commit, Epoch: epoch})},
+			}, nil
 		}
 		s.answerBatch = func(batch *chain.Batch) batchAnswer {
 			isForging.Store(true)
@@ -183,7 +201,10 @@ func onForgedEpoch(getHeights func(*Case) (height, startHeight uint64)) fault {
 
 func onLookup(buildReceipt func(*Case) *chain.Receipt) fault {
 	return fault{CallLookup, func(c *Case, s *faultyServer) {
-		response := &apiv1.GetOperationStatusResponse{State: apiv1.State_STATE_COMMITTED, Receipt: codec.Encode(buildReceipt(c))}
+		response := &apiv1.GetOperationStatusResponse{
+			State:   apiv1.State_STATE_COMMITTED,
+			Receipt: codec.Encode(buildReceipt(c)),
+		}
 		s.getStatus = func(context.Context, *apiv1.GetOperationStatusRequest) (*apiv1.GetOperationStatusResponse, error) {
 			return response, nil
 		}
@@ -206,7 +227,10 @@ func installStaleView(c *Case, s *faultyServer) {
 		return c.settledAccount, nil
 	}
 	s.getBlock = func(ctx context.Context, request *apiv1.GetBlockRequest) (*apiv1.GetBlockResponse, error) {
-		return c.honest.GetBlock(ctx, &apiv1.GetBlockRequest{Height: c.settledBlock.Header.Height, HeaderOnly: request.GetHeaderOnly()})
+		return c.honest.GetBlock(
+			ctx,
+			&apiv1.GetBlockRequest{Height: c.settledBlock.Header.Height, HeaderOnly: request.GetHeaderOnly()},
+		)
 	}
 	c.network.CommitBlock(c.network.SignBatch(0, c.GetOperation()))
 	c.ExpectedBalance -= c.Operation.Amount

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -69,6 +70,8 @@ type Case struct {
 	Operation       Transfer `json:"operation"`
 	Account         string   `json:"account"`
 	ExpectedBalance int64    `json:"expected_balance"`
+	// ForgedTimeOffsetMs is added to the time of each block that the genesis keys forge.
+	ForgedTimeOffsetMs atomic.Int64 `json:"-"`
 
 	t       apitest.TB
 	network *apitest.Network
@@ -145,7 +148,11 @@ func (c *Case) commitChange(action governance.Action) {
 	timeMs := time.Now().UnixMilli() + c.network.ClockOffsetMs.Load()
 	operation, err := ledgertest.BuildGovernance(c.network.ChainID, action.Name, timeMs, 4, nil, action)
 	require.NoError(c.t, err)
-	require.Equal(c.t, chain.OutcomeSettled, c.network.CommitBlock(c.network.SignBatch(0, operation)).Results[0].Outcome)
+	require.Equal(
+		c.t,
+		chain.OutcomeSettled,
+		c.network.CommitBlock(c.network.SignBatch(0, operation)).Results[0].Outcome,
+	)
 }
 
 // GetOperation returns Operation as the Go SDK takes it.

@@ -44,7 +44,11 @@ func (s *faultyServer) Submit(ctx context.Context, request *apiv1.SubmitRequest)
 	answer := s.answerBatch(batch)
 	switch {
 	case answer.result != nil:
-		return &apiv1.SubmitResponse{State: apiv1.State_STATE_COMMITTED, Commits: answer.commits, Result: answer.result}, nil
+		return &apiv1.SubmitResponse{
+			State:   apiv1.State_STATE_COMMITTED,
+			Commits: answer.commits,
+			Result:  answer.result,
+		}, nil
 	case answer.refusal == nil:
 		<-ctx.Done()
 		return nil, ctx.Err()
@@ -96,7 +100,10 @@ func (s *faultyServer) GetOperationStatus(
 	return s.getStatus(ctx, request)
 }
 
-func (s *faultyServer) GetAccount(ctx context.Context, request *apiv1.GetAccountRequest) (*apiv1.GetAccountResponse, error) {
+func (s *faultyServer) GetAccount(
+	ctx context.Context,
+	request *apiv1.GetAccountRequest,
+) (*apiv1.GetAccountResponse, error) {
 	return s.getAccount(ctx, request)
 }
 

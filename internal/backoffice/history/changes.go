@@ -3,6 +3,7 @@ package history
 import (
 	"encoding/binary"
 	"encoding/json"
+	"fmt"
 	"strings"
 
 	"github.com/wickerline/wickerline/chain"
@@ -79,6 +80,12 @@ func (c *changes) loadAccount(name string) (*client.Account, error) {
 // addBlock adds a block with its entries. After an error, the changes must not be committed.
 func (c *changes) addBlock(block *client.CommittedBlock, blockEntries []client.Entry) error {
 	header := block.Header
+	// A certificate alone is not enough: the keys of an ended epoch can sign another version of its blocks.
+	if c.state.BlockHash != (client.Hash{}) && header.ParentHash != c.state.BlockHash {
+		return fmt.Errorf("block %d does not continue the indexed block %d, so the snapshot file or a validator "+
+			"has supplied a forged block; start a new index", header.Height, c.state.Height)
+	}
+	c.state.BlockHash = block.Certificate.BlockHash
 	if c.state.Height, c.state.TimeMs = header.Height, header.TimeMs; header.Height == 1 {
 		c.state.StartMs, c.state.StartsAtGenesis = header.TimeMs, true
 	}

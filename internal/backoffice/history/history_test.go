@@ -182,6 +182,17 @@ func TestStartAtSnapshotTakesVerifiedOpeningBalances(t *testing.T) {
 	require.ErrorContains(t, index.StartAtSnapshot(bytes.NewReader(snapshot), f.Genesis), "needs a new file")
 }
 
+func TestSnapshotOfAnotherHistoryOfTheSameKeysIsNotContinued(t *testing.T) {
+	f := startFixture(t)
+	forged := apitest.Start(t, apitest.Options{Genesis: f.Genesis})
+	forged.CommitBlock(forged.SignBatch(0, apitest.NewTransfer(0, 5)))
+	index := f.openIndex()
+	require.NoError(t, index.StartAtSnapshot(bytes.NewReader(forged.Validators[0].ExportSnapshot()), f.Genesis))
+	f.CommitBlock()
+	source := Source{Client: f.reader, Verifier: f.verifier, Genesis: f.Genesis}
+	require.ErrorContains(t, index.CatchUp(t.Context(), source, f.CommitBlock().Header.Height), "does not continue")
+}
+
 func TestOpenWaitsForTheFileAndChecksItsOwner(t *testing.T) {
 	f := startFixture(t)
 	index := f.openIndex()

@@ -42,6 +42,8 @@ type State struct {
 	// Height and TimeMs are those of the last indexed block.
 	Height uint64 `json:"height"`
 	TimeMs int64  `json:"time_ms"`
+	// BlockHash is that block's hash, or zero if there is none or release 0.1.0 indexed it.
+	BlockHash client.Hash `json:"block_hash,omitzero"`
 	// HasBalances is false until the opening balances are stored.
 	HasBalances bool `json:"has_balances"`
 	// AccountCount and ActiveBlockCount count the accounts, and the blocks with entries.

@@ -110,5 +110,6 @@ func (x *Index) StartAtSnapshot(input io.Reader, genesis *client.Genesis) error 
 		pending.addAccount(client.Account{Name: account.Name, Currency: account.Currency, Balance: account.Balance})
 	}
 	pending.state.Height, pending.state.TimeMs, pending.state.StartMs = header.Height, header.TimeMs, header.TimeMs+1
+	pending.state.BlockHash = header.ComputeHash()
 	return explainDamage(pending.commit())
 }

@@ -53,7 +53,11 @@ func TestAListenerOffLoopbackNeverServesPlaintext(t *testing.T) {
 	t.Parallel()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	require.ErrorContains(t, api.NewServer(api.Config{}, api.Backend{}).Serve(wildcardListener{listener}), "requires TLS")
+	require.ErrorContains(
+		t,
+		api.NewServer(api.Config{}, api.Backend{}).Serve(wildcardListener{listener}),
+		"requires TLS",
+	)
 }
 
 func TestOnlyAMembersPaymentKeyPassesTheHandshake(t *testing.T) {
@@ -61,15 +65,30 @@ func TestOnlyAMembersPaymentKeyPassesTheHandshake(t *testing.T) {
 	network := startTLSNetwork(t, api.Limits{})
 	validator := network.Validators[0]
 	require.NoError(t, readStatus(t, newFirmService(t, network, 3)))
-	require.NoError(t, readStatus(t, newService(t, validator, ledgertest.Issuer, ledgertest.GetPaymentKey(ledgertest.Issuer))))
+	require.NoError(
+		t,
+		readStatus(t, newService(t, validator, ledgertest.Issuer, ledgertest.GetPaymentKey(ledgertest.Issuer))),
+	)
 
 	require.Error(t, readStatus(t, newService(t, validator, "", nil)), "plaintext")
 	require.Error(t, readStatus(t, newService(t, validator, "firm-000", chain.GeneratePrivateKey())), "unknown key")
-	require.Error(t, readStatus(t, newService(t, validator, "firm-000", ledgertest.GetPaymentKey("firm-001"))), "another firm's key")
+	require.Error(
+		t,
+		readStatus(t, newService(t, validator, "firm-000", ledgertest.GetPaymentKey("firm-001"))),
+		"another firm's key",
+	)
 	anonymous := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
-	require.Error(t, readStatus(t, apiv1.NewSettlementServiceClient(anonymous, "https://"+validator.GetAddress())), "no certificate")
+	require.Error(
+		t,
+		readStatus(t, apiv1.NewSettlementServiceClient(anonymous, "https://"+validator.GetAddress())),
+		"no certificate",
+	)
 
-	_, err := newFirmService(t, network, 1).Submit(t.Context(), &apiv1.SubmitRequest{Batch: network.SignBatch(0, apitest.NewTransfer(0, 1)).Encoded})
+	_, err := newFirmService(
+		t,
+		network,
+		1,
+	).Submit(t.Context(), &apiv1.SubmitRequest{Batch: network.SignBatch(0, apitest.NewTransfer(0, 1)).Encoded})
 	requireRefusal(t, err, apiv1.RefusalCode_REFUSAL_CODE_NOT_AUTHORIZED, false)
 }
 
@@ -89,8 +108,19 @@ func TestTheClientRefusesAServerWithoutAConsensusKey(t *testing.T) {
 
 func replacePaymentKey(t *testing.T, network *apitest.Network, signer string) *chain.PrivateKey {
 	newKey := chain.GeneratePrivateKey()
-	action := governance.Action{Kind: governance.SetPaymentKeys, Name: signer, PaymentKeys: []chain.PublicKey{newKey.GetPublicKey()}}
-	operation, err := ledgertest.BuildGovernance(network.ChainID, "replace", time.Now().UnixMilli(), 4, []*chain.PrivateKey{newKey}, action)
+	action := governance.Action{
+		Kind:        governance.SetPaymentKeys,
+		Name:        signer,
+		PaymentKeys: []chain.PublicKey{newKey.GetPublicKey()},
+	}
+	operation, err := ledgertest.BuildGovernance(
+		network.ChainID,
+		"replace",
+		time.Now().UnixMilli(),
+		4,
+		[]*chain.PrivateKey{newKey},
+		action,
+	)
 	require.NoError(t, err)
 	network.CommitBlock(network.SignBatch(0, operation))
 	return newKey
@@ -101,7 +131,10 @@ func TestAnIdleStreamOfARevokedKeyReleasesItsSignersSlots(t *testing.T) {
 	network := startTLSNetwork(t, api.Limits{Connections: 1, ConcurrentRequests: 1})
 	stream, err := newFirmService(t, network, 1).SubmitStream(t.Context())
 	require.NoError(t, err)
-	require.NoError(t, stream.Send(&apiv1.SubmitStreamRequest{Batch: network.SignBatch(1, apitest.NewTransfer(1, 1)).Encoded}))
+	require.NoError(
+		t,
+		stream.Send(&apiv1.SubmitStreamRequest{Batch: network.SignBatch(1, apitest.NewTransfer(1, 1)).Encoded}),
+	)
 	apitest.WaitUntil(t, func() bool { return network.GetPendingCount() == 1 })
 
 	service := newService(t, network.Validators[0], "firm-001", replacePaymentKey(t, network, "firm-001"))
@@ -126,7 +159,11 @@ func TestARevokedKeyLosesItsOpenConnection(t *testing.T) {
 func TestPlaintextRequiresALoopbackHostHeader(t *testing.T) {
 	t.Parallel()
 	network := apitest.Start(t, apitest.Options{})
-	request, err := http.NewRequest(http.MethodPost, "http://"+network.Validators[0].GetAddress()+apiv1.SettlementServiceGetNodeStatusProcedure, strings.NewReader("{}"))
+	request, err := http.NewRequest(
+		http.MethodPost,
+		"http://"+network.Validators[0].GetAddress()+apiv1.SettlementServiceGetNodeStatusProcedure,
+		strings.NewReader("{}"),
+	)
 	require.NoError(t, err)
 	request.Host = "page.invalid"
 	request.Header.Set("Content-Type", "application/json")
@@ -142,7 +179,10 @@ func TestOneFirmCannotExhaustAnothersLimits(t *testing.T) {
 	// startWait returns the refusal, or nil once the batch waits for a block.
 	startWait := func(t *testing.T, network *apitest.Network, service apiv1.SettlementServiceClient, firmIndex int) error {
 		pendingCount, ended := network.GetPendingCount(), make(chan error, 1)
-		request := &apiv1.SubmitRequest{Batch: network.SignBatch(firmIndex, apitest.NewTransfer(firmIndex, 1)).Encoded, WaitMs: 60_000}
+		request := &apiv1.SubmitRequest{
+			Batch:  network.SignBatch(firmIndex, apitest.NewTransfer(firmIndex, 1)).Encoded,
+			WaitMs: 60_000,
+		}
 		go func() {
 			_, err := service.Submit(t.Context(), request)
 			ended <- err
@@ -252,9 +292,16 @@ func TestResubmittedBatchesReadTheirBlocksOneAtATime(t *testing.T) {
 	t.Parallel()
 	var activeReadCount atomic.Int64
 	var hasOverlap atomic.Bool
-	network := apitest.Start(t, apitest.Options{Config: api.Config{RequireTLS: true}, Store: store.Options{CacheBytes: 1}, WrapDisk: func(fs disk.FS) disk.FS {
-		return slowDisk{fs, &activeReadCount, &hasOverlap}
-	}})
+	network := apitest.Start(
+		t,
+		apitest.Options{
+			Config: api.Config{RequireTLS: true},
+			Store:  store.Options{CacheBytes: 1},
+			WrapDisk: func(fs disk.FS) disk.FS {
+				return slowDisk{fs, &activeReadCount, &hasOverlap}
+			},
+		},
+	)
 	batches := make([]*chain.Batch, 16)
 	for index := range batches {
 		batches[index] = network.SignBatch(0, apitest.NewTransfer(0, 1))
@@ -300,7 +347,10 @@ func TestReadersThatNeverReadDelayNobodyAndResumeWithoutGaps(t *testing.T) {
 	waits, err := service.SubmitStream(ctx)
 	require.NoError(t, err)
 	for range readerCount {
-		require.NoError(t, waits.Send(&apiv1.SubmitStreamRequest{Batch: network.SignBatch(1, apitest.NewTransfer(1, 1)).Encoded}))
+		require.NoError(
+			t,
+			waits.Send(&apiv1.SubmitStreamRequest{Batch: network.SignBatch(1, apitest.NewTransfer(1, 1)).Encoded}),
+		)
 	}
 	// The blocks exceed what HTTP/2 flow control lets the server write to a stream that is not read.
 	large := apitest.NewTransfer(2, 1)

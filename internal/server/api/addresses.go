@@ -31,7 +31,9 @@ func (s *Server) ListApiAddresses(
 			if url := apiaddress.ResolveURL(record, epoch); url != "" && record.Firm == validator.Name {
 				roundTrip := findRoundTrip(status.SiteRoundTrips, origin, epoch.GetSiteIndex(index))
 				response.Addresses = append(response.Addresses, &apiv1.ApiAddress{
-					Record: codec.Encode(record), Firm: record.Firm, Url: url, RoundTripUs: uint32(roundTrip.Microseconds()),
+					Record: codec.Encode(
+						record,
+					), Firm: record.Firm, Url: url, RoundTripUs: uint32(roundTrip.Microseconds()),
 				})
 				break
 			}

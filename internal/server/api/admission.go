@@ -69,7 +69,9 @@ func (s *Server) admitRequests(next http.Handler) http.Handler {
 			refuse(refusal)
 			return
 		}
-		c.response, c.connection = http.NewResponseController(w), request.Context().Value(connectionContextKey{}).(net.Conn)
+		c.response, c.connection = http.NewResponseController(
+			w,
+		), request.Context().Value(connectionContextKey{}).(net.Conn)
 		if request.URL.Path != apiv1.SettlementServiceSubmitStreamProcedure {
 			// Connect would read an oversized body without Content-Length to its end.
 			request.Body = http.MaxBytesReader(w, request.Body, maxRequestBytes)
@@ -83,7 +85,9 @@ func (s *Server) admitRequests(next http.Handler) http.Handler {
 			defer s.responseMemory.release(c)
 		}
 		if !slots.tryAcquire() {
-			refuse(newRefusal(codeOverloaded, "the limit of %d %s for %s is reached", slots.limit, slotName, c.quota.name))
+			refuse(
+				newRefusal(codeOverloaded, "the limit of %d %s for %s is reached", slots.limit, slotName, c.quota.name),
+			)
 			return
 		}
 		defer slots.release()
@@ -105,14 +109,24 @@ func (s *Server) identifyCaller(request *http.Request) (*caller, *apiv1.Refusal)
 	}
 	c.quota = s.getQuota(quotaName)
 	if request.ContentLength > maxRequestBytes {
-		return nil, newRefusal(codeTooLarge, "request has %d bytes; the limit is %d", request.ContentLength, maxRequestBytes)
+		return nil, newRefusal(
+			codeTooLarge,
+			"request has %d bytes; the limit is %d",
+			request.ContentLength,
+			maxRequestBytes,
+		)
 	}
 	return c, s.chargeRequest(c.quota)
 }
 
 func (s *Server) chargeRequest(q *quota) *apiv1.Refusal {
 	if !q.requests.Allow() {
-		return newRefusal(codeOverloaded, "the limit of %d requests per second for %s is reached", s.config.Limits.RequestsPerSecond, q.name)
+		return newRefusal(
+			codeOverloaded,
+			"the limit of %d requests per second for %s is reached",
+			s.config.Limits.RequestsPerSecond,
+			q.name,
+		)
 	}
 	return nil
 }
@@ -120,7 +134,12 @@ func (s *Server) chargeRequest(q *quota) *apiv1.Refusal {
 // checkCredential ends a stream whose key has been revoked since it began.
 func (s *Server) checkCredential(c *caller) error {
 	if c.signer != "" && !s.backend.Ledger.CheckReader(c.signer, c.key) {
-		return newRefusalError(codeNotAuthorized, "certificate key %s is no longer a payment key of signer %s", c.key, c.signer)
+		return newRefusalError(
+			codeNotAuthorized,
+			"certificate key %s is no longer a payment key of signer %s",
+			c.key,
+			c.signer,
+		)
 	}
 	return nil
 }
@@ -171,7 +190,12 @@ func (s *Server) waitForHeight(ctx context.Context, height uint64, timeout <-cha
 		select {
 		case <-committed:
 		case <-timeout:
-			return newRefusalError(codeBehind, "validator is at height %d, below the requested height %d", current, height)
+			return newRefusalError(
+				codeBehind,
+				"validator is at height %d, below the requested height %d",
+				current,
+				height,
+			)
 		case <-s.stopping:
 			return newStoppingError()
 		case <-ctx.Done():

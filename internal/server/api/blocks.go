@@ -115,7 +115,11 @@ func (s *Server) GetBlock(ctx context.Context, request *apiv1.GetBlockRequest) (
 
 // StreamBlocks implements the RPC. Each subscriber reads the block log at its own pace, so it holds
 // one block at a time and has no queue.
-func (s *Server) StreamBlocks(ctx context.Context, request *apiv1.StreamBlocksRequest, stream *connect.ServerStream[apiv1.StreamBlocksResponse]) error {
+func (s *Server) StreamBlocks(
+	ctx context.Context,
+	request *apiv1.StreamBlocksRequest,
+	stream *connect.ServerStream[apiv1.StreamBlocksResponse],
+) error {
 	c, height, admit := getCaller(ctx), request.GetFromHeight(), s.admitHistoryRead
 	if height == 0 {
 		admit = s.admitRead

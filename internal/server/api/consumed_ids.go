@@ -36,7 +36,11 @@ func (s *Server) FindConsumedIds(
 			return nil, convertRefusal(s.reportInternalError("read the ID index", err))
 		}
 		if found {
-			consumed := &apiv1.ConsumedId{IdIndex: uint32(index), Height: position.Height, Index: uint32(position.Index)}
+			consumed := &apiv1.ConsumedId{
+				IdIndex: uint32(index),
+				Height:  position.Height,
+				Index:   uint32(position.Index),
+			}
 			response.Consumed = append(response.Consumed, consumed)
 		}
 	}

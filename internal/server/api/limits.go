@@ -70,9 +70,12 @@ func (s *Server) getQuota(name string) *quota {
 	if q == nil {
 		limits := s.config.Limits
 		q = &quota{
-			name:         name,
-			requests:     rate.NewLimiter(rate.Limit(limits.RequestsPerSecond), int(limits.RequestsPerSecond)),
-			operations:   rate.NewLimiter(rate.Limit(limits.OperationsPerSecond), max(int(limits.OperationsPerSecond), chain.MaxBatchOperations)),
+			name:     name,
+			requests: rate.NewLimiter(rate.Limit(limits.RequestsPerSecond), int(limits.RequestsPerSecond)),
+			operations: rate.NewLimiter(
+				rate.Limit(limits.OperationsPerSecond),
+				max(int(limits.OperationsPerSecond), chain.MaxBatchOperations),
+			),
 			refusedBytes: rate.NewLimiter(refusedBytesPerSecond, chain.MaxBatchBytes),
 			readTime:     newTimeBudget(readTimePerSecond, readTimeBurst),
 			originalTime: newTimeBudget(originalTimePerSecond, originalTimeBurst),

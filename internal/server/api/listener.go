@@ -167,7 +167,12 @@ func (l *admittingListener) admitConnection(counted *countedConnection) (err err
 
 // closeOnRevocation closes connection once key is no longer a payment key of signer. Otherwise the idle
 // connections and streams of a stolen key would hold the signer's slots until the validator restarts.
-func (l *admittingListener) closeOnRevocation(connection net.Conn, signer string, key chain.PublicKey, closed <-chan struct{}) {
+func (l *admittingListener) closeOnRevocation(
+	connection net.Conn,
+	signer string,
+	key chain.PublicKey,
+	closed <-chan struct{},
+) {
 	for ticks := time.Tick(revocationCheckInterval); ; {
 		select {
 		case <-closed:

@@ -33,7 +33,10 @@ func (s *Server) buildTip(height, minHeight uint64) (*apiv1.Tip, error) {
 }
 
 // GetOperationStatus implements the RPC.
-func (s *Server) GetOperationStatus(ctx context.Context, request *apiv1.GetOperationStatusRequest) (*apiv1.GetOperationStatusResponse, error) {
+func (s *Server) GetOperationStatus(
+	ctx context.Context,
+	request *apiv1.GetOperationStatusRequest,
+) (*apiv1.GetOperationStatusResponse, error) {
 	if err := errors.Join(chain.ValidateName("signer", request.GetSigner()), chain.ValidateID(request.GetId())); err != nil {
 		return nil, newRefusalError(codeMalformed, "%v", err)
 	}
@@ -52,8 +55,12 @@ func (s *Server) GetOperationStatus(ctx context.Context, request *apiv1.GetOpera
 		return nil, convertRefusal(s.reportInternalError("read the ID index", err))
 	}
 	response := &apiv1.GetOperationStatusResponse{
-		Operation: &apiv1.OperationSummary{Signer: request.GetSigner(), Id: request.GetId(), CreatedAtMs: request.GetCreatedAtMs()},
-		Tip:       &apiv1.Tip{Height: max(height, position.Height)},
+		Operation: &apiv1.OperationSummary{
+			Signer:      request.GetSigner(),
+			Id:          request.GetId(),
+			CreatedAtMs: request.GetCreatedAtMs(),
+		},
+		Tip: &apiv1.Tip{Height: max(height, position.Height)},
 	}
 	if found {
 		return response, s.attachReceipt(response, position)
@@ -73,7 +80,11 @@ func (s *Server) GetOperationStatus(ctx context.Context, request *apiv1.GetOpera
 		return response, nil
 	}
 	response.State, response.Operation.Outcome = apiv1.State_STATE_PENDING, "pending"
-	response.Message = fmt.Sprintf("outcome unknown: no operation created since %s has consumed this ID up to height %d; it may still execute, and only a cancel with the same creation time gives a definite answer", horizon, height)
+	response.Message = fmt.Sprintf(
+		"outcome unknown: no operation created since %s has consumed this ID up to height %d; it may still execute, and only a cancel with the same creation time gives a definite answer",
+		horizon,
+		height,
+	)
 	response.Tip, err = s.buildTip(height, request.GetMinHeight())
 	return response, err
 }
@@ -81,8 +92,13 @@ func (s *Server) GetOperationStatus(ctx context.Context, request *apiv1.GetOpera
 func (s *Server) attachReceipt(response *apiv1.GetOperationStatusResponse, position chain.Position) error {
 	block, refusal := s.readBlock(position.Height)
 	if refusal.GetCode() == codePruned {
-		response.State, response.Operation.Height, response.Operation.Index = apiv1.State_STATE_PRUNED, position.Height, uint32(position.Index)
-		response.Message = fmt.Sprintf("the ID was consumed in block %d, which is pruned; submit the operation again, or a cancel, for a receipt of its outcome", position.Height)
+		response.State, response.Operation.Height, response.Operation.Index = apiv1.State_STATE_PRUNED, position.Height, uint32(
+			position.Index,
+		)
+		response.Message = fmt.Sprintf(
+			"the ID was consumed in block %d, which is pruned; submit the operation again, or a cancel, for a receipt of its outcome",
+			position.Height,
+		)
 		return nil
 	}
 	if refusal != nil {
@@ -90,7 +106,12 @@ func (s *Server) attachReceipt(response *apiv1.GetOperationStatusResponse, posit
 	}
 	receipt := block.BuildReceipt(position.Index)
 	if receipt == nil {
-		return convertRefusal(s.reportInternalError("find the operation", fmt.Errorf("block %d has no index %d", position.Height, position.Index)))
+		return convertRefusal(
+			s.reportInternalError(
+				"find the operation",
+				fmt.Errorf("block %d has no index %d", position.Height, position.Index),
+			),
+		)
 	}
 	response.State, response.Receipt = apiv1.State_STATE_COMMITTED, codec.Encode(receipt)
 	response.Operation = summarizeOperation(receipt.Signer, &receipt.Operation)
@@ -99,7 +120,10 @@ func (s *Server) attachReceipt(response *apiv1.GetOperationStatusResponse, posit
 }
 
 // GetAccount implements the RPC.
-func (s *Server) GetAccount(ctx context.Context, request *apiv1.GetAccountRequest) (response *apiv1.GetAccountResponse, err error) {
+func (s *Server) GetAccount(
+	ctx context.Context,
+	request *apiv1.GetAccountRequest,
+) (response *apiv1.GetAccountResponse, err error) {
 	if err := chain.ValidateAccount("name", request.GetName()); err != nil {
 		return nil, newRefusalError(codeMalformed, "%v", err)
 	}
@@ -122,7 +146,10 @@ func (s *Server) GetAccount(ctx context.Context, request *apiv1.GetAccountReques
 }
 
 // ListAccounts implements the RPC.
-func (s *Server) ListAccounts(ctx context.Context, request *apiv1.ListAccountsRequest) (response *apiv1.ListAccountsResponse, err error) {
+func (s *Server) ListAccounts(
+	ctx context.Context,
+	request *apiv1.ListAccountsRequest,
+) (response *apiv1.ListAccountsResponse, err error) {
 	if err := s.admitRead(ctx, request.GetMinHeight()); err != nil {
 		return nil, err
 	}
@@ -135,7 +162,9 @@ func (s *Server) ListAccounts(ctx context.Context, request *apiv1.ListAccountsRe
 	response = new(apiv1.ListAccountsResponse)
 	defer func() { s.responseMemory.recordResponse(getCaller(ctx), response) }()
 	if request.GetWithProof() {
-		response.Proof, response.Tip, err = s.attachTip(s.backend.Ledger.ProveAccounts(request.GetPrefix(), request.GetAfter(), int(limit)))
+		response.Proof, response.Tip, err = s.attachTip(
+			s.backend.Ledger.ProveAccounts(request.GetPrefix(), request.GetAfter(), int(limit)),
+		)
 		if response.Proof != nil || err != nil {
 			return response, err
 		}
@@ -177,20 +206,29 @@ func convertAccount(account ledger.Account) *apiv1.Account {
 }
 
 // ListCurrencies implements the RPC.
-func (s *Server) ListCurrencies(ctx context.Context, request *apiv1.ListCurrenciesRequest) (*apiv1.ListCurrenciesResponse, error) {
+func (s *Server) ListCurrencies(
+	ctx context.Context,
+	request *apiv1.ListCurrenciesRequest,
+) (*apiv1.ListCurrenciesResponse, error) {
 	if err := s.admitRead(ctx, request.GetMinHeight()); err != nil {
 		return nil, err
 	}
 	response := new(apiv1.ListCurrenciesResponse)
 	for _, currency := range s.backend.Ledger.ListCurrencies() {
-		response.Currencies = append(response.Currencies, &apiv1.Currency{Code: currency.Code, Decimals: uint32(currency.Decimals)})
+		response.Currencies = append(
+			response.Currencies,
+			&apiv1.Currency{Code: currency.Code, Decimals: uint32(currency.Decimals)},
+		)
 	}
 	return response, nil
 }
 
 // ListEpochChanges implements the RPC. It answers while the validator is not ready too: a client needs
 // it to accept a rotated TLS key, and the changes prove themselves.
-func (s *Server) ListEpochChanges(ctx context.Context, request *apiv1.ListEpochChangesRequest) (*apiv1.ListEpochChangesResponse, error) {
+func (s *Server) ListEpochChanges(
+	ctx context.Context,
+	request *apiv1.ListEpochChangesRequest,
+) (*apiv1.ListEpochChangesResponse, error) {
 	response := new(apiv1.ListEpochChangesResponse)
 	changes := s.backend.Store.ListEpochChanges(request.GetAfterNumber())
 	// A client that keeps up asks for one change before it accepts a receipt, and must not wait for that.
@@ -209,7 +247,10 @@ func (s *Server) ListEpochChanges(ctx context.Context, request *apiv1.ListEpochC
 }
 
 // ListEvidence implements the RPC.
-func (s *Server) ListEvidence(ctx context.Context, request *apiv1.ListEvidenceRequest) (*apiv1.ListEvidenceResponse, error) {
+func (s *Server) ListEvidence(
+	ctx context.Context,
+	request *apiv1.ListEvidenceRequest,
+) (*apiv1.ListEvidenceResponse, error) {
 	if err := s.admitRead(ctx, request.GetMinHeight()); err != nil {
 		return nil, err
 	}
@@ -220,7 +261,10 @@ func (s *Server) ListEvidence(ctx context.Context, request *apiv1.ListEvidenceRe
 	defer endRead()
 	response := new(apiv1.ListEvidenceResponse)
 	for _, record := range s.backend.Ledger.ListEvidence() {
-		response.Records = append(response.Records, &apiv1.EvidenceRecord{Firm: record.Firm, Height: record.Height, Evidence: codec.Encode(record.Evidence)})
+		response.Records = append(
+			response.Records,
+			&apiv1.EvidenceRecord{Firm: record.Firm, Height: record.Height, Evidence: codec.Encode(record.Evidence)},
+		)
 	}
 	s.responseMemory.recordResponse(getCaller(ctx), response)
 	return response, nil

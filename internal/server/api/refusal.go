@@ -28,9 +28,13 @@ var refusalKinds = map[apiv1.RefusalCode]struct {
 	isRetryable bool
 	advice      string
 }{
-	codeMalformed:     {connect.CodeInvalidArgument, false, "do not retry it unchanged"},
-	codeTooLarge:      {connect.CodeInvalidArgument, false, "do not retry it unchanged"},
-	codeWrongChain:    {connect.CodeInvalidArgument, false, "do not retry it here; check the genesis file and the endpoint"},
+	codeMalformed: {connect.CodeInvalidArgument, false, "do not retry it unchanged"},
+	codeTooLarge:  {connect.CodeInvalidArgument, false, "do not retry it unchanged"},
+	codeWrongChain: {
+		connect.CodeInvalidArgument,
+		false,
+		"do not retry it here; check the genesis file and the endpoint",
+	},
 	codeBadSignature:  {connect.CodeInvalidArgument, false, "do not retry it unchanged"},
 	codeNotAuthorized: {connect.CodePermissionDenied, false, "do not retry it unchanged"},
 	codeExpired:       {connect.CodeFailedPrecondition, false, "retry the same operations under a later deadline"},
@@ -43,7 +47,11 @@ var refusalKinds = map[apiv1.RefusalCode]struct {
 
 func newRefusal(code apiv1.RefusalCode, format string, arguments ...any) *apiv1.Refusal {
 	kind := refusalKinds[code]
-	return &apiv1.Refusal{Code: code, Message: fmt.Sprintf(format, arguments...) + "; " + kind.advice, Retryable: kind.isRetryable}
+	return &apiv1.Refusal{
+		Code:      code,
+		Message:   fmt.Sprintf(format, arguments...) + "; " + kind.advice,
+		Retryable: kind.isRetryable,
+	}
 }
 
 // convertRefusal returns the RPC error that carries refusal as its detail.
@@ -63,6 +71,6 @@ func newStoppingError() error { return newRefusalError(codeNotReady, "validator 
 
 // reportInternalError logs err, which may name local paths, and returns a refusal without it.
 func (s *Server) reportInternalError(action string, err error) *apiv1.Refusal {
-	s.config.Logger.Error("API request failed", "action", action, "error", err)
+	s.errorLogLimit.Do(func() { s.config.Logger.Error("API request failed", "action", action, "error", err) })
 	return newRefusal(codeInternal, "validator could not %s", action)
 }

@@ -41,7 +41,11 @@ type heldResponse struct {
 }
 
 func newResponseMemory() *responseMemory {
-	return &responseMemory{queue: semaphore.NewWeighted(1), released: make(chan struct{}, 1), responses: map[*caller]*heldResponse{}}
+	return &responseMemory{
+		queue:     semaphore.NewWeighted(1),
+		released:  make(chan struct{}, 1),
+		responses: map[*caller]*heldResponse{},
+	}
 }
 
 // reserve waits until the next response of c fits. c must hold no other.
@@ -97,7 +101,10 @@ func (m *responseMemory) selectVictim() *caller {
 		return nil
 	}
 	victim := slices.MinFunc(candidates, func(a, b *caller) int {
-		return cmp.Or(cmp.Compare(signerBytes[b.quota], signerBytes[a.quota]), m.responses[a].builtAt.Compare(m.responses[b].builtAt))
+		return cmp.Or(
+			cmp.Compare(signerBytes[b.quota], signerBytes[a.quota]),
+			m.responses[a].builtAt.Compare(m.responses[b].builtAt),
+		)
 	})
 	for c, response := range m.responses {
 		response.isEvicted = response.isEvicted || c.connection == victim.connection

@@ -42,7 +42,11 @@ func TestUnreadBlocksOfManyFirmsHoldBoundedMemoryAndExcludeNobody(t *testing.T) 
 		require.Less(t, measureHeapBytes()-baseBytes, int64(maxAddedBytes))
 	}
 
-	stream, err := newFirmService(t, network, 0).StreamBlocks(t.Context(), &apiv1.StreamBlocksRequest{FromHeight: height})
+	stream, err := newFirmService(
+		t,
+		network,
+		0,
+	).StreamBlocks(t.Context(), &apiv1.StreamBlocksRequest{FromHeight: height})
 	require.NoError(t, err)
 	require.True(t, stream.Receive(), stream.Err())
 	require.Equal(t, height, stream.Msg().GetBlock().GetHeight())

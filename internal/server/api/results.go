@@ -67,7 +67,11 @@ func newUnknownOutcome(cause string) *apiv1.Refusal {
 
 // buildBatchResult proves the results of the event's batch. If summaries is not nil, it holds one
 // element per operation, and receives the results.
-func (b *resultBuilder) buildBatchResult(ctx context.Context, event batchEvent, summaries []*apiv1.OperationSummary) (*apiv1.BatchResult, *apiv1.Refusal) {
+func (b *resultBuilder) buildBatchResult(
+	ctx context.Context,
+	event batchEvent,
+	summaries []*apiv1.OperationSummary,
+) (*apiv1.BatchResult, *apiv1.Refusal) {
 	if event.location.height == 0 {
 		return nil, newUnknownOutcome("its deadline has passed")
 	}
@@ -89,7 +93,11 @@ func (b *resultBuilder) buildBatchResult(ctx context.Context, event batchEvent, 
 		}
 		rangeCount++
 		if summaries != nil {
-			setSummaryResult(summaries[offset], source.Results[index], chain.Position{Height: source.Header.Height, Index: index})
+			setSummaryResult(
+				summaries[offset],
+				source.Results[index],
+				chain.Position{Height: source.Header.Height, Index: index},
+			)
 		}
 	}
 	b.appendRange(result, rangeBlock, rangeStart, rangeCount)

@@ -15,6 +15,7 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger"
@@ -68,8 +69,10 @@ type Server struct {
 	feed        *commitFeed
 	httpServer  *http.Server
 	errorWriter *connect.ErrorWriter
-	stopping    chan struct{}
-	stopOnce    sync.Once
+	// errorLogLimit keeps a client that retries a failing read from filling the log.
+	errorLogLimit rate.Sometimes
+	stopping      chan struct{}
+	stopOnce      sync.Once
 
 	// readSlots keeps costly reads to half of the cores, whatever the number of signers.
 	readSlots      *semaphore.Weighted
@@ -86,12 +89,19 @@ func NewServer(config Config, backend Backend) *Server {
 	}
 	s := &Server{
 		config: config, backend: backend, feed: newCommitFeed(), errorWriter: connect.NewErrorWriter(), responseMemory: newResponseMemory(),
-		stopping: make(chan struct{}), quotas: map[string]*quota{}, readSlots: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
+		stopping: make(
+			chan struct{},
+		), quotas: map[string]*quota{}, readSlots: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
 	}
+	s.errorLogLimit.First, s.errorLogLimit.Interval = 10, 10*time.Second
 	s.httpServer = &http.Server{
 		Handler: s.admitRequests(s.buildHandler()), Protocols: new(http.Protocols), ConnContext: attachConnection,
 		ReadHeaderTimeout: headerTimeout, ReadTimeout: ioTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: 16 << 10,
-		HTTP2:    &http.HTTP2Config{SendPingTimeout: keepaliveTimeout, PingTimeout: keepaliveTimeout, WriteByteTimeout: ioTimeout},
+		HTTP2: &http.HTTP2Config{
+			SendPingTimeout:  keepaliveTimeout,
+			PingTimeout:      keepaliveTimeout,
+			WriteByteTimeout: ioTimeout,
+		},
 		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
 	}
 	s.httpServer.Protocols.SetHTTP1(true)

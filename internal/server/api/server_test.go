@@ -28,17 +28,29 @@ import (
 const blockInterval = 5 * time.Millisecond
 
 // newService returns an HTTP/2 client with its own connection: plaintext if key is nil.
-func newService(t *testing.T, validator *apitest.Validator, signer string, key *chain.PrivateKey, options ...connect.ClientOption) apiv1.SettlementServiceClient {
+func newService(
+	t *testing.T,
+	validator *apitest.Validator,
+	signer string,
+	key *chain.PrivateKey,
+	options ...connect.ClientOption,
+) apiv1.SettlementServiceClient {
 	transport, scheme := &http.Transport{Protocols: new(http.Protocols)}, "http://"
 	transport.Protocols.SetUnencryptedHTTP2(key == nil)
 	if key != nil {
 		certificate, err := credential.BuildCertificate(signer, key)
 		require.NoError(t, err)
 		transport.Protocols.SetHTTP2(true)
-		transport.TLSClientConfig, scheme = &tls.Config{Certificates: []tls.Certificate{certificate}, InsecureSkipVerify: true}, "https://"
+		transport.TLSClientConfig, scheme = &tls.Config{
+			Certificates:       []tls.Certificate{certificate},
+			InsecureSkipVerify: true,
+		}, "https://"
 	}
 	t.Cleanup(transport.CloseIdleConnections)
-	return apiv1.NewSettlementServiceClient(&http.Client{Transport: transport}, scheme+validator.GetAddress(), options...)
+	return apiv1.NewSettlementServiceClient(
+		&http.Client{Transport: transport},
+		scheme+validator.GetAddress(),
+		options...)
 }
 
 func requireRefusal(t *testing.T, err error, code apiv1.RefusalCode, isRetryable bool) {
@@ -55,9 +67,17 @@ func requireRefusal(t *testing.T, err error, code apiv1.RefusalCode, isRetryable
 }
 
 // postJSON makes the HTTP/1.1 request that curl would.
-func postJSON(t *testing.T, validator *apitest.Validator, method, body string) (statusCode int, response map[string]any) {
+func postJSON(
+	t *testing.T,
+	validator *apitest.Validator,
+	method, body string,
+) (statusCode int, response map[string]any) {
 	t.Helper()
-	answer, err := http.Post("http://"+validator.GetAddress()+"/wickerline.v1.SettlementService/"+method, "application/json", strings.NewReader(body))
+	answer, err := http.Post(
+		"http://"+validator.GetAddress()+"/wickerline.v1.SettlementService/"+method,
+		"application/json",
+		strings.NewReader(body),
+	)
 	require.NoError(t, err)
 	defer answer.Body.Close()
 	require.NoError(t, json.NewDecoder(answer.Body).Decode(&response))
@@ -70,13 +90,23 @@ func TestPlainJSONSubmitsAndReads(t *testing.T) {
 	network.CommitContinuously(blockInterval)
 	validator, transfer := network.Validators[0], apitest.NewTransfer(0, ledgertest.OpeningBalance)
 	batch := network.SignBatch(0, transfer, apitest.NewTransfer(0, 1))
-	_, response := postJSON(t, validator, "Submit", fmt.Sprintf(`{"batch": %q}`, base64.StdEncoding.EncodeToString(batch.Encoded)))
+	_, response := postJSON(
+		t,
+		validator,
+		"Submit",
+		fmt.Sprintf(`{"batch": %q}`, base64.StdEncoding.EncodeToString(batch.Encoded)),
+	)
 	require.Equal(t, "STATE_COMMITTED", response["state"])
 	operations := response["operations"].([]any)
 	require.Subset(t, operations[0], map[string]any{"id": transfer.ID, "outcome": "settled", "index": 0.0})
 	require.Subset(t, operations[1], map[string]any{"outcome": "rejected", "reason": "insufficient_funds"})
 
-	_, response = postJSON(t, validator, "GetOperationStatus", fmt.Sprintf(`{"signer": "firm-000", "id": %q}`, transfer.ID))
+	_, response = postJSON(
+		t,
+		validator,
+		"GetOperationStatus",
+		fmt.Sprintf(`{"signer": "firm-000", "id": %q}`, transfer.ID),
+	)
 	require.Equal(t, operations[0], response["operation"])
 	_, response = postJSON(t, validator, "GetAccount", `{"name": "firm-000/account-0"}`)
 	require.Subset(t, response["account"], map[string]any{"balance": "0", "currency": "EUR"})
@@ -91,7 +121,11 @@ func TestPlainJSONSubmitsAndReads(t *testing.T) {
 	statusCode, response = postJSON(t, validator, "Submit", fmt.Sprintf(`{"batch": %q}`, strings.Repeat("A", 400_000)))
 	require.Equal(t, http.StatusBadRequest, statusCode)
 	require.Contains(t, response["message"], "the limit is")
-	chunked, err := http.Post("http://"+validator.GetAddress()+apiv1.SettlementServiceSubmitProcedure, "application/json", rand.Reader)
+	chunked, err := http.Post(
+		"http://"+validator.GetAddress()+apiv1.SettlementServiceSubmitProcedure,
+		"application/json",
+		rand.Reader,
+	)
 	if err == nil { // Otherwise the server closed the connection first; either way the endless body ends.
 		defer chunked.Body.Close()
 		require.Equal(t, http.StatusTooManyRequests, chunked.StatusCode)
@@ -194,7 +228,10 @@ func TestShutdownReleasesEveryWaiter(t *testing.T) {
 	require.True(t, blocks.Receive())
 	submissions, err := service.SubmitStream(ctx)
 	require.NoError(t, err)
-	require.NoError(t, submissions.Send(&apiv1.SubmitStreamRequest{Batch: network.SignBatch(0, apitest.NewTransfer(0, 1)).Encoded}))
+	require.NoError(
+		t,
+		submissions.Send(&apiv1.SubmitStreamRequest{Batch: network.SignBatch(0, apitest.NewTransfer(0, 1)).Encoded}),
+	)
 	states, encoded := make(chan apiv1.State, 1), network.SignBatch(0, apitest.NewTransfer(0, 2)).Encoded
 	go func() {
 		response, _ := service.Submit(ctx, &apiv1.SubmitRequest{Batch: encoded, WaitMs: 60_000})
@@ -243,7 +280,12 @@ func TestAnExecutedBatchWhoseBlockIsPrunedIsPendingAndNotRefused(t *testing.T) {
 		network.CommitBlock()
 	}
 	require.NoError(t, network.Validators[0].Store.Prune(height+5))
-	response, err := newService(t, network.Validators[0], "", nil).Submit(t.Context(), &apiv1.SubmitRequest{Batch: batch.Encoded})
+	response, err := newService(
+		t,
+		network.Validators[0],
+		"",
+		nil,
+	).Submit(t.Context(), &apiv1.SubmitRequest{Batch: batch.Encoded})
 	require.NoError(t, err)
 	require.Equal(t, apiv1.State_STATE_PENDING, response.GetState())
 	require.Contains(t, response.GetMessage(), "outcome unknown")

@@ -18,7 +18,9 @@ func (s *Server) GetNodeStatus(context.Context, *apiv1.GetNodeStatusRequest) (*a
 		Name: status.Name, ChainId: s.backend.ChainID.String(), Ready: status.Ready, Signing: status.Signing, SigningDetail: status.SigningDetail,
 		Height: status.Height, BlockHash: status.BlockHash.String(), BlockTimeMs: status.BlockTimeMs,
 		NetworkHeight: status.NetworkHeight, BaseHeight: baseHeight, Round: status.Round, Step: status.Step.String(), HasProposal: status.HasProposal,
-		MempoolBatches: uint64(status.MempoolBatches), MempoolBytes: uint64(status.MempoolBytes), Counters: map[string]uint64{},
+		MempoolBatches: uint64(
+			status.MempoolBatches,
+		), MempoolBytes: uint64(status.MempoolBytes), Counters: map[string]uint64{},
 	}
 	addCounters(response.Counters, "", status.Counters)
 	if s.backend.GetTransportCounters != nil {
@@ -35,7 +37,9 @@ func addMembers(response *apiv1.GetNodeStatusResponse, status *replica.Status) {
 	for index, validator := range status.Epoch.Validators {
 		peer := &apiv1.PeerStatus{
 			Name: validator.Name, Site: validator.Site,
-			Absent: status.Absent.Has(index), Prevoted: status.Prevoters.Has(index), Precommitted: status.Precommitters.Has(index),
+			Absent: status.Absent.Has(
+				index,
+			), Prevoted: status.Prevoters.Has(index), Precommitted: status.Precommitters.Has(index),
 		}
 		if index < len(status.Peers) {
 			known := status.Peers[index]

@@ -62,7 +62,10 @@ func TestStreamSendsHeartbeatsWithItsReadinessWhileItOwesAResult(t *testing.T) {
 	require.True(t, reply.GetIsProbeReply())
 	require.Len(t, reply.GetCommits(), 1)
 
-	require.NoError(t, stream.Send(&apiv1.SubmitStreamRequest{Batch: network.SignBatch(0, apitest.NewTransfer(0, 1)).Encoded}))
+	require.NoError(
+		t,
+		stream.Send(&apiv1.SubmitStreamRequest{Batch: network.SignBatch(0, apitest.NewTransfer(0, 1)).Encoded}),
+	)
 	apitest.WaitUntil(t, func() bool { return network.GetPendingCount() == 1 })
 	heartbeat, err := stream.Receive()
 	require.NoError(t, err)
@@ -95,7 +98,8 @@ func TestHealthServiceFollowsReadiness(t *testing.T) {
 func TestReflectionDescribesEveryListedService(t *testing.T) {
 	t.Parallel()
 	validator := apitest.Start(t, apitest.Options{}).Validators[0]
-	stream := grpcreflect.NewClient(newHTTP2Client(t), "http://"+validator.GetAddress(), connect.WithGRPC()).NewStream(t.Context())
+	stream := grpcreflect.NewClient(newHTTP2Client(t), "http://"+validator.GetAddress(), connect.WithGRPC()).
+		NewStream(t.Context())
 	defer stream.Close()
 	names, err := stream.ListServices()
 	require.NoError(t, err)
@@ -115,7 +119,10 @@ func TestCutOffValidatorServesItsHistoryButNotItsState(t *testing.T) {
 	validator.ReportsCutOff.Store(true)
 	service := apiv1.NewSettlementServiceClient(newHTTP2Client(t), "http://"+validator.GetAddress())
 
-	status, err := service.GetOperationStatus(ctx, &apiv1.GetOperationStatusRequest{Signer: "firm-000", Id: transfer.ID})
+	status, err := service.GetOperationStatus(
+		ctx,
+		&apiv1.GetOperationStatusRequest{Signer: "firm-000", Id: transfer.ID},
+	)
 	require.NoError(t, err)
 	require.NotEmpty(t, status.GetReceipt())
 	_, err = service.GetBlock(ctx, &apiv1.GetBlockRequest{Height: height})

@@ -65,7 +65,8 @@ func (s *Server) submitBatches(c *caller, b *inbox, submissions []*submission) {
 			continue
 		}
 		q := s.getQuota(sub.batch.Signer)
-		if sub.refusal = s.chargeBatch(q, sub.batch); sub.refusal == nil && s.feed.addWaiter(b, sub.batch, &q.waitingBatches) {
+		if sub.refusal = s.chargeBatch(q, sub.batch); sub.refusal == nil &&
+			s.feed.addWaiter(b, sub.batch, &q.waitingBatches) {
 			admitted, batches = append(admitted, sub), append(batches, sub.batch)
 		}
 	}
@@ -82,7 +83,12 @@ func (s *Server) submitBatches(c *caller, b *inbox, submissions []*submission) {
 // checkBatch checks everything but the signature.
 func (s *Server) checkBatch(c *caller, batch *chain.Batch, minHeight uint64) *apiv1.Refusal {
 	if batch.ChainID != s.backend.ChainID {
-		return newRefusal(codeWrongChain, "batch is for chain %s; this validator belongs to chain %s", batch.ChainID, s.backend.ChainID)
+		return newRefusal(
+			codeWrongChain,
+			"batch is for chain %s; this validator belongs to chain %s",
+			batch.ChainID,
+			s.backend.ChainID,
+		)
 	}
 	if refusal := s.checkReady(); refusal != nil {
 		return refusal
@@ -91,7 +97,12 @@ func (s *Server) checkBatch(c *caller, batch *chain.Batch, minHeight uint64) *ap
 	isKnownKey := s.backend.Ledger.CheckSigner(batch.Signer, batch.Key)
 	switch {
 	case c.signer != "" && c.signer != batch.Signer:
-		return newRefusal(codeNotAuthorized, "batch of signer %s arrived under the credential of %s", batch.Signer, c.signer)
+		return newRefusal(
+			codeNotAuthorized,
+			"batch of signer %s arrived under the credential of %s",
+			batch.Signer,
+			c.signer,
+		)
 	case height+maxSubmitLag < minHeight || !isKnownKey && height < minHeight:
 		return newRefusal(codeBehind, "validator is at height %d, below min_height %d", height, minHeight)
 	case !isKnownKey && s.backend.Ledger.CheckReader(batch.Signer, batch.Key):
@@ -105,13 +116,23 @@ func (s *Server) checkBatch(c *caller, batch *chain.Batch, minHeight uint64) *ap
 // chargeBatch charges the operations and acquires a slot of q.waitingBatches, or returns a refusal.
 func (s *Server) chargeBatch(q *quota, batch *chain.Batch) *apiv1.Refusal {
 	if !q.operations.AllowN(time.Now(), len(batch.Operations)) {
-		return newRefusal(codeOverloaded, "the limit of %d operations per second for %s is reached", s.config.Limits.OperationsPerSecond, q.name)
+		return newRefusal(
+			codeOverloaded,
+			"the limit of %d operations per second for %s is reached",
+			s.config.Limits.OperationsPerSecond,
+			q.name,
+		)
 	}
 	if err := s.backend.Ledger.CheckBatch(batch); err != nil && !q.refusedBytes.AllowN(time.Now(), len(batch.Encoded)) {
 		return newRefusal(codeMalformed, "%v", err)
 	}
 	if !q.waitingBatches.tryAcquire() {
-		return newRefusal(codeOverloaded, "the limit of %d waiting batches for %s is reached", q.waitingBatches.limit, q.name)
+		return newRefusal(
+			codeOverloaded,
+			"the limit of %d waiting batches for %s is reached",
+			q.waitingBatches.limit,
+			q.name,
+		)
 	}
 	return nil
 }
@@ -127,7 +148,11 @@ func (s *Server) convertSubmitError(batch *chain.Batch, err error) *apiv1.Refusa
 	case errors.Is(err, mempool.ErrFull):
 		return newRefusal(codeOverloaded, "mempool has no space for signer %s", batch.Signer)
 	case errors.Is(err, mempool.ErrExpired):
-		return newRefusal(codeExpired, "batch deadline %s has passed", time.UnixMilli(batch.DeadlineMs).UTC().Format(time.RFC3339))
+		return newRefusal(
+			codeExpired,
+			"batch deadline %s has passed",
+			time.UnixMilli(batch.DeadlineMs).UTC().Format(time.RFC3339),
+		)
 	case errors.Is(err, mempool.ErrUnknownKey):
 		return newRefusal(codeNotAuthorized, "key %s is not a payment key of signer %s", batch.Key, batch.Signer)
 	case errors.Is(err, replica.ErrNotReady):

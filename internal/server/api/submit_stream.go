@@ -41,7 +41,10 @@ type submitStream struct {
 }
 
 // SubmitStream implements the RPC. After the client has closed its side, it ends once every batch is answered.
-func (s *Server) SubmitStream(ctx context.Context, stream *connect.BidiStream[apiv1.SubmitStreamRequest, apiv1.SubmitStreamResponse]) error {
+func (s *Server) SubmitStream(
+	ctx context.Context,
+	stream *connect.BidiStream[apiv1.SubmitStreamRequest, apiv1.SubmitStreamResponse],
+) error {
 	ss := &submitStream{
 		server: s, caller: getCaller(ctx), stream: stream, inbox: newInbox(),
 		submissions: make(chan *submission, maxGroupBatches), queuedBytes: semaphore.NewWeighted(maxQueuedBytes),
@@ -154,7 +157,8 @@ func (ss *submitStream) writeResponses(ctx context.Context) (err error) {
 				probeHeight, probeCommitSignal = probe.GetMinHeight(), s.feed.getCommitSignal()
 			}
 		case <-probeCommitSignal:
-			if probeCommitSignal = s.feed.getCommitSignal(); s.checkReady() == nil && s.backend.Ledger.GetHeight() >= probeHeight {
+			if probeCommitSignal = s.feed.getCommitSignal(); s.checkReady() == nil &&
+				s.backend.Ledger.GetHeight() >= probeHeight {
 				probeCommitSignal, err = nil, ss.writer.writeResponse(&apiv1.SubmitStreamResponse{IsProbeReply: true})
 			}
 		case <-s.stopping:
@@ -174,7 +178,10 @@ func (ss *submitStream) writeResults(ctx context.Context) error {
 		response, builder := new(apiv1.SubmitStreamResponse), ss.server.newResultBuilder(ss.caller.quota)
 		for index := range events {
 			if result, refusal := builder.buildBatchResult(ctx, events[index], nil); refusal != nil {
-				response.Refusals = append(response.Refusals, &apiv1.BatchRefusal{BatchId: events[index].batchID[:], Refusal: refusal})
+				response.Refusals = append(
+					response.Refusals,
+					&apiv1.BatchRefusal{BatchId: events[index].batchID[:], Refusal: refusal},
+				)
 			} else {
 				response.Results = append(response.Results, result)
 			}
@@ -189,7 +196,8 @@ func (ss *submitStream) writeResults(ctx context.Context) error {
 
 func (ss *submitStream) writeProbeReply(commitFromHeight uint64) error {
 	response := &apiv1.SubmitStreamResponse{IsProbeReply: true}
-	if block := ss.server.feed.getLatestBlock(); commitFromHeight > 0 && block != nil && block.Header.Height >= commitFromHeight {
+	if block := ss.server.feed.getLatestBlock(); commitFromHeight > 0 && block != nil &&
+		block.Header.Height >= commitFromHeight {
 		response.Commits = [][]byte{encodeCommit(block)}
 	}
 	return ss.writer.writeResponse(response)

@@ -42,7 +42,8 @@ func (l *Layout) buildProfile(index int, genesisFile, signer, keyFile string) cl
 		Endpoints: l.ListProfileEndpoints(index), DisableFallback: l.IsEmulated,
 	}
 	for _, member := range l.Members[:len(l.Genesis.Firms)] {
-		if address := "https://" + getForwardedAddress(member.APIAddress); l.IsEmulated && !slices.Contains(profile.Endpoints, address) {
+		if address := "https://" + getForwardedAddress(member.APIAddress); l.IsEmulated &&
+			!slices.Contains(profile.Endpoints, address) {
 			profile.Endpoints = append(profile.Endpoints, address)
 		}
 	}
@@ -83,7 +84,8 @@ func (l *Layout) ListEndpoints(index int) []string {
 	endpoints, siteCounts := []string{own.APIAddress}, map[string]int{own.Site: 1}
 	var remaining []string
 	for _, other := range others {
-		if siteCounts[other.Site]++; siteCounts[other.Site] == 1 || other.Site == own.Site && siteCounts[other.Site] <= localEndpointCount {
+		if siteCounts[other.Site]++; siteCounts[other.Site] == 1 ||
+			other.Site == own.Site && siteCounts[other.Site] <= localEndpointCount {
 			endpoints = append(endpoints, other.APIAddress)
 		} else {
 			remaining = append(remaining, other.APIAddress)

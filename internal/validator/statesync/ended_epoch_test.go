@@ -20,7 +20,9 @@ func newDivergentChains(t *testing.T, transferBlockCount, changeCount int) (hone
 	honest.commitTransfers(30, 1)
 	forged.commitTransfers(transferBlockCount, 2)
 	for index := range changeCount {
-		forged.commitGovernance(governance.Action{Kind: governance.SetStake, Name: ledgertest.GetFirmName(index), Stake: 5})
+		forged.commitGovernance(
+			governance.Action{Kind: governance.SetStake, Name: ledgertest.GetFirmName(index), Stake: 5},
+		)
 	}
 	forged.commitTransfers(50, 2)
 	return honest, forged
@@ -33,7 +35,8 @@ func TestOfferOfAnEndedEpochIsRefused(t *testing.T) {
 		epoch, genesisEpoch := forged.epochs.GetLatest(), forged.epochs.GetAt(1)
 		message, err := buildOffer(source.ledger.TakeSnapshot().Manifest, source.blockLog, epoch.Number)
 		require.NoError(t, err)
-		// The genesis epoch certifies height 3 of the honest chain. With one block of transfers, the start height fits too.
+		// The genesis epoch certifies height 3 of the honest chain. With one block of transfers, the start
+		// height fits too.
 		header := &chain.Header{
 			ChainID: forged.chainID, Height: 3, EpochHash: genesisEpoch.GetHash(), NextEpochHash: epoch.GetHash(),
 		}

@@ -46,6 +46,8 @@ type Options struct {
 	FirmCount int
 	// ProtocolVersion, if not 0, replaces that of the genesis file.
 	ProtocolVersion uint32
+	// Genesis, if not nil, is that of another Network, of which this one becomes a fork.
+	Genesis *chain.Genesis
 	// Age moves the genesis time back, and is the initial negative ClockOffsetMs.
 	Age    time.Duration
 	Config api.Config
@@ -104,9 +106,17 @@ func Start(t TB, options Options) *Network {
 	genesis := ledgertest.NewGenesis(options.FirmCount, options.FirmCount)
 	genesis.Time = time.Now().Add(-time.Second - options.Age)
 	genesis.Parameters.ProtocolVersion = cmp.Or(options.ProtocolVersion, genesis.Parameters.ProtocolVersion)
+	genesis = cmp.Or(options.Genesis, genesis)
 	epoch, err := genesis.BuildEpoch()
 	require.NoError(t, err)
-	n := &Network{Genesis: genesis, ChainID: genesis.ComputeChainID(), t: t, options: options, pool: mempool.New(), keys: map[chain.PublicKey]*chain.PrivateKey{}}
+	n := &Network{
+		Genesis: genesis,
+		ChainID: genesis.ComputeChainID(),
+		t:       t,
+		options: options,
+		pool:    mempool.New(),
+		keys:    map[chain.PublicKey]*chain.PrivateKey{},
+	}
 	n.ClockOffsetMs.Store(-options.Age.Milliseconds())
 	n.history, n.ledger = chain.NewEpochHistory(n.ChainID, epoch), n.openLedger()
 	for index, firm := range genesis.Firms {
@@ -161,20 +171,46 @@ func (n *Network) GetPendingCount() int {
 func (n *Network) CommitBlock(extraBatches ...*chain.Batch) *chain.CommittedBlock {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	header := &chain.Header{ChainID: n.ChainID, Height: 1, ParentHash: n.ChainID, TimeMs: time.Now().UnixMilli() + n.ClockOffsetMs.Load()}
+	header := &chain.Header{
+		ChainID:    n.ChainID,
+		Height:     1,
+		ParentHash: n.ChainID,
+		TimeMs:     time.Now().UnixMilli() + n.ClockOffsetMs.Load(),
+	}
 	if n.parent != nil {
-		header.Height, header.ParentHash, header.TimeMs = n.parent.Height+1, n.parent.ComputeHash(), max(header.TimeMs, n.parent.TimeMs+1)
+		header.Height, header.ParentHash, header.TimeMs = n.parent.Height+1, n.parent.ComputeHash(), max(
+			header.TimeMs,
+			n.parent.TimeMs+1,
+		)
 	}
 	n.poolMutex.Lock()
-	batches := slices.Concat(extraBatches, n.pool.Select(n.Genesis.Parameters.MaxBlockBytes, header.Height, func(batch *chain.Batch) bool { return batch.DeadlineMs >= header.TimeMs }))
+	batches := slices.Concat(
+		extraBatches,
+		n.pool.Select(
+			n.Genesis.Parameters.MaxBlockBytes,
+			header.Height,
+			func(batch *chain.Batch) bool { return batch.DeadlineMs >= header.TimeMs },
+		),
+	)
 	batchIDs := chain.ListBatchIDs(batches)
 	n.pool.Update(batchIDs, header.TimeMs)
 	n.poolMutex.Unlock()
 
-	input, epoch := ledger.Input{Height: header.Height, TimeMs: header.TimeMs, Batches: batches}, n.history.GetAt(header.Height)
+	input, epoch := ledger.Input{
+		Height:  header.Height,
+		TimeMs:  header.TimeMs,
+		Batches: batches,
+	}, n.history.GetAt(
+		header.Height,
+	)
 	execution, err := n.ledger.Execute(nil, input)
 	require.NoError(n.t, err)
-	header.DataHash, header.OperationCount, header.ResultsRoot = chain.ComputeDataHash(batchIDs, nil), len(execution.Results), execution.Tree.GetRoot()
+	header.DataHash, header.OperationCount, header.ResultsRoot = chain.ComputeDataHash(
+		batchIDs,
+		nil,
+	), len(
+		execution.Results,
+	), execution.Tree.GetRoot()
 	header.StateHash, header.EpochHash, header.NextEpochHash = execution.StateHash, epoch.GetHash(), execution.NextEpoch.GetHash()
 	require.NoError(n.t, n.ledger.Commit(execution, header))
 	n.parent = header
@@ -198,10 +234,15 @@ func (n *Network) CommitBlock(extraBatches ...*chain.Batch) *chain.CommittedBloc
 
 // CertifyHeader returns the precommits of the first validators that form a quorum.
 func (n *Network) CertifyHeader(header *chain.Header, epoch *chain.Epoch) *chain.Certificate {
-	certificate := &chain.Certificate{Ballot: chain.Ballot{Step: chain.StepPrecommit, Height: header.Height, BlockHash: header.ComputeHash()}}
+	certificate := &chain.Certificate{
+		Ballot: chain.Ballot{Step: chain.StepPrecommit, Height: header.Height, BlockHash: header.ComputeHash()},
+	}
 	for index, stake := 0, uint64(0); !epoch.IsQuorum(stake); index++ {
 		certificate.Signers.Set(index)
-		certificate.Signatures = append(certificate.Signatures, n.keys[epoch.Validators[index].ConsensusKey].Sign(certificate.BuildMessage(n.ChainID)))
+		certificate.Signatures = append(
+			certificate.Signatures,
+			n.keys[epoch.Validators[index].ConsensusKey].Sign(certificate.BuildMessage(n.ChainID)),
+		)
 		stake += epoch.Validators[index].Stake
 	}
 	return certificate
@@ -338,13 +379,24 @@ func NewClient(t TB, config client.Config) *client.Client {
 
 // NewTransfer returns a transfer from the firm with firmIndex to another of the first four firms.
 func NewTransfer(firmIndex int, amount int64) chain.Operation {
-	return client.NewTransfer(ledgertest.GetFirmName(firmIndex)+"/account-0", ledgertest.GetFirmName((firmIndex+1)%4)+"/account-0", amount, "EUR")
+	return client.NewTransfer(
+		ledgertest.GetFirmName(firmIndex)+"/account-0",
+		ledgertest.GetFirmName((firmIndex+1)%4)+"/account-0",
+		amount,
+		"EUR",
+	)
 }
 
 // SignBatch signs operations with the firm's genesis payment key and a deadline in one minute.
 func (n *Network) SignBatch(firmIndex int, operations ...chain.Operation) *chain.Batch {
 	signer := ledgertest.GetFirmName(firmIndex)
-	batch, err := chain.SignBatch(n.ChainID, signer, ledgertest.GetPaymentKey(signer), time.Now().Add(time.Minute).UnixMilli(), operations)
+	batch, err := chain.SignBatch(
+		n.ChainID,
+		signer,
+		ledgertest.GetPaymentKey(signer),
+		time.Now().Add(time.Minute).UnixMilli(),
+		operations,
+	)
 	require.NoError(n.t, err)
 	return batch
 }
