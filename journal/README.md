@@ -35,6 +35,9 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [back-office](back-office.md) | How does an import never pay twice, and where does history live? |
 | [private-details](private-details.md) | How do only payer and payee read a payment, at a microsecond each? |
 | [holds-returns-groups](holds-returns-groups.md) | How do holds, returns, groups and key roles leave plain transfers alone? |
+| [history-index](history-index.md) | Which storage makes damage an error, and what do proofs cost? |
+| [payment-identity](payment-identity.md) | When are two payments in two files the same one? |
+| [iso20022-elements](iso20022-elements.md) | Which elements does an import honour, and how do details reach a statement? |
 | [governance](governance.md) | How is a change authorized exactly once? |
 | [operating-under-load](operating-under-load.md) | What do membership changes, upgrades and monitoring cost? |
 | **Testing and measuring** | |

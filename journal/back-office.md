@@ -5,6 +5,9 @@ Figures are from four validator processes on a 32-vCPU AMD EPYC guest that other
 
 ## Never paying twice
 
+This is the design of the first release. [payment-identity](payment-identity.md) says where it fell short, and
+[history-index](history-index.md) why the index left bbolt.
+
 A local journal of imported rows would be lost with its machine, and unknown to a second one. The ledger already gives
 each ID one outcome and refuses operations older than its memory, so the import keeps no state. That holds only if the
 ID and the creation time depend on nothing but the file, which ruled out four convenient options:
@@ -74,11 +77,3 @@ differ by 9%, and the pairs by -1% to 14%. The followers' own CPU competes with 
 At 4,000 transfers/s, `wickerline watch` printed a credit 7.7 ms (p50), 14 ms (p99) and at most 22 ms after the block's
 time. That time is the proposal's, so the delay after the commit is smaller. Receipts in the stream are optional, since
 each repeats the commit certificate: 64 bytes for each of at least 81 of 120 validators, before base64.
-
-## Damage to the index
-
-bbolt has no checksums on data pages, so a flipped bit changed a memo, an ID or an opening balance unnoticed, or made it
-panic. A checksum per value is not enough: a damaged count or key in a page hides records that are themselves intact. A
-hash of the whole file would make each query read all of it. So each record also has a number within its account, the
-account has the count, and every search checks that the records on both sides of its key are consecutive. That costs 12
-bytes per record. Damage is an error and not an automatic rebuild, because the file may be the only copy of pruned entries.

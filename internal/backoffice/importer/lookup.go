@@ -15,7 +15,7 @@ import (
 
 const (
 	// maxQueuedInstructions wait for one round of lookups.
-	maxQueuedInstructions = chain.MaxLookupIDs / 2
+	maxQueuedInstructions = chain.MaxLookupIDs
 	// maxCachedBlocks covers the blocks between which a file's payments alternate. Each takes up to about 6 MB.
 	maxCachedBlocks = 8
 )

@@ -134,7 +134,7 @@ func readIndex(t *testing.T, network *apitest.Network) *history.Index {
 }
 
 // readIndexAs returns the index of firm-000, built with the keys of the firm with firmIndex.
-func readIndexAs(t *testing.T, network *apitest.Network, firmIndex int) *history.Index {
+func readIndexAs(t testing.TB, network *apitest.Network, firmIndex int) *history.Index {
 	index, err := history.Open(t.Context(), filepath.Join(t.TempDir(), "index"), network.ChainID, "firm-000", func() {})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, index.Close()) })

@@ -1,0 +1,65 @@
+# When two payments are the same
+
+## Problem
+
+Release 0.1.0 left duplicates to the ledger: one outcome per ID, compared byte by byte. Three pairs of files, run against
+that release, showed that this is not what a firm means by the same payment.
+
+| Second file | Result |
+|---|---|
+| `TxId` 1 again, for another customer, with the same amount and remittance text | `ACSC`, unpaid: the operations were identical |
+| The same payment, with a `UETR` added | Paid twice: the ID had changed |
+| The same payment, with `CreDtTm` 5 s later | `RJCT`, paid: the creation time is content |
+
+A `UETR` that returns with a new date after the retention period was paid again too. Private details fix the first case by
+themselves, since the customer is now content, and make the third worse: any new `MsgId` is now a conflict.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Prefer `TxId` as the ID | Moves the problem to a payment that keeps its `UETR` and gets a new `TxId`, and pays files of 0.1.0 again |
+| Consume the second identifier with a `cancel` | Atomic, but doubles the operations, and the same payment without its `UETR` would be reported as cancelled |
+| Catch up the index before each import | Complete, but a first import would read a week of all members' blocks, and fail on a pruned chain |
+| A local journal alone | Unknown to a second machine, and lost with the first |
+| The ledger for outcomes; a journal and the index, as it is, for finding candidates | Chosen |
+
+The journal holds no outcomes. Recording them would be a second pass of random writes, and would still be missing after a
+crash. Within the retention period the ledger has them; after it, the file is refused. A payment that the journal knows is
+submitted under its earlier ID and creation time, so that the ledger decides also while the first copy is in flight.
+
+## A third answer
+
+The same ID, amount and memo a day later is either a new export or the next day's rent. `ACSC` is wrong in one reading and
+`RJCT` in the other, so the import answers `possible_duplicate`, which is `PDNG`, and moves nothing. Without a `UETR` or a
+settlement date, the line is drawn at 12 hours: above a retry of a nightly job, below a daily series. It is a judgement.
+
+## Forward-dated payments
+
+A file written ten days before its date was too old on that date. The creation time is now the later of `CreDtTm` and the
+date's start at UTC+14. No import executes the payment before that instant, and the ledger remembers an ID for the
+retention period after its execution, so the ID outlives every time at which the file is accepted. The exception is a file
+that 0.1.0 paid early with `--skip-network-checks`; only the index knows that.
+
+## Wrong guesses
+
+- **One lookup per payment is cheap.** A transaction with both identifiers needs to know whether its `TxId` is consumed.
+  With `GetOperationStatus`, which confirms an absence with two validators, 200,000 transactions took 89 s and 142 s of CPU,
+  against 11 s in 0.1.0. `FindConsumedIds` asks for a thousand at once: 34 s and 33 s of CPU. Its answer has no proof, as no
+  absence of an ID has; a validator that hides an ID defeats only this check, not the journal or the index.
+- **An unknown ID is pending.** Without a creation time it is `pruned` as soon as the chain is older than its retention
+  period, so every such import would have failed after a week. No test on a new chain shows that.
+- **Repeats are free.** They cost more quota than new payments: a million took 127 s. Known payments are now read from their
+  blocks, which took 73 s, mostly CPU.
+- **The index can stand in for the journal.** An entry has its block's time, not its creation time. A file that 0.1.0 had
+  paid 13 hours after its `CreDtTm` came back as a possible duplicate on a real 0.1.0 network. The index now only supplies
+  other IDs, and the ledger's copy is compared.
+
+## Holds and all-or-nothing files
+
+A transfer to an account that requires holds would be rejected and consume its `UETR`, so the import sends a hold by itself.
+The state has no proof that a hold was not accepted, so a later import reads the end from the index.
+
+The ID of an all-or-nothing group is a hash of its legs' IDs. A random one would let a file be retried after
+`insufficient_funds`, but then a reported `RJCT` could be followed by the settlement of a copy still in flight.
+
