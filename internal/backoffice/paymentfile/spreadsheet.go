@@ -1,6 +1,9 @@
 package paymentfile
 
-import "regexp"
+import (
+	"regexp"
+	"strings"
+)
 
 // scientificNotation matches what a spreadsheet makes of a long number.
 var scientificNotation = regexp.MustCompile(`^\d([.,]\d+)?[eE][+-]\d+$`)
@@ -17,5 +20,14 @@ var spreadsheetValue = regexp.MustCompile(`(?i)^([+-]?[.,]?\d[\d.,]*(e[+-]?\d{1,
 // IsChangedBySpreadsheet reports whether a spreadsheet converts a CSV cell with text to a value that it
 // shows and saves as other text.
 func IsChangedBySpreadsheet(text string) bool {
+	// The pattern is slow. Only a number is longer than a date in words, and only a month or a Boolean starts with a
+	// letter.
+	if len(text) > len("12-September 30, 2027") && strings.Trim(text, "0123456789.,eE+-%") != "" {
+		return false
+	}
+	if len(text) >= 3 && text[0] >= 'A' &&
+		!strings.Contains("jan feb mar apr may jun jul aug sep oct nov dec tru fal", strings.ToLower(text[:3])) {
+		return false
+	}
 	return spreadsheetValue.MatchString(text) && !stableInteger.MatchString(text)
 }
