@@ -243,7 +243,8 @@ func (d *directory) addEntries(entries []directoryEntry) bool {
 		if known := d.entries[entry.record.Firm].record; known != nil && *known == *entry.record {
 			d.entries[known.Firm], isAnyValid = entry, true
 		} else if apiaddress.ResolveURL(entry.record, epoch) != "" {
-			unverified, checks = append(unverified, entry), append(checks, entry.record.GetSignatureCheck(verifier.chainID))
+			unverified = append(unverified, entry)
+			checks = append(checks, entry.record.GetSignatureCheck(verifier.chainID))
 		}
 	}
 	for index, isValid := range verifier.signatures.VerifyEach(checks) {

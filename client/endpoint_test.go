@@ -32,7 +32,10 @@ func TestARedirectIsAnErrorAndIsNotFollowed(t *testing.T) {
 	targetURL := startMockServer(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { requestCount.Add(1) }))
 	verifier, err := client.NewVerifier(ledgertest.NewGenesis(4, 0))
 	require.NoError(t, err)
-	for _, status := range []int{http.StatusMovedPermanently, http.StatusFound, http.StatusSeeOther, http.StatusTemporaryRedirect, http.StatusPermanentRedirect} {
+	for _, status := range []int{
+		http.StatusMovedPermanently, http.StatusFound, http.StatusSeeOther,
+		http.StatusTemporaryRedirect, http.StatusPermanentRedirect,
+	} {
 		url := startMockServer(t, http.RedirectHandler(targetURL, status))
 		_, err := apitest.NewClient(t, client.Config{Verifier: verifier, Endpoints: []string{url}}).
 			GetCommit(t.Context(), 0)

@@ -47,8 +47,8 @@ func (e *PendingError) Error() string {
 var refusedCopyAdvice = map[Reason]string{
 	ReasonCreatedTooLongAgo: "its creation time is beyond the ID retention period, so it can never execute again; " +
 		"check in a statement whether it once did, and if not, pay under a new ID with the present time",
-	ReasonCreatedInFuture: "its creation time is ahead of the chain's; correct this machine's clock or the given time, " +
-		"and submit it again unchanged once that time has passed",
+	ReasonCreatedInFuture: "its creation time is ahead of the chain's; " +
+		"correct this machine's clock or the given time, and submit it again unchanged once that time has passed",
 	ReasonUnknownKey: "submit it again unchanged, with a current payment key",
 }
 
@@ -80,11 +80,21 @@ type RefusedCopyError struct {
 }
 
 func (e *RefusedCopyError) Error() string {
-	return fmt.Sprintf("block %d refused a copy of operation %q: %s", e.Receipt.Commit.Header.Height, e.Receipt.Operation.ID, e.Receipt.Result.Reason)
+	return fmt.Sprintf(
+		"block %d refused a copy of operation %q: %s",
+		e.Receipt.Commit.Header.Height,
+		e.Receipt.Operation.ID,
+		e.Receipt.Result.Reason,
+	)
 }
 
 func newRefusalError(endpointURL string, refusal *apiv1.Refusal) *RefusalError {
-	return &RefusalError{Endpoint: endpointURL, Code: refusal.GetCode(), Message: refusal.GetMessage(), Retryable: refusal.GetRetryable()}
+	return &RefusalError{
+		Endpoint:  endpointURL,
+		Code:      refusal.GetCode(),
+		Message:   refusal.GetMessage(),
+		Retryable: refusal.GetRetryable(),
+	}
 }
 
 // convertError returns the refusal that an RPC error carries, or else the error with its endpoint.
@@ -101,7 +111,10 @@ func convertError(endpointURL string, err error) error {
 	if strings.Contains(err.Error(), "remote error: tls: bad certificate") {
 		return &RefusalError{
 			Endpoint: endpointURL, Code: apiv1.RefusalCode_REFUSAL_CODE_NOT_AUTHORIZED,
-			Message: fmt.Sprintf("the key is not a current payment key of the signer; check the signer and the key file (%v)", err),
+			Message: fmt.Sprintf(
+				"the key is not a current payment key of the signer; check the signer and the key file (%v)",
+				err,
+			),
 		}
 	}
 	if advice := findConnectionAdvice(endpointURL, err); advice != "" {
@@ -131,7 +144,8 @@ func findConnectionAdvice(endpointURL string, err error) string {
 			"or the firm is at its connection limit"
 	case isPlaintext && (isClosedEarly || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET) ||
 		errors.Is(err, syscall.EPIPE)):
-		return "if this validator requires TLS, use the endpoint https://" + hostPort + "; if it is a proxy, " + proxyAdvice
+		return "if this validator requires TLS, use the endpoint https://" + hostPort +
+			"; if it is a proxy, " + proxyAdvice
 	}
 	return ""
 }

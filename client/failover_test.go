@@ -15,9 +15,15 @@ import (
 func TestFailoverAndReturnToThePreferredValidator(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]struct{ begin, end func(*apitest.Validator) }{
-		"stopped":   {(*apitest.Validator).Stop, (*apitest.Validator).Start},
-		"not ready": {func(v *apitest.Validator) { v.IsNotReady.Store(true) }, func(v *apitest.Validator) { v.IsNotReady.Store(false) }},
-		"cut off":   {func(v *apitest.Validator) { v.IsCutOff.Store(true) }, func(v *apitest.Validator) { v.IsCutOff.Store(false) }},
+		"stopped": {(*apitest.Validator).Stop, (*apitest.Validator).Start},
+		"not ready": {
+			func(v *apitest.Validator) { v.IsNotReady.Store(true) },
+			func(v *apitest.Validator) { v.IsNotReady.Store(false) },
+		},
+		"cut off": {
+			func(v *apitest.Validator) { v.IsCutOff.Store(true) },
+			func(v *apitest.Validator) { v.IsCutOff.Store(false) },
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -98,7 +98,9 @@ var faults = map[string]fault{
 	"stale validator claims to be ready": {CallAccount, installStaleView},
 
 	"withheld epoch change": {CallCurrencies, func(c *Case, s *faultyServer) {
-		s.listEpochChanges = func(ctx context.Context, request *apiv1.ListEpochChangesRequest) (*apiv1.ListEpochChangesResponse, error) {
+		s.listEpochChanges = func(
+			ctx context.Context, request *apiv1.ListEpochChangesRequest,
+		) (*apiv1.ListEpochChangesResponse, error) {
 			response, err := c.honest.ListEpochChanges(ctx, request)
 			return &apiv1.ListEpochChangesResponse{
 				Changes: response.GetChanges()[:max(len(response.GetChanges())-1, 0)],
@@ -181,7 +183,9 @@ func onForgedEpoch(getHeights func(*Case) (height, startHeight uint64)) fault {
 		header.Height, header.NextEpochHash = height, epoch.GetHash()
 		commit := chain.Commit{Header: &header, Certificate: c.network.CertifyHeader(&header, genesis)}
 		var isForging atomic.Bool // The change is served only after a forged result, when the client is current.
-		s.listEpochChanges = func(ctx context.Context, request *apiv1.ListEpochChangesRequest) (*apiv1.ListEpochChangesResponse, error) {
+		s.listEpochChanges = func(
+			ctx context.Context, request *apiv1.ListEpochChangesRequest,
+		) (*apiv1.ListEpochChangesResponse, error) {
 			if request.GetAfterNumber() != 1 || !isForging.Load() {
 				return c.honest.ListEpochChanges(ctx, request)
 			}
@@ -205,7 +209,9 @@ func onLookup(buildReceipt func(*Case) *chain.Receipt) fault {
 			State:   apiv1.State_STATE_COMMITTED,
 			Receipt: codec.Encode(buildReceipt(c)),
 		}
-		s.getStatus = func(context.Context, *apiv1.GetOperationStatusRequest) (*apiv1.GetOperationStatusResponse, error) {
+		s.getStatus = func(
+			context.Context, *apiv1.GetOperationStatusRequest,
+		) (*apiv1.GetOperationStatusResponse, error) {
 			return response, nil
 		}
 	}}

@@ -95,7 +95,8 @@ func Start(t apitest.TB, name string) *Case {
 	require.NoError(t, err)
 	seed := ledgertest.GetPaymentKey(signer).GetSeed()
 	c := &Case{
-		Name: name, Call: faults[name].call, Genesis: string(genesis), Signer: signer, KeySeed: hex.EncodeToString(seed[:]),
+		Name: name, Call: faults[name].call, Genesis: string(genesis),
+		Signer: signer, KeySeed: hex.EncodeToString(seed[:]),
 		Operation: Transfer{transfer.ID, transfer.CreatedAtMs, transfer.Debit, transfer.Credit, transfer.Amount, "EUR"},
 		Account:   transfer.Debit, ExpectedBalance: ledgertest.OpeningBalance - 1,
 		HonestEndpoint: network.Validators[0].GetAddress(), t: t, network: network,

@@ -75,7 +75,8 @@ func (s *faultyServer) SubmitStream(
 			return err
 		}
 		response := &apiv1.SubmitStreamResponse{
-			Height: request.GetMinHeight(), Readiness: apiv1.Readiness_READINESS_READY, IsProbeReply: len(request.GetBatch()) == 0,
+			Height: request.GetMinHeight(), Readiness: apiv1.Readiness_READINESS_READY,
+			IsProbeReply: len(request.GetBatch()) == 0,
 		}
 		if batch, err := chain.DecodeBatch(request.GetBatch()); err == nil {
 			answer := s.answerBatch(batch)

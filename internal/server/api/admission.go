@@ -105,7 +105,8 @@ func (s *Server) identifyCaller(request *http.Request) (*caller, *apiv1.Refusal)
 		quotaName = c.signer
 	} else if !credential.IsLoopbackHost(strings.Trim(getHost(request.Host), "[]")) {
 		// A web page could otherwise reach the plaintext API through a name that resolves to loopback.
-		return nil, newRefusal(codeNotAuthorized, "plaintext request has Host %.64q; expected localhost or a loopback address", request.Host)
+		return nil, newRefusal(codeNotAuthorized,
+			"plaintext request has Host %.64q; expected localhost or a loopback address", request.Host)
 	}
 	c.quota = s.getQuota(quotaName)
 	if request.ContentLength > maxRequestBytes {
@@ -155,7 +156,8 @@ func (s *Server) checkReady() *apiv1.Refusal {
 		return newRefusal(codeNotReady, "validator %s is not ready: since height %d it is cut off from the others, "+
 			"or is no longer in the validator set", status.Name, status.Height)
 	} else if !status.Ready {
-		return newRefusal(codeNotReady, "validator %s is not ready: it is at height %d and its peers at %d", status.Name, status.Height, status.NetworkHeight)
+		return newRefusal(codeNotReady, "validator %s is not ready: it is at height %d and its peers at %d",
+			status.Name, status.Height, status.NetworkHeight)
 	}
 	return nil
 }

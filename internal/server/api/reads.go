@@ -37,7 +37,8 @@ func (s *Server) GetOperationStatus(
 	ctx context.Context,
 	request *apiv1.GetOperationStatusRequest,
 ) (*apiv1.GetOperationStatusResponse, error) {
-	if err := errors.Join(chain.ValidateName("signer", request.GetSigner()), chain.ValidateID(request.GetId())); err != nil {
+	err := errors.Join(chain.ValidateName("signer", request.GetSigner()), chain.ValidateID(request.GetId()))
+	if err != nil {
 		return nil, newRefusalError(codeMalformed, "%v", err)
 	}
 	if err := s.admitHistoryRead(ctx, request.GetMinHeight()); err != nil {
@@ -71,17 +72,20 @@ func (s *Server) GetOperationStatus(
 	horizonMs := s.backend.Ledger.GetIDHorizonMs()
 	horizon := time.UnixMilli(horizonMs).UTC().Format(time.RFC3339)
 	if createdAtMs := request.GetCreatedAtMs(); createdAtMs > 0 && createdAtMs < horizonMs {
-		response.State, response.Message = apiv1.State_STATE_PRUNED, "IDs created before "+horizon+" are no longer remembered"
+		response.State = apiv1.State_STATE_PRUNED
+		response.Message = "IDs created before " + horizon + " are no longer remembered"
 		return response, nil
 	}
 	if request.GetCreatedAtMs() <= 0 && horizonMs > s.backend.Genesis.Time.UnixMilli() {
 		response.State = apiv1.State_STATE_PRUNED
-		response.Message = "outcome unknown: IDs created before " + horizon + " are no longer remembered, and this one may have settled; ask again with its creation time"
+		response.Message = "outcome unknown: IDs created before " + horizon + " are no longer remembered, " +
+			"and this one may have settled; ask again with its creation time"
 		return response, nil
 	}
 	response.State, response.Operation.Outcome = apiv1.State_STATE_PENDING, "pending"
 	response.Message = fmt.Sprintf(
-		"outcome unknown: no operation created since %s has consumed this ID up to height %d; it may still execute, and only a cancel with the same creation time gives a definite answer",
+		"outcome unknown: no operation created since %s has consumed this ID up to height %d; "+
+			"it may still execute, and only a cancel with the same creation time gives a definite answer",
 		horizon,
 		height,
 	)
@@ -92,11 +96,11 @@ func (s *Server) GetOperationStatus(
 func (s *Server) attachReceipt(response *apiv1.GetOperationStatusResponse, position chain.Position) error {
 	block, refusal := s.readBlock(position.Height)
 	if refusal.GetCode() == codePruned {
-		response.State, response.Operation.Height, response.Operation.Index = apiv1.State_STATE_PRUNED, position.Height, uint32(
-			position.Index,
-		)
+		response.State = apiv1.State_STATE_PRUNED
+		response.Operation.Height, response.Operation.Index = position.Height, uint32(position.Index)
 		response.Message = fmt.Sprintf(
-			"the ID was consumed in block %d, which is pruned; submit the operation again, or a cancel, for a receipt of its outcome",
+			"the ID was consumed in block %d, which is pruned; "+
+				"submit the operation again, or a cancel, for a receipt of its outcome",
 			position.Height,
 		)
 		return nil

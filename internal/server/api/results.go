@@ -160,7 +160,8 @@ func encodeCommit(block *chain.CommittedBlock) []byte {
 // summarizeOperation returns the readable form of a pending operation.
 func summarizeOperation(signer string, operation *chain.Operation) *apiv1.OperationSummary {
 	return &apiv1.OperationSummary{
-		Signer: signer, Id: operation.ID, CreatedAtMs: operation.CreatedAtMs, Kind: operation.Kind.String(), Outcome: "pending",
+		Signer: signer, Id: operation.ID, CreatedAtMs: operation.CreatedAtMs,
+		Kind: operation.Kind.String(), Outcome: "pending",
 	}
 }
 

@@ -88,7 +88,8 @@ func NewServer(config Config, backend Backend) *Server {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	s := &Server{
-		config: config, backend: backend, feed: newCommitFeed(), errorWriter: connect.NewErrorWriter(), responseMemory: newResponseMemory(),
+		config: config, backend: backend, feed: newCommitFeed(), errorWriter: connect.NewErrorWriter(),
+		responseMemory: newResponseMemory(),
 		stopping: make(
 			chan struct{},
 		), quotas: map[string]*quota{}, readSlots: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),

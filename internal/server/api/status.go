@@ -15,9 +15,11 @@ func (s *Server) GetNodeStatus(context.Context, *apiv1.GetNodeStatusRequest) (*a
 	status := s.backend.GetStatus()
 	baseHeight, _ := s.backend.Store.GetRange()
 	response := &apiv1.GetNodeStatusResponse{
-		Name: status.Name, ChainId: s.backend.ChainID.String(), Ready: status.Ready, Signing: status.Signing, SigningDetail: status.SigningDetail,
+		Name: status.Name, ChainId: s.backend.ChainID.String(), Ready: status.Ready,
+		Signing: status.Signing, SigningDetail: status.SigningDetail,
 		Height: status.Height, BlockHash: status.BlockHash.String(), BlockTimeMs: status.BlockTimeMs,
-		NetworkHeight: status.NetworkHeight, BaseHeight: baseHeight, Round: status.Round, Step: status.Step.String(), HasProposal: status.HasProposal,
+		NetworkHeight: status.NetworkHeight, BaseHeight: baseHeight,
+		Round: status.Round, Step: status.Step.String(), HasProposal: status.HasProposal,
 		MempoolBatches: uint64(
 			status.MempoolBatches,
 		), MempoolBytes: uint64(status.MempoolBytes), Counters: map[string]uint64{},
@@ -43,7 +45,8 @@ func addMembers(response *apiv1.GetNodeStatusResponse, status *replica.Status) {
 		}
 		if index < len(status.Peers) {
 			known := status.Peers[index]
-			peer.Connected, peer.Height, peer.ClockOffsetUs = known.Connected, known.Height, known.ClockOffset.Microseconds()
+			peer.Connected, peer.Height = known.Connected, known.Height
+			peer.ClockOffsetUs = known.ClockOffset.Microseconds()
 		}
 		if index == status.Proposer {
 			response.Proposer = validator.Name

@@ -23,7 +23,8 @@ const (
 	// refusedBytesPerSecond of a signer's batches reach a block although nothing in them can execute, since
 	// only a receipt proves that to the client. Further ones are refused at once.
 	refusedBytesPerSecond = 1 << 10
-	pendingMessage        = "outcome unknown: the operations may still execute; look them up by signer and id, submit them again unchanged, or cancel them"
+	pendingMessage        = "outcome unknown: the operations may still execute; " +
+		"look them up by signer and id, submit them again unchanged, or cancel them"
 )
 
 func decodeBatch(encoded []byte) (*chain.Batch, *apiv1.Refusal) {

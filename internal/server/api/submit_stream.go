@@ -138,7 +138,8 @@ func (ss *submitStream) writeResponses(ctx context.Context) (err error) {
 	var probeHeight uint64
 	var probeCommitSignal <-chan struct{} // nil unless a probe is unanswered.
 	inputEnded := ss.inputEnded           // nil once it is closed.
-	for err == nil && (inputEnded != nil || probeCommitSignal != nil || len(ss.probes) > 0 || ss.hasUnansweredBatches()) {
+	for err == nil && (inputEnded != nil || probeCommitSignal != nil ||
+		len(ss.probes) > 0 || ss.hasUnansweredBatches()) {
 		select {
 		case <-inputEnded:
 			inputEnded = nil

@@ -35,7 +35,11 @@ func (o *Offer) GetHeight() uint64 { return o.Manifest.GetHeader().Height }
 func (o *Offer) checkIsNewer(target *ledger.Ledger, blockLog *store.Store) error {
 	baseHeight, storedHeight := blockLog.GetRange()
 	if height := o.GetHeight(); height <= target.GetHeight() || height+1 < baseHeight {
-		return fmt.Errorf("snapshot of height %d is not newer than the validator's height %d", height, max(storedHeight, target.GetHeight()))
+		return fmt.Errorf(
+			"snapshot of height %d is not newer than the validator's height %d",
+			height,
+			max(storedHeight, target.GetHeight()),
+		)
 	}
 	return o.checkExtends(blockLog)
 }
@@ -48,14 +52,22 @@ func (o *Offer) checkExtends(blockLog *store.Store) error {
 	for _, stored := range blockLog.ListEpochChanges(0) {
 		if height := stored.Commit.Header.Height; height <= commonHeight {
 			if o.history.GetAt(stored.Epoch.StartHeight).GetHash() != stored.Epoch.GetHash() {
-				return fmt.Errorf("snapshot lacks epoch %d, which this validator's block %d announced", stored.Epoch.Number, height)
+				return fmt.Errorf(
+					"snapshot lacks epoch %d, which this validator's block %d announced",
+					stored.Epoch.Number,
+					height,
+				)
 			}
 			storedNumber = stored.Epoch.Number
 		}
 	}
 	for _, change := range o.changes {
 		if height := change.Commit.Header.Height; height <= commonHeight && change.Epoch.Number > storedNumber {
-			return fmt.Errorf("snapshot has epoch %d, which this validator's block %d did not announce", change.Epoch.Number, height)
+			return fmt.Errorf(
+				"snapshot has epoch %d, which this validator's block %d did not announce",
+				change.Epoch.Number,
+				height,
+			)
 		}
 	}
 	return nil
@@ -92,7 +104,12 @@ type offerVerifier struct {
 }
 
 // newOfferVerifier starts after the stored changes, which this validator has verified earlier.
-func newOfferVerifier(genesis *chain.Genesis, chainID chain.Hash, stored []chain.EpochChange, verifier chain.Verifier) (*offerVerifier, error) {
+func newOfferVerifier(
+	genesis *chain.Genesis,
+	chainID chain.Hash,
+	stored []chain.EpochChange,
+	verifier chain.Verifier,
+) (*offerVerifier, error) {
 	epoch, err := genesis.BuildEpoch()
 	if err != nil {
 		return nil, err
