@@ -76,7 +76,10 @@ func (g *Genesis) BuildEpoch() (*Epoch, error) {
 // Validate checks every field and the references between them.
 func (g *Genesis) Validate() error {
 	if g.Version != FormatVersion {
-		return strict.WithPath(fmt.Errorf("version is %d; this release supports %d", g.Version, FormatVersion), "version")
+		return strict.WithPath(
+			fmt.Errorf("version is %d; this release supports %d", g.Version, FormatVersion),
+			"version",
+		)
 	}
 	if g.PipelineDepth < 1 || g.PipelineDepth > MaxPipelineDepth {
 		err := fmt.Errorf("pipeline_depth %d must be from 1 to %d", g.PipelineDepth, MaxPipelineDepth)
@@ -217,7 +220,9 @@ type parametersJSON struct {
 // MarshalJSON writes intervals as Go durations, such as "2s".
 func (p Parameters) MarshalJSON() ([]byte, error) {
 	formatMs := func(value int64) string { return (time.Duration(value) * time.Millisecond).String() }
-	return json.Marshal(parametersJSON{p.ProtocolVersion, p.MaxBlockBytes, formatMs(p.MinBlockIntervalMs), formatMs(p.IDRetentionMs)})
+	return json.Marshal(
+		parametersJSON{p.ProtocolVersion, p.MaxBlockBytes, formatMs(p.MinBlockIntervalMs), formatMs(p.IDRetentionMs)},
+	)
 }
 
 // UnmarshalJSON reads the form that MarshalJSON writes.
@@ -228,7 +233,10 @@ func (p *Parameters) UnmarshalJSON(data []byte) error {
 	}
 	interval, err := time.ParseDuration(fields.MinBlockInterval)
 	if err != nil {
-		return strict.AddJSONLines(data, strict.WithPath(fmt.Errorf("min_block_interval: %w", err), "min_block_interval"))
+		return strict.AddJSONLines(
+			data,
+			strict.WithPath(fmt.Errorf("min_block_interval: %w", err), "min_block_interval"),
+		)
 	}
 	retention, err := time.ParseDuration(fields.IDRetention)
 	if err != nil {

@@ -19,7 +19,10 @@ import (
 )
 
 func newProcess(t *testing.T, profile string, arguments ...string) *exec.Cmd {
-	return exec.CommandContext(devnettest.NewContext(t), devnettest.BuildBinary(t), append(arguments, "--profile", profile)...)
+	return exec.CommandContext(
+		devnettest.NewContext(t),
+		devnettest.BuildBinary(t),
+		append(arguments, "--profile", profile)...)
 }
 
 func TestSignalsDuringAPendingTransferAreNotFinalOutcomes(t *testing.T) {
@@ -72,7 +75,11 @@ func TestAClosedOutputLosesNoReceipt(t *testing.T) {
 		return process.ProcessState.ExitCode()
 	}
 	submitPath, statusPath := filepath.Join(t.TempDir(), "submit.json"), filepath.Join(t.TempDir(), "status.json")
-	require.Equal(t, exitPending, runWithClosedOutput("account", "open", "firm-000/new", "EUR", "--id", "first", "--receipt", submitPath))
+	require.Equal(
+		t,
+		exitPending,
+		runWithClosedOutput("account", "open", "firm-000/new", "EUR", "--id", "first", "--receipt", submitPath),
+	)
 	require.Equal(t, exitClosedOutput, runWithClosedOutput("status", "first", "--receipt", statusPath))
 	require.Equal(t, exitClosedOutput, runWithClosedOutput("evidence"))
 	requireOutcome(t, "settled", 0, profile, "receipt", "verify", submitPath)
@@ -105,7 +112,12 @@ func TestARepeatIsMarked(t *testing.T) {
 	} {
 		arguments := strings.Fields(row.commandLine)
 		require.NotContains(t, requireOutcome(t, row.outcome, row.exitCode, profile, arguments...), "repeat")
-		require.Equal(t, true, requireOutcome(t, row.outcome, row.exitCode, profile, arguments...)["repeat"], row.commandLine)
+		require.Equal(
+			t,
+			true,
+			requireOutcome(t, row.outcome, row.exitCode, profile, arguments...)["repeat"],
+			row.commandLine,
+		)
 		output, _ := devnettest.RunCommand(t, append(arguments, "--profile", profile)...)
 		require.Contains(t, output, "this repeat of the ID moved nothing")
 	}
@@ -117,12 +129,35 @@ func TestErrorsGiveAStepThatCanSucceed(t *testing.T) {
 	network := devnettest.Start(t, devnet.Options{GenesisTime: time.Now().AddDate(0, 0, -30)})
 	profile, changePath := network.Members[0].GetProfilePath(), filepath.Join(t.TempDir(), "change.json")
 	longAgo := time.Now().AddDate(0, 0, -20).UTC().Format(time.RFC3339)
-	_, err := devnettest.RunCommand(t, "transfer", "firm-000/EUR", "firm-001/EUR", "1", "EUR", "--id", "old", "--created-at", longAgo, "--profile", profile)
+	_, err := devnettest.RunCommand(
+		t,
+		"transfer",
+		"firm-000/EUR",
+		"firm-001/EUR",
+		"1",
+		"EUR",
+		"--id",
+		"old",
+		"--created-at",
+		longAgo,
+		"--profile",
+		profile,
+	)
 	require.ErrorContains(t, err, "pay with a new ID and time")
 	require.NotContains(t, err.Error(), "submit it again")
 
 	genesisPath := filepath.Join(filepath.Dir(profile), "..", "genesis.json")
-	output, err := devnettest.RunCommand(t, "governance", "propose", "--genesis", genesisPath, "--output", changePath, "remove_firm", "firm-003")
+	output, err := devnettest.RunCommand(
+		t,
+		"governance",
+		"propose",
+		"--genesis",
+		genesisPath,
+		"--output",
+		changePath,
+		"remove_firm",
+		"firm-003",
+	)
 	require.NoError(t, err)
 	require.Contains(t, output, "accounts of firm-003 is frozen")
 	_, err = devnettest.RunCommand(t, "governance", "submit", changePath, "--profile", profile)
@@ -133,7 +168,17 @@ func TestErrorsGiveAStepThatCanSucceed(t *testing.T) {
 	_, err = devnettest.RunCommand(t, "init", "firm", "large", "--home", directory, "--site", "local", "--stake", "2",
 		"--peer-address", "127.0.0.1:1", "--payment-key", filepath.Join(directory, "payment.key"))
 	require.NoError(t, err)
-	_, err = devnettest.RunCommand(t, "governance", "propose", "--genesis", genesisPath, "--output", admissionPath, "admit_firm", descriptorPath)
+	_, err = devnettest.RunCommand(
+		t,
+		"governance",
+		"propose",
+		"--genesis",
+		genesisPath,
+		"--output",
+		admissionPath,
+		"admit_firm",
+		descriptorPath,
+	)
 	require.NoError(t, err)
 	_, err = devnettest.RunCommand(t, "governance", "check", admissionPath, "--admin", network.Members[0].AdminAddress)
 	require.ErrorContains(t, err, "of 6 stake, so the chain halts unless")

@@ -200,10 +200,7 @@ func writeChange(w io.Writer, change *governance.Change) error {
 		if err != nil {
 			return err
 		}
-		fields = append(fields, "action", string(description))
-		if action.Kind == governance.RemoveFirm {
-			fields = append(fields, "warning", fmt.Sprintf(frozenBalancesWarning, action.Name))
-		}
+		fields = append(fields, "action", string(description), "warning", describeRisk(action))
 	}
 	return writeFields(w, append(fields, "signatures", len(change.Signatures))...)
 }

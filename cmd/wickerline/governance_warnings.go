@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -9,8 +10,18 @@ import (
 	"github.com/wickerline/wickerline/internal/server/monitor"
 )
 
-const frozenBalancesWarning = `any money in the accounts of %[1]s is frozen until a firm of that name is admitted, ` +
-	`and then belongs to it; see "wickerline account list %[1]s/", and have the accounts emptied first`
+// describeRisk returns what a signer of action can lose by it, or "".
+func describeRisk(action governance.Action) string {
+	switch action.Kind {
+	case governance.RemoveFirm:
+		return fmt.Sprintf("any money in the accounts of %[1]s is frozen until a firm of that name is admitted, and "+
+			`then belongs to it; see "wickerline account list %[1]s/", and have them emptied first`, action.Name)
+	case governance.SetPaymentKeys, governance.SetEncryptionKey:
+		return fmt.Sprintf("if this replaces the encryption key of %s (by default its first payment key), "+
+			"keep the old key file in encryption_key_files: only it reads earlier details", action.Name)
+	}
+	return ""
+}
 
 // warnOfFrozenBalances names the first accounts with money of each firm that change removes.
 func warnOfFrozenBalances(command *cobra.Command, session *clientSession, change *governance.Change) error {
@@ -35,8 +46,11 @@ func warnOfFrozenBalances(command *cobra.Command, session *clientSession, change
 			return err
 		}
 		if fundedCount > 0 {
-			command.PrintErrf("warning: this change freezes the money in %d accounts until a firm named %s is admitted\n",
-				fundedCount, action.Name)
+			command.PrintErrf(
+				"warning: this change freezes the money in %d accounts until a firm named %s is admitted\n",
+				fundedCount,
+				action.Name,
+			)
 		}
 	}
 	return nil
@@ -44,7 +58,12 @@ func warnOfFrozenBalances(command *cobra.Command, session *clientSession, change
 
 // warnOfLostQuorum names the validators that must start if change would leave those that vote now without a quorum.
 // No vote can undo a change that halts the chain.
-func warnOfLostQuorum(command *cobra.Command, address string, snapshot monitor.GovernanceSnapshot, change *governance.Change) error {
+func warnOfLostQuorum(
+	command *cobra.Command,
+	address string,
+	snapshot monitor.GovernanceSnapshot,
+	change *governance.Change,
+) error {
 	next, err := snapshot.State.PreviewActions(change.Actions, snapshot.Height+1)
 	if err != nil {
 		return nil //nolint:nilerr // The check reports why the change would be rejected.

@@ -36,6 +36,9 @@ Exit status: 0 a receipt or a status was printed; 3 outcome unknown or pruned; 1
 	command.Flags().StringVar(&options.receiptPath, "receipt", "", "save the receipt to `FILE`")
 	return options.attach(command, func(command *cobra.Command, session *clientSession, arguments []string) error {
 		if len(arguments) == 0 {
+			if cmp.Or(options.owner, options.createdAt, options.receiptPath) != "" {
+				return errors.New("--of, --created-at and --receipt need the ID of an operation")
+			}
 			return options.showNodeStatus(command, session)
 		}
 		return options.showOperationStatus(command, session, arguments[0])

@@ -27,7 +27,12 @@ func findStandardDecimals(code string) (decimals uint64, isDefined bool) {
 
 func validateDecimals(code string, decimals uint64) error {
 	if expected, isDefined := findStandardDecimals(code); isDefined && decimals != expected {
-		return fmt.Errorf("currency %s has %d decimals in ISO 4217, not %d; decimals can never be changed", code, expected, decimals)
+		return fmt.Errorf(
+			"currency %s has %d decimals in ISO 4217, not %d; decimals can never be changed",
+			code,
+			expected,
+			decimals,
+		)
 	}
 	return nil
 }
@@ -50,9 +55,15 @@ func validateUnique[T comparable](key string, values []T) error {
 }
 
 func validateActionValues(action governance.Action) error {
-	problems := []error{validateUnique("payment_keys", action.PaymentKeys), validateUnique("currencies", action.Currencies)}
+	problems := []error{
+		validateUnique("payment_keys", action.PaymentKeys),
+		validateUnique("currencies", action.Currencies),
+	}
 	if action.PeerAddress != "" {
-		problems = append(problems, strict.WithPath(strict.ValidatePort("peer_address", action.PeerAddress), "peer_address"))
+		problems = append(
+			problems,
+			strict.WithPath(strict.ValidatePort("peer_address", action.PeerAddress), "peer_address"),
+		)
 	}
 	if action.Kind == governance.SetQuota {
 		limit, err := quota.ParseLimit(action.Name)
@@ -71,7 +82,11 @@ func validateActionValues(action governance.Action) error {
 // validateChangeFile checks change, which was decoded from data.
 func validateChangeFile(change *governance.Change, data []byte) error {
 	for index, action := range change.Actions {
-		alone := governance.Change{Version: governance.FormatVersion, Author: change.Author, Actions: []governance.Action{action}}
+		alone := governance.Change{
+			Version: governance.FormatVersion,
+			Author:  change.Author,
+			Actions: []governance.Action{action},
+		}
 		err := alone.Validate()
 		if err == nil && action.UsesValue() && !strict.HasJSONValue(data, "actions", index, "value") {
 			err = checkOmittedValue(change, action)
@@ -100,7 +115,11 @@ func checkOmittedValue(change *governance.Change, action governance.Action) erro
 func CheckGenesisValues(genesis *chain.Genesis) error {
 	problems := []error{genesis.ValidatePorts(), validateUnique("sites", genesis.Sites)}
 	if version := genesis.Parameters.ProtocolVersion; version > chain.LatestProtocolVersion {
-		err := fmt.Errorf("protocol_version is %d; this release supports up to %d", version, chain.LatestProtocolVersion)
+		err := fmt.Errorf(
+			"protocol_version is %d; this release supports up to %d",
+			version,
+			chain.LatestProtocolVersion,
+		)
 		problems = append(problems, strict.WithPath(err, "parameters", "protocol_version"))
 	}
 	for index, currency := range genesis.Currencies {
@@ -111,7 +130,10 @@ func CheckGenesisValues(genesis *chain.Genesis) error {
 		problems = append(problems, strict.WithPath(checkGenesisFirm(genesis, index), "firms", index))
 	}
 	for index, issuer := range genesis.Issuers {
-		err := errors.Join(validateUnique("payment_keys", issuer.PaymentKeys), validateUnique("currencies", issuer.Currencies))
+		err := errors.Join(
+			validateUnique("payment_keys", issuer.PaymentKeys),
+			validateUnique("currencies", issuer.Currencies),
+		)
 		problems = append(problems, strict.WithPath(err, "issuers", index))
 	}
 	return errors.Join(problems...)
@@ -125,11 +147,17 @@ func checkGenesisFirm(genesis *chain.Genesis, index int) error {
 	for _, other := range genesis.Firms[:index] {
 		switch {
 		case strings.EqualFold(other.Name, firm.Name):
-			return strict.WithPath(fmt.Errorf("firms %s and %s have the same name, apart from case", other.Name, firm.Name), "name")
+			return strict.WithPath(
+				fmt.Errorf("firms %s and %s have the same name, apart from case", other.Name, firm.Name),
+				"name",
+			)
 		case other.Site != firm.Site && strings.EqualFold(other.Site, firm.Site):
 			return strict.WithPath(fmt.Errorf("sites %s and %s differ only in case", other.Site, firm.Site), "site")
 		case strings.EqualFold(other.PeerAddress, firm.PeerAddress):
-			return strict.WithPath(fmt.Errorf("firms %s and %s have the same peer_address", other.Name, firm.Name), "peer_address")
+			return strict.WithPath(
+				fmt.Errorf("firms %s and %s have the same peer_address", other.Name, firm.Name),
+				"peer_address",
+			)
 		}
 	}
 	return validateUnique("payment_keys", firm.PaymentKeys)

@@ -25,7 +25,10 @@ func DecodeJSON(data []byte, target any) error {
 	}
 	if syntaxError, found := errors.AsType[*jsontext.SyntacticError](err); found {
 		if errors.Is(err, jsontext.ErrDuplicateName) {
-			return d.newError(syntaxError.ByteOffset, fmt.Errorf("key %.64q is repeated", syntaxError.JSONPointer.LastToken()))
+			return d.newError(
+				syntaxError.ByteOffset,
+				fmt.Errorf("key %.64q is repeated", syntaxError.JSONPointer.LastToken()),
+			)
 		}
 		return d.newError(syntaxError.ByteOffset, fmt.Errorf("invalid JSON: %w", syntaxError.Err))
 	}
@@ -90,7 +93,8 @@ func isList(valueType reflect.Type) bool {
 func (d *jsonDecoder) getFields(valueType reflect.Type) []field {
 	fields, isCached := d.fieldsByType[valueType]
 	if !isCached {
-		decodesItself := isTextType(valueType) || reflect.PointerTo(valueType).Implements(reflect.TypeFor[json.Unmarshaler]())
+		decodesItself := isTextType(valueType) ||
+			reflect.PointerTo(valueType).Implements(reflect.TypeFor[json.Unmarshaler]())
 		if valueType.Kind() == reflect.Struct && !decodesItself {
 			fields = listFields(valueType, "json")
 		}
@@ -159,10 +163,16 @@ func (d *jsonDecoder) decodeLeaf(target reflect.Value, key string, isQuoted bool
 	if nested, found := errors.AsType[*LineError](err); found { // An UnmarshalJSON method has called DecodeJSON.
 		return &LineError{computeLine(d.text, offset) + nested.Line - 1, nested.Err}
 	}
-	if semantic, found := errors.AsType[*json.SemanticError](err); found && semantic.Err != nil && isTextType(target.Type()) {
+	if semantic, found := errors.AsType[*json.SemanticError](
+		err,
+	); found && semantic.Err != nil &&
+		isTextType(target.Type()) {
 		return d.newError(offset, fmt.Errorf("%s: %w", key, semantic.Err))
 	}
-	return d.newError(offset, fmt.Errorf("%s has the value %.40s; expected %s", key, value, describeType(target.Type(), isQuoted)))
+	return d.newError(
+		offset,
+		fmt.Errorf("%s has the value %.40s; expected %s", key, value, describeType(target.Type(), isQuoted)),
+	)
 }
 
 func describeType(valueType reflect.Type, isQuoted bool) string {

@@ -85,7 +85,11 @@ func TestJSONErrorsNameTheirLine(t *testing.T) {
 		{sampleJSON, "", `line 1: the file ends`},
 		{sampleJSON, "[]", `line 1: the file has the value []; expected an object`},
 	} {
-		require.ErrorContains(t, DecodeJSON([]byte(strings.Replace(sampleJSON, row[0], row[1], 1)), new(sampleFile)), row[2])
+		require.ErrorContains(
+			t,
+			DecodeJSON([]byte(strings.Replace(sampleJSON, row[0], row[1], 1)), new(sampleFile)),
+			row[2],
+		)
 	}
 }
 
@@ -109,7 +113,10 @@ func TestTOMLErrorsNameTheirLine(t *testing.T) {
 
 func TestValidationErrorsGetTheLineOfTheirPath(t *testing.T) {
 	invalid := errors.New("invalid")
-	err := AddJSONLines([]byte(sampleJSON), WithPath(errors.Join(WithPath(invalid, "balance"), WithPath(invalid, "note")), "members", 1))
+	err := AddJSONLines(
+		[]byte(sampleJSON),
+		WithPath(errors.Join(WithPath(invalid, "balance"), WithPath(invalid, "note")), "members", 1),
+	)
 	require.EqualError(t, err, "line 6: invalid\nline 5: invalid")
 	require.ErrorIs(t, err, invalid)
 	require.EqualError(t, AddTOMLLines([]byte(sampleTOML), WithPath(invalid, "api", "limit")), "line 5: invalid")

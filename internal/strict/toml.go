@@ -38,7 +38,8 @@ func DecodeTOML(data []byte, target any) error {
 		value, member, _ := resolveTOMLKey(root, key.path)
 		isNumber := value.CanInt() || value.CanUint() || isTextType(value.Type())
 		if member.isOmittable && isNumber && value.IsZero() {
-			return &LineError{key.line, fmt.Errorf("%s must not be zero; remove the key to get the default", strings.Join(key.path, "."))}
+			err := fmt.Errorf("%s must not be zero; remove the key to get the default", strings.Join(key.path, "."))
+			return &LineError{key.line, err}
 		}
 	}
 	return nil
@@ -89,7 +90,13 @@ func listTOMLKeys(text []byte) (keys []tomlKey) {
 	addKey = func(prefix []string, node *unstable.Node) []string {
 		key := tomlKey{path: slices.Clone(prefix)}
 		for parts := node.Key(); parts.Next(); {
-			key.path, key.line = append(key.path, string(parts.Node().Data)), computeLine(text, int64(parts.Node().Raw.Offset))
+			key.path, key.line = append(
+				key.path,
+				string(parts.Node().Data),
+			), computeLine(
+				text,
+				int64(parts.Node().Raw.Offset),
+			)
 		}
 		keys = append(keys, key)
 		if node.Kind == unstable.KeyValue && node.Value().Kind == unstable.InlineTable {

@@ -19,7 +19,10 @@ func ParseUnsigned(text string) (uint64, error) {
 // ValidatePort checks that address, the value of key, ends in a colon and a port from 1 to 65535.
 func ValidatePort(key, address string) error {
 	separator := strings.LastIndexByte(address, ':')
-	if port, err := ParseUnsigned(address[separator+1:]); separator < 0 || err != nil || port == 0 || port > math.MaxUint16 {
+	if port, err := ParseUnsigned(
+		address[separator+1:],
+	); separator < 0 || err != nil || port == 0 ||
+		port > math.MaxUint16 {
 		return fmt.Errorf("%s %.80q must be HOST:PORT, with a port from 1 to 65535 and no leading zero", key, address)
 	}
 	return nil

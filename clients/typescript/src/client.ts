@@ -108,7 +108,10 @@ export class Client {
     return receipts;
   }
 
-  /** Returns operation as submitOperation would sign it. Call it before an approval, and for a leg of another firm's group. */
+  /**
+   * Returns operation as submitOperation would sign it. Call it before an approval, and for a leg of another firm's
+   * group.
+   */
   async encryptDetails<T extends Operation>(operation: T): Promise<T> {
     return (await this.#encryptor.encryptDetails(structuredClone(operation), this.#computeDeadlineMs())) as T;
   }
@@ -118,7 +121,10 @@ export class Client {
     return this.#encryptor.keyring.decryptDetails(signer, operation);
   }
 
-  /** Returns operation, which submitter will submit, with the client's second signature or its firm's consent to a group. */
+  /**
+   * Returns operation, which submitter will submit, with the client's second signature or its firm's consent to a
+   * group.
+   */
   approveOperation<T extends Operation>(operation: T, submitter = this.#options.signer): T {
     const { verifier, signer, key, publicMemos } = this.#options;
     const { legs = [] }: OperationFields = operation;
@@ -153,7 +159,9 @@ export class Client {
     return (await fetchAccounts(this.#network, this.#computeDeadlineMs(), "GetAccount", { name }, range)).accounts[0];
   }
 
-  /** Yields every open account whose name starts with prefix, in order of name. Each page of 1,000 has its own height. */
+  /**
+   * Yields every open account whose name starts with prefix, in order of name. Each page of 1,000 has its own height.
+   */
   async *listAccounts(prefix = ""): AsyncGenerator<Account> {
     requireFormat(
       /^[A-Za-z0-9/-]{0,67}$/.test(prefix),
@@ -233,7 +241,10 @@ export class Client {
     return usesProtocolV2(this.#network) ? { ...operation, createdAtMs: BigInt(Date.now()) } : operation;
   }
 
-  /** The ledger compares bytes, so to it a retry under other encryption keys is a conflict. The client compares plaintext. */
+  /**
+   * The ledger compares bytes, so to it a retry under other encryption keys is a conflict. The client compares
+   * plaintext.
+   */
   async #resolveConflict(conflict: Receipt): Promise<Receipt> {
     const { signer, operation } = conflict;
     const { memo, encryptedDetails, legs }: OperationFields = operation;

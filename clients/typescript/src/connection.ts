@@ -14,7 +14,9 @@ const PING_INTERVAL_MS = 50;
 /** The silence after which a connection is replaced, since a lost route may never report an error. */
 const ABANDON_TIMEOUT_MS = 5000;
 
-/** A connection to one validator: plaintext without credential, otherwise mutual TLS. It keeps no idle process alive. */
+/**
+ * A connection to one validator: plaintext without credential, otherwise mutual TLS. It keeps no idle process alive.
+ */
 export class Connection {
   /** The TLS server's Ed25519 key, once waitUntilConnected has returned. */
   serverKey: Buffer | undefined;

@@ -96,7 +96,9 @@ export class Directory implements EndpointSource {
     return verifier.getLatestEpoch().validators.find(({ name }) => name === signer)?.site ?? "";
   }
 
-  /** A failure is ignored: the next refresh repeats the fetch, and the caller reports the errors of its own attempts. */
+  /**
+   * A failure is ignored: the next refresh repeats the fetch, and the caller reports the errors of its own attempts.
+   */
   #startFetch(fetchRecords: (signal: AbortSignal) => Promise<void>): void {
     const controller = new AbortController();
     const timer = setTimeout(() => controller.abort(), FETCH_TIMEOUT_MS);

@@ -183,7 +183,8 @@ export function parseGenesis(text: string): Genesis {
   );
   const pipelineDepth = Number(genesis.pipeline_depth.readInteger(1n, MAX_PIPELINE_DEPTH));
   const parameters = encodeParameters(genesis.parameters);
-  const records = new RecordEncoder(parameters.readUInt32BE() >= 2); // A chain that began on protocol 1 cannot correct its genesis.
+  // A chain that began on protocol 1 cannot correct its genesis.
+  const records = new RecordEncoder(parameters.readUInt32BE() >= 2);
   const sites = genesis.sites.readList().map((site) => readName("site", site));
   const currencies = encodeList(genesis.currencies.readList().map((currency) => records.encodeCurrency(currency)));
   const firms = genesis.firms.readList().map((firm) => records.encodeFirm(firm));

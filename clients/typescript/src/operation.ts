@@ -119,7 +119,10 @@ export function getAccountOwner(account: string): string {
   return account.split("/", 1)[0]!;
 }
 
-/** Returns what operation moves. An accept and a reject have the terms of their hold, and a return its original's in reverse. */
+/**
+ * Returns what operation moves. An accept and a reject have the terms of their hold, and a return its original's in
+ * reverse.
+ */
 export function getTerms(
   operation: OperationFields,
 ): Pick<OperationFields, "debit" | "credit" | "currency" | "amount"> {

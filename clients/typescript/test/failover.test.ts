@@ -22,7 +22,7 @@ describe("failover", { timeout: 300_000 }, () => {
     await devnet.applyAction("resume", "firm-000");
   });
 
-  test("a new client whose only endpoint is down finds addresses on the peer ports, unless that is disabled", async () => {
+  test("a new client whose only endpoint is down finds addresses on the peer ports, unless disabled", async () => {
     await devnet.applyAction("kill", "firm-000");
     const endpoints = devnet.endpoints.slice(0, 1);
     const receipt = await devnet.createClient("firm-000", { endpoints }).submitOperation(createTransfer(1n));

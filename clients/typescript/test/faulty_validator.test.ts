@@ -19,7 +19,8 @@ type Case = Record<
 async function createClient({ genesis, signer, key_seed: seed }: Case, endpoints: string[], timeoutMs: number) {
   const [verifier, key] = [new Verifier(parseGenesis(genesis)), SigningKey.deriveFromSeed(decodeHex(seed))];
   const client = new Client({ verifier, signer, key, endpoints, timeoutMs, disableFallback: true });
-  while (!(await client.getReceipt("settled-earlier").catch(() => undefined))); // timeoutMs may be short for a busy machine.
+  // timeoutMs may be short for a busy machine.
+  while (!(await client.getReceipt("settled-earlier").catch(() => undefined)));
   return client;
 }
 

@@ -243,7 +243,7 @@ describe("payments", { timeout: 300_000 }, () => {
     }
   });
 
-  test("after a rotation of the encryption key, a retry is the same payment and old details stay readable", async () => {
+  test("after a key rotation, a retry is the same payment and old details stay readable", async () => {
     const transfer = createTransfer(7n, { credit: "firm-002/EUR", memo: "before the rotation" });
     const original = await payer.submitOperation(transfer);
     const { path, publicKey, key } = await generateKey("encryption.key");
