@@ -21,6 +21,9 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [peer-budgets](peer-budgets.md) | How much work may one faulty member cause? |
 | **Storage and ledger** | |
 | [log-format](log-format.md) | How does recovery tell a torn tail from damage? |
+| [round-fence](round-fence.md) | How does a rolled-back validator vote in a stall without signing twice? |
+| [forks](forks.md) | What should a validator do beyond the fault limit? |
+| [chained-precommits](chained-precommits.md) | May a height precommit before its parent is decided, and how fast should blocks follow? |
 | [restored-signing-log](restored-signing-log.md) | How is a signing log from a backup recognized? |
 | [ledger-state](ledger-state.md) | How are millions of accounts hashed and executed speculatively? |
 | [id-index](id-index.md) | How are billions of IDs remembered? |

@@ -57,4 +57,4 @@ The one large lever left is the order itself. A validator could precommit h+1 on
 round 0: a quorum for h+1 would then imply that more than a third of stake is honest and locked on the parent. In the
 same model that allows a pace of 60 ms and gives 341 / 463 ms, about 35 ms better at both percentiles. It doubles the
 signature work of votes, which a shared machine cannot afford, widens the rejoin fence to two pipeline depths, and needs
-a new proof. It was not built.
+a new proof. It was built later; see [chained precommits](chained-precommits.md).

@@ -37,8 +37,8 @@ the log. It now keeps the votes and locks, which makes it harmless for an up-to-
 It also broke a copied devnet, whose validators all waited for each other. `wickerline devnet` now adopts the logs if every
 one of them is a copy; the watermarks still apply.
 
-A rollback of the whole machine stays undetectable. The simulator has all three kinds of restore, and excuses a double
-signature only after that kind or after a copy of an unused log.
+A rollback of the whole machine stays undetectable. The simulator has all three kinds of restore, and excused a double
+signature only after that kind or after a copy of an unused log, until the [round fence](round-fence.md) closed that case.
 
 ## The end of the lost state was not durable
 
