@@ -153,7 +153,8 @@ func (r *Report) addValidators(status *replica.Status) {
 		} else if index < len(status.Peers) {
 			peer := status.Peers[index]
 			v.Connected, v.Height, v.ClockOffsetMs = peer.Connected, peer.Height, peer.ClockOffset.Milliseconds()
-			v.Silent, v.Voting = peer.IsSilent, peer.Signing && !peer.IsSilent && !status.Absent.Has(index)
+			v.Silent = peer.IsSilent
+			v.Voting = peer.Signing && !v.Silent && (!status.Absent.Has(index) || r.isStalled() && v.Prevoted)
 		}
 		if v.Voting {
 			r.Quorum.VotingStake += int64(v.Stake)

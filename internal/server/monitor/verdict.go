@@ -55,6 +55,10 @@ func (r *Report) buildVerdict() Verdict {
 		return Verdict{State: StateIsolated, Text: fmt.Sprintf(
 			"This validator reaches %d of its %d peers and has seen no block for %s. The chain may be running without it.",
 			max(reachableCount-1, 0), len(r.Validators)-1, formatMs(r.CommitAgeMs))}
+	case r.isStalled() && reachableStake < q.RequiredStake:
+		return Verdict{State: StateStalled, Text: fmt.Sprintf(
+			"The chain is stalled: no block for %s. Only %d of %d validators answer, and a quorum needs stake %d more.",
+			formatMs(r.CommitAgeMs), reachableCount, len(r.Validators), q.RequiredStake-reachableStake)}
 	case r.isStalled() && q.SpareStake < 0:
 		return Verdict{State: StateStalled, Text: fmt.Sprintf(
 			"The chain is stalled: no block for %s. Only %s, and a quorum needs stake %d more.",

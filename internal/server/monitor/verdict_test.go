@@ -29,11 +29,11 @@ func TestTheVerdictStatesTheChainAndItsMargin(t *testing.T) {
 		"killed": {func(f *fixture) {
 			f.disconnect(1, 2, 3)
 			f.stall()
-		}, StateStalled, "Only 6 of 9 validators vote, and a quorum needs stake 1 more."},
+		}, StateStalled, "Only 6 of 9 validators answer, and a quorum needs stake 1 more."},
 		"paused": {func(f *fixture) {
 			f.status.Peers[1].IsSilent, f.status.Peers[2].IsSilent, f.status.Peers[3].IsSilent = true, true, true
 			f.stall()
-		}, StateStalled, "Only 6 of 9 validators vote"},
+		}, StateStalled, "Only 6 of 9 validators answer"},
 		"cut off": {func(f *fixture) {
 			f.disconnect(1, 2, 3, 4, 5, 6, 7)
 			f.stall()

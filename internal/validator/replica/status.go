@@ -115,7 +115,7 @@ func (r *Replica) GetStatus() Status {
 		if p := r.peers.FindPeer(validator.Name); p != nil {
 			status.Peers[index] = PeerStatus{
 				Connected: true, Signing: p.FenceHeight <= p.Height && !p.IsStopping, Height: p.Height, ClockOffset: p.ClockOffset,
-				IsSilent: p.IsSilent(),
+				IsSilent: p.IsSilent(view),
 			}
 		}
 		if r.peers.Participation.IsAbsent(view, index) {
