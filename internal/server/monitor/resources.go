@@ -72,8 +72,8 @@ func (r *Report) checkResources(findings *findingList) {
 	if r.DiskTotalBytes > 0 && freeBytes < growth*minTimeToFullDisk.Seconds() {
 		timeToFull := time.Duration(freeBytes/growth) * time.Second
 		findings.add(SeverityWarning, "disk_filling",
-			"The block log grows by %.2f MiB/s, which fills the disk's %d MiB in about %s. The validator exits when it is full.",
-			growth/(1<<20), r.DiskFreeBytes>>20, timeToFull)
+			"The block log grows by %.0f KiB/s, which fills the disk's %d MiB in about %s. The validator exits when it is full.",
+			growth/(1<<10), r.DiskFreeBytes>>20, timeToFull)
 	}
 	if freeBytes < minDiskFreeShare*float64(r.DiskTotalBytes) {
 		findings.add(SeverityWarning, "disk_low",

@@ -84,7 +84,7 @@ func TestAFillingDiskIsReportedLongBeforeItIsLow(t *testing.T) {
 	report.DiskGrowthBytesPerSecond = meter.getBytesPerSecond()
 	report.checkResources(&findings)
 	require.Len(t, findings, 1)
-	require.Contains(t, findings[0].Text, "30.00 MiB/s, which fills the disk's 921600 MiB in about 8h32m")
+	require.Contains(t, findings[0].Text, "30720 KiB/s, which fills the disk's 921600 MiB in about 8h32m")
 }
 
 func TestOtherHostsGetOnlyHealthChecksAndMetrics(t *testing.T) {
