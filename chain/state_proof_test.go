@@ -74,15 +74,35 @@ func buildStateProofVectors(t *testing.T) (vectors []stateProofVector) {
 	}
 	state := mustGet(ledger.Open(disk.NewMemory(), genesis, chainID, ledger.Options{}))
 	defer state.Close()
-	closing := chain.Operation{Kind: chain.KindCloseAccount, ID: "1", CreatedAtMs: ledgertest.StartTimeMs, Debit: closed}
-	batch := mustGet(chain.SignBatch(chainID, owner, ledgertest.GetPaymentKey(owner), closing.CreatedAtMs, []chain.Operation{closing}))
-	execution := mustGet(state.Execute(nil, ledger.Input{Height: 1, TimeMs: closing.CreatedAtMs, Batches: []*chain.Batch{batch}}))
+	closing := chain.Operation{
+		Kind:        chain.KindCloseAccount,
+		ID:          "1",
+		CreatedAtMs: ledgertest.StartTimeMs,
+		Debit:       closed,
+	}
+	batch := mustGet(
+		chain.SignBatch(
+			chainID,
+			owner,
+			ledgertest.GetPaymentKey(owner),
+			closing.CreatedAtMs,
+			[]chain.Operation{closing},
+		),
+	)
+	execution := mustGet(
+		state.Execute(nil, ledger.Input{Height: 1, TimeMs: closing.CreatedAtMs, Batches: []*chain.Batch{batch}}),
+	)
 	header := &chain.Header{Height: 1, StateHash: execution.StateHash, ResultsRoot: execution.Tree.GetRoot()}
 	require.NoError(t, state.Commit(execution, header))
 
 	addVector := func(name string, isValid bool, call, key, after string, proof []byte) {
 		vector := stateProofVector{
-			Name: name, StateHash: header.StateHash, Call: call, Key: key, After: after, Proof: hex.EncodeToString(proof),
+			Name:      name,
+			StateHash: header.StateHash,
+			Call:      call,
+			Key:       key,
+			After:     after,
+			Proof:     hex.EncodeToString(proof),
 		}
 		vector.Expected = vector.verifyProof()
 		require.Equal(t, isValid, vector.Expected.IsValid, name)

@@ -11,7 +11,12 @@ import (
 )
 
 // checkUpgradeReadiness compares the protocol versions that change names with those that the validators run.
-func checkUpgradeReadiness(command *cobra.Command, address string, state *governance.State, change *governance.Change) error {
+func checkUpgradeReadiness(
+	command *cobra.Command,
+	address string,
+	state *governance.State,
+	change *governance.Change,
+) error {
 	for _, action := range change.Actions {
 		isUpgrade := action.Kind == governance.ActivateProtocol || action.Kind == governance.DeclareProtocol
 		if !isUpgrade || action.Value <= uint64(state.Parameters.ProtocolVersion) {
@@ -30,8 +35,15 @@ func checkUpgradeReadiness(command *cobra.Command, address string, state *govern
 
 func checkUpgradeAction(command *cobra.Command, report *monitor.Report, action governance.Action) error {
 	if action.Kind == governance.DeclareProtocol {
-		if validator := report.FindValidator(action.Name); validator == nil || uint64(validator.SupportedProtocol) < action.Value {
-			return fmt.Errorf("the validator of %s is not connected or does not run protocol version %d", action.Name, action.Value)
+		if validator := report.FindValidator(
+			action.Name,
+		); validator == nil ||
+			uint64(validator.SupportedProtocol) < action.Value {
+			return fmt.Errorf(
+				"the validator of %s is not connected or does not run protocol version %d",
+				action.Name,
+				action.Value,
+			)
 		}
 		return nil
 	}
@@ -54,8 +66,11 @@ func refuseUnknownProtocol(command *cobra.Command, session *clientSession, chang
 			return err
 		}
 		if !session.verifier.GetLatestEpoch().Parameters.UsesProtocolV2() {
-			return fmt.Errorf("protocol version %d would stop the chain for good; this release implements versions up to %d",
-				action.Value, chain.LatestProtocolVersion)
+			return fmt.Errorf(
+				"protocol version %d would stop the chain for good; this release implements versions up to %d",
+				action.Value,
+				chain.LatestProtocolVersion,
+			)
 		}
 	}
 	return nil
@@ -66,7 +81,11 @@ func describePendingProtocol(state *governance.State) string {
 	pending := state.PendingProtocol
 	description := fmt.Sprintf("protocol version %d from height %d", pending.Version, pending.Height)
 	if readyStake, totalStake := state.SumDeclarations(pending.Version); state.UsesProtocolV2 {
-		description += fmt.Sprintf(", once more than two thirds of stake has declared it (%d of %d has)", readyStake, totalStake)
+		description += fmt.Sprintf(
+			", once more than two thirds of stake has declared it (%d of %d has)",
+			readyStake,
+			totalStake,
+		)
 	}
 	return description
 }

@@ -13,7 +13,11 @@ func init() { commandConstructors = append(commandConstructors, newVersionsComma
 
 func newVersionsCommand() *cobra.Command {
 	options := new(adminOptions)
-	command := &cobra.Command{Use: "versions", Short: "Show the release and protocol version of each validator", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use:   "versions",
+		Short: "Show the release and protocol version of each validator",
+		Args:  cobra.NoArgs,
+	}
 	return options.attach(command, func(command *cobra.Command, address string, _ []string) error {
 		report, err := monitor.FetchReport(command.Context(), address)
 		if err != nil {

@@ -71,7 +71,10 @@ func (l *Ledger) ListQuotaStatuses() []quota.Status {
 	for name := range rules.IterateMembers() {
 		if count := l.names.firmCounts[name]; count != nil && rules.UsesProtocolV2 {
 			fraction := float64(*count) / float64(rules.GetQuotas(name)[quota.Accounts])
-			statuses = append(statuses, quota.Status{Member: name, Quota: quota.Accounts.String(), UsedFraction: fraction})
+			statuses = append(
+				statuses,
+				quota.Status{Member: name, Quota: quota.Accounts.String(), UsedFraction: fraction},
+			)
 		}
 	}
 	return statuses

@@ -63,13 +63,19 @@ func (s *transferSource) buildInput(height uint64) Input {
 		}
 		// The debit account, and with it the signer, is a function of the ID.
 		state := rand.NewPCG(uint64(number), 1)
-		debitSource := transferSource{random: rand.New(state), zipf: rand.NewZipf(rand.New(state), 1.1, 1, uint64(*benchmarkAccounts-1))}
+		debitSource := transferSource{
+			random: rand.New(state),
+			zipf:   rand.NewZipf(rand.New(state), 1.1, 1, uint64(*benchmarkAccounts-1)),
+		}
 		transfer := chain.Operation{
 			Kind: chain.KindTransfer, ID: fmt.Sprintf("%036d", number), CreatedAtMs: input.TimeMs,
 			Debit: debitSource.pickAccount(), Credit: s.pickAccount(), Currency: "EUR", Amount: 1,
 		}
 		signer := chain.GetAccountFirm(transfer.Debit)
-		input.Batches = append(input.Batches, ledgertest.BuildUnsignedBatch(signer, s.keys[signer], input.TimeMs+30_000, transfer))
+		input.Batches = append(
+			input.Batches,
+			ledgertest.BuildUnsignedBatch(signer, s.keys[signer], input.TimeMs+30_000, transfer),
+		)
 	}
 	return input
 }
@@ -78,10 +84,19 @@ func (s *transferSource) buildInput(height uint64) Input {
 func (s *transferSource) buildHolds(holdCount int) (input Input) {
 	for number := range holdCount {
 		hold := chain.Operation{
-			Kind: chain.KindHold, ID: fmt.Sprint("hold-", number), CreatedAtMs: ledgertest.StartTimeMs, Debit: s.pickAccount(),
-			Credit: s.pickAccount(), Currency: "EUR", Amount: 1, ExpiresAtMs: ledgertest.StartTimeMs + chain.MaxExpiryMs,
+			Kind:        chain.KindHold,
+			ID:          fmt.Sprint("hold-", number),
+			CreatedAtMs: ledgertest.StartTimeMs,
+			Debit:       s.pickAccount(),
+			Credit:      s.pickAccount(),
+			Currency:    "EUR",
+			Amount:      1,
+			ExpiresAtMs: ledgertest.StartTimeMs + chain.MaxExpiryMs,
 		}
-		input.Batches = append(input.Batches, ledgertest.BuildUnsignedBatch(hold.GetPayer(), s.keys[hold.GetPayer()], hold.CreatedAtMs, hold))
+		input.Batches = append(
+			input.Batches,
+			ledgertest.BuildUnsignedBatch(hold.GetPayer(), s.keys[hold.GetPayer()], hold.CreatedAtMs, hold),
+		)
 	}
 	return input
 }
@@ -104,7 +119,12 @@ func runPipeline(h *harness, source *transferSource, blockCount int) (durations 
 		start := time.Now()
 		execution, err := h.Execute(parent, input)
 		require.NoError(h.t, err)
-		if parent, pending = execution, append(pending, pendingBlock{input, execution}); len(pending) == chain.DefaultPipelineDepth {
+		if parent, pending = execution, append(
+			pending,
+			pendingBlock{input, execution},
+		); len(
+			pending,
+		) == chain.DefaultPipelineDepth {
 			commitOldest()
 		}
 		durations = append(durations, time.Since(start))

@@ -41,7 +41,9 @@ func (logs logSet) advance(timeMs, horizonMs, retentionMs int64, segmentRecords 
 	for kind, limits := range [logCount]idindex.Limits{
 		idLog:     {SegmentSpanMs: spanMs, ExpiryTimeMs: expiryTimeMs},
 		cancelLog: {SegmentSpanMs: math.MaxInt64, ExpiryTimeMs: math.MinInt64},
-		batchLog:  {SegmentSpanMs: min(spanMs, batchRetentionMs/4), ExpiryTimeMs: max(expiryTimeMs, timeMs-batchRetentionMs)},
+		batchLog: {
+			SegmentSpanMs: min(spanMs, batchRetentionMs/4), ExpiryTimeMs: max(expiryTimeMs, timeMs-batchRetentionMs),
+		},
 	} {
 		limits.SegmentRecords = segmentRecords
 		logs[kind] = logs[kind].Advance(timeMs, limits)

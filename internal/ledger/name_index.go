@@ -31,7 +31,9 @@ func newNameIndex(names nameList, runner chain.ParallelRunner) nameIndex {
 		schema, ranges := newNameSchema(names.getRecord), slices.Collect(sortByWord(names, items, 0))
 		subtrees := make([]*nameTree, len(ranges))
 		runner.RunJobs(len(items), len(ranges), func(index int) {
-			subtrees[index] = schema.Build(appendSortedSlots(make([]uint32, 0, len(ranges[index])), names, ranges[index], wordBytes))
+			subtrees[index] = schema.Build(
+				appendSortedSlots(make([]uint32, 0, len(ranges[index])), names, ranges[index], wordBytes),
+			)
 		})
 		for _, subtree := range subtrees {
 			tree = schema.Join(tree, subtree)

@@ -10,7 +10,11 @@ import (
 const maxRejectedChangeBytes = 4 << 10
 
 // executeOnce executes operation unless its ID already has an outcome.
-func (r *blockRun) executeOnce(batch *chain.Batch, operation *chain.Operation, content idindex.ContentDigest) chain.Result {
+func (r *blockRun) executeOnce(
+	batch *chain.Batch,
+	operation *chain.Operation,
+	content idindex.ContentDigest,
+) chain.Result {
 	signer, index, isCancel := batch.Signer, len(r.Results), operation.Kind == chain.KindCancel
 	record, isConsumed := r.logs[cancelLog].find(index, r.keys[index])
 	if !isConsumed {

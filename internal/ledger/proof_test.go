@@ -88,7 +88,11 @@ func TestAlteredOrMisappliedProofGivesNoWrongAnswer(t *testing.T) {
 	absence, err := h.ProveAccount(firmB + "/absent")
 	require.NoError(t, err)
 	for index := range 400 {
-		_, _, err := chain.VerifyAccount(absence.Header, ledgertest.GetAccountName(index, testFirmCount), absence.Encoded)
+		_, _, err := chain.VerifyAccount(
+			absence.Header,
+			ledgertest.GetAccountName(index, testFirmCount),
+			absence.Encoded,
+		)
 		require.ErrorIs(t, err, chain.ErrInvalidProof, "the absence of one account does not prove that of another")
 	}
 	laterPage, err := h.ProveAccounts(firmB+"/", firmB+"/account-5", 100)

@@ -42,13 +42,20 @@ func (h *harness) proposeBlock(offered ...*chain.Batch) []*chain.Batch {
 }
 
 func (h *harness) checkProposal(batches ...*chain.Batch) error {
-	_, err := h.Execute(nil, Input{Height: h.GetHeight() + 1, TimeMs: h.timeMs, Batches: batches, Proposer: firmB, IsProposal: true})
+	_, err := h.Execute(
+		nil,
+		Input{Height: h.GetHeight() + 1, TimeMs: h.timeMs, Batches: batches, Proposer: firmB, IsProposal: true},
+	)
 	return err
 }
 
 func (h *harness) setQuota(member, name string, value uint64) {
 	action := governance.Action{Kind: governance.SetQuota, Member: member, Name: name, Value: value}
-	require.Equal(h.t, settledResult, h.submit(firmB, h.buildGovernance(fmt.Sprint("quota ", h.GetHeight()), nil, action)))
+	require.Equal(
+		h.t,
+		settledResult,
+		h.submit(firmB, h.buildGovernance(fmt.Sprint("quota ", h.GetHeight()), nil, action)),
+	)
 }
 
 func (h *harness) getUsedFraction(signer string, bucket quota.Bucket) float64 {
@@ -108,7 +115,11 @@ func TestBlockBeyondAQuotaIsInvalidAndGovernanceStillWorks(t *testing.T) {
 	h.setQuota(firmA, "volume_burst", 1024)
 	h.setQuota(firmA, "volume_per_second", 1024)
 	signTransfers := func(prefix string) *chain.Batch {
-		return h.signBatch(firmA, 100, func(index int) chain.Operation { return h.buildTransfer(fmt.Sprint(prefix, index), 1) })
+		return h.signBatch(
+			firmA,
+			100,
+			func(index int) chain.Operation { return h.buildTransfer(fmt.Sprint(prefix, index), 1) },
+		)
 	}
 	first, second := signTransfers("a"), signTransfers("b")
 	require.ErrorIs(t, h.checkProposal(first, second), ErrInvalidBlock)
@@ -129,7 +140,13 @@ func TestProposerPaysForReplayedBatches(t *testing.T) {
 	h.setQuota("", "replay_burst", 4*100_000)
 	h.setQuota("", "replay_per_second", 4*1000)
 	recent := h.signBatch(firmA, 100, func(index int) chain.Operation { return h.buildTransfer(fmt.Sprint(index), 1) })
-	longLived, err := chain.SignBatch(h.chainID, firmA, ledgertest.GetPaymentKey(firmA), math.MaxInt64, recent.Operations)
+	longLived, err := chain.SignBatch(
+		h.chainID,
+		firmA,
+		ledgertest.GetPaymentKey(firmA),
+		math.MaxInt64,
+		recent.Operations,
+	)
 	require.NoError(t, err)
 	h.proposeBlock(recent, longLived)
 	for _, delayMs := range []int64{10_000, 2 * batchRetentionMs, 8 * dayMs} {
@@ -151,7 +168,12 @@ func TestOneSignersRepeatedIDsCauseFewDiskReadsPerBlock(t *testing.T) {
 		for first := 0; first < 16*chain.MaxBatchOperations; first += chain.MaxBatchOperations {
 			batches = append(batches, h.signBatch(firmA, chain.MaxBatchOperations, func(index int) chain.Operation {
 				id := strconv.Itoa(first + index)
-				return chain.Operation{Kind: chain.KindCloseAccount, ID: id, CreatedAtMs: ledgertest.StartTimeMs, Debit: firmA + "/x"}
+				return chain.Operation{
+					Kind:        chain.KindCloseAccount,
+					ID:          id,
+					CreatedAtMs: ledgertest.StartTimeMs,
+					Debit:       firmA + "/x",
+				}
 			}))
 		}
 		return batches
@@ -222,7 +244,12 @@ func TestSurplusSignaturesOfAChangeAreNotVerified(t *testing.T) {
 
 func TestOneFirmCannotExhaustTheAccountsOfOthers(t *testing.T) {
 	const firmAccounts = reservedAccountsV1 + 10
-	h := newHarness(t, disk.NewMemory(), ledgertest.NewGenesis(testFirmCount, testFirmCount*firmAccounts), Options{SharedAccountLimit: 100})
+	h := newHarness(
+		t,
+		disk.NewMemory(),
+		ledgertest.NewGenesis(testFirmCount, testFirmCount*firmAccounts),
+		Options{SharedAccountLimit: 100},
+	)
 	h.setQuota("", "accounts", firmAccounts+1)
 	require.Equal(t, settledResult, h.submit(firmA, buildOpening(firmA+"/last")))
 	require.Equal(t, buildRejection(chain.ReasonAccountLimit), h.submit(firmA, buildOpening(firmA+"/another")))

@@ -20,7 +20,11 @@ func TestCancelledTransferThatIsDatedAheadNeverSettles(t *testing.T) {
 	transfer := h.buildTransfer("payment", 5)
 	transfer.CreatedAtMs += 400 * dayMs
 	require.Equal(t, chain.ReasonCreatedInFuture, h.submit(firmA, transfer).Reason)
-	require.Equal(t, chain.OutcomeCancelled, h.submit(firmA, chain.Operation{Kind: chain.KindCancel, ID: "payment"}).Outcome)
+	require.Equal(
+		t,
+		chain.OutcomeCancelled,
+		h.submit(firmA, chain.Operation{Kind: chain.KindCancel, ID: "payment"}).Outcome,
+	)
 	h.timeMs += 400 * dayMs
 	h.commitInput(Input{})
 	h.writeCheckpoint()
@@ -64,7 +68,11 @@ func TestOperationKeepsItsFirstFinalResult(t *testing.T) {
 			switch rapid.IntRange(0, 15).Draw(t, "event") {
 			case 14:
 				value := rapid.Uint64Range(1000, 60_000).Draw(t, "retention")
-				action := governance.Action{Kind: governance.SetParameter, Name: governance.ParameterIDRetentionMs, Value: value}
+				action := governance.Action{
+					Kind:  governance.SetParameter,
+					Name:  governance.ParameterIDRetentionMs,
+					Value: value,
+				}
 				h.submit(firmB, h.buildGovernance(string(rune('A'+step)), nil, action))
 			case 15:
 				h.runJobs()

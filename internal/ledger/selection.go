@@ -165,7 +165,8 @@ func (s *Selection) isReplay(batch *chain.Batch) (bool, error) {
 }
 
 func isObsolete(batch *chain.Batch, rules *governance.State, timeMs, horizonMs int64) bool {
-	return batch.DeadlineMs < timeMs || findLatestCreationMs(batch) < horizonMs || !rules.HasPaymentKey(batch.Signer, batch.Key)
+	return batch.DeadlineMs < timeMs || findLatestCreationMs(batch) < horizonMs ||
+		!rules.HasPaymentKey(batch.Signer, batch.Key)
 }
 
 func findLatestCreationMs(batch *chain.Batch) (latestMs int64) {

@@ -53,7 +53,10 @@ func TestProtocolV2StartsOnTimeWhenAnotherEpochFollowsItsOwn(t *testing.T) {
 	activationHeight := h.voteForProtocolV2()
 	h.commitUntil(activationHeight - 2)
 	epoch := h.GetNextEpoch()
-	h.submit(firmA, h.buildGovernance("stake", nil, governance.Action{Kind: governance.SetStake, Name: firmA, Stake: 2}))
+	h.submit(
+		firmA,
+		h.buildGovernance("stake", nil, governance.Action{Kind: governance.SetStake, Name: firmA, Stake: 2}),
+	)
 	require.Greater(t, h.GetNextEpoch().StartHeight, activationHeight)
 	h.writeCheckpoint()
 	h.restart()
@@ -79,7 +82,11 @@ func TestLaterProtocolActivatesOnlyOnceAQuorumHasDeclaredIt(t *testing.T) {
 		require.NoError(t, err)
 		change.Sign(ledgertest.GetPaymentKey(firm))
 		change.Sign(ledgertest.GetConsensusKey(firm))
-		require.Equal(t, settledResult, h.submit(firm, chain.Operation{Kind: chain.KindGovern, ID: "declare", Payload: change.EncodePayload()}))
+		require.Equal(
+			t,
+			settledResult,
+			h.submit(firm, chain.Operation{Kind: chain.KindGovern, ID: "declare", Payload: change.EncodePayload()}),
+		)
 	}
 	epoch := h.commitInput(Input{}).NextEpoch
 	require.EqualValues(t, version, epoch.Parameters.ProtocolVersion)

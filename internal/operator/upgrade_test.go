@@ -35,7 +35,11 @@ func TestVoteForAVersionThatNoBinaryHasDoesNotStopTheChain(t *testing.T) {
 
 	height := c.waitForReport(c.Validators[0], "running", func(*monitor.Report) bool { return true }).Height + 100
 	c.submitUncheckedVote(governance.ActivateProtocol, "3", fmt.Sprint(height))
-	c.waitForReport(c.Validators[0], "past the activation height", func(r *monitor.Report) bool { return r.Height > height })
+	c.waitForReport(
+		c.Validators[0],
+		"past the activation height",
+		func(r *monitor.Report) bool { return r.Height > height },
+	)
 	output, err := c.runAdminCommand("governance", "show")
 	require.NoError(t, err)
 	require.Contains(t, output, "has declared it (0 of 4 has)")
@@ -55,10 +59,18 @@ func TestFirstUpgradeIsCheckedAgainstTheRunningVersions(t *testing.T) {
 	output, err := c.runAdminCommand("versions")
 	require.NoError(t, err)
 	require.Regexp(t, `firm-003 +1 +\S+ +2\n`, output)
-	_, err = c.runAdminCommand("governance", "check", c.signByAll(c.proposeChange(governance.ActivateProtocol, "2", "1000000")))
+	_, err = c.runAdminCommand(
+		"governance",
+		"check",
+		c.signByAll(c.proposeChange(governance.ActivateProtocol, "2", "1000000")),
+	)
 	require.NoError(t, err)
 	c.applyChange(c.signByAll(c.proposeChange(governance.ActivateProtocol, "2", fmt.Sprint(height))))
-	c.waitForReport(c.Validators[0], "on protocol 2", func(r *monitor.Report) bool { return r.Height > height && r.ProtocolVersion == 2 })
+	c.waitForReport(
+		c.Validators[0],
+		"on protocol 2",
+		func(r *monitor.Report) bool { return r.Height > height && r.ProtocolVersion == 2 },
+	)
 	require.NoError(t, c.restartSafely(c.Validators[1], 0))
 	c.waitUntilVoting(c.Validators...)
 	c.auditRun(c.Validators)

@@ -78,8 +78,16 @@ var memo = strings.Repeat("m", 150)
 
 func (n *testNetwork) buildTransfer(firmIndex int, id string) chain.Operation {
 	return chain.Operation{
-		Kind: chain.KindTransfer, ID: id, CreatedAtMs: time.Now().UnixMilli(), Currency: "EUR", Amount: 1, Memo: memo,
-		Debit: devnet.GetFirmName(firmIndex) + "/EUR", Credit: devnet.GetFirmName((firmIndex+1)%len(n.Validators)) + "/EUR",
+		Kind:        chain.KindTransfer,
+		ID:          id,
+		CreatedAtMs: time.Now().UnixMilli(),
+		Currency:    "EUR",
+		Amount:      1,
+		Memo:        memo,
+		Debit: devnet.GetFirmName(
+			firmIndex,
+		) + "/EUR",
+		Credit: devnet.GetFirmName((firmIndex+1)%len(n.Validators)) + "/EUR",
 	}
 }
 
@@ -111,9 +119,18 @@ func (n *testNetwork) startFlood(kind string) (stop func() int64) {
 					operations[index] = n.buildTransfer(0, fmt.Sprint(number))
 					floodKinds[kind](&operations[index], number)
 				}
-				batch, err := chain.SignBatch(n.ChainID, firm.Name, firm.PaymentKey, time.Now().Add(time.Minute).UnixMilli(), operations)
+				batch, err := chain.SignBatch(
+					n.ChainID,
+					firm.Name,
+					firm.PaymentKey,
+					time.Now().Add(time.Minute).UnixMilli(),
+					operations,
+				)
 				for assert.NoError(n.t, err) && ctx.Err() == nil {
-					if _, err := service.Submit(ctx, &apiv1.SubmitRequest{Batch: batch.Encoded, NoWait: true}); err == nil {
+					if _, err := service.Submit(
+						ctx,
+						&apiv1.SubmitRequest{Batch: batch.Encoded, NoWait: true},
+					); err == nil {
 						acceptedCount.Add(batchOperations)
 						break
 					}
@@ -137,7 +154,10 @@ type phase struct {
 
 // runPhase plays an open-loop load of the other firms, and requires that every transfer settles.
 func (n *testNetwork) runPhase(name string, rate int, duration time.Duration) phase {
-	latencies, start, startBytes := make([]time.Duration, int(duration.Seconds())*rate), time.Now(), n.measureDataBytes()
+	latencies, start, startBytes := make(
+		[]time.Duration,
+		int(duration.Seconds())*rate,
+	), time.Now(), n.measureDataBytes()
 	var results sync.WaitGroup
 	results.Add(len(latencies))
 	for index := range latencies {
@@ -241,7 +261,10 @@ func BenchmarkFlood(b *testing.B) {
 			}
 			b.ReportMetric(float64(acceptedCount)/seconds, "flood-operations/s")
 			b.ReportMetric((float64(flooded.growthBytes)-healthyGrowth)/1e6, "flood-MB")
-			b.ReportMetric((float64(limits.GetBurst(quota.Volume))+seconds*float64(limits.GetRate(quota.Volume)))/1e6, "bound-MB")
+			b.ReportMetric(
+				(float64(limits.GetBurst(quota.Volume))+seconds*float64(limits.GetRate(quota.Volume)))/1e6,
+				"bound-MB",
+			)
 		})
 	}
 }

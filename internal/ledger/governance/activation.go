@@ -82,7 +82,10 @@ func (s *State) BeginBlock(height uint64) *State {
 	if s.PendingProtocol.Version == 0 || height+uint64(s.PipelineDepth) < s.PendingProtocol.Height {
 		return s
 	}
-	if readyStake, totalStake := s.SumDeclarations(s.PendingProtocol.Version); s.UsesProtocolV2 && 3*readyStake <= 2*totalStake {
+	if readyStake, totalStake := s.SumDeclarations(
+		s.PendingProtocol.Version,
+	); s.UsesProtocolV2 &&
+		3*readyStake <= 2*totalStake {
 		return s
 	}
 	next := *s

@@ -25,7 +25,13 @@ var ErrInsufficientApproval = errors.New("insufficient approval")
 
 // Apply executes the payload of a chain.KindGovern operation in the block with height and timeMs.
 // It returns the new state and chain.ReasonNone, or s and the reason for the rejection.
-func (s *State) Apply(chainID chain.Hash, payload string, height uint64, timeMs int64, verifier chain.Verifier) (*State, chain.Reason) {
+func (s *State) Apply(
+	chainID chain.Hash,
+	payload string,
+	height uint64,
+	timeMs int64,
+	verifier chain.Verifier,
+) (*State, chain.Reason) {
 	change, err := DecodePayload(payload)
 	if err != nil {
 		return s, chain.ReasonInvalidChange
@@ -41,7 +47,13 @@ func (s *State) Apply(chainID chain.Hash, payload string, height uint64, timeMs 
 }
 
 // ApplyChange is Apply for a change that has passed Validate, with an error that names the cause.
-func (s *State) ApplyChange(chainID chain.Hash, change *Change, height uint64, timeMs int64, verifier chain.Verifier) (*State, error) {
+func (s *State) ApplyChange(
+	chainID chain.Hash,
+	change *Change,
+	height uint64,
+	timeMs int64,
+	verifier chain.Verifier,
+) (*State, error) {
 	if change.ChainID != chainID {
 		return nil, fmt.Errorf("change belongs to chain %s; expected %s", change.ChainID, chainID)
 	}
@@ -73,7 +85,13 @@ func (s *State) PreviewActions(actions []Action, height uint64) (*State, error) 
 		return nil, err
 	}
 	next := *s
-	next.Firms, next.Issuers, next.Currencies = slices.Clone(s.Firms), slices.Clone(s.Issuers), slices.Clone(s.Currencies)
+	next.Firms, next.Issuers, next.Currencies = slices.Clone(
+		s.Firms,
+	), slices.Clone(
+		s.Issuers,
+	), slices.Clone(
+		s.Currencies,
+	)
 	for index := range actions {
 		action := &actions[index]
 		if err := actionRules[action.Kind].apply(&next, action, height); err != nil {
@@ -107,7 +125,11 @@ func (s *State) recordChange(change *Change, timeMs int64) ([]appliedChange, err
 		return nil, fmt.Errorf("change expired at %s", change.ExpiresAt.Format(time.RFC3339))
 	}
 	if expiresAtMs > timeMs+MaxLifetime.Milliseconds() {
-		return nil, fmt.Errorf("change expires at %s, more than %s from now", change.ExpiresAt.Format(time.RFC3339), MaxLifetime)
+		return nil, fmt.Errorf(
+			"change expires at %s, more than %s from now",
+			change.ExpiresAt.Format(time.RFC3339),
+			MaxLifetime,
+		)
 	}
 	var records []appliedChange
 	authorCount := 0
@@ -123,9 +145,17 @@ func (s *State) recordChange(change *Change, timeMs int64) ([]appliedChange, err
 		}
 	}
 	if change.Author != "" && authorCount >= maxAuthorRecords {
-		return nil, fmt.Errorf("%s has %d changes that are unexpired or newer than %s, which is the limit", change.Author, authorCount, minRecordLifetime)
+		return nil, fmt.Errorf(
+			"%s has %d changes that are unexpired or newer than %s, which is the limit",
+			change.Author,
+			authorCount,
+			minRecordLifetime,
+		)
 	}
-	return append(records, appliedChange{digest, change.Author, max(expiresAtMs, timeMs+minRecordLifetime.Milliseconds())}), nil
+	return append(
+		records,
+		appliedChange{digest, change.Author, max(expiresAtMs, timeMs+minRecordLifetime.Milliseconds())},
+	), nil
 }
 
 // SumApprovals returns the stake whose consensus keys have signed change, and the total stake.
@@ -172,7 +202,11 @@ func (s *State) verifyConsent(change *Change, verifier chain.Verifier) error {
 	}
 	if change.Author != "" {
 		if len(change.Signatures) > maxAuthorSignatures {
-			return fmt.Errorf("change has %d signatures; the limit without a vote is %d", len(change.Signatures), maxAuthorSignatures)
+			return fmt.Errorf(
+				"change has %d signatures; the limit without a vote is %d",
+				len(change.Signatures),
+				maxAuthorSignatures,
+			)
 		}
 		return change.VerifySignatures(verifier)
 	}

@@ -36,7 +36,12 @@ func (s *State) EncodeTo(w *codec.Writer) {
 func ReadState(r *codec.Reader) *State {
 	version := r.ReadUint8()
 	if version != chain.ProtocolV1 && version != chain.ProtocolV2 {
-		r.Fail("governance state has version %d; this release supports %d and %d", version, chain.ProtocolV1, chain.ProtocolV2)
+		r.Fail(
+			"governance state has version %d; this release supports %d and %d",
+			version,
+			chain.ProtocolV1,
+			chain.ProtocolV2,
+		)
 	}
 	s := &State{
 		UsesProtocolV2: version == chain.ProtocolV2,

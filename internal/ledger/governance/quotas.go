@@ -79,5 +79,7 @@ func (s *State) ListQuotas() (settings []QuotaSetting) {
 	for limit, value := range s.GetQuotas("") {
 		settings = append(settings, QuotaSetting{Name: quota.Limit(limit).String(), Value: uint64(value)})
 	}
-	return append(settings, slices.DeleteFunc(slices.Clone(s.Quotas), func(q QuotaSetting) bool { return q.Member == "" })...)
+	return append(
+		settings,
+		slices.DeleteFunc(slices.Clone(s.Quotas), func(q QuotaSetting) bool { return q.Member == "" })...)
 }

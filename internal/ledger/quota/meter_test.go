@@ -56,7 +56,10 @@ var (
 	encoded         = make([]byte, chain.MaxBatchBytes)
 	transfers       = slices.Repeat([]chain.Operation{{Kind: chain.KindTransfer}}, 100)
 	settledResults  = slices.Repeat([]chain.Result{{Outcome: chain.OutcomeSettled}}, 100)
-	repeatedResults = slices.Repeat([]chain.Result{{Outcome: chain.OutcomeSettled, Original: chain.Position{Height: 1}}}, 100)
+	repeatedResults = slices.Repeat(
+		[]chain.Result{{Outcome: chain.OutcomeSettled, Original: chain.Position{Height: 1}}},
+		100,
+	)
 )
 
 func TestDefaultsDoNotDelayHonestTraffic(t *testing.T) {

@@ -31,9 +31,14 @@ func (r *Report) addQuotas(statuses []quota.Status) {
 func (r *Report) checkQuotas(findings *findingList) {
 	for _, q := range r.Quotas {
 		if q.UsedFraction >= exhaustedUse {
-			findings.add(SeverityWarning, "quota_exhausted",
-				"%s has used %.0f%% of its quota %s. That limits no other member. Ask the firm whether the traffic is intended.",
-				q.Member, 100*min(q.UsedFraction, 1), q.Quota)
+			findings.add(
+				SeverityWarning,
+				"quota_exhausted",
+				"%s has used %.0f%% of its quota %s. That limits no other member. Ask the firm if it is intended.",
+				q.Member,
+				100*min(q.UsedFraction, 1),
+				q.Quota,
+			)
 		}
 	}
 }
@@ -43,6 +48,7 @@ var quotaMetric = describeMetric("quota_used_ratio", "Used share of a member's q
 
 func (s metricSink) addQuotas(r *Report) {
 	for _, q := range r.Quotas {
-		s <- prometheus.MustNewConstMetric(quotaMetric, prometheus.GaugeValue, min(q.UsedFraction, 1), q.Member, q.Quota)
+		ratio := min(q.UsedFraction, 1)
+		s <- prometheus.MustNewConstMetric(quotaMetric, prometheus.GaugeValue, ratio, q.Member, q.Quota)
 	}
 }

@@ -22,10 +22,18 @@ func (r *Report) addVersions(getPeerVersion func(name string) transport.Version)
 // CheckProtocolSupport names the validators that are not known to implement a protocol version. It
 // returns an error if the others are no quorum, so that the version would stop the chain.
 func (r *Report) CheckProtocolSupport(version uint64) (unready string, err error) {
-	unready, stake := r.describeValidators(func(v ValidatorReport) bool { return uint64(v.SupportedProtocol) < version })
+	unready, stake := r.describeValidators(
+		func(v ValidatorReport) bool { return uint64(v.SupportedProtocol) < version },
+	)
 	if readyStake := r.Quorum.TotalStake - stake; readyStake < r.Quorum.RequiredStake {
-		err = fmt.Errorf("stake %d of %d runs protocol version %d, and a quorum is %d; not upgraded or not connected: %s",
-			readyStake, r.Quorum.TotalStake, version, r.Quorum.RequiredStake, unready)
+		err = fmt.Errorf(
+			"stake %d of %d runs protocol version %d, and a quorum is %d; not upgraded or not connected: %s",
+			readyStake,
+			r.Quorum.TotalStake,
+			version,
+			r.Quorum.RequiredStake,
+			unready,
+		)
 	}
 	return unready, err
 }

@@ -76,7 +76,9 @@ type manifestFetch struct {
 func (f *manifestFetch) buildRequest() wire.PartRequest {
 	offset := len(f.offer.Manifest)
 	return wire.PartRequest{
-		Digest: f.reference.digest, Offset: uint32(offset), Length: uint32(min(ChunkBytes, f.reference.byteCount-offset)),
+		Digest: f.reference.digest,
+		Offset: uint32(offset),
+		Length: uint32(min(ChunkBytes, f.reference.byteCount-offset)),
 	}
 }
 
