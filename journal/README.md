@@ -35,6 +35,10 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [silent-endpoints](silent-endpoints.md) | How does a client leave a frozen validator in 150 ms, and find others? |
 | [stale-answers](stale-answers.md) | How does a client know that an answer is current, and not from an ended epoch? |
 | [verified-answers](verified-answers.md) | How does a client verify decimals and opening balances? |
+| [typescript-client](typescript-client.md) | How does the TypeScript client connect, fail over and read entries? |
+| [exit-status](exit-status.md) | How is a crash or a repeat told from a final outcome? |
+| [strict-input](strict-input.md) | How are mistakes in files and flags caught, and which old files still open? |
+| [caveats](caveats.md) | Which warnings in the docs described a fault, and which remain? |
 | [back-office](back-office.md) | How does an import never pay twice, and where does history live? |
 | [private-details](private-details.md) | How do only payer and payee read a payment, at a microsecond each? |
 | [holds-returns-groups](holds-returns-groups.md) | How do holds, returns, groups and key roles leave plain transfers alone? |

@@ -1,0 +1,49 @@
+# Warnings in the docs
+
+## Problem
+
+A warning that describes a wrong result, a loss or a leak under default settings is a fault with a note on it. I reread every
+warning, caveat and safety option of the README, the docs and the TypeScript README of release 0.1.0, and again after this
+round's changes.
+
+## Cause removed
+
+| The docs said | Now |
+|---|---|
+| Every member sees all memos | Memos and details are encrypted by default, in both clients |
+| Balances are one validator's unverified word | They are proven, under protocol 2 |
+| Pass `--min-height` to keep reads from going backwards | A read first confirms the height with two validators and the block's age |
+| List other firms' validators as endpoints | Clients fall back on published addresses |
+| Delete `data/signing/` before a restored machine starts | The round fence, under protocol 2 |
+| If there is no other way, delete all of `data/` | The runbooks move or rename it |
+| A new date after the retention period is a new payment | The import compares a payment with earlier ones |
+| TypeScript: `refused` is returned, but is not final | It fails over, and then throws a `PendingError` |
+| Exit status 2 is final; choose `--id` yourself to survive a crash | Final is 4, and generated values are printed first ([exit-status](exit-status.md)) |
+| `cancel` gives a definite answer, with the original's time | It did not for a future time. Protocol 2 dates it now; under protocol 1 the command requires the time. |
+
+## Decided by people, and now shown at that moment
+
+| The docs said | Now |
+|---|---|
+| `remove_firm` freezes money, which a later firm of that name owns | `propose`, `sign` and `check` warn; `submit` lists the balances. It is not refused, since a hostile firm could then block its removal. |
+| A valid change can halt the chain | `governance check` names the validators that must run |
+| Keep the old key when the encryption key changes | `propose`, `sign` and `check` warn, also for `set_payment_keys` |
+
+## Remaining
+
+| Caveat | Why it stays |
+|---|---|
+| The keys of a past epoch can deceive a verifier that has not seen that epoch end | Inherent in proof of stake. A verifier that has seen it end is safe. |
+| A snapshot with memory, and any rollback under protocol 1, can sign twice | Needs state outside the machine, or the upgrade |
+| `accept-signing-loss` can fork the chain | An explicit command, beyond the fault limit |
+| A retry whose original's key is gone is matched by the length of its details | Other details of equal length are reported as the original. Accounts and amount are still compared, and nothing moves. |
+| The TypeScript client's entries are complete only if one of two validators is honest | See [typescript-client](typescript-client.md) |
+| Payments of one file may execute in another order | A dependent payment can be rejected, and says so. `--atomic` avoids it. |
+| The same ID with a later creation time pays again after the retention period, through the API or an SDK | The ledger cannot remember every ID. The command line refuses `--id` without the time on such a chain. |
+| `status` and `receipt verify` exit with 0 for any genuine receipt | They answer "is it genuine"; scripts of 0.1.0 rely on it |
+| A read may be 10 s old if only one validator is reachable | Nothing can contradict it. `--min-height` closes the gap for a script. |
+| An import on another machine misses a changed copy of an old payment | The comparison needs the firm's own record, which must be backed up |
+| `safe-to-stop` reserves nothing | Costs time, never an answer |
+| A devnet's API is plaintext on loopback; the readable fields of a raw response prove nothing | Test networks only; both clients ignore those fields |
+| IDs, account names and amounts are public to members | Every member holds the ledger |
+| Installing a snapshot discards the validator's blocks | Peers and the firm's index keep them; an archive never does it |
