@@ -39,6 +39,8 @@ func Log(logger *slog.Logger, reported Event) {
 		logger.Info("rejoined", "height", e.Height, "signs_above_height", e.Fence)
 	case RoundFenceSet:
 		logger.Debug("round fence set", "height", e.Height, "first_round", e.FirstRound)
+	case AbstentionSent:
+		logger.Debug("abstention sent", "height", e.Height, "round", e.Round)
 	case Resumed:
 		logger.Info("resumed from the signing log, since the chain needs this validator", "height", e.Height)
 	case ReadsServedInStall:
