@@ -7,9 +7,11 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/server/monitor"
 	"github.com/wickerline/wickerline/internal/testbed/audit"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
@@ -113,6 +115,14 @@ func TestRunbookFork(t *testing.T) {
 	require.Error(t, err)
 	require.Contains(t, output, holderReport.Fork.BlockHashes[0].String())
 	require.Contains(t, output, holderReport.Fork.BlockHashes[1].String())
+
+	config := c.GetClientConfig(0)
+	config.Timeout = 2 * time.Second
+	reader, err := client.New(config)
+	require.NoError(t, err)
+	defer reader.Close()
+	_, err = reader.GetCommit(devnettest.NewContext(t), holderReport.Fork.Height)
+	require.ErrorContains(t, err, "the chain has forked")
 
 	c.applyToEach(stopValidator, c.Validators...)
 	keptHash := holderReport.Fork.BlockHashes[0]

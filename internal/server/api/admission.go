@@ -152,7 +152,9 @@ func (s *Server) checkReady() *apiv1.Refusal {
 		return newRefusal(codeNotReady, "validator is stopping")
 	default:
 	}
-	if status := s.backend.GetStatus(); status.IsCutOff {
+	if status := s.backend.GetStatus(); status.Fork != nil {
+		return newRefusal(codeNotReady, "validator %s has stopped because %s", status.Name, status.Fork)
+	} else if status.IsCutOff {
 		return newRefusal(codeNotReady, "validator %s is not ready: since height %d it is cut off from the others, "+
 			"or is no longer in the validator set", status.Name, status.Height)
 	} else if !status.Ready {
