@@ -56,6 +56,11 @@ log can be a backup too. In the simulator, with 120 validators on the reference 
 A validator that restarts beside a moving chain abstains nowhere. An abstention starts the others' timeouts, and 30 of them would
 start those at 51 votes instead of 81, so round 0 gets one only when the others lack a quorum or the height is overdue.
 
+At a fixed cadence of 2 s, a fence of W = 6 heights kept a restarted validator out for 12 to 14 s by arithmetic (0.1.0: 10 s),
+although heights hardly overlap there. Block times cannot bound the fence, since a validator prevotes nil on a block from the future.
+So it now signs only as far above its tip as 2 s of minimum intervals reach, and the fence shrinks to match. The price is that at
+that cadence a height slower than 2 s delays the next.
+
 ## What the simulator found
 
 - Its own bookkeeping was wrong first. It ended a machine's time in the faulty third at its second precommit, which under a round

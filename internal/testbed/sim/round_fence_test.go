@@ -164,6 +164,23 @@ func TestRestartedValidatorVotesSoonWithoutAbstainingOnAMovingOrIdleChain(t *tes
 	}
 }
 
+func TestRestartedValidatorVotesSoonAtAFixedCadence(t *testing.T) {
+	t.Parallel()
+	config := newConfig(7, 7, 3)
+	config.parameters.MinBlockIntervalMs = 2000
+	s := newScenario(t, config)
+	s.startAll()
+	s.waitForBlocks(4, recoveryTimeout)
+	for count := range 30 {
+		m := s.machines[count%len(s.machines)]
+		m.cutPower()
+		s.runFor(s.drawDuration(0, 2*time.Second))
+		votes := recordVotes(m)
+		m.start()
+		s.waitUntil("it votes", restartTimeout, func() bool { return len(*votes) > 0 })
+	}
+}
+
 func TestChainOfProtocol1CarriesOnlyItsOwnMessagesAndGetsTheRoundFenceAtActivation(t *testing.T) {
 	t.Parallel()
 	config := newConfig(6, 4, 2)

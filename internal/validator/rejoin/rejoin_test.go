@@ -183,3 +183,18 @@ func TestResumingUnderProtocol1WaitsForAnswersAndForAStall(t *testing.T) {
 		})
 	}
 }
+
+func TestFenceCoversOnlyTheSigningDepthOfTheEpochsThatAreKnown(t *testing.T) {
+	buildSlowEpoch := func(protocolVersion uint32, intervalMs int64) *chain.Epoch {
+		epoch := buildEpoch(t, protocolVersion, 1, 1, 1, 1)
+		epoch.Parameters.MinBlockIntervalMs = intervalMs
+		return epoch
+	}
+	fast, slow := buildSlowEpoch(2, 0), buildSlowEpoch(2, 2000)
+	const fence = localHeight + pipelineDepth
+	require.EqualValues(t, localHeight+1, LowerFence(buildView(slow, LogIntact), fence))
+	require.EqualValues(t, localHeight+2, LowerFence(buildView(buildSlowEpoch(2, 1500), LogIntact), fence))
+	require.EqualValues(t, fence, LowerFence(buildView(buildSlowEpoch(1, 2000), LogIntact), fence))
+	require.EqualValues(t, fence+1, LowerFence(buildView(slow, LogIntact), fence+1), "the last epoch is unknown")
+	require.EqualValues(t, fence, LowerFence(Chain{Height: localHeight, Epochs: []*chain.Epoch{slow, slow, fast}}, fence))
+}

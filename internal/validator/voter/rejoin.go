@@ -43,6 +43,8 @@ type Rejoin struct {
 
 	phase phase
 	fence uint64 // The height fence; 0 until enough peers have answered.
+	// foundFence is the height fence for the whole pipeline depth, from which fence follows as epochs become known.
+	foundFence uint64
 	// firstRound is the round fence of roundFenceHeight, which is the active height or 0.
 	roundFenceHeight uint64
 	firstRound       int32
@@ -94,6 +96,8 @@ func (r *Rejoin) findFirstRound(view component.View, height uint64) (round int32
 	switch {
 	case view.IsSuspended || r.phase == phaseDuplicate || height <= r.signer.GetFloor():
 		return 0, false
+	case height > view.Height+rejoin.GetSigningDepth(view.Epochs.GetAt(height), r.env.PipelineDepth):
+		return 0, false
 	case r.isAboveFences(height, 0) || r.hasResumedV1(view.Epochs.GetAt(height)):
 		return 0, true
 	case height == r.roundFenceHeight:
@@ -138,10 +142,13 @@ func (r *Rejoin) Advance(view component.View, table *peers.Table) {
 	chainView := r.buildChain(view)
 	if r.fence == 0 {
 		if fence, found := r.attempt.FindFence(chainView); found {
-			r.setFence(fence)
+			r.foundFence = fence
+			r.setFence(rejoin.LowerFence(chainView, fence))
 			r.enterFencedPhase(view, fence-r.env.PipelineDepth)
 			r.env.Emit(event.Rejoined{Height: view.Height, Fence: r.fence})
 		}
+	} else if fence := rejoin.LowerFence(chainView, r.foundFence); fence < r.fence && !r.signer.IsLost() {
+		r.fence, r.hasChanged = fence, true
 	}
 	if view.Epoch.Parameters.UsesProtocolV2() {
 		r.updateRoundFence(view, chainView)

@@ -151,3 +151,14 @@ func TestClientsWaitForAllButTheLastHeightThatChainedPrecommitsMayHaveCertified(
 	f.View.AppliedHeight = 2
 	require.True(t, f.voter.Rejoin.CanAnswerClients(f.View))
 }
+
+func TestAtAFixedCadenceOnlyTheActiveHeightSigns(t *testing.T) {
+	f := newFixture(t, 2)
+	f.View.Epoch.Parameters.MinBlockIntervalMs = 2000
+	f.answerRejoin(0)
+	require.EqualValues(t, 1, f.voter.Rejoin.GetFence(f.View))
+	f.decideThrough(1)
+	require.True(t, f.voter.IsSigning())
+	_, isAllowed := f.voter.Rejoin.findFirstRound(f.View, 3)
+	require.False(t, isAllowed)
+}
