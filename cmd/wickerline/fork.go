@@ -15,7 +15,9 @@ func newResolveForkCommand() *cobra.Command {
 	var directory, keptBlock string
 	var resolution operator.ForkResolution
 	command := &cobra.Command{
-		Use: "resolve-fork", Short: "Let a stopped validator run again on the branch that the members keep", Args: cobra.NoArgs,
+		Use:   "resolve-fork",
+		Short: "Let a stopped validator run again on the branch that the members keep",
+		Args:  cobra.NoArgs,
 		Long: `Let a stopped validator run again on the branch that the members keep.
 
 A validator that holds certificates of two conflicting blocks signs and answers nothing until this has run.
@@ -31,15 +33,29 @@ All members must pass the same values; the runbook for forks says how to find th
 			if err := operator.ResolveFork(validatorHome, resolution); err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "%s follows the branch of block %s. Start it once all members have run this.\n",
-				validatorHome.Config.Name, resolution.KeptBlock)
+			fmt.Fprintf(
+				command.OutOrStdout(),
+				"%s follows the branch of block %s. Start it once all members have run this.\n",
+				validatorHome.Config.Name,
+				resolution.KeptBlock,
+			)
 			return nil
 		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&directory, "home", "", "the validator's home `DIRECTORY`")
-	flags.Uint64Var(&resolution.KeptHeight, "keep-height", 0, "the lowest `HEIGHT` at which a validator reports the fork")
+	flags.Uint64Var(
+		&resolution.KeptHeight,
+		"keep-height",
+		0,
+		"the lowest `HEIGHT` at which a validator reports the fork",
+	)
 	flags.StringVar(&keptBlock, "keep-block", "", "the `HASH` of the kept branch's block at that height")
-	flags.Uint64Var(&resolution.ThroughHeight, "through-height", 0, "the highest `HEIGHT` that any validator has committed")
+	flags.Uint64Var(
+		&resolution.ThroughHeight,
+		"through-height",
+		0,
+		"the highest `HEIGHT` that any validator has committed",
+	)
 	return requireFlags(command, "home", "keep-height", "keep-block", "through-height")
 }

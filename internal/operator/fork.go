@@ -23,7 +23,11 @@ type ForkResolution struct {
 // ResolveFork lets a stopped validator run again after a fork, unless its blocks are on the abandoned branch.
 func ResolveFork(validatorHome *home.Home, resolution ForkResolution) (err error) {
 	if resolution.KeptHeight == 0 || resolution.ThroughHeight < resolution.KeptHeight {
-		return fmt.Errorf("kept height %d must be from 1 to the last height of the fork, %d", resolution.KeptHeight, resolution.ThroughHeight)
+		return fmt.Errorf(
+			"kept height %d must be from 1 to the last height of the fork, %d",
+			resolution.KeptHeight,
+			resolution.ThroughHeight,
+		)
 	}
 	directory, err := disk.OpenDirectory(validatorHome.DataDirectory)
 	if err != nil {

@@ -61,14 +61,22 @@ func TestValidatorRolledBackInAStallSignsNothingTwiceAndTheChainResumes(t *testi
 	c := startIdleCluster(t)
 	for _, isInPlace := range []bool{true, false, true} {
 		c.waitUntilVoting(c.Validators...)
-		report := c.waitForReport(c.Validators[0], "is idle", func(r *monitor.Report) bool { return !r.HasProposal && r.CommitAgeMs > 300 })
+		report := c.waitForReport(
+			c.Validators[0],
+			"is idle",
+			func(r *monitor.Report) bool { return !r.HasProposal && r.CommitAgeMs > 300 },
+		)
 		isProposer := func(validator *devnet.Validator) bool { return validator.Name == report.Proposer }
 		proposer := c.Validators[slices.IndexFunc(c.Validators, isProposer)]
 		others := slices.DeleteFunc(slices.Clone(c.Validators), isProposer)
 		restored := others[0]
 		c.applyToEach(killValidator, others[1:]...)
 		image := copyHome(t, restored)
-		c.waitForReport(restored, "has prevoted", func(r *monitor.Report) bool { return r.FindValidator(r.Name).Prevoted })
+		c.waitForReport(
+			restored,
+			"has prevoted",
+			func(r *monitor.Report) bool { return r.FindValidator(r.Name).Prevoted },
+		)
 		c.applyToEach(killValidator, restored, proposer)
 		restoreHome(t, restored, image, isInPlace)
 		c.applyToEach(startValidator, others...)
@@ -130,8 +138,18 @@ func TestRunbookFork(t *testing.T) {
 		keptHash = holderReport.Fork.BlockHashes[1]
 	}
 	resolve := func(validator *devnet.Validator) error {
-		_, err := devnettest.RunCommand(t, "resolve-fork", "--home", validator.Directory, "--keep-block", keptHash.String(),
-			"--keep-height", fmt.Sprint(holderReport.Fork.Height), "--through-height", fmt.Sprint(highest))
+		_, err := devnettest.RunCommand(
+			t,
+			"resolve-fork",
+			"--home",
+			validator.Directory,
+			"--keep-block",
+			keptHash.String(),
+			"--keep-height",
+			fmt.Sprint(holderReport.Fork.Height),
+			"--through-height",
+			fmt.Sprint(highest),
+		)
 		return err
 	}
 	require.ErrorContains(t, resolve(holder), "is on the abandoned branch")

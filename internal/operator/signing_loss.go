@@ -33,7 +33,11 @@ func AcceptSigningLoss(validatorHome *home.Home, stallHeight uint64) (err error)
 		return err
 	}
 	if height != stallHeight {
-		return fmt.Errorf("this validator has committed height %d, not the stall height %d; run it until it has caught up", height, stallHeight)
+		return fmt.Errorf(
+			"this validator has committed height %d, not the stall height %d; run it until it has caught up",
+			height,
+			stallHeight,
+		)
 	}
 	watermark, err := validatorHome.OpenWatermark()
 	if err != nil {
@@ -74,7 +78,11 @@ func AcceptSigningLoss(validatorHome *home.Home, stallHeight uint64) (err error)
 func hasLockWithoutBlock(log *signer.Signer, stallHeight uint64, blocks []*chain.Block) bool {
 	for height := stallHeight + 1; height <= stallHeight+chain.MaxPipelineDepth; height++ {
 		lock := log.GetLock(height)
-		if lock != nil && !slices.ContainsFunc(blocks, func(block *chain.Block) bool { return block.Header.ComputeHash() == lock.BlockHash }) {
+		if lock != nil &&
+			!slices.ContainsFunc(
+				blocks,
+				func(block *chain.Block) bool { return block.Header.ComputeHash() == lock.BlockHash },
+			) {
 			return true
 		}
 	}

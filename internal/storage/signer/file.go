@@ -49,7 +49,12 @@ func Create(fs disk.FS) error {
 	if !errors.Is(err, iofs.ErrNotExist) {
 		return err
 	}
-	log, err := recordlog.Create(fs, LogPath, recordlog.GenerateSalt(), new(contents).appendAllRecords(recordlog.NewFrame(0)))
+	log, err := recordlog.Create(
+		fs,
+		LogPath,
+		recordlog.GenerateSalt(),
+		new(contents).appendAllRecords(recordlog.NewFrame(0)),
+	)
 	return errors.Join(err, log.Close())
 }
 
@@ -94,7 +99,9 @@ func (s *Signer) replayLog() error {
 	if err != nil {
 		return err
 	}
-	err = log.Scan(func(_ int64, frame []byte) error { return s.contents.applyRecords(frame[recordlog.FrameHeaderBytes:]) })
+	err = log.Scan(
+		func(_ int64, frame []byte) error { return s.contents.applyRecords(frame[recordlog.FrameHeaderBytes:]) },
+	)
 	if err == nil && !s.options.AdoptsCopy {
 		var identity disk.Identity
 		if identity, err = log.GetIdentity(); err == nil {

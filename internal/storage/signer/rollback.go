@@ -54,7 +54,11 @@ func (s *Signer) detectCopy(identity disk.Identity) {
 
 // IsCopy reports whether Open would mark an otherwise intact log lost for being a copy. It writes nothing.
 func IsCopy(fs disk.FS) bool {
-	s := &Signer{fs: fs, options: Options{Logger: slog.New(slog.DiscardHandler)}, contents: contents{heights: map[uint64]heightRecords{}}}
+	s := &Signer{
+		fs:       fs,
+		options:  Options{Logger: slog.New(slog.DiscardHandler)},
+		contents: contents{heights: map[uint64]heightRecords{}},
+	}
 	return s.replayLog() == nil && s.position > 0 // Only detectCopy appends a record.
 }
 
@@ -70,7 +74,8 @@ func (s *Signer) detectRollback(chainID chain.Hash) error {
 	}
 	r := codec.NewReader(data)
 	version, markedChainID, voteCount, checksum := r.ReadUint8(), chain.ReadHash(r), r.ReadUint64(), r.ReadUint32()
-	isValid := version == watermarkVersion && markedChainID == chainID && checksum == recordlog.ComputeChecksum(data[:watermarkBytes-4])
+	isValid := version == watermarkVersion && markedChainID == chainID &&
+		checksum == recordlog.ComputeChecksum(data[:watermarkBytes-4])
 	if isValid && voteCount > s.contents.voteCount {
 		s.MarkRestored(fmt.Sprintf("%s was rolled back: it counts %d votes, and the watermark %d",
 			LogPath, s.contents.voteCount, voteCount))

@@ -35,7 +35,19 @@ func signInDirectory(t *testing.T, root string, height uint64) string {
 
 func TestOnlyACopyOfAUsedLogIsLost(t *testing.T) {
 	root := t.TempDir()
-	generated, installed, renamed, copied := filepath.Join(root, "a"), filepath.Join(root, "b"), filepath.Join(root, "c"), filepath.Join(root, "d")
+	generated, installed, renamed, copied := filepath.Join(
+		root,
+		"a",
+	), filepath.Join(
+		root,
+		"b",
+	), filepath.Join(
+		root,
+		"c",
+	), filepath.Join(
+		root,
+		"d",
+	)
 	directory, err := disk.OpenDirectory(generated)
 	require.NoError(t, err)
 	require.NoError(t, Create(directory))

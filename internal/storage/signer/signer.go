@@ -70,14 +70,26 @@ func (s *Signer) Sign(key chain.SigningKey, validator int, ballot chain.Ballot) 
 		if logged.Ballot == ballot {
 			return logged, s.position, nil
 		}
-		return chain.Vote{}, 0, fmt.Errorf("%w: %s at height %d, round %d follows the logged %s of round %d for block %s",
-			ErrConflict, ballot.Step, ballot.Height, ballot.Round, logged.Step, logged.Round, logged.BlockHash)
+		return chain.Vote{}, 0, fmt.Errorf(
+			"%w: %s at height %d, round %d follows the logged %s of round %d for block %s",
+			ErrConflict,
+			ballot.Step,
+			ballot.Height,
+			ballot.Round,
+			logged.Step,
+			logged.Round,
+			logged.BlockHash,
+		)
 	}
 	if ballot.Round < records.abstainedRounds {
 		return chain.Vote{}, 0, fmt.Errorf("%w: %s at height %d, round %d follows the logged abstention of round %d",
 			ErrConflict, ballot.Step, ballot.Height, ballot.Round, records.abstainedRounds-1)
 	}
-	vote := chain.Vote{Ballot: ballot, Validator: validator, Signature: key.Sign(ballot.BuildMessage(s.contents.chainID))}
+	vote := chain.Vote{
+		Ballot:    ballot,
+		Validator: validator,
+		Signature: key.Sign(ballot.BuildMessage(s.contents.chainID)),
+	}
 	s.contents.applyVote(vote)
 	s.appendRecord(recordVote, vote)
 	return vote, s.position, nil
@@ -91,7 +103,13 @@ func (s *Signer) checkFence(ballot chain.Ballot) error {
 	case s.contents.isLost && !s.isFenceCurrent:
 		return fmt.Errorf("%w: the log is lost and has no fence yet: %s", ErrFenced, s.contents.lossReason)
 	case height <= max(s.contents.floor, s.contents.fence):
-		return fmt.Errorf("%w: height %d is not above floor %d and fence %d", ErrFenced, height, s.contents.floor, s.contents.fence)
+		return fmt.Errorf(
+			"%w: height %d is not above floor %d and fence %d",
+			ErrFenced,
+			height,
+			s.contents.floor,
+			s.contents.fence,
+		)
 	}
 	return nil
 }
@@ -101,7 +119,8 @@ func (s *Signer) checkFence(ballot chain.Ballot) error {
 func (s *Signer) RecordLock(quorum *chain.Certificate) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if lock := s.contents.heights[quorum.Height].lock; quorum.Height > s.contents.floor && (lock == nil || quorum.Round > lock.Round) {
+	if lock := s.contents.heights[quorum.Height].lock; quorum.Height > s.contents.floor &&
+		(lock == nil || quorum.Round > lock.Round) {
 		s.contents.applyLock(quorum)
 		s.appendRecord(recordLock, quorum)
 	}
@@ -184,7 +203,11 @@ func (s *Signer) MarkRestored(reason string) Position {
 func (s *Signer) markLost(reason string, isRestored bool) Position {
 	next := s.contents.status
 	next.isLost, next.isRestored, next.lossReason, s.isFenceCurrent = true, isRestored, reason, false
-	s.options.Logger.Warn("the signing log is lost; signing resumes above a fence that peers establish", "reason", reason)
+	s.options.Logger.Warn(
+		"the signing log is lost; signing resumes above a fence that peers establish",
+		"reason",
+		reason,
+	)
 	s.updateStatus(next)
 	return s.position
 }

@@ -24,7 +24,11 @@ func buildPrevote(height uint64, round int32, block byte) chain.Ballot {
 }
 
 func buildQuorum(height uint64, round int32) *chain.Certificate {
-	return &chain.Certificate{Ballot: buildPrevote(height, round, 1), Signers: chain.Bitmap{1}, Signatures: []chain.Signature{{7}}}
+	return &chain.Certificate{
+		Ballot:     buildPrevote(height, round, 1),
+		Signers:    chain.Bitmap{1},
+		Signatures: []chain.Signature{{7}},
+	}
 }
 
 func openSigner(t *testing.T, memory *disk.Memory) *Signer {
@@ -56,7 +60,10 @@ func TestSignRefusesConflictsAndRepeatsLoggedBallots(t *testing.T) {
 	s.RecordLock(buildQuorum(5, 1))
 	vote, position, err := s.Sign(testKey, 3, buildPrevote(5, 2, 1))
 	require.NoError(t, err)
-	require.True(t, chain.VerifyAll(new(chain.Ed25519Verifier), vote.GetSignatureCheck(testChainID, testKey.GetPublicKey())))
+	require.True(
+		t,
+		chain.VerifyAll(new(chain.Ed25519Verifier), vote.GetSignatureCheck(testChainID, testKey.GetPublicKey())),
+	)
 	synced, err := s.Sync()
 	require.NoError(t, err)
 	require.Equal(t, position, synced)
@@ -204,7 +211,11 @@ func FuzzRecords(f *testing.F) {
 		first, second := contents{heights: map[uint64]heightRecords{}}, contents{heights: map[uint64]heightRecords{}}
 		_ = first.applyRecords(payload)
 		first.origin = cmp.Or(first.origin, new(disk.Identity))
-		frame := appendRecord(first.appendAllRecords(recordlog.NewFrame(0)), recordOrigin, origin{*first.origin, first.voteCount})
+		frame := appendRecord(
+			first.appendAllRecords(recordlog.NewFrame(0)),
+			recordOrigin,
+			origin{*first.origin, first.voteCount},
+		)
 		require.NoError(t, second.applyRecords(frame[recordlog.FrameHeaderBytes:]))
 		require.Equal(t, first, second)
 	})

@@ -23,7 +23,11 @@ func (s *Store) ReadCertificate(height uint64) (*chain.Certificate, error) {
 		return codec.Decode(encoded, chain.ReadCertificate)
 	}
 	if saved, readErr := disk.ReadFile(s.fs, snapshotCertificatePath); readErr == nil {
-		if certificate, decodeErr := codec.Decode(saved, chain.ReadCertificate); decodeErr == nil && certificate.Height == height {
+		if certificate, decodeErr := codec.Decode(
+			saved,
+			chain.ReadCertificate,
+		); decodeErr == nil &&
+			certificate.Height == height {
 			return certificate, nil
 		}
 	}

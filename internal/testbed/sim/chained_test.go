@@ -58,7 +58,10 @@ func TestChainedLockIsVoidOnceItsParentHasLostAlsoAfterARestart(t *testing.T) {
 		})
 		var lock chain.Ballot
 		s.waitUntil("it has locked on the child", recoveryTimeout, func() bool {
-			index := slices.IndexFunc(*votes, func(vote chain.Ballot) bool { return vote.Step == chain.StepPrecommit && vote.Height == height+1 })
+			index := slices.IndexFunc(
+				*votes,
+				func(vote chain.Ballot) bool { return vote.Step == chain.StepPrecommit && vote.Height == height+1 },
+			)
 			if index >= 0 {
 				lock = (*votes)[index]
 			}
@@ -68,7 +71,9 @@ func TestChainedLockIsVoidOnceItsParentHasLostAlsoAfterARestart(t *testing.T) {
 		parent := s.signing.getHeight(lock.Height).parents[lock.BlockHash]
 
 		// The others forget those prevotes in a restart, and decide without hearing of the lock.
-		reconnect := s.addLinkFault(linkFault{selects: func(from, to *machine) bool { return from == locked || to == locked }, isCut: true})
+		reconnect := s.addLinkFault(
+			linkFault{selects: func(from, to *machine) bool { return from == locked || to == locked }, isCut: true},
+		)
 		for _, m := range s.machines[1:] {
 			m.kill()
 			m.start()

@@ -28,10 +28,22 @@ func (p *process) checkPrecommitOrder(ballot chain.Ballot) {
 	epoch := c.history.getEpoch(ballot.Height)
 	parentBallot := chain.Ballot{Step: chain.StepPrecommit, Height: ballot.Height - 1, BlockHash: parent}
 	switch {
-	case !hasParent || ballot.Round > 0 || !epoch.Parameters.UsesProtocolV2() || epoch != c.history.getEpoch(ballot.Height-1):
-		c.reportViolation(promiseAgreement, "%s sent %s before its parent had a commit certificate", p, describeBallot(ballot))
+	case !hasParent || ballot.Round > 0 || !epoch.Parameters.UsesProtocolV2() ||
+		epoch != c.history.getEpoch(ballot.Height-1):
+		c.reportViolation(
+			promiseAgreement,
+			"%s sent %s before its parent had a commit certificate",
+			p,
+			describeBallot(ballot),
+		)
 	case !c.signing.getHeight(ballot.Height - 1).senders[parentBallot].Has(p.firm):
-		c.reportViolation(promiseAgreement, "%s sent %s without %s", p, describeBallot(ballot), describeBallot(parentBallot))
+		c.reportViolation(
+			promiseAgreement,
+			"%s sent %s without %s",
+			p,
+			describeBallot(ballot),
+			describeBallot(parentBallot),
+		)
 	default:
 		c.coverage["chained precommits"]++
 	}
@@ -48,7 +60,13 @@ func (c *cluster) isLockVoid(lock chain.Ballot) bool {
 func (c *cluster) recordCertifiable(height uint64, hash chain.Hash) {
 	votes := c.signing.getHeight(height)
 	if !votes.certifiable.IsZero() && votes.certifiable != hash {
-		c.reportViolation(promiseAgreement, "the faulty firms could certify both %.6s and %.6s at height %d", votes.certifiable, hash, height)
+		c.reportViolation(
+			promiseAgreement,
+			"the faulty firms could certify both %.6s and %.6s at height %d",
+			votes.certifiable,
+			hash,
+			height,
+		)
 	}
 	if parent, hasParent := votes.parents[hash]; hasParent && height > 1 && votes.certifiable.IsZero() {
 		c.recordCertifiable(height-1, parent)

@@ -22,7 +22,11 @@ func (s scenario) runDespiteViolations(duration time.Duration) {
 }
 
 // buildFork leaves machine 2 stopped with blocks that the others, of which two were rolled back, have replaced.
-func buildFork(t *testing.T, config config, holderDuration, majorityDuration time.Duration) (s scenario, holder *machine) {
+func buildFork(
+	t *testing.T,
+	config config,
+	holderDuration, majorityDuration time.Duration,
+) (s scenario, holder *machine) {
 	s = startScenario(t, config)
 	holder = s.machines[2]
 	s.killAll()
@@ -113,7 +117,11 @@ func TestFaultyThirdCannotForgeAFork(t *testing.T) {
 		Ballot: ballot, Signers: block.Certificate.Signers, Signatures: slices.Clone(block.Certificate.Signatures),
 	}}
 	for firm, other := range []chain.Commit{real, signedAlone, copiedSignatures} {
-		faulty.process.injectMessages(firm, &wire.ConflictingCommit{Commit: other}, &wire.Fork{First: real, Second: other})
+		faulty.process.injectMessages(
+			firm,
+			&wire.ConflictingCommit{Commit: other},
+			&wire.Fork{First: real, Second: other},
+		)
 	}
 	s.requireRecovery()
 	require.Zero(t, s.countEvents(event.ForkDetected{}))

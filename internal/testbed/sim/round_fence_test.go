@@ -18,7 +18,9 @@ import (
 const restartTimeout = 5 * time.Second
 
 var restores = map[string]func(*machine){
-	"whole machine": (*machine).restoreBackup, "copied files": (*machine).restoreFiles, "data volume": (*machine).restoreVolume,
+	"whole machine": (*machine).restoreBackup,
+	"copied files":  (*machine).restoreFiles,
+	"data volume":   (*machine).restoreVolume,
 }
 
 func (s scenario) killAll() {
@@ -37,7 +39,10 @@ func TestRolledBackValidatorSignsNothingTwiceAndEndsTheStall(t *testing.T) {
 			for range 6 {
 				s.startAll()
 				s.waitUntil("all vote", recoveryTimeout, func() bool {
-					return !slices.ContainsFunc(s.machines, func(m *machine) bool { return !m.process.replica.GetStatus().Signing })
+					return !slices.ContainsFunc(
+						s.machines,
+						func(m *machine) bool { return !m.process.replica.GetStatus().Signing },
+					)
 				})
 				s.machines[1].kill()
 				s.machines[2].kill()
@@ -68,7 +73,11 @@ func TestRepeatedRollbacksAtOneHeightNeverRepeatARound(t *testing.T) {
 	height, lastRound := victim.getHeight()+1, int32(-1)
 	for range 5 {
 		votes := recordVotes(victim)
-		s.waitUntil("it votes", time.Minute, func() bool { return len(*votes) > 0 && (*votes)[len(*votes)-1].Height == height })
+		s.waitUntil(
+			"it votes",
+			time.Minute,
+			func() bool { return len(*votes) > 0 && (*votes)[len(*votes)-1].Height == height },
+		)
 		round := (*votes)[len(*votes)-1].Round
 		require.Greater(t, round, lastRound)
 		lastRound = round
@@ -141,11 +150,19 @@ func TestCommitsResumeSoonAfterAPowerLossOn120ValidatorsOfTheReferenceNetwork(t 
 	s.startAll()
 	s.waitForBlocks(1, restartTimeout)
 	restarted := s.machines[0]
-	s.waitUntil("it votes in round 0", recoveryTimeout, func() bool { return restarted.process.replica.GetStatus().Signing })
+	s.waitUntil(
+		"it votes in round 0",
+		recoveryTimeout,
+		func() bool { return restarted.process.replica.GetStatus().Signing },
+	)
 	restarted.cutPower()
 	votes := recordVotes(restarted)
 	restarted.start()
-	s.waitUntil("it votes again", restartTimeout, func() bool { return restarted.process.replica.GetStatus().Signing && len(*votes) > 0 })
+	s.waitUntil(
+		"it votes again",
+		restartTimeout,
+		func() bool { return restarted.process.replica.GetStatus().Signing && len(*votes) > 0 },
+	)
 }
 
 func TestRestartedValidatorVotesSoonWithoutAbstainingOnAMovingOrIdleChain(t *testing.T) {
@@ -186,12 +203,14 @@ func TestChainOfProtocol1CarriesOnlyItsOwnMessagesAndGetsTheRoundFenceAtActivati
 	config := newConfig(6, 4, 2)
 	config.parameters.ProtocolVersion = 1
 	s := startScenario(t, config)
-	undo := s.addLinkFault(linkFault{selects: selectAllLinks, rewrite: func(_, _ *machine, message wire.Message) wire.Message {
-		require.NotContains(t, []wire.Type{
-			wire.TypeRoundAnswer, wire.TypeAbstention, wire.TypeTip, wire.TypeConflictingCommit, wire.TypeFork,
-		}, message.GetType())
-		return message
-	}})
+	undo := s.addLinkFault(
+		linkFault{selects: selectAllLinks, rewrite: func(_, _ *machine, message wire.Message) wire.Message {
+			require.NotContains(t, []wire.Type{
+				wire.TypeRoundAnswer, wire.TypeAbstention, wire.TypeTip, wire.TypeConflictingCommit, wire.TypeFork,
+			}, message.GetType())
+			return message
+		}},
+	)
 	s.killAll()
 	s.startAll()
 	s.waitForBlocks(10, recoveryTimeout)

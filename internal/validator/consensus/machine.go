@@ -67,8 +67,14 @@ type Machine struct {
 // NewMachine returns the state of height in round 0, inactive and not signing.
 func NewMachine(height uint64, epoch *chain.Epoch, getValidity func(blockHash chain.Hash) Validity) *Machine {
 	return &Machine{
-		voteKeeper: voteKeeper{epoch: epoch, rounds: map[int32]*roundState{}, voters: make([]voterState, len(epoch.Validators))},
-		height:     height, getValidity: getValidity, step: chain.StepPropose,
+		voteKeeper: voteKeeper{
+			epoch:  epoch,
+			rounds: map[int32]*roundState{},
+			voters: make([]voterState, len(epoch.Validators)),
+		},
+		height:      height,
+		getValidity: getValidity,
+		step:        chain.StepPropose,
 	}
 }
 
@@ -129,7 +135,13 @@ func (m *Machine) AddProposal(proposal Proposal) bool {
 // the ballot to sign for the valid value (line 16), or for newBlock if GetValidQuorum is nil (line 18).
 func (m *Machine) ClaimProposal(newBlock chain.Hash) chain.Ballot {
 	m.hasProposed = true
-	ballot := chain.Ballot{Step: chain.StepPropose, Height: m.height, Round: m.round, BlockHash: newBlock, ValidRound: chain.NoRound}
+	ballot := chain.Ballot{
+		Step:       chain.StepPropose,
+		Height:     m.height,
+		Round:      m.round,
+		BlockHash:  newBlock,
+		ValidRound: chain.NoRound,
+	}
 	if quorum := m.GetValidQuorum(); quorum != nil {
 		ballot.BlockHash, ballot.ValidRound = quorum.BlockHash, quorum.Round
 	}
@@ -181,7 +193,8 @@ func (m *Machine) applyRule() bool {
 	if !m.isActive {
 		return m.applyProposeStep(current) || m.applyChainedPrecommit(current)
 	}
-	if certificate := m.commitCertificate; certificate != nil && m.getValidity(certificate.BlockHash) == Valid { // Line 49.
+	if certificate := m.commitCertificate; certificate != nil &&
+		m.getValidity(certificate.BlockHash) == Valid { // Line 49.
 		m.isDecided = true
 		m.actions = append(m.actions, Decide{certificate})
 		return true
@@ -190,7 +203,8 @@ func (m *Machine) applyRule() bool {
 		m.startRound(round)
 		return true
 	}
-	if current.precommits.hasNilQuorum() && (current.prevotes.hasNilQuorum() || m.round < FilteredRoundCount) && m.round < chain.MaxRound {
+	if current.precommits.hasNilQuorum() && (current.prevotes.hasNilQuorum() || m.round < FilteredRoundCount) &&
+		m.round < chain.MaxRound {
 		// No block can be decided in this round. In later rounds the timeout of line 47 still runs
 		// unless nobody can have locked, since it lets the next proposer learn of a lock.
 		m.startRound(m.round + 1)
@@ -275,7 +289,10 @@ func (m *Machine) scheduleOnce(step chain.Step) bool {
 
 func (m *Machine) prevote(blockHash chain.Hash) {
 	m.step = chain.StepPrevote
-	m.actions = append(m.actions, Sign{Ballot: chain.Ballot{Step: m.step, Height: m.height, Round: m.round, BlockHash: blockHash}})
+	m.actions = append(
+		m.actions,
+		Sign{Ballot: chain.Ballot{Step: m.step, Height: m.height, Round: m.round, BlockHash: blockHash}},
+	)
 }
 
 // precommit locks on the block of quorum (lines 38-41), or precommits nil if quorum is nil.

@@ -67,7 +67,12 @@ func (s *script) applyInput() (isKnown bool) {
 	case "start":
 		stakes := []int{1, 1, 1, 1}
 		s.data.MaybeScanArgs(s.t, "stakes", &stakes)
-		*s = script{t: s.t, data: s.data, epoch: buildEpoch(s.t, 1, stakes), validity: map[chain.Hash]consensus.Validity{}}
+		*s = script{
+			t:        s.t,
+			data:     s.data,
+			epoch:    buildEpoch(s.t, 1, stakes),
+			validity: map[chain.Hash]consensus.Validity{},
+		}
 		s.startMachine()
 	case "restart":
 		s.startMachine()
@@ -138,7 +143,11 @@ func (s *script) printQuery() (isKnown bool) {
 }
 
 func (s *script) startMachine() {
-	s.machine = consensus.NewMachine(scriptHeight, s.epoch, func(hash chain.Hash) consensus.Validity { return s.validity[hash] })
+	s.machine = consensus.NewMachine(
+		scriptHeight,
+		s.epoch,
+		func(hash chain.Hash) consensus.Validity { return s.validity[hash] },
+	)
 	if !s.data.HasArg("inactive") {
 		s.machine.Activate()
 	}
@@ -157,10 +166,23 @@ func (s *script) enableSigning() {
 }
 
 func (s *script) addProposal() {
-	proposal := consensus.Proposal{Vote: chain.Vote{Ballot: s.scanBallot(chain.StepPropose), Validator: 1}, IsTimely: !s.data.HasArg("untimely")}
+	proposal := consensus.Proposal{
+		Vote:     chain.Vote{Ballot: s.scanBallot(chain.StepPropose), Validator: 1},
+		IsTimely: !s.data.HasArg("untimely"),
+	}
 	if proposal.ValidRound = chain.NoRound; s.data.HasArg("valid-round") {
 		proposal.ValidRound = s.scanRound("valid-round")
-		proposal.Quorum = buildGroup(chain.Ballot{Step: chain.StepPrevote, Height: scriptHeight, Round: proposal.ValidRound, BlockHash: proposal.BlockHash}, 1, 2, 3)
+		proposal.Quorum = buildGroup(
+			chain.Ballot{
+				Step:      chain.StepPrevote,
+				Height:    scriptHeight,
+				Round:     proposal.ValidRound,
+				BlockHash: proposal.BlockHash,
+			},
+			1,
+			2,
+			3,
+		)
 	}
 	if !s.machine.AddProposal(proposal) {
 		s.printLine("not stored")
@@ -198,7 +220,14 @@ func (s *script) abstain() {
 
 // logVote fails the script if the signer would refuse ballot.
 func (s *script) logVote(ballot chain.Ballot) {
-	require.GreaterOrEqual(s.t, ballot.Round, s.abstainedRounds, "%s: %s follows an abstention", s.data.Pos, formatBallot(ballot))
+	require.GreaterOrEqual(
+		s.t,
+		ballot.Round,
+		s.abstainedRounds,
+		"%s: %s follows an abstention",
+		s.data.Pos,
+		formatBallot(ballot),
+	)
 	for _, vote := range s.logged {
 		require.True(s.t, vote.Round < ballot.Round || vote.Round == ballot.Round && vote.Step < ballot.Step,
 			"%s: %s follows %s", s.data.Pos, formatBallot(ballot), formatBallot(vote.Ballot))
@@ -227,7 +256,12 @@ func (s *script) performActions() {
 	}
 	for _, evidence := range s.machine.TakeEvidence() {
 		require.Equal(s.t, s.epoch.Validators[evidence.First.Validator].ConsensusKey, evidence.Key)
-		s.printLine("evidence against %d: %s and %s", evidence.First.Validator, formatBallot(evidence.First.Ballot), formatBallot(evidence.Second.Ballot))
+		s.printLine(
+			"evidence against %d: %s and %s",
+			evidence.First.Validator,
+			formatBallot(evidence.First.Ballot),
+			formatBallot(evidence.Second.Ballot),
+		)
 	}
 }
 
@@ -252,7 +286,12 @@ func (s *script) scanValidators() (validators []int) {
 }
 
 func (s *script) scanBallot(step chain.Step) chain.Ballot {
-	return chain.Ballot{Step: step, Height: scriptHeight, Round: s.scanRound("round"), BlockHash: parseBlock(s.scanString("block"))}
+	return chain.Ballot{
+		Step:      step,
+		Height:    scriptHeight,
+		Round:     s.scanRound("round"),
+		BlockHash: parseBlock(s.scanString("block")),
+	}
 }
 
 func parseStep(name string) chain.Step {

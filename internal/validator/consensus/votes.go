@@ -153,13 +153,19 @@ func (k *voteKeeper) recordQuorum(quorum *chain.Certificate) {
 	case quorum.Step == chain.StepPrecommit:
 		k.commitCertificate = cmp.Or(k.commitCertificate, quorum)
 	default:
-		index := slices.IndexFunc(k.blockQuorums, func(known *chain.Certificate) bool { return known.BlockHash == quorum.BlockHash })
+		index := slices.IndexFunc(
+			k.blockQuorums,
+			func(known *chain.Certificate) bool { return known.BlockHash == quorum.BlockHash },
+		)
 		if index < 0 {
 			k.blockQuorums = append(k.blockQuorums, quorum)
 		} else if k.blockQuorums[index].Round < quorum.Round {
 			k.blockQuorums[index] = quorum
 		}
-		slices.SortStableFunc(k.blockQuorums, func(a, b *chain.Certificate) int { return cmp.Compare(b.Round, a.Round) })
+		slices.SortStableFunc(
+			k.blockQuorums,
+			func(a, b *chain.Certificate) int { return cmp.Compare(b.Round, a.Round) },
+		)
 		k.blockQuorums = k.blockQuorums[:min(len(k.blockQuorums), maxBlockQuorums)]
 	}
 }
@@ -167,7 +173,10 @@ func (k *voteKeeper) recordQuorum(quorum *chain.Certificate) {
 func (k *voteKeeper) checkConflict(first, second chain.Vote) {
 	if voter := &k.voters[first.Validator]; first.ConflictsWith(second.Ballot) && !voter.isEquivocator {
 		voter.isEquivocator = true
-		k.evidence = append(k.evidence, chain.Evidence{Key: k.epoch.Validators[first.Validator].ConsensusKey, First: first, Second: second})
+		k.evidence = append(
+			k.evidence,
+			chain.Evidence{Key: k.epoch.Validators[first.Validator].ConsensusKey, First: first, Second: second},
+		)
 	}
 }
 
@@ -201,7 +210,8 @@ func (k *voteKeeper) findSkipRound() int32 {
 func (k *voteKeeper) hasPassed(counted *tally) bool {
 	stake := counted.totalStake
 	for index := range k.voters {
-		if voter := &k.voters[index]; max(voter.highestRound, voter.abstainedRounds) > k.round && counted.getVote(index) == nil {
+		if voter := &k.voters[index]; max(voter.highestRound, voter.abstainedRounds) > k.round &&
+			counted.getVote(index) == nil {
 			stake += k.epoch.Validators[index].Stake
 		}
 	}

@@ -59,7 +59,9 @@ func (d *Detector) recordFork(evidence *wire.Fork) {
 		return
 	}
 	if err := d.Record(evidence); err != nil {
-		d.env.RecordFailure(fmt.Errorf("save the evidence of a fork at height %d: %w", evidence.First.Header.Height, err))
+		d.env.RecordFailure(
+			fmt.Errorf("save the evidence of a fork at height %d: %w", evidence.First.Header.Height, err),
+		)
 		return
 	}
 	d.env.Emit(event.ForkDetected{Height: d.summary.Height, BlockHashes: d.summary.BlockHashes})
@@ -129,7 +131,10 @@ func (d *Detector) HandleEvidence(view component.View, sender *peers.Peer, evide
 	}
 	local := Chain{ID: d.env.ChainID, GetEpoch: view.Epochs.GetAt, Current: view.Epoch, Verifier: d.env.Verifier}
 	if err := local.Verify(evidence); err != nil {
-		source.ChargeUselessChecks(view.Now, len(evidence.First.Certificate.Signatures)+len(evidence.Second.Certificate.Signatures))
+		source.ChargeUselessChecks(
+			view.Now,
+			len(evidence.First.Certificate.Signatures)+len(evidence.Second.Certificate.Signatures),
+		)
 		sender.RejectMessage(view.Now, err)
 		return
 	}

@@ -27,8 +27,13 @@ func (s Summary) String() string {
 	if !s.LocalBlock.IsZero() {
 		local = s.LocalBlock.String()
 	}
-	return fmt.Sprintf("the chain has forked: blocks %s and %s are both certified at height %d, and this validator holds %s",
-		s.BlockHashes[0], s.BlockHashes[1], s.Height, local)
+	return fmt.Sprintf(
+		"the chain has forked: blocks %s and %s are both certified at height %d, and this validator holds %s",
+		s.BlockHashes[0],
+		s.BlockHashes[1],
+		s.Height,
+		local,
+	)
 }
 
 // Summarize returns the two blocks at the height of evidence.First, or an error if the headers do not conflict. A

@@ -17,16 +17,26 @@ func buildChain(t *testing.T) Chain {
 	epoch, err := genesis.BuildEpoch()
 	require.NoError(t, err)
 	id := genesis.ComputeChainID()
-	return Chain{ID: id, GetEpoch: chain.NewEpochHistory(id, epoch).GetAt, Current: epoch, Verifier: new(chain.Ed25519Verifier)}
+	return Chain{
+		ID:       id,
+		GetEpoch: chain.NewEpochHistory(id, epoch).GetAt,
+		Current:  epoch,
+		Verifier: new(chain.Ed25519Verifier),
+	}
 }
 
 // buildCommit returns a header with the precommits of the first signerCount validators.
 func buildCommit(view Chain, height uint64, parentHash chain.Hash, signerCount int) chain.Commit {
 	header := &chain.Header{ChainID: view.ID, Height: height, ParentHash: parentHash, EpochHash: view.Current.GetHash()}
-	certificate := &chain.Certificate{Ballot: chain.Ballot{Step: chain.StepPrecommit, Height: height, BlockHash: header.ComputeHash()}}
+	certificate := &chain.Certificate{
+		Ballot: chain.Ballot{Step: chain.StepPrecommit, Height: height, BlockHash: header.ComputeHash()},
+	}
 	for index, validator := range view.Current.Validators[:signerCount] {
 		certificate.Signers.Set(index)
-		certificate.Signatures = append(certificate.Signatures, ledgertest.GetConsensusKey(validator.Name).Sign(certificate.BuildMessage(view.ID)))
+		certificate.Signatures = append(
+			certificate.Signatures,
+			ledgertest.GetConsensusKey(validator.Name).Sign(certificate.BuildMessage(view.ID)),
+		)
 	}
 	return chain.Commit{Header: header, Certificate: certificate}
 }
@@ -55,7 +65,10 @@ func TestOnlyTwoCertifiedBlocksOfDifferentBranchesProveAFork(t *testing.T) {
 
 func TestRetiredKeysCannotStopAValidator(t *testing.T) {
 	view := buildChain(t)
-	evidence := &wire.Fork{First: buildCommit(view, 5, chain.Hash{1}, 3), Second: buildCommit(view, 5, chain.Hash{2}, 3)}
+	evidence := &wire.Fork{
+		First:  buildCommit(view, 5, chain.Hash{1}, 3),
+		Second: buildCommit(view, 5, chain.Hash{2}, 3),
+	}
 	genesis := ledgertest.NewGenesis(4, 0)
 	for index := range 2 {
 		genesis.Firms[index].ConsensusKey = ledgertest.DeriveKey("rotated " + genesis.Firms[index].Name).GetPublicKey()
@@ -68,7 +81,10 @@ func TestRetiredKeysCannotStopAValidator(t *testing.T) {
 
 func TestEvidenceSurvivesAPowerLossAndOutlastsItsResolution(t *testing.T) {
 	view, memory := buildChain(t), disk.NewMemory()
-	evidence := &wire.Fork{First: buildCommit(view, 5, chain.Hash{1}, 3), Second: buildCommit(view, 6, chain.Hash{2}, 3)}
+	evidence := &wire.Fork{
+		First:  buildCommit(view, 5, chain.Hash{1}, 3),
+		Second: buildCommit(view, 6, chain.Hash{2}, 3),
+	}
 	reopen := func() *Log {
 		memory.Crash(nil)
 		log, err := Open(memory)
@@ -76,7 +92,11 @@ func TestEvidenceSurvivesAPowerLossAndOutlastsItsResolution(t *testing.T) {
 		return log
 	}
 	require.NoError(t, reopen().Record(evidence))
-	require.Equal(t, &Summary{Height: 5, BlockHashes: [2]chain.Hash{evidence.First.Certificate.BlockHash, {2}}}, reopen().GetSummary())
+	require.Equal(
+		t,
+		&Summary{Height: 5, BlockHashes: [2]chain.Hash{evidence.First.Certificate.BlockHash, {2}}},
+		reopen().GetSummary(),
+	)
 	require.NoError(t, view.Verify(reopen().GetEvidence()))
 
 	damaged := memory.Clone()

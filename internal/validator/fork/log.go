@@ -58,7 +58,12 @@ func Open(directory disk.FS) (*Log, error) {
 	for _, name := range names {
 		if height := parseHeight(name, evidenceSuffix); height > l.resolvedHeight {
 			if err := l.readEvidence(buildPath(height, evidenceSuffix)); err != nil {
-				return nil, fmt.Errorf("read fork evidence %s/%s; follow the runbook for forks: %w", Directory, name, err)
+				return nil, fmt.Errorf(
+					"read fork evidence %s/%s; follow the runbook for forks: %w",
+					Directory,
+					name,
+					err,
+				)
 			}
 			break
 		}

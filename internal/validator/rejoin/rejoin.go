@@ -189,7 +189,11 @@ func (a *Attempt) hasWaited(view Chain) bool {
 // them has answered, unless a responder lies.
 func (a *Attempt) CanServeReads(view Chain, isCaughtUpWith func(peer string) bool) bool {
 	epoch := view.Epochs[0]
-	stake := a.sumStake(epoch, true, func(answer Answer) bool { return answer.Height <= view.Height && !answer.IsRestored })
+	stake := a.sumStake(
+		epoch,
+		true,
+		func(answer Answer) bool { return answer.Height <= view.Height && !answer.IsRestored },
+	)
 	if view.Log != LogIntact || view.Now < view.ProgressAt+stallTimeout || !epoch.ExceedsOneThird(stake) {
 		return false
 	}

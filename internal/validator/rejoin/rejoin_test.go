@@ -62,6 +62,7 @@ func findFences(attempt *Attempt, view Chain) (fence uint64, firstRound int32) {
 func TestFencesFollowFromAQuorumOfAnswers(t *testing.T) {
 	idle, restored, ahead, behind := buildAnswer(), buildAnswer(), buildAnswer(), buildAnswer(7)
 	restored.IsRestored, ahead.Height, behind.Height = true, localHeight+1, localHeight-1
+	inflated := buildAnswer(math.MaxInt32, 1, 1)
 	const lowestFence = localHeight + pipelineDepth
 	for name, test := range map[string]struct {
 		log           LogState
@@ -72,7 +73,7 @@ func TestFencesFollowFromAQuorumOfAnswers(t *testing.T) {
 		"no precommits":                 {LogIntact, []Answer{idle, idle}, lowestFence, 1},
 		"highest answer of the quorum":  {LogIntact, []Answer{idle, buildAnswer(5, 1)}, lowestFence + 2, 6},
 		"precommits at every height":    {LogIntact, []Answer{idle, buildAnswer(1, 1, 1)}, 0, 2},
-		"false claim outside it":        {LogIntact, []Answer{buildAnswer(math.MaxInt32, 1, 1), idle, idle}, lowestFence, 1},
+		"false claim outside it":        {LogIntact, []Answer{inflated, idle, idle}, lowestFence, 1},
 		"rounds of a decided height":    {LogIntact, []Answer{idle, behind}, lowestFence, 1},
 		"no quorum":                     {LogIntact, []Answer{idle}, 0, 0},
 		"not caught up":                 {LogIntact, []Answer{idle, ahead}, 0, 0},
@@ -98,7 +99,11 @@ func TestQuorumIsMoreThanTwoThirdsOfTheStakeOfTheHeightWithoutPrecommits(t *test
 	for _, test := range []struct {
 		laterStakes   []uint64
 		expectedFence uint64
-	}{{[]uint64{1, 1, 1, 1, 1}, localHeight + pipelineDepth + 1}, {[]uint64{1, 1, 1, 1, 2}, 0}, {[]uint64{1, 1, 1, 1, 9}, 0}} {
+	}{
+		{[]uint64{1, 1, 1, 1, 1}, localHeight + pipelineDepth + 1},
+		{[]uint64{1, 1, 1, 1, 2}, 0},
+		{[]uint64{1, 1, 1, 1, 9}, 0},
+	} {
 		view := buildView(buildEpoch(t, 2, test.laterStakes...), LogIntact)
 		view.Epochs[0] = buildEpoch(t, 2, 1, 1, 1, 1)
 		fence, _ := findFences(buildAttempt(view, answers...), view)
@@ -159,11 +164,15 @@ func TestResumingUnderProtocol1WaitsForAnswersAndForAStall(t *testing.T) {
 		isNeeded, isMoving bool
 		expectedDelay      time.Duration
 	}{
-		"needed, and all answered":       {answeredHeights: []uint64{10, 10, 10}, isNeeded: true},
-		"needed, and one is silent":      {answeredHeights: []uint64{10, 10}, isNeeded: true, expectedDelay: answerTimeout},
-		"needed, without a quorum":       {answeredHeights: []uint64{10}, isNeeded: true, expectedDelay: never},
-		"needed, but behind":             {answeredHeights: []uint64{10, 11, 11}, isNeeded: true, expectedDelay: never},
-		"needed, but restored":           {answeredHeights: []uint64{10, 10, 10}, log: LogRestored, isNeeded: true, expectedDelay: never},
+		"needed, and all answered": {answeredHeights: []uint64{10, 10, 10}, isNeeded: true},
+		"needed, and one is silent": {
+			answeredHeights: []uint64{10, 10}, isNeeded: true, expectedDelay: answerTimeout,
+		},
+		"needed, without a quorum": {answeredHeights: []uint64{10}, isNeeded: true, expectedDelay: never},
+		"needed, but behind":       {answeredHeights: []uint64{10, 11, 11}, isNeeded: true, expectedDelay: never},
+		"needed, but restored": {
+			answeredHeights: []uint64{10, 10, 10}, log: LogRestored, isNeeded: true, expectedDelay: never,
+		},
 		"not needed, on a stalled chain": {answeredHeights: []uint64{10, 10, 10}, expectedDelay: stallTimeout},
 		"moving chain":                   {answeredHeights: []uint64{10, 10, 10}, isMoving: true, expectedDelay: never},
 	} {
@@ -174,10 +183,11 @@ func TestResumingUnderProtocol1WaitsForAnswersAndForAStall(t *testing.T) {
 				answers = append(answers, Answer{Height: height})
 			}
 			attempt := buildAttempt(view, answers...)
-			for ; view.Now < startTime+never && !attempt.CanResumeV1(view, test.isNeeded); view.Now += 100 * time.Millisecond {
+			for view.Now < startTime+never && !attempt.CanResumeV1(view, test.isNeeded) {
 				if test.isMoving {
 					view.ProgressAt = view.Now
 				}
+				view.Now += 100 * time.Millisecond
 			}
 			require.Equal(t, test.expectedDelay, view.Now-startTime)
 		})
@@ -196,5 +206,9 @@ func TestFenceCoversOnlyTheSigningDepthOfTheEpochsThatAreKnown(t *testing.T) {
 	require.EqualValues(t, localHeight+2, LowerFence(buildView(buildSlowEpoch(2, 1500), LogIntact), fence))
 	require.EqualValues(t, fence, LowerFence(buildView(buildSlowEpoch(1, 2000), LogIntact), fence))
 	require.EqualValues(t, fence+1, LowerFence(buildView(slow, LogIntact), fence+1), "the last epoch is unknown")
-	require.EqualValues(t, fence, LowerFence(Chain{Height: localHeight, Epochs: []*chain.Epoch{slow, slow, fast}}, fence))
+	require.EqualValues(
+		t,
+		fence,
+		LowerFence(Chain{Height: localHeight, Epochs: []*chain.Epoch{slow, slow, fast}}, fence),
+	)
 }

@@ -42,10 +42,19 @@ func (r *Rejoin) AdmitRequest(view component.View, sender *peers.Peer) bool {
 }
 
 // AnswerRequest sends the height, the passed rounds, and votes, which are the requester's own at undecided heights.
-func (r *Rejoin) AnswerRequest(view component.View, sender *peers.Peer, request *wire.RejoinRequest, votes []chain.Vote) {
+func (r *Rejoin) AnswerRequest(
+	view component.View,
+	sender *peers.Peer,
+	request *wire.RejoinRequest,
+	votes []chain.Vote,
+) {
 	answer := &wire.RoundAnswer{
-		RejoinAnswer: wire.RejoinAnswer{Nonce: request.Nonce, Height: view.Height, Votes: votes[:min(len(votes), maxAnswerVotes)]},
-		IsRestored:   r.signer.IsRestored(),
+		RejoinAnswer: wire.RejoinAnswer{
+			Nonce:  request.Nonce,
+			Height: view.Height,
+			Votes:  votes[:min(len(votes), maxAnswerVotes)],
+		},
+		IsRestored: r.signer.IsRestored(),
 	}
 	if !view.Epoch.Parameters.UsesProtocolV2() {
 		r.env.SendControl(sender.Name, &answer.RejoinAnswer)

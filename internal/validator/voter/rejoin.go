@@ -180,7 +180,8 @@ func (r *Rejoin) enterFencedPhase(view component.View, certifiedHeight uint64) {
 		return
 	}
 	for height := view.Height + 1; height <= view.Height+r.env.PipelineDepth; height++ {
-		if height <= certifiedHeight || r.signer.CountPassedRounds(height) > 0 { // The quorum may include this validator.
+		if height <= certifiedHeight ||
+			r.signer.CountPassedRounds(height) > 0 { // The quorum may include this validator.
 			r.readyHeight = max(r.readyHeight, height-1)
 		}
 	}

@@ -77,8 +77,18 @@ func Open(env *component.Environment, fs disk.FS, config Config) (*Voter, error)
 		BuildEvent: func(duration time.Duration) event.Event { return event.SigningLogSynced{Duration: duration} },
 	}
 	return &Voter{
-		env: env, keys: config.Keys, signer: log, sync: sync,
-		Rejoin: &Rejoin{env: env, keys: config.Keys, signer: log, sync: sync, nextNonce: config.BootNonce, waivedHeight: waivedHeight},
+		env:    env,
+		keys:   config.Keys,
+		signer: log,
+		sync:   sync,
+		Rejoin: &Rejoin{
+			env:          env,
+			keys:         config.Keys,
+			signer:       log,
+			sync:         sync,
+			nextNonce:    config.BootNonce,
+			waivedHeight: waivedHeight,
+		},
 	}, nil
 }
 
@@ -142,7 +152,9 @@ func (v *Voter) findHeight(height uint64) *heightState {
 func (v *Voter) UpdateSigning(view component.View) (changes []component.SigningChange) {
 	for _, state := range v.heights {
 		firstRound, isAllowed := v.Rejoin.findFirstRound(view, state.height)
-		if isAllowed = isAllowed && state.key != nil; isAllowed != state.isSigning || isAllowed && firstRound != state.firstRound {
+		if isAllowed = isAllowed &&
+			state.key != nil; isAllowed != state.isSigning ||
+			isAllowed && firstRound != state.firstRound {
 			state.isSigning, state.firstRound = isAllowed, firstRound
 			changes = append(changes, component.SigningChange{
 				Height: state.height, IsSigning: isAllowed,
@@ -157,7 +169,10 @@ func (v *Voter) UpdateSigning(view component.View) (changes []component.SigningC
 // RepeatVotes queues logged votes of the heights in flight to leave again.
 func (v *Voter) RepeatVotes(votes []chain.Vote) {
 	for _, vote := range votes {
-		v.unsent = append(v.unsent, queuedMessage{component.OwnMessage{Vote: vote}, v.findHeight(vote.Height), v.sync.Requested})
+		v.unsent = append(
+			v.unsent,
+			queuedMessage{component.OwnMessage{Vote: vote}, v.findHeight(vote.Height), v.sync.Requested},
+		)
 	}
 }
 
@@ -210,7 +225,11 @@ func (v *Voter) signMessage(message queuedMessage) {
 		v.signer.RecordLock(message.Lock)
 	}
 	var err error
-	if message.Vote, message.signingPosition, err = v.signer.Sign(message.state.key, message.state.self, ballot); err != nil {
+	if message.Vote, message.signingPosition, err = v.signer.Sign(
+		message.state.key,
+		message.state.self,
+		ballot,
+	); err != nil {
 		v.env.Emit(event.SignerRefused{Ballot: ballot, Err: err})
 		return
 	}
@@ -238,7 +257,8 @@ func (v *Voter) isDurable(view component.View, message queuedMessage) bool {
 // It charges sender, if there is one, for a forgery.
 func (v *Voter) CheckOwnSignature(now time.Duration, sender *peers.Source, group *chain.Certificate) {
 	state := v.findHeight(group.Height)
-	if state == nil || state.self == component.NoValidator || !group.Signers.Has(state.self) || v.signer.HasSigned(group.Ballot) {
+	if state == nil || state.self == component.NoValidator || !group.Signers.Has(state.self) ||
+		v.signer.HasSigned(group.Ballot) {
 		return
 	}
 	votes := group.ListVotes()
@@ -274,15 +294,26 @@ func (v *Voter) DescribeSigning(view component.View) string {
 		return fmt.Sprintf("the validator set names consensus key %s, which is not in the keys directory",
 			view.Epoch.Validators[view.Self].ConsensusKey)
 	case v.Rejoin.roundFenceHeight == view.Height+1 && v.signer.IsLost():
-		return fmt.Sprintf("the signing log is lost (%s): for a few blocks this validator votes only in rounds that it "+
-			"cannot have signed, which at height %d start with round %d", v.signer.GetLossReason(), view.Height+1, v.Rejoin.firstRound)
+		return fmt.Sprintf(
+			"the signing log is lost (%s): for a few blocks this validator votes only in rounds that it "+
+				"cannot have signed, which at height %d start with round %d",
+			v.signer.GetLossReason(),
+			view.Height+1,
+			v.Rejoin.firstRound,
+		)
 	case v.Rejoin.roundFenceHeight == view.Height+1:
-		return fmt.Sprintf("rejoining: for a few blocks this validator votes only in rounds that it cannot have signed, "+
-			"which at height %d start with round %d", view.Height+1, v.Rejoin.firstRound)
+		return fmt.Sprintf(
+			"rejoining: for a few blocks this validator votes only in rounds that it cannot have signed, "+
+				"which at height %d start with round %d",
+			view.Height+1,
+			v.Rejoin.firstRound,
+		)
 	case v.signer.IsLost():
-		return fmt.Sprintf("the signing log is lost (%s): this validator votes again once the others have committed a few "+
-			"further blocks without it; if they cannot, follow the runbook for lost signing logs",
-			v.signer.GetLossReason())
+		return fmt.Sprintf(
+			"the signing log is lost (%s): this validator votes again once the others have committed a few "+
+				"further blocks without it; if they cannot, follow the runbook for lost signing logs",
+			v.signer.GetLossReason(),
+		)
 	case v.Rejoin.fence == 0:
 		return "waiting for answers from more than two thirds of stake, and catching up to their height"
 	}
