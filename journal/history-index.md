@@ -59,3 +59,20 @@ Epoch changes are stored too. They give the currencies and the validator sets of
 `positions` visited every account: 15 s for an empty result with 2.9 million. Each block now stores its sums per firm,
 currency and direction, so the time follows the period's blocks.
 
+## Cost
+
+Under the [same conditions as the imports](payment-identity.md#cost), three alternating runs each; all entries are the
+firm's own.
+
+| | 0.1.0 | Now |
+|---|---|---|
+| Indexing 1 million transfers with memos | 7.2 to 8.3 s, 189 MB | 12.0 to 15.2 s, 503 MB |
+| Their CSV statement | 8.8 to 9.3 s in 220 MB | 8.3 to 9.5 s in 61 MB |
+| Their camt.053 | 6.8 to 7.7 s, 704 MB of XML | 9.6 to 12.4 s, 1,067 MB of XML |
+| Their positions | 1.1 to 1.7 s | 0.05 s |
+| Indexing 200,000 payments from a pacs.008 | 1.4 to 1.6 s, 32 MB | 7.3 to 8.5 s, 270 MB |
+| Their camt.053 | 1.2 to 1.3 s | 7.5 to 8.1 s |
+
+The growth is the proofs, the identifiers, and the details, which are stored both encrypted in the proof and decrypted.
+Half of a CSV statement's time was the pattern that finds text which a spreadsheet would change. Two cheap tests before it
+brought the million entries to 5.1 s (one run).

@@ -63,3 +63,19 @@ The state has no proof that a hold was not accepted, so a later import reads the
 The ID of an all-or-nothing group is a hash of its legs' IDs. A random one would let a file be retried after
 `insufficient_funds`, but then a reported `RJCT` could be followed by the settlement of a copy still in flight.
 
+## Cost
+
+Four validators and the command shared six cores of a 32-core machine whose load average was 90 to 185. Each run had a new
+devnet and wrote a results file. Three runs each, alternating except in the second row.
+
+| Import | 0.1.0 | Now |
+|---|---|---|
+| 1 million CSV rows with memos, under a quota of 8 MiB/s | 14.9 to 24.8 s | 50.2 to 52.0 s |
+| The same, after the default quota was doubled | | 28.6 to 30.6 s |
+| Its CPU time; its memory | 18 s; 140 MB | 29 to 37 s; 226 MB |
+| 200,000 pacs.008 transactions with both identifiers, parties and accounts | 10.5 to 11.6 s | 28.9 to 30.1 s |
+
+The quota alone takes 24 s of a million rows. The journal takes 113 MB for them. pacs.008 is bound by the command's CPU: it
+now builds, checks, hashes and encrypts a tree of about 30 elements where 0.1.0 kept a memo. Parsing on its own goroutine,
+with a map in place of a search for fields, raised validation from 16,700 to 22,400 transactions/s (one run each). The
+submission still decodes and encrypts on one goroutine, which is the next thing to change.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -16,10 +17,20 @@ const minAccountPageSize, maxAccountPageSize = 64, 1000
 // accountUse is an account together with a currency that a file expects it to have.
 type accountUse struct{ name, currency string }
 
-func (v *validator) recordAccountUse(line int, name, currency string) {
-	if _, isRecorded := v.accounts[accountUse{name, currency}]; !isRecorded {
-		v.accounts[accountUse{strings.Clone(name), currency}] = line // name shares memory with its whole row.
+// accountDemand is the line of an account's first use, and the sum of its debits up to math.MaxInt64.
+type accountDemand struct {
+	line     int
+	debitSum int64
+}
+
+func (v *validator) recordAccountUse(line int, name, currency string, debitAmount int64) {
+	use := accountUse{name, currency}
+	demand := v.accounts[use]
+	if demand == nil {
+		use.name, demand = strings.Clone(name), &accountDemand{line: line} // name shares memory with its whole row.
+		v.accounts[use] = demand
 	}
+	demand.debitSum += min(debitAmount, math.MaxInt64-demand.debitSum)
 }
 
 // checkAccounts reports the accounts for which the ledger would reject a payment, and so consume its
@@ -53,14 +64,18 @@ func (v *validator) checkAccounts() error {
 		index, exists := slices.BinarySearchFunc(page, use.name, func(account client.Account, name string) int {
 			return strings.Compare(account.Name, name)
 		})
+		line, debitSum := v.accounts[use].line, v.accounts[use].debitSum
+		if exists && debitSum > 0 && debitSum <= page[index].Balance-page[index].Held {
+			v.fundedAccounts[use.name] = true
+		}
 		if !exists {
-			v.reportProblem(v.accounts[use], "account %s does not exist (names are case-sensitive)", use.name)
+			v.reportProblem(line, "account %s does not exist (names are case-sensitive)", use.name)
 		} else if page[index].Currency != use.currency {
-			v.reportProblem(v.accounts[use], "account %s holds %s, and the payment is in %s", use.name,
+			v.reportProblem(line, "account %s holds %s, and the payment is in %s", use.name,
 				page[index].Currency, use.currency)
 		} else if page[index].RequiresHolds && chain.GetAccountFirm(use.name) != v.options.Signer {
 			if v.screenedAccounts[use.name] = true; v.options.IsAtomic {
-				v.reportProblem(v.accounts[use], "account %s requires holds, which an all-or-nothing file cannot have",
+				v.reportProblem(line, "account %s requires holds, which an all-or-nothing file cannot have",
 					use.name)
 			}
 		}

@@ -78,6 +78,8 @@ type File struct {
 	instructions, journalRecords *spool
 	// screenedAccounts holds the credit accounts of other firms that require holds.
 	screenedAccounts map[string]bool
+	// fundedAccounts holds the debit accounts whose available balance covers all their payments.
+	fundedAccounts map[string]bool
 }
 
 // Close removes the temporary files.
@@ -93,7 +95,7 @@ type validator struct {
 	retention                     time.Duration
 	// linesByID holds a 128-bit hash of each identifier, which takes half the memory of the text.
 	linesByID map[[16]byte]int32
-	accounts  map[accountUse]int // The line of the first use.
+	accounts  map[accountUse]*accountDemand
 	// lateCount counts the payments whose settlement date is over.
 	lateCount int
 	// firstPrivateLine is that of the first payment with a memo or details, or 0.
@@ -109,9 +111,12 @@ type validator struct {
 func Validate(ctx context.Context, input io.Reader, options Options) (*File, error) {
 	nowMs := time.Now().UnixMilli()
 	v := &validator{
-		File: &File{Totals: make(money.Totals), options: options, screenedAccounts: make(map[string]bool)},
-		ctx:  ctx, blockTimeMs: nowMs, nowMs: nowMs, linesByID: make(map[[16]byte]int32),
-		accounts: make(map[accountUse]int),
+		File: &File{
+			Totals: make(money.Totals), options: options,
+			screenedAccounts: make(map[string]bool), fundedAccounts: make(map[string]bool),
+		},
+		ctx: ctx, blockTimeMs: nowMs, nowMs: nowMs, linesByID: make(map[[16]byte]int32),
+		accounts: make(map[accountUse]*accountDemand),
 	}
 	if options.Client != nil {
 		latest, err := options.Client.GetCommit(ctx, 0)
@@ -193,8 +198,8 @@ func (v *validator) HandlePayment(payment *paymentfile.Payment) error {
 	}
 	v.checkDates(payment)
 	if v.options.Client != nil && !v.options.SkipsAccounts {
-		v.recordAccountUse(payment.Line, operation.Debit, operation.Currency)
-		v.recordAccountUse(payment.Line, operation.Credit, operation.Currency)
+		v.recordAccountUse(payment.Line, operation.Debit, operation.Currency, operation.Amount)
+		v.recordAccountUse(payment.Line, operation.Credit, operation.Currency, 0)
 	}
 	return cmp.Or(v.ctx.Err(), v.queueInstruction(&instruction{Payment: *payment}))
 }

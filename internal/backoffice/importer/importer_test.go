@@ -207,3 +207,16 @@ func TestTimeoutAndOutputErrorEndTheImport(t *testing.T) {
 	require.Equal(t, map[string]int{OutcomePending: 1}, summary.Outcomes)
 	require.ErrorAs(t, summary.StopCause, new(*client.PendingError))
 }
+
+func TestPaymentWaitsForTheEarlierRowThatFundsIt(t *testing.T) {
+	const emptyAccount = "firm-000/empty"
+	f, now, opening := startFixture(t), time.Now(), client.NewOperation(client.KindOpenAccount)
+	opening.Credit, opening.Currency = emptyAccount, "EUR"
+	f.CommitBlock(f.SignBatch(0, opening))
+	f.CommitContinuously(100 * time.Millisecond)
+	_, results := f.submit(t.Context(), f.validate(csvHeader+
+		buildRow("funding", now, debitAccount, emptyAccount, "5,EUR")+
+		buildRow("funded", now, emptyAccount, creditAccount, "5,EUR")))
+	require.Less(t, results[0].Position.Height, results[1].Position.Height)
+	f.requireCredited(500)
+}

@@ -117,10 +117,22 @@ func (r *run) submitEach(ctx context.Context, handleResult func(*Result)) (readE
 	window, freeBytes := make(chan *submission, windowSize), semaphore.NewWeighted(windowBytes)
 	go func() {
 		defer close(window)
+		// creditedAccounts holds the firm's own accounts that payments in the window may credit.
+		creditedAccounts := make(map[string]bool)
 		readErr = r.file.instructions.readRecords(func(record []byte) error {
 			i, err := decodeInstruction(record)
 			if err != nil {
 				return err
+			}
+			// Batches may execute in any order, so a payment that may need an earlier one's funds waits for an empty
+			// window.
+			if debit := i.Operation.Debit; creditedAccounts[debit] && !r.file.fundedAccounts[debit] {
+				_ = freeBytes.Acquire(context.Background(), windowBytes) // That context never ends.
+				freeBytes.Release(windowBytes)
+				clear(creditedAccounts)
+			}
+			if chain.GetAccountFirm(i.Operation.Credit) == r.file.options.Signer {
+				creditedAccounts[i.Operation.Credit] = true
 			}
 			s := &submission{instruction: i, byteCount: int64(len(record)), done: make(chan struct{})}
 			_ = freeBytes.Acquire(context.Background(), s.byteCount) // That context never ends.
