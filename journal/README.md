@@ -18,6 +18,8 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [separate-machines](separate-machines.md) | Where does the time go with one validator per machine? |
 | [scale](scale.md) | How do larger networks and unequal sites and stakes behave? |
 | [peer-transport](peer-transport.md) | Which connections and TCP settings suit long links? |
+| [silent-links](silent-links.md) | How soon does traffic flow after a link heals, and what does a process without root get? |
+| [inbound-limits](inbound-limits.md) | How are the consensus thread and the descriptors shared among callers? |
 | [peer-budgets](peer-budgets.md) | How much work may one faulty member cause? |
 | **Storage and ledger** | |
 | [log-format](log-format.md) | How does recovery tell a torn tail from damage? |
@@ -27,9 +29,11 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [restored-signing-log](restored-signing-log.md) | How is a signing log from a backup recognized? |
 | [ledger-state](ledger-state.md) | How are millions of accounts hashed and executed speculatively? |
 | [id-index](id-index.md) | How are billions of IDs remembered? |
+| [self-repair](self-repair.md) | Where do blocks go that replace damaged ones, and how are they verified? |
 | [snapshots](snapshots.md) | How does a validator get the state from untrusted peers? |
 | **Clients and operations** | |
 | [api-access](api-access.md) | How are members authenticated without an authority? |
+| [stock-tls](stock-tls.md) | How do TLS libraries without Ed25519 authenticate a validator, and themselves? |
 | [api-cost](api-cost.md) | What do the API and the SDK cost per transfer? |
 | [client-failover](client-failover.md) | When does a client try another validator? |
 | [silent-endpoints](silent-endpoints.md) | How does a client leave a frozen validator in 150 ms, and find others? |

@@ -22,6 +22,8 @@ A 150-byte round trip on loopback takes 39 µs and 8 allocations (`BenchmarkRoun
 
 ## Congestion control on the consensus lane
 
+Later changes to the algorithms and to recovery are in [silent-links](silent-links.md).
+
 The guess was that BBR's pacing would hurt and cubic would win. That holds only for the median without loss.
 
 Raw TCP at a 200 ms round trip, 150 connections per row for 60 s, mixed sizes with a mean gap of 200 ms. Cells are one-way

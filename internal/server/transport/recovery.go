@@ -33,8 +33,8 @@ type deliveryState struct {
 	// isWaitingForLink means that data is outstanding, and not because the receiver has stopped reading.
 	isWaitingForLink bool
 	// isBackedOff means that a retransmission timer has expired since the last acknowledgement.
-	isBackedOff               bool
-	minRoundTrip, receiveIdle time.Duration
+	isBackedOff                                  bool
+	minRoundTrip, smoothedRoundTrip, receiveIdle time.Duration
 }
 
 // deliveryHealth is ordered from best to worst.
@@ -42,7 +42,8 @@ type deliveryHealth uint8
 
 const (
 	deliveryHealthy deliveryHealth = iota
-	// deliveryLagging means that data is acknowledged, but long after it was written.
+	// deliveryLagging means that data is acknowledged, but long after it was written. The kernel then
+	// has timers and a pacing rate that outlast the fault.
 	deliveryLagging
 	// deliveryStalled means that no data is acknowledged.
 	deliveryStalled
@@ -71,7 +72,7 @@ func (t *deliveryTracker) updateHealth(state deliveryState, now time.Time) deliv
 	switch limit := minStallTime + 2*state.minRoundTrip; {
 	case state.isBackedOff && now.Sub(t.acknowledgedAt) >= limit:
 		return deliveryStalled
-	case now.Sub(t.markedAt) >= limit:
+	case now.Sub(t.markedAt) >= limit || state.smoothedRoundTrip > congestedRoundTrip:
 		return deliveryLagging
 	}
 	return deliveryHealthy

@@ -98,6 +98,7 @@ func readDeliveryState(tcp *net.TCPConn) deliveryState {
 		isWaitingForLink:  info.Unacked > 0 || info.Notsent_bytes > 0 && isWindowOpen,
 		isBackedOff:       info.Retransmits > 0,
 		minRoundTrip:      min(time.Duration(info.Min_rtt)*time.Microsecond, congestedRoundTrip),
+		smoothedRoundTrip: time.Duration(info.Rtt) * time.Microsecond,
 		receiveIdle:       time.Duration(info.Last_data_recv) * time.Millisecond,
 	}
 }
