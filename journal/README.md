@@ -27,6 +27,10 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [forks](forks.md) | What should a validator do beyond the fault limit? |
 | [chained-precommits](chained-precommits.md) | May a height precommit before its parent is decided, and how fast should blocks follow? |
 | [restored-signing-log](restored-signing-log.md) | How is a signing log from a backup recognized? |
+| [state-proofs](state-proofs.md) | How is a balance proven without slowing execution? |
+| [quotas](quotas.md) | How is a flood bounded when it looks like a payroll? |
+| [permanent-cancels](permanent-cancels.md) | How does an ID keep one outcome although IDs are forgotten? |
+| [protocol-activation](protocol-activation.md) | How does a chain know that enough stake runs a new version? |
 | [ledger-state](ledger-state.md) | How are millions of accounts hashed and executed speculatively? |
 | [id-index](id-index.md) | How are billions of IDs remembered? |
 | [self-repair](self-repair.md) | Where do blocks go that replace damaged ones, and how are they verified? |

@@ -57,7 +57,7 @@ var definitions = [LimitCount]struct {
 	name                   string
 	defaultValue, minValue int64
 }{
-	{"load_per_second", 16 << 20, 1 << 10}, {"load_burst", 16 << 20, 1 << 10},
+	{"load_per_second", 12 << 20, 1 << 10}, {"load_burst", 16 << 20, 1 << 10},
 	{"volume_per_second", 1 << 20, 1 << 10}, {"volume_burst", 8 << 30, 1 << 10},
 	{"cancels_per_second", 2, 1}, {"cancels_burst", 1_000_000, 1},
 	{"governance_per_second", 2 << 10, 1 << 10}, {"governance_burst", 4 << 20, 1 << 10},

@@ -75,10 +75,10 @@ func TestDefaultsDoNotDelayHonestTraffic(t *testing.T) {
 	runBlocks(2, backlog, &stream{backlog: 120 * 1600}, &stream{backlog: 120 * 1600})
 	require.Zero(t, backlog.backlog, "the backlog of a partition")
 	payroll := &stream{backlog: 1_000_000}
-	runBlocks(25, payroll)
+	runBlocks(33, payroll)
 	require.Zero(t, payroll.backlog)
 	repeatedPayroll := &stream{backlog: 1_000_000, wastedPercent: 100}
-	runBlocks(60, repeatedPayroll)
+	runBlocks(80, repeatedPayroll)
 	require.Zero(t, repeatedPayroll.backlog)
 }
 
@@ -86,7 +86,7 @@ func TestDefaultsLimitOneFirmInAQuietNetwork(t *testing.T) {
 	const offeredCount = 100_000_000
 	flood := &stream{backlog: offeredCount}
 	runBlocks(60, flood, &stream{perSecond: 4000})
-	require.Less(t, offeredCount-flood.backlog, 60*46_000)
+	require.Less(t, offeredCount-flood.backlog, 60*35_000)
 
 	flood = &stream{backlog: offeredCount, wastedPercent: 100}
 	runBlocks(600, flood)

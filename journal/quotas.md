@@ -1,0 +1,72 @@
+# Quotas: bounding a flood that looks like a payroll
+
+## Problem
+
+In release 0.1.0 one firm without funds grew every disk by 26 to 35 MiB/s. One block could cause 288,000 reads or 1,352
+signature checks, and one firm could take all shared accounts. But a flood of useless transfers that settle cannot be told
+from the benchmark's busiest firm (40,000 a second) or from a payroll of a million rows, and those must pass.
+
+## Design
+
+**Two buckets, not one.** A single rate is either too low for the benchmark or no bound on the disk: 15 MB/s is 9 TB a
+week. So `volume` has a deep burst and a slow refill and bounds the disk, while `load` has a shallow burst and a fast
+refill and bounds the harm to latency. The volume refill is above what the busiest firm needs at the design load, private
+details included; the burst covers over seven minutes of 40,000 a second.
+
+**Load follows the network.** The busiest firm needs more than is harmless in a quiet network, so each signer gains half
+of the others' load. With a factor of one, two flooders would lift each other without bound; with a half, to twice the rate.
+The same credit on `volume` was rejected, since three colluding firms would have no bound on the disk.
+
+**Waste counts 16 times, but only in `volume`.** In `load` it would slow the repeat of a payroll after a crash to ten
+minutes. Results are known only after execution, so the penalty is charged after the block and a proposer selects by a
+static cost. Unbounded, one block's penalty would have shut a firm out for 50 s; its debt is capped at one second.
+
+**Overdraft by one batch** replaces minimum values: no setting can exclude a batch for good.
+
+**Replays.** A proposer must not be able to spend a firm's quota with that firm's old batches, so the ledger remembers
+charged batches. The options were a record in the ID log for every batch (a third more ID memory for a week), charging
+all-repeat batches to the proposer (it cannot know before executing), and forbidding a second copy (clients may resend
+the same bytes). A third log with 20 minutes of retention was chosen; only batches with far deadlines use the ID log.
+
+It costs about 2 µs per batch, against some 20 µs for its signature. `BenchmarkTransfers` has one batch per transfer, the
+worst case, and went from 3.9 to 4.4 µs before to 5.9 to 6.2 µs, with the payment rules added too. Looking the batches up
+together and prefetching gained nothing that the noise let through.
+
+**`Submit` lets a trickle of hopeless batches pass.** Refusing all would take away the `created_too_long_ago` receipt, which
+clients of 0.1.0 are told to rely on, and which is the only proof that an operation will never execute.
+
+**Mempools** hold half a second of a signer's quota. The threshold at which all batches are deferred now leaves out the
+busiest signer, or one flood would have cost every firm a round trip.
+
+## The load rate, and the start of a flood
+
+The machine ran other work at two to four times its cores throughout, so the tuning was done in the simulator's latency
+mode: 12 validators on the reference links, 2,000 transfers a second from the others, and one firm that submits batches of
+1,000 whenever its validator takes them. Each figure is one seed, and the p99 of the others in ms.
+
+| `load_per_second` | Flood, operations/s | Whole run of 11 s | Worst second | Last five seconds |
+|---|---|---|---|---|
+| No flood | | 492 | 532 | 488 to 494 |
+| 12 MiB | 37,000 | 573 | 676 | 515 to 541 |
+| 12 MiB, another seed (481 without the flood) | 36,000 | 779 | 884 | 499 to 539 |
+| 16 MiB | 47,000 | 618 | 676 | 562 to 633 |
+| 32 MiB | 60,000 | 901 | 1,025 | 732 to 1,025 |
+
+The first default, 8 MiB, made the import of a million rows take 52 s instead of 13. It was raised to 16 MiB on a comparison
+with an outdated healthy figure of 544 ms; against the right one that is at the limit of 1.3 times. 12 MiB leaves a margin.
+
+The steady flood was never the problem; its first seconds were, at any rate. A proposer named the flood's batches one round
+trip after it got them, while TCP slow start needed several to deliver them elsewhere. On a 14 s run at 8 MiB (healthy: 544):
+
+| Change | Batches of 1,000 | Batches of 40 |
+|---|---|---|
+| None | 1,214 | |
+| Defer a signer's bulk batches by a model of slow start | 1,349 | 4,118 |
+| Cap the pacer's first step at 72 KiB; it was 700 KB among 12 | 1,014 (second seed 879) | |
+| Both, as built | 652 (second seed 823) | 3,487 |
+| Both, and a pacer that doubles once per 1.5 round trips | 619 | 1,058 |
+
+The slower pacer was not taken, since it would delay every honest burst and backlog. Small batches travel on the
+connections that carry votes, so neither change reaches them. With the later relay code their onset costs three seconds of
+0.9 to 1.5 s. A member that pulses its flood can repeat that. The remedy belongs in the relay: move a paced signer's bundles
+to the bulk lane, and propose only what is known to have arrived. The slow-start model can then go.
