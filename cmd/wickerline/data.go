@@ -15,8 +15,11 @@ func init() { commandConstructors = append(commandConstructors, newDataCommand) 
 
 func newDataCommand() *cobra.Command {
 	verify := &cobra.Command{
-		Use: "verify", Short: "Check every block and ledger file of a stopped validator or a backup", Args: cobra.NoArgs,
-		Long: `Check every block, certificate and ledger file of a stopped validator, or of a backup. It changes no data.
+		Use:   "verify",
+		Short: "Check every block and ledger file of a stopped validator or a backup",
+		Args:  cobra.NoArgs,
+		Long: `Check every block, certificate and ledger file of a stopped validator, or of a backup.
+It changes no data.
 
 Exit status: 0 intact; 2 damaged; 1 the check could not run.`,
 		Example: "  wickerline data verify --home /var/lib/wickerline --data /backup/data",
@@ -45,7 +48,10 @@ Exit status: 0 intact; 2 damaged; 1 the check could not run.`,
 			writeDataReport(command.OutOrStdout(), report)
 		}
 		if err == nil && report.ProblemCount > 0 {
-			return exitCodeError{errors.New("the data directory is damaged; see the runbook for damaged data"), exitNegativeAnswer}
+			return exitCodeError{
+				errors.New("the data directory is damaged; see the runbook for damaged data"),
+				exitNegativeAnswer,
+			}
 		}
 		return err
 	}

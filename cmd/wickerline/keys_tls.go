@@ -57,7 +57,10 @@ Run it again before the certificate expires, and after a change of the payment k
 			return err
 		}
 		if options.isJSON {
-			return writeJSON(command.OutOrStdout(), map[string]any{"directory": arguments[0], "expires_at": expiry.UTC()})
+			return writeJSON(
+				command.OutOrStdout(),
+				map[string]any{"directory": arguments[0], "expires_at": expiry.UTC()},
+			)
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "Wrote ca.pem, client.pem and client.key in %s, valid until %s.\n",
 			arguments[0], expiry.UTC().Format(time.RFC3339))
@@ -94,7 +97,12 @@ func writeTLSFiles(directory string, session *clientSession, authorities [][]byt
 		return err
 	}
 	encodedKey, keyErr := x509.MarshalPKCS8PrivateKey(key)
-	certificates, err := credential.IssueDelegation(session.profile.Signer, credential.ConvertKey(session.key), key.Public(), expiry)
+	certificates, err := credential.IssueDelegation(
+		session.profile.Signer,
+		credential.ConvertKey(session.key),
+		key.Public(),
+		expiry,
+	)
 	if err = errors.Join(keyErr, err, os.MkdirAll(directory, 0o700)); err != nil {
 		return err
 	}
@@ -104,7 +112,11 @@ func writeTLSFiles(directory string, session *clientSession, authorities [][]byt
 	}
 	return errors.Join(
 		disk.ReplaceSystemFile(keyPath, encodePEM("PRIVATE KEY", encodedKey), 0o600),
-		disk.ReplaceSystemFile(filepath.Join(directory, "client.pem"), encodePEM("CERTIFICATE", certificates...), 0o644),
+		disk.ReplaceSystemFile(
+			filepath.Join(directory, "client.pem"),
+			encodePEM("CERTIFICATE", certificates...),
+			0o644,
+		),
 		disk.ReplaceSystemFile(filepath.Join(directory, "ca.pem"), encodePEM("CERTIFICATE", authorities...), 0o644),
 	)
 }

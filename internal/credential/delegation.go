@@ -22,7 +22,12 @@ import (
 const delegationBackdating = time.Hour
 
 // IssueDelegation returns the certificate chain, in DER, by which tlsKey connects as signer until expiry.
-func IssueDelegation(signer string, paymentKey crypto.Signer, tlsKey crypto.PublicKey, expiry time.Time) ([][]byte, error) {
+func IssueDelegation(
+	signer string,
+	paymentKey crypto.Signer,
+	tlsKey crypto.PublicKey,
+	expiry time.Time,
+) ([][]byte, error) {
 	issuerTemplate := &x509.Certificate{
 		Subject:   pkix.Name{CommonName: signer, OrganizationalUnit: []string{"payment key"}},
 		NotBefore: validFrom, NotAfter: validUntil,
@@ -32,7 +37,13 @@ func IssueDelegation(signer string, paymentKey crypto.Signer, tlsKey crypto.Publ
 		Subject: pkix.Name{CommonName: signer}, NotBefore: time.Now().Add(-delegationBackdating), NotAfter: expiry,
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
-	issuer, issuerErr := x509.CreateCertificate(rand.Reader, issuerTemplate, issuerTemplate, paymentKey.Public(), paymentKey)
+	issuer, issuerErr := x509.CreateCertificate(
+		rand.Reader,
+		issuerTemplate,
+		issuerTemplate,
+		paymentKey.Public(),
+		paymentKey,
+	)
 	leaf, leafErr := x509.CreateCertificate(rand.Reader, template, issuerTemplate, tlsKey, paymentKey)
 	return [][]byte{leaf, issuer}, errors.Join(issuerErr, leafErr)
 }
@@ -55,7 +66,10 @@ func ReadClient(state tls.ConnectionState) (signer string, key chain.PublicKey, 
 	leaf, issuer := getLeafAndIssuer(state)
 	paymentKey, isEd25519 := issuer.PublicKey.(ed25519.PublicKey)
 	if !isEd25519 {
-		return "", key, fmt.Errorf("last certificate has a %s key; expected an Ed25519 payment key", issuer.PublicKeyAlgorithm)
+		return "", key, fmt.Errorf(
+			"last certificate has a %s key; expected an Ed25519 payment key",
+			issuer.PublicKeyAlgorithm,
+		)
 	}
 	if now := time.Now(); now.Before(leaf.NotBefore) || now.After(leaf.NotAfter) {
 		return "", key, fmt.Errorf("client certificate is valid only from %s to %s",

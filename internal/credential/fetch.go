@@ -10,7 +10,11 @@ import (
 
 // FetchAuthority returns the CA certificate, in DER, and the consensus key of the validator whose API is at
 // address. The handshake proves that the holder of that key sent the certificate; the caller must check the key.
-func FetchAuthority(ctx context.Context, address string, own tls.Certificate) (authority []byte, key chain.PublicKey, err error) {
+func FetchAuthority(
+	ctx context.Context,
+	address string,
+	own tls.Certificate,
+) (authority []byte, key chain.PublicKey, err error) {
 	dialer := tls.Dialer{Config: &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{own}, InsecureSkipVerify: true,
 	}}

@@ -50,7 +50,11 @@ type dataVerifier struct {
 // VerifyData checks the data directory of a stopped validator, or a copy of one, and changes none of its data.
 // It verifies each block's batches, results, certificate and link to its child, the ledger's files, and the
 // checksums of the signing log. onProgress is called with the heights in increasing order.
-func VerifyData(ctx context.Context, validatorHome *home.Home, onProgress func(height, lastHeight uint64)) (DataReport, error) {
+func VerifyData(
+	ctx context.Context,
+	validatorHome *home.Home,
+	onProgress func(height, lastHeight uint64),
+) (DataReport, error) {
 	directory, err := disk.OpenDirectoryReadOnly(validatorHome.DataDirectory)
 	if errors.Is(err, disk.ErrLocked) {
 		err = fmt.Errorf("stop the validator, or verify a snapshot of its file system; "+
@@ -123,7 +127,11 @@ func (v *dataVerifier) verifyLedger() (*chain.Header, error) {
 	return last, errors.Join(state.VerifyFiles(), state.Close())
 }
 
-func (v *dataVerifier) verifyBlockLog(ctx context.Context, checkpoint *chain.Header, onProgress func(uint64, uint64)) error {
+func (v *dataVerifier) verifyBlockLog(
+	ctx context.Context,
+	checkpoint *chain.Header,
+	onProgress func(uint64, uint64),
+) error {
 	blocks, err := store.Open(v.fs, v.home.ChainID, store.Options{Logger: slog.New(v)})
 	if err != nil {
 		return err
@@ -132,7 +140,14 @@ func (v *dataVerifier) verifyBlockLog(ctx context.Context, checkpoint *chain.Hea
 	base, last := blocks.GetRange()
 	v.report.FirstHeight, v.report.LastHeight = base, last
 	if height := v.report.CheckpointHeight; height > last || height+1 < base {
-		v.addProblems(fmt.Errorf("the ledger is at height %d, which the stored blocks %d to %d do not continue", height, base, last))
+		v.addProblems(
+			fmt.Errorf(
+				"the ledger is at height %d, which the stored blocks %d to %d do not continue",
+				height,
+				base,
+				last,
+			),
+		)
 	} else if checkpoint != nil {
 		if stored, err := blocks.ReadHeader(height); err == nil && stored.ComputeHash() != checkpoint.ComputeHash() {
 			v.addProblems(fmt.Errorf("the ledger and the block log hold different blocks at height %d", height))

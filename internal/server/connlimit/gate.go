@@ -116,7 +116,9 @@ func (g *Gate) Serve(listener net.Listener, log *slog.Logger, authenticate func(
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err != nil {
-			logSampler.Do(func() { log.Error("cannot accept a connection", "address", listener.Addr().String(), "error", err) })
+			logSampler.Do(
+				func() { log.Error("cannot accept a connection", "address", listener.Addr().String(), "error", err) },
+			)
 			time.Sleep(acceptRetryDelay)
 			continue
 		}

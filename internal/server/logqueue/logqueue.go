@@ -35,7 +35,8 @@ func NewWriter(output io.Writer) *Writer {
 	go func() {
 		for queued := range w.entries {
 			if count := w.droppedCount.Swap(0); count > 0 {
-				slog.New(slog.NewJSONHandler(output, nil)).Warn("log lines were dropped because their reader is slow", "count", count)
+				slog.New(slog.NewJSONHandler(output, nil)).
+					Warn("log lines were dropped because their reader is slow", "count", count)
 			}
 			if queued.flushed != nil {
 				close(queued.flushed)

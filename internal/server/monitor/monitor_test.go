@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -235,28 +236,56 @@ func TestPromtoolAcceptsMetricsAndRules(t *testing.T) {
 }
 
 func TestStatusPageRendersInABrowser(t *testing.T) {
-	browser := findProgram(t, "chromium", "chromium-browser", "google-chrome")
 	f := newFixture(t)
 	f.disconnect(4)
 	f.status.Signing, f.status.SigningDetail = false, "<b>markup</b>"
 	f.status.SiteRoundTrips[0][1] = 1234 * time.Millisecond
 	f.commitBlock(99, 0)
 	f.commitBlock(100, 1)
-	server := httptest.NewServer(f)
-	defer server.Close()
+	output := renderPage(t, f)
+	for _, expected := range []string{
+		"<title>firm-0 · Wickerline</title>", ">7 of 9<", `title="firm-4: disconnected`, `<td class="slow">1,234</td>`,
+		`<rect class="later-round"`, "does not vote: &lt;b&gt;markup&lt;/b&gt;",
+	} {
+		require.Contains(t, output, expected)
+	}
+}
 
+func TestStatusPageShowsNoOldRateInAStallAndTheAgeOfStaleFigures(t *testing.T) {
+	f := newFixture(t)
+	f.commitBlock(99, 0)
+	f.commitBlock(100, 0)
+	f.disconnect(1, 2, 3)
+	f.stall()
+	output := renderPage(t, f)
+	require.Contains(t, output, `class="critical"><strong>The chain is stalled`)
+	require.Contains(t, output, `Operations per second</dt><dd class="value">0<`)
+
+	var reportCount atomic.Int64
+	output = renderPage(t, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if request.URL.Path != reportPath || reportCount.Add(1) == 1 {
+			f.ServeHTTP(w, request)
+		}
+	}))
+	require.Contains(t, output, "the state of the chain is unknown")
+	require.Regexp(t, `The figures below are [\d.]+ s old`, output)
+}
+
+// renderPage returns the document that a browser shows after a few polls of handler.
+func renderPage(t *testing.T, handler http.Handler) string {
+	browser := findProgram(t, "chromium", "chromium-browser", "google-chrome")
+	if testing.Short() {
+		t.Skip("the test runs a browser")
+	}
+	server := httptest.NewServer(handler)
+	defer server.Close()
 	arguments := strings.Fields("--headless --disable-gpu --no-first-run --disable-background-networking --disable-component-update --disable-sync --virtual-time-budget=2500 --dump-dom")
 	if os.Geteuid() == 0 {
 		arguments = append(arguments, "--no-sandbox")
 	}
 	output, err := exec.CommandContext(t.Context(), browser, slices.Concat(arguments, []string{"--user-data-dir=" + t.TempDir(), server.URL})...).Output()
 	require.NoError(t, err)
-	for _, expected := range []string{
-		"<title>firm-0 · Wickerline</title>", ">7 of 9<", `title="firm-4: disconnected`, `<td class="slow">1,234</td>`,
-		`<rect class="later-round"`, "does not vote: &lt;b&gt;markup&lt;/b&gt;",
-	} {
-		require.Contains(t, string(output), expected)
-	}
+	return string(output)
 }
 
 func BenchmarkRequest(b *testing.B) {

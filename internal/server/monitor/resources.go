@@ -72,12 +72,17 @@ func (r *Report) checkResources(findings *findingList) {
 	if r.DiskTotalBytes > 0 && freeBytes < growth*minTimeToFullDisk.Seconds() {
 		timeToFull := time.Duration(freeBytes/growth) * time.Second
 		findings.add(SeverityWarning, "disk_filling",
-			"The block log grows by %.0f KiB/s, which fills the disk's %d MiB in about %s. The validator exits when it is full.",
+			"The block log grows by %.0f KiB/s, which fills the disk's %d MiB in about %s. "+
+				"The validator exits when it is full.",
 			growth/(1<<10), r.DiskFreeBytes>>20, timeToFull)
 	}
 	if freeBytes < minDiskFreeShare*float64(r.DiskTotalBytes) {
-		findings.add(SeverityWarning, "disk_low",
-			"The data directory's file system has %d MiB free. The validator exits when it is full.", r.DiskFreeBytes>>20)
+		findings.add(
+			SeverityWarning,
+			"disk_low",
+			"The data directory's file system has %d MiB free. The validator exits when it is full.",
+			r.DiskFreeBytes>>20,
+		)
 	}
 	switch log := r.Repair; {
 	case log.DamagedBlocks > 0:
@@ -85,8 +90,12 @@ func (r *Report) checkResources(findings *findingList) {
 			"Stored blocks are unreadable: %d, the first at height %d. The validator is asking its peers for them.",
 			log.DamagedBlocks, log.FirstDamagedHeight)
 	case log.RepairedBlocks > 0:
-		findings.add(SeverityWarning, "blocks_repaired",
-			"Damaged blocks were repaired from peers since this validator started: %d. Check the disk.", log.RepairedBlocks)
+		findings.add(
+			SeverityWarning,
+			"blocks_repaired",
+			"Damaged blocks were repaired from peers since this validator started: %d. Check the disk.",
+			log.RepairedBlocks,
+		)
 	}
 	if height := r.Repair.BackfillBelow; height > 0 {
 		findings.add(SeverityWarning, "backfilling",
@@ -99,13 +108,19 @@ func (r *Report) checkResources(findings *findingList) {
 	}
 	if r.CongestionControl.IsDegraded() && len(r.Sites) > 1 {
 		findings.add(SeverityWarning, "bbr_unavailable",
-			"Bulk data uses %s, which is slow between sites under packet loss. Run modprobe tcp_bbr as root, and restart the validator.",
+			"Bulk data uses %s, which is slow between sites under packet loss. "+
+				"Run modprobe tcp_bbr as root, and restart the validator.",
 			r.CongestionControl.Bulk)
 	}
 }
 
 var (
-	congestionMetric  = describeMetric("congestion_control", "1 for the TCP algorithm of new connections.", "lane", "algorithm")
+	congestionMetric = describeMetric(
+		"congestion_control",
+		"1 for the TCP algorithm of new connections.",
+		"lane",
+		"algorithm",
+	)
 	rateLimitedMetric = describeMetric("peer_rate_limited",
 		"1 if the peer has exceeded its share of the consensus thread within a minute.", "firm")
 )
@@ -113,13 +128,30 @@ var (
 func (s metricSink) addResources(r *Report) {
 	s.addGauge("disk_free_bytes", float64(r.DiskFreeBytes), "Free space of the data directory's file system.")
 	s.addGauge("disk_size_bytes", float64(r.DiskTotalBytes), "Size of the data directory's file system.")
-	s.addGauge("block_log_growth_bytes_per_second", r.DiskGrowthBytesPerSecond, "Net growth of the block log over ten minutes.")
-	s.addGauge("damaged_blocks", float64(r.Repair.DamagedBlocks), "Stored blocks that are unreadable and not repaired yet.")
-	s.addGauge("backfilling", convertBool(r.Repair.BackfillBelow > 0), "1 while blocks of the retention period are missing.")
+	s.addGauge(
+		"block_log_growth_bytes_per_second",
+		r.DiskGrowthBytesPerSecond,
+		"Net growth of the block log over ten minutes.",
+	)
+	s.addGauge(
+		"damaged_blocks",
+		float64(r.Repair.DamagedBlocks),
+		"Stored blocks that are unreadable and not repaired yet.",
+	)
+	s.addGauge(
+		"backfilling",
+		convertBool(r.Repair.BackfillBelow > 0),
+		"1 while blocks of the retention period are missing.",
+	)
 	s.addCounter("scanned_blocks", r.Repair.ScannedBlocks, "Blocks that the background scan has read.")
 	s.addCounter("repaired_blocks", r.Repair.RepairedBlocks, "Damaged blocks that were fetched again from peers.")
-	s.addCounter("backfilled_blocks", r.Repair.BackfilledBlocks, "Blocks below the first stored one that were fetched from peers.")
-	s <- prometheus.MustNewConstMetric(congestionMetric, prometheus.GaugeValue, 1, "consensus", r.CongestionControl.Consensus)
+	s.addCounter(
+		"backfilled_blocks",
+		r.Repair.BackfilledBlocks,
+		"Blocks below the first stored one that were fetched from peers.",
+	)
+	s <- prometheus.MustNewConstMetric(congestionMetric, prometheus.GaugeValue, 1,
+		"consensus", r.CongestionControl.Consensus)
 	s <- prometheus.MustNewConstMetric(congestionMetric, prometheus.GaugeValue, 1, "bulk", r.CongestionControl.Bulk)
 	for _, peer := range r.RateLimitedPeers {
 		s <- prometheus.MustNewConstMetric(rateLimitedMetric, prometheus.GaugeValue, 1, peer)

@@ -50,10 +50,14 @@ func (r *Report) buildVerdict() Verdict {
 		return Verdict{State: StateCatchingUp, Text: fmt.Sprintf(
 			"This validator is catching up: it is at height %d and the network is at %d.", r.Height, r.NetworkHeight)}
 	case len(r.Validators) > 0 && r.FindValidator(r.Name) == nil && r.IsCutOff:
-		return Verdict{State: StateIsolated, Text: "This validator is not in the validator set, so its view may be outdated."}
+		return Verdict{
+			State: StateIsolated,
+			Text:  "This validator is not in the validator set, so its view may be outdated.",
+		}
 	case (r.isStalled() || r.IsCutOff) && q.TotalStake-reachableStake >= q.RequiredStake:
 		return Verdict{State: StateIsolated, Text: fmt.Sprintf(
-			"This validator reaches %d of its %d peers and has seen no block for %s. The chain may be running without it.",
+			"This validator reaches %d of its %d peers and has seen no block for %s. "+
+				"The chain may be running without it.",
 			max(reachableCount-1, 0), len(r.Validators)-1, formatMs(r.CommitAgeMs))}
 	case r.isStalled() && reachableStake < q.RequiredStake:
 		return Verdict{State: StateStalled, Text: fmt.Sprintf(
@@ -64,11 +68,18 @@ func (r *Report) buildVerdict() Verdict {
 			"The chain is stalled: no block for %s. Only %s, and a quorum needs stake %d more.",
 			formatMs(r.CommitAgeMs), voting, -q.SpareStake)}
 	case r.isStalled():
-		return Verdict{State: StateStalled, Text: fmt.Sprintf("The chain is stalled: no block for %s.", formatMs(r.CommitAgeMs))}
+		return Verdict{
+			State: StateStalled,
+			Text:  fmt.Sprintf("The chain is stalled: no block for %s.", formatMs(r.CommitAgeMs)),
+		}
 	case q.SpareStake < 0:
 		return Verdict{State: StateDegraded, Text: fmt.Sprintf("The chain is losing its quorum: only %s.", voting)}
 	case len(r.Findings) > 0 || votingCount < len(r.Validators):
-		return Verdict{StateDegraded, fmt.Sprintf("The chain is committing, with problems: %s.", voting), r.describeMargin()}
+		return Verdict{
+			StateDegraded,
+			fmt.Sprintf("The chain is committing, with problems: %s.", voting),
+			r.describeMargin(),
+		}
 	}
 	return Verdict{StateHealthy, fmt.Sprintf("The chain is healthy: %s.", voting), r.describeMargin()}
 }

@@ -22,8 +22,10 @@ func TestTheVerdictStatesTheChainAndItsMargin(t *testing.T) {
 		expectedState, expectedText string
 	}{
 		"healthy": {func(*fixture) {}, StateHealthy,
-			"9 of 9 validators vote. Any 2 of them may stop without halting it. The loss of one of these sites would halt it: east, west, south."},
-		"no margin": {func(f *fixture) { f.disconnect(1, 2) }, StateDegraded, "7 of 9 validators vote. No further validator may stop."},
+			"9 of 9 validators vote. Any 2 of them may stop without halting it. " +
+				"The loss of one of these sites would halt it: east, west, south."},
+		"no margin": {func(f *fixture) { f.disconnect(1, 2) }, StateDegraded,
+			"7 of 9 validators vote. No further validator may stop."},
 		"one large stake": {func(f *fixture) { f.status.Epoch = buildEpochWithStake(t, f, 4, 6) }, StateHealthy,
 			"These must not stop: firm-4 in west. Any other one may."},
 		"killed": {func(f *fixture) {
@@ -76,7 +78,10 @@ func TestASiteWithoutValidatorsHasNoRoundTrips(t *testing.T) {
 func TestAFillingDiskIsReportedLongBeforeItIsLow(t *testing.T) {
 	var meter growthMeter
 	for start, second := time.Now(), int64(0); second <= 3600; second++ {
-		meter.addSample(start.Add(time.Duration(second)*time.Second), func() int64 { return max(second-1800, 0) * (30 << 20) })
+		meter.addSample(
+			start.Add(time.Duration(second)*time.Second),
+			func() int64 { return max(second-1800, 0) * (30 << 20) },
+		)
 	}
 	report, findings := &Report{DiskFreeBytes: 900 << 30, DiskTotalBytes: 1000 << 30}, findingList{}
 	report.checkResources(&findings)
@@ -92,7 +97,8 @@ func TestOtherHostsGetOnlyHealthChecksAndMetrics(t *testing.T) {
 	for path, expectedStatus := range map[string]int{
 		"/healthz": http.StatusOK, "/readyz": http.StatusOK, "/metrics": http.StatusOK,
 		"/": http.StatusForbidden, "/status.json": http.StatusForbidden, "/governance": http.StatusForbidden,
-		"/snapshot": http.StatusForbidden, "/debug/pprof/heap": http.StatusForbidden, "/metrics/../status.json": http.StatusForbidden,
+		"/snapshot": http.StatusForbidden, "/debug/pprof/heap": http.StatusForbidden,
+		"/metrics/../status.json": http.StatusForbidden,
 	} {
 		for _, host := range []string{"validator.example", "localhost"} {
 			recorder := httptest.NewRecorder() // httptest.NewRequest gives a source that is not loopback.

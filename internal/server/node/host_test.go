@@ -136,7 +136,10 @@ func TestAValidatorSurvivesSIGHUPAndAClosedOrUnreadStandardError(t *testing.T) {
 	for _, isClosed := range []bool{true, false} {
 		t.Run(fmt.Sprint("isClosed=", isClosed), func(t *testing.T) {
 			t.Parallel()
-			network := devnettest.Create(t, devnet.Options{ValidatorCount: 1, ConfigOverrides: []string{"log.votes = true"}})
+			network := devnettest.Create(
+				t,
+				devnet.Options{ValidatorCount: 1, ConfigOverrides: []string{"log.votes = true"}},
+			)
 			validator, ctx := network.Validators[0], devnettest.NewContext(t)
 			reader, writer, err := os.Pipe()
 			require.NoError(t, err)
@@ -162,7 +165,10 @@ func TestAValidatorSurvivesSIGHUPAndAClosedOrUnreadStandardError(t *testing.T) {
 
 func TestValidatorsInFIPSModeWorkWithEachOtherAndWithOthers(t *testing.T) {
 	t.Parallel()
-	network := devnettest.Create(t, devnet.Options{ValidatorCount: 3, ConfigOverrides: []string{"api.require_tls = true"}})
+	network := devnettest.Create(
+		t,
+		devnet.Options{ValidatorCount: 3, ConfigOverrides: []string{"api.require_tls = true"}},
+	)
 	setShellPrelude(t, network.Validators[0], "export GODEBUG=fips140=on")
 	setShellPrelude(t, network.Validators[1], "export GODEBUG=fips140=on")
 	require.NoError(t, network.StartAll(devnettest.NewContext(t)))

@@ -44,7 +44,8 @@ func newFetcher(config Config) *fetcher {
 
 func (f *fetcher) deliverResponse(peer string, answer response) (isExpected bool) {
 	pending := f.pending.Load()
-	if pending == nil || pending.peer != peer || pending.height != answer.height || !f.pending.CompareAndSwap(pending, nil) {
+	if pending == nil || pending.peer != peer || pending.height != answer.height ||
+		!f.pending.CompareAndSwap(pending, nil) {
 		return false
 	}
 	pending.response <- answer

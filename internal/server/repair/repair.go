@@ -125,7 +125,13 @@ func (s *Service) ReportReadError(height uint64, err error) {
 		return
 	}
 	s.logSampler.Do(func() {
-		s.config.Logger.Error("a stored block is damaged and will be fetched from peers", "height", height, "error", err)
+		s.config.Logger.Error(
+			"a stored block is damaged and will be fetched from peers",
+			"height",
+			height,
+			"error",
+			err,
+		)
 	})
 	select {
 	case s.damageFound <- struct{}{}:

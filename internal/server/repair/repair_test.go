@@ -50,7 +50,10 @@ func (f *fixture) buildBlock(height uint64, parentHash chain.Hash, id string) *c
 	batch, err := chain.SignBatch(chainID, firm, ledgertest.GetPaymentKey(firm), 1, operations)
 	require.NoError(f.t, err)
 	block := &chain.CommittedBlock{
-		Block:   &chain.Block{Manifest: &chain.Manifest{BatchIDs: []chain.Hash{batch.ID}}, Batches: []*chain.Batch{batch}},
+		Block: &chain.Block{
+			Manifest: &chain.Manifest{BatchIDs: []chain.Hash{batch.ID}},
+			Batches:  []*chain.Batch{batch},
+		},
 		Results: []chain.Result{{Outcome: chain.OutcomeCancelled}},
 	}
 	block.Header = &chain.Header{
@@ -59,12 +62,20 @@ func (f *fixture) buildBlock(height uint64, parentHash chain.Hash, id string) *c
 	}
 	ballot := chain.Ballot{Step: chain.StepPrecommit, Height: height, BlockHash: block.Header.ComputeHash()}
 	signature := ledgertest.GetConsensusKey(firm).Sign(ballot.BuildMessage(chainID))
-	block.Certificate = &chain.Certificate{Ballot: ballot, Signers: chain.Bitmap{1}, Signatures: []chain.Signature{signature}}
+	block.Certificate = &chain.Certificate{
+		Ballot:     ballot,
+		Signers:    chain.Bitmap{1},
+		Signatures: []chain.Signature{signature},
+	}
 	return block
 }
 
 func (f *fixture) openStore(fs disk.FS, firstHeight uint64, onReadError func(uint64, error)) *store.Store {
-	blocks, err := store.Open(fs, f.genesis.ComputeChainID(), store.Options{SegmentBytes: 4096, CacheBytes: 1, OnReadError: onReadError})
+	blocks, err := store.Open(
+		fs,
+		f.genesis.ComputeChainID(),
+		store.Options{SegmentBytes: 4096, CacheBytes: 1, OnReadError: onReadError},
+	)
 	require.NoError(f.t, err)
 	require.NoError(f.t, blocks.Reset(firstHeight-1, nil))
 	for _, block := range f.chain[firstHeight-1:] {
@@ -84,12 +95,26 @@ func runWithFixture(t *testing.T, firstHeight uint64, oldestTimeMs int64, test f
 			parentHash = f.chain[len(f.chain)-1].Header.ComputeHash()
 		}
 		f.service = New(Config{
-			ChainID: f.genesis.ComputeChainID(), Genesis: f.genesis, Verifier: new(chain.Ed25519Verifier),
-			Logger: slog.New(slog.DiscardHandler), Send: f.answerRequest, GetOldestTimeMs: func() int64 { return oldestTimeMs },
-			ListPeers: func() []string { return slices.Collect(maps.Keys(f.peers)) },
-			IsNearby:  func(peer string) bool { return peer != "honest" },
+			ChainID:  f.genesis.ComputeChainID(),
+			Genesis:  f.genesis,
+			Verifier: new(chain.Ed25519Verifier),
+			Logger: slog.New(
+				slog.DiscardHandler,
+			),
+			Send:            f.answerRequest,
+			GetOldestTimeMs: func() int64 { return oldestTimeMs },
+			ListPeers:       func() []string { return slices.Collect(maps.Keys(f.peers)) },
+			IsNearby:        func(peer string) bool { return peer != "honest" },
 		})
-		f.source, f.blocks = f.openStore(disk.NewMemory(), 1, nil), f.openStore(f.fs, firstHeight, f.service.ReportReadError)
+		f.source, f.blocks = f.openStore(
+			disk.NewMemory(),
+			1,
+			nil,
+		), f.openStore(
+			f.fs,
+			firstHeight,
+			f.service.ReportReadError,
+		)
 		test(f)
 	})
 }
@@ -136,9 +161,11 @@ func TestTheScanFindsDamageAndNoForgeryRepairsIt(t *testing.T) {
 				codec.PutList(&w, []chain.Result{{Outcome: chain.OutcomeSettled}})
 				block.Results = w.Buffer
 			}),
-			"no-results":      alterFirst(func(block *store.StoredBlock, _ uint64) { block.Results = make([]byte, 4) }),
-			"wrong-signature": alterFirst(func(block *store.StoredBlock, _ uint64) { block.Certificate[len(block.Certificate)-40]++ }),
-			"truncated":       alterFirst(func(block *store.StoredBlock, _ uint64) { block.Block = block.Block[:100] }),
+			"no-results": alterFirst(func(block *store.StoredBlock, _ uint64) { block.Results = make([]byte, 4) }),
+			"wrong-signature": alterFirst(
+				func(block *store.StoredBlock, _ uint64) { block.Certificate[len(block.Certificate)-40]++ },
+			),
+			"truncated": alterFirst(func(block *store.StoredBlock, _ uint64) { block.Block = block.Block[:100] }),
 			"certified-by-old-keys": alterFirst(func(block *store.StoredBlock, height uint64) {
 				forged := f.buildBlock(height, f.chain[height-1].Header.ParentHash, "forged")
 				block.Block, block.Certificate = codec.Encode(forged.Block), codec.Encode(forged.Certificate)

@@ -54,7 +54,13 @@ func (s *Service) repairDamage(ctx context.Context, blocks *store.Store) (repair
 			continue // The last block is damaged, and has no child to verify it by yet.
 		}
 		if count := s.restoreAncestors(ctx, blocks, child, first, math.MinInt64); count > 0 {
-			s.config.Logger.Info("damaged blocks were repaired from peers", "first_height", last+1-uint64(count), "last_height", last)
+			s.config.Logger.Info(
+				"damaged blocks were repaired from peers",
+				"first_height",
+				last+1-uint64(count),
+				"last_height",
+				last,
+			)
 			s.updateStatus(func(status *Status) { status.RepairedBlocks += uint64(count) })
 			repairedCount += count
 		}

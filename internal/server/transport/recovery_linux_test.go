@@ -44,9 +44,15 @@ func startEmulatedLink(t testing.TB, nodesPerSite, roundTripMs, frameBytes int) 
 		site := string(rune('a' + index%2))
 		require.NoError(t, emulator.RunInSite(site, func() error {
 			link.nodes = append(link.nodes, startConfiguredNode(t, Config{
-				ListenAddress: wan.GetSiteAddress(index%2).String() + ":0", ChainID: testChainID, Name: fmt.Sprintf("firm-%02d", index),
-				Keys: []*chain.PrivateKey{chain.GeneratePrivateKey()},
-				dialInNamespace: func(ctx context.Context, dialer *net.Dialer, address string) (connection net.Conn, err error) {
+				ListenAddress: wan.GetSiteAddress(index%2).
+					String() +
+					":0",
+				ChainID: testChainID,
+				Name:    fmt.Sprintf("firm-%02d", index),
+				Keys:    []*chain.PrivateKey{chain.GeneratePrivateKey()},
+				dialInNamespace: func(
+					ctx context.Context, dialer *net.Dialer, address string,
+				) (connection net.Conn, err error) {
 					err = emulator.RunInSite(site, func() (err error) {
 						connection, err = dialer.DialContext(ctx, "tcp", address)
 						return err
@@ -70,7 +76,10 @@ func startEmulatedLink(t testing.TB, nodesPerSite, roundTripMs, frameBytes int) 
 
 func (l *emulatedLink) sendUntilDone(index, frameBytes int) {
 	for ticks := time.Tick(200 * time.Millisecond); l.t.Context().Err() == nil; <-ticks {
-		frame := slices.Concat(binary.BigEndian.AppendUint64([]byte{byte(index)}, uint64(time.Now().UnixNano())), make([]byte, frameBytes))
+		frame := slices.Concat(
+			binary.BigEndian.AppendUint64([]byte{byte(index)}, uint64(time.Now().UnixNano())),
+			make([]byte, frameBytes),
+		)
 		for other := 1 - index%2; other < len(l.nodes); other += 2 {
 			l.nodes[index].Send(l.nodes[other].config.Name, LaneConsensus, frame)
 		}

@@ -96,7 +96,9 @@ func (o *Overlay) ListDirectory(name string) ([]string, error) {
 	if err != nil && (upperErr != nil || !errors.Is(err, iofs.ErrNotExist)) {
 		return nil, err
 	}
-	names = append(slices.DeleteFunc(names, func(entry string) bool { return o.isHidden(name + "/" + entry) }), upperNames...)
+	names = append(
+		slices.DeleteFunc(names, func(entry string) bool { return o.isHidden(name + "/" + entry) }),
+		upperNames...)
 	slices.Sort(names)
 	return slices.Compact(names), nil
 }

@@ -78,7 +78,11 @@ func (s *Store) RestoreBlocks(firstHeight uint64, blocks []StoredBlock) error {
 	for offset, block := range blocks {
 		start := len(bodies.Buffer)
 		block.EncodeTo(bodies)
-		newLocation(firstHeight+uint64(offset), int64(1+len(blocks)*locationBytes+start), bodies.Buffer[start:]).EncodeTo(index)
+		newLocation(
+			firstHeight+uint64(offset),
+			int64(1+len(blocks)*locationBytes+start),
+			bodies.Buffer[start:],
+		).EncodeTo(index)
 	}
 	s.pruneMutex.Lock()
 	defer s.pruneMutex.Unlock()

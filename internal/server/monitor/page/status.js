@@ -47,7 +47,8 @@ function selectRecentBlocks(report, blocks) {
   const endMs = lastTimeMs + report.commit_age_ms;
   const startMs = Math.max(endMs - RATE_WINDOW_MS, blocks[0]?.time_ms ?? 0);
   const isCurrent = ["healthy", "degraded"].includes(report.verdict.state);
-  return { recent: blocks.filter((block) => isCurrent && block.time_ms > startMs), seconds: (endMs - startMs) / 1000 || 1 };
+  const recent = blocks.filter((block) => isCurrent && block.time_ms > startMs);
+  return { recent, seconds: (endMs - startMs) / 1000 || 1 };
 }
 
 function renderFigures(report, blocks, validators) {
@@ -58,11 +59,14 @@ function renderFigures(report, blocks, validators) {
   const votingCount = validators.filter((validator) => validator.voting).length;
   const { quorum } = report;
   const figures = [
-    ["Height", formatNumber(report.height), report.height ? `block is ${formatAge(report.block_age_ms)} old` : "no block yet"],
-    ["Validators voting", `${votingCount} of ${validators.length}`, `this one ${report.signing ? "votes" : "does not"}`],
+    ["Height", formatNumber(report.height),
+      report.height ? `block is ${formatAge(report.block_age_ms)} old` : "no block yet"],
+    ["Validators voting", `${votingCount} of ${validators.length}`,
+      `this one ${report.signing ? "votes" : "does not"}`],
     ["Spare stake", formatNumber(quorum.spare_stake),
       `quorum ${formatNumber(quorum.required_stake)} of ${formatNumber(quorum.total_stake)}`],
-    ["Operations per second", formatNumber(operationCount / seconds), `${(recent.length / seconds).toFixed(1)} blocks per second`],
+    ["Operations per second", formatNumber(operationCount / seconds),
+      `${(recent.length / seconds).toFixed(1)} blocks per second`],
     ["Commit latency, p50", recent.length ? `${formatNumber(latencies[latencies.length >> 1])} ms` : "–",
       recent.length ? `maximum ${formatNumber(latencies.at(-1))} ms` : "no recent block"],
     ["Round", String(report.round), `${laterRoundCount} of last ${blocks.length} above 0`],
@@ -86,7 +90,8 @@ function createValidatorCell(validator, isSelf) {
   if (validator.connected) title += `, height ${validator.height}, clock offset ${validator.clock_offset_ms} ms`;
   if (validator.release) title += `, version ${validator.release}`;
   if (validator.name === selectedName) setChildren("selection", title);
-  const cell = createElement("i", { class: `cell ${className}${isSelf ? " self" : ""}`, title, role: "img", "aria-label": title }, symbol);
+  const cell = createElement("i",
+    { class: `cell ${className}${isSelf ? " self" : ""}`, title, role: "img", "aria-label": title }, symbol);
   cell.addEventListener("pointerdown", () => {
     selectedName = validator.name;
     setChildren("selection", title);
@@ -99,8 +104,10 @@ function renderValidators(report, sites, validators) {
     const members = validators.filter((validator) => validator.site === site);
     return [
       createElement("span", {}, site),
-      createElement("span", { class: "cells" }, ...members.map((member) => createValidatorCell(member, member.name === report.name))),
-      createElement("span", { class: "muted" }, `${members.filter((member) => member.voting).length}/${members.length}`),
+      createElement("span", { class: "cells" },
+        ...members.map((member) => createValidatorCell(member, member.name === report.name))),
+      createElement("span", { class: "muted" },
+        `${members.filter((member) => member.voting).length}/${members.length}`),
     ];
   }));
 }
@@ -113,7 +120,8 @@ function renderLinks(report, sites) {
     createElement("tr", {}, createElement("th", {}, "from \\ to"),
       ...sites.map((site, index) => createElement("th", { title: site }, String(index + 1)))),
     ...sites.map((site, index) =>
-      createElement("tr", {}, createElement("th", {}, `${index + 1} ${site}`), ...report.round_trips_ms[index].map(createCell))));
+      createElement("tr", {}, createElement("th", {}, `${index + 1} ${site}`),
+        ...report.round_trips_ms[index].map(createCell))));
 }
 
 // The chart is drawn in CSS pixels, so that its labels keep their size at any width.
@@ -144,9 +152,11 @@ function renderReport(report) {
   document.querySelector("main").hidden = false;
   document.body.classList.remove("stale");
   setChildren("name", report.name);
-  setChildren("identity", `chain ${report.chain_id.slice(0, 16)}, epoch ${report.epoch}, protocol ${report.protocol_version}`);
+  setChildren("identity",
+    `chain ${report.chain_id.slice(0, 16)}, epoch ${report.epoch}, protocol ${report.protocol_version}`);
   renderVerdict(SEVERITIES[report.verdict.state], report.verdict.text, report.verdict.margin);
-  setChildren("findings", ...report.findings.map((finding) => createElement("li", { class: finding.severity }, finding.text)));
+  setChildren("findings",
+    ...report.findings.map((finding) => createElement("li", { class: finding.severity }, finding.text)));
   renderFigures(report, blocks, validators);
   renderValidators(report, sites, validators);
   renderLinks(report, sites);
@@ -157,7 +167,8 @@ function renderReport(report) {
 function renderStale() {
   document.body.classList.add("stale");
   const detail = latestReport
-    ? `The figures below are ${formatAge(Date.now() - receivedAtMs)} old, from ${new Date(receivedAtMs).toLocaleString()}.`
+    ? `The figures below are ${formatAge(Date.now() - receivedAtMs)} old, ` +
+      `from ${new Date(receivedAtMs).toLocaleString()}.`
     : "";
   renderVerdict("critical", "This validator does not answer, so the state of the chain is unknown.", detail);
 }
