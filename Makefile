@@ -18,6 +18,7 @@ test:
 
 test-race:
 	go test -count=1 -short -race $(CONCURRENT_PACKAGES)
+	go test -count=1 -race -run Concurrent ./internal/ledger
 
 download-tools:
 	$(BUF) --version

@@ -171,6 +171,9 @@ func TestDiskUseIsBoundedByTheRetention(t *testing.T) {
 }
 
 func TestConcurrentReadersSeeCommittedStateDuringCheckpoints(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the test keeps every core busy for seconds")
+	}
 	directory, err := disk.OpenDirectory(t.TempDir())
 	require.NoError(t, err)
 	defer directory.Close()

@@ -50,6 +50,9 @@ func (f *fixture) runQueries(path string, period Period) (answers string, err er
 }
 
 func TestAFlippedBitGivesAnErrorOrTheSameAnswers(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the test opens the index once for each of many bits")
+	}
 	f := startFixture(t)
 	f.commit(0, newAccountOperation(client.KindOpenAccount, extraAccount, "EUR"))
 	var blockTimesMs []int64

@@ -127,6 +127,9 @@ func replacePaymentKey(t *testing.T, network *apitest.Network, signer string) *c
 }
 
 func TestAnIdleStreamOfARevokedKeyReleasesItsSignersSlots(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the test waits for the revocation check")
+	}
 	t.Parallel()
 	network := startTLSNetwork(t, api.Limits{Connections: 1, ConcurrentRequests: 1})
 	stream, err := newFirmService(t, network, 1).SubmitStream(t.Context())

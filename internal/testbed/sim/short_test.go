@@ -1,0 +1,18 @@
+package sim
+
+import (
+	"flag"
+	"os"
+	"testing"
+)
+
+// shortTests is what -short runs of this package: a sample of quick scenarios. The others take minutes together.
+const shortTests = "^Test(PowerLossAtEachWriteOfACommit|EachBehaviorAlone|LockSurvivesRestart|OnePeerCausesFew)"
+
+func TestMain(m *testing.M) {
+	flag.Parse()
+	if run := flag.Lookup("test.run").Value; testing.Short() && run.String() == "" {
+		_ = run.Set(shortTests) // The flag accepts any string.
+	}
+	os.Exit(m.Run())
+}
