@@ -56,6 +56,16 @@ log can be a backup too. In the simulator, with 120 validators on the reference 
 A validator that restarts beside a moving chain abstains nowhere. An abstention starts the others' timeouts, and 30 of them would
 start those at 51 votes instead of 81, so round 0 gets one only when the others lack a quorum or the height is overdue.
 
+The worst case is a chain that needs a few restarted validators: 35 of 120 down, and 10 more killed for 1 s. The other 75 have no
+fence, so at first they waited out every timeout of the rounds that could not succeed, raised their propose timeout, and penalized
+those rounds' proposers. Anyone may abstain, so now they do as soon as abstentions leave no quorum among the validators that are up:
+
+| | Time per height below the fence | p99 of the run |
+|---|---|---|
+| Waiting for timeouts | 4 s | 16.7 s |
+| Abstaining too | 0.5 to 1.5 s | 6.2 s |
+| Protocol 1, which resumes from the log | | 6.4 s |
+
 At a fixed cadence of 2 s, a fence of W = 6 heights kept a restarted validator out for 12 to 14 s by arithmetic (0.1.0: 10 s),
 although heights hardly overlap there. Block times cannot bound the fence, since a validator prevotes nil on a block from the future.
 So it now signs only as far above its tip as 2 s of minimum intervals reach, and the fence shrinks to match. The price is that at

@@ -165,6 +165,25 @@ func TestCommitsResumeSoonAfterAPowerLossOn120ValidatorsOfTheReferenceNetwork(t 
 	)
 }
 
+// The others would otherwise wait out each timeout of the rounds below the fence, at W heights.
+func TestHeightsThatNeedARestartedValidatorWaitForNoTimeout(t *testing.T) {
+	t.Parallel()
+	config := newConfig(8, 7, 3)
+	config.options.ProposeTimeout = time.Minute
+	s := startScenario(t, config)
+	s.machines[5].kill()
+	s.machines[6].kill()
+	for _, m := range s.machines[:5] {
+		s.waitForBlocks(10, recoveryTimeout)
+		m.kill()
+		s.runFor(time.Second)
+		m.start()
+		s.waitUntil("it has passed its fence", 2*restartTimeout, func() bool {
+			return m.process.replica.GetStatus().Signing
+		})
+	}
+}
+
 func TestRestartedValidatorVotesSoonWithoutAbstainingOnAMovingOrIdleChain(t *testing.T) {
 	t.Parallel()
 	for _, start := range []func(*testing.T, config) scenario{startScenario, startIdleScenario} {

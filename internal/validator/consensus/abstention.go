@@ -24,6 +24,25 @@ func (m *Machine) CanAbstain() bool {
 // durable, sends it, and passes it to AddAbstention like any other.
 func (m *Machine) ClaimAbstention() { m.hasAbstained = true }
 
+// AbandonIfBlocked raises the round fence above the current round if abstentions leave it without a quorum of
+// validators that isAvailable selects, so that it ends without any timeout. Late rounds always run, so a wrong view
+// of who is available costs a bounded number of rounds.
+func (m *Machine) AbandonIfBlocked(isAvailable func(validator int) bool) {
+	if m.abstainedRounds <= m.round || m.round >= FilteredRoundCount || !m.isActive || !m.canVote() ||
+		m.getRound(m.round).prevotes.quorum != nil {
+		return
+	}
+	var stake uint64
+	for index, validator := range m.epoch.Validators {
+		if !m.HasAbstained(index, m.round) && isAvailable(index) {
+			stake += validator.Stake
+		}
+	}
+	if !m.epoch.IsQuorum(stake) {
+		m.firstRound = m.round + 1
+	}
+}
+
 // AddAbstention records that validator signs nothing more through round.
 func (m *Machine) AddAbstention(validator int, round int32) {
 	voter := &m.voters[validator]

@@ -7,11 +7,14 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
-// claimAbstention returns this validator's abstention from a round below its round fence, if the height needs it.
-// An abstention starts the others' timeouts sooner, so round 0 gets none while they can decide without one.
+// claimAbstention returns this validator's abstention from a round below its round fence, if the height needs it, or
+// from a round that others' abstentions block. An abstention starts the others' timeouts sooner, so round 0 gets none
+// while they can decide without one.
 func claimAbstention(view component.View, table *peers.Table, state *heightState) []component.OwnMessage {
+	state.machine.AbandonIfBlocked(func(validator int) bool { return !table.IsSuspected(view, validator) })
 	round := state.machine.GetRound()
-	if !state.machine.CanAbstain() || round == 0 && state.stall.count == 0 && table.CanPeersCommit(view) {
+	isOptional := round == 0 && state.height <= view.Fence && state.stall.count == 0
+	if !state.machine.CanAbstain() || isOptional && table.CanPeersCommit(view) {
 		return nil
 	}
 	state.machine.ClaimAbstention()
