@@ -1,6 +1,9 @@
 package sim
 
-import "github.com/wickerline/wickerline/chain"
+import (
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/storage/signer"
+)
 
 // getDecidable returns the block that a validator can have decided at height, or zero. isKnown is false at genesis.
 func (c *cluster) getDecidable(height uint64) (hash chain.Hash, isKnown bool) {
@@ -36,7 +39,7 @@ func (p *process) checkPrecommitOrder(ballot chain.Ballot) {
 			p,
 			describeBallot(ballot),
 		)
-	case !c.signing.getHeight(ballot.Height - 1).senders[parentBallot].Has(p.firm):
+	case !c.signing.getHeight(ballot.Height - 1).senders[parentBallot].Has(p.firm) && !p.hasSyncedVote(parentBallot):
 		c.reportViolation(
 			promiseAgreement,
 			"%s sent %s without %s",
@@ -47,6 +50,13 @@ func (p *process) checkPrecommitOrder(ballot chain.Ballot) {
 	default:
 		c.coverage["chained precommits"]++
 	}
+}
+
+// hasSyncedVote covers a vote that was released while the machine had no connection, and so is in no frame.
+func (p *process) hasSyncedVote(ballot chain.Ballot) bool {
+	log, err := signer.Open(p.buildCrashImage(), p.cluster.chainID, signer.Options{Salt: 1})
+	p.cluster.checkSetup(err)
+	return log.HasSigned(ballot)
 }
 
 // isLockVoid reports whether the height below the lock has a certificate for another block than its parent.
