@@ -97,7 +97,12 @@ func (m *machine) signProposal(proposal wire.Proposal) *wire.Proposal {
 	if proposal.Authorization != nil {
 		key, _ := m.findConsensusKey(proposal.Vote.Height)
 		signature := key.Sign(proposal.CompactBlock.BuildMessage())
-		proposal.Authorization = &wire.Authorization{Signature: signature, Skip: proposal.Authorization.Skip}
+		authorization := *proposal.Authorization
+		authorization.Signature = signature
+		if proposal.Quorum != nil || proposal.CompactBlock.Header.Round == proposal.Vote.Round {
+			authorization.Original = nil
+		}
+		proposal.Authorization = &authorization
 	}
 	return &proposal
 }

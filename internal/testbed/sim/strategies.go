@@ -75,7 +75,7 @@ func raceWithSubstitute(_ *coalition, p *process, _ *machine, own *wire.Proposal
 
 // alterProposal returns own with a changed copy of its header and short IDs, signed again.
 func (p *process) alterProposal(own *wire.Proposal, change func(*wire.CompactBlock)) *wire.Proposal {
-	if own.Quorum != nil {
+	if own.CompactBlock.Header.Round != own.Vote.Round {
 		return own
 	}
 	altered, compact, header := *own, *own.CompactBlock, *own.CompactBlock.Header
@@ -206,7 +206,7 @@ func relayForgeries(c *coalition, p *process) {
 func submitUntilRefused(c *coalition, p *process) {
 	const maxBatchCount, operationCount, memoBytes = 16, 20, 450
 	for range maxBatchCount {
-		if p.machine.submit(c.buildOwnBatch(p, operationCount, memoBytes)) != nil {
+		if p.submit(c.buildOwnBatch(p, operationCount, memoBytes)) != nil {
 			return
 		}
 	}

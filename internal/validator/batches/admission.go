@@ -75,7 +75,7 @@ func (a *Admission) SpreadBatches(view component.View) {
 		if !a.pool.isAdmissible(view, batch) || a.pool.mempool.Add(batch, network.GetPoolLimits(), false) != nil {
 			continue
 		}
-		a.pool.offerBatch(batch)
+		a.pool.offerBatch(view.Now, batch)
 		if a.pool.shouldDefer(len(batch.Encoded)) {
 			a.pool.deferBatch(view.Now, batch)
 		}

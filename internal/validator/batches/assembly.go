@@ -67,6 +67,8 @@ type Assembly struct {
 	Manifest *chain.Manifest
 	// Err says why the block can never be valid. The caller may set it too.
 	Err error
+	// IsFetching means that the caller has had to ask for missing batches.
+	IsFetching bool
 
 	mempool   *mempool.Pool
 	compact   *wire.CompactBlock // Only until Manifest is known.

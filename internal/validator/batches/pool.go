@@ -40,6 +40,7 @@ type Pool struct {
 	// have had time to reach everyone. Otherwise one firm's large batch would delay the whole block.
 	deferredUntil map[chain.ShortID]time.Duration
 	slowStarts    map[string]*slowStart // By signer.
+	withholders   withholders
 	// IsProposerSoon means that this validator builds one of the next blocks. The pipeline sets it.
 	IsProposerSoon bool
 }
@@ -49,6 +50,7 @@ func NewPool(table *peers.Table, registry Registry) *Pool {
 	return &Pool{
 		peers: table, registry: registry, mempool: mempool.New(),
 		deferredUntil: map[chain.ShortID]time.Duration{}, slowStarts: map[string]*slowStart{},
+		withholders: withholders{},
 	}
 }
 
@@ -78,6 +80,7 @@ func (p *Pool) RemoveCommitted(batchIDs []chain.Hash, blockTimeMs int64) {
 // RunTick forgets the deferrals that have ended.
 func (p *Pool) RunTick(now time.Duration) {
 	maps.DeleteFunc(p.deferredUntil, func(_ chain.ShortID, until time.Duration) bool { return until <= now })
+	p.withholders.forgetSigners(now)
 }
 
 // OpenAssembly returns an empty assembly, which gets each batch that arrives until CloseAssembly.
@@ -92,8 +95,11 @@ func (p *Pool) CloseAssembly(assembly *Assembly) {
 	p.assemblies = slices.DeleteFunc(p.assemblies, func(other *Assembly) bool { return other == assembly })
 }
 
-func (p *Pool) offerBatch(batch *chain.Batch) {
+func (p *Pool) offerBatch(now time.Duration, batch *chain.Batch) {
 	for _, assembly := range p.assemblies {
+		if assembly.IsFetching && assembly.isMissing(batch.ID) {
+			p.withholders.recordFetch(now, batch.Signer, assembly)
+		}
 		assembly.addBatch(batch)
 	}
 }

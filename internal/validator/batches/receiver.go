@@ -186,7 +186,7 @@ func (r *Receiver) admitBatches(view component.View, batches []unverifiedBatch, 
 			r.rejectBatch(view.Now, batch)
 			continue
 		}
-		r.pool.offerBatch(batch.Batch)
+		r.pool.offerBatch(view.Now, batch.Batch)
 		// A full pool drops the batch; its origin sends it again.
 		if r.canPool(view, batch.Batch) && r.pool.mempool.Add(batch.Batch, limits, true) == nil && batch.isDeferred {
 			r.pool.deferBatch(view.Now, batch.Batch)

@@ -13,9 +13,7 @@ const (
 	// MaxRank is the rank of a round's last candidate. The scheduled proposer has rank 0.
 	MaxRank = 15
 
-	// ranksPerSite consecutive candidates of a round are from one site.
-	ranksPerSite = 2
-	goldenRatio  = 0x9E3779B97F4A7C15 // 2^64 divided by the golden ratio.
+	goldenRatio = 0x9E3779B97F4A7C15 // 2^64 divided by the golden ratio.
 	// lapsPerRound keeps round 1 from reusing the proposer of the next height.
 	lapsPerRound = 7919
 	// Every lapsPerPhase laps, each site's sequence moves by a new pseudorandom phase. Otherwise the same
@@ -78,7 +76,8 @@ func (s Schedule) GetCandidate(round int32, rank int) int {
 	lap := step / siteCount
 	phase := mixBits(lap/lapsPerPhase*siteCount + step%siteCount)
 	offset := phase + (lap+uint64(round)*lapsPerRound+uint64(rank))*goldenRatio
-	return findValidator(s.epoch, nil, computeFraction(step+uint64(rank/ranksPerSite), siteCount, offset))
+	// The first substitute is in the same site, so that each of the two learns at once of what the other does.
+	return findValidator(s.epoch, nil, computeFraction(step+uint64(max(rank-1, 0)), siteCount, offset))
 }
 
 // IsCandidate reports whether validator has any rank in round.

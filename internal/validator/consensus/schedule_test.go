@@ -79,7 +79,7 @@ func TestFirstSubstituteIsInTheSameSiteAndTheNextOnesFollowTheCircle(t *testing.
 		schedule := consensus.NewSchedule(height, epoch, nil)
 		require.NotEqual(t, schedule.GetCandidate(0, 0), schedule.GetCandidate(0, 1))
 		for rank := range consensus.MaxRank + 1 {
-			site := (epoch.GetSiteIndex(schedule.GetProposer(0)) + rank/2) % 6
+			site := (epoch.GetSiteIndex(schedule.GetProposer(0)) + max(rank-1, 0)) % 6
 			require.Equal(t, site, epoch.GetSiteIndex(schedule.GetCandidate(0, rank)))
 		}
 	}

@@ -17,6 +17,8 @@ const (
 	wasteBurst      = time.Second
 	// faultPenalty is the charge for an invalid first-hand signature, which proves its sender faulty.
 	faultPenalty = 10 * time.Second
+	// ignoredRelayDuration is how long a peer that has spent a budget gets no relay work.
+	ignoredRelayDuration = time.Minute
 )
 
 // CheckBudget limits the signature checks that a peer may cause in vain.
@@ -45,7 +47,7 @@ type RateLimits struct {
 	// MissingBatchChecks covers only the batches that a proposed block lacks, so fetching outlasts BatchChecks.
 	BatchChecks, MissingBatchChecks CheckBudget
 
-	nextRejectionLog time.Duration
+	nextRejectionLog, ignoredUntil time.Duration
 	// hintDebtUntil is when the peer's wrong hints are forgiven, and lastWrongHint when the last one arrived.
 	hintDebtUntil, lastWrongHint time.Duration
 }
@@ -80,6 +82,14 @@ func (l *RateLimits) RejectMessage(now time.Duration, err error) {
 		l.nextRejectionLog = now + component.TickInterval
 	}
 	l.env.Emit(event.MessageRejected{Peer: l.peerName, Err: err, IsThrottled: isThrottled})
+}
+
+// isIgnoredAsRelay reports whether what the peer relays has been dropped unverified within ignoredRelayDuration.
+func (l *RateLimits) isIgnoredAsRelay(now time.Duration) bool {
+	if l.relayedChecks.IsSpent(now) || l.firstHandChecks.IsSpent(now) || l.BatchChecks.IsSpent(now) {
+		l.ignoredUntil = now + ignoredRelayDuration
+	}
+	return now < l.ignoredUntil
 }
 
 // Source is the peer that delivered a proposal, votes or evidence, and whether it vouches for them.

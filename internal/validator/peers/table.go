@@ -250,14 +250,14 @@ func (t *Table) GetLongestRoundTrip() time.Duration {
 // GetNetworkRoundTrip returns the longest round trip between any two sites that are not slow.
 func (t *Table) GetNetworkRoundTrip() time.Duration { return t.networkRoundTrip }
 
-// UpdateRelays keeps relay work away from the validators that are excluded, stopping or not voting.
+// UpdateRelays keeps relay work away from the validators that are excluded, stopping, not voting or rate-limited.
 func (t *Table) UpdateRelays(view component.View, excluded chain.Bitmap) {
 	avoided := slices.Clone(excluded)
 	if t.detector.epoch != view.Epoch {
 		t.detector.setEpoch(view, t.byName)
 	}
 	for index, p := range t.detector.members {
-		if p != nil && (p.IsStopping || t.Participation.hasStoppedVoting(view, index)) ||
+		if p != nil && (p.IsStopping || t.Participation.hasStoppedVoting(view, index) || p.isIgnoredAsRelay(view.Now)) ||
 			index == view.Self && (view.IsStopping || view.Fence > view.Height) {
 			avoided.Set(index)
 		}

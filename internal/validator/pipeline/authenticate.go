@@ -58,7 +58,8 @@ func checkProposer(epoch *chain.Epoch, schedule consensus.Schedule, message *wir
 		return fmt.Errorf("proposal at height %d is not of protocol %d", vote.Height, epoch.Parameters.ProtocolVersion)
 	case rank > schedule.GetMaxRank(vote.Round) || vote.Validator != schedule.GetCandidate(vote.Round, rank):
 		return fmt.Errorf("proposal at height %d, round %d is not from that round's proposer", vote.Height, vote.Round)
-	case header.Round > vote.Round || isNewBlock && header.Proposer != vote.Validator:
+	case header.Round > vote.Round || isNewBlock && header.Proposer != vote.Validator ||
+		header.Proposer >= len(epoch.Validators) && epoch.Parameters.UsesProtocolV2():
 		return fmt.Errorf("proposal at height %d, round %d holds a block of round %d by validator %d",
 			vote.Height, vote.Round, header.Round, header.Proposer)
 	}
@@ -76,6 +77,10 @@ func (a *authenticator) verifyProposal(
 	if authorization != nil {
 		signed := message.CompactBlock.BuildMessage()
 		checks = append(checks, chain.SignatureCheck{Key: key, Message: signed, Signature: authorization.Signature})
+		if original := authorization.Original; original != nil {
+			originalKey := epoch.Validators[original.Validator].ConsensusKey
+			checks = append(checks, original.GetSignatureCheck(a.env.ChainID, originalKey))
+		}
 	}
 	if !chain.VerifyAll(a.env.Verifier, checks...) {
 		sender.ChargeFailedChecks(view.Now, len(checks))

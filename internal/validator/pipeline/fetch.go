@@ -67,7 +67,7 @@ func (f *fetcher) fetchCandidate(view component.View, state *heightState, c *can
 	// The time per batch covers TCP slow start when much of a block is missing.
 	delay := 100*time.Millisecond + f.peers.GetLongestRoundTrip() + time.Duration(len(request.Indexes))*2*time.Millisecond
 	c.fetch.nextAt = view.Now + min(delay<<min(c.fetch.attemptCount/2, 8), maxFetchDelay)
-	c.fetch.attemptCount++
+	c.fetch.attemptCount, c.IsFetching = c.fetch.attemptCount+1, true
 	f.env.WakeAt(c.fetch.nextAt)
 	if source != nil {
 		f.env.Emit(event.BatchesFetched{Count: len(request.Indexes)})

@@ -97,7 +97,7 @@ func (p *Pipeline) HandleProposal(view component.View, sender peers.Source, mess
 	// Every validator needs the batches that the proposal names before it can prevote.
 	p.env.Outbox.ExpediteAll()
 	checkCount := 1
-	proposal := consensus.Proposal{Vote: vote, IsTimely: p.isAcceptableAsNew(view, state, message, arrivalMs)}
+	proposal := consensus.Proposal{Vote: vote, IsTimely: p.isTimely(view, state, message, arrivalMs)}
 	// A signer's second proposal of a round serves only as evidence.
 	if message.Quorum != nil && (known == nil || known.Validator != vote.Validator) {
 		checkCount += len(message.Quorum.Signatures)
@@ -109,6 +109,9 @@ func (p *Pipeline) HandleProposal(view component.View, sender peers.Source, mess
 	}
 	if vote.Validator == state.self {
 		p.ownVotes = append(p.ownVotes, vote)
+	}
+	if message.Authorization != nil && message.Authorization.Original != nil {
+		state.machine.CheckProposalConflict(*message.Authorization.Original)
 	}
 	if !state.addProposal(message, proposal) {
 		sender.ChargeUselessChecks(view.Now, checkCount)
@@ -136,18 +139,9 @@ func (p *Pipeline) verifyProposer(
 	return err
 }
 
-// isAcceptableAsNew reports whether the block of message may get a prevote without an earlier quorum. Its time must
-// be close to the local clock. The ledger charges the header's proposer, so that validator must have proposed it.
-func (p *Pipeline) isAcceptableAsNew(
-	view component.View, state *heightState, message *wire.Proposal, arrivalMs int64,
-) bool {
+// isTimely reports whether the time of a new block is close enough to the local clock.
+func (p *Pipeline) isTimely(view component.View, state *heightState, message *wire.Proposal, arrivalMs int64) bool {
 	vote, header := message.Vote, message.CompactBlock.Header
-	if state.epoch.Parameters.UsesProtocolV2() && header.Proposer != vote.Validator &&
-		!slices.ContainsFunc(state.proposals, func(earlier *wire.Proposal) bool {
-			return earlier.Vote.BlockHash == vote.BlockHash && earlier.Vote.Validator == header.Proposer
-		}) {
-		return false
-	}
 	// After a block whose time is ahead, its successors' times are too. They may not gain on the clock.
 	elapsed := view.Now - p.assembler.log.GetTip().ProposedAt + peers.MaxRoundTrip
 	intervalsMs := int64(state.height-view.Height) * state.epoch.Parameters.MinBlockIntervalMs

@@ -51,6 +51,8 @@ func (p *proposer) proposeIfDue(view component.View, heights window, state *heig
 	quorum, c := state.machine.GetValidQuorum(), heights.findExtendedBlock(state)
 	if quorum != nil {
 		c = state.findCandidate(quorum.BlockHash)
+	} else if c != nil && state.epoch.Parameters.UsesProtocolV2() && state.findOriginal(c) == nil {
+		c = nil
 	}
 	if c == nil {
 		if c = p.buildBlockIfDue(view, heights, state); c == nil {
@@ -63,6 +65,9 @@ func (p *proposer) proposeIfDue(view component.View, heights window, state *heig
 	if state.epoch.Parameters.UsesProtocolV2() {
 		signature, _ := p.selector.SignMessage(state.epoch, state.self, proposal.CompactBlock.BuildMessage())
 		proposal.Authorization = &wire.Authorization{Signature: signature, Skip: skip}
+		if quorum == nil && c.Manifest.Header.Round < vote.Round {
+			proposal.Authorization.Original = state.findOriginal(c)
+		}
 	}
 	return proposal
 }
@@ -99,6 +104,9 @@ func (p *proposer) buildBlockIfDue(view component.View, heights window, state *h
 	input.Batches = p.pool.SelectBatches(view.Now, state.height, maxBytes, isEligible, func(batch *chain.Batch) bool {
 		return selection.Add(batch) == nil
 	})
+	for _, batch := range p.pool.ListPossiblyWithheld(view.Now, input.Batches) {
+		p.env.Router.SendBatch(batch, true)
+	}
 	return p.buildBlock(view, state, parent, input)
 }
 

@@ -10,6 +10,9 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/peers"
 )
 
+// maxClockCorrection for each honest block exceeds what a faulty proposer can add to the lead of the block time.
+const maxClockCorrection = 500 * time.Millisecond
+
 type stepTimer struct {
 	isSet      bool
 	isExtended bool
@@ -31,6 +34,11 @@ func (t *timekeeper) getRoundTrips() roundTrips {
 // isBlockDue reports whether a child of parent is due: after the block interval if there is work, and
 // after the idle interval otherwise.
 func (t *timekeeper) isBlockDue(now time.Duration, state *heightState, parent commitlog.BlockReference, hasWork func() bool) bool {
+	// With a minimum interval, a block time that is ahead stays ahead unless the next blocks wait longer.
+	if interval := getMinBlockInterval(state.epoch.Parameters); interval > 0 {
+		lead := time.Duration(parent.TimeMs-t.env.GetWallMs())*time.Millisecond + now - parent.ProposedAt
+		parent.ProposedAt += min(max(lead-clockTolerance/2, 0), interval, maxClockCorrection)
+	}
 	if state.machine.GetRound() > 0 {
 		return t.env.HasReached(now, parent.ProposedAt+getMinBlockInterval(state.epoch.Parameters))
 	}
@@ -42,6 +50,9 @@ func (t *timekeeper) expireTimers(view component.View, state *heightState) {
 	machine := state.machine
 	if machine.GetStep() == chain.StepPropose && t.isProposerDown(view, state) {
 		machine.HandleTimeout(machine.GetRound(), chain.StepPropose)
+	}
+	if machine.GetStep() == chain.StepPrevote && machine.IsPrevoteQuorumImpossible() {
+		machine.HandleTimeout(machine.GetRound(), chain.StepPrevote)
 	}
 	for step := chain.StepPropose; step <= chain.StepPrecommit; step++ {
 		timer := &state.timers[step]

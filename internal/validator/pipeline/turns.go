@@ -18,7 +18,7 @@ const (
 	// The usual lateness is a quantile of latenessSampleCount turns that a third of the proposers cannot raise.
 	latenessSampleCount, latenessPercent = 24, 60
 	// maxOverdueSkips candidates of a round are skipped for being overdue. Then the propose timeout ends the round.
-	maxOverdueSkips = 2
+	maxOverdueSkips = 4
 )
 
 // turn is the wait for the proposal of a height's current round, under protocol 2.
@@ -185,6 +185,9 @@ func (w *turnWatcher) addLatenessSample(lateness time.Duration) {
 
 // recordOutcomes reports the turns of a height that has decided the block c in decidedRound.
 func (w *turnWatcher) recordOutcomes(view component.View, state *heightState, c *candidate, decidedRound int32) {
+	if view.Fence >= state.height {
+		return // After a start of all validators, the first rounds fail whoever proposes.
+	}
 	outcomes, winner := map[int]proposers.Outcome{}, c.Manifest.Header.Proposer
 	for validator := range state.overdue.IterateIndexes() {
 		outcomes[validator] = proposers.OutcomeMissed

@@ -92,6 +92,18 @@ func (s *heightState) findProposal(vote chain.Vote) *wire.Proposal {
 	return nil
 }
 
+// findOriginal returns the signature with which the block c was first proposed, or nil.
+func (s *heightState) findOriginal(c *candidate) *chain.Vote {
+	header := c.Manifest.Header
+	ballot := chain.Ballot{
+		Step: chain.StepPropose, Height: s.height, Round: header.Round, BlockHash: c.Hash, ValidRound: chain.NoRound,
+	}
+	if proposal := s.findProposal(chain.Vote{Ballot: ballot, Validator: header.Proposer}); proposal != nil {
+		return &proposal.Vote
+	}
+	return nil
+}
+
 // addProposal gives a verified proposal to the machine, and reports whether that has stored it. Of two signers in
 // one round, the one with the higher rank prevails.
 func (s *heightState) addProposal(message *wire.Proposal, proposal consensus.Proposal) (isStored bool) {

@@ -18,6 +18,12 @@ const (
 	maxAttempts = 2
 	// peerBytesPerSecond stays below the rate at which a validator serves one peer.
 	peerBytesPerSecond = 24 << 20
+	// A chunk is expected within minChunkTime, two round trips and its time at minBytesPerSecond. A peer is
+	// replaced once its chunks have taken maxLag longer than that in all, or it could answer each just in time.
+	minChunkTime, maxLag = 10 * time.Millisecond, 3 * time.Second
+	minBytesPerSecond    = 4 << 20
+	// The expected time doubles after every slowOriginsPerDoubling slow origins, since the link may be the cause.
+	slowOriginsPerDoubling, maxDoublings = 2, 10
 )
 
 // download is the progress of one offer. Its origin, the peer that made the offer, holds every part;
@@ -41,6 +47,8 @@ type transfer struct {
 	data     []byte
 	attempts int           // For the next chunk.
 	deadline time.Duration // Of the last attempt.
+	// requestedAt is the time of the first attempt.
+	requestedAt time.Duration
 }
 
 func (t *transfer) buildRequest() wire.PartRequest {
@@ -147,6 +155,9 @@ func (s *Syncer) startTransfers(sources []blocksync.Source) {
 }
 
 func (s *Syncer) requestChunk(t *transfer) {
+	if t.attempts == 0 {
+		t.requestedAt = s.now
+	}
 	t.attempts, t.deadline = t.attempts+1, s.computeDeadline(t.source)
 	s.sendPartRequest(t.source.Peer, t.buildRequest())
 }
@@ -161,6 +172,22 @@ func (s *Syncer) failTransfer(d *download, t *transfer, cause error) {
 	d.removeTransfer(t)
 	d.originParts = append(d.originParts, t.part)
 	s.penalizePeer(t.source.Peer, cause)
+}
+
+var errTooSlow = errors.New("peer serves the snapshot too slowly")
+
+// recordChunkTime takes a chunk of t that has just arrived, and reports whether its sender is too slow.
+func (s *Syncer) recordChunkTime(t *transfer, byteCount int) (isTooSlow bool) {
+	expected := minChunkTime + 2*t.source.RoundTrip + time.Duration(byteCount)*time.Second/minBytesPerSecond
+	expected <<= min(s.slowOriginCount/slowOriginsPerDoubling, maxDoublings)
+	record := s.getPeer(t.source.Peer)
+	if record.lag = max(0, record.lag+s.now-t.requestedAt-expected); record.lag <= maxLag {
+		return false
+	}
+	if record.lag = 0; t.source.Peer == s.download.origin {
+		s.slowOriginCount++
+	}
+	return true
 }
 
 // HandleChunk accepts a requested chunk, and stores its part after the last one.
@@ -178,8 +205,15 @@ func (s *Syncer) HandleChunk(now time.Duration, peer string, chunk *wire.PartChu
 		return
 	}
 	t.data, t.attempts = append(slices.Grow(t.data, t.part.Size-len(t.data)), chunk.Data...), 0
+	isTooSlow := s.recordChunkTime(t, len(chunk.Data))
 	if !t.isReceived() {
+		if isTooSlow {
+			s.failTransfer(d, t, errTooSlow)
+		}
 		return
+	}
+	if isTooSlow {
+		s.penalizePeer(peer, errTooSlow) // The part is still stored.
 	}
 	s.runJob(func() error { return s.config.Ledger.StorePart(t.part, t.data) }, func(err error) {
 		if err != nil {

@@ -190,6 +190,8 @@ type joiner struct {
 	// alterAnswer may replace an answer, or drop it by returning nil.
 	alterAnswer   func(peer string, answer wire.Message) wire.Message
 	receivedParts map[chain.Hash]int
+	// chunkDelays holds the extra time that a peer takes for each chunk.
+	chunkDelays map[string]time.Duration
 }
 
 func newJoiner(c *testChain, memory *disk.Memory) *joiner {
@@ -220,7 +222,16 @@ func (j *joiner) sendRequest(peer string, request wire.Message) {
 	case *wire.PartRequest:
 		buildAnswer = server.AnswerPartRequest(j.now, j.name, request)
 	}
-	j.events = append(j.events, func() {
+	answerAt := j.now
+	if _, isChunk := request.(*wire.PartRequest); isChunk {
+		answerAt += j.chunkDelays[peer]
+	}
+	var deliverAnswer func()
+	deliverAnswer = func() {
+		if j.now < answerAt {
+			j.events = append(j.events, deliverAnswer)
+			return
+		}
 		switch answer := j.alterAnswer(peer, j.copyThroughFrame(buildAnswer())).(type) {
 		case *wire.SnapshotOffer:
 			j.syncer.HandleOffer(j.now, peer, answer)
@@ -230,7 +241,8 @@ func (j *joiner) sendRequest(peer string, request wire.Message) {
 			}
 			j.syncer.HandleChunk(j.now, peer, answer)
 		}
-	})
+	}
+	j.events = append(j.events, deliverAnswer)
 }
 
 func (j *joiner) runStep() (*Offer, error) {

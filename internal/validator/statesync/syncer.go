@@ -56,18 +56,21 @@ type peerRecord struct {
 	offerRequests int
 	// availableAt paces requests and ends a penalty.
 	availableAt time.Duration
+	// lag is how much longer than expected its recent chunks have taken.
+	lag time.Duration
 }
 
 // Syncer downloads a snapshot from peers. It is a state machine without a clock, goroutines or I/O
 // of its own, and is not safe for concurrent use.
 type Syncer struct {
-	config        Config
-	offerVerifier *offerVerifier
-	now           time.Duration
-	minHeight     uint64
-	peers         map[string]*peerRecord
-	backoff       int
-	failure       error
+	config          Config
+	offerVerifier   *offerVerifier
+	now             time.Duration
+	minHeight       uint64
+	peers           map[string]*peerRecord
+	backoff         int
+	slowOriginCount int
+	failure         error
 
 	askedPeer                   string // The peer whose offer is awaited.
 	offerTimeout, offerDeadline time.Duration

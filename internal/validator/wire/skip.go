@@ -75,6 +75,9 @@ type Authorization struct {
 	Signature chain.Signature
 	// Skip is the certificate of a proposer whose rank is above 0, and otherwise nil.
 	Skip *Skip
+	// Original is the first proposal of a block from an earlier round that comes without a prevote quorum, and
+	// otherwise nil. The ledger charges the header's proposer, so nobody else may write that name.
+	Original *chain.Vote
 }
 
 // EncodeTo appends the authorization.
@@ -82,6 +85,9 @@ func (a *Authorization) EncodeTo(w *codec.Writer) {
 	w.PutFixed(a.Signature[:])
 	if w.PutBool(a.Skip != nil); a.Skip != nil {
 		a.Skip.EncodeTo(w)
+	}
+	if a.Original != nil {
+		a.Original.EncodeTo(w)
 	}
 }
 
@@ -91,6 +97,13 @@ func readProposalV2(r *codec.Reader) *Proposal {
 		skip := readSkip(r)
 		if m.Authorization.Skip = skip; skip.Height != m.Vote.Height || skip.Round != m.Vote.Round {
 			r.Fail("proposal at height %d, round %d has the skip certificate of another", m.Vote.Height, m.Vote.Round)
+		}
+	}
+	if header := m.CompactBlock.Header; m.Quorum == nil && header.Round < m.Vote.Round {
+		original, expected := chain.ReadVote(r), m.Vote.Ballot
+		m.Authorization.Original, expected.Round = &original, header.Round
+		if original.Ballot != expected || original.Validator != header.Proposer {
+			r.Fail("proposal at height %d lacks the first proposal of its block", m.Vote.Height)
 		}
 	}
 	return m
