@@ -93,7 +93,7 @@ func TestAlteredShortIDsCostNothingAndBlameNoProposer(t *testing.T) {
 }
 
 func TestOneFaultyFirmKeepsP99BelowOneSecond(t *testing.T) {
-	for _, name := range []string{"late", "race", "equivocate", "withhold"} {
+	for _, name := range []string{"forge", "drop", "late", "race", "equivocate", "withhold"} {
 		t.Run(name, func(t *testing.T) {
 			require.Less(t, runStrategy(t, name, 1).Covered.P99, time.Second)
 		})

@@ -7,6 +7,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/mempool"
+	"github.com/wickerline/wickerline/internal/validator/relay"
 )
 
 const (
@@ -118,6 +119,9 @@ func (a *Admission) ResendBatches(view component.View) {
 		}
 		if view.Now >= local.sentAt+delay && view.Height > local.sentHeight && !a.pool.isProposed(local.batch.ID) {
 			*local = localBatch{local.batch, view.Now, view.Height, min(2*local.delay, maxResendDelay)}
+			if !a.pool.isLoadHigh() {
+				a.pool.peers.RecordMiss(view, relay.MissBatch)
+			}
 			a.env.Router.SendBatch(local.batch, true)
 		}
 	}

@@ -51,10 +51,11 @@ func (w withholders) recordFetch(now time.Duration, signer string, assembly *Ass
 
 func (w withholders) forgetSigners(now time.Duration) {
 	maps.DeleteFunc(w, func(_ string, record *withholder) bool {
-		if now > record.fetchedAt+fetchWindow {
-			record.assembly = nil
+		if now <= record.fetchedAt+fetchWindow {
+			return false
 		}
-		return now > record.fetchedAt+fetchWindow && (record.markDuration == 0 || now > record.markedUntil+firstMarkDuration)
+		record.assembly = nil
+		return record.markDuration == 0 || now > record.markedUntil+firstMarkDuration
 	})
 }
 

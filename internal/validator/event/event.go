@@ -27,6 +27,8 @@ type (
 		Site   string
 		IsSlow bool
 	}
+	// RedundancyStarted reports that content takes further paths, since Requester keeps missing deliveries.
+	RedundancyStarted struct{ Requester string }
 	// PeerFaulty reports a peer that vouched for an invalid signature.
 	PeerFaulty struct{ Peer string }
 )

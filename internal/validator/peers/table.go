@@ -57,6 +57,8 @@ type Table struct {
 	claimedHeight, networkHeight uint64
 	isAnyWaiting                 bool
 	networkRoundTrip             time.Duration
+	// fencedHeight is the last height at which this validator was below its fence.
+	fencedHeight uint64
 }
 
 // NewTable returns a table without peers.
@@ -110,6 +112,9 @@ func (t *Table) HandleSuspicion(view component.View, sender *Peer, hint *wire.Su
 
 // RunTick recomputes what depends on all peers.
 func (t *Table) RunTick(view component.View) {
+	if view.Fence > view.Height {
+		t.fencedHeight = view.Height
+	}
 	t.detector.runTick(view)
 	t.updateSummary(view)
 	t.networkRoundTrip = 0
@@ -257,7 +262,8 @@ func (t *Table) UpdateRelays(view component.View, excluded chain.Bitmap) {
 		t.detector.setEpoch(view, t.byName)
 	}
 	for index, p := range t.detector.members {
-		if p != nil && (p.IsStopping || t.Participation.hasStoppedVoting(view, index) || p.isIgnoredAsRelay(view.Now)) ||
+		if p != nil && (p.IsStopping || t.Participation.hasStoppedVoting(view, index) ||
+			p.isIgnoredAsRelay(view.Now)) ||
 			index == view.Self && (view.IsStopping || view.Fence > view.Height) {
 			avoided.Set(index)
 		}

@@ -19,6 +19,8 @@ const (
 	maxFetchDelay   = 3 * time.Second
 	// After maxCompactFetches the compact block itself may be wrong, and the manifest is fetched instead.
 	maxCompactFetches = 4
+	// redundantFetchCount holders are asked at once while the router uses redundant paths.
+	redundantFetchCount = 3
 	// fetchChunkBytes keeps each answer small, so that the first batches are usable early.
 	fetchChunkBytes = 128 << 10
 	// decidedCandidateCount blocks stay in memory for peers that are still fetching their batches.
@@ -67,11 +69,21 @@ func (f *fetcher) fetchCandidate(view component.View, state *heightState, c *can
 	// The time per batch covers TCP slow start when much of a block is missing.
 	delay := 100*time.Millisecond + f.peers.GetLongestRoundTrip() + time.Duration(len(request.Indexes))*2*time.Millisecond
 	c.fetch.nextAt = view.Now + min(delay<<min(c.fetch.attemptCount/2, 8), maxFetchDelay)
+	f.peers.RecordMiss(view, relay.MissFetch)
 	c.fetch.attemptCount, c.IsFetching = c.fetch.attemptCount+1, true
 	f.env.WakeAt(c.fetch.nextAt)
 	if source != nil {
 		f.env.Emit(event.BatchesFetched{Count: len(request.Indexes)})
 		f.env.SendControl(source.Name, request)
+	}
+	if !f.env.Router.IsRedundant() {
+		return
+	}
+	// Faulty peers leave requests unanswered, so further holders are asked at once.
+	for offset := range min(redundantFetchCount, len(holders)) {
+		if holder := holders[((c.fetch.attemptCount-1)*redundantFetchCount+offset)%len(holders)]; holder != source {
+			f.env.SendControl(holder.Name, request)
+		}
 	}
 }
 

@@ -31,7 +31,8 @@ type retransmitter struct {
 
 // retransmitIfStalled acts while the active height is overdue. The validator asks a few peers for what
 // it lacks, and repeats its own latest votes: first through the relays, then directly to everyone.
-func (r retransmitter) retransmitIfStalled(now time.Duration, state *heightState) {
+func (r retransmitter) retransmitIfStalled(view component.View, state *heightState) {
+	now := view.Now
 	if state.dueAt == 0 {
 		return
 	}
@@ -48,6 +49,7 @@ func (r retransmitter) retransmitIfStalled(now time.Duration, state *heightState
 		return // The height is decided; catch-up fetches its certificate.
 	}
 	r.env.Emit(event.Retransmitted{Height: state.height})
+	r.peers.RecordMiss(view, relay.MissResend)
 	r.repeatVotes(state)
 	r.requestMessages(state)
 }

@@ -68,13 +68,27 @@ func (s *Selector) addRequest(view component.View, r *Round, signer int, request
 		certificate.Signatures = append(certificate.Signatures, t.signatures[validator])
 	}
 	s.AddCertificate(r, &certificate)
-	// A skipped candidate that has recovered would otherwise propose too.
-	for rank := range certificate.Rank {
-		if !slices.Contains(r.candidates[:rank], r.candidates[rank]) {
-			s.sendSkip(view, r, r.candidates[rank], &certificate)
+	s.notifySkipped(view, r)
+	s.env.WakeAt(view.Now)
+}
+
+// notifySkipped sends this validator's certificate to the candidates that it replaces, or one that has recovered would
+// propose too. It waits until each can use it, and repeats it on a new connection.
+func (s *Selector) notifySkipped(view component.View, r *Round) {
+	if r.certificate == nil || r.GetEntitled() != r.self {
+		return
+	}
+	for _, validator := range r.candidates[:r.certificate.Rank] {
+		peer := s.peers.FindPeer(r.epoch.Validators[validator].Name)
+		if peer == nil || slices.Contains(r.notified, peer) {
+			continue
+		}
+		isNear := peer.Height+s.env.PipelineDepth+component.FutureHeightRange >= r.height
+		if isNear && peer.FenceHeight != component.InfiniteFence || !s.isSuspected(view, r, validator) {
+			r.notified = append(r.notified, peer)
+			s.sendSkip(view, r, validator, r.certificate)
 		}
 	}
-	s.env.WakeAt(view.Now)
 }
 
 func (s *Selector) removeInvalidRequests(view component.View, r *Round, t *tally, signed []byte) {

@@ -56,6 +56,8 @@ type Round struct {
 	overdue chain.Bitmap
 	// certificate is the verified one of the highest rank, or nil.
 	certificate *wire.Skip
+	// notified holds the skipped candidates to which this validator has sent its certificate.
+	notified []*peers.Peer
 	// requests holds, for each rank of this validator, the requests that it has received.
 	requests map[int]*tally
 }
@@ -126,6 +128,7 @@ func (s *Selector) Advance(view component.View) {
 	for offset := range s.env.PipelineDepth + lookaheadHeights {
 		if r := s.FindRound(view, view.Height+1+offset, 0); r != nil {
 			s.RequestSkips(view, r)
+			s.notifySkipped(view, r)
 		}
 	}
 }
@@ -172,14 +175,18 @@ func (s *Selector) shouldSkip(view component.View, r *Round, validator int) bool
 	if validator == r.self {
 		return view.IsStopping || r.isFenced(view.Fence) || r.overdue.Has(validator)
 	}
+	return s.isSuspected(view, r, validator) || r.overdue.Has(validator) || s.Penalties.isPenalized(r.epoch, validator)
+}
+
+// isSuspected reports whether another validator seems unable to propose in r.
+func (s *Selector) isSuspected(view component.View, r *Round, validator int) bool {
 	name := r.epoch.Validators[validator].Name
 	peer, index := s.peers.FindPeer(name), validator
 	if r.epoch != view.Epoch {
 		index = component.FindIndex(view.Epoch, name)
 	}
-	return peer == nil || peer.IsStopping || r.isFenced(peer.FenceHeight) || r.overdue.Has(validator) ||
-		index != component.NoValidator && s.peers.IsSuspected(view, index) ||
-		s.Penalties.isPenalized(r.epoch, validator)
+	return peer == nil || peer.IsStopping || r.isFenced(peer.FenceHeight) ||
+		index != component.NoValidator && s.peers.IsSuspected(view, index)
 }
 
 func (s *Selector) sendRequest(view component.View, r *Round, rank int) {

@@ -54,7 +54,7 @@ func (r *Router) SetUpcomingProposers(validators []int) {
 // collector, so consecutive bundles use different connections and a lost packet delays only one.
 func (r *Router) SendBatch(batch *chain.Batch, isProposerSoon bool) {
 	message := &wire.Relayed{Hop: wire.HopCollect, Content: &wire.Batches{Encoded: [][]byte{batch.Encoded}}}
-	if isProposerSoon && len(batch.Encoded) < StripedBytes || len(batch.Encoded) >= BulkBytes {
+	if (isProposerSoon || r.IsRedundant()) && len(batch.Encoded) < StripedBytes || len(batch.Encoded) >= BulkBytes {
 		r.performDuty(message)
 		return
 	}
@@ -77,7 +77,7 @@ func (r *Router) handleBatches(message *wire.Relayed, batches *wire.Batches) {
 		// The bundle was queued on a slow link, and other sites may get their copies seconds later.
 		// It is spread again only once, or sites that all find each other slow would multiply it.
 		r.collectBatches(batches, true)
-	case message.Hop == wire.HopDistribute || message.Path == pathStriped:
+	case message.Hop == wire.HopDistribute || message.Path >= pathStriped:
 		r.distributeBundle(message, batches)
 	default:
 		r.sendToDistributor(*message)
@@ -109,6 +109,8 @@ func (r *Router) flushBatches() {
 	bundle, paths := &wire.Batches{Encoded: state.collected}, redundantPaths
 	if state.collectedBytes >= StripedBytes {
 		paths = []uint8{pathStriped}
+	} else if r.IsRedundant() {
+		paths = wideBatchPaths
 	}
 	state.bundleCount++
 	sequence := state.bundleCount + uint32(r.self)*7
@@ -121,7 +123,12 @@ func (r *Router) flushBatches() {
 	isAdopted := state.isAdopted
 	state.collected, state.collectedBytes, state.isAdopted = nil, 0, false
 	r.sendToOtherSites(wire.Relayed{IsAdopted: isAdopted, Sequence: sequence, Content: bundle}, paths...)
-	r.sendToDistributor(wire.Relayed{Path: paths[0], OriginSite: uint8(r.site), Sequence: sequence, Content: bundle})
+	local := wire.Relayed{Path: paths[0], OriginSite: uint8(r.site), Sequence: sequence, Content: bundle}
+	if r.IsRedundant() {
+		r.distributeBundle(&local, bundle)
+	} else {
+		r.sendToDistributor(local)
+	}
 }
 
 func (r *Router) sendToDistributor(message wire.Relayed) {
@@ -130,13 +137,13 @@ func (r *Router) sendToDistributor(message wire.Relayed) {
 		if message.Path == pathStriped {
 			return r.chooseMember(r.site, uint64(message.Sequence), noValidator)
 		}
-		return r.chooseDistributor(r.site, int(message.OriginSite))
+		return r.chooseDistributor(r.site, int(message.OriginSite), 0)
 	})
 }
 
-func (r *Router) chooseDistributor(site, originSite int) int {
+func (r *Router) chooseDistributor(site, originSite int, offset uint64) int {
 	spacing := max(1, len(r.epoch.GetSiteMembers(site))/len(r.epoch.Sites))
-	return r.chooseMember(site, uint64(originSite*spacing)+r.height/distributorTermHeights, noValidator)
+	return r.chooseMember(site, uint64(originSite*spacing)+r.height/distributorTermHeights+offset, noValidator)
 }
 
 // distributeBundle sends the first copy of a bundle to the local site.

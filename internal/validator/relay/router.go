@@ -1,8 +1,8 @@
 // Package relay spreads batches, proposals and votes with few packets and few bytes on the links
 // between sites. Content crosses into each site on two paths, and relays there pass it on.
 //
-// Relays are an optimization: they forward without verifying, any validator relays what it is asked
-// to within a budget per peer, and validators may disagree on who relays. The replica's retransmission covers their failures.
+// Relays are an optimization: any validator relays what it is asked to within a budget per peer, once its replica has
+// verified it, and validators may disagree on who relays. The replica's retransmission covers their failures.
 package relay
 
 import (
@@ -56,8 +56,9 @@ type Router struct {
 	recentSends        []recentSend
 	recentRoutes       []recentRoute
 
-	batches batchState
-	votes   voteState
+	batches    batchState
+	votes      voteState
+	redundancy redundancy
 	// CrossSiteBatchBytes counts the batch bytes sent to other sites.
 	CrossSiteBatchBytes uint64
 }
@@ -99,7 +100,7 @@ func (r *Router) setEpoch(epoch *chain.Epoch) {
 
 // SetConnected records a peer's state, and sends again what a lost peer may not have passed on.
 func (r *Router) SetConnected(peer string, isConnected bool) {
-	r.connected[peer] = isConnected
+	r.connected[peer], r.redundancy.changedAt = isConnected, r.clock.GetMonotonic()
 	if validator, isMember := r.epoch.FindValidator(peer); isMember {
 		r.isConnected[validator] = isConnected
 		r.resendToNewRelays()
@@ -109,7 +110,7 @@ func (r *Router) SetConnected(peer string, isConnected bool) {
 // SetSuspected names the validators that seem to have failed, and sends again what they may not have passed on.
 func (r *Router) SetSuspected(suspected chain.Bitmap) {
 	if !slices.Equal(r.suspected, suspected) {
-		r.suspected = suspected
+		r.suspected, r.redundancy.changedAt = suspected, r.clock.GetMonotonic()
 		r.resendToNewRelays()
 	}
 }
@@ -119,7 +120,9 @@ func (r *Router) SetSuspected(suspected chain.Bitmap) {
 func (r *Router) SetRoundTrip(source, target int, roundTrip time.Duration) {
 	wasLate := r.Links.roundTrips[source][target] >= LateRoundTrip
 	r.Links.roundTrips[source][target] = roundTrip
-	if !wasLate && roundTrip >= LateRoundTrip {
+	if wasLate {
+		r.redundancy.changedAt = r.clock.GetMonotonic()
+	} else if roundTrip >= LateRoundTrip {
 		r.resendOnDetours()
 	}
 }
@@ -170,7 +173,7 @@ func (r *Router) SendProposal(proposal *wire.Proposal) {
 	r.sendToEach(slices.DeleteFunc(slices.Clone(r.batches.urgent), func(validator int) bool {
 		return r.epoch.GetSiteIndex(validator) == r.site
 	}), wire.EncodeMessage(proposal))
-	r.sendToOtherSites(wire.Relayed{Content: proposal}, redundantPaths...)
+	r.sendToOtherSites(wire.Relayed{Content: proposal}, r.listPaths()...)
 	r.SendToSite(proposal)
 }
 
@@ -216,18 +219,21 @@ func (r *Router) chooseEntry(site int, message *wire.Relayed) int {
 		if message.Path != pathFastest {
 			// The two copies enter at different validators, or one silent relay would lose both.
 			relay := r.chooseVoteRelay(site, content.Vote.Height, message.Path)
-			if relay == r.chooseDistributor(site, int(message.OriginSite)) {
+			if relay == r.chooseDistributor(site, int(message.OriginSite), 0) {
 				return r.chooseVoteRelay(site, content.Vote.Height, pathFastest)
 			}
 			return relay
 		}
 	default:
+		if message.Path > pathStriped {
+			return r.chooseDistributor(site, int(message.OriginSite), r.getPathOffset(site, message.Path))
+		}
 		if message.Path != pathFastest {
 			return r.chooseMember(site, uint64(message.Sequence), noValidator)
 		}
 	}
 	// The distributor holds the origin site's latest batches, which then share the proposal's packet.
-	return r.chooseDistributor(site, int(message.OriginSite))
+	return r.chooseDistributor(site, int(message.OriginSite), 0)
 }
 
 // chooseMember returns the first connected member of site from the offset seed, other than skipped. It

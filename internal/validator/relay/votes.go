@@ -37,10 +37,13 @@ type duty struct {
 
 type voteState struct {
 	duties []*duty
+	// own holds this validator's latest votes at undecided heights.
+	own []chain.Vote
 }
 
 func (s *voteState) prune(decidedHeight uint64) {
 	s.duties = slices.DeleteFunc(s.duties, func(d *duty) bool { return d.height < decidedHeight && len(d.unsent) == 0 })
+	s.own = slices.DeleteFunc(s.own, func(vote chain.Vote) bool { return vote.Height <= decidedHeight })
 }
 
 // Tally is the verified votes of one height.
@@ -52,7 +55,14 @@ type Tally interface {
 
 // SendVote sends this validator's vote to its site's relays.
 func (r *Router) SendVote(vote chain.Vote) {
-	for _, path := range redundantPaths {
+	r.votes.own = append(slices.DeleteFunc(r.votes.own, func(earlier chain.Vote) bool {
+		return earlier.Height == vote.Height && earlier.Step == vote.Step
+	}), vote)
+	r.sendVoteOnPaths(vote, r.listPaths())
+}
+
+func (r *Router) sendVoteOnPaths(vote chain.Vote, paths []uint8) {
+	for _, path := range paths {
 		message := &wire.Relayed{Hop: wire.HopCollect, Path: path, Content: wire.NewSingleVote(vote)}
 		r.sendToRelay(message, nil, func() int { return r.chooseVoteRelay(r.site, vote.Height, path) })
 	}
@@ -70,6 +80,9 @@ func (r *Router) chooseVoteRelay(site int, height uint64, path uint8) int {
 	first := r.chooseMember(site, height, noValidator)
 	if path == pathFastest {
 		return first
+	}
+	if path > pathStriped {
+		return r.chooseMember(site, height+r.getPathOffset(site, path), first)
 	}
 	return r.chooseMember(site, height+uint64(len(r.epoch.GetSiteMembers(site))/2), first)
 }
@@ -150,7 +163,11 @@ func (r *Router) flushVotes(now time.Duration) time.Duration {
 		}
 		for _, group := range groupVotes(d.unsent) {
 			votes := &wire.Votes{Certificate: group}
-			r.sendToOtherSites(wire.Relayed{Content: votes}, d.path)
+			if r.IsRedundant() && d.path != pathFastest {
+				r.sendToOtherSites(wire.Relayed{Content: votes}, widePaths[1:]...)
+			} else {
+				r.sendToOtherSites(wire.Relayed{Content: votes}, d.path)
+			}
 			r.passToLocalRelay(votes, d.path)
 		}
 		d.unsent = nil

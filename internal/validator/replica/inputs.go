@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
@@ -98,6 +99,10 @@ func (r *Replica) handleMessage(sender *peers.Peer, message wire.Message, arriva
 		r.peers.Participation.RecordVoters(view, message.Height, message.Validators)
 	case *wire.Batches:
 		r.receiver.HandleBatches(view, sender, message)
+	case *wire.RedundancyRequest:
+		if r.env.Router.StartRedundancy() {
+			r.env.Emit(event.RedundancyStarted{Requester: sender.Name})
+		}
 	case *wire.Stalled:
 		r.pipeline.AnswerStalled(view, sender, message)
 	case *wire.Fetch:

@@ -42,7 +42,7 @@ func listSampleMessages() []Message {
 	authorized := buildProposal()
 	authorized.Authorization = &Authorization{Signature: chain.Signature{3}, Skip: skip}
 	return []Message{
-		skip, authorized,
+		skip, authorized, new(RedundancyRequest),
 		buildProposal(), NewSingleVote(vote), &Batches{[][]byte{data, data}}, &Voters{7, chain.Bitmap{5}},
 		&Relayed{Hop: HopCross, Path: 1, OriginSite: 2, Route: []byte{2, 0, NoSite}, Sequence: 3, Content: NewSingleVote(vote)},
 		&Evidence{buildManifest().Evidence[0]}, &Stalled{7, 2, true}, &Fetch{7, chain.Hash{1}, []uint32{0, 3}}, &Manifest{buildManifest()},

@@ -1,0 +1,129 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+// A faulty relay can answer every probe and still drop what it should pass on, for some receivers only, and nobody can
+// prove which hop has lost a message. So nothing here looks for the culprit. A validator that keeps missing deliveries
+// asks everyone for redundancy, and content then enters each site at four validators, a quarter of the site apart,
+// each of which serves the whole site. That doubles the frames, which is all that a false request can cause.
+// See journal/dropping-relays.md.
+
+const (
+	// These paths exist only with redundancy. Their relays are that far around the site from pathFastest's.
+	pathQuarter, pathHalf, pathThreeQuarters = 3, 4, 5
+
+	// A miss adds its weight, in seconds, to a debt that time repays. A healthy network misses a delivery every few
+	// seconds, and a dropping relay causes several misses a second.
+	maxMissDebt = 4 * time.Second
+	// One incident causes misses at several heights, so those that follow within missSpacing do not count.
+	missSpacing = 200 * time.Millisecond
+	// Within settleTime of a failure or a recovery, a miss counts only one part in unsettledDivisor.
+	settleTime, unsettledDivisor = 1500 * time.Millisecond, 4
+	// Redundancy lasts firstRedundancy, and four times as long as before if it is needed again within that time.
+	firstRedundancy, maxRedundancy = 2 * time.Minute, time.Hour
+	// A validator whose work waits this long for the CPU would be slowed by more frames.
+	maxRedundantSchedulingDelay = 5 * time.Millisecond
+)
+
+var (
+	widePaths      = []uint8{pathFastest, pathDirect, pathQuarter, pathThreeQuarters}
+	wideBatchPaths = []uint8{pathFastest, pathQuarter, pathHalf, pathThreeQuarters}
+)
+
+// Miss is the weight of a delivery that did not happen.
+type Miss time.Duration
+
+// The kinds of miss.
+const (
+	// MissFetch is a proposal that arrived before one of its batches.
+	MissFetch = Miss(time.Second)
+	// MissResend is a vote that had to be sent again.
+	MissResend = Miss(3 * time.Second)
+	// MissBatch is a batch that no proposer has received. One is enough, because only its origin notices it.
+	MissBatch = Miss(maxMissDebt + time.Second)
+)
+
+type redundancy struct {
+	misses   Budget
+	missedAt time.Duration
+	// changedAt is the last change of who is connected, suspected or behind a late link.
+	changedAt       time.Duration
+	until, duration time.Duration
+	isShortOfCPU    bool
+}
+
+// SetSchedulingDelay takes the time for which this validator's work waits for the CPU.
+func (r *Router) SetSchedulingDelay(delay time.Duration) {
+	r.redundancy.isShortOfCPU = delay > maxRedundantSchedulingDelay
+}
+
+// IsRedundant reports whether this validator uses the further paths now.
+func (r *Router) IsRedundant() bool {
+	return r.redundancy.until != 0 && !r.redundancy.isShortOfCPU && r.clock.GetMonotonic() < r.redundancy.until
+}
+
+// RecordMiss reports whether the miss has made this validator ask for redundancy.
+func (r *Router) RecordMiss(miss Miss) (hasRequested bool) {
+	state, now := &r.redundancy, r.clock.GetMonotonic()
+	if now < max(state.until, state.missedAt+missSpacing) || state.isShortOfCPU ||
+		!r.epoch.Parameters.UsesProtocolV2() || slices.Max(r.Links.ListRoundTrips()) >= LateRoundTrip {
+		return false
+	}
+	state.missedAt = now
+	if now < state.changedAt+settleTime {
+		miss /= unsettledDivisor
+	}
+	if state.misses.Charge(now, time.Duration(miss)); !state.misses.IsSpent(now, maxMissDebt) {
+		return false
+	}
+	r.SendToAll(new(wire.RedundancyRequest))
+	return r.StartRedundancy()
+}
+
+// StartRedundancy acts on a request, and reports whether redundancy was off.
+func (r *Router) StartRedundancy() (hasStarted bool) {
+	state, now := &r.redundancy, r.clock.GetMonotonic()
+	if now < state.until || !r.epoch.Parameters.UsesProtocolV2() {
+		return false
+	}
+	if now > state.until+firstRedundancy {
+		state.duration = 0
+	}
+	state.duration = min(max(4*state.duration, firstRedundancy), maxRedundancy)
+	state.until, state.misses = now+state.duration, Budget{}
+	r.repeatOnFurtherPaths()
+	return true
+}
+
+// repeatOnFurtherPaths sends again what the faulty relays may be holding up now.
+func (r *Router) repeatOnFurtherPaths() {
+	if !r.IsRedundant() {
+		return
+	}
+	for _, vote := range slices.Clone(r.votes.own) {
+		r.sendVoteOnPaths(vote, widePaths)
+	}
+	for _, recent := range slices.Clone(r.recentRoutes) {
+		if _, isVotes := recent.message.Content.(*wire.Votes); !isVotes && recent.message.Path == pathFastest {
+			r.sendToOtherSites(recent.message, pathQuarter, pathThreeQuarters)
+		}
+	}
+}
+
+// listPaths returns the paths of a vote or a proposal.
+func (r *Router) listPaths() []uint8 {
+	if r.IsRedundant() {
+		return widePaths
+	}
+	return redundantPaths
+}
+
+// getPathOffset returns how many members of site lie between the relays of pathFastest and of a further path.
+func (r *Router) getPathOffset(site int, path uint8) uint64 {
+	return uint64(len(r.epoch.GetSiteMembers(site)) * int(path-pathStriped) / 4)
+}
