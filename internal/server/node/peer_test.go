@@ -61,6 +61,7 @@ func (f forger) signBatch(chainID chain.Hash, operations ...chain.Operation) []b
 func (f forger) listInvalidFrames() map[string][]byte {
 	otherChainID, header := chain.Hash{1}, &chain.Header{ChainID: f.ChainID, Height: 1}
 	proposer := consensus.NewSchedule(1, f.epoch, nil).GetProposer(0)
+	header.Proposer = proposer
 	propose := chain.Ballot{Step: chain.StepPropose, Height: 1, BlockHash: header.ComputeHash(), ValidRound: chain.NoRound}
 	prevote, precommit := chain.Ballot{Step: chain.StepPrevote, Height: 1}, chain.Ballot{Step: chain.StepPrecommit, Height: 1, BlockHash: propose.BlockHash}
 	certificate := &chain.Certificate{Ballot: precommit}
@@ -74,6 +75,13 @@ func (f forger) listInvalidFrames() map[string][]byte {
 	alteredBatch[len(alteredBatch)-1-len(chain.Signature{})/2]++
 	encodeMessage := func(message wire.Message) []byte { return wire.EncodeFrame(0, message) }
 	encodeBatch := func(batch []byte) []byte { return encodeMessage(&wire.Batches{Encoded: [][]byte{batch}}) }
+	encodeProposal := func(chainID chain.Hash, signer int) []byte {
+		block := &wire.CompactBlock{Header: header}
+		return encodeMessage(&wire.Proposal{
+			Vote: f.signVote(chainID, propose, signer, signer), CompactBlock: block,
+			Authorization: &wire.Authorization{Signature: f.keys[signer].Sign(block.BuildMessage())},
+		})
+	}
 	return map[string][]byte{
 		"message type 255 is unknown":                wire.JoinFrame(0, []byte{255}),
 		"frame format version is 0":                  make([]byte, transport.MaxFrameBytes),
@@ -87,12 +95,8 @@ func (f forger) listInvalidFrames() map[string][]byte {
 		"name a validator outside epoch":                           encodeMessage(wire.NewSingleVote(f.signVote(f.ChainID, prevote, 4, 3))),
 		"certificate at height 1 has an invalid signature":         encodeMessage(&wire.Votes{Certificate: certificate}),
 		"evidence has an invalid signature":                        encodeMessage(&wire.Evidence{Evidence: evidence}),
-		"round 0 has an invalid signature": encodeMessage(&wire.Proposal{
-			Vote: f.signVote(otherChainID, propose, proposer, proposer), CompactBlock: &wire.CompactBlock{Header: header},
-		}),
-		"is not from that round's proposer": encodeMessage(&wire.Proposal{
-			Vote: f.signVote(f.ChainID, propose, (proposer+1)%4, (proposer+1)%4), CompactBlock: &wire.CompactBlock{Header: header},
-		}),
+		"round 0 has an invalid signature":                         encodeProposal(otherChainID, proposer),
+		"is not from that round's proposer":                        encodeProposal(f.ChainID, (proposer+1)%4),
 	}
 }
 
