@@ -21,6 +21,8 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [silent-links](silent-links.md) | How soon does traffic flow after a link heals, and what does a process without root get? |
 | [inbound-limits](inbound-limits.md) | How are the consensus thread and the descriptors shared among callers? |
 | [peer-budgets](peer-budgets.md) | How much work may one faulty member cause? |
+| [proposer-schedule](proposer-schedule.md) | How is a dead proposer skipped at once, without letting a few firms steer? |
+| [dropping-relays](dropping-relays.md) | What helps against relays that alter or drop content? |
 | **Storage and ledger** | |
 | [log-format](log-format.md) | How does recovery tell a torn tail from damage? |
 | [round-fence](round-fence.md) | How does a rolled-back validator vote in a stall without signing twice? |
@@ -57,6 +59,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [operating-under-load](operating-under-load.md) | What do membership changes, upgrades and monitoring cost? |
 | **Testing and measuring** | |
 | [simulator](simulator.md) | What does the simulator model, and what did it find? |
+| [latency-simulator](latency-simulator.md) | How well does simulated latency match real processes, and at what cost? |
 | [formal-model](formal-model.md) | What can be checked exhaustively? |
 | [promise-audit](promise-audit.md) | What did the black-box audit of the guarantees find? |
 | [library-assumptions](library-assumptions.md) | Do the kernel and the libraries promise what safety needs? |

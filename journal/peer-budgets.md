@@ -18,7 +18,7 @@ floods through honest relays recovers with the old budget as well.
 | Option | Result |
 |---|---|
 | One budget per peer, for everything | Lets a faulty member mute honest peers. Rejected. |
-| Relays verify everything before forwarding | Exact blame, but a batch passes about 15 relays, each of which would check it singly. Votes for heights whose epoch is unknown cannot be checked at all. Not built. |
+| Relays verify everything before forwarding | Exact blame, but a batch passes about 15 relays, each of which would check it singly. Votes for heights whose epoch is unknown cannot be checked at all. Rejected at first, and [added later](dropping-relays.md). |
 | Budgets by who vouches for a message | Chosen |
 
 *First-hand* messages are those that an honest sender has signed or verified: its own votes and proposals, quorums, locks
