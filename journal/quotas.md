@@ -70,3 +70,20 @@ The slower pacer was not taken, since it would delay every honest burst and back
 connections that carry votes, so neither change reaches them. With the later relay code their onset costs three seconds of
 0.9 to 1.5 s. A member that pulses its flood can repeat that. The remedy belongs in the relay: move a paced signer's bundles
 to the bulk lane, and propose only what is known to have arrived. The slow-start model can then go.
+
+## With real processes
+
+`BenchmarkFlood`, 12 validators, five minutes, with 60 to 290 runnable threads on 32 cores from other work. Disk growth
+stayed far below the bound of 8.9 GB in every run. No run shows the latency target, and none refutes it, since the healthy
+figure itself varied by a factor of two; it must be repeated on an idle machine.
+
+| Flood | `load_per_second` | Operations/s | Disk, GB | Others' p99 before, during, after, in ms |
+|---|---|---|---|---|
+| Settled | 8 MiB | 22,000 | 1.9 | 1,268; 16,597; 646 |
+| Rejected | 8 MiB | 6,100 | 0.5 | 1,246; 1,455; 688 |
+| Settled | 16 MiB | 43,000 | 3.5 | 546; 1,655; 613 |
+| Settled | 12 MiB | 37,000 | 3.1 | 827; 1,688; 565 |
+
+In the first run, and in a shorter one before it, the others' latency stayed above 10 s for half a minute while the machine
+was at its busiest. A fixed load quota assumes that validators have the CPU time for it. Where they do not, the flood and the
+honest traffic queue together; a proposer that lowers a heavy signer's share when its own thread is behind would close that.
