@@ -24,6 +24,9 @@ const (
 	// An overdue response is still accepted for abandonTimeouts timeouts, while other peers are asked.
 	abandonTimeouts = 4
 	penalty         = 2 * time.Second
+	// nearDifference is the most by which the round trips within one site differ.
+	nearDifference = 5 * time.Millisecond
+	spareCount     = 2
 )
 
 // Source is a connected peer and the blocks that it claims to hold.
@@ -55,6 +58,10 @@ type pendingRequest struct {
 
 // Syncer tracks requests and downloaded blocks. It is not safe for concurrent use.
 type Syncer struct {
+	// IsRedundant sends each request for the next block to spareCount farther sources too. If a site's relays are
+	// faulty, they alone hold that block there, and each would cost a timeout.
+	IsRedundant bool
+
 	pending       []*pendingRequest
 	blocks        map[uint64]Block
 	bufferedBytes int
@@ -73,7 +80,7 @@ func New(rotation int) *Syncer {
 
 // PlanRequests returns the requests to send for the blocks above height.
 func (s *Syncer) PlanRequests(now time.Duration, height uint64, sources []Source) (requests []Request) {
-	activeCount := s.expireRequests(now)
+	activeCount := s.expireRequests(now, height)
 	sources = slices.DeleteFunc(sources, func(source Source) bool {
 		penalizedAt, isPenalized := s.penalizedAt[source.Peer]
 		return source.Height <= height || isPenalized && now < penalizedAt+penalty || s.findRequest(source.Peer) >= 0
@@ -100,14 +107,40 @@ func (s *Syncer) PlanRequests(now time.Duration, height uint64, sources []Source
 		timeout := min(baseTimeout+timeoutRoundTrips*source.RoundTrip, maxTimeout)
 		s.pending = append(s.pending, &pendingRequest{Request: request, deadline: now + timeout, abandonAt: now + abandonTimeouts*timeout})
 		requests, activeCount = append(requests, request), activeCount+1
+		if s.IsRedundant && first == height+1 {
+			requests = append(requests, s.planSpareRequests(now, request.Message, source, sources)...)
+			sources = slices.DeleteFunc(sources, func(other Source) bool { return s.findRequest(other.Peer) >= 0 })
+		}
 	}
 	return requests
 }
 
-func (s *Syncer) expireRequests(now time.Duration) (activeCount int) {
+// planSpareRequests repeats message to sources that are farther than asked. No other request waits for these.
+func (s *Syncer) planSpareRequests(
+	now time.Duration, message wire.SyncRequest, asked Source, sources []Source,
+) (requests []Request) {
+	farther := slices.DeleteFunc(slices.Clone(sources), func(source Source) bool {
+		return source.RoundTrip <= asked.RoundTrip+nearDifference
+	})
+	for range spareCount {
+		index := s.chooseSource(farther, message.Height, message.Count)
+		if index < 0 {
+			break
+		}
+		message.Count = int(min(uint64(message.Count), farther[index].Height-message.Height+1))
+		request := Request{farther[index].Peer, message}
+		s.pending = append(s.pending, &pendingRequest{Request: request, abandonAt: now + maxTimeout, isOverdue: true})
+		requests, farther = append(requests, request), slices.Delete(farther, index, index+1)
+	}
+	return requests
+}
+
+func (s *Syncer) expireRequests(now time.Duration, height uint64) (activeCount int) {
 	s.pending = slices.DeleteFunc(s.pending, func(request *pendingRequest) bool {
 		if now < request.deadline {
-			activeCount++
+			if !s.IsRedundant || request.Message.Height > height {
+				activeCount++
+			}
 		} else if !request.isOverdue {
 			request.isOverdue, s.penalizedAt[request.Peer] = true, now
 			s.requestLimit, s.blocksPerRequest = max(1, s.requestLimit/2), max(1, s.blocksPerRequest/2)
@@ -126,7 +159,6 @@ func (s *Syncer) isNeeded(height uint64) bool {
 
 // chooseSource prefers a source that has not failed lately, then one with the whole range, then the nearest.
 func (s *Syncer) chooseSource(sources []Source, first uint64, count int) int {
-	const nearDifference = 5 * time.Millisecond
 	best := -1
 	s.rotation++
 	for offset := range sources {

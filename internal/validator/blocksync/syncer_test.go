@@ -136,3 +136,15 @@ func hasBlock(s *Syncer, height uint64) bool {
 	_, found := s.GetBlock(height)
 	return found
 }
+
+func TestRedundantRequestPassesASilentNearSource(t *testing.T) {
+	s, otherNearSource := New(0), nearSource
+	s.IsRedundant, otherNearSource.Peer = true, "other"
+	requests := s.PlanRequests(startTime, 0, []Source{nearSource, otherNearSource, farSource})
+	require.Len(t, requests, 2)
+	require.Equal(t, farSource.Peer, requests[1].Peer)
+
+	answerRequest(s, startTime, 0, requests[1], []byte{1})
+	require.Equal(t, uint64(1), takeBlocks(s, 0))
+	require.Equal(t, uint64(2), planOneRequest(t, s, startTime, 1, farSource).Message.Height)
+}

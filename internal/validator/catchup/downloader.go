@@ -98,6 +98,7 @@ func (d *Downloader) RequestBlocks(view component.View, hasProposal bool) {
 	d.nextPlan = view.Now + planInterval
 	d.env.WakeAt(d.nextPlan)
 	sources := d.sharing.preferOwnSite(view, d.peers, listSources(view, d.peers))
+	d.requests.IsRedundant = d.env.Router.IsRedundant() && !d.peers.IsFarBehind(view)
 	for _, request := range d.requests.PlanRequests(view.Now, view.Height, sources) {
 		d.env.Emit(event.BlocksRequested{
 			Peer: request.Peer, Height: request.Message.Height, Count: request.Message.Count,
