@@ -26,6 +26,8 @@ const (
 	minMargin, maxPeakDelay = 50 * time.Millisecond, 250 * time.Millisecond
 	// lateWakeTolerance is how far past a deadline this validator may wake and still trust that deadline.
 	lateWakeTolerance = 20 * time.Millisecond
+	// After a pause of its own, a validator works through its queues for graceDuration and suspects nobody.
+	graceDuration = 500 * time.Millisecond
 	// recheckInterval separates the probes to a suspected peer that sends nothing.
 	recheckInterval = 3 * time.Second
 
@@ -73,6 +75,8 @@ type detector struct {
 	watched                        *Peer
 	watchedAt, nextSweep, nextBeat time.Duration
 	nextDeadline                   time.Duration
+	// advancedAt is the time of the last advance, and dueAt the deadline that it named.
+	advancedAt, dueAt, graceUntil time.Duration
 	// hint gathers the failures that this validator has found since the last advance.
 	hint wire.Suspicion
 }
@@ -293,6 +297,10 @@ func (d *detector) isActive(view component.View) bool {
 
 // advance does what is due, and tells the router who is suspected.
 func (d *detector) advance(view component.View) {
+	if d.advancedAt != 0 && view.Now > min(d.dueAt, d.advancedAt+component.TickInterval)+maxPeakDelay {
+		d.graceUntil = view.Now + graceDuration
+	}
+	d.advancedAt = view.Now
 	if view.Now >= d.nextDeadline {
 		d.nextDeadline = relay.Never
 		d.expireProbes(view)
@@ -309,6 +317,7 @@ func (d *detector) advance(view component.View) {
 		d.sendHint()
 		d.env.Router.SetSuspected(suspected)
 	}
+	d.dueAt = d.nextDeadline
 	d.env.WakeAt(d.nextDeadline)
 }
 
@@ -322,6 +331,7 @@ func (d *detector) hasReached(now, deadline time.Duration) bool {
 func (d *detector) expireProbes(view component.View) {
 	now, expired := view.Now, []*probe{}
 	d.pending = slices.DeleteFunc(d.pending, func(sent *probe) bool {
+		sent.deadline = max(sent.deadline, d.graceUntil)
 		if now > sent.deadline+lateWakeTolerance && !sent.isExtended {
 			// The answer may wait in this validator's own queue.
 			sent.deadline, sent.isExtended = now+minMargin, true

@@ -133,3 +133,6 @@ func (p *Participation) ListIneligible(view component.View, epoch *chain.Epoch) 
 func (t *Table) IsSuspected(view component.View, index int) bool {
 	return index != view.Self && (t.Participation.IsAbsent(view, index) || t.Participation.isSiteSlow(view, index))
 }
+
+// GetMargin returns how late a message may be, at the present load of the machines, before that means a failure.
+func (t *Table) GetMargin() time.Duration { return t.detector.getMargin() }

@@ -262,9 +262,13 @@ func (t *Table) UpdateRelays(view component.View, excluded chain.Bitmap) {
 		t.detector.setEpoch(view, t.byName)
 	}
 	for index, p := range t.detector.members {
-		if p != nil && (p.IsStopping || t.Participation.hasStoppedVoting(view, index) ||
-			p.isIgnoredAsRelay(view.Now)) ||
-			index == view.Self && (view.IsStopping || view.Fence > view.Height) {
+		// A validator that is not connected now is avoided too, since it will be behind when it returns.
+		isPoorRelay := p == nil || p.IsStopping || t.Participation.hasStoppedVoting(view, index) ||
+			p.isIgnoredAsRelay(view.Now)
+		if index == view.Self {
+			isPoorRelay = view.IsStopping || view.Fence > view.Height
+		}
+		if isPoorRelay {
 			avoided.Set(index)
 		}
 	}

@@ -169,7 +169,7 @@ func (p *Pipeline) AdvanceHeight(view component.View, height uint64) (step Step)
 // builds one of the next blocks.
 func (p *Pipeline) FinishTurn(view component.View) (isProposerSoon bool) {
 	p.selector.Advance(view)
-	p.retransmitter.retransmitIfStalled(view, p.heights.getActive())
+	p.retransmitter.retransmitIfStalled(view, p.heights)
 	return p.proposer.updateUpcomingProposers(view, p.heights)
 }
 

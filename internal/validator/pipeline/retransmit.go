@@ -14,6 +14,8 @@ import (
 const (
 	// retransmitInterval separates the retransmissions of a height that stays undecided.
 	retransmitInterval = 700 * time.Millisecond
+	// The first relayedRepeatCount retransmissions also repeat the votes of the higher heights in flight.
+	relayedRepeatCount = 2
 	// stalledAnswerCostBytes is what an answer to wire.Stalled counts in a peer's budget.
 	stalledAnswerCostBytes = 256 << 10
 )
@@ -29,45 +31,63 @@ type retransmitter struct {
 	peers *peers.Table
 }
 
-// retransmitIfStalled acts while the active height is overdue. The validator asks a few peers for what
-// it lacks, and repeats its own latest votes: first through the relays, then directly to everyone.
-func (r retransmitter) retransmitIfStalled(view component.View, state *heightState) {
-	now := view.Now
+// retransmitIfStalled acts while the active height is overdue. The validator asks a few peers for what it
+// lacks, and repeats its own latest votes: first straight to every site's relays, which spares the collectors
+// and transit validators that may have lost them, and then directly to everyone.
+func (r retransmitter) retransmitIfStalled(view component.View, heights window) {
+	state := heights.getActive()
 	if state.dueAt == 0 {
 		return
 	}
-	if state.stall.nextAt == 0 {
-		state.stall.nextAt = state.dueAt + processingMargin + 2*r.peers.GetLongestRoundTrip()
+	if state.stall.count == 0 {
+		state.stall.nextAt = r.computeFirstDeadline(view, state)
 	}
-	if !r.env.HasReached(now, state.stall.nextAt) {
+	if !r.env.HasReached(view.Now, state.stall.nextAt) {
 		return
 	}
-	state.stall.nextAt = now + retransmitInterval*time.Duration(min(1+state.stall.count/2, 3))
-	state.stall.count++
+	if state.stall.count++; state.stall.count == 1 {
+		state.stall.nextAt = view.Now + r.peers.GetNetworkRoundTrip() + 2*r.peers.GetMargin()
+	} else {
+		state.stall.nextAt = view.Now + retransmitInterval*time.Duration(min(state.stall.count/2, 3))
+	}
 	r.env.WakeAt(state.stall.nextAt)
 	if r.peers.GetNetworkHeight() >= state.height || len(r.peers.ListPeers()) == 0 {
 		return // The height is decided; catch-up fetches its certificate.
 	}
 	r.env.Emit(event.Retransmitted{Height: state.height})
-	r.peers.RecordMiss(view, relay.MissResend)
-	r.repeatVotes(state)
-	r.requestMessages(state)
-}
-
-func (r retransmitter) repeatVotes(state *heightState) {
-	for _, vote := range state.sentVotes[chain.StepPrevote:] {
-		switch {
-		case vote == nil:
-		case state.stall.count == 1:
-			r.env.Router.SendVote(*vote)
-		default:
-			r.env.Router.SendToAll(wire.NewSingleVote(*vote))
-		}
+	if state.stall.count == 2 {
+		r.peers.RecordMiss(view, relay.MissResend)
+	}
+	for _, inFlight := range heights {
+		r.repeatVotes(inFlight, inFlight == state && state.stall.count > 1, state.stall.count <= relayedRepeatCount)
 	}
 	if state.sentAbstention != nil {
 		r.env.Router.SendToAll(state.sentAbstention)
 	}
 	r.sendLock(state)
+	r.requestMessages(state)
+}
+
+// computeFirstDeadline returns when state should have been decided. That takes three message delays from the
+// proposal, and one from the parent's decision.
+func (r retransmitter) computeFirstDeadline(view component.View, state *heightState) time.Duration {
+	roundTrip, startAt := r.peers.GetNetworkRoundTrip(), state.dueAt
+	if c := state.findLikelyWinner(); c != nil && c.executedAt != 0 {
+		startAt = c.executedAt
+	}
+	return max(startAt+3*roundTrip/2, view.ProgressAt+roundTrip/2) + 2*r.peers.GetMargin()
+}
+
+func (r retransmitter) repeatVotes(state *heightState, isToAll, isToRelays bool) {
+	for _, vote := range state.sentVotes[chain.StepPrevote:] {
+		switch {
+		case vote == nil:
+		case isToAll:
+			r.env.Router.SendToAll(wire.NewSingleVote(*vote))
+		case isToRelays:
+			r.env.Router.RepeatVote(*vote)
+		}
+	}
 }
 
 // sendLock sends the lock to the proposers of the current and the next round.

@@ -53,6 +53,9 @@ func (r *Router) isRequestValid(sender int, message *wire.Relayed) bool {
 	if isBatches && batches.CountBytes() > maxRelayedBundleBytes {
 		return false
 	}
+	if _, isVotes := message.Content.(*wire.Votes); isVotes && message.Path > pathDirect {
+		return false
+	}
 	switch message.Hop {
 	case wire.HopCross:
 		// A site accepts routed content only from its parent, and the root has none, so nothing loops.

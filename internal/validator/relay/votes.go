@@ -18,13 +18,13 @@ const (
 	dutyHeightRange = 2 * chain.MaxPipelineDepth
 )
 
-// duty is this validator's work as its site's relay for one step of one round.
+// duty is this validator's work as its site's relay for one step of one round, on one path.
 type duty struct {
 	height uint64
 	round  int32
 	step   chain.Step
+	path   uint8
 
-	path        uint8
 	localVoters chain.Bitmap
 	unsent      []chain.Vote
 	deadline    time.Duration
@@ -68,6 +68,22 @@ func (r *Router) sendVoteOnPaths(vote chain.Vote, paths []uint8) {
 	}
 }
 
+// RepeatVote sends this validator's vote to the relays of every site, without a collector.
+func (r *Router) RepeatVote(vote chain.Vote) {
+	for _, path := range redundantPaths {
+		r.sendToRelays(wire.NewSingleVote(vote), path)
+	}
+}
+
+func (r *Router) sendToRelays(votes *wire.Votes, path uint8) {
+	if r.IsRedundant() && path != pathFastest {
+		r.sendToOtherSites(wire.Relayed{Content: votes}, widePaths[1:]...)
+	} else {
+		r.sendToOtherSites(wire.Relayed{Content: votes}, path)
+	}
+	r.passToLocalRelay(votes, path)
+}
+
 // GetLocalRelay returns the name of the local site's first vote relay at height.
 func (r *Router) GetLocalRelay(height uint64) string {
 	if validator := r.chooseVoteRelay(r.site, height, pathFastest); validator != noValidator {
@@ -92,7 +108,7 @@ func (r *Router) handleVotes(message *wire.Relayed, votes *wire.Votes) {
 		r.passToLocalRelay(votes, message.Path)
 		return
 	}
-	d := r.findDuty(votes.Ballot)
+	d := r.findDuty(votes.Ballot, message.Path)
 	if d == nil {
 		return
 	}
@@ -110,7 +126,7 @@ func (r *Router) handleVotes(message *wire.Relayed, votes *wire.Votes) {
 		d.deadline = r.clock.GetMonotonic() + voteBundleDelay
 	}
 	d.localVoters.Set(vote.Validator)
-	d.path, d.unsent = message.Path, append(d.unsent, vote)
+	d.unsent = append(d.unsent, vote)
 	members := r.epoch.GetSiteMembers(r.site)
 	if d.path == pathFastest && isEarlyBundleCount(d.localVoters.CountIndexes(), len(members)) || !slices.ContainsFunc(members, func(member int) bool {
 		return !d.localVoters.Has(member) && r.isPreferred(member)
@@ -133,16 +149,16 @@ func isEarlyBundleCount(voteCount, memberCount int) bool {
 	return voteCount == (memberCount+5)/6 || voteCount == memberCount*3/4
 }
 
-func (r *Router) findDuty(ballot chain.Ballot) *duty {
+func (r *Router) findDuty(ballot chain.Ballot, path uint8) *duty {
 	for _, d := range r.votes.duties {
-		if d.height == ballot.Height && d.round == ballot.Round && d.step == ballot.Step {
+		if d.height == ballot.Height && d.round == ballot.Round && d.step == ballot.Step && d.path == path {
 			return d
 		}
 	}
 	if ballot.Height < r.height || ballot.Height > r.height+dutyHeightRange {
 		return nil
 	}
-	d := &duty{height: ballot.Height, round: ballot.Round, step: ballot.Step}
+	d := &duty{height: ballot.Height, round: ballot.Round, step: ballot.Step, path: path}
 	r.votes.duties = append(r.votes.duties, d)
 	if len(r.votes.duties) > maxDuties {
 		// Drop the duty with the fewest voters from this site: a faulty validator's has at most its own.
@@ -162,13 +178,7 @@ func (r *Router) flushVotes(now time.Duration) time.Duration {
 			continue
 		}
 		for _, group := range groupVotes(d.unsent) {
-			votes := &wire.Votes{Certificate: group}
-			if r.IsRedundant() && d.path != pathFastest {
-				r.sendToOtherSites(wire.Relayed{Content: votes}, widePaths[1:]...)
-			} else {
-				r.sendToOtherSites(wire.Relayed{Content: votes}, d.path)
-			}
-			r.passToLocalRelay(votes, d.path)
+			r.sendToRelays(&wire.Votes{Certificate: group}, d.path)
 		}
 		d.unsent = nil
 	}
