@@ -12,15 +12,6 @@ import (
 )
 
 const (
-	heartbeatInterval = 50 * time.Millisecond
-	// sweepInterval bounds how often missed heartbeats make a validator probe its whole site.
-	sweepInterval = time.Second
-	// monitorInterval separates the probes of a link's monitor, and backgroundInterval those of the others.
-	monitorInterval    = 35 * time.Millisecond
-	backgroundInterval = 1500 * time.Millisecond
-	// Heartbeats and monitors rest after activeDuration without a block; background probes continue.
-	activeDuration = 10 * time.Second
-
 	// An answer may be late by minMargin plus the recent peak of the delays inside the site, which follows
 	// the load of the machines. A delay above maxPeakDelay is a failure and not load.
 	minMargin, maxPeakDelay = 50 * time.Millisecond, 250 * time.Millisecond
@@ -30,9 +21,6 @@ const (
 	graceDuration = 500 * time.Millisecond
 	// recheckInterval separates the probes to a suspected peer that sends nothing.
 	recheckInterval = 3 * time.Second
-
-	// A hint that turns out wrong costs its sender wrongHintCost, and hints beyond hintBurst are ignored.
-	wrongHintCost, hintBurst = 20 * time.Second, 30 * time.Second
 )
 
 // liveness is the detector's record of one connected peer.
@@ -65,8 +53,9 @@ type detector struct {
 
 	epoch      *chain.Epoch
 	self, site int
-	members    []*Peer // By index in epoch; nil unless connected.
-	links      []link  // By site. The own site's gives only its round trip.
+	members    []*Peer      // By index in epoch; nil unless connected.
+	links      []link       // By site. The own site's gives only its round trip.
+	avoided    chain.Bitmap // The validators that are stopping, not voting or catching up.
 	pending    []*probe
 	lastID     uint32
 	peakDelay  time.Duration
@@ -75,8 +64,8 @@ type detector struct {
 	watched                        *Peer
 	watchedAt, nextSweep, nextBeat time.Duration
 	nextDeadline                   time.Duration
-	// advancedAt is the time of the last advance, and dueAt the deadline that it named.
-	advancedAt, dueAt, graceUntil time.Duration
+	// dueAt is the latest time at which the next advance was expected; 0 if none is.
+	dueAt, graceUntil time.Duration
 	// hint gathers the failures that this validator has found since the last advance.
 	hint wire.Suspicion
 }
@@ -125,12 +114,25 @@ func (d *detector) getMargin() time.Duration { return minMargin + d.peakDelay }
 
 // recordFrame takes a frame from p as a heartbeat, and as a reason to check a suspicion again.
 func (d *detector) recordFrame(view component.View, p *Peer) {
+	d.noticePause(view.Now)
 	if p == d.watched && p.heardAt >= d.watchedAt && d.isActive(view) {
 		d.recordDelay(view, p, view.Now-p.heardAt-heartbeatInterval)
 	}
 	p.heardAt = view.Now
 	if p.isSuspected && p.index != component.NoValidator && view.Now >= p.check.deadline+d.getMargin() {
 		d.checkPeer(view, p)
+	}
+}
+
+// noticePause discards the probes in flight if this validator has not run for a while, since they would measure that.
+func (d *detector) noticePause(now time.Duration) {
+	if d.dueAt == 0 || now <= d.dueAt+maxPeakDelay {
+		return
+	}
+	d.dueAt, d.graceUntil = 0, now+graceDuration
+	for site := range d.links {
+		l := &d.links[site]
+		l.samples = slices.DeleteFunc(l.samples, func(sent *probe) bool { return sent.roundTrip == 0 && !sent.isOverdue })
 	}
 }
 
@@ -250,33 +252,6 @@ func (d *detector) updateLink(view component.View, site int) {
 	}
 }
 
-// handleHint suspects what sender reports of its own site, and starts to check that.
-func (d *detector) handleHint(view component.View, sender *Peer, hint *wire.Suspicion) {
-	if hint.EpochNumber != d.epoch.Number || sender.index == component.NoValidator || !sender.mayHint(view.Now) {
-		return
-	}
-	senderSite := d.epoch.GetSiteIndex(sender.index)
-	for _, index := range d.epoch.GetSiteMembers(senderSite) {
-		if p := d.members[index]; p != nil && hint.Validators.Has(index) && !p.isSuspected {
-			p.isSuspected, p.accuser, d.nextDeadline = true, sender, 0
-			d.checkPeer(view, p)
-		}
-	}
-	for site := range d.links {
-		switch l := &d.links[site]; {
-		case !hint.Sites.Has(site) || site == senderSite:
-		case senderSite != d.site:
-			d.env.Router.SetRoundTrip(senderSite, site, relay.LateRoundTrip)
-		case l.state == linkHealthy:
-			l.accuser, l.accusedAt, l.nextProbe = sender, view.Now, view.Now+component.TickInterval
-			for range failedSampleCount {
-				d.probeSite(view, site)
-			}
-			d.updateLink(view, site)
-		}
-	}
-}
-
 // runTick lets the margin decay, and checks the suspects whose last probe may have been dropped.
 func (d *detector) runTick(view component.View) {
 	d.peakDelay -= d.peakDelay / 16
@@ -291,16 +266,9 @@ func (d *detector) runTick(view component.View) {
 	d.nextDeadline = 0
 }
 
-func (d *detector) isActive(view component.View) bool {
-	return d.self != component.NoValidator && view.Now < view.ProgressAt+activeDuration
-}
-
 // advance does what is due, and tells the router who is suspected.
 func (d *detector) advance(view component.View) {
-	if d.advancedAt != 0 && view.Now > min(d.dueAt, d.advancedAt+component.TickInterval)+maxPeakDelay {
-		d.graceUntil = view.Now + graceDuration
-	}
-	d.advancedAt = view.Now
+	d.noticePause(view.Now)
 	if view.Now >= d.nextDeadline {
 		d.nextDeadline = relay.Never
 		d.expireProbes(view)
@@ -317,7 +285,7 @@ func (d *detector) advance(view component.View) {
 		d.sendHint()
 		d.env.Router.SetSuspected(suspected)
 	}
-	d.dueAt = d.nextDeadline
+	d.dueAt = min(d.nextDeadline, view.Now+component.TickInterval)
 	d.env.WakeAt(d.nextDeadline)
 }
 
@@ -350,101 +318,6 @@ func (d *detector) expireProbes(view component.View) {
 				d.env.Emit(event.PeerSuspected{Peer: p.Name})
 			}
 			p.isSuspected, p.accuser = true, nil
-		}
-	}
-}
-
-func (d *detector) advanceLinks(view component.View) {
-	for site := range d.links {
-		l := &d.links[site]
-		if l.state != linkHealthy || l.hasOverdue {
-			d.updateLink(view, site)
-		}
-		interval := backgroundInterval
-		switch {
-		case l.measured == 0 || l.state != linkHealthy || l.hasOverdue && !d.isMonitor(view, site):
-			interval = component.TickInterval
-		case d.isMonitor(view, site):
-			interval = monitorInterval
-		}
-		l.nextProbe = min(l.nextProbe, view.Now+interval)
-		if view.Now >= l.nextProbe {
-			l.nextProbe = view.Now + interval
-			d.probeSite(view, site)
-		}
-		if interval == monitorInterval { // The others wait for a tick, to save a wake-up.
-			d.hasReached(view.Now, l.nextProbe)
-		}
-	}
-}
-
-// isMonitor reports whether this validator watches the link to site. The links of a site have different
-// monitors, which change every few seconds so that a faulty one hides a failure only that long.
-func (d *detector) isMonitor(view component.View, site int) bool {
-	const termHeights = 64
-	if site == d.site || !d.isActive(view) {
-		return false
-	}
-	members := d.epoch.GetSiteMembers(d.site)
-	first := uint64(site*max(1, len(members)/len(d.links))) + view.Height/termHeights
-	for offset := range uint64(len(members)) {
-		if index := members[(first+offset)%uint64(len(members))]; d.isResponsive(index) {
-			return index == d.self
-		}
-	}
-	return false
-}
-
-// findNeighbor returns the next responsive validator of the site's ring in direction 1 or -1, or nil.
-func (d *detector) findNeighbor(direction int) *Peer {
-	members := d.epoch.GetSiteMembers(d.site)
-	own := slices.Index(members, d.self) + len(members)
-	for distance := 1; distance < len(members); distance++ {
-		if index := members[(own+direction*distance)%len(members)]; d.isResponsive(index) {
-			return d.members[index]
-		}
-	}
-	return nil
-}
-
-func (d *detector) advanceRing(view component.View) {
-	if predecessor := d.findNeighbor(-1); predecessor != d.watched {
-		d.watched, d.watchedAt = predecessor, view.Now
-	}
-	if d.watched == nil {
-		return
-	}
-	if view.Now >= d.nextBeat {
-		d.nextBeat = view.Now + heartbeatInterval
-		d.env.Outbox.SendHeartbeat(d.findNeighbor(1).Name)
-	}
-	d.hasReached(view.Now, d.nextBeat)
-	silentAt := max(d.watched.heardAt, d.watchedAt) + heartbeatInterval + d.getMargin()/2
-	if p := d.watched; p.check != nil && p.check.roundTrip == 0 && !p.check.isOverdue || !d.hasReached(view.Now, silentAt) {
-		return
-	}
-	if view.Now < d.nextSweep {
-		d.checkPeer(view, d.watched)
-		return
-	}
-	d.nextSweep = view.Now + sweepInterval
-	for _, index := range d.epoch.GetSiteMembers(d.site) {
-		if p := d.members[index]; p != nil && !p.isSuspected {
-			d.checkPeer(view, p)
-		}
-	}
-}
-
-func (d *detector) sendHint() {
-	hint := d.hint
-	d.hint = wire.Suspicion{}
-	if len(hint.Validators)+len(hint.Sites) == 0 || d.self == component.NoValidator || !d.epoch.Parameters.UsesProtocolV2() {
-		return
-	}
-	hint.EpochNumber = d.epoch.Number
-	for index, p := range d.members {
-		if p != nil && !p.isSuspected && !hint.Sites.Has(d.epoch.GetSiteIndex(index)) {
-			d.env.SendControl(p.Name, &hint)
 		}
 	}
 }

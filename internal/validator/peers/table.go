@@ -266,11 +266,12 @@ func (t *Table) UpdateRelays(view component.View, excluded chain.Bitmap) {
 		isPoorRelay := p == nil || p.IsStopping || t.Participation.hasStoppedVoting(view, index) ||
 			p.isIgnoredAsRelay(view.Now)
 		if index == view.Self {
-			isPoorRelay = view.IsStopping || view.Fence > view.Height
+			isPoorRelay = view.IsStopping || view.Fence > view.Height || t.networkHeight > view.Height+t.env.PipelineDepth
 		}
 		if isPoorRelay {
 			avoided.Set(index)
 		}
 	}
+	t.detector.avoided = avoided
 	t.env.Router.SetView(view.Height, view.Epoch, avoided)
 }

@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
@@ -23,6 +24,9 @@ const (
 type stallState struct {
 	nextAt time.Duration
 	count  int
+	// gapAt is when the next height first had a proposal while this one had none; 0 if that has not happened.
+	gapAt           time.Duration
+	hasRequestedGap bool
 }
 
 // retransmitter supplies the reliable gossip that the paper assumes.
@@ -35,6 +39,7 @@ type retransmitter struct {
 // lacks, and repeats its own latest votes: first straight to every site's relays, which spares the collectors
 // and transit validators that may have lost them, and then directly to everyone.
 func (r retransmitter) retransmitIfStalled(view component.View, heights window) {
+	r.requestSkippedProposals(view.Now, heights)
 	state := heights.getActive()
 	if state.dueAt == 0 {
 		return
@@ -66,6 +71,30 @@ func (r retransmitter) retransmitIfStalled(view component.View, heights window) 
 	}
 	r.sendLock(state)
 	r.requestMessages(state)
+}
+
+// requestSkippedProposals asks, once, for a proposal that its child has overtaken by more than routes differ. The
+// child's proposer has it.
+func (r retransmitter) requestSkippedProposals(now time.Duration, heights window) {
+	for index, state := range heights[:len(heights)-1] {
+		child := heights[index+1]
+		if state.stall.hasRequestedGap || state.getProposal() != nil || child.getProposal() == nil {
+			continue
+		}
+		state.stall.gapAt = cmp.Or(state.stall.gapAt, now)
+		if state.stall.hasRequestedGap = r.env.HasReached(now, state.stall.gapAt+r.peers.GetMargin()); state.stall.hasRequestedGap {
+			request := &wire.Stalled{Height: state.height, Round: state.machine.GetRound()}
+			r.sendToConnected(request, child.getName(child.getProposal().Validator), r.env.Router.GetLocalRelay(state.height))
+		}
+	}
+}
+
+func (r retransmitter) sendToConnected(request *wire.Stalled, names ...string) {
+	for _, name := range names {
+		if r.peers.FindPeer(name) != nil {
+			r.env.SendControl(name, request)
+		}
+	}
 }
 
 // computeFirstDeadline returns when state should have been decided. That takes three message delays from the
@@ -110,11 +139,7 @@ func (r retransmitter) requestMessages(state *heightState) {
 	if !request.HasProposal {
 		targets = append(targets, state.getName(state.getProposer()))
 	}
-	for _, name := range targets {
-		if r.peers.FindPeer(name) != nil {
-			r.env.SendControl(name, request)
-		}
-	}
+	r.sendToConnected(request, targets...)
 }
 
 func (r retransmitter) answerStalled(view component.View, heights window, sender *peers.Peer, request *wire.Stalled) {

@@ -1,0 +1,219 @@
+package peers
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
+	"github.com/wickerline/wickerline/internal/validator/component/componenttest"
+	"github.com/wickerline/wickerline/internal/validator/relay"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+// The table is that of validator 0. It watches validator 5, and monitors the link to site 1.
+const (
+	siteCount, siteSize, validatorCount = 3, 6, siteCount * siteSize
+	predecessor, successor, neighbor    = siteSize - 1, 1, 3
+	remoteSite, remoteValidator         = 1, siteSize + 2
+	remoteRoundTrip                     = 100 * time.Millisecond
+	neverAnswered                       = time.Hour
+)
+
+type emptyBlockLog struct{}
+
+func (emptyBlockLog) GetRange() (base, height uint64) { return 1, 0 }
+
+type delayedAnswer struct {
+	dueAt     time.Duration
+	validator int
+	id        uint32
+}
+
+// surroundings plays the other validators: they answer probes after their round trip, and one sends heartbeats.
+type surroundings struct {
+	*componenttest.Fixture
+	table      *Table
+	roundTrips [validatorCount]time.Duration
+	answers    []delayedAnswer
+	// hints holds what the validator has sent to its successor.
+	hints []wire.Suspicion
+}
+
+func newSurroundings(t *testing.T) *surroundings {
+	s := &surroundings{Fixture: componenttest.New(t, siteCount, siteSize)}
+	s.table, s.View.Height = NewTable(s.Env, emptyBlockLog{}), 4*monitorTermHeights
+	s.table.Participation.UpdateEpoch(s.View)
+	s.table.UpdateRelays(s.View, nil)
+	for validator := 1; validator < validatorCount; validator++ {
+		s.table.AddPeer(s.View, ledgertest.GetFirmName(validator))
+		s.roundTrips[validator] = time.Millisecond
+		if validator >= siteSize {
+			s.roundTrips[validator] = remoteRoundTrip
+		}
+	}
+	s.table.UpdateRelays(s.View, nil)
+	s.runFor(2 * time.Second)
+	require.Equal(t, remoteRoundTrip, s.getRoundTrip())
+	require.Empty(t, s.listSuspected())
+	return s
+}
+
+func (s *surroundings) getPeer(validator int) *Peer {
+	return s.table.FindPeer(ledgertest.GetFirmName(validator))
+}
+
+func (s *surroundings) getRoundTrip() time.Duration {
+	return s.Env.Router.Links.GetRoundTrip(remoteSite)
+}
+
+func (s *surroundings) setSiteRoundTrip(roundTrip time.Duration) {
+	for offset := range siteSize {
+		s.roundTrips[remoteSite*siteSize+offset] = roundTrip
+	}
+}
+
+func (s *surroundings) listSuspected() (suspected []int) {
+	for validator := range validatorCount {
+		if s.table.IsSuspected(s.View, validator) {
+			suspected = append(suspected, validator)
+		}
+	}
+	return suspected
+}
+
+func (s *surroundings) deliverAnswers() {
+	due := slices.DeleteFunc(slices.Clone(s.answers), func(a delayedAnswer) bool { return a.dueAt > s.View.Now })
+	s.answers = slices.DeleteFunc(s.answers, func(a delayedAnswer) bool { return a.dueAt <= s.View.Now })
+	for _, answer := range due {
+		s.table.RecordFrame(s.View, s.getPeer(answer.validator), s.View.Height)
+		s.table.HandleProbe(s.View, s.getPeer(answer.validator), &wire.Probe{ReplyID: answer.id})
+	}
+}
+
+func (s *surroundings) runFor(duration time.Duration) {
+	for range duration / time.Millisecond {
+		s.View.Now += time.Millisecond
+		s.View.ProgressAt = s.View.Now
+		s.deliverAnswers()
+		if s.View.Now%heartbeatInterval == 0 && s.roundTrips[predecessor] != neverAnswered {
+			s.table.RecordFrame(s.View, s.getPeer(predecessor), s.View.Height)
+		}
+		if s.View.Now%(300*time.Millisecond) == 0 {
+			s.table.RunTick(s.View)
+		}
+		s.table.Advance(s.View)
+		for _, sent := range s.TakeSent() {
+			validator, _ := s.View.Epoch.FindValidator(sent.Peer)
+			if request, isProbe := sent.Message.(*wire.Probe); isProbe && request.RequestID != 0 {
+				s.answers = append(s.answers, delayedAnswer{s.View.Now + s.roundTrips[validator], validator, request.RequestID})
+			} else if hint, isHint := sent.Message.(*wire.Suspicion); isHint && validator == successor {
+				s.hints = append(s.hints, *hint)
+			}
+		}
+	}
+}
+
+func buildBitmap(indexes ...int) (bitmap chain.Bitmap) {
+	for _, index := range indexes {
+		bitmap.Set(index)
+	}
+	return bitmap
+}
+
+func (s *surroundings) receiveHint(sender int, validators ...int) {
+	s.table.HandleSuspicion(s.View, s.getPeer(sender), &wire.Suspicion{Validators: buildBitmap(validators...)})
+}
+
+func TestSilentNeighborsAreFoundTogetherWithoutABlockAndReported(t *testing.T) {
+	s := newSurroundings(t)
+	silent := []int{3, 4, predecessor}
+	for _, validator := range silent {
+		s.roundTrips[validator] = neverAnswered
+	}
+	s.runFor(150 * time.Millisecond)
+	require.Equal(t, silent, s.listSuspected())
+	require.Equal(t, []wire.Suspicion{{Validators: buildBitmap(silent...)}}, s.hints)
+}
+
+func TestLateAnswerDoesNotEndASuspicionButATimelyOneDoes(t *testing.T) {
+	s := newSurroundings(t)
+	s.roundTrips[neighbor] = time.Second
+	s.receiveHint(successor, neighbor)
+	s.runFor(1500 * time.Millisecond)
+	require.Equal(t, []int{neighbor}, s.listSuspected())
+	s.roundTrips[neighbor] = time.Millisecond
+	s.runFor(time.Second)
+	require.Empty(t, s.listSuspected())
+}
+
+func TestWrongHintLastsOneRoundTripAndItsSenderIsSoonIgnored(t *testing.T) {
+	const liar = remoteValidator + 1
+	s := newSurroundings(t)
+	heededCount := 0
+	for range 10 {
+		s.receiveHint(liar, remoteValidator)
+		heededCount += len(s.listSuspected())
+		s.runFor(remoteRoundTrip + 2*time.Millisecond)
+		require.Empty(t, s.listSuspected())
+	}
+	require.Equal(t, 2, heededCount)
+}
+
+func TestHintCountsOnlyForTheSendersOwnSiteAndFromAValidatorThatVotes(t *testing.T) {
+	s := newSurroundings(t)
+	s.receiveHint(remoteValidator, neighbor)
+	require.Empty(t, s.listSuspected())
+	s.table.UpdateRelays(s.View, buildBitmap(successor))
+	s.receiveHint(successor, neighbor)
+	require.Empty(t, s.listSuspected())
+}
+
+func TestValidatorSuspectsNobodyForItsOwnPause(t *testing.T) {
+	s := newSurroundings(t)
+	s.View.Now += 5 * time.Second
+	for validator := range siteSize {
+		s.roundTrips[validator] = 200 * time.Millisecond // It works through its queues.
+	}
+	s.runFor(300 * time.Millisecond)
+	require.Empty(t, s.hints)
+}
+
+func TestLinkIsSlowOnlyAfterSeveralUnansweredProbes(t *testing.T) {
+	s := newSurroundings(t)
+	s.roundTrips[remoteValidator] = neverAnswered
+	s.runFor(2 * time.Second)
+	require.Equal(t, remoteRoundTrip, s.getRoundTrip(), "one silent validator is no slow link")
+	require.Equal(t, []int{remoteValidator}, s.listSuspected())
+
+	s.setSiteRoundTrip(neverAnswered)
+	s.runFor(remoteRoundTrip + 250*time.Millisecond)
+	require.Equal(t, relay.LateRoundTrip, s.getRoundTrip())
+	require.Equal(t, []wire.Suspicion{{Sites: buildBitmap(remoteSite)}}, s.hints)
+	s.runFor(time.Second)
+	require.GreaterOrEqual(t, s.getRoundTrip(), relay.SlowRoundTrip)
+
+	s.setSiteRoundTrip(remoteRoundTrip)
+	s.runFor(recheckInterval + time.Second)
+	require.Equal(t, remoteRoundTrip, s.getRoundTrip())
+	require.Empty(t, s.listSuspected())
+}
+
+func TestOnlyTheProbedPeerCanAnswer(t *testing.T) {
+	s := newSurroundings(t)
+	s.roundTrips[remoteValidator] = neverAnswered
+	s.receiveHint(remoteValidator+1, remoteValidator)
+	s.table.HandleProbe(s.View, s.getPeer(remoteValidator+1), &wire.Probe{ReplyID: s.getPeer(remoteValidator).check.id})
+	require.Equal(t, []int{remoteValidator}, s.listSuspected())
+}
+
+func TestLongerRoundTripBecomesTheUsualOne(t *testing.T) {
+	s := newSurroundings(t)
+	s.setSiteRoundTrip(3 * remoteRoundTrip)
+	s.runFor(3 * time.Second)
+	require.Equal(t, 3*remoteRoundTrip, s.getRoundTrip())
+	require.Empty(t, s.listSuspected())
+}

@@ -1,0 +1,108 @@
+package peers
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/internal/validator/component"
+)
+
+const (
+	heartbeatInterval = 50 * time.Millisecond
+	// sweepInterval bounds how often missed heartbeats make a validator probe its whole site.
+	sweepInterval = time.Second
+	// monitorInterval separates the probes of a link's monitor, and backgroundInterval those of the others.
+	monitorInterval    = 35 * time.Millisecond
+	backgroundInterval = 1500 * time.Millisecond
+	monitorTermHeights = 64
+	// Heartbeats and monitors rest after activeDuration without a block; background probes continue.
+	activeDuration = 10 * time.Second
+)
+
+func (d *detector) isActive(view component.View) bool {
+	return d.self != component.NoValidator && !d.avoided.Has(d.self) && view.Now < view.ProgressAt+activeDuration
+}
+
+// canWatch reports whether the validator with index takes part in the ring and the monitors. One that is catching up
+// is too busy to tell another's silence from its own.
+func (d *detector) canWatch(index int) bool { return d.isResponsive(index) && !d.avoided.Has(index) }
+
+func (d *detector) advanceLinks(view component.View) {
+	for site := range d.links {
+		l := &d.links[site]
+		if l.state != linkHealthy || l.hasOverdue {
+			d.updateLink(view, site)
+		}
+		interval := backgroundInterval
+		switch {
+		case l.measured == 0 || l.state != linkHealthy || l.hasOverdue && !d.isMonitor(view, site):
+			interval = component.TickInterval
+		case d.isMonitor(view, site):
+			interval = monitorInterval
+		}
+		l.nextProbe = min(l.nextProbe, view.Now+interval)
+		if view.Now >= l.nextProbe {
+			l.nextProbe = view.Now + interval
+			d.probeSite(view, site)
+		}
+		if interval == monitorInterval { // The others wait for a tick, to save a wake-up.
+			d.hasReached(view.Now, l.nextProbe)
+		}
+	}
+}
+
+// isMonitor reports whether this validator watches the link to site. The links of a site have different
+// monitors, which change every few seconds so that a faulty one hides a failure only that long.
+func (d *detector) isMonitor(view component.View, site int) bool {
+	if site == d.site || !d.isActive(view) {
+		return false
+	}
+	members := d.epoch.GetSiteMembers(d.site)
+	first := uint64(site*max(1, len(members)/len(d.links))) + view.Height/monitorTermHeights
+	for offset := range uint64(len(members)) {
+		if index := members[(first+offset)%uint64(len(members))]; d.canWatch(index) {
+			return index == d.self
+		}
+	}
+	return false
+}
+
+// findNeighbor returns the next validator of the site's ring in direction 1 or -1, or nil.
+func (d *detector) findNeighbor(direction int) *Peer {
+	members := d.epoch.GetSiteMembers(d.site)
+	own := slices.Index(members, d.self) + len(members)
+	for distance := 1; distance < len(members); distance++ {
+		if index := members[(own+direction*distance)%len(members)]; d.canWatch(index) {
+			return d.members[index]
+		}
+	}
+	return nil
+}
+
+func (d *detector) advanceRing(view component.View) {
+	if predecessor := d.findNeighbor(-1); predecessor != d.watched {
+		d.watched, d.watchedAt = predecessor, view.Now
+	}
+	if d.watched == nil {
+		return
+	}
+	if view.Now >= d.nextBeat {
+		d.nextBeat = view.Now + heartbeatInterval
+		d.env.Outbox.SendHeartbeat(d.findNeighbor(1).Name)
+	}
+	d.hasReached(view.Now, d.nextBeat)
+	silentAt := max(d.watched.heardAt, d.watchedAt) + heartbeatInterval + d.getMargin()/2
+	if p := d.watched; p.check != nil && p.check.roundTrip == 0 && !p.check.isOverdue || !d.hasReached(view.Now, silentAt) {
+		return
+	}
+	if view.Now < d.nextSweep {
+		d.checkPeer(view, d.watched)
+		return
+	}
+	d.nextSweep = view.Now + sweepInterval
+	for _, index := range d.epoch.GetSiteMembers(d.site) {
+		if p := d.members[index]; p != nil && !p.isSuspected {
+			d.checkPeer(view, p)
+		}
+	}
+}
