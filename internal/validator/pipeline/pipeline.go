@@ -55,7 +55,7 @@ func New(
 ) *Pipeline {
 	p := &Pipeline{
 		env: env, peers: table, future: futureQueue{bytesByPeer: map[*peers.Peer]int{}},
-		assembler: assembler{env, log, pool}, fetcher: fetcher{env: env, peers: table}, retransmitter: retransmitter{env, table},
+		assembler: assembler{env, log, pool}, fetcher: fetcher{env: env, peers: table}, retransmitter: retransmitter{env: env, peers: table},
 		timekeeper: &timekeeper{env, table, timingPolicy{options: options}}, evidence: &evidencePool{env: env, ledger: log.Ledger},
 	}
 	p.selector, p.authenticator = selector, newAuthenticator(env)
@@ -228,6 +228,7 @@ func (p *Pipeline) prepareVote(now time.Duration, state *heightState, action con
 func (p *Pipeline) observeDecision(view component.View, state *heightState, certificate *chain.Certificate) {
 	c := state.findCandidate(certificate.BlockHash)
 	p.env.Emit(describeDecision(view.Now, state, c, certificate.Round))
+	p.retransmitter.observeDecision(view.Now, c)
 	p.timekeeper.observeDecision(view.Now, state, c, certificate.Round)
 	p.peers.Participation.RecordVoters(view, state.height, p.env.Router.ListVoters(state.height))
 	if state.epoch.Parameters.UsesProtocolV2() {

@@ -33,12 +33,20 @@ type stallState struct {
 type retransmitter struct {
 	env   *component.Environment
 	peers *peers.Table
+	// usualDuration is the moving average of the time from a block's execution to its decision. On overloaded
+	// machines it is long, and retransmissions then would only add to the load.
+	usualDuration time.Duration
+}
+
+func (r *retransmitter) observeDecision(now time.Duration, c *candidate) {
+	const gainDivisor = 8
+	r.usualDuration += (min(now-c.executedAt, maxProposeTimeout) - r.usualDuration) / gainDivisor
 }
 
 // retransmitIfStalled acts while the active height is overdue. The validator asks a few peers for what it
 // lacks, and repeats its own latest votes: first straight to every site's relays, which spares the collectors
 // and transit validators that may have lost them, and then directly to everyone.
-func (r retransmitter) retransmitIfStalled(view component.View, heights window) {
+func (r *retransmitter) retransmitIfStalled(view component.View, heights window) {
 	r.requestSkippedProposals(view.Now, heights)
 	state := heights.getActive()
 	if state.dueAt == 0 {
@@ -51,7 +59,7 @@ func (r retransmitter) retransmitIfStalled(view component.View, heights window) 
 		return
 	}
 	if state.stall.count++; state.stall.count == 1 {
-		state.stall.nextAt = view.Now + r.peers.GetNetworkRoundTrip() + 2*r.peers.GetMargin()
+		state.stall.nextAt = view.Now + max(r.peers.GetNetworkRoundTrip(), r.usualDuration) + 2*r.peers.GetMargin()
 	} else {
 		state.stall.nextAt = view.Now + retransmitInterval*time.Duration(min(state.stall.count/2, 3))
 	}
@@ -75,7 +83,7 @@ func (r retransmitter) retransmitIfStalled(view component.View, heights window) 
 
 // requestSkippedProposals asks, once, for a proposal that its child has overtaken by more than routes differ. The
 // child's proposer has it.
-func (r retransmitter) requestSkippedProposals(now time.Duration, heights window) {
+func (r *retransmitter) requestSkippedProposals(now time.Duration, heights window) {
 	for index, state := range heights[:len(heights)-1] {
 		child := heights[index+1]
 		if state.stall.hasRequestedGap || state.getProposal() != nil || child.getProposal() == nil {
@@ -89,7 +97,7 @@ func (r retransmitter) requestSkippedProposals(now time.Duration, heights window
 	}
 }
 
-func (r retransmitter) sendToConnected(request *wire.Stalled, names ...string) {
+func (r *retransmitter) sendToConnected(request *wire.Stalled, names ...string) {
 	for _, name := range names {
 		if r.peers.FindPeer(name) != nil {
 			r.env.SendControl(name, request)
@@ -99,15 +107,15 @@ func (r retransmitter) sendToConnected(request *wire.Stalled, names ...string) {
 
 // computeFirstDeadline returns when state should have been decided. That takes three message delays from the
 // proposal, and one from the parent's decision.
-func (r retransmitter) computeFirstDeadline(view component.View, state *heightState) time.Duration {
+func (r *retransmitter) computeFirstDeadline(view component.View, state *heightState) time.Duration {
 	roundTrip, startAt := r.peers.GetNetworkRoundTrip(), state.dueAt
 	if c := state.findLikelyWinner(); c != nil && c.executedAt != 0 {
 		startAt = c.executedAt
 	}
-	return max(startAt+3*roundTrip/2, view.ProgressAt+roundTrip/2) + 2*r.peers.GetMargin()
+	return max(startAt+3*max(roundTrip, r.usualDuration)/2, view.ProgressAt+roundTrip/2) + 2*r.peers.GetMargin()
 }
 
-func (r retransmitter) repeatVotes(state *heightState, isToAll, isToRelays bool) {
+func (r *retransmitter) repeatVotes(state *heightState, isToAll, isToRelays bool) {
 	for _, vote := range state.sentVotes[chain.StepPrevote:] {
 		switch {
 		case vote == nil:
@@ -120,7 +128,7 @@ func (r retransmitter) repeatVotes(state *heightState, isToAll, isToRelays bool)
 }
 
 // sendLock sends the lock to the proposers of the current and the next round.
-func (r retransmitter) sendLock(state *heightState) {
+func (r *retransmitter) sendLock(state *heightState) {
 	if lock := state.machine.GetLock(); lock != nil && state.isSigning {
 		for _, proposer := range []int{state.getProposer(), state.schedule.GetProposer(state.machine.GetRound() + 1)} {
 			if name := state.getName(proposer); r.peers.FindPeer(name) != nil {
@@ -130,7 +138,7 @@ func (r retransmitter) sendLock(state *heightState) {
 	}
 }
 
-func (r retransmitter) requestMessages(state *heightState) {
+func (r *retransmitter) requestMessages(state *heightState) {
 	request := &wire.Stalled{Height: state.height, Round: state.machine.GetRound(), HasProposal: state.getProposal() != nil}
 	connected, rotation := r.peers.ListPeers(), int(state.height%1024)+max(state.self, 0)+state.stall.count
 	targets := []string{
@@ -142,7 +150,7 @@ func (r retransmitter) requestMessages(state *heightState) {
 	r.sendToConnected(request, targets...)
 }
 
-func (r retransmitter) answerStalled(view component.View, heights window, sender *peers.Peer, request *wire.Stalled) {
+func (r *retransmitter) answerStalled(view component.View, heights window, sender *peers.Peer, request *wire.Stalled) {
 	state := heights.findHeight(request.Height)
 	if state == nil {
 		r.peers.SendProbe(view, sender.Name) // The frame's height starts the peer's catch-up.
