@@ -1,0 +1,63 @@
+# One failure detector, by time
+
+## Problem
+
+With every fifth validator paused, release 0.1.0 gave p99 18 s and 11 s between commits. The simulator reproduced that
+(15.7 s, 8.5 s), and showed the cause. A vote needs its site's collector and each other site's relay to be alive on at least
+one of two paths, and a relay needs all sites' votes. With a fifth silent, one path has all six collectors with probability
+0.26. Senders tried another relay only when a socket closed, and absence was counted in decided heights, so the stall also
+stopped its own detection.
+
+The target leaves little room. A p99 of 0.8 s over 70 s allows about 0.7 s of transfers above it, so the stall at the onset
+must end within about 500 ms, of which 280 ms is the way to the farthest relay and back.
+
+## Options
+
+| Option | Cost | Verdict |
+|---|---|---|
+| Heartbeats between all pairs of a site, every 50 ms | 45,600 frames/s, more than all other traffic | Not built |
+| An acknowledgment for each relayed message | Doubles the frames | Not built |
+| The vote relay probes members whose vote is missing | Nothing while healthy | Not built: it stops with the chain, which was the fault |
+| Each validator reports its own overdue probes, and a third of the site decides | 750 frames/s under 1% loss | Not built: a freeze of a third and a cut link look alike |
+| A ring of heartbeats per site, a monitor per link, and hints | 20 + 14 frames/s per validator, while background probes fall from 40 to 8 | Built |
+
+A hint is acted on at once and checked afterwards. Checking first costs a round trip that the target does not have. A liar
+gets two wrong hints, each good for one round trip, and then one in 20 s.
+
+## Delivery
+
+A sender keeps what it gave to relays for 800 ms, and sends it again when the choice of relay changes. Three rules were
+needed for votes, which unlike batches must all meet at one validator:
+
+- A validator that gets another site's votes passes them to whomever *it* takes for the relay. Remote views differ for
+  seconds after a heal, local ones for a millisecond.
+- Votes go again when a relay *returns* too, or the old and the new one each hold half.
+- A collector keeps a record per path. With one record, a validator that moved from the second path to the first dropped
+  the votes that it had already sent on the other.
+
+## What went wrong
+
+Simulator figures are for `random-faults`, 36 validators, 30 s of faults in 45 s, the same 240 seeds.
+
+| Version | Median p99, ms | Seeds over 1 s | Over 2 s |
+|---|---|---|---|
+| The detector, with skip certificates and chained precommits | 799 | 59 | 6 |
+| Lost votes are repaired after one late height; a record per path; a returning validator is no relay until it votes | 761 | 43 | 1 |
+| Hints only from validators that vote; a proposal that its child has overtaken is requested at once | 697 | 35 | 1 |
+
+**The detector made overload fatal.** The first version took a link out of the routes after four overdue probes, with a
+hold-down of up to 8 s. With 18 validators on 8 cores, a catch-up delayed every probe, all links were held down, batches
+reached two sites, and the fetches kept the machine overloaded: p99 21 s in `freeze` and 17 s in `site-outage`. The quick
+verdict (*late*) now only adds other routes, and the margin follows recent delays. Only the slow verdict of 800 ms withholds
+batches. The same runs then gave 1.5 and 0.8 s.
+
+**Recovery was worse than failure.** I had designed for the onset. Most slow seconds followed a `resume` or a `start`: the
+returning validator, busy with its queues, accused its whole site, which then relayed through the only ones left, the
+returning ones. A validator that is behind now neither watches nor is believed, and one that notices its own pause discards
+its probes.
+
+**The first retransmission did nothing.** It came 760 ms after the block was due and went to the collectors, which dropped
+it as a duplicate. The second came 700 ms later, for the lowest height only, and each higher height then waited again.
+
+**A test of the pacer failed** once the detector woke validators more often. The pacer's interval began at any call, so a
+burst could start just before its end and triple at once. It had passed only because a stalled validator slept.
