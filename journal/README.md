@@ -57,6 +57,8 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [iso20022-elements](iso20022-elements.md) | Which elements does an import honour, and how do details reach a statement? |
 | [governance](governance.md) | How is a change authorized exactly once? |
 | [operating-under-load](operating-under-load.md) | What do membership changes, upgrades and monitoring cost? |
+| [replica-split](replica-split.md) | How was the validator split into components with its behaviour unchanged? |
+| [failure-detector](failure-detector.md) | How is a silent failure found, and survived, within half a second? |
 | **Testing and measuring** | |
 | [simulator](simulator.md) | What does the simulator model, and what did it find? |
 | [latency-simulator](latency-simulator.md) | How well does simulated latency match real processes, and at what cost? |

@@ -11,20 +11,25 @@ func (m *Machine) ReplaceProposal(proposal Proposal) bool {
 	return m.AddProposal(proposal)
 }
 
-// IsPrevoteQuorumImpossible reports whether the prevotes of one of the first rounds are split so that no value can
-// get a quorum from the validators that have yet to vote. The prevote timeout then waits for nothing.
-func (m *Machine) IsPrevoteQuorumImpossible() bool {
-	if m.round >= FilteredRoundCount || !m.IsSplit(m.round) {
+// IsQuorumImpossible reports whether the votes of step, in one of the first rounds, are split so that no value can get a
+// quorum from the validators that have yet to vote and are expected to. The step's timeout then waits for nothing.
+func (m *Machine) IsQuorumImpossible(step chain.Step, isExpected func(validator int) bool) bool {
+	counted := m.findTally(m.round, step)
+	if m.round >= FilteredRoundCount || len(counted.blockHashes) < 2 || counted.quorum != nil {
 		return false
 	}
-	counted := m.findTally(m.round, chain.StepPrevote)
-	for _, group := range counted.listGroups() {
-		stake, _ := m.epoch.SumStake(group.Signers)
-		if m.epoch.IsQuorum(stake + m.epoch.GetTotalStake() - counted.totalStake) {
+	var outstandingStake uint64
+	for index, validator := range m.epoch.Validators {
+		if counted.getVote(index) == nil && isExpected(index) {
+			outstandingStake += validator.Stake
+		}
+	}
+	for _, blockHash := range counted.blockHashes {
+		if m.epoch.IsQuorum(counted.stakeByBlock[blockHash] + outstandingStake) {
 			return false
 		}
 	}
-	return counted.quorum == nil
+	return true
 }
 
 // CheckProposalConflict records evidence if the signer of the verified proposal vote has made another in that round.

@@ -15,8 +15,6 @@ import (
 const (
 	// retransmitInterval separates the retransmissions of a height that stays undecided.
 	retransmitInterval = 700 * time.Millisecond
-	// The first relayedRepeatCount retransmissions also repeat the votes of the higher heights in flight.
-	relayedRepeatCount = 2
 	// stalledAnswerCostBytes is what an answer to wire.Stalled counts in a peer's budget.
 	stalledAnswerCostBytes = 256 << 10
 )
@@ -68,11 +66,15 @@ func (r *retransmitter) retransmitIfStalled(view component.View, heights window)
 		return // The height is decided; catch-up fetches its certificate.
 	}
 	r.env.Emit(event.Retransmitted{Height: state.height})
-	if state.stall.count == 2 {
+	switch state.stall.count {
+	case 1:
+		r.peers.RecordMiss(view, relay.MissFetch)
+		repeatVotes(heights, r.env.Router.RepeatVote)
+	case 2:
 		r.peers.RecordMiss(view, relay.MissResend)
-	}
-	for _, inFlight := range heights {
-		r.repeatVotes(inFlight, inFlight == state && state.stall.count > 1, state.stall.count <= relayedRepeatCount)
+		repeatVotes(heights, r.sendToAll)
+	default:
+		repeatVotes(heights[:1], r.sendToAll) // In a long stall the higher heights would only fill slow links.
 	}
 	if state.sentAbstention != nil {
 		r.env.Router.SendToAll(state.sentAbstention)
@@ -115,17 +117,17 @@ func (r *retransmitter) computeFirstDeadline(view component.View, state *heightS
 	return max(startAt+3*max(roundTrip, r.usualDuration)/2, view.ProgressAt+roundTrip/2) + 2*r.peers.GetMargin()
 }
 
-func (r *retransmitter) repeatVotes(state *heightState, isToAll, isToRelays bool) {
-	for _, vote := range state.sentVotes[chain.StepPrevote:] {
-		switch {
-		case vote == nil:
-		case isToAll:
-			r.env.Router.SendToAll(wire.NewSingleVote(*vote))
-		case isToRelays:
-			r.env.Router.RepeatVote(*vote)
+func repeatVotes(heights window, send func(chain.Vote)) {
+	for _, state := range heights {
+		for _, vote := range state.sentVotes[chain.StepPrevote:] {
+			if vote != nil {
+				send(*vote)
+			}
 		}
 	}
 }
+
+func (r *retransmitter) sendToAll(vote chain.Vote) { r.env.Router.SendToAll(wire.NewSingleVote(vote)) }
 
 // sendLock sends the lock to the proposers of the current and the next round.
 func (r *retransmitter) sendLock(state *heightState) {

@@ -51,8 +51,14 @@ func (t *timekeeper) expireTimers(view component.View, state *heightState) {
 	if machine.GetStep() == chain.StepPropose && t.isProposerDown(view, state) {
 		machine.HandleTimeout(machine.GetRound(), chain.StepPropose)
 	}
-	if machine.GetStep() == chain.StepPrevote && machine.IsPrevoteQuorumImpossible() {
-		machine.HandleTimeout(machine.GetRound(), chain.StepPrevote)
+	if step := machine.GetStep(); step != chain.StepPropose && state.isActive(view) {
+		// Until more than two thirds of stake has voted, and so has started the timer, the failed ones may be needed.
+		timer := state.timers[step]
+		hasQuorum := timer.isSet && timer.round == machine.GetRound()
+		isExpected := func(validator int) bool { return !hasQuorum || !t.peers.IsSuspected(view, validator) }
+		if (hasQuorum || step == chain.StepPrevote) && machine.IsQuorumImpossible(step, isExpected) {
+			machine.HandleTimeout(machine.GetRound(), step)
+		}
 	}
 	for step := chain.StepPropose; step <= chain.StepPrecommit; step++ {
 		timer := &state.timers[step]
@@ -97,5 +103,6 @@ func (t *timekeeper) observeDecision(now time.Duration, state *heightState, c *c
 		t.policy.observeLoad((now-c.ProposedAt)/time.Duration(t.env.PipelineDepth), t.env.GetSchedulingDelay())
 	}
 	first := state.machine.GetProposal(0)
-	t.policy.observeProposal(round > 0 && first != nil && state.getValidity(first.BlockHash) != consensus.Invalid)
+	t.policy.observeProposal(round > 0 && first != nil && state.getValidity(first.BlockHash) != consensus.Invalid &&
+		!state.machine.IsBlockedByAbstentions(0))
 }

@@ -53,7 +53,7 @@ func (r *Router) isRequestValid(sender int, message *wire.Relayed) bool {
 	if isBatches && batches.CountBytes() > maxRelayedBundleBytes {
 		return false
 	}
-	if _, isVotes := message.Content.(*wire.Votes); isVotes && message.Path > pathDirect {
+	if _, isVotes := message.Content.(*wire.Votes); isVotes && message.Path > pathThreeQuarters {
 		return false
 	}
 	switch message.Hop {

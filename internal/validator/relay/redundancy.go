@@ -40,9 +40,9 @@ type Miss time.Duration
 
 // The kinds of miss.
 const (
-	// MissFetch is a proposal that arrived before one of its batches.
+	// MissFetch is a proposal that arrived before one of its batches, or a height that is late.
 	MissFetch = Miss(time.Second)
-	// MissResend is a vote that had to be sent again.
+	// MissResend is a vote that had to be sent directly to everyone.
 	MissResend = Miss(3 * time.Second)
 	// MissBatch is a batch that no proposer has received. One is enough, because only its origin notices it.
 	MissBatch = Miss(maxMissDebt + time.Second)
