@@ -8,6 +8,7 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/proposers"
 	"github.com/wickerline/wickerline/internal/validator/relay"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
@@ -29,8 +30,9 @@ type stallState struct {
 
 // retransmitter supplies the reliable gossip that the paper assumes.
 type retransmitter struct {
-	env   *component.Environment
-	peers *peers.Table
+	env      *component.Environment
+	peers    *peers.Table
+	selector *proposers.Selector
 	// usualDuration is the moving average of the time from a block's execution to its decision. On overloaded
 	// machines it is long, and retransmissions then would only add to the load.
 	usualDuration time.Duration
@@ -78,6 +80,9 @@ func (r *retransmitter) retransmitIfStalled(view component.View, heights window)
 	}
 	if state.sentAbstention != nil {
 		r.env.Router.SendToAll(state.sentAbstention)
+	}
+	if selection := state.turn.selection; selection != nil && state.getProposal() == nil {
+		r.selector.RepeatRequests(view, selection)
 	}
 	r.sendLock(state)
 	r.requestMessages(state)

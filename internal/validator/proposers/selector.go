@@ -50,7 +50,7 @@ type Round struct {
 	candidates []int
 	// requestedRank is the highest rank for which this validator has signed a request.
 	requestedRank int
-	// earlyRank is the highest rank that it has requested before epoch began.
+	// earlyRank is the highest rank that it has requested before epoch began, or of a disconnected candidate.
 	earlyRank int
 	// overdue holds the candidates whose proposal this validator has stopped waiting for.
 	overdue chain.Bitmap
@@ -154,7 +154,8 @@ func (s *Selector) RequestSkips(view component.View, r *Round) {
 			return // The round is over, or it has too few voters whoever proposes.
 		}
 		r.requestedRank++
-		if r.epoch != view.Epoch {
+		receiver := r.epoch.Validators[r.GetCandidate(r.requestedRank)].Name
+		if r.epoch != view.Epoch || s.peers.FindPeer(receiver) == nil && receiver != s.env.Name {
 			r.earlyRank = r.requestedRank
 		}
 		s.expectationCount++
@@ -163,12 +164,18 @@ func (s *Selector) RequestSkips(view component.View, r *Round) {
 }
 
 // RepeatEarlyRequests follows when the block of r is due. It repeats the requests that left when their receivers may
-// not have known r's epoch yet.
+// not have known r's epoch yet, or were not connected.
 func (s *Selector) RepeatEarlyRequests(view component.View, r *Round) {
 	for rank := r.getCertifiedRank() + 1; rank <= r.earlyRank; rank++ {
 		s.sendRequest(view, r, rank)
 	}
 	r.earlyRank = 0
+}
+
+// RepeatRequests sends every request of r again, since its height has stalled.
+func (s *Selector) RepeatRequests(view component.View, r *Round) {
+	r.earlyRank = r.requestedRank
+	s.RepeatEarlyRequests(view, r)
 }
 
 func (s *Selector) shouldSkip(view component.View, r *Round, validator int) bool {
