@@ -21,7 +21,7 @@ func sumBatchBytes(batches []*chain.Batch) (byteCount int) {
 // submitUntilFull returns the batches that m accepts before it refuses one.
 func (s scenario) submitUntilFull(m *machine) (accepted []*chain.Batch) {
 	for {
-		batch := s.buildLargeBatch(m.firm%payerCount, 8)
+		batch := s.clients.buildLargeBatch(m.firm%payerCount, 8)
 		if err := m.submit(batch); err != nil {
 			require.ErrorIs(s.t, err, mempool.ErrFull)
 			return accepted
@@ -89,7 +89,7 @@ func TestBatchSubmittedWhileInALosingProposalIsSpreadAgain(t *testing.T) {
 		return vote.Step == chain.StepPropose && (vote.Validator == second.firm || vote.Validator == origin.firm && to != second)
 	})
 	allowBatches := s.dropMessages(wire.TypeBatches, func(from, to *machine) bool { return from != origin || to != second })
-	batch := s.buildLargeBatch(0, 1)
+	batch := s.clients.buildLargeBatch(0, 1)
 	require.NoError(t, origin.submit(batch))
 	origin.process.injectMessages(second.firm, &wire.Batches{Encoded: [][]byte{batch.Encoded}})
 	s.waitUntil("the origin's proposal has arrived", time.Minute, func() bool {

@@ -11,16 +11,22 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
+// frameCorrupter rewrites what the process of a Byzantine firm sends to one machine.
+type frameCorrupter struct {
+	from *process
+	to   *machine
+}
+
 // corruptFrame returns what a Byzantine firm sends instead of its replica's frame, or nil.
-func (p *process) corruptFrame(to *machine, frame []byte) []byte {
-	c := p.cluster
+func (f frameCorrupter) corruptFrame(frame []byte) []byte {
+	p, c := f.from, f.from.cluster
 	if p.behavior&staysSilent != 0 {
 		return nil
 	}
-	frame = rewriteFrame(frame, func(message wire.Message) wire.Message { return p.corruptMessage(to, message) })
+	frame = rewriteFrame(frame, func(message wire.Message) wire.Message { return f.corruptMessage(message) })
 	if p.behavior&liesAsSyncPeer != 0 {
 		lies := []uint64{0, p.getHeight() + 1, p.getHeight() + 1000, math.MaxUint64}
-		binary.BigEndian.PutUint64(frame[wire.HeaderBytes-8:], lies[p.drawStableIndex(len(lies), uint64(to.index), uint64(c.now/(4*time.Second)))])
+		binary.BigEndian.PutUint64(frame[wire.HeaderBytes-8:], lies[p.drawStableIndex(len(lies), uint64(f.to.index), uint64(c.now/(4*time.Second)))])
 	}
 	if p.behavior&sendsGarbage != 0 && c.drawChance(0.5) {
 		frame[c.random.IntN(min(len(frame), 16<<c.random.IntN(8)))] ^= byte(1 << c.random.IntN(8))
@@ -32,32 +38,32 @@ func (p *process) drawStableIndex(count int, keys ...uint64) int {
 	return int(drawStableFraction(p.cluster.config.seed+uint64(p.index), keys...) * float64(count))
 }
 
-func (p *process) corruptMessage(to *machine, message wire.Message) wire.Message {
-	c := p.cluster
+func (f frameCorrupter) corruptMessage(message wire.Message) wire.Message {
+	p, c := f.from, f.from.cluster
 	if proposal, isProposal := message.(*wire.Proposal); isProposal {
 		if self, isMember := c.history.getEpoch(proposal.Vote.Height).FindValidator(p.name); isMember && proposal.Vote.Validator == self {
-			proposal = p.corruptProposal(to, proposal)
+			proposal = f.corruptProposal(proposal)
 			p.learnProposal(proposal)
 			return proposal
 		}
 	}
-	if p.behavior&withholdsData != 0 && p.drawStableIndex(3, uint64(to.index), uint64(c.now/time.Second)) > 0 {
+	if p.behavior&withholdsData != 0 && p.drawStableIndex(3, uint64(f.to.index), uint64(c.now/time.Second)) > 0 {
 		switch message.(type) {
 		case *wire.Batches, *wire.Manifest, *wire.SyncResponse, *wire.PartChunk:
 			return nil
 		}
 	}
 	if p.behavior&liesAsRelay != 0 {
-		message = p.corruptRelayedContent(message)
+		message = f.corruptRelayedContent(message)
 	}
 	if p.behavior&liesAsSyncPeer != 0 {
-		message = c.corruptSnapshotAnswer(p.corruptAnswer(to, message))
+		message = c.corruptSnapshotAnswer(f.corruptAnswer(message))
 	}
 	return message
 }
 
-func (p *process) corruptProposal(to *machine, proposal *wire.Proposal) *wire.Proposal {
-	c, ballot := p.cluster, proposal.Vote.Ballot
+func (f frameCorrupter) corruptProposal(proposal *wire.Proposal) *wire.Proposal {
+	p, c, ballot := f.from, f.from.cluster, proposal.Vote.Ballot
 	manifest, quorum := c.adversary.expandCompactBlock(proposal.CompactBlock), proposal.Quorum
 	drawIndex := func(count int, purpose behavior, keys ...uint64) int {
 		return p.drawStableIndex(count, append(keys, uint64(purpose), ballot.Height, uint64(ballot.Round))...)
@@ -76,7 +82,7 @@ func (p *process) corruptProposal(to *machine, proposal *wire.Proposal) *wire.Pr
 			manifest, quorum = oldManifest, oldQuorum
 		}
 	}
-	if p.behavior&equivocates != 0 && drawIndex(2, equivocates, uint64(to.index)) == 0 {
+	if p.behavior&equivocates != 0 && drawIndex(2, equivocates, uint64(f.to.index)) == 0 {
 		changeBlock(func(m *chain.Manifest) { m.Header.Absent = chain.Bitmap{byte(1 + drawIndex(15, equivocates))} })
 	}
 	if p.behavior&proposesInvalidBlocks != 0 {
@@ -141,8 +147,8 @@ func (c *cluster) findOldestQuorum(proposal chain.Ballot) (*chain.Manifest, *cha
 	return nil, nil
 }
 
-func (p *process) corruptRelayedContent(message wire.Message) wire.Message {
-	c := p.cluster
+func (f frameCorrupter) corruptRelayedContent(message wire.Message) wire.Message {
+	c := f.from.cluster
 	switch message := message.(type) {
 	case *wire.Votes:
 		switch c.random.IntN(4) {
@@ -179,8 +185,8 @@ func (c *cluster) changeOneByte(data []byte) []byte {
 	return data
 }
 
-func (p *process) corruptAnswer(to *machine, message wire.Message) wire.Message {
-	c := p.cluster
+func (f frameCorrupter) corruptAnswer(message wire.Message) wire.Message {
+	p, c := f.from, f.from.cluster
 	switch message := message.(type) {
 	case *wire.SyncResponse:
 		if len(message.Blocks) == 0 || c.drawChance(0.3) {
@@ -189,9 +195,9 @@ func (p *process) corruptAnswer(to *machine, message wire.Message) wire.Message 
 		index := c.random.IntN(len(message.Blocks))
 		message.Blocks[index] = c.forgeBlock(message.Blocks[index])
 	case *wire.RejoinAnswer:
-		c.falsifyRejoinAnswer(to, message)
+		c.falsifyRejoinAnswer(f.to, message)
 	case *wire.RoundAnswer:
-		c.falsifyRejoinAnswer(to, &message.RejoinAnswer)
+		c.falsifyRejoinAnswer(f.to, &message.RejoinAnswer)
 		message.IsRestored = c.drawChance(0.3)
 		for index, roundCount := range message.PassedRounds {
 			message.PassedRounds[index] = drawElement(c.random, 0, roundCount, chain.MaxRound)

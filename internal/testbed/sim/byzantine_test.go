@@ -84,7 +84,7 @@ func TestEachBehaviorAloneBreaksNoPromise(t *testing.T) {
 			config.behaviors[1], config.behaviors[5] = 1<<index, 1<<index
 			s := newScenario(t, config)
 			s.startAll()
-			s.startLoad(200 * time.Millisecond)
+			s.clients.startLoad(200 * time.Millisecond)
 			s.waitForBlocks(20, 2*time.Minute)
 			s.requireRecovery()
 		})
@@ -99,7 +99,7 @@ func TestCheckerReportsAForkBeyondTheFaultLimit(t *testing.T) {
 		config.behaviors[2], config.behaviors[3] = equivocates|forgetsLocks, equivocates|forgetsLocks
 		c := newCluster(config)
 		c.startAll()
-		c.startLoad(time.Second)
+		c.clients.startLoad(time.Second)
 		if c.runFor(20 * time.Second); c.violation != nil {
 			require.ErrorContains(t, c.violation, promiseAgreement)
 			return

@@ -18,6 +18,7 @@ const (
 
 // clients submit operations and retry them at random validators until each has a verified outcome.
 type clients struct {
+	cluster      *cluster
 	nextID       int
 	pendingCount int
 	isLoadOn     bool
@@ -26,38 +27,40 @@ type clients struct {
 func (c *cluster) getTimeMs() int64 { return startTime.Add(c.now).UnixMilli() }
 
 // startLoad submits a transfer at a mean interval until stopLoad.
-func (c *cluster) startLoad(interval time.Duration) {
-	c.clients.isLoadOn = true
+func (s *clients) startLoad(interval time.Duration) {
+	s.isLoadOn = true
 	var submitNext func()
 	submitNext = func() {
-		if c.clients.isLoadOn {
-			c.submitRandomTransfer()
-			c.scheduleAfter(c.drawDuration(0, 2*interval), submitNext)
+		if s.isLoadOn {
+			s.submitRandomTransfer()
+			s.cluster.scheduleAfter(s.cluster.drawDuration(0, 2*interval), submitNext)
 		}
 	}
 	submitNext()
 }
 
-func (c *cluster) stopLoad() { c.clients.isLoadOn = false }
+func (s *clients) stopLoad() { s.isLoadOn = false }
 
-func (c *cluster) buildOperation(kind chain.Kind) chain.Operation {
-	c.clients.nextID++
-	return chain.Operation{Kind: kind, ID: fmt.Sprint("id-", c.clients.nextID), CreatedAtMs: c.getTimeMs()}
+func (s *clients) buildOperation(kind chain.Kind) chain.Operation {
+	s.nextID++
+	return chain.Operation{Kind: kind, ID: fmt.Sprint("id-", s.nextID), CreatedAtMs: s.cluster.getTimeMs()}
 }
 
 // buildTransfer returns a transfer that may lack funds or name the same account twice.
-func (c *cluster) buildTransfer(firm int) chain.Operation {
-	transfer := c.buildOperation(chain.KindTransfer)
+func (s *clients) buildTransfer(firm int) chain.Operation {
+	c := s.cluster
+	transfer := s.buildOperation(chain.KindTransfer)
 	transfer.Currency, transfer.Amount = drawElement(c.random, currencies...), 1+c.random.Int64N(openingBalance/2)
 	transfer.Debit, transfer.Credit = getAccountName(firm, transfer.Currency), getAccountName(c.random.IntN(payerCount), transfer.Currency)
 	return transfer
 }
 
-func (c *cluster) signBatch(firm int, operations ...chain.Operation) *chain.Batch {
-	return c.signBatchWithLifetime(firm, batchLifetime, operations)
+func (s *clients) signBatch(firm int, operations ...chain.Operation) *chain.Batch {
+	return s.signBatchWithLifetime(firm, batchLifetime, operations)
 }
 
-func (c *cluster) signBatchWithLifetime(firm int, lifetime time.Duration, operations []chain.Operation) *chain.Batch {
+func (s *clients) signBatchWithLifetime(firm int, lifetime time.Duration, operations []chain.Operation) *chain.Batch {
+	c := s.cluster
 	deadlineMs := c.getTimeMs() + lifetime.Milliseconds()
 	if height := c.history.getHeight(); height > 0 { // Wrong clocks may have moved the block time ahead.
 		deadlineMs = max(deadlineMs, c.history.blocks[height-1].Header.TimeMs+lifetime.Milliseconds())
@@ -69,22 +72,23 @@ func (c *cluster) signBatchWithLifetime(firm int, lifetime time.Duration, operat
 }
 
 // buildLargeBatch returns a batch of about 560 bytes per operation that does not expire during a run.
-func (c *cluster) buildLargeBatch(firm, operationCount int) *chain.Batch {
+func (s *clients) buildLargeBatch(firm, operationCount int) *chain.Batch {
 	operations := make([]chain.Operation, operationCount)
 	for index := range operations {
-		operations[index] = c.buildTransfer(firm)
+		operations[index] = s.buildTransfer(firm)
 		operations[index].Memo = strings.Repeat("m", chain.MaxMemoBytes)
 	}
-	return c.signBatchWithLifetime(firm, time.Hour, operations)
+	return s.signBatchWithLifetime(firm, time.Hour, operations)
 }
 
 // submitRandomTransfer sometimes follows the transfer with a retry, a cancel or other content under its ID.
-func (c *cluster) submitRandomTransfer() {
+func (s *clients) submitRandomTransfer() {
+	c := s.cluster
 	firm := c.random.IntN(payerCount)
-	transfer := c.buildTransfer(firm)
-	c.submitUntilFinal(firm, transfer, nil)
+	transfer := s.buildTransfer(firm)
+	s.submitUntilFinal(firm, transfer, nil)
 	if c.config.hasLargeBatches && c.drawChance(0.02) {
-		c.submitAnywhere(c.buildLargeBatch(firm, 30+c.random.IntN(30)))
+		s.submitAnywhere(s.buildLargeBatch(firm, 30+c.random.IntN(30)))
 	}
 	second := transfer
 	switch c.random.IntN(10) {
@@ -96,11 +100,11 @@ func (c *cluster) submitRandomTransfer() {
 	default:
 		return
 	}
-	c.scheduleAfter(c.drawSkewedDuration(8*time.Second), func() { c.submitAnywhere(c.signBatch(firm, second)) })
+	c.scheduleAfter(c.drawSkewedDuration(8*time.Second), func() { s.submitAnywhere(s.signBatch(firm, second)) })
 }
 
-func (c *cluster) submitAnywhere(batch *chain.Batch) {
-	if m := drawElement(c.random, c.machines...); m.isReady() {
+func (s *clients) submitAnywhere(batch *chain.Batch) {
+	if m := drawElement(s.cluster.random, s.cluster.machines...); m.isReady() {
 		_ = m.submit(batch) // A refusal has the same effect as a lost request.
 	}
 }
@@ -114,24 +118,25 @@ func (m *machine) submit(batch *chain.Batch) (err error) {
 func (p *process) submitBatch(batch *chain.Batch) error { return p.replica.Submit(batch) }
 
 // submitUntilFinal calls onFinal, if it is not nil, once the operation has an outcome or can get none.
-func (c *cluster) submitUntilFinal(firm int, operation chain.Operation, onFinal func()) {
-	c.clients.pendingCount++
-	batch := c.signBatch(firm, operation)
+func (s *clients) submitUntilFinal(firm int, operation chain.Operation, onFinal func()) {
+	c := s.cluster
+	s.pendingCount++
+	batch := s.signBatch(firm, operation)
 	var retry func()
 	retry = func() {
 		if m := drawElement(c.random, c.machines...); m.isHonest() && m.isReady() && m.readOutcome(batch.Signer, operation) {
-			if c.clients.pendingCount--; onFinal != nil {
+			if s.pendingCount--; onFinal != nil {
 				onFinal()
 			}
 			return
 		}
 		if c.drawChance(0.2) {
-			batch = c.signBatch(firm, operation)
+			batch = s.signBatch(firm, operation)
 		}
-		c.submitAnywhere(batch)
+		s.submitAnywhere(batch)
 		c.scheduleAfter(c.drawDuration(maxRetryDelay/4, maxRetryDelay), retry)
 	}
-	c.submitAnywhere(batch)
+	s.submitAnywhere(batch)
 	c.scheduleAfter(c.drawDuration(0, maxRetryDelay), retry)
 }
 
@@ -168,7 +173,8 @@ func (m *machine) readOutcome(signerName string, operation chain.Operation) bool
 }
 
 // buildChange returns an operation that carries actions, signed by every key that may have to approve them.
-func (c *cluster) buildChange(actions ...governance.Action) chain.Operation {
+func (s *clients) buildChange(actions ...governance.Action) chain.Operation {
+	c := s.cluster
 	change, err := governance.NewChange(c.chainID, "", startTime.Add(c.now+time.Hour), actions...)
 	c.checkSetup(err)
 	for _, validator := range c.history.epochs[len(c.history.epochs)-1].Validators {
@@ -181,21 +187,21 @@ func (c *cluster) buildChange(actions ...governance.Action) chain.Operation {
 			}
 		}
 	}
-	operation := c.buildOperation(chain.KindGovern)
+	operation := s.buildOperation(chain.KindGovern)
 	operation.Payload = change.EncodePayload()
 	return operation
 }
 
 // submitChanges submits each change after the previous one has settled.
-func (c *cluster) submitChanges(changes []governance.Action) {
-	if len(changes) == 0 || !c.clients.isLoadOn {
+func (s *clients) submitChanges(changes []governance.Action) {
+	if len(changes) == 0 || !s.isLoadOn {
 		return
 	}
-	operation := c.buildChange(changes[0])
-	c.writeTrace("change %s: %s of %s", operation.ID, changes[0].Kind, changes[0].Name)
-	c.submitUntilFinal(0, operation, func() {
-		if c.money.outcomes[operationKey{getFirmName(0), operation.ID}].outcome == chain.OutcomeSettled {
-			c.submitChanges(changes[1:])
+	operation := s.buildChange(changes[0])
+	s.cluster.writeTrace("change %s: %s of %s", operation.ID, changes[0].Kind, changes[0].Name)
+	s.submitUntilFinal(0, operation, func() {
+		if s.cluster.money.outcomes[operationKey{getFirmName(0), operation.ID}].outcome == chain.OutcomeSettled {
+			s.submitChanges(changes[1:])
 		}
 	})
 }

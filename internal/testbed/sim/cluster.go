@@ -44,7 +44,7 @@ func newCluster(config config) *cluster {
 	c.random, c.chainID = newRandom(config.seed, 1), c.genesis.ComputeChainID()
 	c.signing.heights, c.adversary.proposals = map[uint64]*heightVotes{}, map[uint64][]*chain.Manifest{}
 	c.adversary.batchIDs = map[chain.ShortID]chain.Hash{}
-	c.transport, c.money = c, newMoneyModel(c.genesis)
+	c.clients.cluster, c.transport, c.money = c, c, newMoneyModel(c.genesis)
 	epoch, err := c.genesis.BuildEpoch()
 	c.checkSetup(err)
 	c.history.epochs = []*chain.Epoch{epoch}

@@ -112,7 +112,7 @@ func TestRestartedValidatorSuppliesTheBlockThatItPrecommitted(t *testing.T) {
 	absent.kill()
 	s.waitForBlocks(8, time.Minute)
 	undo := s.hideStep(chain.StepPrecommit)
-	batch, votes := s.buildLargeBatch(0, 1), recordVotes(holder)
+	batch, votes := s.clients.buildLargeBatch(0, 1), recordVotes(holder)
 	require.NoError(t, holder.submit(batch))
 	s.runFor(time.Second)
 	lock := (*votes)[len(*votes)-1]
@@ -148,7 +148,7 @@ func TestOldOrMissingSigningLogSignsNothingDuringAHalt(t *testing.T) {
 			s.waitForBlocks(5, 10*time.Second)
 			undo := s.hideStep(chain.StepPrecommit)
 			s.runFor(5 * time.Second)
-			s.stopLoad()
+			s.clients.stopLoad()
 			loseData(victim)
 			votes := recordVotes(victim)
 			victim.start()
@@ -192,7 +192,7 @@ func TestLocalSettingsAndRestartsDoNotChangeTheState(t *testing.T) {
 		m.options.Ledger.CheckpointBlocks, m.options.Store.SegmentBytes = 3*index, int64(5000*index)
 	}
 	s.startAll()
-	s.startLoad(30 * time.Millisecond)
+	s.clients.startLoad(30 * time.Millisecond)
 	for _, m := range s.machines {
 		s.waitForBlocks(20, recoveryTimeout)
 		m.kill()
@@ -209,7 +209,7 @@ func TestValidatorWithAnAlteredBalanceStopsAndNamesTheHeight(t *testing.T) {
 	altered.genesis, altered.hasDamage = s.config.buildGenesis(), true
 	altered.genesis.Accounts[0].Balance++
 	s.startAll()
-	s.startLoad(100 * time.Millisecond)
+	s.clients.startLoad(100 * time.Millisecond)
 	s.waitUntil("it exits", recoveryTimeout, func() bool { return altered.exitError != nil })
 	require.ErrorContains(t, altered.exitError, "diverges from the certified block at height 1 ")
 	require.Zero(t, altered.record.publishedHeight)

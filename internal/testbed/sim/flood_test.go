@@ -48,7 +48,7 @@ func (f *forger) forgeEvidence() wire.Message {
 
 func (f *forger) forgeBatch() wire.Message {
 	f.count++
-	encoded := slices.Clone(f.buildLargeBatch(f.faulty.firm, 1).Encoded)
+	encoded := slices.Clone(f.clients.buildLargeBatch(f.faulty.firm, 1).Encoded)
 	binary.BigEndian.PutUint64(encoded[len(encoded)-8:], f.count)
 	return &wire.Batches{Encoded: [][]byte{encoded}}
 }
@@ -169,7 +169,7 @@ func TestReconnectingPeerHasOneWaitingFetch(t *testing.T) {
 		}
 		return message
 	}})
-	require.NoError(t, requester.submit(s.buildLargeBatch(0, 1)))
+	require.NoError(t, requester.submit(s.clients.buildLargeBatch(0, 1)))
 	s.waitUntil("the server lacks a block", recoveryTimeout, func() bool { return request != nil })
 	for range 50 {
 		server.process.deliverInput(func() {

@@ -36,7 +36,7 @@ func buildFork(
 		m.start()
 	}
 	s.runFor(holderDuration)
-	s.stopLoad()
+	s.clients.stopLoad()
 	s.killAll()
 	s.machines[0].restoreBackup()
 	s.machines[1].restoreBackup()

@@ -27,7 +27,7 @@ func runToInjection(t require.TestingT, c *cluster) map[string]wire.Message {
 		return message
 	}})()
 	c.startAll()
-	c.startLoad(100 * time.Millisecond)
+	c.clients.startLoad(100 * time.Millisecond)
 	require.True(t, c.runUntil(10*time.Second, func() bool { return c.history.publishedHeight >= 3 }))
 	return messages
 }

@@ -34,7 +34,7 @@ func newScenario(t *testing.T, config config) scenario {
 func startScenario(t *testing.T, config config) scenario {
 	s := newScenario(t, config)
 	s.startAll()
-	s.startLoad(100 * time.Millisecond)
+	s.clients.startLoad(100 * time.Millisecond)
 	s.waitForBlocks(8, 10*time.Second)
 	return s
 }
@@ -57,7 +57,7 @@ func (s scenario) waitForBlocks(count uint64, timeout time.Duration) {
 // requireRecovery checks the liveness promise, and that every operation reaches its outcome.
 func (s scenario) requireRecovery() {
 	s.t.Helper()
-	s.stopLoad()
+	s.clients.stopLoad()
 	s.checkLiveness()
 	require.NoError(s.t, s.violation)
 }

@@ -49,7 +49,7 @@ func TestFullBlocksCommitOverSlowLinksWith120Validators(t *testing.T) {
 	s.runFor(700 * time.Millisecond)
 	// Each site gets a block's worth of batches, which reach the others long after its proposal.
 	for index := range 6 * 110 {
-		require.NoError(t, s.machines[index%6].submit(s.buildLargeBatch(index%payerCount, 8)))
+		require.NoError(t, s.machines[index%6].submit(s.clients.buildLargeBatch(index%payerCount, 8)))
 	}
 	s.waitForBlocks(1, recoveryTimeout)
 	full := s.history.blocks[1]
@@ -74,5 +74,5 @@ func TestAcceptedBatchesReachAnOutcomeAfterTheirFirstForwardingIsLost(t *testing
 	s.runFor(500 * time.Millisecond)
 	undo()
 	s.waitUntilFinal(accepted, time.Minute)
-	require.NoError(t, origin.submit(s.buildLargeBatch(0, 8)))
+	require.NoError(t, origin.submit(s.clients.buildLargeBatch(0, 8)))
 }

@@ -13,8 +13,8 @@ import (
 
 // commitChange returns the outcome of one change with actions as soon as a block holds it.
 func (s scenario) commitChange(actions ...governance.Action) firstOutcome {
-	operation := s.buildChange(actions...)
-	s.submitUntilFinal(0, operation, nil)
+	operation := s.clients.buildChange(actions...)
+	s.clients.submitUntilFinal(0, operation, nil)
 	for deadline := s.now + recoveryTimeout; ; {
 		if outcome, isFinal := s.money.outcomes[operationKey{getFirmName(0), operation.ID}]; isFinal {
 			return outcome

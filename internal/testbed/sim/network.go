@@ -164,7 +164,7 @@ func (p *process) Send(peer string, isBulk bool, frame []byte) {
 	if to := p.connections[firm].remote.machine; p.behavior == followsStrategy {
 		frame = p.cluster.coalition.changeOutgoing(p, to, frame)
 	} else if !p.isHonest() {
-		frame = p.corruptFrame(to, frame)
+		frame = frameCorrupter{p, to}.corruptFrame(frame)
 	}
 	p.transmit(firm, isBulk, frame)
 }

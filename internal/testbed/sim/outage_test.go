@@ -57,7 +57,7 @@ func TestLostVotesAndProposalsAreSentAgain(t *testing.T) {
 	for step := chain.StepPropose; step <= chain.StepPrecommit; step++ {
 		t.Run(step.String(), func(t *testing.T) {
 			s := startScenario(t, newConfig(3, 4, 2))
-			s.stopLoad()
+			s.clients.stopLoad()
 			undo := s.hideStep(step)
 			s.runFor(5 * time.Second)
 			height := s.history.getHeight()

@@ -52,15 +52,15 @@ func RunSeed(seed uint64, trace io.Writer) (result Result) {
 		duration *= 3 // Long enough to prune blocks and forget IDs.
 	}
 	c.startAll()
-	c.startLoad(drawElement(c.random, 100*time.Millisecond, 200*time.Millisecond, time.Second))
-	c.startPaymentLoad(drawElement(c.random, 300*time.Millisecond, time.Second))
-	c.scheduleAfter(c.drawDuration(0, duration/2), func() { c.submitChanges(config.changes) })
+	c.clients.startLoad(drawElement(c.random, 100*time.Millisecond, 200*time.Millisecond, time.Second))
+	c.clients.startPaymentLoad(drawElement(c.random, 300*time.Millisecond, time.Second))
+	c.scheduleAfter(c.drawDuration(0, duration/2), func() { c.clients.submitChanges(config.changes) })
 	if !config.parameters.UsesProtocolV2() && c.drawChance(0.7) {
 		c.scheduleAfter(c.drawDuration(0, duration/2), c.submitActivation)
 	}
 	c.runFor(c.drawSkewedDuration(2 * time.Second))
 	c.injectFaults(c.prepareSnapshotRun(kinds), duration, drawElement(c.random, 200*time.Millisecond, 600*time.Millisecond, 2*time.Second))
-	c.stopLoad()
+	c.clients.stopLoad()
 	if config.maxFaultyIsOneThird {
 		c.coverage["runs that allow exactly one third faulty"]++
 		c.runFor(5 * time.Second)

@@ -85,7 +85,7 @@ func TestSnapshotRequestLostInALongPartitionIsRepeatedSoon(t *testing.T) {
 	joiner := s.machines[0]
 	joiner.wipeDisk()
 	s.waitForPruning(10)
-	s.stopLoad()
+	s.clients.stopLoad()
 	allowOffers := s.dropMessages(wire.TypeSnapshotOffer, selectAllLinks)
 	joiner.start()
 	s.waitUntil("it needs a snapshot", recoveryTimeout, func() bool { return s.countEvents(event.SnapshotNeeded{}) > 0 })

@@ -26,7 +26,7 @@ func TestRestoreAfterAStallSignsNothingUnderProtocol1(t *testing.T) {
 			undo := s.hide(func(_ *machine, vote chain.Vote) bool { return vote.Validator == victim.firm })
 			s.waitForBlocks(5, recoveryTimeout)
 			require.NotEmpty(t, *votes)
-			s.stopLoad()
+			s.clients.stopLoad()
 			for _, m := range s.machines {
 				m.kill()
 			}
@@ -69,7 +69,7 @@ func TestValidatorReportsSigningOnlyOnceItsLogIsCleanOnDisk(t *testing.T) {
 func TestIntactValidatorsServeReadsInAStallWithLostLogs(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t, newConfig(5, 4, 2))
-	s.stopLoad()
+	s.clients.stopLoad()
 	for _, m := range s.machines {
 		m.kill()
 	}

@@ -45,5 +45,5 @@ func rollBackUnobserved(m *machine) func() {
 // submitActivation asks for protocol 2 from a height that the change can still reach in time.
 func (c *cluster) submitActivation() {
 	height := c.history.getHeight() + 2*uint64(c.config.pipelineDepth) + 3 + c.random.Uint64N(6)
-	c.submitChanges([]governance.Action{{Kind: governance.ActivateProtocol, Value: 2, Height: height}})
+	c.clients.submitChanges([]governance.Action{{Kind: governance.ActivateProtocol, Value: 2, Height: height}})
 }

@@ -56,7 +56,7 @@ func TestPruningBoundsTheDiskAndKeepsReceiptsForTheRetention(t *testing.T) {
 	pruning, longer, archive := s.machines[0], s.machines[1], s.machines[2]
 	longer.options.BlockRetention, archive.options.Archive = 30*time.Second, true
 	s.startAll()
-	s.startLoad(100 * time.Millisecond)
+	s.clients.startLoad(100 * time.Millisecond)
 	s.runFor(20 * time.Second)
 	earlyBytes := pruning.disk.GetUsedBytes()
 	for range 60 {
@@ -122,7 +122,7 @@ func TestArchiveWaitsForBlocksInsteadOfTakingASnapshot(t *testing.T) {
 	laggard, other := s.machines[5], s.machines[6]
 	laggard.options.Archive, other.options.Archive = true, true
 	s.startAll()
-	s.startLoad(100 * time.Millisecond)
+	s.clients.startLoad(100 * time.Millisecond)
 	s.waitForBlocks(8, 10*time.Second)
 	laggard.kill()
 	s.waitForPruning(s.history.getHeight() + 3)
@@ -194,7 +194,7 @@ func (s scenario) requireProposalsCommitted(ballots []chain.Ballot) {
 // after the block before the change.
 func (s scenario) restoreNearChange(restored *machine, offset uint64) {
 	s.waitForBlocks(10, 30*time.Second)
-	s.submitChanges([]governance.Action{{Kind: governance.SetStake, Name: getFirmName(3), Stake: 6}})
+	s.clients.submitChanges([]governance.Action{{Kind: governance.SetStake, Name: getFirmName(3), Stake: 6}})
 	var snapshotHeight uint64
 	undo := s.hide(func(_ *machine, vote chain.Vote) bool {
 		if vote.Step != chain.StepPrecommit {
@@ -268,7 +268,7 @@ func TestPowerLossAtEveryWriteOfASnapshotJoin(t *testing.T) {
 	joiner.kill()
 	joiner.takeBackup()
 	s.waitForPruning(s.history.getHeight() + 3)
-	s.stopLoad()
+	s.clients.stopLoad()
 	s.runFor(10 * time.Second) // The IDs expire, which keeps the snapshot small.
 	for writeCount, isInterrupted := 1, true; isInterrupted; writeCount++ {
 		joiner.restoreBackup()

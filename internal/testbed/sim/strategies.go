@@ -126,12 +126,12 @@ func isOwnMessage(p *process, message wire.Message) bool {
 func (c *coalition) buildOwnBatch(p *process, operationCount, memoBytes int) *chain.Batch {
 	operations := make([]chain.Operation, operationCount)
 	for index := range operations {
-		transfer := c.buildOperation(chain.KindTransfer)
+		transfer := c.clients.buildOperation(chain.KindTransfer)
 		transfer.Debit, transfer.Credit, transfer.Memo = p.name+"/none", p.name+"/none", strings.Repeat("m", memoBytes)
 		transfer.Currency, transfer.Amount = currencies[0], 1
 		operations[index] = transfer
 	}
-	return c.signBatch(p.firm, operations...)
+	return c.clients.signBatch(p.firm, operations...)
 }
 
 // sendBatchToNextProposer makes honest proposers name a batch that nobody else has.
