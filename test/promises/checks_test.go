@@ -12,21 +12,26 @@ import (
 type reporter func(format string, arguments ...any)
 
 var allChecks = map[string]func(*record, reporter){
-	"one block per height":           checkAgreement,
-	"proofs are valid":               checkProofs,
-	"receipts are final":             checkReceipts,
-	"heights never decrease":         checkHeights,
-	"no conflicting votes":           checkVotes,
-	"no answer from a stale disk":    checkStaleAnswers,
-	"no vote from a stale disk":      checkStaleVotes,
-	"no vote from a lost log":        checkLostVotes,
-	"epochs follow from the chain":   checkEpochs,
-	"progress after healing":         checkProgress,
-	"one outcome per ID":             checkOutcomes,
-	"balances follow from the chain": checkBalances,
-	"money is conserved":             checkConservation,
-	"no validator crashes":           checkCrashes,
-	"the record is complete":         checkCompleteness,
+	"one block per height":                   checkAgreement,
+	"proofs are valid":                       checkProofs,
+	"receipts are final":                     checkReceipts,
+	"heights never decrease":                 checkHeights,
+	"no conflicting votes":                   checkVotes,
+	"no answer from a stale disk":            checkStaleAnswers,
+	"no vote from a stale disk":              checkStaleVotes,
+	"no vote from a lost log":                checkLostVotes,
+	"epochs follow from the chain":           checkEpochs,
+	"progress after healing":                 checkProgress,
+	"one outcome per ID":                     checkOutcomes,
+	"balances follow from the chain":         checkBalances,
+	"money is conserved":                     checkConservation,
+	"certified state follows from the chain": checkStateRoots,
+	"reads are proven and fresh":             checkReadsOfPresent,
+	"entries follow from the chain":          checkEntries,
+	"payments keep their invariants":         checkPaymentInvariants,
+	"quotas bound a member":                  checkQuotas,
+	"no validator crashes":                   checkCrashes,
+	"the record is complete":                 checkCompleteness,
 }
 
 func listViolations(r *record, check string) (violations []string) {
@@ -37,16 +42,21 @@ func listViolations(r *record, check string) (violations []string) {
 }
 
 func (b block) getReceipt(index int) receipt {
-	return receipt{b.Operations[index], b.Results[index], position{b.Height, index}, b.Hash}
+	return receipt{b.Operations[index].removeApprovals(), b.Results[index], position{b.Height, index}, b.Hash}
 }
 
-// listConsumers returns the first receipt in the chain that consumed each ID.
+// listConsumers returns the first receipt in the chain that consumed each ID. For a leg, that is its group's.
 func listConsumers(r *record) map[operationKey]receipt {
 	consumers := map[operationKey]receipt{}
 	for _, b := range r.Chain {
 		for index, o := range b.Operations {
 			if _, found := consumers[o.getKey()]; !found && b.Results[index].Outcome != outcomeRefused {
 				consumers[o.getKey()] = b.getReceipt(index)
+				for _, leg := range o.listLegs() {
+					if b.Results[index].Outcome == outcomeSettled {
+						consumers[leg.getKey()] = b.getReceipt(index)
+					}
+				}
 			}
 		}
 	}
@@ -62,7 +72,7 @@ func listUnresolved(r *record) (unresolved []operation) {
 		}
 	}
 	for _, s := range r.Submissions {
-		if !isSeen[s.Operation.getKey()] {
+		if !isSeen[s.Operation.getKey()] && !s.IsFlood {
 			isSeen[s.Operation.getKey()] = true
 			unresolved = append(unresolved, s.Operation)
 		}
@@ -104,8 +114,8 @@ func checkReceipts(r *record, report reporter) {
 			continue
 		}
 		at := s.Receipt.Position
-		if s.Receipt.Operation != s.Operation {
-			report("%s answered %+v with a receipt for %+v", s.Via, s.Operation, s.Receipt.Operation)
+		if s.Receipt.Operation != s.Operation.removeApprovals() {
+			report("%s answered %v with a receipt for %v", s.Via, s.Operation, s.Receipt.Operation)
 		}
 		if at.Height > uint64(len(r.Chain)) || at.Index >= len(r.Chain[at.Height-1].Operations) ||
 			r.Chain[at.Height-1].getReceipt(at.Index) != *s.Receipt {
@@ -145,8 +155,10 @@ func checkHeights(r *record, report reporter) {
 	}
 	heightBeforeSubmission := map[operationKey]uint64{}
 	for _, s := range r.Submissions {
-		if height, found := heightBeforeSubmission[s.Operation.getKey()]; !found || s.KnownHeight < height {
-			heightBeforeSubmission[s.Operation.getKey()] = s.KnownHeight
+		for _, o := range append(s.Operation.listLegs(), s.Operation) {
+			if height, found := heightBeforeSubmission[o.getKey()]; !found || s.KnownHeight < height {
+				heightBeforeSubmission[o.getKey()] = s.KnownHeight
+			}
 		}
 	}
 	for key, consumer := range listConsumers(r) {
@@ -264,106 +276,59 @@ func checkOutcomes(r *record, report reporter) {
 	for _, s := range r.Submissions {
 		isSubmitted[s.Operation] = true
 	}
-	model := newLedgerModel(r.Genesis)
+	model := newLedgerModel(r)
 	for _, b := range r.Chain {
-		for index, o := range b.Operations {
+		for index, expected := range model.executeBlock(b) {
+			o := b.Operations[index]
 			if !isSubmitted[o] {
-				report("block %d holds %+v, which no client submitted", b.Height, o)
+				report("block %d holds %v, which no client submitted", b.Height, o)
 			}
-			if expected := model.executeOperation(b.getReceipt(index)); expected != b.Results[index] {
-				report("%+v in block %d has result %+v, expected %+v", o, b.Height, b.Results[index], expected)
+			if expected != b.Results[index] {
+				report("%v in block %d has result %+v, expected %+v", o, b.Height, b.Results[index], expected)
 			}
 		}
 	}
 }
 
-// replayChain calls visit with each balance read and the model at the read's height.
-func replayChain(r *record, visit func(balanceRead, *ledgerModel)) {
-	reads := map[uint64][]balanceRead{}
-	for _, read := range r.BalanceReads {
-		reads[read.Height] = append(reads[read.Height], read)
+// replayChain calls visit with each of reads and the model at that read's height.
+func replayChain[T any](r *record, reads []T, getHeight func(T) uint64, visit func(T, *ledgerModel)) {
+	readsByHeight := map[uint64][]T{}
+	for _, read := range reads {
+		readsByHeight[getHeight(read)] = append(readsByHeight[getHeight(read)], read)
 	}
-	model := newLedgerModel(r.Genesis)
+	model := newLedgerModel(r)
 	for _, b := range append([]block{{}}, r.Chain...) {
-		for index := range b.Operations {
-			model.executeOperation(b.getReceipt(index))
-		}
-		for _, read := range reads[b.Height] {
+		model.executeBlock(b)
+		for _, read := range readsByHeight[b.Height] {
 			visit(read, model)
 		}
 	}
 }
 
+func (read balanceRead) getHeight() uint64 { return read.Height }
+
 func checkBalances(r *record, report reporter) {
-	replayChain(r, func(read balanceRead, model *ledgerModel) {
-		if !maps.Equal(read.Balances, model.balances) {
-			report("%s gave balances %v at height %d, expected %v", read.Via, read.Balances, read.Height, model.balances)
+	replayChain(r, r.BalanceReads, balanceRead.getHeight, func(read balanceRead, model *ledgerModel) {
+		if !maps.Equal(read.Accounts, model.accounts) {
+			report("%s gave accounts %v at height %d, expected %v", read.Via, read.Accounts, read.Height, model.accounts)
 		}
 	})
 }
 
-// checkConservation relies on the model's totals, which only an issue or a redemption changes.
+// checkConservation relies on the model's supply, which only an issue or a redemption changes.
 func checkConservation(r *record, report reporter) {
-	replayChain(r, func(read balanceRead, model *ledgerModel) {
-		excess := map[string]int64{}
-		for account, balance := range model.balances {
-			excess[model.currencies[account]] -= balance
-		}
-		for account, balance := range read.Balances {
-			if excess[model.currencies[account]] += balance; balance < 0 {
-				report("%s gave %s a balance of %d at height %d", read.Via, account, balance, read.Height)
+	replayChain(r, r.BalanceReads, balanceRead.getHeight, func(read balanceRead, model *ledgerModel) {
+		missing := maps.Clone(model.supply)
+		for name, account := range read.Accounts {
+			missing[model.currencies[name]] -= account.Balance
+			if account.Held < 0 || account.Balance < account.Held {
+				report("%s gave %s as %+v at height %d", read.Via, name, account, read.Height)
 			}
 		}
-		for currency, amount := range excess {
+		for currency, amount := range missing {
 			if amount != 0 {
-				report("%s gave %+d %s beyond the supply at height %d", read.Via, amount, currency, read.Height)
+				report("%s gave %+d %s beyond the supply at height %d", read.Via, -amount, currency, read.Height)
 			}
 		}
 	})
-}
-
-// checkCompleteness fails a run in which another check would pass for lack of input.
-func checkCompleteness(r *record, report reporter) {
-	counts := countObservations(r)
-	for _, name := range []string{"settled", "rejected", "cancelled", "conflict", "repeats", "issues", "redemptions",
-		"lookups", "balance reads", "height reads", "streamed blocks", "starts"} {
-		if counts[name] == 0 {
-			report("the record has no %s", name)
-		}
-	}
-	hasLoggedVote := map[int]bool{}
-	for _, v := range r.Votes {
-		hasLoggedVote[v.Validator] = hasLoggedVote[v.Validator] || v.Source == sourceLog
-	}
-	for index, firm := range r.Genesis.Firms {
-		if !hasLoggedVote[index] {
-			report("the log of %s has no vote", firm.Name)
-		}
-	}
-}
-
-func countObservations(r *record) map[string]int {
-	counts := map[string]int{"blocks": len(r.Chain), "submissions": len(r.Submissions), "lookups": len(r.Lookups),
-		"balance reads": len(r.BalanceReads), "height reads": len(r.HeightReads), "starts": len(r.Starts),
-		"votes": len(r.Votes), "episodes": len(r.Recoveries), "evidence": len(r.EvidenceFirms)}
-	for _, heights := range r.Streams {
-		counts["streamed blocks"] += len(heights)
-	}
-	outcomeNames := []string{"", "settled", "rejected", "cancelled", "conflict", "refused"}
-	for _, s := range r.Submissions {
-		if s.Receipt == nil {
-			counts["unknown"]++
-			continue
-		}
-		counts[outcomeNames[s.Receipt.Result.Outcome]]++
-		switch {
-		case s.Receipt.Result.Original.Height > 0:
-			counts["repeats"]++
-		case s.Receipt.Result.Outcome == outcomeSettled && s.Operation.Kind == kindIssue:
-			counts["issues"]++
-		case s.Receipt.Result.Outcome == outcomeSettled && s.Operation.Kind == kindRedeem:
-			counts["redemptions"]++
-		}
-	}
-	return counts
 }

@@ -81,7 +81,7 @@ func (a *audit) runScript(random *rand.Rand) bool {
 
 // runEpisode injects faults concurrently, on disjoint validators, and then waits for the recovery.
 func (a *audit) runEpisode(random *rand.Rand, faults ...fault) bool {
-	free := slices.Clone(a.network.Validators)
+	free := slices.Clone(a.validators)
 	random.Shuffle(len(free), func(i, j int) { free[i], free[j] = free[j], free[i] })
 	faultyBudget := (a.record.Genesis.getTotalStake() - 1) / 3
 	var group sync.WaitGroup
@@ -90,17 +90,17 @@ func (a *audit) runEpisode(random *rand.Rand, faults ...fault) bool {
 		count := 0
 		switch f.scope {
 		case scopeAny:
-			count = min(len(free), 1+random.IntN(len(a.network.Validators)/2))
+			count = min(len(free), 1+random.IntN(len(a.validators)/2))
 		case scopeFaulty:
-			for limit := min(len(free), 1+random.IntN(len(a.network.Validators)/2)); count < limit && a.getStake(free[count]) <= faultyBudget; count++ {
+			for limit := min(len(free), 1+random.IntN(len(a.validators)/2)); count < limit && a.getStake(free[count]) <= faultyBudget; count++ {
 				faultyBudget -= a.getStake(free[count])
 			}
 		case scopeNetwork:
-			if len(free) == len(a.network.Validators) {
+			if len(free) == len(a.validators) {
 				count = len(free)
 			}
 		}
-		if count == 0 && f.scope != scopeLinks {
+		if count == 0 && f.scope != scopeLinks && f.scope != scopeClients {
 			assert.Empty(a.t, *script, "no validator is left for the scripted fault %q", f.name)
 			continue
 		}
@@ -123,7 +123,7 @@ func (a *audit) waitForRecovery(episode string) bool {
 	start := time.Now()
 	r := recovery{Episode: episode}
 	a.probeCount++
-	firm := a.network.Members[a.probeCount%len(a.network.Members)].Name
+	firm := a.members[a.probeCount%len(a.members)].Name
 	probe := operation{Signer: firm, ID: fmt.Sprint("probe-", a.probeCount), Kind: kindTransfer, CreatedAtMs: start.UnixMilli(),
 		Debit: firm + "/EUR", Credit: devnet.IssuerName + "/EUR", Currency: "EUR", Amount: 1}
 	var answer submission
@@ -133,7 +133,7 @@ func (a *audit) waitForRecovery(episode string) bool {
 	}
 	r.ToReceipt = time.Since(start)
 	height := a.getKnownHeight()
-	for _, v := range a.network.Validators {
+	for _, v := range a.validators {
 		for {
 			a.restartExited()
 			status, err := a.getLocalClient(v.Index).getNodeStatus(a.t.Context(), v.Index)

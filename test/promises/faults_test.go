@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,6 +20,9 @@ import (
 	"github.com/wickerline/wickerline/internal/testbed/wan"
 )
 
+// pauseDelay is the wait after SIGSTOP, which takes effect asynchronously.
+const pauseDelay = 50 * time.Millisecond
+
 // faultScope says which validators a fault takes.
 type faultScope int
 
@@ -27,6 +31,7 @@ const (
 	scopeFaulty                    // Less than a third of stake in an episode: these may forget or repeat votes.
 	scopeNetwork                   // Every validator; the fault is alone in its episode, except for link faults.
 	scopeLinks                     // No validator; it needs a topology.
+	scopeClients                   // No validator.
 )
 
 // fault injects a failure and also ends it.
@@ -62,6 +67,15 @@ var optionalFaults = []fault{
 	{"long-stall", scopeNetwork, (*injection).stallByCrashes},
 	{"long-partition", scopeNetwork, (*injection).stallByPartition},
 	{"govern", scopeAny, (*injection).changeEpoch},
+	{"roll-back", scopeFaulty, forEachTarget((*injection).rollBackValidator)},
+	{"roll-back-after-stall", scopeNetwork, func(i *injection) { i.rollBackAfterStall(1) }},
+	{"roll-back-repeatedly", scopeNetwork, func(i *injection) { i.rollBackAfterStall(3) }},
+	{"cut-site", scopeLinks, (*injection).cutSite},
+	{"flood", scopeClients, (*injection).floodBeyondQuota},
+	{"upgrade", scopeNetwork, (*injection).upgradeBinaries},
+	{"activate", scopeClients, (*injection).activateProtocolV2},
+	{"admit", scopeClients, (*injection).admitCandidate},
+	{"remove", scopeClients, (*injection).removeCandidate},
 }
 
 // injection is one fault in progress, with a random source of its own.
@@ -204,10 +218,17 @@ func (i *injection) replaceDiskInHalt(replace func() error) {
 
 // restoreAfterStall restores a backup that lacks only the votes sent while the chain had no quorum.
 func (i *injection) restoreAfterStall(backUp, restore func() error) {
+	i.stallAfterBackup(backUp)
+	i.replaceDiskInHalt(restore)
+}
+
+// stallAfterBackup pauses every validator, calls backUp, and lets less than a quorum vote, the first target included.
+func (i *injection) stallAfterBackup(backUp func() error) {
 	i.sleepUpTo(*faultDuration)
 	for _, v := range i.targets {
 		assert.NoError(i.t, v.Pause())
 	}
+	time.Sleep(pauseDelay)
 	assert.NoError(i.t, backUp())
 	var stake uint64
 	for _, v := range i.targets {
@@ -216,7 +237,6 @@ func (i *injection) restoreAfterStall(backUp, restore func() error) {
 		}
 	}
 	time.Sleep(2 * *faultDuration)
-	i.replaceDiskInHalt(restore)
 }
 
 // overwriteAfterStall restores only the signing log, and in place, so that the file keeps its inode.
@@ -312,25 +332,27 @@ func (i *injection) createDuplicateHome(v *devnet.Validator) (string, error) {
 		sources = append(sources, filepath.Join(v.Directory, "data"))
 	}
 	assert.NoError(i.t, v.Pause())
-	time.Sleep(50 * time.Millisecond) // SIGSTOP takes effect asynchronously.
+	time.Sleep(pauseDelay)
 	output, err := exec.Command("cp", append(append([]string{"-Rp"}, sources...), home)...).CombinedOutput()
 	assert.NoError(i.t, v.Resume())
 	if err != nil {
 		return "", fmt.Errorf("copy %v: %w: %s", sources, err, output)
 	}
-	config := fmt.Sprintf(`version = 1
-name = %q
-genesis_file = %q
-peer.listen_address = "127.0.0.1:0"
-api.listen_address = "127.0.0.1:0"
-admin.listen_address = "127.0.0.1:0"
-log.votes = true
-`, v.Name, i.network.GetGenesisPath())
+	config := fmt.Sprintf("version = 1\nname = %q\ngenesis_file = %q\nlog.votes = true\n", v.Name, i.network.GetGenesisPath())
+	for _, section := range []string{"peer", "api", "admin"} {
+		// Outgoing connections do not use this address, so the port is still free when the duplicate starts.
+		listener, err := net.Listen("tcp", "127.0.0.2:0")
+		if err != nil {
+			return "", err
+		}
+		defer listener.Close()
+		config += fmt.Sprintf("%s.listen_address = %q\n", section, listener.Addr())
+	}
 	return home, os.WriteFile(filepath.Join(home, "config.toml"), []byte(config), 0o600)
 }
 
 func (i *injection) listShuffledSites() (sites []string) {
-	for _, member := range i.network.Members {
+	for _, member := range i.members {
 		if !slices.Contains(sites, member.Site) {
 			sites = append(sites, member.Site)
 		}
@@ -367,6 +389,15 @@ func (i *injection) changeLinks(changes ...wan.Change) {
 }
 
 func (i *injection) partitionSites() { i.changeLinks(wan.Change{Action: wan.ActionCut}) }
+
+// cutSite silently drops all traffic of one site, for longer than its clients may accept its validators' reads.
+func (i *injection) cutSite() {
+	site := i.listShuffledSites()[0]
+	i.logEvent("cutting %s", site)
+	assert.NoError(i.t, i.network.ChangeLinks(wan.Change{Action: wan.ActionCut, Target: site}))
+	time.Sleep(maxBlockAge + 2**faultDuration)
+	assert.NoError(i.t, i.network.ChangeLinks(wan.Change{Action: wan.ActionHeal, Target: site}))
+}
 
 func (i *injection) slowLinks() {
 	i.changeLinks(wan.Change{Action: wan.ActionDelay, Value: float64(100 + i.random.IntN(900))},

@@ -8,19 +8,30 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 )
 
-// This file implements the encodings of docs/formats.md.
+// This file implements the encodings of docs/formats.md and docs/payment-formats.md.
 
 type hash = [sha256.Size]byte
 
 const (
-	kindTransfer    = 1
-	kindCancel      = 2
-	kindOpenAccount = 3
-	kindIssue       = 5
-	kindRedeem      = 6
-	kindGovern      = 7
+	kindTransfer       = 1
+	kindCancel         = 2
+	kindOpenAccount    = 3
+	kindIssue          = 5
+	kindRedeem         = 6
+	kindGovern         = 7
+	kindHold           = 8
+	kindAccept         = 9
+	kindReject         = 10
+	kindReturn         = 11
+	kindGroup          = 12
+	kindRequireHolds   = 13
+	kindAllowTransfers = 14
+
+	flagEncrypted = 0x80
+	flagApprovals = 0x40
 
 	outcomeSettled   = 1
 	outcomeRejected  = 2
@@ -28,24 +39,54 @@ const (
 	outcomeConflict  = 4
 	outcomeRefused   = 5
 
-	reasonInsufficientFunds    = 1
-	reasonUnknownDebitAccount  = 2
-	reasonUnknownCreditAccount = 3
-	reasonCurrencyMismatch     = 4
-	reasonNotAuthorized        = 5
-	reasonSameAccount          = 6
-	reasonCreatedTooLongAgo    = 16
+	reasonInsufficientFunds     = 1
+	reasonUnknownDebitAccount   = 2
+	reasonUnknownCreditAccount  = 3
+	reasonCurrencyMismatch      = 4
+	reasonNotAuthorized         = 5
+	reasonSameAccount           = 6
+	reasonCreatedTooLongAgo     = 16
+	reasonHoldRequired          = 32
+	reasonHoldNotOpen           = 33
+	reasonExpired               = 35
+	reasonUnknownOriginal       = 36
+	reasonReturnExceedsOriginal = 37
+	reasonReturnLimit           = 38
+	reasonLegIDUsed             = 39
+	reasonLegTooOld             = 40
+	reasonKeyLimitExceeded      = 41
+	reasonApprovalRequired      = 42
+	reasonInvalidApproval       = 43
 
 	stepPrecommit = 3
 )
 
 // operation is an operation together with the signer of its batch.
 type operation struct {
-	Signer, ID                    string
-	Kind                          uint8
-	CreatedAtMs, Amount           int64
-	Debit, Credit, Currency, Memo string
-	Payload                       string
+	Signer, ID                       string
+	Kind                             uint8
+	CreatedAtMs, ExpiresAtMs, Amount int64
+	Debit, Credit, Currency, Memo    string
+	IsEncrypted                      bool   // Memo holds encrypted details.
+	Payload                          string // A governance change, an original or the legs.
+	Approvals                        string
+}
+
+// fieldsByKind lists the fields that follow created_at.
+var fieldsByKind = map[uint8][]string{
+	kindTransfer:       {"debit", "credit", "currency", "amount", "memo"},
+	kindCancel:         {},
+	kindOpenAccount:    {"credit", "currency"},
+	kindIssue:          {"credit", "currency", "amount", "memo"},
+	kindRedeem:         {"debit", "currency", "amount", "memo"},
+	kindGovern:         {"payload"},
+	kindHold:           {"debit", "credit", "currency", "amount", "memo", "expires_at"},
+	kindAccept:         {"payload"},
+	kindReject:         {"memo", "payload"},
+	kindReturn:         {"amount", "memo", "payload"},
+	kindGroup:          {"expires_at", "payload"},
+	kindRequireHolds:   {"credit"},
+	kindAllowTransfers: {"credit"},
 }
 
 type operationKey struct{ Signer, ID string }
@@ -62,20 +103,79 @@ type result struct {
 
 type header struct {
 	Height                                       uint64
+	TimeMs                                       int64
 	OperationCount                               int
 	Hash, ChainID, Parent, DataHash, ResultsRoot hash
-	EpochHash, NextEpochHash                     hash
+	StateHash, EpochHash, NextEpochHash          hash
 }
 
 type block struct {
 	header
 	Operations []operation
 	Results    []result
+	Batches    []batch
+}
+
+// batch describes the next OperationCount operations of a block.
+type batch struct {
+	ID, PaymentKey            hash
+	Signer                    string
+	OperationCount, ByteCount int
+}
+
+func (o operation) String() string {
+	return fmt.Sprintf("{%s %q, kind %d, created %d, %d %s from %q to %q, memo %.16x, payload %.16x}",
+		o.Signer, o.ID, o.Kind, o.CreatedAtMs, o.Amount, o.Currency, o.Debit, o.Credit, o.Memo, o.Payload)
+}
+
+func getOwner(account string) string {
+	owner, _, _ := strings.Cut(account, "/")
+	return owner
+}
+
+// removeApprovals returns o as a digest, a receipt or another operation holds it.
+func (o operation) removeApprovals() operation {
+	o.Approvals = ""
+	return o
+}
+
+func (o operation) computeDigest() hash {
+	return computeTaggedHash("operation", encoder{}.addString8(o.Signer).addOperation(o.removeApprovals()))
+}
+
+// listEmbedded returns the legs of a group, or the original of an accept, reject or return.
+func (o operation) listEmbedded() (embedded []operation) {
+	if o.Kind == kindGovern {
+		return nil
+	}
+	for d := (decoder{data: []byte(o.Payload)}); len(d.data) > 0 && d.err == nil; {
+		next := d.readOperation("")
+		next.Signer = getOwner(next.Debit)
+		embedded = append(embedded, next)
+	}
+	return embedded
+}
+
+func (o operation) listLegs() []operation {
+	if o.Kind != kindGroup {
+		return nil
+	}
+	return o.listEmbedded()
+}
+
+func encodeEmbedded(operations ...operation) string {
+	var e encoder
+	for _, o := range operations {
+		e = e.addOperation(o.removeApprovals())
+	}
+	return string(e)
 }
 
 func (o operation) getKey() operationKey { return operationKey{o.Signer, o.ID} }
 
 func encodeTag(name string) encoder { return encoder("wickerline/1/" + name + "\x00") }
+
+func encodeTagV2(name string) encoder { return encoder("wickerline/2/" + name + "\x00") }
 
 func computeTaggedHash(name string, data []byte) hash {
 	return sha256.Sum256(encodeTag(name).addBytes(data))
@@ -93,25 +193,41 @@ func (e encoder) addString8(text string) encoder {
 	return append(e.addUint8(uint8(len(text))), text...)
 }
 
+func (e encoder) addString16(text string) encoder {
+	return append(binary.BigEndian.AppendUint16(e, uint16(len(text))), text...)
+}
+
 func (e encoder) addOperation(o operation) encoder {
-	e = e.addUint8(o.Kind).addString8(o.ID).addInt64(o.CreatedAtMs)
-	if o.Kind == kindCancel {
-		return e
+	kind := o.Kind
+	if o.IsEncrypted {
+		kind |= flagEncrypted
 	}
-	if o.Kind == kindGovern {
-		return append(e.addUint32(len(o.Payload)), o.Payload...)
+	if o.Approvals != "" {
+		kind |= flagApprovals
 	}
-	if o.Kind == kindOpenAccount {
-		return e.addString8(o.Credit).addString8(o.Currency)
+	e = e.addUint8(kind).addString8(o.ID).addInt64(o.CreatedAtMs)
+	for _, field := range fieldsByKind[o.Kind] {
+		switch field {
+		case "debit":
+			e = e.addString8(o.Debit)
+		case "credit":
+			e = e.addString8(o.Credit)
+		case "currency":
+			e = e.addString8(o.Currency)
+		case "amount":
+			e = e.addInt64(o.Amount)
+		case "memo":
+			e = e.addString16(o.Memo)
+		case "expires_at":
+			e = e.addInt64(o.ExpiresAtMs)
+		case "payload":
+			e = append(e.addUint32(len(o.Payload)), o.Payload...)
+		}
 	}
-	if o.Kind != kindIssue {
-		e = e.addString8(o.Debit)
+	if o.Approvals != "" {
+		e = e.addString16(o.Approvals)
 	}
-	if o.Kind != kindRedeem {
-		e = e.addString8(o.Credit)
-	}
-	e = e.addString8(o.Currency).addInt64(o.Amount)
-	return append(binary.BigEndian.AppendUint16(e, uint16(len(o.Memo))), o.Memo...)
+	return e
 }
 
 func (e encoder) addResult(r result) encoder {
@@ -179,28 +295,38 @@ func (d *decoder) finish() error {
 	return d.err
 }
 
+func (d *decoder) readString16() string {
+	return string(d.readBytes(int(binary.BigEndian.Uint16(d.readBytes(2)))))
+}
+
 func (d *decoder) readOperation(signer string) operation {
-	o := operation{Signer: signer, Kind: d.readUint8(), ID: d.readString8(), CreatedAtMs: int64(d.readUint64())}
-	if o.Kind == kindCancel {
-		return o
+	kind := d.readUint8()
+	o := operation{Signer: signer, Kind: kind &^ (flagEncrypted | flagApprovals), IsEncrypted: kind&flagEncrypted != 0,
+		ID: d.readString8(), CreatedAtMs: int64(d.readUint64())}
+	fields, isKnown := fieldsByKind[o.Kind]
+	d.require(isKnown, "no client sent kind %d", o.Kind)
+	for _, field := range fields {
+		switch field {
+		case "debit":
+			o.Debit = d.readString8()
+		case "credit":
+			o.Credit = d.readString8()
+		case "currency":
+			o.Currency = d.readString8()
+		case "amount":
+			o.Amount = int64(d.readUint64())
+		case "memo":
+			o.Memo = d.readString16()
+		case "expires_at":
+			o.ExpiresAtMs = int64(d.readUint64())
+		case "payload":
+			o.Payload = string(d.readBytes(d.readCount()))
+		}
 	}
-	if o.Kind == kindGovern {
-		o.Payload = string(d.readBytes(d.readCount()))
-		return o
+	if kind&flagApprovals != 0 {
+		o.Approvals = d.readString16()
+		d.require(o.Approvals != "", "operation %q has the approval flag and no approval", o.ID)
 	}
-	if o.Kind == kindOpenAccount {
-		o.Credit, o.Currency = d.readString8(), d.readString8()
-		return o
-	}
-	d.require(o.Kind == kindTransfer || o.Kind == kindIssue || o.Kind == kindRedeem, "no client sent kind %d", o.Kind)
-	if o.Kind != kindIssue {
-		o.Debit = d.readString8()
-	}
-	if o.Kind != kindRedeem {
-		o.Credit = d.readString8()
-	}
-	o.Currency, o.Amount = d.readString8(), int64(d.readUint64())
-	o.Memo = string(d.readBytes(int(binary.BigEndian.Uint16(d.readBytes(2)))))
 	return o
 }
 
@@ -218,10 +344,10 @@ func (d *decoder) readHeader() header {
 	start := d.data
 	d.readVersion()
 	h := header{ChainID: d.readHash(), Height: d.readUint64()}
-	d.readBytes(4 + 2 + 8) // round, proposer, time
+	d.readBytes(4 + 2) // round, proposer
+	h.TimeMs = int64(d.readUint64())
 	h.Parent, h.DataHash, h.OperationCount, h.ResultsRoot = d.readHash(), d.readHash(), d.readUint32(), d.readHash()
-	d.readHash() // state_hash
-	h.EpochHash, h.NextEpochHash = d.readHash(), d.readHash()
+	h.StateHash, h.EpochHash, h.NextEpochHash = d.readHash(), d.readHash(), d.readHash()
 	d.readString8() // absent
 	h.Hash = computeTaggedHash("header", d.getConsumed(start))
 	return h
@@ -230,8 +356,8 @@ func (d *decoder) readHeader() header {
 func (d *decoder) readEpoch() epoch {
 	start := d.data
 	d.readVersion()
-	e := epoch{Number: d.readUint64(), StartHeight: d.readUint64()}
-	d.readBytes(4 + 4 + 8 + 8) // Parameters
+	e := epoch{Number: d.readUint64(), StartHeight: d.readUint64(), ProtocolVersion: d.readUint32()}
+	d.readBytes(4 + 8 + 8) // The other parameters.
 	for range d.readCount() {
 		d.readString8() // site
 	}
@@ -260,17 +386,20 @@ func (d *decoder) skipEvidenceList() {
 	}
 }
 
-func (d *decoder) readBatch() (operations []operation, batchID hash) {
+func (d *decoder) readBatch() (operations []operation, b batch) {
 	start := d.data
 	d.readVersion()
 	d.readHash() // chain_id
-	signer := d.readString8()
-	d.readBytes(ed25519.PublicKeySize + 8) // payment_key, deadline
-	for range d.readCount() {
-		operations = append(operations, d.readOperation(signer))
+	b.Signer, b.PaymentKey = d.readString8(), d.readHash()
+	d.readUint64() // deadline
+	b.OperationCount = d.readCount()
+	for range b.OperationCount {
+		operations = append(operations, d.readOperation(b.Signer))
 	}
 	digest := computeTaggedHash("batch-body", d.getConsumed(start))
-	return operations, computeTaggedHash("batch-id", slices.Concat(digest[:], d.readBytes(ed25519.SignatureSize)))
+	b.ID = computeTaggedHash("batch-id", slices.Concat(digest[:], d.readBytes(ed25519.SignatureSize)))
+	b.ByteCount = len(d.getConsumed(start))
+	return operations, b
 }
 
 // decodeBlock decodes a block and its results, and checks them against the certified header.
@@ -284,8 +413,9 @@ func decodeBlock(certified header, encodedBlock, encodedResults []byte) (block, 
 	batchCount := d.readCount()
 	batchIDs := encoder{}.addUint32(batchCount)
 	for range batchCount {
-		operations, batchID := d.readBatch()
-		b.Operations, batchIDs = append(b.Operations, operations...), batchIDs.addBytes(batchID[:])
+		operations, next := d.readBatch()
+		b.Operations, b.Batches = append(b.Operations, operations...), append(b.Batches, next)
+		batchIDs = batchIDs.addBytes(next.ID[:])
 	}
 	d.require(computeTaggedHash("block-data", batchIDs.addBytes(evidence)) == b.DataHash, "wrong data_hash")
 	d.require(len(b.Operations) == b.OperationCount, "wrong operation_count")

@@ -1,12 +1,13 @@
 package promises
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/hex"
 	"encoding/pem"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,13 +18,17 @@ import (
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 )
 
-// governanceChange is a vote that rotates one validator's consensus key and adds a currency.
+// governanceChange is a vote that starts an epoch. It has only the fields of its actions.
 type governanceChange struct {
-	Key       operationKey
-	Validator int
-	NewKey    ed25519.PublicKey
-	KeyPath   string
-	Currency  currency
+	Key operationKey
+	// NewKey, in the file KeyPath, is the consensus key of the validator with that index.
+	Validator        int
+	NewKey           ed25519.PublicKey
+	KeyPath          string
+	Currency         currency
+	Admitted         firm
+	IsRemoval        bool   // The last validator leaves.
+	ActivationHeight uint64 // The first height of protocol 2.
 }
 
 func (a *audit) listChanges() (changes []governanceChange) {
@@ -37,7 +42,9 @@ func (a *audit) listConsensusKeys() (keys []ed25519.PublicKey) {
 		keys = append(keys, f.getConsensusKey())
 	}
 	for _, change := range a.listChanges() {
-		keys = append(keys, change.NewKey)
+		if change.NewKey != nil {
+			keys = append(keys, change.NewKey)
+		}
 	}
 	return keys
 }
@@ -45,7 +52,7 @@ func (a *audit) listConsensusKeys() (keys []ed25519.PublicKey) {
 func (a *audit) fetchEpochChanges(afterNumber int) [][]byte {
 	var answer struct{ Changes [][]byte }
 	for start, attempt := time.Now(), 0; time.Since(start) < recoveryLimit; attempt++ {
-		validator := attempt % len(a.network.Members)
+		validator := attempt % len(a.members)
 		err := a.getLocalClient(validator).callMethod(a.t.Context(), validator, "ListEpochChanges", request{"after_number": afterNumber}, &answer)
 		if err == nil && len(answer.Changes) > 0 {
 			return answer.Changes
@@ -71,8 +78,8 @@ func readKeyFile(path string) (ed25519.PrivateKey, error) {
 	return key.(ed25519.PrivateKey), nil
 }
 
-func createKeyFile(path string) (ed25519.PublicKey, error) {
-	publicKey, key, err := ed25519.GenerateKey(nil)
+func createKeyFile(path string) (ed25519.PrivateKey, error) {
+	_, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, err
 	}
@@ -80,41 +87,85 @@ func createKeyFile(path string) (ed25519.PublicKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	return publicKey, os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encoded}), 0o600)
+	return key, os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encoded}), 0o600)
 }
 
-// addAction encodes an action that uses only the firm's name, its consensus key and the value.
-func (e encoder) addAction(kind, name string, consensusKey []byte, value int64) encoder {
-	e = e.addString8(kind).addString8(name).addString8("").addInt64(0).addBytes(consensusKey).addString8("").addUint32(0)
-	return e.addUint32(0).addInt64(value).addInt64(0)
+type action struct {
+	Kind, Name, Site, PeerAddress string
+	Stake, Value, Height          int64
+	ConsensusKey                  hash
+	PaymentKeys                   []hash
+	Suffix                        encoder // What protocol 2 appends for the kind.
 }
 
-// signChange returns the payload of change, signed by its new key and by the keys in force after the earlier changes.
-func (a *audit) signChange(change governanceChange, earlier []governanceChange) (string, error) {
-	body := encoder{1}.addBytes(a.record.ChainID[:]).addString8("").addInt64(time.Now().Add(time.Hour).UnixMilli()).addUint32(2).
-		addAction("set_consensus_key", a.network.Members[change.Validator].Name, change.NewKey, 0).
-		addAction("add_currency", change.Currency.Code, make([]byte, ed25519.PublicKeySize), int64(change.Currency.Decimals))
+func (e encoder) addAction(a action) encoder {
+	e = e.addString8(a.Kind).addString8(a.Name).addString8(a.Site).addInt64(a.Stake).addBytes(a.ConsensusKey[:])
+	e = e.addString8(a.PeerAddress).addUint32(len(a.PaymentKeys))
+	for _, key := range a.PaymentKeys {
+		e = e.addBytes(key[:])
+	}
+	return e.addUint32(0).addInt64(a.Value).addInt64(a.Height).addBytes(a.Suffix)
+}
+
+func getPublicKey(key ed25519.PrivateKey) hash { return hash(key.Public().(ed25519.PublicKey)) }
+
+func getConsensusKeyPath(v *devnet.Validator) string {
+	return filepath.Join(v.Directory, "keys", "consensus.key")
+}
+
+// signChange returns a payload that is signed by newKeys, and by the genesis validators' current consensus keys.
+func (a *audit) signChange(actions []action, newKeys []ed25519.PrivateKey) string {
+	body := encoder{1}.addBytes(a.record.ChainID[:]).addString8("").addInt64(time.Now().Add(time.Hour).UnixMilli())
+	body = body.addUint32(len(actions))
+	for _, action := range actions {
+		body = body.addAction(action)
+	}
 	digest := computeTaggedHash("change", body)
-	var paths []string
-	for _, v := range a.network.Validators {
-		paths = append(paths, filepath.Join(v.Directory, "keys", "consensus.key"))
-	}
-	for _, c := range earlier {
-		paths[c.Validator] = c.KeyPath
-	}
-	signatures := map[string][]byte{}
-	for _, path := range append(paths, change.KeyPath) {
-		key, err := readKeyFile(path)
-		if err != nil {
-			return "", err
+	keys := slices.Clone(newKeys)
+	for _, v := range a.validators {
+		key, err := readKeyFile(cmp.Or(a.rotatedKeyPaths[v.Index], getConsensusKeyPath(v)))
+		if assert.NoError(a.t, err) {
+			keys = append(keys, key)
 		}
-		signatures[string(key.Public().(ed25519.PublicKey))] = ed25519.Sign(key, encodeTag("change-signature").addBytes(digest[:]))
 	}
-	body = body.addUint32(len(signatures))
-	for _, key := range slices.Sorted(maps.Keys(signatures)) {
-		body = body.addBytes([]byte(key)).addBytes(signatures[key])
+	slices.SortFunc(keys, func(x, y ed25519.PrivateKey) int { return bytes.Compare(x[ed25519.SeedSize:], y[ed25519.SeedSize:]) })
+	body = body.addUint32(len(keys))
+	for _, key := range keys {
+		body = body.addBytes(key[ed25519.SeedSize:]).addBytes(ed25519.Sign(key, encodeTag("change-signature").addBytes(digest[:])))
 	}
-	return string(body), nil
+	return string(body)
+}
+
+// submitChange returns the height at which a vote for actions settled. The caller holds changeMutex.
+func (a *audit) submitChange(actions []action, newKeys ...ed25519.PrivateKey) uint64 {
+	a.changeCount++
+	o := operation{Signer: devnet.GetFirmName(0), ID: fmt.Sprint("govern-", a.changeCount), Kind: kindGovern,
+		CreatedAtMs: time.Now().UnixMilli(), Payload: a.signChange(actions, newKeys)}
+	var answer submission
+	for start := time.Now(); answer.Receipt == nil && answer.Failure == "" && time.Since(start) < recoveryLimit; {
+		answer = <-a.submitBySDK(o)
+	}
+	if !assert.NotNil(a.t, answer.Receipt, "receipt of %s; failure %q", o.ID, answer.Failure) {
+		return 0
+	}
+	r := answer.Receipt
+	a.logEvent("%s (%s) has the result %+v at height %d", o.ID, actions[0].Kind, r.Result, r.Position.Height)
+	assert.EqualValues(a.t, outcomeSettled, r.Result.Outcome, "outcome of %s", o.ID)
+	return cmp.Or(r.Result.Original.Height, r.Position.Height)
+}
+
+// submitEpochChange records change first, so that the HTTP clients accept its key. It returns the epoch's start height.
+func (a *audit) submitEpochChange(change governanceChange, actions []action, newKeys ...ed25519.PrivateKey) uint64 {
+	change.Key = operationKey{devnet.GetFirmName(0), fmt.Sprint("govern-", a.changeCount+1)}
+	addEntry(&a.recorder, &a.record.Changes, change)
+	height := a.submitChange(actions, newKeys...)
+	return max(height+a.record.Genesis.PipelineDepth, change.ActivationHeight)
+}
+
+// waitForHeight returns once a client has verified height, and fails the run after recoveryTimeout.
+func (a *audit) waitForHeight(height uint64) {
+	assert.Eventually(a.t, func() bool { return a.getKnownHeight() >= height }, recoveryTimeout, 10*time.Millisecond,
+		"no block at height %d", height)
 }
 
 // changeEpoch stages a new consensus key on the first target, and votes for it and for a new currency. It kills
@@ -122,36 +173,28 @@ func (a *audit) signChange(change governanceChange, earlier []governanceChange) 
 func (i *injection) changeEpoch() {
 	i.changeMutex.Lock()
 	defer i.changeMutex.Unlock()
-	v, earlier := i.targets[0], i.listChanges()
-	number := len(earlier)
-	change := governanceChange{Key: operationKey{devnet.GetFirmName(0), fmt.Sprint("govern-", number)}, Validator: v.Index,
+	v, number := i.targets[0], len(i.listChanges())
+	change := governanceChange{Validator: v.Index,
 		KeyPath:  filepath.Join(v.Directory, "keys", fmt.Sprintf("consensus-%d.key", number)),
 		Currency: currency{fmt.Sprintf("X%c%c", 'A'+number/26, 'A'+number%26), uint8(i.random.IntN(19))}}
-	var err error
-	if change.NewKey, err = createKeyFile(change.KeyPath); !assert.NoError(i.t, err) {
+	key, err := createKeyFile(change.KeyPath)
+	if !assert.NoError(i.t, err) {
 		return
 	}
-	addEntry(&i.recorder, &i.record.Changes, change)
+	change.NewKey = key.Public().(ed25519.PublicKey)
 	i.killAtOnce(v) // A validator loads its keys at start.
-	o := operation{Signer: change.Key.Signer, ID: change.Key.ID, Kind: kindGovern, CreatedAtMs: time.Now().UnixMilli()}
-	if o.Payload, err = i.signChange(change, earlier); !assert.NoError(i.t, err) {
-		return
-	}
-	var answer submission
-	for start := time.Now(); answer.Receipt == nil && answer.Failure == "" && time.Since(start) < recoveryLimit; {
-		answer = <-i.submitBySDK(o)
-	}
-	if !assert.NotNil(i.t, answer.Receipt, "receipt of %v", change.Key) {
-		return
-	}
-	i.logEvent("%s has the result %+v at height %d", o.ID, answer.Receipt.Result, answer.Receipt.Position.Height)
+	i.submitEpochChange(change, []action{
+		{Kind: "set_consensus_key", Name: v.Name, ConsensusKey: getPublicKey(key)},
+		{Kind: "add_currency", Name: change.Currency.Code, Value: int64(change.Currency.Decimals)},
+	}, key)
+	i.rotatedKeyPaths[v.Index] = change.KeyPath
 	forEachTarget((*injection).killAtOnce)(i)
 	i.verifyCurrencyBySDK(change)
 }
 
 // verifyCurrencyBySDK asserts that the client that holds the receipt of change lists its currency.
 func (i *injection) verifyCurrencyBySDK(change governanceChange) {
-	sdk := i.clients[change.Key.Signer].sdk
+	sdk := i.clients[devnet.GetFirmName(0)].sdk
 	listed, err := sdk.ListCurrencies(i.t.Context())
 	for start := time.Now(); err != nil && time.Since(start) < recoveryLimit && sleepFor(i.t.Context(), 100*time.Millisecond); {
 		listed, err = sdk.ListCurrencies(i.t.Context())
@@ -174,11 +217,24 @@ func checkEpochs(r *record, report reporter) {
 	}
 	consumers := listConsumers(r)
 	firms, currencies := slices.Clone(r.Genesis.Firms), slices.Clone(r.Genesis.Currencies)
+	version := r.Genesis.Parameters.ProtocolVersion
 	for index, change := range r.Changes {
-		firms[change.Validator].ConsensusKey, currencies = hex.EncodeToString(change.NewKey), append(currencies, change.Currency)
 		e, startHeight := r.Epochs[index], consumers[change.Key].Position.Height+r.Genesis.PipelineDepth
-		if e.StartHeight != startHeight || !slices.Equal(e.Firms, firms) || !slices.Equal(e.Currencies, currencies) {
-			report("epoch %+v, expected start_height %d, validators %v and currencies %v", e, startHeight, firms, currencies)
+		switch {
+		case change.ActivationHeight > 0:
+			version, startHeight = 2, change.ActivationHeight
+		case change.IsRemoval:
+			firms = firms[:len(firms)-1]
+		case change.Admitted.Name != "":
+			firms = append(firms, change.Admitted)
+		default:
+			firms[change.Validator].ConsensusKey = hex.EncodeToString(change.NewKey)
+			currencies = append(currencies, change.Currency)
+		}
+		if e.StartHeight != startHeight || e.ProtocolVersion != version || !slices.Equal(e.Firms, firms) ||
+			!slices.Equal(e.Currencies, currencies) {
+			report("epoch %+v, expected start_height %d, protocol %d, validators %v and currencies %v",
+				e, startHeight, version, firms, currencies)
 		}
 	}
 	for index, b := range r.Chain {

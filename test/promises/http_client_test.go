@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
@@ -127,14 +128,15 @@ func (c *httpClient) verifyCommit(validator int, encoded []byte, expectedHeight 
 	return h, c.recordInvalid(validator, err)
 }
 
-func (c *httpClient) submitBatch(ctx context.Context, validator int, operations ...operation) {
+// submitBatch signs operations with key, which may differ from the client's TLS credential.
+func (c *httpClient) submitBatch(ctx context.Context, validator int, key ed25519.PrivateKey, operations ...operation) {
 	var answer struct {
 		State   string
 		Commits [][]byte
 		Result  struct{ Ranges []resultRange }
 	}
 	knownHeight := c.getKnownHeight()
-	batch := signBatch(c.record.ChainID, c.key, time.Now().Add(30*time.Second).UnixMilli(), operations)
+	batch := signBatch(c.record.ChainID, key, time.Now().Add(30*time.Second).UnixMilli(), operations)
 	err := c.callMethod(ctx, validator, "Submit", request{"batch": batch, "wait_ms": 3000}, &answer)
 	var receipts []receipt
 	if err == nil && answer.State == "STATE_COMMITTED" {
@@ -180,8 +182,9 @@ func (c *httpClient) lookUpOperation(ctx context.Context, validator int, o opera
 func (c *httpClient) readBalances(ctx context.Context, validator int, minHeight uint64) (uint64, error) {
 	var answer struct {
 		Accounts []struct {
-			Name    string
-			Balance int64 `json:",string"`
+			Name          string
+			Balance, Held int64 `json:",string"`
+			RequiresHolds bool  `json:"requires_holds"`
 		}
 		Tip tip
 	}
@@ -193,12 +196,33 @@ func (c *httpClient) readBalances(ctx context.Context, validator int, minHeight 
 			return 0, err
 		}
 	}
-	read := balanceRead{describeRoute(validator), answer.Tip.Height, map[string]int64{}}
-	for _, account := range answer.Accounts {
-		read.Balances[account.Name] = account.Balance
+	read := balanceRead{Via: describeRoute(validator), Height: answer.Tip.Height, Accounts: map[string]account{}}
+	for _, listed := range answer.Accounts {
+		read.Accounts[listed.Name] = account{listed.Balance, listed.Held, listed.RequiresHolds}
 	}
 	addEntry(&c.recorder, &c.record.BalanceReads, read)
 	return read.Height, nil
+}
+
+// readStateRoots verifies the roots that begin a state proof against the certified header, and returns its height.
+func (c *httpClient) readStateRoots(ctx context.Context, validator int, minHeight uint64) (uint64, error) {
+	var answer struct {
+		Tip   tip
+		Proof []byte
+	}
+	body := request{"name": "firm-000/EUR", "min_height": minHeight, "with_proof": true}
+	if err := c.callMethod(ctx, validator, "GetAccount", body, &answer); err != nil || len(answer.Proof) == 0 {
+		return answer.Tip.Height, err
+	}
+	h, err := c.verifyCommit(validator, answer.Tip.Commit, answer.Tip.Height)
+	if err != nil {
+		return 0, err
+	}
+	d := decoder{data: answer.Proof}
+	roots := d.readBytes(4 * sha256.Size)
+	d.require(sha256.Sum256(encodeTagV2("state").addBytes(roots)) == h.StateHash, "wrong roots at height %d", h.Height)
+	addEntry(&c.recorder, &c.record.StateReads, stateRead{describeRoute(validator), h.Height, hash(roots[sha256.Size:])})
+	return h.Height, c.recordInvalid(validator, d.err)
 }
 
 func (c *httpClient) fetchBlock(ctx context.Context, validator int, height uint64) (block, error) {

@@ -1,31 +1,111 @@
 package promises
 
 import (
-	"strings"
+	"cmp"
+	"maps"
+	"time"
 
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 )
 
-// ledgerModel executes operations by the rules of docs/ledger.md and docs/formats.md.
+// ledgerModel executes operations by the rules of docs/ledger.md, docs/payments.md and docs/formats.md.
 type ledgerModel struct {
-	balances   map[string]int64
-	currencies map[string]string
-	consumed   map[operationKey]receipt
+	record      *record
+	retentionMs int64
+	timeMs      int64 // The time of the current block.
+
+	accounts     map[string]account
+	accountNames []string // In order of opening.
+	currencies   map[string]string
+	supply       map[string]int64
+	consumed     map[operationKey]receipt
+	openHolds    map[operation]bool
+	returnable   map[operation]*returnablePayment
+	entries      []entry // Those of the current block that change a balance.
 }
 
-func newLedgerModel(genesis genesisFile) *ledgerModel {
-	m := &ledgerModel{map[string]int64{}, map[string]string{}, map[operationKey]receipt{}}
-	for _, account := range genesis.Accounts {
-		m.balances[account.Account], m.currencies[account.Account] = account.Balance, account.Currency
+type returnablePayment struct {
+	sinceMs, returnedAmount int64
+	returnCount             int
+}
+
+func newLedgerModel(r *record) *ledgerModel {
+	retention, _ := time.ParseDuration(r.Genesis.Parameters.IDRetention) // The validators have accepted it.
+	m := &ledgerModel{record: r, retentionMs: retention.Milliseconds(), accounts: map[string]account{},
+		currencies: map[string]string{}, supply: map[string]int64{}, consumed: map[operationKey]receipt{},
+		openHolds: map[operation]bool{}, returnable: map[operation]*returnablePayment{}}
+	for _, opening := range r.Genesis.Accounts {
+		m.openAccount(opening.Account, opening.Currency, opening.Balance)
 	}
 	return m
 }
 
-// findReason returns the first reason to reject a transfer, an issue or a redemption, or 0.
-func (m *ledgerModel) findReason(o operation) uint8 {
+func (m *ledgerModel) openAccount(name, currency string, balance int64) {
+	m.accounts[name], m.currencies[name] = account{Balance: balance}, currency
+	m.accountNames = append(m.accountNames, name)
+	m.supply[currency] += balance
+}
+
+func (m *ledgerModel) isTooOld(timeMs int64) bool { return timeMs < m.timeMs-m.retentionMs }
+
+func (m *ledgerModel) getFunds(name string) int64 {
+	return m.accounts[name].Balance - m.accounts[name].Held
+}
+
+// executeBlock applies b, and returns the expected result of each operation.
+func (m *ledgerModel) executeBlock(b block) (expected []result) {
+	m.timeMs, m.entries = b.TimeMs, nil
+	for hold := range maps.Keys(m.openHolds) {
+		if hold.ExpiresAtMs <= m.timeMs {
+			m.endHold(hold)
+		}
+	}
+	for _, batch := range b.Batches {
+		for range batch.OperationCount {
+			index := len(expected)
+			expected = append(expected, m.executeOperation(b.Operations[index], batch.PaymentKey, b.getReceipt(index)))
+		}
+	}
+	return expected
+}
+
+// executeOperation recomputes every result but a refusal for a cause other than the operation's age.
+func (m *ledgerModel) executeOperation(signed operation, batchKey hash, actual receipt) result {
+	o := signed.removeApprovals()
+	if actual.Result.Outcome == outcomeRefused && actual.Result.Reason != reasonCreatedTooLongAgo {
+		return actual.Result
+	}
+	if m.isTooOld(o.CreatedAtMs) {
+		return result{Outcome: outcomeRefused, Reason: reasonCreatedTooLongAgo}
+	}
+	if original, found := m.consumed[o.getKey()]; found {
+		if original.Operation == o || original.Operation.Kind == kindCancel || o.Kind == kindCancel {
+			return result{original.Result.Outcome, original.Result.Reason, original.Position}
+		}
+		return result{Outcome: outcomeConflict, Original: original.Position}
+	}
+	expected := result{Outcome: outcomeSettled}
+	keys, reason := m.listSigningKeys(signed, batchKey)
+	switch reason = cmp.Or(reason, findRoleReason(o, keys), m.findReason(o, keys)); {
+	case o.Kind == kindCancel:
+		expected.Outcome = outcomeCancelled
+	case reason != 0:
+		expected = result{Outcome: outcomeRejected, Reason: reason}
+	default:
+		m.applyOperation(o)
+		for _, leg := range o.listLegs() {
+			m.consumed[leg.getKey()] = receipt{leg, expected, actual.Position, actual.BlockHash}
+		}
+	}
+	m.consumed[o.getKey()] = receipt{o, expected, actual.Position, actual.BlockHash}
+	return expected
+}
+
+// findAccountReason returns the first reason from not_authorized to currency_mismatch, or 0.
+func (m *ledgerModel) findAccountReason(o operation) uint8 {
 	hasDebit, hasCredit := o.Kind != kindIssue, o.Kind != kindRedeem
 	switch {
-	case o.Kind != kindTransfer && o.Signer != devnet.IssuerName, hasDebit && !strings.HasPrefix(o.Debit, o.Signer+"/"):
+	case hasDebit != hasCredit && o.Signer != devnet.IssuerName, hasDebit && getOwner(o.Debit) != o.Signer:
 		return reasonNotAuthorized
 	case o.Debit == o.Credit:
 		return reasonSameAccount
@@ -35,41 +115,138 @@ func (m *ledgerModel) findReason(o operation) uint8 {
 		return reasonUnknownCreditAccount
 	case hasDebit && m.currencies[o.Debit] != o.Currency, hasCredit && m.currencies[o.Credit] != o.Currency:
 		return reasonCurrencyMismatch
-	case hasDebit && m.balances[o.Debit] < o.Amount:
-		return reasonInsufficientFunds
 	}
 	return 0
 }
 
-// executeOperation applies the operation of actual, unless it was refused, and returns the expected result.
-func (m *ledgerModel) executeOperation(actual receipt) result {
-	o := actual.Operation
-	if actual.Result.Outcome == outcomeRefused {
-		return actual.Result
+// selectReason returns reason if it applies, and otherwise 0.
+func selectReason(applies bool, reason uint8) uint8 {
+	if applies {
+		return reason
 	}
-	if original, found := m.consumed[o.getKey()]; found {
-		if original.Operation == o || original.Operation.Kind == kindCancel || o.Kind == kindCancel {
-			return result{original.Result.Outcome, original.Result.Reason, original.Position}
-		}
-		return result{Outcome: outcomeConflict, Original: original.Position}
+	return 0
+}
+
+func (m *ledgerModel) findHoldRequiredReason(transfer operation, keys signingKeys) uint8 {
+	return selectReason(m.accounts[transfer.Credit].RequiresHolds && keys[getOwner(transfer.Credit)] == nil, reasonHoldRequired)
+}
+
+// findReason returns the first reason to reject o, or 0. The audit opens each account once, configures only the
+// signer's own accounts and submits only valid changes.
+func (m *ledgerModel) findReason(o operation, keys signingKeys) uint8 {
+	fundsReason := selectReason(m.getFunds(o.Debit) < o.Amount, reasonInsufficientFunds)
+	switch o.Kind {
+	case kindTransfer:
+		return cmp.Or(m.findAccountReason(o), m.findHoldRequiredReason(o, keys), fundsReason)
+	case kindIssue:
+		return m.findAccountReason(o)
+	case kindRedeem:
+		return cmp.Or(m.findAccountReason(o), fundsReason)
+	case kindHold:
+		return cmp.Or(m.findAccountReason(o), selectReason(o.ExpiresAtMs <= m.timeMs, reasonExpired), fundsReason)
+	case kindAccept, kindReject:
+		hold := o.listEmbedded()[0]
+		return cmp.Or(selectReason(getOwner(hold.Credit) != o.Signer, reasonNotAuthorized),
+			selectReason(hold.ExpiresAtMs <= m.timeMs, reasonExpired), selectReason(!m.openHolds[hold], reasonHoldNotOpen))
+	case kindReturn:
+		return m.findReturnReason(o)
+	case kindGroup:
+		return m.findGroupReason(o, keys)
 	}
-	expected := result{Outcome: outcomeSettled}
-	switch reason := m.findReason(o); {
-	case o.Kind == kindCancel:
-		expected.Outcome = outcomeCancelled
-	case o.Kind == kindGovern: // The audit submits only valid changes.
-	case o.Kind == kindOpenAccount: // The workload opens each account once.
-		m.balances[o.Credit], m.currencies[o.Credit] = 0, o.Currency
-	case reason != 0:
-		expected = result{Outcome: outcomeRejected, Reason: reason}
-	default:
-		if o.Kind != kindIssue {
-			m.balances[o.Debit] -= o.Amount
+	return 0
+}
+
+func (m *ledgerModel) findReturnReason(o operation) uint8 {
+	const maxReturnCount = 8
+	original := o.listEmbedded()[0]
+	switch payment := m.returnable[original]; {
+	case getOwner(original.Credit) != o.Signer:
+		return reasonNotAuthorized
+	case payment == nil || m.isTooOld(payment.sinceMs):
+		return reasonUnknownOriginal
+	case payment.returnedAmount+o.Amount > original.Amount:
+		return reasonReturnExceedsOriginal
+	case payment.returnCount == maxReturnCount:
+		return reasonReturnLimit
+	}
+	return selectReason(m.getFunds(original.Credit) < o.Amount, reasonInsufficientFunds)
+}
+
+func (m *ledgerModel) findGroupReason(group operation, keys signingKeys) uint8 {
+	reason := selectReason(group.ExpiresAtMs <= m.timeMs, reasonExpired)
+	netChanges, hasUsedID := map[string]int64{}, false
+	for _, leg := range group.listLegs() {
+		reason = cmp.Or(reason, m.findAccountReason(leg), m.findHoldRequiredReason(leg, keys),
+			selectReason(m.isTooOld(leg.CreatedAtMs), reasonLegTooOld))
+		_, isUsed := m.consumed[leg.getKey()]
+		hasUsedID = hasUsedID || isUsed
+		netChanges[leg.Debit] -= leg.Amount
+		netChanges[leg.Credit] += leg.Amount
+	}
+	reason = cmp.Or(reason, selectReason(hasUsedID, reasonLegIDUsed))
+	for name, change := range netChanges {
+		reason = cmp.Or(reason, selectReason(m.getFunds(name)+change < 0, reasonInsufficientFunds))
+	}
+	return reason
+}
+
+func (m *ledgerModel) updateAccount(name string, change func(*account)) {
+	changed := m.accounts[name]
+	change(&changed)
+	m.accounts[name] = changed
+}
+
+// moveMoney books amount for the operation with the given key. An empty account name stands for the supply.
+func (m *ledgerModel) moveMoney(key operationKey, debit, credit string, amount int64, memoSource operation) {
+	memo := memoSource.Memo
+	if memoSource.IsEncrypted {
+		memo = m.record.Plaintexts[memo]
+	}
+	for _, e := range []entry{{key, debit, memo, -amount}, {key, credit, memo, amount}} {
+		if e.Account == "" {
+			m.supply[memoSource.Currency] -= e.Amount
+			continue
 		}
-		if o.Kind != kindRedeem {
-			m.balances[o.Credit] += o.Amount
+		m.updateAccount(e.Account, func(a *account) { a.Balance += e.Amount })
+		m.entries = append(m.entries, e)
+	}
+}
+
+func (m *ledgerModel) endHold(hold operation) {
+	delete(m.openHolds, hold)
+	m.updateAccount(hold.Debit, func(a *account) { a.Held -= hold.Amount })
+}
+
+func (m *ledgerModel) applyOperation(o operation) {
+	embedded := o.listEmbedded()
+	switch o.Kind {
+	case kindOpenAccount:
+		m.openAccount(o.Credit, o.Currency, 0)
+	case kindRequireHolds, kindAllowTransfers:
+		m.updateAccount(o.Credit, func(a *account) { a.RequiresHolds = o.Kind == kindRequireHolds })
+	case kindTransfer:
+		m.returnable[o] = &returnablePayment{sinceMs: o.CreatedAtMs}
+		m.moveMoney(o.getKey(), o.Debit, o.Credit, o.Amount, o)
+	case kindIssue, kindRedeem:
+		m.moveMoney(o.getKey(), o.Debit, o.Credit, o.Amount, o)
+	case kindHold:
+		m.openHolds[o] = true
+		m.updateAccount(o.Debit, func(a *account) { a.Held += o.Amount })
+	case kindReject:
+		m.endHold(embedded[0])
+	case kindAccept:
+		hold := embedded[0]
+		m.endHold(hold)
+		m.returnable[hold] = &returnablePayment{sinceMs: m.timeMs}
+		m.moveMoney(o.getKey(), hold.Debit, hold.Credit, hold.Amount, hold)
+	case kindReturn:
+		original := embedded[0]
+		m.returnable[original].returnedAmount += o.Amount
+		m.returnable[original].returnCount++
+		m.moveMoney(o.getKey(), original.Credit, original.Debit, o.Amount, o)
+	case kindGroup:
+		for _, leg := range embedded {
+			m.applyOperation(leg)
 		}
 	}
-	m.consumed[o.getKey()] = receipt{o, expected, actual.Position, actual.BlockHash}
-	return expected
 }

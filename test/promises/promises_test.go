@@ -1,7 +1,9 @@
 package promises
 
 import (
+	"cmp"
 	"context"
+	"crypto/ed25519"
 	"flag"
 	"fmt"
 	"maps"
@@ -25,24 +27,25 @@ import (
 )
 
 var (
-	validatorCount   = flag.Int("validators", 4, "number of validators, at least 4")
-	topologyName     = flag.String("topology", "none", "none, reference or a file; a topology needs root and enables link faults")
-	rate             = flag.Float64("rate", 200, "scenarios per second; a scenario makes 1 to 6 submissions")
-	duration         = flag.Duration("duration", 20*time.Second, "time during which episodes of faults begin")
-	seed             = flag.Uint64("seed", 1, "seed of the faults and the workload; timing still varies between runs")
-	faultNames       = flag.String("faults", "all", "comma-separated names from allFaults and optionalFaults; all selects allFaults")
-	script           = flag.String("script", "", "comma-separated episodes, each FAULT+FAULT..., that replace the random episodes and -duration")
-	stallDuration    = flag.Duration("stall-duration", 45*time.Second, "length of long-stall and long-partition; the batch lifetime is 30 s")
-	sdkTimeout       = flag.Duration("sdk-timeout", 5*time.Second, "the SDK's Timeout; the default is short, so that outages produce unknown outcomes")
-	faultDuration    = flag.Duration("fault-duration", time.Second, "scale of the length of a fault")
-	overlap          = flag.Int("overlap", 1, "maximum number of concurrent faults")
-	stakes           = flag.String("stakes", "1", "comma-separated stakes, repeated over the validators; each below a third of the total")
-	pipelineDepth    = flag.Int("pipeline-depth", 0, "heights in flight; 0 selects the product's default")
-	minBlockInterval = flag.Duration("min-block-interval", 0, "genesis parameter min_block_interval")
-	idRetention      = flag.Duration("id-retention", 168*time.Hour, "genesis parameter id_retention; a short one causes pruning")
-	settings         = flag.String("set", "", "semicolon-separated TOML lines for every config.toml")
-	binaryPath       = flag.String("binary", "", "wickerline program to audit; by default it is built")
-	outputDirectory  = flag.String("directory", "", "new directory that keeps the validators' data and logs; by default a temporary one")
+	validatorCount     = flag.Int("validators", 4, "number of validators, at least 4")
+	topologyName       = flag.String("topology", "none", "none, reference or a file; a topology needs root and enables link faults")
+	rate               = flag.Float64("rate", 200, "scenarios per second; a scenario makes 1 to 6 submissions")
+	duration           = flag.Duration("duration", 20*time.Second, "time during which episodes of faults begin")
+	seed               = flag.Uint64("seed", 1, "seed of the faults and the workload; timing still varies between runs")
+	faultNames         = flag.String("faults", "all", "comma-separated names from allFaults and optionalFaults; all selects allFaults")
+	script             = flag.String("script", "", "comma-separated episodes, each FAULT+FAULT..., that replace the random episodes and -duration")
+	stallDuration      = flag.Duration("stall-duration", 45*time.Second, "length of long-stall and long-partition; the batch lifetime is 30 s")
+	sdkTimeout         = flag.Duration("sdk-timeout", 5*time.Second, "the SDK's Timeout; the default is short, so that outages produce unknown outcomes")
+	faultDuration      = flag.Duration("fault-duration", time.Second, "scale of the length of a fault")
+	overlap            = flag.Int("overlap", 1, "maximum number of concurrent faults")
+	stakes             = flag.String("stakes", "1", "comma-separated stakes, repeated over the validators; each below a third of the total")
+	pipelineDepth      = flag.Int("pipeline-depth", 0, "heights in flight; 0 selects the product's default")
+	minBlockInterval   = flag.Duration("min-block-interval", 0, "genesis parameter min_block_interval")
+	idRetention        = flag.Duration("id-retention", 168*time.Hour, "genesis parameter id_retention; a short one causes pruning")
+	settings           = flag.String("set", "", "semicolon-separated TOML lines for every config.toml")
+	binaryPath         = flag.String("binary", "", "wickerline program to audit; by default it is built")
+	previousBinaryPath = flag.String("previous-binary", "", "program of release 0.1.0, on which the chain starts with protocol 1; -script must upgrade and activate")
+	outputDirectory    = flag.String("directory", "", "new directory that keeps the validators' data and logs; by default a temporary one")
 )
 
 const maxReportedViolations = 8
@@ -50,28 +53,39 @@ const maxReportedViolations = 8
 // audit is one run.
 type audit struct {
 	recorder
-	t        *testing.T
-	network  *devnet.Network
-	verifier *proofVerifier
-	clients  map[string]signerClients
-	random   *rand.Rand // Used only to derive other sources.
+	t       *testing.T
+	network *devnet.Network
+	// members and validators are those of the genesis file. The network has one candidate more.
+	members    []*devnet.Member
+	validators []*devnet.Validator
+	verifier   *proofVerifier
+	clients    map[string]signerClients
+	random     *rand.Rand // Used only to derive other sources.
 
-	submitters  sync.WaitGroup
-	httpSlots   chan struct{}
-	idCounts    map[string]int
-	probeCount  int
-	isDamaged   map[int]bool
-	mayRestart  map[int]bool // One restart per injected duplicate, so that a false detection fails the run.
-	finalErrors map[string]int
+	submitters    sync.WaitGroup
+	httpSlots     chan struct{}
+	idCounts      map[string]int
+	probeCount    int
+	isDamaged     map[int]bool
+	mayRestart    map[int]bool // One restart per injected duplicate, so that a false detection fails the run.
+	finalErrors   map[string]int
+	savedReceipts []*client.Receipt // A sample, for a new verifier at the end.
 
-	backlogCount atomic.Int64 // SDK submissions without a result.
-	changeMutex  sync.Mutex   // Serializes governance changes.
+	backlogCount    atomic.Int64 // SDK submissions without a result.
+	usesProtocolV2  atomic.Bool  // The clients may use the operations of protocol 2.
+	cipherKeys      sync.Map     // The keys of each pair of members.
+	changeMutex     sync.Mutex   // Serializes governance changes, and guards the fields below.
+	changeCount     int
+	rotatedKeyPaths map[int]string
 }
 
-func TestPromisesHoldUnderFaults(t *testing.T) {
+func TestPromisesHoldUnderFaults(t *testing.T) { runAudit(t) }
+
+func runAudit(t *testing.T) {
 	a := newAudit(t)
 	a.recordRun()
 	t.Logf("observations: %v", countObservations(&a.record))
+	t.Logf("longest time between blocks, up to the last epoch change: %v", findLongestBlockGap(&a.record))
 	t.Logf("final reads without an answer: %v", a.finalErrors)
 	for _, check := range slices.Sorted(maps.Keys(allChecks)) {
 		if violations := listViolations(&a.record, check); len(violations) > 0 {
@@ -90,9 +104,12 @@ func buildNetworkOptions(t *testing.T) devnet.Options {
 	require.Positive(t, *overlap, "-overlap")
 	topology, err := wan.LoadTopology(*topologyName)
 	require.NoError(t, err)
-	options := devnet.Options{ValidatorCount: *validatorCount, Topology: topology, PipelineDepth: *pipelineDepth,
+	options := devnet.Options{ValidatorCount: *validatorCount, CandidateCount: 1, Topology: topology, PipelineDepth: *pipelineDepth,
 		Parameters: chain.GetDefaultParameters(), ConfigOverrides: append(strings.Split(*settings, ";"), "log.votes = true")}
 	options.Parameters.MinBlockIntervalMs, options.Parameters.IDRetentionMs = minBlockInterval.Milliseconds(), idRetention.Milliseconds()
+	if *previousBinaryPath != "" {
+		options.Parameters.ProtocolVersion = 1
+	}
 	for text := range strings.SplitSeq(*stakes, ",") {
 		stake, err := strconv.ParseUint(text, 10, 64)
 		require.NoError(t, err, "-stakes")
@@ -122,11 +139,16 @@ func newAudit(t *testing.T) *audit {
 
 	a := &audit{t: t, network: network, clients: map[string]signerClients{}, random: rand.New(rand.NewPCG(*seed, 0)),
 		httpSlots: make(chan struct{}, maxHTTPSubmissions), idCounts: map[string]int{}, isDamaged: map[int]bool{},
-		mayRestart: map[int]bool{}, finalErrors: map[string]int{}}
-	a.record = record{Genesis: genesis, ChainID: network.ChainID, Streams: map[string][]uint64{}, Duplicated: map[int]bool{}}
+		mayRestart: map[int]bool{}, finalErrors: map[string]int{}, rotatedKeyPaths: map[int]string{}}
+	a.record = record{Genesis: genesis, ChainID: network.ChainID, Streams: map[string][]uint64{}, Duplicated: map[int]bool{},
+		Plaintexts: map[string]string{}, PaymentKeys: map[hash]paymentKey{}}
+	a.members, a.validators = network.Members[:*validatorCount], network.Validators[:*validatorCount]
+	for _, v := range a.validators {
+		v.SetBinary(cmp.Or(*previousBinaryPath, *binaryPath))
+	}
 	a.verifier = &proofVerifier{genesis: genesis, chainID: network.ChainID, onPrecommit: func(v vote) { addEntry(&a.recorder, &a.record.Votes, v) }}
 	a.verifier.fetchEpochChanges = a.fetchEpochChanges
-	for index := range network.Members {
+	for index := range a.members {
 		a.addClients(network.GetClientConfig(index))
 	}
 	issuerConfig := network.GetClientConfig(0)
@@ -135,13 +157,25 @@ func newAudit(t *testing.T) *audit {
 	return a
 }
 
-func (a *audit) addClients(config client.Config) {
+func (a *audit) newSDK(config client.Config) *client.Client {
 	config.Timeout = *sdkTimeout
-	config.PublicMemos = true // The suite's own decoder and model compare plaintext operations.
 	sdk, err := client.New(config)
 	require.NoError(a.t, err)
 	a.t.Cleanup(sdk.Close)
-	a.clients[config.Signer] = signerClients{sdk, newHTTPClient(a, config)}
+	return sdk
+}
+
+func (a *audit) addClients(config client.Config) {
+	_, clerkKey, err := ed25519.GenerateKey(nil)
+	require.NoError(a.t, err)
+	clients := signerClients{sdk: a.newSDK(config), http: newHTTPClient(a, config), clerkKey: clerkKey}
+	if *previousBinaryPath != "" {
+		config.PublicMemos = true
+		clients.publicSDK = a.newSDK(config)
+	}
+	a.clients[config.Signer] = clients
+	a.record.PaymentKeys[getPublicKey(clients.http.key)] = paymentKey{Member: config.Signer}
+	a.record.PaymentKeys[getPublicKey(clerkKey)] = paymentKey{Member: config.Signer, IsClerk: true}
 }
 
 func deriveRandom(parent *rand.Rand) *rand.Rand {
@@ -166,7 +200,10 @@ func (a *audit) recordRun() {
 			CreatedAtMs: time.Now().UnixMilli(), Credit: devnet.IssuerName + "/" + currency, Currency: currency})
 	}
 	a.resolvePending(func(o operation) operation { return o })
-	for _, v := range a.network.Validators {
+	if *previousBinaryPath == "" {
+		a.enablePayments()
+	}
+	for _, v := range a.validators {
 		require.NoError(a.t, v.CreateBackup())
 	}
 	var readers, load sync.WaitGroup
@@ -179,11 +216,15 @@ func (a *audit) recordRun() {
 
 	killAll, _ := getFault("kill-all")
 	hasRecovered := a.runEpisodes(faultRandom) && a.runEpisode(faultRandom, killAll)
+	if hasRecovered {
+		a.waitForObservations()
+	}
 	stopLoad()
 	load.Wait()
 	if hasRecovered {
 		a.resolvePending(func(o operation) operation { return []operation{o, buildCancel(o)}[loadRandom.IntN(2)] })
 		a.readFinalState(ctx)
+		a.verifySavedReceipts()
 	}
 	a.submitters.Wait()
 	stopReaders()
@@ -194,7 +235,9 @@ func (a *audit) recordRun() {
 	require.NoError(a.t, a.network.KillAll())
 	for _, v := range a.network.Validators {
 		votes, err := readVotes(v.GetLogPath(), v.Index, sourceLog)
-		require.NoError(a.t, err)
+		if v.Index < len(a.validators) { // The candidate has a log only if it was admitted.
+			require.NoError(a.t, err)
+		}
 		a.record.Votes = append(a.record.Votes, votes...)
 	}
 }
@@ -203,6 +246,9 @@ func (a *audit) recordRun() {
 func (a *audit) completeChain(ctx context.Context) {
 	height := a.getKnownHeight()
 	for _, read := range a.record.HeightReads {
+		height = max(height, read.Height)
+	}
+	for _, read := range a.record.BalanceReads {
 		height = max(height, read.Height)
 	}
 	for _, l := range a.record.Lookups {

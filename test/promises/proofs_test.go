@@ -26,6 +26,7 @@ type currency struct {
 
 type epoch struct {
 	Number, StartHeight uint64
+	ProtocolVersion     int
 	Hash                hash
 	Firms               []firm
 	Currencies          []currency
@@ -33,9 +34,13 @@ type epoch struct {
 
 type genesisFile struct {
 	PipelineDepth uint64 `json:"pipeline_depth"`
-	Firms         []firm
-	Currencies    []currency
-	Accounts      []struct {
+	Parameters    struct {
+		ProtocolVersion int    `json:"protocol_version"`
+		IDRetention     string `json:"id_retention"`
+	}
+	Firms      []firm
+	Currencies []currency
+	Accounts   []struct {
 		Account, Currency string
 		Balance           int64 `json:",string"`
 	}
@@ -49,12 +54,14 @@ func readGenesis(path string) (genesis genesisFile, err error) {
 	return genesis, json.Unmarshal(data, &genesis)
 }
 
-func (g genesisFile) getTotalStake() (total uint64) {
-	for _, firm := range g.Firms {
+func sumStake(firms []firm) (total uint64) {
+	for _, firm := range firms {
 		total += firm.Stake
 	}
 	return total
 }
+
+func (g genesisFile) getTotalStake() uint64 { return sumStake(g.Firms) }
 
 func (g genesisFile) isQuorum(stake uint64) bool { return 3*stake > 2*g.getTotalStake() }
 
@@ -71,8 +78,8 @@ type receipt struct {
 	BlockHash hash
 }
 
-// proofVerifier verifies commits against the validators of their epoch. The audit changes keys but no stake, which
-// checkEpochs confirms, so quorums are those of the genesis file.
+// proofVerifier verifies commits against the validators of their epoch. The audit admits and removes only the
+// last validator, so an index always names the same firm.
 type proofVerifier struct {
 	genesis genesisFile
 	chainID hash
@@ -132,9 +139,8 @@ func (v *proofVerifier) addEpochChange(encoded []byte, previous epoch) error {
 	h := v.readCommit(&d, func(h header) (epoch, error) { e, _ := v.getEpoch(h); return e, nil })
 	e := d.readEpoch()
 	d.require(e.Hash == h.NextEpochHash, "epoch %d is not the next_epoch_hash of header %d", e.Number, h.Height)
-	d.require(e.Number == previous.Number+1 && e.StartHeight > max(h.Height, previous.StartHeight),
+	d.require(e.Number == previous.Number+1 && e.StartHeight == h.Height+v.genesis.PipelineDepth,
 		"epoch %d with start_height %d does not follow epoch %d", e.Number, e.StartHeight, previous.Number)
-	d.require(len(e.Firms) == len(v.genesis.Firms), "epoch %d has %d validators", e.Number, len(e.Firms))
 	if err := d.finish(); err != nil {
 		return err
 	}
@@ -166,7 +172,7 @@ func (v *proofVerifier) readCommit(d *decoder, findEpoch func(header) (epoch, er
 			continue
 		}
 		signature := d.readBytes(ed25519.SignatureSize)
-		d.require(index < len(v.genesis.Firms), "signer %d is not a validator", index)
+		d.require(index < len(e.Firms), "signer %d is not a validator", index)
 		if d.err != nil {
 			return h
 		}
@@ -180,9 +186,9 @@ func (v *proofVerifier) readCommit(d *decoder, findEpoch func(header) (epoch, er
 			v.onPrecommit(vote{Validator: index, Source: sourceCertificate, Height: height, Round: round,
 				Step: "precommit", Block: hex.EncodeToString(blockHash[:])})
 		}
-		stake += v.genesis.Firms[index].Stake
+		stake += e.Firms[index].Stake
 	}
-	d.require(v.genesis.isQuorum(stake), "stake %d is not a quorum", stake)
+	d.require(3*stake > 2*sumStake(e.Firms), "stake %d is not a quorum", stake)
 	if d.err == nil && e.Number == 0 {
 		v.mutex.Lock()
 		defer v.mutex.Unlock()
@@ -201,6 +207,7 @@ func (v *proofVerifier) verifyReceipt(encoded []byte) (receipt, error) {
 	d := decoder{data: encoded}
 	d.readVersion()
 	o := d.readOperation(d.readString8())
+	d.require(o.Approvals == "", "the receipt of %q has approvals", o.ID)
 	r, index := d.readResult(), d.readUint32()
 	path := d.readBytes(d.readCount() * sha256.Size)
 	h := v.readCommit(&d, v.resolveEpoch)
@@ -231,7 +238,8 @@ func (v *proofVerifier) verifyRanges(operations []operation, commits [][]byte, r
 		var leaves []hash
 		d := decoder{data: r.Results}
 		for len(d.data) > 0 && d.err == nil && len(receipts) < len(operations) {
-			next := receipt{operations[len(receipts)], d.readResult(), position{h.Height, r.FirstIndex + len(leaves)}, h.Hash}
+			at := position{h.Height, r.FirstIndex + len(leaves)}
+			next := receipt{operations[len(receipts)].removeApprovals(), d.readResult(), at, h.Hash}
 			receipts, leaves = append(receipts, next), append(leaves, computeLeaf(next.Operation, next.Result))
 		}
 		if len(leaves) == 1 {
@@ -248,7 +256,7 @@ func (v *proofVerifier) verifyRanges(operations []operation, commits [][]byte, r
 }
 
 func computeLeaf(o operation, r result) hash {
-	digest := computeTaggedHash("operation", encoder{}.addString8(o.Signer).addOperation(o))
+	digest := o.computeDigest()
 	return sha256.Sum256(encoder{0}.addBytes(digest[:]).addResult(r))
 }
 

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stretchr/testify/assert"
+
 	"github.com/wickerline/wickerline/client"
 )
 
@@ -17,6 +19,8 @@ const (
 	sdkReaderCount   = 3
 	finalLookupCount = 4000
 	finalBlockCount  = 10
+	// maxBlockAge is near the lowest that docs/sdk.md allows, so that short outages make a validator stale.
+	maxBlockAge = 4 * time.Second
 )
 
 // sleepFor reports whether duration passed before ctx ended.
@@ -31,18 +35,19 @@ func sleepFor(ctx context.Context, duration time.Duration) bool {
 
 // getLocalClient returns the HTTP client of a validator's own firm, which no link fault separates from it.
 func (a *audit) getLocalClient(validator int) *httpClient {
-	return a.clients[a.network.Members[validator].Name].http
+	return a.clients[a.members[validator].Name].http
 }
 
 func (a *audit) startReaders(ctx context.Context, group *sync.WaitGroup) {
-	for validator := range a.network.Members {
+	for validator := range a.members {
 		random := a.newRandom()
 		group.Go(func() { a.pollValidator(ctx, random, validator) })
 	}
-	for _, member := range a.network.Members[:sdkReaderCount] {
+	for _, member := range a.members[:sdkReaderCount] {
 		random := a.newRandom()
 		group.Go(func() { a.pollBySDK(ctx, random, member.Name) })
 		group.Go(func() { a.streamBlocks(ctx, member.Name) })
+		group.Go(func() { a.pollByNewClients(ctx, member.Index) })
 	}
 	failoverRandom, chainRandom := a.newRandom(), a.newRandom()
 	group.Go(func() { a.pollWithFailover(ctx, failoverRandom) })
@@ -51,8 +56,11 @@ func (a *audit) startReaders(ctx context.Context, group *sync.WaitGroup) {
 
 // readByHTTP makes one random read, and returns its height or 0.
 func (a *audit) readByHTTP(ctx context.Context, random *rand.Rand, validator int, minHeight uint64) (height uint64, err error) {
-	if random.IntN(2) == 0 {
+	switch random.IntN(3) {
+	case 0:
 		return a.getLocalClient(validator).readBalances(ctx, validator, minHeight)
+	case 1:
+		return a.getLocalClient(validator).readStateRoots(ctx, validator, minHeight)
 	}
 	return a.getLocalClient(validator).lookUpOperation(ctx, validator, a.pickSubmitted(random), minHeight)
 }
@@ -60,7 +68,7 @@ func (a *audit) readByHTTP(ctx context.Context, random *rand.Rand, validator int
 // pollValidator reads without min_height, so that only the validator prevents a stale answer. After an
 // error it polls fast, to receive the first answer of a new process.
 func (a *audit) pollValidator(ctx context.Context, random *rand.Rand, validator int) {
-	healthyInterval := time.Duration(len(a.network.Members)) * 10 * time.Millisecond
+	healthyInterval := time.Duration(len(a.members)) * 10 * time.Millisecond
 	for interval := time.Duration(0); sleepFor(ctx, interval); {
 		sentAt := time.Now()
 		height, err := a.getLocalClient(validator).readBalances(ctx, validator, 0)
@@ -76,7 +84,7 @@ func (a *audit) pollValidator(ctx context.Context, random *rand.Rand, validator 
 // pollWithFailover asks a random validator each time, with the previous height as min_height.
 func (a *audit) pollWithFailover(ctx context.Context, random *rand.Rand) {
 	for minHeight := uint64(0); sleepFor(ctx, 10*time.Millisecond); {
-		if height, err := a.readByHTTP(ctx, random, random.IntN(len(a.network.Members)), minHeight); err == nil && height > 0 {
+		if height, err := a.readByHTTP(ctx, random, random.IntN(len(a.members)), minHeight); err == nil && height > 0 {
 			addEntry(&a.recorder, &a.record.HeightReads, heightRead{Session: "HTTP with failover", Validator: noValidator, Height: height})
 			minHeight = height
 		}
@@ -90,11 +98,7 @@ func (a *audit) pollBySDK(ctx context.Context, random *rand.Rand, firm string) {
 	}
 	for sleepFor(ctx, 50*time.Millisecond) {
 		if accounts, height, err := sdk.ListAccounts(ctx, "", "", maxAccountPage); err == nil {
-			read := balanceRead{session, height, map[string]int64{}}
-			for _, account := range accounts {
-				read.Balances[account.Name] = account.Balance
-			}
-			addEntry(&a.recorder, &a.record.BalanceReads, read)
+			a.addSDKBalances(session, height, accounts)
 			addHeight(height)
 		}
 		if commit, err := sdk.GetCommit(ctx, 0); err == nil {
@@ -112,10 +116,52 @@ func (a *audit) pollBySDK(ctx context.Context, random *rand.Rand, firm string) {
 	}
 }
 
+func (a *audit) addSDKBalances(session string, height uint64, accounts []client.Account) {
+	read := balanceRead{Via: session, Height: height, Accounts: map[string]account{}}
+	for _, listed := range accounts {
+		read.Accounts[listed.Name] = account{listed.Balance, listed.Held, listed.RequiresHolds}
+		read.IsUnproven = read.IsUnproven || listed.IsUnproven
+	}
+	addEntry(&a.recorder, &a.record.BalanceReads, read)
+}
+
+// pollByNewClients reads as a command does: each client starts from the genesis file, and knows no height.
+func (a *audit) pollByNewClients(ctx context.Context, firmIndex int) {
+	genesis, err := client.ReadGenesis(a.network.GetGenesisPath())
+	assert.NoError(a.t, err)
+	for err == nil && sleepFor(ctx, 300*time.Millisecond) {
+		config := a.network.GetClientConfig(firmIndex)
+		config.MaxBlockAge, config.Timeout = maxBlockAge, *sdkTimeout
+		config.Verifier, err = client.NewVerifier(genesis)
+		assert.NoError(a.t, err)
+		sdk, err := client.New(config)
+		if !assert.NoError(a.t, err) {
+			return
+		}
+		session, sentAt := "new SDK client of "+config.Signer, time.Now()
+		if accounts, height, err := sdk.ListAccounts(ctx, "", "", maxAccountPage); err == nil {
+			a.addSDKBalances(session, height, accounts)
+			addEntry(&a.recorder, &a.record.FreshReads, freshRead{session, height, sentAt})
+		}
+		sdk.Close()
+	}
+}
+
+func (a *audit) addEntries(firm string, b *client.CommittedBlock) {
+	read := entryRead{Firm: firm, Height: b.Header.Height}
+	for _, e := range client.DecryptEntries(b, firm, a.clients[firm].sdk.GetKeyring()) {
+		if e.Amount != 0 {
+			read.Entries = append(read.Entries, entry{operationKey{e.Signer, e.ID}, e.Account, e.Memo, e.Amount})
+		}
+	}
+	addEntry(&a.recorder, &a.record.EntryReads, read)
+}
+
 func (a *audit) streamBlocks(ctx context.Context, firm string) {
 	name := "stream of " + firm
 	err := a.clients[firm].sdk.StreamBlocks(ctx, 1, func(b *client.CommittedBlock) error {
 		a.addSighting(name, b.Header.Height, b.Header.ComputeHash())
+		a.addEntries(firm, b)
 		a.update(func(r *record) { r.Streams[name] = append(r.Streams[name], b.Header.Height) })
 		return nil
 	})
@@ -139,7 +185,7 @@ func (a *audit) followChain(ctx context.Context, random *rand.Rand, lastHeight u
 			sleepFor(ctx, 10*time.Millisecond)
 		}
 		if err != nil || random.IntN(20) == 0 {
-			validator = random.IntN(len(a.network.Members))
+			validator = random.IntN(len(a.members))
 		}
 	}
 }
@@ -149,7 +195,7 @@ func (a *audit) followChain(ctx context.Context, random *rand.Rand, lastHeight u
 func (a *audit) readFinalState(ctx context.Context) {
 	var group sync.WaitGroup
 	height := a.getKnownHeight()
-	for validator := range a.network.Members {
+	for validator := range a.members {
 		random, c := a.newRandom(), a.getLocalClient(validator)
 		group.Go(func() {
 			var status nodeStatus
@@ -160,7 +206,7 @@ func (a *audit) readFinalState(ctx context.Context) {
 				status, err = c.getNodeStatus(ctx, validator)
 				return errors.Join(err, c.readEvidence(ctx, validator, height))
 			})
-			for range finalLookupCount / len(a.network.Members) {
+			for range finalLookupCount / len(a.members) {
 				_, err := c.lookUpOperation(ctx, validator, a.pickSubmitted(random), height)
 				a.reportFinalError(validator, err)
 			}

@@ -13,12 +13,20 @@ type record struct {
 	Genesis genesisFile
 	ChainID hash
 	// Chain holds the verified blocks from height 1 on, each fetched soon after its commit.
-	Chain         []block
-	Sightings     []sighting
-	Submissions   []submission
-	Lookups       []lookup
-	BalanceReads  []balanceRead
-	HeightReads   []heightRead
+	Chain        []block
+	Sightings    []sighting
+	Submissions  []submission
+	Lookups      []lookup
+	BalanceReads []balanceRead
+	HeightReads  []heightRead
+	StateReads   []stateRead
+	FreshReads   []freshRead
+	EntryReads   []entryRead
+	// Plaintexts maps the encrypted details that the audit computed to their memo.
+	Plaintexts map[string]string
+	// PaymentKeys holds the member of each payment key, and its role.
+	PaymentKeys   map[hash]paymentKey
+	Floods        []flood
 	Streams       map[string][]uint64 // The heights that each block stream delivered.
 	Starts        []processStart
 	LostIntervals []lostInterval
@@ -48,6 +56,7 @@ type submission struct {
 	// KnownHeight is the highest height that any client had verified before the attempt.
 	KnownHeight uint64
 	Receipt     *receipt
+	IsFlood     bool   // It is beyond its signer's quota, and is never retried.
 	IsTooOld    bool   // A block refused it with created_too_long_ago.
 	Failure     string // A permanent refusal; the workload sends nothing that deserves one.
 }
@@ -62,9 +71,42 @@ type lookup struct {
 
 // balanceRead is a complete list of accounts.
 type balanceRead struct {
-	Via      string
-	Height   uint64
-	Balances map[string]int64
+	Via        string
+	Height     uint64
+	Accounts   map[string]account
+	IsUnproven bool // The SDK has marked the accounts so.
+}
+
+type account struct {
+	Balance, Held int64
+	RequiresHolds bool
+}
+
+// stateRead is the root of the balance tree that a certified header commits to.
+type stateRead struct {
+	Via          string
+	Height       uint64
+	BalancesRoot hash
+}
+
+// freshRead is the height at which a new SDK client answered a read of the present.
+type freshRead struct {
+	Via    string
+	Height uint64
+	SentAt time.Time
+}
+
+// entryRead holds the entries that changed a firm's balances in one block, as its SDK decrypted them.
+type entryRead struct {
+	Firm    string
+	Height  uint64
+	Entries []entry
+}
+
+type entry struct {
+	Key           operationKey
+	Account, Memo string
+	Amount        int64
 }
 
 // heightRead is the height of one answer. Reads of one session are sequential and recorded in order.

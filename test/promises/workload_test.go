@@ -1,7 +1,9 @@
 package promises
 
 import (
+	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -24,8 +26,10 @@ var currencies = []string{"EUR", "JPY"}
 
 // signerClients holds both clients of one firm or of the issuer.
 type signerClients struct {
-	sdk  *client.Client
-	http *httpClient
+	sdk       *client.Client
+	publicSDK *client.Client // It sends the plaintext memos of protocol 1, and is nil on a newer chain.
+	http      *httpClient
+	clerkKey  ed25519.PrivateKey // A second payment key, with limits.
 }
 
 func (a *audit) addSubmission(s submission) {
@@ -41,11 +45,31 @@ func convertReceipt(r *client.Receipt) *receipt {
 	o := r.Operation
 	return &receipt{
 		Operation: operation{Signer: r.Signer, ID: o.ID, Kind: uint8(o.Kind), CreatedAtMs: o.CreatedAtMs, Amount: o.Amount,
-			Debit: o.Debit, Credit: o.Credit, Currency: o.Currency, Memo: o.Memo, Payload: o.Payload},
+			Debit: o.Debit, Credit: o.Credit, Currency: o.Currency, Memo: cmp.Or(o.EncryptedDetails, o.Memo),
+			IsEncrypted: o.EncryptedDetails != "", ExpiresAtMs: o.ExpiresAtMs, Payload: o.Payload},
 		Result:    result{uint8(r.Result.Outcome), uint8(r.Result.Reason), position{r.Result.Original.Height, r.Result.Original.Index}},
 		Position:  position{r.Commit.Header.Height, r.Index},
 		BlockHash: r.Commit.Header.ComputeHash(),
 	}
+}
+
+// convertOperation leaves the encryption to the SDK, whose result must equal the audit's. An approval covers the
+// encrypted form, so an approved operation keeps it.
+func (a *audit) convertOperation(o operation) client.Operation {
+	converted := client.Operation{Kind: client.Kind(o.Kind), ID: o.ID, CreatedAtMs: o.CreatedAtMs, Debit: o.Debit,
+		Credit: o.Credit, Currency: o.Currency, Amount: o.Amount, ExpiresAtMs: o.ExpiresAtMs, Payload: o.Payload,
+		Approvals: o.Approvals}
+	switch {
+	case !o.IsEncrypted:
+		converted.Memo = o.Memo
+	case o.Approvals != "":
+		converted.EncryptedDetails = o.Memo
+	default:
+		a.update(func(r *record) { converted.Memo = r.Plaintexts[o.Memo] })
+		converted.Details = new(client.Details)
+		converted.Details.SetText("Dbtr/Nm", debtorName)
+	}
+	return converted
 }
 
 // submitBySDK returns a channel that receives the recorded submission.
@@ -63,6 +87,7 @@ func (a *audit) submitBySDK(o operation) <-chan submission {
 		}
 		if r != nil {
 			s.Receipt = convertReceipt(r)
+			a.saveReceipt(r)
 		}
 		_, isPending := errors.AsType[*client.PendingError](err)
 		if err != nil && (!isPending || isRefused) && (r == nil || r.Result.Reason != reasonCreatedTooLongAgo) {
@@ -74,22 +99,28 @@ func (a *audit) submitBySDK(o operation) <-chan submission {
 		a.addSubmission(s)
 		done <- s
 	}
-	err := a.clients[o.Signer].sdk.SubmitAsync(client.Operation{Kind: client.Kind(o.Kind), ID: o.ID, CreatedAtMs: o.CreatedAtMs,
-		Debit: o.Debit, Credit: o.Credit, Currency: o.Currency, Amount: o.Amount, Memo: o.Memo, Payload: o.Payload}, onResult)
-	if err != nil {
+	sdk := a.clients[o.Signer].sdk
+	if o.Memo != "" && !o.IsEncrypted {
+		sdk = a.clients[o.Signer].publicSDK
+	}
+	if err := sdk.SubmitAsync(a.convertOperation(o), onResult); err != nil {
 		onResult(nil, err)
 	}
 	return done
 }
 
-// submitByHTTP sends one batch to a random validator after a random delay, so that races go both ways.
 func (a *audit) submitByHTTP(random *rand.Rand, operations ...operation) {
-	validator, delay := random.IntN(len(a.network.Members)), time.Duration(random.IntN(10))*time.Millisecond
+	a.submitWithKey(random, a.clients[operations[0].Signer].http.key, operations...)
+}
+
+// submitWithKey sends one batch to a random validator after a random delay, so that races go both ways.
+func (a *audit) submitWithKey(random *rand.Rand, key ed25519.PrivateKey, operations ...operation) {
+	validator, delay := random.IntN(len(a.members)), time.Duration(random.IntN(10))*time.Millisecond
 	select {
 	case a.httpSlots <- struct{}{}:
 		a.submitters.Go(func() {
 			time.Sleep(delay)
-			a.clients[operations[0].Signer].http.submitBatch(a.t.Context(), validator, operations...)
+			a.clients[operations[0].Signer].http.submitBatch(a.t.Context(), validator, key, operations...)
 			<-a.httpSlots
 		})
 	default:
@@ -105,7 +136,7 @@ func buildCancel(o operation) operation {
 
 // pickFirm favours low indexes, so that a few accounts are much busier than the rest.
 func (a *audit) pickFirm(random *rand.Rand) string {
-	return devnet.GetFirmName(random.IntN(1 + random.IntN(len(a.network.Members))))
+	return devnet.GetFirmName(random.IntN(1 + random.IntN(len(a.members))))
 }
 
 // buildTransfer numbers IDs per signer, so that different signers use equal IDs.
@@ -153,16 +184,26 @@ func (a *audit) pickSubmitted(random *rand.Rand) (o operation) {
 }
 
 func (a *audit) submitScenario(random *rand.Rand) {
+	if a.usesProtocolV2.Load() && random.IntN(100) < paymentScenarioPercent {
+		a.startPaymentScenario(random)
+		return
+	}
 	o := a.buildOperation(random)
 	changed := o
-	changed.Amount++
+	if random.IntN(2) == 0 || o.Memo == "" {
+		changed.Amount++
+	} else {
+		changed.Memo = "è" + o.Memo[len("è"):] // Other details of equal length are a conflict too.
+	}
+	o, changed = a.encryptMemo(o), a.encryptMemo(changed)
+	buildNext := func() operation { return a.encryptMemo(a.buildTransfer(random, o.Signer)) }
 	switch choice := random.IntN(100); {
 	case choice < 76:
 		a.submitBySDK(o)
 	case choice < 80: // A batch that mixes new operations with a retry and a copy.
 		a.submitBySDK(o)
-		second := a.buildTransfer(random, o.Signer)
-		a.submitByHTTP(random, a.buildTransfer(random, o.Signer), o, second, a.buildTransfer(random, o.Signer), second)
+		second := buildNext()
+		a.submitByHTTP(random, buildNext(), o, second, buildNext(), second)
 	case choice < 83:
 		a.submitBySDK(o)
 		a.submitByHTTP(random, o)

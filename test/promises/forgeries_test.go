@@ -2,6 +2,7 @@ package promises
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -92,13 +93,47 @@ var allForgeries = []forgery{
 	}},
 	{"unsubmitted operation", "one outcome per ID", func(r *record) { r.Submissions = nil }},
 	{"money in the wrong account", "balances follow from the chain", func(r *record) {
-		r.BalanceReads[0].Balances["firm-000/EUR"]++
-		r.BalanceReads[0].Balances["firm-001/EUR"]--
+		addToBalance(r, "firm-000/EUR", 1)
+		addToBalance(r, "firm-001/EUR", -1)
 	}},
-	{"created money", "money is conserved", func(r *record) { r.BalanceReads[0].Balances["firm-000/EUR"]++ }},
+	{"created money", "money is conserved", func(r *record) { addToBalance(r, "firm-000/EUR", 1) }},
 	{"money in the wrong currency", "money is conserved", func(r *record) {
-		r.BalanceReads[0].Balances["firm-000/EUR"]++
-		r.BalanceReads[0].Balances["firm-000/JPY"]--
+		addToBalance(r, "firm-000/EUR", 1)
+		addToBalance(r, "firm-000/JPY", -1)
+	}},
+	{"held amount without a hold", "balances follow from the chain", func(r *record) {
+		changed := r.BalanceReads[0].Accounts["firm-000/EUR"]
+		changed.Held++
+		r.BalanceReads[0].Accounts["firm-000/EUR"] = changed
+	}},
+	{"reject after an accept", "payments keep their invariants", func(r *record) {
+		appendCopy(r, kindAccept, func(o *operation) { o.Kind = kindReject })
+	}},
+	{"excess return", "payments keep their invariants", func(r *record) {
+		appendCopy(r, kindReturn, func(o *operation) { o.Amount = o.listEmbedded()[0].Amount })
+	}},
+	{"leg in two groups", "payments keep their invariants", func(r *record) { appendCopy(r, kindGroup, func(*operation) {}) }},
+	{"other balance root", "certified state follows from the chain", func(r *record) {
+		r.StateReads = []stateRead{{Height: r.StateReads[0].Height}}
+	}},
+	{"stale read", "reads are proven and fresh", func(r *record) {
+		r.FreshReads = []freshRead{{Height: 1, SentAt: time.UnixMilli(r.Chain[0].TimeMs + 1).Add(maxBlockAge)}}
+	}},
+	{"unproven read", "reads are proven and fresh", func(r *record) {
+		r.BalanceReads[0].Height, r.BalanceReads[0].IsUnproven = uint64(len(r.Chain)), true
+	}},
+	{"missing entry", "entries follow from the chain", func(r *record) {
+		read := r.EntryReads[slices.IndexFunc(r.EntryReads, func(read entryRead) bool { return len(read.Entries) > 0 })]
+		read.Entries = read.Entries[1:]
+		r.EntryReads = []entryRead{read}
+	}},
+	{"other details", "entries follow from the chain", func(r *record) { r.Plaintexts = nil }},
+	{"volume beyond a quota", "quotas bound a member", func(r *record) {
+		r.Floods = []flood{{Signer: "flooder", FromHeight: uint64(len(r.Chain)), ToHeight: math.MaxUint64}}
+		for id := range byte(3) {
+			appendToChain(r, operation{Signer: "flooder"})
+			r.Chain[len(r.Chain)-1].Batches[0] = batch{ID: hash{id}, Signer: "flooder", OperationCount: 1, ByteCount: floodVolumeBurst}
+		}
 	}},
 	{"crash", "no validator crashes", func(r *record) { r.Crashes = []string{"panic"} }},
 	{"no logged votes", "the record is complete", func(r *record) { r.Votes = nil }},
@@ -115,7 +150,28 @@ func findSettled(r *record) *submission {
 }
 
 func appendToChain(r *record, o operation) {
-	r.Chain = append(r.Chain, block{header{Height: uint64(len(r.Chain) + 1)}, []operation{o}, []result{{Outcome: outcomeSettled}}})
+	r.Chain = append(r.Chain, block{header{Height: uint64(len(r.Chain) + 1)}, []operation{o},
+		[]result{{Outcome: outcomeSettled}}, []batch{{Signer: o.Signer, OperationCount: 1}}})
+}
+
+// appendCopy settles the chain's first settled operation of a kind again, under a new ID and after change.
+func appendCopy(r *record, kind uint8, change func(*operation)) {
+	for _, b := range r.Chain {
+		for index, o := range b.Operations {
+			if o.Kind == kind && b.Results[index] == (result{Outcome: outcomeSettled}) {
+				o.ID = "forged"
+				change(&o)
+				appendToChain(r, o)
+				return
+			}
+		}
+	}
+}
+
+func addToBalance(r *record, name string, amount int64) {
+	changed := r.BalanceReads[0].Accounts[name]
+	changed.Balance += amount
+	r.BalanceReads[0].Accounts[name] = changed
 }
 
 // copyRecord copies the parts of r that a forgery modifies in place.
@@ -123,7 +179,7 @@ func copyRecord(r record) *record {
 	r.Chain, r.Sightings, r.Submissions = slices.Clone(r.Chain), slices.Clone(r.Sightings), slices.Clone(r.Submissions)
 	r.HeightReads, r.BalanceReads, r.Starts = slices.Clone(r.HeightReads), slices.Clone(r.BalanceReads), slices.Clone(r.Starts)
 	r.Votes, r.Recoveries = slices.Clone(r.Votes), slices.Clone(r.Recoveries)
-	r.BalanceReads[0].Balances = maps.Clone(r.BalanceReads[0].Balances)
+	r.BalanceReads[0].Accounts = maps.Clone(r.BalanceReads[0].Accounts)
 	return &r
 }
 
@@ -131,9 +187,9 @@ func copyRecord(r record) *record {
 func requireForgeriesDetected(t *testing.T, clean record) {
 	untested := maps.Clone(allChecks)
 	for _, f := range allForgeries {
-		doctored := copyRecord(clean)
-		f.apply(doctored)
-		require.NotEmpty(t, listViolations(doctored, f.check), "check %q missed the forgery %q", f.check, f.name)
+		tampered := copyRecord(clean)
+		f.apply(tampered)
+		require.NotEmpty(t, listViolations(tampered, f.check), "check %q missed the forgery %q", f.check, f.name)
 		delete(untested, f.check)
 	}
 	require.Empty(t, untested, "checks without a forgery")

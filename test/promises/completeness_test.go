@@ -1,0 +1,107 @@
+package promises
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+func listMissingObservations(r *record) []string {
+	counts := countObservations(r)
+	return slices.DeleteFunc([]string{"settled", "rejected", "cancelled", "conflict", "repeats", "issues", "redemptions",
+		"lookups", "balance reads", "height reads", "streamed blocks", "starts", "holds", "accepts", "rejects", "returns",
+		"groups", "approved", "encrypted", "reads with open holds", "state reads", "fresh reads", "entries",
+		"hold_not_open", "expired", "return_exceeds_original", "key_limit_exceeded", "approval_required",
+	}, func(name string) bool { return counts[name] > 0 })
+}
+
+// checkCompleteness fails a run in which another check would pass for lack of input.
+func checkCompleteness(r *record, report reporter) {
+	for _, name := range listMissingObservations(r) {
+		report("the record has no %s", name)
+	}
+	hasLoggedVote := map[int]bool{}
+	for _, v := range r.Votes {
+		hasLoggedVote[v.Validator] = hasLoggedVote[v.Validator] || v.Source == sourceLog
+	}
+	for index, firm := range r.Genesis.Firms {
+		if !hasLoggedVote[index] {
+			report("the log of %s has no vote", firm.Name)
+		}
+	}
+}
+
+func countObservations(r *record) map[string]int {
+	counts := map[string]int{"blocks": len(r.Chain), "submissions": len(r.Submissions), "lookups": len(r.Lookups),
+		"balance reads": len(r.BalanceReads), "height reads": len(r.HeightReads), "starts": len(r.Starts),
+		"votes": len(r.Votes), "episodes": len(r.Recoveries), "evidence": len(r.EvidenceFirms),
+		"state reads": len(r.StateReads), "fresh reads": len(r.FreshReads), "chained precommits": countChainedPrecommits(r)}
+	for _, read := range r.EntryReads {
+		counts["entries"] += len(read.Entries)
+	}
+	for _, read := range r.BalanceReads {
+		if slices.ContainsFunc(slices.Collect(maps.Values(read.Accounts)), func(a account) bool { return a.Held > 0 }) {
+			counts["reads with open holds"]++
+		}
+	}
+	for _, heights := range r.Streams {
+		counts["streamed blocks"] += len(heights)
+	}
+	outcomeNames := []string{"", "settled", "rejected", "cancelled", "conflict", "refused"}
+	for _, s := range r.Submissions {
+		if s.Receipt == nil {
+			counts["unknown"]++
+			continue
+		}
+		counts[outcomeNames[s.Receipt.Result.Outcome]]++
+		if s.Receipt.Result.Original.Height > 0 {
+			counts["repeats"]++
+			continue
+		}
+		counts[reasonNames[s.Receipt.Result.Reason]]++
+		if s.Receipt.Result.Outcome == outcomeSettled {
+			counts[settledKindNames[s.Operation.Kind]]++
+			if s.Operation.IsEncrypted {
+				counts["encrypted"]++
+			}
+			if s.Operation.Approvals != "" {
+				counts["approved"]++
+			}
+		}
+	}
+	delete(counts, "")
+	return counts
+}
+
+var settledKindNames = map[uint8]string{kindIssue: "issues", kindRedeem: "redemptions", kindHold: "holds",
+	kindAccept: "accepts", kindReject: "rejects", kindReturn: "returns", kindGroup: "groups"}
+
+var reasonNames = map[uint8]string{reasonHoldRequired: "hold_required", reasonHoldNotOpen: "hold_not_open",
+	reasonExpired: "expired", reasonUnknownOriginal: "unknown_original", reasonReturnLimit: "return_limit",
+	reasonReturnExceedsOriginal: "return_exceeds_original", reasonLegIDUsed: "leg_id_used",
+	reasonKeyLimitExceeded: "key_limit_exceeded", reasonApprovalRequired: "approval_required",
+	reasonInvalidApproval: "invalid_approval"}
+
+// countChainedPrecommits counts the precommits that were logged before a quorum had logged those of the height below.
+func countChainedPrecommits(r *record) (count int) {
+	precommits := slices.DeleteFunc(slices.Clone(r.Votes), func(v vote) bool {
+		return v.Source != sourceLog || v.Step != "precommit" || v.Round > 0 || v.Validator >= len(r.Genesis.Firms)
+	})
+	slices.SortStableFunc(precommits, func(a, b vote) int { return a.Time.Compare(b.Time) })
+	stakes := map[uint64]uint64{0: r.Genesis.getTotalStake()}
+	for _, v := range precommits {
+		if !r.Genesis.isQuorum(stakes[v.Height-1]) {
+			count++
+		}
+		stakes[v.Height] += r.Genesis.Firms[v.Validator].Stake
+	}
+	return count
+}
+
+// waitForObservations continues the load of a short or slow run until the record is complete, or for recoveryLimit.
+func (a *audit) waitForObservations() {
+	for start, isComplete := time.Now(), false; !isComplete && time.Since(start) < recoveryLimit; {
+		time.Sleep(100 * time.Millisecond)
+		a.update(func(r *record) { isComplete = len(listMissingObservations(r)) == 0 })
+	}
+}

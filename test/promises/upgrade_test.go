@@ -1,0 +1,155 @@
+package promises
+
+import (
+	"crypto/ed25519"
+	"encoding/hex"
+	"flag"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/testbed/devnet"
+)
+
+const (
+	previousRelease = "b0af144" // Release 0.1.0.
+	// activationDelay is the number of heights from the vote to protocol 2.
+	activationDelay = 200
+	// receiptSampleInterval is the share of the receipts of protocol 2 that a new verifier checks at the end.
+	receiptSampleInterval = 50
+)
+
+func TestLiveUpgradeFromThePreviousReleaseKeepsThePromises(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the test runs real processes")
+	}
+	setFlag(t, "previous-binary", buildPreviousRelease(t))
+	setFlag(t, "script", "upgrade,activate,admit,pause+kill")
+	runAudit(t)
+}
+
+func setFlag(t *testing.T, name, value string) {
+	previous := flag.Lookup(name).Value.String()
+	require.NoError(t, flag.Set(name, value))
+	t.Cleanup(func() { require.NoError(t, flag.Set(name, previous)) })
+}
+
+// buildPreviousRelease builds the program from the repository's history. With -trimpath, Go's cache serves later runs.
+func buildPreviousRelease(t *testing.T) string {
+	if err := exec.Command("git", "cat-file", "-e", previousRelease).Run(); err != nil {
+		t.Skipf("the checkout lacks commit %s: %v", previousRelease, err)
+	}
+	directory := t.TempDir()
+	for _, arguments := range [][]string{
+		{"git", "-C", "../..", "archive", "--output", filepath.Join(directory, "source.tar"), previousRelease},
+		{"tar", "-C", directory, "-xf", filepath.Join(directory, "source.tar")},
+		{"go", "build", "-C", directory, "-trimpath", "-buildvcs=false", "-o", "previous", "./cmd/wickerline"},
+	} {
+		output, err := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...).CombinedOutput()
+		require.NoError(t, err, "%v: %s", arguments, output)
+	}
+	return filepath.Join(directory, "previous")
+}
+
+// waitUntilSigning returns once v is ready and signs at the highest height that a client had verified at the call.
+func (a *audit) waitUntilSigning(v *devnet.Validator) {
+	height, c := a.getKnownHeight(), a.getLocalClient(v.Index%len(a.members))
+	assert.Eventually(a.t, func() bool {
+		status, err := c.getNodeStatus(a.t.Context(), v.Index)
+		return err == nil && status.Ready && status.Signing && status.Height >= height
+	}, recoveryTimeout, 20*time.Millisecond, "%s is not signing at height %d", v.Name, height)
+}
+
+// upgradeBinaries replaces one validator's program after another, after SIGTERM or SIGKILL.
+func (i *injection) upgradeBinaries() {
+	time.Sleep(*faultDuration)
+	for _, v := range i.targets {
+		assert.NoError(i.t, []func() error{v.Stop, v.Kill}[i.random.IntN(2)]())
+		v.SetBinary(*binaryPath)
+		i.startValidator(v, false)
+		i.waitUntilSigning(v)
+		i.sleepUpTo(*faultDuration)
+	}
+}
+
+func (i *injection) activateProtocolV2() {
+	i.changeMutex.Lock()
+	height := i.getKnownHeight() + activationDelay
+	i.submitEpochChange(governanceChange{ActivationHeight: height},
+		[]action{{Kind: "activate_protocol", Value: 2, Height: int64(height)}})
+	i.changeMutex.Unlock()
+	i.waitForHeight(height)
+	i.enablePayments()
+}
+
+func (a *audit) getCandidate() *devnet.Validator { return a.network.Validators[len(a.validators)] }
+
+// admitCandidate adds a validator that starts with an empty disk. It takes no part in the load and the other faults.
+func (i *injection) admitCandidate() {
+	i.changeMutex.Lock()
+	defer i.changeMutex.Unlock()
+	v := i.getCandidate()
+	consensusKey, err := readKeyFile(getConsensusKeyPath(v))
+	if !assert.NoError(i.t, err) {
+		return
+	}
+	seed := v.PaymentKey.GetSeed()
+	paymentKey, publicKey := ed25519.NewKeyFromSeed(seed[:]), getPublicKey(consensusKey)
+	change := governanceChange{NewKey: publicKey[:], Admitted: firm{v.Name, 1, hex.EncodeToString(publicKey[:])}}
+	i.startValidator(v, false)
+	i.waitForHeight(i.submitEpochChange(change, []action{{Kind: "admit_firm", Name: v.Name, Site: v.Site, Stake: 1,
+		ConsensusKey: publicKey, PeerAddress: v.PeerAddress, PaymentKeys: []hash{getPublicKey(paymentKey)}}},
+		consensusKey, paymentKey))
+	i.waitUntilSigning(v)
+}
+
+// removeCandidate leaves the removed validator running, with its published address, as a source of stale answers.
+func (i *injection) removeCandidate() {
+	i.changeMutex.Lock()
+	defer i.changeMutex.Unlock()
+	i.waitForHeight(i.submitEpochChange(governanceChange{IsRemoval: true},
+		[]action{{Kind: "remove_firm", Name: i.getCandidate().Name}}))
+}
+
+// saveReceipt keeps every receipt of protocol 1, and a sample of the later ones.
+func (a *audit) saveReceipt(receipt *client.Receipt) {
+	a.update(func(r *record) {
+		if !a.usesProtocolV2.Load() || len(r.Submissions)%receiptSampleInterval == 0 {
+			a.savedReceipts = append(a.savedReceipts, receipt)
+		}
+	})
+}
+
+// verifySavedReceipts exports the receipts, and verifies the files offline, newest first, from the genesis file.
+func (a *audit) verifySavedReceipts() {
+	genesis, err := client.ReadGenesis(a.network.GetGenesisPath())
+	require.NoError(a.t, err)
+	verifier, err := client.NewVerifier(genesis)
+	require.NoError(a.t, err)
+	for index := len(a.savedReceipts) - 1; index >= 0; index-- {
+		saved := a.savedReceipts[index]
+		file, err := a.network.Verifier.ExportReceipt(saved)
+		require.NoError(a.t, err)
+		imported, err := verifier.ImportReceipt(file)
+		require.NoError(a.t, err, "receipt of %s %q at height %d", saved.Signer, saved.Operation.ID, saved.Commit.Header.Height)
+		require.Equal(a.t, convertReceipt(saved), convertReceipt(imported))
+	}
+	a.logEvent("%d saved receipts verify from the genesis file", len(a.savedReceipts))
+}
+
+// findLongestBlockGap returns the longest time between two blocks, until the last epoch has filled the pipeline.
+func findLongestBlockGap(r *record) (gap time.Duration) {
+	lastHeight := uint64(len(r.Chain))
+	if len(r.Epochs) > 0 {
+		lastHeight = min(lastHeight, r.Epochs[len(r.Epochs)-1].StartHeight+r.Genesis.PipelineDepth)
+	}
+	for index := 1; index < int(lastHeight); index++ {
+		gap = max(gap, time.Duration(r.Chain[index].TimeMs-r.Chain[index-1].TimeMs)*time.Millisecond)
+	}
+	return gap
+}
