@@ -78,6 +78,13 @@ func TestOperationsAreBatchedAndEachGetsItsOwnReceipt(t *testing.T) {
 		expected, err := c.EncryptDetails(t.Context(), operations[index])
 		require.NoError(t, err)
 		require.Equal(t, expected, receipt.Operation)
+		decrypted := receipt.Operation
+		details, err := c.GetKeyring().Decrypt(receipt.Signer, &decrypted)
+		require.NoError(t, err)
+		if details != nil {
+			decrypted.Memo, decrypted.EncryptedDetails = details.Memo, ""
+		}
+		require.Equal(t, operations[index], decrypted)
 		require.NoError(t, config.Verifier.VerifyReceipt(receipt))
 	}
 	require.Less(t, network.Validators[0].SubmitCount.Load(), int64(len(operations)/10))

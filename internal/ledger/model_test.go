@@ -28,6 +28,8 @@ type generator struct {
 	// payments holds the transfers, legs and holds that later operations may answer.
 	payments []chain.Operation
 	chainID  chain.Hash
+	// isPlain leaves out payment operations, approvals and keys with roles, which would dilute the other rules.
+	isPlain bool
 }
 
 var modelSigners = []string{firmA, firmB, ledgertest.Issuer}
@@ -62,7 +64,7 @@ func (g *generator) buildOperation(signer string, timeMs int64) chain.Operation 
 		operation.ID, operation.CreatedAtMs = original.ID, original.CreatedAtMs
 		return pickElement(g.random, original, operation)
 	}
-	if g.random.IntN(3) > 0 {
+	if !g.isPlain && g.random.IntN(3) > 0 {
 		operation = g.buildPaymentOperation(signer, operation)
 	}
 	g.sent[signer] = append(g.sent[signer], operation)
@@ -75,11 +77,15 @@ func (g *generator) buildInput(height uint64, timeMs int64) Input {
 		signer := pickElement(g.random, modelSigners...)
 		operations := make([]chain.Operation, 1+g.random.IntN(8))
 		for index := range operations {
-			operations[index] = g.addRandomApprovals(signer, g.buildOperation(signer, timeMs))
+			if operations[index] = g.buildOperation(signer, timeMs); !g.isPlain {
+				operations[index] = g.addRandomApprovals(signer, operations[index])
+			}
 		}
 		batch := buildBatch(signer, operations...)
 		batch.DeadlineMs = timeMs - int64(g.random.IntN(20)/19)
-		batch.Key = testKeys[signer][g.pickKeyIndex(signer)].GetPublicKey()
+		if !g.isPlain {
+			batch.Key = testKeys[signer][g.pickKeyIndex(signer)].GetPublicKey()
+		}
 		batch.Key[0] ^= byte(g.random.IntN(20) / 19)
 		input.Batches = append(input.Batches, batch)
 	}
@@ -183,6 +189,28 @@ func (m *modelTest) compareWithModel(t *rapid.T) {
 }
 
 func TestLedgerMatchesModelAcrossBranchesAndCrashes(t *testing.T) {
+	t.Parallel()
+	checkAgainstModel(t, true, []string{
+		"transfer settled", "transfer not_authorized", "transfer same_account", "transfer unknown_debit_account",
+		"transfer unknown_credit_account", "transfer currency_mismatch", "transfer insufficient_funds",
+		"transfer conflict", "transfer cancelled", "transfer unknown_key", "transfer batch_expired",
+		"transfer created_too_long_ago", "transfer created_in_future", "open_account settled",
+		"open_account account_exists", "open_account unknown_currency", "close_account settled",
+		"close_account account_not_empty", "issue settled", "redeem insufficient_funds",
+	})
+}
+
+func TestPaymentsMatchModelAcrossBranchesAndCrashes(t *testing.T) {
+	t.Parallel()
+	checkAgainstModel(t, false, []string{
+		"transfer hold_required", "transfer key_limit_exceeded", "transfer approval_required", "hold insufficient_funds",
+		"accept settled", "accept expired", "accept hold_not_open", "reject settled", "return settled",
+		"return unknown_original", "group settled", "group insufficient_funds", "group approval_required",
+		"group invalid_approval", "group expired",
+	})
+}
+
+func checkAgainstModel(t *testing.T, isPlain bool, expectedResults []string) {
 	seenResults := map[string]int{}
 	rapid.Check(t, func(t *rapid.T) {
 		genesis, memory := ledgertest.NewGenesis(testFirmCount, 8), disk.NewMemory()
@@ -192,7 +220,7 @@ func TestLedgerMatchesModelAcrossBranchesAndCrashes(t *testing.T) {
 			harness: newHarness(t, memory, genesis, options), memory: memory, generator: newGenerator(rapid.Uint64().Draw(t, "seed")),
 			seenResults: seenResults,
 		}
-		m.generator.chainID = m.chainID
+		m.generator.chainID, m.generator.isPlain = m.chainID, isPlain
 		m.registerTestKeys()
 		m.committed = &branchNode{input: m.blocks[0].input, model: ledgermodel.New(genesis, new(chain.Ed25519Verifier))}
 		for _, firm := range []string{firmA, firmB} {
@@ -213,12 +241,7 @@ func TestLedgerMatchesModelAcrossBranchesAndCrashes(t *testing.T) {
 			require.NoError(t, linear.replayBlock(block))
 		}
 	})
-	for _, result := range []string{
-		"transfer hold_required", "transfer key_limit_exceeded", "transfer approval_required", "hold insufficient_funds",
-		"accept settled", "accept expired", "accept hold_not_open", "reject settled", "return settled",
-		"return unknown_original", "group settled", "group insufficient_funds", "group approval_required",
-		"group invalid_approval", "group expired",
-	} {
+	for _, result := range expectedResults {
 		require.NotZero(t, seenResults[result], "no run produced the result %q", result)
 	}
 }

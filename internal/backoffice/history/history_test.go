@@ -246,8 +246,7 @@ func FuzzDecodeEntry(f *testing.F) {
 			require.NoError(t, err)
 			decoded, err := decodeEntry(mainAccount, key, encoded, true)
 			require.NoError(t, err)
-			require.Equal(t, []any{entry.Cursor, entry.ID, entry.Details},
-				[]any{decoded.Cursor, decoded.ID, decoded.Details})
+			require.Equal(t, entry, decoded)
 		}
 	})
 }

@@ -128,6 +128,7 @@ func TestPacs008ProblemsNameTheirCause(t *testing.T) {
 		"not a pacs.008 or pacs.004 message": "<Document><FIToFIPmtStsRpt/></Document>",
 		"invalid character entity":           `<!DOCTYPE a [<!ENTITY b "c">]><a>&b;</a>`,
 		"nested more than":                   strings.Repeat("<a>", 1000),
+		"the import would skip it":           "<a>" + strings.Repeat("b", 2*maxRecordBytes),
 		"the record has more than":           "<a" + strings.Repeat("b", 2*maxRecordBytes),
 	} {
 		requireProblems(t, readText(t, text, Options{Agents: readTestAgents(t)}), expected)

@@ -29,6 +29,7 @@ func TestParseConfigNamesTheCause(t *testing.T) {
 		"name = 'acme'": "version is 0",
 		"version = 1":   `name ""`,
 		minimalConfig + "colour = 1\n[api]\nlisten = 'x'":      `line 5: unknown key "api.listen"`,
+		minimalConfig + "colour = 2\n[api]\nlisten = 'x'":      `line 3: unknown key "colour"`,
 		minimalConfig + "[peers]\nx = 1":                       `line 3: unknown key "peers"`,
 		minimalConfig + "peer.listen_address = 7400":           "line 3",
 		minimalConfig + "api.listen_address = 'localhost'":     `api.listen_address "localhost" must be HOST:PORT`,

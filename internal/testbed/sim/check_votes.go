@@ -126,10 +126,12 @@ func (p *process) checkOutgoingFrame(frame []byte) {
 func (p *process) checkVote(ballot chain.Ballot) {
 	c, votes := p.cluster, p.cluster.signing.getHeight(ballot.Height)
 	addFirm(votes.senders, ballot, p.firm)
-	if ballot.Height > p.record.faultyHeight || c.history.getEpoch(ballot.Height).Parameters.UsesProtocolV2() {
+	usesProtocolV2 := c.history.getEpoch(ballot.Height).Parameters.UsesProtocolV2()
+	if ballot.Height > p.record.faultyHeight || usesProtocolV2 {
 		p.checkEquivocation(votes, ballot)
 	}
-	if ballot.Height > p.record.restoredHeight {
+	// Under protocol 1 a restored machine votes at an erased height only after it has resumed in a stall.
+	if ballot.Height > p.record.restoredHeight || !usesProtocolV2 && ballot.Height > p.record.faultyHeight {
 		p.checkLockingRule(votes, ballot)
 	} else {
 		c.coverage["votes at a height that a rollback may have erased"]++
