@@ -1,0 +1,173 @@
+package batches
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
+	"github.com/wickerline/wickerline/internal/validator/component/componenttest"
+	"github.com/wickerline/wickerline/internal/validator/event"
+	"github.com/wickerline/wickerline/internal/validator/mempool"
+	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+type emptyBlockLog struct{}
+
+func (emptyBlockLog) GetRange() (base, height uint64) { return 1, 0 }
+
+// fixture is the pool of one of four validators in one site, at genesis.
+type fixture struct {
+	*componenttest.Fixture
+	sender    *peers.Peer
+	pool      *Pool
+	admission *Admission
+	receiver  *Receiver
+}
+
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{Fixture: componenttest.New(t, 1, 4)}
+	table := peers.NewTable(f.Env, emptyBlockLog{})
+	table.Participation.UpdateEpoch(f.View)
+	table.UpdateRelays(f.View, nil)
+	for _, validator := range f.View.Epoch.Validators[1:] {
+		f.sender = table.AddPeer(f.View, validator.Name)
+	}
+	f.pool = NewPool(table, f.OpenLedger())
+	f.admission, f.receiver = NewAdmission(f.Env, f.pool), NewReceiver(f.Env, f.pool)
+	return f
+}
+
+// listReceivers advances the clock past any bundling delay, and returns the peers that were sent batch.
+func (f *fixture) listReceivers(batch *chain.Batch) (receivers []string) {
+	for range 5 {
+		for _, sent := range f.TakeSent() {
+			if bytes.Contains(wire.EncodeFrame(0, sent.Message), batch.Encoded) {
+				receivers = append(receivers, sent.Peer)
+			}
+		}
+		f.View.Now += 100 * time.Millisecond
+	}
+	return receivers
+}
+
+// receiveBatches passes encoded batches through decoding and verification.
+func (f *fixture) receiveBatches(encoded ...[]byte) {
+	f.receiver.HandleBatches(f.View, f.sender, &wire.Batches{Encoded: encoded})
+	for range 2 {
+		f.View.Now += verifyDelay
+		f.receiver.Advance(f.View)
+		f.RunJobs()
+	}
+}
+
+func (f *fixture) countPooled() int {
+	batchCount, _ := f.pool.GetSize()
+	return batchCount
+}
+
+// forgeBatch returns the encoding of batch with another ID for its operation, and so an invalid signature.
+func forgeBatch(batch *chain.Batch) []byte {
+	id := batch.Operations[0].ID
+	return bytes.Replace(batch.Encoded, []byte(id), []byte(strings.ToUpper(id)), 1)
+}
+
+func TestAcceptedBatchIsSentAgainOnlyAfterABlockHasOmittedItAndUntilItIsCommitted(t *testing.T) {
+	f := newFixture(t)
+	batch := f.SignBatch(0, "transfer")
+	require.NoError(t, f.admission.Submit(f.View, batch))
+	require.NotEmpty(t, f.listReceivers(batch))
+
+	f.View.Now += maxResendDelay
+	f.admission.ResendBatches(f.View)
+	require.Empty(t, f.listReceivers(batch), "the chain has not moved")
+	f.View.Height++
+	f.admission.ResendBatches(f.View)
+	require.NotEmpty(t, f.listReceivers(batch))
+
+	f.pool.RemoveCommitted([]chain.Hash{batch.ID}, f.View.TimeMs)
+	f.View.Now, f.View.Height = f.View.Now+maxResendDelay, f.View.Height+1
+	f.admission.ResendBatches(f.View)
+	require.Empty(t, f.listReceivers(batch))
+	f.receiveBatches(batch.Encoded)
+	require.Zero(t, f.countPooled(), "a late copy of a committed batch is dropped")
+}
+
+func TestBatchWithAnUnknownKeyOrAPastDeadlineIsRefused(t *testing.T) {
+	f := newFixture(t)
+	batch := f.SignBatch(0, "transfer")
+	unknownKey, err := chain.SignBatch(batch.ChainID, batch.Signer, ledgertest.DeriveKey("unknown"), batch.DeadlineMs, batch.Operations)
+	require.NoError(t, err)
+	require.ErrorIs(t, f.admission.Submit(f.View, unknownKey), mempool.ErrUnknownKey)
+	f.View.TimeMs = batch.DeadlineMs + 1
+	require.ErrorIs(t, f.admission.Submit(f.View, batch), mempool.ErrExpired)
+	f.receiveBatches(unknownKey.Encoded, batch.Encoded)
+	require.Zero(t, f.countPooled())
+}
+
+func TestForgedBatchIsNeitherPooledNorRelayedAndDiscardsNoOther(t *testing.T) {
+	for _, isRelay := range []bool{false, true} {
+		f := newFixture(t)
+		valid, forged := f.SignBatch(1, "valid"), forgeBatch(f.SignBatch(2, "forged"))
+		if isRelay {
+			message := &wire.Batches{Encoded: [][]byte{forged, valid.Encoded}}
+			require.Equal(t, [][]byte{valid.Encoded}, f.receiver.SelectRelayable(f.View, f.sender, message).Encoded)
+		} else {
+			f.receiveBatches(forged, valid.Encoded)
+		}
+		require.Equal(t, 1, f.countPooled())
+		require.NotNil(t, f.pool.mempool.Get(valid.ID))
+		rejections := componenttest.ListEvents[event.MessageRejected](f.Fixture)
+		require.Len(t, rejections, 1)
+		require.Equal(t, f.sender.Name, rejections[0].Peer)
+	}
+}
+
+func TestPeerWithASpentBudgetCanStillDeliverWhatAProposalLacks(t *testing.T) {
+	f := newFixture(t)
+	proposed, other := f.SignBatch(1, "proposed"), f.SignBatch(1, "other")
+	assembly := f.pool.OpenAssembly()
+	assembly.SetManifest(f.BuildChain(proposed)[0].Manifest)
+	f.sender.BatchChecks.ChargeChecks(f.View.Now, 1000)
+	f.receiveBatches(other.Encoded, proposed.Encoded)
+	require.NotNil(t, assembly.BuildBlock())
+	require.Nil(t, f.pool.mempool.Get(other.ID))
+}
+
+func TestCompactBlockResolvesOnceItsBatchesArrive(t *testing.T) {
+	f := newFixture(t)
+	batch := f.SignBatch(1, "transfer")
+	block, assembly := f.BuildChain(batch)[0], f.pool.OpenAssembly()
+	require.True(t, assembly.SetCompactBlock(wire.NewCompactBlock(block.Manifest)))
+	require.False(t, assembly.ResolveCompactBlock(false))
+	require.Equal(t, []uint32{0}, assembly.ListMissingIndexes())
+	f.receiveBatches(batch.Encoded)
+	require.True(t, assembly.ResolveCompactBlock(false))
+	require.Equal(t, block.BatchIDs, assembly.BuildBlock().BatchIDs)
+}
+
+func TestWrongShortIDsDoNotInvalidateTheBlock(t *testing.T) {
+	f := newFixture(t)
+	batch, other := f.SignBatch(1, "transfer"), f.SignBatch(2, "other")
+	f.receiveBatches(batch.Encoded, other.Encoded)
+	block, assembly := f.BuildChain(batch)[0], f.pool.OpenAssembly()
+	compact := wire.NewCompactBlock(block.Manifest)
+	compact.ShortIDs[0] = other.GetShortID()
+	assembly.SetCompactBlock(compact)
+	require.False(t, assembly.ResolveCompactBlock(false))
+	require.NoError(t, assembly.Err)
+	require.True(t, assembly.SetManifest(block.Manifest))
+	require.Equal(t, block.BatchIDs, assembly.BuildBlock().BatchIDs)
+}
+
+func TestManifestThatNamesABatchTwiceIsInvalid(t *testing.T) {
+	assembly := newFixture(t).pool.OpenAssembly()
+	assembly.SetManifest(&chain.Manifest{BatchIDs: []chain.Hash{{1}, {1}}})
+	require.ErrorContains(t, assembly.Err, "twice")
+	require.Nil(t, assembly.BuildBlock())
+}

@@ -1,0 +1,159 @@
+package catchup
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/validator/component/componenttest"
+	"github.com/wickerline/wickerline/internal/validator/event"
+	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+const chainHeight = 3
+
+// fixture is a validator at genesis, with a server that holds a chain of chainHeight blocks.
+type fixture struct {
+	*componenttest.Fixture
+	blocks     []*chain.CommittedBlock
+	table      *peers.Table
+	downloader *Downloader
+	server     *Server
+}
+
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{Fixture: componenttest.New(t, 1, 4)}
+	f.blocks = f.BuildChain(f.SignBatch(1, "transfer"), nil, nil)
+	blockLog, err := store.Open(f.Disk, f.Env.ChainID, store.Options{})
+	require.NoError(t, err)
+	for _, block := range f.blocks {
+		blockLog.AppendCommit(block, nil)
+	}
+	_, err = blockLog.Sync()
+	require.NoError(t, err)
+	f.table = peers.NewTable(f.Env, blockLog)
+	f.table.Participation.UpdateEpoch(f.View)
+	f.table.UpdateRelays(f.View, nil)
+	for _, validator := range f.View.Epoch.Validators[1:] {
+		f.table.AddPeer(f.View, validator.Name)
+	}
+	f.downloader = NewDownloader(f.Env, f.table, 0)
+	f.server = NewServer(f.Env, f, blockLog, f.OpenLedger(), slog.New(slog.DiscardHandler))
+	return f
+}
+
+// reportState makes the first peerCount peers claim the blocks from baseHeight through height.
+func (f *fixture) reportState(peerCount int, baseHeight, height uint64) {
+	for _, p := range f.table.ListPeers()[:peerCount] {
+		f.table.RecordFrame(f.View, p, height)
+		f.table.HandleProbe(f.View, p, &wire.Probe{BaseHeight: baseHeight})
+	}
+	f.table.RunTick(f.View)
+}
+
+// requestFirstBlock returns the peer that the downloader asks for block 1 within the next second, or nil.
+func (f *fixture) requestFirstBlock() *peers.Peer {
+	for range 10 {
+		f.downloader.RequestBlocks(f.View, false)
+		f.View.Now += planInterval
+		requests, names := componenttest.ListMessages[*wire.SyncRequest](f.TakeSent())
+		for index, request := range requests {
+			if request.Height == 1 {
+				return f.table.FindPeer(names[index])
+			}
+		}
+	}
+	return nil
+}
+
+// serveBlocks returns the answers of a server that has applied appliedHeight to a request for all blocks.
+func (f *fixture) serveBlocks(appliedHeight uint64) []*wire.SyncResponse {
+	view := f.View
+	view.AppliedHeight = appliedHeight
+	f.server.AnswerBlockRequest(view, f.table.ListPeers()[0], &wire.SyncRequest{Height: 1, Count: chainHeight})
+	f.RunJobs()
+	responses, _ := componenttest.ListMessages[*wire.SyncResponse](f.TakeSent())
+	return responses
+}
+
+func (f *fixture) takeBlock() *CheckedBlock {
+	f.downloader.CheckBlocks(f.View)
+	f.RunJobs()
+	return f.downloader.TakeBlock(f.View)
+}
+
+func TestBlocksAreRequestedOnlyFromAPeerThatClaimsThemAndAfterTheGracePeriod(t *testing.T) {
+	f := newFixture(t)
+	require.Nil(t, f.requestFirstBlock())
+	f.reportState(1, 1, chainHeight)
+	f.downloader.RequestBlocks(f.View, true)
+	require.Empty(t, componenttest.ListEvents[event.BlocksRequested](f.Fixture))
+	source := f.requestFirstBlock()
+	require.Same(t, f.table.ListPeers()[0], source)
+	f.downloader.HandleResponse(f.View, source, f.serveBlocks(1)[0])
+	require.Equal(t, f.blocks[0].Header, f.takeBlock().Block.Header)
+}
+
+func TestBlockWithoutItsCertificateIsRejectedAndRequestedFromAnotherPeer(t *testing.T) {
+	for name, tamper := range map[string]func(f *fixture, block *wire.EncodedBlock){
+		"malformed block": func(_ *fixture, block *wire.EncodedBlock) { block.Block = block.Block[1:] },
+		"block of another height": func(f *fixture, block *wire.EncodedBlock) {
+			block.Block, block.Certificate = codec.Encode(f.blocks[1].Block), codec.Encode(f.blocks[1].Certificate)
+		},
+		"no quorum": func(f *fixture, block *wire.EncodedBlock) {
+			block.Certificate = codec.Encode(f.SignCertificate(f.blocks[0].Certificate.Ballot, 1, 2))
+		},
+	} {
+		f := newFixture(t)
+		f.reportState(3, 1, 1)
+		source, response := f.requestFirstBlock(), f.serveBlocks(1)[0]
+		tamper(f, &response.Blocks[0])
+		f.downloader.HandleResponse(f.View, source, response)
+		require.Nil(t, f.takeBlock(), name)
+		require.Equal(t, source.Name, componenttest.ListEvents[event.DownloadRejected](f.Fixture)[0].Peer, name)
+		nextSource := f.requestFirstBlock()
+		require.NotNil(t, nextSource, name)
+		require.NotEqual(t, source.Name, nextSource.Name, name)
+	}
+}
+
+func TestUnrequestedBlocksAreIgnored(t *testing.T) {
+	f := newFixture(t)
+	f.downloader.HandleResponse(f.View, f.table.ListPeers()[0], f.serveBlocks(chainHeight)[0])
+	require.Nil(t, f.takeBlock())
+}
+
+func TestServerSendsOnlyAppliedBlocksAndOnlyWithinThePeersBudget(t *testing.T) {
+	f := newFixture(t)
+	require.Len(t, f.serveBlocks(chainHeight - 1)[0].Blocks, chainHeight-1)
+	f.table.ListPeers()[0].ChargeServedBytes(f.View.Now, 1<<30)
+	require.Empty(t, f.serveBlocks(chainHeight))
+}
+
+func TestSnapshotReplacesStoredBlocksOnlyIfOverOneThirdOfStakeHasPrunedTheNextOne(t *testing.T) {
+	for name, test := range map[string]struct {
+		prunedPeerCount int
+		isArchive       bool
+		expected        string
+	}{
+		"one peer":  {1, false, ""},
+		"two peers": {2, false, "asking peers for a snapshot"},
+		"archive":   {2, true, archiveGapDetail},
+	} {
+		f := newFixture(t)
+		snapshots := NewSnapshots(f.Env, f.table, SnapshotConfig{
+			Genesis: f.Genesis, BlockLog: f.server.blockLog, Ledger: f.OpenLedger(), IsArchive: test.isArchive,
+		})
+		f.reportState(test.prunedPeerCount, 50, 100)
+		snapshots.RunTick(f.View)
+		require.Empty(t, snapshots.DescribeProgress(f.View), name)
+		f.View.Now += prunedTimeout
+		snapshots.RunTick(f.View)
+		require.Equal(t, test.expected, snapshots.DescribeProgress(f.View), name)
+	}
+}

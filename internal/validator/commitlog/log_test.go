@@ -1,0 +1,148 @@
+package commitlog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
+	"github.com/wickerline/wickerline/internal/validator/component/componenttest"
+	"github.com/wickerline/wickerline/internal/validator/event"
+)
+
+type fixture struct {
+	*componenttest.Fixture
+	t   *testing.T
+	log *Log
+}
+
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{Fixture: componenttest.New(t, 1, 4), t: t}
+	f.openLog()
+	return f
+}
+
+func (f *fixture) openLog() {
+	var err error
+	f.log, err = Open(f.Env, f.Disk, f.Genesis, Options{})
+	require.NoError(f.t, err)
+	require.NoError(f.t, f.log.ReplayBlocks())
+	require.NoError(f.t, f.log.ResumeFromLedger(f.View.Now))
+}
+
+func (f *fixture) executeBlock(block *chain.CommittedBlock) *ledger.Execution {
+	execution, err := f.log.Ledger.Execute(f.log.GetTip().Execution, ledger.NewInput(block.Block, f.View.Epoch))
+	require.NoError(f.t, err)
+	return execution
+}
+
+func (f *fixture) decideBlocks(blocks ...*chain.CommittedBlock) {
+	for _, block := range blocks {
+		header := block.Header
+		reference := BlockReference{
+			Height: header.Height, Hash: header.ComputeHash(), TimeMs: header.TimeMs, Execution: f.executeBlock(block),
+		}
+		f.log.AppendDecision(f.View.Now, &Decision{BlockReference: reference, Block: block.Block, Certificate: block.Certificate})
+	}
+}
+
+func TestDecidedBlocksAreAppliedInOrderAndOnlyAfterTheirSync(t *testing.T) {
+	f := newFixture(t)
+	blocks := f.BuildChain(f.SignBatch(0, "first"), nil)
+	f.decideBlocks(blocks...)
+	view := f.log.GetView(f.View.Now)
+	require.EqualValues(t, 2, view.Height)
+	require.Less(t, view.SyncedPosition, view.TipPosition)
+	require.Nil(t, f.log.ApplyNextBlock())
+	require.Zero(t, f.log.Ledger.GetHeight())
+	require.Zero(t, f.Env.Outbox.SenderHeight, "peers are told only of applied blocks")
+
+	f.RunJobs()
+	for _, expected := range blocks {
+		require.Equal(t, expected.Header, f.log.ApplyNextBlock().Header)
+	}
+	require.Nil(t, f.log.ApplyNextBlock())
+	require.EqualValues(t, 2, f.log.GetApplied().Height)
+	require.EqualValues(t, 2, f.Env.Outbox.SenderHeight)
+	require.Len(t, componenttest.ListEvents[event.BlockApplied](f.Fixture), 2)
+}
+
+func TestTipCommitIsReadableBeforeAndAfterItIsApplied(t *testing.T) {
+	f := newFixture(t)
+	block := f.BuildChain(nil)[0]
+	f.decideBlocks(block)
+	for range 2 {
+		commit, err := f.log.ReadTipCommit()
+		require.NoError(t, err)
+		require.Equal(t, block.Header, commit.Header)
+		require.NoError(t, commit.Verify(f.Env.ChainID, f.View.Epoch, f.Env.Verifier))
+		f.RunJobs()
+		f.log.ApplyNextBlock()
+	}
+}
+
+func TestCatchUpStopsWhileTooManyBlocksWaitForTheDisk(t *testing.T) {
+	f := newFixture(t)
+	for _, block := range f.BuildChain(make([]*chain.Batch, maxUnappliedBlocks)...) {
+		require.True(t, f.log.HasCapacity())
+		f.decideBlocks(block)
+	}
+	require.False(t, f.log.HasCapacity())
+	f.RunJobs()
+	f.log.ApplyNextBlock()
+	require.True(t, f.log.HasCapacity())
+}
+
+func TestRestartReplaysDecidedBlocksAndKeepsTheSavedUndecidedOne(t *testing.T) {
+	f := newFixture(t)
+	blocks := f.BuildChain(f.SignBatch(0, "decided"), f.SignBatch(1, "locked"))
+	f.decideBlocks(blocks[0])
+	f.log.SaveBlock(blocks[1].Block)
+	f.RunJobs()
+	require.NoError(t, f.log.Close())
+
+	f.openLog()
+	require.Equal(t, blocks[0].Header.ComputeHash(), f.log.GetApplied().Hash)
+	_, found, err := f.log.Ledger.LookUpID(ledgertest.GetFirmName(0), "decided")
+	require.NoError(t, err)
+	require.True(t, found)
+	lockedHash := blocks[1].Header.ComputeHash()
+	require.Equal(t, blocks[1].BatchIDs, f.log.FindStoredBlock(2, lockedHash).BatchIDs)
+	f.decideBlocks(blocks[1])
+	require.Nil(t, f.log.FindStoredBlock(2, lockedHash))
+}
+
+func TestBlockLogBelowAHeightThatWasAppliedIsALoss(t *testing.T) {
+	f := newFixture(t)
+	f.decideBlocks(f.BuildChain(nil)...)
+	f.RunJobs()
+	require.Empty(t, f.log.FindLoss(1))
+	require.Contains(t, f.log.FindLoss(2), "damaged above height 1")
+}
+
+func TestEachClaimOfAHeaderIsComparedWithTheExecution(t *testing.T) {
+	f := newFixture(t)
+	block := f.BuildChain(f.SignBatch(0, "transfer"))[0]
+	execution := f.executeBlock(block)
+	require.NoError(t, CheckExecution(block.Header, execution))
+	for name, tamper := range map[string]func(*chain.Header){
+		"operation count": func(header *chain.Header) { header.OperationCount++ },
+		"results root":    func(header *chain.Header) { header.ResultsRoot[0]++ },
+		"state hash":      func(header *chain.Header) { header.StateHash[0]++ },
+		"next epoch":      func(header *chain.Header) { header.NextEpochHash[0]++ },
+	} {
+		header := *block.Header
+		tamper(&header)
+		require.Error(t, CheckExecution(&header, execution), name)
+	}
+}
+
+func TestWrongBlockTimeMovesTheEstimateOfItsProposalByABoundedAmount(t *testing.T) {
+	f := newFixture(t)
+	for ageMs, expectedAge := range map[int64]time.Duration{-5000: 0, 100: 100 * time.Millisecond, 5000: maxProposalAge} {
+		require.Equal(t, f.View.Now-expectedAge, EstimateProposalTime(f.Env, f.View.Now, f.Env.GetWallMs()-ageMs))
+	}
+}
