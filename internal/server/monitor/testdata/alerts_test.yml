@@ -1,5 +1,5 @@
 rule_files:
-  - ../../../deploy/alerts.yml
+  - ../../../../deploy/alerts.yml
 evaluation_interval: 10s
 tests:
   - name: a healthy validator raises no alert
