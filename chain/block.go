@@ -87,7 +87,9 @@ func (m *Manifest) EncodeTo(w *codec.Writer) {
 
 // ReadManifest decodes a Manifest and checks it against its header's DataHash.
 func ReadManifest(r *codec.Reader) *Manifest {
-	m := &Manifest{Header: ReadHeader(r), Evidence: ReadBlockEvidence(r), BatchIDs: codec.ReadList(r, len(Hash{}), ReadHash)}
+	m := &Manifest{
+		Header: ReadHeader(r), Evidence: ReadBlockEvidence(r), BatchIDs: codec.ReadList(r, len(Hash{}), ReadHash),
+	}
 	m.checkDataHash(r)
 	return m
 }
@@ -162,7 +164,8 @@ func (c Commit) Verify(chainID Hash, epoch *Epoch, verifier Verifier) error {
 		return fmt.Errorf("block %d belongs to chain %s; expected chain %s", header.Height, header.ChainID, chainID)
 	case header.EpochHash != epoch.GetHash():
 		return fmt.Errorf("block %d names epoch hash %s; expected %s", header.Height, header.EpochHash, epoch.GetHash())
-	case certificate.Step != StepPrecommit || certificate.Height != header.Height || certificate.BlockHash != header.ComputeHash():
+	case certificate.Step != StepPrecommit || certificate.Height != header.Height ||
+		certificate.BlockHash != header.ComputeHash():
 		return fmt.Errorf("certificate does not hold precommits for block %d", header.Height)
 	}
 	return certificate.Verify(chainID, epoch, verifier)

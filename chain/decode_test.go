@@ -35,7 +35,8 @@ func recodeBatch(data []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return mustGet(chain.SignBatch(batch.ChainID, batch.Signer, copiedSignature{batch}, batch.DeadlineMs, batch.Operations)).Encoded, nil
+	return mustGet(chain.SignBatch(batch.ChainID, batch.Signer, copiedSignature{batch}, batch.DeadlineMs,
+		batch.Operations)).Encoded, nil
 }
 
 var recoders = map[string]recoder{
@@ -62,7 +63,8 @@ func listSamples() map[string][]codec.Encoder {
 	proposal := chain.Ballot{Step: chain.StepPropose, Height: 5, Round: 3, BlockHash: chain.Hash{1}, ValidRound: 2}
 	samples := map[string][]codec.Encoder{
 		"batch": {block.Batches[0], block.Batches[1]}, "bitmap": {chain.Bitmap(nil), chain.Bitmap{0, 0x81}},
-		"ballot": {proposal, block.Certificate.Ballot}, "vote": {signVote(genesisEpoch, 1, proposal), buildEvidence().First},
+		"ballot":      {proposal, block.Certificate.Ballot},
+		"vote":        {signVote(genesisEpoch, 1, proposal), buildEvidence().First},
 		"certificate": {block.Certificate}, "evidence": {buildEvidence()}, "header": {block.Header},
 		"manifest": {block.Manifest}, "block": {block.Block}, "commit": {block.GetCommit()},
 		"result": {block.Results[2], block.Results[3]}, "receipt": {block.BuildReceipt(3)},

@@ -34,7 +34,9 @@ type Parameters struct {
 
 // GetDefaultParameters returns the latest protocol, 2 MiB blocks, no minimum interval and 7 days of ID retention.
 func GetDefaultParameters() Parameters {
-	return Parameters{ProtocolVersion: LatestProtocolVersion, MaxBlockBytes: 2 << 20, IDRetentionMs: 7 * 24 * 3600 * 1000}
+	return Parameters{
+		ProtocolVersion: LatestProtocolVersion, MaxBlockBytes: 2 << 20, IDRetentionMs: 7 * 24 * 3600 * 1000,
+	}
 }
 
 // Validate checks every parameter's range.
@@ -45,7 +47,8 @@ func (p Parameters) Validate() error {
 		err := errors.New("protocol_version must be at least 1")
 		return strict.WithPath(err, "protocol_version")
 	case p.MaxBlockBytes < 2*MaxBatchBytes || p.MaxBlockBytes > MaxBlockBytesLimit:
-		err := fmt.Errorf("max_block_bytes %d must be from %d to %d", p.MaxBlockBytes, 2*MaxBatchBytes, MaxBlockBytesLimit)
+		err := fmt.Errorf("max_block_bytes %d must be from %d to %d",
+			p.MaxBlockBytes, 2*MaxBatchBytes, MaxBlockBytesLimit)
 		return strict.WithPath(err, "max_block_bytes")
 	case p.MinBlockIntervalMs < 0 || p.MinBlockIntervalMs > IdleBlockIntervalMs:
 		err := fmt.Errorf("min_block_interval %d ms must be from 0 to %d ms", p.MinBlockIntervalMs, IdleBlockIntervalMs)
@@ -93,7 +96,8 @@ func (v Validator) Validate() error {
 		return strict.WithPath(fmt.Errorf("consensus_key of firm %s: %w", v.Name, err), "consensus_key")
 	}
 	if len(v.PeerAddress) > 255 || !peerAddressPattern.MatchString(v.PeerAddress) {
-		err := fmt.Errorf("firm %s has peer_address %.64q; expected HOST:PORT of at most 255 bytes", v.Name, v.PeerAddress)
+		err := fmt.Errorf("firm %s has peer_address %.64q; expected HOST:PORT of at most 255 bytes",
+			v.Name, v.PeerAddress)
 		return strict.WithPath(err, "peer_address")
 	}
 	return nil
@@ -171,7 +175,10 @@ type Epoch struct {
 
 // NewEpoch validates its arguments and returns the epoch. Sites without a validator are dropped
 // from siteOrder, and sites that it lacks are appended.
-func NewEpoch(number, startHeight uint64, parameters Parameters, siteOrder []string, validators []Validator, currencies ...Currency) (*Epoch, error) {
+func NewEpoch(
+	number, startHeight uint64, parameters Parameters, siteOrder []string, validators []Validator,
+	currencies ...Currency,
+) (*Epoch, error) {
 	parametersError := strict.WithPath(parameters.Validate(), "parameters")
 	if err := errors.Join(parametersError, validateCurrencies(currencies)); err != nil {
 		return nil, err

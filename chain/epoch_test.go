@@ -39,7 +39,8 @@ func TestEpochLimitsSiteCount(t *testing.T) {
 func TestPeerAddressRequiresHostAndNumericPort(t *testing.T) {
 	for address, isValid := range map[string]bool{
 		"node.example:7000": true, "10.0.0.1:1": true, "[::1]:7000": true,
-		"": false, ":": false, ":7000": false, "node:": false, "node:http": false, "::1:7000": false, "no de:1": false, "node:1\n": false,
+		"": false, ":": false, ":7000": false, "node:": false, "node:http": false, "::1:7000": false, "no de:1": false,
+		"node:1\n": false,
 	} {
 		validator := buildValidators(0, 1)[0]
 		validator.PeerAddress = address
@@ -55,7 +56,9 @@ func TestHistoryReportsUnknownEpochUntilChangesArrive(t *testing.T) {
 		require.NoError(t, history.Append(change, verifier))
 	}
 	require.NoError(t, history.VerifyCommit(commit, verifier))
-	for height, expected := range map[uint64]*chain.Epoch{0: nil, 1: genesisEpoch, 12: genesisEpoch, 13: firstEpoch, 14: secondEpoch, 1 << 63: secondEpoch} {
+	for height, expected := range map[uint64]*chain.Epoch{
+		0: nil, 1: genesisEpoch, 12: genesisEpoch, 13: firstEpoch, 14: secondEpoch, 1 << 63: secondEpoch,
+	} {
 		require.Same(t, expected, history.GetAt(height), "height %d", height)
 	}
 }
@@ -69,7 +72,8 @@ func TestRefusedChangeLeavesHistoryUnchanged(t *testing.T) {
 func TestHistoryFromCheckpointRefusesEarlierHeights(t *testing.T) {
 	history := chain.NewEpochHistory(chainID, secondEpoch)
 	require.NoError(t, history.VerifyCommit(buildBlock(14, secondEpoch, secondEpoch).GetCommit(), verifier))
-	require.ErrorContains(t, history.VerifyCommit(buildBlock(13, firstEpoch, secondEpoch).GetCommit(), verifier), "precedes the trusted epoch 2")
+	require.ErrorContains(t, history.VerifyCommit(buildBlock(13, firstEpoch, secondEpoch).GetCommit(), verifier),
+		"precedes the trusted epoch 2")
 }
 
 func TestReceiptPositionIsThatOfOriginalOperation(t *testing.T) {

@@ -32,7 +32,8 @@ func buildValidators(firstNumber int, stakes ...uint64) (validators []chain.Vali
 		name := fmt.Sprintf("FIRM-%d", firstNumber+index)
 		validators = append(validators, chain.Validator{
 			Name: name, Site: []string{"london", "tokyo"}[index%2], Stake: stake,
-			ConsensusKey: deriveKey(name).GetPublicKey(), PeerAddress: fmt.Sprintf("127.0.0.1:%d", 7000+firstNumber+index),
+			ConsensusKey: deriveKey(name).GetPublicKey(),
+			PeerAddress:  fmt.Sprintf("127.0.0.1:%d", 7000+firstNumber+index),
 		})
 	}
 	return validators
@@ -46,14 +47,21 @@ func buildGenesis() *chain.Genesis {
 		Version: 1, Name: "vectors", Time: time.UnixMilli(genesisTimeMs + 250).UTC(), PipelineDepth: 3,
 		Parameters: getV1Parameters(), Sites: []string{"tokyo", "unused"},
 		Currencies: []chain.Currency{{Code: "EUR", Decimals: 2}, {Code: "JPY"}},
-		Issuers:    []chain.Issuer{{Name: "BANK", Currencies: []string{"EUR", "JPY"}, PaymentKeys: []chain.PublicKey{deriveKey("BANK payment").GetPublicKey()}}},
+		Issuers: []chain.Issuer{
+			{
+				Name: "BANK", Currencies: []string{"EUR", "JPY"},
+				PaymentKeys: []chain.PublicKey{deriveKey("BANK payment").GetPublicKey()},
+			},
+		},
 		Accounts: []chain.GenesisAccount{
 			{Account: "FIRM-0/main", Currency: "EUR", Balance: 1<<62 + 1}, {Account: "FIRM-1/main", Currency: "EUR"},
 		},
 	}
 	genesis.Parameters.MinBlockIntervalMs = 1500
 	for _, validator := range buildValidators(0, 2*unit, unit, unit+1, 2*unit-1) {
-		genesis.Firms = append(genesis.Firms, chain.Firm{Validator: validator, PaymentKeys: []chain.PublicKey{deriveKey(validator.Name + " payment").GetPublicKey()}})
+		genesis.Firms = append(genesis.Firms, chain.Firm{
+			Validator: validator, PaymentKeys: []chain.PublicKey{deriveKey(validator.Name + " payment").GetPublicKey()},
+		})
 	}
 	return genesis
 }
@@ -71,7 +79,10 @@ func buildEpoch(number, startHeight uint64, validators []chain.Validator) *chain
 // listOperations returns one operation of each kind.
 func listOperations() []chain.Operation {
 	operations := []chain.Operation{
-		{Kind: chain.KindTransfer, Debit: "FIRM-0/main", Credit: "FIRM-1/main", Currency: "EUR", Amount: 1<<53 + 1, Memo: "\ufeffRechnung № 7 💶"},
+		{
+			Kind: chain.KindTransfer, Debit: "FIRM-0/main", Credit: "FIRM-1/main", Currency: "EUR", Amount: 1<<53 + 1,
+			Memo: "\ufeffRechnung № 7 💶",
+		},
 		{Kind: chain.KindCancel},
 		{Kind: chain.KindOpenAccount, Credit: "FIRM-0/yen", Currency: "JPY"},
 		{Kind: chain.KindCloseAccount, Debit: "FIRM-0/yen"},
@@ -90,7 +101,10 @@ func signBatch(operations ...chain.Operation) *chain.Batch {
 }
 
 func signVote(epoch *chain.Epoch, validator int, ballot chain.Ballot) chain.Vote {
-	return chain.Vote{Ballot: ballot, Validator: validator, Signature: deriveKey(epoch.Validators[validator].Name).Sign(ballot.BuildMessage(chainID))}
+	return chain.Vote{
+		Ballot: ballot, Validator: validator,
+		Signature: deriveKey(epoch.Validators[validator].Name).Sign(ballot.BuildMessage(chainID)),
+	}
 }
 
 // signCertificate signs ballot with signers, in increasing order, or by default with all of epoch.
@@ -113,7 +127,9 @@ func buildEvidence() chain.Evidence {
 	ballot := chain.Ballot{Step: chain.StepPrevote, Height: 1}
 	first := signVote(genesisEpoch, 3, ballot)
 	ballot.BlockHash = chain.Hash{1}
-	return chain.Evidence{Key: genesisEpoch.Validators[3].ConsensusKey, First: first, Second: signVote(genesisEpoch, 3, ballot)}
+	return chain.Evidence{
+		Key: genesisEpoch.Validators[3].ConsensusKey, First: first, Second: signVote(genesisEpoch, 3, ballot),
+	}
 }
 
 // buildBlock returns a block of listOperations in two batches, with every outcome among its
@@ -134,7 +150,8 @@ func buildBlock(height uint64, epoch, nextEpoch *chain.Epoch) *chain.CommittedBl
 	manifest.Header = &chain.Header{
 		ChainID: chainID, Height: height, Round: 1, Proposer: 1, TimeMs: genesisTimeMs + 100*int64(height),
 		ParentHash: chain.Hash{2}, DataHash: chain.ComputeDataHash(manifest.BatchIDs, manifest.Evidence),
-		OperationCount: len(results), ResultsRoot: chain.BuildResultsTree(batches, results).GetRoot(), StateHash: chain.Hash{3},
+		OperationCount: len(results), ResultsRoot: chain.BuildResultsTree(batches, results).GetRoot(),
+		StateHash: chain.Hash{3},
 		EpochHash: epoch.GetHash(), NextEpochHash: nextEpoch.GetHash(), Absent: chain.Bitmap{4},
 	}
 	return &chain.CommittedBlock{
@@ -151,7 +168,9 @@ func buildEpochChange(height uint64, epoch, nextEpoch *chain.Epoch) chain.EpochC
 var (
 	firstEpoch   = buildEpoch(1, 13, buildValidators(1, 1, 1, 1, 1))
 	secondEpoch  = buildEpoch(2, 14, buildValidators(10, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1))
-	epochChanges = []chain.EpochChange{buildEpochChange(10, genesisEpoch, firstEpoch), buildEpochChange(11, genesisEpoch, secondEpoch)}
+	epochChanges = []chain.EpochChange{
+		buildEpochChange(10, genesisEpoch, firstEpoch), buildEpochChange(11, genesisEpoch, secondEpoch),
+	}
 )
 
 func getV1Parameters() chain.Parameters {

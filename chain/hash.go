@@ -63,7 +63,8 @@ func ReadHash(r *codec.Reader) (h Hash) {
 
 func decodeHex(name string, destination, text []byte) error {
 	if len(text) != hex.EncodedLen(len(destination)) {
-		return fmt.Errorf("%s has %d characters; expected %d hexadecimal digits", name, len(text), hex.EncodedLen(len(destination)))
+		return fmt.Errorf("%s has %d characters; expected %d hexadecimal digits",
+			name, len(text), hex.EncodedLen(len(destination)))
 	}
 	if _, err := hex.Decode(destination, text); err != nil {
 		return fmt.Errorf("%s is not hexadecimal: %w", name, err)

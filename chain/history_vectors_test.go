@@ -54,7 +54,8 @@ func generateHistoryVectors() []historyVector {
 	const currentTimeMs = genesisTimeMs + 100*100
 	return []historyVector{
 		{"block 1 names an epoch far ahead", []historyStep{
-			first, second, forgeChange(false, 1, 3, 1_000_000), newReceiptStep(false, 1_000_001, farEpoch, farEpoch), current,
+			first, second, forgeChange(false, 1, 3, 1_000_000),
+			newReceiptStep(false, 1_000_001, farEpoch, farEpoch), current,
 		}},
 		{"change starts too late or too early", []historyStep{
 			forgeChange(false, 10, 1, 14), forgeChange(false, 10, 1, 12), first,

@@ -43,10 +43,12 @@ func TestMerklePathProvesOnlyItsLeafAndIndex(t *testing.T) {
 		for index, leaf := range leaves {
 			path := tree.BuildPath(index)
 			for claimedIndex := -1; claimedIndex <= count; claimedIndex++ {
-				require.Equal(t, claimedIndex == index, chain.VerifyMerklePath(tree.GetRoot(), leaf, claimedIndex, count, path))
+				require.Equal(t, claimedIndex == index,
+					chain.VerifyMerklePath(tree.GetRoot(), leaf, claimedIndex, count, path))
 			}
 			require.False(t, chain.VerifyMerklePath(tree.GetRoot(), chain.Hash{}, index, count, path))
-			require.False(t, chain.VerifyMerklePath(tree.GetRoot(), leaf, index, count, append(slices.Clone(path), leaf)))
+			require.False(t,
+				chain.VerifyMerklePath(tree.GetRoot(), leaf, index, count, append(slices.Clone(path), leaf)))
 			for level := range path {
 				require.False(t, chain.VerifyMerklePath(tree.GetRoot(), leaf, index, count, path[:level]))
 				modified := slices.Clone(path)

@@ -27,7 +27,8 @@ func ValidateName(field, name string) error {
 func ValidateAccount(field, account string) error {
 	firm, name, _ := strings.Cut(account, "/")
 	if !isName(firm, MaxNameLength) || !isName(name, MaxAccountNameLength) {
-		return fmt.Errorf("%s %.80q must be FIRM/NAME, where NAME has 1 to %d of the characters A-Z a-z 0-9 -", field, account, MaxAccountNameLength)
+		return fmt.Errorf("%s %.80q must be FIRM/NAME, where NAME has 1 to %d of the characters A-Z a-z 0-9 -",
+			field, account, MaxAccountNameLength)
 	}
 	return nil
 }

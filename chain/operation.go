@@ -54,14 +54,16 @@ type kindLayout struct {
 }
 
 var kindLayouts = [256]kindLayout{
-	KindTransfer:       {name: "transfer", debit: true, credit: true, currency: true, amount: true, memo: true},
-	KindCancel:         {name: "cancel"},
-	KindOpenAccount:    {name: "open_account", credit: true, currency: true},
-	KindCloseAccount:   {name: "close_account", debit: true},
-	KindIssue:          {name: "issue", credit: true, currency: true, amount: true, memo: true},
-	KindRedeem:         {name: "redeem", debit: true, currency: true, amount: true, memo: true},
-	KindGovern:         {name: "govern", maxPayloadBytes: MaxPayloadBytes},
-	KindHold:           {name: "hold", debit: true, credit: true, currency: true, amount: true, memo: true, expiry: true},
+	KindTransfer:     {name: "transfer", debit: true, credit: true, currency: true, amount: true, memo: true},
+	KindCancel:       {name: "cancel"},
+	KindOpenAccount:  {name: "open_account", credit: true, currency: true},
+	KindCloseAccount: {name: "close_account", debit: true},
+	KindIssue:        {name: "issue", credit: true, currency: true, amount: true, memo: true},
+	KindRedeem:       {name: "redeem", debit: true, currency: true, amount: true, memo: true},
+	KindGovern:       {name: "govern", maxPayloadBytes: MaxPayloadBytes},
+	KindHold: {
+		name: "hold", debit: true, credit: true, currency: true, amount: true, memo: true, expiry: true,
+	},
 	KindAccept:         {name: "accept", maxPayloadBytes: MaxPayloadBytes},
 	KindReject:         {name: "reject", memo: true, maxPayloadBytes: MaxPayloadBytes},
 	KindReturn:         {name: "return", amount: true, memo: true, maxPayloadBytes: MaxPayloadBytes},

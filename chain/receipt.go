@@ -36,7 +36,8 @@ func (r *Receipt) VerifyInclusion() error {
 	header := r.Commit.Header
 	leaf := r.Result.ComputeLeaf(r.Operation.ComputeDigest(r.Signer))
 	if !VerifyMerklePath(header.ResultsRoot, leaf, r.Index, header.OperationCount, r.Path) {
-		return fmt.Errorf("result of operation %q is not at index %d of block %d", r.Operation.ID, r.Index, header.Height)
+		return fmt.Errorf("result of operation %q is not at index %d of block %d",
+			r.Operation.ID, r.Index, header.Height)
 	}
 	return r.CheckTime()
 }

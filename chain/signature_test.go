@@ -69,7 +69,10 @@ func signWithTorsion(message []byte) chain.SignatureCheck {
 	}
 	key, noncePoint := encodeWithTorsion(secret), encodeWithTorsion(nonce)
 	response := edwards25519.NewScalar().MultiplyAdd(hashToScalar(noncePoint, key, message), secret, nonce)
-	return chain.SignatureCheck{Key: chain.PublicKey(key), Message: message, Signature: chain.Signature(slices.Concat(noncePoint, response.Bytes()))}
+	return chain.SignatureCheck{
+		Key: chain.PublicKey(key), Message: message,
+		Signature: chain.Signature(slices.Concat(noncePoint, response.Bytes())),
+	}
 }
 
 // signWithNoncePoint returns a valid signature with a small-order noncePoint. The challenge covers
@@ -78,7 +81,10 @@ func signWithNoncePoint(noncePoint chain.PublicKey) chain.SignatureCheck {
 	secret, message := hashToScalar([]byte("secret")), []byte("message")
 	key := new(edwards25519.Point).ScalarBaseMult(secret).Bytes()
 	response := edwards25519.NewScalar().Multiply(hashToScalar(noncePoint[:], key, message), secret)
-	return chain.SignatureCheck{Key: chain.PublicKey(key), Message: message, Signature: chain.Signature(slices.Concat(noncePoint[:], response.Bytes()))}
+	return chain.SignatureCheck{
+		Key: chain.PublicKey(key), Message: message,
+		Signature: chain.Signature(slices.Concat(noncePoint[:], response.Bytes())),
+	}
 }
 
 func signMessage(message string) chain.SignatureCheck {
@@ -88,7 +94,8 @@ func signMessage(message string) chain.SignatureCheck {
 
 // addGroupOrder returns check with S replaced by the equivalent non-canonical S + L.
 func addGroupOrder(check chain.SignatureCheck) chain.SignatureCheck {
-	groupOrder, _ := new(big.Int).SetString("7237005577332262213973186563042994240857116359379907606001950938285454250989", 10)
+	groupOrder, _ := new(big.Int).SetString(
+		"7237005577332262213973186563042994240857116359379907606001950938285454250989", 10)
 	scalar := check.Signature[32:]
 	slices.Reverse(scalar)
 	groupOrder.Add(groupOrder, new(big.Int).SetBytes(scalar)).FillBytes(scalar)
@@ -135,12 +142,14 @@ func listEdgeChecks() (valid, invalid []chain.SignatureCheck) {
 
 func TestVerifierAgreesWithReferenceSinglyAndInBatches(t *testing.T) {
 	valid, invalid := listEdgeChecks()
-	require.Len(t, valid, 14*14+14+2*32, "the 196 cases of ZIP-215, 14 small-order nonce points, and the ordinary and torsion signatures")
+	require.Len(t, valid, 14*14+14+2*32,
+		"the 196 cases of ZIP-215, 14 small-order nonce points, and the ordinary and torsion signatures")
 	for expected, checks := range map[bool][]chain.SignatureCheck{true: valid, false: invalid} {
 		require.Equal(t, slices.Repeat([]bool{expected}, len(checks)), verifier.VerifyEach(checks))
 		for _, check := range checks {
 			require.Equal(t, expected, chain.VerifyAll(verifier, check), "%x", check)
-			require.Equal(t, []bool{true, expected}, verifier.VerifyEach([]chain.SignatureCheck{valid[len(valid)-2], check}), "%x", check)
+			require.Equal(t, []bool{true, expected},
+				verifier.VerifyEach([]chain.SignatureCheck{valid[len(valid)-2], check}), "%x", check)
 		}
 	}
 	rapid.Check(t, func(t *rapid.T) {
@@ -203,12 +212,16 @@ func TestFormattingPrivateKeyPrintsOnlyPublicKey(t *testing.T) {
 
 func FuzzVerifierAgreesWithReference(f *testing.F) {
 	ordinary := signMessage("ordinary")
-	for _, check := range []chain.SignatureCheck{ordinary, signWithTorsion(nil), signWithZeroScalar(chain.PublicKey{}, chain.PublicKey{1})} {
+	for _, check := range []chain.SignatureCheck{
+		ordinary, signWithTorsion(nil), signWithZeroScalar(chain.PublicKey{}, chain.PublicKey{1}),
+	} {
 		f.Add(slices.Concat(check.Key[:], check.Signature[:], check.Message))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		data = append(slices.Clone(data), make([]byte, max(0, 96-len(data)))...)
-		check := chain.SignatureCheck{Key: chain.PublicKey(data), Signature: chain.Signature(data[32:]), Message: data[96:]}
+		check := chain.SignatureCheck{
+			Key: chain.PublicKey(data), Signature: chain.Signature(data[32:]), Message: data[96:],
+		}
 		expected := verifyWithReference(check)
 		require.Equal(t, expected, chain.VerifyAll(verifier, check))
 		require.Equal(t, []bool{expected, true}, verifier.VerifyEach([]chain.SignatureCheck{check, ordinary}))

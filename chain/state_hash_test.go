@@ -42,14 +42,16 @@ func hashFields(tag string, fields ...any) chain.Hash {
 // encodeSpecifiedChange returns a vote to set the stake of FIRM-1 to 5, with one signature.
 func encodeSpecifiedChange() []byte {
 	emptyFirm := encodeFields("FIRM-1", "", uint64(5), chain.PublicKey{}, "", uint32(0))
-	body := encodeFields(uint8(1), chainID, "", int64(genesisTimeMs), uint32(1), "set_stake", emptyFirm, uint32(0), uint64(0), uint64(0))
+	body := encodeFields(uint8(1), chainID, "", int64(genesisTimeMs), uint32(1), "set_stake", emptyFirm, uint32(0),
+		uint64(0), uint64(0))
 	key := deriveKey("FIRM-0")
 	signature := key.Sign(encodeFields([]byte("wickerline/1/change-signature\x00"), hashFields("change", body)))
 	return encodeFields(body, uint32(1), key.GetPublicKey(), signature)
 }
 
 func TestGovernanceChangeFollowsSpecification(t *testing.T) {
-	change := mustGet(governance.NewChange(chainID, "", time.UnixMilli(genesisTimeMs), governance.Action{Kind: governance.SetStake, Name: "FIRM-1", Stake: 5}))
+	change := mustGet(governance.NewChange(chainID, "", time.UnixMilli(genesisTimeMs),
+		governance.Action{Kind: governance.SetStake, Name: "FIRM-1", Stake: 5}))
 	change.Sign(deriveKey("FIRM-0"))
 	require.Equal(t, encodeSpecifiedChange(), []byte(change.EncodePayload()))
 }
@@ -57,11 +59,13 @@ func TestGovernanceChangeFollowsSpecification(t *testing.T) {
 const firstBlockTimeMs int64 = genesisTimeMs + 1000
 
 func computeSpecifiedRegistryDigest(genesis *chain.Genesis) chain.Hash {
-	rules := encodeFields(uint8(1), uint8(3), genesis.Parameters, uint32(0), uint64(0), uint32(2), "tokyo", "unused", uint32(4))
+	rules := encodeFields(uint8(1), uint8(3), genesis.Parameters, uint32(0), uint64(0), uint32(2), "tokyo", "unused",
+		uint32(4))
 	for _, firm := range genesis.Firms {
 		rules = encodeFields(rules, firm.Validator, uint32(1), firm.PaymentKeys[0])
 	}
-	rules = encodeFields(rules, uint32(1), "BANK", uint32(2), "EUR", "JPY", uint32(1), genesis.Issuers[0].PaymentKeys[0],
+	rules = encodeFields(rules, uint32(1), "BANK", uint32(2), "EUR", "JPY", uint32(1),
+		genesis.Issuers[0].PaymentKeys[0],
 		uint32(2), "EUR", uint8(2), "JPY", uint8(0), uint32(0))
 	return hashFields("registry", rules, genesisEpoch, uint32(0), uint32(0))
 }
@@ -72,7 +76,8 @@ func computeSpecifiedStateHash(transfer chain.Operation) chain.Hash {
 	idKey, digest := hashFields("id-key", "FIRM-0", []byte(transfer.ID)), transfer.ComputeDigest("FIRM-0")
 	record := encodeFields(idKey[:16], digest[:20], uint16(0), uint32(1), uint32(0), uint8(1), uint8(0))
 	record = encodeFields(record, crc32.Checksum(record, crc32.MakeTable(crc32.Castagnoli)))
-	activeSegment := encodeFields(uint64(0), uint32(1), firstBlockTimeMs, firstBlockTimeMs, hashFields("id-segment", chain.Hash{}, record))
+	activeSegment := encodeFields(uint64(0), uint32(1), firstBlockTimeMs, firstBlockTimeMs,
+		hashFields("id-segment", chain.Hash{}, record))
 
 	var namesDigest chain.Hash
 	var names []byte
@@ -85,7 +90,8 @@ func computeSpecifiedStateHash(transfer chain.Operation) chain.Hash {
 	for range 6 {
 		balanceRoot = sha256.Sum256(balanceRoot[:])
 	}
-	return hashFields("state", computeSpecifiedRegistryDigest(genesis), hashFields("id-log", chain.Hash{}, activeSegment),
+	return hashFields("state", computeSpecifiedRegistryDigest(genesis),
+		hashFields("id-log", chain.Hash{}, activeSegment),
 		uint64(1), firstBlockTimeMs-genesis.Parameters.IDRetentionMs, uint32(1), "EUR", uint64(0), supply,
 		uint32(2), uint32(1), uint32(len(names)), namesDigest, balanceRoot)
 }
@@ -94,6 +100,8 @@ func TestStateHashFollowsSpecification(t *testing.T) {
 	state := mustGet(ledger.Open(disk.NewMemory(), buildGenesis(), chainID, ledger.Options{Verifier: verifier}))
 	defer state.Close()
 	transfer := listOperations()[0]
-	execution := mustGet(state.Execute(nil, ledger.Input{Height: 1, TimeMs: firstBlockTimeMs, Batches: []*chain.Batch{signBatch(transfer)}}))
+	execution := mustGet(state.Execute(nil, ledger.Input{
+		Height: 1, TimeMs: firstBlockTimeMs, Batches: []*chain.Batch{signBatch(transfer)},
+	}))
 	require.Equal(t, computeSpecifiedStateHash(transfer), execution.StateHash)
 }

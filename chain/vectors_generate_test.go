@@ -14,10 +14,13 @@ import (
 // generateVectors states each verdict by construction; it never asks the code under test for one.
 func generateVectors() vectorFile {
 	return vectorFile{
-		Genesis: generateGenesisVectors(), Batches: []batchVector{generateBatchVector(listOperations()[:1]), generateBatchVector(listOperations())},
-		Digests: generateDigestVectors(), Encodings: slices.Concat(generateValidEncodings(), generateInvalidOperations(), generateInvalidEncodings()),
-		Signatures: generateSignatureVectors(), Receipts: slices.Concat(generateReceiptVectors(), generateEpochVectors()),
-		Histories: generateHistoryVectors(),
+		Genesis:    generateGenesisVectors(),
+		Batches:    []batchVector{generateBatchVector(listOperations()[:1]), generateBatchVector(listOperations())},
+		Digests:    generateDigestVectors(),
+		Encodings:  slices.Concat(generateValidEncodings(), generateInvalidOperations(), generateInvalidEncodings()),
+		Signatures: generateSignatureVectors(),
+		Receipts:   slices.Concat(generateReceiptVectors(), generateEpochVectors()),
+		Histories:  generateHistoryVectors(),
 	}
 }
 
@@ -27,7 +30,10 @@ func generateGenesisVectors() []genesisVector {
 	key := genesisEpoch.Validators[0].ConsensusKey.String()
 	return []genesisVector{
 		{"compact", true, text, chainID, genesisEpoch.GetHash()},
-		{"other layout, time zone and units", true, replace(`,"`, ",\n \"", "08:00:00.25Z", "09:00:00.250999+01:00", "1.5s", "1s500.9ms", "168h0m0s", "10080m", key, strings.ToUpper(key)), chainID, genesisEpoch.GetHash()},
+		{
+			"other layout, time zone and units", true, replace(`,"`, ",\n \"", "08:00:00.25Z", "09:00:00.250999+01:00",
+				"1.5s", "1s500.9ms", "168h0m0s", "10080m", key, strings.ToUpper(key)), chainID, genesisEpoch.GetHash(),
+		},
 		{Name: "unknown version", Text: replace(`"version":1`, `"version":2`)},
 		{Name: "unknown key", Text: replace(`"version":1`, `"version":1,"extra":1`)},
 		{Name: "trailing data", Text: text + "{}"},
@@ -40,10 +46,14 @@ func generateGenesisVectors() []genesisVector {
 
 func generateBatchVector(operations []chain.Operation) batchVector {
 	batch, seed := signBatch(operations...), deriveKey("FIRM-0 payment").GetSeed()
-	vector := batchVector{ChainID: chainID, Signer: batch.Signer, Seed: seed[:], DeadlineMs: batch.DeadlineMs, Encoded: batch.Encoded, ID: batch.ID}
+	vector := batchVector{
+		ChainID: chainID, Signer: batch.Signer, Seed: seed[:], DeadlineMs: batch.DeadlineMs, Encoded: batch.Encoded,
+		ID: batch.ID,
+	}
 	for _, o := range operations {
 		vector.Operations = append(vector.Operations, operationVector{
-			o.Kind.String(), o.ID, o.CreatedAtMs, o.Debit, o.Credit, o.Currency, o.Amount, o.Memo, hexBytes(o.Payload), o.ComputeDigest(batch.Signer),
+			o.Kind.String(), o.ID, o.CreatedAtMs, o.Debit, o.Credit, o.Currency, o.Amount, o.Memo, hexBytes(o.Payload),
+			o.ComputeDigest(batch.Signer),
 		})
 	}
 	return vector
@@ -61,7 +71,10 @@ func generateDigestVectors() []digestVector {
 		{"epoch_hash", codec.Encode(secondEpoch), codec.Encode(secondEpoch.GetHash())},
 		{"vote_message", codec.Encode(block.Certificate.Ballot), block.Certificate.BuildMessage(chainID)},
 		{"merkle_root", leaves.Buffer, codec.Encode(chain.NewMerkleTree(buildLeaves(7)).GetRoot())},
-		{"state_hash", encodeFields(firstBlockTimeMs, signBatch(listOperations()[0])), codec.Encode(computeSpecifiedStateHash(listOperations()[0]))},
+		{
+			"state_hash", encodeFields(firstBlockTimeMs, signBatch(listOperations()[0])),
+			codec.Encode(computeSpecifiedStateHash(listOperations()[0])),
+		},
 		{"signed_change", encodeFields(deriveKey("FIRM-0").GetSeed()), encodeSpecifiedChange()},
 	}
 }
@@ -114,7 +127,8 @@ func generateInvalidEncodings() (vectors []encodingVector) {
 	add("ballot", "unknown step", codec.Encode(chain.Ballot{Step: 4, Height: 1}))
 	add("ballot", "height 0", codec.Encode(chain.Ballot{Step: chain.StepPrevote}))
 	add("ballot", "negative round", codec.Encode(chain.Ballot{Step: chain.StepPrevote, Height: 1, Round: -1}))
-	add("ballot", "round above the limit", codec.Encode(chain.Ballot{Step: chain.StepPrevote, Height: 1, Round: chain.MaxRound + 1}))
+	add("ballot", "round above the limit",
+		codec.Encode(chain.Ballot{Step: chain.StepPrevote, Height: 1, Round: chain.MaxRound + 1}))
 	proposal := chain.Ballot{Step: chain.StepPropose, Height: 1, ValidRound: chain.NoRound}
 	add("ballot", "nil proposal", codec.Encode(proposal))
 	proposal.BlockHash = chain.Hash{1}
@@ -124,7 +138,8 @@ func generateInvalidEncodings() (vectors []encodingVector) {
 	header := *block.Header
 	header.Round = -1
 	add("header", "negative round", codec.Encode(&header))
-	add("manifest", "data differs from header", codec.Encode(&chain.Manifest{Header: block.Header, BatchIDs: block.BatchIDs}))
+	add("manifest", "data differs from header",
+		codec.Encode(&chain.Manifest{Header: block.Header, BatchIDs: block.BatchIDs}))
 	evidence := slices.Repeat(block.Evidence, chain.MaxBlockEvidence+1)
 	header.Round, header.DataHash = 0, chain.ComputeDataHash(nil, evidence)
 	add("manifest", "17 items of evidence", codec.Encode(&chain.Manifest{Header: &header, Evidence: evidence}))
@@ -181,7 +196,8 @@ func newReceiptVector(name string, valid bool, receipt *chain.Receipt, changes .
 
 func generateReceiptVectors() (vectors []receiptVector) {
 	for index, operation := range listOperations() {
-		vectors = append(vectors, newReceiptVector(operation.Kind.String(), true, buildBlock(5, genesisEpoch, genesisEpoch).BuildReceipt(index)))
+		vectors = append(vectors, newReceiptVector(operation.Kind.String(), true,
+			buildBlock(5, genesisEpoch, genesisEpoch).BuildReceipt(index)))
 	}
 	add := func(name string, valid bool, modify func(*chain.Receipt)) {
 		receipt := buildBlock(5, genesisEpoch, genesisEpoch).BuildReceipt(0)
@@ -189,7 +205,9 @@ func generateReceiptVectors() (vectors []receiptVector) {
 		vectors = append(vectors, newReceiptVector(name, valid, receipt))
 	}
 	// addSigned modifies the header or the ballot and has signers certify the result.
-	addSigned := func(name string, valid bool, modifyHeader func(*chain.Header), modifyBallot func(*chain.Ballot), signers ...int) {
+	addSigned := func(
+		name string, valid bool, modifyHeader func(*chain.Header), modifyBallot func(*chain.Ballot), signers ...int,
+	) {
 		add(name, valid, func(r *chain.Receipt) {
 			modifyHeader(r.Commit.Header)
 			ballot := buildPrecommit(r.Commit.Header)
@@ -214,8 +232,12 @@ func generateReceiptVectors() (vectors []receiptVector) {
 	add("long path", false, func(r *chain.Receipt) { r.Path = append(r.Path, chain.Hash{}) })
 	add("other header", false, func(r *chain.Receipt) { r.Commit.Header.TimeMs++ })
 	add("other round", false, func(r *chain.Receipt) { r.Commit.Certificate.Round++ })
-	add("invalid signature beyond the quorum", false, func(r *chain.Receipt) { r.Commit.Certificate.Signatures[3][40]++ })
-	add("signer outside the epoch", false, func(r *chain.Receipt) { r.Commit.Certificate.Signers = chain.Bitmap{0b10111} })
+	add("invalid signature beyond the quorum", false, func(r *chain.Receipt) {
+		r.Commit.Certificate.Signatures[3][40]++
+	})
+	add("signer outside the epoch", false, func(r *chain.Receipt) {
+		r.Commit.Certificate.Signers = chain.Bitmap{0b10111}
+	})
 	return vectors
 }
 
@@ -235,8 +257,11 @@ func generateEpochVectors() []receiptVector {
 		newReceiptVector("epoch has not started", false, buildReceipt(12, firstEpoch), epochChanges[0]),
 		newReceiptVector("change skips an epoch", false, buildReceipt(14, secondEpoch), epochChanges[1]),
 		newReceiptVector("change lacks a quorum", false, buildReceipt(13, firstEpoch), weakChange),
-		newReceiptVector("change certifies itself", false, buildReceipt(13, firstEpoch), buildEpochChange(10, firstEpoch, firstEpoch)),
-		newReceiptVector("change names another epoch", false, buildReceipt(13, otherEpoch), chain.EpochChange{Commit: epochChanges[0].Commit, Epoch: otherEpoch}),
-		newReceiptVector("change starts at its own height", false, buildReceipt(13, earlyEpoch), buildEpochChange(10, genesisEpoch, earlyEpoch)),
+		newReceiptVector("change certifies itself", false, buildReceipt(13, firstEpoch),
+			buildEpochChange(10, firstEpoch, firstEpoch)),
+		newReceiptVector("change names another epoch", false, buildReceipt(13, otherEpoch),
+			chain.EpochChange{Commit: epochChanges[0].Commit, Epoch: otherEpoch}),
+		newReceiptVector("change starts at its own height", false, buildReceipt(13, earlyEpoch),
+			buildEpochChange(10, genesisEpoch, earlyEpoch)),
 	}
 }

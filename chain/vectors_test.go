@@ -177,7 +177,8 @@ func TestEveryByteOfReceiptIsAuthenticated(t *testing.T) {
 	for offset := range encoded {
 		encoded[offset] ^= 1
 		receipt, err := codec.Decode(encoded, chain.ReadReceipt)
-		require.True(t, err != nil || receipt.VerifyInclusion() != nil || history.VerifyCommit(receipt.Commit, verifier) != nil, "byte %d", offset)
+		require.True(t, err != nil || receipt.VerifyInclusion() != nil ||
+			history.VerifyCommit(receipt.Commit, verifier) != nil, "byte %d", offset)
 		encoded[offset] ^= 1
 	}
 }

@@ -161,12 +161,15 @@ func (c *Certificate) Verify(chainID Hash, epoch *Epoch, verifier Verifier) erro
 		return fmt.Errorf("certificate at height %d has signers that do not match epoch %d", c.Height, epoch.Number)
 	}
 	if !epoch.IsQuorum(stake) {
-		return fmt.Errorf("certificate at height %d has stake %d of %d; more than two thirds is required", c.Height, stake, epoch.GetTotalStake())
+		return fmt.Errorf("certificate at height %d has stake %d of %d; more than two thirds is required",
+			c.Height, stake, epoch.GetTotalStake())
 	}
 	message := c.BuildMessage(chainID)
 	checks := make([]SignatureCheck, 0, len(c.Signatures))
 	for validator := range c.Signers.IterateIndexes() {
-		checks = append(checks, SignatureCheck{epoch.Validators[validator].ConsensusKey, message, c.Signatures[len(checks)]})
+		checks = append(checks, SignatureCheck{
+			epoch.Validators[validator].ConsensusKey, message, c.Signatures[len(checks)],
+		})
 	}
 	if !VerifyAll(verifier, checks...) {
 		return fmt.Errorf("certificate at height %d has an invalid signature", c.Height)

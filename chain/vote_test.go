@@ -19,7 +19,8 @@ func TestCertificateRequiresMoreThanTwoThirdsOfStake(t *testing.T) {
 		for _, signer := range signers {
 			signedStake += stakes[signer]
 		}
-		err := signCertificate(epoch, chain.Ballot{Step: chain.StepPrevote, Height: 1}, signers...).Verify(chainID, epoch, verifier)
+		err := signCertificate(epoch, chain.Ballot{Step: chain.StepPrevote, Height: 1}, signers...).Verify(chainID,
+			epoch, verifier)
 		require.Equal(t, signedStake > 2*(epoch.GetTotalStake()-signedStake), err == nil)
 	})
 }
@@ -40,7 +41,9 @@ func TestCertificateListsItsVotes(t *testing.T) {
 
 func TestEvidenceRequiresTwoSignedConflictingBallots(t *testing.T) {
 	require.NoError(t, buildEvidence().Verify(chainID, verifier))
-	proposal := chain.Ballot{Step: chain.StepPropose, Height: 2, Round: 1, BlockHash: chain.Hash{1}, ValidRound: chain.NoRound}
+	proposal := chain.Ballot{
+		Step: chain.StepPropose, Height: 2, Round: 1, BlockHash: chain.Hash{1}, ValidRound: chain.NoRound,
+	}
 	for name, test := range map[string]struct {
 		modify     func(*chain.Ballot)
 		isConflict bool
@@ -54,7 +57,10 @@ func TestEvidenceRequiresTwoSignedConflictingBallots(t *testing.T) {
 	} {
 		second := proposal
 		test.modify(&second)
-		evidence := chain.Evidence{Key: firstEpoch.Validators[0].ConsensusKey, First: signVote(firstEpoch, 0, proposal), Second: signVote(firstEpoch, 0, second)}
+		evidence := chain.Evidence{
+			Key: firstEpoch.Validators[0].ConsensusKey, First: signVote(firstEpoch, 0, proposal),
+			Second: signVote(firstEpoch, 0, second),
+		}
 		require.Equal(t, test.isConflict, evidence.Verify(chainID, verifier) == nil, name)
 		evidence.Second = signVote(firstEpoch, 1, second)
 		require.Error(t, evidence.Verify(chainID, verifier), name)

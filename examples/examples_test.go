@@ -24,7 +24,8 @@ func TestExamplesRunAsDocumented(t *testing.T) {
 	}
 	payer, payee := network.Members[0], network.Members[1]
 	require.Contains(t, runExample(t, "go", "run", "./transfer", payer.GetProfilePath()), "settled at height")
-	require.Contains(t, runExample(t, "go", "run", "./watch", payee.GetProfilePath(), "0"), `1250 minor units of EUR from firm-000/EUR, memo "invoice 17"`)
+	require.Contains(t, runExample(t, "go", "run", "./watch", payee.GetProfilePath(), "0"),
+		`1250 minor units of EUR from firm-000/EUR, memo "invoice 17"`)
 	t.Run("curl", func(t *testing.T) {
 		if _, err := exec.LookPath("curl"); err != nil {
 			t.Skip("curl is not installed")

@@ -14,15 +14,18 @@ import (
 func ParseAmount(text string, currency chain.Currency) (int64, error) {
 	whole, fraction, hasPoint := strings.Cut(text, ".")
 	if !isDigits(whole) || hasPoint && !isDigits(fraction) {
-		return 0, fmt.Errorf("amount %.40q must be digits with an optional decimal point, such as 1234.50: no sign, separator or exponent", text)
+		return 0, fmt.Errorf("amount %.40q must be digits with an optional decimal point, such as 1234.50: no sign, "+
+			"separator or exponent", text)
 	}
 	fraction, decimals := strings.TrimRight(fraction, "0"), int(currency.Decimals)
 	if len(fraction) > decimals {
-		return 0, fmt.Errorf("amount %.40q has %d decimal places; %s has %d, and amounts are never rounded", text, len(fraction), currency.Code, decimals)
+		return 0, fmt.Errorf("amount %.40q has %d decimal places; %s has %d, and amounts are never rounded",
+			text, len(fraction), currency.Code, decimals)
 	}
 	minorUnits, err := strconv.ParseInt(whole+fraction+strings.Repeat("0", decimals-len(fraction)), 10, 64)
 	if err != nil {
-		return 0, fmt.Errorf("amount %.40q exceeds the maximum of %s %s", text, FormatAmount(1<<63-1, currency), currency.Code)
+		return 0, fmt.Errorf("amount %.40q exceeds the maximum of %s %s",
+			text, FormatAmount(1<<63-1, currency), currency.Code)
 	}
 	return minorUnits, nil
 }

@@ -15,7 +15,8 @@ var euro, yen = chain.Currency{Code: "EUR", Decimals: 2}, chain.Currency{Code: "
 
 func TestAmountsParseExactly(t *testing.T) {
 	for text, expected := range map[string]int64{
-		"33.95": 3395, "0.29": 29, "7": 700, "7.5": 750, "1.500": 150, "007.10": 710, "92233720368547758.07": math.MaxInt64,
+		"33.95": 3395, "0.29": 29, "7": 700, "7.5": 750, "1.500": 150, "007.10": 710,
+		"92233720368547758.07": math.MaxInt64,
 	} {
 		actual, err := ParseAmount(text, euro)
 		require.NoError(t, err, text)
@@ -30,7 +31,9 @@ func TestInexactOrMalformedAmountsAreRefused(t *testing.T) {
 	require.ErrorContains(t, err, "JPY has 0")
 	_, err = ParseAmount("92233720368547758.08", euro)
 	require.ErrorContains(t, err, "exceeds the maximum of 92233720368547758.07 EUR")
-	for _, text := range []string{"", ".", ".5", "5.", "-1", "+1", "1,50", "1,000.00", "1 000", "1e3", "1.2.3", "1_0", "١"} {
+	for _, text := range []string{
+		"", ".", ".5", "5.", "-1", "+1", "1,50", "1,000.00", "1 000", "1e3", "1.2.3", "1_0", "١",
+	} {
 		_, err = ParseAmount(text, euro)
 		require.ErrorContains(t, err, "must be digits", text)
 	}

@@ -60,7 +60,8 @@ type summary struct {
 }
 
 func (s *summary) addResult(seed uint64, result sim.Result, output io.Writer) {
-	s.seedCount, s.blockCount, s.simulatedTime = s.seedCount+1, s.blockCount+result.Height, s.simulatedTime+result.SimulatedTime
+	s.seedCount, s.blockCount, s.simulatedTime = s.seedCount+1, s.blockCount+result.Height,
+		s.simulatedTime+result.SimulatedTime
 	if result.RecoveryTime > s.maxRecoveryTime {
 		s.maxRecoveryTime, s.slowestSeed = result.RecoveryTime, seed
 	}
@@ -106,8 +107,10 @@ func runSeeds(o options, output io.Writer) error {
 	if o.printCoverage {
 		printCounts(output, total.coverage)
 	}
-	_, _ = fmt.Fprintf(output, "%d seeds, %d blocks and %.1f simulated hours in %v; slowest recovery %.1f s (seed %d)\n",
-		total.seedCount, total.blockCount, total.simulatedTime.Hours(), time.Since(start).Round(time.Second), total.maxRecoveryTime.Seconds(), total.slowestSeed)
+	_, _ = fmt.Fprintf(output,
+		"%d seeds, %d blocks and %.1f simulated hours in %v; slowest recovery %.1f s (seed %d)\n",
+		total.seedCount, total.blockCount, total.simulatedTime.Hours(), time.Since(start).Round(time.Second),
+		total.maxRecoveryTime.Seconds(), total.slowestSeed)
 	if total.violationCount > 0 {
 		return fmt.Errorf("%d seeds broke a guarantee; replay one with --seed SEED --trace", total.violationCount)
 	}

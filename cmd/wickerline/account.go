@@ -12,22 +12,32 @@ import (
 func init() { commandConstructors = append(commandConstructors, newAccountCommand) }
 
 func newAccountCommand() *cobra.Command {
-	open := newSubmitCommand(&cobra.Command{Use: "open FIRM/NAME CURRENCY", Short: "Open an account of your firm", Args: requireArguments(2)},
+	open := newSubmitCommand(&cobra.Command{
+		Use: "open FIRM/NAME CURRENCY", Short: "Open an account of your firm", Args: requireArguments(2),
+	},
 		client.KindOpenAccount, func(operation *client.Operation, arguments []string) string {
 			operation.Credit, operation.Currency = arguments[0], arguments[1]
 			return ""
 		})
-	closeAccount := newSubmitCommand(&cobra.Command{Use: "close FIRM/NAME", Short: "Close an empty account of your firm", Args: requireArguments(1)},
+	closeAccount := newSubmitCommand(&cobra.Command{
+		Use: "close FIRM/NAME", Short: "Close an empty account of your firm", Args: requireArguments(1),
+	},
 		client.KindCloseAccount, func(operation *client.Operation, arguments []string) string {
 			operation.Debit = arguments[0]
 			return ""
 		})
-	issue := newSubmitCommand(&cobra.Command{Use: "issue FIRM/NAME AMOUNT CURRENCY", Short: "Create money in an account, as its issuer", Args: requireArguments(3)},
+	issue := newSubmitCommand(&cobra.Command{
+		Use: "issue FIRM/NAME AMOUNT CURRENCY", Short: "Create money in an account, as its issuer",
+		Args: requireArguments(3),
+	},
 		client.KindIssue, func(operation *client.Operation, arguments []string) string {
 			operation.Credit, operation.Currency = arguments[0], arguments[2]
 			return arguments[1]
 		})
-	redeem := newSubmitCommand(&cobra.Command{Use: "redeem ISSUER/NAME AMOUNT CURRENCY", Short: "Destroy money in an issuer's own account", Args: requireArguments(3)},
+	redeem := newSubmitCommand(&cobra.Command{
+		Use: "redeem ISSUER/NAME AMOUNT CURRENCY", Short: "Destroy money in an issuer's own account",
+		Args: requireArguments(3),
+	},
 		client.KindRedeem, func(operation *client.Operation, arguments []string) string {
 			operation.Debit, operation.Currency = arguments[0], arguments[2]
 			return arguments[1]
@@ -37,13 +47,16 @@ func newAccountCommand() *cobra.Command {
 		return ""
 	}
 	requireHolds := newSubmitCommand(&cobra.Command{
-		Use: "require-holds FIRM/NAME", Short: "Reject other firms' payments to an account unless they are holds", Args: requireArguments(1),
+		Use: "require-holds FIRM/NAME", Short: "Reject other firms' payments to an account unless they are holds",
+		Args: requireArguments(1),
 	}, client.KindRequireHolds, setCredit)
 	allowTransfers := newSubmitCommand(&cobra.Command{
-		Use: "allow-transfers FIRM/NAME", Short: "Let an account receive plain transfers again", Args: requireArguments(1),
+		Use: "allow-transfers FIRM/NAME", Short: "Let an account receive plain transfers again",
+		Args: requireArguments(1),
 	}, client.KindAllowTransfers, setCredit)
 	group := newCommandGroup("account", "Show, open and close accounts; issue and redeem money",
-		newAccountShowCommand(), newAccountListCommand(), open, closeAccount, requireHolds, allowTransfers, issue, redeem)
+		newAccountShowCommand(), newAccountListCommand(), open, closeAccount, requireHolds, allowTransfers,
+		issue, redeem)
 	group.Aliases = []string{"accounts"}
 	return group
 }
@@ -62,14 +75,18 @@ type accountView struct {
 	IsUnproven bool `json:"unproven,omitempty"`
 }
 
-func (s *clientSession) buildAccountView(ctx context.Context, account client.Account, height uint64) (accountView, error) {
+func (s *clientSession) buildAccountView(
+	ctx context.Context, account client.Account, height uint64,
+) (accountView, error) {
 	currency, err := s.findCurrency(ctx, account.Currency)
 	view := accountView{
 		Account: account.Name, Currency: account.Currency, Balance: money.FormatAmount(account.Balance, currency),
-		MinorUnits: account.Balance, Height: height, IsUnproven: account.IsUnproven, RequiresHolds: account.RequiresHolds,
+		MinorUnits: account.Balance, Height: height, IsUnproven: account.IsUnproven,
+		RequiresHolds: account.RequiresHolds,
 	}
 	if account.Held > 0 {
-		view.Held, view.Available = money.FormatAmount(account.Held, currency), money.FormatAmount(account.Balance-account.Held, currency)
+		view.Held, view.Available = money.FormatAmount(account.Held, currency),
+			money.FormatAmount(account.Balance-account.Held, currency)
 	}
 	return view, err
 }

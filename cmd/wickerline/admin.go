@@ -15,7 +15,8 @@ import (
 )
 
 func init() {
-	commandConstructors = append(commandConstructors, newDiagnoseCommand, newSafeToStopCommand, newAcceptSigningLossCommand)
+	commandConstructors = append(commandConstructors, newDiagnoseCommand, newSafeToStopCommand,
+		newAcceptSigningLossCommand)
 }
 
 // adminOptions holds the flags of the commands that ask the local validator.
@@ -25,9 +26,12 @@ type adminOptions struct {
 }
 
 // attach adds the flags to command and makes it call run with the admin address.
-func (o *adminOptions) attach(command *cobra.Command, run func(command *cobra.Command, address string, arguments []string) error) *cobra.Command {
+func (o *adminOptions) attach(
+	command *cobra.Command, run func(command *cobra.Command, address string, arguments []string) error,
+) *cobra.Command {
 	flags := command.Flags()
-	flags.StringVar(&o.address, "admin", home.GetDefaultConfig("").Admin.ListenAddress, "the validator's admin `ADDRESS`")
+	flags.StringVar(&o.address, "admin", home.GetDefaultConfig("").Admin.ListenAddress,
+		"the validator's admin `ADDRESS`")
 	flags.StringVar(&o.directory, "home", "", "read the admin address from the validator's home `DIRECTORY`")
 	flags.BoolVar(&o.isJSON, "json", false, "print JSON")
 	command.MarkFlagsMutuallyExclusive("admin", "home")
@@ -47,8 +51,10 @@ func (o *adminOptions) attach(command *cobra.Command, run func(command *cobra.Co
 func newDiagnoseCommand() *cobra.Command {
 	options := new(adminOptions)
 	command := &cobra.Command{
-		Use: "diagnose", Short: "Explain a stall or a slowdown: missing votes, slow links and wrong clocks", Args: cobra.NoArgs,
-		Long: "Explain a stall or a slowdown as the local validator sees it.\n\nExit status: 0 no critical finding; 2 a critical finding; 1 the validator does not answer.",
+		Use: "diagnose", Short: "Explain a stall or a slowdown: missing votes, slow links and wrong clocks",
+		Args: cobra.NoArgs,
+		Long: "Explain a stall or a slowdown as the local validator sees it.\n\nExit status: 0 no critical finding; " +
+			"2 a critical finding; 1 the validator does not answer.",
 	}
 	return options.attach(command, func(command *cobra.Command, address string, _ []string) error {
 		report, err := monitor.FetchReport(command.Context(), address)
@@ -72,7 +78,8 @@ func writeDiagnosis(w io.Writer, report *monitor.Report) {
 	if verdict := report.Verdict; verdict.Text != "" { // Release 0.1.0 sends none.
 		fmt.Fprintln(w, strings.TrimSpace(verdict.Text+" "+verdict.Margin))
 	}
-	fmt.Fprintf(w, "%s is at height %d. Stake %d of %d votes, and a quorum is %d.\n", report.Name, report.Height, quorum.VotingStake, quorum.TotalStake, quorum.RequiredStake)
+	fmt.Fprintf(w, "%s is at height %d. Stake %d of %d votes, and a quorum is %d.\n",
+		report.Name, report.Height, quorum.VotingStake, quorum.TotalStake, quorum.RequiredStake)
 	for _, finding := range report.Findings {
 		fmt.Fprintf(w, "%-8s  %s\n", finding.Severity, finding.Text)
 	}
@@ -86,7 +93,8 @@ func newSafeToStopCommand() *cobra.Command {
 	var marginStake uint64
 	var timeout time.Duration
 	command := &cobra.Command{
-		Use: "safe-to-stop", Short: "Say whether the chain keeps its quorum if this validator stops now", Args: cobra.NoArgs,
+		Use: "safe-to-stop", Short: "Say whether the chain keeps its quorum if this validator stops now",
+		Args: cobra.NoArgs,
 		Long: `Say whether the chain keeps its quorum if this validator stops now.
 
 Before it answers "safe", it observes 12 further blocks, which take about 25 s on an idle chain.
@@ -94,7 +102,8 @@ Before it answers "safe", it observes 12 further blocks, which take about 25 s o
 Exit status: 0 safe; 2 not safe; 1 the validator does not answer.`,
 		Example: "  wickerline safe-to-stop --wait 30m && systemctl restart wickerline",
 	}
-	command.Flags().Uint64Var(&marginStake, "margin", 0, "spare `STAKE` that must remain, for firms that stop at the same moment")
+	command.Flags().Uint64Var(&marginStake, "margin", 0,
+		"spare `STAKE` that must remain, for firms that stop at the same moment")
 	command.Flags().DurationVar(&timeout, "wait", 0, "wait up to this long for the stop to become safe")
 	return options.attach(command, func(command *cobra.Command, address string, _ []string) error {
 		verdict, err := operator.ConfirmSafeToStop(command.Context(), address, marginStake, timeout)
@@ -117,7 +126,8 @@ func newAcceptSigningLossCommand() *cobra.Command {
 	var directory string
 	var stallHeight uint64
 	command := &cobra.Command{
-		Use: "accept-signing-loss", Short: "Let a stopped validator with a lost signing log vote in a stalled chain", Args: cobra.NoArgs,
+		Use: "accept-signing-loss", Short: "Let a stopped validator with a lost signing log vote in a stalled chain",
+		Args: cobra.NoArgs,
 		Long: `Let a stopped validator with a lost signing log vote in a stalled chain.
 
 A restored or copied log counts as lost. This is only for a stall in which the validators with
@@ -132,7 +142,8 @@ just enough stake to restore a quorum. If more than one third of stake does, the
 			if err := operator.AcceptSigningLoss(validatorHome, stallHeight); err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "%s will vote above height %d. Start it now.\n", validatorHome.Config.Name, stallHeight)
+			fmt.Fprintf(command.OutOrStdout(), "%s will vote above height %d. Start it now.\n",
+				validatorHome.Config.Name, stallHeight)
 			return nil
 		},
 	}

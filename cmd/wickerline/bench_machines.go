@@ -28,8 +28,10 @@ Copy DIRECTORY to every machine, or run the same command with the same --key-see
 			return err
 		},
 	}
-	command.Flags().StringSliceVar(&plan.Hosts, "hosts", nil, "host names or addresses, repeated over the validators (required)")
-	command.Flags().IntVar(&plan.FirstPort, "first-port", 0, "lowest port on each host; a validator takes three (default 7400)")
+	command.Flags().StringSliceVar(&plan.Hosts, "hosts", nil,
+		"host names or addresses, repeated over the validators (required)")
+	command.Flags().IntVar(&plan.FirstPort, "first-port", 0,
+		"lowest port on each host; a validator takes three (default 7400)")
 	command.Flags().StringVar(&keySeed, "key-seed", "", "secret from which all keys derive (default: random)")
 	addPlanFlags(command, &plan)
 	return command
@@ -48,7 +50,8 @@ and write one .part file. A list holds firm names, firm indexes, sites, hosts or
 		Args: requireArguments(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			debug.SetGCPercent(benchGCPercent)
-			options.Directory, options.Start, options.Progress = arguments[0], time.Unix(startUnixSeconds, 0), command.ErrOrStderr()
+			options.Directory, options.Start, options.Progress = arguments[0], time.Unix(startUnixSeconds, 0),
+				command.ErrOrStderr()
 			path, err := bench.RunPart(command.Context(), options)
 			if err == nil {
 				fmt.Fprintln(command.OutOrStdout(), path)
@@ -59,7 +62,8 @@ and write one .part file. A list holds firm names, firm indexes, sites, hosts or
 	flags := command.Flags()
 	flags.StringSliceVar(&options.Validators, "validators", nil, "the validators to run on this machine")
 	flags.StringSliceVar(&options.Clients, "clients", nil, "the firms whose transfers this machine submits")
-	flags.Int64Var(&startUnixSeconds, "start", 0, "Unix time in seconds at which the load starts, equal on all machines (required)")
+	flags.Int64Var(&startUnixSeconds, "start", 0,
+		"Unix time in seconds at which the load starts, equal on all machines (required)")
 	addRunFlags(command, &options.RunOptions)
 	return requireFlags(command, "start")
 }
@@ -78,6 +82,7 @@ Files named FIRM.log or FIRM.*.log there are checked as the logs of validators s
 		},
 	}
 	command.Flags().StringVar(&outputDirectory, "output", defaultBenchOutput, "directory for the results")
-	command.Flags().StringVar(&workloadDirectory, "workload", "", "the run's workload directory, if it has another path on this machine")
+	command.Flags().StringVar(&workloadDirectory, "workload", "",
+		"the run's workload directory, if it has another path on this machine")
 	return command
 }

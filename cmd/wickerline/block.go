@@ -26,8 +26,12 @@ type blockView struct {
 
 func newBlockCommand() *cobra.Command {
 	options := new(clientOptions)
-	command := &cobra.Command{Use: "block [HEIGHT]", Short: "Verify and show a block, by default the latest", Args: cobra.MaximumNArgs(1)}
-	return options.attach(command, func(command *cobra.Command, session *clientSession, arguments []string) (err error) {
+	command := &cobra.Command{
+		Use: "block [HEIGHT]", Short: "Verify and show a block, by default the latest", Args: cobra.MaximumNArgs(1),
+	}
+	return options.attach(command, func(
+		command *cobra.Command, session *clientSession, arguments []string,
+	) (err error) {
 		var height uint64
 		if len(arguments) > 0 {
 			if height, err = strict.ParseUnsigned(arguments[0]); err != nil || height == 0 {
@@ -53,7 +57,8 @@ func newBlockCommand() *cobra.Command {
 		for _, batch := range block.Batches {
 			for offset := range batch.Operations {
 				position := client.Position{Height: header.Height, Index: len(view.Operations)}
-				view.Operations = append(view.Operations, session.buildOperationView(command.Context(), batch.Signer, &batch.Operations[offset], block.Results[position.Index], position))
+				view.Operations = append(view.Operations, session.buildOperationView(command.Context(), batch.Signer,
+					&batch.Operations[offset], block.Results[position.Index], position))
 			}
 		}
 		if options.isJSON {
@@ -77,7 +82,8 @@ func writeBlock(w io.Writer, view blockView) error {
 		if position := *operation.Position; position != (positionView{view.Height, index}) {
 			outcome += fmt.Sprintf(", repeats block %d index %d", position.Height, position.Index)
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", index, operation.Signer, operation.ID, operation.Kind, operation.Debit, operation.Credit, operation.describeAmount(), outcome)
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", index, operation.Signer, operation.ID, operation.Kind,
+			operation.Debit, operation.Credit, operation.describeAmount(), outcome)
 	}
 	return table.Flush()
 }
@@ -94,7 +100,9 @@ type evidenceView struct {
 
 func newEvidenceCommand() *cobra.Command {
 	options := new(clientOptions)
-	command := &cobra.Command{Use: "evidence", Short: "Verify and show the recorded evidence of conflicting votes", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use: "evidence", Short: "Verify and show the recorded evidence of conflicting votes", Args: cobra.NoArgs,
+	}
 	return options.attach(command, func(command *cobra.Command, session *clientSession, _ []string) error {
 		records, err := session.ListEvidence(command.Context())
 		if err != nil {
@@ -104,14 +112,16 @@ func newEvidenceCommand() *cobra.Command {
 		for _, record := range records {
 			first, second := record.Evidence.First, record.Evidence.Second
 			views = append(views, evidenceView{
-				record.Firm, record.Evidence.Key, record.Height, first.Height, first.Round, first.Step.String(), [2]client.Hash{first.BlockHash, second.BlockHash},
+				record.Firm, record.Evidence.Key, record.Height, first.Height, first.Round, first.Step.String(),
+				[2]client.Hash{first.BlockHash, second.BlockHash},
 			})
 		}
 		if options.isJSON {
 			return writeJSON(command.OutOrStdout(), views)
 		}
 		for _, view := range views {
-			fmt.Fprintf(command.OutOrStdout(), "%s (key %s) signed two different %s messages at height %d, round %d; recorded in block %d\n",
+			fmt.Fprintf(command.OutOrStdout(),
+				"%s (key %s) signed two different %s messages at height %d, round %d; recorded in block %d\n",
 				view.Firm, view.Key, view.Step, view.Height, view.Round, view.RecordedHeight)
 		}
 		if len(views) == 0 {

@@ -44,7 +44,9 @@ type positionView struct {
 	Index  int    `json:"index"`
 }
 
-func (s *clientSession) buildOperationView(ctx context.Context, signer string, operation *client.Operation, result client.Result, position client.Position) operationView {
+func (s *clientSession) buildOperationView(
+	ctx context.Context, signer string, operation *client.Operation, result client.Result, position client.Position,
+) operationView {
 	if result.IsRepeat() {
 		position = result.Original
 	}
@@ -56,7 +58,9 @@ func (s *clientSession) buildOperationView(ctx context.Context, signer string, o
 }
 
 // buildContentView returns the view of an operation without a result.
-func (s *clientSession) buildContentView(ctx context.Context, signer string, operation *client.Operation) operationView {
+func (s *clientSession) buildContentView(
+	ctx context.Context, signer string, operation *client.Operation,
+) operationView {
 	terms, original := operation.GetTerms(), operation.GetOriginal()
 	view := operationView{
 		Signer: signer, ID: operation.ID, CreatedAt: formatTimeMs(operation.CreatedAtMs), Kind: operation.Kind.String(),
@@ -171,7 +175,8 @@ func writeReceiptView(w io.Writer, view operationView, receipt *client.Receipt, 
 	fields := append([]any{"outcome", view.describeOutcome()}, view.listFields()...)
 	return writeFields(w, append(fields,
 		"position", fmt.Sprintf("block %d, index %d", view.Position.Height, view.Position.Index),
-		"proof", fmt.Sprintf("verified: %d precommits for block %d at %s", len(certificate.Signatures), header.Height, formatTimeMs(header.TimeMs)))...)
+		"proof", fmt.Sprintf("verified: %d precommits for block %d at %s",
+			len(certificate.Signatures), header.Height, formatTimeMs(header.TimeMs)))...)
 }
 
 // formatLookupFlags returns the flags that repeat an operation, quoted for a shell.

@@ -32,7 +32,9 @@ func runClientCommand(t *testing.T, profile string, arguments ...string) (output
 	return output, exitCode
 }
 
-func requireOutcome(t *testing.T, expectedOutcome string, expectedCode int, profile string, arguments ...string) map[string]any {
+func requireOutcome(
+	t *testing.T, expectedOutcome string, expectedCode int, profile string, arguments ...string,
+) map[string]any {
 	t.Helper()
 	output, exitCode := runClientCommand(t, profile, arguments...)
 	require.Equal(t, expectedOutcome, output["outcome"], "%v: %v", arguments, output)
@@ -59,7 +61,8 @@ func TestClientCommandsOnARunningNetwork(t *testing.T) {
 	require.Equal(t, true, repeat["repeat"])
 	delete(repeat, "repeat")
 	require.Equal(t, original, repeat, "the same command returns the original receipt")
-	require.Equal(t, original, requireOutcome(t, "settled", 0, network.Members[1].GetProfilePath(), "status", "invoice-1", "--of", "firm-000", "--min-height", fmt.Sprint(original["proof_height"])))
+	require.Equal(t, original, requireOutcome(t, "settled", 0, network.Members[1].GetProfilePath(), "status",
+		"invoice-1", "--of", "firm-000", "--min-height", fmt.Sprint(original["proof_height"])))
 	requireOutcome(t, "conflict", exitNotSettled, profile, append(transfer, "--memo", "changed")...)
 	requireOutcome(t, "rejected", exitNotSettled, profile, "transfer", "firm-001/EUR", "firm-000/EUR", "1", "EUR")
 	requireOutcome(t, "pending", exitPending, profile, "status", "invoice-2")
@@ -86,21 +89,26 @@ func TestClientCommandsOnARunningNetwork(t *testing.T) {
 		_, err := devnettest.RunCommand(t, append(arguments, "--profile", profile)...)
 		require.ErrorContains(t, err, expected)
 	}
-	for expected, arguments := range map[string][]string{"999966.05": {"account", "list", "firm-000/"}, "no evidence": {"evidence"}, "ready": {"status"}} {
+	for expected, arguments := range map[string][]string{
+		"999966.05": {"account", "list", "firm-000/"}, "no evidence": {"evidence"}, "ready": {"status"},
+	} {
 		output, err := devnettest.RunCommand(t, append(arguments, "--profile", profile)...)
 		require.NoError(t, err)
 		require.Contains(t, output, expected)
 	}
 
 	require.NoError(t, errors.Join(network.Validators[2].Kill(), network.Validators[3].Kill()))
-	pending := requireOutcome(t, "pending", exitPending, profile, "transfer", "firm-000/USD", "firm-001/USD", "0.29", "USD", "--timeout", "1s")
+	pending := requireOutcome(t, "pending", exitPending, profile, "transfer", "firm-000/USD", "firm-001/USD", "0.29",
+		"USD", "--timeout", "1s")
 	require.NoError(t, errors.Join(network.Validators[2].Start(), network.Validators[3].Start()))
-	requireOutcome(t, "settled", 0, profile, "transfer", "firm-000/USD", "firm-001/USD", "0.29", "USD", "--id", pending["id"].(string), "--created-at", pending["created_at"].(string))
+	requireOutcome(t, "settled", 0, profile, "transfer", "firm-000/USD", "firm-001/USD", "0.29", "USD", "--id",
+		pending["id"].(string), "--created-at", pending["created_at"].(string))
 	requireBalance(t, "999999.71", profile, "firm-000/USD")
 
 	require.NoError(t, network.StopAll())
 	require.Equal(t, original, requireOutcome(t, "settled", 0, profile, "receipt", "verify", receiptPath))
-	_, err := devnettest.RunCommand(t, "receipt", "verify", receiptPath, "--profile", devnettest.Create(t, devnet.Options{}).Members[0].GetProfilePath())
+	_, err := devnettest.RunCommand(t, "receipt", "verify", receiptPath, "--profile",
+		devnettest.Create(t, devnet.Options{}).Members[0].GetProfilePath())
 	require.ErrorContains(t, err, "NOT valid")
 	_, err = devnettest.RunCommand(t, append(transfer, "--profile", profile)...)
 	require.ErrorContains(t, err, "nothing was sent")
@@ -117,7 +125,8 @@ func TestReceiptFileIsCheckedBeforeAnythingIsSent(t *testing.T) {
 	}
 	original := requireOutcome(t, "settled", 0, profile, buildTransfer("first", receiptPath)...)
 	for expected, path := range map[string]string{
-		"no such file": filepath.Join(directory, "absent", "receipt.json"), `operation "first"`: receiptPath, "not a receipt": otherPath,
+		"no such file": filepath.Join(directory, "absent", "receipt.json"), `operation "first"`: receiptPath,
+		"not a receipt": otherPath,
 	} {
 		_, err := devnettest.RunCommand(t, append(buildTransfer("second", path), "--profile", profile)...)
 		require.ErrorContains(t, err, "nothing was sent")
@@ -125,17 +134,21 @@ func TestReceiptFileIsCheckedBeforeAnythingIsSent(t *testing.T) {
 	}
 	_, err := devnettest.RunCommand(t, "status", "first", "--receipt", otherPath, "--profile", profile)
 	require.ErrorContains(t, err, "not a receipt")
-	requireOutcome(t, "pending", exitPending, profile, "status", "second", "--receipt", filepath.Join(directory, "unused.json"))
+	requireOutcome(t, "pending", exitPending, profile, "status", "second", "--receipt",
+		filepath.Join(directory, "unused.json"))
 	require.NoFileExists(t, filepath.Join(directory, "unused.json"))
 
 	requireOutcome(t, "settled", 0, profile, buildTransfer("first", receiptPath)...)
-	requireOutcome(t, "conflict", exitNotSettled, profile, append(buildTransfer("first", receiptPath), "--memo", "changed")...)
+	requireOutcome(t, "conflict", exitNotSettled, profile,
+		append(buildTransfer("first", receiptPath), "--memo", "changed")...)
 	output, _ := devnettest.RunCommand(t, "cancel", "first", "--receipt", receiptPath, "--profile", profile)
-	require.Equal(t, original, requireOutcome(t, "settled", 0, profile, "receipt", "verify", receiptPath), "a cancel's receipt names no amount or payee")
+	require.Equal(t, original, requireOutcome(t, "settled", 0, profile, "receipt", "verify", receiptPath),
+		"a cancel's receipt names no amount or payee")
 	require.Contains(t, output, "the cancel had no effect")
 
 	conflictPath := filepath.Join(directory, "conflict.json")
-	requireOutcome(t, "conflict", exitNotSettled, profile, append(buildTransfer("first", conflictPath), "--memo", "changed")...)
+	requireOutcome(t, "conflict", exitNotSettled, profile,
+		append(buildTransfer("first", conflictPath), "--memo", "changed")...)
 	requireOutcome(t, "settled", 0, profile, buildTransfer("first", conflictPath)...)
 	require.Equal(t, original, requireOutcome(t, "settled", 0, profile, "receipt", "verify", conflictPath))
 	requireBalance(t, "999999.00", profile, "firm-000/EUR")
@@ -146,10 +159,14 @@ func TestReceiptFileIsCheckedBeforeAnythingIsSent(t *testing.T) {
 
 func TestChainThatHasForgottenIDsRequiresTheCreationTime(t *testing.T) {
 	t.Parallel()
-	profile := devnettest.Start(t, devnet.Options{GenesisTime: time.Now().AddDate(0, 0, -8)}).Members[0].GetProfilePath()
+	profile := devnettest.Start(t, devnet.Options{
+		GenesisTime: time.Now().AddDate(0, 0, -8),
+	}).Members[0].GetProfilePath()
 	transfer := []string{"transfer", "firm-000/EUR", "firm-001/EUR", "1", "EUR"}
 	requireOutcome(t, "settled", 0, profile, transfer...)
-	for _, arguments := range [][]string{append(transfer, "--id", "old"), append(transfer, "--id", "old", "--sign-only"), {"cancel", "old"}} {
+	for _, arguments := range [][]string{
+		append(transfer, "--id", "old"), append(transfer, "--id", "old", "--sign-only"), {"cancel", "old"},
+	} {
 		_, err := devnettest.RunCommand(t, append(arguments, "--profile", profile)...)
 		require.ErrorContains(t, err, "has forgotten old IDs")
 	}
@@ -165,7 +182,8 @@ func TestAnOldLatestBlockDoesNotHideTheChainsAge(t *testing.T) {
 	genesis.Time = time.Now().AddDate(0, 0, -8)
 	verifier, err := client.NewVerifier(genesis)
 	require.NoError(t, err)
-	err = (&submitOptions{id: "old"}).requireCreationTime(&clientSession{genesis: genesis, verifier: verifier}, client.Operation{}, genesis.Time.UnixMilli())
+	err = (&submitOptions{id: "old"}).requireCreationTime(&clientSession{genesis: genesis, verifier: verifier},
+		client.Operation{}, genesis.Time.UnixMilli())
 	require.ErrorContains(t, err, "has forgotten old IDs")
 }
 
@@ -175,13 +193,15 @@ func TestARefusalIsNotReportedAsProofThatNothingExecuted(t *testing.T) {
 	unknownKeyPath := filepath.Join(t.TempDir(), "unknown.key")
 	_, err := devnettest.RunCommand(t, "keys", "generate", unknownKeyPath)
 	require.NoError(t, err)
-	output := requireOutcome(t, "pending", exitPending, profile, "account", "open", "firm-000/new", "EUR", "--key", unknownKeyPath)
+	output := requireOutcome(t, "pending", exitPending, profile, "account", "open", "firm-000/new", "EUR", "--key",
+		unknownKeyPath)
 	require.NotEmpty(t, output["created_at"])
 }
 
 func TestCurlSubmitsOverMutualTLS(t *testing.T) {
 	t.Parallel()
-	if version, err := exec.Command("curl", "--version").Output(); err != nil || !strings.Contains(string(version), "OpenSSL") {
+	if version, err := exec.Command("curl", "--version").Output(); err != nil ||
+		!strings.Contains(string(version), "OpenSSL") {
 		t.Skip("needs curl built with OpenSSL, which supports Ed25519 client certificates")
 	}
 	network := devnettest.Start(t, devnet.Options{ConfigOverrides: []string{"api.require_tls = true"}})
@@ -193,12 +213,16 @@ func TestCurlSubmitsOverMutualTLS(t *testing.T) {
 		require.NoError(t, err)
 		return strings.TrimSpace(output)
 	}
-	body := runCommand("transfer", "firm-000/EUR", "firm-001/EUR", "1", "EUR", "--sign-only", "--profile", member.GetProfilePath())
+	body := runCommand("transfer", "firm-000/EUR", "firm-001/EUR", "1", "EUR", "--sign-only", "--profile",
+		member.GetProfilePath())
 	runCurl := func(keyPath string, serverKey chain.PublicKey) (string, error) {
 		certificatePath := filepath.Join(directory, "client.crt")
-		require.NoError(t, os.WriteFile(certificatePath, []byte(runCommand("keys", "certificate", member.Name, keyPath)), 0o600))
-		output, err := exec.CommandContext(devnettest.NewContext(t), "curl", "--silent", "--show-error", "--noproxy", "*", "--cert", certificatePath, "--key", keyPath,
-			"--insecure", "--pinnedpubkey", runCommand("keys", "pin", serverKey.String()), "--header", "Content-Type: application/json", "--data", body,
+		require.NoError(t,
+			os.WriteFile(certificatePath, []byte(runCommand("keys", "certificate", member.Name, keyPath)), 0o600))
+		output, err := exec.CommandContext(devnettest.NewContext(t), "curl", "--silent", "--show-error", "--noproxy",
+			"*", "--cert", certificatePath, "--key", keyPath,
+			"--insecure", "--pinnedpubkey", runCommand("keys", "pin", serverKey.String()), "--header",
+			"Content-Type: application/json", "--data", body,
 			"https://"+member.APIAddress+apiv1.SettlementServiceSubmitProcedure).CombinedOutput()
 		return string(output), err
 	}
@@ -213,6 +237,7 @@ func TestCurlSubmitsOverMutualTLS(t *testing.T) {
 	require.Contains(t, output, `"settled"`)
 
 	profilePath := filepath.Join(directory, "client.toml")
-	runCommand("profile", "create", profilePath, "--genesis", profile.GenesisFile, "--signer", member.Name, "--key", profile.KeyFile, "--endpoint", "https://"+member.APIAddress)
+	runCommand("profile", "create", profilePath, "--genesis", profile.GenesisFile, "--signer", member.Name, "--key",
+		profile.KeyFile, "--endpoint", "https://"+member.APIAddress)
 	requireBalance(t, "999999.00", profilePath, "firm-000/EUR")
 }

@@ -77,7 +77,8 @@ func TestDevnetStopsOnInterruptAndResumes(t *testing.T) {
 func TestCopyOfAStoppedDevnetResumes(t *testing.T) {
 	t.Parallel()
 	network := devnettest.Start(t, devnet.Options{})
-	requireOutcome(t, "settled", 0, network.Members[0].GetProfilePath(), "transfer", "firm-000/EUR", "firm-001/EUR", "1", "EUR")
+	requireOutcome(t, "settled", 0, network.Members[0].GetProfilePath(), "transfer", "firm-000/EUR", "firm-001/EUR",
+		"1", "EUR")
 	original, copied := filepath.Dir(network.Validators[0].Directory), filepath.Join(t.TempDir(), "copied")
 	require.NoError(t, errors.Join(network.StopAll(), network.Close()))
 	require.NoError(t, exec.Command("cp", "-pR", original, copied).Run())
@@ -94,7 +95,8 @@ func TestSnapshotExportRequiresAccessToTheDataDirectory(t *testing.T) {
 	member := network.Members[0]
 	requireOutcome(t, "settled", 0, member.GetProfilePath(), "transfer", "firm-000/EUR", "firm-001/EUR", "1", "EUR")
 	for _, authorization := range []string{"", "Bearer ", "Bearer guessed"} {
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+member.AdminAddress+"/snapshot", nil)
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet,
+			"http://"+member.AdminAddress+"/snapshot", nil)
 		require.NoError(t, err)
 		request.Header.Set("Authorization", authorization)
 		response, err := http.DefaultClient.Do(request)
@@ -102,5 +104,6 @@ func TestSnapshotExportRequiresAccessToTheDataDirectory(t *testing.T) {
 		require.NoError(t, response.Body.Close())
 		require.Equal(t, http.StatusForbidden, response.StatusCode)
 	}
-	require.Contains(t, requireCommand(t, "snapshot", "export", "--home", member.Directory, filepath.Join(t.TempDir(), "snapshot")), "Exported")
+	require.Contains(t, requireCommand(t, "snapshot", "export", "--home", member.Directory,
+		filepath.Join(t.TempDir(), "snapshot")), "Exported")
 }

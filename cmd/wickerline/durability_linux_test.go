@@ -27,7 +27,8 @@ func traceFileCalls(t *testing.T, directory string, arguments ...string) string 
 	if exec.Command("strace", append(traceArguments, "true")...).Run() != nil {
 		t.Skip("needs strace and the permission to trace a child process")
 	}
-	command := exec.CommandContext(devnettest.NewContext(t), "strace", append(append(traceArguments, devnettest.BuildBinary(t)), arguments...)...)
+	command := exec.CommandContext(devnettest.NewContext(t), "strace",
+		append(append(traceArguments, devnettest.BuildBinary(t)), arguments...)...)
 	command.Dir = directory
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, string(output))
@@ -46,22 +47,30 @@ func traceFileCalls(t *testing.T, directory string, arguments ...string) string 
 
 func TestInitSyncsTheHomeItsParentsAndTheDescriptor(t *testing.T) {
 	t.Parallel()
-	calls := traceFileCalls(t, t.TempDir(), "init", "firm", "acme", "--home", "parent/home", "--site", "a", "--peer-address", "127.0.0.1:7400", "--payment-key", "parent/home/payment.key")
+	calls := traceFileCalls(t, t.TempDir(), "init", "firm", "acme", "--home", "parent/home", "--site", "a",
+		"--peer-address", "127.0.0.1:7400", "--payment-key", "parent/home/payment.key")
 	require.Contains(t, calls, "sync .;sync parent;")
-	require.Contains(t, calls, "sync parent/home/descriptor.json.tmp;rename parent/home/descriptor.json;sync parent/home;")
+	require.Contains(t, calls,
+		"sync parent/home/descriptor.json.tmp;rename parent/home/descriptor.json;sync parent/home;")
 }
 
 func TestReceiptsAndReportsAreSyncedWithTheirNames(t *testing.T) {
 	t.Parallel()
-	profile, directory := devnettest.Start(t, devnet.Options{ValidatorCount: 1}).Members[0].GetProfilePath(), t.TempDir()
+	profile := devnettest.Start(t, devnet.Options{ValidatorCount: 1}).Members[0].GetProfilePath()
+	directory := t.TempDir()
 	openAccount := func(currency string, flags ...string) []string {
-		return append([]string{"account", "open", "firm-000/new", currency, "--id", "first", "--profile", profile}, flags...)
+		return append([]string{
+			"account", "open", "firm-000/new", currency, "--id", "first", "--profile", profile,
+		}, flags...)
 	}
-	require.Equal(t, "sync new.json;sync .;", traceFileCalls(t, directory, openAccount("EUR", "--receipt", "new.json")...))
+	require.Equal(t, "sync new.json;sync .;",
+		traceFileCalls(t, directory, openAccount("EUR", "--receipt", "new.json")...))
 
 	_, err := devnettest.RunCommand(t, openAccount("USD", "--receipt", filepath.Join(directory, "old.json"))...)
 	require.ErrorContains(t, err, "conflict")
-	require.Equal(t, "sync old.json.tmp;rename old.json;sync .;", traceFileCalls(t, directory, openAccount("EUR", "--receipt", "old.json")...))
+	require.Equal(t, "sync old.json.tmp;rename old.json;sync .;",
+		traceFileCalls(t, directory, openAccount("EUR", "--receipt", "old.json")...))
 
-	require.Contains(t, traceFileCalls(t, directory, "statement", "firm-000/EUR", "--output", "statement.csv", "--profile", profile), "rename statement.csv;sync .;")
+	require.Contains(t, traceFileCalls(t, directory, "statement", "firm-000/EUR", "--output", "statement.csv",
+		"--profile", profile), "rename statement.csv;sync .;")
 }

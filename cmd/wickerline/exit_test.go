@@ -92,7 +92,10 @@ func TestARepeatIsMarked(t *testing.T) {
 	member, changePath := network.Members[0], filepath.Join(t.TempDir(), "change.json")
 	profile, homeDirectory := member.GetProfilePath(), filepath.Dir(member.GetProfilePath())
 	for _, arguments := range [][]string{
-		{"propose", "--genesis", homeDirectory + "/../genesis.json", "--output", changePath, "--author", member.Name, "set_address", member.Name, member.PeerAddress},
+		{
+			"propose", "--genesis", homeDirectory + "/../genesis.json", "--output", changePath, "--author", member.Name,
+			"set_address", member.Name, member.PeerAddress,
+		},
 		{"sign", changePath, "--key", member.GetPaymentKeyPath(), "--key", homeDirectory + "/keys/consensus.key"},
 	} {
 		_, err := devnettest.RunCommand(t, append([]string{"governance"}, arguments...)...)

@@ -19,7 +19,8 @@ import (
 func init() { commandConstructors = append(commandConstructors, newGenesisCommand) }
 
 func newGenesisCommand() *cobra.Command {
-	return newCommandGroup("genesis", "Assemble and check a genesis file", newGenesisCreateCommand(), newGenesisCheckCommand())
+	return newCommandGroup("genesis", "Assemble and check a genesis file", newGenesisCreateCommand(),
+		newGenesisCheckCommand())
 }
 
 func newGenesisCreateCommand() *cobra.Command {
@@ -28,8 +29,10 @@ func newGenesisCreateCommand() *cobra.Command {
 	var currencies []string
 	var minBlockInterval, idRetention time.Duration
 	command := &cobra.Command{
-		Use: "create DESCRIPTOR_FILE...", Short: "Verify descriptors and assemble them into a genesis file", Args: cobra.MinimumNArgs(1),
-		Long:    "Verify descriptors and assemble them into a genesis file.\nThe same flags and descriptors, in any order of files, give the same chain ID.",
+		Use: "create DESCRIPTOR_FILE...", Short: "Verify descriptors and assemble them into a genesis file",
+		Args: cobra.MinimumNArgs(1),
+		Long: "Verify descriptors and assemble them into a genesis file.\nThe same flags and descriptors, in any " +
+			"order of files, give the same chain ID.",
 		Example: "  wickerline genesis create --name settlement --currency EUR:2 descriptors/*.json",
 		RunE: func(command *cobra.Command, paths []string) (err error) {
 			if genesis.Time, err = time.Parse(time.DateOnly, date); err != nil || genesis.Time.After(time.Now()) {
@@ -38,7 +41,8 @@ func newGenesisCreateCommand() *cobra.Command {
 			if minBlockInterval%time.Millisecond != 0 || idRetention%time.Millisecond != 0 {
 				return errors.New("--min-block-interval and --id-retention must be whole milliseconds")
 			}
-			genesis.Parameters.MinBlockIntervalMs, genesis.Parameters.IDRetentionMs = minBlockInterval.Milliseconds(), idRetention.Milliseconds()
+			genesis.Parameters.MinBlockIntervalMs, genesis.Parameters.IDRetentionMs = minBlockInterval.Milliseconds(),
+				idRetention.Milliseconds()
 			if err := operator.CompleteGenesis(genesis, currencies, paths); err != nil {
 				return err
 			}
@@ -52,18 +56,24 @@ func newGenesisCreateCommand() *cobra.Command {
 	flags.StringVar(&genesis.Name, "name", "", "the chain's `NAME`")
 	flags.StringVar(&date, "date", time.Now().UTC().Format(time.DateOnly), "the chain's creation `DATE`")
 	flags.StringSliceVar(&currencies, "currency", nil, "currency as `CODE:DECIMALS`; repeat it for several")
-	flags.StringSliceVar(&genesis.Sites, "site-order", nil, "all `SITES`, as a short round trip; proposals pass from site to site in this order")
-	flags.IntVar(&genesis.PipelineDepth, "pipeline-depth", chain.DefaultPipelineDepth, "heights in flight; governance cannot change it")
-	flags.IntVar(&genesis.Parameters.MaxBlockBytes, "max-block-bytes", genesis.Parameters.MaxBlockBytes, "size limit of a block")
+	flags.StringSliceVar(&genesis.Sites, "site-order", nil,
+		"all `SITES`, as a short round trip; proposals pass from site to site in this order")
+	flags.IntVar(&genesis.PipelineDepth, "pipeline-depth", chain.DefaultPipelineDepth,
+		"heights in flight; governance cannot change it")
+	flags.IntVar(&genesis.Parameters.MaxBlockBytes, "max-block-bytes", genesis.Parameters.MaxBlockBytes,
+		"size limit of a block")
 	flags.DurationVar(&minBlockInterval, "min-block-interval", 0, "least interval between blocks, up to 2s")
-	flags.DurationVar(&idRetention, "id-retention", time.Duration(genesis.Parameters.IDRetentionMs)*time.Millisecond, "how long operation IDs are remembered")
+	flags.DurationVar(&idRetention, "id-retention", time.Duration(genesis.Parameters.IDRetentionMs)*time.Millisecond,
+		"how long operation IDs are remembered")
 	flags.StringVar(&outputPath, "output", home.GenesisFileName, "genesis `FILE` to create")
 	return requireFlags(command, "name", "currency")
 }
 
 func newGenesisCheckCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "check GENESIS_FILE [DESCRIPTOR_FILE...]", Short: "Show a genesis file's chain ID and members, and compare it with descriptors", Args: cobra.MinimumNArgs(1),
+		Use:   "check GENESIS_FILE [DESCRIPTOR_FILE...]",
+		Short: "Show a genesis file's chain ID and members, and compare it with descriptors",
+		Args:  cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
 			genesis, err := home.ReadGenesis(paths[0])
 			if err != nil {

@@ -84,7 +84,8 @@ func warnOfLostQuorum(
 	}
 	if 3*votingStake <= 2*totalStake {
 		command.PrintErrf("warning: after this change the validators that vote now hold %d of %d stake, "+
-			"so the chain halts unless enough of these run: %s\n", votingStake, totalStake, strings.Join(absentNames, ", "))
+			"so the chain halts unless enough of these run: %s\n", votingStake, totalStake,
+			strings.Join(absentNames, ", "))
 	}
 	return nil
 }

@@ -22,7 +22,8 @@ func setUpFirm(t *testing.T) (expand func(commandLine string) []string) {
 	for _, commandLine := range []string{
 		"init firm acme --home @ --site london --peer-address 127.0.0.1:7400 --payment-key @payment.key",
 		"genesis create --name test --currency EUR:2 --output @genesis.json @descriptor.json",
-		"profile create @client.toml --genesis @genesis.json --signer acme --key @payment.key --endpoint 127.0.0.1:7401",
+		"profile create @client.toml --genesis @genesis.json --signer acme --key @payment.key --endpoint " +
+			"127.0.0.1:7401",
 		"governance propose --genesis @genesis.json --output @change.json add_currency CHF 2",
 	} {
 		_, err := devnettest.RunCommand(t, expand(commandLine)...)
@@ -85,7 +86,8 @@ func TestMistakesInFilesAreErrorsWithTheirLine(t *testing.T) {
 	t.Parallel()
 	expand := setUpFirm(t)
 	readers := map[string]string{
-		"config.toml":     "init firm acme --home @ --site london --peer-address 127.0.0.1:7400 --payment-key @payment.key",
+		"config.toml": "init firm acme --home @ --site london --peer-address 127.0.0.1:7400 --payment-key " +
+			"@payment.key",
 		"genesis.json":    "genesis check @genesis.json",
 		"descriptor.json": "genesis check @genesis.json @descriptor.json",
 		"client.toml":     "transfer acme/a acme/b 1 EUR --sign-only --profile @client.toml",
@@ -95,7 +97,10 @@ func TestMistakesInFilesAreErrorsWithTheirLine(t *testing.T) {
 		file, oldText, newText, expected string
 		lineOffset                       int
 	}{
-		{"config.toml", "require_tls = true", "require_tls = true\nREQUIRE_TLS = false", `unknown key "api.REQUIRE_TLS"`, 0},
+		{
+			"config.toml", "require_tls = true", "require_tls = true\nREQUIRE_TLS = false",
+			`unknown key "api.REQUIRE_TLS"`, 0,
+		},
 		{"config.toml", "127.0.0.1:7401", "127.0.0.1:79030", "api.listen_address", 0},
 		{"config.toml", "require_tls = true", "limits.connections = 0", "api.limits.connections must not be zero", 0},
 		{"genesis.json", `"stake": 1`, `"stake": 1, "STAKE": 5`, `unknown key "STAKE"`, 0},
@@ -106,7 +111,10 @@ func TestMistakesInFilesAreErrorsWithTheirLine(t *testing.T) {
 		{"descriptor.json", `"stake": 1`, `"stake": 7, "stake": 1`, `key "stake" is repeated`, 0},
 		{"client.toml", "signer = 'acme'", "signer = 'acme'\nSigner = 'other'", `unknown key "Signer"`, 0},
 		{"client.toml", ":7401", ":79030", "endpoint", 0},
-		{"change.json", `"CHF",` + "\n" + `      "value": 2`, `"CHF"`, "action add_currency requires the field value", -2},
+		{
+			"change.json", `"CHF",` + "\n" + `      "value": 2`, `"CHF"`,
+			"action add_currency requires the field value", -2,
+		},
 		{"change.json", `"value": 2`, `"value": 3`, "currency CHF has 2 decimals in ISO 4217", 0},
 	} {
 		t.Run(row.file, func(t *testing.T) {
@@ -139,7 +147,9 @@ func TestKeyFileModesAndContents(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "payment.key")
 	publicKey, err := devnettest.RunCommand(t, "keys", "generate", path)
 	require.NoError(t, err)
-	for mode, isAccepted := range map[os.FileMode]bool{0o400: true, 0o440: true, 0o640: true, 0o660: false, 0o444: false} {
+	for mode, isAccepted := range map[os.FileMode]bool{
+		0o400: true, 0o440: true, 0o640: true, 0o660: false, 0o444: false,
+	} {
 		require.NoError(t, os.Chmod(path, mode))
 		output, err := devnettest.RunCommand(t, "keys", "show", path)
 		require.Equal(t, isAccepted, err == nil && output == publicKey, "mode %o: %v", mode, err)

@@ -29,7 +29,9 @@ Validators exchange snapshots by themselves. Use a file when the network is too 
 none of the validators in the genesis file is still a member.`
 	var directory string
 	command.PersistentFlags().StringVar(&directory, "home", ".", "the validator's home `DIRECTORY`")
-	addCommand := func(name, summary, verb string, run func(*cobra.Command, *home.Home, string) (*statesync.Offer, error)) {
+	addCommand := func(
+		name, summary, verb string, run func(*cobra.Command, *home.Home, string) (*statesync.Offer, error),
+	) {
 		command.AddCommand(&cobra.Command{
 			Use: name + " FILE", Short: summary, Args: requireArguments(1),
 			RunE: func(command *cobra.Command, arguments []string) error {
@@ -49,14 +51,16 @@ none of the validators in the genesis file is still a member.`
 		})
 	}
 	addCommand("export", "Write a snapshot of the running validator to a new file", "Exported", exportSnapshot)
-	addCommand("verify", "Check a snapshot file against the genesis file", "Verified", func(command *cobra.Command, validatorHome *home.Home, path string) (*statesync.Offer, error) {
-		return readSnapshotFile(command, validatorHome, path, (*statesync.FileReader).Verify)
-	})
-	addCommand("import", "Replace a stopped validator's ledger and blocks with a newer snapshot", "Imported", func(command *cobra.Command, validatorHome *home.Home, path string) (*statesync.Offer, error) {
-		return readSnapshotFile(command, validatorHome, path, func(file *statesync.FileReader) error {
-			return file.ImportDirectory(validatorHome.DataDirectory)
+	addCommand("verify", "Check a snapshot file against the genesis file", "Verified",
+		func(command *cobra.Command, validatorHome *home.Home, path string) (*statesync.Offer, error) {
+			return readSnapshotFile(command, validatorHome, path, (*statesync.FileReader).Verify)
 		})
-	})
+	addCommand("import", "Replace a stopped validator's ledger and blocks with a newer snapshot", "Imported",
+		func(command *cobra.Command, validatorHome *home.Home, path string) (*statesync.Offer, error) {
+			return readSnapshotFile(command, validatorHome, path, func(file *statesync.FileReader) error {
+				return file.ImportDirectory(validatorHome.DataDirectory)
+			})
+		})
 	return command
 }
 
@@ -65,7 +69,8 @@ func exportSnapshot(command *cobra.Command, validatorHome *home.Home, path strin
 	if _, err := os.Lstat(path); err == nil {
 		return nil, errors.New("the file already exists")
 	}
-	stream, err := monitor.OpenSnapshot(command.Context(), validatorHome.Config.Admin.ListenAddress, validatorHome.DataDirectory)
+	stream, err := monitor.OpenSnapshot(command.Context(), validatorHome.Config.Admin.ListenAddress,
+		validatorHome.DataDirectory)
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +84,9 @@ func exportSnapshot(command *cobra.Command, validatorHome *home.Home, path strin
 	return offer, err
 }
 
-func readSnapshotFile(command *cobra.Command, validatorHome *home.Home, path string, consume func(*statesync.FileReader) error) (*statesync.Offer, error) {
+func readSnapshotFile(
+	command *cobra.Command, validatorHome *home.Home, path string, consume func(*statesync.FileReader) error,
+) (*statesync.Offer, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -90,7 +97,9 @@ func readSnapshotFile(command *cobra.Command, validatorHome *home.Home, path str
 }
 
 // readSnapshot prints the progress of consume to standard error, once a second.
-func readSnapshot(command *cobra.Command, validatorHome *home.Home, input io.Reader, consume func(*statesync.FileReader) error) (*statesync.Offer, error) {
+func readSnapshot(
+	command *cobra.Command, validatorHome *home.Home, input io.Reader, consume func(*statesync.FileReader) error,
+) (*statesync.Offer, error) {
 	file, err := statesync.OpenFile(input, validatorHome.Genesis, validatorHome.ChainID, new(chain.Ed25519Verifier))
 	if err != nil {
 		return nil, err

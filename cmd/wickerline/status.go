@@ -31,8 +31,10 @@ Without ID, show the status of the first validator that answers.
 Exit status: 0 a receipt or a status was printed; 3 outcome unknown or pruned; 1 any other error.`,
 		Args: cobra.MaximumNArgs(1),
 	}
-	command.Flags().StringVar(&options.owner, "of", "", "`NAME` of the firm or issuer that signed the operation (default: your own)")
-	command.Flags().StringVar(&options.createdAt, "created-at", "", "the operation's creation `TIME`, to tell a forgotten ID from a pending one")
+	command.Flags().StringVar(&options.owner, "of", "",
+		"`NAME` of the firm or issuer that signed the operation (default: your own)")
+	command.Flags().StringVar(&options.createdAt, "created-at", "",
+		"the operation's creation `TIME`, to tell a forgotten ID from a pending one")
 	command.Flags().StringVar(&options.receiptPath, "receipt", "", "save the receipt to `FILE`")
 	return options.attach(command, func(command *cobra.Command, session *clientSession, arguments []string) error {
 		if len(arguments) == 0 {
@@ -90,10 +92,13 @@ func (o *statusOptions) showNodeStatus(command *cobra.Command, session *clientSe
 		}
 	}
 	return writeFields(command.OutOrStdout(),
-		"validator", status.GetName(), "chain", status.GetChainId(), "ready", status.GetReady(), "signing", status.GetSigning(), "detail", status.GetSigningDetail(),
-		"height", fmt.Sprintf("%d at %s (peers report %d)", status.GetHeight(), formatTimeMs(status.GetBlockTimeMs()), status.GetNetworkHeight()),
+		"validator", status.GetName(), "chain", status.GetChainId(), "ready", status.GetReady(), "signing",
+		status.GetSigning(), "detail", status.GetSigningDetail(),
+		"height", fmt.Sprintf("%d at %s (peers report %d)",
+			status.GetHeight(), formatTimeMs(status.GetBlockTimeMs()), status.GetNetworkHeight()),
 		"oldest block", status.GetBaseHeight(), "epoch", status.GetEpoch(),
-		"consensus", fmt.Sprintf("round %d, step %s, proposer %s", status.GetRound(), status.GetStep(), status.GetProposer()),
+		"consensus", fmt.Sprintf("round %d, step %s, proposer %s",
+			status.GetRound(), status.GetStep(), status.GetProposer()),
 		"peers", fmt.Sprintf("%d of %d connected", connectedCount, max(len(status.GetPeers())-1, 0)),
 		"mempool", fmt.Sprintf("%d batches, %d bytes", status.GetMempoolBatches(), status.GetMempoolBytes()))
 }

@@ -10,10 +10,11 @@ func init() { commandConstructors = append(commandConstructors, newTransferComma
 
 func newTransferCommand() *cobra.Command {
 	return newSubmitCommand(&cobra.Command{
-		Use:     "transfer DEBIT_ACCOUNT CREDIT_ACCOUNT AMOUNT CURRENCY",
-		Short:   "Transfer money and verify the receipt",
-		Example: "  wickerline transfer firm-000/EUR firm-001/EUR 12.50 EUR --id invoice-17 --created-at 2027-01-06T09:30:00Z --receipt invoice-17.json",
-		Args:    requireArguments(4),
+		Use:   "transfer DEBIT_ACCOUNT CREDIT_ACCOUNT AMOUNT CURRENCY",
+		Short: "Transfer money and verify the receipt",
+		Example: "  wickerline transfer firm-000/EUR firm-001/EUR 12.50 EUR --id invoice-17 --created-at " +
+			"2027-01-06T09:30:00Z --receipt invoice-17.json",
+		Args: requireArguments(4),
 	}, client.KindTransfer, func(operation *client.Operation, arguments []string) string {
 		operation.Debit, operation.Credit, operation.Currency = arguments[0], arguments[1], arguments[3]
 		return arguments[2]

@@ -40,7 +40,8 @@ func waitForCredit(ctx context.Context, profilePath, cursorText string) error {
 		for _, entry := range entries {
 			if entry.Amount > 0 {
 				// A real system books the entry and stores its cursor in one database transaction, and returns nil.
-				fmt.Printf("%s: %d minor units of %s from %s, memo %q\n", entry.Cursor, entry.Amount, entry.Currency, entry.Counterparty, entry.Memo)
+				fmt.Printf("%s: %d minor units of %s from %s, memo %q\n",
+					entry.Cursor, entry.Amount, entry.Currency, entry.Counterparty, entry.Memo)
 				return errCreditFound
 			}
 		}

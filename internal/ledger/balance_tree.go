@@ -76,7 +76,8 @@ func (t *balanceTree) computeRoots() []byte {
 		prefetchNodes(children, dirty)
 		for index, node := range dirty {
 			if start := int(node) * nodeBytes; start < len(children) {
-				*(*[hashBytes]byte)(parents[int(node)*hashBytes:]) = sha256.Sum256(children[start:min(start+nodeBytes, len(children))])
+				*(*[hashBytes]byte)(parents[int(node)*hashBytes:]) = sha256.Sum256(children[start:min(start+nodeBytes,
+					len(children))])
 			}
 			dirty[index] = node / (nodeBytes / hashBytes)
 		}

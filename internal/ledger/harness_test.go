@@ -41,7 +41,10 @@ type harness struct {
 }
 
 func newHarness(t require.TestingT, fs disk.FS, genesis *chain.Genesis, options Options) *harness {
-	h := &harness{t: t, fs: fs, genesis: genesis, chainID: genesis.ComputeChainID(), options: options, timeMs: ledgertest.StartTimeMs}
+	h := &harness{
+		t: t, fs: fs, genesis: genesis, chainID: genesis.ComputeChainID(), options: options,
+		timeMs: ledgertest.StartTimeMs,
+	}
 	if options.Executor == nil {
 		h.options.Executor = func(job func()) { h.jobs = append(h.jobs, job) }
 	}
@@ -91,8 +94,10 @@ func (h *harness) writeCheckpoint() {
 
 func (h *harness) buildHeader(input Input, execution *Execution) *chain.Header {
 	header := &chain.Header{
-		ChainID: h.chainID, Height: input.Height, TimeMs: input.TimeMs, ParentHash: h.chainID, OperationCount: len(execution.Results),
-		ResultsRoot: execution.Tree.GetRoot(), StateHash: execution.StateHash, NextEpochHash: execution.NextEpoch.GetHash(),
+		ChainID: h.chainID, Height: input.Height, TimeMs: input.TimeMs, ParentHash: h.chainID,
+		OperationCount: len(execution.Results),
+		ResultsRoot:    execution.Tree.GetRoot(), StateHash: execution.StateHash,
+		NextEpochHash: execution.NextEpoch.GetHash(),
 	}
 	if input.Height > 1 {
 		header.ParentHash = h.headers[len(h.headers)-1].ComputeHash()
@@ -134,10 +139,15 @@ func (h *harness) submit(signer string, operation chain.Operation) chain.Result 
 }
 
 func (h *harness) buildTransfer(id string, amount int64) chain.Operation {
-	return chain.Operation{Kind: chain.KindTransfer, ID: id, CreatedAtMs: h.timeMs, Debit: accountA, Credit: accountB, Currency: "EUR", Amount: amount}
+	return chain.Operation{
+		Kind: chain.KindTransfer, ID: id, CreatedAtMs: h.timeMs, Debit: accountA, Credit: accountB, Currency: "EUR",
+		Amount: amount,
+	}
 }
 
-func (h *harness) buildGovernance(id string, extraKeys []*chain.PrivateKey, actions ...governance.Action) chain.Operation {
+func (h *harness) buildGovernance(
+	id string, extraKeys []*chain.PrivateKey, actions ...governance.Action,
+) chain.Operation {
 	operation, err := ledgertest.BuildGovernance(h.chainID, id, h.timeMs, testFirmCount, extraKeys, actions...)
 	require.NoError(h.t, err)
 	return operation

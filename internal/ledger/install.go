@@ -66,7 +66,8 @@ func (l *Ledger) InstallSnapshot(manifest *Manifest, resetLog func() error) erro
 	}
 	previous := l.getContents()
 	if manifest.state.height <= previous.state.height {
-		return fmt.Errorf("snapshot of height %d is not above the ledger's height %d", manifest.state.height, previous.state.height)
+		return fmt.Errorf("snapshot of height %d is not above the ledger's height %d",
+			manifest.state.height, previous.state.height)
 	}
 	previous.indexes.interrupt()
 	l.runsMutex.Lock()

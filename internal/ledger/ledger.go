@@ -112,7 +112,8 @@ func Open(fs disk.FS, genesis *chain.Genesis, chainID chain.Hash, options Option
 	}
 	loaded, err := l.loadCheckpoint()
 	if errors.Is(err, idindex.ErrDamaged) {
-		options.Logger.Error("ledger checkpoint is damaged; the state will be rebuilt from blocks or a snapshot", "error", err)
+		options.Logger.Error("ledger checkpoint is damaged; the state will be rebuilt from blocks or a snapshot",
+			"error", err)
 		loaded, err = nil, nil
 	}
 	if loaded == nil && err == nil {
@@ -157,7 +158,10 @@ func (l *Ledger) buildGenesis(genesis *chain.Genesis) (*contents, error) {
 		return nil, fmt.Errorf("genesis has %d accounts; the limit is %d", len(accounts), maxAccounts)
 	}
 	c := newContents(len(accounts))
-	c.state = &state{supply: map[string]*big.Int{}, registry: sealRegistry(registry{governance: governance.NewState(genesis), nextEpoch: epoch})}
+	c.state = &state{
+		supply:   map[string]*big.Int{},
+		registry: sealRegistry(registry{governance: governance.NewState(genesis), nextEpoch: epoch}),
+	}
 	var record []byte
 	for slot, account := range accounts {
 		record = appendNameRecord(record[:0], account.Account, account.Currency)
@@ -183,7 +187,8 @@ func (l *Ledger) Commit(execution *Execution, header *chain.Header) error {
 	case execution.parentHash != l.state.hash || header.Height != execution.state.height:
 		return fmt.Errorf("commit block %d at height %d: %w", header.Height, l.state.height, ErrStaleBranch)
 	case header.StateHash != execution.StateHash || header.ResultsRoot != execution.Tree.GetRoot():
-		return fmt.Errorf("local state diverged at height %d: state hash %s and results root %s; the certified header has %s and %s",
+		return fmt.Errorf(
+			"local state diverged at height %d: state hash %s and results root %s; the certified header has %s and %s",
 			header.Height, execution.StateHash, execution.Tree.GetRoot(), header.StateHash, header.ResultsRoot)
 	}
 	l.workspace.commit(execution)

@@ -57,7 +57,8 @@ func (g *generator) buildOperation(signer string, timeMs int64) chain.Operation 
 		chain.Operation{Kind: chain.KindIssue, Credit: other, Currency: currency, Amount: amount},
 		chain.Operation{Kind: chain.KindRedeem, Debit: own, Currency: currency, Amount: amount})
 	operation.ID = fmt.Sprint(len(g.sent[signer]))
-	operation.CreatedAtMs = timeMs + pickElement[int64](g.random, 0, 0, 0, 0, -modelRetentionMs-1, -modelRetentionMs, MaxClockSkewMs, MaxClockSkewMs+1)
+	operation.CreatedAtMs = timeMs + pickElement[int64](g.random, 0, 0, 0, 0, -modelRetentionMs-1, -modelRetentionMs,
+		MaxClockSkewMs, MaxClockSkewMs+1)
 	if sent := g.sent[signer]; len(sent) > 0 && g.random.IntN(4) == 0 {
 		// Other content keeps the original's creation time, so that the model need not forget IDs.
 		original := pickElement(g.random, sent[max(0, len(sent)-80):]...)
@@ -116,7 +117,9 @@ func (m *modelTest) extendBranch(t *rapid.T) {
 		parent = m.pending[count-1-rapid.IntRange(0, count-1).Draw(t, "parent")]
 	}
 	stepMs := rapid.SampledFrom([]int64{100, 1, 400, 1000, 1000, MaxClockSkewMs, modelRetentionMs}).Draw(t, "step")
-	node := &branchNode{parent: parent, input: m.generator.buildInput(parent.input.Height+1, parent.input.TimeMs+stepMs)}
+	node := &branchNode{
+		parent: parent, input: m.generator.buildInput(parent.input.Height+1, parent.input.TimeMs+stepMs),
+	}
 	var err error
 	node.execution, err = m.Execute(parent.execution, node.input)
 	require.NoError(t, err)
@@ -143,7 +146,9 @@ func (m *modelTest) commitBranch(t *rapid.T) {
 		return node
 	}
 	winner := findRoot(rapid.SampledFrom(m.pending).Draw(t, "winner"))
-	m.pending = slices.DeleteFunc(m.pending, func(node *branchNode) bool { return node == winner || findRoot(node) != winner })
+	m.pending = slices.DeleteFunc(m.pending, func(node *branchNode) bool {
+		return node == winner || findRoot(node) != winner
+	})
 	m.committed = winner
 	m.commitExecution(winner.input, winner.execution)
 }
@@ -182,7 +187,8 @@ func (m *modelTest) compareWithModel(t *rapid.T) {
 	require.Equal(t, supply.String(), m.ListCurrencies()[0].Supply.String())
 	for key, record := range expected.Records {
 		position, found, err := m.LookUpID(key.Signer, key.ID)
-		if err != nil || found && position != record.Position || !found && record.Operation.CreatedAtMs >= m.GetIDHorizonMs() {
+		if err != nil || found && position != record.Position ||
+			!found && record.Operation.CreatedAtMs >= m.GetIDHorizonMs() {
 			t.Fatalf("LookUpID(%v) = %v, %v, %v; expected %v", key, position, found, err, record.Position)
 		}
 	}
@@ -203,7 +209,8 @@ func TestLedgerMatchesModelAcrossBranchesAndCrashes(t *testing.T) {
 func TestPaymentsMatchModelAcrossBranchesAndCrashes(t *testing.T) {
 	t.Parallel()
 	checkAgainstModel(t, false, []string{
-		"transfer hold_required", "transfer key_limit_exceeded", "transfer approval_required", "hold insufficient_funds",
+		"transfer hold_required", "transfer key_limit_exceeded", "transfer approval_required",
+		"hold insufficient_funds",
 		"accept settled", "accept expired", "accept hold_not_open", "reject settled", "return settled",
 		"return unknown_original", "group settled", "group insufficient_funds", "group approval_required",
 		"group invalid_approval", "group expired",
@@ -215,9 +222,13 @@ func checkAgainstModel(t *testing.T, isPlain bool, expectedResults []string) {
 	rapid.Check(t, func(t *rapid.T) {
 		genesis, memory := ledgertest.NewGenesis(testFirmCount, 8), disk.NewMemory()
 		genesis.Parameters.IDRetentionMs = modelRetentionMs
-		options := Options{SegmentRecords: rapid.IntRange(1, 40).Draw(t, "segment"), CheckpointOperations: rapid.IntRange(1, 60).Draw(t, "interval")}
+		options := Options{
+			SegmentRecords:       rapid.IntRange(1, 40).Draw(t, "segment"),
+			CheckpointOperations: rapid.IntRange(1, 60).Draw(t, "interval"),
+		}
 		m := &modelTest{
-			harness: newHarness(t, memory, genesis, options), memory: memory, generator: newGenerator(rapid.Uint64().Draw(t, "seed")),
+			harness: newHarness(t, memory, genesis, options), memory: memory,
+			generator:   newGenerator(rapid.Uint64().Draw(t, "seed")),
 			seenResults: seenResults,
 		}
 		m.generator.chainID, m.generator.isPlain = m.chainID, isPlain
@@ -229,7 +240,10 @@ func checkAgainstModel(t *testing.T, isPlain bool, expectedResults []string) {
 			}
 		}
 		runJobs := func(*rapid.T) { m.runJobs() }
-		steps := []func(*rapid.T){m.extendBranch, m.commitBranch, m.extendBranch, m.commitBranch, runJobs, m.extendBranch, m.commitBranch, m.compareWithModel, m.crashDuringJobs}
+		steps := []func(*rapid.T){
+			m.extendBranch, m.commitBranch, m.extendBranch, m.commitBranch, runJobs, m.extendBranch, m.commitBranch,
+			m.compareWithModel, m.crashDuringJobs,
+		}
 		for range 150 {
 			rapid.SampledFrom(steps).Draw(t, "step")(t)
 		}

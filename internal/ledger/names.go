@@ -133,7 +133,9 @@ func (t *nameTable) add(record []byte) {
 	if slot%groupAccounts == 0 {
 		var group nameGroup
 		if slot > 0 {
-			group = nameGroup{make([]byte, 0, len(t.list[len(t.list)-1].records)*33/32), make([]uint32, 0, groupAccounts)}
+			group = nameGroup{
+				make([]byte, 0, len(t.list[len(t.list)-1].records)*33/32), make([]uint32, 0, groupAccounts),
+			}
 		}
 		t.list = append(t.list, group)
 	}

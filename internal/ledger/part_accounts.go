@@ -34,7 +34,8 @@ func (c *AccountCollector) AddPart(part Part, data []byte) error {
 		c.balanceCount += len(data) / balanceBytes
 		for ; len(c.pending) > 0 && c.pending[0].slot < c.balanceCount; c.pending = c.pending[1:] {
 			account := c.pending[0].account
-			if account.Balance = decodeBalance(data[(c.pending[0].slot-firstSlot)*balanceBytes:]); account.Balance != closedBalance {
+			if account.Balance = decodeBalance(data[(c.pending[0].slot-firstSlot)*balanceBytes:]); account.Balance !=
+				closedBalance {
 				c.Accounts = append(c.Accounts, account)
 			}
 		}

@@ -100,7 +100,8 @@ func TestDamagedFileNeverGivesAWrongAnswer(t *testing.T) {
 	h := newHarness(t, original, ledgertest.NewGenesis(testFirmCount, 8), Options{SegmentRecords: 10})
 	h.commitTransfers(11)
 	h.writeCheckpoint()
-	paths := append(append(listFiles(t, original, partDirectory), listFiles(t, original, runDirectory)...), checkpointPath)
+	paths := append(append(listFiles(t, original, partDirectory), listFiles(t, original, runDirectory)...),
+		checkpointPath)
 	for _, path := range paths {
 		data, err := disk.ReadFile(original, path)
 		require.NoError(t, err)
@@ -122,7 +123,8 @@ func TestDamagedFileNeverGivesAWrongAnswer(t *testing.T) {
 				require.NoError(t, h.executeRetries(), "a restart repairs %s", path)
 			}
 			require.EqualValues(t, ledgertest.OpeningBalance-55, h.getBalance(accountA))
-			require.Equal(t, strings.HasPrefix(path, runDirectory), checkpointHeight > 0, "only a run is rebuilt without replay: %s", path)
+			require.Equal(t, strings.HasPrefix(path, runDirectory), checkpointHeight > 0,
+				"only a run is rebuilt without replay: %s", path)
 		}
 	}
 }
@@ -150,9 +152,11 @@ func TestRetryKeepsItsOutcomeAfterFlushAndRestart(t *testing.T) {
 	h.commitTransfers(40)
 	h.writeCheckpoint()
 	require.EqualValues(t, 41, h.restart())
-	require.Equal(t, chain.Result{Outcome: chain.OutcomeSettled, Original: chain.Position{Height: 1}}, h.submit(firmA, transfer))
+	require.Equal(t, chain.Result{Outcome: chain.OutcomeSettled, Original: chain.Position{Height: 1}},
+		h.submit(firmA, transfer))
 	transfer.Amount++
-	require.Equal(t, chain.Result{Outcome: chain.OutcomeConflict, Original: chain.Position{Height: 1}}, h.submit(firmA, transfer))
+	require.Equal(t, chain.Result{Outcome: chain.OutcomeConflict, Original: chain.Position{Height: 1}},
+		h.submit(firmA, transfer))
 	require.EqualValues(t, ledgertest.OpeningBalance-700, h.getBalance(accountA))
 }
 
@@ -188,7 +192,8 @@ func TestConcurrentReadersSeeCommittedStateDuringCheckpoints(t *testing.T) {
 			for round := uint64(0); !isDone.Load(); round++ {
 				accounts, height := h.ListAccounts(accountA, "", 1)
 				position, found, err := h.LookUpID(firmA, fmt.Sprint(1+round%height, "-3"))
-				if !assert.NoError(t, err) || !assert.True(t, found) || !assert.Equal(t, chain.Position{Height: 1 + round%height, Index: 3}, position) ||
+				if !assert.NoError(t, err) || !assert.True(t, found) ||
+					!assert.Equal(t, chain.Position{Height: 1 + round%height, Index: 3}, position) ||
 					!assert.EqualValues(t, ledgertest.OpeningBalance-5*height, accounts[0].Balance) {
 					return
 				}

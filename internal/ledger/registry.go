@@ -103,7 +103,8 @@ func (g *registry) applyBlock(height uint64, rules *governance.State, evidence [
 
 func (g *registry) startEpoch(epoch *chain.Epoch) {
 	for _, validator := range g.nextEpoch.Validators {
-		if index, found := epoch.FindValidator(validator.Name); !found || epoch.Validators[index].ConsensusKey != validator.ConsensusKey {
+		if index, found := epoch.FindValidator(validator.Name); !found ||
+			epoch.Validators[index].ConsensusKey != validator.ConsensusKey {
 			g.retiredKeys = append(slices.Clip(g.retiredKeys), retiredKey{validator.Name, validator.ConsensusKey})
 		}
 	}

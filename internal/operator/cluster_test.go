@@ -32,7 +32,8 @@ type cluster struct {
 // startCluster starts a network in which the first two firms submit 100 transfers per second.
 func startCluster(t *testing.T, options devnet.Options) *cluster {
 	t.Parallel()
-	options.ConfigOverrides = append([]string{"log.votes = true", `consensus.block_pace = "50ms"`}, options.ConfigOverrides...)
+	options.ConfigOverrides = append([]string{"log.votes = true", `consensus.block_pace = "50ms"`},
+		options.ConfigOverrides...)
 	network := devnettest.Start(t, options)
 	return &cluster{network, startLoad(t, network, 2, 100), t}
 }
@@ -50,11 +51,14 @@ func waitUntil(t testing.TB, description string, condition func() bool) {
 }
 
 // waitForReport returns the first report of validator that satisfies condition.
-func (c *cluster) waitForReport(validator *devnet.Validator, description string, condition func(*monitor.Report) bool) (report *monitor.Report) {
+func (c *cluster) waitForReport(
+	validator *devnet.Validator, description string, condition func(*monitor.Report) bool,
+) (report *monitor.Report) {
 	c.t.Helper()
 	require.EventuallyWithT(c.t, func(collect *assert.CollectT) {
 		var err error
-		if report, err = monitor.FetchReport(context.Background(), validator.AdminAddress); assert.NoError(collect, err) && !condition(report) {
+		if report, err = monitor.FetchReport(context.Background(), validator.AdminAddress); assert.NoError(collect,
+			err) && !condition(report) {
 			collect.Errorf("height %d, epoch %d, findings %v", report.Height, report.Epoch, report.Findings)
 		}
 	}, devnettest.Timeout, pollInterval, "%s: %s", validator.Name, description)
@@ -72,7 +76,9 @@ func (c *cluster) waitForFinding(validator *devnet.Validator, code string) *moni
 func (c *cluster) waitUntilVoting(validators ...*devnet.Validator) {
 	c.t.Helper()
 	for _, validator := range validators {
-		height := c.waitForReport(validator, "voting", func(r *monitor.Report) bool { return r.Ready && r.Signing }).Height
+		height := c.waitForReport(validator, "voting", func(r *monitor.Report) bool {
+			return r.Ready && r.Signing
+		}).Height
 		c.waitForReport(validator, "committing", func(r *monitor.Report) bool { return r.Signing && r.Height > height })
 	}
 }
@@ -96,7 +102,8 @@ func (c *cluster) waitForCrash() (crashes []error) {
 func (c *cluster) proposeChange(arguments ...string) string {
 	c.t.Helper()
 	path := filepath.Join(c.t.TempDir(), "change.json")
-	runCommand(c.t, append([]string{"governance", "propose", "--genesis", c.GetGenesisPath(), "--output", path}, arguments...)...)
+	runCommand(c.t, append([]string{"governance", "propose", "--genesis", c.GetGenesisPath(), "--output", path},
+		arguments...)...)
 	return path
 }
 
@@ -126,7 +133,8 @@ func (c *cluster) signByAll(path string, extraKeyPaths ...string) string {
 }
 
 func (c *cluster) submitChange(paths ...string) (output string, err error) {
-	return devnettest.RunCommand(c.t, append([]string{"governance", "submit", "--profile", c.Members[0].GetProfilePath()}, paths...)...)
+	return devnettest.RunCommand(c.t,
+		append([]string{"governance", "submit", "--profile", c.Members[0].GetProfilePath()}, paths...)...)
 }
 
 // applyChange checks and submits the change, and waits until the first validator has committed it.
@@ -148,7 +156,8 @@ func generateKey(t testing.TB, path string) (publicKey string) {
 
 // restartSafely is the patch-day procedure.
 func (c *cluster) restartSafely(validator *devnet.Validator, marginStake int) error {
-	_, err := devnettest.RunCommand(c.t, "safe-to-stop", "--admin", validator.AdminAddress, "--wait", "1m", "--margin", fmt.Sprint(marginStake))
+	_, err := devnettest.RunCommand(c.t, "safe-to-stop", "--admin", validator.AdminAddress, "--wait", "1m", "--margin",
+		fmt.Sprint(marginStake))
 	if err == nil {
 		err = validator.Stop()
 	}
@@ -171,6 +180,8 @@ func (c *cluster) rotateConsensusKey(validator *devnet.Validator) {
 	path := c.proposeChange("--author", validator.Name, governance.SetConsensusKey, validator.Name, publicKey)
 	signChange(c.t, path, getConsensusKeyPath(validator), validator.GetPaymentKeyPath(), stagedPath)
 	c.applyChange(path)
-	c.waitForReport(validator, "voting with the new key", func(r *monitor.Report) bool { return r.Epoch > epoch && r.Signing })
+	c.waitForReport(validator, "voting with the new key", func(r *monitor.Report) bool {
+		return r.Epoch > epoch && r.Signing
+	})
 	require.NoError(c.t, os.Rename(stagedPath, getConsensusKeyPath(validator)))
 }

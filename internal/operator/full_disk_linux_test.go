@@ -14,7 +14,8 @@ func TestRunbookFullDisk(t *testing.T) {
 	const fileSizeLimit = 64 << 10
 	c := startCluster(t, devnet.Options{ConfigOverrides: []string{"log.votes = false"}})
 	validator := c.Validators[3]
-	require.NoError(t, unix.Prlimit(validator.GetPID(), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: fileSizeLimit, Max: fileSizeLimit}, nil))
+	require.NoError(t,
+		unix.Prlimit(validator.GetPID(), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: fileSizeLimit, Max: fileSizeLimit}, nil))
 	crash := c.waitForCrash()[0]
 	require.ErrorContains(t, crash, "exit status 1")
 	require.ErrorContains(t, crash, unix.EFBIG.Error())

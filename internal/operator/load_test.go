@@ -66,7 +66,8 @@ func startLoad(t testing.TB, network *devnet.Network, firmCount int, rate float6
 	generator.Wait()
 	ctx, cancel := context.WithCancel(t.Context())
 	generator.Go(func() {
-		for next := time.Now(); ctx.Err() == nil; next = next.Add(time.Duration(rand.ExpFloat64() / rate * float64(time.Second))) {
+		for next := time.Now(); ctx.Err() ==
+			nil; next = next.Add(time.Duration(rand.ExpFloat64() / rate * float64(time.Second))) {
 			time.Sleep(time.Until(next))
 			l.submitTransfer(drawSkewedIndex(firmCount), next)
 		}
@@ -95,8 +96,11 @@ func (l *load) submitTransfer(debitIndex int, scheduledAt time.Time) {
 			l.findings.Add(audit.KindWrongOutcome, "transfer %s of %s did not settle: %v", operation.ID, signer, err)
 			return
 		}
-		l.checker.AddClaim(receipt.Commit.Header.Height, audit.Claim{Hash: receipt.Commit.Certificate.BlockHash, Source: "a receipt"})
-		l.samples = append(l.samples, sample{scheduledAt, receivedAt, receipt.Commit.Header.Height, receipt.Commit.Certificate.Round})
+		l.checker.AddClaim(receipt.Commit.Header.Height,
+			audit.Claim{Hash: receipt.Commit.Certificate.BlockHash, Source: "a receipt"})
+		l.samples = append(l.samples, sample{
+			scheduledAt, receivedAt, receipt.Commit.Header.Height, receipt.Commit.Certificate.Round,
+		})
 		l.balances[operation.Debit] -= operation.Amount
 		l.balances[operation.Credit] += operation.Amount
 	}
@@ -121,7 +125,9 @@ func (l *load) waitForState(description string, condition func() bool) {
 func (l *load) waitForReceipts() {
 	l.t.Helper()
 	start := time.Now()
-	l.waitForState("new transfers settle", func() bool { return len(l.samples) > 0 && l.samples[len(l.samples)-1].scheduledAt.After(start) })
+	l.waitForState("new transfers settle", func() bool {
+		return len(l.samples) > 0 && l.samples[len(l.samples)-1].scheduledAt.After(start)
+	})
 }
 
 // auditRun ends the load and checks that every transfer settled exactly once, that each of validators
@@ -163,7 +169,8 @@ func (l *load) auditRun(validators []*devnet.Validator, forgivenFirms ...string)
 		if !slices.Contains(forgivenFirms, validator.Name) {
 			log, err := os.Open(validator.GetLogPath())
 			require.NoError(l.t, err)
-			require.NoError(l.t, errors.Join(audit.NewVoteChecker(validator.Name, &l.findings).ReadLog(log), log.Close()))
+			require.NoError(l.t,
+				errors.Join(audit.NewVoteChecker(validator.Name, &l.findings).ReadLog(log), log.Close()))
 		}
 	}
 	require.Empty(l.t, l.findings.List())
@@ -179,8 +186,10 @@ type timing struct {
 }
 
 func (t timing) String() string {
-	return fmt.Sprintf("%d transfers, p50 %s, p99 %s, longest commit gap %s, %d of %d heights after round 0", t.transferCount,
-		t.p50.Round(time.Millisecond), t.p99.Round(time.Millisecond), t.commitGap.Round(time.Millisecond), t.laterRoundCount, t.heightCount)
+	return fmt.Sprintf("%d transfers, p50 %s, p99 %s, longest commit gap %s, %d of %d heights after round 0",
+		t.transferCount,
+		t.p50.Round(time.Millisecond), t.p99.Round(time.Millisecond), t.commitGap.Round(time.Millisecond),
+		t.laterRoundCount, t.heightCount)
 }
 
 // computeTiming must follow auditRun, which ends the load.

@@ -28,9 +28,11 @@ var (
 	validatorCount = flag.Int("validators", 5, "number of validators")
 	topologyName   = flag.String("topology", "none", `"none", "reference" or a CSV file`)
 	transferRate   = flag.Float64("rate", 100, "transfers per second")
-	steadyDuration = flag.Duration("steady-duration", 0, "length of the warm-up, and of the steady load that precedes the changes")
+	steadyDuration = flag.Duration("steady-duration", 0,
+		"length of the warm-up, and of the steady load that precedes the changes")
 	maxCommitGap   = flag.Duration("max-commit-gap", 0, "if positive, fail on a longer commit gap")
-	previousBinary = flag.String("previous-binary", "", "program that the validators run before the upgrade; by default the current one")
+	previousBinary = flag.String("previous-binary", "",
+		"program that the validators run before the upgrade; by default the current one")
 )
 
 // startScaledCluster starts the network that the flags describe, with one candidate. The last
@@ -39,7 +41,8 @@ func startScaledCluster(t testing.TB) *cluster {
 	topology, err := wan.LoadTopology(*topologyName)
 	require.NoError(t, err)
 	network := devnettest.Create(t, devnet.Options{
-		ValidatorCount: *validatorCount, CandidateCount: 1, Topology: topology, Stakes: []uint64{10}, ConfigOverrides: []string{"log.votes = true"},
+		ValidatorCount: *validatorCount, CandidateCount: 1, Topology: topology, Stakes: []uint64{10},
+		ConfigOverrides: []string{"log.votes = true"},
 	})
 	for _, validator := range network.Validators {
 		if *previousBinary != "" {
@@ -53,7 +56,8 @@ func startScaledCluster(t testing.TB) *cluster {
 }
 
 func (c *cluster) admitCandidate(candidate *devnet.Validator) {
-	runCommand(c.t, "init", "firm", candidate.Name, "--home", candidate.Directory, "--site", candidate.Site, "--stake", "10",
+	runCommand(c.t, "init", "firm", candidate.Name, "--home", candidate.Directory, "--site", candidate.Site,
+		"--stake", "10",
 		"--peer-address", candidate.PeerAddress, "--payment-key", candidate.GetPaymentKeyPath())
 	path := c.proposeChange(governance.AdmitFirm, filepath.Join(candidate.Directory, operator.DescriptorFileName))
 	content, err := os.ReadFile(path)
@@ -67,7 +71,10 @@ func (c *cluster) admitCandidate(candidate *devnet.Validator) {
 func TestMembershipChangesAndUpgradeUnderLoad(t *testing.T) {
 	t.Parallel()
 	c := startScaledCluster(t)
-	observer, rotating, leaver, candidate := c.Validators[0], c.Validators[*validatorCount-2], c.Validators[*validatorCount-1], c.Validators[*validatorCount]
+	observer := c.Validators[0]
+	rotating := c.Validators[*validatorCount-2]
+	leaver := c.Validators[*validatorCount-1]
+	candidate := c.Validators[*validatorCount]
 	stepNames, stepEnds := []string{"start"}, []time.Time{time.Now()}
 	endStep := func(name string) { stepNames, stepEnds = append(stepNames, name), append(stepEnds, time.Now()) }
 	time.Sleep(*steadyDuration)
@@ -79,17 +86,24 @@ func TestMembershipChangesAndUpgradeUnderLoad(t *testing.T) {
 	endStep("join")
 
 	c.applyChange(c.signByAll(c.proposeChange(governance.RemoveFirm, leaver.Name)))
-	c.waitForReport(observer, "the firm has left", func(r *monitor.Report) bool { return r.FindValidator(leaver.Name) == nil })
+	c.waitForReport(observer, "the firm has left", func(r *monitor.Report) bool {
+		return r.FindValidator(leaver.Name) == nil
+	})
 	require.NoError(t, leaver.Stop())
 	endStep("leave")
 
-	c.applyChange(c.signByAll(c.proposeChange(governance.SetStake, observer.Name, "14", governance.SetStake, "firm-001", "7")))
-	c.waitForReport(observer, "stakes have changed", func(r *monitor.Report) bool { return r.FindValidator(observer.Name).Stake == 14 })
+	c.applyChange(
+		c.signByAll(c.proposeChange(governance.SetStake, observer.Name, "14", governance.SetStake, "firm-001", "7")),
+	)
+	c.waitForReport(observer, "stakes have changed", func(r *monitor.Report) bool {
+		return r.FindValidator(observer.Name).Stake == 14
+	})
 	endStep("stake change")
 
 	c.rotateConsensusKey(rotating)
 	paymentKeyPath := filepath.Join(t.TempDir(), "payment.key")
-	path := c.proposeChange("--author", rotating.Name, governance.SetPaymentKeys, rotating.Name, generateKey(t, paymentKeyPath))
+	path := c.proposeChange("--author", rotating.Name, governance.SetPaymentKeys, rotating.Name,
+		generateKey(t, paymentKeyPath))
 	signChange(t, path, getConsensusKeyPath(rotating), rotating.GetPaymentKeyPath(), paymentKeyPath)
 	c.applyChange(path)
 	endStep("key rotations")
@@ -102,13 +116,17 @@ func TestMembershipChangesAndUpgradeUnderLoad(t *testing.T) {
 		upgrades.Go(func() error { return c.restartSafely(validator, 0) })
 	}
 	require.NoError(t, upgrades.Wait())
-	c.waitForReport(observer, "all stake votes", func(r *monitor.Report) bool { return r.Quorum.VotingStake == r.Quorum.TotalStake })
+	c.waitForReport(observer, "all stake votes", func(r *monitor.Report) bool {
+		return r.Quorum.VotingStake == r.Quorum.TotalStake
+	})
 	endStep("rolling upgrade")
 
 	c.auditRun(members)
 	for index := 1; index < len(stepEnds); index++ {
 		start, end := stepEnds[index-1], stepEnds[index]
-		t.Logf("%s, %.1f s: %s", stepNames[index], end.Sub(start).Seconds(), c.computeTiming(func(at time.Time) bool { return at.After(start) && at.Before(end) }))
+		t.Logf("%s, %.1f s: %s", stepNames[index], end.Sub(start).Seconds(), c.computeTiming(func(at time.Time) bool {
+			return at.After(start) && at.Before(end)
+		}))
 	}
 	total := c.computeTiming(stepEnds[0].Before)
 	t.Logf("in all: %s", total)
@@ -145,7 +163,9 @@ func TestInvalidChangesFailAndTheProposerCanBeRemoved(t *testing.T) {
 	require.NoError(t, c.KillAll())
 	c.applyToEach(startValidator, c.Validators...)
 	for _, validator := range c.Validators[:4] {
-		c.waitForReport(validator, "epoch 2", func(r *monitor.Report) bool { return r.Epoch == 2 && len(r.Validators) == 4 })
+		c.waitForReport(validator, "epoch 2", func(r *monitor.Report) bool {
+			return r.Epoch == 2 && len(r.Validators) == 4
+		})
 	}
 	require.NoError(t, removed.Kill())
 	c.auditRun(c.Validators[:4])
@@ -153,7 +173,9 @@ func TestInvalidChangesFailAndTheProposerCanBeRemoved(t *testing.T) {
 
 func TestUnknownKeyGetsNowhereUntilItIsAdmitted(t *testing.T) {
 	t.Parallel()
-	network := devnettest.Start(t, devnet.Options{ValidatorCount: 4, CandidateCount: 1, ConfigOverrides: []string{"api.require_tls = true"}})
+	network := devnettest.Start(t, devnet.Options{
+		ValidatorCount: 4, CandidateCount: 1, ConfigOverrides: []string{"api.require_tls = true"},
+	})
 	c, member, candidate := &cluster{Network: network, t: t}, network.Validators[0], network.Validators[4]
 	profile, err := client.ReadProfile(member.GetProfilePath())
 	require.NoError(t, err)
@@ -174,7 +196,8 @@ func TestUnknownKeyGetsNowhereUntilItIsAdmitted(t *testing.T) {
 	})
 	report := c.waitForFinding(candidate, "not_signing")
 	require.Zero(t, report.Height)
-	require.False(t, slices.ContainsFunc(report.Validators, func(v monitor.ValidatorReport) bool { return v.Connected }))
+	require.False(t,
+		slices.ContainsFunc(report.Validators, func(v monitor.ValidatorReport) bool { return v.Connected }))
 
 	c.admitCandidate(candidate)
 	c.waitUntilVoting(candidate)

@@ -34,11 +34,15 @@ func BenchmarkMonitoringCost(b *testing.B) {
 	c.auditRun(validators)
 	for parity, name := range []string{"unobserved", "observed"} {
 		getPhase := func(at time.Time) int { return int(math.Floor(float64(at.Sub(start)) / float64(phaseDuration))) }
-		isInPhase := func(at time.Time) bool { return getPhase(at) >= 0 && getPhase(at) < 2*b.N && getPhase(at)%2 == parity }
+		isInPhase := func(at time.Time) bool {
+			return getPhase(at) >= 0 && getPhase(at) < 2*b.N && getPhase(at)%2 == parity
+		}
 		b.ReportMetric(c.computeTiming(isInPhase).p50.Seconds()*1000, name+"-p50-ms")
 		b.ReportMetric(c.computeTiming(isInPhase).p99.Seconds()*1000, name+"-p99-ms")
 		for phase := parity; phase < 2*b.N; phase += 2 {
-			b.Logf("phase %d, %s: %s", phase, name, c.computeTiming(func(at time.Time) bool { return getPhase(at) == phase }))
+			b.Logf("phase %d, %s: %s", phase, name, c.computeTiming(func(at time.Time) bool {
+				return getPhase(at) == phase
+			}))
 		}
 	}
 }

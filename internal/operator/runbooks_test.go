@@ -105,7 +105,8 @@ func TestRunbookCompromisedConsensusKey(t *testing.T) {
 	c.waitForFinding(victim, "duplicate_self")
 
 	stagedPath := filepath.Join(victim.Directory, home.KeyDirectoryName, "consensus-next.key")
-	path := c.proposeChange("--author", victim.Name, governance.SetConsensusKey, victim.Name, generateKey(t, stagedPath))
+	path := c.proposeChange("--author", victim.Name, governance.SetConsensusKey, victim.Name,
+		generateKey(t, stagedPath))
 	signChange(t, path, getConsensusKeyPath(victim), victim.GetPaymentKeyPath(), stagedPath)
 	c.applyChange(path)
 	require.NoError(t, victim.Stop())
@@ -125,8 +126,12 @@ func TestRunbookCompromisedConsensusKey(t *testing.T) {
 func TestRunbookCompromisedPaymentKeyAndLostConsensusKey(t *testing.T) {
 	c := startCluster(t, devnet.Options{})
 	victim, newPaymentPath := c.Validators[3], filepath.Join(t.TempDir(), "payment.key")
-	transfer := []string{"transfer", "--profile", victim.GetProfilePath(), "--timeout", "3s", victim.Name + "/USD", "firm-000/USD", "1.00", "USD"}
-	path := c.proposeChange("--author", victim.Name, governance.SetPaymentKeys, victim.Name, generateKey(t, newPaymentPath))
+	transfer := []string{
+		"transfer", "--profile", victim.GetProfilePath(), "--timeout", "3s", victim.Name + "/USD", "firm-000/USD",
+		"1.00", "USD",
+	}
+	path := c.proposeChange("--author", victim.Name, governance.SetPaymentKeys, victim.Name,
+		generateKey(t, newPaymentPath))
 	signChange(t, path, victim.GetPaymentKeyPath(), newPaymentPath)
 	output, err := c.submitChange(path)
 	require.Error(t, err)
@@ -140,10 +145,14 @@ func TestRunbookCompromisedPaymentKeyAndLostConsensusKey(t *testing.T) {
 	require.NoError(t, victim.Kill())
 	require.NoError(t, victim.Wipe())
 	require.NoError(t, os.Remove(getConsensusKeyPath(victim)))
-	c.applyChange(c.signByAll(c.proposeChange(governance.SetConsensusKey, victim.Name, generateKey(t, getConsensusKeyPath(victim)))))
+	c.applyChange(
+		c.signByAll(c.proposeChange(governance.SetConsensusKey, victim.Name,
+			generateKey(t, getConsensusKeyPath(victim)))),
+	)
 	require.NoError(t, victim.Start())
 	c.waitUntilVoting(victim)
-	runCommand(t, "account", "open", "--profile", victim.GetProfilePath(), "--key", newPaymentPath, victim.Name+"/new", "EUR")
+	runCommand(t, "account", "open", "--profile", victim.GetProfilePath(), "--key", newPaymentPath,
+		victim.Name+"/new", "EUR")
 	runCommand(t, "account", "close", "--profile", victim.GetProfilePath(), "--key", newPaymentPath, victim.Name+"/new")
 	c.auditRun(c.Validators)
 }
@@ -176,7 +185,8 @@ func TestRunbookStallWithLostSigningLogs(t *testing.T) {
 	})
 
 	accept := func(validator *devnet.Validator, height uint64) error {
-		_, err := devnettest.RunCommand(t, "accept-signing-loss", "--home", validator.Directory, "--stall-height", fmt.Sprint(height))
+		_, err := devnettest.RunCommand(t, "accept-signing-loss", "--home", validator.Directory, "--stall-height",
+			fmt.Sprint(height))
 		return err
 	}
 	require.ErrorContains(t, accept(lost[0], stallHeight), "stop the validator first")
@@ -198,8 +208,10 @@ func TestGracefulRestartsFailNoRound(t *testing.T) {
 	for _, validator := range c.Validators[1:] {
 		require.NoError(t, c.restartSafely(validator, 0))
 		c.waitUntilVoting(validator)
-		for _, block := range c.waitForReport(observer, "running", func(*monitor.Report) bool { return true }).RecentBlocks {
-			require.False(t, block.Height > height && block.Round > 0, "height %d took round %d while %s restarted", block.Height, block.Round, validator.Name)
+		for _, block := range c.waitForReport(observer, "running",
+			func(*monitor.Report) bool { return true }).RecentBlocks {
+			require.False(t, block.Height > height && block.Round > 0, "height %d took round %d while %s restarted",
+				block.Height, block.Round, validator.Name)
 		}
 	}
 	c.auditRun(c.Validators)

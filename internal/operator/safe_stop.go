@@ -20,7 +20,9 @@ const (
 // ConfirmSafeToStop is monitor.WaitUntilSafeToStop, except that a safe verdict rests on votes that were
 // cast after the call: it must hold confirmationHeights after the first safe one. That may exceed
 // timeout. A stalled chain ends the wait, since it makes the verdict unsafe.
-func ConfirmSafeToStop(ctx context.Context, address string, marginStake uint64, timeout time.Duration) (monitor.StopVerdict, error) {
+func ConfirmSafeToStop(
+	ctx context.Context, address string, marginStake uint64, timeout time.Duration,
+) (monitor.StopVerdict, error) {
 	deadline := time.Now().Add(timeout)
 	var requiredHeight uint64
 	for isConfirmed := false; ; {

@@ -44,7 +44,8 @@ func TestDeploymentGuide(t *testing.T) {
 		if index > 0 {
 			apiAddress = findFreeAddress(t)
 		}
-		run("init firm %s --home ./%[1]s --site site-%d --peer-address %s --peer-listen %[3]s --payment-key ./%[1]s.key --api-listen %[4]s --admin-listen %s",
+		run("init firm %s --home ./%[1]s --site site-%d --peer-address %s --peer-listen %[3]s --payment-key "+
+			"./%[1]s.key --api-listen %[4]s --admin-listen %s",
 			name, index%2, peerAddress, apiAddress, findFreeAddress(t))
 		descriptors = append(descriptors, "./"+name+"/descriptor.json")
 		for _, path := range []string{name + ".key", filepath.Join(name, home.ConsensusKeyPath)} {
@@ -56,9 +57,17 @@ func TestDeploymentGuide(t *testing.T) {
 
 	var summaries []string
 	for _, name := range names {
-		rand.Shuffle(len(descriptors), func(a, b int) { descriptors[a], descriptors[b] = descriptors[b], descriptors[a] })
-		summaries = append(summaries, run("genesis create --name settlement --date 2025-01-01 --currency EUR:2 --output ./%s/genesis.json %s", name, strings.Join(descriptors, " ")))
-		require.Contains(t, run("genesis check ./%s/genesis.json ./%[1]s/descriptor.json ./bank.json", name), name+" matches")
+		rand.Shuffle(len(descriptors), func(a, b int) {
+			descriptors[a], descriptors[b] = descriptors[b], descriptors[a]
+		})
+		summaries = append(
+			summaries, run(
+				"genesis create --name settlement --date 2025-01-01 --currency EUR:2 --output ./%s/genesis.json %s",
+				name, strings.Join(descriptors, " "),
+			),
+		)
+		require.Contains(t, run("genesis check ./%s/genesis.json ./%[1]s/descriptor.json ./bank.json", name),
+			name+" matches")
 		node := exec.CommandContext(t.Context(), devnettest.BuildBinary(t), "node", "--home", filepath.Join(root, name))
 		require.NoError(t, node.Start())
 		t.Cleanup(func() { _ = node.Wait() })
@@ -66,16 +75,19 @@ func TestDeploymentGuide(t *testing.T) {
 	require.Len(t, slices.Compact(summaries), 1, "every firm assembles the same chain ID")
 
 	for _, name := range []string{"acme", "bravo", "bank"} {
-		run("profile create ./%s.toml --genesis ./acme/genesis.json --signer %[1]s --key ./%[1]s.key --endpoint https://%s", name, endpoint)
+		run("profile create ./%s.toml --genesis ./acme/genesis.json --signer %[1]s --key ./%[1]s.key --endpoint "+
+			"https://%s", name, endpoint)
 	}
 	run("account open --profile ./acme.toml acme/main EUR")
-	_, plaintextErr := devnettest.RunCommand(t, "account", "show", "acme/main", "--genesis", filepath.Join(root, "acme", "genesis.json"), "--endpoint", endpoint, "--timeout", "1s")
+	_, plaintextErr := devnettest.RunCommand(t, "account", "show", "acme/main", "--genesis",
+		filepath.Join(root, "acme", "genesis.json"), "--endpoint", endpoint, "--timeout", "1s")
 	require.Error(t, plaintextErr, "a local user without a key reads nothing")
 	run("account open --profile ./bravo.toml bravo/main EUR")
 	run("account issue --profile ./bank.toml acme/main 1000.00 EUR")
 	run("transfer --profile ./acme.toml acme/main bravo/main 12.50 EUR")
 	require.Contains(t, run("account show --profile ./bravo.toml bravo/main"), "12.50 EUR")
-	output, err := devnettest.RunCommand(t, joinPaths(root, "transfer --profile ./bravo.toml acme/main bravo/main 1.00 EUR")...)
+	output, err := devnettest.RunCommand(t,
+		joinPaths(root, "transfer --profile ./bravo.toml acme/main bravo/main 1.00 EUR")...)
 	require.Error(t, err)
 	require.Contains(t, output, "not_authorized")
 }
@@ -102,7 +114,8 @@ func TestSetUpAndProposalErrorsNameTheCause(t *testing.T) {
 	require.NoError(t, err)
 	first.Firm.Stake = 100
 	require.NoError(t, operator.WriteJSON(filepath.Join(root, "edited.json"), first))
-	require.Contains(t, runCommand(t, joinPaths(root, initFirm+"second.example:7400")...), first.Firm.ConsensusKey.String(), "a second run keeps the key")
+	require.Contains(t, runCommand(t, joinPaths(root, initFirm+"second.example:7400")...),
+		first.Firm.ConsensusKey.String(), "a second run keeps the key")
 
 	const propose = "governance propose --genesis ./genesis.json --output ./change.json "
 	for commandLine, expected := range map[string]string{
@@ -117,9 +130,10 @@ func TestSetUpAndProposalErrorsNameTheCause(t *testing.T) {
 		propose + "set_stake acme":                                                 "expected: set_stake NAME STAKE",
 		propose + "set_stake acme 1.5":                                             "not an unsigned",
 		propose + "mint acme":                                                      `action "mint" is unknown`,
-		propose + "set_issuer ./acme/descriptor.json":                              "descriptor for the action admit_firm",
-		propose + "--author acme set_stake acme 2":                                 "needs a vote",
-		"governance sign ./genesis.json --key ./acme.key":                          "unknown key",
+		propose + "set_issuer ./acme/descriptor.json": "descriptor for the action " +
+			"admit_firm",
+		propose + "--author acme set_stake acme 2":        "needs a vote",
+		"governance sign ./genesis.json --key ./acme.key": "unknown key",
 	} {
 		_, err := devnettest.RunCommand(t, joinPaths(root, commandLine)...)
 		require.ErrorContains(t, err, expected, commandLine)
@@ -129,7 +143,8 @@ func TestSetUpAndProposalErrorsNameTheCause(t *testing.T) {
 func TestRepeatedInitNeverReplacesAPaymentKeyThatWasMovedAway(t *testing.T) {
 	t.Parallel()
 	root := t.TempDir()
-	arguments := joinPaths(root, "init firm acme --home ./acme --site east --peer-address acme.example:7400 --payment-key ./payment.key")
+	arguments := joinPaths(root,
+		"init firm acme --home ./acme --site east --peer-address acme.example:7400 --payment-key ./payment.key")
 	runCommand(t, arguments...)
 	require.NoError(t, os.Rename(filepath.Join(root, "payment.key"), filepath.Join(root, "moved.key")))
 	_, err := devnettest.RunCommand(t, arguments...)
@@ -142,5 +157,6 @@ func TestInitAcceptsAPaymentKeyInTheNewHomeAndReportsKeptAddresses(t *testing.T)
 	root := t.TempDir()
 	const initFirm = "init firm acme --home ./acme --site east --payment-key ./acme/payment.key --peer-address "
 	require.NotContains(t, runCommand(t, joinPaths(root, initFirm+"acme.example:7400")...), "config.toml keeps")
-	require.Contains(t, runCommand(t, joinPaths(root, initFirm+"acme.example:8400")...), `config.toml keeps peer.listen_address ":7400"`)
+	require.Contains(t, runCommand(t, joinPaths(root, initFirm+"acme.example:8400")...),
+		`config.toml keeps peer.listen_address ":7400"`)
 }

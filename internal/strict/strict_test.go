@@ -127,7 +127,9 @@ func TestValidatePort(t *testing.T) {
 	for _, address := range []string{":1", "[::1]:65535", "https://host:443"} {
 		require.NoError(t, ValidatePort("address", address))
 	}
-	for _, address := range []string{"", "7400", "host:", "host:0", "host:79030", "host:0740", "host:+1", "host:https"} {
+	for _, address := range []string{
+		"", "7400", "host:", "host:0", "host:79030", "host:0740", "host:+1", "host:https",
+	} {
 		require.Error(t, ValidatePort("address", address), address)
 	}
 }

@@ -41,7 +41,8 @@ func TestFailedEndpointCostsLittleAndIsUsedAgain(t *testing.T) {
 			if !preferred.dropsBatches {
 				require.Equal(t, batchCount, preferred.batchCount, "no operation serves as a probe")
 			}
-			require.Greater(t, n.validators[1].batchCount, countBatches(n.validators[2:]...), "endpoints keep their order")
+			require.Greater(t, n.validators[1].batchCount, countBatches(n.validators[2:]...),
+				"endpoints keep their order")
 			*fault.getFlag(preferred) = false
 			n.runLoad(maxUnreliableDelay + 2*time.Second)
 			n.finishLoad()

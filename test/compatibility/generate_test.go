@@ -41,7 +41,10 @@ func TestGenerateFixtures(t *testing.T) {
 func generateFixtures(t *testing.T) string {
 	parameters := chain.GetDefaultParameters()
 	parameters.MinBlockIntervalMs, parameters.IDRetentionMs = 250, 32_000
-	network := devnettest.Start(t, devnet.Options{Parameters: parameters, ConfigOverrides: []string{"storage.segment_bytes = 4096", "storage.checkpoint_blocks = 10"}})
+	network := devnettest.Start(t, devnet.Options{
+		Parameters:      parameters,
+		ConfigOverrides: []string{"storage.segment_bytes = 4096", "storage.checkpoint_blocks = 10"},
+	})
 	directory, validator := t.TempDir(), network.Validators[0]
 	runCommand := func(arguments ...string) {
 		t.Helper()
@@ -57,7 +60,8 @@ func generateFixtures(t *testing.T) string {
 	runCommand("account", "issue", "firm-000/savings", "500.00", "EUR", "--profile", network.GetIssuerProfilePath())
 	runAsFirm("cancel", cancelledID)
 	changePath := filepath.Join(directory, changeFileName)
-	runCommand("governance", "propose", "--genesis", network.GetGenesisPath(), "--output", changePath, "set_stake", "firm-003", "2", "add_currency", "KWD", "3")
+	runCommand("governance", "propose", "--genesis", network.GetGenesisPath(), "--output", changePath, "set_stake",
+		"firm-003", "2", "add_currency", "KWD", "3")
 	for _, member := range network.Members {
 		runCommand("governance", "sign", changePath, "--key", filepath.Join(member.Directory, home.ConsensusKeyPath))
 	}
@@ -66,10 +70,12 @@ func generateFixtures(t *testing.T) string {
 	for range fillerCount {
 		runAsFirm("transfer", "firm-000/JPY", "firm-002/JPY", "1", "JPY")
 	}
-	runAsFirm("transfer", "firm-000/savings", "firm-001/EUR", "12.50", "EUR", "--id", settledID, "--memo", settledMemo, "--receipt", filepath.Join(directory, receiptFileName))
+	runAsFirm("transfer", "firm-000/savings", "firm-001/EUR", "12.50", "EUR", "--id", settledID, "--memo", settledMemo,
+		"--receipt", filepath.Join(directory, receiptFileName))
 	runCommand("snapshot", "export", "--home", validator.Directory, filepath.Join(directory, snapshotFileName))
 	runAsFirm("index", "--index", filepath.Join(directory, indexFileName))
-	runAsFirm("index", "--index", filepath.Join(t.TempDir(), indexFileName), "--snapshot", filepath.Join(directory, snapshotFileName))
+	runAsFirm("index", "--index", filepath.Join(t.TempDir(), indexFileName), "--snapshot",
+		filepath.Join(directory, snapshotFileName))
 	generateWatchFile(t, network, filepath.Join(directory, watchFileName))
 	require.NoError(t, network.KillAll())
 
@@ -79,8 +85,12 @@ func generateFixtures(t *testing.T) string {
 	require.NoError(t, errors.Join(waiver.WriteStallHeight(data, waivedStallHeight), data.Close()))
 	generateSetupFiles(t, directory)
 
-	require.NoError(t, os.CopyFS(filepath.Join(directory, dataDirectoryName), os.DirFS(filepath.Join(validator.Directory, dataDirectoryName))))
-	for _, path := range []string{network.GetGenesisPath(), filepath.Join(validator.Directory, home.ConfigFileName), filepath.Join(validator.Directory, home.WatermarkFileName)} {
+	require.NoError(t, os.CopyFS(filepath.Join(directory, dataDirectoryName),
+		os.DirFS(filepath.Join(validator.Directory, dataDirectoryName))))
+	for _, path := range []string{
+		network.GetGenesisPath(), filepath.Join(validator.Directory, home.ConfigFileName),
+		filepath.Join(validator.Directory, home.WatermarkFileName),
+	} {
 		require.NoError(t, os.Rename(path, filepath.Join(directory, filepath.Base(path))))
 	}
 	return directory
@@ -92,7 +102,9 @@ func generateWatchFile(t *testing.T, network *devnet.Network, path string) {
 	reader, err := client.New(config)
 	require.NoError(t, err)
 	defer reader.Close()
-	watcher := watch.Watcher{Client: reader, Verifier: config.Verifier, Firm: firmName, FindCurrency: func(_ context.Context, code string) (client.Currency, error) {
+	watcher := watch.Watcher{Client: reader, Verifier: config.Verifier, Firm: firmName, FindCurrency: func(
+		_ context.Context, code string,
+	) (client.Currency, error) {
 		return *governance.NewState(network.Genesis).FindCurrency(code), nil
 	}}
 	ctx, cancel := context.WithCancel(devnettest.NewContext(t))
@@ -116,12 +128,17 @@ func (b *cancellingBuffer) Write(data []byte) (int, error) {
 
 // generateSetupFiles writes a client profile and the descriptor of a firm that is not a member.
 func generateSetupFiles(t *testing.T, directory string) {
-	profile := client.Profile{GenesisFile: home.GenesisFileName, Signer: firmName, Endpoints: []string{"127.0.0.1:7401"}}
+	profile := client.Profile{
+		GenesisFile: home.GenesisFileName, Signer: firmName, Endpoints: []string{"127.0.0.1:7401"},
+	}
 	require.NoError(t, client.WriteProfile(filepath.Join(directory, profileFileName), profile))
 
 	consensusKey, paymentKey := chain.GeneratePrivateKey(), chain.GeneratePrivateKey()
 	descriptor, err := governance.SignDescriptor(&chain.Firm{
-		Validator:   chain.Validator{Name: applicantName, Site: "london", Stake: 1, ConsensusKey: consensusKey.GetPublicKey(), PeerAddress: "acme.example:7400"},
+		Validator: chain.Validator{
+			Name: applicantName, Site: "london", Stake: 1, ConsensusKey: consensusKey.GetPublicKey(),
+			PeerAddress: "acme.example:7400",
+		},
 		PaymentKeys: []chain.PublicKey{paymentKey.GetPublicKey()},
 	}, nil, consensusKey, paymentKey)
 	require.NoError(t, err)

@@ -73,7 +73,8 @@ func checkFixtures(t *testing.T, directory string) {
 		}
 	})
 	t.Run("snapshot", func(t *testing.T) {
-		snapshot, err := statesync.OpenFile(bytes.NewReader(readFile(t, directory, snapshotFileName)), genesis, genesis.ComputeChainID(), new(chain.Ed25519Verifier))
+		snapshot, err := statesync.OpenFile(bytes.NewReader(readFile(t, directory, snapshotFileName)), genesis,
+			genesis.ComputeChainID(), new(chain.Ed25519Verifier))
 		require.NoError(t, err)
 		dataDirectory := filepath.Join(t.TempDir(), dataDirectoryName)
 		require.NoError(t, snapshot.ImportDirectory(dataDirectory))
@@ -130,7 +131,8 @@ func checkOperatorFiles(t *testing.T, genesis *chain.Genesis, directory string) 
 }
 
 func checkIndex(t *testing.T, genesis *chain.Genesis, directory string) {
-	index, err := history.Open(t.Context(), filepath.Join(directory, indexFileName), genesis.ComputeChainID(), firmName, func() {})
+	index, err := history.Open(t.Context(), filepath.Join(directory, indexFileName), genesis.ComputeChainID(), firmName,
+		func() {})
 	require.NoError(t, err)
 	defer index.Close()
 	statement, err := index.BuildStatement("firm-000/savings", history.Period{})
@@ -139,7 +141,8 @@ func checkIndex(t *testing.T, genesis *chain.Genesis, directory string) {
 	require.Equal(t, []int{1, 1}, []int{statement.Credits.Count, statement.Debits.Count})
 	entries, _, err := index.ListEntries("firm-000/savings", nil, 1)
 	require.NoError(t, err)
-	require.Equal(t, []string{settledID, settledMemo, "firm-001/EUR"}, []string{entries[0].ID, entries[0].Memo, entries[0].Counterparty})
+	require.Equal(t, []string{settledID, settledMemo, "firm-001/EUR"},
+		[]string{entries[0].ID, entries[0].Memo, entries[0].Counterparty})
 }
 
 func checkWatchFile(t *testing.T, genesis *chain.Genesis, directory string, receipt *client.Receipt) {
@@ -197,7 +200,9 @@ func openReplica(t *testing.T, genesis *chain.Genesis, dataDirectory string) (op
 }
 
 func checkLedger(t *testing.T, state *ledger.Ledger, receipt *client.Receipt) {
-	for name, expectedBalance := range map[string]int64{"firm-000/savings": 48_750, "firm-001/EUR": 100_001_250, "firm-002/JPY": 1_000_000 + fillerCount} {
+	for name, expectedBalance := range map[string]int64{
+		"firm-000/savings": 48_750, "firm-001/EUR": 100_001_250, "firm-002/JPY": 1_000_000 + fillerCount,
+	} {
 		account, _, _ := state.GetAccount(name)
 		require.Equal(t, expectedBalance, account.Balance, name)
 	}

@@ -46,7 +46,9 @@ func startLedger(b *testing.B, accountCount int) *ledgerUnderTest {
 	options := devnet.Options{ValidatorCount: validatorCount, Parameters: chain.GetDefaultParameters()}
 	options.Parameters.MinBlockIntervalMs = 100
 	for index := range accountCount {
-		options.Accounts = append(options.Accounts, chain.GenesisAccount{Account: getAccountName(index), Currency: "EUR", Balance: 1e9})
+		options.Accounts = append(options.Accounts, chain.GenesisAccount{
+			Account: getAccountName(index), Currency: "EUR", Balance: 1e9,
+		})
 	}
 	network, l := devnettest.Create(b, options), &ledgerUnderTest{accountCount: accountCount}
 	require.NoError(b, network.StartAll(b.Context()))
@@ -68,8 +70,9 @@ func (l *ledgerUnderTest) consumeIDs(b *testing.B, count int) {
 		senders.Go(func() {
 			for index := range count / validatorCount {
 				operation := chain.Operation{
-					Kind: chain.KindTransfer, ID: "c" + strconv.FormatInt(int64(index), 36), CreatedAtMs: time.Now().UnixMilli(),
-					Debit: getAccountName(firm), Credit: getAccountName(firm + 1), Currency: "EUR", Amount: 1,
+					Kind: chain.KindTransfer, ID: "c" + strconv.FormatInt(int64(index), 36),
+					CreatedAtMs: time.Now().UnixMilli(),
+					Debit:       getAccountName(firm), Credit: getAccountName(firm + 1), Currency: "EUR", Amount: 1,
 				}
 				for errors.Is(sender.SubmitAsync(operation, onResult), client.ErrQueueFull) {
 					time.Sleep(time.Millisecond)
@@ -92,8 +95,10 @@ func (l *ledgerUnderTest) measurePhase(b *testing.B) []time.Duration {
 		debit := rand.IntN(l.accountCount)
 		l.nextID++
 		require.NoError(b, l.clients[debit%validatorCount].SubmitAsync(chain.Operation{
-			Kind: chain.KindTransfer, ID: "t" + strconv.Itoa(l.nextID), CreatedAtMs: scheduledAt.UnixMilli(), Currency: "EUR", Amount: 1,
-			Debit: getAccountName(debit), Credit: getAccountName((debit + 1 + rand.IntN(l.accountCount-1)) % l.accountCount),
+			Kind: chain.KindTransfer, ID: "t" + strconv.Itoa(l.nextID), CreatedAtMs: scheduledAt.UnixMilli(),
+			Currency: "EUR", Amount: 1,
+			Debit:  getAccountName(debit),
+			Credit: getAccountName((debit + 1 + rand.IntN(l.accountCount-1)) % l.accountCount),
 		}, func(receipt *client.Receipt, err error) {
 			latencies[index] = time.Since(scheduledAt)
 			if assert.NoError(b, err) {

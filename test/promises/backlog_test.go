@@ -56,7 +56,9 @@ func (i *injection) killDuringDrain(endStall func()) {
 	for i.getKnownHeight() == stallHeight && time.Since(start) < recoveryTimeout {
 		time.Sleep(5 * time.Millisecond)
 	}
-	addEntry(&i.recorder, &i.record.Recoveries, recovery{Episode: "the stall, to the first commit", ToReceipt: time.Since(start)})
+	addEntry(&i.recorder, &i.record.Recoveries, recovery{
+		Episode: "the stall, to the first commit", ToReceipt: time.Since(start),
+	})
 	minBacklogCount := *rate * min(*stallDuration, *sdkTimeout).Seconds() / 2
 	assert.Greater(i.t, float64(i.backlogCount.Load()), minBacklogCount, "backlog at the first kill")
 	for range killWaveCount {
@@ -67,7 +69,8 @@ func (i *injection) killDuringDrain(endStall func()) {
 				wave = append(wave, i.targets[index])
 			}
 		}
-		i.logEvent("killing %d validators at height %d, with a backlog of %d", len(wave), i.getKnownHeight(), i.backlogCount.Load())
+		i.logEvent("killing %d validators at height %d, with a backlog of %d",
+			len(wave), i.getKnownHeight(), i.backlogCount.Load())
 		forEachTarget((*injection).killAtOnce)(&injection{i.audit, deriveRandom(i.random), wave})
 		time.Sleep(*faultDuration)
 	}

@@ -129,7 +129,8 @@ func checkReceipts(r *record, report reporter) {
 			report("%s gave receipt %+v for %v, expected %+v", l.Via, *l.Receipt, l.Key, expected)
 		}
 		if l.Receipt == nil && isConsumed && expected.Position.Height <= l.TipHeight {
-			report("%s answered pending at height %d for %v, consumed at %v", l.Via, l.TipHeight, l.Key, expected.Position)
+			report("%s answered pending at height %d for %v, consumed at %v",
+				l.Via, l.TipHeight, l.Key, expected.Position)
 		}
 	}
 }
@@ -138,7 +139,8 @@ func checkHeights(r *record, report reporter) {
 	previous := map[string]uint64{}
 	for _, read := range r.HeightReads {
 		if read.Height < previous[read.Session] {
-			report("%s read height %d after %d, at %s", read.Session, read.Height, previous[read.Session], formatTime(read.AnsweredAt))
+			report("%s read height %d after %d, at %s",
+				read.Session, read.Height, previous[read.Session], formatTime(read.AnsweredAt))
 		}
 		if read.Height > uint64(len(r.Chain)) {
 			report("%s read height %d, above the last block that any validator served", read.Session, read.Height)
@@ -163,7 +165,8 @@ func checkHeights(r *record, report reporter) {
 	}
 	for key, consumer := range listConsumers(r) {
 		if consumer.Position.Height <= heightBeforeSubmission[key] {
-			report("%v executed at %v, but was first sent after height %d", key, consumer.Position, heightBeforeSubmission[key])
+			report("%v executed at %v, but was first sent after height %d",
+				key, consumer.Position, heightBeforeSubmission[key])
 		}
 	}
 }
@@ -185,8 +188,10 @@ func checkVotes(r *record, report reporter) {
 		if first, found := firstVotes[key]; !found {
 			firstVotes[key] = v
 		} else if first.Block != v.Block {
-			report("validator %d signed two of %s at height %d, round %d: %.8q (%s, %s) and %.8q (%s, %s)", v.Validator, v.Step,
-				v.Height, v.Round, first.Block, first.Source, formatTime(first.Time), v.Block, v.Source, formatTime(v.Time))
+			report("validator %d signed two of %s at height %d, round %d: %.8q (%s, %s) and %.8q (%s, %s)",
+				v.Validator, v.Step,
+				v.Height, v.Round, first.Block, first.Source, formatTime(first.Time), v.Block, v.Source,
+				formatTime(v.Time))
 		}
 	}
 	for index, firm := range r.Genesis.Firms {
@@ -206,7 +211,9 @@ func computeQuorumHeight(r *record, before time.Time) uint64 {
 		}
 	}
 	var stake uint64
-	for _, validator := range slices.SortedFunc(maps.Keys(heights), func(a, b int) int { return cmp.Compare(heights[b], heights[a]) }) {
+	for _, validator := range slices.SortedFunc(maps.Keys(heights), func(a, b int) int {
+		return cmp.Compare(heights[b], heights[a])
+	}) {
 		if stake += r.Genesis.Firms[validator].Stake; r.Genesis.isQuorum(stake) {
 			return heights[validator]
 		}
@@ -235,7 +242,8 @@ func checkStaleVotes(r *record, report reporter) {
 		floor := computeQuorumHeight(r, start.At)
 		for _, v := range r.Votes {
 			if v.Validator == start.Validator && v.Source == sourceLog && v.Time.After(start.At) && v.Height <= floor {
-				report("validator %d started with a replaced disk at %s, when a quorum had height %d, and sent a %s at height %d",
+				report("validator %d started with a replaced disk at %s, when a quorum had height %d, and sent a %s "+
+					"at height %d",
 					start.Validator, formatTime(start.At), floor, v.Step, v.Height)
 				break
 			}
@@ -246,8 +254,10 @@ func checkStaleVotes(r *record, report reporter) {
 func checkLostVotes(r *record, report reporter) {
 	for _, interval := range r.LostIntervals {
 		for _, v := range r.Votes {
-			if v.Validator == interval.Validator && v.Source == sourceLog && v.Time.After(interval.From) && v.Time.Before(interval.To) {
-				report("validator %d sent a %s at height %d at %s, while its log was lost and the others were not a quorum",
+			if v.Validator == interval.Validator && v.Source == sourceLog && v.Time.After(interval.From) &&
+				v.Time.Before(interval.To) {
+				report("validator %d sent a %s at height %d at %s, while its log was lost and the others were not a "+
+					"quorum",
 					v.Validator, v.Step, v.Height, formatTime(v.Time))
 				break
 			}
@@ -258,7 +268,8 @@ func checkLostVotes(r *record, report reporter) {
 func checkProgress(r *record, report reporter) {
 	for _, recovery := range r.Recoveries {
 		if recovery.ToReceipt > recoveryLimit || recovery.ToRejoin > recoveryLimit {
-			report("after %s: receipt in %v, all signing in %v%s", recovery.Episode, recovery.ToReceipt, recovery.ToRejoin, recovery.Detail)
+			report("after %s: receipt in %v, all signing in %v%s",
+				recovery.Episode, recovery.ToReceipt, recovery.ToRejoin, recovery.Detail)
 		}
 	}
 	for _, s := range r.Submissions {
@@ -310,7 +321,8 @@ func (read balanceRead) getHeight() uint64 { return read.Height }
 func checkBalances(r *record, report reporter) {
 	replayChain(r, r.BalanceReads, balanceRead.getHeight, func(read balanceRead, model *ledgerModel) {
 		if !maps.Equal(read.Accounts, model.accounts) {
-			report("%s gave accounts %v at height %d, expected %v", read.Via, read.Accounts, read.Height, model.accounts)
+			report("%s gave accounts %v at height %d, expected %v",
+				read.Via, read.Accounts, read.Height, model.accounts)
 		}
 	})
 }

@@ -8,11 +8,13 @@ import (
 
 func listMissingObservations(r *record) []string {
 	counts := countObservations(r)
-	return slices.DeleteFunc([]string{"settled", "rejected", "cancelled", "conflict", "repeats", "issues", "redemptions",
-		"lookups", "balance reads", "height reads", "streamed blocks", "starts", "holds", "accepts", "rejects", "returns",
-		"groups", "approved", "encrypted", "reads with open holds", "state reads", "fresh reads", "entries",
-		"hold_not_open", "expired", "return_exceeds_original", "key_limit_exceeded", "approval_required",
-	}, func(name string) bool { return counts[name] > 0 })
+	return slices.DeleteFunc(
+		[]string{"settled", "rejected", "cancelled", "conflict", "repeats", "issues", "redemptions",
+			"lookups", "balance reads", "height reads", "streamed blocks", "starts", "holds", "accepts", "rejects",
+			"returns",
+			"groups", "approved", "encrypted", "reads with open holds", "state reads", "fresh reads", "entries",
+			"hold_not_open", "expired", "return_exceeds_original", "key_limit_exceeded", "approval_required",
+		}, func(name string) bool { return counts[name] > 0 })
 }
 
 // checkCompleteness fails a run in which another check would pass for lack of input.
@@ -35,7 +37,8 @@ func countObservations(r *record) map[string]int {
 	counts := map[string]int{"blocks": len(r.Chain), "submissions": len(r.Submissions), "lookups": len(r.Lookups),
 		"balance reads": len(r.BalanceReads), "height reads": len(r.HeightReads), "starts": len(r.Starts),
 		"votes": len(r.Votes), "episodes": len(r.Recoveries), "evidence": len(r.EvidenceFirms),
-		"state reads": len(r.StateReads), "fresh reads": len(r.FreshReads), "chained precommits": countChainedPrecommits(r)}
+		"state reads": len(r.StateReads), "fresh reads": len(r.FreshReads),
+		"chained precommits": countChainedPrecommits(r)}
 	for _, read := range r.EntryReads {
 		counts["entries"] += len(read.Entries)
 	}

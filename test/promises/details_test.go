@@ -47,9 +47,11 @@ func (a *audit) getPairKeys(signer, other string) pairKeys {
 		return cached.(pairKeys)
 	}
 	signerKey, otherKey := a.getEncryptionKey(signer), a.getEncryptionKey(other).PublicKey()
-	publicKeys := slices.SortedFunc(slices.Values([][]byte{signerKey.PublicKey().Bytes(), otherKey.Bytes()}), bytes.Compare)
+	publicKeys := slices.SortedFunc(slices.Values([][]byte{signerKey.PublicKey().Bytes(), otherKey.Bytes()}),
+		bytes.Compare)
 	info := encodeTagV2("details-key").addBytes(publicKeys[0]).addBytes(publicKeys[1])
-	derived := requireValue(hkdf.Key(sha256.New, requireValue(signerKey.ECDH(otherKey)), a.record.ChainID[:], string(info), 64))
+	derived := requireValue(hkdf.Key(sha256.New, requireValue(signerKey.ECDH(otherKey)), a.record.ChainID[:],
+		string(info), 64))
 	keys := pairKeys{prefix: make([]byte, 32), nonceKey: derived[32:],
 		cipher: requireValue(cipher.NewGCMWithTagSize(requireValue(aes.NewCipher(derived[:32])), tagSize))}
 	subtle.XORBytes(keys.prefix, publicKeys[0], publicKeys[1])
@@ -89,7 +91,8 @@ func (a *audit) encryptMemo(o operation) operation {
 	mac := hmac.New(sha256.New, keys.nonceKey)
 	mac.Write(slices.Concat(associated, details))
 	nonce := mac.Sum(nil)[:nonceSize]
-	o.Memo, o.IsEncrypted = string(keys.cipher.Seal(slices.Concat(keys.prefix, nonce), nonce, details, associated)), true
+	o.Memo, o.IsEncrypted = string(keys.cipher.Seal(slices.Concat(keys.prefix, nonce), nonce, details, associated)),
+		true
 	a.update(func(r *record) { r.Plaintexts[o.Memo] = memo })
 	return o
 }

@@ -31,7 +31,9 @@ func getFault(name string) (fault, bool) {
 
 func (a *audit) listEnabledFaults() (enabled []fault) {
 	if *faultNames == "all" {
-		return slices.DeleteFunc(slices.Clone(allFaults), func(f fault) bool { return f.scope == scopeLinks && !a.network.IsEmulated })
+		return slices.DeleteFunc(slices.Clone(allFaults), func(f fault) bool {
+			return f.scope == scopeLinks && !a.network.IsEmulated
+		})
 	}
 	return a.parseFaults(*faultNames, ",")
 }
@@ -92,7 +94,8 @@ func (a *audit) runEpisode(random *rand.Rand, faults ...fault) bool {
 		case scopeAny:
 			count = min(len(free), 1+random.IntN(len(a.validators)/2))
 		case scopeFaulty:
-			for limit := min(len(free), 1+random.IntN(len(a.validators)/2)); count < limit && a.getStake(free[count]) <= faultyBudget; count++ {
+			for limit := min(len(free), 1+random.IntN(len(a.validators)/2)); count < limit &&
+				a.getStake(free[count]) <= faultyBudget; count++ {
 				faultyBudget -= a.getStake(free[count])
 			}
 		case scopeNetwork:
@@ -124,8 +127,9 @@ func (a *audit) waitForRecovery(episode string) bool {
 	r := recovery{Episode: episode}
 	a.probeCount++
 	firm := a.members[a.probeCount%len(a.members)].Name
-	probe := operation{Signer: firm, ID: fmt.Sprint("probe-", a.probeCount), Kind: kindTransfer, CreatedAtMs: start.UnixMilli(),
-		Debit: firm + "/EUR", Credit: devnet.IssuerName + "/EUR", Currency: "EUR", Amount: 1}
+	probe := operation{Signer: firm, ID: fmt.Sprint("probe-", a.probeCount), Kind: kindTransfer,
+		CreatedAtMs: start.UnixMilli(),
+		Debit:       firm + "/EUR", Credit: devnet.IssuerName + "/EUR", Currency: "EUR", Amount: 1}
 	var answer submission
 	for answer.Receipt == nil && time.Since(start) < recoveryTimeout {
 		a.restartExited()
@@ -155,7 +159,8 @@ func (a *audit) waitForRecovery(episode string) bool {
 	}
 	r.ToRejoin = time.Since(start)
 	addEntry(&a.recorder, &a.record.Recoveries, r)
-	a.logEvent("receipt after %.1f s, all signing after %.1f s, height %d", r.ToReceipt.Seconds(), r.ToRejoin.Seconds(), height)
+	a.logEvent("receipt after %.1f s, all signing after %.1f s, height %d",
+		r.ToReceipt.Seconds(), r.ToRejoin.Seconds(), height)
 	return r.ToRejoin < recoveryTimeout
 }
 
@@ -166,7 +171,9 @@ func (a *audit) restartExited() {
 	for _, crash := range a.network.TakeCrashes() {
 		message := crash.Error()
 		firstLine, _, _ := strings.Cut(message, "\n")
-		index := slices.IndexFunc(a.network.Members, func(m *devnet.Member) bool { return strings.Contains(firstLine, m.Name) })
+		index := slices.IndexFunc(a.network.Members, func(m *devnet.Member) bool {
+			return strings.Contains(firstLine, m.Name)
+		})
 		require.GreaterOrEqual(a.t, index, 0, "crash names no validator: %s", message)
 		v := a.network.Validators[index]
 		isRefusal := a.isDamaged[index] && !strings.Contains(message, "goroutine ")

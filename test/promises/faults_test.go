@@ -51,9 +51,14 @@ var allFaults = []fault{
 	{"damage", scopeFaulty, forEachTarget((*injection).damageValidator)},
 	{"duplicate", scopeFaulty, forEachTarget((*injection).duplicateValidator)},
 	{"kill-all", scopeNetwork, forEachTarget((*injection).killAtOnce)},
-	{"restore-in-halt", scopeNetwork, func(i *injection) { i.ageBackup(i.targets[0]); i.replaceDiskInHalt(i.targets[0].Restore) }},
+	{"restore-in-halt", scopeNetwork, func(i *injection) {
+		i.ageBackup(i.targets[0])
+		i.replaceDiskInHalt(i.targets[0].Restore)
+	}},
 	{"wipe-in-halt", scopeNetwork, func(i *injection) { i.replaceDiskInHalt(i.targets[0].Wipe) }},
-	{"restore-after-stall", scopeNetwork, func(i *injection) { i.restoreAfterStall(i.targets[0].CreateBackup, i.targets[0].Restore) }},
+	{"restore-after-stall", scopeNetwork, func(i *injection) {
+		i.restoreAfterStall(i.targets[0].CreateBackup, i.targets[0].Restore)
+	}},
 	{"overwrite-after-stall", scopeNetwork, (*injection).overwriteAfterStall},
 	{"partition", scopeLinks, (*injection).partitionSites},
 	{"slow-links", scopeLinks, (*injection).slowLinks},
@@ -159,7 +164,8 @@ func removeChain(v *devnet.Validator) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(os.RemoveAll(filepath.Join(directory, "blocks")), os.RemoveAll(filepath.Join(directory, "ledger")))
+	return errors.Join(os.RemoveAll(filepath.Join(directory, "blocks")),
+		os.RemoveAll(filepath.Join(directory, "ledger")))
 }
 
 func (i *injection) loseChain(v *devnet.Validator) {
@@ -338,7 +344,8 @@ func (i *injection) createDuplicateHome(v *devnet.Validator) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("copy %v: %w: %s", sources, err, output)
 	}
-	config := fmt.Sprintf("version = 1\nname = %q\ngenesis_file = %q\nlog.votes = true\n", v.Name, i.network.GetGenesisPath())
+	config := fmt.Sprintf("version = 1\nname = %q\ngenesis_file = %q\nlog.votes = true\n",
+		v.Name, i.network.GetGenesisPath())
 	for _, section := range []string{"peer", "api", "admin"} {
 		// Outgoing connections do not use this address, so the port is still free when the duplicate starts.
 		listener, err := net.Listen("tcp", "127.0.0.2:0")

@@ -21,7 +21,9 @@ var allForgeries = []forgery{
 	{"wrong parent", "one block per height", func(r *record) { r.Chain[1].Parent[0] ^= 1 }},
 	{"invalid proof", "proofs are valid", func(r *record) { r.InvalidProofs = []string{"invalid signature"} }},
 	{"lost blocks", "receipts are final", func(r *record) { r.Chain, r.Lookups = r.Chain[:len(r.Chain)/2], nil }},
-	{"changed outcome", "receipts are final", func(r *record) { findSettled(r).Receipt.Result.Outcome = outcomeRejected }},
+	{"changed outcome", "receipts are final", func(r *record) {
+		findSettled(r).Receipt.Result.Outcome = outcomeRejected
+	}},
 	{"receipt for other content", "receipts are final", func(r *record) { findSettled(r).Operation.Amount++ }},
 	{"lookup with another position", "receipts are final", func(r *record) {
 		s := findSettled(r)
@@ -41,7 +43,9 @@ var allForgeries = []forgery{
 	{"uncommitted height", "heights never decrease", func(r *record) {
 		r.HeightReads = []heightRead{{Height: uint64(len(r.Chain) + 1)}}
 	}},
-	{"gap in a stream", "heights never decrease", func(r *record) { r.Streams = map[string][]uint64{"stream": {1, 3}} }},
+	{"gap in a stream", "heights never decrease", func(r *record) {
+		r.Streams = map[string][]uint64{"stream": {1, 3}}
+	}},
 	{"execution before submission", "heights never decrease", func(r *record) {
 		s := findSettled(r)
 		s.KnownHeight = s.Receipt.Position.Height
@@ -57,22 +61,33 @@ var allForgeries = []forgery{
 		r.Votes = slices.DeleteFunc(r.Votes, func(v vote) bool { return v.Source == sourceDuplicateLog })
 		r.Votes[slices.IndexFunc(r.Votes, func(v vote) bool { return v.Source == sourceCertificate })].Block = "other"
 	}},
-	{"evidence", "no conflicting votes", func(r *record) { r.Duplicated, r.EvidenceFirms = nil, []string{r.Genesis.Firms[0].Name} }},
+	{"evidence", "no conflicting votes", func(r *record) {
+		r.Duplicated, r.EvidenceFirms = nil, []string{r.Genesis.Firms[0].Name}
+	}},
 	{"stale answer", "no answer from a stale disk", func(r *record) {
 		start := r.Starts[len(r.Starts)-1]
 		later := start.At.Add(time.Millisecond)
-		r.HeightReads = append(r.HeightReads, heightRead{"", start.Validator, computeQuorumHeight(r, start.At) - 1, later, later})
+		r.HeightReads = append(r.HeightReads, heightRead{
+			"", start.Validator, computeQuorumHeight(r, start.At) - 1, later, later,
+		})
 	}},
 	{"stale vote", "no vote from a stale disk", func(r *record) {
 		start := &r.Starts[len(r.Starts)-1]
 		start.IsDiskReplaced = true
-		r.Votes = []vote{{Validator: start.Validator, Source: sourceLog, Time: start.At.Add(time.Millisecond), Height: computeQuorumHeight(r, start.At)}}
+		r.Votes = []vote{
+			{
+				Validator: start.Validator, Source: sourceLog, Time: start.At.Add(time.Millisecond),
+				Height: computeQuorumHeight(r, start.At),
+			},
+		}
 	}},
 	{"vote from a lost log", "no vote from a lost log", func(r *record) {
 		v := r.Votes[slices.IndexFunc(r.Votes, func(v vote) bool { return v.Source == sourceLog })]
 		r.LostIntervals = []lostInterval{{v.Validator, v.Time.Add(-time.Millisecond), v.Time.Add(time.Millisecond)}}
 	}},
-	{"epoch without a change", "epochs follow from the chain", func(r *record) { r.Epochs = append(slices.Clone(r.Epochs), epoch{}) }},
+	{"epoch without a change", "epochs follow from the chain", func(r *record) {
+		r.Epochs = append(slices.Clone(r.Epochs), epoch{})
+	}},
 	{"epoch with other content", "epochs follow from the chain", func(r *record) {
 		s := findSettled(r)
 		r.Changes = []governanceChange{{Key: s.Operation.getKey(), Currency: currency{"XAA", 3}}}
@@ -81,7 +96,9 @@ var allForgeries = []forgery{
 	{"late receipt", "progress after healing", func(r *record) { r.Recoveries[0].ToReceipt = recoveryLimit + 1 }},
 	{"late rejoin", "progress after healing", func(r *record) { r.Recoveries[0].ToRejoin = recoveryLimit + 1 }},
 	{"permanent refusal", "progress after healing", func(r *record) { r.Submissions[0].Failure = "refused" }},
-	{"stranded transfer", "progress after healing", func(r *record) { r.Submissions = append(r.Submissions, submission{}) }},
+	{"stranded transfer", "progress after healing", func(r *record) {
+		r.Submissions = append(r.Submissions, submission{})
+	}},
 	{"second settlement", "one outcome per ID", func(r *record) { appendToChain(r, findSettled(r).Operation) }},
 	{"settlement after a cancel", "one outcome per ID", func(r *record) {
 		for _, consumer := range listConsumers(r) {
@@ -112,7 +129,9 @@ var allForgeries = []forgery{
 	{"excess return", "payments keep their invariants", func(r *record) {
 		appendCopy(r, kindReturn, func(o *operation) { o.Amount = o.listEmbedded()[0].Amount })
 	}},
-	{"leg in two groups", "payments keep their invariants", func(r *record) { appendCopy(r, kindGroup, func(*operation) {}) }},
+	{"leg in two groups", "payments keep their invariants", func(r *record) {
+		appendCopy(r, kindGroup, func(*operation) {})
+	}},
 	{"other balance root", "certified state follows from the chain", func(r *record) {
 		r.StateReads = []stateRead{{Height: r.StateReads[0].Height}}
 	}},
@@ -132,7 +151,9 @@ var allForgeries = []forgery{
 		r.Floods = []flood{{Signer: "flooder", FromHeight: uint64(len(r.Chain)), ToHeight: math.MaxUint64}}
 		for id := range byte(3) {
 			appendToChain(r, operation{Signer: "flooder"})
-			r.Chain[len(r.Chain)-1].Batches[0] = batch{ID: hash{id}, Signer: "flooder", OperationCount: 1, ByteCount: floodVolumeBurst}
+			r.Chain[len(r.Chain)-1].Batches[0] = batch{
+				ID: hash{id}, Signer: "flooder", OperationCount: 1, ByteCount: floodVolumeBurst,
+			}
 		}
 	}},
 	{"crash", "no validator crashes", func(r *record) { r.Crashes = []string{"panic"} }},
@@ -177,7 +198,8 @@ func addToBalance(r *record, name string, amount int64) {
 // copyRecord copies the parts of r that a forgery modifies in place.
 func copyRecord(r record) *record {
 	r.Chain, r.Sightings, r.Submissions = slices.Clone(r.Chain), slices.Clone(r.Sightings), slices.Clone(r.Submissions)
-	r.HeightReads, r.BalanceReads, r.Starts = slices.Clone(r.HeightReads), slices.Clone(r.BalanceReads), slices.Clone(r.Starts)
+	r.HeightReads, r.BalanceReads, r.Starts = slices.Clone(r.HeightReads), slices.Clone(r.BalanceReads),
+		slices.Clone(r.Starts)
 	r.Votes, r.Recoveries = slices.Clone(r.Votes), slices.Clone(r.Recoveries)
 	r.BalanceReads[0].Accounts = maps.Clone(r.BalanceReads[0].Accounts)
 	return &r

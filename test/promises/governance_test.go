@@ -53,7 +53,8 @@ func (a *audit) fetchEpochChanges(afterNumber int) [][]byte {
 	var answer struct{ Changes [][]byte }
 	for start, attempt := time.Now(), 0; time.Since(start) < recoveryLimit; attempt++ {
 		validator := attempt % len(a.members)
-		err := a.getLocalClient(validator).callMethod(a.t.Context(), validator, "ListEpochChanges", request{"after_number": afterNumber}, &answer)
+		err := a.getLocalClient(validator).callMethod(a.t.Context(), validator, "ListEpochChanges",
+			request{"after_number": afterNumber}, &answer)
 		if err == nil && len(answer.Changes) > 0 {
 			return answer.Changes
 		}
@@ -128,10 +129,13 @@ func (a *audit) signChange(actions []action, newKeys []ed25519.PrivateKey) strin
 			keys = append(keys, key)
 		}
 	}
-	slices.SortFunc(keys, func(x, y ed25519.PrivateKey) int { return bytes.Compare(x[ed25519.SeedSize:], y[ed25519.SeedSize:]) })
+	slices.SortFunc(keys, func(x, y ed25519.PrivateKey) int {
+		return bytes.Compare(x[ed25519.SeedSize:], y[ed25519.SeedSize:])
+	})
 	body = body.addUint32(len(keys))
 	for _, key := range keys {
-		body = body.addBytes(key[ed25519.SeedSize:]).addBytes(ed25519.Sign(key, encodeTag("change-signature").addBytes(digest[:])))
+		body = body.addBytes(key[ed25519.SeedSize:]).addBytes(ed25519.Sign(key,
+			encodeTag("change-signature").addBytes(digest[:])))
 	}
 	return string(body)
 }
@@ -196,7 +200,8 @@ func (i *injection) changeEpoch() {
 func (i *injection) verifyCurrencyBySDK(change governanceChange) {
 	sdk := i.clients[devnet.GetFirmName(0)].sdk
 	listed, err := sdk.ListCurrencies(i.t.Context())
-	for start := time.Now(); err != nil && time.Since(start) < recoveryLimit && sleepFor(i.t.Context(), 100*time.Millisecond); {
+	for start := time.Now(); err != nil && time.Since(start) < recoveryLimit &&
+		sleepFor(i.t.Context(), 100*time.Millisecond); {
 		listed, err = sdk.ListCurrencies(i.t.Context())
 	}
 	var actual []currency
@@ -238,7 +243,8 @@ func checkEpochs(r *record, report reporter) {
 		}
 	}
 	for index, b := range r.Chain {
-		if later := index + int(r.Genesis.PipelineDepth); later < len(r.Chain) && r.Chain[later].EpochHash != b.NextEpochHash {
+		if later := index + int(r.Genesis.PipelineDepth); later < len(r.Chain) &&
+			r.Chain[later].EpochHash != b.NextEpochHash {
 			report("block %d has epoch_hash %x, expected %x", later+1, r.Chain[later].EpochHash, b.NextEpochHash)
 		}
 	}

@@ -87,7 +87,8 @@ func (c *httpClient) callMethod(ctx context.Context, validator int, method strin
 	if c.network.IsEmulated {
 		scheme = "https"
 	}
-	url := fmt.Sprintf("%s://%s/wickerline.v1.SettlementService/%s", scheme, c.network.Members[validator].APIAddress, method)
+	url := fmt.Sprintf("%s://%s/wickerline.v1.SettlementService/%s",
+		scheme, c.network.Members[validator].APIAddress, method)
 	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(encoded))
 	if err != nil {
 		return err
@@ -156,14 +157,17 @@ func (c *httpClient) submitBatch(ctx context.Context, validator int, key ed25519
 }
 
 // lookUpOperation returns the height of the answer, which is 0 for "pruned".
-func (c *httpClient) lookUpOperation(ctx context.Context, validator int, o operation, minHeight uint64) (uint64, error) {
+func (c *httpClient) lookUpOperation(
+	ctx context.Context, validator int, o operation, minHeight uint64,
+) (uint64, error) {
 	var answer struct {
 		State   string
 		Receipt []byte
 		Tip     tip
 	}
 	body := request{"signer": o.Signer, "id": o.ID, "created_at_ms": o.CreatedAtMs, "min_height": minHeight}
-	if err := c.callMethod(ctx, validator, "GetOperationStatus", body, &answer); err != nil || answer.State == "STATE_PRUNED" {
+	if err := c.callMethod(ctx, validator, "GetOperationStatus", body, &answer); err != nil ||
+		answer.State == "STATE_PRUNED" {
 		return 0, err
 	}
 	l := lookup{Via: describeRoute(validator), Key: o.getKey(), TipHeight: answer.Tip.Height}
@@ -188,7 +192,8 @@ func (c *httpClient) readBalances(ctx context.Context, validator int, minHeight 
 		}
 		Tip tip
 	}
-	if err := c.callMethod(ctx, validator, "ListAccounts", request{"limit": maxAccountPage, "min_height": minHeight}, &answer); err != nil {
+	if err := c.callMethod(ctx, validator, "ListAccounts", request{"limit": maxAccountPage, "min_height": minHeight},
+		&answer); err != nil {
 		return 0, err
 	}
 	if answer.Tip.Height > minHeight {
@@ -221,7 +226,9 @@ func (c *httpClient) readStateRoots(ctx context.Context, validator int, minHeigh
 	d := decoder{data: answer.Proof}
 	roots := d.readBytes(4 * sha256.Size)
 	d.require(sha256.Sum256(encodeTagV2("state").addBytes(roots)) == h.StateHash, "wrong roots at height %d", h.Height)
-	addEntry(&c.recorder, &c.record.StateReads, stateRead{describeRoute(validator), h.Height, hash(roots[sha256.Size:])})
+	addEntry(&c.recorder, &c.record.StateReads, stateRead{
+		describeRoute(validator), h.Height, hash(roots[sha256.Size:]),
+	})
 	return h.Height, c.recordInvalid(validator, d.err)
 }
 

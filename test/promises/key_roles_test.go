@@ -35,7 +35,10 @@ func (a *audit) enablePayments() {
 			role := encoder{}.addBytes(clerkKey[:]).addUint8(0).addUint32(1).addString8(clerkCurrency).
 				addInt64(clerkMaxAmount).addInt64(clerkApprovalThreshold)
 			actions = append(actions,
-				action{Kind: "set_payment_keys", Name: member.Name, PaymentKeys: []hash{getPublicKey(clients.http.key), clerkKey}},
+				action{
+					Kind: "set_payment_keys", Name: member.Name,
+					PaymentKeys: []hash{getPublicKey(clients.http.key), clerkKey},
+				},
 				action{Kind: "set_key_role", Name: member.Name, Suffix: role})
 			newKeys = append(newKeys, clients.clerkKey)
 		}

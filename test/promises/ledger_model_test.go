@@ -128,7 +128,8 @@ func selectReason(applies bool, reason uint8) uint8 {
 }
 
 func (m *ledgerModel) findHoldRequiredReason(transfer operation, keys signingKeys) uint8 {
-	return selectReason(m.accounts[transfer.Credit].RequiresHolds && keys[getOwner(transfer.Credit)] == nil, reasonHoldRequired)
+	return selectReason(m.accounts[transfer.Credit].RequiresHolds && keys[getOwner(transfer.Credit)] == nil,
+		reasonHoldRequired)
 }
 
 // findReason returns the first reason to reject o, or 0. The audit opens each account once, configures only the
@@ -147,7 +148,8 @@ func (m *ledgerModel) findReason(o operation, keys signingKeys) uint8 {
 	case kindAccept, kindReject:
 		hold := o.listEmbedded()[0]
 		return cmp.Or(selectReason(getOwner(hold.Credit) != o.Signer, reasonNotAuthorized),
-			selectReason(hold.ExpiresAtMs <= m.timeMs, reasonExpired), selectReason(!m.openHolds[hold], reasonHoldNotOpen))
+			selectReason(hold.ExpiresAtMs <= m.timeMs, reasonExpired),
+			selectReason(!m.openHolds[hold], reasonHoldNotOpen))
 	case kindReturn:
 		return m.findReturnReason(o)
 	case kindGroup:

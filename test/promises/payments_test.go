@@ -120,7 +120,8 @@ func (s *paymentScenario) submitGroup() {
 	for range s.random.IntN(4) {
 		previous := legs[len(legs)-1]
 		leg := s.buildNext(kindTransfer, getOwner(previous.Credit))
-		leg.Currency, leg.Amount, leg.Memo = currencies[s.random.IntN(len(currencies))], 1+s.random.Int64N(maxAmount), "leg"
+		leg.Currency, leg.Amount, leg.Memo = currencies[s.random.IntN(len(currencies))],
+			1+s.random.Int64N(maxAmount), "leg"
 		leg.Debit, leg.Credit = leg.Signer+"/"+leg.Currency, s.pickFirm(s.random)+"/"+leg.Currency
 		legs = append(legs, s.encryptMemo(leg))
 	}

@@ -27,25 +27,34 @@ import (
 )
 
 var (
-	validatorCount     = flag.Int("validators", 4, "number of validators, at least 4")
-	topologyName       = flag.String("topology", "none", "none, reference or a file; a topology needs root and enables link faults")
-	rate               = flag.Float64("rate", 200, "scenarios per second; a scenario makes 1 to 6 submissions")
-	duration           = flag.Duration("duration", 20*time.Second, "time during which episodes of faults begin")
-	seed               = flag.Uint64("seed", 1, "seed of the faults and the workload; timing still varies between runs")
-	faultNames         = flag.String("faults", "all", "comma-separated names from allFaults and optionalFaults; all selects allFaults")
-	script             = flag.String("script", "", "comma-separated episodes, each FAULT+FAULT..., that replace the random episodes and -duration")
-	stallDuration      = flag.Duration("stall-duration", 45*time.Second, "length of long-stall and long-partition; the batch lifetime is 30 s")
-	sdkTimeout         = flag.Duration("sdk-timeout", 5*time.Second, "the SDK's Timeout; the default is short, so that outages produce unknown outcomes")
-	faultDuration      = flag.Duration("fault-duration", time.Second, "scale of the length of a fault")
-	overlap            = flag.Int("overlap", 1, "maximum number of concurrent faults")
-	stakes             = flag.String("stakes", "1", "comma-separated stakes, repeated over the validators; each below a third of the total")
-	pipelineDepth      = flag.Int("pipeline-depth", 0, "heights in flight; 0 selects the product's default")
-	minBlockInterval   = flag.Duration("min-block-interval", 0, "genesis parameter min_block_interval")
-	idRetention        = flag.Duration("id-retention", 168*time.Hour, "genesis parameter id_retention; a short one causes pruning")
+	validatorCount = flag.Int("validators", 4, "number of validators, at least 4")
+	topologyName   = flag.String("topology", "none",
+		"none, reference or a file; a topology needs root and enables link faults")
+	rate       = flag.Float64("rate", 200, "scenarios per second; a scenario makes 1 to 6 submissions")
+	duration   = flag.Duration("duration", 20*time.Second, "time during which episodes of faults begin")
+	seed       = flag.Uint64("seed", 1, "seed of the faults and the workload; timing still varies between runs")
+	faultNames = flag.String("faults", "all",
+		"comma-separated names from allFaults and optionalFaults; all selects allFaults")
+	script = flag.String("script", "",
+		"comma-separated episodes, each FAULT+FAULT..., that replace the random episodes and -duration")
+	stallDuration = flag.Duration("stall-duration", 45*time.Second,
+		"length of long-stall and long-partition; the batch lifetime is 30 s")
+	sdkTimeout = flag.Duration("sdk-timeout", 5*time.Second,
+		"the SDK's Timeout; the default is short, so that outages produce unknown outcomes")
+	faultDuration = flag.Duration("fault-duration", time.Second, "scale of the length of a fault")
+	overlap       = flag.Int("overlap", 1, "maximum number of concurrent faults")
+	stakes        = flag.String("stakes", "1",
+		"comma-separated stakes, repeated over the validators; each below a third of the total")
+	pipelineDepth    = flag.Int("pipeline-depth", 0, "heights in flight; 0 selects the product's default")
+	minBlockInterval = flag.Duration("min-block-interval", 0, "genesis parameter min_block_interval")
+	idRetention      = flag.Duration("id-retention", 168*time.Hour,
+		"genesis parameter id_retention; a short one causes pruning")
 	settings           = flag.String("set", "", "semicolon-separated TOML lines for every config.toml")
 	binaryPath         = flag.String("binary", "", "wickerline program to audit; by default it is built")
-	previousBinaryPath = flag.String("previous-binary", "", "program of release 0.1.0, on which the chain starts with protocol 1; -script must upgrade and activate")
-	outputDirectory    = flag.String("directory", "", "new directory that keeps the validators' data and logs; by default a temporary one")
+	previousBinaryPath = flag.String("previous-binary", "",
+		"program of release 0.1.0, on which the chain starts with protocol 1; -script must upgrade and activate")
+	outputDirectory = flag.String("directory", "",
+		"new directory that keeps the validators' data and logs; by default a temporary one")
 )
 
 const maxReportedViolations = 8
@@ -104,9 +113,12 @@ func buildNetworkOptions(t *testing.T) devnet.Options {
 	require.Positive(t, *overlap, "-overlap")
 	topology, err := wan.LoadTopology(*topologyName)
 	require.NoError(t, err)
-	options := devnet.Options{ValidatorCount: *validatorCount, CandidateCount: 1, Topology: topology, PipelineDepth: *pipelineDepth,
-		Parameters: chain.GetDefaultParameters(), ConfigOverrides: append(strings.Split(*settings, ";"), "log.votes = true")}
-	options.Parameters.MinBlockIntervalMs, options.Parameters.IDRetentionMs = minBlockInterval.Milliseconds(), idRetention.Milliseconds()
+	options := devnet.Options{ValidatorCount: *validatorCount, CandidateCount: 1, Topology: topology,
+		PipelineDepth:   *pipelineDepth,
+		Parameters:      chain.GetDefaultParameters(),
+		ConfigOverrides: append(strings.Split(*settings, ";"), "log.votes = true")}
+	options.Parameters.MinBlockIntervalMs, options.Parameters.IDRetentionMs = minBlockInterval.Milliseconds(),
+		idRetention.Milliseconds()
 	if *previousBinaryPath != "" {
 		options.Parameters.ProtocolVersion = 1
 	}
@@ -117,7 +129,9 @@ func buildNetworkOptions(t *testing.T) devnet.Options {
 	}
 	for index := range *validatorCount {
 		for _, currency := range currencies {
-			options.Accounts = append(options.Accounts, chain.GenesisAccount{Account: devnet.GetFirmName(index) + "/" + currency, Currency: currency, Balance: openingBalance})
+			options.Accounts = append(options.Accounts, chain.GenesisAccount{
+				Account: devnet.GetFirmName(index) + "/" + currency, Currency: currency, Balance: openingBalance,
+			})
 		}
 	}
 	return options
@@ -140,13 +154,16 @@ func newAudit(t *testing.T) *audit {
 	a := &audit{t: t, network: network, clients: map[string]signerClients{}, random: rand.New(rand.NewPCG(*seed, 0)),
 		httpSlots: make(chan struct{}, maxHTTPSubmissions), idCounts: map[string]int{}, isDamaged: map[int]bool{},
 		mayRestart: map[int]bool{}, finalErrors: map[string]int{}, rotatedKeyPaths: map[int]string{}}
-	a.record = record{Genesis: genesis, ChainID: network.ChainID, Streams: map[string][]uint64{}, Duplicated: map[int]bool{},
+	a.record = record{Genesis: genesis, ChainID: network.ChainID, Streams: map[string][]uint64{},
+		Duplicated: map[int]bool{},
 		Plaintexts: map[string]string{}, PaymentKeys: map[hash]paymentKey{}}
 	a.members, a.validators = network.Members[:*validatorCount], network.Validators[:*validatorCount]
 	for _, v := range a.validators {
 		v.SetBinary(cmp.Or(*previousBinaryPath, *binaryPath))
 	}
-	a.verifier = &proofVerifier{genesis: genesis, chainID: network.ChainID, onPrecommit: func(v vote) { addEntry(&a.recorder, &a.record.Votes, v) }}
+	a.verifier = &proofVerifier{genesis: genesis, chainID: network.ChainID, onPrecommit: func(v vote) {
+		addEntry(&a.recorder, &a.record.Votes, v)
+	}}
 	a.verifier.fetchEpochChanges = a.fetchEpochChanges
 	for index := range a.members {
 		a.addClients(network.GetClientConfig(index))

@@ -157,7 +157,8 @@ func (v *proofVerifier) readCommit(d *decoder, findEpoch func(header) (epoch, er
 	d.require(h.ChainID == v.chainID, "header has chain ID %x", h.ChainID)
 	start := d.data
 	step, height, round, blockHash := d.readUint8(), d.readUint64(), d.readUint32(), d.readHash()
-	d.require(step == stepPrecommit && height == h.Height && blockHash == h.Hash, "ballot is not a precommit for the header")
+	d.require(step == stepPrecommit && height == h.Height && blockHash == h.Hash,
+		"ballot is not a precommit for the header")
 	if d.err != nil {
 		return h
 	}
@@ -178,7 +179,8 @@ func (v *proofVerifier) readCommit(d *decoder, findEpoch func(header) (epoch, er
 		}
 		cacheKey := sha256.Sum256(encoder{}.addUint32(index).addBytes(message).addBytes(signature))
 		if _, isCached := v.validSignatures.Load(cacheKey); !isCached {
-			d.require(ed25519.Verify(e.Firms[index].getConsensusKey(), message, signature), "invalid signature of validator %d", index)
+			d.require(ed25519.Verify(e.Firms[index].getConsensusKey(), message, signature),
+				"invalid signature of validator %d", index)
 			if d.err != nil {
 				return h
 			}
@@ -214,7 +216,8 @@ func (v *proofVerifier) verifyReceipt(encoded []byte) (receipt, error) {
 	if err := d.finish(); err != nil {
 		return receipt{}, err
 	}
-	return receipt{o, r, position{h.Height, index}, h.Hash}, verifyLeaves(h, index, []hash{computeLeaf(o, r)}, path, path)
+	return receipt{o, r, position{h.Height, index}, h.Hash},
+		verifyLeaves(h, index, []hash{computeLeaf(o, r)}, path, path)
 }
 
 type resultRange struct {
@@ -226,7 +229,9 @@ type resultRange struct {
 }
 
 // verifyRanges returns one receipt for each of operations, from the answer to their batch.
-func (v *proofVerifier) verifyRanges(operations []operation, commits [][]byte, ranges []resultRange) (receipts []receipt, err error) {
+func (v *proofVerifier) verifyRanges(
+	operations []operation, commits [][]byte, ranges []resultRange,
+) (receipts []receipt, err error) {
 	for _, r := range ranges {
 		if r.CommitIndex >= len(commits) {
 			return nil, fmt.Errorf("commit_index %d exceeds the %d commits", r.CommitIndex, len(commits))

@@ -48,7 +48,10 @@ func (i *injection) floodBeyondQuota() {
 	go func() {
 		time.Sleep(2 * *faultDuration)
 		firm := devnet.GetFirmName(1)
-		o := operation{Signer: firm, ID: fmt.Sprint("during-flood-", f.FromHeight), Kind: kindCancel, CreatedAtMs: time.Now().UnixMilli()}
+		o := operation{
+			Signer: firm, ID: fmt.Sprint("during-flood-", f.FromHeight), Kind: kindCancel,
+			CreatedAtMs: time.Now().UnixMilli(),
+		}
 		var answer submission
 		for start := time.Now(); answer.Receipt == nil && time.Since(start) < recoveryLimit; {
 			answer = <-i.submitBySDK(o)
@@ -78,7 +81,9 @@ func (a *audit) sendFloodBatch(validator int, idPrefix string) {
 		o := operation{Signer: devnet.IssuerName, ID: fmt.Sprint(idPrefix, "-", index), Kind: kindIssue,
 			CreatedAtMs: time.Now().UnixMilli(), Credit: devnet.IssuerName + "/EUR", Currency: "EUR", Amount: 1}
 		operations = append(operations, o)
-		a.addSubmission(submission{Via: describeRoute(validator), Operation: o, KnownHeight: a.getKnownHeight(), IsFlood: true})
+		a.addSubmission(submission{
+			Via: describeRoute(validator), Operation: o, KnownHeight: a.getKnownHeight(), IsFlood: true,
+		})
 	}
 	batch := signBatch(a.record.ChainID, c.key, time.Now().Add(30*time.Second).UnixMilli(), operations)
 	// Most batches are refused as overloaded; the chain shows which ones executed.
@@ -103,13 +108,15 @@ func checkQuotas(r *record, report reporter) {
 					continue
 				}
 				if usedVolume > floodVolumeBurst {
-					report("block %d has a batch of %s, which had used a volume of %.0f", b.Height, f.Signer, usedVolume)
+					report("block %d has a batch of %s, which had used a volume of %.0f",
+						b.Height, f.Signer, usedVolume)
 				}
 				usedVolume += float64(batch.ByteCount + volumeOverhead*(1+batch.OperationCount))
 				batchCount, operationCount = batchCount+1, operationCount+batch.OperationCount
 			}
 			if batchCount > 1 && operationCount > floodBlockOperations {
-				report("block %d has %d operations of %s, expected at most %d", b.Height, operationCount, f.Signer, floodBlockOperations)
+				report("block %d has %d operations of %s, expected at most %d",
+					b.Height, operationCount, f.Signer, floodBlockOperations)
 			}
 		}
 	}

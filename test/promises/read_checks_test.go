@@ -28,7 +28,8 @@ func checkStateRoots(r *record, report reporter) {
 	getHeight := func(read stateRead) uint64 { return read.Height }
 	replayChain(r, r.StateReads, getHeight, func(read stateRead, model *ledgerModel) {
 		if expected := model.computeBalancesRoot(); read.BalancesRoot != expected {
-			report("%s proved balances_root %x at height %d, expected %x", read.Via, read.BalancesRoot, read.Height, expected)
+			report("%s proved balances_root %x at height %d, expected %x",
+				read.Via, read.BalancesRoot, read.Height, expected)
 		}
 	})
 }
@@ -52,7 +53,8 @@ func checkReadsOfPresent(r *record, report reporter) {
 		if read.Height == 0 || read.Height > uint64(len(r.Chain)) {
 			report("%s read height %d, outside the chain", read.Via, read.Height)
 		} else if age := read.SentAt.Sub(time.UnixMilli(r.Chain[read.Height-1].TimeMs)); age > maxBlockAge {
-			report("%s, asked at %s, read block %d, which was %v old", read.Via, formatTime(read.SentAt), read.Height, age)
+			report("%s, asked at %s, read block %d, which was %v old",
+				read.Via, formatTime(read.SentAt), read.Height, age)
 		}
 	}
 }
@@ -60,7 +62,9 @@ func checkReadsOfPresent(r *record, report reporter) {
 func checkEntries(r *record, report reporter) {
 	getHeight := func(read entryRead) uint64 { return read.Height }
 	replayChain(r, r.EntryReads, getHeight, func(read entryRead, model *ledgerModel) {
-		expected := slices.DeleteFunc(slices.Clone(model.entries), func(e entry) bool { return getOwner(e.Account) != read.Firm })
+		expected := slices.DeleteFunc(slices.Clone(model.entries), func(e entry) bool {
+			return getOwner(e.Account) != read.Firm
+		})
 		if !slices.Equal(read.Entries, expected) {
 			report("%s has entries %.24v in block %d, expected %.24v", read.Firm, read.Entries, read.Height, expected)
 		}

@@ -55,7 +55,9 @@ func (a *audit) startReaders(ctx context.Context, group *sync.WaitGroup) {
 }
 
 // readByHTTP makes one random read, and returns its height or 0.
-func (a *audit) readByHTTP(ctx context.Context, random *rand.Rand, validator int, minHeight uint64) (height uint64, err error) {
+func (a *audit) readByHTTP(
+	ctx context.Context, random *rand.Rand, validator int, minHeight uint64,
+) (height uint64, err error) {
 	switch random.IntN(3) {
 	case 0:
 		return a.getLocalClient(validator).readBalances(ctx, validator, minHeight)
@@ -76,7 +78,9 @@ func (a *audit) pollValidator(ctx context.Context, random *rand.Rand, validator 
 			continue
 		}
 		interval = healthyInterval
-		addEntry(&a.recorder, &a.record.HeightReads, heightRead{describeRoute(validator), validator, height, sentAt, time.Now()})
+		addEntry(&a.recorder, &a.record.HeightReads, heightRead{
+			describeRoute(validator), validator, height, sentAt, time.Now(),
+		})
 		_, _ = a.getLocalClient(validator).lookUpOperation(ctx, validator, a.pickSubmitted(random), 0)
 	}
 }
@@ -85,7 +89,8 @@ func (a *audit) pollValidator(ctx context.Context, random *rand.Rand, validator 
 func (a *audit) pollWithFailover(ctx context.Context, random *rand.Rand) {
 	for minHeight := uint64(0); sleepFor(ctx, 10*time.Millisecond); {
 		if height, err := a.readByHTTP(ctx, random, random.IntN(len(a.members)), minHeight); err == nil && height > 0 {
-			addEntry(&a.recorder, &a.record.HeightReads, heightRead{Session: "HTTP with failover", Validator: noValidator, Height: height})
+			addEntry(&a.recorder, &a.record.HeightReads,
+				heightRead{Session: "HTTP with failover", Validator: noValidator, Height: height})
 			minHeight = height
 		}
 	}
@@ -94,7 +99,8 @@ func (a *audit) pollWithFailover(ctx context.Context, random *rand.Rand) {
 func (a *audit) pollBySDK(ctx context.Context, random *rand.Rand, firm string) {
 	sdk, session := a.clients[firm].sdk, "SDK of "+firm
 	addHeight := func(height uint64) {
-		addEntry(&a.recorder, &a.record.HeightReads, heightRead{Session: session, Validator: noValidator, Height: height})
+		addEntry(&a.recorder, &a.record.HeightReads,
+			heightRead{Session: session, Validator: noValidator, Height: height})
 	}
 	for sleepFor(ctx, 50*time.Millisecond) {
 		if accounts, height, err := sdk.ListAccounts(ctx, "", "", maxAccountPage); err == nil {
@@ -107,7 +113,8 @@ func (a *audit) pollBySDK(ctx context.Context, random *rand.Rand, firm string) {
 		}
 		o := a.pickSubmitted(random)
 		l := lookup{Via: session, Key: o.getKey(), TipHeight: sdk.GetVerifiedHeight()}
-		found, err := sdk.GetOperationStatus(ctx, client.LookupKey{Signer: o.Signer, ID: o.ID, CreatedAtMs: o.CreatedAtMs})
+		found, err := sdk.GetOperationStatus(ctx,
+			client.LookupKey{Signer: o.Signer, ID: o.ID, CreatedAtMs: o.CreatedAtMs})
 		if err == nil { // A *PendingError may be a timeout, and so states nothing.
 			l.Receipt = convertReceipt(found)
 			addEntry(&a.recorder, &a.record.Lookups, l)
@@ -211,7 +218,8 @@ func (a *audit) readFinalState(ctx context.Context) {
 				a.reportFinalError(validator, err)
 			}
 			for count := 0; count < finalBlockCount && status.BaseHeight <= status.Height; count++ {
-				_, err := c.fetchBlock(ctx, validator, status.BaseHeight+random.Uint64N(status.Height-status.BaseHeight+1))
+				_, err := c.fetchBlock(ctx, validator,
+					status.BaseHeight+random.Uint64N(status.Height-status.BaseHeight+1))
 				a.reportFinalError(validator, err)
 			}
 		})

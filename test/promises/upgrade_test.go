@@ -136,7 +136,8 @@ func (a *audit) verifySavedReceipts() {
 		file, err := a.network.Verifier.ExportReceipt(saved)
 		require.NoError(a.t, err)
 		imported, err := verifier.ImportReceipt(file)
-		require.NoError(a.t, err, "receipt of %s %q at height %d", saved.Signer, saved.Operation.ID, saved.Commit.Header.Height)
+		require.NoError(a.t, err, "receipt of %s %q at height %d",
+			saved.Signer, saved.Operation.ID, saved.Commit.Header.Height)
 		require.Equal(a.t, convertReceipt(saved), convertReceipt(imported))
 	}
 	a.logEvent("%d saved receipts verify from the genesis file", len(a.savedReceipts))

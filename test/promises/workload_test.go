@@ -44,10 +44,14 @@ func (a *audit) addSubmission(s submission) {
 func convertReceipt(r *client.Receipt) *receipt {
 	o := r.Operation
 	return &receipt{
-		Operation: operation{Signer: r.Signer, ID: o.ID, Kind: uint8(o.Kind), CreatedAtMs: o.CreatedAtMs, Amount: o.Amount,
-			Debit: o.Debit, Credit: o.Credit, Currency: o.Currency, Memo: cmp.Or(o.EncryptedDetails, o.Memo),
+		Operation: operation{Signer: r.Signer, ID: o.ID, Kind: uint8(o.Kind), CreatedAtMs: o.CreatedAtMs,
+			Amount: o.Amount,
+			Debit:  o.Debit, Credit: o.Credit, Currency: o.Currency, Memo: cmp.Or(o.EncryptedDetails, o.Memo),
 			IsEncrypted: o.EncryptedDetails != "", ExpiresAtMs: o.ExpiresAtMs, Payload: o.Payload},
-		Result:    result{uint8(r.Result.Outcome), uint8(r.Result.Reason), position{r.Result.Original.Height, r.Result.Original.Index}},
+		Result: result{
+			uint8(r.Result.Outcome), uint8(r.Result.Reason),
+			position{r.Result.Original.Height, r.Result.Original.Index},
+		},
 		Position:  position{r.Commit.Header.Height, r.Index},
 		BlockHash: r.Commit.Header.ComputeHash(),
 	}
@@ -143,8 +147,9 @@ func (a *audit) pickFirm(random *rand.Rand) string {
 func (a *audit) buildTransfer(random *rand.Rand, signer string) operation {
 	currency := currencies[random.IntN(len(currencies))]
 	a.idCounts[signer]++
-	return operation{Signer: signer, ID: fmt.Sprint("op-", a.idCounts[signer]), Kind: kindTransfer, CreatedAtMs: time.Now().UnixMilli(),
-		Debit: signer + "/" + currency, Credit: a.pickFirm(random) + "/" + currency, Currency: currency,
+	return operation{Signer: signer, ID: fmt.Sprint("op-", a.idCounts[signer]), Kind: kindTransfer,
+		CreatedAtMs: time.Now().UnixMilli(),
+		Debit:       signer + "/" + currency, Credit: a.pickFirm(random) + "/" + currency, Currency: currency,
 		Amount: 1 + random.Int64N(maxAmount), Memo: strings.Repeat("é", random.IntN(1+random.IntN(250)))}
 }
 

@@ -36,7 +36,10 @@ func listPublicKeys(labels ...string) (keys []chain.PublicKey) {
 // buildFirm returns a firm whose keys have the labels NAME and NAME-payment.
 func buildFirm(name string, stake uint64) chain.Firm {
 	return chain.Firm{
-		Validator:   chain.Validator{Name: name, Site: "site", Stake: stake, ConsensusKey: deriveKey(name).GetPublicKey(), PeerAddress: name + ":7400"},
+		Validator: chain.Validator{
+			Name: name, Site: "site", Stake: stake, ConsensusKey: deriveKey(name).GetPublicKey(),
+			PeerAddress: name + ":7400",
+		},
 		PaymentKeys: listPublicKeys(name + "-payment"),
 	}
 }
@@ -49,7 +52,9 @@ func buildState() *State {
 		PipelineDepth: 3, Parameters: parameters,
 		Firms:      []chain.Firm{buildFirm("a", 1), buildFirm("b", 1), buildFirm("c", 2), buildFirm("d", 2)},
 		Currencies: []chain.Currency{{Code: "EUR", Decimals: 2}},
-		Issuers:    []chain.Issuer{{Name: "bank", Currencies: []string{"EUR"}, PaymentKeys: listPublicKeys("bank-payment")}},
+		Issuers: []chain.Issuer{
+			{Name: "bank", Currencies: []string{"EUR"}, PaymentKeys: listPublicKeys("bank-payment")},
+		},
 	})
 }
 
@@ -57,7 +62,10 @@ var allFirms = []string{"a", "b", "c", "d"}
 
 // buildChange skips validation, so that tests can submit malformed changes.
 func buildChange(author string, keyLabels []string, actions ...Action) *Change {
-	return signChange(&Change{Version: FormatVersion, ChainID: testChainID, Author: author, ExpiresAt: testTime.Add(time.Hour), Actions: actions}, keyLabels...)
+	return signChange(&Change{
+		Version: FormatVersion, ChainID: testChainID, Author: author, ExpiresAt: testTime.Add(time.Hour),
+		Actions: actions,
+	}, keyLabels...)
 }
 
 func signChange(change *Change, keyLabels ...string) *Change {
@@ -81,27 +89,32 @@ func TestVoteAppliesEveryKindOfAction(t *testing.T) {
 	state := buildState()
 	epoch, err := state.BuildEpoch(0, 1)
 	require.NoError(t, err)
-	next := requireReason(t, chain.ReasonNone, state, buildChange("", []string{"b", "c", "d", "e", "e-payment", "c2", "c2-payment", "mint-payment"},
-		NewAdmission(buildFirm("e", 5)),
-		Action{Kind: RemoveFirm, Name: "a"},
-		Action{Kind: SetStake, Name: "b", Stake: 9},
-		Action{Kind: SetSite, Name: "b", Site: "other"},
-		Action{Kind: SetAddress, Name: "b", PeerAddress: "new:1"},
-		Action{Kind: SetConsensusKey, Name: "c", ConsensusKey: deriveKey("c2").GetPublicKey()},
-		Action{Kind: SetPaymentKeys, Name: "c", PaymentKeys: listPublicKeys("c2-payment")},
-		Action{Kind: AddCurrency, Name: "JPY"},
-		Action{Kind: SetIssuer, Name: "mint", Currencies: []string{"JPY"}, PaymentKeys: listPublicKeys("mint-payment")},
-		Action{Kind: RemoveIssuer, Name: "bank"},
-		Action{Kind: SetParameter, Name: ParameterMaxBlockBytes, Value: 4 << 20},
-		Action{Kind: SetParameter, Name: ParameterMinBlockIntervalMs, Value: 2000},
-		Action{Kind: SetParameter, Name: ParameterIDRetentionMs, Value: 5000},
-	), testTime)
+	next := requireReason(t, chain.ReasonNone, state,
+		buildChange("", []string{"b", "c", "d", "e", "e-payment", "c2", "c2-payment", "mint-payment"},
+			NewAdmission(buildFirm("e", 5)),
+			Action{Kind: RemoveFirm, Name: "a"},
+			Action{Kind: SetStake, Name: "b", Stake: 9},
+			Action{Kind: SetSite, Name: "b", Site: "other"},
+			Action{Kind: SetAddress, Name: "b", PeerAddress: "new:1"},
+			Action{Kind: SetConsensusKey, Name: "c", ConsensusKey: deriveKey("c2").GetPublicKey()},
+			Action{Kind: SetPaymentKeys, Name: "c", PaymentKeys: listPublicKeys("c2-payment")},
+			Action{Kind: AddCurrency, Name: "JPY"},
+			Action{
+				Kind: SetIssuer, Name: "mint", Currencies: []string{"JPY"}, PaymentKeys: listPublicKeys("mint-payment"),
+			},
+			Action{Kind: RemoveIssuer, Name: "bank"},
+			Action{Kind: SetParameter, Name: ParameterMaxBlockBytes, Value: 4 << 20},
+			Action{Kind: SetParameter, Name: ParameterMinBlockIntervalMs, Value: 2000},
+			Action{Kind: SetParameter, Name: ParameterIDRetentionMs, Value: 5000},
+		), testTime)
 
 	b, c := buildFirm("b", 9), buildFirm("c", 2)
 	b.Site, b.PeerAddress = "other", "new:1"
 	c.ConsensusKey, c.PaymentKeys = deriveKey("c2").GetPublicKey(), listPublicKeys("c2-payment")
 	require.Equal(t, []chain.Firm{b, c, buildFirm("d", 2), buildFirm("e", 5)}, next.Firms)
-	require.Equal(t, chain.Parameters{ProtocolVersion: 1, MaxBlockBytes: 4 << 20, MinBlockIntervalMs: 2000, IDRetentionMs: 5000}, next.Parameters)
+	require.Equal(t, chain.Parameters{
+		ProtocolVersion: 1, MaxBlockBytes: 4 << 20, MinBlockIntervalMs: 2000, IDRetentionMs: 5000,
+	}, next.Parameters)
 	require.NotNil(t, next.FindCurrency("JPY"))
 	for label, expected := range map[string]bool{"a": false, "bank": false, "c": false, "e": true, "mint": true} {
 		require.Equal(t, expected, next.HasPaymentKey(label, deriveKey(label+"-payment").GetPublicKey()), label)
@@ -133,31 +146,36 @@ func TestInvalidChangeIsRejectedAndChangesNothing(t *testing.T) {
 		removeAll = append(removeAll, Action{Kind: RemoveFirm, Name: name})
 	}
 	for name, actions := range map[string][]Action{
-		"no action":                  nil,
-		"unknown action":             {{Kind: "mint"}},
-		"unused field":               {{Kind: RemoveFirm, Name: "a", Stake: 1}},
-		"unknown member":             {{Kind: SetStake, Name: "a", Stake: 7}, {Kind: RemoveFirm, Name: "z"}},
-		"repeated name":              {NewAdmission(buildFirm("a", 1))},
-		"repeated key":               {NewAdmission(repeatedKey)},
-		"rotation to another's key":  {{Kind: SetConsensusKey, Name: "b", ConsensusKey: repeatedKey.ConsensusKey}},
-		"empty set":                  removeAll,
-		"total stake overflow":       {{Kind: SetStake, Name: "a", Stake: chain.MaxTotalStake}},
-		"stake overflow":             {{Kind: SetStake, Name: "a", Stake: math.MaxUint64}},
-		"zero stake":                 {{Kind: SetStake, Name: "a"}},
-		"address without port":       {{Kind: SetAddress, Name: "a", PeerAddress: "host"}},
-		"control character":          {{Kind: SetAddress, Name: "a", PeerAddress: "\x1b[2J:1"}},
-		"no payment key":             {{Kind: SetPaymentKeys, Name: "a"}},
-		"issuer with a firm's name":  {{Kind: SetIssuer, Name: "a", Currencies: []string{"EUR"}, PaymentKeys: listPublicKeys("e-payment")}},
-		"issuer of unknown currency": {{Kind: SetIssuer, Name: "mint", Currencies: []string{"USD"}, PaymentKeys: listPublicKeys("e-payment")}},
-		"repeated currency":          {{Kind: AddCurrency, Name: "EUR", Value: 3}},
-		"decimals that wrap":         {{Kind: AddCurrency, Name: "USD", Value: 258}},
-		"unknown parameter":          {{Kind: SetParameter, Name: "protocol_version", Value: 2}},
-		"block size that wraps":      {{Kind: SetParameter, Name: ParameterMaxBlockBytes, Value: 1<<32 + 2<<20}},
-		"protocol downgrade":         {{Kind: ActivateProtocol, Height: 1000}},
-		"activation too early":       {{Kind: ActivateProtocol, Value: 2, Height: testHeight + 3}},
+		"no action":                 nil,
+		"unknown action":            {{Kind: "mint"}},
+		"unused field":              {{Kind: RemoveFirm, Name: "a", Stake: 1}},
+		"unknown member":            {{Kind: SetStake, Name: "a", Stake: 7}, {Kind: RemoveFirm, Name: "z"}},
+		"repeated name":             {NewAdmission(buildFirm("a", 1))},
+		"repeated key":              {NewAdmission(repeatedKey)},
+		"rotation to another's key": {{Kind: SetConsensusKey, Name: "b", ConsensusKey: repeatedKey.ConsensusKey}},
+		"empty set":                 removeAll,
+		"total stake overflow":      {{Kind: SetStake, Name: "a", Stake: chain.MaxTotalStake}},
+		"stake overflow":            {{Kind: SetStake, Name: "a", Stake: math.MaxUint64}},
+		"zero stake":                {{Kind: SetStake, Name: "a"}},
+		"address without port":      {{Kind: SetAddress, Name: "a", PeerAddress: "host"}},
+		"control character":         {{Kind: SetAddress, Name: "a", PeerAddress: "\x1b[2J:1"}},
+		"no payment key":            {{Kind: SetPaymentKeys, Name: "a"}},
+		"issuer with a firm's name": {
+			{Kind: SetIssuer, Name: "a", Currencies: []string{"EUR"}, PaymentKeys: listPublicKeys("e-payment")},
+		},
+		"issuer of unknown currency": {
+			{Kind: SetIssuer, Name: "mint", Currencies: []string{"USD"}, PaymentKeys: listPublicKeys("e-payment")},
+		},
+		"repeated currency":     {{Kind: AddCurrency, Name: "EUR", Value: 3}},
+		"decimals that wrap":    {{Kind: AddCurrency, Name: "USD", Value: 258}},
+		"unknown parameter":     {{Kind: SetParameter, Name: "protocol_version", Value: 2}},
+		"block size that wraps": {{Kind: SetParameter, Name: ParameterMaxBlockBytes, Value: 1<<32 + 2<<20}},
+		"protocol downgrade":    {{Kind: ActivateProtocol, Height: 1000}},
+		"activation too early":  {{Kind: ActivateProtocol, Value: 2, Height: testHeight + 3}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			requireReason(t, chain.ReasonInvalidChange, buildState(), buildChange("", []string{"a", "b", "c", "d", "a-payment", "e-payment"}, actions...), testTime)
+			requireReason(t, chain.ReasonInvalidChange, buildState(),
+				buildChange("", []string{"a", "b", "c", "d", "a-payment", "e-payment"}, actions...), testTime)
 		})
 	}
 }
@@ -165,12 +183,15 @@ func TestInvalidChangeIsRejectedAndChangesNothing(t *testing.T) {
 func TestChangeIsBoundToItsChainAndLifetimeAndAppliesOnce(t *testing.T) {
 	change := buildChange("", allFirms, Action{Kind: SetStake, Name: "a", Stake: 2})
 	requireReason(t, chain.ReasonInvalidChange, buildState(), change, change.ExpiresAt.Add(time.Millisecond))
-	requireReason(t, chain.ReasonInvalidChange, buildState(), change, change.ExpiresAt.Add(-MaxLifetime-time.Millisecond))
-	_, reason := buildState().Apply(chain.Hash{8}, change.EncodePayload(), testHeight, testTime.UnixMilli(), testVerifier)
+	requireReason(t, chain.ReasonInvalidChange, buildState(), change,
+		change.ExpiresAt.Add(-MaxLifetime-time.Millisecond))
+	_, reason := buildState().Apply(chain.Hash{8}, change.EncodePayload(), testHeight, testTime.UnixMilli(),
+		testVerifier)
 	require.Equal(t, chain.ReasonInvalidChange, reason)
 
 	state := requireReason(t, chain.ReasonNone, buildState(), change, change.ExpiresAt.Add(-MaxLifetime))
-	state = requireReason(t, chain.ReasonNone, state, buildChange("", allFirms, Action{Kind: SetStake, Name: "a", Stake: 1}), change.ExpiresAt)
+	state = requireReason(t, chain.ReasonNone, state,
+		buildChange("", allFirms, Action{Kind: SetStake, Name: "a", Stake: 1}), change.ExpiresAt)
 	restored, err := codec.Decode(codec.Encode(state), ReadState)
 	require.NoError(t, err)
 	requireReason(t, chain.ReasonInvalidChange, restored, signChange(change, "another-signer"), change.ExpiresAt)
@@ -181,23 +202,29 @@ func TestFirmActsAloneWithBothKindsOfKey(t *testing.T) {
 	for _, signers := range [][]string{{"a", "a2"}, {"a-payment", "a2"}, {"a", "a-payment"}, {"b", "b-payment", "a2"}} {
 		requireReason(t, chain.ReasonInsufficientApproval, buildState(), buildChange("a", signers, rotation), testTime)
 	}
-	next := requireReason(t, chain.ReasonNone, buildState(), buildChange("a", []string{"a", "a-payment", "a2"}, rotation), testTime)
+	next := requireReason(t, chain.ReasonNone, buildState(),
+		buildChange("a", []string{"a", "a-payment", "a2"}, rotation), testTime)
 	require.Equal(t, rotation.ConsensusKey, next.FindFirm("a").ConsensusKey)
 
 	signers := []string{"b", "b-payment", "a2"}
 	requireReason(t, chain.ReasonInvalidChange, buildState(), buildChange("b", signers, rotation), testTime)
-	requireReason(t, chain.ReasonInvalidChange, buildState(), buildChange("b", signers, Action{Kind: SetStake, Name: "b", Stake: 9}), testTime)
+	requireReason(t, chain.ReasonInvalidChange, buildState(),
+		buildChange("b", signers, Action{Kind: SetStake, Name: "b", Stake: 9}), testTime)
 
 	keys := Action{Kind: SetPaymentKeys, Name: "bank", PaymentKeys: listPublicKeys("bank-payment", "bank2")}
-	requireReason(t, chain.ReasonInsufficientApproval, buildState(), buildChange("bank", []string{"bank-payment"}, keys), testTime)
-	next = requireReason(t, chain.ReasonNone, buildState(), buildChange("bank", []string{"bank-payment", "bank2"}, keys), testTime)
+	requireReason(t, chain.ReasonInsufficientApproval, buildState(),
+		buildChange("bank", []string{"bank-payment"}, keys), testTime)
+	next = requireReason(t, chain.ReasonNone, buildState(),
+		buildChange("bank", []string{"bank-payment", "bank2"}, keys), testTime)
 	require.True(t, next.HasPaymentKey("bank", deriveKey("bank2").GetPublicKey()))
 }
 
 func TestFirmsOwnChangesAreRateLimited(t *testing.T) {
 	state := buildState()
 	move := func(name string, port int, now time.Time) *Change {
-		change := buildChange(name, nil, Action{Kind: SetAddress, Name: name, PeerAddress: fmt.Sprintf("host:%d", port)})
+		change := buildChange(name, nil, Action{
+			Kind: SetAddress, Name: name, PeerAddress: fmt.Sprintf("host:%d", port),
+		})
 		change.ExpiresAt = now
 		return signChange(change, name, name+"-payment")
 	}
@@ -213,13 +240,15 @@ func TestFirmsOwnChangesAreRateLimited(t *testing.T) {
 
 func TestProtocolActivatesInTheEpochOfItsHeight(t *testing.T) {
 	const activationHeight = 200
-	state := requireReason(t, chain.ReasonNone, buildState(), buildChange("", allFirms, Action{Kind: ActivateProtocol, Value: 2, Height: activationHeight}), testTime)
+	state := requireReason(t, chain.ReasonNone, buildState(),
+		buildChange("", allFirms, Action{Kind: ActivateProtocol, Value: 2, Height: activationHeight}), testTime)
 	require.Same(t, state, state.BeginBlock(activationHeight-4))
 	activated := state.BeginBlock(activationHeight - 3)
 	require.EqualValues(t, 2, activated.Parameters.ProtocolVersion)
 	require.Same(t, activated, activated.BeginBlock(activationHeight))
 
-	cancelled := requireReason(t, chain.ReasonNone, state, buildChange("", allFirms, Action{Kind: ActivateProtocol, Value: 1, Height: 1}), testTime)
+	cancelled := requireReason(t, chain.ReasonNone, state,
+		buildChange("", allFirms, Action{Kind: ActivateProtocol, Value: 1, Height: 1}), testTime)
 	require.Same(t, cancelled, cancelled.BeginBlock(activationHeight))
 }
 
@@ -249,13 +278,16 @@ func TestAnySequenceOfChangesLeavesAValidState(t *testing.T) {
 			firm := buildFirm("e", number)
 			firm.Name, firm.ConsensusKey = name, deriveKey(rapid.SampledFrom(signers).Draw(t, "key")).GetPublicKey()
 			action := rapid.SampledFrom([]Action{
-				NewAdmission(firm), {Kind: RemoveFirm, Name: name}, {Kind: RemoveIssuer, Name: name}, {Kind: SetSite, Name: name, Site: name},
-				{Kind: SetStake, Name: name, Stake: number}, {Kind: SetConsensusKey, Name: name, ConsensusKey: firm.ConsensusKey},
+				NewAdmission(firm), {Kind: RemoveFirm, Name: name}, {Kind: RemoveIssuer, Name: name},
+				{Kind: SetSite, Name: name, Site: name},
+				{Kind: SetStake, Name: name, Stake: number},
+				{Kind: SetConsensusKey, Name: name, ConsensusKey: firm.ConsensusKey},
 				{Kind: SetIssuer, Name: name, Currencies: []string{"USD"}, PaymentKeys: firm.PaymentKeys},
 				{Kind: AddCurrency, Name: name, Value: number}, {Kind: SetParameter, Name: name, Value: number},
 				{Kind: ActivateProtocol, Value: number, Height: number},
 			}).Draw(t, "action")
-			state, _ = state.Apply(testChainID, buildChange("", signers, action).EncodePayload(), testHeight, testTime.UnixMilli(), testVerifier)
+			state, _ = state.Apply(testChainID, buildChange("", signers, action).EncodePayload(), testHeight,
+				testTime.UnixMilli(), testVerifier)
 			_, err := state.BeginBlock(1<<30).BuildEpoch(1, 1)
 			require.NoError(t, err)
 			restored, err := codec.Decode(codec.Encode(state), ReadState)
@@ -310,7 +342,9 @@ func BenchmarkRejectInvalidAction(b *testing.B) {
 		genesis.Firms = append(genesis.Firms, buildFirm(fmt.Sprintf("f%d", index), 1))
 	}
 	state := NewState(genesis)
-	payload := buildChange("f0", []string{"f0", "f0-payment"}, Action{Kind: SetAddress, Name: "f0", PeerAddress: "host"}).EncodePayload()
+	payload := buildChange("f0", []string{"f0", "f0-payment"}, Action{
+		Kind: SetAddress, Name: "f0", PeerAddress: "host",
+	}).EncodePayload()
 	for b.Loop() {
 		_, reason := state.Apply(testChainID, payload, testHeight, testTime.UnixMilli(), testVerifier)
 		require.Equal(b, chain.ReasonInvalidChange, reason)

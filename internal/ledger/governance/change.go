@@ -52,8 +52,9 @@ func compareKeys(signature KeySignature, key chain.PublicKey) int {
 // NewChange returns an unsigned change.
 func NewChange(chainID chain.Hash, author string, expiresAt time.Time, actions ...Action) (*Change, error) {
 	change := &Change{
-		Version: FormatVersion, ChainID: chainID, Author: author, ExpiresAt: time.UnixMilli(expiresAt.UnixMilli()).UTC(),
-		Actions: actions, Signatures: []KeySignature{},
+		Version: FormatVersion, ChainID: chainID, Author: author,
+		ExpiresAt: time.UnixMilli(expiresAt.UnixMilli()).UTC(),
+		Actions:   actions, Signatures: []KeySignature{},
 	}
 	return change, change.Validate()
 }
@@ -72,7 +73,8 @@ func (c *Change) Validate() error {
 			return err
 		}
 		if c.Author != "" && (!actionRules[action.Kind].selfService || action.Name != c.Author) {
-			return fmt.Errorf("action %s on %q needs a vote; %.32q cannot take it alone", action.Kind, action.Name, c.Author)
+			return fmt.Errorf("action %s on %q needs a vote; %.32q cannot take it alone",
+				action.Kind, action.Name, c.Author)
 		}
 	}
 	for index := 1; index < len(c.Signatures); index++ {
@@ -176,9 +178,10 @@ func DecodePayload(payload string) (*Change, error) {
 			Version: FormatVersion, ChainID: chain.ReadHash(r), Author: r.ReadString8(),
 			ExpiresAt: time.UnixMilli(r.ReadInt64()).UTC(), Actions: codec.ReadList(r, minActionBytes, readAction),
 		}
-		change.Signatures = codec.ReadList(r, len(chain.PublicKey{})+len(chain.Signature{}), func(r *codec.Reader) KeySignature {
-			return KeySignature{chain.ReadPublicKey(r), chain.ReadSignature(r)}
-		})
+		change.Signatures = codec.ReadList(r, len(chain.PublicKey{})+len(chain.Signature{}),
+			func(r *codec.Reader) KeySignature {
+				return KeySignature{chain.ReadPublicKey(r), chain.ReadSignature(r)}
+			})
 		if err := change.Validate(); err != nil {
 			r.Fail("%v", err)
 		}

@@ -28,7 +28,8 @@ func SignDescriptor(firm *chain.Firm, issuer *chain.Issuer, keys ...chain.Signin
 		return nil, err
 	}
 	for _, key := range keys {
-		descriptor.Signatures = append(descriptor.Signatures, KeySignature{key.GetPublicKey(), key.Sign(descriptor.buildSignedMessage())})
+		descriptor.Signatures = append(descriptor.Signatures,
+			KeySignature{key.GetPublicKey(), key.Sign(descriptor.buildSignedMessage())})
 	}
 	return descriptor, descriptor.Verify(new(chain.Ed25519Verifier))
 }
@@ -38,7 +39,9 @@ func (d *Descriptor) BuildAction() Action {
 	if d.Firm != nil {
 		return NewAdmission(*d.Firm)
 	}
-	return Action{Kind: SetIssuer, Name: d.Issuer.Name, Currencies: d.Issuer.Currencies, PaymentKeys: d.Issuer.PaymentKeys}
+	return Action{
+		Kind: SetIssuer, Name: d.Issuer.Name, Currencies: d.Issuer.Currencies, PaymentKeys: d.Issuer.PaymentKeys,
+	}
 }
 
 func (d *Descriptor) buildSignedMessage() []byte {

@@ -21,7 +21,8 @@ func (x *Index) openRuns() error {
 	for _, name := range names {
 		var first, end uint64
 		_, err := fmt.Sscanf(name, runNameForm, &first, &end)
-		if err == nil && name == fmt.Sprintf(runNameForm, first, end) && end <= x.log.Active.First && end-first <= ordinalMask {
+		if err == nil && name == fmt.Sprintf(runNameForm, first, end) && end <= x.log.Active.First &&
+			end-first <= ordinalMask {
 			candidates = append(candidates, [2]uint64{first, end})
 		}
 	}

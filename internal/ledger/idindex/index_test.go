@@ -30,7 +30,9 @@ func newTestIndex(t testing.TB, fs disk.FS, segmentRecords int) *testIndex {
 	require.NoError(t, fs.MakeDirectory("runs"))
 	x := &testIndex{
 		t: t, limits: Limits{SegmentRecords: segmentRecords, SegmentSpanMs: math.MaxInt64},
-		config: Config{FS: fs, RunDirectory: "runs", GetSegmentPath: chain.Hash.String, Logger: slog.New(slog.DiscardHandler)},
+		config: Config{
+			FS: fs, RunDirectory: "runs", GetSegmentPath: chain.Hash.String, Logger: slog.New(slog.DiscardHandler),
+		},
 	}
 	x.reopen()
 	return x

@@ -69,7 +69,8 @@ type Limits struct {
 
 // Advance returns the log at the start of a block with timeMs.
 func (l Log) Advance(timeMs int64, limits Limits) Log {
-	isSealing := l.Active.Count >= limits.SegmentRecords || l.Active.Count > 0 && timeMs-l.Active.FirstTimeMs >= limits.SegmentSpanMs
+	isSealing := l.Active.Count >= limits.SegmentRecords ||
+		l.Active.Count > 0 && timeMs-l.Active.FirstTimeMs >= limits.SegmentSpanMs
 	if isSealing {
 		l.Sealed, l.Active = append(slices.Clip(l.Sealed), l.Active), Segment{First: l.Active.getEnd()}
 	}

@@ -86,8 +86,10 @@ func isRenewal(record []byte) bool { return record[outcomeOffset]&renewalFlag !=
 func decodeRecord(record []byte, ordinal uint64) Record {
 	return Record{
 		Key: Key(record), Content: ContentDigest(record[keyBytes:]),
-		Position: chain.Position{Height: decodeHeight(record), Index: int(binary.BigEndian.Uint32(record[indexOffset:]))},
-		Outcome:  chain.Outcome(record[outcomeOffset] &^ renewalFlag), Reason: chain.Reason(record[outcomeOffset+1]),
+		Position: chain.Position{
+			Height: decodeHeight(record), Index: int(binary.BigEndian.Uint32(record[indexOffset:])),
+		},
+		Outcome: chain.Outcome(record[outcomeOffset] &^ renewalFlag), Reason: chain.Reason(record[outcomeOffset+1]),
 		IsRenewal: isRenewal(record), Ordinal: ordinal,
 	}
 }

@@ -48,7 +48,9 @@ type run struct {
 }
 
 func newRun(directory string, first, end uint64, lastDigest chain.Hash) *run {
-	r := &run{first: first, end: end, lastDigest: lastDigest, path: directory + "/" + fmt.Sprintf(runNameForm, first, end)}
+	r := &run{
+		first: first, end: end, lastDigest: lastDigest, path: directory + "/" + fmt.Sprintf(runNameForm, first, end),
+	}
 	// The filter starts on a cache line of the allocation.
 	fenceBytes := (r.getPageCount()*8/filterBlockBytes + 1) * filterBlockBytes
 	r.metadata = make([]byte, fenceBytes+getFilterBytes(r.getCount())+trailerBytes)
@@ -68,7 +70,8 @@ func (r *run) buildTrailer() []byte {
 	w.PutUint64(r.first)
 	w.PutUint64(r.end)
 	r.lastDigest.EncodeTo(&w)
-	w.PutUint32(crc32.Update(crc32.Checksum(r.metadata[:len(r.metadata)-trailerBytes], checksumTable), checksumTable, w.Buffer))
+	w.PutUint32(crc32.Update(crc32.Checksum(r.metadata[:len(r.metadata)-trailerBytes], checksumTable), checksumTable,
+		w.Buffer))
 	return w.Buffer
 }
 

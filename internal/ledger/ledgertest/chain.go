@@ -40,30 +40,42 @@ func GetConsensusKey(firm string) *chain.PrivateKey { return DeriveKey("consensu
 // accountCount EUR accounts that are spread over the firms.
 func NewGenesis(firmCount, accountCount int) *chain.Genesis {
 	genesis := &chain.Genesis{
-		Version: chain.FormatVersion, Name: "test", Time: time.UnixMilli(StartTimeMs), PipelineDepth: chain.DefaultPipelineDepth,
-		Parameters: chain.GetDefaultParameters(), Sites: []string{"main"},
+		Version: chain.FormatVersion, Name: "test", Time: time.UnixMilli(StartTimeMs),
+		PipelineDepth: chain.DefaultPipelineDepth,
+		Parameters:    chain.GetDefaultParameters(), Sites: []string{"main"},
 		Currencies: []chain.Currency{{Code: "EUR", Decimals: 2}, {Code: "JPY"}},
-		Issuers:    []chain.Issuer{{Name: Issuer, Currencies: []string{"EUR"}, PaymentKeys: []chain.PublicKey{GetPaymentKey(Issuer).GetPublicKey()}}},
-		Accounts:   make([]chain.GenesisAccount, accountCount),
+		Issuers: []chain.Issuer{
+			{
+				Name: Issuer, Currencies: []string{"EUR"},
+				PaymentKeys: []chain.PublicKey{GetPaymentKey(Issuer).GetPublicKey()},
+			},
+		},
+		Accounts: make([]chain.GenesisAccount, accountCount),
 	}
 	for index := range firmCount {
 		name := GetFirmName(index)
 		genesis.Firms = append(genesis.Firms, chain.Firm{
 			Validator: chain.Validator{
-				Name: name, Site: "main", Stake: 1, ConsensusKey: GetConsensusKey(name).GetPublicKey(), PeerAddress: fmt.Sprintf("127.0.0.1:%d", 1000+index),
+				Name: name, Site: "main", Stake: 1, ConsensusKey: GetConsensusKey(name).GetPublicKey(),
+				PeerAddress: fmt.Sprintf("127.0.0.1:%d", 1000+index),
 			},
 			PaymentKeys: []chain.PublicKey{GetPaymentKey(name).GetPublicKey()},
 		})
 	}
 	for index := range genesis.Accounts {
-		genesis.Accounts[index] = chain.GenesisAccount{Account: GetAccountName(index, firmCount), Currency: "EUR", Balance: OpeningBalance}
+		genesis.Accounts[index] = chain.GenesisAccount{
+			Account: GetAccountName(index, firmCount), Currency: "EUR", Balance: OpeningBalance,
+		}
 	}
 	return genesis
 }
 
 // BuildGovernance returns an operation that carries actions, signed by extraKeys and by the genesis
 // consensus keys of the first approverCount firms.
-func BuildGovernance(chainID chain.Hash, id string, timeMs int64, approverCount int, extraKeys []*chain.PrivateKey, actions ...governance.Action) (chain.Operation, error) {
+func BuildGovernance(
+	chainID chain.Hash, id string, timeMs int64, approverCount int, extraKeys []*chain.PrivateKey,
+	actions ...governance.Action,
+) (chain.Operation, error) {
 	change, err := governance.NewChange(chainID, "", time.UnixMilli(timeMs).Add(time.Hour), actions...)
 	if err != nil {
 		return chain.Operation{}, err
@@ -79,7 +91,9 @@ func BuildGovernance(chainID chain.Hash, id string, timeMs int64, approverCount 
 
 // BuildUnsignedBatch returns a batch with the fields that execution reads. It skips signing and
 // encoding, which would dominate tests and benchmarks of execution.
-func BuildUnsignedBatch(signer string, key chain.PublicKey, deadlineMs int64, operations ...chain.Operation) *chain.Batch {
+func BuildUnsignedBatch(
+	signer string, key chain.PublicKey, deadlineMs int64, operations ...chain.Operation,
+) *chain.Batch {
 	batch := &chain.Batch{Signer: signer, Key: key, DeadlineMs: deadlineMs, Operations: operations}
 	for index := range operations {
 		batch.OperationDigests = append(batch.OperationDigests, operations[index].ComputeDigest(signer))

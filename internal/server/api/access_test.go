@@ -178,9 +178,13 @@ func TestPlaintextRequiresALoopbackHostHeader(t *testing.T) {
 
 func TestOneFirmCannotExhaustAnothersLimits(t *testing.T) {
 	t.Parallel()
-	type attempt func(t *testing.T, network *apitest.Network, service apiv1.SettlementServiceClient, firmIndex int) error
+	type attempt func(
+		t *testing.T, network *apitest.Network, service apiv1.SettlementServiceClient, firmIndex int,
+	) error
 	// startWait returns the refusal, or nil once the batch waits for a block.
-	startWait := func(t *testing.T, network *apitest.Network, service apiv1.SettlementServiceClient, firmIndex int) error {
+	startWait := func(
+		t *testing.T, network *apitest.Network, service apiv1.SettlementServiceClient, firmIndex int,
+	) error {
 		pendingCount, ended := network.GetPendingCount(), make(chan error, 1)
 		request := &apiv1.SubmitRequest{
 			Batch:  network.SignBatch(firmIndex, apitest.NewTransfer(firmIndex, 1)).Encoded,
@@ -202,15 +206,22 @@ func TestOneFirmCannotExhaustAnothersLimits(t *testing.T) {
 	}{
 		"waiting batches":     {api.Limits{WaitingBatches: 2}, startWait},
 		"concurrent requests": {api.Limits{ConcurrentRequests: 2}, startWait},
-		"requests per second": {api.Limits{RequestsPerSecond: 2}, func(t *testing.T, _ *apitest.Network, service apiv1.SettlementServiceClient, _ int) error {
+		"requests per second": {api.Limits{RequestsPerSecond: 2}, func(
+			t *testing.T, _ *apitest.Network, service apiv1.SettlementServiceClient, _ int,
+		) error {
 			return readStatus(t, service)
 		}},
-		"operations per second": {api.Limits{OperationsPerSecond: 2}, func(t *testing.T, network *apitest.Network, service apiv1.SettlementServiceClient, firmIndex int) error {
-			batch := network.SignBatch(firmIndex, slices.Repeat([]chain.Operation{apitest.NewTransfer(firmIndex, 1)}, 1000)...)
+		"operations per second": {api.Limits{OperationsPerSecond: 2}, func(
+			t *testing.T, network *apitest.Network, service apiv1.SettlementServiceClient, firmIndex int,
+		) error {
+			batch := network.SignBatch(firmIndex,
+				slices.Repeat([]chain.Operation{apitest.NewTransfer(firmIndex, 1)}, 1000)...)
 			_, err := service.Submit(t.Context(), &apiv1.SubmitRequest{Batch: batch.Encoded, NoWait: true})
 			return err
 		}},
-		"subscriptions": {api.Limits{Subscriptions: 2}, func(t *testing.T, _ *apitest.Network, service apiv1.SettlementServiceClient, _ int) error {
+		"subscriptions": {api.Limits{Subscriptions: 2}, func(
+			t *testing.T, _ *apitest.Network, service apiv1.SettlementServiceClient, _ int,
+		) error {
 			stream, err := service.StreamBlocks(t.Context(), &apiv1.StreamBlocksRequest{FromHeight: 1})
 			require.NoError(t, err)
 			stream.Receive()

@@ -38,7 +38,8 @@ func TestUnreadBlocksOfManyFirmsHoldBoundedMemoryAndExcludeNobody(t *testing.T) 
 		service := newSmallWindowService(t, network.Validators[0], ledgertest.GetFirmName(firmIndex))
 		for range subscriptionCount {
 			// The call fails if the validator closes the connection before it has sent the headers.
-			if stream, err := service.StreamBlocks(t.Context(), &apiv1.StreamBlocksRequest{FromHeight: height}); err == nil {
+			if stream, err := service.StreamBlocks(t.Context(),
+				&apiv1.StreamBlocksRequest{FromHeight: height}); err == nil {
 				stream.ResponseHeader()
 			}
 		}

@@ -189,7 +189,9 @@ func TestAValidatorThatIsNotReadyAnswersNoReads(t *testing.T) {
 	service, ctx := newService(t, network.Validators[0], "", nil), t.Context()
 	getError := func(_ any, err error) error { return err }
 	for _, err := range []error{
-		getError(service.Submit(ctx, &apiv1.SubmitRequest{Batch: network.SignBatch(0, apitest.NewTransfer(0, 1)).Encoded})),
+		getError(service.Submit(ctx, &apiv1.SubmitRequest{
+			Batch: network.SignBatch(0, apitest.NewTransfer(0, 1)).Encoded,
+		})),
 		getError(service.GetOperationStatus(ctx, &apiv1.GetOperationStatusRequest{Signer: "firm-000", Id: "a"})),
 		getError(service.GetAccount(ctx, &apiv1.GetAccountRequest{Name: "firm-000/account-0"})),
 		getError(service.ListAccounts(ctx, &apiv1.ListAccountsRequest{})),

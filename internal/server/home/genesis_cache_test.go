@@ -14,7 +14,8 @@ import (
 func TestGenesisCacheFollowsTheGenesisFile(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, Create(directory, GetDefaultConfig("firm-000"), chain.GeneratePrivateKey()))
-	genesisPath, cachePath := filepath.Join(directory, GenesisFileName), filepath.Join(directory, "data", genesisCacheName)
+	genesisPath := filepath.Join(directory, GenesisFileName)
+	cachePath := filepath.Join(directory, "data", genesisCacheName)
 	replaceGenesis := func(accountCount int) {
 		require.NoError(t, os.RemoveAll(genesisPath))
 		require.NoError(t, WriteGenesis(genesisPath, ledgertest.NewGenesis(4, accountCount)))

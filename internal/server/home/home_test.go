@@ -54,7 +54,9 @@ func TestCreateThenLoad(t *testing.T) {
 	_, err := Load(directory)
 	require.ErrorContains(t, err, GenesisFileName)
 
-	validator := chain.Validator{Name: "acme", Site: "main", Stake: 1, ConsensusKey: key.GetPublicKey(), PeerAddress: "127.0.0.1:7400"}
+	validator := chain.Validator{
+		Name: "acme", Site: "main", Stake: 1, ConsensusKey: key.GetPublicKey(), PeerAddress: "127.0.0.1:7400",
+	}
 	genesis := &chain.Genesis{
 		Version: chain.FormatVersion, Name: "test", PipelineDepth: 1, Parameters: chain.GetDefaultParameters(),
 		Firms: []chain.Firm{{Validator: validator, PaymentKeys: []chain.PublicKey{key.GetPublicKey()}}},

@@ -62,7 +62,8 @@ func FetchReport(ctx context.Context, address string) (*Report, error) {
 		return nil, fmt.Errorf("decode the report of %s: %w", address, err)
 	}
 	if report.Version != reportVersion {
-		return nil, fmt.Errorf("report of %s has version %d; this release supports %d", address, report.Version, reportVersion)
+		return nil, fmt.Errorf("report of %s has version %d; this release supports %d",
+			address, report.Version, reportVersion)
 	}
 	return report, nil
 }
@@ -92,7 +93,8 @@ func openPath(ctx context.Context, address, path string, header http.Header) (io
 	if response.StatusCode != http.StatusOK {
 		defer response.Body.Close()
 		detail, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
-		return nil, fmt.Errorf("the admin address %s answers %s for %s: %s", address, response.Status, path, bytes.TrimSpace(detail))
+		return nil, fmt.Errorf("the admin address %s answers %s for %s: %s",
+			address, response.Status, path, bytes.TrimSpace(detail))
 	}
 	return response.Body, nil
 }

@@ -78,14 +78,16 @@ func New(sources Sources) *Monitor {
 	m.remoteScrapes = rate.NewLimiter(remoteScrapesPerSecond, remoteScrapesPerSecond)
 	page, _ := fs.Sub(pageFiles, "page")
 	m.mux.Handle("GET /", http.FileServerFS(page))
-	m.mux.Handle("GET "+livenessPath, http.TimeoutHandler(http.HandlerFunc(m.serveLiveness), livenessTimeout, "the consensus thread does not answer\n"))
+	m.mux.Handle("GET "+livenessPath, http.TimeoutHandler(http.HandlerFunc(m.serveLiveness), livenessTimeout,
+		"the consensus thread does not answer\n"))
 	m.mux.HandleFunc("GET "+readinessPath, m.serveReadiness)
 	m.mux.HandleFunc("GET "+reportPath, m.serveReport)
 	m.mux.HandleFunc("GET "+governancePath, m.serveGovernance)
 	if sources.ExportSnapshot != nil {
 		m.mux.Handle("GET "+snapshotPath, m.newSnapshotHandler())
 	}
-	m.mux.Handle("GET "+metricsPath, promhttp.HandlerFor(m.newRegistry(), promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 4}))
+	m.mux.Handle("GET "+metricsPath,
+		promhttp.HandlerFor(m.newRegistry(), promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 4}))
 	m.mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	m.mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	m.mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)

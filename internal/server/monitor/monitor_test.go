@@ -37,27 +37,39 @@ func newFixture(t testing.TB) *fixture { return newSizedFixture(t, 9) }
 
 func newSizedFixture(t testing.TB, validatorCount int) *fixture {
 	genesis := &chain.Genesis{PipelineDepth: 3, Parameters: chain.GetDefaultParameters()}
-	f := &fixture{status: replica.Status{Name: "firm-0", Ready: true, Signing: true, Height: 100, NetworkHeight: 100, Step: chain.StepPrevote}}
+	f := &fixture{
+		status: replica.Status{
+			Name: "firm-0", Ready: true, Signing: true, Height: 100, NetworkHeight: 100, Step: chain.StepPrevote,
+		},
+	}
 	for index := range validatorCount {
 		key := chain.GeneratePrivateKey().GetPublicKey()
-		genesis.Firms = append(genesis.Firms, chain.Firm{PaymentKeys: []chain.PublicKey{key}, Validator: chain.Validator{
-			Name: fmt.Sprintf("firm-%d", index), Site: []string{"east", "west", "south"}[index%3], Stake: 1, ConsensusKey: key, PeerAddress: "host:1",
-		}})
-		f.status.Peers = append(f.status.Peers, replica.PeerStatus{Connected: index > 0, Signing: index > 0, Height: 100})
+		genesis.Firms = append(genesis.Firms,
+			chain.Firm{PaymentKeys: []chain.PublicKey{key}, Validator: chain.Validator{
+				Name: fmt.Sprintf("firm-%d", index), Site: []string{"east", "west", "south"}[index%3], Stake: 1,
+				ConsensusKey: key, PeerAddress: "host:1",
+			}})
+		f.status.Peers = append(f.status.Peers, replica.PeerStatus{
+			Connected: index > 0, Signing: index > 0, Height: 100,
+		})
 	}
 	var err error
 	f.status.Epoch, err = genesis.BuildEpoch()
 	require.NoError(t, err)
 	const roundTrip = 80 * time.Millisecond
-	f.status.SiteRoundTrips = [][]time.Duration{{0, roundTrip, roundTrip}, {roundTrip, 0, roundTrip}, {roundTrip, roundTrip, 0}}
+	f.status.SiteRoundTrips = [][]time.Duration{
+		{0, roundTrip, roundTrip}, {roundTrip, 0, roundTrip}, {roundTrip, roundTrip, 0},
+	}
 	f.Monitor = New(Sources{
 		GetStatus:            func() replica.Status { return f.status },
 		GetResourceState:     func() ResourceState { return f.resources },
 		GetBlockLogBytes:     func() int64 { return 0 },
 		GetTransportCounters: func() transport.Counters { return f.counters },
 		GetPeerVersion:       func(string) transport.Version { return transport.GetLocalVersion() },
-		ListQuotaStatuses:    func() []quota.Status { return []quota.Status{{Member: "firm-001", Quota: "volume", UsedFraction: 0.5}} },
-		GetGovernance:        func() (*governance.State, uint64) { return governance.NewState(genesis), 100 },
+		ListQuotaStatuses: func() []quota.Status {
+			return []quota.Status{{Member: "firm-001", Quota: "volume", UsedFraction: 0.5}}
+		},
+		GetGovernance: func() (*governance.State, uint64) { return governance.NewState(genesis), 100 },
 	})
 	f.hasCommitted = true
 	f.lastCommitAt = time.Now().Add(time.Hour) // A slow test run must not look like a stall.
@@ -74,7 +86,10 @@ func (f *fixture) stall() { f.lastCommitAt = time.Now().Add(-time.Minute) }
 
 func (f *fixture) commitBlock(height uint64, round int32) {
 	header := &chain.Header{Height: height, TimeMs: time.Now().UnixMilli() - 300, OperationCount: 400}
-	f.ObserveCommit(&chain.CommittedBlock{Block: &chain.Block{Manifest: &chain.Manifest{Header: header}}, Certificate: &chain.Certificate{Ballot: chain.Ballot{Round: round}}})
+	f.ObserveCommit(&chain.CommittedBlock{
+		Block:       &chain.Block{Manifest: &chain.Manifest{Header: header}},
+		Certificate: &chain.Certificate{Ballot: chain.Ballot{Round: round}},
+	})
 }
 
 func (f *fixture) serveRequest(url string) *httptest.ResponseRecorder {
@@ -102,27 +117,53 @@ func TestDiagnosisNamesTheCause(t *testing.T) {
 		}, map[string]string{
 			"stalled":          "Height 101 is in round 2, at the prevote step",
 			"proposal_missing": "of firm-4",
-			"votes_missing":    "Prevotes of stake 5 have arrived and 7 is required. Missing: all 3 validators in west; firm-8 in south.",
-			"no_quorum":        "stake 1 more", "disconnected": "all 3 validators in west", "not_voting": "firm-8 in south",
+			"votes_missing": "Prevotes of stake 5 have arrived and 7 is required. Missing: all 3 validators in " +
+				"west; firm-8 in south.",
+			"no_quorum": "stake 1 more", "disconnected": "all 3 validators in west", "not_voting": "firm-8 in south",
 		}},
-		"thin quorum": {func(f *fixture) { f.disconnect(1, 2) }, map[string]string{"disconnected": "firm-1 in west; firm-2 in south", "quorum_thin": "spare stake 0"}},
-		"slow link":   {func(f *fixture) { f.status.SiteRoundTrips[2][1] = 1200 * time.Millisecond }, map[string]string{"slow_link": "between west and south is slow or cut: its round trip is 1.2s"}},
-		"slow site":   {func(f *fixture) { f.status.SiteRoundTrips[1] = []time.Duration{time.Second, 0, time.Second} }, map[string]string{"slow_site": "Every link of west"}},
-		"peer clock":  {func(f *fixture) { f.status.Peers[3].ClockOffset = -2 * time.Second }, map[string]string{"clock_offset": "firm-3 is 2s behind"}},
+		"thin quorum": {
+			func(f *fixture) { f.disconnect(1, 2) },
+			map[string]string{"disconnected": "firm-1 in west; firm-2 in south", "quorum_thin": "spare stake 0"},
+		},
+		"slow link": {
+			func(f *fixture) { f.status.SiteRoundTrips[2][1] = 1200 * time.Millisecond },
+			map[string]string{"slow_link": "between west and south is slow or cut: its round trip is 1.2s"},
+		},
+		"slow site": {
+			func(f *fixture) { f.status.SiteRoundTrips[1] = []time.Duration{time.Second, 0, time.Second} },
+			map[string]string{"slow_site": "Every link of west"},
+		},
+		"peer clock": {
+			func(f *fixture) { f.status.Peers[3].ClockOffset = -2 * time.Second },
+			map[string]string{"clock_offset": "firm-3 is 2s behind"},
+		},
 		"local clock": {func(f *fixture) {
 			for index := range f.status.Peers {
 				f.status.Peers[index].ClockOffset = -3 * time.Second
 			}
 		}, map[string]string{"clock_offset": "firm-0 is 3s ahead of"}},
 		"catching up": {func(f *fixture) {
-			f.status.NetworkHeight, f.status.Ready, f.status.Signing, f.status.SigningDetail = 900, false, false, "rejoining"
+			f.status.NetworkHeight, f.status.Ready, f.status.Signing, f.status.SigningDetail = 900, false, false,
+				"rejoining"
 		}, map[string]string{"behind": "the network is at 900", "not_signing": "rejoining"}},
-		"fork": {func(f *fixture) { f.status.Signing, f.status.Fork = false, &fork.Summary{Height: 7} }, map[string]string{"fork": "both certified at height 7"}},
+		"fork": {
+			func(f *fixture) { f.status.Signing, f.status.Fork = false, &fork.Summary{Height: 7} },
+			map[string]string{"fork": "both certified at height 7"},
+		},
 		"damage": {func(f *fixture) { f.resources.Repair = repair.Status{DamagedBlocks: 2, FirstDamagedHeight: 7} },
 			map[string]string{"blocks_damaged": "2, the first at height 7"}},
-		"flood":     {func(f *fixture) { f.resources.RateLimitedPeers = []string{"firm-3"} }, map[string]string{"peer_rate_limited": "firm-3"}},
-		"no BBR":    {func(f *fixture) { f.resources.CongestionControl.Bulk = "cubic" }, map[string]string{"bbr_unavailable": "uses cubic"}},
-		"duplicate": {func(f *fixture) { f.counters.RefusedAsDuplicate = 1 }, map[string]string{"duplicate_self": "another one runs as firm-0"}},
+		"flood": {
+			func(f *fixture) { f.resources.RateLimitedPeers = []string{"firm-3"} },
+			map[string]string{"peer_rate_limited": "firm-3"},
+		},
+		"no BBR": {
+			func(f *fixture) { f.resources.CongestionControl.Bulk = "cubic" },
+			map[string]string{"bbr_unavailable": "uses cubic"},
+		},
+		"duplicate": {
+			func(f *fixture) { f.counters.RefusedAsDuplicate = 1 },
+			map[string]string{"duplicate_self": "another one runs as firm-0"},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -173,7 +214,9 @@ func TestWaitForSafeStopEndsAtOnceIfTheMarginIsUnreachable(t *testing.T) {
 
 func TestHealthEndpointsAndHostCheck(t *testing.T) {
 	f := newFixture(t)
-	for _, url := range []string{"http://127.0.0.1:7402/readyz", "http://localhost/healthz", "http://[::1]:7402/debug/pprof/heap"} {
+	for _, url := range []string{
+		"http://127.0.0.1:7402/readyz", "http://localhost/healthz", "http://[::1]:7402/debug/pprof/heap",
+	} {
 		require.Equal(t, http.StatusOK, f.serveRequest(url).Code, url)
 	}
 	require.Equal(t, http.StatusForbidden, f.serveRequest("http://rebound.example/status.json").Code)
@@ -227,7 +270,9 @@ func findProgram(t *testing.T, names ...string) string {
 
 func TestPromtoolAcceptsMetricsAndRules(t *testing.T) {
 	promtool := findProgram(t, "promtool")
-	for _, arguments := range []string{"check metrics", "check config ../../../deploy/prometheus.yml", "test rules testdata/alerts_test.yml"} {
+	for _, arguments := range []string{
+		"check metrics", "check config ../../../deploy/prometheus.yml", "test rules testdata/alerts_test.yml",
+	} {
 		command := exec.CommandContext(t.Context(), promtool, strings.Fields(arguments)...)
 		command.Stdin = newFixture(t).serveRequest("http://localhost/metrics").Body
 		output, err := command.CombinedOutput()
@@ -279,11 +324,13 @@ func renderPage(t *testing.T, handler http.Handler) string {
 	}
 	server := httptest.NewServer(handler)
 	defer server.Close()
-	arguments := strings.Fields("--headless --disable-gpu --no-first-run --disable-background-networking --disable-component-update --disable-sync --virtual-time-budget=2500 --dump-dom")
+	arguments := strings.Fields("--headless --disable-gpu --no-first-run --disable-background-networking " +
+		"--disable-component-update --disable-sync --virtual-time-budget=2500 --dump-dom")
 	if os.Geteuid() == 0 {
 		arguments = append(arguments, "--no-sandbox")
 	}
-	output, err := exec.CommandContext(t.Context(), browser, slices.Concat(arguments, []string{"--user-data-dir=" + t.TempDir(), server.URL})...).Output()
+	output, err := exec.CommandContext(t.Context(), browser,
+		slices.Concat(arguments, []string{"--user-data-dir=" + t.TempDir(), server.URL})...).Output()
 	require.NoError(t, err)
 	return string(output)
 }

@@ -30,7 +30,8 @@ type snapshotWriter struct {
 
 func (w *snapshotWriter) Write(data []byte) (int, error) {
 	w.hasWritten = true
-	if err := http.NewResponseController(w.response).SetWriteDeadline(time.Now().Add(snapshotWriteTimeout)); err != nil {
+	if err := http.NewResponseController(w.response).SetWriteDeadline(time.Now().Add(snapshotWriteTimeout)); err !=
+		nil {
 		return 0, err
 	}
 	return w.response.Write(data)
@@ -46,7 +47,9 @@ func (m *Monitor) newSnapshotHandler() http.HandlerFunc {
 		case writeErr != nil:
 			http.Error(w, "exports are disabled until the next start: "+writeErr.Error(), http.StatusServiceUnavailable)
 		case subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte(bearerPrefix+token)) != 1:
-			http.Error(w, `an export requires this validator's token; run "wickerline snapshot export" with its home directory`, http.StatusForbidden)
+			http.Error(
+				w, `an export requires this validator's token; run "wickerline snapshot export" with its home directory`, http.StatusForbidden,
+			)
 		default:
 			m.serveSnapshot(w)
 		}

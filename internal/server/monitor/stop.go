@@ -32,14 +32,18 @@ func (r *Report) EvaluateStop(marginStake int64) StopVerdict {
 	case self == nil: // It signs nothing, whatever it has yet to learn.
 		verdict.Safe, verdict.Reason = true, fmt.Sprintf("%s is not in the validator set.", r.Name)
 	case r.isStalled():
-		verdict.Reason = fmt.Sprintf("No block has committed for %s, and the chain may need this validator to resume.", formatMs(r.CommitAgeMs))
+		verdict.Reason = fmt.Sprintf("No block has committed for %s, and the chain may need this validator to resume.",
+			formatMs(r.CommitAgeMs))
 	case !r.Ready:
 		verdict.Reason = "This validator is not ready, so its view of the quorum may be outdated."
 	default:
 		verdict.Safe = verdict.SpareStakeAfterStop >= marginStake
-		verdict.Reason = fmt.Sprintf("Stake %d of %d votes and a quorum is %d. Without %s the spare stake is %d; the required margin is %d.",
-			r.Quorum.VotingStake, r.Quorum.TotalStake, r.Quorum.RequiredStake, r.Name, verdict.SpareStakeAfterStop, marginStake)
-		if maxSpareStake := r.Quorum.TotalStake - int64(self.Stake) - r.Quorum.RequiredStake; maxSpareStake < marginStake {
+		verdict.Reason = fmt.Sprintf(
+			"Stake %d of %d votes and a quorum is %d. Without %s the spare stake is %d; the required margin is %d.",
+			r.Quorum.VotingStake, r.Quorum.TotalStake, r.Quorum.RequiredStake, r.Name, verdict.SpareStakeAfterStop,
+			marginStake)
+		if maxSpareStake := r.Quorum.TotalStake - int64(self.Stake) -
+			r.Quorum.RequiredStake; maxSpareStake < marginStake {
 			verdict.isFinal = true
 			verdict.Reason += fmt.Sprintf(" With these stakes it is at most %d, so waiting cannot help.", maxSpareStake)
 		}
@@ -50,7 +54,9 @@ func (r *Report) EvaluateStop(marginStake int64) StopVerdict {
 // WaitUntilSafeToStop returns the verdict of the validator at the admin address once it is safe or
 // cannot become safe, or after timeout. It polls at random intervals, so that waiting firms do not all
 // stop together.
-func WaitUntilSafeToStop(ctx context.Context, address string, marginStake uint64, timeout time.Duration) (StopVerdict, error) {
+func WaitUntilSafeToStop(
+	ctx context.Context, address string, marginStake uint64, timeout time.Duration,
+) (StopVerdict, error) {
 	const maxPollInterval = 2 * time.Second
 	for deadline := time.Now().Add(timeout); ; {
 		report, err := FetchReport(ctx, address)

@@ -63,7 +63,8 @@ func TestTimeZonesCoreCountsRestartsAndQueriesDoNotChangeAnyHash(t *testing.T) {
 	network := devnettest.Create(t, devnet.Options{ConfigOverrides: []string{"storage.checkpoint_blocks = 5"}})
 	var readers []*client.Client
 	for index, variables := range []string{
-		"TZ=UTC GOMAXPROCS=2", "TZ=Pacific/Kiritimati GOMAXPROCS=1", "TZ=America/St_Johns GOMAXPROCS=8 LC_ALL=tr_TR.UTF-8", "TZ=Asia/Kathmandu GOMAXPROCS=3 GOGC=20",
+		"TZ=UTC GOMAXPROCS=2", "TZ=Pacific/Kiritimati GOMAXPROCS=1",
+		"TZ=America/St_Johns GOMAXPROCS=8 LC_ALL=tr_TR.UTF-8", "TZ=Asia/Kathmandu GOMAXPROCS=3 GOGC=20",
 	} {
 		setEnvironment(t, network.Validators[index], variables)
 		readers = append(readers, newDirectClient(t, network, network.Validators[index]))

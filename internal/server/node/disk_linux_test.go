@@ -28,7 +28,8 @@ func startWithFailingSystemCall(t *testing.T, command *exec.Cmd, systemCall uint
 	go func() {
 		runtime.LockOSThread() // The thread has the filter too, and ends with this goroutine.
 		if filterErr = unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); filterErr == nil {
-			if _, _, failure := unix.Syscall(unix.SYS_PRCTL, unix.PR_SET_SECCOMP, unix.SECCOMP_MODE_FILTER, uintptr(unsafe.Pointer(program))); failure != 0 {
+			if _, _, failure := unix.Syscall(unix.SYS_PRCTL, unix.PR_SET_SECCOMP, unix.SECCOMP_MODE_FILTER,
+				uintptr(unsafe.Pointer(program))); failure != 0 {
 				filterErr = failure
 			}
 		}
@@ -49,7 +50,9 @@ func TestFailedSyncOrFullDiskAtStartEndsTheProcessWithItsCause(t *testing.T) {
 	for systemCall, errno := range map[uint32]unix.Errno{unix.SYS_FDATASYNC: unix.EIO, unix.SYS_PWRITE64: unix.ENOSPC} {
 		t.Run(errno.Error(), func(t *testing.T) {
 			t.Parallel()
-			network := devnettest.Create(t, devnet.Options{ValidatorCount: 1, ConfigOverrides: []string{"log.votes = true"}})
+			network := devnettest.Create(t, devnet.Options{
+				ValidatorCount: 1, ConfigOverrides: []string{"log.votes = true"},
+			})
 			validator, ctx := network.Validators[0], devnettest.NewContext(t)
 			require.NoError(t, network.StartAll(ctx))
 			require.NoError(t, validator.Stop())

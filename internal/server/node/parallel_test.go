@@ -21,16 +21,20 @@ func TestParallelExecutionEqualsSerialExecution(t *testing.T) {
 		operations := make([]chain.Operation, operationCount)
 		for index := range operations {
 			operations[index] = chain.Operation{
-				Kind: chain.KindTransfer, ID: strconv.Itoa(index), CreatedAtMs: input.TimeMs, Currency: "EUR", Amount: 1,
-				Debit: ledgertest.GetAccountName(firm, firmCount), Credit: ledgertest.GetAccountName(firm+1, firmCount),
+				Kind: chain.KindTransfer, ID: strconv.Itoa(index), CreatedAtMs: input.TimeMs, Currency: "EUR",
+				Amount: 1,
+				Debit:  ledgertest.GetAccountName(firm, firmCount),
+				Credit: ledgertest.GetAccountName(firm+1, firmCount),
 			}
 		}
 		signer := ledgertest.GetFirmName(firm)
-		input.Batches = append(input.Batches, ledgertest.BuildUnsignedBatch(signer, ledgertest.GetPaymentKey(signer).GetPublicKey(), input.TimeMs, operations...))
+		input.Batches = append(input.Batches, ledgertest.BuildUnsignedBatch(signer,
+			ledgertest.GetPaymentKey(signer).GetPublicKey(), input.TimeMs, operations...))
 	}
 	var executions []*ledger.Execution
 	for _, runner := range []chain.ParallelRunner{nil, runInParallel} {
-		opened, err := ledger.Open(disk.NewMemory(), genesis, genesis.ComputeChainID(), ledger.Options{Parallel: runner})
+		opened, err := ledger.Open(disk.NewMemory(), genesis, genesis.ComputeChainID(),
+			ledger.Options{Parallel: runner})
 		require.NoError(t, err)
 		execution, err := opened.Execute(nil, input)
 		require.NoError(t, err)

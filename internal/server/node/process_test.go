@@ -29,7 +29,10 @@ func readLog(t *testing.T, validator *devnet.Validator) string {
 }
 
 func buildTransfer(id string) chain.Operation {
-	return chain.Operation{Kind: chain.KindTransfer, ID: id, CreatedAtMs: time.Now().UnixMilli(), Debit: "firm-000/EUR", Credit: "firm-001/EUR", Currency: "EUR", Amount: 1}
+	return chain.Operation{
+		Kind: chain.KindTransfer, ID: id, CreatedAtMs: time.Now().UnixMilli(), Debit: "firm-000/EUR",
+		Credit: "firm-001/EUR", Currency: "EUR", Amount: 1,
+	}
 }
 
 // newDirectClient returns a client of the first firm that uses only validator.
@@ -74,10 +77,14 @@ func TestKillingEachValidatorAndThenAllUnderLoadLosesNoReceiptAndSignsNothingTwi
 			devnet.GetFirmName(index%validatorCount), devnet.GetFirmName((index+1)%validatorCount))
 	}
 	plan := bench.Plan{ValidatorCount: validatorCount, Topology: "none", WorkloadDirectory: t.TempDir()}
-	for name, content := range map[string]string{"accounts.csv": accounts, "transfers.csv": string(transfers), "faults.csv": faults} {
+	for name, content := range map[string]string{
+		"accounts.csv": accounts, "transfers.csv": string(transfers), "faults.csv": faults,
+	} {
 		require.NoError(t, os.WriteFile(filepath.Join(plan.WorkloadDirectory, name), []byte(content), 0o600))
 	}
-	report, err := bench.Run(devnettest.NewContext(t), plan, "", bench.RunOptions{OutputDirectory: t.TempDir(), BinaryPath: devnettest.BuildBinary(t), Progress: io.Discard})
+	report, err := bench.Run(devnettest.NewContext(t), plan, "", bench.RunOptions{
+		OutputDirectory: t.TempDir(), BinaryPath: devnettest.BuildBinary(t), Progress: io.Discard,
+	})
 	require.NoError(t, err)
 	require.Empty(t, report.Violations)
 	require.Equal(t, map[string]int{"settled": transferCount}, report.Outcomes)
@@ -125,7 +132,9 @@ func TestLockedDirectoryOrUsedPortEndsTheProcessWithItsCause(t *testing.T) {
 	}
 	requireFailedStart("another process")
 	require.NoError(t, validator.Stop())
-	for key, address := range map[string]string{"peer": validator.PeerAddress, "api": validator.APIAddress, "admin": validator.AdminAddress} {
+	for key, address := range map[string]string{
+		"peer": validator.PeerAddress, "api": validator.APIAddress, "admin": validator.AdminAddress,
+	} {
 		listener, err := net.Listen("tcp", address)
 		require.NoError(t, err)
 		requireFailedStart(key + ".listen_address")

@@ -41,7 +41,8 @@ func TestUnreadSubscriptionsAndHeavyQueriesLeaveBlockRateAndMemoryBounded(t *tes
 	transport := &http.Transport{Protocols: new(http.Protocols)}
 	transport.Protocols.SetUnencryptedHTTP2(true)
 	transport.HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 16 << 10}
-	service := apiv1.NewSettlementServiceClient(&http.Client{Transport: transport}, "http://"+validator.APIAddress, connect.WithGRPC())
+	service := apiv1.NewSettlementServiceClient(&http.Client{Transport: transport}, "http://"+validator.APIAddress,
+		connect.WithGRPC())
 	for range subscriptionCount {
 		stream, err := service.StreamBlocks(t.Context(), &apiv1.StreamBlocksRequest{FromHeight: 1})
 		require.NoError(t, err)

@@ -114,7 +114,8 @@ func (c *connection) checkProcess() error {
 	switch {
 	case p.ctx.Err() != nil || !p.record.admits(c.remote):
 		return fmt.Errorf("peer %s is no longer admitted", p.name)
-	case p.session.Load() != nil && p.lastBootNonce != c.remote.bootNonce && slices.Contains(p.displacedNonces, c.remote.bootNonce):
+	case p.session.Load() != nil && p.lastBootNonce != c.remote.bootNonce &&
+		slices.Contains(p.displacedNonces, c.remote.bootNonce):
 		p.mesh.counters.duplicateInstances.Add(1)
 		return errDuplicateInstance
 	}
@@ -135,7 +136,8 @@ func (c *connection) arbitrateSession(lostSessionID uint64) (*session, error) {
 	p := c.peer
 	p.mutex.Lock()
 	err := c.checkProcess()
-	if err == nil && p.session.Load() != nil && p.lastBootNonce == c.remote.bootNonce && p.lastSessionID != lostSessionID {
+	if err == nil && p.session.Load() != nil && p.lastBootNonce == c.remote.bootNonce &&
+		p.lastSessionID != lostSessionID {
 		err = errRedundant
 	}
 	if err != nil {

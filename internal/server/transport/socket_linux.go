@@ -72,8 +72,10 @@ func tuneSocket(s *socket, lane Lane) {
 	_ = s.raw.Control(func(descriptor uintptr) {
 		setCongestionControl(descriptor, lane)
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, profile.unsentBytes)
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(profile.timeout.Milliseconds()))
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, tcpRTOMaxMs, int(maxRetransmissionTimeout.Milliseconds()))
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT,
+			int(profile.timeout.Milliseconds()))
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, tcpRTOMaxMs,
+			int(maxRetransmissionTimeout.Milliseconds()))
 	})
 }
 

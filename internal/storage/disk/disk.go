@@ -44,7 +44,8 @@ type Identity struct {
 // Matches reports whether both can describe one file. A birth time that only one side has is ignored,
 // since a kernel upgrade can add or remove it.
 func (i Identity) Matches(other Identity) bool {
-	return i.Inode == other.Inode && (i.BirthTimeNs == other.BirthTimeNs || i.BirthTimeNs == 0 || other.BirthTimeNs == 0)
+	return i.Inode == other.Inode && (i.BirthTimeNs == other.BirthTimeNs || i.BirthTimeNs == 0 ||
+		other.BirthTimeNs == 0)
 }
 
 // Executor runs job off the consensus thread: in a goroutine in production, and as a later event in

@@ -67,7 +67,9 @@ func (c linkChange) getDirectory() string {
 
 // NewMemory returns an empty file system.
 func NewMemory() *Memory {
-	return &Memory{directories: map[string]bool{".": true}, files: map[string]*inode{}, durableFiles: map[string]*inode{}}
+	return &Memory{
+		directories: map[string]bool{".": true}, files: map[string]*inode{}, durableFiles: map[string]*inode{},
+	}
 }
 
 // SetFaultInjector installs injector; nil removes it.
@@ -152,7 +154,10 @@ func (m *Memory) Clone() *Memory {
 	copies := map[*inode]*inode{nil: nil}
 	cloneInode := func(node *inode) *inode {
 		if _, found := copies[node]; !found {
-			copies[node] = &inode{node.number, slices.Clone(node.data), slices.Clone(node.durableData), slices.Clone(node.unsyncedChanges)}
+			copies[node] = &inode{
+				node.number, slices.Clone(node.data), slices.Clone(node.durableData),
+				slices.Clone(node.unsyncedChanges),
+			}
 		}
 		return copies[node]
 	}
@@ -178,7 +183,9 @@ func (m *Memory) CopyFiles() *Memory {
 	copied := NewMemory()
 	copied.directories, copied.inodeCount = maps.Clone(m.directories), 2*m.inodeCount
 	for name, node := range m.files {
-		copied.files[name] = &inode{number: m.inodeCount + node.number, data: slices.Clone(node.data), durableData: slices.Clone(node.data)}
+		copied.files[name] = &inode{
+			number: m.inodeCount + node.number, data: slices.Clone(node.data), durableData: slices.Clone(node.data),
+		}
 	}
 	copied.durableFiles = maps.Clone(copied.files)
 	return copied
@@ -255,7 +262,8 @@ func (m *Memory) Rename(oldName, newName string) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	oldName, newName = path.Clean(oldName), path.Clean(newName)
-	if err := m.checkOperation(OperationRename, oldName, m.files[oldName] != nil && m.directories[path.Dir(newName)]); err != nil {
+	if err := m.checkOperation(OperationRename, oldName, m.files[oldName] != nil &&
+		m.directories[path.Dir(newName)]); err != nil {
 		return err
 	}
 	m.changeLink(linkChange{removedName: oldName, addedName: newName, inode: m.files[oldName]})

@@ -62,7 +62,8 @@ func fillFrameHeader(frame []byte, salt uint64, offset int64) []byte {
 }
 
 func isFrameHeader(header []byte, salt uint64, offset int64) bool {
-	return binary.BigEndian.Uint64(header) == salt && binary.BigEndian.Uint32(header[16:]) == computeHeaderChecksum(header, offset)
+	return binary.BigEndian.Uint64(header) == salt &&
+		binary.BigEndian.Uint32(header[16:]) == computeHeaderChecksum(header, offset)
 }
 
 // NewFrame returns a buffer with space for a frame header. The caller appends the payload to it.

@@ -59,7 +59,8 @@ func CreateBound(fs disk.FS, name string, salt uint64, buildFrame func(disk.Iden
 		}
 		frame := buildFrame(identity)
 		log.endOffset = int64(FirstFrameOffset + len(frame))
-		_, err = file.WriteAt(slices.Concat(encodeFileHeader(salt), fillFrameHeader(frame, salt, FirstFrameOffset), log.buildEndMarker()), 0)
+		_, err = file.WriteAt(slices.Concat(encodeFileHeader(salt), fillFrameHeader(frame, salt, FirstFrameOffset),
+			log.buildEndMarker()), 0)
 		return err
 	})
 	if err == nil {
@@ -214,7 +215,8 @@ func (l *Log) Append(frame []byte) error {
 		return err
 	}
 	l.endOffset += int64(len(frame))
-	if length := min(l.endOffset/4/pageBytes*pageBytes, maxPaddingBytes); length > 0 && l.endOffset+FrameHeaderBytes > l.paddedSize {
+	if length := min(l.endOffset/4/pageBytes*pageBytes, maxPaddingBytes); length > 0 &&
+		l.endOffset+FrameHeaderBytes > l.paddedSize {
 		if _, err := l.file.WriteAt(padding[:length], l.endOffset); err != nil {
 			return err
 		}

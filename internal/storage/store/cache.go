@@ -19,7 +19,8 @@ func newBlockCache(capacityBytes int) *blockCache {
 
 // estimateMemoryBytes counts the encoding, and per operation its decoded form, digest, result and tree nodes.
 func estimateMemoryBytes(block *chain.CommittedBlock) int {
-	return estimateBlockBytes(block.Block) + 256*(len(block.Results)+len(block.Batches)) + len(block.Certificate.Signatures)*len(chain.Signature{})
+	return estimateBlockBytes(block.Block) + 256*(len(block.Results)+len(block.Batches)) +
+		len(block.Certificate.Signatures)*len(chain.Signature{})
 }
 
 func (c *blockCache) getBlock(height uint64) *chain.CommittedBlock {

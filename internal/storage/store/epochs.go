@@ -62,7 +62,8 @@ func (e *epochLog) loadCopies(options Options) error {
 		return e.writeCopies(e.changes)
 	}
 	if damage != nil {
-		return fmt.Errorf("no copy of the epoch changes is valid; keep the data directory and follow the runbook for a diverged validator: %w", damage)
+		return fmt.Errorf("no copy of the epoch changes is valid; keep the data directory and follow the runbook for "+
+			"a diverged validator: %w", damage)
 	}
 	return nil
 }

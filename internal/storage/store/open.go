@@ -54,8 +54,9 @@ func Open(fs disk.FS, chainID chain.Hash, options Options) (*Store, error) {
 	}
 	s := &Store{
 		fs: fs, chainID: chainID, options: options, epochs: epochLog{fs: fs, salt: options.Salt},
-		cache: newBlockCache(cmp.Or(options.CacheBytes, defaultCacheBytes)), appended: make(map[chain.Hash]appendedBlock),
-		active: new(segment),
+		cache:    newBlockCache(cmp.Or(options.CacheBytes, defaultCacheBytes)),
+		appended: make(map[chain.Hash]appendedBlock),
+		active:   new(segment),
 	}
 	if err := errors.Join(s.recoverFiles(), s.listExtents()); err != nil {
 		return nil, errors.Join(fmt.Errorf("open block log: %w", err), s.closeFiles())
@@ -109,7 +110,8 @@ func (s *Store) listFiles() error {
 			s.segments = append(s.segments, height)
 		}
 		stem, isIndex := strings.CutSuffix(name, indexSuffix)
-		if _, hasSegment := slices.BinarySearch(names, stem+segmentSuffix); isIndex && !hasSegment || strings.HasSuffix(name, disk.TemporarySuffix) {
+		if _, hasSegment := slices.BinarySearch(names, stem+segmentSuffix); isIndex && !hasSegment ||
+			strings.HasSuffix(name, disk.TemporarySuffix) {
 			if err := s.fs.Remove(Directory + "/" + name); err != nil {
 				return err
 			}

@@ -125,7 +125,8 @@ func (s *Store) readCommitBody(height uint64) (commitBody, error) {
 	}
 	commit, err := codec.Decode(body, readCommitBody)
 	if err != nil || commit.height != height {
-		return commitBody{}, fmt.Errorf("the index is %w: it does not locate the commit of height %d", ErrDamaged, height)
+		return commitBody{}, fmt.Errorf("the index is %w: it does not locate the commit of height %d",
+			ErrDamaged, height)
 	}
 	return commit, nil
 }

@@ -29,7 +29,9 @@ func (s *segment) getNextHeight() uint64 { return s.firstHeight + uint64(len(s.c
 
 func (s *segment) addCommit(commit location) {
 	s.commits = append(s.commits, commit)
-	s.tentative = slices.DeleteFunc(s.tentative, func(block tentativeBlock) bool { return block.height < s.getNextHeight() })
+	s.tentative = slices.DeleteFunc(s.tentative, func(block tentativeBlock) bool {
+		return block.height < s.getNextHeight()
+	})
 }
 
 // appendRecords writes and syncs records as one frame.
@@ -46,7 +48,9 @@ func (s *segment) appendRecords(records []pendingRecord) error {
 			continue
 		}
 		index := slices.IndexFunc(s.tentative, func(block tentativeBlock) bool { return block.hash == record.hash })
-		s.addCommit(s.appendRecord(w, recordCommit, record, func() { appendCommitBody(w, record.commit, s.tentative[index].location) }))
+		s.addCommit(s.appendRecord(w, recordCommit, record, func() {
+			appendCommitBody(w, record.commit, s.tentative[index].location)
+		}))
 	}
 	return s.log.Append(w.Buffer)
 }
@@ -77,7 +81,8 @@ func (s *segment) replayFrame(fs disk.FS, base uint64, frameOffset int64, frame 
 	for r.CountRemainingBytes() > 0 {
 		kind, height, hash, body := r.ReadUint8(), r.ReadUint64(), chain.ReadHash(r), r.ReadBytes32()
 		if kind != recordBlock && (kind != recordCommit || height != next.getNextHeight()) {
-			r.Fail("record has kind %d and height %d; the next commit is at height %d", kind, height, next.getNextHeight())
+			r.Fail("record has kind %d and height %d; the next commit is at height %d",
+				kind, height, next.getNextHeight())
 		}
 		if r.GetError() != nil {
 			return r.GetError()
@@ -85,7 +90,9 @@ func (s *segment) replayFrame(fs disk.FS, base uint64, frameOffset int64, frame 
 		bodyLocation := newLocation(s.firstHeight, frameOffset+int64(r.GetOffset()-len(body)), body)
 		if kind == recordBlock {
 			// A block is stored again if its first copy was found damaged.
-			next.tentative = slices.DeleteFunc(next.tentative, func(block tentativeBlock) bool { return block.hash == hash })
+			next.tentative = slices.DeleteFunc(next.tentative, func(block tentativeBlock) bool {
+				return block.hash == hash
+			})
 			next.tentative = append(next.tentative, tentativeBlock{height, hash, bodyLocation})
 			continue
 		}

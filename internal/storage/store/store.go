@@ -31,7 +31,8 @@ type pendingRecord struct {
 
 func (r pendingRecord) estimateBytes() int {
 	if r.commit != nil {
-		return 256 + len(r.commit.Certificate.Signatures)*len(chain.Signature{}) + len(r.commit.Results)*(chain.MinResultBytes+1)
+		return 256 + len(r.commit.Certificate.Signatures)*len(chain.Signature{}) +
+			len(r.commit.Results)*(chain.MinResultBytes+1)
 	}
 	return estimateBlockBytes(r.block)
 }
@@ -111,7 +112,8 @@ func (s *Store) AppendCommit(block *chain.CommittedBlock, nextEpoch *chain.Epoch
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if height != s.appendedHeight+1 {
-		s.err = cmp.Or(s.err, fmt.Errorf("commit %d was appended to a block log at height %d", height, s.appendedHeight))
+		s.err = cmp.Or(s.err, fmt.Errorf("commit %d was appended to a block log at height %d",
+			height, s.appendedHeight))
 		return s.position + 1
 	}
 	s.queueBlock(hash, block.Block)
@@ -124,7 +126,9 @@ func (s *Store) AppendCommit(block *chain.CommittedBlock, nextEpoch *chain.Epoch
 func (s *Store) advanceAppendedHeight(height uint64) {
 	s.appendedHeight = height
 	maps.DeleteFunc(s.appended, func(_ chain.Hash, block appendedBlock) bool { return block.height <= height })
-	s.uncommitted = slices.DeleteFunc(s.uncommitted, func(block *chain.Block) bool { return block.Header.Height <= height })
+	s.uncommitted = slices.DeleteFunc(s.uncommitted, func(block *chain.Block) bool {
+		return block.Header.Height <= height
+	})
 }
 
 // ListUncommitted returns the tentative blocks that Open found and that no commit has passed since,
@@ -179,7 +183,8 @@ func (s *Store) writeRecords(records []pendingRecord) error {
 		if err := s.active.writeIndex(s.fs); err != nil {
 			return err
 		}
-		if err := s.startSegment(s.active.getNextHeight(), segmentStart{chainID: s.chainID, inherited: s.active.tentative}); err != nil {
+		if err := s.startSegment(s.active.getNextHeight(),
+			segmentStart{chainID: s.chainID, inherited: s.active.tentative}); err != nil {
 			return err
 		}
 	}

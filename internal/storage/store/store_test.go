@@ -25,7 +25,9 @@ var (
 
 func buildBlockWithBatches(height uint64, round int32, batches []*chain.Batch) *chain.CommittedBlock {
 	manifest := &chain.Manifest{BatchIDs: chain.ListBatchIDs(batches)}
-	manifest.Header = &chain.Header{ChainID: testChainID, Height: height, Round: round, DataHash: chain.ComputeDataHash(manifest.BatchIDs, nil)}
+	manifest.Header = &chain.Header{
+		ChainID: testChainID, Height: height, Round: round, DataHash: chain.ComputeDataHash(manifest.BatchIDs, nil),
+	}
 	ballot := chain.Ballot{Step: chain.StepPrecommit, Height: height, BlockHash: manifest.Header.ComputeHash()}
 	return &chain.CommittedBlock{
 		Block:       &chain.Block{Manifest: manifest, Batches: batches},
@@ -53,7 +55,9 @@ func buildEpochAt(height uint64) *chain.Epoch {
 	if height%5 != 0 {
 		return nil
 	}
-	epoch, err := chain.NewEpoch(height/5, height+3, chain.GetDefaultParameters(), nil, []chain.Validator{{Name: "firm-000", Site: "a", Stake: 1, PeerAddress: "h:1", ConsensusKey: testKey.GetPublicKey()}})
+	epoch, err := chain.NewEpoch(height/5, height+3, chain.GetDefaultParameters(), nil, []chain.Validator{
+		{Name: "firm-000", Site: "a", Stake: 1, PeerAddress: "h:1", ConsensusKey: testKey.GetPublicKey()},
+	})
 	if err != nil {
 		panic(err)
 	}
@@ -212,7 +216,8 @@ func TestPowerLossAtEveryWriteKeepsSyncedCommits(t *testing.T) {
 			if err == nil {
 				base, height := verifyContents(t, s)
 				require.False(t, s.WasDamaged(), "seed %d", seed)
-				require.True(t, height >= syncedHeight && base <= maxBase, "seed %d: range is %d to %d", seed, base, height)
+				require.True(t, height >= syncedHeight && base <= maxBase, "seed %d: range is %d to %d",
+					seed, base, height)
 			}
 			for err == nil {
 				_, syncedHeight = s.GetRange()
@@ -362,7 +367,8 @@ func TestReadsRunConcurrentlyWithSyncAndPrune(t *testing.T) {
 		})
 	}
 	repeatUntilDone(func(base, height uint64) {
-		if _, err := s.ReadBlock(base + rand.Uint64N(height-base+1)); err != nil && !strings.Contains(err.Error(), ErrPruned.Error()) {
+		if _, err := s.ReadBlock(base + rand.Uint64N(height-base+1)); err != nil &&
+			!strings.Contains(err.Error(), ErrPruned.Error()) {
 			t.Error(err)
 		}
 	})

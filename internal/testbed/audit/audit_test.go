@@ -49,7 +49,9 @@ func buildHistory() (*workload.Workload, *history) {
 	}
 	w, h := &workload.Workload{}, &history{}
 	for index, name := range []string{"a/x", "b/x", "b/y"} {
-		account := chain.GenesisAccount{Account: name, Currency: []string{"EUR", "EUR", "JPY"}[index], Balance: []int64{large, 0, 9}[index]}
+		account := chain.GenesisAccount{
+			Account: name, Currency: []string{"EUR", "EUR", "JPY"}[index], Balance: []int64{large, 0, 9}[index],
+		}
 		w.Accounts = append(w.Accounts, account)
 		account.Balance += []int64{-76, 76, 0}[index]
 		h.balances = append(h.balances, Balance{account, 5})
@@ -76,15 +78,29 @@ func TestReplayFindsEachKindOfViolation(t *testing.T) {
 	}{
 		"correct history":              {func(*history) {}, nil},
 		"balance of an earlier height": {func(h *history) { h.balances[1].Height, h.balances[1].Balance = 3, 70 }, nil},
-		"settled without funds":        {func(h *history) { h.records[4] = Record{3, 0, chain.OutcomeSettled, 0} }, []Kind{KindWrongOutcome}},
-		"rejected despite funds":       {func(h *history) { h.records[0].Outcome = chain.OutcomeRejected }, []Kind{KindWrongOutcome}},
-		"wrong reason":                 {func(h *history) { h.records[5].Reason = chain.ReasonInsufficientFunds }, []Kind{KindWrongOutcome}},
-		"two IDs at one position":      {func(h *history) { h.records[6].Index = 1 }, []Kind{KindForgedReceipt}},
-		"retry settled again":          {func(h *history) { h.records[2].Height = 5 }, []Kind{KindDoubleSettlement}},
-		"retry with another outcome":   {func(h *history) { h.records[2].Outcome = chain.OutcomeRejected }, []Kind{KindChangedReceipt}},
-		"other content accepted":       {func(h *history) { h.records[3].Outcome = chain.OutcomeSettled }, []Kind{KindWrongOutcome}},
-		"equal content in conflict":    {func(h *history) { h.records[2].Outcome = chain.OutcomeConflict }, []Kind{KindWrongOutcome}},
-		"conflict without an original": {func(h *history) { h.records[9] = Record{4, 1, chain.OutcomeConflict, 0} }, []Kind{KindWrongOutcome}},
+		"settled without funds": {func(h *history) {
+			h.records[4] = Record{3, 0, chain.OutcomeSettled, 0}
+		}, []Kind{KindWrongOutcome}},
+		"rejected despite funds": {func(h *history) {
+			h.records[0].Outcome = chain.OutcomeRejected
+		}, []Kind{KindWrongOutcome}},
+		"wrong reason": {func(h *history) {
+			h.records[5].Reason = chain.ReasonInsufficientFunds
+		}, []Kind{KindWrongOutcome}},
+		"two IDs at one position": {func(h *history) { h.records[6].Index = 1 }, []Kind{KindForgedReceipt}},
+		"retry settled again":     {func(h *history) { h.records[2].Height = 5 }, []Kind{KindDoubleSettlement}},
+		"retry with another outcome": {func(h *history) {
+			h.records[2].Outcome = chain.OutcomeRejected
+		}, []Kind{KindChangedReceipt}},
+		"other content accepted": {func(h *history) {
+			h.records[3].Outcome = chain.OutcomeSettled
+		}, []Kind{KindWrongOutcome}},
+		"equal content in conflict": {func(h *history) {
+			h.records[2].Outcome = chain.OutcomeConflict
+		}, []Kind{KindWrongOutcome}},
+		"conflict without an original": {func(h *history) {
+			h.records[9] = Record{4, 1, chain.OutcomeConflict, 0}
+		}, []Kind{KindWrongOutcome}},
 		"money moved twice under one receipt": {
 			func(h *history) { h.balances[0].Balance -= 100; h.balances[1].Balance += 100 }, []Kind{KindWrongBalance},
 		},
@@ -102,11 +118,16 @@ func TestReplayFindsEachKindOfViolation(t *testing.T) {
 }
 
 func TestCheckReceiptFindsForgeries(t *testing.T) {
-	operation := chain.Operation{Kind: chain.KindTransfer, ID: "1", CreatedAtMs: 1, Debit: "a/x", Credit: "b/x", Currency: "EUR", Amount: 5}
+	operation := chain.Operation{
+		Kind: chain.KindTransfer, ID: "1", CreatedAtMs: 1, Debit: "a/x", Credit: "b/x", Currency: "EUR", Amount: 5,
+	}
 	batch, err := chain.SignBatch(chain.Hash{}, "a", chain.GeneratePrivateKey(), 1, []chain.Operation{operation})
 	require.NoError(t, err)
-	batches, results := []*chain.Batch{batch}, []chain.Result{{Outcome: chain.OutcomeRejected, Reason: chain.ReasonInsufficientFunds}}
-	header := &chain.Header{Height: 7, OperationCount: 1, ResultsRoot: chain.BuildResultsTree(batches, results).GetRoot()}
+	batches := []*chain.Batch{batch}
+	results := []chain.Result{{Outcome: chain.OutcomeRejected, Reason: chain.ReasonInsufficientFunds}}
+	header := &chain.Header{
+		Height: 7, OperationCount: 1, ResultsRoot: chain.BuildResultsTree(batches, results).GetRoot(),
+	}
 	block := &chain.CommittedBlock{
 		Block: &chain.Block{Manifest: &chain.Manifest{Header: header}, Batches: batches}, Results: results,
 		Certificate: &chain.Certificate{Ballot: chain.Ballot{BlockHash: header.ComputeHash()}},
@@ -130,7 +151,9 @@ func TestCheckReceiptFindsForgeries(t *testing.T) {
 	require.Empty(t, checkReceipt("a", 6, keepReceipt))
 	require.Equal(t, []Kind{KindForgedReceipt}, checkReceipt("b", 6, keepReceipt))
 	require.Equal(t, []Kind{KindHeightRegression}, checkReceipt("a", 7, keepReceipt))
-	require.Equal(t, []Kind{KindForgedReceipt}, checkReceipt("a", 6, func(r *chain.Receipt) { r.Result = chain.Result{Outcome: chain.OutcomeSettled} }))
+	require.Equal(t, []Kind{KindForgedReceipt}, checkReceipt("a", 6, func(r *chain.Receipt) {
+		r.Result = chain.Result{Outcome: chain.OutcomeSettled}
+	}))
 	require.Equal(t, []Kind{KindFork}, checkReceipt("a", 6, func(r *chain.Receipt) {
 		forged := *header
 		r.Result = chain.Result{Outcome: chain.OutcomeSettled}
@@ -159,16 +182,24 @@ func TestChainCheckerFindsForksAndRegressions(t *testing.T) {
 
 func TestVoteCheckerFindsConflictsAcrossRestarts(t *testing.T) {
 	formatVote := func(round int, step, block string) string {
-		return fmt.Sprintf(`{"time":"2027-01-01T00:00:00Z","msg":"vote sent","height":4,"round":%d,"step":%q,"block":%q}`+"\n", round, step, block)
+		return fmt.Sprintf(
+			`{"time":"2027-01-01T00:00:00Z","msg":"vote sent","height":4,"round":%d,"step":%q,"block":%q}`+"\n", round,
+			step, block,
+		)
 	}
 	findings := new(Findings)
 	checker := NewVoteChecker("a", findings)
-	log := formatVote(0, "prevote", "aa") + "panic: text\n" + formatVote(0, "precommit", "") + formatVote(0, "prevote", "aa") + formatVote(1, "prevote", "bb")
+	log := formatVote(0, "prevote", "aa") + "panic: text\n" + formatVote(0, "precommit", "") + formatVote(0, "prevote",
+		"aa") + formatVote(1, "prevote", "bb")
 	require.NoError(t, checker.ReadLog(strings.NewReader(log)))
 	require.Len(t, checker.Times, 3)
 	require.Empty(t, findings.List())
 
-	require.NoError(t, checker.ReadLog(strings.NewReader(`{"time":"2027-01-01T00:00:00Z","msg":"vote s`+formatVote(0, "precommit", "aa"))))
+	require.NoError(
+		t, checker.ReadLog(
+			strings.NewReader(`{"time":"2027-01-01T00:00:00Z","msg":"vote s`+formatVote(0, "precommit", "aa")),
+		),
+	)
 	require.Equal(t, []Kind{KindConflictingVotes}, listKinds(findings))
 }
 

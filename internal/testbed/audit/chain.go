@@ -38,7 +38,8 @@ func (c *ChainChecker) AddClaim(height uint64, claim Claim) {
 	if first, found := c.claims[height]; !found {
 		c.claims[height] = claim
 	} else if first.Hash != claim.Hash {
-		c.findings.Add(KindFork, "height %d is block %s according to %s, and block %s according to %s", height, first.Hash, first.Source, claim.Hash, claim.Source)
+		c.findings.Add(KindFork, "height %d is block %s according to %s, and block %s according to %s",
+			height, first.Hash, first.Source, claim.Hash, claim.Source)
 	}
 }
 
@@ -66,7 +67,8 @@ func (c *ChainChecker) AddStatus(validator string, height uint64, hash chain.Has
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if previous := c.readyHeights[validator]; height < previous {
-		c.findings.Add(KindHeightRegression, "%s reports ready at height %d after height %d", validator, height, previous)
+		c.findings.Add(KindHeightRegression, "%s reports ready at height %d after height %d",
+			validator, height, previous)
 	}
 	c.readyHeights[validator] = height
 }
@@ -98,10 +100,14 @@ func (c *ChainChecker) CheckReceipt(
 		return
 	}
 	if receipt.Signer != signer || DecryptMemo(signer, keyring, receipt.Operation) != *submitted {
-		c.findings.Add(KindForgedReceipt, "receipt of %s for ID %q is for another operation: %s %+v", signer, submitted.ID, receipt.Signer, receipt.Operation)
+		c.findings.Add(KindForgedReceipt, "receipt of %s for ID %q is for another operation: %s %+v",
+			signer, submitted.ID, receipt.Signer, receipt.Operation)
 	}
 	if header.Height <= heightBefore {
-		c.findings.Add(KindHeightRegression, "%s submitted the new ID %q after height %d, and its receipt has height %d", signer, submitted.ID, heightBefore, header.Height)
+		c.findings.Add(
+			KindHeightRegression, "%s submitted the new ID %q after height %d, and its receipt has height %d",
+			signer, submitted.ID, heightBefore, header.Height,
+		)
 	}
 	c.AddClaim(header.Height, Claim{header.ComputeHash(), signer})
 }
@@ -110,9 +116,12 @@ func (c *ChainChecker) CheckReceipt(
 // actual is nil if a validator at or above the receipt's height answered pending.
 func (c *ChainChecker) CheckLookup(expected, actual *chain.Receipt) {
 	if actual == nil {
-		c.findings.Add(KindChangedReceipt, "ID %q of %s has a receipt at %+v, and a later status query found none", expected.Operation.ID, expected.Signer, expected.GetPosition())
-	} else if actual.Operation != expected.Operation || actual.Result != expected.Result || actual.GetPosition() != expected.GetPosition() {
-		c.findings.Add(KindChangedReceipt, "ID %q of %s was %s, and a later status query says %s", expected.Operation.ID, expected.Signer,
+		c.findings.Add(KindChangedReceipt, "ID %q of %s has a receipt at %+v, and a later status query found none",
+			expected.Operation.ID, expected.Signer, expected.GetPosition())
+	} else if actual.Operation != expected.Operation || actual.Result != expected.Result ||
+		actual.GetPosition() != expected.GetPosition() {
+		c.findings.Add(KindChangedReceipt, "ID %q of %s was %s, and a later status query says %s",
+			expected.Operation.ID, expected.Signer,
 			NewRecord(expected.Result, expected.GetPosition()), NewRecord(actual.Result, actual.GetPosition()))
 	}
 }

@@ -25,7 +25,9 @@ type modelTransfer struct {
 }
 
 func newModel(opening []chain.GenesisAccount) *model {
-	m := &model{accounts: append([]chain.GenesisAccount(nil), opening...), indexByName: make(map[string]int32, len(opening))}
+	m := &model{
+		accounts: append([]chain.GenesisAccount(nil), opening...), indexByName: make(map[string]int32, len(opening)),
+	}
 	for index, account := range opening {
 		m.indexByName[account.Account] = int32(index)
 	}

@@ -22,7 +22,9 @@ type Record struct {
 
 // NewRecord returns the record of result at the position that consumed its ID.
 func NewRecord(result chain.Result, position chain.Position) Record {
-	return Record{Height: uint32(position.Height), Index: uint32(position.Index), Outcome: result.Outcome, Reason: result.Reason}
+	return Record{
+		Height: uint32(position.Height), Index: uint32(position.Index), Outcome: result.Outcome, Reason: result.Reason,
+	}
 }
 
 func (r Record) String() string {
@@ -53,8 +55,12 @@ func Replay(w *workload.Workload, records []Record, balances []Balance, findings
 	if err != nil {
 		return err
 	}
-	slices.SortFunc(executions, func(a, b execution) int { return cmp.Compare(a.record.getPosition(), b.record.getPosition()) })
-	balances = slices.SortedStableFunc(slices.Values(balances), func(a, b Balance) int { return cmp.Compare(a.Height, b.Height) })
+	slices.SortFunc(executions, func(a, b execution) int {
+		return cmp.Compare(a.record.getPosition(), b.record.getPosition())
+	})
+	balances = slices.SortedStableFunc(slices.Values(balances), func(a, b Balance) int {
+		return cmp.Compare(a.Height, b.Height)
+	})
 	unchecked := balances
 	checkBalancesBelow := func(height uint64) {
 		for ; len(unchecked) > 0 && unchecked[0].Height < height; unchecked = unchecked[1:] {
@@ -64,7 +70,8 @@ func Replay(w *workload.Workload, records []Record, balances []Balance, findings
 	for index, e := range executions {
 		checkBalancesBelow(uint64(e.record.Height))
 		if index > 0 && executions[index-1].record.getPosition() == e.record.getPosition() {
-			findings.Add(KindForgedReceipt, "rows %d and %d have different IDs and one position: %s", executions[index-1].row, e.row, e.record)
+			findings.Add(KindForgedReceipt, "rows %d and %d have different IDs and one position: %s",
+				executions[index-1].row, e.row, e.record)
 		}
 		checkOutcome(m, e, findings)
 	}
@@ -91,7 +98,10 @@ func collectExecutions(m *model, w *workload.Workload, records []Record, finding
 		if record.Outcome == 0 {
 			return nil
 		}
-		e := execution{m.reduceTransfer(transfer), record, uint32(transfer.Row), maphash.Comparable(seed, transfer.BuildOperation(0))}
+		e := execution{
+			m.reduceTransfer(transfer), record, uint32(transfer.Row),
+			maphash.Comparable(seed, transfer.BuildOperation(0)),
+		}
 		// A retry can overtake its original, so the executed copy is not always the first row.
 		if record.Outcome != chain.OutcomeConflict && byOriginalRow[transfer.OriginalRow].record.Outcome == 0 {
 			byOriginalRow[transfer.OriginalRow] = e
@@ -107,7 +117,8 @@ func collectExecutions(m *model, w *workload.Workload, records []Record, finding
 }
 
 func checkRepeat(executed, repeat execution, findings *Findings) {
-	isConflict, isSameContent := repeat.record.Outcome == chain.OutcomeConflict, repeat.contentHash == executed.contentHash
+	isConflict := repeat.record.Outcome == chain.OutcomeConflict
+	isSameContent := repeat.contentHash == executed.contentHash
 	var kind Kind
 	switch {
 	case executed.record.Outcome == 0:
@@ -117,12 +128,14 @@ func checkRepeat(executed, repeat execution, findings *Findings) {
 		kind = KindDoubleSettlement
 	case isConflict == isSameContent:
 		kind = KindWrongOutcome
-	case repeat.record.getPosition() != executed.record.getPosition() || !isConflict && repeat.record != executed.record:
+	case repeat.record.getPosition() != executed.record.getPosition() ||
+		!isConflict && repeat.record != executed.record:
 		kind = KindChangedReceipt
 	default:
 		return
 	}
-	findings.Add(kind, "rows %d and %d have one ID (equal content: %t), with outcomes %s and %s", executed.row, repeat.row, isSameContent, executed.record, repeat.record)
+	findings.Add(kind, "rows %d and %d have one ID (equal content: %t), with outcomes %s and %s",
+		executed.row, repeat.row, isSameContent, executed.record, repeat.record)
 }
 
 func checkOutcome(m *model, e execution, findings *Findings) {
@@ -157,7 +170,8 @@ func checkCoverage(m *model, balances []Balance, findings *Findings) bool {
 	}
 	index := slices.Index(isListed, false)
 	if index >= 0 {
-		findings.Add(KindIncomplete, "the API returned %d of %d accounts; the first missing one is %s", len(balances), len(m.accounts), m.accounts[index].Account)
+		findings.Add(KindIncomplete, "the API returned %d of %d accounts; the first missing one is %s",
+			len(balances), len(m.accounts), m.accounts[index].Account)
 	}
 	return index < 0
 }

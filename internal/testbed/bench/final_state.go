@@ -37,12 +37,16 @@ func (s *session) waitUntilLevel(ctx context.Context, l *load, o *observer) uint
 		height = max(height, firm.GetVerifiedHeight())
 	}
 	isLinked := func() bool { return o.getLatestCommit().Height >= height }
-	s.waitUntil(ctx, max(s.getDrainEndMs(), s.getOffsetMs()+minLevelWaitMs), func() bool { return isLinked() && len(o.listLaggingValidators(height)) == 0 })
+	s.waitUntil(ctx, max(s.getDrainEndMs(), s.getOffsetMs()+minLevelWaitMs), func() bool {
+		return isLinked() && len(o.listLaggingValidators(height)) == 0
+	})
 	if lagging := o.listLaggingValidators(height); len(lagging) > 0 {
-		s.addWarning("%d validators were not ready at height %d within %d s: %s", len(lagging), height, drainTimeoutMs/1000, strings.Join(lagging, " "))
+		s.addWarning("%d validators were not ready at height %d within %d s: %s",
+			len(lagging), height, drainTimeoutMs/1000, strings.Join(lagging, " "))
 	}
 	if !isLinked() {
-		s.findings.Add(audit.KindIncomplete, "no header stream reached height %d, so the last receipts are not linked to the chain", height)
+		s.findings.Add(audit.KindIncomplete,
+			"no header stream reached height %d, so the last receipts are not linked to the chain", height)
 	}
 	return height
 }
@@ -61,7 +65,8 @@ func (s *session) readFinalState(ctx context.Context, l *load, o *observer, heig
 	if err == nil {
 		scanCtx, cancel := context.WithTimeout(ctx, scanTimeout)
 		defer cancel()
-		err = errors.Join(l.resolvePendingRows(scanCtx, reader, o.listCommits(), reader.GetVerifiedHeight()), s.checkEvidence(ctx, reader))
+		err = errors.Join(l.resolvePendingRows(scanCtx, reader, o.listCommits(), reader.GetVerifiedHeight()),
+			s.checkEvidence(ctx, reader))
 	}
 	if err != nil {
 		s.findings.Add(audit.KindIncomplete, "the final state could not be read: %v", err)
@@ -87,7 +92,9 @@ func (s *session) readBalances(ctx context.Context, reader *client.Client) (bala
 			}
 			for _, account := range page {
 				balances = append(balances, audit.Balance{
-					GenesisAccount: chain.GenesisAccount{Account: account.Name, Currency: account.Currency, Balance: account.Balance}, Height: height,
+					GenesisAccount: chain.GenesisAccount{
+						Account: account.Name, Currency: account.Currency, Balance: account.Balance,
+					}, Height: height,
 				})
 			}
 			after = page[len(page)-1].Name
@@ -100,7 +107,8 @@ func (s *session) checkEvidence(ctx context.Context, reader *client.Client) erro
 	records, err := reader.ListEvidence(ctx)
 	for _, record := range records {
 		vote := record.Evidence.First
-		s.findings.Add(audit.KindConflictingVotes, "block %d holds evidence that %s signed two %s messages at height %d round %d",
+		s.findings.Add(audit.KindConflictingVotes,
+			"block %d holds evidence that %s signed two %s messages at height %d round %d",
 			record.Height, record.Firm, vote.Step, vote.Height, vote.Round)
 	}
 	return err
@@ -122,7 +130,10 @@ func (s *session) stopValidators() {
 
 // checkVoteLogs audits the logs of one validator, and adds its vote count and the delay of its first
 // vote after each start action to m.
-func checkVoteLogs(firm string, paths []string, faults []workload.Fault, start time.Time, m *validatorMeasurement, findings *audit.Findings) {
+func checkVoteLogs(
+	firm string, paths []string, faults []workload.Fault, start time.Time, m *validatorMeasurement,
+	findings *audit.Findings,
+) {
 	checker := audit.NewVoteChecker(firm, findings)
 	for _, path := range paths {
 		file, err := os.Open(path)
@@ -139,7 +150,9 @@ func checkVoteLogs(firm string, paths []string, faults []workload.Fault, start t
 			continue
 		}
 		startedAt := start.Add(time.Duration(fault.OffsetMs) * time.Millisecond)
-		if index := sort.Search(m.VoteCount, func(index int) bool { return checker.Times[index].After(startedAt) }); index < m.VoteCount {
+		if index := sort.Search(m.VoteCount, func(index int) bool {
+			return checker.Times[index].After(startedAt)
+		}); index < m.VoteCount {
 			m.FirstVoteDelaysMs[fault.OffsetMs] = checker.Times[index].Sub(startedAt).Milliseconds()
 		}
 	}

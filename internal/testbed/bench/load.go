@@ -66,7 +66,8 @@ func newLoad(ctx context.Context, s *session, firmIndexes []int) (*load, error) 
 	for _, index := range firmIndexes {
 		rowCount += s.workload.RowCountByFirm[s.network.Members[index].Name]
 	}
-	l.shardCount = min(runtime.GOMAXPROCS(0), 1+rowCount*1000/int(max(1000, s.workload.DurationMs))/rowsPerSecondPerShard)
+	l.shardCount = min(runtime.GOMAXPROCS(0),
+		1+rowCount*1000/int(max(1000, s.workload.DurationMs))/rowsPerSecondPerShard)
 	l.maxLagMsByShard = make([]int64, l.shardCount)
 	for order, index := range firmIndexes {
 		name := s.network.Members[index].Name
@@ -79,7 +80,10 @@ func newLoad(ctx context.Context, s *session, firmIndexes []int) (*load, error) 
 		if err != nil {
 			return l, err
 		}
-		l.firms[name] = &firmClient{Client: connection, name: name, shard: order % l.shardCount, rows: make(rowResults, s.workload.RowCountByFirm[name])}
+		l.firms[name] = &firmClient{
+			Client: connection, name: name, shard: order % l.shardCount,
+			rows: make(rowResults, s.workload.RowCountByFirm[name]),
+		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, firm := range l.firms {
@@ -158,11 +162,15 @@ func (l *load) submitRow(row *scheduledRow) {
 		defer l.finishedCount.Add(1)
 		if err != nil {
 			if !errors.Is(err, client.ErrClosed) {
-				l.firstFailure.Do(func() { l.addWarning("row %d is the first that ended without a receipt: %v", row.Row, err) })
+				l.firstFailure.Do(func() {
+					l.addWarning("row %d is the first that ended without a receipt: %v", row.Row, err)
+				})
 			}
 			return
 		}
-		*row.result = rowResult{audit.NewRecord(receipt.Result, receipt.GetPosition()), uint32(time.Since(l.start)/tick) + 1}
+		*row.result = rowResult{
+			audit.NewRecord(receipt.Result, receipt.GetPosition()), uint32(time.Since(l.start)/tick) + 1,
+		}
 		l.receiptCount.Add(1)
 		operation := row.BuildOperation(l.start.UnixMilli())
 		l.chain.CheckReceipt(row.firm.name, row.firm.GetKeyring(), &operation, heightBefore, receipt)
@@ -186,7 +194,9 @@ func (l *load) startStatusQuery(ctx context.Context, firm *firmClient) {
 	isStarted := l.queries.TryGo(func() error {
 		ctx, cancel := context.WithTimeout(ctx, statusQueryTimeout)
 		defer cancel()
-		key := client.LookupKey{Signer: firm.name, ID: expected.Operation.ID, CreatedAtMs: expected.Operation.CreatedAtMs}
+		key := client.LookupKey{
+			Signer: firm.name, ID: expected.Operation.ID, CreatedAtMs: expected.Operation.CreatedAtMs,
+		}
 		actual, err := firm.GetOperationStatus(ctx, key)
 		if _, isPending := errors.AsType[*client.PendingError](err); err == nil || isPending {
 			l.chain.CheckLookup(expected, actual)
@@ -215,7 +225,9 @@ func (l *load) close() {
 
 // resolvePendingRows finds, in the blocks up to endHeight, the pending rows that did execute. They
 // stay pending in the results, but the audit needs their effect on the balances.
-func (l *load) resolvePendingRows(ctx context.Context, reader *client.Client, commits commitLog, endHeight uint64) error {
+func (l *load) resolvePendingRows(
+	ctx context.Context, reader *client.Client, commits commitLog, endHeight uint64,
+) error {
 	if l.receiptCount.Load() == l.submittedCount.Load() {
 		return nil
 	}

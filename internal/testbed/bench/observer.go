@@ -112,7 +112,9 @@ func (o *observer) followCommits(ctx context.Context, connection *client.Client,
 	}
 }
 
-func (o *observer) pollStatus(ctx context.Context, connection *client.Client, validator *watchedValidator, phase time.Duration) {
+func (o *observer) pollStatus(
+	ctx context.Context, connection *client.Client, validator *watchedValidator, phase time.Duration,
+) {
 	for interval := phase; sleep(ctx, interval); {
 		if offsetMs := o.getOffsetMs(); o.localValidators[validator.name] != nil {
 			validator.usage.addSample(o.localValidators[validator.name].GetPID(), offsetMs, o.isDuringLoad(offsetMs))
@@ -131,7 +133,8 @@ func (o *observer) pollStatus(ctx context.Context, connection *client.Client, va
 func (o *observer) recordStatus(validator *watchedValidator, status *client.NodeStatus, isReachable bool) bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	validator.isReachable, validator.isLevel = isReachable, status.GetReady() && status.GetHeight()+maxLevelLag >= o.latestCommit.Height
+	validator.isReachable, validator.isLevel = isReachable, status.GetReady() &&
+		status.GetHeight()+maxLevelLag >= o.latestCommit.Height
 	if !isReachable {
 		return false
 	}
@@ -208,7 +211,8 @@ func (o *observer) hasPeerBelow(height uint64) bool {
 	defer o.mutex.Unlock()
 	for _, validator := range o.watched {
 		for _, peer := range validator.status.GetPeers() {
-			if validator.isReachable && peer.GetName() != validator.name && peer.GetConnected() && peer.GetHeight() < height {
+			if validator.isReachable && peer.GetName() != validator.name && peer.GetConnected() &&
+				peer.GetHeight() < height {
 				return true
 			}
 		}
@@ -226,7 +230,9 @@ func (o *observer) findMostAdvanced() int {
 		}
 		return 1 + validator.status.GetHeight()
 	}
-	return slices.MaxFunc(o.watched, func(a, b *watchedValidator) int { return cmp.Compare(getRank(a), getRank(b)) }).index
+	return slices.MaxFunc(o.watched, func(a, b *watchedValidator) int {
+		return cmp.Compare(getRank(a), getRank(b))
+	}).index
 }
 
 func (o *observer) listCommits() commitLog {

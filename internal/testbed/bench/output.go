@@ -41,14 +41,17 @@ func prepareOutput(directory string) error {
 
 // writeOutput audits the parts of one run and writes every output file. logsByFirm holds the logs of
 // validators that no load generator ran.
-func writeOutput(directory string, w *workload.Workload, parts []*part, logsByFirm map[string][]string) (*Report, error) {
+func writeOutput(
+	directory string, w *workload.Workload, parts []*part, logsByFirm map[string][]string,
+) (*Report, error) {
 	findings := new(audit.Findings)
 	whole, err := combineParts(parts, w, findings)
 	if err != nil {
 		return nil, err
 	}
 	r := &Report{
-		Version: reportVersion, Plan: &whole.Plan, DurationMs: w.DurationMs, Faults: append([]workload.Fault{}, w.Faults...),
+		Version: reportVersion, Plan: &whole.Plan, DurationMs: w.DurationMs,
+		Faults:   append([]workload.Fault{}, w.Faults...),
 		Warnings: append([]string{}, whole.Warnings...), Links: whole.Links, Emulator: whole.Emulator,
 	}
 	for _, p := range parts {
@@ -92,12 +95,14 @@ func writeOutput(directory string, w *workload.Workload, parts []*part, logsByFi
 func combineParts(parts []*part, w *workload.Workload, findings *audit.Findings) (*part, error) {
 	first, checker := parts[0], audit.NewChainChecker(findings)
 	whole := &part{
-		Plan: first.Plan, Sites: first.Sites, StartUnixMs: first.StartUnixMs, Links: first.Links, Emulator: first.Emulator,
+		Plan: first.Plan, Sites: first.Sites, StartUnixMs: first.StartUnixMs, Links: first.Links,
+		Emulator:   first.Emulator,
 		RowsByFirm: make(map[string]rowResults), Validators: make(map[string]*validatorMeasurement),
 	}
 	for _, p := range parts {
 		if p.ChainID != first.ChainID || p.StartUnixMs != first.StartUnixMs {
-			return nil, fmt.Errorf("the parts of %s and %s belong to different runs: chain %s at start time %d ms, and chain %s at %d ms",
+			return nil, fmt.Errorf(
+				"the parts of %s and %s belong to different runs: chain %s at start time %d ms, and chain %s at %d ms",
 				first.Generator.Name, p.Generator.Name, first.ChainID, first.StartUnixMs, p.ChainID, p.StartUnixMs)
 		}
 		for firm, rows := range p.RowsByFirm {
@@ -105,7 +110,8 @@ func combineParts(parts []*part, w *workload.Workload, findings *audit.Findings)
 				return nil, fmt.Errorf("two parts hold the client of %s", firm)
 			}
 			if len(rows) != w.RowCountByFirm[firm] {
-				return nil, fmt.Errorf("a part has %d rows of %s; the workload has %d", len(rows), firm, w.RowCountByFirm[firm])
+				return nil, fmt.Errorf("a part has %d rows of %s; the workload has %d",
+					len(rows), firm, w.RowCountByFirm[firm])
 			}
 			whole.RowsByFirm[firm] = rows
 		}
@@ -118,13 +124,16 @@ func combineParts(parts []*part, w *workload.Workload, findings *audit.Findings)
 			checker.AddClaim(height, claim)
 		}
 		whole.Balances, whole.Commits = append(whole.Balances, p.Balances...), append(whole.Commits, p.Commits...)
-		whole.Violations, whole.Warnings = append(whole.Violations, p.Violations...), append(whole.Warnings, p.Warnings...)
+		whole.Violations, whole.Warnings = append(whole.Violations, p.Violations...),
+			append(whole.Warnings, p.Warnings...)
 	}
 	return whole, nil
 }
 
 // addValidators lists the firms, checks logsByFirm and notes what the parts lack.
-func (r *Report) addValidators(whole *part, w *workload.Workload, logsByFirm map[string][]string, findings *audit.Findings) {
+func (r *Report) addValidators(
+	whole *part, w *workload.Workload, logsByFirm map[string][]string, findings *audit.Findings,
+) {
 	var withoutVotes []string
 	for index, firm := range whole.Plan.listFirms() {
 		r.Validators = append(r.Validators, ValidatorReport{Name: firm, Site: whole.Sites[index]})
@@ -140,7 +149,8 @@ func (r *Report) addValidators(whole *part, w *workload.Workload, logsByFirm map
 		}
 	}
 	if len(withoutVotes) > 0 {
-		r.Warnings = append(r.Warnings, fmt.Sprintf("no sent votes were found for %d validators: %s", len(withoutVotes), strings.Join(withoutVotes, " ")))
+		r.Warnings = append(r.Warnings, fmt.Sprintf("no sent votes were found for %d validators: %s",
+			len(withoutVotes), strings.Join(withoutVotes, " ")))
 	}
 }
 

@@ -39,12 +39,19 @@ func buildParts(t *testing.T) []*part {
 		"0,x,firm-000/a,firm-001/a,4,EUR,\n1000,y,firm-001/a,firm-000/a,1,EUR,\n4000,x,firm-000/a,firm-001/a,4,EUR,\n",
 		"500,cut,na-west,\n3000,heal,na-west,\n")}
 	require.NoError(t, plan.resolve())
-	first, second := audit.Record{Height: 2, Outcome: chain.OutcomeSettled}, audit.Record{Height: 3, Outcome: chain.OutcomeSettled}
+	first := audit.Record{Height: 2, Outcome: chain.OutcomeSettled}
+	second := audit.Record{Height: 3, Outcome: chain.OutcomeSettled}
 	buildPart := func(firm string, rows rowResults, balance, levelMs int64, commits ...commitSample) *part {
 		return &part{
-			Plan: plan, Sites: []string{"na-east", "na-west"}, Generator: GeneratorReport{Name: firm}, RowsByFirm: map[string]rowResults{firm: rows},
-			Balances: []audit.Balance{{GenesisAccount: chain.GenesisAccount{Account: firm + "/a", Currency: "EUR", Balance: balance}, Height: 4}},
-			Claims:   map[uint64]audit.Claim{3: {Hash: chain.Hash{3}, Source: firm}}, Commits: commits,
+			Plan: plan, Sites: []string{"na-east", "na-west"}, Generator: GeneratorReport{Name: firm},
+			RowsByFirm: map[string]rowResults{firm: rows},
+			Balances: []audit.Balance{
+				{
+					GenesisAccount: chain.GenesisAccount{Account: firm + "/a", Currency: "EUR", Balance: balance},
+					Height:         4,
+				},
+			},
+			Claims: map[uint64]audit.Claim{3: {Hash: chain.Hash{3}, Source: firm}}, Commits: commits,
 			Validators: map[string]*validatorMeasurement{firm: {
 				IsLocal: true, VoteCount: 1, Samples: []statusSample{{3100, 2, true}, {levelMs, 4, true}},
 				Counters: map[string]uint64{counterConsensusFrames: 30}, CounterSpanMs: 4000,
@@ -52,8 +59,10 @@ func buildParts(t *testing.T) []*part {
 		}
 	}
 	return []*part{
-		buildPart("firm-000", rowResults{{first, 2005}, {first, 41_000}}, 7, 3900, commitSample{2, 200, 0, 1}, commitSample{3, 3400, 3, 1}, commitSample{4, 3800, 0, 0}),
-		buildPart("firm-001", rowResults{{second, 0}}, 3, 4500, commitSample{2, 300, 0, 1}, commitSample{3, 3300, 3, 1}),
+		buildPart("firm-000", rowResults{{first, 2005}, {first, 41_000}}, 7, 3900, commitSample{2, 200, 0, 1},
+			commitSample{3, 3400, 3, 1}, commitSample{4, 3800, 0, 0}),
+		buildPart("firm-001", rowResults{{second, 0}}, 3, 4500, commitSample{2, 300, 0, 1},
+			commitSample{3, 3300, 3, 1}),
 	}
 }
 
@@ -69,8 +78,12 @@ func mergeParts(t *testing.T, parts []*part) (*Report, string, error) {
 func TestMergeWritesResultsAndReport(t *testing.T) {
 	report, output, err := mergeParts(t, buildParts(t))
 	require.NoError(t, err)
-	require.Equal(t, "row,outcome,reason,height,index,latency_ms\n0,settled,,2,0,200.5\n1,pending,,,,\n2,settled,,2,0,100.0\n", readOutputFile(t, output, resultsFileName))
-	require.Equal(t, "account,currency,balance\nfirm-000/a,EUR,7\nfirm-001/a,EUR,3\n", readOutputFile(t, output, balancesFileName))
+	require.Equal(
+		t, "row,outcome,reason,height,index,latency_ms\n0,settled,,2,0,200.5\n1,pending,,,,\n2,settled,,2,0,100.0\n",
+		readOutputFile(t, output, resultsFileName),
+	)
+	require.Equal(t, "account,currency,balance\nfirm-000/a,EUR,7\nfirm-001/a,EUR,3\n",
+		readOutputFile(t, output, balancesFileName))
 	require.Contains(t, readOutputFile(t, output, pageFileName), "<title>3000 ms: heal na-west</title>")
 
 	var fields map[string]any
@@ -84,7 +97,8 @@ func TestMergeWritesResultsAndReport(t *testing.T) {
 	require.Nil(t, report.Covered, "neither of two firms has a quorum while their link is cut")
 	require.InDelta(t, 2, report.RoundsPerHeight, 1e-9)
 	require.InDelta(t, 20, report.VoteMessagesPerHeight, 1e-9)
-	require.Equal(t, []Recovery{{OffsetMs: 3000, Action: "heal", Target: "na-west", NextCommit: 300, Level: 1500}}, report.Recoveries)
+	require.Equal(t, []Recovery{{OffsetMs: 3000, Action: "heal", Target: "na-west", NextCommit: 300, Level: 1500}},
+		report.Recoveries)
 
 	var summary bytes.Buffer
 	report.WriteSummary(&summary)
@@ -94,9 +108,12 @@ func TestMergeWritesResultsAndReport(t *testing.T) {
 
 func TestMergeReportsViolationsAcrossParts(t *testing.T) {
 	for expected, corrupt := range map[audit.Kind]func([]*part) []*part{
-		audit.KindFork:             func(parts []*part) []*part { parts[1].Claims[3] = audit.Claim{}; return parts },
-		audit.KindDoubleSettlement: func(parts []*part) []*part { parts[0].RowsByFirm["firm-000"][1].Height = 4; return parts },
-		audit.KindIncomplete:       func(parts []*part) []*part { return parts[:1] },
+		audit.KindFork: func(parts []*part) []*part { parts[1].Claims[3] = audit.Claim{}; return parts },
+		audit.KindDoubleSettlement: func(parts []*part) []*part {
+			parts[0].RowsByFirm["firm-000"][1].Height = 4
+			return parts
+		},
+		audit.KindIncomplete: func(parts []*part) []*part { return parts[:1] },
 		audit.KindUnexpectedExit: func(parts []*part) []*part {
 			parts[1].Violations = []audit.Violation{{Kind: audit.KindUnexpectedExit}}
 			return parts

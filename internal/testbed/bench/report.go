@@ -210,9 +210,12 @@ func (r *Report) listSummaryRows() (rows []summaryRow) {
 	addRow := func(label, format string, arguments ...any) {
 		rows = append(rows, summaryRow{label, fmt.Sprintf(format, arguments...)})
 	}
-	addRow("rows", "%d in %.0f s: %d settled, %d rejected, %d cancelled, %d conflict, %d pending", r.RowCount, float64(r.DurationMs)/1000,
-		r.Outcomes["settled"], r.Outcomes["rejected"], r.Outcomes["cancelled"], r.Outcomes["conflict"], r.Outcomes[outcomePending])
-	addRow("latency", "p99.9 %s ms, max %s ms; worst firm %s with p99 %s ms", r.Latency.P999, r.Latency.Max, r.WorstFirm, r.WorstFirmP99)
+	addRow("rows", "%d in %.0f s: %d settled, %d rejected, %d cancelled, %d conflict, %d pending",
+		r.RowCount, float64(r.DurationMs)/1000,
+		r.Outcomes["settled"], r.Outcomes["rejected"], r.Outcomes["cancelled"], r.Outcomes["conflict"],
+		r.Outcomes[outcomePending])
+	addRow("latency", "p99.9 %s ms, max %s ms; worst firm %s with p99 %s ms",
+		r.Latency.P999, r.Latency.Max, r.WorstFirm, r.WorstFirmP99)
 	if r.Covered != nil && len(r.Faults) > 0 {
 		addRow("covered", "%s", r.Covered)
 	}
@@ -220,26 +223,34 @@ func (r *Report) listSummaryRows() (rows []summaryRow) {
 		addRow("uncovered", "%s", r.Uncovered)
 	}
 	if group := r.OtherSites; group != nil {
-		addRow("other sites", "without %v: p50 %s ms, p99 %s ms; worst firm's p99 %s ms", group.ExcludedSites, group.Latency.P50, group.Latency.P99, group.WorstFirmP99)
+		addRow("other sites", "without %v: p50 %s ms, p99 %s ms; worst firm's p99 %s ms",
+			group.ExcludedSites, group.Latency.P50, group.Latency.P99, group.WorstFirmP99)
 	}
-	addRow("heights", "%d, with a mean of %.0f operations and %.0f KB; longest commit gap %d ms", r.Heights, r.OperationsPerHeight, r.BatchBytesPerHeight/1e3, r.MaxCommitGapMs)
-	addRow("rounds", "%.3f per height; %d heights took several; %d rounds split; %d nil prevotes", r.RoundsPerHeight, r.MultiRoundHeights, r.SplitRounds, r.NilPrevotes)
+	addRow("heights", "%d, with a mean of %.0f operations and %.0f KB; longest commit gap %d ms",
+		r.Heights, r.OperationsPerHeight, r.BatchBytesPerHeight/1e3, r.MaxCommitGapMs)
+	addRow("rounds", "%.3f per height; %d heights took several; %d rounds split; %d nil prevotes",
+		r.RoundsPerHeight, r.MultiRoundHeights, r.SplitRounds, r.NilPrevotes)
 	addRow("messages", "%.0f per height, %.0f with votes or proposals", r.MessagesPerHeight, r.VoteMessagesPerHeight)
-	addRow("traffic", "%.2f MB/s per validator (max %.2f); %.1f MB across site links; %.2f copies of transfers per site",
+	addRow("traffic",
+		"%.2f MB/s per validator (max %.2f); %.1f MB across site links; %.2f copies of transfers per site",
 		r.SentBytesPerSecond.Mean/1e6, r.SentBytesPerSecond.Max/1e6, float64(r.CrossSiteBytes)/1e6, r.CopiesPerSite)
 	if r.PeakRSSBytes.Max > 0 {
-		addRow("validators", "%.2f cores each (max %.2f); peak RSS %.0f MB (max %.0f)", r.CPUCores.Mean, r.CPUCores.Max, r.PeakRSSBytes.Mean/1e6, r.PeakRSSBytes.Max/1e6)
+		addRow("validators", "%.2f cores each (max %.2f); peak RSS %.0f MB (max %.0f)",
+			r.CPUCores.Mean, r.CPUCores.Max, r.PeakRSSBytes.Mean/1e6, r.PeakRSSBytes.Max/1e6)
 	}
 	var busiest GeneratorReport
 	for _, generator := range r.Generators {
-		busiest.CPUCores, busiest.PeakRSSBytes = max(busiest.CPUCores, generator.CPUCores), max(busiest.PeakRSSBytes, generator.PeakRSSBytes)
+		busiest.CPUCores, busiest.PeakRSSBytes = max(busiest.CPUCores, generator.CPUCores),
+			max(busiest.PeakRSSBytes, generator.PeakRSSBytes)
 		busiest.MaxScheduleLagMs = max(busiest.MaxScheduleLagMs, generator.MaxScheduleLagMs)
 	}
-	addRow("generator", "%.2f cores, peak RSS %.0f MB, at most %d ms behind schedule", busiest.CPUCores, float64(busiest.PeakRSSBytes)/1e6, busiest.MaxScheduleLagMs)
+	addRow("generator", "%.2f cores, peak RSS %.0f MB, at most %d ms behind schedule",
+		busiest.CPUCores, float64(busiest.PeakRSSBytes)/1e6, busiest.MaxScheduleLagMs)
 	if len(r.Recoveries) > 0 {
 		var firstVote, nextCommit, level Milliseconds
 		for _, recovery := range r.Recoveries {
-			if nextCommit, level = max(nextCommit, recovery.NextCommit), max(level, recovery.Level); recovery.FirstVote != nil {
+			if nextCommit, level = max(nextCommit, recovery.NextCommit),
+				max(level, recovery.Level); recovery.FirstVote != nil {
 				firstVote = max(firstVote, *recovery.FirstVote)
 			}
 		}

@@ -56,7 +56,8 @@ func (r *Report) addCommits(commits commitLog) {
 			r.MultiRoundHeights++
 		}
 	}
-	r.OperationsPerHeight, r.RoundsPerHeight = divide(r.OperationsPerHeight, float64(r.Heights)), divide(r.RoundsPerHeight, float64(r.Heights))
+	r.OperationsPerHeight, r.RoundsPerHeight = divide(r.OperationsPerHeight, float64(r.Heights)),
+		divide(r.RoundsPerHeight, float64(r.Heights))
 	// A gap that spans the end of the load lasts until the next commit, if there was one.
 	endMs := r.DurationMs
 	if next := commits.findAfter(r.DurationMs); next < len(commits) && commits[next].OperationCount > 0 {
@@ -80,9 +81,11 @@ func (r *Report) addMeasurements(measurements map[string]*validatorMeasurement) 
 			totalRates[key] += getRate(key)
 		}
 		committedRates = append(committedRates, getRate(counterCommittedBatchBytes))
-		r.SplitRounds, r.NilPrevotes = max(r.SplitRounds, m.Counters[counterSplitRounds]), r.NilPrevotes+m.Counters[counterNilPrevotes]
+		r.SplitRounds, r.NilPrevotes = max(r.SplitRounds, m.Counters[counterSplitRounds]),
+			r.NilPrevotes+m.Counters[counterNilPrevotes]
 		r.VotesAudited += m.VoteCount
-		validator.Counters, validator.SentBytesPerSecond, validator.PeakMempoolBytes = m.Counters, getRate(counterSentBytes), m.PeakMempoolBytes
+		validator.Counters, validator.SentBytesPerSecond, validator.PeakMempoolBytes = m.Counters,
+			getRate(counterSentBytes), m.PeakMempoolBytes
 		validator.CPUCores, validator.PeakRSSBytes = m.CPUCores, m.PeakRSSBytes
 		if len(m.Samples) > 0 {
 			validator.Height = m.Samples[len(m.Samples)-1].Height
@@ -91,7 +94,8 @@ func (r *Report) addMeasurements(measurements map[string]*validatorMeasurement) 
 			cpuCores, peakRSSBytes = append(cpuCores, m.CPUCores), append(peakRSSBytes, float64(m.PeakRSSBytes))
 		}
 	}
-	r.CPUCores, r.PeakRSSBytes, r.SentBytesPerSecond = computeSpread(cpuCores), computeSpread(peakRSSBytes), computeSpread(sentBytesPerSecond)
+	r.CPUCores, r.PeakRSSBytes, r.SentBytesPerSecond = computeSpread(cpuCores), computeSpread(peakRSSBytes),
+		computeSpread(sentBytesPerSecond)
 	// The median ignores validators that decided blocks twice after a wipe, or missed some.
 	var committedBytesPerSecond float64
 	if slices.Sort(committedRates); len(committedRates) > 0 {
@@ -100,8 +104,10 @@ func (r *Report) addMeasurements(measurements map[string]*validatorMeasurement) 
 	heightsPerSecond := divide(1000*float64(r.Heights), float64(r.DurationMs))
 	r.BatchBytesPerHeight = divide(committedBytesPerSecond, heightsPerSecond)
 	r.VoteMessagesPerHeight = divide(totalRates[counterConsensusFrames], heightsPerSecond)
-	r.MessagesPerHeight = r.VoteMessagesPerHeight + divide(totalRates[counterDataFrames]+totalRates[counterControlFrames], heightsPerSecond)
-	r.CopiesPerSite = divide(totalRates[counterCrossSiteBatchBytes], committedBytesPerSecond*float64(len(r.LatencyBySite)-1))
+	r.MessagesPerHeight = r.VoteMessagesPerHeight +
+		divide(totalRates[counterDataFrames]+totalRates[counterControlFrames], heightsPerSecond)
+	r.CopiesPerSite = divide(totalRates[counterCrossSiteBatchBytes],
+		committedBytesPerSecond*float64(len(r.LatencyBySite)-1))
 }
 
 // divide returns 0 for a divisor of 0, since JSON has no NaN.
@@ -120,7 +126,8 @@ func (r *Report) addRecoveries(commits commitLog, measurements map[string]*valid
 		switch fault.Action {
 		case workload.ActionStart, workload.ActionResume:
 		case workload.ActionHeal:
-			if last := len(r.Recoveries) - 1; last >= 0 && r.Recoveries[last].Action == fault.Action && r.Recoveries[last].OffsetMs == fault.OffsetMs {
+			if last := len(r.Recoveries) - 1; last >= 0 && r.Recoveries[last].Action == fault.Action &&
+				r.Recoveries[last].OffsetMs == fault.OffsetMs {
 				r.Recoveries[last].Target += " " + fault.Target
 				continue
 			}
@@ -130,7 +137,9 @@ func (r *Report) addRecoveries(commits commitLog, measurements map[string]*valid
 		default:
 			continue
 		}
-		recovery := Recovery{OffsetMs: fault.OffsetMs, Action: fault.Action, Target: fault.Target, NextCommit: infiniteMilliseconds}
+		recovery := Recovery{
+			OffsetMs: fault.OffsetMs, Action: fault.Action, Target: fault.Target, NextCommit: infiniteMilliseconds,
+		}
 		if next := commits.findAfter(fault.OffsetMs); next < len(commits) {
 			recovery.NextCommit = Milliseconds(commits[next].OffsetMs - fault.OffsetMs)
 		}

@@ -67,8 +67,10 @@ func writeResults(
 ) (*rowTable, error) {
 	t := &rowTable{
 		coverage: coverage, coveredByInterval: make(map[int64][]uint32),
-		records: make([]audit.Record, 0, w.RowCount), outcomes: make(map[string]int), latencyByFirm: make(map[string][]uint32),
-		intervalMs: 1000 * (1 + w.DurationMs/1000/maxTimelinePoints), latencyByInterval: make(map[int64][]uint32), receiptsByInterval: make(map[int64]int),
+		records: make([]audit.Record, 0, w.RowCount), outcomes: make(map[string]int),
+		latencyByFirm: make(map[string][]uint32),
+		intervalMs:    1000 * (1 + w.DurationMs/1000/maxTimelinePoints), latencyByInterval: make(map[int64][]uint32),
+		receiptsByInterval: make(map[int64]int),
 	}
 	return t, workload.WriteTable(path, resultColumns, func(table *csv.Writer) error {
 		return w.VisitTransfers(func(transfer *workload.Transfer) error {
@@ -89,8 +91,10 @@ func (t *rowTable) addRow(transfer *workload.Transfer, result rowResult) []strin
 		latency = result.ReceiptTick - uint32(transfer.OffsetMs*ticksPerMs)
 		t.lastReceiptTick = max(t.lastReceiptTick, result.ReceiptTick)
 		t.receiptsByInterval[int64(result.ReceiptTick)/ticksPerMs/t.intervalMs]++
-		fields[1], fields[2], fields[5] = result.Outcome.String(), result.Reason.String(), convertTicks(latency).String()
-		fields[3], fields[4] = strconv.FormatUint(uint64(result.Height), 10), strconv.FormatUint(uint64(result.Index), 10)
+		fields[1], fields[2], fields[5] = result.Outcome.String(), result.Reason.String(),
+			convertTicks(latency).String()
+		fields[3], fields[4] = strconv.FormatUint(uint64(result.Height), 10),
+			strconv.FormatUint(uint64(result.Index), 10)
 	}
 	firm, interval := transfer.GetFirm(), transfer.OffsetMs/t.intervalMs
 	t.records = append(t.records, result.Record)
@@ -111,7 +115,10 @@ func (r *Report) addRows(t *rowTable) {
 	r.RowCount, r.Outcomes = len(t.records), t.outcomes
 	r.Covered, r.Uncovered = t.covered.buildReport(), t.uncovered.buildReport()
 	if pendingCount := t.outcomes[outcomePending]; pendingCount > 0 {
-		r.Warnings = append(r.Warnings, fmt.Sprintf("%d of %d rows ended pending, without a receipt; they count as infinitely slow", pendingCount, r.RowCount))
+		r.Warnings = append(
+			r.Warnings, fmt.Sprintf("%d of %d rows ended pending, without a receipt; they count as infinitely slow",
+				pendingCount, r.RowCount),
+		)
 	}
 	elapsedMs := max(1, r.DurationMs, int64(t.lastReceiptTick)/ticksPerMs)
 	r.CommittedPerSecond = float64(r.RowCount-t.outcomes[outcomePending]) * 1000 / float64(elapsedMs)
@@ -151,7 +158,9 @@ func (r *Report) addRows(t *rowTable) {
 }
 
 func (r *Report) summarizeGroup(t *rowTable, includesSite func(string) bool) *GroupReport {
-	firms := slices.DeleteFunc(slices.Clone(r.Validators), func(firm ValidatorReport) bool { return !includesSite(firm.Site) })
+	firms := slices.DeleteFunc(slices.Clone(r.Validators), func(firm ValidatorReport) bool {
+		return !includesSite(firm.Site)
+	})
 	var latencies []uint32
 	for _, firm := range firms {
 		latencies = append(latencies, t.latencyByFirm[firm.Name]...)

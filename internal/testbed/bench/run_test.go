@@ -32,11 +32,14 @@ func TestRunPlaysAWorkloadWithEveryValidatorFault(t *testing.T) {
 		transfers += fmt.Sprintf("%d,id-%d,firm-002/main,firm-001/main,1,EUR,\n", 20+40*index, index)
 	}
 	plan := Plan{ValidatorCount: 4, Topology: "none", WarmUp: time.Second, WorkloadDirectory: writeWorkload(t,
-		"firm-000/main,EUR,9007199254740995\nfirm-001/main,EUR,0\nfirm-002/main,EUR,1000\nfirm-003/main,CHF,5\n", transfers,
+		"firm-000/main,EUR,9007199254740995\nfirm-001/main,EUR,0\nfirm-002/main,EUR,1000\nfirm-003/main,CHF,5\n",
+		transfers,
 		"300,backup,firm-002,\n600,pause,firm-002,\n900,resume,firm-002,\n1200,kill,firm-002,\n1200,restore,firm-002,\n"+
 			"1500,start,firm-002,\n2500,stop,firm-002,\n2500,wipe,firm-002,\n2800,start,firm-002,\n")}
 	output := t.TempDir()
-	report, err := Run(devnettest.NewContext(t), plan, "", RunOptions{OutputDirectory: output, BinaryPath: devnettest.BuildBinary(t), Progress: io.Discard})
+	report, err := Run(devnettest.NewContext(t), plan, "", RunOptions{
+		OutputDirectory: output, BinaryPath: devnettest.BuildBinary(t), Progress: io.Discard,
+	})
 	require.NoError(t, err)
 	require.Empty(t, report.Violations)
 	require.Empty(t, report.Warnings)
@@ -71,7 +74,9 @@ func TestSeparateMachinesMergeIntoOneReport(t *testing.T) {
 	require.NoError(t, err)
 	plan := Plan{
 		ValidatorCount: 4, Topology: "none", Hosts: []string{"127.0.0.2", "127.0.0.2", "127.0.0.3", "127.0.0.4"},
-		Scenario: workload.Scenario{Name: workload.ScenarioSteady, Rate: 200, Duration: 2 * time.Second, AccountCount: 40},
+		Scenario: workload.Scenario{
+			Name: workload.ScenarioSteady, Rate: 200, Duration: 2 * time.Second, AccountCount: 40,
+		},
 	}
 	plan.FirstPort, err = net.LookupPort("tcp", firstPort)
 	require.NoError(t, err)
@@ -87,7 +92,8 @@ func TestSeparateMachinesMergeIntoOneReport(t *testing.T) {
 	partDirectory, start := t.TempDir(), time.Now().Add(12*time.Second)
 	var machines errgroup.Group
 	for machine, options := range map[string]PartOptions{
-		"a": {Validators: []string{"127.0.0.2"}, Clients: []string{"0", "firm-001"}}, "b": {Validators: []string{"2"}}, "c": {Clients: []string{"2", "3"}},
+		"a": {Validators: []string{"127.0.0.2"}, Clients: []string{"0", "firm-001"}}, "b": {Validators: []string{"2"}},
+		"c": {Clients: []string{"2", "3"}},
 	} {
 		options.Directory, options.Start = filepath.Join(root, machine), start
 		options.RunOptions = RunOptions{OutputDirectory: partDirectory, BinaryPath: binaryPath, Progress: io.Discard}

@@ -97,7 +97,8 @@ func openSession(options PartOptions) (*session, error) {
 	if err != nil {
 		return nil, fmt.Errorf("directory %s holds no prepared run: %w", options.Directory, err)
 	}
-	if err := json.Unmarshal(encoded, &file); err != nil || file.Version != planVersion || file.ValidatorCount < 1 || len(file.Hosts) == 0 {
+	if err := json.Unmarshal(encoded, &file); err != nil || file.Version != planVersion || file.ValidatorCount < 1 ||
+		len(file.Hosts) == 0 {
 		return nil, errors.Join(fmt.Errorf("%s is not a plan of version %d", planPath, planVersion), err)
 	}
 	if len(options.Validators)+len(options.Clients) == 0 {
@@ -128,12 +129,15 @@ func (s *session) selectFirms(selectors []string) (indexes []int, err error) {
 	for _, selector := range selectors {
 		count := len(indexes)
 		for index, member := range s.network.Members {
-			if slices.Contains([]string{"all", member.Name, strconv.Itoa(index), member.Site, s.plan.Hosts[index%len(s.plan.Hosts)]}, selector) {
+			if slices.Contains([]string{
+				"all", member.Name, strconv.Itoa(index), member.Site, s.plan.Hosts[index%len(s.plan.Hosts)],
+			}, selector) {
 				indexes = append(indexes, index)
 			}
 		}
 		if len(indexes) == count {
-			return nil, fmt.Errorf(`%q matches no firm; expected a firm's name, index, site or host, or "all"`, selector)
+			return nil, fmt.Errorf(`%q matches no firm; expected a firm's name, index, site or host, or "all"`,
+				selector)
 		}
 	}
 	slices.Sort(indexes)

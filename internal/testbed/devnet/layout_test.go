@@ -56,11 +56,13 @@ func TestGenerateWritesLoadableHomesAndProfiles(t *testing.T) {
 
 func TestInvalidOptionsLeaveNoFiles(t *testing.T) {
 	for expected, options := range map[string]Options{
-		"validator count 0":         {},
-		"pipeline_depth 99":         {ValidatorCount: 1, PipelineDepth: 99},
-		`unknown key "log.colour"`:  {ValidatorCount: 1, ConfigOverrides: []string{"log.colour = true"}},
-		`unknown site "moon"`:       {ValidatorCount: 1, Topology: loadReferenceTopology(t), Sites: []string{"moon"}},
-		"firm that is not in firms": {ValidatorCount: 1, Accounts: []chain.GenesisAccount{{Account: "firm-001/a", Currency: "EUR"}}},
+		"validator count 0":        {},
+		"pipeline_depth 99":        {ValidatorCount: 1, PipelineDepth: 99},
+		`unknown key "log.colour"`: {ValidatorCount: 1, ConfigOverrides: []string{"log.colour = true"}},
+		`unknown site "moon"`:      {ValidatorCount: 1, Topology: loadReferenceTopology(t), Sites: []string{"moon"}},
+		"firm that is not in firms": {
+			ValidatorCount: 1, Accounts: []chain.GenesisAccount{{Account: "firm-001/a", Currency: "EUR"}},
+		},
 	} {
 		directory := t.TempDir()
 		_, err := Generate(directory, options)
@@ -109,7 +111,8 @@ func TestPortsStayReservedUntilClose(t *testing.T) {
 	require.NoError(t, err)
 	defer second.Close()
 	for _, member := range first.Members {
-		require.NotContains(t, []string{member.PeerAddress, member.APIAddress, member.AdminAddress}, second.Members[0].PeerAddress)
+		require.NotContains(t, []string{member.PeerAddress, member.APIAddress, member.AdminAddress},
+			second.Members[0].PeerAddress)
 	}
 
 	_, err = Open(first.Directory, "unused")

@@ -51,7 +51,8 @@ func (r *portReservation) reserveFreePorts(firstPort, count int) (ports []int, e
 			return ports, nil
 		}
 	}
-	return nil, fmt.Errorf("found %d of %d free ports from %d to %d: %w", len(ports), count, firstPort, maxPort, lastCause)
+	return nil, fmt.Errorf("found %d of %d free ports from %d to %d: %w",
+		len(ports), count, firstPort, maxPort, lastCause)
 }
 
 func (r *portReservation) release() {

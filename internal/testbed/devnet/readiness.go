@@ -57,12 +57,14 @@ func (n *Network) WaitUntilReady(ctx context.Context, validators ...*Validator) 
 		}
 		for _, validator := range validators {
 			if validator.GetPID() == 0 {
-				return fmt.Errorf("%s is not running; %s ends with:\n%s", validator.Name, validator.GetLogPath(), validator.ReadLogTail())
+				return fmt.Errorf("%s is not running; %s ends with:\n%s",
+					validator.Name, validator.GetLogPath(), validator.ReadLogTail())
 			}
 		}
 		select {
 		case <-ctx.Done():
-			return fmt.Errorf("%s is not ready (%w): %w; its log ends with:\n%s", validators[0].Name, lastCause, ctx.Err(), validators[0].ReadLogTail())
+			return fmt.Errorf("%s is not ready (%w): %w; its log ends with:\n%s",
+				validators[0].Name, lastCause, ctx.Err(), validators[0].ReadLogTail())
 		case <-time.After(readinessInterval):
 		}
 	}

@@ -50,8 +50,10 @@ func runFakeValidator(directory string) error {
 	if err != nil {
 		return err
 	}
-	first, firstErr := os.OpenFile(filepath.Join(loaded.DataDirectory, "first"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	second, secondErr := os.OpenFile(filepath.Join(loaded.DataDirectory, "second"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	first, firstErr := os.OpenFile(filepath.Join(loaded.DataDirectory, "first"),
+		os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	second, secondErr := os.OpenFile(filepath.Join(loaded.DataDirectory, "second"),
+		os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	err = errors.Join(firstErr, secondErr)
 	for _, address := range []string{loaded.Config.API.ListenAddress, loaded.Config.Admin.ListenAddress} {
 		listener, err := net.Listen("tcp", address)
@@ -143,7 +145,8 @@ func TestBackupOfRunningValidatorIsCrashConsistent(t *testing.T) {
 	require.ErrorContains(t, validator.Restore(), "no backup")
 	for range 10 {
 		require.NoError(t, validator.CreateBackup())
-		lead := getFileSize(t, validator.getBackupDirectory(), "first") - getFileSize(t, validator.getBackupDirectory(), "second")
+		lead := getFileSize(t, validator.getBackupDirectory(), "first") -
+			getFileSize(t, validator.getBackupDirectory(), "second")
 		require.Contains(t, []int64{0, 1}, lead)
 		require.NoError(t, network.WaitUntilReady(t.Context(), validator))
 	}
@@ -184,7 +187,9 @@ func TestValidatorDiesWithItsKilledParent(t *testing.T) {
 	require.Error(t, parent.Wait())
 	processID, err := strconv.Atoi(string(line))
 	require.NoError(t, err)
-	require.Eventually(t, func() bool { return strings.Contains("XZ", getProcessState(processID)) }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool {
+		return strings.Contains("XZ", getProcessState(processID))
+	}, time.Minute, time.Millisecond)
 }
 
 func TestControlSocketAppliesActions(t *testing.T) {
@@ -195,8 +200,10 @@ func TestControlSocketAppliesActions(t *testing.T) {
 	defer control.Close()
 	require.NoError(t, SendAction(t.Context(), network.Directory, "kill", "firm-000", ""))
 	require.Zero(t, network.Validators[0].GetPID())
-	require.ErrorContains(t, SendAction(t.Context(), network.Directory, "kill", "firm-001", ""), `unknown firm "firm-001"`)
-	require.ErrorContains(t, SendAction(t.Context(), network.Directory, "reboot", "firm-000", ""), `unknown action "reboot"`)
+	require.ErrorContains(t, SendAction(t.Context(), network.Directory, "kill", "firm-001", ""),
+		`unknown firm "firm-001"`)
+	require.ErrorContains(t, SendAction(t.Context(), network.Directory, "reboot", "firm-000", ""),
+		`unknown action "reboot"`)
 	require.ErrorContains(t, SendAction(t.Context(), network.Directory, "delay", "local", "5"), "see --topology")
 }
 
@@ -216,7 +223,8 @@ func TestClientsReachOtherSitesOverTheLinks(t *testing.T) {
 	require.Contains(t, requestGreeting(nil, getForwardedAddress(address)), "firm-001 saw 198.18.0.2:")
 	links, _ := network.GetLinkCounters()
 	for _, link := range links {
-		require.Equal(t, strings.HasPrefix(link.Source, "na-") && strings.HasPrefix(link.Destination, "na-"), link.Bytes > 0, link)
+		require.Equal(t, strings.HasPrefix(link.Source, "na-") && strings.HasPrefix(link.Destination, "na-"),
+			link.Bytes > 0, link)
 	}
 }
 

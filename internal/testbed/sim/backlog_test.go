@@ -38,7 +38,9 @@ func TestBacklogOfALongStallIsSpreadInBoundedBytesAndCommits(t *testing.T) {
 	for name, startStall := range map[string]func(scenario) (undo func()){
 		"no precommit arrives": func(s scenario) func() { return s.hideStep(chain.StepPrecommit) },
 		"partition in halves": func(s scenario) func() {
-			return s.addLinkFault(linkFault{selects: func(from, to *machine) bool { return from.firm%2 != to.firm%2 }, isCut: true})
+			return s.addLinkFault(linkFault{selects: func(from, to *machine) bool {
+				return from.firm%2 != to.firm%2
+			}, isCut: true})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -72,7 +74,8 @@ func TestBacklogOfALongStallIsSpreadInBoundedBytesAndCommits(t *testing.T) {
 			undo()
 			s.waitUntilFinal(accepted, recoveryTimeout)
 			totalBytes := getCopyBytes() - initialBytes
-			t.Logf("%d bytes accepted; %d spread in the stall and %d in all", sumBatchBytes(accepted), stallBytes, totalBytes)
+			t.Logf("%d bytes accepted; %d spread in the stall and %d in all",
+				sumBatchBytes(accepted), stallBytes, totalBytes)
 			// A batch may be spread again once, and a small bundle takes two paths.
 			require.Less(t, totalBytes, 3*sumBatchBytes(accepted))
 			s.requireRecovery()
@@ -86,9 +89,12 @@ func TestBatchSubmittedWhileInALosingProposalIsSpreadAgain(t *testing.T) {
 	origin, second := s.machines[0], s.machines[1]
 	// Only second receives the origin's batch and proposal. Its own proposals never arrive.
 	s.hide(func(to *machine, vote chain.Vote) bool {
-		return vote.Step == chain.StepPropose && (vote.Validator == second.firm || vote.Validator == origin.firm && to != second)
+		return vote.Step == chain.StepPropose &&
+			(vote.Validator == second.firm || vote.Validator == origin.firm && to != second)
 	})
-	allowBatches := s.dropMessages(wire.TypeBatches, func(from, to *machine) bool { return from != origin || to != second })
+	allowBatches := s.dropMessages(wire.TypeBatches, func(from, to *machine) bool {
+		return from != origin || to != second
+	})
 	batch := s.clients.buildLargeBatch(0, 1)
 	require.NoError(t, origin.submit(batch))
 	origin.process.injectMessages(second.firm, &wire.Batches{Encoded: [][]byte{batch.Encoded}})

@@ -103,10 +103,13 @@ func (p *process) attack() {
 		var messages []wire.Message
 		for range 20 {
 			ballot := chain.Ballot{
-				Step: drawElement(c.random, chain.StepPrevote, chain.StepPrecommit), Height: height + c.random.Uint64N(1<<c.random.IntN(8)),
-				Round: c.random.Int32N(chain.MaxRound >> c.random.IntN(30)),
+				Step:   drawElement(c.random, chain.StepPrevote, chain.StepPrecommit),
+				Height: height + c.random.Uint64N(1<<c.random.IntN(8)),
+				Round:  c.random.Int32N(chain.MaxRound >> c.random.IntN(30)),
 			}
-			messages = append(messages, &wire.Relayed{Hop: wire.HopCollect, Content: wire.NewSingleVote(p.signBallot(ballot))},
+			messages = append(messages, &wire.Relayed{
+				Hop: wire.HopCollect, Content: wire.NewSingleVote(p.signBallot(ballot)),
+			},
 				&wire.Abstention{Height: ballot.Height, Round: ballot.Round})
 		}
 		p.injectMessages(drawElement(c.random, c.machines...).firm, messages...)
@@ -115,7 +118,8 @@ func (p *process) attack() {
 		p.revealQuorum(height)
 	}
 	if p.behavior&liesAsRelay != 0 && len(c.adversary.oldVotes) > 0 {
-		p.injectMessages(drawElement(c.random, c.machines...).firm, wire.NewSingleVote(drawElement(c.random, c.adversary.oldVotes...)))
+		p.injectMessages(drawElement(c.random, c.machines...).firm,
+			wire.NewSingleVote(drawElement(c.random, c.adversary.oldVotes...)))
 	}
 }
 
@@ -170,14 +174,16 @@ func (p *process) inspectFrame(frame []byte) []byte {
 			return nil
 		case *wire.Proposal:
 			p.learnProposal(message)
-			if self, _ := c.history.getEpoch(message.Vote.Height).FindValidator(p.name); message.Vote.Validator == self {
+			if self, _ := c.history.getEpoch(message.Vote.Height).FindValidator(p.name); message.Vote.Validator ==
+				self {
 				return nil
 			}
 		case *wire.Votes:
 			if votes := message.ListVotes(); len(votes) > 0 && c.drawChance(0.05) {
 				c.adversary.oldVotes = append(c.adversary.oldVotes, drawElement(c.random, votes...))
 			}
-			if self, _ := c.history.getEpoch(message.Height).FindValidator(p.name); p.behavior&(equivocates|forgetsLocks|runsTwin) != 0 {
+			if self, _ := c.history.getEpoch(message.Height).FindValidator(p.name); p.behavior&(equivocates|
+				forgetsLocks|runsTwin) != 0 {
 				return filterVotes(message, func(vote chain.Vote) bool { return vote.Validator != self })
 			}
 		}
@@ -188,7 +194,9 @@ func (p *process) inspectFrame(frame []byte) []byte {
 func (p *process) learnProposal(proposal *wire.Proposal) {
 	c, vote := p.cluster, proposal.Vote
 	known := c.adversary.proposals[vote.Height]
-	if !slices.ContainsFunc(known, func(manifest *chain.Manifest) bool { return manifest.Header.ComputeHash() == vote.BlockHash }) {
+	if !slices.ContainsFunc(known, func(manifest *chain.Manifest) bool {
+		return manifest.Header.ComputeHash() == vote.BlockHash
+	}) {
 		c.adversary.proposals[vote.Height] = append(known, c.adversary.expandCompactBlock(proposal.CompactBlock))
 	}
 	delete(c.adversary.proposals, c.history.getHeight())
@@ -203,9 +211,12 @@ func (p *process) voteForAnything(proposal chain.Ballot) {
 	c := p.cluster
 	for firm := range p.connections {
 		for _, step := range []chain.Step{chain.StepPrevote, chain.StepPrecommit} {
-			ballot := chain.Ballot{Step: step, Height: proposal.Height, Round: proposal.Round, BlockHash: proposal.BlockHash}
+			ballot := chain.Ballot{
+				Step: step, Height: proposal.Height, Round: proposal.Round, BlockHash: proposal.BlockHash,
+			}
 			if known := c.adversary.proposals[proposal.Height]; p.behavior&equivocates != 0 && len(known) > 0 {
-				ballot.BlockHash = drawElement(c.random, proposal.BlockHash, chain.Hash{}, drawElement(c.random, known...).Header.ComputeHash())
+				ballot.BlockHash = drawElement(c.random, proposal.BlockHash, chain.Hash{},
+					drawElement(c.random, known...).Header.ComputeHash())
 			}
 			p.injectMessages(firm, wire.NewSingleVote(p.signBallot(ballot)))
 		}

@@ -26,7 +26,8 @@ func (f frameCorrupter) corruptFrame(frame []byte) []byte {
 	frame = rewriteFrame(frame, func(message wire.Message) wire.Message { return f.corruptMessage(message) })
 	if p.behavior&liesAsSyncPeer != 0 {
 		lies := []uint64{0, p.getHeight() + 1, p.getHeight() + 1000, math.MaxUint64}
-		binary.BigEndian.PutUint64(frame[wire.HeaderBytes-8:], lies[p.drawStableIndex(len(lies), uint64(f.to.index), uint64(c.now/(4*time.Second)))])
+		binary.BigEndian.PutUint64(frame[wire.HeaderBytes-8:],
+			lies[p.drawStableIndex(len(lies), uint64(f.to.index), uint64(c.now/(4*time.Second)))])
 	}
 	if p.behavior&sendsGarbage != 0 && c.drawChance(0.5) {
 		frame[c.random.IntN(min(len(frame), 16<<c.random.IntN(8)))] ^= byte(1 << c.random.IntN(8))
@@ -41,7 +42,8 @@ func (p *process) drawStableIndex(count int, keys ...uint64) int {
 func (f frameCorrupter) corruptMessage(message wire.Message) wire.Message {
 	p, c := f.from, f.from.cluster
 	if proposal, isProposal := message.(*wire.Proposal); isProposal {
-		if self, isMember := c.history.getEpoch(proposal.Vote.Height).FindValidator(p.name); isMember && proposal.Vote.Validator == self {
+		if self, isMember := c.history.getEpoch(proposal.Vote.Height).FindValidator(p.name); isMember &&
+			proposal.Vote.Validator == self {
 			proposal = f.corruptProposal(proposal)
 			p.learnProposal(proposal)
 			return proposal
@@ -72,7 +74,9 @@ func (f frameCorrupter) corruptProposal(proposal *wire.Proposal) *wire.Proposal 
 	changeBlock := func(change func(*chain.Manifest)) {
 		header := *manifest.Header
 		header.Round, header.Proposer = ballot.Round, proposal.Vote.Validator
-		manifest, quorum = &chain.Manifest{Header: &header, Evidence: manifest.Evidence, BatchIDs: slices.Clone(manifest.BatchIDs)}, nil
+		manifest, quorum = &chain.Manifest{
+			Header: &header, Evidence: manifest.Evidence, BatchIDs: slices.Clone(manifest.BatchIDs),
+		}, nil
 		change(manifest)
 		header.DataHash = chain.ComputeDataHash(manifest.BatchIDs, manifest.Evidence)
 	}
@@ -130,7 +134,9 @@ var invalidations = []func(*chain.Manifest){
 		vote := chain.Vote{Ballot: chain.Ballot{Step: chain.StepPrevote, Height: 1}}
 		other := vote
 		other.BlockHash[0]++
-		m.Evidence = []chain.Evidence{{Key: listConsensusKeys(getFirmName(0))[0].GetPublicKey(), First: vote, Second: other}}
+		m.Evidence = []chain.Evidence{
+			{Key: listConsensusKeys(getFirmName(0))[0].GetPublicKey(), First: vote, Second: other},
+		}
 	},
 }
 
@@ -139,7 +145,8 @@ func (c *cluster) findOldestQuorum(proposal chain.Ballot) (*chain.Manifest, *cha
 	votes := c.signing.getHeight(proposal.Height)
 	for _, prevote := range votes.prevotedBlocks {
 		for _, manifest := range c.adversary.proposals[proposal.Height] {
-			if prevote.Round < proposal.Round && manifest.Header.ComputeHash() == prevote.BlockHash && c.canCompleteQuorum(prevote.Height, votes.senders[prevote]) {
+			if prevote.Round < proposal.Round && manifest.Header.ComputeHash() == prevote.BlockHash &&
+				c.canCompleteQuorum(prevote.Height, votes.senders[prevote]) {
 				return manifest, c.assembleVotes(prevote)
 			}
 		}
@@ -203,7 +210,8 @@ func (f frameCorrupter) corruptAnswer(message wire.Message) wire.Message {
 			message.PassedRounds[index] = drawElement(c.random, 0, roundCount, chain.MaxRound)
 		}
 	case *wire.Probe:
-		message.BaseHeight, message.FenceHeight = drawElement(c.random, 0, uint64(math.MaxUint64)), drawElement(c.random, 0, p.getHeight()+2, math.MaxUint64)
+		message.BaseHeight, message.FenceHeight = drawElement(c.random, 0, uint64(math.MaxUint64)),
+			drawElement(c.random, 0, p.getHeight()+2, math.MaxUint64)
 		message.IsStopping, message.ClockMs = c.drawChance(0.2), c.random.Int64()
 		for site := range message.RoundTrips {
 			message.RoundTrips[site] = drawElement(c.random, time.Millisecond, time.Minute)
@@ -218,7 +226,9 @@ func (c *cluster) forgeBlock(encoded wire.EncodedBlock) wire.EncodedBlock {
 	c.checkSetup(err)
 	block.Header.Absent = append(block.Header.Absent, 1)
 	if encoded.Block = codec.Encode(block); c.drawChance(0.5) {
-		encoded.Certificate = codec.Encode(c.assembleVotes(chain.Ballot{Step: chain.StepPrecommit, Height: block.Header.Height, BlockHash: block.Header.ComputeHash()}))
+		encoded.Certificate = codec.Encode(c.assembleVotes(chain.Ballot{
+			Step: chain.StepPrecommit, Height: block.Header.Height, BlockHash: block.Header.ComputeHash(),
+		}))
 	}
 	return encoded
 }
@@ -226,7 +236,8 @@ func (c *cluster) forgeBlock(encoded wire.EncodedBlock) wire.EncodedBlock {
 func (c *cluster) falsifyRejoinAnswer(to *machine, message *wire.RejoinAnswer) {
 	message.Height, message.Votes = drawElement(c.random, 0, message.Height, math.MaxUint64), nil
 	for _, vote := range c.adversary.oldVotes {
-		if index, _ := c.history.getEpoch(vote.Height).FindValidator(to.name); vote.Validator == index && len(message.Votes) < 100 {
+		if index, _ := c.history.getEpoch(vote.Height).FindValidator(to.name); vote.Validator == index &&
+			len(message.Votes) < 100 {
 			message.Votes = append(message.Votes, vote)
 		}
 	}

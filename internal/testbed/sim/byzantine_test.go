@@ -36,9 +36,11 @@ func TestQuorumThatOnlyOneValidatorSawReachesTheOthers(t *testing.T) {
 		faulty.process.injectMessages(firm, wire.NewSingleVote(faulty.signBallot(ballot)))
 	}
 	s.waitForBlocks(1, recoveryTimeout)
-	require.Equal(t, prevote.BlockHash, s.history.hashes[0], "the faulty firm is silent, so only the locked block can commit")
+	require.Equal(t, prevote.BlockHash, s.history.hashes[0],
+		"the faulty firm is silent, so only the locked block can commit")
 	s.waitUntil("the conflict is recorded", recoveryTimeout, func() bool {
-		return s.machines[blindFirm].process.replica.GetLedger().HasEvidence(listConsensusKeys(faulty.name)[0].GetPublicKey())
+		return s.machines[blindFirm].process.replica.GetLedger().HasEvidence(
+			listConsensusKeys(faulty.name)[0].GetPublicKey())
 	})
 }
 
@@ -58,15 +60,23 @@ func TestMillionFutureVotesLeaveStateBounded(t *testing.T) {
 	faulty, victim := s.machines[3], s.machines[0]
 	s.hideStep(chain.StepPrecommit)
 	s.runFor(10 * time.Second)
-	height, round, heapBytes, diskBytes := victim.getHeight(), getRound(victim), getHeapBytes(), victim.disk.GetUsedBytes()
+	height := victim.getHeight()
+	round := getRound(victim)
+	heapBytes := getHeapBytes()
+	diskBytes := victim.disk.GetUsedBytes()
 	for frame := range frameCount {
 		var messages []wire.Message
 		for index := range votesPerFrame {
 			number := frame*votesPerFrame + index
-			ballot := chain.Ballot{Step: chain.StepPrevote, Height: height + 1 + uint64(number%2*(number%1024/2)), Round: round + 2 + int32(number)}
+			ballot := chain.Ballot{
+				Step: chain.StepPrevote, Height: height + 1 + uint64(number%2*(number%1024/2)),
+				Round: round + 2 + int32(number),
+			}
 			messages = append(messages, wire.NewSingleVote(faulty.signBallot(ballot)))
 		}
-		victim.process.deliverInput(func() { victim.process.receiveFrame(faulty, wire.EncodeFrame(height, messages...)) })
+		victim.process.deliverInput(func() {
+			victim.process.receiveFrame(faulty, wire.EncodeFrame(height, messages...))
+		})
 		s.runFor(time.Millisecond)
 	}
 	require.Equal(t, round, getRound(victim))
@@ -115,7 +125,9 @@ func TestCheckerReportsAForkByTwinsBeyondTheFaultLimit(t *testing.T) {
 		config := newConfig(seed, 4, 1)
 		config.behaviors[2], config.behaviors[3] = runsTwin, runsTwin
 		c := newCluster(config)
-		c.addLinkFault(linkFault{selects: func(from, to *machine) bool { return from.isHonest() && to.isHonest() }, isCut: true})
+		c.addLinkFault(linkFault{selects: func(from, to *machine) bool {
+			return from.isHonest() && to.isHonest()
+		}, isCut: true})
 		var twinSeed uint64
 		for _, m := range []*machine{c.machines[1], c.machines[2].twin, c.machines[3].twin} {
 			twinSeed |= getTwinMask(m, 2) | getTwinMask(m, 3)

@@ -42,7 +42,8 @@ func TestDownloadedRangeCrossesAnEpochChange(t *testing.T) {
 
 		startHeight, hasCrossed := removal.position.Height+uint64(pipelineDepth), false
 		s.interceptRanges(laggard, func(response *wire.SyncResponse) {
-			hasCrossed = hasCrossed || response.Height < startHeight && response.Height+uint64(len(response.Blocks)) > startHeight
+			hasCrossed = hasCrossed ||
+				response.Height < startHeight && response.Height+uint64(len(response.Blocks)) > startHeight
 		})
 		targetHeight := s.history.getHeight()
 		laggard.start()
@@ -57,9 +58,13 @@ func TestDownloadedRangeCrossesAnEpochChange(t *testing.T) {
 func TestInvalidBlockInTheMiddleOfARangeIsDownloadedAgain(t *testing.T) {
 	t.Parallel()
 	for name, corruptBlock := range map[string]func(s scenario, blocks []wire.EncodedBlock, index int){
-		"other header":    func(s scenario, blocks []wire.EncodedBlock, index int) { blocks[index] = s.forgeBlock(blocks[index]) },
-		"other height":    func(_ scenario, blocks []wire.EncodedBlock, index int) { blocks[index] = blocks[index+1] },
-		"truncated block": func(_ scenario, blocks []wire.EncodedBlock, index int) { blocks[index].Block = blocks[index].Block[:9] },
+		"other header": func(s scenario, blocks []wire.EncodedBlock, index int) {
+			blocks[index] = s.forgeBlock(blocks[index])
+		},
+		"other height": func(_ scenario, blocks []wire.EncodedBlock, index int) { blocks[index] = blocks[index+1] },
+		"truncated block": func(_ scenario, blocks []wire.EncodedBlock, index int) {
+			blocks[index].Block = blocks[index].Block[:9]
+		},
 		"other certificate": func(_ scenario, blocks []wire.EncodedBlock, index int) {
 			blocks[index].Certificate = blocks[index-1].Certificate
 		},

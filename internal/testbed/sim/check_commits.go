@@ -109,7 +109,8 @@ func (p *process) checkCommit(block *chain.CommittedBlock) {
 	if !p.isAlive() {
 		return
 	}
-	c.writeTrace("%s commits %d/%d %.6s with %d operations", p, height, block.Certificate.Round, block.Certificate.BlockHash, len(block.Results))
+	c.writeTrace("%s commits %d/%d %.6s with %d operations",
+		p, height, block.Certificate.Round, block.Certificate.BlockHash, len(block.Results))
 	c.checkAgreement(p.machine, block)
 	if c.onCommit != nil && c.violation == nil {
 		c.onCommit(p, block)
@@ -129,7 +130,8 @@ func (p *process) checkCommit(block *chain.CommittedBlock) {
 
 func (p *process) checkOrder(height uint64) {
 	if height <= max(p.publishedHeight, p.record.publishedHeight) {
-		p.cluster.reportViolation(promiseOrder, "%s published height %d after height %d", p, height, max(p.publishedHeight, p.record.publishedHeight))
+		p.cluster.reportViolation(promiseOrder, "%s published height %d after height %d",
+			p, height, max(p.publishedHeight, p.record.publishedHeight))
 	}
 	p.publishedHeight, p.record.publishedHeight = height, height
 }
@@ -139,11 +141,15 @@ func (c *cluster) checkAgreement(m *machine, block *chain.CommittedBlock) {
 	header, hash, history := block.Header, block.Header.ComputeHash(), &c.history
 	if header.Height <= history.getHeight() {
 		if expected := history.hashes[header.Height-1]; hash != expected {
-			c.reportViolation(promiseAgreement, "%s committed block %.6s at height %d; another validator committed %.6s", m, hash, header.Height, expected)
+			c.reportViolation(
+				promiseAgreement, "%s committed block %.6s at height %d; another validator committed %.6s",
+				m, hash, header.Height, expected,
+			)
 		}
 		return
 	}
-	if header.Height > history.getHeight()+1 || header.Height > 1 && header.ParentHash != history.hashes[header.Height-2] {
+	if header.Height > history.getHeight()+1 ||
+		header.Height > 1 && header.ParentHash != history.hashes[header.Height-2] {
 		c.reportViolation(promiseAgreement, "block %d of %s does not extend the committed chain", header.Height, m)
 		return
 	}
@@ -158,14 +164,17 @@ func (c *cluster) checkAgreement(m *machine, block *chain.CommittedBlock) {
 func (p *process) checkDurability(block *chain.CommittedBlock) {
 	c, certificate, height := p.cluster, block.Certificate, block.Header.Height
 	epoch := c.history.getEpoch(height)
-	if err := block.GetCommit().Verify(c.chainID, epoch, fakeVerifier{}); err != nil || !isQuorum(epoch, certificate.Signers.Has) {
-		c.reportViolation(promiseDurability, "%s published block %d without precommits from more than two thirds of stake (%v)", p, height, err)
+	if err := block.GetCommit().Verify(c.chainID, epoch, fakeVerifier{}); err != nil ||
+		!isQuorum(epoch, certificate.Signers.Has) {
+		c.reportViolation(promiseDurability,
+			"%s published block %d without precommits from more than two thirds of stake (%v)", p, height, err)
 	}
 	if !c.drawChance(c.config.diskAuditRate) {
 		return
 	}
 	if _, storedHeight := p.openStore(p.buildCrashImage()).GetRange(); storedHeight < height {
-		c.reportViolation(promiseDurability, "%s published block %d, but a power loss would leave height %d", p, height, storedHeight)
+		c.reportViolation(promiseDurability, "%s published block %d, but a power loss would leave height %d",
+			p, height, storedHeight)
 	}
 }
 
@@ -190,7 +199,8 @@ func (p *process) checkReadiness() {
 	p.wasReady = true
 	c, height := p.cluster, p.getHeight()
 	if height < p.record.publishedHeight {
-		c.reportViolation(promiseOrder, "%s answers at height %d after it published height %d", p, height, p.record.publishedHeight)
+		c.reportViolation(promiseOrder, "%s answers at height %d after it published height %d",
+			p, height, p.record.publishedHeight)
 	}
 	// Only a minority may know the certificate of the last block. Without a quorum's answers, that holds for all
 	// the heights that chained precommits can have certified.
@@ -199,7 +209,8 @@ func (p *process) checkReadiness() {
 		maxLag = uint64(c.config.pipelineDepth)
 	}
 	if height+maxLag < p.networkHeightAtStart {
-		c.reportViolation(promiseSigning, "%s answers at height %d, but the chain had reached %d before it started", p, height, p.networkHeightAtStart)
+		c.reportViolation(promiseSigning, "%s answers at height %d, but the chain had reached %d before it started",
+			p, height, p.networkHeightAtStart)
 	}
 }
 
@@ -209,7 +220,8 @@ func (p *process) checkReplayedBlocks() {
 	for height := c.history.getHeight() + 1; height <= p.publishedHeight; height++ {
 		block, err := p.replica.GetStore().ReadBlock(height)
 		if err != nil {
-			c.reportViolation(promiseDurability, "%s cannot read block %d, which no other validator has published: %v", p, height, err)
+			c.reportViolation(promiseDurability, "%s cannot read block %d, which no other validator has published: %v",
+				p, height, err)
 			return
 		}
 		c.checkAgreement(p.machine, block)

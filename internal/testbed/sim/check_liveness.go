@@ -24,14 +24,16 @@ func (c *cluster) checkLiveness() (recoveryTime time.Duration) {
 	}
 	previousHeight := c.history.getHeight()
 	if !c.runUntil(timeout, func() bool { return c.history.publishedHeight > previousHeight }) {
-		c.reportViolation(promiseLiveness, "no block followed height %d within %v of normal delay%s", previousHeight, timeout, c.describeMachines())
+		c.reportViolation(promiseLiveness, "no block followed height %d within %v of normal delay%s",
+			previousHeight, timeout, c.describeMachines())
 		return 0
 	}
 	recoveryTime = c.now - start
 	targetHeight := previousHeight + uint64(c.config.pipelineDepth) + 1
 	deadline := c.now + convergenceTimeout
 	if !c.runUntil(convergenceTimeout, func() bool { return c.history.publishedHeight >= targetHeight }) {
-		c.reportViolation(promiseLiveness, "commits resumed but stopped below height %d%s", targetHeight, c.describeMachines())
+		c.reportViolation(promiseLiveness, "commits resumed but stopped below height %d%s",
+			targetHeight, c.describeMachines())
 	}
 	for _, m := range c.selectMachines(func(m *machine) bool { return m.isKeptDown }) {
 		m.isKeptDown = false
@@ -43,7 +45,8 @@ func (c *cluster) checkLiveness() (recoveryTime time.Duration) {
 	if !c.runUntil(deadline-c.now, func() bool {
 		return c.clients.pendingCount == 0 && !slices.ContainsFunc(c.listHonestMembers(), isLagging)
 	}) {
-		c.reportViolation(promiseLiveness, "%v after commits resumed, %d operations are pending, or a validator does not vote above height %d%s",
+		c.reportViolation(promiseLiveness,
+			"%v after commits resumed, %d operations are pending, or a validator does not vote above height %d%s",
 			convergenceTimeout, c.clients.pendingCount, targetHeight, c.describeMachines())
 	}
 	return recoveryTime

@@ -61,7 +61,9 @@ func (s *signingRecord) getHeight(height uint64) *heightVotes {
 
 func (c *cluster) pruneVotes() {
 	if height := c.history.getHeight(); height%retainedHeights == 0 {
-		maps.DeleteFunc(c.signing.heights, func(other uint64, _ *heightVotes) bool { return other+retainedHeights < height })
+		maps.DeleteFunc(c.signing.heights, func(other uint64, _ *heightVotes) bool {
+			return other+retainedHeights < height
+		})
 	}
 }
 
@@ -97,7 +99,8 @@ func (p *process) recordSignature(message []byte, signature chain.Signature) {
 		votes.prevotedBlocks = append(votes.prevotedBlocks, ballot)
 	}
 	addFirm(votes.signers, ballot, p.firm)
-	if ballot.Step == chain.StepPrecommit && !ballot.BlockHash.IsZero() && c.canCompleteQuorum(ballot.Height, votes.signers[ballot]) {
+	if ballot.Step == chain.StepPrecommit && !ballot.BlockHash.IsZero() &&
+		c.canCompleteQuorum(ballot.Height, votes.signers[ballot]) {
 		votes.certified = ballot.BlockHash
 	}
 }
@@ -147,7 +150,8 @@ func (p *process) checkVote(ballot chain.Ballot) {
 func (p *process) checkEquivocation(votes *heightVotes, ballot chain.Ballot) {
 	slot := voteSlot{p.firm, ballot.Round, ballot.Step}
 	if previous, found := votes.slots[slot]; found && previous != ballot {
-		p.cluster.reportViolation(promiseSigning, "%s sent %s and then %s", p, describeBallot(previous), describeBallot(ballot))
+		p.cluster.reportViolation(promiseSigning, "%s sent %s and then %s",
+			p, describeBallot(previous), describeBallot(ballot))
 	}
 	votes.slots[slot] = ballot
 }
@@ -165,16 +169,19 @@ func (p *process) checkLockingRule(votes *heightVotes, ballot chain.Ballot) {
 		votes.locks[p.firm] = ballot
 	case ballot.Step == chain.StepPrevote && isLocked && c.isLockVoid(lock):
 		c.coverage["prevotes after a chained lock lost its parent"]++
-	case ballot.Step == chain.StepPrevote && isLocked && ballot.Round > lock.Round && ballot.BlockHash != lock.BlockHash:
+	case ballot.Step == chain.StepPrevote && isLocked && ballot.Round > lock.Round &&
+		ballot.BlockHash != lock.BlockHash:
 		c.coverage["prevotes that release a lock"]++
 		if !slices.ContainsFunc(votes.prevotedBlocks, func(prevote chain.Ballot) bool {
 			others := slices.Clone(votes.signers[prevote])
 			if prevote == ballot { // The vote cannot justify itself.
 				others[p.firm/8] &^= 1 << (p.firm % 8)
 			}
-			return prevote.BlockHash != lock.BlockHash && prevote.Round >= lock.Round && prevote.Round <= ballot.Round && c.canCompleteQuorum(ballot.Height, others)
+			return prevote.BlockHash != lock.BlockHash && prevote.Round >= lock.Round &&
+				prevote.Round <= ballot.Round && c.canCompleteQuorum(ballot.Height, others)
 		}) {
-			c.reportViolation(promiseAgreement, "%s sent %s after %s, without a later prevote quorum", p, describeBallot(ballot), describeBallot(lock))
+			c.reportViolation(promiseAgreement, "%s sent %s after %s, without a later prevote quorum",
+				p, describeBallot(ballot), describeBallot(lock))
 		}
 	}
 }
@@ -203,15 +210,22 @@ func (p *process) checkVoteIsDurable(ballot chain.Ballot) {
 	}
 	blocks := p.openStore(image)
 	_, storedHeight := blocks.GetRange()
-	isEarly := ballot.Round == 0 && (ballot.Step != chain.StepPrecommit || c.history.getEpoch(ballot.Height).Parameters.UsesProtocolV2())
-	if ballot.Height > storedHeight+uint64(c.config.pipelineDepth) || !isEarly && ballot.Height > storedHeight+1 || log.GetFloor() > storedHeight && !p.record.isImpaired {
-		c.reportViolation(promiseDurability, "%s sent %s with height %d synced and signing floor %d", p, describeBallot(ballot), storedHeight, log.GetFloor())
+	isEarly := ballot.Round == 0 &&
+		(ballot.Step != chain.StepPrecommit || c.history.getEpoch(ballot.Height).Parameters.UsesProtocolV2())
+	if ballot.Height > storedHeight+uint64(c.config.pipelineDepth) || !isEarly && ballot.Height > storedHeight+1 ||
+		log.GetFloor() > storedHeight && !p.record.isImpaired {
+		c.reportViolation(promiseDurability, "%s sent %s with height %d synced and signing floor %d",
+			p, describeBallot(ballot), storedHeight, log.GetFloor())
 	}
 	if ballot.Step != chain.StepPrecommit || ballot.BlockHash.IsZero() || ballot.Height <= storedHeight {
 		return
 	}
-	hasBlock := slices.ContainsFunc(blocks.ListUncommitted(), func(block *chain.Block) bool { return block.Header.ComputeHash() == ballot.BlockHash })
-	if lock := log.GetLock(ballot.Height); !hasBlock && !p.record.isImpaired || lock == nil || lock.Round < ballot.Round {
-		c.reportViolation(promiseDurability, "%s sent %s before the block and its prevote quorum were synced", p, describeBallot(ballot))
+	hasBlock := slices.ContainsFunc(blocks.ListUncommitted(), func(block *chain.Block) bool {
+		return block.Header.ComputeHash() == ballot.BlockHash
+	})
+	if lock := log.GetLock(ballot.Height); !hasBlock && !p.record.isImpaired || lock == nil ||
+		lock.Round < ballot.Round {
+		c.reportViolation(promiseDurability, "%s sent %s before the block and its prevote quorum were synced",
+			p, describeBallot(ballot))
 	}
 }

@@ -51,7 +51,8 @@ func (s *clients) buildTransfer(firm int) chain.Operation {
 	c := s.cluster
 	transfer := s.buildOperation(chain.KindTransfer)
 	transfer.Currency, transfer.Amount = drawElement(c.random, currencies...), 1+c.random.Int64N(openingBalance/2)
-	transfer.Debit, transfer.Credit = getAccountName(firm, transfer.Currency), getAccountName(c.random.IntN(payerCount), transfer.Currency)
+	transfer.Debit, transfer.Credit = getAccountName(firm, transfer.Currency),
+		getAccountName(c.random.IntN(payerCount), transfer.Currency)
 	return transfer
 }
 
@@ -124,7 +125,8 @@ func (s *clients) submitUntilFinal(firm int, operation chain.Operation, onFinal 
 	batch := s.signBatch(firm, operation)
 	var retry func()
 	retry = func() {
-		if m := drawElement(c.random, c.machines...); m.isHonest() && m.isReady() && m.readOutcome(batch.Signer, operation) {
+		if m := drawElement(c.random, c.machines...); m.isHonest() && m.isReady() &&
+			m.readOutcome(batch.Signer, operation) {
 			if s.pendingCount--; onFinal != nil {
 				onFinal()
 			}
@@ -152,7 +154,8 @@ func (m *machine) readOutcome(signerName string, operation chain.Operation) bool
 	isForgettable := operation.CreatedAtMs < ledger.GetIDHorizonMs()
 	switch {
 	case found && position != expected.position:
-		c.reportViolation(promiseMoney, "%s locates %s at %v; expected %v", m, operation.ID, position, expected.position)
+		c.reportViolation(promiseMoney, "%s locates %s at %v; expected %v",
+			m, operation.ID, position, expected.position)
 	case errors.Is(err, store.ErrPruned):
 		c.coverage["outcomes in pruned blocks"]++
 		return true
@@ -161,13 +164,16 @@ func (m *machine) readOutcome(signerName string, operation chain.Operation) bool
 	case err != nil:
 	case found:
 		receipt := block.BuildReceipt(position.Index)
-		if receipt.VerifyInclusion() != nil || receipt.Result.Outcome != expected.outcome || block.Header.ComputeHash() != c.history.hashes[position.Height-1] {
-			c.reportViolation(promiseDurability, "the receipt of %s from %s differs from the committed one", operation.ID, m)
+		if receipt.VerifyInclusion() != nil || receipt.Result.Outcome != expected.outcome ||
+			block.Header.ComputeHash() != c.history.hashes[position.Height-1] {
+			c.reportViolation(promiseDurability, "the receipt of %s from %s differs from the committed one",
+				operation.ID, m)
 		}
 		c.coverage["receipts"]++
 		return true
 	case isConsumed && expected.position.Height <= m.getHeight() && !isForgettable:
-		c.reportViolation(promiseMoney, "%s at height %d has forgotten %s of height %d", m, m.getHeight(), operation.ID, expected.position.Height)
+		c.reportViolation(promiseMoney, "%s at height %d has forgotten %s of height %d",
+			m, m.getHeight(), operation.ID, expected.position.Height)
 	}
 	return isForgettable
 }

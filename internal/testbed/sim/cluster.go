@@ -40,7 +40,9 @@ type cluster struct {
 
 // newCluster returns a cluster whose machines are all stopped.
 func newCluster(config config) *cluster {
-	c := &cluster{config: config, genesis: config.buildGenesis(), firmsByName: map[string]int{}, coverage: map[string]int{}}
+	c := &cluster{
+		config: config, genesis: config.buildGenesis(), firmsByName: map[string]int{}, coverage: map[string]int{},
+	}
 	c.random, c.chainID = newRandom(config.seed, 1), c.genesis.ComputeChainID()
 	c.signing.heights, c.adversary.proposals = map[uint64]*heightVotes{}, map[uint64][]*chain.Manifest{}
 	c.adversary.batchIDs = map[chain.ShortID]chain.Hash{}

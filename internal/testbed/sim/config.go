@@ -60,7 +60,8 @@ type config struct {
 func newConfig(seed uint64, validatorCount, siteCount int) config {
 	c := config{
 		seed: seed, stakes: slices.Repeat([]uint64{1}, validatorCount), pipelineDepth: chain.DefaultPipelineDepth,
-		parameters: chain.GetDefaultParameters(), syncDelay: 2 * time.Millisecond, behaviors: map[int]behavior{}, diskAuditRate: 0.02,
+		parameters: chain.GetDefaultParameters(), syncDelay: 2 * time.Millisecond, behaviors: map[int]behavior{},
+		diskAuditRate: 0.02,
 	}
 	for index := range validatorCount {
 		c.sites = append(c.sites, index%siteCount)
@@ -98,7 +99,8 @@ func (c *config) buildFirm(firm int, stake uint64) chain.Firm {
 
 func (c *config) buildGenesis() *chain.Genesis {
 	genesis := &chain.Genesis{
-		Version: chain.FormatVersion, Name: "simulation", Time: startTime, PipelineDepth: c.pipelineDepth, Parameters: c.parameters,
+		Version: chain.FormatVersion, Name: "simulation", Time: startTime, PipelineDepth: c.pipelineDepth,
+		Parameters: c.parameters,
 	}
 	for firm, stake := range c.stakes {
 		if stake > 0 {
@@ -108,7 +110,9 @@ func (c *config) buildGenesis() *chain.Genesis {
 	for _, currency := range currencies {
 		genesis.Currencies = append(genesis.Currencies, chain.Currency{Code: currency})
 		for firm := range payerCount {
-			genesis.Accounts = append(genesis.Accounts, chain.GenesisAccount{Account: getAccountName(firm, currency), Currency: currency, Balance: openingBalance})
+			genesis.Accounts = append(genesis.Accounts, chain.GenesisAccount{
+				Account: getAccountName(firm, currency), Currency: currency, Balance: openingBalance,
+			})
 		}
 	}
 	if c.accounts != nil {
@@ -137,7 +141,8 @@ func (c *config) isWithinFaultLimit(isFaulty func(firm int) bool) bool {
 			return true
 		}
 		for firm := range stakes {
-			if change := c.changes[changeCount]; change.Name == getFirmName(firm) && (change.Stake > 0 || change.Kind == governance.RemoveFirm) {
+			if change := c.changes[changeCount]; change.Name == getFirmName(firm) &&
+				(change.Stake > 0 || change.Kind == governance.RemoveFirm) {
 				stakes[firm] = change.Stake
 			}
 		}

@@ -92,7 +92,8 @@ func TestLockSurvivesRestart(t *testing.T) {
 	votes := recordVotes(locked)
 	s.waitUntil("it has voted on another block's proposal", time.Minute, func() bool {
 		return slices.ContainsFunc(s.signing.getHeight(1).prevotedBlocks, func(other chain.Ballot) bool {
-			return other.BlockHash != lock.BlockHash && other.Round > 1 && slices.Contains(*votes, chain.Ballot{Step: chain.StepPrevote, Height: 1, Round: other.Round})
+			return other.BlockHash != lock.BlockHash && other.Round > 1 &&
+				slices.Contains(*votes, chain.Ballot{Step: chain.StepPrevote, Height: 1, Round: other.Round})
 		})
 	})
 	for _, vote := range *votes {
@@ -123,9 +124,10 @@ func TestRestartedValidatorSuppliesTheBlockThatItPrecommitted(t *testing.T) {
 	allowBatches := s.dropMessages(wire.TypeBatches, func(from, _ *machine) bool { return from != holder })
 	s.startAll()
 	s.waitUntil("the absent validator has stored the undecided block", recoveryTimeout, func() bool {
-		return slices.ContainsFunc(absent.openStore(absent.buildCrashImage()).ListUncommitted(), func(block *chain.Block) bool {
-			return block.Header.ComputeHash() == lock.BlockHash && slices.Contains(block.BatchIDs, batch.ID)
-		})
+		return slices.ContainsFunc(absent.openStore(absent.buildCrashImage()).ListUncommitted(),
+			func(block *chain.Block) bool {
+				return block.Header.ComputeHash() == lock.BlockHash && slices.Contains(block.BatchIDs, batch.ID)
+			})
 	})
 	allowBatches()
 	undo()
@@ -229,5 +231,6 @@ func TestSecondInstanceOfAKeyStopsSigning(t *testing.T) {
 	foreign := victim.signBallot(chain.Ballot{Step: chain.StepPrevote, Height: victim.getHeight() + 1, Round: 1})
 	s.machines[1].process.injectMessages(victim.firm, wire.NewSingleVote(foreign))
 	s.runFor(time.Second)
-	require.Contains(t, victim.process.replica.GetStatus().SigningDetail, "another process signs with this consensus key")
+	require.Contains(t, victim.process.replica.GetStatus().SigningDetail,
+		"another process signs with this consensus key")
 }

@@ -26,10 +26,16 @@ var faults = []fault{
 		return c.addLinkFault(linkFault{selects: c.drawLinks(), lossRate: drawElement(c.random, 0.05, 0.3, 0.6)})
 	}},
 	{"duplication and reordering", func(c *cluster) func() {
-		return c.addLinkFault(linkFault{selects: c.drawLinks(), duplicationRate: 0.2, reorderingDelay: c.drawSkewedDuration(3 * time.Second)})
+		return c.addLinkFault(linkFault{
+			selects: c.drawLinks(), duplicationRate: 0.2, reorderingDelay: c.drawSkewedDuration(3 * time.Second),
+		})
 	}},
-	{"silent partition", func(c *cluster) func() { return c.addLinkFault(linkFault{selects: c.drawLinks(), lossRate: 1}) }},
-	{"disconnection", func(c *cluster) func() { return c.addLinkFault(linkFault{selects: c.drawLinks(), isCut: true}) }},
+	{"silent partition", func(c *cluster) func() {
+		return c.addLinkFault(linkFault{selects: c.drawLinks(), lossRate: 1})
+	}},
+	{"disconnection", func(c *cluster) func() {
+		return c.addLinkFault(linkFault{selects: c.drawLinks(), isCut: true})
+	}},
 	{"hidden votes", hideRandomVotes},
 	{"split rounds", splitRounds},
 	{"pause", applyToOne(func(m *machine) func() {
@@ -86,7 +92,9 @@ var faults = []fault{
 	{"removed signing log", loseData((*machine).removeSigningLog)},
 	{"damaged file", loseData(func(m *machine) {
 		// Damage to both copies of the epoch changes needs an operator, so one copy is spared.
-		files := slices.DeleteFunc(listFiles(m.disk, "."), func(name string) bool { return strings.HasSuffix(name, "epochs-b") })
+		files := slices.DeleteFunc(listFiles(m.disk, "."), func(name string) bool {
+			return strings.HasSuffix(name, "epochs-b")
+		})
 		if len(files) > 0 {
 			m.flipBit(drawElement(m.cluster.random, files...))
 		}
@@ -126,7 +134,9 @@ func (m *machine) isFaulty() bool {
 // canBecomeFaulty reports whether the faulty stake would stay within its limit with this machine's.
 func (m *machine) canBecomeFaulty() bool {
 	c := m.cluster
-	return m.isHonest() && c.config.isWithinFaultLimit(func(firm int) bool { return firm == m.firm || c.machines[firm].isFaulty() })
+	return m.isHonest() && c.config.isWithinFaultLimit(func(firm int) bool {
+		return firm == m.firm || c.machines[firm].isFaulty()
+	})
 }
 
 func loseData(lose func(*machine)) func(*cluster) func() {
@@ -181,9 +191,11 @@ func drawStableFraction(seed uint64, keys ...uint64) float64 {
 // hideRandomVotes hides single votes from single receivers on every route, retransmissions included.
 func hideRandomVotes(c *cluster) func() {
 	seed, rate := c.random.Uint64(), drawElement(c.random, 0.15, 0.3, 0.5)
-	return c.addLinkFault(linkFault{selects: selectAllLinks, rewrite: hideVotes(func(to *machine, vote chain.Vote) bool {
-		return drawStableFraction(seed, uint64(c.now/time.Second), vote.Height, uint64(vote.Round), uint64(vote.Step), uint64(vote.Validator), uint64(to.index)) < rate
-	})})
+	return c.addLinkFault(
+		linkFault{selects: selectAllLinks, rewrite: hideVotes(func(to *machine, vote chain.Vote) bool {
+			return drawStableFraction(seed, uint64(c.now/time.Second), vote.Height, uint64(vote.Round),
+				uint64(vote.Step), uint64(vote.Validator), uint64(to.index)) < rate
+		})})
 }
 
 // splitRounds keeps rounds moving but undecided, with different validators locked in different rounds.
@@ -191,24 +203,27 @@ func hideRandomVotes(c *cluster) func() {
 // the block as leaves them short of a quorum.
 func splitRounds(c *cluster) func() {
 	seed := c.random.Uint64()
-	return c.addLinkFault(linkFault{selects: selectAllLinks, rewrite: hideVotes(func(to *machine, vote chain.Vote) bool {
-		count, round := uint64(len(c.config.stakes)), uint64(vote.Round)
-		isInThird := func(firm int, keys ...uint64) bool {
-			offset := uint64(drawStableFraction(seed, keys...) * float64(count))
-			return (uint64(firm)+offset)%count < (count-1)/3
-		}
-		if vote.Step == chain.StepPropose {
-			return isInThird(to.firm, vote.Height, round)
-		}
-		isShortOfQuorum := drawStableFraction(seed, vote.Height, round, uint64(vote.Step), uint64(to.index)) < 0.6
-		return isShortOfQuorum && !vote.BlockHash.IsZero() && isInThird(vote.Validator, vote.Height, round, uint64(to.index), uint64(c.now/time.Second))
-	})})
+	return c.addLinkFault(
+		linkFault{selects: selectAllLinks, rewrite: hideVotes(func(to *machine, vote chain.Vote) bool {
+			count, round := uint64(len(c.config.stakes)), uint64(vote.Round)
+			isInThird := func(firm int, keys ...uint64) bool {
+				offset := uint64(drawStableFraction(seed, keys...) * float64(count))
+				return (uint64(firm)+offset)%count < (count-1)/3
+			}
+			if vote.Step == chain.StepPropose {
+				return isInThird(to.firm, vote.Height, round)
+			}
+			isShortOfQuorum := drawStableFraction(seed, vote.Height, round, uint64(vote.Step), uint64(to.index)) < 0.6
+			return isShortOfQuorum && !vote.BlockHash.IsZero() &&
+				isInThird(vote.Validator, vote.Height, round, uint64(to.index), uint64(c.now/time.Second))
+		})})
 }
 
 // injectFaults runs for duration with faults of the given kinds at a mean interval, and then ends them all.
 func (c *cluster) injectFaults(kinds []fault, duration, interval time.Duration) {
 	var undoFunctions []func()
-	for end := c.now + duration; c.now < end && c.violation == nil; c.runFor(min(c.drawDuration(0, 2*interval), end-c.now)) {
+	for end := c.now + duration; c.now < end &&
+		c.violation == nil; c.runFor(min(c.drawDuration(0, 2*interval), end-c.now)) {
 		kind := drawElement(c.random, kinds...)
 		c.writeTrace("FAULT %s", kind.name)
 		c.coverage["fault: "+kind.name]++

@@ -27,7 +27,9 @@ func (f *forger) buildBallot(step chain.Step) chain.Ballot {
 }
 
 func (f *forger) forgeVotes(firms ...int) wire.Message {
-	group := &chain.Certificate{Ballot: f.buildBallot(chain.StepPrecommit), Signatures: make([]chain.Signature, len(firms))}
+	group := &chain.Certificate{
+		Ballot: f.buildBallot(chain.StepPrecommit), Signatures: make([]chain.Signature, len(firms)),
+	}
 	for _, firm := range firms {
 		group.Signers.Set(firm)
 	}
@@ -38,12 +40,18 @@ func (f *forger) forgeProposal() wire.Message {
 	ballot := f.buildBallot(chain.StepPropose)
 	header := &chain.Header{Height: ballot.Height, TimeMs: int64(f.count)}
 	ballot.BlockHash, ballot.ValidRound = header.ComputeHash(), chain.NoRound
-	return &wire.Proposal{Vote: chain.Vote{Ballot: ballot, Validator: f.victim.process.replica.GetStatus().Proposer}, CompactBlock: &wire.CompactBlock{Header: header}}
+	return &wire.Proposal{
+		Vote:         chain.Vote{Ballot: ballot, Validator: f.victim.process.replica.GetStatus().Proposer},
+		CompactBlock: &wire.CompactBlock{Header: header},
+	}
 }
 
 func (f *forger) forgeEvidence() wire.Message {
-	first, second := chain.Vote{Ballot: f.buildBallot(chain.StepPrevote)}, chain.Vote{Ballot: f.buildBallot(chain.StepPrevote)}
-	return &wire.Evidence{Evidence: chain.Evidence{Key: listConsensusKeys(f.victim.name)[0].GetPublicKey(), First: first, Second: second}}
+	first := chain.Vote{Ballot: f.buildBallot(chain.StepPrevote)}
+	second := chain.Vote{Ballot: f.buildBallot(chain.StepPrevote)}
+	return &wire.Evidence{
+		Evidence: chain.Evidence{Key: listConsensusKeys(f.victim.name)[0].GetPublicKey(), First: first, Second: second},
+	}
 }
 
 func (f *forger) forgeBatch() wire.Message {
@@ -106,14 +114,20 @@ func TestForgeriesThroughHonestRelaysDoNotStopTheChain(t *testing.T) {
 		var sendForgeries func()
 		sendForgeries = func() {
 			for _, m := range s.machines[:3] {
-				f, origin, transit := &forger{s, faulty, m, uint64(s.now)}, epoch.GetSiteIndex(3), epoch.GetSiteIndex(m.firm)
+				f := &forger{s, faulty, m, uint64(s.now)}
+				origin := epoch.GetSiteIndex(3)
+				transit := epoch.GetSiteIndex(m.firm)
 				route := slices.Repeat([]byte{byte(transit)}, 4)
 				route[origin], route[transit] = wire.NoSite, byte(origin)
 				// The next heights cannot be verified before they are forwarded.
 				future := f.forgeVotes(0, 1, 2, 3).(*wire.Votes)
 				future.Height += uint64(config.pipelineDepth)
-				for _, content := range []wire.Message{future, f.forgeVotes(0, 1, 2, 3), f.forgeProposal(), f.forgeBatch()} {
-					faulty.process.injectMessages(m.firm, &wire.Relayed{Hop: wire.HopCross, OriginSite: uint8(origin), Route: route, Content: content})
+				for _, content := range []wire.Message{
+					future, f.forgeVotes(0, 1, 2, 3), f.forgeProposal(), f.forgeBatch(),
+				} {
+					faulty.process.injectMessages(m.firm, &wire.Relayed{
+						Hop: wire.HopCross, OriginSite: uint8(origin), Route: route, Content: content,
+					})
 				}
 			}
 			s.scheduleAfter(20*time.Millisecond, sendForgeries)
@@ -140,13 +154,15 @@ func TestEmptyBatchesDoNotInvalidateTheFramesOfHonestRelays(t *testing.T) {
 	sendEmptyBatches = func() {
 		for _, m := range s.machines[1:6] {
 			empty := &wire.Relayed{Hop: wire.HopAdopt, Content: &wire.Batches{Encoded: make([][]byte, batchCount)}}
-			faulty.process.injectMessages(m.firm, empty, &wire.PartChunk{Data: make([]byte, batchCount*chain.MinBatchBytes)})
+			faulty.process.injectMessages(m.firm, empty,
+				&wire.PartChunk{Data: make([]byte, batchCount*chain.MinBatchBytes)})
 		}
 		s.scheduleAfter(10*time.Millisecond, sendEmptyBatches)
 	}
 	sendEmptyBatches()
 	s.runFor(5 * time.Second)
-	require.Zero(t, observer.process.replica.GetStatus().Counters.RejectedFrames, "it receives frames from honest validators only")
+	require.Zero(t, observer.process.replica.GetStatus().Counters.RejectedFrames,
+		"it receives frames from honest validators only")
 	s.requireRecovery()
 }
 
@@ -160,7 +176,9 @@ func TestReconnectingPeerHasOneWaitingFetch(t *testing.T) {
 	allowBatches := s.dropMessages(wire.TypeBatches, selectLinksToServer)
 	s.dropMessages(wire.TypeManifest, selectLinksToServer)
 	var request *wire.Fetch
-	s.addLinkFault(linkFault{selects: selectAllLinks, rewrite: func(from, to *machine, message wire.Message) wire.Message {
+	s.addLinkFault(linkFault{selects: selectAllLinks, rewrite: func(
+		from, to *machine, message wire.Message,
+	) wire.Message {
 		if fetch, isFetch := message.(*wire.Fetch); isFetch && from == server && request == nil {
 			request = &wire.Fetch{Height: fetch.Height, BlockHash: fetch.BlockHash}
 		}

@@ -22,7 +22,9 @@ func newFuzzConfig() config {
 // It returns the last message of each type from each firm.
 func runToInjection(t require.TestingT, c *cluster) map[string]wire.Message {
 	messages := map[string]wire.Message{}
-	defer c.addLinkFault(linkFault{selects: selectAllLinks, rewrite: func(from, _ *machine, message wire.Message) wire.Message {
+	defer c.addLinkFault(linkFault{selects: selectAllLinks, rewrite: func(
+		from, _ *machine, message wire.Message,
+	) wire.Message {
 		messages[fmt.Sprint(message.GetType(), " from ", from.firm)] = message
 		return message
 	}})()
@@ -39,7 +41,8 @@ func listSeedMessages(f *testing.F) map[string]wire.Message {
 	messages := runToInjection(f, c)
 	height := c.history.publishedHeight
 	for index, message := range []wire.Message{
-		&wire.Stalled{Height: height + 1}, &wire.SyncRequest{Height: 1, Count: 2}, &wire.SyncResponse{Height: height + 1},
+		&wire.Stalled{Height: height + 1}, &wire.SyncRequest{Height: 1, Count: 2},
+		&wire.SyncResponse{Height: height + 1},
 		&wire.Fetch{Height: height, BlockHash: c.history.blocks[height-1].Header.ComputeHash(), Indexes: []uint32{0}},
 		&wire.Manifest{Manifest: c.history.blocks[height-1].Manifest}, &wire.Evidence{},
 		&wire.SnapshotRequest{MinHeight: 1}, &wire.SnapshotOffer{}, &wire.PartRequest{Length: 1}, &wire.PartChunk{},
@@ -54,7 +57,9 @@ func listSeedMessages(f *testing.F) map[string]wire.Message {
 func FuzzFrameFromAPeer(f *testing.F) {
 	for _, message := range listSeedMessages(f) {
 		f.Add(wire.EncodeFrame(3, message))
-		relayed := wire.EncodeFrame(3, &wire.Relayed{Hop: wire.HopCross, Route: []byte{wire.NoSite, 0}, Content: message})
+		relayed := wire.EncodeFrame(3, &wire.Relayed{
+			Hop: wire.HopCross, Route: []byte{wire.NoSite, 0}, Content: message,
+		})
 		if _, err := wire.DecodeFrame(relayed); err == nil {
 			f.Add(relayed)
 		}

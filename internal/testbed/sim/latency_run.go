@@ -188,7 +188,8 @@ func (r *latencyRun) startNetwork() {
 	}
 	r.startedAt = r.now + warmUpDuration
 	for r.now < r.startedAt && r.violation == nil {
-		operation, account := r.clients.buildOperation(chain.KindTransfer), drawElement(r.random, r.workload.Accounts...)
+		operation := r.clients.buildOperation(chain.KindTransfer)
+		account := drawElement(r.random, r.workload.Accounts...)
 		operation.Debit, operation.Credit = account.Account, account.Account
 		operation.Currency, operation.Amount = account.Currency, 1
 		r.submitTransfer(operation, noRow)

@@ -36,10 +36,14 @@ func TestFullBlocksCommitOverSlowLinksWith120Validators(t *testing.T) {
 	s := newScenario(t, config)
 	s.startAll()
 	s.waitForBlocks(1, recoveryTimeout)
-	s.addLinkFault(linkFault{selects: func(from, to *machine) bool { return from.site != to.site }, bytesPerSecond: 40_000})
+	s.addLinkFault(linkFault{selects: func(from, to *machine) bool {
+		return from.site != to.site
+	}, bytesPerSecond: 40_000})
 	for _, faulty := range s.selectMachines(func(m *machine) bool { return !m.isHonest() }) {
 		ballot := chain.Ballot{Step: chain.StepPrevote, Height: 1}
-		evidence := chain.Evidence{Key: listConsensusKeys(faulty.name)[0].GetPublicKey(), First: faulty.signBallot(ballot)}
+		evidence := chain.Evidence{
+			Key: listConsensusKeys(faulty.name)[0].GetPublicKey(), First: faulty.signBallot(ballot),
+		}
 		ballot.BlockHash[0]++
 		evidence.Second = faulty.signBallot(ballot)
 		for firm := range config.stakes {

@@ -54,7 +54,8 @@ type machine struct {
 func (c *cluster) addMachine(firm int) *machine {
 	m := &machine{
 		cluster: c, index: len(c.machines), firm: firm, name: getFirmName(firm), host: host{site: c.config.sites[firm]},
-		behavior: c.config.behaviors[firm], disk: disk.NewMemory(), home: disk.NewMemory(), genesis: c.genesis, options: c.config.options,
+		behavior: c.config.behaviors[firm], disk: disk.NewMemory(), home: disk.NewMemory(), genesis: c.genesis,
+		options: c.config.options,
 	}
 	c.checkSetup(signer.Create(m.disk))
 	c.machines = append(c.machines, m)

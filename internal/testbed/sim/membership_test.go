@@ -28,7 +28,10 @@ func TestInvalidChangesFailAndARemovalSurvivesARestartOfAll(t *testing.T) {
 	s := startScenario(t, newConfig(1, 6, 2))
 	for _, action := range []governance.Action{
 		{Kind: governance.RemoveFirm, Name: "unknown"},
-		{Kind: governance.SetConsensusKey, Name: getFirmName(0), ConsensusKey: listConsensusKeys(getFirmName(1))[0].GetPublicKey()},
+		{
+			Kind: governance.SetConsensusKey, Name: getFirmName(0),
+			ConsensusKey: listConsensusKeys(getFirmName(1))[0].GetPublicKey(),
+		},
 		{Kind: governance.SetStake, Name: getFirmName(0), Stake: chain.MaxTotalStake},
 	} {
 		require.Equal(t, chain.OutcomeRejected, s.commitChange(action).outcome)

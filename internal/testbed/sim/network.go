@@ -85,7 +85,9 @@ func (p *process) acceptsPeer(remote *machine) bool {
 	c := p.cluster
 	isFirstCopy := c.network.twinSeed&getTwinMask(p.machine, remote.firm) == 0
 	return (remote.twin == nil || isFirstCopy == (remote.index == remote.firm)) &&
-		!slices.ContainsFunc(c.network.faults, func(fault *linkFault) bool { return fault.isCut && fault.selects(p.machine, remote) }) &&
+		!slices.ContainsFunc(c.network.faults, func(fault *linkFault) bool {
+			return fault.isCut && fault.selects(p.machine, remote)
+		}) &&
 		slices.ContainsFunc(p.peerEpochs, func(epoch *chain.Epoch) bool {
 			_, isMember := epoch.FindValidator(remote.name)
 			return isMember
@@ -101,7 +103,9 @@ func (c *cluster) updateAllConnections() {
 func (c *cluster) updateConnections(m *machine) {
 	for _, other := range c.machines {
 		if other.firm != m.firm {
-			c.scheduleAfter(3*c.getDelay(m, other)+c.drawDuration(0, maxRedialDelay), func() { c.updateConnection(m.process, other.process) })
+			c.scheduleAfter(3*c.getDelay(m, other)+c.drawDuration(0, maxRedialDelay), func() {
+				c.updateConnection(m.process, other.process)
+			})
 		}
 	}
 }
@@ -189,7 +193,9 @@ func (c *cluster) transmitFrame(p *process, local *connection, lane int, frame [
 			continue
 		}
 		if fault.rewrite != nil {
-			frame = rewriteFrame(frame, func(message wire.Message) wire.Message { return fault.rewrite(from, to, message) })
+			frame = rewriteFrame(frame, func(message wire.Message) wire.Message {
+				return fault.rewrite(from, to, message)
+			})
 		}
 		if fault.isCut || c.drawChance(fault.lossRate) {
 			return
@@ -198,7 +204,8 @@ func (c *cluster) transmitFrame(p *process, local *connection, lane int, frame [
 			copyCount++
 		}
 		if fault.bytesPerSecond > 0 {
-			queueDelay := max(local.busyUntil[lane]-c.now, 0) + time.Duration(len(frame))*time.Second/time.Duration(fault.bytesPerSecond)
+			queueDelay := max(local.busyUntil[lane]-c.now, 0) +
+				time.Duration(len(frame))*time.Second/time.Duration(fault.bytesPerSecond)
 			if queueDelay > maxQueueDelays[lane] {
 				return
 			}

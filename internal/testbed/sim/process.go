@@ -49,7 +49,9 @@ func newProcess(m *machine) *process {
 
 func (p *process) open() {
 	c := p.cluster
-	config := replica.Config{Name: p.name, Genesis: p.genesis, ChainID: c.chainID, BootNonce: c.random.Uint64(), Options: p.options}
+	config := replica.Config{
+		Name: p.name, Genesis: p.genesis, ChainID: c.chainID, BootNonce: c.random.Uint64(), Options: p.options,
+	}
 	config.Options.Store.Salt, config.Options.Signer.Salt = c.random.Uint64()|1, c.random.Uint64()|1
 	config.Options.Signer.Watermark = p.openWatermark()
 	for _, key := range listConsensusKeys(p.name) {

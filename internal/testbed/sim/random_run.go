@@ -59,7 +59,8 @@ func RunSeed(seed uint64, trace io.Writer) (result Result) {
 		c.scheduleAfter(c.drawDuration(0, duration/2), c.submitActivation)
 	}
 	c.runFor(c.drawSkewedDuration(2 * time.Second))
-	c.injectFaults(c.prepareSnapshotRun(kinds), duration, drawElement(c.random, 200*time.Millisecond, 600*time.Millisecond, 2*time.Second))
+	c.injectFaults(c.prepareSnapshotRun(kinds), duration,
+		drawElement(c.random, 200*time.Millisecond, 600*time.Millisecond, 2*time.Second))
 	c.clients.stopLoad()
 	if config.maxFaultyIsOneThird {
 		c.coverage["runs that allow exactly one third faulty"]++
@@ -91,7 +92,8 @@ func drawConfig(seed uint64) config {
 	random := rand.New(rand.NewPCG(seed, 0))
 	validatorCount := drawValidatorCount(random)
 	c := newConfig(seed, validatorCount, 1+random.IntN(min(validatorCount, 6)))
-	c.pipelineDepth, c.syncDelay = drawElement(random, 1, 2, 3, 4, 6), drawElement(random, time.Millisecond, 5*time.Millisecond, 40*time.Millisecond)
+	c.pipelineDepth, c.syncDelay = drawElement(random, 1, 2, 3, 4, 6),
+		drawElement(random, time.Millisecond, 5*time.Millisecond, 40*time.Millisecond)
 	isStakeUnequal, areSitesUnequal := random.IntN(3) == 0, random.IntN(3) == 0
 	for firm := range c.stakes {
 		if isStakeUnequal {
@@ -141,7 +143,9 @@ func (c *config) drawOptions(random *rand.Rand) {
 func (c *config) drawChanges(random *rand.Rand) {
 	for _, firm := range random.Perm(len(c.stakes))[:1+random.IntN(3)] {
 		name := getFirmName(firm)
-		change := governance.Action{Kind: governance.SetStake, Name: name, Stake: c.stakes[firm] + 1 + random.Uint64N(2)}
+		change := governance.Action{
+			Kind: governance.SetStake, Name: name, Stake: c.stakes[firm] + 1 + random.Uint64N(2),
+		}
 		switch kind := random.IntN(4); {
 		case kind == 0 && firm >= payerCount:
 			change = governance.Action{Kind: governance.RemoveFirm, Name: name}
@@ -149,7 +153,9 @@ func (c *config) drawChanges(random *rand.Rand) {
 			c.stakes, c.sites = append(c.stakes, 0), append(c.sites, random.IntN(len(c.oneWayDelays)))
 			change = governance.NewAdmission(c.buildFirm(len(c.stakes)-1, 1))
 		case kind == 2:
-			change = governance.Action{Kind: governance.SetConsensusKey, Name: name, ConsensusKey: listConsensusKeys(name)[1].GetPublicKey()}
+			change = governance.Action{
+				Kind: governance.SetConsensusKey, Name: name, ConsensusKey: listConsensusKeys(name)[1].GetPublicKey(),
+			}
 		}
 		c.changes = append(c.changes, change)
 	}
@@ -159,7 +165,8 @@ func (c *config) drawChanges(random *rand.Rand) {
 func (c *config) drawByzantineFirms(random *rand.Rand) {
 	drawBehavior := func() (b behavior) {
 		for range 1 + random.IntN(3) {
-			b |= drawElement(random, behavior(1)<<random.IntN(len(behaviorNames)), behavior(2)<<random.IntN(len(behaviorNames)-1), equivocates, forgetsLocks)
+			b |= drawElement(random, behavior(1)<<random.IntN(len(behaviorNames)),
+				behavior(2)<<random.IntN(len(behaviorNames)-1), equivocates, forgetsLocks)
 		}
 		return b
 	}

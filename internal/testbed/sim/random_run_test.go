@@ -15,7 +15,8 @@ func TestRandomRunsKeepEveryPromise(t *testing.T) {
 		t.Run(fmt.Sprintf("seeds %d to %d", first, first+groupSize-1), func(t *testing.T) {
 			t.Parallel()
 			for seed := first; seed < first+groupSize; seed++ {
-				require.NoError(t, RunSeed(seed, nil).Violation, "replay it: go run ./cmd/wickerline-sim --seed %d --trace", seed)
+				require.NoError(t, RunSeed(seed, nil).Violation,
+					"replay it: go run ./cmd/wickerline-sim --seed %d --trace", seed)
 			}
 		})
 	}
@@ -25,7 +26,10 @@ func TestRandomRunsKeepEveryPromise(t *testing.T) {
 // regression_test.go. journal/simulator.md describes them.
 func TestSeedsThatOnceFailed(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{2375, 2641, 3147, 3424, 5559, 5662, 6201, 6498, 6752, 7039, 7595, 7599, 7786, 7962, 11777, 14448, 17819, 174497, 299792, 514379} {
+	for _, seed := range []uint64{
+		2375, 2641, 3147, 3424, 5559, 5662, 6201, 6498, 6752, 7039, 7595, 7599, 7786, 7962, 11777, 14448, 17819, 174497,
+		299792, 514379,
+	} {
 		require.NoError(t, RunSeed(seed, nil).Violation, "seed %d", seed)
 	}
 }

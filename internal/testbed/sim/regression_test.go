@@ -67,14 +67,18 @@ func TestProposerIsScheduledAgainAfterItsRoundFailsUnderProtocol1(t *testing.T) 
 	config := newConfig(5, 7, 3)
 	config.parameters.ProtocolVersion = chain.ProtocolV1
 	s := startScenario(t, config)
-	undo := s.hide(func(_ *machine, vote chain.Vote) bool { return vote.Step == chain.StepPropose && vote.Validator == 0 })
+	undo := s.hide(func(_ *machine, vote chain.Vote) bool {
+		return vote.Step == chain.StepPropose && vote.Validator == 0
+	})
 	getLastHeader := func() *chain.Header { return s.history.blocks[len(s.history.blocks)-1].Header }
 	s.waitUntil("it is reported unfit", recoveryTimeout, func() bool { return getLastHeader().Absent.Has(0) })
 	undo()
 	s.waitForBlocks(10, recoveryTimeout)
 	first := len(s.history.blocks)
 	s.waitUntil("it proposes a block", 25*time.Second, func() bool {
-		return slices.ContainsFunc(s.history.blocks[first:], func(block *chain.CommittedBlock) bool { return block.Header.Proposer == 0 })
+		return slices.ContainsFunc(s.history.blocks[first:], func(block *chain.CommittedBlock) bool {
+			return block.Header.Proposer == 0
+		})
 	})
 }
 
@@ -88,7 +92,9 @@ func TestSnapshotRequestLostInALongPartitionIsRepeatedSoon(t *testing.T) {
 	s.clients.stopLoad()
 	allowOffers := s.dropMessages(wire.TypeSnapshotOffer, selectAllLinks)
 	joiner.start()
-	s.waitUntil("it needs a snapshot", recoveryTimeout, func() bool { return s.countEvents(event.SnapshotNeeded{}) > 0 })
+	s.waitUntil("it needs a snapshot", recoveryTimeout, func() bool {
+		return s.countEvents(event.SnapshotNeeded{}) > 0
+	})
 	heal := s.addLinkFault(linkFault{selects: func(_, to *machine) bool { return to == joiner }, lossRate: 1})
 	s.runFor(time.Minute)
 	allowOffers()

@@ -15,7 +15,9 @@ import (
 // The backup lacks only votes that no running peer holds, and the chain needs the restored validator.
 func TestRestoreAfterAStallSignsNothingUnderProtocol1(t *testing.T) {
 	t.Parallel()
-	for name, restore := range map[string]func(*machine){"copied files": (*machine).restoreFiles, "volume snapshot": (*machine).restoreVolume} {
+	for name, restore := range map[string]func(*machine){
+		"copied files": (*machine).restoreFiles, "volume snapshot": (*machine).restoreVolume,
+	} {
 		t.Run(name, func(t *testing.T) {
 			config := newConfig(4, 4, 2)
 			config.parameters.ProtocolVersion = 1
@@ -83,7 +85,9 @@ func TestIntactValidatorsServeReadsInAStallWithLostLogs(t *testing.T) {
 	require.False(t, intact.isReady(), "half of the stake is unreachable and may be ahead")
 
 	s.startAll()
-	s.waitUntil("both intact validators are ready", recoveryTimeout, func() bool { return intact.isReady() && s.machines[1].isReady() })
+	s.waitUntil("both intact validators are ready", recoveryTimeout, func() bool {
+		return intact.isReady() && s.machines[1].isReady()
+	})
 	require.Empty(t, *votes)
 	require.False(t, s.machines[2].isReady())
 }

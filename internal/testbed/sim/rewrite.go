@@ -41,7 +41,9 @@ func filterVotes(votes *wire.Votes, isKept func(chain.Vote) bool) wire.Message {
 }
 
 // hideVotes returns a rewrite function that removes the votes and proposals that isHidden selects.
-func hideVotes(isHidden func(to *machine, vote chain.Vote) bool) func(from, to *machine, message wire.Message) wire.Message {
+func hideVotes(isHidden func(to *machine, vote chain.Vote) bool) func(
+	from, to *machine, message wire.Message,
+) wire.Message {
 	return func(_, to *machine, message wire.Message) wire.Message {
 		switch message := message.(type) {
 		case *wire.Votes:

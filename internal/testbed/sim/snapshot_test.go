@@ -41,7 +41,9 @@ func (s scenario) waitForPruning(height uint64) {
 }
 
 // rewriteTo applies rewrite to the messages that reach receiver.
-func (s scenario) rewriteTo(receiver *machine, rewrite func(from *machine, message wire.Message) wire.Message) (undo func()) {
+func (s scenario) rewriteTo(
+	receiver *machine, rewrite func(from *machine, message wire.Message) wire.Message,
+) (undo func()) {
 	return s.addLinkFault(linkFault{
 		selects: func(_, to *machine) bool { return to == receiver },
 		rewrite: func(from, _ *machine, message wire.Message) wire.Message { return rewrite(from, message) },
@@ -133,7 +135,9 @@ func TestArchiveWaitsForBlocksInsteadOfTakingASnapshot(t *testing.T) {
 	require.Contains(t, laggard.process.replica.GetStatus().SigningDetail, "storage.archive forbids a snapshot")
 
 	other.start()
-	s.waitUntil("the archive has the other archive's blocks", 10*time.Second, func() bool { return laggard.getHeight() == other.getHeight() })
+	s.waitUntil("the archive has the other archive's blocks", 10*time.Second, func() bool {
+		return laggard.getHeight() == other.getHeight()
+	})
 	require.EqualValues(t, 1, getBaseHeight(laggard))
 }
 
@@ -149,7 +153,8 @@ func TestRestoredValidatorFollowsTheProposerScheduleAroundAMembershipChange(t *t
 			restored := s.machines[0]
 			restored.wipeDisk()
 			s.hide(func(_ *machine, vote chain.Vote) bool {
-				return vote.Step == chain.StepPropose && vote.Round == 0 && vote.Height%50 == 0 && vote.Validator != restored.firm
+				return vote.Step == chain.StepPropose && vote.Round == 0 && vote.Height%50 == 0 &&
+					vote.Validator != restored.firm
 			})
 			ownVotes := recordVotes(restored)
 			s.restoreNearChange(restored, offset)
@@ -184,7 +189,8 @@ func (s scenario) requireProposalsCommitted(ballots []chain.Ballot) {
 		if ballot.Step != chain.StepPropose || ballot.Height > s.history.getHeight() {
 			continue
 		}
-		if ballot.Round > 0 || !slices.ContainsFunc(s.history.blocks[ballot.Height-chain.DefaultPipelineDepth:ballot.Height-1], hasLaterRound) {
+		if ballot.Round > 0 || !slices.ContainsFunc(s.history.blocks[ballot.Height-
+			chain.DefaultPipelineDepth:ballot.Height-1], hasLaterRound) {
 			require.Equal(s.t, ballot.BlockHash, s.history.hashes[ballot.Height-1], describeBallot(ballot))
 		}
 	}
@@ -205,7 +211,9 @@ func (s scenario) restoreNearChange(restored *machine, offset uint64) {
 		}
 		return snapshotHeight != 0 && vote.Height > snapshotHeight
 	})
-	s.waitUntil("the chain stops", time.Minute, func() bool { return snapshotHeight != 0 && s.history.getHeight() == snapshotHeight })
+	s.waitUntil("the chain stops", time.Minute, func() bool {
+		return snapshotHeight != 0 && s.history.getHeight() == snapshotHeight
+	})
 	s.runFor(time.Second)
 	allowBlocks := s.rewriteTo(restored, func(_ *machine, message wire.Message) wire.Message {
 		if _, isBlocks := message.(*wire.SyncResponse); isBlocks {

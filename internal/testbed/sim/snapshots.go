@@ -43,7 +43,9 @@ func (c *cluster) prepareSnapshotRun(kinds []fault) []fault {
 }
 
 func (m *machine) damageLedger() {
-	if files := slices.DeleteFunc(listFiles(m.disk, "."), func(name string) bool { return !strings.Contains(name, "ledger/") }); len(files) > 0 {
+	if files := slices.DeleteFunc(listFiles(m.disk, "."), func(name string) bool {
+		return !strings.Contains(name, "ledger/")
+	}); len(files) > 0 {
 		m.flipBit(drawElement(m.cluster.random, files...))
 	}
 }

@@ -26,7 +26,8 @@ func measureForwarderCPU(b *testing.B) (total time.Duration) {
 		status, _ := os.ReadFile(path + "/stat")
 		statistics, _ := os.ReadFile(path + "/schedstat")
 		var runTime time.Duration
-		if _, err := fmt.Sscan(string(statistics), &runTime); err == nil && strings.Fields(string(status))[18] == fmt.Sprint(threadNiceness) {
+		if _, err := fmt.Sscan(string(statistics), &runTime); err == nil &&
+			strings.Fields(string(status))[18] == fmt.Sprint(threadNiceness) {
 			total += runTime
 		}
 	}
@@ -71,7 +72,8 @@ func BenchmarkDatagrams(b *testing.B) {
 		b.Run(fmt.Sprint(packetsPerSecond), func(b *testing.B) {
 			emulator := startEmulator(b, string(referenceCSV)+"jitter_ms,0\nloss_percent,0\n")
 			siteCount := len(emulator.topology.Sites)
-			siteDelays, interval := make([][]time.Duration, siteCount), time.Second*time.Duration(siteCount)/time.Duration(packetsPerSecond)
+			siteDelays := make([][]time.Duration, siteCount)
+			interval := time.Second * time.Duration(siteCount) / time.Duration(packetsPerSecond)
 			var sockets []*net.UDPConn
 			for site := range siteCount {
 				sockets = append(sockets, openDatagramSocket(b, emulator, site))

@@ -54,8 +54,10 @@ func (a Action) validateValue(value float64) error {
 	if !slices.Contains(Actions, a) {
 		return fmt.Errorf("unknown link action %q; expected one of %q", a, Actions)
 	}
-	if limits, hasValue := valueRanges[a]; hasValue && (math.IsNaN(value) || value < limits.minimum || value > limits.maximum) {
-		return fmt.Errorf("%s value %v must be from %v to %.0f %s", a, value, limits.minimum, limits.maximum, limits.unit)
+	if limits, hasValue := valueRanges[a]; hasValue &&
+		(math.IsNaN(value) || value < limits.minimum || value > limits.maximum) {
+		return fmt.Errorf("%s value %v must be from %v to %.0f %s",
+			a, value, limits.minimum, limits.maximum, limits.unit)
 	}
 	return nil
 }

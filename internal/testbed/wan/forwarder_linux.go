@@ -112,7 +112,8 @@ func (f *forwarder) scheduleCapturedPackets() {
 		}
 		// capturedAt is on the wall clock; only its distance from now is used.
 		arrival := now.Sub(f.start) + capturedAt.Sub(now)
-		if delivery, isDelivered := f.links[source].schedulePacket(arrival, len(frame)-ipOffset, f.random); isDelivered {
+		if delivery, isDelivered := f.links[source].schedulePacket(arrival, len(frame)-ipOffset,
+			f.random); isDelivered {
 			scheduled := f.allocatePacket()
 			scheduled.frame, scheduled.delivery = append(scheduled.frame[:0], frame...), delivery
 			heap.Push(&f.inFlight, scheduled)

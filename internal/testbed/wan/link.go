@@ -67,7 +67,9 @@ func (l *link) setConditions(updated Conditions) {
 }
 
 // schedulePacket returns the delivery time of a packet of byteCount bytes that enters the link at arrival.
-func (l *link) schedulePacket(arrival time.Duration, byteCount int, random *rand.Rand) (delivery time.Duration, isDelivered bool) {
+func (l *link) schedulePacket(
+	arrival time.Duration, byteCount int, random *rand.Rand,
+) (delivery time.Duration, isDelivered bool) {
 	c := &l.conditions
 	if random.Float64() < c.LossProbability {
 		l.counters.LostPackets++

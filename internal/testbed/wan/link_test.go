@@ -36,7 +36,8 @@ func TestRateLimitHasBoundedQueue(t *testing.T) {
 	for rateMbit, queueDelay := range map[float64]time.Duration{1: 524 * time.Millisecond, 30: queueDuration} {
 		tested := &link{conditions: Conditions{RateMbit: rateMbit}}
 		deliveries, delays := sendPackets(tested, 100_000, 100*time.Microsecond) // 100 Mbit/s for 10 s.
-		require.InEpsilon(t, rateMbit, float64(tested.counters.Bytes)*8/1e6/deliveries[len(deliveries)-1].Seconds(), 0.001)
+		require.InEpsilon(t, rateMbit, float64(tested.counters.Bytes)*8/1e6/deliveries[len(deliveries)-1].Seconds(),
+			0.001)
 		require.InEpsilon(t, queueDelay, slices.Max(delays), 0.03)
 		require.EqualValues(t, 100_000, tested.counters.Packets+tested.counters.QueueDrops)
 	}

@@ -68,7 +68,8 @@ func createNamespace() (netns.NsHandle, error) {
 func connectSite(hub, namespace netns.NsHandle, site int) (deviceIndex int, err error) {
 	hubDevice := &netlink.Veth{
 		LinkAttrs: netlink.LinkAttrs{Name: fmt.Sprintf("site%d", site), MTU: linkMTU, TxQLen: -1},
-		PeerName:  siteDeviceName, PeerHardwareAddr: siteHardwareAddress, PeerNamespace: netlink.NsFd(namespace), PeerTxQLen: -1,
+		PeerName:  siteDeviceName, PeerHardwareAddr: siteHardwareAddress, PeerNamespace: netlink.NsFd(namespace),
+		PeerTxQLen: -1,
 	}
 	err = runInNamespace(hub, func() error {
 		if err := netlink.LinkAdd(hubDevice); err != nil {
@@ -109,7 +110,8 @@ func disableSegmentationOffload(deviceName string) error {
 		_     [16]byte
 	}{value: &[2]uint32{unix.ETHTOOL_STSO, 0}}
 	copy(request.name[:], deviceName)
-	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(descriptor), unix.SIOCETHTOOL, uintptr(unsafe.Pointer(&request))); errno != 0 {
+	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(descriptor), unix.SIOCETHTOOL,
+		uintptr(unsafe.Pointer(&request))); errno != 0 {
 		return fmt.Errorf("disable TCP segmentation offload: %w", errno)
 	}
 	return nil

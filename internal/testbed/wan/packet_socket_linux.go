@@ -46,7 +46,9 @@ func openPacketSocket(destination netip.Addr, deviceIndex int) (*packetSocket, e
 		return nil, fmt.Errorf("open packet socket: %w", err)
 	}
 	protocol := binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, unix.ETH_P_IP))
-	s := &packetSocket{descriptor: descriptor, siteDevice: unix.SockaddrLinklayer{Protocol: protocol, Ifindex: deviceIndex}}
+	s := &packetSocket{
+		descriptor: descriptor, siteDevice: unix.SockaddrLinklayer{Protocol: protocol, Ifindex: deviceIndex},
+	}
 	filter := []unix.SockFilter{ // Accept a packet if its IP destination equals destination.
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: ethernetHeaderBytes + ipDestinationOffset},
 		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: binary.BigEndian.Uint32(destination.AsSlice()), Jf: 1},
@@ -58,14 +60,16 @@ func openPacketSocket(destination netip.Addr, deviceIndex int) (*packetSocket, e
 		Frame_size: ringSlotBytes, Frame_nr: ringSlotCount,
 	}
 	err = errors.Join(
-		unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}),
+		unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER,
+			&unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}),
 		unix.SetsockoptInt(descriptor, unix.SOL_PACKET, unix.PACKET_VNET_HDR, 1),
 		unix.SetsockoptInt(descriptor, unix.SOL_PACKET, unix.PACKET_VERSION, unix.TPACKET_V2),
 		unix.SetsockoptTpacketReq(descriptor, unix.SOL_PACKET, unix.PACKET_RX_RING, &ringLayout),
 		unix.Bind(descriptor, &unix.SockaddrLinklayer{Protocol: protocol}), // Index 0 selects every device of the hub.
 	)
 	if err == nil {
-		s.ring, err = unix.Mmap(descriptor, 0, ringSlotCount*ringSlotBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		s.ring, err = unix.Mmap(descriptor, 0, ringSlotCount*ringSlotBytes, unix.PROT_READ|unix.PROT_WRITE,
+			unix.MAP_SHARED)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("configure packet socket: %w", err), unix.Close(descriptor))

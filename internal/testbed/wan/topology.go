@@ -25,7 +25,8 @@ import (
 )
 
 // ErrNoPrivileges means that the process may not create network namespaces or packet sockets.
-var ErrNoPrivileges = errors.New("emulating a topology needs Linux and root (CAP_SYS_ADMIN, CAP_NET_ADMIN and CAP_NET_RAW); run as root, or use --topology none")
+var ErrNoPrivileges = errors.New("emulating a topology needs Linux and root (CAP_SYS_ADMIN, CAP_NET_ADMIN and " +
+	"CAP_NET_RAW); run as root, or use --topology none")
 
 //go:embed reference.csv
 var referenceCSV []byte
@@ -78,7 +79,9 @@ func ParseTopology(data []byte) (*Topology, error) {
 		return nil, fmt.Errorf(`the first row must be "site" followed by 1 to %d site names`, chain.MaxSites)
 	}
 	sites := rows[0].cells[1:]
-	t := &Topology{Sites: sites, RoundTrips: make([][]time.Duration, len(sites)), Source: data, settings: map[Action]float64{}}
+	t := &Topology{
+		Sites: sites, RoundTrips: make([][]time.Duration, len(sites)), Source: data, settings: map[Action]float64{},
+	}
 	for _, row := range rows[1:] {
 		if err := t.parseRow(row.cells[0], row.cells[1:]); err != nil {
 			return nil, &strict.LineError{Line: row.line, Err: err}
@@ -158,7 +161,8 @@ func (t *Topology) validate() error {
 		}
 		for other := range site {
 			if forward, backward := t.RoundTrips[other][site], t.RoundTrips[site][other]; forward != backward {
-				return fmt.Errorf("round trip between %s and %s is both %v and %v", t.Sites[other], name, forward, backward)
+				return fmt.Errorf("round trip between %s and %s is both %v and %v",
+					t.Sites[other], name, forward, backward)
 			}
 		}
 	}
@@ -192,9 +196,12 @@ func (t *Topology) FindShortestTour() []string {
 		if total := length + t.RoundTrips[last][0]; len(unvisited) == 0 && total < bestLength {
 			bestTour, bestLength = slices.Clone(tour), total
 		}
-		slices.SortStableFunc(unvisited, func(a, b int) int { return cmp.Compare(t.RoundTrips[last][a], t.RoundTrips[last][b]) })
+		slices.SortStableFunc(unvisited, func(a, b int) int {
+			return cmp.Compare(t.RoundTrips[last][a], t.RoundTrips[last][b])
+		})
 		for index, next := range unvisited {
-			extendTour(tour, next, slices.Concat(unvisited[:index], unvisited[index+1:]), length+t.RoundTrips[last][next])
+			extendTour(tour, next, slices.Concat(unvisited[:index], unvisited[index+1:]),
+				length+t.RoundTrips[last][next])
 		}
 	}
 	var unvisited []int

@@ -20,8 +20,11 @@ func parseTopology(t testing.TB, text string) *Topology {
 func TestReferenceTopology(t *testing.T) {
 	topology, err := LoadTopology("reference")
 	require.NoError(t, err)
-	require.Equal(t, []string{"na-east", "na-west", "asia-east", "asia-south", "eu-central", "eu-west"}, topology.FindShortestTour())
-	expected := Conditions{RateMbit: 1000, Delay: 140 * time.Millisecond, Jitter: time.Millisecond, LossProbability: 0.0001}
+	require.Equal(t, []string{"na-east", "na-west", "asia-east", "asia-south", "eu-central", "eu-west"},
+		topology.FindShortestTour())
+	expected := Conditions{
+		RateMbit: 1000, Delay: 140 * time.Millisecond, Jitter: time.Millisecond, LossProbability: 0.0001,
+	}
 	require.Equal(t, expected, NewLinkState(topology).ComputeConditions(3, 5))
 }
 
@@ -81,7 +84,8 @@ func TestChangesAccumulate(t *testing.T) {
 	expected := Conditions{RateMbit: 30, Delay: 515 * time.Millisecond, Jitter: time.Millisecond, LossProbability: 0.75}
 	require.Equal(t, expected, state.ComputeConditions(0, 1))
 	require.Equal(t, expected, state.ComputeConditions(1, 0))
-	require.Equal(t, Conditions{RateMbit: 30, Delay: 530 * time.Millisecond, Jitter: time.Millisecond}, state.ComputeConditions(2, 0))
+	require.Equal(t, Conditions{RateMbit: 30, Delay: 530 * time.Millisecond, Jitter: time.Millisecond},
+		state.ComputeConditions(2, 0))
 	require.EqualValues(t, 1, state.ComputeConditions(2, 1).LossProbability)
 }
 

@@ -34,7 +34,9 @@ const (
 	ActionHeal    = Action(wan.ActionHeal)
 )
 
-var validatorActions = []Action{ActionStop, ActionKill, ActionStart, ActionPause, ActionResume, ActionWipe, ActionBackup, ActionRestore}
+var validatorActions = []Action{
+	ActionStop, ActionKill, ActionStart, ActionPause, ActionResume, ActionWipe, ActionBackup, ActionRestore,
+}
 
 // IsLinkAction reports whether the action's target is a site or a site pair.
 func (a Action) IsLinkAction() bool { return slices.Contains(wan.Actions, wan.Action(a)) }
@@ -69,7 +71,8 @@ func parseFault(offsetMs int64, action, target, value string, network Network) (
 	case slices.Contains(validatorActions, fault.Action):
 		return fault, checkFirm("target", target, slices.Contains(network.Firms, target), network)
 	case !fault.Action.IsLinkAction():
-		return fault, fmt.Errorf("action %.32q is unknown; expected one of %v or %v", action, validatorActions, wan.Actions)
+		return fault, fmt.Errorf("action %.32q is unknown; expected one of %v or %v",
+			action, validatorActions, wan.Actions)
 	case network.Topology == nil:
 		return fault, fmt.Errorf("link action %s requires a topology", action)
 	}

@@ -51,7 +51,8 @@ func (w *Workload) readAccounts(path string, network Network) error {
 	seen := make(map[string]bool)
 	return readTable(path, accountColumns, func(fields []string) error {
 		account := chain.GenesisAccount{Account: fields[0], Currency: fields[1]}
-		if err := errors.Join(chain.ValidateAccount("account", account.Account), chain.ValidateCurrency(account.Currency)); err != nil {
+		if err := errors.Join(chain.ValidateAccount("account", account.Account),
+			chain.ValidateCurrency(account.Currency)); err != nil {
 			return err
 		}
 		if err := w.checkOwner("account", account.Account, network); err != nil {
@@ -114,7 +115,8 @@ func readTransfers(path string, visit Visitor) error {
 			return fmt.Errorf("amount %.32q must be a 64-bit integer in minor units", fields[4])
 		}
 		transfer = Transfer{
-			Row: transfer.Row + 1, OffsetMs: offsetMs, ID: fields[1], Debit: fields[2], Credit: fields[3], Amount: amount,
+			Row: transfer.Row + 1, OffsetMs: offsetMs, ID: fields[1], Debit: fields[2], Credit: fields[3],
+			Amount:   amount,
 			Currency: fields[5], Memo: fields[6], OriginalRow: transfer.Row + 1, OriginalOffsetMs: offsetMs,
 		}
 		return visit(&transfer)
@@ -144,7 +146,8 @@ func parseOffset(text string, previousMs int64) (int64, error) {
 		return 0, fmt.Errorf("offset_ms %.32q must be an integer from 0 to %d", text, MaxOffsetMs)
 	}
 	if offsetMs < previousMs {
-		return 0, fmt.Errorf("offset_ms %d is below the previous row's %d; rows must be sorted by offset", offsetMs, previousMs)
+		return 0, fmt.Errorf("offset_ms %d is below the previous row's %d; rows must be sorted by offset",
+			offsetMs, previousMs)
 	}
 	return offsetMs, nil
 }
@@ -156,7 +159,8 @@ func (w *Workload) checkOwner(column, account string, network Network) error {
 
 func checkFirm(column, value string, isMember bool, network Network) error {
 	if !isMember {
-		return fmt.Errorf("%s %.80q names no firm of this network, which has %s to %s", column, value, network.Firms[0], network.Firms[len(network.Firms)-1])
+		return fmt.Errorf("%s %.80q names no firm of this network, which has %s to %s",
+			column, value, network.Firms[0], network.Firms[len(network.Firms)-1])
 	}
 	return nil
 }
@@ -179,7 +183,8 @@ func readTable(path string, columns []string, visit func(fields []string) error)
 	indexes, fields, width := make([]int, len(columns)), make([]string, len(columns)), len(header)
 	for index, column := range columns {
 		if indexes[index] = slices.Index(header, column); err != nil || indexes[index] < 0 {
-			return fmt.Errorf("%s: the header row lacks column %s; expected %s", path, column, strings.Join(columns, ","))
+			return fmt.Errorf("%s: the header row lacks column %s; expected %s",
+				path, column, strings.Join(columns, ","))
 		}
 	}
 	for {

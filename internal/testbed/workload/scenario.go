@@ -62,16 +62,24 @@ type scenarioDefinition struct {
 }
 
 var scenarioDefinitions = map[string]scenarioDefinition{
-	ScenarioSteady:       {},
-	ScenarioBurst:        {faultDuration: 10 * time.Second},
-	"restarts":           {faultDuration: 60 * time.Second, extraMs: restartDelayMs, addFaults: (*faultBuilder).addRestarts},
-	"restarts-together":  {faultDuration: 30 * time.Second, addFaults: (*faultBuilder).addSimultaneousRestarts},
-	"crawl-site":         {faultDuration: 120 * time.Second, minSiteCount: 2, addFaults: (*faultBuilder).addCrawlingSite},
-	"crawl-link":         {faultDuration: 120 * time.Second, minSiteCount: 2, addFaults: (*faultBuilder).addCrawlingLink},
-	"lossy":              {faultDuration: 60 * time.Second, minSiteCount: 2, addFaults: (*faultBuilder).addLoss},
-	"partition":          {faultDuration: 120 * time.Second, minSiteCount: 2, addFaults: (*faultBuilder).addPartition},
-	ScenarioLateProposal: {faultDuration: 40 * time.Second, minSiteCount: 3, addFaults: (*faultBuilder).addLateProposals},
-	"freeze":             {faultDuration: 30 * time.Second, addFaults: (*faultBuilder).addFreeze},
+	ScenarioSteady: {},
+	ScenarioBurst:  {faultDuration: 10 * time.Second},
+	"restarts": {
+		faultDuration: 60 * time.Second, extraMs: restartDelayMs, addFaults: (*faultBuilder).addRestarts,
+	},
+	"restarts-together": {faultDuration: 30 * time.Second, addFaults: (*faultBuilder).addSimultaneousRestarts},
+	"crawl-site": {
+		faultDuration: 120 * time.Second, minSiteCount: 2, addFaults: (*faultBuilder).addCrawlingSite,
+	},
+	"crawl-link": {
+		faultDuration: 120 * time.Second, minSiteCount: 2, addFaults: (*faultBuilder).addCrawlingLink,
+	},
+	"lossy":     {faultDuration: 60 * time.Second, minSiteCount: 2, addFaults: (*faultBuilder).addLoss},
+	"partition": {faultDuration: 120 * time.Second, minSiteCount: 2, addFaults: (*faultBuilder).addPartition},
+	ScenarioLateProposal: {
+		faultDuration: 40 * time.Second, minSiteCount: 3, addFaults: (*faultBuilder).addLateProposals,
+	},
+	"freeze": {faultDuration: 30 * time.Second, addFaults: (*faultBuilder).addFreeze},
 	"patch-day": {
 		faultDuration: 30 * time.Second, extraMs: patchSpreadMs, addFaults: (*faultBuilder).addPatchDay,
 	},
@@ -92,13 +100,17 @@ func Generate(scenario Scenario, network Network) (*Workload, error) {
 	if scenario.Name == ScenarioSteady {
 		scenario.Duration = cmp.Or(scenario.Duration, steadyDuration)
 	}
-	scenario.Duration = cmp.Or(scenario.Duration, time.Duration(faultEndMs+definition.extraMs+recoveryMs)*time.Millisecond)
+	scenario.Duration = cmp.Or(scenario.Duration,
+		time.Duration(faultEndMs+definition.extraMs+recoveryMs)*time.Millisecond)
 
 	traffic := newTraffic(scenario, network)
 	if scenario.Name == ScenarioBurst {
 		traffic.burstStartMs, traffic.burstEndMs = faultStartMs, faultEndMs
 	}
-	builder := &faultBuilder{scenario: scenario, network: network, endMs: faultEndMs, random: rand.New(rand.NewPCG(scenario.Seed, streamFaults))}
+	builder := &faultBuilder{
+		scenario: scenario, network: network, endMs: faultEndMs,
+		random: rand.New(rand.NewPCG(scenario.Seed, streamFaults)),
+	}
 	if definition.addFaults != nil {
 		definition.addFaults(builder)
 	}
@@ -120,9 +132,11 @@ func (s Scenario) validate(network Network) error {
 	case !(s.Rate > 0 && s.Rate <= maxRate):
 		return fmt.Errorf("rate %v must be above 0 and at most %d transfers per second", s.Rate, maxRate)
 	case min(s.Duration, s.FaultDuration) < 0 || max(s.Duration, s.FaultDuration) > maxDuration:
-		return fmt.Errorf("duration %s and fault duration %s must be from 0 to %s", s.Duration, s.FaultDuration, maxDuration)
+		return fmt.Errorf("duration %s and fault duration %s must be from 0 to %s",
+			s.Duration, s.FaultDuration, maxDuration)
 	case s.AccountCount < 2*len(network.Firms) || s.AccountCount > maxAccountCount:
-		return fmt.Errorf("account count %d must be from %d (two per firm) to %d", s.AccountCount, 2*len(network.Firms), maxAccountCount)
+		return fmt.Errorf("account count %d must be from %d (two per firm) to %d",
+			s.AccountCount, 2*len(network.Firms), maxAccountCount)
 	case len(network.listSites()) < definition.minSiteCount:
 		return fmt.Errorf("scenario %s requires a topology of at least %d sites", s.Name, definition.minSiteCount)
 	case s.Site != "" && !slices.Contains(network.listSites(), s.Site):
@@ -265,7 +279,9 @@ func (b *faultBuilder) addLateProposals() {
 			totalRoundTrips[site] += roundTrip
 		}
 	}
-	sites := slices.SortedStableFunc(slices.Values(topology.Sites), func(a, b string) int { return cmp.Compare(totalRoundTrips[b], totalRoundTrips[a]) })
+	sites := slices.SortedStableFunc(slices.Values(topology.Sites), func(a, b string) int {
+		return cmp.Compare(totalRoundTrips[b], totalRoundTrips[a])
+	})
 	farthest, second := sites[0], sites[1]
 	b.add(faultStartMs, ActionDelay, farthest, extraDelayMs)
 	b.add(b.endMs, ActionHeal, farthest, 0)

@@ -71,7 +71,9 @@ func newTraffic(scenario Scenario, network Network) *traffic {
 		t.accounts[rank] = chain.GenesisAccount{Account: name, Currency: trafficCurrency, Balance: balance}
 	}
 	t.burstFirm, t.memoCorpus = random.IntN(t.firmCount), buildMemoCorpus(random)
-	sample := Transfer{ID: uuid.Nil.String(), Debit: t.accounts[0].Account, Credit: t.accounts[1].Account, Currency: trafficCurrency}
+	sample := Transfer{
+		ID: uuid.Nil.String(), Debit: t.accounts[0].Account, Credit: t.accounts[1].Account, Currency: trafficCurrency,
+	}
 	operation := sample.BuildOperation(1)
 	t.meanMemoBytes = float64(meanTransferBytes - len(codec.Encode(&operation)))
 	if !scenario.PublicMemos {
@@ -82,7 +84,9 @@ func newTraffic(scenario Scenario, network Network) *traffic {
 
 // buildMemoCorpus returns text from which memos are sliced without allocation.
 func buildMemoCorpus(random *rand.Rand) string {
-	words := []string{"invoice", "order", "refund", "payroll", "ref.", "contract", "fee,", "settlement", "PO", "customer", "period"}
+	words := []string{
+		"invoice", "order", "refund", "payroll", "ref.", "contract", "fee,", "settlement", "PO", "customer", "period",
+	}
 	var corpus strings.Builder
 	for corpus.Len() < memoCorpusBytes {
 		fmt.Fprintf(&corpus, "%s %X-%d ", words[random.IntN(len(words))], random.Uint32(), random.IntN(100_000))

@@ -66,7 +66,8 @@ func TestSteadyTrafficHasTheDocumentedShape(t *testing.T) {
 	require.InEpsilon(t, 0.01, retryCount/rowCount, 0.1)
 	require.InEpsilon(t, 0.005, unfundedCount/rowCount, 0.15)
 	const harmonicNumber120 = 5.369
-	require.InEpsilon(t, 1/harmonicNumber120, float64(slices.Max(slices.Collect(maps.Values(w.RowCountByFirm))))/rowCount, 0.05)
+	require.InEpsilon(t, 1/harmonicNumber120,
+		float64(slices.Max(slices.Collect(maps.Values(w.RowCountByFirm))))/rowCount, 0.05)
 }
 
 func TestBurstQuadruplesTheRateWithHalfFromOneFirm(t *testing.T) {
@@ -115,7 +116,9 @@ func TestEveryScenarioIsSeededAndSurvivesWriteAndRead(t *testing.T) {
 
 func TestCrawlSiteUsesTheChosenSite(t *testing.T) {
 	w := generateWorkload(t, Scenario{Name: "crawl-site", Rate: 1, Site: "eu-west", FaultDuration: 5 * time.Second})
-	require.Equal(t, []Fault{{10_000, ActionRate, "eu-west", 1}, {10_000, ActionDelay, "eu-west", 500}, {15_000, ActionHeal, "eu-west", 0}}, w.Faults)
+	require.Equal(t, []Fault{
+		{10_000, ActionRate, "eu-west", 1}, {10_000, ActionDelay, "eu-west", 500}, {15_000, ActionHeal, "eu-west", 0},
+	}, w.Faults)
 }
 
 const (
@@ -126,7 +129,9 @@ const (
 
 func readFiles(t *testing.T, files map[string]string) (*Workload, error) {
 	directory := t.TempDir()
-	contents := map[string]string{accountsFile: accountsHeader, transfersFile: transfersHeader, faultsFile: faultsHeader}
+	contents := map[string]string{
+		accountsFile: accountsHeader, transfersFile: transfersHeader, faultsFile: faultsHeader,
+	}
 	maps.Copy(contents, files)
 	for name, content := range contents {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
@@ -155,7 +160,10 @@ func TestReadNamesTheLineAndCause(t *testing.T) {
 		{accountsFile, "account,balance\n", "lacks column currency"},
 		{accountsFile, accountsHeader + "firm-000/a,EUR,1.5\n", `line 2: balance "1.5"`},
 		{accountsFile, accountsHeader + "firm-004/a,EUR,1\n", "has firm-000 to firm-003"},
-		{accountsFile, accountsHeader + "firm-000/a,EUR,1\nfirm-000/a,EUR,1\n", "line 3: account firm-000/a is repeated"},
+		{
+			accountsFile, accountsHeader + "firm-000/a,EUR,1\nfirm-000/a,EUR,1\n",
+			"line 3: account firm-000/a is repeated",
+		},
 		{transfersFile, transfersHeader + "5" + transfer + "4" + transfer, "line 3: offset_ms 4 is below"},
 		{transfersFile, transfersHeader + "5,x,firm-000/a,firm-001/a,0,EUR,\n", "amount 0 must be positive"},
 		{transfersFile, transfersHeader + "5,x\n", "row has 2 fields; expected 7"},
@@ -163,7 +171,10 @@ func TestReadNamesTheLineAndCause(t *testing.T) {
 		{faultsFile, faultsHeader + "1,loss,eu-west:z,1\n", `unknown site "z"`},
 		{faultsFile, faultsHeader + "1,loss,eu-west,101\n", "from 0 to 100 percent"},
 		{faultsFile, faultsHeader + "1,wipe,firm-000,\n", "requires an earlier stop or kill"},
-		{faultsFile, faultsHeader + "1,kill,firm-000,\n2,restore,firm-000,\n", "line 3: action restore requires an earlier backup"},
+		{
+			faultsFile, faultsHeader + "1,kill,firm-000,\n2,restore,firm-000,\n",
+			"line 3: action restore requires an earlier backup",
+		},
 	} {
 		_, err := readFiles(t, map[string]string{test.file: test.content})
 		require.ErrorContains(t, err, test.file)
@@ -172,10 +183,12 @@ func TestReadNamesTheLineAndCause(t *testing.T) {
 }
 
 func FuzzRead(f *testing.F) {
-	f.Add("firm-000/a,EUR,1\n", "5,x,firm-000/a,firm-001/a,1,EUR,memo\n", "1,kill,firm-000,\n2,rate,eu-west:na-east,1.5\n")
+	f.Add("firm-000/a,EUR,1\n", "5,x,firm-000/a,firm-001/a,1,EUR,memo\n",
+		"1,kill,firm-000,\n2,rate,eu-west:na-east,1.5\n")
 	f.Fuzz(func(t *testing.T, accounts, transfers, faults string) {
 		w, err := readFiles(t, map[string]string{
-			accountsFile: accountsHeader + accounts, transfersFile: transfersHeader + transfers, faultsFile: faultsHeader + faults,
+			accountsFile: accountsHeader + accounts, transfersFile: transfersHeader + transfers,
+			faultsFile: faultsHeader + faults,
 		})
 		if err == nil {
 			require.Len(t, listTransfers(t, w), w.RowCount)
@@ -188,6 +201,8 @@ func BenchmarkGenerateTransfer(b *testing.B) {
 	for index := range 120 {
 		network.Firms = append(network.Firms, devnet.GetFirmName(index))
 	}
-	_, err := Generate(Scenario{Name: ScenarioSteady, Rate: float64(b.N) / 100, Duration: 100 * time.Second, AccountCount: 100_000}, network)
+	_, err := Generate(Scenario{
+		Name: ScenarioSteady, Rate: float64(b.N) / 100, Duration: 100 * time.Second, AccountCount: 100_000,
+	}, network)
 	require.NoError(b, err)
 }

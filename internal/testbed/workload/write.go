@@ -22,12 +22,16 @@ func (w *Workload) Write(directory string) error {
 		WriteAccounts(filepath.Join(directory, accountsFile), w.Accounts),
 		WriteTable(filepath.Join(directory, transfersFile), transferColumns, func(table *csv.Writer) error {
 			return w.VisitTransfers(func(t *Transfer) error {
-				return table.Write([]string{formatInteger(t.OffsetMs), t.ID, t.Debit, t.Credit, formatInteger(t.Amount), t.Currency, t.Memo})
+				return table.Write([]string{
+					formatInteger(t.OffsetMs), t.ID, t.Debit, t.Credit, formatInteger(t.Amount), t.Currency, t.Memo,
+				})
 			})
 		}),
 		WriteTable(filepath.Join(directory, faultsFile), faultColumns, func(table *csv.Writer) (err error) {
 			for _, fault := range w.Faults {
-				err = table.Write([]string{formatInteger(fault.OffsetMs), string(fault.Action), fault.Target, fault.formatValue()})
+				err = table.Write([]string{
+					formatInteger(fault.OffsetMs), string(fault.Action), fault.Target, fault.formatValue(),
+				})
 			}
 			return err
 		}),

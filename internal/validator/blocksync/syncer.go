@@ -75,7 +75,10 @@ type Syncer struct {
 
 // New returns an idle Syncer. rotation makes validators start with different sources.
 func New(rotation int) *Syncer {
-	return &Syncer{blocks: map[uint64]Block{}, penalizedAt: map[string]time.Duration{}, requestLimit: 1, blocksPerRequest: 1, rotation: rotation}
+	return &Syncer{
+		blocks: map[uint64]Block{}, penalizedAt: map[string]time.Duration{}, requestLimit: 1, blocksPerRequest: 1,
+		rotation: rotation,
+	}
 }
 
 // PlanRequests returns the requests to send for the blocks above height.
@@ -103,9 +106,13 @@ func (s *Syncer) PlanRequests(now time.Duration, height uint64, sources []Source
 		}
 		source := sources[index]
 		sources = slices.Delete(sources, index, index+1)
-		request := Request{source.Peer, wire.SyncRequest{Height: first, Count: int(min(uint64(count), source.Height-first+1))}}
+		request := Request{
+			source.Peer, wire.SyncRequest{Height: first, Count: int(min(uint64(count), source.Height-first+1))},
+		}
 		timeout := min(baseTimeout+timeoutRoundTrips*source.RoundTrip, maxTimeout)
-		s.pending = append(s.pending, &pendingRequest{Request: request, deadline: now + timeout, abandonAt: now + abandonTimeouts*timeout})
+		s.pending = append(s.pending, &pendingRequest{
+			Request: request, deadline: now + timeout, abandonAt: now + abandonTimeouts*timeout,
+		})
 		requests, activeCount = append(requests, request), activeCount+1
 		if s.IsRedundant && first == height+1 {
 			requests = append(requests, s.planSpareRequests(now, request.Message, source, sources)...)
@@ -153,7 +160,8 @@ func (s *Syncer) expireRequests(now time.Duration, height uint64) (activeCount i
 func (s *Syncer) isNeeded(height uint64) bool {
 	_, isBuffered := s.blocks[height]
 	return !isBuffered && !slices.ContainsFunc(s.pending, func(request *pendingRequest) bool {
-		return !request.isOverdue && height >= request.Message.Height && height < request.Message.Height+uint64(request.Message.Count)
+		return !request.isOverdue && height >= request.Message.Height &&
+			height < request.Message.Height+uint64(request.Message.Count)
 	})
 }
 
@@ -209,7 +217,8 @@ func (s *Syncer) HandleResponse(now time.Duration, height uint64, peer string, r
 	} else if !request.isOverdue {
 		delete(s.penalizedAt, peer)
 		s.requestLimit = min(s.requestLimit+1, maxRequests)
-		s.blocksPerRequest = max(1, min(2*s.blocksPerRequest, maxRequestBlocks, ResponseBytes*len(response.Blocks)/max(responseBytes, 1)))
+		s.blocksPerRequest = max(1,
+			min(2*s.blocksPerRequest, maxRequestBlocks, ResponseBytes*len(response.Blocks)/max(responseBytes, 1)))
 	}
 }
 

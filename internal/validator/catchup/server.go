@@ -32,8 +32,12 @@ type Server struct {
 }
 
 // NewServer returns a server of blockLog and state.
-func NewServer(env *component.Environment, network relay.Network, blockLog *store.Store, state *ledger.Ledger, logger *slog.Logger) *Server {
-	return &Server{env: env, network: network, blockLog: blockLog, snapshots: statesync.NewServer(state, blockLog, logger)}
+func NewServer(
+	env *component.Environment, network relay.Network, blockLog *store.Store, state *ledger.Ledger, logger *slog.Logger,
+) *Server {
+	return &Server{
+		env: env, network: network, blockLog: blockLog, snapshots: statesync.NewServer(state, blockLog, logger),
+	}
 }
 
 // RunTick releases the snapshots that no peer reads any more.
@@ -51,14 +55,18 @@ func (s *Server) AnswerBlockRequest(view component.View, sender *peers.Peer, req
 		return func(view component.View) {
 			sender.ChargeServedBytes(view.Now, byteCount)
 			if err != nil {
-				s.env.Emit(event.BlockNotServed{Peer: sender.Name, Height: request.Height + uint64(len(response.Blocks)), Err: err})
+				s.env.Emit(event.BlockNotServed{
+					Peer: sender.Name, Height: request.Height + uint64(len(response.Blocks)), Err: err,
+				})
 			}
 		}
 	})
 }
 
 // readBlocks returns the blocks that precede an error too.
-func (s *Server) readBlocks(request *wire.SyncRequest, maxHeight uint64) (response *wire.SyncResponse, byteCount int, err error) {
+func (s *Server) readBlocks(
+	request *wire.SyncRequest, maxHeight uint64,
+) (response *wire.SyncResponse, byteCount int, err error) {
 	response = &wire.SyncResponse{Height: request.Height}
 	for height := request.Height; height <= maxHeight && len(response.Blocks) < request.Count; height++ {
 		block, certificate, err := s.blockLog.ReadEncoded(height)

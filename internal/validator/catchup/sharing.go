@@ -30,7 +30,9 @@ type siteSharing struct {
 }
 
 // preferOwnSite returns only the local sources while another local validator leads the download.
-func (s *siteSharing) preferOwnSite(view component.View, table *peers.Table, sources []blocksync.Source) []blocksync.Source {
+func (s *siteSharing) preferOwnSite(
+	view component.View, table *peers.Table, sources []blocksync.Source,
+) []blocksync.Source {
 	if !table.IsFarBehind(view) || view.Self == component.NoValidator {
 		*s = siteSharing{}
 		return sources
@@ -51,7 +53,8 @@ func (s *siteSharing) preferOwnSite(view component.View, table *peers.Table, sou
 			continue
 		}
 		localNames = append(localNames, p.Name)
-		hasLeader = hasLeader || p.Height > view.Height+leaderSlack || index < view.Self && p.Height+leaderSlack >= view.Height
+		hasLeader = hasLeader || p.Height > view.Height+leaderSlack ||
+			index < view.Self && p.Height+leaderSlack >= view.Height
 		if isReportDue {
 			table.SendProbe(view, p.Name)
 		}
@@ -59,5 +62,7 @@ func (s *siteSharing) preferOwnSite(view component.View, table *peers.Table, sou
 	if !hasLeader || s.isSiteTooSlow {
 		return sources
 	}
-	return slices.DeleteFunc(sources, func(source blocksync.Source) bool { return !slices.Contains(localNames, source.Peer) })
+	return slices.DeleteFunc(sources, func(source blocksync.Source) bool {
+		return !slices.Contains(localNames, source.Peer)
+	})
 }

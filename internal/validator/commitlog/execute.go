@@ -23,7 +23,8 @@ func CheckExecution(header *chain.Header, execution *ledger.Execution) error {
 	case header.StateHash != execution.StateHash:
 		return fmt.Errorf("state hash is %s; local execution gives %s", header.StateHash, execution.StateHash)
 	case header.NextEpochHash != execution.NextEpoch.GetHash():
-		return fmt.Errorf("next epoch is %s; local execution gives %s", header.NextEpochHash, execution.NextEpoch.GetHash())
+		return fmt.Errorf("next epoch is %s; local execution gives %s",
+			header.NextEpochHash, execution.NextEpoch.GetHash())
 	}
 	return nil
 }

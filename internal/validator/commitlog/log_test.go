@@ -45,7 +45,9 @@ func (f *fixture) decideBlocks(blocks ...*chain.CommittedBlock) {
 		reference := BlockReference{
 			Height: header.Height, Hash: header.ComputeHash(), TimeMs: header.TimeMs, Execution: f.executeBlock(block),
 		}
-		f.log.AppendDecision(f.View.Now, &Decision{BlockReference: reference, Block: block.Block, Certificate: block.Certificate})
+		f.log.AppendDecision(f.View.Now, &Decision{
+			BlockReference: reference, Block: block.Block, Certificate: block.Certificate,
+		})
 	}
 }
 
@@ -142,7 +144,9 @@ func TestEachClaimOfAHeaderIsComparedWithTheExecution(t *testing.T) {
 
 func TestWrongBlockTimeMovesTheEstimateOfItsProposalByABoundedAmount(t *testing.T) {
 	f := newFixture(t)
-	for ageMs, expectedAge := range map[int64]time.Duration{-5000: 0, 100: 100 * time.Millisecond, 5000: maxProposalAge} {
+	for ageMs, expectedAge := range map[int64]time.Duration{
+		-5000: 0, 100: 100 * time.Millisecond, 5000: maxProposalAge,
+	} {
 		require.Equal(t, f.View.Now-expectedAge, EstimateProposalTime(f.Env, f.View.Now, f.Env.GetWallMs()-ageMs))
 	}
 }

@@ -11,7 +11,10 @@ import (
 func newBoundsMachine(t *testing.T) *Machine {
 	var validators []chain.Validator
 	for _, name := range []string{"a", "b", "c", "d"} {
-		validators = append(validators, chain.Validator{Name: name, Site: "site", Stake: 1, ConsensusKey: chain.PublicKey(chain.ComputeHash(name)), PeerAddress: "localhost:1"})
+		validators = append(validators, chain.Validator{
+			Name: name, Site: "site", Stake: 1, ConsensusKey: chain.PublicKey(chain.ComputeHash(name)),
+			PeerAddress: "localhost:1",
+		})
 	}
 	epoch, err := chain.NewEpoch(0, 1, chain.GetDefaultParameters(), nil, validators)
 	require.NoError(t, err)

@@ -11,8 +11,8 @@ func (m *Machine) ReplaceProposal(proposal Proposal) bool {
 	return m.AddProposal(proposal)
 }
 
-// IsQuorumImpossible reports whether the votes of step, in one of the first rounds, are split so that no value can get a
-// quorum from the validators that have yet to vote and are expected to. The step's timeout then waits for nothing.
+// IsQuorumImpossible reports whether the votes of step, in one of the first rounds, are split so that no value can get
+// a quorum from the validators that have yet to vote and are expected to. The step's timeout then waits for nothing.
 func (m *Machine) IsQuorumImpossible(step chain.Step, isExpected func(validator int) bool) bool {
 	counted := m.findTally(m.round, step)
 	if m.round >= FilteredRoundCount || len(counted.blockHashes) < 2 || counted.quorum != nil {

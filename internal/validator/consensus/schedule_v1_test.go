@@ -21,7 +21,9 @@ func buildEpochV1(t *testing.T, siteCount int, stakes []int) *chain.Epoch {
 
 func buildHeaders(epoch *chain.Epoch, absentLists ...[]int) (headers []*chain.Header) {
 	for _, absent := range absentLists {
-		headers = append(headers, &chain.Header{EpochHash: epoch.GetHash(), Absent: buildGroup(chain.Ballot{}, absent...).Signers})
+		headers = append(headers, &chain.Header{
+			EpochHash: epoch.GetHash(), Absent: buildGroup(chain.Ballot{}, absent...).Signers,
+		})
 	}
 	return headers
 }
@@ -29,7 +31,8 @@ func buildHeaders(epoch *chain.Epoch, absentLists ...[]int) (headers []*chain.He
 func TestExclusionNeedsMajorityOfHeadersOfSameEpoch(t *testing.T) {
 	epoch := buildEpochV1(t, 2, slices.Repeat([]int{1}, 9))
 	headers := buildHeaders(epoch, []int{1, 2, 3}, []int{2, 3}, []int{3, 4})
-	require.Equal(t, []int{2, 3}, slices.Collect(consensus.NewSchedule(9, epoch, headers).GetExcluded().IterateIndexes()))
+	require.Equal(t, []int{2, 3},
+		slices.Collect(consensus.NewSchedule(9, epoch, headers).GetExcluded().IterateIndexes()))
 	headers[0].EpochHash = chain.Hash{}
 	require.Equal(t, []int{3}, slices.Collect(consensus.NewSchedule(9, epoch, headers).GetExcluded().IterateIndexes()))
 }
@@ -44,7 +47,8 @@ func TestHeadersExcludeAtMostOneThirdAndOnlyFromFirstRounds(t *testing.T) {
 		for round := range int32(consensus.FilteredRoundCount) {
 			require.False(t, schedule.GetExcluded().Has(schedule.GetProposer(round)))
 			lateRound := round + consensus.FilteredRoundCount
-			require.Equal(t, consensus.NewSchedule(height, epoch, nil).GetProposer(lateRound), schedule.GetProposer(lateRound))
+			require.Equal(t, consensus.NewSchedule(height, epoch, nil).GetProposer(lateRound),
+				schedule.GetProposer(lateRound))
 		}
 	}
 }

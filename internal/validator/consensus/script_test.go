@@ -85,7 +85,9 @@ func (s *script) applyInput() (isKnown bool) {
 	case "validity":
 		for _, argument := range s.data.CmdArgs {
 			for _, name := range argument.Vals {
-				s.validity[parseBlock(name)] = map[string]consensus.Validity{"valid": consensus.Valid, "invalid": consensus.Invalid}[argument.Key]
+				s.validity[parseBlock(name)] = map[string]consensus.Validity{
+					"valid": consensus.Valid, "invalid": consensus.Invalid,
+				}[argument.Key]
 			}
 		}
 	case "proposal":
@@ -295,7 +297,9 @@ func (s *script) scanBallot(step chain.Step) chain.Ballot {
 }
 
 func parseStep(name string) chain.Step {
-	return map[string]chain.Step{"propose": chain.StepPropose, "prevote": chain.StepPrevote, "precommit": chain.StepPrecommit}[name]
+	return map[string]chain.Step{
+		"propose": chain.StepPropose, "prevote": chain.StepPrevote, "precommit": chain.StepPrecommit,
+	}[name]
 }
 
 func parseBlock(name string) (hash chain.Hash) {

@@ -16,11 +16,16 @@ var largeLimits = Limits{SignerBytes: 1 << 30, SharedBytes: 1 << 30}
 const defaultDeadlineMs = 1000
 
 func newBatch(signer string, number, byteCount int) *chain.Batch {
-	return &chain.Batch{Signer: signer, ID: chain.ComputeHash(signer, fmt.Append(nil, number)), DeadlineMs: defaultDeadlineMs, Encoded: make([]byte, byteCount)}
+	return &chain.Batch{
+		Signer: signer, ID: chain.ComputeHash(signer, fmt.Append(nil, number)), DeadlineMs: defaultDeadlineMs,
+		Encoded: make([]byte, byteCount),
+	}
 }
 
 // addBatches adds up to count batches of signer and returns those that the pool admitted.
-func addBatches(pool *Pool, signer string, count, byteCount int, limits Limits, isRelayed bool) (admitted []*chain.Batch) {
+func addBatches(
+	pool *Pool, signer string, count, byteCount int, limits Limits, isRelayed bool,
+) (admitted []*chain.Batch) {
 	for number := range count {
 		if batch := newBatch(signer, number, byteCount); pool.Add(batch, limits, isRelayed) == nil {
 			admitted = append(admitted, batch)
@@ -62,7 +67,8 @@ func TestUpdateRemovesCommittedAndExpiredBatches(t *testing.T) {
 	expired.DeadlineMs--
 	pool.Update([]chain.Hash{committed.ID}, defaultDeadlineMs)
 
-	require.Equal(t, []*chain.Batch{pending}, pool.Select(1000, 0, isAlwaysEligible), "a batch may execute at its deadline")
+	require.Equal(t, []*chain.Batch{pending}, pool.Select(1000, 0, isAlwaysEligible),
+		"a batch may execute at its deadline")
 	batchCount, byteCount := pool.GetSize()
 	require.Equal(t, []int{1, 200}, []int{batchCount, byteCount})
 	require.Nil(t, pool.Get(committed.ID))
@@ -112,7 +118,8 @@ func TestLargestBatchIsSelectedWithinOneRotation(t *testing.T) {
 	}
 	largest, isSelected := addBatches(pool, "last", 1, chain.MaxBatchBytes, largeLimits, false)[0], false
 	for rotation := range uint64(signerCount) {
-		isSelected = isSelected || slices.Contains(pool.Select(2*chain.MaxBatchBytes, rotation, isAlwaysEligible), largest)
+		isSelected = isSelected ||
+			slices.Contains(pool.Select(2*chain.MaxBatchBytes, rotation, isAlwaysEligible), largest)
 	}
 	require.True(t, isSelected)
 }
@@ -122,7 +129,8 @@ func TestSelectTakesAMaximalPrefixOfEachSignersEligibleBatches(t *testing.T) {
 		pool, signers := New(), []string{"a", "b", "c"}
 		var eligible []*chain.Batch
 		for number := range rapid.IntRange(0, 40).Draw(t, "batchCount") {
-			batch := newBatch(rapid.SampledFrom(signers).Draw(t, "signer"), number, rapid.IntRange(chain.MinBatchBytes, 20_000).Draw(t, "byteCount"))
+			batch := newBatch(rapid.SampledFrom(signers).Draw(t, "signer"), number,
+				rapid.IntRange(chain.MinBatchBytes, 20_000).Draw(t, "byteCount"))
 			require.NoError(t, pool.Add(batch, largeLimits, false))
 			if rapid.Bool().Draw(t, "isEligible") {
 				eligible = append(eligible, batch)

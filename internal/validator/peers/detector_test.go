@@ -109,7 +109,9 @@ func (s *surroundings) runFor(duration time.Duration) {
 		for _, sent := range s.TakeSent() {
 			validator, _ := s.View.Epoch.FindValidator(sent.Peer)
 			if request, isProbe := sent.Message.(*wire.Probe); isProbe && request.RequestID != 0 {
-				s.answers = append(s.answers, delayedAnswer{s.View.Now + s.roundTrips[validator], validator, request.RequestID})
+				s.answers = append(s.answers, delayedAnswer{
+					s.View.Now + s.roundTrips[validator], validator, request.RequestID,
+				})
 			} else if hint, isHint := sent.Message.(*wire.Suspicion); isHint && validator == successor {
 				s.hints = append(s.hints, *hint)
 			}

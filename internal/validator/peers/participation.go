@@ -92,7 +92,9 @@ func (p *Participation) isSiteSlow(view component.View, index int) bool {
 
 // IsProposerDown reports whether waiting for the proposal at height of the validator with index in
 // epoch is pointless. isDue means that height follows the tip and that its block is due.
-func (p *Participation) IsProposerDown(view component.View, height uint64, epoch *chain.Epoch, index int, isDue bool) bool {
+func (p *Participation) IsProposerDown(
+	view component.View, height uint64, epoch *chain.Epoch, index int, isDue bool,
+) bool {
 	proposer := p.peersByName[epoch.Validators[index].Name]
 	if proposer == nil {
 		return true

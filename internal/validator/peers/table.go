@@ -73,7 +73,9 @@ func NewTable(env *component.Environment, blockLog BlockLog) *Table {
 func (t *Table) AddPeer(view component.View, name string) *Peer {
 	t.rateLimits[name] = cmp.Or(t.rateLimits[name], &RateLimits{env: t.env, peerName: name})
 	p := &Peer{Name: name, FenceHeight: component.InfiniteFence, RateLimits: t.rateLimits[name]}
-	index, _ := slices.BinarySearchFunc(t.sorted, name, func(p *Peer, name string) int { return cmp.Compare(p.Name, name) })
+	index, _ := slices.BinarySearchFunc(t.sorted, name, func(p *Peer, name string) int {
+		return cmp.Compare(p.Name, name)
+	})
 	t.byName[name], t.sorted = p, slices.Insert(t.sorted, index, p)
 	t.detector.addPeer(p)
 	t.env.Router.SetConnected(name, true)
@@ -168,7 +170,8 @@ func (t *Table) HandleProbe(view component.View, sender *Peer, probe *wire.Probe
 }
 
 func (t *Table) recordRoundTrips(view component.View, sender *Peer, probe *wire.Probe) {
-	if site := view.Epoch.GetSiteIndex(sender.index); site != t.detector.site && len(probe.RoundTrips) == len(view.Epoch.Sites) {
+	if site := view.Epoch.GetSiteIndex(sender.index); site != t.detector.site &&
+		len(probe.RoundTrips) == len(view.Epoch.Sites) {
 		for target, roundTrip := range probe.RoundTrips {
 			if roundTrip > 0 {
 				t.env.Router.SetRoundTrip(site, target, roundTrip)
@@ -266,7 +269,8 @@ func (t *Table) UpdateRelays(view component.View, excluded chain.Bitmap) {
 		isPoorRelay := p == nil || p.IsStopping || t.Participation.hasStoppedVoting(view, index) ||
 			p.isIgnoredAsRelay(view.Now)
 		if index == view.Self {
-			isPoorRelay = view.IsStopping || view.Fence > view.Height || t.networkHeight > view.Height+t.env.PipelineDepth
+			isPoorRelay = view.IsStopping || view.Fence > view.Height ||
+				t.networkHeight > view.Height+t.env.PipelineDepth
 		}
 		if isPoorRelay {
 			avoided.Set(index)

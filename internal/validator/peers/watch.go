@@ -92,7 +92,8 @@ func (d *detector) advanceRing(view component.View) {
 	}
 	d.hasReached(view.Now, d.nextBeat)
 	silentAt := max(d.watched.heardAt, d.watchedAt) + heartbeatInterval + d.getMargin()/2
-	if p := d.watched; p.check != nil && p.check.roundTrip == 0 && !p.check.isOverdue || !d.hasReached(view.Now, silentAt) {
+	if p := d.watched; p.check != nil && p.check.roundTrip == 0 && !p.check.isOverdue ||
+		!d.hasReached(view.Now, silentAt) {
 		return
 	}
 	if view.Now < d.nextSweep {

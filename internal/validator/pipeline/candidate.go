@@ -48,7 +48,9 @@ func (a assembler) getCandidate(now time.Duration, state *heightState, hash chai
 	if c := state.findCandidate(hash); c != nil {
 		return c
 	}
-	c := &candidate{BlockReference: commitlog.BlockReference{Height: state.height, Hash: hash}, Assembly: a.pool.OpenAssembly()}
+	c := &candidate{
+		BlockReference: commitlog.BlockReference{Height: state.height, Hash: hash}, Assembly: a.pool.OpenAssembly(),
+	}
 	state.candidates = append(state.candidates, c)
 	if block := a.log.FindStoredBlock(state.height, hash); block != nil {
 		a.setBlock(now, c, block)
@@ -120,7 +122,9 @@ func (a assembler) validateCandidate(view component.View, heights window, c *can
 }
 
 // executeCandidate sets c.Err or c.Execution. An error is a local failure, not a verdict.
-func (a assembler) executeCandidate(view component.View, state *heightState, c *candidate, parent commitlog.BlockReference) error {
+func (a assembler) executeCandidate(
+	view component.View, state *heightState, c *candidate, parent commitlog.BlockReference,
+) error {
 	if c.Err = a.checkBlock(state, c, parent); c.Err != nil {
 		return nil //nolint:nilerr // An invalid block is a verdict, not a failure.
 	}
@@ -140,7 +144,9 @@ func (a assembler) executeCandidate(view component.View, state *heightState, c *
 	return nil
 }
 
-func (a assembler) acceptExecution(view component.View, c *candidate, parent commitlog.BlockReference, execution *ledger.Execution) {
+func (a assembler) acceptExecution(
+	view component.View, c *candidate, parent commitlog.BlockReference, execution *ledger.Execution,
+) {
 	c.Execution, c.parentExecution, c.executedAt = execution, parent.Execution, a.env.Clock.GetMonotonic()
 	a.env.Emit(event.BlockExecuted{Height: c.Height, Hash: c.Hash, ParentHash: parent.Hash})
 	c.IsFull = c.CountBytes()+chain.MaxBatchBytes+blockOverheadBytes > view.Epoch.Parameters.MaxBlockBytes

@@ -30,8 +30,12 @@ func (e *evidencePool) reportEvidence(evidence chain.Evidence) bool {
 	return true
 }
 
-func (e *evidencePool) handleEvidence(now time.Duration, epoch *chain.Epoch, sender peers.Source, evidence chain.Evidence) (isNew bool, err error) {
-	isMember := slices.ContainsFunc(epoch.Validators, func(v chain.Validator) bool { return v.ConsensusKey == evidence.Key })
+func (e *evidencePool) handleEvidence(
+	now time.Duration, epoch *chain.Epoch, sender peers.Source, evidence chain.Evidence,
+) (isNew bool, err error) {
+	isMember := slices.ContainsFunc(epoch.Validators, func(v chain.Validator) bool {
+		return v.ConsensusKey == evidence.Key
+	})
 	if !isMember || !e.isNew(evidence.Key) {
 		return false, nil
 	}
@@ -55,13 +59,17 @@ func (e *evidencePool) isNew(key chain.PublicKey) bool {
 // selectEvidence returns the evidence for a block that extends the undecided ancestors.
 func (e *evidencePool) selectEvidence(ancestors []*candidate) []chain.Evidence {
 	selected := slices.DeleteFunc(slices.Clone(e.pending), func(evidence chain.Evidence) bool {
-		return slices.ContainsFunc(ancestors, func(c *candidate) bool { return hasEvidenceFor(c.Manifest.Evidence, evidence.Key) })
+		return slices.ContainsFunc(ancestors, func(c *candidate) bool {
+			return hasEvidenceFor(c.Manifest.Evidence, evidence.Key)
+		})
 	})
 	return selected[:min(len(selected), chain.MaxBlockEvidence)]
 }
 
 func (e *evidencePool) removeCommitted(committed []chain.Evidence) {
-	e.pending = slices.DeleteFunc(e.pending, func(evidence chain.Evidence) bool { return hasEvidenceFor(committed, evidence.Key) })
+	e.pending = slices.DeleteFunc(e.pending, func(evidence chain.Evidence) bool {
+		return hasEvidenceFor(committed, evidence.Key)
+	})
 }
 
 func hasEvidenceFor(list []chain.Evidence, key chain.PublicKey) bool {

@@ -36,7 +36,9 @@ type futureQueue struct {
 	bytesByPeer map[*peers.Peer]int
 }
 
-func (q *futureQueue) addMessage(sender peers.Source, message wire.Message, height uint64, voters chain.Bitmap, arrivalMs int64) {
+func (q *futureQueue) addMessage(
+	sender peers.Source, message wire.Message, height uint64, voters chain.Bitmap, arrivalMs int64,
+) {
 	encoded, queuedBytes := wire.EncodeFrame(0, message), q.bytesByPeer[sender.Peer]
 	if queuedBytes == 0 || queuedBytes+len(encoded) <= maxFutureBytes {
 		q.bytesByPeer[sender.Peer] += len(encoded)

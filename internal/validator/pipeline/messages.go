@@ -27,7 +27,9 @@ func (p *Pipeline) HandleVotes(view component.View, sender peers.Source, message
 }
 
 // findOrQueue returns the state of a height in flight. For a height just above those, it keeps message.
-func (p *Pipeline) findOrQueue(sender peers.Source, message wire.Message, height uint64, voters chain.Bitmap, arrivalMs int64) *heightState {
+func (p *Pipeline) findOrQueue(
+	sender peers.Source, message wire.Message, height uint64, voters chain.Bitmap, arrivalMs int64,
+) *heightState {
 	if last := p.heights.getLast().height; height > last && height <= last+component.FutureHeightRange {
 		p.future.addMessage(sender, message, height, voters, arrivalMs)
 	}
@@ -75,7 +77,9 @@ func (p *Pipeline) addVotes(
 }
 
 // HandleProposal verifies a proposal and starts to assemble its block.
-func (p *Pipeline) HandleProposal(view component.View, sender peers.Source, message *wire.Proposal, arrivalMs int64) error {
+func (p *Pipeline) HandleProposal(
+	view component.View, sender peers.Source, message *wire.Proposal, arrivalMs int64,
+) error {
 	vote, header := message.Vote, message.CompactBlock.Header
 	state := p.findOrQueue(sender, message, vote.Height, nil, arrivalMs)
 	if state == nil {

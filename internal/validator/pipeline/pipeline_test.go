@@ -151,7 +151,8 @@ func TestForgedVoteIsAnErrorAndRateLimitsThePeerThatVouchedForIt(t *testing.T) {
 	f := newFixture(t)
 	forged := f.SignVote(2, chain.Ballot{Step: chain.StepPrevote, Height: 1})
 	forged.Validator = 3
-	require.ErrorContains(t, f.pipeline.HandleVotes(f.View, f.getSource(), wire.NewSingleVote(forged), 0), "invalid signature")
+	require.ErrorContains(t, f.pipeline.HandleVotes(f.View, f.getSource(), wire.NewSingleVote(forged), 0),
+		"invalid signature")
 	require.True(t, f.getSource().IsRateLimited(f.View.Now))
 	require.False(t, f.pipeline.GetProgress().Prevoters.Has(3))
 }
@@ -172,7 +173,9 @@ func TestOnlyMessagesJustAboveTheHeightsInFlightAreKeptAndOnlyWhileTheirPeerIsCo
 func TestTimeoutsGrowWithTheRoundUpToTheirLimits(t *testing.T) {
 	var policy timingPolicy
 	trips := roundTrips{local: 200 * time.Millisecond, network: 280 * time.Millisecond}
-	for step, limit := range map[chain.Step]time.Duration{chain.StepPropose: maxProposeTimeout, chain.StepPrevote: maxVoteTimeout} {
+	for step, limit := range map[chain.Step]time.Duration{
+		chain.StepPropose: maxProposeTimeout, chain.StepPrevote: maxVoteTimeout,
+	} {
 		first := policy.getTimeout(step, 0, chain.Parameters{}, trips)
 		require.Equal(t, first*3/2, policy.getTimeout(step, 1, chain.Parameters{}, trips))
 		require.Equal(t, limit, policy.getTimeout(step, chain.MaxRound, chain.Parameters{}, trips))

@@ -97,9 +97,11 @@ func (r *retransmitter) requestSkippedProposals(now time.Duration, heights windo
 			continue
 		}
 		state.stall.gapAt = cmp.Or(state.stall.gapAt, now)
-		if state.stall.hasRequestedGap = r.env.HasReached(now, state.stall.gapAt+r.peers.GetMargin()); state.stall.hasRequestedGap {
+		if state.stall.hasRequestedGap = r.env.HasReached(now,
+			state.stall.gapAt+r.peers.GetMargin()); state.stall.hasRequestedGap {
 			request := &wire.Stalled{Height: state.height, Round: state.machine.GetRound()}
-			r.sendToConnected(request, child.getName(child.getProposal().Validator), r.env.Router.GetLocalRelay(state.height))
+			r.sendToConnected(request, child.getName(child.getProposal().Validator),
+				r.env.Router.GetLocalRelay(state.height))
 		}
 	}
 }
@@ -146,7 +148,9 @@ func (r *retransmitter) sendLock(state *heightState) {
 }
 
 func (r *retransmitter) requestMessages(state *heightState) {
-	request := &wire.Stalled{Height: state.height, Round: state.machine.GetRound(), HasProposal: state.getProposal() != nil}
+	request := &wire.Stalled{
+		Height: state.height, Round: state.machine.GetRound(), HasProposal: state.getProposal() != nil,
+	}
 	connected, rotation := r.peers.ListPeers(), int(state.height%1024)+max(state.self, 0)+state.stall.count
 	targets := []string{
 		connected[rotation%len(connected)].Name, r.env.Router.GetLocalRelay(state.height + uint64(state.stall.count)),

@@ -42,7 +42,9 @@ type heightState struct {
 }
 
 // newHeightState opens height. headers end at the tip.
-func newHeightState(env *component.Environment, view component.View, height uint64, headers []*chain.Header) *heightState {
+func newHeightState(
+	env *component.Environment, view component.View, height uint64, headers []*chain.Header,
+) *heightState {
 	epoch, depth := view.Epochs.GetAt(height), env.PipelineDepth
 	var absenceHeaders []*chain.Header
 	for _, header := range headers {

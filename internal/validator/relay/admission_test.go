@@ -29,11 +29,14 @@ func TestRequestsThatNoHonestPeerMakesAreNotRelayed(t *testing.T) {
 		"collection for another site":   {remote, wire.HopCollect, small},
 		"distribution for another site": {remote, wire.HopDistribute, small},
 		"vote of another site":          {remote, wire.HopCollect, wire.NewSingleVote(buildPrevote(remote, 0))},
-		"oversized bundle":              {neighbour, wire.HopCollect, &wire.Batches{Encoded: [][]byte{make([]byte, 8<<20)}}},
-		"proposal without a route":      {neighbour, wire.HopCollect, proposal},
+		"oversized bundle": {
+			neighbour, wire.HopCollect, &wire.Batches{Encoded: [][]byte{make([]byte, 8<<20)}},
+		},
+		"proposal without a route": {neighbour, wire.HopCollect, proposal},
 	} {
 		m := newMesh(t)
-		m.routers[receiver].Handle(m.epoch.Validators[request.sender].Name, &wire.Relayed{Hop: request.hop, Content: request.content})
+		m.routers[receiver].Handle(m.epoch.Validators[request.sender].Name,
+			&wire.Relayed{Hop: request.hop, Content: request.content})
 		m.runFor(300 * time.Millisecond)
 		require.Zero(t, m.countReceived(), name)
 	}
@@ -51,7 +54,11 @@ func TestBudgetAdmitsPeakLoadFromOnePeerAndBoundsAFlood(t *testing.T) {
 		require.True(t, router.takeBudget("honest", bundle), "a stalled connection delivers its queue at once")
 	}
 
-	proposal := &wire.Proposal{CompactBlock: &wire.CompactBlock{Header: new(chain.Header), ShortIDs: make([]chain.ShortID, wire.MaxBlockBatches)}}
+	proposal := &wire.Proposal{
+		CompactBlock: &wire.CompactBlock{
+			Header: new(chain.Header), ShortIDs: make([]chain.ShortID, wire.MaxBlockBatches),
+		},
+	}
 	countAdmitted := func(content wire.Message, attemptCount int) (count int) {
 		for range attemptCount {
 			if router.takeBudget("faulty", content) {

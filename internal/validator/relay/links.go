@@ -78,7 +78,8 @@ func (l *Links) buildRoute(transitPenalty time.Duration, includeSlow bool) []byt
 			continue
 		}
 		for site, leg := range l.roundTrips[nearest] {
-			if cost := costs[nearest] + leg + transitPenalty; !isFinal[site] && leg > 0 && cost < min(costs[site], SlowRoundTrip) {
+			if cost := costs[nearest] + leg + transitPenalty; !isFinal[site] && leg > 0 &&
+				cost < min(costs[site], SlowRoundTrip) {
 				costs[site], route[site] = cost, byte(nearest)
 			}
 		}
@@ -100,7 +101,8 @@ func (l *Links) crossesFailedLink(route []byte, site int) bool {
 // previous reaches over one. It returns nil if there are none.
 func (l *Links) buildDetour(previous, replacement []byte) (detour []byte) {
 	for target := range previous {
-		if replacement[target] == wire.NoSite || !l.crossesFailedLink(previous, target) || l.crossesFailedLink(replacement, target) {
+		if replacement[target] == wire.NoSite || !l.crossesFailedLink(previous, target) ||
+			l.crossesFailedLink(replacement, target) {
 			continue
 		}
 		if detour == nil {

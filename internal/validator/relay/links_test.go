@@ -12,8 +12,10 @@ import (
 // buildLinks returns the view of site 0 in a network of three sites, from round trips in milliseconds.
 func buildLinks(toFirstMs, toSecondMs, betweenMs int) *Links {
 	links := newLinks(0, 3)
-	links.roundTrips[0][1], links.roundTrips[0][2] = time.Duration(toFirstMs)*time.Millisecond, time.Duration(toSecondMs)*time.Millisecond
-	links.roundTrips[1][2], links.roundTrips[2][1] = time.Duration(betweenMs)*time.Millisecond, time.Duration(betweenMs)*time.Millisecond
+	links.roundTrips[0][1], links.roundTrips[0][2] = time.Duration(toFirstMs)*time.Millisecond,
+		time.Duration(toSecondMs)*time.Millisecond
+	links.roundTrips[1][2], links.roundTrips[2][1] = time.Duration(betweenMs)*time.Millisecond,
+		time.Duration(betweenMs)*time.Millisecond
 	return links
 }
 
@@ -22,7 +24,8 @@ func TestRouteUsesATransitSiteOnlyIfItGainsMoreThanThePenalty(t *testing.T) {
 	require.Equal(t, transit, buildLinks(160, 280, 70).buildRoute(fastestTransitPenalty, false))
 	require.Equal(t, direct, buildLinks(160, 280, 70).buildRoute(directTransitPenalty, false))
 	require.Equal(t, transit, buildLinks(160, 5000, 70).buildRoute(directTransitPenalty, false))
-	require.Equal(t, direct, buildLinks(0, 280, 70).buildRoute(fastestTransitPenalty, false), "an unmeasured link is no transit")
+	require.Equal(t, direct, buildLinks(0, 280, 70).buildRoute(fastestTransitPenalty, false),
+		"an unmeasured link is no transit")
 }
 
 func TestSlowSiteIsLeftOutOfRoutesAndHandsItsBatchesToTheNearest(t *testing.T) {

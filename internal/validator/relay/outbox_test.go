@@ -34,7 +34,9 @@ func TestMessagesForOnePeerShareAFrameAtTheEarliestDeadline(t *testing.T) {
 	require.Equal(t, 4*time.Second, outbox.Flush(2*time.Second))
 	outbox.Expedite("b")
 	require.Equal(t, Never, outbox.Flush(2*time.Second))
-	require.Equal(t, frameLog{{"a", false, wire.JoinFrame(5, []byte{1, 3})}, {"b", false, wire.JoinFrame(5, []byte{2})}}, sent)
+	require.Equal(t, frameLog{
+		{"a", false, wire.JoinFrame(5, []byte{1, 3})}, {"b", false, wire.JoinFrame(5, []byte{2})},
+	}, sent)
 	require.Equal(t, [3]uint64{ClassData: 1, ClassConsensus: 1}, outbox.FrameCounts)
 }
 

@@ -41,7 +41,10 @@ func newMesh(t *testing.T) *mesh {
 	}
 	epoch, err := genesis.BuildEpoch()
 	require.NoError(t, err)
-	m := &mesh{t: t, now: time.Second, epoch: epoch, sent: make([]frameLog, validatorCount), received: make([][]wire.Message, validatorCount)}
+	m := &mesh{
+		t: t, now: time.Second, epoch: epoch, sent: make([]frameLog, validatorCount),
+		received: make([][]wire.Message, validatorCount),
+	}
 	for index, validator := range epoch.Validators {
 		router := NewRouter(validator.Name, m, NewOutbox(&m.sent[index]))
 		router.SetView(0, epoch, nil)
@@ -145,7 +148,9 @@ func TestBatchReachesEveryoneWhicheverRelayDisconnects(t *testing.T) {
 
 func TestProposalReachesEveryoneWhicheverRelayIsSilent(t *testing.T) {
 	header := &chain.Header{Height: 1}
-	ballot := chain.Ballot{Step: chain.StepPropose, Height: 1, BlockHash: header.ComputeHash(), ValidRound: chain.NoRound}
+	ballot := chain.Ballot{
+		Step: chain.StepPropose, Height: 1, BlockHash: header.ComputeHash(), ValidRound: chain.NoRound,
+	}
 	proposal := &wire.Proposal{Vote: chain.Vote{Ballot: ballot}, CompactBlock: &wire.CompactBlock{Header: header}}
 	frame, err := wire.DecodeFrame(wire.EncodeFrame(0, proposal))
 	require.NoError(t, err)
@@ -180,9 +185,11 @@ func TestEachSitesVotesCrossInABoundedNumberOfBundles(t *testing.T) {
 func TestForgedAndFutureVotesOfOneMemberDoNotDisplaceItsNeighbours(t *testing.T) {
 	const faulty = 0
 	m := newMesh(t)
-	localRelay, remoteRelay := m.routers[0].chooseVoteRelay(0, 1, pathFastest), m.routers[0].chooseVoteRelay(1, 1, pathFastest)
+	localRelay := m.routers[0].chooseVoteRelay(0, 1, pathFastest)
+	remoteRelay := m.routers[0].chooseVoteRelay(1, 1, pathFastest)
 	sendAsFaulty := func(vote chain.Vote) {
-		m.routers[localRelay].Handle(m.epoch.Validators[faulty].Name, &wire.Relayed{Hop: wire.HopCollect, Content: wire.NewSingleVote(vote)})
+		m.routers[localRelay].Handle(m.epoch.Validators[faulty].Name,
+			&wire.Relayed{Hop: wire.HopCollect, Content: wire.NewSingleVote(vote)})
 	}
 	sendAsFaulty(buildPrevote(3, 0))
 	m.routers[2].SendVote(buildPrevote(2, 0))
@@ -210,7 +217,8 @@ func TestContentWithAnInvalidRouteIsNotForwarded(t *testing.T) {
 	} {
 		m := newMesh(t)
 		content := &wire.Batches{Encoded: [][]byte{make([]byte, 300)}}
-		m.routers[receiver].Handle(m.epoch.Validators[sender].Name, &wire.Relayed{Hop: wire.HopCross, Route: test.route, Content: content})
+		m.routers[receiver].Handle(m.epoch.Validators[sender].Name,
+			&wire.Relayed{Hop: wire.HopCross, Route: test.route, Content: content})
 		m.runFor(200 * time.Millisecond)
 		require.Equal(t, test.isForwarded, len(slices.Concat(m.received...)) > 0, name)
 	}
@@ -228,7 +236,9 @@ func TestVotersThatArriveAfterTheDecisionAreReportedToTheSite(t *testing.T) {
 	m := newMesh(t)
 	sendPrecommits := func(start, end int) {
 		for validator := start; validator < end; validator++ {
-			m.routers[validator].SendVote(chain.Vote{Ballot: chain.Ballot{Step: chain.StepPrecommit, Height: 1}, Validator: validator})
+			m.routers[validator].SendVote(chain.Vote{
+				Ballot: chain.Ballot{Step: chain.StepPrecommit, Height: 1}, Validator: validator,
+			})
 		}
 		m.runFor(20 * time.Millisecond)
 	}

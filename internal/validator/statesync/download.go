@@ -52,7 +52,9 @@ type transfer struct {
 }
 
 func (t *transfer) buildRequest() wire.PartRequest {
-	return wire.PartRequest{Digest: t.part.Digest, Offset: uint32(len(t.data)), Length: uint32(min(ChunkBytes, t.part.Size-len(t.data)))}
+	return wire.PartRequest{
+		Digest: t.part.Digest, Offset: uint32(len(t.data)), Length: uint32(min(ChunkBytes, t.part.Size-len(t.data))),
+	}
 }
 
 func (t *transfer) isReceived() bool { return len(t.data) == t.part.Size }
@@ -130,7 +132,8 @@ func (s *Syncer) advanceDownload(sources []blocksync.Source) {
 func (s *Syncer) startTransfers(sources []blocksync.Source) {
 	d := s.download
 	idle := slices.DeleteFunc(slices.Clone(sources), func(source blocksync.Source) bool {
-		return s.now < s.getPeer(source.Peer).availableAt || d.findTransfer(source.Peer) != nil || source.Peer != d.origin && !s.isAvailable(source)
+		return s.now < s.getPeer(source.Peer).availableAt || d.findTransfer(source.Peer) != nil ||
+			source.Peer != d.origin && !s.isAvailable(source)
 	})
 	getRank := func(source blocksync.Source) time.Duration {
 		if source.Peer == d.origin {

@@ -70,7 +70,9 @@ type FileReader struct {
 }
 
 // OpenFile reads the start of a snapshot file and verifies it from genesis alone.
-func OpenFile(input io.Reader, genesis *chain.Genesis, chainID chain.Hash, verifier chain.Verifier) (*FileReader, error) {
+func OpenFile(
+	input io.Reader, genesis *chain.Genesis, chainID chain.Hash, verifier chain.Verifier,
+) (*FileReader, error) {
 	f := &FileReader{input: bufio.NewReader(input), genesis: genesis}
 	prefix, err := f.readBytes(len(fileMagic) + 1 + len(chainID))
 	if err != nil || string(prefix[:len(fileMagic)]) != fileMagic {

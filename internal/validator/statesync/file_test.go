@@ -63,7 +63,8 @@ func FuzzOpenFile(f *testing.F) {
 	f.Add(c.exportFile())
 	expected := c.blocks[len(c.blocks)-1].Header
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if file, err := OpenFile(bytes.NewReader(data), c.genesis, c.chainID, c.verifier); err == nil && file.Verify() == nil {
+		if file, err := OpenFile(bytes.NewReader(data), c.genesis, c.chainID, c.verifier); err == nil &&
+			file.Verify() == nil {
 			require.Equal(t, expected, file.Offer.Manifest.GetHeader())
 		}
 	})

@@ -73,7 +73,8 @@ func newBusyChain(t testing.TB) *testChain {
 func (c *testChain) openNode(name string, memory *disk.Memory) *testNode {
 	n := &testNode{name: name, disk: memory}
 	var err error
-	n.ledger, err = ledger.Open(memory, c.genesis, c.chainID, ledger.Options{SegmentRecords: c.segmentRecords, CheckpointOperations: 2 * c.segmentRecords})
+	n.ledger, err = ledger.Open(memory, c.genesis, c.chainID,
+		ledger.Options{SegmentRecords: c.segmentRecords, CheckpointOperations: 2 * c.segmentRecords})
 	require.NoError(c.t, err)
 	n.blockLog, err = store.Open(memory, c.chainID, store.Options{})
 	require.NoError(c.t, err)
@@ -84,10 +85,13 @@ func (c *testChain) openNode(name string, memory *disk.Memory) *testNode {
 func (c *testChain) getHeight() uint64 { return uint64(len(c.blocks)) }
 
 func (c *testChain) certifyHeader(header *chain.Header, epoch *chain.Epoch) *chain.Certificate {
-	certificate := &chain.Certificate{Ballot: chain.Ballot{Step: chain.StepPrecommit, Height: header.Height, BlockHash: header.ComputeHash()}}
+	certificate := &chain.Certificate{
+		Ballot: chain.Ballot{Step: chain.StepPrecommit, Height: header.Height, BlockHash: header.ComputeHash()},
+	}
 	for index, validator := range epoch.Validators {
 		certificate.Signers.Set(index)
-		certificate.Signatures = append(certificate.Signatures, ledgertest.GetConsensusKey(validator.Name).Sign(certificate.BuildMessage(c.chainID)))
+		certificate.Signatures = append(certificate.Signatures,
+			ledgertest.GetConsensusKey(validator.Name).Sign(certificate.BuildMessage(c.chainID)))
 	}
 	return certificate
 }
@@ -125,7 +129,8 @@ func (c *testChain) commitOperations(operations ...chain.Operation) *chain.Commi
 func (c *testChain) buildBlock(input ledger.Input, execution *ledger.Execution) *chain.CommittedBlock {
 	epoch, batchIDs := c.epochs.GetAt(input.Height), chain.ListBatchIDs(input.Batches)
 	header := &chain.Header{
-		ChainID: c.chainID, Height: input.Height, TimeMs: input.TimeMs, ParentHash: c.chainID, DataHash: chain.ComputeDataHash(batchIDs, nil),
+		ChainID: c.chainID, Height: input.Height, TimeMs: input.TimeMs, ParentHash: c.chainID,
+		DataHash:       chain.ComputeDataHash(batchIDs, nil),
 		OperationCount: len(execution.Results), ResultsRoot: execution.Tree.GetRoot(), StateHash: execution.StateHash,
 		EpochHash: epoch.GetHash(), NextEpochHash: execution.NextEpoch.GetHash(),
 	}
@@ -141,7 +146,8 @@ func (c *testChain) commitTransfers(blockCount, transfersPerBlock int) {
 		operations := make([]chain.Operation, transfersPerBlock)
 		for index := range operations {
 			operations[index] = chain.Operation{
-				Kind: chain.KindTransfer, ID: fmt.Sprint(c.getHeight()+1, "-", index), CreatedAtMs: c.timeMs, Currency: "EUR", Amount: 1,
+				Kind: chain.KindTransfer, ID: fmt.Sprint(c.getHeight()+1, "-", index), CreatedAtMs: c.timeMs,
+				Currency: "EUR", Amount: 1,
 				Debit: ledgertest.GetAccountName(0, testFirmCount), Credit: ledgertest.GetAccountName(1, testFirmCount),
 			}
 		}
@@ -150,7 +156,8 @@ func (c *testChain) commitTransfers(blockCount, transfersPerBlock int) {
 }
 
 func (c *testChain) commitGovernance(actions ...governance.Action) {
-	operation, err := ledgertest.BuildGovernance(c.chainID, fmt.Sprint("change ", c.getHeight()), c.timeMs, testFirmCount, nil, actions...)
+	operation, err := ledgertest.BuildGovernance(c.chainID, fmt.Sprint("change ", c.getHeight()), c.timeMs,
+		testFirmCount, nil, actions...)
 	require.NoError(c.t, err)
 	require.Equal(c.t, chain.OutcomeSettled, c.commitOperations(operation).Results[0].Outcome)
 }
@@ -201,7 +208,9 @@ func newJoiner(c *testChain, memory *disk.Memory) *joiner {
 	j.syncer, err = NewSyncer(Config{
 		Genesis: c.genesis, ChainID: c.chainID, StoredChanges: j.blockLog.ListEpochChanges(0), Ledger: j.ledger,
 		Verifier: c.verifier, Logger: testLogger, Send: j.sendRequest,
-		RunAsync: func(job func() func()) { j.events = append(j.events, func() { j.events = append(j.events, job()) }) },
+		RunAsync: func(job func() func()) {
+			j.events = append(j.events, func() { j.events = append(j.events, job()) })
+		},
 	})
 	require.NoError(c.t, err)
 	return j
@@ -253,7 +262,9 @@ func (j *joiner) runStep() (*Offer, error) {
 	}
 	var sources []blocksync.Source
 	for index, n := range j.chain.nodes {
-		sources = append(sources, blocksync.Source{Peer: n.name, Height: j.chain.getHeight(), RoundTrip: time.Duration(index) * time.Millisecond})
+		sources = append(sources, blocksync.Source{
+			Peer: n.name, Height: j.chain.getHeight(), RoundTrip: time.Duration(index) * time.Millisecond,
+		})
 	}
 	return j.syncer.Advance(j.now, j.ledger.GetHeight()+1, sources)
 }

@@ -145,7 +145,8 @@ func (v *offerVerifier) verifyOffer(message *wire.SnapshotOffer) (*Offer, error)
 	if err := errors.Join(manifestErr, certificateErr); err != nil {
 		return nil, err
 	}
-	if err := v.history.VerifyCommit(chain.Commit{Header: manifest.GetHeader(), Certificate: certificate}, v.verifier); err != nil {
+	if err := v.history.VerifyCommit(chain.Commit{Header: manifest.GetHeader(), Certificate: certificate},
+		v.verifier); err != nil {
 		return nil, err
 	}
 	latest := manifest.GetNextEpoch()

@@ -120,7 +120,8 @@ func TestRetryAfterSnapshotReturnsTheOriginalOutcome(t *testing.T) {
 		{[]string{"import", "--home", home, path}, ""},
 		{[]string{"import", "--home", home, path}, "not newer"},
 	} {
-		if _, err := devnettest.RunCommand(t, append([]string{"snapshot"}, step.arguments...)...); step.expectedError == "" {
+		if _, err := devnettest.RunCommand(t,
+			append([]string{"snapshot"}, step.arguments...)...); step.expectedError == "" {
 			require.NoError(t, err)
 		} else {
 			require.ErrorContains(t, err, step.expectedError)

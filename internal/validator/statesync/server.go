@@ -50,7 +50,9 @@ func NewServer(source *ledger.Ledger, blockLog *store.Store, logger *slog.Logger
 }
 
 // AnswerSnapshotRequest returns the job that builds the offer.
-func (s *Server) AnswerSnapshotRequest(now time.Duration, peer string, request *wire.SnapshotRequest) func() wire.Message {
+func (s *Server) AnswerSnapshotRequest(
+	now time.Duration, peer string, request *wire.SnapshotRequest,
+) func() wire.Message {
 	decline := func() wire.Message { return new(wire.SnapshotOffer) }
 	if s.ledger.GetHeight() < max(1, request.MinHeight) {
 		return decline
@@ -61,7 +63,9 @@ func (s *Server) AnswerSnapshotRequest(now time.Duration, peer string, request *
 	if count := len(s.leases); count == 0 || now >= s.leases[count-1].takenAt+snapshotInterval {
 		s.releaseLeases(func(held *lease) bool { return len(held.peers) == 0 })
 		if len(s.leases) == maxLeases {
-			leastRecentlyUsed := slices.MinFunc(s.leases, func(a, b *lease) int { return cmp.Compare(a.usedAt, b.usedAt) })
+			leastRecentlyUsed := slices.MinFunc(s.leases, func(a, b *lease) int {
+				return cmp.Compare(a.usedAt, b.usedAt)
+			})
 			s.releaseLeases(func(held *lease) bool { return held == leastRecentlyUsed })
 		}
 		s.leases = append(s.leases, &lease{snapshot: s.ledger.TakeSnapshot(), takenAt: now})
@@ -97,7 +101,8 @@ func (s *Server) AnswerPartRequest(now time.Duration, peer string, request *wire
 		}
 	}
 	return func() wire.Message {
-		data, err := s.ledger.ReadPart(snapshot, request.Digest, int64(request.Offset), int(min(request.Length, ChunkBytes)))
+		data, err := s.ledger.ReadPart(snapshot, request.Digest, int64(request.Offset),
+			int(min(request.Length, ChunkBytes)))
 		if err != nil {
 			s.logger.Warn("snapshot part not served", "peer", peer, "error", err)
 		}
@@ -107,7 +112,9 @@ func (s *Server) AnswerPartRequest(now time.Duration, peer string, request *wire
 
 // ExpireLeases releases the snapshots that are idle or too old.
 func (s *Server) ExpireLeases(now time.Duration) {
-	s.releaseLeases(func(held *lease) bool { return now >= min(held.usedAt+leaseIdleTimeout, held.takenAt+leaseLifetime) })
+	s.releaseLeases(func(held *lease) bool {
+		return now >= min(held.usedAt+leaseIdleTimeout, held.takenAt+leaseLifetime)
+	})
 }
 
 func (s *Server) releaseLeases(shouldRelease func(*lease) bool) {

@@ -48,7 +48,8 @@ type Progress struct {
 }
 
 func (p Progress) String() string {
-	return fmt.Sprintf("snapshot of height %d: %.1f of %.1f MB", p.Height, float64(p.StoredBytes)/1e6, float64(p.TotalBytes)/1e6)
+	return fmt.Sprintf("snapshot of height %d: %.1f of %.1f MB",
+		p.Height, float64(p.StoredBytes)/1e6, float64(p.TotalBytes)/1e6)
 }
 
 // peerRecord is the Syncer's experience with a peer.
@@ -158,12 +159,15 @@ func (s *Syncer) requestOffer(sources []blocksync.Source) {
 		return
 	}
 	s.askedPeer = ""
-	candidates := slices.DeleteFunc(slices.Clone(sources), func(source blocksync.Source) bool { return !s.isAvailable(source) })
+	candidates := slices.DeleteFunc(slices.Clone(sources), func(source blocksync.Source) bool {
+		return !s.isAvailable(source)
+	})
 	if len(candidates) == 0 {
 		return
 	}
 	source := slices.MinFunc(candidates, func(a, b blocksync.Source) int {
-		return cmp.Or(cmp.Compare(s.getPeer(a.Peer).offerRequests, s.getPeer(b.Peer).offerRequests), cmp.Compare(a.RoundTrip, b.RoundTrip))
+		return cmp.Or(cmp.Compare(s.getPeer(a.Peer).offerRequests, s.getPeer(b.Peer).offerRequests),
+			cmp.Compare(a.RoundTrip, b.RoundTrip))
 	})
 	s.getPeer(source.Peer).offerRequests++
 	s.askedPeer, s.offerDeadline = source.Peer, s.computeDeadline(source)

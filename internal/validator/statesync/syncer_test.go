@@ -47,7 +47,10 @@ func TestManyEpochChangesTakeSeveralOffers(t *testing.T) {
 	for index := range 330 {
 		var actions []governance.Action
 		for firm := range testFirmCount {
-			actions = append(actions, governance.Action{Kind: governance.SetAddress, Name: ledgertest.GetFirmName(firm), PeerAddress: fmt.Sprintf("%0240d.invalid:%d", index, 1+firm)})
+			actions = append(actions, governance.Action{
+				Kind: governance.SetAddress, Name: ledgertest.GetFirmName(firm),
+				PeerAddress: fmt.Sprintf("%0240d.invalid:%d", index, 1+firm),
+			})
 		}
 		c.commitGovernance(actions...)
 	}
@@ -85,10 +88,12 @@ func TestFaultyPeersCostOnlyTime(t *testing.T) {
 		}
 	}
 	for name, alter := range map[string]func(wire.Message) wire.Message{
-		"no answer":            func(wire.Message) wire.Message { return nil },
-		"declined":             alterOffer(func(offer *wire.SnapshotOffer) { *offer = wire.SnapshotOffer{} }),
-		"altered state":        alterOffer(func(offer *wire.SnapshotOffer) { offer.Manifest[len(offer.Manifest)-1]++ }),
-		"forged certificate":   alterOffer(func(offer *wire.SnapshotOffer) { offer.Certificate[len(offer.Certificate)-40]++ }),
+		"no answer":     func(wire.Message) wire.Message { return nil },
+		"declined":      alterOffer(func(offer *wire.SnapshotOffer) { *offer = wire.SnapshotOffer{} }),
+		"altered state": alterOffer(func(offer *wire.SnapshotOffer) { offer.Manifest[len(offer.Manifest)-1]++ }),
+		"forged certificate": alterOffer(func(offer *wire.SnapshotOffer) {
+			offer.Certificate[len(offer.Certificate)-40]++
+		}),
 		"omitted epoch change": alterOffer(func(offer *wire.SnapshotOffer) { offer.EpochChanges = nil }),
 		"corrupt chunk":        alterChunk(func(chunk *wire.PartChunk) { chunk.Data[0]++ }),
 		"short chunk":          alterChunk(func(chunk *wire.PartChunk) { chunk.Data = chunk.Data[1:] }),
@@ -203,7 +208,9 @@ func TestSnapshotKeepsExpiredSegmentsUntilItsLeaseEnds(t *testing.T) {
 	manifest, err := codec.Decode(offer.Manifest, ledger.ReadManifest)
 	require.NoError(t, err)
 	readPart := func(part ledger.Part) []byte {
-		return server.AnswerPartRequest(0, "joiner", &wire.PartRequest{Digest: part.Digest, Length: ChunkBytes})().(*wire.PartChunk).Data
+		return server.AnswerPartRequest(0, "joiner", &wire.PartRequest{
+			Digest: part.Digest, Length: ChunkBytes,
+		})().(*wire.PartChunk).Data
 	}
 	c.commitTransfers(100, 5)
 	for _, part := range manifest.ListParts() {
@@ -218,8 +225,10 @@ func TestServerHoldsFewSnapshots(t *testing.T) {
 	c := newBusyChain(t)
 	server := c.nodes[0].server
 	for index := range 20 {
-		server.AnswerSnapshotRequest(time.Duration(index)*snapshotInterval/2, fmt.Sprint("peer ", index), &wire.SnapshotRequest{})
+		server.AnswerSnapshotRequest(time.Duration(index)*snapshotInterval/2, fmt.Sprint("peer ", index),
+			&wire.SnapshotRequest{})
 		require.Len(t, server.leases, min(1+index/2, maxLeases))
 	}
-	require.Equal(t, new(wire.SnapshotOffer), server.AnswerSnapshotRequest(time.Hour, "early", &wire.SnapshotRequest{MinHeight: c.getHeight() + 1})())
+	require.Equal(t, new(wire.SnapshotOffer),
+		server.AnswerSnapshotRequest(time.Hour, "early", &wire.SnapshotRequest{MinHeight: c.getHeight() + 1})())
 }

@@ -10,7 +10,9 @@ func init() {
 	registerReader(TypeVotes, func(r *codec.Reader) *Votes { return &Votes{chain.ReadCertificate(r)} })
 	registerReader(TypeVoters, func(r *codec.Reader) *Voters { return &Voters{r.ReadUint64(), chain.ReadBitmap(r)} })
 	registerReader(TypeEvidence, func(r *codec.Reader) *Evidence { return &Evidence{chain.ReadEvidence(r)} })
-	registerReader(TypeStalled, func(r *codec.Reader) *Stalled { return &Stalled{r.ReadUint64(), r.ReadInt32(), r.ReadBool()} })
+	registerReader(TypeStalled, func(r *codec.Reader) *Stalled {
+		return &Stalled{r.ReadUint64(), r.ReadInt32(), r.ReadBool()}
+	})
 }
 
 // MaxBlockBatches is more batches than any valid block holds.
@@ -90,7 +92,9 @@ func readProposal(r *codec.Reader) *Proposal {
 	}
 	if vote.ValidRound != chain.NoRound {
 		m.Quorum = chain.ReadCertificate(r)
-		if m.Quorum.Ballot != (chain.Ballot{Step: chain.StepPrevote, Height: vote.Height, Round: vote.ValidRound, BlockHash: vote.BlockHash}) {
+		if m.Quorum.Ballot != (chain.Ballot{
+			Step: chain.StepPrevote, Height: vote.Height, Round: vote.ValidRound, BlockHash: vote.BlockHash,
+		}) {
 			r.Fail("proposal at height %d lacks the prevotes of its valid round %d", vote.Height, vote.ValidRound)
 		}
 	}

@@ -9,7 +9,9 @@ func init() {
 	registerReader(TypeBatches, readBatches)
 	registerReader(TypeFetch, readFetch)
 	registerReader(TypeManifest, func(r *codec.Reader) *Manifest { return &Manifest{chain.ReadManifest(r)} })
-	registerReader(TypeSyncRequest, func(r *codec.Reader) *SyncRequest { return &SyncRequest{r.ReadUint64(), max(1, int(r.ReadUint8()))} })
+	registerReader(TypeSyncRequest, func(r *codec.Reader) *SyncRequest {
+		return &SyncRequest{r.ReadUint64(), max(1, int(r.ReadUint8()))}
+	})
 	registerReader(TypeSyncResponse, readSyncResponse)
 }
 
@@ -124,7 +126,8 @@ func (m *SyncResponse) EncodeTo(w *codec.Writer) {
 }
 
 func readSyncResponse(r *codec.Reader) *SyncResponse {
-	return &SyncResponse{r.ReadUint64(), codec.ReadList(r, chain.MinCertificateBytes, func(r *codec.Reader) EncodedBlock {
-		return EncodedBlock{r.ReadBytes32(), r.ReadBytes32()}
-	})}
+	return &SyncResponse{r.ReadUint64(), codec.ReadList(r, chain.MinCertificateBytes,
+		func(r *codec.Reader) EncodedBlock {
+			return EncodedBlock{r.ReadBytes32(), r.ReadBytes32()}
+		})}
 }

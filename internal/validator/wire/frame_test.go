@@ -13,13 +13,21 @@ import (
 )
 
 func buildVote(step chain.Step, round int32, blockHash chain.Hash) chain.Vote {
-	return chain.Vote{Ballot: chain.Ballot{Step: step, Height: 7, Round: round, BlockHash: blockHash}, Validator: 9, Signature: chain.Signature{1, 2}}
+	return chain.Vote{
+		Ballot: chain.Ballot{Step: step, Height: 7, Round: round, BlockHash: blockHash}, Validator: 9,
+		Signature: chain.Signature{1, 2},
+	}
 }
 
 func buildManifest() *chain.Manifest {
-	evidence := chain.Evidence{Key: chain.PublicKey{3}, First: buildVote(chain.StepPrevote, 0, chain.Hash{1}), Second: buildVote(chain.StepPrevote, 0, chain.Hash{2})}
+	evidence := chain.Evidence{
+		Key: chain.PublicKey{3}, First: buildVote(chain.StepPrevote, 0, chain.Hash{1}),
+		Second: buildVote(chain.StepPrevote, 0, chain.Hash{2}),
+	}
 	manifest := &chain.Manifest{Evidence: []chain.Evidence{evidence}, BatchIDs: []chain.Hash{{4}, {5}}}
-	manifest.Header = &chain.Header{Height: 7, Absent: chain.Bitmap{2}, DataHash: chain.ComputeDataHash(manifest.BatchIDs, manifest.Evidence)}
+	manifest.Header = &chain.Header{
+		Height: 7, Absent: chain.Bitmap{2}, DataHash: chain.ComputeDataHash(manifest.BatchIDs, manifest.Evidence),
+	}
 	return manifest
 }
 
@@ -27,7 +35,10 @@ func buildManifest() *chain.Manifest {
 func buildProposal() *Proposal {
 	manifest := buildManifest()
 	hash := manifest.Header.ComputeHash()
-	proposal := &Proposal{Vote: buildVote(chain.StepPropose, 2, hash), CompactBlock: NewCompactBlock(manifest), Quorum: NewSingleVote(buildVote(chain.StepPrevote, 1, hash)).Certificate}
+	proposal := &Proposal{
+		Vote: buildVote(chain.StepPropose, 2, hash), CompactBlock: NewCompactBlock(manifest),
+		Quorum: NewSingleVote(buildVote(chain.StepPrevote, 1, hash)).Certificate,
+	}
 	proposal.Vote.ValidRound = 1
 	return proposal
 }
@@ -44,14 +55,23 @@ func listSampleMessages() []Message {
 	return []Message{
 		skip, authorized, new(RedundancyRequest),
 		buildProposal(), NewSingleVote(vote), &Batches{[][]byte{data, data}}, &Voters{7, chain.Bitmap{5}},
-		&Relayed{Hop: HopCross, Path: 1, OriginSite: 2, Route: []byte{2, 0, NoSite}, Sequence: 3, Content: NewSingleVote(vote)},
-		&Evidence{buildManifest().Evidence[0]}, &Stalled{7, 2, true}, &Fetch{7, chain.Hash{1}, []uint32{0, 3}}, &Manifest{buildManifest()},
-		&Probe{RequestID: 1, ReplyID: 2, ClockMs: 3, BaseHeight: 4, FenceHeight: 5, IsStopping: true, RoundTrips: []time.Duration{0, time.Second}},
+		&Relayed{
+			Hop: HopCross, Path: 1, OriginSite: 2, Route: []byte{2, 0, NoSite}, Sequence: 3,
+			Content: NewSingleVote(vote),
+		},
+		&Evidence{buildManifest().Evidence[0]}, &Stalled{7, 2, true}, &Fetch{7, chain.Hash{1}, []uint32{0, 3}},
+		&Manifest{buildManifest()},
+		&Probe{
+			RequestID: 1, ReplyID: 2, ClockMs: 3, BaseHeight: 4, FenceHeight: 5, IsStopping: true,
+			RoundTrips: []time.Duration{0, time.Second},
+		},
 		&Suspicion{EpochNumber: 1, Validators: chain.Bitmap{2}, Sites: chain.Bitmap{4}},
-		&SyncRequest{7, 64}, &SyncResponse{7, []EncodedBlock{{data, data[1:]}}}, &RejoinRequest{1}, &RejoinAnswer{1, 7, []chain.Vote{vote}},
+		&SyncRequest{7, 64}, &SyncResponse{7, []EncodedBlock{{data, data[1:]}}}, &RejoinRequest{1},
+		&RejoinAnswer{1, 7, []chain.Vote{vote}},
 		&RoundAnswer{RejoinAnswer{1, 7, []chain.Vote{vote}}, []int32{2, 0}, true}, &Abstention{7, 2},
 		&Tip{7, chain.Hash{1}}, &ConflictingCommit{commit}, &Fork{commit, commit},
-		&SnapshotRequest{7, 1}, &SnapshotOffer{[][]byte{data}, data[1:], data[2:]}, &partRequest, &PartChunk{partRequest, data},
+		&SnapshotRequest{7, 1}, &SnapshotOffer{[][]byte{data}, data[1:], data[2:]}, &partRequest,
+		&PartChunk{partRequest, data},
 	}
 }
 
@@ -62,7 +82,8 @@ func TestEveryMessageTypeSurvivesEncodingInOneFrame(t *testing.T) {
 	for _, message := range messages {
 		types, encoded = append(types, message.GetType()), append(encoded, EncodeMessage(message))
 	}
-	require.ElementsMatch(t, slices.Collect(maps.Keys(readers)), types, "listSampleMessages needs one message of each type")
+	require.ElementsMatch(t, slices.Collect(maps.Keys(readers)), types,
+		"listSampleMessages needs one message of each type")
 	require.Equal(t, EncodeFrame(6, messages...), JoinFrame(6, encoded...))
 	frame, err := DecodeFrame(JoinFrame(6, encoded...))
 	require.NoError(t, err)
@@ -90,13 +111,15 @@ func TestMalformedFramesAreRefusedWithTheirCause(t *testing.T) {
 	for expectedError, data := range map[string][]byte{
 		"version":                     append([]byte{Version + 1}, JoinFrame(0)[1:]...),
 		"message type 255 is unknown": JoinFrame(0, []byte{255}),
-		"more than 1024 messages":     EncodeFrame(0, slices.Repeat([]Message{&RejoinRequest{}}, MaxFrameMessages+1)...),
-		"content type 4":              EncodeFrame(0, &Relayed{Content: &Relayed{Content: new(Batches)}}),
-		"has hop 200":                 EncodeFrame(0, &Relayed{Hop: 200, Content: new(Batches)}),
-		"batch has 127 bytes":         EncodeFrame(0, &Batches{[][]byte{make([]byte, chain.MinBatchBytes-1)}}, &RejoinRequest{}),
-		"does not match its header":   EncodeFrame(0, &Manifest{manifest}),
-		"does not sign its header":    encodeChangedProposal(func(p *Proposal) { p.CompactBlock.Header.TimeMs++ }),
-		"lacks the prevotes":          encodeChangedProposal(func(p *Proposal) { p.Quorum.Round = 0 }),
+		"more than 1024 messages": EncodeFrame(0,
+			slices.Repeat([]Message{&RejoinRequest{}}, MaxFrameMessages+1)...),
+		"content type 4": EncodeFrame(0, &Relayed{Content: &Relayed{Content: new(Batches)}}),
+		"has hop 200":    EncodeFrame(0, &Relayed{Hop: 200, Content: new(Batches)}),
+		"batch has 127 bytes": EncodeFrame(0, &Batches{[][]byte{make([]byte, chain.MinBatchBytes-1)}},
+			&RejoinRequest{}),
+		"does not match its header": EncodeFrame(0, &Manifest{manifest}),
+		"does not sign its header":  encodeChangedProposal(func(p *Proposal) { p.CompactBlock.Header.TimeMs++ }),
+		"lacks the prevotes":        encodeChangedProposal(func(p *Proposal) { p.Quorum.Round = 0 }),
 		"17 items of evidence": encodeChangedProposal(func(p *Proposal) {
 			p.CompactBlock.Evidence = slices.Repeat(p.CompactBlock.Evidence, chain.MaxBlockEvidence+1)
 		}),
@@ -109,7 +132,8 @@ func TestMalformedFramesAreRefusedWithTheirCause(t *testing.T) {
 func TestProbeRoundsDelaysUpSoThatNoneBecomesUnknown(t *testing.T) {
 	frame, err := DecodeFrame(EncodeFrame(0, &Probe{RoundTrips: []time.Duration{0, time.Microsecond, time.Hour}}))
 	require.NoError(t, err)
-	require.Equal(t, []time.Duration{0, time.Millisecond, 0xFFFF * time.Millisecond}, frame.Messages[0].(*Probe).RoundTrips)
+	require.Equal(t, []time.Duration{0, time.Millisecond, 0xFFFF * time.Millisecond},
+		frame.Messages[0].(*Probe).RoundTrips)
 }
 
 // Relays and the deferral of messages encode what they have decoded, and rely on its decoding again.

@@ -58,7 +58,10 @@ func (m *Relayed) EncodeTo(w *codec.Writer) {
 }
 
 func readRelayed(r *codec.Reader) *Relayed {
-	m := &Relayed{Hop: Hop(r.ReadUint8()), Path: r.ReadUint8(), OriginSite: r.ReadUint8(), Route: r.ReadBytes8(), Sequence: r.ReadUint32(), IsAdopted: r.ReadBool()}
+	m := &Relayed{
+		Hop: Hop(r.ReadUint8()), Path: r.ReadUint8(), OriginSite: r.ReadUint8(), Route: r.ReadBytes8(),
+		Sequence: r.ReadUint32(), IsAdopted: r.ReadBool(),
+	}
 	contentType := Type(r.ReadUint8())
 	if m.Hop > HopDistribute || !slices.Contains(relayedTypes, contentType) {
 		r.Fail("relayed message has hop %d and content type %d", m.Hop, contentType)

@@ -6,10 +6,14 @@ import (
 )
 
 func init() {
-	registerReader(TypeSnapshotRequest, func(r *codec.Reader) *SnapshotRequest { return &SnapshotRequest{r.ReadUint64(), r.ReadUint64()} })
+	registerReader(TypeSnapshotRequest, func(r *codec.Reader) *SnapshotRequest {
+		return &SnapshotRequest{r.ReadUint64(), r.ReadUint64()}
+	})
 	registerReader(TypeSnapshotOffer, ReadSnapshotOffer)
 	registerReader(TypePartRequest, func(r *codec.Reader) *PartRequest { return new(readPartRequest(r)) })
-	registerReader(TypePartChunk, func(r *codec.Reader) *PartChunk { return &PartChunk{readPartRequest(r), r.ReadBytes32()} })
+	registerReader(TypePartChunk, func(r *codec.Reader) *PartChunk {
+		return &PartChunk{readPartRequest(r), r.ReadBytes32()}
+	})
 }
 
 // SnapshotRequest asks for a snapshot at MinHeight or above.
@@ -50,7 +54,9 @@ func (m *SnapshotOffer) EncodeTo(w *codec.Writer) {
 
 // ReadSnapshotOffer decodes a SnapshotOffer.
 func ReadSnapshotOffer(r *codec.Reader) *SnapshotOffer {
-	return &SnapshotOffer{codec.ReadList(r, chain.MinCertificateBytes, (*codec.Reader).ReadBytes32), r.ReadBytes32(), r.ReadBytes32()}
+	return &SnapshotOffer{
+		codec.ReadList(r, chain.MinCertificateBytes, (*codec.Reader).ReadBytes32), r.ReadBytes32(), r.ReadBytes32(),
+	}
 }
 
 // PartRequest asks for Length bytes of the snapshot part with Digest.

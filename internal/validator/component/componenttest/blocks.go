@@ -17,7 +17,8 @@ func (f *Fixture) SignBatch(index int, id string) *chain.Batch {
 	name, firmCount := ledgertest.GetFirmName(index), len(f.Genesis.Firms)
 	transfer := chain.Operation{
 		Kind: chain.KindTransfer, ID: id, CreatedAtMs: f.View.TimeMs, Currency: "EUR", Amount: 1,
-		Debit: ledgertest.GetAccountName(index, firmCount), Credit: ledgertest.GetAccountName((index+1)%firmCount, firmCount),
+		Debit:  ledgertest.GetAccountName(index, firmCount),
+		Credit: ledgertest.GetAccountName((index+1)%firmCount, firmCount),
 	}
 	key, deadlineMs := ledgertest.GetPaymentKey(name), f.View.TimeMs+batchLifetimeMs
 	batch, err := chain.SignBatch(f.Env.ChainID, name, key, deadlineMs, []chain.Operation{transfer})
@@ -58,7 +59,8 @@ func (f *Fixture) BuildChain(batches ...*chain.Batch) (blocks []*chain.Committed
 		parentHash = header.ComputeHash()
 		ballot := chain.Ballot{Step: chain.StepPrecommit, Height: header.Height, BlockHash: parentHash}
 		blocks = append(blocks, &chain.CommittedBlock{
-			Block: block, Certificate: f.SignCertificate(ballot, signers...), Results: execution.Results, Tree: execution.Tree,
+			Block: block, Certificate: f.SignCertificate(ballot, signers...), Results: execution.Results,
+			Tree: execution.Tree,
 		})
 	}
 	return blocks
