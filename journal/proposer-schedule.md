@@ -34,3 +34,16 @@ a row it hits.
   larger share.
 - Penalties are local, and a restart forgets them.
 - Each faulty firm gets one expensive turn before its penalty, so a short run with 39 of them is mostly such turns.
+
+## Runs of heights
+
+Consecutive heights by one proposer or site save the hop between proposers, which should matter only when blocks are large.
+At 4,000 transfers a second they change nothing (simulator, 36 validators, one seed, p50 / p99 in ms):
+
+| Run | Steady | A fifth frozen |
+|---|---|---|
+| None | 366 / 476 | 379 / 565 |
+| 2 by one proposer | 365 / 503 | 385 / 565 |
+| 4 by one proposer | 370 / 484 | 385 / 580 |
+| 2 by one site | 364 / 473 | 384 / 561 |
+| 4 by one site | 370 / 482 | 382 / 555 |

@@ -47,12 +47,8 @@ func newLatencyCommand() *cobra.Command {
 	}
 	flags, scenario := command.Flags(), &c.Scenario
 	flags.SortFlags = false
-	flags.StringVar(
-		&scenario.Name,
-		"scenario",
-		workload.ScenarioSteady,
-		"one of "+strings.Join(workload.ListScenarios(), ", "),
-	)
+	scenarioNames := strings.Join(workload.ListScenarios(), ", ")
+	flags.StringVar(&scenario.Name, "scenario", workload.ScenarioSteady, "one of "+scenarioNames)
 	flags.StringVar(&c.FaultsPath, "faults", "", "a faults.csv that replaces the scenario's faults")
 	flags.DurationVar(&scenario.Duration, "duration", 0, "length of the load (default: the faults and 30s more)")
 	flags.DurationVar(&scenario.FaultDuration, "fault-duration", 0, "length of the fault (default: the scenario's own)")
@@ -116,12 +112,8 @@ func (c *latencyCommand) runSeeds(output io.Writer) (err error) {
 		return err
 	}
 	printLatencySummary(output, results)
-	if failed := slices.DeleteFunc(
-		results,
-		func(r *sim.LatencyResult) bool { return c.checkResult(r) == nil },
-	); len(
-		failed,
-	) > 0 {
+	hasPassed := func(r *sim.LatencyResult) bool { return c.checkResult(r) == nil }
+	if failed := slices.DeleteFunc(results, hasPassed); len(failed) > 0 {
 		return fmt.Errorf("%d of %d seeds failed; replay one with --seed SEED --timeline", len(failed), c.seedCount)
 	}
 	return nil
@@ -183,14 +175,8 @@ func printLatencySummary(output io.Writer, results []*sim.LatencyResult) {
 		}
 		slices.Sort(values)
 		format := func(perMille int) string { return sim.FormatLatency(workload.GetPercentile(values, perMille)) }
-		fmt.Fprintf(
-			output,
-			"%-4s median seed %s ms, 99%% of seeds %s ms, worst %s ms\n",
-			label,
-			format(500),
-			format(990),
-			format(1000),
-		)
+		fmt.Fprintf(output, "%-4s median seed %s ms, 99%% of seeds %s ms, worst %s ms\n",
+			label, format(500), format(990), format(1000))
 	}
 	printRow("p50", func(r *sim.LatencyResult) time.Duration { return r.Covered.P50 })
 	printRow("p99", func(r *sim.LatencyResult) time.Duration { return r.Covered.P99 })

@@ -98,10 +98,8 @@ func (r *latencyRun) buildResult() *LatencyResult {
 		FramesPerHeight:         float64(r.frameCount) / float64(max(1, r.history.getHeight())),
 		CrossSiteBytesPerSecond: float64(r.mesh.crossSiteBytes) / r.now.Seconds(),
 	}
-	rows := slices.DeleteFunc(
-		slices.Clone(r.rows),
-		func(row latencyRow) bool { return !r.machines[row.firm].isHonest() },
-	)
+	isFaulty := func(row latencyRow) bool { return !r.machines[row.firm].isHonest() }
+	rows := slices.DeleteFunc(slices.Clone(r.rows), isFaulty)
 	result.Covered = computeLatency(rows, func(row latencyRow) bool { return row.isCovered })
 	result.Uncovered = computeLatency(rows, func(row latencyRow) bool { return !row.isCovered })
 	for second := range result.Timeline {
@@ -111,10 +109,8 @@ func (r *latencyRun) buildResult() *LatencyResult {
 		result.Timeline[second].Faults = summarizeFaults(r.workload.Faults, int64(second))
 	}
 	for _, m := range r.selectMachines(func(m *machine) bool { return m.process != nil && m.isHonest() }) {
-		result.MaxCores = max(
-			result.MaxCores,
-			m.process.processor.usedTime.Seconds()/(r.now-m.process.startedAt+time.Second).Seconds(),
-		)
+		uptime := r.now - m.process.startedAt + time.Second
+		result.MaxCores = max(result.MaxCores, m.process.processor.usedTime.Seconds()/uptime.Seconds())
 	}
 	r.addHeights(result, duration)
 	return result
@@ -148,20 +144,16 @@ func (r *latencyRun) addHeights(result *LatencyResult, duration time.Duration) {
 func summarizeFaults(faults []workload.Fault, second int64) string {
 	var descriptions []string
 	countByAction := map[workload.Action]int{}
-	faults = slices.DeleteFunc(
-		slices.Clone(faults),
-		func(fault workload.Fault) bool { return fault.OffsetMs/1000 != second },
-	)
+	isInOtherSecond := func(fault workload.Fault) bool { return fault.OffsetMs/1000 != second }
+	faults = slices.DeleteFunc(slices.Clone(faults), isInOtherSecond)
 	for _, fault := range faults {
 		countByAction[fault.Action]++
 	}
 	for _, fault := range faults {
 		switch count := countByAction[fault.Action]; {
 		case count > 2:
-			descriptions, countByAction[fault.Action] = append(
-				descriptions,
-				fmt.Sprintf("%s x%d", fault.Action, count),
-			), 0
+			descriptions = append(descriptions, fmt.Sprintf("%s x%d", fault.Action, count))
+			countByAction[fault.Action] = 0
 		case count > 0:
 			descriptions = append(descriptions, fault.String())
 		}

@@ -120,12 +120,8 @@ func (w *wideArea) crossLink(from, to *host, byteCount int) (arrivedBytes int, d
 	w.crossSiteBytes += int64(wireBytes)
 	link.busyUntil = max(link.busyUntil, w.now) + link.GetTransmissionTime(wireBytes)
 	if reverse.busyUntil-w.now < reverse.GetQueueLimit() {
-		reverse.busyUntil = max(
-			reverse.busyUntil,
-			w.now,
-		) + reverse.GetTransmissionTime(
-			(packetCount+1)/2*acknowledgmentBytes,
-		)
+		transmissionTime := reverse.GetTransmissionTime((packetCount + 1) / 2 * acknowledgmentBytes)
+		reverse.busyUntil = max(reverse.busyUntil, w.now) + transmissionTime
 	}
 	delay = link.busyUntil - w.now + link.Delay + w.drawDuration(0, link.Jitter)
 	if w.drawLostPackets(packetCount, link.ReorderProbability) > 0 {
