@@ -21,6 +21,10 @@ Two details came from the code:
   a certificate can be W heights above them. It now waits for all but the last height that a quorum's answers leave open. Only
   reads in a stall without a fence have the weaker bound of W.
 
+One of 20,000 fresh seeds failed (2013123, just before 7c389be), through the checker. It demanded that the parent's precommit had been
+in a frame, but that validator's synced precommit had reached none. The checker now reads the signing log in that case, and
+still catches the mutations.
+
 ## Measurements
 
 `wickerline-sim latency` at 057dd2a: 120 validators, reference network, 4,000 transfers/s of which 200 are measured, 20 s, seeds 1

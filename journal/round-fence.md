@@ -82,4 +82,4 @@ that cadence a height slower than 2 s delays the next.
   block only Byzantine ones had committed. Without that block they could offer neither it nor a snapshot, and the chain needed
   those that were still below. A validator now keeps its snapshot's certificate.
 
-Random runs catch `skip-round-fence` at seed 351 (c11fcc5).
+That was the only failure in 20,000 fresh seeds at c11fcc5. There, random runs catch `skip-round-fence` at seed 351.
