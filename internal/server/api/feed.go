@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/recent"
 )
 
 const (
@@ -66,12 +67,12 @@ type commitFeed struct {
 	commitSignal chan struct{} // nil unless a call waits for the next commit.
 	waiters      map[chain.Hash]batchWaiters
 	// locations is keyed by the first 8 bytes of the batch ID; its reader checks the full ID.
-	locations [2]map[uint64]batchLocation
+	locations recent.Map[uint64, batchLocation]
 	sweptAtMs int64
 }
 
 func newCommitFeed() *commitFeed {
-	return &commitFeed{waiters: map[chain.Hash]batchWaiters{}, locations: [2]map[uint64]batchLocation{{}, {}}}
+	return &commitFeed{waiters: map[chain.Hash]batchWaiters{}}
 }
 
 func getLocationKey(batchID chain.Hash) uint64 { return binary.BigEndian.Uint64(batchID[:]) }
@@ -81,14 +82,10 @@ func (f *commitFeed) publishBlock(block *chain.CommittedBlock) {
 	defer f.mutex.Unlock()
 	header := block.Header
 	f.recentBlocks[header.Height%recentBlockCount], f.latestBlock = block, block
-	if len(f.locations[0]) >= locationGenerationSize {
-		clear(f.locations[1])
-		f.locations[0], f.locations[1] = f.locations[1], f.locations[0]
-	}
 	firstIndex := 0
 	for batchIndex, batch := range block.Batches {
 		location := batchLocation{header.Height, uint32(batchIndex), uint32(firstIndex)}
-		f.locations[0][getLocationKey(batch.ID)] = location
+		f.locations.Put(getLocationKey(batch.ID), location, locationGenerationSize)
 		f.notifyWaiters(batchEvent{batchID: batch.ID, location: location})
 		firstIndex += len(batch.Operations)
 	}
@@ -159,11 +156,9 @@ func (f *commitFeed) addWaiter(b *inbox, batch *chain.Batch, slots *slotCounter)
 		return false
 	}
 	b.slots[batch.ID] = slots
-	for _, locations := range f.locations {
-		if location, found := locations[getLocationKey(batch.ID)]; found {
-			b.addEvent(batchEvent{batchID: batch.ID, location: location, isResubmission: true})
-			return false
-		}
+	if location, found := f.locations.Get(getLocationKey(batch.ID)); found {
+		b.addEvent(batchEvent{batchID: batch.ID, location: location, isResubmission: true})
+		return false
 	}
 	f.waiters[batch.ID] = batchWaiters{batch.DeadlineMs, append(f.waiters[batch.ID].inboxes, b)}
 	return true
