@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/backoff"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
@@ -152,7 +153,7 @@ func (s *blockStream[T]) runRound(ctx context.Context) (failures []error, isPerm
 }
 
 func (s *blockStream[T]) computeBlockTimeout() time.Duration {
-	timeout := min(minBlockTimeout<<min(s.idleRoundCount, 8), maxBlockTimeout)
+	timeout := backoff.ComputeDelay(minBlockTimeout, maxBlockTimeout, s.idleRoundCount)
 	if s.nextHeight > s.client.height.Load() {
 		timeout += idleBlockInterval
 	}

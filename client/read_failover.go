@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/wickerline/wickerline/internal/backoff"
 )
 
 const (
@@ -160,7 +162,7 @@ func (r readRound[T]) run(ctx context.Context, attempt readAttempt[T]) (values [
 				break
 			}
 			running[e] = time.Now()
-			hedgeTimer.Reset(min(minHedgeDelay<<min(hedgeCount/2, 8), maxHedgeDelay))
+			hedgeTimer.Reset(backoff.ComputeDelay(minHedgeDelay, maxHedgeDelay, hedgeCount/2))
 			go sendAnswer(ctx, answers, e, attempt)
 		}
 		if len(running) == 0 && directoryChange == nil {

@@ -3,6 +3,8 @@ package submission
 import (
 	"math/rand/v2"
 	"time"
+
+	"github.com/wickerline/wickerline/internal/backoff"
 )
 
 const (
@@ -26,7 +28,7 @@ func NewBackoff(seed uint64) *Backoff { return &Backoff{rand.New(rand.NewPCG(see
 // ComputeDelay returns the delay after failureCount consecutive failures: 50 ms, doubling up to
 // limit, with up to a quarter removed at random.
 func (b *Backoff) ComputeDelay(failureCount int, limit time.Duration) time.Duration {
-	delay := min(minRetryDelay<<min(max(failureCount-1, 0), 16), limit)
+	delay := backoff.ComputeDelay(minRetryDelay, limit, failureCount-1)
 	return delay - time.Duration(b.random.Int64N(int64(delay/4)))
 }
 
@@ -83,5 +85,5 @@ func (l *latencyEstimator) computeResultTimeout(minBlockInterval time.Duration, 
 	if l.mean > 0 {
 		timeout = max(l.mean*3/2+2*l.deviation, minResultTimeout)
 	}
-	return min((timeout+minBlockInterval)<<min(timeoutCount, 8), maxResultTimeout)
+	return backoff.ComputeDelay(timeout+minBlockInterval, maxResultTimeout, timeoutCount)
 }
