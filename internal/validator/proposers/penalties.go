@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/backoff"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
 )
@@ -84,7 +85,7 @@ func (p *Penalties) RecordOutcome(view component.View, name string, outcome Outc
 		r.score, r.isProven = penaltyScore, r.isProven || outcome == OutcomeFaulty
 	}
 	if r.score >= penaltyScore && !p.penalized[name] {
-		duration := min(firstPenalty<<min(2*r.penaltyCount, 16), maxPenalty)
+		duration := backoff.ComputeDelay(firstPenalty, maxPenalty, 2*r.penaltyCount)
 		r.penaltyCount, r.untilMs = r.penaltyCount+1, view.TimeMs+duration.Milliseconds()
 		p.env.Emit(event.ProposerPenalized{Name: name, Duration: duration})
 	}
