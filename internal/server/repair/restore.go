@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/backoff"
 	"github.com/wickerline/wickerline/internal/storage/store"
 )
 
@@ -15,21 +16,21 @@ const maxExtentBytes = 16 << 20
 
 // restoreUntilDone alternates between repair and backfill. It polls for the latter, which costs one read.
 func (s *Service) restoreUntilDone(ctx context.Context, blocks *store.Store) {
-	for retryDelay := minRetryDelay; ctx.Err() == nil; {
+	for failureCount := 0; ctx.Err() == nil; {
 		repairedCount := s.repairDamage(ctx, blocks)
 		backfilledCount, isIncomplete := s.backfillBlocks(ctx, blocks)
 		if repairedCount+backfilledCount > 0 {
-			retryDelay = minRetryDelay
+			failureCount = 0
 			continue
 		}
 		if !isIncomplete && len(s.listDamagedHeights()) == 0 {
-			retryDelay = minRetryDelay
+			failureCount = 0
 		}
 		select {
 		case <-ctx.Done():
 		case <-s.damageFound:
-		case <-time.After(retryDelay):
-			retryDelay = min(2*retryDelay, maxRetryDelay)
+		case <-time.After(backoff.ComputeDelay(minRetryDelay, maxRetryDelay, failureCount)):
+			failureCount++
 		}
 	}
 }
