@@ -264,7 +264,7 @@ func (e *Epoch) EncodeTo(w *codec.Writer) {
 	w.PutUint64(e.Number)
 	w.PutUint64(e.StartHeight)
 	e.Parameters.EncodeTo(w)
-	putStrings(w, e.Sites)
+	codec.PutEach(w, e.Sites, w.PutString8)
 	codec.PutList(w, e.Validators)
 	codec.PutList(w, e.Currencies)
 }

@@ -181,33 +181,23 @@ func (g *Genesis) ComputeChainID() Hash {
 	w.PutInt64(g.Time.UnixMilli())
 	w.PutUint8(uint8(g.PipelineDepth))
 	g.Parameters.EncodeTo(w)
-	putStrings(w, g.Sites)
+	codec.PutEach(w, g.Sites, w.PutString8)
 	codec.PutList(w, g.Currencies)
-	w.PutUint32(uint32(len(g.Firms)))
-	for _, firm := range g.Firms {
+	codec.PutEach(w, g.Firms, func(firm Firm) {
 		firm.EncodeTo(w)
 		codec.PutList(w, firm.PaymentKeys)
-	}
-	w.PutUint32(uint32(len(g.Issuers)))
-	for _, issuer := range g.Issuers {
+	})
+	codec.PutEach(w, g.Issuers, func(issuer Issuer) {
 		w.PutString8(issuer.Name)
-		putStrings(w, issuer.Currencies)
+		codec.PutEach(w, issuer.Currencies, w.PutString8)
 		codec.PutList(w, issuer.PaymentKeys)
-	}
-	w.PutUint32(uint32(len(g.Accounts)))
-	for _, account := range g.Accounts {
+	})
+	codec.PutEach(w, g.Accounts, func(account GenesisAccount) {
 		w.PutString8(account.Account)
 		w.PutString8(account.Currency)
 		w.PutInt64(account.Balance)
-	}
+	})
 	return ComputeHash(tagGenesis, w.Buffer)
-}
-
-func putStrings(w *codec.Writer, values []string) {
-	w.PutUint32(uint32(len(values)))
-	for _, value := range values {
-		w.PutString8(value)
-	}
 }
 
 type parametersJSON struct {

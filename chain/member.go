@@ -25,10 +25,7 @@ func GetMemberRecordKey(name string) string { return "member/" + name }
 // EncodeTo appends the record.
 func (m Member) EncodeTo(w *codec.Writer) {
 	codec.PutList(w, m.PaymentKeys)
-	w.PutUint32(uint32(len(m.Currencies)))
-	for _, currency := range m.Currencies {
-		w.PutString8(currency)
-	}
+	codec.PutEach(w, m.Currencies, w.PutString8)
 	for _, role := range m.Roles {
 		role.EncodeTo(w)
 	}

@@ -213,12 +213,17 @@ func Decode[T any](data []byte, read func(*Reader) T) (T, error) {
 	return value, nil
 }
 
-// PutList appends a four-byte count and the elements.
-func PutList[T Encoder](w *Writer, elements []T) {
+// PutEach appends a four-byte count, and calls put for each element.
+func PutEach[T any](w *Writer, elements []T, put func(T)) {
 	w.PutUint32(uint32(len(elements)))
 	for _, element := range elements {
-		element.EncodeTo(w)
+		put(element)
 	}
+}
+
+// PutList is PutEach for elements that encode themselves.
+func PutList[T Encoder](w *Writer, elements []T) {
+	PutEach(w, elements, func(element T) { element.EncodeTo(w) })
 }
 
 // ReadList reads a list written by PutList. An empty list is nil.

@@ -49,10 +49,7 @@ func (i *instruction) appendEncoding(buffer []byte) ([]byte, error) {
 	w.PutUint32(uint32(i.consumedAt.Index))
 	w.PutBool(i.isKnown)
 	w.PutBool(i.hasLookalike)
-	w.PutUint32(uint32(len(i.otherIDs)))
-	for _, id := range i.otherIDs {
-		w.PutString8(id)
-	}
+	codec.PutEach(w, i.otherIDs, w.PutString8)
 	if w.PutBool(i.returned != nil); i.returned != nil {
 		i.returned.EncodeTo(w)
 	}

@@ -39,10 +39,7 @@ func NewCompactBlock(manifest *chain.Manifest) *CompactBlock {
 func (o *CompactBlock) EncodeTo(w *codec.Writer) {
 	o.Header.EncodeTo(w)
 	codec.PutList(w, o.Evidence)
-	w.PutUint32(uint32(len(o.ShortIDs)))
-	for _, id := range o.ShortIDs {
-		w.PutUint64(uint64(id))
-	}
+	codec.PutEach(w, o.ShortIDs, func(id chain.ShortID) { w.PutUint64(uint64(id)) })
 }
 
 func readCompactBlock(r *codec.Reader) *CompactBlock {

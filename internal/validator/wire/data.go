@@ -26,10 +26,7 @@ func (*Batches) GetType() Type { return TypeBatches }
 // EncodeTo implements Message.
 func (m *Batches) EncodeTo(w *codec.Writer) {
 	w.Grow(4 + 4*len(m.Encoded) + m.CountBytes())
-	w.PutUint32(uint32(len(m.Encoded)))
-	for _, batch := range m.Encoded {
-		w.PutBytes32(batch)
-	}
+	codec.PutEach(w, m.Encoded, w.PutBytes32)
 }
 
 // CountBytes returns the size of the batches.
@@ -67,10 +64,7 @@ func (*Fetch) GetType() Type { return TypeFetch }
 func (m *Fetch) EncodeTo(w *codec.Writer) {
 	w.PutUint64(m.Height)
 	m.BlockHash.EncodeTo(w)
-	w.PutUint32(uint32(len(m.Indexes)))
-	for _, index := range m.Indexes {
-		w.PutUint32(index)
-	}
+	codec.PutEach(w, m.Indexes, w.PutUint32)
 }
 
 func readFetch(r *codec.Reader) *Fetch {

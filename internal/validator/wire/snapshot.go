@@ -44,10 +44,7 @@ func (*SnapshotOffer) GetType() Type { return TypeSnapshotOffer }
 
 // EncodeTo implements Message.
 func (m *SnapshotOffer) EncodeTo(w *codec.Writer) {
-	w.PutUint32(uint32(len(m.EpochChanges)))
-	for _, change := range m.EpochChanges {
-		w.PutBytes32(change)
-	}
+	codec.PutEach(w, m.EpochChanges, w.PutBytes32)
 	w.PutBytes32(m.Manifest)
 	w.PutBytes32(m.Certificate)
 }
