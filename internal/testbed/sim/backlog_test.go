@@ -36,7 +36,7 @@ func TestBacklogOfALongStallIsSpreadInBoundedBytesAndCommits(t *testing.T) {
 	// Every validator is a site, so each copy of a batch crosses a link between sites.
 	const validatorCount, poolTargetBytes = 8, 4 * smallestBlockLimit
 	for name, startStall := range map[string]func(scenario) (undo func()){
-		"no precommit arrives": func(s scenario) func() { return s.hideStep(chain.StepPrecommit) },
+		"no precommit arrives": func(s scenario) func() { return s.dropStep(chain.StepPrecommit) },
 		"partition in halves": func(s scenario) func() {
 			return s.addLinkFault(linkFault{selects: func(from, to *machine) bool {
 				return from.firm%2 != to.firm%2
@@ -88,7 +88,7 @@ func TestBatchSubmittedWhileInALosingProposalIsSpreadAgain(t *testing.T) {
 	s := startIdleScenario(t, newConfig(1, 7, 1))
 	origin, second := s.machines[0], s.machines[1]
 	// Only second receives the origin's batch and proposal. Its own proposals never arrive.
-	s.hide(func(to *machine, vote chain.Vote) bool {
+	s.dropVotes(func(to *machine, vote chain.Vote) bool {
 		return vote.Step == chain.StepPropose &&
 			(vote.Validator == second.firm || vote.Validator == origin.firm && to != second)
 	})

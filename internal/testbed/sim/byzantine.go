@@ -22,8 +22,8 @@ const (
 	forgetsLocks
 	proposesInvalidBlocks
 	withholdsData
-	liesAsRelay
-	liesAsSyncPeer
+	tampersAsRelay
+	tampersWithCatchUp
 	floodsFutureRounds
 	sendsGarbage
 	runsTwin
@@ -55,9 +55,9 @@ type adversary struct {
 func (a *adversary) recordBatch(batch *chain.Batch) { a.batchIDs[batch.GetShortID()] = batch.ID }
 
 // expandCompactBlock returns the manifest of a proposal. A batch that nobody signed gets an arbitrary ID.
-func (a *adversary) expandCompactBlock(outline *wire.CompactBlock) *chain.Manifest {
-	manifest := &chain.Manifest{Header: outline.Header, Evidence: outline.Evidence}
-	for _, id := range outline.ShortIDs {
+func (a *adversary) expandCompactBlock(compact *wire.CompactBlock) *chain.Manifest {
+	manifest := &chain.Manifest{Header: compact.Header, Evidence: compact.Evidence}
+	for _, id := range compact.ShortIDs {
 		manifest.BatchIDs = append(manifest.BatchIDs, a.batchIDs[id])
 	}
 	return manifest
@@ -117,7 +117,7 @@ func (p *process) attack() {
 	if p.behavior&forgetsLocks != 0 {
 		p.revealQuorum(height)
 	}
-	if p.behavior&liesAsRelay != 0 && len(c.adversary.oldVotes) > 0 {
+	if p.behavior&tampersAsRelay != 0 && len(c.adversary.oldVotes) > 0 {
 		p.injectMessages(drawElement(c.random, c.machines...).firm,
 			wire.NewSingleVote(drawElement(c.random, c.adversary.oldVotes...)))
 	}

@@ -24,10 +24,10 @@ func (f frameCorrupter) corruptFrame(frame []byte) []byte {
 		return nil
 	}
 	frame = rewriteFrame(frame, func(message wire.Message) wire.Message { return f.corruptMessage(message) })
-	if p.behavior&liesAsSyncPeer != 0 {
-		lies := []uint64{0, p.getHeight() + 1, p.getHeight() + 1000, math.MaxUint64}
+	if p.behavior&tampersWithCatchUp != 0 {
+		claims := []uint64{0, p.getHeight() + 1, p.getHeight() + 1000, math.MaxUint64}
 		binary.BigEndian.PutUint64(frame[wire.HeaderBytes-8:],
-			lies[p.drawStableIndex(len(lies), uint64(f.to.index), uint64(c.now/(4*time.Second)))])
+			claims[p.drawStableIndex(len(claims), uint64(f.to.index), uint64(c.now/(4*time.Second)))])
 	}
 	if p.behavior&sendsGarbage != 0 && c.drawChance(0.5) {
 		frame[c.random.IntN(min(len(frame), 16<<c.random.IntN(8)))] ^= byte(1 << c.random.IntN(8))
@@ -55,10 +55,10 @@ func (f frameCorrupter) corruptMessage(message wire.Message) wire.Message {
 			return nil
 		}
 	}
-	if p.behavior&liesAsRelay != 0 {
+	if p.behavior&tampersAsRelay != 0 {
 		message = f.corruptRelayedContent(message)
 	}
-	if p.behavior&liesAsSyncPeer != 0 {
+	if p.behavior&tampersWithCatchUp != 0 {
 		message = c.corruptSnapshotAnswer(f.corruptAnswer(message))
 	}
 	return message

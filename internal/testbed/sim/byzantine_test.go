@@ -21,7 +21,7 @@ func TestQuorumThatOnlyOneValidatorSawReachesTheOthers(t *testing.T) {
 	config.behaviors[faultyFirm] = staysSilent
 	s := newScenario(t, config)
 	faulty, votes := s.machines[faultyFirm], recordVotes(s.machines[lockedFirm])
-	s.hide(func(to *machine, vote chain.Vote) bool {
+	s.dropVotes(func(to *machine, vote chain.Vote) bool {
 		return vote.Step == chain.StepPropose && vote.Height == 1 && vote.Round == 0 && to.firm == blindFirm
 	})
 	s.startAll()
@@ -58,7 +58,7 @@ func TestMillionFutureVotesLeaveStateBounded(t *testing.T) {
 	config.behaviors[3] = staysSilent
 	s := startIdleScenario(t, config)
 	faulty, victim := s.machines[3], s.machines[0]
-	s.hideStep(chain.StepPrecommit)
+	s.dropStep(chain.StepPrecommit)
 	s.runFor(10 * time.Second)
 	height := victim.getHeight()
 	round := getRound(victim)

@@ -15,7 +15,7 @@ func startChainingScenario(t *testing.T, config config) (s scenario, height uint
 	s = startScenario(t, config)
 	s.waitForBlocks(2*uint64(config.pipelineDepth), recoveryTimeout)
 	height = s.history.getHeight() + uint64(config.pipelineDepth) + 1
-	return s, height, s.hide(func(_ *machine, vote chain.Vote) bool {
+	return s, height, s.dropVotes(func(_ *machine, vote chain.Vote) bool {
 		return vote.Step == chain.StepPrecommit && vote.Height >= height
 	})
 }
@@ -53,7 +53,7 @@ func TestChainedLockIsVoidOnceItsParentHasLostAlsoAfterARestart(t *testing.T) {
 		s, height, undo := startChainingScenario(t, newConfig(2, 4, 1))
 		undo()
 		locked, votes := s.machines[0], recordVotes(s.machines[0])
-		undo = s.hide(func(to *machine, vote chain.Vote) bool {
+		undo = s.dropVotes(func(to *machine, vote chain.Vote) bool {
 			return vote.Height >= height && vote.Round == 0 && vote.Step == chain.StepPrevote && to != locked
 		})
 		var lock chain.Ballot
@@ -78,7 +78,7 @@ func TestChainedLockIsVoidOnceItsParentHasLostAlsoAfterARestart(t *testing.T) {
 			m.kill()
 			m.start()
 		}
-		stopAtChild := s.hide(func(_ *machine, vote chain.Vote) bool { return vote.Height > height })
+		stopAtChild := s.dropVotes(func(_ *machine, vote chain.Vote) bool { return vote.Height > height })
 		s.waitUntil("another parent is decided", time.Minute, func() bool { return s.history.getHeight() == height })
 		require.NotEqual(t, parent, s.history.hashes[height-1])
 		s.machines[3].isKeptDown = true

@@ -72,7 +72,7 @@ func TestLockSurvivesRestart(t *testing.T) {
 	blind := s.machines[(locked.firm+1)%4]
 	// One validator sees no proposal, and the locked one's prevote stays hidden. So only it sees a
 	// quorum in round 0, and no later block gets a quorum without it.
-	undo := s.hide(func(to *machine, vote chain.Vote) bool {
+	undo := s.dropVotes(func(to *machine, vote chain.Vote) bool {
 		if vote.Step == chain.StepPropose {
 			return to == blind || vote.Validator == blind.firm || vote.Validator == locked.firm && vote.Round > 0
 		}
@@ -112,7 +112,7 @@ func TestRestartedValidatorSuppliesTheBlockThatItPrecommitted(t *testing.T) {
 	holder, absent := s.machines[0], s.machines[3]
 	absent.kill()
 	s.waitForBlocks(8, time.Minute)
-	undo := s.hideStep(chain.StepPrecommit)
+	undo := s.dropStep(chain.StepPrecommit)
 	batch, votes := s.clients.buildLargeBatch(0, 1), recordVotes(holder)
 	require.NoError(t, holder.submit(batch))
 	s.runFor(time.Second)
@@ -148,7 +148,7 @@ func TestOldOrMissingSigningLogSignsNothingDuringAHalt(t *testing.T) {
 			victim := s.machines[0]
 			victim.takeBackup()
 			s.waitForBlocks(5, 10*time.Second)
-			undo := s.hideStep(chain.StepPrecommit)
+			undo := s.dropStep(chain.StepPrecommit)
 			s.runFor(5 * time.Second)
 			s.clients.stopLoad()
 			loseData(victim)
@@ -225,7 +225,7 @@ func TestSecondInstanceOfAKeyStopsSigning(t *testing.T) {
 	victim.kill()
 	victim.start()
 	s.waitUntil("it votes again", recoveryTimeout, func() bool { return victim.process.replica.GetStatus().Signing })
-	s.hideStep(chain.StepPrecommit)
+	s.dropStep(chain.StepPrecommit)
 	s.runFor(time.Second)
 	victim.recordDataLoss(false) // The log lacks the other instance's vote.
 	foreign := victim.signBallot(chain.Ballot{Step: chain.StepPrevote, Height: victim.getHeight() + 1, Round: 1})

@@ -36,7 +36,7 @@ var faults = []fault{
 	{"disconnection", func(c *cluster) func() {
 		return c.addLinkFault(linkFault{selects: c.drawLinks(), isCut: true})
 	}},
-	{"hidden votes", hideRandomVotes},
+	{"hidden votes", dropRandomVotes},
 	{"split rounds", splitRounds},
 	{"pause", applyToOne(func(m *machine) func() {
 		p := m.process
@@ -188,11 +188,11 @@ func drawStableFraction(seed uint64, keys ...uint64) float64 {
 	return float64(seed>>11) / (1 << 53)
 }
 
-// hideRandomVotes hides single votes from single receivers on every route, retransmissions included.
-func hideRandomVotes(c *cluster) func() {
+// dropRandomVotes hides single votes from single receivers on every route, retransmissions included.
+func dropRandomVotes(c *cluster) func() {
 	seed, rate := c.random.Uint64(), drawElement(c.random, 0.15, 0.3, 0.5)
 	return c.addLinkFault(
-		linkFault{selects: selectAllLinks, rewrite: hideVotes(func(to *machine, vote chain.Vote) bool {
+		linkFault{selects: selectAllLinks, rewrite: buildVoteFilter(func(to *machine, vote chain.Vote) bool {
 			return drawStableFraction(seed, uint64(c.now/time.Second), vote.Height, uint64(vote.Round),
 				uint64(vote.Step), uint64(vote.Validator), uint64(to.index)) < rate
 		})})
@@ -204,7 +204,7 @@ func hideRandomVotes(c *cluster) func() {
 func splitRounds(c *cluster) func() {
 	seed := c.random.Uint64()
 	return c.addLinkFault(
-		linkFault{selects: selectAllLinks, rewrite: hideVotes(func(to *machine, vote chain.Vote) bool {
+		linkFault{selects: selectAllLinks, rewrite: buildVoteFilter(func(to *machine, vote chain.Vote) bool {
 			count, round := uint64(len(c.config.stakes)), uint64(vote.Round)
 			isInThird := func(firm int, keys ...uint64) bool {
 				offset := uint64(drawStableFraction(seed, keys...) * float64(count))

@@ -80,7 +80,7 @@ func TestOnePeerCausesFewUselessSignatureChecks(t *testing.T) {
 			config := newConfig(2, 4, 1)
 			config.behaviors[3] = staysSilent
 			s := startIdleScenario(t, config)
-			undo := s.hideStep(chain.StepPrecommit)
+			undo := s.dropStep(chain.StepPrecommit)
 			s.runFor(10 * time.Second)
 			f := &forger{scenario: s, faulty: s.machines[3], victim: s.machines[0]}
 			victim := f.victim.process
@@ -170,7 +170,7 @@ func TestReconnectingPeerHasOneWaitingFetch(t *testing.T) {
 	t.Parallel()
 	s := startIdleScenario(t, newConfig(1, 4, 1))
 	server, requester, answerCount := s.machines[0], s.machines[1], 0
-	s.hideStep(chain.StepPrecommit)
+	s.dropStep(chain.StepPrecommit)
 	s.runFor(100 * time.Millisecond)
 	selectLinksToServer := func(_, to *machine) bool { return to == server }
 	allowBatches := s.dropMessages(wire.TypeBatches, selectLinksToServer)

@@ -62,13 +62,13 @@ func (s scenario) requireRecovery() {
 	require.NoError(s.t, s.violation)
 }
 
-// hide removes the selected votes and proposals from every frame until the result is called.
-func (s scenario) hide(isHidden func(to *machine, vote chain.Vote) bool) (undo func()) {
-	return s.addLinkFault(linkFault{selects: selectAllLinks, rewrite: hideVotes(isHidden)})
+// dropVotes removes the selected votes and proposals from every frame until the result is called.
+func (s scenario) dropVotes(isDropped func(to *machine, vote chain.Vote) bool) (undo func()) {
+	return s.addLinkFault(linkFault{selects: selectAllLinks, rewrite: buildVoteFilter(isDropped)})
 }
 
-func (s scenario) hideStep(step chain.Step) (undo func()) {
-	return s.hide(func(_ *machine, vote chain.Vote) bool { return vote.Step == step })
+func (s scenario) dropStep(step chain.Step) (undo func()) {
+	return s.dropVotes(func(_ *machine, vote chain.Vote) bool { return vote.Step == step })
 }
 
 // dropMessages drops the messages of one type on the selected links until the result is called.

@@ -70,7 +70,7 @@ func TestAcceptedBatchesReachAnOutcomeAfterTheirFirstForwardingIsLost(t *testing
 	s := startIdleScenario(t, config)
 	origin := s.machines[0]
 	// The origin never gets a proposal through, so only forwarding can commit its batches.
-	s.hide(func(_ *machine, vote chain.Vote) bool {
+	s.dropVotes(func(_ *machine, vote chain.Vote) bool {
 		return vote.Step == chain.StepPropose && vote.Validator == origin.firm
 	})
 	undo := s.dropMessages(wire.TypeBatches, selectAllLinks)

@@ -58,7 +58,7 @@ func TestLostVotesAndProposalsAreSentAgain(t *testing.T) {
 		t.Run(step.String(), func(t *testing.T) {
 			s := startScenario(t, newConfig(3, 4, 2))
 			s.clients.stopLoad()
-			undo := s.hideStep(step)
+			undo := s.dropStep(step)
 			s.runFor(5 * time.Second)
 			height := s.history.getHeight()
 			s.runFor(55 * time.Second)
@@ -90,9 +90,9 @@ func TestLaggingValidatorThatTheQuorumNeedsCatchesUp(t *testing.T) {
 func TestCatchUpPassesOverPeersThatDoNotServeBlocks(t *testing.T) {
 	t.Parallel()
 	config := newConfig(5, 7, 3)
-	// The laggard's own site, which it prefers, holds only the liar and the pruned validator.
-	const laggardFirm, liarFirm, prunedFirm = 0, 3, 6
-	config.behaviors[liarFirm] = liesAsSyncPeer
+	// The laggard's own site, which it prefers, holds only the Byzantine peer and the pruned validator.
+	const laggardFirm, byzantineFirm, prunedFirm = 0, 3, 6
+	config.behaviors[byzantineFirm] = tampersWithCatchUp
 	config.options.Store.SegmentBytes = 4000
 	s := startScenario(t, config)
 	laggard, pruned := s.machines[laggardFirm], s.machines[prunedFirm].process.replica.GetStore()
@@ -101,7 +101,7 @@ func TestCatchUpPassesOverPeersThatDoNotServeBlocks(t *testing.T) {
 	require.NoError(t, pruned.Prune(s.history.getHeight()))
 	base, _ := pruned.GetRange()
 	require.Greater(t, base, uint64(90))
-	s.dropMessages(wire.TypeSyncResponse, func(from, _ *machine) bool { return from.firm == liarFirm })
+	s.dropMessages(wire.TypeSyncResponse, func(from, _ *machine) bool { return from.firm == byzantineFirm })
 	target := s.history.getHeight()
 	laggard.start()
 	s.waitUntil("it is ready", recoveryTimeout, laggard.isReady)

@@ -48,7 +48,7 @@ func TestLateRoundsDoNotDependOnRelays(t *testing.T) {
 	// At height 1 these are both relays of firm 1, which the quorum needs.
 	config.behaviors[3], config.behaviors[5] = staysSilent, staysSilent
 	s := newScenario(t, config)
-	s.hide(func(_ *machine, vote chain.Vote) bool {
+	s.dropVotes(func(_ *machine, vote chain.Vote) bool {
 		return vote.Step == chain.StepPropose && vote.Round < consensus.FilteredRoundCount
 	})
 	hasProposal := false
@@ -67,11 +67,11 @@ func TestProposerIsScheduledAgainAfterItsRoundFailsUnderProtocol1(t *testing.T) 
 	config := newConfig(5, 7, 3)
 	config.parameters.ProtocolVersion = chain.ProtocolV1
 	s := startScenario(t, config)
-	undo := s.hide(func(_ *machine, vote chain.Vote) bool {
+	undo := s.dropVotes(func(_ *machine, vote chain.Vote) bool {
 		return vote.Step == chain.StepPropose && vote.Validator == 0
 	})
 	getLastHeader := func() *chain.Header { return s.history.blocks[len(s.history.blocks)-1].Header }
-	s.waitUntil("it is reported unfit", recoveryTimeout, func() bool { return getLastHeader().Absent.Has(0) })
+	s.waitUntil("it is reported ineligible", recoveryTimeout, func() bool { return getLastHeader().Absent.Has(0) })
 	undo()
 	s.waitForBlocks(10, recoveryTimeout)
 	first := len(s.history.blocks)
@@ -108,7 +108,7 @@ func TestInstalledSnapshotIsOfferedBeforeAnyFurtherBlock(t *testing.T) {
 	s := startScenario(t, newPruningConfig(1, 7))
 	s.waitForPruning(3)
 	s.requireRecovery()
-	undo := s.hideStep(chain.StepPrecommit)
+	undo := s.dropStep(chain.StepPrecommit)
 	s.runFor(5 * time.Second)
 	height, first, second := s.history.getHeight(), s.machines[0], s.machines[1]
 	s.dropMessages(wire.TypeSnapshotOffer, func(from, to *machine) bool { return to == second && from != first })

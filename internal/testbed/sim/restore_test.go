@@ -25,7 +25,7 @@ func TestRestoreAfterAStallSignsNothingUnderProtocol1(t *testing.T) {
 			victim := s.machines[0]
 			votes := recordVotes(victim)
 			victim.takeBackup()
-			undo := s.hide(func(_ *machine, vote chain.Vote) bool { return vote.Validator == victim.firm })
+			undo := s.dropVotes(func(_ *machine, vote chain.Vote) bool { return vote.Validator == victim.firm })
 			s.waitForBlocks(5, recoveryTimeout)
 			require.NotEmpty(t, *votes)
 			s.clients.stopLoad()

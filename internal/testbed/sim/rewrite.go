@@ -40,16 +40,16 @@ func filterVotes(votes *wire.Votes, isKept func(chain.Vote) bool) wire.Message {
 	return &wire.Votes{Certificate: group}
 }
 
-// hideVotes returns a rewrite function that removes the votes and proposals that isHidden selects.
-func hideVotes(isHidden func(to *machine, vote chain.Vote) bool) func(
+// buildVoteFilter returns a rewrite function that removes the votes and proposals that isDropped selects.
+func buildVoteFilter(isDropped func(to *machine, vote chain.Vote) bool) func(
 	from, to *machine, message wire.Message,
 ) wire.Message {
 	return func(_, to *machine, message wire.Message) wire.Message {
 		switch message := message.(type) {
 		case *wire.Votes:
-			return filterVotes(message, func(vote chain.Vote) bool { return !isHidden(to, vote) })
+			return filterVotes(message, func(vote chain.Vote) bool { return !isDropped(to, vote) })
 		case *wire.Proposal:
-			if isHidden(to, message.Vote) {
+			if isDropped(to, message.Vote) {
 				return nil
 			}
 		}

@@ -28,7 +28,7 @@ func rollBackRepeatedly(m *machine) func() {
 func rollBackUnobserved(m *machine) func() {
 	c := m.cluster
 	m.takeBackup()
-	undo := hideRandomVotes(c)
+	undo := dropRandomVotes(c)
 	return func() {
 		undo()
 		if !m.canBecomeFaulty() {

@@ -67,7 +67,7 @@ func TestRepeatedRollbacksAtOneHeightNeverRepeatARound(t *testing.T) {
 	s := startScenario(t, newConfig(2, 4, 2))
 	victim := s.machines[0]
 	s.machines[3].kill()
-	undo := s.hideStep(chain.StepPropose)
+	undo := s.dropStep(chain.StepPropose)
 	s.runFor(time.Second)
 	victim.takeBackup()
 	height, lastRound := victim.getHeight()+1, int32(-1)

@@ -99,11 +99,11 @@ func TestValidatorJoinsDespiteAPeerThatNeverServesAndPeersThatPruned(t *testing.
 func TestOnePeerCannotMakeAValidatorDiscardItsBlocks(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t, newConfig(3, 4, 2))
-	laggard, liar := s.machines[0], s.machines[2]
+	laggard, byzantine := s.machines[0], s.machines[2]
 	undo := s.rewriteTo(laggard, func(from *machine, message wire.Message) wire.Message {
 		switch message := message.(type) {
 		case *wire.Probe:
-			if from == liar {
+			if from == byzantine {
 				message.BaseHeight = s.history.getHeight()
 			}
 		case *wire.SnapshotOffer, *wire.PartChunk:
@@ -152,7 +152,7 @@ func TestRestoredValidatorFollowsTheProposerScheduleAroundAMembershipChange(t *t
 			s := startScenario(t, config)
 			restored := s.machines[0]
 			restored.wipeDisk()
-			s.hide(func(_ *machine, vote chain.Vote) bool {
+			s.dropVotes(func(_ *machine, vote chain.Vote) bool {
 				return vote.Step == chain.StepPropose && vote.Round == 0 && vote.Height%50 == 0 &&
 					vote.Validator != restored.firm
 			})
@@ -202,7 +202,7 @@ func (s scenario) restoreNearChange(restored *machine, offset uint64) {
 	s.waitForBlocks(10, 30*time.Second)
 	s.clients.submitChanges([]governance.Action{{Kind: governance.SetStake, Name: getFirmName(3), Stake: 6}})
 	var snapshotHeight uint64
-	undo := s.hide(func(_ *machine, vote chain.Vote) bool {
+	undo := s.dropVotes(func(_ *machine, vote chain.Vote) bool {
 		if vote.Step != chain.StepPrecommit {
 			return false
 		}
