@@ -33,8 +33,8 @@ type delayedAnswer struct {
 	id        uint32
 }
 
-// surroundings plays the other validators: they answer probes after their round trip, and one sends heartbeats.
-type surroundings struct {
+// detectorFixture plays the other validators: they answer probes after their round trip, and one sends heartbeats.
+type detectorFixture struct {
 	*componenttest.Fixture
 	table      *Table
 	roundTrips [validatorCount]time.Duration
@@ -43,8 +43,8 @@ type surroundings struct {
 	hints []wire.Suspicion
 }
 
-func newSurroundings(t *testing.T) *surroundings {
-	s := &surroundings{Fixture: componenttest.New(t, siteCount, siteSize)}
+func newDetectorFixture(t *testing.T) *detectorFixture {
+	s := &detectorFixture{Fixture: componenttest.New(t, siteCount, siteSize)}
 	s.table, s.View.Height = NewTable(s.Env, emptyBlockLog{}), 4*monitorTermHeights
 	s.table.Participation.UpdateEpoch(s.View)
 	s.table.UpdateRelays(s.View, nil)
@@ -62,21 +62,21 @@ func newSurroundings(t *testing.T) *surroundings {
 	return s
 }
 
-func (s *surroundings) getPeer(validator int) *Peer {
+func (s *detectorFixture) getPeer(validator int) *Peer {
 	return s.table.FindPeer(ledgertest.GetFirmName(validator))
 }
 
-func (s *surroundings) getRoundTrip() time.Duration {
+func (s *detectorFixture) getRoundTrip() time.Duration {
 	return s.Env.Router.Links.GetRoundTrip(remoteSite)
 }
 
-func (s *surroundings) setSiteRoundTrip(roundTrip time.Duration) {
+func (s *detectorFixture) setSiteRoundTrip(roundTrip time.Duration) {
 	for offset := range siteSize {
 		s.roundTrips[remoteSite*siteSize+offset] = roundTrip
 	}
 }
 
-func (s *surroundings) listSuspected() (suspected []int) {
+func (s *detectorFixture) listSuspected() (suspected []int) {
 	for validator := range validatorCount {
 		if s.table.IsSuspected(s.View, validator) {
 			suspected = append(suspected, validator)
@@ -85,7 +85,7 @@ func (s *surroundings) listSuspected() (suspected []int) {
 	return suspected
 }
 
-func (s *surroundings) deliverAnswers() {
+func (s *detectorFixture) deliverAnswers() {
 	due := slices.DeleteFunc(slices.Clone(s.answers), func(a delayedAnswer) bool { return a.dueAt > s.View.Now })
 	s.answers = slices.DeleteFunc(s.answers, func(a delayedAnswer) bool { return a.dueAt <= s.View.Now })
 	for _, answer := range due {
@@ -94,7 +94,7 @@ func (s *surroundings) deliverAnswers() {
 	}
 }
 
-func (s *surroundings) runFor(duration time.Duration) {
+func (s *detectorFixture) runFor(duration time.Duration) {
 	for range duration / time.Millisecond {
 		s.View.Now += time.Millisecond
 		s.View.ProgressAt = s.View.Now
@@ -126,12 +126,12 @@ func buildBitmap(indexes ...int) (bitmap chain.Bitmap) {
 	return bitmap
 }
 
-func (s *surroundings) receiveHint(sender int, validators ...int) {
+func (s *detectorFixture) receiveHint(sender int, validators ...int) {
 	s.table.HandleSuspicion(s.View, s.getPeer(sender), &wire.Suspicion{Validators: buildBitmap(validators...)})
 }
 
 func TestSilentNeighborsAreFoundTogetherWithoutABlockAndReported(t *testing.T) {
-	s := newSurroundings(t)
+	s := newDetectorFixture(t)
 	silent := []int{3, 4, predecessor}
 	for _, validator := range silent {
 		s.roundTrips[validator] = neverAnswered
@@ -142,7 +142,7 @@ func TestSilentNeighborsAreFoundTogetherWithoutABlockAndReported(t *testing.T) {
 }
 
 func TestLateAnswerDoesNotEndASuspicionButATimelyOneDoes(t *testing.T) {
-	s := newSurroundings(t)
+	s := newDetectorFixture(t)
 	s.roundTrips[neighbor] = time.Second
 	s.receiveHint(successor, neighbor)
 	s.runFor(1500 * time.Millisecond)
@@ -154,7 +154,7 @@ func TestLateAnswerDoesNotEndASuspicionButATimelyOneDoes(t *testing.T) {
 
 func TestWrongHintLastsOneRoundTripAndItsSenderIsSoonIgnored(t *testing.T) {
 	const liar = remoteValidator + 1
-	s := newSurroundings(t)
+	s := newDetectorFixture(t)
 	heededCount := 0
 	for range 10 {
 		s.receiveHint(liar, remoteValidator)
@@ -166,7 +166,7 @@ func TestWrongHintLastsOneRoundTripAndItsSenderIsSoonIgnored(t *testing.T) {
 }
 
 func TestHintCountsOnlyForTheSendersOwnSiteAndFromAValidatorThatVotes(t *testing.T) {
-	s := newSurroundings(t)
+	s := newDetectorFixture(t)
 	s.receiveHint(remoteValidator, neighbor)
 	require.Empty(t, s.listSuspected())
 	s.table.UpdateRelays(s.View, buildBitmap(successor))
@@ -175,7 +175,7 @@ func TestHintCountsOnlyForTheSendersOwnSiteAndFromAValidatorThatVotes(t *testing
 }
 
 func TestValidatorSuspectsNobodyForItsOwnPause(t *testing.T) {
-	s := newSurroundings(t)
+	s := newDetectorFixture(t)
 	s.View.Now += 5 * time.Second
 	for validator := range siteSize {
 		s.roundTrips[validator] = 200 * time.Millisecond // It works through its queues.
@@ -185,7 +185,7 @@ func TestValidatorSuspectsNobodyForItsOwnPause(t *testing.T) {
 }
 
 func TestLinkIsSlowOnlyAfterSeveralUnansweredProbes(t *testing.T) {
-	s := newSurroundings(t)
+	s := newDetectorFixture(t)
 	s.roundTrips[remoteValidator] = neverAnswered
 	s.runFor(2 * time.Second)
 	require.Equal(t, remoteRoundTrip, s.getRoundTrip(), "one silent validator is no slow link")
@@ -205,7 +205,7 @@ func TestLinkIsSlowOnlyAfterSeveralUnansweredProbes(t *testing.T) {
 }
 
 func TestOnlyTheProbedPeerCanAnswer(t *testing.T) {
-	s := newSurroundings(t)
+	s := newDetectorFixture(t)
 	s.roundTrips[remoteValidator] = neverAnswered
 	s.receiveHint(remoteValidator+1, remoteValidator)
 	s.table.HandleProbe(s.View, s.getPeer(remoteValidator+1), &wire.Probe{ReplyID: s.getPeer(remoteValidator).check.id})
@@ -213,7 +213,7 @@ func TestOnlyTheProbedPeerCanAnswer(t *testing.T) {
 }
 
 func TestLongerRoundTripBecomesTheUsualOne(t *testing.T) {
-	s := newSurroundings(t)
+	s := newDetectorFixture(t)
 	s.setSiteRoundTrip(3 * remoteRoundTrip)
 	s.runFor(3 * time.Second)
 	require.Equal(t, 3*remoteRoundTrip, s.getRoundTrip())
