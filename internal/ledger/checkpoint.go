@@ -91,7 +91,7 @@ func (l *Ledger) writeCheckpoint(snapshot *Snapshot, indexes indexSet) error {
 }
 
 // activateCheckpoint makes manifest, whose parts are stored, the state that Open returns.
-func (l *Ledger) activateCheckpoint(manifest *Manifest) error {
+func (l *Ledger) activateCheckpoint(manifest *StateManifest) error {
 	// A killed process may have renamed a part without syncing the directory.
 	if err := l.fs.SyncDirectory(partDirectory); err != nil {
 		return err
@@ -128,12 +128,14 @@ func (l *Ledger) listPartFiles() (map[string]bool, error) {
 }
 
 // removeUnusedParts keeps the parts of the checkpoint, of unreleased snapshots, and of download if it is not nil.
-func (l *Ledger) removeUnusedParts(stored map[string]bool, download *Manifest) error {
+func (l *Ledger) removeUnusedParts(stored map[string]bool, download *StateManifest) error {
 	l.mutex.RLock()
-	manifests := append([]*Manifest{l.checkpoint.Load(), download}, l.pinned...)
+	manifests := append([]*StateManifest{l.checkpoint.Load(), download}, l.pinned...)
 	l.mutex.RUnlock()
 	unused := maps.Clone(stored)
-	for _, manifest := range slices.DeleteFunc(manifests, func(manifest *Manifest) bool { return manifest == nil }) {
+	for _, manifest := range slices.DeleteFunc(manifests, func(manifest *StateManifest) bool {
+		return manifest == nil
+	}) {
 		for _, part := range manifest.ListParts() {
 			delete(unused, part.Digest.String())
 		}
@@ -146,14 +148,14 @@ func (l *Ledger) removeUnusedParts(stored map[string]bool, download *Manifest) e
 	return nil
 }
 
-func (l *Ledger) writeManifestFile(path string, manifest *Manifest) error {
+func (l *Ledger) writeManifestFile(path string, manifest *StateManifest) error {
 	data := codec.Encode(manifest)
 	checksum := sha256.Sum256(data)
 	return disk.ReplaceFile(l.fs, path, append(data, checksum[:]...))
 }
 
 // readManifestFile returns nil if there is no file at path.
-func (l *Ledger) readManifestFile(path string) (*Manifest, error) {
+func (l *Ledger) readManifestFile(path string) (*StateManifest, error) {
 	data, err := disk.ReadFile(l.fs, path)
 	if errors.Is(err, iofs.ErrNotExist) {
 		return nil, nil
@@ -164,7 +166,7 @@ func (l *Ledger) readManifestFile(path string) (*Manifest, error) {
 	if checksum := sha256.Sum256(body); !bytes.Equal(checksum[:], data[len(body):]) {
 		return nil, fmt.Errorf("%w %s: it fails its checksum", idindex.ErrDamaged, path)
 	}
-	manifest, err := codec.Decode(body, ReadManifest)
+	manifest, err := codec.Decode(body, ReadStateManifest)
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", path, err)
 	}
@@ -192,7 +194,7 @@ func (l *Ledger) loadCheckpoint() (*contents, error) {
 }
 
 // loadContents reads and verifies the accounts and records of manifest, and opens its ID indexes.
-func (l *Ledger) loadContents(manifest *Manifest) (*contents, error) {
+func (l *Ledger) loadContents(manifest *StateManifest) (*contents, error) {
 	stored, err := l.listPartFiles()
 	if err != nil {
 		return nil, err

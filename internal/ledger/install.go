@@ -17,7 +17,7 @@ var errClosed = errors.New("ledger is closed")
 
 // BeginDownload returns the distinct parts of manifest that no file holds. Parts of the local state
 // and of earlier downloads are reused, and from now on kept across restarts.
-func (l *Ledger) BeginDownload(manifest *Manifest) (missing []Part, err error) {
+func (l *Ledger) BeginDownload(manifest *StateManifest) (missing []Part, err error) {
 	l.partsMutex.Lock()
 	defer l.partsMutex.Unlock()
 	if l.isClosed.Load() {
@@ -58,7 +58,7 @@ func (l *Ledger) StorePart(part Part, data []byte) error {
 // resetLog once the new state has loaded and before that state becomes the checkpoint. Execute and
 // Commit must not run meanwhile. After an error the caller closes the ledger; a damaged part is
 // then missing from the next download.
-func (l *Ledger) InstallSnapshot(manifest *Manifest, resetLog func() error) error {
+func (l *Ledger) InstallSnapshot(manifest *StateManifest, resetLog func() error) error {
 	l.partsMutex.Lock()
 	defer l.partsMutex.Unlock()
 	if l.isClosed.Load() {

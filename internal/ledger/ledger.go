@@ -85,13 +85,13 @@ type Ledger struct {
 	// mutex guards contents and pinned. The consensus thread, which writes contents, reads it without.
 	mutex sync.RWMutex
 	contents
-	pinned []*Manifest // Those of unreleased snapshots.
+	pinned []*StateManifest // Those of unreleased snapshots.
 	// The buffers hold one element per operation during Execute.
 	keyBuffer       []idindex.Key
 	operationBuffer []*chain.Operation
 
 	schedule        checkpointSchedule
-	checkpoint      atomic.Pointer[Manifest] // Nil until there is an intact one.
+	checkpoint      atomic.Pointer[StateManifest] // Nil until there is an intact one.
 	isCheckpointing atomic.Bool
 	isCompacting    atomic.Bool
 	// A background job holds partsMutex while it uses partDirectory, and runsMutex while it compacts.

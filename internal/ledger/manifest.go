@@ -11,32 +11,32 @@ import (
 
 const manifestVersion = 1
 
-// Manifest is the state at one height, with accounts and ID records named by the digests of their
+// StateManifest is the state at one height, with accounts and ID records named by the digests of their
 // parts. It is the root of a checkpoint and of a snapshot. A decoded manifest is authentic, and so
 // is every part that passes Part.Verify, if GetHeader is certified.
-type Manifest struct {
+type StateManifest struct {
 	headers []*chain.Header
 	state   *state
 }
 
 // GetHeader returns the header of the manifest's height.
-func (m *Manifest) GetHeader() *chain.Header { return m.headers[len(m.headers)-1] }
+func (m *StateManifest) GetHeader() *chain.Header { return m.headers[len(m.headers)-1] }
 
 // GetNextEpoch returns the latest epoch that the state defines.
-func (m *Manifest) GetNextEpoch() *chain.Epoch { return m.state.registry.nextEpoch }
+func (m *StateManifest) GetNextEpoch() *chain.Epoch { return m.state.registry.nextEpoch }
 
 // EncodeTo appends the manifest.
-func (m *Manifest) EncodeTo(w *codec.Writer) {
+func (m *StateManifest) EncodeTo(w *codec.Writer) {
 	w.PutUint8(manifestVersion)
 	codec.PutList(w, m.headers)
 	m.state.EncodeTo(w)
 }
 
-// ReadManifest decodes a Manifest and checks that its last header authenticates all the rest.
-func ReadManifest(r *codec.Reader) *Manifest {
+// ReadStateManifest decodes a Manifest and checks that its last header authenticates all the rest.
+func ReadStateManifest(r *codec.Reader) *StateManifest {
 	const minHeaderBytes = 7 * hashBytes
 	r.ReadVersion("ledger manifest", manifestVersion)
-	m := &Manifest{headers: codec.ReadList(r, minHeaderBytes, chain.ReadHeader), state: readState(r)}
+	m := &StateManifest{headers: codec.ReadList(r, minHeaderBytes, chain.ReadHeader), state: readState(r)}
 	if r.GetError() != nil {
 		return nil
 	}
@@ -75,7 +75,7 @@ type Part struct {
 }
 
 // ListParts returns the parts: ID segments from the oldest, then names, balances and records.
-func (m *Manifest) ListParts() []Part {
+func (m *StateManifest) ListParts() []Part {
 	parts := make([]Part, 0, len(m.state.logs[idLog].Sealed)+1+2*len(m.state.groups))
 	addSegment := func(segment idindex.Segment, isSealed bool) {
 		if segment.Count > 0 {

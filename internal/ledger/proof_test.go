@@ -135,7 +135,7 @@ func TestRecordsOfSeveralPartsSurviveASnapshotAndAreProvenWithTheirAccount(t *te
 	require.Greater(t, len(h.state.recordParts), 2)
 
 	snapshot, target := h.TakeSnapshot(), newSmallHarness(t, Options{})
-	manifest, err := codec.Decode(codec.Encode(snapshot.Manifest), ReadManifest)
+	manifest, err := codec.Decode(codec.Encode(snapshot.Manifest), ReadStateManifest)
 	require.NoError(t, err)
 	parts, err := target.BeginDownload(manifest)
 	require.NoError(t, err)

@@ -212,14 +212,14 @@ func TestConcurrentReadersSeeCommittedStateDuringCheckpoints(t *testing.T) {
 	require.NoError(t, h.Close())
 }
 
-func FuzzReadManifest(f *testing.F) {
+func FuzzReadStateManifest(f *testing.F) {
 	h := newSmallHarness(f, smallOptions)
 	h.commitTransfers(3)
 	h.commitInput(Input{Evidence: []chain.Evidence{buildEvidence(h.genesis.Firms[0].ConsensusKey, 1)}})
 	expected := h.TakeSnapshot().Manifest
 	f.Add(codec.Encode(expected))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		manifest, err := codec.Decode(data, ReadManifest)
+		manifest, err := codec.Decode(data, ReadStateManifest)
 		if err == nil && manifest.GetHeader().ComputeHash() == expected.GetHeader().ComputeHash() {
 			require.Equal(t, codec.Encode(expected), codec.Encode(manifest), "one header authenticates one manifest")
 		}

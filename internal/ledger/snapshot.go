@@ -13,7 +13,7 @@ import (
 
 // Snapshot is an immutable view of the committed state at one height. It is safe for concurrent use.
 type Snapshot struct {
-	Manifest *Manifest
+	Manifest *StateManifest
 
 	names    nameList
 	balances balancePages
@@ -24,7 +24,7 @@ type Snapshot struct {
 // caller holds mutex.
 func (l *Ledger) buildSnapshot() *Snapshot {
 	snapshot := &Snapshot{
-		Manifest: &Manifest{headers: l.headers, state: l.state},
+		Manifest: &StateManifest{headers: l.headers, state: l.state},
 		names:    l.names.freeze(), balances: l.balances.freeze(),
 	}
 	for kind, index := range l.indexes {
@@ -50,7 +50,7 @@ func (l *Ledger) TakeSnapshot() *Snapshot {
 func (l *Ledger) ReleaseSnapshot(snapshot *Snapshot) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.pinned = slices.DeleteFunc(l.pinned, func(manifest *Manifest) bool { return manifest == snapshot.Manifest })
+	l.pinned = slices.DeleteFunc(l.pinned, func(manifest *StateManifest) bool { return manifest == snapshot.Manifest })
 }
 
 // findPartData returns the content of the part with digest, or nil unless it is in memory.

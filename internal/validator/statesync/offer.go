@@ -20,7 +20,7 @@ import (
 
 // Offer is a verified description of a snapshot.
 type Offer struct {
-	Manifest    *ledger.Manifest
+	Manifest    *ledger.StateManifest
 	certificate *chain.Certificate
 	// changes lead from the epoch that was trusted to the manifest's latest epoch.
 	changes []chain.EpochChange
@@ -140,7 +140,7 @@ func (v *offerVerifier) verifyOffer(message *wire.SnapshotOffer) (*Offer, error)
 	if len(message.Manifest) == 0 {
 		return nil, nil
 	}
-	manifest, manifestErr := codec.Decode(message.Manifest, ledger.ReadManifest)
+	manifest, manifestErr := codec.Decode(message.Manifest, ledger.ReadStateManifest)
 	certificate, certificateErr := codec.Decode(message.Certificate, chain.ReadCertificate)
 	if err := errors.Join(manifestErr, certificateErr); err != nil {
 		return nil, err
@@ -168,7 +168,9 @@ const maxOfferChangeBytes = 512 << 10
 
 // buildOffer describes manifest to a validator that has verified the epoch with epochNumber. If the
 // changes after it are too large, the offer holds only the first of them.
-func buildOffer(manifest *ledger.Manifest, blockLog *store.Store, epochNumber uint64) (*wire.SnapshotOffer, error) {
+func buildOffer(
+	manifest *ledger.StateManifest, blockLog *store.Store, epochNumber uint64,
+) (*wire.SnapshotOffer, error) {
 	height := manifest.GetHeader().Height
 	certificate, err := blockLog.ReadCertificate(height)
 	if err != nil {

@@ -205,7 +205,7 @@ func TestSnapshotKeepsExpiredSegmentsUntilItsLeaseEnds(t *testing.T) {
 	c.commitTransfers(20, 5)
 	server := c.nodes[0].server
 	offer := server.AnswerSnapshotRequest(0, "joiner", &wire.SnapshotRequest{})().(*wire.SnapshotOffer)
-	manifest, err := codec.Decode(offer.Manifest, ledger.ReadManifest)
+	manifest, err := codec.Decode(offer.Manifest, ledger.ReadStateManifest)
 	require.NoError(t, err)
 	readPart := func(part ledger.Part) []byte {
 		return server.AnswerPartRequest(0, "joiner", &wire.PartRequest{

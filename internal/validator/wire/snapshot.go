@@ -35,7 +35,7 @@ func (m *SnapshotRequest) EncodeTo(w *codec.Writer) {
 // nothing. Without a manifest it carries the next of many epoch changes, or declines.
 type SnapshotOffer struct {
 	EpochChanges [][]byte // Each a chain.EpochChange.
-	Manifest     []byte   // A ledger.Manifest.
+	Manifest     []byte   // A ledger.StateManifest.
 	Certificate  []byte   // The chain.Certificate of the manifest's header.
 }
 
