@@ -10,6 +10,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/ed25519batch"
 )
 
 // PublicKey is an Ed25519 public key.
@@ -138,6 +139,7 @@ var zip215Options = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 // Ed25519Verifier applies the ZIP-215 rules, under which single and batch verification agree. The
 // zero value is ready for use and safe for concurrent use.
 type Ed25519Verifier struct {
+	vectorized   ed25519batch.Verifier
 	mutex        sync.Mutex
 	expandedKeys map[PublicKey]*ed25519.ExpandedPublicKey
 }
@@ -150,6 +152,14 @@ func (v *Ed25519Verifier) VerifyEach(checks []SignatureCheck) []bool {
 	case 1:
 		key := v.expandKey(checks[0].Key)
 		return []bool{key != nil && ed25519.VerifyExpandedWithOptions(key, checks[0].Message, checks[0].Signature[:], zip215Options)}
+	}
+	if v.vectorized.ConfirmAll(len(checks), func(index int) ed25519batch.Check {
+		check := &checks[index]
+		return ed25519batch.Check{
+			Key: (*[32]byte)(&check.Key), Message: check.Message, Signature: (*[64]byte)(&check.Signature),
+		}
+	}) {
+		return slices.Repeat([]bool{true}, len(checks))
 	}
 	batch := ed25519.NewBatchVerifierWithCapacity(len(checks))
 	for index := range checks {
