@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"github.com/wickerline/wickerline/chain"
 )
 
@@ -12,6 +14,8 @@ type tally struct {
 	blockHashes  []chain.Hash // The keys of stakeByBlock, in arrival order.
 	// quorum holds more than two thirds of stake for one value, nil included.
 	quorum *chain.Certificate
+	// groups caches listGroups until the next vote.
+	groups []*chain.Certificate
 }
 
 func (t *tally) getVote(validator int) *chain.Vote {
@@ -30,7 +34,7 @@ func (t *tally) addVote(vote *chain.Vote, epoch *chain.Epoch) {
 		t.blockHashes = append(t.blockHashes, vote.BlockHash)
 	}
 	stake := epoch.Validators[vote.Validator].Stake
-	t.votes[vote.Validator] = vote
+	t.votes[vote.Validator], t.groups = vote, nil
 	t.totalStake += stake
 	t.stakeByBlock[vote.BlockHash] += stake
 	if t.quorum == nil && epoch.IsQuorum(t.stakeByBlock[vote.BlockHash]) {
@@ -51,14 +55,14 @@ func (t *tally) collectVotes(blockHash chain.Hash) *chain.Certificate {
 }
 
 // listGroups returns the quorum if there is one, and otherwise all votes, grouped by value.
-func (t *tally) listGroups() (groups []*chain.Certificate) {
+func (t *tally) listGroups() []*chain.Certificate {
 	if t.quorum != nil {
 		return []*chain.Certificate{t.quorum}
 	}
-	for _, blockHash := range t.blockHashes {
-		groups = append(groups, t.collectVotes(blockHash))
+	for _, blockHash := range t.blockHashes[len(t.groups):] {
+		t.groups = append(t.groups, t.collectVotes(blockHash))
 	}
-	return groups
+	return slices.Clip(t.groups)
 }
 
 func (t *tally) getVoters() (voters chain.Bitmap) {
