@@ -139,7 +139,7 @@ var zip215Options = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 // Ed25519Verifier applies the ZIP-215 rules, under which single and batch verification agree. The
 // zero value is ready for use and safe for concurrent use.
 type Ed25519Verifier struct {
-	vectorized   ed25519batch.Verifier
+	batches      ed25519batch.Verifier
 	mutex        sync.Mutex
 	expandedKeys map[PublicKey]*ed25519.ExpandedPublicKey
 }
@@ -153,7 +153,7 @@ func (v *Ed25519Verifier) VerifyEach(checks []SignatureCheck) []bool {
 		key := v.expandKey(checks[0].Key)
 		return []bool{key != nil && ed25519.VerifyExpandedWithOptions(key, checks[0].Message, checks[0].Signature[:], zip215Options)}
 	}
-	if v.vectorized.ConfirmAll(len(checks), func(index int) ed25519batch.Check {
+	if v.batches.ConfirmAll(len(checks), func(index int) ed25519batch.Check {
 		check := &checks[index]
 		return ed25519batch.Check{
 			Key: (*[32]byte)(&check.Key), Message: check.Message, Signature: (*[64]byte)(&check.Signature),

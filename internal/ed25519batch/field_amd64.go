@@ -2,8 +2,8 @@ package ed25519batch
 
 import "golang.org/x/sys/cpu"
 
-// IsSupported reports whether this processor has the instructions that Verifier needs.
-func IsSupported() bool { return cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512DQ }
+// hasIFMA reports whether this processor has the instructions that vectorBackend needs.
+func hasIFMA() bool { return cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512DQ }
 
 // multiply sets out to a * b.
 //

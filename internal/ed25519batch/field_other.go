@@ -2,10 +2,10 @@
 
 package ed25519batch
 
-const unsupportedMessage = "ed25519batch: vector arithmetic was called although IsSupported is false"
+const unsupportedMessage = "ed25519batch: vector arithmetic was called although hasIFMA is false"
 
-// IsSupported reports whether this processor has the instructions that Verifier needs.
-func IsSupported() bool { return false }
+// hasIFMA reports whether this processor has the instructions that vectorBackend needs.
+func hasIFMA() bool { return false }
 
 func multiply(_, _, _ *vector)                                       { panic(unsupportedMessage) }
 func squareRepeatedly(_, _ *vector, _ int)                           { panic(unsupportedMessage) }

@@ -11,7 +11,7 @@ const maxLimb = 1<<limbBits + 1<<15 - 1
 var prime = new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(19))
 
 func skipIfUnsupported(t testing.TB) {
-	if !IsSupported() {
+	if !hasIFMA() {
 		t.Skip("the processor has no AVX-512 IFMA")
 	}
 }

@@ -48,9 +48,23 @@ func encodePoint(p *curve.EdwardsPoint) [32]byte {
 	return *curve.NewCompressedEdwardsY().SetEdwardsPoint(p)
 }
 
-func TestEveryBatchSizeAndIndexIsChecked(t *testing.T) {
-	skipIfUnsupported(t)
-	verifier := new(Verifier)
+func TestBackendsFollowZIP215(t *testing.T) {
+	for name, check := range map[string]func(*testing.T, *Verifier){
+		"EveryBatchSizeAndIndexIsChecked":                     checkEveryBatchSizeAndIndexIsChecked,
+		"EveryBitOfKeyAndSignatureIsChecked":                  checkEveryBitOfKeyAndSignatureIsChecked,
+		"SmallOrderAndNonCanonicalPointsFollowZIP215":         checkSmallOrderAndNonCanonicalPointsFollowZIP215,
+		"MixedOrderPointsAreValid":                            checkMixedOrderPointsAreValid,
+		"UnreducedResponseAndCancellingErrorsAreNotConfirmed": checkUnreducedResponseAndCancellingErrorsAreNotConfirmed,
+	} {
+		t.Run(name+"/portable", func(t *testing.T) { check(t, &Verifier{isPortable: true}) })
+		t.Run(name+"/vector", func(t *testing.T) {
+			skipIfUnsupported(t)
+			check(t, new(Verifier))
+		})
+	}
+}
+
+func checkEveryBatchSizeAndIndexIsChecked(t *testing.T, verifier *Verifier) {
 	for _, keyCount := range []int{1, 5, 40} {
 		valid := signChecks(34, keyCount)
 		for count := range len(valid) {
@@ -65,9 +79,8 @@ func TestEveryBatchSizeAndIndexIsChecked(t *testing.T) {
 	}
 }
 
-func TestEveryBitOfKeyAndSignatureIsChecked(t *testing.T) {
-	skipIfUnsupported(t)
-	verifier, valid := new(Verifier), signChecks(10, 10)
+func checkEveryBitOfKeyAndSignatureIsChecked(t *testing.T, verifier *Verifier) {
+	valid := signChecks(10, 10)
 	for bit := range 96 * 8 {
 		data := slices.Concat(valid[0].Key[:], valid[0].Signature[:])
 		data[bit/8] ^= 1 << (bit % 8)
@@ -79,8 +92,7 @@ func TestEveryBitOfKeyAndSignatureIsChecked(t *testing.T) {
 }
 
 // With s = 0, a signature is valid exactly if the key and R have small order, in any encoding.
-func TestSmallOrderAndNonCanonicalPointsFollowZIP215(t *testing.T) {
-	skipIfUnsupported(t)
+func checkSmallOrderAndNonCanonicalPointsFollowZIP215(t *testing.T, verifier *Verifier) {
 	var encodings [][32]byte
 	for _, torsion := range curve.EIGHT_TORSION {
 		encodings = append(encodings, encodePoint(torsion))
@@ -92,7 +104,7 @@ func TestSmallOrderAndNonCanonicalPointsFollowZIP215(t *testing.T) {
 		encoded[31] ^= 0x80
 		encodings = append(encodings, encoded)
 	}
-	verifier, valid, validPairs := new(Verifier), signChecks(2, 2), map[[2][32]byte]bool{}
+	valid, validPairs := signChecks(2, 2), map[[2][32]byte]bool{}
 	for _, key := range encodings {
 		for _, commitment := range encodings {
 			signature := (*[64]byte)(slices.Concat(commitment[:], make([]byte, 32)))
@@ -106,9 +118,8 @@ func TestSmallOrderAndNonCanonicalPointsFollowZIP215(t *testing.T) {
 	}
 }
 
-func TestMixedOrderPointsAreValid(t *testing.T) {
-	skipIfUnsupported(t)
-	random, verifier, valid := rand.NewChaCha8([32]byte{}), new(Verifier), signChecks(9, 3)
+func checkMixedOrderPointsAreValid(t *testing.T, verifier *Verifier) {
+	random, valid := rand.NewChaCha8([32]byte{}), signChecks(9, 3)
 	generatePair := func(torsion *curve.EdwardsPoint) (*scalar.Scalar, [32]byte) {
 		secret, _ := scalar.New().SetRandom(random)
 		p := curve.NewEdwardsPoint().MulBasepoint(curve.ED25519_BASEPOINT_TABLE, secret)
@@ -135,9 +146,8 @@ func addToResponse(check Check, delta *big.Int) Check {
 	return check
 }
 
-func TestUnreducedResponseAndCancellingErrorsAreNotConfirmed(t *testing.T) {
-	skipIfUnsupported(t)
-	verifier, valid := new(Verifier), signChecks(2, 1)
+func checkUnreducedResponseAndCancellingErrorsAreNotConfirmed(t *testing.T, verifier *Verifier) {
+	valid := signChecks(2, 1)
 	order, _ := new(big.Int).SetString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed", 16)
 	if confirmChecks(verifier, addToResponse(valid[0], order), valid[1]) {
 		t.Error("a batch with s + the group order is confirmed")
@@ -147,17 +157,35 @@ func TestUnreducedResponseAndCancellingErrorsAreNotConfirmed(t *testing.T) {
 	}
 }
 
+func verifyWithLibrary(keys []*ed25519.ExpandedPublicKey, checks []Check) bool {
+	batch := ed25519.NewBatchVerifierWithCapacity(len(checks))
+	for index, check := range checks {
+		batch.AddExpandedWithOptions(keys[index], check.Message, check.Signature[:], zip215Options)
+	}
+	return batch.VerifyBatchOnly(nil)
+}
+
 func BenchmarkConfirmAll(b *testing.B) {
-	skipIfUnsupported(b)
-	for _, size := range [][2]int{{1, 1}, {2, 2}, {4, 4}, {20, 20}, {81, 81}, {256, 90}} {
-		checks, verifier := signChecks(size[0], size[1]), new(Verifier)
-		b.Run(fmt.Sprintf("signatures=%d,keys=%d", size[0], size[1]), func(b *testing.B) {
-			for b.Loop() {
-				if !confirmChecks(verifier, checks...) {
-					b.Fatal("valid signatures are not confirmed")
+	for _, size := range [][2]int{{2, 2}, {4, 4}, {48, 16}, {81, 81}, {256, 90}} {
+		checks, portable, fastest := signChecks(size[0], size[1]), &Verifier{isPortable: true}, new(Verifier)
+		keys := make([]*ed25519.ExpandedPublicKey, len(checks))
+		for index, check := range checks {
+			keys[index], _ = ed25519.NewExpandedPublicKey(check.Key[:])
+		}
+		measureVariant := func(name string, confirm func() bool) {
+			b.Run(fmt.Sprintf("signatures=%d,keys=%d/%s", size[0], size[1], name), func(b *testing.B) {
+				for b.Loop() {
+					if !confirm() {
+						b.Fatal("valid signatures are not confirmed")
+					}
 				}
-			}
-			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(checks)), "ns/signature")
-		})
+				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(checks)), "ns/signature")
+			})
+		}
+		measureVariant("library", func() bool { return verifyWithLibrary(keys, checks) })
+		measureVariant("portable", func() bool { return confirmChecks(portable, checks...) })
+		if hasIFMA() {
+			measureVariant("vector", func() bool { return confirmChecks(fastest, checks...) })
+		}
 	}
 }

@@ -1,15 +1,51 @@
 package ed25519batch
 
+import "sync"
+
 const (
 	// A scalar has digitCount signed digits of digitBits, which is 128 bits.
 	digitCount, digitBits = 32, 4
 	cofactorBits          = 3
 )
 
-// term is a point with a scalar of digitCount digits from -8 to 8, lowest first.
-type term struct {
-	point  *lanePoint
-	digits []int8
+// splitPoint is P and 2^128 P, which turn a full scalar into two of digitCount digits.
+type splitPoint [2]lanePoint
+
+// vectorBackend uses AVX-512 IFMA.
+type vectorBackend struct{}
+
+var sumPool = sync.Pool{New: func() any { return new(multiscalarSum) }}
+
+func (vectorBackend) decodeKey(encoded *[32]byte) *decodedKey {
+	m := sumPool.Get().(*multiscalarSum)
+	defer sumPool.Put(m)
+	if !m.decodePoints(&m.decoded, []*[32]byte{encoded}) {
+		return nil
+	}
+	low := m.decoded.getLane(0)
+	m.doublePoint(&m.decoded, digitCount*digitBits)
+	return &decodedKey{split: splitPoint{low, m.decoded.getLane(0)}}
+}
+
+func (vectorBackend) checkEquation(e *equation) bool {
+	m := sumPool.Get().(*multiscalarSum)
+	defer sumPool.Put(m)
+	m.resetSum()
+	for index := range e.commitments {
+		lane := index % laneCount
+		if lane == 0 && !m.decodePoints(&m.decoded, e.commitments[index:min(index+laneCount, len(e.commitments))]) {
+			return false
+		}
+		commitment, digits := m.decoded.getLane(lane), e.coefficients[index].ToRadix16()
+		m.addTerm(&commitment, digits[:digitCount])
+	}
+	for index, key := range e.keys {
+		digits := e.weights[index].ToRadix16()
+		m.addTerm(&key.split[0], digits[:digitCount])
+		m.addTerm(&key.split[1], digits[digitCount:])
+	}
+	sum := m.finishSum()
+	return sum.isIdentity()
 }
 
 // multiscalarSum adds up multiples of points, a group of eight at a time. It keeps one sum per digit index, so that
@@ -20,6 +56,7 @@ type multiscalarSum struct {
 	table      multipleTable
 	selected   addend
 	multiple   point
+	decoded    point
 	group      point
 	digits     [digitCount][laneCount]int8
 	groupCount int
@@ -29,7 +66,8 @@ type multiscalarSum struct {
 
 func (m *multiscalarSum) resetSum() { m.groupCount, m.usedLanes, m.group = 0, 0, identity }
 
-func (m *multiscalarSum) addTerm(t term) {
+// addTerm adds a multiple of term. digits are from -8 to 8, lowest first.
+func (m *multiscalarSum) addTerm(term *lanePoint, digits []int8) {
 	if m.usedLanes == laneCount {
 		m.fillTable()
 		for index := range m.sums {
@@ -43,8 +81,8 @@ func (m *multiscalarSum) addTerm(t term) {
 		}
 		m.groupCount, m.usedLanes = m.groupCount+1, 0
 	}
-	m.group.setLane(m.usedLanes, t.point)
-	for index, digit := range t.digits[:digitCount] {
+	m.group.setLane(m.usedLanes, term)
+	for index, digit := range digits {
 		m.digits[index][m.usedLanes] = digit
 	}
 	m.usedLanes++
