@@ -96,7 +96,7 @@ func (a *Admission) trackResubmission(view component.View, batch *chain.Batch) {
 		return
 	}
 	a.trackBatch(view, batch) // A proposed batch too, since its proposal may lose.
-	if !a.pool.isLoadHigh() && !a.pool.isProposed(batch.ID) {
+	if !a.pool.isLoadHigh() && !a.env.IsOverloaded() && !a.pool.isProposed(batch.ID) {
 		a.env.Router.SendBatch(batch, a.pool.IsProposerSoon)
 	}
 }
@@ -117,7 +117,9 @@ func (a *Admission) ResendBatches(view component.View) {
 		if view.IsFull {
 			delay = maxResendDelay
 		}
-		if view.Now >= local.sentAt+delay && view.Height > local.sentHeight && !a.pool.isProposed(local.batch.ID) {
+		// A block that was built before the batch could arrive has not passed it over, however late it was decided.
+		isPassedOver := view.Height > local.sentHeight && view.ProposedAt >= local.sentAt+firstResendDelay/3
+		if view.Now >= local.sentAt+delay+4*a.env.GetLoadMargin() && isPassedOver && !a.pool.isProposed(local.batch.ID) {
 			*local = localBatch{local.batch, view.Now, view.Height, min(2*local.delay, maxResendDelay)}
 			if !a.pool.isLoadHigh() {
 				a.pool.peers.RecordMiss(view, relay.MissBatch)

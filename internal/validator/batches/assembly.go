@@ -67,7 +67,7 @@ type Assembly struct {
 	Manifest *chain.Manifest
 	// Err says why the block can never be valid. The caller may set it too.
 	Err error
-	// IsFetching means that the caller has had to ask for missing batches.
+	// IsFetching means that the caller has had to ask for missing batches, and that load does not explain it.
 	IsFetching bool
 
 	mempool   *mempool.Pool

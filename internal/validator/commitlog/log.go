@@ -89,7 +89,8 @@ type Log struct {
 // GetView returns the fields of the view that describe the chain.
 func (l *Log) GetView(now time.Duration) component.View {
 	return component.View{
-		Now: now, Height: l.tip.Height, TimeMs: l.tip.TimeMs, IsFull: l.tip.IsFull, ProgressAt: l.progressAt,
+		Now: now, Height: l.tip.Height, TimeMs: l.tip.TimeMs, IsFull: l.tip.IsFull,
+		ProposedAt: l.tip.ProposedAt, ProgressAt: l.progressAt,
 		TipPosition: l.tipPosition, SyncedPosition: l.sync.Synced, AppliedHeight: l.applied.Height,
 		Epoch: l.nextEpoch, Self: l.self, Epochs: l.epochs,
 	}

@@ -30,8 +30,8 @@ type View struct {
 	Height uint64
 	TimeMs int64
 	IsFull bool
-	// ProgressAt is when the tip last changed.
-	ProgressAt time.Duration
+	// ProposedAt is when the tip was proposed, and ProgressAt when it became the tip.
+	ProposedAt, ProgressAt time.Duration
 	// TipPosition covers the tip's certificate in the block log, which is durable through SyncedPosition.
 	TipPosition, SyncedPosition store.Position
 	// AppliedHeight is the last block that is synced and visible to clients.

@@ -55,7 +55,7 @@ func (f *fetcher) keepDecided(c *candidate) {
 // for the whole site, and then from the proposer and the validators that voted for the block.
 func (f *fetcher) fetchCandidate(view component.View, state *heightState, c *candidate) {
 	if c.fetch.nextAt == 0 {
-		c.fetch.nextAt = view.Now + firstFetchDelay
+		c.fetch.nextAt = view.Now + firstFetchDelay + f.env.GetLoadMargin()/2
 	}
 	if !f.env.HasReached(view.Now, c.fetch.nextAt) {
 		return
@@ -70,7 +70,7 @@ func (f *fetcher) fetchCandidate(view component.View, state *heightState, c *can
 	delay := 100*time.Millisecond + f.peers.GetLongestRoundTrip() + time.Duration(len(request.Indexes))*2*time.Millisecond
 	c.fetch.nextAt = view.Now + min(delay<<min(c.fetch.attemptCount/2, 8), maxFetchDelay)
 	f.peers.RecordMiss(view, relay.MissFetch)
-	c.fetch.attemptCount, c.IsFetching = c.fetch.attemptCount+1, true
+	c.fetch.attemptCount, c.IsFetching = c.fetch.attemptCount+1, !f.env.IsOverloaded()
 	f.env.WakeAt(c.fetch.nextAt)
 	if source != nil {
 		f.env.Emit(event.BatchesFetched{Count: len(request.Indexes)})
