@@ -9,13 +9,6 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
-const (
-	// Timers are up to unloadedSchedulingDelay late on an idle machine.
-	unloadedSchedulingDelay, overloadedSchedulingDelay = 1500 * time.Microsecond, 5 * time.Millisecond
-	// loadMarginFactor relates the mean wait for the thread to the longest delay of a message over several hops.
-	loadMarginFactor = 60
-)
-
 // Environment is a validator's identity, and the sinks for its components' effects. It holds no
 // component's state.
 type Environment struct {
@@ -33,33 +26,19 @@ type Environment struct {
 	// nil, on it.
 	RunAsync func(job func() (completion func(View)))
 
-	deadline, schedulingDelay time.Duration
-	failure                   error
+	loadMeter
+	deadline time.Duration
+	failure  error
 }
 
 // ClearDeadline forgets the deadlines so far, and measures how late the earliest is met. Each component names its
 // own again as it advances.
 func (e *Environment) ClearDeadline() {
-	const gainDivisor, maxSample = 64, 20 * time.Millisecond // A paused process says nothing about load.
 	if now := e.Clock.GetMonotonic(); e.deadline != 0 && now >= e.deadline {
-		e.schedulingDelay += (min(now-e.deadline, maxSample) - e.schedulingDelay) / gainDivisor
+		e.addSample(now, now-e.deadline)
 	}
 	e.deadline = relay.Never
 }
-
-// GetSchedulingDelay returns the mean time for which work that is due waits for the validator's thread, whether
-// that is busy or the machine is.
-func (e *Environment) GetSchedulingDelay() time.Duration { return e.schedulingDelay }
-
-// GetLoadMargin returns the time to add to a timeout that starts a repair. Validators that share a machine are short
-// of CPU together. Their messages are then late but not lost, and each repair would delay them further. The margin
-// comes from this validator's own timers, so no peer's answers can raise it. See journal/cpu.md.
-func (e *Environment) GetLoadMargin() time.Duration {
-	return loadMarginFactor * max(0, e.schedulingDelay-unloadedSchedulingDelay)
-}
-
-// IsOverloaded reports whether the CPU is so short that optional copies of messages would cost more than they save.
-func (e *Environment) IsOverloaded() bool { return e.schedulingDelay > overloadedSchedulingDelay }
 
 // GetDeadline returns the earliest deadline since ClearDeadline.
 func (e *Environment) GetDeadline() time.Duration { return e.deadline }
