@@ -12,6 +12,10 @@ import (
 const (
 	// bundleInterval is how long a site collects batches before it sends them to the other sites.
 	bundleInterval = 10 * time.Millisecond
+	// From longIntervalSchedulingDelay on the interval doubles, which saves a sixth of all frames. Their CPU time then
+	// costs more than the wait.
+	longIntervalSchedulingDelay = 1500 * time.Microsecond
+	collectorRotationTurns      = 32
 	// distributionDelay is how long batches wait for others on their way to a validator that is not about
 	// to propose. A proposal ends the wait.
 	distributionDelay = 150 * time.Millisecond
@@ -30,16 +34,24 @@ const (
 )
 
 type batchState struct {
-	collected      [][]byte
-	collectedBytes int
-	isAdopted      bool
-	deadline       time.Duration
-	bundleCount    uint32
+	collected       [][]byte
+	collectedBytes  int
+	isAdopted       bool
+	deadline        time.Duration
+	bundleCount     uint32
+	hasLongInterval bool
 	// handedBytes counts the bytes given to collectors in the bundle interval handedTurn.
 	handedTurn, handedBytes uint64
 	// urgent holds the validators that are about to propose.
 	urgent      []int
 	distributed [2]map[chain.Hash]bool
+}
+
+func (s *batchState) getInterval() time.Duration {
+	if s.hasLongInterval {
+		return 2 * bundleInterval
+	}
+	return bundleInterval
 }
 
 // SetUpcomingProposers names the validators that get batches without delay.
@@ -59,6 +71,11 @@ func (r *Router) SendBatch(batch *chain.Batch, isProposerSoon bool) {
 		return
 	}
 	turn := uint64(r.clock.GetWallTime().UnixNano() / int64(bundleInterval))
+	if r.batches.hasLongInterval {
+		// One half's collector serves the whole interval, so validators that differ on its length need no third.
+		// The half changes now and then, so that every member has its share of the work.
+		turn = turn&^1 | turn/collectorRotationTurns&1
+	}
 	if turn != r.batches.handedTurn {
 		r.batches.handedTurn, r.batches.handedBytes = turn, 0
 	}
@@ -87,8 +104,8 @@ func (r *Router) handleBatches(message *wire.Relayed, batches *wire.Batches) {
 func (r *Router) collectBatches(batches *wire.Batches, isAdopted bool) {
 	state := &r.batches
 	if len(state.collected) == 0 {
-		elapsed := time.Duration(r.clock.GetWallTime().Add(-collectionSlack).UnixNano()) % bundleInterval
-		state.deadline = r.clock.GetMonotonic() + bundleInterval - elapsed
+		elapsed := time.Duration(r.clock.GetWallTime().Add(-collectionSlack).UnixNano()) % state.getInterval()
+		state.deadline = r.clock.GetMonotonic() + state.getInterval() - elapsed
 	}
 	for _, batch := range batches.Encoded {
 		if state.collectedBytes+len(batch) > maxBundleBytes {

@@ -26,8 +26,6 @@ const (
 	settleTime, unsettledDivisor = 1500 * time.Millisecond, 4
 	// Redundancy lasts firstRedundancy, and four times as long as before if it is needed again within that time.
 	firstRedundancy, maxRedundancy = 2 * time.Minute, time.Hour
-	// A validator whose work waits this long for the CPU would be slowed by more frames.
-	maxRedundantSchedulingDelay = 5 * time.Millisecond
 )
 
 var (
@@ -57,9 +55,9 @@ type redundancy struct {
 	isShortOfCPU    bool
 }
 
-// SetSchedulingDelay takes the time for which this validator's work waits for the CPU.
-func (r *Router) SetSchedulingDelay(delay time.Duration) {
-	r.redundancy.isShortOfCPU = delay > maxRedundantSchedulingDelay
+// SetLoad takes the mean time for which this validator's work waits for the CPU, and whether more frames would slow it.
+func (r *Router) SetLoad(schedulingDelay time.Duration, isOverloaded bool) {
+	r.redundancy.isShortOfCPU, r.batches.hasLongInterval = isOverloaded, schedulingDelay > longIntervalSchedulingDelay
 }
 
 // IsRedundant reports whether this validator uses the further paths now.

@@ -32,7 +32,7 @@ func TestRepeatedMissesRequestRedundancyForALimitedTime(t *testing.T) {
 
 func TestValidatorThatIsShortOfCPUIgnoresARedundancyRequest(t *testing.T) {
 	router := newMesh(t).routers[0]
-	router.SetSchedulingDelay(2 * maxRedundantSchedulingDelay)
+	router.SetLoad(10*time.Millisecond, true)
 	router.StartRedundancy()
 	require.False(t, router.IsRedundant())
 }

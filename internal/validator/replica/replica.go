@@ -106,7 +106,7 @@ func (r *Replica) runTick() {
 	r.nextTick = r.now + component.TickInterval
 	view := r.getView()
 	r.peers.RunTick(view)
-	r.env.Router.SetSchedulingDelay(r.env.GetSchedulingDelay())
+	r.env.Router.SetLoad(r.env.GetSchedulingDelay(), r.env.IsOverloaded())
 	r.admission.ResendBatches(view)
 	r.pool.RunTick(r.now)
 	r.voter.Rejoin.RepeatRequests(view, r.peers)
