@@ -56,7 +56,7 @@ func New(
 	p := &Pipeline{
 		env: env, peers: table, future: futureQueue{bytesByPeer: map[*peers.Peer]int{}},
 		assembler: assembler{env, log, pool}, fetcher: fetcher{env: env, peers: table}, retransmitter: retransmitter{env: env, peers: table, selector: selector},
-		timekeeper: &timekeeper{env, table, timingPolicy{options: options}}, evidence: &evidencePool{env: env, ledger: log.Ledger},
+		timekeeper: &timekeeper{env, table, newTimingPolicy(options)}, evidence: &evidencePool{env: env, ledger: log.Ledger},
 	}
 	p.selector, p.authenticator = selector, newAuthenticator(env)
 	p.proposer = proposer{

@@ -26,9 +26,10 @@ const (
 
 	intervalPercent   = 108
 	queueDrainDivisor = 3
-	// schedulingDelayFactor turns the wait for the CPU into a block interval. A transfer meets that wait about
-	// twenty times, and half of the interval once. See journal/chained-precommits.md.
-	schedulingDelayFactor = 40
+	// schedulingDelayFactor turns the wait for the CPU, beyond the lateness of an idle machine's timers, into a
+	// block interval. A new validator assumes initialSchedulingDelay. See journal/cpu.md.
+	schedulingDelayFactor                       = 120
+	idleSchedulingDelay, initialSchedulingDelay = 700 * time.Microsecond, 2 * time.Millisecond
 	// minInterval and intervalPerValidator bound the CPU that consensus takes where delays are short.
 	minInterval          = 10 * time.Millisecond
 	intervalPerValidator = 400 * time.Microsecond
@@ -57,10 +58,15 @@ type timingPolicy struct {
 	// windowInterval is a moving average of the time from a proposal to its decision, divided by the number of
 	// heights in flight.
 	windowInterval time.Duration
-	// schedulingDelay is the latest value of component.Environment.GetSchedulingDelay.
+	// schedulingDelay rises with component.Environment.GetSchedulingDelay, and falls slowly. It moves only with
+	// decisions, so that the load after an idle period does not meet the shortest interval.
 	schedulingDelay time.Duration
 	// proposeSlack grows while proposals arrive after their timeout, and decays otherwise.
 	proposeSlack time.Duration
+}
+
+func newTimingPolicy(options Options) timingPolicy {
+	return timingPolicy{options: options, schedulingDelay: initialSchedulingDelay}
 }
 
 func (t *timingPolicy) getTimeout(step chain.Step, round int32, parameters chain.Parameters, trips roundTrips) time.Duration {
@@ -102,9 +108,9 @@ func (t *timingPolicy) observePrecommitCycle(sample, queueDelay time.Duration, t
 
 // observeLoad takes what limits the rate of heights with chained precommits.
 func (t *timingPolicy) observeLoad(windowInterval, schedulingDelay time.Duration) {
-	const gainDivisor = 8
+	const gainDivisor, decayDivisor = 8, 48
 	t.windowInterval += (min(windowInterval, t.precommitCycle) - t.windowInterval) / gainDivisor
-	t.schedulingDelay = schedulingDelay
+	t.schedulingDelay = max(schedulingDelay, t.schedulingDelay-t.schedulingDelay/decayDivisor)
 }
 
 // getBlockInterval returns the least interval between proposals. For precommits in height order it is just above
@@ -114,7 +120,7 @@ func (t *timingPolicy) observeLoad(windowInterval, schedulingDelay time.Duration
 func (t *timingPolicy) getBlockInterval(epoch *chain.Epoch, isParentFull bool) time.Duration {
 	interval := t.precommitCycle*intervalPercent/100 + t.queueDelay/queueDrainDivisor
 	if epoch.Parameters.UsesProtocolV2() {
-		interval = min(interval, max(t.windowInterval, schedulingDelayFactor*t.schedulingDelay))
+		interval = min(interval, max(t.windowInterval, schedulingDelayFactor*(t.schedulingDelay-idleSchedulingDelay)))
 	}
 	if isParentFull {
 		interval = 0
