@@ -47,6 +47,9 @@ func waitUntilStopped(processID int) error {
 
 // pinProcess confines every thread of a process to one of this process's cores. slot selects the core,
 // modulo their number, or is anyCore. A thread that ends meanwhile is no error.
+//
+// It also selects SCHED_BATCH, under which a thread that wakes does not preempt the running one. Each packet would
+// otherwise interrupt another validator's work and evict its cache. journal/cpu.md has the measurements.
 func pinProcess(processID, slot int) error {
 	var allowed, chosen unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
@@ -65,7 +68,12 @@ func pinProcess(processID, slot int) error {
 	threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", processID))
 	for _, thread := range threads {
 		threadID, _ := strconv.Atoi(thread.Name()) // The directory holds only numbers.
-		if err := unix.SchedSetaffinity(threadID, &chosen); err != nil && !errors.Is(err, unix.ESRCH) {
+		attributes, err := unix.SchedGetAttr(threadID, 0)
+		if err == nil {
+			attributes.Policy = unix.SCHED_BATCH
+			err = errors.Join(unix.SchedSetaffinity(threadID, &chosen), unix.SchedSetAttr(threadID, attributes, 0))
+		}
+		if err != nil && !errors.Is(err, unix.ESRCH) {
 			return err
 		}
 	}
