@@ -88,10 +88,14 @@ func TestAcceptedBatchIsSentAgainOnlyAfterABlockHasOmittedItAndUntilItIsCommitte
 	require.Empty(t, f.listReceivers(batch), "the chain has not moved")
 	f.View.Height++
 	f.admission.ResendBatches(f.View)
+	require.Empty(t, f.listReceivers(batch), "the decided block was proposed before the batch could arrive")
+	f.View.Height, f.View.ProposedAt = f.View.Height+1, f.View.Now
+	f.admission.ResendBatches(f.View)
 	require.NotEmpty(t, f.listReceivers(batch))
 
 	f.pool.RemoveCommitted([]chain.Hash{batch.ID}, f.View.TimeMs)
 	f.View.Now, f.View.Height = f.View.Now+maxResendDelay, f.View.Height+1
+	f.View.ProposedAt = f.View.Now
 	f.admission.ResendBatches(f.View)
 	require.Empty(t, f.listReceivers(batch))
 	f.receiveBatches(batch.Encoded)
