@@ -68,10 +68,14 @@ func (f *fixture) advanceHeight(height uint64) *commitlog.Decision {
 		if step.Decision != nil || !step.HasChanged && len(step.Unsigned) == 0 {
 			return step.Decision
 		}
-		for _, message := range step.Unsigned {
-			message.Vote, f.ownBallots = f.SignVote(0, message.Vote.Ballot), append(f.ownBallots, message.Vote.Ballot)
-			f.pipeline.SendOwnMessage(f.View.Now, message)
-		}
+		f.releaseMessages(step.Unsigned)
+	}
+}
+
+func (f *fixture) releaseMessages(messages []component.OwnMessage) {
+	for _, message := range messages {
+		message.Vote, f.ownBallots = f.SignVote(0, message.Vote.Ballot), append(f.ownBallots, message.Vote.Ballot)
+		f.pipeline.SendOwnMessage(f.View.Now, message)
 	}
 }
 
@@ -132,6 +136,21 @@ func TestHigherHeightPrecommitsAfterItsParentAndIsDecidedOnlyOnceActive(t *testi
 	f.View = f.log.GetView(f.View.Now)
 	f.pipeline.MoveWindow(f.View, nil)
 	require.EqualValues(t, 2, f.advanceHeight(2).Height)
+}
+
+func TestChainedPrecommitWaitsUntilTheVoterHasReleasedThatOfItsParent(t *testing.T) {
+	f := newFixture(t)
+	blocks := f.BuildChain(nil, nil)
+	f.receiveQuorum(chain.StepPrevote, blocks[0])
+	f.advanceHeight(1)
+	f.pipeline.HandleManifest(f.View.Now, blocks[0].Manifest)
+	unsynced := f.pipeline.AdvanceHeight(f.View, 1).Unsigned
+	require.Equal(t, chain.StepPrecommit, unsynced[len(unsynced)-1].Vote.Step)
+	f.receiveBlock(blocks[1])
+	require.False(t, f.hasPrecommitted(blocks[1]))
+	f.releaseMessages(unsynced)
+	f.advanceHeight(2)
+	require.True(t, f.hasPrecommitted(blocks[1]))
 }
 
 func TestBlockWithAWrongStateHashGetsNoPrecommitAndItsCertificateEndsTheValidator(t *testing.T) {
