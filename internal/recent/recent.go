@@ -1,8 +1,8 @@
 // Package recent remembers the latest keys in bounded memory, without a cost for each eviction.
 package recent
 
-// Map holds two generations of entries. When the newer one is full, the older one is dropped, so an entry lasts for
-// at least generationSize further insertions, and at most twice as many entries are held. The zero value is empty.
+// Map holds two generations of entries. Rotate drops the older one once the newer one is full, so an entry lasts
+// for at least one generation of further insertions. The zero value is empty.
 type Map[K comparable, V any] struct {
 	newer, older map[K]V
 }
@@ -10,12 +10,16 @@ type Map[K comparable, V any] struct {
 // Set is a Map without values.
 type Set[K comparable] = Map[K, struct{}]
 
-// Put sets the value of key.
-func (m *Map[K, V]) Put(key K, value V, generationSize int) {
+// Rotate starts a new generation if the newer one has generationSize entries. Call it before each group of Puts.
+func (m *Map[K, V]) Rotate(generationSize int) {
 	if len(m.newer) >= generationSize {
 		clear(m.older)
 		m.newer, m.older = m.older, m.newer
 	}
+}
+
+// Put sets the value of key.
+func (m *Map[K, V]) Put(key K, value V) {
 	if m.newer == nil {
 		m.newer = map[K]V{}
 	}

@@ -13,7 +13,8 @@ func TestMapHoldsAtLeastOneGenerationAndAtMostTwo(t *testing.T) {
 	var entries recent.Map[int, int]
 	for key := range 10 * generationSize {
 		require.False(t, entries.Has(key))
-		entries.Put(key, -key, generationSize)
+		entries.Rotate(generationSize)
+		entries.Put(key, -key)
 		for held := max(0, key-generationSize); held <= key; held++ {
 			value, found := entries.Get(held)
 			require.True(t, found)
@@ -25,8 +26,10 @@ func TestMapHoldsAtLeastOneGenerationAndAtMostTwo(t *testing.T) {
 
 func TestNewerGenerationHidesTheOlderValue(t *testing.T) {
 	var entries recent.Map[string, int]
-	entries.Put("key", 1, 1)
-	entries.Put("key", 2, 1)
+	entries.Rotate(1)
+	entries.Put("key", 1)
+	entries.Rotate(1)
+	entries.Put("key", 2)
 	value, _ := entries.Get("key")
 	require.Equal(t, 2, value)
 }

@@ -82,10 +82,11 @@ func (f *commitFeed) publishBlock(block *chain.CommittedBlock) {
 	defer f.mutex.Unlock()
 	header := block.Header
 	f.recentBlocks[header.Height%recentBlockCount], f.latestBlock = block, block
+	f.locations.Rotate(locationGenerationSize)
 	firstIndex := 0
 	for batchIndex, batch := range block.Batches {
 		location := batchLocation{header.Height, uint32(batchIndex), uint32(firstIndex)}
-		f.locations.Put(getLocationKey(batch.ID), location, locationGenerationSize)
+		f.locations.Put(getLocationKey(batch.ID), location)
 		f.notifyWaiters(batchEvent{batchID: batch.ID, location: location})
 		firstIndex += len(batch.Operations)
 	}

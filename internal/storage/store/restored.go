@@ -94,8 +94,8 @@ func (s *Store) RestoreBlocks(firstHeight uint64, blocks []StoredBlock) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if position, found := slices.BinarySearchFunc(s.extents, added, compareExtents); !found {
-		s.extents = slices.Insert(slices.Clone(s.extents), position, added)
+	if index, found := slices.BinarySearchFunc(s.extents, added, compareExtents); !found {
+		s.extents = slices.Insert(slices.Clone(s.extents), index, added)
 	}
 	s.setLogBase(s.logBase)
 	return nil
