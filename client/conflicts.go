@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
-	"slices"
 )
 
 // maxConflictLookups bounds the concurrent reads of the originals of conflicts.
@@ -39,10 +38,14 @@ func (c *Client) resolveConflict(conflict *Receipt) (*Receipt, error) {
 			fmt.Errorf("read the operation that consumed the ID: %w", err))
 	}
 	operation, _ := original.FindOperation(conflict.Signer, conflict.Operation.ID)
-	if c.IsSameOperation(conflict.Signer, operation, conflict.Operation) {
+	switch c.compareOperations(conflict.Signer, operation, conflict.Operation) {
+	case contentEqual:
 		return original, nil
+	case contentUnknown: // Either receipt could be a wrong answer.
+		return nil, c.newPendingError(&conflict.Operation, ErrUnreadableOriginal)
+	default:
+		return conflict, nil
 	}
-	return conflict, nil
 }
 
 func (c *Client) fetchOriginal(ctx context.Context, conflict *Receipt) (*Receipt, error) {
@@ -58,15 +61,30 @@ func (c *Client) fetchOriginal(ctx context.Context, conflict *Receipt) (*Receipt
 	}
 }
 
+// comparison is the relation of a retry to its original. That of a whole is the greatest of its parts.
+type comparison int
+
+const (
+	contentEqual comparison = iota
+	contentUnknown
+	contentDifferent
+)
+
 // IsSameOperation reports whether retry differs from signer's original at most in its approvals and in
-// how its memo and details are encrypted. Both are in their signed form. If the client no longer has
-// the original's key, only the length of the details is compared.
+// how its memo and details are encrypted. Both are in their signed form. Details that the client cannot
+// decrypt are the same only if their bytes are.
 func (c *Client) IsSameOperation(signer string, original, retry Operation) bool {
-	if !c.hasSameDetails(signer, &original, &retry) ||
-		!slices.EqualFunc(original.ListLegs(), retry.ListLegs(), func(originalLeg, retryLeg Operation) bool {
-			return c.IsSameOperation(originalLeg.GetPayer(), originalLeg, retryLeg)
-		}) {
-		return false
+	return c.compareOperations(signer, original, retry) == contentEqual
+}
+
+func (c *Client) compareOperations(signer string, original, retry Operation) comparison {
+	originalLegs, retryLegs := original.ListLegs(), retry.ListLegs()
+	if len(originalLegs) != len(retryLegs) {
+		return contentDifferent
+	}
+	result := c.compareDetails(signer, &original, &retry)
+	for index, leg := range originalLegs {
+		result = max(result, c.compareOperations(leg.GetPayer(), leg, retryLegs[index]))
 	}
 	for _, operation := range []*Operation{&original, &retry} {
 		operation.Memo, operation.EncryptedDetails, operation.Approvals = "", "", ""
@@ -74,17 +92,29 @@ func (c *Client) IsSameOperation(signer string, original, retry Operation) bool 
 			operation.Payload = ""
 		}
 	}
-	return original == retry
+	if original != retry {
+		return contentDifferent
+	}
+	return result
 }
 
-func (c *Client) hasSameDetails(signer string, original, retry *Operation) bool {
+func (c *Client) compareDetails(signer string, original, retry *Operation) comparison {
 	originalDetails, originalErr := c.keyring.Decrypt(signer, original)
 	retryDetails, retryErr := c.keyring.Decrypt(signer, retry)
+	var isEqual bool
 	switch {
 	case originalErr != nil || retryErr != nil:
-		return len(original.EncryptedDetails) == len(retry.EncryptedDetails)
+		isEqual = original.EncryptedDetails == retry.EncryptedDetails
+		if !isEqual && len(original.EncryptedDetails) == len(retry.EncryptedDetails) {
+			return contentUnknown
+		}
 	case originalDetails != nil && retryDetails != nil && (original.Memo != "" || retry.Memo != ""):
-		return originalDetails.Memo == retryDetails.Memo // A public memo has no elements to compare.
+		isEqual = originalDetails.Memo == retryDetails.Memo // A public memo has no elements to compare.
+	default:
+		isEqual = reflect.DeepEqual(originalDetails, retryDetails)
 	}
-	return reflect.DeepEqual(originalDetails, retryDetails)
+	if isEqual {
+		return contentEqual
+	}
+	return contentDifferent
 }

@@ -25,6 +25,10 @@ var (
 	ErrStale = errors.New("the validator's view is stale")
 	// ErrPruned means that the data is too old for the validators that were asked.
 	ErrPruned = errors.New("pruned")
+	// ErrUnreadableOriginal is the cause of a PendingError if the ID was consumed by an operation that differs at most
+	// in details that the client cannot decrypt. GetOperationStatus returns that operation's receipt.
+	ErrUnreadableOriginal = errors.New("the ID was consumed by an operation that is equal but for details " +
+		"that none of the client's keys decrypts")
 	// ErrAccountNotFound means that an account does not exist at the height of the answer.
 	ErrAccountNotFound = errors.New("account does not exist")
 )
@@ -39,6 +43,9 @@ func (e *PendingError) Error() string {
 	advice := "look it up, submit it again unchanged, or cancel it"
 	if refused, isRefused := errors.AsType[*RefusedCopyError](e.Cause); isRefused {
 		advice = cmp.Or(refusedCopyAdvice[refused.Receipt.Result.Reason], advice)
+	}
+	if errors.Is(e.Cause, ErrUnreadableOriginal) {
+		advice = "add the earlier encryption key and submit it again, or look up that operation's outcome"
 	}
 	return fmt.Sprintf("outcome unknown for signer %s, id %q (%v); %s", e.Key.Signer, e.Key.ID, e.Cause, advice)
 }

@@ -44,7 +44,10 @@ the original, decrypts both and compares. The same step recognizes a payment tha
 
 If the payer has discarded the old key, only the length of the details can be compared. Answering "conflict" there calls
 a paid payment unpaid, in the likely case. Answering "settled" is wrong only if ID, creation time, accounts, amount and
-length are all equal and the content is not. The client answers with the original's receipt, marked as unreadable.
+length are all equal and the content is not. The first version answered with the original's receipt, marked as unreadable.
+The audit showed that this case is ordinary: a corrected IBAN or invoice number keeps the length, and the retry was reported
+as settled, with exit status 0, although the payee had the old one. Both clients now report an unknown outcome with its own
+cause. It moves nothing, tells the caller not to use a new ID, and a lookup still gives the original's receipt.
 
 ## Protocol 1
 

@@ -109,10 +109,15 @@ func TestOnlyPayerAndPayeeReadDetailsAcrossKeyRotations(t *testing.T) {
 	second := runAsPayer("settled", 0, buildTransfer("after-rotation"), payerFlags)
 
 	retry := append(buildTransfer("before-rotation"), "--created-at", first["created_at"].(string))
-	for _, flags := range [][]string{payerFlags, payerFlags[:2]} {
-		require.Subset(t, runAsPayer("settled", 0, retry, flags),
-			map[string]any{"repeat": true, "position": first["position"]})
+	require.Subset(t, runAsPayer("settled", 0, retry, payerFlags),
+		map[string]any{"repeat": true, "position": first["position"]})
+	// Without the original's key, neither the same details nor others of equal length have a known outcome.
+	otherRetry := slices.Clone(retry)
+	otherRetry[slices.Index(otherRetry, memo)] = strings.Repeat("x", len(memo))
+	for _, arguments := range [][]string{retry, otherRetry} {
+		runAsPayer("pending", exitPending, arguments, payerFlags[:2])
 	}
+	runAsPayer("conflict", exitNotSettled, otherRetry, payerFlags)
 	runAsPayer("conflict", exitNotSettled, retry, payerFlags, []string{"--detail", "Dbtr/Nm=Other"})
 	requireBalance(t, "1000010.00", payee.GetProfilePath(), "firm-001/EUR")
 

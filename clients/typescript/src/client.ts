@@ -5,7 +5,14 @@ import { Directory } from "./directory.js";
 import { Encryptor } from "./encryptor.js";
 import { fetchEntries, type Entry, type EntryPage, type EntryQuery } from "./entries.js";
 import type { Currency } from "./epoch.js";
-import { FormatError, PendingError, PrunedError, requireFormat, requireProof } from "./errors.js";
+import {
+  FormatError,
+  PendingError,
+  PrunedError,
+  UnreadableOriginalError,
+  requireFormat,
+  requireProof,
+} from "./errors.js";
 import type { Attempt } from "./failover.js";
 import { mergeDetails } from "./keyring.js";
 import type { SigningKey } from "./keys.js";
@@ -253,9 +260,10 @@ export class Client {
       const original = await this.getReceipt(operation.id);
       if (!original)
         throw new PendingError([operation.id], new Error("no validator shows the operation that consumed the ID"));
-      return this.#encryptor.isSameOperation(signer, findOperation(original, signer, operation.id)!, operation)
-        ? original
-        : conflict;
+      const consumer = findOperation(original, signer, operation.id)!;
+      const comparison = this.#encryptor.compareOperations(signer, consumer, operation);
+      if (comparison === "unknown") throw new UnreadableOriginalError(); // Either receipt could be a wrong answer.
+      return comparison === "equal" ? original : conflict;
     } catch (error) {
       if (!(error instanceof PendingError)) throw new PendingError([operation.id], error);
       if (error.cause instanceof PrunedError) return conflict;

@@ -82,25 +82,31 @@ export class Encryptor {
   }
 
   /**
-   * Reports whether retry differs from signer's original only in how its details are encrypted. If the keyring no
-   * longer has the original's key, only the length of the details is compared.
+   * Compares retry with signer's original, apart from how the details are encrypted. The answer is "unknown" if they
+   * differ only in details of equal length that the keyring cannot decrypt.
    */
-  isSameOperation(signer: string, original: Operation, retry: Operation): boolean {
+  compareOperations(signer: string, original: Operation, retry: Operation): "equal" | "unknown" | "different" {
     if (original.kind === "group" && retry.kind === "group") {
-      const hasSameLegs =
-        original.legs.length === retry.legs.length &&
-        original.legs.every((leg, index) => this.isSameOperation(getAccountOwner(leg.debit), leg, retry.legs[index]!));
-      return hasSameLegs && isDeepStrictEqual({ ...original, legs: [] }, { ...retry, legs: [] });
+      const hasEqualFields = isDeepStrictEqual({ ...original, legs: [] }, { ...retry, legs: [] });
+      if (!hasEqualFields || original.legs.length !== retry.legs.length) return "different";
+      const results = original.legs.map((leg, index) =>
+        this.compareOperations(getAccountOwner(leg.debit), leg, retry.legs[index]!),
+      );
+      return (["different", "unknown"] as const).find((result) => results.includes(result)) ?? "equal";
     }
-    if (!encodeContent(removeRemittance(original)).equals(encodeContent(removeRemittance(retry)))) return false;
+    if (!encodeContent(removeRemittance(original)).equals(encodeContent(removeRemittance(retry)))) return "different";
     const [left, right]: OperationFields[] = [original, retry];
     const [leftDetails, rightDetails] = [original, retry].map((operation) =>
       this.keyring.decryptDetails(signer, operation),
     );
-    if (!leftDetails || !rightDetails) return left!.encryptedDetails?.length === right!.encryptedDetails?.length;
-    return left!.memo || right!.memo
-      ? leftDetails.memo === rightDetails.memo
-      : isDeepStrictEqual(leftDetails, rightDetails);
+    if (!leftDetails || !rightDetails) {
+      const [leftBytes, rightBytes] = [left, right].map((fields) => Buffer.from(fields!.encryptedDetails ?? []));
+      if (leftBytes!.length !== rightBytes!.length) return "different";
+      return leftBytes!.equals(rightBytes!) ? "equal" : "unknown";
+    }
+    const isEqual =
+      left!.memo || right!.memo ? leftDetails.memo === rightDetails.memo : isDeepStrictEqual(leftDetails, rightDetails);
+    return isEqual ? "equal" : "different";
   }
 
   async #getDirectory(recipient: string, deadlineMs: number): Promise<KeyDirectory> {

@@ -59,7 +59,18 @@ export class QueueFullError extends Error {
   override name = "QueueFullError";
 }
 
+/** The cause of a PendingError if the ID's operation differs at most in details that the client cannot decrypt. */
+export class UnreadableOriginalError extends Error {
+  override name = "UnreadableOriginalError";
+
+  constructor() {
+    super("the ID was consumed by an operation that is equal but for details that none of the client's keys decrypts");
+  }
+}
+
 function describeNextStep(cause: unknown): string {
+  if (cause instanceof UnreadableOriginalError)
+    return "add the earlier encryption key and submit it again, or look up that operation's outcome";
   return cause instanceof RefusedCopyError && cause.receipt.result.reason === "created_too_long_ago"
     ? "it can never execute now, so pay with a new ID only if your records show that it never did"
     : "look it up, submit it again unchanged, or cancel it";

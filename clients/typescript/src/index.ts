@@ -12,6 +12,7 @@ export {
   RefusedCopyError,
   StaleError,
   UnknownEpochError,
+  UnreadableOriginalError,
   VerificationError,
 } from "./errors.js";
 export { parseGenesis, type Genesis } from "./genesis.js";

@@ -9,6 +9,8 @@ import {
   encodeReceipt,
   findElement,
   FormatError,
+  PendingError,
+  UnreadableOriginalError,
   type Client,
   type Entry,
   type Group,
@@ -258,6 +260,25 @@ describe("payments", { timeout: 300_000 }, () => {
     for (const { operation } of [original, later])
       assert.equal(newPayee.decryptDetails("firm-000", operation)?.memo, transfer.memo);
     assert.equal(thirdFirm.decryptDetails("firm-000", later.operation), undefined);
+  });
+
+  test("a retry whose original's details are unreadable has an unknown outcome", async () => {
+    const transfer = createTransfer(7n, { debit: "firm-002/EUR", credit: "firm-001/EUR", memo: "invoice 17" });
+    const [oldKey, newKey] = [await generateKey("old.key"), await generateKey("new.key")];
+    const publishKey = async ({ path, publicKey, key }: typeof oldKey) => {
+      const signingKeys = [devnet.getKeyFile("firm-002"), devnet.getKeyFile("firm-002", "consensus"), path];
+      await devnet.applyChange(signingKeys, "--author", "firm-002", "set_encryption_key", "firm-002", publicKey);
+      return devnet.createClient("firm-002", { encryptionKeys: [key] });
+    };
+    await (await publishKey(oldKey)).submitOperation(transfer);
+    const client = await publishKey(newKey);
+    for (const memo of ["invoice 17", "invoice 18"]) {
+      await assert.rejects(
+        client.submitOperation({ ...transfer, memo }),
+        (error) => error instanceof PendingError && error.cause instanceof UnreadableOriginalError,
+      );
+    }
+    assert.equal((await client.submitOperation({ ...transfer, memo: "invoice 180" })).result.outcome, "conflict");
   });
 
   test("key roles: a read-only key cannot pay, and a limited key needs a second signature", async () => {
