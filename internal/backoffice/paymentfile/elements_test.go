@@ -111,6 +111,8 @@ func TestInstructionsThatCannotBeHonouredAreProblems(t *testing.T) {
 		"Order/Sum is not":                             {"Envelope", `<Order><Sum Ccy="EUR">5</Sum></Order>`},
 		`the text "<Document`:                          {"Envelope", "<Body><![CDATA[" + otherDocument + "]]></Body>"},
 		`the text "{1:F01`:                             {"Envelope", "<Body>{1:F01ACMEDEFF}</Body>"},
+		"element Dt may say when":                      {"Envelope", "<ReqdExctnDt><Dt>2099-01-01</Dt></ReqdExctnDt>"},
+		"element ValueDate may say when":               {"Envelope", "<ValueDate>2099-01-01</ValueDate>"},
 		"marks the file as a test":                     {"Envelope", "<TstCode>T</TstCode>"},
 		"AppHdr has no message after it":               {"Envelope", "<AppHdr/>"},
 		"a copy for information":                       {"AppHdr", "<CpyDplct>COPY</CpyDplct>"},

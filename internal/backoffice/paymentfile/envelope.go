@@ -32,6 +32,8 @@ var (
 	// embeddedMessage matches the start of an XML or SWIFT MT message in text.
 	embeddedMessage = regexp.MustCompile(`<\w|\{[14]:|:20:`)
 	testIndicator   = regexp.MustCompile(`(?i)^(TstCode|TstInd|Test\w*|IsTest)=(T|TEST|true|1|Y|yes)$`)
+	// settlementTime matches the ISO 20022 spellings of a requested time of settlement.
+	settlementTime = regexp.MustCompile(`(Exctn|Sttlm|Val|Due|Prcg)(Dt|Tm|DtTm)$`)
 )
 
 // xmlReader finds pacs.008 and pacs.004 messages at any depth, so it accepts every envelope and version.
@@ -157,6 +159,12 @@ func (r *xmlReader) openElement(start *xml.StartElement, line int) error {
 	return nil
 }
 
+// isInstructionElement leaves out test indicators, which are judged by their value.
+func isInstructionElement(name string) bool {
+	isNamedLikeColumn := instructionColumn.MatchString(normalizeColumnName(name)) && !testIndicator.MatchString(name+"=1")
+	return isNamedLikeColumn || settlementTime.MatchString(name)
+}
+
 func (r *xmlReader) checkEnvelopeText(text string, line int) error {
 	switch parent := r.getParentName(); {
 	case text == "" || text == "\x1a" || text == "\ufeff":
@@ -167,6 +175,9 @@ func (r *xmlReader) checkEnvelopeText(text string, line int) error {
 			line, fmt.Sprintf("the envelope marks the file as a test (%.40s is %s), and the import moves real money",
 				parent, text),
 		}
+	case slices.ContainsFunc(r.envelope, isInstructionElement):
+		return &Problem{line, fmt.Sprintf("the envelope's element %.40s may say when or whether to pay, and the import "+
+			"pays at once; remove it if the file is to be paid now", parent)}
 	default:
 		r.addNotice("ignored the envelope's element %.40s", parent)
 	}
