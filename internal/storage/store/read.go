@@ -3,10 +3,12 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/recordlog"
 )
 
@@ -141,8 +143,22 @@ func (s *Store) findCommit(height uint64) (location, error) {
 	case len(segments):
 		return activeCommits[height-segments[count-1]], nil
 	default:
-		return readIndexEntry(s.fs, getIndexPath(segments[count-1]), height-segments[count-1])
+		return readSealedEntry(s.fs, segments[count-1], height)
 	}
+}
+
+// readSealedEntry locates the commit at height in the index of segment. If that index ends below height with a whole
+// entry, the error names the segment that should follow it.
+func readSealedEntry(fs disk.FS, segment, height uint64) (location, error) {
+	entry, err := readIndexEntry(fs, getIndexPath(segment), height-segment)
+	if !errors.Is(err, io.EOF) {
+		return entry, err
+	}
+	if index, readErr := disk.ReadFile(fs, getIndexPath(segment)); readErr == nil && len(index)%locationBytes == 1 {
+		err = fmt.Errorf("%s is %w: it is missing, unless %s is truncated",
+			getSegmentPath(segment+uint64(len(index)/locationBytes)), ErrDamaged, getIndexPath(segment))
+	}
+	return entry, err
 }
 
 // ListEpochChanges returns the synced changes to epochs after afterNumber, in order.

@@ -86,3 +86,15 @@ func TestPowerLossDuringARestoreKeepsAllOrNoneOfItsBlocks(t *testing.T) {
 		require.True(t, base == 1 || base == prunedBase && !isComplete, "base %d", base)
 	}
 }
+
+func TestReadOfABlockInAMissingSegmentNamesThatSegment(t *testing.T) {
+	fs := disk.NewMemory()
+	s := openStore(t, fs, smallOptions)
+	commitBlocks(t, s, 30)
+	missing := s.segments[1]
+	require.NoError(t, s.Close())
+	require.NoError(t, fs.Remove(getSegmentPath(missing)))
+	_, err := openStore(t, fs, Options{}).ReadBlock(missing)
+	require.ErrorIs(t, err, ErrDamaged)
+	require.ErrorContains(t, err, getSegmentPath(missing)+" is damaged")
+}
