@@ -28,6 +28,28 @@ a row it hits.
 - The rounds that everyone abstains from after a start penalized honest proposers.
 - A restarted proposer raced with a substitute certified while it was down. The substitute now tells it.
 
+## Results
+
+Simulator, 120 validators on the reference network, 6 seeds, the first 20 s of each attack. A cell has the worst seed's p99,
+the lowest share of honest blocks, and in bold the number of seeds that miss the target. Every honest transfer committed.
+
+| Strategy | 1 firm: under 1 s | 6 firms: under 1.5 s, 90% | 39 firms: under 5 s, 55% |
+|---|---|---|---|
+| `steer` | 0.83 s | 2.04 s, 98% (**3**) | 3.99 s, 63% |
+| `censor` | 0.58 s | 0.65 s, 95% | 0.68 s, 66% |
+| `late` | 0.70 s | 1.08 s, 99% | 1.76 s, 68% |
+| `race` | 0.90 s | 0.82 s, 96% | 1.24 s, 67% |
+| `equivocate` | 0.75 s | 0.88 s, 97% | 1.82 s, 67% |
+| `withhold` | 0.88 s | 1.79 s, 100% (**2**) | 6.99 s, 96% (**2**) |
+| `drop` | 0.95 s | 2.11 s, 95% (**2**) | 7.46 s, 70% (**4**) |
+| `hide-batches` | 0.82 s | 0.84 s, 95% | 0.93 s, 67% |
+| `tamper` | 0.51 s | 0.50 s, 95% | 0.50 s, 66% |
+| `forge` | 0.59 s | 0.62 s, 95% | 0.54 s, 66% |
+| `mixed` | 0.90 s | 1.81 s, 97% (**1**) | 3.19 s, 70% |
+
+With 24 validators and one seed, `flood` gives a p99 of 0.53 s for one firm, and 0.83 s for seven. In the traced misses, each
+`withhold` candidate in a row cost 1.1 s, and under `drop` validators that had missed a quorum asked faulty peers for the block.
+
 ## What remains
 
 - The schedule is public. Firms corrupted *after* an epoch's schedule is known can hold one long run of heights, though not a
