@@ -22,6 +22,9 @@ func checkCompleteness(r *record, report reporter) {
 	for _, name := range listMissingObservations(r) {
 		report("the record has no %s", name)
 	}
+	if len(r.Floods) > 0 && countObservations(r)["flood held back"] == 0 {
+		report("no flood exceeded its quota")
+	}
 	hasLoggedVote := map[int]bool{}
 	for _, v := range r.Votes {
 		hasLoggedVote[v.Validator] = hasLoggedVote[v.Validator] || v.Source == sourceLog
@@ -39,6 +42,14 @@ func countObservations(r *record) map[string]int {
 		"votes": len(r.Votes), "episodes": len(r.Recoveries), "evidence": len(r.EvidenceFirms),
 		"state reads": len(r.StateReads), "fresh reads": len(r.FreshReads),
 		"chained precommits": countChainedPrecommits(r)}
+	consumers := listConsumers(r)
+	for _, s := range r.Submissions {
+		if _, isExecuted := consumers[s.Operation.getKey()]; s.IsFlood && isExecuted {
+			counts["flood executed"]++
+		} else if s.IsFlood {
+			counts["flood held back"]++
+		}
+	}
 	for _, read := range r.EntryReads {
 		counts["entries"] += len(read.Entries)
 	}

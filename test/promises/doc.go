@@ -5,7 +5,7 @@
 // code with the product; keep it so, because a shared defect would pass unnoticed.
 //
 //	go test ./test/promises
-//	go test ./test/promises -v -timeout 30m -args -validators 12 -topology reference -overlap 3 -duration 2m -seed 7
+//	go test ./test/promises -v -run UnderFaults -args -validators 12 -topology reference -overlap 3 -seed 7
 //
 // A topology needs root. journal/promise-audit.md lists the promises and the limits of the method.
 package promises

@@ -138,7 +138,12 @@ func (c *httpClient) submitBatch(ctx context.Context, validator int, key ed25519
 	}
 	knownHeight := c.getKnownHeight()
 	batch := signBatch(c.record.ChainID, key, time.Now().Add(30*time.Second).UnixMilli(), operations)
-	err := c.callMethod(ctx, validator, "Submit", request{"batch": batch, "wait_ms": 3000}, &answer)
+	body := request{"batch": batch, "wait_ms": 3000}
+	if !key.Equal(c.key) {
+		// A validator that has not yet registered the key must refuse it as BEHIND, and not permanently.
+		body["min_height"] = c.clerkKeysHeight.Load()
+	}
+	err := c.callMethod(ctx, validator, "Submit", body, &answer)
 	var receipts []receipt
 	if err == nil && answer.State == "STATE_COMMITTED" {
 		receipts, err = c.verifier.verifyRanges(operations, answer.Commits, answer.Result.Ranges)

@@ -42,7 +42,7 @@ func (a *audit) enablePayments() {
 				action{Kind: "set_key_role", Name: member.Name, Suffix: role})
 			newKeys = append(newKeys, clients.clerkKey)
 		}
-		a.submitChange(actions, newKeys...)
+		a.clerkKeysHeight.Store(a.submitChange(actions, newKeys...))
 	}
 	a.usesProtocolV2.Store(true)
 }

@@ -80,10 +80,11 @@ type audit struct {
 	finalErrors   map[string]int
 	savedReceipts []*client.Receipt // A sample, for a new verifier at the end.
 
-	backlogCount    atomic.Int64 // SDK submissions without a result.
-	usesProtocolV2  atomic.Bool  // The clients may use the operations of protocol 2.
-	cipherKeys      sync.Map     // The keys of each pair of members.
-	changeMutex     sync.Mutex   // Serializes governance changes, and guards the fields below.
+	backlogCount    atomic.Int64  // SDK submissions without a result.
+	usesProtocolV2  atomic.Bool   // The clients may use the operations of protocol 2.
+	clerkKeysHeight atomic.Uint64 // The height from which every clerk key is registered.
+	cipherKeys      sync.Map      // The keys of each pair of members.
+	changeMutex     sync.Mutex    // Serializes governance changes, and guards the fields below.
 	changeCount     int
 	rotatedKeyPaths map[int]string
 }
