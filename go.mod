@@ -15,6 +15,8 @@ require (
 	golang.org/x/term v0.49.0
 )
 
+require github.com/miekg/pkcs11 v1.1.2
+
 require (
 	connectrpc.com/connect v1.21.1
 	filippo.io/edwards25519 v1.2.0

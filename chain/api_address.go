@@ -7,7 +7,8 @@ import (
 	"github.com/wickerline/wickerline/internal/codec"
 )
 
-const tagAPIAddress = "wickerline/1/api-address\x00"
+// TagAPIAddress starts the signed bytes of an APIAddress.
+const TagAPIAddress = "wickerline/1/api-address\x00"
 
 // APIAddress is a firm's statement of where its validator serves the client API. It is no part of the ledger.
 type APIAddress struct {
@@ -55,7 +56,7 @@ func (a *APIAddress) encodeBody(w *codec.Writer) {
 // GetSignatureCheck returns the check of the signature. The statement counts only if Key is also the firm's
 // consensus key in the current epoch.
 func (a *APIAddress) GetSignatureCheck(chainID Hash) SignatureCheck {
-	w := &codec.Writer{Buffer: []byte(tagAPIAddress)}
+	w := &codec.Writer{Buffer: []byte(TagAPIAddress)}
 	chainID.EncodeTo(w)
 	a.encodeBody(w)
 	return SignatureCheck{Key: a.Key, Message: w.Buffer, Signature: a.Signature}

@@ -37,6 +37,8 @@ type Config struct {
 	// Endpoints lists validators in order of preference, each as HOST:PORT. A loopback host is reached
 	// in plaintext and any other by mutual TLS; the prefix https:// forces TLS.
 	Endpoints []string
+	// ObserverKeys are the keys of the observers among Endpoints. Any other server must hold a consensus key.
+	ObserverKeys []PublicKey
 	// DisableFallback limits the client to Endpoints. By default it also uses the API addresses that firms have
 	// published, nearest first. Set it to ask one particular validator, or where a firewall admits only Endpoints.
 	DisableFallback bool

@@ -126,15 +126,15 @@ func (c *Client) newEndpoint(address string, tlsConfig *tls.Config) (*endpoint, 
 	return &endpoint{url: url, service: c.newService(url, tlsConfig, checkPeer)}, nil
 }
 
-// checkValidatorKey accepts a server that holds a consensus key. An unknown key may belong to a later
-// epoch, so it first fetches the server's epoch changes.
+// checkValidatorKey accepts a server that holds a consensus key or one of Config.ObserverKeys. An unknown key may belong
+// to a later epoch, so it first fetches the server's epoch changes.
 func (c *Client) checkValidatorKey(
 	ctx context.Context,
 	state tls.ConnectionState,
 	unpinnedService apiv1.SettlementServiceClient,
 ) error {
-	_, key, err := credential.ReadPeer(state)
-	if err != nil || c.config.Verifier.isValidatorKey(key, c.height.Load()) {
+	key, err := credential.ReadServerKey(state)
+	if err != nil || slices.Contains(c.config.ObserverKeys, key) || c.config.Verifier.isValidatorKey(key, c.height.Load()) {
 		return err
 	}
 	err = c.fetchEpochChanges(ctx, unpinnedService)
@@ -149,7 +149,8 @@ func (c *Client) checkValidatorKey(
 			err,
 		)
 	}
-	return fmt.Errorf("server key %s is not a consensus key of chain %s", key, c.config.Verifier.chainID)
+	return fmt.Errorf("server key %s is not a consensus key of chain %s, nor a configured observer key",
+		key, c.config.Verifier.chainID)
 }
 
 // newService returns an HTTP/2 client for url: plaintext if tlsConfig is nil.

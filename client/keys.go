@@ -3,13 +3,13 @@ package client
 import (
 	"crypto"
 	"crypto/ed25519"
-	"crypto/rand"
-	"errors"
 	"fmt"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/credential"
+	"github.com/wickerline/wickerline/internal/externalkey"
 	"github.com/wickerline/wickerline/internal/keyfile"
+	"github.com/wickerline/wickerline/internal/pkcs11"
 )
 
 // ReadKey reads a private key file, which other users must not be able to read.
@@ -31,6 +31,14 @@ func NewKey(key ed25519.PrivateKey) (*PrivateKey, error) {
 	}
 	return chain.NewPrivateKey([ed25519.SeedSize]byte(key.Seed())), nil
 }
+
+// PKCS11Key is a key in a PKCS#11 token, for Config.KeySigner. Close it after the client.
+type PKCS11Key = pkcs11.Key
+
+// OpenPKCS11Key returns the Ed25519 key that uri names, as in
+// pkcs11:token=LABEL;object=LABEL?module-path=FILE&pin-source=FILE. It needs no cgo: it runs the program
+// wickerline-pkcs11, which must be beside this one or on PATH.
+func OpenPKCS11Key(uri string) (*PKCS11Key, error) { return pkcs11.Open(uri) }
 
 // paymentKey is Config.Key or Config.KeySigner.
 type paymentKey struct {
@@ -61,34 +69,14 @@ func (k *paymentKey) signBatch(chainID Hash, signer string, deadlineMs int64, op
 	if k.local != nil {
 		return chain.SignBatch(chainID, signer, k.local, deadlineMs, operations)
 	}
-	external := &externalKey{paymentKey: k}
-	batch, err := chain.SignBatch(chainID, signer, external, deadlineMs, operations)
-	if external.err != nil {
-		return nil, fmt.Errorf("KeySigner could not sign the batch: %w", external.err)
+	var attempt externalkey.Attempt
+	batch, err := chain.SignBatch(chainID, signer, attempt.Wrap(k.signer), deadlineMs, operations)
+	if attempt.Err != nil {
+		return nil, fmt.Errorf("KeySigner could not sign the batch: %w", attempt.Err)
 	}
 	return batch, err
 }
 
 func (k *paymentKey) signMessage(message []byte) (chain.Signature, error) {
-	external := &externalKey{paymentKey: k}
-	signature := external.Sign(message)
-	return signature, external.err
-}
-
-// externalKey is a chain.SigningKey whose signing can fail, which err then reports.
-type externalKey struct {
-	*paymentKey
-	err error
-}
-
-func (k *externalKey) GetPublicKey() PublicKey { return k.publicKey }
-
-func (k *externalKey) Sign(message []byte) (signature chain.Signature) {
-	data, err := k.signer.Sign(rand.Reader, message, crypto.Hash(0))
-	if err == nil && !ed25519.Verify(k.publicKey[:], message, data) {
-		err = errors.New("its signature does not match its public key")
-	}
-	k.err = err
-	copy(signature[:], data)
-	return signature
+	return externalkey.SignMessage(k.signer, message)
 }

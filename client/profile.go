@@ -11,6 +11,8 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/externalkey"
+	"github.com/wickerline/wickerline/internal/pkcs11"
 	"github.com/wickerline/wickerline/internal/strict"
 )
 
@@ -19,13 +21,16 @@ const profileVersion = 1
 // Profile is the TOML file that names a client's chain, identity and validators. Relative paths in
 // the file start at its directory.
 type Profile struct {
-	Version     int      `toml:"version"`
-	GenesisFile string   `toml:"genesis_file"`
-	Signer      string   `toml:"signer"`
-	KeyFile     string   `toml:"key_file"`
-	Endpoints   []string `toml:"endpoints"`
+	Version     int    `toml:"version"`
+	GenesisFile string `toml:"genesis_file"`
+	Signer      string `toml:"signer"`
+	// KeyFile is a file, or the URI of [OpenPKCS11Key].
+	KeyFile   string   `toml:"key_file"`
+	Endpoints []string `toml:"endpoints"`
 	// EncryptionKeyFiles holds Config.EncryptionKeys.
 	EncryptionKeyFiles []string `toml:"encryption_key_files,omitempty"`
+	// ObserverKeys is Config.ObserverKeys.
+	ObserverKeys []PublicKey `toml:"observer_keys,omitempty"`
 	// PublicMemos is Config.PublicMemos.
 	PublicMemos bool `toml:"public_memos,omitempty"`
 	// DisableFallback is Config.DisableFallback.
@@ -62,7 +67,7 @@ func ReadProfile(path string) (Profile, error) {
 		files = append(files, &profile.EncryptionKeyFiles[index])
 	}
 	for _, file := range files {
-		if *file != "" && !filepath.IsAbs(*file) {
+		if *file != "" && !filepath.IsAbs(*file) && !pkcs11.IsURI(*file) {
 			*file = filepath.Join(filepath.Dir(path), *file)
 		}
 	}
@@ -112,7 +117,7 @@ func (p Profile) BuildConfig() (Config, error) {
 func (p Profile) BuildConfigWithVerifier(verifier *Verifier) (config Config, err error) {
 	config = Config{
 		Verifier: verifier, Signer: p.Signer, Endpoints: p.Endpoints, DisableFallback: p.DisableFallback,
-		PublicMemos: p.PublicMemos, CacheFile: p.GetCacheFile(verifier.chainID),
+		ObserverKeys: p.ObserverKeys, PublicMemos: p.PublicMemos, CacheFile: p.GetCacheFile(verifier.chainID),
 	}
 	for _, path := range p.EncryptionKeyFiles {
 		key, err := ReadKey(path)
@@ -121,7 +126,9 @@ func (p Profile) BuildConfigWithVerifier(verifier *Verifier) (config Config, err
 		}
 		config.EncryptionKeys = append(config.EncryptionKeys, key)
 	}
-	if p.KeyFile != "" {
+	if pkcs11.IsURI(p.KeyFile) {
+		config.KeySigner, err = externalkey.Open(p.KeyFile)
+	} else if p.KeyFile != "" {
 		config.Key, err = ReadKey(p.KeyFile)
 	}
 	return config, err

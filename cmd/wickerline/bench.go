@@ -73,6 +73,8 @@ func addPlanFlags(command *cobra.Command, plan *bench.Plan) {
 	flags.IntVar(&plan.MaxBlockBytes, "max-block-bytes", 0, "genesis parameter max_block_bytes (default 2 MiB)")
 	flags.DurationVar(&plan.IDRetention, "id-retention", 0, "genesis parameter id_retention (default 168h)")
 	flags.IntVar(&plan.PipelineDepth, "pipeline-depth", 0, "heights in flight (default: that of a new genesis file)")
+	flags.BoolVar(&plan.HasRemoteSigners, "remote-signers", false, "give each validator a remote signer")
+	flags.IntVar(&plan.ObserversPerSite, "observers-per-site", 0, "observers in each site")
 	flags.StringArrayVar(&plan.Settings, "set", nil, "KEY=VALUE for every validator's config.toml, such as log.level=DEBUG; repeatable")
 	flags.IntVar(&plan.MaxBatchOperations, "max-batch-operations", 0, "most transfers under one signature; 1 signs each singly (default: the SDK's)")
 	flags.BoolVar(&scenario.PublicMemos, "public-memos", false, "send memos as plaintext, in place of encrypting them")

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,6 +15,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/credential"
+	"github.com/wickerline/wickerline/internal/pkcs11"
 	"github.com/wickerline/wickerline/money"
 )
 
@@ -48,7 +51,7 @@ func (o *clientOptions) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringSliceVar(&o.overrides.Endpoints, "endpoint", nil, "validator API `HOST:PORT`, in place of the profile's and the published ones; repeat it for failover")
 	flags.StringVar(&o.overrides.Signer, "signer", "", "`NAME` of the firm or issuer, in place of the profile's")
-	flags.StringVar(&o.overrides.KeyFile, "key", "", "payment key `FILE`, in place of the profile's")
+	flags.StringVar(&o.overrides.KeyFile, "key", "", "payment key `FILE` or PKCS#11 URI, in place of the profile's")
 	flags.BoolVar(&o.overrides.PublicMemos, "public-memo", false, "send memos as plaintext that every member can read, and no other details")
 	flags.DurationVar(&o.timeout, "timeout", 30*time.Second, "time limit, with all retries")
 	flags.Uint64Var(&o.minHeight, "min-height", 0, "accept no answer from below this `HEIGHT`")
@@ -80,7 +83,7 @@ type clientSession struct {
 	profile  client.Profile
 	genesis  *client.Genesis
 	verifier *client.Verifier
-	key      *client.PrivateKey
+	key      crypto.Signer // nil without a payment key.
 	// keyring is nil, and reads no details, until connect or loadKeyring.
 	keyring *client.Keyring
 }
@@ -121,7 +124,10 @@ func (o *clientOptions) connect() (*clientSession, error) {
 	if o.timeout <= 0 {
 		return nil, fmt.Errorf("--timeout %s must be positive", o.timeout)
 	}
-	session.key, config.Timeout, config.OnRetry = config.Key, o.timeout, o.onRetry
+	session.key, config.Timeout, config.OnRetry = config.KeySigner, o.timeout, o.onRetry
+	if config.Key != nil {
+		session.key = credential.ConvertKey(config.Key)
+	}
 	if session.Client, err = client.New(config); err != nil {
 		return nil, err
 	}
@@ -140,7 +146,11 @@ func (o *clientOptions) reportRetries(command *cobra.Command) {
 
 // loadKeyring reads the profile's keys for an offline command.
 func (s *clientSession) loadKeyring() error {
-	config, err := s.profile.BuildConfigWithVerifier(s.verifier)
+	profile := s.profile
+	if pkcs11.IsURI(profile.KeyFile) {
+		profile.KeyFile = "" // It decrypts nothing.
+	}
+	config, err := profile.BuildConfigWithVerifier(s.verifier)
 	if err == nil {
 		s.keyring, err = config.BuildKeyring()
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/commandline"
+	"github.com/wickerline/wickerline/internal/externalkey"
 )
 
 // signOnlyLifetime is the time from --sign-only to the batch's deadline.
@@ -139,8 +140,10 @@ func (o *submitOptions) writeUnsent(command *cobra.Command, session *clientSessi
 		return session.prepareOperation(command, o.preparedPath, operation, o.isJSON)
 	}
 	deadlineMs := time.Now().Add(signOnlyLifetime).UnixMilli()
-	batch, err := chain.SignBatch(session.verifier.GetChainID(), session.profile.Signer, session.key, deadlineMs, []client.Operation{operation})
-	if err != nil {
+	var attempt externalkey.Attempt
+	batch, err := chain.SignBatch(session.verifier.GetChainID(), session.profile.Signer, attempt.Wrap(session.key),
+		deadlineMs, []client.Operation{operation})
+	if err = errors.Join(attempt.Err, err); err != nil {
 		return err
 	}
 	return writeJSON(command.OutOrStdout(), map[string][]byte{"batch": batch.Encoded})

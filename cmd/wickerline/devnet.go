@@ -42,6 +42,8 @@ func addNetworkFlags(command *cobra.Command) *networkFlags {
 	f.set.DurationVar(&f.minBlockInterval, "min-block-interval", 0, "least time between blocks, up to 2s")
 	f.set.IntVar(&f.options.FirstPort, "first-port", devnet.DefaultFirstPort, "lowest port to use; each validator takes three")
 	f.set.StringArrayVar(&f.options.ConfigOverrides, "set", nil, `line of TOML for every config.toml, such as 'log.level="debug"'; repeatable`)
+	f.set.BoolVar(&f.options.HasRemoteSigners, "remote-signers", false, "give each validator a remote signer")
+	f.set.IntVar(&f.options.ObserversPerSite, "observers-per-site", 0, "observers in each site")
 	command.Flags().AddFlagSet(f.set)
 	return f
 }
@@ -171,7 +173,8 @@ func newDevnetApplyCommand(directory *string) *cobra.Command {
 		Short: "Stop, start or damage a validator, or change links, in a running devnet",
 		Long: `Apply one action to the devnet that runs in --directory.
 
-The target of start, stop, kill, pause, resume, wipe, backup and restore is a firm.
+The target of start, stop, kill, pause, resume, wipe, backup and restore is a firm, an observer,
+or FIRM-signer.
 
 The target of rate (Mbit/s), delay (extra one-way ms), jitter (ms), loss (percent), reorder (percent),
 cut and heal is SITE, for all its links, or SITE:SITE. Changes accumulate until heal on the same target.`,

@@ -31,6 +31,9 @@ func printDevnetMembers(output io.Writer, layout *devnet.Layout) {
 	for index, member := range layout.Members[:min(len(layout.Members), maxRowCount)] {
 		fmt.Fprintf(table, "%s\t%s\t%s\thttp://%s/\n", member.Name, member.Site, layout.ListProfileEndpoints(index)[0], member.AdminAddress)
 	}
+	for _, observer := range layout.Observers {
+		fmt.Fprintf(table, "%s\t%s\t%s\thttp://%s/\n", observer.Name, observer.Site, observer.APIAddress, observer.AdminAddress)
+	}
 	table.Flush()
 	if hiddenCount := len(layout.Members) - maxRowCount; hiddenCount > 0 {
 		fmt.Fprintf(output, "and %d more, listed in devnet.json\n", hiddenCount)

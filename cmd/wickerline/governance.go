@@ -18,6 +18,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/externalkey"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/operator"
 	"github.com/wickerline/wickerline/internal/server/home"
@@ -43,7 +44,7 @@ func newGovernanceShowCommand() *cobra.Command {
 			return writeJSON(command.OutOrStdout(), map[string]any{
 				"chain_id": snapshot.ChainID, "height": snapshot.Height, "parameters": state.Parameters, "pending_protocol": state.PendingProtocol,
 				"firms": state.Firms, "issuers": state.Issuers, "currencies": state.Currencies,
-				"quotas": state.ListQuotas(), "declarations": state.Declarations,
+				"quotas": state.ListQuotas(), "declarations": state.Declarations, "observers": state.Observers,
 			})
 		}
 		return writeGovernance(command.OutOrStdout(), snapshot.ChainID, snapshot.State)
@@ -99,16 +100,19 @@ func newGovernanceSignCommand() *cobra.Command {
 				return err
 			}
 			for _, path := range keyPaths {
-				key, err := home.ReadKey(path)
+				key, err := externalkey.Open(path)
 				if err != nil {
 					return err
 				}
-				change.Sign(key)
+				var attempt externalkey.Attempt
+				if change.Sign(attempt.Wrap(key)); attempt.Err != nil {
+					return attempt.Err
+				}
 			}
 			return saveChange(command.OutOrStdout(), paths[0], change)
 		},
 	}
-	command.Flags().StringArrayVar(&keyPaths, "key", nil, "private key `FILE`; repeat it for several keys")
+	command.Flags().StringArrayVar(&keyPaths, "key", nil, "private key `FILE` or PKCS#11 URI; repeat it for several keys")
 	return requireFlags(command, "key")
 }
 
@@ -219,6 +223,9 @@ func writeGovernance(w io.Writer, chainID chain.Hash, state *governance.State) e
 	}
 	for _, currency := range state.Currencies {
 		fields = append(fields, "currency", fmt.Sprintf("%s with %d decimals", currency.Code, currency.Decimals))
+	}
+	for _, observer := range state.Observers {
+		fields = append(fields, "observer", fmt.Sprintf("%s in %s with key %s", observer.Name, observer.Site, observer.Key))
 	}
 	for _, issuer := range state.Issuers {
 		fields = append(fields, "issuer", issuer.Name+" of "+strings.Join(issuer.Currencies, ", "))

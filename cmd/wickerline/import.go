@@ -22,6 +22,7 @@ import (
 	"github.com/wickerline/wickerline/internal/backoffice/importer"
 	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
 	"github.com/wickerline/wickerline/internal/backoffice/report"
+	"github.com/wickerline/wickerline/internal/externalkey"
 	"github.com/wickerline/wickerline/money"
 )
 
@@ -227,7 +228,7 @@ func (s *clientSession) findKeyRole(ctx context.Context) (chain.KeyRole, error) 
 		return chain.KeyRole{}, fmt.Errorf("read the role of the key: %w", err)
 	}
 	if member := members[s.profile.Signer]; s.key != nil {
-		if index := slices.Index(member.PaymentKeys, s.key.GetPublicKey()); index >= 0 {
+		if index := slices.Index(member.PaymentKeys, externalkey.GetPublicKey(s.key)); index >= 0 {
 			return member.Roles[index], nil
 		}
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/credential"
+	"github.com/wickerline/wickerline/internal/externalkey"
+	"github.com/wickerline/wickerline/internal/pkcs11"
 	"github.com/wickerline/wickerline/internal/server/home"
 )
 
@@ -16,16 +19,19 @@ func init() { commandConstructors = append(commandConstructors, newKeysCommand) 
 
 func newKeysCommand() *cobra.Command {
 	generate := newKeyFileCommand("generate FILE", "Create a payment or consensus key in a new file that only you can read, and print its public key",
-		func(path string) (*chain.PrivateKey, error) {
+		func(path string) (crypto.Signer, error) {
+			if pkcs11.IsURI(path) {
+				return nil, errors.New("generate a PKCS#11 key with the token's own tool, then run \"wickerline keys show\"")
+			}
 			key := chain.GeneratePrivateKey()
-			return key, home.WriteKey(path, key)
+			return credential.ConvertKey(key), home.WriteKey(path, key)
 		})
-	show := newKeyFileCommand("show FILE", "Print the public key of a key file", home.ReadKey)
+	show := newKeyFileCommand("show FILE", "Print the public key of a key file or a PKCS#11 URI", externalkey.Open)
 	return newCommandGroup("keys", "Create and inspect keys and TLS credentials", generate, show, newKeyListCommand(),
 		newTLSCommand(), newCertificateCommand(), newPinCommand())
 }
 
-func newKeyFileCommand(use, summary string, getKey func(path string) (*chain.PrivateKey, error)) *cobra.Command {
+func newKeyFileCommand(use, summary string, getKey func(path string) (crypto.Signer, error)) *cobra.Command {
 	command := &cobra.Command{Use: use, Short: summary, Args: requireArguments(1)}
 	isJSON := command.Flags().Bool("json", false, "print JSON")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -34,9 +40,9 @@ func newKeyFileCommand(use, summary string, getKey func(path string) (*chain.Pri
 			return err
 		}
 		if *isJSON {
-			return writeJSON(command.OutOrStdout(), map[string]any{"public_key": key.GetPublicKey()})
+			return writeJSON(command.OutOrStdout(), map[string]any{"public_key": externalkey.GetPublicKey(key)})
 		}
-		_, err = fmt.Fprintln(command.OutOrStdout(), key.GetPublicKey())
+		_, err = fmt.Fprintln(command.OutOrStdout(), externalkey.GetPublicKey(key))
 		return err
 	}
 	return command
@@ -49,11 +55,11 @@ func newCertificateCommand() *cobra.Command {
 		Example: "  wickerline keys certificate firm-000 payment.key > client.crt",
 		Args:    requireArguments(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			key, err := home.ReadKey(arguments[1])
+			key, err := externalkey.Open(arguments[1])
 			if err = errors.Join(chain.ValidateName("signer", arguments[0]), err); err != nil {
 				return err
 			}
-			certificate, err := credential.BuildCertificate(arguments[0], key)
+			certificate, err := credential.BuildSignerCertificate(arguments[0], key)
 			if err != nil {
 				return err
 			}

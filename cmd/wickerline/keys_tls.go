@@ -73,7 +73,7 @@ func fetchAuthorities(ctx context.Context, session *clientSession) (authorities 
 	if _, err := session.GetCommit(ctx, 0); err != nil {
 		return nil, err
 	}
-	own, err := credential.BuildCertificate(session.profile.Signer, session.key)
+	own, err := credential.BuildSignerCertificate(session.profile.Signer, session.key)
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +83,8 @@ func fetchAuthorities(ctx context.Context, session *clientSession) (authorities 
 			return nil, fmt.Errorf("%w; pass --endpoint for each validator that runs and requires TLS", err)
 		}
 		hasKey := func(validator chain.Validator) bool { return validator.ConsensusKey == key }
-		if !slices.ContainsFunc(session.verifier.GetLatestEpoch().Validators, hasKey) {
+		if !slices.ContainsFunc(session.verifier.GetLatestEpoch().Validators, hasKey) &&
+			!slices.Contains(session.profile.ObserverKeys, key) {
 			return nil, fmt.Errorf("%s holds the key %s, which is not a current consensus key", endpoint, key)
 		}
 		authorities = append(authorities, authority)
@@ -99,7 +100,7 @@ func writeTLSFiles(directory string, session *clientSession, authorities [][]byt
 	encodedKey, keyErr := x509.MarshalPKCS8PrivateKey(key)
 	certificates, err := credential.IssueDelegation(
 		session.profile.Signer,
-		credential.ConvertKey(session.key),
+		session.key,
 		key.Public(),
 		expiry,
 	)

@@ -32,18 +32,24 @@ After a restore or a loss it votes again once the others have committed a few bl
 			if err != nil {
 				return err
 			}
-			signal.Ignore(syscall.SIGHUP)
-			output := command.ErrOrStderr()
-			// A file needs no reader, and writing it directly keeps the last lines before a crash.
-			if information, err := os.Stderr.Stat(); err == nil && !information.Mode().IsRegular() {
-				queue := logqueue.NewWriter(output)
-				defer queue.Flush()
-				output = queue
-			}
-			log := slog.New(slog.NewJSONHandler(output, &slog.HandlerOptions{Level: validatorHome.Config.Log.Level}))
-			return node.Run(command.Context(), validatorHome, log)
+			return runService(command, validatorHome.Config.Log.Level, func(log *slog.Logger) error {
+				return node.Run(command.Context(), validatorHome, log)
+			})
 		},
 	}
 	command.Flags().StringVar(&directory, "home", ".", "the validator's home `DIRECTORY`")
 	return command
+}
+
+// runService calls run with a JSON log on standard error that never blocks, and ignores SIGHUP.
+func runService(command *cobra.Command, level slog.Level, run func(*slog.Logger) error) error {
+	signal.Ignore(syscall.SIGHUP)
+	output := command.ErrOrStderr()
+	// A file needs no reader, and writing it directly keeps the last lines before a crash.
+	if information, err := os.Stderr.Stat(); err == nil && !information.Mode().IsRegular() {
+		queue := logqueue.NewWriter(output)
+		defer queue.Flush()
+		output = queue
+	}
+	return run(slog.New(slog.NewJSONHandler(output, &slog.HandlerOptions{Level: level})))
 }

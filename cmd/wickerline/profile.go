@@ -9,26 +9,35 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/pkcs11"
 )
 
 func init() { commandConstructors = append(commandConstructors, newProfileCommand) }
 
 func newProfileCommand() *cobra.Command {
 	var profile client.Profile
+	var observerKeys []string
 	create := &cobra.Command{
 		Use:     "create [FILE]",
 		Short:   "Write the profile that client commands read, by default ./" + defaultProfilePath,
 		Example: "  wickerline profile create --genesis genesis.json --signer firm-000 --key payment.key --endpoint 10.0.0.1:7401 --endpoint 10.0.0.2:7401",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(_ *cobra.Command, arguments []string) error {
+			profile.ObserverKeys = make([]client.PublicKey, len(observerKeys))
+			for index, text := range observerKeys {
+				if err := profile.ObserverKeys[index].UnmarshalText([]byte(text)); err != nil {
+					return fmt.Errorf("--observer-key: %w", err)
+				}
+			}
 			return createProfile(append(arguments, defaultProfilePath)[0], profile)
 		},
 	}
 	flags := create.Flags()
 	flags.StringVar(&profile.GenesisFile, "genesis", "", "genesis `FILE`")
 	flags.StringVar(&profile.Signer, "signer", "", "`NAME` of your firm or issuer")
-	flags.StringVar(&profile.KeyFile, "key", "", "payment key `FILE`")
+	flags.StringVar(&profile.KeyFile, "key", "", "payment key `FILE` or PKCS#11 URI")
 	flags.StringSliceVar(&profile.Endpoints, "endpoint", nil, "validator API `HOST:PORT`; repeat it, in order of preference")
+	flags.StringSliceVar(&observerKeys, "observer-key", nil, "public `KEY` of an observer among the endpoints; repeatable")
 	return newCommandGroup("profile", "Create client profiles", requireFlags(create, "genesis", "signer", "key", "endpoint"))
 }
 
@@ -46,6 +55,9 @@ func createProfile(path string, profile client.Profile) error {
 	}
 	validated.Close()
 	for _, file := range []*string{&profile.GenesisFile, &profile.KeyFile} {
+		if pkcs11.IsURI(*file) {
+			continue
+		}
 		if *file, err = filepath.Abs(*file); err != nil {
 			return err
 		}

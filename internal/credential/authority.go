@@ -13,12 +13,13 @@ import (
 	"crypto/x509/pkix"
 	"fmt"
 	"net"
+	"net/url"
 	"slices"
 	"time"
 )
 
-// authorityKeyLabel is signed to derive the authority's key. That signature is a secret, and is never sent.
-const authorityKeyLabel = "wickerline/1/api-authority-key\x00"
+// TagAuthorityKey is signed to derive the authority's key. That signature is a secret, and is never sent.
+const TagAuthorityKey = "wickerline/1/api-authority-key\x00"
 
 // The chain decides how long a key is valid, so certificates do not expire (RFC 5280, 4.1.2.5).
 var validFrom, validUntil = time.Unix(0, 0), time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)
@@ -33,6 +34,8 @@ type Authority struct {
 	consensusKey crypto.Signer
 	// serverKey serves the clients that do not accept Ed25519.
 	serverKey *ecdsa.PrivateKey
+	// endorsements is empty unless consensusKey is a RemoteKey.
+	endorsements []*url.URL
 }
 
 // NewAuthority returns the authority of the firm called name, for one of its Ed25519 consensus keys.
@@ -44,6 +47,13 @@ func NewAuthority(name string, consensusKey crypto.Signer) (*Authority, error) {
 	}
 	if a.serverKey, err = ecdsa.GenerateKey(elliptic.P256(), rand.Reader); err != nil {
 		return nil, err
+	}
+	if _, isRemote := consensusKey.(RemoteKey); isRemote {
+		endorsement, err := endorseServerKey(consensusKey, a.serverKey.Public())
+		if err != nil {
+			return nil, fmt.Errorf("endorse the API's server key: %w", err)
+		}
+		a.endorsements = append(a.endorsements, endorsement)
 	}
 	template := &x509.Certificate{
 		// The key is in the subject, so that the authorities of two keys never look like one in a bundle.
@@ -59,7 +69,7 @@ func NewAuthority(name string, consensusKey crypto.Signer) (*Authority, error) {
 }
 
 func deriveAuthorityKey(consensusKey crypto.Signer) (*ecdsa.PrivateKey, error) {
-	secret, err := consensusKey.Sign(nil, []byte(authorityKeyLabel), &ed25519.Options{})
+	secret, err := consensusKey.Sign(nil, []byte(TagAuthorityKey), &ed25519.Options{})
 	if err != nil {
 		return nil, err
 	}
@@ -94,7 +104,9 @@ func (a *Authority) IssueCertificate(hello *tls.ClientHelloInfo) (*tls.Certifica
 		template.IPAddresses = append(template.IPAddresses, local.IP)
 	}
 	key := crypto.Signer(a.serverKey)
-	if slices.Contains(hello.SignatureSchemes, tls.Ed25519) {
+	if remote, isRemote := a.consensusKey.(RemoteKey); isRemote && !remote.IsAvailable() {
+		template.URIs = a.endorsements
+	} else if slices.Contains(hello.SignatureSchemes, tls.Ed25519) {
 		key = a.consensusKey
 	}
 	encoded, err := x509.CreateCertificate(rand.Reader, template, a.certificate, key.Public(), a.key)

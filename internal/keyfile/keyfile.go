@@ -43,24 +43,30 @@ func Parse(data []byte) (*chain.PrivateKey, error) {
 	return chain.NewPrivateKey([ed25519.SeedSize]byte(key.Seed())), nil
 }
 
-// Read returns the key in the file at path. The file's group may read it, as in a container's secret volume. Any other
-// access by another user is refused, except on Windows, where the mode does not show it.
-func Read(path string) (*chain.PrivateKey, error) {
+// ReadSecret returns the contents of the file at path, which its errors call description. The file's group may read
+// it, as in a container's secret volume. Any other access by another user is refused, except on Windows, where the mode
+// does not show it.
+func ReadSecret(description, path string) ([]byte, error) {
 	info, err := os.Stat(path)
 	if err != nil {
-		return nil, fmt.Errorf("read key file: %w", err)
+		return nil, fmt.Errorf("read %s: %w", description, err)
 	}
 	if mode := info.Mode().Perm(); mode&0o037 != 0 && runtime.GOOS != "windows" {
-		return nil, fmt.Errorf(
-			"key file %s has mode %04o, so other users can access it; run: chmod 600 %s (or 440 for its group)",
-			path,
-			mode,
-			path,
-		)
+		return nil, fmt.Errorf("%s %s has mode %04o, so other users can access it; run: chmod 600 %s "+
+			"(or 440 for its group)", description, path, mode, path)
 	}
 	data, err := os.ReadFile(path)
 	if err != nil {
-		return nil, fmt.Errorf("read key file: %w", err)
+		return nil, fmt.Errorf("read %s: %w", description, err)
+	}
+	return data, nil
+}
+
+// Read returns the key in the file at path, with the checks of ReadSecret.
+func Read(path string) (*chain.PrivateKey, error) {
+	data, err := ReadSecret("key file", path)
+	if err != nil {
+		return nil, err
 	}
 	key, err := Parse(data)
 	if err != nil {

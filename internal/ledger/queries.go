@@ -63,7 +63,7 @@ func (l *Ledger) CheckSigner(signer string, key chain.PublicKey) bool {
 
 // CheckReader reports whether key is a payment key or a read-only key of signer.
 func (l *Ledger) CheckReader(signer string, key chain.PublicKey) bool {
-	return l.getContents().state.registry.governance.HasKey(signer, key)
+	return l.getContents().state.registry.governance.CanRead(signer, key)
 }
 
 // ListCurrencies returns every currency.

@@ -23,6 +23,8 @@ var actionSyntaxes = [][]string{
 	{governance.SetEncryptionKey, "NAME", "KEY"},
 	{governance.SetIssuer, "DESCRIPTOR_FILE"},
 	{governance.RemoveIssuer, "NAME"},
+	{governance.AdmitObserver, "NAME", "SITE", "KEY"},
+	{governance.RemoveObserver, "NAME"},
 	{governance.AddCurrency, "CODE", "DECIMALS"},
 	{governance.SetParameter, "PARAMETER", "VALUE"},
 	{governance.ActivateProtocol, "VERSION", "HEIGHT"},

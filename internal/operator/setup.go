@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,7 +12,10 @@ import (
 	"strings"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/credential"
+	"github.com/wickerline/wickerline/internal/externalkey"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/pkcs11"
 	"github.com/wickerline/wickerline/internal/server/home"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/strict"
@@ -20,17 +24,20 @@ import (
 // DescriptorFileName is the firm's descriptor in its home directory.
 const DescriptorFileName = "descriptor.json"
 
-func readOrGeneratePaymentKeys(paths []string) (keys []chain.SigningKey, publicKeys []chain.PublicKey, err error) {
+// readOrGeneratePaymentKeys takes files and PKCS#11 URIs. The keys report their failures to attempt.
+func readOrGeneratePaymentKeys(
+	attempt *externalkey.Attempt, paths []string,
+) (keys []chain.SigningKey, publicKeys []chain.PublicKey, err error) {
 	for _, path := range paths {
-		key, err := home.ReadKey(path)
-		if errors.Is(err, fs.ErrNotExist) {
-			key = chain.GeneratePrivateKey()
-			err = home.WriteKey(path, key)
+		key, err := externalkey.Open(path)
+		if errors.Is(err, fs.ErrNotExist) && !pkcs11.IsURI(path) {
+			generated := chain.GeneratePrivateKey()
+			key, err = credential.ConvertKey(generated), home.WriteKey(path, generated)
 		}
 		if err != nil {
 			return nil, nil, fmt.Errorf("payment key: %w", err)
 		}
-		keys, publicKeys = append(keys, key), append(publicKeys, key.GetPublicKey())
+		keys, publicKeys = append(keys, attempt.Wrap(key)), append(publicKeys, externalkey.GetPublicKey(key))
 	}
 	return keys, publicKeys, nil
 }
@@ -39,7 +46,7 @@ func readOrGeneratePaymentKeys(paths []string) (keys []chain.SigningKey, publicK
 // key generated in place of one would leave their payment systems with a key that the chain refuses.
 func requirePaymentKeys(paths []string) error {
 	for _, path := range paths {
-		if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) && !pkcs11.IsURI(path) {
 			return fmt.Errorf(`payment key %s does not exist; copy it back to sign the descriptor again, or replace the key with "wickerline keys generate %[1]s"`, path)
 		}
 	}
@@ -74,12 +81,13 @@ func InitializeFirm(directory string, config home.Config, validator chain.Valida
 	if err := disk.MakeDirectoryDurably(directory); err != nil { // A payment key may be generated inside it.
 		return nil, err
 	}
-	keys, publicKeys, err := readOrGeneratePaymentKeys(paymentKeyPaths)
+	var attempt externalkey.Attempt
+	keys, publicKeys, err := readOrGeneratePaymentKeys(&attempt, paymentKeyPaths)
 	if err != nil {
 		return nil, err
 	}
 	descriptor, err := governance.SignDescriptor(&chain.Firm{Validator: validator, PaymentKeys: publicKeys}, nil, append(keys, consensusKey)...)
-	if err == nil && isNew {
+	if err = cmp.Or(attempt.Err, err); err == nil && isNew {
 		err = home.Create(directory, config, consensusKey)
 	}
 	if err != nil {
@@ -93,12 +101,13 @@ func InitializeIssuer(path, name string, currencies, paymentKeyPaths []string) (
 	if _, err := os.Stat(path); err == nil {
 		return nil, fmt.Errorf("%s: %w", path, fs.ErrExist)
 	}
-	keys, publicKeys, err := readOrGeneratePaymentKeys(paymentKeyPaths)
+	var attempt externalkey.Attempt
+	keys, publicKeys, err := readOrGeneratePaymentKeys(&attempt, paymentKeyPaths)
 	if err != nil {
 		return nil, err
 	}
 	descriptor, err := governance.SignDescriptor(nil, &chain.Issuer{Name: name, Currencies: currencies, PaymentKeys: publicKeys}, keys...)
-	if err != nil {
+	if err = cmp.Or(attempt.Err, err); err != nil {
 		return nil, err
 	}
 	return descriptor, WriteJSON(path, descriptor)

@@ -73,7 +73,9 @@ func resolveTOMLKey(root reflect.Value, path []string) (value reflect.Value, mem
 			return value, member, newUnknownKeyError(strings.Join(path[:length+1], "."), fields)
 		}
 		member = fields[index]
-		value = value.FieldByIndex(member.index)
+		if value = value.FieldByIndex(member.index); value.Kind() == reflect.Pointer { // An optional table.
+			value = reflect.New(value.Type().Elem()).Elem()
+		}
 	}
 	return value, member, nil
 }

@@ -29,6 +29,8 @@ const (
 	SetEncryptionKey = "set_encryption_key" // Name (a firm or an issuer), Key.
 	ActivateProtocol = "activate_protocol"  // Value (the version), Height.
 	DeclareProtocol  = "declare_protocol"   // Name, Value (the highest version that the firm's validator runs).
+	AdmitObserver    = "admit_observer"     // Name, Site, Key.
+	RemoveObserver   = "remove_observer"    // Name.
 	SetQuota         = "set_quota"          // Name, Value (0 removes the setting), and Member unless it is for all.
 )
 
@@ -105,6 +107,8 @@ var actionRules = map[string]actionRule{
 	SetEncryptionKey: {fields: []string{"name", "key"}, selfService: true, isProtocolV2: true, apply: setEncryptionKey},
 	ActivateProtocol: {fields: []string{"value", "height"}, apply: activateProtocol},
 	DeclareProtocol:  {fields: []string{"name", "value"}, selfService: true, isProtocolV2: true, apply: declareProtocol},
+	AdmitObserver:    {fields: []string{"name", "site", "key"}, isProtocolV2: true, apply: admitObserver},
+	RemoveObserver:   {fields: []string{"name"}, isProtocolV2: true, apply: removeObserver},
 	SetQuota:         {fields: []string{"name", "value", "member"}, isProtocolV2: true, apply: setQuota},
 }
 
@@ -195,7 +199,7 @@ func (a *Action) buildFirm() chain.Firm {
 
 // listKeys returns the keys that the action registers.
 func (a *Action) listKeys() []chain.PublicKey {
-	if a.Kind == SetEncryptionKey {
+	if a.Kind == SetEncryptionKey || a.Kind == AdmitObserver {
 		return []chain.PublicKey{a.Key}
 	}
 	if a.ConsensusKey == (chain.PublicKey{}) {

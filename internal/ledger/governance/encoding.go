@@ -29,6 +29,7 @@ func (s *State) EncodeTo(w *codec.Writer) {
 		s.encodeKeySettings(w)
 		codec.PutList(w, s.Quotas)
 		codec.PutList(w, s.Declarations)
+		codec.PutList(w, s.Observers)
 	}
 }
 
@@ -62,6 +63,7 @@ func ReadState(r *codec.Reader) *State {
 	if s.indexPaymentKeys(); s.UsesProtocolV2 && r.GetError() == nil {
 		s.readKeySettings(r)
 		s.Quotas, s.Declarations = codec.ReadList(r, 10, readQuotaSetting), codec.ReadList(r, 5, readDeclaration)
+		s.Observers = codec.ReadList(r, 34, readObserver)
 	}
 	s.indexQuotas()
 	return s

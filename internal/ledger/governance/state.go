@@ -24,9 +24,10 @@ type State struct {
 	// UsesProtocolV2 is set from the first block of protocol 2 on. Parameters changes PipelineDepth
 	// blocks earlier, since it describes the next epoch.
 	UsesProtocolV2 bool
-	// Quotas is ascending by member and name. It and Declarations are empty under protocol 1.
+	// Quotas is ascending by member and name. It, Declarations and Observers are empty under protocol 1.
 	Quotas       []QuotaSetting
 	Declarations []Declaration
+	Observers    []Observer
 
 	applied     []appliedChange
 	keys        keySettings
@@ -139,5 +140,8 @@ func (s *State) validate() error {
 		Version: chain.FormatVersion, Name: "state", PipelineDepth: s.PipelineDepth, Parameters: s.Parameters,
 		Sites: s.Sites, Currencies: s.Currencies, Firms: s.Firms, Issuers: s.Issuers,
 	}
-	return genesis.Validate()
+	if err := genesis.Validate(); err != nil {
+		return err
+	}
+	return s.validateObservers()
 }

@@ -154,6 +154,9 @@ func (s *Server) checkReady() *apiv1.Refusal {
 	}
 	if status := s.backend.GetStatus(); status.Fork != nil {
 		return newRefusal(codeNotReady, "validator %s has stopped because %s", status.Name, status.Fork)
+	} else if status.IsObserver && !status.Ready {
+		return newRefusal(codeNotReady, "observer %s is not current at height %d: %s",
+			status.Name, status.Height, status.Staleness)
 	} else if status.IsCutOff {
 		return newRefusal(codeNotReady, "validator %s is not ready: since height %d it is cut off from the others, "+
 			"or is no longer in the validator set", status.Name, status.Height)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/credential"
+	"github.com/wickerline/wickerline/internal/externalkey"
 	"github.com/wickerline/wickerline/internal/server/connlimit"
 )
 
@@ -73,17 +74,17 @@ func (s *Server) buildTLSConfig() (*tls.Config, error) {
 	}
 	authorities := map[chain.PublicKey]*credential.Authority{}
 	for _, key := range s.config.Keys {
-		authority, err := credential.NewAuthority(s.backend.GetStatus().Name, credential.ConvertKey(key))
+		authority, err := credential.NewAuthority(s.backend.GetStatus().Name, key)
 		if err != nil {
 			return nil, err
 		}
-		authorities[key.GetPublicKey()] = authority
+		authorities[externalkey.GetPublicKey(key)] = authority
 	}
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, NextProtos: []string{"h2", "http/1.1"}, SessionTicketsDisabled: true,
 		ClientAuth: tls.RequireAnyClientCert, DynamicRecordSizingDisabled: true,
 		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-			authority := authorities[s.config.Keys[0].GetPublicKey()]
+			authority := authorities[externalkey.GetPublicKey(s.config.Keys[0])]
 			if status := s.backend.GetStatus(); status.Epoch != nil {
 				if index, found := status.Epoch.FindValidator(status.Name); found {
 					authority = cmp.Or(authorities[status.Epoch.Validators[index].ConsensusKey], authority)

@@ -5,6 +5,7 @@ package api
 
 import (
 	"context"
+	"crypto"
 	"errors"
 	"log/slog"
 	"net"
@@ -38,7 +39,7 @@ const (
 // Config configures a Server.
 type Config struct {
 	// Keys are the validator's consensus keys, current and staged. TLS presents the one in the epoch.
-	Keys []*chain.PrivateKey
+	Keys []crypto.Signer
 	// RequireTLS applies mutual TLS on loopback too, for a machine with untrusted local users.
 	RequireTLS bool
 	Limits     Limits

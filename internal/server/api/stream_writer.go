@@ -73,7 +73,7 @@ func (w *streamWriter) writeLocked(response *apiv1.SubmitStreamResponse) error {
 		return net.ErrClosed
 	}
 	response.Height, response.Readiness = w.server.backend.Ledger.GetHeight(), apiv1.Readiness_READINESS_READY
-	if w.server.checkReady() != nil {
+	if w.server.checkReadyToSubmit() != nil {
 		response.Readiness = apiv1.Readiness_READINESS_NOT_READY
 	}
 	w.writtenAt = time.Now()

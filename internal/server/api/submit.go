@@ -81,6 +81,14 @@ func (s *Server) submitBatches(c *caller, b *inbox, submissions []*submission) {
 	}
 }
 
+// checkReadyToSubmit is checkReady for submissions. An observer's refusal makes a client go on to a validator.
+func (s *Server) checkReadyToSubmit() *apiv1.Refusal {
+	if s.backend.GetStatus().IsObserver {
+		return newRefusal(codeNotReady, "%v", replica.ErrObserver)
+	}
+	return s.checkReady()
+}
+
 // checkBatch checks everything but the signature.
 func (s *Server) checkBatch(c *caller, batch *chain.Batch, minHeight uint64) *apiv1.Refusal {
 	if batch.ChainID != s.backend.ChainID {
@@ -91,7 +99,7 @@ func (s *Server) checkBatch(c *caller, batch *chain.Batch, minHeight uint64) *ap
 			s.backend.ChainID,
 		)
 	}
-	if refusal := s.checkReady(); refusal != nil {
+	if refusal := s.checkReadyToSubmit(); refusal != nil {
 		return refusal
 	}
 	height := s.backend.Ledger.GetHeight()

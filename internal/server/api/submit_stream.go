@@ -158,7 +158,7 @@ func (ss *submitStream) writeResponses(ctx context.Context) (err error) {
 				probeHeight, probeCommitSignal = probe.GetMinHeight(), s.feed.getCommitSignal()
 			}
 		case <-probeCommitSignal:
-			if probeCommitSignal = s.feed.getCommitSignal(); s.checkReady() == nil &&
+			if probeCommitSignal = s.feed.getCommitSignal(); s.checkReadyToSubmit() == nil &&
 				s.backend.Ledger.GetHeight() >= probeHeight {
 				probeCommitSignal, err = nil, ss.writer.writeResponse(&apiv1.SubmitStreamResponse{IsProbeReply: true})
 			}

@@ -31,6 +31,9 @@ type Config struct {
 	Log       LogConfig       `toml:"log"`
 	Storage   StorageConfig   `toml:"storage,omitempty"`
 	Consensus ConsensusConfig `toml:"consensus,omitempty"`
+
+	RemoteSigner *RemoteSignerConfig `toml:"remote_signer,omitempty"`
+	Observer     *ObserverConfig     `toml:"observer,omitempty"`
 }
 
 // PeerConfig configures the connections between validators.
@@ -46,7 +49,7 @@ func (c PeerConfig) validateAddresses() (err error) {
 		if strings.HasPrefix(c.Addresses[name], ":") {
 			err = errors.Join(err, newValueError(key, "%q must name a host", c.Addresses[name]))
 		}
-		err = errors.Join(err, withKey(key, chain.ValidateName("firm", name)), validateAddress(key, c.Addresses[name]))
+		err = errors.Join(err, withKey(key, chain.ValidateName("firm", name)), ValidateAddress(key, c.Addresses[name]))
 	}
 	return err
 }
@@ -175,12 +178,14 @@ func (c *Config) Validate() error {
 		strict.WithPath(chain.ValidateName("name", c.Name), "name"),
 		validateNotEmpty("genesis_file", c.GenesisFile),
 		validateNotEmpty("data_directory", c.DataDirectory),
-		validateAddress("peer.listen_address", c.Peer.ListenAddress),
-		validateAddress("api.listen_address", c.API.ListenAddress),
+		ValidateAddress("peer.listen_address", c.Peer.ListenAddress),
+		ValidateAddress("api.listen_address", c.API.ListenAddress),
 		validatePublicAddress(c.API.PublicAddress),
 		c.Peer.validateAddresses(),
-		validateAddress("admin.listen_address", c.Admin.ListenAddress),
+		ValidateAddress("admin.listen_address", c.Admin.ListenAddress),
 		c.Storage.validateRanges(),
+		c.RemoteSigner.validateValues(),
+		c.validateObserver(),
 		validateChoice("consensus.vote_routing", cmp.Or(c.Consensus.VoteRouting, "relay"), "relay"),
 		validateChoice("consensus.block_routing", cmp.Or(c.Consensus.BlockRouting, "batches"), "batches"),
 	)
@@ -210,10 +215,11 @@ func validatePublicAddress(address string) error {
 	if address == "" || address == NoPublicAddress {
 		return nil
 	}
-	return validateAddress("api.public_address", address)
+	return ValidateAddress("api.public_address", address)
 }
 
-func validateAddress(key, address string) error {
+// ValidateAddress checks that the value of key is HOST:PORT.
+func ValidateAddress(key, address string) error {
 	if _, _, err := net.SplitHostPort(address); err != nil {
 		return newValueError(key, "%q must be HOST:PORT", address)
 	}

@@ -37,7 +37,8 @@ type Home struct {
 	ChainID       chain.Hash
 	// ReadAccounts, if set, supplies the accounts that Genesis omits; see LoadWithoutAccounts.
 	ReadAccounts func() ([]chain.GenesisAccount, error)
-	// ConsensusKeys holds every keys/consensus*.key. The validator set decides which one signs.
+	// ConsensusKeys holds every keys/consensus*.key. The validator set decides which one signs. It is empty
+	// with a remote signer.
 	ConsensusKeys []*chain.PrivateKey
 }
 
@@ -58,9 +59,11 @@ func loadWithoutGenesis(directory string) (*Home, error) {
 	if err != nil {
 		return nil, err
 	}
-	keys, err := ReadConsensusKeys(directory)
-	if err != nil {
-		return nil, err
+	var keys []*chain.PrivateKey
+	if config.RemoteSigner == nil {
+		if keys, err = ReadConsensusKeys(directory); err != nil {
+			return nil, err
+		}
 	}
 	return &Home{Directory: directory, DataDirectory: ResolvePath(directory, config.DataDirectory), Config: config, ConsensusKeys: keys}, nil
 }
@@ -89,6 +92,14 @@ func Create(directory string, config Config, newKey *chain.PrivateKey) error {
 		return err
 	}
 	if err := WriteKey(filepath.Join(directory, ConsensusKeyPath), newKey); err != nil {
+		return err
+	}
+	return CreateSigningLog(dataDirectory)
+}
+
+// CreateSigningLog creates dataDirectory with a clean signing log, which asserts that its keys have never signed.
+func CreateSigningLog(dataDirectory string) error {
+	if err := disk.MakeDirectoryDurably(dataDirectory); err != nil {
 		return err
 	}
 	dataFS, err := disk.OpenDirectory(dataDirectory)
@@ -148,7 +159,7 @@ func encodeConfig(config Config) ([]byte, error) {
 
 // ReadConsensusKeys reads the current and staged consensus keys of the home at directory.
 func ReadConsensusKeys(directory string) ([]*chain.PrivateKey, error) {
-	paths, err := fs.Glob(os.DirFS(directory), consensusKeyPattern)
+	paths, err := ListConsensusKeyPaths(directory)
 	if err != nil || len(paths) == 0 {
 		return nil, errors.Join(err, fmt.Errorf("no consensus key matches %s", filepath.Join(directory, consensusKeyPattern)))
 	}

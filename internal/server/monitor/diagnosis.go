@@ -68,7 +68,9 @@ func (r *Report) diagnose() []Finding {
 		r.checkProgress, r.checkProcess, r.checkParticipation, r.checkLinks, r.checkClocks, r.checkResources, r.checkQuotas,
 		r.checkPeerVersions,
 	}
-	if r.isStarting() { // The others would blame peers that it has not heard from yet.
+	if r.IsObserver {
+		checks = []func(*findingList){r.checkObserver, r.checkResources}
+	} else if r.isStarting() { // The others would blame peers that it has not heard from yet.
 		findings.add(SeverityWarning, "starting", "This validator has just started; ask again in a few seconds.")
 		checks = []func(*findingList){r.checkProcess, r.checkResources}
 	}
@@ -142,6 +144,10 @@ func (r *Report) checkProcess(findings *findingList) {
 	if r.DuplicateInstances > 0 {
 		findings.add(SeverityWarning, "duplicate_peer", "A peer has run as two processes since this validator started; the log names it.")
 	}
+	r.checkProtocol(findings)
+}
+
+func (r *Report) checkProtocol(findings *findingList) {
 	if pending := r.PendingProtocol; pending.Version > chain.LatestProtocolVersion {
 		findings.add(SeverityWarning, "upgrade_required", "Protocol version %d starts at height %d, where this binary stops. Upgrade it first.", pending.Version, pending.Height)
 	}

@@ -47,7 +47,10 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	status, sink := c.monitor.sources.GetStatus(), metricSink(metrics)
 	report := c.monitor.buildReport(status)
 	sink.addState(report)
-	sink.addNetwork(report)
+	sink.addRoles(report)
+	if !report.IsObserver {
+		sink.addNetwork(report)
+	}
 	sink.addResources(report)
 	sink.addVersions(report)
 	sink.addQuotas(report)
@@ -78,7 +81,6 @@ func convertBool(value bool) float64 {
 
 func (s metricSink) addState(r *Report) {
 	s.addGauge("ready", convertBool(r.Ready), "1 if the validator is level with its peers and serves clients.")
-	s.addGauge("signing", convertBool(r.Signing), "1 if the validator votes.")
 	s.addGauge("fork_detected", convertBool(r.Fork != nil), "1 if two conflicting blocks are certified.")
 	s.addGauge("height", float64(r.Height), "Last committed height.")
 	s.addGauge("network_height", float64(r.NetworkHeight), "Highest height that more than one third of stake reports.")
@@ -89,7 +91,6 @@ func (s metricSink) addState(r *Report) {
 	s.addGauge("supported_protocol_version", chain.LatestProtocolVersion, "Highest protocol version that this binary implements.")
 	s.addGauge("pending_protocol_version", float64(r.PendingProtocol.Version), "Scheduled protocol version, or 0.")
 	s.addGauge("stake", float64(r.Quorum.TotalStake), "Stake of all validators.")
-	s.addGauge("spare_stake", float64(r.Quorum.SpareStake), "Voting stake beyond the quorum.")
 	s.addGauge("clock_offset_seconds", float64(-r.getMedianClockOffsetMs())/1000, "Local clock minus the median clock of the validators.")
 	s.addGauge("mempool_bytes", float64(r.MempoolBytes), "Size of the batches that wait for a block.")
 }

@@ -23,6 +23,7 @@ type Report struct {
 	IsCutOff      bool   `json:"cut_off,omitempty"`
 	Signing       bool   `json:"signing"`
 	SigningDetail string `json:"signing_detail,omitempty"`
+	Roles
 	// Fork, if present, has stopped the validator.
 	Fork *fork.Summary `json:"fork,omitempty"`
 
@@ -111,7 +112,11 @@ func (m *Monitor) buildReport(status replica.Status) *Report {
 		Version: reportVersion, Name: status.Name, ChainID: m.sources.ChainID,
 		Ready: status.Ready, Signing: status.Signing, SigningDetail: status.SigningDetail, Fork: status.Fork,
 		IsCutOff: status.IsCutOff,
-		Height:   status.Height, NetworkHeight: status.NetworkHeight, PendingProtocol: state.PendingProtocol,
+		Roles: Roles{
+			IsObserver: status.IsObserver, Staleness: status.Staleness, ObserverCount: status.ObserverCount,
+			HasRemoteSigner: status.HasRemoteSigner, SignerFailure: status.SignerFailure,
+		},
+		Height: status.Height, NetworkHeight: status.NetworkHeight, PendingProtocol: state.PendingProtocol,
 		Round: status.Round, Step: status.Step.String(), HasProposal: status.HasProposal, MempoolBytes: status.MempoolBytes,
 		DuplicateInstances: counters.DuplicateInstances, RefusedAsDuplicate: counters.RefusedAsDuplicate,
 	}

@@ -44,6 +44,8 @@ func (r *Report) buildVerdict() Verdict {
 	switch q := r.Quorum; {
 	case r.Fork != nil:
 		return Verdict{State: StateForked, Text: "The chain has forked, and this validator has stopped."}
+	case r.IsObserver:
+		return r.buildObserverVerdict()
 	case r.isStarting():
 		return Verdict{State: StateStarting, Text: "This validator has just started and is connecting to its peers."}
 	case r.isBehind():

@@ -2,20 +2,22 @@ package node
 
 import (
 	"cmp"
+	"crypto"
 	"fmt"
 	"net"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/credential"
+	"github.com/wickerline/wickerline/internal/externalkey"
 	"github.com/wickerline/wickerline/internal/server/home"
 )
 
 // signAPIAddresses returns the statement of this validator's API address, once for each of its consensus keys.
 // The default is the listen address, in which a wildcard stands for the host of the peer address.
-func signAPIAddresses(validatorHome *home.Home) (records []*chain.APIAddress, err error) {
+func signAPIAddresses(validatorHome *home.Home, keys []crypto.Signer) (records []*chain.APIAddress, err error) {
 	config := validatorHome.Config
-	if config.API.PublicAddress == home.NoPublicAddress {
+	if config.API.PublicAddress == home.NoPublicAddress || config.Observer != nil {
 		return nil, nil
 	}
 	host, port, err := net.SplitHostPort(cmp.Or(config.API.PublicAddress, config.API.ListenAddress))
@@ -27,12 +29,14 @@ func signAPIAddresses(validatorHome *home.Home) (records []*chain.APIAddress, er
 		scheme = "http://"
 	}
 	url := scheme + net.JoinHostPort(cmp.Or(host, net.IPv4zero.String()), port)
-	for _, key := range validatorHome.ConsensusKeys {
+	var attempt externalkey.Attempt
+	for _, signer := range keys {
+		key := attempt.Wrap(signer)
 		record, err := chain.SignAPIAddress(validatorHome.ChainID, config.Name, url, time.Now().UnixMilli(), key)
 		if err != nil {
 			return nil, fmt.Errorf("api.public_address: %w", err)
 		}
 		records = append(records, record)
 	}
-	return records, nil
+	return records, attempt.Err
 }

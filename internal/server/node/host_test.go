@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"crypto"
 	"fmt"
 	"io"
 	"net"
@@ -18,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/credential"
 	"github.com/wickerline/wickerline/internal/server/monitor"
 	"github.com/wickerline/wickerline/internal/server/transport"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
@@ -105,7 +107,7 @@ func TestAMemberThatFloodsProbesIsSlowedDownAndNamed(t *testing.T) {
 		require.NoError(t, validator.Start())
 	}
 	mesh, err := transport.Listen(transport.Config{
-		ListenAddress: faulty.PeerAddress, ChainID: network.ChainID, Name: faulty.Name, Keys: f.keys[3:], BootNonce: 1,
+		ListenAddress: faulty.PeerAddress, ChainID: network.ChainID, Name: faulty.Name, Keys: []crypto.Signer{credential.ConvertKey(f.keys[3])}, BootNonce: 1,
 		Handler: silentHandler{},
 	})
 	require.NoError(t, err)

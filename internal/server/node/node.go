@@ -4,6 +4,7 @@ package node
 
 import (
 	"context"
+	"crypto"
 	"errors"
 	"fmt"
 	"io"
@@ -15,10 +16,12 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/server/api"
 	"github.com/wickerline/wickerline/internal/server/connlimit"
 	"github.com/wickerline/wickerline/internal/server/home"
 	"github.com/wickerline/wickerline/internal/server/monitor"
+	"github.com/wickerline/wickerline/internal/server/remotesigner"
 	"github.com/wickerline/wickerline/internal/server/repair"
 	"github.com/wickerline/wickerline/internal/server/transport"
 	"github.com/wickerline/wickerline/internal/storage/disk"
@@ -39,6 +42,12 @@ type node struct {
 	api      *api.Server
 	monitor  *monitor.Monitor
 	repair   *repair.Service
+	// credentialKeys are the consensus keys, for everything but the replica.
+	credentialKeys []crypto.Signer
+	remoteSigner   *remotesigner.Client // nil with local keys.
+	// observerKeys are the admitted observers, as of observerSource.
+	observerKeys   map[string]chain.PublicKey
+	observerSource *governance.State
 }
 
 // Run runs the validator of validatorHome until ctx ends, and then stops it gracefully.
@@ -60,7 +69,13 @@ func Run(ctx context.Context, validatorHome *home.Home, log *slog.Logger) (err e
 		defer func() { err = errors.Join(err, watermark.Close()) }()
 	}
 
-	apiAddresses, err := signAPIAddresses(validatorHome)
+	if err := n.openKeys(ctx); errors.Is(err, context.Canceled) {
+		return nil // A standby was stopped.
+	} else if err != nil {
+		return err
+	}
+	defer n.closeKeys()
+	apiAddresses, err := signAPIAddresses(validatorHome, n.credentialKeys)
 	if err != nil {
 		return err
 	}
@@ -68,15 +83,17 @@ func Run(ctx context.Context, validatorHome *home.Home, log *slog.Logger) (err e
 	// The generator is seeded by the operating system, so the nonce differs on every start.
 	bootNonce := rand.Uint64()
 	if n.mesh, err = transport.Listen(transport.Config{
-		ListenAddress: validatorHome.Config.Peer.ListenAddress, ChainID: validatorHome.ChainID, Name: validatorHome.Config.Name,
-		Keys: validatorHome.ConsensusKeys, BootNonce: bootNonce, Logger: log, Handler: peerHandler{n.loop, n.repair},
+		ListenAddress: validatorHome.Config.GetPeerListenAddress(), ChainID: validatorHome.ChainID, Name: validatorHome.Config.Name,
+		Keys: n.credentialKeys, BootNonce: bootNonce, Logger: log, Handler: peerHandler{n.loop, n.repair},
 		PeerAddresses: validatorHome.Config.Peer.Addresses, APIAddresses: apiAddresses,
+		OnlySite: validatorHome.Config.GetObserverSite(),
 	}); err != nil {
 		return fmt.Errorf("peer.listen_address: %w", err)
 	}
 	stopInputs := func() {
 		n.loop.end()
 		n.mesh.Close()
+		n.closeKeys()
 		n.loop.jobs.Wait()
 	}
 	if err := n.openReplica(directory, watermark, bootNonce); err != nil {
@@ -94,12 +111,15 @@ func Run(ctx context.Context, validatorHome *home.Home, log *slog.Logger) (err e
 func (n *node) openReplica(directory disk.FS, watermark disk.File, bootNonce uint64) (err error) {
 	config := replica.Config{
 		Name: n.home.Config.Name, Genesis: n.home.Genesis, ChainID: n.home.ChainID, BootNonce: bootNonce,
-		Options: buildReplicaOptions(n.home.Config),
+		Options: buildReplicaOptions(n.home.Config), IsObserver: n.home.Config.Observer != nil,
 	}
 	config.Options.Ledger.ReadGenesisAccounts, config.Options.Signer.Watermark = n.home.ReadAccounts, watermark
 	config.Options.Store.OnReadError = n.repair.ReportReadError
 	for _, key := range n.home.ConsensusKeys {
 		config.Keys = append(config.Keys, key)
+	}
+	if n.remoteSigner != nil {
+		config.RemoteSigner = n.remoteSigner
 	}
 	if n.loop.replica, err = replica.Open(config, replica.Environment{
 		Clock: n.loop.clock, Network: meshNetwork{n.mesh}, Disk: directory, Verifier: n.verifier, Logger: n.log,
@@ -108,6 +128,7 @@ func (n *node) openReplica(directory disk.FS, watermark disk.File, bootNonce uin
 		return err
 	}
 	n.loop.publishStatus()
+	n.admitObservers()
 	return nil
 }
 
@@ -136,7 +157,7 @@ func (n *node) serve(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("admin.listen_address: %w", err)
 	}
-	apiConfig := api.Config{Keys: n.home.ConsensusKeys, RequireTLS: config.API.RequireTLS, Limits: api.Limits(config.API.Limits), Logger: n.log}
+	apiConfig := api.Config{Keys: n.credentialKeys, RequireTLS: config.API.RequireTLS, Limits: api.Limits(config.API.Limits), Logger: n.log}
 	n.api = api.NewServer(apiConfig, api.Backend{
 		ChainID: n.home.ChainID, Genesis: n.home.Genesis, Store: n.loop.replica.GetStore(), Ledger: ledger, Verifier: n.verifier,
 		Submit: n.loop.submit, GetStatus: n.loop.getStatus, GetTransportCounters: func() any { return n.mesh.GetCounters() },
@@ -203,6 +224,7 @@ func (n *node) publishCommit(block *chain.CommittedBlock) {
 	n.loop.publishStatus()
 	n.api.PublishCommit(block)
 	n.monitor.ObserveCommit(block)
+	n.admitObservers()
 }
 
 type meshNetwork struct{ mesh *transport.Mesh }

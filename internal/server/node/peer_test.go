@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"crypto"
 	"encoding/binary"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/credential"
 	"github.com/wickerline/wickerline/internal/server/home"
 	"github.com/wickerline/wickerline/internal/server/monitor"
 	"github.com/wickerline/wickerline/internal/server/transport"
@@ -117,7 +119,7 @@ func TestInvalidPeerMessagesAreRejectedWithTheirCauseAndChangeNothing(t *testing
 	f, validator, sender := newForger(t, network), network.Validators[0], network.Members[3]
 	require.NoError(t, validator.Start())
 	mesh, err := transport.Listen(transport.Config{
-		ListenAddress: sender.PeerAddress, ChainID: network.ChainID, Name: sender.Name, Keys: f.keys[3:], BootNonce: 1, Handler: silentHandler{},
+		ListenAddress: sender.PeerAddress, ChainID: network.ChainID, Name: sender.Name, Keys: []crypto.Signer{credential.ConvertKey(f.keys[3])}, BootNonce: 1, Handler: silentHandler{},
 	})
 	require.NoError(t, err)
 	defer mesh.Close()

@@ -139,7 +139,7 @@ func (p *peer) waitForEnd(current *session) time.Duration {
 func (p *peer) dialSession(attempt int) error {
 	record := p.getRecord()
 	if len(record.addresses) == 0 {
-		return nil // The peer was just removed.
+		return nil // The peer is an observer, or was just removed.
 	}
 	ctx, cancel := p.beginDial()
 	defer cancel()

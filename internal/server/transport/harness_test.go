@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"crypto"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -13,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/credential"
+	"github.com/wickerline/wickerline/internal/externalkey"
 )
 
 // unreachableAddress is a loopback address on which nothing can listen.
@@ -36,7 +39,7 @@ func startNode(t testing.TB, name string, keys ...*chain.PrivateKey) *testNode {
 	if len(keys) == 0 {
 		keys = []*chain.PrivateKey{chain.GeneratePrivateKey()}
 	}
-	return startConfiguredNode(t, Config{ListenAddress: "127.0.0.1:0", ChainID: testChainID, Name: name, Keys: keys})
+	return startConfiguredNode(t, Config{ListenAddress: "127.0.0.1:0", ChainID: testChainID, Name: name, Keys: convertKeys(keys...)})
 }
 
 func startConfiguredNode(t testing.TB, config Config) *testNode {
@@ -120,7 +123,7 @@ func (n *testNode) takeFrames(count int) (frames [][]byte) {
 }
 
 func (n *testNode) describeAt(address string) chain.Validator {
-	return chain.Validator{Name: n.config.Name, Site: "site", Stake: 1, ConsensusKey: n.config.Keys[0].GetPublicKey(), PeerAddress: address}
+	return chain.Validator{Name: n.config.Name, Site: "site", Stake: 1, ConsensusKey: externalkey.GetPublicKey(n.config.Keys[0]), PeerAddress: address}
 }
 
 func (n *testNode) describe() chain.Validator { return n.describeAt(n.GetAddress()) }
@@ -207,4 +210,11 @@ func (p *testProxy) dropSilently() {
 	for _, inbound := range p.inbound {
 		_ = inbound.Close()
 	}
+}
+
+func convertKeys(keys ...*chain.PrivateKey) (signers []crypto.Signer) {
+	for _, key := range keys {
+		signers = append(signers, credential.ConvertKey(key))
+	}
+	return signers
 }

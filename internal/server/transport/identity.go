@@ -14,15 +14,18 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/apiaddress"
 	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/externalkey"
 )
 
 // wireVersion is the version of the identity, the greeting and the framing.
 const wireVersion = 1
 
 const (
-	tagIdentity     = "wickerline/1/peer-identity\x00"
-	identityScheme  = "wickerline"
-	maxIdentityKeys = 8
+	// TagIdentity starts the bytes that a consensus key signs for a process.
+	TagIdentity    = "wickerline/1/peer-identity\x00"
+	identityScheme = "wickerline"
+	// MaxIdentityKeys bounds the current and staged keys of a validator.
+	MaxIdentityKeys = 8
 )
 
 // identity is what a process claims in its certificate. The TLS key is generated per process, and
@@ -65,14 +68,14 @@ func readIdentity(r *codec.Reader) *identity {
 	i.proofs = codec.ReadList(r, len(chain.PublicKey{})+len(chain.Signature{}), func(r *codec.Reader) keyProof {
 		return keyProof{chain.ReadPublicKey(r), chain.ReadSignature(r)}
 	})
-	if len(i.proofs) > maxIdentityKeys {
-		r.Fail("identity has %d keys; the limit is %d", len(i.proofs), maxIdentityKeys)
+	if len(i.proofs) > MaxIdentityKeys {
+		r.Fail("identity has %d keys; the limit is %d", len(i.proofs), MaxIdentityKeys)
 	}
 	return i
 }
 
 func (i *identity) buildSignedMessage(tlsKey ed25519.PublicKey) []byte {
-	w := &codec.Writer{Buffer: []byte(tagIdentity)}
+	w := &codec.Writer{Buffer: []byte(TagIdentity)}
 	i.encodeClaims(w)
 	w.PutFixed(tlsKey)
 	return w.Buffer
@@ -86,8 +89,8 @@ func (i *identity) listKeys() (keys []chain.PublicKey) {
 }
 
 func createCertificate(config Config) (tls.Certificate, error) {
-	if len(config.Keys) == 0 || len(config.Keys) > maxIdentityKeys {
-		return tls.Certificate{}, fmt.Errorf("validator has %d consensus keys; expected 1 to %d", len(config.Keys), maxIdentityKeys)
+	if len(config.Keys) == 0 || len(config.Keys) > MaxIdentityKeys {
+		return tls.Certificate{}, fmt.Errorf("validator has %d consensus keys; expected 1 to %d", len(config.Keys), MaxIdentityKeys)
 	}
 	tlsKey, privateKey, err := ed25519.GenerateKey(nil)
 	if err != nil {
@@ -95,7 +98,11 @@ func createCertificate(config Config) (tls.Certificate, error) {
 	}
 	local := &identity{chainID: config.ChainID, name: config.Name, bootNonce: config.BootNonce, apiAddresses: config.APIAddresses}
 	for _, key := range config.Keys {
-		local.proofs = append(local.proofs, keyProof{key.GetPublicKey(), key.Sign(local.buildSignedMessage(tlsKey))})
+		signature, err := externalkey.SignMessage(key, local.buildSignedMessage(tlsKey))
+		if err != nil {
+			return tls.Certificate{}, fmt.Errorf("sign the peer identity: %w", err)
+		}
+		local.proofs = append(local.proofs, keyProof{externalkey.GetPublicKey(key), signature})
 	}
 	return wrapIdentity(local, privateKey)
 }
@@ -130,7 +137,7 @@ func (m *Mesh) authenticate(certificate *x509.Certificate) (*peer, *identity, er
 	}
 	p := m.findPeer(remote.name)
 	if p == nil || !p.getRecord().admits(remote) {
-		return nil, nil, fmt.Errorf("peer %.32q with keys %v is not in the validator set", remote.name, remote.listKeys())
+		return nil, nil, fmt.Errorf("peer %.32q with keys %v is not in the validator set, nor an observer of this site", remote.name, remote.listKeys())
 	}
 	message := remote.buildSignedMessage(tlsKey)
 	for _, proof := range remote.proofs {

@@ -18,9 +18,9 @@ import (
 func TestOnlyAdmittedKeysOfThisChainConnect(t *testing.T) {
 	memberKeys, otherKeys := []*chain.PrivateKey{chain.GeneratePrivateKey()}, []*chain.PrivateKey{chain.GeneratePrivateKey()}
 	for name, config := range map[string]Config{
-		"unknown key":                 {ChainID: testChainID, Name: "member", Keys: otherKeys},
-		"known key with another name": {ChainID: testChainID, Name: "other", Keys: memberKeys},
-		"another chain":               {ChainID: chain.Hash{2}, Name: "member", Keys: memberKeys},
+		"unknown key":                 {ChainID: testChainID, Name: "member", Keys: convertKeys(otherKeys...)},
+		"known key with another name": {ChainID: testChainID, Name: "other", Keys: convertKeys(memberKeys...)},
+		"another chain":               {ChainID: chain.Hash{2}, Name: "member", Keys: convertKeys(memberKeys...)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			config.ListenAddress = "127.0.0.1:0"

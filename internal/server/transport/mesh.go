@@ -8,6 +8,7 @@ package transport
 
 import (
 	"context"
+	"crypto"
 	"crypto/tls"
 	"fmt"
 	"log/slog"
@@ -52,15 +53,17 @@ type Config struct {
 	ChainID       chain.Hash
 	Name          string
 	// Keys are the consensus keys, current and staged. A peer admits the validator if it knows any.
-	Keys []*chain.PrivateKey
+	Keys []crypto.Signer
 	// BootNonce is random per process. It tells a restart from a reconnection.
 	BootNonce uint64
 	// APIAddresses are published in the certificate.
 	APIAddresses []*chain.APIAddress
 	// PeerAddresses, by firm, are dialed before the addresses on chain.
 	PeerAddresses map[string]string
-	Logger        *slog.Logger
-	Handler       Handler
+	// OnlySite, if not empty, limits the peers to the validators of that site. An observer sets it.
+	OnlySite string
+	Logger   *slog.Logger
+	Handler  Handler
 	// dialInNamespace, if set, replaces dialer.DialContext, so that one process can hold meshes in several sites.
 	dialInNamespace func(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error)
 }
@@ -115,6 +118,9 @@ type Mesh struct {
 	hasPeers  atomic.Bool                      // Set by the first SetPeers.
 	mutex     sync.Mutex
 	dialGates map[string]*dialGate // By site.
+	// The last arguments of SetPeers and SetObservers.
+	epochs       []*chain.Epoch
+	observerKeys map[string]chain.PublicKey
 }
 
 // Listen opens the peer port. No peer is admitted before SetPeers.
@@ -150,11 +156,17 @@ func (m *Mesh) GetAddress() string { return m.listener.Addr().String() }
 func (m *Mesh) SetPeers(epochs ...*chain.Epoch) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.epochs = epochs
+	m.updatePeers()
+}
+
+// updatePeers is called under the mutex.
+func (m *Mesh) updatePeers() {
 	if m.ctx.Err() != nil {
 		return
 	}
 	previous, next := *m.peers.Load(), map[string]*peer{}
-	for name, record := range m.buildPeerRecords(epochs) {
+	for name, record := range m.buildPeerRecords(m.epochs) {
 		if next[name] = previous[name]; next[name] == nil {
 			next[name] = newPeer(m, name)
 		}
@@ -178,6 +190,9 @@ func (m *Mesh) buildPeerRecords(epochs []*chain.Epoch) map[string]peerRecord {
 	records := map[string]peerRecord{}
 	for _, epoch := range epochs {
 		for _, validator := range epoch.Validators {
+			if m.config.OnlySite != "" && validator.Site != m.config.OnlySite {
+				continue
+			}
 			if m.dialGates[validator.Site] == nil {
 				m.dialGates[validator.Site] = new(dialGate)
 			}
@@ -193,6 +208,7 @@ func (m *Mesh) buildPeerRecords(epochs []*chain.Epoch) map[string]peerRecord {
 			records[validator.Name] = record
 		}
 	}
+	m.addObserverRecords(records)
 	delete(records, m.config.Name)
 	return records
 }

@@ -15,9 +15,10 @@ import (
 
 // peerRecord is what the admitted epochs say about a peer.
 type peerRecord struct {
-	keys      []chain.PublicKey
-	addresses []string
-	gate      *dialGate
+	keys       []chain.PublicKey
+	addresses  []string
+	gate       *dialGate
+	isObserver bool
 }
 
 func (r peerRecord) admits(remote *identity) bool {
@@ -89,9 +90,12 @@ func (p *peer) setRecord(record peerRecord) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	isChanged := !slices.Equal(record.keys, p.record.keys) || !slices.Equal(record.addresses, p.record.addresses)
+	hasNewRole := record.isObserver != p.record.isObserver
 	p.record = record
 	if current := p.session.Load(); current != nil && !record.admits(current.consensus.remote) {
 		current.cancel(errors.New("its key is no longer in the validator set"))
+	} else if current != nil && hasNewRole {
+		current.cancel(errors.New("it has changed between observer and validator"))
 	}
 	if isChanged {
 		p.signalChange()

@@ -49,7 +49,7 @@ func startEmulatedLink(t testing.TB, nodesPerSite, roundTripMs, frameBytes int) 
 					":0",
 				ChainID: testChainID,
 				Name:    fmt.Sprintf("firm-%02d", index),
-				Keys:    []*chain.PrivateKey{chain.GeneratePrivateKey()},
+				Keys:    convertKeys(chain.GeneratePrivateKey()),
 				dialInNamespace: func(
 					ctx context.Context, dialer *net.Dialer, address string,
 				) (connection net.Conn, err error) {

@@ -94,7 +94,8 @@ func (c *contents) applyStatus(next status) {
 
 func (c *contents) applyVote(vote chain.Vote) {
 	records := c.heights[vote.Height]
-	records.votes = append(records.votes, vote)
+	index, _ := records.findVote(vote.Ballot)
+	records.votes = slices.Insert(records.votes, index, vote)
 	c.heights[vote.Height] = records
 	c.voteCount++
 }

@@ -1,4 +1,4 @@
-// Package signer is the only code that signs ballots. It logs each one and refuses any that conflicts
+// Package signer is the signing log, which every ballot passes. It logs each one and refuses any that conflicts
 // with the log. Signing does no I/O: the caller holds a vote back until Sync reaches its position.
 package signer
 
@@ -61,29 +61,11 @@ func (s *Signer) updateStatus(next status) {
 func (s *Signer) Sign(key chain.SigningKey, validator int, ballot chain.Ballot) (chain.Vote, Position, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err := s.checkFence(ballot); err != nil {
+	logged, err := s.checkBallot(ballot)
+	if err != nil {
 		return chain.Vote{}, 0, err
-	}
-	records := s.contents.heights[ballot.Height]
-	if index, _ := records.findVote(ballot); index < len(records.votes) {
-		logged := records.votes[index]
-		if logged.Ballot == ballot {
-			return logged, s.position, nil
-		}
-		return chain.Vote{}, 0, fmt.Errorf(
-			"%w: %s at height %d, round %d follows the logged %s of round %d for block %s",
-			ErrConflict,
-			ballot.Step,
-			ballot.Height,
-			ballot.Round,
-			logged.Step,
-			logged.Round,
-			logged.BlockHash,
-		)
-	}
-	if ballot.Round < records.abstainedRounds {
-		return chain.Vote{}, 0, fmt.Errorf("%w: %s at height %d, round %d follows the logged abstention of round %d",
-			ErrConflict, ballot.Step, ballot.Height, ballot.Round, records.abstainedRounds-1)
+	} else if logged != nil {
+		return *logged, s.position, nil
 	}
 	vote := chain.Vote{
 		Ballot:    ballot,
@@ -93,6 +75,27 @@ func (s *Signer) Sign(key chain.SigningKey, validator int, ballot chain.Ballot) 
 	s.contents.applyVote(vote)
 	s.appendRecord(recordVote, vote)
 	return vote, s.position, nil
+}
+
+// checkBallot returns the logged vote for ballot, or nil if ballot is new and the key may sign it.
+func (s *Signer) checkBallot(ballot chain.Ballot) (*chain.Vote, error) {
+	if err := s.checkFence(ballot); err != nil {
+		return nil, err
+	}
+	records := s.contents.heights[ballot.Height]
+	if index, _ := records.findVote(ballot); index < len(records.votes) {
+		logged := records.votes[index]
+		if logged.Ballot == ballot {
+			return &logged, nil
+		}
+		return nil, fmt.Errorf("%w: %s at height %d, round %d follows the logged %s of round %d for block %s",
+			ErrConflict, ballot.Step, ballot.Height, ballot.Round, logged.Step, logged.Round, logged.BlockHash)
+	}
+	if ballot.Round < records.abstainedRounds {
+		return nil, fmt.Errorf("%w: %s at height %d, round %d follows the logged abstention of round %d",
+			ErrConflict, ballot.Step, ballot.Height, ballot.Round, records.abstainedRounds-1)
+	}
+	return nil, nil
 }
 
 func (s *Signer) checkFence(ballot chain.Ballot) error {

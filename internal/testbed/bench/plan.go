@@ -55,6 +55,8 @@ type Plan struct {
 	MaxBlockBytes    int           `json:"max_block_bytes,omitempty"`
 	IDRetention      time.Duration `json:"id_retention_ns,omitempty"`
 	PipelineDepth    int           `json:"pipeline_depth,omitempty"`
+	HasRemoteSigners bool          `json:"remote_signers,omitempty"`
+	ObserversPerSite int           `json:"observers_per_site,omitempty"`
 	// Settings are KEY=VALUE overrides of every validator's config.toml.
 	Settings           []string      `json:"settings,omitempty"`
 	MaxBatchOperations int           `json:"max_batch_operations,omitempty"`
@@ -139,6 +141,7 @@ func (p *Plan) loadWorkload() (*workload.Workload, error) {
 func (p *Plan) buildNetworkOptions(w *workload.Workload) (options devnet.Options, err error) {
 	options = devnet.Options{
 		ValidatorCount: p.ValidatorCount, Sites: p.Sites, Hosts: p.Hosts, FirstPort: p.FirstPort, PipelineDepth: p.PipelineDepth,
+		HasRemoteSigners: p.HasRemoteSigners, ObserversPerSite: p.ObserversPerSite,
 		Accounts: append([]chain.GenesisAccount{}, w.Accounts...), Parameters: chain.GetDefaultParameters(),
 	}
 	parameters := &options.Parameters

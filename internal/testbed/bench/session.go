@@ -73,6 +73,7 @@ func (s *session) run(ctx context.Context) (*part, error) {
 	}
 	finalHeight := s.waitUntilLevel(ctx, l, o)
 	s.readFinalState(ctx, l, o, finalHeight, p)
+	s.checkObserverNodes(ctx, finalHeight)
 	if s.isPartial() && len(s.localValidators) > 0 {
 		s.serveOtherMachines(ctx, o, finalHeight)
 	}
@@ -105,6 +106,9 @@ func (s *session) startNetwork(ctx context.Context) (l *load, err error) {
 		s.localValidators[validator.Name] = validator
 	}
 	if err = s.network.WaitUntilReady(ctx, slices.Collect(maps.Values(s.localValidators))...); err == nil {
+		err = s.network.StartObservers(ctx)
+	}
+	if err == nil {
 		l, err = newLoad(ctx, s, s.clientIndexes)
 	}
 	if err == nil && s.start.IsZero() {

@@ -26,9 +26,15 @@ var validatorActions = map[string]func(*Validator) error{
 	"wipe": (*Validator).Wipe, "backup": (*Validator).CreateBackup, "restore": (*Validator).Restore,
 }
 
-// ApplyAction runs a validator action on the firm called target, or a wan.Action on the links that it names.
+// ApplyAction runs a validator action on the firm, observer or remote signer called target, or a wan.Action on the
+// links that it names.
 func (n *Network) ApplyAction(action, target, value string) error {
 	if run, isValidatorAction := validatorActions[action]; isValidatorAction {
+		for _, other := range slices.Concat(n.ObserverNodes, n.listSigners()) {
+			if other.Name == target {
+				return run(other)
+			}
+		}
 		index, err := n.FindMember(target)
 		if err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/wickerline/wickerline/internal/server/home"
+	"github.com/wickerline/wickerline/internal/server/remotesigner"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/signer"
 )
@@ -13,7 +14,7 @@ import (
 func (n *Network) AdoptCopy() (isCopy bool, err error) {
 	members, isCopy := n.Validators[:len(n.Genesis.Firms)], true
 	for _, validator := range members {
-		if err := validator.useDataDirectory(func(_ *home.Home, directory disk.FS) error {
+		if err := validator.useDataDirectory(func(directory disk.FS) error {
 			isCopy = signer.IsCopy(directory)
 			return nil
 		}); err != nil || !isCopy {
@@ -21,14 +22,14 @@ func (n *Network) AdoptCopy() (isCopy bool, err error) {
 		}
 	}
 	for _, validator := range members {
-		if err := validator.useDataDirectory(adoptSigningLog); err != nil {
+		if err := validator.adoptSigningLogs(); err != nil {
 			return false, err
 		}
 	}
 	return true, nil
 }
 
-func (v *Validator) useDataDirectory(use func(*home.Home, disk.FS) error) error {
+func (v *Validator) useDataDirectory(use func(disk.FS) error) error {
 	validatorHome, err := home.LoadWithoutAccounts(v.Directory)
 	if err != nil {
 		return err
@@ -37,17 +38,17 @@ func (v *Validator) useDataDirectory(use func(*home.Home, disk.FS) error) error 
 	if err != nil {
 		return err
 	}
-	return errors.Join(use(validatorHome, directory), directory.Close())
+	return errors.Join(use(directory), directory.Close())
 }
 
-func adoptSigningLog(validatorHome *home.Home, directory disk.FS) error {
-	watermark, err := validatorHome.OpenWatermark()
-	if err != nil || watermark == nil {
-		return err
-	}
-	log, err := signer.Open(directory, validatorHome.ChainID, signer.Options{Watermark: watermark, AdoptsCopy: true})
+func (v *Validator) adoptSigningLogs() error {
+	options, keepLog := signer.Options{AdoptsCopy: true}, func(*signer.Signer) error { return nil }
+	validatorHome, err := home.LoadWithoutAccounts(v.Directory)
 	if err == nil {
-		err = log.Close()
+		err = validatorHome.UseSigningLog(options, keepLog)
 	}
-	return errors.Join(err, watermark.Close())
+	if err == nil && v.Signer != nil {
+		err = remotesigner.UseLog(v.Signer.Directory, validatorHome.ChainID, options, keepLog)
+	}
+	return err
 }

@@ -4,12 +4,13 @@ import (
 	"context"
 	"io"
 	"net"
+	"slices"
 )
 
 // startForwarders makes the API and admin ports inside the sites reachable from this machine's
 // loopback address, under the same port numbers, without a route or device in the host's namespace.
 func (n *Network) startForwarders() error {
-	for _, member := range n.Members {
+	for _, member := range slices.Concat(n.Members, n.Observers) {
 		for _, address := range []string{member.APIAddress, member.AdminAddress} {
 			listener, err := net.Listen("tcp", getForwardedAddress(address))
 			if err != nil {

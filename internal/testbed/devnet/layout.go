@@ -35,6 +35,8 @@ type Member struct {
 	APIAddress string `json:"api_address"`
 	// AdminAddress is a loopback address. With emulated links, the Network forwards it into the site.
 	AdminAddress string `json:"admin_address"`
+	// SignerAddress is the loopback address of the firm's remote signer, if it has one.
+	SignerAddress string `json:"signer_address,omitempty"`
 
 	Index      int               `json:"-"`
 	Directory  string            `json:"-"` // The validator's home.
@@ -51,6 +53,7 @@ type manifest struct {
 	HasHosts    bool      `json:"hosts"`
 	TopologyCSV string    `json:"topology,omitempty"`
 	Members     []*Member `json:"members"`
+	Observers   []*Member `json:"observers,omitempty"`
 }
 
 // Layout is a generated network on disk. Its directory can be copied to other machines.
@@ -66,7 +69,9 @@ type Layout struct {
 	// HasHosts says that the addresses came from Options.Hosts.
 	HasHosts bool
 	// Members holds the validators of the genesis file, in its order, and then the candidates.
-	Members   []*Member
+	Members []*Member
+	// Observers have no payment key.
+	Observers []*Member
 	IssuerKey *chain.PrivateKey
 }
 
@@ -89,7 +94,7 @@ func generateLayout(directory string, options Options, reservation *portReservat
 	var ports []int
 	if len(options.Hosts) > 0 {
 		ports = options.listHostPorts()
-	} else if ports, err = reservation.reserveFreePorts(options.FirstPort, portsPerValidator*options.countHomes()); err != nil {
+	} else if ports, err = reservation.reserveFreePorts(options.FirstPort, options.countPorts()); err != nil {
 		return nil, err
 	}
 
@@ -118,6 +123,14 @@ func generateLayout(directory string, options Options, reservation *portReservat
 		if err := errors.Join(home.Create(member.Directory, configs[index], consensusKeys[index]), home.WriteKey(member.GetPaymentKeyPath(), member.PaymentKey)); err != nil {
 			return nil, err
 		}
+		if options.HasRemoteSigners {
+			if err := member.createSigner(ports[len(ports)-options.countHomes()+index]); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if contents.Observers, err = options.createObservers(directory, ports[portsPerValidator*options.countHomes():]); err != nil {
+		return nil, err
 	}
 	data, err := json.MarshalIndent(contents, "", " ")
 	if err = errors.Join(err, home.WriteKey(filepath.Join(directory, issuerKeyFileName), issuerKey)); err != nil {
@@ -188,6 +201,10 @@ func LoadLayout(directory string) (*Layout, error) {
 			return nil, err
 		}
 	}
+	layout.Observers = contents.Observers
+	for _, observer := range layout.Observers {
+		observer.Directory = filepath.Join(directory, observer.Name)
+	}
 	layout.IssuerKey, err = home.ReadKey(filepath.Join(directory, issuerKeyFileName))
 	return layout, err
 }
@@ -200,7 +217,8 @@ func readManifest(path string) (contents manifest, err error) {
 	if err == nil {
 		err = json.Unmarshal(data, &contents)
 	}
-	if err == nil && (contents.Version != manifestVersion || len(contents.Members) == 0 || slices.Contains(contents.Members, nil)) {
+	if err == nil && (contents.Version != manifestVersion || len(contents.Members) == 0 ||
+		slices.Contains(slices.Concat(contents.Members, contents.Observers), nil)) {
 		err = fmt.Errorf("expected version %d and a list of members", manifestVersion)
 	}
 	if err != nil {

@@ -24,6 +24,9 @@ type Network struct {
 	*Layout
 	// Validators has one element per Layout.Members.
 	Validators []*Validator
+	// ObserverNodes has one element per Layout.Observers.
+	ObserverNodes []*Validator
+	standbys      []*Validator
 
 	reservation *portReservation
 	emulator    *wan.Emulator // nil without emulated links.
@@ -65,8 +68,11 @@ func Open(directory, binaryPath string) (*Network, error) {
 }
 
 func (n *Network) reserveMemberPorts() error {
-	for _, member := range n.Members {
-		for _, address := range []string{member.PeerAddress, member.APIAddress, member.AdminAddress} {
+	for _, member := range slices.Concat(n.Members, n.Observers) {
+		for _, address := range []string{member.PeerAddress, member.APIAddress, member.AdminAddress, member.SignerAddress} {
+			if address == "" {
+				continue
+			}
 			parsed, err := netip.ParseAddrPort(address)
 			if err != nil {
 				return fmt.Errorf("address of %s: %w", member.Name, err)
@@ -87,12 +93,15 @@ func (n *Network) finishOpening(binaryPath string, err error) (*Network, error) 
 		return nil, errors.Join(err, n.Close())
 	}
 	for _, member := range n.Members {
-		n.Validators = append(n.Validators, &Validator{Member: member, network: n, binaryPath: binaryPath})
+		n.Validators = append(n.Validators, n.newNode(member, binaryPath))
+	}
+	for _, observer := range n.Observers {
+		n.ObserverNodes = append(n.ObserverNodes, n.newNode(observer, binaryPath))
 	}
 	return n, nil
 }
 
-// StartAll starts the validators of the genesis file and waits until they are ready.
+// StartAll starts the validators of the genesis file, then the observers, and waits until they are ready.
 func (n *Network) StartAll(ctx context.Context) error {
 	validators := n.Validators[:len(n.Genesis.Firms)]
 	for _, validator := range validators {
@@ -100,14 +109,22 @@ func (n *Network) StartAll(ctx context.Context) error {
 			return err
 		}
 	}
-	return n.WaitUntilReady(ctx, validators...)
+	if err := n.WaitUntilReady(ctx, validators...); err != nil {
+		return err
+	}
+	return n.StartObservers(ctx)
 }
 
-// StopAll stops every validator with SIGTERM, concurrently.
-func (n *Network) StopAll() error { return runOnEach(n.Validators, (*Validator).Stop) }
+// StopAll stops every node with SIGTERM, concurrently, and then the remote signers.
+func (n *Network) StopAll() error { return n.endProcesses((*Validator).Stop) }
 
-// KillAll kills every validator, concurrently.
-func (n *Network) KillAll() error { return runOnEach(n.Validators, (*Validator).Kill) }
+// KillAll kills every process, concurrently.
+func (n *Network) KillAll() error { return n.endProcesses((*Validator).Kill) }
+
+func (n *Network) endProcesses(end func(*Validator) error) error {
+	err := runOnEach(slices.Concat(n.Validators, n.ObserverNodes, n.standbys), end)
+	return errors.Join(err, runOnEach(n.listSigners(), end))
+}
 
 func runOnEach(validators []*Validator, action func(*Validator) error) error {
 	results := make([]error, len(validators))

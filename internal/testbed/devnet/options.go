@@ -4,6 +4,7 @@ package devnet
 import (
 	"cmp"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/server/home"
 	"github.com/wickerline/wickerline/internal/testbed/wan"
 )
@@ -36,6 +38,9 @@ type Options struct {
 	ValidatorCount int
 	// CandidateCount adds homes, after the validators, for firms that are not in the genesis file.
 	CandidateCount int
+	// HasRemoteSigners gives each firm a remote signer. ObserversPerSite adds observers, and excludes Hosts.
+	HasRemoteSigners bool
+	ObserversPerSite int
 	// Stakes is repeated over the validators. The default is a stake of 1 each.
 	Stakes []uint64
 	// Sites is repeated over the validators. The default is the sites of Topology, or one site.
@@ -68,6 +73,12 @@ func (o Options) applyDefaults() (Options, error) {
 	if o.ValidatorCount < 1 || o.CandidateCount < 0 || o.countHomes() > chain.MaxValidators {
 		return o, fmt.Errorf("validator count %d must be from 1 to %d", o.ValidatorCount, chain.MaxValidators)
 	}
+	if o.ObserversPerSite < 0 || o.ObserversPerSite > governance.MaxSiteObservers {
+		return o, fmt.Errorf("observers per site %d must be from 0 to %d", o.ObserversPerSite, governance.MaxSiteObservers)
+	}
+	if o.ObserversPerSite > 0 && len(o.Hosts) > 0 {
+		return o, errors.New("observers cannot be generated for a network on separate machines")
+	}
 	if len(o.Stakes) == 0 {
 		o.Stakes = []uint64{1}
 	}
@@ -96,6 +107,15 @@ func (o Options) applyDefaults() (Options, error) {
 
 func (o Options) countHomes() int { return o.ValidatorCount + o.CandidateCount }
 
+// countPorts counts the ports of the firms, the observers and the remote signers, which are used in that order.
+func (o Options) countPorts() int {
+	count := portsPerValidator * (o.countHomes() + len(o.listObserverSites()))
+	if o.HasRemoteSigners {
+		count += o.countHomes()
+	}
+	return count
+}
+
 func (o Options) deriveKey(signer, role string) *chain.PrivateKey {
 	return chain.NewPrivateKey(chain.ComputeHash("wickerline/devnet-key\x00", []byte(signer+"/"+role+"/"+o.KeySeed)))
 }
@@ -118,15 +138,17 @@ func buildFundedAccounts(firmCount int, currencies []chain.Currency) (accounts [
 // listHostPorts returns the ports of a network on separate machines, where each host counts up from FirstPort.
 func (o Options) listHostPorts() (ports []int) {
 	usedCounts := make(map[string]int)
-	for index := range o.countHomes() {
+	for position := range o.countPorts() {
+		index := position / portsPerValidator
+		if index >= o.countHomes() {
+			index = position - portsPerValidator*o.countHomes() // A remote signer's port.
+		}
 		host := o.Hosts[index%len(o.Hosts)]
 		if net.ParseIP(host).IsLoopback() { // All loopback addresses are one machine, with one admin address.
 			host = loopbackHost
 		}
-		for range portsPerValidator {
-			ports = append(ports, cmp.Or(o.FirstPort, DefaultFirstPort)+usedCounts[host])
-			usedCounts[host]++
-		}
+		ports = append(ports, cmp.Or(o.FirstPort, DefaultFirstPort)+usedCounts[host])
+		usedCounts[host]++
 	}
 	return ports
 }

@@ -8,11 +8,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/wickerline/wickerline/internal/server/home"
+	"github.com/wickerline/wickerline/internal/server/remotesigner"
 )
 
 const (
@@ -23,10 +25,15 @@ const (
 	logTailBytes        = 2000
 )
 
-// Validator controls the process and the data of one firm. Its methods are safe for concurrent use.
+// Validator controls the process and the data of one firm, observer or remote signer.
+// Its methods are safe for concurrent use.
 type Validator struct {
 	*Member
+	// Signer controls the firm's remote signer, or is nil. Start starts it too; no other method affects it.
+	Signer  *Validator
 	network *Network
+	// arguments precede --home.
+	arguments []string
 
 	mutex      sync.Mutex
 	binaryPath string
@@ -92,6 +99,11 @@ func (v *Validator) runIfRunning(actionName string, action func() error) error {
 
 // Start starts the process unless it is running. It does not wait for readiness.
 func (v *Validator) Start() error {
+	if v.Signer != nil {
+		if err := v.Signer.Start(); err != nil {
+			return err
+		}
+	}
 	return v.runLocked("start", func() error {
 		if v.network.isClosed.Load() {
 			return os.ErrClosed
@@ -104,7 +116,7 @@ func (v *Validator) Start() error {
 			return err
 		}
 		defer logFile.Close()
-		command := exec.Command(v.binaryPath, "node", "--home", v.Directory)
+		command := exec.Command(v.binaryPath, append(slices.Clip(v.arguments), "--home", v.Directory)...)
 		command.Stdout, command.Stderr = logFile, logFile
 		if runtime.NumCPU() < sharedCoreThreshold*len(v.network.Validators) {
 			command.Env = append([]string{"GOMAXPROCS=2"}, os.Environ()...) // A later duplicate takes precedence.
@@ -152,6 +164,9 @@ func (v *Validator) Resume() error {
 
 // GetDataDirectory returns the data directory that the validator's configuration names.
 func (v *Validator) GetDataDirectory() (string, error) {
+	if v.arguments[0] == "signer" {
+		return filepath.Join(v.Directory, remotesigner.DataDirectoryName), nil
+	}
 	config, err := home.ReadConfig(v.Directory)
 	return home.ResolvePath(v.Directory, config.DataDirectory), err
 }

@@ -41,6 +41,8 @@ type SnapshotConfig struct {
 	Logger   *slog.Logger
 	// IsArchive forbids a snapshot that would discard stored blocks.
 	IsArchive bool
+	// IsObserver makes the connected peers stand for all, since an observer has only those of one site.
+	IsObserver bool
 	// Gap is the number of heights behind its peers from which a validator prefers a snapshot; 0 is the default.
 	Gap uint64
 }
@@ -130,14 +132,18 @@ func (s *Snapshots) findMinHeight(view component.View) uint64 {
 		return max(baseHeight, storedHeight) - 1
 	}
 	prunedStake := s.peers.SumStake(view.Epoch, func(p *peers.Peer) bool { return p.BaseHeight > view.Height+1 })
-	if isPruned := view.Epoch.ExceedsOneThird(prunedStake) || prunedStake > 0 && blockCount == 0; !isPruned {
+	isPruned := view.Epoch.ExceedsOneThird(prunedStake) || prunedStake > 0 && blockCount == 0
+	if s.config.IsObserver && prunedStake > 0 {
+		isPruned = isPruned || prunedStake == s.peers.SumStake(view.Epoch, func(*peers.Peer) bool { return true })
+	}
+	if !isPruned {
 		s.prunedSince = 0
 	} else if s.prunedSince == 0 {
 		s.prunedSince = view.Now
 	}
 	gap := max(cmp.Or(s.config.Gap, defaultSnapshotGap), blockCount/historyPerGap)
 	peerHeight := s.peers.GetNetworkHeight()
-	if view.Now >= view.ProgressAt+singleClaimTimeout {
+	if view.Now >= view.ProgressAt+singleClaimTimeout || s.config.IsObserver {
 		peerHeight = s.peers.GetClaimedHeight()
 	}
 	switch {

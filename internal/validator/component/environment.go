@@ -20,6 +20,8 @@ type Environment struct {
 	Verifier chain.Verifier
 	Outbox   *relay.Outbox
 	Router   *relay.Router
+	// RemoteSigner is nil if the consensus keys are in this process.
+	RemoteSigner RemoteSigner
 	// Emit reports an event.
 	Emit func(event.Event)
 	// RunAsync runs job off the validator's thread, and then the completion that job returns, if not

@@ -46,6 +46,8 @@ func Log(logger *slog.Logger, reported Event) {
 	case ReadsServedInStall:
 		logger.Info("serving reads in a stall, although too few peers have intact signing logs for a rejoin",
 			"height", e.Height)
+	case SignerSessionOpened, SignerSessionEnded:
+		logRemoteSigner(logger, reported)
 	case SignerRefused:
 		logger.Error("signer refused", append(listBallotAttributes(e.Ballot), "error", e.Err)...)
 	case VoteSent:

@@ -198,16 +198,10 @@ func (s *Selector) isSuspected(view component.View, r *Round, validator int) boo
 
 func (s *Selector) sendRequest(view component.View, r *Round, rank int) {
 	request := &wire.Skip{EpochNumber: r.epoch.Number, Height: r.height, Round: r.round, Rank: rank}
-	signature, hasKey := s.SignMessage(r.epoch, r.self, request.BuildMessage(s.env.ChainID))
-	if !hasKey {
-		return
-	}
-	request.Signers.Set(r.self)
-	request.Signatures = []chain.Signature{signature}
-	if receiver := r.GetCandidate(request.Rank); receiver == r.self {
-		s.addRequest(view, r, r.self, request)
-	} else {
-		s.sendSkip(view, r, receiver, request)
+	if s.env.RemoteSigner != nil {
+		s.signRequestRemotely(r, request)
+	} else if signature, hasKey := s.SignMessage(r.epoch, r.self, request.BuildMessage(s.env.ChainID)); hasKey {
+		s.deliverRequest(view, r, request, signature)
 	}
 }
 
@@ -218,7 +212,8 @@ func (s *Selector) sendSkip(view component.View, r *Round, receiver int, message
 	}
 }
 
-// SignMessage signs with the consensus key of validator self in epoch, if this firm has it.
+// SignMessage signs with the consensus key of validator self in epoch, if this process has it. With a remote
+// signer it has none, and the voter has the compact block signed with its proposal.
 func (s *Selector) SignMessage(epoch *chain.Epoch, self int, message []byte) (_ chain.Signature, hasKey bool) {
 	index := slices.IndexFunc(s.keys, func(key chain.SigningKey) bool {
 		return self != component.NoValidator && key.GetPublicKey() == epoch.Validators[self].ConsensusKey

@@ -9,6 +9,7 @@ import (
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/signer"
 	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/relay"
 )
@@ -41,6 +42,10 @@ type Config struct {
 	ChainID chain.Hash
 	// Keys are the firm's consensus keys. The epoch of each height selects the one that signs.
 	Keys []chain.SigningKey
+	// RemoteSigner, if not nil, replaces Keys.
+	RemoteSigner component.RemoteSigner
+	// IsObserver makes the replica follow the chain by catch-up alone.
+	IsObserver bool
 	// BootNonce is random and differs on every start.
 	BootNonce uint64
 	Options   Options

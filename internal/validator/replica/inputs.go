@@ -10,9 +10,12 @@ import (
 )
 
 // Submit accepts a client's batch, whose chain ID and signature the caller has verified, and spreads
-// it as soon as the pacer allows. The error is ErrNotReady or one of the mempool's.
+// it as soon as the pacer allows. The error is ErrObserver, ErrNotReady or one of the mempool's.
 func (r *Replica) Submit(batch *chain.Batch) error {
 	r.readClock()
+	if r.config.IsObserver {
+		return ErrObserver
+	}
 	if !r.IsReady() {
 		return ErrNotReady
 	}
@@ -23,6 +26,13 @@ func (r *Replica) Submit(batch *chain.Batch) error {
 func (r *Replica) HandlePeerUp(name string) {
 	r.HandlePeerDown(name)
 	view := r.getView()
+	if r.config.IsObserver {
+		r.peers.AddPeer(view, name)
+		return
+	} else if r.isObserverName(name) {
+		r.feed.AddObserver(name)
+		return
+	}
 	r.voter.Rejoin.RequestAnswer(view, r.peers.AddPeer(view, name))
 	r.forks.GreetPeer(view, name, r.log.GetApplied().Hash)
 }
@@ -30,6 +40,8 @@ func (r *Replica) HandlePeerUp(name string) {
 // HandlePeerDown records a lost connection.
 func (r *Replica) HandlePeerDown(name string) {
 	r.readClock()
+	r.feed.RemoveObserver(name)
+	r.follower.ForgetSource(name)
 	if p := r.peers.FindPeer(name); p != nil {
 		r.pipeline.ForgetPeer(p)
 		r.peers.RemovePeer(p)
@@ -40,10 +52,13 @@ func (r *Replica) HandlePeerDown(name string) {
 // HandleFrame processes a frame from an authenticated peer. The replica keeps data.
 func (r *Replica) HandleFrame(peerName string, data []byte) {
 	sender := r.peers.FindPeer(peerName)
-	if sender == nil || r.hasFailed() {
+	if r.hasFailed() {
 		return
 	}
-	r.readClock()
+	if r.readClock(); sender == nil {
+		r.feed.HandleFrame(r.getView(), peerName, data)
+		return
+	}
 	frame, err := wire.DecodeFrame(data)
 	if err != nil {
 		sender.RejectMessage(r.now, err)
@@ -52,6 +67,10 @@ func (r *Replica) HandleFrame(peerName string, data []byte) {
 	r.peers.RecordFrame(r.getView(), sender, frame.SenderHeight)
 	arrivalMs := r.env.GetWallMs()
 	for _, message := range frame.Messages {
+		if r.config.IsObserver {
+			r.handleAsObserver(sender, message)
+			continue
+		}
 		if r.handleForkMessage(sender, message) || r.handleStateless(sender, message) || r.snapshots.IsSuspended() {
 			continue
 		}

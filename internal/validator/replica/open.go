@@ -10,6 +10,7 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/fork"
+	"github.com/wickerline/wickerline/internal/validator/observation"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/pipeline"
 	"github.com/wickerline/wickerline/internal/validator/proposers"
@@ -23,7 +24,7 @@ func Open(config Config, host Environment) (*Replica, error) {
 	r.env = &component.Environment{
 		Name: config.Name, ChainID: config.ChainID, PipelineDepth: uint64(config.Genesis.PipelineDepth),
 		Clock: host.Clock, Verifier: host.Verifier, Outbox: outbox, Router: relay.NewRouter(config.Name, host.Clock, outbox),
-		Emit: r.emitEvent, RunAsync: r.runAsync,
+		Emit: r.emitEvent, RunAsync: r.runAsync, RemoteSigner: config.RemoteSigner,
 	}
 	nameHash := crc32.ChecksumIEEE([]byte(config.Name))
 	if err := r.openStorage(uint64(nameHash)); err != nil {
@@ -41,8 +42,9 @@ func Open(config Config, host Environment) (*Replica, error) {
 	r.server = catchup.NewServer(r.env, host.Network, r.log.Store, r.log.Ledger, host.Logger)
 	r.snapshots = catchup.NewSnapshots(r.env, r.peers, catchup.SnapshotConfig{
 		Genesis: config.Genesis, BlockLog: r.log.Store, Ledger: r.log.Ledger, Logger: host.Logger,
-		IsArchive: options.Archive, Gap: options.SnapshotGap,
+		IsArchive: options.Archive, Gap: options.SnapshotGap, IsObserver: config.IsObserver,
 	})
+	r.feed, r.follower = observation.NewFeed(r.env, r.server, r.log.Store), observation.NewFollower(r.env)
 	r.voter.Rejoin.StartAttempt()
 	if err := r.resumeFromStorage(); err != nil {
 		return nil, errors.Join(err, r.Close())

@@ -18,6 +18,7 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/fork"
+	"github.com/wickerline/wickerline/internal/validator/observation"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/pipeline"
 	"github.com/wickerline/wickerline/internal/validator/voter"
@@ -40,6 +41,8 @@ type Replica struct {
 	snapshots  *catchup.Snapshots
 	server     *catchup.Server
 	forks      *fork.Detector
+	feed       *observation.Feed
+	follower   *observation.Follower // Used only by an observer.
 
 	now          time.Duration // When the current input arrived.
 	nextTick     time.Duration
@@ -72,6 +75,9 @@ func (r *Replica) Advance() (time.Duration, error) {
 	if r.hasForked() {
 		return r.advanceForked(), nil
 	}
+	if r.config.IsObserver {
+		return r.advanceObserver(), r.env.GetFailure()
+	}
 	// Other validators wait for what this one relays, so that leaves before any local work.
 	r.flushNetwork()
 	if r.now >= r.nextTick {
@@ -85,11 +91,15 @@ func (r *Replica) Advance() (time.Duration, error) {
 	if !r.snapshots.IsSuspended() {
 		r.voter.Rejoin.Advance(r.getView(), r.peers)
 		r.applyRejoinChanges()
+		r.voter.AdvanceRemoteSigner(r.getView())
 		r.receiver.Advance(r.getView())
 		for !r.hasStopped() && r.advanceHeights() {
 		}
 		r.advanceCatchUp()
 		r.admission.SpreadBatches(r.getView())
+	}
+	if r.feed.CountObservers() > 0 {
+		r.feed.Advance(r.getView(), r.IsReady)
 	}
 	if !r.hasFailed() {
 		r.flushNetwork()
@@ -248,6 +258,9 @@ func (r *Replica) handleJobResults() {
 	for block := r.log.ApplyNextBlock(); block != nil; block = r.log.ApplyNextBlock() {
 		r.voter.Rejoin.PruneLog(block.Header.Height)
 		r.host.OnCommit(block)
+	}
+	if r.config.RemoteSigner != nil {
+		r.applyRejoinChanges() // A new session may have brought locks, which the next vote must respect.
 	}
 	r.sendOwnMessages()
 }

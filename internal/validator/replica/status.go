@@ -34,6 +34,14 @@ type Status struct {
 	SigningDetail string
 	// IsSigningLogLost means that the log may lack ballots that the key has signed.
 	IsSigningLogLost bool
+	// HasRemoteSigner means that the keys are in another process. SignerFailure is why there is no session, or "".
+	HasRemoteSigner bool
+	SignerFailure   string
+	// IsObserver means that the node has no stake. Staleness is why it is not ready.
+	IsObserver bool
+	Staleness  string
+	// ObserverCount is the number of observers that are connected to this validator.
+	ObserverCount int
 	// Fork, if not nil, has stopped the validator.
 	Fork *fork.Summary
 
@@ -84,6 +92,9 @@ func (r *Replica) GetLedger() *ledger.Ledger { return r.log.Ledger }
 
 // IsReady returns Status.Ready.
 func (r *Replica) IsReady() bool {
+	if r.config.IsObserver {
+		return r.isObserverCurrent()
+	}
 	view := r.getView()
 	return r.hasCaughtUp(view) && !r.peers.IsCutOff(view)
 }
@@ -103,7 +114,7 @@ func (r *Replica) GetStatus() Status {
 		Epoch: view.Epoch, Round: progress.Round, Step: progress.Step, Proposer: progress.Proposer,
 		HasProposal: progress.HasProposal, Prevoters: progress.Prevoters, Precommitters: progress.Precommitters,
 		Peers: make([]PeerStatus, len(view.Epoch.Validators)), SiteRoundTrips: r.env.Router.Links.CopyRoundTrips(),
-		Counters: r.counters,
+		Counters: r.counters, HasRemoteSigner: r.config.RemoteSigner != nil, SignerFailure: r.voter.DescribeSignerFailure(),
 	}
 	if status.Fork != nil {
 		status.SigningDetail = status.Fork.String()
@@ -130,5 +141,8 @@ func (r *Replica) GetStatus() Status {
 	status.Counters.DataFrames = frameCounts[relay.ClassData]
 	status.Counters.ControlFrames = frameCounts[relay.ClassControl]
 	status.Counters.CrossSiteBatchBytes = r.env.Router.CrossSiteBatchBytes
+	if status.ObserverCount = r.feed.CountObservers(); r.config.IsObserver {
+		r.addObserverStatus(&status)
+	}
 	return status
 }

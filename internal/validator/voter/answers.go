@@ -36,9 +36,11 @@ func (r *Rejoin) RequestAnswer(view component.View, p *peers.Peer) {
 }
 
 // AdmitRequest reports whether a request of sender gets an answer, and charges for it. A validator with
-// a lost log may have forgotten a higher height or round, so it does not answer.
+// a lost log may have forgotten a higher height or round, so it does not answer. Nor does one that lacks its
+// remote signer's records.
 func (r *Rejoin) AdmitRequest(view component.View, sender *peers.Peer) bool {
-	return r.getLogState(view) != rejoin.LogLost && sender.TryServe(view.Now, rejoinAnswerCostBytes)
+	return r.getLogState(view) != rejoin.LogLost && r.remote.coversHeight(view.Height+1) &&
+		sender.TryServe(view.Now, rejoinAnswerCostBytes)
 }
 
 // AnswerRequest sends the height, the passed rounds, and votes, which are the requester's own at undecided heights.

@@ -31,7 +31,8 @@ const (
 // Rejoin says where this process may sign. Package rejoin has the rules and their proof.
 type Rejoin struct {
 	env    *component.Environment
-	keys   []chain.SigningKey
+	keys   []chain.PublicKey
+	remote *remoteSession // nil without a remote signer.
 	signer *signer.Signer
 	sync   *component.LogSync[signer.Position]
 	// waivedHeight is the height through which the operator has accepted forgotten votes.
@@ -82,7 +83,7 @@ func (r *Rejoin) CanAnswerClients(view component.View) bool {
 // GetFence returns the height through which this validator signs nothing in round 0.
 func (r *Rejoin) GetFence(view component.View) uint64 {
 	switch {
-	case view.IsSuspended || r.phase == phaseDuplicate:
+	case view.IsSuspended || r.phase == phaseDuplicate || !r.remote.coversHeight(view.Height+1):
 	case r.hasResumedV1(view.Epoch):
 		return r.signer.GetFloor()
 	case r.fence != 0:
@@ -95,6 +96,8 @@ func (r *Rejoin) GetFence(view component.View) uint64 {
 func (r *Rejoin) findFirstRound(view component.View, height uint64) (round int32, isAllowed bool) {
 	switch {
 	case view.IsSuspended || r.phase == phaseDuplicate || height <= r.signer.GetFloor():
+		return 0, false
+	case !r.remote.coversHeight(height):
 		return 0, false
 	case height > view.Height+rejoin.GetSigningDepth(view.Epochs.GetAt(height), r.env.PipelineDepth):
 		return 0, false
@@ -237,13 +240,16 @@ func (r *Rejoin) CheckOwnVote(vote chain.Vote) (isForged bool) {
 	isAboveFences := r.isAboveFences(vote.Height, vote.Round)
 	isExpected := r.signer.IsLost() && !isAboveFences
 	if r.phase == phaseDuplicate || isExpected || vote.Height <= max(r.signer.GetFloor(), r.waivedHeight) ||
-		r.signer.HasSigned(vote.Ballot) {
+		r.signer.HasSigned(vote.Ballot) || !r.remote.coversHeight(vote.Height) {
 		return false
 	}
-	if !slices.ContainsFunc(r.keys, func(key chain.SigningKey) bool {
-		return chain.VerifyAll(r.env.Verifier, vote.GetSignatureCheck(r.env.ChainID, key.GetPublicKey()))
+	if !slices.ContainsFunc(r.keys, func(key chain.PublicKey) bool {
+		return chain.VerifyAll(r.env.Verifier, vote.GetSignatureCheck(r.env.ChainID, key))
 	}) {
 		return true
+	}
+	if r.deferOwnVote(vote) {
+		return false
 	}
 	reason := fmt.Sprintf("a peer holds this key's %s at height %d, round %d, which the log lacks",
 		vote.Step, vote.Height, vote.Round)

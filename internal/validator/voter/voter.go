@@ -20,7 +20,8 @@ import (
 
 // Config identifies the signer.
 type Config struct {
-	// Keys are the firm's consensus keys. The epoch of each height selects the one that signs.
+	// Keys are the firm's consensus keys. The epoch of each height selects the one that signs. They are empty
+	// with Environment.RemoteSigner.
 	Keys []chain.SigningKey
 	// BootNonce is random and differs on every start.
 	BootNonce uint64
@@ -34,10 +35,12 @@ type Config struct {
 //  2. unsent: a signed message waits until the signing log has synced it, and the block log has synced
 //     the certificate that it depends on.
 type Voter struct {
-	env    *component.Environment
-	keys   []chain.SigningKey
-	signer *signer.Signer
-	sync   *component.LogSync[signer.Position]
+	env        *component.Environment
+	keys       []chain.SigningKey
+	publicKeys []chain.PublicKey
+	remote     *remoteSession // nil without a remote signer.
+	signer     *signer.Signer
+	sync       *component.LogSync[signer.Position]
 	// Rejoin says at which heights this process may sign.
 	Rejoin *Rejoin
 
@@ -47,8 +50,8 @@ type Voter struct {
 
 type heightState struct {
 	height     uint64
-	self       int              // component.NoValidator if the firm is not in the height's epoch.
-	key        chain.SigningKey // nil if the firm lacks the key that the epoch names.
+	self       int // component.NoValidator if the firm is not in the height's epoch.
+	keyIndex   int // In publicKeys; negative if the firm lacks the key that the epoch names.
 	isSigning  bool
 	firstRound int32
 	// openPosition covers the certificate that let this height start, and activePosition its parent's.
@@ -76,14 +79,26 @@ func Open(env *component.Environment, fs disk.FS, config Config) (*Voter, error)
 		Environment: env, Name: "signing log", Sync: log.Sync,
 		BuildEvent: func(duration time.Duration) event.Event { return event.SigningLogSynced{Duration: duration} },
 	}
+	var publicKeys []chain.PublicKey
+	for _, key := range config.Keys {
+		publicKeys = append(publicKeys, key.GetPublicKey())
+	}
+	var remote *remoteSession
+	if env.RemoteSigner != nil {
+		remote = &remoteSession{signer: env.RemoteSigner, failure: errors.New("the validator is starting")}
+		publicKeys = env.RemoteSigner.ListKeys()
+	}
 	return &Voter{
-		env:    env,
-		keys:   config.Keys,
-		signer: log,
-		sync:   sync,
+		publicKeys: publicKeys,
+		remote:     remote,
+		env:        env,
+		keys:       config.Keys,
+		signer:     log,
+		sync:       sync,
 		Rejoin: &Rejoin{
 			env:          env,
-			keys:         config.Keys,
+			keys:         publicKeys,
+			remote:       remote,
 			signer:       log,
 			sync:         sync,
 			nextNonce:    config.BootNonce,
@@ -116,9 +131,10 @@ func (v *Voter) MoveWindow(view component.View) (locks []*chain.Certificate) {
 	v.heights = slices.DeleteFunc(v.heights, func(state *heightState) bool { return state.height <= view.Height })
 	for uint64(len(v.heights)) < v.env.PipelineDepth {
 		state := &heightState{height: view.Height + uint64(len(v.heights)) + 1, openPosition: view.TipPosition}
+		state.keyIndex = -1
 		epoch := view.Epochs.GetAt(state.height)
 		if state.self = component.FindIndex(epoch, v.env.Name); state.self != component.NoValidator {
-			state.key = v.findKey(epoch.Validators[state.self].ConsensusKey)
+			state.keyIndex = slices.Index(v.publicKeys, epoch.Validators[state.self].ConsensusKey)
 		}
 		if lock := v.signer.GetLock(state.height); lock != nil {
 			locks = append(locks, lock)
@@ -127,15 +143,6 @@ func (v *Voter) MoveWindow(view component.View) (locks []*chain.Certificate) {
 	}
 	v.heights[0].activePosition = view.TipPosition
 	return locks
-}
-
-func (v *Voter) findKey(publicKey chain.PublicKey) chain.SigningKey {
-	for _, key := range v.keys {
-		if key.GetPublicKey() == publicKey {
-			return key
-		}
-	}
-	return nil
 }
 
 func (v *Voter) findHeight(height uint64) *heightState {
@@ -153,7 +160,7 @@ func (v *Voter) UpdateSigning(view component.View) (changes []component.SigningC
 	for _, state := range v.heights {
 		firstRound, isAllowed := v.Rejoin.findFirstRound(view, state.height)
 		if isAllowed = isAllowed &&
-			state.key != nil; isAllowed != state.isSigning ||
+			state.keyIndex >= 0; isAllowed != state.isSigning ||
 			isAllowed && firstRound != state.firstRound {
 			state.isSigning, state.firstRound = isAllowed, firstRound
 			changes = append(changes, component.SigningChange{
@@ -189,17 +196,10 @@ func (v *Voter) ReleaseMessages(view component.View) (released []component.OwnMe
 	if v.env.GetFailure() != nil {
 		return nil
 	}
-	for len(v.unsigned) > 0 && v.unsigned[0].DataPosition <= view.SyncedPosition {
-		message := v.unsigned[0]
-		v.unsigned = v.unsigned[1:]
-		switch state := message.state; {
-		case !state.isSigning || state.height <= view.Height:
-		case message.IsAbstention:
-			message.signingPosition = v.signer.Abstain(state.height, message.Vote.Round)
-			v.queueForSync(message)
-		case message.Vote.Round >= state.firstRound:
-			v.signMessage(message)
-		}
+	if v.remote != nil {
+		v.signRemotely(view)
+	} else {
+		v.signLocally(view)
 	}
 	v.unsent = slices.DeleteFunc(v.unsent, func(message queuedMessage) bool {
 		isReleased := message.state.isSigning && v.isDurable(view, message)
@@ -210,6 +210,31 @@ func (v *Voter) ReleaseMessages(view component.View) (released []component.OwnMe
 		return isReleased || !message.state.isSigning
 	})
 	return released
+}
+
+func (v *Voter) canSignNext(view component.View) bool {
+	return len(v.unsigned) > 0 && v.unsigned[0].DataPosition <= view.SyncedPosition
+}
+
+// takeUnsigned removes the first unsigned message, and reports whether the fences allow it.
+func (v *Voter) takeUnsigned(view component.View) (message queuedMessage, isAllowed bool) {
+	message, v.unsigned = v.unsigned[0], v.unsigned[1:]
+	state := message.state
+	return message, state.isSigning && state.height > view.Height &&
+		(message.IsAbstention || message.Vote.Round >= state.firstRound)
+}
+
+func (v *Voter) signLocally(view component.View) {
+	for v.canSignNext(view) {
+		switch message, isAllowed := v.takeUnsigned(view); {
+		case !isAllowed:
+		case message.IsAbstention:
+			message.signingPosition = v.signer.Abstain(message.state.height, message.Vote.Round)
+			v.queueForSync(message)
+		default:
+			v.signMessage(message)
+		}
+	}
 }
 
 func describeRelease(message component.OwnMessage) event.Event {
@@ -226,7 +251,7 @@ func (v *Voter) signMessage(message queuedMessage) {
 	}
 	var err error
 	if message.Vote, message.signingPosition, err = v.signer.Sign(
-		message.state.key,
+		v.keys[message.state.keyIndex],
 		message.state.self,
 		ballot,
 	); err != nil {
@@ -264,7 +289,7 @@ func (v *Voter) CheckOwnSignature(now time.Duration, sender *peers.Source, group
 	votes := group.ListVotes()
 	own := votes[slices.IndexFunc(votes, func(vote chain.Vote) bool { return vote.Validator == state.self })]
 	if v.Rejoin.CheckOwnVote(own) && sender != nil {
-		sender.ChargeUselessChecks(now, len(v.keys))
+		sender.ChargeUselessChecks(now, len(v.publicKeys))
 	}
 }
 
@@ -290,9 +315,13 @@ func (v *Voter) DescribeSigning(view component.View) string {
 		return "another process signs with this consensus key: stop one of them, then restart the other"
 	case view.Self == component.NoValidator:
 		return fmt.Sprintf("firm %s is not in the validator set of epoch %d", v.env.Name, view.Epoch.Number)
-	case v.findKey(view.Epoch.Validators[view.Self].ConsensusKey) == nil:
-		return fmt.Sprintf("the validator set names consensus key %s, which is not in the keys directory",
+	case !slices.Contains(v.publicKeys, view.Epoch.Validators[view.Self].ConsensusKey):
+		return fmt.Sprintf("the validator set names consensus key %s, which is not in the keys directory or the remote signer",
 			view.Epoch.Validators[view.Self].ConsensusKey)
+	case v.DescribeSignerFailure() != "":
+		return v.DescribeSignerFailure()
+	case !v.remote.coversHeight(view.Height + 1):
+		return fmt.Sprintf("catching up: the remote signer signs only above height %d", v.remote.floor)
 	case v.Rejoin.roundFenceHeight == view.Height+1 && v.signer.IsLost():
 		return fmt.Sprintf(
 			"the signing log is lost (%s): for a few blocks this validator votes only in rounds that it "+

@@ -19,6 +19,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/credential"
 	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/server/api"
@@ -299,7 +300,10 @@ func (v *Validator) StageKey(key *chain.PrivateKey) {
 func (v *Validator) Start() {
 	n := v.network
 	config := n.options.Config
-	config.Keys = v.keys
+	config.Keys = nil
+	for _, key := range v.keys {
+		config.Keys = append(config.Keys, credential.ConvertKey(key))
+	}
 	server := api.NewServer(config, api.Backend{
 		ChainID: n.ChainID, Genesis: n.Genesis, Store: v.Store, Ledger: v.ledger, Verifier: new(chain.Ed25519Verifier), Submit: v.submitBatches,
 		ListAPIAddresses: n.listAPIAddresses,

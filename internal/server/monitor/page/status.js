@@ -7,9 +7,11 @@ const SLOW_ROUND_TRIP_MS = 600;
 // Rates and latencies cover this period before the report, so that they fall to nothing in a stall.
 const RATE_WINDOW_MS = 10_000;
 const CHART = { left: 48, top: 8, height: 120, barCount: 150 };
+// An observer sees no votes.
+const VOTE_FIGURES = ["Validators voting", "Spare stake", "Round"];
 const SEVERITIES = {
   healthy: "healthy", degraded: "warning", catching_up: "warning", starting: "neutral",
-  stalled: "critical", isolated: "critical", forked: "critical",
+  stalled: "critical", isolated: "critical", forked: "critical", stale: "critical",
 };
 
 let latestReport = null;
@@ -70,7 +72,7 @@ function renderFigures(report, blocks, validators) {
     ["Commit latency, p50", recent.length ? `${formatNumber(latencies[latencies.length >> 1])} ms` : "–",
       recent.length ? `maximum ${formatNumber(latencies.at(-1))} ms` : "no recent block"],
     ["Round", String(report.round), `${laterRoundCount} of last ${blocks.length} above 0`],
-  ];
+  ].filter(([label]) => !(report.observer && VOTE_FIGURES.includes(label)));
   setChildren("figures", ...figures.map(([label, value, detail]) => createElement("div", {},
     createElement("dt", {}, label),
     createElement("dd", { class: "value" }, value),
@@ -158,6 +160,7 @@ function renderReport(report) {
   setChildren("findings",
     ...report.findings.map((finding) => createElement("li", { class: finding.severity }, finding.text)));
   renderFigures(report, blocks, validators);
+  for (const id of ["validators", "links"]) document.getElementById(id).parentElement.hidden = Boolean(report.observer);
   renderValidators(report, sites, validators);
   renderLinks(report, sites);
   renderChart("latency", blocks, "latency_ms");

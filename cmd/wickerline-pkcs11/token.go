@@ -1,0 +1,142 @@
+//go:build cgo
+
+package main
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"strings"
+
+	cryptoki "github.com/miekg/pkcs11"
+
+	"github.com/wickerline/wickerline/internal/keyfile"
+	"github.com/wickerline/wickerline/internal/pkcs11"
+)
+
+// Constants of PKCS#11 3.0.
+const (
+	keyTypeEdwards = 0x40   // CKK_EC_EDWARDS
+	mechanismEdDSA = 0x1057 // CKM_EDDSA
+)
+
+// token is a session in which the user is logged in.
+type token struct {
+	module  *cryptoki.Ctx
+	session cryptoki.SessionHandle
+}
+
+func isPINRejected(err error) bool { return errors.Is(err, cryptoki.Error(cryptoki.CKR_PIN_INCORRECT)) }
+
+func openToken(uri pkcs11.URI) (*token, error) {
+	contents, err := keyfile.ReadSecret("PIN file", uri.PINPath)
+	if err != nil {
+		return nil, err
+	}
+	// An editor may add a byte order mark and a line ending, and each wrong PIN uses up an attempt.
+	pin := strings.TrimRight(strings.TrimPrefix(string(contents), "\ufeff"), "\r\n")
+	if pin == "" || strings.ContainsAny(pin, "\x00\n") {
+		return nil, fmt.Errorf("PIN file %s must hold one line of UTF-8", uri.PINPath)
+	}
+	t := &token{module: cryptoki.New(uri.ModulePath)}
+	if t.module == nil {
+		return nil, fmt.Errorf("module-path %s cannot be loaded as a PKCS#11 library", uri.ModulePath)
+	}
+	if err := t.module.Initialize(); err != nil {
+		return nil, fmt.Errorf("initialize %s: %w", uri.ModulePath, err)
+	}
+	slot, err := t.findSlot(uri)
+	if err != nil {
+		return nil, err
+	}
+	if t.session, err = t.module.OpenSession(slot, cryptoki.CKF_SERIAL_SESSION); err == nil {
+		err = t.module.Login(t.session, cryptoki.CKU_USER, pin)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("log in with the PIN of %s: %w", uri.PINPath, err)
+	}
+	return t, nil
+}
+
+func (t *token) closeModule() { _ = t.module.Finalize() }
+
+func (t *token) findSlot(uri pkcs11.URI) (uint, error) {
+	slots, err := t.module.GetSlotList(true)
+	if err != nil {
+		return 0, fmt.Errorf("list tokens: %w", err)
+	}
+	var matches []uint
+	var labels []string
+	for _, slot := range slots {
+		information, err := t.module.GetTokenInfo(slot)
+		if err != nil || information.Flags&cryptoki.CKF_TOKEN_INITIALIZED == 0 {
+			continue
+		}
+		labels = append(labels, information.Label)
+		if (uri.Token == "" || uri.Token == information.Label) &&
+			(uri.Serial == "" || uri.Serial == information.SerialNumber) {
+			matches = append(matches, slot)
+		}
+	}
+	if len(matches) != 1 {
+		return 0, fmt.Errorf("%d tokens match token %q and serial %q; expected 1 of %q",
+			len(matches), uri.Token, uri.Serial, labels)
+	}
+	return matches[0], nil
+}
+
+func (t *token) findObject(uri pkcs11.URI, class uint, className string) (cryptoki.ObjectHandle, error) {
+	template := []*cryptoki.Attribute{
+		cryptoki.NewAttribute(cryptoki.CKA_CLASS, class), cryptoki.NewAttribute(cryptoki.CKA_KEY_TYPE, keyTypeEdwards),
+	}
+	if uri.Object != "" {
+		template = append(template, cryptoki.NewAttribute(cryptoki.CKA_LABEL, uri.Object))
+	}
+	if uri.ID != "" {
+		template = append(template, cryptoki.NewAttribute(cryptoki.CKA_ID, uri.ID))
+	}
+	if err := t.module.FindObjectsInit(t.session, template); err != nil {
+		return 0, fmt.Errorf("find the %s: %w", className, err)
+	}
+	objects, _, err := t.module.FindObjects(t.session, 2)
+	if err = errors.Join(err, t.module.FindObjectsFinal(t.session)); err != nil {
+		return 0, fmt.Errorf("find the %s: %w", className, err)
+	}
+	if len(objects) != 1 {
+		return 0, fmt.Errorf("%d Ed25519 %ss match object %q and id %x; expected 1",
+			len(objects), className, uri.Object, uri.ID)
+	}
+	return objects[0], nil
+}
+
+func (t *token) findKeyPair(uri pkcs11.URI) (privateKey cryptoki.ObjectHandle, publicKey []byte, err error) {
+	if privateKey, err = t.findObject(uri, cryptoki.CKO_PRIVATE_KEY, "private key"); err != nil {
+		return 0, nil, err
+	}
+	object, err := t.findObject(uri, cryptoki.CKO_PUBLIC_KEY, "public key")
+	if err != nil {
+		return 0, nil, err
+	}
+	template := []*cryptoki.Attribute{cryptoki.NewAttribute(cryptoki.CKA_EC_POINT, nil)}
+	attributes, err := t.module.GetAttributeValue(t.session, object, template)
+	if err != nil {
+		return 0, nil, fmt.Errorf("read the public key: %w", err)
+	}
+	// Tokens give the point either bare or as a DER octet string.
+	if publicKey = attributes[0].Value; len(publicKey) > ed25519.PublicKeySize {
+		publicKey = bytes.TrimPrefix(publicKey, []byte{0x04, ed25519.PublicKeySize})
+	}
+	return privateKey, publicKey, nil
+}
+
+func (t *token) signMessage(privateKey cryptoki.ObjectHandle, message []byte) (signature []byte, err error) {
+	mechanism := []*cryptoki.Mechanism{cryptoki.NewMechanism(mechanismEdDSA, nil)}
+	if err = t.module.SignInit(t.session, mechanism, privateKey); err == nil {
+		signature, err = t.module.Sign(t.session, message)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("sign: %w", err)
+	}
+	return signature, nil
+}

@@ -1,0 +1,21 @@
+package operator
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/server/home"
+)
+
+// InitializeObserver creates the home of the observer that config describes, and returns its new key.
+func InitializeObserver(directory string, config home.Config) (chain.PublicKey, error) {
+	for _, path := range []string{home.ConfigFileName, home.ConsensusKeyPath} {
+		if _, err := os.Stat(filepath.Join(directory, path)); err == nil {
+			return chain.PublicKey{}, fmt.Errorf("%s is already a home: it has %s", directory, path)
+		}
+	}
+	key := chain.GeneratePrivateKey()
+	return key.GetPublicKey(), home.Create(directory, config, key)
+}

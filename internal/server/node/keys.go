@@ -1,0 +1,44 @@
+package node
+
+import (
+	"context"
+	"crypto"
+	"path/filepath"
+
+	"github.com/wickerline/wickerline/internal/credential"
+	"github.com/wickerline/wickerline/internal/server/home"
+	"github.com/wickerline/wickerline/internal/server/remotesigner"
+)
+
+// openKeys sets the keys of the node's credentials. With a remote signer it waits for that signer's session, so a
+// standby opens no port and displaces nobody at the peers.
+func (n *node) openKeys(ctx context.Context) error {
+	config := n.home.Config.RemoteSigner
+	if config == nil {
+		n.credentialKeys = make([]crypto.Signer, len(n.home.ConsensusKeys))
+		for index, key := range n.home.ConsensusKeys {
+			n.credentialKeys[index] = credential.ConvertKey(key)
+		}
+		return nil
+	}
+	if paths, _ := home.ListConsensusKeyPaths(n.home.Directory); len(paths) > 0 {
+		n.log.Warn("these consensus keys are not used, since the remote signer's are; move them there", "files", paths)
+	}
+	tlsKey, err := home.ReadKey(filepath.Join(n.home.Directory, home.SignerClientKeyPath))
+	if err != nil {
+		return err
+	}
+	n.remoteSigner, err = remotesigner.Connect(ctx, remotesigner.ClientConfig{
+		ChainID: n.home.ChainID, Address: config.Address, TLSKey: tlsKey, SignerKey: config.TLSKey, Logger: n.log,
+	})
+	if err == nil {
+		n.credentialKeys = n.remoteSigner.ListCredentialKeys()
+	}
+	return err
+}
+
+func (n *node) closeKeys() {
+	if n.remoteSigner != nil {
+		n.remoteSigner.Close()
+	}
+}

@@ -1,0 +1,255 @@
+package remotesigner
+
+import (
+	"context"
+	"crypto"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/validator/component"
+)
+
+const standbyPollInterval = 200 * time.Millisecond
+
+var errNoSession = errors.New("no session with the remote signer")
+
+// ClientConfig is a validator's access to its signer.
+type ClientConfig struct {
+	ChainID   chain.Hash
+	Address   string
+	TLSKey    *chain.PrivateKey
+	SignerKey chain.PublicKey
+	Logger    *slog.Logger
+}
+
+// Client implements component.RemoteSigner. It is safe for concurrent use.
+type Client struct {
+	chainID chain.Hash
+	dialer  tls.Dialer
+	address string
+	keys    []chain.PublicKey
+	ctx     context.Context // Ends with Close.
+	cancel  context.CancelFunc
+
+	// Each has its own connection, so that no handshake of the API delays a vote or a skip request.
+	session, skips, credentials channel
+	hasSession                  atomic.Bool
+	// The mutex of session guards these. nextToken stays the same until the signer confirms it.
+	token, nextToken sessionToken
+	lastCallAt       time.Time
+}
+
+// channel is a connection with one call at a time.
+type channel struct {
+	mutex      sync.Mutex
+	connection net.Conn // nil until it is dialed, and after a failure.
+	unregister func() bool
+}
+
+// Connect returns once this process holds the signer's session. While another does, this one is a standby.
+func Connect(ctx context.Context, config ClientConfig) (*Client, error) {
+	tlsConfig, err := buildTLSConfig(config.TLSKey, []chain.PublicKey{config.SignerKey})
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{chainID: config.ChainID, address: config.Address}
+	c.dialer = tls.Dialer{NetDialer: &net.Dialer{Timeout: callTimeout}, Config: tlsConfig}
+	c.ctx, c.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	standbyNotices, failureNotices := rate.Sometimes{Interval: time.Minute}, rate.Sometimes{Interval: 10 * time.Second}
+	for {
+		response, err := c.openSession()
+		switch {
+		case err == nil:
+			c.keys = response.keys
+			go c.sendHeartbeats()
+			return c, nil
+		case errors.Is(err, component.ErrSignerInUse):
+			standbyNotices.Do(func() { config.Logger.Info("standing by: another process holds the remote signer") })
+		default:
+			failureNotices.Do(func() { config.Logger.Warn("waiting for the remote signer", "error", err) })
+		}
+		select {
+		case <-ctx.Done():
+			c.Close()
+			return nil, ctx.Err()
+		case <-time.After(standbyPollInterval):
+		}
+	}
+}
+
+// Close ends the session and every running call.
+func (c *Client) Close() { c.cancel() }
+
+// ListKeys returns the keys that the signer had at Connect.
+func (c *Client) ListKeys() []chain.PublicKey { return c.keys }
+
+func (h *channel) closeConnection() {
+	if h.connection != nil {
+		h.unregister()
+		_ = h.connection.(*tls.Conn).NetConn().Close()
+		h.connection = nil
+	}
+}
+
+func (c *Client) dialChannel(h *channel) error {
+	connection, err := c.dialer.DialContext(c.ctx, "tcp", c.address)
+	if err != nil {
+		return fmt.Errorf("connect to %s: %w", c.address, err)
+	}
+	h.connection, h.unregister = connection, context.AfterFunc(c.ctx, func() { _ = connection.Close() })
+	return nil
+}
+
+// callSigner closes the connection after any failure. The caller holds the mutex of h.
+func (c *Client) callSigner(h *channel, kind byte, request []byte) (response []byte, err error) {
+	_ = h.connection.SetDeadline(time.Now().Add(callTimeout))
+	var status byte
+	if err = writeFrame(h.connection, kind, request); err == nil {
+		status, response, err = readFrame(h.connection, maxResponseBytes)
+	}
+	switch {
+	case err != nil:
+		err = fmt.Errorf("connection to %s: %w", c.address, err)
+	case status == statusInUse:
+		err = component.ErrSignerInUse
+	case status != statusOK:
+		err = fmt.Errorf("%s answered: %.500s", c.address, response)
+	default:
+		return response, nil
+	}
+	h.closeConnection()
+	return nil, err
+}
+
+// OpenSession implements component.RemoteSigner.
+func (c *Client) OpenSession() ([]byte, error) {
+	response, err := c.openSession()
+	return response.records, err
+}
+
+func (c *Client) openSession() (response sessionResponse, err error) {
+	c.session.mutex.Lock()
+	defer c.session.mutex.Unlock()
+	defer func() { c.hasSession.Store(err == nil) }()
+	if c.nextToken == c.token {
+		_, _ = rand.Read(c.nextToken[:])
+	}
+	// An open connection is kept, since closing it would give a standby its chance.
+	if c.session.connection == nil {
+		if err := c.dialChannel(&c.session); err != nil {
+			return response, err
+		}
+	}
+	body, err := c.callSigner(&c.session, kindOpenSession, codec.Encode(sessionRequest{c.chainID, c.token, c.nextToken}))
+	if err != nil {
+		return response, err
+	}
+	c.token, c.lastCallAt = c.nextToken, time.Now()
+	return codec.Decode(body, readSessionResponse)
+}
+
+// SignBallots implements component.RemoteSigner. It never dials, since a new connection may have missed records.
+func (c *Client) SignBallots(request *component.SigningRequest) ([]component.SigningResult, error) {
+	c.session.mutex.Lock()
+	defer c.session.mutex.Unlock()
+	return c.signBallots(request)
+}
+
+func (c *Client) signBallots(request *component.SigningRequest) (results []component.SigningResult, err error) {
+	if c.session.connection == nil {
+		return nil, errNoSession
+	}
+	encoded := encodeSigningRequest(request)
+	response, err := c.callSigner(&c.session, kindSignBallots, encoded)
+	if err == nil {
+		results, err = decodeResults(encoded, response)
+	}
+	if err == nil && len(results) != len(request.Ballots) {
+		err = fmt.Errorf("response has %d results; expected %d", len(results), len(request.Ballots))
+	}
+	if c.lastCallAt = time.Now(); err != nil {
+		c.session.closeConnection()
+		c.hasSession.Store(false)
+	}
+	return results, err
+}
+
+// sendHeartbeats keeps the session while the validator makes no call, as during the replay of its blocks.
+func (c *Client) sendHeartbeats() {
+	for {
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-time.After(heartbeatInterval):
+		}
+		c.session.mutex.Lock()
+		if time.Since(c.lastCallAt) >= heartbeatInterval {
+			_, _ = c.signBallots(new(component.SigningRequest)) // The validator's next call reports a failure.
+		}
+		c.session.mutex.Unlock()
+	}
+}
+
+// SignStatement implements component.RemoteSigner.
+func (c *Client) SignStatement(key chain.PublicKey, message []byte) (chain.Signature, error) {
+	return c.signStatement(&c.skips, statementRequest{key, message})
+}
+
+func (c *Client) signStatement(h *channel, request statementRequest) (chain.Signature, error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if !c.hasSession.Load() { // Callers must not queue behind the timeouts of a silent signer.
+		return chain.Signature{}, errNoSession
+	}
+	// The signer closes an idle connection, so a new one gets a second attempt.
+	for isNew := false; ; {
+		if h.connection == nil {
+			if err := c.dialChannel(h); err != nil {
+				return chain.Signature{}, err
+			}
+			isNew = true
+		}
+		response, err := c.callSigner(h, kindSignStatement, codec.Encode(request))
+		if err == nil {
+			return codec.Decode(response, chain.ReadSignature)
+		} else if isNew || !c.hasSession.Load() {
+			return chain.Signature{}, err
+		}
+	}
+}
+
+// ListCredentialKeys returns the consensus keys for the peer identity, the API address and the API's certificates.
+func (c *Client) ListCredentialKeys() (keys []crypto.Signer) {
+	for _, key := range c.keys {
+		keys = append(keys, credentialKey{c, key})
+	}
+	return keys
+}
+
+// credentialKey is a credential.RemoteKey.
+type credentialKey struct {
+	client    *Client
+	publicKey chain.PublicKey
+}
+
+func (k credentialKey) Public() crypto.PublicKey { return ed25519.PublicKey(k.publicKey[:]) }
+
+func (k credentialKey) IsAvailable() bool { return k.client.hasSession.Load() }
+
+func (k credentialKey) Sign(_ io.Reader, message []byte, _ crypto.SignerOpts) ([]byte, error) {
+	signature, err := k.client.signStatement(&k.client.credentials, statementRequest{k.publicKey, message})
+	return signature[:], err
+}

@@ -1,0 +1,199 @@
+package remotesigner
+
+import (
+	"crypto"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/credential"
+	"github.com/wickerline/wickerline/internal/externalkey"
+	"github.com/wickerline/wickerline/internal/storage/signer"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/voter"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+const (
+	// maxHeightLead bounds the heights in the log. A validator signs at most a few dozen above its applied height.
+	maxHeightLead = 256
+	// maxUnsyncedRequests bounds the records in memory while the validator asks for no ballot.
+	maxUnsyncedRequests = 100
+	// reconnectPeriod is the time after a start in which only the validator that had the session gets it. A standby
+	// would otherwise replace a healthy validator whenever the signer restarts.
+	reconnectPeriod = time.Second
+)
+
+// errLogFailed ends the signer.
+var errLogFailed = errors.New("the signing log has failed")
+
+// keeper decides what is signed, and for whom.
+type keeper struct {
+	chainID    chain.Hash
+	keys       map[chain.PublicKey]crypto.Signer
+	publicKeys []chain.PublicKey
+	logger     *slog.Logger
+	// reservedUntil is the end of reconnectPeriod.
+	reservedUntil time.Time
+
+	// mutex is held for a whole request of the session, so the records that start a session lack nothing that an
+	// earlier one has obtained.
+	mutex  sync.Mutex
+	log    *signer.Signer
+	holder io.Closer // The session's connection, or nil.
+	token  sessionToken
+	// unsyncedRequestCount counts the requests since the last sync. They can only have raised the floor.
+	unsyncedRequestCount int
+}
+
+func (k *keeper) signMessage(publicKey chain.PublicKey, message []byte) (chain.Signature, error) {
+	key := k.keys[publicKey]
+	if key == nil {
+		return chain.Signature{}, fmt.Errorf("the signer does not have the key %s", publicKey)
+	}
+	return externalkey.SignMessage(key, message)
+}
+
+func (k *keeper) signStatement(request statementRequest) (chain.Signature, error) {
+	if err := checkStatement(request.message, statementTags...); err != nil {
+		return chain.Signature{}, err
+	}
+	return k.signMessage(request.key, request.message)
+}
+
+// checkKeys refuses a session while no key works, so that the validator does not tell its peers that it votes.
+func (k *keeper) checkKeys() (failures error) {
+	for _, key := range k.publicKeys {
+		_, err := k.signMessage(key, []byte(credential.TagAuthorityKey))
+		if err == nil {
+			return nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return failures
+}
+
+func (k *keeper) openSession(connection io.Closer, request sessionRequest) (sessionResponse, error) {
+	if request.chainID != k.chainID {
+		return sessionResponse{}, fmt.Errorf("the signer belongs to chain %s, not %s", k.chainID, request.chainID)
+	}
+	if err := k.checkKeys(); err != nil {
+		return sessionResponse{}, err
+	}
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	switch {
+	case k.holder == nil && request.previous == sessionToken{} && time.Now().Before(k.reservedUntil):
+		return sessionResponse{}, errors.New("the signer has just started, and waits for its previous session")
+	case k.holder != nil && k.token != request.previous && k.token != request.token:
+		return sessionResponse{}, component.ErrSignerInUse
+	case k.holder != nil && k.holder != connection:
+		_ = k.holder.Close()
+	}
+	k.holder, k.token = connection, request.token
+	return sessionResponse{k.publicKeys, k.log.ExportRecords()}, k.syncLog()
+}
+
+// closeSession reports whether connection was the session.
+func (k *keeper) closeSession(connection io.Closer) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	wasHolder := k.holder == connection
+	if wasHolder {
+		k.holder = nil
+	}
+	return wasHolder
+}
+
+func (k *keeper) syncLog() error {
+	if _, err := k.log.Sync(); err != nil {
+		return fmt.Errorf("%w: %w", errLogFailed, err)
+	}
+	return nil
+}
+
+func (k *keeper) signBallots(
+	connection io.Closer, request *component.SigningRequest,
+) (results []component.SigningResult, err error) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.holder != connection {
+		return nil, errors.New("the connection has no session")
+	}
+	for _, ballot := range request.Ballots {
+		if err := checkBallotRequest(request, ballot); err != nil {
+			return nil, err
+		}
+	}
+	wasLost := k.log.IsLost()
+	if wasLost && request.Fence != 0 {
+		k.log.SetFence(request.Fence)
+	}
+	k.log.Prune(request.AppliedHeight)
+	results = make([]component.SigningResult, len(request.Ballots))
+	for index, ballot := range request.Ballots {
+		if results[index], err = k.signBallot(ballot); err != nil {
+			return nil, err
+		}
+	}
+	isRepaired := wasLost && !k.log.IsLost()
+	if isRepaired {
+		k.logger.Info("signing log is clean again", "fence", k.log.GetFence())
+	}
+	k.unsyncedRequestCount++
+	if len(results) == 0 && !isRepaired && k.unsyncedRequestCount < maxUnsyncedRequests {
+		return results, nil
+	}
+	k.unsyncedRequestCount = 0
+	return results, k.syncLog()
+}
+
+func checkBallotRequest(request *component.SigningRequest, ballot component.BallotRequest) error {
+	vote, lock := ballot.Vote, ballot.Lock
+	isBlockPrecommit := vote.Step == chain.StepPrecommit && !vote.BlockHash.IsZero()
+	switch {
+	case len(request.Ballots) > voter.MaxRequestBallots:
+		return fmt.Errorf("request has %d ballots; the limit is %d", len(request.Ballots), voter.MaxRequestBallots)
+	case vote.Height > request.AppliedHeight+maxHeightLead:
+		return fmt.Errorf("height %d is more than %d above the applied height %d",
+			vote.Height, maxHeightLead, request.AppliedHeight)
+	case isBlockPrecommit != (lock != nil),
+		lock != nil && (lock.Height != vote.Height || lock.Round != vote.Round || lock.BlockHash != vote.BlockHash):
+		return fmt.Errorf("%s at height %d: exactly a precommit for a block must have its prevotes", vote.Step, vote.Height)
+	case len(ballot.Statement) > 0 && vote.Step != chain.StepPropose:
+		return fmt.Errorf("%s at height %d has a compact block", vote.Step, vote.Height)
+	case len(ballot.Statement) > 0:
+		return checkStatement(ballot.Statement, wire.TagCompactBlock)
+	}
+	return nil
+}
+
+// signBallot returns an error only if the key has failed.
+func (k *keeper) signBallot(ballot component.BallotRequest) (result component.SigningResult, err error) {
+	vote := ballot.Vote
+	if ballot.IsAbstention {
+		k.log.Abstain(vote.Height, vote.Round)
+		return result, nil
+	}
+	if _, refusal := k.log.CheckBallot(vote.Ballot); refusal != nil {
+		if errors.Is(refusal, signer.ErrConflict) {
+			k.logger.Warn("ballot refused", "error", refusal)
+		}
+		return component.SigningResult{Refusal: refusal.Error()}, nil
+	}
+	if vote.Signature, err = k.signMessage(ballot.Key, vote.BuildMessage(k.chainID)); err != nil {
+		return result, err
+	}
+	if ballot.Lock != nil {
+		k.log.RecordLock(ballot.Lock)
+	}
+	k.log.RecordVote(vote)
+	if result.Signature = vote.Signature; len(ballot.Statement) > 0 {
+		result.StatementSignature, err = k.signMessage(ballot.Key, ballot.Statement)
+	}
+	return result, err
+}

@@ -1,0 +1,175 @@
+package remotesigner
+
+import (
+	"context"
+	"crypto"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/externalkey"
+	"github.com/wickerline/wickerline/internal/server/connlimit"
+	"github.com/wickerline/wickerline/internal/storage/signer"
+	"github.com/wickerline/wickerline/internal/validator/component"
+)
+
+const (
+	maxHandshakes = 64
+	// maxConnections admits several validator processes, each of which has three.
+	maxConnections = 64
+	// idleTimeout ends a connection that is not the session.
+	idleTimeout = time.Minute
+)
+
+// ServerConfig is a signer with its keys and its open log.
+type ServerConfig struct {
+	ChainID       chain.Hash
+	ConsensusKeys []crypto.Signer
+	Log           *signer.Signer
+	TLSKey        *chain.PrivateKey
+	// ValidatorKeys are the TLS keys of the validator's processes.
+	ValidatorKeys []chain.PublicKey
+	Logger        *slog.Logger
+}
+
+type server struct {
+	keeper      *keeper
+	tlsConfig   *tls.Config
+	logger      *slog.Logger
+	logSampler  rate.Sometimes
+	handshakes  *connlimit.Gate
+	connections *semaphore.Weighted
+}
+
+// Serve answers the validator on a TCP listener until ctx ends or the log fails. It closes listener.
+func Serve(ctx context.Context, listener net.Listener, config ServerConfig) error {
+	defer listener.Close()
+	tlsConfig, err := buildTLSConfig(config.TLSKey, config.ValidatorKeys)
+	if err != nil {
+		return err
+	}
+	k := &keeper{chainID: config.ChainID, keys: map[chain.PublicKey]crypto.Signer{}, log: config.Log, logger: config.Logger}
+	for _, key := range config.ConsensusKeys {
+		publicKey := externalkey.GetPublicKey(key)
+		k.keys[publicKey], k.publicKeys = key, append(k.publicKeys, publicKey)
+	}
+	if config.Log.GetFloor() > 0 {
+		k.reservedUntil = time.Now().Add(reconnectPeriod)
+	}
+	s := &server{
+		keeper: k, tlsConfig: tlsConfig, logger: config.Logger,
+		handshakes: connlimit.NewGate(maxHandshakes), connections: semaphore.NewWeighted(maxConnections),
+	}
+	s.logSampler.First, s.logSampler.Interval = 10, 10*time.Second
+	config.Logger.Info("signer started", "address", listener.Addr().String(), "chain_id", config.ChainID,
+		"consensus_keys", k.publicKeys, "floor", config.Log.GetFloor())
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go s.handshakes.Serve(listener, config.Logger, func(tcp *net.TCPConn) { s.admitConnection(ctx, stop, tcp) })
+	<-ctx.Done()
+	// This waits for the connections, which close with ctx.
+	_ = s.connections.Acquire(context.WithoutCancel(ctx), maxConnections)
+	if cause := context.Cause(ctx); errors.Is(cause, errLogFailed) {
+		return cause
+	}
+	return nil
+}
+
+func (s *server) logFailure(message string, tcp net.Conn, err error) {
+	s.logSampler.Do(func() { s.logger.Warn(message, "address", tcp.RemoteAddr().String(), "error", err) })
+}
+
+func (s *server) admitConnection(ctx context.Context, stop context.CancelCauseFunc, tcp *net.TCPConn) {
+	handshakeCtx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	connection := tls.Server(tcp, s.tlsConfig)
+	err := connection.HandshakeContext(handshakeCtx)
+	if err == nil && !s.connections.TryAcquire(1) {
+		err = fmt.Errorf("the limit of %d connections is reached", maxConnections)
+	}
+	if err != nil {
+		if !errors.Is(err, io.EOF) { // A TCP health check.
+			s.logFailure("connection refused", tcp, err)
+		}
+		_ = tcp.Close()
+		return
+	}
+	s.handshakes.TrustAddress("validator", tcp.RemoteAddr())
+	go func() {
+		defer s.connections.Release(1)
+		defer tcp.Close()
+		defer context.AfterFunc(ctx, func() { _ = tcp.Close() })()
+		err := s.serveConnection(connection)
+		if errors.Is(err, errLogFailed) {
+			stop(err)
+		}
+		if s.keeper.closeSession(tcp) && ctx.Err() == nil {
+			s.logger.Warn("session ended", "address", tcp.RemoteAddr().String(), "error", err)
+		}
+	}()
+}
+
+// serveConnection answers requests until one fails.
+func (s *server) serveConnection(connection *tls.Conn) error {
+	for timeout := idleTimeout; ; {
+		_ = connection.SetDeadline(time.Now().Add(timeout))
+		kind, request, err := readFrame(connection, maxRequestBytes)
+		if err != nil {
+			return err
+		}
+		response, err := s.answerRequest(connection.NetConn(), kind, request)
+		_ = connection.SetDeadline(time.Now().Add(callTimeout))
+		if err != nil {
+			status := statusFailed
+			if errors.Is(err, component.ErrSignerInUse) {
+				status = statusInUse
+			} else {
+				s.logFailure("request failed", connection, err)
+			}
+			return errors.Join(err, writeFrame(connection, status, []byte(err.Error())))
+		}
+		if err := writeFrame(connection, statusOK, response); err != nil {
+			return err
+		}
+		if kind == kindOpenSession {
+			timeout = sessionTimeout
+			s.logger.Info("session opened", "address", connection.RemoteAddr().String())
+		}
+	}
+}
+
+func (s *server) answerRequest(tcp net.Conn, kind byte, body []byte) ([]byte, error) {
+	switch kind {
+	case kindOpenSession:
+		request, err := codec.Decode(body, readSessionRequest)
+		if err != nil {
+			return nil, err
+		}
+		response, err := s.keeper.openSession(tcp, request)
+		return codec.Encode(response), err
+	case kindSignBallots:
+		request, err := codec.Decode(body, readSigningRequest)
+		if err != nil {
+			return nil, err
+		}
+		results, err := s.keeper.signBallots(tcp, request)
+		return encodeResults(body, results), err
+	case kindSignStatement:
+		request, err := codec.Decode(body, readStatementRequest)
+		if err != nil {
+			return nil, err
+		}
+		signature, err := s.keeper.signStatement(request)
+		return signature[:], err
+	}
+	return nil, fmt.Errorf("request kind %d is unknown", kind)
+}

@@ -1,0 +1,50 @@
+package component
+
+import (
+	"errors"
+
+	"github.com/wickerline/wickerline/chain"
+)
+
+// ErrSignerInUse means that another process of this validator holds the remote signer's session.
+var ErrSignerInUse = errors.New("another process of this validator holds the remote signer's session")
+
+// RemoteSigner holds the consensus keys and their signing log in another process. Every method but ListKeys blocks,
+// so it is called only in a job of Environment.RunAsync.
+type RemoteSigner interface {
+	ListKeys() []chain.PublicKey
+	// OpenSession ends this process's session, if any, and returns the signer's exported signing records. Until the
+	// new session fails, nobody else has a ballot signed.
+	OpenSession() (records []byte, err error)
+	// SignBallots returns one result for each ballot of request, once the signer has synced them. An error ends the
+	// session, and any of the ballots may have been signed.
+	SignBallots(request *SigningRequest) ([]SigningResult, error)
+	// SignStatement signs a message that needs no log, such as a skip request.
+	SignStatement(key chain.PublicKey, message []byte) (chain.Signature, error)
+}
+
+// SigningRequest is one round trip to a RemoteSigner.
+type SigningRequest struct {
+	// AppliedHeight is durably committed, so the signer drops its records and signs nothing through it.
+	AppliedHeight uint64
+	// Fence, if not 0, is a height fence that was found after the session opened. A lost log needs one.
+	Fence   uint64
+	Ballots []BallotRequest
+}
+
+// BallotRequest is an OwnMessage for a RemoteSigner.
+type BallotRequest struct {
+	Key          chain.PublicKey
+	Vote         chain.Vote // Without a signature.
+	Lock         *chain.Certificate
+	IsAbstention bool
+	// Statement, if not empty, is signed with the ballot. It is the compact block of a proposal.
+	Statement []byte
+}
+
+// SigningResult answers a BallotRequest.
+type SigningResult struct {
+	Signature, StatementSignature chain.Signature
+	// Refusal is why the signing log did not allow the ballot, or "".
+	Refusal string
+}

@@ -1,0 +1,96 @@
+// Package observation connects observers to validators. Feed is the validator's side, and Follower the observer's.
+//
+// An observer is a replica that runs only catch-up. Each validator of its site announces every applied height, and
+// the observer downloads the block, verifies its certificate and executes it. See journal/observers.md.
+package observation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/internal/validator/catchup"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+// Feed serves a validator's observers. They are not in its peer table, so no relay, timeout, quorum or schedule
+// depends on them, and no consensus message reaches them or is taken from them.
+type Feed struct {
+	env      *component.Environment
+	server   *catchup.Server
+	blockLog peers.BlockLog
+
+	connected []*peers.Peer
+	// known keeps the rate limits across connections.
+	known           map[string]*peers.Peer
+	announcedHeight uint64
+	nextAnnounceAt  time.Duration
+}
+
+// NewFeed returns a feed without observers.
+func NewFeed(env *component.Environment, server *catchup.Server, blockLog peers.BlockLog) *Feed {
+	return &Feed{env: env, server: server, blockLog: blockLog, known: map[string]*peers.Peer{}}
+}
+
+// AddObserver records a new connection.
+func (f *Feed) AddObserver(name string) {
+	if f.known[name] == nil {
+		f.known[name] = peers.NewDetachedPeer(f.env, name)
+	}
+	f.connected, f.nextAnnounceAt = append(f.connected, f.known[name]), 0
+}
+
+// RemoveObserver records a lost connection, if name is an observer's.
+func (f *Feed) RemoveObserver(name string) {
+	f.connected = slices.DeleteFunc(f.connected, func(p *peers.Peer) bool { return p.Name == name })
+}
+
+// CountObservers returns the number of connected observers.
+func (f *Feed) CountObservers() int { return len(f.connected) }
+
+// HandleFrame answers the requests in a frame, if name is a connected observer's.
+func (f *Feed) HandleFrame(view component.View, name string, data []byte) {
+	sender := f.known[name]
+	if !slices.Contains(f.connected, sender) {
+		return
+	}
+	frame, err := wire.DecodeFrame(data)
+	if err != nil {
+		sender.RejectMessage(view.Now, err)
+		return
+	}
+	for _, message := range frame.Messages {
+		switch message := message.(type) {
+		case *wire.SyncRequest:
+			if !view.IsSuspended {
+				f.server.AnswerBlockRequest(view, sender, message)
+			}
+		case *wire.SnapshotRequest:
+			f.server.AnswerSnapshotRequest(view, sender, message)
+		case *wire.PartRequest:
+			f.server.AnswerPartRequest(view, sender, message)
+		case *wire.Probe, *wire.Tip, *wire.ConflictingCommit, *wire.Fork: // Any replica may send these.
+		default:
+			sender.RejectMessage(view.Now, fmt.Errorf("an observer sent message type %d", message.GetType()))
+		}
+	}
+}
+
+// Advance announces a new applied height, and repeats the announcement every tick. To an observer, a probe's
+// IsStopping means that the validator does not vouch for being current.
+func (f *Feed) Advance(view component.View, isReady func() bool) {
+	if view.AppliedHeight == f.announcedHeight && view.Now < f.nextAnnounceAt {
+		return
+	}
+	f.announcedHeight, f.nextAnnounceAt = view.AppliedHeight, view.Now+component.TickInterval
+	baseHeight, _ := f.blockLog.GetRange()
+	announcement := &wire.Probe{
+		ClockMs: f.env.GetWallMs(), BaseHeight: baseHeight, FenceHeight: view.Fence, IsStopping: !isReady(),
+	}
+	for _, observer := range f.connected {
+		f.env.SendControl(observer.Name, announcement)
+	}
+	f.env.WakeAt(f.nextAnnounceAt)
+}

@@ -1,0 +1,82 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+// ErrObserver refuses a submission to an observer.
+var ErrObserver = errors.New("this node is an observer, which takes no submissions")
+
+// isObserverName reports whether a peer is an observer. A firm that has become one is a validator for as long as an
+// epoch makes it a peer, as in package transport.
+func (r *Replica) isObserverName(name string) bool {
+	state, _ := r.log.Ledger.GetGovernance()
+	return state.FindObserver(name) != nil && !slices.ContainsFunc(r.peerEpochs, func(epoch *chain.Epoch) bool {
+		_, isMember := epoch.FindValidator(name)
+		return isMember
+	})
+}
+
+// advanceObserver is Advance for an observer, which runs only catch-up.
+func (r *Replica) advanceObserver() time.Duration {
+	if r.now >= r.nextTick {
+		r.nextTick = r.now + observerTickInterval
+		r.snapshots.RunTick(r.getView())
+		r.log.PruneBlocks(r.getView())
+	}
+	r.env.WakeAt(r.nextTick)
+	r.peers.RefreshClaims(r.getView())
+	if r.snapshots.Advance(r.getView(), !r.log.IsSyncing()) {
+		r.voter.ClearHeights()
+	}
+	if !r.snapshots.IsSuspended() {
+		r.advanceCatchUp()
+	}
+	r.flushNetwork()
+	return r.env.GetDeadline()
+}
+
+// observerTickInterval also bounds the delay until the host sees that the observer is no longer current.
+const observerTickInterval = 100 * time.Millisecond
+
+// handleAsObserver takes a validator's message.
+func (r *Replica) handleAsObserver(sender *peers.Peer, message wire.Message) {
+	switch message := message.(type) {
+	case *wire.Probe:
+		sender.BaseHeight, sender.FenceHeight, sender.IsStopping = message.BaseHeight, message.FenceHeight, message.IsStopping
+		r.follower.RecordAnnouncement(r.getView(), sender)
+	case *wire.SnapshotOffer, *wire.PartChunk:
+		r.handleStateless(sender, message)
+	case *wire.SyncResponse:
+		if !r.snapshots.IsSuspended() {
+			r.downloader.HandleResponse(r.getView(), sender, message)
+		}
+	}
+}
+
+func (r *Replica) isObserverCurrent() bool {
+	view := r.getView()
+	return r.follower.IsCurrent(view, r.log.GetApplied().TimeMs) && !view.IsSuspended && !view.IsStopping && !r.hasFailed()
+}
+
+// addObserverStatus replaces what only a validator has.
+func (r *Replica) addObserverStatus(status *Status) {
+	view := r.getView()
+	status.IsObserver, status.IsCutOff, status.IsSigningLogLost, status.Absent = true, false, false, nil
+	status.SigningDetail, status.NetworkHeight = "this node is an observer", r.peers.GetClaimedHeight()
+	if !status.Ready {
+		status.Staleness = cmp.Or(
+			r.snapshots.DescribeProgress(view), r.follower.DescribeStaleness(view, status.BlockTimeMs), "it is stopping",
+		)
+	}
+	for index := range status.Peers {
+		status.Peers[index].IsSilent = false // It runs no failure detector.
+	}
+}

@@ -1,0 +1,223 @@
+package voter
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/storage/signer"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/event"
+)
+
+const (
+	sessionRetryInterval = 200 * time.Millisecond
+	// idleRequestInterval bounds the time until an idle validator notices that its session has ended.
+	idleRequestInterval = component.TickInterval
+	// unsyncedRecordLimit bounds the records of the local log that wait for a sync. No vote waits for it.
+	unsyncedRecordLimit = 512
+	// MaxRequestBallots bounds a component.SigningRequest.
+	MaxRequestBallots = 64
+)
+
+// remoteSession is the state of a validator whose keys are in a component.RemoteSigner.
+//
+// The signer serves one session at a time, and each session starts with its records, which the voter adds to the
+// local log. So during a session the local log holds every ballot and lock of the keys, whichever process asked for
+// them and however this one was restored. Outside a session the voter signs nothing and answers no rejoin request.
+type remoteSession struct {
+	signer component.RemoteSigner
+	isOpen bool
+	// failure is why the session is not open.
+	failure error
+	// isCalling means that a call runs. There is one at a time, and waiting ballots share the next.
+	isCalling  bool
+	nextCallAt time.Duration
+	// floor is the signer's when the session opened. Another process may have raised it above the local tip.
+	floor uint64
+	// unknownVote is a vote of these keys that the local log lacked, to check again with the signer's records.
+	unknownVote *chain.Vote
+}
+
+// coversHeight reports whether the local log holds all that the keys have signed at height. It does without a remote
+// signer, for which s is nil.
+func (s *remoteSession) coversHeight(height uint64) bool {
+	return s == nil || s.isOpen && height > s.floor
+}
+
+// AdvanceRemoteSigner makes the call to the remote signer that is due without a ballot.
+func (v *Voter) AdvanceRemoteSigner(view component.View) {
+	switch {
+	case v.remote == nil || v.remote.isCalling || !v.env.HasReached(view.Now, v.remote.nextCallAt):
+	case v.remote.isOpen:
+		v.callRemoteSigner(view, nil)
+	default:
+		v.openSession()
+	}
+}
+
+// DescribeSignerFailure returns why the validator has no session with its remote signer, or "".
+func (v *Voter) DescribeSignerFailure() string {
+	if v.remote == nil || v.remote.isOpen {
+		return ""
+	}
+	return fmt.Sprintf("no session with the remote signer: %v", v.remote.failure)
+}
+
+func (v *Voter) openSession() {
+	v.remote.isCalling = true
+	v.env.RunAsync(func() func(component.View) {
+		records, err := v.remote.signer.OpenSession()
+		return func(view component.View) {
+			v.remote.isCalling, v.remote.nextCallAt = false, view.Now+sessionRetryInterval
+			if err == nil {
+				err = v.adoptRecords(records)
+			}
+			if v.remote.failure = err; errors.Is(err, component.ErrSignerInUse) {
+				// The other process has also taken over the peer connections.
+				v.env.RecordFailure(err)
+			}
+		}
+	})
+}
+
+func (v *Voter) adoptRecords(records []byte) error {
+	knownLocks := make([]*chain.Certificate, len(v.unsigned))
+	for index, message := range v.unsigned {
+		knownLocks[index] = v.signer.GetLock(message.state.height)
+	}
+	summary, err := v.signer.ImportRecords(records)
+	if err != nil {
+		return err
+	}
+	// The consensus machine chose the waiting prevotes without the imported locks. Nil violates no lock.
+	for index := range v.unsigned {
+		vote := &v.unsigned[index].Vote
+		if lock := v.signer.GetLock(vote.Height); lock != knownLocks[index] && vote.Step == chain.StepPrevote &&
+			vote.BlockHash != lock.BlockHash {
+			vote.BlockHash = chain.Hash{}
+		}
+	}
+	v.remote.isOpen, v.remote.floor, v.Rejoin.hasChanged = true, summary.Floor, true
+	v.env.Emit(event.SignerSessionOpened{Floor: summary.Floor})
+	if summary.IsLost && v.Rejoin.phase != phaseDuplicate {
+		v.sync.RequestSync(v.signer.MarkLost("at the remote signer, " + summary.LossReason))
+		v.Rejoin.StartAttempt()
+	}
+	if v.remote.unknownVote != nil {
+		v.Rejoin.CheckOwnVote(*v.remote.unknownVote)
+		v.remote.unknownVote = nil
+	}
+	return nil
+}
+
+// closeSession stops signing until the next session.
+func (r *Rejoin) closeSession(cause error) {
+	if r.remote.isOpen {
+		r.remote.isOpen, r.remote.failure, r.remote.nextCallAt, r.hasChanged = false, cause, 0, true
+		r.env.Emit(event.SignerSessionEnded{Err: cause})
+	}
+}
+
+// deferOwnVote reports whether a vote that the local log lacks has yet to be compared with the signer's log. A process
+// that was paused does not know that a standby has had the session meanwhile.
+func (r *Rejoin) deferOwnVote(vote chain.Vote) bool {
+	if r.remote == nil || r.remote.unknownVote != nil {
+		return false
+	}
+	r.remote.unknownVote = &vote
+	r.closeSession(fmt.Errorf("a peer holds an unknown %s of this key at height %d", vote.Step, vote.Height))
+	return true
+}
+
+// signRemotely is signLocally for a remote signer. Messages outlast a session, since the consensus machine asks for
+// each only once.
+func (v *Voter) signRemotely(view component.View) {
+	v.unsigned = slices.DeleteFunc(v.unsigned, func(message queuedMessage) bool {
+		return message.state.height <= view.Height
+	})
+	if !v.remote.isOpen || v.remote.isCalling {
+		return
+	}
+	var messages []queuedMessage
+	for len(messages) < MaxRequestBallots && v.canSignNext(view) {
+		message, isAllowed := v.takeUnsigned(view)
+		if isAllowed && !message.IsAbstention {
+			if _, err := v.signer.CheckBallot(message.Vote.Ballot); err != nil {
+				v.env.Emit(event.SignerRefused{Ballot: message.Vote.Ballot, Err: err})
+				continue
+			}
+		}
+		if isAllowed {
+			message.Vote.Validator = message.state.self
+			messages = append(messages, message)
+		}
+	}
+	if len(messages) > 0 {
+		v.callRemoteSigner(view, messages)
+	}
+}
+
+func (v *Voter) callRemoteSigner(view component.View, messages []queuedMessage) {
+	request := &component.SigningRequest{AppliedHeight: view.AppliedHeight, Fence: v.Rejoin.fence}
+	if v.Rejoin.phase == phaseDuplicate {
+		request.Fence = 0 // It bounds nothing while another process signs.
+	}
+	for _, message := range messages {
+		ballot := component.BallotRequest{
+			Key: v.publicKeys[message.state.keyIndex], Vote: message.Vote, Lock: message.Lock,
+			IsAbstention: message.IsAbstention,
+		}
+		if proposal := message.Proposal; proposal != nil && proposal.Authorization != nil {
+			ballot.Statement = proposal.CompactBlock.BuildMessage()
+		}
+		request.Ballots = append(request.Ballots, ballot)
+	}
+	v.remote.isCalling, v.remote.nextCallAt = true, view.Now+idleRequestInterval
+	v.env.RunAsync(func() func(component.View) {
+		results, err := v.remote.signer.SignBallots(request)
+		return func(view component.View) {
+			if v.remote.isCalling = false; err != nil {
+				v.Rejoin.closeSession(err)
+			}
+			switch {
+			case view.IsSuspended && len(messages) > 0:
+				v.Rejoin.closeSession(errors.New("the validator is suspended")) // The next session has the results.
+			case !v.remote.isOpen:
+				v.unsigned = append(messages, v.unsigned...)
+			default:
+				for index, message := range messages {
+					v.acceptResult(message, results[index])
+				}
+			}
+		}
+	})
+}
+
+// acceptResult queues a message that the signer has synced, so it waits for no sync of the local log.
+func (v *Voter) acceptResult(message queuedMessage, result component.SigningResult) {
+	var position signer.Position
+	switch {
+	case result.Refusal != "":
+		v.env.Emit(event.SignerRefused{Ballot: message.Vote.Ballot, Err: errors.New(result.Refusal)})
+		return
+	case message.IsAbstention:
+		position = v.signer.Abstain(message.state.height, message.Vote.Round)
+	default:
+		if message.Lock != nil {
+			v.signer.RecordLock(message.Lock)
+		}
+		if proposal := message.Proposal; proposal != nil && proposal.Authorization != nil {
+			proposal.Authorization.Signature = result.StatementSignature
+		}
+		message.Vote.Signature = result.Signature
+		position = v.signer.RecordVote(message.Vote)
+		v.env.Emit(event.VoteSigned{Ballot: message.Vote.Ballot})
+	}
+	v.unsent = append(v.unsent, message)
+	if position >= v.sync.Requested+unsyncedRecordLimit {
+		v.sync.RequestSync(position)
+	}
+}
