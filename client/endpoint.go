@@ -126,15 +126,16 @@ func (c *Client) newEndpoint(address string, tlsConfig *tls.Config) (*endpoint, 
 	return &endpoint{url: url, service: c.newService(url, tlsConfig, checkPeer)}, nil
 }
 
-// checkValidatorKey accepts a server that holds a consensus key or one of Config.ObserverKeys. An unknown key may belong
-// to a later epoch, so it first fetches the server's epoch changes.
+// checkValidatorKey accepts a server that holds a consensus key or one of Config.ObserverKeys. An unknown key may
+// belong to a later epoch, so it first fetches the server's epoch changes.
 func (c *Client) checkValidatorKey(
 	ctx context.Context,
 	state tls.ConnectionState,
 	unpinnedService apiv1.SettlementServiceClient,
 ) error {
 	key, err := credential.ReadServerKey(state)
-	if err != nil || slices.Contains(c.config.ObserverKeys, key) || c.config.Verifier.isValidatorKey(key, c.height.Load()) {
+	if err != nil || slices.Contains(c.config.ObserverKeys, key) ||
+		c.config.Verifier.isValidatorKey(key, c.height.Load()) {
 		return err
 	}
 	err = c.fetchEpochChanges(ctx, unpinnedService)

@@ -1,7 +1,8 @@
 //go:build cgo
 
-// Command wickerline-pkcs11 signs with a key in a PKCS#11 token for its parent process, which is wickerline or a program
-// that uses the SDK. It is the only part of Wickerline that needs cgo. Package internal/pkcs11 defines its protocol.
+// Command wickerline-pkcs11 signs with a key in a PKCS#11 token for its parent process, which is wickerline or a
+// program that uses the SDK. It is the only part of Wickerline that needs cgo. Package internal/pkcs11 defines its
+// protocol.
 package main
 
 import (

@@ -32,7 +32,8 @@ func printDevnetMembers(output io.Writer, layout *devnet.Layout) {
 		fmt.Fprintf(table, "%s\t%s\t%s\thttp://%s/\n", member.Name, member.Site, layout.ListProfileEndpoints(index)[0], member.AdminAddress)
 	}
 	for _, observer := range layout.Observers {
-		fmt.Fprintf(table, "%s\t%s\t%s\thttp://%s/\n", observer.Name, observer.Site, observer.APIAddress, observer.AdminAddress)
+		fmt.Fprintf(table, "%s\t%s\t%s\thttp://%s/\n",
+			observer.Name, observer.Site, observer.APIAddress, observer.AdminAddress)
 	}
 	table.Flush()
 	if hiddenCount := len(layout.Members) - maxRowCount; hiddenCount > 0 {

@@ -112,7 +112,8 @@ func newGovernanceSignCommand() *cobra.Command {
 			return saveChange(command.OutOrStdout(), paths[0], change)
 		},
 	}
-	command.Flags().StringArrayVar(&keyPaths, "key", nil, "private key `FILE` or PKCS#11 URI; repeat it for several keys")
+	command.Flags().StringArrayVar(&keyPaths, "key", nil,
+		"private key `FILE` or PKCS#11 URI; repeat it for several keys")
 	return requireFlags(command, "key")
 }
 
@@ -225,7 +226,8 @@ func writeGovernance(w io.Writer, chainID chain.Hash, state *governance.State) e
 		fields = append(fields, "currency", fmt.Sprintf("%s with %d decimals", currency.Code, currency.Decimals))
 	}
 	for _, observer := range state.Observers {
-		fields = append(fields, "observer", fmt.Sprintf("%s in %s with key %s", observer.Name, observer.Site, observer.Key))
+		fields = append(fields, "observer",
+			fmt.Sprintf("%s in %s with key %s", observer.Name, observer.Site, observer.Key))
 	}
 	for _, issuer := range state.Issuers {
 		fields = append(fields, "issuer", issuer.Name+" of "+strings.Join(issuer.Currencies, ", "))

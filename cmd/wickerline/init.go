@@ -20,8 +20,8 @@ func init() { commandConstructors = append(commandConstructors, newInitCommand) 
 const paymentKeyUsage = "payment key `FILE`, generated if it does not exist, or PKCS#11 URI; repeat it for several keys"
 
 func newInitCommand() *cobra.Command {
-	return newCommandGroup("init", "Generate the keys of a firm, an issuer or an observer", newInitFirmCommand(), newInitIssuerCommand(),
-		newInitObserverCommand())
+	return newCommandGroup("init", "Generate the keys of a firm, an issuer or an observer",
+		newInitFirmCommand(), newInitIssuerCommand(), newInitObserverCommand())
 }
 
 func newInitFirmCommand() *cobra.Command {

@@ -23,14 +23,23 @@ func newInitObserverCommand() *cobra.Command {
 				return err
 			}
 			return writeFields(command.OutOrStdout(), "key", key, "next", fmt.Sprintf(
-				"copy genesis.json into the home, and propose: admit_observer %s %s %s", config.Name, config.Observer.Site, key))
+				"copy genesis.json into the home, and propose: admit_observer %s %s %s",
+				config.Name,
+				config.Observer.Site,
+				key,
+			))
 		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&directory, "home", "", "the observer's home `DIRECTORY`")
 	flags.StringVar(&config.Observer.Site, "site", "", "`NAME` of the site whose validators serve it")
 	flags.StringVar(&config.API.ListenAddress, "api-listen", config.API.ListenAddress, "listen `ADDRESS` of the API")
-	flags.StringVar(&config.Admin.ListenAddress, "admin-listen", config.Admin.ListenAddress, "listen `ADDRESS` for monitoring")
+	flags.StringVar(
+		&config.Admin.ListenAddress,
+		"admin-listen",
+		config.Admin.ListenAddress,
+		"listen `ADDRESS` for monitoring",
+	)
 	flags.BoolVar(&config.Storage.Archive, "archive", false, "keep every block")
 	return requireFlags(command, "home", "site")
 }

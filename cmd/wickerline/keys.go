@@ -21,7 +21,7 @@ func newKeysCommand() *cobra.Command {
 	generate := newKeyFileCommand("generate FILE", "Create a payment or consensus key in a new file that only you can read, and print its public key",
 		func(path string) (crypto.Signer, error) {
 			if pkcs11.IsURI(path) {
-				return nil, errors.New("generate a PKCS#11 key with the token's own tool, then run \"wickerline keys show\"")
+				return nil, errors.New("generate a PKCS#11 key with the token's own tool")
 			}
 			key := chain.GeneratePrivateKey()
 			return credential.ConvertKey(key), home.WriteKey(path, key)

@@ -37,7 +37,8 @@ func newProfileCommand() *cobra.Command {
 	flags.StringVar(&profile.Signer, "signer", "", "`NAME` of your firm or issuer")
 	flags.StringVar(&profile.KeyFile, "key", "", "payment key `FILE` or PKCS#11 URI")
 	flags.StringSliceVar(&profile.Endpoints, "endpoint", nil, "validator API `HOST:PORT`; repeat it, in order of preference")
-	flags.StringSliceVar(&observerKeys, "observer-key", nil, "public `KEY` of an observer among the endpoints; repeatable")
+	flags.StringSliceVar(&observerKeys, "observer-key", nil,
+		"public `KEY` of an observer among the endpoints; repeatable")
 	return newCommandGroup("profile", "Create client profiles", requireFlags(create, "genesis", "signer", "key", "endpoint"))
 }
 

@@ -24,7 +24,9 @@ func newSignerCommand() *cobra.Command {
 func newSignerInitCommand() *cobra.Command {
 	var directory, validatorDirectory, address, listenAddress string
 	command := &cobra.Command{
-		Use: "init", Short: "Move a stopped validator's consensus keys into a new signer's home", Args: cobra.NoArgs,
+		Use:   "init",
+		Short: "Move a stopped validator's consensus keys into a new signer's home",
+		Args:  cobra.NoArgs,
 		Long: `Move a stopped validator's consensus keys and signing records into a new signer's home, generate
 the TLS keys of both ends, and add [remote_signer] to the validator's config.toml.`,
 		Example: "  wickerline signer init --home ./signer --validator-home /var/lib/wickerline --address 10.0.0.5:7403",
@@ -48,9 +50,19 @@ the TLS keys of both ends, and add [remote_signer] to the validator's config.tom
 	}
 	flags := command.Flags()
 	flags.StringVar(&directory, "home", "", signerHomeUsage+" to create")
-	flags.StringVar(&validatorDirectory, "validator-home", "", "the validator's home `DIRECTORY`, with its genesis file")
+	flags.StringVar(
+		&validatorDirectory,
+		"validator-home",
+		"",
+		"the validator's home `DIRECTORY`, with its genesis file",
+	)
 	flags.StringVar(&address, "address", "", "`HOST:PORT` at which the validator reaches the signer")
-	flags.StringVar(&listenAddress, "listen", "", "the signer's listen `ADDRESS` (default: --address, or its port for a name)")
+	flags.StringVar(
+		&listenAddress,
+		"listen",
+		"",
+		"the signer's listen `ADDRESS` (default: --address, or its port for a name)",
+	)
 	return requireFlags(command, "home", "validator-home", "address")
 }
 
@@ -67,7 +79,8 @@ func newSignerRunCommand() *cobra.Command {
 
 func newSignerAcceptLossCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "accept-loss", Short: "Let a stopped signer with a lost signing log sign in a stalled chain", Args: cobra.NoArgs,
+		Use: "accept-loss", Args: cobra.NoArgs,
+		Short: "Let a stopped signer with a lost signing log sign in a stalled chain",
 		Long: "Let a stopped signer with a lost signing log sign in a stalled chain.\n" +
 			"The warnings of \"wickerline accept-signing-loss\" apply. Any other loss repairs itself.",
 	}
@@ -77,7 +90,11 @@ func newSignerAcceptLossCommand() *cobra.Command {
 		if err := operator.AcceptSignerLoss(*directory, *stallHeight); err != nil {
 			return err
 		}
-		_, err := fmt.Fprintf(command.OutOrStdout(), "The signer will sign above height %d. Start it now.\n", *stallHeight)
+		_, err := fmt.Fprintf(
+			command.OutOrStdout(),
+			"The signer will sign above height %d. Start it now.\n",
+			*stallHeight,
+		)
 		return err
 	}
 	return requireFlags(command, "home", "stall-height")

@@ -39,7 +39,10 @@ func MoveKeysToSigner(validatorDirectory, signerDirectory, address, listenAddres
 		Version: home.ConfigVersion, ChainID: validatorHome.ChainID, ListenAddress: listenAddress,
 		ValidatorKeys: []chain.PublicKey{move.clientKey.GetPublicKey()}, ConsensusKeys: keyPaths,
 	}
-	validatorHome.Config.RemoteSigner = &home.RemoteSignerConfig{Address: address, TLSKey: move.signerKey.GetPublicKey()}
+	validatorHome.Config.RemoteSigner = &home.RemoteSignerConfig{
+		Address: address,
+		TLSKey:  move.signerKey.GetPublicKey(),
+	}
 	if err := errors.Join(validatorHome.Config.Validate(), move.config.Validate()); err != nil {
 		return nil, err
 	}
@@ -87,7 +90,10 @@ func (m *keyMove) createSignerHome(source *signer.Signer) error {
 		}
 	}
 	data, err := toml.Marshal(m.config)
-	if err = errors.Join(err, home.WriteKey(filepath.Join(m.signerDirectory, remotesigner.TLSKeyPath), m.signerKey)); err != nil {
+	if err = errors.Join(
+		err,
+		home.WriteKey(filepath.Join(m.signerDirectory, remotesigner.TLSKeyPath), m.signerKey),
+	); err != nil {
 		return err
 	}
 	return disk.ReplaceSystemFile(filepath.Join(m.signerDirectory, remotesigner.ConfigFileName), data, 0o644)

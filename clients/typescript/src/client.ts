@@ -36,6 +36,8 @@ export interface ClientOptions {
   encryptionKeys?: readonly SigningKey[];
   /** Sends memos as plaintext, which every member can read, and drops the elements of details. Default false. */
   publicMemos?: boolean;
+  /** The public keys, in hexadecimal, of the observers among endpoints. Any other server needs a consensus key. */
+  observerKeys?: readonly string[];
   /** Contacts only endpoints, and no address that a firm has published. Default false. */
   disableFallback?: boolean;
   /** The time after which a call throws a PendingError. Default 60,000. */
@@ -49,6 +51,7 @@ export interface ClientOptions {
 const DEFAULT_OPTIONS = {
   encryptionKeys: [],
   publicMemos: false,
+  observerKeys: [],
   disableFallback: false,
   timeoutMs: 60_000,
   attemptTimeoutMs: 5000,

@@ -4,7 +4,7 @@ import http2 from "node:http2";
 import type { TLSSocket } from "node:tls";
 import type { Credential } from "./credential.js";
 import { requireProof } from "./errors.js";
-import { exportPublicKey } from "./keys.js";
+import { readServerKey } from "./server_key.js";
 
 const SERVICE_PATH = "/wickerline.v1.SettlementService/";
 const MAX_RESPONSE_BYTES = 24 << 20;
@@ -41,8 +41,8 @@ export class Connection {
     this.#connected = new Promise((resolve, reject) => {
       session.once("close", () => reject(this.#error ?? new Error("the connection was closed")));
       session.once("connect", (_, socket) => {
-        const key = credential && (socket as TLSSocket).getPeerX509Certificate()?.publicKey; // It works only once.
-        if (key?.asymmetricKeyType === "ed25519") this.serverKey = exportPublicKey(key);
+        const certificate = credential && (socket as TLSSocket).getPeerX509Certificate(); // It works only once.
+        if (certificate) this.serverKey = readServerKey(certificate);
         if (!session.destroyed) session.setLocalWindowSize(WINDOW_BYTES);
         this.#waitingSinceMs = undefined;
         resolve();

@@ -13,6 +13,7 @@ export interface NetworkOptions {
   verifier: Verifier;
   attemptTimeoutMs: number;
   maxBlockAgeMs: number;
+  observerKeys: readonly string[];
 }
 
 /** The validators as a client sees them: calls with failover, and the highest height that it has verified. */
@@ -54,11 +55,12 @@ export class Network {
     }));
   }
 
-  /** Calls method with min_height set, on a server that holds a consensus key. */
+  /** Calls method with min_height set, on a server that holds a consensus key or one of observerKeys. */
   callMethod<Response>(attempt: Attempt, method: string, request: object): Promise<Response> {
     const { verifier } = this;
     // The latest epoch may not have started yet, so the one before its start is accepted too.
     const isTrustedKey = (key: Buffer) => {
+      if (this.options.observerKeys.some((text) => text.toLowerCase() === key.toString("hex"))) return true;
       const latest = verifier.getLatestEpoch();
       const current = this.verifiedHeight >= latest.startHeight ? latest : verifier.getEpochAt(latest.startHeight - 1n);
       return [latest, current].some(({ validators }) =>

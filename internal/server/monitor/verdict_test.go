@@ -40,6 +40,13 @@ func TestTheVerdictStatesTheChainAndItsMargin(t *testing.T) {
 			f.disconnect(1, 2, 3, 4, 5, 6, 7)
 			f.stall()
 		}, StateIsolated, "reaches 1 of its 8 peers"},
+		"observer": {func(f *fixture) {
+			f.disconnect(3, 4, 5, 6, 7, 8)
+			f.status.IsObserver, f.status.Signing = true, false
+		}, StateHealthy, "This observer is current"},
+		"stale observer": {func(f *fixture) {
+			f.status.IsObserver, f.status.Ready, f.status.Staleness = true, false, "it is catching up"
+		}, StateStale, "not current at height"},
 		"behind": {func(f *fixture) { f.status.NetworkHeight = 900 }, StateCatchingUp, "the network is at 900"},
 		"just restarted": {func(f *fixture) {
 			restart(f, -time.Hour) // A slow test run must not end the start period.

@@ -83,7 +83,8 @@ func Run(ctx context.Context, validatorHome *home.Home, log *slog.Logger) (err e
 	// The generator is seeded by the operating system, so the nonce differs on every start.
 	bootNonce := rand.Uint64()
 	if n.mesh, err = transport.Listen(transport.Config{
-		ListenAddress: validatorHome.Config.GetPeerListenAddress(), ChainID: validatorHome.ChainID, Name: validatorHome.Config.Name,
+		ListenAddress: validatorHome.Config.GetPeerListenAddress(),
+		ChainID:       validatorHome.ChainID, Name: validatorHome.Config.Name,
 		Keys: n.credentialKeys, BootNonce: bootNonce, Logger: log, Handler: peerHandler{n.loop, n.repair},
 		PeerAddresses: validatorHome.Config.Peer.Addresses, APIAddresses: apiAddresses,
 		OnlySite: validatorHome.Config.GetObserverSite(),
@@ -157,7 +158,8 @@ func (n *node) serve(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("admin.listen_address: %w", err)
 	}
-	apiConfig := api.Config{Keys: n.credentialKeys, RequireTLS: config.API.RequireTLS, Limits: api.Limits(config.API.Limits), Logger: n.log}
+	apiConfig := api.Config{Keys: n.credentialKeys, RequireTLS: config.API.RequireTLS,
+		Limits: api.Limits(config.API.Limits), Logger: n.log}
 	n.api = api.NewServer(apiConfig, api.Backend{
 		ChainID: n.home.ChainID, Genesis: n.home.Genesis, Store: n.loop.replica.GetStore(), Ledger: ledger, Verifier: n.verifier,
 		Submit: n.loop.submit, GetStatus: n.loop.getStatus, GetTransportCounters: func() any { return n.mesh.GetCounters() },

@@ -59,8 +59,7 @@ type channel struct {
 	unregister func() bool
 }
 
-// Connect returns once this process holds the signer's session. While another does, this one is a standby.
-func Connect(ctx context.Context, config ClientConfig) (*Client, error) {
+func newClient(ctx context.Context, config ClientConfig) (*Client, error) {
 	tlsConfig, err := buildTLSConfig(config.TLSKey, []chain.PublicKey{config.SignerKey})
 	if err != nil {
 		return nil, err
@@ -68,6 +67,15 @@ func Connect(ctx context.Context, config ClientConfig) (*Client, error) {
 	c := &Client{chainID: config.ChainID, address: config.Address}
 	c.dialer = tls.Dialer{NetDialer: &net.Dialer{Timeout: callTimeout}, Config: tlsConfig}
 	c.ctx, c.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	return c, nil
+}
+
+// Connect returns once this process holds the signer's session. While another does, this one is a standby.
+func Connect(ctx context.Context, config ClientConfig) (*Client, error) {
+	c, err := newClient(ctx, config)
+	if err != nil {
+		return nil, err
+	}
 	standbyNotices, failureNotices := rate.Sometimes{Interval: time.Minute}, rate.Sometimes{Interval: 10 * time.Second}
 	for {
 		response, err := c.openSession()
@@ -153,7 +161,11 @@ func (c *Client) openSession() (response sessionResponse, err error) {
 			return response, err
 		}
 	}
-	body, err := c.callSigner(&c.session, kindOpenSession, codec.Encode(sessionRequest{c.chainID, c.token, c.nextToken}))
+	body, err := c.callSigner(
+		&c.session,
+		kindOpenSession,
+		codec.Encode(sessionRequest{c.chainID, c.token, c.nextToken}),
+	)
 	if err != nil {
 		return response, err
 	}

@@ -43,7 +43,11 @@ func (c *Config) Validate() error {
 	case c.ChainID.IsZero() || len(c.ValidatorKeys) == 0:
 		return errors.New("chain_id and validator_tls_keys must not be empty")
 	case len(c.ConsensusKeys) == 0 || len(c.ConsensusKeys) > transport.MaxIdentityKeys:
-		return fmt.Errorf("consensus_keys has %d keys; expected 1 to %d", len(c.ConsensusKeys), transport.MaxIdentityKeys)
+		return fmt.Errorf(
+			"consensus_keys has %d keys; expected 1 to %d",
+			len(c.ConsensusKeys),
+			transport.MaxIdentityKeys,
+		)
 	}
 	return home.ValidateAddress("listen_address", c.ListenAddress)
 }

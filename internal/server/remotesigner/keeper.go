@@ -163,7 +163,11 @@ func checkBallotRequest(request *component.SigningRequest, ballot component.Ball
 			vote.Height, maxHeightLead, request.AppliedHeight)
 	case isBlockPrecommit != (lock != nil),
 		lock != nil && (lock.Height != vote.Height || lock.Round != vote.Round || lock.BlockHash != vote.BlockHash):
-		return fmt.Errorf("%s at height %d: exactly a precommit for a block must have its prevotes", vote.Step, vote.Height)
+		return fmt.Errorf(
+			"%s at height %d: exactly a precommit for a block must have its prevotes",
+			vote.Step,
+			vote.Height,
+		)
 	case len(ballot.Statement) > 0 && vote.Step != chain.StepPropose:
 		return fmt.Errorf("%s at height %d has a compact block", vote.Step, vote.Height)
 	case len(ballot.Statement) > 0:

@@ -57,7 +57,12 @@ func Serve(ctx context.Context, listener net.Listener, config ServerConfig) erro
 	if err != nil {
 		return err
 	}
-	k := &keeper{chainID: config.ChainID, keys: map[chain.PublicKey]crypto.Signer{}, log: config.Log, logger: config.Logger}
+	k := &keeper{
+		chainID: config.ChainID,
+		keys:    map[chain.PublicKey]crypto.Signer{},
+		log:     config.Log,
+		logger:  config.Logger,
+	}
 	for _, key := range config.ConsensusKeys {
 		publicKey := externalkey.GetPublicKey(key)
 		k.keys[publicKey], k.publicKeys = key, append(k.publicKeys, publicKey)

@@ -30,7 +30,11 @@ var statementTags = []string{
 func checkStatement(message []byte, tags ...string) error {
 	hasTag := func(tag string) bool { return bytes.HasPrefix(message, []byte(tag)) }
 	if len(message) > maxStatementBytes || !slices.ContainsFunc(tags, hasTag) {
-		return fmt.Errorf("the signer does not sign a message of %d bytes that starts with %.40q", len(message), message)
+		return fmt.Errorf(
+			"the signer does not sign a message of %d bytes that starts with %.40q",
+			len(message),
+			message,
+		)
 	}
 	return nil
 }

@@ -90,7 +90,8 @@ func (i *identity) listKeys() (keys []chain.PublicKey) {
 
 func createCertificate(config Config) (tls.Certificate, error) {
 	if len(config.Keys) == 0 || len(config.Keys) > MaxIdentityKeys {
-		return tls.Certificate{}, fmt.Errorf("validator has %d consensus keys; expected 1 to %d", len(config.Keys), MaxIdentityKeys)
+		return tls.Certificate{}, fmt.Errorf("validator has %d consensus keys; expected 1 to %d",
+			len(config.Keys), MaxIdentityKeys)
 	}
 	tlsKey, privateKey, err := ed25519.GenerateKey(nil)
 	if err != nil {
@@ -137,7 +138,8 @@ func (m *Mesh) authenticate(certificate *x509.Certificate) (*peer, *identity, er
 	}
 	p := m.findPeer(remote.name)
 	if p == nil || !p.getRecord().admits(remote) {
-		return nil, nil, fmt.Errorf("peer %.32q with keys %v is not in the validator set, nor an observer of this site", remote.name, remote.listKeys())
+		return nil, nil, fmt.Errorf("peer %.32q with keys %v is not in the validator set, nor an observer of this site",
+			remote.name, remote.listKeys())
 	}
 	message := remote.buildSignedMessage(tlsKey)
 	for _, proof := range remote.proofs {

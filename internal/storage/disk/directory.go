@@ -62,8 +62,10 @@ func lockDirectory(root string, lockFile *os.File, accessMode int) (*Directory, 
 	return &Directory{root: root, lockFile: lockFile, accessMode: accessMode}, nil
 }
 
-// Close releases the lock.
-func (d *Directory) Close() error { return d.lockFile.Close() }
+// Close releases the lock. It does so explicitly, since a child between fork and exec shares the descriptor.
+func (d *Directory) Close() error {
+	return errors.Join(syscall.Flock(int(d.lockFile.Fd()), syscall.LOCK_UN), d.lockFile.Close())
+}
 
 func (d *Directory) resolvePath(name string) string {
 	return filepath.Join(d.root, filepath.FromSlash(path.Clean("/"+name)))

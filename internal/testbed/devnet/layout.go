@@ -129,7 +129,8 @@ func generateLayout(directory string, options Options, reservation *portReservat
 			}
 		}
 	}
-	if contents.Observers, err = options.createObservers(directory, ports[portsPerValidator*options.countHomes():]); err != nil {
+	observerPorts := ports[portsPerValidator*options.countHomes():]
+	if contents.Observers, err = options.createObservers(directory, observerPorts); err != nil {
 		return nil, err
 	}
 	data, err := json.MarshalIndent(contents, "", " ")

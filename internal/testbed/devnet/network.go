@@ -69,7 +69,8 @@ func Open(directory, binaryPath string) (*Network, error) {
 
 func (n *Network) reserveMemberPorts() error {
 	for _, member := range slices.Concat(n.Members, n.Observers) {
-		for _, address := range []string{member.PeerAddress, member.APIAddress, member.AdminAddress, member.SignerAddress} {
+		addresses := []string{member.PeerAddress, member.APIAddress, member.AdminAddress, member.SignerAddress}
+		for _, address := range addresses {
 			if address == "" {
 				continue
 			}

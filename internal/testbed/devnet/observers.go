@@ -37,7 +37,11 @@ func (o Options) createObservers(directory string, ports []int) (observers []*Me
 		}
 		member.Name, config.Observer = fmt.Sprintf("observer-%03d", index), &home.ObserverConfig{Site: site}
 		config.Name = member.Name
-		if err := home.Create(filepath.Join(directory, member.Name), config, o.deriveKey(member.Name, "observer")); err != nil {
+		if err := home.Create(
+			filepath.Join(directory, member.Name),
+			config,
+			o.deriveKey(member.Name, "observer"),
+		); err != nil {
 			return nil, err
 		}
 		observers = append(observers, member)

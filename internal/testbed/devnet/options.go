@@ -74,7 +74,8 @@ func (o Options) applyDefaults() (Options, error) {
 		return o, fmt.Errorf("validator count %d must be from 1 to %d", o.ValidatorCount, chain.MaxValidators)
 	}
 	if o.ObserversPerSite < 0 || o.ObserversPerSite > governance.MaxSiteObservers {
-		return o, fmt.Errorf("observers per site %d must be from 0 to %d", o.ObserversPerSite, governance.MaxSiteObservers)
+		return o, fmt.Errorf("observers per site %d must be from 0 to %d",
+			o.ObserversPerSite, governance.MaxSiteObservers)
 	}
 	if o.ObserversPerSite > 0 && len(o.Hosts) > 0 {
 		return o, errors.New("observers cannot be generated for a network on separate machines")

@@ -21,7 +21,8 @@ const anyCore = -1
 // any idle core to start or catch up. journal/shared-machine.md has the measurements.
 func (v *Validator) pinWhileReady(started *process) {
 	validators := v.network.Validators
-	if v.network.HasHosts || len(validators) < max(runtime.NumCPU(), minPinnedValidators) || !slices.Contains(validators, v) {
+	if v.network.HasHosts || len(validators) < max(runtime.NumCPU(), minPinnedValidators) ||
+		!slices.Contains(validators, v) {
 		return
 	}
 	bySite := slices.SortedStableFunc(slices.Values(validators), func(a, b *Validator) int { return cmp.Compare(a.Site, b.Site) })

@@ -19,7 +19,8 @@ const (
 )
 
 // Follower decides whether an observer is current. It has no quorum of peers to ask, so it needs both a recent
-// certified block time, which no peer can forge, and the word of a validator that is current itself, which fails sooner.
+// certified block time, which no peer can forge, and the word of a validator that is current itself, which fails
+// sooner.
 type Follower struct {
 	env     *component.Environment
 	sources map[string]*source

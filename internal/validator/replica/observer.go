@@ -50,7 +50,8 @@ const observerTickInterval = 100 * time.Millisecond
 func (r *Replica) handleAsObserver(sender *peers.Peer, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Probe:
-		sender.BaseHeight, sender.FenceHeight, sender.IsStopping = message.BaseHeight, message.FenceHeight, message.IsStopping
+		sender.BaseHeight, sender.FenceHeight = message.BaseHeight, message.FenceHeight
+		sender.IsStopping = message.IsStopping
 		r.follower.RecordAnnouncement(r.getView(), sender)
 	case *wire.SnapshotOffer, *wire.PartChunk:
 		r.handleStateless(sender, message)
@@ -63,7 +64,8 @@ func (r *Replica) handleAsObserver(sender *peers.Peer, message wire.Message) {
 
 func (r *Replica) isObserverCurrent() bool {
 	view := r.getView()
-	return r.follower.IsCurrent(view, r.log.GetApplied().TimeMs) && !view.IsSuspended && !view.IsStopping && !r.hasFailed()
+	return r.follower.IsCurrent(view, r.log.GetApplied().TimeMs) && !view.IsSuspended && !view.IsStopping &&
+		!r.hasFailed()
 }
 
 // addObserverStatus replaces what only a validator has.
@@ -73,7 +75,11 @@ func (r *Replica) addObserverStatus(status *Status) {
 	status.SigningDetail, status.NetworkHeight = "this node is an observer", r.peers.GetClaimedHeight()
 	if !status.Ready {
 		status.Staleness = cmp.Or(
-			r.snapshots.DescribeProgress(view), r.follower.DescribeStaleness(view, status.BlockTimeMs), "it is stopping",
+			r.snapshots.DescribeProgress(
+				view,
+			),
+			r.follower.DescribeStaleness(view, status.BlockTimeMs),
+			"it is stopping",
 		)
 	}
 	for index := range status.Peers {

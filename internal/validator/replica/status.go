@@ -114,7 +114,8 @@ func (r *Replica) GetStatus() Status {
 		Epoch: view.Epoch, Round: progress.Round, Step: progress.Step, Proposer: progress.Proposer,
 		HasProposal: progress.HasProposal, Prevoters: progress.Prevoters, Precommitters: progress.Precommitters,
 		Peers: make([]PeerStatus, len(view.Epoch.Validators)), SiteRoundTrips: r.env.Router.Links.CopyRoundTrips(),
-		Counters: r.counters, HasRemoteSigner: r.config.RemoteSigner != nil, SignerFailure: r.voter.DescribeSignerFailure(),
+		Counters:        r.counters,
+		HasRemoteSigner: r.config.RemoteSigner != nil, SignerFailure: r.voter.DescribeSignerFailure(),
 	}
 	if status.Fork != nil {
 		status.SigningDetail = status.Fork.String()

@@ -66,6 +66,13 @@ func (v *Voter) DescribeSignerFailure() string {
 	return fmt.Sprintf("no session with the remote signer: %v", v.remote.failure)
 }
 
+func (v *Voter) describeKeyLocation() string {
+	if v.remote != nil {
+		return "the keys that the remote signer had when this validator started"
+	}
+	return "the keys directory"
+}
+
 func (v *Voter) openSession() {
 	v.remote.isCalling = true
 	v.env.RunAsync(func() func(component.View) {

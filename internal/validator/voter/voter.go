@@ -316,8 +316,8 @@ func (v *Voter) DescribeSigning(view component.View) string {
 	case view.Self == component.NoValidator:
 		return fmt.Sprintf("firm %s is not in the validator set of epoch %d", v.env.Name, view.Epoch.Number)
 	case !slices.Contains(v.publicKeys, view.Epoch.Validators[view.Self].ConsensusKey):
-		return fmt.Sprintf("the validator set names consensus key %s, which is not in the keys directory or the remote signer",
-			view.Epoch.Validators[view.Self].ConsensusKey)
+		return fmt.Sprintf("the validator set names consensus key %s, which is not in %s",
+			view.Epoch.Validators[view.Self].ConsensusKey, v.describeKeyLocation())
 	case v.DescribeSignerFailure() != "":
 		return v.DescribeSignerFailure()
 	case !v.remote.coversHeight(view.Height + 1):

@@ -1,0 +1,76 @@
+package observation
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/validator/catchup"
+	"github.com/wickerline/wickerline/internal/validator/component/componenttest"
+	"github.com/wickerline/wickerline/internal/validator/event"
+	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+func TestObserverIsCurrentOnlyWithARecentBlockAndARecentAppliedAnnouncement(t *testing.T) {
+	f := componenttest.New(t, 1, 4)
+	follower := NewFollower(f.Env)
+	isCurrent := func() bool { return follower.IsCurrent(f.View, f.Env.GetWallMs()) }
+	announce := func(name string, height uint64) {
+		follower.RecordAnnouncement(f.View, &peers.Peer{Name: name, Height: height})
+	}
+	require.False(t, isCurrent())
+	announce("honest", 5)
+	require.Contains(t, follower.DescribeStaleness(f.View, f.Env.GetWallMs()), "catching up")
+	f.View.AppliedHeight = 5
+	announce("faulty", 1000)
+	require.True(t, isCurrent(), "one false claim does not stop the observer")
+
+	oldTimeMs := f.Env.GetWallMs() - maxBlockAge.Milliseconds() - 1
+	require.Contains(t, follower.DescribeStaleness(f.View, oldTimeMs), "latest block is 5s old")
+
+	for height := uint64(6); height < 12; height++ { // It hears the validator, but applies nothing.
+		f.View.Now += maxLag / 5
+		announce("honest", height)
+	}
+	require.False(t, isCurrent())
+	f.View.AppliedHeight = 11
+	announce("honest", 11)
+	require.True(t, isCurrent())
+	follower.RecordAnnouncement(f.View, &peers.Peer{Name: "honest", Height: 11, IsStopping: true})
+	require.False(t, isCurrent())
+	announce("honest", 11)
+	f.View.Now += announcementTimeout + time.Millisecond
+	require.Contains(t, follower.DescribeStaleness(f.View, f.Env.GetWallMs()), "no ready validator")
+}
+
+func TestFeedTakesNoConsensusMessageAndLimitsRequestsAcrossConnections(t *testing.T) {
+	f := componenttest.New(t, 1, 4)
+	blockLog, err := store.Open(f.Disk, f.Env.ChainID, store.Options{})
+	require.NoError(t, err)
+	feed := NewFeed(f.Env, catchup.NewServer(f.Env, f, blockLog, nil, slog.New(slog.DiscardHandler)), blockLog)
+	requests := wire.EncodeFrame(0, slices.Repeat([]wire.Message{&wire.SyncRequest{Height: 1, Count: 1}}, 1000)...)
+	countAnswers := func() int {
+		feed.HandleFrame(f.View, "observer", requests)
+		f.RunJobs()
+		return len(f.TakeSent())
+	}
+	require.Zero(t, countAnswers(), "it is not connected")
+	feed.AddObserver("observer")
+	require.InDelta(t, 39, countAnswers(), 10)
+	feed.RemoveObserver("observer")
+	feed.AddObserver("observer")
+	require.Zero(t, countAnswers())
+
+	feed.HandleFrame(f.View, "observer", wire.EncodeFrame(0, &wire.RejoinRequest{}))
+	feed.HandleFrame(f.View, "observer", []byte{9})
+	require.Len(t, componenttest.ListEvents[event.MessageRejected](f), 2)
+
+	feed.Advance(f.View, func() bool { return false })
+	f.View.Now += time.Second
+	require.True(t, f.TakeSent()[0].Message.(*wire.Probe).IsStopping)
+}

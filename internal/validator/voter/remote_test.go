@@ -1,0 +1,132 @@
+package voter
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
+	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/storage/signer"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/peers"
+)
+
+const remoteTip = 20
+
+// fakeSigner signs without checks, and exports its log.
+type fakeSigner struct {
+	fixture *fixture
+	log     *signer.Signer
+	err     error
+}
+
+func (s *fakeSigner) ListKeys() []chain.PublicKey {
+	return []chain.PublicKey{ledgertest.GetConsensusKey(s.fixture.Env.Name).GetPublicKey()}
+}
+
+func (s *fakeSigner) OpenSession() ([]byte, error) { return s.log.ExportRecords(), s.err }
+
+func (s *fakeSigner) SignBallots(request *component.SigningRequest) (results []component.SigningResult, err error) {
+	for _, ballot := range request.Ballots {
+		results = append(
+			results,
+			component.SigningResult{Signature: s.fixture.SignVote(0, ballot.Vote.Ballot).Signature},
+		)
+	}
+	return results, s.err
+}
+
+func (s *fakeSigner) SignStatement(chain.PublicKey, []byte) (chain.Signature, error) {
+	return chain.Signature{}, errors.ErrUnsupported
+}
+
+// newRemoteFixture returns a voter that signs above remoteTip.
+func newRemoteFixture(t *testing.T) (*fixture, *fakeSigner) {
+	f, signerDisk := newFixture(t, chain.ProtocolV2), disk.NewMemory()
+	require.NoError(t, errors.Join(f.voter.Close(), signer.Create(signerDisk)))
+	log, err := signer.Open(signerDisk, f.Env.ChainID, signer.Options{})
+	require.NoError(t, err)
+	remote := &fakeSigner{fixture: f, log: log}
+	f.Env.RemoteSigner = remote
+	f.voter, err = Open(f.Env, f.Disk, Config{})
+	require.NoError(t, err)
+	f.voter.Rejoin.StartAttempt()
+	f.voter.MoveWindow(f.View)
+	f.callSigner()
+	f.answerRejoin(make([]int32, chain.DefaultPipelineDepth)...)
+	f.decideThrough(remoteTip)
+	f.View.SyncedPosition = remoteTip
+	require.True(t, f.voter.IsSigning())
+	return f, remote
+}
+
+// callSigner makes the next call that needs no ballot.
+func (f *fixture) callSigner() []component.SigningChange {
+	f.View.Now += idleRequestInterval
+	f.voter.AdvanceRemoteSigner(f.View)
+	f.RunJobs()
+	return f.voter.UpdateSigning(f.View)
+}
+
+func (f *fixture) releaseRemotely(t *testing.T) []component.OwnMessage {
+	require.Empty(t, f.voter.ReleaseMessages(f.View), "nothing leaves before the signer's answer")
+	f.RunJobs()
+	f.voter.UpdateSigning(f.View)
+	return f.voter.ReleaseMessages(f.View)
+}
+
+func TestBallotOutlastsItsSessionAndRespectsALockOfAnotherProcess(t *testing.T) {
+	for name, hasForeignLock := range map[string]bool{"no lock": false, "lock": true} {
+		t.Run(name, func(t *testing.T) {
+			f, remote := newRemoteFixture(t)
+			expected := chain.Ballot{Step: chain.StepPrevote, Height: remoteTip + 1, Round: 1, BlockHash: chain.Hash{2}}
+			f.voter.QueueMessages([]component.OwnMessage{{Vote: chain.Vote{Ballot: expected}}})
+			remote.err = errors.New("connection reset")
+			require.Empty(t, f.releaseRemotely(t))
+			require.Contains(t, f.voter.DescribeSigning(f.View), "connection reset")
+			require.EqualValues(t, uint64(component.InfiniteFence), f.voter.Rejoin.GetFence(f.View))
+			require.False(t, f.voter.Rejoin.AdmitRequest(f.View, peers.NewDetachedPeer(f.Env, "peer")))
+
+			locked := chain.Ballot{Step: chain.StepPrevote, Height: remoteTip + 1, BlockHash: chain.Hash{1}}
+			if remote.err = nil; hasForeignLock {
+				remote.log.RecordLock(f.SignCertificate(locked, 1, 2, 3))
+				expected.BlockHash = chain.Hash{}
+			}
+			if changes := f.callSigner(); hasForeignLock {
+				require.Equal(t, locked, changes[0].Lock.Ballot)
+			}
+			released := f.releaseRemotely(t)
+			require.Len(t, released, 1)
+			require.Equal(t, f.SignVote(0, expected), released[0].Vote)
+		})
+	}
+}
+
+func TestUnknownOwnVoteIsADuplicateKeyOnlyIfTheSignerLacksItToo(t *testing.T) {
+	for _, isInSignersLog := range []bool{true, false} {
+		f, remote := newRemoteFixture(t)
+		vote := f.SignVote(0, chain.Ballot{Step: chain.StepPrevote, Height: remoteTip + 1})
+		if isInSignersLog {
+			remote.log.RecordVote(vote)
+		}
+		f.voter.Rejoin.CheckOwnVote(vote)
+		f.voter.UpdateSigning(f.View)
+		require.False(t, f.voter.IsSigning())
+		f.callSigner()
+		require.Equal(t, isInSignersLog, f.voter.IsSigningDurably())
+	}
+}
+
+func TestValidatorBelowTheSignersFloorNeitherSignsNorAnswers(t *testing.T) {
+	f, remote := newRemoteFixture(t)
+	remote.log.Prune(remoteTip + 2)
+	f.voter.Rejoin.closeSession(errors.New("connection reset"))
+	f.callSigner()
+	peer := peers.NewDetachedPeer(f.Env, "peer")
+	require.False(t, f.voter.IsSigning() || f.voter.Rejoin.AdmitRequest(f.View, peer))
+	f.decideThrough(remoteTip + 2)
+	require.True(t, f.voter.IsSigning() && f.voter.Rejoin.AdmitRequest(f.View, peer))
+}

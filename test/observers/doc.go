@@ -1,0 +1,2 @@
+// Package observers tests observers with real processes.
+package observers
