@@ -24,6 +24,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The validator does not vote. Run wickerline diagnose."
+      - alert: WickerlineSignerDown
+        expr: wickerline_remote_signer_connected == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "The validator has no session with its remote signer. Run wickerline diagnose."
+      - alert: WickerlineObserverStale
+        expr: wickerline_observer == 1 and on (instance) wickerline_ready == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The observer is not current, and answers no reads. Run wickerline diagnose."
       - alert: WickerlineBehind
         expr: wickerline_network_height - wickerline_height > 100
         for: 2m

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -9,12 +10,17 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wickerline/wickerline/internal/operator"
+	"github.com/wickerline/wickerline/internal/pkcs11"
 	"github.com/wickerline/wickerline/internal/server/remotesigner"
 )
 
 func init() { commandConstructors = append(commandConstructors, newSignerCommand) }
 
-const signerHomeUsage = "the signer's home `DIRECTORY`"
+const (
+	signerHomeUsage = "the signer's home `DIRECTORY`"
+	// exitPINRejected tells a service manager not to restart the signer, which would lock the token.
+	exitPINRejected = 5
+)
 
 func newSignerCommand() *cobra.Command {
 	return newCommandGroup("signer", "Keep a validator's consensus keys in a separate process or an HSM",
@@ -71,7 +77,11 @@ func newSignerRunCommand() *cobra.Command {
 	directory := command.Flags().String("home", ".", signerHomeUsage)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return runService(command, slog.LevelInfo, func(log *slog.Logger) error {
-			return remotesigner.Run(command.Context(), *directory, log)
+			err := remotesigner.Run(command.Context(), *directory, log)
+			if errors.Is(err, pkcs11.ErrPINRejected) {
+				return exitCodeError{err, exitPINRejected}
+			}
+			return err
 		})
 	}
 	return command

@@ -31,7 +31,8 @@ type Reply struct {
 	IsPINRejected bool `json:"pin_rejected,omitempty"`
 }
 
-var errPINRejected = errors.New("no further login is tried until this program restarts")
+// ErrPINRejected is wrapped by the error for a wrong PIN.
+var ErrPINRejected = errors.New("no further login is tried until this program restarts")
 
 // Key is a crypto.Signer that is safe for concurrent use. After a failure it starts a new helper, so it outlasts a
 // restart of the token.
@@ -104,7 +105,7 @@ func (k *Key) startHelper() (err error) {
 	}
 	publicKey, err := k.helper.exchange(nil)
 	switch {
-	case errors.Is(err, errPINRejected):
+	case errors.Is(err, ErrPINRejected):
 		k.permanentErr = err
 	case err != nil:
 	case len(publicKey) != ed25519.PublicKeySize || k.publicKey != nil && !bytes.Equal(publicKey, k.publicKey):
@@ -183,7 +184,7 @@ func (h *helper) exchange(message []byte) (_ []byte, err error) {
 	case err != nil:
 		return nil, fmt.Errorf("%s has ended, or did not answer within %s: %w", HelperName, helperTimeout, err)
 	case reply.IsPINRejected:
-		return nil, fmt.Errorf("PKCS#11: %s; %w", reply.Error, errPINRejected)
+		return nil, fmt.Errorf("PKCS#11: %s; %w", reply.Error, ErrPINRejected)
 	case reply.Error != "":
 		return nil, fmt.Errorf("PKCS#11: %s", reply.Error)
 	}

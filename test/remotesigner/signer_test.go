@@ -1,8 +1,10 @@
 package remotesigner
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -184,4 +186,29 @@ func TestSignerWithALostOrRestoredLogRecoversByItself(t *testing.T) {
 	require.NoError(t, network.Validators[3].Kill())
 	load.WaitForTransfers(50)
 	requireConsistentVotes(t, network, validator)
+}
+
+func TestRunbookEndsAStallWithLostSignerLogs(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t)
+	waitUntilSigning(t, network.Validators...)
+	for _, validator := range network.Validators[:2] {
+		require.NoError(t, validator.Signer.Kill())
+		require.NoError(t, validator.Signer.Wipe())
+	}
+	for _, validator := range network.Validators[:2] {
+		require.NoError(t, validator.Signer.Start())
+	}
+	chosen := network.Validators[0]
+	report := devnettest.WaitForReport(t, chosen, "the chain stalls", func(r *monitor.Report) bool {
+		return r.Verdict.State == monitor.StateStalled
+	})
+	require.Contains(t, report.SigningDetail, "at the remote signer")
+	height := strconv.FormatUint(report.Height, 10)
+	require.NoError(t, errors.Join(chosen.Stop(), chosen.Signer.Stop()))
+	runCommand(t, "signer", "accept-loss", "--home", chosen.Signer.Directory, "--stall-height", height)
+	runCommand(t, "accept-signing-loss", "--home", chosen.Directory, "--stall-height", height)
+	require.NoError(t, chosen.Start())
+	devnettest.StartLoad(t, network, 2).WaitForTransfers(100)
+	waitUntilSigning(t, network.Validators...)
 }
