@@ -62,6 +62,9 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | **Testing and measuring** | |
 | [simulator](simulator.md) | What does the simulator model, and what did it find? |
 | [latency-simulator](latency-simulator.md) | How well does simulated latency match real processes, and at what cost? |
+| [remote-signer](remote-signer.md) | How does a key leave the validator, and how does a lock survive its restore? |
+| [pkcs11](pkcs11.md) | How does a static, portable build use an HSM? |
+| [observers](observers.md) | How does a node without stake follow the chain, and know that it is current? |
 | [formal-model](formal-model.md) | What can be checked exhaustively? |
 | [promise-audit](promise-audit.md) | What did the black-box audit of the guarantees find? |
 | [library-assumptions](library-assumptions.md) | Do the kernel and the libraries promise what safety needs? |

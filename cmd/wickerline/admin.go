@@ -78,8 +78,10 @@ func writeDiagnosis(w io.Writer, report *monitor.Report) {
 	if verdict := report.Verdict; verdict.Text != "" { // Release 0.1.0 sends none.
 		fmt.Fprintln(w, strings.TrimSpace(verdict.Text+" "+verdict.Margin))
 	}
-	fmt.Fprintf(w, "%s is at height %d. Stake %d of %d votes, and a quorum is %d.\n",
-		report.Name, report.Height, quorum.VotingStake, quorum.TotalStake, quorum.RequiredStake)
+	if !report.IsObserver {
+		fmt.Fprintf(w, "%s is at height %d. Stake %d of %d votes, and a quorum is %d.\n",
+			report.Name, report.Height, quorum.VotingStake, quorum.TotalStake, quorum.RequiredStake)
+	}
 	for _, finding := range report.Findings {
 		fmt.Fprintf(w, "%-8s  %s\n", finding.Severity, finding.Text)
 	}

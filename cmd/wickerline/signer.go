@@ -35,7 +35,7 @@ func newSignerInitCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		Long: `Move a stopped validator's consensus keys and signing records into a new signer's home, generate
 the TLS keys of both ends, and add [remote_signer] to the validator's config.toml.`,
-		Example: "  wickerline signer init --home ./signer --validator-home /var/lib/wickerline --address 10.0.0.5:7403",
+		Example: "  wickerline signer init --home signer --validator-home validator --address 10.0.0.5:7403",
 		RunE: func(command *cobra.Command, _ []string) error {
 			host, port, err := net.SplitHostPort(address)
 			if err != nil || host == "" {

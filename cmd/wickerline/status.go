@@ -85,9 +85,12 @@ func (o *statusOptions) showNodeStatus(command *cobra.Command, session *clientSe
 		}
 		return writeJSON(command.OutOrStdout(), json.RawMessage(encoded))
 	}
-	connectedCount := 0
+	connectedCount, peerCount := 0, 0
 	for _, peer := range status.GetPeers() {
-		if peer.GetConnected() && peer.GetName() != status.GetName() {
+		if peer.GetName() == status.GetName() {
+			continue
+		}
+		if peerCount++; peer.GetConnected() {
 			connectedCount++
 		}
 	}
@@ -99,6 +102,6 @@ func (o *statusOptions) showNodeStatus(command *cobra.Command, session *clientSe
 		"oldest block", status.GetBaseHeight(), "epoch", status.GetEpoch(),
 		"consensus", fmt.Sprintf("round %d, step %s, proposer %s",
 			status.GetRound(), status.GetStep(), status.GetProposer()),
-		"peers", fmt.Sprintf("%d of %d connected", connectedCount, max(len(status.GetPeers())-1, 0)),
+		"peers", fmt.Sprintf("%d of %d connected", connectedCount, peerCount),
 		"mempool", fmt.Sprintf("%d batches, %d bytes", status.GetMempoolBatches(), status.GetMempoolBytes()))
 }

@@ -125,7 +125,8 @@ func TestSignerFailureCostsOnlyItsValidatorsVotes(t *testing.T) {
 	}
 	validator, load := network.Validators[0], devnettest.StartLoad(t, network, 1)
 	signer := validator.Signer
-	for _, fault := range []struct{ begin, end func() error }{{signer.Kill, signer.Start}, {signer.Pause, signer.Resume}} {
+	faults := []struct{ begin, end func() error }{{signer.Kill, signer.Start}, {signer.Pause, signer.Resume}}
+	for _, fault := range faults {
 		waitUntilSigning(t, network.Validators...)
 		require.NoError(t, fault.begin())
 		report := devnettest.WaitForReport(t, validator, "it reports the signer", func(r *monitor.Report) bool {

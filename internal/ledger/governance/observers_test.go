@@ -33,7 +33,8 @@ func TestVoteAdmitsAndRemovesAnObserver(t *testing.T) {
 		buildObserverAdmission("bank", "site", "other"), buildObserverAdmission("other", "site", "regulator"),
 		buildObserverAdmission("other", "site", "a"), buildObserverAdmission("other", "elsewhere", "other"),
 		buildObserverAdmission("Not A Name", "site", "other"),
-		buildChange("", append(slices.Clip(allFirms), "regulator", "regulator-payment"), NewAdmission(buildFirm("regulator", 1))),
+		buildChange("", append(slices.Clip(allFirms), "regulator", "regulator-payment"),
+			NewAdmission(buildFirm("regulator", 1))),
 	} {
 		requireReason(t, chain.ReasonInvalidChange, state, invalid, testTime)
 	}

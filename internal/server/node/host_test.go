@@ -107,7 +107,8 @@ func TestAMemberThatFloodsProbesIsSlowedDownAndNamed(t *testing.T) {
 		require.NoError(t, validator.Start())
 	}
 	mesh, err := transport.Listen(transport.Config{
-		ListenAddress: faulty.PeerAddress, ChainID: network.ChainID, Name: faulty.Name, Keys: []crypto.Signer{credential.ConvertKey(f.keys[3])}, BootNonce: 1,
+		ListenAddress: faulty.PeerAddress, ChainID: network.ChainID, Name: faulty.Name,
+		Keys: []crypto.Signer{credential.ConvertKey(f.keys[3])}, BootNonce: 1,
 		Handler: silentHandler{},
 	})
 	require.NoError(t, err)

@@ -119,7 +119,8 @@ func TestInvalidPeerMessagesAreRejectedWithTheirCauseAndChangeNothing(t *testing
 	f, validator, sender := newForger(t, network), network.Validators[0], network.Members[3]
 	require.NoError(t, validator.Start())
 	mesh, err := transport.Listen(transport.Config{
-		ListenAddress: sender.PeerAddress, ChainID: network.ChainID, Name: sender.Name, Keys: []crypto.Signer{credential.ConvertKey(f.keys[3])}, BootNonce: 1, Handler: silentHandler{},
+		ListenAddress: sender.PeerAddress, ChainID: network.ChainID, Name: sender.Name,
+		Keys: []crypto.Signer{credential.ConvertKey(f.keys[3])}, BootNonce: 1, Handler: silentHandler{},
 	})
 	require.NoError(t, err)
 	defer mesh.Close()

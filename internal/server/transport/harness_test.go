@@ -39,7 +39,9 @@ func startNode(t testing.TB, name string, keys ...*chain.PrivateKey) *testNode {
 	if len(keys) == 0 {
 		keys = []*chain.PrivateKey{chain.GeneratePrivateKey()}
 	}
-	return startConfiguredNode(t, Config{ListenAddress: "127.0.0.1:0", ChainID: testChainID, Name: name, Keys: convertKeys(keys...)})
+	return startConfiguredNode(t, Config{
+		ListenAddress: "127.0.0.1:0", ChainID: testChainID, Name: name, Keys: convertKeys(keys...),
+	})
 }
 
 func startConfiguredNode(t testing.TB, config Config) *testNode {
@@ -123,7 +125,8 @@ func (n *testNode) takeFrames(count int) (frames [][]byte) {
 }
 
 func (n *testNode) describeAt(address string) chain.Validator {
-	return chain.Validator{Name: n.config.Name, Site: "site", Stake: 1, ConsensusKey: externalkey.GetPublicKey(n.config.Keys[0]), PeerAddress: address}
+	key := externalkey.GetPublicKey(n.config.Keys[0])
+	return chain.Validator{Name: n.config.Name, Site: "site", Stake: 1, ConsensusKey: key, PeerAddress: address}
 }
 
 func (n *testNode) describe() chain.Validator { return n.describeAt(n.GetAddress()) }

@@ -166,7 +166,9 @@ func TestRestartedPeerReplacesSessionThatWasNeverReset(t *testing.T) {
 		dialer, listener := startNode(t, dialerName), startNode(t, listenerName)
 		startBehindProxy(t, dialer, listener).dropSilently()
 		dialer.Close()
-		restarted := startConfiguredNode(t, Config{ListenAddress: "127.0.0.1:0", ChainID: testChainID, Name: dialerName, Keys: dialer.config.Keys})
+		restarted := startConfiguredNode(t, Config{
+			ListenAddress: "127.0.0.1:0", ChainID: testChainID, Name: dialerName, Keys: dialer.config.Keys,
+		})
 		restarted.SetPeers(buildEpoch(t, listener.describe()))
 		waitUntil(t, "the dead session ends", func() bool { return listener.getDownCount() > 0 })
 		requireSession(t, restarted, listener)
@@ -178,7 +180,9 @@ func TestSecondLiveInstanceIsReportedWithoutFlapping(t *testing.T) {
 	forEachRole(t, func(t *testing.T, twinName, observerName string) {
 		older, observer := startNode(t, twinName), startNode(t, observerName)
 		connectNodes(t, older, observer)
-		newer := startConfiguredNode(t, Config{ListenAddress: "127.0.0.1:0", ChainID: testChainID, Name: twinName, Keys: older.config.Keys})
+		newer := startConfiguredNode(t, Config{
+			ListenAddress: "127.0.0.1:0", ChainID: testChainID, Name: twinName, Keys: older.config.Keys,
+		})
 		newer.SetPeers(buildEpoch(t, observer.describe()))
 		waitUntil(t, "both sides report the duplicate", func() bool {
 			return observer.GetCounters().DuplicateInstances >= 2 && older.GetCounters().RefusedAsDuplicate >= 2

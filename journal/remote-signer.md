@@ -1,0 +1,70 @@
+# Remote signer
+
+## Problem
+
+The round fence covers a validator that restarts from an old disk. Two cases start no rejoin or defeat it: a snapshot with
+memory, and a standby beside the original. A restored validator also forgets its lock. Only state on another machine
+covers these, and regulated firms want the key off the validator anyway.
+
+## Uses of the consensus key
+
+| Use | When | Through the signer |
+|---|---|---|
+| Proposals and votes | Three times a height | Logged, in the session |
+| Compact block | With a proposal | In the proposal's request, so it adds no round trip |
+| Abstention | Below a round fence | Not signed, but a promise that must survive a restore, so it is logged there |
+| Skip request | For an absent proposer | Unlogged, on its own connection, so it waits for no sync |
+| Peer identity, API address, the secret behind the API's CA | At start | Unlogged |
+| The API's TLS handshake | For every client connection | Unlogged, on a third connection |
+| Governance changes, descriptors | By an operator | No request exists. The operator signs on the signer's machine. |
+
+Unlogged requests carry the message, and the signer checks its tag against a list. Typed requests were the alternative,
+but would repeat five encodings in the signer for the same result: Ed25519 signs the whole message, tags end in their only
+zero byte, and so no accepted message is also a ballot. The test builds real ballots, changes, descriptors and batches.
+
+## Options for the lock
+
+1. **Refuse conflicts only**, with a high-water mark. Two processes could then vote alternately, and one could prevote
+   against a lock that the other took. Each vote would be unique, and agreement still lost.
+2. **Enforce the lock in the signer.** With chained precommits a lock is void when its parent loses, so the signer would
+   have to verify certificates and follow epochs. That is a second consensus implementation.
+3. **One session at a time, which starts with the signer's records** (chosen). The validator adds them to its own log, and
+   the consensus machine takes them as it does after a restart. TLS's sequence numbers tie a session to one history: a
+   restored memory image cannot continue a connection that has moved on. Two clones can send the same record number, so
+   each answer names the digest of its request.
+
+Option 3 does not stop a compromised validator from ignoring its lock. That one counts as faulty, as before.
+
+## What the design had to add
+
+- **A ballot outlasts its session.** The machine asks for each vote once. Dropping the ones in flight when the signer dies
+  would stall a round that needs them, since no timeout starts without a quorum of votes. So they are sent again. One that
+  was chosen without a lock that the new session brings becomes nil.
+- **The standby waits before it opens the mesh.** Peers keep the process that connected last, so a standby that only lacked
+  the session would cut off the original, and neither would vote. For the same reason a process that finds the session taken
+  exits, and a restarted signer keeps the session for its previous holder for 1 s.
+- **Heartbeats come from the client's own goroutine.** From the event loop they would stop during a long replay, and two
+  processes would take the session from each other for ever.
+- **An unknown vote of the own key** used to mean a duplicate instance. A resumed process sees the standby's votes before it
+  notices that its session has ended, so it now compares with the signer's records first.
+- **Without a session, or below the signer's floor, the validator answers no rejoin request**, since it could understate
+  its height or rounds.
+- **A dead signer broke the API.** The SDKs pin the consensus key in the handshake, so killing the signer would have cost
+  new connections and not only votes. The key now also endorses the API's P-256 key at start, and that is presented while
+  the signer is down. Using it always would save a round trip per handshake, but release 0.1.0's clients would fail.
+- **One sync, not two.** The validator's log is a copy that no vote waits for, synced every 512 records.
+
+A validator whose own log is missing still waits for its height fence, although the signer knows every ballot. It has also
+lost the blocks behind its locks, and may understate its height. So an empty standby cannot end a stall by itself.
+
+A lock that comes from the signer may name a block that this machine lacks. The validator fetches it from the voters; until
+then it cannot see that a chained lock is void. That costs at most its votes at one height.
+
+## Measurements
+
+MEASUREMENTS
+
+## A bug that the tests found
+
+Creating many signers in one process failed with "directory is in use". `flock` belongs to the open file description, which
+a child shares between fork and exec, so closing did not release it. `Directory.Close` now unlocks explicitly.
