@@ -248,7 +248,7 @@ func TestFetchReturnsTheReportAndTheGovernanceState(t *testing.T) {
 
 func TestAlertRulesUseOnlyExportedMetrics(t *testing.T) {
 	f := newFixture(t)
-	f.resources.RateLimitedPeers = []string{"firm-1"}
+	f.resources.RateLimitedPeers, f.status.HasRemoteSigner = []string{"firm-1"}, true
 	metrics := f.serveRequest("http://localhost/metrics").Body.String()
 	require.Contains(t, metrics, "\nwickerline_spare_stake 2\n")
 	rules, err := os.ReadFile("../../../deploy/alerts.yml")

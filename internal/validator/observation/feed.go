@@ -9,17 +9,23 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wickerline/wickerline/internal/validator/catchup"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
+// Server answers requests for blocks and snapshots, within the sender's rate limits.
+type Server interface {
+	AnswerBlockRequest(view component.View, sender *peers.Peer, request *wire.SyncRequest)
+	AnswerSnapshotRequest(view component.View, sender *peers.Peer, request *wire.SnapshotRequest)
+	AnswerPartRequest(view component.View, sender *peers.Peer, request *wire.PartRequest)
+}
+
 // Feed serves a validator's observers. They are not in its peer table, so no relay, timeout, quorum or schedule
 // depends on them, and no consensus message reaches them or is taken from them.
 type Feed struct {
 	env      *component.Environment
-	server   *catchup.Server
+	server   Server
 	blockLog peers.BlockLog
 
 	connected []*peers.Peer
@@ -30,7 +36,7 @@ type Feed struct {
 }
 
 // NewFeed returns a feed without observers.
-func NewFeed(env *component.Environment, server *catchup.Server, blockLog peers.BlockLog) *Feed {
+func NewFeed(env *component.Environment, server Server, blockLog peers.BlockLog) *Feed {
 	return &Feed{env: env, server: server, blockLog: blockLog, known: map[string]*peers.Peer{}}
 }
 
@@ -78,16 +84,17 @@ func (f *Feed) HandleFrame(view component.View, name string, data []byte) {
 	}
 }
 
-// Advance announces a new applied height, and repeats the announcement every tick. To an observer, a probe's
-// IsStopping means that the validator does not vouch for being current.
-func (f *Feed) Advance(view component.View, isReady func() bool) {
-	if view.AppliedHeight == f.announcedHeight && view.Now < f.nextAnnounceAt {
-		return
-	}
+// IsAnnouncementDue reports whether observers wait for a new applied height, or for the repetition of each tick.
+func (f *Feed) IsAnnouncementDue(now time.Duration, appliedHeight uint64) bool {
+	return len(f.connected) > 0 && (appliedHeight != f.announcedHeight || f.env.HasReached(now, f.nextAnnounceAt))
+}
+
+// AnnounceHeight sends a probe to each observer, in which IsStopping means that the validator is not ready.
+func (f *Feed) AnnounceHeight(view component.View, isReady bool) {
 	f.announcedHeight, f.nextAnnounceAt = view.AppliedHeight, view.Now+component.TickInterval
 	baseHeight, _ := f.blockLog.GetRange()
 	announcement := &wire.Probe{
-		ClockMs: f.env.GetWallMs(), BaseHeight: baseHeight, FenceHeight: view.Fence, IsStopping: !isReady(),
+		ClockMs: f.env.GetWallMs(), BaseHeight: baseHeight, FenceHeight: view.Fence, IsStopping: !isReady,
 	}
 	for _, observer := range f.connected {
 		f.env.SendControl(observer.Name, announcement)

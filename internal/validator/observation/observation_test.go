@@ -70,7 +70,10 @@ func TestFeedTakesNoConsensusMessageAndLimitsRequestsAcrossConnections(t *testin
 	feed.HandleFrame(f.View, "observer", []byte{9})
 	require.Len(t, componenttest.ListEvents[event.MessageRejected](f), 2)
 
-	feed.Advance(f.View, func() bool { return false })
+	require.True(t, feed.IsAnnouncementDue(f.View.Now, 0))
+	feed.AnnounceHeight(f.View, false)
+	require.False(t, feed.IsAnnouncementDue(f.View.Now, 0))
+	require.True(t, feed.IsAnnouncementDue(f.View.Now, 1))
 	f.View.Now += time.Second
 	require.True(t, f.TakeSent()[0].Message.(*wire.Probe).IsStopping)
 }

@@ -98,8 +98,8 @@ func (r *Replica) Advance() (time.Duration, error) {
 		r.advanceCatchUp()
 		r.admission.SpreadBatches(r.getView())
 	}
-	if r.feed.CountObservers() > 0 {
-		r.feed.Advance(r.getView(), r.IsReady)
+	if r.feed.IsAnnouncementDue(r.now, r.log.GetApplied().Height) {
+		r.feed.AnnounceHeight(r.getView(), r.IsReady())
 	}
 	if !r.hasFailed() {
 		r.flushNetwork()
