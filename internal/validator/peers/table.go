@@ -53,6 +53,8 @@ type Table struct {
 	detector   detector
 	// Participation tracks who votes and proposes.
 	Participation *Participation
+	// HasOnlyLocalPeers is set on an observer, which measures no round trips.
+	HasOnlyLocalPeers bool
 
 	claimedHeight, networkHeight uint64
 	isAnyWaiting                 bool
@@ -244,7 +246,7 @@ func (t *Table) GetRoundTrip(view component.View, p *Peer) time.Duration {
 		return MaxRoundTrip
 	}
 	site, assumed := view.Epoch.GetSiteIndex(index), MaxRoundTrip
-	if view.Self != component.NoValidator && site == view.Epoch.GetSiteIndex(view.Self) {
+	if t.HasOnlyLocalPeers || view.Self != component.NoValidator && site == view.Epoch.GetSiteIndex(view.Self) {
 		assumed = localRoundTrip
 	}
 	return cmp.Or(t.env.Router.Links.GetRoundTrip(site), assumed)

@@ -32,6 +32,7 @@ func Open(config Config, host Environment) (*Replica, error) {
 	}
 	options := config.Options
 	r.peers = peers.NewTable(r.env, r.log.Store)
+	r.peers.HasOnlyLocalPeers = config.IsObserver
 	r.pool = batches.NewPool(r.peers, r.log.Ledger)
 	r.admission, r.receiver = batches.NewAdmission(r.env, r.pool), batches.NewReceiver(r.env, r.pool)
 	selector := proposers.NewSelector(r.env, r.peers, config.Keys)
