@@ -38,6 +38,9 @@ The rule for snapshots needed a change too. "More than a third of stake reports 
 so for an observer it is "all of its sources". The first test of this used `snapshot_gap` and an empty disk, and failed
 because 200 blocks arrived before a snapshot could; it now lets the source prune.
 
+An observer measures no round trips, and the downloader assumed 400 ms for a node outside the epoch. One frozen source would
+have held it for 4.5 s; it now assumes the local 10 ms.
+
 ## Submissions
 
 Forwarding them would put an observer on the path into the mempool, and a refusal by the validator would not reach the
@@ -46,4 +49,14 @@ return to it after every block.
 
 ## Measurements
 
-MEASUREMENTS
+The runs of [remote-signer](remote-signer.md#measurements), with `--observers-per-site 1`, at a load average of 31 to 108:
+
+| Network | Observers | p99 by seed, ms | Median | Median p50 |
+|---|---|---|---|---|
+| Reference | 0 | 501, 527, 542, 512, 491 | 512 | 372 |
+| | 6 | 498, 500, 516, 508, 486 | 500 | 367 |
+| No topology | 0 | 40, 33, 34, 39, 37 | 37 | 20.6 |
+| | 1 | 35, 56, 36, 42, 35 | 36 | 20.9 |
+
+Observers cannot make the chain faster, so the 2.5% between the medians is noise; the runs without them spread by 10%. No run
+on the reference network was slower with observers, but showing a bound of 3% needs a quiet machine.

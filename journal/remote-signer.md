@@ -62,7 +62,20 @@ then it cannot see that a chained lock is void. That costs at most its votes at 
 
 ## Measurements
 
-MEASUREMENTS
+`bench --validators 12 --rate 2000 --seed N`, with and without `--remote-signers`, seeds 1 to 5 in rotating order, on 32 cores
+that other work kept at a load average of 31 to 108. Each signer ran on its validator's machine and disk, with a key file.
+
+| Network | Keys | p50 by seed, ms | Median | p99 by seed, ms |
+|---|---|---|---|---|
+| `--topology reference --duration 20s` | Local | 372, 369, 389, 374, 367 | 372 | 501, 527, 542, 512, 491 |
+| | Signer | 371, 359, 403, 361, 367 | 367 | 500, 497, 929, 495, 487 |
+| No topology, `--duration 10s` | Local | 21.3, 20.6, 20.3, 21.9, 19.7 | 20.6 | 40, 33, 34, 39, 37 |
+| | Signer | 22.7, 24.0, 21.0, 23.3, 25.7 | 23.3 | 43, 64, 36, 78, 51 |
+
+On the reference network the spread is larger than the target of 5 ms, so it shows only that there is no large cost. The run
+with 929 ms coincided with the load rising from 72 to 108; it was not analysed. Without link delays the signer adds 2.7 ms to
+the median p50, and 0.7 to 6.0 ms by seed. Its p99 is worse there too, probably because each vote needs two more wake-ups on a
+busy machine. A signer on another machine adds its round trip three times per block, and an HSM its signing time.
 
 ## A bug that the tests found
 
