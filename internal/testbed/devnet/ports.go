@@ -5,15 +5,37 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
 )
 
 const (
-	loopbackHost = "127.0.0.1"
-	// Random ports are below the range from which the kernel gives ports to outgoing connections.
-	lowestRandomPort = 10000
-	randomPortLimit  = 32768
-	maxPort          = 65535
+	loopbackHost              = "127.0.0.1"
+	lowestRandomPort, maxPort = 10000, 65535
+	// sparePortCount ports follow a random range, to replace those in it that are in use.
+	sparePortCount = 2000
 )
+
+// readEphemeralRange returns the ports that the kernel gives to outgoing connections, or else Linux's default.
+func readEphemeralRange() (low, high int) {
+	text, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	if _, err := fmt.Sscan(string(text), &low, &high); err != nil {
+		return 32768, 60999
+	}
+	return low, high
+}
+
+// drawFirstPort returns the first of count random ports outside the ephemeral range, where any outgoing connection
+// could take a port before its validator listens. It ignores a range that leaves too few ports.
+func drawFirstPort(count, ephemeralLow, ephemeralHigh int) int {
+	start, end := lowestRandomPort, ephemeralLow
+	if maxPort-ephemeralHigh > end-start {
+		start, end = max(ephemeralHigh+1, lowestRandomPort), maxPort
+	}
+	if end-start <= count+sparePortCount {
+		start, end = lowestRandomPort, maxPort
+	}
+	return start + rand.IntN(max(1, end-start-count-sparePortCount))
+}
 
 // portReservation keeps other networks and tests off TCP ports, also while the validator that listens
 // there is down. It holds the UDP port with the same number, which the kernel frees when the process ends.
@@ -38,7 +60,8 @@ func (r *portReservation) reservePort(port int) error {
 // reserveFreePorts reserves the first count free ports from firstPort, or from a random port if it is 0.
 func (r *portReservation) reserveFreePorts(firstPort, count int) (ports []int, err error) {
 	if firstPort == 0 {
-		firstPort = lowestRandomPort + rand.IntN(randomPortLimit-lowestRandomPort-count-2000)
+		low, high := readEphemeralRange()
+		firstPort = drawFirstPort(count, low, high)
 	}
 	if firstPort < 1 || firstPort+count-1 > maxPort {
 		return nil, fmt.Errorf("first port %d must be from 1 to %d", firstPort, maxPort-count+1)

@@ -15,3 +15,15 @@ func TestFirstPortMayBeAnyValidPort(t *testing.T) {
 	_, err = reservation.reserveFreePorts(-1, 3)
 	require.ErrorContains(t, err, "first port -1")
 }
+
+func TestRandomPortsAreOutsideTheEphemeralRange(t *testing.T) {
+	const count = 360
+	for _, ephemeral := range [][2]int{{32768, 60999}, {16384, 32767}, {49152, 65535}, {1024, 50000}} {
+		for range 1000 {
+			first := drawFirstPort(count, ephemeral[0], ephemeral[1])
+			require.True(t, first+count <= ephemeral[0] || first > ephemeral[1], "port %d, range %v", first, ephemeral)
+			require.LessOrEqual(t, first+count, maxPort)
+		}
+	}
+	require.GreaterOrEqual(t, drawFirstPort(count, 1024, maxPort), lowestRandomPort)
+}
