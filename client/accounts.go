@@ -35,19 +35,6 @@ func convertProvenAccount(state chain.AccountState) Account {
 	}
 }
 
-// acceptProofTip is acceptTip for a request with a proof. It returns the header against which to verify that proof,
-// or nil if the tip's height is under protocol 1.
-func (c *Client) acceptProofTip(ctx context.Context, e *endpoint, tip *apiv1.Tip, minHeight uint64) (*Header, error) {
-	header, err := c.acceptTip(ctx, e, tip, minHeight)
-	if err != nil || !c.config.Verifier.usesProtocolV2(tip.GetHeight()) {
-		return nil, err
-	}
-	if header == nil {
-		return nil, fmt.Errorf("answer from height %d has no commit for its proof", tip.GetHeight())
-	}
-	return header, nil
-}
-
 // accountPage is a verified answer. lastName is the last name that it covers, or empty if no account follows.
 type accountPage struct {
 	accounts []Account
@@ -62,13 +49,13 @@ func (c *Client) GetAccount(ctx context.Context, name string) (Account, uint64, 
 		return Account{}, 0, err
 	}
 	page, err := readCurrent(ctx, c, func(ctx context.Context, e *endpoint) (page accountPage, err error) {
-		request := &apiv1.GetAccountRequest{Name: name, MinHeight: c.height.Load(), WithProof: true}
+		request := &apiv1.GetAccountRequest{Name: name, MinHeight: c.GetVerifiedHeight(), WithProof: true}
 		response, err := e.service.GetAccount(ctx, request)
 		if err != nil {
 			return page, err
 		}
 		page.height = response.GetTip().GetHeight()
-		header, err := c.acceptProofTip(ctx, e, response.GetTip(), request.MinHeight)
+		header, err := c.answers.acceptProofTip(ctx, e, response.GetTip(), request.MinHeight)
 		if header == nil {
 			if response.GetAccount().GetName() == name {
 				page.accounts = []Account{convertUnprovenAccount(response.GetAccount())}
@@ -111,14 +98,14 @@ func (c *Client) fetchAccountPage(
 	ctx context.Context, e *endpoint, prefix, after string, limit int,
 ) (page accountPage, err error) {
 	request := &apiv1.ListAccountsRequest{
-		Prefix: prefix, After: after, Limit: uint32(limit), MinHeight: c.height.Load(), WithProof: true,
+		Prefix: prefix, After: after, Limit: uint32(limit), MinHeight: c.GetVerifiedHeight(), WithProof: true,
 	}
 	response, err := e.service.ListAccounts(ctx, request)
 	if err != nil {
 		return page, err
 	}
 	page.height = response.GetTip().GetHeight()
-	header, err := c.acceptProofTip(ctx, e, response.GetTip(), request.MinHeight)
+	header, err := c.answers.acceptProofTip(ctx, e, response.GetTip(), request.MinHeight)
 	if err != nil {
 		return page, err
 	}

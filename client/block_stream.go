@@ -46,7 +46,7 @@ func (c *Client) ReadBlocks(
 func (c *Client) StreamCommits(ctx context.Context, fromHeight uint64, onCommit func(Commit) error) error {
 	stream := blockStream[Commit]{
 		client: c, nextHeight: fromHeight, endHeight: noEndHeight, isHeaderOnly: true,
-		accept: c.acceptBlockCommit, getCommit: func(commit Commit) Commit { return commit }, deliver: onCommit,
+		accept: c.answers.acceptBlockCommit, getCommit: func(commit Commit) Commit { return commit }, deliver: onCommit,
 	}
 	return stream.run(ctx)
 }
@@ -70,7 +70,7 @@ type blockStream[T any] struct {
 func (c *Client) newBlockStream(from, to uint64, onBlock func(*CommittedBlock) error) *blockStream[*CommittedBlock] {
 	return &blockStream[*CommittedBlock]{
 		client: c, nextHeight: from, endHeight: to,
-		accept: c.acceptBlock, getCommit: (*CommittedBlock).GetCommit, deliver: onBlock,
+		accept: c.answers.acceptBlock, getCommit: (*CommittedBlock).GetCommit, deliver: onBlock,
 	}
 }
 
@@ -154,7 +154,7 @@ func (s *blockStream[T]) runRound(ctx context.Context) (failures []error, isPerm
 
 func (s *blockStream[T]) computeBlockTimeout() time.Duration {
 	timeout := backoff.ComputeDelay(minBlockTimeout, maxBlockTimeout, s.idleRoundCount)
-	if s.nextHeight > s.client.height.Load() {
+	if s.nextHeight > s.client.GetVerifiedHeight() {
 		timeout += idleBlockInterval
 	}
 	return min(timeout, s.getRemainingTime())
@@ -171,7 +171,7 @@ func (s *blockStream[T]) readFrom(ctx context.Context, e *endpoint) error {
 	defer timer.Stop()
 	request := &apiv1.StreamBlocksRequest{FromHeight: s.nextHeight, HeaderOnly: s.isHeaderOnly}
 	if s.nextHeight == 0 {
-		request.MinHeight = s.client.height.Load()
+		request.MinHeight = s.client.GetVerifiedHeight()
 	}
 	stream, err := e.service.StreamBlocks(ctx, request)
 	if err != nil {

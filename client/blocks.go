@@ -5,22 +5,19 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
-	"github.com/wickerline/wickerline/internal/proof"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
 // GetBlock returns the verified block at height, with its results. Height 0 selects the latest,
 // which must be current; see ErrStale.
 func (c *Client) GetBlock(ctx context.Context, height uint64) (*CommittedBlock, error) {
-	return readBlock(ctx, c, blockQuery{height: height}, c.acceptBlock)
+	return readBlock(ctx, c, blockQuery{height: height}, c.answers.acceptBlock)
 }
 
 // GetCommit returns the verified header and certificate at height. Height 0 selects the latest,
 // which must be current; see ErrStale.
 func (c *Client) GetCommit(ctx context.Context, height uint64) (Commit, error) {
-	return readBlock(ctx, c, blockQuery{height: height, isHeaderOnly: true}, c.acceptBlockCommit)
+	return readBlock(ctx, c, blockQuery{height: height, isHeaderOnly: true}, c.answers.acceptBlockCommit)
 }
 
 // blockAcceptor verifies a block message, including its Height field.
@@ -39,7 +36,7 @@ func readBlock[T any](ctx context.Context, c *Client, query blockQuery, accept b
 		})
 	}
 	return readCurrent(ctx, c, func(ctx context.Context, e *endpoint) (T, error) {
-		return fetchBlock(ctx, e, blockQuery{minHeight: c.height.Load(), isHeaderOnly: query.isHeaderOnly}, accept)
+		return fetchBlock(ctx, e, blockQuery{minHeight: c.GetVerifiedHeight(), isHeaderOnly: query.isHeaderOnly}, accept)
 	})
 }
 
@@ -65,35 +62,4 @@ func checkBlockHeight(message *apiv1.Block, height, minHeight uint64) error {
 		return fmt.Errorf("received block %d; expected block %d", actual, cmp.Or(height, minHeight))
 	}
 	return nil
-}
-
-func (c *Client) acceptBlockCommit(ctx context.Context, e *endpoint, message *apiv1.Block) (Commit, error) {
-	commit, err := c.acceptEncodedCommit(ctx, e, message.GetCommit())
-	if err == nil && commit.Header.Height != message.GetHeight() {
-		err = fmt.Errorf("block %d carries the commit of height %d", message.GetHeight(), commit.Header.Height)
-	}
-	return commit, err
-}
-
-func (c *Client) acceptBlock(ctx context.Context, e *endpoint, message *apiv1.Block) (*CommittedBlock, error) {
-	commit, err := c.acceptBlockCommit(ctx, e, message)
-	if err != nil {
-		return nil, err
-	}
-	header, block := commit.Header, &CommittedBlock{Certificate: commit.Certificate}
-	if block.Block, err = codec.Decode(message.GetBlock(), chain.ReadBlock); err != nil {
-		return nil, fmt.Errorf("decode block %d: %w", header.Height, err)
-	}
-	if block.Results, err = proof.DecodeResults(message.GetResults(), header.OperationCount); err != nil {
-		return nil, fmt.Errorf("decode results of block %d: %w", header.Height, err)
-	}
-	operationCount := 0
-	for _, batch := range block.Batches {
-		operationCount += len(batch.Operations)
-	}
-	if block.Header.ComputeHash() != commit.Certificate.BlockHash || len(block.Results) != operationCount ||
-		block.GetTree().GetRoot() != header.ResultsRoot {
-		return nil, fmt.Errorf("data or results of block %d do not match its commit", header.Height)
-	}
-	return block, nil
 }

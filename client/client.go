@@ -7,15 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
 	"github.com/wickerline/wickerline/internal/submission"
-	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
 // Config configures a Client. A zero limit or duration selects its default.
@@ -105,7 +102,7 @@ type Client struct {
 	cache     *cacheFile
 	freshness freshnessCheck
 	submitter *submitter
-	height    atomic.Uint64
+	answers   answerChecker
 
 	keyring                         *Keyring
 	encryptor                       encryptor
@@ -119,6 +116,7 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{config: config, conflictLookups: semaphore.NewWeighted(maxConflictLookups)}
+	c.answers.verifier, c.answers.timeout = config.Verifier, config.Timeout
 	c.freshness.turn = make(chan struct{}, 1)
 	var err error
 	if c.key, err = newPaymentKey(config); err != nil {
@@ -141,21 +139,17 @@ func New(config Config) (*Client, error) {
 func (c *Client) Close() {
 	c.submitter.close()
 	c.cancel()
-	if c.height.Load() > 0 {
+	if c.GetVerifiedHeight() > 0 {
 		c.cache.save()
 	}
 }
 
 // GetVerifiedHeight returns the highest height whose commit the client has verified. No later read
 // is answered from a lower height.
-func (c *Client) GetVerifiedHeight() uint64 { return c.height.Load() }
+func (c *Client) GetVerifiedHeight() uint64 { return c.answers.height.Load() }
 
 // AdvanceHeight raises the verified height, for example to the value saved by an earlier process.
-func (c *Client) AdvanceHeight(height uint64) {
-	for current := c.height.Load(); height > current && !c.height.CompareAndSwap(current, height); {
-		current = c.height.Load()
-	}
-}
+func (c *Client) AdvanceHeight(height uint64) { c.answers.advanceHeight(height) }
 
 // SubmitAsync queues operation and returns at once. Unless it returns an error, it calls onResult
 // exactly once, with a verified receipt for exactly this operation or with an error; see the package
@@ -240,62 +234,4 @@ func (c *Client) WaitUntilReady(ctx context.Context) error {
 
 func (c *Client) newPendingError(operation *Operation, cause error) *PendingError {
 	return &PendingError{Key: LookupKey{c.config.Signer, operation.ID, operation.CreatedAtMs}, Cause: cause}
-}
-
-// acceptEncodedCommit decodes a commit and applies acceptCommit.
-func (c *Client) acceptEncodedCommit(ctx context.Context, e *endpoint, encoded []byte) (Commit, error) {
-	commit, err := codec.Decode(encoded, chain.ReadCommit)
-	if err != nil {
-		return commit, fmt.Errorf("decode commit: %w", err)
-	}
-	return commit, c.acceptCommit(ctx, e, commit)
-}
-
-// acceptCommit verifies a commit from e, with e's epoch changes if needed, and advances the height.
-func (c *Client) acceptCommit(ctx context.Context, e *endpoint, commit Commit) error {
-	if startHeight := c.config.Verifier.findUntimedStart(commit.Header.Height); startHeight != 0 {
-		ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
-		defer cancel()
-		query := blockQuery{height: startHeight, isHeaderOnly: true}
-		if _, err := fetchBlock(ctx, e, query, c.acceptEpochStart); err != nil {
-			return fmt.Errorf("read block %d, before which the epoch of block %d ended: %w",
-				startHeight, commit.Header.Height, err)
-		}
-	}
-	err := c.config.Verifier.VerifyCommit(commit)
-	if errors.Is(err, chain.ErrUnknownEpoch) {
-		if err = c.fetchEpochChanges(ctx, e.service); err == nil {
-			err = c.config.Verifier.VerifyCommit(commit)
-		}
-	}
-	if err == nil {
-		c.AdvanceHeight(commit.Header.Height)
-	}
-	return err
-}
-
-// acceptEpochStart verifies a commit of a known epoch. Unlike acceptBlockCommit it makes no further call, which a
-// faulty validator could repeat without end.
-func (c *Client) acceptEpochStart(_ context.Context, _ *endpoint, message *apiv1.Block) (Commit, error) {
-	commit, err := codec.Decode(message.GetCommit(), chain.ReadCommit)
-	if err != nil || commit.Header.Height != message.GetHeight() {
-		return commit, errors.Join(fmt.Errorf("block %d does not carry its commit", message.GetHeight()), err)
-	}
-	return commit, c.config.Verifier.VerifyCommit(commit)
-}
-
-func (c *Client) fetchEpochChanges(ctx context.Context, service apiv1.SettlementServiceClient) error {
-	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
-	defer cancel()
-	for verifier := c.config.Verifier; ; {
-		number := verifier.GetLatestEpoch().Number
-		response, err := service.ListEpochChanges(ctx, &apiv1.ListEpochChangesRequest{AfterNumber: number})
-		if err != nil {
-			return fmt.Errorf("list epoch changes: %w", err)
-		}
-		if err := verifier.addEncodedChanges(response.GetChanges()); err != nil ||
-			verifier.GetLatestEpoch().Number == number {
-			return err
-		}
-	}
 }

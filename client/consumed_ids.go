@@ -28,7 +28,7 @@ func (c *Client) FindConsumedIDs(ctx context.Context, signer string, ids []strin
 		return nil, err
 	}
 	return readCurrent(ctx, c, func(ctx context.Context, e *endpoint) ([]Position, error) {
-		request := &apiv1.FindConsumedIdsRequest{Signer: signer, Ids: ids, MinHeight: c.height.Load()}
+		request := &apiv1.FindConsumedIdsRequest{Signer: signer, Ids: ids, MinHeight: c.GetVerifiedHeight()}
 		response, err := e.service.FindConsumedIds(ctx, request)
 		if connect.CodeOf(err) == connect.CodeUnimplemented { // A validator of release 0.1.0.
 			return c.fetchEachPosition(ctx, e, signer, ids)
@@ -42,7 +42,7 @@ func (c *Client) FindConsumedIDs(ctx context.Context, signer string, ids []strin
 			}
 			positions[consumed.GetIdIndex()] = Position{Height: consumed.GetHeight(), Index: int(consumed.GetIndex())}
 		}
-		_, err = c.acceptTip(ctx, e, response.GetTip(), request.MinHeight)
+		_, err = c.answers.acceptTip(ctx, e, response.GetTip(), request.MinHeight)
 		return positions, err
 	})
 }

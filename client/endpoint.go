@@ -49,7 +49,7 @@ type endpointSet struct {
 }
 
 func newEndpointSet(c *Client) (*endpointSet, error) {
-	tlsConfig, err := c.buildTLSConfig()
+	tlsConfig, err := buildTLSConfig(c)
 	if err != nil {
 		return nil, err
 	}
@@ -68,7 +68,7 @@ func newEndpointSet(c *Client) (*endpointSet, error) {
 
 // addEndpoint validates address and returns its endpoint, which is the existing one for a known URL.
 func (s *endpointSet) addEndpoint(address string) (*endpoint, error) {
-	e, err := s.client.newEndpoint(address, s.tlsConfig)
+	e, err := s.newEndpoint(address)
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +87,7 @@ func (s *endpointSet) getEndpoint(url string) *endpoint {
 	return s.byURL[url]
 }
 
-func (c *Client) buildTLSConfig() (*tls.Config, error) {
+func buildTLSConfig(c *Client) (*tls.Config, error) {
 	if c.key == nil {
 		return nil, nil
 	}
@@ -99,7 +99,7 @@ func (c *Client) buildTLSConfig() (*tls.Config, error) {
 	}, err
 }
 
-func (c *Client) newEndpoint(address string, tlsConfig *tls.Config) (*endpoint, error) {
+func (s *endpointSet) newEndpoint(address string) (*endpoint, error) {
 	scheme, hostPort, hasScheme := strings.Cut(strings.TrimSuffix(address, "/"), "://")
 	if !hasScheme {
 		scheme, hostPort = "", scheme
@@ -111,35 +111,36 @@ func (c *Client) newEndpoint(address string, tlsConfig *tls.Config) (*endpoint, 
 	switch isLoopback := credential.IsLoopbackHost(host); {
 	case isLoopback && scheme != "https":
 		url := "http://" + hostPort
-		return &endpoint{url: url, service: c.newService(url, nil, nil)}, nil
+		return &endpoint{url: url, service: s.newService(url, nil, nil)}, nil
 	case scheme == "http":
 		return nil, fmt.Errorf("endpoint %q is not on loopback, so it requires https://", address)
-	case tlsConfig == nil:
+	case s.tlsConfig == nil:
 		return nil, fmt.Errorf("endpoint %q requires TLS, and so a signer and its payment key", address)
 	}
 	url := "https://" + hostPort
 	// Epoch changes prove themselves, so they can come from a server whose key is not yet trusted.
-	unpinnedService := c.newService(url, tlsConfig, func(context.Context, tls.ConnectionState) error { return nil })
+	unpinnedService := s.newService(url, s.tlsConfig, func(context.Context, tls.ConnectionState) error { return nil })
 	checkPeer := func(ctx context.Context, state tls.ConnectionState) error {
-		return c.checkValidatorKey(ctx, state, unpinnedService)
+		return s.checkValidatorKey(ctx, state, unpinnedService)
 	}
-	return &endpoint{url: url, service: c.newService(url, tlsConfig, checkPeer)}, nil
+	return &endpoint{url: url, service: s.newService(url, s.tlsConfig, checkPeer)}, nil
 }
 
 // checkValidatorKey accepts a server that holds a consensus key or one of Config.ObserverKeys. An unknown key may
 // belong to a later epoch, so it first fetches the server's epoch changes.
-func (c *Client) checkValidatorKey(
+func (s *endpointSet) checkValidatorKey(
 	ctx context.Context,
 	state tls.ConnectionState,
 	unpinnedService apiv1.SettlementServiceClient,
 ) error {
+	c := s.client
 	key, err := credential.ReadServerKey(state)
 	if err != nil || slices.Contains(c.config.ObserverKeys, key) ||
-		c.config.Verifier.isValidatorKey(key, c.height.Load()) {
+		c.config.Verifier.isValidatorKey(key, c.GetVerifiedHeight()) {
 		return err
 	}
-	err = c.fetchEpochChanges(ctx, unpinnedService)
-	if c.config.Verifier.isValidatorKey(key, c.height.Load()) {
+	err = c.answers.fetchEpochChanges(ctx, unpinnedService)
+	if c.config.Verifier.isValidatorKey(key, c.GetVerifiedHeight()) {
 		return nil
 	}
 	if err != nil {
@@ -155,7 +156,7 @@ func (c *Client) checkValidatorKey(
 }
 
 // newService returns an HTTP/2 client for url: plaintext if tlsConfig is nil.
-func (c *Client) newService(
+func (s *endpointSet) newService(
 	url string,
 	tlsConfig *tls.Config,
 	checkPeer func(context.Context, tls.ConnectionState) error,
@@ -163,14 +164,14 @@ func (c *Client) newService(
 	transport := &http.Transport{
 		Protocols: new(http.Protocols), DisableCompression: true, IdleConnTimeout: time.Minute,
 		HTTP2:       &http.HTTP2Config{SendPingTimeout: keepaliveTimeout, PingTimeout: keepaliveTimeout},
-		DialContext: c.dialConnection,
+		DialContext: s.dialConnection,
 	}
 	transport.Protocols.SetUnencryptedHTTP2(tlsConfig == nil)
 	transport.Protocols.SetHTTP2(tlsConfig != nil)
 	transport.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 		defer cancel()
-		connection, err := c.dialConnection(ctx, network, address)
+		connection, err := s.dialConnection(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
@@ -196,12 +197,12 @@ func (c *Client) newService(
 }
 
 // dialConnection opens a connection that Client.Close closes.
-func (c *Client) dialConnection(ctx context.Context, network, address string) (net.Conn, error) {
-	connection, err := c.config.DialContext(ctx, network, address)
+func (s *endpointSet) dialConnection(ctx context.Context, network, address string) (net.Conn, error) {
+	connection, err := s.client.config.DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
-	return &ownedConnection{connection, context.AfterFunc(c.ctx, func() { connection.Close() })}, nil
+	return &ownedConnection{connection, context.AfterFunc(s.client.ctx, func() { connection.Close() })}, nil
 }
 
 type ownedConnection struct {

@@ -49,7 +49,7 @@ func (c *Client) confirmHeight(ctx context.Context) error {
 	}
 	startedAt, round := time.Now(), readRound[tip]{client: c, needsWitness: true}
 	tips, err := round.repeat(ctx, func(ctx context.Context, e *endpoint) (tip, error) {
-		commit, err := fetchBlock(ctx, e, blockQuery{isHeaderOnly: true}, c.acceptBlockCommit)
+		commit, err := fetchBlock(ctx, e, blockQuery{isHeaderOnly: true}, c.answers.acceptBlockCommit)
 		if err != nil {
 			return tip{}, err
 		}
@@ -60,7 +60,7 @@ func (c *Client) confirmHeight(ctx context.Context) error {
 	}
 	for _, answer := range tips {
 		// A validator in the same site is rarely more than one height behind, and then catches up at once.
-		if answer.height+1 < c.height.Load() {
+		if answer.height+1 < c.GetVerifiedHeight() {
 			answer.endpoint.demote()
 		}
 	}
@@ -89,7 +89,7 @@ func (c *Client) WaitForBlockTime(ctx context.Context, instant time.Time) (Commi
 	var tooEarly error
 	for {
 		commit, err := readWithFailover(ctx, c, func(ctx context.Context, e *endpoint) (Commit, error) {
-			commit, err := fetchBlock(ctx, e, blockQuery{isHeaderOnly: true}, c.acceptBlockCommit)
+			commit, err := fetchBlock(ctx, e, blockQuery{isHeaderOnly: true}, c.answers.acceptBlockCommit)
 			if err == nil && commit.Header.TimeMs < instant.UnixMilli() {
 				e.demote() // It may be stale, so the next poll asks another.
 				err = c.checkBlockAge(commit.Header.Height, commit.Header.TimeMs)

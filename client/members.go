@@ -26,12 +26,12 @@ func (c *Client) ListMembers(ctx context.Context) (map[string]Member, error) {
 		}
 	}
 	return readCurrent(ctx, c, func(ctx context.Context, e *endpoint) (map[string]Member, error) {
-		request := &apiv1.ListMembersRequest{MinHeight: c.height.Load()}
+		request := &apiv1.ListMembersRequest{MinHeight: c.GetVerifiedHeight()}
 		response, err := e.service.ListMembers(ctx, request)
 		if err != nil {
 			return nil, err
 		}
-		commit, err := c.acceptEncodedCommit(ctx, e, response.GetTip().GetCommit())
+		commit, err := c.answers.acceptEncodedCommit(ctx, e, response.GetTip().GetCommit())
 		if err != nil {
 			return nil, err
 		}

@@ -12,29 +12,6 @@ import (
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
-// acceptTip checks that a read was answered at minHeight, or at a higher height that is committed. It returns the
-// tip's verified header, or nil if the tip is at minHeight and has no commit.
-func (c *Client) acceptTip(ctx context.Context, e *endpoint, tip *apiv1.Tip, minHeight uint64) (*Header, error) {
-	if tip.GetHeight() < minHeight {
-		return nil, fmt.Errorf("answer is from height %d, below the verified height %d", tip.GetHeight(), minHeight)
-	}
-	if tip.GetHeight() == minHeight && len(tip.GetCommit()) == 0 {
-		return nil, nil
-	}
-	commit, err := c.acceptEncodedCommit(ctx, e, tip.GetCommit())
-	if err != nil {
-		return nil, err
-	}
-	if commit.Header.Height != tip.GetHeight() {
-		return nil, fmt.Errorf(
-			"answer from height %d carries the commit of height %d",
-			tip.GetHeight(),
-			commit.Header.Height,
-		)
-	}
-	return commit.Header, nil
-}
-
 // operationStatus is a receipt, or else the height through which a validator knows none.
 type operationStatus struct {
 	receipt *Receipt
@@ -55,7 +32,7 @@ func (c *Client) GetOperationStatus(ctx context.Context, key LookupKey) (*Receip
 	if err != nil || status.receipt != nil {
 		return status.receipt, err
 	}
-	if err = c.confirmHeight(ctx); err == nil && status.height < c.height.Load() {
+	if err = c.confirmHeight(ctx); err == nil && status.height < c.GetVerifiedHeight() {
 		if status, err = readWithFailover(ctx, c, attempt); status.receipt != nil || errors.Is(err, ErrPruned) {
 			return status.receipt, err
 		}
@@ -65,7 +42,7 @@ func (c *Client) GetOperationStatus(ctx context.Context, key LookupKey) (*Receip
 
 func (c *Client) fetchStatus(ctx context.Context, e *endpoint, key LookupKey) (status operationStatus, err error) {
 	request := &apiv1.GetOperationStatusRequest{
-		Signer: key.Signer, Id: key.ID, CreatedAtMs: key.CreatedAtMs, MinHeight: c.height.Load(),
+		Signer: key.Signer, Id: key.ID, CreatedAtMs: key.CreatedAtMs, MinHeight: c.GetVerifiedHeight(),
 	}
 	response, err := e.service.GetOperationStatus(ctx, request)
 	switch {
@@ -74,7 +51,7 @@ func (c *Client) fetchStatus(ctx context.Context, e *endpoint, key LookupKey) (s
 	case response.GetState() == apiv1.State_STATE_PRUNED:
 		return status, fmt.Errorf("%w: %s", ErrPruned, response.GetMessage())
 	case response.GetState() != apiv1.State_STATE_COMMITTED:
-		_, err := c.acceptTip(ctx, e, response.GetTip(), request.MinHeight)
+		_, err := c.answers.acceptTip(ctx, e, response.GetTip(), request.MinHeight)
 		return operationStatus{height: response.GetTip().GetHeight()}, err
 	}
 	receipt, err := codec.Decode(response.GetReceipt(), chain.ReadReceipt)
@@ -92,31 +69,13 @@ func (c *Client) fetchStatus(ctx context.Context, e *endpoint, key LookupKey) (s
 	if err := receipt.VerifyInclusion(); err != nil {
 		return status, err
 	}
-	return operationStatus{receipt: receipt}, c.acceptCommit(ctx, e, receipt.Commit)
+	return operationStatus{receipt: receipt}, c.answers.acceptCommit(ctx, e, receipt.Commit)
 }
 
 // FetchLatestEpoch verifies the latest commit and the epochs up to the one that it announces. It returns
 // that epoch or a later one, which may not have started yet.
 func (c *Client) FetchLatestEpoch(ctx context.Context) (*Epoch, error) {
-	return readBlock(ctx, c, blockQuery{isHeaderOnly: true}, c.acceptAnnouncedEpoch)
-}
-
-func (c *Client) acceptAnnouncedEpoch(ctx context.Context, e *endpoint, message *apiv1.Block) (*Epoch, error) {
-	commit, err := c.acceptBlockCommit(ctx, e, message)
-	if err != nil {
-		return nil, err
-	}
-	verifier, header := c.config.Verifier, commit.Header
-	isAnnounced := func(epoch *Epoch) bool { return epoch.GetHash() == header.NextEpochHash }
-	if verifier.findLatestEpoch(isAnnounced) == nil {
-		if err := c.fetchEpochChanges(ctx, e.service); err != nil {
-			return nil, err
-		}
-		if verifier.findLatestEpoch(isAnnounced) == nil {
-			return nil, fmt.Errorf("the validator does not supply the epoch that block %d announces", header.Height)
-		}
-	}
-	return verifier.GetLatestEpoch(), nil
+	return readBlock(ctx, c, blockQuery{isHeaderOnly: true}, c.answers.acceptAnnouncedEpoch)
 }
 
 // ListCurrencies returns the verified currencies, among them every one that exists at the verified height.
@@ -139,9 +98,9 @@ type EvidenceRecord struct {
 // ListEvidence returns the evidence recorded on chain.
 func (c *Client) ListEvidence(ctx context.Context) ([]EvidenceRecord, error) {
 	return readCurrent(ctx, c, func(ctx context.Context, e *endpoint) (records []EvidenceRecord, err error) {
-		response, err := e.service.ListEvidence(ctx, &apiv1.ListEvidenceRequest{MinHeight: c.height.Load()})
+		response, err := e.service.ListEvidence(ctx, &apiv1.ListEvidenceRequest{MinHeight: c.GetVerifiedHeight()})
 		if err == nil && len(response.GetRecords()) > 0 {
-			err = c.fetchEpochChanges(ctx, e.service)
+			err = c.answers.fetchEpochChanges(ctx, e.service)
 		}
 		if err != nil {
 			return nil, err

@@ -46,7 +46,7 @@ func (c *resultOriginChecker) loadBlock(ctx context.Context, height uint64) (err
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.client.config.Timeout)
 	defer cancel()
-	c.block, err = fetchBlock(ctx, c.endpoint, blockQuery{height: height}, c.client.acceptBlock)
+	c.block, err = fetchBlock(ctx, c.endpoint, blockQuery{height: height}, c.client.answers.acceptBlock)
 	return err
 }
 

@@ -139,7 +139,7 @@ func (ss *session) verifyResults(
 	c, batches := ss.submitter.client, ss.submitter.beginVerification(ss.id, message.GetResults())
 	commits := make([]Commit, len(message.GetCommits()))
 	for index, encoded := range message.GetCommits() {
-		if commits[index], err = c.acceptEncodedCommit(ctx, ss.endpoint, encoded); err != nil {
+		if commits[index], err = c.answers.acceptEncodedCommit(ctx, ss.endpoint, encoded); err != nil {
 			return nil, err
 		}
 	}

@@ -173,7 +173,7 @@ func (s *submitter) SignBatch(deadlineMs int64, operations []Operation) (*Batch,
 	return s.client.key.signBatch(config.Verifier.chainID, config.Signer, deadlineMs, operations)
 }
 
-func (s *submitter) GetVerifiedHeight() uint64 { return s.client.height.Load() }
+func (s *submitter) GetVerifiedHeight() uint64 { return s.client.GetVerifiedHeight() }
 
 func (s *submitter) GetMinBlockInterval() time.Duration {
 	return time.Duration(s.client.config.Verifier.GetLatestEpoch().Parameters.MinBlockIntervalMs) * time.Millisecond

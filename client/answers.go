@@ -1,0 +1,171 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/proof"
+	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
+)
+
+// answerChecker verifies the commits and blocks in validators' answers, and owns the client's verified height. It
+// asks the same validator for the epochs that the verifier lacks.
+type answerChecker struct {
+	verifier *Verifier
+	timeout  time.Duration // Of each such request.
+	height   atomic.Uint64
+}
+
+func (a *answerChecker) advanceHeight(height uint64) {
+	for current := a.height.Load(); height > current && !a.height.CompareAndSwap(current, height); {
+		current = a.height.Load()
+	}
+}
+
+// acceptEncodedCommit decodes a commit and applies acceptCommit.
+func (a *answerChecker) acceptEncodedCommit(ctx context.Context, e *endpoint, encoded []byte) (Commit, error) {
+	commit, err := codec.Decode(encoded, chain.ReadCommit)
+	if err != nil {
+		return commit, fmt.Errorf("decode commit: %w", err)
+	}
+	return commit, a.acceptCommit(ctx, e, commit)
+}
+
+// acceptCommit verifies a commit from e, with e's epoch changes if needed, and advances the height.
+func (a *answerChecker) acceptCommit(ctx context.Context, e *endpoint, commit Commit) error {
+	if startHeight := a.verifier.findUntimedStart(commit.Header.Height); startHeight != 0 {
+		ctx, cancel := context.WithTimeout(ctx, a.timeout)
+		defer cancel()
+		query := blockQuery{height: startHeight, isHeaderOnly: true}
+		if _, err := fetchBlock(ctx, e, query, a.acceptEpochStart); err != nil {
+			return fmt.Errorf("read block %d, before which the epoch of block %d ended: %w",
+				startHeight, commit.Header.Height, err)
+		}
+	}
+	err := a.verifier.VerifyCommit(commit)
+	if errors.Is(err, chain.ErrUnknownEpoch) {
+		if err = a.fetchEpochChanges(ctx, e.service); err == nil {
+			err = a.verifier.VerifyCommit(commit)
+		}
+	}
+	if err == nil {
+		a.advanceHeight(commit.Header.Height)
+	}
+	return err
+}
+
+// acceptEpochStart verifies a commit of a known epoch. Unlike acceptBlockCommit it makes no further call, which a
+// faulty validator could repeat without end.
+func (a *answerChecker) acceptEpochStart(_ context.Context, _ *endpoint, message *apiv1.Block) (Commit, error) {
+	commit, err := codec.Decode(message.GetCommit(), chain.ReadCommit)
+	if err != nil || commit.Header.Height != message.GetHeight() {
+		return commit, errors.Join(fmt.Errorf("block %d does not carry its commit", message.GetHeight()), err)
+	}
+	return commit, a.verifier.VerifyCommit(commit)
+}
+
+func (a *answerChecker) fetchEpochChanges(ctx context.Context, service apiv1.SettlementServiceClient) error {
+	ctx, cancel := context.WithTimeout(ctx, a.timeout)
+	defer cancel()
+	for verifier := a.verifier; ; {
+		number := verifier.GetLatestEpoch().Number
+		response, err := service.ListEpochChanges(ctx, &apiv1.ListEpochChangesRequest{AfterNumber: number})
+		if err != nil {
+			return fmt.Errorf("list epoch changes: %w", err)
+		}
+		if err := verifier.addEncodedChanges(response.GetChanges()); err != nil ||
+			verifier.GetLatestEpoch().Number == number {
+			return err
+		}
+	}
+}
+
+// acceptTip checks that a read was answered at minHeight, or at a higher height that is committed. It returns the
+// tip's verified header, or nil if the tip is at minHeight and has no commit.
+func (a *answerChecker) acceptTip(ctx context.Context, e *endpoint, tip *apiv1.Tip, minHeight uint64) (*Header, error) {
+	if tip.GetHeight() < minHeight {
+		return nil, fmt.Errorf("answer is from height %d, below the verified height %d", tip.GetHeight(), minHeight)
+	}
+	if tip.GetHeight() == minHeight && len(tip.GetCommit()) == 0 {
+		return nil, nil
+	}
+	commit, err := a.acceptEncodedCommit(ctx, e, tip.GetCommit())
+	if err != nil {
+		return nil, err
+	}
+	if commit.Header.Height != tip.GetHeight() {
+		return nil, fmt.Errorf(
+			"answer from height %d carries the commit of height %d",
+			tip.GetHeight(),
+			commit.Header.Height,
+		)
+	}
+	return commit.Header, nil
+}
+
+// acceptProofTip is acceptTip for a request with a proof. It returns the header against which to verify that proof,
+// or nil if the tip's height is under protocol 1.
+func (a *answerChecker) acceptProofTip(ctx context.Context, e *endpoint, tip *apiv1.Tip, minHeight uint64) (*Header, error) {
+	header, err := a.acceptTip(ctx, e, tip, minHeight)
+	if err != nil || !a.verifier.usesProtocolV2(tip.GetHeight()) {
+		return nil, err
+	}
+	if header == nil {
+		return nil, fmt.Errorf("answer from height %d has no commit for its proof", tip.GetHeight())
+	}
+	return header, nil
+}
+
+func (a *answerChecker) acceptBlockCommit(ctx context.Context, e *endpoint, message *apiv1.Block) (Commit, error) {
+	commit, err := a.acceptEncodedCommit(ctx, e, message.GetCommit())
+	if err == nil && commit.Header.Height != message.GetHeight() {
+		err = fmt.Errorf("block %d carries the commit of height %d", message.GetHeight(), commit.Header.Height)
+	}
+	return commit, err
+}
+
+func (a *answerChecker) acceptBlock(ctx context.Context, e *endpoint, message *apiv1.Block) (*CommittedBlock, error) {
+	commit, err := a.acceptBlockCommit(ctx, e, message)
+	if err != nil {
+		return nil, err
+	}
+	header, block := commit.Header, &CommittedBlock{Certificate: commit.Certificate}
+	if block.Block, err = codec.Decode(message.GetBlock(), chain.ReadBlock); err != nil {
+		return nil, fmt.Errorf("decode block %d: %w", header.Height, err)
+	}
+	if block.Results, err = proof.DecodeResults(message.GetResults(), header.OperationCount); err != nil {
+		return nil, fmt.Errorf("decode results of block %d: %w", header.Height, err)
+	}
+	operationCount := 0
+	for _, batch := range block.Batches {
+		operationCount += len(batch.Operations)
+	}
+	if block.Header.ComputeHash() != commit.Certificate.BlockHash || len(block.Results) != operationCount ||
+		block.GetTree().GetRoot() != header.ResultsRoot {
+		return nil, fmt.Errorf("data or results of block %d do not match its commit", header.Height)
+	}
+	return block, nil
+}
+
+func (a *answerChecker) acceptAnnouncedEpoch(ctx context.Context, e *endpoint, message *apiv1.Block) (*Epoch, error) {
+	commit, err := a.acceptBlockCommit(ctx, e, message)
+	if err != nil {
+		return nil, err
+	}
+	verifier, header := a.verifier, commit.Header
+	isAnnounced := func(epoch *Epoch) bool { return epoch.GetHash() == header.NextEpochHash }
+	if verifier.findLatestEpoch(isAnnounced) == nil {
+		if err := a.fetchEpochChanges(ctx, e.service); err != nil {
+			return nil, err
+		}
+		if verifier.findLatestEpoch(isAnnounced) == nil {
+			return nil, fmt.Errorf("the validator does not supply the epoch that block %d announces", header.Height)
+		}
+	}
+	return verifier.GetLatestEpoch(), nil
+}
