@@ -23,14 +23,14 @@ func (l *Ledger) BeginDownload(manifest *StateManifest) (missing []Part, err err
 	if l.isClosed.Load() {
 		return nil, errClosed
 	}
-	if err := l.writeManifestFile(downloadPath, manifest); err != nil {
+	if err := l.files.writeManifestFile(downloadPath, manifest); err != nil {
 		return nil, err
 	}
-	stored, err := l.listPartFiles()
+	stored, err := l.files.listPartFiles()
 	if err != nil {
 		return nil, err
 	}
-	if err := l.removeUnusedParts(stored, manifest); err != nil {
+	if err := l.files.removeUnusedParts(stored, manifest); err != nil {
 		return nil, err
 	}
 	for _, part := range manifest.ListParts() {
@@ -51,7 +51,7 @@ func (l *Ledger) StorePart(part Part, data []byte) error {
 	if l.isClosed.Load() {
 		return errClosed
 	}
-	return disk.ReplaceFile(l.fs, getPartPath(part.Digest), data)
+	return disk.ReplaceFile(l.files.fs, getPartPath(part.Digest), data)
 }
 
 // InstallSnapshot replaces the state with that of manifest, whose parts are all stored. It calls
@@ -72,16 +72,16 @@ func (l *Ledger) InstallSnapshot(manifest *StateManifest, resetLog func() error)
 	previous.indexes.interrupt()
 	l.runsMutex.Lock()
 	defer l.runsMutex.Unlock()
-	loaded, err := l.loadContents(manifest)
+	loaded, err := l.files.loadContents(manifest)
 	if err != nil {
 		return fmt.Errorf("load the snapshot of height %d: %w", manifest.state.height, err)
 	}
 	if err = resetLog(); err == nil {
-		err = l.activateCheckpoint(manifest)
+		err = l.files.activateCheckpoint(manifest)
 	}
 	if err != nil {
 		return errors.Join(err, loaded.indexes.close())
 	}
 	l.replaceContents(loaded)
-	return errors.Join(previous.indexes.close(), l.removeObsoleteFiles())
+	return errors.Join(previous.indexes.close(), l.files.removeObsoleteFiles())
 }

@@ -78,20 +78,18 @@ type contents struct {
 // Ledger is the replicated state. Execute, Commit and StartCheckpoint are called from one
 // thread, the consensus thread. The other methods are safe from any goroutine and show committed state.
 type Ledger struct {
-	fs      disk.FS
+	files   stateFiles
 	chainID chain.Hash
 	options Options
 
-	// mutex guards contents and pinned. The consensus thread, which writes contents, reads it without.
+	// mutex guards contents. The consensus thread, which writes contents, reads it without.
 	mutex sync.RWMutex
 	contents
-	pinned []*StateManifest // Those of unreleased snapshots.
 	// The buffers hold one element per operation during Execute.
 	keyBuffer       []idindex.Key
 	operationBuffer []*chain.Operation
 
 	schedule        checkpointSchedule
-	checkpoint      atomic.Pointer[StateManifest] // Nil until there is an intact one.
 	isCheckpointing atomic.Bool
 	isCompacting    atomic.Bool
 	// A background job holds partsMutex while it uses partDirectory, and runsMutex while it compacts.
@@ -104,20 +102,20 @@ type Ledger struct {
 // genesis, which the caller advances from the block log or a snapshot. genesis must be valid.
 func Open(fs disk.FS, genesis *chain.Genesis, chainID chain.Hash, options Options) (*Ledger, error) {
 	options.applyDefaults()
-	l := &Ledger{fs: fs, chainID: chainID, options: options}
+	l := &Ledger{files: stateFiles{fs: fs, chainID: chainID, logger: options.Logger}, chainID: chainID, options: options}
 	for _, directory := range append([]string{partDirectory}, runDirectories[:]...) {
 		if err := fs.MakeDirectory(directory); err != nil {
 			return nil, fmt.Errorf("open ledger: %w", err)
 		}
 	}
-	loaded, err := l.loadCheckpoint()
+	loaded, err := l.files.loadCheckpoint()
 	if errors.Is(err, idindex.ErrDamaged) {
 		options.Logger.Error("ledger checkpoint is damaged; the state will be rebuilt from blocks or a snapshot",
 			"error", err)
 		loaded, err = nil, nil
 	}
 	if loaded == nil && err == nil {
-		loaded, err = l.buildGenesis(genesis)
+		loaded, err = buildGenesis(genesis, options, &l.files)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open ledger: %w", err)
@@ -145,11 +143,11 @@ func newContents(accountCount int) *contents {
 	return c
 }
 
-func (l *Ledger) buildGenesis(genesis *chain.Genesis) (*contents, error) {
+func buildGenesis(genesis *chain.Genesis, options Options, files *stateFiles) (*contents, error) {
 	epoch, err := genesis.BuildEpoch()
 	accounts := genesis.Accounts
-	if err == nil && l.options.ReadGenesisAccounts != nil {
-		accounts, err = l.options.ReadGenesisAccounts()
+	if err == nil && options.ReadGenesisAccounts != nil {
+		accounts, err = options.ReadGenesisAccounts()
 	}
 	if err != nil {
 		return nil, err
@@ -173,7 +171,7 @@ func (l *Ledger) buildGenesis(genesis *chain.Genesis) (*contents, error) {
 	}
 	c.state.setBalanceRoots(&c.workspace.balances)
 	c.state.computeHash()
-	c.indexes, err = l.openIndexes(c.state.logs)
+	c.indexes, err = files.openIndexes(c.state.logs)
 	return c, err
 }
 

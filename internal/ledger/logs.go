@@ -54,18 +54,6 @@ func (logs logSet) advance(timeMs, horizonMs, retentionMs int64, segmentRecords 
 // indexSet holds the index of each log.
 type indexSet [logCount]*idindex.Index
 
-func (l *Ledger) openIndexes(logs logSet) (indexes indexSet, err error) {
-	for kind, log := range logs {
-		config := idindex.Config{
-			FS: l.fs, RunDirectory: runDirectories[kind], GetSegmentPath: getPartPath, Logger: l.options.Logger,
-		}
-		if indexes[kind], err = idindex.Open(config, log); err != nil {
-			return indexSet{}, errors.Join(err, indexes.close())
-		}
-	}
-	return indexes, nil
-}
-
 func (indexes indexSet) interrupt() {
 	for _, index := range indexes {
 		index.Interrupt()

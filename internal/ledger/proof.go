@@ -38,22 +38,23 @@ func putRecordRange(w *codec.Writer, tree *recordTree, start, end string) {
 
 // ProveRecord returns the proof for chain.VerifyRecord and chain.VerifyMember.
 func (l *Ledger) ProveRecord(key string) (Proof, error) {
-	return l.proveRecords(key, chain.GetNextKey(key))
+	committed := l.getContents()
+	return committed.proveRecords(key, chain.GetNextKey(key))
 }
 
 // ProveMembers returns the proof for chain.VerifyMembers.
 func (l *Ledger) ProveMembers() (Proof, error) {
-	return l.proveRecords(chain.GetMemberRecordKey(""), chain.GetMemberRecordKey("\xff"))
+	committed := l.getContents()
+	return committed.proveRecords(chain.GetMemberRecordKey(""), chain.GetMemberRecordKey("\xff"))
 }
 
-func (l *Ledger) proveRecords(start, end string) (Proof, error) {
-	committed := l.getContents()
-	w, err := committed.beginProof()
+func (c *contents) proveRecords(start, end string) (Proof, error) {
+	w, err := c.beginProof()
 	if err != nil {
 		return Proof{}, err
 	}
-	putRecordRange(w, committed.state.records, start, end)
-	return committed.finishProof(w), nil
+	putRecordRange(w, c.state.records, start, end)
+	return c.finishProof(w), nil
 }
 
 // ProveAccount returns the proof for chain.VerifyAccount.

@@ -36,12 +36,7 @@ func (l *Ledger) GetHeight() uint64 { return l.getContents().state.height }
 func (l *Ledger) GetRecentHeaders() []*chain.Header { return slices.Clone(l.getContents().headers) }
 
 // GetCheckpointHeight returns the height that Open would return. The blocks above it must be kept.
-func (l *Ledger) GetCheckpointHeight() uint64 {
-	if manifest := l.checkpoint.Load(); manifest != nil {
-		return manifest.state.height
-	}
-	return 0
-}
+func (l *Ledger) GetCheckpointHeight() uint64 { return l.files.getCheckpointHeight() }
 
 // GetGovernance returns the members and rules, with their height.
 func (l *Ledger) GetGovernance() (*governance.State, uint64) {

@@ -21,13 +21,13 @@ type Snapshot struct {
 }
 
 // buildSnapshot copies only page pointers; later commits copy the balance pages that they change. The
-// caller holds mutex.
-func (l *Ledger) buildSnapshot() *Snapshot {
+// caller holds Ledger.mutex.
+func (c *contents) buildSnapshot() *Snapshot {
 	snapshot := &Snapshot{
-		Manifest: &StateManifest{headers: l.headers, state: l.state},
-		names:    l.names.freeze(), balances: l.balances.freeze(),
+		Manifest: &StateManifest{headers: c.headers, state: c.state},
+		names:    c.names.freeze(), balances: c.balances.freeze(),
 	}
-	for kind, index := range l.indexes {
+	for kind, index := range c.indexes {
 		snapshot.segments[kind] = index.Freeze()
 	}
 	return snapshot
@@ -42,16 +42,12 @@ func (l *Ledger) TakeSnapshot() *Snapshot {
 		return nil
 	}
 	snapshot := l.buildSnapshot()
-	l.pinned = append(l.pinned, snapshot.Manifest)
+	l.files.pinParts(snapshot.Manifest)
 	return snapshot
 }
 
 // ReleaseSnapshot lets the next checkpoint remove the files that only snapshot needs.
-func (l *Ledger) ReleaseSnapshot(snapshot *Snapshot) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.pinned = slices.DeleteFunc(l.pinned, func(manifest *StateManifest) bool { return manifest == snapshot.Manifest })
-}
+func (l *Ledger) ReleaseSnapshot(snapshot *Snapshot) { l.files.unpinParts(snapshot.Manifest) }
 
 // findPartData returns the content of the part with digest, or nil unless it is in memory.
 func (s *Snapshot) findPartData(digest chain.Hash) []byte {
@@ -85,7 +81,7 @@ func (l *Ledger) ReadPart(snapshot *Snapshot, digest chain.Hash, offset int64, m
 			return data[:min(maxBytes, len(data))], nil
 		}
 	}
-	file, err := l.fs.Open(getPartPath(digest))
+	file, err := l.files.fs.Open(getPartPath(digest))
 	if errors.Is(err, iofs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
