@@ -82,7 +82,7 @@ func (s *Server) admitRequests(next http.Handler) http.Handler {
 		if bulkProcedures[request.URL.Path] {
 			slots, slotName = &c.quota.subscriptions, "subscriptions and large reads"
 			_ = c.response.SetWriteDeadline(time.Now().Add(ioTimeout))
-			defer s.responseMemory.release(c)
+			defer s.reads.memory.release(c)
 		}
 		if !slots.tryAcquire() {
 			refuse(

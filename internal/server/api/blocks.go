@@ -60,7 +60,7 @@ func (s *Server) buildBlockMessage(ctx context.Context, height uint64, isHeaderO
 	if isHeaderOnly {
 		return s.buildHeaderMessage(ctx, height)
 	}
-	endRead, err := s.beginLargeRead(ctx)
+	endRead, err := s.reads.beginLargeRead(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -71,13 +71,13 @@ func (s *Server) buildBlockMessage(ctx context.Context, height uint64, isHeaderO
 	}
 	message := summarizeBlock(block.Header, encodeCommit(block))
 	message.Block, message.Results = codec.Encode(block.Block), proof.EncodeResults(block.Results)
-	s.responseMemory.recordResponse(getCaller(ctx), message)
+	s.reads.memory.recordResponse(getCaller(ctx), message)
 	return message, nil
 }
 
 func (s *Server) buildHeaderMessage(ctx context.Context, height uint64) (*apiv1.Block, error) {
 	if s.feed.getRecentBlock(height) == nil {
-		endRead, err := s.beginCostlyRead(ctx)
+		endRead, err := s.reads.beginCostlyRead(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -146,7 +146,7 @@ func (s *Server) StreamBlocks(
 		if err := stream.Send(&apiv1.StreamBlocksResponse{Block: block}); err != nil {
 			return err
 		}
-		s.responseMemory.release(c)
+		s.reads.memory.release(c)
 	}
 }
 

@@ -20,7 +20,7 @@ func (s *Server) FindConsumedIds(
 	if err := s.admitRead(ctx, request.GetMinHeight()); err != nil {
 		return nil, err
 	}
-	endRead, err := s.beginCostlyRead(ctx)
+	endRead, err := s.reads.beginCostlyRead(ctx)
 	if err != nil {
 		return nil, err
 	}

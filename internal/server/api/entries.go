@@ -93,13 +93,13 @@ func (s *Server) ListEntries(
 			s.waitForHeight(ctx, page.cursor.GetNextHeight(), timeout) == nil
 	}
 	page.response.Next = page.cursor.String()
-	s.responseMemory.recordResponse(getCaller(ctx), page.response)
+	s.reads.memory.recordResponse(getCaller(ctx), page.response)
 	return page.response, nil
 }
 
 // scanEntries adds the committed blocks after the page's cursor, until it reaches a limit.
 func (s *Server) scanEntries(ctx context.Context, page *entryPage) error {
-	endRead, err := s.beginLargeRead(ctx)
+	endRead, err := s.reads.beginLargeRead(ctx)
 	if err != nil {
 		return err
 	}

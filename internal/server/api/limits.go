@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"context"
 	"sync/atomic"
 	"time"
 
@@ -86,46 +85,6 @@ func (s *Server) getQuota(name string) *quota {
 		s.quotas[name] = q
 	}
 	return q
-}
-
-// beginCostlyRead waits for the caller's turn, and returns the function that ends the read. A signer
-// runs one costly read at a time, so signers share s.readSlots in turns.
-func (s *Server) beginCostlyRead(ctx context.Context) (endRead func(), err error) {
-	return s.beginRead(ctx, false)
-}
-
-// beginLargeRead is beginCostlyRead for one of bulkProcedures, with a reservation in s.responseMemory.
-// The reservation ends with the read, unless the caller has passed its response to recordResponse.
-func (s *Server) beginLargeRead(ctx context.Context) (endRead func(), err error) {
-	return s.beginRead(ctx, true)
-}
-
-// beginRead reserves memory while it holds the signer's slot, so that each signer has one waiter, and
-// before it takes a shared slot, so that the wait delays no other signer's queries.
-func (s *Server) beginRead(ctx context.Context, reservesMemory bool) (endRead func(), err error) {
-	c := getCaller(ctx)
-	q := c.quota
-	if err := q.readSlot.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	if err = q.readTime.limiter.Wait(ctx); err == nil && reservesMemory {
-		err = s.responseMemory.reserve(ctx, c)
-	}
-	if err == nil {
-		err = s.readSlots.Acquire(ctx, 1)
-	}
-	if err != nil {
-		s.responseMemory.releaseUnused(c)
-		q.readSlot.Release(1)
-		return nil, newRefusalError(codeOverloaded, "the read time of %s is exhausted", q.name)
-	}
-	start := time.Now()
-	return func() {
-		q.readTime.chargeSince(start)
-		s.responseMemory.releaseUnused(c)
-		s.readSlots.Release(1)
-		q.readSlot.Release(1)
-	}, nil
 }
 
 // timeBudget is a token bucket of microseconds that is charged after the work, and so can go negative.

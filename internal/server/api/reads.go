@@ -44,7 +44,7 @@ func (s *Server) GetOperationStatus(
 	if err := s.admitHistoryRead(ctx, request.GetMinHeight()); err != nil {
 		return nil, err
 	}
-	endRead, err := s.beginCostlyRead(ctx)
+	endRead, err := s.reads.beginCostlyRead(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -157,14 +157,14 @@ func (s *Server) ListAccounts(
 	if err := s.admitRead(ctx, request.GetMinHeight()); err != nil {
 		return nil, err
 	}
-	endRead, err := s.beginLargeRead(ctx)
+	endRead, err := s.reads.beginLargeRead(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer endRead()
 	limit := min(cmp.Or(request.GetLimit(), defaultAccountPageSize), maxAccountPageSize)
 	response = new(apiv1.ListAccountsResponse)
-	defer func() { s.responseMemory.recordResponse(getCaller(ctx), response) }()
+	defer func() { s.reads.memory.recordResponse(getCaller(ctx), response) }()
 	if request.GetWithProof() {
 		response.Proof, response.Tip, err = s.attachTip(
 			s.backend.Ledger.ProveAccounts(request.GetPrefix(), request.GetAfter(), int(limit)),
@@ -183,7 +183,7 @@ func (s *Server) ListAccounts(
 
 // buildStateProof calls prove as a costly read, and returns as attachTip does.
 func (s *Server) buildStateProof(ctx context.Context, prove func() (ledger.Proof, error)) ([]byte, *apiv1.Tip, error) {
-	endRead, err := s.beginCostlyRead(ctx)
+	endRead, err := s.reads.beginCostlyRead(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -237,7 +237,7 @@ func (s *Server) ListEpochChanges(
 	changes := s.backend.Store.ListEpochChanges(request.GetAfterNumber())
 	// A client that keeps up asks for one change before it accepts a receipt, and must not wait for that.
 	if len(changes) > 1 {
-		endRead, err := s.beginLargeRead(ctx)
+		endRead, err := s.reads.beginLargeRead(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -246,7 +246,7 @@ func (s *Server) ListEpochChanges(
 	for _, change := range changes[:min(len(changes), epochChangePageSize)] {
 		response.Changes = append(response.Changes, codec.Encode(change))
 	}
-	s.responseMemory.recordResponse(getCaller(ctx), response)
+	s.reads.memory.recordResponse(getCaller(ctx), response)
 	return response, nil
 }
 
@@ -258,7 +258,7 @@ func (s *Server) ListEvidence(
 	if err := s.admitRead(ctx, request.GetMinHeight()); err != nil {
 		return nil, err
 	}
-	endRead, err := s.beginLargeRead(ctx)
+	endRead, err := s.reads.beginLargeRead(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -270,6 +270,6 @@ func (s *Server) ListEvidence(
 			&apiv1.EvidenceRecord{Firm: record.Firm, Height: record.Height, Evidence: codec.Encode(record.Evidence)},
 		)
 	}
-	s.responseMemory.recordResponse(getCaller(ctx), response)
+	s.reads.memory.recordResponse(getCaller(ctx), response)
 	return response, nil
 }

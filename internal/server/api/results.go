@@ -49,7 +49,7 @@ func (b *resultBuilder) getBlock(height uint64) (*responseBlock, *apiv1.Refusal)
 func (b *resultBuilder) findEventBlock(ctx context.Context, event batchEvent) *responseBlock {
 	height := event.location.height
 	if event.isResubmission && b.blocks[height] == nil && b.server.feed.getRecentBlock(height) == nil {
-		endRead, err := b.server.beginCostlyRead(ctx)
+		endRead, err := b.server.reads.beginCostlyRead(ctx)
 		if err != nil {
 			return nil
 		}

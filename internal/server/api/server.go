@@ -10,12 +10,10 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"runtime"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/wickerline/wickerline/chain"
@@ -75,11 +73,9 @@ type Server struct {
 	stopping      chan struct{}
 	stopOnce      sync.Once
 
-	// readSlots keeps costly reads to half of the cores, whatever the number of signers.
-	readSlots      *semaphore.Weighted
-	responseMemory *responseMemory
-	quotaMutex     sync.Mutex
-	quotas         map[string]*quota
+	reads      *readScheduler
+	quotaMutex sync.Mutex
+	quotas     map[string]*quota
 }
 
 // NewServer returns a Server that does not listen yet.
@@ -90,10 +86,7 @@ func NewServer(config Config, backend Backend) *Server {
 	}
 	s := &Server{
 		config: config, backend: backend, feed: newCommitFeed(), errorWriter: connect.NewErrorWriter(),
-		responseMemory: newResponseMemory(),
-		stopping: make(
-			chan struct{},
-		), quotas: map[string]*quota{}, readSlots: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
+		stopping: make(chan struct{}), reads: newReadScheduler(), quotas: map[string]*quota{},
 	}
 	s.errorLogLimit.First, s.errorLogLimit.Interval = 10, 10*time.Second
 	s.httpServer = &http.Server{
