@@ -76,8 +76,7 @@ type audit struct {
 	idCounts      map[string]int
 	probeCount    int
 	isDamaged     map[int]bool
-	mayRestart    map[int]bool // One restart per injected duplicate, so that a false detection fails the run.
-	finalErrors   map[string]int
+	mayRestart    map[int]bool      // One restart per injected duplicate, so that a false detection fails the run.
 	savedReceipts []*client.Receipt // A sample, for a new verifier at the end.
 
 	backlogCount    atomic.Int64  // SDK submissions without a result.
@@ -96,7 +95,6 @@ func runAudit(t *testing.T) {
 	a.recordRun()
 	t.Logf("observations: %v", countObservations(&a.record))
 	t.Logf("longest time between blocks, up to the last epoch change: %v", findLongestBlockGap(&a.record))
-	t.Logf("final reads without an answer: %v", a.finalErrors)
 	for _, check := range slices.Sorted(maps.Keys(allChecks)) {
 		if violations := listViolations(&a.record, check); len(violations) > 0 {
 			t.Errorf("VIOLATION of %q, %d times:\n%s", check, len(violations),
@@ -154,7 +152,7 @@ func newAudit(t *testing.T) *audit {
 
 	a := &audit{t: t, network: network, clients: map[string]signerClients{}, random: rand.New(rand.NewPCG(*seed, 0)),
 		httpSlots: make(chan struct{}, maxHTTPSubmissions), idCounts: map[string]int{}, isDamaged: map[int]bool{},
-		mayRestart: map[int]bool{}, finalErrors: map[string]int{}, rotatedKeyPaths: map[int]string{}}
+		mayRestart: map[int]bool{}, rotatedKeyPaths: map[int]string{}}
 	a.record = record{Genesis: genesis, ChainID: network.ChainID, Streams: map[string][]uint64{},
 		Duplicated: map[int]bool{},
 		Plaintexts: map[string]string{}, PaymentKeys: map[hash]paymentKey{}}
@@ -228,7 +226,8 @@ func (a *audit) recordRun() {
 	readerContext, stopReaders := context.WithCancel(ctx)
 	loadContext, stopLoad := context.WithCancel(ctx)
 	defer func() { stopLoad(); stopReaders(); load.Wait(); readers.Wait(); a.submitters.Wait() }()
-	a.startReaders(readerContext, &readers)
+	r := &reader{a, map[string]int{}}
+	r.startReaders(readerContext, &readers)
 	loadRandom, faultRandom := a.newRandom(), a.newRandom()
 	load.Go(func() { a.generateLoad(loadContext, loadRandom) })
 
@@ -241,13 +240,14 @@ func (a *audit) recordRun() {
 	load.Wait()
 	if hasRecovered {
 		a.resolvePending(func(o operation) operation { return []operation{o, buildCancel(o)}[loadRandom.IntN(2)] })
-		a.readFinalState(ctx)
+		r.readFinalState(ctx)
+		a.t.Logf("final reads without an answer: %v", r.finalErrors)
 		a.verifySavedReceipts()
 	}
 	a.submitters.Wait()
 	stopReaders()
 	readers.Wait()
-	a.completeChain(ctx)
+	r.completeChain(ctx)
 	a.record.Epochs = a.verifier.listEpochs()
 	a.restartExited()
 	require.NoError(a.t, a.network.KillAll())
@@ -258,21 +258,4 @@ func (a *audit) recordRun() {
 		}
 		a.record.Votes = append(a.record.Votes, votes...)
 	}
-}
-
-// completeChain fetches the blocks up to the highest height that any answer named.
-func (a *audit) completeChain(ctx context.Context) {
-	height := a.getKnownHeight()
-	for _, read := range a.record.HeightReads {
-		height = max(height, read.Height)
-	}
-	for _, read := range a.record.BalanceReads {
-		height = max(height, read.Height)
-	}
-	for _, l := range a.record.Lookups {
-		height = max(height, l.TipHeight)
-	}
-	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
-	defer cancel()
-	a.followChain(ctx, a.newRandom(), height)
 }

@@ -38,7 +38,13 @@ func (a *audit) getLocalClient(validator int) *httpClient {
 	return a.clients[a.members[validator].Name].http
 }
 
-func (a *audit) startReaders(ctx context.Context, group *sync.WaitGroup) {
+// reader runs the clients of an audit that only read.
+type reader struct {
+	*audit
+	finalErrors map[string]int // The final reads without an answer, by cause.
+}
+
+func (a *reader) startReaders(ctx context.Context, group *sync.WaitGroup) {
 	for validator := range a.members {
 		random := a.newRandom()
 		group.Go(func() { a.pollValidator(ctx, random, validator) })
@@ -55,7 +61,7 @@ func (a *audit) startReaders(ctx context.Context, group *sync.WaitGroup) {
 }
 
 // readByHTTP makes one random read, and returns its height or 0.
-func (a *audit) readByHTTP(
+func (a *reader) readByHTTP(
 	ctx context.Context, random *rand.Rand, validator int, minHeight uint64,
 ) (height uint64, err error) {
 	switch random.IntN(3) {
@@ -69,7 +75,7 @@ func (a *audit) readByHTTP(
 
 // pollValidator reads without min_height, so that only the validator prevents a stale answer. After an
 // error it polls fast, to receive the first answer of a new process.
-func (a *audit) pollValidator(ctx context.Context, random *rand.Rand, validator int) {
+func (a *reader) pollValidator(ctx context.Context, random *rand.Rand, validator int) {
 	healthyInterval := time.Duration(len(a.members)) * 10 * time.Millisecond
 	for interval := time.Duration(0); sleepFor(ctx, interval); {
 		sentAt := time.Now()
@@ -86,7 +92,7 @@ func (a *audit) pollValidator(ctx context.Context, random *rand.Rand, validator 
 }
 
 // pollWithFailover asks a random validator each time, with the previous height as min_height.
-func (a *audit) pollWithFailover(ctx context.Context, random *rand.Rand) {
+func (a *reader) pollWithFailover(ctx context.Context, random *rand.Rand) {
 	for minHeight := uint64(0); sleepFor(ctx, 10*time.Millisecond); {
 		if height, err := a.readByHTTP(ctx, random, random.IntN(len(a.members)), minHeight); err == nil && height > 0 {
 			addEntry(&a.recorder, &a.record.HeightReads,
@@ -96,7 +102,7 @@ func (a *audit) pollWithFailover(ctx context.Context, random *rand.Rand) {
 	}
 }
 
-func (a *audit) pollBySDK(ctx context.Context, random *rand.Rand, firm string) {
+func (a *reader) pollBySDK(ctx context.Context, random *rand.Rand, firm string) {
 	sdk, session := a.clients[firm].sdk, "SDK of "+firm
 	addHeight := func(height uint64) {
 		addEntry(&a.recorder, &a.record.HeightReads,
@@ -123,7 +129,7 @@ func (a *audit) pollBySDK(ctx context.Context, random *rand.Rand, firm string) {
 	}
 }
 
-func (a *audit) addSDKBalances(session string, height uint64, accounts []client.Account) {
+func (a *reader) addSDKBalances(session string, height uint64, accounts []client.Account) {
 	read := balanceRead{Via: session, Height: height, Accounts: map[string]account{}}
 	for _, listed := range accounts {
 		read.Accounts[listed.Name] = account{listed.Balance, listed.Held, listed.RequiresHolds}
@@ -133,7 +139,7 @@ func (a *audit) addSDKBalances(session string, height uint64, accounts []client.
 }
 
 // pollByNewClients reads as a command does: each client starts from the genesis file, and knows no height.
-func (a *audit) pollByNewClients(ctx context.Context, firmIndex int) {
+func (a *reader) pollByNewClients(ctx context.Context, firmIndex int) {
 	genesis, err := client.ReadGenesis(a.network.GetGenesisPath())
 	assert.NoError(a.t, err)
 	for err == nil && sleepFor(ctx, 300*time.Millisecond) {
@@ -154,7 +160,7 @@ func (a *audit) pollByNewClients(ctx context.Context, firmIndex int) {
 	}
 }
 
-func (a *audit) addEntries(firm string, b *client.CommittedBlock) {
+func (a *reader) addEntries(firm string, b *client.CommittedBlock) {
 	read := entryRead{Firm: firm, Height: b.Header.Height}
 	for _, e := range client.DecryptEntries(b, firm, a.clients[firm].sdk.GetKeyring()) {
 		if e.Amount != 0 {
@@ -164,7 +170,7 @@ func (a *audit) addEntries(firm string, b *client.CommittedBlock) {
 	addEntry(&a.recorder, &a.record.EntryReads, read)
 }
 
-func (a *audit) streamBlocks(ctx context.Context, firm string) {
+func (a *reader) streamBlocks(ctx context.Context, firm string) {
 	name := "stream of " + firm
 	err := a.clients[firm].sdk.StreamBlocks(ctx, 1, func(b *client.CommittedBlock) error {
 		a.addSighting(name, b.Header.Height, b.Header.ComputeHash())
@@ -177,13 +183,13 @@ func (a *audit) streamBlocks(ctx context.Context, firm string) {
 	}
 }
 
-func (a *audit) getChainHeight() (height uint64) {
+func (a *reader) getChainHeight() (height uint64) {
 	a.update(func(r *record) { height = uint64(len(r.Chain)) })
 	return height
 }
 
 // followChain fetches each block once, and changes the validator after an error and every few blocks.
-func (a *audit) followChain(ctx context.Context, random *rand.Rand, lastHeight uint64) {
+func (a *reader) followChain(ctx context.Context, random *rand.Rand, lastHeight uint64) {
 	for validator := 0; ctx.Err() == nil && a.getChainHeight() < lastHeight; {
 		b, err := a.getLocalClient(validator).fetchBlock(ctx, validator, a.getChainHeight()+1)
 		if err == nil {
@@ -199,7 +205,7 @@ func (a *audit) followChain(ctx context.Context, random *rand.Rand, lastHeight u
 
 // readFinalState asks every validator for its balances and evidence, and for samples of the earlier
 // receipts and of its stored blocks.
-func (a *audit) readFinalState(ctx context.Context) {
+func (a *reader) readFinalState(ctx context.Context) {
 	var group sync.WaitGroup
 	height := a.getKnownHeight()
 	for validator := range a.members {
@@ -227,7 +233,7 @@ func (a *audit) readFinalState(ctx context.Context) {
 	group.Wait()
 }
 
-func (a *audit) retryFinalRead(ctx context.Context, validator int, read func() error) {
+func (a *reader) retryFinalRead(ctx context.Context, validator int, read func() error) {
 	err := read()
 	for start := time.Now(); err != nil && time.Since(start) < recoveryLimit && sleepFor(ctx, 100*time.Millisecond); {
 		err = read()
@@ -238,8 +244,25 @@ func (a *audit) retryFinalRead(ctx context.Context, validator int, read func() e
 }
 
 // reportFinalError counts a missing answer, which docs/storage.md allows after damage or pruning.
-func (a *audit) reportFinalError(validator int, err error) {
+func (a *reader) reportFinalError(validator int, err error) {
 	if err != nil {
 		a.update(func(*record) { a.finalErrors[fmt.Sprintf("validator %d: %.70v", validator, err)]++ })
 	}
+}
+
+// completeChain fetches the blocks up to the highest height that any answer named.
+func (a *reader) completeChain(ctx context.Context) {
+	height := a.getKnownHeight()
+	for _, read := range a.record.HeightReads {
+		height = max(height, read.Height)
+	}
+	for _, read := range a.record.BalanceReads {
+		height = max(height, read.Height)
+	}
+	for _, l := range a.record.Lookups {
+		height = max(height, l.TipHeight)
+	}
+	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
+	defer cancel()
+	a.followChain(ctx, a.newRandom(), height)
 }
