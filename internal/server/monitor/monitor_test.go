@@ -296,6 +296,17 @@ func TestStatusPageRendersInABrowser(t *testing.T) {
 	}
 }
 
+func TestAValidatorBelowItsFenceThatHasVotedInAStallCountsAsVoting(t *testing.T) {
+	f := newFixture(t)
+	f.stall()
+	f.disconnect(3)
+	f.status.Peers[1].Signing, f.status.Peers[2].Signing = false, false
+	f.status.Prevoters.Set(1)
+	f.status.Prevoters.Set(3)
+	validators := f.buildReport(f.status).Validators
+	require.Equal(t, []bool{true, false, false}, []bool{validators[1].Voting, validators[2].Voting, validators[3].Voting})
+}
+
 func TestStatusPageShowsNoOldRateInAStallAndTheAgeOfStaleFigures(t *testing.T) {
 	f := newFixture(t)
 	f.commitBlock(99, 0)

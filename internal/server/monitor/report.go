@@ -74,7 +74,8 @@ type ValidatorReport struct {
 	Silent bool `json:"silent"`
 	// MayStop means that the other voting validators are a quorum.
 	MayStop bool `json:"may_stop"`
-	// Voting means that the validator says that it signs, and that its recent votes have arrived.
+	// Voting means that the validator says that it signs and its recent votes have arrived, or that it has voted in
+	// the round in which the chain is stalled.
 	Voting        bool   `json:"voting"`
 	Prevoted      bool   `json:"prevoted"`
 	Precommitted  bool   `json:"precommitted"`
@@ -159,7 +160,9 @@ func (r *Report) addValidators(status *replica.Status) {
 			peer := status.Peers[index]
 			v.Connected, v.Height, v.ClockOffsetMs = peer.Connected, peer.Height, peer.ClockOffset.Milliseconds()
 			v.Silent = peer.IsSilent
-			v.Voting = peer.Signing && !v.Silent && (!status.Absent.Has(index) || r.isStalled() && v.Prevoted)
+			// In a stall no height records who votes, and a validator below its fence votes without saying that it signs.
+			hasVotedInStall := r.isStalled() && v.Connected && (v.Prevoted || v.Precommitted)
+			v.Voting = !v.Silent && (peer.Signing && !status.Absent.Has(index) || hasVotedInStall)
 		}
 		if v.Voting {
 			r.Quorum.VotingStake += int64(v.Stake)
