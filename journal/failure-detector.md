@@ -61,3 +61,11 @@ it as a duplicate. The second came 700 ms later, for the lowest height only, and
 
 **A test of the pacer failed** once the detector woke validators more often. The pacer's interval began at any call, so a
 burst could start just before its end and triple at once. It had passed only because a stalled validator slept.
+
+**In a site of one validator, a suspicion never ended.** A `bench` run with six validators on the reference network once
+waited its whole 30 s for a peer that counted as absent. Only an answer to the *latest* probe ended a suspicion. A monitor
+probes every 35 ms, and with one validator in the site, or two suspected ones, each answer arrived after the next probe had
+left. So one late probe made a healthy peer absent for as long as blocks committed. Larger sites hid it, since the monitor
+prefers validators that are not suspected. Now any timely answer to a probe from the suspicion on ends it, and an overdue
+probe means nothing once a later one is answered. Short runs of `bench --validators 6 --topology reference` at a load average
+near 270, side by side: the wait timed out in 5 of 15 before, and in 0 of 29 after. Without link delays it never did (0 of 31).

@@ -65,15 +65,32 @@ func (l *load) waitUntilAllSign(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, signingTimeout)
 	defer cancel()
 	for _, firm := range l.firms {
-		for {
-			status, _ := firm.GetNodeStatus(ctx) // A failed request gives a status that is not signing.
-			if status.GetSigning() && !slices.ContainsFunc(status.GetPeers(), (*apiv1.PeerStatus).GetAbsent) {
+		for problem := ""; ; {
+			status, err := firm.GetNodeStatus(ctx)
+			if problem == "" || ctx.Err() == nil { // A request that the timeout ends says nothing new.
+				problem = describeParticipation(status, err)
+			}
+			if problem == "" {
 				break
 			}
 			if !sleep(ctx, conditionInterval) {
-				l.addWarning("when the load started, %s did not sign or counted a peer as absent", firm.name)
+				l.addWarning("when the load started, %s %s", firm.name, problem)
 				return
 			}
 		}
 	}
+}
+
+// describeParticipation returns why a validator with status is not ready for the load, or "".
+func describeParticipation(status *client.NodeStatus, err error) string {
+	absentIndex := slices.IndexFunc(status.GetPeers(), (*apiv1.PeerStatus).GetAbsent)
+	switch {
+	case err != nil:
+		return "did not report its status: " + err.Error()
+	case !status.GetSigning():
+		return "did not sign: " + status.GetSigningDetail()
+	case absentIndex >= 0:
+		return "counted " + status.GetPeers()[absentIndex].GetName() + " as absent"
+	}
+	return ""
 }

@@ -26,9 +26,14 @@ const (
 // liveness is the detector's record of one connected peer.
 type liveness struct {
 	heardAt time.Duration
-	// check is the latest probe to the peer.
-	check       *probe
-	isSuspected bool
+	// check is the latest probe to the peer. Earlier ones may be in flight too: a monitor probes a site's only
+	// validator several times per round trip.
+	check *probe
+	// answeredProbeAt is when the latest probe that the peer has answered was sent.
+	answeredProbeAt time.Duration
+	// isSuspected ends with a timely answer to a probe that was sent at or after suspectedFrom.
+	isSuspected   bool
+	suspectedFrom time.Duration
 	// accuser is the peer whose hint is the only reason for isSuspected.
 	accuser *Peer
 }
@@ -197,7 +202,7 @@ func (d *detector) handleAnswer(view component.View, p *Peer, id uint32) time.Du
 	if sent == nil || sent.id != id || sent.peer != p || sent.roundTrip != 0 {
 		return 0
 	}
-	sent.roundTrip = max(view.Now-sent.sentAt, 1)
+	sent.roundTrip, p.answeredProbeAt = max(view.Now-sent.sentAt, 1), max(p.answeredProbeAt, sent.sentAt)
 	if d.isLocal(p) && l.measured != 0 {
 		d.recordDelay(view, p, sent.roundTrip-l.measured)
 	}
@@ -214,9 +219,11 @@ func (d *detector) handleAnswer(view component.View, p *Peer, id uint32) time.Du
 		d.updateLink(view, site)
 	}
 	switch {
-	case !p.isSuspected || sent != p.check:
+	case !p.isSuspected || sent.sentAt < p.suspectedFrom:
 	case sent.roundTrip > l.getTimeout()+d.getMargin():
-		d.checkPeer(view, p)
+		if sent == p.check {
+			d.checkPeer(view, p)
+		}
 	default:
 		if p.accuser != nil {
 			p.accuser.chargeWrongHint(view.Now, sent.sentAt)
@@ -246,7 +253,7 @@ func (d *detector) updateLink(view component.View, site int) {
 	// Each connection recovers from a failure of its link in its own time, and must show that it has.
 	for _, index := range d.epoch.GetSiteMembers(site) {
 		if p := d.members[index]; p != nil && previous == linkSlow && p.heardAt+l.holdDown < view.Now {
-			p.isSuspected = true
+			p.isSuspected, p.suspectedFrom = true, view.Now
 			d.checkPeer(view, p)
 		}
 	}
@@ -312,12 +319,12 @@ func (d *detector) expireProbes(view component.View) {
 	})
 	for _, sent := range expired {
 		d.updateLink(view, sent.site)
-		if p := sent.peer; p != nil && p.check.roundTrip == 0 {
+		if p := sent.peer; p != nil && p.answeredProbeAt < sent.sentAt {
 			if !p.isSuspected && d.isLocal(p) {
 				d.hint.Validators.Set(p.index)
 				d.env.Emit(event.PeerSuspected{Peer: p.Name})
 			}
-			p.isSuspected, p.accuser = true, nil
+			p.isSuspected, p.suspectedFrom, p.accuser = true, max(p.suspectedFrom, sent.sentAt), nil
 		}
 	}
 }

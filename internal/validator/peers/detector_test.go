@@ -219,3 +219,29 @@ func TestLongerRoundTripBecomesTheUsualOne(t *testing.T) {
 	require.Equal(t, 3*remoteRoundTrip, s.getRoundTrip())
 	require.Empty(t, s.listSuspected())
 }
+
+// A monitor's probes to a site's only validator overlap, so the latest one is never the one that is answered.
+func TestSuspicionOfTheOnlyValidatorOfAMonitoredSiteEnds(t *testing.T) {
+	s := newDetectorFixture(t)
+	for validator := remoteSite * siteSize; validator < (remoteSite+1)*siteSize; validator++ {
+		if validator != remoteValidator {
+			s.table.RemovePeer(s.getPeer(validator))
+		}
+	}
+	s.answers = slices.DeleteFunc(s.answers, func(a delayedAnswer) bool { return s.getPeer(a.validator) == nil })
+	s.runFor(time.Second)
+	require.NotContains(t, s.listSuspected(), remoteValidator)
+
+	s.roundTrips[remoteValidator] = neverAnswered
+	s.runFor(2 * monitorInterval)
+	s.roundTrips[remoteValidator] = remoteRoundTrip
+	s.runFor(2 * remoteRoundTrip)
+	require.NotContains(t, s.listSuspected(), remoteValidator, "later probes were answered in time")
+
+	s.roundTrips[remoteValidator] = neverAnswered
+	s.runFor(3 * remoteRoundTrip)
+	require.Contains(t, s.listSuspected(), remoteValidator)
+	s.roundTrips[remoteValidator] = remoteRoundTrip
+	s.runFor(time.Second)
+	require.NotContains(t, s.listSuspected(), remoteValidator)
+}

@@ -22,7 +22,7 @@ func (d *detector) handleHint(view component.View, sender *Peer, hint *wire.Susp
 	senderSite := d.epoch.GetSiteIndex(sender.index)
 	for _, index := range d.epoch.GetSiteMembers(senderSite) {
 		if p := d.members[index]; p != nil && hint.Validators.Has(index) && !p.isSuspected {
-			p.isSuspected, p.accuser, d.nextDeadline = true, sender, 0
+			p.isSuspected, p.suspectedFrom, p.accuser, d.nextDeadline = true, view.Now, sender, 0
 			d.checkPeer(view, p)
 		}
 	}
