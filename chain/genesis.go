@@ -75,6 +75,16 @@ func (g *Genesis) BuildEpoch() (*Epoch, error) {
 
 // Validate checks every field and the references between them.
 func (g *Genesis) Validate() error {
+	err := g.ValidateState()
+	if g.Parameters.UsesProtocolV2() { // A chain that began on protocol 1 cannot correct its genesis.
+		err = errors.Join(err, g.ValidatePorts())
+	}
+	return err
+}
+
+// ValidateState checks the rules that every later state of the chain satisfies too. They decide the validity of
+// governance changes and of stored states, so a rule that protocol 1 lacks cannot be added here.
+func (g *Genesis) ValidateState() error {
 	if g.Version != FormatVersion {
 		return strict.WithPath(
 			fmt.Errorf("version is %d; this release supports %d", g.Version, FormatVersion),
@@ -98,11 +108,7 @@ func (g *Genesis) Validate() error {
 	for _, currency := range g.Currencies {
 		currencies[currency.Code] = true
 	}
-	err = errors.Join(g.validateSigners(currencies), g.validateAccounts(epoch, currencies))
-	if g.Parameters.UsesProtocolV2() { // A chain that began on protocol 1 cannot correct its genesis.
-		err = errors.Join(err, g.ValidatePorts())
-	}
-	return err
+	return errors.Join(g.validateSigners(currencies), g.validateAccounts(epoch, currencies))
 }
 
 // ValidatePorts checks the port of every firm's peer address.

@@ -92,3 +92,24 @@ func TestLaterProtocolActivatesOnlyOnceAQuorumHasDeclaredIt(t *testing.T) {
 	require.EqualValues(t, version, epoch.Parameters.ProtocolVersion)
 	require.Equal(t, h.GetHeight()+chain.DefaultPipelineDepth, epoch.StartHeight)
 }
+
+// Protocol 1 lets any firm set such an address by itself.
+func TestPortOfProtocolV1SurvivesTheActivation(t *testing.T) {
+	h := newHarness(t, disk.NewMemory(), newGenesisV1(8), Options{})
+	setAddress := func(expected chain.Reason, firm, address string) {
+		action := governance.Action{Kind: governance.SetAddress, Name: firm, PeerAddress: address}
+		h.requireReason(expected, firmA, h.buildGovernance(address, nil, action))
+	}
+	setAddress(chain.ReasonNone, firmA, "host:0")
+	activationHeight := h.voteForProtocolV2()
+	h.commitUntil(activationHeight - 2)
+	h.writeCheckpoint()
+	h.restart()
+	epoch := h.GetNextEpoch()
+	setAddress(chain.ReasonNone, firmB, "host:99999") // Release 0.1.0 executes this block too.
+	h.commitInput(Input{Epoch: epoch})
+	h.writeCheckpoint()
+	h.restart()
+	setAddress(chain.ReasonInvalidChange, firmB, "host:65536")
+	setAddress(chain.ReasonNone, firmB, "host:65535")
+}

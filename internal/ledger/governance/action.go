@@ -2,6 +2,7 @@ package governance
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -237,6 +238,8 @@ func removeFirm(s *State, a *Action, _ uint64) error {
 func (s *State) removeMemberSettings(name string) {
 	s.Quotas = slices.DeleteFunc(slices.Clone(s.Quotas), func(q QuotaSetting) bool { return q.Member == name })
 	s.Declarations = slices.DeleteFunc(slices.Clone(s.Declarations), func(d Declaration) bool { return d.Firm == name })
+	s.keys.encryptionKeys = maps.Clone(s.keys.encryptionKeys)
+	delete(s.keys.encryptionKeys, name)
 }
 
 func setPaymentKeys(s *State, a *Action, height uint64) error {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/strict"
 )
 
 const (
@@ -85,16 +86,15 @@ func (s *State) PreviewActions(actions []Action, height uint64) (*State, error) 
 		return nil, err
 	}
 	next := *s
-	next.Firms, next.Issuers, next.Currencies = slices.Clone(
-		s.Firms,
-	), slices.Clone(
-		s.Issuers,
-	), slices.Clone(
-		s.Currencies,
-	)
+	next.Firms, next.Issuers = slices.Clone(s.Firms), slices.Clone(s.Issuers)
+	next.Currencies = slices.Clone(s.Currencies)
 	for index := range actions {
 		action := &actions[index]
-		if err := actionRules[action.Kind].apply(&next, action, height); err != nil {
+		err := actionRules[action.Kind].apply(&next, action, height)
+		if err == nil && action.PeerAddress != "" && s.UsesProtocolV2 { // Protocol 1 accepts any five digits.
+			err = strict.ValidatePort("peer_address", action.PeerAddress)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("action %s: %w", action.Kind, err)
 		}
 	}

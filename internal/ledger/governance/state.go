@@ -140,7 +140,7 @@ func (s *State) validate() error {
 		Version: chain.FormatVersion, Name: "state", PipelineDepth: s.PipelineDepth, Parameters: s.Parameters,
 		Sites: s.Sites, Currencies: s.Currencies, Firms: s.Firms, Issuers: s.Issuers,
 	}
-	if err := genesis.Validate(); err != nil {
+	if err := genesis.ValidateState(); err != nil {
 		return err
 	}
 	return s.validateObservers()
