@@ -33,6 +33,11 @@ func BuildApprovalMessage(chainID, operationDigest Hash, approver string) []byte
 	return slices.Concat([]byte(tagApproval), chainID[:], operationDigest[:], []byte(approver))
 }
 
+// GetSignatureCheck returns the check of the approval's signature on the operation with operationDigest.
+func (a Approval) GetSignatureCheck(chainID, operationDigest Hash) SignatureCheck {
+	return SignatureCheck{a.Key, BuildApprovalMessage(chainID, operationDigest, a.Approver), a.Signature}
+}
+
 // AddApproval adds approval, or replaces the one of the same approver and key.
 func (o *Operation) AddApproval(approval Approval) error {
 	if err := ValidateName("approver", approval.Approver); err != nil {

@@ -18,9 +18,7 @@ func (r *blockRun) verifyApprovals(batch *chain.Batch, operation *chain.Operatio
 		if !r.rules.HasPaymentKey(approval.Approver, approval.Key) {
 			return nil
 		}
-		message := chain.BuildApprovalMessage(r.ledger.chainID, digest, approval.Approver)
-		checks = append(checks,
-			chain.SignatureCheck{Key: approval.Key, Message: message, Signature: approval.Signature})
+		checks = append(checks, approval.GetSignatureCheck(r.ledger.chainID, digest))
 		if !slices.Contains(signers[approval.Approver], approval.Key) {
 			signers[approval.Approver] = append(signers[approval.Approver], approval.Key)
 		}
@@ -43,8 +41,9 @@ func (r *blockRun) authorizeOperation(batch *chain.Batch, operation *chain.Opera
 		return signers, r.checkKeyRoles(batch.Signer, keys, map[string]uint64{terms.Currency: uint64(terms.Amount)})
 	case chain.KindGroup:
 		return signers, r.authorizeLegs(operation.ListLegs(), signers)
-	case chain.KindAllowTransfers: // It turns the screening of an account off.
-		if len(keys) == 1 && r.rules.GetKeyRole(batch.Signer, batch.Key).IsRestricted() {
+	case chain.KindAllowTransfers, chain.KindCloseAccount: // A closed account reopens without the hold requirement.
+		endsScreening := operation.Kind == chain.KindAllowTransfers || r.getAttributes(operation.Debit).RequiresHolds
+		if endsScreening && len(keys) == 1 && r.rules.GetKeyRole(batch.Signer, batch.Key).IsRestricted() {
 			return nil, chain.ReasonApprovalRequired
 		}
 	}

@@ -159,6 +159,39 @@ func TestKeySettingsAreProvenAndSurviveARestart(t *testing.T) {
 	require.Equal(t, testKeys[firmB][0].GetPublicKey(), members[firmB].EncryptionKey)
 }
 
+func TestRestrictedKeyCannotEndScreeningByReopeningTheAccount(t *testing.T) {
+	h := newSmallHarness(t, Options{})
+	h.registerTestKeys()
+	screened, unscreened := firmA+"/screened", firmA+"/unscreened"
+	h.requireReason(chain.ReasonNone, firmA, buildOpening(screened))
+	h.requireReason(chain.ReasonNone, firmA, buildOpening(unscreened))
+	h.requireReason(chain.ReasonNone, firmA, chain.Operation{Kind: chain.KindRequireHolds, ID: "r", Credit: screened})
+	closeWithLimitedKey := func(name string) chain.Reason {
+		closing := chain.Operation{Kind: chain.KindCloseAccount, ID: name, CreatedAtMs: h.timeMs, Debit: name}
+		batch := ledgertest.BuildUnsignedBatch(firmA, testKeys[firmA][1].GetPublicKey(), h.timeMs, closing)
+		return h.commitInput(Input{Batches: []*chain.Batch{batch}}).Results[0].Reason
+	}
+	require.Equal(t, chain.ReasonApprovalRequired, closeWithLimitedKey(screened))
+	require.Equal(t, chain.ReasonNone, closeWithLimitedKey(unscreened))
+}
+
+func TestReadmittedFirmDoesNotInheritTheEncryptionKey(t *testing.T) {
+	h := newSmallHarness(t, Options{})
+	oldKey, newKey := ledgertest.DeriveKey("old"), ledgertest.DeriveKey("new")
+	publish := governance.Action{Kind: governance.SetEncryptionKey, Name: firmB, Key: oldKey.GetPublicKey()}
+	h.requireReason(chain.ReasonNone, firmA, h.buildGovernance("publish", []*chain.PrivateKey{oldKey}, publish))
+	rules, _ := h.GetGovernance()
+	firm := *rules.FindFirm(firmB)
+	firm.PaymentKeys = []chain.PublicKey{newKey.GetPublicKey()}
+	h.requireReason(chain.ReasonNone, firmA, h.buildGovernance("replace", []*chain.PrivateKey{newKey},
+		governance.Action{Kind: governance.RemoveFirm, Name: firmB}, governance.NewAdmission(firm)))
+	proof, err := h.ProveMembers()
+	require.NoError(t, err)
+	members, err := chain.VerifyMembers(proof.Header, proof.Encoded)
+	require.NoError(t, err)
+	require.Equal(t, newKey.GetPublicKey(), members[firmB].EncryptionKey)
+}
+
 func TestIssuersRestrictedKeyCannotLiftItsOwnLimit(t *testing.T) {
 	h := newSmallHarness(t, Options{})
 	mainKey, limitedKey := ledgertest.GetPaymentKey(ledgertest.Issuer), ledgertest.DeriveKey("limited")
