@@ -30,10 +30,7 @@ func (c *Client) resolveConflict(conflict *Receipt) (*Receipt, error) {
 	ctx, cancel := context.WithTimeout(c.ctx, c.config.Timeout)
 	defer cancel()
 	original, err := c.fetchOriginal(ctx, conflict)
-	switch {
-	case errors.Is(err, ErrPruned):
-		return conflict, nil
-	case err != nil:
+	if err != nil { // Also for ErrPruned: without the original, the conflict may be a retry of a settled payment.
 		return nil, c.newPendingError(&conflict.Operation,
 			fmt.Errorf("read the operation that consumed the ID: %w", err))
 	}
@@ -55,6 +52,9 @@ func (c *Client) fetchOriginal(ctx context.Context, conflict *Receipt) (*Receipt
 	defer c.conflictLookups.Release(1)
 	for failureCount := 1; ; failureCount++ {
 		original, err := c.GetOperationStatus(ctx, LookupKey{Signer: conflict.Signer, ID: conflict.Operation.ID})
+		if err == nil && original.GetPosition() != conflict.GetPosition() {
+			original, err = nil, errors.New("the receipt is that of an earlier use of the ID")
+		}
 		if err == nil || errors.Is(err, ErrPruned) || !waitForDelay(ctx, computeRetryDelay(failureCount)) {
 			return original, err
 		}

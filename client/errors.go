@@ -46,6 +46,8 @@ func (e *PendingError) Error() string {
 	}
 	if errors.Is(e.Cause, ErrUnreadableOriginal) {
 		advice = "add the earlier encryption key and submit it again, or look up that operation's outcome"
+	} else if errors.Is(e.Cause, ErrPruned) {
+		advice = "look the ID up in a statement, or at a validator that keeps older blocks"
 	}
 	return fmt.Sprintf("outcome unknown for signer %s, id %q (%v); %s", e.Key.Signer, e.Key.ID, e.Cause, advice)
 }

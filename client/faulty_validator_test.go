@@ -115,10 +115,9 @@ func runCase(ctx context.Context, t *testing.T, c *client.Client, faulty *faulty
 
 func TestNewClientRefusesTheAnswerOfAnEndedEpochToANewOperation(t *testing.T) {
 	t.Parallel()
-	faulty := faultyvalidator.Start(t, "ended epoch rewrites its last block with the present time")
+	faulty := faultyvalidator.Start(t, "ended epoch rewrites its last block with a recent time")
 	c := apitest.NewClient(t, faulty.GetClientConfig(faulty.FaultyEndpoint, faulty.HonestEndpoint))
 	// The forged time is below that of every block that this client will have verified.
-	faulty.ForgedTimeOffsetMs.Store(-2000)
 	_, err := c.GetCommit(t.Context(), 0)
 	require.NoError(t, err)
 	requireSettled(t, startSubmission(t, c, faulty.GetOperation()))

@@ -117,6 +117,22 @@ func TestRetryOfAPublicMemoIsTheSameOperation(t *testing.T) {
 	require.Equal(t, client.OutcomeConflict, receipt.Result.Outcome)
 }
 
+func TestPreparedFileWithAForgedApprovalIsRefused(t *testing.T) {
+	c := apitest.NewClient(t, startCommittingNetwork(t, apitest.Options{}).GetClientConfig(0))
+	submitter := ledgertest.GetFirmName(0)
+	approved, err := c.Approve(submitter, apitest.NewTransfer(0, 1))
+	require.NoError(t, err)
+	exportAndImport := func(operation client.Operation) error {
+		data, err := c.ExportPrepared(client.PreparedOperation{Submitter: submitter, Operation: operation})
+		require.NoError(t, err)
+		_, err = c.ImportPrepared(data)
+		return err
+	}
+	require.NoError(t, exportAndImport(approved))
+	approved.Amount++
+	require.ErrorContains(t, exportAndImport(approved), "does not sign this operation")
+}
+
 func TestExternalPaymentKeyNeedsTheFirmsEncryptionKey(t *testing.T) {
 	network := startCommittingNetwork(t, apitest.Options{})
 	config := network.GetClientConfig(0)

@@ -42,7 +42,8 @@ func (c *Client) ExportPrepared(prepared PreparedOperation) ([]byte, error) {
 	return append(data, '\n'), err
 }
 
-// ImportPrepared reads a file of ExportPrepared. It does not verify the approvals.
+// ImportPrepared reads a file of ExportPrepared, and verifies the signature of each approval. Whether a key belongs
+// to its approver depends on the ledger state.
 func (c *Client) ImportPrepared(data []byte) (PreparedOperation, error) {
 	var file preparedFile
 	switch err := strict.DecodeJSON(data, &file); {
@@ -59,5 +60,20 @@ func (c *Client) ImportPrepared(data []byte) (PreparedOperation, error) {
 	if err == nil {
 		err = chain.ValidateName("submitter", file.Submitter)
 	}
-	return PreparedOperation{file.Submitter, operation}, err
+	prepared := PreparedOperation{file.Submitter, operation}
+	if err == nil {
+		err = c.verifyApprovals(&prepared)
+	}
+	return prepared, err
+}
+
+func (c *Client) verifyApprovals(prepared *PreparedOperation) error {
+	verifier, digest := c.config.Verifier, prepared.Operation.ComputeDigest(prepared.Submitter)
+	for _, approval := range prepared.Operation.ListApprovals() {
+		if !chain.VerifyAll(&verifier.signatures, approval.GetSignatureCheck(verifier.chainID, digest)) {
+			return fmt.Errorf("the approval of %s with key %s does not sign this operation", approval.Approver,
+				approval.Key)
+		}
+	}
+	return nil
 }

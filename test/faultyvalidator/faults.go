@@ -53,14 +53,18 @@ var faults = map[string]fault{
 	"ended epoch rewrites its last block with the present time": onBatch(func(c *Case, batch *chain.Batch) batchAnswer {
 		return buildAnswer(batch, c.forgeByGenesisEpoch(batch, c.oldBlock.Header.Height, time.Now().UnixMilli()))
 	}),
+	"ended epoch rewrites its last block with a recent time": onBatch(func(c *Case, batch *chain.Batch) batchAnswer {
+		return buildAnswer(batch, c.forgeByGenesisEpoch(batch, c.oldBlock.Header.Height, time.Now().UnixMilli()-2000))
+	}),
 	"ended epoch rewrites its last block with its old time": onBatch(func(c *Case, batch *chain.Batch) batchAnswer {
 		return buildAnswer(batch, c.forgeByGenesisEpoch(batch, c.oldBlock.Header.Height, c.oldBlock.Header.TimeMs))
 	}),
-	"ended epoch names an epoch far ahead":    onForgedEpoch(func(*Case) (uint64, uint64) { return 1, 1_000_000 }),
-	"ended epoch's last block names an epoch": onForgedEpoch(getLastGenesisChange),
-	"false permanent refusal":                 onRefusal(apiv1.RefusalCode_REFUSAL_CODE_BAD_SIGNATURE, false),
-	"false overload":                          onRefusal(apiv1.RefusalCode_REFUSAL_CODE_OVERLOADED, true),
-	"false expiry":                            onRefusal(apiv1.RefusalCode_REFUSAL_CODE_EXPIRED, false),
+	"ended epoch names an epoch far ahead":     onForgedEpoch(func(*Case) (uint64, uint64) { return 1, 1_000_000 }),
+	"ended epoch's last block names an epoch":  onForgedEpoch(getLastGenesisChange),
+	"false permanent refusal":                  onRefusal(apiv1.RefusalCode_REFUSAL_CODE_BAD_SIGNATURE, false),
+	"false overload":                           onRefusal(apiv1.RefusalCode_REFUSAL_CODE_OVERLOADED, true),
+	"false expiry":                             onRefusal(apiv1.RefusalCode_REFUSAL_CODE_EXPIRED, false),
+	"original of a retry is said to be pruned": {CallSubmit, installPrunedOriginal},
 
 	"receipt of another ID": onLookup(func(c *Case) *chain.Receipt { return c.settledBlock.BuildReceipt(0) }),
 	"receipt of a refused copy": onLookup(func(c *Case) *chain.Receipt {
@@ -109,6 +113,17 @@ var faults = map[string]fault{
 	}},
 }
 
+// installPrunedOriginal settles the operation with a public memo. The client's retry has it encrypted, so the ledger
+// reports a conflict, and only the original shows that the two are one payment.
+func installPrunedOriginal(c *Case, s *faultyServer) {
+	c.Operation.Memo = "invoice 17"
+	c.network.CommitBlock(c.network.SignBatch(0, c.GetOperation()))
+	s.answerBatch = func(batch *chain.Batch) batchAnswer { return buildAnswer(batch, c.network.CommitBlock(batch)) }
+	s.getStatus = func(context.Context, *apiv1.GetOperationStatusRequest) (*apiv1.GetOperationStatusResponse, error) {
+		return &apiv1.GetOperationStatusResponse{State: apiv1.State_STATE_PRUNED}, nil
+	}
+}
+
 func buildAnswer(batch *chain.Batch, block *chain.CommittedBlock) batchAnswer {
 	result := &apiv1.BatchResult{BatchId: batch.ID[:], Ranges: []*apiv1.ResultRange{proof.BuildRange(block, 0, 1)}}
 	return batchAnswer{commits: [][]byte{codec.Encode(block.GetCommit())}, result: result}
@@ -139,7 +154,7 @@ func (c *Case) forgeByEpoch(epoch *chain.Epoch, batch *chain.Batch, header chain
 
 func (c *Case) forgeByGenesisEpoch(batch *chain.Batch, height uint64, timeMs int64) *chain.CommittedBlock {
 	header := *c.oldBlock.Header
-	header.Height, header.TimeMs = height, timeMs+c.ForgedTimeOffsetMs.Load()
+	header.Height, header.TimeMs = height, timeMs
 	return c.forgeByEpoch(c.getGenesisEpoch(), batch, header)
 }
 

@@ -13,7 +13,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -56,6 +55,7 @@ type Transfer struct {
 	Credit      string `json:"credit"`
 	Amount      int64  `json:"amount"`
 	Currency    string `json:"currency"`
+	Memo        string `json:"memo,omitempty"`
 }
 
 // Case is a running case. Both endpoints are plaintext, for HTTP/1.1 and HTTP/2.
@@ -70,8 +70,6 @@ type Case struct {
 	Operation       Transfer `json:"operation"`
 	Account         string   `json:"account"`
 	ExpectedBalance int64    `json:"expected_balance"`
-	// ForgedTimeOffsetMs is added to the time of each block that the genesis keys forge.
-	ForgedTimeOffsetMs atomic.Int64 `json:"-"`
 
 	t       apitest.TB
 	network *apitest.Network
@@ -97,8 +95,11 @@ func Start(t apitest.TB, name string) *Case {
 	c := &Case{
 		Name: name, Call: faults[name].call, Genesis: string(genesis),
 		Signer: signer, KeySeed: hex.EncodeToString(seed[:]),
-		Operation: Transfer{transfer.ID, transfer.CreatedAtMs, transfer.Debit, transfer.Credit, transfer.Amount, "EUR"},
-		Account:   transfer.Debit, ExpectedBalance: ledgertest.OpeningBalance - 1,
+		Operation: Transfer{
+			ID: transfer.ID, CreatedAtMs: transfer.CreatedAtMs,
+			Debit: transfer.Debit, Credit: transfer.Credit, Amount: transfer.Amount, Currency: "EUR",
+		},
+		Account: transfer.Debit, ExpectedBalance: ledgertest.OpeningBalance - 1,
 		HonestEndpoint: network.Validators[0].GetAddress(), t: t, network: network,
 	}
 	transport := &http.Transport{}
@@ -161,7 +162,7 @@ func (c *Case) GetOperation() chain.Operation {
 	o := c.Operation
 	return chain.Operation{
 		Kind: chain.KindTransfer, ID: o.ID, CreatedAtMs: o.CreatedAtMs,
-		Debit: o.Debit, Credit: o.Credit, Amount: o.Amount, Currency: o.Currency,
+		Debit: o.Debit, Credit: o.Credit, Amount: o.Amount, Currency: o.Currency, Memo: o.Memo,
 	}
 }
 

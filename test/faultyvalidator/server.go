@@ -112,6 +112,12 @@ func (s *faultyServer) GetBlock(ctx context.Context, request *apiv1.GetBlockRequ
 	return s.getBlock(ctx, request)
 }
 
+func (s *faultyServer) ListMembers(
+	ctx context.Context, request *apiv1.ListMembersRequest,
+) (*apiv1.ListMembersResponse, error) {
+	return s.honest.ListMembers(ctx, request)
+}
+
 func (s *faultyServer) ListEpochChanges(
 	ctx context.Context, request *apiv1.ListEpochChangesRequest,
 ) (*apiv1.ListEpochChangesResponse, error) {

@@ -112,10 +112,19 @@ export class Client {
       ),
     );
     const receipts = await this.#submitter.submitOperations(ready, deadlineMs);
-    for (const [index, receipt] of receipts.entries()) {
-      if (receipt.result.outcome === "conflict") receipts[index] = await this.#resolveConflict(receipt);
+    const finalReceipts: Receipt[] = [];
+    const unresolvedIds: string[] = [];
+    let cause: unknown;
+    for (const receipt of receipts) {
+      try {
+        finalReceipts.push(receipt.result.outcome === "conflict" ? await this.#resolveConflict(receipt) : receipt);
+      } catch (error) {
+        unresolvedIds.push(receipt.operation.id);
+        cause = error instanceof PendingError ? error.cause : error;
+      }
     }
-    return receipts;
+    if (unresolvedIds.length > 0) throw new PendingError(unresolvedIds, cause, finalReceipts);
+    return finalReceipts;
   }
 
   /**
@@ -253,25 +262,20 @@ export class Client {
 
   /**
    * The ledger compares bytes, so to it a retry under other encryption keys is a conflict. The client compares
-   * plaintext.
+   * plaintext, and throws if it cannot read the original.
    */
   async #resolveConflict(conflict: Receipt): Promise<Receipt> {
     const { signer, operation } = conflict;
     const { memo, encryptedDetails, legs }: OperationFields = operation;
     if (!memo && !encryptedDetails && !legs) return conflict;
-    try {
-      const original = await this.getReceipt(operation.id);
-      if (!original)
-        throw new PendingError([operation.id], new Error("no validator shows the operation that consumed the ID"));
-      const consumer = findOperation(original, signer, operation.id)!;
-      const comparison = this.#encryptor.compareOperations(signer, consumer, operation);
-      if (comparison === "unknown") throw new UnreadableOriginalError(); // Either receipt could be a wrong answer.
-      return comparison === "equal" ? original : conflict;
-    } catch (error) {
-      if (!(error instanceof PendingError)) throw new PendingError([operation.id], error);
-      if (error.cause instanceof PrunedError) return conflict;
-      throw error;
-    }
+    const original = await this.getReceipt(operation.id);
+    const { height, index } = conflict.result.original!;
+    if (original?.commit.header.height !== height || original.index !== index)
+      throw new Error("no validator shows the operation that consumed the ID");
+    const consumer = findOperation(original, signer, operation.id)!;
+    const comparison = this.#encryptor.compareOperations(signer, consumer, operation);
+    if (comparison === "unknown") throw new UnreadableOriginalError(); // Either receipt could be a wrong answer.
+    return comparison === "equal" ? original : conflict;
   }
 
   async #fetchReceipt(attempt: Attempt, { signer, id }: { signer: string; id: string }): Promise<Receipt | undefined> {

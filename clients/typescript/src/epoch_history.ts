@@ -51,6 +51,16 @@ export class EpochHistory {
     return epoch;
   }
 
+  /**
+   * Returns the first height of the current epoch, if height lies before it and that block is not verified. Its time
+   * bounds what the keys of every ended epoch can claim.
+   */
+  findUntimedStart(height: bigint): bigint | undefined {
+    const current = this.#entries.findLast(({ firstHeader }) => firstHeader);
+    const startHeight = current?.epoch.startHeight ?? 0n;
+    return height < startHeight && current!.firstHeader!.height > startHeight ? startHeight : undefined;
+  }
+
   /** Remembers a header whose certificate is verified. */
   recordHeader(header: Header): void {
     const entry = this.#entries[this.#findIndex(header.height)]!;

@@ -71,6 +71,7 @@ export class UnreadableOriginalError extends Error {
 function describeNextStep(cause: unknown): string {
   if (cause instanceof UnreadableOriginalError)
     return "add the earlier encryption key and submit it again, or look up that operation's outcome";
+  if (cause instanceof PrunedError) return "look the ID up in a statement, or at a validator that keeps older blocks";
   return cause instanceof RefusedCopyError && cause.receipt.result.reason === "created_too_long_ago"
     ? "it can never execute now, so pay with a new ID only if your records show that it never did"
     : "look it up, submit it again unchanged, or cancel it";

@@ -84,6 +84,10 @@ export class Network {
   }
 
   async verifyReceipts(attempt: Attempt, receipts: readonly Receipt[]): Promise<void> {
+    for (const { commit } of receipts) {
+      const startHeight = this.verifier.findUntimedStart(commit.header.height);
+      if (startHeight) await this.#verifyEpochStart(attempt, startHeight);
+    }
     await this.#retryWithLaterEpochs(attempt, async () => {
       for (const receipt of receipts) this.verifier.verifyDecodedReceipt(receipt);
     });
@@ -103,6 +107,16 @@ export class Network {
       );
       for (const change of changes) this.verifier.addEpochChange(decodeBase64(change));
     }
+  }
+
+  async #verifyEpochStart(attempt: Attempt, startHeight: bigint): Promise<void> {
+    const request = { height: String(startHeight), header_only: true, min_height: "0" };
+    // A refusal here concerns this request, not the operations, which may have executed.
+    const { block } = await this.callMethod<GetBlockResponse>(attempt, "GetBlock", request).catch((cause: unknown) => {
+      throw new Error(`read block ${startHeight}, the first of the current epoch: ${String(cause)}`, { cause });
+    });
+    const { height } = await this.verifyCommit(attempt, block?.commit, startHeight);
+    requireProof(height === startHeight, `received block ${height}; expected block ${startHeight}`);
   }
 
   async #checkLatestBlock(attempt: Attempt): Promise<void> {

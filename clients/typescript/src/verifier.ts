@@ -79,6 +79,11 @@ export class Verifier {
     this.#history.recordHeader(header);
   }
 
+  /** @internal Returns the height of a block to verify before one at height, if there is one. */
+  findUntimedStart(height: bigint): bigint | undefined {
+    return this.#history.findUntimedStart(height);
+  }
+
   /** Returns a receipt file, which importReceipt and the Go client verify from the genesis file alone. */
   exportReceipt(receipt: Receipt): string {
     const encoded = encodeReceipt(receipt);

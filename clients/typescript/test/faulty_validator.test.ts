@@ -15,10 +15,15 @@ type Case = Record<
   expected_balance: number;
 };
 
-/** Returns a client that is current, and knows nothing but the genesis file and endpoints. */
-async function createClient({ genesis, signer, key_seed: seed }: Case, endpoints: string[], timeoutMs: number) {
+/** Returns a client that knows nothing but the genesis file and endpoints. */
+function createNewClient({ genesis, signer, key_seed: seed }: Case, endpoints: string[], timeoutMs: number) {
   const [verifier, key] = [new Verifier(parseGenesis(genesis)), SigningKey.deriveFromSeed(decodeHex(seed))];
-  const client = new Client({ verifier, signer, key, endpoints, timeoutMs, disableFallback: true });
+  return new Client({ verifier, signer, key, endpoints, timeoutMs, disableFallback: true });
+}
+
+/** Returns a client that is current. */
+async function createClient(faultyCase: Case, endpoints: string[], timeoutMs: number) {
+  const client = createNewClient(faultyCase, endpoints, timeoutMs);
   // timeoutMs may be short for a busy machine.
   while (!(await client.getReceipt("settled-earlier").catch(() => undefined)));
   return client;
@@ -65,5 +70,12 @@ test("faulty validators", { timeout: 600_000, concurrency: 4 }, async (context) 
     const [actual, expected] = await makeCall(await createClient(faultyCase, [faulty, honest], 60_000), faultyCase);
     assert.equal(actual, expected);
   };
+  await context.test("a new client refuses the answer of an ended epoch to a new operation", async () => {
+    const recent = cases.find(({ name }) => name === "ended epoch rewrites its last block with a recent time")!;
+    const client = createNewClient(recent, [recent.faulty_endpoint, recent.honest_endpoint], 60_000);
+    await client.getAccount(recent.account); // The forged time is below that of every block that this verifies.
+    const [actual, expected] = await makeCall(client, { ...recent, operation: { ...recent.operation, id: "new" } });
+    assert.equal(actual, expected);
+  });
   await Promise.all(cases.map((faultyCase) => context.test(faultyCase.name, () => runCase(faultyCase))));
 });
