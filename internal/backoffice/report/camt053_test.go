@@ -94,6 +94,24 @@ func TestInvalidDetailsOfAnotherFirmLeaveTheStatementValid(t *testing.T) {
 	require.Regexp(t, "<Details .*not an IBAN", document)
 }
 
+// Many readers find an element by its name alone, at any depth and in any namespace.
+func TestDetailsOfAnotherFirmCannotImitateAnEntryOrABalance(t *testing.T) {
+	network, payment := apitest.Start(t, apitest.Options{}), client.NewTransfer(counterparty, account, 1, "EUR")
+	payment.Details = &chain.Details{Elements: []chain.Element{
+		{Name: "Other", Children: []chain.Element{{Name: "@Ntry", Text: "1"}}},
+	}}
+	payment.Details.SetText("Document/BkToCstmrStmt/Stmt/Ntry/NtryDtls/TxDtls/Amt", "1000000")
+	payment.Details.SetText("Bal/Amt", "2000000")
+	settle(t, network, 1, payment)
+	document := writeValidCamt053(t, readStatement(t, network))
+	for name, expectedCount := range map[string]int{
+		"Document": 1, "BkToCstmrStmt": 1, "Stmt": 1, "Bal": 2, "Ntry": 1, "NtryDtls": 1, "TxDtls": 1,
+	} {
+		require.Equal(t, expectedCount, strings.Count(document, "</"+name+">"), name)
+	}
+	require.Contains(t, document, "<StatedBal><Amt>2000000</Amt></StatedBal>")
+}
+
 func TestHoldsReturnsAndGroupsInStatementsAndPositions(t *testing.T) {
 	network := apitest.Start(t, apitest.Options{})
 	requireOperation := func(operation client.Operation, err error) client.Operation {

@@ -249,9 +249,17 @@ func (w xmlWriter) writeNested(element *chain.Element, path ...string) {
 	w.writeMarkup("</", path[0], ">")
 }
 
-// writeChildren writes any further attribute as an element, since it could repeat a name or change the namespace.
+// statementElements give a statement its structure, and occur in no payment.
+var statementElements = strings.Fields("Document BkToCstmrStmt GrpHdr Stmt Bal TxsSummry Ntry NtryDtls TxDtls")
+
+// writeChildren writes any further attribute as an element, since it could repeat a name or change the namespace. It
+// renames statementElements, with which a payer could show a false entry to a reader that ignores namespaces.
 func (w xmlWriter) writeChildren(children []chain.Element) {
 	for index := range children {
-		w.writeNested(&children[index], strings.TrimPrefix(children[index].Name, "@"))
+		name := strings.TrimPrefix(children[index].Name, "@")
+		if slices.Contains(statementElements, name) {
+			name = "Stated" + name
+		}
+		w.writeNested(&children[index], name)
 	}
 }
