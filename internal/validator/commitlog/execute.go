@@ -7,14 +7,6 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger"
 )
 
-// ExecuteBlock executes block on top of parent, or of the committed state if parent is nil. An error is
-// a local failure, not a verdict on the block.
-func (l *Log) ExecuteBlock(parent *ledger.Execution, block *chain.Block) (*ledger.Execution, error) {
-	return l.Ledger.Execute(parent, ledger.Input{
-		Height: block.Header.Height, TimeMs: block.Header.TimeMs, Batches: block.Batches, Evidence: block.Evidence,
-	})
-}
-
 // CheckExecution compares what header claims with the local execution of its block.
 func CheckExecution(header *chain.Header, execution *ledger.Execution) error {
 	switch {
