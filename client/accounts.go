@@ -50,7 +50,7 @@ func (c *Client) GetAccount(ctx context.Context, name string) (Account, uint64, 
 	}
 	page, err := readCurrent(ctx, c, func(ctx context.Context, e *endpoint) (page accountPage, err error) {
 		request := &apiv1.GetAccountRequest{Name: name, MinHeight: c.GetVerifiedHeight(), WithProof: true}
-		response, err := e.service.GetAccount(ctx, request)
+		response, err := e.getService().GetAccount(ctx, request)
 		if err != nil {
 			return page, err
 		}
@@ -100,7 +100,7 @@ func (c *Client) fetchAccountPage(
 	request := &apiv1.ListAccountsRequest{
 		Prefix: prefix, After: after, Limit: uint32(limit), MinHeight: c.GetVerifiedHeight(), WithProof: true,
 	}
-	response, err := e.service.ListAccounts(ctx, request)
+	response, err := e.getService().ListAccounts(ctx, request)
 	if err != nil {
 		return page, err
 	}

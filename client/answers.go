@@ -49,7 +49,7 @@ func (a *answerChecker) acceptCommit(ctx context.Context, e *endpoint, commit Co
 	}
 	err := a.verifier.VerifyCommit(commit)
 	if errors.Is(err, chain.ErrUnknownEpoch) {
-		if err = a.fetchEpochChanges(ctx, e.service); err == nil {
+		if err = a.fetchEpochChanges(ctx, e.getService()); err == nil {
 			err = a.verifier.VerifyCommit(commit)
 		}
 	}
@@ -160,7 +160,7 @@ func (a *answerChecker) acceptAnnouncedEpoch(ctx context.Context, e *endpoint, m
 	verifier, header := a.verifier, commit.Header
 	isAnnounced := func(epoch *Epoch) bool { return epoch.GetHash() == header.NextEpochHash }
 	if verifier.findLatestEpoch(isAnnounced) == nil {
-		if err := a.fetchEpochChanges(ctx, e.service); err != nil {
+		if err := a.fetchEpochChanges(ctx, e.getService()); err != nil {
 			return nil, err
 		}
 		if verifier.findLatestEpoch(isAnnounced) == nil {

@@ -173,7 +173,7 @@ func (s *blockStream[T]) readFrom(ctx context.Context, e *endpoint) error {
 	if s.nextHeight == 0 {
 		request.MinHeight = s.client.GetVerifiedHeight()
 	}
-	stream, err := e.service.StreamBlocks(ctx, request)
+	stream, err := e.getService().StreamBlocks(ctx, request)
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}

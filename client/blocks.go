@@ -47,7 +47,7 @@ func fetchBlock[T any](
 	accept blockAcceptor[T],
 ) (value T, err error) {
 	request := &apiv1.GetBlockRequest{Height: query.height, MinHeight: query.minHeight, HeaderOnly: query.isHeaderOnly}
-	response, err := e.service.GetBlock(ctx, request)
+	response, err := e.getService().GetBlock(ctx, request)
 	if err != nil {
 		return value, err
 	}

@@ -29,7 +29,7 @@ func (c *Client) FindConsumedIDs(ctx context.Context, signer string, ids []strin
 	}
 	return readCurrent(ctx, c, func(ctx context.Context, e *endpoint) ([]Position, error) {
 		request := &apiv1.FindConsumedIdsRequest{Signer: signer, Ids: ids, MinHeight: c.GetVerifiedHeight()}
-		response, err := e.service.FindConsumedIds(ctx, request)
+		response, err := e.getService().FindConsumedIds(ctx, request)
 		if connect.CodeOf(err) == connect.CodeUnimplemented { // A validator of release 0.1.0.
 			return c.fetchEachPosition(ctx, e, signer, ids)
 		} else if err != nil {

@@ -142,7 +142,7 @@ func (d *directory) fetchList(ctx context.Context, refreshCount int) (isAnswered
 	c := d.client
 	round := readRound[[]*apiv1.ApiAddress]{client: c, firstIndex: refreshCount % peerSearchCount, isDirectory: true}
 	lists, failures := round.run(ctx, func(ctx context.Context, e *endpoint) ([]*apiv1.ApiAddress, error) {
-		response, err := e.service.ListApiAddresses(ctx, &apiv1.ListApiAddressesRequest{Site: d.findOwnSite()})
+		response, err := e.getService().ListApiAddresses(ctx, &apiv1.ListApiAddressesRequest{Site: d.findOwnSite()})
 		if connect.CodeOf(err) == connect.CodeUnimplemented { // A validator of release 0.1.0.
 			return nil, nil
 		}
@@ -198,7 +198,7 @@ func (d *directory) searchPeers(ctx context.Context) {
 					entries[len(entries)-1].roundTrip = otherSiteRoundTrip
 				}
 			}
-			if d.addEntries(entries) && foundCount.Add(1) >= peerSearchCount {
+			if len(entries) > 0 && d.addEntries(entries) && foundCount.Add(1) >= peerSearchCount {
 				cancel()
 			}
 			return nil

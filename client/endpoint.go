@@ -32,8 +32,9 @@ const (
 
 // endpoint is one validator's API.
 type endpoint struct {
-	url     string
-	service apiv1.SettlementServiceClient
+	url string
+	// getService builds the service at its first call. One takes about 200 KB, and a client knows an endpoint per firm.
+	getService func() apiv1.SettlementServiceClient
 	// demotedAt is when it last failed a read.
 	demotedAt atomic.Pointer[time.Time]
 }
@@ -111,7 +112,7 @@ func (s *endpointSet) newEndpoint(address string) (*endpoint, error) {
 	switch isLoopback := credential.IsLoopbackHost(host); {
 	case isLoopback && scheme != "https":
 		url := "http://" + hostPort
-		return &endpoint{url: url, service: s.newService(url, nil, nil)}, nil
+		return &endpoint{url: url, getService: s.deferService(url, nil, nil)}, nil
 	case scheme == "http":
 		return nil, fmt.Errorf("endpoint %q is not on loopback, so it requires https://", address)
 	case s.tlsConfig == nil:
@@ -119,11 +120,18 @@ func (s *endpointSet) newEndpoint(address string) (*endpoint, error) {
 	}
 	url := "https://" + hostPort
 	// Epoch changes prove themselves, so they can come from a server whose key is not yet trusted.
-	unpinnedService := s.newService(url, s.tlsConfig, func(context.Context, tls.ConnectionState) error { return nil })
+	getUnpinned := s.deferService(url, s.tlsConfig, func(context.Context, tls.ConnectionState) error { return nil })
 	checkPeer := func(ctx context.Context, state tls.ConnectionState) error {
-		return s.checkValidatorKey(ctx, state, unpinnedService)
+		return s.checkValidatorKey(ctx, state, getUnpinned())
 	}
-	return &endpoint{url: url, service: s.newService(url, s.tlsConfig, checkPeer)}, nil
+	return &endpoint{url: url, getService: s.deferService(url, s.tlsConfig, checkPeer)}, nil
+}
+
+// deferService returns a function that calls newService once.
+func (s *endpointSet) deferService(
+	url string, tlsConfig *tls.Config, checkPeer func(context.Context, tls.ConnectionState) error,
+) func() apiv1.SettlementServiceClient {
+	return sync.OnceValue(func() apiv1.SettlementServiceClient { return s.newService(url, tlsConfig, checkPeer) })
 }
 
 // checkValidatorKey accepts a server that holds a consensus key or one of Config.ObserverKeys. An unknown key may

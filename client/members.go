@@ -27,7 +27,7 @@ func (c *Client) ListMembers(ctx context.Context) (map[string]Member, error) {
 	}
 	return readCurrent(ctx, c, func(ctx context.Context, e *endpoint) (map[string]Member, error) {
 		request := &apiv1.ListMembersRequest{MinHeight: c.GetVerifiedHeight()}
-		response, err := e.service.ListMembers(ctx, request)
+		response, err := e.getService().ListMembers(ctx, request)
 		if err != nil {
 			return nil, err
 		}

@@ -44,7 +44,7 @@ func (c *Client) fetchStatus(ctx context.Context, e *endpoint, key LookupKey) (s
 	request := &apiv1.GetOperationStatusRequest{
 		Signer: key.Signer, Id: key.ID, CreatedAtMs: key.CreatedAtMs, MinHeight: c.GetVerifiedHeight(),
 	}
-	response, err := e.service.GetOperationStatus(ctx, request)
+	response, err := e.getService().GetOperationStatus(ctx, request)
 	switch {
 	case err != nil:
 		return status, err
@@ -98,9 +98,9 @@ type EvidenceRecord struct {
 // ListEvidence returns the evidence recorded on chain.
 func (c *Client) ListEvidence(ctx context.Context) ([]EvidenceRecord, error) {
 	return readCurrent(ctx, c, func(ctx context.Context, e *endpoint) (records []EvidenceRecord, err error) {
-		response, err := e.service.ListEvidence(ctx, &apiv1.ListEvidenceRequest{MinHeight: c.GetVerifiedHeight()})
+		response, err := e.getService().ListEvidence(ctx, &apiv1.ListEvidenceRequest{MinHeight: c.GetVerifiedHeight()})
 		if err == nil && len(response.GetRecords()) > 0 {
-			err = c.answers.fetchEpochChanges(ctx, e.service)
+			err = c.answers.fetchEpochChanges(ctx, e.getService())
 		}
 		if err != nil {
 			return nil, err
@@ -131,7 +131,7 @@ func (c *Client) ListEvidence(ctx context.Context) ([]EvidenceRecord, error) {
 func (c *Client) GetNodeStatus(ctx context.Context) (*NodeStatus, error) {
 	round := readRound[*NodeStatus]{client: c, isConfiguredOnly: true}
 	statuses, err := round.repeat(ctx, func(ctx context.Context, e *endpoint) (*NodeStatus, error) {
-		status, err := e.service.GetNodeStatus(ctx, &apiv1.GetNodeStatusRequest{})
+		status, err := e.getService().GetNodeStatus(ctx, &apiv1.GetNodeStatusRequest{})
 		if chainID := c.config.Verifier.chainID; err == nil && status.GetChainId() != chainID.String() {
 			err = fmt.Errorf(
 				"validator belongs to chain %.64s; the genesis file is of chain %s",

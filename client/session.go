@@ -75,7 +75,7 @@ func (ss *session) writeRequests(ctx context.Context, send func(*apiv1.SubmitStr
 }
 
 func (ss *session) run(ctx context.Context) error {
-	stream, err := ss.endpoint.service.SubmitStream(ctx)
+	stream, err := ss.endpoint.getService().SubmitStream(ctx)
 	if err != nil {
 		return err
 	}
