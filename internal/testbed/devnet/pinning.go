@@ -10,15 +10,19 @@ import (
 
 const (
 	minPinnedValidators = 16
-	pinningInterval     = time.Second
+	// A validator's readiness is checked every readyInterval while it is pinned, and else every notReadyInterval.
+	readyInterval, notReadyInterval = time.Second, 100 * time.Millisecond
+	// minReadyCount checks in a row must succeed, since a process that has just resumed has not read its peers' heights.
+	minReadyCount = 2
 )
 
-// anyCore is the slot of a process that is not pinned.
-const anyCore = -1
+// idleCores is the slot of a process that runs on any core that the pinned processes leave idle.
+const idleCores = -1
 
 // pinWhileReady keeps each validator on one core where many share the cores, and gives different cores to
-// a site's validators, which are busy at the same moments. While it is not ready, a validator may use
-// any idle core to start or catch up. journal/shared-machine.md has the measurements.
+// a site's validators, which are busy at the same moments. While it is not ready, a validator starts or catches up
+// on the idle time of all cores: on a machine of its own it would not take the others' CPU either.
+// journal/shared-machine.md has the measurements.
 func (v *Validator) pinWhileReady(started *process) {
 	validators := v.network.Validators
 	if v.network.HasHosts || len(validators) < max(runtime.NumCPU(), minPinnedValidators) ||
@@ -26,18 +30,22 @@ func (v *Validator) pinWhileReady(started *process) {
 		return
 	}
 	bySite := slices.SortedStableFunc(slices.Values(validators), func(a, b *Validator) int { return cmp.Compare(a.Site, b.Site) })
-	for currentSlot := anyCore; ; {
-		select {
-		case <-started.exited:
-			return
-		case <-time.After(pinningInterval):
-		}
-		slot := anyCore
-		if v.CheckReady(context.Background()) == nil {
-			slot = slices.Index(bySite, v)
+	currentSlot, readyCount := len(validators), 0
+	for {
+		slot, interval := idleCores, notReadyInterval
+		if readyCount >= minReadyCount {
+			slot, interval = slices.Index(bySite, v), readyInterval
 		}
 		if slot != currentSlot && started.isRunning() && pinProcess(started.command.Process.Pid, slot) == nil {
 			currentSlot = slot
+		}
+		select {
+		case <-started.exited:
+			return
+		case <-time.After(interval):
+		}
+		if readyCount++; v.CheckReady(context.Background()) != nil {
+			readyCount = 0
 		}
 	}
 }

@@ -2,9 +2,7 @@ package devnet
 
 import (
 	"errors"
-	"fmt"
 	"os"
-	"strconv"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -43,39 +41,4 @@ func waitUntilStopped(processID int) error {
 			return err
 		}
 	}
-}
-
-// pinProcess confines every thread of a process to one of this process's cores. slot selects the core,
-// modulo their number, or is anyCore. A thread that ends meanwhile is no error.
-//
-// It also selects SCHED_BATCH, under which a thread that wakes does not preempt the running one. Each packet would
-// otherwise interrupt another validator's work and evict its cache. journal/cpu.md has the measurements.
-func pinProcess(processID, slot int) error {
-	var allowed, chosen unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
-		return err
-	}
-	if slot == anyCore {
-		chosen = allowed
-	}
-	for core, remaining := 0, slot%allowed.Count(); chosen.Count() == 0; core++ {
-		if allowed.IsSet(core) {
-			if remaining--; remaining < 0 {
-				chosen.Set(core)
-			}
-		}
-	}
-	threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", processID))
-	for _, thread := range threads {
-		threadID, _ := strconv.Atoi(thread.Name()) // The directory holds only numbers.
-		attributes, err := unix.SchedGetAttr(threadID, 0)
-		if err == nil {
-			attributes.Policy = unix.SCHED_BATCH
-			err = errors.Join(unix.SchedSetaffinity(threadID, &chosen), unix.SchedSetAttr(threadID, attributes, 0))
-		}
-		if err != nil && !errors.Is(err, unix.ESRCH) {
-			return err
-		}
-	}
-	return err
 }

@@ -1,0 +1,76 @@
+package devnet
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+)
+
+// pinProcess confines every thread of a process to one of this process's cores. slot selects the core,
+// modulo their number, or is idleCores.
+//
+// On its core a process runs under SCHED_BATCH, where a thread that wakes does not preempt the running one. Each
+// packet would otherwise interrupt another validator's work and evict its cache. journal/cpu.md has the measurements.
+func pinProcess(processID, slot int) error {
+	cores, err := selectCores(slot)
+	if err != nil {
+		return err
+	}
+	policy := uint32(unix.SCHED_BATCH)
+	if slot == idleCores && canRaisePriority() {
+		policy = unix.SCHED_IDLE
+	}
+	// A thread that starts meanwhile inherits the settings of one that may not have been changed yet.
+	for isPinned, hasNewThreads := map[string]bool{}, true; hasNewThreads; {
+		threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", processID))
+		if err != nil {
+			return err
+		}
+		hasNewThreads = false
+		for _, thread := range threads {
+			if isPinned[thread.Name()] {
+				continue
+			}
+			isPinned[thread.Name()], hasNewThreads = true, true
+			threadID, _ := strconv.Atoi(thread.Name()) // The directory holds only numbers.
+			if err := pinThread(threadID, &cores, policy); err != nil && !errors.Is(err, unix.ESRCH) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func pinThread(threadID int, cores *unix.CPUSet, policy uint32) error {
+	attributes, err := unix.SchedGetAttr(threadID, 0)
+	if err != nil {
+		return err
+	}
+	attributes.Policy = policy
+	return errors.Join(unix.SchedSetaffinity(threadID, cores), unix.SchedSetAttr(threadID, attributes, 0))
+}
+
+func selectCores(slot int) (chosen unix.CPUSet, _ error) {
+	var allowed unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil || slot == idleCores {
+		return allowed, err
+	}
+	for core, remaining := 0, slot%allowed.Count(); chosen.Count() == 0; core++ {
+		if allowed.IsSet(core) {
+			if remaining--; remaining < 0 {
+				chosen.Set(core)
+			}
+		}
+	}
+	return chosen, nil
+}
+
+// canRaisePriority reports whether this process can take another out of SCHED_IDLE again.
+func canRaisePriority() bool {
+	var capabilities [2]unix.CapUserData
+	err := unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &capabilities[0])
+	return err == nil && capabilities[0].Effective&(1<<unix.CAP_SYS_NICE) != 0
+}
