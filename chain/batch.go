@@ -32,7 +32,9 @@ type Batch struct {
 	Encoded          []byte
 	// RequiresProtocolV2 means that the batch is invalid in a block of protocol 1.
 	RequiresProtocolV2 bool
-	bodyDigest         Hash
+	// Prepared is nil, or a cache of values that a validator derives from the batch.
+	Prepared   any
+	bodyDigest Hash
 }
 
 // SignBatch validates operations and returns them as a signed batch.

@@ -101,6 +101,9 @@ func (ss *session) handleResponse(ctx context.Context, message *apiv1.SubmitStre
 		Height: message.GetHeight(), IsPingReply: message.GetIsProbeReply(),
 		IsNotReady: message.GetReadiness() == apiv1.Readiness_READINESS_NOT_READY,
 		IsLegacy:   message.GetReadiness() == apiv1.Readiness_READINESS_UNSPECIFIED,
+		Credit: submission.Credit{
+			ByteCount: message.GetCreditBytes(), BatchGap: time.Duration(message.GetBatchGapMs()) * time.Millisecond,
+		},
 	}
 	if len(message.GetCommits()) > 0 || len(message.GetResults()) > 0 {
 		if response.Results, err = ss.verifyResults(ctx, message); err != nil {

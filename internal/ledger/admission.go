@@ -7,6 +7,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/idindex"
+	"github.com/wickerline/wickerline/internal/ledger/prepared"
 	"github.com/wickerline/wickerline/internal/ledger/quota"
 )
 
@@ -34,7 +35,7 @@ func (l *Ledger) CheckBatch(batch *chain.Batch) error {
 	committed := l.getContents().state
 	isInTime := func(operation chain.Operation) bool { return operation.CreatedAtMs-MaxClockSkewMs <= batch.DeadlineMs }
 	switch {
-	case findLatestCreationMs(batch) < committed.horizonMs:
+	case prepared.GetLatestCreationMs(batch) < committed.horizonMs:
 		return &RefusalError{chain.ReasonCreatedTooLongAgo, committed.horizonMs}
 	case !slices.ContainsFunc(batch.Operations, isInTime):
 		return &RefusalError{chain.ReasonCreatedInFuture, batch.DeadlineMs + MaxClockSkewMs}
@@ -51,11 +52,11 @@ func (l *Ledger) CheckPending(batch *chain.Batch, pending quota.Cost) error {
 		return checkBatchV1(batch)
 	}
 	rules := committed.state.registry.governance
-	cost, _ := quota.ComputeCost(batch)
+	cost, _ := prepared.GetCost(batch)
 	if pending.ConvertToReplay()[quota.Replay] > pendingReplayBytes {
 		// Execute reports a failed read.
 		records, _ := committed.indexes[selectBatchLog(batch)].FindAll([]idindex.Key{getBatchKey(batch)}, 0)
-		if len(records) > 0 || findLatestCreationMs(batch) < committed.state.horizonMs {
+		if len(records) > 0 || prepared.GetLatestCreationMs(batch) < committed.state.horizonMs {
 			return &quota.ExceededError{Member: batch.Signer, Quota: quota.Replay.String()}
 		}
 	}

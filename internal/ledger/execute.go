@@ -8,6 +8,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/ledger/idindex"
+	"github.com/wickerline/wickerline/internal/ledger/prepared"
 )
 
 // MaxClockSkewMs is how far after the block time an operation's creation time may lie.
@@ -117,22 +118,19 @@ func (l *Ledger) Execute(parent *Execution, input Input) (*Execution, error) {
 // listOperations fills operationBuffer and keyBuffer.
 func (l *Ledger) listOperations(batches []*chain.Batch) {
 	l.operationBuffer = l.operationBuffer[:0]
-	batchEnds := make([]int, len(batches))
+	batchStarts := make([]int, len(batches))
 	for batchIndex, batch := range batches {
+		batchStarts[batchIndex] = len(l.operationBuffer)
 		for index := range batch.Operations {
 			l.operationBuffer = append(l.operationBuffer, &batch.Operations[index])
 		}
-		batchEnds[batchIndex] = len(l.operationBuffer)
 	}
 	count := len(l.operationBuffer)
 	l.keyBuffer = slices.Grow(l.keyBuffer[:0], count)[:count]
 	l.options.Parallel.RunRanges(count, func(start, end int) {
-		batchIndex, _ := slices.BinarySearch(batchEnds, start)
-		for index := start; index < end; index++ {
-			for batchEnds[batchIndex] <= index {
-				batchIndex++
-			}
-			l.keyBuffer[index] = idindex.ComputeKey(batches[batchIndex].Signer, l.operationBuffer[index].ID)
+		first, _ := slices.BinarySearch(batchStarts, start)
+		for index := first; index < len(batches) && batchStarts[index] < end; index++ {
+			prepared.CopyKeys(l.keyBuffer[batchStarts[index]:], batches[index])
 		}
 	})
 }

@@ -5,6 +5,9 @@ const (
 	// accountsPerOperation accounts, up to maxIntervalFactor times Options.CheckpointOperations.
 	accountsPerOperation = 16
 	maxIntervalFactor    = 4
+	// The operations of a block count for less beyond largeBlockOperations, so that a high rate does not start a
+	// checkpoint every second.
+	largeBlockOperations = 1024
 )
 
 // checkpointSchedule counts down to the next checkpoint, which bounds the replay after a restart.
@@ -27,7 +30,7 @@ func (s *checkpointSchedule) startInterval(options Options, accountCount int) {
 }
 
 func (s *checkpointSchedule) recordBlock(operationCount int) (isDue bool) {
-	s.remainingOperations -= operationCount
+	s.remainingOperations -= min(operationCount, max(operationCount/maxIntervalFactor, largeBlockOperations))
 	s.remainingBlocks--
 	return s.remainingOperations <= 0 || s.remainingBlocks <= 0
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/ledger/idindex"
+	"github.com/wickerline/wickerline/internal/ledger/prepared"
 	"github.com/wickerline/wickerline/internal/ledger/quota"
 )
 
@@ -126,7 +127,7 @@ func (s *Selection) computeCharge(batch *chain.Batch) (charge batchCharge, err e
 		return charge, nil
 	}
 	charge.payer = batch.Signer
-	charge.cost, charge.operationCount = quota.ComputeCost(batch)
+	charge.cost, charge.operationCount = prepared.GetCost(batch)
 	if isReplay, err := s.isReplay(batch); err != nil {
 		return charge, err
 	} else if isReplay {
@@ -165,15 +166,8 @@ func (s *Selection) isReplay(batch *chain.Batch) (bool, error) {
 }
 
 func isObsolete(batch *chain.Batch, rules *governance.State, timeMs, horizonMs int64) bool {
-	return batch.DeadlineMs < timeMs || findLatestCreationMs(batch) < horizonMs ||
+	return batch.DeadlineMs < timeMs || prepared.GetLatestCreationMs(batch) < horizonMs ||
 		!rules.HasPaymentKey(batch.Signer, batch.Key)
-}
-
-func findLatestCreationMs(batch *chain.Batch) (latestMs int64) {
-	for index := range batch.Operations {
-		latestMs = max(latestMs, batch.Operations[index].CreatedAtMs)
-	}
-	return latestMs
 }
 
 func getBatchKey(batch *chain.Batch) idindex.Key { return idindex.Key(batch.ID[:]) }
@@ -181,7 +175,7 @@ func getBatchKey(batch *chain.Batch) idindex.Key { return idindex.Key(batch.ID[:
 // selectBatchLog returns the log that remembers batch until it is obsolete. Most batches expire soon
 // after their operations were created, and need not be kept for the whole ID retention.
 func selectBatchLog(batch *chain.Batch) int {
-	if batch.DeadlineMs-findLatestCreationMs(batch) <= batchRetentionMs/2 {
+	if batch.DeadlineMs-prepared.GetLatestCreationMs(batch) <= batchRetentionMs/2 {
 		return batchLog
 	}
 	return idLog

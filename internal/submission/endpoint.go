@@ -61,6 +61,7 @@ type session struct {
 	isPingPending bool
 
 	hasResponded, isLegacy bool
+	credit                 Credit // That of its last response.
 	// isVerifying means that the driver holds one of its messages, and so reads no further one.
 	isVerifying bool
 	// isConfirmed means that it has responded since another session was last suspected.

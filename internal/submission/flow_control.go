@@ -3,24 +3,25 @@ package submission
 import "time"
 
 const (
-	// The gap between batches grows by MinBatchGap for every gapGrowthBatches outstanding batches,
-	// so that a slow network receives fewer and larger batches.
-	gapGrowthBatches = 256
-	// The gap also grows with the square of the measured latency, so that validators that are short of
-	// CPU get fewer signatures to check. It is 16 ms at 500 ms, and adds at most 6% to a wait.
-	latencyGapScale = 16 * time.Second
-	maxLatencyGap   = 60 * time.Millisecond
+	// A validator's credit counts only within these bounds, so that a faulty one cannot stop the client.
+	minCreditBytes = 2 * maxOperationsBytes
+	maxBatchGap    = 60 * time.Millisecond
+	// batchOverheadBytes is about the size of a batch's header and signature.
+	batchOverheadBytes = 160
 	// stallTimeoutCount result timeouts in a row suggest that the whole network is stalled.
 	stallTimeoutCount = 2
 )
 
-// flowControl limits the load that the client puts on the network, by a gap between batches, a window of
-// outstanding operations, and a pause after a refusal.
+// flowControl limits the load that the client puts on the network to the credit that its validator advertises. A
+// backlog then waits in the client, unsigned, where it neither expires nor is repeated by a failover. A refusal causes
+// a pause.
 type flowControl struct {
-	minGap                                    time.Duration
-	window                                    sendWindow
-	outstandingOperations, outstandingBatches int
-	lastBatchAt, pausedUntil                  time.Time
+	minGap time.Duration
+	// credit is the latest of the endpoint in use. While it is zero, window and estimateBatchGap replace it.
+	credit                                                      Credit
+	window                                                      sendWindow
+	outstandingBytes, outstandingOperations, outstandingBatches int
+	lastBatchAt, pausedUntil                                    time.Time
 	// timeoutCount and pauseCount count result timeouts and pauses since the last result.
 	timeoutCount, pauseCount int
 }
@@ -30,26 +31,34 @@ func (f *flowControl) getSendTime(canGrow bool, latency time.Duration) time.Time
 	if !canGrow {
 		return f.pausedUntil
 	}
-	latency = min(latency, time.Second)
-	backlogGap := f.minGap * time.Duration(1+f.outstandingBatches/gapGrowthBatches)
-	gap := max(backlogGap, min(latency*latency/latencyGapScale, maxLatencyGap))
-	return getLater(f.pausedUntil, f.lastBatchAt.Add(gap))
+	gap := f.credit.BatchGap
+	if f.credit.ByteCount == 0 {
+		gap = estimateBatchGap(latency)
+	}
+	return getLater(f.pausedUntil, f.lastBatchAt.Add(max(f.minGap, min(gap, maxBatchGap))))
 }
 
-// hasCapacity reports whether a batch of operationCount may be outstanding. A stall allows only one batch.
-func (f *flowControl) hasCapacity(operationCount int) bool {
-	return f.outstandingBatches == 0 ||
-		f.timeoutCount < stallTimeoutCount && f.outstandingOperations+operationCount <= f.window.size
+// hasCapacity reports whether a further batch may be outstanding. A stall allows only one batch.
+func (f *flowControl) hasCapacity(operationCount, byteCount int) bool {
+	switch {
+	case f.outstandingBatches == 0 || f.timeoutCount >= stallTimeoutCount:
+		return f.outstandingBatches == 0
+	case f.credit.ByteCount == 0:
+		return f.outstandingOperations+operationCount <= f.window.size
+	}
+	return uint64(f.outstandingBytes+byteCount+batchOverheadBytes) <= max(f.credit.ByteCount, minCreditBytes)
 }
 
-func (f *flowControl) acquire(operationCount int) {
+func (f *flowControl) acquire(operationCount, byteCount int) {
 	f.outstandingBatches++
 	f.outstandingOperations += operationCount
+	f.outstandingBytes += byteCount + batchOverheadBytes
 }
 
-func (f *flowControl) release(operationCount int) {
+func (f *flowControl) release(operationCount, byteCount int) {
 	f.outstandingBatches--
 	f.outstandingOperations -= operationCount
+	f.outstandingBytes -= byteCount + batchOverheadBytes
 }
 
 // recordResult takes the result of a batch that is not yet released.

@@ -76,3 +76,38 @@ func TestResultsAfterTheTimeoutEndAStall(t *testing.T) {
 	n.runFor(10 * time.Millisecond)
 	require.Len(t, n.mempool, batchCount)
 }
+
+// newCreditedNetwork returns a network whose client has heard credit from its only validator.
+func newCreditedNetwork(t *testing.T, credit Credit, modify ...func(*Config)) *fakeNetwork {
+	n := newFakeNetwork(t, 1, 1, modify...)
+	n.validators[0].credit = credit
+	n.submitOperations(1)
+	n.finishLoad()
+	return n
+}
+
+func TestClientFillsTheAdvertisedCreditAndFollowsItsChanges(t *testing.T) {
+	n := newCreditedNetwork(t, Credit{ByteCount: 1}, withSingleOperationBatches)
+	n.submitOperations(3000)
+	for _, byteCount := range []int{minCreditBytes, 100_000, 30_000} {
+		n.runFor(2 * commitDelay)
+		require.LessOrEqual(t, n.machine.flow.outstandingBytes, byteCount)
+		require.Greater(t, n.machine.flow.outstandingBytes, byteCount-2*batchOverheadBytes)
+		n.validators[0].credit.ByteCount = map[int]uint64{minCreditBytes: 100_000, 100_000: 30_000}[byteCount]
+	}
+	n.finishLoad() // Without a credit the client uses its own window.
+}
+
+func TestAdvertisedGapIsKeptUpToItsBound(t *testing.T) {
+	for advertised, expected := range map[time.Duration]time.Duration{
+		0: GetDefaultConfig().MinBatchGap, 40 * time.Millisecond: 40 * time.Millisecond, time.Hour: maxBatchGap,
+	} {
+		n := newCreditedNetwork(t, Credit{ByteCount: 1 << 20, BatchGap: advertised})
+		for range 1200 {
+			n.submitOperations(1)
+			n.runFor(time.Millisecond)
+		}
+		n.finishLoad()
+		require.InDelta(t, float64(1200*time.Millisecond/expected), n.validators[0].batchCount, 3)
+	}
+}

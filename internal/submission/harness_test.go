@@ -34,6 +34,7 @@ type fakeValidator struct {
 	// isCutOff stops its blocks and batches, while it claims to be ready. dropsBatches stops only the batches.
 	isStopped, isFrozen, isCutOff, isNotReady, dropsBatches, isLegacy bool
 	refusal                                                           *RefusalKind
+	credit                                                            Credit
 
 	batchCount, pingCount, sessionCount int
 }
@@ -224,6 +225,7 @@ func (n *fakeNetwork) deliverResponses(s *fakeSession) {
 func (n *fakeNetwork) writeResponse(s *fakeSession, response Response) {
 	v := s.validator
 	response.Height, response.IsNotReady, response.IsLegacy = v.height, v.isNotReady, v.isLegacy
+	response.Credit = v.credit
 	s.responses, s.writtenAt = append(s.responses, timed[Response]{n.now.Add(v.roundTrip / 2), response}), n.now
 }
 

@@ -214,6 +214,9 @@ func (m *Machine[Token]) requeueFailedBatches() {
 
 // sendSubmissions sends in order, as far as flow control allows. It schedules sendAlarm if only time is missing.
 func (m *Machine[Token]) sendSubmissions(now time.Time, sendAlarm *alarm) {
+	if current := m.selector.current; current != nil && current.session != nil && current.session.hasResponded {
+		m.flow.credit = current.session.credit
+	}
 	for q := &m.queue; len(q.unsent) > 0; q.unsent[0], q.unsent = nil, q.unsent[1:] {
 		next := q.unsent[0]
 		// A submission that would time out before its result is left to time out unsent.
@@ -221,7 +224,7 @@ func (m *Machine[Token]) sendSubmissions(now time.Time, sendAlarm *alarm) {
 			continue
 		}
 		canGrow := len(q.unsent) == 1 && next.batches == nil && len(next.operations) < m.config.MaxBatchOperations
-		if m.selector.current == nil || !m.flow.hasCapacity(len(next.operations)) ||
+		if m.selector.current == nil || !m.flow.hasCapacity(len(next.operations), next.byteCount) ||
 			!sendAlarm.checkDue(now, m.flow.getSendTime(canGrow, m.latency.mean)) {
 			return
 		}
@@ -267,13 +270,13 @@ func (m *Machine[Token]) sendSubmission(now time.Time, sub *submission[Token], r
 	}
 	sub.session, sub.sentAt = receiver, now
 	receiver.outstandingBatches++
-	m.flow.acquire(len(sub.operations))
+	m.flow.acquire(len(sub.operations), sub.byteCount)
 }
 
 func (m *Machine[Token]) releaseSession(sub *submission[Token]) {
 	if sub.session != nil {
 		sub.session.outstandingBatches--
-		m.flow.release(len(sub.operations))
+		m.flow.release(len(sub.operations), sub.byteCount)
 		sub.session = nil
 	}
 }

@@ -38,6 +38,7 @@ func (m *Machine[Token]) HandleResponse(now time.Time, id SessionID, response Re
 	if sender == nil {
 		return
 	}
+	sender.credit = response.Credit
 	if m.selector.handleResponse(now, sender, &response) {
 		m.flow.recordChainProgress()
 	}

@@ -7,7 +7,7 @@
 //
 //   - Machine batches operations, resends them and completes them.
 //   - selector detects failed endpoints, keeps standby sessions open, and names the endpoint to use.
-//   - flowControl decides how much may be outstanding, and how often a batch may leave.
+//   - flowControl keeps what is outstanding, and how often a batch leaves, to the validator's credit.
 package submission
 
 import (
@@ -80,8 +80,17 @@ type Response struct {
 	// IsLegacy marks a validator of release 0.1.0, which sends no heartbeats and answers a ping at its next commit.
 	IsLegacy    bool
 	IsPingReply bool
+	Credit      Credit
 	Results     []BatchResult
 	Refusals    []Refusal
+}
+
+// Credit is the load that a validator asks a client to keep to. The zero value means that it advertises none.
+type Credit struct {
+	// ByteCount bounds the batches that are sent and unanswered.
+	ByteCount uint64
+	// BatchGap is the least time between two batches, unless they are full.
+	BatchGap time.Duration
 }
 
 // BatchResult holds one verified receipt for each operation of a batch.

@@ -19,6 +19,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/validator/mempool"
 	"github.com/wickerline/wickerline/internal/validator/replica"
 )
 
@@ -55,6 +56,8 @@ type Backend struct {
 	// duplicate), mempool.ErrFull, mempool.ErrExpired, mempool.ErrUnknownKey or replica.ErrNotReady.
 	Submit    func([]*chain.Batch) []error
 	GetStatus func() replica.Status
+	// GetCredits optionally returns the credits to advertise, or nil.
+	GetCredits func() *mempool.Credits
 	// GetTransportCounters optionally returns a struct of uint64 totals to add to the node status.
 	GetTransportCounters func() any
 	// ListAPIAddresses optionally returns the unverified records that a firm has published, one for each of its keys.

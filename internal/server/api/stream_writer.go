@@ -20,6 +20,8 @@ type streamWriter struct {
 	interval      atomic.Int64 // A time.Duration; 0 until the client asks for heartbeats.
 	timer         *time.Timer
 	isTimerActive atomic.Bool
+	// signer is the one whose credit the responses advertise: that of the last batch, or else of the credential.
+	signer atomic.Pointer[string]
 
 	mutex     sync.Mutex
 	writtenAt time.Time
@@ -28,6 +30,7 @@ type streamWriter struct {
 
 func newStreamWriter(s *Server, send func(*apiv1.SubmitStreamResponse) error, isAnswerOwed func() bool) *streamWriter {
 	w := &streamWriter{server: s, send: send, isAnswerOwed: isAnswerOwed}
+	w.signer.Store(new(string))
 	w.timer = time.AfterFunc(time.Hour, w.handleTimer)
 	w.timer.Stop()
 	return w
@@ -61,7 +64,7 @@ func (w *streamWriter) handleTimer() {
 	w.timer.Reset(interval - time.Since(w.writtenAt))
 }
 
-// writeResponse adds the validator's height and readiness to response.
+// writeResponse adds the validator's height, readiness and credit to response.
 func (w *streamWriter) writeResponse(response *apiv1.SubmitStreamResponse) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -75,6 +78,12 @@ func (w *streamWriter) writeLocked(response *apiv1.SubmitStreamResponse) error {
 	response.Height, response.Readiness = w.server.backend.Ledger.GetHeight(), apiv1.Readiness_READINESS_READY
 	if w.server.checkReadyToSubmit() != nil {
 		response.Readiness = apiv1.Readiness_READINESS_NOT_READY
+	}
+	if getCredits := w.server.backend.GetCredits; getCredits != nil {
+		if credits := getCredits(); credits != nil {
+			response.CreditBytes = uint64(credits.GetClientCredit(*w.signer.Load()))
+			response.BatchGapMs = uint32(credits.BatchGap.Milliseconds())
+		}
 	}
 	w.writtenAt = time.Now()
 	return w.send(response)

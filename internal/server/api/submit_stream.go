@@ -52,6 +52,7 @@ func (s *Server) SubmitStream(
 		inputEnded: make(chan struct{}),
 	}
 	ss.writer = newStreamWriter(s, stream.Send, ss.hasUnansweredBatches)
+	ss.writer.signer.Store(new(ss.caller.signer))
 	defer ss.writer.close()
 	defer s.feed.closeInbox(ss.inbox)
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -101,6 +102,7 @@ func (ss *submitStream) readRequests(ctx context.Context) error {
 			return err
 		}
 		ss.queuedCount.Add(1)
+		ss.writer.signer.Store(new(batch.Signer))
 		ss.writer.startHeartbeats()
 		if err := ss.queuedBytes.Acquire(ctx, int64(len(batch.Encoded))); err != nil {
 			return err

@@ -162,7 +162,8 @@ func (n *node) serve(ctx context.Context) error {
 		Limits: api.Limits(config.API.Limits), Logger: n.log}
 	n.api = api.NewServer(apiConfig, api.Backend{
 		ChainID: n.home.ChainID, Genesis: n.home.Genesis, Store: n.loop.replica.GetStore(), Ledger: ledger, Verifier: n.verifier,
-		Submit: n.loop.submit, GetStatus: n.loop.getStatus, GetTransportCounters: func() any { return n.mesh.GetCounters() },
+		GetCredits: n.loop.replica.GetCredits,
+		Submit:     n.loop.submit, GetStatus: n.loop.getStatus, GetTransportCounters: func() any { return n.mesh.GetCounters() },
 		ListAPIAddresses: n.mesh.ListAPIAddresses,
 	})
 	n.monitor = monitor.New(monitor.Sources{

@@ -139,6 +139,10 @@ func (s *apiSession) sendResponse(response submission.Response, provenHeight uin
 		return
 	}
 	response.Height, response.IsNotReady = p.getHeight(), !p.replica.IsReady()
+	if credits := p.replica.GetCredits(); credits != nil {
+		response.Credit.ByteCount = uint64(credits.GetClientCredit(s.client.run.machines[s.client.firm].name))
+		response.Credit.BatchGap = credits.BatchGap
+	}
 	p.chargeTime(frameSendCost)
 	readyAt := p.processor.busyUntil
 	if provenHeight != 0 {

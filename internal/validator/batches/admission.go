@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/prepared"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/mempool"
 	"github.com/wickerline/wickerline/internal/validator/relay"
@@ -13,14 +14,26 @@ import (
 const (
 	firstResendDelay = time.Second
 	maxResendDelay   = 8 * time.Second
+	// maxResendBytes per tick keep a site that was cut off from sending all that it holds at once.
+	maxResendBytes = 128 << 10
 )
 
 // Admission takes batches from this validator's clients, and spreads each until a block holds it.
 type Admission struct {
-	env   *component.Environment
-	pool  *Pool
-	pacer *mempool.Pacer
-	local []localBatch
+	env     *component.Environment
+	pool    *Pool
+	backlog *mempool.Backlog
+	local   []localBatch
+}
+
+// Commit describes a decided block.
+type Commit struct {
+	BatchIDs   []chain.Hash
+	BatchBytes int
+	TimeMs     int64
+	IsFull     bool
+	// Delay is the time since its proposal, of which it waited AssemblyWait for batches. It is 0 for a downloaded block.
+	Delay, AssemblyWait time.Duration
 }
 
 // localBatch is a pending batch that a client gave to this validator.
@@ -33,17 +46,28 @@ type localBatch struct {
 
 // NewAdmission returns an admission queue in front of pool.
 func NewAdmission(env *component.Environment, pool *Pool) *Admission {
-	return &Admission{env: env, pool: pool, pacer: mempool.NewPacer(pool.mempool)}
+	return &Admission{env: env, pool: pool, backlog: mempool.NewBacklog(pool.mempool)}
 }
 
 // GetSize returns the number of batches that have yet to be spread, and their bytes.
-func (a *Admission) GetSize() (batchCount, byteCount int) { return a.pacer.GetSize() }
+func (a *Admission) GetSize() (batchCount, byteCount int) { return a.backlog.GetSize() }
 
-// RecordCommit takes the batch bytes of a decided block.
-func (a *Admission) RecordCommit(byteCount int) { a.pacer.RecordCommit(byteCount) }
+// GetCredits returns the credits to advertise, or nil before the first SpreadBatches. It is safe from any goroutine.
+func (a *Admission) GetCredits() *mempool.Credits { return a.backlog.Controller.GetCredits() }
+
+// GetSpareRate returns the bytes per second that the load leaves for serving catch-up, or 0 for no limit.
+func (a *Admission) GetSpareRate(now time.Duration) int {
+	return a.backlog.Controller.GetSpareRate(now)
+}
+
+// RecordCommit adapts the credits to a decided block, and removes its batches from the pool.
+func (a *Admission) RecordCommit(view component.View, commit Commit) {
+	a.backlog.Controller.RecordCommit(view.Now, commit.BatchBytes, commit.Delay, a.pool.describeNetwork(view))
+	a.pool.removeCommitted(view.Now, commit)
+}
 
 // Submit accepts a batch whose chain ID and signature the caller has verified, and spreads it as soon
-// as the pacer allows. The error is one of package mempool's, or that of Registry.CheckPending.
+// as its signer has credit. The error is one of package mempool's, or that of Registry.CheckPending.
 func (a *Admission) Submit(view component.View, batch *chain.Batch) error {
 	switch {
 	case !a.pool.registry.CheckSigner(batch.Signer, batch.Key):
@@ -54,25 +78,26 @@ func (a *Admission) Submit(view component.View, batch *chain.Batch) error {
 		a.trackResubmission(view, batch)
 		return nil
 	}
-	if err := a.pool.registry.CheckPending(batch, a.pacer.GetSignerCost(batch.Signer)); err != nil {
+	prepared.PrepareBatch(batch)
+	if err := a.pool.registry.CheckPending(batch, a.backlog.GetSignerCost(batch.Signer)); err != nil {
 		return err
 	}
-	if err := a.pacer.Add(batch, a.pool.describeNetwork(view)); err != nil {
+	if err := a.backlog.Add(view.Now, batch, a.pool.describeNetwork(view)); err != nil {
 		return err
 	}
 	a.SpreadBatches(view)
 	return nil
 }
 
-// SpreadBatches moves batches from the pacer to the pool and to the other validators.
+// SpreadBatches moves batches from the backlog to the pool and to the other validators.
 func (a *Admission) SpreadBatches(view component.View) {
 	network := a.pool.describeNetwork(view)
-	for batch := a.pacer.Release(view.Now, network); batch != nil; batch = a.pacer.Release(view.Now, network) {
+	for batch := a.backlog.Release(view.Now, network); batch != nil; batch = a.backlog.Release(view.Now, network) {
 		if a.pool.mempool.Get(batch.ID) != nil {
 			a.trackResubmission(view, batch)
 			continue
 		}
-		// The pacer's limits are within the mempool's, so Add succeeds.
+		// Release has checked the mempool's limits, so Add succeeds.
 		if !a.pool.isAdmissible(view, batch) || a.pool.mempool.Add(batch, network.GetPoolLimits(), false) != nil {
 			continue
 		}
@@ -83,8 +108,8 @@ func (a *Admission) SpreadBatches(view component.View) {
 		a.trackBatch(view, batch)
 		a.env.Router.SendBatch(batch, a.pool.IsProposerSoon)
 	}
-	if waitingCount, _ := a.pacer.GetSize(); waitingCount > 0 {
-		a.env.WakeAt(a.pacer.GetIntervalEnd())
+	if waitingCount, _ := a.backlog.GetSize(); waitingCount > 0 {
+		a.env.WakeAt(a.backlog.Controller.GetIntervalEnd())
 	}
 }
 
@@ -96,7 +121,7 @@ func (a *Admission) trackResubmission(view component.View, batch *chain.Batch) {
 		return
 	}
 	a.trackBatch(view, batch) // A proposed batch too, since its proposal may lose.
-	if !a.pool.isLoadHigh() && !a.env.IsOverloaded() && !a.pool.isProposed(batch.ID) {
+	if !a.pool.isLoadHigh && !a.env.IsOverloaded() && !a.pool.isProposed(batch.ID) {
 		a.env.Router.SendBatch(batch, a.pool.IsProposerSoon)
 	}
 }
@@ -111,20 +136,22 @@ func (a *Admission) ResendBatches(view component.View) {
 	if a.pool.peers.IsFarBehind(view) {
 		return // The blocks still to be downloaded may hold them.
 	}
-	for index := range a.local {
+	remainingBytes := maxResendBytes
+	for index := 0; index < len(a.local) && remainingBytes > 0; index++ {
 		local := &a.local[index]
 		delay := local.delay
-		if view.IsFull {
+		if view.IsFull || a.pool.fullAt > local.sentAt {
 			delay = maxResendDelay
 		}
 		// A block that was built before the batch could arrive has not passed it over, however late it was decided.
 		isPassedOver := view.Height > local.sentHeight && view.ProposedAt >= local.sentAt+firstResendDelay/3
 		if view.Now >= local.sentAt+delay+4*a.env.GetLoadMargin() && isPassedOver && !a.pool.isProposed(local.batch.ID) {
 			*local = localBatch{local.batch, view.Now, view.Height, min(2*local.delay, maxResendDelay)}
-			if !a.pool.isLoadHigh() {
+			if !a.pool.isLoadHigh {
 				a.pool.peers.RecordMiss(view, relay.MissBatch)
 			}
 			a.env.Router.SendBatch(local.batch, true)
+			remainingBytes -= len(local.batch.Encoded)
 		}
 	}
 }

@@ -93,7 +93,7 @@ func TestAcceptedBatchIsSentAgainOnlyAfterABlockHasOmittedItAndUntilItIsCommitte
 	f.admission.ResendBatches(f.View)
 	require.NotEmpty(t, f.listReceivers(batch))
 
-	f.pool.RemoveCommitted([]chain.Hash{batch.ID}, f.View.TimeMs)
+	f.admission.RecordCommit(f.View, Commit{BatchIDs: []chain.Hash{batch.ID}, TimeMs: f.View.TimeMs})
 	f.View.Now, f.View.Height = f.View.Now+maxResendDelay, f.View.Height+1
 	f.View.ProposedAt = f.View.Now
 	f.admission.ResendBatches(f.View)

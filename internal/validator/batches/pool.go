@@ -20,7 +20,8 @@ const (
 	minFeedbackDelay = 20 * time.Millisecond
 	// highLoadBytes of pending batches are reached at about 35,000 transfers a second, or in a backlog.
 	// The busiest signer's do not count, so that one member's flood defers nobody else's batches.
-	highLoadBytes = 3 << 20
+	highLoadBytes     = 3 << 20
+	highLoadAllowance = 300 * time.Millisecond
 )
 
 // Registry tells whose batches may execute.
@@ -36,11 +37,15 @@ type Pool struct {
 	mempool  *mempool.Pool
 
 	assemblies []*Assembly
-	// deferredUntil keeps batches that travel as bulk data out of this validator's proposals until they
-	// have had time to reach everyone. Otherwise one firm's large batch would delay the whole block.
+	// deferredUntil keeps batches out of this validator's proposals until they will be ready at the others when the
+	// proposal is. Otherwise one late batch would delay the whole block.
 	deferredUntil map[chain.ShortID]time.Duration
 	slowStarts    map[string]*slowStart // By signer.
 	withholders   withholders
+	margin        arrivalMargin
+	// isLoadHigh is the result of the last check for highLoadBytes, and fullAt the time of the last full block.
+	isLoadHigh bool
+	fullAt     time.Duration
 	// IsProposerSoon means that this validator builds one of the next blocks. The pipeline sets it.
 	IsProposerSoon bool
 }
@@ -57,6 +62,15 @@ func NewPool(table *peers.Table, registry Registry) *Pool {
 // GetSize returns the number of pending batches and their bytes.
 func (p *Pool) GetSize() (batchCount, byteCount int) { return p.mempool.GetSize() }
 
+// GetLoadAllowance returns how much longer than usual a proposal or its batches may take before that means a fault.
+// Large blocks take a slow machine several times as long as a typical one, and a wrong skip costs a round.
+func (p *Pool) GetLoadAllowance() time.Duration {
+	if p.isLoadHigh {
+		return highLoadAllowance
+	}
+	return 0
+}
+
 // HasEligible reports whether a pending batch is eligible, deferred or not.
 func (p *Pool) HasEligible(isEligible func(*chain.Batch) bool) bool {
 	return p.mempool.HasEligible(isEligible)
@@ -72,13 +86,23 @@ func (p *Pool) SelectBatches(
 	}, tryAdd)
 }
 
-// RemoveCommitted removes the batches of a decided block, and those whose deadline precedes its time.
-func (p *Pool) RemoveCommitted(batchIDs []chain.Hash, blockTimeMs int64) {
-	p.mempool.Update(batchIDs, blockTimeMs)
+// RemoveExpired removes the batches whose deadline precedes blockTimeMs.
+func (p *Pool) RemoveExpired(blockTimeMs int64) { p.mempool.Update(nil, blockTimeMs) }
+
+// removeCommitted removes the batches of a decided block, and those whose deadline precedes its time.
+func (p *Pool) removeCommitted(now time.Duration, commit Commit) {
+	if p.isLoadHigh = p.mempool.HasSharedLoad(highLoadBytes); commit.Delay > 0 {
+		p.margin.recordWait(commit.AssemblyWait, p.peers.GetNetworkRoundTrip())
+	}
+	if commit.IsFull {
+		p.fullAt = now
+	}
+	p.mempool.Update(commit.BatchIDs, commit.TimeMs)
 }
 
-// RunTick forgets the deferrals that have ended.
+// RunTick checks the load, and forgets the deferrals that have ended.
 func (p *Pool) RunTick(now time.Duration) {
+	p.isLoadHigh = p.mempool.HasSharedLoad(highLoadBytes)
 	maps.DeleteFunc(p.deferredUntil, func(_ chain.ShortID, until time.Duration) bool { return until <= now })
 	p.withholders.forgetSigners(now)
 }
@@ -127,20 +151,20 @@ func (p *Pool) isWithinQuota(batch *chain.Batch) bool {
 	return p.registry.CheckPending(batch, pending) == nil
 }
 
-func (p *Pool) isLoadHigh() bool { return p.mempool.HasSharedLoad(highLoadBytes) }
-
 // shouldDefer reports whether the batches of a message of byteCount are deferred. Under high load all
 // are: validators then decode and verify them ahead of the proposal instead of after it.
-func (p *Pool) shouldDefer(byteCount int) bool { return byteCount >= relay.BulkBytes || p.isLoadHigh() }
+func (p *Pool) shouldDefer(byteCount int) bool {
+	return byteCount >= relay.StripedBytes || p.isLoadHigh
+}
 
 func (p *Pool) deferBatch(now time.Duration, batch *chain.Batch) {
 	roundTrip := p.peers.GetNetworkRoundTrip()
-	until := now + roundTrip
+	until := now + p.margin.getMargin(roundTrip)
 	if len(batch.Encoded) >= relay.BulkBytes {
 		if p.slowStarts[batch.Signer] == nil {
 			p.slowStarts[batch.Signer] = new(slowStart)
 		}
-		until = max(until, p.slowStarts[batch.Signer].addBatch(now, roundTrip, len(batch.Encoded)))
+		until = max(now+roundTrip, p.slowStarts[batch.Signer].addBatch(now, roundTrip, len(batch.Encoded)))
 	}
 	p.deferredUntil[batch.GetShortID()] = until
 }
@@ -148,6 +172,7 @@ func (p *Pool) deferBatch(now time.Duration, batch *chain.Batch) {
 func (p *Pool) describeNetwork(view component.View) mempool.Network {
 	return mempool.Network{
 		MaxBlockBytes: view.Epoch.Parameters.MaxBlockBytes, ValidatorCount: len(view.Epoch.Validators),
-		FeedbackDelay: p.peers.GetNetworkRoundTrip()/2 + minFeedbackDelay,
+		MinBlockInterval: time.Duration(view.Epoch.Parameters.MinBlockIntervalMs) * time.Millisecond,
+		FeedbackDelay:    p.peers.GetNetworkRoundTrip()/2 + minFeedbackDelay,
 	}
 }

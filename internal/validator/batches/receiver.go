@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/prepared"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/relay"
@@ -65,6 +66,7 @@ func (m *receivedMessage) decodeBatches(chainID chain.Hash) {
 		case batch.ChainID != chainID:
 			m.err = fmt.Errorf("batch of %s belongs to chain %s", batch.Signer, batch.ChainID)
 		default:
+			prepared.PrepareBatch(batch)
 			m.batches = append(m.batches, batch)
 		}
 	}
@@ -80,13 +82,25 @@ func (r *Receiver) HandleBatches(view component.View, sender *peers.Peer, messag
 	if r.pool.peers.IsFarBehind(view) {
 		return // These batches will be in the blocks that catch-up downloads.
 	}
-	received, byteCount := &receivedMessage{sender: sender, message: message}, message.CountBytes()
+	received := r.listNewBatches(sender, message)
+	byteCount := received.message.CountBytes()
 	if byteCount >= relay.StripedBytes && r.undecodedBytes+byteCount <= maxUndecodedBytes {
 		r.undecoded, r.undecodedBytes = append(r.undecoded, received), r.undecodedBytes+byteCount
 		return
 	}
 	received.decodeBatches(r.env.ChainID)
 	r.queueUnverified(view, received)
+}
+
+// listNewBatches returns the part of message that the pool does not hold.
+func (r *Receiver) listNewBatches(sender *peers.Peer, message *wire.Batches) *receivedMessage {
+	received := &receivedMessage{sender: sender, message: new(wire.Batches)}
+	for _, encoded := range message.Encoded {
+		if r.pool.mempool.FindEncoded(encoded) == nil {
+			received.message.Encoded = append(received.message.Encoded, encoded)
+		}
+	}
+	return received
 }
 
 // HasUnverified reports whether decoded batches wait for their verification to start.
@@ -206,7 +220,7 @@ func (r *Receiver) rejectBatch(now time.Duration, batch unverifiedBatch) {
 // SelectRelayable verifies the batches of message at once, and returns those that the pool then holds, or nil. No
 // honest validator passes on an invalid batch, so the next hop can blame the peer that sends one.
 func (r *Receiver) SelectRelayable(view component.View, sender *peers.Peer, message *wire.Batches) *wire.Batches {
-	received := &receivedMessage{sender: sender, message: message}
+	received := r.listNewBatches(sender, message)
 	if received.decodeBatches(r.env.ChainID); received.err != nil {
 		sender.RejectMessage(view.Now, received.err)
 	}
@@ -221,8 +235,8 @@ func (r *Receiver) SelectRelayable(view component.View, sender *peers.Peer, mess
 		r.admitBatches(view, unverified, r.env.Verifier.VerifyEach(listChecks(unverified)))
 	}
 	relayable := new(wire.Batches)
-	for _, batch := range received.batches {
-		if r.pool.mempool.Get(batch.ID) != nil {
+	for _, encoded := range message.Encoded {
+		if batch := r.pool.mempool.FindEncoded(encoded); batch != nil {
 			relayable.Encoded = append(relayable.Encoded, batch.Encoded)
 		}
 	}

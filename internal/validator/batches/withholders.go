@@ -62,7 +62,7 @@ func (w withholders) forgetSigners(now time.Duration) {
 // ListPossiblyWithheld returns those of a new block's batches that its proposer should spread again. Under high
 // load it returns none, since a network that is short of capacity also has to fetch.
 func (p *Pool) ListPossiblyWithheld(now time.Duration, batches []*chain.Batch) (withheld []*chain.Batch) {
-	if len(p.withholders) == 0 || p.isLoadHigh() {
+	if len(p.withholders) == 0 || p.isLoadHigh {
 		return nil
 	}
 	byteCount := 0

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/ledger/prepared"
 	"github.com/wickerline/wickerline/internal/validator/blocksync"
 	"github.com/wickerline/wickerline/internal/validator/component"
 )
@@ -35,6 +36,9 @@ func (b *CheckedBlock) checkBlock(env *component.Environment) {
 		b.err = fmt.Errorf("block has height %d", b.Block.Header.Height)
 	default:
 		b.err = chain.Commit{Header: b.Block.Header, Certificate: b.Certificate}.Verify(env.ChainID, b.epoch, env.Verifier)
+		for _, batch := range b.Block.Batches {
+			prepared.PrepareBatch(batch)
+		}
 	}
 }
 

@@ -15,7 +15,10 @@ import (
 
 const (
 	// gracePeriod is how long consensus may take to reach a peer's height before blocks are requested.
-	gracePeriod  = 200 * time.Millisecond
+	gracePeriod = 200 * time.Millisecond
+	// gracePerMiB lengthens it while consensus holds the block. A validator that is late with large blocks is most
+	// often short of CPU, and a second copy of them would make it later.
+	gracePerMiB  = 300 * time.Millisecond
 	planInterval = 100 * time.Millisecond
 	// BlocksPerTurn is how many downloaded blocks the driver decides before it takes other inputs.
 	BlocksPerTurn = 4
@@ -81,9 +84,9 @@ func (d *Downloader) TakeBlock(view component.View) *CheckedBlock {
 	return block
 }
 
-// RequestBlocks sends the requests that are due. hasProposal means that consensus holds a block that is
+// RequestBlocks sends the requests that are due. isHeld means that consensus has all heldBytes of a block that is
 // likely to follow the tip.
-func (d *Downloader) RequestBlocks(view component.View, hasProposal bool) {
+func (d *Downloader) RequestBlocks(view component.View, heldBytes int, isHeld bool) {
 	if d.peers.GetClaimedHeight() <= view.Height {
 		return
 	}
@@ -91,8 +94,12 @@ func (d *Downloader) RequestBlocks(view component.View, hasProposal bool) {
 		d.behindSince = view.Now
 	}
 	networkHeight := d.peers.GetNetworkHeight()
-	isUrgent := d.lastHeight == view.Height && !hasProposal || networkHeight > view.Height+d.env.PipelineDepth
-	if !isUrgent && !d.env.HasReached(view.Now, d.behindSince+gracePeriod) || !d.env.HasReached(view.Now, d.nextPlan) {
+	var delay time.Duration
+	if networkHeight <= view.Height+d.env.PipelineDepth && (isHeld || d.lastHeight != view.Height) {
+		delay = gracePeriod
+	}
+	delay += time.Duration(heldBytes) * gracePerMiB >> 20
+	if !d.env.HasReached(view.Now, d.behindSince+delay) || !d.env.HasReached(view.Now, d.nextPlan) {
 		return
 	}
 	d.nextPlan = view.Now + planInterval

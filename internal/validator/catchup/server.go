@@ -22,6 +22,12 @@ const (
 	minPartCostBytes      = 16 << 10
 )
 
+const (
+	// A peer within recentHeights of the tip is about to vote, and needs no spare capacity.
+	recentHeights = 32
+	spareBurst    = time.Second
+)
+
 // Server answers requests for blocks and snapshots. It reads off the validator's thread, and sends on
 // the bulk connection.
 type Server struct {
@@ -29,6 +35,7 @@ type Server struct {
 	network   relay.Network
 	blockLog  *store.Store
 	snapshots *statesync.Server
+	spare     relay.Budget
 }
 
 // NewServer returns a server of blockLog and state.
@@ -43,9 +50,15 @@ func NewServer(
 // RunTick releases the snapshots that no peer reads any more.
 func (s *Server) RunTick(now time.Duration) { s.snapshots.ExpireLeases(now) }
 
-// AnswerBlockRequest sends the applied blocks that request names.
-func (s *Server) AnswerBlockRequest(view component.View, sender *peers.Peer, request *wire.SyncRequest) {
+// AnswerBlockRequest sends the applied blocks that request names. Those far below the tip share spareRate bytes per
+// second, unless that is 0. Beyond it the answer is empty, which sends the peer to another source at once.
+func (s *Server) AnswerBlockRequest(view component.View, sender *peers.Peer, request *wire.SyncRequest, spareRate int) {
 	if !sender.TryServe(view.Now, blockRequestCostBytes) {
+		return
+	}
+	isLimited := spareRate > 0 && view.Height-min(request.Height, view.Height) > recentHeights
+	if isLimited && s.spare.IsSpent(view.Now, spareBurst) {
+		s.env.SendControl(sender.Name, &wire.SyncResponse{Height: request.Height})
 		return
 	}
 	s.env.Outbox.FrameCounts[relay.ClassData]++
@@ -54,6 +67,9 @@ func (s *Server) AnswerBlockRequest(view component.View, sender *peers.Peer, req
 		s.network.Send(sender.Name, true, wire.EncodeFrame(view.AppliedHeight, response))
 		return func(view component.View) {
 			sender.ChargeServedBytes(view.Now, byteCount)
+			if isLimited {
+				s.spare.Charge(view.Now, time.Duration(byteCount)*time.Second/time.Duration(spareRate))
+			}
 			if err != nil {
 				s.env.Emit(event.BlockNotServed{
 					Peer: sender.Name, Height: request.Height + uint64(len(response.Blocks)), Err: err,

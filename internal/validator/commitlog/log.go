@@ -54,6 +54,9 @@ type Decision struct {
 	Block       *chain.Block
 	Certificate *chain.Certificate
 	BatchBytes  int
+	// Delay is the time since the proposal, of which the block waited AssemblyWait for batches. Both are 0 for a
+	// downloaded block.
+	Delay, AssemblyWait time.Duration
 }
 
 type unappliedBlock struct {

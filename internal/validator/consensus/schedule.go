@@ -12,6 +12,9 @@ const (
 	FilteredRoundCount = 3
 	// MaxRank is the rank of a round's last candidate. The scheduled proposer has rank 0.
 	MaxRank = 15
+	// RunLength consecutive heights have the same candidates under protocol 2. Within a run, a block need not wait until
+	// its parent has crossed a link and has been executed again. See journal/throughput.md.
+	RunLength = 2
 
 	goldenRatio = 0x9E3779B97F4A7C15 // 2^64 divided by the golden ratio.
 	// lapsPerRound keeps round 1 from reusing the proposer of the next height.
@@ -24,7 +27,7 @@ const (
 // Schedule chooses the proposers of one height. Under protocol 2 it depends on the epoch and the height alone, so
 // nothing that a validator proposes or signs changes it.
 //
-// The validators lie on a circle in site order, each with an arc proportional to its stake. Consecutive heights and
+// The validators lie on a circle in site order, each with an arc proportional to its stake. Consecutive runs and
 // rounds advance around the circle by one equal step per site, and each lap takes the next offset within the step
 // from a low-discrepancy sequence. Proposals are therefore shared in proportion to stake and move to a neighbouring
 // site. Each of the first rounds has further candidates, in the same way, who may propose with a skip certificate.
@@ -72,7 +75,7 @@ func (s Schedule) GetCandidate(round int32, rank int) int {
 		return s.getEarlyProposerV1(round)
 	}
 	siteCount := uint64(len(s.epoch.Sites))
-	step := s.height + uint64(round)
+	step := s.height/RunLength + uint64(round)
 	lap := step / siteCount
 	phase := mixBits(lap/lapsPerPhase*siteCount + step%siteCount)
 	offset := phase + (lap+uint64(round)*lapsPerRound+uint64(rank))*goldenRatio

@@ -29,12 +29,12 @@ func TestProposalsAreProportionalToStakeOverHeightsAndOverRounds(t *testing.T) {
 	})
 }
 
-func TestConsecutiveHeightsAndFirstRoundsVisitEqualSitesInOrder(t *testing.T) {
+func TestConsecutiveRunsAndFirstRoundsVisitEqualSitesInOrder(t *testing.T) {
 	epoch := buildEpoch(t, 6, slices.Repeat([]int{1}, 120))
-	for height := uint64(6); height < 200; height++ { // The first lap starts exactly on the boundaries of the sites.
+	for height := uint64(6 * consensus.RunLength); height < 200; height++ { // The first lap starts exactly on the boundaries of the sites.
 		for round := range int32(consensus.FilteredRoundCount) {
 			proposer := consensus.NewSchedule(height, epoch, nil).GetProposer(round)
-			require.Equal(t, (int(height)+int(round))%6, epoch.GetSiteIndex(proposer))
+			require.Equal(t, (int(height)/consensus.RunLength+int(round))%6, epoch.GetSiteIndex(proposer))
 		}
 	}
 }
@@ -65,6 +65,14 @@ func TestFaultyThirdHoldsFewConsecutiveRounds(t *testing.T) {
 	}
 }
 
+func TestHeightsOfARunShareTheirProposer(t *testing.T) {
+	schedule := consensus.NewSchedule(0, buildEpoch(t, 6, slices.Repeat([]int{1}, 120)), nil)
+	for height := uint64(1); height < 100; height++ {
+		isSame := schedule.MoveTo(height).GetProposer(0) == schedule.MoveTo(height-1).GetProposer(0)
+		require.Equal(t, height%consensus.RunLength != 0, isSame)
+	}
+}
+
 func TestHeadersChangeNothingUnderProtocol2(t *testing.T) {
 	epoch := buildEpoch(t, 3, slices.Repeat([]int{1}, 9))
 	headers := buildHeaders(epoch, []int{1, 2, 3}, []int{1, 2, 3}, []int{1, 2, 3})
@@ -86,11 +94,11 @@ func TestFirstSubstituteIsInTheSameSiteAndTheNextOnesFollowTheCircle(t *testing.
 }
 
 // Under protocol 1, the firms with equal indexes in their sites always propose six blocks in a row.
-func TestOneFirmOfEachSiteRarelyProposesThreeBlocksInARow(t *testing.T) {
+func TestOneFirmOfEachSiteRarelyProposesThreeRunsInARow(t *testing.T) {
 	const heightCount = 50_000
 	epoch, runLength, longRunCount := buildEpoch(t, 6, slices.Repeat([]int{1}, 120)), 0, 0
 	for height := range uint64(heightCount) {
-		if runLength++; consensus.NewSchedule(height, epoch, nil).GetProposer(0)/6 != 2 {
+		if runLength++; consensus.NewSchedule(height*consensus.RunLength, epoch, nil).GetProposer(0)/6 != 2 {
 			runLength = 0
 		} else if runLength == 3 {
 			longRunCount++

@@ -3,11 +3,13 @@
 package mempool
 
 import (
+	"bytes"
 	"errors"
 	"math"
 	"slices"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/prepared"
 	"github.com/wickerline/wickerline/internal/ledger/quota"
 )
 
@@ -42,6 +44,8 @@ func (n Network) GetPoolLimits() Limits {
 	return Limits{SignerBytes: sharedBytes / n.ValidatorCount, SharedBytes: sharedBytes}
 }
 
+type signatureSuffix [16]byte
+
 type signerQueue struct {
 	batches []*chain.Batch // In arrival order.
 	bytes   int
@@ -54,9 +58,11 @@ type signerQueue struct {
 // Pool is the set of pending batches. It is not safe for concurrent use.
 type Pool struct {
 	batches map[chain.ShortID]*chain.Batch
-	queues  map[string]*signerQueue
-	signers []string // The keys of queues, in insertion order.
-	bytes   int
+	// bySignature repeats batches. Only a signer that makes two of its own signatures collide can lose an entry.
+	bySignature map[signatureSuffix]*chain.Batch
+	queues      map[string]*signerQueue
+	signers     []string // The keys of queues, in insertion order.
+	bytes       int
 	// nextSigner is the index in signers at which takeOldest starts.
 	nextSigner int
 	// committed keeps late copies of recently committed batches from being proposed again.
@@ -67,12 +73,12 @@ type Pool struct {
 func New() *Pool {
 	return &Pool{
 		batches: map[chain.ShortID]*chain.Batch{}, queues: map[string]*signerQueue{},
-		committed: [2]map[chain.ShortID]struct{}{{}, {}},
+		bySignature: map[signatureSuffix]*chain.Batch{}, committed: [2]map[chain.ShortID]struct{}{{}, {}},
 	}
 }
 
 // GetSize returns the number of batches and their bytes.
-func (p *Pool) GetSize() (batchCount, bytes int) { return len(p.batches), p.bytes }
+func (p *Pool) GetSize() (batchCount, byteCount int) { return len(p.batches), p.bytes }
 
 // Get returns a pending batch, or nil.
 func (p *Pool) Get(id chain.Hash) *chain.Batch {
@@ -85,6 +91,22 @@ func (p *Pool) Get(id chain.Hash) *chain.Batch {
 // GetByShortID returns a pending batch, or nil. The pool holds one batch per short ID; only a signer
 // that makes two of its own collide can lose one to that.
 func (p *Pool) GetByShortID(id chain.ShortID) *chain.Batch { return p.batches[id] }
+
+// FindEncoded returns the pending batch with the bytes encoded, or nil. It spares a duplicate its decoding.
+func (p *Pool) FindEncoded(encoded []byte) *chain.Batch {
+	if batch := p.bySignature[getSignatureSuffix(encoded)]; batch != nil && bytes.Equal(batch.Encoded, encoded) {
+		return batch
+	}
+	return nil
+}
+
+// getSignatureSuffix returns the end of an encoded batch, which is that of its signature.
+func getSignatureSuffix(encoded []byte) (suffix signatureSuffix) {
+	if offset := len(encoded) - len(suffix); offset >= 0 {
+		suffix = signatureSuffix(encoded[offset:])
+	}
+	return suffix
+}
 
 // IsKnown reports whether a batch is pending or was committed recently.
 func (p *Pool) IsKnown(id chain.ShortID) bool {
@@ -109,7 +131,8 @@ func (p *Pool) Add(batch *chain.Batch, limits Limits, isRelayed bool) error {
 	p.batches[batch.GetShortID()], queue.batches = batch, append(queue.batches, batch)
 	queue.bytes, queue.earliestDeadlineMs = queue.bytes+len(batch.Encoded), min(queue.earliestDeadlineMs, batch.DeadlineMs)
 	p.bytes += len(batch.Encoded)
-	cost, _ := quota.ComputeCost(batch)
+	p.bySignature[getSignatureSuffix(batch.Encoded)] = batch
+	cost, _ := prepared.GetCost(batch)
 	queue.cost.Add(cost, 1)
 	return nil
 }
@@ -139,9 +162,14 @@ func (p *Pool) GetSignerCost(signer string) quota.Cost {
 
 // HasSharedLoad reports whether the pool holds minBytes besides the batches of its busiest signer.
 func (p *Pool) HasSharedLoad(minBytes int) bool {
-	return p.bytes >= minBytes && !slices.ContainsFunc(p.signers, func(signer string) bool {
-		return p.bytes-p.queues[signer].bytes < minBytes
-	})
+	if p.bytes < minBytes {
+		return false
+	}
+	largestBytes := 0
+	for _, queue := range p.queues {
+		largestBytes = max(largestBytes, queue.bytes)
+	}
+	return p.bytes-largestBytes >= minBytes
 }
 
 // takeOldest removes and returns the oldest batch of the next signer in turn that isAllowed, or nil.
@@ -164,9 +192,10 @@ func (p *Pool) takeOldest(isAllowed func(signer string) bool) *chain.Batch {
 
 func (p *Pool) removeBatch(queue *signerQueue, batch *chain.Batch) {
 	delete(p.batches, batch.GetShortID())
+	delete(p.bySignature, getSignatureSuffix(batch.Encoded))
 	queue.bytes -= len(batch.Encoded)
 	p.bytes -= len(batch.Encoded)
-	cost, _ := quota.ComputeCost(batch)
+	cost, _ := prepared.GetCost(batch)
 	queue.cost.Add(cost, -1)
 }
 

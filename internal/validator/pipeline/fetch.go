@@ -52,10 +52,11 @@ func (f *fetcher) keepDecided(c *candidate) {
 }
 
 // fetchCandidate asks for what c lacks: first through the site's relay, which asks the proposer once
-// for the whole site, and then from the proposer and the validators that voted for the block.
-func (f *fetcher) fetchCandidate(view component.View, state *heightState, c *candidate) {
+// for the whole site, and then from the proposer and the validators that voted for the block. The first request
+// waits at least extraDelay longer.
+func (f *fetcher) fetchCandidate(view component.View, state *heightState, c *candidate, extraDelay time.Duration) {
 	if c.fetch.nextAt == 0 {
-		c.fetch.nextAt = view.Now + firstFetchDelay + f.env.GetLoadMargin()/2
+		c.fetch.nextAt = view.Now + firstFetchDelay + max(f.env.GetLoadMargin()/2, extraDelay)
 	}
 	if !f.env.HasReached(view.Now, c.fetch.nextAt) {
 		return

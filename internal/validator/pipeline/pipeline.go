@@ -156,7 +156,9 @@ func (p *Pipeline) AdvanceHeight(view component.View, height uint64) (step Step)
 	}
 	if certificate != nil {
 		p.observeDecision(view, state, certificate)
+		c := state.findCandidate(certificate.BlockHash)
 		step.Decision = p.endActiveHeight(certificate)
+		step.Decision.Delay, step.Decision.AssemblyWait = view.Now-c.ProposedAt, c.assembledAt-c.arrivedAt
 	} else if proposal := p.proposer.proposeIfDue(view, p.heights, state); proposal != nil {
 		step.Unsigned = append(step.Unsigned, component.OwnMessage{Vote: proposal.Vote, Proposal: proposal})
 		step.HasChanged = true
@@ -187,7 +189,7 @@ func (p *Pipeline) updateCandidates(view component.View, state *heightState) {
 		p.fetcher.serveWaiters(view.Now, c)
 		c.validity = p.assembler.validateCandidate(view, p.heights, c)
 		if c.validity == consensus.Unknown && c.block == nil && slices.Contains(hashes, c.Hash) {
-			p.fetcher.fetchCandidate(view, state, c)
+			p.fetcher.fetchCandidate(view, state, c, p.assembler.pool.GetLoadAllowance()/3)
 		}
 	}
 	if certificate := state.machine.GetCommitCertificate(); certificate != nil && state.isActive(view) {

@@ -158,7 +158,7 @@ func (p *proposer) updateUpcomingProposers(view component.View, heights window) 
 			upcoming = append(upcoming, index)
 		}
 	}
-	p.env.Router.SetUpcomingProposers(upcoming)
+	p.env.Router.SetUpcomingProposers(slices.Compact(upcoming))
 	p.pool.IsProposerSoon = slices.Contains(upcoming, active.self)
 	return p.pool.IsProposerSoon
 }

@@ -30,8 +30,13 @@ func (p *Pipeline) GetProgress() Progress {
 	}
 }
 
-// HasLikelyWinner reports whether the active height has a block that it is likely to decide.
-func (p *Pipeline) HasLikelyWinner() bool { return p.heights.getActive().findLikelyWinner() != nil }
+// GetLikelyWinnerSize returns the batch bytes of the block that the active height is likely to decide, if it is complete.
+func (p *Pipeline) GetLikelyWinnerSize() (byteCount int, isComplete bool) {
+	if c := p.heights.getActive().findLikelyWinner(); c != nil && c.block != nil {
+		return c.CountBytes(), true
+	}
+	return 0, false
+}
 
 // GetExcluded returns the validators of the active epoch that the latest schedule skips.
 func (p *Pipeline) GetExcluded() chain.Bitmap {

@@ -147,7 +147,8 @@ func (w *turnWatcher) computeExpectedArrival(view component.View, state *heightS
 }
 
 func (w *turnWatcher) computeDeadline(view component.View, state *heightState) time.Duration {
-	deadline := w.computeExpectedArrival(view, state) + w.overdueSlack + w.env.GetLoadMargin()
+	deadline := w.computeExpectedArrival(view, state) + w.overdueSlack +
+		max(w.env.GetLoadMargin(), w.pool.GetLoadAllowance())
 	if proposal := state.getProposal(); proposal != nil && proposal.Validator == state.turn.expected {
 		deadline += w.peers.GetNetworkRoundTrip() + w.overdueSlack // Its batches may need one fetch.
 	}

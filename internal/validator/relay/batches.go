@@ -19,6 +19,8 @@ const (
 	// distributionDelay is how long batches wait for others on their way to a validator that is not about
 	// to propose. A proposal ends the wait.
 	distributionDelay = 150 * time.Millisecond
+	// stripedDistributionDelay replaces it for large bundles, which must be verified before a proposal names them.
+	stripedDistributionDelay = 25 * time.Millisecond
 	// maxBundleBytes keeps a bundle within the initial congestion window. Bundles take turns on the many
 	// connections between two sites, so none waits for TCP slow start at any rate.
 	maxBundleBytes = BulkBytes - 512
@@ -45,6 +47,7 @@ type batchState struct {
 	// urgent holds the validators that are about to propose.
 	urgent      []int
 	distributed [2]map[chain.Hash]bool
+	resends     Budget
 }
 
 func (s *batchState) getInterval() time.Duration {
@@ -169,8 +172,12 @@ func (r *Router) distributeBundle(message *wire.Relayed, batches *wire.Batches) 
 	if message.Path != pathStriped && !r.batches.markDistributed(message.Sequence, encoded) {
 		return
 	}
+	delay := distributionDelay
+	if message.Path == pathStriped {
+		delay = stripedDistributionDelay
+	}
 	for _, validator := range r.epoch.GetSiteMembers(r.site) {
-		deadline := now + distributionDelay
+		deadline := now + delay
 		if slices.Contains(r.batches.urgent, validator) {
 			deadline = 0
 		}

@@ -11,6 +11,9 @@ const (
 	resendWindow = 800 * time.Millisecond
 	// maxRecentSends bounds the sends, and the routes, that are kept for resendWindow.
 	maxRecentSends = 4096
+	// Batches are sent again on a mere suspicion only within this budget. Overloaded machines are suspected too, and
+	// copies of a high load would overload them further. See journal/throughput.md.
+	resendBytesPerSecond, resendBurst = 32 << 10, 6 * time.Second
 )
 
 // recentSend is a message that validator, which may be this one, was asked to pass on.
@@ -65,11 +68,22 @@ func (r *Router) resendToNewRelays() {
 		if !r.shouldReconsider(sent) {
 			continue
 		}
-		if validator := sent.choose(); validator != sent.validator {
+		if validator := sent.choose(); validator != sent.validator && r.tryResend(sent) {
 			r.recentSends[index].validator = validator
 			r.deliverRequest(validator, sent.message, nil)
 		}
 	}
+}
+
+// tryResend reports whether the budget allows sent to go to another relay.
+func (r *Router) tryResend(sent recentSend) bool {
+	return sent.validator == noValidator || !r.isConnected[sent.validator] || r.tryRepeatOnSuspicion(sent.message)
+}
+
+func (r *Router) tryRepeatOnSuspicion(message *wire.Relayed) bool {
+	batches, isData := message.Content.(*wire.Batches)
+	return !isData ||
+		r.batches.resends.tryCharge(r.clock.GetMonotonic(), resendBurst, batches.CountBytes(), resendBytesPerSecond)
 }
 
 // shouldReconsider reports whether sent goes again if the choice of its relay has changed. Any relay that
@@ -98,7 +112,7 @@ func (r *Router) resendOnDetours() {
 	for index := range r.recentRoutes {
 		message := &r.recentRoutes[index].message
 		replacement := r.buildRoute(message)
-		if detour := r.Links.buildDetour(message.Route, replacement); detour != nil {
+		if detour := r.Links.buildDetour(message.Route, replacement); detour != nil && r.tryRepeatOnSuspicion(message) {
 			message.Route = replacement
 			resent := *message
 			resent.Route = detour

@@ -5,12 +5,13 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/validator/event"
+	"github.com/wickerline/wickerline/internal/validator/mempool"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
 // Submit accepts a client's batch, whose chain ID and signature the caller has verified, and spreads
-// it as soon as the pacer allows. The error is ErrObserver, ErrNotReady or one of the mempool's.
+// it as soon as its signer has credit. The error is ErrObserver, ErrNotReady or one of the mempool's.
 func (r *Replica) Submit(batch *chain.Batch) error {
 	r.readClock()
 	if r.config.IsObserver {
@@ -21,6 +22,10 @@ func (r *Replica) Submit(batch *chain.Batch) error {
 	}
 	return r.admission.Submit(r.getView(), batch)
 }
+
+// GetCredits returns the credits to advertise to clients, or nil before the first Advance. Unlike the other methods it
+// is safe from any goroutine.
+func (r *Replica) GetCredits() *mempool.Credits { return r.admission.GetCredits() }
 
 // HandlePeerUp records a new connection.
 func (r *Replica) HandlePeerUp(name string) {
@@ -129,7 +134,7 @@ func (r *Replica) handleMessage(sender *peers.Peer, message wire.Message, arriva
 	case *wire.Manifest:
 		r.pipeline.HandleManifest(r.now, message.Manifest)
 	case *wire.SyncRequest:
-		r.server.AnswerBlockRequest(view, sender, message)
+		r.server.AnswerBlockRequest(view, sender, message, r.admission.GetSpareRate(r.now))
 	case *wire.SyncResponse:
 		r.downloader.HandleResponse(view, sender, message)
 	case *wire.RejoinRequest:

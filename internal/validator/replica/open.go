@@ -104,7 +104,7 @@ func (r *Replica) resumeFromSnapshot() error {
 		return err
 	}
 	view := r.getView()
-	r.pool.RemoveCommitted(nil, view.TimeMs)
+	r.pool.RemoveExpired(view.TimeMs)
 	r.peers.AnnounceState(view)
 	r.env.Emit(event.SnapshotInstalled{Height: view.Height})
 	return nil

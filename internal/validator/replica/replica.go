@@ -170,14 +170,17 @@ func (r *Replica) advanceCatchUp() {
 		r.recordConflict()
 	}
 	if !r.snapshots.IsDownloading() {
-		r.downloader.RequestBlocks(r.getView(), r.pipeline.HasLikelyWinner())
+		heldBytes, isHeld := r.pipeline.GetLikelyWinnerSize()
+		r.downloader.RequestBlocks(r.getView(), heldBytes, isHeld)
 	}
 }
 
 func (r *Replica) appendDecision(decision *commitlog.Decision) {
 	r.log.AppendDecision(r.now, decision)
-	r.admission.RecordCommit(decision.BatchBytes)
-	r.pool.RemoveCommitted(decision.Block.BatchIDs, decision.TimeMs)
+	r.admission.RecordCommit(r.getView(), batches.Commit{
+		BatchIDs: decision.Block.BatchIDs, BatchBytes: decision.BatchBytes, TimeMs: decision.TimeMs,
+		IsFull: decision.IsFull, Delay: decision.Delay, AssemblyWait: decision.AssemblyWait,
+	})
 	r.downloader.RecordDecision(decision.Height)
 	r.moveWindow()
 }

@@ -789,13 +789,17 @@ func (x *BatchRefusal) GetRefusal() *Refusal {
 }
 
 type SubmitStreamResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	Commits       [][]byte               `protobuf:"bytes,2,rep,name=commits,proto3" json:"commits,omitempty"`
-	Results       []*BatchResult         `protobuf:"bytes,3,rep,name=results,proto3" json:"results,omitempty"`
-	Refusals      []*BatchRefusal        `protobuf:"bytes,4,rep,name=refusals,proto3" json:"refusals,omitempty"`
-	IsProbeReply  bool                   `protobuf:"varint,5,opt,name=is_probe_reply,json=isProbeReply,proto3" json:"is_probe_reply,omitempty"`
-	Readiness     Readiness              `protobuf:"varint,6,opt,name=readiness,proto3,enum=wickerline.v1.Readiness" json:"readiness,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Height       uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Commits      [][]byte               `protobuf:"bytes,2,rep,name=commits,proto3" json:"commits,omitempty"`
+	Results      []*BatchResult         `protobuf:"bytes,3,rep,name=results,proto3" json:"results,omitempty"`
+	Refusals     []*BatchRefusal        `protobuf:"bytes,4,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	IsProbeReply bool                   `protobuf:"varint,5,opt,name=is_probe_reply,json=isProbeReply,proto3" json:"is_probe_reply,omitempty"`
+	Readiness    Readiness              `protobuf:"varint,6,opt,name=readiness,proto3,enum=wickerline.v1.Readiness" json:"readiness,omitempty"`
+	// The bytes of batches that the stream's signer should have unanswered at most. 0 from a validator of release 0.1.0.
+	CreditBytes uint64 `protobuf:"varint,7,opt,name=credit_bytes,json=creditBytes,proto3" json:"credit_bytes,omitempty"`
+	// The least time that the validator asks for between two batches that are not full.
+	BatchGapMs    uint32 `protobuf:"varint,8,opt,name=batch_gap_ms,json=batchGapMs,proto3" json:"batch_gap_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -870,6 +874,20 @@ func (x *SubmitStreamResponse) GetReadiness() Readiness {
 		return x.Readiness
 	}
 	return Readiness_READINESS_UNSPECIFIED
+}
+
+func (x *SubmitStreamResponse) GetCreditBytes() uint64 {
+	if x != nil {
+		return x.CreditBytes
+	}
+	return 0
+}
+
+func (x *SubmitStreamResponse) GetBatchGapMs() uint32 {
+	if x != nil {
+		return x.BatchGapMs
+	}
+	return 0
 }
 
 // Tip is the height at which a read was answered.
@@ -3386,14 +3404,17 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\x12commit_from_height\x18\x04 \x01(\x04R\x10commitFromHeight\"[\n" +
 	"\fBatchRefusal\x12\x19\n" +
 	"\bbatch_id\x18\x01 \x01(\fR\abatchId\x120\n" +
-	"\arefusal\x18\x02 \x01(\v2\x16.wickerline.v1.RefusalR\arefusal\"\x95\x02\n" +
+	"\arefusal\x18\x02 \x01(\v2\x16.wickerline.v1.RefusalR\arefusal\"\xda\x02\n" +
 	"\x14SubmitStreamResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
 	"\acommits\x18\x02 \x03(\fR\acommits\x124\n" +
 	"\aresults\x18\x03 \x03(\v2\x1a.wickerline.v1.BatchResultR\aresults\x127\n" +
 	"\brefusals\x18\x04 \x03(\v2\x1b.wickerline.v1.BatchRefusalR\brefusals\x12$\n" +
 	"\x0eis_probe_reply\x18\x05 \x01(\bR\fisProbeReply\x126\n" +
-	"\treadiness\x18\x06 \x01(\x0e2\x18.wickerline.v1.ReadinessR\treadiness\"5\n" +
+	"\treadiness\x18\x06 \x01(\x0e2\x18.wickerline.v1.ReadinessR\treadiness\x12!\n" +
+	"\fcredit_bytes\x18\a \x01(\x04R\vcreditBytes\x12 \n" +
+	"\fbatch_gap_ms\x18\b \x01(\rR\n" +
+	"batchGapMs\"5\n" +
 	"\x03Tip\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\fR\x06commit\"\x86\x01\n" +

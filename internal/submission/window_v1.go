@@ -14,8 +14,15 @@ const (
 	minLateDelay = 1500 * time.Millisecond
 )
 
-// sendWindow bounds the operations that are sent and unanswered, as TCP's congestion window does. A
-// backlog then waits in the client, unsigned, where it neither expires nor is repeated by a failover.
+// estimateBatchGap returns the gap for a validator that advertises none. It grows with the square of latency, so that
+// validators that are short of CPU get fewer signatures to check, and is 16 ms at 500 ms.
+func estimateBatchGap(latency time.Duration) time.Duration {
+	latency = min(latency, time.Second)
+	return latency * latency / (16 * time.Second)
+}
+
+// sendWindow bounds the operations that are sent and unanswered, as TCP's congestion window does, for a validator of
+// release 0.1.0, which advertises no credit.
 type sendWindow struct {
 	size, maxSize int
 	// isProbing means that the window doubles per round trip; otherwise it grows by about an eighth.

@@ -1,0 +1,59 @@
+// Package prepared holds what execution derives from a batch alone. A validator computes it when the batch arrives, off
+// its own thread and while the batch is in the CPU cache, so that no block waits for it. Each getter also takes a batch
+// that is not prepared.
+package prepared
+
+import (
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/idindex"
+	"github.com/wickerline/wickerline/internal/ledger/quota"
+)
+
+type derivedValues struct {
+	keys             []idindex.Key
+	cost             quota.Cost
+	operationCount   int
+	latestCreationMs int64
+}
+
+// PrepareBatch sets batch.Prepared. No other goroutine may use that field meanwhile.
+func PrepareBatch(batch *chain.Batch) {
+	if batch.Prepared != nil {
+		return
+	}
+	values := &derivedValues{keys: make([]idindex.Key, len(batch.Operations))}
+	CopyKeys(values.keys, batch)
+	values.cost, values.operationCount = GetCost(batch)
+	values.latestCreationMs = GetLatestCreationMs(batch)
+	batch.Prepared = values
+}
+
+// CopyKeys writes the ID key of each operation of batch to the start of keys.
+func CopyKeys(keys []idindex.Key, batch *chain.Batch) {
+	if values, isPrepared := batch.Prepared.(*derivedValues); isPrepared {
+		copy(keys, values.keys)
+		return
+	}
+	for index := range batch.Operations {
+		keys[index] = idindex.ComputeKey(batch.Signer, batch.Operations[index].ID)
+	}
+}
+
+// GetCost returns the result of quota.ComputeCost.
+func GetCost(batch *chain.Batch) (cost quota.Cost, operationCount int) {
+	if values, isPrepared := batch.Prepared.(*derivedValues); isPrepared {
+		return values.cost, values.operationCount
+	}
+	return quota.ComputeCost(batch)
+}
+
+// GetLatestCreationMs returns the latest creation time of the operations of batch.
+func GetLatestCreationMs(batch *chain.Batch) (latestMs int64) {
+	if values, isPrepared := batch.Prepared.(*derivedValues); isPrepared {
+		return values.latestCreationMs
+	}
+	for index := range batch.Operations {
+		latestMs = max(latestMs, batch.Operations[index].CreatedAtMs)
+	}
+	return latestMs
+}

@@ -1,0 +1,57 @@
+package mempool
+
+import (
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/quota"
+)
+
+// Backlog holds the batches that this validator has accepted until their signer has credit for them. Spreading
+// copies a batch to every validator, so a backlog must wait at its origin. A client that follows the advertised
+// credit keeps most of it unsigned on its own side.
+type Backlog struct {
+	pool, waiting *Pool
+	// Controller computes the credits.
+	Controller *CreditController
+}
+
+// NewBacklog returns a backlog whose caller adds each released batch to pool.
+func NewBacklog(pool *Pool) *Backlog {
+	return &Backlog{pool: pool, waiting: New(), Controller: newCreditController(pool)}
+}
+
+// GetSize returns the number of waiting batches and their bytes.
+func (b *Backlog) GetSize() (batchCount, bytes int) { return b.waiting.GetSize() }
+
+// GetSignerCost returns the sum of the costs of a signer's batches, here and in the pool.
+func (b *Backlog) GetSignerCost(signer string) quota.Cost {
+	cost := b.waiting.GetSignerCost(signer)
+	cost.Add(b.pool.GetSignerCost(signer), 1)
+	return cost
+}
+
+// Add queues a verified batch, or returns ErrFull. A signer may queue twice its credit, which bounds the wait by
+// twice the time of a commit. While the pool is below its target, the queue also takes up to one block from any
+// signer, for clients that read no credit.
+func (b *Backlog) Add(now time.Duration, batch *chain.Batch, network Network) error {
+	credits := b.Controller.updateCredits(now, network)
+	limits := Limits{SignerBytes: 2 * credits.getPendingLimit(batch.Signer)}
+	if b.pool.bytes < credits.TargetBytes {
+		limits.SharedBytes = network.MaxBlockBytes
+	}
+	return b.waiting.Add(batch, limits, false)
+}
+
+// Release removes and returns the next batch to spread, or nil. Each signer's leave in arrival order.
+func (b *Backlog) Release(now time.Duration, network Network) *chain.Batch {
+	credits := b.Controller.updateCredits(now, network)
+	batch := b.waiting.takeOldest(func(signer string) bool {
+		return b.pool.getSignerBytes(signer) < credits.getPendingLimit(signer) &&
+			b.pool.HasCapacity(signer, network.GetPoolLimits(), false)
+	})
+	if batch != nil {
+		b.Controller.recordRelease(now, batch, network)
+	}
+	return batch
+}

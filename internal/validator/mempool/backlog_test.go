@@ -1,0 +1,157 @@
+package mempool
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+)
+
+// The pool's base target is 400,000 bytes, and a signer's initial credit 40,000.
+var testNetwork = Network{MaxBlockBytes: 100_000, ValidatorCount: 10, FeedbackDelay: 100 * time.Millisecond}
+
+const (
+	testBatchBytes = 1000
+	healthyDelay   = 300 * time.Millisecond
+)
+
+// backloggedOrigin is a validator whose client always has further batches.
+type backloggedOrigin struct {
+	*Backlog
+	signer                       string
+	now                          time.Duration
+	acceptedCount, releasedCount int
+}
+
+func newBackloggedOrigin(pool *Pool, signer string) *backloggedOrigin {
+	return &backloggedOrigin{Backlog: NewBacklog(pool), signer: signer, now: time.Second}
+}
+
+// runInterval adds to the pool what the backlog releases in one interval, and returns its bytes.
+func (o *backloggedOrigin) runInterval(t *testing.T) (byteCount int) {
+	for o.now += testNetwork.FeedbackDelay; ; o.releasedCount++ {
+		for o.Add(o.now, newBatch(o.signer, o.acceptedCount, testBatchBytes), testNetwork) == nil {
+			o.acceptedCount++
+		}
+		batch := o.Release(o.now, testNetwork)
+		if batch == nil {
+			return byteCount
+		}
+		require.Equal(t, newBatch(o.signer, o.releasedCount, testBatchBytes).ID, batch.ID, "arrival order")
+		require.NoError(t, o.pool.Add(batch, testNetwork.GetPoolLimits(), false))
+		byteCount += len(batch.Encoded)
+	}
+}
+
+// runHeights runs heightCount intervals, each after a block of the origin's batches that took delay.
+func (o *backloggedOrigin) runHeights(t *testing.T, heightCount, blockBytes int, delay time.Duration) {
+	for range heightCount {
+		batches := o.pool.Select(blockBytes, 0, func(batch *chain.Batch) bool { return batch.Signer == o.signer })
+		o.Controller.RecordCommit(o.now, sumBytes(batches), delay, testNetwork)
+		o.pool.Update(chain.ListBatchIDs(batches), 0)
+		o.runInterval(t)
+	}
+}
+
+func TestBacklogRefusesBeyondOneBlockButAdmitsAnotherSigner(t *testing.T) {
+	backlog := NewBacklog(New())
+	for number := range 100 {
+		require.NoError(t, backlog.Add(time.Second, newBatch("busy", number, testBatchBytes), testNetwork))
+	}
+	require.ErrorIs(t, backlog.Add(time.Second, newBatch("busy", 100, testBatchBytes), testNetwork), ErrFull)
+	require.NoError(t, backlog.Add(time.Second, newBatch("quiet", 0, testBatchBytes), testNetwork))
+}
+
+func TestOneOriginRaisesItsRateUntilThePoolReachesItsTarget(t *testing.T) {
+	origin := newBackloggedOrigin(New(), "busy")
+	var bytesByInterval []int
+	for range 5 {
+		bytesByInterval = append(bytesByInterval, origin.runInterval(t))
+	}
+	require.Equal(t, []int{40_000, 120_000, 240_000, 0, 0}, bytesByInterval)
+}
+
+func TestOriginsThatCannotSeeEachOtherYetSpreadOnlyTheTargetTogether(t *testing.T) {
+	spreadBytes := 0
+	for index := range testNetwork.ValidatorCount {
+		spreadBytes += newBackloggedOrigin(New(), fmt.Sprint("firm", index)).runInterval(t)
+	}
+	require.Equal(t, baseTargetBlocks*testNetwork.MaxBlockBytes, spreadBytes)
+}
+
+func TestSignerWithinItsCreditOvertakesABacklogAtTheSameOrigin(t *testing.T) {
+	pool := New()
+	addBatches(pool, "busy", 500, testBatchBytes, largeLimits, true)
+	origin := newBackloggedOrigin(pool, "busy")
+	origin.acceptedCount = 500
+	require.Zero(t, origin.runInterval(t))
+	batch := newBatch("quiet", 0, testBatchBytes)
+	require.NoError(t, origin.Add(origin.now, batch, testNetwork))
+	require.Same(t, batch, origin.Release(origin.now, testNetwork))
+}
+
+func TestBusiestSignerGetsWhatTheOthersLeaveAndNoneOfThemIsLimited(t *testing.T) {
+	pool := New()
+	addBatches(pool, "medium", 60, testBatchBytes, largeLimits, true) // Above an equal share of 40,000 bytes.
+	addBatches(pool, "small", 10, testBatchBytes, largeLimits, true)
+	origin := newBackloggedOrigin(pool, "busy")
+	origin.runHeights(t, 10, 0, healthyDelay)
+	require.Equal(t, 330_000, pool.getSignerBytes("busy"))
+	credits := origin.Controller.GetCredits()
+	require.Greater(t, credits.getPendingLimit("medium"), 2*60_000)
+	require.Equal(t, 330_000*3/2, credits.GetClientCredit("busy"))
+	require.Equal(t, 40_000*3/2, credits.GetClientCredit("unknown"))
+}
+
+func TestBackloggedSignersShareEqually(t *testing.T) {
+	require.Equal(t, 190, computeFairShare([]int{150, 20, 110}, 400))
+	require.Equal(t, 100, computeFairShare([]int{900, 100, 100, 100}, 400))
+	require.Equal(t, 4, computeFairShare(slices.Repeat([]int{1}, 100), 400))
+	require.Equal(t, 400, computeFairShare(nil, 400))
+}
+
+func TestTargetFollowsTheCommitRateUpToThePoolLimit(t *testing.T) {
+	origin := newBackloggedOrigin(New(), "busy")
+	origin.runHeights(t, 40, 3*testNetwork.MaxBlockBytes, healthyDelay)
+	require.Equal(t, testNetwork.GetPoolLimits().SharedBytes, origin.pool.bytes)
+}
+
+func TestStallLeavesOnlyTheInitialCredit(t *testing.T) {
+	origin := newBackloggedOrigin(New(), "busy")
+	origin.runHeights(t, 20, testNetwork.MaxBlockBytes, healthyDelay)
+	origin.now += stallTimeout
+	require.Zero(t, origin.runInterval(t))
+	credits := origin.Controller.GetCredits()
+	require.Equal(t, credits.GetClientCredit("unknown"), credits.GetClientCredit("busy"))
+}
+
+func TestOnlyLastingDelayShrinksTheTargetAndItRecovers(t *testing.T) {
+	const slowDelay = healthyDelay + 2*maxQueueingDelay
+	origin, blockBytes := newBackloggedOrigin(New(), "busy"), testNetwork.MaxBlockBytes
+	origin.runHeights(t, 40, blockBytes, healthyDelay)
+	origin.runHeights(t, delaySampleCount-1, blockBytes, slowDelay)
+	require.Zero(t, origin.Controller.GetSpareRate(origin.now))
+	require.Greater(t, origin.pool.bytes, 10*blockBytes)
+
+	origin.runHeights(t, 30, blockBytes, slowDelay)
+	require.Equal(t, minSpareRate, origin.Controller.GetSpareRate(origin.now))
+	require.Equal(t, blockBytes, origin.pool.bytes)
+	require.Zero(t, origin.Controller.GetSpareRate(origin.now+stallTimeout), "a stalled chain has capacity to spare")
+
+	origin.runHeights(t, 80, blockBytes, healthyDelay)
+	require.Greater(t, origin.pool.bytes, 10*blockBytes)
+}
+
+func TestFullPoolLimitsTheQueueToTwiceTheCredit(t *testing.T) {
+	pool := New()
+	addBatches(pool, "other", 400, testBatchBytes, largeLimits, true)
+	backlog := NewBacklog(pool)
+	for number := range 2 * 40 {
+		require.NoError(t, backlog.Add(time.Second, newBatch("busy", number, testBatchBytes), testNetwork))
+	}
+	require.ErrorIs(t, backlog.Add(time.Second, newBatch("busy", 200, testBatchBytes), testNetwork), ErrFull)
+}

@@ -1,0 +1,55 @@
+package mempool
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// Consensus is congested while each of the last delaySampleCount heights has taken maxQueueingDelay longer than the
+	// base delay. That exceeds what full blocks cost, and one failed round delays fewer heights.
+	delaySampleCount = 8
+	maxQueueingDelay = 250 * time.Millisecond
+	// The base delay is the least mean delay, and rises by one part in baseDriftDivisor of the time that passes. A
+	// lasting change of the network so ends the congestion.
+	baseDriftDivisor = 200
+	// Each height takes this part from the limit while consensus is congested, and adds that part otherwise.
+	decreaseDivisor, increaseDivisor = 12, 24
+)
+
+// congestionDetector limits the pending bytes by the time from a proposal to its decision. That time rises for every
+// firm when links or processors are saturated, wherever they are.
+type congestionDetector struct {
+	samples              []time.Duration
+	sampledAt            time.Duration
+	meanDelay, baseDelay time.Duration
+	isCongested          bool
+	// maxBytes is 0 while congestion sets no limit.
+	maxBytes int
+}
+
+func (d *congestionDetector) recordDelay(now, delay time.Duration, pendingBytes int, network Network) {
+	d.samples = append(d.samples, delay)
+	d.samples = slices.Delete(d.samples, 0, max(0, len(d.samples)-delaySampleCount))
+	var sum time.Duration
+	for _, sample := range d.samples {
+		sum += sample
+	}
+	if d.meanDelay = sum / time.Duration(len(d.samples)); len(d.samples) < delaySampleCount || d.baseDelay == 0 {
+		d.baseDelay = d.meanDelay
+	}
+	d.baseDelay, d.sampledAt = min(d.meanDelay, d.baseDelay+(now-d.sampledAt)/baseDriftDivisor), now
+	if d.isCongested = slices.Min(d.samples) > d.baseDelay+maxQueueingDelay; d.isCongested {
+		limit := d.limitBytes(pendingBytes)
+		d.maxBytes = max(limit-limit/decreaseDivisor, network.MaxBlockBytes)
+	} else if d.maxBytes += d.maxBytes / increaseDivisor; d.maxBytes >= network.GetPoolLimits().SharedBytes {
+		d.maxBytes = 0
+	}
+}
+
+func (d *congestionDetector) limitBytes(byteCount int) int {
+	if d.maxBytes == 0 {
+		return byteCount
+	}
+	return min(byteCount, d.maxBytes)
+}

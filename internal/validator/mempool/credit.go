@@ -1,0 +1,189 @@
+package mempool
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+)
+
+const (
+	// The validators together aim at baseTargetBlocks blocks of pending batches, plus what they commit in
+	// targetHorizon, up to the pool's shared limit.
+	baseTargetBlocks = 4
+	targetHorizon    = time.Second
+	// maxInitialBytes is the credit of a signer without pending batches. A small network has larger shares, but fewer
+	// connections to carry them. See journal/quotas.md.
+	maxInitialBytes = 72 << 10
+	// A credit exceeds the recent peak of the signer's pending bytes by the initial credit, and by twice that peak or,
+	// if less, by a quarter of it plus maxGrowthBytes. The peak decays with demandHalfLife.
+	maxGrowthBytes = 768 << 10
+	demandHalfLife = time.Second
+	// After stallTimeout without a commit of pending batches, every credit is the initial one.
+	stallTimeout = time.Second
+	// Under high load a validator has half the rate of commits to spare, so that three of them can supply one that is
+	// behind at one and a half times the speed of the chain. Congestion leaves it minSpareRate.
+	minSpareRate = 2 << 20
+
+	// Clients are asked for a gap between batches of the decision delay squared over delayGapScale, which is 11 ms on
+	// the reference network, or of gapPerMiB for each MiB pending. Loaded validators then check fewer signatures.
+	delayGapScale = 10 * time.Second
+	gapPerMiB     = 4 * time.Millisecond
+	maxBatchGap   = 60 * time.Millisecond
+)
+
+// Network is what a CreditController needs to know of the validators.
+type Network struct {
+	MaxBlockBytes    int
+	ValidatorCount   int
+	MinBlockInterval time.Duration
+	// FeedbackDelay is the time in which a spread batch reaches every pool. It must be positive.
+	FeedbackDelay time.Duration
+}
+
+// Credits says how much each signer may have pending during one interval. It is immutable.
+type Credits struct {
+	// TargetBytes is the limit for all signers together.
+	TargetBytes int
+	// BatchGap is the least time between two batches of a client, unless they are full.
+	BatchGap time.Duration
+
+	initialBytes int
+	bySigner     map[string]int
+}
+
+func (c *Credits) getPendingLimit(signer string) int { return max(c.initialBytes, c.bySigner[signer]) }
+
+// GetClientCredit returns the bytes of batches that signer's client may have unanswered. It is half as much again as
+// may be pending, so that the next batch is at the validator when a commit makes space for it.
+func (c *Credits) GetClientCredit(signer string) int { return c.getPendingLimit(signer) * 3 / 2 }
+
+// CreditController is the flow control of the network. Every pool holds every signer's pending batches, so all
+// validators compute about the same credits without a message. See journal/credit.md.
+//
+// The target for all pending bytes follows the rate of commits, and shrinks while consensus is congested. Signers share
+// it max-min fairly: the busiest gets all that the others leave. A credit grows only step by step with its use, once
+// per FeedbackDelay, since the pool shows the other origins' batches that much later.
+type CreditController struct {
+	pool       *Pool
+	congestion congestionDetector
+	credits    atomic.Pointer[Credits]
+
+	intervalStart, intervalEnd time.Duration
+	// demands holds the decaying peak of each signer's pending bytes.
+	demands map[string]int
+	// committedBytes decays with the time constant targetHorizon.
+	committedBytes int
+	// progressAt is the time of the last commit, or the last time at which nothing was pending.
+	progressAt time.Duration
+}
+
+func newCreditController(pool *Pool) *CreditController {
+	return &CreditController{pool: pool, demands: map[string]int{}}
+}
+
+// GetCredits returns the current credits, or nil before the first are computed. It is safe from any goroutine.
+func (c *CreditController) GetCredits() *Credits { return c.credits.Load() }
+
+// GetIntervalEnd returns the time at which the credits change.
+func (c *CreditController) GetIntervalEnd() time.Duration { return c.intervalEnd }
+
+// GetSpareRate returns the bytes per second that this validator can send besides its part in consensus, or 0 if the load
+// is too low for a limit.
+func (c *CreditController) GetSpareRate(now time.Duration) int {
+	switch {
+	case now >= c.progressAt+stallTimeout: // The chain may be waiting for those who are behind.
+		return 0
+	case c.congestion.isCongested:
+		return minSpareRate
+	case c.committedBytes > 2*minSpareRate:
+		return c.committedBytes / 2
+	}
+	return 0
+}
+
+// RecordCommit takes the batch bytes of a decided block, which are still in the pool, and the time from its proposal to
+// its decision. That is 0 for a downloaded block.
+func (c *CreditController) RecordCommit(now time.Duration, byteCount int, delay time.Duration, network Network) {
+	c.committedBytes, c.progressAt = c.committedBytes+byteCount, now
+	if delay > 0 {
+		c.congestion.recordDelay(now, delay, c.pool.bytes, network)
+	}
+}
+
+func (c *CreditController) recordRelease(now time.Duration, batch *chain.Batch, network Network) {
+	if c.pool.bytes == 0 {
+		c.progressAt = now
+	}
+	if len(c.demands) == 0 {
+		c.intervalEnd = now + network.FeedbackDelay // A burst gets a whole interval before its credit grows.
+	}
+	c.demands[batch.Signer] = max(c.demands[batch.Signer], c.pool.getSignerBytes(batch.Signer)+len(batch.Encoded))
+}
+
+// updateCredits starts a new interval if that is due, and returns the current credits.
+func (c *CreditController) updateCredits(now time.Duration, network Network) *Credits {
+	if now < c.intervalEnd {
+		return c.credits.Load()
+	}
+	elapsed := now - c.intervalStart
+	c.intervalStart, c.intervalEnd = now, now+network.FeedbackDelay
+	c.committedBytes = int(float64(c.committedBytes) * math.Exp(-elapsed.Seconds()/targetHorizon.Seconds()))
+	if c.pool.bytes == 0 {
+		c.progressAt = now
+	}
+	baseBytes := baseTargetBlocks * network.MaxBlockBytes
+	credits := &Credits{
+		TargetBytes:  c.congestion.limitBytes(min(baseBytes+c.committedBytes, network.GetPoolLimits().SharedBytes)),
+		BatchGap:     c.computeBatchGap(),
+		initialBytes: min(baseBytes/network.ValidatorCount, maxInitialBytes),
+	}
+	if now < c.progressAt+stallTimeout+2*network.MinBlockInterval {
+		credits.bySigner = c.shareTarget(credits)
+	}
+	decay := math.Exp2(-elapsed.Seconds() / demandHalfLife.Seconds())
+	for signer := range c.demands {
+		c.demands[signer] = int(float64(c.demands[signer]) * decay)
+	}
+	maps.DeleteFunc(c.demands, func(_ string, demand int) bool { return demand == 0 })
+	c.credits.Store(credits)
+	return credits
+}
+
+func (c *CreditController) computeBatchGap() time.Duration {
+	delay := min(c.congestion.meanDelay, time.Second)
+	return min(max(delay*delay/delayGapScale, time.Duration(c.pool.bytes)*gapPerMiB>>20), maxBatchGap)
+}
+
+// shareTarget returns the credit of each signer that has had pending batches lately.
+func (c *CreditController) shareTarget(credits *Credits) map[string]int {
+	pendingSizes := make([]int, 0, len(c.pool.signers))
+	for _, signer := range c.pool.signers {
+		if byteCount := c.pool.getSignerBytes(signer); byteCount > 0 {
+			pendingSizes, c.demands[signer] = append(pendingSizes, byteCount), max(c.demands[signer], byteCount)
+		}
+	}
+	fairBytes, bySigner := computeFairShare(pendingSizes, credits.TargetBytes), make(map[string]int, len(c.demands))
+	for signer, demand := range c.demands {
+		bySigner[signer] = min(credits.initialBytes+demand+min(2*demand, demand/4+maxGrowthBytes), fairBytes)
+	}
+	return bySigner
+}
+
+// computeFairShare returns the limit at which pendingSizes add up to targetBytes, if the largest of them grows to that
+// limit and none exceeds it. Those within a factor of two of the largest are taken to grow as well, since signers at
+// one limit never have exactly the same size.
+func computeFairShare(pendingSizes []int, targetBytes int) int {
+	slices.Sort(pendingSizes)
+	for index, size := range pendingSizes {
+		share := targetBytes / (len(pendingSizes) - index)
+		if size >= share || 2*size >= pendingSizes[len(pendingSizes)-1] {
+			return share
+		}
+		targetBytes -= size
+	}
+	return targetBytes
+}
