@@ -30,7 +30,10 @@ func (s *checkpointSchedule) startInterval(options Options, accountCount int) {
 }
 
 func (s *checkpointSchedule) recordBlock(operationCount int) (isDue bool) {
-	s.remainingOperations -= min(operationCount, max(operationCount/maxIntervalFactor, largeBlockOperations))
+	if operationCount < s.remainingOperations {
+		operationCount = min(operationCount, max(operationCount/maxIntervalFactor, largeBlockOperations))
+	}
+	s.remainingOperations -= operationCount
 	s.remainingBlocks--
 	return s.remainingOperations <= 0 || s.remainingBlocks <= 0
 }
