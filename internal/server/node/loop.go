@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// maxInputTimePerAdvance lets a burst of inputs share one Advance, and so its packets and syncs.
-	maxInputTimePerAdvance = 2 * time.Millisecond
+	// A burst of inputs shares one Advance, and so its packets and syncs, for up to minInputTime. After a long Advance
+	// the inputs get as long, since a whole site waits for the bundles that this validator relays.
+	minInputTime, maxInputTime = 2 * time.Millisecond, 30 * time.Millisecond
 	// statusInterval bounds the age of the status snapshot, apart from height and readiness.
 	statusInterval = 250 * time.Millisecond
 	// currentStatusAge bounds the thread time that callers of the admin listener can use.
@@ -48,21 +49,26 @@ func (l *loop) run(ctx context.Context) error {
 	defer l.end()
 	timer, timerDeadline, stopRequested := time.NewTimer(0), time.Duration(0), ctx.Done()
 	defer timer.Stop()
-	for {
+	for inputTime := minInputTime; ; {
 		select {
 		case <-l.inputs.GetReadySignal():
-			l.inputs.Serve(maxInputTimePerAdvance, l.handleInput)
+			l.inputs.Serve(inputTime, l.handleInput)
 		case <-timer.C:
-			timerDeadline = 0
+			if timerDeadline = 0; len(l.inputs.GetReadySignal()) > 0 {
+				<-l.inputs.GetReadySignal()
+				l.inputs.Serve(inputTime, l.handleInput)
+			}
 		case <-stopRequested:
 			stopRequested = nil
 			l.replica.BeginStop()
 		}
+		startedAt := l.clock.GetMonotonic()
 		deadline, err := l.replica.Advance()
 		if err != nil || l.replica.CanExit() {
 			return err
 		}
 		now := l.clock.GetMonotonic()
+		inputTime = min(max(now-startedAt, minInputTime), maxInputTime)
 		if deadline != timerDeadline {
 			timerDeadline = deadline
 			timer.Reset(deadline - now)

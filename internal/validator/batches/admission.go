@@ -92,6 +92,7 @@ func (a *Admission) Submit(view component.View, batch *chain.Batch) error {
 // SpreadBatches moves batches from the backlog to the pool and to the other validators.
 func (a *Admission) SpreadBatches(view component.View) {
 	network := a.pool.describeNetwork(view)
+	a.env.Router.SetStriping(a.pool.isLoadHigh)
 	for batch := a.backlog.Release(view.Now, network); batch != nil; batch = a.backlog.Release(view.Now, network) {
 		if a.pool.mempool.Get(batch.ID) != nil {
 			a.trackResubmission(view, batch)

@@ -10,7 +10,6 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger/prepared"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/peers"
-	"github.com/wickerline/wickerline/internal/validator/relay"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
@@ -84,7 +83,7 @@ func (r *Receiver) HandleBatches(view component.View, sender *peers.Peer, messag
 	}
 	received := r.listNewBatches(sender, message)
 	byteCount := received.message.CountBytes()
-	if byteCount >= relay.StripedBytes && r.undecodedBytes+byteCount <= maxUndecodedBytes {
+	if byteCount > 0 && r.pool.shouldDefer(byteCount) && r.undecodedBytes+byteCount <= maxUndecodedBytes {
 		r.undecoded, r.undecodedBytes = append(r.undecoded, received), r.undecodedBytes+byteCount
 		return
 	}

@@ -67,15 +67,18 @@ func (s Schedule) GetMaxRank(round int32) int {
 // GetCandidate returns the index of the validator with rank, from 0 to GetMaxRank, in round. One validator may have
 // several ranks.
 func (s Schedule) GetCandidate(round int32, rank int) int {
+	step := s.height + uint64(round)
+	if s.epoch.Parameters.UsesProtocolV2() {
+		step = s.height/RunLength + uint64(round)
+	}
 	switch {
 	case round >= FilteredRoundCount:
 		// Steps by site can resonate with the laps and return to one validator for many rounds.
-		return findValidator(s.epoch, nil, (s.height+uint64(round))*goldenRatio)
+		return findValidator(s.epoch, nil, step*goldenRatio)
 	case !s.epoch.Parameters.UsesProtocolV2():
 		return s.getEarlyProposerV1(round)
 	}
 	siteCount := uint64(len(s.epoch.Sites))
-	step := s.height/RunLength + uint64(round)
 	lap := step / siteCount
 	phase := mixBits(lap/lapsPerPhase*siteCount + step%siteCount)
 	offset := phase + (lap+uint64(round)*lapsPerRound+uint64(rank))*goldenRatio

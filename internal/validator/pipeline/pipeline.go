@@ -16,6 +16,10 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/proposers"
 )
 
+// After it has executed yieldBytes, a validator takes its inputs before it executes a further block. One that is late
+// would otherwise also hold up what it relays.
+const yieldBytes = 512 << 10
+
 // Pipeline is the heights in flight.
 type Pipeline struct {
 	env     *component.Environment
@@ -26,6 +30,8 @@ type Pipeline struct {
 	ownVotes []chain.Vote
 	// conflict is a certified block of the active height that does not extend the tip, until TakeConflict.
 	conflict *chain.Commit
+	// executedBytes counts the batches executed since BeginAdvance.
+	executedBytes int
 
 	assembler     assembler
 	proposer      proposer
@@ -126,6 +132,9 @@ func (p *Pipeline) ApplySigningChange(change component.SigningChange) (repeated 
 	})
 }
 
+// BeginAdvance precedes the turns that follow a round of inputs.
+func (p *Pipeline) BeginAdvance() { p.executedBytes = 0 }
+
 // AdvanceHeight gives one turn to a height in flight.
 func (p *Pipeline) AdvanceHeight(view component.View, height uint64) (step Step) {
 	state := p.heights.findHeight(height)
@@ -187,7 +196,14 @@ func (p *Pipeline) updateCandidates(view component.View, state *heightState) {
 			p.assembler.recordArrival(view.Now, c, c.Manifest.Header)
 		}
 		p.fetcher.serveWaiters(view.Now, c)
-		c.validity = p.assembler.validateCandidate(view, p.heights, c)
+		isExecuted := c.Execution != nil
+		if !isExecuted && c.Err == nil && c.Manifest != nil && p.executedBytes >= yieldBytes {
+			p.env.WakeAt(p.env.Clock.GetMonotonic())
+			continue
+		}
+		if c.validity = p.assembler.validateCandidate(view, p.heights, c); !isExecuted && c.Execution != nil {
+			p.executedBytes += c.CountBytes()
+		}
 		if c.validity == consensus.Unknown && c.block == nil && slices.Contains(hashes, c.Hash) {
 			p.fetcher.fetchCandidate(view, state, c, p.assembler.pool.GetLoadAllowance()/3)
 		}

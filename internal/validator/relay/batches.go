@@ -47,7 +47,9 @@ type batchState struct {
 	// urgent holds the validators that are about to propose.
 	urgent      []int
 	distributed [2]map[chain.Hash]bool
-	resends     Budget
+	// isStriping means that small bundles are striped too.
+	isStriping bool
+	resends    Budget
 }
 
 func (s *batchState) getInterval() time.Duration {
@@ -64,6 +66,9 @@ func (r *Router) SetUpcomingProposers(validators []int) {
 		r.outbox.Expedite(r.epoch.Validators[validator].Name)
 	}
 }
+
+// SetStriping makes every bundle cross each link only once, as under high load its bytes cost more than its packets.
+func (r *Router) SetStriping(isStriping bool) { r.batches.isStriping = isStriping }
 
 // SendBatch spreads a batch that this validator has accepted. The site's validators take turns as its
 // collector, so consecutive bundles use different connections and a lost packet delays only one.
@@ -127,7 +132,7 @@ func (r *Router) flushBatches() {
 		return
 	}
 	bundle, paths := &wire.Batches{Encoded: state.collected}, redundantPaths
-	if state.collectedBytes >= StripedBytes {
+	if state.collectedBytes >= StripedBytes || state.isStriping {
 		paths = []uint8{pathStriped}
 	} else if r.IsRedundant() {
 		paths = wideBatchPaths

@@ -93,6 +93,7 @@ func (r *Replica) Advance() (time.Duration, error) {
 		r.applyRejoinChanges()
 		r.voter.AdvanceRemoteSigner(r.getView())
 		r.receiver.Advance(r.getView())
+		r.pipeline.BeginAdvance()
 		for !r.hasStopped() && r.advanceHeights() {
 		}
 		r.advanceCatchUp()
