@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	firstResendDelay = time.Second
+	firstResendDelay = 600 * time.Millisecond
 	maxResendDelay   = 8 * time.Second
 	// maxResendBytes per tick keep a site that was cut off from sending all that it holds at once.
 	maxResendBytes = 128 << 10
@@ -145,7 +145,7 @@ func (a *Admission) ResendBatches(view component.View) {
 			delay = maxResendDelay
 		}
 		// A block that was built before the batch could arrive has not passed it over, however late it was decided.
-		isPassedOver := view.Height > local.sentHeight && view.ProposedAt >= local.sentAt+firstResendDelay/3
+		isPassedOver := view.Height > local.sentHeight && view.ProposedAt >= local.sentAt+firstResendDelay/2
 		if view.Now >= local.sentAt+delay+4*a.env.GetLoadMargin() && isPassedOver && !a.pool.isProposed(local.batch.ID) {
 			*local = localBatch{local.batch, view.Now, view.Height, min(2*local.delay, maxResendDelay)}
 			if !a.pool.isLoadHigh {

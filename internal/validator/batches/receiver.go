@@ -51,7 +51,9 @@ type receivedMessage struct {
 	sender  *peers.Peer
 	message *wire.Batches
 	batches []*chain.Batch
-	err     error
+	// known holds the batches that the pool had already, which message omits.
+	known []*chain.Batch
+	err   error
 }
 
 // decodeBatches keeps the well-formed batches. A relay of release 0.1.0 forwards what it has not checked, so one bad
@@ -69,6 +71,17 @@ func (m *receivedMessage) decodeBatches(chainID chain.Hash) {
 			m.batches = append(m.batches, batch)
 		}
 	}
+}
+
+// takeBatch removes and returns the batch with the bytes encoded, or nil. Calls follow the order of the peer's message.
+func (m *receivedMessage) takeBatch(encoded []byte) *chain.Batch {
+	for _, batches := range []*[]*chain.Batch{&m.batches, &m.known} {
+		if remaining := *batches; len(remaining) > 0 && bytes.Equal(remaining[0].Encoded, encoded) {
+			*batches = remaining[1:]
+			return remaining[0]
+		}
+	}
+	return nil
 }
 
 // NewReceiver returns a receiver that feeds pool.
@@ -95,7 +108,9 @@ func (r *Receiver) HandleBatches(view component.View, sender *peers.Peer, messag
 func (r *Receiver) listNewBatches(sender *peers.Peer, message *wire.Batches) *receivedMessage {
 	received := &receivedMessage{sender: sender, message: new(wire.Batches)}
 	for _, encoded := range message.Encoded {
-		if r.pool.mempool.FindEncoded(encoded) == nil {
+		if batch := r.pool.mempool.FindEncoded(encoded); batch != nil {
+			received.known = append(received.known, batch)
+		} else {
 			received.message.Encoded = append(received.message.Encoded, encoded)
 		}
 	}
@@ -235,7 +250,7 @@ func (r *Receiver) SelectRelayable(view component.View, sender *peers.Peer, mess
 	}
 	relayable := new(wire.Batches)
 	for _, encoded := range message.Encoded {
-		if batch := r.pool.mempool.FindEncoded(encoded); batch != nil {
+		if batch := received.takeBatch(encoded); batch != nil && r.pool.mempool.Get(batch.ID) != nil {
 			relayable.Encoded = append(relayable.Encoded, batch.Encoded)
 		}
 	}

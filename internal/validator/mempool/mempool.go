@@ -58,7 +58,7 @@ type signerQueue struct {
 // Pool is the set of pending batches. It is not safe for concurrent use.
 type Pool struct {
 	batches map[chain.ShortID]*chain.Batch
-	// bySignature repeats batches. Only a signer that makes two of its own signatures collide can lose an entry.
+	// bySignature repeats batches, but for those whose signatures collide.
 	bySignature map[signatureSuffix]*chain.Batch
 	queues      map[string]*signerQueue
 	signers     []string // The keys of queues, in insertion order.
@@ -92,7 +92,8 @@ func (p *Pool) Get(id chain.Hash) *chain.Batch {
 // that makes two of its own collide can lose one to that.
 func (p *Pool) GetByShortID(id chain.ShortID) *chain.Batch { return p.batches[id] }
 
-// FindEncoded returns the pending batch with the bytes encoded, or nil. It spares a duplicate its decoding.
+// FindEncoded returns the pending batch with the bytes encoded, or nil. It may miss one, and only spares a
+// duplicate its decoding.
 func (p *Pool) FindEncoded(encoded []byte) *chain.Batch {
 	if batch := p.bySignature[getSignatureSuffix(encoded)]; batch != nil && bytes.Equal(batch.Encoded, encoded) {
 		return batch
