@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	firstResendDelay = 600 * time.Millisecond
+	firstResendDelay = 450 * time.Millisecond
 	maxResendDelay   = 8 * time.Second
-	// maxResendBytes per tick keep a site that was cut off from sending all that it holds at once.
-	maxResendBytes = 128 << 10
+	// resendBytesPerSecond keeps a site that was cut off from sending all that it holds at once.
+	resendBytesPerSecond = 256 << 10
 )
 
 // Admission takes batches from this validator's clients, and spreads each until a block holds it.
@@ -24,6 +24,7 @@ type Admission struct {
 	pool    *Pool
 	backlog *mempool.Backlog
 	local   []localBatch
+	resends relay.Budget
 }
 
 // Commit describes a decided block.
@@ -39,7 +40,7 @@ type Commit struct {
 // localBatch is a pending batch that a client gave to this validator.
 type localBatch struct {
 	batch      *chain.Batch
-	sentAt     time.Duration
+	sentAt     time.Duration // Later by the time for which proposers defer the batch.
 	sentHeight uint64
 	delay      time.Duration
 }
@@ -60,10 +61,11 @@ func (a *Admission) GetSpareRate(now time.Duration) int {
 	return a.backlog.Controller.GetSpareRate(now)
 }
 
-// RecordCommit adapts the credits to a decided block, and removes its batches from the pool.
+// RecordCommit adapts the credits to a decided block, removes its batches from the pool, and calls ResendBatches.
 func (a *Admission) RecordCommit(view component.View, commit Commit) {
 	a.backlog.Controller.RecordCommit(view.Now, commit.BatchBytes, commit.Delay, a.pool.describeNetwork(view))
 	a.pool.removeCommitted(view.Now, commit)
+	a.ResendBatches(view)
 }
 
 // Submit accepts a batch whose chain ID and signature the caller has verified, and spreads it as soon
@@ -128,7 +130,8 @@ func (a *Admission) trackResubmission(view component.View, batch *chain.Batch) {
 }
 
 func (a *Admission) trackBatch(view component.View, batch *chain.Batch) {
-	a.local = append(a.local, localBatch{batch, view.Now, view.Height, firstResendDelay})
+	sentAt := max(view.Now, a.pool.deferredUntil[batch.GetShortID()]) + a.pool.GetLoadAllowance()
+	a.local = append(a.local, localBatch{batch, sentAt, view.Height, firstResendDelay})
 }
 
 // ResendBatches spreads again the accepted batches that blocks with spare capacity have passed over.
@@ -137,8 +140,7 @@ func (a *Admission) ResendBatches(view component.View) {
 	if a.pool.peers.IsFarBehind(view) {
 		return // The blocks still to be downloaded may hold them.
 	}
-	remainingBytes := maxResendBytes
-	for index := 0; index < len(a.local) && remainingBytes > 0; index++ {
+	for index := 0; index < len(a.local) && !a.resends.IsSpent(view.Now, firstResendDelay); index++ {
 		local := &a.local[index]
 		delay := local.delay
 		if view.IsFull || a.pool.fullAt > local.sentAt {
@@ -152,7 +154,7 @@ func (a *Admission) ResendBatches(view component.View) {
 				a.pool.peers.RecordMiss(view, relay.MissBatch)
 			}
 			a.env.Router.SendBatch(local.batch, true)
-			remainingBytes -= len(local.batch.Encoded)
+			a.resends.Charge(view.Now, time.Duration(len(local.batch.Encoded))*time.Second/resendBytesPerSecond)
 		}
 	}
 }
