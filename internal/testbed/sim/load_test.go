@@ -36,9 +36,6 @@ func TestFullBlocksCommitOverSlowLinksWith120Validators(t *testing.T) {
 	s := newScenario(t, config)
 	s.startAll()
 	s.waitForBlocks(1, recoveryTimeout)
-	s.addLinkFault(linkFault{selects: func(from, to *machine) bool {
-		return from.site != to.site
-	}, bytesPerSecond: 40_000})
 	for _, faulty := range s.selectMachines(func(m *machine) bool { return !m.isHonest() }) {
 		ballot := chain.Ballot{Step: chain.StepPrevote, Height: 1}
 		evidence := chain.Evidence{
@@ -50,7 +47,10 @@ func TestFullBlocksCommitOverSlowLinksWith120Validators(t *testing.T) {
 			faulty.process.injectMessages(firm, &wire.Evidence{Evidence: evidence})
 		}
 	}
-	s.runFor(700 * time.Millisecond)
+	s.runFor(700 * time.Millisecond) // Whoever proposes next then has the evidence.
+	s.addLinkFault(linkFault{selects: func(from, to *machine) bool {
+		return from.site != to.site
+	}, bytesPerSecond: 40_000})
 	// Each site gets a block's worth of batches, which reach the others long after its proposal.
 	for index := range 6 * 110 {
 		require.NoError(t, s.machines[index%6].submit(s.clients.buildLargeBatch(index%payerCount, 8)))
