@@ -76,7 +76,7 @@ func (f *fixture) requestFirstBlock() *peers.Peer {
 func (f *fixture) serveBlocks(appliedHeight uint64) []*wire.SyncResponse {
 	view := f.View
 	view.AppliedHeight = appliedHeight
-	f.server.AnswerBlockRequest(view, f.table.ListPeers()[0], &wire.SyncRequest{Height: 1, Count: chainHeight}, 0)
+	f.server.AnswerBlockRequest(view, f.table.ListPeers()[0], &wire.SyncRequest{Height: 1, Count: chainHeight})
 	f.RunJobs()
 	responses, _ := componenttest.ListMessages[*wire.SyncResponse](f.TakeSent())
 	return responses
@@ -151,10 +151,11 @@ func TestLargeBlockThatConsensusHoldsIsDownloadedOnlyAfterALongerGracePeriod(t *
 func TestOnlyPeersFarBehindShareTheSpareRate(t *testing.T) {
 	const spareRate = 100
 	f := newFixture(t)
+	f.server.RunTick(f.View.Now, spareRate)
 	countServedBlocks := func(peerIndex int, tipHeight uint64) int {
 		view := f.View
 		view.Height, view.AppliedHeight = tipHeight, chainHeight
-		f.server.AnswerBlockRequest(view, f.table.ListPeers()[peerIndex], &wire.SyncRequest{Height: 1, Count: 1}, spareRate)
+		f.server.AnswerBlockRequest(view, f.table.ListPeers()[peerIndex], &wire.SyncRequest{Height: 1, Count: 1})
 		f.RunJobs()
 		responses, _ := componenttest.ListMessages[*wire.SyncResponse](f.TakeSent())
 		return len(responses[0].Blocks)

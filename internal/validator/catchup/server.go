@@ -36,6 +36,7 @@ type Server struct {
 	blockLog  *store.Store
 	snapshots *statesync.Server
 	spare     relay.Budget
+	spareRate int
 }
 
 // NewServer returns a server of blockLog and state.
@@ -47,15 +48,20 @@ func NewServer(
 	}
 }
 
-// RunTick releases the snapshots that no peer reads any more.
-func (s *Server) RunTick(now time.Duration) { s.snapshots.ExpireLeases(now) }
+// RunTick releases the snapshots that no peer reads any more, and takes the bytes per second that the load leaves for
+// catch-up. A spareRate of 0 sets no limit.
+func (s *Server) RunTick(now time.Duration, spareRate int) {
+	s.spareRate = spareRate
+	s.snapshots.ExpireLeases(now)
+}
 
-// AnswerBlockRequest sends the applied blocks that request names. Those far below the tip share spareRate bytes per
-// second, unless that is 0. Beyond it the answer is empty, which sends the peer to another source at once.
-func (s *Server) AnswerBlockRequest(view component.View, sender *peers.Peer, request *wire.SyncRequest, spareRate int) {
+// AnswerBlockRequest sends the applied blocks that request names. Those far below the tip share the spare rate.
+// Beyond it the answer is empty, which sends the peer to another source at once.
+func (s *Server) AnswerBlockRequest(view component.View, sender *peers.Peer, request *wire.SyncRequest) {
 	if !sender.TryServe(view.Now, blockRequestCostBytes) {
 		return
 	}
+	spareRate := s.spareRate
 	isLimited := spareRate > 0 && view.Height-min(request.Height, view.Height) > recentHeights
 	if isLimited && s.spare.IsSpent(view.Now, spareBurst) {
 		s.env.SendControl(sender.Name, &wire.SyncResponse{Height: request.Height})

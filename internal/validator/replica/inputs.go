@@ -134,7 +134,7 @@ func (r *Replica) handleMessage(sender *peers.Peer, message wire.Message, arriva
 	case *wire.Manifest:
 		r.pipeline.HandleManifest(r.now, message.Manifest)
 	case *wire.SyncRequest:
-		r.server.AnswerBlockRequest(view, sender, message, r.admission.GetSpareRate(r.now))
+		r.server.AnswerBlockRequest(view, sender, message)
 	case *wire.SyncResponse:
 		r.downloader.HandleResponse(view, sender, message)
 	case *wire.RejoinRequest:

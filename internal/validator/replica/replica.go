@@ -121,7 +121,7 @@ func (r *Replica) runTick() {
 	r.admission.ResendBatches(view)
 	r.pool.RunTick(r.now)
 	r.voter.Rejoin.RepeatRequests(view, r.peers)
-	r.server.RunTick(r.now)
+	r.server.RunTick(r.now, r.admission.GetSpareRate(r.now))
 	r.snapshots.RunTick(view)
 	r.log.PruneBlocks(view)
 }
