@@ -23,8 +23,9 @@ const (
 	redundantFetchCount = 3
 	// fetchChunkBytes keeps each answer small, so that the first batches are usable early.
 	fetchChunkBytes = 128 << 10
-	// decidedCandidateCount blocks stay in memory for peers that are still fetching their batches.
-	decidedCandidateCount = 4
+	// decidedCandidateCount blocks stay in memory for peers that are still fetching their batches. They cover a
+	// second attempt, which follows the first by up to half a second.
+	decidedCandidateCount = 10
 )
 
 type fetchState struct {
