@@ -65,11 +65,16 @@ func (f *fetcher) fetchCandidate(view component.View, state *heightState, c *can
 	request := &wire.Fetch{Height: state.height, BlockHash: c.Hash, Indexes: c.ListMissingIndexes()}
 	source := f.peers.FindPeer(f.env.Router.GetLocalRelay(state.height))
 	holders := f.listHolders(view, state, c)
-	if (source == nil || c.fetch.attemptCount > 0) && len(holders) > 0 {
-		source = holders[max(0, c.fetch.attemptCount-1)%len(holders)]
+	roundTrip := f.peers.GetLongestRoundTrip()
+	if len(holders) > 0 {
+		holder := holders[max(0, c.fetch.attemptCount-1)%len(holders)]
+		if source == nil || c.fetch.attemptCount > 0 {
+			source = holder
+		}
+		roundTrip = min(roundTrip, f.peers.GetRoundTrip(view, holder)+extraDelay) // The relay asks that holder too.
 	}
 	// The time per batch covers TCP slow start when much of a block is missing.
-	delay := 100*time.Millisecond + f.peers.GetLongestRoundTrip() + time.Duration(len(request.Indexes))*2*time.Millisecond
+	delay := 100*time.Millisecond + roundTrip + time.Duration(len(request.Indexes))*2*time.Millisecond
 	c.fetch.nextAt = view.Now + min(delay<<min(c.fetch.attemptCount/2, 8), maxFetchDelay)
 	f.peers.RecordMiss(view, relay.MissFetch)
 	c.fetch.attemptCount, c.IsFetching = c.fetch.attemptCount+1, !f.env.IsOverloaded()
