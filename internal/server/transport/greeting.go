@@ -185,10 +185,11 @@ func (c *connection) offerSession() (*session, error) {
 }
 
 // joinSession makes c the bulk lane of the session with id, whose acceptance may still be in flight.
+// A restarted arbiter numbers its sessions from 1 again, so the session of its previous process may have that id.
 func (c *connection) joinSession(id uint64) error {
 	for timeout := time.After(handshakeTimeout); ; {
 		current, changed := c.peer.watchSession()
-		if current != nil && current.id == id {
+		if current != nil && current.id == id && current.consensus.remote.bootNonce == c.remote.bootNonce {
 			return current.attachBulk(c)
 		}
 		select {

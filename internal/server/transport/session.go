@@ -95,7 +95,7 @@ func (s *session) deliverFrame(frame []byte) {
 func (s *session) attachBulk(c *connection) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.hasBulk || s.ctx.Err() != nil || c.remote.bootNonce != s.consensus.remote.bootNonce {
+	if s.hasBulk || s.ctx.Err() != nil {
 		return errors.New("bulk connection belongs to no open session")
 	}
 	s.hasBulk = true
