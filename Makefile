@@ -5,7 +5,7 @@ RELEASED_API := proto/released-api.binpb
 # The packages that run goroutines. The replica and the simulator are single-threaded.
 CONCURRENT_PACKAGES := ./client/... ./internal/server/... ./internal/storage/... ./internal/ledger/... ./internal/backoffice/...
 
-.PHONY: build test-short test test-race download-tools lint generate check-generated check-api release ci
+.PHONY: build test-short test test-race download-tools lint generate check-generated check-api check-platforms release ci
 
 build:
 	go build -o bin/ ./cmd/...
@@ -39,6 +39,12 @@ check-generated:
 check-api:
 	$(BUF) lint proto
 	$(BUF) breaking proto --against $(RELEASED_API)
+
+# Not a Go test, since it compiles the standard library three times: minutes on two cores.
+check-platforms:
+	for platform in windows/amd64 darwin/arm64 linux/386; do \
+		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} go build ./client ./money || exit; \
+	done
 
 release:
 	scripts/build-release $(VERSION)

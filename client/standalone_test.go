@@ -7,8 +7,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
-	"os"
-	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,19 +17,6 @@ import (
 	"github.com/wickerline/wickerline/internal/server/api"
 	"github.com/wickerline/wickerline/internal/server/api/apitest"
 )
-
-func TestSDKBuildsForOtherPlatforms(t *testing.T) {
-	if testing.Short() {
-		t.Skip("compiles the standard library for three platforms")
-	}
-	t.Parallel()
-	for system, architecture := range map[string]string{"windows": "amd64", "darwin": "arm64", "linux": "386"} {
-		command := exec.CommandContext(t.Context(), "go", "build", ".", "../money")
-		command.Env = append(os.Environ(), "GOOS="+system, "GOARCH="+architecture, "CGO_ENABLED=0")
-		output, err := command.CombinedOutput()
-		require.NoError(t, err, "%s/%s: %s", system, architecture, output)
-	}
-}
 
 // opaqueSigner hides the type of its key, as a hardware module does.
 type opaqueSigner struct {
