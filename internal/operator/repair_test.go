@@ -176,7 +176,6 @@ func TestRunbookMostValidatorsAtNewAddresses(t *testing.T) {
 func TestAStallByPausedValidatorsIsReportedAsOne(t *testing.T) {
 	c := startCluster(t, devnet.Options{ValidatorCount: 6, Sites: []string{"east", "south", "west"}})
 	observer, paused := c.Validators[0], c.Validators[4:]
-	c.waitUntilVoting(c.Validators...) // A ready validator may still be below the fence of its start.
 	c.applyToEach((*devnet.Validator).Pause, paused...)
 	requireTrueReport := func() {
 		c.waitForReport(observer, "the paused validators are named", func(r *monitor.Report) bool {

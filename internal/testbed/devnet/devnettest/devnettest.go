@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/server/monitor"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 	"github.com/wickerline/wickerline/internal/testbed/wan"
 )
@@ -74,11 +75,18 @@ func Create(t testing.TB, options devnet.Options) *devnet.Network {
 	return network
 }
 
-// Start is Create, followed by a wait until every validator is ready.
+// Start is Create, followed by a wait until every validator is ready and past the fence of its start, below
+// which it votes only while a quorum is running.
 func Start(t testing.TB, options devnet.Options) *devnet.Network {
 	t.Helper()
 	network := Create(t, options)
 	require.NoError(t, network.StartAll(NewContext(t)))
+	for _, validator := range network.Validators[:len(network.Genesis.Firms)] {
+		require.Eventually(t, func() bool {
+			report, err := monitor.FetchReport(t.Context(), validator.AdminAddress)
+			return err == nil && report.Signing
+		}, Timeout, 20*time.Millisecond, "%s signs", validator.Name)
+	}
 	return network
 }
 
