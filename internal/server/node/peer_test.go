@@ -116,23 +116,32 @@ func (f forger) buildOversizedBatch() []byte {
 func TestInvalidPeerMessagesAreRejectedWithTheirCauseAndChangeNothing(t *testing.T) {
 	t.Parallel()
 	network := devnettest.Create(t, devnet.Options{})
-	f, validator, sender := newForger(t, network), network.Validators[0], network.Members[3]
+	f, validator := newForger(t, network), network.Validators[0]
 	require.NoError(t, validator.Start())
-	mesh, err := transport.Listen(transport.Config{
-		ListenAddress: sender.PeerAddress, ChainID: network.ChainID, Name: sender.Name,
-		Keys: []crypto.Signer{credential.ConvertKey(f.keys[3])}, BootNonce: 1, Handler: silentHandler{},
-	})
-	require.NoError(t, err)
-	defer mesh.Close()
-	mesh.SetPeers(f.epoch)
+	var meshes []*transport.Mesh
+	for _, sender := range network.Members[1:] {
+		mesh, err := transport.Listen(transport.Config{
+			ListenAddress: sender.PeerAddress, ChainID: network.ChainID, Name: sender.Name,
+			Keys: []crypto.Signer{credential.ConvertKey(f.keys[sender.Index])}, BootNonce: 1, Handler: silentHandler{},
+		})
+		require.NoError(t, err)
+		defer mesh.Close()
+		mesh.SetPeers(f.epoch)
+		meshes = append(meshes, mesh)
+	}
+	sendCount := 0
 	for expectedError, frame := range f.listInvalidFrames() {
-		// Each frame is repeated, since the validator limits the rate at which it logs rejections.
+		// Each frame is repeated, by the senders in turn, since the validator ignores one for 10 s after an invalid
+		// signature and limits the rate at which it logs rejections.
 		require.Eventually(t, func() bool {
-			mesh.Send(validator.Name, transport.LaneBulk, frame)
-			return strings.Contains(readLog(t, validator), expectedError)
+			if strings.Contains(readLog(t, validator), expectedError) {
+				return true
+			}
+			sendCount++
+			meshes[sendCount%len(meshes)].Send(validator.Name, transport.LaneBulk, frame)
+			return false
 		}, devnettest.Timeout, 5*pollInterval, "log contains %q", expectedError)
 	}
-	// Each invalid signature above mutes the sender for a while, so the remaining steps get their own timeout.
 	ctx := devnettest.NewContext(t)
 	report, err := monitor.FetchReport(ctx, validator.AdminAddress)
 	require.NoError(t, err)
@@ -142,7 +151,9 @@ func TestInvalidPeerMessagesAreRejectedWithTheirCauseAndChangeNothing(t *testing
 	for _, peer := range report.Validators {
 		require.False(t, peer.Prevoted || peer.Precommitted, peer.Name)
 	}
-	mesh.Close()
+	for _, mesh := range meshes {
+		mesh.Close()
+	}
 
 	require.NoError(t, network.StartAll(ctx))
 	receipt, err := newDirectClient(t, network, validator).Submit(ctx, buildTransfer("valid"))

@@ -3,6 +3,7 @@ package sim
 import (
 	"flag"
 	"os"
+	"runtime/debug"
 	"testing"
 )
 
@@ -11,6 +12,8 @@ const shortTests = "^Test(PowerLossAtEachWriteOfACommit|EachBehaviorAlone|LockSu
 
 func TestMain(m *testing.M) {
 	flag.Parse()
+	debug.SetGCPercent(400) // A run's heap is small, so the default would collect very often.
+	debug.SetMemoryLimit(2 << 30)
 	if run := flag.Lookup("test.run").Value; testing.Short() && run.String() == "" {
 		_ = run.Set(shortTests) // The flag accepts any string.
 	}
