@@ -162,6 +162,12 @@ func (s *clientSession) buildReceiptView(ctx context.Context, receipt *client.Re
 	return s.buildOperationView(ctx, receipt.Signer, &receipt.Operation, receipt.Result, receipt.GetPosition())
 }
 
+// settledEffects explains the kinds whose outcome "settled" does not mean that their amount has moved.
+var settledEffects = map[client.Kind]string{
+	client.KindHold:   "the amount was reserved, not paid; \"wickerline history\" shows whether the payee has accepted it",
+	client.KindReject: "the hold was released, and nothing was paid",
+}
+
 func writeReceiptView(w io.Writer, view operationView, receipt *client.Receipt, isJSON bool) error {
 	header, certificate := receipt.Commit.Header, receipt.Commit.Certificate
 	if isJSON {
@@ -172,8 +178,11 @@ func writeReceiptView(w io.Writer, view operationView, receipt *client.Receipt, 
 			BlockTime   string      `json:"block_time"`
 		}{view, header.Height, certificate.BlockHash, formatTimeMs(header.TimeMs)})
 	}
-	fields := append([]any{"outcome", view.describeOutcome()}, view.listFields()...)
-	return writeFields(w, append(fields,
+	fields := []any{"outcome", view.describeOutcome()}
+	if effect := settledEffects[receipt.Operation.Kind]; effect != "" && receipt.Result.Outcome == client.OutcomeSettled {
+		fields = append(fields, "effect", effect)
+	}
+	return writeFields(w, append(append(fields, view.listFields()...),
 		"position", fmt.Sprintf("block %d, index %d", view.Position.Height, view.Position.Index),
 		"proof", fmt.Sprintf("verified: %d precommits for block %d at %s",
 			len(certificate.Signatures), header.Height, formatTimeMs(header.TimeMs)))...)

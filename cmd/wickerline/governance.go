@@ -51,6 +51,15 @@ func newGovernanceShowCommand() *cobra.Command {
 	})
 }
 
+func findDefaultGenesisPath() string {
+	if _, err := os.Stat(home.GenesisFileName); errors.Is(err, fs.ErrNotExist) {
+		if profile, err := new(clientOptions).readProfile(); err == nil && profile.GenesisFile != "" {
+			return profile.GenesisFile
+		}
+	}
+	return home.GenesisFileName
+}
+
 func newGovernanceProposeCommand() *cobra.Command {
 	var genesisPath, outputPath, author string
 	var lifetime time.Duration
@@ -67,7 +76,7 @@ func newGovernanceProposeCommand() *cobra.Command {
 			if _, err := os.Stat(outputPath); err == nil {
 				return fmt.Errorf("%s: %w", outputPath, fs.ErrExist)
 			}
-			genesis, err := home.ReadGenesis(genesisPath)
+			genesis, err := home.ReadGenesis(cmp.Or(genesisPath, findDefaultGenesisPath()))
 			if err != nil {
 				return err
 			}
@@ -83,7 +92,7 @@ func newGovernanceProposeCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&genesisPath, "genesis", home.GenesisFileName, "genesis `FILE` of the chain")
+	flags.StringVar(&genesisPath, "genesis", "", "genesis `FILE` of the chain (default ./"+home.GenesisFileName+", else the client profile's)")
 	flags.StringVar(&outputPath, "output", "", "change `FILE` to create")
 	flags.StringVar(&author, "author", "", "`NAME` of the firm or issuer that changes its own keys or address without a vote")
 	flags.DurationVar(&lifetime, "expires-in", 7*24*time.Hour, "time until the change can no longer apply")

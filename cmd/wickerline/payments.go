@@ -61,6 +61,9 @@ func newAnswerCommand(command *cobra.Command, kind client.Kind, build answerBuil
 	return newOperationCommand(command, kind,
 		func(ctx context.Context, session *clientSession, answer *client.Operation, arguments []string) error {
 			original, err := session.findPayment(ctx, arguments[0], arguments[1], *receiptPath)
+			if pending, isPending := errors.AsType[*client.PendingError](err); isPending {
+				err = pending.Cause // Its advice is for the payer.
+			}
 			switch {
 			case err != nil:
 				// The cause is not wrapped: it concerns the original, and must not mark the answer as pending.
