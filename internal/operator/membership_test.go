@@ -32,7 +32,7 @@ var (
 		"length of the warm-up, and of the steady load that precedes the changes")
 	maxCommitGap   = flag.Duration("max-commit-gap", 0, "if positive, fail on a longer commit gap")
 	previousBinary = flag.String("previous-binary", "",
-		"program that the validators run before the upgrade; by default the current one")
+		"program of protocol 2 that the validators run before the upgrade; by default the current one")
 )
 
 // startScaledCluster starts the network that the flags describe, with one candidate. The last

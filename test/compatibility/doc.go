@@ -1,7 +1,8 @@
-// Package compatibility checks that this version opens the files that earlier versions wrote. Each
-// directory in testdata holds one version's genesis file, configuration, data directory, signing
-// watermark, snapshot, receipt, client profile, descriptor, governance change, history index and watch
-// file. A released set never changes; a new format adds another:
+// Package compatibility checks that this version opens the files that earlier versions wrote, and serves their
+// clients. Each directory in testdata holds one version's files; docs/storage.md lists them. A released set never
+// changes. This command writes the set of the current version, and replaces an unreleased one:
 //
-//	go test ./test/compatibility -generate v2
+//	go test ./test/compatibility -run GenerateFixtures -generate v2
+//
+// The upgrade test also runs the program of the previous release, if $WICKERLINE_PREVIOUS_BINARY names it.
 package compatibility

@@ -23,50 +23,48 @@ import (
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 )
 
-var generatedName = flag.String("generate", "", "write new fixtures to testdata/`NAME`, which must not exist")
+var generatedName = flag.String("generate", "", "write the fixtures of this version to testdata/`NAME`")
+
+// releasedSets are the directories in testdata that a release has written.
+var releasedSets = []string{"v1"}
 
 func TestGenerateFixtures(t *testing.T) {
 	if *generatedName == "" {
 		t.Skip("runs only with -generate NAME")
 	}
+	require.Regexp(t, `^v\d+$`, *generatedName)
+	require.NotContains(t, releasedSets, *generatedName, "a released set never changes")
 	directory := generateFixtures(t)
 	checkFixtures(t, directory)
 	if !t.Failed() {
-		require.NoError(t, os.CopyFS(filepath.Join("testdata", *generatedName), os.DirFS(directory)))
+		destination := filepath.Join("testdata", *generatedName)
+		require.NoError(t, errors.Join(os.RemoveAll(destination), os.CopyFS(destination, os.DirFS(directory))))
 	}
 }
 
-// generateFixtures returns a directory with the files of firm-000, without any private key. The data
+// generateFixtures returns a directory with the files of firm-000, without any key that signs. The data
 // directory has a checkpoint, sealed block and ID segments, and an epoch change.
 func generateFixtures(t *testing.T) string {
 	parameters := chain.GetDefaultParameters()
-	parameters.MinBlockIntervalMs, parameters.IDRetentionMs = 250, 32_000
+	parameters.MinBlockIntervalMs, parameters.IDRetentionMs = 250, 64_000
 	network := devnettest.Start(t, devnet.Options{
 		Parameters:      parameters,
 		ConfigOverrides: []string{"storage.segment_bytes = 4096", "storage.checkpoint_blocks = 10"},
 	})
 	directory, validator := t.TempDir(), network.Validators[0]
-	runCommand := func(arguments ...string) {
-		t.Helper()
-		_, err := devnettest.RunCommand(t, arguments...)
-		require.NoError(t, err, arguments)
-	}
-	runAsFirm := func(arguments ...string) {
-		t.Helper()
-		runCommand(append(arguments, "--profile", validator.GetProfilePath(), "--endpoint", validator.APIAddress)...)
-	}
+	current := program{t, devnettest.BuildBinary(t)}
+	runCommand := current.run
+	runAsFirm := func(arguments ...string) { current.runAs(validator.Member, arguments...) }
 
 	runAsFirm("account", "open", "firm-000/savings", "EUR")
 	runCommand("account", "issue", "firm-000/savings", "500.00", "EUR", "--profile", network.GetIssuerProfilePath())
 	runAsFirm("cancel", cancelledID)
 	changePath := filepath.Join(directory, changeFileName)
-	runCommand("governance", "propose", "--genesis", network.GetGenesisPath(), "--output", changePath, "set_stake",
-		"firm-003", "2", "add_currency", "KWD", "3")
-	for _, member := range network.Members {
-		runCommand("governance", "sign", changePath, "--key", filepath.Join(member.Directory, home.ConsensusKeyPath))
-	}
+	current.proposeChange(network, changePath, "set_stake", "firm-003", "2", "add_currency", "KWD", "3")
+	current.signChange(changePath, network.Members...)
 	runAsFirm("governance", "submit", changePath)
-	// An ID segment is sealed after a sixteenth of the retention period, which is 8 block intervals.
+	generateV2Operations(current, network, directory)
+	// An ID segment is sealed after a sixteenth of the retention period, which is 16 block intervals.
 	for range fillerCount {
 		runAsFirm("transfer", "firm-000/JPY", "firm-002/JPY", "1", "JPY")
 	}
@@ -77,7 +75,9 @@ func generateFixtures(t *testing.T) string {
 	runAsFirm("index", "--index", filepath.Join(t.TempDir(), indexFileName), "--snapshot",
 		filepath.Join(directory, snapshotFileName))
 	generateWatchFile(t, network, filepath.Join(directory, watchFileName))
+	generateJoinedData(current, network, directory)
 	require.NoError(t, network.KillAll())
+	generateV2ValidatorFiles(current, network, directory)
 
 	// A waiver of a past stall has no effect on the validator.
 	data, err := disk.OpenDirectory(filepath.Join(validator.Directory, dataDirectoryName))

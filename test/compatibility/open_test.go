@@ -58,19 +58,8 @@ func checkFixtures(t *testing.T, directory string) {
 	receipt := verifyReceipt(t, genesis, readFile(t, directory, receiptFileName))
 
 	t.Run("data directory", func(t *testing.T) {
-		opened, logText := openReplica(t, genesis, filepath.Join(copyFixtures(t, directory), dataDirectoryName))
-		// Opening recovers from an unreadable checkpoint or log, and only warns of it.
-		require.Empty(t, logText)
-		checkLedger(t, opened.GetLedger(), receipt)
-		require.NotZero(t, opened.GetLedger().GetCheckpointHeight())
-		require.Len(t, opened.GetStore().ListEpochChanges(0), 1)
-		parentHash := genesis.ComputeChainID()
-		for height := uint64(1); height <= opened.GetLedger().GetHeight(); height++ {
-			block, err := opened.GetStore().ReadBlock(height)
-			require.NoError(t, err)
-			require.Equal(t, parentHash, block.Header.ParentHash)
-			parentHash = block.Header.ComputeHash()
-		}
+		dataDirectory := filepath.Join(copyFixtures(t, directory), dataDirectoryName)
+		require.Empty(t, checkDataDirectory(t, genesis, dataDirectory, receipt))
 	})
 	t.Run("snapshot", func(t *testing.T) {
 		snapshot, err := statesync.OpenFile(bytes.NewReader(readFile(t, directory, snapshotFileName)), genesis,
@@ -85,6 +74,30 @@ func checkFixtures(t *testing.T, directory string) {
 	t.Run("profile, descriptor and change", func(t *testing.T) { checkOperatorFiles(t, genesis, directory) })
 	t.Run("history index", func(t *testing.T) { checkIndex(t, genesis, copyFixtures(t, directory)) })
 	t.Run("watch file", func(t *testing.T) { checkWatchFile(t, genesis, copyFixtures(t, directory), receipt) })
+	if genesis.Parameters.ProtocolVersion >= chain.ProtocolV2 {
+		checkV2Fixtures(t, genesis, directory)
+	}
+}
+
+// checkDataDirectory returns the warnings of opening, which recovers from an unreadable checkpoint or log.
+func checkDataDirectory(t *testing.T, genesis *chain.Genesis, dataDirectory string, receipt *client.Receipt) string {
+	report, err := operator.VerifyData(t.Context(),
+		&home.Home{DataDirectory: dataDirectory, Genesis: genesis, ChainID: genesis.ComputeChainID()},
+		func(uint64, uint64) {})
+	require.NoError(t, err)
+	require.Empty(t, report.Problems)
+	opened, logText := openReplica(t, genesis, dataDirectory)
+	checkLedger(t, opened.GetLedger(), receipt)
+	require.NotZero(t, opened.GetLedger().GetCheckpointHeight())
+	require.Len(t, opened.GetStore().ListEpochChanges(0), 1)
+	parentHash := genesis.ComputeChainID()
+	for height := uint64(1); height <= opened.GetLedger().GetHeight(); height++ {
+		block, err := opened.GetStore().ReadBlock(height)
+		require.NoError(t, err)
+		require.Equal(t, parentHash, block.Header.ParentHash)
+		parentHash = block.Header.ComputeHash()
+	}
+	return logText
 }
 
 // copyFixtures returns a temporary copy of directory, for the checks that write.
@@ -213,4 +226,7 @@ func checkLedger(t *testing.T, state *ledger.Ledger, receipt *client.Receipt) {
 	require.NoError(t, err)
 	require.True(t, found)
 	require.EqualValues(t, 5, state.GetNextEpoch().GetTotalStake())
+	if state.GetNextEpoch().Parameters.ProtocolVersion >= chain.ProtocolV2 {
+		checkV2Ledger(t, state)
+	}
 }

@@ -1,11 +1,10 @@
 package promises
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"encoding/hex"
 	"flag"
-	"os/exec"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -14,21 +13,19 @@ import (
 
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
+	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 )
 
 const (
-	previousRelease = "b0af144" // Release 0.1.0.
 	// activationDelay is the number of heights from the vote to protocol 2.
 	activationDelay = 200
 	// receiptSampleInterval is the share of the receipts of protocol 2 that a new verifier checks at the end.
 	receiptSampleInterval = 50
 )
 
+// Without the previous release's program, the current one plays its part, on a chain that starts with protocol 1.
 func TestLiveUpgradeFromThePreviousReleaseKeepsThePromises(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the test runs real processes")
-	}
-	setFlag(t, "previous-binary", buildPreviousRelease(t))
+	setFlag(t, "previous-binary", cmp.Or(devnettest.GetPreviousBinary(), devnettest.BuildBinary(t)))
 	setFlag(t, "script", "upgrade,activate,admit,pause+kill")
 	runAudit(t)
 }
@@ -37,23 +34,6 @@ func setFlag(t *testing.T, name, value string) {
 	previous := flag.Lookup(name).Value.String()
 	require.NoError(t, flag.Set(name, value))
 	t.Cleanup(func() { require.NoError(t, flag.Set(name, previous)) })
-}
-
-// buildPreviousRelease builds the program from the repository's history. With -trimpath, Go's cache serves later runs.
-func buildPreviousRelease(t *testing.T) string {
-	if err := exec.Command("git", "cat-file", "-e", previousRelease).Run(); err != nil {
-		t.Skipf("the checkout lacks commit %s: %v", previousRelease, err)
-	}
-	directory := t.TempDir()
-	for _, arguments := range [][]string{
-		{"git", "-C", "../..", "archive", "--output", filepath.Join(directory, "source.tar"), previousRelease},
-		{"tar", "-C", directory, "-xf", filepath.Join(directory, "source.tar")},
-		{"go", "build", "-C", directory, "-trimpath", "-buildvcs=false", "-o", "previous", "./cmd/wickerline"},
-	} {
-		output, err := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...).CombinedOutput()
-		require.NoError(t, err, "%v: %s", arguments, output)
-	}
-	return filepath.Join(directory, "previous")
 }
 
 // waitUntilSigning returns once v is ready and signs at the highest height that a client had verified at the call.

@@ -51,6 +51,10 @@ func BuildBinary(t testing.TB) string {
 	return path
 }
 
+// GetPreviousBinary returns the absolute path of the previous release's program, which
+// scripts/build-previous-release builds, from $WICKERLINE_PREVIOUS_BINARY. It is empty if that is not set.
+func GetPreviousBinary() string { return os.Getenv("WICKERLINE_PREVIOUS_BINARY") }
+
 // Create generates a network, by default of four validators, without starting it. It skips the test if
 // a topology needs privileges that the process lacks. When the test ends, the network is closed, and
 // any validator that exited by itself fails the test; see devnet.Network.TakeCrashes.
@@ -64,6 +68,18 @@ func Create(t testing.TB, options devnet.Options) *devnet.Network {
 		t.Skip(err)
 	}
 	require.NoError(t, err)
+	return closeOnCleanup(t, network)
+}
+
+// Open is Create for a network that exists in directory, and whose validators run binaryPath.
+func Open(t testing.TB, directory, binaryPath string) *devnet.Network {
+	t.Helper()
+	network, err := devnet.Open(directory, binaryPath)
+	require.NoError(t, err)
+	return closeOnCleanup(t, network)
+}
+
+func closeOnCleanup(t testing.TB, network *devnet.Network) *devnet.Network {
 	t.Cleanup(func() {
 		if t.Failed() {
 			for _, validator := range network.Validators[:min(len(network.Validators), 4)] {
@@ -103,7 +119,12 @@ func NewClient(t testing.TB, network *devnet.Network, index int) *client.Client 
 // error includes its standard error.
 func RunCommand(t testing.TB, arguments ...string) (string, error) {
 	t.Helper()
-	output, err := exec.CommandContext(NewContext(t), BuildBinary(t), arguments...).Output()
+	return RunProgram(t, BuildBinary(t), arguments...)
+}
+
+// RunProgram is RunCommand for the program at path.
+func RunProgram(t testing.TB, path string, arguments ...string) (string, error) {
+	output, err := exec.CommandContext(NewContext(t), path, arguments...).Output()
 	if failure, hasExited := errors.AsType[*exec.ExitError](err); hasExited {
 		err = fmt.Errorf("%w: %s", err, failure.Stderr)
 	}
