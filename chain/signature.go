@@ -151,7 +151,10 @@ func (v *Ed25519Verifier) VerifyEach(checks []SignatureCheck) []bool {
 		return nil
 	case 1:
 		key := v.expandKey(checks[0].Key)
-		return []bool{key != nil && ed25519.VerifyExpandedWithOptions(key, checks[0].Message, checks[0].Signature[:], zip215Options)}
+		return []bool{
+			key != nil &&
+				ed25519.VerifyExpandedWithOptions(key, checks[0].Message, checks[0].Signature[:], zip215Options),
+		}
 	}
 	if v.batches.ConfirmAll(len(checks), func(index int) ed25519batch.Check {
 		check := &checks[index]

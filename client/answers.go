@@ -110,7 +110,9 @@ func (a *answerChecker) acceptTip(ctx context.Context, e *endpoint, tip *apiv1.T
 
 // acceptProofTip is acceptTip for a request with a proof. It returns the header against which to verify that proof,
 // or nil if the tip's height is under protocol 1.
-func (a *answerChecker) acceptProofTip(ctx context.Context, e *endpoint, tip *apiv1.Tip, minHeight uint64) (*Header, error) {
+func (a *answerChecker) acceptProofTip(
+	ctx context.Context, e *endpoint, tip *apiv1.Tip, minHeight uint64,
+) (*Header, error) {
 	header, err := a.acceptTip(ctx, e, tip, minHeight)
 	if err != nil || !a.verifier.usesProtocolV2(tip.GetHeight()) {
 		return nil, err

@@ -36,7 +36,8 @@ func readBlock[T any](ctx context.Context, c *Client, query blockQuery, accept b
 		})
 	}
 	return readCurrent(ctx, c, func(ctx context.Context, e *endpoint) (T, error) {
-		return fetchBlock(ctx, e, blockQuery{minHeight: c.GetVerifiedHeight(), isHeaderOnly: query.isHeaderOnly}, accept)
+		return fetchBlock(ctx, e, blockQuery{minHeight: c.GetVerifiedHeight(), isHeaderOnly: query.isHeaderOnly},
+			accept)
 	})
 }
 

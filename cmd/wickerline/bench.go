@@ -45,7 +45,8 @@ The subcommands make the same run on separate machines.`,
 	}
 	addPlanFlags(command, &plan)
 	addRunFlags(command, &options)
-	command.Flags().StringVar(&dataDirectory, "data-directory", "", "existing directory for the validators' temporary data (default: the output directory)")
+	command.Flags().StringVar(&dataDirectory, "data-directory", "",
+		"existing directory for the validators' temporary data (default: the output directory)")
 	command.AddCommand(newBenchPrepareCommand(), newBenchPartCommand(), newBenchMergeCommand())
 	return command
 }
@@ -55,30 +56,40 @@ func addPlanFlags(command *cobra.Command, plan *bench.Plan) {
 	flags.SortFlags = false
 	flags.IntVar(&plan.ValidatorCount, "validators", 4, "number of validators, each with one client")
 	flags.StringVar(&plan.Topology, "topology", "none", `sites and links: "reference", "none" or a CSV file`)
-	flags.StringVar(&plan.WorkloadDirectory, "workload", "", "directory with accounts.csv, transfers.csv and faults.csv, played instead of a scenario")
-	flags.StringVar(&scenario.Name, "scenario", workload.ScenarioSteady, "one of "+strings.Join(workload.ListScenarios(), ", "))
+	flags.StringVar(&plan.WorkloadDirectory, "workload", "",
+		"directory with accounts.csv, transfers.csv and faults.csv, played instead of a scenario")
+	flags.StringVar(&scenario.Name, "scenario", workload.ScenarioSteady,
+		"one of "+strings.Join(workload.ListScenarios(), ", "))
 	flags.Float64Var(&scenario.Rate, "rate", 4000, "transfers per second of a scenario")
-	flags.DurationVar(&scenario.Duration, "duration", 0, "length of a scenario's load (default: its fault and 30s more; 60s for steady)")
+	flags.DurationVar(&scenario.Duration, "duration", 0,
+		"length of a scenario's load (default: its fault and 30s more; 60s for steady)")
 	flags.Uint64Var(&scenario.Seed, "seed", 1, "seed of a scenario's traffic and faults")
 	flags.IntVar(&scenario.AccountCount, "accounts", 100_000, "number of funded accounts of a scenario")
-	flags.DurationVar(&scenario.FaultDuration, "fault-duration", 0, "length of a scenario's fault (default: the scenario's own)")
+	flags.DurationVar(&scenario.FaultDuration, "fault-duration", 0,
+		"length of a scenario's fault (default: the scenario's own)")
 	flags.StringVar(&scenario.Site, "site", "",
 		"the site of crawl-site or site-outage, or one end of crawl-link (default: chosen by the seed)")
-	flags.StringVar(&scenario.Disks, "disks", workload.DisksIntact, "disks of restarted validators: intact, wiped, restored or mixed")
-	flags.DurationVar(&plan.WarmUp, "warm-up", 3*time.Second, "length of the unmeasured traffic before the workload, which moves no money")
+	flags.StringVar(&scenario.Disks, "disks", workload.DisksIntact,
+		"disks of restarted validators: intact, wiped, restored or mixed")
+	flags.DurationVar(&plan.WarmUp, "warm-up", 3*time.Second,
+		"length of the unmeasured traffic before the workload, which moves no money")
 	flags.UintSliceVar(&plan.Stakes, "stakes", nil, "stakes, repeated over the validators; equal when empty")
 	flags.StringSliceVar(&plan.Sites, "sites", nil, "sites, repeated over the validators (default: the topology's)")
-	flags.BoolVar(&plan.FullBlocks, "full-blocks", false, "commit every 2s, so that 4,000 transfers/s fill the 2 MB blocks")
+	flags.BoolVar(&plan.FullBlocks, "full-blocks", false,
+		"commit every 2s, so that 4,000 transfers/s fill the 2 MB blocks")
 	flags.DurationVar(&plan.MinBlockInterval, "min-block-interval", 0, "genesis parameter min_block_interval")
 	flags.IntVar(&plan.MaxBlockBytes, "max-block-bytes", 0, "genesis parameter max_block_bytes (default 2 MiB)")
 	flags.DurationVar(&plan.IDRetention, "id-retention", 0, "genesis parameter id_retention (default 168h)")
 	flags.IntVar(&plan.PipelineDepth, "pipeline-depth", 0, "heights in flight (default: that of a new genesis file)")
 	flags.BoolVar(&plan.HasRemoteSigners, "remote-signers", false, "give each validator a remote signer")
 	flags.IntVar(&plan.ObserversPerSite, "observers-per-site", 0, "observers in each site")
-	flags.StringArrayVar(&plan.Settings, "set", nil, "KEY=VALUE for every validator's config.toml, such as log.level=DEBUG; repeatable")
-	flags.IntVar(&plan.MaxBatchOperations, "max-batch-operations", 0, "most transfers under one signature; 1 signs each singly (default: the SDK's)")
+	flags.StringArrayVar(&plan.Settings, "set", nil,
+		"KEY=VALUE for every validator's config.toml, such as log.level=DEBUG; repeatable")
+	flags.IntVar(&plan.MaxBatchOperations, "max-batch-operations", 0,
+		"most transfers under one signature; 1 signs each singly (default: the SDK's)")
 	flags.BoolVar(&scenario.PublicMemos, "public-memos", false, "send memos as plaintext, in place of encrypting them")
-	flags.DurationVar(&plan.BatchGap, "batch-gap", 0, "shortest interval between one client's batches (default: the SDK's)")
+	flags.DurationVar(&plan.BatchGap, "batch-gap", 0,
+		"shortest interval between one client's batches (default: the SDK's)")
 	command.MarkFlagsMutuallyExclusive("workload", "scenario")
 }
 
@@ -86,7 +97,8 @@ func addRunFlags(command *cobra.Command, options *bench.RunOptions) {
 	flags := command.Flags()
 	flags.StringVar(&options.OutputDirectory, "output", defaultBenchOutput, "directory for the results")
 	flags.StringVar(&options.BinaryPath, "binary", "", "the validators' program (default: this one)")
-	flags.BoolVar(&options.KeepLogs, "keep-logs", false, "copy the validators' logs to the output directory, also after a clean run")
+	flags.BoolVar(&options.KeepLogs, "keep-logs", false,
+		"copy the validators' logs to the output directory, also after a clean run")
 }
 
 func printBenchReport(command *cobra.Command, report *bench.Report, err error) error {
@@ -95,7 +107,8 @@ func printBenchReport(command *cobra.Command, report *bench.Report, err error) e
 	}
 	report.WriteSummary(command.OutOrStdout())
 	if len(report.Violations) > 0 {
-		return errors.Join(err, fmt.Errorf("the audit found %d violations; report.json lists them", len(report.Violations)))
+		return errors.Join(err,
+			fmt.Errorf("the audit found %d violations; report.json lists them", len(report.Violations)))
 	}
 	if pendingCount := report.CountPendingRows(); pendingCount > 0 {
 		fmt.Fprintf(command.ErrOrStderr(), "WARNING: %d of %d rows ended pending\n", pendingCount, report.RowCount)

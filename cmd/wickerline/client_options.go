@@ -39,7 +39,8 @@ type clientOptions struct {
 
 func (o *clientOptions) addOfflineFlags(command *cobra.Command) {
 	flags := command.Flags()
-	flags.StringVar(&o.profilePath, "profile", "", "client profile `FILE` (default $"+profileVariable+", else ./"+defaultProfilePath+")")
+	flags.StringVar(&o.profilePath, "profile", "",
+		"client profile `FILE` (default $"+profileVariable+", else ./"+defaultProfilePath+")")
 	flags.StringVar(&o.overrides.GenesisFile, "genesis", "", "genesis `FILE`, in place of the profile's")
 	flags.StringArrayVar(&o.overrides.EncryptionKeyFiles, "encryption-key", nil,
 		"key `FILE` that reads payment details, besides the profile's; repeat it for retired keys")
@@ -49,10 +50,12 @@ func (o *clientOptions) addOfflineFlags(command *cobra.Command) {
 func (o *clientOptions) addFlags(command *cobra.Command) {
 	o.addOfflineFlags(command)
 	flags := command.Flags()
-	flags.StringSliceVar(&o.overrides.Endpoints, "endpoint", nil, "validator API `HOST:PORT`, in place of the profile's and the published ones; repeat it for failover")
+	flags.StringSliceVar(&o.overrides.Endpoints, "endpoint", nil,
+		"validator API `HOST:PORT`, in place of the profile's and the published ones; repeat it for failover")
 	flags.StringVar(&o.overrides.Signer, "signer", "", "`NAME` of the firm or issuer, in place of the profile's")
 	flags.StringVar(&o.overrides.KeyFile, "key", "", "payment key `FILE` or PKCS#11 URI, in place of the profile's")
-	flags.BoolVar(&o.overrides.PublicMemos, "public-memo", false, "send memos as plaintext that every member can read, and no other details")
+	flags.BoolVar(&o.overrides.PublicMemos, "public-memo", false,
+		"send memos as plaintext that every member can read, and no other details")
 	flags.DurationVar(&o.timeout, "timeout", 30*time.Second, "time limit, with all retries")
 	flags.Uint64Var(&o.minHeight, "min-height", 0, "accept no answer from below this `HEIGHT`")
 }
@@ -63,11 +66,13 @@ func (o *clientOptions) readProfile() (client.Profile, error) {
 	profile, err := client.ReadProfile(cmp.Or(path, defaultProfilePath))
 	if path == "" && errors.Is(err, fs.ErrNotExist) {
 		if err = nil; o.overrides.GenesisFile == "" {
-			err = fmt.Errorf("no client profile: pass --profile FILE or --genesis FILE, set $%s, or create ./%s with \"wickerline profile create\"", profileVariable, defaultProfilePath)
+			err = fmt.Errorf("no client profile: pass --profile FILE or --genesis FILE, set $%s, or create ./%s with "+
+				"\"wickerline profile create\"", profileVariable, defaultProfilePath)
 		}
 	}
 	profile.GenesisFile = cmp.Or(o.overrides.GenesisFile, profile.GenesisFile)
-	profile.Signer, profile.KeyFile = cmp.Or(o.overrides.Signer, profile.Signer), cmp.Or(o.overrides.KeyFile, profile.KeyFile)
+	profile.Signer, profile.KeyFile = cmp.Or(o.overrides.Signer, profile.Signer), cmp.Or(o.overrides.KeyFile,
+		profile.KeyFile)
 	profile.EncryptionKeyFiles = append(profile.EncryptionKeyFiles, o.overrides.EncryptionKeyFiles...)
 	profile.PublicMemos = profile.PublicMemos || o.overrides.PublicMemos
 	if len(o.overrides.Endpoints) > 0 {
@@ -158,7 +163,9 @@ func (s *clientSession) loadKeyring() error {
 }
 
 // attach adds the flags to command and makes it call run with a connected session.
-func (o *clientOptions) attach(command *cobra.Command, run func(command *cobra.Command, session *clientSession, arguments []string) error) *cobra.Command {
+func (o *clientOptions) attach(
+	command *cobra.Command, run func(command *cobra.Command, session *clientSession, arguments []string) error,
+) *cobra.Command {
 	o.addFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		defer cancelOnFatalSignals(command)()

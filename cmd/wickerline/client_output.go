@@ -164,7 +164,8 @@ func (s *clientSession) buildReceiptView(ctx context.Context, receipt *client.Re
 
 // settledEffects explains the kinds whose outcome "settled" does not mean that their amount has moved.
 var settledEffects = map[client.Kind]string{
-	client.KindHold:   "the amount was reserved, not paid; \"wickerline history\" shows whether the payee has accepted it",
+	client.KindHold: "the amount was reserved, not paid; \"wickerline history\" shows whether the payee " +
+		"has accepted it",
 	client.KindReject: "the hold was released, and nothing was paid",
 }
 
@@ -179,7 +180,8 @@ func writeReceiptView(w io.Writer, view operationView, receipt *client.Receipt, 
 		}{view, header.Height, certificate.BlockHash, formatTimeMs(header.TimeMs)})
 	}
 	fields := []any{"outcome", view.describeOutcome()}
-	if effect := settledEffects[receipt.Operation.Kind]; effect != "" && receipt.Result.Outcome == client.OutcomeSettled {
+	if effect := settledEffects[receipt.Operation.Kind]; effect != "" &&
+		receipt.Result.Outcome == client.OutcomeSettled {
 		fields = append(fields, "effect", effect)
 	}
 	return writeFields(w, append(append(fields, view.listFields()...),

@@ -31,7 +31,8 @@ const createdTooLongAgoAdvice = `%w
 The chain has forgotten the IDs created at %s: a repeat or a cancel cannot execute, or tell whether the original did.
 Look for the ID in "wickerline history" or in a saved receipt. Only if it is absent there, pay with a new ID and time`
 
-var errNoPaymentKey = errors.New("no payment key: pass --signer NAME and --key FILE, or set signer and key_file in the profile")
+var errNoPaymentKey = errors.New("no payment key: pass --signer NAME and --key FILE, or set signer and key_file " +
+	"in the profile")
 
 // submitOptions holds the flags of the commands that submit one operation.
 type submitOptions struct {
@@ -44,7 +45,10 @@ type submitOptions struct {
 
 // newSubmitCommand completes command. fill copies the arguments into the operation, and returns the
 // decimal text of its amount, if it has one.
-func newSubmitCommand(command *cobra.Command, kind client.Kind, fill func(operation *client.Operation, arguments []string) (amount string)) *cobra.Command {
+func newSubmitCommand(
+	command *cobra.Command, kind client.Kind,
+	fill func(operation *client.Operation, arguments []string) (amount string),
+) *cobra.Command {
 	return newOperationCommand(command, kind,
 		func(ctx context.Context, session *clientSession, operation *client.Operation, arguments []string) (err error) {
 			if amount := fill(operation, arguments); kind == client.KindOpenAccount {
@@ -57,7 +61,8 @@ func newSubmitCommand(command *cobra.Command, kind client.Kind, fill func(operat
 }
 
 // operationBuilder completes an operation that has its kind, ID and creation time.
-type operationBuilder func(ctx context.Context, session *clientSession, operation *client.Operation, arguments []string) error
+type operationBuilder func(ctx context.Context, session *clientSession, operation *client.Operation,
+	arguments []string) error
 
 // newOperationCommand completes a command that submits, signs or prepares one operation.
 func newOperationCommand(command *cobra.Command, kind client.Kind, build operationBuilder) *cobra.Command {
@@ -65,7 +70,8 @@ func newOperationCommand(command *cobra.Command, kind client.Kind, build operati
 	flags := command.Flags()
 	if kind != client.KindCancel {
 		command.Long = command.Short + "." + submitHelp
-		flags.StringVar(&options.id, "id", "", "operation `ID`, 1 to 36 ASCII characters; give --created-at with it (default: a random UUID)")
+		flags.StringVar(&options.id, "id", "",
+			"operation `ID`, 1 to 36 ASCII characters; give --created-at with it (default: a random UUID)")
 	}
 	if kind.HasMemo() {
 		flags.StringArrayVar(&options.details, "detail", nil,
@@ -73,10 +79,13 @@ func newOperationCommand(command *cobra.Command, kind client.Kind, build operati
 		flags.StringVar(&options.memo, "memo", "", "`TEXT` of up to 500 bytes, which only the two firms can read")
 		commandline.AllowEmptyValue(flags, "memo")
 	}
-	flags.StringVar(&options.createdAt, "created-at", "", "creation `TIME` in RFC 3339; a retry or a cancel passes the original's (default: now)")
+	flags.StringVar(&options.createdAt, "created-at", "",
+		"creation `TIME` in RFC 3339; a retry or a cancel passes the original's (default: now)")
 	flags.StringVar(&options.receiptPath, "receipt", "", "save the receipt to `FILE`")
-	flags.BoolVar(&options.isSignOnly, "sign-only", false, "print the body of a Submit request, valid for 5 minutes, and send nothing")
-	flags.StringVar(&options.preparedPath, "prepare", "", "save the operation to a new `FILE` for approvals or a group, and send nothing")
+	flags.BoolVar(&options.isSignOnly, "sign-only", false,
+		"print the body of a Submit request, valid for 5 minutes, and send nothing")
+	flags.StringVar(&options.preparedPath, "prepare", "",
+		"save the operation to a new `FILE` for approvals or a group, and send nothing")
 	command.MarkFlagsMutuallyExclusive("sign-only", "receipt", "prepare")
 	return options.attach(command, func(command *cobra.Command, session *clientSession, arguments []string) error {
 		if session.key == nil {
@@ -100,7 +109,9 @@ func newOperationCommand(command *cobra.Command, kind client.Kind, build operati
 }
 
 // startOperation returns an operation with the ID and the creation time of the flags.
-func (o *submitOptions) startOperation(command *cobra.Command, kind client.Kind) (operation client.Operation, err error) {
+func (o *submitOptions) startOperation(
+	command *cobra.Command, kind client.Kind,
+) (operation client.Operation, err error) {
 	if operation = client.NewOperation(kind); command.Flags().Changed("id") {
 		operation.ID = o.id
 	}
@@ -159,7 +170,9 @@ func parseCreationTime(text string) (int64, error) {
 
 // requireCreationTime refuses a chosen ID without --created-at once the chain may have forgotten IDs.
 // Only the original's creation time lets the ledger refuse a repeat that it no longer recognizes.
-func (o *submitOptions) requireCreationTime(session *clientSession, operation client.Operation, blockTimeMs int64) error {
+func (o *submitOptions) requireCreationTime(
+	session *clientSession, operation client.Operation, blockTimeMs int64,
+) error {
 	nowMs := max(blockTimeMs, time.Now().UnixMilli()) // A validator can present an old block as the latest.
 	retentionMs := session.genesis.Parameters.IDRetentionMs
 	for _, change := range session.verifier.ListEpochChanges(math.MaxUint64) {
@@ -168,17 +181,22 @@ func (o *submitOptions) requireCreationTime(session *clientSession, operation cl
 	switch {
 	case o.createdAt != "":
 	case operation.Kind == client.KindCancel && !session.verifier.GetLatestEpoch().Parameters.UsesProtocolV2():
-		return errors.New("pass the original's --created-at: under protocol 1 a cancel does not cover a later creation time")
+		return errors.New("pass the original's --created-at: under protocol 1 a cancel does not cover a later " +
+			"creation time")
 	case nowMs-session.genesis.Time.UnixMilli() <= retentionMs:
 	case operation.Kind == client.KindCancel:
-		return errors.New("pass the original's --created-at: this chain has forgotten old IDs, and would report one that settled as cancelled")
+		return errors.New("pass the original's --created-at: this chain has forgotten old IDs, and would report one " +
+			"that settled as cancelled")
 	case o.id != "":
-		return errors.New("--id needs --created-at, the same on every attempt: this chain has forgotten old IDs, and would execute a late repeat again")
+		return errors.New("--id needs --created-at, the same on every attempt: this chain has forgotten old IDs, and " +
+			"would execute a late repeat again")
 	}
 	return nil
 }
 
-func (o *submitOptions) submitOperation(command *cobra.Command, session *clientSession, operation client.Operation) error {
+func (o *submitOptions) submitOperation(
+	command *cobra.Command, session *clientSession, operation client.Operation,
+) error {
 	ctx := command.Context()
 	// This read turns an unreachable or foreign network into a definite error instead of "outcome unknown".
 	latest, err := session.GetCommit(ctx, 0)
@@ -193,10 +211,13 @@ func (o *submitOptions) submitOperation(command *cobra.Command, session *clientS
 		return fmt.Errorf("nothing was sent: %w", err)
 	}
 	if encrypted.RequiresProtocolV2() && !session.verifier.GetLatestEpoch().Parameters.UsesProtocolV2() {
-		return fmt.Errorf("nothing was sent: %w, which has no holds, returns, groups or approvals", client.ErrProtocolV1)
+		return fmt.Errorf("nothing was sent: %w, which has no holds, returns, groups or approvals",
+			client.ErrProtocolV1)
 	}
-	if payers := listMissingApprovers(client.PreparedOperation{Submitter: session.profile.Signer, Operation: operation}); payers != nil {
-		return fmt.Errorf("nothing was sent: the group needs the approval of %s; save it with --prepare, and have each "+
+	if payers := listMissingApprovers(client.PreparedOperation{Submitter: session.profile.Signer,
+		Operation: operation}); payers != nil {
+		return fmt.Errorf("nothing was sent: the group needs the approval of %s; save it with --prepare, "+
+			"and have each "+
 			"run \"wickerline prepared approve\"", strings.Join(payers, ", "))
 	}
 	key := client.LookupKey{Signer: session.profile.Signer, ID: operation.ID, CreatedAtMs: operation.CreatedAtMs}
@@ -241,7 +262,10 @@ func (o *submitOptions) submitOperation(command *cobra.Command, session *clientS
 		expected = client.OutcomeCancelled
 	}
 	if receipt.Result.Outcome != expected {
-		return exitCodeError{fmt.Errorf("the outcome of operation %q is %s, not %s", operation.ID, receipt.Result.Outcome, expected), exitNotSettled}
+		return exitCodeError{
+			fmt.Errorf("the outcome of operation %q is %s, not %s", operation.ID, receipt.Result.Outcome, expected),
+			exitNotSettled,
+		}
 	}
 	return nil
 }
@@ -255,10 +279,12 @@ func (o *submitOptions) reportSubmitError(command *cobra.Command, key client.Loo
 	case isRefusedCopy && refused.Receipt.Result.Reason == chain.ReasonCreatedTooLongAgo:
 		err = fmt.Errorf(createdTooLongAgoAdvice, refused, formatTimeMs(key.CreatedAtMs))
 	case isRefusedCopy && refused.Receipt.Result.Reason == chain.ReasonCreatedInFuture:
-		err = fmt.Errorf("%w; check this machine's clock, and repeat the command once its creation time has passed", refused)
+		err = fmt.Errorf("%w; check this machine's clock, and repeat the command once its creation time has passed",
+			refused)
 	case isPending:
 	case isRefusal: // A faulty validator can refuse a batch and still forward it.
-		err = fmt.Errorf("%w; a refusal is not a proof, so fix its cause and repeat the command with the lookup key", err)
+		err = fmt.Errorf("%w; a refusal is not a proof, so fix its cause and repeat the command with the lookup key",
+			err)
 	default:
 		return err
 	}
@@ -267,7 +293,9 @@ func (o *submitOptions) reportSubmitError(command *cobra.Command, key client.Loo
 
 // findEqualOriginal returns the original's receipt if it differs from the conflicting operation only in
 // the creation time, as it does when a command with --id runs twice.
-func (s *clientSession) findEqualOriginal(ctx context.Context, conflict *client.Receipt, operation client.Operation) *client.Receipt {
+func (s *clientSession) findEqualOriginal(
+	ctx context.Context, conflict *client.Receipt, operation client.Operation,
+) *client.Receipt {
 	original, err := s.GetOperationStatus(ctx, client.LookupKey{Signer: conflict.Signer, ID: operation.ID})
 	if err != nil {
 		return conflict
@@ -277,7 +305,8 @@ func (s *clientSession) findEqualOriginal(ctx context.Context, conflict *client.
 		operation.ExpiresAtMs += consumer.CreatedAtMs - operation.CreatedAtMs
 	}
 	operation.CreatedAtMs = consumer.CreatedAtMs
-	if operation, err = s.EncryptDetails(ctx, operation); err != nil || !s.IsSameOperation(conflict.Signer, consumer, operation) {
+	if operation, err = s.EncryptDetails(ctx, operation); err != nil ||
+		!s.IsSameOperation(conflict.Signer, consumer, operation) {
 		return conflict
 	}
 	return original

@@ -36,12 +36,15 @@ type networkFlags struct {
 func addNetworkFlags(command *cobra.Command) *networkFlags {
 	f := &networkFlags{set: pflag.NewFlagSet("network", pflag.ContinueOnError)}
 	f.set.IntVar(&f.options.ValidatorCount, "validators", 4, "number of validators")
-	f.set.StringVar(&f.topology, "topology", "none", `"none", "reference" or a CSV file of round trips between sites; emulating one needs root`)
+	f.set.StringVar(&f.topology, "topology", "none",
+		`"none", "reference" or a CSV file of round trips between sites; emulating one needs root`)
 	f.set.UintSliceVar(&f.stakes, "stakes", []uint{1}, "stakes, repeated over the validators")
 	f.set.IntVar(&f.options.PipelineDepth, "pipeline-depth", chain.DefaultPipelineDepth, "heights in flight")
 	f.set.DurationVar(&f.minBlockInterval, "min-block-interval", 0, "least time between blocks, up to 2s")
-	f.set.IntVar(&f.options.FirstPort, "first-port", devnet.DefaultFirstPort, "lowest port to use; each validator takes three")
-	f.set.StringArrayVar(&f.options.ConfigOverrides, "set", nil, `line of TOML for every config.toml, such as 'log.level="debug"'; repeatable`)
+	f.set.IntVar(&f.options.FirstPort, "first-port", devnet.DefaultFirstPort,
+		"lowest port to use; each validator takes three")
+	f.set.StringArrayVar(&f.options.ConfigOverrides, "set", nil,
+		`line of TOML for every config.toml, such as 'log.level="debug"'; repeatable`)
 	f.set.BoolVar(&f.options.HasRemoteSigners, "remote-signers", false, "give each validator a remote signer")
 	f.set.IntVar(&f.options.ObserversPerSite, "observers-per-site", 0, "observers in each site")
 	command.Flags().AddFlagSet(f.set)
@@ -82,8 +85,10 @@ func (f *networkFlags) openNetwork(directory string) (*devnet.Network, error) {
 		}
 	})
 	if len(givenFlags) > 0 {
-		return nil, fmt.Errorf("%s already holds a network of %d validators; resume it without %s, delete it, or choose another --directory",
-			directory, len(layout.Genesis.Firms), strings.Join(givenFlags, " and "))
+		return nil,
+			fmt.Errorf("%s already holds a network of %d validators; resume it without %s, delete it, or choose "+
+				"another --directory",
+				directory, len(layout.Genesis.Firms), strings.Join(givenFlags, " and "))
 	}
 	return devnet.Open(directory, binaryPath)
 }
@@ -101,12 +106,15 @@ Running it again on the same directory resumes the chain.`,
   sudo wickerline devnet --validators 12 --topology reference`,
 		Args: cobra.NoArgs,
 	}
-	command.PersistentFlags().StringVar(&directory, "directory", defaultDevnetDirectory, "directory of the network's keys, data and logs")
-	command.Flags().BoolVar(&isDemo, "demo", false, "settle one transfer, print its verified receipt and exit; without --directory, leave no files")
+	command.PersistentFlags().StringVar(&directory, "directory", defaultDevnetDirectory,
+		"directory of the network's keys, data and logs")
+	command.Flags().BoolVar(&isDemo, "demo", false,
+		"settle one transfer, print its verified receipt and exit; without --directory, leave no files")
 	flags := addNetworkFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if isDemo && flags.options.ValidatorCount < 2 {
-			return fmt.Errorf("--demo transfers between two firms, so it needs at least 2 validators, not %d", flags.options.ValidatorCount)
+			return fmt.Errorf("--demo transfers between two firms, so it needs at least 2 validators, not %d",
+				flags.options.ValidatorCount)
 		}
 		if isDemo && !command.Flags().Changed("directory") {
 			if directory, err = os.MkdirTemp("", "wickerline-demo-"); err != nil {
@@ -119,7 +127,8 @@ Running it again on the same directory resumes the chain.`,
 			return err
 		}
 		defer func() { err = errors.Join(err, network.StopAll(), network.Close()) }()
-		if err := startDevnet(command.Context(), command.OutOrStdout(), network); err != nil || command.Context().Err() != nil {
+		if err := startDevnet(command.Context(), command.OutOrStdout(), network); err != nil ||
+			command.Context().Err() != nil {
 			return err
 		}
 		if isDemo {
@@ -183,7 +192,8 @@ cut and heal is SITE, for all its links, or SITE:SITE. Changes accumulate until 
   wickerline devnet apply heal asia-east`,
 		Args: cobra.RangeArgs(2, 3),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return devnet.SendAction(command.Context(), *directory, arguments[0], arguments[1], strings.Join(arguments[2:], ""))
+			return devnet.SendAction(command.Context(), *directory, arguments[0], arguments[1],
+				strings.Join(arguments[2:], ""))
 		},
 	}
 }
@@ -198,7 +208,8 @@ validators are spread over those machines. The directory holds every firm's keys
 		Args:    cobra.NoArgs,
 	}
 	flags := addNetworkFlags(command)
-	command.Flags().StringSliceVar(&flags.options.Hosts, "hosts", nil, "host names or addresses, repeated over the validators")
+	command.Flags().StringSliceVar(&flags.options.Hosts, "hosts", nil,
+		"host names or addresses, repeated over the validators")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		options, err := flags.buildOptions()
 		if err != nil {

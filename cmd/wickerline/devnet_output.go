@@ -29,7 +29,8 @@ func printDevnetMembers(output io.Writer, layout *devnet.Layout) {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\nFIRM\tSITE\tAPI\tSTATUS PAGE")
 	for index, member := range layout.Members[:min(len(layout.Members), maxRowCount)] {
-		fmt.Fprintf(table, "%s\t%s\t%s\thttp://%s/\n", member.Name, member.Site, layout.ListProfileEndpoints(index)[0], member.AdminAddress)
+		fmt.Fprintf(table, "%s\t%s\t%s\thttp://%s/\n", member.Name, member.Site, layout.ListProfileEndpoints(index)[0],
+			member.AdminAddress)
 	}
 	for _, observer := range layout.Observers {
 		fmt.Fprintf(table, "%s\t%s\t%s\thttp://%s/\n",

@@ -29,7 +29,8 @@ func init() { commandConstructors = append(commandConstructors, newGovernanceCom
 
 func newGovernanceCommand() *cobra.Command {
 	return newCommandGroup("governance", "Change members, stake, keys, addresses and parameters",
-		newGovernanceShowCommand(), newGovernanceProposeCommand(), newGovernanceSignCommand(), newGovernanceCheckCommand(), newGovernanceSubmitCommand())
+		newGovernanceShowCommand(), newGovernanceProposeCommand(), newGovernanceSignCommand(),
+		newGovernanceCheckCommand(), newGovernanceSubmitCommand())
 }
 
 func newGovernanceShowCommand() *cobra.Command {
@@ -42,8 +43,9 @@ func newGovernanceShowCommand() *cobra.Command {
 		}
 		if state := snapshot.State; options.isJSON {
 			return writeJSON(command.OutOrStdout(), map[string]any{
-				"chain_id": snapshot.ChainID, "height": snapshot.Height, "parameters": state.Parameters, "pending_protocol": state.PendingProtocol,
-				"firms": state.Firms, "issuers": state.Issuers, "currencies": state.Currencies,
+				"chain_id": snapshot.ChainID, "height": snapshot.Height, "parameters": state.Parameters,
+				"pending_protocol": state.PendingProtocol,
+				"firms":            state.Firms, "issuers": state.Issuers, "currencies": state.Currencies,
 				"quotas": state.ListQuotas(), "declarations": state.Declarations, "observers": state.Observers,
 			})
 		}
@@ -64,10 +66,13 @@ func newGovernanceProposeCommand() *cobra.Command {
 	var genesisPath, outputPath, author string
 	var lifetime time.Duration
 	command := &cobra.Command{
-		Use: "propose ACTION ARGUMENT... [ACTION ARGUMENT...]...", Short: "Write an unsigned change", Args: cobra.MinimumNArgs(1),
-		Long: "Write an unsigned change. Its actions apply together or not at all:\n\n" + operator.DescribeActionSyntax() +
+		Use: "propose ACTION ARGUMENT... [ACTION ARGUMENT...]...", Short: "Write an unsigned change",
+		Args: cobra.MinimumNArgs(1),
+		Long: "Write an unsigned change. Its actions apply together or not at all:\n\n" +
+			operator.DescribeActionSyntax() +
 			"\nKEY is a public key. " + operator.KeyRoleSyntax +
-			"\nPARAMETER is max_block_bytes, min_block_interval_ms or id_retention_ms.\n\"wickerline governance show\" lists each QUOTA; the VALUE 0 removes a setting.",
+			"\nPARAMETER is max_block_bytes, min_block_interval_ms or id_retention_ms.\n\"wickerline governance " +
+			"show\" lists each QUOTA; the VALUE 0 removes a setting.",
 		Example: "  wickerline governance propose --output change.json set_stake acme 3 remove_firm initech",
 		RunE: func(command *cobra.Command, words []string) error {
 			if lifetime <= 0 || lifetime > governance.MaxLifetime {
@@ -92,9 +97,11 @@ func newGovernanceProposeCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&genesisPath, "genesis", "", "genesis `FILE` of the chain (default ./"+home.GenesisFileName+", else the client profile's)")
+	flags.StringVar(&genesisPath, "genesis", "",
+		"genesis `FILE` of the chain (default ./"+home.GenesisFileName+", else the client profile's)")
 	flags.StringVar(&outputPath, "output", "", "change `FILE` to create")
-	flags.StringVar(&author, "author", "", "`NAME` of the firm or issuer that changes its own keys or address without a vote")
+	flags.StringVar(&author, "author", "",
+		"`NAME` of the firm or issuer that changes its own keys or address without a vote")
 	flags.DurationVar(&lifetime, "expires-in", 7*24*time.Hour, "time until the change can no longer apply")
 	return requireFlags(command, "output")
 }
@@ -128,7 +135,10 @@ func newGovernanceSignCommand() *cobra.Command {
 
 func newGovernanceCheckCommand() *cobra.Command {
 	options := new(adminOptions)
-	command := &cobra.Command{Use: "check CHANGE_FILE...", Short: "Show a change, and say whether it would apply now and why not", Args: cobra.MinimumNArgs(1)}
+	command := &cobra.Command{
+		Use: "check CHANGE_FILE...", Short: "Show a change, and say whether it would apply now and why not",
+		Args: cobra.MinimumNArgs(1),
+	}
 	return options.attach(command, func(command *cobra.Command, address string, paths []string) error {
 		change, err := operator.ReadChange(paths...)
 		if err != nil {
@@ -153,7 +163,8 @@ func newGovernanceCheckCommand() *cobra.Command {
 			return err
 		}
 		if _, err = snapshot.State.PreviewActions(change.Actions, snapshot.Height+1); err == nil {
-			_, err = snapshot.State.ApplyChange(snapshot.ChainID, change, snapshot.Height+1, time.Now().UnixMilli(), new(chain.Ed25519Verifier))
+			_, err = snapshot.State.ApplyChange(snapshot.ChainID, change, snapshot.Height+1, time.Now().UnixMilli(),
+				new(chain.Ed25519Verifier))
 		}
 		if err != nil {
 			return exitCodeError{fmt.Errorf("the change would be rejected: %w", err), exitNegativeAnswer}
@@ -166,8 +177,10 @@ func newGovernanceCheckCommand() *cobra.Command {
 func newGovernanceSubmitCommand() *cobra.Command {
 	options := new(submitOptions)
 	command := &cobra.Command{
-		Use: "submit CHANGE_FILE...", Short: "Merge the signed copies of a change and submit it", Args: cobra.MinimumNArgs(1),
-		Long: "Merge the signed copies of a change and submit it. Any member may submit, and a change applies at most once.\n" +
+		Use: "submit CHANGE_FILE...", Short: "Merge the signed copies of a change and submit it",
+		Args: cobra.MinimumNArgs(1),
+		Long: "Merge the signed copies of a change and submit it. Any member may submit, and a change applies at " +
+			"most once.\n" +
 			"After an unknown outcome, run the same command again.\n" +
 			"If it is rejected, \"wickerline governance check\" names the cause.",
 	}
@@ -177,7 +190,8 @@ func newGovernanceSubmitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(refuseUnknownProtocol(command, session, change), warnOfFrozenBalances(command, session, change)); err != nil {
+		if err := errors.Join(refuseUnknownProtocol(command, session, change),
+			warnOfFrozenBalances(command, session, change)); err != nil {
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
 		operation := client.NewOperation(client.KindGovern)
@@ -208,7 +222,10 @@ func saveChange(w io.Writer, path string, change *governance.Change) error {
 }
 
 func writeChange(w io.Writer, change *governance.Change) error {
-	fields := []any{"digest", change.ComputeDigest(), "chain ID", change.ChainID, "author", change.Author, "expires at", formatTimeMs(change.ExpiresAt.UnixMilli())}
+	fields := []any{
+		"digest", change.ComputeDigest(), "chain ID", change.ChainID, "author", change.Author, "expires at",
+		formatTimeMs(change.ExpiresAt.UnixMilli()),
+	}
 	for _, action := range change.Actions {
 		description, err := json.Marshal(action)
 		if err != nil {
@@ -229,7 +246,8 @@ func writeGovernance(w io.Writer, chainID chain.Hash, state *governance.State) e
 		fields = append(fields, "scheduled", describePendingProtocol(state))
 	}
 	for _, setting := range state.ListQuotas() {
-		fields = append(fields, "quota", fmt.Sprintf("%s %d for %s", setting.Name, setting.Value, cmp.Or(setting.Member, "all")))
+		fields = append(fields, "quota",
+			fmt.Sprintf("%s %d for %s", setting.Name, setting.Value, cmp.Or(setting.Member, "all")))
 	}
 	for _, currency := range state.Currencies {
 		fields = append(fields, "currency", fmt.Sprintf("%s with %d decimals", currency.Code, currency.Decimals))
@@ -247,7 +265,8 @@ func writeGovernance(w io.Writer, chainID chain.Hash, state *governance.State) e
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\nFIRM\tSITE\tSTAKE\tPEER ADDRESS\tCONSENSUS KEY")
 	for _, firm := range state.Firms {
-		fmt.Fprintf(table, "%s\t%s\t%d\t%q\t%s\n", firm.Name, firm.Site, firm.Stake, firm.PeerAddress, firm.ConsensusKey)
+		fmt.Fprintf(table, "%s\t%s\t%d\t%q\t%s\n", firm.Name, firm.Site, firm.Stake, firm.PeerAddress,
+			firm.ConsensusKey)
 	}
 	return table.Flush()
 }

@@ -30,9 +30,13 @@ func newInitFirmCommand() *cobra.Command {
 	var paymentKeyPaths []string
 	config := home.GetDefaultConfig("")
 	command := &cobra.Command{
-		Use: "firm NAME", Short: "Create a validator's home, with a new consensus key and the firm's descriptor", Args: requireArguments(1),
-		Long:    "Create a validator's home, with a new consensus key and the firm's descriptor.\nIn an existing home it keeps the keys and config.toml, and replaces only the descriptor;\nthe payment keys must then exist.",
-		Example: "  wickerline init firm acme --home /var/lib/wickerline --site eu-west --peer-address validator.acme.example:7400 --payment-key payment.key",
+		Use: "firm NAME", Short: "Create a validator's home, with a new consensus key and the firm's descriptor",
+		Args: requireArguments(1),
+		Long: "Create a validator's home, with a new consensus key and the firm's descriptor.\nIn an existing " +
+			"home it keeps the keys and config.toml, and replaces only the descriptor;\nthe payment keys " +
+			"must then exist.",
+		Example: "  wickerline init firm acme --home /var/lib/wickerline --site eu-west --peer-address " +
+			"validator.acme.example:7400 --payment-key payment.key",
 		RunE: func(command *cobra.Command, arguments []string) error {
 			_, port, err := net.SplitHostPort(validator.PeerAddress)
 			if err = cmp.Or(strict.ValidatePort("--peer-address", validator.PeerAddress), err); err != nil {
@@ -47,20 +51,26 @@ func newInitFirmCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return writeFields(command.OutOrStdout(), "consensus key", descriptor.Firm.ConsensusKey, "payment keys", descriptor.Firm.PaymentKeys,
-				"descriptor", filepath.Join(directory, operator.DescriptorFileName), "note", describeKeptAddresses(stored, config),
+			return writeFields(command.OutOrStdout(), "consensus key", descriptor.Firm.ConsensusKey, "payment keys",
+				descriptor.Firm.PaymentKeys,
+				"descriptor", filepath.Join(directory,
+					operator.DescriptorFileName), "note", describeKeptAddresses(stored, config),
 				"next", "publish the descriptor, and move the payment keys off the validator's machine")
 		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&directory, "home", "", "the validator's home `DIRECTORY`")
-	flags.StringVar(&validator.Site, "site", "", "`NAME` shared by the validators within a few milliseconds of this one")
+	flags.StringVar(&validator.Site, "site", "",
+		"`NAME` shared by the validators within a few milliseconds of this one")
 	flags.Uint64Var(&validator.Stake, "stake", 1, "the stake that the members have agreed on")
 	flags.StringVar(&validator.PeerAddress, "peer-address", "", "`HOST:PORT` at which other validators reach this one")
 	flags.StringArrayVar(&paymentKeyPaths, "payment-key", nil, paymentKeyUsage)
-	flags.StringVar(&peerListenAddress, "peer-listen", "", "listen `ADDRESS` for peers (default: all interfaces, at the port of --peer-address)")
-	flags.StringVar(&config.API.ListenAddress, "api-listen", config.API.ListenAddress, "listen `ADDRESS` of the API, which requires mutual TLS")
-	flags.StringVar(&config.Admin.ListenAddress, "admin-listen", config.Admin.ListenAddress, "`ADDRESS` for metrics, health checks and the status page")
+	flags.StringVar(&peerListenAddress, "peer-listen", "",
+		"listen `ADDRESS` for peers (default: all interfaces, at the port of --peer-address)")
+	flags.StringVar(&config.API.ListenAddress, "api-listen", config.API.ListenAddress,
+		"listen `ADDRESS` of the API, which requires mutual TLS")
+	flags.StringVar(&config.Admin.ListenAddress, "admin-listen", config.Admin.ListenAddress,
+		"`ADDRESS` for metrics, health checks and the status page")
 	return requireFlags(command, "home", "site", "peer-address", "payment-key")
 }
 
@@ -69,7 +79,8 @@ func describeKeptAddresses(stored, requested home.Config) string {
 	var differences []string
 	compareAddresses := func(section, storedAddress, requestedAddress string) {
 		if storedAddress != requestedAddress {
-			differences = append(differences, fmt.Sprintf("%s keeps %s.listen_address %q, not %q", home.ConfigFileName, section, storedAddress, requestedAddress))
+			differences = append(differences, fmt.Sprintf("%s keeps %s.listen_address %q, not %q", home.ConfigFileName,
+				section, storedAddress, requestedAddress))
 		}
 	}
 	compareAddresses("peer", stored.Peer.ListenAddress, requested.Peer.ListenAddress)
@@ -88,10 +99,12 @@ func newInitIssuerCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return writeFields(command.OutOrStdout(), "payment keys", descriptor.Issuer.PaymentKeys, "descriptor", outputPath)
+			return writeFields(command.OutOrStdout(), "payment keys", descriptor.Issuer.PaymentKeys, "descriptor",
+				outputPath)
 		},
 	}
-	command.Flags().StringSliceVar(&currencies, "currency", nil, "currency `CODE` that the issuer creates and redeems; repeat it for several")
+	command.Flags().StringSliceVar(&currencies, "currency", nil,
+		"currency `CODE` that the issuer creates and redeems; repeat it for several")
 	command.Flags().StringArrayVar(&paymentKeyPaths, "payment-key", nil, paymentKeyUsage)
 	command.Flags().StringVar(&outputPath, "output", operator.DescriptorFileName, "descriptor `FILE` to create")
 	return requireFlags(command, "currency", "payment-key")

@@ -18,7 +18,8 @@ import (
 func init() { commandConstructors = append(commandConstructors, newKeysCommand) }
 
 func newKeysCommand() *cobra.Command {
-	generate := newKeyFileCommand("generate FILE", "Create a payment or consensus key in a new file that only you can read, and print its public key",
+	generate := newKeyFileCommand("generate FILE",
+		"Create a payment or consensus key in a new file that only you can read, and print its public key",
 		func(path string) (crypto.Signer, error) {
 			if pkcs11.IsURI(path) {
 				return nil, errors.New("generate a PKCS#11 key with the token's own tool")

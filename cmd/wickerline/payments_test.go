@@ -150,7 +150,8 @@ func TestProposeFindsTheGenesisFileThroughTheProfile(t *testing.T) {
 	requireCommand(t, "devnet", "generate", "--directory", directory)
 	t.Setenv(profileVariable, filepath.Join(directory, "firm-000", "client.toml"))
 	_, publicKey := generateKeyFile(t)
-	requireCommand(t, "governance", "propose", "--author", "firm-000", "--output", filepath.Join(directory, "change.json"),
+	requireCommand(t, "governance", "propose", "--author", "firm-000", "--output",
+		filepath.Join(directory, "change.json"),
 		"set_encryption_key", "firm-000", publicKey)
 }
 
@@ -187,7 +188,8 @@ func TestHoldsAndReturnsFromTheCommandLine(t *testing.T) {
 	require.Equal(t, "999992.50", account["balance"])
 	require.NotContains(t, account, "held")
 
-	require.Regexp(t, "effect +the amount was reserved, not paid", requireCommand(t, "status", "rejected", "--profile", payer))
+	require.Regexp(t, "effect +the amount was reserved, not paid",
+		requireCommand(t, "status", "rejected", "--profile", payer))
 
 	requireCommandError(t, "only that account's owner can accept", payer, "accept", "firm-000", "accepted")
 	requireCommandError(t, "nothing was sent: cannot find payment", payee, "accept", "firm-000", "absent")

@@ -18,10 +18,11 @@ func newProfileCommand() *cobra.Command {
 	var profile client.Profile
 	var observerKeys []string
 	create := &cobra.Command{
-		Use:     "create [FILE]",
-		Short:   "Write the profile that client commands read, by default ./" + defaultProfilePath,
-		Example: "  wickerline profile create --genesis genesis.json --signer firm-000 --key payment.key --endpoint 10.0.0.1:7401 --endpoint 10.0.0.2:7401",
-		Args:    cobra.MaximumNArgs(1),
+		Use:   "create [FILE]",
+		Short: "Write the profile that client commands read, by default ./" + defaultProfilePath,
+		Example: "  wickerline profile create --genesis genesis.json --signer firm-000 --key payment.key --endpoint " +
+			"10.0.0.1:7401 --endpoint 10.0.0.2:7401",
+		Args: cobra.MaximumNArgs(1),
 		RunE: func(_ *cobra.Command, arguments []string) error {
 			profile.ObserverKeys = make([]client.PublicKey, len(observerKeys))
 			for index, text := range observerKeys {
@@ -36,10 +37,12 @@ func newProfileCommand() *cobra.Command {
 	flags.StringVar(&profile.GenesisFile, "genesis", "", "genesis `FILE`")
 	flags.StringVar(&profile.Signer, "signer", "", "`NAME` of your firm or issuer")
 	flags.StringVar(&profile.KeyFile, "key", "", "payment key `FILE` or PKCS#11 URI")
-	flags.StringSliceVar(&profile.Endpoints, "endpoint", nil, "validator API `HOST:PORT`; repeat it, in order of preference")
+	flags.StringSliceVar(&profile.Endpoints, "endpoint", nil,
+		"validator API `HOST:PORT`; repeat it, in order of preference")
 	flags.StringSliceVar(&observerKeys, "observer-key", nil,
 		"public `KEY` of an observer among the endpoints; repeatable")
-	return newCommandGroup("profile", "Create client profiles", requireFlags(create, "genesis", "signer", "key", "endpoint"))
+	return newCommandGroup("profile", "Create client profiles",
+		requireFlags(create, "genesis", "signer", "key", "endpoint"))
 }
 
 func createProfile(path string, profile client.Profile) error {

@@ -133,7 +133,8 @@ func TestCoefficientsAreFreshAndFitTheDigits(t *testing.T) {
 	if len(seenCoefficients) != batchCount*checkCount {
 		t.Errorf("%d of %d coefficients are distinct", len(seenCoefficients), batchCount*checkCount)
 	}
-	if expected := new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 126), big.NewInt(1)); unionOfBits.Cmp(expected) != 0 {
+	if expected := new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 126),
+		big.NewInt(1)); unionOfBits.Cmp(expected) != 0 {
 		t.Errorf("the coefficients use the bits %x; expected %x", unionOfBits, expected)
 	}
 }

@@ -63,12 +63,18 @@ var forbiddenDependencies = []struct {
 	importer, reason string
 	forbidden        []string
 }{
-	{"internal/testbed/audit", "the audit is a second implementation of the ledger's rules", []string{"internal/ledger", "internal/ledger/idindex"}},
-	{"cmd/wickerline", "the production binary has no Byzantine behaviour or test helper", []string{"internal/testbed/sim", "internal/ledger/ledgertest", "internal/testbed/devnet/devnettest", "testing"}},
-	{"internal/server/node", "a validator has no fault injection", []string{"internal/testbed/wan", "internal/testbed/devnet", "internal/testbed/bench"}},
-	{"internal/validator/consensus", "the core performs no I/O and knows no ledger", []string{"internal/storage/disk", "internal/ledger", "internal/validator/wire"}},
+	{"internal/testbed/audit", "the audit is a second implementation of the ledger's rules",
+		[]string{"internal/ledger", "internal/ledger/idindex"}},
+	{"cmd/wickerline", "the production binary has no Byzantine behaviour or test helper",
+		[]string{"internal/testbed/sim", "internal/ledger/ledgertest", "internal/testbed/devnet/devnettest",
+			"testing"}},
+	{"internal/server/node", "a validator has no fault injection",
+		[]string{"internal/testbed/wan", "internal/testbed/devnet", "internal/testbed/bench"}},
+	{"internal/validator/consensus", "the core performs no I/O and knows no ledger",
+		[]string{"internal/storage/disk", "internal/ledger", "internal/validator/wire"}},
 	{"client", "the SDK stands alone, without validator code", []string{
-		"internal/validator", "internal/ledger", "internal/storage", "internal/server", "internal/testbed", "internal/operator",
+		"internal/validator", "internal/ledger", "internal/storage", "internal/server", "internal/testbed",
+		"internal/operator",
 	}},
 }
 
@@ -111,7 +117,8 @@ func listDependencies(packages map[string][]sourceFile, root string) []string {
 	for index := 0; index < len(dependencies); index++ {
 		for _, file := range packages[dependencies[index]] {
 			for _, specification := range file.syntax.Imports {
-				if name := strings.TrimPrefix(getImportPath(specification), modulePrefix); !slices.Contains(dependencies, name) {
+				if name := strings.TrimPrefix(getImportPath(specification),
+					modulePrefix); !slices.Contains(dependencies, name) {
 					dependencies = append(dependencies, name)
 				}
 			}
@@ -127,7 +134,8 @@ func listImpurities(file sourceFile) (impurities []string) {
 	restricted := map[string][]string{} // By the name under which the file imports the package.
 	for _, specification := range file.syntax.Imports {
 		importPath := getImportPath(specification)
-		if !strings.HasPrefix(importPath, modulePrefix) && !slices.Contains(pureImports, importPath) && !slices.Contains(exceptions[file.path], importPath) {
+		if !strings.HasPrefix(importPath, modulePrefix) && !slices.Contains(pureImports, importPath) &&
+			!slices.Contains(exceptions[file.path], importPath) {
 			report("imports %s", importPath)
 		}
 		name := path.Base(strings.TrimSuffix(importPath, "/v2"))
@@ -141,7 +149,8 @@ func listImpurities(file sourceFile) (impurities []string) {
 		case *ast.GoStmt:
 			report("starts a goroutine")
 		case *ast.SelectorExpr:
-			if qualifier, isName := node.X.(*ast.Ident); isName && restricted[qualifier.Name] != nil && !slices.Contains(restricted[qualifier.Name], node.Sel.Name) {
+			if qualifier, isName := node.X.(*ast.Ident); isName && restricted[qualifier.Name] != nil &&
+				!slices.Contains(restricted[qualifier.Name], node.Sel.Name) {
 				report("uses %s.%s", qualifier.Name, node.Sel.Name)
 			} else if node.Sel.Name == "Go" { // sync.WaitGroup.Go.
 				report("starts a goroutine")
@@ -155,14 +164,17 @@ func listImpurities(file sourceFile) (impurities []string) {
 func TestReplicaAndItsDependenciesArePure(t *testing.T) {
 	packages := parseModule(t)
 	dependencies := listDependencies(packages, "internal/validator/replica")
-	require.Subset(t, dependencies, []string{"internal/validator/consensus", "internal/ledger", "internal/storage/signer", "internal/storage/store"})
+	require.Subset(t, dependencies, []string{
+		"internal/validator/consensus", "internal/ledger", "internal/storage/signer", "internal/storage/store",
+	})
 	var impurities []string
 	for _, name := range dependencies {
 		for _, file := range packages[name] {
 			impurities = append(impurities, listImpurities(file)...)
 		}
 	}
-	require.Empty(t, impurities, "the simulator runs this code: it takes time, I/O, randomness and background work as arguments")
+	require.Empty(t, impurities,
+		"the simulator runs this code: it takes time, I/O, randomness and background work as arguments")
 }
 
 func TestSubmissionMachineIsPure(t *testing.T) {
@@ -179,7 +191,8 @@ func TestForbiddenDependenciesAreAbsent(t *testing.T) {
 		require.NotEmpty(t, packages[rule.importer], rule.importer)
 		for _, name := range listDependencies(packages, rule.importer) {
 			for _, forbidden := range rule.forbidden {
-				require.False(t, name == forbidden || strings.HasPrefix(name, forbidden+"/"), "%s depends on %s, but %s", rule.importer, name, rule.reason)
+				require.False(t, name == forbidden || strings.HasPrefix(name, forbidden+"/"),
+					"%s depends on %s, but %s", rule.importer, name, rule.reason)
 			}
 		}
 	}
@@ -190,6 +203,7 @@ func TestEachKindOfImpurityIsDetected(t *testing.T) {
 		import ("net"; "math/rand/v2"; "sync"; clock "time")
 		func run(group *sync.WaitGroup, timeout clock.Duration) { go net.Dial(); group.Go(nil); clock.Now(); rand.Int() }`))
 	require.Equal(t, []string{
-		"sample.go imports net", "sample.go starts a goroutine", "sample.go starts a goroutine", "sample.go uses clock.Now", "sample.go uses rand.Int",
+		"sample.go imports net", "sample.go starts a goroutine", "sample.go starts a goroutine",
+		"sample.go uses clock.Now", "sample.go uses rand.Int",
 	}, listImpurities(file))
 }

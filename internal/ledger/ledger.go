@@ -102,7 +102,9 @@ type Ledger struct {
 // genesis, which the caller advances from the block log or a snapshot. genesis must be valid.
 func Open(fs disk.FS, genesis *chain.Genesis, chainID chain.Hash, options Options) (*Ledger, error) {
 	options.applyDefaults()
-	l := &Ledger{files: stateFiles{fs: fs, chainID: chainID, logger: options.Logger}, chainID: chainID, options: options}
+	l := &Ledger{
+		files: stateFiles{fs: fs, chainID: chainID, logger: options.Logger}, chainID: chainID, options: options,
+	}
 	for _, directory := range append([]string{partDirectory}, runDirectories[:]...) {
 		if err := fs.MakeDirectory(directory); err != nil {
 			return nil, fmt.Errorf("open ledger: %w", err)

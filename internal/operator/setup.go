@@ -55,14 +55,17 @@ func requirePaymentKeys(paths []string) error {
 
 // InitializeFirm creates a home with config and a new consensus key, and writes the descriptor of
 // validator with that key. In an existing home of the same firm it replaces only the descriptor.
-func InitializeFirm(directory string, config home.Config, validator chain.Validator, paymentKeyPaths []string) (*governance.Descriptor, error) {
+func InitializeFirm(
+	directory string, config home.Config, validator chain.Validator, paymentKeyPaths []string,
+) (*governance.Descriptor, error) {
 	existing, err := home.ReadConfig(directory)
 	isNew, consensusKey := errors.Is(err, fs.ErrNotExist), chain.GeneratePrivateKey()
 	switch {
 	case isNew:
 		err = config.Validate()
 		if _, statErr := os.Stat(filepath.Join(directory, home.ConsensusKeyPath)); statErr == nil {
-			err = fmt.Errorf("%s holds a consensus key but no %s; restore that file, since a key that may have signed must not get a clean signing log", directory, home.ConfigFileName)
+			err = fmt.Errorf("%s holds a consensus key but no %s; restore that file, since a key that may have "+
+				"signed must not get a clean signing log", directory, home.ConfigFileName)
 		}
 	case err != nil:
 	case existing.Name != validator.Name:
@@ -86,7 +89,8 @@ func InitializeFirm(directory string, config home.Config, validator chain.Valida
 	if err != nil {
 		return nil, err
 	}
-	descriptor, err := governance.SignDescriptor(&chain.Firm{Validator: validator, PaymentKeys: publicKeys}, nil, append(keys, consensusKey)...)
+	descriptor, err := governance.SignDescriptor(&chain.Firm{Validator: validator, PaymentKeys: publicKeys}, nil,
+		append(keys, consensusKey)...)
 	if err = cmp.Or(attempt.Err, err); err == nil && isNew {
 		err = home.Create(directory, config, consensusKey)
 	}
@@ -106,7 +110,8 @@ func InitializeIssuer(path, name string, currencies, paymentKeyPaths []string) (
 	if err != nil {
 		return nil, err
 	}
-	descriptor, err := governance.SignDescriptor(nil, &chain.Issuer{Name: name, Currencies: currencies, PaymentKeys: publicKeys}, keys...)
+	descriptor, err := governance.SignDescriptor(nil,
+		&chain.Issuer{Name: name, Currencies: currencies, PaymentKeys: publicKeys}, keys...)
 	if err = cmp.Or(attempt.Err, err); err != nil {
 		return nil, err
 	}
@@ -136,7 +141,8 @@ func CompleteGenesis(genesis *chain.Genesis, currencies, descriptorPaths []strin
 		return err
 	}
 	if len(genesis.Sites) > 0 && !reflect.DeepEqual(genesis.Sites, epoch.Sites) {
-		return fmt.Errorf("the site order %q does not list exactly the descriptors' sites %q", genesis.Sites, epoch.Sites)
+		return fmt.Errorf("the site order %q does not list exactly the descriptors' sites %q", genesis.Sites,
+			epoch.Sites)
 	}
 	genesis.Sites = epoch.Sites
 	return CheckGenesisValues(genesis)
@@ -149,7 +155,8 @@ func CheckDescriptor(genesis *chain.Genesis, path string) (string, error) {
 		return "", err
 	}
 	state, name := governance.NewState(genesis), descriptor.BuildAction().Name
-	if !reflect.DeepEqual(descriptor.Firm, state.FindFirm(name)) || !reflect.DeepEqual(descriptor.Issuer, state.FindIssuer(name)) {
+	if !reflect.DeepEqual(descriptor.Firm, state.FindFirm(name)) ||
+		!reflect.DeepEqual(descriptor.Issuer, state.FindIssuer(name)) {
 		return "", fmt.Errorf("the genesis file lacks %s or differs from %s", name, path)
 	}
 	return name, nil

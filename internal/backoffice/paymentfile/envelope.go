@@ -161,7 +161,8 @@ func (r *xmlReader) openElement(start *xml.StartElement, line int) error {
 
 // isInstructionElement leaves out test indicators, which are judged by their value.
 func isInstructionElement(name string) bool {
-	isNamedLikeColumn := instructionColumn.MatchString(normalizeColumnName(name)) && !testIndicator.MatchString(name+"=1")
+	isNamedLikeColumn := instructionColumn.MatchString(normalizeColumnName(name)) &&
+		!testIndicator.MatchString(name+"=1")
 	return isNamedLikeColumn || settlementTime.MatchString(name)
 }
 
@@ -176,8 +177,9 @@ func (r *xmlReader) checkEnvelopeText(text string, line int) error {
 				parent, text),
 		}
 	case slices.ContainsFunc(r.envelope, isInstructionElement):
-		return &Problem{line, fmt.Sprintf("the envelope's element %.40s may say when or whether to pay, and the import "+
-			"pays at once; remove it if the file is to be paid now", parent)}
+		return &Problem{line,
+			fmt.Sprintf("the envelope's element %.40s may say when or whether to pay, and the import "+
+				"pays at once; remove it if the file is to be paid now", parent)}
 	default:
 		r.addNotice("ignored the envelope's element %.40s", parent)
 	}

@@ -99,18 +99,20 @@ var actionRules = map[string]actionRule{
 		fields: []string{"name", "consensus_key"}, selfService: true,
 		apply: updateFirm(func(f *chain.Firm, a *Action) { f.ConsensusKey = a.ConsensusKey }),
 	},
-	SetPaymentKeys:   {fields: []string{"name", "payment_keys"}, selfService: true, apply: setPaymentKeys},
-	SetIssuer:        {fields: []string{"name", "currencies", "payment_keys"}, apply: setIssuer},
-	RemoveIssuer:     {fields: []string{"name"}, apply: removeIssuer},
-	AddCurrency:      {fields: []string{"name", "value"}, apply: addCurrency},
-	SetParameter:     {fields: []string{"name", "value"}, apply: setParameter},
-	SetKeyRole:       {fields: []string{"name", "key", "role"}, selfService: true, isProtocolV2: true, apply: setKeyRole},
+	SetPaymentKeys: {fields: []string{"name", "payment_keys"}, selfService: true, apply: setPaymentKeys},
+	SetIssuer:      {fields: []string{"name", "currencies", "payment_keys"}, apply: setIssuer},
+	RemoveIssuer:   {fields: []string{"name"}, apply: removeIssuer},
+	AddCurrency:    {fields: []string{"name", "value"}, apply: addCurrency},
+	SetParameter:   {fields: []string{"name", "value"}, apply: setParameter},
+	SetKeyRole: {fields: []string{"name", "key", "role"}, selfService: true, isProtocolV2: true,
+		apply: setKeyRole},
 	SetEncryptionKey: {fields: []string{"name", "key"}, selfService: true, isProtocolV2: true, apply: setEncryptionKey},
 	ActivateProtocol: {fields: []string{"value", "height"}, apply: activateProtocol},
-	DeclareProtocol:  {fields: []string{"name", "value"}, selfService: true, isProtocolV2: true, apply: declareProtocol},
-	AdmitObserver:    {fields: []string{"name", "site", "key"}, isProtocolV2: true, apply: admitObserver},
-	RemoveObserver:   {fields: []string{"name"}, isProtocolV2: true, apply: removeObserver},
-	SetQuota:         {fields: []string{"name", "value", "member"}, isProtocolV2: true, apply: setQuota},
+	DeclareProtocol: {fields: []string{"name", "value"}, selfService: true, isProtocolV2: true,
+		apply: declareProtocol},
+	AdmitObserver:  {fields: []string{"name", "site", "key"}, isProtocolV2: true, apply: admitObserver},
+	RemoveObserver: {fields: []string{"name"}, isProtocolV2: true, apply: removeObserver},
+	SetQuota:       {fields: []string{"name", "value", "member"}, isProtocolV2: true, apply: setQuota},
 }
 
 // validate checks that the action sets exactly its kind's fields, in encodable lengths. The values
@@ -127,7 +129,8 @@ func (a *Action) validate() error {
 		{"name", a.Name != ""}, {"site", a.Site != ""}, {"stake", a.Stake != 0},
 		{"consensus_key", a.ConsensusKey != chain.PublicKey{}}, {"peer_address", a.PeerAddress != ""},
 		{"payment_keys", len(a.PaymentKeys) > 0}, {"currencies", len(a.Currencies) > 0},
-		{"value", a.Value != 0}, {"height", a.Height != 0}, {"key", a.Key != chain.PublicKey{}}, {"role", a.Role != nil},
+		{"value", a.Value != 0}, {"height", a.Height != 0}, {"key", a.Key != chain.PublicKey{}}, {"role",
+			a.Role != nil},
 		{"member", a.Member != ""},
 	} {
 		switch isUsed := slices.Contains(rule.fields, field.name); {
@@ -138,11 +141,13 @@ func (a *Action) validate() error {
 		}
 	}
 	if len(a.PaymentKeys) > chain.MaxPaymentKeys || len(a.Currencies) > chain.MaxCurrencies {
-		return fmt.Errorf("action %s has more than %d payment keys or %d currencies", a.Kind, chain.MaxPaymentKeys, chain.MaxCurrencies)
+		return fmt.Errorf("action %s has more than %d payment keys or %d currencies", a.Kind, chain.MaxPaymentKeys,
+			chain.MaxCurrencies)
 	}
 	for _, text := range append([]string{a.Name, a.Site, a.PeerAddress, a.Member}, a.Currencies...) {
 		if len(text) > math.MaxUint8 || !isPrintable(text) {
-			return fmt.Errorf("action %s has the value %.32q; expected at most %d printable ASCII characters", a.Kind, text, math.MaxUint8)
+			return fmt.Errorf("action %s has the value %.32q; expected at most %d printable ASCII characters", a.Kind,
+				text, math.MaxUint8)
 		}
 	}
 	if a.Role != nil {
@@ -193,7 +198,9 @@ func readAction(r *codec.Reader) Action {
 
 func (a *Action) buildFirm() chain.Firm {
 	return chain.Firm{
-		Validator:   chain.Validator{Name: a.Name, Site: a.Site, Stake: a.Stake, ConsensusKey: a.ConsensusKey, PeerAddress: a.PeerAddress},
+		Validator: chain.Validator{
+			Name: a.Name, Site: a.Site, Stake: a.Stake, ConsensusKey: a.ConsensusKey, PeerAddress: a.PeerAddress,
+		},
 		PaymentKeys: a.PaymentKeys,
 	}
 }
@@ -287,7 +294,8 @@ func setParameter(s *State, a *Action, _ uint64) error {
 	case ParameterIDRetentionMs:
 		s.Parameters.IDRetentionMs = int64(min(a.Value, math.MaxInt64))
 	default:
-		return fmt.Errorf("parameter %q is unknown; expected %s, %s or %s", a.Name, ParameterMaxBlockBytes, ParameterMinBlockIntervalMs, ParameterIDRetentionMs)
+		return fmt.Errorf("parameter %q is unknown; expected %s, %s or %s", a.Name, ParameterMaxBlockBytes,
+			ParameterMinBlockIntervalMs, ParameterIDRetentionMs)
 	}
 	return nil
 }

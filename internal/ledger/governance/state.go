@@ -130,8 +130,9 @@ func (s *State) BuildEpoch(number, startHeight uint64) (*chain.Epoch, error) {
 // MatchesEpoch reports whether epoch has this state's validators, parameters and currencies. If it
 // does not, the block that produced the state starts a new epoch.
 func (s *State) MatchesEpoch(epoch *chain.Epoch) bool {
-	return s.Parameters == epoch.Parameters && slices.Equal(s.Currencies, epoch.Currencies) && slices.EqualFunc(s.Firms, epoch.Validators,
-		func(firm chain.Firm, validator chain.Validator) bool { return firm.Validator == validator })
+	return s.Parameters == epoch.Parameters && slices.Equal(s.Currencies, epoch.Currencies) &&
+		slices.EqualFunc(s.Firms, epoch.Validators,
+			func(firm chain.Firm, validator chain.Validator) bool { return firm.Validator == validator })
 }
 
 // validate applies the rules of a genesis file, which every later state also satisfies.

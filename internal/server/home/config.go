@@ -108,7 +108,8 @@ type StorageConfig struct {
 func (c StorageConfig) validateRanges() error {
 	const minSegmentBytes, maxSegmentBytes = 4 << 10, 1 << 30
 	if c.SegmentBytes != 0 && (c.SegmentBytes < minSegmentBytes || c.SegmentBytes > maxSegmentBytes) {
-		return newValueError("storage.segment_bytes", "%d must be from %d to %d", c.SegmentBytes, minSegmentBytes, maxSegmentBytes)
+		return newValueError("storage.segment_bytes", "%d must be from %d to %d", c.SegmentBytes, minSegmentBytes,
+			maxSegmentBytes)
 	}
 	if c.CheckpointBlocks < 0 {
 		return newValueError("storage.checkpoint_blocks", "%d must not be negative", c.CheckpointBlocks)

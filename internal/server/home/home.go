@@ -65,7 +65,8 @@ func loadWithoutGenesis(directory string) (*Home, error) {
 			return nil, err
 		}
 	}
-	return &Home{Directory: directory, DataDirectory: ResolvePath(directory, config.DataDirectory), Config: config, ConsensusKeys: keys}, nil
+	return &Home{Directory: directory, DataDirectory: ResolvePath(directory, config.DataDirectory), Config: config,
+		ConsensusKeys: keys}, nil
 }
 
 func (h *Home) getGenesisPath() string { return ResolvePath(h.Directory, h.Config.GenesisFile) }
@@ -85,7 +86,8 @@ func Create(directory string, config Config, newKey *chain.PrivateKey) error {
 		return err
 	}
 	dataDirectory := ResolvePath(directory, config.DataDirectory)
-	if err := errors.Join(disk.MakeDirectoryDurably(filepath.Join(directory, KeyDirectoryName)), disk.MakeDirectoryDurably(dataDirectory)); err != nil {
+	if err := errors.Join(disk.MakeDirectoryDurably(filepath.Join(directory, KeyDirectoryName)),
+		disk.MakeDirectoryDurably(dataDirectory)); err != nil {
 		return err
 	}
 	if err := createFile(filepath.Join(directory, ConfigFileName), data, 0o644); err != nil {
@@ -161,7 +163,8 @@ func encodeConfig(config Config) ([]byte, error) {
 func ReadConsensusKeys(directory string) ([]*chain.PrivateKey, error) {
 	paths, err := ListConsensusKeyPaths(directory)
 	if err != nil || len(paths) == 0 {
-		return nil, errors.Join(err, fmt.Errorf("no consensus key matches %s", filepath.Join(directory, consensusKeyPattern)))
+		return nil,
+			errors.Join(err, fmt.Errorf("no consensus key matches %s", filepath.Join(directory, consensusKeyPattern)))
 	}
 	keys := make([]*chain.PrivateKey, len(paths))
 	for index, path := range paths {

@@ -60,12 +60,14 @@ func (r *Report) isBehind() bool {
 func (r *Report) diagnose() []Finding {
 	findings := findingList{}
 	if r.Fork != nil { // Every other finding would be its consequence.
-		findings.add(SeverityCritical, "fork", "This validator has stopped because %s. More than one third of stake was "+
-			"faulty or rolled back. Keep the data of every validator, and follow the runbook for forks.", r.Fork)
+		findings.add(SeverityCritical, "fork",
+			"This validator has stopped because %s. More than one third of stake was "+
+				"faulty or rolled back. Keep the data of every validator, and follow the runbook for forks.", r.Fork)
 		return findings
 	}
 	checks := []func(*findingList){
-		r.checkProgress, r.checkProcess, r.checkParticipation, r.checkLinks, r.checkClocks, r.checkResources, r.checkQuotas,
+		r.checkProgress, r.checkProcess, r.checkParticipation, r.checkLinks, r.checkClocks, r.checkResources,
+		r.checkQuotas,
 		r.checkPeerVersions,
 	}
 	if r.IsObserver {
@@ -99,7 +101,8 @@ func (r *Report) describeValidators(matches func(ValidatorReport) bool) (descrip
 		case len(names) == memberCount && memberCount > 2:
 			groups = append(groups, fmt.Sprintf("all %d validators in %s", memberCount, site))
 		case len(names) > maxNamesPerSite:
-			groups = append(groups, fmt.Sprintf("%s and %d more in %s", strings.Join(names[:maxNamesPerSite], ", "), len(names)-maxNamesPerSite, site))
+			groups = append(groups, fmt.Sprintf("%s and %d more in %s", strings.Join(names[:maxNamesPerSite], ", "),
+				len(names)-maxNamesPerSite, site))
 		case len(names) > 0:
 			groups = append(groups, strings.Join(names, ", ")+" in "+site)
 		}
@@ -110,69 +113,89 @@ func (r *Report) describeValidators(matches func(ValidatorReport) bool) (descrip
 func (r *Report) checkProgress(findings *findingList) {
 	isBehind := r.isBehind()
 	if isBehind {
-		findings.add(SeverityWarning, "behind", "This validator is at height %d and the network is at %d; it is catching up.", r.Height, r.NetworkHeight)
+		findings.add(SeverityWarning, "behind",
+			"This validator is at height %d and the network is at %d; it is catching up.", r.Height, r.NetworkHeight)
 	}
 	if !r.isStalled() {
 		return
 	}
-	findings.add(SeverityCritical, "stalled", "No block has committed here for %s. Height %d is in round %d, at the %s step.", formatMs(r.CommitAgeMs), r.Height+1, r.Round, r.Step)
+	findings.add(SeverityCritical, "stalled",
+		"No block has committed here for %s. Height %d is in round %d, at the %s step.", formatMs(r.CommitAgeMs),
+		r.Height+1, r.Round, r.Step)
 	if isBehind {
 		return
 	}
 	if !r.HasProposal {
-		findings.add(SeverityCritical, "proposal_missing", "The proposal of %s for round %d has not arrived.", r.Proposer, r.Round)
+		findings.add(SeverityCritical, "proposal_missing", "The proposal of %s for round %d has not arrived.",
+			r.Proposer, r.Round)
 	}
 	voteName, isMissing := "Prevotes", func(v ValidatorReport) bool { return !v.Prevoted }
 	if r.Step == chain.StepPrecommit.String() {
 		voteName, isMissing = "Precommits", func(v ValidatorReport) bool { return !v.Precommitted }
 	}
 	if names, stake := r.describeValidators(isMissing); stake > 0 {
-		findings.add(SeverityCritical, "votes_missing", "%s of stake %d have arrived and %d is required. Missing: %s.", voteName, r.Quorum.TotalStake-stake, r.Quorum.RequiredStake, names)
+		findings.add(SeverityCritical, "votes_missing", "%s of stake %d have arrived and %d is required. Missing: %s.",
+			voteName, r.Quorum.TotalStake-stake, r.Quorum.RequiredStake, names)
 	}
 }
 
 func (r *Report) checkProcess(findings *findingList) {
 	if !r.Signing {
-		findings.add(SeverityCritical, "not_signing", "This validator does not vote: %s.", strings.TrimSuffix(r.SigningDetail, "."))
+		findings.add(SeverityCritical, "not_signing", "This validator does not vote: %s.",
+			strings.TrimSuffix(r.SigningDetail, "."))
 	}
 	if r.IsCutOff {
 		findings.add(SeverityCritical, "cut_off", cutOffText)
 	}
 	if r.RefusedAsDuplicate > 0 {
-		findings.add(SeverityCritical, "duplicate_self", "Peers have refused this process because another one runs as %s. Stop one of the two, and rotate the consensus key if the other is not yours.", r.Name)
+		findings.add(SeverityCritical, "duplicate_self",
+			"Peers have refused this process because another one runs as %s. Stop one of the two, and rotate the "+
+				"consensus key if the other is not yours.", r.Name)
 	}
 	if r.DuplicateInstances > 0 {
-		findings.add(SeverityWarning, "duplicate_peer", "A peer has run as two processes since this validator started; the log names it.")
+		findings.add(SeverityWarning, "duplicate_peer",
+			"A peer has run as two processes since this validator started; the log names it.")
 	}
 	r.checkProtocol(findings)
 }
 
 func (r *Report) checkProtocol(findings *findingList) {
 	if pending := r.PendingProtocol; pending.Version > chain.LatestProtocolVersion {
-		findings.add(SeverityWarning, "upgrade_required", "Protocol version %d starts at height %d, where this binary stops. Upgrade it first.", pending.Version, pending.Height)
+		findings.add(SeverityWarning, "upgrade_required",
+			"Protocol version %d starts at height %d, where this binary stops. Upgrade it first.", pending.Version,
+			pending.Height)
 	}
 }
 
 func (r *Report) checkParticipation(findings *findingList) {
 	disconnectedNames, disconnectedStake := r.describeValidators(func(v ValidatorReport) bool { return !v.Connected })
 	if disconnectedStake > 0 {
-		findings.add(SeverityWarning, "disconnected", "Not connected (stake %d): %s.", disconnectedStake, disconnectedNames)
+		findings.add(SeverityWarning, "disconnected", "Not connected (stake %d): %s.", disconnectedStake,
+			disconnectedNames)
 	}
 	silentNames, silentStake := r.describeValidators(func(v ValidatorReport) bool { return v.Silent })
 	if silentStake > 0 {
-		findings.add(SeverityWarning, "not_answering", "Connected but not answering (stake %d): %s.", silentStake, silentNames)
+		findings.add(SeverityWarning, "not_answering", "Connected but not answering (stake %d): %s.", silentStake,
+			silentNames)
 	}
-	if names, stake := r.describeValidators(func(v ValidatorReport) bool { return v.isReachable() && !v.Voting && v.Name != r.Name }); stake > 0 {
+	if names, stake := r.describeValidators(func(v ValidatorReport) bool {
+		return v.isReachable() && !v.Voting &&
+			v.Name != r.Name
+	}); stake > 0 {
 		findings.add(SeverityWarning, "not_voting", "Connected but not voting (stake %d): %s.", stake, names)
 	}
 	q := r.Quorum
 	switch connectedStake := q.TotalStake - disconnectedStake - silentStake; {
 	case r.isStalled() && connectedStake < q.RequiredStake:
-		findings.add(SeverityCritical, "no_quorum", "Stake %d of %d answers. A quorum needs stake %d more.", connectedStake, q.TotalStake, q.RequiredStake-connectedStake)
+		findings.add(SeverityCritical, "no_quorum", "Stake %d of %d answers. A quorum needs stake %d more.",
+			connectedStake, q.TotalStake, q.RequiredStake-connectedStake)
 	case r.isStalled() && q.SpareStake < 0:
-		findings.add(SeverityCritical, "no_quorum", "Enough stake is connected, but only %d of %d votes. Run the diagnosis on the validators that do not.", q.VotingStake, q.TotalStake)
+		findings.add(SeverityCritical, "no_quorum",
+			"Enough stake is connected, but only %d of %d votes. Run the diagnosis on the validators that do not.",
+			q.VotingStake, q.TotalStake)
 	case q.VotingStake < q.TotalStake && q.SpareStake <= q.TotalStake/20 && r.Ready:
-		findings.add(SeverityWarning, "quorum_thin", "The quorum has spare stake %d of %d. Postpone maintenance.", max(q.SpareStake, 0), q.TotalStake)
+		findings.add(SeverityWarning, "quorum_thin", "The quorum has spare stake %d of %d. Postpone maintenance.",
+			max(q.SpareStake, 0), q.TotalStake)
 	}
 }
 
@@ -181,7 +204,8 @@ func (r *Report) checkParticipation(findings *findingList) {
 func (r *Report) checkLinks(findings *findingList) {
 	var sites []int
 	for index, site := range r.Sites {
-		if slices.ContainsFunc(r.Validators, func(v ValidatorReport) bool { return v.Site == site && v.isReachable() }) {
+		if slices.ContainsFunc(r.Validators,
+			func(v ValidatorReport) bool { return v.Site == site && v.isReachable() }) {
 			sites = append(sites, index)
 		}
 	}
@@ -195,7 +219,8 @@ func (r *Report) checkLinks(findings *findingList) {
 			}
 		}
 		if len(roundTrips) > 1 && slices.Min(roundTrips) > slowRoundTripMs {
-			findings.add(SeverityWarning, "slow_site", "Every link of %s is slow or cut: the best round trip is %s.", r.Sites[a], formatMs(slices.Min(roundTrips)))
+			findings.add(SeverityWarning, "slow_site", "Every link of %s is slow or cut: the best round trip is %s.",
+				r.Sites[a], formatMs(slices.Min(roundTrips)))
 		} else {
 			remainingSites = append(remainingSites, a)
 		}
@@ -203,7 +228,9 @@ func (r *Report) checkLinks(findings *findingList) {
 	for position, a := range remainingSites {
 		for _, b := range remainingSites[position+1:] {
 			if roundTrip := getRoundTrip(a, b); roundTrip > slowRoundTripMs {
-				findings.add(SeverityWarning, "slow_link", "The link between %s and %s is slow or cut: its round trip is %s.", r.Sites[a], r.Sites[b], formatMs(roundTrip))
+				findings.add(SeverityWarning, "slow_link",
+					"The link between %s and %s is slow or cut: its round trip is %s.", r.Sites[a], r.Sites[b],
+					formatMs(roundTrip))
 			}
 		}
 	}
@@ -233,7 +260,8 @@ func (r *Report) checkClocks(findings *findingList) {
 			offset, direction = -offset, "behind"
 		}
 		if validator.Connected && offset > maxClockOffsetMs {
-			findings.add(SeverityWarning, "clock_offset", "The clock of %s is %s %s the median of the validators.", validator.Name, formatMs(offset), direction)
+			findings.add(SeverityWarning, "clock_offset", "The clock of %s is %s %s the median of the validators.",
+				validator.Name, formatMs(offset), direction)
 		}
 	}
 }

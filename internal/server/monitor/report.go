@@ -118,7 +118,8 @@ func (m *Monitor) buildReport(status replica.Status) *Report {
 			HasRemoteSigner: status.HasRemoteSigner, SignerFailure: status.SignerFailure,
 		},
 		Height: status.Height, NetworkHeight: status.NetworkHeight, PendingProtocol: state.PendingProtocol,
-		Round: status.Round, Step: status.Step.String(), HasProposal: status.HasProposal, MempoolBytes: status.MempoolBytes,
+		Round: status.Round, Step: status.Step.String(), HasProposal: status.HasProposal,
+		MempoolBytes:       status.MempoolBytes,
 		DuplicateInstances: counters.DuplicateInstances, RefusedAsDuplicate: counters.RefusedAsDuplicate,
 	}
 	if status.Height > 0 && status.BlockTimeMs > 0 {
@@ -160,7 +161,8 @@ func (r *Report) addValidators(status *replica.Status) {
 			peer := status.Peers[index]
 			v.Connected, v.Height, v.ClockOffsetMs = peer.Connected, peer.Height, peer.ClockOffset.Milliseconds()
 			v.Silent = peer.IsSilent
-			// In a stall no height records who votes, and a validator below its fence votes without saying that it signs.
+			// In a stall no height records who votes, and a validator below its fence votes without saying that it
+			// signs.
 			hasVotedInStall := r.isStalled() && v.Connected && (v.Prevoted || v.Precommitted)
 			v.Voting = !v.Silent && (peer.Signing && !status.Absent.Has(index) || hasVotedInStall)
 		}

@@ -50,11 +50,14 @@ func newForger(t *testing.T, network *devnet.Network) forger {
 }
 
 func (f forger) signVote(chainID chain.Hash, ballot chain.Ballot, validator, keyIndex int) chain.Vote {
-	return chain.Vote{Ballot: ballot, Validator: validator, Signature: f.keys[keyIndex].Sign(ballot.BuildMessage(chainID))}
+	return chain.Vote{
+		Ballot: ballot, Validator: validator, Signature: f.keys[keyIndex].Sign(ballot.BuildMessage(chainID)),
+	}
 }
 
 func (f forger) signBatch(chainID chain.Hash, operations ...chain.Operation) []byte {
-	batch, err := chain.SignBatch(chainID, f.Members[0].Name, f.Members[0].PaymentKey, time.Now().Add(time.Hour).UnixMilli(), operations)
+	batch, err := chain.SignBatch(chainID, f.Members[0].Name, f.Members[0].PaymentKey,
+		time.Now().Add(time.Hour).UnixMilli(), operations)
 	require.NoError(f.t, err)
 	return batch.Encoded
 }
@@ -64,14 +67,22 @@ func (f forger) listInvalidFrames() map[string][]byte {
 	otherChainID, header := chain.Hash{1}, &chain.Header{ChainID: f.ChainID, Height: 1}
 	proposer := consensus.NewSchedule(1, f.epoch, nil).GetProposer(0)
 	header.Proposer = proposer
-	propose := chain.Ballot{Step: chain.StepPropose, Height: 1, BlockHash: header.ComputeHash(), ValidRound: chain.NoRound}
-	prevote, precommit := chain.Ballot{Step: chain.StepPrevote, Height: 1}, chain.Ballot{Step: chain.StepPrecommit, Height: 1, BlockHash: propose.BlockHash}
+	propose := chain.Ballot{
+		Step: chain.StepPropose, Height: 1, BlockHash: header.ComputeHash(), ValidRound: chain.NoRound,
+	}
+	prevote, precommit := chain.Ballot{Step: chain.StepPrevote, Height: 1}, chain.Ballot{
+		Step: chain.StepPrecommit, Height: 1, BlockHash: propose.BlockHash,
+	}
 	certificate := &chain.Certificate{Ballot: precommit}
 	for validator := 1; validator < len(f.keys); validator++ {
 		certificate.Signers.Set(validator)
-		certificate.Signatures = append(certificate.Signatures, f.signVote(otherChainID, precommit, validator, validator).Signature)
+		certificate.Signatures = append(certificate.Signatures,
+			f.signVote(otherChainID, precommit, validator, validator).Signature)
 	}
-	evidence := chain.Evidence{Key: f.keys[1].GetPublicKey(), First: f.signVote(f.ChainID, prevote, 1, 1), Second: f.signVote(f.ChainID, prevote, 1, 1)}
+	evidence := chain.Evidence{
+		Key: f.keys[1].GetPublicKey(), First: f.signVote(f.ChainID, prevote, 1, 1),
+		Second: f.signVote(f.ChainID, prevote, 1, 1),
+	}
 	evidence.Second.BlockHash[0]++
 	alteredBatch := f.signBatch(f.ChainID, buildTransfer("altered"))
 	alteredBatch[len(alteredBatch)-1-len(chain.Signature{})/2]++
@@ -85,20 +96,24 @@ func (f forger) listInvalidFrames() map[string][]byte {
 		})
 	}
 	return map[string][]byte{
-		"message type 255 is unknown":                wire.JoinFrame(0, []byte{255}),
-		"frame format version is 0":                  make([]byte, transport.MaxFrameBytes),
-		"more than 1024 messages":                    wire.EncodeFrame(0, slices.Repeat([]wire.Message{&wire.Stalled{}}, wire.MaxFrameMessages+1)...),
-		"bytes; the limit is 262144":                 encodeBatch(f.buildOversizedBatch()),
-		"batch of firm-000 belongs to":               encodeBatch(f.signBatch(otherChainID, buildTransfer("other-chain"))),
+		"message type 255 is unknown": wire.JoinFrame(0, []byte{255}),
+		"frame format version is 0":   make([]byte, transport.MaxFrameBytes),
+		"more than 1024 messages": wire.EncodeFrame(0,
+			slices.Repeat([]wire.Message{&wire.Stalled{}}, wire.MaxFrameMessages+1)...),
+		"bytes; the limit is 262144": encodeBatch(f.buildOversizedBatch()),
+		"batch of firm-000 belongs to": encodeBatch(f.signBatch(otherChainID,
+			buildTransfer("other-chain"))),
 		"batch of firm-000 has an invalid signature": encodeBatch(alteredBatch),
 
 		"prevote of firm-001 at height 1 has an invalid signature": encodeMessage(wire.NewSingleVote(f.signVote(f.ChainID, prevote, 1, 3))),
 		"prevote of firm-002 at height 1 has an invalid signature": encodeMessage(wire.NewSingleVote(f.signVote(otherChainID, prevote, 2, 2))),
 		"name a validator outside epoch":                           encodeMessage(wire.NewSingleVote(f.signVote(f.ChainID, prevote, 4, 3))),
-		"certificate at height 1 has an invalid signature":         encodeMessage(&wire.Votes{Certificate: certificate}),
-		"evidence has an invalid signature":                        encodeMessage(&wire.Evidence{Evidence: evidence}),
-		"round 0 has an invalid signature":                         encodeProposal(otherChainID, proposer),
-		"is not from that round's proposer":                        encodeProposal(f.ChainID, (proposer+1)%4),
+		"certificate at height 1 has an invalid signature": encodeMessage(&wire.Votes{
+			Certificate: certificate,
+		}),
+		"evidence has an invalid signature": encodeMessage(&wire.Evidence{Evidence: evidence}),
+		"round 0 has an invalid signature":  encodeProposal(otherChainID, proposer),
+		"is not from that round's proposer": encodeProposal(f.ChainID, (proposer+1)%4),
 	}
 }
 
@@ -108,7 +123,8 @@ func (f forger) buildOversizedBatch() []byte {
 	operation.Memo = strings.Repeat("m", chain.MaxMemoBytes)
 	single, encodedOperation := f.signBatch(f.ChainID, operation), codec.Encode(&operation)
 	signatureOffset := len(single) - len(chain.Signature{})
-	prefix := binary.BigEndian.AppendUint32(slices.Clone(single[:signatureOffset-len(encodedOperation)-4]), operationCount)
+	prefix := binary.BigEndian.AppendUint32(slices.Clone(single[:signatureOffset-len(encodedOperation)-4]),
+		operationCount)
 	return slices.Concat(prefix, slices.Repeat(encodedOperation, operationCount), single[signatureOffset:])
 }
 

@@ -125,7 +125,8 @@ func (p *peer) beginDial() (ctx context.Context, cancel context.CancelFunc) {
 // waitForEnd returns how long it waited for current to stop being the peer's session.
 func (p *peer) waitForEnd(current *session) time.Duration {
 	start := time.Now()
-	for latest, changed := p.watchSession(); latest == current && p.ctx.Err() == nil; latest, changed = p.watchSession() {
+	for latest, changed := p.watchSession(); latest == current &&
+		p.ctx.Err() == nil; latest, changed = p.watchSession() {
 		select {
 		case <-changed:
 		case <-p.ctx.Done():

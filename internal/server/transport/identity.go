@@ -97,7 +97,9 @@ func createCertificate(config Config) (tls.Certificate, error) {
 	if err != nil {
 		return tls.Certificate{}, err
 	}
-	local := &identity{chainID: config.ChainID, name: config.Name, bootNonce: config.BootNonce, apiAddresses: config.APIAddresses}
+	local := &identity{
+		chainID: config.ChainID, name: config.Name, bootNonce: config.BootNonce, apiAddresses: config.APIAddresses,
+	}
 	for _, key := range config.Keys {
 		signature, err := externalkey.SignMessage(key, local.buildSignedMessage(tlsKey))
 		if err != nil {
@@ -134,7 +136,8 @@ func (m *Mesh) authenticate(certificate *x509.Certificate) (*peer, *identity, er
 		return nil, nil, err
 	}
 	if remote.chainID != m.config.ChainID {
-		return nil, nil, fmt.Errorf("peer %.32q is on chain %s; expected chain %s", remote.name, remote.chainID, m.config.ChainID)
+		return nil, nil,
+			fmt.Errorf("peer %.32q is on chain %s; expected chain %s", remote.name, remote.chainID, m.config.ChainID)
 	}
 	p := m.findPeer(remote.name)
 	if p == nil || !p.getRecord().admits(remote) {

@@ -16,7 +16,9 @@ import (
 )
 
 func TestOnlyAdmittedKeysOfThisChainConnect(t *testing.T) {
-	memberKeys, otherKeys := []*chain.PrivateKey{chain.GeneratePrivateKey()}, []*chain.PrivateKey{chain.GeneratePrivateKey()}
+	memberKeys, otherKeys := []*chain.PrivateKey{chain.GeneratePrivateKey()}, []*chain.PrivateKey{
+		chain.GeneratePrivateKey(),
+	}
 	for name, config := range map[string]Config{
 		"unknown key":                 {ChainID: testChainID, Name: "member", Keys: convertKeys(otherKeys...)},
 		"known key with another name": {ChainID: testChainID, Name: "other", Keys: convertKeys(memberKeys...)},
@@ -25,7 +27,10 @@ func TestOnlyAdmittedKeysOfThisChainConnect(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			config.ListenAddress = "127.0.0.1:0"
 			node, stranger := startNode(t, "node"), startConfiguredNode(t, config)
-			member := chain.Validator{Name: "member", Site: "site", Stake: 1, ConsensusKey: memberKeys[0].GetPublicKey(), PeerAddress: stranger.GetAddress()}
+			member := chain.Validator{
+				Name: "member", Site: "site", Stake: 1, ConsensusKey: memberKeys[0].GetPublicKey(),
+				PeerAddress: stranger.GetAddress(),
+			}
 			node.SetPeers(buildEpoch(t, member))
 			stranger.SetPeers(buildEpoch(t, node.describe()))
 			waitUntil(t, "dials fail in both directions", func() bool {

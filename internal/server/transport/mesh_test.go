@@ -44,7 +44,8 @@ func TestFramesOfEverySizeArriveInOrder(t *testing.T) {
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
 	for lane := range laneCount {
 		for _, sizes := range [][]int{
-			{0, 1, tlsRecordBytes - frameHeaderBytes, tlsRecordBytes - frameHeaderBytes + 1, maxWriteBytes, maxWriteBytes + 1, 0, 7, 1 << 20, 3},
+			{0, 1, tlsRecordBytes - frameHeaderBytes, tlsRecordBytes - frameHeaderBytes + 1, maxWriteBytes,
+				maxWriteBytes + 1, 0, 7, 1 << 20, 3},
 			{MaxFrameBytes},
 		} {
 			for _, size := range sizes {
@@ -156,7 +157,9 @@ func TestRedialReplacesHalfOpenSession(t *testing.T) {
 	forEachRole(t, func(t *testing.T, dialerName, listenerName string) {
 		dialer, listener := startNode(t, dialerName), startNode(t, listenerName)
 		startBehindProxy(t, dialer, listener).dropSilently()
-		waitUntil(t, "both sides end the session", func() bool { return dialer.getDownCount() == 1 && listener.getDownCount() == 1 })
+		waitUntil(t, "both sides end the session", func() bool {
+			return dialer.getDownCount() == 1 && listener.getDownCount() == 1
+		})
 		requireSession(t, dialer, listener)
 	})
 }

@@ -114,7 +114,8 @@ func (p *peer) installSession(c *connection, id uint64) (installed *session, sta
 	if current := p.session.Load(); current != nil {
 		current.reset(errors.New("replaced by a new connection"))
 		if p.lastBootNonce != c.remote.bootNonce {
-			p.displacedNonces = append(p.displacedNonces[max(0, len(p.displacedNonces)-maxDisplacedNonces+1):], p.lastBootNonce)
+			p.displacedNonces = append(p.displacedNonces[max(0, len(p.displacedNonces)-maxDisplacedNonces+1):],
+				p.lastBootNonce)
 		}
 	}
 	installed = newSession(c, id)

@@ -66,7 +66,8 @@ type Plan struct {
 func (p *Plan) String() string {
 	load := "workload " + p.WorkloadDirectory
 	if p.WorkloadDirectory == "" {
-		load = fmt.Sprintf("scenario %s at %.0f transfers/s, seed %d", p.Scenario.Name, p.Scenario.Rate, p.Scenario.Seed)
+		load = fmt.Sprintf("scenario %s at %.0f transfers/s, seed %d", p.Scenario.Name, p.Scenario.Rate,
+			p.Scenario.Seed)
 	}
 	if len(p.Hosts) > 0 {
 		return fmt.Sprintf("%d validators on separate hosts, %s", p.ValidatorCount, load)
@@ -94,7 +95,8 @@ func (p *Plan) resolve() error {
 		p.FullBlocks, p.Settings = true, slices.Concat([]string{lateProposalSetting}, p.Settings)
 	}
 	if p.FullBlocks {
-		p.MinBlockInterval, p.BatchGap = cmp.Or(p.MinBlockInterval, fullBlockInterval), cmp.Or(p.BatchGap, fullBlockBatchGap)
+		p.MinBlockInterval, p.BatchGap = cmp.Or(p.MinBlockInterval, fullBlockInterval), cmp.Or(p.BatchGap,
+			fullBlockBatchGap)
 	}
 	return err
 }
@@ -140,7 +142,8 @@ func (p *Plan) loadWorkload() (*workload.Workload, error) {
 // buildNetworkOptions returns production defaults, plus the log of sent votes that the audit reads.
 func (p *Plan) buildNetworkOptions(w *workload.Workload) (options devnet.Options, err error) {
 	options = devnet.Options{
-		ValidatorCount: p.ValidatorCount, Sites: p.Sites, Hosts: p.Hosts, FirstPort: p.FirstPort, PipelineDepth: p.PipelineDepth,
+		ValidatorCount: p.ValidatorCount, Sites: p.Sites, Hosts: p.Hosts, FirstPort: p.FirstPort,
+		PipelineDepth:    p.PipelineDepth,
 		HasRemoteSigners: p.HasRemoteSigners, ObserversPerSite: p.ObserversPerSite,
 		Accounts: append([]chain.GenesisAccount{}, w.Accounts...), Parameters: chain.GetDefaultParameters(),
 	}

@@ -34,7 +34,8 @@ func TestRunPlaysAWorkloadWithEveryValidatorFault(t *testing.T) {
 	plan := Plan{ValidatorCount: 4, Topology: "none", WarmUp: time.Second, WorkloadDirectory: writeWorkload(t,
 		"firm-000/main,EUR,9007199254740995\nfirm-001/main,EUR,0\nfirm-002/main,EUR,1000\nfirm-003/main,CHF,5\n",
 		transfers,
-		"300,backup,firm-002,\n600,pause,firm-002,\n900,resume,firm-002,\n1200,kill,firm-002,\n1200,restore,firm-002,\n"+
+		"300,backup,firm-002,\n600,pause,firm-002,\n900,resume,firm-002,\n1200,kill,firm-002,\n"+
+			"1200,restore,firm-002,\n"+
 			"1500,start,firm-002,\n2500,stop,firm-002,\n2500,wipe,firm-002,\n2800,start,firm-002,\n")}
 	output := t.TempDir()
 	report, err := Run(devnettest.NewContext(t), plan, "", RunOptions{

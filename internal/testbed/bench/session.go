@@ -92,9 +92,11 @@ func (s *session) startNetwork(ctx context.Context) (l *load, err error) {
 	deadline := time.Now().Add(startupTimeout)
 	if !s.start.IsZero() {
 		if deadline = s.start; time.Until(s.start) < 0 {
-			return nil, fmt.Errorf("start time %s passed %s ago", s.start.UTC().Format(time.RFC3339), time.Since(s.start).Round(time.Second))
+			return nil, fmt.Errorf("start time %s passed %s ago", s.start.UTC().Format(time.RFC3339),
+				time.Since(s.start).Round(time.Second))
 		}
-		s.start = time.Now().Add(time.Until(s.start)) // Adds a monotonic reading, so that a clock step changes no latency.
+		// Adds a monotonic reading, so that a clock step changes no latency.
+		s.start = time.Now().Add(time.Until(s.start))
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
@@ -124,7 +126,8 @@ func (s *session) startNetwork(ctx context.Context) (l *load, err error) {
 	if s.start.IsZero() {
 		s.start = time.Now().Add(leadTime)
 	}
-	fmt.Fprintf(s.progress, "ready; playing %d transfers and %d faults over %d s\n", s.workload.RowCount, len(s.workload.Faults), s.workload.GetEndOffsetMs()/1000)
+	fmt.Fprintf(s.progress, "ready; playing %d transfers and %d faults over %d s\n", s.workload.RowCount,
+		len(s.workload.Faults), s.workload.GetEndOffsetMs()/1000)
 	return l, nil
 }
 
@@ -170,8 +173,11 @@ func (s *session) reportProgress(ctx context.Context, l *load, o *observer) {
 	for second := int64(0); s.sleepUntil(ctx, 1000*second); second++ {
 		s.usage.addSample(os.Getpid(), s.getOffsetMs(), s.isDuringLoad(1000*second))
 		if count := l.receiptCount.Load(); second > 0 && second%progressSeconds == 0 {
-			fmt.Fprintf(s.progress, "%4d s  height %-6d %7d receipts/s %8d outstanding  %d faults applied, %d validators behind, %d violations\n",
-				second, o.getLatestCommit().Height, (count-previousCount)/progressSeconds, l.countOutstanding(), s.appliedFaultCount.Load(),
+			fmt.Fprintf(s.progress,
+				"%4d s  height %-6d %7d receipts/s %8d outstanding  %d faults applied, %d validators behind, %d "+
+					"violations\n",
+				second, o.getLatestCommit().Height, (count-previousCount)/progressSeconds, l.countOutstanding(),
+				s.appliedFaultCount.Load(),
 				o.countBehind(), len(s.findings.List())+len(s.network.ListCrashes()))
 			previousCount = count
 		}
@@ -191,13 +197,15 @@ func (s *session) completePart(l *load, o *observer, p *part) {
 		p.Validators[validator.name] = &validator.validatorMeasurement
 		if local := s.localValidators[validator.name]; local != nil {
 			validator.IsLocal, validator.CPUCores, validator.PeakRSSBytes = true, validator.usage.getCores(), validator.usage.peakRSSBytes
-			checkVoteLogs(validator.name, []string{local.GetLogPath()}, s.workload.Faults, s.start, &validator.validatorMeasurement, &s.findings)
+			checkVoteLogs(validator.name, []string{local.GetLogPath()}, s.workload.Faults, s.start,
+				&validator.validatorMeasurement, &s.findings)
 		}
 	}
 	names := slices.Sorted(maps.Keys(p.Validators))
 	p.Generator = GeneratorReport{
-		Name: names[0], CPUCores: s.usage.getCores(), PeakRSSBytes: s.usage.peakRSSBytes, MaxScheduleLagMs: slices.Max(l.maxLagMsByShard),
-		StatusQueries: l.queryCount.Load(), UnansweredQueries: l.unansweredCount.Load(),
+		Name: names[0], CPUCores: s.usage.getCores(), PeakRSSBytes: s.usage.peakRSSBytes,
+		MaxScheduleLagMs: slices.Max(l.maxLagMsByShard),
+		StatusQueries:    l.queryCount.Load(), UnansweredQueries: l.unansweredCount.Load(),
 	}
 	p.Commits, p.Claims, p.Violations, p.Warnings = o.listCommits(), s.chain.ListClaims(), s.findings.List(), s.warnings
 }

@@ -43,7 +43,8 @@ func (n *Network) ApplyAction(action, target, value string) error {
 	}
 	change := wan.Change{Action: wan.Action(action), Target: target}
 	if !slices.Contains(wan.Actions, change.Action) {
-		return fmt.Errorf("unknown action %q; a firm takes %q, and links take %q", action, slices.Sorted(maps.Keys(validatorActions)), wan.Actions)
+		return fmt.Errorf("unknown action %q; a firm takes %q, and links take %q", action,
+			slices.Sorted(maps.Keys(validatorActions)), wan.Actions)
 	}
 	var err error
 	if change.Value, err = change.Action.ParseValue(value); err != nil {
@@ -66,7 +67,8 @@ func (n *Network) ServeControl() (io.Closer, error) {
 	}
 	handler := http.NewServeMux()
 	handler.HandleFunc("POST /v1/action", func(response http.ResponseWriter, request *http.Request) {
-		if err := n.ApplyAction(request.FormValue("action"), request.FormValue("target"), request.FormValue("value")); err != nil {
+		if err := n.ApplyAction(request.FormValue("action"), request.FormValue("target"),
+			request.FormValue("value")); err != nil {
 			http.Error(response, err.Error(), http.StatusBadRequest)
 		}
 	})
@@ -77,9 +79,10 @@ func (n *Network) ServeControl() (io.Closer, error) {
 
 // SendAction calls ApplyAction on the network that runs in directory.
 func SendAction(ctx context.Context, directory, action, target, value string) error {
-	transport := &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "unix", filepath.Join(directory, controlSocketName))
-	}}
+	transport := &http.Transport{DisableKeepAlives: true,
+		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "unix", filepath.Join(directory, controlSocketName))
+		}}
 	query := url.Values{"action": {action}, "target": {target}, "value": {value}}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://devnet/v1/action?"+query.Encode(), nil)
 	if err != nil {

@@ -99,10 +99,14 @@ func generateLayout(directory string, options Options, reservation *portReservat
 	}
 
 	// Everything is built and validated in memory first, so that bad options leave no files.
-	contents := manifest{Version: manifestVersion, IsEmulated: options.isEmulated(), HasHosts: len(options.Hosts) > 0, Members: make([]*Member, options.countHomes())}
+	contents := manifest{
+		Version: manifestVersion, IsEmulated: options.isEmulated(), HasHosts: len(options.Hosts) > 0,
+		Members: make([]*Member, options.countHomes()),
+	}
 	configs, consensusKeys := make([]home.Config, options.countHomes()), make([]*chain.PrivateKey, options.countHomes())
 	for index := range contents.Members {
-		if contents.Members[index], configs[index], err = options.buildMember(index, ports[index*portsPerValidator:]); err != nil {
+		if contents.Members[index], configs[index], err = options.buildMember(index,
+			ports[index*portsPerValidator:]); err != nil {
 			return nil, err
 		}
 		consensusKeys[index] = options.deriveKey(GetFirmName(index), "consensus")
@@ -120,7 +124,8 @@ func generateLayout(directory string, options Options, reservation *portReservat
 	}
 	for index, member := range contents.Members {
 		member.Directory = filepath.Join(directory, member.Name)
-		if err := errors.Join(home.Create(member.Directory, configs[index], consensusKeys[index]), home.WriteKey(member.GetPaymentKeyPath(), member.PaymentKey)); err != nil {
+		if err := errors.Join(home.Create(member.Directory, configs[index], consensusKeys[index]),
+			home.WriteKey(member.GetPaymentKeyPath(), member.PaymentKey)); err != nil {
 			return nil, err
 		}
 		if options.HasRemoteSigners {
@@ -147,7 +152,9 @@ func generateLayout(directory string, options Options, reservation *portReservat
 	return layout, layout.writeProfiles()
 }
 
-func buildGenesis(options Options, members []*Member, consensusKeys []*chain.PrivateKey, issuerKey *chain.PrivateKey) *chain.Genesis {
+func buildGenesis(
+	options Options, members []*Member, consensusKeys []*chain.PrivateKey, issuerKey *chain.PrivateKey,
+) *chain.Genesis {
 	issuer := chain.Issuer{Name: IssuerName, PaymentKeys: []chain.PublicKey{issuerKey.GetPublicKey()}}
 	for _, currency := range options.Currencies {
 		issuer.Currencies = append(issuer.Currencies, currency.Code)
@@ -162,13 +169,17 @@ func buildGenesis(options Options, members []*Member, consensusKeys []*chain.Pri
 			Name: member.Name, Site: member.Site, Stake: options.Stakes[index%len(options.Stakes)],
 			ConsensusKey: consensusKeys[index].GetPublicKey(), PeerAddress: member.PeerAddress,
 		}
-		genesis.Firms = append(genesis.Firms, chain.Firm{Validator: validator, PaymentKeys: []chain.PublicKey{member.PaymentKey.GetPublicKey()}})
+		genesis.Firms = append(genesis.Firms, chain.Firm{
+			Validator: validator, PaymentKeys: []chain.PublicKey{member.PaymentKey.GetPublicKey()},
+		})
 		if !slices.Contains(genesis.Sites, member.Site) {
 			genesis.Sites = append(genesis.Sites, member.Site)
 		}
 	}
 	if options.Topology != nil {
-		genesis.Sites = slices.DeleteFunc(options.Topology.FindShortestTour(), func(site string) bool { return !slices.Contains(genesis.Sites, site) })
+		genesis.Sites = slices.DeleteFunc(options.Topology.FindShortestTour(), func(site string) bool {
+			return !slices.Contains(genesis.Sites, site)
+		})
 	}
 	return genesis
 }
@@ -183,7 +194,9 @@ func LoadLayout(directory string) (*Layout, error) {
 	if err != nil {
 		return nil, err
 	}
-	layout := &Layout{Directory: directory, IsEmulated: contents.IsEmulated, HasHosts: contents.HasHosts, Members: contents.Members}
+	layout := &Layout{
+		Directory: directory, IsEmulated: contents.IsEmulated, HasHosts: contents.HasHosts, Members: contents.Members,
+	}
 	if contents.TopologyCSV != "" || contents.IsEmulated {
 		if layout.Topology, err = wan.ParseTopology([]byte(contents.TopologyCSV)); err != nil {
 			return nil, fmt.Errorf("topology in %s: %w", manifestFileName, err)
@@ -236,5 +249,6 @@ func (l *Layout) FindMember(name string) (int, error) {
 	if index := slices.IndexFunc(l.Members, func(member *Member) bool { return member.Name == name }); index >= 0 {
 		return index, nil
 	}
-	return 0, fmt.Errorf("unknown firm %q; the network has %s to %s", name, l.Members[0].Name, l.Members[len(l.Members)-1].Name)
+	return 0, fmt.Errorf("unknown firm %q; the network has %s to %s", name, l.Members[0].Name,
+		l.Members[len(l.Members)-1].Name)
 }

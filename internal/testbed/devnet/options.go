@@ -90,13 +90,16 @@ func (o Options) applyDefaults() (Options, error) {
 		}
 	}
 	if o.Currencies == nil {
-		o.Currencies = []chain.Currency{{Code: "EUR", Decimals: 2}, {Code: "USD", Decimals: 2}, {Code: "JPY", Decimals: 0}}
+		o.Currencies = []chain.Currency{
+			{Code: "EUR", Decimals: 2}, {Code: "USD", Decimals: 2}, {Code: "JPY", Decimals: 0},
+		}
 	}
 	if o.Accounts == nil {
 		o.Accounts = buildFundedAccounts(o.ValidatorCount, o.Currencies)
 	}
 	for _, account := range o.Accounts {
-		if !slices.ContainsFunc(o.Currencies, func(currency chain.Currency) bool { return currency.Code == account.Currency }) {
+		if !slices.ContainsFunc(o.Currencies,
+			func(currency chain.Currency) bool { return currency.Code == account.Currency }) {
 			o.Currencies = append(slices.Clip(o.Currencies), chain.Currency{Code: account.Currency, Decimals: 2})
 		}
 	}
@@ -130,7 +133,9 @@ func buildFundedAccounts(firmCount int, currencies []chain.Currency) (accounts [
 			for range currency.Decimals {
 				balance *= 10
 			}
-			accounts = append(accounts, chain.GenesisAccount{Account: GetFirmName(index) + "/" + currency.Code, Currency: currency.Code, Balance: balance})
+			accounts = append(accounts, chain.GenesisAccount{
+				Account: GetFirmName(index) + "/" + currency.Code, Currency: currency.Code, Balance: balance,
+			})
 		}
 	}
 	return accounts

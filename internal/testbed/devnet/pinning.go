@@ -12,7 +12,8 @@ const (
 	minPinnedValidators = 16
 	// A validator's readiness is checked every readyInterval while it is pinned, and else every notReadyInterval.
 	readyInterval, notReadyInterval = time.Second, 100 * time.Millisecond
-	// minReadyCount checks in a row must succeed, since a process that has just resumed has not read its peers' heights.
+	// minReadyCount checks in a row must succeed, since a process that has just resumed has not read its peers'
+	// heights.
 	minReadyCount = 2
 )
 
@@ -29,7 +30,9 @@ func (v *Validator) pinWhileReady(started *process) {
 		!slices.Contains(validators, v) {
 		return
 	}
-	bySite := slices.SortedStableFunc(slices.Values(validators), func(a, b *Validator) int { return cmp.Compare(a.Site, b.Site) })
+	bySite := slices.SortedStableFunc(slices.Values(validators), func(a, b *Validator) int {
+		return cmp.Compare(a.Site, b.Site)
+	})
 	currentSlot, readyCount := len(validators), 0
 	for {
 		slot, interval := idleCores, notReadyInterval

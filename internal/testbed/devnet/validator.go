@@ -121,7 +121,8 @@ func (v *Validator) Start() error {
 		if runtime.NumCPU() < sharedCoreThreshold*len(v.network.Validators) {
 			command.Env = append([]string{"GOMAXPROCS=2"}, os.Environ()...) // A later duplicate takes precedence.
 		}
-		started, err := startProcess(command, func(action func() error) error { return v.network.RunInSite(v.Site, action) }, v.recordExit)
+		started, err := startProcess(command,
+			func(action func() error) error { return v.network.RunInSite(v.Site, action) }, v.recordExit)
 		if err == nil {
 			v.process, v.isPaused = started, false
 			go v.pinWhileReady(started)
@@ -132,7 +133,8 @@ func (v *Validator) Start() error {
 
 func (v *Validator) recordExit(exited *process) {
 	if !exited.isSignalled.Load() {
-		v.network.recordCrash(fmt.Errorf("%s ended unexpectedly (%s); %s ends with:\n%s", v.Name, exited.command.ProcessState, v.GetLogPath(), v.ReadLogTail()))
+		v.network.recordCrash(fmt.Errorf("%s ended unexpectedly (%s); %s ends with:\n%s", v.Name,
+			exited.command.ProcessState, v.GetLogPath(), v.ReadLogTail()))
 	}
 }
 

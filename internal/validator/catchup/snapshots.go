@@ -29,7 +29,8 @@ const (
 	snapshotPollInterval   = 10 * time.Millisecond
 	snapshotReportInterval = 5 * time.Second
 
-	archiveGapDetail = "the next block is pruned, and storage.archive forbids a snapshot, which would discard the stored " +
+	archiveGapDetail = "the next block is pruned, and storage.archive forbids a snapshot, which would " +
+		"discard the stored " +
 		"blocks: wait for an archive peer, or copy the blocks directory elsewhere and import a snapshot file"
 )
 

@@ -48,7 +48,8 @@ type View struct {
 	// Fence is the height through which this validator signs nothing in round 0.
 	Fence      uint64
 	IsStopping bool
-	// IsSuspended means that the ledger is unusable or the chain has forked, so the validator takes no part in consensus.
+	// IsSuspended means that the ledger is unusable or the chain has forked, so the validator takes no part in
+	// consensus.
 	IsSuspended bool
 }
 

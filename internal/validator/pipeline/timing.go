@@ -69,7 +69,9 @@ func newTimingPolicy(options Options) timingPolicy {
 	return timingPolicy{options: options, schedulingDelay: initialSchedulingDelay}
 }
 
-func (t *timingPolicy) getTimeout(step chain.Step, round int32, parameters chain.Parameters, trips roundTrips) time.Duration {
+func (t *timingPolicy) getTimeout(
+	step chain.Step, round int32, parameters chain.Parameters, trips roundTrips,
+) time.Duration {
 	base, limit := processingMargin/2+trips.local/2, maxVoteTimeout
 	if step == chain.StepPropose {
 		// The proposer may start its round one way later, and its proposal takes one way to arrive.

@@ -23,7 +23,8 @@ type Counters = event.Counters
 // Status is a snapshot of a validator's state.
 type Status struct {
 	Name string
-	// Ready means that the validator has established that it has caught up with its peers, and is neither cut off nor stopping.
+	// Ready means that the validator has established that it has caught up with its peers, and is neither cut off nor
+	// stopping.
 	Ready bool
 	// IsCutOff means that it would be ready, but the chain can commit without its knowledge. Its blocks are
 	// valid, and its state may be stale.
@@ -100,7 +101,8 @@ func (r *Replica) IsReady() bool {
 }
 
 func (r *Replica) hasCaughtUp(view component.View) bool {
-	return r.voter.Rejoin.CanAnswerClients(view) && !r.peers.IsFarBehind(view) && !view.IsSuspended && !view.IsStopping &&
+	return r.voter.Rejoin.CanAnswerClients(view) && !r.peers.IsFarBehind(view) && !view.IsSuspended &&
+		!view.IsStopping &&
 		!r.hasFailed()
 }
 
@@ -110,8 +112,9 @@ func (r *Replica) GetStatus() Status {
 	status := Status{
 		Name: r.config.Name, Ready: r.IsReady(), Signing: r.voter.IsSigningDurably() && !r.hasForked(),
 		IsSigningLogLost: r.voter.IsLogLost(), Fork: r.forks.DescribeFork(),
-		Height: applied.Height, BlockHash: applied.Hash, BlockTimeMs: applied.TimeMs, NetworkHeight: r.peers.GetNetworkHeight(),
-		Epoch: view.Epoch, Round: progress.Round, Step: progress.Step, Proposer: progress.Proposer,
+		Height: applied.Height, BlockHash: applied.Hash, BlockTimeMs: applied.TimeMs,
+		NetworkHeight: r.peers.GetNetworkHeight(),
+		Epoch:         view.Epoch, Round: progress.Round, Step: progress.Step, Proposer: progress.Proposer,
 		HasProposal: progress.HasProposal, Prevoters: progress.Prevoters, Precommitters: progress.Precommitters,
 		Peers: make([]PeerStatus, len(view.Epoch.Validators)), SiteRoundTrips: r.env.Router.Links.CopyRoundTrips(),
 		Counters:        r.counters,
@@ -126,7 +129,8 @@ func (r *Replica) GetStatus() Status {
 	for index, validator := range view.Epoch.Validators {
 		if p := r.peers.FindPeer(validator.Name); p != nil {
 			status.Peers[index] = PeerStatus{
-				Connected: true, Signing: p.FenceHeight <= p.Height && !p.IsStopping, Height: p.Height, ClockOffset: p.ClockOffset,
+				Connected: true, Signing: p.FenceHeight <= p.Height &&
+					!p.IsStopping, Height: p.Height, ClockOffset: p.ClockOffset,
 				IsSilent: p.IsSilent(view),
 			}
 		}

@@ -305,7 +305,8 @@ func (v *Validator) Start() {
 		config.Keys = append(config.Keys, credential.ConvertKey(key))
 	}
 	server := api.NewServer(config, api.Backend{
-		ChainID: n.ChainID, Genesis: n.Genesis, Store: v.Store, Ledger: v.ledger, Verifier: new(chain.Ed25519Verifier), Submit: v.submitBatches,
+		ChainID: n.ChainID, Genesis: n.Genesis, Store: v.Store, Ledger: v.ledger, Verifier: new(chain.Ed25519Verifier),
+		Submit:           v.submitBatches,
 		ListAPIAddresses: n.listAPIAddresses,
 		GetStatus: func() replica.Status {
 			height := v.ledger.GetHeight()
