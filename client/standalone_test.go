@@ -71,3 +71,13 @@ func TestKeysLoadFromMemory(t *testing.T) {
 	_, err = client.ParseKey(data[1:])
 	require.ErrorContains(t, err, "no PEM block")
 }
+
+func TestAmountsParseAndFormatWithoutAnotherPackage(t *testing.T) {
+	euro := client.Currency{Code: "EUR", Decimals: 2}
+	amount, err := client.ParseAmount("12.50", euro)
+	require.NoError(t, err)
+	require.EqualValues(t, 1250, amount)
+	require.Equal(t, "12.50", client.FormatAmount(amount, euro))
+	_, err = client.ParseAmount("12.505", euro)
+	require.Error(t, err)
+}

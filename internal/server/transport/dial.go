@@ -11,6 +11,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/wickerline/wickerline/internal/backoff"
 )
 
 const (
@@ -66,14 +68,14 @@ func (g *dialGate) leave(p *peer) {
 // dialUntilRemoved dials whenever the peer has no session.
 func (p *peer) dialUntilRemoved() {
 	var delay time.Duration
-	backoff, loggedLevel := minBackoff, slog.LevelDebug
+	loggedLevel := slog.LevelDebug
 	for attempt := 0; p.ctx.Err() == nil; {
 		current, changed := p.watchSession()
 		if current != nil {
 			if p.waitForEnd(current) > stableSessionAge {
-				backoff, loggedLevel, attempt = minBackoff, slog.LevelDebug, 0
+				loggedLevel, attempt = slog.LevelDebug, 0
 			}
-			if delay = backoff; !p.isArbiter() {
+			if delay = backoff.ComputeDelay(minBackoff, maxBackoff, attempt); !p.isArbiter() {
 				delay += nonArbiterRedialDelay
 			}
 			continue
@@ -94,7 +96,7 @@ func (p *peer) dialUntilRemoved() {
 			p.mesh.config.Logger.Log(p.ctx, loggedLevel, "cannot connect to peer", "peer", p.name, "error", err)
 		}
 		// A paused peer leaves a handshake waiting, so the next one starts at once and is answered when it resumes.
-		delay, backoff, attempt = max(backoff-time.Since(start), 0), min(2*backoff, maxBackoff), attempt+1
+		delay, attempt = max(backoff.ComputeDelay(minBackoff, maxBackoff, attempt)-time.Since(start), 0), attempt+1
 	}
 }
 

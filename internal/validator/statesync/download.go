@@ -108,7 +108,7 @@ func (s *Syncer) advanceDownload(sources []blocksync.Source) {
 	for _, t := range slices.Clone(d.transfers) {
 		isOverdue := t.attempts > 0 && s.now >= t.deadline
 		if isOverdue {
-			s.backoff, d.transferLimit = min(s.backoff+1, maxBackoff), max(1, d.transferLimit/2)
+			s.timeoutDoublings, d.transferLimit = min(s.timeoutDoublings+1, maxTimeoutDoublings), max(1, d.transferLimit/2)
 		}
 		switch {
 		case t.isReceived():
@@ -225,6 +225,6 @@ func (s *Syncer) HandleChunk(now time.Duration, peer string, chunk *wire.PartChu
 		}
 		d.removeTransfer(t)
 		d.progress.StoredBytes += int64(t.part.Size)
-		s.backoff, d.transferLimit = max(0, s.backoff-1), min(d.transferLimit+1, maxTransfers)
+		s.timeoutDoublings, d.transferLimit = max(0, s.timeoutDoublings-1), min(d.transferLimit+1, maxTransfers)
 	})
 }

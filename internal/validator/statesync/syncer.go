@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/backoff"
 	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/validator/blocksync"
 	"github.com/wickerline/wickerline/internal/validator/wire"
@@ -16,10 +17,10 @@ import (
 
 const (
 	// A request times out after baseTimeout plus timeoutRoundTrips, which allows for TCP slow start.
-	// Each timeout doubles that, up to maxBackoff times, and each stored part halves it again.
-	baseTimeout       = time.Second
-	timeoutRoundTrips = 8
-	maxBackoff        = 3
+	// Each timeout doubles that, up to maxTimeoutDoublings times, and each stored part halves it again.
+	baseTimeout         = time.Second
+	timeoutRoundTrips   = 8
+	maxTimeoutDoublings = 3
 	// maxTimeout applies because the estimate of a round trip grows for as long as a partition lasts.
 	maxTimeout = 20 * time.Second
 	// penaltyDuration is the time for which a peer receives no request after it failed.
@@ -64,14 +65,14 @@ type peerRecord struct {
 // Syncer downloads a snapshot from peers. It is a state machine without a clock, goroutines or I/O
 // of its own, and is not safe for concurrent use.
 type Syncer struct {
-	config          Config
-	offerVerifier   *offerVerifier
-	now             time.Duration
-	minHeight       uint64
-	peers           map[string]*peerRecord
-	backoff         int
-	slowOriginCount int
-	failure         error
+	config           Config
+	offerVerifier    *offerVerifier
+	now              time.Duration
+	minHeight        uint64
+	peers            map[string]*peerRecord
+	timeoutDoublings int
+	slowOriginCount  int
+	failure          error
 
 	askedPeer                   string // The peer whose offer is awaited.
 	offerTimeout, offerDeadline time.Duration
@@ -136,7 +137,7 @@ func (s *Syncer) isAvailable(source blocksync.Source) bool {
 }
 
 func (s *Syncer) computeDeadline(source blocksync.Source) time.Duration {
-	return s.now + min((baseTimeout+timeoutRoundTrips*source.RoundTrip)<<s.backoff, maxTimeout)
+	return s.now + backoff.ComputeDelay(baseTimeout+timeoutRoundTrips*source.RoundTrip, maxTimeout, s.timeoutDoublings)
 }
 
 // penalizePeer also abandons the download if it depends on peer.
@@ -153,7 +154,7 @@ func (s *Syncer) penalizePeer(peer string, cause error) {
 func (s *Syncer) requestOffer(sources []blocksync.Source) {
 	if s.askedPeer != "" && s.now >= s.offerDeadline {
 		s.penalizePeer(s.askedPeer, errors.New("snapshot request timed out"))
-		s.askedPeer, s.backoff = "", min(s.backoff+1, maxBackoff)
+		s.askedPeer, s.timeoutDoublings = "", min(s.timeoutDoublings+1, maxTimeoutDoublings)
 	}
 	if s.askedPeer != "" && isConnected(sources, s.askedPeer) || s.runningJobs > 0 {
 		return
