@@ -14,7 +14,10 @@ const (
 	// ResponseBytes is the size after which a server adds no further block to a response.
 	ResponseBytes = 1 << 20
 
-	maxRequests      = 8
+	maxRequests = 8
+	// maxNearRequests keep a source in the same site busy. More would only queue on the network interfaces, ahead of
+	// the sources' votes and probes.
+	maxNearRequests  = 2
 	maxRequestBlocks = 64
 	maxBufferedBytes = 32 << 20
 	baseTimeout      = 500 * time.Millisecond
@@ -105,6 +108,9 @@ func (s *Syncer) PlanRequests(now time.Duration, height uint64, sources []Source
 			break
 		}
 		source := sources[index]
+		if source.RoundTrip < nearDifference && activeCount >= maxNearRequests {
+			break
+		}
 		sources = slices.Delete(sources, index, index+1)
 		request := Request{
 			source.Peer, wire.SyncRequest{Height: first, Count: int(min(uint64(count), source.Height-first+1))},

@@ -3,6 +3,7 @@ package blocksync
 import (
 	"math"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -147,4 +148,15 @@ func TestRedundantRequestPassesASilentNearSource(t *testing.T) {
 	answerRequest(s, startTime, 0, requests[1], []byte{1})
 	require.Equal(t, uint64(1), takeBlocks(s, 0))
 	require.Equal(t, uint64(2), planOneRequest(t, s, startTime, 1, farSource).Message.Height)
+}
+
+func TestOnlyDistantSourcesGetManyRequestsAtOnce(t *testing.T) {
+	for source, expectedCount := range map[Source]int{nearSource: maxNearRequests, farSource: maxRequests} {
+		s, sources := New(0), slices.Repeat([]Source{source}, 2*maxRequests)
+		for index := range sources {
+			sources[index].Peer += strconv.Itoa(index)
+		}
+		s.requestLimit = maxRequests
+		require.Len(t, s.PlanRequests(startTime, 0, sources), expectedCount, source.Peer)
+	}
 }
