@@ -17,12 +17,12 @@ const (
 	minReadyCount = 2
 )
 
-// idleCores is the slot of a process that runs on any core that the pinned processes leave idle.
-const idleCores = -1
+// spareCores is the slot of a process that runs on any core, with a lower priority than the pinned processes.
+const spareCores = -1
 
 // pinWhileReady keeps each validator on one core where many share the cores, and gives different cores to
 // a site's validators, which are busy at the same moments. While it is not ready, a validator starts or catches up
-// on the idle time of all cores: on a machine of its own it would not take the others' CPU either.
+// on the spare time of all cores: on a machine of its own it would not take the others' CPU either.
 // journal/shared-machine.md has the measurements.
 func (v *Validator) pinWhileReady(started *process) {
 	validators := v.network.Validators
@@ -35,7 +35,7 @@ func (v *Validator) pinWhileReady(started *process) {
 	})
 	currentSlot, readyCount := len(validators), 0
 	for {
-		slot, interval := idleCores, notReadyInterval
+		slot, interval := spareCores, notReadyInterval
 		if readyCount >= minReadyCount {
 			slot, interval = slices.Index(bySite, v), readyInterval
 		}

@@ -9,19 +9,26 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// spareNiceness gives a thread a ninth of the usual weight. Under SCHED_IDLE it would get nothing on a saturated
+// machine, also when the chain needs its votes.
+const spareNiceness = 10
+
 // pinProcess confines every thread of a process to one of this process's cores. slot selects the core,
-// modulo their number, or is idleCores.
+// modulo their number, or is spareCores.
 //
-// On its core a process runs under SCHED_BATCH, where a thread that wakes does not preempt the running one. Each
-// packet would otherwise interrupt another validator's work and evict its cache. journal/cpu.md has the measurements.
+// It also selects SCHED_BATCH, under which a thread that wakes does not preempt the running one. Each packet
+// would otherwise interrupt another validator's work and evict its cache. journal/cpu.md has the measurements.
 func pinProcess(processID, slot int) error {
 	cores, err := selectCores(slot)
 	if err != nil {
 		return err
 	}
-	policy := uint32(unix.SCHED_BATCH)
-	if slot == idleCores && canRaisePriority() {
-		policy = unix.SCHED_IDLE
+	niceness, err := getNiceness()
+	if err != nil {
+		return err
+	}
+	if slot == spareCores && canRaisePriority() {
+		niceness += spareNiceness
 	}
 	// A thread that starts meanwhile inherits the settings of one that may not have been changed yet.
 	for isPinned, hasNewThreads := map[string]bool{}, true; hasNewThreads; {
@@ -36,7 +43,7 @@ func pinProcess(processID, slot int) error {
 			}
 			isPinned[thread.Name()], hasNewThreads = true, true
 			threadID, _ := strconv.Atoi(thread.Name()) // The directory holds only numbers.
-			if err := pinThread(threadID, &cores, policy); err != nil && !errors.Is(err, unix.ESRCH) {
+			if err := pinThread(threadID, &cores, niceness); err != nil && !errors.Is(err, unix.ESRCH) {
 				return err
 			}
 		}
@@ -44,18 +51,23 @@ func pinProcess(processID, slot int) error {
 	return nil
 }
 
-func pinThread(threadID int, cores *unix.CPUSet, policy uint32) error {
-	attributes, err := unix.SchedGetAttr(threadID, 0)
-	if err != nil {
-		return err
-	}
-	attributes.Policy = policy
+func pinThread(threadID int, cores *unix.CPUSet, niceness int32) error {
+	attributes := &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: niceness}
 	return errors.Join(unix.SchedSetaffinity(threadID, cores), unix.SchedSetAttr(threadID, attributes, 0))
+}
+
+// getNiceness returns the nice value of this process's main thread, which a validator has when it starts.
+func getNiceness() (int32, error) {
+	attributes, err := unix.SchedGetAttr(os.Getpid(), 0)
+	if err != nil {
+		return 0, err
+	}
+	return attributes.Nice, nil
 }
 
 func selectCores(slot int) (chosen unix.CPUSet, _ error) {
 	var allowed unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &allowed); err != nil || slot == idleCores {
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil || slot == spareCores {
 		return allowed, err
 	}
 	for core, remaining := 0, slot%allowed.Count(); chosen.Count() == 0; core++ {
@@ -68,7 +80,7 @@ func selectCores(slot int) (chosen unix.CPUSet, _ error) {
 	return chosen, nil
 }
 
-// canRaisePriority reports whether this process can take another out of SCHED_IDLE again.
+// canRaisePriority reports whether this process can lower the nice value of another again.
 func canRaisePriority() bool {
 	var capabilities [2]unix.CapUserData
 	err := unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &capabilities[0])
