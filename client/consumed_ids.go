@@ -14,8 +14,9 @@ import (
 )
 
 // FindConsumedIDs returns, for each of up to 1,000 IDs of signer, the position of the operation that consumed it, or
-// the zero Position if the ledger remembers none. It is a current validator's statement without a proof: GetBlock or
-// GetOperationStatus proves a position, and only a cancel proves that there is none.
+// the zero Position if the ledger remembers none. It asks two current validators, if two are reachable, and lets a
+// receipt decide where they differ. What they agree on has no proof: GetBlock or GetOperationStatus proves a position,
+// and only a cancel proves that there is none.
 func (c *Client) FindConsumedIDs(ctx context.Context, signer string, ids []string) ([]Position, error) {
 	if len(ids) > chain.MaxLookupIDs {
 		return nil, fmt.Errorf("ids has %d elements; the limit is %d", len(ids), chain.MaxLookupIDs)
@@ -27,24 +28,81 @@ func (c *Client) FindConsumedIDs(ctx context.Context, signer string, ids []strin
 	if err != nil {
 		return nil, err
 	}
-	return readCurrent(ctx, c, func(ctx context.Context, e *endpoint) ([]Position, error) {
-		request := &apiv1.FindConsumedIdsRequest{Signer: signer, Ids: ids, MinHeight: c.GetVerifiedHeight()}
-		response, err := e.getService().FindConsumedIds(ctx, request)
-		if connect.CodeOf(err) == connect.CodeUnimplemented { // A validator of release 0.1.0.
-			return c.fetchEachPosition(ctx, e, signer, ids)
-		} else if err != nil {
-			return nil, err
-		}
-		positions := make([]Position, len(ids))
-		for _, consumed := range response.GetConsumed() {
-			if uint64(consumed.GetIdIndex()) >= uint64(len(ids)) {
-				return nil, fmt.Errorf("answer names ID %d of %d", consumed.GetIdIndex(), len(ids))
-			}
-			positions[consumed.GetIdIndex()] = Position{Height: consumed.GetHeight(), Index: int(consumed.GetIndex())}
-		}
-		_, err = c.answers.acceptTip(ctx, e, response.GetTip(), request.MinHeight)
-		return positions, err
+	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
+	defer cancel()
+	if err := c.confirmHeight(ctx); err != nil {
+		return nil, err
+	}
+	round := readRound[positionAnswer]{client: c, needsWitness: true}
+	answers, err := round.repeat(ctx, func(ctx context.Context, e *endpoint) (positionAnswer, error) {
+		positions, err := c.fetchPositions(ctx, e, signer, ids)
+		return positionAnswer{e, positions}, err
 	})
+	if err != nil {
+		return nil, err
+	}
+	return c.mergePositions(ctx, signer, ids, answers)
+}
+
+type positionAnswer struct {
+	endpoint  *endpoint
+	positions []Position
+}
+
+// mergePositions asks each validator for the receipt of every position that the other does not confirm. After one
+// that it fails to prove, the validator's unconfirmed positions do not count.
+func (c *Client) mergePositions(
+	ctx context.Context, signer string, ids []string, answers []positionAnswer,
+) ([]Position, error) {
+	merged := make([]Position, len(ids))
+	for answerIndex, answer := range answers {
+		otherPositions, hasFailed := answers[len(answers)-1-answerIndex].positions, false
+		for index, position := range answer.positions {
+			if position == otherPositions[index] {
+				merged[index] = position
+			} else if position.Height != 0 && !hasFailed {
+				proven, _ := c.fetchProvenPosition(ctx, answer.endpoint, signer, ids[index])
+				if hasFailed = proven != position; hasFailed {
+					answer.endpoint.demote()
+				} else if proven.Height > merged[index].Height { // An ID can be used again after the retention period.
+					merged[index] = proven
+				}
+			}
+		}
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, fmt.Errorf("verify the consumed IDs on which two validators differ: %w", err)
+	}
+	return merged, nil
+}
+
+func (c *Client) fetchPositions(ctx context.Context, e *endpoint, signer string, ids []string) ([]Position, error) {
+	request := &apiv1.FindConsumedIdsRequest{Signer: signer, Ids: ids, MinHeight: c.GetVerifiedHeight()}
+	response, err := e.getService().FindConsumedIds(ctx, request)
+	if connect.CodeOf(err) == connect.CodeUnimplemented { // A validator of release 0.1.0.
+		return c.fetchEachPosition(ctx, e, signer, ids)
+	} else if err != nil {
+		return nil, err
+	}
+	positions := make([]Position, len(ids))
+	for _, consumed := range response.GetConsumed() {
+		if uint64(consumed.GetIdIndex()) >= uint64(len(ids)) {
+			return nil, fmt.Errorf("answer names ID %d of %d", consumed.GetIdIndex(), len(ids))
+		}
+		positions[consumed.GetIdIndex()] = Position{Height: consumed.GetHeight(), Index: int(consumed.GetIndex())}
+	}
+	_, err = c.answers.acceptTip(ctx, e, response.GetTip(), request.MinHeight)
+	return positions, err
+}
+
+// fetchProvenPosition returns the zero Position unless e shows the receipt that consumed id.
+func (c *Client) fetchProvenPosition(ctx context.Context, e *endpoint, signer, id string) (Position, error) {
+	// Without a creation time, an unknown ID counts as pruned once the chain has forgotten any.
+	status, err := c.fetchStatus(ctx, e, LookupKey{Signer: signer, ID: id, CreatedAtMs: time.Now().UnixMilli()})
+	if err != nil || status.receipt == nil {
+		return Position{}, err
+	}
+	return status.receipt.GetPosition(), nil
 }
 
 func (c *Client) fetchEachPosition(ctx context.Context, e *endpoint, signer string, ids []string) ([]Position, error) {
@@ -53,12 +111,8 @@ func (c *Client) fetchEachPosition(ctx context.Context, e *endpoint, signer stri
 	lookups, ctx := errgroup.WithContext(ctx)
 	lookups.SetLimit(maxConcurrentLookups)
 	for index, id := range ids {
-		lookups.Go(func() error {
-			// Without a creation time, an unknown ID counts as pruned once the chain has forgotten any.
-			status, err := c.fetchStatus(ctx, e, LookupKey{Signer: signer, ID: id, CreatedAtMs: time.Now().UnixMilli()})
-			if err == nil && status.receipt != nil {
-				positions[index] = status.receipt.GetPosition()
-			}
+		lookups.Go(func() (err error) {
+			positions[index], err = c.fetchProvenPosition(ctx, e, signer, id)
 			return err
 		})
 	}

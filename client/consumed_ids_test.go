@@ -1,12 +1,15 @@
 package client_test
 
 import (
+	"context"
+	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/server/api/apitest"
+	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
 func TestFindConsumedIDsSkipsAStaleValidator(t *testing.T) {
@@ -23,4 +26,36 @@ func TestFindConsumedIDsSkipsAStaleValidator(t *testing.T) {
 	require.ErrorContains(t, err, "printable ASCII")
 	_, err = reader.FindConsumedIDs(t.Context(), "firm-000", make([]string, 1001))
 	require.ErrorContains(t, err, "the limit is 1000")
+}
+
+// falseLookupServer says that only the last ID is consumed, and forwards the other calls of a lookup.
+type falseLookupServer struct {
+	apiv1.UnimplementedSettlementServiceHandler
+	honest apiv1.SettlementServiceClient
+}
+
+func (s *falseLookupServer) FindConsumedIds(
+	ctx context.Context, request *apiv1.FindConsumedIdsRequest,
+) (*apiv1.FindConsumedIdsResponse, error) {
+	response, err := s.honest.FindConsumedIds(ctx, request)
+	consumed := []*apiv1.ConsumedId{{IdIndex: uint32(len(request.GetIds()) - 1), Height: 1}}
+	return &apiv1.FindConsumedIdsResponse{Tip: response.GetTip(), Consumed: consumed}, err
+}
+
+func (s *falseLookupServer) GetBlock(
+	ctx context.Context, request *apiv1.GetBlockRequest,
+) (*apiv1.GetBlockResponse, error) {
+	return s.honest.GetBlock(ctx, request)
+}
+
+// The import pays a payment that has a new ID if no earlier ID of it is consumed.
+func TestOneValidatorCannotHideOrInventAConsumedID(t *testing.T) {
+	t.Parallel()
+	network, paid := apitest.Start(t, apitest.Options{}), apitest.NewTransfer(0, 1)
+	block := network.CommitBlock(network.SignBatch(0, paid))
+	honest := apiv1.NewSettlementServiceClient(http.DefaultClient, "http://"+network.Validators[0].GetAddress())
+	reader := newClientOfFaultyValidator(t, network, &falseLookupServer{honest: honest})
+	positions, err := reader.FindConsumedIDs(t.Context(), "firm-000", []string{paid.ID, "unused"})
+	require.NoError(t, err)
+	require.Equal(t, []client.Position{{Height: block.Header.Height}, {}}, positions)
 }

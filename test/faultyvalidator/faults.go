@@ -118,7 +118,12 @@ var faults = map[string]fault{
 func installPrunedOriginal(c *Case, s *faultyServer) {
 	c.Operation.Memo = "invoice 17"
 	c.network.CommitBlock(c.network.SignBatch(0, c.GetOperation()))
-	s.answerBatch = func(batch *chain.Batch) batchAnswer { return buildAnswer(batch, c.network.CommitBlock(batch)) }
+	s.answerBatch = func(batch *chain.Batch) batchAnswer {
+		block := c.network.CommitBlock(batch)
+		answer := buildAnswer(batch, block)
+		answer.result.Ranges[0] = proof.BuildRange(block, 0, len(batch.Operations))
+		return answer
+	}
 	s.getStatus = func(context.Context, *apiv1.GetOperationStatusRequest) (*apiv1.GetOperationStatusResponse, error) {
 		return &apiv1.GetOperationStatusResponse{State: apiv1.State_STATE_PRUNED}, nil
 	}

@@ -29,13 +29,14 @@ async function createClient(faultyCase: Case, endpoints: string[], timeoutMs: nu
   return client;
 }
 
+function buildTransfer({ operation: { created_at_ms: createdAtMs, amount, ...fields } }: Case) {
+  return { kind: "transfer", ...fields, createdAtMs: BigInt(createdAtMs), amount: BigInt(amount) } as const;
+}
+
 /** Returns the answer, and the true one. */
-async function makeCall(
-  client: Client,
-  { call, operation, account, expected_balance: balance }: Case,
-): Promise<unknown[]> {
-  const { created_at_ms: createdAtMs, amount, ...fields } = operation;
-  const transfer = { kind: "transfer", ...fields, createdAtMs: BigInt(createdAtMs), amount: BigInt(amount) } as const;
+async function makeCall(client: Client, faultyCase: Case): Promise<unknown[]> {
+  const { call, account, expected_balance: balance } = faultyCase;
+  const transfer = buildTransfer(faultyCase);
   switch (call) {
     case "submit":
       return [(await client.submitOperation(transfer)).result.outcome, "settled"];
@@ -76,6 +77,14 @@ test("faulty validators", { timeout: 600_000, concurrency: 4 }, async (context) 
     await client.getAccount(recent.account); // The forged time is below that of every block that this verifies.
     const [actual, expected] = await makeCall(client, { ...recent, operation: { ...recent.operation, id: "new" } });
     assert.equal(actual, expected);
+  });
+  await context.test("an unresolved conflict keeps the other receipts of its batch", async () => {
+    const pruned = cases.find(({ name }) => name === "original of a retry is said to be pruned")!;
+    const retry = buildTransfer(pruned);
+    const client = createNewClient(pruned, [pruned.faulty_endpoint], 60_000);
+    const error = await client.submitBatch([retry, { ...retry, id: "other" }]).catch((cause) => cause);
+    assert.ok(error instanceof PendingError);
+    assert.deepEqual([error.ids, error.receipts.map(({ operation }) => operation.id)], [[retry.id], ["other"]]);
   });
   await Promise.all(cases.map((faultyCase) => context.test(faultyCase.name, () => runCase(faultyCase))));
 });
