@@ -142,7 +142,7 @@ func TestInvalidChangesFailAndTheProposerCanBeRemoved(t *testing.T) {
 		removeAll = append(removeAll, governance.RemoveFirm, member.Name)
 	}
 	for cause, words := range map[string][]string{
-		"is not a member":     {governance.RemoveFirm, "stranger"},
+		"is not a member":     {governance.RemoveFirm, "non-member"},
 		"repeats the name or": {governance.SetConsensusKey, "firm-001", c.Genesis.Firms[0].ConsensusKey.String()},
 		"has 0 members":       removeAll,
 		"total stake exceeds": {governance.SetStake, "firm-001", fmt.Sprint(chain.MaxTotalStake)},

@@ -148,8 +148,8 @@ func (r *run) submitEach(ctx context.Context, handleResult func(*Result)) (readE
 	return readErr
 }
 
-// finish ends a submission with result or, if err is not nil, with fallbackOutcome.
-func (r *run) finish(s *submission, result Result, err error, fallbackOutcome string) {
+// finishSubmission ends a submission with result or, if err is not nil, with fallbackOutcome.
+func (r *run) finishSubmission(s *submission, result Result, err error, fallbackOutcome string) {
 	if s.result = result; err != nil {
 		s.result = r.explainFailure(s.instruction, err, fallbackOutcome)
 	}
@@ -174,17 +174,17 @@ func (r *run) startSubmission(ctx context.Context, s *submission) {
 	if len(s.otherIDs) == 0 {
 		if receipt := r.readConsumer(s.instruction); receipt != nil {
 			result, err := r.interpretReceipt(ctx, s.instruction, receipt)
-			r.finish(s, result, err, OutcomePending)
+			r.finishSubmission(s, result, err, OutcomePending)
 		} else {
 			r.sendOperation(ctx, s)
 		}
 	} else if err := r.lookups.Acquire(r.submitCtx, 1); err != nil {
-		r.finish(s, Result{}, err, OutcomeNotSubmitted)
+		r.finishSubmission(s, Result{}, err, OutcomeNotSubmitted)
 	} else {
 		go func() {
 			defer r.lookups.Release(1)
 			if result, isFound, err := r.findEarlierResult(r.submitCtx, s.instruction); isFound || err != nil {
-				r.finish(s, result, err, OutcomeNotSubmitted)
+				r.finishSubmission(s, result, err, OutcomeNotSubmitted)
 			} else {
 				r.sendOperation(ctx, s)
 			}
@@ -217,13 +217,13 @@ func (r *run) sendOperation(ctx context.Context, s *submission) {
 	onReceipt := func(receipt *client.Receipt, err error) {
 		switch {
 		case err != nil:
-			r.finish(s, Result{}, err, OutcomePending)
+			r.finishSubmission(s, Result{}, err, OutcomePending)
 		case receipt.Result.Outcome != client.OutcomeConflict && receipt.GetPosition().Height > r.startHeight:
 			result, err := r.buildResult(s.instruction, receipt, relationSame)
-			r.finish(s, result, err, OutcomePending)
+			r.finishSubmission(s, result, err, OutcomePending)
 		case receipt.Result.Outcome != client.OutcomeConflict && receipt.Operation.Kind != chain.KindHold:
 			result, err := r.interpretReceipt(ctx, s.instruction, receipt)
-			r.finish(s, result, err, OutcomePending)
+			r.finishSubmission(s, result, err, OutcomePending)
 		default:
 			go r.finishAfterLookup(ctx, s, receipt) // This callback must not block.
 		}
@@ -238,7 +238,7 @@ func (r *run) sendOperation(ctx context.Context, s *submission) {
 		}
 	}
 	if err != nil {
-		r.finish(s, Result{}, err, OutcomeNotSubmitted)
+		r.finishSubmission(s, Result{}, err, OutcomeNotSubmitted)
 	}
 }
 
@@ -249,7 +249,7 @@ func (r *run) finishAfterLookup(ctx context.Context, s *submission, receipt *cli
 		result, err = r.interpretReceipt(ctx, s.instruction, receipt)
 		r.lookups.Release(1)
 	}
-	r.finish(s, result, err, OutcomePending)
+	r.finishSubmission(s, result, err, OutcomePending)
 }
 
 func (s *submission) waitForResult(ctx context.Context) *Result {

@@ -24,8 +24,8 @@ type pendingDetails struct {
 	isVersion2 bool
 }
 
-// take removes and returns the first element at path, if it is valid as typeName. Otherwise it returns nil.
-func (d *pendingDetails) take(path, typeName string) *chain.Element {
+// takeElement removes and returns the first element at path, if it is valid as typeName. Otherwise it returns nil.
+func (d *pendingDetails) takeElement(path, typeName string) *chain.Element {
 	element := iso20022.FindChild(&d.Element, path)
 	if element == nil || !iso20022.GetType(typeName).IsValid(element) {
 		return nil
@@ -38,7 +38,7 @@ func (d *pendingDetails) take(path, typeName string) *chain.Element {
 }
 
 func (d *pendingDetails) takeText(path, typeName string) string {
-	if element := d.take(path, typeName); element != nil {
+	if element := d.takeElement(path, typeName); element != nil {
 		return element.Text
 	}
 	return ""
@@ -82,7 +82,7 @@ func (w camt053Writer) writeTransaction(entry *history.Entry, cursor string) {
 	w.writeReferences(payment, paymentID, cursor, chain.Position{
 		Height: entry.Cursor.Height, Index: entry.Cursor.Index,
 	})
-	w.writeNested(payment.take("InstdAmt", "amount"), "AmtDtls", "InstdAmt", "Amt")
+	w.writeNested(payment.takeElement("InstdAmt", "amount"), "AmtDtls", "InstdAmt", "Amt")
 	w.writeParties(payment, entry)
 	agentNames := []string{"InstgAgt", "InstdAgt", "DbtrAgt", "CdtrAgt", "IntrmyAgt1", "IntrmyAgt2", "IntrmyAgt3"}
 	if w.IsVersion2 {
@@ -90,25 +90,25 @@ func (w camt053Writer) writeTransaction(entry *history.Entry, cursor string) {
 	}
 	var agents chain.Element
 	for _, name := range agentNames {
-		appendChild(&agents, addGenericID(payment.take(name, "Agent")))
+		appendChild(&agents, addGenericID(payment.takeElement(name, "Agent")))
 	}
 	w.writeNested(&agents, "RltdAgts")
 	if !w.IsVersion2 {
-		w.writeNested(payment.take("PmtTpInf/LclInstrm", "Code35"), "LclInstrm")
+		w.writeNested(payment.takeElement("PmtTpInf/LclInstrm", "Code35"), "LclInstrm")
 	}
-	w.writeNested(payment.take("Purp", "Code4"), "Purp")
+	w.writeNested(payment.takeElement("Purp", "Code4"), "Purp")
 	for count := 0; count < 10 && !w.IsVersion2; count++ {
-		w.writeNested(payment.take("RltdRmtInf", "RemittanceLocation"), "RltdRmtInf")
+		w.writeNested(payment.takeElement("RltdRmtInf", "RemittanceLocation"), "RltdRmtInf")
 	}
 	w.writeRemittance(payment, memo)
 	var dates chain.Element
-	appendChild(&dates, payment.take("AccptncDtTm", "dateTime"))
-	appendChild(&dates, payment.take("IntrBkSttlmDt", "date"))
+	appendChild(&dates, payment.takeElement("AccptncDtTm", "dateTime"))
+	appendChild(&dates, payment.takeElement("IntrBkSttlmDt", "date"))
 	if w.writeNested(&dates, "RltdDts"); !w.IsVersion2 {
-		w.writeNested(payment.take("Tax", "TaxInformation"), "Tax")
+		w.writeNested(payment.takeElement("Tax", "TaxInformation"), "Tax")
 	}
 	if entry.Kind == chain.KindReturn {
-		reason := cmp.Or(own.take("RtrRsnInf", "PaymentReturnReason"), new(chain.Element))
+		reason := cmp.Or(own.takeElement("RtrRsnInf", "PaymentReturnReason"), new(chain.Element))
 		reason.Children = append(reason.Children, splitText("AddtlInf", entry.Memo, maxReturnReasonRunes)...)
 		w.writeNested(reason, "RtrInf")
 	}
@@ -166,8 +166,8 @@ func (w camt053Writer) writeParties(payment *pendingDetails, entry *history.Entr
 			return child.Name == name || child.Name == name+"Acct"
 		})
 		if hasCustomer {
-			writeParty(name, payment.take(name, "Party"))
-			w.writeNested(payment.take(name+"Acct", "Account"), name+"Acct")
+			writeParty(name, payment.takeElement(name, "Party"))
+			w.writeNested(payment.takeElement(name+"Acct", "Account"), name+"Acct")
 		} else if ledgerAccount != "" {
 			writeParty(name,
 				&chain.Element{Children: []chain.Element{{Name: "Nm", Text: chain.GetAccountFirm(ledgerAccount)}}})
@@ -175,14 +175,14 @@ func (w camt053Writer) writeParties(payment *pendingDetails, entry *history.Entr
 			w.writeLedgerAccount(ledgerAccount)
 			w.writeMarkup("</", name, "Acct>")
 		}
-		writeParty("Ultmt"+name, payment.take("Ultmt"+name, "Party"))
+		writeParty("Ultmt"+name, payment.takeElement("Ultmt"+name, "Party"))
 	}
 	debtorAccount, creditorAccount := entry.Counterparty, entry.Account
 	if isOriginalPayer(entry) {
 		debtorAccount, creditorAccount = creditorAccount, debtorAccount
 	}
 	w.writeMarkup("<RltdPties>")
-	writeParty("InitgPty", payment.take("InitgPty", "Party"))
+	writeParty("InitgPty", payment.takeElement("InitgPty", "Party"))
 	writeSide("Dbtr", debtorAccount)
 	writeSide("Cdtr", creditorAccount)
 	w.writeMarkup("</RltdPties>")
@@ -194,7 +194,7 @@ func (w camt053Writer) writeRemittance(payment *pendingDetails, memo string) {
 	for line := payment.takeText("RmtInf/Ustrd", "2048"); line != ""; line = payment.takeText("RmtInf/Ustrd", "2048") {
 		remittance.Children = append(remittance.Children, splitText("Ustrd", line, maxRemittanceRunes)...)
 	}
-	for appendChild(&remittance, payment.take("RmtInf/Strd", "StructuredRemittanceInformation")) {
+	for appendChild(&remittance, payment.takeElement("RmtInf/Strd", "StructuredRemittanceInformation")) {
 	}
 	w.writeNested(&remittance, "RmtInf")
 }

@@ -125,7 +125,7 @@ func TestVoteAppliesEveryKindOfAction(t *testing.T) {
 
 func TestVoteNeedsMoreThanTwoThirdsOfStake(t *testing.T) {
 	action := Action{Kind: SetStake, Name: "a", Stake: 3}
-	for _, signers := range [][]string{nil, {"c", "d"}, {"a", "b", "c"}, {"c", "d", "stranger", "a-payment"}} {
+	for _, signers := range [][]string{nil, {"c", "d"}, {"a", "b", "c"}, {"c", "d", "non-member", "a-payment"}} {
 		requireReason(t, chain.ReasonInsufficientApproval, buildState(), buildChange("", signers, action), testTime)
 	}
 	change := buildChange("", []string{"a", "c", "d"}, action)

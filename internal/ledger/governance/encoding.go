@@ -17,10 +17,10 @@ func (s *State) EncodeTo(w *codec.Writer) {
 	w.PutUint32(s.PendingProtocol.Version)
 	w.PutUint64(s.PendingProtocol.Height)
 	putStrings(w, s.Sites)
-	putEach(w, s.Firms, func(firm chain.Firm) { putFirm(w, firm) })
-	putEach(w, s.Issuers, func(issuer chain.Issuer) { putIssuer(w, issuer) })
+	codec.PutEach(w, s.Firms, func(firm chain.Firm) { putFirm(w, firm) })
+	codec.PutEach(w, s.Issuers, func(issuer chain.Issuer) { putIssuer(w, issuer) })
 	codec.PutList(w, s.Currencies)
-	putEach(w, s.applied, func(change appliedChange) {
+	codec.PutEach(w, s.applied, func(change appliedChange) {
 		change.digest.EncodeTo(w)
 		w.PutString8(change.author)
 		w.PutInt64(change.retainUntilMs)
@@ -84,14 +84,7 @@ func putIssuer(w *codec.Writer, issuer chain.Issuer) {
 	codec.PutList(w, issuer.PaymentKeys)
 }
 
-func putEach[T any](w *codec.Writer, elements []T, put func(T)) {
-	w.PutUint32(uint32(len(elements)))
-	for _, element := range elements {
-		put(element)
-	}
-}
-
-func putStrings(w *codec.Writer, values []string) { putEach(w, values, w.PutString8) }
+func putStrings(w *codec.Writer, values []string) { codec.PutEach(w, values, w.PutString8) }
 
 func readStrings(r *codec.Reader) []string { return codec.ReadList(r, 1, (*codec.Reader).ReadString8) }
 

@@ -26,17 +26,17 @@ func TestOnlyAdmittedKeysOfThisChainConnect(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			config.ListenAddress = "127.0.0.1:0"
-			node, stranger := startNode(t, "node"), startConfiguredNode(t, config)
+			node, nonMember := startNode(t, "node"), startConfiguredNode(t, config)
 			member := chain.Validator{
 				Name: "member", Site: "site", Stake: 1, ConsensusKey: memberKeys[0].GetPublicKey(),
-				PeerAddress: stranger.GetAddress(),
+				PeerAddress: nonMember.GetAddress(),
 			}
 			node.SetPeers(buildEpoch(t, member))
-			stranger.SetPeers(buildEpoch(t, node.describe()))
+			nonMember.SetPeers(buildEpoch(t, node.describe()))
 			waitUntil(t, "dials fail in both directions", func() bool {
-				return node.GetCounters().HandshakesFailed > 1 && stranger.GetCounters().HandshakesFailed > 1
+				return node.GetCounters().HandshakesFailed > 1 && nonMember.GetCounters().HandshakesFailed > 1
 			})
-			require.Zero(t, node.GetCounters().SessionsOpened+stranger.GetCounters().SessionsOpened)
+			require.Zero(t, node.GetCounters().SessionsOpened+nonMember.GetCounters().SessionsOpened)
 		})
 	}
 }
