@@ -46,7 +46,8 @@ that 0.1.0 paid early with `--skip-network-checks`; only the index knows that.
 - **One lookup per payment is cheap.** A transaction with both identifiers needs to know whether its `TxId` is consumed.
   With `GetOperationStatus`, which confirms an absence with two validators, 200,000 transactions took 89 s and 142 s of CPU,
   against 11 s in 0.1.0. `FindConsumedIds` asks for a thousand at once: 34 s and 33 s of CPU. Its answer has no proof, as no
-  absence of an ID has; a validator that hides an ID defeats only this check, not the journal or the index.
+  absence of an ID has; a validator that hides an ID defeats only this check, not the journal or the index. The
+  [review](review.md) later added a second validator.
 - **An unknown ID is pending.** Without a creation time it is `pruned` as soon as the chain is older than its retention
   period, so every such import would have failed after a week. No test on a new chain shows that.
 - **Repeats are free.** They cost more quota than new payments: a million took 127 s. Known payments are now read from their
