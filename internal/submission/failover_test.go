@@ -175,3 +175,29 @@ func TestIdleClientStopsItsPings(t *testing.T) {
 	n.submitOperations(1)
 	require.LessOrEqual(t, n.finishLoad(), healthyLatency+200*time.Millisecond)
 }
+
+func TestFirstEndpointTakesOverTheBatchesThatAFallbackHasDropped(t *testing.T) {
+	const outage = 100 * time.Millisecond
+	n := newFakeNetwork(t, 120, 3)
+	n.runLoad(3 * time.Second)
+	n.validators[0].isNotReady, n.validators[1].dropsBatches = true, true
+	n.runLoad(outage)
+	n.validators[0].isNotReady = false
+	n.runLoad(3 * time.Second)
+	require.Positive(t, n.validators[1].batchCount)
+	require.Zero(t, countBatches(n.validators[2:]...), "expected no result timeout")
+	require.LessOrEqual(t, n.finishLoad(), healthyLatency+2*outage)
+}
+
+func TestFallbackWithoutResultsEndsTheBackoffOfTheFirstEndpoint(t *testing.T) {
+	n := newFakeNetwork(t, 120, 3)
+	n.runLoad(3 * time.Second)
+	n.validators[0].dropsBatches = true
+	n.runLoad(time.Minute) // Its backoff reaches maxUnreliableDelay.
+	n.validators[0].dropsBatches = false
+	for _, v := range n.validators[1:] {
+		v.dropsBatches = true
+	}
+	n.runLoad(3 * time.Second)
+	require.LessOrEqual(t, n.finishLoad(), healthyLatency+3*time.Second)
+}

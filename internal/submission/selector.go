@@ -96,6 +96,10 @@ func (s *selector) failEndpoint(now time.Time, e *endpoint, kind failureKind, ca
 	}
 	if kind == failureNoResult {
 		next.minHeight = max(s.environment.GetVerifiedHeight(), e.session.height) + 1
+		if first := s.ranked[0]; e != first && first.failure != nil {
+			// A fallback does no better, so the network is slow or the fallback is faulty. The next may be faulty too.
+			first.failureCount, first.failure.retryAt = 0, first.failure.lastResortAt
+		}
 	}
 	e.failure = next
 	if e.session != nil && e.session.outstandingBatches > 0 {
@@ -209,10 +213,16 @@ func (s *selector) moveToHealthy(now time.Time, best *endpoint) {
 	if previous == nil || best.rank < previous.rank || previous.session != nil && previous.session.isSuspected {
 		s.current = best
 	}
+	// A faulty fallback may have dropped the batches that it holds, so the first endpoint gets them when it returns.
+	hasReturned := s.current != previous && s.current.rank == 0
 	for _, open := range s.sessions {
-		if open.isSuspected && open.outstandingBatches > 0 && open.endpoint.failure == nil {
+		switch {
+		case open.outstandingBatches == 0 || open.endpoint.failure != nil:
+		case open.isSuspected:
 			s.lastFailure = newSilenceError(now, open)
 			s.failEndpoint(now, open.endpoint, failureUnreliable, s.lastFailure)
+		case hasReturned && open.endpoint != s.current:
+			s.failedSessions = append(s.failedSessions, open)
 		}
 	}
 }
