@@ -36,6 +36,8 @@ type liveness struct {
 	suspectedFrom time.Duration
 	// accuser is the peer whose hint is the only reason for isSuspected.
 	accuser *Peer
+	// reportedRoundTrips holds, by site, the last round trip below relay.LateRoundTrip that the peer has reported.
+	reportedRoundTrips []time.Duration
 }
 
 // detector is the one failure detector. It works by time, so a stalled chain does not blind it.
@@ -83,6 +85,9 @@ func (d *detector) setEpoch(view component.View, byName map[string]*Peer) {
 	}
 	if previous == nil || !slices.Equal(previous.Sites, d.epoch.Sites) || previousSite != d.site {
 		d.links, d.pending = make([]link, len(d.epoch.Sites)), nil
+		for _, p := range byName {
+			p.reportedRoundTrips = nil
+		}
 	}
 	d.members, d.hint = make([]*Peer, len(d.epoch.Validators)), wire.Suspicion{}
 	for _, p := range byName {

@@ -174,11 +174,7 @@ func (t *Table) HandleProbe(view component.View, sender *Peer, probe *wire.Probe
 func (t *Table) recordRoundTrips(view component.View, sender *Peer, probe *wire.Probe) {
 	if site := view.Epoch.GetSiteIndex(sender.index); site != t.detector.site &&
 		len(probe.RoundTrips) == len(view.Epoch.Sites) {
-		for target, roundTrip := range probe.RoundTrips {
-			if roundTrip > 0 {
-				t.env.Router.SetRoundTrip(site, target, roundTrip)
-			}
-		}
+		t.detector.handleRoundTripReport(sender, site, probe.RoundTrips)
 	}
 	if probe.ReplyID == 0 {
 		return
