@@ -70,6 +70,9 @@ type Assembly struct {
 	// IsFetching means that the caller has had to ask for missing batches, and that load does not explain it.
 	IsFetching bool
 
+	// fetchedBytes holds, by signer, the bytes that have arrived while IsFetching.
+	fetchedBytes map[string]int
+
 	mempool   *mempool.Pool
 	compact   *wire.CompactBlock // Only until Manifest is known.
 	byShortID batchSet[chain.ShortID]

@@ -109,7 +109,7 @@ func (p *Pool) RunTick(now time.Duration) {
 
 // OpenAssembly returns an empty assembly, which gets each batch that arrives until CloseAssembly.
 func (p *Pool) OpenAssembly() *Assembly {
-	assembly := &Assembly{mempool: p.mempool}
+	assembly := &Assembly{mempool: p.mempool, fetchedBytes: map[string]int{}}
 	p.assemblies = append(p.assemblies, assembly)
 	return assembly
 }
@@ -121,8 +121,8 @@ func (p *Pool) CloseAssembly(assembly *Assembly) {
 
 func (p *Pool) offerBatch(now time.Duration, batch *chain.Batch) {
 	for _, assembly := range p.assemblies {
-		if assembly.IsFetching && assembly.isMissing(batch.ID) {
-			p.withholders.recordFetch(now, batch.Signer, assembly)
+		if assembly.IsFetching && !p.isLoadHigh && assembly.isMissing(batch.ID) {
+			p.withholders.recordFetch(now, batch, assembly)
 		}
 		assembly.addBatch(batch)
 	}

@@ -5,20 +5,30 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/relay"
 )
 
 const (
 	// A signer is marked once fetchesPerMark blocks, each within fetchWindow of the last, have lacked its batches.
-	fetchesPerMark, fetchWindow = 3, 2 * time.Second
-	// The first mark lasts firstMarkDuration. One that follows within that time lasts four times as long as the last.
+	fetchesPerMark, fetchWindow = 3, 10 * time.Second
+	// It is restricted once two blocks have each lacked largeFetchBytes, between minLargeFetchGap and fetchWindow apart.
+	// The start of an honest burst can cause one such incident.
+	largeFetchBytes, minLargeFetchGap = 128 << 10, time.Second
+	// Either lasts firstMarkDuration, and four times as long as the last if it follows within maxMarkDuration.
 	firstMarkDuration, maxMarkDuration = 20 * time.Second, 30 * time.Minute
 	// maxRespreadBytes bounds the batches that one proposal sends ahead of itself.
 	maxRespreadBytes = 128 << 10
+	// A proposer spreads one in bulkShareDivisor of the restricted bulk batches before its turn, up to
+	// maxBulkRespreadBytes. About four proposers are that close to their turns, so a batch is sent once more.
+	bulkShareDivisor, maxBulkRespreadBytes = 4, 512 << 10
 )
 
 // withholders holds, by name, the signers whose batches have had to be fetched. A member that gives its batches only
-// to the next proposer makes every block wait for a round trip, and no proposer can tell that from the batch. So a
-// proposer spreads the batches of a marked signer itself. A wrong mark costs bandwidth, and no time.
+// to the next proposer makes every block wait for them, and no proposer can tell that from the batch.
+//
+// So a proposer spreads the batches of a marked signer itself, as far as maxRespreadBytes allows. A wrong mark costs
+// bandwidth, and no time. Of a restricted signer it includes only what it has spread: small batches just ahead of the
+// proposal, and bulk ones a round trip earlier. A wrong restriction slows that signer's bursts.
 type withholders map[string]*withholder
 
 type withholder struct {
@@ -26,26 +36,49 @@ type withholder struct {
 	fetchCount int
 	fetchedAt  time.Duration
 	assembly   *Assembly
+	// largeFetchAt is the start of the last incident in which a block lacked largeFetchBytes, or 0.
+	largeFetchAt time.Duration
 
-	markedUntil, markDuration time.Duration
+	mark, restriction growingPeriod
+	// spreadHeights holds the bulk batches that this validator has spread, with the height of its turn.
+	spreadHeights map[chain.ShortID]uint64
 }
 
-func (w withholders) recordFetch(now time.Duration, signer string, assembly *Assembly) {
-	record := w[signer]
-	if record == nil {
-		record = new(withholder)
-		w[signer] = record
+// growingPeriod is longer each time that it starts.
+type growingPeriod struct{ until, duration time.Duration }
+
+func (p *growingPeriod) startPeriod(now time.Duration) {
+	if now >= p.until {
+		p.duration = min(max(4*p.duration, firstMarkDuration), maxMarkDuration)
+		p.until = now + p.duration
 	}
-	if record.assembly == assembly || now < record.markedUntil {
-		return
+}
+
+func (w withholders) recordFetch(now time.Duration, batch *chain.Batch, assembly *Assembly) {
+	record := w[batch.Signer]
+	if record == nil {
+		record = &withholder{spreadHeights: map[chain.ShortID]uint64{}}
+		w[batch.Signer] = record
 	}
 	if now > record.fetchedAt+fetchWindow {
-		record.fetchCount = 0
+		record.fetchCount, record.largeFetchAt = 0, 0
 	}
-	record.fetchCount, record.fetchedAt, record.assembly = record.fetchCount+1, now, assembly
-	if record.fetchCount == fetchesPerMark {
-		duration := min(max(4*record.markDuration, firstMarkDuration), maxMarkDuration)
-		*record = withholder{markedUntil: now + duration, markDuration: duration}
+	if record.assembly != assembly {
+		record.fetchCount, record.assembly = record.fetchCount+1, assembly
+	}
+	if record.fetchedAt = now; record.fetchCount >= fetchesPerMark {
+		record.fetchCount = 0
+		record.mark.startPeriod(now)
+	}
+	previousBytes := assembly.fetchedBytes[batch.Signer]
+	assembly.fetchedBytes[batch.Signer] += len(batch.Encoded)
+	if previousBytes >= largeFetchBytes || previousBytes+len(batch.Encoded) < largeFetchBytes {
+		return
+	}
+	if record.largeFetchAt == 0 || now > record.largeFetchAt+fetchWindow {
+		record.largeFetchAt = now
+	} else if now >= record.largeFetchAt+minLargeFetchGap {
+		record.restriction.startPeriod(now)
 	}
 }
 
@@ -55,22 +88,81 @@ func (w withholders) forgetSigners(now time.Duration) {
 			return false
 		}
 		record.assembly = nil
-		return record.markDuration == 0 || now > record.markedUntil+firstMarkDuration
+		until := max(record.mark.until, record.restriction.until)
+		return until == 0 || now > until+maxMarkDuration
 	})
 }
 
-// ListPossiblyWithheld returns those of a new block's batches that its proposer should spread again. Under high
-// load it returns none, since a network that is short of capacity also has to fetch.
-func (p *Pool) ListPossiblyWithheld(now time.Duration, batches []*chain.Batch) (withheld []*chain.Batch) {
-	if len(p.withholders) == 0 || p.isLoadHigh {
-		return nil
+// findRestricted returns the record of signer if it is restricted, and otherwise nil.
+func (w withholders) findRestricted(now time.Duration, signer string) *withholder {
+	if record := w[signer]; record != nil && now < record.restriction.until {
+		return record
 	}
-	byteCount := 0
-	for _, batch := range batches {
-		record := p.withholders[batch.Signer]
-		if record != nil && now < record.markedUntil && byteCount+len(batch.Encoded) <= maxRespreadBytes {
-			withheld, byteCount = append(withheld, batch), byteCount+len(batch.Encoded)
+	return nil
+}
+
+// HasRestrictedSigners reports whether any restriction applies. None does while the other signers cause a high load,
+// since a network that is short of capacity also has to fetch.
+func (p *Pool) HasRestrictedSigners(now time.Duration) bool {
+	hasRestricted, restrictedBytes := false, 0
+	for signer, record := range p.withholders {
+		if now < record.restriction.until {
+			hasRestricted, restrictedBytes = true, restrictedBytes+p.mempool.GetSignerBytes(signer)
 		}
 	}
-	return withheld
+	return hasRestricted && !p.mempool.HasSharedLoad(highLoadBytes+restrictedBytes)
+}
+
+// TakeBulkToSpread returns the bulk batches of restricted signers that this validator must now spread, so that its
+// block at height may hold them.
+func (p *Pool) TakeBulkToSpread(now time.Duration, height uint64) []*chain.Batch {
+	for _, record := range p.withholders {
+		maps.DeleteFunc(record.spreadHeights, func(_ chain.ShortID, turn uint64) bool { return turn != height })
+	}
+	var toSpread []*chain.Batch
+	for _, batch := range p.mempool.Select(maxBulkRespreadBytes, height, func(batch *chain.Batch) bool {
+		return len(batch.Encoded) >= relay.BulkBytes && (uint64(batch.GetShortID())+height)%bulkShareDivisor == 0 &&
+			p.withholders.findRestricted(now, batch.Signer) != nil && !p.isProposed(batch.ID)
+	}) {
+		if record := p.withholders[batch.Signer]; record.spreadHeights[batch.GetShortID()] == 0 {
+			record.spreadHeights[batch.GetShortID()], toSpread = height, append(toSpread, batch)
+			p.deferredUntil[batch.GetShortID()] = now + p.peers.GetNetworkRoundTrip()
+		}
+	}
+	return toSpread
+}
+
+// WithholdingGuard applies the marks and restrictions to one new block.
+type WithholdingGuard struct {
+	// ToSpread holds the added batches that the proposer must spread ahead of the proposal.
+	ToSpread []*chain.Batch
+
+	withholders                 withholders
+	now                         time.Duration
+	usesMarks, usesRestrictions bool
+	spreadBytes                 int
+}
+
+// NewWithholdingGuard returns the guard of a block that is built now.
+func (p *Pool) NewWithholdingGuard(now time.Duration) *WithholdingGuard {
+	return &WithholdingGuard{
+		withholders: p.withholders, now: now, usesMarks: !p.isLoadHigh, usesRestrictions: p.HasRestrictedSigners(now),
+	}
+}
+
+// TryAdd calls tryAdd if the block may hold batch, and reports whether that has succeeded.
+func (g *WithholdingGuard) TryAdd(batch *chain.Batch, tryAdd func() bool) bool {
+	record := g.withholders[batch.Signer]
+	if record == nil || record.spreadHeights[batch.GetShortID()] != 0 {
+		return tryAdd()
+	}
+	isRestricted := g.usesRestrictions && g.now < record.restriction.until
+	canSpread := g.spreadBytes+len(batch.Encoded) <= maxRespreadBytes
+	if isRestricted && (!canSpread || len(batch.Encoded) >= relay.BulkBytes) || !tryAdd() {
+		return false
+	}
+	if isRestricted || canSpread && g.usesMarks && g.now < record.mark.until {
+		g.ToSpread, g.spreadBytes = append(g.ToSpread, batch), g.spreadBytes+len(batch.Encoded)
+	}
+	return true
 }

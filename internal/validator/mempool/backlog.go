@@ -47,7 +47,7 @@ func (b *Backlog) Add(now time.Duration, batch *chain.Batch, network Network) er
 func (b *Backlog) Release(now time.Duration, network Network) *chain.Batch {
 	credits := b.Controller.updateCredits(now, network)
 	batch := b.waiting.takeOldest(func(signer string) bool {
-		return b.pool.getSignerBytes(signer) < credits.getPendingLimit(signer) &&
+		return b.pool.GetSignerBytes(signer) < credits.getPendingLimit(signer) &&
 			b.pool.HasCapacity(signer, network.GetPoolLimits(), false)
 	})
 	if batch != nil {

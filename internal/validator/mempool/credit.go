@@ -121,7 +121,7 @@ func (c *CreditController) recordRelease(now time.Duration, batch *chain.Batch, 
 	if len(c.demands) == 0 {
 		c.intervalEnd = now + network.FeedbackDelay // A burst gets a whole interval before its credit grows.
 	}
-	c.demands[batch.Signer] = max(c.demands[batch.Signer], c.pool.getSignerBytes(batch.Signer)+len(batch.Encoded))
+	c.demands[batch.Signer] = max(c.demands[batch.Signer], c.pool.GetSignerBytes(batch.Signer)+len(batch.Encoded))
 }
 
 // updateCredits starts a new interval if that is due, and returns the current credits.
@@ -162,7 +162,7 @@ func (c *CreditController) computeBatchGap() time.Duration {
 func (c *CreditController) shareTarget(credits *Credits) map[string]int {
 	pendingSizes := make([]int, 0, len(c.pool.signers))
 	for _, signer := range c.pool.signers {
-		if byteCount := c.pool.getSignerBytes(signer); byteCount > 0 {
+		if byteCount := c.pool.GetSignerBytes(signer); byteCount > 0 {
 			pendingSizes, c.demands[signer] = append(pendingSizes, byteCount), max(c.demands[signer], byteCount)
 		}
 	}

@@ -143,10 +143,11 @@ func (p *Pool) HasCapacity(signer string, limits Limits, isRelayed bool) bool {
 	if isRelayed {
 		limits = Limits{limits.SignerBytes * relayedAllowance, limits.SharedBytes * relayedAllowance}
 	}
-	return p.bytes < limits.SharedBytes || p.getSignerBytes(signer) < limits.SignerBytes
+	return p.bytes < limits.SharedBytes || p.GetSignerBytes(signer) < limits.SignerBytes
 }
 
-func (p *Pool) getSignerBytes(signer string) int {
+// GetSignerBytes returns the size of the pending batches of signer.
+func (p *Pool) GetSignerBytes(signer string) int {
 	if queue := p.queues[signer]; queue != nil {
 		return queue.bytes
 	}

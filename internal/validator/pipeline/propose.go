@@ -8,6 +8,7 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/validator/commitlog"
 	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/consensus"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/proposers"
 	"github.com/wickerline/wickerline/internal/validator/wire"
@@ -101,10 +102,11 @@ func (p *proposer) buildBlockIfDue(view component.View, heights window, state *h
 		return nil
 	}
 	maxBytes := state.epoch.Parameters.MaxBlockBytes - blockOverheadBytes
+	guard := p.pool.NewWithholdingGuard(view.Now)
 	input.Batches = p.pool.SelectBatches(view.Now, state.height, maxBytes, isEligible, func(batch *chain.Batch) bool {
-		return selection.Add(batch) == nil
+		return guard.TryAdd(batch, func() bool { return selection.Add(batch) == nil })
 	})
-	for _, batch := range p.pool.ListPossiblyWithheld(view.Now, input.Batches) {
+	for _, batch := range guard.ToSpread {
 		p.env.Router.SendBatch(batch, true)
 	}
 	return p.buildBlock(view, state, parent, input)
@@ -149,6 +151,7 @@ func (p *proposer) updateUpcomingProposers(view component.View, heights window) 
 		return false
 	}
 	p.predictedFrom = key
+	p.spreadBeforeOwnTurn(view, next)
 	var upcoming []int
 	for height := next; height < next+upcomingProposerCount; height++ {
 		selection := p.selector.FindRound(view, height, 0)
@@ -161,4 +164,20 @@ func (p *proposer) updateUpcomingProposers(view component.View, heights window) 
 	p.env.Router.SetUpcomingProposers(slices.Compact(upcoming))
 	p.pool.IsProposerSoon = slices.Contains(upcoming, active.self)
 	return p.pool.IsProposerSoon
+}
+
+// spreadBeforeOwnTurn spreads the possibly withheld batches that this validator will propose in about a round trip.
+func (p *proposer) spreadBeforeOwnTurn(view component.View, nextHeight uint64) {
+	if !p.pool.HasRestrictedSigners(view.Now) {
+		return
+	}
+	for height := nextHeight; height <= nextHeight+p.env.PipelineDepth+upcomingProposerCount; height++ {
+		schedule := consensus.NewSchedule(height, view.Epoch, nil)
+		if view.Epoch.Parameters.UsesProtocolV2() && schedule.GetProposer(0) == view.Self {
+			for _, batch := range p.pool.TakeBulkToSpread(view.Now, height) {
+				p.env.Router.SendBatch(batch, true)
+			}
+			return
+		}
+	}
 }
