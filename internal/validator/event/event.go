@@ -28,7 +28,11 @@ type (
 		IsSlow bool
 	}
 	// RedundancyStarted reports that content takes further paths, since Requester keeps missing deliveries.
-	RedundancyStarted struct{ Requester string }
+	RedundancyStarted struct {
+		Requester string
+		// IsDirect means that redundancy has not sufficed, and this validator now bypasses the relays.
+		IsDirect bool
+	}
 	// PeerFaulty reports a peer that vouched for an invalid signature.
 	PeerFaulty struct{ Peer string }
 )

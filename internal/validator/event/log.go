@@ -70,7 +70,7 @@ func Log(logger *slog.Logger, reported Event) {
 	case Equivocation:
 		logger.Error("equivocation", append(listBallotAttributes(e.First.Ballot), "key", e.Key)...)
 	case RedundancyStarted:
-		logger.Warn("relays are losing messages; using redundant paths", "requester", e.Requester)
+		logger.Warn("relays are losing messages; using redundant paths", "requester", e.Requester, "direct", e.IsDirect)
 
 	case BlocksRequested:
 		logger.Debug("blocks requested", "peer", e.Peer, "height", e.Height, "count", e.Count, "tip", e.Tip,

@@ -13,3 +13,10 @@ const minReportedSilence = 2 * time.Second
 func (p *Peer) IsSilent(view component.View) bool {
 	return p.isSuspected && view.Now-p.heardAt >= minReportedSilence
 }
+
+// HasFailedProbe reports whether the validator with index in the epoch of view is disconnected, or has not answered
+// this validator in time. Unlike IsSuspected, it depends on no other validator's word.
+func (t *Table) HasFailedProbe(view component.View, index int) bool {
+	p := t.detector.members[index]
+	return index != view.Self && (p == nil || p.isSuspected && p.accuser == nil)
+}

@@ -88,3 +88,23 @@ func (r *Router) takeBudget(peer string, content wire.Message) bool {
 	}
 	return budgets.consensus.tryCharge(now, consensusBurst, byteCount, consensusBytesPerSecond)
 }
+
+// proposalRequest names a proposal that a validator has asked this one to pass on. The requester of the delivery to the
+// local site is noValidator.
+type proposalRequest struct {
+	ballot    chain.Ballot
+	requester int
+}
+
+// countProposalRequest returns how often requester has now asked for proposal.
+func (r *Router) countProposalRequest(proposal *wire.Proposal, requester int) int {
+	request := proposalRequest{proposal.Vote.Ballot, requester}
+	r.proposalRequests[request]++
+	return r.proposalRequests[request]
+}
+
+// isReplay reports whether sender has asked for a proposal more often than it has paths and detours.
+func (r *Router) isReplay(sender int, message *wire.Relayed) bool {
+	proposal, isProposal := message.Content.(*wire.Proposal)
+	return isProposal && r.countProposalRequest(proposal, sender) > len(widePaths)
+}

@@ -74,6 +74,9 @@ func (r *Router) SetStriping(isStriping bool) { r.batches.isStriping = isStripin
 // collector, so consecutive bundles use different connections and a lost packet delays only one.
 func (r *Router) SendBatch(batch *chain.Batch, isProposerSoon bool) {
 	message := &wire.Relayed{Hop: wire.HopCollect, Content: &wire.Batches{Encoded: [][]byte{batch.Encoded}}}
+	if r.trySendBatchDirectly(message.Content, len(batch.Encoded)) {
+		return
+	}
 	if (isProposerSoon || r.IsRedundant()) && len(batch.Encoded) < StripedBytes || len(batch.Encoded) >= BulkBytes {
 		r.performDuty(message)
 		return
@@ -162,13 +165,17 @@ func (r *Router) sendToDistributor(message wire.Relayed) {
 		if message.Path == pathStriped {
 			return r.chooseMember(r.site, uint64(message.Sequence), noValidator)
 		}
-		return r.chooseDistributor(r.site, int(message.OriginSite), 0)
+		return r.chooseDistributor(r.site, int(message.OriginSite))
 	})
 }
 
-func (r *Router) chooseDistributor(site, originSite int, offset uint64) int {
+func (r *Router) chooseDistributor(site, originSite int) int {
+	return r.chooseMember(site, r.getDistributorSeed(site, originSite), noValidator)
+}
+
+func (r *Router) getDistributorSeed(site, originSite int) uint64 {
 	spacing := max(1, len(r.epoch.GetSiteMembers(site))/len(r.epoch.Sites))
-	return r.chooseMember(site, uint64(originSite*spacing)+r.height/distributorTermHeights+offset, noValidator)
+	return uint64(originSite*spacing) + r.height/distributorTermHeights
 }
 
 // distributeBundle sends the first copy of a bundle to the local site.

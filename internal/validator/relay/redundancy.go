@@ -20,10 +20,14 @@ const (
 	// A miss adds its weight, in seconds, to a debt that time repays. A healthy network misses a delivery every few
 	// seconds, and a dropping relay causes several misses a second.
 	maxMissDebt = 4 * time.Second
+	// A batch that is missed within recoveryTime of the start of redundancy was sent before it.
+	recoveryTime = 1500 * time.Millisecond
 	// One incident causes misses at several heights, so those that follow within missSpacing do not count.
 	missSpacing = 200 * time.Millisecond
 	// Within settleTime of a failure or a recovery, a miss counts only one part in unsettledDivisor.
 	settleTime, unsettledDivisor = 1500 * time.Millisecond, 4
+	// A faulty peer can fail and recover all the time, so one series of such changes explains misses for this long.
+	maxUnsettledTime = 4 * time.Second
 	// Redundancy lasts firstRedundancy, and four times as long as before if it is needed again within that time.
 	firstRedundancy, maxRedundancy = 2 * time.Minute, time.Hour
 )
@@ -50,13 +54,26 @@ type redundancy struct {
 	misses   Budget
 	missedAt time.Duration
 	// changedAt is the last change of who is connected, suspected or behind a late link.
-	changedAt       time.Duration
-	until, duration time.Duration
-	isShortOfCPU    bool
+	// That series of changes began at unsettledSince.
+	changedAt, unsettledSince time.Duration
+	until, duration           time.Duration
+	isShortOfCPU              bool
+}
+
+func (s *redundancy) recordChange(now time.Duration) {
+	if now >= s.changedAt+settleTime {
+		s.unsettledSince = now
+	}
+	s.changedAt = now
 }
 
 // SetLoad takes the mean time for which this validator's work waits for the CPU, and whether more frames would slow it.
 func (r *Router) SetLoad(schedulingDelay time.Duration, isOverloaded bool) {
+	if !isOverloaded {
+		r.direct.spareCPUAt = r.clock.GetMonotonic()
+	} else if r.clock.GetMonotonic() > r.direct.spareCPUAt+maxOverloadTime {
+		r.direct.until = min(r.direct.until, r.clock.GetMonotonic())
+	}
 	r.redundancy.isShortOfCPU, r.batches.hasLongInterval = isOverloaded, schedulingDelay > longIntervalSchedulingDelay
 }
 
@@ -65,22 +82,42 @@ func (r *Router) IsRedundant() bool {
 	return r.redundancy.until != 0 && !r.redundancy.isShortOfCPU && r.clock.GetMonotonic() < r.redundancy.until
 }
 
-// RecordMiss reports whether the miss has made this validator ask for redundancy.
-func (r *Router) RecordMiss(miss Miss) (hasRequested bool) {
+// RecordMiss reports whether the miss has made this validator ask for redundancy or, with that, send directly.
+func (r *Router) RecordMiss(miss Miss) (hasEscalated bool) {
 	state, now := &r.redundancy, r.clock.GetMonotonic()
-	if now < max(state.until, state.missedAt+missSpacing) || state.isShortOfCPU ||
-		!r.epoch.Parameters.UsesProtocolV2() || slices.Max(r.Links.ListRoundTrips()) >= LateRoundTrip {
+	lateStake := r.sumStakeBehindLateLinks()
+	if now < max(r.direct.until, state.missedAt+missSpacing) || state.isShortOfCPU ||
+		!r.epoch.Parameters.UsesProtocolV2() || r.epoch.ExceedsOneThird(lateStake) {
 		return false
 	}
-	state.missedAt = now
-	if now < state.changedAt+settleTime {
+	// A faulty proposer can cause a fetch at will, and direct sending would not prevent it.
+	if r.IsRedundant() && (miss == MissFetch || miss == MissBatch && now < state.until-state.duration+recoveryTime) {
+		return false
+	}
+	if state.missedAt = now; r.IsRedundant() {
+		miss = MissBatch // Four paths have failed, so one miss is enough.
+	}
+	if now < min(state.changedAt+settleTime, state.unsettledSince+maxUnsettledTime) || lateStake > 0 {
 		miss /= unsettledDivisor
 	}
 	if state.misses.Charge(now, time.Duration(miss)); !state.misses.IsSpent(now, maxMissDebt) {
 		return false
 	}
+	if r.IsRedundant() {
+		r.startDirectSending(now)
+		return true
+	}
 	r.SendToAll(new(wire.RedundancyRequest))
 	return r.StartRedundancy()
+}
+
+func (r *Router) sumStakeBehindLateLinks() (stake uint64) {
+	for index, validator := range r.epoch.Validators {
+		if r.Links.GetRoundTrip(r.epoch.GetSiteIndex(index)) >= LateRoundTrip {
+			stake += validator.Stake
+		}
+	}
+	return stake
 }
 
 // StartRedundancy acts on a request, and reports whether redundancy was off.
@@ -121,7 +158,10 @@ func (r *Router) listPaths() []uint8 {
 	return redundantPaths
 }
 
-// getPathOffset returns how many members of site lie between the relays of pathFastest and of a further path.
-func (r *Router) getPathOffset(site int, path uint8) uint64 {
-	return uint64(len(r.epoch.GetSiteMembers(site)) * int(path-pathStriped) / 4)
+// chooseFurtherRelay returns the relay in site of a further path, given the seed of pathFastest's. It avoids nobody.
+// The honest members of a site whose relays drop everything fall behind and are avoided, which would leave every path
+// to the faulty ones for good.
+func (r *Router) chooseFurtherRelay(site int, seed uint64, path uint8, skipped int) int {
+	offset := uint64(len(r.epoch.GetSiteMembers(site)) * int(path-pathStriped) / 4)
+	return r.chooseMemberAvoiding(site, seed+offset, skipped, nil)
 }

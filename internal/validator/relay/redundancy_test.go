@@ -1,11 +1,13 @@
 package relay
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
@@ -49,5 +51,84 @@ func TestRedundantBatchPassesAnyTwoSilentRelaysOfASite(t *testing.T) {
 			m.runFor(time.Second)
 			m.requireDeliveryToAll(0, expected)
 		}
+	}
+}
+
+func TestPeerThatKeepsFailingAndRecoveringDoesNotDelayRedundancy(t *testing.T) {
+	m := newMesh(t)
+	router := m.routers[0]
+	for end := m.now + maxUnsettledTime; m.now <= end; m.now += time.Second {
+		router.SetConnected(m.epoch.Validators[1].Name, true)
+	}
+	require.True(t, router.RecordMiss(MissBatch))
+}
+
+func TestOneSiteBehindASlowLinkDoesNotPreventRedundancy(t *testing.T) {
+	m := newMesh(t)
+	router := m.routers[0]
+	router.SetRoundTrip(0, 1, SlowRoundTrip)
+	for range 10 {
+		m.now += missSpacing
+		router.RecordMiss(MissBatch)
+	}
+	require.True(t, router.IsRedundant())
+}
+
+func TestMissesDespiteRedundancyBypassTheRelaysForALimitedTime(t *testing.T) {
+	m := newMesh(t)
+	router := m.routers[0]
+	for _, isDirect := range []bool{false, true} {
+		m.now += settleTime
+		require.True(t, router.RecordMiss(MissBatch))
+		require.Equal(t, isDirect, router.IsSendingDirectly())
+	}
+	for validator := 1; validator < validatorCount-1; validator++ {
+		m.isDown[validator] = true
+	}
+	expectedBatch, vote := m.sendBatch(0, 200), chain.Vote{Ballot: chain.Ballot{
+		Step: chain.StepPrevote, Height: 1,
+	}}
+	router.SendVote(vote)
+	m.runFor(100 * time.Millisecond)
+	m.requireDeliveryToAll(0, expectedBatch)
+	require.True(t, slices.ContainsFunc(m.received[validatorCount-1], func(message wire.Message) bool {
+		return message.GetType() == wire.TypeVotes
+	}))
+	m.now += firstDirectTime
+	require.False(t, router.IsSendingDirectly())
+}
+
+func TestFetchesNeverStartDirectSending(t *testing.T) {
+	m := newMesh(t)
+	router := m.routers[0]
+	for range 100 {
+		m.now += missSpacing
+		router.RecordMiss(MissFetch)
+	}
+	require.True(t, router.IsRedundant())
+	require.False(t, router.IsSendingDirectly())
+}
+
+func TestOnlyMoreThanAThirdOfStakeCanRequestDirectSending(t *testing.T) {
+	m := newMesh(t)
+	router := m.routers[0]
+	for requesterCount := 1; requesterCount <= validatorCount/3+1; requesterCount++ {
+		router.HandleRedundancyRequest(m.epoch.Validators[requesterCount].Name, &wire.RedundancyRequest{IsDirect: true})
+		require.Equal(t, requesterCount > validatorCount/3, router.IsSendingDirectly())
+	}
+}
+
+func TestFurtherPathsReachASiteWhoseHonestMembersAreAllAvoided(t *testing.T) {
+	m := newMesh(t)
+	router, members := m.routers[0], m.epoch.GetSiteMembers(1)
+	var avoided chain.Bitmap
+	for _, validator := range members[2:] {
+		avoided.Set(validator)
+	}
+	router.SetView(0, m.epoch, avoided)
+	for height := range uint64(len(members)) {
+		require.True(t, slices.ContainsFunc(widePaths, func(path uint8) bool {
+			return avoided.Has(router.chooseVoteRelay(1, height, path))
+		}), "height %d has only the first two members as relays", height)
 	}
 }

@@ -6,6 +6,7 @@
 package relay
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -56,16 +57,21 @@ type Router struct {
 	recentSends        []recentSend
 	recentRoutes       []recentRoute
 
-	batches    batchState
-	votes      voteState
-	redundancy redundancy
+	batches          batchState
+	votes            voteState
+	redundancy       redundancy
+	direct           directSending
+	proposalRequests map[proposalRequest]int
 	// CrossSiteBatchBytes counts the batch bytes sent to other sites.
 	CrossSiteBatchBytes uint64
 }
 
 // NewRouter returns the router of the firm with name. Call SetView before any other method.
 func NewRouter(name string, clock Clock, outbox *Outbox) *Router {
-	return &Router{clock: clock, outbox: outbox, name: name, connected: map[string]bool{}, budgets: map[string]*peerBudgets{}}
+	return &Router{
+		clock: clock, outbox: outbox, name: name, connected: map[string]bool{}, budgets: map[string]*peerBudgets{},
+		proposalRequests: map[proposalRequest]int{},
+	}
 }
 
 // SetView gives the last decided height, the epoch of the next, and the validators not to use as relays.
@@ -74,6 +80,7 @@ func (r *Router) SetView(height uint64, epoch *chain.Epoch, avoided chain.Bitmap
 	r.height, r.avoided = height, avoided
 	r.reportLateVoters(height)
 	r.votes.prune(height)
+	maps.DeleteFunc(r.proposalRequests, func(p proposalRequest, _ int) bool { return p.ballot.Height <= height })
 	if r.epoch != epoch {
 		r.setEpoch(epoch)
 	} else if hasChanged {
@@ -100,7 +107,8 @@ func (r *Router) setEpoch(epoch *chain.Epoch) {
 
 // SetConnected records a peer's state, and sends again what a lost peer may not have passed on.
 func (r *Router) SetConnected(peer string, isConnected bool) {
-	r.connected[peer], r.redundancy.changedAt = isConnected, r.clock.GetMonotonic()
+	r.connected[peer] = isConnected
+	r.redundancy.recordChange(r.clock.GetMonotonic())
 	if validator, isMember := r.epoch.FindValidator(peer); isMember {
 		r.isConnected[validator] = isConnected
 		r.resendToNewRelays()
@@ -110,7 +118,8 @@ func (r *Router) SetConnected(peer string, isConnected bool) {
 // SetSuspected names the validators that seem to have failed, and sends again what they may not have passed on.
 func (r *Router) SetSuspected(suspected chain.Bitmap) {
 	if !slices.Equal(r.suspected, suspected) {
-		r.suspected, r.redundancy.changedAt = suspected, r.clock.GetMonotonic()
+		r.suspected = suspected
+		r.redundancy.recordChange(r.clock.GetMonotonic())
 		r.resendToNewRelays()
 	}
 }
@@ -121,7 +130,7 @@ func (r *Router) SetRoundTrip(source, target int, roundTrip time.Duration) {
 	wasLate := r.Links.roundTrips[source][target] >= LateRoundTrip
 	r.Links.roundTrips[source][target] = roundTrip
 	if wasLate {
-		r.redundancy.changedAt = r.clock.GetMonotonic()
+		r.redundancy.recordChange(r.clock.GetMonotonic())
 	} else if roundTrip >= LateRoundTrip {
 		r.resendOnDetours()
 	}
@@ -130,7 +139,8 @@ func (r *Router) SetRoundTrip(source, target int, roundTrip time.Duration) {
 // Handle performs the duty that message asks of this validator. The caller processes the content.
 func (r *Router) Handle(peer string, message *wire.Relayed) {
 	sender, isMember := r.epoch.FindValidator(peer)
-	if isMember && r.self != noValidator && r.isRequestValid(sender, message) && r.takeBudget(peer, message.Content) {
+	if isMember && r.self != noValidator && r.isRequestValid(sender, message) && !r.isReplay(sender, message) &&
+		r.takeBudget(peer, message.Content) {
 		r.performDuty(message)
 	}
 }
@@ -162,7 +172,9 @@ func (r *Router) performDuty(message *wire.Relayed) {
 	case *wire.Votes:
 		r.handleVotes(message, content)
 	case *wire.Proposal:
-		r.SendToSite(content)
+		if r.countProposalRequest(content, noValidator) == 1 {
+			r.SendToSite(content)
+		}
 	}
 }
 
@@ -175,6 +187,9 @@ func (r *Router) SendProposal(proposal *wire.Proposal) {
 	}), wire.EncodeMessage(proposal))
 	r.sendToOtherSites(wire.Relayed{Content: proposal}, r.listPaths()...)
 	r.SendToSite(proposal)
+	if r.IsSendingDirectly() {
+		r.sendDirectly(proposal, ClassConsensus, 0)
+	}
 }
 
 func (r *Router) sendToOtherSites(message wire.Relayed, paths ...uint8) {
@@ -219,32 +234,36 @@ func (r *Router) chooseEntry(site int, message *wire.Relayed) int {
 		if message.Path != pathFastest {
 			// The two copies enter at different validators, or one silent relay would lose both.
 			relay := r.chooseVoteRelay(site, content.Vote.Height, message.Path)
-			if relay == r.chooseDistributor(site, int(message.OriginSite), 0) {
+			if relay == r.chooseDistributor(site, int(message.OriginSite)) {
 				return r.chooseVoteRelay(site, content.Vote.Height, pathFastest)
 			}
 			return relay
 		}
 	default:
 		if message.Path > pathStriped {
-			return r.chooseDistributor(site, int(message.OriginSite), r.getPathOffset(site, message.Path))
+			return r.chooseFurtherRelay(site, r.getDistributorSeed(site, int(message.OriginSite)), message.Path, noValidator)
 		}
 		if message.Path != pathFastest {
 			return r.chooseMember(site, uint64(message.Sequence), noValidator)
 		}
 	}
 	// The distributor holds the origin site's latest batches, which then share the proposal's packet.
-	return r.chooseDistributor(site, int(message.OriginSite), 0)
+	return r.chooseDistributor(site, int(message.OriginSite))
 }
 
 // chooseMember returns the first connected member of site from the offset seed, other than skipped. It
 // takes an avoided validator only if there is no better one, and a suspected one only if there is no other.
 func (r *Router) chooseMember(site int, seed uint64, skipped int) int {
+	return r.chooseMemberAvoiding(site, seed, skipped, r.avoided)
+}
+
+func (r *Router) chooseMemberAvoiding(site int, seed uint64, skipped int, avoided chain.Bitmap) int {
 	members, fallback := r.epoch.GetSiteMembers(site), noValidator
 	for offset := range members {
 		validator := members[(seed+uint64(offset))%uint64(len(members))]
 		switch {
 		case validator == skipped || validator != r.self && !r.isConnected[validator]:
-		case r.isPreferred(validator):
+		case !r.suspected.Has(validator) && !avoided.Has(validator):
 			return validator
 		case fallback == noValidator || r.suspected.Has(fallback) && !r.suspected.Has(validator):
 			fallback = validator
@@ -255,6 +274,12 @@ func (r *Router) chooseMember(site int, seed uint64, skipped int) int {
 
 func (r *Router) isPreferred(validator int) bool {
 	return (validator == r.self || r.isConnected[validator]) && !r.suspected.Has(validator) && !r.avoided.Has(validator)
+}
+
+// IsRemote reports whether peer is a validator of another site.
+func (r *Router) IsRemote(peer string) bool {
+	validator, isMember := r.epoch.FindValidator(peer)
+	return isMember && r.epoch.GetSiteIndex(validator) != r.site
 }
 
 // SendToSite sends a consensus message to the other validators of the local site.

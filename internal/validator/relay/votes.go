@@ -59,6 +59,9 @@ func (r *Router) SendVote(vote chain.Vote) {
 		return earlier.Height == vote.Height && earlier.Step == vote.Step
 	}), vote)
 	r.sendVoteOnPaths(vote, r.listPaths())
+	if r.IsSendingDirectly() {
+		r.sendDirectly(wire.NewSingleVote(vote), ClassConsensus, 0)
+	}
 }
 
 func (r *Router) sendVoteOnPaths(vote chain.Vote, paths []uint8) {
@@ -98,7 +101,7 @@ func (r *Router) chooseVoteRelay(site int, height uint64, path uint8) int {
 		return first
 	}
 	if path > pathStriped {
-		return r.chooseMember(site, height+r.getPathOffset(site, path), first)
+		return r.chooseFurtherRelay(site, height, path, first)
 	}
 	return r.chooseMember(site, height+uint64(len(r.epoch.GetSiteMembers(site))/2), first)
 }

@@ -124,8 +124,8 @@ func (r *Replica) handleMessage(sender *peers.Peer, message wire.Message, arriva
 	case *wire.Batches:
 		r.receiver.HandleBatches(view, sender, message)
 	case *wire.RedundancyRequest:
-		if r.env.Router.StartRedundancy() {
-			r.env.Emit(event.RedundancyStarted{Requester: sender.Name})
+		if r.env.Router.HandleRedundancyRequest(sender.Name, message) {
+			r.env.Emit(event.RedundancyStarted{Requester: sender.Name, IsDirect: r.env.Router.IsSendingDirectly()})
 		}
 	case *wire.Stalled:
 		r.pipeline.AnswerStalled(view, sender, message)

@@ -1,0 +1,96 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+// Four paths do not suffice against a third of the relays, least of all if that third withholds its votes, so that
+// every honest vote is needed. A validator that still misses deliveries therefore sends its own votes, proposals and
+// batches straight to everyone. One honest validator that does not can stall all others, so the rest follow once more than
+// a third of stake has. See journal/further-strategies.md.
+
+const (
+	// Direct sending lasts firstDirectTime, and four times as long as before if it is needed again within that time.
+	firstDirectTime, maxDirectTime = time.Minute, 20 * time.Minute
+	// A request counts for requestLifetime, which ends before the direct sending that it has caused.
+	requestLifetime = firstDirectTime / 2
+	// The backlog after a stall overloads a validator briefly. Only an overload of maxOverloadTime ends direct sending.
+	maxOverloadTime = 3 * time.Second
+	// directBytesPerSecond bounds all copies of the batches that are sent directly. The rest take the relays.
+	directBytesPerSecond, directBurst = 48 << 20, 200 * time.Millisecond
+	// directBatchDelay lets a batch share a packet with the next vote.
+	directBatchDelay = 20 * time.Millisecond
+)
+
+type directSending struct {
+	until, duration time.Duration
+	batchBytes      Budget
+	// spareCPUAt is when this validator was last not overloaded.
+	spareCPUAt time.Duration
+	// requestedAt holds when each peer last began to send directly.
+	requestedAt map[string]time.Duration
+}
+
+// HandleRedundancyRequest reports whether the request of peer has started redundancy or direct sending.
+func (r *Router) HandleRedundancyRequest(peer string, request *wire.RedundancyRequest) (hasEscalated bool) {
+	now, hasEscalated := r.clock.GetMonotonic(), r.StartRedundancy()
+	if _, isMember := r.epoch.FindValidator(peer); !isMember || !request.IsDirect || !r.IsRedundant() {
+		return hasEscalated
+	}
+	if r.direct.requestedAt == nil {
+		r.direct.requestedAt = map[string]time.Duration{}
+	}
+	r.direct.requestedAt[peer] = now
+	var stake uint64
+	for _, validator := range r.epoch.Validators {
+		if requestedAt := r.direct.requestedAt[validator.Name]; requestedAt != 0 && now < requestedAt+requestLifetime {
+			stake += validator.Stake
+		}
+	}
+	if now < r.direct.until || !r.epoch.ExceedsOneThird(stake) {
+		return hasEscalated
+	}
+	r.startDirectSending(now)
+	return true
+}
+
+func (r *Router) startDirectSending(now time.Duration) {
+	if now > r.direct.until+firstDirectTime {
+		r.direct.duration = 0
+	}
+	r.direct.duration = min(max(4*r.direct.duration, firstDirectTime), maxDirectTime)
+	r.direct.until, r.redundancy.misses = now+r.direct.duration, Budget{}
+	r.SendToAll(&wire.RedundancyRequest{IsDirect: true})
+	for _, vote := range r.votes.own {
+		r.sendDirectly(wire.NewSingleVote(vote), ClassConsensus, 0)
+	}
+}
+
+// IsSendingDirectly reports whether this validator bypasses the relays now.
+func (r *Router) IsSendingDirectly() bool {
+	return r.direct.until != 0 && r.clock.GetMonotonic() < r.direct.until
+}
+
+// trySendBatchDirectly reports whether batches, of byteCount bytes, have been queued for every validator.
+func (r *Router) trySendBatchDirectly(batches wire.Message, byteCount int) bool {
+	now := r.clock.GetMonotonic()
+	if !r.IsSendingDirectly() || byteCount >= BulkBytes ||
+		!r.direct.batchBytes.tryCharge(now, directBurst, byteCount*len(r.epoch.Validators), directBytesPerSecond) {
+		return false
+	}
+	r.sendDirectly(batches, ClassData, now+directBatchDelay)
+	// The sites behind late links need the detours that only relays offer.
+	return r.sumStakeBehindLateLinks() == 0
+}
+
+// sendDirectly queues message for the validators that no slow link separates from this one.
+func (r *Router) sendDirectly(message wire.Message, class Class, deadline time.Duration) {
+	encoded := wire.EncodeMessage(message)
+	for index, validator := range r.epoch.Validators {
+		if r.isConnected[index] && r.Links.GetRoundTrip(r.epoch.GetSiteIndex(index)) < SlowRoundTrip {
+			r.outbox.Enqueue(validator.Name, class, encoded, deadline)
+		}
+	}
+}
