@@ -53,6 +53,9 @@ func (s Schedule) MoveTo(height uint64) Schedule {
 	return s
 }
 
+// GetRunEnd returns the last height that has the candidates of height, under protocol 2.
+func GetRunEnd(height uint64) uint64 { return (height/RunLength+1)*RunLength - 1 }
+
 // GetProposer returns the index of the scheduled proposer of round.
 func (s Schedule) GetProposer(round int32) int { return s.GetCandidate(round, 0) }
 

@@ -11,7 +11,7 @@ import (
 // from a round that others' abstentions block. An abstention starts the others' timeouts sooner, so round 0 gets none
 // while they can decide without one.
 func claimAbstention(view component.View, table *peers.Table, state *heightState) []component.OwnMessage {
-	state.machine.AbandonIfBlocked(func(validator int) bool { return !table.IsSuspected(view, validator) })
+	state.machine.AbandonIfBlocked(func(validator int) bool { return !table.HasFailedProbe(view, validator) })
 	round := state.machine.GetRound()
 	isOptional := round == 0 && state.height <= view.Fence && state.stall.count == 0
 	if !state.machine.CanAbstain() || isOptional && table.CanPeersCommit(view) {

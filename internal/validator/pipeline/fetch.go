@@ -19,8 +19,9 @@ const (
 	maxFetchDelay   = 3 * time.Second
 	// After maxCompactFetches the compact block itself may be wrong, and the manifest is fetched instead.
 	maxCompactFetches = 4
-	// redundantFetchCount holders are asked at once while the router uses redundant paths.
-	redundantFetchCount = 3
+	// While the router uses redundant paths, each attempt asks redundantFetchCount more holders than the last. For more
+	// than maxSmallFetchBatches it asks one more, since the copies would fill the links.
+	redundantFetchCount, maxRedundantFetchCount, maxSmallFetchBatches = 3, 9, 32
 	// fetchChunkBytes keeps each answer small, so that the first batches are usable early.
 	fetchChunkBytes = 128 << 10
 	// decidedCandidateCount blocks stay in memory for peers that are still fetching their batches. They cover a
@@ -86,12 +87,43 @@ func (f *fetcher) fetchCandidate(view component.View, state *heightState, c *can
 	if !f.env.Router.IsRedundant() {
 		return
 	}
-	// Faulty peers leave requests unanswered, so further holders are asked at once.
-	for offset := range min(redundantFetchCount, len(holders)) {
-		if holder := holders[((c.fetch.attemptCount-1)*redundantFetchCount+offset)%len(holders)]; holder != source {
-			f.env.SendControl(holder.Name, request)
+	for _, peer := range f.listFurtherSources(state, c, holders, len(request.Indexes)) {
+		if peer != source {
+			f.env.SendControl(peer.Name, request)
 		}
 	}
+}
+
+// listFurtherSources returns the peers to ask as well, since faulty ones leave requests unanswered. The holders are
+// spread over their list, since the nearest may all be of one faulty site.
+//
+// Only relays see single votes, so the proposer is often the only known holder. A request for few batches therefore also
+// goes to arbitrary peers. Each answers as soon as it has them, so they spread from any one honest holder.
+func (f *fetcher) listFurtherSources(
+	state *heightState, c *candidate, holders []*peers.Peer, missingCount int,
+) (sources []*peers.Peer) {
+	addSource := func(peer *peers.Peer) {
+		if peer != nil && !slices.Contains(sources, peer) {
+			sources = append(sources, peer)
+		}
+	}
+	attemptCount, connected := c.fetch.attemptCount, f.peers.ListPeers()
+	askedCount := min(redundantFetchCount*attemptCount, maxRedundantFetchCount, len(holders))
+	if missingCount > maxSmallFetchBatches {
+		askedCount = min(askedCount, attemptCount-1)
+	}
+	for offset := range askedCount {
+		addSource(holders[(attemptCount-1+offset*len(holders)/askedCount)%len(holders)])
+	}
+	if missingCount > maxSmallFetchBatches || len(connected) == 0 {
+		return sources
+	}
+	for offset := range uint64(redundantFetchCount) {
+		seed := state.drawPeerSeed(uint64(attemptCount)*redundantFetchCount + offset)
+		addSource(connected[seed%uint64(len(connected))])
+		addSource(f.peers.FindPeer(f.env.Router.GetLocalRelay(seed)))
+	}
+	return sources
 }
 
 // listHolders returns the connected peers that should hold c: those that voted for it, nearest first,

@@ -119,7 +119,12 @@ func (p *Pipeline) HandleProposal(
 	}
 	if !state.addProposal(message, proposal) {
 		sender.ChargeUselessChecks(view.Now, checkCount)
-	} else if c := p.assembler.getCandidate(view.Now, state, vote.BlockHash); c.SetCompactBlock(message.CompactBlock) {
+		return nil
+	}
+	if state.stall.hasRequestedGap && p.env.Router.IsRemote(sender.Name) {
+		p.env.Router.SendToSite(message) // Only the site's relays see the prevotes that reveal a missing proposal.
+	}
+	if c := p.assembler.getCandidate(view.Now, state, vote.BlockHash); c.SetCompactBlock(message.CompactBlock) {
 		p.assembler.recordArrival(view.Now, c, header)
 	}
 	return nil

@@ -246,7 +246,7 @@ func (p *Pipeline) prepareVote(now time.Duration, state *heightState, action con
 func (p *Pipeline) observeDecision(view component.View, state *heightState, certificate *chain.Certificate) {
 	c := state.findCandidate(certificate.BlockHash)
 	p.env.Emit(describeDecision(view.Now, state, c, certificate.Round))
-	p.retransmitter.observeDecision(view.Now, c)
+	p.retransmitter.observeDecision(view.Now, c, p.assembler.pool.GetLoadAllowance() > 0)
 	p.timekeeper.observeDecision(view.Now, state, c, certificate.Round)
 	p.peers.Participation.RecordVoters(view, state.height, p.env.Router.ListVoters(state.height))
 	if state.epoch.Parameters.UsesProtocolV2() {

@@ -18,12 +18,15 @@ const (
 	retransmitInterval = 700 * time.Millisecond
 	// stalledAnswerCostBytes is what an answer to wire.Stalled counts in a peer's budget.
 	stalledAnswerCostBytes = 256 << 10
+	// Up to askedVoterCount of a block's voters are asked for its proposal.
+	askedVoterCount    = 6
+	askedNeighborCount = 3
 )
 
 type stallState struct {
 	nextAt time.Duration
 	count  int
-	// gapAt is when the next height first had a proposal while this one had none; 0 if that has not happened.
+	// gapAt is when another validator was first known to hold the missing proposal; 0 if that has not happened.
 	gapAt           time.Duration
 	hasRequestedGap bool
 }
@@ -38,9 +41,14 @@ type retransmitter struct {
 	usualDuration time.Duration
 }
 
-func (r *retransmitter) observeDecision(now time.Duration, c *candidate) {
+func (r *retransmitter) observeDecision(now time.Duration, c *candidate, isLoadHigh bool) {
 	const gainDivisor = 8
-	r.usualDuration += (min(now-c.executedAt, maxProposeTimeout) - r.usualDuration) / gainDivisor
+	limit := maxProposeTimeout
+	if r.env.Router.IsRedundant() && !isLoadHigh {
+		// Faulty relays cause the delay, and each stall would postpone the retransmission that ends the next.
+		limit = r.peers.GetNetworkRoundTrip() + r.peers.GetMargin()
+	}
+	r.usualDuration += (min(now-c.executedAt, limit) - r.usualDuration) / gainDivisor
 }
 
 // retransmitIfStalled acts while the active height is overdue. The validator asks a few peers for what it
@@ -68,12 +76,15 @@ func (r *retransmitter) retransmitIfStalled(view component.View, heights window)
 		return // The height is decided; catch-up fetches its certificate.
 	}
 	r.env.Emit(event.Retransmitted{Height: state.height})
+	if state.stall.count > 1 && state.machine.GetStep() != chain.StepPropose {
+		r.peers.RecordMiss(view, relay.MissResend)
+	} else {
+		r.peers.RecordMiss(view, relay.MissFetch)
+	}
 	switch state.stall.count {
 	case 1:
-		r.peers.RecordMiss(view, relay.MissFetch)
 		repeatVotes(heights, r.env.Router.RepeatVote)
 	case 2:
-		r.peers.RecordMiss(view, relay.MissResend)
 		repeatVotes(heights, r.sendToAll)
 	default:
 		repeatVotes(heights[:1], r.sendToAll) // In a long stall the higher heights would only fill slow links.
@@ -88,22 +99,60 @@ func (r *retransmitter) retransmitIfStalled(view component.View, heights window)
 	r.requestMessages(state)
 }
 
-// requestSkippedProposals asks, once, for a proposal that its child has overtaken by more than routes differ. The
-// child's proposer has it.
+// requestSkippedProposals asks, once, for a proposal that its child or its prevotes have overtaken by more than routes
+// differ. Their signers have it.
 func (r *retransmitter) requestSkippedProposals(now time.Duration, heights window) {
-	for index, state := range heights[:len(heights)-1] {
-		child := heights[index+1]
-		if state.stall.hasRequestedGap || state.getProposal() != nil || child.getProposal() == nil {
+	for _, state := range heights {
+		r.requestOverdueProposal(state)
+		if state.stall.hasRequestedGap || state.getProposal() != nil {
+			continue
+		}
+		holders := listProposalHolders(heights, state)
+		if len(holders) == 0 {
 			continue
 		}
 		state.stall.gapAt = cmp.Or(state.stall.gapAt, now)
 		if state.stall.hasRequestedGap = r.env.HasReached(now,
 			state.stall.gapAt+r.peers.GetMargin()); state.stall.hasRequestedGap {
 			request := &wire.Stalled{Height: state.height, Round: state.machine.GetRound()}
-			r.sendToConnected(request, child.getName(child.getProposal().Validator),
-				r.env.Router.GetLocalRelay(state.height))
+			r.sendToConnected(request, append(holders, r.env.Router.GetLocalRelay(state.height))...)
 		}
 	}
+}
+
+// requestOverdueProposal asks a few validators of the local site for a proposal that this one has stopped waiting for.
+// If part of the network has it, neither the block nor a skip gets a quorum.
+func (r *retransmitter) requestOverdueProposal(state *heightState) {
+	if t := &state.turn; t.skipCount > t.requestedSkipCount && state.getProposal() == nil {
+		t.requestedSkipCount = t.skipCount
+		request := &wire.Stalled{Height: state.height, Round: t.round}
+		for offset := range uint64(askedNeighborCount) {
+			r.sendToConnected(request, r.env.Router.GetLocalRelay(state.drawPeerSeed(offset)))
+		}
+		if r.env.Router.IsRedundant() {
+			r.sendToConnected(request, state.getName(t.skipped)) // The whole site may be faulty.
+		}
+	}
+}
+
+// listProposalHolders returns the proposer of the next height, and a few of the validators that have prevoted a block.
+func listProposalHolders(heights window, state *heightState) (names []string) {
+	if child := heights.findHeight(state.height + 1); child != nil && child.getProposal() != nil {
+		names = append(names, child.getName(child.getProposal().Validator))
+	}
+	round := state.machine.GetRound()
+	if state.machine.GetVoters(round, chain.StepPrevote).CountIndexes() == 0 {
+		return names
+	}
+	for _, group := range state.machine.ListGroups(round, chain.StepPrevote) {
+		stride, index := 1+len(group.Signatures)/askedVoterCount, 0
+		for validator := range group.Signers.IterateIndexes() {
+			if index++; !group.BlockHash.IsZero() && index%stride == 0 {
+				names = append(names, state.getName(validator))
+			}
+		}
+	}
+	return names
 }
 
 func (r *retransmitter) sendToConnected(request *wire.Stalled, names ...string) {

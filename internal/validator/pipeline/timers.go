@@ -82,8 +82,9 @@ func (t *timekeeper) expireTimers(view component.View, state *heightState) {
 // isProposerDown reports, under protocol 1, whether waiting for the current round's proposal is pointless. Later rounds
 // always wait, so a wrong view of who is down costs a bounded number of rounds.
 func (t *timekeeper) isProposerDown(view component.View, state *heightState) bool {
-	if state.getProposal() == nil && state.machine.HasAbstained(state.getProposer(), state.machine.GetRound()) {
-		return true
+	if round := state.machine.GetRound(); state.getProposal() == nil && state.machine.HasAbstained(state.getProposer(), round) {
+		// In the first rounds a substitute proposes, or a faulty validator could end each of its rounds unpenalized.
+		return round >= consensus.FilteredRoundCount || state.machine.IsBlockedByAbstentions(round)
 	}
 	if state.machine.GetRound() >= consensus.FilteredRoundCount || state.getProposer() == state.self || state.getProposal() != nil {
 		return false

@@ -34,10 +34,12 @@ type turn struct {
 	// expected is the candidate that has been awaited since expectedAt.
 	expected   int
 	expectedAt time.Duration
-	// skipCount counts the candidates skipped as overdue, the last at skippedAt.
-	skipCount int
-	skippedAt time.Duration
-	isEnded   bool
+	// skipCount counts the candidates skipped as overdue, the last of them, skipped, at skippedAt.
+	skipCount, skipped int
+	skippedAt          time.Duration
+	// requestedSkipCount was skipCount when the local site was last asked for the proposal.
+	requestedSkipCount int
+	isEnded            bool
 	// deferredHash is an invalid block or a penalized proposer's, which gets no prevote while a substitute may propose.
 	deferredHash chain.Hash
 }
@@ -77,6 +79,9 @@ func (w *turnWatcher) watchTurn(view component.View, heights window, state *heig
 	} else if t.dueAt != 0 || t.round > 0 {
 		w.selector.RequestSkips(view, t.selection)
 	}
+	if expected := t.selection.GetExpected(); proposal == nil && state.machine.HasAbstained(expected, t.round) {
+		w.selector.SkipAbstainer(view, t.selection, expected)
+	}
 	isDue := w.updateDueTime(view, heights, state)
 	isInvalid := c != nil && c.validity == consensus.Invalid
 	isAtFault := c != nil && (isInvalid || w.selector.IsPenalized(t.selection, proposal.Validator))
@@ -87,7 +92,9 @@ func (w *turnWatcher) watchTurn(view component.View, heights window, state *heig
 	case isInvalid && proposal.Validator == t.selection.GetExpected():
 		w.skipExpected(view, state)
 	case c != nil && c.validity == consensus.Valid && !isAtFault:
-		w.recordLateness(view, state)
+		if !c.IsFetching || w.pool.GetLoadAllowance() > 0 { // Faulty relays can delay the batches of every block.
+			w.recordLateness(view, state)
+		}
 		t.isEnded = true
 		return
 	}
@@ -97,7 +104,7 @@ func (w *turnWatcher) watchTurn(view component.View, heights window, state *heig
 		if t.isEnded = w.env.HasReached(view.Now, since+w.peers.GetNetworkRoundTrip()+w.overdueSlack); !t.isEnded {
 			t.deferredHash = proposal.BlockHash
 		}
-	} else if isDue && t.skipCount < maxOverdueSkips && w.env.HasReached(view.Now, w.computeDeadline(view, state)) {
+	} else if isDue && t.skipCount < maxOverdueSkips && w.env.HasReached(view.Now, w.computeDeadline(view, state, c)) {
 		w.skipExpected(view, state)
 	}
 }
@@ -146,11 +153,15 @@ func (w *turnWatcher) computeExpectedArrival(view component.View, state *heightS
 	return startAt + oneWayDelay
 }
 
-func (w *turnWatcher) computeDeadline(view component.View, state *heightState) time.Duration {
-	deadline := w.computeExpectedArrival(view, state) + w.overdueSlack +
-		max(w.env.GetLoadMargin(), w.pool.GetLoadAllowance())
-	if proposal := state.getProposal(); proposal != nil && proposal.Validator == state.turn.expected {
-		deadline += w.peers.GetNetworkRoundTrip() + w.overdueSlack // Its batches may need one fetch.
+// computeDeadline returns when the expected proposer is overdue. c is the block of the round's proposal, or nil.
+func (w *turnWatcher) computeDeadline(view component.View, state *heightState, c *candidate) time.Duration {
+	slack := w.overdueSlack + max(w.env.GetLoadMargin(), w.pool.GetLoadAllowance())
+	deadline := w.computeExpectedArrival(view, state) + slack
+	if c != nil && state.getProposal().Validator == state.turn.expected {
+		// Its batches may need one fetch, which began when it arrived.
+		arrivedAt := max(state.turn.dueAt, c.arrivedAt)
+		fetchStart := min(deadline, arrivedAt+slack)
+		deadline = max(deadline, fetchStart+w.peers.GetNetworkRoundTrip()+w.overdueSlack)
 	}
 	return deadline
 }
@@ -160,7 +171,7 @@ func (w *turnWatcher) skipExpected(view component.View, state *heightState) {
 	if expected := t.selection.GetExpected(); !t.wasIdle {
 		state.overdue.Set(expected)
 	}
-	t.skipCount, t.skippedAt = t.skipCount+1, view.Now
+	t.skipCount, t.skipped, t.skippedAt = t.skipCount+1, t.selection.GetExpected(), view.Now
 	w.selector.SkipOverdue(view, t.selection)
 	w.env.WakeAt(view.Now)
 	if timer := &state.timers[chain.StepPropose]; timer.round == t.round && timer.deadline != 0 {
@@ -192,7 +203,9 @@ func (w *turnWatcher) recordOutcomes(view component.View, state *heightState, c 
 	outcomes, winner := map[int]proposers.Outcome{}, c.Manifest.Header.Proposer
 	for validator := range state.overdue.IterateIndexes() {
 		outcomes[validator] = proposers.OutcomeMissed
-		w.addLatenessSample(w.overdueSlack) // If most turns are overdue, the slack is too short.
+	}
+	if len(outcomes) > 0 {
+		w.addLatenessSample(w.overdueSlack) // If most heights are overdue, the slack is too short.
 	}
 	if outcomes[winner] = proposers.OutcomeTimely; state.overdue.Has(winner) {
 		outcomes[winner] = proposers.OutcomeLate

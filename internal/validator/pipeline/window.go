@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -64,6 +65,11 @@ func newHeightState(
 func (s *heightState) isActive(view component.View) bool { return s.height == view.Height+1 }
 
 func (s *heightState) getName(validator int) string { return s.epoch.Validators[validator].Name }
+
+// drawPeerSeed returns a number for choosing a peer, which differs between validators, heights and values of draw.
+func (s *heightState) drawPeerSeed(draw uint64) uint64 {
+	return rand.NewPCG(s.height<<16|uint64(max(s.self, 0)), draw).Uint64() >> 1
+}
 
 // getProposer returns the signer of the current round's proposal, or the validator from which that is expected.
 func (s *heightState) getProposer() int {

@@ -54,6 +54,8 @@ type Round struct {
 	earlyRank int
 	// overdue holds the candidates whose proposal this validator has stopped waiting for.
 	overdue chain.Bitmap
+	// replaced holds the candidates that a certificate has skipped at an earlier height of the run.
+	replaced chain.Bitmap
 	// certificate is the verified one of the highest rank, or nil.
 	certificate *wire.Skip
 	// notified holds the skipped candidates to which this validator has sent its certificate.
@@ -133,17 +135,29 @@ func (s *Selector) Advance(view component.View) {
 	}
 }
 
-// SkipOverdue stops waiting for the expected proposer of r.
+// SkipOverdue stops waiting for the expected proposer of r, also at the later heights of its run.
 func (s *Selector) SkipOverdue(view component.View, r *Round) {
-	r.overdue.Set(r.GetExpected())
-	r.requestedRank = max(r.requestedRank, r.getCertifiedRank())
+	skipped := r.GetExpected()
+	for height := r.height; height <= consensus.GetRunEnd(r.height); height++ {
+		if later := s.FindRound(view, height, r.round); later != nil && later.epoch == r.epoch &&
+			(later == r || r.round == 0) {
+			later.overdue.Set(skipped)
+			later.requestedRank = max(later.requestedRank, later.getCertifiedRank())
+			s.RequestSkips(view, later)
+		}
+	}
+}
+
+// SkipAbstainer follows the abstention of validator from r, in which it will therefore not propose.
+func (s *Selector) SkipAbstainer(view component.View, r *Round, validator int) {
+	r.overdue.Set(validator)
 	s.RequestSkips(view, r)
 }
 
-// IsPenalized reports whether this validator has requested to skip validator in r for a penalty. That one may still
-// propose, to race with its substitute.
+// IsPenalized reports whether this validator has requested to skip validator in r for a penalty, or because it has lost
+// an earlier height of its run. That one may still propose, to race with its substitute.
 func (s *Selector) IsPenalized(r *Round, validator int) bool {
-	return r.GetExpected() != validator && s.Penalties.isPenalized(r.epoch, validator)
+	return r.GetExpected() != validator && (s.Penalties.isPenalized(r.epoch, validator) || r.replaced.Has(validator))
 }
 
 // RequestSkips requests every rank of r up to the first candidate that is worth waiting for. The lower ranks are
@@ -182,7 +196,8 @@ func (s *Selector) shouldSkip(view component.View, r *Round, validator int) bool
 	if validator == r.self {
 		return view.IsStopping || r.isFenced(view.Fence) || r.overdue.Has(validator)
 	}
-	return s.isSuspected(view, r, validator) || r.overdue.Has(validator) || s.Penalties.isPenalized(r.epoch, validator)
+	return s.isSuspected(view, r, validator) || r.overdue.Has(validator) || r.replaced.Has(validator) ||
+		s.Penalties.isPenalized(r.epoch, validator)
 }
 
 // isSuspected reports whether another validator seems unable to propose in r.
@@ -235,4 +250,11 @@ func (s *Selector) AddCertificate(r *Round, certificate *wire.Skip) {
 	}
 	r.certificate = certificate
 	s.expectationCount++
+	for height := r.height + 1; height <= consensus.GetRunEnd(r.height) && r.round == 0; height++ {
+		if later := s.rounds[roundID{height, 0}]; later != nil && later.epoch == r.epoch {
+			for rank := range certificate.Rank {
+				later.replaced.Set(r.GetCandidate(rank))
+			}
+		}
+	}
 }

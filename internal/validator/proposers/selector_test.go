@@ -178,3 +178,34 @@ func TestUnprovenFaultsPenalizeAtMostAFifthOfStake(t *testing.T) {
 	slices.Sort(skipped)
 	require.Equal(t, []int{1, 2, validatorCount - 1}, slices.Compact(skipped))
 }
+
+func hasDistinctOtherCandidates(schedule consensus.Schedule) bool {
+	return hasThreeOtherCandidates(schedule) && schedule.GetCandidate(0, 0) != schedule.GetCandidate(0, 1)
+}
+
+func findFirstRoundsOfRun(t *testing.T) (f fixture, first, second *proposers.Round) {
+	f, _ = newFixture(t, hasDistinctOtherCandidates)
+	for f.View.Height++; (f.View.Height+1)%consensus.RunLength != 0 ||
+		!hasDistinctOtherCandidates(consensus.NewSchedule(f.View.Height+1, f.View.Epoch, nil)); {
+		f.View.Height++
+	}
+	f.table.Participation.RecordVoters(f.View, f.View.Height, chain.Bitmap{0xff, 0x0f})
+	return f, f.FindRound(f.View, f.View.Height+1, 0), f.FindRound(f.View, f.View.Height+2, 0)
+}
+
+func TestOverdueProposerIsSkippedForTheRestOfItsRunOnly(t *testing.T) {
+	f, first, second := findFirstRoundsOfRun(t)
+	f.SkipOverdue(f.View, first)
+	require.Equal(t, first.GetCandidate(1), second.GetExpected())
+	require.False(t, f.IsPenalized(second, second.GetCandidate(0)), "without a certificate its block gets a prevote")
+	next := f.FindRound(f.View, consensus.GetRunEnd(f.View.Height+1)+1, 0)
+	require.Equal(t, next.GetCandidate(0), next.GetExpected())
+}
+
+func TestReplacedProposerCannotRaceLaterInItsRun(t *testing.T) {
+	f, first, second := findFirstRoundsOfRun(t)
+	f.AddCertificate(first, f.signSkip(1, 1, 2, 3, 4, 5, 6, 7, 8, 9))
+	f.Advance(f.View)
+	require.Equal(t, second.GetCandidate(1), second.GetExpected())
+	require.True(t, f.IsPenalized(second, second.GetCandidate(0)))
+}
