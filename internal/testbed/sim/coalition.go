@@ -17,10 +17,18 @@ type strategy struct {
 	// actPeriodically runs for each member at every interval.
 	actPeriodically func(*coalition, *process)
 	interval        time.Duration
-	// changeProposal returns what to send to a receiver for one of the member's own proposals, and how late.
+	// changeProposal returns what to send to a receiver for one of the member's own proposals, or nil, and how late.
 	changeProposal func(c *coalition, p *process, to *machine, own *wire.Proposal) (*wire.Proposal, time.Duration)
 	// isSent filters the member's other messages.
 	isSent func(p *process, message wire.Message) bool
+	// delayMessage returns how late one of those leaves.
+	delayMessage func(*coalition, wire.Message) time.Duration
+	// heightLead is added to the height that the member claims.
+	heightLead uint64
+	// keptType selects the received messages that a member keeps to send again.
+	keptType wire.Type
+	// isExpensive strategies take far longer to simulate than the others, and are no part of mixedStrategy.
+	isExpensive bool
 	// isCensored selects the batches that members neither relay nor propose.
 	isCensored func(*coalition, *chain.Batch) bool
 	// onProposal runs when a member first receives another firm's proposal.
@@ -50,6 +58,8 @@ type coalition struct {
 	batches       map[chain.ShortID]*chain.Batch
 	seenProposals map[seenProposal]bool
 	forgeryCount  uint64
+	// keptMessages holds, by firm, the last message of its strategy's keptType.
+	keptMessages map[int]wire.Message
 }
 
 type seenProposal struct {
@@ -76,9 +86,8 @@ func chooseFaultyFirms(config *config, count int) []int {
 func newCoalition(c *cluster, strategyName string, rowCountByFirm map[string]int) (*coalition, error) {
 	names := []string{strategyName}
 	if strategyName == mixedStrategy {
-		// A flood takes far longer to simulate than all the others.
 		names = slices.DeleteFunc(ListStrategies(), func(name string) bool {
-			return name == "flood" || name == mixedStrategy
+			return name == mixedStrategy || strategies[name].isExpensive
 		})
 	} else if strategies[strategyName] == nil {
 		return nil, fmt.Errorf("strategy %q is unknown; expected one of %v", strategyName, ListStrategies())
@@ -86,6 +95,7 @@ func newCoalition(c *cluster, strategyName string, rowCountByFirm map[string]int
 	group := &coalition{
 		cluster: c, strategiesByFirm: map[int]*strategy{},
 		batches: map[chain.ShortID]*chain.Batch{}, seenProposals: map[seenProposal]bool{},
+		keptMessages: map[int]wire.Message{},
 	}
 	for _, m := range c.machines {
 		if !m.isHonest() {
@@ -133,7 +143,7 @@ func getContent(message wire.Message) wire.Message {
 // changeOutgoing returns the frame that member p sends now instead of its replica's, or nil.
 func (c *coalition) changeOutgoing(p *process, to *machine, data []byte) []byte {
 	frame, err := wire.DecodeFrame(data)
-	if !c.isActive || err != nil || len(frame.Messages) == 0 {
+	if !c.isActive || err != nil {
 		return data
 	}
 	s := c.strategiesByFirm[p.firm]
@@ -148,24 +158,48 @@ func (c *coalition) changeOutgoing(p *process, to *machine, data []byte) []byte 
 				continue
 			}
 		}
-		if s.isSent == nil || s.isSent(p, message) {
+		if s.isSent != nil && !s.isSent(p, message) {
+			continue
+		}
+		var delay time.Duration
+		if s.delayMessage != nil {
+			delay = s.delayMessage(c, message)
+		}
+		if delay > 0 {
+			c.injectAfter(delay, p, to, message)
+		} else {
 			kept = append(kept, message)
 		}
 	}
-	if len(kept) == 0 {
+	if len(kept) == 0 && len(frame.Messages) > 0 {
 		return nil
 	}
-	return wire.EncodeFrame(frame.SenderHeight, kept...)
+	return wire.EncodeFrame(frame.SenderHeight+s.heightLead, kept...)
+}
+
+func (c *coalition) injectAfter(delay time.Duration, p *process, to *machine, message wire.Message) {
+	c.scheduleAfter(delay, func() { p.execute(func() { p.injectMessages(to.firm, message) }) })
+}
+
+func (c *coalition) injectToHonestFirms(p *process, messages ...wire.Message) {
+	for _, m := range c.listHonestMembers() {
+		p.injectMessages(m.firm, messages...)
+	}
 }
 
 func (c *coalition) sendChangedProposal(p *process, to *machine, message wire.Message, own *wire.Proposal) {
 	changed, delay := c.strategiesByFirm[p.firm].changeProposal(c, p, to, own)
-	if relayed, isRelayed := message.(*wire.Relayed); isRelayed {
-		relayed.Content = changed
-	} else {
-		message = changed
+	if changed != nil {
+		c.injectAfter(delay, p, to, replaceContent(message, changed))
 	}
-	c.scheduleAfter(delay, func() { p.execute(func() { p.injectMessages(to.firm, message) }) })
+}
+
+func replaceContent(message, content wire.Message) wire.Message {
+	if relayed, isRelayed := message.(*wire.Relayed); isRelayed {
+		relayed.Content = content
+		return relayed
+	}
+	return content
 }
 
 // changeIncoming returns the frame that the replica of member p gets. It never learns that it has been skipped, or
@@ -176,6 +210,9 @@ func (c *coalition) changeIncoming(p *process, from *machine, frame []byte) []by
 	}
 	s := c.strategiesByFirm[p.firm]
 	return rewriteFrame(frame, func(message wire.Message) wire.Message {
+		if message.GetType() == s.keptType {
+			c.keptMessages[p.firm] = message
+		}
 		switch message := message.(type) {
 		case *wire.Evidence:
 			return nil

@@ -26,7 +26,26 @@ var strategies = map[string]*strategy{
 	"hide-batches": {actPeriodically: sendBatchToNextProposer, interval: 80 * time.Millisecond},
 	"tamper":       {onProposal: forwardAlteredProposal},
 	"forge":        {actPeriodically: relayForgeries, interval: time.Second},
-	"flood":        {actPeriodically: submitUntilRefused, interval: 20 * time.Millisecond},
+	"flood":        {actPeriodically: submitUntilRefused, interval: 20 * time.Millisecond, isExpensive: true},
+
+	"pulse":       {actPeriodically: floodInPulses, interval: 10 * time.Millisecond, isExpensive: true},
+	"split":       {changeProposal: sendToHalfOfEachSite},
+	"untimely":    {changeProposal: setClockAhead},
+	"hide-blocks": {actPeriodically: sendBlockToProposer, interval: 200 * time.Millisecond, isExpensive: true},
+	"abstain": {
+		actPeriodically: abstainAndAccuse, interval: 40 * time.Millisecond,
+		changeProposal: omitProposal, isSent: isNoOwnVote,
+	},
+	"mute":         {actPeriodically: claimVotes, interval: 200 * time.Millisecond, isSent: isOwnButNoVote},
+	"false-height": {heightLead: 1000, isSent: isOwnMessage},
+	"false-routes": {actPeriodically: claimShortRoundTrips, interval: 20 * time.Millisecond, isSent: isOwnMessage},
+	"slow-probes":  {delayMessage: delayProbeAnswer, isSent: isOwnMessage},
+	"replay-proposals": {
+		keptType: wire.TypeProposalV2, actPeriodically: replayMessage, interval: 20 * time.Millisecond, isExpensive: true,
+	},
+	"replay-batches": {
+		keptType: wire.TypeBatches, actPeriodically: replayMessage, interval: 20 * time.Millisecond, isExpensive: true,
+	},
 }
 
 func (c *coalition) getSchedule(height uint64) consensus.Schedule {
@@ -51,13 +70,7 @@ func accuseHonestFirms(c *coalition, p *process) {
 			p.injectMessages(schedule.GetCandidate(0, rank), request)
 		}
 	}
-	hint := new(wire.Suspicion)
-	for _, m := range c.machines {
-		if m.isHonest() {
-			hint.Validators.Set(m.firm)
-		}
-	}
-	probe := &wire.Probe{RoundTrips: slices.Repeat([]time.Duration{time.Millisecond}, len(c.config.oneWayDelays))}
+	hint, probe := c.buildFalseHint(), c.buildFalseProbe()
 	for range 1 + len(c.machines)/5 {
 		p.injectMessages(c.random.IntN(len(c.machines)), hint, probe)
 	}
@@ -203,11 +216,73 @@ func relayForgeries(c *coalition, p *process) {
 }
 
 // submitUntilRefused floods the member's own validator, as a client without any limit of the API.
-func submitUntilRefused(c *coalition, p *process) {
-	const maxBatchCount, operationCount, memoBytes = 16, 20, 450
+func submitUntilRefused(c *coalition, p *process) { c.submitBatches(p, 20, 450) }
+
+// floodInPulses repeats the onset of a flood of batches that are too small for the bulk connections.
+func floodInPulses(c *coalition, p *process) {
+	const pulseDuration = 3 * time.Second
+	if c.now/pulseDuration%2 == 0 {
+		c.submitBatches(p, 40, 180)
+	}
+}
+
+func (c *coalition) submitBatches(p *process, operationCount, memoBytes int) {
+	const maxBatchCount = 16
 	for range maxBatchCount {
 		if p.submit(c.buildOwnBatch(p, operationCount, memoBytes)) != nil {
 			return
 		}
+	}
+}
+
+// sendBlockToProposer makes an honest proposer of the member's site name 500 KB that nobody else has.
+func sendBlockToProposer(c *coalition, p *process) {
+	const batchCount, operationCount, memoBytes, maxLeadHeights = 50, 20, 450, 64
+	first := c.history.getHeight() + 2*uint64(c.config.pipelineDepth)
+	for height := first; height < first+maxLeadHeights; height++ {
+		if receiver := c.machines[c.getSchedule(height).GetProposer(0)]; receiver.site == p.site && receiver.isHonest() {
+			for range batchCount {
+				batch := c.buildOwnBatch(p, operationCount, memoBytes)
+				p.injectMessages(receiver.firm, &wire.Batches{Encoded: [][]byte{batch.Encoded}})
+			}
+			return
+		}
+	}
+}
+
+// sendToHalfOfEachSite leaves both the block and a skip without a quorum.
+func sendToHalfOfEachSite(c *coalition, p *process, _ *machine, own *wire.Proposal) (*wire.Proposal, time.Duration) {
+	if key := (seenProposal{p.firm, own.Vote.Ballot}); !c.seenProposals[key] {
+		c.seenProposals[key] = true
+		for _, m := range c.listHonestMembers() {
+			if m.site != p.site && m.firm/len(c.config.oneWayDelays)%2 == 0 {
+				p.injectMessages(m.firm, own)
+			}
+		}
+	}
+	return nil, 0
+}
+
+// setClockAhead makes the member's later blocks valid but not timely, which proves nothing against it.
+func setClockAhead(_ *coalition, p *process, _ *machine, own *wire.Proposal) (*wire.Proposal, time.Duration) {
+	p.clockOffset = 10 * time.Second
+	return own, 0
+}
+
+// replayMessage asks every honest validator to pass on, many times, what it has already.
+func replayMessage(c *coalition, p *process) {
+	const coalitionCopyCount, stripedPath = 20, 2
+	content := c.keptMessages[p.firm]
+	if content == nil {
+		return
+	}
+	for _, m := range c.listHonestMembers() {
+		var requests []wire.Message
+		for range max(1, coalitionCopyCount/len(c.strategiesByFirm)) {
+			request := c.buildRequest(p, m, content)
+			request.Sequence, request.Path = c.random.Uint32(), stripedPath
+			requests = append(requests, request)
+		}
+		p.injectMessages(m.firm, requests...)
 	}
 }
