@@ -49,7 +49,7 @@ func (r *Router) HandleRedundancyRequest(peer string, request *wire.RedundancyRe
 			stake += validator.Stake
 		}
 	}
-	if now < r.direct.until || !r.epoch.ExceedsOneThird(stake) {
+	if now < r.direct.until || r.batches.hasLongInterval || !r.epoch.ExceedsOneThird(stake) {
 		return hasEscalated
 	}
 	r.startDirectSending(now)

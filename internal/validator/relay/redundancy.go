@@ -30,6 +30,8 @@ const (
 	maxUnsettledTime = 4 * time.Second
 	// Redundancy lasts firstRedundancy, and four times as long as before if it is needed again within that time.
 	firstRedundancy, maxRedundancy = 2 * time.Minute, time.Hour
+	// From longIntervalSchedulingDelay on, further frames cost latency, so their time passes this much faster.
+	busyExpiryFactor = 12
 )
 
 var (
@@ -53,27 +55,37 @@ const (
 type redundancy struct {
 	misses   Budget
 	missedAt time.Duration
-	// changedAt is the last change of who is connected, suspected or behind a late link.
-	// That series of changes began at unsettledSince.
+	// changedAt is the last change of who is connected, suspected or behind a late link, in a series that began at
+	// unsettledSince.
 	changedAt, unsettledSince time.Duration
 	until, duration           time.Duration
+	startedAt, loadSetAt      time.Duration
 	isShortOfCPU              bool
 }
 
-func (s *redundancy) recordChange(now time.Duration) {
-	if now >= s.changedAt+settleTime {
-		s.unsettledSince = now
+func (r *Router) recordChange() {
+	state, now := &r.redundancy, r.clock.GetMonotonic()
+	// Faulty peers cannot feign a partition, so its recovery starts a new series.
+	if now >= state.changedAt+settleTime || r.epoch.ExceedsOneThird(r.sumStakeBehindLateLinks()) {
+		state.unsettledSince = now
 	}
-	s.changedAt = now
+	state.changedAt = now
 }
 
 // SetLoad takes the mean time for which this validator's work waits for the CPU, and whether more frames would slow it.
 func (r *Router) SetLoad(schedulingDelay time.Duration, isOverloaded bool) {
+	now := r.clock.GetMonotonic()
 	if !isOverloaded {
-		r.direct.spareCPUAt = r.clock.GetMonotonic()
-	} else if r.clock.GetMonotonic() > r.direct.spareCPUAt+maxOverloadTime {
-		r.direct.until = min(r.direct.until, r.clock.GetMonotonic())
+		r.direct.spareCPUAt = now
+	} else if now > r.direct.spareCPUAt+maxOverloadTime {
+		r.direct.until = min(r.direct.until, now)
 	}
+	if extraElapsed := (busyExpiryFactor - 1) * (now - r.redundancy.loadSetAt); r.batches.hasLongInterval {
+		for _, until := range []*time.Duration{&r.redundancy.until, &r.direct.until} {
+			*until = min(*until, max(*until-extraElapsed, now))
+		}
+	}
+	r.redundancy.loadSetAt = now
 	r.redundancy.isShortOfCPU, r.batches.hasLongInterval = isOverloaded, schedulingDelay > longIntervalSchedulingDelay
 }
 
@@ -90,8 +102,9 @@ func (r *Router) RecordMiss(miss Miss) (hasEscalated bool) {
 		!r.epoch.Parameters.UsesProtocolV2() || r.epoch.ExceedsOneThird(lateStake) {
 		return false
 	}
-	// A faulty proposer can cause a fetch at will, and direct sending would not prevent it.
-	if r.IsRedundant() && (miss == MissFetch || miss == MissBatch && now < state.until-state.duration+recoveryTime) {
+	// A faulty proposer can cause a fetch at will, and direct sending would not prevent it. A busy CPU forbids that.
+	if r.IsRedundant() && (miss == MissFetch || miss == MissBatch && now < state.startedAt+recoveryTime ||
+		r.batches.hasLongInterval) {
 		return false
 	}
 	if state.missedAt = now; r.IsRedundant() {
@@ -130,7 +143,7 @@ func (r *Router) StartRedundancy() (hasStarted bool) {
 		state.duration = 0
 	}
 	state.duration = min(max(4*state.duration, firstRedundancy), maxRedundancy)
-	state.until, state.misses = now+state.duration, Budget{}
+	state.startedAt, state.until, state.misses = now, now+state.duration, Budget{}
 	r.repeatOnFurtherPaths()
 	return true
 }

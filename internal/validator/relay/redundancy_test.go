@@ -132,3 +132,20 @@ func TestFurtherPathsReachASiteWhoseHonestMembersAreAllAvoided(t *testing.T) {
 		}), "height %d has only the first two members as relays", height)
 	}
 }
+
+func TestBusyCPUShortensRedundancyAndPreventsDirectSending(t *testing.T) {
+	m := newMesh(t)
+	router := m.routers[0]
+	router.SetLoad(2*longIntervalSchedulingDelay, false)
+	require.True(t, router.StartRedundancy())
+	for end := m.now + firstRedundancy/busyExpiryFactor; m.now < end; {
+		require.True(t, router.IsRedundant())
+		require.False(t, router.RecordMiss(MissBatch))
+		for _, validator := range m.epoch.Validators[1:] {
+			require.False(t, router.HandleRedundancyRequest(validator.Name, &wire.RedundancyRequest{IsDirect: true}))
+		}
+		m.now += time.Second
+		router.SetLoad(2*longIntervalSchedulingDelay, false)
+	}
+	require.False(t, router.IsRedundant())
+}

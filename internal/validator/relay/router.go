@@ -108,7 +108,7 @@ func (r *Router) setEpoch(epoch *chain.Epoch) {
 // SetConnected records a peer's state, and sends again what a lost peer may not have passed on.
 func (r *Router) SetConnected(peer string, isConnected bool) {
 	r.connected[peer] = isConnected
-	r.redundancy.recordChange(r.clock.GetMonotonic())
+	r.recordChange()
 	if validator, isMember := r.epoch.FindValidator(peer); isMember {
 		r.isConnected[validator] = isConnected
 		r.resendToNewRelays()
@@ -119,7 +119,7 @@ func (r *Router) SetConnected(peer string, isConnected bool) {
 func (r *Router) SetSuspected(suspected chain.Bitmap) {
 	if !slices.Equal(r.suspected, suspected) {
 		r.suspected = suspected
-		r.redundancy.recordChange(r.clock.GetMonotonic())
+		r.recordChange()
 		r.resendToNewRelays()
 	}
 }
@@ -130,7 +130,7 @@ func (r *Router) SetRoundTrip(source, target int, roundTrip time.Duration) {
 	wasLate := r.Links.roundTrips[source][target] >= LateRoundTrip
 	r.Links.roundTrips[source][target] = roundTrip
 	if wasLate {
-		r.redundancy.recordChange(r.clock.GetMonotonic())
+		r.recordChange()
 	} else if roundTrip >= LateRoundTrip {
 		r.resendOnDetours()
 	}
