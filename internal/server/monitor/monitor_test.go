@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -21,6 +20,7 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger/quota"
 	"github.com/wickerline/wickerline/internal/server/repair"
 	"github.com/wickerline/wickerline/internal/server/transport"
+	"github.com/wickerline/wickerline/internal/testbed/browsertest"
 	"github.com/wickerline/wickerline/internal/validator/fork"
 	"github.com/wickerline/wickerline/internal/validator/replica"
 )
@@ -258,18 +258,11 @@ func TestAlertRulesUseOnlyExportedMetrics(t *testing.T) {
 	}
 }
 
-func findProgram(t *testing.T, names ...string) string {
-	for _, name := range names {
-		if path, err := exec.LookPath(name); err == nil {
-			return path
-		}
-	}
-	t.Skipf("none of %q is on PATH", names)
-	return ""
-}
-
 func TestPromtoolAcceptsMetricsAndRules(t *testing.T) {
-	promtool := findProgram(t, "promtool")
+	promtool, err := exec.LookPath("promtool")
+	if err != nil {
+		t.Skip(err)
+	}
 	for _, arguments := range []string{
 		"check metrics", "check config ../../../deploy/prometheus.yml", "test rules testdata/alerts_test.yml",
 	} {
@@ -281,15 +274,15 @@ func TestPromtoolAcceptsMetricsAndRules(t *testing.T) {
 }
 
 func TestStatusPageRendersInABrowser(t *testing.T) {
-	f := newFixture(t)
+	f := newSizedFixture(t, 120)
 	f.disconnect(4)
 	f.status.Signing, f.status.SigningDetail = false, "<b>markup</b>"
 	f.status.SiteRoundTrips[0][1] = 1234 * time.Millisecond
 	f.commitBlock(99, 0)
 	f.commitBlock(100, 1)
-	output := renderPage(t, f)
+	output := browsertest.RenderPage(t, f, browsertest.PhoneWidth)
 	for _, expected := range []string{
-		"<title>firm-0 · Wickerline</title>", ">7 of 9<", `title="firm-4: disconnected`, `<td class="slow">1,234</td>`,
+		"<title>firm-0 · Wickerline</title>", ">118 of 120<", `title="firm-4: disconnected`, `<td class="slow">1,234</td>`,
 		`<rect class="later-round"`, "does not vote: &lt;b&gt;markup&lt;/b&gt;",
 	} {
 		require.Contains(t, output, expected)
@@ -313,37 +306,18 @@ func TestStatusPageShowsNoOldRateInAStallAndTheAgeOfStaleFigures(t *testing.T) {
 	f.commitBlock(100, 0)
 	f.disconnect(1, 2, 3)
 	f.stall()
-	output := renderPage(t, f)
+	output := browsertest.RenderPage(t, f, browsertest.DesktopWidth)
 	require.Contains(t, output, `class="critical"><strong>The chain is stalled`)
 	require.Contains(t, output, `Operations per second</dt><dd class="value">0<`)
 
 	var reportCount atomic.Int64
-	output = renderPage(t, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+	output = browsertest.RenderPage(t, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		if request.URL.Path != reportPath || reportCount.Add(1) == 1 {
 			f.ServeHTTP(w, request)
 		}
-	}))
+	}), browsertest.DesktopWidth)
 	require.Contains(t, output, "the state of the chain is unknown")
 	require.Regexp(t, `The figures below are [\d.]+ s old`, output)
-}
-
-// renderPage returns the document that a browser shows after a few polls of handler.
-func renderPage(t *testing.T, handler http.Handler) string {
-	browser := findProgram(t, "chromium", "chromium-browser", "google-chrome")
-	if testing.Short() {
-		t.Skip("the test runs a browser")
-	}
-	server := httptest.NewServer(handler)
-	defer server.Close()
-	arguments := strings.Fields("--headless --disable-gpu --no-first-run --disable-background-networking " +
-		"--disable-component-update --disable-sync --virtual-time-budget=2500 --dump-dom")
-	if os.Geteuid() == 0 {
-		arguments = append(arguments, "--no-sandbox")
-	}
-	output, err := exec.CommandContext(t.Context(), browser,
-		slices.Concat(arguments, []string{"--user-data-dir=" + t.TempDir(), server.URL})...).Output()
-	require.NoError(t, err)
-	return string(output)
 }
 
 func BenchmarkRequest(b *testing.B) {

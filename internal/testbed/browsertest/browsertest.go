@@ -1,0 +1,106 @@
+// Package browsertest renders a page in headless Chromium for tests, and measures its layout.
+package browsertest
+
+import (
+	"encoding/json"
+	"fmt"
+	"html"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Viewport widths in CSS pixels.
+const (
+	PhoneWidth   = 390
+	DesktopWidth = 1280
+)
+
+const (
+	minFontSize = 11
+	framePath   = "/browsertest"
+	// frameFormat takes the width. Chromium's window is at least 500 px wide, so the page gets its viewport from a frame.
+	frameFormat = `<!doctype html><iframe src="/" style="width: %dpx; height: 900px; border: 0"></iframe><pre></pre>
+<script>
+setTimeout(() => {
+  const view = frames[0], root = view.document.documentElement;
+  const visible = [root, ...root.querySelectorAll("body *")].filter((element) => element.getClientRects().length);
+  const isClipped = (element) => element.scrollWidth > element.clientWidth + 1 && !element.hasAttribute("tabindex") &&
+    (element === root || element instanceof view.HTMLElement && view.getComputedStyle(element).overflowX !== "visible");
+  const hasText = (element) => [...element.childNodes].some((node) => node.nodeName === "#text" && node.data.trim());
+  const getFontSize = (element) =>
+    parseFloat(view.getComputedStyle(element).fontSize) * (element.getScreenCTM?.().a ?? 1);
+  document.querySelector("pre").textContent = JSON.stringify({
+    html: root.outerHTML,
+    clippedElements: visible.filter(isClipped).map((element) => element.outerHTML.slice(0, 120)),
+    smallestFontSize: Math.min(...visible.filter(hasText).map(getFontSize)),
+  });
+}, 2500);
+</script>`
+)
+
+var resultPattern = regexp.MustCompile(`(?s)<pre>(.+?)</pre>`)
+
+// RenderPage returns the document that handler serves at "/", after 2.5 s of the browser's time in a viewport of
+// width. It fails the test if any text is smaller than minFontSize, or if any content needs horizontal scrolling outside
+// a region that declares this by a tabindex. It skips the test under -short or without a browser.
+func RenderPage(t testing.TB, handler http.Handler, width int) string {
+	t.Helper()
+	browser := FindBrowser(t)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == framePath {
+			fmt.Fprintf(w, frameFormat, width)
+			return
+		}
+		response := httptest.NewRecorder()
+		handler.ServeHTTP(response, request)
+		for name := range response.Header() { // The page keeps its content security policy, but may be framed.
+			w.Header().Set(name, strings.ReplaceAll(response.Header().Get(name), "frame-ancestors 'none'", ""))
+		}
+		w.WriteHeader(response.Code)
+		_, _ = response.Body.WriteTo(w)
+	}))
+	defer server.Close()
+	arguments := strings.Fields("--headless --disable-gpu --no-first-run --disable-background-networking " +
+		"--disable-component-update --disable-sync --hide-scrollbars --virtual-time-budget=2600 --dump-dom")
+	if os.Geteuid() == 0 {
+		arguments = append(arguments, "--no-sandbox")
+	}
+	output, err := exec.CommandContext(t.Context(), browser,
+		slices.Concat(arguments, []string{"--user-data-dir=" + t.TempDir(), server.URL + framePath})...).Output()
+	require.NoError(t, err)
+	match := resultPattern.FindSubmatch(output)
+	require.NotNil(t, match, "the browser's output has no result: %s", output)
+	var page struct {
+		HTML             string   `json:"html"`
+		ClippedElements  []string `json:"clippedElements"`
+		SmallestFontSize float64  `json:"smallestFontSize"`
+	}
+	require.NoError(t, json.Unmarshal([]byte(html.UnescapeString(string(match[1]))), &page))
+	require.Empty(t, page.ClippedElements, "elements that do not fit a width of %d px", width)
+	require.GreaterOrEqual(t, page.SmallestFontSize, float64(minFontSize), "font size at a width of %d px", width)
+	return page.HTML
+}
+
+// FindBrowser returns the path of Chromium. It skips the test under -short or without one.
+func FindBrowser(t testing.TB) string {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("the test runs a browser")
+	}
+	names := []string{"chromium", "chromium-browser", "google-chrome"}
+	for _, name := range names {
+		if path, err := exec.LookPath(name); err == nil {
+			return path
+		}
+	}
+	t.Skipf("none of %q is on PATH", names)
+	return ""
+}
