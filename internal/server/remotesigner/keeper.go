@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/credential"
 	"github.com/wickerline/wickerline/internal/externalkey"
@@ -21,6 +23,8 @@ import (
 const (
 	// maxHeightLead bounds the heights in the log. A validator signs at most a few dozen above its applied height.
 	maxHeightLead = 256
+	// maxHeldVotes bounds the rounds in the log, so that its export fits maxResponseBytes with a lock at each height.
+	maxHeldVotes = 200_000
 	// maxUnsyncedRequests bounds the records in memory while the validator asks for no ballot.
 	maxUnsyncedRequests = 100
 	// reconnectPeriod is the time after a start in which only the validator that had the session gets it. A standby
@@ -37,6 +41,7 @@ type keeper struct {
 	keys       map[chain.PublicKey]crypto.Signer
 	publicKeys []chain.PublicKey
 	logger     *slog.Logger
+	logSampler *rate.Sometimes
 	// reservedUntil is the end of reconnectPeriod.
 	reservedUntil time.Time
 
@@ -183,9 +188,13 @@ func (k *keeper) signBallot(ballot component.BallotRequest) (result component.Si
 		k.log.Abstain(vote.Height, vote.Round)
 		return result, nil
 	}
-	if _, refusal := k.log.CheckBallot(vote.Ballot); refusal != nil {
-		if errors.Is(refusal, signer.ErrConflict) {
-			k.logger.Warn("ballot refused", "error", refusal)
+	logged, refusal := k.log.CheckBallot(vote.Ballot)
+	if logged == nil && refusal == nil && k.log.CountHeldVotes() >= maxHeldVotes {
+		refusal = fmt.Errorf("the signing log holds the limit of %d votes at undecided heights", maxHeldVotes)
+	}
+	if refusal != nil {
+		if !errors.Is(refusal, signer.ErrFenced) {
+			k.logSampler.Do(func() { k.logger.Warn("ballot refused", "error", refusal) })
 		}
 		return component.SigningResult{Refusal: refusal.Error()}, nil
 	}

@@ -45,7 +45,7 @@ type server struct {
 	keeper      *keeper
 	tlsConfig   *tls.Config
 	logger      *slog.Logger
-	logSampler  rate.Sometimes
+	logSampler  *rate.Sometimes
 	handshakes  *connlimit.Gate
 	connections *semaphore.Weighted
 }
@@ -58,10 +58,8 @@ func Serve(ctx context.Context, listener net.Listener, config ServerConfig) erro
 		return err
 	}
 	k := &keeper{
-		chainID: config.ChainID,
-		keys:    map[chain.PublicKey]crypto.Signer{},
-		log:     config.Log,
-		logger:  config.Logger,
+		chainID: config.ChainID, keys: map[chain.PublicKey]crypto.Signer{}, log: config.Log,
+		logger: config.Logger, logSampler: newLogSampler(),
 	}
 	for _, key := range config.ConsensusKeys {
 		publicKey := externalkey.GetPublicKey(key)
@@ -71,10 +69,9 @@ func Serve(ctx context.Context, listener net.Listener, config ServerConfig) erro
 		k.reservedUntil = time.Now().Add(reconnectPeriod)
 	}
 	s := &server{
-		keeper: k, tlsConfig: tlsConfig, logger: config.Logger,
+		keeper: k, tlsConfig: tlsConfig, logger: config.Logger, logSampler: newLogSampler(),
 		handshakes: connlimit.NewGate(maxHandshakes), connections: semaphore.NewWeighted(maxConnections),
 	}
-	s.logSampler.First, s.logSampler.Interval = 10, 10*time.Second
 	config.Logger.Info("signer started", "address", listener.Addr().String(), "chain_id", config.ChainID,
 		"consensus_keys", k.publicKeys, "floor", config.Log.GetFloor())
 	ctx, stop := context.WithCancelCause(ctx)
@@ -88,6 +85,8 @@ func Serve(ctx context.Context, listener net.Listener, config ServerConfig) erro
 	}
 	return nil
 }
+
+func newLogSampler() *rate.Sometimes { return &rate.Sometimes{First: 10, Interval: 10 * time.Second} }
 
 func (s *server) logFailure(message string, tcp net.Conn, err error) {
 	s.logSampler.Do(func() { s.logger.Warn(message, "address", tcp.RemoteAddr().String(), "error", err) })

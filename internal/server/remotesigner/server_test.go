@@ -242,6 +242,40 @@ func TestPrecommitForABlockNeedsItsLock(t *testing.T) {
 	require.ErrorContains(t, err, "must have its prevotes")
 }
 
+func TestFullLogRefusesNewBallotsUntilAHeightIsDecidedAndStillFitsASession(t *testing.T) {
+	f := newFixture(t)
+	f.stop()
+	log, err := signer.Open(f.disk, testChainID, signer.Options{})
+	require.NoError(t, err)
+	for round := range int32(maxHeldVotes) {
+		log.RecordVote(f.buildRequest(chain.StepPrevote, round, chain.Hash{}).Ballots[0].Vote)
+	}
+	lock := chain.Certificate{Signatures: make([]chain.Signature, chain.MaxValidators)}
+	for validator := range chain.MaxValidators {
+		lock.Signers.Set(validator)
+	}
+	for height := range uint64(maxHeightLead) {
+		lock.Ballot = chain.Ballot{Step: chain.StepPrevote, Height: height + 1}
+		log.RecordLock(new(lock))
+	}
+	require.Less(t, len(log.ExportRecords()), maxResponseBytes-1024)
+	k := &keeper{
+		chainID: testChainID, log: log, logger: f.config.Logger, logSampler: newLogSampler(),
+		keys: map[chain.PublicKey]crypto.Signer{f.consensusKey.GetPublicKey(): credential.ConvertKey(f.consensusKey)},
+	}
+	getRefusal := func(ballot component.BallotRequest) string {
+		result, err := k.signBallot(ballot)
+		require.NoError(t, err)
+		return result.Refusal
+	}
+	require.Empty(t, getRefusal(f.buildRequest(chain.StepPrevote, maxHeldVotes-1, chain.Hash{}).Ballots[0]))
+	next := f.buildRequest(chain.StepPrevote, maxHeldVotes, chain.Hash{}).Ballots[0]
+	require.Contains(t, getRefusal(next), "the limit of")
+	log.Prune(next.Vote.Height)
+	next.Vote.Height++
+	require.Empty(t, getRefusal(next))
+}
+
 func FuzzReadSigningRequest(f *testing.F) {
 	source := fixture{consensusKey: chain.GeneratePrivateKey()}
 	f.Add(encodeSigningRequest(source.buildRequest(chain.StepPrecommit, 1, chain.Hash{7})))

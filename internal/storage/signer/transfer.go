@@ -36,6 +36,16 @@ func (s *Signer) RecordVote(vote chain.Vote) Position {
 	return s.position
 }
 
+// CountHeldVotes returns the number of votes and proposals above the floor.
+func (s *Signer) CountHeldVotes() (voteCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, records := range s.contents.heights {
+		voteCount += len(records.votes)
+	}
+	return voteCount
+}
+
 // ExportRecords returns the contents of the log, unsynced records included.
 func (s *Signer) ExportRecords() []byte {
 	s.mutex.Lock()
