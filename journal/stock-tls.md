@@ -31,7 +31,7 @@ payment key's standing on each request.
 
 | Client | TLS | Result |
 |---|---|---|
-| `@grpc/grpc-js` 1.14.7 on Bun 1.3.11 | BoringSSL | Submitted a transfer, which settled |
+| `@grpc/grpc-js` 1.14.7 on Bun 1.3.11 | BoringSSL | Submitted a transfer, which settled. `test/stockclient` repeats that on Bun 1.5.0. |
 | grpcio 1.80 from conda-forge | OpenSSL | The same. The guess that it had BoringSSL was wrong: Debian's and conda-forge's builds link OpenSSL. |
 | grpcurl | Go | Lists the services |
 | curl, with the CA file and with the pinned key of release 0.1.0 | OpenSSL | Both answered |
