@@ -69,3 +69,27 @@ left. So one late probe made a healthy peer absent for as long as blocks committ
 prefers validators that are not suspected. Now any timely answer to a probe from the suspicion on ends it, and an overdue
 probe means nothing once a later one is answered. Short runs of `bench --validators 6 --topology reference` at a load average
 near 270, side by side: the wait timed out in 5 of 15 before, and in 0 of 29 after. Without link delays it never did (0 of 31).
+
+**Skip requests were lost.** A request that left before its receiver was connected, or knew the epoch, was never repeated, and
+the round ended by its timeout. Requests are now repeated when the block is due and when the height stalls. With that, and with
+ending a split round early, 192 seeds gave a median p99 of 657 ms, 11 seeds over 1 s and none over 2 s.
+
+**Deferring every skipped proposer's block failed.** Two proposals of one round can split its prevotes, so I let a validator
+that had requested a skip wait for the substitute. The median p99 rose from 697 to 940 ms: most requests never reach a quorum,
+and each then cost a round trip. Only penalized proposers are deferred.
+
+**Serving catch-up made healthy validators accuse their whole site.** With 120 validators, `restarts-together` had a p99 of
+1,372 ms, all of it at the restart. Each of the 30 asked 8 neighbours for a megabyte at once, the neighbours' probes waited 60 ms
+behind that on their 1 Gbit/s interfaces, and 50 of them reported 6 to 19 validators each. Skip requests went up to rank 13, two
+candidates proposed, and the round failed. I had first suspected the restarted validators again. Two changes, measured together:
+a site's sources get two requests at once, not eight, and a validator that hears from less than half of its site waits 250 ms
+longer. The p99 fell to 591 ms, and that of the schedule of consecutive stops from 789 to 670 ms. The price is 250 ms at the onset
+when more than half of a site does fail.
+
+## The slow heights after a heal
+
+Release 0.1.0 had eight slow seconds when a crawling site's backlog entered, with no known cause. In the simulator's traces
+the backlog leaves over connections that are still recovering, each at its own pace, so a batch reaches some sites seconds before
+others. A proposer near the slow site names it at once, and every other site must fetch it before it can prevote; the heights behind
+wait too. Now each connection must answer a probe after its link has healed before it is used again, and a signer's
+[credit](credit.md) grows step by step. `crawl-site` on the busiest site then has one slow second, with a maximum of 982 ms.

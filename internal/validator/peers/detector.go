@@ -309,11 +309,14 @@ func (d *detector) hasReached(now, deadline time.Duration) bool {
 }
 
 func (d *detector) expireProbes(view component.View) {
-	now, expired := view.Now, []*probe{}
+	now, expired, isSiteSilent := view.Now, []*probe{}, d.isSiteSilent()
 	d.pending = slices.DeleteFunc(d.pending, func(sent *probe) bool {
 		sent.deadline = max(sent.deadline, d.graceUntil)
-		if now > sent.deadline+lateWakeTolerance && !sent.isExtended {
-			// The answer may wait in this validator's own queue.
+		switch {
+		case now < sent.deadline || sent.isExtended:
+		case isSiteSilent && sent.site == d.site:
+			sent.deadline, sent.isExtended = now+maxPeakDelay, true
+		case now > sent.deadline+lateWakeTolerance: // The answer may wait in this validator's own queue.
 			sent.deadline, sent.isExtended = now+minMargin, true
 		}
 		if sent.roundTrip != 0 || !d.hasReached(now, sent.deadline) {

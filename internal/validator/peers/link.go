@@ -29,7 +29,7 @@ type probe struct {
 	site             int
 	sentAt, deadline time.Duration
 	roundTrip        time.Duration // 0 until answered.
-	// isExtended means that the deadline was moved, once, because this validator was not listening.
+	// isExtended means that the deadline was moved, once, because the delay may be this validator's own.
 	isExtended, isOverdue bool
 }
 
