@@ -71,7 +71,7 @@ func (d *Detector) recordFork(evidence *wire.Fork) {
 func (d *Detector) BroadcastEvidence(view component.View) {
 	if view.Epoch.Parameters.UsesProtocolV2() && view.Now >= d.nextBroadcast {
 		d.nextBroadcast = view.Now + broadcastInterval
-		d.env.Router.SendToAll(d.evidence)
+		d.env.Router.Mesh.SendToAll(d.evidence)
 	}
 }
 

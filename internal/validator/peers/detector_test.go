@@ -67,7 +67,7 @@ func (s *detectorFixture) getPeer(validator int) *Peer {
 }
 
 func (s *detectorFixture) getRoundTrip() time.Duration {
-	return s.Env.Router.Links.GetRoundTrip(remoteSite)
+	return s.Env.Router.Mesh.Links.GetRoundTrip(remoteSite)
 }
 
 func (s *detectorFixture) setSiteRoundTrip(roundTrip time.Duration) {

@@ -21,7 +21,7 @@ func TestFalseRoundTripsOfAMinorityOrOfOneEndChangeNoRoute(t *testing.T) {
 		for _, member := range members {
 			table.HandleProbe(f.View, table.FindPeer(epoch.Validators[epoch.GetSiteMembers(source)[member]].Name), probe)
 		}
-		return f.Env.Router.Links.CopyRoundTrips()[source][target]
+		return f.Env.Router.Mesh.Links.CopyRoundTrips()[source][target]
 	}
 	require.Equal(t, actual, reportRoundTrip(1, 2, actual, 0, 1, 2))
 	require.Equal(t, actual, reportRoundTrip(1, 2, time.Millisecond, 0))

@@ -122,7 +122,7 @@ func (t *Table) RunTick(view component.View) {
 	t.detector.runTick(view)
 	t.updateSummary(view)
 	t.networkRoundTrip = 0
-	for _, roundTrip := range slices.Concat(t.env.Router.Links.ComputeShortestRoundTrips()...) {
+	for _, roundTrip := range slices.Concat(t.env.Router.Mesh.Links.ComputeShortestRoundTrips()...) {
 		if roundTrip < relay.LateRoundTrip {
 			t.networkRoundTrip = max(t.networkRoundTrip, min(roundTrip, MaxRoundTrip))
 		}
@@ -133,7 +133,7 @@ func (t *Table) buildProbe(view component.View) wire.Probe {
 	baseHeight, _ := t.blockLog.GetRange()
 	return wire.Probe{
 		ClockMs: t.env.GetWallMs(), BaseHeight: baseHeight, FenceHeight: view.Fence, IsStopping: view.IsStopping,
-		RoundTrips: t.env.Router.Links.ListRoundTrips(),
+		RoundTrips: t.env.Router.Mesh.Links.ListRoundTrips(),
 	}
 }
 
@@ -245,12 +245,12 @@ func (t *Table) GetRoundTrip(view component.View, p *Peer) time.Duration {
 	if t.HasOnlyLocalPeers || view.Self != component.NoValidator && site == view.Epoch.GetSiteIndex(view.Self) {
 		assumed = localRoundTrip
 	}
-	return cmp.Or(t.env.Router.Links.GetRoundTrip(site), assumed)
+	return cmp.Or(t.env.Router.Mesh.Links.GetRoundTrip(site), assumed)
 }
 
 // GetLongestRoundTrip returns the longest round trip from this site to one that is not slow.
 func (t *Table) GetLongestRoundTrip() time.Duration {
-	return min(cmp.Or(t.env.Router.Links.GetLongestRoundTrip(), MaxRoundTrip), MaxRoundTrip)
+	return min(cmp.Or(t.env.Router.Mesh.Links.GetLongestRoundTrip(), MaxRoundTrip), MaxRoundTrip)
 }
 
 // GetNetworkRoundTrip returns the longest round trip between any two sites that are not slow.

@@ -31,7 +31,7 @@ func (p *Pipeline) sendAbstention(ballot chain.Ballot) {
 	}
 	state.sentAbstention = &wire.Abstention{Height: ballot.Height, Round: ballot.Round}
 	p.retransmitter.sendLock(state)
-	p.env.Router.SendToAll(state.sentAbstention)
+	p.env.Router.Mesh.SendToAll(state.sentAbstention)
 	state.machine.AddAbstention(state.self, ballot.Round)
 }
 

@@ -26,7 +26,7 @@ func (e *evidencePool) reportEvidence(evidence chain.Evidence) bool {
 		return false
 	}
 	e.addEvidence(evidence)
-	e.env.Router.SendToAll(&wire.Evidence{Evidence: evidence})
+	e.env.Router.Mesh.SendToAll(&wire.Evidence{Evidence: evidence})
 	return true
 }
 

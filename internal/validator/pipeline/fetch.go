@@ -64,7 +64,7 @@ func (f *fetcher) fetchCandidate(view component.View, state *heightState, c *can
 		return
 	}
 	request := &wire.Fetch{Height: state.height, BlockHash: c.Hash, Indexes: c.ListMissingIndexes()}
-	source := f.peers.FindPeer(f.env.Router.GetLocalRelay(state.height))
+	source := f.peers.FindPeer(f.env.Router.Mesh.GetLocalRelay(state.height))
 	holders := f.listHolders(view, state, c)
 	roundTrip := f.peers.GetLongestRoundTrip()
 	if len(holders) > 0 {
@@ -121,7 +121,7 @@ func (f *fetcher) listFurtherSources(
 	for offset := range uint64(redundantFetchCount) {
 		seed := state.drawPeerSeed(uint64(attemptCount)*redundantFetchCount + offset)
 		addSource(connected[seed%uint64(len(connected))])
-		addSource(f.peers.FindPeer(f.env.Router.GetLocalRelay(seed)))
+		addSource(f.peers.FindPeer(f.env.Router.Mesh.GetLocalRelay(seed)))
 	}
 	return sources
 }

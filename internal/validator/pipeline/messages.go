@@ -121,8 +121,8 @@ func (p *Pipeline) HandleProposal(
 		sender.ChargeUselessChecks(view.Now, checkCount)
 		return nil
 	}
-	if state.stall.hasRequestedGap && p.env.Router.IsRemote(sender.Name) {
-		p.env.Router.SendToSite(message) // Only the site's relays see the prevotes that reveal a missing proposal.
+	if state.stall.hasRequestedGap && p.env.Router.Mesh.IsRemote(sender.Name) {
+		p.env.Router.Mesh.SendToSite(message) // Only the site's relays see the prevotes that reveal a missing proposal.
 	}
 	if c := p.assembler.getCandidate(view.Now, state, vote.BlockHash); c.SetCompactBlock(message.CompactBlock) {
 		p.assembler.recordArrival(view.Now, c, header)
@@ -205,17 +205,17 @@ func (p *Pipeline) SendOwnMessage(now time.Duration, message component.OwnMessag
 		message.Proposal.Vote = vote
 		router.SendProposal(message.Proposal)
 		if isLateRound {
-			router.SendToAll(message.Proposal)
+			router.Mesh.SendToAll(message.Proposal)
 		}
 		p.env.Outbox.ExpediteAll()
 	} else {
 		if isLateRound {
-			router.SendToAll(wire.NewSingleVote(vote))
+			router.Mesh.SendToAll(wire.NewSingleVote(vote))
 		}
 		router.SendVote(vote)
 		if message.Lock != nil && isLateRound {
 			// The next proposer must learn of this lock within the round.
-			router.SendToAll(&wire.Votes{Certificate: message.Lock})
+			router.Mesh.SendToAll(&wire.Votes{Certificate: message.Lock})
 		}
 	}
 	if state := p.heights.findHeight(vote.Height); state != nil {

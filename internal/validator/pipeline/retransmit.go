@@ -90,7 +90,7 @@ func (r *retransmitter) retransmitIfStalled(view component.View, heights window)
 		repeatVotes(heights[:1], r.sendToAll) // In a long stall the higher heights would only fill slow links.
 	}
 	if state.sentAbstention != nil {
-		r.env.Router.SendToAll(state.sentAbstention)
+		r.env.Router.Mesh.SendToAll(state.sentAbstention)
 	}
 	if selection := state.turn.selection; selection != nil && state.getProposal() == nil {
 		r.selector.RepeatRequests(view, selection)
@@ -115,7 +115,7 @@ func (r *retransmitter) requestSkippedProposals(now time.Duration, heights windo
 		if state.stall.hasRequestedGap = r.env.HasReached(now,
 			state.stall.gapAt+r.peers.GetMargin()); state.stall.hasRequestedGap {
 			request := &wire.Stalled{Height: state.height, Round: state.machine.GetRound()}
-			r.sendToConnected(request, append(holders, r.env.Router.GetLocalRelay(state.height))...)
+			r.sendToConnected(request, append(holders, r.env.Router.Mesh.GetLocalRelay(state.height))...)
 		}
 	}
 }
@@ -127,7 +127,7 @@ func (r *retransmitter) requestOverdueProposal(state *heightState) {
 		t.requestedSkipCount = t.skipCount
 		request := &wire.Stalled{Height: state.height, Round: t.round}
 		for offset := range uint64(askedNeighborCount) {
-			r.sendToConnected(request, r.env.Router.GetLocalRelay(state.drawPeerSeed(offset)))
+			r.sendToConnected(request, r.env.Router.Mesh.GetLocalRelay(state.drawPeerSeed(offset)))
 		}
 		if r.env.Router.IsRedundant() {
 			r.sendToConnected(request, state.getName(t.skipped)) // The whole site may be faulty.
@@ -183,7 +183,9 @@ func repeatVotes(heights window, send func(chain.Vote)) {
 	}
 }
 
-func (r *retransmitter) sendToAll(vote chain.Vote) { r.env.Router.SendToAll(wire.NewSingleVote(vote)) }
+func (r *retransmitter) sendToAll(vote chain.Vote) {
+	r.env.Router.Mesh.SendToAll(wire.NewSingleVote(vote))
+}
 
 // sendLock sends the lock to the proposers of the current and the next round.
 func (r *retransmitter) sendLock(state *heightState) {
@@ -202,7 +204,7 @@ func (r *retransmitter) requestMessages(state *heightState) {
 	}
 	connected, rotation := r.peers.ListPeers(), int(state.height%1024)+max(state.self, 0)+state.stall.count
 	targets := []string{
-		connected[rotation%len(connected)].Name, r.env.Router.GetLocalRelay(state.height + uint64(state.stall.count)),
+		connected[rotation%len(connected)].Name, r.env.Router.Mesh.GetLocalRelay(state.height + uint64(state.stall.count)),
 	}
 	if !request.HasProposal {
 		targets = append(targets, state.getName(state.getProposer()))

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"maps"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
@@ -46,9 +47,28 @@ func (b *Budget) tryCharge(now, burst time.Duration, byteCount, bytesPerSecond i
 
 type peerBudgets struct{ data, consensus Budget }
 
+// requestFilter decides which requests of peers this validator performs as a relay.
+type requestFilter struct {
+	clock            Clock
+	mesh             *Mesh
+	budgets          map[string]*peerBudgets // They outlast connections.
+	proposalRequests map[proposalRequest]int
+}
+
+// admitRequest reports whether to perform the request of peer, and then charges it.
+func (f *requestFilter) admitRequest(peer string, message *wire.Relayed) bool {
+	sender, isMember := f.mesh.epoch.FindValidator(peer)
+	return isMember && f.mesh.self != noValidator && f.isRequestValid(sender, message) &&
+		!f.isReplay(sender, message) && f.takeBudget(peer, message.Content)
+}
+
+func (f *requestFilter) forgetProposals(decidedHeight uint64) {
+	maps.DeleteFunc(f.proposalRequests, func(p proposalRequest, _ int) bool { return p.ballot.Height <= decidedHeight })
+}
+
 // isRequestValid reports whether an honest sender could ask for message's hop.
-func (r *Router) isRequestValid(sender int, message *wire.Relayed) bool {
-	senderSite := r.epoch.GetSiteIndex(sender)
+func (f *requestFilter) isRequestValid(sender int, message *wire.Relayed) bool {
+	senderSite := f.mesh.epoch.GetSiteIndex(sender)
 	batches, isBatches := message.Content.(*wire.Batches)
 	if isBatches && batches.CountBytes() > maxRelayedBundleBytes {
 		return false
@@ -59,25 +79,25 @@ func (r *Router) isRequestValid(sender int, message *wire.Relayed) bool {
 	switch message.Hop {
 	case wire.HopCross:
 		// A site accepts routed content only from its parent, and the root has none, so nothing loops.
-		return r.isRouteValid(message, senderSite)
+		return f.isRouteValid(message, senderSite)
 	case wire.HopCollect:
 		votes, isVotes := message.Content.(*wire.Votes)
-		return senderSite == r.site && (isBatches || isVotes && len(votes.Signatures) == 1 && votes.Signers.Has(sender))
+		return senderSite == f.mesh.site && (isBatches || isVotes && len(votes.Signatures) == 1 && votes.Signers.Has(sender))
 	case wire.HopAdopt:
 		return isBatches
 	}
 	_, isVotes := message.Content.(*wire.Votes)
-	return senderSite == r.site && (isBatches || isVotes)
+	return senderSite == f.mesh.site && (isBatches || isVotes)
 }
 
 // takeBudget reports whether peer may have content relayed now.
-func (r *Router) takeBudget(peer string, content wire.Message) bool {
-	budgets := r.budgets[peer]
+func (f *requestFilter) takeBudget(peer string, content wire.Message) bool {
+	budgets := f.budgets[peer]
 	if budgets == nil {
 		budgets = new(peerBudgets)
-		r.budgets[peer] = budgets
+		f.budgets[peer] = budgets
 	}
-	now, byteCount := r.clock.GetMonotonic(), 0
+	now, byteCount := f.clock.GetMonotonic(), 0
 	switch content := content.(type) {
 	case *wire.Batches:
 		return budgets.data.tryCharge(now, dataBurst, content.CountBytes(), dataBytesPerSecond)
@@ -97,14 +117,31 @@ type proposalRequest struct {
 }
 
 // countProposalRequest returns how often requester has now asked for proposal.
-func (r *Router) countProposalRequest(proposal *wire.Proposal, requester int) int {
+func (f *requestFilter) countProposalRequest(proposal *wire.Proposal, requester int) int {
 	request := proposalRequest{proposal.Vote.Ballot, requester}
-	r.proposalRequests[request]++
-	return r.proposalRequests[request]
+	f.proposalRequests[request]++
+	return f.proposalRequests[request]
 }
 
 // isReplay reports whether sender has asked for a proposal more often than it has paths and detours.
-func (r *Router) isReplay(sender int, message *wire.Relayed) bool {
+func (f *requestFilter) isReplay(sender int, message *wire.Relayed) bool {
 	proposal, isProposal := message.Content.(*wire.Proposal)
-	return isProposal && r.countProposalRequest(proposal, sender) > len(widePaths)
+	return isProposal && f.countProposalRequest(proposal, sender) > len(widePaths)
+}
+
+func (f *requestFilter) isRouteValid(message *wire.Relayed, senderSite int) bool {
+	route := message.Route
+	if len(route) != len(f.mesh.epoch.Sites) || int(route[f.mesh.site]) != senderSite {
+		return false
+	}
+	site := f.mesh.site
+	for range route {
+		if site = int(route[site]); site >= len(route) {
+			return false
+		}
+		if route[site] == wire.NoSite {
+			return site == int(message.OriginSite)
+		}
+	}
+	return false
 }

@@ -48,10 +48,10 @@ func TestBudgetAdmitsPeakLoadFromOnePeerAndBoundsAFlood(t *testing.T) {
 	router, bundle := m.routers[0], &wire.Batches{Encoded: [][]byte{make([]byte, bundleBytes)}}
 	for range 20 * peakBytesPerSecond / bundleBytes {
 		m.now += time.Second * bundleBytes / peakBytesPerSecond
-		require.True(t, router.takeBudget("honest", bundle))
+		require.True(t, router.requests.takeBudget("honest", bundle))
 	}
 	for range 20_000_000 / bundleBytes {
-		require.True(t, router.takeBudget("honest", bundle), "a stalled connection delivers its queue at once")
+		require.True(t, router.requests.takeBudget("honest", bundle), "a stalled connection delivers its queue at once")
 	}
 
 	proposal := &wire.Proposal{
@@ -61,7 +61,7 @@ func TestBudgetAdmitsPeakLoadFromOnePeerAndBoundsAFlood(t *testing.T) {
 	}
 	countAdmitted := func(content wire.Message, attemptCount int) (count int) {
 		for range attemptCount {
-			if router.takeBudget("faulty", content) {
+			if router.requests.takeBudget("faulty", content) {
 				count++
 			}
 		}

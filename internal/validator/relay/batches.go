@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/recent"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
@@ -46,7 +47,7 @@ type batchState struct {
 	handedTurn, handedBytes uint64
 	// urgent holds the validators that are about to propose.
 	urgent      []int
-	distributed [2]map[chain.Hash]bool
+	distributed recent.Set[chain.Hash]
 	// isStriping means that small bundles are striped too.
 	isStriping bool
 	resends    Budget
@@ -63,7 +64,7 @@ func (s *batchState) getInterval() time.Duration {
 func (r *Router) SetUpcomingProposers(validators []int) {
 	r.batches.urgent = validators
 	for _, validator := range validators {
-		r.outbox.Expedite(r.epoch.Validators[validator].Name)
+		r.outbox.Expedite(r.Mesh.epoch.Validators[validator].Name)
 	}
 }
 
@@ -93,15 +94,15 @@ func (r *Router) SendBatch(batch *chain.Batch, isProposerSoon bool) {
 	const collectorStride = 7 // Away from the collectors of the next turns.
 	seed := turn + r.batches.handedBytes/StripedBytes*collectorStride
 	r.batches.handedBytes += uint64(len(batch.Encoded))
-	r.sendToRelay(message, nil, func() int { return r.chooseMember(r.site, seed, noValidator) })
+	r.sendToRelay(message, nil, func() int { return r.Mesh.chooseMember(r.Mesh.site, seed, noValidator) })
 }
 
 func (r *Router) handleBatches(message *wire.Relayed, batches *wire.Batches) {
 	switch {
 	case message.Hop == wire.HopCollect || message.Hop == wire.HopAdopt:
 		r.collectBatches(batches, message.Hop == wire.HopAdopt)
-	case message.Hop == wire.HopCross && !message.IsAdopted && r.Links.GetRoundTrip(int(message.Route[r.site])) >= SlowRoundTrip &&
-		r.Links.findAdoptingSite() < 0:
+	case message.Hop == wire.HopCross && !message.IsAdopted && r.Mesh.Links.GetRoundTrip(int(message.Route[r.Mesh.site])) >= SlowRoundTrip &&
+		r.Mesh.Links.findAdoptingSite() < 0:
 		// The bundle was queued on a slow link, and other sites may get their copies seconds later.
 		// It is spread again only once, or sites that all find each other slow would multiply it.
 		r.collectBatches(batches, true)
@@ -141,17 +142,17 @@ func (r *Router) flushBatches() {
 		paths = wideBatchPaths
 	}
 	state.bundleCount++
-	sequence := state.bundleCount + uint32(r.self)*7
-	if site := r.Links.findAdoptingSite(); site >= 0 && !state.isAdopted {
+	sequence := state.bundleCount + uint32(r.Mesh.self)*7
+	if site := r.Mesh.Links.findAdoptingSite(); site >= 0 && !state.isAdopted {
 		// One copy leaves the slow site. It then reaches all other sites at about the same time, so no
 		// proposer names a batch that the others cannot have.
 		adoption := &wire.Relayed{Hop: wire.HopAdopt, Content: bundle}
-		r.sendToRelay(adoption, nil, func() int { return r.chooseMember(site, uint64(sequence), noValidator) })
+		r.sendToRelay(adoption, nil, func() int { return r.Mesh.chooseMember(site, uint64(sequence), noValidator) })
 	}
 	isAdopted := state.isAdopted
 	state.collected, state.collectedBytes, state.isAdopted = nil, 0, false
 	r.sendToOtherSites(wire.Relayed{IsAdopted: isAdopted, Sequence: sequence, Content: bundle}, paths...)
-	local := wire.Relayed{Path: paths[0], OriginSite: uint8(r.site), Sequence: sequence, Content: bundle}
+	local := wire.Relayed{Path: paths[0], OriginSite: uint8(r.Mesh.site), Sequence: sequence, Content: bundle}
 	if r.IsRedundant() {
 		r.distributeBundle(&local, bundle)
 	} else {
@@ -163,19 +164,10 @@ func (r *Router) sendToDistributor(message wire.Relayed) {
 	message.Hop, message.Route = wire.HopDistribute, nil
 	r.sendToRelay(&message, nil, func() int {
 		if message.Path == pathStriped {
-			return r.chooseMember(r.site, uint64(message.Sequence), noValidator)
+			return r.Mesh.chooseMember(r.Mesh.site, uint64(message.Sequence), noValidator)
 		}
-		return r.chooseDistributor(r.site, int(message.OriginSite))
+		return r.Mesh.chooseDistributor(r.Mesh.site, int(message.OriginSite))
 	})
-}
-
-func (r *Router) chooseDistributor(site, originSite int) int {
-	return r.chooseMember(site, r.getDistributorSeed(site, originSite), noValidator)
-}
-
-func (r *Router) getDistributorSeed(site, originSite int) uint64 {
-	spacing := max(1, len(r.epoch.GetSiteMembers(site))/len(r.epoch.Sites))
-	return uint64(originSite*spacing) + r.height/distributorTermHeights
 }
 
 // distributeBundle sends the first copy of a bundle to the local site.
@@ -188,13 +180,13 @@ func (r *Router) distributeBundle(message *wire.Relayed, batches *wire.Batches) 
 	if message.Path == pathStriped {
 		delay = stripedDistributionDelay
 	}
-	for _, validator := range r.epoch.GetSiteMembers(r.site) {
+	for _, validator := range r.Mesh.epoch.GetSiteMembers(r.Mesh.site) {
 		deadline := now + delay
 		if slices.Contains(r.batches.urgent, validator) {
 			deadline = 0
 		}
-		if r.isConnected[validator] {
-			r.outbox.Enqueue(r.epoch.Validators[validator].Name, ClassData, encoded, deadline)
+		if r.Mesh.isConnected[validator] {
+			r.outbox.Enqueue(r.Mesh.epoch.Validators[validator].Name, ClassData, encoded, deadline)
 		}
 	}
 }
@@ -202,12 +194,10 @@ func (r *Router) distributeBundle(message *wire.Relayed, batches *wire.Batches) 
 // markDistributed reports whether the bundle is new.
 func (s *batchState) markDistributed(sequence uint32, encoded []byte) bool {
 	digest := chain.ComputeHash("", binary.BigEndian.AppendUint32(nil, sequence), encoded)
-	if s.distributed[0][digest] || s.distributed[1][digest] {
+	if s.distributed.Has(digest) {
 		return false
 	}
-	if s.distributed[0] == nil || len(s.distributed[0]) >= bundleGenerationSize {
-		s.distributed = [2]map[chain.Hash]bool{{}, s.distributed[0]}
-	}
-	s.distributed[0][digest] = true
+	s.distributed.Rotate(bundleGenerationSize)
+	s.distributed.Put(digest, struct{}{})
 	return true
 }

@@ -36,7 +36,7 @@ type directSending struct {
 // HandleRedundancyRequest reports whether the request of peer has started redundancy or direct sending.
 func (r *Router) HandleRedundancyRequest(peer string, request *wire.RedundancyRequest) (hasEscalated bool) {
 	now, hasEscalated := r.clock.GetMonotonic(), r.StartRedundancy()
-	if _, isMember := r.epoch.FindValidator(peer); !isMember || !request.IsDirect || !r.IsRedundant() {
+	if _, isMember := r.Mesh.epoch.FindValidator(peer); !isMember || !request.IsDirect || !r.IsRedundant() {
 		return hasEscalated
 	}
 	if r.direct.requestedAt == nil {
@@ -44,12 +44,12 @@ func (r *Router) HandleRedundancyRequest(peer string, request *wire.RedundancyRe
 	}
 	r.direct.requestedAt[peer] = now
 	var stake uint64
-	for _, validator := range r.epoch.Validators {
+	for _, validator := range r.Mesh.epoch.Validators {
 		if requestedAt := r.direct.requestedAt[validator.Name]; requestedAt != 0 && now < requestedAt+requestLifetime {
 			stake += validator.Stake
 		}
 	}
-	if now < r.direct.until || r.batches.hasLongInterval || !r.epoch.ExceedsOneThird(stake) {
+	if now < r.direct.until || r.batches.hasLongInterval || !r.Mesh.epoch.ExceedsOneThird(stake) {
 		return hasEscalated
 	}
 	r.startDirectSending(now)
@@ -62,9 +62,9 @@ func (r *Router) startDirectSending(now time.Duration) {
 	}
 	r.direct.duration = min(max(4*r.direct.duration, firstDirectTime), maxDirectTime)
 	r.direct.until, r.redundancy.misses = now+r.direct.duration, Budget{}
-	r.SendToAll(&wire.RedundancyRequest{IsDirect: true})
+	r.Mesh.SendToAll(&wire.RedundancyRequest{IsDirect: true})
 	for _, vote := range r.votes.own {
-		r.sendDirectly(wire.NewSingleVote(vote), ClassConsensus, 0)
+		r.Mesh.sendDirectly(wire.NewSingleVote(vote), ClassConsensus, 0)
 	}
 }
 
@@ -77,20 +77,10 @@ func (r *Router) IsSendingDirectly() bool {
 func (r *Router) trySendBatchDirectly(batches wire.Message, byteCount int) bool {
 	now := r.clock.GetMonotonic()
 	if !r.IsSendingDirectly() || byteCount >= BulkBytes ||
-		!r.direct.batchBytes.tryCharge(now, directBurst, byteCount*len(r.epoch.Validators), directBytesPerSecond) {
+		!r.direct.batchBytes.tryCharge(now, directBurst, byteCount*len(r.Mesh.epoch.Validators), directBytesPerSecond) {
 		return false
 	}
-	r.sendDirectly(batches, ClassData, now+directBatchDelay)
+	r.Mesh.sendDirectly(batches, ClassData, now+directBatchDelay)
 	// The sites behind late links need the detours that only relays offer.
-	return r.sumStakeBehindLateLinks() == 0
-}
-
-// sendDirectly queues message for the validators that no slow link separates from this one.
-func (r *Router) sendDirectly(message wire.Message, class Class, deadline time.Duration) {
-	encoded := wire.EncodeMessage(message)
-	for index, validator := range r.epoch.Validators {
-		if r.isConnected[index] && r.Links.GetRoundTrip(r.epoch.GetSiteIndex(index)) < SlowRoundTrip {
-			r.outbox.Enqueue(validator.Name, class, encoded, deadline)
-		}
-	}
+	return r.Mesh.sumStakeBehindLateLinks() == 0
 }

@@ -66,7 +66,7 @@ type redundancy struct {
 func (r *Router) recordChange() {
 	state, now := &r.redundancy, r.clock.GetMonotonic()
 	// Faulty peers cannot feign a partition, so its recovery starts a new series.
-	if now >= state.changedAt+settleTime || r.epoch.ExceedsOneThird(r.sumStakeBehindLateLinks()) {
+	if now >= state.changedAt+settleTime || r.Mesh.epoch.ExceedsOneThird(r.Mesh.sumStakeBehindLateLinks()) {
 		state.unsettledSince = now
 	}
 	state.changedAt = now
@@ -97,9 +97,9 @@ func (r *Router) IsRedundant() bool {
 // RecordMiss reports whether the miss has made this validator ask for redundancy or, with that, send directly.
 func (r *Router) RecordMiss(miss Miss) (hasEscalated bool) {
 	state, now := &r.redundancy, r.clock.GetMonotonic()
-	lateStake := r.sumStakeBehindLateLinks()
+	lateStake := r.Mesh.sumStakeBehindLateLinks()
 	if now < max(r.direct.until, state.missedAt+missSpacing) || state.isShortOfCPU ||
-		!r.epoch.Parameters.UsesProtocolV2() || r.epoch.ExceedsOneThird(lateStake) {
+		!r.Mesh.epoch.Parameters.UsesProtocolV2() || r.Mesh.epoch.ExceedsOneThird(lateStake) {
 		return false
 	}
 	// A faulty proposer can cause a fetch at will, and direct sending would not prevent it. A busy CPU forbids that.
@@ -120,23 +120,14 @@ func (r *Router) RecordMiss(miss Miss) (hasEscalated bool) {
 		r.startDirectSending(now)
 		return true
 	}
-	r.SendToAll(new(wire.RedundancyRequest))
+	r.Mesh.SendToAll(new(wire.RedundancyRequest))
 	return r.StartRedundancy()
-}
-
-func (r *Router) sumStakeBehindLateLinks() (stake uint64) {
-	for index, validator := range r.epoch.Validators {
-		if r.Links.GetRoundTrip(r.epoch.GetSiteIndex(index)) >= LateRoundTrip {
-			stake += validator.Stake
-		}
-	}
-	return stake
 }
 
 // StartRedundancy acts on a request, and reports whether redundancy was off.
 func (r *Router) StartRedundancy() (hasStarted bool) {
 	state, now := &r.redundancy, r.clock.GetMonotonic()
-	if now < state.until || !r.epoch.Parameters.UsesProtocolV2() {
+	if now < state.until || !r.Mesh.epoch.Parameters.UsesProtocolV2() {
 		return false
 	}
 	if now > state.until+firstRedundancy {
@@ -169,12 +160,4 @@ func (r *Router) listPaths() []uint8 {
 		return widePaths
 	}
 	return redundantPaths
-}
-
-// chooseFurtherRelay returns the relay in site of a further path, given the seed of pathFastest's. It avoids nobody.
-// The honest members of a site whose relays drop everything fall behind and are avoided, which would leave every path
-// to the faulty ones for good.
-func (r *Router) chooseFurtherRelay(site int, seed uint64, path uint8, skipped int) int {
-	offset := uint64(len(r.epoch.GetSiteMembers(site)) * int(path-pathStriped) / 4)
-	return r.chooseMemberAvoiding(site, seed+offset, skipped, nil)
 }

@@ -128,7 +128,7 @@ func TestFurtherPathsReachASiteWhoseHonestMembersAreAllAvoided(t *testing.T) {
 	router.SetView(0, m.epoch, avoided)
 	for height := range uint64(len(members)) {
 		require.True(t, slices.ContainsFunc(widePaths, func(path uint8) bool {
-			return avoided.Has(router.chooseVoteRelay(1, height, path))
+			return avoided.Has(router.Mesh.chooseVoteRelay(1, height, path))
 		}), "height %d has only the first two members as relays", height)
 	}
 }

@@ -44,21 +44,21 @@ func (r *Router) deliverRequest(validator int, message *wire.Relayed, encoded []
 	if validator == noValidator {
 		return
 	}
-	if validator == r.self {
+	if validator == r.Mesh.self {
 		r.performDuty(message)
 		return
 	}
 	class := ClassConsensus
 	if batches, isData := message.Content.(*wire.Batches); isData {
 		class = ClassData
-		if r.epoch.GetSiteIndex(validator) != r.site {
+		if r.Mesh.epoch.GetSiteIndex(validator) != r.Mesh.site {
 			r.CrossSiteBatchBytes += uint64(batches.CountBytes())
 		}
 	}
 	if encoded == nil {
 		encoded = wire.EncodeMessage(message)
 	}
-	r.outbox.Enqueue(r.epoch.Validators[validator].Name, class, encoded, 0)
+	r.outbox.Enqueue(r.Mesh.epoch.Validators[validator].Name, class, encoded, 0)
 }
 
 // resendToNewRelays follows each change of who is available.
@@ -77,7 +77,7 @@ func (r *Router) resendToNewRelays() {
 
 // tryResend reports whether the budget allows sent to go to another relay.
 func (r *Router) tryResend(sent recentSend) bool {
-	return sent.validator == noValidator || !r.isConnected[sent.validator] || r.tryRepeatOnSuspicion(sent.message)
+	return sent.validator == noValidator || !r.Mesh.isConnected[sent.validator] || r.tryRepeatOnSuspicion(sent.message)
 }
 
 func (r *Router) tryRepeatOnSuspicion(message *wire.Relayed) bool {
@@ -90,7 +90,7 @@ func (r *Router) tryRepeatOnSuspicion(message *wire.Relayed) bool {
 // is alive passes on a proposal or a bundle, but a site's votes must all meet at the same one.
 func (r *Router) shouldReconsider(sent recentSend) bool {
 	if votes, isVotes := sent.message.Content.(*wire.Votes); isVotes {
-		if votes.Height <= r.height {
+		if votes.Height <= r.Mesh.height {
 			return false
 		}
 		if sent.message.Hop != wire.HopCross {
@@ -98,7 +98,7 @@ func (r *Router) shouldReconsider(sent recentSend) bool {
 		}
 	}
 	return sent.validator == noValidator ||
-		sent.validator != r.self && (!r.isConnected[sent.validator] || r.suspected.Has(sent.validator))
+		sent.validator != r.Mesh.self && (!r.Mesh.isConnected[sent.validator] || r.Mesh.suspected.Has(sent.validator))
 }
 
 func (r *Router) rememberRoute(message wire.Relayed) {
@@ -111,8 +111,8 @@ func (r *Router) rememberRoute(message wire.Relayed) {
 func (r *Router) resendOnDetours() {
 	for index := range r.recentRoutes {
 		message := &r.recentRoutes[index].message
-		replacement := r.buildRoute(message)
-		if detour := r.Links.buildDetour(message.Route, replacement); detour != nil && r.tryRepeatOnSuspicion(message) {
+		replacement := r.Mesh.buildRoute(message)
+		if detour := r.Mesh.Links.buildDetour(message.Route, replacement); detour != nil && r.tryRepeatOnSuspicion(message) {
 			message.Route = replacement
 			resent := *message
 			resent.Route = detour

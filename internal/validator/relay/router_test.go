@@ -176,7 +176,7 @@ func TestEachSitesVotesCrossInABoundedNumberOfBundles(t *testing.T) {
 	for site := range siteCount {
 		require.LessOrEqual(t, m.crossingCounts[site], (len(redundantPaths)+earlyBundleCount)*(siteCount-1))
 		for _, path := range redundantPaths {
-			relay := m.routers[0].chooseVoteRelay(site, 1, path)
+			relay := m.routers[0].Mesh.chooseVoteRelay(site, 1, path)
 			require.Equal(t, validatorCount, m.routers[relay].ListVoters(1).CountIndexes())
 		}
 	}
@@ -185,8 +185,8 @@ func TestEachSitesVotesCrossInABoundedNumberOfBundles(t *testing.T) {
 func TestForgedAndFutureVotesOfOneMemberDoNotDisplaceItsNeighbours(t *testing.T) {
 	const faulty = 0
 	m := newMesh(t)
-	localRelay := m.routers[0].chooseVoteRelay(0, 1, pathFastest)
-	remoteRelay := m.routers[0].chooseVoteRelay(1, 1, pathFastest)
+	localRelay := m.routers[0].Mesh.chooseVoteRelay(0, 1, pathFastest)
+	remoteRelay := m.routers[0].Mesh.chooseVoteRelay(1, 1, pathFastest)
 	sendAsFaulty := func(vote chain.Vote) {
 		m.routers[localRelay].Handle(m.epoch.Validators[faulty].Name,
 			&wire.Relayed{Hop: wire.HopCollect, Content: wire.NewSingleVote(vote)})
@@ -242,7 +242,7 @@ func TestVotersThatArriveAfterTheDecisionAreReportedToTheSite(t *testing.T) {
 		}
 		m.runFor(20 * time.Millisecond)
 	}
-	relay := m.routers[m.routers[0].chooseVoteRelay(0, 1, pathFastest)]
+	relay := m.routers[m.routers[0].Mesh.chooseVoteRelay(0, 1, pathFastest)]
 	sendPrecommits(0, validatorCount-lateCount)
 	relay.DeliverQuorums(1, quorumTally{})
 	relay.SetView(1, m.epoch, nil)
@@ -262,10 +262,10 @@ func TestVotersThatArriveAfterTheDecisionAreReportedToTheSite(t *testing.T) {
 func TestAdoptedBundleFromASlowLinkIsNotSpreadAgain(t *testing.T) {
 	for _, isAdopted := range []bool{false, true} {
 		router := newMesh(t).routers[0]
-		origin := (router.site + 1) % len(router.epoch.Sites)
-		router.Links.roundTrips[router.site][origin] = SlowRoundTrip
-		route := bytes.Repeat([]byte{wire.NoSite}, len(router.epoch.Sites))
-		route[router.site] = byte(origin)
+		origin := (router.Mesh.site + 1) % len(router.Mesh.epoch.Sites)
+		router.Mesh.Links.roundTrips[router.Mesh.site][origin] = SlowRoundTrip
+		route := bytes.Repeat([]byte{wire.NoSite}, len(router.Mesh.epoch.Sites))
+		route[router.Mesh.site] = byte(origin)
 		router.performDuty(&wire.Relayed{
 			Hop: wire.HopCross, OriginSite: byte(origin), Route: route, IsAdopted: isAdopted,
 			Content: &wire.Batches{Encoded: [][]byte{make([]byte, chain.MinBatchBytes)}},

@@ -60,14 +60,14 @@ func (r *Router) SendVote(vote chain.Vote) {
 	}), vote)
 	r.sendVoteOnPaths(vote, r.listPaths())
 	if r.IsSendingDirectly() {
-		r.sendDirectly(wire.NewSingleVote(vote), ClassConsensus, 0)
+		r.Mesh.sendDirectly(wire.NewSingleVote(vote), ClassConsensus, 0)
 	}
 }
 
 func (r *Router) sendVoteOnPaths(vote chain.Vote, paths []uint8) {
 	for _, path := range paths {
 		message := &wire.Relayed{Hop: wire.HopCollect, Path: path, Content: wire.NewSingleVote(vote)}
-		r.sendToRelay(message, nil, func() int { return r.chooseVoteRelay(r.site, vote.Height, path) })
+		r.sendToRelay(message, nil, func() int { return r.Mesh.chooseVoteRelay(r.Mesh.site, vote.Height, path) })
 	}
 }
 
@@ -87,31 +87,12 @@ func (r *Router) sendToRelays(votes *wire.Votes, path uint8) {
 	r.passToLocalRelay(votes, path)
 }
 
-// GetLocalRelay returns the name of the local site's first vote relay at height.
-func (r *Router) GetLocalRelay(height uint64) string {
-	if validator := r.chooseVoteRelay(r.site, height, pathFastest); validator != noValidator {
-		return r.epoch.Validators[validator].Name
-	}
-	return r.name
-}
-
-func (r *Router) chooseVoteRelay(site int, height uint64, path uint8) int {
-	first := r.chooseMember(site, height, noValidator)
-	if path == pathFastest {
-		return first
-	}
-	if path > pathStriped {
-		return r.chooseFurtherRelay(site, height, path, first)
-	}
-	return r.chooseMember(site, height+uint64(len(r.epoch.GetSiteMembers(site))/2), first)
-}
-
 func (r *Router) handleVotes(message *wire.Relayed, votes *wire.Votes) {
 	if message.Hop == wire.HopCross {
 		r.passToLocalRelay(votes, message.Path)
 		return
 	}
-	d := r.findDuty(votes.Ballot, message.Path)
+	d := r.votes.findDuty(votes.Ballot, message.Path, r.Mesh.height)
 	if d == nil {
 		return
 	}
@@ -130,9 +111,9 @@ func (r *Router) handleVotes(message *wire.Relayed, votes *wire.Votes) {
 	}
 	d.localVoters.Set(vote.Validator)
 	d.unsent = append(d.unsent, vote)
-	members := r.epoch.GetSiteMembers(r.site)
+	members := r.Mesh.epoch.GetSiteMembers(r.Mesh.site)
 	if d.path == pathFastest && isEarlyBundleCount(d.localVoters.CountIndexes(), len(members)) || !slices.ContainsFunc(members, func(member int) bool {
-		return !d.localVoters.Has(member) && r.isPreferred(member)
+		return !d.localVoters.Has(member) && r.Mesh.isPreferred(member)
 	}) {
 		d.deadline = 0
 	}
@@ -142,7 +123,7 @@ func (r *Router) handleVotes(message *wire.Relayed, votes *wire.Votes) {
 // may disagree on who that is, and a quorum forms only if all votes of a path meet in one place.
 func (r *Router) passToLocalRelay(votes *wire.Votes, path uint8) {
 	message := &wire.Relayed{Hop: wire.HopDistribute, Path: path, Content: votes}
-	r.sendToRelay(message, nil, func() int { return r.chooseVoteRelay(r.site, votes.Height, path) })
+	r.sendToRelay(message, nil, func() int { return r.Mesh.chooseVoteRelay(r.Mesh.site, votes.Height, path) })
 }
 
 // isEarlyBundleCount reports whether a site's votes leave at voteCount without waiting for the rest. A
@@ -152,23 +133,23 @@ func isEarlyBundleCount(voteCount, memberCount int) bool {
 	return voteCount == (memberCount+5)/6 || voteCount == memberCount*3/4
 }
 
-func (r *Router) findDuty(ballot chain.Ballot, path uint8) *duty {
-	for _, d := range r.votes.duties {
+func (s *voteState) findDuty(ballot chain.Ballot, path uint8, decidedHeight uint64) *duty {
+	for _, d := range s.duties {
 		if d.height == ballot.Height && d.round == ballot.Round && d.step == ballot.Step && d.path == path {
 			return d
 		}
 	}
-	if ballot.Height < r.height || ballot.Height > r.height+dutyHeightRange {
+	if ballot.Height < decidedHeight || ballot.Height > decidedHeight+dutyHeightRange {
 		return nil
 	}
 	d := &duty{height: ballot.Height, round: ballot.Round, step: ballot.Step, path: path}
-	r.votes.duties = append(r.votes.duties, d)
-	if len(r.votes.duties) > maxDuties {
+	s.duties = append(s.duties, d)
+	if len(s.duties) > maxDuties {
 		// Drop the duty with the fewest voters from this site: a faulty validator's has at most its own.
-		evicted := slices.MinFunc(r.votes.duties[:maxDuties], func(a, b *duty) int {
+		evicted := slices.MinFunc(s.duties[:maxDuties], func(a, b *duty) int {
 			return cmp.Or(a.localVoters.CountIndexes()-b.localVoters.CountIndexes(), int(b.round-a.round))
 		})
-		r.votes.duties = slices.DeleteFunc(r.votes.duties, func(other *duty) bool { return other == evicted })
+		s.duties = slices.DeleteFunc(s.duties, func(other *duty) bool { return other == evicted })
 	}
 	return d
 }
@@ -218,7 +199,7 @@ func (r *Router) DeliverQuorums(height uint64, tally Tally) {
 		}
 		d.deliveredCount = voteCount
 		for _, group := range groups {
-			r.SendToSite(&wire.Votes{Certificate: group})
+			r.Mesh.SendToSite(&wire.Votes{Certificate: group})
 		}
 		r.reportVoters(d)
 	}
@@ -227,7 +208,7 @@ func (r *Router) DeliverQuorums(height uint64, tally Tally) {
 func (r *Router) reportVoters(d *duty) {
 	if voters := r.ListVoters(d.height); voters.CountIndexes() > d.reportedCount {
 		d.reportedCount = voters.CountIndexes()
-		r.SendToSite(&wire.Voters{Height: d.height, Validators: voters})
+		r.Mesh.SendToSite(&wire.Voters{Height: d.height, Validators: voters})
 	}
 }
 

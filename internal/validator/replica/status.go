@@ -116,7 +116,7 @@ func (r *Replica) GetStatus() Status {
 		NetworkHeight: r.peers.GetNetworkHeight(),
 		Epoch:         view.Epoch, Round: progress.Round, Step: progress.Step, Proposer: progress.Proposer,
 		HasProposal: progress.HasProposal, Prevoters: progress.Prevoters, Precommitters: progress.Precommitters,
-		Peers: make([]PeerStatus, len(view.Epoch.Validators)), SiteRoundTrips: r.env.Router.Links.CopyRoundTrips(),
+		Peers: make([]PeerStatus, len(view.Epoch.Validators)), SiteRoundTrips: r.env.Router.Mesh.Links.CopyRoundTrips(),
 		Counters:        r.counters,
 		HasRemoteSigner: r.config.RemoteSigner != nil, SignerFailure: r.voter.DescribeSignerFailure(),
 	}
