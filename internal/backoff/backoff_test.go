@@ -17,3 +17,12 @@ func TestDelayDoublesUpToTheLimitWithoutOverflow(t *testing.T) {
 		require.Equal(t, expected, backoff.ComputeDelay(3, 23, doublingCount), doublingCount)
 	}
 }
+
+func TestPeriodGrowsOnlyWhileTheFaultReturnsWithinTheMemory(t *testing.T) {
+	var period backoff.Period
+	for _, step := range []struct{ gap, expected time.Duration }{{1, 2}, {10, 8}, {0, 20}, {11, 2}} {
+		now := period.Until + step.gap
+		period.Start(now, 2, 20, 10)
+		require.Equal(t, step.expected, period.Until-now)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/backoff"
 	"github.com/wickerline/wickerline/internal/ledger/prepared"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/mempool"
@@ -39,10 +40,10 @@ type Commit struct {
 
 // localBatch is a pending batch that a client gave to this validator.
 type localBatch struct {
-	batch      *chain.Batch
-	sentAt     time.Duration // Later by the time for which proposers defer the batch.
-	sentHeight uint64
-	delay      time.Duration
+	batch       *chain.Batch
+	sentAt      time.Duration // Later by the time for which proposers defer the batch.
+	sentHeight  uint64
+	resendCount int
 }
 
 // NewAdmission returns an admission queue in front of pool.
@@ -131,7 +132,7 @@ func (a *Admission) trackResubmission(view component.View, batch *chain.Batch) {
 
 func (a *Admission) trackBatch(view component.View, batch *chain.Batch) {
 	sentAt := max(view.Now, a.pool.deferredUntil[batch.GetShortID()]) + a.pool.GetLoadAllowance()
-	a.local = append(a.local, localBatch{batch, sentAt, view.Height, firstResendDelay})
+	a.local = append(a.local, localBatch{batch, sentAt, view.Height, 0})
 }
 
 // ResendBatches spreads again the accepted batches that blocks with spare capacity have passed over.
@@ -142,14 +143,14 @@ func (a *Admission) ResendBatches(view component.View) {
 	}
 	for index := 0; index < len(a.local) && !a.resends.IsSpent(view.Now, firstResendDelay); index++ {
 		local := &a.local[index]
-		delay := local.delay
+		delay := backoff.ComputeDelay(firstResendDelay, maxResendDelay, local.resendCount)
 		if view.IsFull || a.pool.fullAt > local.sentAt {
 			delay = maxResendDelay
 		}
 		// A block that was built before the batch could arrive has not passed it over, however late it was decided.
 		isPassedOver := view.Height > local.sentHeight && view.ProposedAt >= local.sentAt+firstResendDelay/2
 		if view.Now >= local.sentAt+delay+4*a.env.GetLoadMargin() && isPassedOver && !a.pool.isProposed(local.batch.ID) {
-			*local = localBatch{local.batch, view.Now, view.Height, min(2*local.delay, maxResendDelay)}
+			*local = localBatch{local.batch, view.Now, view.Height, local.resendCount + 1}
 			if !a.pool.isLoadHigh {
 				a.pool.peers.RecordMiss(view, relay.MissBatch)
 			}

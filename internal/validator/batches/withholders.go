@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/backoff"
 	"github.com/wickerline/wickerline/internal/validator/relay"
 )
 
@@ -39,18 +40,14 @@ type withholder struct {
 	// largeFetchAt is the start of the last incident in which a block lacked largeFetchBytes, or 0.
 	largeFetchAt time.Duration
 
-	mark, restriction growingPeriod
+	mark, restriction backoff.Period
 	// spreadHeights holds the bulk batches that this validator has spread, with the height of its turn.
 	spreadHeights map[chain.ShortID]uint64
 }
 
-// growingPeriod is longer each time that it starts.
-type growingPeriod struct{ until, duration time.Duration }
-
-func (p *growingPeriod) startPeriod(now time.Duration) {
-	if now >= p.until {
-		p.duration = min(max(4*p.duration, firstMarkDuration), maxMarkDuration)
-		p.until = now + p.duration
+func startUnlessActive(period *backoff.Period, now time.Duration) {
+	if now >= period.Until {
+		period.Start(now, firstMarkDuration, maxMarkDuration, maxMarkDuration)
 	}
 }
 
@@ -68,7 +65,7 @@ func (w withholders) recordFetch(now time.Duration, batch *chain.Batch, assembly
 	}
 	if record.fetchedAt = now; record.fetchCount >= fetchesPerMark {
 		record.fetchCount = 0
-		record.mark.startPeriod(now)
+		startUnlessActive(&record.mark, now)
 	}
 	previousBytes := assembly.fetchedBytes[batch.Signer]
 	assembly.fetchedBytes[batch.Signer] += len(batch.Encoded)
@@ -78,7 +75,7 @@ func (w withholders) recordFetch(now time.Duration, batch *chain.Batch, assembly
 	if record.largeFetchAt == 0 || now > record.largeFetchAt+fetchWindow {
 		record.largeFetchAt = now
 	} else if now >= record.largeFetchAt+minLargeFetchGap {
-		record.restriction.startPeriod(now)
+		startUnlessActive(&record.restriction, now)
 	}
 }
 
@@ -88,14 +85,14 @@ func (w withholders) forgetSigners(now time.Duration) {
 			return false
 		}
 		record.assembly = nil
-		until := max(record.mark.until, record.restriction.until)
+		until := max(record.mark.Until, record.restriction.Until)
 		return until == 0 || now > until+maxMarkDuration
 	})
 }
 
 // findRestricted returns the record of signer if it is restricted, and otherwise nil.
 func (w withholders) findRestricted(now time.Duration, signer string) *withholder {
-	if record := w[signer]; record != nil && now < record.restriction.until {
+	if record := w[signer]; record != nil && now < record.restriction.Until {
 		return record
 	}
 	return nil
@@ -106,7 +103,7 @@ func (w withholders) findRestricted(now time.Duration, signer string) *withholde
 func (p *Pool) HasRestrictedSigners(now time.Duration) bool {
 	hasRestricted, restrictedBytes := false, 0
 	for signer, record := range p.withholders {
-		if now < record.restriction.until {
+		if now < record.restriction.Until {
 			hasRestricted, restrictedBytes = true, restrictedBytes+p.mempool.GetSignerBytes(signer)
 		}
 	}
@@ -156,12 +153,12 @@ func (g *WithholdingGuard) TryAdd(batch *chain.Batch, tryAdd func() bool) bool {
 	if record == nil || record.spreadHeights[batch.GetShortID()] != 0 {
 		return tryAdd()
 	}
-	isRestricted := g.usesRestrictions && g.now < record.restriction.until
+	isRestricted := g.usesRestrictions && g.now < record.restriction.Until
 	canSpread := g.spreadBytes+len(batch.Encoded) <= maxRespreadBytes
 	if isRestricted && (!canSpread || len(batch.Encoded) >= relay.BulkBytes) || !tryAdd() {
 		return false
 	}
-	if isRestricted || canSpread && g.usesMarks && g.now < record.mark.until {
+	if isRestricted || canSpread && g.usesMarks && g.now < record.mark.Until {
 		g.ToSpread, g.spreadBytes = append(g.ToSpread, batch), g.spreadBytes+len(batch.Encoded)
 	}
 	return true

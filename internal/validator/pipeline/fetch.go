@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/backoff"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/peers"
@@ -76,7 +77,7 @@ func (f *fetcher) fetchCandidate(view component.View, state *heightState, c *can
 	}
 	// The time per batch covers TCP slow start when much of a block is missing.
 	delay := 100*time.Millisecond + roundTrip + time.Duration(len(request.Indexes))*2*time.Millisecond
-	c.fetch.nextAt = view.Now + min(delay<<min(c.fetch.attemptCount/2, 8), maxFetchDelay)
+	c.fetch.nextAt = view.Now + backoff.ComputeDelay(delay, maxFetchDelay, c.fetch.attemptCount/2)
 	f.peers.RecordMiss(view, relay.MissFetch)
 	c.fetch.attemptCount, c.IsFetching = c.fetch.attemptCount+1, !f.env.IsOverloaded()
 	f.env.WakeAt(c.fetch.nextAt)

@@ -3,6 +3,7 @@ package relay
 import (
 	"time"
 
+	"github.com/wickerline/wickerline/internal/backoff"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
@@ -25,8 +26,8 @@ const (
 )
 
 type directSending struct {
-	until, duration time.Duration
-	batchBytes      Budget
+	backoff.Period
+	batchBytes Budget
 	// spareCPUAt is when this validator was last not overloaded.
 	spareCPUAt time.Duration
 	// requestedAt holds when each peer last began to send directly.
@@ -49,7 +50,7 @@ func (r *Router) HandleRedundancyRequest(peer string, request *wire.RedundancyRe
 			stake += validator.Stake
 		}
 	}
-	if now < r.direct.until || r.batches.hasLongInterval || !r.Mesh.epoch.ExceedsOneThird(stake) {
+	if now < r.direct.Until || r.batches.hasLongInterval || !r.Mesh.epoch.ExceedsOneThird(stake) {
 		return hasEscalated
 	}
 	r.startDirectSending(now)
@@ -57,11 +58,8 @@ func (r *Router) HandleRedundancyRequest(peer string, request *wire.RedundancyRe
 }
 
 func (r *Router) startDirectSending(now time.Duration) {
-	if now > r.direct.until+firstDirectTime {
-		r.direct.duration = 0
-	}
-	r.direct.duration = min(max(4*r.direct.duration, firstDirectTime), maxDirectTime)
-	r.direct.until, r.redundancy.misses = now+r.direct.duration, Budget{}
+	r.direct.Start(now, firstDirectTime, maxDirectTime, firstDirectTime)
+	r.redundancy.misses = Budget{}
 	r.Mesh.SendToAll(&wire.RedundancyRequest{IsDirect: true})
 	for _, vote := range r.votes.own {
 		r.Mesh.sendDirectly(wire.NewSingleVote(vote), ClassConsensus, 0)
@@ -70,7 +68,7 @@ func (r *Router) startDirectSending(now time.Duration) {
 
 // IsSendingDirectly reports whether this validator bypasses the relays now.
 func (r *Router) IsSendingDirectly() bool {
-	return r.direct.until != 0 && r.clock.GetMonotonic() < r.direct.until
+	return r.direct.Until != 0 && r.clock.GetMonotonic() < r.direct.Until
 }
 
 // trySendBatchDirectly reports whether batches, of byteCount bytes, have been queued for every validator.

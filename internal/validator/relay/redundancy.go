@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wickerline/wickerline/internal/backoff"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
@@ -58,9 +59,9 @@ type redundancy struct {
 	// changedAt is the last change of who is connected, suspected or behind a late link, in a series that began at
 	// unsettledSince.
 	changedAt, unsettledSince time.Duration
-	until, duration           time.Duration
-	startedAt, loadSetAt      time.Duration
-	isShortOfCPU              bool
+	backoff.Period
+	startedAt, loadSetAt time.Duration
+	isShortOfCPU         bool
 }
 
 func (r *Router) recordChange() {
@@ -78,10 +79,10 @@ func (r *Router) SetLoad(schedulingDelay time.Duration, isOverloaded bool) {
 	if !isOverloaded {
 		r.direct.spareCPUAt = now
 	} else if now > r.direct.spareCPUAt+maxOverloadTime {
-		r.direct.until = min(r.direct.until, now)
+		r.direct.Until = min(r.direct.Until, now)
 	}
 	if extraElapsed := (busyExpiryFactor - 1) * (now - r.redundancy.loadSetAt); r.batches.hasLongInterval {
-		for _, until := range []*time.Duration{&r.redundancy.until, &r.direct.until} {
+		for _, until := range []*time.Duration{&r.redundancy.Until, &r.direct.Until} {
 			*until = min(*until, max(*until-extraElapsed, now))
 		}
 	}
@@ -91,14 +92,14 @@ func (r *Router) SetLoad(schedulingDelay time.Duration, isOverloaded bool) {
 
 // IsRedundant reports whether this validator uses the further paths now.
 func (r *Router) IsRedundant() bool {
-	return r.redundancy.until != 0 && !r.redundancy.isShortOfCPU && r.clock.GetMonotonic() < r.redundancy.until
+	return r.redundancy.Until != 0 && !r.redundancy.isShortOfCPU && r.clock.GetMonotonic() < r.redundancy.Until
 }
 
 // RecordMiss reports whether the miss has made this validator ask for redundancy or, with that, send directly.
 func (r *Router) RecordMiss(miss Miss) (hasEscalated bool) {
 	state, now := &r.redundancy, r.clock.GetMonotonic()
 	lateStake := r.Mesh.sumStakeBehindLateLinks()
-	if now < max(r.direct.until, state.missedAt+missSpacing) || state.isShortOfCPU ||
+	if now < max(r.direct.Until, state.missedAt+missSpacing) || state.isShortOfCPU ||
 		!r.Mesh.epoch.Parameters.UsesProtocolV2() || r.Mesh.epoch.ExceedsOneThird(lateStake) {
 		return false
 	}
@@ -127,14 +128,11 @@ func (r *Router) RecordMiss(miss Miss) (hasEscalated bool) {
 // StartRedundancy acts on a request, and reports whether redundancy was off.
 func (r *Router) StartRedundancy() (hasStarted bool) {
 	state, now := &r.redundancy, r.clock.GetMonotonic()
-	if now < state.until || !r.Mesh.epoch.Parameters.UsesProtocolV2() {
+	if now < state.Until || !r.Mesh.epoch.Parameters.UsesProtocolV2() {
 		return false
 	}
-	if now > state.until+firstRedundancy {
-		state.duration = 0
-	}
-	state.duration = min(max(4*state.duration, firstRedundancy), maxRedundancy)
-	state.startedAt, state.until, state.misses = now, now+state.duration, Budget{}
+	state.Start(now, firstRedundancy, maxRedundancy, firstRedundancy)
+	state.startedAt, state.misses = now, Budget{}
 	r.repeatOnFurtherPaths()
 	return true
 }
