@@ -143,7 +143,7 @@ Running it again on the same directory resumes the chain.`,
 // startDevnet returns nil if ctx is cancelled, because Ctrl-C is the normal way to stop.
 func startDevnet(ctx context.Context, output io.Writer, network *devnet.Network) error {
 	fmt.Fprintf(output, "Starting %d validators of chain %s\n", len(network.Genesis.Firms), network.ChainID)
-	if isCopy, err := network.AdoptCopy(); err != nil {
+	if isCopy, err := network.AcceptCopy(); err != nil {
 		return err
 	} else if isCopy {
 		fmt.Fprintln(output, "This directory is a copy. Its chain continues separately from the original's.")

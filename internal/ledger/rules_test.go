@@ -225,5 +225,5 @@ func TestOneSignersRejectedChangesAreBoundedPerBlock(t *testing.T) {
 	require.True(t, results[100].IsRepeat())
 	require.Equal(t, []chain.Result{settledResult, settledResult}, results[101:])
 	require.Equal(t, rejection, h.submit(firmA, changes[99]),
-		"a refusal consumes no ID, and the next block has a new allowance")
+		"a refusal consumes no ID, and the next block has a new limit")
 }

@@ -201,7 +201,7 @@ func openReplica(t *testing.T, genesis *chain.Genesis, dataDirectory string) (op
 	var log bytes.Buffer
 	opened, err = replica.Open(replica.Config{
 		Name: firmName, Genesis: genesis, ChainID: genesis.ComputeChainID(),
-		Options: replica.Options{Signer: signer.Options{AdoptsCopy: true}},
+		Options: replica.Options{Signer: signer.Options{AcceptsCopy: true}},
 	}, replica.Environment{
 		Clock: stoppedClock{}, Disk: directory, Verifier: new(chain.Ed25519Verifier),
 		Logger:   slog.New(slog.NewTextHandler(&log, &slog.HandlerOptions{Level: slog.LevelWarn})),

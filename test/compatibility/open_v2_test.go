@@ -84,7 +84,7 @@ func checkRollbackData(t *testing.T, genesis *chain.Genesis, dataDirectory strin
 	data, err := disk.OpenDirectory(dataDirectory)
 	require.NoError(t, err)
 	defer data.Close()
-	log, err := signer.Open(data, genesis.ComputeChainID(), signer.Options{AdoptsCopy: true})
+	log, err := signer.Open(data, genesis.ComputeChainID(), signer.Options{AcceptsCopy: true})
 	require.NoError(t, err)
 	defer log.Close()
 	require.True(t, log.IsRestored())

@@ -3,8 +3,8 @@ package signer
 import "github.com/wickerline/wickerline/chain"
 
 // Abstain logs that the key signs nothing more at height through round. Peers may count that toward the next
-// round, so it must not leave the process until Sync reaches the returned position.
-func (s *Signer) Abstain(height uint64, round int32) Position {
+// round, so it must not leave the process until Sync reaches the returned sequence number.
+func (s *Signer) Abstain(height uint64, round int32) Sequence {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if height > s.contents.floor && round >= s.contents.heights[height].abstainedRounds {
@@ -12,7 +12,7 @@ func (s *Signer) Abstain(height uint64, round int32) Position {
 		s.contents.applyAbstention(record)
 		s.appendRecord(recordAbstention, record)
 	}
-	return s.position
+	return s.sequence
 }
 
 // CountAbstainedRounds returns the round after the latest logged abstention at height, or 0 if there is none.

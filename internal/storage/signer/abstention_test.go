@@ -11,10 +11,10 @@ import (
 func TestSyncedAbstentionSurvivesRestartsAndClosesItsRounds(t *testing.T) {
 	memory, s := createSigner(t)
 	s.Abstain(5, 2)
-	position := s.Abstain(5, 1)
+	sequence := s.Abstain(5, 1)
 	synced, err := s.Sync()
 	require.NoError(t, err)
-	require.Equal(t, position, synced)
+	require.Equal(t, sequence, synced)
 	for range 2 { // The second start reads the file that the first one rewrote.
 		memory.Crash(nil)
 		s = openSigner(t, memory)

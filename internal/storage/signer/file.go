@@ -30,10 +30,10 @@ type Options struct {
 	// Watermark, if not nil, is a file that a restore of the data directory leaves as it is. The caller
 	// closes it after the Signer.
 	Watermark disk.File
-	// AdoptsCopy skips the check of the file's identity, but not the watermark. It is off because a copy
+	// AcceptsCopy skips the check of the file's identity, but not the watermark. It is off because a copy
 	// may be old; turn it on only when all validators were copied together. See journal/restored-signing-log.md.
-	AdoptsCopy bool
-	Logger     *slog.Logger
+	AcceptsCopy bool
+	Logger      *slog.Logger
 }
 
 // Create writes a clean log, which asserts that the key has never signed. Only key generation may
@@ -87,7 +87,7 @@ func Open(fs disk.FS, chainID chain.Hash, options Options) (*Signer, error) {
 		return nil, err
 	}
 	// Rewriting cuts a torn tail and syncs records that a killed process left in the page cache.
-	s.contents.chainID, s.position, s.pendingFrame = chainID, 0, recordlog.NewFrame(0)
+	s.contents.chainID, s.sequence, s.pendingFrame = chainID, 0, recordlog.NewFrame(0)
 	if err := s.replaceLog(s.contents.appendAllRecords(recordlog.NewFrame(0)), s.contents.voteCount); err != nil {
 		return nil, fmt.Errorf("rewrite signing log: %w", err)
 	}
@@ -102,7 +102,7 @@ func (s *Signer) replayLog() error {
 	err = log.Scan(
 		func(_ int64, frame []byte) error { return s.contents.applyRecords(frame[recordlog.FrameHeaderBytes:]) },
 	)
-	if err == nil && !s.options.AdoptsCopy {
+	if err == nil && !s.options.AcceptsCopy {
 		var identity disk.Identity
 		if identity, err = log.GetIdentity(); err == nil {
 			s.detectCopy(identity)
@@ -124,16 +124,16 @@ func (s *Signer) replaceLog(frame []byte, voteCount uint64) error {
 	return err
 }
 
-// Sync makes all records so far durable and returns the position that they reach. It may run
+// Sync makes all records so far durable and returns the sequence number that they reach. It may run
 // concurrently with every other method. After one failure it always fails.
-func (s *Signer) Sync() (Position, error) {
+func (s *Signer) Sync() (Sequence, error) {
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
 	s.mutex.Lock()
-	frame, position, err := s.pendingFrame, s.position, s.err
-	if err != nil || position == s.syncedPosition {
+	frame, sequence, err := s.pendingFrame, s.sequence, s.err
+	if err != nil || sequence == s.syncedSequence {
 		s.mutex.Unlock()
-		return s.syncedPosition, err
+		return s.syncedSequence, err
 	}
 	s.pendingFrame = recordlog.NewFrame(256)
 	chainID, voteCount, shouldCompact := s.contents.chainID, s.contents.voteCount, s.log.GetSize() >= s.compactionSize
@@ -151,10 +151,10 @@ func (s *Signer) Sync() (Position, error) {
 		err = s.writeWatermark(chainID, voteCount)
 	}
 	if err != nil {
-		return s.syncedPosition, s.recordFailure(fmt.Errorf("sync signing log: %w", err))
+		return s.syncedSequence, s.recordFailure(fmt.Errorf("sync signing log: %w", err))
 	}
-	s.syncedPosition = position
-	return position, nil
+	s.syncedSequence = sequence
+	return sequence, nil
 }
 
 func (s *Signer) recordFailure(err error) error {

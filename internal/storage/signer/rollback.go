@@ -59,7 +59,7 @@ func IsCopy(fs disk.FS) bool {
 		options:  Options{Logger: slog.New(slog.DiscardHandler)},
 		contents: contents{heights: map[uint64]heightRecords{}},
 	}
-	return s.replayLog() == nil && s.position > 0 // Only detectCopy appends a record.
+	return s.replayLog() == nil && s.sequence > 0 // Only detectCopy appends a record.
 }
 
 // detectRollback marks the log lost if the watermark counts more votes. A watermark that is torn, or

@@ -1,5 +1,5 @@
 // Package signer is the signing log, which every ballot passes. It logs each one and refuses any that conflicts
-// with the log. Signing does no I/O: the caller holds a vote back until Sync reaches its position.
+// with the log. Signing does no I/O: the caller holds a vote back until Sync reaches its sequence number.
 package signer
 
 import (
@@ -21,8 +21,8 @@ var (
 	ErrFenced = errors.New("height is fenced")
 )
 
-// Position counts the records since Open. Everything present at Open is synced and has position 0.
-type Position uint64
+// Sequence counts the records since Open. Everything present at Open is synced and has sequence number 0.
+type Sequence uint64
 
 // Signer is an open signing log. It is safe for concurrent use.
 type Signer struct {
@@ -32,7 +32,7 @@ type Signer struct {
 	syncMutex      sync.Mutex // Held during I/O, and taken before mutex.
 	log            *recordlog.Log
 	compactionSize int64
-	syncedPosition Position
+	syncedSequence Sequence
 
 	mutex    sync.Mutex
 	contents contents
@@ -40,13 +40,13 @@ type Signer struct {
 	// come from a restored backup, so it does not bound what the key has signed.
 	isFenceCurrent bool
 	pendingFrame   []byte
-	position       Position
+	sequence       Sequence
 	err            error
 }
 
 func (s *Signer) appendRecord(kind uint8, value codec.Encoder) {
 	s.pendingFrame = appendRecord(s.pendingFrame, kind, value)
-	s.position++
+	s.sequence++
 }
 
 func (s *Signer) updateStatus(next status) {
@@ -57,15 +57,15 @@ func (s *Signer) updateStatus(next status) {
 }
 
 // Sign returns the vote for ballot, which must not leave the process until Sync reaches the returned
-// position. A logged ballot gives the same vote again.
-func (s *Signer) Sign(key chain.SigningKey, validator int, ballot chain.Ballot) (chain.Vote, Position, error) {
+// sequence number. A logged ballot gives the same vote again.
+func (s *Signer) Sign(key chain.SigningKey, validator int, ballot chain.Ballot) (chain.Vote, Sequence, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	logged, err := s.checkBallot(ballot)
 	if err != nil {
 		return chain.Vote{}, 0, err
 	} else if logged != nil {
-		return *logged, s.position, nil
+		return *logged, s.sequence, nil
 	}
 	vote := chain.Vote{
 		Ballot:    ballot,
@@ -74,7 +74,7 @@ func (s *Signer) Sign(key chain.SigningKey, validator int, ballot chain.Ballot) 
 	}
 	s.contents.applyVote(vote)
 	s.appendRecord(recordVote, vote)
-	return vote, s.position, nil
+	return vote, s.sequence, nil
 }
 
 // checkBallot returns the logged vote for ballot, or nil if ballot is new and the key may sign it.
@@ -118,7 +118,7 @@ func (s *Signer) checkFence(ballot chain.Ballot) error {
 }
 
 // RecordLock logs the prevote quorum behind a precommit. Call it before signing that precommit, whose
-// position then covers it. Each height keeps the quorum of its latest round.
+// sequence number then covers it. Each height keeps the quorum of its latest round.
 func (s *Signer) RecordLock(quorum *chain.Certificate) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -163,8 +163,8 @@ func (s *Signer) GetHighestHeight() (highest uint64) {
 }
 
 // Prune raises the floor to height, whose commit must be durable. The next Sync stores the floor. A
-// lost log becomes clean once height reaches a current fence, durably at the returned position.
-func (s *Signer) Prune(height uint64) Position {
+// lost log becomes clean once height reaches a current fence, durably at the returned sequence number.
+func (s *Signer) Prune(height uint64) Sequence {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	next := s.contents.status
@@ -173,7 +173,7 @@ func (s *Signer) Prune(height uint64) Position {
 		next.isLost, next.isRestored, next.lossReason = false, false, ""
 	}
 	s.updateStatus(next)
-	return s.position
+	return s.sequence
 }
 
 // AcceptLoss makes a lost log clean above height without a fence, on an operator's decision. The key
@@ -186,7 +186,7 @@ func (s *Signer) AcceptLoss(height uint64) {
 
 // MarkLost records that the key may have signed ballots that the log lacks. Sign then fails until
 // SetFence.
-func (s *Signer) MarkLost(reason string) Position {
+func (s *Signer) MarkLost(reason string) Sequence {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.markLost(reason, false)
@@ -194,16 +194,16 @@ func (s *Signer) MarkLost(reason string) Position {
 
 // MarkRestored is MarkLost for a log that is, or may be, an earlier state of itself. Sign then still accepts
 // rounds above 0, for which the caller must hold a round fence. It has no effect on a log that is lost already.
-func (s *Signer) MarkRestored(reason string) Position {
+func (s *Signer) MarkRestored(reason string) Sequence {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.contents.isLost {
-		return s.position
+		return s.sequence
 	}
 	return s.markLost(reason, true)
 }
 
-func (s *Signer) markLost(reason string, isRestored bool) Position {
+func (s *Signer) markLost(reason string, isRestored bool) Sequence {
 	next := s.contents.status
 	next.isLost, next.isRestored, next.lossReason, s.isFenceCurrent = true, isRestored, reason, false
 	s.options.Logger.Warn(
@@ -212,17 +212,17 @@ func (s *Signer) markLost(reason string, isRestored bool) Position {
 		reason,
 	)
 	s.updateStatus(next)
-	return s.position
+	return s.sequence
 }
 
 // SetFence records that every ballot that the log lacks is at or below height. The fence never decreases.
-func (s *Signer) SetFence(height uint64) Position {
+func (s *Signer) SetFence(height uint64) Sequence {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	next := s.contents.status
 	next.fence, s.isFenceCurrent = max(next.fence, height), true
 	s.updateStatus(next)
-	return s.position
+	return s.sequence
 }
 
 func (s *Signer) getStatus() status {

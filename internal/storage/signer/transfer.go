@@ -26,14 +26,14 @@ func (s *Signer) CheckBallot(ballot chain.Ballot) (*chain.Vote, error) {
 }
 
 // RecordVote logs a signed vote, unless its height is pruned or the log has a vote at its round and step.
-func (s *Signer) RecordVote(vote chain.Vote) Position {
+func (s *Signer) RecordVote(vote chain.Vote) Sequence {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if _, found := s.contents.heights[vote.Height].findVote(vote.Ballot); !found && vote.Height > s.contents.floor {
 		s.contents.applyVote(vote)
 		s.appendRecord(recordVote, vote)
 	}
-	return s.position
+	return s.sequence
 }
 
 // CountHeldVotes returns the number of votes and proposals above the floor.

@@ -67,7 +67,7 @@ func (s *Store) removeSegmentFiles(segment uint64) error {
 
 // Reset atomically and durably replaces the log with an empty one that continues at height+1, after
 // the ledger has reached height by other means. changes extends the stored epoch changes. Earlier
-// positions count as synced. The caller must not append during the call.
+// sequence numbers count as synced. The caller must not append during the call.
 func (s *Store) Reset(height uint64, changes []chain.EpochChange) error {
 	s.pruneMutex.Lock()
 	defer s.pruneMutex.Unlock()
@@ -98,7 +98,7 @@ func (s *Store) startLog(firstHeight uint64) error {
 	}
 	s.mutex.Lock()
 	s.setLogBase(firstHeight)
-	s.appendedHeight, s.syncedPosition = firstHeight-1, s.position
+	s.appendedHeight, s.syncedSequence = firstHeight-1, s.sequence
 	s.pending, s.uncommitted = nil, nil
 	clear(s.appended)
 	s.publishView()

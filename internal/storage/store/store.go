@@ -18,8 +18,8 @@ import (
 	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
-// Position counts the records since Open. Everything present at Open is synced and has position 0.
-type Position uint64
+// Sequence counts the records since Open. Everything present at Open is synced and has sequence number 0.
+type Sequence uint64
 
 // pendingRecord is a block, or its commit, that Sync has not written yet.
 type pendingRecord struct {
@@ -47,7 +47,7 @@ func estimateBlockBytes(block *chain.Block) int {
 
 type appendedBlock struct {
 	height   uint64
-	position Position
+	sequence Sequence
 }
 
 // Store is an open block log. It is safe for concurrent use. The mutexes are taken in field order.
@@ -61,12 +61,12 @@ type Store struct {
 	syncMutex      sync.Mutex // Held while the log is written.
 	active         *segment
 	epochs         epochLog
-	syncedPosition Position
+	syncedSequence Sequence
 
 	mutex sync.Mutex // Never held during I/O.
 	// The state of appends.
 	pending        []pendingRecord
-	position       Position
+	sequence       Sequence
 	appendedHeight uint64
 	appended       map[chain.Hash]appendedBlock // Blocks above appendedHeight.
 	uncommitted    []*chain.Block
@@ -84,43 +84,43 @@ type Store struct {
 }
 
 // AppendBlock queues a tentative block, unless the log holds it or has passed its height. The block is
-// durable once Sync reaches the returned position.
-func (s *Store) AppendBlock(block *chain.Block) Position {
+// durable once Sync reaches the returned sequence number.
+func (s *Store) AppendBlock(block *chain.Block) Sequence {
 	hash := block.Header.ComputeHash()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if block.Header.Height <= s.appendedHeight {
-		return s.position
+		return s.sequence
 	}
 	return s.queueBlock(hash, block)
 }
 
-func (s *Store) queueBlock(hash chain.Hash, block *chain.Block) Position {
+func (s *Store) queueBlock(hash chain.Hash, block *chain.Block) Sequence {
 	if existing, found := s.appended[hash]; found {
-		return existing.position
+		return existing.sequence
 	}
 	s.pending = append(s.pending, pendingRecord{hash: hash, block: block})
-	s.position++
-	s.appended[hash] = appendedBlock{block.Header.Height, s.position}
-	return s.position
+	s.sequence++
+	s.appended[hash] = appendedBlock{block.Header.Height, s.sequence}
+	return s.sequence
 }
 
 // AppendCommit queues the commit of the next height, and its block if the log lacks it. nextEpoch is
 // nil unless the block changes the epoch. Any other height makes Sync fail.
-func (s *Store) AppendCommit(block *chain.CommittedBlock, nextEpoch *chain.Epoch) Position {
+func (s *Store) AppendCommit(block *chain.CommittedBlock, nextEpoch *chain.Epoch) Sequence {
 	hash, height := block.Header.ComputeHash(), block.Header.Height
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if height != s.appendedHeight+1 {
 		s.err = cmp.Or(s.err, fmt.Errorf("commit %d was appended to a block log at height %d",
 			height, s.appendedHeight))
-		return s.position + 1
+		return s.sequence + 1
 	}
 	s.queueBlock(hash, block.Block)
 	s.pending = append(s.pending, pendingRecord{hash, block.Block, block, nextEpoch})
-	s.position++
+	s.sequence++
 	s.advanceAppendedHeight(height)
-	return s.position
+	return s.sequence
 }
 
 func (s *Store) advanceAppendedHeight(height uint64) {
@@ -139,22 +139,22 @@ func (s *Store) ListUncommitted() []*chain.Block {
 	return slices.Clone(s.uncommitted)
 }
 
-// Sync makes everything appended so far durable and returns the position that it reaches. After one
+// Sync makes everything appended so far durable and returns the sequence number that it reaches. After one
 // failure it always fails.
-func (s *Store) Sync() (Position, error) {
+func (s *Store) Sync() (Sequence, error) {
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
 	s.mutex.Lock()
-	records, position, err := s.pending, s.position, s.err
+	records, sequence, err := s.pending, s.sequence, s.err
 	s.pending = nil
 	s.mutex.Unlock()
 	if err != nil || len(records) == 0 {
-		return s.syncedPosition, err
+		return s.syncedSequence, err
 	}
 	if err := s.writeRecords(records); err != nil {
-		return s.syncedPosition, s.recordFailure(fmt.Errorf("sync block log: %w", err))
+		return s.syncedSequence, s.recordFailure(fmt.Errorf("sync block log: %w", err))
 	}
-	s.syncedPosition = position
+	s.syncedSequence = sequence
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, record := range records {
@@ -163,7 +163,7 @@ func (s *Store) Sync() (Position, error) {
 		}
 	}
 	s.publishView()
-	return position, nil
+	return sequence, nil
 }
 
 func (s *Store) writeRecords(records []pendingRecord) error {

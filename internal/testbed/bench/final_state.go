@@ -25,9 +25,9 @@ const (
 	lingerTime = 5 * time.Second
 )
 
-// waitUntilLevel waits until the watched validators hold every block that a client has seen, and
+// waitUntilCaughtUp waits until the watched validators hold every block that a client has seen, and
 // returns that height.
-func (s *session) waitUntilLevel(ctx context.Context, l *load, o *observer) uint64 {
+func (s *session) waitUntilCaughtUp(ctx context.Context, l *load, o *observer) uint64 {
 	if s.isPartial() {
 		// Transfers of other machines' clients may still change this machine's accounts.
 		s.waitUntil(ctx, s.getDrainEndMs(), o.isIdle)

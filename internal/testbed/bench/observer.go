@@ -44,7 +44,7 @@ type watchedValidator struct {
 	// status is the last answer, and isReachable says whether the last request had one.
 	status      *client.NodeStatus
 	isReachable bool
-	isLevel     bool
+	isCaughtUp  bool
 	usage       usageMeter
 }
 
@@ -133,7 +133,7 @@ func (o *observer) pollStatus(
 func (o *observer) recordStatus(validator *watchedValidator, status *client.NodeStatus, isReachable bool) bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	validator.isReachable, validator.isLevel = isReachable, status.GetReady() &&
+	validator.isReachable, validator.isCaughtUp = isReachable, status.GetReady() &&
 		status.GetHeight()+maxLevelLag >= o.latestCommit.Height
 	if !isReachable {
 		return false
@@ -149,7 +149,7 @@ func (o *observer) recordStatus(validator *watchedValidator, status *client.Node
 	}
 	validator.status, validator.Samples = status, append(validator.Samples, sample)
 	validator.PeakMempoolBytes = max(validator.PeakMempoolBytes, status.GetMempoolBytes())
-	return validator.isLevel
+	return validator.isCaughtUp
 }
 
 // countBehind returns the number of validators that were unreachable or not level at their last poll.
@@ -157,7 +157,7 @@ func (o *observer) countBehind() (count int) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for _, validator := range o.watched {
-		if !validator.isReachable || !validator.isLevel {
+		if !validator.isReachable || !validator.isCaughtUp {
 			count++
 		}
 	}
@@ -197,8 +197,8 @@ func (o *observer) listLaggingValidators(height uint64) (names []string) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for _, validator := range o.watched {
-		isLevel := validator.isReachable && validator.status.GetReady() && validator.status.GetHeight() >= height
-		if !isLevel && workload.IsRunningAfter(o.workload.Faults, validator.name) {
+		isCaughtUp := validator.isReachable && validator.status.GetReady() && validator.status.GetHeight() >= height
+		if !isCaughtUp && workload.IsRunningAfter(o.workload.Faults, validator.name) {
 			names = append(names, validator.name)
 		}
 	}

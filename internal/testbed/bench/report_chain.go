@@ -144,7 +144,7 @@ func (r *Report) addRecoveries(commits commitLog, measurements map[string]*valid
 			recovery.NextCommit = Milliseconds(commits[next].OffsetMs - fault.OffsetMs)
 		}
 		for _, firm := range firms {
-			recovery.Level = max(recovery.Level, computeTimeToLevel(commits, measurements[firm], fault.OffsetMs))
+			recovery.Level = max(recovery.Level, computeCatchUpTime(commits, measurements[firm], fault.OffsetMs))
 		}
 		if m := measurements[fault.Target]; m != nil && m.IsLocal && fault.Action == workload.ActionStart {
 			recovery.FirstVote = new(infiniteMilliseconds)
@@ -156,9 +156,9 @@ func (r *Report) addRecoveries(commits commitLog, measurements map[string]*valid
 	}
 }
 
-// computeTimeToLevel returns the time from offsetMs until the validator was ready, held a block
+// computeCatchUpTime returns the time from offsetMs until the validator was ready, held a block
 // committed after offsetMs, and was at most levelToleranceMs behind the network.
-func computeTimeToLevel(commits commitLog, m *validatorMeasurement, offsetMs int64) Milliseconds {
+func computeCatchUpTime(commits commitLog, m *validatorMeasurement, offsetMs int64) Milliseconds {
 	next := commits.findAfter(offsetMs)
 	if m == nil || next == len(commits) {
 		return infiniteMilliseconds

@@ -71,7 +71,7 @@ func (s *session) run(ctx context.Context) (*part, error) {
 	if err := s.playWorkload(ctx, l, o, p); err != nil {
 		return nil, err
 	}
-	finalHeight := s.waitUntilLevel(ctx, l, o)
+	finalHeight := s.waitUntilCaughtUp(ctx, l, o)
 	s.readFinalState(ctx, l, o, finalHeight, p)
 	s.checkObserverNodes(ctx, finalHeight)
 	if s.isPartial() && len(s.localValidators) > 0 {

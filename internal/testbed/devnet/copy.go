@@ -9,9 +9,9 @@ import (
 	"github.com/wickerline/wickerline/internal/storage/signer"
 )
 
-// AdoptCopy lets a stopped network resume after its whole directory was copied, and reports whether it
+// AcceptCopy lets a stopped network resume after its whole directory was copied, and reports whether it
 // was. Otherwise every validator would treat its signing log as lost, and wait for the others.
-func (n *Network) AdoptCopy() (isCopy bool, err error) {
+func (n *Network) AcceptCopy() (isCopy bool, err error) {
 	members, isCopy := n.Validators[:len(n.Genesis.Firms)], true
 	for _, validator := range members {
 		if err := validator.useDataDirectory(func(directory disk.FS) error {
@@ -22,7 +22,7 @@ func (n *Network) AdoptCopy() (isCopy bool, err error) {
 		}
 	}
 	for _, validator := range members {
-		if err := validator.adoptSigningLogs(); err != nil {
+		if err := validator.acceptCopiedSigningLogs(); err != nil {
 			return false, err
 		}
 	}
@@ -41,8 +41,8 @@ func (v *Validator) useDataDirectory(use func(disk.FS) error) error {
 	return errors.Join(use(directory), directory.Close())
 }
 
-func (v *Validator) adoptSigningLogs() error {
-	options, keepLog := signer.Options{AdoptsCopy: true}, func(*signer.Signer) error { return nil }
+func (v *Validator) acceptCopiedSigningLogs() error {
+	options, keepLog := signer.Options{AcceptsCopy: true}, func(*signer.Signer) error { return nil }
 	validatorHome, err := home.LoadWithoutAccounts(v.Directory)
 	if err == nil {
 		err = validatorHome.UseSigningLog(options, keepLog)

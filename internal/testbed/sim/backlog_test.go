@@ -31,7 +31,7 @@ func (s scenario) submitUntilFull(m *machine) (accepted []*chain.Batch) {
 	}
 }
 
-func TestBacklogOfALongStallIsSpreadInBoundedBytesAndCommits(t *testing.T) {
+func TestBacklogOfALongStallIsBroadcastInBoundedBytesAndCommits(t *testing.T) {
 	t.Parallel()
 	// Every validator is a site, so each copy of a batch crosses a link between sites.
 	const validatorCount, poolTargetBytes = 8, 4 * smallestBlockLimit
@@ -48,7 +48,7 @@ func TestBacklogOfALongStallIsSpreadInBoundedBytesAndCommits(t *testing.T) {
 			config := newConfig(1, validatorCount, validatorCount)
 			config.parameters.MaxBlockBytes = smallestBlockLimit
 			s := startIdleScenario(t, config)
-			// getCopyBytes returns the bytes spread so far per receiving site.
+			// getCopyBytes returns the bytes broadcast so far per receiving site.
 			getCopyBytes := func() (byteCount int) {
 				for _, m := range s.machines {
 					byteCount += int(m.process.replica.GetStatus().Counters.CrossSiteBatchBytes)
@@ -74,16 +74,16 @@ func TestBacklogOfALongStallIsSpreadInBoundedBytesAndCommits(t *testing.T) {
 			undo()
 			s.waitUntilFinal(accepted, recoveryTimeout)
 			totalBytes := getCopyBytes() - initialBytes
-			t.Logf("%d bytes accepted; %d spread in the stall and %d in all",
+			t.Logf("%d bytes accepted; %d broadcast in the stall and %d in all",
 				sumBatchBytes(accepted), stallBytes, totalBytes)
-			// A batch may be spread again once, and a small bundle takes two paths.
+			// A batch may be broadcast again once, and a small bundle takes two paths.
 			require.Less(t, totalBytes, 3*sumBatchBytes(accepted))
 			s.requireRecovery()
 		})
 	}
 }
 
-func TestBatchSubmittedWhileInALosingProposalIsSpreadAgain(t *testing.T) {
+func TestBatchSubmittedWhileInALosingProposalIsBroadcastAgain(t *testing.T) {
 	t.Parallel()
 	s := startIdleScenario(t, newConfig(1, 7, 1))
 	origin, second := s.machines[0], s.machines[1]

@@ -51,7 +51,7 @@ func (f frameCorrupter) corruptMessage(message wire.Message) wire.Message {
 	}
 	if p.behavior&withholdsData != 0 && p.drawStableIndex(3, uint64(f.to.index), uint64(c.now/time.Second)) > 0 {
 		switch message.(type) {
-		case *wire.Batches, *wire.Manifest, *wire.SyncResponse, *wire.PartChunk:
+		case *wire.Batches, *wire.Manifest, *wire.BlocksResponse, *wire.PartChunk:
 			return nil
 		}
 	}
@@ -195,7 +195,7 @@ func (c *cluster) changeOneByte(data []byte) []byte {
 func (f frameCorrupter) corruptAnswer(message wire.Message) wire.Message {
 	p, c := f.from, f.from.cluster
 	switch message := message.(type) {
-	case *wire.SyncResponse:
+	case *wire.BlocksResponse:
 		if len(message.Blocks) == 0 || c.drawChance(0.3) {
 			return nil
 		}

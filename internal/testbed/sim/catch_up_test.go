@@ -13,11 +13,11 @@ import (
 )
 
 // interceptRanges calls intercept with each range of blocks that is sent to receiver. It may change the range.
-func (s scenario) interceptRanges(receiver *machine, intercept func(*wire.SyncResponse)) {
+func (s scenario) interceptRanges(receiver *machine, intercept func(*wire.BlocksResponse)) {
 	s.addLinkFault(linkFault{
 		selects: func(_, to *machine) bool { return to == receiver },
 		rewrite: func(_, _ *machine, message wire.Message) wire.Message {
-			if response, isResponse := message.(*wire.SyncResponse); isResponse {
+			if response, isResponse := message.(*wire.BlocksResponse); isResponse {
 				intercept(response)
 			}
 			return message
@@ -41,7 +41,7 @@ func TestDownloadedRangeCrossesAnEpochChange(t *testing.T) {
 		s.waitForBlocks(40, time.Minute)
 
 		startHeight, hasCrossed := removal.position.Height+uint64(pipelineDepth), false
-		s.interceptRanges(laggard, func(response *wire.SyncResponse) {
+		s.interceptRanges(laggard, func(response *wire.BlocksResponse) {
 			hasCrossed = hasCrossed ||
 				response.Height < startHeight && response.Height+uint64(len(response.Blocks)) > startHeight
 		})
@@ -75,7 +75,7 @@ func TestInvalidBlockInTheMiddleOfARangeIsDownloadedAgain(t *testing.T) {
 			laggard.kill()
 			s.waitForBlocks(100, time.Minute)
 			isCorrupted := false
-			s.interceptRanges(laggard, func(response *wire.SyncResponse) {
+			s.interceptRanges(laggard, func(response *wire.BlocksResponse) {
 				// The range spans several verification jobs.
 				if !isCorrupted && len(response.Blocks) >= 12 {
 					corruptBlock(s, response.Blocks, len(response.Blocks)/2)
@@ -101,9 +101,11 @@ func TestServedCertificatesCountInThePeersBudget(t *testing.T) {
 	s.startAll()
 	s.waitForBlocks(blockCount+1, time.Hour)
 	server, requester, servedBytes := s.machines[0], s.machines[1], 0
-	s.interceptRanges(requester, func(response *wire.SyncResponse) { servedBytes += len(wire.EncodeMessage(response)) })
+	s.interceptRanges(requester, func(response *wire.BlocksResponse) {
+		servedBytes += len(wire.EncodeMessage(response))
+	})
 	for range 400 {
-		requester.process.injectMessages(server.firm, &wire.SyncRequest{Height: 1, Count: blockCount})
+		requester.process.injectMessages(server.firm, &wire.BlocksRequest{Height: 1, Count: blockCount})
 		s.runFor(5 * time.Millisecond)
 	}
 	require.Greater(t, servedBytes, servedBytesPerSecond)

@@ -153,7 +153,7 @@ func TestEmptyBatchesDoNotInvalidateTheFramesOfHonestRelays(t *testing.T) {
 	var sendEmptyBatches func()
 	sendEmptyBatches = func() {
 		for _, m := range s.machines[1:6] {
-			empty := &wire.Relayed{Hop: wire.HopAdopt, Content: &wire.Batches{Encoded: make([][]byte, batchCount)}}
+			empty := &wire.Relayed{Hop: wire.HopHandover, Content: &wire.Batches{Encoded: make([][]byte, batchCount)}}
 			faulty.process.injectMessages(m.firm, empty,
 				&wire.PartChunk{Data: make([]byte, batchCount*chain.MinBatchBytes)})
 		}

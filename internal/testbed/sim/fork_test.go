@@ -73,7 +73,7 @@ func TestForkStopsEveryValidatorAndSurvivesRestarts(t *testing.T) {
 		"holder is behind":           {5 * time.Second, 2 * time.Minute, 0},
 		"holder is ahead":            {20 * time.Second, 10 * time.Second, 0},
 		"found by the next block":    {5 * time.Second, 2 * time.Minute, wire.TypeTip},
-		"found without any download": {20 * time.Second, 10 * time.Second, wire.TypeSyncResponse},
+		"found without any download": {20 * time.Second, 10 * time.Second, wire.TypeBlocksResponse},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, holder := buildFork(t, newConfig(1, 4, 2), test.holderDuration, test.majorityDuration)

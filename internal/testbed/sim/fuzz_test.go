@@ -41,8 +41,8 @@ func listSeedMessages(f *testing.F) map[string]wire.Message {
 	messages := runToInjection(f, c)
 	height := c.history.publishedHeight
 	for index, message := range []wire.Message{
-		&wire.Stalled{Height: height + 1}, &wire.SyncRequest{Height: 1, Count: 2},
-		&wire.SyncResponse{Height: height + 1},
+		&wire.Stalled{Height: height + 1}, &wire.BlocksRequest{Height: 1, Count: 2},
+		&wire.BlocksResponse{Height: height + 1},
 		&wire.Fetch{Height: height, BlockHash: c.history.blocks[height-1].Header.ComputeHash(), Indexes: []uint32{0}},
 		&wire.Manifest{Manifest: c.history.blocks[height-1].Manifest}, &wire.Evidence{},
 		&wire.SnapshotRequest{MinHeight: 1}, &wire.SnapshotOffer{}, &wire.PartRequest{Length: 1}, &wire.PartChunk{},

@@ -101,7 +101,7 @@ func TestCatchUpPassesOverPeersThatDoNotServeBlocks(t *testing.T) {
 	require.NoError(t, pruned.Prune(s.history.getHeight()))
 	base, _ := pruned.GetRange()
 	require.Greater(t, base, uint64(90))
-	s.dropMessages(wire.TypeSyncResponse, func(from, _ *machine) bool { return from.firm == byzantineFirm })
+	s.dropMessages(wire.TypeBlocksResponse, func(from, _ *machine) bool { return from.firm == byzantineFirm })
 	target := s.history.getHeight()
 	laggard.start()
 	s.waitUntil("it is ready", recoveryTimeout, laggard.isReady)

@@ -105,7 +105,7 @@ func TestValidatorThatKeptOnlyItsSigningLogAnswersNoRejoinRequestUntilItHasCaugh
 		}
 	}
 	victim.recordDataLoss(false)
-	allowBlocks := s.dropMessages(wire.TypeSyncResponse, func(_, to *machine) bool { return to == victim })
+	allowBlocks := s.dropMessages(wire.TypeBlocksResponse, func(_, to *machine) bool { return to == victim })
 	s.rewriteTo(restarted, func(from *machine, message wire.Message) wire.Message {
 		if answer, isAnswer := message.(*wire.RoundAnswer); isAnswer && from == victim {
 			require.GreaterOrEqual(t, answer.Height, height)

@@ -216,7 +216,7 @@ func (s scenario) restoreNearChange(restored *machine, offset uint64) {
 	})
 	s.runFor(time.Second)
 	allowBlocks := s.rewriteTo(restored, func(_ *machine, message wire.Message) wire.Message {
-		if _, isBlocks := message.(*wire.SyncResponse); isBlocks {
+		if _, isBlocks := message.(*wire.BlocksResponse); isBlocks {
 			return nil
 		}
 		return message

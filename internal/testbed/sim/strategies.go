@@ -41,7 +41,8 @@ var strategies = map[string]*strategy{
 	"false-routes": {actPeriodically: claimShortRoundTrips, interval: 20 * time.Millisecond, isSent: isOwnMessage},
 	"slow-probes":  {delayMessage: delayProbeAnswer, isSent: isOwnMessage},
 	"replay-proposals": {
-		keptType: wire.TypeProposalV2, actPeriodically: replayMessage, interval: 20 * time.Millisecond, isExpensive: true,
+		keptType: wire.TypeProposalV2, actPeriodically: replayMessage, interval: 20 * time.Millisecond,
+		isExpensive: true,
 	},
 	"replay-batches": {
 		keptType: wire.TypeBatches, actPeriodically: replayMessage, interval: 20 * time.Millisecond, isExpensive: true,
@@ -129,7 +130,7 @@ func isOwnMessage(p *process, message wire.Message) bool {
 		_, isRelayed := message.(*wire.Relayed)
 		batch, err := chain.DecodeBatch(content.Encoded[0])
 		return err == nil && isRelayed && len(content.Encoded) == 1 && batch.Signer == p.name
-	case *wire.Voters, *wire.Manifest, *wire.SyncResponse:
+	case *wire.Voters, *wire.Manifest, *wire.BlocksResponse:
 		return false
 	}
 	return true
@@ -240,7 +241,8 @@ func sendBlockToProposer(c *coalition, p *process) {
 	const batchCount, operationCount, memoBytes, maxLeadHeights = 50, 20, 450, 64
 	first := c.history.getHeight() + 2*uint64(c.config.pipelineDepth)
 	for height := first; height < first+maxLeadHeights; height++ {
-		if receiver := c.machines[c.getSchedule(height).GetProposer(0)]; receiver.site == p.site && receiver.isHonest() {
+		if receiver := c.machines[c.getSchedule(height).GetProposer(0)]; receiver.site == p.site &&
+			receiver.isHonest() {
 			for range batchCount {
 				batch := c.buildOwnBatch(p, operationCount, memoBytes)
 				p.injectMessages(receiver.firm, &wire.Batches{Encoded: [][]byte{batch.Encoded}})

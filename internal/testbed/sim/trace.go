@@ -23,7 +23,7 @@ func describeMessage(message wire.Message) string {
 		return fmt.Sprintf("%s by %v", describeBallot(message.Ballot), slices.Collect(message.Signers.IterateIndexes()))
 	case *wire.Batches:
 		return fmt.Sprintf("%d batches", len(message.Encoded))
-	case *wire.SyncResponse:
+	case *wire.BlocksResponse:
 		return fmt.Sprintf("%d blocks from %d", len(message.Blocks), message.Height)
 	}
 	return fmt.Sprintf("%T%.100s", message, fmt.Sprint(message))

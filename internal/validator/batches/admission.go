@@ -19,7 +19,7 @@ const (
 	resendBytesPerSecond = 256 << 10
 )
 
-// Admission takes batches from this validator's clients, and spreads each until a block holds it.
+// Admission takes batches from this validator's clients, and broadcasts each until a block holds it.
 type Admission struct {
 	env     *component.Environment
 	pool    *Pool
@@ -51,10 +51,10 @@ func NewAdmission(env *component.Environment, pool *Pool) *Admission {
 	return &Admission{env: env, pool: pool, backlog: mempool.NewBacklog(pool.mempool)}
 }
 
-// GetSize returns the number of batches that have yet to be spread, and their bytes.
+// GetSize returns the number of batches that have yet to be broadcast, and their bytes.
 func (a *Admission) GetSize() (batchCount, byteCount int) { return a.backlog.GetSize() }
 
-// GetCredits returns the credits to advertise, or nil before the first SpreadBatches. It is safe from any goroutine.
+// GetCredits returns the credits to advertise, or nil before the first BroadcastBatches. It is safe from any goroutine.
 func (a *Admission) GetCredits() *mempool.Credits { return a.backlog.Controller.GetCredits() }
 
 // GetSpareRate returns the bytes per second that the load leaves for serving catch-up, or 0 for no limit.
@@ -69,7 +69,7 @@ func (a *Admission) RecordCommit(view component.View, commit Commit) {
 	a.ResendBatches(view)
 }
 
-// Submit accepts a batch whose chain ID and signature the caller has verified, and spreads it as soon
+// Submit accepts a batch whose chain ID and signature the caller has verified, and broadcasts it as soon
 // as its signer has credit. The error is one of package mempool's, or that of Registry.CheckPending.
 func (a *Admission) Submit(view component.View, batch *chain.Batch) error {
 	switch {
@@ -88,12 +88,12 @@ func (a *Admission) Submit(view component.View, batch *chain.Batch) error {
 	if err := a.backlog.Add(view.Now, batch, a.pool.describeNetwork(view)); err != nil {
 		return err
 	}
-	a.SpreadBatches(view)
+	a.BroadcastBatches(view)
 	return nil
 }
 
-// SpreadBatches moves batches from the backlog to the pool and to the other validators.
-func (a *Admission) SpreadBatches(view component.View) {
+// BroadcastBatches moves batches from the backlog to the pool and to the other validators.
+func (a *Admission) BroadcastBatches(view component.View) {
 	network := a.pool.describeNetwork(view)
 	a.env.Router.SetStriping(a.pool.isLoadHigh)
 	for batch := a.backlog.Release(view.Now, network); batch != nil; batch = a.backlog.Release(view.Now, network) {
@@ -119,7 +119,7 @@ func (a *Admission) SpreadBatches(view component.View) {
 
 // trackResubmission takes over a batch that another validator accepted first. The client has failed
 // over, so that validator may have reached only some sites. Under high load the likelier cause is the
-// client's timeout, and only ResendBatches spreads the batch again.
+// client's timeout, and only ResendBatches broadcasts the batch again.
 func (a *Admission) trackResubmission(view component.View, batch *chain.Batch) {
 	if slices.ContainsFunc(a.local, func(local localBatch) bool { return local.batch.ID == batch.ID }) {
 		return
@@ -131,11 +131,11 @@ func (a *Admission) trackResubmission(view component.View, batch *chain.Batch) {
 }
 
 func (a *Admission) trackBatch(view component.View, batch *chain.Batch) {
-	sentAt := max(view.Now, a.pool.deferredUntil[batch.GetShortID()]) + a.pool.GetLoadAllowance()
+	sentAt := max(view.Now, a.pool.deferredUntil[batch.GetShortID()]) + a.pool.GetHighLoadSlack()
 	a.local = append(a.local, localBatch{batch, sentAt, view.Height, 0})
 }
 
-// ResendBatches spreads again the accepted batches that blocks with spare capacity have passed over.
+// ResendBatches broadcasts again the accepted batches that blocks with spare capacity have passed over.
 func (a *Admission) ResendBatches(view component.View) {
 	a.local = slices.DeleteFunc(a.local, func(local localBatch) bool { return a.pool.mempool.Get(local.batch.ID) == nil })
 	if a.pool.peers.IsFarBehind(view) {

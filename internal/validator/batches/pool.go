@@ -1,4 +1,4 @@
-// Package batches owns the batches that wait for a block. Admission takes them from clients and spreads
+// Package batches owns the batches that wait for a block. Admission takes them from clients and broadcasts
 // them, Receiver takes them from peers and verifies them, and Pool holds them for proposals.
 package batches
 
@@ -20,8 +20,8 @@ const (
 	minFeedbackDelay = 20 * time.Millisecond
 	// highLoadBytes of pending batches are reached at about 35,000 transfers a second, or in a backlog.
 	// The busiest signer's do not count, so that one member's flood defers nobody else's batches.
-	highLoadBytes     = 3 << 20
-	highLoadAllowance = 300 * time.Millisecond
+	highLoadBytes = 3 << 20
+	highLoadSlack = 300 * time.Millisecond
 )
 
 // Registry tells whose batches may execute.
@@ -62,11 +62,11 @@ func NewPool(table *peers.Table, registry Registry) *Pool {
 // GetSize returns the number of pending batches and their bytes.
 func (p *Pool) GetSize() (batchCount, byteCount int) { return p.mempool.GetSize() }
 
-// GetLoadAllowance returns how much longer than usual a proposal or its batches may take before that means a fault.
+// GetHighLoadSlack returns how much longer than usual a proposal or its batches may take before that means a fault.
 // Large blocks take a slow machine several times as long as a typical one, and a wrong skip costs a round.
-func (p *Pool) GetLoadAllowance() time.Duration {
+func (p *Pool) GetHighLoadSlack() time.Duration {
 	if p.isLoadHigh {
-		return highLoadAllowance
+		return highLoadSlack
 	}
 	return 0
 }

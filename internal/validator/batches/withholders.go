@@ -12,24 +12,25 @@ import (
 const (
 	// A signer is marked once fetchesPerMark blocks, each within fetchWindow of the last, have lacked its batches.
 	fetchesPerMark, fetchWindow = 3, 10 * time.Second
-	// It is restricted once two blocks have each lacked largeFetchBytes, between minLargeFetchGap and fetchWindow apart.
+	// It is restricted once two blocks have each lacked largeFetchBytes, between minLargeFetchGap and fetchWindow
+	// apart.
 	// The start of an honest burst can cause one such incident.
 	largeFetchBytes, minLargeFetchGap = 128 << 10, time.Second
 	// Either lasts firstMarkDuration, and four times as long as the last if it follows within maxMarkDuration.
 	firstMarkDuration, maxMarkDuration = 20 * time.Second, 30 * time.Minute
-	// maxRespreadBytes bounds the batches that one proposal sends ahead of itself.
-	maxRespreadBytes = 128 << 10
-	// A proposer spreads one in bulkShareDivisor of the restricted bulk batches before its turn, up to
-	// maxBulkRespreadBytes. About four proposers are that close to their turns, so a batch is sent once more.
-	bulkShareDivisor, maxBulkRespreadBytes = 4, 512 << 10
+	// maxRebroadcastBytes bounds the batches that one proposal sends ahead of itself.
+	maxRebroadcastBytes = 128 << 10
+	// A proposer broadcasts one in bulkShareDivisor of the restricted bulk batches before its turn, up to
+	// maxBulkRebroadcastBytes. About four proposers are that close to their turns, so a batch is sent once more.
+	bulkShareDivisor, maxBulkRebroadcastBytes = 4, 512 << 10
 )
 
 // withholders holds, by name, the signers whose batches have had to be fetched. A member that gives its batches only
 // to the next proposer makes every block wait for them, and no proposer can tell that from the batch.
 //
-// So a proposer spreads the batches of a marked signer itself, as far as maxRespreadBytes allows. A wrong mark costs
-// bandwidth, and no time. Of a restricted signer it includes only what it has spread: small batches just ahead of the
-// proposal, and bulk ones a round trip earlier. A wrong restriction slows that signer's bursts.
+// So a proposer broadcasts the batches of a marked signer itself, as far as maxRebroadcastBytes allows. A wrong mark
+// costs bandwidth, and no time. Of a restricted signer it includes only what it has broadcast: small batches just ahead
+// of the proposal, and bulk ones a round trip earlier. A wrong restriction slows that signer's bursts.
 type withholders map[string]*withholder
 
 type withholder struct {
@@ -41,8 +42,8 @@ type withholder struct {
 	largeFetchAt time.Duration
 
 	mark, restriction backoff.Period
-	// spreadHeights holds the bulk batches that this validator has spread, with the height of its turn.
-	spreadHeights map[chain.ShortID]uint64
+	// broadcastHeights holds the bulk batches that this validator has broadcast, with the height of its turn.
+	broadcastHeights map[chain.ShortID]uint64
 }
 
 func startUnlessActive(period *backoff.Period, now time.Duration) {
@@ -54,7 +55,7 @@ func startUnlessActive(period *backoff.Period, now time.Duration) {
 func (w withholders) recordFetch(now time.Duration, batch *chain.Batch, assembly *Assembly) {
 	record := w[batch.Signer]
 	if record == nil {
-		record = &withholder{spreadHeights: map[chain.ShortID]uint64{}}
+		record = &withholder{broadcastHeights: map[chain.ShortID]uint64{}}
 		w[batch.Signer] = record
 	}
 	if now > record.fetchedAt+fetchWindow {
@@ -110,34 +111,34 @@ func (p *Pool) HasRestrictedSigners(now time.Duration) bool {
 	return hasRestricted && !p.mempool.HasSharedLoad(highLoadBytes+restrictedBytes)
 }
 
-// TakeBulkToSpread returns the bulk batches of restricted signers that this validator must now spread, so that its
-// block at height may hold them.
-func (p *Pool) TakeBulkToSpread(now time.Duration, height uint64) []*chain.Batch {
+// TakeBulkToBroadcast returns the bulk batches of restricted signers that this validator must now broadcast, so that
+// its block at height may hold them.
+func (p *Pool) TakeBulkToBroadcast(now time.Duration, height uint64) []*chain.Batch {
 	for _, record := range p.withholders {
-		maps.DeleteFunc(record.spreadHeights, func(_ chain.ShortID, turn uint64) bool { return turn != height })
+		maps.DeleteFunc(record.broadcastHeights, func(_ chain.ShortID, turn uint64) bool { return turn != height })
 	}
-	var toSpread []*chain.Batch
-	for _, batch := range p.mempool.Select(maxBulkRespreadBytes, height, func(batch *chain.Batch) bool {
+	var toBroadcast []*chain.Batch
+	for _, batch := range p.mempool.Select(maxBulkRebroadcastBytes, height, func(batch *chain.Batch) bool {
 		return len(batch.Encoded) >= relay.BulkBytes && (uint64(batch.GetShortID())+height)%bulkShareDivisor == 0 &&
 			p.withholders.findRestricted(now, batch.Signer) != nil && !p.isProposed(batch.ID)
 	}) {
-		if record := p.withholders[batch.Signer]; record.spreadHeights[batch.GetShortID()] == 0 {
-			record.spreadHeights[batch.GetShortID()], toSpread = height, append(toSpread, batch)
+		if record := p.withholders[batch.Signer]; record.broadcastHeights[batch.GetShortID()] == 0 {
+			record.broadcastHeights[batch.GetShortID()], toBroadcast = height, append(toBroadcast, batch)
 			p.deferredUntil[batch.GetShortID()] = now + p.peers.GetNetworkRoundTrip()
 		}
 	}
-	return toSpread
+	return toBroadcast
 }
 
 // WithholdingGuard applies the marks and restrictions to one new block.
 type WithholdingGuard struct {
-	// ToSpread holds the added batches that the proposer must spread ahead of the proposal.
-	ToSpread []*chain.Batch
+	// ToBroadcast holds the added batches that the proposer must broadcast ahead of the proposal.
+	ToBroadcast []*chain.Batch
 
 	withholders                 withholders
 	now                         time.Duration
 	usesMarks, usesRestrictions bool
-	spreadBytes                 int
+	broadcastBytes              int
 }
 
 // NewWithholdingGuard returns the guard of a block that is built now.
@@ -150,16 +151,16 @@ func (p *Pool) NewWithholdingGuard(now time.Duration) *WithholdingGuard {
 // TryAdd calls tryAdd if the block may hold batch, and reports whether that has succeeded.
 func (g *WithholdingGuard) TryAdd(batch *chain.Batch, tryAdd func() bool) bool {
 	record := g.withholders[batch.Signer]
-	if record == nil || record.spreadHeights[batch.GetShortID()] != 0 {
+	if record == nil || record.broadcastHeights[batch.GetShortID()] != 0 {
 		return tryAdd()
 	}
 	isRestricted := g.usesRestrictions && g.now < record.restriction.Until
-	canSpread := g.spreadBytes+len(batch.Encoded) <= maxRespreadBytes
-	if isRestricted && (!canSpread || len(batch.Encoded) >= relay.BulkBytes) || !tryAdd() {
+	canBroadcast := g.broadcastBytes+len(batch.Encoded) <= maxRebroadcastBytes
+	if isRestricted && (!canBroadcast || len(batch.Encoded) >= relay.BulkBytes) || !tryAdd() {
 		return false
 	}
-	if isRestricted || canSpread && g.usesMarks && g.now < record.mark.Until {
-		g.ToSpread, g.spreadBytes = append(g.ToSpread, batch), g.spreadBytes+len(batch.Encoded)
+	if isRestricted || canBroadcast && g.usesMarks && g.now < record.mark.Until {
+		g.ToBroadcast, g.broadcastBytes = append(g.ToBroadcast, batch), g.broadcastBytes+len(batch.Encoded)
 	}
 	return true
 }

@@ -24,15 +24,15 @@ func (f *fixture) fetchForBlock(byteCount int, pause time.Duration) {
 	f.View.Now += pause
 }
 
-// fillBlock offers 100 batches of byteCount bytes, and returns how many the block holds and how many are spread.
-func (f *fixture) fillBlock(byteCount int) (addedCount, spreadCount int) {
+// fillBlock offers 100 batches of byteCount bytes, and returns how many the block holds and how many are broadcast.
+func (f *fixture) fillBlock(byteCount int) (addedCount, broadcastCount int) {
 	guard := f.pool.NewWithholdingGuard(f.View.Now)
 	for range 100 {
 		if guard.TryAdd(buildSizedBatch(byteCount), func() bool { return true }) {
 			addedCount++
 		}
 	}
-	return addedCount, len(guard.ToSpread)
+	return addedCount, len(guard.ToBroadcast)
 }
 
 func TestOneIncidentMarksASignerButKeepsNoBatchOut(t *testing.T) {
@@ -40,19 +40,19 @@ func TestOneIncidentMarksASignerButKeepsNoBatchOut(t *testing.T) {
 	for range fetchesPerMark {
 		f.fetchForBlock(largeFetchBytes, minLargeFetchGap/(fetchesPerMark+1))
 	}
-	addedCount, spreadCount := f.fillBlock(smallBatchBytes)
+	addedCount, broadcastCount := f.fillBlock(smallBatchBytes)
 	require.Equal(t, 100, addedCount)
-	require.Equal(t, maxRespreadBytes/smallBatchBytes, spreadCount)
+	require.Equal(t, maxRebroadcastBytes/smallBatchBytes, broadcastCount)
 }
 
-func TestTwoLargeFetchesRestrictASignerToWhatTheProposerSpreads(t *testing.T) {
+func TestTwoLargeFetchesRestrictASignerToWhatTheProposerBroadcasts(t *testing.T) {
 	f := newFixture(t)
 	for _, duration := range []time.Duration{firstMarkDuration, 4 * firstMarkDuration} {
 		f.fetchForBlock(largeFetchBytes, minLargeFetchGap)
 		f.fetchForBlock(largeFetchBytes, duration-1)
-		addedCount, spreadCount := f.fillBlock(smallBatchBytes)
-		require.Equal(t, maxRespreadBytes/smallBatchBytes, addedCount)
-		require.Equal(t, addedCount, spreadCount)
+		addedCount, broadcastCount := f.fillBlock(smallBatchBytes)
+		require.Equal(t, maxRebroadcastBytes/smallBatchBytes, addedCount)
+		require.Equal(t, addedCount, broadcastCount)
 		addedCount, _ = f.fillBlock(relay.BulkBytes)
 		require.Zero(t, addedCount)
 

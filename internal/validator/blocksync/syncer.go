@@ -43,7 +43,7 @@ type Source struct {
 // Request is a message to send.
 type Request struct {
 	Peer    string
-	Message wire.SyncRequest
+	Message wire.BlocksRequest
 }
 
 // Block is a downloaded block that nobody has verified.
@@ -113,7 +113,7 @@ func (s *Syncer) PlanRequests(now time.Duration, height uint64, sources []Source
 		}
 		sources = slices.Delete(sources, index, index+1)
 		request := Request{
-			source.Peer, wire.SyncRequest{Height: first, Count: int(min(uint64(count), source.Height-first+1))},
+			source.Peer, wire.BlocksRequest{Height: first, Count: int(min(uint64(count), source.Height-first+1))},
 		}
 		timeout := min(baseTimeout+timeoutRoundTrips*source.RoundTrip, maxTimeout)
 		s.pending = append(s.pending, &pendingRequest{
@@ -130,7 +130,7 @@ func (s *Syncer) PlanRequests(now time.Duration, height uint64, sources []Source
 
 // planSpareRequests repeats message to sources that are farther than asked. No other request waits for these.
 func (s *Syncer) planSpareRequests(
-	now time.Duration, message wire.SyncRequest, asked Source, sources []Source,
+	now time.Duration, message wire.BlocksRequest, asked Source, sources []Source,
 ) (requests []Request) {
 	farther := slices.DeleteFunc(slices.Clone(sources), func(source Source) bool {
 		return source.RoundTrip <= asked.RoundTrip+nearDifference
@@ -198,7 +198,7 @@ func (s *Syncer) findRequest(peer string) int {
 }
 
 // HandleResponse buffers the requested blocks above height. It ignores a response that was not requested.
-func (s *Syncer) HandleResponse(now time.Duration, height uint64, peer string, response *wire.SyncResponse) {
+func (s *Syncer) HandleResponse(now time.Duration, height uint64, peer string, response *wire.BlocksResponse) {
 	index := s.findRequest(peer)
 	if index < 0 || s.pending[index].Message.Height != response.Height {
 		return

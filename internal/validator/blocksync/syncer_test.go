@@ -26,8 +26,8 @@ func planOneRequest(t *testing.T, s *Syncer, now time.Duration, height uint64, s
 	return requests[0]
 }
 
-func buildResponse(height uint64, blockCount int, block []byte) *wire.SyncResponse {
-	return &wire.SyncResponse{Height: height, Blocks: slices.Repeat([]wire.EncodedBlock{{Block: block}}, blockCount)}
+func buildResponse(height uint64, blockCount int, block []byte) *wire.BlocksResponse {
+	return &wire.BlocksResponse{Height: height, Blocks: slices.Repeat([]wire.EncodedBlock{{Block: block}}, blockCount)}
 }
 
 // answerRequest responds as an honest peer whose blocks all equal block.
@@ -64,7 +64,7 @@ func TestNearestSourceThatHoldsTheBlockIsChosen(t *testing.T) {
 	pruned, behind := Source{Peer: "pruned", BaseHeight: 12, Height: math.MaxUint64}, Source{Peer: "behind", Height: 10}
 	for rotation := range 4 {
 		request := planOneRequest(t, New(rotation), startTime, 10, farSource, pruned, nearSource, behind)
-		require.Equal(t, Request{"near", wire.SyncRequest{Height: 11, Count: 1}}, request)
+		require.Equal(t, Request{"near", wire.BlocksRequest{Height: 11, Count: 1}}, request)
 	}
 	require.Empty(t, New(0).PlanRequests(startTime, 10, []Source{pruned, behind}))
 }

@@ -62,7 +62,7 @@ func (f *fixture) requestFirstBlock() *peers.Peer {
 	for range 10 {
 		f.downloader.RequestBlocks(f.View, 0, false)
 		f.View.Now += planInterval
-		requests, names := componenttest.ListMessages[*wire.SyncRequest](f.TakeSent())
+		requests, names := componenttest.ListMessages[*wire.BlocksRequest](f.TakeSent())
 		for index, request := range requests {
 			if request.Height == 1 {
 				return f.table.FindPeer(names[index])
@@ -73,12 +73,12 @@ func (f *fixture) requestFirstBlock() *peers.Peer {
 }
 
 // serveBlocks returns the answers of a server that has applied appliedHeight to a request for all blocks.
-func (f *fixture) serveBlocks(appliedHeight uint64) []*wire.SyncResponse {
+func (f *fixture) serveBlocks(appliedHeight uint64) []*wire.BlocksResponse {
 	view := f.View
 	view.AppliedHeight = appliedHeight
-	f.server.AnswerBlockRequest(view, f.table.ListPeers()[0], &wire.SyncRequest{Height: 1, Count: chainHeight})
+	f.server.AnswerBlockRequest(view, f.table.ListPeers()[0], &wire.BlocksRequest{Height: 1, Count: chainHeight})
 	f.RunJobs()
-	responses, _ := componenttest.ListMessages[*wire.SyncResponse](f.TakeSent())
+	responses, _ := componenttest.ListMessages[*wire.BlocksResponse](f.TakeSent())
 	return responses
 }
 
@@ -155,9 +155,9 @@ func TestOnlyPeersFarBehindShareTheSpareRate(t *testing.T) {
 	countServedBlocks := func(peerIndex int, tipHeight uint64) int {
 		view := f.View
 		view.Height, view.AppliedHeight = tipHeight, chainHeight
-		f.server.AnswerBlockRequest(view, f.table.ListPeers()[peerIndex], &wire.SyncRequest{Height: 1, Count: 1})
+		f.server.AnswerBlockRequest(view, f.table.ListPeers()[peerIndex], &wire.BlocksRequest{Height: 1, Count: 1})
 		f.RunJobs()
-		responses, _ := componenttest.ListMessages[*wire.SyncResponse](f.TakeSent())
+		responses, _ := componenttest.ListMessages[*wire.BlocksResponse](f.TakeSent())
 		return len(responses[0].Blocks)
 	}
 	require.Equal(t, 1, countServedBlocks(0, 1000))

@@ -50,7 +50,7 @@ func (d *Downloader) ClearRequests(rotation int) { d.requests = blocksync.New(ro
 func (d *Downloader) ForgetPeer(now time.Duration, name string) { d.requests.ForgetPeer(now, name) }
 
 // HandleResponse buffers the requested blocks of response.
-func (d *Downloader) HandleResponse(view component.View, sender *peers.Peer, response *wire.SyncResponse) {
+func (d *Downloader) HandleResponse(view component.View, sender *peers.Peer, response *wire.BlocksResponse) {
 	d.env.Emit(event.BlocksReceived{Peer: sender.Name, Height: response.Height, Count: len(response.Blocks)})
 	d.requests.HandleResponse(view.Now, view.Height, sender.Name, response)
 	d.nextPlan = view.Now

@@ -57,14 +57,14 @@ func (s *Server) RunTick(now time.Duration, spareRate int) {
 
 // AnswerBlockRequest sends the applied blocks that request names. Those far below the tip share the spare rate.
 // Beyond it the answer is empty, which sends the peer to another source at once.
-func (s *Server) AnswerBlockRequest(view component.View, sender *peers.Peer, request *wire.SyncRequest) {
+func (s *Server) AnswerBlockRequest(view component.View, sender *peers.Peer, request *wire.BlocksRequest) {
 	if !sender.TryServe(view.Now, blockRequestCostBytes) {
 		return
 	}
 	spareRate := s.spareRate
 	isLimited := spareRate > 0 && view.Height-min(request.Height, view.Height) > recentHeights
 	if isLimited && s.spare.IsSpent(view.Now, spareBurst) {
-		s.env.SendControl(sender.Name, &wire.SyncResponse{Height: request.Height})
+		s.env.SendControl(sender.Name, &wire.BlocksResponse{Height: request.Height})
 		return
 	}
 	s.env.Outbox.FrameCounts[relay.ClassData]++
@@ -87,9 +87,9 @@ func (s *Server) AnswerBlockRequest(view component.View, sender *peers.Peer, req
 
 // readBlocks returns the blocks that precede an error too.
 func (s *Server) readBlocks(
-	request *wire.SyncRequest, maxHeight uint64,
-) (response *wire.SyncResponse, byteCount int, err error) {
-	response = &wire.SyncResponse{Height: request.Height}
+	request *wire.BlocksRequest, maxHeight uint64,
+) (response *wire.BlocksResponse, byteCount int, err error) {
+	response = &wire.BlocksResponse{Height: request.Height}
 	for height := request.Height; height <= maxHeight && len(response.Blocks) < request.Count; height++ {
 		block, certificate, err := s.blockLog.ReadEncoded(height)
 		if err != nil {

@@ -62,7 +62,7 @@ type Decision struct {
 type unappliedBlock struct {
 	reference BlockReference
 	block     *chain.CommittedBlock
-	position  store.Position
+	sequence  store.Sequence
 }
 
 // Log is the decided chain.
@@ -73,11 +73,11 @@ type Log struct {
 
 	env     *component.Environment
 	genesis *chain.Genesis
-	sync    component.LogSync[store.Position]
+	sync    component.LogSync[store.Sequence]
 	pruner  pruner
 
 	tip, applied BlockReference
-	tipPosition  store.Position
+	tipSequence  store.Sequence
 	progressAt   time.Duration
 	unapplied    []unappliedBlock
 	headers      []*chain.Header
@@ -94,7 +94,7 @@ func (l *Log) GetView(now time.Duration) component.View {
 	return component.View{
 		Now: now, Height: l.tip.Height, TimeMs: l.tip.TimeMs, IsFull: l.tip.IsFull,
 		ProposedAt: l.tip.ProposedAt, ProgressAt: l.progressAt,
-		TipPosition: l.tipPosition, SyncedPosition: l.sync.Synced, AppliedHeight: l.applied.Height,
+		TipSequence: l.tipSequence, SyncedSequence: l.sync.Synced, AppliedHeight: l.applied.Height,
 		Epoch: l.nextEpoch, Self: l.self, Epochs: l.epochs,
 	}
 }
@@ -131,11 +131,11 @@ func (l *Log) FindStoredBlock(height uint64, hash chain.Hash) *chain.Block {
 	return nil
 }
 
-// SaveBlock starts to make an undecided block durable, and returns the position that covers it.
-func (l *Log) SaveBlock(block *chain.Block) store.Position {
-	position := l.Store.AppendBlock(block)
-	l.sync.RequestSync(position)
-	return position
+// SaveBlock starts to make an undecided block durable, and returns the sequence number that covers it.
+func (l *Log) SaveBlock(block *chain.Block) store.Sequence {
+	sequence := l.Store.AppendBlock(block)
+	l.sync.RequestSync(sequence)
+	return sequence
 }
 
 // IsSyncing reports whether a sync of the block log is running.
@@ -152,20 +152,20 @@ func (l *Log) AppendDecision(now time.Duration, decision *Decision) {
 	block := &chain.CommittedBlock{
 		Block: decision.Block, Certificate: decision.Certificate, Results: execution.Results, Tree: execution.Tree,
 	}
-	position := l.Store.AppendCommit(block, l.recordEpoch(execution.NextEpoch))
-	l.sync.RequestSync(position)
-	l.unapplied = append(l.unapplied, unappliedBlock{decision.BlockReference, block, position})
+	sequence := l.Store.AppendCommit(block, l.recordEpoch(execution.NextEpoch))
+	l.sync.RequestSync(sequence)
+	l.unapplied = append(l.unapplied, unappliedBlock{decision.BlockReference, block, sequence})
 	l.headers = append(l.headers, block.Header)
 	l.headers = slices.Delete(l.headers, 0, max(0, len(l.headers)-recentHeaderCount))
 	l.storedBlocks = slices.DeleteFunc(l.storedBlocks, func(stored *chain.Block) bool {
 		return stored.Header.Height <= decision.Height
 	})
-	l.setTip(now, decision.BlockReference, position)
+	l.setTip(now, decision.BlockReference, sequence)
 	l.env.Emit(event.BlockDecided{Height: decision.Height, BatchBytes: decision.BatchBytes})
 }
 
-func (l *Log) setTip(now time.Duration, tip BlockReference, position store.Position) {
-	l.tip, l.tipPosition, l.progressAt = tip, position, now
+func (l *Log) setTip(now time.Duration, tip BlockReference, sequence store.Sequence) {
+	l.tip, l.tipSequence, l.progressAt = tip, sequence, now
 	l.nextEpoch = l.epochs.GetAt(tip.Height + 1)
 	l.self = component.FindIndex(l.nextEpoch, l.env.Name)
 	l.stopIfUnsupported()
@@ -184,7 +184,7 @@ func (l *Log) recordEpoch(epoch *chain.Epoch) *chain.Epoch {
 // ApplyNextBlock commits the oldest decided block to the ledger if its certificate is durable, and
 // returns it. Otherwise it returns nil.
 func (l *Log) ApplyNextBlock() *chain.CommittedBlock {
-	if len(l.unapplied) == 0 || l.unapplied[0].position > l.sync.Synced {
+	if len(l.unapplied) == 0 || l.unapplied[0].sequence > l.sync.Synced {
 		return nil
 	}
 	next := l.unapplied[0]

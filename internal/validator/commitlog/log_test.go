@@ -57,7 +57,7 @@ func TestDecidedBlocksAreAppliedInOrderAndOnlyAfterTheirSync(t *testing.T) {
 	f.decideBlocks(blocks...)
 	view := f.log.GetView(f.View.Now)
 	require.EqualValues(t, 2, view.Height)
-	require.Less(t, view.SyncedPosition, view.TipPosition)
+	require.Less(t, view.SyncedSequence, view.TipSequence)
 	require.Nil(t, f.log.ApplyNextBlock())
 	require.Zero(t, f.log.Ledger.GetHeight())
 	require.Zero(t, f.Env.Outbox.SenderHeight, "peers are told only of applied blocks")

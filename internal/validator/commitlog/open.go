@@ -40,7 +40,7 @@ func Open(env *component.Environment, fs disk.FS, genesis *chain.Genesis, option
 	}
 	return &Log{
 		Store: blockLog, Ledger: state, env: env, genesis: genesis,
-		sync: component.LogSync[store.Position]{
+		sync: component.LogSync[store.Sequence]{
 			Environment: env, Name: "block log", Sync: blockLog.Sync,
 			BuildEvent: func(duration time.Duration) event.Event { return event.BlockLogSynced{Duration: duration} },
 		},

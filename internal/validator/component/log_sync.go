@@ -8,21 +8,21 @@ import (
 )
 
 // LogSync runs one sync of a log at a time; requests that arrive meanwhile share the next one.
-type LogSync[Position ~uint64] struct {
+type LogSync[Sequence ~uint64] struct {
 	Environment *Environment
 	Name        string
-	// Sync makes the log durable and returns its position. It runs off the validator's thread.
-	Sync func() (Position, error)
+	// Sync makes the log durable and returns its sequence number. It runs off the validator's thread.
+	Sync func() (Sequence, error)
 	// BuildEvent returns the event of a sync that took duration.
 	BuildEvent func(duration time.Duration) event.Event
 
-	Requested, Synced Position
+	Requested, Synced Sequence
 	IsRunning         bool
 }
 
-// RequestSync makes Synced reach position.
-func (l *LogSync[Position]) RequestSync(position Position) {
-	l.Requested = max(l.Requested, position)
+// RequestSync makes Synced reach sequence number.
+func (l *LogSync[Sequence]) RequestSync(sequence Sequence) {
+	l.Requested = max(l.Requested, sequence)
 	if l.IsRunning || l.Synced >= l.Requested {
 		return
 	}

@@ -10,10 +10,10 @@ import (
 // Vote, and the voter returns it signed once it may leave.
 type OwnMessage struct {
 	Vote chain.Vote
-	// Lock holds the prevotes behind a precommit for a block, and DataPosition covers that block in the
+	// Lock holds the prevotes behind a precommit for a block, and DataSequence covers that block in the
 	// block log.
 	Lock         *chain.Certificate
-	DataPosition store.Position
+	DataSequence store.Sequence
 	// Proposal is set for chain.StepPropose.
 	Proposal *wire.Proposal
 	// IsAbstention means that nothing is signed, and that Vote holds only a height and a round.

@@ -32,8 +32,8 @@ type View struct {
 	IsFull bool
 	// ProposedAt is when the tip was proposed, and ProgressAt when it became the tip.
 	ProposedAt, ProgressAt time.Duration
-	// TipPosition covers the tip's certificate in the block log, which is durable through SyncedPosition.
-	TipPosition, SyncedPosition store.Position
+	// TipSequence covers the tip's certificate in the block log, which is durable through SyncedSequence.
+	TipSequence, SyncedSequence store.Sequence
 	// AppliedHeight is the last block that is synced and visible to clients.
 	AppliedHeight uint64
 

@@ -7,7 +7,7 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger/quota"
 )
 
-// Backlog holds the batches that this validator has accepted until their signer has credit for them. Spreading
+// Backlog holds the batches that this validator has accepted until their signer has credit for them. Broadcasting
 // copies a batch to every validator, so a backlog must wait at its origin. A client that follows the advertised
 // credit keeps most of it unsigned on its own side.
 type Backlog struct {
@@ -43,7 +43,7 @@ func (b *Backlog) Add(now time.Duration, batch *chain.Batch, network Network) er
 	return b.waiting.Add(batch, limits, false)
 }
 
-// Release removes and returns the next batch to spread, or nil. Each signer's leave in arrival order.
+// Release removes and returns the next batch to broadcast, or nil. Each signer's leave in arrival order.
 func (b *Backlog) Release(now time.Duration, network Network) *chain.Batch {
 	credits := b.Controller.updateCredits(now, network)
 	batch := b.waiting.takeOldest(func(signer string) bool {

@@ -75,12 +75,12 @@ func TestOneOriginRaisesItsRateUntilThePoolReachesItsTarget(t *testing.T) {
 	require.Equal(t, []int{40_000, 120_000, 240_000, 0, 0}, bytesByInterval)
 }
 
-func TestOriginsThatCannotSeeEachOtherYetSpreadOnlyTheTargetTogether(t *testing.T) {
-	spreadBytes := 0
+func TestOriginsThatCannotSeeEachOtherYetBroadcastOnlyTheTargetTogether(t *testing.T) {
+	broadcastBytes := 0
 	for index := range testNetwork.ValidatorCount {
-		spreadBytes += newBackloggedOrigin(New(), fmt.Sprint("firm", index)).runInterval(t)
+		broadcastBytes += newBackloggedOrigin(New(), fmt.Sprint("firm", index)).runInterval(t)
 	}
-	require.Equal(t, baseTargetBlocks*testNetwork.MaxBlockBytes, spreadBytes)
+	require.Equal(t, baseTargetBlocks*testNetwork.MaxBlockBytes, broadcastBytes)
 }
 
 func TestSignerWithinItsCreditOvertakesABacklogAtTheSameOrigin(t *testing.T) {

@@ -40,7 +40,7 @@ type Network struct {
 	MaxBlockBytes    int
 	ValidatorCount   int
 	MinBlockInterval time.Duration
-	// FeedbackDelay is the time in which a spread batch reaches every pool. It must be positive.
+	// FeedbackDelay is the time in which a broadcast batch reaches every pool. It must be positive.
 	FeedbackDelay time.Duration
 }
 

@@ -22,11 +22,11 @@ var (
 
 const (
 	// The pool holds backlogBlocks blocks for any signer, and beyond that each signer's fair share of
-	// as many. At full load about six blocks are still spreading or are undecided.
+	// as many. At full load about six blocks are still broadcasting or are undecided.
 	backlogBlocks = 12
-	// relayedAllowance multiplies the limits for batches that another validator has accepted, since
+	// relayedLimitFactor multiplies the limits for batches that another validator has accepted, since
 	// dropping one costs a fetch when a proposal names it.
-	relayedAllowance = 2
+	relayedLimitFactor = 2
 	// committedGenerationSize bounds each of the two generations of remembered committed IDs.
 	committedGenerationSize = 1 << 15
 )
@@ -130,7 +130,8 @@ func (p *Pool) Add(batch *chain.Batch, limits Limits, isRelayed bool) error {
 		return ErrFull
 	}
 	p.batches[batch.GetShortID()], queue.batches = batch, append(queue.batches, batch)
-	queue.bytes, queue.earliestDeadlineMs = queue.bytes+len(batch.Encoded), min(queue.earliestDeadlineMs, batch.DeadlineMs)
+	queue.bytes, queue.earliestDeadlineMs = queue.bytes+len(batch.Encoded), min(queue.earliestDeadlineMs,
+		batch.DeadlineMs)
 	p.bytes += len(batch.Encoded)
 	p.bySignature[getSignatureSuffix(batch.Encoded)] = batch
 	cost, _ := prepared.GetCost(batch)
@@ -141,7 +142,7 @@ func (p *Pool) Add(batch *chain.Batch, limits Limits, isRelayed bool) error {
 // HasCapacity reports whether Add would take a new batch of signer.
 func (p *Pool) HasCapacity(signer string, limits Limits, isRelayed bool) bool {
 	if isRelayed {
-		limits = Limits{limits.SignerBytes * relayedAllowance, limits.SharedBytes * relayedAllowance}
+		limits = Limits{limits.SignerBytes * relayedLimitFactor, limits.SharedBytes * relayedLimitFactor}
 	}
 	return p.bytes < limits.SharedBytes || p.GetSignerBytes(signer) < limits.SignerBytes
 }
@@ -246,7 +247,9 @@ func (p *Pool) Select(maxBytes int, rotation uint64, isEligible func(*chain.Batc
 
 // SelectWith is Select that calls tryAdd once for each batch whose turn has come, in block order, and
 // skips the batch if that fails.
-func (p *Pool) SelectWith(maxBytes int, rotation uint64, isEligible, tryAdd func(*chain.Batch) bool) (selected []*chain.Batch) {
+func (p *Pool) SelectWith(
+	maxBytes int, rotation uint64, isEligible, tryAdd func(*chain.Batch) bool,
+) (selected []*chain.Batch) {
 	const quantumBytes = 4 << 10
 	type cursor struct {
 		remaining   []*chain.Batch

@@ -54,7 +54,7 @@ func TestFullPoolStillAdmitsEachSignersShare(t *testing.T) {
 	require.ErrorIs(t, pool.Add(newBatch("busy", 100, 1000), limits, false), ErrFull)
 	require.NoError(t, pool.Add(admitted[0], limits, false), "a retry of a pending batch is not refused")
 	require.Len(t, addBatches(pool, "quiet", 100, 1000, limits, false), 2)
-	require.Len(t, addBatches(New(), "busy", 100, 1000, limits, true), 10*relayedAllowance)
+	require.Len(t, addBatches(New(), "busy", 100, 1000, limits, true), 10*relayedLimitFactor)
 
 	pool.Update(chain.ListBatchIDs(admitted[:3]), 0)
 	require.NoError(t, pool.Add(newBatch("busy", 100, 1000), limits, false))

@@ -16,7 +16,7 @@ import (
 
 // Server answers requests for blocks and snapshots, within the sender's rate limits.
 type Server interface {
-	AnswerBlockRequest(view component.View, sender *peers.Peer, request *wire.SyncRequest)
+	AnswerBlockRequest(view component.View, sender *peers.Peer, request *wire.BlocksRequest)
 	AnswerSnapshotRequest(view component.View, sender *peers.Peer, request *wire.SnapshotRequest)
 	AnswerPartRequest(view component.View, sender *peers.Peer, request *wire.PartRequest)
 }
@@ -69,7 +69,7 @@ func (f *Feed) HandleFrame(view component.View, name string, data []byte) {
 	}
 	for _, message := range frame.Messages {
 		switch message := message.(type) {
-		case *wire.SyncRequest:
+		case *wire.BlocksRequest:
 			if !view.IsSuspended {
 				f.server.AnswerBlockRequest(view, sender, message)
 			}

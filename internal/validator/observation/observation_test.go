@@ -53,7 +53,7 @@ func TestFeedTakesNoConsensusMessageAndLimitsRequestsAcrossConnections(t *testin
 	blockLog, err := store.Open(f.Disk, f.Env.ChainID, store.Options{})
 	require.NoError(t, err)
 	feed := NewFeed(f.Env, catchup.NewServer(f.Env, f, blockLog, nil, slog.New(slog.DiscardHandler)), blockLog)
-	requests := wire.EncodeFrame(0, slices.Repeat([]wire.Message{&wire.SyncRequest{Height: 1, Count: 1}}, 1000)...)
+	requests := wire.EncodeFrame(0, slices.Repeat([]wire.Message{&wire.BlocksRequest{Height: 1, Count: 1}}, 1000)...)
 	countAnswers := func() int {
 		feed.HandleFrame(f.View, "observer", requests)
 		f.RunJobs()

@@ -51,7 +51,7 @@ type liveness struct {
 //   - Each link to another site has a monitor at this end, which probes it every monitorInterval.
 //
 // Whoever finds a failure sends a hint to everyone. A receiver acts on the hint at once and checks it
-// with its own probes, so a lie lasts one round trip, and a liar is soon ignored. Everyone also probes each
+// with its own probes, so a lie lasts one round trip, and its sender is soon ignored. Everyone also probes each
 // site now and then, which covers a watcher that stays silent. See journal/failure-detector.md.
 type detector struct {
 	env *component.Environment
@@ -110,7 +110,8 @@ func (d *detector) removePeer(p *Peer) {
 }
 
 func (d *detector) isLocal(p *Peer) bool {
-	return p.index != component.NoValidator && d.self != component.NoValidator && d.epoch.GetSiteIndex(p.index) == d.site
+	return p.index != component.NoValidator && d.self != component.NoValidator &&
+		d.epoch.GetSiteIndex(p.index) == d.site
 }
 
 // isResponsive reports whether the validator with index is connected and answers.
@@ -142,7 +143,9 @@ func (d *detector) noticePause(now time.Duration) {
 	d.dueAt, d.graceUntil = 0, now+graceDuration
 	for site := range d.links {
 		l := &d.links[site]
-		l.samples = slices.DeleteFunc(l.samples, func(sent *probe) bool { return sent.roundTrip == 0 && !sent.isOverdue })
+		l.samples = slices.DeleteFunc(l.samples, func(sent *probe) bool {
+			return sent.roundTrip == 0 && !sent.isOverdue
+		})
 	}
 }
 

@@ -153,11 +153,11 @@ func TestLateAnswerDoesNotEndASuspicionButATimelyOneDoes(t *testing.T) {
 }
 
 func TestWrongHintLastsOneRoundTripAndItsSenderIsSoonIgnored(t *testing.T) {
-	const liar = remoteValidator + 1
+	const byzantinePeer = remoteValidator + 1
 	s := newDetectorFixture(t)
 	heededCount := 0
 	for range 10 {
-		s.receiveHint(liar, remoteValidator)
+		s.receiveHint(byzantinePeer, remoteValidator)
 		heededCount += len(s.listSuspected())
 		s.runFor(remoteRoundTrip + 2*time.Millisecond)
 		require.Empty(t, s.listSuspected())

@@ -19,7 +19,8 @@ func TestFalseRoundTripsOfAMinorityOrOfOneEndChangeNoRoute(t *testing.T) {
 		probe := &wire.Probe{RoundTrips: make([]time.Duration, len(epoch.Sites))}
 		probe.RoundTrips[target] = roundTrip
 		for _, member := range members {
-			table.HandleProbe(f.View, table.FindPeer(epoch.Validators[epoch.GetSiteMembers(source)[member]].Name), probe)
+			table.HandleProbe(f.View, table.FindPeer(epoch.Validators[epoch.GetSiteMembers(source)[member]].Name),
+				probe)
 		}
 		return f.Env.Router.Mesh.Links.CopyRoundTrips()[source][target]
 	}

@@ -98,8 +98,8 @@ func (f *fetcher) fetchCandidate(view component.View, state *heightState, c *can
 // listFurtherSources returns the peers to ask as well, since faulty ones leave requests unanswered. The holders are
 // spread over their list, since the nearest may all be of one faulty site.
 //
-// Only relays see single votes, so the proposer is often the only known holder. A request for few batches therefore also
-// goes to arbitrary peers. Each answers as soon as it has them, so they spread from any one honest holder.
+// Only relays see single votes, so the proposer is often the only known holder. A request for few batches therefore
+// also goes to arbitrary peers. Each answers as soon as it has them, so they spread from any one honest holder.
 func (f *fetcher) listFurtherSources(
 	state *heightState, c *candidate, holders []*peers.Peer, missingCount int,
 ) (sources []*peers.Peer) {
@@ -135,7 +135,8 @@ func (f *fetcher) listHolders(view component.View, state *heightState, c *candid
 			continue
 		}
 		for validator := range group.Signers.IterateIndexes() {
-			if holder := f.peers.FindPeer(state.getName(validator)); holder != nil && !slices.Contains(holders, holder) {
+			if holder := f.peers.FindPeer(state.getName(validator)); holder != nil &&
+				!slices.Contains(holders, holder) {
 				holders = append(holders, holder)
 			}
 		}
@@ -173,7 +174,8 @@ func (f *fetcher) serveWaiters(now time.Duration, c *candidate) {
 	}
 	c.fetch.waiters = slices.DeleteFunc(c.fetch.waiters, func(waiter fetchWaiter) bool {
 		if len(waiter.request.Indexes) == 0 {
-			f.sendAnswer(now, waiter.peer, &wire.Manifest{Manifest: c.Manifest}, len(c.Manifest.BatchIDs)*len(chain.Hash{}))
+			f.sendAnswer(now, waiter.peer, &wire.Manifest{Manifest: c.Manifest},
+				len(c.Manifest.BatchIDs)*len(chain.Hash{}))
 		} else {
 			f.sendBatches(now, c, waiter)
 		}

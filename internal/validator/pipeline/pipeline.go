@@ -205,7 +205,7 @@ func (p *Pipeline) updateCandidates(view component.View, state *heightState) {
 			p.executedBytes += c.CountBytes()
 		}
 		if c.validity == consensus.Unknown && c.block == nil && slices.Contains(hashes, c.Hash) {
-			p.fetcher.fetchCandidate(view, state, c, p.assembler.pool.GetLoadAllowance()/3)
+			p.fetcher.fetchCandidate(view, state, c, p.assembler.pool.GetHighLoadSlack()/3)
 		}
 	}
 	if certificate := state.machine.GetCommitCertificate(); certificate != nil && state.isActive(view) {
@@ -237,7 +237,7 @@ func (p *Pipeline) prepareVote(now time.Duration, state *heightState, action con
 	message := component.OwnMessage{Vote: chain.Vote{Ballot: action.Ballot}, Lock: action.Quorum}
 	if action.Quorum != nil {
 		c := state.findCandidate(action.Ballot.BlockHash)
-		message.DataPosition, c.precommittedAt = p.assembler.log.SaveBlock(c.block), now
+		message.DataSequence, c.precommittedAt = p.assembler.log.SaveBlock(c.block), now
 	}
 	return message
 }
@@ -246,7 +246,7 @@ func (p *Pipeline) prepareVote(now time.Duration, state *heightState, action con
 func (p *Pipeline) observeDecision(view component.View, state *heightState, certificate *chain.Certificate) {
 	c := state.findCandidate(certificate.BlockHash)
 	p.env.Emit(describeDecision(view.Now, state, c, certificate.Round))
-	p.retransmitter.observeDecision(view.Now, c, p.assembler.pool.GetLoadAllowance() > 0)
+	p.retransmitter.observeDecision(view.Now, c, p.assembler.pool.GetHighLoadSlack() > 0)
 	p.timekeeper.observeDecision(view.Now, state, c, certificate.Round)
 	p.peers.Participation.RecordVoters(view, state.height, p.env.Router.ListVoters(state.height))
 	if state.epoch.Parameters.UsesProtocolV2() {

@@ -106,7 +106,7 @@ func (p *proposer) buildBlockIfDue(view component.View, heights window, state *h
 	input.Batches = p.pool.SelectBatches(view.Now, state.height, maxBytes, isEligible, func(batch *chain.Batch) bool {
 		return guard.TryAdd(batch, func() bool { return selection.Add(batch) == nil })
 	})
-	for _, batch := range guard.ToSpread {
+	for _, batch := range guard.ToBroadcast {
 		p.env.Router.SendBatch(batch, true)
 	}
 	return p.buildBlock(view, state, parent, input)
@@ -151,7 +151,7 @@ func (p *proposer) updateUpcomingProposers(view component.View, heights window) 
 		return false
 	}
 	p.predictedFrom = key
-	p.spreadBeforeOwnTurn(view, next)
+	p.broadcastBeforeOwnTurn(view, next)
 	var upcoming []int
 	for height := next; height < next+upcomingProposerCount; height++ {
 		selection := p.selector.FindRound(view, height, 0)
@@ -166,15 +166,15 @@ func (p *proposer) updateUpcomingProposers(view component.View, heights window) 
 	return p.pool.IsProposerSoon
 }
 
-// spreadBeforeOwnTurn spreads the possibly withheld batches that this validator will propose in about a round trip.
-func (p *proposer) spreadBeforeOwnTurn(view component.View, nextHeight uint64) {
+// broadcastBeforeOwnTurn broadcasts the possibly withheld batches that this validator will propose in about a round trip.
+func (p *proposer) broadcastBeforeOwnTurn(view component.View, nextHeight uint64) {
 	if !p.pool.HasRestrictedSigners(view.Now) {
 		return
 	}
 	for height := nextHeight; height <= nextHeight+p.env.PipelineDepth+upcomingProposerCount; height++ {
 		schedule := consensus.NewSchedule(height, view.Epoch, nil)
 		if view.Epoch.Parameters.UsesProtocolV2() && schedule.GetProposer(0) == view.Self {
-			for _, batch := range p.pool.TakeBulkToSpread(view.Now, height) {
+			for _, batch := range p.pool.TakeBulkToBroadcast(view.Now, height) {
 				p.env.Router.SendBatch(batch, true)
 			}
 			return

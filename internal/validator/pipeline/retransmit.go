@@ -204,7 +204,8 @@ func (r *retransmitter) requestMessages(state *heightState) {
 	}
 	connected, rotation := r.peers.ListPeers(), int(state.height%1024)+max(state.self, 0)+state.stall.count
 	targets := []string{
-		connected[rotation%len(connected)].Name, r.env.Router.Mesh.GetLocalRelay(state.height + uint64(state.stall.count)),
+		connected[rotation%len(connected)].Name, r.env.Router.Mesh.GetLocalRelay(state.height +
+			uint64(state.stall.count)),
 	}
 	if !request.HasProposal {
 		targets = append(targets, state.getName(state.getProposer()))

@@ -92,7 +92,7 @@ func (w *turnWatcher) watchTurn(view component.View, heights window, state *heig
 	case isInvalid && proposal.Validator == t.selection.GetExpected():
 		w.skipExpected(view, state)
 	case c != nil && c.validity == consensus.Valid && !isAtFault:
-		if !c.IsFetching || w.pool.GetLoadAllowance() > 0 { // Faulty relays can delay the batches of every block.
+		if !c.IsFetching || w.pool.GetHighLoadSlack() > 0 { // Faulty relays can delay the batches of every block.
 			w.recordLateness(view, state)
 		}
 		t.isEnded = true
@@ -155,7 +155,7 @@ func (w *turnWatcher) computeExpectedArrival(view component.View, state *heightS
 
 // computeDeadline returns when the expected proposer is overdue. c is the block of the round's proposal, or nil.
 func (w *turnWatcher) computeDeadline(view component.View, state *heightState, c *candidate) time.Duration {
-	slack := w.overdueSlack + max(w.env.GetLoadMargin(), w.pool.GetLoadAllowance())
+	slack := w.overdueSlack + max(w.env.GetLoadMargin(), w.pool.GetHighLoadSlack())
 	deadline := w.computeExpectedArrival(view, state) + slack
 	if c != nil && state.getProposal().Validator == state.turn.expected {
 		// Its batches may need one fetch, which began when it arrived.

@@ -13,7 +13,7 @@ import (
 const (
 	// dataBytesPerSecond admits the 30 MB/s of 100,000 transfers/s even where one peer carries it all.
 	dataBytesPerSecond = 48 << 20
-	// consensusBytesPerSecond admits both copies of 15 outlines a second, of 14,000 batches each.
+	// consensusBytesPerSecond admits both copies of 15 compact blocks a second, of 14,000 batches each.
 	consensusBytesPerSecond = 4 << 20
 	// The data burst covers what a stalled bulk connection delivers at once. The consensus burst stays
 	// well below the queue of a consensus connection, so that relayed bytes displace no vote.
@@ -82,8 +82,9 @@ func (f *requestFilter) isRequestValid(sender int, message *wire.Relayed) bool {
 		return f.isRouteValid(message, senderSite)
 	case wire.HopCollect:
 		votes, isVotes := message.Content.(*wire.Votes)
-		return senderSite == f.mesh.site && (isBatches || isVotes && len(votes.Signatures) == 1 && votes.Signers.Has(sender))
-	case wire.HopAdopt:
+		return senderSite == f.mesh.site &&
+			(isBatches || isVotes && len(votes.Signatures) == 1 && votes.Signers.Has(sender))
+	case wire.HopHandover:
 		return isBatches
 	}
 	_, isVotes := message.Content.(*wire.Votes)

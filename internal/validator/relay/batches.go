@@ -39,7 +39,7 @@ const (
 type batchState struct {
 	collected       [][]byte
 	collectedBytes  int
-	isAdopted       bool
+	isHandedOver    bool
 	deadline        time.Duration
 	bundleCount     uint32
 	hasLongInterval bool
@@ -71,7 +71,7 @@ func (r *Router) SetUpcomingProposers(validators []int) {
 // SetStriping makes every bundle cross each link only once, as under high load its bytes cost more than its packets.
 func (r *Router) SetStriping(isStriping bool) { r.batches.isStriping = isStriping }
 
-// SendBatch spreads a batch that this validator has accepted. The site's validators take turns as its
+// SendBatch broadcasts a batch that this validator has accepted. The site's validators take turns as its
 // collector, so consecutive bundles use different connections and a lost packet delays only one.
 func (r *Router) SendBatch(batch *chain.Batch, isProposerSoon bool) {
 	message := &wire.Relayed{Hop: wire.HopCollect, Content: &wire.Batches{Encoded: [][]byte{batch.Encoded}}}
@@ -79,7 +79,7 @@ func (r *Router) SendBatch(batch *chain.Batch, isProposerSoon bool) {
 		return
 	}
 	if (isProposerSoon || r.IsRedundant()) && len(batch.Encoded) < StripedBytes || len(batch.Encoded) >= BulkBytes {
-		r.performDuty(message)
+		r.performRequest(message)
 		return
 	}
 	turn := uint64(r.clock.GetWallTime().UnixNano() / int64(bundleInterval))
@@ -99,12 +99,13 @@ func (r *Router) SendBatch(batch *chain.Batch, isProposerSoon bool) {
 
 func (r *Router) handleBatches(message *wire.Relayed, batches *wire.Batches) {
 	switch {
-	case message.Hop == wire.HopCollect || message.Hop == wire.HopAdopt:
-		r.collectBatches(batches, message.Hop == wire.HopAdopt)
-	case message.Hop == wire.HopCross && !message.IsAdopted && r.Mesh.Links.GetRoundTrip(int(message.Route[r.Mesh.site])) >= SlowRoundTrip &&
-		r.Mesh.Links.findAdoptingSite() < 0:
+	case message.Hop == wire.HopCollect || message.Hop == wire.HopHandover:
+		r.collectBatches(batches, message.Hop == wire.HopHandover)
+	case message.Hop == wire.HopCross && !message.IsHandedOver &&
+		r.Mesh.Links.GetRoundTrip(int(message.Route[r.Mesh.site])) >= SlowRoundTrip &&
+		r.Mesh.Links.findHandoverSite() < 0:
 		// The bundle was queued on a slow link, and other sites may get their copies seconds later.
-		// It is spread again only once, or sites that all find each other slow would multiply it.
+		// It is broadcast again only once, or sites that all find each other slow would multiply it.
 		r.collectBatches(batches, true)
 	case message.Hop == wire.HopDistribute || message.Path >= pathStriped:
 		r.distributeBundle(message, batches)
@@ -113,7 +114,7 @@ func (r *Router) handleBatches(message *wire.Relayed, batches *wire.Batches) {
 	}
 }
 
-func (r *Router) collectBatches(batches *wire.Batches, isAdopted bool) {
+func (r *Router) collectBatches(batches *wire.Batches, isHandedOver bool) {
 	state := &r.batches
 	if len(state.collected) == 0 {
 		elapsed := time.Duration(r.clock.GetWallTime().Add(-collectionSlack).UnixNano()) % state.getInterval()
@@ -124,7 +125,8 @@ func (r *Router) collectBatches(batches *wire.Batches, isAdopted bool) {
 			r.flushBatches()
 		}
 		state.collected, state.collectedBytes = append(state.collected, batch), state.collectedBytes+len(batch)
-		if state.isAdopted = state.isAdopted || isAdopted; state.collectedBytes >= maxBundleBytes-chain.MinBatchBytes {
+		if state.isHandedOver = state.isHandedOver ||
+			isHandedOver; state.collectedBytes >= maxBundleBytes-chain.MinBatchBytes {
 			r.flushBatches()
 		}
 	}
@@ -143,15 +145,15 @@ func (r *Router) flushBatches() {
 	}
 	state.bundleCount++
 	sequence := state.bundleCount + uint32(r.Mesh.self)*7
-	if site := r.Mesh.Links.findAdoptingSite(); site >= 0 && !state.isAdopted {
+	if site := r.Mesh.Links.findHandoverSite(); site >= 0 && !state.isHandedOver {
 		// One copy leaves the slow site. It then reaches all other sites at about the same time, so no
 		// proposer names a batch that the others cannot have.
-		adoption := &wire.Relayed{Hop: wire.HopAdopt, Content: bundle}
-		r.sendToRelay(adoption, nil, func() int { return r.Mesh.chooseMember(site, uint64(sequence), noValidator) })
+		handover := &wire.Relayed{Hop: wire.HopHandover, Content: bundle}
+		r.sendToRelay(handover, nil, func() int { return r.Mesh.chooseMember(site, uint64(sequence), noValidator) })
 	}
-	isAdopted := state.isAdopted
-	state.collected, state.collectedBytes, state.isAdopted = nil, 0, false
-	r.sendToOtherSites(wire.Relayed{IsAdopted: isAdopted, Sequence: sequence, Content: bundle}, paths...)
+	isHandedOver := state.isHandedOver
+	state.collected, state.collectedBytes, state.isHandedOver = nil, 0, false
+	r.sendToOtherSites(wire.Relayed{IsHandedOver: isHandedOver, Sequence: sequence, Content: bundle}, paths...)
 	local := wire.Relayed{Path: paths[0], OriginSite: uint8(r.Mesh.site), Sequence: sequence, Content: bundle}
 	if r.IsRedundant() {
 		r.distributeBundle(&local, bundle)

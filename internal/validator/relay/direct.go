@@ -9,8 +9,8 @@ import (
 
 // Four paths do not suffice against a third of the relays, least of all if that third withholds its votes, so that
 // every honest vote is needed. A validator that still misses deliveries therefore sends its own votes, proposals and
-// batches straight to everyone. One honest validator that does not can stall all others, so the rest follow once more than
-// a third of stake has. See journal/further-strategies.md.
+// batches straight to everyone. One honest validator that does not can stall all others, so the rest follow once more
+// than a third of stake has. See journal/further-strategies.md.
 
 const (
 	// Direct sending lasts firstDirectTime, and four times as long as before if it is needed again within that time.

@@ -115,8 +115,8 @@ func (l *Links) buildDetour(previous, replacement []byte) (detour []byte) {
 	return detour
 }
 
-// findAdoptingSite returns the nearest other site if the links to all of them are slow, or else -1.
-func (l *Links) findAdoptingSite() int {
+// findHandoverSite returns the nearest other site if the links to all of them are slow, or else -1.
+func (l *Links) findHandoverSite() int {
 	nearest := -1
 	for site, roundTrip := range l.roundTrips[l.site] {
 		switch {

@@ -58,7 +58,8 @@ func (m *Mesh) chooseEntry(site int, message *wire.Relayed) int {
 		}
 	default:
 		if message.Path > pathStriped {
-			return m.chooseFurtherRelay(site, m.getDistributorSeed(site, int(message.OriginSite)), message.Path, noValidator)
+			return m.chooseFurtherRelay(site, m.getDistributorSeed(site, int(message.OriginSite)), message.Path,
+				noValidator)
 		}
 		if message.Path != pathFastest {
 			return m.chooseMember(site, uint64(message.Sequence), noValidator)
@@ -176,8 +177,8 @@ func (m *Mesh) sendDirectly(message wire.Message, class Class, deadline time.Dur
 }
 
 func (m *Mesh) buildRoute(message *wire.Relayed) []byte {
-	// If the adopting site finds all its links slow too, the machines are overloaded or there is no better way.
-	isLastResort := message.IsAdopted && m.Links.findAdoptingSite() >= 0
+	// If the site of a handover finds all its links slow too, the machines are overloaded or there is no better way.
+	isLastResort := message.IsHandedOver && m.Links.findHandoverSite() >= 0
 	if message.Path != pathFastest {
 		return m.Links.buildRoute(directTransitPenalty, isLastResort && message.Path == pathStriped)
 	}

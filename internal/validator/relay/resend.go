@@ -45,7 +45,7 @@ func (r *Router) deliverRequest(validator int, message *wire.Relayed, encoded []
 		return
 	}
 	if validator == r.Mesh.self {
-		r.performDuty(message)
+		r.performRequest(message)
 		return
 	}
 	class := ClassConsensus
@@ -112,7 +112,8 @@ func (r *Router) resendOnDetours() {
 	for index := range r.recentRoutes {
 		message := &r.recentRoutes[index].message
 		replacement := r.Mesh.buildRoute(message)
-		if detour := r.Mesh.Links.buildDetour(message.Route, replacement); detour != nil && r.tryRepeatOnSuspicion(message) {
+		if detour := r.Mesh.Links.buildDetour(message.Route, replacement); detour != nil &&
+			r.tryRepeatOnSuspicion(message) {
 			message.Route = replacement
 			resent := *message
 			resent.Route = detour

@@ -1,4 +1,4 @@
-// Package relay spreads batches, proposals and votes with few packets and few bytes on the links
+// Package relay broadcasts batches, proposals and votes with few packets and few bytes on the links
 // between sites. Content crosses into each site on two paths, and relays there pass it on.
 //
 // Relays are an optimization: any validator relays what it is asked to within a budget per peer, once its replica has
@@ -107,14 +107,14 @@ func (r *Router) SetRoundTrip(source, target int, roundTrip time.Duration) {
 	}
 }
 
-// Handle performs the duty that message asks of this validator. The caller processes the content.
+// Handle relays what message asks of this validator. The caller processes the content.
 func (r *Router) Handle(peer string, message *wire.Relayed) {
 	if r.requests.admitRequest(peer, message) {
-		r.performDuty(message)
+		r.performRequest(message)
 	}
 }
 
-func (r *Router) performDuty(message *wire.Relayed) {
+func (r *Router) performRequest(message *wire.Relayed) {
 	if message.Hop == wire.HopCross {
 		r.forwardMessage(message)
 	}

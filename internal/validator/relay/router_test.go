@@ -194,10 +194,10 @@ func TestForgedAndFutureVotesOfOneMemberDoNotDisplaceItsNeighbours(t *testing.T)
 	sendAsFaulty(buildPrevote(3, 0))
 	m.routers[2].SendVote(buildPrevote(2, 0))
 	m.runFor(time.Millisecond)
-	for round := range int32(10 * maxDuties) {
+	for round := range int32(10 * maxAggregations) {
 		sendAsFaulty(buildPrevote(faulty, round+1))
 	}
-	require.LessOrEqual(t, len(m.routers[localRelay].votes.duties), maxDuties)
+	require.LessOrEqual(t, len(m.routers[localRelay].votes.aggregations), maxAggregations)
 	m.runFor(20 * time.Millisecond)
 	require.Equal(t, []int{faulty, 2}, slices.Collect(m.listReceivedVoters(remoteRelay).IterateIndexes()))
 }
@@ -259,18 +259,18 @@ func TestVotersThatArriveAfterTheDecisionAreReportedToTheSite(t *testing.T) {
 	require.Equal(t, []int{validatorCount - lateCount, validatorCount}, voterCounts)
 }
 
-func TestAdoptedBundleFromASlowLinkIsNotSpreadAgain(t *testing.T) {
-	for _, isAdopted := range []bool{false, true} {
+func TestHandedOverBundleFromASlowLinkIsNotBroadcastAgain(t *testing.T) {
+	for _, isHandedOver := range []bool{false, true} {
 		router := newMesh(t).routers[0]
 		origin := (router.Mesh.site + 1) % len(router.Mesh.epoch.Sites)
 		router.Mesh.Links.roundTrips[router.Mesh.site][origin] = SlowRoundTrip
 		route := bytes.Repeat([]byte{wire.NoSite}, len(router.Mesh.epoch.Sites))
 		route[router.Mesh.site] = byte(origin)
-		router.performDuty(&wire.Relayed{
-			Hop: wire.HopCross, OriginSite: byte(origin), Route: route, IsAdopted: isAdopted,
+		router.performRequest(&wire.Relayed{
+			Hop: wire.HopCross, OriginSite: byte(origin), Route: route, IsHandedOver: isHandedOver,
 			Content: &wire.Batches{Encoded: [][]byte{make([]byte, chain.MinBatchBytes)}},
 		})
-		require.Equal(t, isAdopted, len(router.batches.collected) == 0)
+		require.Equal(t, isHandedOver, len(router.batches.collected) == 0)
 	}
 }
 

@@ -12,14 +12,14 @@ import (
 const (
 	// voteBundleDelay is how long a relay waits for the rest of its site's votes.
 	voteBundleDelay = 6 * time.Millisecond
-	// maxDuties bounds the state that votes for arbitrary heights and rounds can create.
-	maxDuties = 128
-	// dutyHeightRange is how far above the last decided height a validator relays votes.
-	dutyHeightRange = 2 * chain.MaxPipelineDepth
+	// maxAggregations bounds the state that votes for arbitrary heights and rounds can create.
+	maxAggregations = 128
+	// aggregationHeightRange is how far above the last decided height a validator relays votes.
+	aggregationHeightRange = 2 * chain.MaxPipelineDepth
 )
 
-// duty is this validator's work as its site's relay for one step of one round, on one path.
-type duty struct {
+// voteAggregation is this validator's work as its site's relay for one step of one round, on one path.
+type voteAggregation struct {
 	height uint64
 	round  int32
 	step   chain.Step
@@ -36,13 +36,15 @@ type duty struct {
 }
 
 type voteState struct {
-	duties []*duty
+	aggregations []*voteAggregation
 	// own holds this validator's latest votes at undecided heights.
 	own []chain.Vote
 }
 
 func (s *voteState) prune(decidedHeight uint64) {
-	s.duties = slices.DeleteFunc(s.duties, func(d *duty) bool { return d.height < decidedHeight && len(d.unsent) == 0 })
+	s.aggregations = slices.DeleteFunc(s.aggregations, func(a *voteAggregation) bool {
+		return a.height < decidedHeight && len(a.unsent) == 0
+	})
 	s.own = slices.DeleteFunc(s.own, func(vote chain.Vote) bool { return vote.Height <= decidedHeight })
 }
 
@@ -92,30 +94,31 @@ func (r *Router) handleVotes(message *wire.Relayed, votes *wire.Votes) {
 		r.passToLocalRelay(votes, message.Path)
 		return
 	}
-	d := r.votes.findDuty(votes.Ballot, message.Path, r.Mesh.height)
-	if d == nil {
+	a := r.votes.findAggregation(votes.Ballot, message.Path, r.Mesh.height)
+	if a == nil {
 		return
 	}
 	for validator := range votes.Signers.IterateIndexes() {
-		d.voters.Set(validator)
+		a.voters.Set(validator)
 	}
 	if message.Hop != wire.HopCollect || len(votes.Signatures) != 1 {
 		return
 	}
 	vote := votes.ListVotes()[0]
-	if d.localVoters.Has(vote.Validator) {
+	if a.localVoters.Has(vote.Validator) {
 		return
 	}
-	if len(d.unsent) == 0 {
-		d.deadline = r.clock.GetMonotonic() + voteBundleDelay
+	if len(a.unsent) == 0 {
+		a.deadline = r.clock.GetMonotonic() + voteBundleDelay
 	}
-	d.localVoters.Set(vote.Validator)
-	d.unsent = append(d.unsent, vote)
+	a.localVoters.Set(vote.Validator)
+	a.unsent = append(a.unsent, vote)
 	members := r.Mesh.epoch.GetSiteMembers(r.Mesh.site)
-	if d.path == pathFastest && isEarlyBundleCount(d.localVoters.CountIndexes(), len(members)) || !slices.ContainsFunc(members, func(member int) bool {
-		return !d.localVoters.Has(member) && r.Mesh.isPreferred(member)
-	}) {
-		d.deadline = 0
+	if a.path == pathFastest && isEarlyBundleCount(a.localVoters.CountIndexes(), len(members)) ||
+		!slices.ContainsFunc(members, func(member int) bool {
+			return !a.localVoters.Has(member) && r.Mesh.isPreferred(member)
+		}) {
+		a.deadline = 0
 	}
 }
 
@@ -133,38 +136,40 @@ func isEarlyBundleCount(voteCount, memberCount int) bool {
 	return voteCount == (memberCount+5)/6 || voteCount == memberCount*3/4
 }
 
-func (s *voteState) findDuty(ballot chain.Ballot, path uint8, decidedHeight uint64) *duty {
-	for _, d := range s.duties {
-		if d.height == ballot.Height && d.round == ballot.Round && d.step == ballot.Step && d.path == path {
-			return d
+func (s *voteState) findAggregation(ballot chain.Ballot, path uint8, decidedHeight uint64) *voteAggregation {
+	for _, a := range s.aggregations {
+		if a.height == ballot.Height && a.round == ballot.Round && a.step == ballot.Step && a.path == path {
+			return a
 		}
 	}
-	if ballot.Height < decidedHeight || ballot.Height > decidedHeight+dutyHeightRange {
+	if ballot.Height < decidedHeight || ballot.Height > decidedHeight+aggregationHeightRange {
 		return nil
 	}
-	d := &duty{height: ballot.Height, round: ballot.Round, step: ballot.Step, path: path}
-	s.duties = append(s.duties, d)
-	if len(s.duties) > maxDuties {
-		// Drop the duty with the fewest voters from this site: a faulty validator's has at most its own.
-		evicted := slices.MinFunc(s.duties[:maxDuties], func(a, b *duty) int {
+	a := &voteAggregation{height: ballot.Height, round: ballot.Round, step: ballot.Step, path: path}
+	s.aggregations = append(s.aggregations, a)
+	if len(s.aggregations) > maxAggregations {
+		// Drop the aggregation with the fewest voters from this site: a faulty validator's has at most its own.
+		evicted := slices.MinFunc(s.aggregations[:maxAggregations], func(a, b *voteAggregation) int {
 			return cmp.Or(a.localVoters.CountIndexes()-b.localVoters.CountIndexes(), int(b.round-a.round))
 		})
-		s.duties = slices.DeleteFunc(s.duties, func(other *duty) bool { return other == evicted })
+		s.aggregations = slices.DeleteFunc(s.aggregations, func(other *voteAggregation) bool {
+			return other == evicted
+		})
 	}
-	return d
+	return a
 }
 
 func (r *Router) flushVotes(now time.Duration) time.Duration {
 	next := Never
-	for _, d := range r.votes.duties {
-		if len(d.unsent) > 0 && d.deadline > now {
-			next = min(next, d.deadline)
+	for _, a := range r.votes.aggregations {
+		if len(a.unsent) > 0 && a.deadline > now {
+			next = min(next, a.deadline)
 			continue
 		}
-		for _, group := range groupVotes(d.unsent) {
-			r.sendToRelays(&wire.Votes{Certificate: group}, d.path)
+		for _, group := range groupVotes(a.unsent) {
+			r.sendToRelays(&wire.Votes{Certificate: group}, a.path)
 		}
-		d.unsent = nil
+		a.unsent = nil
 	}
 	return next
 }
@@ -185,48 +190,48 @@ func groupVotes(votes []chain.Vote) (groups []*chain.Certificate) {
 // DeliverQuorums sends the local site each quorum at height for which this validator is a relay. If
 // the votes are split, it sends all of them, and again as more arrive.
 func (r *Router) DeliverQuorums(height uint64, tally Tally) {
-	for _, d := range r.votes.duties {
-		if d.height != height || d.isDelivered || !tally.HasAnyQuorum(d.round, d.step) {
+	for _, a := range r.votes.aggregations {
+		if a.height != height || a.isDelivered || !tally.HasAnyQuorum(a.round, a.step) {
 			continue
 		}
-		d.isDelivered = tally.GetQuorum(d.round, d.step) != nil
-		groups, voteCount := tally.ListGroups(d.round, d.step), 0
+		a.isDelivered = tally.GetQuorum(a.round, a.step) != nil
+		groups, voteCount := tally.ListGroups(a.round, a.step), 0
 		for _, group := range groups {
 			voteCount += len(group.Signatures)
 		}
-		if !d.isDelivered && voteCount == d.deliveredCount {
+		if !a.isDelivered && voteCount == a.deliveredCount {
 			continue
 		}
-		d.deliveredCount = voteCount
+		a.deliveredCount = voteCount
 		for _, group := range groups {
 			r.Mesh.SendToSite(&wire.Votes{Certificate: group})
 		}
-		r.reportVoters(d)
+		r.reportVoters(a)
 	}
 }
 
-func (r *Router) reportVoters(d *duty) {
-	if voters := r.ListVoters(d.height); voters.CountIndexes() > d.reportedCount {
-		d.reportedCount = voters.CountIndexes()
-		r.Mesh.SendToSite(&wire.Voters{Height: d.height, Validators: voters})
+func (r *Router) reportVoters(a *voteAggregation) {
+	if voters := r.ListVoters(a.height); voters.CountIndexes() > a.reportedCount {
+		a.reportedCount = voters.CountIndexes()
+		r.Mesh.SendToSite(&wire.Voters{Height: a.height, Validators: voters})
 	}
 }
 
 // reportLateVoters tells the local site of the votes that arrived after their height was decided. A far
 // site that no quorum needs would otherwise count as absent.
 func (r *Router) reportLateVoters(decidedHeight uint64) {
-	for _, d := range r.votes.duties {
-		if d.height < decidedHeight && d.isDelivered && d.step == chain.StepPrecommit && d.path == pathFastest {
-			r.reportVoters(d)
+	for _, a := range r.votes.aggregations {
+		if a.height < decidedHeight && a.isDelivered && a.step == chain.StepPrecommit && a.path == pathFastest {
+			r.reportVoters(a)
 		}
 	}
 }
 
 // ListVoters returns the validators whose votes at height this validator has seen as a relay.
 func (r *Router) ListVoters(height uint64) (voters chain.Bitmap) {
-	for _, d := range r.votes.duties {
-		if d.height == height {
-			for validator := range d.voters.IterateIndexes() {
+	for _, a := range r.votes.aggregations {
+		if a.height == height {
+			for validator := range a.voters.IterateIndexes() {
 				voters.Set(validator)
 			}
 		}

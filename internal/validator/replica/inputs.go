@@ -10,7 +10,7 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
-// Submit accepts a client's batch, whose chain ID and signature the caller has verified, and spreads
+// Submit accepts a client's batch, whose chain ID and signature the caller has verified, and broadcasts
 // it as soon as its signer has credit. The error is ErrObserver, ErrNotReady or one of the mempool's.
 func (r *Replica) Submit(batch *chain.Batch) error {
 	r.readClock()
@@ -133,9 +133,9 @@ func (r *Replica) handleMessage(sender *peers.Peer, message wire.Message, arriva
 		r.pipeline.AnswerFetch(r.now, sender, message)
 	case *wire.Manifest:
 		r.pipeline.HandleManifest(r.now, message.Manifest)
-	case *wire.SyncRequest:
+	case *wire.BlocksRequest:
 		r.server.AnswerBlockRequest(view, sender, message)
-	case *wire.SyncResponse:
+	case *wire.BlocksResponse:
 		r.downloader.HandleResponse(view, sender, message)
 	case *wire.RejoinRequest:
 		if r.voter.Rejoin.AdmitRequest(view, sender) {

@@ -55,7 +55,7 @@ func (r *Replica) handleAsObserver(sender *peers.Peer, message wire.Message) {
 		r.follower.RecordAnnouncement(r.getView(), sender)
 	case *wire.SnapshotOffer, *wire.PartChunk:
 		r.handleStateless(sender, message)
-	case *wire.SyncResponse:
+	case *wire.BlocksResponse:
 		if !r.snapshots.IsSuspended() {
 			r.downloader.HandleResponse(r.getView(), sender, message)
 		}

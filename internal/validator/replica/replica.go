@@ -97,7 +97,7 @@ func (r *Replica) Advance() (time.Duration, error) {
 		for !r.hasStopped() && r.advanceHeights() {
 		}
 		r.advanceCatchUp()
-		r.admission.SpreadBatches(r.getView())
+		r.admission.BroadcastBatches(r.getView())
 	}
 	if r.feed.IsAnnouncementDue(r.now, r.log.GetApplied().Height) {
 		r.feed.AnnounceHeight(r.getView(), r.IsReady())
@@ -165,7 +165,8 @@ func (r *Replica) advanceCatchUp() {
 		}
 		r.voter.CheckOwnSignature(r.now, nil, downloaded.Certificate)
 		r.applyRejoinChanges()
-		if decision := r.pipeline.DecideCertified(r.getView(), downloaded.Block, downloaded.Certificate); decision != nil {
+		if decision := r.pipeline.DecideCertified(r.getView(), downloaded.Block,
+			downloaded.Certificate); decision != nil {
 			r.appendDecision(decision)
 		}
 		r.recordConflict()

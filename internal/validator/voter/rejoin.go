@@ -34,7 +34,7 @@ type Rejoin struct {
 	keys   []chain.PublicKey
 	remote *remoteSession // nil without a remote signer.
 	signer *signer.Signer
-	sync   *component.LogSync[signer.Position]
+	sync   *component.LogSync[signer.Sequence]
 	// waivedHeight is the height through which the operator has accepted forgotten votes.
 	waivedHeight uint64
 
@@ -51,8 +51,8 @@ type Rejoin struct {
 	firstRound       int32
 	// readyHeight is the block that must be applied before clients get answers.
 	readyHeight uint64
-	// cleanPosition, until it is synced, is the position of the record that ended the lost state.
-	cleanPosition signer.Position
+	// cleanSequence, until it is synced, is the sequence number of the record that ended the lost state.
+	cleanSequence signer.Sequence
 	hasChanged    bool
 }
 
@@ -217,22 +217,22 @@ func (r *Rejoin) PruneLog(appliedHeight uint64) {
 		return
 	}
 	wasLost := r.signer.IsLost()
-	if position := r.signer.Prune(appliedHeight); wasLost && !r.signer.IsLost() {
+	if sequence := r.signer.Prune(appliedHeight); wasLost && !r.signer.IsLost() {
 		// The next vote may be far off, and until a sync a restart would find the log lost again.
-		r.cleanPosition = position
-		r.sync.RequestSync(position)
+		r.cleanSequence = sequence
+		r.sync.RequestSync(sequence)
 	}
 }
 
 // ReportCleanLog emits event.SigningLogClean once the end of the lost state is synced.
 func (r *Rejoin) ReportCleanLog() {
-	if r.cleanPosition != 0 && r.cleanPosition <= r.sync.Synced && !r.signer.IsLost() {
-		r.cleanPosition = 0
+	if r.cleanSequence != 0 && r.cleanSequence <= r.sync.Synced && !r.signer.IsLost() {
+		r.cleanSequence = 0
 		r.env.Emit(event.SigningLogClean{Fence: r.signer.GetFence()})
 	}
 }
 
-func (r *Rejoin) isLogClean() bool { return r.cleanPosition == 0 && !r.signer.IsLost() }
+func (r *Rejoin) isLogClean() bool { return r.cleanSequence == 0 && !r.signer.IsLost() }
 
 // CheckOwnVote reacts to a vote of this firm's key that the signing log lacks. Votes at or below the
 // log's floor prove nothing, since any peer can replay them. isForged means that a check failed.

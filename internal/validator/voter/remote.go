@@ -80,7 +80,7 @@ func (v *Voter) openSession() {
 		return func(view component.View) {
 			v.remote.isCalling, v.remote.nextCallAt = false, view.Now+sessionRetryInterval
 			if err == nil {
-				err = v.adoptRecords(records)
+				err = v.importRecords(records)
 			}
 			if v.remote.failure = err; errors.Is(err, component.ErrSignerInUse) {
 				// The other process has also taken over the peer connections.
@@ -90,7 +90,7 @@ func (v *Voter) openSession() {
 	})
 }
 
-func (v *Voter) adoptRecords(records []byte) error {
+func (v *Voter) importRecords(records []byte) error {
 	knownLocks := make([]*chain.Certificate, len(v.unsigned))
 	for index, message := range v.unsigned {
 		knownLocks[index] = v.signer.GetLock(message.state.height)
@@ -205,13 +205,13 @@ func (v *Voter) callRemoteSigner(view component.View, messages []queuedMessage) 
 
 // acceptResult queues a message that the signer has synced, so it waits for no sync of the local log.
 func (v *Voter) acceptResult(message queuedMessage, result component.SigningResult) {
-	var position signer.Position
+	var sequence signer.Sequence
 	switch {
 	case result.Refusal != "":
 		v.env.Emit(event.SignerRefused{Ballot: message.Vote.Ballot, Err: errors.New(result.Refusal)})
 		return
 	case message.IsAbstention:
-		position = v.signer.Abstain(message.state.height, message.Vote.Round)
+		sequence = v.signer.Abstain(message.state.height, message.Vote.Round)
 	default:
 		if message.Lock != nil {
 			v.signer.RecordLock(message.Lock)
@@ -220,11 +220,11 @@ func (v *Voter) acceptResult(message queuedMessage, result component.SigningResu
 			proposal.Authorization.Signature = result.StatementSignature
 		}
 		message.Vote.Signature = result.Signature
-		position = v.signer.RecordVote(message.Vote)
+		sequence = v.signer.RecordVote(message.Vote)
 		v.env.Emit(event.VoteSigned{Ballot: message.Vote.Ballot})
 	}
 	v.unsent = append(v.unsent, message)
-	if position >= v.sync.Requested+unsyncedRecordLimit {
-		v.sync.RequestSync(position)
+	if sequence >= v.sync.Requested+unsyncedRecordLimit {
+		v.sync.RequestSync(sequence)
 	}
 }

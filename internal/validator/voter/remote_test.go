@@ -58,7 +58,7 @@ func newRemoteFixture(t *testing.T) (*fixture, *fakeSigner) {
 	f.callSigner()
 	f.answerRejoin(make([]int32, chain.DefaultPipelineDepth)...)
 	f.decideThrough(remoteTip)
-	f.View.SyncedPosition = remoteTip
+	f.View.SyncedSequence = remoteTip
 	require.True(t, f.voter.IsSigning())
 	return f, remote
 }

@@ -40,7 +40,7 @@ type Voter struct {
 	publicKeys []chain.PublicKey
 	remote     *remoteSession // nil without a remote signer.
 	signer     *signer.Signer
-	sync       *component.LogSync[signer.Position]
+	sync       *component.LogSync[signer.Sequence]
 	// Rejoin says at which heights this process may sign.
 	Rejoin *Rejoin
 
@@ -54,15 +54,15 @@ type heightState struct {
 	keyIndex   int // In publicKeys; negative if the firm lacks the key that the epoch names.
 	isSigning  bool
 	firstRound int32
-	// openPosition covers the certificate that let this height start, and activePosition its parent's.
+	// openSequence covers the certificate that let this height start, and activeSequence its parent's.
 	// Messages wait for them, which is what bounds the rejoin fence.
-	openPosition, activePosition store.Position
+	openSequence, activeSequence store.Sequence
 }
 
 type queuedMessage struct {
 	component.OwnMessage
 	state           *heightState
-	signingPosition signer.Position
+	signingSequence signer.Sequence
 }
 
 // Open opens the signing log. The voter signs nothing until Rejoin.Start has been called and has succeeded.
@@ -75,7 +75,7 @@ func Open(env *component.Environment, fs disk.FS, config Config) (*Voter, error)
 	if err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
-	sync := &component.LogSync[signer.Position]{
+	sync := &component.LogSync[signer.Sequence]{
 		Environment: env, Name: "signing log", Sync: log.Sync,
 		BuildEvent: func(duration time.Duration) event.Event { return event.SigningLogSynced{Duration: duration} },
 	}
@@ -130,7 +130,7 @@ func (v *Voter) ClearHeights() { v.heights, v.unsigned, v.unsent = nil, nil, nil
 func (v *Voter) MoveWindow(view component.View) (locks []*chain.Certificate) {
 	v.heights = slices.DeleteFunc(v.heights, func(state *heightState) bool { return state.height <= view.Height })
 	for uint64(len(v.heights)) < v.env.PipelineDepth {
-		state := &heightState{height: view.Height + uint64(len(v.heights)) + 1, openPosition: view.TipPosition}
+		state := &heightState{height: view.Height + uint64(len(v.heights)) + 1, openSequence: view.TipSequence}
 		state.keyIndex = -1
 		epoch := view.Epochs.GetAt(state.height)
 		if state.self = component.FindIndex(epoch, v.env.Name); state.self != component.NoValidator {
@@ -141,7 +141,7 @@ func (v *Voter) MoveWindow(view component.View) (locks []*chain.Certificate) {
 		}
 		v.heights = append(v.heights, state)
 	}
-	v.heights[0].activePosition = view.TipPosition
+	v.heights[0].activeSequence = view.TipSequence
 	return locks
 }
 
@@ -213,7 +213,7 @@ func (v *Voter) ReleaseMessages(view component.View) (released []component.OwnMe
 }
 
 func (v *Voter) canSignNext(view component.View) bool {
-	return len(v.unsigned) > 0 && v.unsigned[0].DataPosition <= view.SyncedPosition
+	return len(v.unsigned) > 0 && v.unsigned[0].DataSequence <= view.SyncedSequence
 }
 
 // takeUnsigned removes the first unsigned message, and reports whether the fences allow it.
@@ -229,7 +229,7 @@ func (v *Voter) signLocally(view component.View) {
 		switch message, isAllowed := v.takeUnsigned(view); {
 		case !isAllowed:
 		case message.IsAbstention:
-			message.signingPosition = v.signer.Abstain(message.state.height, message.Vote.Round)
+			message.signingSequence = v.signer.Abstain(message.state.height, message.Vote.Round)
 			v.queueForSync(message)
 		default:
 			v.signMessage(message)
@@ -250,7 +250,7 @@ func (v *Voter) signMessage(message queuedMessage) {
 		v.signer.RecordLock(message.Lock)
 	}
 	var err error
-	if message.Vote, message.signingPosition, err = v.signer.Sign(
+	if message.Vote, message.signingSequence, err = v.signer.Sign(
 		v.keys[message.state.keyIndex],
 		message.state.self,
 		ballot,
@@ -264,18 +264,18 @@ func (v *Voter) signMessage(message queuedMessage) {
 
 func (v *Voter) queueForSync(message queuedMessage) {
 	v.unsent = append(v.unsent, message)
-	v.sync.RequestSync(message.signingPosition)
+	v.sync.RequestSync(message.signingSequence)
 }
 
 // isDurable reports whether everything that must precede message is synced.
 func (v *Voter) isDurable(view component.View, message queuedMessage) bool {
 	state, vote := message.state, message.Vote
-	if message.signingPosition > v.sync.Synced || state.openPosition > view.SyncedPosition {
+	if message.signingSequence > v.sync.Synced || state.openSequence > view.SyncedSequence {
 		return false
 	}
 	isEarlyStep := vote.Round == 0 && !message.IsAbstention &&
 		(vote.Step != chain.StepPrecommit || view.Epochs.GetAt(state.height).Parameters.UsesProtocolV2())
-	return isEarlyStep || state.height <= view.Height+1 && state.activePosition <= view.SyncedPosition
+	return isEarlyStep || state.height <= view.Height+1 && state.activeSequence <= view.SyncedSequence
 }
 
 // CheckOwnSignature passes this validator's vote in group, at a height in flight, to Rejoin.CheckOwnVote.

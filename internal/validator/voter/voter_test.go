@@ -50,11 +50,11 @@ func (f *fixture) answerRejoin(passedRounds ...int32) []component.SigningChange 
 	return f.voter.UpdateSigning(f.View)
 }
 
-// decideThrough moves the tip one height at a time. The certificate of height h has position h.
+// decideThrough moves the tip one height at a time. The certificate of height h has sequence number h.
 func (f *fixture) decideThrough(height uint64) {
 	for f.View.Height < height {
 		f.View.Height++
-		f.View.TipPosition = store.Position(f.View.Height)
+		f.View.TipSequence = store.Sequence(f.View.Height)
 		f.voter.MoveWindow(f.View)
 		f.voter.Rejoin.Advance(f.View, f.table)
 		f.voter.UpdateSigning(f.View)
@@ -65,17 +65,17 @@ func (f *fixture) decideThrough(height uint64) {
 // "precommit for a block", since the pipeline asks for one only after its parent's has left. Package commitlog tests
 // the last row, which concerns no vote.
 func TestMessageLeavesOnlyAfterWhatMustBeDurableBeforeIt(t *testing.T) {
-	const tip, depth, blockPosition = 20, chain.DefaultPipelineDepth, 50
+	const tip, depth, blockSequence = 20, chain.DefaultPipelineDepth, 50
 	buildMessage := func(step chain.Step, height uint64, round int32) component.OwnMessage {
 		return component.OwnMessage{Vote: chain.Vote{Ballot: chain.Ballot{Step: step, Height: height, Round: round}}}
 	}
 	locking, abstention := buildMessage(chain.StepPrecommit, tip+1, 0), buildMessage(0, tip+1, 0)
-	locking.Lock, locking.DataPosition = &chain.Certificate{Ballot: chain.Ballot{Height: tip + 1}}, blockPosition
+	locking.Lock, locking.DataSequence = &chain.Certificate{Ballot: chain.Ballot{Height: tip + 1}}, blockSequence
 	abstention.IsAbstention = true
 	for name, test := range map[string]struct {
 		protocolVersion  uint32
 		message          component.OwnMessage
-		expectedPosition store.Position
+		expectedSequence store.Sequence
 	}{
 		"proposal of round 0":     {2, buildMessage(chain.StepPropose, tip+2, 0), tip + 2 - depth},
 		"prevote of round 0":      {2, buildMessage(chain.StepPrevote, tip+depth, 0), tip},
@@ -83,21 +83,21 @@ func TestMessageLeavesOnlyAfterWhatMustBeDurableBeforeIt(t *testing.T) {
 		"precommit of protocol 1": {1, buildMessage(chain.StepPrecommit, tip+1, 0), tip},
 		"vote of a later round":   {2, buildMessage(chain.StepPrevote, tip+1, 1), tip},
 		"abstention":              {2, abstention, tip},
-		"precommit for a block":   {2, locking, blockPosition},
+		"precommit for a block":   {2, locking, blockSequence},
 	} {
 		for _, isBlockLogLast := range []bool{false, true} {
 			f := newFixture(t, test.protocolVersion)
 			f.answerRejoin(0)
 			f.decideThrough(tip)
 			f.voter.QueueMessages([]component.OwnMessage{test.message})
-			f.View.SyncedPosition = test.expectedPosition - 1
+			f.View.SyncedSequence = test.expectedSequence - 1
 			require.Empty(t, f.voter.ReleaseMessages(f.View), name)
 			require.Equal(t, test.message.Lock == nil, f.voter.signer.GetHighestHeight() > 0, "%s: it is logged", name)
 			if isBlockLogLast {
 				f.RunJobs()
 				require.Empty(t, f.voter.ReleaseMessages(f.View), name)
 			}
-			f.View.SyncedPosition++
+			f.View.SyncedSequence++
 			if !isBlockLogLast || test.message.Lock != nil {
 				require.Empty(t, f.voter.ReleaseMessages(f.View), "%s: the signing log is not synced", name)
 				f.RunJobs()

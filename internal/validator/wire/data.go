@@ -9,10 +9,10 @@ func init() {
 	registerReader(TypeBatches, readBatches)
 	registerReader(TypeFetch, readFetch)
 	registerReader(TypeManifest, func(r *codec.Reader) *Manifest { return &Manifest{chain.ReadManifest(r)} })
-	registerReader(TypeSyncRequest, func(r *codec.Reader) *SyncRequest {
-		return &SyncRequest{r.ReadUint64(), max(1, int(r.ReadUint8()))}
+	registerReader(TypeBlocksRequest, func(r *codec.Reader) *BlocksRequest {
+		return &BlocksRequest{r.ReadUint64(), max(1, int(r.ReadUint8()))}
 	})
-	registerReader(TypeSyncResponse, readSyncResponse)
+	registerReader(TypeBlocksResponse, readBlocksResponse)
 }
 
 // Batches holds encoded batches, which a relay forwards without decoding.
@@ -77,17 +77,17 @@ type Manifest struct{ *chain.Manifest }
 // GetType implements Message.
 func (*Manifest) GetType() Type { return TypeManifest }
 
-// SyncRequest asks for up to Count committed blocks, at most 255, starting at Height.
-type SyncRequest struct {
+// BlocksRequest asks for up to Count committed blocks, at most 255, starting at Height.
+type BlocksRequest struct {
 	Height uint64
 	Count  int
 }
 
 // GetType implements Message.
-func (*SyncRequest) GetType() Type { return TypeSyncRequest }
+func (*BlocksRequest) GetType() Type { return TypeBlocksRequest }
 
 // EncodeTo implements Message.
-func (m *SyncRequest) EncodeTo(w *codec.Writer) {
+func (m *BlocksRequest) EncodeTo(w *codec.Writer) {
 	w.PutUint64(m.Height)
 	w.PutUint8(uint8(m.Count))
 }
@@ -103,24 +103,24 @@ func (b EncodedBlock) EncodeTo(w *codec.Writer) {
 	w.PutBytes32(b.Certificate)
 }
 
-// SyncResponse holds consecutive blocks from Height: fewer than requested if they are large, and none
+// BlocksResponse holds consecutive blocks from Height: fewer than requested if they are large, and none
 // if the sender lacks the first.
-type SyncResponse struct {
+type BlocksResponse struct {
 	Height uint64
 	Blocks []EncodedBlock
 }
 
 // GetType implements Message.
-func (*SyncResponse) GetType() Type { return TypeSyncResponse }
+func (*BlocksResponse) GetType() Type { return TypeBlocksResponse }
 
 // EncodeTo implements Message.
-func (m *SyncResponse) EncodeTo(w *codec.Writer) {
+func (m *BlocksResponse) EncodeTo(w *codec.Writer) {
 	w.PutUint64(m.Height)
 	codec.PutList(w, m.Blocks)
 }
 
-func readSyncResponse(r *codec.Reader) *SyncResponse {
-	return &SyncResponse{r.ReadUint64(), codec.ReadList(r, chain.MinCertificateBytes,
+func readBlocksResponse(r *codec.Reader) *BlocksResponse {
+	return &BlocksResponse{r.ReadUint64(), codec.ReadList(r, chain.MinCertificateBytes,
 		func(r *codec.Reader) EncodedBlock {
 			return EncodedBlock{r.ReadBytes32(), r.ReadBytes32()}
 		})}

@@ -30,8 +30,8 @@ const (
 	TypeFetch             Type = 8
 	TypeManifest          Type = 9
 	TypeProbe             Type = 10
-	TypeSyncRequest       Type = 11
-	TypeSyncResponse      Type = 12
+	TypeBlocksRequest     Type = 11
+	TypeBlocksResponse    Type = 12
 	TypeRejoinRequest     Type = 13
 	TypeRejoinAnswer      Type = 14
 	TypeRoundAnswer       Type = 15

@@ -66,7 +66,7 @@ func listSampleMessages() []Message {
 			RoundTrips: []time.Duration{0, time.Second},
 		},
 		&Suspicion{EpochNumber: 1, Validators: chain.Bitmap{2}, Sites: chain.Bitmap{4}},
-		&SyncRequest{7, 64}, &SyncResponse{7, []EncodedBlock{{data, data[1:]}}}, &RejoinRequest{1},
+		&BlocksRequest{7, 64}, &BlocksResponse{7, []EncodedBlock{{data, data[1:]}}}, &RejoinRequest{1},
 		&RejoinAnswer{1, 7, []chain.Vote{vote}},
 		&RoundAnswer{RejoinAnswer{1, 7, []chain.Vote{vote}}, []int32{2, 0}, true}, &Abstention{7, 2},
 		&Tip{7, chain.Hash{1}}, &ConflictingCommit{commit}, &Fork{commit, commit},

@@ -17,8 +17,8 @@ type Hop uint8
 const (
 	// HopCollect: bundle the content with the rest of this site's and send it to all sites.
 	HopCollect Hop = iota
-	// HopAdopt: as HopCollect, for batches from a site whose links are all slow.
-	HopAdopt
+	// HopHandover: as HopCollect, for batches from a site whose links are all slow.
+	HopHandover
 	// HopCross: forward the content along Route and get it to this site's validators.
 	HopCross
 	// HopDistribute: send the batches to this site's validators.
@@ -38,9 +38,9 @@ type Relayed struct {
 	Route      []byte
 	// Sequence tells a repeated sending of batches from a redundant copy.
 	Sequence uint32
-	// IsAdopted marks batches that a site other than their origin's spreads.
-	IsAdopted bool
-	Content   Message
+	// IsHandedOver marks batches that a site other than their origin's broadcasts.
+	IsHandedOver bool
+	Content      Message
 }
 
 // GetType implements Message.
@@ -53,14 +53,14 @@ func (m *Relayed) EncodeTo(w *codec.Writer) {
 	w.PutUint8(m.OriginSite)
 	w.PutString8(string(m.Route))
 	w.PutUint32(m.Sequence)
-	w.PutBool(m.IsAdopted)
+	w.PutBool(m.IsHandedOver)
 	putMessage(w, m.Content)
 }
 
 func readRelayed(r *codec.Reader) *Relayed {
 	m := &Relayed{
 		Hop: Hop(r.ReadUint8()), Path: r.ReadUint8(), OriginSite: r.ReadUint8(), Route: r.ReadBytes8(),
-		Sequence: r.ReadUint32(), IsAdopted: r.ReadBool(),
+		Sequence: r.ReadUint32(), IsHandedOver: r.ReadBool(),
 	}
 	contentType := Type(r.ReadUint8())
 	if m.Hop > HopDistribute || !slices.Contains(relayedTypes, contentType) {
