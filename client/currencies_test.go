@@ -94,7 +94,12 @@ func TestEvidenceIsAttributedToTheOwnerOfItsKey(t *testing.T) {
 		latest:   network.CommitBlock(),
 		evidence: &apiv1.EvidenceRecord{Firm: "firm-002", Evidence: codec.Encode(evidence)},
 	}
-	records, err := newClientBehindServer(t, network, server).ListEvidence(t.Context())
+	_, handler := apiv1.NewSettlementServiceHandler(server)
+	config := network.GetClientConfig(0)
+	// A slow read would be hedged to a second endpoint, which has no evidence.
+	config.Endpoints, config.DialContext, config.DisableFallback = []string{startMockServer(t, handler)}, nil, true
+	records, err := apitest.NewClient(t, config).ListEvidence(t.Context())
 	require.NoError(t, err)
+	require.Len(t, records, 1)
 	require.Equal(t, "firm-001", records[0].Firm)
 }
