@@ -56,7 +56,7 @@ type socket struct {
 
 func (s *socket) Read(data []byte) (int, error) {
 	if s.isEstablished {
-		return s.TCPConn.Read(data)
+		return s.readData(data)
 	}
 	if s.handshakeByteCount > maxHandshakeBytes {
 		return 0, fmt.Errorf("handshake exceeds %d bytes", maxHandshakeBytes)
@@ -89,10 +89,10 @@ func (s *socket) setCiphertext(ciphertext *[]byte) {
 // nothing written; the blocking write that follows reports it.
 func (s *socket) writeAvailable(data []byte) (count int) {
 	_ = s.raw.Write(func(descriptor uintptr) bool {
-		count, _ = syscall.Write(int(descriptor), data)
+		count = writeSocket(descriptor, data)
 		return true
 	})
-	return max(count, 0)
+	return count
 }
 
 // openConnection runs the TLS handshake and leaves the handshake's deadline set on tcp. It is the
