@@ -146,23 +146,22 @@ type Ed25519Verifier struct {
 
 // VerifyEach implements Verifier.
 func (v *Ed25519Verifier) VerifyEach(checks []SignatureCheck) []bool {
-	switch len(checks) {
-	case 0:
+	if len(checks) == 0 {
 		return nil
-	case 1:
-		key := v.expandKey(checks[0].Key)
-		return []bool{
-			key != nil &&
-				ed25519.VerifyExpandedWithOptions(key, checks[0].Message, checks[0].Signature[:], zip215Options),
-		}
 	}
-	if v.batches.ConfirmAll(len(checks), func(index int) ed25519batch.Check {
+	// The vector code is faster for one signature too, since the batches keep it in the CPU cache.
+	isBatched := len(checks) > 1 || ed25519batch.IsVectorized()
+	if isBatched && v.batches.ConfirmAll(len(checks), func(index int) ed25519batch.Check {
 		check := &checks[index]
 		return ed25519batch.Check{
 			Key: (*[32]byte)(&check.Key), Message: check.Message, Signature: (*[64]byte)(&check.Signature),
 		}
 	}) {
 		return slices.Repeat([]bool{true}, len(checks))
+	}
+	if check := &checks[0]; len(checks) == 1 {
+		key, signature := v.expandKey(check.Key), check.Signature[:]
+		return []bool{key != nil && ed25519.VerifyExpandedWithOptions(key, check.Message, signature, zip215Options)}
 	}
 	batch := ed25519.NewBatchVerifierWithCapacity(len(checks))
 	for index := range checks {

@@ -63,6 +63,9 @@ type Verifier struct {
 	keys  map[[32]byte]*decodedKey
 }
 
+// IsVectorized reports whether this processor runs the vector code.
+func IsVectorized() bool { return hasIFMA() }
+
 func (v *Verifier) getBackend() backend {
 	if v.isPortable || !hasIFMA() {
 		return portableBackend{}
