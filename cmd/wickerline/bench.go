@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"runtime/debug"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -71,8 +70,8 @@ func addPlanFlags(command *cobra.Command, plan *bench.Plan) {
 		"the site of crawl-site or site-outage, or one end of crawl-link (default: chosen by the seed)")
 	flags.StringVar(&scenario.Disks, "disks", workload.DisksIntact,
 		"disks of restarted validators: intact, wiped, restored or mixed")
-	flags.DurationVar(&plan.WarmUp, "warm-up", 3*time.Second,
-		"length of the unmeasured traffic before the workload, which moves no money")
+	flags.DurationVar(&plan.WarmUp, "warm-up", 0,
+		"length of the unmeasured traffic before the workload, which moves no money (default: 3s to 10s, by size)")
 	flags.UintSliceVar(&plan.Stakes, "stakes", nil, "stakes, repeated over the validators; equal when empty")
 	flags.StringSliceVar(&plan.Sites, "sites", nil, "sites, repeated over the validators (default: the topology's)")
 	flags.BoolVar(&plan.FullBlocks, "full-blocks", false,
@@ -91,6 +90,11 @@ func addPlanFlags(command *cobra.Command, plan *bench.Plan) {
 	flags.DurationVar(&plan.BatchGap, "batch-gap", 0,
 		"shortest interval between one client's batches (default: the SDK's)")
 	command.MarkFlagsMutuallyExclusive("workload", "scenario")
+	command.PreRun = func(*cobra.Command, []string) {
+		if !flags.Changed("warm-up") {
+			plan.WarmUp = bench.ComputeDefaultWarmUp(plan.ValidatorCount)
+		}
+	}
 }
 
 func addRunFlags(command *cobra.Command, options *bench.RunOptions) {

@@ -19,11 +19,20 @@ const (
 	warmUpGap = 2 * time.Second
 	// signingTimeout bounds the wait for every validator to take part in consensus.
 	signingTimeout = 30 * time.Second
+
+	minDefaultWarmUp, maxDefaultWarmUp = 3 * time.Second, 10 * time.Second
+	warmUpPerValidator                 = 75 * time.Millisecond
 )
 
-// warmUp opens the congestion windows and lets the validators measure their links. It mirrors the
-// workload's first rows at a rate that rises from zero, as transfers from an account to itself: the
-// ledger rejects them, so they move no money. It returns once all have their receipts.
+// ComputeDefaultWarmUp returns the length of the warm-up for validatorCount validators. A validator's heap reaches its
+// size after about 5 s of load, and many validators lack the spare CPU for those page faults. See journal/cpu.md.
+func ComputeDefaultWarmUp(validatorCount int) time.Duration {
+	return min(max(time.Duration(validatorCount)*warmUpPerValidator, minDefaultWarmUp), maxDefaultWarmUp)
+}
+
+// warmUp opens the congestion windows and lets the validators measure their links. It mirrors the workload's first
+// rows, as transfers from an account to itself: the ledger rejects them, so they move no money. Their rate rises from
+// zero during the first half. It returns once all have their receipts.
 func (l *load) warmUp(ctx context.Context) error {
 	begin := time.Now()
 	if !l.start.IsZero() {
@@ -37,7 +46,7 @@ func (l *load) warmUp(ctx context.Context) error {
 		if transfer.OffsetMs >= durationMs {
 			return errComplete
 		}
-		if firm == nil || transfer.OffsetMs < skippedMs || rand.N(durationMs) > transfer.OffsetMs {
+		if firm == nil || transfer.OffsetMs < skippedMs || rand.N(durationMs) > 2*transfer.OffsetMs {
 			return nil
 		}
 		if !sleep(ctx, time.Until(begin)+time.Duration(transfer.OffsetMs)*time.Millisecond) {
