@@ -20,14 +20,18 @@ const (
 // spareCores is the slot of a process that runs on any core, with a lower priority than the pinned processes.
 const spareCores = -1
 
+// shouldPin reports whether many validators share this machine's cores.
+func (n *Network) shouldPin() bool {
+	return !n.HasHosts && len(n.Validators) >= max(runtime.NumCPU(), minPinnedValidators)
+}
+
 // pinWhileReady keeps each validator on one core where many share the cores, and gives different cores to
 // a site's validators, which are busy at the same moments. While it is not ready, a validator starts or catches up
 // on the spare time of all cores: on a machine of its own it would not take the others' CPU either.
 // journal/shared-machine.md has the measurements.
 func (v *Validator) pinWhileReady(started *process) {
 	validators := v.network.Validators
-	if v.network.HasHosts || len(validators) < max(runtime.NumCPU(), minPinnedValidators) ||
-		!slices.Contains(validators, v) {
+	if !v.network.shouldPin() || !slices.Contains(validators, v) {
 		return
 	}
 	bySite := slices.SortedStableFunc(slices.Values(validators), func(a, b *Validator) int {

@@ -119,7 +119,11 @@ func (v *Validator) Start() error {
 		command := exec.Command(v.binaryPath, append(slices.Clip(v.arguments), "--home", v.Directory)...)
 		command.Stdout, command.Stderr = logFile, logFile
 		if runtime.NumCPU() < sharedCoreThreshold*len(v.network.Validators) {
-			command.Env = append([]string{"GOMAXPROCS=2"}, os.Environ()...) // A later duplicate takes precedence.
+			limit := "GOMAXPROCS=2"
+			if v.network.shouldPin() {
+				limit = "GOMAXPROCS=1" // A second thread on the same core only adds wake-ups.
+			}
+			command.Env = append([]string{limit}, os.Environ()...) // A later duplicate takes precedence.
 		}
 		started, err := startProcess(command,
 			func(action func() error) error { return v.network.RunInSite(v.Site, action) }, v.recordExit)
