@@ -96,6 +96,9 @@ func (n *Network) finishOpening(binaryPath string, err error) (*Network, error) 
 	for _, member := range n.Members {
 		n.Validators = append(n.Validators, n.newNode(member, binaryPath))
 	}
+	if n.shouldPin() {
+		_ = raiseOwnPriority() // A failure costs only latency.
+	}
 	for _, observer := range n.Observers {
 		n.ObserverNodes = append(n.ObserverNodes, n.newNode(observer, binaryPath))
 	}

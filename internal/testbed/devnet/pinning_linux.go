@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"strconv"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,6 +13,10 @@ import (
 // spareNiceness gives a thread a ninth of the usual weight. Under SCHED_IDLE it would get nothing on a saturated
 // machine, also when the chain needs its votes.
 const spareNiceness = 10
+
+// launcherNiceness gives the clients and the link emulator the CPU before the validators, as machines of their own
+// would. A garbage collection stops all links until each thread of this process has had a core.
+const launcherNiceness = -10
 
 // pinProcess confines every thread of a process to one of this process's cores. slot selects the core,
 // modulo their number, or is spareCores.
@@ -30,20 +35,40 @@ func pinProcess(processID, slot int) error {
 	if slot == spareCores && canRaisePriority() {
 		niceness += spareNiceness
 	}
+	return changeThreads(processID, func(threadID int) error { return pinThread(threadID, &cores, niceness) })
+}
+
+// raiseOwnPriority applies launcherNiceness to this process, if it may. No thread loses priority.
+func raiseOwnPriority() error {
+	niceness, err := getNiceness()
+	if err != nil || !canRaisePriority() {
+		return err
+	}
+	return changeThreads(os.Getpid(), func(threadID int) error {
+		attributes, err := unix.SchedGetAttr(threadID, 0)
+		if err != nil {
+			return err
+		}
+		return unix.Setpriority(unix.PRIO_PROCESS, threadID, int(min(attributes.Nice, niceness+launcherNiceness)))
+	})
+}
+
+// changeThreads calls change once for each thread of a process. A thread that ends meanwhile is no error.
+func changeThreads(processID int, change func(threadID int) error) error {
 	// A thread that starts meanwhile inherits the settings of one that may not have been changed yet.
-	for isPinned, hasNewThreads := map[string]bool{}, true; hasNewThreads; {
+	for isChanged, hasNewThreads := map[string]bool{}, true; hasNewThreads; {
 		threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", processID))
 		if err != nil {
 			return err
 		}
 		hasNewThreads = false
 		for _, thread := range threads {
-			if isPinned[thread.Name()] {
+			if isChanged[thread.Name()] {
 				continue
 			}
-			isPinned[thread.Name()], hasNewThreads = true, true
+			isChanged[thread.Name()], hasNewThreads = true, true
 			threadID, _ := strconv.Atoi(thread.Name()) // The directory holds only numbers.
-			if err := pinThread(threadID, &cores, niceness); err != nil && !errors.Is(err, unix.ESRCH) {
+			if err := change(threadID); err != nil && !errors.Is(err, unix.ESRCH) {
 				return err
 			}
 		}
@@ -56,14 +81,14 @@ func pinThread(threadID int, cores *unix.CPUSet, niceness int32) error {
 	return errors.Join(unix.SchedSetaffinity(threadID, cores), unix.SchedSetAttr(threadID, attributes, 0))
 }
 
-// getNiceness returns the nice value of this process's main thread, which a validator has when it starts.
-func getNiceness() (int32, error) {
+// getNiceness returns the nice value that this process had before raiseOwnPriority.
+var getNiceness = sync.OnceValues(func() (int32, error) {
 	attributes, err := unix.SchedGetAttr(os.Getpid(), 0)
 	if err != nil {
 		return 0, err
 	}
 	return attributes.Nice, nil
-}
+})
 
 func selectCores(slot int) (chosen unix.CPUSet, _ error) {
 	var allowed unix.CPUSet

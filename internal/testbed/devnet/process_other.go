@@ -15,3 +15,5 @@ func restrictChildPrivileges() error { return nil }
 func waitUntilStopped(int) error { return errors.New("pausing a validator needs Linux") }
 
 func pinProcess(int, int) error { return nil }
+
+func raiseOwnPriority() error { return nil }
