@@ -60,3 +60,16 @@ The runs of [remote-signer](remote-signer.md#measurements), with `--observers-pe
 
 Observers cannot make the chain faster, so the 2.5% between the medians is noise; the runs without them spread by 10%. No run
 on the reference network was slower with observers, but showing a bound of 3% needs a quiet machine.
+
+On 8-core machines that the run itself kept 75 to 80% busy, six observers beside 12 validators changed p99 by -2.0, +2.0, +11.4,
+-1.7 and +2.5%. They competed with the validators for the cores, which a deployment's do not.
+
+So each observer got a two-core machine of its own, in the runs with a machine per validator. `bench` cannot place them there, so
+they were admitted and started with the commands of the deployment guide. Each was ready at every poll, once a second.
+
+| Observers | p99 by seed 3 to 6, ms | p50, ms | Mean CPU of a validator, cores |
+|---|---|---|---|
+| 0 | 499.2, 507.4, 477.5, 482.5 | 391.3, 381.2, 381.9, 381.3 | 0.464 |
+| 6 | 500.1, 506.7, 480.1, 484.9 | 392.1, 380.9, 383.0, 383.0 | 0.471 |
+
+That is -0.1 to +0.5% of p99. No client read from the observers meanwhile.

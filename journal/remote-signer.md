@@ -77,6 +77,27 @@ with 929 ms coincided with the load rising from 72 to 108; it was not analysed. 
 the median p50, and 0.7 to 6.0 ms by seed. Its p99 is worse there too, probably because each vote needs two more wake-ups on a
 busy machine. A signer on another machine adds its round trip three times per block, and an HSM its signing time.
 
+The next attempt was the same `bench` at 4,000 transfers/s for 40 s on five otherwise idle 8-core machines, a seed each. It kept
+them 75 to 80% busy, and the block interval follows the CPU, so it was no better: p50 went from 432, 381, 386, 395 and 397 ms to
+427, 404, 381, 389 and 425 ms with signers.
+
+What settled it was a machine per validator: 12 two-core virtual machines with the reference round trips, each with its firm's
+client and signer, `steady` at 4,000 transfers/s for 30 s, in rotating order, on the code of f9d753b. Processors may differ
+between the machines. A fourth run with signers was lost, since its files were collected before it had ended.
+
+| Keys | p50 by seed 3, 4, 5, ms | p99, ms |
+|---|---|---|
+| Local | 391.3, 381.2, 381.9 | 499.2, 507.4, 477.5 |
+| Signer | 394.8, 381.6, 385.8 | 511.0, 501.8, 491.5 |
+
+So it adds 0.4 to 3.9 ms to p50. That leaves little of the 5 ms for a network round trip or a slow HSM; neither was measured.
+
+## What a second reading found
+
+A compromised validator could ask for a ballot in each of 2^30 rounds, until the log's export exceeded a response and no session
+could open. The log now holds at most 200,000 votes. It can still report any applied height, after which the signer refuses
+every lower one. Only a signer that verifies certificates could tell, so the runbook replaces the log instead.
+
 ## A bug that the tests found
 
 Creating many signers in one process failed with "directory is in use". `flock` belongs to the open file description, which

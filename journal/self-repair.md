@@ -45,3 +45,7 @@ starts at a random height; from the base, a validator that restarts daily would 
   wiped validator got every block before a snapshot was chosen. The test now imports a snapshot file.
 - Opening a log repairs it, so `data verify` would have cut the damage that it was asked to report. It runs the
   production code on a copy-on-write overlay in memory, which also lets it read a read-only backup.
+- The runbook's test failed now and then under load, for two reasons. Both showed in 15 runs with the first fix reverted.
+  In two, `data verify` blamed the intact index before a missing segment, unless a later block happened to be stored in that
+  segment; it now names the missing one. In one, a stall had left a segment with a single commit. One flipped byte in 5,000
+  hit only blocks that the next, deleted segment commits, so nothing named it. The test now hits every commit record there.

@@ -95,7 +95,9 @@ func TestRunbookDamagedData(t *testing.T) {
 	height := c.waitForFinding(validator, "blocks_repaired").Height
 	require.NoError(t, validator.Stop())
 
-	flipBytes(t, segments[1], 5000)
+	// This stride is below the size of a commit record. A larger one may hit only the blocks that the next segment
+	// commits, and their errors name that segment.
+	flipBytes(t, segments[1], 100)
 	require.NoError(t, os.Remove(segments[2]))
 	flipBytes(t, c.waitForFiles(validator, "blocks/*.index", 4)[3], 50)
 	for range 2 { // The first run changes nothing.
