@@ -68,7 +68,7 @@ probes every 35 ms, and with one validator in the site, or two suspected ones, e
 left. So one late probe made a healthy peer absent for as long as blocks committed. Larger sites hid it, since the monitor
 prefers validators that are not suspected. Now any timely answer to a probe from the suspicion on ends it, and an overdue
 probe means nothing once a later one is answered. Short runs of `bench --validators 6 --topology reference` at a load average
-near 270, side by side: the wait timed out in 5 of 15 before, and in 0 of 29 after. Without link delays it never did (0 of 31).
+of 150 to 290, side by side: the wait timed out in 6 of 25 before, and in 0 of 40 after. Without link delays it never did (0 of 31).
 
 **Skip requests were lost.** A request that left before its receiver was connected, or knew the epoch, was never repeated, and
 the round ended by its timeout. Requests are now repeated when the block is due and when the height stalls. With that, and with
