@@ -15,8 +15,9 @@ const (
 	// second hedge, so that a large answer on a slow link is not requested from many.
 	minHedgeDelay = 200 * time.Millisecond
 	maxHedgeDelay = 2 * time.Second
-	// witnessTimeout is how long a round that has its first answer waits for a second.
-	witnessTimeout = time.Second
+	// witnessTimeout is how long a round that has its first answer waits for a second. It is counted in ticks, which a
+	// paused or starved client misses, so that its own delay does not make the second validator look unreachable.
+	witnessTimeout, witnessTickCount = time.Second, 20
 	// maxPublishedAttempts bounds the published endpoints of one round. It exceeds the size of a site.
 	maxPublishedAttempts = 32
 	// demotionDuration is how long an endpoint is asked last after it has failed a read or was too slow.
@@ -150,7 +151,8 @@ func (r readRound[T]) run(ctx context.Context, attempt readAttempt[T]) (values [
 	}()
 	hedgeTimer := time.NewTimer(minHedgeDelay)
 	defer hedgeTimer.Stop()
-	var witnessDeadline <-chan time.Time
+	var witnessTicks <-chan time.Time
+	tickCount := 0
 	for len(values) < neededCount {
 		var directoryChange <-chan struct{}
 		if !r.isDirectory && !r.isConfiguredOnly {
@@ -174,14 +176,16 @@ func (r readRound[T]) run(ctx context.Context, attempt readAttempt[T]) (values [
 				answer.endpoint.demote()
 				failures = append(failures, convertError(answer.endpoint.url, answer.err))
 			} else if values = append(values, answer.value); len(values) < neededCount {
-				witnessDeadline = time.After(witnessTimeout)
+				witnessTicks = time.Tick(witnessTimeout / witnessTickCount)
 			}
 		case <-hedgeTimer.C:
 			hedgeCount++
 			hedgeTimer.Reset(minHedgeDelay)
 		case <-directoryChange:
-		case <-witnessDeadline:
-			return values, failures
+		case <-witnessTicks:
+			if tickCount++; tickCount == witnessTickCount {
+				return values, failures
+			}
 		case <-ctx.Done():
 			for _, e := range r.tried {
 				if startedAt, isRunning := running[e]; isRunning {
