@@ -35,7 +35,7 @@ func (c *Client) resolveConflict(conflict *Receipt) (*Receipt, error) {
 			fmt.Errorf("read the operation that consumed the ID: %w", err))
 	}
 	operation, _ := original.FindOperation(conflict.Signer, conflict.Operation.ID)
-	switch c.compareOperations(conflict.Signer, operation, conflict.Operation) {
+	switch compareOperations(c.keyring, conflict.Signer, operation, conflict.Operation) {
 	case contentEqual:
 		return original, nil
 	case contentUnknown: // Either receipt could be a wrong answer.
@@ -74,17 +74,17 @@ const (
 // how its memo and details are encrypted. Both are in their signed form. Details that the client cannot
 // decrypt are the same only if their bytes are.
 func (c *Client) IsSameOperation(signer string, original, retry Operation) bool {
-	return c.compareOperations(signer, original, retry) == contentEqual
+	return compareOperations(c.keyring, signer, original, retry) == contentEqual
 }
 
-func (c *Client) compareOperations(signer string, original, retry Operation) comparison {
+func compareOperations(keyring *Keyring, signer string, original, retry Operation) comparison {
 	originalLegs, retryLegs := original.ListLegs(), retry.ListLegs()
 	if len(originalLegs) != len(retryLegs) {
 		return contentDifferent
 	}
-	result := c.compareDetails(signer, &original, &retry)
+	result := compareDetails(keyring, signer, &original, &retry)
 	for index, leg := range originalLegs {
-		result = max(result, c.compareOperations(leg.GetPayer(), leg, retryLegs[index]))
+		result = max(result, compareOperations(keyring, leg.GetPayer(), leg, retryLegs[index]))
 	}
 	for _, operation := range []*Operation{&original, &retry} {
 		operation.Memo, operation.EncryptedDetails, operation.Approvals = "", "", ""
@@ -98,9 +98,9 @@ func (c *Client) compareOperations(signer string, original, retry Operation) com
 	return result
 }
 
-func (c *Client) compareDetails(signer string, original, retry *Operation) comparison {
-	originalDetails, originalErr := c.keyring.Decrypt(signer, original)
-	retryDetails, retryErr := c.keyring.Decrypt(signer, retry)
+func compareDetails(keyring *Keyring, signer string, original, retry *Operation) comparison {
+	originalDetails, originalErr := keyring.Decrypt(signer, original)
+	retryDetails, retryErr := keyring.Decrypt(signer, retry)
 	var isEqual bool
 	switch {
 	case originalErr != nil || retryErr != nil:

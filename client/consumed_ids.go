@@ -33,15 +33,23 @@ func (c *Client) FindConsumedIDs(ctx context.Context, signer string, ids []strin
 	if err := c.confirmHeight(ctx); err != nil {
 		return nil, err
 	}
+	lookup := positionLookup{c, signer, ids}
 	round := readRound[positionAnswer]{client: c, needsWitness: true}
 	answers, err := round.repeat(ctx, func(ctx context.Context, e *endpoint) (positionAnswer, error) {
-		positions, err := c.fetchPositions(ctx, e, signer, ids)
+		positions, err := lookup.fetchPositions(ctx, e)
 		return positionAnswer{e, positions}, err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return c.mergePositions(ctx, signer, ids, answers)
+	return lookup.mergePositions(ctx, answers)
+}
+
+// positionLookup is one call of FindConsumedIDs.
+type positionLookup struct {
+	client *Client
+	signer string
+	ids    []string
 }
 
 type positionAnswer struct {
@@ -51,17 +59,15 @@ type positionAnswer struct {
 
 // mergePositions asks each validator for the receipt of every position that the other does not confirm. After one
 // that it fails to prove, the validator's unconfirmed positions do not count.
-func (c *Client) mergePositions(
-	ctx context.Context, signer string, ids []string, answers []positionAnswer,
-) ([]Position, error) {
-	merged := make([]Position, len(ids))
+func (l positionLookup) mergePositions(ctx context.Context, answers []positionAnswer) ([]Position, error) {
+	merged := make([]Position, len(l.ids))
 	for answerIndex, answer := range answers {
 		otherPositions, hasFailed := answers[len(answers)-1-answerIndex].positions, false
 		for index, position := range answer.positions {
 			if position == otherPositions[index] {
 				merged[index] = position
 			} else if position.Height != 0 && !hasFailed {
-				proven, _ := c.fetchProvenPosition(ctx, answer.endpoint, signer, ids[index])
+				proven, _ := l.fetchProvenPosition(ctx, answer.endpoint, l.ids[index])
 				if hasFailed = proven != position; hasFailed {
 					answer.endpoint.demote()
 				} else if proven.Height > merged[index].Height { // An ID can be used again after the retention period.
@@ -76,43 +82,45 @@ func (c *Client) mergePositions(
 	return merged, nil
 }
 
-func (c *Client) fetchPositions(ctx context.Context, e *endpoint, signer string, ids []string) ([]Position, error) {
-	request := &apiv1.FindConsumedIdsRequest{Signer: signer, Ids: ids, MinHeight: c.GetVerifiedHeight()}
+func (l positionLookup) fetchPositions(ctx context.Context, e *endpoint) ([]Position, error) {
+	request := &apiv1.FindConsumedIdsRequest{Signer: l.signer, Ids: l.ids, MinHeight: l.client.GetVerifiedHeight()}
 	response, err := e.getService().FindConsumedIds(ctx, request)
 	if connect.CodeOf(err) == connect.CodeUnimplemented { // A validator of release 0.1.0.
-		return c.fetchEachPosition(ctx, e, signer, ids)
+		return l.fetchEachPosition(ctx, e)
 	} else if err != nil {
 		return nil, err
 	}
-	positions := make([]Position, len(ids))
+	positions := make([]Position, len(l.ids))
 	for _, consumed := range response.GetConsumed() {
-		if uint64(consumed.GetIdIndex()) >= uint64(len(ids)) {
-			return nil, fmt.Errorf("answer names ID %d of %d", consumed.GetIdIndex(), len(ids))
+		if uint64(consumed.GetIdIndex()) >= uint64(len(l.ids)) {
+			return nil, fmt.Errorf("answer names ID %d of %d", consumed.GetIdIndex(), len(l.ids))
 		}
 		positions[consumed.GetIdIndex()] = Position{Height: consumed.GetHeight(), Index: int(consumed.GetIndex())}
 	}
-	_, err = c.answers.acceptTip(ctx, e, response.GetTip(), request.MinHeight)
+	_, err = l.client.answers.acceptTip(ctx, e, response.GetTip(), request.MinHeight)
 	return positions, err
 }
 
 // fetchProvenPosition returns the zero Position unless e shows the receipt that consumed id.
-func (c *Client) fetchProvenPosition(ctx context.Context, e *endpoint, signer, id string) (Position, error) {
+func (l positionLookup) fetchProvenPosition(ctx context.Context, e *endpoint, id string) (Position, error) {
 	// Without a creation time, an unknown ID counts as pruned once the chain has forgotten any.
-	status, err := c.fetchStatus(ctx, e, LookupKey{Signer: signer, ID: id, CreatedAtMs: time.Now().UnixMilli()})
+	status, err := l.client.fetchStatus(ctx, e, LookupKey{
+		Signer: l.signer, ID: id, CreatedAtMs: time.Now().UnixMilli(),
+	})
 	if err != nil || status.receipt == nil {
 		return Position{}, err
 	}
 	return status.receipt.GetPosition(), nil
 }
 
-func (c *Client) fetchEachPosition(ctx context.Context, e *endpoint, signer string, ids []string) ([]Position, error) {
+func (l positionLookup) fetchEachPosition(ctx context.Context, e *endpoint) ([]Position, error) {
 	const maxConcurrentLookups = 4
-	positions := make([]Position, len(ids))
+	positions := make([]Position, len(l.ids))
 	lookups, ctx := errgroup.WithContext(ctx)
 	lookups.SetLimit(maxConcurrentLookups)
-	for index, id := range ids {
+	for index, id := range l.ids {
 		lookups.Go(func() (err error) {
-			positions[index], err = c.fetchProvenPosition(ctx, e, signer, id)
+			positions[index], err = l.fetchProvenPosition(ctx, e, id)
 			return err
 		})
 	}

@@ -18,6 +18,7 @@ import (
 const (
 	validatorDirectory = "internal/validator/"
 	maxFileLines       = 600
+	maxMethods         = 50
 )
 
 // Any component may import these. They hold no state of a component.
@@ -128,6 +129,14 @@ func listMethods(files []sourceFile) map[string][]string {
 		}
 	}
 	return methods
+}
+
+func TestNoTypeHasTooManyMethods(t *testing.T) {
+	for directory, files := range parseModule(t) {
+		for typeName, methods := range listMethods(files) {
+			assert.LessOrEqual(t, len(methods), maxMethods, "split %s of %s by its state", typeName, directory)
+		}
+	}
 }
 
 func TestNoFileIsTooLong(t *testing.T) {
