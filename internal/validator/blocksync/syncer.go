@@ -30,6 +30,10 @@ const (
 	// nearDifference is the most by which the round trips within one site differ.
 	nearDifference = 5 * time.Millisecond
 	spareCount     = 2
+	// nearTimeout is ample for a source in the same site, unless the machines are busy.
+	nearTimeout = 100 * time.Millisecond
+	// minRedundantBlocks per request outpace the chain from a distant source, however often the near ones time out.
+	minRedundantBlocks = 8
 )
 
 // Source is a connected peer and the blocks that it claims to hold.
@@ -56,7 +60,9 @@ type pendingRequest struct {
 	Request
 	deadline  time.Duration
 	abandonAt time.Duration
-	isOverdue bool
+	// nearDeadline is 0 unless the source is in the same site.
+	nearDeadline time.Duration
+	isOverdue    bool
 }
 
 // Syncer tracks requests and downloaded blocks. It is not safe for concurrent use.
@@ -87,6 +93,9 @@ func New(rotation int) *Syncer {
 // PlanRequests returns the requests to send for the blocks above height.
 func (s *Syncer) PlanRequests(now time.Duration, height uint64, sources []Source) (requests []Request) {
 	activeCount := s.expireRequests(now, height)
+	if s.IsRedundant {
+		s.blocksPerRequest = max(s.blocksPerRequest, minRedundantBlocks)
+	}
 	sources = slices.DeleteFunc(sources, func(source Source) bool {
 		penalizedAt, isPenalized := s.penalizedAt[source.Peer]
 		return source.Height <= height || isPenalized && now < penalizedAt+penalty || s.findRequest(source.Peer) >= 0
@@ -116,9 +125,10 @@ func (s *Syncer) PlanRequests(now time.Duration, height uint64, sources []Source
 			source.Peer, wire.BlocksRequest{Height: first, Count: int(min(uint64(count), source.Height-first+1))},
 		}
 		timeout := min(baseTimeout+timeoutRoundTrips*source.RoundTrip, maxTimeout)
-		s.pending = append(s.pending, &pendingRequest{
-			Request: request, deadline: now + timeout, abandonAt: now + abandonTimeouts*timeout,
-		})
+		pending := &pendingRequest{Request: request, deadline: now + timeout, abandonAt: now + abandonTimeouts*timeout}
+		if s.pending = append(s.pending, pending); source.RoundTrip < nearDifference {
+			pending.nearDeadline = now + nearTimeout
+		}
 		requests, activeCount = append(requests, request), activeCount+1
 		if s.IsRedundant && first == height+1 {
 			requests = append(requests, s.planSpareRequests(now, request.Message, source, sources)...)
@@ -146,6 +156,17 @@ func (s *Syncer) planSpareRequests(
 		requests, farther = append(requests, request), slices.Delete(farther, index, index+1)
 	}
 	return requests
+}
+
+// ExpireNearRequests times out the requests that the local site has not answered within nearTimeout, and reports
+// whether there were any.
+func (s *Syncer) ExpireNearRequests(now time.Duration) (hasExpired bool) {
+	for _, request := range s.pending {
+		if request.nearDeadline != 0 && now >= request.nearDeadline {
+			request.deadline, request.nearDeadline, hasExpired = now, 0, true
+		}
+	}
+	return hasExpired
 }
 
 func (s *Syncer) expireRequests(now time.Duration, height uint64) (activeCount int) {

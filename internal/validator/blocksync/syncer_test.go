@@ -146,8 +146,9 @@ func TestRedundantRequestPassesASilentNearSource(t *testing.T) {
 	require.Equal(t, farSource.Peer, requests[1].Peer)
 
 	answerRequest(s, startTime, 0, requests[1], []byte{1})
-	require.Equal(t, uint64(1), takeBlocks(s, 0))
-	require.Equal(t, uint64(2), planOneRequest(t, s, startTime, 1, farSource).Message.Height)
+	require.EqualValues(t, minRedundantBlocks, takeBlocks(s, 0))
+	next := planOneRequest(t, s, startTime, minRedundantBlocks, farSource)
+	require.EqualValues(t, minRedundantBlocks+1, next.Message.Height)
 }
 
 func TestOnlyDistantSourcesGetManyRequestsAtOnce(t *testing.T) {
@@ -158,5 +159,16 @@ func TestOnlyDistantSourcesGetManyRequestsAtOnce(t *testing.T) {
 		}
 		s.requestLimit = maxRequests
 		require.Len(t, s.PlanRequests(startTime, 0, sources), expectedCount, source.Peer)
+	}
+}
+
+func TestOnlyARequestToTheLocalSiteExpiresEarly(t *testing.T) {
+	for source, isNear := range map[Source]bool{nearSource: true, farSource: false} {
+		s := New(0)
+		planOneRequest(t, s, startTime, 0, source)
+		require.False(t, s.ExpireNearRequests(startTime+nearTimeout-1))
+		require.Equal(t, isNear, s.ExpireNearRequests(startTime+nearTimeout))
+		source.Peer = "other"
+		require.Equal(t, isNear, len(s.PlanRequests(startTime+nearTimeout, 0, []Source{source})) > 0)
 	}
 }

@@ -20,6 +20,8 @@ const (
 	// often short of CPU, and a second copy of them would make it later.
 	gracePerMiB  = 300 * time.Millisecond
 	planInterval = 100 * time.Millisecond
+	// After a near source has failed, requests are redundant for redundantDuration, up to a lag of maxRedundantLag.
+	redundantDuration, maxRedundantLag = 10 * time.Second, 64
 	// BlocksPerTurn is how many downloaded blocks the driver decides before it takes other inputs.
 	BlocksPerTurn = 4
 )
@@ -32,8 +34,9 @@ type Downloader struct {
 	checker  blockChecker
 	sharing  siteSharing
 
-	behindSince time.Duration // When a peer first claimed a height above the current tip; 0 if none does.
-	nextPlan    time.Duration
+	behindSince    time.Duration // When a peer first claimed a height above the current tip; 0 if none does.
+	nextPlan       time.Duration
+	redundantUntil time.Duration
 	// lastHeight is the last block that came from a peer. The next one needs no grace period.
 	lastHeight uint64
 }
@@ -104,8 +107,7 @@ func (d *Downloader) RequestBlocks(view component.View, heldBytes int, isHeld bo
 	}
 	d.nextPlan = view.Now + planInterval
 	d.env.WakeAt(d.nextPlan)
-	sources := d.sharing.preferOwnSite(view, d.peers, listSources(view, d.peers))
-	d.requests.IsRedundant = d.env.Router.IsRedundant() && !d.peers.IsFarBehind(view)
+	sources := d.selectSources(view)
 	for _, request := range d.requests.PlanRequests(view.Now, view.Height, sources) {
 		d.env.Emit(event.BlocksRequested{
 			Peer: request.Peer, Height: request.Message.Height, Count: request.Message.Count,
@@ -113,6 +115,21 @@ func (d *Downloader) RequestBlocks(view component.View, heldBytes int, isHeld bo
 		})
 		d.env.SendControl(request.Peer, &request.Message)
 	}
+}
+
+// selectSources also decides whether requests are redundant. A site's faulty relays can leave its honest members behind,
+// and are then their nearest sources, so one unanswered request makes those ask other sites too.
+func (d *Downloader) selectSources(view component.View) []blocksync.Source {
+	canRepeat := d.peers.GetNetworkHeight() <= view.Height+maxRedundantLag && d.env.Router.HasSpareCapacity()
+	if canRepeat && d.requests.ExpireNearRequests(view.Now) {
+		d.redundantUntil = view.Now + redundantDuration
+	}
+	sources := listSources(view, d.peers)
+	if d.requests.IsRedundant = canRepeat && view.Now < d.redundantUntil; d.requests.IsRedundant {
+		return sources
+	}
+	d.requests.IsRedundant = d.env.Router.IsRedundant() && !d.peers.IsFarBehind(view)
+	return d.sharing.preferOwnSite(view, d.peers, sources)
 }
 
 func listSources(view component.View, table *peers.Table) (sources []blocksync.Source) {

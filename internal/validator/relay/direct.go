@@ -66,6 +66,11 @@ func (r *Router) startDirectSending(now time.Duration) {
 	}
 }
 
+// HasSpareCapacity reports whether neither the CPU nor the load speaks against further copies.
+func (r *Router) HasSpareCapacity() bool {
+	return !r.redundancy.isShortOfCPU && !r.batches.hasLongInterval && !r.batches.isStriping
+}
+
 // IsSendingDirectly reports whether this validator bypasses the relays now.
 func (r *Router) IsSendingDirectly() bool {
 	return r.direct.Until != 0 && r.clock.GetMonotonic() < r.direct.Until
