@@ -151,7 +151,8 @@ func (a *Admission) ResendBatches(view component.View) {
 		isPassedOver := view.Height > local.sentHeight && view.ProposedAt >= local.sentAt+firstResendDelay/2
 		if view.Now >= local.sentAt+delay+4*a.env.GetLoadMargin() && isPassedOver && !a.pool.isProposed(local.batch.ID) {
 			*local = localBatch{local.batch, view.Now, view.Height, local.resendCount + 1}
-			if !a.pool.isLoadHigh {
+			// A faulty proposer's empty block causes one resend, which is no reason to go beyond redundancy.
+			if !a.pool.isLoadHigh && (local.resendCount > 1 || !a.env.Router.IsRedundant()) {
 				a.pool.peers.RecordMiss(view, relay.MissBatch)
 			}
 			a.env.Router.SendBatch(local.batch, true)

@@ -11,7 +11,11 @@ import (
 // from a round that others' abstentions block. An abstention starts the others' timeouts sooner, so round 0 gets none
 // while they can decide without one.
 func claimAbstention(view component.View, table *peers.Table, state *heightState) []component.OwnMessage {
-	state.machine.AbandonIfBlocked(func(validator int) bool { return !table.HasFailedProbe(view, validator) })
+	// If a faulty third abstains, one lost probe would block every early round, so it counts only in a stall.
+	state.machine.AbandonIfBlocked(func(validator int) bool {
+		return validator == state.self || table.FindPeer(state.getName(validator)) != nil &&
+			(state.stall.count == 0 || state.epoch != view.Epoch || !table.HasFailedProbe(view, validator))
+	})
 	round := state.machine.GetRound()
 	isOptional := round == 0 && state.height <= view.Fence && state.stall.count == 0
 	if !state.machine.CanAbstain() || isOptional && table.CanPeersCommit(view) {

@@ -76,7 +76,7 @@ func (r *retransmitter) retransmitIfStalled(view component.View, heights window)
 		return // The height is decided; catch-up fetches its certificate.
 	}
 	r.env.Emit(event.Retransmitted{Height: state.height})
-	if state.stall.count > 1 && state.machine.GetStep() != chain.StepPropose {
+	if state.stall.count > 1 && r.areVotesLost(view.Now, state) {
 		r.peers.RecordMiss(view, relay.MissResend)
 	} else {
 		r.peers.RecordMiss(view, relay.MissFetch)
@@ -97,6 +97,13 @@ func (r *retransmitter) retransmitIfStalled(view component.View, heights window)
 	}
 	r.sendLock(state)
 	r.requestMessages(state)
+}
+
+// areVotesLost tells a stall that relays have caused from one that a faulty proposer has.
+func (r *retransmitter) areVotesLost(now time.Duration, state *heightState) bool {
+	c, step := state.findLikelyWinner(), state.machine.GetStep()
+	return state.machine.GetRound() == 0 && step != chain.StepPropose && !state.machine.HasAnyQuorum(0, step) &&
+		c != nil && c.executedAt != 0 && now > c.executedAt+2*r.peers.GetNetworkRoundTrip()
 }
 
 // requestSkippedProposals asks, once, for a proposal that its child or its prevotes have overtaken by more than routes

@@ -104,8 +104,18 @@ func (w *turnWatcher) watchTurn(view component.View, heights window, state *heig
 		if t.isEnded = w.env.HasReached(view.Now, since+w.peers.GetNetworkRoundTrip()+w.overdueSlack); !t.isEnded {
 			t.deferredHash = proposal.BlockHash
 		}
-	} else if isDue && t.skipCount < maxOverdueSkips && w.env.HasReached(view.Now, w.computeDeadline(view, state, c)) {
-		w.skipExpected(view, state)
+	} else if isDue && t.skipCount < maxOverdueSkips {
+		if deadline := w.computeDeadline(view, state, c); w.env.HasReached(view.Now, deadline) {
+			w.skipExpected(view, state)
+		} else {
+			postponeProposeTimeout(state, deadline+minOverdueSlack) // A skip is cheaper than a failed round.
+		}
+	}
+}
+
+func postponeProposeTimeout(state *heightState, deadline time.Duration) {
+	if timer := &state.timers[chain.StepPropose]; timer.round == state.turn.round && timer.deadline != 0 {
+		timer.deadline = max(timer.deadline, deadline)
 	}
 }
 
@@ -139,10 +149,7 @@ func (w *turnWatcher) updateDueTime(view component.View, heights window, state *
 // computeExpectedArrival returns when the awaited proposal should arrive.
 func (w *turnWatcher) computeExpectedArrival(view component.View, state *heightState) time.Duration {
 	t, roundTrip := &state.turn, w.peers.GetNetworkRoundTrip()
-	startAt, oneWayDelay := t.dueAt, roundTrip/2
-	if peer := w.peers.FindPeer(state.getName(t.expected)); peer != nil {
-		oneWayDelay = min(w.peers.GetRoundTrip(view, peer)/2, oneWayDelay)
-	}
+	startAt := t.dueAt
 	if t.expectedAt != 0 || t.round > 0 {
 		// A substitute needs the requests of validators that may be farther and later than this one.
 		startAt = max(startAt, t.expectedAt) + roundTrip
@@ -150,7 +157,15 @@ func (w *turnWatcher) computeExpectedArrival(view component.View, state *heightS
 	if t.wasIdle {
 		startAt += roundTrip
 	}
-	return startAt + oneWayDelay
+	return startAt + w.getRoundTripToExpected(view, state)/2
+}
+
+func (w *turnWatcher) getRoundTripToExpected(view component.View, state *heightState) time.Duration {
+	roundTrip := w.peers.GetNetworkRoundTrip()
+	if peer := w.peers.FindPeer(state.getName(state.turn.expected)); peer != nil {
+		return min(w.peers.GetRoundTrip(view, peer), roundTrip)
+	}
+	return roundTrip
 }
 
 // computeDeadline returns when the expected proposer is overdue. c is the block of the round's proposal, or nil.
@@ -158,10 +173,9 @@ func (w *turnWatcher) computeDeadline(view component.View, state *heightState, c
 	slack := w.overdueSlack + max(w.env.GetLoadMargin(), w.pool.GetHighLoadSlack())
 	deadline := w.computeExpectedArrival(view, state) + slack
 	if c != nil && state.getProposal().Validator == state.turn.expected {
-		// Its batches may need one fetch, which began when it arrived.
-		arrivedAt := max(state.turn.dueAt, c.arrivedAt)
-		fetchStart := min(deadline, arrivedAt+slack)
-		deadline = max(deadline, fetchStart+w.peers.GetNetworkRoundTrip()+w.overdueSlack)
+		// Its batches may need one fetch from its site, which began soon after it arrived.
+		fetchStart := min(deadline, max(state.turn.dueAt, c.arrivedAt)+firstFetchDelay)
+		deadline = max(deadline, fetchStart+w.getRoundTripToExpected(view, state)+slack+w.overdueSlack-minOverdueSlack)
 	}
 	return deadline
 }
@@ -174,9 +188,7 @@ func (w *turnWatcher) skipExpected(view component.View, state *heightState) {
 	t.skipCount, t.skipped, t.skippedAt = t.skipCount+1, t.selection.GetExpected(), view.Now
 	w.selector.SkipOverdue(view, t.selection)
 	w.env.WakeAt(view.Now)
-	if timer := &state.timers[chain.StepPropose]; timer.round == t.round && timer.deadline != 0 {
-		timer.deadline = max(timer.deadline, view.Now+w.peers.GetNetworkRoundTrip()+2*w.overdueSlack)
-	}
+	postponeProposeTimeout(state, view.Now+w.peers.GetNetworkRoundTrip()+2*w.overdueSlack)
 }
 
 // recordLateness adapts the slack, so that a slow machine or large blocks make no proposer overdue.
