@@ -26,8 +26,8 @@ type Config struct {
 	// KeySigner replaces Key for an Ed25519 key that is held elsewhere, such as in an HSM. It signs each batch
 	// and each TLS handshake, possibly at the same time.
 	KeySigner crypto.Signer
-	// EncryptionKeys read payment details, besides Key: the firm's encryption key if it is not Key, and
-	// the keys that were used for that before a rotation.
+	// EncryptionKeys holds the firm's encryption key if it is not Key, and the keys that were used for that before
+	// a rotation. Without the current one, an operation with a memo or details fails with ErrNoEncryptionKey.
 	EncryptionKeys []*PrivateKey
 	// PublicMemos sends Operation.Memo as plaintext, which every member can read, and drops Details.Elements.
 	PublicMemos bool

@@ -26,12 +26,16 @@ const (
 var ErrNoPrivateDetails = fmt.Errorf("%w, under which every member can read a memo: omit the memo, or publish it "+
 	"with --public-memo, public_memos in the profile or Config.PublicMemos", ErrProtocolV1)
 
+// ErrNoEncryptionKey means that an operation has a memo or details, and the client lacks its firm's encryption key.
+// Under any other key the firm's second signer and its index could not read them. Nothing was sent, and an earlier
+// submission of the same ID keeps its outcome.
+var ErrNoEncryptionKey = errors.New("the client lacks the encryption key")
+
 // keyDirectory is the members' proven encryption keys at one time. It is immutable.
 type keyDirectory struct {
 	requestedAt time.Time
 	keys        map[string]encryption.PublicKey
-	// ownKey and ownKeyError are the results of selectOwnKey.
-	ownKey      encryption.PublicKey
+	// ownKeyError is not nil if the keyring lacks the key of the client's firm.
 	ownKeyError error
 }
 
@@ -77,7 +81,10 @@ func (e *encryptor) fetchDirectory(ctx context.Context) error {
 				directory.keys[name] = key
 			}
 		}
-		directory.ownKey, directory.ownKeyError = e.selectOwnKey(directory)
+		signer := e.client.config.Signer
+		if !slices.Contains(e.client.keyring.ListPublicKeys(), directory.keys[signer]) {
+			directory.ownKeyError = newMissingKeyError(signer, members)
+		}
 		e.directory.Store(directory)
 		return nil, nil
 	})
@@ -124,29 +131,28 @@ func (e *encryptor) tryEncrypt(operation *Operation, receivedAt time.Time) (isDo
 	if receivedAt.Sub(directory.requestedAt) > keyRefreshAge {
 		e.startRefresh()
 	}
-	if directory.ownKeyError != nil {
-		return true, directory.ownKeyError
-	}
+	ownKey := directory.keys[config.Signer]
 	peerKey, isMember := directory.keys[getRecipient(config.Signer, operation)]
-	if !isMember && directory.requestedAt.Before(receivedAt) {
-		return false, nil // The recipient may have joined since.
-	} else if !isMember {
-		peerKey = directory.ownKey // The ledger rejects the operation, and nobody else can read it.
+	switch {
+	case (directory.ownKeyError != nil || !isMember) && directory.requestedAt.Before(receivedAt):
+		return false, nil // The firm may have replaced its key since, or the recipient may have joined.
+	case directory.ownKeyError != nil:
+		return true, directory.ownKeyError
+	case !isMember:
+		peerKey = ownKey // The ledger rejects the operation, and nobody else can read it.
 	}
-	return true, e.client.keyring.Encrypt(config.Signer, operation, directory.ownKey, peerKey)
+	return true, e.client.keyring.Encrypt(config.Signer, operation, ownKey, peerKey)
 }
 
-// selectOwnKey prefers the firm's encryption key, with which all its systems can read what it sent.
-func (e *encryptor) selectOwnKey(directory *keyDirectory) (encryption.PublicKey, error) {
-	config, heldKeys := &e.client.config, e.client.keyring.ListPublicKeys()
-	switch firmKey := directory.keys[config.Signer]; {
-	case slices.Contains(heldKeys, firmKey):
-		return firmKey, nil
-	case config.Key != nil:
-		return heldKeys[len(heldKeys)-1], nil // BuildKeyring puts the payment key last.
+func newMissingKeyError(signer string, members map[string]chain.Member) error {
+	member, isMember := members[signer]
+	if !isMember {
+		return fmt.Errorf("%w of %s, which is not a member", ErrNoEncryptionKey, signer)
 	}
-	return encryption.PublicKey{}, fmt.Errorf("cannot encrypt details: Config.EncryptionKeys lacks the encryption key "+
-		"of %s; a firm whose payment keys are in an HSM publishes one with set_encryption_key", config.Signer)
+	return fmt.Errorf("%w of %s (%s), which a memo or details need: add its file with --encryption-key, "+
+		"encryption_key_files in the profile or Config.EncryptionKeys, and use the same ID again; if that is a "+
+		"payment key that this system must not hold, publish a separate one with set_encryption_key",
+		ErrNoEncryptionKey, signer, member.EncryptionKey)
 }
 
 // publishMemo keeps the memo of Details, and drops the elements, which are never public.

@@ -149,6 +149,55 @@ func TestExternalPaymentKeyNeedsTheFirmsEncryptionKey(t *testing.T) {
 	require.ErrorIs(t, err, encryption.ErrUnreadable)
 }
 
+func publishEncryptionKey(t *testing.T, network *apitest.Network, key *chain.PrivateKey) {
+	config := network.GetClientConfig(0)
+	change, err := ledgertest.BuildGovernance(network.ChainID, "rotate", time.Now().UnixMilli(), 4,
+		[]*chain.PrivateKey{key},
+		governance.Action{Kind: governance.SetEncryptionKey, Name: config.Signer, Key: key.GetPublicKey()})
+	require.NoError(t, err)
+	requireSettled(t, startSubmission(t, apitest.NewClient(t, config), change))
+}
+
+func TestDetailsAreEncryptedOnlyWithTheFirmsCurrentEncryptionKey(t *testing.T) {
+	network := startCommittingNetwork(t, apitest.Options{})
+	config, firmKey := network.GetClientConfig(0), chain.GeneratePrivateKey()
+	earlier := buildTransferWithMemo("invoice 17")
+	original := requireSettled(t, startSubmission(t, apitest.NewClient(t, config), earlier))
+	publishEncryptionKey(t, network, firmKey)
+
+	keyless, later := apitest.NewClient(t, config), buildTransferWithMemo("invoice 18")
+	for _, transfer := range []client.Operation{earlier, later} {
+		_, err := keyless.Submit(t.Context(), transfer)
+		require.ErrorIs(t, err, client.ErrNoEncryptionKey)
+		require.ErrorContains(t, err, firmKey.GetPublicKey().String())
+	}
+	requireSettled(t, startSubmission(t, keyless, buildTransferWithMemo("")))
+
+	config.EncryptionKeys = []*client.PrivateKey{firmKey}
+	c := apitest.NewClient(t, config)
+	require.Equal(t, original.GetPosition(), requireSettled(t, startSubmission(t, c, earlier)).GetPosition())
+	receipt := requireSettled(t, startSubmission(t, c, later))
+	firmKeyring, err := encryption.NewKeyring(network.ChainID, firmKey)
+	require.NoError(t, err)
+	details, err := firmKeyring.Decrypt(receipt.Signer, &receipt.Operation)
+	require.NoError(t, err)
+	require.Equal(t, "invoice 18", details.Memo)
+}
+
+func TestKeysAreReadAgainBeforeARefusal(t *testing.T) {
+	network := startCommittingNetwork(t, apitest.Options{})
+	config, firmKey := network.GetClientConfig(0), chain.GeneratePrivateKey()
+	seed := config.Key.GetSeed()
+	config.Key, config.KeySigner = nil, ed25519.NewKeyFromSeed(seed[:])
+	config.EncryptionKeys = []*client.PrivateKey{firmKey}
+	c := apitest.NewClient(t, config)
+	_, err := c.Submit(t.Context(), buildTransferWithMemo("secret"))
+	require.ErrorIs(t, err, client.ErrNoEncryptionKey)
+
+	publishEncryptionKey(t, network, firmKey)
+	requireSettled(t, startSubmission(t, c, buildTransferWithMemo("secret")))
+}
+
 func TestPlaintextIsRefusedInALegAndBeforeAnApproval(t *testing.T) {
 	network := startCommittingNetwork(t, apitest.Options{})
 	c := apitest.NewClient(t, network.GetClientConfig(0))

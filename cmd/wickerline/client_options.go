@@ -43,7 +43,7 @@ func (o *clientOptions) addOfflineFlags(command *cobra.Command) {
 		"client profile `FILE` (default $"+profileVariable+", else ./"+defaultProfilePath+")")
 	flags.StringVar(&o.overrides.GenesisFile, "genesis", "", "genesis `FILE`, in place of the profile's")
 	flags.StringArrayVar(&o.overrides.EncryptionKeyFiles, "encryption-key", nil,
-		"key `FILE` that reads payment details, besides the profile's; repeat it for retired keys")
+		"`FILE` of the firm's encryption key, besides the profile's; repeat it for retired keys")
 	flags.BoolVar(&o.isJSON, "json", false, "print JSON")
 }
 

@@ -248,9 +248,11 @@ func TestKeyRolesFromTheCommandLine(t *testing.T) {
 	requireRejection(t, "key_limit_exceeded", profile, buildTransfer(clerkPath, "1000.01", "EUR")...)
 	requireRejection(t, "key_limit_exceeded", profile, buildTransfer(clerkPath, "1", "USD")...)
 	path := filepath.Join(t.TempDir(), "large.json")
-	requireCommand(
-		t,
-		append(buildTransfer(clerkPath, "990", "EUR"), "--memo", "rent", "--prepare", path, "--profile", profile)...)
+	prepare := append(buildTransfer(clerkPath, "990", "EUR"), "--memo", "rent", "--prepare", path)
+	requireCommandError(t, "lacks the encryption key of firm-000", profile, prepare...)
+	firmFlags := []string{"--encryption-key", member.GetPaymentKeyPath(), "--profile", profile}
+	requireCommand(t, append(prepare, firmFlags...)...)
+	require.Contains(t, requireCommand(t, append([]string{"prepared", "show", path}, firmFlags...)...), "rent")
 	requireCommand(t, "prepared", "approve", path, "--key", checkerPath, "--profile", profile)
 	requireOutcome(t, "settled", 0, profile, "prepared", "submit", path, "--key", checkerPath)
 

@@ -32,7 +32,7 @@ export interface ClientOptions {
   key: SigningKey;
   /** HOST:PORT of validators, in order of preference: plaintext on loopback, mutual TLS elsewhere. */
   endpoints: readonly string[];
-  /** The firm's published encryption key and its retired keys, which read details that key cannot. */
+  /** The firm's encryption key if it is not key, which every memo needs, and its retired encryption keys. */
   encryptionKeys?: readonly SigningKey[];
   /** Sends memos as plaintext, which every member can read, and drops the elements of details. Default false. */
   publicMemos?: boolean;

@@ -1,5 +1,5 @@
 import { isDeepStrictEqual } from "node:util";
-import { FormatError, requireFormat } from "./errors.js";
+import { FormatError, NoEncryptionKeyError, requireFormat } from "./errors.js";
 import { Keyring, mergeDetails, removeRemittance } from "./keyring.js";
 import { convertPublicKey, type SigningKey } from "./keys.js";
 import type { Network } from "./network.js";
@@ -69,9 +69,8 @@ export class Encryptor {
       .map((account) => account && getAccountOwner(account))
       .find((owner) => owner && owner !== signer);
     const directory = await this.#getDirectory(recipient ?? signer, deadlineMs);
-    // The firm's encryption key lets all its systems read what this one sent.
-    const firmKey = findEncryptionKey(directory, signer);
-    const ownKey = this.keyring.publicKeys.find((key) => firmKey?.equals(key)) ?? this.keyring.publicKeys[0]!;
+    const ownKey = this.#findOwnKey(directory);
+    if (!ownKey) throw new NoEncryptionKeyError(signer, directory.members.get(signer)?.encryptionKey);
     // The ledger rejects a payment to a non-member, and nobody else can read it.
     return this.keyring.encryptDetails(
       signer,
@@ -109,15 +108,21 @@ export class Encryptor {
     return isEqual ? "equal" : "different";
   }
 
+  /** Returns the firm's encryption key, if the keyring has it. */
+  #findOwnKey(directory: KeyDirectory): Buffer | undefined {
+    const firmKey = findEncryptionKey(directory, this.options.signer);
+    return this.keyring.publicKeys.find((key) => firmKey?.equals(key));
+  }
+
   async #getDirectory(recipient: string, deadlineMs: number): Promise<KeyDirectory> {
     const calledAtMs = performance.now();
     let directory = this.#directory;
     if (directory && calledAtMs - directory.requestedAtMs > KEY_REFRESH_AGE_MS) {
       this.#fetchDirectory(deadlineMs).catch(() => {}); // The keys in use stay valid until MAX_KEY_AGE_MS.
     }
-    // An unknown recipient may have joined since.
-    const isUsable = ({ requestedAtMs, members }: KeyDirectory) =>
-      calledAtMs - requestedAtMs <= (members.has(recipient) ? MAX_KEY_AGE_MS : 0);
+    // An unknown recipient may have joined since, and the firm may have replaced a key that the keyring lacks.
+    const isUsable = (keys: KeyDirectory) =>
+      calledAtMs - keys.requestedAtMs <= (keys.members.has(recipient) && this.#findOwnKey(keys) ? MAX_KEY_AGE_MS : 0);
     while (!directory || !isUsable(directory)) directory = await this.#fetchDirectory(deadlineMs);
     return directory;
   }

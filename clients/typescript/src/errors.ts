@@ -59,6 +59,24 @@ export class QueueFullError extends Error {
   override name = "QueueFullError";
 }
 
+/**
+ * An operation has a memo or details, and the client lacks its firm's encryption key. Under any other key the firm's
+ * other systems could not read them. Nothing was sent, and an earlier submission of the same ID keeps its outcome.
+ */
+export class NoEncryptionKeyError extends Error {
+  override name = "NoEncryptionKeyError";
+
+  constructor(signer: string, publicKey: Buffer | undefined) {
+    super(
+      publicKey
+        ? `the client lacks the encryption key of ${signer} (${publicKey.toString("hex")}), which a memo or details ` +
+            "need: add it to encryptionKeys, and use the same ID again; if that is a payment key that this system " +
+            "must not hold, publish a separate one with set_encryption_key"
+        : `the client lacks the encryption key of ${signer}, which is not a member`,
+    );
+  }
+}
+
 /** The cause of a PendingError if the ID's operation differs at most in details that the client cannot decrypt. */
 export class UnreadableOriginalError extends Error {
   override name = "UnreadableOriginalError";

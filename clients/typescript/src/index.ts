@@ -5,6 +5,7 @@ export { listReceiptEntries, type Entry, type EntryPage, type EntryQuery } from 
 export type { Currency, Epoch, Validator } from "./epoch.js";
 export {
   FormatError,
+  NoEncryptionKeyError,
   PendingError,
   PrunedError,
   QueueFullError,

@@ -9,6 +9,7 @@ import {
   encodeReceipt,
   findElement,
   FormatError,
+  Keyring,
   PendingError,
   UnreadableOriginalError,
   type Client,
@@ -260,6 +261,19 @@ describe("payments", { timeout: 300_000 }, () => {
     for (const { operation } of [original, later])
       assert.equal(newPayee.decryptDetails("firm-000", operation)?.memo, transfer.memo);
     assert.equal(thirdFirm.decryptDetails("firm-000", later.operation), undefined);
+  });
+
+  test("a client without the firm's encryption key sends no details", async () => {
+    const transfer = createTransfer(7n, { debit: "firm-002/EUR", credit: "firm-001/EUR", memo: "invoice 16" });
+    const { path, publicKey, key } = await generateKey("firm.key");
+    const signingKeys = [devnet.getKeyFile("firm-002"), devnet.getKeyFile("firm-002", "consensus"), path];
+    await devnet.applyChange(signingKeys, "--author", "firm-002", "set_encryption_key", "firm-002", publicKey);
+    const keyless = devnet.createClient("firm-002");
+    await assert.rejects(keyless.submitOperation(transfer), new RegExp(`NoEncryptionKeyError.*${publicKey}`));
+    assert.equal(await submitForResult(keyless, { ...transfer, ...createIdentity(), memo: undefined }), "settled");
+    const { operation } = await devnet.createClient("firm-002", { encryptionKeys: [key] }).submitOperation(transfer);
+    const firmKeyring = new Keyring(devnet.createVerifier().chainId, [key]);
+    assert.equal(firmKeyring.decryptDetails("firm-002", operation)?.memo, transfer.memo);
   });
 
   test("a retry whose original's details are unreadable has an unknown outcome", async () => {

@@ -258,7 +258,8 @@ func (v *validator) checkWithNetwork() error {
 	if v.firstPrivateLine != 0 {
 		probe := client.NewTransfer(v.options.Signer+"/a", v.options.Signer+"/b", 1, "EUR")
 		probe.Memo = "probe"
-		if _, err := v.options.Client.EncryptDetails(v.ctx, probe); errors.Is(err, client.ErrNoPrivateDetails) {
+		_, err := v.options.Client.EncryptDetails(v.ctx, probe)
+		if errors.Is(err, client.ErrNoPrivateDetails) || errors.Is(err, client.ErrNoEncryptionKey) {
 			v.reportProblem(v.firstPrivateLine, "%v", err)
 		}
 	}
