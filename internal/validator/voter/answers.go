@@ -37,10 +37,35 @@ func (r *Rejoin) RequestAnswer(view component.View, p *peers.Peer) {
 
 // AdmitRequest reports whether a request of sender gets an answer, and charges for it. A validator with
 // a lost log may have forgotten a higher height or round, so it does not answer. Nor does one that lacks its
-// remote signer's records.
+// remote signer's records, or whose answer cannot express them.
 func (r *Rejoin) AdmitRequest(view component.View, sender *peers.Peer) bool {
 	return r.getLogState(view) != rejoin.LogLost && r.remote.coversHeight(view.Height+1) &&
-		sender.TryServe(view.Now, rejoinAnswerCostBytes)
+		r.canReportPassedRounds(view) && sender.TryServe(view.Now, rejoinAnswerCostBytes)
+}
+
+// findHighestPassedHeight returns the highest height at which the key has passed a round, or the tip if that is
+// higher. It can be above the heights in flight if a process with a higher tip had the remote signer before.
+func (r *Rejoin) findHighestPassedHeight(view component.View) uint64 {
+	height := max(r.signer.GetHighestHeight(), view.Height)
+	for height > max(view.Height, r.signer.GetFloor()) && r.signer.CountPassedRounds(height) == 0 {
+		height--
+	}
+	return height
+}
+
+// canReportPassedRounds reports whether a requester would infer every passed round from an answer. One of protocol 1
+// has only the tip, from which package rejoin derives a bound.
+func (r *Rejoin) canReportPassedRounds(view component.View) bool {
+	switch height := r.findHighestPassedHeight(view); {
+	case r.remote == nil:
+		return true
+	case view.Epoch.Parameters.UsesProtocolV2():
+		return height <= view.Height+wire.MaxAnswerHeights
+	case view.Epochs.GetAt(height).Parameters.UsesProtocolV2():
+		return height <= view.Height+r.env.PipelineDepth
+	default:
+		return height <= view.Height+1
+	}
 }
 
 // AnswerRequest sends the height, the passed rounds, and votes, which are the requester's own at undecided heights.
@@ -62,7 +87,8 @@ func (r *Rejoin) AnswerRequest(
 		r.env.SendControl(sender.Name, &answer.RejoinAnswer)
 		return
 	}
-	for offset := range r.env.PipelineDepth {
+	heightCount := min(max(r.env.PipelineDepth, r.findHighestPassedHeight(view)-view.Height), wire.MaxAnswerHeights)
+	for offset := range heightCount {
 		answer.PassedRounds = append(answer.PassedRounds, r.signer.CountPassedRounds(view.Height+1+offset))
 	}
 	r.env.SendControl(sender.Name, answer)

@@ -182,12 +182,9 @@ func (r *Rejoin) enterFencedPhase(view component.View, certifiedHeight uint64) {
 	if r.enterPhase(view, phaseFenced); hadRejoined {
 		return
 	}
-	for height := view.Height + 1; height <= view.Height+r.env.PipelineDepth; height++ {
-		if height <= certifiedHeight ||
-			r.signer.CountPassedRounds(height) > 0 { // The quorum may include this validator.
-			r.readyHeight = max(r.readyHeight, height-1)
-		}
-	}
+	// The quorum may include this validator.
+	height := max(min(certifiedHeight, view.Height+r.env.PipelineDepth), r.findHighestPassedHeight(view))
+	r.readyHeight = max(r.readyHeight, max(height, 1)-1)
 }
 
 func (r *Rejoin) updateRoundFence(view component.View, chainView rejoin.Chain) {

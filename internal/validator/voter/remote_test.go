@@ -11,7 +11,9 @@ import (
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/signer"
 	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/component/componenttest"
 	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
 const remoteTip = 20
@@ -44,8 +46,8 @@ func (s *fakeSigner) SignStatement(chain.PublicKey, []byte) (chain.Signature, er
 }
 
 // newRemoteFixture returns a voter that signs above remoteTip.
-func newRemoteFixture(t *testing.T) (*fixture, *fakeSigner) {
-	f, signerDisk := newFixture(t, chain.ProtocolV2), disk.NewMemory()
+func newRemoteFixture(t *testing.T, protocolVersion uint32) (*fixture, *fakeSigner) {
+	f, signerDisk := newFixture(t, protocolVersion), disk.NewMemory()
 	require.NoError(t, errors.Join(f.voter.Close(), signer.Create(signerDisk)))
 	log, err := signer.Open(signerDisk, f.Env.ChainID, signer.Options{})
 	require.NoError(t, err)
@@ -81,7 +83,7 @@ func (f *fixture) releaseRemotely(t *testing.T) []component.OwnMessage {
 func TestBallotOutlastsItsSessionAndRespectsALockOfAnotherProcess(t *testing.T) {
 	for name, hasForeignLock := range map[string]bool{"no lock": false, "lock": true} {
 		t.Run(name, func(t *testing.T) {
-			f, remote := newRemoteFixture(t)
+			f, remote := newRemoteFixture(t, chain.ProtocolV2)
 			expected := chain.Ballot{Step: chain.StepPrevote, Height: remoteTip + 1, Round: 1, BlockHash: chain.Hash{2}}
 			f.voter.QueueMessages([]component.OwnMessage{{Vote: chain.Vote{Ballot: expected}}})
 			remote.err = errors.New("connection reset")
@@ -107,7 +109,7 @@ func TestBallotOutlastsItsSessionAndRespectsALockOfAnotherProcess(t *testing.T) 
 
 func TestUnknownOwnVoteIsADuplicateKeyOnlyIfTheSignerLacksItToo(t *testing.T) {
 	for _, isInSignersLog := range []bool{true, false} {
-		f, remote := newRemoteFixture(t)
+		f, remote := newRemoteFixture(t, chain.ProtocolV2)
 		vote := f.SignVote(0, chain.Ballot{Step: chain.StepPrevote, Height: remoteTip + 1})
 		if isInSignersLog {
 			remote.log.RecordVote(vote)
@@ -121,7 +123,7 @@ func TestUnknownOwnVoteIsADuplicateKeyOnlyIfTheSignerLacksItToo(t *testing.T) {
 }
 
 func TestValidatorBelowTheSignersFloorNeitherSignsNorAnswers(t *testing.T) {
-	f, remote := newRemoteFixture(t)
+	f, remote := newRemoteFixture(t, chain.ProtocolV2)
 	remote.log.Prune(remoteTip + 2)
 	f.voter.Rejoin.closeSession(errors.New("connection reset"))
 	f.callSigner()
@@ -129,4 +131,36 @@ func TestValidatorBelowTheSignersFloorNeitherSignsNorAnswers(t *testing.T) {
 	require.False(t, f.voter.IsSigning() || f.voter.Rejoin.AdmitRequest(f.View, peer))
 	f.decideThrough(remoteTip + 2)
 	require.True(t, f.voter.IsSigning() && f.voter.Rejoin.AdmitRequest(f.View, peer))
+}
+
+// reopenWithPrecommit gives the voter a new session, after another process has precommitted at height.
+func (f *fixture) reopenWithPrecommit(remote *fakeSigner, height uint64) {
+	remote.log.RecordVote(f.SignVote(0, chain.Ballot{Step: chain.StepPrecommit, Height: height, Round: 2}))
+	f.voter.Rejoin.closeSession(errors.New("connection reset"))
+	f.callSigner()
+}
+
+func TestStandbyWithALowerTipReportsEveryPassedRound(t *testing.T) {
+	const heightCount = chain.MaxPipelineDepth + 2
+	f, remote := newRemoteFixture(t, chain.ProtocolV2)
+	f.reopenWithPrecommit(remote, remoteTip+heightCount)
+	peer := peers.NewDetachedPeer(f.Env, ledgertest.GetFirmName(1))
+	require.True(t, f.voter.Rejoin.AdmitRequest(f.View, peer))
+	f.voter.Rejoin.AnswerRequest(f.View, peer, &wire.RejoinRequest{}, nil)
+	answers, _ := componenttest.ListMessages[*wire.RoundAnswer](f.TakeSent())
+	require.Len(t, answers, 1)
+	require.Equal(t, append(make([]int32, heightCount-1), 3), answers[0].PassedRounds)
+}
+
+func TestStandbyGivesNoAnswerThatCannotHoldItsPassedRounds(t *testing.T) {
+	for protocolVersion, heightCount := range map[uint32]uint64{
+		chain.ProtocolV1: 1, chain.ProtocolV2: wire.MaxAnswerHeights,
+	} {
+		f, remote := newRemoteFixture(t, protocolVersion)
+		f.reopenWithPrecommit(remote, remoteTip+heightCount+1)
+		peer := peers.NewDetachedPeer(f.Env, "peer")
+		require.False(t, f.voter.Rejoin.AdmitRequest(f.View, peer), "protocol %d", protocolVersion)
+		f.decideThrough(remoteTip + 1)
+		require.True(t, f.voter.Rejoin.AdmitRequest(f.View, peer), "protocol %d", protocolVersion)
+	}
 }

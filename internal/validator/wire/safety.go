@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"math"
+
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
 )
@@ -17,10 +19,14 @@ func init() {
 	registerReader(TypeFork, ReadFork)
 }
 
+// MaxAnswerHeights bounds RoundAnswer.PassedRounds.
+const MaxAnswerHeights = math.MaxUint8
+
 // RoundAnswer answers a RejoinRequest under protocol 2.
 type RoundAnswer struct {
 	RejoinAnswer
-	// PassedRounds holds the number of rounds that the sender has passed at each height in flight.
+	// PassedRounds holds the number of rounds that the sender has passed at each height from Height+1. It has passed
+	// none above those.
 	PassedRounds []int32
 	// IsRestored means that the sender's signing log is known to be a copy or an earlier state.
 	IsRestored bool
@@ -42,8 +48,8 @@ func (m *RoundAnswer) EncodeTo(w *codec.Writer) {
 func readRoundAnswer(r *codec.Reader) *RoundAnswer {
 	m := &RoundAnswer{RejoinAnswer: *readRejoinAnswer(r), IsRestored: r.ReadBool()}
 	heightCount := r.ReadUint8()
-	if heightCount == 0 || heightCount > chain.MaxPipelineDepth {
-		r.Fail("rejoin answer covers %d heights; expected 1 to %d", heightCount, chain.MaxPipelineDepth)
+	if heightCount == 0 {
+		r.Fail("rejoin answer covers 0 heights; expected 1 to %d", MaxAnswerHeights)
 	}
 	for range heightCount {
 		m.PassedRounds = append(m.PassedRounds, readRound(r))
