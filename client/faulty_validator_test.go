@@ -19,6 +19,8 @@ import (
 // scriptedServer answers each batch with the output of buildResponse, and each probe at once.
 type scriptedServer struct {
 	apiv1.UnimplementedSettlementServiceHandler
+	// heightSource gives the height in probe replies. After a result timeout a client waits for that to rise.
+	heightSource  *apitest.Validator
 	buildResponse func(*chain.Batch) *apiv1.SubmitStreamResponse
 }
 
@@ -31,7 +33,8 @@ func (s *scriptedServer) SubmitStream(
 		if err != nil {
 			return err
 		}
-		response := &apiv1.SubmitStreamResponse{IsProbeReply: true, Height: request.GetMinHeight()}
+		_, height := s.heightSource.Store.GetRange()
+		response := &apiv1.SubmitStreamResponse{IsProbeReply: true, Height: height}
 		if batch, err := chain.DecodeBatch(request.GetBatch()); err == nil {
 			response = s.buildResponse(batch)
 		}
@@ -60,19 +63,15 @@ func TestRepeatedRefusalsOfOneValidatorDoNotEndASubmission(t *testing.T) {
 	network.CommitContinuously(blockInterval)
 	network.Validators[0].IsNotReady.Store(true)
 	var refusalCount atomic.Int64
-	c := newClientOfFaultyValidator(
-		t,
-		network,
-		&scriptedServer{buildResponse: func(batch *chain.Batch) *apiv1.SubmitStreamResponse {
-			if refusalCount.Add(1) == 4 {
-				network.Validators[0].IsNotReady.Store(false)
-			}
-			refusal := &apiv1.Refusal{Code: apiv1.RefusalCode_REFUSAL_CODE_BAD_SIGNATURE, Message: "invalid signature"}
-			return &apiv1.SubmitStreamResponse{
-				Refusals: []*apiv1.BatchRefusal{{BatchId: batch.ID[:], Refusal: refusal}},
-			}
-		}},
-	)
+	server := &scriptedServer{heightSource: network.Validators[0]}
+	server.buildResponse = func(batch *chain.Batch) *apiv1.SubmitStreamResponse {
+		if refusalCount.Add(1) == 4 {
+			network.Validators[0].IsNotReady.Store(false)
+		}
+		refusal := &apiv1.Refusal{Code: apiv1.RefusalCode_REFUSAL_CODE_BAD_SIGNATURE, Message: "invalid signature"}
+		return &apiv1.SubmitStreamResponse{Refusals: []*apiv1.BatchRefusal{{BatchId: batch.ID[:], Refusal: refusal}}}
+	}
+	c := newClientOfFaultyValidator(t, network, server)
 	requireSettled(t, startSubmission(t, c, apitest.NewTransfer(0, 1)))
 }
 
