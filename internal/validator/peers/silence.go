@@ -17,6 +17,6 @@ func (p *Peer) IsSilent(view component.View) bool {
 // HasFailedProbe reports whether the validator with index in the epoch of view is disconnected, or has not answered
 // this validator in time. Unlike IsSuspected, it depends on no other validator's word.
 func (t *Table) HasFailedProbe(view component.View, index int) bool {
-	p := t.detector.members[index]
+	p := t.byName[view.Epoch.Validators[index].Name] // The detector may still have the previous epoch.
 	return index != view.Self && (p == nil || p.isSuspected && p.accuser == nil)
 }

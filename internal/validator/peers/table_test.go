@@ -90,3 +90,10 @@ func TestValidatorIsCutOffOnlyWithoutProgressAndWithoutAQuorumOfPeers(t *testing
 	f.View.ProgressAt = f.View.Now
 	require.False(t, table.IsCutOff(f.View))
 }
+
+// The batches learn of a decided block, and may record a miss, before the table learns of its epoch.
+func TestProbeResultsAreReadInAnEpochThatTheDetectorDoesNotHaveYet(t *testing.T) {
+	table, next := connectAll(componenttest.New(t, 1, 4)), componenttest.New(t, 1, 5).View
+	require.False(t, table.HasFailedProbe(next, 3))
+	require.True(t, table.HasFailedProbe(next, 4), "the new validator is not connected")
+}
