@@ -46,6 +46,7 @@ type Pool struct {
 	// isLoadHigh is the result of the last check for highLoadBytes, and fullAt the time of the last full block.
 	isLoadHigh bool
 	fullAt     time.Duration
+	commitRate int
 	// IsProposerSoon means that this validator builds one of the next blocks. The pipeline sets it.
 	IsProposerSoon bool
 }
@@ -61,6 +62,9 @@ func NewPool(table *peers.Table, registry Registry) *Pool {
 
 // GetSize returns the number of pending batches and their bytes.
 func (p *Pool) GetSize() (batchCount, byteCount int) { return p.mempool.GetSize() }
+
+// GetCommitRate returns the recent rate of commits in bytes per second.
+func (p *Pool) GetCommitRate() int { return p.commitRate }
 
 // GetHighLoadSlack returns how much longer than usual a proposal or its batches may take before that means a fault.
 // Large blocks take a slow machine several times as long as a typical one, and a wrong skip costs a round.
@@ -160,6 +164,9 @@ func (p *Pool) shouldDefer(byteCount int) bool {
 func (p *Pool) deferBatch(now time.Duration, batch *chain.Batch) {
 	roundTrip := p.peers.GetNetworkRoundTrip()
 	until := now + p.margin.getMargin(roundTrip)
+	if p.isLoadHigh && now < p.fullAt+backlogMemory {
+		until = max(until, now+min(backlogMargin, roundTrip))
+	}
 	if len(batch.Encoded) >= relay.BulkBytes {
 		if p.slowStarts[batch.Signer] == nil {
 			p.slowStarts[batch.Signer] = new(slowStart)

@@ -247,7 +247,7 @@ func (p *Pipeline) observeDecision(view component.View, state *heightState, cert
 	c := state.findCandidate(certificate.BlockHash)
 	p.env.Emit(describeDecision(view.Now, state, c, certificate.Round))
 	p.retransmitter.observeDecision(view.Now, c, p.assembler.pool.GetHighLoadSlack() > 0)
-	p.timekeeper.observeDecision(view.Now, state, c, certificate.Round)
+	p.timekeeper.observeDecision(view.Now, state, c, certificate.Round, p.assembler.pool.GetCommitRate())
 	p.peers.Participation.RecordVoters(view, state.height, p.env.Router.ListVoters(state.height))
 	if state.epoch.Parameters.UsesProtocolV2() {
 		p.watcher.recordOutcomes(view, state, c, certificate.Round)

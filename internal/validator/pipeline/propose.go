@@ -128,9 +128,10 @@ func (p *proposer) buildBlock(view component.View, state *heightState, parent co
 	if !state.epoch.Parameters.UsesProtocolV2() {
 		manifest.Header.Absent = p.peers.Participation.ListIneligible(view, state.epoch)
 	}
-	c := p.getCandidate(view.Now, state, manifest.Header.ComputeHash())
+	now := p.env.Clock.GetMonotonic() // A large block's execution has ended well after view.Now.
+	c := p.getCandidate(now, state, manifest.Header.ComputeHash())
 	c.block = &chain.Block{Manifest: manifest, Batches: input.Batches}
-	p.setBlock(view.Now, c, c.block)
+	p.setBlock(now, c, c.block)
 	p.acceptExecution(view, c, parent, execution)
 	return c
 }

@@ -94,14 +94,15 @@ func (t *timekeeper) isProposerDown(view component.View, state *heightState) boo
 }
 
 // observeDecision adapts the policy to a height that decided c in round.
-func (t *timekeeper) observeDecision(now time.Duration, state *heightState, c *candidate, round int32) {
+func (t *timekeeper) observeDecision(now time.Duration, state *heightState, c *candidate, round int32, commitRate int) {
 	if round == 0 && c.precommittedAt != 0 {
 		var queueDelay time.Duration
 		if state.quorumAt != 0 {
 			queueDelay = c.precommittedAt - state.quorumAt
 		}
 		t.policy.observePrecommitCycle(now-c.precommittedAt, queueDelay, t.getRoundTrips())
-		t.policy.observeLoad((now-c.ProposedAt)/time.Duration(t.env.PipelineDepth), t.env.GetSchedulingDelay())
+		windowInterval := (now - c.ProposedAt) / time.Duration(min(t.env.PipelineDepth, pacedHeights))
+		t.policy.observeLoad(windowInterval, t.env.GetSchedulingDelay(), commitRate)
 	}
 	first := state.machine.GetProposal(0)
 	t.policy.observeProposal(round > 0 && first != nil && state.getValidity(first.BlockHash) != consensus.Invalid &&

@@ -30,6 +30,11 @@ const (
 	// block interval. A new validator assumes initialSchedulingDelay. See journal/cpu.md.
 	schedulingDelayFactor                       = 120
 	idleSchedulingDelay, initialSchedulingDelay = 700 * time.Microsecond, 2 * time.Millisecond
+	// A short CPU lengthens the interval only until blocks have amortizedBlockBytes. Their transfers then cost several
+	// times as much as their votes, and larger blocks would only delay the thread further. See journal/throughput.md.
+	amortizedBlockBytes = 768 << 10
+	// pacedHeights heights are in flight at the usual interval. A deeper pipeline is left for full blocks.
+	pacedHeights = 6
 	// minInterval and intervalPerValidator bound the CPU that consensus takes where delays are short.
 	minInterval          = 10 * time.Millisecond
 	intervalPerValidator = 400 * time.Microsecond
@@ -56,11 +61,13 @@ type timingPolicy struct {
 	// quorum waits for the previous height.
 	precommitCycle, queueDelay time.Duration
 	// windowInterval is a moving average of the time from a proposal to its decision, divided by the number of
-	// heights in flight.
+	// heights in flight, up to pacedHeights.
 	windowInterval time.Duration
 	// schedulingDelay rises with component.Environment.GetSchedulingDelay, and falls slowly. It moves only with
 	// decisions, so that the load after an idle period does not meet the shortest interval.
 	schedulingDelay time.Duration
+	// commitRate is the recent rate of commits in bytes per second.
+	commitRate int
 	// proposeSlack grows while proposals arrive after their timeout, and decays otherwise.
 	proposeSlack time.Duration
 }
@@ -109,8 +116,9 @@ func (t *timingPolicy) observePrecommitCycle(sample, queueDelay time.Duration, t
 }
 
 // observeLoad takes what limits the rate of heights with chained precommits.
-func (t *timingPolicy) observeLoad(windowInterval, schedulingDelay time.Duration) {
+func (t *timingPolicy) observeLoad(windowInterval, schedulingDelay time.Duration, commitRate int) {
 	const gainDivisor, decayDivisor = 8, 48
+	t.commitRate = commitRate
 	t.windowInterval += (min(windowInterval, t.precommitCycle) - t.windowInterval) / gainDivisor
 	t.schedulingDelay = max(schedulingDelay, t.schedulingDelay-t.schedulingDelay/decayDivisor)
 }
@@ -122,7 +130,9 @@ func (t *timingPolicy) observeLoad(windowInterval, schedulingDelay time.Duration
 func (t *timingPolicy) getBlockInterval(epoch *chain.Epoch, isParentFull bool) time.Duration {
 	interval := t.precommitCycle*intervalPercent/100 + t.queueDelay/queueDrainDivisor
 	if epoch.Parameters.UsesProtocolV2() {
-		interval = min(interval, max(t.windowInterval, schedulingDelayFactor*(t.schedulingDelay-idleSchedulingDelay)))
+		cpuInterval := schedulingDelayFactor * (t.schedulingDelay - idleSchedulingDelay)
+		amortizedInterval := amortizedBlockBytes * time.Second / time.Duration(max(t.commitRate, 1))
+		interval = min(interval, max(t.windowInterval, min(cpuInterval, amortizedInterval)))
 	}
 	if isParentFull {
 		interval = 0
