@@ -115,10 +115,20 @@ func (l *Ledger) Execute(parent *Execution, input Input) (*Execution, error) {
 	return run.Execution, nil
 }
 
-// listOperations fills operationBuffer and keyBuffer.
+// PrepareBatch computes what executing batch needs and its position in a block does not change. It is safe from any
+// goroutine, while no other uses batch.
+func (l *Ledger) PrepareBatch(batch *chain.Batch) {
+	prepared.PrepareBatch(batch, func(hints []prepared.SlotHints) {
+		l.mutex.RLock()
+		defer l.mutex.RUnlock()
+		l.names.fillSlotHints(hints, func(index int) *chain.Operation { return &batch.Operations[index] })
+	})
+}
+
+// listOperations fills operationBuffer, keyBuffer and hintBuffer.
 func (l *Ledger) listOperations(batches []*chain.Batch) {
 	l.operationBuffer = l.operationBuffer[:0]
-	batchStarts := make([]int, len(batches))
+	batchStarts := make([]int, len(batches), len(batches)+1)
 	for batchIndex, batch := range batches {
 		batchStarts[batchIndex] = len(l.operationBuffer)
 		for index := range batch.Operations {
@@ -127,11 +137,18 @@ func (l *Ledger) listOperations(batches []*chain.Batch) {
 	}
 	count := len(l.operationBuffer)
 	l.keyBuffer = slices.Grow(l.keyBuffer[:0], count)[:count]
+	l.hintBuffer = slices.Grow(l.hintBuffer[:0], count)[:count]
+	batchStarts = append(batchStarts, count)
 	l.options.Parallel.RunRanges(count, func(start, end int) {
-		first, _ := slices.BinarySearch(batchStarts, start)
-		for index := first; index < len(batches) && batchStarts[index] < end; index++ {
+		// A range takes the batches that start in it.
+		firstBatch, _ := slices.BinarySearch(batchStarts, start)
+		endBatch, _ := slices.BinarySearch(batchStarts, end)
+		for index := firstBatch; index < endBatch; index++ {
 			prepared.CopyKeys(l.keyBuffer[batchStarts[index]:], batches[index])
+			prepared.CopySlotHints(l.hintBuffer[batchStarts[index]:], batches[index])
 		}
+		start, end = batchStarts[firstBatch], batchStarts[endBatch]
+		l.names.fillSlotHints(l.hintBuffer[start:end], func(index int) *chain.Operation { return l.operationBuffer[start+index] })
 	})
 }
 
@@ -201,8 +218,9 @@ func (r *blockRun) executeBatch(batch *chain.Batch) {
 		batchRefusal = chain.ReasonBatchExpired
 	}
 	for index := range batch.Operations {
-		if remaining := r.ledger.operationBuffer[len(r.Results):]; len(r.Results)%prefetchOperations == 0 {
-			r.accounts.prefetchAccounts(remaining[:min(prefetchOperations, len(remaining))])
+		hints := r.ledger.hintBuffer[len(r.Results):]
+		if r.accounts.slotHints = hints[0]; len(r.Results)%prefetchOperations == 0 {
+			r.accounts.prefetchAccounts(hints[:min(prefetchOperations, len(hints))])
 		}
 		operation, result := &batch.Operations[index], chain.Result{Outcome: chain.OutcomeRefused}
 		switch {

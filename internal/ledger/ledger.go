@@ -16,6 +16,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/ledger/idindex"
+	"github.com/wickerline/wickerline/internal/ledger/prepared"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
@@ -88,6 +89,7 @@ type Ledger struct {
 	// The buffers hold one element per operation during Execute.
 	keyBuffer       []idindex.Key
 	operationBuffer []*chain.Operation
+	hintBuffer      []prepared.SlotHints
 
 	schedule        checkpointSchedule
 	isCheckpointing atomic.Bool

@@ -1,6 +1,10 @@
 package ledger
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/wickerline/wickerline/internal/ledger/prepared"
+)
 
 type balanceChange struct {
 	slot          int
@@ -15,6 +19,8 @@ type workspace struct {
 	balances        balanceTree
 	applied         []*Execution
 	attributeBounds attributeBounds
+	// slotHints are those of the operation that is executing.
+	slotHints prepared.SlotHints
 	// The accounts that applied opened, from the first uncommitted slot on.
 	openedRecords    [][]byte
 	openedSlots      map[string]int
@@ -35,6 +41,13 @@ func (w *workspace) getRecord(slot int) []byte {
 
 // findAccount returns the slot and currency of an open or closed account.
 func (w *workspace) findAccount(name string) (slot int, currency []byte, found bool) {
+	for _, hint := range w.slotHints {
+		if slot = int(hint) - 1; slot >= 0 && slot < w.names.list.getCount() {
+			if record := w.names.list.getRecord(slot); string(getRecordName(record)) == name {
+				return slot, getRecordCurrency(record), true
+			}
+		}
+	}
 	if slot, found = w.names.findSlot(name); !found {
 		slot, found = w.openedSlots[name]
 	}

@@ -1,4 +1,4 @@
-// Package prepared holds what execution derives from a batch alone. A validator computes it when the batch arrives, off
+// Package prepared holds what execution derives from a batch. A validator computes it when the batch arrives, off
 // its own thread and while the batch is in the CPU cache, so that no block waits for it. Each getter also takes a batch
 // that is not prepared.
 package prepared
@@ -9,20 +9,28 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger/quota"
 )
 
+// SlotHints holds, for an operation's debit and credit account, 0 or a guess at its slot plus 1. Execution checks a
+// guess against the account's name, so no value changes a result.
+type SlotHints [2]uint32
+
 type derivedValues struct {
+	slotHints        []SlotHints
 	keys             []idindex.Key
 	cost             quota.Cost
 	operationCount   int
 	latestCreationMs int64
 }
 
-// PrepareBatch sets batch.Prepared. No other goroutine may use that field meanwhile.
-func PrepareBatch(batch *chain.Batch) {
+// PrepareBatch sets batch.Prepared. No other goroutine may use that field meanwhile. fillHints takes one element
+// per operation.
+func PrepareBatch(batch *chain.Batch, fillHints func([]SlotHints)) {
 	if batch.Prepared != nil {
 		return
 	}
 	values := &derivedValues{keys: make([]idindex.Key, len(batch.Operations))}
 	CopyKeys(values.keys, batch)
+	values.slotHints = make([]SlotHints, len(batch.Operations))
+	fillHints(values.slotHints)
 	values.cost, values.operationCount = GetCost(batch)
 	values.latestCreationMs = GetLatestCreationMs(batch)
 	batch.Prepared = values
@@ -36,6 +44,15 @@ func CopyKeys(keys []idindex.Key, batch *chain.Batch) {
 	}
 	for index := range batch.Operations {
 		keys[index] = idindex.ComputeKey(batch.Signer, batch.Operations[index].ID)
+	}
+}
+
+// CopySlotHints writes the hints of each operation of batch to the start of hints. They are 0 unless it is prepared.
+func CopySlotHints(hints []SlotHints, batch *chain.Batch) {
+	if values, isPrepared := batch.Prepared.(*derivedValues); isPrepared {
+		copy(hints, values.slotHints)
+	} else {
+		clear(hints[:len(batch.Operations)])
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/backoff"
-	"github.com/wickerline/wickerline/internal/ledger/prepared"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/mempool"
 	"github.com/wickerline/wickerline/internal/validator/relay"
@@ -82,7 +81,7 @@ func (a *Admission) Submit(view component.View, batch *chain.Batch) error {
 		a.trackResubmission(view, batch)
 		return nil
 	}
-	prepared.PrepareBatch(batch)
+	a.pool.registry.PrepareBatch(batch)
 	if err := a.pool.registry.CheckPending(batch, a.backlog.GetSignerCost(batch.Signer)); err != nil {
 		return err
 	}

@@ -24,10 +24,12 @@ const (
 	highLoadSlack = 300 * time.Millisecond
 )
 
-// Registry tells whose batches may execute.
+// Registry tells whose batches may execute, and prepares them for that.
 type Registry interface {
 	CheckSigner(signer string, key chain.PublicKey) bool
 	CheckPending(batch *chain.Batch, pending quota.Cost) error
+	// PrepareBatch is safe from any goroutine.
+	PrepareBatch(batch *chain.Batch)
 }
 
 // Pool holds the verified batches, and gives each to the proposed blocks that name it.

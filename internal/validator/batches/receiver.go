@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/ledger/prepared"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/wire"
@@ -58,7 +57,7 @@ type receivedMessage struct {
 
 // decodeBatches keeps the well-formed batches. A relay of release 0.1.0 forwards what it has not checked, so one bad
 // batch does not discard the others.
-func (m *receivedMessage) decodeBatches(chainID chain.Hash) {
+func (m *receivedMessage) decodeBatches(chainID chain.Hash, registry Registry) {
 	for _, encoded := range m.message.Encoded {
 		// The copy keeps one pending batch from retaining its whole frame.
 		switch batch, err := chain.DecodeBatch(bytes.Clone(encoded)); {
@@ -67,7 +66,7 @@ func (m *receivedMessage) decodeBatches(chainID chain.Hash) {
 		case batch.ChainID != chainID:
 			m.err = fmt.Errorf("batch of %s belongs to chain %s", batch.Signer, batch.ChainID)
 		default:
-			prepared.PrepareBatch(batch)
+			registry.PrepareBatch(batch)
 			m.batches = append(m.batches, batch)
 		}
 	}
@@ -100,7 +99,7 @@ func (r *Receiver) HandleBatches(view component.View, sender *peers.Peer, messag
 		r.undecoded, r.undecodedBytes = append(r.undecoded, received), r.undecodedBytes+byteCount
 		return
 	}
-	received.decodeBatches(r.env.ChainID)
+	received.decodeBatches(r.env.ChainID, r.pool.registry)
 	r.queueUnverified(view, received)
 }
 
@@ -135,7 +134,7 @@ func (r *Receiver) startDecoding() {
 	r.undecoded, r.isDecoding = nil, true
 	r.env.RunAsync(func() func(component.View) {
 		for _, received := range messages {
-			received.decodeBatches(r.env.ChainID)
+			received.decodeBatches(r.env.ChainID, r.pool.registry)
 		}
 		return func(view component.View) {
 			r.undecodedBytes, r.isDecoding = r.undecodedBytes-byteCount, false
@@ -235,7 +234,7 @@ func (r *Receiver) rejectBatch(now time.Duration, batch unverifiedBatch) {
 // honest validator passes on an invalid batch, so the next hop can blame the peer that sends one.
 func (r *Receiver) SelectRelayable(view component.View, sender *peers.Peer, message *wire.Batches) *wire.Batches {
 	received := r.listNewBatches(sender, message)
-	if received.decodeBatches(r.env.ChainID); received.err != nil {
+	if received.decodeBatches(r.env.ChainID, r.pool.registry); received.err != nil {
 		sender.RejectMessage(view.Now, received.err)
 	}
 	var unverified []unverifiedBatch

@@ -43,8 +43,9 @@ func newFixture(t *testing.T) *fixture {
 	for _, validator := range f.View.Epoch.Validators[1:] {
 		f.table.AddPeer(f.View, validator.Name)
 	}
-	f.downloader = NewDownloader(f.Env, f.table, 0)
-	f.server = NewServer(f.Env, f, blockLog, f.OpenLedger(), slog.New(slog.DiscardHandler))
+	state := f.OpenLedger()
+	f.downloader = NewDownloader(f.Env, f.table, state, 0)
+	f.server = NewServer(f.Env, f, blockLog, state, slog.New(slog.DiscardHandler))
 	return f
 }
 

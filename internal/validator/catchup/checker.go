@@ -7,7 +7,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
-	"github.com/wickerline/wickerline/internal/ledger/prepared"
+	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/validator/blocksync"
 	"github.com/wickerline/wickerline/internal/validator/component"
 )
@@ -26,7 +26,7 @@ type CheckedBlock struct {
 	err     error
 }
 
-func (b *CheckedBlock) checkBlock(env *component.Environment) {
+func (b *CheckedBlock) checkBlock(env *component.Environment, state *ledger.Ledger) {
 	var blockErr, certificateErr error
 	b.Block, blockErr = codec.Decode(b.encoded.Block, chain.ReadBlock)
 	b.Certificate, certificateErr = codec.Decode(b.encoded.Certificate, chain.ReadCertificate)
@@ -37,7 +37,7 @@ func (b *CheckedBlock) checkBlock(env *component.Environment) {
 	default:
 		b.err = chain.Commit{Header: b.Block.Header, Certificate: b.Certificate}.Verify(env.ChainID, b.epoch, env.Verifier)
 		for _, batch := range b.Block.Batches {
-			prepared.PrepareBatch(batch)
+			state.PrepareBatch(batch)
 		}
 	}
 }
@@ -46,6 +46,7 @@ func (b *CheckedBlock) checkBlock(env *component.Environment) {
 // which meanwhile executes the blocks before them.
 type blockChecker struct {
 	env        *component.Environment
+	state      *ledger.Ledger
 	checked    []*CheckedBlock // In height order.
 	isChecking bool
 }
@@ -72,7 +73,7 @@ func (c *blockChecker) startJob(view component.View, requests *blocksync.Syncer)
 	c.isChecking = true
 	c.env.RunAsync(func() func(component.View) {
 		for _, b := range blocks {
-			b.checkBlock(c.env)
+			b.checkBlock(c.env, c.state)
 		}
 		return func(component.View) { c.checked, c.isChecking = append(c.checked, blocks...), false }
 	})
@@ -88,7 +89,7 @@ func (c *blockChecker) takeBlock(view component.View) *CheckedBlock {
 	c.checked = slices.Delete(c.checked, 0, 1)
 	if next.epoch != view.Epoch {
 		next.epoch = view.Epoch
-		next.checkBlock(c.env)
+		next.checkBlock(c.env, c.state)
 	}
 	return next
 }

@@ -6,6 +6,7 @@ package catchup
 import (
 	"time"
 
+	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/validator/blocksync"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
@@ -42,8 +43,8 @@ type Downloader struct {
 }
 
 // NewDownloader returns an idle downloader. rotation makes validators start with different sources.
-func NewDownloader(env *component.Environment, table *peers.Table, rotation int) *Downloader {
-	return &Downloader{env: env, peers: table, requests: blocksync.New(rotation), checker: blockChecker{env: env}}
+func NewDownloader(env *component.Environment, table *peers.Table, state *ledger.Ledger, rotation int) *Downloader {
+	return &Downloader{env: env, peers: table, requests: blocksync.New(rotation), checker: blockChecker{env: env, state: state}}
 }
 
 // ClearRequests forgets the requests and the unchecked blocks, after the tip has jumped.

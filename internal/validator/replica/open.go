@@ -39,7 +39,7 @@ func Open(config Config, host Environment) (*Replica, error) {
 	r.pipeline = pipeline.New(r.env, r.peers, r.log, r.pool, selector, pipeline.Options{
 		ProposeTimeout: options.ProposeTimeout, BlockInterval: options.BlockPace,
 	})
-	r.downloader = catchup.NewDownloader(r.env, r.peers, int(nameHash>>16))
+	r.downloader = catchup.NewDownloader(r.env, r.peers, r.log.Ledger, int(nameHash>>16))
 	r.server = catchup.NewServer(r.env, host.Network, r.log.Store, r.log.Ledger, host.Logger)
 	r.snapshots = catchup.NewSnapshots(r.env, r.peers, catchup.SnapshotConfig{
 		Genesis: config.Genesis, BlockLog: r.log.Store, Ledger: r.log.Ledger, Logger: host.Logger,
