@@ -2,6 +2,7 @@ package chain
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 
 	"github.com/wickerline/wickerline/internal/codec"
 )
@@ -99,14 +100,15 @@ func (r Result) IsRepeat() bool { return r.Original.Height != 0 }
 func (r Result) IsApplied() bool { return r.Outcome == OutcomeSettled && !r.IsRepeat() }
 
 // EncodeTo appends the result.
-func (r Result) EncodeTo(w *codec.Writer) {
-	w.PutUint8(uint8(r.Outcome))
-	w.PutUint8(uint8(r.Reason))
-	w.PutBool(r.IsRepeat())
-	if r.IsRepeat() {
-		w.PutUint64(r.Original.Height)
-		w.PutUint32(uint32(r.Original.Index))
+func (r Result) EncodeTo(w *codec.Writer) { w.Buffer = r.appendEncoding(w.Buffer) }
+
+// appendEncoding uses no codec.Writer, whose buffer would escape to the heap in ComputeLeaf.
+func (r Result) appendEncoding(data []byte) []byte {
+	if !r.IsRepeat() {
+		return append(data, uint8(r.Outcome), uint8(r.Reason), 0)
 	}
+	data = binary.BigEndian.AppendUint64(append(data, uint8(r.Outcome), uint8(r.Reason), 1), r.Original.Height)
+	return binary.BigEndian.AppendUint32(data, uint32(r.Original.Index))
 }
 
 // ReadResult decodes a Result.
@@ -127,10 +129,7 @@ func ReadResult(r *codec.Reader) Result {
 // ComputeLeaf returns the results tree leaf for the operation with operationDigest.
 func (r Result) ComputeLeaf(operationDigest Hash) Hash {
 	input := [48]byte{merkleLeafPrefix}
-	w := codec.Writer{Buffer: input[:1]}
-	w.PutFixed(operationDigest[:])
-	r.EncodeTo(&w)
-	return sha256.Sum256(w.Buffer)
+	return sha256.Sum256(r.appendEncoding(append(input[:1], operationDigest[:]...)))
 }
 
 // BuildResultsTree returns the tree over results, which has one element per operation of batches.
