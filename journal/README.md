@@ -13,6 +13,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [dissemination](dissemination.md) | How do batches reach every validator? |
 | [block-routing](block-routing.md) | Batches ahead of the proposal, or erasure-coded blocks? |
 | [partition-backlog](partition-backlog.md) | How does the backlog of a long stall drain without flooding the network? |
+| [credit](credit.md) | How do clients and validators share the capacity of the chain? |
 | [catch-up](catch-up.md) | How does a validator that is behind get its blocks? |
 | [throughput](throughput.md) | What limits the transfer rate, and what raised it? |
 | [separate-machines](separate-machines.md) | Where does the time go with one validator per machine? |
