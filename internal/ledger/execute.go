@@ -91,8 +91,8 @@ func (l *Ledger) Execute(parent *Execution, input Input) (*Execution, error) {
 	if err != nil {
 		return nil, err
 	}
-	l.listOperations(input.Batches)
-	defer func() { clear(l.operationBuffer) }()
+	l.buffers.listOperations(input.Batches, l.names, l.options.Parallel)
+	defer func() { clear(l.buffers.operations) }()
 	run := l.beginBlock(base, branch, input)
 	if err := run.selection.addInput(); err != nil {
 		return nil, err
@@ -125,30 +125,36 @@ func (l *Ledger) PrepareBatch(batch *chain.Batch) {
 	})
 }
 
-// listOperations fills operationBuffer, keyBuffer and hintBuffer.
-func (l *Ledger) listOperations(batches []*chain.Batch) {
-	l.operationBuffer = l.operationBuffer[:0]
+// operationBuffers hold one element per operation during Execute.
+type operationBuffers struct {
+	operations []*chain.Operation
+	keys       []idindex.Key
+	hints      []prepared.SlotHints
+}
+
+func (b *operationBuffers) listOperations(batches []*chain.Batch, names *nameTable, runner chain.ParallelRunner) {
+	b.operations = b.operations[:0]
 	batchStarts := make([]int, len(batches), len(batches)+1)
 	for batchIndex, batch := range batches {
-		batchStarts[batchIndex] = len(l.operationBuffer)
+		batchStarts[batchIndex] = len(b.operations)
 		for index := range batch.Operations {
-			l.operationBuffer = append(l.operationBuffer, &batch.Operations[index])
+			b.operations = append(b.operations, &batch.Operations[index])
 		}
 	}
-	count := len(l.operationBuffer)
-	l.keyBuffer = slices.Grow(l.keyBuffer[:0], count)[:count]
-	l.hintBuffer = slices.Grow(l.hintBuffer[:0], count)[:count]
+	count := len(b.operations)
+	b.keys = slices.Grow(b.keys[:0], count)[:count]
+	b.hints = slices.Grow(b.hints[:0], count)[:count]
 	batchStarts = append(batchStarts, count)
-	l.options.Parallel.RunRanges(count, func(start, end int) {
+	runner.RunRanges(count, func(start, end int) {
 		// A range takes the batches that start in it.
 		firstBatch, _ := slices.BinarySearch(batchStarts, start)
 		endBatch, _ := slices.BinarySearch(batchStarts, end)
 		for index := firstBatch; index < endBatch; index++ {
-			prepared.CopyKeys(l.keyBuffer[batchStarts[index]:], batches[index])
-			prepared.CopySlotHints(l.hintBuffer[batchStarts[index]:], batches[index])
+			prepared.CopyKeys(b.keys[batchStarts[index]:], batches[index])
+			prepared.CopySlotHints(b.hints[batchStarts[index]:], batches[index])
 		}
 		start, end = batchStarts[firstBatch], batchStarts[endBatch]
-		l.names.fillSlotHints(l.hintBuffer[start:end], func(index int) *chain.Operation { return l.operationBuffer[start+index] })
+		names.fillSlotHints(b.hints[start:end], func(index int) *chain.Operation { return b.operations[start+index] })
 	})
 }
 
@@ -191,13 +197,13 @@ func (l *Ledger) beginState(base *state, input Input) (*state, *governance.State
 
 func (l *Ledger) beginBlock(base *state, branch []*Execution, input Input) *blockRun {
 	next, rules := l.beginState(base, input)
-	count := len(l.keyBuffer)
+	count := len(l.buffers.keys)
 	run := &blockRun{
 		Execution: &Execution{
 			Results: make([]chain.Result, 0, count), parentHash: base.hash, state: next,
 			changes: make([]balanceChange, 0, 2*count),
 		},
-		ledger: l, accounts: l.workspace, timeMs: input.TimeMs, rules: rules, keys: l.keyBuffer,
+		ledger: l, accounts: l.workspace, timeMs: input.TimeMs, rules: rules, keys: l.buffers.keys,
 		rejectedChangeBytes: map[string]int{}, records: recordWriter{tree: base.records},
 	}
 	if len(branch) > 0 {
@@ -218,7 +224,7 @@ func (r *blockRun) executeBatch(batch *chain.Batch) {
 		batchRefusal = chain.ReasonBatchExpired
 	}
 	for index := range batch.Operations {
-		hints := r.ledger.hintBuffer[len(r.Results):]
+		hints := r.ledger.buffers.hints[len(r.Results):]
 		if r.accounts.slotHints = hints[0]; len(r.Results)%prefetchOperations == 0 {
 			r.accounts.prefetchAccounts(hints[:min(prefetchOperations, len(hints))])
 		}

@@ -16,7 +16,6 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/ledger/idindex"
-	"github.com/wickerline/wickerline/internal/ledger/prepared"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
@@ -86,10 +85,7 @@ type Ledger struct {
 	// mutex guards contents. The consensus thread, which writes contents, reads it without.
 	mutex sync.RWMutex
 	contents
-	// The buffers hold one element per operation during Execute.
-	keyBuffer       []idindex.Key
-	operationBuffer []*chain.Operation
-	hintBuffer      []prepared.SlotHints
+	buffers operationBuffers
 
 	schedule        checkpointSchedule
 	isCheckpointing atomic.Bool
