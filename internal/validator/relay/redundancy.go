@@ -33,6 +33,8 @@ const (
 	firstRedundancy, maxRedundancy = 2 * time.Minute, time.Hour
 	// From longIntervalSchedulingDelay on, further frames cost latency, so their time passes this much faster.
 	busyExpiryFactor = 12
+	// From saturatedSchedulingDelay on the machine has no idle time, also between the peaks that make it overloaded.
+	saturatedSchedulingDelay = 2 * longIntervalSchedulingDelay
 )
 
 var (
@@ -87,7 +89,8 @@ func (r *Router) SetLoad(schedulingDelay time.Duration, isOverloaded bool) {
 		}
 	}
 	r.redundancy.loadSetAt = now
-	r.redundancy.isShortOfCPU, r.batches.hasLongInterval = isOverloaded, schedulingDelay > longIntervalSchedulingDelay
+	r.redundancy.isShortOfCPU = isOverloaded || schedulingDelay > saturatedSchedulingDelay
+	r.batches.hasLongInterval = schedulingDelay > longIntervalSchedulingDelay
 }
 
 // IsRedundant reports whether this validator uses the further paths now.

@@ -37,6 +37,8 @@ func TestValidatorThatIsShortOfCPUIgnoresARedundancyRequest(t *testing.T) {
 	router.SetLoad(10*time.Millisecond, true)
 	router.StartRedundancy()
 	require.False(t, router.IsRedundant())
+	router.SetLoad(saturatedSchedulingDelay+time.Microsecond, false)
+	require.False(t, router.IsRedundant(), "between the peaks of a saturated machine")
 }
 
 func TestRedundantBatchPassesAnyTwoSilentRelaysOfASite(t *testing.T) {
