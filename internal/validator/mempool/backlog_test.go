@@ -146,6 +146,19 @@ func TestOnlyLastingDelayShrinksTheTargetAndItRecovers(t *testing.T) {
 	require.Greater(t, origin.pool.bytes, 10*blockBytes)
 }
 
+func TestBatchGapGrowsOnlyWhileTheCPUIsShort(t *testing.T) {
+	origin := newBackloggedOrigin(New(), "firm")
+	for schedulingDelay, expected := range map[time.Duration]time.Duration{
+		time.Millisecond:        healthyDelay * healthyDelay / delayGapScale,
+		1500 * time.Microsecond: 18 * time.Millisecond,
+		time.Second:             maxSchedulingGap,
+	} {
+		origin.Controller.SetSchedulingDelay(schedulingDelay)
+		origin.runHeights(t, 1, testNetwork.MaxBlockBytes, healthyDelay)
+		require.Equal(t, expected, origin.Controller.GetCredits().BatchGap, "scheduling delay %s", schedulingDelay)
+	}
+}
+
 func TestFullPoolLimitsTheQueueToTwiceTheCredit(t *testing.T) {
 	pool := New()
 	addBatches(pool, "other", 400, testBatchBytes, largeLimits, true)

@@ -33,6 +33,11 @@ const (
 	delayGapScale = 10 * time.Second
 	gapPerMiB     = 4 * time.Millisecond
 	maxBatchGap   = 60 * time.Millisecond
+	// A validator that waits for the CPU asks for gapPerSchedulingDelay times that wait beyond spareSchedulingDelay, up to
+	// maxSchedulingGap. A quarter of its CPU time at a low rate is per batch. See journal/cpu.md.
+	gapPerSchedulingDelay = 60
+	spareSchedulingDelay  = 1200 * time.Microsecond
+	maxSchedulingGap      = 32 * time.Millisecond
 )
 
 // Network is what a CreditController needs to know of the validators.
@@ -78,7 +83,8 @@ type CreditController struct {
 	// committedBytes decays with the time constant targetHorizon.
 	committedBytes int
 	// progressAt is the time of the last commit, or the last time at which nothing was pending.
-	progressAt time.Duration
+	progressAt      time.Duration
+	schedulingDelay time.Duration
 }
 
 func newCreditController(pool *Pool) *CreditController {
@@ -87,6 +93,9 @@ func newCreditController(pool *Pool) *CreditController {
 
 // GetCredits returns the current credits, or nil before the first are computed. It is safe from any goroutine.
 func (c *CreditController) GetCredits() *Credits { return c.credits.Load() }
+
+// SetSchedulingDelay takes the mean time for which this validator's work waits for the CPU.
+func (c *CreditController) SetSchedulingDelay(delay time.Duration) { c.schedulingDelay = delay }
 
 // GetIntervalEnd returns the time at which the credits change.
 func (c *CreditController) GetIntervalEnd() time.Duration { return c.intervalEnd }
@@ -158,7 +167,8 @@ func (c *CreditController) updateCredits(now time.Duration, network Network) *Cr
 
 func (c *CreditController) computeBatchGap() time.Duration {
 	delay := min(c.congestion.meanDelay, time.Second)
-	return min(max(delay*delay/delayGapScale, time.Duration(c.pool.bytes)*gapPerMiB>>20), maxBatchGap)
+	schedulingGap := min(gapPerSchedulingDelay*(c.schedulingDelay-spareSchedulingDelay), maxSchedulingGap)
+	return min(max(delay*delay/delayGapScale, time.Duration(c.pool.bytes)*gapPerMiB>>20, schedulingGap), maxBatchGap)
 }
 
 // shareTarget returns the credit of each signer that has had pending batches lately.
