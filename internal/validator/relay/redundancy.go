@@ -33,6 +33,9 @@ const (
 	firstRedundancy, maxRedundancy = 2 * time.Minute, time.Hour
 	// From longIntervalSchedulingDelay on, further frames cost latency, so their time passes this much faster.
 	busyExpiryFactor = 12
+	// For busySettleTime after that, a miss counts as an unsettled one. A busy machine is late without any faulty relay,
+	// and one request would take the CPU of every validator on it. See journal/cpu.md.
+	busySettleTime = 10 * time.Second
 	// From saturatedSchedulingDelay on the machine has no idle time, also between the peaks that make it overloaded.
 	saturatedSchedulingDelay = 2 * longIntervalSchedulingDelay
 )
@@ -63,6 +66,7 @@ type redundancy struct {
 	changedAt, unsettledSince time.Duration
 	backoff.Period
 	startedAt, loadSetAt time.Duration
+	busyUntil            time.Duration
 	isShortOfCPU         bool
 }
 
@@ -90,7 +94,9 @@ func (r *Router) SetLoad(schedulingDelay time.Duration, isOverloaded bool) {
 	}
 	r.redundancy.loadSetAt = now
 	r.redundancy.isShortOfCPU = isOverloaded || schedulingDelay > saturatedSchedulingDelay
-	r.batches.hasLongInterval = schedulingDelay > longIntervalSchedulingDelay
+	if r.batches.hasLongInterval = schedulingDelay > longIntervalSchedulingDelay; r.batches.hasLongInterval {
+		r.redundancy.busyUntil = now + busySettleTime
+	}
 }
 
 // IsRedundant reports whether this validator uses the further paths now.
@@ -114,7 +120,8 @@ func (r *Router) RecordMiss(miss Miss) (hasEscalated bool) {
 	if state.missedAt = now; r.IsRedundant() {
 		miss = MissBatch // Four paths have failed, so one miss is enough.
 	}
-	if now < min(state.changedAt+settleTime, state.unsettledSince+maxUnsettledTime) || lateStake > 0 {
+	if now < min(state.changedAt+settleTime, state.unsettledSince+maxUnsettledTime) || lateStake > 0 ||
+		now < state.busyUntil {
 		miss /= unsettledDivisor
 	}
 	if state.misses.Charge(now, time.Duration(miss)); !state.misses.IsSpent(now, maxMissDebt) {

@@ -135,6 +135,19 @@ func TestFurtherPathsReachASiteWhoseHonestMembersAreAllAvoided(t *testing.T) {
 	}
 }
 
+func TestRecentlyBusyValidatorRequestsRedundancyOnlyAfterSeveralMissedBatches(t *testing.T) {
+	m := newMesh(t)
+	m.now += time.Minute
+	router := m.routers[0]
+	router.SetLoad(2*longIntervalSchedulingDelay, false)
+	router.SetLoad(0, false)
+	for range 3 {
+		require.False(t, router.RecordMiss(MissBatch))
+		m.now += missSpacing
+	}
+	require.True(t, router.RecordMiss(MissBatch))
+}
+
 func TestBusyCPUShortensRedundancyAndPreventsDirectSending(t *testing.T) {
 	m := newMesh(t)
 	router := m.routers[0]
