@@ -36,7 +36,14 @@ type directSending struct {
 
 // HandleRedundancyRequest reports whether the request of peer has started redundancy or direct sending.
 func (r *Router) HandleRedundancyRequest(peer string, request *wire.RedundancyRequest) (hasEscalated bool) {
-	now, hasEscalated := r.clock.GetMonotonic(), r.StartRedundancy()
+	now := r.clock.GetMonotonic()
+	if state := &r.redundancy; now < state.busyUntil && now >= state.Until {
+		// On a busy machine a request counts only as a miss, so it takes several, or misses of this validator too.
+		if state.misses.Charge(now, time.Duration(MissBatch/unsettledDivisor)); !state.misses.IsSpent(now, maxMissDebt) {
+			return false
+		}
+	}
+	hasEscalated = r.StartRedundancy()
 	if _, isMember := r.Mesh.epoch.FindValidator(peer); !isMember || !request.IsDirect || !r.IsRedundant() {
 		return hasEscalated
 	}

@@ -31,7 +31,8 @@ const (
 	maxUnsettledTime = 4 * time.Second
 	// Redundancy lasts firstRedundancy, and four times as long as before if it is needed again within that time.
 	firstRedundancy, maxRedundancy = 2 * time.Minute, time.Hour
-	// From longIntervalSchedulingDelay on, further frames cost latency, so their time passes this much faster.
+	// From longIntervalSchedulingDelay on, further frames cost latency, so until busySettleTime later their time
+	// passes this much faster.
 	busyExpiryFactor = 12
 	// For busySettleTime after that, a miss counts as an unsettled one. A busy machine is late without any faulty relay,
 	// and one request would take the CPU of every validator on it. See journal/cpu.md.
@@ -87,7 +88,7 @@ func (r *Router) SetLoad(schedulingDelay time.Duration, isOverloaded bool) {
 	} else if now > r.direct.spareCPUAt+maxOverloadTime {
 		r.direct.Until = min(r.direct.Until, now)
 	}
-	if extraElapsed := (busyExpiryFactor - 1) * (now - r.redundancy.loadSetAt); r.batches.hasLongInterval {
+	if extraElapsed := (busyExpiryFactor - 1) * (now - r.redundancy.loadSetAt); now < r.redundancy.busyUntil {
 		for _, until := range []*time.Duration{&r.redundancy.Until, &r.direct.Until} {
 			*until = min(*until, max(*until-extraElapsed, now))
 		}

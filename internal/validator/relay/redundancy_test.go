@@ -148,6 +148,16 @@ func TestRecentlyBusyValidatorRequestsRedundancyOnlyAfterSeveralMissedBatches(t 
 	require.True(t, router.RecordMiss(MissBatch))
 }
 
+func TestRecentlyBusyValidatorFollowsOnlySeveralRedundancyRequests(t *testing.T) {
+	m := newMesh(t)
+	router := m.routers[0]
+	router.SetLoad(2*longIntervalSchedulingDelay, false)
+	for _, requester := range m.epoch.Validators[1:4] {
+		require.False(t, router.HandleRedundancyRequest(requester.Name, new(wire.RedundancyRequest)))
+	}
+	require.True(t, router.HandleRedundancyRequest(m.epoch.Validators[4].Name, new(wire.RedundancyRequest)))
+}
+
 func TestBusyCPUShortensRedundancyAndPreventsDirectSending(t *testing.T) {
 	m := newMesh(t)
 	router := m.routers[0]
