@@ -12,6 +12,8 @@ function getSiblingIndex(index: number): number {
 
 /** Returns the nodes of the path of leafIndex. A level on which the node has no sibling is omitted. */
 function listSiblings(leafIndex: number, leafCount: number): { level: number; index: number }[] {
+  // The index may come from JSON, and a fraction or a negative number has the path of another index.
+  requireProof(Number.isInteger(leafIndex) && leafIndex >= 0, `index ${leafIndex} is not an unsigned integer`);
   requireProof(leafIndex < leafCount, `index ${leafIndex} is not below the operation count ${leafCount}`);
   const siblings = [];
   for (let level = 0, width = leafCount; width > 1; level++, width = Math.ceil(width / 2)) {

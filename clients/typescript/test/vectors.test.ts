@@ -172,6 +172,13 @@ test("every byte of a receipt is authenticated, also after its commit was verifi
   }
 });
 
+test("a leaf index from a JSON response must be a whole number", () => {
+  const leaves = [0, 1].map((index) => computeHash(Buffer.of(index)));
+  for (const index of [-1, 0.5, "00" as unknown as number]) {
+    assert.throws(() => computeRoot(leaves[0]!, index, 2, [leaves[1]!]), /VerificationError/, `index ${index}`);
+  }
+});
+
 test("every range expands to the paths of the whole tree", () => {
   for (let leafCount = 1; leafCount <= 13; leafCount++) {
     const leaves = Array.from({ length: leafCount }, (_, index) => computeHash(Buffer.of(index)));
