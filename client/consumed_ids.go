@@ -13,43 +13,62 @@ import (
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
-// FindConsumedIDs returns, for each of up to 1,000 IDs of signer, the position of the operation that consumed it, or
-// the zero Position if the ledger remembers none. It asks two current validators, if two are reachable, and lets a
-// receipt decide where they differ. What they agree on has no proof: GetBlock or GetOperationStatus proves a position,
-// and only a cancel proves that there is none.
+// maxConcurrentPositionLookups bounds the requests of one FindConsumedIDs call to each validator.
+const maxConcurrentPositionLookups = 8
+
+// FindConsumedIDs returns, for each of the IDs of signer, the position of the operation that consumed it, or the zero
+// Position if the ledger remembers none. It asks two current validators, if two are reachable, and lets a receipt
+// decide where they differ. What they agree on has no proof: GetBlock or GetOperationStatus proves a position, and
+// only a cancel proves that there is none. Up to 8,000 IDs take two round trips.
 func (c *Client) FindConsumedIDs(ctx context.Context, signer string, ids []string) ([]Position, error) {
-	if len(ids) > chain.MaxLookupIDs {
-		return nil, fmt.Errorf("ids has %d elements; the limit is %d", len(ids), chain.MaxLookupIDs)
-	}
 	err := chain.ValidateName("signer", signer)
 	for _, id := range ids {
 		err = cmp.Or(err, chain.ValidateID(id))
 	}
-	if err != nil {
+	if err != nil || len(ids) == 0 {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
+	confirmationCtx, cancel := context.WithTimeout(ctx, c.config.Timeout)
 	defer cancel()
-	if err := c.confirmHeight(ctx); err != nil {
+	if err := c.confirmHeight(confirmationCtx); err != nil {
 		return nil, err
 	}
-	lookup := positionLookup{c, signer, ids}
-	round := readRound[positionAnswer]{client: c, needsWitness: true}
+	positions := make([]Position, len(ids))
+	lookups, ctx := errgroup.WithContext(ctx)
+	lookups.SetLimit(maxConcurrentPositionLookups)
+	for start := 0; start < len(ids); start += chain.MaxLookupIDs {
+		lookup := positionLookup{c, signer, ids[start:min(start+chain.MaxLookupIDs, len(ids))]}
+		lookups.Go(func() error {
+			found, err := lookup.findPositions(ctx)
+			copy(positions[start:], found)
+			return err
+		})
+	}
+	if err := lookups.Wait(); err != nil {
+		return nil, err
+	}
+	return positions, nil
+}
+
+// positionLookup holds the IDs of one request.
+type positionLookup struct {
+	client *Client
+	signer string
+	ids    []string
+}
+
+func (l positionLookup) findPositions(ctx context.Context) ([]Position, error) {
+	ctx, cancel := context.WithTimeout(ctx, l.client.config.Timeout)
+	defer cancel()
+	round := readRound[positionAnswer]{client: l.client, needsWitness: true}
 	answers, err := round.repeat(ctx, func(ctx context.Context, e *endpoint) (positionAnswer, error) {
-		positions, err := lookup.fetchPositions(ctx, e)
+		positions, err := l.fetchPositions(ctx, e)
 		return positionAnswer{e, positions}, err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return lookup.mergePositions(ctx, answers)
-}
-
-// positionLookup is one call of FindConsumedIDs.
-type positionLookup struct {
-	client *Client
-	signer string
-	ids    []string
+	return l.mergePositions(ctx, answers)
 }
 
 type positionAnswer struct {

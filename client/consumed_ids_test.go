@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"net/http"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,8 +25,14 @@ func TestFindConsumedIDsSkipsAStaleValidator(t *testing.T) {
 
 	_, err = reader.FindConsumedIDs(t.Context(), "firm-000", []string{""})
 	require.ErrorContains(t, err, "printable ASCII")
-	_, err = reader.FindConsumedIDs(t.Context(), "firm-000", make([]string, 1001))
-	require.ErrorContains(t, err, "the limit is 1000")
+
+	ids, expected := slices.Repeat([]string{"unused"}, 9001), make([]client.Position, 9001)
+	for _, index := range []int{999, 1000, 9000} { // At the boundaries of the requests.
+		ids[index], expected[index] = first.ID, client.Position{Height: height}
+	}
+	positions, err = reader.FindConsumedIDs(t.Context(), "firm-000", ids)
+	require.NoError(t, err)
+	require.Equal(t, expected, positions)
 }
 
 // falseLookupServer says that only the last ID is consumed, and forwards the other calls of a lookup.

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// maxQueuedInstructions wait for one round of lookups.
-	maxQueuedInstructions = chain.MaxLookupIDs
+	// maxQueuedInstructions wait for one round of lookups, which costs two round trips to a second validator.
+	maxQueuedInstructions = 4 * chain.MaxLookupIDs
 	// maxCachedBlocks covers the blocks between which a file's payments alternate. Each takes up to about 6 MB.
 	maxCachedBlocks = 8
 )
@@ -60,16 +60,14 @@ func (v *validator) findConsumedIDs() error {
 			ids = append(ids, i.submittedID)
 		}
 	}
+	positions, err := v.options.Client.FindConsumedIDs(v.ctx, v.options.Signer, ids)
+	if err != nil {
+		return fmt.Errorf("look for earlier payments: %w", err)
+	}
 	positionsByID := make(map[string]client.Position)
-	for chunk := range slices.Chunk(ids, chain.MaxLookupIDs) {
-		positions, err := v.options.Client.FindConsumedIDs(v.ctx, v.options.Signer, chunk)
-		if err != nil {
-			return fmt.Errorf("look for earlier payments: %w", err)
-		}
-		for index, position := range positions {
-			if position.Height != 0 {
-				positionsByID[chunk[index]] = position
-			}
+	for index, position := range positions {
+		if position.Height != 0 {
+			positionsByID[ids[index]] = position
 		}
 	}
 	for _, i := range v.queue {
