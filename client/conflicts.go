@@ -35,11 +35,11 @@ func (c *Client) resolveConflict(conflict *Receipt) (*Receipt, error) {
 			fmt.Errorf("read the operation that consumed the ID: %w", err))
 	}
 	operation, _ := original.FindOperation(conflict.Signer, conflict.Operation.ID)
-	switch compareOperations(c.keyring, conflict.Signer, operation, conflict.Operation) {
-	case contentEqual:
+	switch isSame, err := c.IsSameOperation(conflict.Signer, operation, conflict.Operation); {
+	case err != nil: // Either receipt could be a wrong answer.
+		return nil, c.newPendingError(&conflict.Operation, err)
+	case isSame:
 		return original, nil
-	case contentUnknown: // Either receipt could be a wrong answer.
-		return nil, c.newPendingError(&conflict.Operation, ErrUnreadableOriginal)
 	default:
 		return conflict, nil
 	}
@@ -71,10 +71,14 @@ const (
 )
 
 // IsSameOperation reports whether retry differs from signer's original at most in its approvals and in
-// how its memo and details are encrypted. Both are in their signed form. Details that the client cannot
-// decrypt are the same only if their bytes are.
-func (c *Client) IsSameOperation(signer string, original, retry Operation) bool {
-	return compareOperations(c.keyring, signer, original, retry) == contentEqual
+// how its memo and details are encrypted. Both are in their signed form. The error is ErrUnreadableOriginal
+// if the answer depends on details that the client cannot decrypt.
+func (c *Client) IsSameOperation(signer string, original, retry Operation) (bool, error) {
+	result := compareOperations(c.keyring, signer, original, retry)
+	if result == contentUnknown {
+		return false, ErrUnreadableOriginal
+	}
+	return result == contentEqual, nil
 }
 
 func compareOperations(keyring *Keyring, signer string, original, retry Operation) comparison {

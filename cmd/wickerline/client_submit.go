@@ -241,7 +241,12 @@ func (o *submitOptions) submitOperation(
 	}
 	isConflict := receipt.Result.Outcome == client.OutcomeConflict
 	if isConflict && o.createdAt == "" {
-		receipt = session.findEqualOriginal(ctx, receipt, operation)
+		if receipt, err = session.findEqualOriginal(ctx, receipt, operation); err != nil {
+			// A conflict would invite a new ID for a payment that may have settled under this one.
+			err = fmt.Errorf("outcome unknown: id %q is consumed, possibly by the same operation: %w", key.ID, err)
+			key.CreatedAtMs = 0 // The original has another.
+			return reportUnknownOutcome(command.OutOrStdout(), "pending", key, o.isJSON, err)
+		}
 	}
 	saveError := file.saveReceipt(receipt) // Before the output, which may block or be closed.
 	view := session.buildReceiptView(ctx, receipt)
@@ -295,19 +300,23 @@ func (o *submitOptions) reportSubmitError(command *cobra.Command, key client.Loo
 // the creation time, as it does when a command with --id runs twice.
 func (s *clientSession) findEqualOriginal(
 	ctx context.Context, conflict *client.Receipt, operation client.Operation,
-) *client.Receipt {
+) (*client.Receipt, error) {
 	original, err := s.GetOperationStatus(ctx, client.LookupKey{Signer: conflict.Signer, ID: operation.ID})
 	if err != nil {
-		return conflict
+		return nil, err
+	} else if original.GetPosition() != conflict.GetPosition() {
+		return nil, errors.New("the validator has returned the receipt of an earlier use of the ID")
 	}
 	consumer, _ := original.FindOperation(conflict.Signer, operation.ID)
 	if operation.ExpiresAtMs != 0 {
 		operation.ExpiresAtMs += consumer.CreatedAtMs - operation.CreatedAtMs
 	}
 	operation.CreatedAtMs = consumer.CreatedAtMs
-	if operation, err = s.EncryptDetails(ctx, operation); err != nil ||
-		!s.IsSameOperation(conflict.Signer, consumer, operation) {
-		return conflict
+	if operation, err = s.EncryptDetails(ctx, operation); err != nil {
+		return nil, err
 	}
-	return original
+	if isSame, err := s.IsSameOperation(conflict.Signer, consumer, operation); !isSame {
+		return conflict, err
+	}
+	return original, nil
 }

@@ -182,7 +182,7 @@ func (o *importOptions) buildOptions(
 		Options: paymentfile.Options{
 			Currencies: currencies, DecimalSeparator: o.decimalSeparator, AllowsNumericIDs: o.allowsNumericIDs,
 		},
-		Signer: session.profile.Signer, SkipsAccounts: o.skipsNetworkChecks,
+		Signer: session.profile.Signer, SkipsAccounts: o.skipsNetworkChecks, IsKeyless: session.key == nil,
 		IsAtomic: o.isAtomic, IsPrepared: o.preparedPath != "",
 		IsHeld: o.isHeld, HoldLifetime: o.holdLifetime, DeadlineMargin: o.timeout + batchLifetimeMargin,
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -114,9 +115,10 @@ func TestOnlyPayerAndPayeeReadDetailsAcrossKeyRotations(t *testing.T) {
 	// Without the original's key, neither the same details nor others of equal length have a known outcome.
 	otherRetry := slices.Clone(retry)
 	otherRetry[slices.Index(otherRetry, memo)] = strings.Repeat("x", len(memo))
-	for _, arguments := range [][]string{retry, otherRetry} {
+	for _, arguments := range [][]string{retry, otherRetry, buildTransfer("before-rotation")} {
 		runAsPayer("pending", exitPending, arguments, payerFlags[:2])
 	}
+	runAsPayer("settled", 0, buildTransfer("before-rotation"), payerFlags)
 	runAsPayer("conflict", exitNotSettled, otherRetry, payerFlags)
 	runAsPayer("conflict", exitNotSettled, retry, payerFlags, []string{"--detail", "Dbtr/Nm=Other"})
 	requireBalance(t, "1000010.00", payee.GetProfilePath(), "firm-001/EUR")
@@ -253,6 +255,14 @@ func TestKeyRolesFromTheCommandLine(t *testing.T) {
 	firmFlags := []string{"--encryption-key", member.GetPaymentKeyPath(), "--profile", profile}
 	requireCommand(t, append(prepare, firmFlags...)...)
 	require.Contains(t, requireCommand(t, append([]string{"prepared", "show", path}, firmFlags...)...), "rent")
+	csvPath := filepath.Join(t.TempDir(), "payments.csv")
+	require.NoError(t, os.WriteFile(csvPath, []byte("id,created_at,debit_account,credit_account,amount,currency,memo\n"+
+		"rent-1,"+formatTimeMs(time.Now().UnixMilli())+",firm-000/EUR,firm-001/EUR,1,EUR,rent\n"), 0o600))
+	requireCommandError(t, "nothing was submitted", profile, "import", csvPath, "--key", clerkPath)
+	settings, err := client.ReadProfile(profile)
+	require.NoError(t, err)
+	requireCommand(t, "import", csvPath, "--dry-run", "--genesis", settings.GenesisFile, "--signer", member.Name,
+		"--endpoint", settings.Endpoints[0])
 	requireCommand(t, "prepared", "approve", path, "--key", checkerPath, "--profile", profile)
 	requireOutcome(t, "settled", 0, profile, "prepared", "submit", path, "--key", checkerPath)
 

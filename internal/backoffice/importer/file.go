@@ -45,8 +45,9 @@ type Options struct {
 	OpenCurrentIndex func() *history.Index
 	// IsAtomic settles all payments or none. IsPrepared means that the caller will use Prepare, not Submit.
 	IsAtomic, IsPrepared bool
-	// KeyRole is that of the key that signs.
-	KeyRole chain.KeyRole
+	// KeyRole is that of the key that signs. IsKeyless means that there is none, which a dry run allows.
+	KeyRole   chain.KeyRole
+	IsKeyless bool
 	// IsHeld sends every payment as a hold, not only those to an account that requires it. Each lasts HoldLifetime.
 	IsHeld       bool
 	HoldLifetime time.Duration
@@ -259,7 +260,8 @@ func (v *validator) checkWithNetwork() error {
 		probe := client.NewTransfer(v.options.Signer+"/a", v.options.Signer+"/b", 1, "EUR")
 		probe.Memo = "probe"
 		_, err := v.options.Client.EncryptDetails(v.ctx, probe)
-		if errors.Is(err, client.ErrNoPrivateDetails) || errors.Is(err, client.ErrNoEncryptionKey) {
+		if errors.Is(err, client.ErrNoPrivateDetails) ||
+			errors.Is(err, client.ErrNoEncryptionKey) && !v.options.IsKeyless {
 			v.reportProblem(v.firstPrivateLine, "%v", err)
 		}
 	}

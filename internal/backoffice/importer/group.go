@@ -113,9 +113,11 @@ func (r *run) submitGroup(ctx context.Context, handleResult func(*Result)) error
 		// An earlier group had the same IDs with other content. No leg has an outcome, so it was rejected.
 		receipt, err = r.fetchConsumer(ctx, group.ID)
 	}
-	if err == nil && (receipt.Result.Reason == chain.ReasonLegIDUsed || receipt.Operation.Kind == chain.KindGroup &&
-		receipt.Result.Outcome == client.OutcomeSettled &&
-		!r.payer.IsSameOperation(r.file.options.Signer, receipt.Operation, group)) {
+	isSame := true
+	if err == nil && receipt.Operation.Kind == chain.KindGroup && receipt.Result.Outcome == client.OutcomeSettled {
+		isSame, err = r.payer.IsSameOperation(r.file.options.Signer, receipt.Operation, group)
+	}
+	if err == nil && (receipt.Result.Reason == chain.ReasonLegIDUsed || !isSame) {
 		err = errors.New("another submission used an ID of the file at the same time")
 	}
 	for index, i := range instructions {
