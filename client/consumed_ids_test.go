@@ -4,11 +4,13 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/server/api"
 	"github.com/wickerline/wickerline/internal/server/api/apitest"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
@@ -65,4 +67,20 @@ func TestOneValidatorCannotHideOrInventAConsumedID(t *testing.T) {
 	positions, err := reader.FindConsumedIDs(t.Context(), "firm-000", []string{paid.ID, "unused"})
 	require.NoError(t, err)
 	require.Equal(t, []client.Position{{Height: block.Header.Height}, {}}, positions)
+}
+
+// A validator can publish a second address, which a client would take for the nearest other validator.
+func TestTwoAddressesOfOneValidatorCountAsOneAnswer(t *testing.T) {
+	t.Parallel()
+	network, paid := apitest.Start(t, apitest.Options{Config: api.Config{RequireTLS: true}}), apitest.NewTransfer(0, 1)
+	network.Validators[0].IsCutOff.Store(true)
+	block := network.CommitBlock(network.SignBatch(0, paid))
+	config, staleAddress := network.GetClientConfig(0), network.Validators[0].GetAddress()
+	config.DialContext, config.Endpoints = nil, []string{
+		"https://" + staleAddress, "https://" + strings.Replace(staleAddress, "127.0.0.1", "localhost", 1),
+		"https://" + network.Validators[1].GetAddress(),
+	}
+	positions, err := apitest.NewClient(t, config).FindConsumedIDs(t.Context(), "firm-000", []string{paid.ID})
+	require.NoError(t, err)
+	require.Equal(t, []client.Position{{Height: block.Header.Height}}, positions)
 }

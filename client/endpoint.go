@@ -37,6 +37,14 @@ type endpoint struct {
 	getService func() apiv1.SettlementServiceClient
 	// demotedAt is when it last failed a read.
 	demotedAt atomic.Pointer[time.Time]
+	// serverKey is that of its last TLS handshake, or nil.
+	serverKey atomic.Pointer[PublicKey]
+}
+
+// hasSameServer reports whether TLS has shown that e and other are two addresses of one validator.
+func (e *endpoint) hasSameServer(other *endpoint) bool {
+	key, otherKey := e.serverKey.Load(), other.serverKey.Load()
+	return key != nil && otherKey != nil && *key == *otherKey
 }
 
 // endpointSet creates and holds a client's endpoints.
@@ -121,10 +129,18 @@ func (s *endpointSet) newEndpoint(address string) (*endpoint, error) {
 	url := "https://" + hostPort
 	// Epoch changes prove themselves, so they can come from a server whose key is not yet trusted.
 	getUnpinned := s.deferService(url, s.tlsConfig, func(context.Context, tls.ConnectionState) error { return nil })
-	checkPeer := func(ctx context.Context, state tls.ConnectionState) error {
-		return s.checkValidatorKey(ctx, state, getUnpinned())
-	}
-	return &endpoint{url: url, getService: s.deferService(url, s.tlsConfig, checkPeer)}, nil
+	e := &endpoint{url: url}
+	e.getService = s.deferService(url, s.tlsConfig, func(ctx context.Context, state tls.ConnectionState) error {
+		key, err := credential.ReadServerKey(state)
+		if err == nil {
+			err = s.checkValidatorKey(ctx, key, getUnpinned())
+		}
+		if err == nil {
+			e.serverKey.Store(&key)
+		}
+		return err
+	})
+	return e, nil
 }
 
 // deferService returns a function that calls newService once.
@@ -138,16 +154,14 @@ func (s *endpointSet) deferService(
 // belong to a later epoch, so it first fetches the server's epoch changes.
 func (s *endpointSet) checkValidatorKey(
 	ctx context.Context,
-	state tls.ConnectionState,
+	key PublicKey,
 	unpinnedService apiv1.SettlementServiceClient,
 ) error {
 	c := s.client
-	key, err := credential.ReadServerKey(state)
-	if err != nil || slices.Contains(c.config.ObserverKeys, key) ||
-		c.config.Verifier.isValidatorKey(key, c.GetVerifiedHeight()) {
-		return err
+	if slices.Contains(c.config.ObserverKeys, key) || c.config.Verifier.isValidatorKey(key, c.GetVerifiedHeight()) {
+		return nil
 	}
-	err = c.answers.fetchEpochChanges(ctx, unpinnedService)
+	err := c.answers.fetchEpochChanges(ctx, unpinnedService)
 	if c.config.Verifier.isValidatorKey(key, c.GetVerifiedHeight()) {
 		return nil
 	}

@@ -151,6 +151,7 @@ func (r readRound[T]) run(ctx context.Context, attempt readAttempt[T]) (values [
 	}()
 	hedgeTimer := time.NewTimer(minHedgeDelay)
 	defer hedgeTimer.Stop()
+	var firstEndpoint *endpoint
 	var witnessTicks <-chan time.Time
 	tickCount := 0
 	for len(values) < neededCount {
@@ -175,8 +176,10 @@ func (r readRound[T]) run(ctx context.Context, attempt readAttempt[T]) (values [
 			if delete(running, answer.endpoint); answer.err != nil {
 				answer.endpoint.demote()
 				failures = append(failures, convertError(answer.endpoint.url, answer.err))
+			} else if firstEndpoint != nil && answer.endpoint.hasSameServer(firstEndpoint) {
+				answer.endpoint.demote() // A validator is not its own witness.
 			} else if values = append(values, answer.value); len(values) < neededCount {
-				witnessTicks = time.Tick(witnessTimeout / witnessTickCount)
+				firstEndpoint, witnessTicks = answer.endpoint, time.Tick(witnessTimeout/witnessTickCount)
 			}
 		case <-hedgeTimer.C:
 			hedgeCount++

@@ -43,6 +43,8 @@ export class Endpoint {
   demotedUntilMs = 0;
   readonly #credential: Credential | undefined;
   #connection: Connection | undefined;
+  /** That of the last TLS server that has answered. */
+  #serverKey: Buffer | undefined;
   #demotionCount = 0;
 
   constructor(
@@ -69,6 +71,7 @@ export class Endpoint {
     const { status, text } = await connection.sendRequest(method, body, signal, checkServer).catch((error) => {
       throw this.#explainError(error);
     });
+    this.#serverKey = connection.serverKey;
     if (!text.startsWith("{")) throw new Error(`${origin} answered ${method} with HTTP status ${status} and no JSON`);
     const message = JSON.parse(text);
     if (status === 200) return message;
@@ -77,6 +80,11 @@ export class Endpoint {
     throw new (code === PRUNED_CODE ? PrunedError : Error)(
       `${origin} answered ${JSON.stringify(code)}: ${description}`,
     );
+  }
+
+  /** Reports whether TLS has shown that this and other are two addresses of one validator. */
+  hasSameServer(other: Endpoint): boolean {
+    return this.#serverKey !== undefined && other.#serverKey?.equals(this.#serverKey) === true;
   }
 
   /** Reports whether the validator's process or the route to it seems frozen. Callers poll it while they wait. */

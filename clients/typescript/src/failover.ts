@@ -154,6 +154,8 @@ export class FailoverCall<T> {
   }
 
   #recordAnswer(endpoint: Endpoint, answer: T): void {
+    const isAlias = [...this.#answers.keys()].some((answered) => answered.hasSameServer(endpoint));
+    if (isAlias) return endpoint.recordFailure(); // A validator is not its own witness.
     this.#answers.set(endpoint, answer);
     this.#firstAnswerAtMs = Math.min(this.#firstAnswerAtMs, performance.now());
     endpoint.recordSuccess();
