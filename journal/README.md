@@ -68,6 +68,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [observers](observers.md) | How does a node without stake follow the chain, and know that it is current? |
 | [formal-model](formal-model.md) | What can be checked exhaustively? |
 | [promise-audit](promise-audit.md) | What did the black-box audit of the guarantees find? |
+| [review](review.md) | What did two readers who had not written the code find in it? |
 | [library-assumptions](library-assumptions.md) | Do the kernel and the libraries promise what safety needs? |
 | [separate-machine-faults](separate-machine-faults.md) | Do receipts survive real power loss and replaced machines? |
 | [benchmark-design](benchmark-design.md) | How does the benchmark load, observe and audit a network? |

@@ -28,7 +28,7 @@ for every such account that is never reopened.
 
 The union of two validators' consumed IDs would have been simpler than asking for receipts, but a false position is harmful too:
 the import takes an outcome under a payment's own ID as the end of all doubt. The lookup already waited for two validators to
-confirm the height. It now costs the validators twice the index reads; the effect on a large import was not measured.
+confirm the height. It now costs the validators twice the index reads; the second read below measured the effect.
 
 ## Where nothing was found
 
@@ -45,9 +45,75 @@ confirm the height. It now costs the validators twice the index reads; the effec
 
 ## Left as it is
 
-- A system that lacks the firm's encryption key encrypts for its own payment key without a warning. The second signer and the
-  firm's index then cannot read the details. Refusing would break firms with several keys, and a third recipient changes the
-  format, so the payments page now says it.
 - `GetOperationStatus` in Go takes an absence from one current validator, and TypeScript from two. Both call it unknown.
-- With a remote signer, a standby whose tip is below that of the process that it replaces reports W heights from its own tip. Its
-  key may have precommitted just above them. By argument, not by a test, that counts toward the fault limit like a rollback.
+
+## Second read
+
+A second reader, at 0966af5, took up what the first had left, and then the code that nobody had read. Each fault has a test that
+failed first, except the first, whose tests came with the fix.
+
+| Where | Fault | Fix |
+|---|---|---|
+| Both clients | A system without the firm's encryption key encrypted for its own payment key, without a warning. The second signer and the firm's index could never read those details. | It reads the keys again, and then refuses. The import finds that before it submits anything. |
+| Voter | A standby with a lower tip than the process before it reported W heights from its own tip. A requester takes the heights above those as having no passed round, so a precommit there was hidden, and could lower its fences. | The answer reaches the highest height with a passed round, up to 255 heights. Where the format cannot say that, as under protocol 1, there is no answer until the standby has caught up. |
+| Both clients | The two validators of a read were two addresses. A published address usually differs from the configured one, and its owner states its distance, so one validator could be its own witness, and hide a consumed ID or an entry. | Two TLS servers with one key count as one. |
+| Command line | A repeat with `--id` and no `--created-at` exited with 4, "conflict", if the original was unreadable or could not be fetched, although the payment had settled. Only the unreadable case has a test. | The outcome is unknown. |
+| TypeScript client | `first_index` came from JSON unchecked. 0.5 has the Merkle path of 0, and -1 that of the last leaf, so a receipt was accepted with a position that does not exist. | An index must be an unsigned integer. |
+
+### The encryption key
+
+The format has two recipients, and the sender needs the private key of one. Three ways were considered:
+
+| Option | Cost |
+|---|---|
+| Refuse | A firm with several payment keys must publish an encryption key and give it to each system before it sends memos. Chosen. |
+| Append the sender's public key, and encrypt under a key derived from it and the firm's | Nobody is refused, but there is a second format of 32 more bytes, and retries of different lengths are no longer known to differ. |
+| Derive that key without appending anything | The reader needs every payment key that the firm has ever had, so removing one loses details. |
+
+The first reader had feared that refusing would break firms with several keys. It causes no outage at the upgrade: before the
+activation they already publish their memos or send none, and can go on so until the key is in place. The first version of the
+import's check also failed a dry run that has no key at all.
+
+The standby could simply have withheld its answer, as it does below the signer's floor. But the process that it replaced may
+have been the only holder of the missing blocks, and others may need this answer to end the stall.
+
+### The cost of asking two validators
+
+`import --dry-run` of a pacs.008 file in which each payment has a UETR and a TxId, on four validators, in seconds. The machine's
+load average was 150 to 460 on 32 cores, so only the runs of one row compare; the versions alternated.
+
+| File and second validator | One validator | Two (a7b7bf6) | Two, concurrent |
+|---|---|---|---|
+| 100,000 payments, on loopback | 15.1, 4.9, 4.4 | 5.8, 6.1, 4.4 | |
+| 20,000 payments, 80 ms away | 4.6, 4.6, 4.4 | 7.8, 7.7, 7.7 | |
+| The same, at a load average of 260 | 7.9, 12.5, 6.3 | 12.3, 9.6, 8.0 | 12.6, 3.7, 2.3 |
+| The same, at 400 | 9.8, 4.9, 8.6 | 12.4, 9.5, 11.6 | 3.6, 3.5, 7.5 |
+
+The index reads did not matter. The round trips did: each 1,000 IDs took one to confirm the height and now a second, one after
+another. One confirmation now serves eight concurrent requests, so this file takes 10 round trips instead of 80, and 40 before.
+A pacs.008 and a pacs.004, each imported twice as the manual says, settled once, and the pacs.002 passed its schema.
+
+### A test that failed under load
+
+`TestRepeatedRefusalsOfOneValidatorDoNotEndASubmission` had failed once, and its output was not kept. Delaying the mock's first
+answer by 2.5 s made it fail: after a result timeout the client waits for that validator's height to rise, and the mock
+echoed the client's height. So the fourth refusal, which makes the honest validator ready, never came. The mock now reports the
+chain's height, and the test passes with that delay.
+
+### Read without a finding
+
+The relay, the peer table and the failure detector, the mempool, batches, catch-up, state sync and observation; the API, the
+transport, the inbox, the connection limits, repair and backfill, and the remote signer's two ends; the block log, the record log
+and the ID index; the operator's commands; the history index's queries and migration; the TypeScript transport and genesis parser.
+This was reading only, with no new fuzzing. A search for exported names without a user found only hooks of tests and vectors.
+
+Not read: the monitor's report, diagnosis and metrics, `home/config.go`, `storage/disk`, the B-tree, the ID index's tables and
+filters, and the commands `admin`, `bench`, `devnet`, `block`, `init`, `genesis`, `data` and `fork`.
+
+### Left as it is
+
+- A plaintext endpoint on loopback has no key, so it and the same validator's published address still count as two. That is the
+  client's own machine.
+- `signer accept-loss` takes its height on trust, since a signer has no blocks. One that is too high silences the key until then.
+- An index that was built without the encryption key shows the details once it has the key, but does not find those payments by
+  a `TxId` that differs from their ID.
