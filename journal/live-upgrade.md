@@ -20,10 +20,22 @@ judge are both from before the change. `scripts/play-upgrade` adds only the oper
 
 ## On separate machines
 
-Two-core virtual machines in the six reference sites, with six more for the clients, at 4,000 transfers/s. Their
-processors differ by up to a factor of 2. One run each. A gap is the time between the first receipts of two heights.
+Twelve two-core virtual machines in the six reference sites, with six more for the clients; their processors differ by up
+to a factor of 2. One run of 150 s at 4,000 transfers/s, on 8672792. Percentiles are those of 10 s windows.
 
-RESULTS
+| Time | Phase | p50 | p99 | Slowest |
+|---|---|---|---|---|
+| 0 to 10 s | Release 0.1.0 | 427 ms | 562 ms | 595 ms |
+| 10 to 70 s | One binary is replaced every 5 s | 424 to 427 ms | 561 to 572 ms | 648 ms |
+| 70 to 90 s | The vote; protocol 2 from 87 s | 417 to 426 ms | 559 to 570 ms | 653 ms |
+| 90 to 100 s | A firm is admitted, and its removal and a change of stake are submitted | 383 ms | 565 ms | 1,078 ms |
+| 104 s and 122 s | Power loss on all validators, restarted 1.2 and 0.7 s later | 561 to 606 ms | 3,944 to 4,321 ms | 5,129 ms |
+| 140 to 150 s | Protocol 2, still with the old clients | 340 ms | 446 ms | 488 ms |
+
+All 600,183 rows had a receipt, with no violation, and both programs verified and fetched again 76 receipts that were saved
+in all phases before the power loss. The first receipt came 2.0 and 2.1 s after a quorum was restarted. Apart from the two
+outages, no two heights' first receipts were over 0.8 s apart. Just after the removal, every validator logged that relays were
+losing messages and turned on redundant paths; the cause was not examined.
 
 ## The release's own tests against the new program
 
