@@ -34,6 +34,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [quotas](quotas.md) | How is a flood bounded when it looks like a payroll? |
 | [permanent-cancels](permanent-cancels.md) | How does an ID keep one outcome although IDs are forgotten? |
 | [protocol-activation](protocol-activation.md) | How does a chain know that enough stake runs a new version? |
+| [live-upgrade](live-upgrade.md) | Do the files and clients of release 0.1.0 outlast the upgrade? |
 | [ledger-state](ledger-state.md) | How are millions of accounts hashed and executed speculatively? |
 | [id-index](id-index.md) | How are billions of IDs remembered? |
 | [self-repair](self-repair.md) | Where do blocks go that replace damaged ones, and how are they verified? |
@@ -68,6 +69,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [observers](observers.md) | How does a node without stake follow the chain, and know that it is current? |
 | [formal-model](formal-model.md) | What can be checked exhaustively? |
 | [promise-audit](promise-audit.md) | What did the black-box audit of the guarantees find? |
+| [release-faults](release-faults.md) | Do the regression tests fail on the release that had the fault? |
 | [review](review.md) | What did two readers who had not written the code find in it? |
 | [library-assumptions](library-assumptions.md) | Do the kernel and the libraries promise what safety needs? |
 | [separate-machine-faults](separate-machine-faults.md) | Do receipts survive real power loss and replaced machines? |
