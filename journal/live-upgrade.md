@@ -34,8 +34,8 @@ to a factor of 2. One run of 150 s at 4,000 transfers/s, on 8672792. Percentiles
 
 All 600,183 rows had a receipt, with no violation, and both programs verified and fetched again 76 receipts that were saved
 in all phases before the power loss. The first receipt came 2.0 and 2.1 s after a quorum was restarted. Apart from the two
-outages, no two heights' first receipts were over 0.8 s apart. Just after the removal, every validator logged that relays were
-losing messages and turned on redundant paths; the cause was not examined.
+outages, no two heights' first receipts were over 0.8 s apart. As the removal's epoch began, a validator of the removed firm's
+site missed a delivery and asked everyone for redundant paths, which last two minutes. That costs frames, and was left.
 
 ## The release's own tests against the new program
 
