@@ -154,10 +154,9 @@ type phase struct {
 
 // runPhase plays an open-loop load of the other firms, and requires that every transfer settles.
 func (n *testNetwork) runPhase(name string, rate int, duration time.Duration) phase {
-	latencies, start, startBytes := make(
-		[]time.Duration,
-		int(duration.Seconds())*rate,
-	), time.Now(), n.measureDataBytes()
+	defer n.logStages(name, n.readCounters())
+	latencies := make([]time.Duration, int(duration.Seconds())*rate)
+	start, startBytes := time.Now(), n.measureDataBytes()
 	var results sync.WaitGroup
 	results.Add(len(latencies))
 	for index := range latencies {
@@ -180,6 +179,26 @@ func (n *testNetwork) runPhase(name string, rate int, duration time.Duration) ph
 	n.t.Logf("%s: p99 in ms per 2 s: %v", name, timeline)
 	slices.Sort(latencies)
 	return phase{latencies[len(latencies)/2], latencies[len(latencies)*99/100], n.measureDataBytes() - startBytes}
+}
+
+func (n *testNetwork) readCounters() map[string]uint64 {
+	status, err := n.clients[0].GetNodeStatus(devnettest.NewContext(n.t))
+	require.NoError(n.t, err)
+	return status.GetCounters()
+}
+
+// logStages logs where one validator's time has gone since the counters had the values of previous.
+func (n *testNetwork) logStages(phaseName string, previous map[string]uint64) {
+	current := n.readCounters()
+	heightCount := current["heights_decided"] - previous["heights_decided"]
+	var means []string
+	for _, name := range []string{
+		"proposal_micros", "execution_micros", "precommit_micros", "decision_micros", "block_sync_micros",
+		"signing_sync_micros", "rounds_decided", "batches_fetched", "consensus_frames",
+	} {
+		means = append(means, fmt.Sprintf("%s %.2f", name, float64(current[name]-previous[name])/float64(heightCount)))
+	}
+	n.t.Logf("%s: per height, of %d: %s", phaseName, heightCount, strings.Join(means, ", "))
 }
 
 func (n *testNetwork) measureDataBytes() (byteCount int64) {
