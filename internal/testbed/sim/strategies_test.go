@@ -46,3 +46,7 @@ func TestReplayedProposalsAreNotMultiplied(t *testing.T) {
 	options.Strategy, options.FaultyCount = "replay-proposals", 1
 	require.Less(t, requireLatencyRun(t, options).FramesPerHeight, 2*healthy.FramesPerHeight)
 }
+
+func TestFalseHeightsOfAThirdStopNobodyFromCatchingUp(t *testing.T) {
+	require.Less(t, runStrategy(t, "false-height", 7).Covered.P99, 5*time.Second)
+}

@@ -4,6 +4,7 @@ package blocksync
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -29,7 +30,7 @@ const (
 	penalty         = 2 * time.Second
 	// nearDifference is the most by which the round trips within one site differ.
 	nearDifference = 5 * time.Millisecond
-	spareCount     = 2
+	spareCount     = 3
 	// nearTimeout is ample for a source in the same site, unless the machines are busy.
 	nearTimeout = 100 * time.Millisecond
 	// minRedundantBlocks per request outpace the chain from a distant source, however often the near ones time out.
@@ -126,6 +127,9 @@ func (s *Syncer) PlanRequests(now time.Duration, height uint64, sources []Source
 		}
 		timeout := min(baseTimeout+timeoutRoundTrips*source.RoundTrip, maxTimeout)
 		pending := &pendingRequest{Request: request, deadline: now + timeout, abandonAt: now + abandonTimeouts*timeout}
+		if s.IsRedundant {
+			pending.deadline = now + min(timeout, baseTimeout+source.RoundTrip)
+		}
 		if s.pending = append(s.pending, pending); source.RoundTrip < nearDifference {
 			pending.nearDeadline = now + nearTimeout
 		}
@@ -145,10 +149,13 @@ func (s *Syncer) planSpareRequests(
 	farther := slices.DeleteFunc(slices.Clone(sources), func(source Source) bool {
 		return source.RoundTrip <= asked.RoundTrip+nearDifference
 	})
-	for range spareCount {
+	farther = slices.DeleteFunc(farther, func(source Source) bool {
+		return source.BaseHeight > message.Height || source.Height < message.Height
+	})
+	for spare := 0; spare < spareCount && len(farther) > 0; spare++ {
 		index := s.chooseSource(farther, message.Height, message.Count)
-		if index < 0 {
-			break
+		if spare > 0 { // The nearest sources, and those that claim the most, may all be faulty.
+			index = int(rand.NewPCG(uint64(s.rotation), message.Height).Uint64() % uint64(len(farther)))
 		}
 		message.Count = int(min(uint64(message.Count), farther[index].Height-message.Height+1))
 		request := Request{farther[index].Peer, message}

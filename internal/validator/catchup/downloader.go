@@ -123,9 +123,16 @@ func (d *Downloader) RequestBlocks(view component.View, heldBytes int, isHeld bo
 func (d *Downloader) selectSources(view component.View) []blocksync.Source {
 	canRepeat := d.peers.GetNetworkHeight() <= view.Height+maxRedundantLag && d.env.Router.HasSpareCapacity()
 	if canRepeat && d.requests.ExpireNearRequests(view.Now) {
-		d.redundantUntil = view.Now + redundantDuration
+		if d.redundantUntil = view.Now + redundantDuration; d.env.Router.RecordSilentSite() {
+			d.env.Emit(event.RedundancyStarted{Requester: d.env.Name, IsDirect: true})
+		}
 	}
 	sources := listSources(view, d.peers)
+	if networkHeight := d.peers.GetNetworkHeight(); networkHeight > view.Height && !d.peers.IsFarBehind(view) {
+		for index := range sources { // Otherwise those that claim the most would all be asked first.
+			sources[index].Height = min(sources[index].Height, networkHeight)
+		}
+	}
 	if d.requests.IsRedundant = canRepeat && view.Now < d.redundantUntil; d.requests.IsRedundant {
 		return sources
 	}

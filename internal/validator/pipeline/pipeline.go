@@ -322,6 +322,7 @@ func (p *Pipeline) endActiveHeight(certificate *chain.Certificate) *commitlog.De
 	c := state.findCandidate(certificate.BlockHash)
 	c.parentExecution = nil
 	p.fetcher.keepDecided(c)
+	p.retransmitter.keepCertificate(certificate)
 	p.evidence.removeCommitted(c.block.Evidence)
 	p.assembler.keepCandidates(state)
 	p.heights = slices.Delete(p.heights, 0, 1)

@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
@@ -21,6 +22,8 @@ const (
 	// Up to askedVoterCount of a block's voters are asked for its proposal.
 	askedVoterCount    = 6
 	askedNeighborCount = 3
+	// A height that others claim to have decided is retransmitted all the same from its maxCatchUpWaits-th deadline.
+	maxCatchUpWaits = 3
 )
 
 type stallState struct {
@@ -39,6 +42,24 @@ type retransmitter struct {
 	// usualDuration is the moving average of the time from a block's execution to its decision. On overloaded
 	// machines it is long, and retransmissions then would only add to the load.
 	usualDuration time.Duration
+	// certificates holds those of the last decidedCandidateCount heights.
+	certificates []*chain.Certificate
+}
+
+func (r *retransmitter) keepCertificate(certificate *chain.Certificate) {
+	r.certificates = append(r.certificates, certificate)
+	r.certificates = slices.Delete(r.certificates, 0, max(0, len(r.certificates)-decidedCandidateCount))
+}
+
+// sendCertificates lets a peer that is stalled at height decide it and the next ones without a download.
+func (r *retransmitter) sendCertificates(now time.Duration, peer *peers.Peer, height uint64) {
+	index := slices.IndexFunc(r.certificates, func(kept *chain.Certificate) bool { return kept.Height == height })
+	if index < 0 || !r.env.Router.IsRedundant() || !peer.TryServe(now, stalledAnswerCostBytes) {
+		return
+	}
+	for _, certificate := range r.certificates[index:min(index+int(r.env.PipelineDepth), len(r.certificates))] {
+		r.env.Outbox.Send(peer.Name, relay.ClassConsensus, &wire.Votes{Certificate: certificate})
+	}
 }
 
 func (r *retransmitter) observeDecision(now time.Duration, c *candidate, isLoadHigh bool) {
@@ -72,8 +93,11 @@ func (r *retransmitter) retransmitIfStalled(view component.View, heights window)
 		state.stall.nextAt = view.Now + retransmitInterval*time.Duration(min(state.stall.count/2, 3))
 	}
 	r.env.WakeAt(state.stall.nextAt)
-	if r.peers.GetNetworkHeight() >= state.height || len(r.peers.ListPeers()) == 0 {
-		return // The height is decided; catch-up fetches its certificate.
+	// Catch-up fetches a decided height, unless nearly all who claim to have it are faulty.
+	isLeftToCatchUp := r.peers.GetNetworkHeight() >= state.height &&
+		(r.peers.IsFarBehind(view) || !r.env.Router.IsRedundant() && state.stall.count < maxCatchUpWaits)
+	if isLeftToCatchUp || len(r.peers.ListPeers()) == 0 {
+		return
 	}
 	r.env.Emit(event.Retransmitted{Height: state.height})
 	if state.stall.count > 1 && r.areVotesLost(view.Now, state) {
@@ -214,6 +238,12 @@ func (r *retransmitter) requestMessages(state *heightState) {
 		connected[rotation%len(connected)].Name, r.env.Router.Mesh.GetLocalRelay(state.height +
 			uint64(state.stall.count)),
 	}
+	if r.env.Router.IsRedundant() {
+		for offset := range askedNeighborCount {
+			seed := state.drawPeerSeed(uint64(state.stall.count*askedNeighborCount + offset))
+			targets = append(targets, connected[seed%uint64(len(connected))].Name)
+		}
+	}
 	if !request.HasProposal {
 		targets = append(targets, state.getName(state.getProposer()))
 	}
@@ -224,6 +254,7 @@ func (r *retransmitter) answerStalled(view component.View, heights window, sende
 	state := heights.findHeight(request.Height)
 	if state == nil {
 		r.peers.SendProbe(view, sender.Name) // The frame's height starts the peer's catch-up.
+		r.sendCertificates(view.Now, sender, request.Height)
 		return
 	}
 	if !sender.TryServe(view.Now, stalledAnswerCostBytes) {

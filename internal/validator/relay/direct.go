@@ -32,6 +32,8 @@ type directSending struct {
 	spareCPUAt time.Duration
 	// requestedAt holds when each peer last began to send directly.
 	requestedAt map[string]time.Duration
+	// announcedAt is when this validator last told the others of its own direct sending.
+	lastRequestAt, announcedAt time.Duration
 }
 
 // HandleRedundancyRequest reports whether the request of peer has started redundancy or direct sending.
@@ -50,7 +52,7 @@ func (r *Router) HandleRedundancyRequest(peer string, request *wire.RedundancyRe
 	if r.direct.requestedAt == nil {
 		r.direct.requestedAt = map[string]time.Duration{}
 	}
-	r.direct.requestedAt[peer] = now
+	r.direct.requestedAt[peer], r.direct.lastRequestAt = now, now
 	var stake uint64
 	for _, validator := range r.Mesh.epoch.Validators {
 		if requestedAt := r.direct.requestedAt[validator.Name]; requestedAt != 0 && now < requestedAt+requestLifetime {
@@ -67,15 +69,29 @@ func (r *Router) HandleRedundancyRequest(peer string, request *wire.RedundancyRe
 func (r *Router) startDirectSending(now time.Duration) {
 	r.direct.Start(now, firstDirectTime, maxDirectTime, firstDirectTime)
 	r.redundancy.misses = Budget{}
-	r.Mesh.SendToAll(&wire.RedundancyRequest{IsDirect: true})
+	r.announceDirectSending(now)
 	for _, vote := range r.votes.own {
-		r.Mesh.sendDirectly(wire.NewSingleVote(vote), ClassConsensus, 0)
+		r.sendDirectCopies(wire.NewSingleVote(vote), ClassConsensus, 0)
 	}
 }
 
 // HasSpareCapacity reports whether neither the CPU nor the load speaks against further copies.
 func (r *Router) HasSpareCapacity() bool {
 	return !r.redundancy.isShortOfCPU && !r.batches.hasLongInterval && !r.batches.isStriping
+}
+
+// RecordSilentSite takes a request that the local site has not answered. It reports whether direct sending starts.
+func (r *Router) RecordSilentSite() (hasEscalated bool) {
+	now := r.clock.GetMonotonic()
+	if r.IsSendingDirectly() && now >= r.direct.announcedAt+requestLifetime {
+		r.announceDirectSending(now)
+	}
+	return r.IsRedundant() && r.RecordMiss(MissResend)
+}
+
+func (r *Router) announceDirectSending(now time.Duration) {
+	r.direct.announcedAt = now
+	r.Mesh.SendToAll(&wire.RedundancyRequest{IsDirect: true})
 }
 
 // IsSendingDirectly reports whether this validator bypasses the relays now.
@@ -86,11 +102,28 @@ func (r *Router) IsSendingDirectly() bool {
 // trySendBatchDirectly reports whether batches, of byteCount bytes, have been queued for every validator.
 func (r *Router) trySendBatchDirectly(batches wire.Message, byteCount int) bool {
 	now := r.clock.GetMonotonic()
-	if !r.IsSendingDirectly() || byteCount >= BulkBytes ||
-		!r.direct.batchBytes.tryCharge(now, directBurst, byteCount*len(r.Mesh.epoch.Validators), directBytesPerSecond) {
+	copyCount := len(r.direct.requestedAt)
+	if r.IsSendingDirectly() {
+		copyCount = len(r.Mesh.epoch.Validators)
+	}
+	if copyCount == 0 || byteCount >= BulkBytes ||
+		!r.direct.batchBytes.tryCharge(now, directBurst, byteCount*copyCount, directBytesPerSecond) {
 		return false
 	}
-	r.Mesh.sendDirectly(batches, ClassData, now+directBatchDelay)
+	r.sendDirectCopies(batches, ClassData, now+directBatchDelay)
 	// The sites behind late links need the detours that only relays offer.
-	return r.Mesh.sumStakeBehindLateLinks() == 0
+	return r.IsSendingDirectly() && r.Mesh.sumStakeBehindLateLinks() == 0
+}
+
+// sendDirectCopies sends this validator's own message to everyone if it bypasses the relays, and otherwise to the peers
+// that do. The only honest member of a site gets nothing through its relays, and every quorum may need it.
+func (r *Router) sendDirectCopies(message wire.Message, class Class, deadline time.Duration) {
+	now := r.clock.GetMonotonic()
+	if r.IsSendingDirectly() {
+		r.Mesh.sendDirectly(message, class, deadline, func(string) bool { return true })
+	} else if r.direct.lastRequestAt != 0 && now < r.direct.lastRequestAt+firstDirectTime && r.HasSpareCapacity() {
+		r.Mesh.sendDirectly(message, class, deadline, func(name string) bool {
+			return r.direct.requestedAt[name] != 0 && now < r.direct.requestedAt[name]+firstDirectTime
+		})
+	}
 }

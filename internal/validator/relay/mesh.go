@@ -166,11 +166,12 @@ func (m *Mesh) sendToEach(validators []int, encoded []byte) {
 	}
 }
 
-// sendDirectly queues message for the validators that no slow link separates from this one.
-func (m *Mesh) sendDirectly(message wire.Message, class Class, deadline time.Duration) {
+// sendDirectly queues message for the receivers that no slow link separates from this one.
+func (m *Mesh) sendDirectly(message wire.Message, class Class, deadline time.Duration, isReceiver func(name string) bool) {
 	encoded := wire.EncodeMessage(message)
 	for index, validator := range m.epoch.Validators {
-		if m.isConnected[index] && m.Links.GetRoundTrip(m.epoch.GetSiteIndex(index)) < SlowRoundTrip {
+		if m.isConnected[index] && m.Links.GetRoundTrip(m.epoch.GetSiteIndex(index)) < SlowRoundTrip &&
+			isReceiver(validator.Name) {
 			m.outbox.Enqueue(validator.Name, class, encoded, deadline)
 		}
 	}

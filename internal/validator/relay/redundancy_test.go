@@ -174,3 +174,18 @@ func TestBusyCPUShortensRedundancyAndPreventsDirectSending(t *testing.T) {
 	}
 	require.False(t, router.IsRedundant())
 }
+
+func TestPeerThatBypassesTheRelaysGetsDirectCopies(t *testing.T) {
+	m := newMesh(t)
+	router, requester := m.routers[0], validatorCount-1
+	router.HandleRedundancyRequest(m.epoch.Validators[requester].Name, &wire.RedundancyRequest{IsDirect: true})
+	require.False(t, router.IsSendingDirectly())
+	for validator := 1; validator < requester; validator++ {
+		m.isDown[validator] = true
+	}
+	router.SendVote(chain.Vote{Ballot: chain.Ballot{Step: chain.StepPrevote, Height: 1}})
+	m.runFor(100 * time.Millisecond)
+	require.True(t, slices.ContainsFunc(m.received[requester], func(message wire.Message) bool {
+		return message.GetType() == wire.TypeVotes
+	}))
+}

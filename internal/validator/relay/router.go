@@ -139,9 +139,7 @@ func (r *Router) SendProposal(proposal *wire.Proposal) {
 	}), wire.EncodeMessage(proposal))
 	r.sendToOtherSites(wire.Relayed{Content: proposal}, r.listPaths()...)
 	r.Mesh.SendToSite(proposal)
-	if r.IsSendingDirectly() {
-		r.Mesh.sendDirectly(proposal, ClassConsensus, 0)
-	}
+	r.sendDirectCopies(proposal, ClassConsensus, 0)
 }
 
 func (r *Router) sendToOtherSites(message wire.Relayed, paths ...uint8) {

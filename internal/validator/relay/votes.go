@@ -61,9 +61,7 @@ func (r *Router) SendVote(vote chain.Vote) {
 		return earlier.Height == vote.Height && earlier.Step == vote.Step
 	}), vote)
 	r.sendVoteOnPaths(vote, r.listPaths())
-	if r.IsSendingDirectly() {
-		r.Mesh.sendDirectly(wire.NewSingleVote(vote), ClassConsensus, 0)
-	}
+	r.sendDirectCopies(wire.NewSingleVote(vote), ClassConsensus, 0)
 }
 
 func (r *Router) sendVoteOnPaths(vote chain.Vote, paths []uint8) {
