@@ -27,7 +27,9 @@ func startNetwork(t *testing.T) (*devnet.Network, http.Handler) {
 		ValidatorCount: 6, ConfigOverrides: []string{`consensus.block_pace = "50ms"`},
 		Sites: []string{"na-east", "na-west", "eu-west", "eu-central", "asia-south", "asia-east"},
 	})
-	devnettest.StartLoad(t, network, 0).WaitForTransfers(100)
+	load := devnettest.StartLoad(t, network, 0)
+	load.MayStall.Store(true) // A stall lasts for as long as the browser takes.
+	load.WaitForTransfers(100)
 	return network, httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: network.Validators[0].AdminAddress})
 }
 

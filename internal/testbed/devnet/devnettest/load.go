@@ -2,6 +2,7 @@ package devnettest
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -19,6 +20,9 @@ const pollInterval = 20 * time.Millisecond
 
 // Load is a closed loop of transfers, each of which must settle.
 type Load struct {
+	// MayStall makes the load repeat a transfer that times out, for a test that stalls the chain for an unbounded time.
+	MayStall atomic.Bool
+
 	t            testing.TB
 	settledCount atomic.Int64
 }
@@ -37,7 +41,11 @@ func StartLoad(t testing.TB, network *devnet.Network, index int) *Load {
 	for range workerCount {
 		workers.Go(func() {
 			for ctx.Err() == nil {
-				receipt, err := firmClient.Submit(ctx, NewTransfer(index))
+				transfer := NewTransfer(index)
+				receipt, err := firmClient.Submit(ctx, transfer)
+				for load.MayStall.Load() && ctx.Err() == nil && errors.As(err, new(*client.PendingError)) {
+					receipt, err = firmClient.Submit(ctx, transfer)
+				}
 				if ctx.Err() == nil && assert.NoError(t, err) &&
 					assert.Equal(t, client.OutcomeSettled, receipt.Result.Outcome) {
 					load.settledCount.Add(1)
