@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/internal/testbed/workload"
+	"github.com/wickerline/wickerline/internal/validator/event"
 )
 
 // Pending is the latency of a transfer without a receipt.
@@ -159,4 +160,9 @@ func summarizeFaults(faults []workload.Fault, second int64) string {
 		}
 	}
 	return strings.Join(descriptions, ", ")
+}
+
+// CountEvents returns the element of EventCounts for the type of sample.
+func (r *LatencyResult) CountEvents(sample event.Event) int {
+	return r.EventCounts[getCoverageName(sample)]
 }

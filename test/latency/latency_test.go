@@ -1,33 +1,41 @@
-package sim
+package latency
 
 import (
+	"runtime/debug"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/testbed/sim"
 	"github.com/wickerline/wickerline/internal/testbed/wan"
 	"github.com/wickerline/wickerline/internal/testbed/workload"
 	"github.com/wickerline/wickerline/internal/validator/event"
 )
 
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(400) // A run's heap is small, so the default would collect very often.
+	debug.SetMemoryLimit(2 << 30)
+	m.Run()
+}
+
 // newLatencyOptions returns a short run of 24 validators on the reference network.
-func newLatencyOptions(t *testing.T, scenarioName string, duration time.Duration) LatencyOptions {
+func newLatencyOptions(t *testing.T, scenarioName string, duration time.Duration) sim.LatencyOptions {
 	if testing.Short() {
 		t.Skip("a latency run takes several seconds")
 	}
 	t.Parallel()
 	topology, err := wan.LoadTopology("reference")
 	require.NoError(t, err)
-	return LatencyOptions{
+	return sim.LatencyOptions{
 		ValidatorCount: 24, Topology: topology, SampleRate: 50, CostFactor: 1,
 		Scenario: workload.Scenario{Name: scenarioName, Seed: 1, Rate: 1000, Duration: duration},
 	}
 }
 
-func requireLatencyRun(t *testing.T, options LatencyOptions) *LatencyResult {
-	result, err := RunLatency(options)
+func requireLatencyRun(t *testing.T, options sim.LatencyOptions) *sim.LatencyResult {
+	result, err := sim.RunLatency(options)
 	require.NoError(t, err)
 	require.NoError(t, result.Violation)
 	require.Zero(t, result.Covered.PendingCount)
@@ -36,7 +44,7 @@ func requireLatencyRun(t *testing.T, options LatencyOptions) *LatencyResult {
 	return result
 }
 
-func runStrategy(t *testing.T, strategyName string, faultyCount int) *LatencyResult {
+func runStrategy(t *testing.T, strategyName string, faultyCount int) *sim.LatencyResult {
 	options := newLatencyOptions(t, workload.ScenarioSteady, 12*time.Second)
 	options.Strategy, options.FaultyCount = strategyName, faultyCount
 	return requireLatencyRun(t, options)
@@ -49,7 +57,7 @@ func TestHealthyLatencyRunIsReproducibleAndSkipsNobody(t *testing.T) {
 	// A receipt needs a batch, a proposal and two votes to cross the network.
 	require.Greater(t, result.Covered.P50, 300*time.Millisecond)
 	require.Less(t, result.Covered.P99, 700*time.Millisecond)
-	require.Zero(t, result.EventCounts[getCoverageName(event.ProposerSkipped{})])
+	require.Zero(t, result.CountEvents(event.ProposerSkipped{}))
 }
 
 func TestSlowProcessorsRaiseTheLatency(t *testing.T) {
@@ -65,7 +73,7 @@ func TestFrozenValidatorsAndACutSiteFailNoRound(t *testing.T) {
 			result := requireLatencyRun(t, newLatencyOptions(t, name, 16*time.Second))
 			require.Zero(t, result.FailedRoundCount)
 			require.Less(t, result.MaxCommitGap, 1200*time.Millisecond)
-			require.Positive(t, result.EventCounts[getCoverageName(event.ProposerSkipped{})])
+			require.Positive(t, result.CountEvents(event.ProposerSkipped{}))
 		})
 	}
 }
@@ -73,7 +81,7 @@ func TestFrozenValidatorsAndACutSiteFailNoRound(t *testing.T) {
 func TestProtocol1CommitsWithFrozenValidators(t *testing.T) {
 	options := newLatencyOptions(t, "freeze", 16*time.Second)
 	options.ProtocolVersion = chain.ProtocolV1
-	require.Zero(t, requireLatencyRun(t, options).EventCounts[getCoverageName(event.ProposerSkipped{})])
+	require.Zero(t, requireLatencyRun(t, options).CountEvents(event.ProposerSkipped{}))
 }
 
 func TestCoalitionThatSteersGetsOnlyItsShareOfBlocks(t *testing.T) {
@@ -89,7 +97,7 @@ func TestCensoredFirmGetsItsReceipts(t *testing.T) {
 func TestAlteredShortIDsCostNothingAndBlameNoProposer(t *testing.T) {
 	result := runStrategy(t, "tamper", 6)
 	require.Less(t, result.Covered.P99, 700*time.Millisecond)
-	require.Zero(t, result.EventCounts[getCoverageName(event.ProposerPenalized{})])
+	require.Zero(t, result.CountEvents(event.ProposerPenalized{}))
 }
 
 func TestOneFaultyFirmKeepsP99BelowOneSecond(t *testing.T) {
