@@ -292,12 +292,14 @@ func TestStatusPageRendersInABrowser(t *testing.T) {
 func TestAValidatorBelowItsFenceThatHasVotedInAStallCountsAsVoting(t *testing.T) {
 	f := newFixture(t)
 	f.stall()
-	f.disconnect(3)
-	f.status.Peers[1].Signing, f.status.Peers[2].Signing = false, false
+	f.status.Peers[1] = replica.PeerStatus{Connected: true, HasFence: true}
+	f.status.Peers[2] = f.status.Peers[1]
+	f.status.Peers[3].Signing = false // It has lost its signing log since its vote.
 	f.status.Prevoters.Set(1)
 	f.status.Prevoters.Set(3)
-	validators := f.buildReport(f.status).Validators
-	require.Equal(t, []bool{true, false, false}, []bool{validators[1].Voting, validators[2].Voting, validators[3].Voting})
+	for index, expected := range map[int]bool{1: true, 2: false, 3: false} {
+		require.Equal(t, expected, f.buildReport(f.status).Validators[index].Voting, index)
+	}
 }
 
 func TestStatusPageShowsNoOldRateInAStallAndTheAgeOfStaleFigures(t *testing.T) {

@@ -163,7 +163,7 @@ func (r *Report) addValidators(status *replica.Status) {
 			v.Silent = peer.IsSilent
 			// In a stall no height records who votes, and a validator below its fence votes without saying that it
 			// signs.
-			hasVotedInStall := r.isStalled() && v.Connected && (v.Prevoted || v.Precommitted)
+			hasVotedInStall := r.isStalled() && (peer.Signing || peer.HasFence) && (v.Prevoted || v.Precommitted)
 			v.Voting = !v.Silent && (peer.Signing && !status.Absent.Has(index) || hasVotedInStall)
 		}
 		if v.Voting {

@@ -76,6 +76,8 @@ type Status struct {
 // PeerStatus is what a validator knows of one peer.
 type PeerStatus struct {
 	Connected bool
+	// HasFence means that the peer knows where it may sign, which below its fence is only in later rounds.
+	HasFence bool
 	// IsSilent means that the peer is connected but does not answer.
 	IsSilent bool
 	// Signing means that the peer has applied the block at its fence and is not stopping.
@@ -129,9 +131,9 @@ func (r *Replica) GetStatus() Status {
 	for index, validator := range view.Epoch.Validators {
 		if p := r.peers.FindPeer(validator.Name); p != nil {
 			status.Peers[index] = PeerStatus{
-				Connected: true, Signing: p.FenceHeight <= p.Height &&
-					!p.IsStopping, Height: p.Height, ClockOffset: p.ClockOffset,
-				IsSilent: p.IsSilent(view),
+				Connected: true, Signing: p.FenceHeight <= p.Height && !p.IsStopping, Height: p.Height,
+				ClockOffset: p.ClockOffset, IsSilent: p.IsSilent(view),
+				HasFence: p.FenceHeight != component.InfiniteFence && !p.IsStopping,
 			}
 		}
 		if r.peers.Participation.IsAbsent(view, index) {
