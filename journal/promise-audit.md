@@ -3,10 +3,11 @@
 **Problem.** The simulator and the benchmark's audit share the product's encoders and its authors' assumptions. This
 audit, `test/promises`, was written by a model that had the design's promises, the documentation and the public API,
 and did not read the implementation. A second and a third model, under the same rule, repeated and extended it, and a
-fourth repeated it on the first release, `706f28e`.
+fourth repeated it on the first release, `706f28e`. A fifth extended it to [protocol 2](#protocol-2), with the model and the
+checks written from the documentation; it read product code only afterwards, to review tests and to fix what it found.
 
-    go test -count=1 ./test/promises                   # 4 validators, no root
-    sudo test/promises/run-matrix OUTPUT 1 3           # 17 profiles, seeds 1 to 3
+    go test -count=1 ./test/promises                   # 4 validators, and a live upgrade from b0af144; no root
+    sudo test/promises/run-matrix OUTPUT 1 3           # 23 profiles, seeds 1 to 3
     sudo JOBS=1 test/promises/run-matrix OUTPUT 1 1 large large-disks large-backlog   # 120 validators
 
 ## Promises and checks
@@ -27,7 +28,7 @@ fourth repeated it on the first release, `706f28e`.
 | Money is conserved | Every list of balances equals the model's at its height, and sums to the supply |
 | Restarts need no operator | No validator exits by itself, except to refuse a damaged disk (seen only for runs of the ID index). A validator that has detected its duplicate gets one restart |
 
-Two more checks guard the audit. A run fails if it lacks any kind of observation. A clean run ends by applying 33
+Two more checks guard the audit. A run fails if it lacks any kind of observation. A clean run ends by applying 43
 forgeries to its record, at least one per check, and by changing each byte of a receipt; each must be reported.
 
 ## Method
@@ -52,17 +53,16 @@ the episodes, so that a slow network reaches all of them.
 | `govern` | Rotates a consensus key and adds a currency in one vote, and kills up to half of the validators on its receipt |
 
 **Not covered.** SIGKILL keeps the page cache, so the audit does not test a power loss or a missing sync. It has no
-Byzantine validator other than a duplicate, no admission, removal or change of stake, no transfer in an added
-currency, no clock skew, no full disk and no rollback of a
-whole machine. It does not recompute the state hash, and takes the chain ID from the devnet. Of the details in
+Byzantine validator other than a duplicate and a flooding client, so of promise 7 it checks two quotas and not censorship. It has
+no change of stake, no transfer in an added currency, no rotation of an encryption key, no read-only key, no clock skew and no
+full disk. Of the state hash it recomputes only the balance tree, and it takes the chain ID from the devnet. Of the details in
 `docs/guarantees.md`, it does not check the exact fence (only that no vote is at or below the quorum's height), that a
 second instance is always detected or recorded as evidence, the flood budgets, the exit after a failed sync or a
 diverged state, the reuse of an ID after its retention period, or the recovery from a third of the logs lost.
-It exercises the pacer, the SDK's send window and the background checks of catch-up, but checks only their outcomes: not
-the pacer's shares and order, the window's sizes, or the refusal of a forged block or currency table. With 120 validators
-the waves of kills fall in the first 15 s of the drain, before the backlog has shrunk much.
+It exercises the pacer, the SDK's send window, chained precommits and the background checks of catch-up, but checks only
+their outcomes. With 120 validators the waves of kills fall in the first 15 s of the drain, before the backlog has shrunk much.
 It does not measure the drain's rate or each firm's share of it, and no profile has an SDK `Timeout` below 5 s. It does not
-use `StreamCommits`, statements, the TypeScript client or the data of an earlier release, and does not test access control.
+use `StreamCommits`, statements or the TypeScript client, and does not test access control.
 
 ## Findings
 
@@ -203,3 +203,70 @@ subprocess, so `go test` can report a cached pass after the product has changed:
 The release, `a3869d4`, differs from `706f28e` by one condition in the SDK, which also restarts the send window after a
 short `Timeout`. Its author ran the unchanged audit on it: `go test`, the 17 smaller profiles with seed 201, and `large-disks`
 with seed 202. All passed.
+
+## Protocol 2
+
+A fifth of the scenarios now use the payment operations, and every memo is encrypted.
+
+| Promise | Check |
+|---|---|
+| Only payer and payee read details; a retry is the same operation | The audit encrypts with its own implementation, and gives the SDK the plaintext. The receipt and the block must hold the audit's bytes. Other details of equal length are a conflict |
+| A hold ends once; money is conserved with holds open | Up to three accepts and rejects race, a quarter of them with the expiry. The model recomputes each result, and `held` in every read. A second check reads the results alone |
+| Returns never exceed the original | Three concurrent returns whose sum usually does, ten small ones, and returns of payments that did not settle |
+| A group settles whole, and a leg once | Groups of up to four payers race with a leg alone, its cancel or a second group. Some lack an approval or have a wrong one |
+| Key roles; `require_holds` | Each firm has a key with a limit and a threshold, which signs with and without a second one |
+| A firm's entries are complete | Three firms' decrypted entries equal the model's, block by block |
+| Reads are proven | The certified state hash commits to the model's balance tree. No SDK read is unproven under protocol 2 |
+| Reads are fresh | A new client every 300 ms, with `MaxBlockAge` 4 s, never answers from an older block, also beside a cut-off or removed validator |
+| No member uses up the others' resources | `flood` lowers one member's quotas and offers batches to every validator. The chain stays within the volume bucket and the operations per block, and another firm gets a receipt |
+| No conflicting vote after a rollback | `roll-back`, `roll-back-after-stall` and `roll-back-repeatedly` overwrite the whole home in place, up to three times from one snapshot, and start different bare quorums |
+| A live upgrade | `upgrade` replaces the binaries of `b0af144` under load, after SIGTERM or SIGKILL; then `activate`, `admit` and `remove`. Every SDK receipt of protocol 1 is exported, and verifies from the genesis file at the end |
+
+As a control, the rollback faults ran against `b0af144`: five episodes gave 7 conflicting votes and proposals.
+Chained precommits are counted, not checked: the log does not say when a validator decided, so only the simulator checks the rule.
+
+### What it found
+
+No run of the matrix showed a violation by the product. The steps of the known wrong answers of 0.1.0 were repeated through the
+command line, with about 90 variations, 23 faulty-validator cases and 400 damaged copies of an index. Two variations were wrong:
+
+| Finding | State |
+|---|---|
+| Without the original's key, a retry with other details of equal length was reported as settled | Fixed in `07858ab`; see [private-details.md](private-details.md) |
+| A pacs.008 inside an envelope with `ReqdExctnDt` of tomorrow settled at once, with a note | Fixed in `4688da3` |
+| A payment that comes again without its `UETR`, on a machine with neither the journal nor the index, is paid twice | Left: the ledger cannot know, and `docs/payment-files.md` says so |
+| A CSV row whose `created_at` is tomorrow's date settles from 10:00 UTC on | Left: it is a creation time, read at UTC+14, and columns for a due date are refused |
+
+### Review of the changed tests
+
+Every test that changed between `9969c10` and `REVIEWED` was read against its earlier form, with the simulator's checkers.
+`3cd5527` restores what was lost; the product passed all of it unchanged.
+
+| Test | Loss |
+|---|---|
+| The ledger model | Payment operations and limited keys had diluted the plain ones: 100 runs settled 0 to 3 redemptions, against 42 to 44 with the plain generator, which is now a test of its own |
+| Protocol 1's height fence | Seven cases of stake and the choice of epoch were gone, although an upgrading chain uses them |
+| Protocol 1's account pages | The order check had no test |
+| The simulator's locking rule | It skipped every restored machine, also at heights of protocol 1, where only a resumed one was exempt |
+| Failover | Nothing checked that the standbys keep their order |
+| Batched operations | The expected value came from the encryption under test; the receipt is now decrypted too |
+| Four smaller ones | A subset in place of equality for a repeated command; three fields in place of a whole index entry; one unknown key of two; a long text in an envelope |
+
+The five flow-control tests, the shared faulty-validator cases, the traffic shape, the durability trace, the 10,000 failed
+rounds and the slow link are as strict as before. Three changes are looser by design and stay. In a stall, a restarted validator of
+protocol 2 may answer from W heights below the highest certificate, not one. A key file may be readable by its group. The
+transport's probes follow a ticker, and their rate no longer has an assertion.
+
+### The audit's own mistakes
+
+- The duplicate instance listened on port 0, which the configuration now refuses. Seven runs failed for that alone.
+- The model guessed three times for whom the SDK encrypts a payment between two other firms, which the ledger rejects.
+  The documentation does not say, so such operations now have no memo.
+- In `deep-pipeline`, seed 314, a validator was paused just as the limited keys were registered, and later refused one as not
+  authorized. The audit had sent no `min_height`, with which the answer is `BEHIND`. It now sends it for those keys only.
+- One upgrade showed 12 s between two blocks, and one stall 18 s to its first commit. In both the wall clock had jumped by that
+  much against the monotonic one. Two repeats of the upgrade had at most 0.7 s, and one of the stall 0.8 s.
+
+### Runs
+
+RUNS
