@@ -25,6 +25,9 @@ func checkCompleteness(r *record, report reporter) {
 	if len(r.Floods) > 0 && countObservations(r)["flood held back"] == 0 {
 		report("no flood exceeded its quota")
 	}
+	if len(r.ObserverKeys) > 0 && len(r.ObserverReads) == 0 {
+		report("no observer answered")
+	}
 	hasLoggedVote := map[int]bool{}
 	for _, v := range r.Votes {
 		hasLoggedVote[v.Validator] = hasLoggedVote[v.Validator] || v.Source == sourceLog
@@ -41,7 +44,12 @@ func countObservations(r *record) map[string]int {
 		"balance reads": len(r.BalanceReads), "height reads": len(r.HeightReads), "starts": len(r.Starts),
 		"votes": len(r.Votes), "episodes": len(r.Recoveries), "evidence": len(r.EvidenceFirms),
 		"state reads": len(r.StateReads), "fresh reads": len(r.FreshReads),
-		"chained precommits": countChainedPrecommits(r)}
+		"observer reads": len(r.ObserverReads), "chained precommits": countChainedPrecommits(r)}
+	for _, v := range r.Votes {
+		if v.Source == sourceDuplicateLog {
+			counts["votes of second processes"]++
+		}
+	}
 	consumers := listConsumers(r)
 	for _, s := range r.Submissions {
 		if _, isExecuted := consumers[s.Operation.getKey()]; s.IsFlood && isExecuted {

@@ -43,6 +43,8 @@ func (a *audit) parseFaults(names, separator string) (enabled []fault) {
 		f, found := getFault(name)
 		require.True(a.t, found, "unknown fault %q", name)
 		require.True(a.t, f.scope != scopeLinks || a.network.IsEmulated, "fault %q needs -topology", name)
+		require.True(a.t, *hasRemoteSigners || !strings.Contains(name, "signer"), "fault %q needs -remote-signers", name)
+		require.True(a.t, *observersPerSite > 0 || name != "observer", "fault %q needs -observers-per-site", name)
 		enabled = append(enabled, f)
 	}
 	return enabled
@@ -119,7 +121,9 @@ func (a *audit) runEpisode(random *rand.Rand, faults ...fault) bool {
 	episode := strings.Join(descriptions, " + ")
 	a.logEvent("episode %s", episode)
 	group.Wait()
-	return a.waitForRecovery(episode)
+	hasRecovered := a.waitForRecovery(episode)
+	a.startObservers()
+	return hasRecovered
 }
 
 func (a *audit) waitForRecovery(episode string) bool {

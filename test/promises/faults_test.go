@@ -81,6 +81,12 @@ var optionalFaults = []fault{
 	{"activate", scopeClients, (*injection).activateProtocolV2},
 	{"admit", scopeClients, (*injection).admitCandidate},
 	{"remove", scopeClients, (*injection).removeCandidate},
+	{"kill-signer", scopeAny, forEachTarget((*injection).killSigner)},
+	{"pause-signer", scopeAny, forEachTarget((*injection).pauseSigner)},
+	{"replace-signer-disk", scopeFaulty, forEachTarget((*injection).replaceSignerDisk)},
+	{"share-signer", scopeFaulty, forEachTarget((*injection).failOverToStandby)},
+	{"share-signer-in-stall", scopeNetwork, (*injection).failOverInStall},
+	{"observer", scopeClients, (*injection).disruptObserver},
 }
 
 // injection is one fault in progress, with a random source of its own.
@@ -301,8 +307,14 @@ func (i *injection) damageFile(path string) error {
 	return os.WriteFile(path, data, 0o600)
 }
 
-// duplicateValidator runs a second process with v's key, on a copy of its data or on none.
 func (i *injection) duplicateValidator(v *devnet.Validator) {
+	i.runSecondProcess(v, 2**faultDuration, func() {
+		i.update(func(r *record) { r.Duplicated[v.Index], i.mayRestart[v.Index] = true, true })
+	})
+}
+
+// runSecondProcess calls prepare, and runs another process of v for lifetime, on a copy of its data or on none.
+func (i *injection) runSecondProcess(v *devnet.Validator, lifetime time.Duration, prepare func()) {
 	home, err := i.createDuplicateHome(v)
 	if !assert.NoError(i.t, err) {
 		return
@@ -312,8 +324,8 @@ func (i *injection) duplicateValidator(v *devnet.Validator) {
 		return
 	}
 	defer logFile.Close()
-	i.update(func(r *record) { r.Duplicated[v.Index], i.mayRestart[v.Index] = true, true })
-	ctx, cancel := context.WithTimeout(i.t.Context(), 2**faultDuration)
+	prepare()
+	ctx, cancel := context.WithTimeout(i.t.Context(), lifetime)
 	defer cancel()
 	command := exec.CommandContext(ctx, *binaryPath, "node", "--home", home)
 	command.Stderr = logFile
@@ -354,6 +366,13 @@ func (i *injection) createDuplicateHome(v *devnet.Validator) (string, error) {
 		}
 		defer listener.Close()
 		config += fmt.Sprintf("%s.listen_address = %q\n", section, listener.Addr())
+	}
+	if v.Signer != nil {
+		original, err := os.ReadFile(filepath.Join(v.Directory, "config.toml"))
+		if err != nil {
+			return "", err
+		}
+		config += string(signerSection.Find(original))
 	}
 	return home, os.WriteFile(filepath.Join(home, "config.toml"), []byte(config), 0o600)
 }

@@ -138,6 +138,9 @@ var allForgeries = []forgery{
 	{"stale read", "reads are proven and fresh", func(r *record) {
 		r.FreshReads = []freshRead{{Height: 1, SentAt: time.UnixMilli(r.Chain[0].TimeMs + 1).Add(maxBlockAge)}}
 	}},
+	{"stale read of an observer", "reads are proven and fresh", func(r *record) {
+		r.ObserverReads = []freshRead{{Height: 1, SentAt: time.UnixMilli(r.Chain[0].TimeMs + 1).Add(maxObserverBlockAge)}}
+	}},
 	{"unproven read", "reads are proven and fresh", func(r *record) {
 		r.BalanceReads[0].Height, r.BalanceReads[0].IsUnproven = uint64(len(r.Chain)), true
 	}},

@@ -36,8 +36,9 @@ func (a *audit) listChanges() (changes []governanceChange) {
 	return changes
 }
 
-// listConsensusKeys returns the genesis keys and the staged ones.
-func (a *audit) listConsensusKeys() (keys []ed25519.PublicKey) {
+// listServerKeys returns the observers' keys, the consensus keys of the genesis file and the staged ones.
+func (a *audit) listServerKeys() (keys []ed25519.PublicKey) {
+	a.update(func(r *record) { keys = slices.Clone(r.ObserverKeys) })
 	for _, f := range a.record.Genesis.Firms {
 		keys = append(keys, f.getConsensusKey())
 	}
@@ -111,7 +112,7 @@ func (e encoder) addAction(a action) encoder {
 func getPublicKey(key ed25519.PrivateKey) hash { return hash(key.Public().(ed25519.PublicKey)) }
 
 func getConsensusKeyPath(v *devnet.Validator) string {
-	return filepath.Join(v.Directory, "keys", "consensus.key")
+	return filepath.Join(cmp.Or(v.Signer, v).Directory, "keys", "consensus.key")
 }
 
 // signChange returns a payload that is signed by newKeys, and by the genesis validators' current consensus keys.

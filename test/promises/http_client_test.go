@@ -66,7 +66,7 @@ func newHTTPClient(a *audit, config client.Config) *httpClient {
 		Certificates:       []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
 		InsecureSkipVerify: true, // There is no authority; VerifyConnection pins the consensus keys.
 		VerifyConnection: func(state tls.ConnectionState) error {
-			for _, key := range a.listConsensusKeys() {
+			for _, key := range a.listServerKeys() {
 				if key.Equal(state.PeerCertificates[0].PublicKey) {
 					return nil
 				}
@@ -88,7 +88,7 @@ func (c *httpClient) callMethod(ctx context.Context, validator int, method strin
 		scheme = "https"
 	}
 	url := fmt.Sprintf("%s://%s/wickerline.v1.SettlementService/%s",
-		scheme, c.network.Members[validator].APIAddress, method)
+		scheme, c.getNode(validator).APIAddress, method)
 	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(encoded))
 	if err != nil {
 		return err

@@ -53,7 +53,9 @@ var (
 	binaryPath         = flag.String("binary", "", "wickerline program to audit; by default it is built")
 	previousBinaryPath = flag.String("previous-binary", "",
 		"program of release 0.1.0, on which the chain starts with protocol 1; -script must upgrade and activate")
-	outputDirectory = flag.String("directory", "",
+	hasRemoteSigners = flag.Bool("remote-signers", false, "give each validator a remote signer")
+	observersPerSite = flag.Int("observers-per-site", 0, "number of observers in each site")
+	outputDirectory  = flag.String("directory", "",
 		"new directory that keeps the validators' data and logs; by default a temporary one")
 )
 
@@ -83,6 +85,7 @@ type audit struct {
 	usesProtocolV2  atomic.Bool   // The clients may use the operations of protocol 2.
 	clerkKeysHeight atomic.Uint64 // The height from which every clerk key is registered.
 	cipherKeys      sync.Map      // The keys of each pair of members.
+	observerMutex   sync.Mutex    // Serializes the faults of observers.
 	changeMutex     sync.Mutex    // Serializes governance changes, and guards the fields below.
 	changeCount     int
 	rotatedKeyPaths map[int]string
@@ -113,7 +116,7 @@ func buildNetworkOptions(t *testing.T) devnet.Options {
 	topology, err := wan.LoadTopology(*topologyName)
 	require.NoError(t, err)
 	options := devnet.Options{ValidatorCount: *validatorCount, CandidateCount: 1, Topology: topology,
-		PipelineDepth:   *pipelineDepth,
+		PipelineDepth: *pipelineDepth, HasRemoteSigners: *hasRemoteSigners, ObserversPerSite: *observersPerSite,
 		Parameters:      chain.GetDefaultParameters(),
 		ConfigOverrides: append(strings.Split(*settings, ";"), "log.votes = true")}
 	options.Parameters.MinBlockIntervalMs, options.Parameters.IDRetentionMs = minBlockInterval.Milliseconds(),
@@ -209,7 +212,10 @@ func (a *audit) logEvent(format string, arguments ...any) {
 // the final reads come from disk.
 func (a *audit) recordRun() {
 	ctx := a.t.Context()
-	require.NoError(a.t, a.network.StartAll(devnettest.NewContext(a.t)))
+	for _, v := range a.validators {
+		require.NoError(a.t, v.Start())
+	}
+	require.NoError(a.t, a.network.WaitUntilReady(devnettest.NewContext(a.t), a.validators...))
 	require.True(a.t, a.waitForRecovery("start"), "the network did not start")
 	for _, currency := range currencies {
 		a.submitBySDK(operation{Signer: devnet.IssuerName, ID: "open-" + currency, Kind: kindOpenAccount,
@@ -218,6 +224,7 @@ func (a *audit) recordRun() {
 	a.resolvePending(func(o operation) operation { return o })
 	if *previousBinaryPath == "" {
 		a.enablePayments()
+		a.admitObservers()
 	}
 	for _, v := range a.validators {
 		require.NoError(a.t, v.CreateBackup())

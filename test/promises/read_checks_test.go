@@ -49,10 +49,15 @@ func checkReadsOfPresent(r *record, report reporter) {
 			report("%s gave unproven accounts at height %d, under protocol 2", read.Via, read.Height)
 		}
 	}
-	for _, read := range r.FreshReads {
+	checkBlockAges(r, r.FreshReads, maxBlockAge, report)
+	checkBlockAges(r, r.ObserverReads, maxObserverBlockAge, report)
+}
+
+func checkBlockAges(r *record, reads []freshRead, maxAge time.Duration, report reporter) {
+	for _, read := range reads {
 		if read.Height == 0 || read.Height > uint64(len(r.Chain)) {
 			report("%s read height %d, outside the chain", read.Via, read.Height)
-		} else if age := read.SentAt.Sub(time.UnixMilli(r.Chain[read.Height-1].TimeMs)); age > maxBlockAge {
+		} else if age := read.SentAt.Sub(time.UnixMilli(r.Chain[read.Height-1].TimeMs)); age > maxAge {
 			report("%s, asked at %s, read block %d, which was %v old",
 				read.Via, formatTime(read.SentAt), read.Height, age)
 		}

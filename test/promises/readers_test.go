@@ -58,6 +58,10 @@ func (a *reader) startReaders(ctx context.Context, group *sync.WaitGroup) {
 	failoverRandom, chainRandom := a.newRandom(), a.newRandom()
 	group.Go(func() { a.pollWithFailover(ctx, failoverRandom) })
 	group.Go(func() { a.followChain(ctx, chainRandom, math.MaxUint64) })
+	for index := range a.network.Observers {
+		random := a.newRandom()
+		group.Go(func() { a.pollObserver(ctx, random, index) })
+	}
 }
 
 // readByHTTP makes one random read, and returns its height or 0.

@@ -2,6 +2,7 @@ package promises
 
 import (
 	"bufio"
+	"crypto/ed25519"
 	"encoding/json"
 	"os"
 	"sync"
@@ -13,15 +14,17 @@ type record struct {
 	Genesis genesisFile
 	ChainID hash
 	// Chain holds the verified blocks from height 1 on, each fetched soon after its commit.
-	Chain        []block
-	Sightings    []sighting
-	Submissions  []submission
-	Lookups      []lookup
-	BalanceReads []balanceRead
-	HeightReads  []heightRead
-	StateReads   []stateRead
-	FreshReads   []freshRead
-	EntryReads   []entryRead
+	Chain         []block
+	Sightings     []sighting
+	Submissions   []submission
+	Lookups       []lookup
+	BalanceReads  []balanceRead
+	HeightReads   []heightRead
+	StateReads    []stateRead
+	FreshReads    []freshRead
+	ObserverReads []freshRead
+	ObserverKeys  []ed25519.PublicKey
+	EntryReads    []entryRead
 	// Plaintexts maps the encrypted details that the audit computed to their memo.
 	Plaintexts map[string]string
 	// PaymentKeys holds the member of each payment key, and its role.
@@ -89,7 +92,7 @@ type stateRead struct {
 	BalancesRoot hash
 }
 
-// freshRead is the height at which a new SDK client answered a read of the present.
+// freshRead is the height at which a new SDK client or an observer answered a read of the present.
 type freshRead struct {
 	Via    string
 	Height uint64
