@@ -95,6 +95,10 @@ func TestRunbookDamagedData(t *testing.T) {
 	height := c.waitForFinding(validator, "blocks_repaired").Height
 	require.NoError(t, validator.Stop())
 
+	flipBytes(t, segments[1], 5000)
+	_, err = verifyData()
+	require.ErrorContains(t, err, "exit status 2", "sparse damage alone")
+
 	// This stride is below the size of a commit record. A larger one may hit only the blocks that the next segment
 	// commits, and their errors name that segment.
 	flipBytes(t, segments[1], 100)
