@@ -237,7 +237,7 @@ func (a *audit) submitScenario(random *rand.Rand) {
 func (a *audit) generateLoad(ctx context.Context, random *rand.Rand) {
 	start := time.Now()
 	for count := 0; sleepFor(ctx, 5*time.Millisecond); {
-		for ; float64(count) < time.Since(start).Seconds()**rate; count++ {
+		for ; float64(count) < time.Since(start).Seconds()**rate && ctx.Err() == nil; count++ {
 			a.submitScenario(random)
 		}
 	}
