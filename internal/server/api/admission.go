@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
@@ -154,9 +155,9 @@ func (s *Server) checkReady() *apiv1.Refusal {
 	}
 	if status := s.backend.GetStatus(); status.Fork != nil {
 		return newRefusal(codeNotReady, "validator %s has stopped because %s", status.Name, status.Fork)
-	} else if status.IsObserver && !status.Ready {
+	} else if status.IsObserver && !status.Ready || status.IsStaleAt(time.Now()) {
 		return newRefusal(codeNotReady, "observer %s is not current at height %d: %s",
-			status.Name, status.Height, status.Staleness)
+			status.Name, status.Height, cmp.Or(status.Staleness, "its latest block is too old"))
 	} else if status.IsCutOff {
 		return newRefusal(codeNotReady, "validator %s is not ready: since height %d it is cut off from the others, "+
 			"or is no longer in the validator set", status.Name, status.Height)

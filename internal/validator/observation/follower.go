@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// maxBlockAge covers the interval of an idle chain and a slow commit.
-	maxBlockAge = chain.IdleBlockIntervalMs*time.Millisecond + 3*time.Second
+	// MaxBlockAge covers the interval of an idle chain and a slow commit.
+	MaxBlockAge = chain.IdleBlockIntervalMs*time.Millisecond + 3*time.Second
 	// announcementTimeout is how long a validator's word that it is current holds.
 	announcementTimeout = time.Second
 	// maxLag is how long an announced block may stay unapplied.
@@ -63,7 +63,7 @@ func (f *Follower) ForgetSource(name string) { delete(f.sources, name) }
 
 // IsCurrent reports whether the observer may answer clients. blockTimeMs is the time of its last applied block.
 func (f *Follower) IsCurrent(view component.View, blockTimeMs int64) bool {
-	return f.hasConfirmation(view) && f.getBlockAge(blockTimeMs) <= maxBlockAge
+	return f.hasConfirmation(view) && f.getBlockAge(blockTimeMs) <= MaxBlockAge
 }
 
 // DescribeStaleness returns why IsCurrent is false, or "".

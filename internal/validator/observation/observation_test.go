@@ -30,7 +30,7 @@ func TestObserverIsCurrentOnlyWithARecentBlockAndARecentAppliedAnnouncement(t *t
 	announce("faulty", 1000)
 	require.True(t, isCurrent(), "one false claim does not stop the observer")
 
-	oldTimeMs := f.Env.GetWallMs() - maxBlockAge.Milliseconds() - 1
+	oldTimeMs := f.Env.GetWallMs() - MaxBlockAge.Milliseconds() - 1
 	require.Contains(t, follower.DescribeStaleness(f.View, oldTimeMs), "latest block is 5s old")
 
 	for height := uint64(6); height < 12; height++ { // It hears the validator, but applies nothing.

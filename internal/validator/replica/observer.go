@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/observation"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
@@ -66,6 +67,12 @@ func (r *Replica) isObserverCurrent() bool {
 	view := r.getView()
 	return r.follower.IsCurrent(view, r.log.GetApplied().TimeMs) && !view.IsSuspended && !view.IsStopping &&
 		!r.hasFailed()
+}
+
+// IsStaleAt reports whether an observer's latest block is too old at now. Ready may be true all the same, because
+// a process that was paused or is overloaded has an old Status.
+func (s *Status) IsStaleAt(now time.Time) bool {
+	return s.IsObserver && now.Sub(time.UnixMilli(s.BlockTimeMs)) > observation.MaxBlockAge
 }
 
 // addObserverStatus replaces what only a validator has.
