@@ -7,7 +7,7 @@ fourth repeated it on the first release, `706f28e`. A fifth extended it to [prot
 checks written from the documentation; it read product code only afterwards, to review tests and to fix what it found.
 
     go test -count=1 ./test/promises                   # 4 validators, and a live upgrade from b0af144; no root
-    sudo test/promises/run-matrix OUTPUT 1 3           # 23 profiles, seeds 1 to 3
+    sudo test/promises/run-matrix OUTPUT 1 3           # 26 profiles, seeds 1 to 3
     sudo JOBS=1 test/promises/run-matrix OUTPUT 1 1 large large-disks large-backlog   # 120 validators
 
 ## Promises and checks
@@ -28,7 +28,7 @@ checks written from the documentation; it read product code only afterwards, to 
 | Money is conserved | Every list of balances equals the model's at its height, and sums to the supply |
 | Restarts need no operator | No validator exits by itself, except to refuse a damaged disk (seen only for runs of the ID index). A validator that has detected its duplicate gets one restart |
 
-Two more checks guard the audit. A run fails if it lacks any kind of observation. A clean run ends by applying 43
+Two more checks guard the audit. A run fails if it lacks any kind of observation. A clean run ends by applying 44
 forgeries to its record, at least one per check, and by changing each byte of a receipt; each must be reported.
 
 ## Method
@@ -239,7 +239,7 @@ command line, with about 90 variations, 23 faulty-validator cases and 400 damage
 
 ### Review of the changed tests
 
-Every test that changed between `9969c10` and `REVIEWED` was read against its earlier form, with the simulator's checkers.
+Every test that changed between `9969c10` and `a762a32` was read against its earlier form, with the simulator's checkers.
 `3cd5527` restores what was lost; the product passed all of it unchanged.
 
 | Test | Loss |
@@ -269,4 +269,4 @@ transport's probes follow a ticker, and their rate no longer has an assertion.
 
 ### Runs
 
-RUNS
+The runs on the release follow its last fix.
