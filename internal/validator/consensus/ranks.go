@@ -18,18 +18,19 @@ func (m *Machine) IsQuorumImpossible(step chain.Step, isExpected func(validator 
 	if m.round >= FilteredRoundCount || len(counted.blockHashes) < 2 || counted.quorum != nil {
 		return false
 	}
-	var outstandingStake uint64
-	for index, validator := range m.epoch.Validators {
-		if counted.getVote(index) == nil && isExpected(index) {
-			outstandingStake += validator.Stake
-		}
-	}
+	outstandingStake := counted.sumOutstandingStake(m.epoch, isExpected)
 	for _, blockHash := range counted.blockHashes {
 		if m.epoch.IsQuorum(counted.stakeByBlock[blockHash] + outstandingStake) {
 			return false
 		}
 	}
 	return true
+}
+
+// CanNewBlockWin reports whether the validators that have yet to prevote in the current round form a quorum.
+func (m *Machine) CanNewBlockWin() bool {
+	counted := m.findTally(m.round, chain.StepPrevote)
+	return m.epoch.IsQuorum(counted.sumOutstandingStake(m.epoch, func(int) bool { return true }))
 }
 
 // CheckProposalConflict records evidence if the signer of the verified proposal vote has made another in that round.

@@ -74,6 +74,16 @@ func (t *tally) getVoters() (voters chain.Bitmap) {
 	return voters
 }
 
+// sumOutstandingStake returns the stake of the validators that have not voted and are expected to.
+func (t *tally) sumOutstandingStake(epoch *chain.Epoch, isExpected func(validator int) bool) (stake uint64) {
+	for index, validator := range epoch.Validators {
+		if t.getVote(index) == nil && isExpected(index) {
+			stake += validator.Stake
+		}
+	}
+	return stake
+}
+
 func (t *tally) hasNilQuorum() bool { return t.quorum != nil && t.quorum.BlockHash.IsZero() }
 
 func (t *tally) hasAnyQuorum(epoch *chain.Epoch) bool {

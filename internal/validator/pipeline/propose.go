@@ -56,6 +56,9 @@ func (p *proposer) proposeIfDue(view component.View, heights window, state *heig
 		c = nil
 	}
 	if c == nil {
+		if skip != nil && !state.machine.CanNewBlockWin() {
+			return nil // It would only take prevotes from the skipped candidate's block, and earn a penalty.
+		}
 		if c = p.buildBlockIfDue(view, heights, state); c == nil {
 			return nil
 		}
