@@ -69,3 +69,15 @@ At 4,000 transfers a second they change nothing (simulator, 36 validators, one s
 | 4 by one proposer | 370 / 484 | 385 / 580 |
 | 2 by one site | 364 / 473 | 384 / 561 |
 | 4 by one site | 370 / 482 | 382 / 555 |
+
+## Substitutes that lost through no fault of theirs
+
+With runs of two heights, the test of a restored validator's schedule failed: an honest substitute's proposals lost, and it was
+penalized for that. The test is unchanged. There were three causes.
+
+- The skipped candidate had already proposed the second block of its run, on its own lost first block. Validators prevoted nil on
+  that orphan instead of waiting for the substitute that they had asked for. They now wait.
+- The substitute itself prevoted on the stored proposal while its own was being synced. It now defers the stored one.
+- A third of stake had prevoted earlier candidates' blocks, so no new block could win. A substitute that sees this no longer
+  proposes, and a validator that sees it ends its wait at the next deadline. My first version only kept the substitute silent; the
+  others then skipped it as missing, which was the same penalty a second later.

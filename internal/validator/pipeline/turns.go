@@ -69,11 +69,14 @@ func (w *turnWatcher) watchTurn(view component.View, heights window, state *heig
 		t.isEnded = true
 		return
 	}
-	if !state.machine.CanPropose() {
-		return // This validator is fenced, or has proposed.
+	proposal := state.getProposal()
+	if !state.machine.CanPropose() { // This validator is fenced, or has proposed.
+		if proposal != nil && proposal.Validator != state.self && !state.unsentProposal.IsZero() {
+			t.deferredHash = proposal.BlockHash // Its own proposal replaces that one as soon as it is synced.
+		}
+		return
 	}
 	var c *candidate
-	proposal := state.getProposal()
 	if proposal != nil {
 		c = state.findCandidate(proposal.BlockHash)
 	} else if t.dueAt != 0 || t.round > 0 {
@@ -85,8 +88,10 @@ func (w *turnWatcher) watchTurn(view component.View, heights window, state *heig
 	isDue := w.updateDueTime(view, heights, state)
 	isInvalid := c != nil && c.validity == consensus.Invalid
 	isAtFault := c != nil && (isInvalid || w.selector.IsPenalized(t.selection, proposal.Validator))
+	// A candidate that was skipped for its whole run may still have proposed a child of its own lost block.
+	isOrphan := isInvalid && errors.Is(c.Err, errParentLost) && proposal.Validator == t.selection.GetExpected()
 	switch {
-	case isInvalid && (errors.Is(c.Err, errParentLost) || t.skipCount == maxOverdueSkips):
+	case isOrphan || isInvalid && t.skipCount == maxOverdueSkips:
 		t.isEnded = true
 		return
 	case isInvalid && proposal.Validator == t.selection.GetExpected():
@@ -105,10 +110,13 @@ func (w *turnWatcher) watchTurn(view component.View, heights window, state *heig
 			t.deferredHash = proposal.BlockHash
 		}
 	} else if isDue && t.skipCount < maxOverdueSkips {
-		if deadline := w.computeDeadline(view, state, c); w.env.HasReached(view.Now, deadline) {
-			w.skipExpected(view, state)
-		} else {
+		switch deadline := w.computeDeadline(view, state, c); {
+		case !w.env.HasReached(view.Now, deadline):
 			postponeProposeTimeout(state, deadline+minOverdueSlack) // A skip is cheaper than a failed round.
+		case t.skipCount > 0 && proposal == nil && !state.machine.CanNewBlockWin():
+			state.machine.HandleTimeout(t.round, chain.StepPropose) // No substitute will propose.
+		default:
+			w.skipExpected(view, state)
 		}
 	}
 }
