@@ -60,6 +60,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [governance](governance.md) | How is a change authorized exactly once? |
 | [operating-under-load](operating-under-load.md) | What do membership changes, upgrades and monitoring cost? |
 | [replica-split](replica-split.md) | How was the validator split into components with its behaviour unchanged? |
+| [heuristics](heuristics.md) | Which heuristics measurably help, and which ideas were merged? |
 | [failure-detector](failure-detector.md) | How is a silent failure found, and survived, within half a second? |
 | **Testing and measuring** | |
 | [simulator](simulator.md) | What does the simulator model, and what did it find? |

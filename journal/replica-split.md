@@ -30,3 +30,12 @@ I expected to hunt differences for a while; there was none on the first run. Wri
 new function against the old one, is what found them.
 
 Coded blocks and direct votes were removed before the digests were recorded, since that changes which seeds draw what.
+
+## Afterwards
+
+The limit of 50 methods was only a written rule, and within a day `Ledger` had 63, `Client` 61 and `Router` 69. Each lost a
+type that owns part of its state (`stateFiles`, `answerChecker`, `Mesh` and `requestFilter`), and a test now enforces the limit.
+The router's split left the traces of 25 seeds unchanged.
+
+The driver has about 1,000 lines, not the few hundred that I aimed at. `replica.go` and `inputs.go`, which carry results
+between components, have 500; the rest is construction, the status and the observer's mode.
