@@ -23,6 +23,8 @@ const (
 	planInterval = 100 * time.Millisecond
 	// After a near source has failed, requests are redundant for redundantDuration, up to a lag of maxRedundantLag.
 	redundantDuration, maxRedundantLag = 10 * time.Second, 64
+	// For recoveryDuration after a greater lag they are not, since the links are still full and a whole site may be busy.
+	recoveryDuration = 3 * time.Second
 	// BlocksPerTurn is how many downloaded blocks the driver decides before it takes other inputs.
 	BlocksPerTurn = 4
 )
@@ -35,9 +37,9 @@ type Downloader struct {
 	checker  blockChecker
 	sharing  siteSharing
 
-	behindSince    time.Duration // When a peer first claimed a height above the current tip; 0 if none does.
-	nextPlan       time.Duration
-	redundantUntil time.Duration
+	behindSince                     time.Duration // When a peer first claimed a height above the current tip; 0 if none does.
+	nextPlan                        time.Duration
+	redundantUntil, recoveringUntil time.Duration
 	// lastHeight is the last block that came from a peer. The next one needs no grace period.
 	lastHeight uint64
 }
@@ -121,14 +123,18 @@ func (d *Downloader) RequestBlocks(view component.View, heldBytes int, isHeld bo
 // selectSources also decides whether requests are redundant. A site's faulty relays can leave its honest members behind,
 // and are then their nearest sources, so one unanswered request makes those ask other sites too.
 func (d *Downloader) selectSources(view component.View) []blocksync.Source {
-	canRepeat := d.peers.GetNetworkHeight() <= view.Height+maxRedundantLag && d.env.Router.HasSpareCapacity()
+	if d.peers.GetNetworkHeight() > view.Height+maxRedundantLag {
+		d.recoveringUntil = view.Now + recoveryDuration
+	}
+	canRepeat := view.Now >= d.recoveringUntil && d.env.Router.HasSpareCapacity()
 	if canRepeat && d.requests.ExpireNearRequests(view.Now) {
 		if d.redundantUntil = view.Now + redundantDuration; d.env.Router.RecordSilentSite() {
 			d.env.Emit(event.RedundancyStarted{Requester: d.env.Name, IsDirect: true})
 		}
 	}
 	sources := listSources(view, d.peers)
-	if networkHeight := d.peers.GetNetworkHeight(); networkHeight > view.Height && !d.peers.IsFarBehind(view) {
+	if networkHeight := d.peers.GetNetworkHeight(); networkHeight > view.Height &&
+		view.Now >= d.recoveringUntil && !d.peers.IsFarBehind(view) {
 		for index := range sources { // Otherwise those that claim the most would all be asked first.
 			sources[index].Height = min(sources[index].Height, networkHeight)
 		}
