@@ -55,6 +55,7 @@ var (
 		"program of release 0.1.0, on which the chain starts with protocol 1; -script must upgrade and activate")
 	hasRemoteSigners = flag.Bool("remote-signers", false, "give each validator a remote signer")
 	observersPerSite = flag.Int("observers-per-site", 0, "number of observers in each site")
+	shouldForge      = flag.Bool("forgeries", true, "test the checks on forged records; slow for a large record")
 	outputDirectory  = flag.String("directory", "",
 		"new directory that keeps the validators' data and logs; by default a temporary one")
 )
@@ -104,7 +105,7 @@ func runAudit(t *testing.T) {
 				strings.Join(violations[:min(len(violations), maxReportedViolations)], "\n"))
 		}
 	}
-	if !t.Failed() {
+	if !t.Failed() && *shouldForge {
 		requireForgeriesDetected(t, a.record)
 		requireChangedReceiptsRefused(t, a.verifier, a.record.SampleReceipt)
 	}
