@@ -3,8 +3,8 @@
 ## Problem
 
 A warning that describes a wrong result, a loss or a leak under default settings is a fault with a note on it. I reread every
-warning, caveat and safety option of the README, the docs and the TypeScript README of release 0.1.0, and again after this
-round's changes.
+warning, caveat and safety option of the README, the docs and the TypeScript README of release 0.1.0, and again after the
+changes for protocol 2.
 
 ## Cause removed
 
@@ -37,9 +37,10 @@ round's changes.
 | The keys of a past epoch can deceive a verifier that has not seen that epoch end | Inherent in proof of stake. A verifier that has seen it end is safe. |
 | A snapshot with memory, and any rollback under protocol 1, can sign twice | Needs state outside the machine, or the upgrade |
 | `accept-signing-loss` can fork the chain | An explicit command, beyond the fault limit |
-| A retry whose original's key is gone is matched by the length of its details | Other details of equal length are reported as the original. Accounts and amount are still compared, and nothing moves. |
+| A retry whose original's key is gone has an unknown outcome | Its details cannot be compared. Nothing moves. |
+| A firm that does not run its index loses its history after the retention period | The index holds customer data and needs the firm's keys, so a validator cannot keep it. The deployment guide sets it up. |
 | The TypeScript client's entries are complete only if one of two validators is honest | See [typescript-client](typescript-client.md) |
-| Payments of one file may execute in another order | A dependent payment can be rejected, and says so. `--atomic` avoids it. |
+| Payments of one file may execute in another order | A payment waits for the earlier rows that fund it. Where funds are short, the rejected ones need not be the last; `--atomic` avoids that. |
 | The same ID with a later creation time pays again after the retention period, through the API or an SDK | The ledger cannot remember every ID. The command line refuses `--id` without the time on such a chain. |
 | `status` and `receipt verify` exit with 0 for any genuine receipt | They answer "is it genuine"; scripts of 0.1.0 rely on it |
 | A read may be 10 s old if only one validator is reachable | Nothing can contradict it. `--min-height` closes the gap for a script. |
