@@ -37,8 +37,8 @@ func requireValue[T any](value T, err error) T {
 	return value
 }
 
-func (a *audit) getEncryptionKey(member string) *ecdh.PrivateKey {
-	digest := sha512.Sum512(a.clients[member].http.key.Seed())
+func deriveEncryptionKey(member signerClients) *ecdh.PrivateKey {
+	digest := sha512.Sum512(member.http.key.Seed())
 	return requireValue(ecdh.X25519().NewPrivateKey(digest[:32]))
 }
 
@@ -46,7 +46,7 @@ func (a *audit) getPairKeys(signer, other string) pairKeys {
 	if cached, found := a.cipherKeys.Load([2]string{signer, other}); found {
 		return cached.(pairKeys)
 	}
-	signerKey, otherKey := a.getEncryptionKey(signer), a.getEncryptionKey(other).PublicKey()
+	signerKey, otherKey := deriveEncryptionKey(a.clients[signer]), deriveEncryptionKey(a.clients[other]).PublicKey()
 	publicKeys := slices.SortedFunc(slices.Values([][]byte{signerKey.PublicKey().Bytes(), otherKey.Bytes()}),
 		bytes.Compare)
 	info := encodeTagV2("details-key").addBytes(publicKeys[0]).addBytes(publicKeys[1])

@@ -156,7 +156,7 @@ func (r *Router) repeatOnFurtherPaths() {
 	for _, vote := range slices.Clone(r.votes.own) {
 		r.sendVoteOnPaths(vote, widePaths)
 	}
-	for _, recent := range slices.Clone(r.recentRoutes) {
+	for _, recent := range slices.Clone(r.history.recentRoutes) {
 		if _, isVotes := recent.message.Content.(*wire.Votes); !isVotes && recent.message.Path == pathFastest {
 			r.sendToOtherSites(recent.message, pathQuarter, pathThreeQuarters)
 		}

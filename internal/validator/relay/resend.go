@@ -30,12 +30,18 @@ type recentRoute struct {
 	message wire.Relayed
 }
 
+// sendHistory holds what this validator has sent within resendWindow, oldest first.
+type sendHistory struct {
+	recentSends  []recentSend
+	recentRoutes []recentRoute
+}
+
 // sendToRelay sends message to the validator that choose returns, and again if that one soon turns out to
 // be the wrong one. encoded is the encoding of message, or nil.
 func (r *Router) sendToRelay(message *wire.Relayed, encoded []byte, choose func() int) {
 	validator := choose()
-	if len(r.recentSends) < maxRecentSends {
-		r.recentSends = append(r.recentSends, recentSend{r.clock.GetMonotonic(), validator, message, choose})
+	if len(r.history.recentSends) < maxRecentSends {
+		r.history.recentSends = append(r.history.recentSends, recentSend{r.clock.GetMonotonic(), validator, message, choose})
 	}
 	r.deliverRequest(validator, message, encoded)
 }
@@ -63,13 +69,13 @@ func (r *Router) deliverRequest(validator int, message *wire.Relayed, encoded []
 
 // resendToNewRelays follows each change of who is available.
 func (r *Router) resendToNewRelays() {
-	for index := range len(r.recentSends) {
-		sent := r.recentSends[index]
-		if !r.shouldReconsider(sent) {
+	for index := range len(r.history.recentSends) {
+		sent := r.history.recentSends[index]
+		if !r.Mesh.shouldReconsider(sent) {
 			continue
 		}
 		if validator := sent.choose(); validator != sent.validator && r.tryResend(sent) {
-			r.recentSends[index].validator = validator
+			r.history.recentSends[index].validator = validator
 			r.deliverRequest(validator, sent.message, nil)
 		}
 	}
@@ -77,20 +83,20 @@ func (r *Router) resendToNewRelays() {
 
 // tryResend reports whether the budget allows sent to go to another relay.
 func (r *Router) tryResend(sent recentSend) bool {
-	return sent.validator == noValidator || !r.Mesh.isConnected[sent.validator] || r.tryRepeatOnSuspicion(sent.message)
+	return sent.validator == noValidator || !r.Mesh.isConnected[sent.validator] || r.batches.tryRepeatOnSuspicion(r.clock.GetMonotonic(), sent.message)
 }
 
-func (r *Router) tryRepeatOnSuspicion(message *wire.Relayed) bool {
+func (s *batchState) tryRepeatOnSuspicion(now time.Duration, message *wire.Relayed) bool {
 	batches, isData := message.Content.(*wire.Batches)
 	return !isData ||
-		r.batches.resends.tryCharge(r.clock.GetMonotonic(), resendBurst, batches.CountBytes(), resendBytesPerSecond)
+		s.resends.tryCharge(now, resendBurst, batches.CountBytes(), resendBytesPerSecond)
 }
 
 // shouldReconsider reports whether sent goes again if the choice of its relay has changed. Any relay that
 // is alive passes on a proposal or a bundle, but a site's votes must all meet at the same one.
-func (r *Router) shouldReconsider(sent recentSend) bool {
+func (m *Mesh) shouldReconsider(sent recentSend) bool {
 	if votes, isVotes := sent.message.Content.(*wire.Votes); isVotes {
-		if votes.Height <= r.Mesh.height {
+		if votes.Height <= m.height {
 			return false
 		}
 		if sent.message.Hop != wire.HopCross {
@@ -98,22 +104,22 @@ func (r *Router) shouldReconsider(sent recentSend) bool {
 		}
 	}
 	return sent.validator == noValidator ||
-		sent.validator != r.Mesh.self && (!r.Mesh.isConnected[sent.validator] || r.Mesh.suspected.Has(sent.validator))
+		sent.validator != m.self && (!m.isConnected[sent.validator] || m.suspected.Has(sent.validator))
 }
 
-func (r *Router) rememberRoute(message wire.Relayed) {
-	if len(r.recentRoutes) < maxRecentSends {
-		r.recentRoutes = append(r.recentRoutes, recentRoute{r.clock.GetMonotonic(), message})
+func (h *sendHistory) rememberRoute(now time.Duration, message wire.Relayed) {
+	if len(h.recentRoutes) < maxRecentSends {
+		h.recentRoutes = append(h.recentRoutes, recentRoute{now, message})
 	}
 }
 
 // resendOnDetours follows the failure of a link.
 func (r *Router) resendOnDetours() {
-	for index := range r.recentRoutes {
-		message := &r.recentRoutes[index].message
+	for index := range r.history.recentRoutes {
+		message := &r.history.recentRoutes[index].message
 		replacement := r.Mesh.buildRoute(message)
 		if detour := r.Mesh.Links.buildDetour(message.Route, replacement); detour != nil &&
-			r.tryRepeatOnSuspicion(message) {
+			r.batches.tryRepeatOnSuspicion(r.clock.GetMonotonic(), message) {
 			message.Route = replacement
 			resent := *message
 			resent.Route = detour
@@ -122,11 +128,11 @@ func (r *Router) resendOnDetours() {
 	}
 }
 
-func (r *Router) forgetOldSends(now time.Duration) {
-	for len(r.recentSends) > 0 && r.recentSends[0].sentAt+resendWindow < now {
-		r.recentSends[0], r.recentSends = recentSend{}, r.recentSends[1:]
+func (h *sendHistory) forgetOldSends(now time.Duration) {
+	for len(h.recentSends) > 0 && h.recentSends[0].sentAt+resendWindow < now {
+		h.recentSends[0], h.recentSends = recentSend{}, h.recentSends[1:]
 	}
-	for len(r.recentRoutes) > 0 && r.recentRoutes[0].sentAt+resendWindow < now {
-		r.recentRoutes[0], r.recentRoutes = recentRoute{}, r.recentRoutes[1:]
+	for len(h.recentRoutes) > 0 && h.recentRoutes[0].sentAt+resendWindow < now {
+		h.recentRoutes[0], h.recentRoutes = recentRoute{}, h.recentRoutes[1:]
 	}
 }

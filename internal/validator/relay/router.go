@@ -42,8 +42,7 @@ type Router struct {
 	Mesh     *Mesh
 	requests requestFilter
 
-	recentSends  []recentSend
-	recentRoutes []recentRoute
+	history sendHistory
 
 	batches    batchState
 	votes      voteState
@@ -70,7 +69,7 @@ func (r *Router) SetView(height uint64, epoch *chain.Epoch, avoided chain.Bitmap
 	r.requests.forgetProposals(height)
 	if r.Mesh.epoch != epoch {
 		r.Mesh.setEpoch(epoch)
-		r.recentSends, r.recentRoutes, r.batches.urgent = nil, nil, nil // They hold indexes of the previous epoch.
+		r.history, r.batches.urgent = sendHistory{}, nil // They hold indexes of the previous epoch.
 	} else if hasChanged {
 		r.resendToNewRelays()
 	}
@@ -148,7 +147,7 @@ func (r *Router) sendToOtherSites(message wire.Relayed, paths ...uint8) {
 		routed.Hop, routed.Path, routed.OriginSite = wire.HopCross, path, uint8(r.Mesh.site)
 		routed.Route = r.Mesh.buildRoute(&routed)
 		r.forwardMessage(&routed)
-		r.rememberRoute(routed)
+		r.history.rememberRoute(r.clock.GetMonotonic(), routed)
 	}
 }
 
@@ -169,7 +168,7 @@ func (r *Router) forwardMessage(message *wire.Relayed) {
 // Flush queues the bundles that are due, and returns when the next one is.
 func (r *Router) Flush() time.Duration {
 	now := r.clock.GetMonotonic()
-	r.forgetOldSends(now)
+	r.history.forgetOldSends(now)
 	next := r.flushVotes(now)
 	if len(r.batches.collected) > 0 && r.batches.deadline > now {
 		return min(next, r.batches.deadline)
