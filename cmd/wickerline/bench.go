@@ -71,7 +71,7 @@ func addPlanFlags(command *cobra.Command, plan *bench.Plan) {
 	flags.StringVar(&scenario.Disks, "disks", workload.DisksIntact,
 		"disks of restarted validators: intact, wiped, restored or mixed")
 	flags.DurationVar(&plan.WarmUp, "warm-up", 0,
-		"length of the unmeasured traffic before the workload, which moves no money (default: 3s to 10s, by size)")
+		"length of the unmeasured traffic before the workload, which moves no money (default: 3s to 18s, by size)")
 	flags.UintSliceVar(&plan.Stakes, "stakes", nil, "stakes, repeated over the validators; equal when empty")
 	flags.StringSliceVar(&plan.Sites, "sites", nil, "sites, repeated over the validators (default: the topology's)")
 	flags.BoolVar(&plan.FullBlocks, "full-blocks", false,

@@ -20,19 +20,21 @@ const (
 	// signingTimeout bounds the wait for every validator to take part in consensus.
 	signingTimeout = 30 * time.Second
 
-	minDefaultWarmUp, maxDefaultWarmUp = 3 * time.Second, 10 * time.Second
-	warmUpPerValidator                 = 75 * time.Millisecond
+	minDefaultWarmUp, maxDefaultWarmUp = 3 * time.Second, 18 * time.Second
+	warmUpPerValidator                 = 150 * time.Millisecond
+	// A longer warm-up repeats the workload's first mirroredMs, which precede a scenario's fault or burst.
+	mirroredMs, maxRampMs = 9000, 5000
 )
 
 // ComputeDefaultWarmUp returns the length of the warm-up for validatorCount validators. A validator's heap reaches its
-// size after about 5 s of load, and many validators lack the spare CPU for those page faults. See journal/cpu.md.
+// size after about 15 s of load, and many validators lack the spare CPU for those page faults. See journal/cpu.md.
 func ComputeDefaultWarmUp(validatorCount int) time.Duration {
 	return min(max(time.Duration(validatorCount)*warmUpPerValidator, minDefaultWarmUp), maxDefaultWarmUp)
 }
 
 // warmUp opens the congestion windows and lets the validators measure their links. It mirrors the workload's first
 // rows, as transfers from an account to itself: the ledger rejects them, so they move no money. Their rate rises from
-// zero during the first half. It returns once all have their receipts.
+// zero during the first half, or maxRampMs. It returns once all have their receipts.
 func (l *load) warmUp(ctx context.Context) error {
 	begin := time.Now()
 	if !l.start.IsZero() {
@@ -41,24 +43,27 @@ func (l *load) warmUp(ctx context.Context) error {
 	skippedMs, durationMs := time.Since(begin).Milliseconds(), l.plan.WarmUp.Milliseconds()
 	var outstandingCount atomic.Int64
 	errComplete := errors.New("warm-up complete")
-	err := l.workload.VisitTransfers(func(transfer *workload.Transfer) error {
-		firm := l.firms[transfer.GetFirm()]
-		if transfer.OffsetMs >= durationMs {
+	var passStartMs int64
+	mirrorTransfer := func(transfer *workload.Transfer) error {
+		firm, offsetMs := l.firms[transfer.GetFirm()], passStartMs+transfer.OffsetMs
+		if offsetMs >= durationMs || transfer.OffsetMs >= mirroredMs {
 			return errComplete
 		}
-		if firm == nil || transfer.OffsetMs < skippedMs || rand.N(durationMs) > 2*transfer.OffsetMs {
+		if firm == nil || offsetMs < skippedMs || rand.N(min(durationMs, 2*maxRampMs)) > 2*offsetMs {
 			return nil
 		}
-		if !sleep(ctx, time.Until(begin)+time.Duration(transfer.OffsetMs)*time.Millisecond) {
+		if !sleep(ctx, time.Until(begin)+time.Duration(offsetMs)*time.Millisecond) {
 			return ctx.Err()
 		}
 		operation := client.NewTransfer(transfer.Debit, transfer.Debit, 1, transfer.Currency)
 		operation.Memo = transfer.Memo
 		outstandingCount.Add(1)
 		return firm.SubmitAsync(operation, func(*chain.Receipt, error) { outstandingCount.Add(-1) })
-	})
-	if err != nil && !errors.Is(err, errComplete) {
-		return err
+	}
+	for ; passStartMs < durationMs; passStartMs += mirroredMs {
+		if err := l.workload.VisitTransfers(mirrorTransfer); err != nil && !errors.Is(err, errComplete) {
+			return err
+		}
 	}
 	for outstandingCount.Load() > 0 {
 		if !sleep(ctx, conditionInterval) {
