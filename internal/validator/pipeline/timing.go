@@ -26,10 +26,10 @@ const (
 
 	intervalPercent   = 108
 	queueDrainDivisor = 3
-	// schedulingDelayFactor turns the wait for the CPU, beyond what timers and its own work cause on a
-	// machine with spare CPU, into a block interval. A new validator assumes initialSchedulingDelay. See journal/cpu.md.
-	schedulingDelayFactor                        = 240
-	spareSchedulingDelay, initialSchedulingDelay = 1200 * time.Microsecond, 1800 * time.Microsecond
+	// schedulingDelayFactor turns the wait for the CPU, beyond the lateness of an idle machine's timers, into a
+	// block interval. A new validator assumes initialSchedulingDelay. See journal/cpu.md.
+	schedulingDelayFactor                       = 120
+	idleSchedulingDelay, initialSchedulingDelay = 700 * time.Microsecond, 2 * time.Millisecond
 	// A short CPU lengthens the interval only until blocks have amortizedBlockBytes. Their transfers then cost several
 	// times as much as their votes, and larger blocks would only delay the thread further. See journal/throughput.md.
 	amortizedBlockBytes = 768 << 10
@@ -130,7 +130,7 @@ func (t *timingPolicy) observeLoad(windowInterval, schedulingDelay time.Duration
 func (t *timingPolicy) getBlockInterval(epoch *chain.Epoch, isParentFull bool) time.Duration {
 	interval := t.precommitCycle*intervalPercent/100 + t.queueDelay/queueDrainDivisor
 	if epoch.Parameters.UsesProtocolV2() {
-		cpuInterval := schedulingDelayFactor * (t.schedulingDelay - spareSchedulingDelay)
+		cpuInterval := schedulingDelayFactor * (t.schedulingDelay - idleSchedulingDelay)
 		amortizedInterval := amortizedBlockBytes * time.Second / time.Duration(max(t.commitRate, 1))
 		interval = min(interval, max(t.windowInterval, min(cpuInterval, amortizedInterval)))
 	}

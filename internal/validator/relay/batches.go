@@ -16,8 +16,7 @@ const (
 	// From longIntervalSchedulingDelay on the interval doubles, which saves a sixth of all frames. Their CPU time then
 	// costs more than the wait.
 	longIntervalSchedulingDelay = 1500 * time.Microsecond
-	// collectorTurn holds two bundles or one long one, so that the collector alone decides on the interval.
-	collectorTurn = 2 * bundleInterval
+	collectorRotationTurns      = 32
 	// distributionDelay is how long batches wait for others on their way to a validator that is not about
 	// to propose. A proposal ends the wait.
 	distributionDelay = 150 * time.Millisecond
@@ -31,9 +30,8 @@ const (
 	StripedBytes = 8 << 10
 	// distributorTermHeights is how long one validator distributes an origin site's small bundles.
 	distributorTermHeights = 32
-	// collectionSlack lets a batch sent at the end of a collector's turn join that turn's bundle. With the long
-	// interval it is longCollectionSlack, since the batch also waits for the CPU.
-	collectionSlack, longCollectionSlack = time.Millisecond, 5 * time.Millisecond
+	// collectionSlack lets a batch sent at the end of a collector's turn join that turn's bundle.
+	collectionSlack = time.Millisecond
 	// bundleGenerationSize bounds each of the two generations of remembered bundles.
 	bundleGenerationSize = 2048
 )
@@ -45,7 +43,7 @@ type batchState struct {
 	deadline        time.Duration
 	bundleCount     uint32
 	hasLongInterval bool
-	// handedBytes counts the bytes given to collectors in the turn handedTurn.
+	// handedBytes counts the bytes given to collectors in the bundle interval handedTurn.
 	handedTurn, handedBytes uint64
 	// urgent holds the validators that are about to propose.
 	urgent      []int
@@ -55,8 +53,11 @@ type batchState struct {
 	resends    Budget
 }
 
-func getCollectorTurn(wallTime time.Time) uint64 {
-	return uint64(wallTime.UnixNano() / int64(collectorTurn))
+func (s *batchState) getInterval() time.Duration {
+	if s.hasLongInterval {
+		return 2 * bundleInterval
+	}
+	return bundleInterval
 }
 
 // SetUpcomingProposers names the validators that get batches without delay.
@@ -71,7 +72,7 @@ func (r *Router) SetUpcomingProposers(validators []int) {
 func (r *Router) SetStriping(isStriping bool) { r.batches.isStriping = isStriping }
 
 // SendBatch broadcasts a batch that this validator has accepted. The site's validators take turns as its
-// collector, so bundles use different connections and a lost packet delays at most two.
+// collector, so consecutive bundles use different connections and a lost packet delays only one.
 func (r *Router) SendBatch(batch *chain.Batch, isProposerSoon bool) {
 	message := &wire.Relayed{Hop: wire.HopCollect, Content: &wire.Batches{Encoded: [][]byte{batch.Encoded}}}
 	if r.trySendBatchDirectly(message.Content, len(batch.Encoded)) {
@@ -81,7 +82,12 @@ func (r *Router) SendBatch(batch *chain.Batch, isProposerSoon bool) {
 		r.performRequest(message)
 		return
 	}
-	turn := getCollectorTurn(r.clock.GetWallTime())
+	turn := uint64(r.clock.GetWallTime().UnixNano() / int64(bundleInterval))
+	if r.batches.hasLongInterval {
+		// One half's collector serves the whole interval, so validators that differ on its length need no third.
+		// The half changes now and then, so that every member has its share of the work.
+		turn = turn&^1 | turn/collectorRotationTurns&1
+	}
 	if turn != r.batches.handedTurn {
 		r.batches.handedTurn, r.batches.handedBytes = turn, 0
 	}
@@ -111,7 +117,8 @@ func (r *Router) handleBatches(message *wire.Relayed, batches *wire.Batches) {
 func (r *Router) collectBatches(batches *wire.Batches, isHandedOver bool) {
 	state := &r.batches
 	if len(state.collected) == 0 {
-		state.deadline = r.clock.GetMonotonic() + r.computeCollectionTime()
+		elapsed := time.Duration(r.clock.GetWallTime().Add(-collectionSlack).UnixNano()) % state.getInterval()
+		state.deadline = r.clock.GetMonotonic() + state.getInterval() - elapsed
 	}
 	for _, batch := range batches.Encoded {
 		if state.collectedBytes+len(batch) > maxBundleBytes {
@@ -123,20 +130,6 @@ func (r *Router) collectBatches(batches *wire.Batches, isHandedOver bool) {
 			r.flushBatches()
 		}
 	}
-}
-
-// computeCollectionTime returns how long a bundle that starts now stays open. During the slack, only the collector of
-// the turn that has ended still sends, so that a site sends one bundle per interval.
-func (r *Router) computeCollectionTime() time.Duration {
-	interval, slack, wallTime := bundleInterval, collectionSlack, r.clock.GetWallTime()
-	if r.batches.hasLongInterval {
-		interval, slack = collectorTurn, longCollectionSlack
-	}
-	elapsed := time.Duration(wallTime.UnixNano()) % interval
-	if elapsed < slack && r.Mesh.chooseMember(r.Mesh.site, getCollectorTurn(wallTime), noValidator) != r.Mesh.self {
-		return slack - elapsed
-	}
-	return interval + slack - elapsed
 }
 
 func (r *Router) flushBatches() {

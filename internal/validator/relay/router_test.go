@@ -130,23 +130,6 @@ func TestBatchReachesEveryoneAndCrossesIntoEachSiteAtMostTwice(t *testing.T) {
 	}
 }
 
-func TestBusyCollectorSendsOneBundlePerTurnWhateverItsSendersLoad(t *testing.T) {
-	const turnCount, idleSender = siteSize - 1, 0
-	m := newMesh(t)
-	for _, router := range m.routers[idleSender+1:] {
-		router.SetLoad(2*longIntervalSchedulingDelay, false)
-	}
-	for m.routers[0].Mesh.chooseMember(0, getCollectorTurn(m.GetWallTime()), noValidator) != idleSender+1 {
-		m.now += collectorTurn
-	}
-	for end := m.now + turnCount*collectorTurn; m.now < end; m.runFor(time.Millisecond) {
-		m.sendBatch(idleSender, 150)
-	}
-	m.runFor(200 * time.Millisecond)
-	require.LessOrEqual(t, m.crossingCounts[1], turnCount*len(redundantPaths), "two paths may share a frame")
-	require.GreaterOrEqual(t, m.crossingCounts[1], turnCount)
-}
-
 func TestBatchReachesEveryoneWhicheverRelayDisconnects(t *testing.T) {
 	for _, byteCount := range []int{300, BulkBytes} {
 		for failed := 1; failed < validatorCount; failed++ {
