@@ -15,8 +15,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	debug.SetGCPercent(400) // A run's heap is small, so the default would collect very often.
-	debug.SetMemoryLimit(2 << 30)
+	debug.SetGCPercent(200) // A run's heap is small, so the default would collect very often.
 	m.Run()
 }
 

@@ -3,7 +3,6 @@ package sim
 import (
 	"flag"
 	"os"
-	"runtime/debug"
 	"testing"
 )
 
@@ -12,8 +11,6 @@ const shortTests = "^Test(PowerLossAtEachWriteOfACommit|EachBehaviorAlone|LockSu
 
 func TestMain(m *testing.M) {
 	flag.Parse()
-	debug.SetGCPercent(400) // A run's heap is small, so the default would collect very often.
-	debug.SetMemoryLimit(2 << 30)
 	if run := flag.Lookup("test.run").Value; testing.Short() && run.String() == "" {
 		_ = run.Set(shortTests) // The flag accepts any string.
 	}
