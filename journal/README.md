@@ -77,3 +77,4 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [benchmark-design](benchmark-design.md) | How does the benchmark load, observe and audit a network? |
 | [link-emulator](link-emulator.md) | How are six sites emulated on one machine? |
 | [shared-machine](shared-machine.md) | How do 120 validators share 32 cores? |
+| [cpu](cpu.md) | Where does a validator's CPU go at a low rate, and what keeps an overload from growing? |

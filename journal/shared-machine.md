@@ -41,6 +41,8 @@ fell only from 32% to 29%, so that explanation is at most partial.
 
 ## Not built
 
+[cpu](cpu.md) continues this entry, and has since built the first of these.
+
 - **Signature checks with AVX-512 IFMA** might be five times faster and would remove most of the overload. No well-kept Go
   library has them, and hand-written field arithmetic is a poor risk in the code that decides who may move money.
 - **Checking each batch at only some validators** needs more than two thirds of them per batch to stay safe, so it saves
