@@ -26,6 +26,7 @@ type fixture struct {
 	t          *testing.T
 	table      *peers.Table
 	log        *commitlog.Log
+	pool       *batches.Pool
 	receiver   *batches.Receiver
 	pipeline   *Pipeline
 	ownBallots []chain.Ballot
@@ -47,7 +48,7 @@ func newFixture(t *testing.T) *fixture {
 		f.table.HandleProbe(f.View, p, &wire.Probe{})
 	}
 	pool := batches.NewPool(f.table, f.log.Ledger)
-	f.receiver = batches.NewReceiver(f.Env, pool)
+	f.pool, f.receiver = pool, batches.NewReceiver(f.Env, pool)
 	selector := proposers.NewSelector(f.Env, f.table, []chain.SigningKey{ledgertest.GetConsensusKey(f.Env.Name)})
 	f.pipeline = New(f.Env, f.table, f.log, pool, selector, Options{})
 	f.pipeline.MoveWindow(f.View, nil)
@@ -198,5 +199,18 @@ func TestTimeoutsGrowWithTheRoundUpToTheirLimits(t *testing.T) {
 		first := policy.getTimeout(step, 0, chain.Parameters{}, trips)
 		require.Equal(t, first*3/2, policy.getTimeout(step, 1, chain.Parameters{}, trips))
 		require.Equal(t, limit, policy.getTimeout(step, chain.MaxRound, chain.Parameters{}, trips))
+	}
+}
+
+func TestShortageOfCPULengthensTheIntervalOnlyWhileBlocksAreSmall(t *testing.T) {
+	const precommitCycle, windowInterval = 150 * time.Millisecond, 60 * time.Millisecond
+	epoch := newFixture(t).View.Epoch
+	policy := timingPolicy{precommitCycle: precommitCycle, windowInterval: windowInterval}
+	for commitRate, expected := range map[int]time.Duration{
+		0: precommitCycle * intervalPercent / 100, 1 << 20: precommitCycle * intervalPercent / 100,
+		10 * amortizedBlockBytes: 100 * time.Millisecond, 100 * amortizedBlockBytes: windowInterval,
+	} {
+		policy.observeLoad(windowInterval, 10*time.Millisecond, commitRate)
+		require.Equal(t, expected, policy.getBlockInterval(epoch, false), "%d bytes/s", commitRate)
 	}
 }
