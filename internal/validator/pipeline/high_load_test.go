@@ -45,14 +45,3 @@ func TestOnlyAnUpcomingProposerFetchesEarlyUnderHighLoad(t *testing.T) {
 		require.Len(t, requests, expectedCount)
 	}
 }
-
-func TestOverdueProposerYieldsToItsSubstituteOnlyUnderHighLoad(t *testing.T) {
-	f := newFixture(t)
-	waiting := &turn{selection: f.pipeline.selector.FindRound(f.View, 1, 0)}
-	overdue := waiting.selection.GetExpected()
-	f.pipeline.selector.SkipOverdue(f.View, waiting.selection)
-	require.False(t, f.pipeline.watcher.prefersSubstitute(waiting, overdue))
-	f.raiseLoad()
-	require.True(t, f.pipeline.watcher.prefersSubstitute(waiting, overdue))
-	require.False(t, f.pipeline.watcher.prefersSubstitute(waiting, waiting.selection.GetExpected()))
-}

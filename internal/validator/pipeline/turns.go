@@ -87,7 +87,7 @@ func (w *turnWatcher) watchTurn(view component.View, heights window, state *heig
 	}
 	isDue := w.updateDueTime(view, heights, state)
 	isInvalid := c != nil && c.validity == consensus.Invalid
-	isAtFault := c != nil && (isInvalid || w.prefersSubstitute(t, proposal.Validator))
+	isAtFault := c != nil && (isInvalid || w.selector.IsPenalized(t.selection, proposal.Validator))
 	// A candidate that was skipped for its whole run may still have proposed a child of its own lost block.
 	isOrphan := isInvalid && errors.Is(c.Err, errParentLost) && proposal.Validator == t.selection.GetExpected()
 	switch {
@@ -119,12 +119,6 @@ func (w *turnWatcher) watchTurn(view component.View, heights window, state *heig
 			w.skipExpected(view, state)
 		}
 	}
-}
-
-// prefersSubstitute reports whether a valid block of proposer waits for its substitute's. Under high load an overdue
-// proposer's does too: it is then rarely overdue by chance, and a split vote would also fail the heights built on it.
-func (w *turnWatcher) prefersSubstitute(t *turn, proposer int) bool {
-	return w.selector.IsPenalized(t.selection, proposer) || w.pool.GetHighLoadSlack() > 0 && t.selection.IsOverdue(proposer)
 }
 
 func postponeProposeTimeout(state *heightState, deadline time.Duration) {

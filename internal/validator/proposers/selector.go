@@ -115,11 +115,6 @@ func (r *Round) GetEntitled() int { return r.GetCandidate(r.getCertifiedRank()) 
 // GetExpected returns the validator that will propose if the others share this one's view.
 func (r *Round) GetExpected() int { return r.GetCandidate(max(r.requestedRank, r.getCertifiedRank())) }
 
-// IsOverdue reports whether this validator has stopped waiting for validator in r, and expects a substitute.
-func (r *Round) IsOverdue(validator int) bool {
-	return r.GetExpected() != validator && r.overdue.Has(validator)
-}
-
 // CountExpectations returns a number that grows whenever GetExpected may have changed in some round.
 func (s *Selector) CountExpectations() uint64 { return s.expectationCount }
 

@@ -198,8 +198,6 @@ func TestOverdueProposerIsSkippedForTheRestOfItsRunOnly(t *testing.T) {
 	f.SkipOverdue(f.View, first)
 	require.Equal(t, first.GetCandidate(1), second.GetExpected())
 	require.False(t, f.IsPenalized(second, second.GetCandidate(0)), "without a certificate its block gets a prevote")
-	require.True(t, second.IsOverdue(second.GetCandidate(0)))
-	require.False(t, second.IsOverdue(second.GetCandidate(1)))
 	next := f.FindRound(f.View, consensus.GetRunEnd(f.View.Height+1)+1, 0)
 	require.Equal(t, next.GetCandidate(0), next.GetExpected())
 }
