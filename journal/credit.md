@@ -26,5 +26,5 @@ Every mempool holds every signer's pending batches, so each validator can comput
 The validator still enforces the credit, since a client may ignore it. The SDK bounds what it accepts, since a validator may lie. The
 old window remains only for validators of release 0.1.0, in `window_v1.go`.
 
-The same controller gives catch-up its budget: half the rate of commits, or 2 MiB/s under congestion, and no limit at low load or in
+The same controller gives catch-up its budget: the rate of commits, or 2 MiB/s under congestion, and no limit at low load or in
 a stall, when the chain may be waiting for those who are behind.

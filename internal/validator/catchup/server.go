@@ -25,7 +25,8 @@ const (
 const (
 	// A peer within recentHeights of the tip is about to vote, and needs no spare capacity.
 	recentHeights = 32
-	spareBurst    = time.Second
+	// spareBurst covers the time for which a refused peer avoids this source.
+	spareBurst = 2 * time.Second
 )
 
 // Server answers requests for blocks and snapshots. It reads off the validator's thread, and sends on

@@ -25,8 +25,8 @@ const (
 	demandHalfLife = time.Second
 	// After stallTimeout without a commit of pending batches, every credit is the initial one.
 	stallTimeout = time.Second
-	// Under high load a validator has half the rate of commits to spare, so that three of them can supply one that is
-	// behind at one and a half times the speed of the chain. Congestion leaves it minSpareRate.
+	// Under high load a validator has the rate of commits to spare, so that three of them can supply one that is behind
+	// at three times the speed of the chain. Congestion leaves it minSpareRate.
 	minSpareRate = 2 << 20
 
 	// Clients are asked for a gap between batches of the decision delay squared over delayGapScale, which is 11 ms on
@@ -121,7 +121,7 @@ func (c *CreditController) GetSpareRate(now time.Duration) int {
 	case c.congestion.isCongested:
 		return minSpareRate
 	case c.committedBytes > 2*minSpareRate:
-		return c.committedBytes / 2
+		return c.committedBytes
 	}
 	return 0
 }
