@@ -59,7 +59,7 @@ With 24 validators and one seed, `flood` gives a p99 of 0.53 s for one firm, and
 
 ## Runs of heights
 
-The schedule has runs of two heights by one proposer, and two runs per site. [Throughput](throughput.md#runs-of-heights) has the
+The schedule has runs of two heights by one proposer. [Throughput](throughput.md#runs-of-heights) has the
 figures at high rates.
 
 Consecutive heights by one proposer or site save the hop between proposers, which should matter only when blocks are large.

@@ -15,9 +15,6 @@ const (
 	// RunLength consecutive heights have the same candidates under protocol 2. Within a run, a block need not wait until
 	// its parent has crossed a link and has been executed again. See journal/throughput.md.
 	RunLength = 2
-	// RunsPerSite consecutive runs stay in one site, with different proposers. Longer runs would save as much, but would
-	// multiply what one late proposer can cost.
-	RunsPerSite = 2
 
 	goldenRatio = 0x9E3779B97F4A7C15 // 2^64 divided by the golden ratio.
 	// lapsPerRound keeps round 1 from reusing the proposer of the next height.
@@ -30,8 +27,8 @@ const (
 // Schedule chooses the proposers of one height. Under protocol 2 it depends on the epoch and the height alone, so
 // nothing that a validator proposes or signs changes it.
 //
-// The validators lie on a circle in site order, each with an arc proportional to its stake. Each round, and each
-// RunsPerSite runs, advance around the circle by one equal step per site. Each run takes the next offset within the step
+// The validators lie on a circle in site order, each with an arc proportional to its stake. Consecutive runs and
+// rounds advance around the circle by one equal step per site, and each lap takes the next offset within the step
 // from a low-discrepancy sequence. Proposals are therefore shared in proportion to stake and move to a neighbouring
 // site. Each of the first rounds has further candidates, in the same way, who may propose with a skip certificate.
 type Schedule struct {
@@ -73,9 +70,9 @@ func (s Schedule) GetMaxRank(round int32) int {
 // GetCandidate returns the index of the validator with rank, from 0 to GetMaxRank, in round. One validator may have
 // several ranks.
 func (s Schedule) GetCandidate(round int32, rank int) int {
-	step, run := s.height+uint64(round), s.height/RunLength
+	step := s.height + uint64(round)
 	if s.epoch.Parameters.UsesProtocolV2() {
-		step = run/RunsPerSite + uint64(round)
+		step = s.height/RunLength + uint64(round)
 	}
 	switch {
 	case round >= FilteredRoundCount:
@@ -87,7 +84,7 @@ func (s Schedule) GetCandidate(round int32, rank int) int {
 	siteCount := uint64(len(s.epoch.Sites))
 	lap := step / siteCount
 	phase := mixBits(lap/lapsPerPhase*siteCount + step%siteCount)
-	offset := phase + (lap+run%RunsPerSite*lapsPerPhase+uint64(round)*lapsPerRound+uint64(rank))*goldenRatio
+	offset := phase + (lap+uint64(round)*lapsPerRound+uint64(rank))*goldenRatio
 	// The first substitute is in the same site, so that each of the two learns at once of what the other does.
 	return findValidator(s.epoch, nil, computeFraction(step+uint64(max(rank-1, 0)), siteCount, offset))
 }

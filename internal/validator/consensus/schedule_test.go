@@ -30,12 +30,11 @@ func TestProposalsAreProportionalToStakeOverHeightsAndOverRounds(t *testing.T) {
 }
 
 func TestConsecutiveRunsAndFirstRoundsVisitEqualSitesInOrder(t *testing.T) {
-	const siteHeights = consensus.RunLength * consensus.RunsPerSite
 	epoch := buildEpoch(t, 6, slices.Repeat([]int{1}, 120))
-	for height := uint64(6 * siteHeights); height < 200; height++ { // The first lap starts exactly on the boundaries of the sites.
+	for height := uint64(6 * consensus.RunLength); height < 200; height++ { // The first lap starts exactly on the boundaries of the sites.
 		for round := range int32(consensus.FilteredRoundCount) {
 			proposer := consensus.NewSchedule(height, epoch, nil).GetProposer(round)
-			require.Equal(t, (int(height)/siteHeights+int(round))%6, epoch.GetSiteIndex(proposer))
+			require.Equal(t, (int(height)/consensus.RunLength+int(round))%6, epoch.GetSiteIndex(proposer))
 		}
 	}
 }
@@ -71,13 +70,6 @@ func TestHeightsOfARunShareTheirProposer(t *testing.T) {
 	for height := uint64(1); height < 100; height++ {
 		isSame := schedule.MoveTo(height).GetProposer(0) == schedule.MoveTo(height-1).GetProposer(0)
 		require.Equal(t, height%consensus.RunLength != 0, isSame)
-	}
-}
-
-func TestRunsInOneSiteHaveDifferentProposers(t *testing.T) {
-	schedule := consensus.NewSchedule(0, buildEpoch(t, 6, slices.Repeat([]int{1}, 120)), nil)
-	for height := uint64(consensus.RunLength); height < 5000; height++ {
-		require.NotEqual(t, schedule.MoveTo(height-consensus.RunLength).GetProposer(0), schedule.MoveTo(height).GetProposer(0))
 	}
 }
 
