@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// minArrivalMargin covers a route that is longer than the proposal's, the wait at the distributor and verification.
-	minArrivalMargin = 50 * time.Millisecond
+	minArrivalMargin = 20 * time.Millisecond
 	// backlogMargin applies within backlogMemory of a full block. Older batches can then fill the next one, and a block
 	// that waits for a batch lowers the rate.
 	backlogMargin, backlogMemory = 150 * time.Millisecond, 200 * time.Millisecond
