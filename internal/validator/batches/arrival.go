@@ -7,7 +7,7 @@ const (
 	minArrivalMargin = 20 * time.Millisecond
 	// backlogMargin applies within backlogMemory of a full block. Older batches can then fill the next one, and a block
 	// that waits for a batch lowers the rate.
-	backlogMargin, backlogMemory = 150 * time.Millisecond, 200 * time.Millisecond
+	backlogMargin, backlogMemory = 50 * time.Millisecond, 200 * time.Millisecond
 	// A block that waited longer than toleratedWait for its batches adds marginStep to the margin, and any other takes
 	// that from it. The margin so follows the median, which a third of the proposers cannot raise.
 	toleratedWait, marginStep = 20 * time.Millisecond, 5 * time.Millisecond

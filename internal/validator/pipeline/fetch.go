@@ -7,7 +7,6 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/backoff"
-	"github.com/wickerline/wickerline/internal/validator/batches"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/peers"
@@ -18,9 +17,7 @@ import (
 const (
 	// firstFetchDelay lets batches that are already on their way arrive.
 	firstFetchDelay = 40 * time.Millisecond
-	// Under high load the whole chain waits for an upcoming proposer. It asks a holder after proposerFetchDelay.
-	proposerFetchDelay = 15 * time.Millisecond
-	maxFetchDelay      = 3 * time.Second
+	maxFetchDelay   = 3 * time.Second
 	// After maxCompactFetches the compact block itself may be wrong, and the manifest is fetched instead.
 	maxCompactFetches = 4
 	// While the router uses redundant paths, each attempt asks redundantFetchCount more holders than the last. For more
@@ -58,16 +55,11 @@ func (f *fetcher) keepDecided(c *candidate) {
 }
 
 // fetchCandidate asks for what c lacks: first through the site's relay, which asks the proposer once
-// for the whole site, and then from the proposer and the validators that voted for the block. Under high load the first
-// request waits longer, unless this validator is about to propose.
-func (f *fetcher) fetchCandidate(view component.View, state *heightState, c *candidate, pool *batches.Pool) {
-	extraDelay := pool.GetHighLoadSlack() / 3
+// for the whole site, and then from the proposer and the validators that voted for the block. The first request
+// waits at least extraDelay longer.
+func (f *fetcher) fetchCandidate(view component.View, state *heightState, c *candidate, extraDelay time.Duration) {
 	if c.fetch.nextAt == 0 {
 		c.fetch.nextAt = view.Now + firstFetchDelay + max(f.env.GetLoadMargin()/2, extraDelay)
-	}
-	isUrgent := extraDelay > 0 && pool.IsProposerSoon && c.fetch.attemptCount == 0 && c.arrivedAt != 0
-	if isUrgent {
-		c.fetch.nextAt = min(c.fetch.nextAt, c.arrivedAt+proposerFetchDelay)
 	}
 	if !f.env.HasReached(view.Now, c.fetch.nextAt) {
 		return
@@ -78,7 +70,7 @@ func (f *fetcher) fetchCandidate(view component.View, state *heightState, c *can
 	roundTrip := f.peers.GetLongestRoundTrip()
 	if len(holders) > 0 {
 		holder := holders[max(0, c.fetch.attemptCount-1)%len(holders)]
-		if source == nil || c.fetch.attemptCount > 0 || isUrgent {
+		if source == nil || c.fetch.attemptCount > 0 {
 			source = holder
 		}
 		roundTrip = min(roundTrip, f.peers.GetRoundTrip(view, holder)+extraDelay) // The relay asks that holder too.
@@ -86,10 +78,8 @@ func (f *fetcher) fetchCandidate(view component.View, state *heightState, c *can
 	// The time per batch covers TCP slow start when much of a block is missing.
 	delay := 100*time.Millisecond + roundTrip + time.Duration(len(request.Indexes))*2*time.Millisecond
 	c.fetch.nextAt = view.Now + backoff.ComputeDelay(delay, maxFetchDelay, c.fetch.attemptCount/2)
-	if !isUrgent { // The batches may not even be late.
-		f.peers.RecordMiss(view, relay.MissFetch)
-	}
-	c.fetch.attemptCount, c.IsFetching = c.fetch.attemptCount+1, !f.env.IsOverloaded() && !isUrgent
+	f.peers.RecordMiss(view, relay.MissFetch)
+	c.fetch.attemptCount, c.IsFetching = c.fetch.attemptCount+1, !f.env.IsOverloaded()
 	f.env.WakeAt(c.fetch.nextAt)
 	if source != nil {
 		f.env.Emit(event.BatchesFetched{Count: len(request.Indexes)})

@@ -205,7 +205,7 @@ func (p *Pipeline) updateCandidates(view component.View, state *heightState) {
 			p.executedBytes += c.CountBytes()
 		}
 		if c.validity == consensus.Unknown && c.block == nil && slices.Contains(hashes, c.Hash) {
-			p.fetcher.fetchCandidate(view, state, c, p.assembler.pool)
+			p.fetcher.fetchCandidate(view, state, c, p.assembler.pool.GetHighLoadSlack()/3)
 		}
 	}
 	if certificate := state.machine.GetCommitCertificate(); certificate != nil && state.isActive(view) {

@@ -26,7 +26,6 @@ type fixture struct {
 	t          *testing.T
 	table      *peers.Table
 	log        *commitlog.Log
-	pool       *batches.Pool
 	receiver   *batches.Receiver
 	pipeline   *Pipeline
 	ownBallots []chain.Ballot
@@ -48,7 +47,7 @@ func newFixture(t *testing.T) *fixture {
 		f.table.HandleProbe(f.View, p, &wire.Probe{})
 	}
 	pool := batches.NewPool(f.table, f.log.Ledger)
-	f.pool, f.receiver = pool, batches.NewReceiver(f.Env, pool)
+	f.receiver = batches.NewReceiver(f.Env, pool)
 	selector := proposers.NewSelector(f.Env, f.table, []chain.SigningKey{ledgertest.GetConsensusKey(f.Env.Name)})
 	f.pipeline = New(f.Env, f.table, f.log, pool, selector, Options{})
 	f.pipeline.MoveWindow(f.View, nil)
