@@ -48,5 +48,8 @@ func TestReplayedProposalsAreNotMultiplied(t *testing.T) {
 }
 
 func TestFalseHeightsOfAThirdStopNobodyFromCatchingUp(t *testing.T) {
-	require.Less(t, runStrategy(t, "false-height", 7).Covered.P99, 5*time.Second)
+	options := newLatencyOptions(t, workload.ScenarioSteady, 12*time.Second)
+	// In this seed, validators that were one height behind once asked only the faulty firms for the block.
+	options.Strategy, options.FaultyCount, options.Scenario.Seed = "false-height", 7, 6
+	require.Less(t, requireLatencyRun(t, options).Covered.P99, 5*time.Second)
 }
