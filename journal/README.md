@@ -24,6 +24,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [peer-budgets](peer-budgets.md) | How much work may one faulty member cause? |
 | [proposer-schedule](proposer-schedule.md) | How is a dead proposer skipped at once, without letting a few firms steer? |
 | [dropping-relays](dropping-relays.md) | What helps against relays that alter or drop content? |
+| [further-strategies](further-strategies.md) | What did a second search for strategies of faulty members find? |
 | **Storage and ledger** | |
 | [log-format](log-format.md) | How does recovery tell a torn tail from damage? |
 | [round-fence](round-fence.md) | How does a rolled-back validator vote in a stall without signing twice? |

@@ -49,6 +49,7 @@ the lowest share of honest blocks, and in bold the number of seeds that miss the
 
 With 24 validators and one seed, `flood` gives a p99 of 0.53 s for one firm, and 0.83 s for seven. In the traced misses, each
 `withhold` candidate in a row cost 1.1 s, and under `drop` validators that had missed a quorum asked faulty peers for the block.
+[further-strategies](further-strategies.md) has the fixes and later figures.
 
 ## What remains
 

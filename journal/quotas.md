@@ -87,3 +87,24 @@ figure itself varied by a factor of two; it must be repeated on an idle machine.
 In the first run, and in a shorter one before it, the others' latency stayed above 10 s for half a minute while the machine
 was at its busiest. A fixed load quota assumes that validators have the CPU time for it. Where they do not, the flood and the
 honest traffic queue together; a proposer that lowers a heavy signer's share when its own thread is behind would close that.
+
+## On machines without other work
+
+Virtual machines with 8 cores, shared by the validators, the clients and the link emulator; one run each.
+
+| Validators | Flood | Seconds | Others' p99 before, during, after, in ms | Stolen CPU time |
+|---|---|---|---|---|
+| 12 | Settled | 50 | 527; 1,489; 858 | 0 to 2% for 28 s, with a p99 of 495 to 855; then up to 40% |
+| 12 | Rejected | 50 | 847; 1,538; 793 | Up to 46% |
+| 6 | Settled | 50 | 1,035; 816; 849 | 4 to 10% |
+| 6 | Repeated | 50 | 767; 937; 1,309 | 3 to 10% |
+| 6 | Settled | 300 | 536; 2,309; 784 | 0 to 4% |
+| 6 | Rejected | 300 | 662; 912; 690 | Up to 15% |
+| 6 | Repeated | 300 | 588; 1,752; 798 | Up to 15% |
+| 12 | Settled | 300 | Validators exited after about 170 s, when their data would have filled the 24 GB of free disk | 0% |
+
+The guess that other work explained the earlier miss was wrong, or not the whole reason. The settled run of five minutes had
+little steal and a third of the CPU idle. Its median rose from 379 to 481 ms: a proposal arrived 18 ms later, assembly and
+execution took 26 ms instead of 3, and syncs three times as long on the shared disk. Its p99 comes from one stall of 4 s
+after 205 s, during which idle time rose. The repeated flood had a like one after 165 s. Neither was traced. The simulator,
+with batches of 1,000, gives 561 ms against 488 with 6 validators. Separate machines were not tried, nor the refused flood.

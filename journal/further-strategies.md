@@ -1,0 +1,70 @@
+# Further strategies of faulty members
+
+## Problem
+
+The [first sweep](proposer-schedule.md#results) missed the p99 target in six cells, and its strategies came from the authors
+of the defences. A second search added eleven (`pulse` to `replay-batches` in [the simulator's list](../docs/simulator.md#strategies)).
+Each miss was traced by listing, per height, when it was executed, skipped, fetched and retransmitted, and by whom.
+
+## Causes and fixes
+
+Figures are the p99 of one seed before and after, with 120 validators unless noted. Rows that share a figure were measured together.
+
+| Cause | Fix | Effect |
+|---|---|---|
+| A silent proposer cost one timeout for each height of its run, and raced with its substitute at the second | A skip covers the rest of the run, and the replaced proposer's block gets no prompt prevote | `steer`, 6 firms: 2.4 to 1.2 s |
+| A site's honest members fell behind, stopped voting and were avoided as relays, which left all four paths to the faulty ones for good | The further paths avoid nobody | `drop`, 2 of 36: 2.9 to 1.05 s |
+| Only relays see single votes, so the faulty proposer was the only known holder of a missing batch | Small fetches also go to arbitrary peers, which answer once they can | `mute`, 11 of 36: 6.3 to 2.7 s, with the row above |
+| In a stall a client blamed its own validator, and then waited up to 8 s at each faulty fallback | A fallback without results ends the first endpoint's backoff, and that takes the batches back | `drop`, 11 of 36: 7.2 to 2.1 s |
+| The propose timeout ended before distant validators had skipped the substitute | It waits for the substitute's deadline | `slow-probes`, 6 firms: longest gap 2.0 to 1.3 s |
+| The wait for a fetch assumed the longest round trip | The round trip to the proposer | `withhold`, 6 firms: longest gap 1.3 to 1.1 s |
+| The faulty relays of a site were also its nearest sources of blocks, at 500 ms each | After 100 ms other sites are asked too | `mute`, 6 firms, first 4 s: 2.3 to 1.2 s |
+| With 39 abstainers, one lost probe made an honest validator abandon rounds 0 to 2 | A failed probe counts only in a stall | `abstain`, 39 firms: 7.0 s; six other seeds then had at most 0.8 s |
+| **The chain stopped.** 39 false heights and a few honest ones were a third of stake, so the rest left the height to catch-up, which asked the highest claims first | Retransmit all the same, answer with certificates, ignore claims above the network height, ask random sources | `false-height`, 39 firms: no commit in 40 s, then 2.0 s |
+| The only honest member of a site got nothing through its relays, and every quorum needed it | It sends directly, and the others send directly to it | `false-height`, 39 firms in two sites: 8.0 to 1.9 s |
+| Stalls raised the estimates that set the next timeouts | One lateness sample per height, none for a fetched block, and a cap on the usual decision time under redundancy | Within the noise of 4 seeds |
+| One probe overwrote its site's row of round trips | The median of the members, and at least the opposite direction. A report of a failed link still counts at once. | Not measured alone |
+
+These came first and were not measured alone: direct sending when four paths fail, skipping a proposer that abstains,
+asking voters for a proposal that half of a site lacks, and passing on a replayed proposal only once.
+
+## What failed
+
+- Any miss under redundancy started direct sending, so six withholding proposers raised the frames per height from 3,500 to
+  17,000 and more. Now only lost votes in round 0, a batch's second resend or a silent site do.
+- Keeping a marked signer's batches out of blocks unless the proposer had broadcast them would have limited every marked
+  signer together to 128 KB a block, and any fault marks honest signers. The simulator hides that, since one of its batches
+  stands for forty. The rule now needs two blocks that each lacked 128 KB of one signer.
+- A limit on how long failures excuse misses turned redundancy on after each partition. A partition now restarts that limit.
+- A suspected slowdown after a crawling site heals was noise: over 14 seeds with 30 validators the mean p99 is 727 ms before
+  all these changes and 680 ms after.
+
+## Results
+
+Simulator, 120 validators, the first 12 s of each attack, so the p99 is about the worst incident. The seeds are the hardest
+known: most put the coalition into the fewest sites. A cell has the worst p99, the lowest share of honest blocks, and the
+number of seeds. This is not the whole sweep of 20 seeds per strategy, which takes about 30 core-hours.
+
+| Strategy | 1 firm: under 1 s | 6 firms: under 1.5 s, 90% | 39 firms: under 5 s, 55% |
+|---|---|---|---|
+| `steer` |  | 1.67 s, 98%, 3 seeds (**1 miss**) |  |
+| `withhold` |  | 1.36 s, 100%, 3 seeds | 4.69 s, 97%, 2 seeds |
+| `drop` |  | 1.11 s, 95%, 3 seeds | 2.85 s, 73%, 6 seeds |
+| `mixed` |  | 1.69 s, 95%, 3 seeds (**1 miss**) |  |
+| `mute` |  | 1.30 s, 94%, 3 seeds | 7.38 s, 80%, 6 seeds (**2 miss**) |
+| `slow-probes` |  | 1.26 s, 95%, 3 seeds | 4.82 s, 74%, 6 seeds |
+| `false-height` |  |  | 3.70 s, 74%, 6 seeds |
+| `hide-blocks` | 2.19 s, 99%, 2 seeds (**2 miss**) |  |  |
+
+Every honest transfer committed.
+
+## What remains
+
+- `mute` with 39 firms in two sites misses 5 s in some seeds. Every honest vote is needed, one of them from a validator
+  without an honest neighbour, and in a trace the large block after each stall took that one 1 to 2 s to fetch.
+- `hide-blocks` misses the target for one firm. A proposer cannot know that nobody else has a batch, so each signer gets two
+  stalls of over a second before it is restricted, and two more when that ends, at growing intervals. Preventing the
+  first would take availability certificates, and a round trip for every batch.
+- A faulty firm can still cost frames: it can ask for redundancy, and make its site's members send directly. Both end when the
+  CPU is busy. `replay-batches` raises the traffic between sites twentyfold, within the relays' budgets, at a p99 of 0.55 s.
+- `flood` and `pulse` with 39 of 120 firms are too costly to simulate. With 11 of 36 their p99 is 0.68 and 0.82 s.
