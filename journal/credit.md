@@ -28,3 +28,9 @@ old window remains only for validators of release 0.1.0, in `window_v1.go`.
 
 The same controller gives catch-up its budget: the rate of commits, or 2 MiB/s under congestion, and no limit at low load or in
 a stall, when the chain may be waiting for those who are behind.
+
+## Measurements
+
+The credit came in one commit with the other repairs, and was not timed apart from them. With it, 120 machines offered 100,000/s for
+12 s stayed at full blocks (median 2,082 KB) and 1.23 copies per site, and every transfer got its receipt. At 75,000/s the worst firm's
+p99 was 1.1 to 1.4 times that of all transfers. [Throughput](throughput.md#protocol-2) has the runs.

@@ -42,3 +42,9 @@ fetch, and as proposers spread those themselves.
 
 The first second of an attack costs up to 2 s of latency. With nearly a third of the relays dropping, about one site in eighty
 loses all four paths, and a bundle of 8 KB or more still takes one; retransmission covers those.
+
+## Fetches after chained precommits
+
+A site that a relay starved stalled for a second: by its second fetch attempt the holder had dropped the block, since four decided
+blocks last only 220 ms. Validators now keep ten, and repeat a fetch after the round trip to the holder. With one dropping firm of 24,
+six seeds had a p99 of 0.6 to 1.3 s before and 0.6 to 1.5 s after, so the gain is not shown; three were under 1 s, against one.
