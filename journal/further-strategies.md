@@ -60,6 +60,8 @@ Every honest transfer committed.
 
 ## What remains
 
+- `steer` and `mixed` with 6 firms reach 1.7 s in seed 3. Each miss has a faulty proposer's
+  failed round, which costs about 600 ms on top of any skips. A failed round does not skip the rest of its proposer's run.
 - `mute` with 39 firms in two sites misses 5 s in some seeds. Every honest vote is needed, one of them from a validator
   without an honest neighbour, and in a trace the large block after each stall took that one 1 to 2 s to fetch.
 - `hide-blocks` misses the target for one firm. A proposer cannot know that nobody else has a batch, so each signer gets two
