@@ -297,7 +297,9 @@ func TestAValidatorBelowItsFenceThatHasVotedInAStallCountsAsVoting(t *testing.T)
 	f.status.Peers[3].Signing = false // It has lost its signing log since its vote.
 	f.status.Prevoters.Set(1)
 	f.status.Prevoters.Set(3)
-	for index, expected := range map[int]bool{1: true, 2: false, 3: false} {
+	f.disconnect(4)
+	f.status.Prevoters.Set(4)
+	for index, expected := range map[int]bool{1: true, 2: false, 3: false, 4: false} {
 		require.Equal(t, expected, f.buildReport(f.status).Validators[index].Voting, index)
 	}
 }
