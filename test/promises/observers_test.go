@@ -53,7 +53,9 @@ func (a *audit) startObservers() {
 	for _, observer := range a.network.ObserverNodes {
 		assert.NoError(a.t, observer.Start())
 	}
-	assert.NoError(a.t, a.network.WaitUntilReady(devnettest.NewContext(a.t), a.network.ObserverNodes...))
+	for _, observer := range a.network.ObserverNodes {
+		assert.NoError(a.t, a.network.WaitUntilReady(devnettest.NewContext(a.t), observer))
+	}
 }
 
 // disruptObserver pauses, kills or wipes a random observer.
