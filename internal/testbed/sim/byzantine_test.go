@@ -2,6 +2,7 @@ package sim
 
 import (
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,23 +12,37 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
-func TestQuorumThatOnlyOneValidatorSawReachesTheOthers(t *testing.T) {
+// runAtFirstUnfencedHeights runs check under each protocol, at a height in whose round 0 every validator votes. Under
+// protocol 2, the first heights are below the fence of the start.
+func runAtFirstUnfencedHeights(t *testing.T, check func(t *testing.T, protocolVersion uint32, height uint64)) {
 	t.Parallel()
+	t.Run("protocol 1", func(t *testing.T) { check(t, chain.ProtocolV1, 1) })
+	t.Run("protocol 2", func(t *testing.T) { check(t, chain.ProtocolV2, 4) })
+}
+
+func TestQuorumThatOnlyOneValidatorSawReachesTheOthers(t *testing.T) {
+	runAtFirstUnfencedHeights(t, checkQuorumThatOnlyOneValidatorSawReachesTheOthers)
+}
+
+func checkQuorumThatOnlyOneValidatorSawReachesTheOthers(t *testing.T, protocolVersion uint32, height uint64) {
 	config := newConfig(1, 4, 1)
 	config.pipelineDepth = 1
-	config.parameters.ProtocolVersion = 1 // Under protocol 2, nobody votes in round 0 of height 1.
-	lockedFirm := getProposerAtFirstHeight(t, config, 0)
+	config.parameters.ProtocolVersion = protocolVersion
+	lockedFirm := getProposer(t, config, height, 0)
 	blindFirm, faultyFirm := (lockedFirm+1)%4, (lockedFirm+2)%4
 	config.behaviors[faultyFirm] = staysSilent
 	s := newScenario(t, config)
 	faulty, votes := s.machines[faultyFirm], recordVotes(s.machines[lockedFirm])
 	s.dropVotes(func(to *machine, vote chain.Vote) bool {
-		return vote.Step == chain.StepPropose && vote.Height == 1 && vote.Round == 0 && to.firm == blindFirm
+		return vote.Step == chain.StepPropose && vote.Height == height && vote.Round == 0 && to.firm == blindFirm
 	})
 	s.startAll()
-	s.waitUntil("the block is proposed", recoveryTimeout, func() bool { return len(*votes) > 0 })
+	s.waitUntil("the block is proposed", recoveryTimeout, func() bool {
+		*votes = slices.DeleteFunc(*votes, func(vote chain.Ballot) bool { return vote.Height < height })
+		return len(*votes) > 0
+	})
 	require.Equal(t, chain.StepPropose, (*votes)[0].Step)
-	prevote := chain.Ballot{Step: chain.StepPrevote, Height: 1, BlockHash: (*votes)[0].BlockHash}
+	prevote := chain.Ballot{Step: chain.StepPrevote, Height: height, BlockHash: (*votes)[0].BlockHash}
 	for firm := range config.stakes {
 		ballot := prevote
 		if firm != lockedFirm {
@@ -35,8 +50,8 @@ func TestQuorumThatOnlyOneValidatorSawReachesTheOthers(t *testing.T) {
 		}
 		faulty.process.injectMessages(firm, wire.NewSingleVote(faulty.signBallot(ballot)))
 	}
-	s.waitForBlocks(1, recoveryTimeout)
-	require.Equal(t, prevote.BlockHash, s.history.hashes[0],
+	s.waitUntil("the height commits", recoveryTimeout, func() bool { return s.history.getHeight() >= height })
+	require.Equal(t, prevote.BlockHash, s.history.hashes[height-1],
 		"the faulty firm is silent, so only the locked block can commit")
 	s.waitUntil("the conflict is recorded", recoveryTimeout, func() bool {
 		return s.machines[blindFirm].process.replica.GetLedger().HasEvidence(

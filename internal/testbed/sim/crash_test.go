@@ -63,16 +63,22 @@ func TestPowerLossAtEachWriteOfACommitNeedsNoRepair(t *testing.T) {
 }
 
 func TestLockSurvivesRestart(t *testing.T) {
-	t.Parallel()
+	runAtFirstUnfencedHeights(t, checkLockSurvivesRestart)
+}
+
+func checkLockSurvivesRestart(t *testing.T, protocolVersion uint32, height uint64) {
 	config := newConfig(3, 4, 1)
 	config.pipelineDepth = 1
-	config.parameters.ProtocolVersion = 1 // Under protocol 2, nobody votes in round 0 of height 1.
+	config.parameters.ProtocolVersion = protocolVersion
 	s := newScenario(t, config)
-	locked := s.machines[getProposerAtFirstHeight(t, config, 0)]
+	locked := s.machines[getProposer(t, config, height, 0)]
 	blind := s.machines[(locked.firm+1)%4]
 	// One validator sees no proposal, and the locked one's prevote stays hidden. So only it sees a
 	// quorum in round 0, and no later block gets a quorum without it.
 	undo := s.dropVotes(func(to *machine, vote chain.Vote) bool {
+		if vote.Height < height {
+			return false
+		}
 		if vote.Step == chain.StepPropose {
 			return to == blind || vote.Validator == blind.firm || vote.Validator == locked.firm && vote.Round > 0
 		}
@@ -81,7 +87,7 @@ func TestLockSurvivesRestart(t *testing.T) {
 	var lock chain.Ballot
 	locked.onVoteSent = func(vote ownVote) { lock = vote.Ballot }
 	s.startAll()
-	for lock.Step != chain.StepPrecommit {
+	for lock.Step != chain.StepPrecommit || lock.Height < height {
 		require.True(t, s.runNextTask(time.Minute))
 	}
 	require.False(t, lock.BlockHash.IsZero())
@@ -91,9 +97,9 @@ func TestLockSurvivesRestart(t *testing.T) {
 
 	votes := recordVotes(locked)
 	s.waitUntil("it has voted on another block's proposal", time.Minute, func() bool {
-		return slices.ContainsFunc(s.signing.getHeight(1).prevotedBlocks, func(other chain.Ballot) bool {
+		return slices.ContainsFunc(s.signing.getHeight(height).prevotedBlocks, func(other chain.Ballot) bool {
 			return other.BlockHash != lock.BlockHash && other.Round > 1 &&
-				slices.Contains(*votes, chain.Ballot{Step: chain.StepPrevote, Height: 1, Round: other.Round})
+				slices.Contains(*votes, chain.Ballot{Step: chain.StepPrevote, Height: height, Round: other.Round})
 		})
 	})
 	for _, vote := range *votes {

@@ -88,11 +88,11 @@ func recordVotes(m *machine) *[]chain.Ballot {
 	return ballots
 }
 
-// getProposerAtFirstHeight returns the firm that proposes round at height 1.
-func getProposerAtFirstHeight(t *testing.T, config config, round int32) int {
+// getProposer returns the firm that proposes round at height, if nobody is skipped.
+func getProposer(t *testing.T, config config, height uint64, round int32) int {
 	epoch, err := config.buildGenesis().BuildEpoch()
 	require.NoError(t, err)
-	return consensus.NewSchedule(1, epoch, nil).GetProposer(round)
+	return consensus.NewSchedule(height, epoch, nil).GetProposer(round)
 }
 
 func getRound(m *machine) int32 { return m.process.replica.GetStatus().Round }
