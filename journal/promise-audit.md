@@ -4,7 +4,8 @@
 audit, `test/promises`, was written by a model that had the design's promises, the documentation and the public API,
 and did not read the implementation. A second and a third model, under the same rule, repeated and extended it, and a
 fourth repeated it on the first release, `706f28e`. A fifth extended it to [protocol 2](#protocol-2), with the model and the
-checks written from the documentation; it read product code only afterwards, to review tests and to fix what it found.
+checks written from the documentation; it read product code only afterwards, to review tests and to fix what it found. A sixth
+added remote signers and observers, reviewed the later changes of tests, and checked the [runs of release 0.2.0](#runs-of-protocol-2).
 
     go test -count=1 ./test/promises                   # 4 validators, and a live upgrade from b0af144; no root
     sudo test/promises/run-matrix OUTPUT 1 3           # 26 profiles, seeds 1 to 3
@@ -62,7 +63,7 @@ diverged state, the reuse of an ID after its retention period, or the recovery f
 It exercises the pacer, the SDK's send window, chained precommits and the background checks of catch-up, but checks only
 their outcomes. With 120 validators the waves of kills fall in the first 15 s of the drain, before the backlog has shrunk much.
 It does not measure the drain's rate or each firm's share of it, and no profile has an SDK `Timeout` below 5 s. It does not
-use `StreamCommits`, statements or the TypeScript client, and does not test access control.
+use `StreamCommits`, statements, PKCS#11 or the TypeScript client, and does not test access control.
 
 ## Findings
 
@@ -220,6 +221,8 @@ A fifth of the scenarios now use the payment operations, and every memo is encry
 | Reads are fresh | A new client every 300 ms, with `MaxBlockAge` 4 s, never answers from an older block, also beside a cut-off or removed validator |
 | No member uses up the others' resources | `flood` lowers one member's quotas and offers batches to every validator. The chain stays within the volume bucket and the operations per block, and another firm gets a receipt |
 | No conflicting vote after a rollback | `roll-back`, `roll-back-after-stall` and `roll-back-repeatedly` overwrite the whole home in place, up to three times from one snapshot, and start different bare quorums |
+| A remote signer keeps a validator's processes consistent | Signers are killed, paused, wiped and restored. `share-signer` pauses a validator until a second process has its session, and then resumes it with its old memory, also in a bare quorum. Their votes are checked as one validator's |
+| An observer is right and current | Its balances, state roots, lookups and blocks pass the validators' checks. Without `min_height`, no answer comes from a block older than 5 s, while it is paused, killed, wiped or cut off |
 | A live upgrade | `upgrade` replaces the binaries of `b0af144` under load, after SIGTERM or SIGKILL; then `activate`, `admit` and `remove`. Every SDK receipt of protocol 1 is exported, and verifies from the genesis file at the end |
 
 As a control, the rollback faults ran against `b0af144`: five episodes gave 7 conflicting votes and proposals.
@@ -227,7 +230,11 @@ Chained precommits are counted, not checked: the log does not say when a validat
 
 ### What it found
 
-No run of the matrix showed a violation by the product. The steps of the known wrong answers of 0.1.0 were repeated through the
+One run of the matrix showed a wrong answer. In `observers`, seed 402, on an overloaded machine, an observer answered from a block
+that was 5.16 s old, against the documented 5 s. The API used the readiness that the event loop had last published. It now checks the
+age at each read. The answer was correct for its height.
+
+The steps of the known wrong answers of 0.1.0 were repeated through the
 command line, with about 90 variations, 23 faulty-validator cases and 400 damaged copies of an index. Two variations were wrong:
 
 | Finding | State |
@@ -257,8 +264,29 @@ rounds and the slow link are as strict as before. Three changes are looser by de
 protocol 2 may answer from W heights below the highest certificate, not one. A key file may be readable by its group. The
 transport's probes follow a ticker, and their rate no longer has an assertion.
 
+The second review covered `3cd5527` to `3c06ed4`, except commits that only wrap lines or rename, and read the simulator's
+checkers of votes and chaining again. The product passed the restored tests unchanged.
+
+| Test | Loss, now restored |
+|---|---|
+| `TestLockSurvivesRestart`, `TestQuorumThatOnlyOneValidatorSawReachesTheOthers` | They were pinned to protocol 1, because protocol 2 abstains at height 1. They now also run under protocol 2, at height 4, where the first detects `forget-lock-on-restart` too |
+| `TestRunbookDamagedData` | Its damage had become 50 times as dense, so nothing tested that `data verify` finds sparse damage |
+| The monitor's count of voters | The case of a disconnected peer that had voted |
+
+| Test | Why it is as strict |
+|---|---|
+| Full blocks over slow links | The evidence now spreads before the links slow down. That is set-up, which depended on the schedule; the block and every assertion are the same. The earlier form passed at `280e640` too |
+| Invalid peer messages | Same frames and assertions, from three senders. The end of a sender's penalty has a unit test |
+| Repeated refusals; the owner of evidence | The mock reported a height that never rose; a hedged read could miss the mock |
+| `devnettest.Start` waits for signing; the status page's load may stall | Those tests stall the chain on purpose, and changed no assertion |
+| The latency tests; the pacer's tests | Moved with the same limits; removed with the pacer, and each has a counterpart for the credit |
+
+Without `WICKERLINE_PREVIOUS_BINARY`, `go test` now plays the upgrade from the current program. CI and the matrix use release 0.1.0.
+
 ### The audit's own mistakes
 
+- A load generator that had fallen behind its rate never checked its context, so two starved runs did not end.
+- The new wait for observers took an empty list for all validators, a removed one included, and failed one `upgrade` run.
 - The duplicate instance listened on port 0, which the configuration now refuses. Seven runs failed for that alone.
 - The model guessed three times for whom the SDK encrypts a payment between two other firms, which the ledger rejects.
   The documentation does not say, so such operations now have no memo.
@@ -267,6 +295,15 @@ transport's probes follow a ticker, and their rate no longer has an assertion.
 - One upgrade showed 12 s between two blocks, and one stall 18 s to its first commit. In both the wall clock had jumped by that
   much against the monotonic one. Two repeats of the upgrade had at most 0.7 s, and one of the stall 0.8 s.
 
-### Runs
+### Runs of protocol 2
 
-The runs on the release follow its last fix.
+The fifth model left no table of its runs. These shared 32 cores with other work.
+
+| Commit | Runs | Result |
+|---|---|---|
+| `2aeb850` | 23 profiles, seed 401, at a load average of 130 to 390 | 16 passed. Five exceeded the 45 s for progress, by up to 34 s, and passed every other check: `snapshots`, `outage`, `lost-chain-wan`, `wan-24` and `governance`. The two `backlog` runs did not end, and one had taken 57 s to a receipt |
+| 20 minutes later | Those seven, same seed, on 5 cores at a high priority | No check failed. All signed after at most 13.8 s, and 30.5 s in `backlog-wan`, which then timed out in the forgeries |
+| The same period | `signers`, `signers-wan` and `observers`, seed 402 | The first two passed; `observers` failed as above, and passed after the fix |
+
+The late recoveries are attributed to CPU starvation: they fell in the same eight minutes, and two independent networks recovered
+within the same second. The seed does not fix the timing, so the repeats alone would not show it.
