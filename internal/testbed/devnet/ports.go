@@ -15,13 +15,15 @@ const (
 	sparePortCount = 2000
 )
 
-// readEphemeralRange returns the ports that the kernel gives to outgoing connections, or else Linux's default.
+// readEphemeralRange returns a range that covers the ports that the kernel gives to outgoing connections: here, and in
+// the network namespace of an emulated site, which starts with Linux's default.
 func readEphemeralRange() (low, high int) {
+	const defaultLow, defaultHigh = 32768, 60999
 	text, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
 	if _, err := fmt.Sscan(string(text), &low, &high); err != nil {
-		return 32768, 60999
+		return defaultLow, defaultHigh
 	}
-	return low, high
+	return min(low, defaultLow), max(high, defaultHigh)
 }
 
 // drawFirstPort returns the first of count random ports outside the ephemeral range, where any outgoing connection
