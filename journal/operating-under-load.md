@@ -59,3 +59,17 @@ With six validators the p50 was 514 ms unobserved and 511 ms observed.
 
 A later run on a nearly quiet machine did resolve it. With 18 validators at 4,000/s and eight alternating 10 s phases each,
 p99 was 569 ms unobserved (532 to 604 by phase) and 566 ms observed (530 to 594); p50 was 418 and 419 ms.
+
+## Endurance
+
+Twelve validators ran 14.4 million transfers in one hour with `--id-retention 60s --min-block-interval 100ms` (the code of
+commit `e51efd0`). One was restarted every two minutes: 29 in all, of which 9 were wiped. Their data was on tmpfs, so the run
+says nothing about sync latency, and other work shared the machine.
+
+| | Result |
+|---|---|
+| Audit | Every transfer settled; no violation |
+| Largest RSS | 147 to 173 MiB in samples from minute 6 to the end |
+| Data of all twelve | 1.1 to 1.3 GiB throughout |
+| Receipt p99 | 131 ms; the median of the timeline's p99 was 120 to 132 ms in each ten minutes |
+| Slowest return to voting | 2.7 s |
