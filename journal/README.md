@@ -14,6 +14,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [block-routing](block-routing.md) | Batches ahead of the proposal, or erasure-coded blocks? |
 | [partition-backlog](partition-backlog.md) | How does the backlog of a long stall drain without flooding the network? |
 | [credit](credit.md) | How do clients and validators share the capacity of the chain? |
+| [late-signers](late-signers.md) | How does the backlog of a site that returns enter without delaying the others? |
 | [catch-up](catch-up.md) | How does a validator that is behind get its blocks? |
 | [throughput](throughput.md) | What limits the transfer rate, and what raised it? |
 | [separate-machines](separate-machines.md) | Where does the time go with one validator per machine? |
@@ -25,17 +26,18 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [proposer-schedule](proposer-schedule.md) | How is a dead proposer skipped at once, without letting a few firms steer? |
 | [dropping-relays](dropping-relays.md) | What helps against relays that alter or drop content? |
 | [further-strategies](further-strategies.md) | What did a second search for strategies of faulty members find? |
-| **Storage and ledger** | |
-| [log-format](log-format.md) | How does recovery tell a torn tail from damage? |
+| [chained-precommits](chained-precommits.md) | May a height precommit before its parent is decided, and how fast should blocks follow? |
 | [round-fence](round-fence.md) | How does a rolled-back validator vote in a stall without signing twice? |
 | [forks](forks.md) | What should a validator do beyond the fault limit? |
-| [chained-precommits](chained-precommits.md) | May a height precommit before its parent is decided, and how fast should blocks follow? |
+| [failure-detector](failure-detector.md) | How is a silent failure found, and survived, within half a second? |
+| [heuristics](heuristics.md) | Which heuristics measurably help, and which ideas were merged? |
+| [replica-split](replica-split.md) | How was the validator split into components with its behaviour unchanged? |
+| **Storage and ledger** | |
+| [log-format](log-format.md) | How does recovery tell a torn tail from damage? |
 | [restored-signing-log](restored-signing-log.md) | How is a signing log from a backup recognized? |
 | [state-proofs](state-proofs.md) | How is a balance proven without slowing execution? |
 | [quotas](quotas.md) | How is a flood bounded when it looks like a payroll? |
 | [permanent-cancels](permanent-cancels.md) | How does an ID keep one outcome although IDs are forgotten? |
-| [protocol-activation](protocol-activation.md) | How does a chain know that enough stake runs a new version? |
-| [live-upgrade](live-upgrade.md) | Do the files and clients of release 0.1.0 outlast the upgrade? |
 | [ledger-state](ledger-state.md) | How are millions of accounts hashed and executed speculatively? |
 | [id-index](id-index.md) | How are billions of IDs remembered? |
 | [self-repair](self-repair.md) | Where do blocks go that replace damaged ones, and how are they verified? |
@@ -60,22 +62,22 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [iso20022-elements](iso20022-elements.md) | Which elements does an import honour, and how do details reach a statement? |
 | [governance](governance.md) | How is a change authorized exactly once? |
 | [operating-under-load](operating-under-load.md) | What do membership changes, upgrades and monitoring cost? |
-| [replica-split](replica-split.md) | How was the validator split into components with its behaviour unchanged? |
-| [heuristics](heuristics.md) | Which heuristics measurably help, and which ideas were merged? |
-| [failure-detector](failure-detector.md) | How is a silent failure found, and survived, within half a second? |
-| **Testing and measuring** | |
-| [simulator](simulator.md) | What does the simulator model, and what did it find? |
-| [latency-simulator](latency-simulator.md) | How well does simulated latency match real processes, and at what cost? |
+| [protocol-activation](protocol-activation.md) | How does a chain know that enough stake runs a new version? |
+| [live-upgrade](live-upgrade.md) | Do the files and clients of release 0.1.0 outlast the upgrade? |
 | [remote-signer](remote-signer.md) | How does a key leave the validator, and how does a lock survive its restore? |
 | [pkcs11](pkcs11.md) | How does a static, portable build use an HSM? |
 | [observers](observers.md) | How does a node without stake follow the chain, and know that it is current? |
+| **Testing and measuring** | |
+| [simulator](simulator.md) | What does the simulator model, and what did it find? |
+| [latency-simulator](latency-simulator.md) | How well does simulated latency match real processes, and at what cost? |
 | [formal-model](formal-model.md) | What can be checked exhaustively? |
 | [promise-audit](promise-audit.md) | What did the black-box audit of the guarantees find? |
 | [release-faults](release-faults.md) | Do the regression tests fail on the release that had the fault? |
-| [review](review.md) | What did two readers who had not written the code find in it? |
+| [review](review.md) | What did two reads of the changes since release 0.1.0 find? |
 | [library-assumptions](library-assumptions.md) | Do the kernel and the libraries promise what safety needs? |
 | [separate-machine-faults](separate-machine-faults.md) | Do receipts survive real power loss and replaced machines? |
 | [benchmark-design](benchmark-design.md) | How does the benchmark load, observe and audit a network? |
 | [link-emulator](link-emulator.md) | How are six sites emulated on one machine? |
 | [shared-machine](shared-machine.md) | How do 120 validators share 32 cores? |
+| [catch-up-on-one-machine](catch-up-on-one-machine.md) | How do resumed validators catch up without taking the others' cores? |
 | [cpu](cpu.md) | Where does a validator's CPU go at a low rate, and what keeps an overload from growing? |

@@ -1,11 +1,11 @@
 # The promise audit
 
 **Problem.** The simulator and the benchmark's audit share the product's encoders and its authors' assumptions. This
-audit, `test/promises`, was written by a model that had the design's promises, the documentation and the public API,
-and did not read the implementation. A second and a third model, under the same rule, repeated and extended it, and a
-fourth repeated it on the first release, `706f28e`. A fifth extended it to [protocol 2](#protocol-2), with the model and the
-checks written from the documentation; it read product code only afterwards, to review tests and to fix what it found. A sixth
-added remote signers and observers, reviewed the later changes of tests, and checked the [runs of release 0.2.0](#runs-of-protocol-2).
+audit, `test/promises`, was written from the guarantees, the documentation and the public API, without reading the implementation.
+Under the same rule it was twice repeated and extended, and then repeated on the first release, `706f28e`. Its extension to
+[protocol 2](#protocol-2) took the ledger model and the checks from the documentation; product code was read only afterwards, to review
+tests and to fix the findings. The last extension added remote signers and observers, reviewed the later changes of tests, and
+checked the [runs of release 0.2.0](#runs-of-protocol-2).
 
     go test -count=1 ./test/promises                   # 4 validators, and a live upgrade from b0af144; no root
     sudo test/promises/run-matrix OUTPUT 1 3           # 26 profiles, seeds 1 to 3
@@ -112,19 +112,19 @@ is `TestAnExecutedBatchWhoseBlockIsPrunedIsPendingAndNotRefused`.
 | `ce47bc6`, with `db3f976` | 143,020 IDs had no definite answer. A governance vote got no receipt in 45 s and a new transfer took 56.1 s, while 376 heights committed | A timeout now restarted the window. Once a client's queue was as long as its timeout, each batch left just before it timed out, its result was ignored, and the window never opened |
 
 Since `d92af71` a timed-out batch stays in the window until its result arrives; [partition-backlog.md](partition-backlog.md)
-has the analysis. The profile, the seed and the check are unchanged. The seed has since passed twice, once run by the author
-of the fix and once in the audit of `706f28e`, where every ID had an answer and a new transfer took at most 12.3 s.
+has the analysis. The profile, the seed and the check are unchanged. The seed has since passed twice, once with the fix itself
+and once in the audit of `706f28e`, where every ID had an answer and a new transfer took at most 12.3 s.
 The seed does not fix the timing, and seed 201 passed before the fix too, so two passes are limited evidence. The fix's own test is
 `TestResultsAfterTheTimeoutEndAStall`. The window does not restart for a `Timeout` below 1.5 s; see the next section.
 
-## Review of other authors' changes
+## Review of changed tests
 
-The third model read the two changes to the audit between `9504946` and `cda5bcf`. One renames methods. The other follows
+The audit changed twice between `9504946` and `cda5bcf`. One change renames methods. The other follows
 `NotExecutedError` becoming a `PendingError` that wraps a `RefusedCopyError`: a refused copy still fails the run unless its
 reason is `created_too_long_ago`. Both are as strict as before.
 
-The fourth model read the change of `Timeout` from 1 s to 1.8 s in `TestRetriesAfterATimeoutLeaveGradually` (`d92af71`), and ran
-both versions ten times against three versions of the SDK:
+`d92af71` changed `Timeout` from 1 s to 1.8 s in `TestRetriesAfterATimeoutLeaveGradually`. Both versions were run
+ten times against three versions of the SDK:
 
 | SDK | Test with 1 s | Test with 1.8 s |
 |---|---|---|
@@ -184,7 +184,7 @@ priority with a load average of 50 to 300, and later at normal priority. The tim
 | `cda5bcf` | `large-backlog`, seed 201 | 120 | Passed: a backlog of 305,574 at the last wave of kills, and 26.2 s from that wave's restarts to a receipt |
 | `cda5bcf` | `large-backlog`, seed 202 | 120 | Passed: a backlog of 269,611; at most 10.7 s to a receipt |
 | `ce47bc6`, with `db3f976` | `large-disks`, seed 202 | 120 | **Failed** (finding 5) |
-| With the fix `d92af71` | `large-disks`, seed 202, run and reported by the author of the fix | 120 | Passed in 183 s |
+| With the fix `d92af71` | `large-disks`, seed 202, run with the fix and not independently | 120 | Passed in 183 s |
 | `706f28e` | `large`, seed 201 | 120 | Passed: 122,461 submissions, 543 starts; at most 4.5 s to a receipt |
 | `706f28e` | `large`, seed 202 | 120 | Passed: 136,193 submissions, 39 wipes, 47 damaged files; at most 5.9 s to a receipt |
 | `706f28e` | `large-disks`, seed 201 | 120 | Passed: 807,216 submissions, of which 381,274 had no receipt; at most 16.1 s to a receipt |
@@ -202,7 +202,7 @@ The other checks of `706f28e` also passed, each on its first run: [100,000 simul
 subprocess, so `go test` can report a cached pass after the product has changed: pass `-count=1`.
 
 The release, `a3869d4`, differs from `706f28e` by one condition in the SDK, which also restarts the send window after a
-short `Timeout`. Its author ran the unchanged audit on it: `go test`, the 17 smaller profiles with seed 201, and `large-disks`
+short `Timeout`. The unchanged audit ran on it, though not independently: `go test`, the 17 smaller profiles with seed 201, and `large-disks`
 with seed 202. All passed.
 
 ## Protocol 2
@@ -297,7 +297,7 @@ Without `WICKERLINE_PREVIOUS_BINARY`, `go test` now plays the upgrade from the c
 
 ### Runs of protocol 2
 
-The fifth model left no table of its runs. These shared 32 cores with other work.
+The runs of the first extension to protocol 2 were not recorded. These shared 32 cores with other work.
 
 | Commit | Runs | Result |
 |---|---|---|

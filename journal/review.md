@@ -2,7 +2,7 @@
 
 ## Problem
 
-About 170 commits since b0af144 had been read by their authors only. A reader who had written none of them went through the
+About 170 commits since b0af144 had had no independent review. The first read went through the
 product code at a762a32, most dangerous first, and through the remote signer's keeper and voter as they landed.
 
 ## Findings
@@ -49,7 +49,7 @@ confirm the height. It now costs the validators twice the index reads; the secon
 
 ## Second read
 
-A second reader, at 0966af5, took up what the first had left, and then the code that nobody had read. Each fault has a test that
+The second read, at 0966af5, took up what the first had left, and then the code that it had not covered. Each fault has a test that
 failed first, except the first, whose tests came with the fix.
 
 | Where | Fault | Fix |
@@ -70,7 +70,7 @@ The format has two recipients, and the sender needs the private key of one. Thre
 | Append the sender's public key, and encrypt under a key derived from it and the firm's | Nobody is refused, but there is a second format of 32 more bytes, and retries of different lengths are no longer known to differ. |
 | Derive that key without appending anything | The reader needs every payment key that the firm has ever had, so removing one loses details. |
 
-The first reader had feared that refusing would break firms with several keys. It causes no outage at the upgrade: before the
+After the first read, the concern was that refusing would break firms with several keys. It causes no outage at the upgrade: before the
 activation they already publish their memos or send none, and can go on so until the key is in place. The first version of the
 import's check also failed a dry run that has no key at all.
 
