@@ -62,8 +62,8 @@ p99 was 569 ms unobserved (532 to 604 by phase) and 566 ms observed (530 to 594)
 
 ## Endurance
 
-Twelve validators ran 14.4 million transfers in one hour with `--id-retention 60s --min-block-interval 100ms` (the code of
-commit `e51efd0`). One was restarted every two minutes: 29 in all, of which 9 were wiped. Their data was on tmpfs, so the run
+Twelve validators ran 14.4 million transfers in one hour with `--id-retention 60s --min-block-interval 100ms` (commit
+`e51efd0`). One was restarted every two minutes: 29 in all, of which 9 were wiped. Their data was on tmpfs, so the run
 says nothing about sync latency, and other work shared the machine.
 
 | | Result |
