@@ -5,7 +5,7 @@ audit, `test/promises`, was written from the guarantees, the documentation and t
 Under the same rule it was twice repeated and extended, and then repeated on the first release, `706f28e`. Its extension to
 [protocol 2](#protocol-2) took the ledger model and the checks from the documentation; product code was read only afterwards, to review
 tests and to fix the findings. The last extension added remote signers and observers, reviewed the later changes of tests, and
-checked the [runs of release 0.2.0](#runs-of-protocol-2).
+checked the [runs of release 0.2.0](#the-audit-of-release-020).
 
     go test -count=1 ./test/promises                   # 4 validators, and a live upgrade from b0af144; no root
     sudo test/promises/run-matrix OUTPUT 1 3           # 26 profiles, seeds 1 to 3
@@ -281,6 +281,9 @@ checkers of votes and chaining again. The product passed the restored tests unch
 | `devnettest.Start` waits for signing; the status page's load may stall | Those tests stall the chain on purpose, and changed no assertion |
 | The latency tests; the pacer's tests | Moved with the same limits; removed with the pacer, and each has a counterpart for the credit |
 
+One change is looser by design: a proposer now has a run of two heights, so the schedule's test bounds three consecutive runs of
+a coalition, which are six blocks, where it bounded three blocks.
+
 Without `WICKERLINE_PREVIOUS_BINARY`, `go test` now plays the upgrade from the current program. CI and the matrix use release 0.1.0.
 
 ### The audit's own mistakes
@@ -307,3 +310,33 @@ The runs of the first extension to protocol 2 were not recorded. These shared 32
 
 The late recoveries are attributed to CPU starvation: they fell in the same eight minutes, and two independent networks recovered
 within the same second. The seed does not fix the timing, so the repeats alone would not show it.
+
+### The audit of release 0.2.0
+
+`465cdde`, on 11 virtual machines with 8 cores, with data on disk and one or two runs at a time: all 29 profiles with seed 501,
+21 of them with 502 too, and three of the starved runs with seed 401. The three `large` profiles had 30 validators and a quarter
+of their rate. `backlog`, `backlog-wan`, `large-disks` and `large-backlog` skipped the forgeries.
+
+**49 of 53 runs passed.** In the other four, validators could not restart: `large` 501, `large-disks` 501, `rollback-wan` 501 and
+`lost-chain-wan` 502. All 1,663 exits were "address already in use". The devnet drew its ports outside the host's ephemeral range,
+which on these machines is not that of a new network namespace, so an outgoing connection took a stopped validator's API port.
+Only the checks of crashes and progress failed. `023f948` changes only that choice of ports. On it the four passed with the same seeds,
+as did the other seeds of the last two, and all signed after at most 7.5 s in the four. No run had 120 validators, and no later commit was audited.
+
+The 49 runs held 2,907,468 submissions, 44,763 blocks, 708 recoveries and 2,949 starts.
+
+| Promise | Evidence | Violations |
+|---|---|---|
+| 1. One block per height | Every hash from every source, 134,287 streamed blocks included | 0 |
+| 2. Only a certificate saves a transfer | Every receipt is in the chain; 519,088 lookups. Not a power loss | 0 |
+| 3. Increasing heights | 540,848 heights; 17,279 reads by new clients and 21,005 from observers were fresh | 0 |
+| 4. No conflicting votes; catch-up first | 741,223 votes. The only evidence on chain is against a deliberately duplicated key | 0 |
+| 5. Progress | At most 16.6 s to a receipt and 16.9 s until all signed, after the backlog of a 45 s partition | 0 |
+| 6. One outcome; conservation | 212,579 repeats, 59,858 conflicts, 359,673 lists of balances; 25,814 holds, 38,889 returns and 12,095 groups settled | 0 |
+| 7. No member exhausts the others | Quotas held back 27,539 of 33,160 flooded operations, and other firms got receipts. Not censorship | 0 |
+
+The standbys voted 1,700 times in three of the four runs with remote signers. In `signers-wan` 501 none voted within its 5 s, so
+that run shows nothing about a failover. The upgrade of 12 validators had at most 0.7 s between blocks. Those of 4 validators
+had 1.7 and 2.0 s, in scripts that also pause and kill validators.
+
+Simulator seeds 81,000,001 to 81,100,000 found no violation; see [simulator.md](simulator.md#runs).

@@ -74,7 +74,8 @@ frame. And a shard's Merkle path had no limit. Both passed the relays' byte budg
 
 ## Runs
 
-32-core EPYC guest, 12 workers at the lowest priority, other work running. The last run had 28 workers at normal priority.
+32-core EPYC guest, 12 workers at the lowest priority, other work running. The run of 706f28e had 28 workers at normal priority,
+and that of 465cdde 11 virtual machines with 8 cores.
 
 | Commit | Seeds | Blocks | Simulated | Wall time | Slowest recovery | Violations |
 |---|---|---|---|---|---|---|
@@ -83,6 +84,7 @@ frame. And a shard's Merkle path had no limit. Both passed the relays' byte budg
 | 41f6156 | 300,001 to 400,000 | 2,733,515 | 434 h | 13 min | 24.6 s | 0 |
 | 32499b1 | 1,000,001 to 1,100,000 | 2,730,285 | 434 h | 15 min | 42.1 s | 0 |
 | 706f28e | 3,000,001 to 3,100,000 | 2,742,168 | 435 h | 7 min | 59.0 s | 0 |
+| 465cdde | 81,000,001 to 81,100,000 | 4,379,316 | 422 h | Not recorded | 49.3 s | 0 |
 
 The first run had 293,227 heights with several rounds, 41,158 power cuts inside a step, 10,255 snapshots installed,
 32,899 epoch changes, and 50 networks of 120 validators. Only 933 prevotes released a lock, so that rule has the
