@@ -4,8 +4,9 @@
 
 Release 0.1.0 took 0.21 cores per validator, so 120 of them filled 85% of one machine, and a slower or busier machine turned
 0.7 s into several seconds. The targets were 0.12 cores with p50 / p99 of 480 / 700 ms, p99 of 1 s on 24 cores, and 1.2 s in
-`burst`. **The CPU, p50 and `burst` targets were missed.** The work per message fell, and the validators spend the difference on
-more heights. What was gained is that an overload no longer feeds itself.
+`burst`. **The CPU, latency and `burst` targets were missed, and a healthy p99 on a quiet machine is worse than the
+release's** (see the last section). The work per message fell, and the validators spend the difference on
+more heights. Repairs now feed an overload less.
 
 All runs have 120 validators on the reference network and a 32-vCPU EPYC guest. Figures are p50 / p99 in ms. There were three methods:
 
@@ -125,7 +126,8 @@ A new guest gets each page from its host at the first touch, which took 13 µs p
 
 The last two steps were not timed apart. They add 20 s to a run, and 75 s to the first. Neither changes a validator or what is measured, and
 a machine that owns its memory needs neither. A validator that starts on a new guest still pays for its own pages. A host that takes free
-pages back undoes the touching, which is why the warm-up is longer too.
+pages back undoes the touching, which is why the warm-up is longer too. The touching happens in the load generator, so its reported
+peak RSS is 28 GB instead of 1.4.
 
 ## Built and removed
 
@@ -149,3 +151,17 @@ Single busy runs at d82e72e, with faults of 15 to 20 s; covered firms.
 | `patch-day` | 566 / 916 | The last restarted validator votes after 23 s, since it gets only spare CPU |
 | `site-outage` | 544 / 1,047 | 5 s after the cut, and after the heal |
 | `crawl-site`, with be0c9ea | 547 / 2,197 | 0.7 to 0.8 s throughout the fault. For 5 s after the heal, the site's backlog saturates the machine |
+
+## Against the release
+
+Quiet, `steady` for 60 s, seed 1, each commit with its own benchmark.
+
+| Commit | Untimed first run | Three runs | Cores | Heights a second | Generator's cores |
+|---|---|---|---|---|---|
+| 0.1.0 | 561 / 941 | 529 / 693, 516 / 672, 519 / 676 | 0.204 to 0.207 | 7.5 | 1.7 |
+| 465cdde | 572 / 949 | 531 / 811, 533 / 895, 523 / 729 | 0.206 to 0.209 | 8.5 | 2.0 |
+
+The median second has nearly the same p99, about 700 ms against 670. The difference comes from episodes: one failed round in the first run,
+and 7 s at 840 to 1,030 ms in the second. I did not find their causes. Redundancy looks like that second episode, but these runs kept no logs.
+Runs of 15 to 20 s had mostly missed such episodes, and I compared with the release only at the end. The signature checks gained about 25%
+of a validator's CPU; I did not measure how much of that went to the further heights, and how much to protocol 2's quotas, relay checks and probes.
