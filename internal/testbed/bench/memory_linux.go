@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"os"
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
@@ -40,5 +41,7 @@ func prefaultMemory(validatorCount int) error {
 		workers.Go(func() error { return unix.Munmap(chunk) })
 	}
 	_ = workers.Wait() // Only a chunk that was never mapped fails.
+	// This resets the peak RSS, so that the report gives the load generator's. A failure affects only that figure.
+	_ = os.WriteFile("/proc/self/clear_refs", []byte("5"), 0)
 	return err
 }
