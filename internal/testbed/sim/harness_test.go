@@ -26,7 +26,12 @@ func newScenario(t *testing.T, config config) scenario {
 		config.trace = os.Stdout
 	}
 	s := scenario{newCluster(config), t}
-	t.Cleanup(func() { require.NoError(t, s.violation) })
+	checked := s.cluster
+	t.Cleanup(func() {
+		violation := checked.violation
+		checked = nil // Package testing keeps this function, and so would keep every parallel test's cluster, to the end.
+		require.NoError(t, violation)
+	})
 	return s
 }
 
