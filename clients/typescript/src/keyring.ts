@@ -1,4 +1,4 @@
-// The construction of docs/formats.md, "Encrypted details". It is deterministic, so a retry has the same bytes.
+// The construction of docs/payment-formats.md, "Encrypted details". It is deterministic, so a retry has the same bytes.
 import { createCipheriv, createDecipheriv, createHmac, diffieHellman, hkdfSync, type KeyObject } from "node:crypto";
 import { encodeString8, encodeTag } from "./codec.js";
 import { decodeDetails, encodeDetails, type Details } from "./details.js";
