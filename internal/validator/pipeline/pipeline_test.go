@@ -201,6 +201,17 @@ func TestTimeoutsGrowWithTheRoundUpToTheirLimits(t *testing.T) {
 	}
 }
 
+func TestBusyMachineLengthensTheIntervalAlthoughItsTimersAreOnTime(t *testing.T) {
+	const precommitCycle, windowInterval = 150 * time.Millisecond, 60 * time.Millisecond
+	epoch := newFixture(t).View.Epoch
+	for busyPercent, expected := range map[int]time.Duration{
+		0: windowInterval, 50: windowInterval, 60: 100 * time.Millisecond, 100: precommitCycle * intervalPercent / 100,
+	} {
+		policy := timingPolicy{precommitCycle: precommitCycle, windowInterval: windowInterval, busyPercent: busyPercent}
+		require.Equal(t, expected, policy.getBlockInterval(epoch, false), "%d%% busy", busyPercent)
+	}
+}
+
 func TestShortageOfCPULengthensTheIntervalOnlyWhileBlocksAreSmall(t *testing.T) {
 	const precommitCycle, windowInterval = 150 * time.Millisecond, 60 * time.Millisecond
 	epoch := newFixture(t).View.Epoch

@@ -102,6 +102,7 @@ func (t *timekeeper) observeDecision(now time.Duration, state *heightState, c *c
 		}
 		t.policy.observePrecommitCycle(now-c.precommittedAt, queueDelay, t.getRoundTrips())
 		windowInterval := (now - c.ProposedAt) / time.Duration(min(t.env.PipelineDepth, pacedHeights))
+		t.policy.busyPercent = t.env.BusyPercent
 		t.policy.observeLoad(windowInterval, t.env.GetSchedulingDelay(), commitRate)
 	}
 	first := state.machine.GetProposal(0)

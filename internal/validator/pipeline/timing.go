@@ -30,6 +30,9 @@ const (
 	// block interval. A new validator assumes initialSchedulingDelay. See journal/cpu.md.
 	schedulingDelayFactor                       = 120
 	idleSchedulingDelay, initialSchedulingDelay = 700 * time.Microsecond, 2 * time.Millisecond
+	// A machine whose cores are busy beyond spareBusyPercent adds intervalPerBusyPercent for each further percent. Its
+	// timers are still on time then, but it has nothing left for a burst or a repair. See journal/cpu.md.
+	spareBusyPercent, intervalPerBusyPercent = 40, 5 * time.Millisecond
 	// A short CPU lengthens the interval only until blocks have amortizedBlockBytes. Their transfers then cost several
 	// times as much as their votes, and larger blocks would only delay the thread further. See journal/throughput.md.
 	amortizedBlockBytes = 768 << 10
@@ -66,6 +69,8 @@ type timingPolicy struct {
 	// schedulingDelay rises with component.Environment.GetSchedulingDelay, and falls slowly. It moves only with
 	// decisions, so that the load after an idle period does not meet the shortest interval.
 	schedulingDelay time.Duration
+	// busyPercent is component.Environment.BusyPercent at the last decision.
+	busyPercent int
 	// commitRate is the recent rate of commits in bytes per second.
 	commitRate int
 	// proposeSlack grows while proposals arrive after their timeout, and decays otherwise.
@@ -130,7 +135,8 @@ func (t *timingPolicy) observeLoad(windowInterval, schedulingDelay time.Duration
 func (t *timingPolicy) getBlockInterval(epoch *chain.Epoch, isParentFull bool) time.Duration {
 	interval := t.precommitCycle*intervalPercent/100 + t.queueDelay/queueDrainDivisor
 	if epoch.Parameters.UsesProtocolV2() {
-		cpuInterval := schedulingDelayFactor * (t.schedulingDelay - idleSchedulingDelay)
+		cpuInterval := max(schedulingDelayFactor*(t.schedulingDelay-idleSchedulingDelay),
+			time.Duration(t.busyPercent-spareBusyPercent)*intervalPerBusyPercent)
 		amortizedInterval := amortizedBlockBytes * time.Second / time.Duration(max(t.commitRate, 1))
 		interval = min(interval, max(t.windowInterval, min(cpuInterval, amortizedInterval)))
 	}
