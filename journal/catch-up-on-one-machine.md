@@ -29,3 +29,9 @@ the data in memory; [performance](../docs/performance.md) has the figures of a q
 
 Readiness is now checked every 100 ms until it holds twice in a row. A process that has just resumed says that it is ready,
 because it has not yet read its peers' heights.
+
+## The price
+
+On a quiet machine the last of 30 restarted validators votes after 13 s, where release 0.1.0 took 7.5 s and the target is 5 s. On separate
+machines it takes 4.6 s. The work is about 60 core-seconds and the machine has 7 cores to spare, so only cheaper validators or a cheaper
+replay can meet both that target and the one for latency. A nice value between 0 and 10 was not tried.

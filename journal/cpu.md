@@ -165,3 +165,19 @@ The median second has nearly the same p99, about 700 ms against 670. The differe
 and 7 s at 840 to 1,030 ms in the second. I did not find their causes. Redundancy looks like that second episode, but these runs kept no logs.
 Runs of 15 to 20 s had mostly missed such episodes, and I compared with the release only at the end. The signature checks gained about 25%
 of a validator's CPU; I did not measure how much of that went to the further heights, and how much to protocol 2's quotas, relay checks and probes.
+
+## The gains were spent on heights
+
+The interval settled wherever timers were about 1.5 ms late, which is a machine 85 to 90% busy. Any burst then queued, and a validator
+that was catching up got almost nothing. Single runs of 40 s on a quiet machine:
+
+| Interval rule | p50 / p99 | Interval, ms | Cores |
+|---|---|---|---|
+| 465cdde | 489 / 701 | 91 | 0.202 |
+| `block_pace = "150ms"`, two seeds | 479 / 641, 481 / 649 | 152 | 0.175 |
+| 320 times the lateness beyond 0.85 ms, two seeds | 482 / 683, 482 / 657 | 108 | 0.193 |
+| 5 ms for each percent that the machine is busy beyond 40% (bf3585b) | 471 / 633 | 118 | 0.185 |
+
+Fewer heights are better on every count there, even at p50. Lateness cannot ask for them: at the longer interval it is 1.2 ms, which an
+idle virtual machine also reaches, and that one gains 15 ms from the short interval. The share of busy cores in `/proc/stat` does tell the
+two apart. Protocol 1's pace still caps the interval, and the fixed 150 ms suggests that a higher cap would save more CPU; that was not tried.

@@ -93,3 +93,17 @@ the backlog leaves over connections that are still recovering, each at its own p
 others. A proposer near the slow site names it at once, and every other site must fetch it before it can prevote; the heights behind
 wait too. Now each connection must answer a probe after its link has healed before it is used again, and a signer's
 [credit](credit.md) grows step by step. `crawl-site` on the busiest site then has one slow second, with a maximum of 982 ms.
+
+## Random faults at full length
+
+`random-faults` in the simulator at 465cdde, with seeds not used in development. The target is a p99 under 1 s in 99% of 500 seeds, and
+under 2 s in all.
+
+| Validators | Seeds | Median p99, ms | Over 1 s | Over 2 s | Commit gap over 1.2 s |
+|---|---|---|---|---|---|
+| 36 | 5001 to 5500 | 665 | 9 | 1 (seed 5484: 2,268 ms, with a gap of 3.5 s) | 6 |
+| 120 | 16 of 6001 to 6128 | 678 | 1 | 0 | 0 |
+
+Both targets are missed, and seed 5484 has not been traced. A run with 120 validators needs over 3.5 GB, and most did not end within
+nine minutes. One traced seed of an earlier sweep had a site behind 12 Mbit/s links: its proposal overtook its own batches, a third of stake
+prevoted it, so nobody could be skipped, and the rest waited 0.9 s for the fetch.

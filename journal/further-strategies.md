@@ -41,25 +41,43 @@ asking voters for a proposal that half of a site lacks, and passing on a replaye
 
 ## Results
 
-Simulator, 120 validators, the first 12 s of each attack, so the p99 is about the worst incident. The seeds are the hardest
-known: most put the coalition into the fewest sites. A cell has the worst p99, the lowest share of honest blocks, and the
-number of seeds. This is not the whole sweep of 20 seeds per strategy, which takes about 30 core-hours.
+Simulator at 465cdde, 120 validators, the first 12 s of each attack (6 s for floods), so the p99 is about the worst incident. A cell
+has the p99 in seconds of the median and of the worst of 20 seeds, and the lowest share of honest blocks. Where it names fewer seeds,
+fewer were planned or the others did not end within 600 s and their memory; those are probably the worse ones.
 
 | Strategy | 1 firm: under 1 s | 6 firms: under 1.5 s, 90% | 39 firms: under 5 s, 55% |
 |---|---|---|---|
-| `steer` |  | 1.67 s, 98%, 3 seeds (**1 miss**) |  |
-| `withhold` |  | 1.36 s, 100%, 3 seeds | 4.69 s, 97%, 2 seeds |
-| `drop` |  | 1.11 s, 95%, 3 seeds | 2.85 s, 73%, 6 seeds |
-| `mixed` |  | 1.69 s, 95%, 3 seeds (**1 miss**) |  |
-| `mute` |  | 1.30 s, 94%, 3 seeds | 7.38 s, 80%, 6 seeds (**2 miss**) |
-| `slow-probes` |  | 1.26 s, 95%, 3 seeds | 4.82 s, 74%, 6 seeds |
-| `false-height` |  |  | 3.70 s, 74%, 6 seeds |
-| `hide-blocks` | 2.19 s, 99%, 2 seeds (**2 miss**) |  |  |
-
-Every honest transfer committed.
+| `abstain` | 0.65 / 1.00 (**1 misses**) | 0.64 / 1.04, 99% | 0.73 / 3.28, 98% |
+| `censor` | 0.49 / 0.55 | 0.50 / 0.54, 93% | 0.65 / 0.98, 63% |
+| `drop` | 0.51 / 1.11 (**2 miss**) | 0.66 / 1.11, 94% | 2.29 / 3.24, 70% |
+| `equivocate` | 0.88 / 1.28 (**3 miss**) | 1.12 / 1.35, 94% | 1.66 / 2.21, 73% |
+| `false-height` | 0.50 / 1.10 (**2 miss**) | 0.86 / 1.64, 94% (**1 misses**) | 2.07 / 3.79, 70% |
+| `false-routes` | 0.51 / 1.11 (**2 miss**) | 0.68 / 1.13, 94% | 1.97 / 4.50, 70% |
+| `flood` | 0.53 / 0.57, 14 seeds | No seed ended | Not run |
+| `forge` | 0.51 / 0.58 | 0.54 / 0.70, 93% | 0.49 / 0.57, 64% |
+| `hide-batches` | 0.73 / 0.76 | 0.75 / 0.81, 93% | 0.81 / 0.87, 63% |
+| `hide-blocks` | 1.97 / 2.58 (**20 miss**) | 2.43 / 3.65, 89%, 15 seeds (**15 miss**) | 2.97 / 3.00, 36%, 3 seeds (**2 miss**) |
+| `late` | 0.64 / 0.76 | 0.77 / 1.36, 98% | 1.45 / 1.73, 67% |
+| `mixed` | 0.66 / 1.11 (**1 misses**) | 0.96 / 1.69, 95% (**1 misses**) | 2.31 / 4.71, 69% |
+| `mute` | 0.50 / 0.98 | 0.74 / 1.30, 94% | 2.18 / 7.38, 71% (**2 miss**) |
+| `pulse` | 0.55 / 0.58, 13 seeds | No seed ended | Not run |
+| `race` | 0.64 / 0.77 | 0.75 / 1.00, 95% | 1.13 / 1.29, 66% |
+| `replay-batches` | 0.57 / 0.63 | 6.10 / 11.13, 78%, 10 seeds (**10 miss**) | Transfers stay pending, 60%, 1 seed (**1 misses**) |
+| `replay-proposals` | 0.49 / 0.51 | 0.49 / 0.52, 93% | 0.49 / 0.50, 64%, 3 seeds |
+| `slow-probes` | 0.66 / 1.19 (**4 miss**) | 0.89 / 1.29, 94% | 2.38 / 4.82, 71% |
+| `split` | 0.51 / 0.70 | 0.61 / 0.72, 93% | 0.87 / 1.87, 62% |
+| `steer` | 0.69 / 0.91 | 1.02 / 1.67, 97% (**1 misses**) | 2.84 / 4.28, 61% |
+| `tamper` | 0.49 / 0.53 | 0.49 / 0.52, 93% | 0.49 / 0.52, 64% |
+| `untimely` | 0.61 / 0.65 | 0.72 / 0.78, 96% | 0.91 / 1.36, 76% |
+| `withhold` | 0.74 / 0.97 | 0.94 / 1.36, 99% | 1.66 / 4.85, 94% |
 
 ## What remains
 
+- **`replay-batches` breaks the promise of inclusion.** With one firm it had looked harmless, so it got no defence. A relay passes on
+  any pending batch as often as a peer asks, up to 48 MB/s for each pair of them, and six firms fill the links between sites that way.
+  A smaller budget per pair does not help, since there are 39 times 119 pairs, and neither does a limit per batch at each relay, since
+  there are 120 relays. A relay must be able to tell that it is the one meant to carry a batch, or a site must limit repeats as a whole.
+- One firm that drops what it relays, equivocates or abstains exceeds 1 s by up to 0.3 s in 1 to 4 of 20 seeds.
 - `steer` and `mixed` with 6 firms reach 1.7 s in seed 3. Each miss has a faulty proposer's
   failed round, which costs about 600 ms on top of any skips. A failed round does not skip the rest of its proposer's run.
 - `mute` with 39 firms in two sites misses 5 s in some seeds. Every honest vote is needed, one of them from a validator
@@ -68,5 +86,5 @@ Every honest transfer committed.
   stalls of over a second before it is restricted, and two more when that ends, at growing intervals. Preventing the
   first would take availability certificates, and a round trip for every batch.
 - A faulty firm can still cost frames: it can ask for redundancy, and make its site's members send directly. Both end when the
-  CPU is busy. `replay-batches` raises the traffic between sites twentyfold, within the relays' budgets, at a p99 of 0.55 s.
+  CPU is busy.
 - `flood` and `pulse` with 39 of 120 firms are too costly to simulate. With 11 of 36 their p99 is 0.68 and 0.82 s.
