@@ -85,3 +85,19 @@ penalized for that. The test is unchanged. There were three causes.
 - A third of stake had prevoted earlier candidates' blocks, so no new block could win. A substitute that sees this no longer
   proposes, and a validator that sees it ends its wait at the next deadline. My first version only kept the substitute silent; the
   others then skipped it as missing, which was the same penalty a second later.
+
+## A graceful stop split rounds
+
+On two busy cores, 2% of the runs of `TestGracefulRestartsFailNoRound` lost a round. The logs showed the stopping validator and its
+substitute proposing in the same millisecond. Failures by version, with the test unchanged:
+
+| Version | Failed runs |
+|---|---|
+| As it was | 1 of 54 |
+| It does not propose once it has requested its own skip | 4 of 260 |
+| It also announces the stop only after its proposal has left | 4 of 235 |
+| It waits for that proposal's prevote quorum instead | 7 of about 250 |
+| It also proposes nothing once it is stopping | 0 of 248 |
+
+Its own request was made only at the next lookahead, up to 20 ms after the announcement, so the first rule rarely applied. The last rule
+was not tried without the wait.

@@ -46,6 +46,15 @@ func (p *Pipeline) GetExcluded() chain.Bitmap {
 	return nil
 }
 
+// HasOpenProposal reports whether a proposal of this validator has yet to get its prevote quorum.
+func (p *Pipeline) HasOpenProposal() bool {
+	return slices.ContainsFunc(p.heights, func(state *heightState) bool {
+		proposal := state.getProposal()
+		return !state.unsentProposal.IsZero() || proposal != nil && proposal.Validator == state.self &&
+			state.machine.GetQuorum(proposal.Round, chain.StepPrevote) == nil
+	})
+}
+
 // IsSelfExcluded reports whether no height in flight has this validator propose in its first rounds. It has been
 // stopping since the tip was stopHeight.
 func (p *Pipeline) IsSelfExcluded(stopHeight uint64) bool {

@@ -46,7 +46,8 @@ type Replica struct {
 
 	now          time.Duration // When the current input arrived.
 	nextTick     time.Duration
-	stopDeadline time.Duration  // Nonzero once BeginStop is called.
+	announceBy   time.Duration  // Nonzero once BeginStop is called.
+	stopDeadline time.Duration  // Nonzero once the stop is announced.
 	stopHeight   uint64         // The tip at that time.
 	peerEpochs   []*chain.Epoch // The last argument of Environment.OnEpochs.
 	counters     Counters
@@ -72,6 +73,7 @@ func (r *Replica) Advance() (time.Duration, error) {
 	}
 	r.readClock()
 	r.env.ClearDeadline()
+	r.announceStop()
 	if r.hasForked() {
 		return r.advanceForked(), nil
 	}

@@ -9,15 +9,29 @@ import (
 // stopTimeout bounds a graceful stop when the chain does not move.
 const stopTimeout = 3 * time.Second
 
-// BeginStop announces a shutdown. The validator refuses submissions but keeps voting and proposing until
+// maxAnnouncementDelay exceeds the time from a proposal to its prevote quorum.
+const maxAnnouncementDelay = 500 * time.Millisecond
+
+// BeginStop announces a shutdown. The validator refuses submissions but keeps voting until
 // the schedule excludes it, so that its exit fails no round.
 func (r *Replica) BeginStop() {
-	if r.stopDeadline == 0 {
+	if r.announceBy == 0 {
 		r.readClock()
-		r.stopDeadline, r.stopHeight = r.now+stopTimeout, r.getView().Height
-		r.peers.AnnounceState(r.getView())
-		r.updateRelays()
+		r.announceBy = r.now + maxAnnouncementDelay
+		r.announceStop()
 	}
+}
+
+// announceStop waits for this validator's open proposals. Requests to skip it could overtake one, and the
+// substitute's proposal would then split the round.
+func (r *Replica) announceStop() {
+	if r.announceBy == 0 || r.stopDeadline != 0 ||
+		r.pipeline.HasOpenProposal() && !r.env.HasReached(r.now, r.announceBy) {
+		return
+	}
+	r.stopDeadline, r.stopHeight = r.now+stopTimeout, r.getView().Height
+	r.peers.AnnounceState(r.getView())
+	r.updateRelays()
 }
 
 // CanExit reports whether a stop that BeginStop began is complete.
