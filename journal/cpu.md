@@ -181,3 +181,9 @@ that was catching up got almost nothing. Single runs of 40 s on a quiet machine:
 Fewer heights are better on every count there, even at p50. Lateness cannot ask for them: at the longer interval it is 1.2 ms, which an
 idle virtual machine also reaches, and that one gains 15 ms from the short interval. The share of busy cores in `/proc/stat` does tell the
 two apart. Protocol 1's pace still caps the interval, and the fixed 150 ms suggests that a higher cap would save more CPU; that was not tried.
+
+Alternating with the release on a quiet machine, `steady` for 60 s then gave 497-500 / 660-666 against 504-513 / 655-688, at 0.20 cores for both.
+
+**`burst` is worse than in the release**: p99 3,170, 4,493 and 11,483 ms against 1,807 to 1,985. The host made the cores wait for 40, 103 and
+280 s in those runs, and for 9 to 51 s in the release's, so only the first is a fair pair. The cause is not known. Candidates are the credit, whose
+congestion limit shrinks on a saturated machine, the limit on [late signers](late-signers.md), and the encryption of memos in the load generator.

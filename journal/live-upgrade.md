@@ -67,3 +67,12 @@ Four validators under load, with the real release.
 
 Two runs with one key seed have one chain ID. The second run's commands then trusted the first one's cache, and refused the
 chain as behind. The script now has its own cache, and the fork runbook, where a history really is abandoned, names that file.
+
+## 120 validators
+
+One run at bf3585b on separate machines, at 4,000 transfers/s for 220 s: binaries replaced by 130 s, protocol 2 active at 152 s, a firm admitted
+at 160 s and removed at 200 s, and a power loss on all validators at 206 s. The release's audit found no violation in 880,246 rows, and none was
+pending. The longest commit gap outside the power loss was 617 ms. Single transfers took up to 3.3 s in the 20 s after the activation, which was
+not traced. The step that verifies the saved receipts with both binaries did not end within 50 s and was stopped, so that is shown only with
+12 validators. Redundant paths started during the run, as they did in a healthy run of 180 s on the same machines: one late batch is too
+little evidence where hosts are noisy.
