@@ -27,6 +27,7 @@ func TestGRPCClientOnBoringSSLSubmitsATransferOnlyWithItsCertificate(t *testing.
 		t.Skip("run `npm ci` in test/stockclient first")
 	}
 	network := devnettest.Start(t, devnet.Options{ConfigOverrides: []string{"api.require_tls = true"}})
+	devnettest.StartLoad(t, network, 1).WaitForTransfers(100)
 	validator, tlsDirectory := network.Validators[0], filepath.Join(t.TempDir(), "tls")
 	runCommand := func(arguments ...string) string {
 		output, err := devnettest.RunCommand(t,
