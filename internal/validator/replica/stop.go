@@ -25,8 +25,11 @@ func (r *Replica) BeginStop() {
 // announceStop waits for this validator's open proposals. Requests to skip it could overtake one, and the
 // substitute's proposal would then split the round.
 func (r *Replica) announceStop() {
-	if r.announceBy == 0 || r.stopDeadline != 0 ||
-		r.pipeline.HasOpenProposal() && !r.env.HasReached(r.now, r.announceBy) {
+	if r.announceBy == 0 || r.stopDeadline != 0 {
+		return
+	}
+	canBeSkipped := r.peers.CanPeersCommit(r.getView())
+	if canBeSkipped && r.pipeline.HasOpenProposal() && !r.env.HasReached(r.now, r.announceBy) {
 		return
 	}
 	r.stopDeadline, r.stopHeight = r.now+stopTimeout, r.getView().Height
