@@ -93,7 +93,7 @@ It still starts now and then: one of the later quiet runs had 5,566 messages per
 |---|---|---|
 | SCHED_BATCH for pinned validators | | 575 / 800 to about 510 / 700 |
 | `GOMAXPROCS=1` for pinned validators | Split, twice | CPU -6.3%, -6.7%. A quiet comparison in `burst` lost up to 40% of its CPU to the host and showed nothing |
-| Socket reads and writes that bypass the Go scheduler | Split | -4.7% |
+| Socket reads and writes that bypass the Go scheduler | Split | -4.7%. Since removed: below the 10% that justifies raw system calls |
 | One signature by IFMA too, whose code is in the cache | Split | -3.3% |
 | A timer slack of 2 ms for the runtime's monitor thread | Split | -5.1%. Not kept: it has to guess which thread that is |
 | 40 MB more heap ballast | Split, twice | -1.5%, +1.7%. Not kept |

@@ -56,7 +56,7 @@ type socket struct {
 
 func (s *socket) Read(data []byte) (int, error) {
 	if s.isEstablished {
-		return s.readData(data)
+		return s.TCPConn.Read(data)
 	}
 	if s.handshakeByteCount > maxHandshakeBytes {
 		return 0, fmt.Errorf("handshake exceeds %d bytes", maxHandshakeBytes)
@@ -89,10 +89,10 @@ func (s *socket) setCiphertext(ciphertext *[]byte) {
 // nothing written; the blocking write that follows reports it.
 func (s *socket) writeAvailable(data []byte) (count int) {
 	_ = s.raw.Write(func(descriptor uintptr) bool {
-		count = writeSocket(descriptor, data)
+		count, _ = syscall.Write(int(descriptor), data)
 		return true
 	})
-	return count
+	return max(count, 0)
 }
 
 // openConnection runs the TLS handshake and leaves the handshake's deadline set on tcp. It is the
