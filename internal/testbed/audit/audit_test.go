@@ -21,13 +21,8 @@ func listKinds(findings *Findings) (kinds []Kind) {
 	return kinds
 }
 
-// history is a correct run that each test case corrupts in one way.
-type history struct {
-	records  []Record
-	balances []Balance
-}
-
-func buildHistory() (*workload.Workload, *history) {
+// buildHistory returns a correct run that each test case corrupts in one way.
+func buildHistory() (*workload.Workload, *History) {
 	const large = 1<<53 + 1
 	settled, rejected, conflict := chain.OutcomeSettled, chain.OutcomeRejected, chain.OutcomeConflict
 	rows := []struct {
@@ -47,17 +42,17 @@ func buildHistory() (*workload.Workload, *history) {
 		{7, "a/x", "b/x", "EUR", 6, Record{4, 0, settled, 0}},
 		{9, "a/x", "b/x", "EUR", 7, Record{}},
 	}
-	w, h := &workload.Workload{}, &history{}
+	w, h := &workload.Workload{}, &History{}
 	for index, name := range []string{"a/x", "b/x", "b/y"} {
 		account := chain.GenesisAccount{
 			Account: name, Currency: []string{"EUR", "EUR", "JPY"}[index], Balance: []int64{large, 0, 9}[index],
 		}
 		w.Accounts = append(w.Accounts, account)
 		account.Balance += []int64{-76, 76, 0}[index]
-		h.balances = append(h.balances, Balance{account, 5})
+		h.Balances = append(h.Balances, Balance{account, 5})
 	}
 	for _, row := range rows {
-		h.records = append(h.records, row.record)
+		h.Records = append(h.Records, row.record)
 	}
 	w.VisitTransfers = func(visit workload.Visitor) (err error) {
 		for index, row := range rows {
@@ -73,45 +68,58 @@ func buildHistory() (*workload.Workload, *history) {
 
 func TestReplayFindsEachKindOfViolation(t *testing.T) {
 	for name, test := range map[string]struct {
-		corrupt  func(*history)
+		corrupt  func(*History)
 		expected []Kind
 	}{
-		"correct history":              {func(*history) {}, nil},
-		"balance of an earlier height": {func(h *history) { h.balances[1].Height, h.balances[1].Balance = 3, 70 }, nil},
-		"settled without funds": {func(h *history) {
-			h.records[4] = Record{3, 0, chain.OutcomeSettled, 0}
+		"correct history":              {func(*History) {}, nil},
+		"balance of an earlier height": {func(h *History) { h.Balances[1].Height, h.Balances[1].Balance = 3, 70 }, nil},
+		"settled without funds": {func(h *History) {
+			h.Records[4] = Record{3, 0, chain.OutcomeSettled, 0}
 		}, []Kind{KindWrongOutcome}},
-		"rejected despite funds": {func(h *history) {
-			h.records[0].Outcome = chain.OutcomeRejected
+		"rejected despite funds": {func(h *History) {
+			h.Records[0].Outcome = chain.OutcomeRejected
 		}, []Kind{KindWrongOutcome}},
-		"wrong reason": {func(h *history) {
-			h.records[5].Reason = chain.ReasonInsufficientFunds
+		"wrong reason": {func(h *History) {
+			h.Records[5].Reason = chain.ReasonInsufficientFunds
 		}, []Kind{KindWrongOutcome}},
-		"two IDs at one position": {func(h *history) { h.records[6].Index = 1 }, []Kind{KindForgedReceipt}},
-		"retry settled again":     {func(h *history) { h.records[2].Height = 5 }, []Kind{KindDoubleSettlement}},
-		"retry with another outcome": {func(h *history) {
-			h.records[2].Outcome = chain.OutcomeRejected
+		"two IDs at one position": {func(h *History) { h.Records[6].Index = 1 }, []Kind{KindForgedReceipt}},
+		"retry settled again":     {func(h *History) { h.Records[2].Height = 5 }, []Kind{KindDoubleSettlement}},
+		"retry with another outcome": {func(h *History) {
+			h.Records[2].Outcome = chain.OutcomeRejected
 		}, []Kind{KindChangedReceipt}},
-		"other content accepted": {func(h *history) {
-			h.records[3].Outcome = chain.OutcomeSettled
+		"other content accepted": {func(h *History) {
+			h.Records[3].Outcome = chain.OutcomeSettled
 		}, []Kind{KindWrongOutcome}},
-		"equal content in conflict": {func(h *history) {
-			h.records[2].Outcome = chain.OutcomeConflict
+		"equal content in conflict": {func(h *History) {
+			h.Records[2].Outcome = chain.OutcomeConflict
 		}, []Kind{KindWrongOutcome}},
-		"conflict without an original": {func(h *history) {
-			h.records[9] = Record{4, 1, chain.OutcomeConflict, 0}
+		"conflict without an original": {func(h *History) {
+			h.Records[9] = Record{4, 1, chain.OutcomeConflict, 0}
 		}, []Kind{KindWrongOutcome}},
 		"money moved twice under one receipt": {
-			func(h *history) { h.balances[0].Balance -= 100; h.balances[1].Balance += 100 }, []Kind{KindWrongBalance},
+			func(h *History) { h.Balances[0].Balance -= 100; h.Balances[1].Balance += 100 }, []Kind{KindWrongBalance},
 		},
-		"money created":   {func(h *history) { h.balances[0].Balance++ }, []Kind{KindWrongBalance, KindNotConserved}},
-		"account missing": {func(h *history) { h.balances = h.balances[1:] }, []Kind{KindIncomplete}},
+		"pending row in an unread block": {func(h *History) {
+			h.Records[8] = Record{}
+			h.FirstUnreadHeight = 4
+		}, []Kind{KindIncomplete}},
+		"unread blocks above every balance": {func(h *History) { h.FirstUnreadHeight = 6 }, nil},
+		"wrong outcome below the unread blocks": {func(h *History) {
+			h.Records[0].Outcome = chain.OutcomeRejected
+			h.FirstUnreadHeight = 3
+		}, []Kind{KindWrongOutcome, KindIncomplete}},
+		"money created in an unread block": {func(h *History) {
+			h.Balances[0].Balance++
+			h.FirstUnreadHeight = 4
+		}, []Kind{KindIncomplete, KindNotConserved}},
+		"money created":   {func(h *History) { h.Balances[0].Balance++ }, []Kind{KindWrongBalance, KindNotConserved}},
+		"account missing": {func(h *History) { h.Balances = h.Balances[1:] }, []Kind{KindIncomplete}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, h := buildHistory()
 			test.corrupt(h)
 			findings := new(Findings)
-			require.NoError(t, Replay(w, h.records, h.balances, findings))
+			require.NoError(t, Replay(w, *h, findings))
 			require.Equal(t, test.expected, listKinds(findings), "%v", findings.List())
 		})
 	}

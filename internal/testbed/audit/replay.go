@@ -47,24 +47,43 @@ type execution struct {
 	contentHash uint64
 }
 
+// History is what a run observed of the chain.
+type History struct {
+	// Records has one element per row.
+	Records  []Record
+	Balances []Balance
+	// FirstUnreadHeight, if not 0, is the lowest height at which a row without a record may have executed. The model
+	// does not know the balances from that height on.
+	FirstUnreadHeight uint64
+}
+
+func (h History) isModelled(height uint64) bool {
+	return h.FirstUnreadHeight == 0 || height < h.FirstUnreadHeight
+}
+
 // Replay executes the rows that have a record on the model, in the order of their positions, and
-// checks each outcome, each retry and each balance. records has one element per row.
-func Replay(w *workload.Workload, records []Record, balances []Balance, findings *Findings) error {
+// checks each outcome, each retry and each balance.
+func Replay(w *workload.Workload, history History, findings *Findings) error {
 	m := newModel(w.Accounts)
-	executions, err := collectExecutions(m, w, records, findings)
+	executions, err := collectExecutions(m, w, history, findings)
 	if err != nil {
 		return err
 	}
 	slices.SortFunc(executions, func(a, b execution) int {
 		return cmp.Compare(a.record.getPosition(), b.record.getPosition())
 	})
-	balances = slices.SortedStableFunc(slices.Values(balances), func(a, b Balance) int {
+	balances := slices.SortedStableFunc(slices.Values(history.Balances), func(a, b Balance) int {
 		return cmp.Compare(a.Height, b.Height)
 	})
 	unchecked := balances
+	var skippedOutcomeCount, skippedBalanceCount int
 	checkBalancesBelow := func(height uint64) {
 		for ; len(unchecked) > 0 && unchecked[0].Height < height; unchecked = unchecked[1:] {
-			checkBalance(m, unchecked[0], findings)
+			if history.isModelled(unchecked[0].Height) {
+				checkBalance(m, unchecked[0], findings)
+			} else {
+				skippedBalanceCount++
+			}
 		}
 	}
 	for index, e := range executions {
@@ -73,12 +92,21 @@ func Replay(w *workload.Workload, records []Record, balances []Balance, findings
 			findings.Add(KindForgedReceipt, "rows %d and %d have different IDs and one position: %s",
 				executions[index-1].row, e.row, e.record)
 		}
-		checkOutcome(m, e, findings)
+		if history.isModelled(uint64(e.record.Height)) {
+			checkOutcome(m, e, findings)
+		} else {
+			skippedOutcomeCount++
+		}
 	}
 	// Balances that were read at heights between executions form no single state, so they have no
 	// meaningful sum. Each is still compared with the model at its own height.
 	isSingleState := len(unchecked) == len(balances)
 	checkBalancesBelow(math.MaxUint64)
+	if skippedOutcomeCount+skippedBalanceCount > 0 {
+		findings.Add(KindIncomplete, "%d outcomes and %d balances were not compared with the model: "+
+			"pending rows may have executed in the blocks from height %d, which were not read",
+			skippedOutcomeCount, skippedBalanceCount, history.FirstUnreadHeight)
+	}
 	if checkCoverage(m, balances, findings) && isSingleState {
 		checkConservation(w.Accounts, balances, findings)
 	}
@@ -86,15 +114,15 @@ func Replay(w *workload.Workload, records []Record, balances []Balance, findings
 }
 
 // collectExecutions returns one execution per ID, and checks the other rows of that ID against it.
-func collectExecutions(m *model, w *workload.Workload, records []Record, findings *Findings) ([]execution, error) {
+func collectExecutions(m *model, w *workload.Workload, history History, findings *Findings) ([]execution, error) {
 	type repeat struct {
 		execution
 		originalRow int
 	}
 	var repeats []repeat
-	byOriginalRow, seed := make([]execution, len(records)), maphash.MakeSeed()
+	byOriginalRow, seed := make([]execution, len(history.Records)), maphash.MakeSeed()
 	err := w.VisitTransfers(func(transfer *workload.Transfer) error {
-		record := records[transfer.Row]
+		record := history.Records[transfer.Row]
 		if record.Outcome == 0 {
 			return nil
 		}
@@ -111,7 +139,12 @@ func collectExecutions(m *model, w *workload.Workload, records []Record, finding
 		return nil
 	})
 	for _, r := range repeats {
-		checkRepeat(byOriginalRow[r.originalRow], r.execution, findings)
+		executed := byOriginalRow[r.originalRow]
+		if executed.record.Outcome == 0 && !history.isModelled(uint64(r.record.Height)) {
+			findings.Add(KindIncomplete, "row %d is a conflict with height %d, which was not read", r.row, r.record.Height)
+		} else {
+			checkRepeat(executed, r.execution, findings)
+		}
 	}
 	return slices.DeleteFunc(byOriginalRow, func(e execution) bool { return e.record.Outcome == 0 }), err
 }

@@ -52,25 +52,29 @@ func (s *session) waitUntilCaughtUp(ctx context.Context, l *load, o *observer) u
 }
 
 // readFinalState reads the balances of this session's firms, the outcomes of its pending rows and the
-// evidence on chain.
-func (s *session) readFinalState(ctx context.Context, l *load, o *observer, height uint64, p *part) {
+// evidence on chain. A read that fails is a finding, and no error.
+func (s *session) readFinalState(ctx context.Context, l *load, o *observer, height uint64, p *part) error {
 	config := s.network.GetClientConfig(o.findMostAdvanced())
 	config.Timeout = readTimeout
 	reader, err := client.New(config)
-	if err == nil {
-		defer reader.Close()
-		reader.AdvanceHeight(height)
-		p.Balances, err = s.readBalances(ctx, reader)
-	}
-	if err == nil {
-		scanCtx, cancel := context.WithTimeout(ctx, scanTimeout)
-		defer cancel()
-		err = errors.Join(l.resolvePendingRows(scanCtx, reader, o.listCommits(), reader.GetVerifiedHeight()),
-			s.checkEvidence(ctx, reader))
-	}
 	if err != nil {
-		s.findings.Add(audit.KindIncomplete, "the final state could not be read: %v", err)
+		return err
 	}
+	defer reader.Close()
+	reader.AdvanceHeight(height)
+	if p.Balances, err = s.readBalances(ctx, reader); err != nil {
+		s.findings.Add(audit.KindIncomplete, "only %d balances could be read: %v", len(p.Balances), err)
+	}
+	scanCtx, cancel := context.WithTimeout(ctx, scanTimeout)
+	defer cancel()
+	if p.FirstUnreadHeight, err = l.resolvePendingRows(scanCtx, reader, o.listCommits()); err != nil {
+		s.findings.Add(audit.KindIncomplete, "the blocks from height %d could not be searched for pending rows: %v",
+			p.FirstUnreadHeight, err)
+	}
+	if err := s.checkEvidence(ctx, reader); err != nil {
+		s.findings.Add(audit.KindIncomplete, "the evidence of conflicting votes could not be read: %v", err)
+	}
+	return nil
 }
 
 func (s *session) readBalances(ctx context.Context, reader *client.Client) (balances []audit.Balance, err error) {

@@ -223,16 +223,15 @@ func (l *load) close() {
 	}
 }
 
-// resolvePendingRows finds, in the blocks up to endHeight, the pending rows that did execute. They
-// stay pending in the results, but the audit needs their effect on the balances.
-func (l *load) resolvePendingRows(
-	ctx context.Context, reader *client.Client, commits commitLog, endHeight uint64,
-) error {
+// resolvePendingRows finds, in the blocks up to the reader's verified height, the pending rows that did execute. They
+// stay pending in the results, but the audit needs their effect on the balances. It returns
+// audit.History.FirstUnreadHeight, also with an error.
+func (l *load) resolvePendingRows(ctx context.Context, reader *client.Client, commits commitLog) (uint64, error) {
 	if l.receiptCount.Load() == l.submittedCount.Load() {
-		return nil
+		return 0, nil
 	}
 	pendingByDigest, indexByFirm := make(map[chain.Hash]*rowResult), make(map[string]int)
-	var startHeight uint64 = 1
+	var nextHeight uint64 = 1
 	err := l.workload.VisitTransfers(func(transfer *workload.Transfer) error {
 		firm := l.firms[transfer.GetFirm()]
 		if firm == nil {
@@ -241,18 +240,19 @@ func (l *load) resolvePendingRows(
 		result := &firm.rows[indexByFirm[firm.name]]
 		if indexByFirm[firm.name]++; result.ReceiptTick == 0 {
 			if count := commits.findAfter(transfer.OffsetMs - 1); len(pendingByDigest) == 0 && count > 0 {
-				startHeight = commits[count-1].Height
+				nextHeight = commits[count-1].Height
 			}
 			operation := transfer.BuildOperation(l.start.UnixMilli())
 			pendingByDigest[operation.ComputeDigest(firm.name)] = result
 		}
 		return nil
 	})
-	if err != nil || startHeight > endHeight {
-		return err
+	endHeight := reader.GetVerifiedHeight()
+	if err != nil || nextHeight > endHeight {
+		return nextHeight, err
 	}
 	errScanComplete := errors.New("scan complete")
-	err = reader.StreamBlocks(ctx, startHeight, func(block *chain.CommittedBlock) error {
+	err = reader.StreamBlocks(ctx, nextHeight, func(block *chain.CommittedBlock) error {
 		position := chain.Position{Height: block.Header.Height}
 		for _, batch := range block.Batches {
 			for _, operation := range batch.Operations {
@@ -266,13 +266,14 @@ func (l *load) resolvePendingRows(
 				position.Index++
 			}
 		}
-		if position.Height >= endHeight {
+		nextHeight = position.Height + 1
+		if nextHeight > endHeight {
 			return errScanComplete
 		}
 		return nil
 	})
 	if errors.Is(err, errScanComplete) {
-		return nil
+		return nextHeight, nil
 	}
-	return err
+	return nextHeight, err
 }

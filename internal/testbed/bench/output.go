@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -69,7 +70,9 @@ func writeOutput(
 	coverage := workload.ComputeCoverage(network, w.Faults)
 	rows, err := writeResults(filepath.Join(directory, resultsFileName), w, whole.RowsByFirm, coverage)
 	if err == nil {
-		err = audit.Replay(w, rows.records, whole.Balances, findings)
+		err = audit.Replay(w, audit.History{
+			Records: rows.records, Balances: whole.Balances, FirstUnreadHeight: whole.FirstUnreadHeight,
+		}, findings)
 	}
 	if err != nil {
 		return nil, err
@@ -119,6 +122,9 @@ func combineParts(parts []*part, w *workload.Workload, findings *audit.Findings)
 			if whole.Validators[firm] == nil || measurement.IsLocal {
 				whole.Validators[firm] = measurement
 			}
+		}
+		if p.FirstUnreadHeight != 0 {
+			whole.FirstUnreadHeight = min(p.FirstUnreadHeight, cmp.Or(whole.FirstUnreadHeight, p.FirstUnreadHeight))
 		}
 		for height, claim := range p.Claims {
 			checker.AddClaim(height, claim)

@@ -126,6 +126,23 @@ func TestMergeReportsViolationsAcrossParts(t *testing.T) {
 	}
 }
 
+func TestMergeReportsUnreadBlocksAndNoWrongBalance(t *testing.T) {
+	parts := buildParts(t)
+	parts[1].RowsByFirm["firm-001"][0] = rowResult{}
+	report, _, err := mergeParts(t, parts)
+	require.NoError(t, err)
+	require.Equal(t, audit.KindWrongBalance, report.Violations[0].Kind, "all blocks were read, and none has the row")
+
+	parts[0].FirstUnreadHeight = 5
+	parts[1].FirstUnreadHeight = 3
+	report, _, err = mergeParts(t, parts)
+	require.NoError(t, err)
+	require.Equal(t, []audit.Violation{{
+		Kind: audit.KindIncomplete, Detail: "0 outcomes and 2 balances were not compared with the model: " +
+			"pending rows may have executed in the blocks from height 3, which were not read",
+	}}, report.Violations)
+}
+
 func TestMergeRefusesPartsThatDoNotBelongTogether(t *testing.T) {
 	parts := buildParts(t)
 	_, _, err := mergeParts(t, append(parts, parts[0]))

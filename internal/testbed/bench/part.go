@@ -44,6 +44,9 @@ type part struct {
 	Emulator    *wan.Accuracy
 	Violations  []audit.Violation
 	Warnings    []string
+
+	// FirstUnreadHeight is that of audit.History, for the rows of this part.
+	FirstUnreadHeight uint64
 }
 
 // rowResult is the result of one row of transfers.csv.

@@ -75,7 +75,9 @@ func (s *session) run(ctx context.Context) (*part, error) {
 		return nil, err
 	}
 	finalHeight := s.waitUntilCaughtUp(ctx, l, o)
-	s.readFinalState(ctx, l, o, finalHeight, p)
+	if err := s.readFinalState(ctx, l, o, finalHeight, p); err != nil {
+		return nil, err
+	}
 	s.checkObserverNodes(ctx, finalHeight)
 	if s.isPartial() && len(s.localValidators) > 0 {
 		s.serveOtherMachines(ctx, o, finalHeight)
