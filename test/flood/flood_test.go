@@ -3,18 +3,13 @@ package flood
 
 import (
 	"context"
-	"crypto/tls"
 	"flag"
 	"fmt"
 	"io/fs"
-	"math"
-	"math/rand/v2"
-	"net/http"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,12 +18,11 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/credential"
 	"github.com/wickerline/wickerline/internal/ledger/quota"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
+	"github.com/wickerline/wickerline/internal/testbed/flood"
 	"github.com/wickerline/wickerline/internal/testbed/wan"
-	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
 var (
@@ -40,21 +34,6 @@ var (
 	floodDuration   = flag.Duration("flood", 5*time.Minute, "duration of the flood in BenchmarkFlood")
 )
 
-// floodKinds alters a transfer that would settle. number counts the flood's operations.
-var floodKinds = map[string]func(transfer *chain.Operation, number int64){
-	"settled":  func(*chain.Operation, int64) {},
-	"rejected": func(transfer *chain.Operation, _ int64) { transfer.Amount = math.MaxInt64 },
-	// A batch in which nothing can execute would not get past Submit.
-	"refused": func(transfer *chain.Operation, number int64) {
-		if number%500 != 0 {
-			transfer.CreatedAtMs = 1
-		}
-	},
-	"repeated": func(transfer *chain.Operation, number int64) {
-		transfer.ID, transfer.Memo = fmt.Sprint(rand.Int64N(min(number, 300_000)+1)), ""
-	},
-}
-
 // testNetwork has the flooding firm at index 0. No validator has local limits.
 type testNetwork struct {
 	*devnet.Network
@@ -65,6 +44,11 @@ type testNetwork struct {
 func startNetwork(t testing.TB, options devnet.Options) *testNetwork {
 	for _, name := range []string{"requests_per_second", "operations_per_second", "waiting_batches"} {
 		options.ConfigOverrides = append(options.ConfigOverrides, "api.limits."+name+" = 1000000000")
+	}
+	options.Accounts = []chain.GenesisAccount{{Account: devnet.GetFirmName(0) + "/other", Currency: "EUR", Balance: 1e12}}
+	for index := range options.ValidatorCount {
+		account := chain.GenesisAccount{Account: devnet.GetFirmName(index) + "/EUR", Currency: "EUR", Balance: 1e12}
+		options.Accounts = append(options.Accounts, account)
 	}
 	n := &testNetwork{Network: devnettest.Start(t, options), t: t}
 	for index := range n.Validators[1:] {
@@ -84,65 +68,24 @@ func (n *testNetwork) buildTransfer(firmIndex int, id string) chain.Operation {
 		Currency:    "EUR",
 		Amount:      1,
 		Memo:        memo,
-		Debit: devnet.GetFirmName(
-			firmIndex,
-		) + "/EUR",
-		Credit: devnet.GetFirmName((firmIndex+1)%len(n.Validators)) + "/EUR",
+		Debit:       devnet.GetFirmName(firmIndex) + "/EUR",
+		Credit:      devnet.GetFirmName((firmIndex+1)%len(n.Validators)) + "/EUR",
 	}
 }
 
-// startFlood submits signed batches to the firm's own validator as fast as it takes them, without waiting
-// for receipts. stop returns the number of operations that it took.
+// startFlood starts the flood of the first firm. stop returns the number of operations that its validator took.
 func (n *testNetwork) startFlood(kind string) (stop func() int64) {
-	const senderCount, batchOperations = 3, 1000
-	firm := n.Validators[0]
-	certificate, err := credential.BuildCertificate(firm.Name, firm.PaymentKey)
-	require.NoError(n.t, err)
-	transport := &http.Transport{
-		DialContext: n.GetDialer(firm.Site), MaxIdleConnsPerHost: senderCount,
-		TLSClientConfig: &tls.Config{Certificates: []tls.Certificate{certificate}, InsecureSkipVerify: true},
+	f := &flood.Flood{
+		Network: n.Network, Firm: n.Members[0], Accounts: [2]chain.GenesisAccount(n.Genesis.Accounts),
+		Kind: kind, BatchOperations: 1000,
 	}
-	url := "http://" + firm.APIAddress
-	if n.IsEmulated {
-		url = "https://" + firm.APIAddress
-	}
-	service := apiv1.NewSettlementServiceClient(&http.Client{Transport: transport}, url)
 	ctx, cancel := context.WithCancel(n.t.Context())
-	var senders sync.WaitGroup
-	var builtCount, acceptedCount atomic.Int64
-	for range senderCount {
-		senders.Go(func() {
-			for ctx.Err() == nil {
-				operations := make([]chain.Operation, batchOperations)
-				for index := range operations {
-					number := builtCount.Add(1)
-					operations[index] = n.buildTransfer(0, fmt.Sprint(number))
-					floodKinds[kind](&operations[index], number)
-				}
-				batch, err := chain.SignBatch(
-					n.ChainID,
-					firm.Name,
-					firm.PaymentKey,
-					time.Now().Add(time.Minute).UnixMilli(),
-					operations,
-				)
-				for assert.NoError(n.t, err) && ctx.Err() == nil {
-					if _, err := service.Submit(
-						ctx,
-						&apiv1.SubmitRequest{Batch: batch.Encoded, NoWait: true},
-					); err == nil {
-						acceptedCount.Add(batchOperations)
-						break
-					}
-					time.Sleep(20 * time.Millisecond)
-				}
-			}
-		})
-	}
+	var running sync.WaitGroup
+	running.Go(func() { assert.NoError(n.t, f.SubmitBatches(ctx)) })
 	return func() int64 {
 		cancel()
-		senders.Wait()
-		return acceptedCount.Load()
+		running.Wait()
+		return f.CountAccepted()
 	}
 }
 
@@ -233,7 +176,7 @@ func (n *testNetwork) applyVote(actions ...string) {
 
 func TestFloodStaysWithinItsQuotaWhileOthersSettle(t *testing.T) {
 	const burstBytes, bytesPerSecond, rate, duration = 8 << 20, 64 << 10, 100, 4 * time.Second
-	n := startNetwork(t, devnet.Options{})
+	n := startNetwork(t, devnet.Options{ValidatorCount: 4})
 	flooder := n.Validators[0].Name
 	n.applyVote("set_quota", flooder, "volume_burst", fmt.Sprint(burstBytes),
 		"set_quota", flooder, "volume_per_second", fmt.Sprint(bytesPerSecond))
