@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 
@@ -63,6 +64,9 @@ func SignBatch(chainID Hash, signer string, key SigningKey, deadlineMs int64, op
 
 // DecodeBatch decodes a batch and validates its form, but not its signature. The batch aliases data.
 func DecodeBatch(data []byte) (*Batch, error) { return codec.Decode(data, ReadBatch) }
+
+// DecodeBatchCopy is DecodeBatch of a copy of data, so that the batch does not retain a larger buffer.
+func DecodeBatchCopy(data []byte) (*Batch, error) { return DecodeBatch(bytes.Clone(data)) }
 
 // EncodeTo appends the batch's bytes.
 func (b *Batch) EncodeTo(w *codec.Writer) { w.PutFixed(b.Encoded) }

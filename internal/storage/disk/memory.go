@@ -28,6 +28,10 @@ const (
 // not call the Memory.
 type FaultInjector func(operation Operation, name string) error
 
+// Deduplicator returns pieces that add up to data and never change. Those that it returns for several writes are in
+// memory once.
+type Deduplicator func(data []byte) (pieces [][]byte)
+
 // Memory is an FS in memory that tracks what is durable, so that it can simulate a power loss.
 // To simulate a killed process, open the files again without calling Crash.
 type Memory struct {
@@ -43,6 +47,7 @@ type Memory struct {
 	shouldFailSync bool
 	// cannotCrash means that no durable contents are tracked.
 	cannotCrash bool
+	deduplicate Deduplicator
 }
 
 // linkChange is an atomic change of directory entries: a create, a remove, or a rename (both names).
@@ -87,6 +92,13 @@ func (m *Memory) DisableCrashes() {
 	m.cannotCrash = true
 }
 
+// SetDeduplicator applies deduplicate to all later writes.
+func (m *Memory) SetDeduplicator(deduplicate Deduplicator) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.deduplicate = deduplicate
+}
+
 // FailNextSync makes the next File.Sync fail with EIO. As on Linux, the writes that it covered stay
 // readable, and later syncs succeed without making them durable.
 func (m *Memory) FailNextSync() {
@@ -122,7 +134,7 @@ func (m *Memory) GetUsedBytes() int64 {
 
 func (m *Memory) sumFileSizes() (total int64) {
 	for _, node := range m.files {
-		total += int64(len(node.data))
+		total += int64(node.data.size)
 	}
 	return total
 }
@@ -155,7 +167,7 @@ func (m *Memory) Clone() *Memory {
 	cloneInode := func(node *inode) *inode {
 		if _, found := copies[node]; !found {
 			copies[node] = &inode{
-				node.number, slices.Clone(node.data), slices.Clone(node.durableData),
+				node.number, node.data.cloneExtents(), node.durableData.cloneExtents(),
 				slices.Clone(node.unsyncedChanges),
 			}
 		}
@@ -184,7 +196,7 @@ func (m *Memory) CopyFiles() *Memory {
 	copied.directories, copied.inodeCount = maps.Clone(m.directories), 2*m.inodeCount
 	for name, node := range m.files {
 		copied.files[name] = &inode{
-			number: m.inodeCount + node.number, data: slices.Clone(node.data), durableData: slices.Clone(node.data),
+			number: m.inodeCount + node.number, data: node.data.cloneExtents(), durableData: node.data.cloneExtents(),
 		}
 	}
 	copied.durableFiles = maps.Clone(copied.files)
@@ -199,9 +211,10 @@ func (m *Memory) FlipBit(name string, bitIndex int64) error {
 	if node == nil {
 		return newPathError("flip bit", name, fs.ErrNotExist)
 	}
-	for _, data := range [][]byte{node.data, node.durableData} {
-		if bitIndex/8 < int64(len(data)) {
-			data[bitIndex/8] ^= 1 << (bitIndex % 8)
+	for _, contents := range []*extentList{&node.data, &node.durableData} {
+		if data := make([]byte, 1); contents.readAt(data, int(bitIndex/8)) > 0 {
+			data[0] ^= 1 << (bitIndex % 8)
+			contents.writeAt(data, int(bitIndex/8))
 		}
 	}
 	return nil

@@ -11,7 +11,7 @@ import (
 // inode is a file of a Memory: what reads return, what is on the medium, and the changes between them.
 type inode struct {
 	number            uint64
-	data, durableData []byte
+	data, durableData extentList
 	unsyncedChanges   []dataChange
 }
 
@@ -22,28 +22,37 @@ type dataChange struct {
 	data       []byte
 }
 
-func (c dataChange) applyTo(contents []byte) []byte {
-	if end := c.offset + len(c.data); end > len(contents) {
-		contents = append(contents, make([]byte, end-len(contents))...)
-	} else if c.isTruncate {
-		return contents[:end]
+func (c dataChange) applyTo(contents *extentList) {
+	if c.isTruncate {
+		contents.setSize(c.offset)
+	} else {
+		contents.writeAt(c.data, c.offset)
 	}
-	copy(contents[c.offset:], c.data)
-	return contents
 }
 
+// applyChange keeps the data of change.
 func (m *Memory) applyChange(n *inode, change dataChange) {
-	n.data = change.applyTo(n.data)
+	change.applyTo(&n.data)
 	if !m.cannotCrash {
-		change.data = slices.Clone(change.data)
 		n.unsyncedChanges = append(n.unsyncedChanges, change)
+	}
+}
+
+func (m *Memory) writeData(n *inode, data []byte, offset int) {
+	if m.deduplicate == nil {
+		m.applyChange(n, dataChange{offset: offset, data: slices.Clone(data)})
+		return
+	}
+	for _, piece := range m.deduplicate(data) {
+		m.applyChange(n, dataChange{offset: offset, data: piece})
+		offset += len(piece)
 	}
 }
 
 // buildCrashImage returns the file after a power loss. A torn write keeps a prefix, a suffix, or a
 // prefix and the new size; the other bytes keep their previous value, or are zero.
 func (n *inode) buildCrashImage(random *rand.Rand) *inode {
-	contents := slices.Clone(n.durableData)
+	contents := n.durableData.cloneExtents()
 	for _, change := range n.unsyncedChanges {
 		if random == nil || random.IntN(3) == 0 {
 			continue
@@ -54,15 +63,15 @@ func (n *inode) buildCrashImage(random *rand.Rand) *inode {
 			case 0:
 				change.offset, change.data = change.offset+split, change.data[split:]
 			case 1:
-				contents = dataChange{offset: change.offset + len(change.data)}.applyTo(contents)
+				contents.writeAt(nil, change.offset+len(change.data))
 				fallthrough
 			default:
 				change.data = change.data[:split]
 			}
 		}
-		contents = change.applyTo(contents)
+		change.applyTo(&contents)
 	}
-	return &inode{number: n.number, data: contents, durableData: slices.Clone(contents)}
+	return &inode{number: n.number, data: contents, durableData: contents.cloneExtents()}
 }
 
 type memoryFile struct {
@@ -99,7 +108,7 @@ func (f *memoryFile) ReadAt(destination []byte, offset int64) (count int, err er
 	if offset < 0 {
 		return 0, newPathError("read", f.name, fs.ErrInvalid)
 	}
-	if count = copy(destination, f.inode.data[min(offset, int64(len(f.inode.data))):]); count < len(destination) {
+	if count = f.inode.data.readAt(destination, int(offset)); count < len(destination) {
 		return count, io.EOF
 	}
 	return count, nil
@@ -112,13 +121,13 @@ func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
 		return 0, err
 	}
 	if f.memory.capacityBytes > 0 {
-		maxSize := int64(len(f.inode.data)) + max(0, f.memory.capacityBytes-f.memory.sumFileSizes())
+		maxSize := int64(f.inode.data.size) + max(0, f.memory.capacityBytes-f.memory.sumFileSizes())
 		if offset+int64(len(data)) > maxSize {
 			data, err = data[:max(0, maxSize-offset)], newPathError(OperationWrite, f.name, syscall.ENOSPC)
 		}
 	}
 	if len(data) > 0 {
-		f.memory.applyChange(f.inode, dataChange{offset: int(offset), data: data})
+		f.memory.writeData(f.inode, data, int(offset))
 	}
 	return len(data), err
 }
@@ -147,17 +156,17 @@ func (f *memoryFile) Sync() error {
 		return newPathError(OperationSync, f.name, syscall.EIO)
 	}
 	for _, change := range changes {
-		node.durableData = change.applyTo(node.durableData)
+		change.applyTo(&node.durableData)
 	}
 	// The size becomes durable even where an earlier failed sync lost the contents.
-	node.durableData = dataChange{isTruncate: true, offset: len(node.data)}.applyTo(node.durableData)
+	node.durableData.setSize(node.data.size)
 	return nil
 }
 
 func (f *memoryFile) GetSize() (int64, error) {
 	f.memory.mutex.Lock()
 	defer f.memory.mutex.Unlock()
-	return int64(len(f.inode.data)), f.checkOpen("stat")
+	return int64(f.inode.data.size), f.checkOpen("stat")
 }
 
 func (f *memoryFile) GetIdentity() (Identity, error) { return Identity{Inode: f.inode.number}, nil }

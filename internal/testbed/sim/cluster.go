@@ -24,6 +24,8 @@ type cluster struct {
 	adversary   adversary
 	coalition   *coalition // nil except in a latency run with faulty firms.
 	clients     clients
+	// sharedBatches is nil except in a latency run.
+	sharedBatches *sharedBatches
 
 	history history
 	signing signingRecord
@@ -71,7 +73,9 @@ func newCluster(config config) *cluster {
 	for _, firm := range config.remoteSignerFirms {
 		c.addStandby(c.machines[firm])
 	}
-	if !config.isLatencyRun() {
+	if config.isLatencyRun() {
+		c.sharedBatches = newSharedBatches(c.chainID)
+	} else {
 		c.startAdversary()
 	}
 	return c

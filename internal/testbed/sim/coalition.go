@@ -54,9 +54,11 @@ type coalition struct {
 	*cluster
 	strategiesByFirm map[int]*strategy
 	isActive         bool
+	// mergesTransfers is explained at buildOwnBatch.
+	mergesTransfers bool
 	// victim is the honest firm with the most transfers.
 	victim string
-	// batches holds every batch that a client has signed.
+	// batches holds the batches that clients have signed.
 	batches       map[chain.ShortID]*chain.Batch
 	seenProposals map[seenProposal]bool
 	forgeryCount  uint64
@@ -85,7 +87,7 @@ func chooseFaultyFirms(config *config, count int) []int {
 	return firms[:count]
 }
 
-func newCoalition(c *cluster, strategyName string, rowCountByFirm map[string]int) (*coalition, error) {
+func newCoalition(c *cluster, strategyName string, rowCountByFirm map[string]int, isSampled bool) (*coalition, error) {
 	names := []string{strategyName}
 	if strategyName == mixedStrategy {
 		names = slices.DeleteFunc(ListStrategies(), func(name string) bool {
@@ -97,7 +99,8 @@ func newCoalition(c *cluster, strategyName string, rowCountByFirm map[string]int
 	group := &coalition{
 		cluster: c, strategiesByFirm: map[int]*strategy{},
 		batches: map[chain.ShortID]*chain.Batch{}, seenProposals: map[seenProposal]bool{},
-		keptMessages: map[int]wire.Message{},
+		keptMessages:    map[int]wire.Message{},
+		mergesTransfers: isSampled && c.config.parameters.GetProtocol().HasPaymentOperations,
 	}
 	for _, m := range c.machines {
 		if !m.isHonest() {
@@ -112,7 +115,8 @@ func newCoalition(c *cluster, strategyName string, rowCountByFirm map[string]int
 
 // recordBatch tells the Byzantine firms of a batch that a client has signed.
 func (c *cluster) recordBatch(batch *chain.Batch) {
-	if c.adversary.recordBatch(batch); c.coalition != nil {
+	c.adversary.recordBatch(batch)
+	if c.coalition != nil && batch.Operations[0].EncryptedDetails == "" { // No censor meets merged transfers.
 		c.coalition.batches[batch.GetShortID()] = batch
 	}
 }
@@ -144,8 +148,11 @@ func getContent(message wire.Message) wire.Message {
 
 // changeOutgoing returns the frame that member p sends now instead of its replica's, or nil.
 func (c *coalition) changeOutgoing(p *process, to *machine, data []byte) []byte {
+	if !c.isActive {
+		return data
+	}
 	frame, err := wire.DecodeFrame(data)
-	if !c.isActive || err != nil {
+	if err != nil {
 		return data
 	}
 	s := c.strategiesByFirm[p.firm]
@@ -181,6 +188,9 @@ func (c *coalition) changeOutgoing(p *process, to *machine, data []byte) []byte 
 	if len(kept) == 0 && len(frame.Messages) > 0 {
 		return nil
 	}
+	if len(kept) == len(frame.Messages) && s.heightLead == 0 {
+		return data
+	}
 	return wire.EncodeFrame(frame.SenderHeight+s.heightLead, kept...)
 }
 
@@ -189,8 +199,9 @@ func (c *coalition) injectAfter(delay time.Duration, p *process, to *machine, me
 }
 
 func (c *coalition) injectToHonestFirms(p *process, messages ...wire.Message) {
+	frame := wire.EncodeFrame(p.getHeight(), messages...)
 	for _, m := range c.listHonestMembers() {
-		p.injectMessages(m.firm, messages...)
+		p.transmit(m.firm, false, frame)
 	}
 }
 
@@ -216,6 +227,9 @@ func (c *coalition) changeIncoming(p *process, from *machine, frame []byte) []by
 		return frame
 	}
 	s := c.strategiesByFirm[p.firm]
+	if s.keptType == 0 && s.isCensored == nil && hasOnlyBatches(frame) {
+		return frame
+	}
 	return rewriteFrame(frame, func(message wire.Message) wire.Message {
 		if message.GetType() == s.keptType {
 			c.keptMessages[p.firm] = message
@@ -238,6 +252,13 @@ func (c *coalition) changeIncoming(p *process, from *machine, frame []byte) []by
 			}
 		}
 		return message
+	})
+}
+
+func hasOnlyBatches(data []byte) bool {
+	frame, _ := wire.DecodeFrame(data)
+	return !slices.ContainsFunc(frame.Messages, func(message wire.Message) bool {
+		return getContent(message).GetType() != wire.TypeBatches
 	})
 }
 
@@ -265,7 +286,7 @@ func (c *coalition) observeProposal(p *process, from *machine, proposal *wire.Pr
 
 func (c *coalition) removeCensored(s *strategy, message *wire.Batches) wire.Message {
 	message.Encoded = slices.DeleteFunc(message.Encoded, func(encoded []byte) bool {
-		batch, err := chain.DecodeBatch(encoded)
+		batch, err := c.sharedBatches.decodeBatch(encoded)
 		return err == nil && s.isCensored(c, batch)
 	})
 	if len(message.Encoded) == 0 {

@@ -128,7 +128,7 @@ func newLatencyRun(options LatencyOptions) (*latencyRun, error) {
 	run.onCommit = run.handleCommit
 	run.onExecution = run.chargeExecution
 	if options.FaultyCount > 0 {
-		run.coalition, err = newCoalition(run.cluster, options.Strategy, w.RowCountByFirm)
+		run.coalition, err = newCoalition(run.cluster, options.Strategy, w.RowCountByFirm, run.sampleWeight > 1)
 	}
 	return run, err
 }
@@ -324,8 +324,10 @@ func (r *latencyRun) chargeExecution(p *process, started event.ExecutionStarted)
 func (r *latencyRun) countOperations(batches []*chain.Batch) (operationCount float64) {
 	for _, batch := range batches {
 		weight := 1.0
-		if batch.Operations[0].Memo == sampleMemo {
+		if first := &batch.Operations[0]; first.Memo == sampleMemo {
 			weight = r.sampleWeight
+		} else if first.EncryptedDetails != "" { // See coalition.buildOwnBatch.
+			weight = float64(first.EncryptedDetails[0])
 		}
 		operationCount += weight * float64(len(batch.Operations))
 	}

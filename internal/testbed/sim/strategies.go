@@ -161,7 +161,7 @@ func isOwnMessage(p *process, message wire.Message) bool {
 		return content.Vote.Validator == p.firm
 	case *wire.Batches:
 		_, isRelayed := message.(*wire.Relayed)
-		batch, err := chain.DecodeBatch(content.Encoded[0])
+		batch, err := p.cluster.sharedBatches.decodeBatch(content.Encoded[0])
 		return err == nil && isRelayed && len(content.Encoded) == 1 && batch.Signer == p.name
 	case *wire.Voters, *wire.Manifest, *wire.BlocksResponse:
 		return false
@@ -169,13 +169,23 @@ func isOwnMessage(p *process, message wire.Message) bool {
 	return true
 }
 
-// buildOwnBatch returns transfers of the member that the ledger rejects.
+// buildOwnBatch returns transfers of the member that the ledger rejects. With mergesTransfers one transfer has the
+// bytes and the CPU time of all: its details pad it, and start with their number. It lacks only their weight in the
+// quotas, so the member can send more bytes than in production.
 func (c *coalition) buildOwnBatch(p *process, operationCount, memoBytes int) *chain.Batch {
+	const transferBytes = 60 // Without the memo.
+	var details string
+	if c.mergesTransfers && operationCount > 1 {
+		details = string(rune(operationCount)) + strings.Repeat("m", operationCount*(transferBytes+memoBytes)-transferBytes)
+		operationCount = 1
+		memoBytes = 0
+	}
 	operations := make([]chain.Operation, operationCount)
 	for index := range operations {
 		transfer := c.clients.buildOperation(chain.KindTransfer)
 		transfer.Debit, transfer.Credit, transfer.Memo = p.name+"/none", p.name+"/none", strings.Repeat("m", memoBytes)
 		transfer.Currency, transfer.Amount = currencies[0], 1
+		transfer.EncryptedDetails = details
 		operations[index] = transfer
 	}
 	return c.clients.signBatch(p.firm, operations...)
@@ -344,13 +354,24 @@ func replayMessage(c *coalition, p *process) {
 func requestFreshBatchEverywhere(c *coalition, p *process) {
 	const operationCount, memoBytes, pathCount = 20, 450, 6
 	content := &wire.Batches{Encoded: [][]byte{c.buildOwnBatch(p, operationCount, memoBytes).Encoded}}
+	type variant struct {
+		site, path  int
+		isCollected bool
+	}
+	// Receivers share the frames of equal requests, of which gigabytes wait in the queues.
+	frames := map[variant][]byte{}
 	for _, m := range c.listHonestMembers() {
-		request := c.buildRequest(p, m, content)
-		request.Sequence, request.Path = c.random.Uint32(), uint8(c.random.IntN(pathCount))
-		if m.site == p.site && c.random.IntN(2) == 0 {
-			request.Hop = wire.HopCollect
+		key := variant{m.site, c.random.IntN(pathCount), m.site == p.site && c.random.IntN(2) == 0}
+		if frames[key] == nil {
+			request := c.buildRequest(p, m, content)
+			request.Sequence = c.random.Uint32()
+			request.Path = uint8(key.path)
+			if key.isCollected {
+				request.Hop = wire.HopCollect
+			}
+			frames[key] = wire.EncodeFrame(p.getHeight(), request)
 		}
-		p.injectMessages(m.firm, request)
+		p.transmit(m.firm, false, frames[key])
 	}
 }
 
@@ -359,11 +380,12 @@ func requestFreshBatchEverywhere(c *coalition, p *process) {
 func sendBatchesToMostSites(c *coalition, p *process) {
 	const batchCount, operationCount, memoBytes, omittedSiteCount = 10, 20, 450, 2
 	for range batchCount {
-		message := &wire.Batches{Encoded: [][]byte{c.buildOwnBatch(p, operationCount, memoBytes).Encoded}}
-		p.replica.HandleFrame(c.listHonestMembers()[0].name, wire.EncodeFrame(p.getHeight(), message))
+		batch := c.buildOwnBatch(p, operationCount, memoBytes)
+		frame := wire.EncodeFrame(p.getHeight(), &wire.Batches{Encoded: [][]byte{batch.Encoded}})
+		p.replica.HandleFrame(c.listHonestMembers()[0].name, frame)
 		for _, m := range c.machines {
 			if m != p.machine && (m.site >= omittedSiteCount || !m.isHonest()) {
-				p.injectMessages(m.firm, message)
+				p.transmit(m.firm, false, frame)
 			}
 		}
 	}

@@ -57,13 +57,12 @@ type receivedMessage struct {
 
 // decodeBatches keeps the well-formed batches. A relay of release 0.1.0 forwards what it has not checked, so one bad
 // batch does not discard the others.
-func (m *receivedMessage) decodeBatches(chainID chain.Hash, registry Registry) {
+func (m *receivedMessage) decodeBatches(env *component.Environment, registry Registry) {
 	for _, encoded := range m.message.Encoded {
-		// The copy keeps one pending batch from retaining its whole frame.
-		switch batch, err := chain.DecodeBatch(bytes.Clone(encoded)); {
+		switch batch, err := env.DecodeBatch(encoded); {
 		case err != nil:
 			m.err = err
-		case batch.ChainID != chainID:
+		case batch.ChainID != env.ChainID:
 			m.err = fmt.Errorf("batch of %s belongs to chain %s", batch.Signer, batch.ChainID)
 		default:
 			registry.PrepareBatch(batch)
@@ -99,7 +98,7 @@ func (r *Receiver) HandleBatches(view component.View, sender *peers.Peer, messag
 		r.undecoded, r.undecodedBytes = append(r.undecoded, received), r.undecodedBytes+byteCount
 		return
 	}
-	received.decodeBatches(r.env.ChainID, r.pool.registry)
+	received.decodeBatches(r.env, r.pool.registry)
 	r.queueUnverified(view, received)
 }
 
@@ -134,7 +133,7 @@ func (r *Receiver) startDecoding() {
 	r.undecoded, r.isDecoding = nil, true
 	r.env.RunAsync(func() func(component.View) {
 		for _, received := range messages {
-			received.decodeBatches(r.env.ChainID, r.pool.registry)
+			received.decodeBatches(r.env, r.pool.registry)
 		}
 		return func(view component.View) {
 			r.undecodedBytes, r.isDecoding = r.undecodedBytes-byteCount, false
@@ -238,7 +237,7 @@ func (r *Receiver) SelectRelayable(
 	view component.View, sender *peers.Peer, message *wire.Batches,
 ) (relayable []*chain.Batch, isAwaited bool) {
 	received := r.listNewBatches(sender, message)
-	if received.decodeBatches(r.env.ChainID, r.pool.registry); received.err != nil {
+	if received.decodeBatches(r.env, r.pool.registry); received.err != nil {
 		sender.RejectMessage(view.Now, received.err)
 	}
 	var unverified []unverifiedBatch

@@ -29,6 +29,8 @@ type Environment struct {
 	Outbox   *Outbox
 	// RemoteSigner is nil if the consensus keys are in this process.
 	RemoteSigner RemoteSigner
+	// DecodeBatch returns a batch that does not alias encoded. It is called from background jobs too.
+	DecodeBatch func(encoded []byte) (*chain.Batch, error)
 	// Emit reports an event.
 	Emit func(event.Event)
 	// RunAsync runs job off the validator's thread, and then the completion that job returns, if not

@@ -92,10 +92,20 @@ type Attempt struct {
 	Nonce   uint64
 	name    string
 	answers map[string]Answer
+	// members caches answers for membersEpoch, which is nil after a change. Every input sums their stake.
+	members      []member
+	membersEpoch *chain.Epoch
 	// isRequested holds the peers that have been asked since their recorded answer.
 	isRequested map[string]bool
 	// quorumAt is when the responders and the validator first had a quorum.
 	quorumAt monotonic.Optional
+}
+
+// member is a validator that has answered, or this one.
+type member struct {
+	stake  uint64
+	answer Answer
+	isSelf bool
 }
 
 // NewAttempt starts an attempt by the firm with name. nonce must never have been used with its key.
@@ -128,6 +138,7 @@ func (a *Attempt) AddAnswer(view Chain, peer string, answer Answer) bool {
 		return false
 	}
 	a.answers[peer] = answer
+	a.membersEpoch = nil
 	delete(a.isRequested, peer)
 	return true
 }
@@ -243,11 +254,23 @@ func (a *Attempt) isHeightConfirmed(view Chain, epoch *chain.Epoch, isCaughtUpWi
 
 // sumStake returns the stake of the responders whose answer matches.
 func (a *Attempt) sumStake(epoch *chain.Epoch, includesSelf bool, matches func(Answer) bool) (stake uint64) {
-	for _, validator := range epoch.Validators {
-		answer, hasAnswered := a.answers[validator.Name]
-		if hasAnswered && matches(answer) || includesSelf && validator.Name == a.name {
-			stake += validator.Stake
+	for _, m := range a.listMembers(epoch) {
+		if m.isSelf && includesSelf || !m.isSelf && matches(m.answer) {
+			stake += m.stake
 		}
 	}
 	return stake
+}
+
+func (a *Attempt) listMembers(epoch *chain.Epoch) []member {
+	if a.membersEpoch != epoch {
+		a.membersEpoch = epoch
+		a.members = a.members[:0]
+		for _, validator := range epoch.Validators {
+			if answer, hasAnswered := a.answers[validator.Name]; hasAnswered || validator.Name == a.name {
+				a.members = append(a.members, member{validator.Stake, answer, !hasAnswered})
+			}
+		}
+	}
+	return a.members
 }

@@ -70,6 +70,8 @@ type Environment struct {
 	OnEpochs func(epochs ...*chain.Epoch)
 	// IsLegacyPeer, if not nil, reports whether a connected peer implements only peer protocol 1.
 	IsLegacyPeer func(name string) bool
+	// DecodeBatch, if not nil, replaces chain.DecodeBatchCopy, so that the replicas of one thread can share batches.
+	DecodeBatch func(encoded []byte) (*chain.Batch, error)
 	// OnEvent, if not nil, is called for each event of a component. It must not block.
 	OnEvent func(event.Event)
 }

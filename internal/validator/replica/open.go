@@ -4,6 +4,7 @@ import (
 	"errors"
 	"hash/crc32"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/validator/batches"
 	"github.com/wickerline/wickerline/internal/validator/catchup"
 	"github.com/wickerline/wickerline/internal/validator/commitlog"
@@ -24,7 +25,10 @@ func Open(config Config, host Environment) (*Replica, error) {
 	r.env = &component.Environment{
 		Name: config.Name, ChainID: config.ChainID, PipelineDepth: uint64(config.Genesis.PipelineDepth),
 		Clock: host.Clock, Verifier: host.Verifier, Outbox: outbox,
-		Emit: r.emitEvent, RunAsync: r.runAsync, RemoteSigner: config.RemoteSigner,
+		Emit: r.emitEvent, RunAsync: r.runAsync, RemoteSigner: config.RemoteSigner, DecodeBatch: chain.DecodeBatchCopy,
+	}
+	if host.DecodeBatch != nil {
+		r.env.DecodeBatch = host.DecodeBatch
 	}
 	if err := r.openStorage(); err != nil {
 		return nil, errors.Join(err, r.Close())

@@ -51,7 +51,8 @@ func New(t testing.TB, siteCount, siteSize int) *Fixture {
 	f := &Fixture{Genesis: genesis, Disk: disk.NewMemory(), t: t}
 	name, chainID, outbox := ledgertest.GetFirmName(0), genesis.ComputeChainID(), component.NewOutbox(f)
 	f.Env = &component.Environment{
-		Name: name, ChainID: chainID, PipelineDepth: uint64(genesis.PipelineDepth),
+		DecodeBatch: chain.DecodeBatchCopy,
+		Name:        name, ChainID: chainID, PipelineDepth: uint64(genesis.PipelineDepth),
 		Clock: f, Verifier: new(chain.Ed25519Verifier), Outbox: outbox,
 		Emit:     func(reported event.Event) { f.Events = append(f.Events, reported) },
 		RunAsync: func(job func() func(component.View)) { f.jobs = append(f.jobs, job) },
