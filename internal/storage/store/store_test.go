@@ -236,8 +236,8 @@ func TestPowerLossAtEveryWriteKeepsSyncedCommits(t *testing.T) {
 					maxBase = max(maxBase, random.Uint64N(syncedHeight+1))
 					err = s.Prune(maxBase)
 				case action == 1 && syncedHeight%5 < 3:
-					maxBase = max(maxBase, syncedHeight+3)
 					skippedCount := max(1, random.Uint64N(3))
+					maxBase = max(maxBase, syncedHeight+skippedCount+1)
 					if skippedCount == 1 { // A tentative block lies above that height, which becomes a gap.
 						skippedHeights = append(skippedHeights, syncedHeight+1)
 					}
