@@ -9,7 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/validator/consensus"
+	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
@@ -202,4 +204,28 @@ func runMissingLockedBlockScenario(t *testing.T, lockRound int32, areOthersResta
 		}
 	}
 	s.waitForBlocks(1, 10*time.Minute)
+}
+
+// One machine learns that the signer has lost its log, and the other brings the signer past its fence. The first then
+// takes over again while the chain needs its answers and votes.
+func TestStandbyVotesInAStallAfterItsPartnerHasRepairedTheSignersLog(t *testing.T) {
+	t.Parallel()
+	config := newConfig(1, 4, 1)
+	config.remoteSignerFirms = []int{0}
+	s := startScenario(t, config)
+	first, second := s.machines[0], s.machines[0].partner
+	first.signerHost.disk = disk.NewMemory()
+	first.signerHost.restart(first.name)
+	first.recordSigningLogLoss()
+	second.recordSigningLogLoss()
+	s.waitUntil("it knows of the loss", recoveryTimeout, func() bool { return s.countEvents(event.SigningLogLost{}) > 0 })
+	s.runFor(20 * time.Millisecond) // The local log syncs.
+	first.kill()
+	s.waitUntil("the signer's log is clean", recoveryTimeout, func() bool { return !first.signerHost.log.IsLost() })
+	s.machines[3].kill()
+	s.waitForBlocks(20, recoveryTimeout)
+	second.kill()
+	first.start()
+	s.waitForBlocks(20, recoveryTimeout)
+	require.True(t, first.process.replica.GetStatus().Signing)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
@@ -20,6 +21,8 @@ const (
 	unsyncedRecordLimit = 512
 	// MaxRequestBallots bounds a component.SigningRequest.
 	MaxRequestBallots = 64
+	// signerLossPrefix starts the stored reason of a local log that is lost only because the signer's was.
+	signerLossPrefix = "at the remote signer, "
 )
 
 // remoteSession is the state of a validator whose keys are in a component.RemoteSigner.
@@ -129,16 +132,28 @@ func (v *Voter) importRecords(view component.View, records []byte) error {
 	v.remote.floor = max(summary.Floor, v.signer.GetFloor())
 	v.Rejoin.hasChanged = true
 	v.env.Emit(event.SignerSessionOpened{Floor: summary.Floor})
-	if summary.IsLost && v.Rejoin.phase != phaseDuplicate {
-		v.sync.RequestSync(v.signer.MarkLost("at the remote signer, " + summary.LossReason))
-		v.remote.ballotFailure = nil // No ballot could clear it before the fence, which the peers need to know.
-		v.Rejoin.StartAttempt()
-	}
+	v.followSignerLoss(summary)
 	if v.remote.unknownVote != nil {
 		v.Rejoin.CheckOwnVote(view, *v.remote.unknownVote)
 		v.remote.unknownVote = nil
 	}
 	return nil
+}
+
+// followSignerLoss makes the local log lost while the signer's is. Another process may have brought the signer past
+// its fence since, and this one would otherwise withhold its votes and answers for a loss that has ended. A signer
+// whose floor is below the local one may be a copy from before the loss.
+func (v *Voter) followSignerLoss(summary signer.Summary) {
+	switch {
+	case v.Rejoin.phase == phaseDuplicate:
+	case summary.IsLost:
+		v.sync.RequestSync(v.signer.MarkLost(signerLossPrefix + summary.LossReason))
+		v.remote.ballotFailure = nil // No ballot could clear it before the fence, which the peers need to know.
+		v.Rejoin.StartAttempt()
+	case strings.HasPrefix(v.signer.GetLossReason(), signerLossPrefix) && summary.Floor >= v.signer.GetFloor():
+		v.signer.AcceptLoss(0) // Nothing is signed through remote.floor. Until a sync, each session repeats this.
+		v.env.Emit(event.SigningLogClean{Fence: summary.Floor})
+	}
 }
 
 // closeSession stops signing until the next session.

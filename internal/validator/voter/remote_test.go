@@ -209,3 +209,25 @@ func TestInAStallAPeerWithALostLogConfirmsTheHeightButAStandbyDoesNot(t *testing
 		require.Equal(t, test.servesReads, f.voter.Rejoin.CanAnswerClients(f.View), name)
 	}
 }
+
+func TestLocalLogIsLostUntilTheSignersIsCleanAboveTheLocalFloor(t *testing.T) {
+	f, remote := newRemoteFixture(t, chain.ProtocolV2)
+	f.voter.Rejoin.PruneLog(remoteTip)
+	reopenSession := func() {
+		f.voter.Rejoin.closeSession(errors.New("connection reset"))
+		f.callSigner()
+	}
+	remote.log.MarkLost("it is missing")
+	reopenSession()
+	require.True(t, f.voter.IsLogLost())
+	remote.log.AcceptLoss(remoteTip - 1)
+	reopenSession()
+	require.True(t, f.voter.IsLogLost(), "the signer may be a copy from before the loss")
+	remote.log.AcceptLoss(remoteTip)
+	reopenSession()
+	require.False(t, f.voter.IsLogLost())
+
+	f.voter.signer.MarkRestored("a peer holds a vote that the log lacks")
+	reopenSession()
+	require.True(t, f.voter.IsLogLost(), "the signer does not know of this loss")
+}
