@@ -103,7 +103,7 @@ that the unmutated run happened to avoid. The table is valid only on code whose 
 | A validator served reads in a stall on the word of its epoch's quorum, while a newly admitted firm with most of the next epoch's stake had continued alone | Once, after the 100,000 | Fixed after release 0.2.0: every known epoch must confirm the height |
 | A standby imports a valid lock whose block only the replaced machine has | By reading | Fixed: prevoters keep the block |
 | Every holder of a block fails over at once; or a standby knows no validator that has its blocks | 2% of runs | A documented limit, since a signer holds no blocks. The simulated operator starts the replaced machine |
-| A validator is behind the admission of every firm that still runs, and can connect to none | Seen once, after admissions got large stakes | Open, and stated as a limit of liveness. The minimal quorum keeps a firm that such a validator knows |
+| A validator is behind the admission of every firm that still runs, and can connect to none | Seen once, after admissions got large stakes | Fixed after release 0.2.0: [any dialer may prove the epochs](unknown-peers.md) |
 
 That operator could hide a stall, so it acts only if the stopped machine has the block and no honest peer of its partner does.
 An archive that is more than the heights in flight behind gets an operator too, who allows a snapshot.
@@ -134,21 +134,25 @@ Each row is 100,000 fresh seeds unless it says otherwise. None found a fork, a d
 | ed2267a, 6,000,000 (two parts of 5,000 ended early) | 1 | A simulated client drew the only honest one of 42 machines too rarely. |
 | dde583c, 7,000,000 | 2 | **The stale read again**, where the fence's quorum included the validator, whose own precommit had completed a certificate. **A node that never asked for a snapshot**: the least height that it needed was 0, which also means that none is. |
 | Two short sweeps, 8,000,000 and 9,000,000 | 2 | A joiner that knew no running firm. |
-| The fixes of those, 10,000,000 (four parts of 5,000 ended early) | 2 | Both are open; see below. |
+| The fixes of those, 10,000,000 (four parts of 5,000 ended early) | 2 | See below. |
 
 **Wrong guess:** that a height fence bounds the chain. It does so only above the heights that the key itself has passed, so readiness now
 has its own test: a quorum of some height's own epoch has passed no round there, and neither has the key.
 
-**Open: a chained precommit without its parent's** (seed 10,000,853). On a slow disk, a precommit for height 15 left after height 14 had been
-decided for another block, and the precommit of its parent never left. That one was probably dropped from the queue by the decision. The validator's
-later prevote respected the parent's lock, so by reading no certificate can follow, but the rule on the order of precommits is broken.
+**A chained precommit without its parent's** (seed 10,000,853) was an error of the checker. **Wrong guess:** that a decision had dropped the
+parent's precommit from the voter's queue. A trace of the releases showed both leave in order, 16 ms apart, while every peer was restarting, so
+neither was in a frame. The child's was first sent 2.3 s later, when the signing log had pruned the parent's height. Below the log's floor
+the checker now uses the recorded release; above it, still only the synced log.
 
-**Open: a stall of at least a minute** (seed 10,035,720), with nobody Byzantine. Three validators installed a snapshot of height 118, one remote
-signer had lost its log, and a fourth validator never got enough rejoin answers. It was not traced.
+**A stall with nobody Byzantine** (seed 10,035,720) had nothing to do with its snapshots. A machine copied "the signer's log is lost" into its own
+log and was replaced. Its partner brought the signer past the fence. Fifty seconds later the first machine returned, still marked lost, and
+withheld the rejoin answers and votes that the chain needed. A session with a clean signer now ends a loss that was only copied, unless the
+signer's floor is below the local one, as that of a copy from before the loss would be.
 
-**Open: the joiner.** In seeds 8,090,861 and 9,047,459 the chain needs a newly admitted firm, and every firm of the genesis file is down or
-removed. That is the stated limit above. The choice of the minimal quorum still lets it through, probably because it counts a removed firm as
-a peer that is ahead. Letting a joiner learn the epochs from any peer that proves them would remove the limit and that choice.
+**The joiner** (seeds 8,090,861 and 9,047,459) is in [its own entry](unknown-peers.md). The minimal quorum no longer keeps a firm for it.
+
+Two earlier changes to checks had a second reading. The exemption below a remote signer's floor now covers only a process whose session another
+has held since. The block log's power-loss test allowed a base one height too high after a skip of one height, and no longer does.
 
 One seed of the first sweep ran for minutes. Faulty firms held exactly a third of stake and abstained far ahead, so an honest validator passed
 thousands of rounds at network speed. Progress is not promised there.

@@ -130,6 +130,11 @@ func (n *node) openReplica(directory disk.FS, watermark disk.File, bootNonce uin
 	}); err != nil {
 		return err
 	}
+	epochs, err := transport.NewProvenEpochs(config.ChainID, config.Genesis, n.loop.replica.GetStore(), n.verifier)
+	if err != nil {
+		return errors.Join(err, n.loop.replica.Close())
+	}
+	n.mesh.StartEpochExchange(epochs)
 	if config.IsObserver {
 		n.loop.beforeStatus = func(status *replica.Status) { n.mesh.SetStale(!status.Ready) }
 	}

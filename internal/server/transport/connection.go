@@ -104,6 +104,7 @@ func (m *Mesh) openConnection(ctx context.Context, tcp *net.TCPConn, expectedPee
 	}
 	_ = tcp.SetDeadline(time.Now().Add(handshakeTimeout))
 	c := &connection{socket: &socket{TCPConn: tcp, raw: raw}}
+	var refusal error // Of a dialer that may be able to prove a later epoch.
 	config := &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{m.certificate},
 		// The hybrid post-quantum exchange would double the size of a handshake. FIPS mode leaves only P-256.
@@ -114,6 +115,11 @@ func (m *Mesh) openConnection(ctx context.Context, tcp *net.TCPConn, expectedPee
 		ClientAuth: tls.RequireAnyClientCert, InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) (err error) {
 			c.peer, c.remote, err = m.authenticate(state.PeerCertificates[0])
+			if errors.As(err, new(unknownKeyError)) && expectedPeer == nil && m.exchange.Load() != nil &&
+				parseSubject(state.PeerCertificates[0].Subject).PeerProtocol > 1 {
+				refusal = err
+				return nil
+			}
 			if err == nil && expectedPeer != nil && c.peer != expectedPeer {
 				return fmt.Errorf("address belongs to %s; expected %s", c.peer.name, expectedPeer.name)
 			}
@@ -127,6 +133,12 @@ func (m *Mesh) openConnection(ctx context.Context, tcp *net.TCPConn, expectedPee
 	}
 	if err := c.tls.HandshakeContext(ctx); err != nil {
 		return nil, err
+	}
+	if refusal != nil {
+		if err := m.receiveEpochChanges(c); !errors.Is(err, io.EOF) {
+			return nil, fmt.Errorf("%w, and has not proved an epoch: %s", refusal, err.Error())
+		}
+		return nil, refusal
 	}
 	c.acceptsServiceFrames = c.tls.ConnectionState().NegotiatedProtocol == serviceFramesProtocol
 	m.inboundGate.TrustAddress(c.peer.name, tcp.RemoteAddr())

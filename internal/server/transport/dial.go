@@ -156,6 +156,9 @@ func (p *peer) dialSession(attempt int) error {
 	err := p.dialLane(ctx, address, LaneConsensus, record.gate, func(c *connection) (err error) {
 		resolvedAddress = c.socket.RemoteAddr().String()
 		opened, err = c.greetAsDialer()
+		if refusal, isRefused := errors.AsType[notAdmittedError](err); isRefused {
+			return p.mesh.sendEpochChanges(c, refusal)
+		}
 		return err
 	})
 	// The session depends on its bulk lane, so a lost packet or a slow link gets a second attempt.

@@ -32,6 +32,7 @@ const (
 	greetingRedundant
 	greetingDuplicate
 	greetingBulk
+	greetingUnknown // Its sessionID is an epoch number; see epoch_exchange.go.
 )
 
 const greetingBytes = 9
@@ -66,6 +67,8 @@ func (c *connection) readGreeting(expectedKinds ...greetingKind) (greeting, erro
 		return g, nil
 	case g.kind == greetingRedundant:
 		return g, errRedundant
+	case g.kind == greetingUnknown:
+		return g, notAdmittedError{g.sessionID}
 	case g.kind == greetingDuplicate:
 		c.peer.mesh.counters.refusedAsDuplicate.Add(1)
 		c.peer.mesh.refusedAsDuplicateAt.Store(new(time.Now()))

@@ -141,8 +141,7 @@ func (m *Mesh) authenticate(certificate *x509.Certificate) (*peer, *identity, er
 	}
 	p := m.findPeer(remote.name)
 	if p == nil || !p.getRecord().admits(remote) {
-		return nil, nil, fmt.Errorf("peer %.32q with keys %v is not in the validator set, nor an observer of this site",
-			remote.name, remote.listKeys())
+		return nil, nil, unknownKeyError{remote}
 	}
 	message := remote.buildSignedMessage(tlsKey)
 	for _, proof := range remote.proofs {

@@ -114,7 +114,8 @@ type Mesh struct {
 	refusedAsDuplicateAt atomic.Pointer[time.Time]
 	// lastSessionID numbers the sessions that this process arbitrates.
 	lastSessionID   atomic.Uint64
-	lastSessionDone sync.Map // See swapLastSession.
+	lastSessionDone sync.Map                      // See swapLastSession.
+	exchange        atomic.Pointer[epochExchange] // nil before StartEpochExchange.
 
 	peers     atomic.Pointer[map[string]*peer] // Replaced under mutex.
 	hasPeers  atomic.Bool                      // Set by the first SetPeers.
@@ -169,7 +170,7 @@ func (m *Mesh) updatePeers() {
 		return
 	}
 	previous, next := *m.peers.Load(), map[string]*peer{}
-	for name, record := range m.buildPeerRecords(m.epochs) {
+	for name, record := range m.buildPeerRecords(slices.Concat(m.epochs, m.listProvenEpochs())) {
 		if next[name] = previous[name]; next[name] == nil {
 			next[name] = newPeer(m, name)
 		}

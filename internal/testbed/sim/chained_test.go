@@ -94,3 +94,19 @@ func TestChainedLockIsVoidOnceItsParentHasLostAlsoAfterARestart(t *testing.T) {
 		require.Positive(t, s.coverage["prevotes after a chained lock lost its parent"])
 	}
 }
+
+// A validator without connections releases the precommits of a block and its child, and only the child's ever leaves in
+// a frame. The signing log has pruned the parent's height by then.
+func TestOrderCheckAcceptsAPrunedParentPrecommitOnlyIfItWasReleased(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, newConfig(1, 4, 1))
+	p := s.machines[0].process
+	pruned := chain.Ballot{Step: chain.StepPrecommit, Height: p.openSyncedSigningLog().GetFloor(), BlockHash: chain.Hash{1}}
+	require.Positive(t, pruned.Height)
+	require.False(t, p.hasSyncedVote(pruned))
+	p.recordRelease(pruned)
+	require.True(t, p.hasSyncedVote(pruned))
+	unsigned := chain.Ballot{Step: chain.StepPrecommit, Height: pruned.Height + 1, BlockHash: chain.Hash{1}}
+	p.recordRelease(unsigned)
+	require.False(t, p.hasSyncedVote(unsigned), "above the floor only the synced log counts")
+}

@@ -53,9 +53,20 @@ func (p *process) checkPrecommitOrder(ballot chain.Ballot) {
 	}
 }
 
-// hasSyncedVote covers a vote that was released while the machine had no connection, and so is in no frame.
+func (p *process) recordRelease(ballot chain.Ballot) {
+	if c := p.cluster; ballot.Step == chain.StepPrecommit && ballot.Round == 0 && !c.config.isLatencyRun() {
+		addFirm(c.signing.getHeight(ballot.Height).releasers, ballot, p.firm)
+	}
+}
+
+// hasSyncedVote covers a vote that was released while the machine had no connection, and so is in no frame. Its child
+// may first leave in a frame after the log has pruned that height.
 func (p *process) hasSyncedVote(ballot chain.Ballot) bool {
-	return p.openSyncedSigningLog().HasSigned(ballot)
+	log := p.openSyncedSigningLog()
+	if ballot.Height <= log.GetFloor() {
+		return p.cluster.signing.getHeight(ballot.Height).releasers[ballot].Has(p.firm)
+	}
+	return log.HasSigned(ballot)
 }
 
 // isLockVoid reports whether the height below the lock has a certificate for another block than its parent.

@@ -37,8 +37,10 @@ type voteSlot struct {
 type heightVotes struct {
 	signers map[chain.Ballot]chain.Bitmap // By firm index; includes votes that have not left.
 	senders map[chain.Ballot]chain.Bitmap
-	slots   map[voteSlot]chain.Ballot
-	locks   map[int]chain.Ballot // Each firm's latest precommit for a block.
+	// releasers have let a precommit of round 0 leave, although perhaps in no frame.
+	releasers map[chain.Ballot]chain.Bitmap
+	slots     map[voteSlot]chain.Ballot
+	locks     map[int]chain.Ballot // Each firm's latest precommit for a block.
 	// prevotedBlocks lists the ballots in signers that prevote a block.
 	prevotedBlocks []chain.Ballot
 	// certifiable is the block for which the faulty firms could complete a commit certificate.
@@ -57,7 +59,8 @@ func (s *signingRecord) getHeight(height uint64) *heightVotes {
 	if s.heights[height] == nil {
 		s.heights[height] = &heightVotes{
 			signers: map[chain.Ballot]chain.Bitmap{}, senders: map[chain.Ballot]chain.Bitmap{},
-			slots: map[voteSlot]chain.Ballot{}, locks: map[int]chain.Ballot{}, parents: map[chain.Hash]chain.Hash{},
+			releasers: map[chain.Ballot]chain.Bitmap{},
+			slots:     map[voteSlot]chain.Ballot{}, locks: map[int]chain.Ballot{}, parents: map[chain.Hash]chain.Hash{},
 		}
 	}
 	return s.heights[height]
@@ -257,7 +260,7 @@ func (p *process) checkVoteIsDurable(ballot chain.Ballot) {
 	})
 	// A paused process sends its signed vote late. A standby may have raised the signer's floor above it meanwhile, and
 	// the signer then neither keeps that height's lock nor signs there.
-	needsLock := !p.hasRemoteSigner() || ballot.Height > log.GetFloor()
+	needsLock := !p.wasSuperseded || ballot.Height > log.GetFloor()
 	lock := log.GetLock(ballot.Height)
 	if !hasBlock && !p.record.isImpaired || needsLock && (lock == nil || lock.Round < ballot.Round) {
 		c.reportViolation(promiseDurability, "%s sent %s before the block and its prevote quorum were synced",

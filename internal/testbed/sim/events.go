@@ -19,6 +19,8 @@ func (p *process) handleEvent(reported event.Event) {
 		p.onEvent(reported)
 	}
 	switch reported := reported.(type) {
+	case event.VoteSent:
+		p.recordRelease(reported.Ballot)
 	case event.SnapshotInstalling:
 		p.isInstalling = true
 		if c := p.cluster; c.interruptsInstallations && c.drawChance(0.6) {

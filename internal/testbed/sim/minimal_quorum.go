@@ -4,9 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/ledger/governance"
 )
 
 // hasQuorumWithout reports whether the firms that are not faulty, without excluded, are a quorum of every epoch that
@@ -34,30 +31,6 @@ func (r *randomRun) hasQuorumWithout(excluded *machine) bool {
 	return true
 }
 
-// hasKnownPeersWithout reports whether each remaining or joining member that is in an ended epoch knows a firm, other
-// than excluded, that has left that epoch. A validator connects only to the firms of the epochs that it knows.
-func (r *randomRun) hasKnownPeersWithout(excluded *machine) bool {
-	remaining := r.selectMachines(func(m *machine) bool { return m.firm != excluded.firm && !r.isFirmFaulty(m.firm) })
-	getKnownEpoch := func(firm int) *chain.Epoch {
-		height := r.getFirmHeight(firm)
-		for _, m := range r.machines[firm].listFirmMachines() {
-			height = max(height, m.record.finalHeight)
-		}
-		return r.history.getEpoch(height + uint64(r.config.pipelineDepth))
-	}
-	current := r.history.getEpoch(r.history.getHeight() + 1)
-	return !slices.ContainsFunc(remaining, func(m *machine) bool {
-		known := getKnownEpoch(m.firm)
-		isNeeded := m.isMember() || slices.ContainsFunc(r.config.changes, func(change governance.Action) bool {
-			return change.Kind == governance.AdmitFirm && change.Name == m.name
-		})
-		return isNeeded && known.Number < current.Number && !slices.ContainsFunc(remaining, func(peer *machine) bool {
-			_, isKnown := known.FindValidator(peer.name)
-			return isKnown && getKnownEpoch(peer.firm).Number > known.Number
-		})
-	})
-}
-
 // keepMinimalQuorum cuts the power of every firm that a quorum can do without, in random order or site by site. A
 // Byzantine firm may instead continue its attack.
 func (r *randomRun) keepMinimalQuorum() {
@@ -82,8 +55,7 @@ func (r *randomRun) keepMinimalQuorum() {
 	slices.SortStableFunc(firms, func(a, b int) int { return cmp.Compare(getRank(a), getRank(b)) })
 	for _, firm := range firms {
 		m := r.machines[firm]
-		if m.isKeptDown || m.isObserver() || !m.isHonest() && r.drawChance(0.3) ||
-			!r.hasQuorumWithout(m) || !r.hasKnownPeersWithout(m) {
+		if m.isKeptDown || m.isObserver() || !m.isHonest() && r.drawChance(0.3) || !r.hasQuorumWithout(m) {
 			continue
 		}
 		r.writeTrace("%s is outside the minimal quorum", m)

@@ -72,7 +72,11 @@ func (c *cluster) addLinkFault(fault linkFault) (remove func()) {
 }
 
 func (p *process) setPeerEpochs(epochs ...*chain.Epoch) {
+	p.replicaEpochs = epochs
 	p.peerEpochs = epochs
+	if p.provenEpochs != nil {
+		p.peerEpochs = slices.Concat(epochs, p.provenEpochs.ListPeerEpochs())
+	}
 	p.cluster.recordEpochs(epochs)
 	p.cluster.transport.updateConnections(p.machine)
 }
@@ -82,14 +86,8 @@ func getTwinMask(m *machine, firm int) uint64 { return 1 << ((m.index + 7*firm) 
 
 // acceptsPeer reports whether the process accepts a connection from remote.
 func (p *process) acceptsPeer(remote *machine) bool {
-	c := p.cluster
-	isFirstCopy := c.network.twinSeed&getTwinMask(p.machine, remote.firm) == 0
-	isReplaced := p.hasRemoteSigner() && p.signerHost.holder != p
-	isCut := slices.ContainsFunc(c.network.faults, func(fault *linkFault) bool {
-		return fault.isCut && fault.selects(p.machine, remote)
-	})
 	switch {
-	case isCut || isReplaced || remote.twin != nil && isFirstCopy != (remote.index == remote.firm):
+	case !p.canReach(remote):
 		return false
 	case remote.isObserver():
 		return p.acceptsObserver(remote)
@@ -100,6 +98,17 @@ func (p *process) acceptsPeer(remote *machine) bool {
 		_, isMember := epoch.FindValidator(remote.name)
 		return isMember
 	})
+}
+
+// canReach reports whether a handshake of the process with remote can complete.
+func (p *process) canReach(remote *machine) bool {
+	c := p.cluster
+	isFirstCopy := c.network.twinSeed&getTwinMask(p.machine, remote.firm) == 0
+	isReplaced := p.hasRemoteSigner() && p.signerHost.holder != p
+	isCut := slices.ContainsFunc(c.network.faults, func(fault *linkFault) bool {
+		return fault.isCut && fault.selects(p.machine, remote)
+	})
+	return !isCut && !isReplaced && (remote.twin == nil || isFirstCopy == (remote.index == remote.firm))
 }
 
 func (c *cluster) updateAllConnections() {
@@ -122,6 +131,8 @@ func (c *cluster) updateConnection(a, b *process) {
 	if a == nil || b == nil {
 		return
 	}
+	proveEpochs(a, b)
+	proveEpochs(b, a)
 	isOpen := a.isConnectedTo(b) && b.isConnectedTo(a)
 	switch isAllowed := a.acceptsPeer(b.machine) && b.acceptsPeer(a.machine); {
 	case isAllowed && !isOpen:

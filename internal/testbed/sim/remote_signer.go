@@ -108,6 +108,9 @@ func (h *signerHost) grantSession(p *process) {
 		h.cluster.recordFeature(featureFailover)
 		h.cluster.updateConnections(p.machine)
 	}
+	if h.holder != nil && h.holder != p {
+		h.holder.wasSuperseded = true
+	}
 	h.holder = p
 	h.isOpen = true
 	h.lastCallAt = h.cluster.now

@@ -1,0 +1,179 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"golang.org/x/time/rate"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/server/connlimit"
+)
+
+// A listener that does not know a dialer's key may be behind the epoch that names it. It answers the dialer's first
+// greeting with greetingUnknown and the number of its latest epoch. The dialer sends the next epoch change, if it has
+// one, and both repeat. The connection never starts a session: the listener admits the proven epochs, and dials.
+//
+// The dialer is not authenticated, so the following bound the memory and the signature checks of all dialers together.
+const (
+	// maxEpochChangeBytes exceeds a change with chain.MaxValidators.
+	maxEpochChangeBytes  = 2 << 20
+	maxConcurrentChanges = 8
+	changesPerSecond     = 10
+	changeBurst          = 32
+)
+
+// unknownKeyError is the refusal of a certificate of this chain whose keys no admitted epoch gives to its firm.
+type unknownKeyError struct{ remote *identity }
+
+func (e unknownKeyError) Error() string {
+	return fmt.Sprintf("peer %.32q with keys %v is not in the validator set, nor an observer of this site",
+		e.remote.name, e.remote.listKeys())
+}
+
+// notAdmittedError is greetingUnknown, as the dialer sees it.
+type notAdmittedError struct{ epochNumber uint64 }
+
+func (e notAdmittedError) Error() string {
+	return fmt.Sprintf("peer does not know this validator's keys; its latest epoch is %d", e.epochNumber)
+}
+
+// epochExchange is the state that the exchanges of one Mesh share.
+type epochExchange struct {
+	blockLog BlockLog
+	readers  *connlimit.Pool
+	turn     chan struct{} // Held during a verification.
+	limiter  *rate.Limiter
+
+	mutex  sync.Mutex // Taken after that of the Mesh.
+	epochs *ProvenEpochs
+}
+
+// StartEpochExchange lets the mesh prove its epochs to peers that are behind, and learn from those that are ahead.
+func (m *Mesh) StartEpochExchange(epochs *ProvenEpochs) {
+	m.exchange.Store(&epochExchange{
+		blockLog: epochs.blockLog, epochs: epochs, readers: connlimit.NewPool(maxConcurrentChanges),
+		turn: make(chan struct{}, 1), limiter: rate.NewLimiter(changesPerSecond, changeBurst),
+	})
+}
+
+func (m *Mesh) listProvenEpochs() []*chain.Epoch {
+	exchange := m.exchange.Load()
+	if exchange == nil {
+		return nil
+	}
+	exchange.mutex.Lock()
+	defer exchange.mutex.Unlock()
+	return exchange.epochs.ListPeerEpochs()
+}
+
+func (e *epochExchange) getLatestNumber() uint64 {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.epochs.GetLatestNumber()
+}
+
+// addChange accepts a change that another dialer has sent first. Verifications start in order of arrival.
+func (e *epochExchange) addChange(ctx context.Context, change chain.EpochChange) error {
+	select {
+	case e.turn <- struct{}{}:
+		defer func() { <-e.turn }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if change.Epoch.Number <= e.getLatestNumber() {
+		return nil
+	}
+	if err := e.limiter.Wait(ctx); err != nil {
+		return err
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.epochs.AddChange(change)
+}
+
+// cancelCloser makes an eviction from a connlimit.Pool cancel a context.
+type cancelCloser context.CancelFunc
+
+func (cancel cancelCloser) Close() error {
+	cancel()
+	return nil
+}
+
+// sendEpochChanges answers refusal, and returns the error that ends the exchange.
+func (m *Mesh) sendEpochChanges(c *connection, refusal notAdmittedError) error {
+	for exchange := m.exchange.Load(); exchange != nil; {
+		changes := exchange.blockLog.ListEpochChanges(refusal.epochNumber)
+		if len(changes) == 0 {
+			break
+		}
+		c.socket.handshakeByteCount = 0 // The listener is authenticated.
+		var w codec.Writer
+		w.PutBytes32(codec.Encode(changes[0]))
+		if _, err := c.tls.Write(w.Buffer); err != nil {
+			return err
+		}
+		if _, err := c.readGreeting(); !errors.As(err, &refusal) {
+			return err
+		}
+		if refusal.epochNumber < changes[0].Epoch.Number {
+			break
+		}
+	}
+	return refusal
+}
+
+// receiveEpochChanges serves a dialer with an unknown key until it closes the connection.
+func (m *Mesh) receiveEpochChanges(c *connection) error {
+	exchange := m.exchange.Load()
+	if _, err := io.ReadFull(c.tls, make([]byte, greetingBytes)); err != nil {
+		return err
+	}
+	for {
+		number := exchange.getLatestNumber()
+		if err := c.writeGreeting(greeting{greetingUnknown, number}); err != nil {
+			return err
+		}
+		var length uint32
+		if err := binary.Read(c.tls, binary.BigEndian, &length); err != nil {
+			return err
+		}
+		if err := m.receiveEpochChange(c, length, number+1); err != nil {
+			return err
+		}
+		m.mutex.Lock()
+		m.updatePeers()
+		m.mutex.Unlock()
+	}
+}
+
+func (m *Mesh) receiveEpochChange(c *connection, length uint32, expectedNumber uint64) error {
+	if length > maxEpochChangeBytes {
+		return fmt.Errorf("epoch change has %d bytes; the limit is %d", length, maxEpochChangeBytes)
+	}
+	exchange := m.exchange.Load()
+	ctx, cancel := context.WithCancel(m.ctx)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { _ = c.socket.Close() })()
+	slot := exchange.readers.Add(cancelCloser(cancel), connlimit.Group{Owner: connlimit.GetSource(c.socket.RemoteAddr())})
+	defer slot.Release()
+	c.socket.handshakeByteCount = -int(length)
+	var encoded bytes.Buffer
+	if _, err := io.CopyN(&encoded, c.tls, int64(length)); err != nil {
+		return err
+	}
+	change, err := codec.Decode(encoded.Bytes(), chain.ReadEpochChange)
+	if err != nil {
+		return fmt.Errorf("decode epoch change: %w", err)
+	}
+	if change.Epoch.Number != expectedNumber {
+		return fmt.Errorf("change proves epoch %d; expected epoch %d", change.Epoch.Number, expectedNumber)
+	}
+	return exchange.addChange(ctx, change)
+}

@@ -1,0 +1,167 @@
+package transport
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
+)
+
+// testChain is a BlockLog whose epochs are certified by their only validator.
+type testChain struct {
+	t       *testing.T
+	genesis *chain.Genesis
+	latest  *chain.Epoch
+	height  uint64
+	changes []chain.EpochChange
+}
+
+func newTestChain(t *testing.T) *testChain {
+	genesis := ledgertest.NewGenesis(1, 1)
+	genesis.Firms[0].PeerAddress = unreachableAddress
+	epoch, err := genesis.BuildEpoch()
+	require.NoError(t, err)
+	return &testChain{t: t, genesis: genesis, latest: epoch}
+}
+
+func (c *testChain) GetRange() (base, height uint64) { return 1, c.height }
+
+func (c *testChain) ListEpochChanges(afterNumber uint64) []chain.EpochChange {
+	return c.changes[min(afterNumber, uint64(len(c.changes))):]
+}
+
+// addEpoch announces validators at height. The first validator of the epoch at that height must be a quorum.
+func (c *testChain) addEpoch(height uint64, validators ...chain.Validator) chain.EpochChange {
+	next, err := chain.NewEpoch(
+		c.latest.Number+1, height+uint64(c.genesis.PipelineDepth), c.latest.Parameters, nil, validators)
+	require.NoError(c.t, err)
+	current := c.openEpochs().buildHistory().GetAt(height)
+	header := &chain.Header{
+		ChainID: testChainID, Height: height, EpochHash: current.GetHash(), NextEpochHash: next.GetHash(),
+	}
+	certificate := &chain.Certificate{
+		Ballot: chain.Ballot{Step: chain.StepPrecommit, Height: height, BlockHash: header.ComputeHash(), ValidRound: -1},
+	}
+	certificate.Signers.Set(0)
+	key := ledgertest.GetConsensusKey(current.Validators[0].Name)
+	certificate.Signatures = []chain.Signature{key.Sign(certificate.BuildMessage(testChainID))}
+	change := chain.EpochChange{Commit: chain.Commit{Header: header, Certificate: certificate}, Epoch: next}
+	c.changes = append(c.changes, change)
+	c.latest = next
+	c.height = height
+	return change
+}
+
+func (c *testChain) openEpochs() *ProvenEpochs {
+	epochs, err := NewProvenEpochs(testChainID, c.genesis, c, new(chain.Ed25519Verifier))
+	require.NoError(c.t, err)
+	return epochs
+}
+
+func (c *testChain) attachNode(node *testNode) {
+	node.StartEpochExchange(c.openEpochs())
+	node.SetPeers(c.latest)
+}
+
+func describeStoppedFirm(name string) chain.Validator {
+	return chain.Validator{
+		Name: name, Site: "site", Stake: 1, ConsensusKey: ledgertest.GetConsensusKey(name).GetPublicKey(),
+		PeerAddress: unreachableAddress,
+	}
+}
+
+func TestValidatorThatKnowsNoRunningFirmConnectsToOneThatProvesItsEpoch(t *testing.T) {
+	for _, joinerName := range []string{"a-joiner", "z-joiner"} { // Either end arbitrates.
+		member, joiner, ahead := startNode(t, "member"), startNode(t, joinerName), newTestChain(t)
+		// More changes than one burst, and more bytes than one handshake.
+		for index := range changeBurst + 2 {
+			ahead.addEpoch(uint64(index+1)*100, describeStoppedFirm(ledgertest.GetFirmName(index+1)))
+		}
+		validators := []chain.Validator{member.describe(), joiner.describe()}
+		for index := range 500 {
+			validators = append(validators, describeStoppedFirm(ledgertest.GetFirmName(index)))
+			validators[len(validators)-1].Site = "other"
+		}
+		ahead.addEpoch(10_000, validators...)
+		newTestChain(t).attachNode(joiner)
+		member.StartEpochExchange(ahead.openEpochs())
+		member.SetPeers(buildEpoch(t, member.describe(), joiner.describe()))
+		requireSession(t, member, joiner)
+		joiner.Close()
+	}
+}
+
+func TestEpochWithoutACertificateOfItsPredecessorAdmitsNobody(t *testing.T) {
+	for name, corruptChange := range map[string]func(*chain.EpochChange){
+		"invalid signature": func(change *chain.EpochChange) { change.Commit.Certificate.Signatures[0][0]++ },
+		"no signers": func(change *chain.EpochChange) {
+			change.Commit.Certificate = &chain.Certificate{Ballot: change.Commit.Certificate.Ballot}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			outsider, node, forged := startNode(t, "outsider"), startNode(t, "node"), newTestChain(t)
+			forged.addEpoch(100, outsider.describe(), node.describe())
+			corruptChange(&forged.changes[0])
+			newTestChain(t).attachNode(node)
+			forged.attachNode(outsider)
+			waitUntil(t, "exchanges fail", func() bool { return node.GetCounters().HandshakesFailed > 1 })
+			require.Nil(t, node.findPeer("outsider"))
+		})
+	}
+}
+
+func TestMalformedEpochChangeClosesTheConnection(t *testing.T) {
+	outsider, node := startNode(t, "outsider"), startNode(t, "node")
+	newTestChain(t).attachNode(node)
+	outsider.SetPeers(buildEpoch(t, node.describeAt(unreachableAddress)))
+	var oversized, garbage codec.Writer
+	oversized.PutUint32(maxEpochChangeBytes + 1)
+	garbage.PutBytes32([]byte("not an epoch change"))
+	for _, data := range [][]byte{oversized.Buffer, garbage.Buffer} {
+		sendData := func(c *connection) error {
+			_, err := c.greetAsDialer()
+			require.ErrorIs(t, err, notAdmittedError{0})
+			_, writeErr := c.tls.Write(data)
+			_, readErr := c.readGreeting()
+			return errors.Join(writeErr, readErr)
+		}
+		err := outsider.findPeer("node").dialLane(t.Context(), node.GetAddress(), LaneBulk, nil, sendData)
+		require.ErrorIs(t, err, io.EOF)
+	}
+}
+
+func TestProvenEpochsAreThoseThatMayStillDecideAboveTheBlockLog(t *testing.T) {
+	ahead, behind := newTestChain(t), newTestChain(t)
+	epochs := behind.openEpochs()
+	listNumbers := func() (numbers []uint64) {
+		for _, epoch := range slices.Backward(epochs.ListPeerEpochs()) {
+			numbers = append(numbers, epoch.Number)
+		}
+		return numbers
+	}
+	require.Empty(t, listNumbers())
+	for index, height := range []uint64{100, 200, 300, 301} {
+		change := ahead.addEpoch(height, describeStoppedFirm(ledgertest.GetFirmName(index+1)))
+		require.NoError(t, epochs.AddChange(change))
+	}
+	require.Equal(t, []uint64{2, 3, 4}, listNumbers())
+	behind.changes = ahead.changes[:2]
+	behind.height = 250
+	require.Equal(t, []uint64{3, 4}, listNumbers())
+	behind.changes = ahead.changes
+	behind.height = 400
+	require.Empty(t, listNumbers())
+}
+
+func TestRetiredKeysCannotProveAnEpochAtAStoredHeight(t *testing.T) {
+	local := newTestChain(t)
+	local.height = 100
+	change := newTestChain(t).addEpoch(100, describeStoppedFirm("outsider"))
+	require.ErrorContains(t, local.openEpochs().AddChange(change), "verified through height 100")
+}

@@ -1,0 +1,88 @@
+package transport
+
+import (
+	"slices"
+
+	"github.com/wickerline/wickerline/chain"
+)
+
+// BlockLog holds the epoch changes that a validator has verified. It is safe for concurrent use.
+type BlockLog interface {
+	GetRange() (base, height uint64)
+	ListEpochChanges(afterNumber uint64) []chain.EpochChange
+}
+
+// ProvenEpochs continues the epochs of a block log with changes from any source. A validator that has missed the
+// admission, or the key rotation, of every firm that still runs learns its peers from them. They select peers only:
+// consensus takes its epochs from blocks and snapshots. It is not safe for concurrent use.
+type ProvenEpochs struct {
+	chainID       chain.Hash
+	genesisEpoch  *chain.Epoch
+	pipelineDepth int
+	blockLog      BlockLog
+	verifier      chain.Verifier
+	proven        []chain.EpochChange // In ascending order.
+}
+
+// NewProvenEpochs returns the epochs of blockLog, which continues genesis.
+func NewProvenEpochs(
+	chainID chain.Hash, genesis *chain.Genesis, blockLog BlockLog, verifier chain.Verifier,
+) (*ProvenEpochs, error) {
+	genesisEpoch, err := genesis.BuildEpoch()
+	return &ProvenEpochs{
+		chainID: chainID, genesisEpoch: genesisEpoch, pipelineDepth: genesis.PipelineDepth,
+		blockLog: blockLog, verifier: verifier,
+	}, err
+}
+
+// buildHistory returns the stored epochs and the proven ones after them. The stored ones take precedence, and no change
+// can be announced at a stored height.
+func (e *ProvenEpochs) buildHistory() *chain.EpochHistory {
+	_, storedHeight := e.blockLog.GetRange()
+	history := chain.NewEpochHistory(e.chainID, e.genesisEpoch)
+	history.SetPipelineDepth(e.pipelineDepth)
+	for _, change := range e.blockLog.ListEpochChanges(0) {
+		history.AppendTrusted(change.Epoch)
+	}
+	history.RecordCompleteHeight(storedHeight)
+	for _, change := range e.proven {
+		header := change.Commit.Header
+		if change.Epoch.Number == history.GetLatest().Number+1 && header.Height > storedHeight &&
+			header.EpochHash == history.GetAt(header.Height).GetHash() {
+			history.AppendTrusted(change.Epoch)
+		}
+	}
+	return history
+}
+
+// GetLatestNumber returns the number of the latest stored or proven epoch.
+func (e *ProvenEpochs) GetLatestNumber() uint64 { return e.buildHistory().GetLatest().Number }
+
+// AddChange verifies change, which must prove the epoch after the latest one.
+func (e *ProvenEpochs) AddChange(change chain.EpochChange) error {
+	if err := e.buildHistory().Append(change, e.verifier); err != nil {
+		return err
+	}
+	e.proven = slices.DeleteFunc(e.proven, func(other chain.EpochChange) bool {
+		return other.Epoch.Number >= change.Epoch.Number
+	})
+	e.proven = append(e.proven, change)
+	return nil
+}
+
+// ListPeerEpochs returns the epochs that start above the block log and may still have to decide a height, the latest
+// first. The signers of the last change had synced the height that is the pipeline depth below it.
+func (e *ProvenEpochs) ListPeerEpochs() (epochs []*chain.Epoch) {
+	_, storedHeight := e.blockLog.GetRange()
+	history := e.buildHistory()
+	for _, epoch := range history.IterateBackward() {
+		if epoch.StartHeight <= storedHeight || epoch == e.genesisEpoch {
+			break
+		}
+		epochs = append(epochs, epoch)
+		if epoch.StartHeight+2*uint64(e.pipelineDepth) <= history.GetLatest().StartHeight {
+			break
+		}
+	}
+	return epochs
+}
