@@ -2,7 +2,6 @@ package pipeline
 
 import (
 	"slices"
-	"time"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger"
@@ -31,21 +30,20 @@ func (e *evidencePool) reportEvidence(evidence chain.Evidence) bool {
 	return true
 }
 
-func (e *evidencePool) handleEvidence(
-	now time.Duration, epoch *chain.Epoch, sender peers.Source, evidence chain.Evidence,
-) (isNew bool, err error) {
-	isMember := slices.ContainsFunc(epoch.Validators, func(v chain.Validator) bool {
-		return v.ConsensusKey == evidence.Key
-	})
-	if !isMember || !e.isNew(evidence.Key) {
-		return false, nil
+// HandleEvidence keeps a valid equivocation for this validator's next proposal. ownVotes is as in Step.
+func (p *Pipeline) HandleEvidence(
+	view component.View, sender peers.Source, evidence chain.Evidence,
+) (ownVotes []chain.Vote, err error) {
+	hasKey := func(validator chain.Validator) bool { return validator.ConsensusKey == evidence.Key }
+	if !slices.ContainsFunc(view.Epoch.Validators, hasKey) || !p.evidence.isNew(evidence.Key) {
+		return nil, nil
 	}
-	if err := evidence.Verify(e.env.ChainID, e.env.Verifier); err != nil {
-		sender.ChargeFailedChecks(now, 2)
-		return false, err
+	if err := evidence.Verify(p.env.ChainID, p.env.Verifier); err != nil {
+		sender.ChargeFailedChecks(view.Now, 2)
+		return nil, err
 	}
-	e.addEvidence(evidence)
-	return true, nil
+	p.evidence.addEvidence(evidence)
+	return []chain.Vote{evidence.First, evidence.Second}, nil
 }
 
 func (e *evidencePool) addEvidence(evidence chain.Evidence) {

@@ -74,27 +74,27 @@ func (p *Pipeline) addVotes(
 	return err
 }
 
-// HandleProposal verifies a proposal and starts to assemble its block.
+// HandleProposal verifies a proposal and starts to assemble its block. ownVotes is as in Step.
 func (p *Pipeline) HandleProposal(
 	view component.View, sender peers.Source, message *wire.Proposal, arrivalMs int64,
-) error {
+) (ownVotes []chain.Vote, err error) {
 	vote, header := message.Vote, message.CompactBlock.Header
 	state := p.findOrQueue(sender, message, vote.Height, nil, arrivalMs)
 	if state == nil {
-		return nil
+		return nil, nil
 	}
 	known := state.machine.GetProposal(vote.Round)
 	switch {
 	case state.findProposal(vote) != nil:
-		return nil
+		return nil, nil
 	case vote.Round > state.machine.GetRound()+1 && message.Quorum == nil:
-		return nil // Retransmission repeats it if its round is reached.
+		return nil, nil // Retransmission repeats it if its round is reached.
 	case known != nil && known.Validator != vote.Validator &&
 		message.GetRank() < state.findProposal(known.Vote).GetRank():
-		return nil // Its signer has been skipped.
+		return nil, nil // Its signer has been skipped.
 	}
 	if err := p.verifyProposer(view, sender, state, message); err != nil {
-		return err
+		return nil, err
 	}
 	// Every validator needs the batches that the proposal names before it can prevote.
 	p.env.Outbox.ExpediteAll()
@@ -105,19 +105,19 @@ func (p *Pipeline) HandleProposal(
 		checkCount += len(message.Quorum.Signatures)
 		if err := p.authenticator.verifyQuorum(state.epoch, message.Quorum); err != nil {
 			sender.ChargeFailedChecks(view.Now, checkCount)
-			return err
+			return nil, err
 		}
 		proposal.Quorum = message.Quorum
 	}
 	if vote.Validator == state.self {
-		p.ownVotes = append(p.ownVotes, vote)
+		ownVotes = []chain.Vote{vote}
 	}
 	if message.Authorization != nil && message.Authorization.Original != nil {
 		state.machine.CheckProposalConflict(*message.Authorization.Original)
 	}
 	if !state.addProposal(message, proposal) {
 		sender.ChargeUselessChecks(view.Now, checkCount)
-		return nil
+		return ownVotes, nil
 	}
 	if state.stall.hasRequestedGap && p.peers.Mesh.IsRemote(sender.Peer) {
 		p.peers.Mesh.SendToSite(message) // Only the site's relays see the prevotes that reveal a missing proposal.
@@ -125,7 +125,7 @@ func (p *Pipeline) HandleProposal(
 	if c := p.assembler.getCandidate(view.Now, state, vote.BlockHash); c.SetCompactBlock(message.CompactBlock) {
 		p.assembler.recordArrival(view.Now, c, header)
 	}
-	return nil
+	return ownVotes, nil
 }
 
 // verifyProposer checks that the signer of message has the right to propose, and has signed it.
@@ -159,15 +159,6 @@ func (p *Pipeline) isTimely(view component.View, state *heightState, message *wi
 // HandleSkip takes a skip request or certificate.
 func (p *Pipeline) HandleSkip(view component.View, sender peers.Source, message *wire.Skip) error {
 	return p.selector.HandleSkip(view, sender, message)
-}
-
-// HandleEvidence keeps a valid equivocation for this validator's next proposal.
-func (p *Pipeline) HandleEvidence(view component.View, sender peers.Source, evidence chain.Evidence) error {
-	isNew, err := p.evidence.handleEvidence(view.Now, view.Epoch, sender, evidence)
-	if isNew {
-		p.ownVotes = append(p.ownVotes, evidence.First, evidence.Second)
-	}
-	return err
 }
 
 // HandleManifest takes the answer to a fetch.

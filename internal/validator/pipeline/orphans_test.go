@@ -21,7 +21,8 @@ func (f *fixture) receiveProposal(manifest *chain.Manifest) {
 		Vote: f.SignVote(header.Proposer, ballot), CompactBlock: compact,
 		Authorization: &wire.Authorization{Signature: key.Sign(compact.BuildMessage())},
 	}
-	require.NoError(f.t, f.pipeline.HandleProposal(f.View, f.getSource(), proposal, f.Env.GetWallMs()))
+	_, err := f.pipeline.HandleProposal(f.View, f.getSource(), proposal, f.Env.GetWallMs())
+	require.NoError(f.t, err)
 }
 
 func TestProposalOnALostParentGetsANilPrevoteWithoutItsBatches(t *testing.T) {

@@ -22,10 +22,6 @@ type Pipeline struct {
 	peers   *peers.Table
 	heights window
 	future  futureQueue
-	// ownVotes holds verified votes from peers that may be by this firm's key, until TakeOwnVotes.
-	ownVotes []chain.Vote
-	// conflict is a certified block of the active height that does not extend the tip, until TakeConflict.
-	conflict *chain.Commit
 
 	assembler     assembler
 	proposer      proposer
@@ -44,6 +40,10 @@ type Step struct {
 	Unsigned []component.OwnMessage
 	// Decision, if not nil, ends the active height. The caller appends it and calls MoveWindow.
 	Decision *commitlog.Decision
+	// Conflict, if not nil, is a certified block of the active height that does not extend the tip.
+	Conflict *chain.Commit
+	// OwnVotes holds verified votes from peers that may be by this firm's key.
+	OwnVotes []chain.Vote
 	// HasChanged means that another turn may make further progress.
 	HasChanged bool
 }
@@ -69,8 +69,8 @@ func New(
 }
 
 // MoveWindow opens the heights that follow the tip of view, and activates the lowest. locks are the
-// signing log's locks at the heights that it opens.
-func (p *Pipeline) MoveWindow(view component.View, locks []*chain.Certificate) {
+// signing log's locks at the heights that it opens. The result is the messages that were queued for those heights.
+func (p *Pipeline) MoveWindow(view component.View, locks []*chain.Certificate) []FutureMessage {
 	for uint64(len(p.heights)) < p.env.PipelineDepth {
 		height := view.Height + uint64(len(p.heights)) + 1
 		p.heights = append(p.heights, newHeightState(p.env, view, height, p.assembler.log.ListRecentHeaders()))
@@ -80,22 +80,11 @@ func (p *Pipeline) MoveWindow(view component.View, locks []*chain.Certificate) {
 		p.heights.findHeight(lock.Height).machine.AddQuorum(lock)
 	}
 	p.heights.getActive().machine.Activate()
-}
-
-// TakeFutureMessages returns the queued messages whose height is now in flight.
-func (p *Pipeline) TakeFutureMessages() []FutureMessage {
 	return p.future.takeMessages(p.heights.getLast().height)
 }
 
 // ForgetPeer drops the queued messages of a peer that has disconnected.
 func (p *Pipeline) ForgetPeer(peer *peers.Peer) { p.future.forgetPeer(peer) }
-
-// TakeOwnVotes returns the verified votes from peers since the last call that may be by this firm's key.
-func (p *Pipeline) TakeOwnVotes() []chain.Vote {
-	votes := p.ownVotes
-	p.ownVotes = nil
-	return votes
-}
 
 // ApplySigningChange starts or stops voting at a height. It returns the logged votes to send again,
 // since the process may have ended before they left. A proposal is not repeated without its manifest.
@@ -120,7 +109,7 @@ func (p *Pipeline) ApplySigningChange(change component.SigningChange) (repeated 
 // AdvanceHeight gives one turn to a height in flight.
 func (p *Pipeline) AdvanceHeight(view component.View, height uint64) (step Step) {
 	state := p.heights.findHeight(height)
-	p.updateCandidates(view, state)
+	step.Conflict = p.updateCandidates(view, state)
 	p.heights.updateOrphans(state, p.assembler.log.GetTip().Hash)
 	p.heights.applyChainingRules(state, p.assembler.log.GetTip().Hash)
 	p.recordDueTime(view, state)
@@ -142,7 +131,7 @@ func (p *Pipeline) AdvanceHeight(view component.View, height uint64) (step Step)
 	step.Unsigned = append(step.Unsigned, claimAbstention(view, p.peers, state)...)
 	for _, evidence := range state.machine.TakeEvidence() {
 		if p.evidence.reportEvidence(evidence) {
-			p.ownVotes = append(p.ownVotes, evidence.First, evidence.Second)
+			step.OwnVotes = append(step.OwnVotes, evidence.First, evidence.Second)
 		}
 		p.selector.Penalties.RecordOutcome(view, state.getName(evidence.First.Validator), proposers.OutcomeFaulty)
 	}
@@ -168,7 +157,7 @@ func (p *Pipeline) FinishTurn(view component.View) component.Turn {
 }
 
 // updateCandidates keeps the candidates that the machine may need, and completes and validates them.
-func (p *Pipeline) updateCandidates(view component.View, state *heightState) {
+func (p *Pipeline) updateCandidates(view component.View, state *heightState) (conflict *chain.Commit) {
 	hashes := state.machine.ListBlockHashes()
 	kept := slices.Concat(hashes, state.prevotedHashes, []chain.Hash{state.unsentProposal})
 	p.assembler.keepCandidates(state, state.listProposedHashes(kept)...)
@@ -187,9 +176,10 @@ func (p *Pipeline) updateCandidates(view component.View, state *heightState) {
 	}
 	if certificate := state.machine.GetCommitCertificate(); certificate != nil && state.isActive(view) {
 		if c := state.findCandidate(certificate.BlockHash); c.validity == consensus.Invalid {
-			p.rejectCertified(c, certificate)
+			return p.rejectCertified(c, certificate)
 		}
 	}
+	return nil
 }
 
 // recordDueTime notes when the active height's block became due.
@@ -287,38 +277,30 @@ func describeDecision(now time.Duration, state *heightState, c *candidate, decid
 }
 
 // DecideCertified executes a downloaded child of the tip. Its verified certificate replaces the checks
-// that its signers made, those of the batches' signatures included. The result is nil for an invalid block.
+// that its signers made, those of the batches' signatures included. An invalid block gives no decision.
 // The ledger must be idle.
-func (p *Pipeline) DecideCertified(
-	view component.View, block *chain.Block, commit chain.VerifiedCommit,
-) *commitlog.Decision {
+func (p *Pipeline) DecideCertified(view component.View, block *chain.Block, commit chain.VerifiedCommit) Step {
 	certificate := commit.GetCertificate()
 	c := p.assembler.getCandidate(view.Now, p.heights.getActive(), certificate.BlockHash)
 	p.assembler.setBlock(view.Now, c, block)
 	if p.assembler.validateCandidate(view, p.heights, c, p.assembler.log.RunExecution) == consensus.Invalid {
-		p.rejectCertified(c, certificate)
+		return Step{Conflict: p.rejectCertified(c, certificate)}
 	}
-	if p.env.GetFailure() != nil || p.conflict != nil {
-		return nil
+	if p.env.GetFailure() != nil {
+		return Step{}
 	}
 	p.peers.Participation.SkipHeight(view)
-	return p.endActiveHeight(commit)
+	return Step{Decision: p.endActiveHeight(commit)}
 }
 
-// rejectCertified handles a certified block of the active height that is invalid here.
-func (p *Pipeline) rejectCertified(c *candidate, certificate *chain.Certificate) {
+// rejectCertified takes a certified block of the active height that is invalid here. It returns the block if its
+// parent is not the tip, and otherwise ends the validator.
+func (p *Pipeline) rejectCertified(c *candidate, certificate *chain.Certificate) (conflict *chain.Commit) {
 	if errors.Is(c.Err, errParentLost) {
-		p.conflict = &chain.Commit{Header: c.Manifest.Header, Certificate: certificate}
-	} else {
-		p.env.RecordFailure(commitlog.NewDivergenceError(c.Height, c.Err))
+		return &chain.Commit{Header: c.Manifest.Header, Certificate: certificate}
 	}
-}
-
-// TakeConflict returns a certified block of the active height that does not extend the tip, or nil.
-func (p *Pipeline) TakeConflict() *chain.Commit {
-	conflict := p.conflict
-	p.conflict = nil
-	return conflict
+	p.env.RecordFailure(commitlog.NewDivergenceError(c.Height, c.Err))
+	return nil
 }
 
 func (p *Pipeline) endActiveHeight(commit chain.VerifiedCommit) *commitlog.Decision {

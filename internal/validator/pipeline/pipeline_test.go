@@ -232,7 +232,7 @@ func TestOnlyMessagesJustAboveTheHeightsInFlightAreKeptAndOnlyWhileTheirPeerIsCo
 		require.NoError(t, f.pipeline.HandleVotes(f.View, f.getSource(), vote, 0))
 	}
 	require.Len(t, f.pipeline.future.messages, 1)
-	require.Empty(t, f.pipeline.TakeFutureMessages())
+	require.Empty(t, f.pipeline.MoveWindow(f.View, nil))
 	f.pipeline.ForgetPeer(f.getSource().Peer)
 	require.Empty(t, f.pipeline.future.messages)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/validator/commitlog"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/peers"
@@ -27,18 +28,13 @@ func (r *Replica) advanceForked() time.Duration {
 	return r.env.GetDeadline()
 }
 
-// recordConflict reports whether the pipeline has found a certified block that does not extend the tip.
-func (r *Replica) recordConflict() bool {
-	child := r.pipeline.TakeConflict()
-	if child == nil {
-		return false
-	}
-	if tip, err := r.log.ReadTipCommit(); err != nil || !r.forks.RecordConflict(tip, *child) {
+// recordConflict takes a certified block that does not extend the tip.
+func (r *Replica) recordConflict(child chain.Commit) {
+	if tip, err := r.log.ReadTipCommit(); err != nil || !r.forks.RecordConflict(tip, child) {
 		cause := errors.Join(errors.New("the block extends another branch of the chain"), err)
 		r.env.RecordFailure(commitlog.NewDivergenceError(child.Header.Height, cause))
 	}
 	r.env.WakeAt(r.now)
-	return true
 }
 
 // handleForkMessage reports whether message needs no further handling, as does any but a probe after a fork.

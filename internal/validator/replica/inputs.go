@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/mempool"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/wire"
@@ -118,7 +119,7 @@ func (r *Replica) handleMessage(sender *peers.Peer, message wire.Message, arriva
 	case *wire.Relayed:
 		return r.handleRelayed(sender, message, arrivalMs)
 	case *wire.Proposal:
-		source := peers.Source{Peer: sender, IsFirstHand: r.getProposerName(message) == sender.Name}
+		source := peers.Source{Peer: sender, IsFirstHand: getProposerName(view, message) == sender.Name}
 		return r.handleConsensusMessage(source, message, arrivalMs)
 	case *wire.Votes, *wire.Evidence, *wire.Skip:
 		return r.handleConsensusMessage(peers.Source{Peer: sender, IsFirstHand: true}, message, arrivalMs)
@@ -199,8 +200,8 @@ func (r *Replica) handleRelayed(sender *peers.Peer, message *wire.Relayed, arriv
 }
 
 // getProposerName returns the firm that proposal names as its signer, or "" if there is none.
-func (r *Replica) getProposerName(proposal *wire.Proposal) string {
-	epoch := r.getView().Epochs.GetAt(proposal.Vote.Height)
+func getProposerName(view component.View, proposal *wire.Proposal) string {
+	epoch := view.Epochs.GetAt(proposal.Vote.Height)
 	if epoch == nil || proposal.Vote.Validator >= len(epoch.Validators) {
 		return ""
 	}
@@ -208,22 +209,24 @@ func (r *Replica) getProposerName(proposal *wire.Proposal) string {
 }
 
 // handleConsensusMessage processes a proposal, votes, a skip or evidence.
-func (r *Replica) handleConsensusMessage(sender peers.Source, message wire.Message, arrivalMs int64) error {
+func (r *Replica) handleConsensusMessage(sender peers.Source, message wire.Message, arrivalMs int64) (err error) {
 	if sender.IsRateLimited(r.now) {
 		return nil
 	}
-	defer r.applyRejoinChanges()
+	var ownVotes []chain.Vote
 	switch message := message.(type) {
 	case *wire.Proposal:
-		return r.pipeline.HandleProposal(r.getView(), sender, message, arrivalMs)
+		ownVotes, err = r.pipeline.HandleProposal(r.getView(), sender, message, arrivalMs)
 	case *wire.Votes:
 		r.voter.CheckOwnSignature(r.getView(), &sender, message.Certificate)
 		r.peers.RecordQuorum(r.getView(), sender.Peer, message.Certificate)
-		return r.pipeline.HandleVotes(r.getView(), sender, message, arrivalMs)
+		err = r.pipeline.HandleVotes(r.getView(), sender, message, arrivalMs)
 	case *wire.Skip:
-		return r.pipeline.HandleSkip(r.getView(), sender, message)
+		err = r.pipeline.HandleSkip(r.getView(), sender, message)
 	case *wire.Evidence:
-		return r.pipeline.HandleEvidence(r.getView(), sender, message.Evidence)
+		ownVotes, err = r.pipeline.HandleEvidence(r.getView(), sender, message.Evidence)
 	}
-	return nil
+	r.checkOwnVotes(ownVotes)
+	r.applyRejoinChanges()
+	return err
 }

@@ -150,10 +150,12 @@ func (r *Replica) advanceHeights() (hasChanged bool) {
 			break
 		}
 		step := r.pipeline.AdvanceHeight(view, height)
-		if r.recordConflict() {
+		if step.Conflict != nil {
+			r.recordConflict(*step.Conflict)
 			return false
 		}
 		r.voter.QueueMessages(step.Unsigned)
+		r.checkOwnVotes(step.OwnVotes)
 		if step.Decision != nil {
 			r.peers.Participation.RecordVoters(view, height, r.router.ListVoters(height))
 			r.appendDecision(step.Decision)
@@ -184,10 +186,12 @@ func (r *Replica) advanceCatchUp() {
 		}
 		r.voter.CheckOwnSignature(r.getView(), nil, downloaded.Commit.GetCertificate())
 		r.applyRejoinChanges()
-		if decision := r.pipeline.DecideCertified(r.getView(), downloaded.Block, downloaded.Commit); decision != nil {
-			r.appendDecision(decision)
+		switch step := r.pipeline.DecideCertified(r.getView(), downloaded.Block, downloaded.Commit); {
+		case step.Decision != nil:
+			r.appendDecision(step.Decision)
+		case step.Conflict != nil:
+			r.recordConflict(*step.Conflict)
 		}
-		r.recordConflict()
 	}
 	if !r.snapshots.ReplacesBlocks() {
 		r.downloader.RequestBlocks(r.getView(), r.pipeline.HasLikelyWinner())
@@ -211,14 +215,14 @@ func (r *Replica) appendDecision(decision *commitlog.Decision) {
 // moveWindow tells the components of a new tip.
 func (r *Replica) moveWindow() {
 	view := r.getView()
-	r.pipeline.MoveWindow(view, r.voter.MoveWindow(view))
+	futureMessages := r.pipeline.MoveWindow(view, r.voter.MoveWindow(view))
 	r.updatePeerEpochs()
 	r.peers.Participation.UpdateEpoch(view)
 	r.updateRelays()
 	r.voter.Rejoin.Advance(view, r.peers)
 	r.updateSigning()
 	r.applyRejoinChanges()
-	for _, message := range r.pipeline.TakeFutureMessages() {
+	for _, message := range futureMessages {
 		if err := r.handleConsensusMessage(message.Sender, message.DecodeMessage(), message.ArrivalMs); err != nil {
 			message.Sender.RejectMessage(r.now, err)
 		}
@@ -243,11 +247,15 @@ func (r *Replica) updateSigning() {
 	}
 }
 
-// applyRejoinChanges shows the voter the votes that may be its own, and acts on a changed fence.
-func (r *Replica) applyRejoinChanges() {
-	for _, vote := range r.pipeline.TakeOwnVotes() {
+// checkOwnVotes shows the voter the votes that may be its own.
+func (r *Replica) checkOwnVotes(votes []chain.Vote) {
+	for _, vote := range votes {
 		r.voter.Rejoin.CheckOwnVote(r.getView(), vote)
 	}
+}
+
+// applyRejoinChanges acts on a changed fence.
+func (r *Replica) applyRejoinChanges() {
 	if r.voter.Rejoin.TakeChange() {
 		r.updateSigning()
 		r.peers.AnnounceState(r.getView())
