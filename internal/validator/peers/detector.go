@@ -5,22 +5,15 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/monotonic"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
-const (
-	// An answer may be late by minMargin plus the recent peak of the delays inside the site, which follows
-	// the load of the machines. A delay above maxPeakDelay is a failure and not load.
-	minMargin, maxPeakDelay = 50 * time.Millisecond, 250 * time.Millisecond
-	// lateWakeTolerance is how far past a deadline this validator may wake and still trust that deadline.
-	lateWakeTolerance = 20 * time.Millisecond
-	// After a pause of its own, a validator works through its queues for graceDuration and suspects nobody.
-	graceDuration = 500 * time.Millisecond
-)
+// An answer may be late by minMargin plus the recent peak of the delays inside the site, which follows
+// the load of the machines. A delay above maxPeakDelay is a failure and not load.
+const minMargin, maxPeakDelay = 50 * time.Millisecond, 250 * time.Millisecond
 
 // liveness is the detector's record of one connected peer.
 type liveness struct {
@@ -54,8 +47,7 @@ type liveness struct {
 // site now and then, which covers a watcher that stays silent. See journal/failure-detector.md.
 type detector struct {
 	Mesh
-	// buildProbe returns this validator's state.
-	buildProbe func(component.View) wire.Probe
+	blockLog BlockLog
 
 	links     []link // By site. The own site's gives only its round trip.
 	pending   []*probe
@@ -89,7 +81,6 @@ func (d *detector) setEpoch(view component.View, byName map[string]*Peer) {
 		}
 	}
 	d.members, d.hint = make([]*Peer, len(d.epoch.Validators)), wire.Suspicion{}
-	d.suspected = nil
 	for _, p := range byName {
 		d.addPeer(p)
 	}
@@ -99,31 +90,27 @@ func (d *detector) addPeer(p *Peer) {
 	if p.index = component.FindIndex(d.epoch, p.Name); p.index != component.NoValidator {
 		d.members[p.index] = p
 	}
+	d.recordChange()
+}
+
+// recordChange follows each change of who is connected or answers.
+func (d *detector) recordChange() {
 	d.revision++
 	d.needsEvaluation = true
 }
 
-func (d *detector) removePeer(p *Peer) {
-	if p.index != component.NoValidator {
-		d.members[p.index], p.index = nil, component.NoValidator
+// suspectPeer suspects p until it answers, in time, a probe that is sent at or after from. reporter may be nil.
+func (d *detector) suspectPeer(p *Peer, from time.Duration, reporter *Peer) {
+	if !p.hasFailedProbe {
+		d.recordChange()
 	}
-	d.revision++
-	d.needsEvaluation = true
+	p.hasFailedProbe = true
+	p.suspectedFrom = max(p.suspectedFrom, from)
+	p.reporter = reporter
 }
 
-func (d *detector) isLocal(p *Peer) bool {
-	return p.index != component.NoValidator && d.self != component.NoValidator &&
-		d.epoch.GetSiteIndex(p.index) == d.site
-}
-
-// isResponsive reports whether the validator with index is connected and answers.
-func (d *detector) isResponsive(index int) bool {
-	return index == d.self || d.members[index] != nil && !d.members[index].hasFailedProbe
-}
-
-func (d *detector) isSiteSlow(site int) bool { return d.links[site].state != linkHealthy }
-
-func (d *detector) getMargin() time.Duration {
+// GetMargin returns how late an answer may be, at the present load of the machines, before that means a failure.
+func (d *detector) GetMargin() time.Duration {
 	return minMargin + d.peakDelay + 2*d.env.GetPeakSchedulingDelay()
 }
 
@@ -134,7 +121,7 @@ func (d *detector) recordFrame(view component.View, p *Peer) {
 		d.recordDelay(view, p, view.Now-p.heardAt-watchInterval)
 	}
 	p.heardAt = view.Now
-	if p.hasFailedProbe && p.index != component.NoValidator && view.Now >= p.check.deadline+d.getMargin() {
+	if p.hasFailedProbe && p.index != component.NoValidator && view.Now >= p.check.deadline+d.GetMargin() {
 		d.checkPeer(view, p)
 	}
 }
@@ -145,7 +132,7 @@ func (d *detector) noticePause(now time.Duration) {
 		return
 	}
 	d.dueAt.Clear()
-	d.graceUntil = now + graceDuration
+	d.graceUntil = now + 2*maxPeakDelay // It works through its queues, and suspects nobody meanwhile.
 	for site := range d.links {
 		l := &d.links[site]
 		l.samples = slices.DeleteFunc(l.samples, func(sent *probe) bool {
@@ -161,6 +148,14 @@ func (d *detector) recordDelay(view component.View, p *Peer, delay time.Duration
 	}
 }
 
+func (d *detector) buildProbe(view component.View) wire.Probe {
+	baseHeight, _ := d.blockLog.GetRange()
+	return wire.Probe{
+		ClockMs: d.env.GetWallMs(), BaseHeight: baseHeight, FenceHeight: view.Fence, IsStopping: view.IsStopping,
+		RoundTrips: d.Links.ListRoundTrips(),
+	}
+}
+
 // checkPeer probes p, which must be in the epoch.
 func (d *detector) checkPeer(view component.View, p *Peer) *probe {
 	sent := d.startProbe(view.Now, d.epoch.GetSiteIndex(p.index))
@@ -173,7 +168,7 @@ func (d *detector) checkPeer(view component.View, p *Peer) *probe {
 
 func (d *detector) startProbe(now time.Duration, site int) *probe {
 	d.lastID = max(d.lastID+1, 1)
-	sent := &probe{id: d.lastID, site: site, sentAt: now, deadline: now + d.links[site].getTimeout() + d.getMargin()}
+	sent := &probe{id: d.lastID, site: site, sentAt: now, deadline: now + d.links[site].getTimeout() + d.GetMargin()}
 	d.pending, d.nextDeadline = append(d.pending, sent), min(d.nextDeadline, sent.deadline)
 	return sent
 }
@@ -207,9 +202,9 @@ func (d *detector) probeSite(view component.View, site int) {
 func (d *detector) handleAnswer(view component.View, p *Peer, id uint32) time.Duration {
 	site := d.epoch.GetSiteIndex(p.index)
 	l, sent := &d.links[site], p.check
-	sample := l.findSample(id)
-	if sample != nil {
-		sent = sample
+	sampleIndex := slices.IndexFunc(l.samples, func(sample *probe) bool { return sample.id == id })
+	if sampleIndex >= 0 {
+		sent = l.samples[sampleIndex]
 	}
 	if sent == nil || sent.id != id || sent.peer != p || sent.isAnswered {
 		return 0
@@ -217,13 +212,13 @@ func (d *detector) handleAnswer(view component.View, p *Peer, id uint32) time.Du
 	sent.isAnswered = true
 	sent.roundTrip = max(view.Now-sent.sentAt, 1) // The peer protocol encodes an unknown round trip as 0.
 	p.answeredProbeAt = max(p.answeredProbeAt, sent.sentAt)
-	if d.isLocal(p) && l.measured != 0 {
+	if site == d.site && l.measured != 0 {
 		d.recordDelay(view, p, sent.roundTrip-l.measured)
 	}
-	if sample != nil {
+	if sampleIndex >= 0 {
 		l.answeredAt = view.Now
 		l.measureRoundTrip()
-		if l.reporter != nil && sample.sentAt >= l.reportedAt && !sample.isOverdue {
+		if l.reporter != nil && sent.sentAt >= l.reportedAt && !sent.isOverdue {
 			l.reporter.chargeWrongHint(view.Now, l.reportedAt)
 			l.reporter = nil
 		}
@@ -231,7 +226,7 @@ func (d *detector) handleAnswer(view component.View, p *Peer, id uint32) time.Du
 	}
 	switch {
 	case !p.hasFailedProbe || sent.sentAt < p.suspectedFrom:
-	case sent.roundTrip > l.getTimeout()+d.getMargin():
+	case sent.roundTrip > l.getTimeout()+d.GetMargin():
 		if sent == p.check {
 			d.checkPeer(view, p)
 		}
@@ -239,8 +234,9 @@ func (d *detector) handleAnswer(view component.View, p *Peer, id uint32) time.Du
 		if p.reporter != nil {
 			p.reporter.chargeWrongHint(view.Now, sent.sentAt)
 		}
-		p.hasFailedProbe, p.reporter = false, nil
-		d.needsEvaluation = true
+		p.hasFailedProbe = false
+		p.reporter = nil
+		d.recordChange()
 	}
 	return sent.roundTrip
 }
@@ -264,8 +260,8 @@ func (d *detector) updateLink(view component.View, site int) {
 	}
 	// Each connection recovers from a failure of its link in its own time, and must show that it has.
 	for _, index := range d.epoch.GetSiteMembers(site) {
-		if p := d.members[index]; p != nil && previous == linkSlow && p.heardAt+holdDown < view.Now {
-			p.hasFailedProbe, p.suspectedFrom = true, view.Now
+		if p := d.members[index]; p != nil && previous == linkSlow && p.heardAt+SlowRoundTrip < view.Now {
+			d.suspectPeer(p, view.Now, p.reporter)
 			d.checkPeer(view, p)
 		}
 	}
@@ -282,8 +278,8 @@ func (d *detector) runTick(view component.View) {
 	d.needsEvaluation = true
 }
 
-// advance does what is due, and updates who is suspected.
-func (d *detector) advance(view component.View) {
+// Advance sends the heartbeats and probes that are due, and acts on those that are overdue.
+func (d *detector) Advance(view component.View) {
 	d.noticePause(view.Now)
 	if d.needsEvaluation || view.Now >= d.nextDeadline {
 		d.needsEvaluation = false
@@ -293,17 +289,7 @@ func (d *detector) advance(view component.View) {
 		if d.isActive(view) {
 			d.advanceRing(view)
 		}
-		var suspected chain.Bitmap
-		for index, p := range d.members {
-			if p != nil && p.hasFailedProbe {
-				suspected.Set(index)
-			}
-		}
 		d.sendHint()
-		if !slices.Equal(d.suspected, suspected) {
-			d.suspected = suspected
-			d.revision++
-		}
 	}
 	if d.needsEvaluation {
 		d.dueAt.Set(view.Now)
@@ -329,7 +315,7 @@ func (d *detector) expireProbes(view component.View) {
 		case now < sent.deadline || sent.isExtended:
 		case isSiteSilent && sent.site == d.site:
 			sent.deadline, sent.isExtended = now+maxPeakDelay, true
-		case now > sent.deadline+lateWakeTolerance: // The answer may wait in this validator's own queue.
+		case now > sent.deadline+watchInterval/2: // The answer may wait in this validator's own queue.
 			sent.deadline, sent.isExtended = now+minMargin, true
 		}
 		if sent.isAnswered || !d.hasReached(now, sent.deadline) {
@@ -341,11 +327,11 @@ func (d *detector) expireProbes(view component.View) {
 	for _, sent := range expired {
 		d.updateLink(view, sent.site)
 		if p := sent.peer; p != nil && p.answeredProbeAt < sent.sentAt {
-			if !p.hasFailedProbe && d.isLocal(p) {
+			if !p.hasFailedProbe && sent.site == d.site && p.index != component.NoValidator {
 				d.hint.Validators.Set(p.index)
 				d.env.Emit(event.PeerSuspected{Peer: p.Name})
 			}
-			p.hasFailedProbe, p.suspectedFrom, p.reporter = true, max(p.suspectedFrom, sent.sentAt), nil
+			d.suspectPeer(p, sent.sentAt, nil)
 		}
 	}
 }

@@ -7,22 +7,19 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
-const (
-	// A hint that turns out wrong costs its sender wrongHintCost, and hints beyond hintBurst are ignored.
-	wrongHintCost, hintBurst = 20 * time.Second, 30 * time.Second
-)
+// A hint that turns out wrong costs its sender wrongHintCost. With the debt of more than one, its hints are ignored.
+const wrongHintCost = 20 * time.Second
 
-// handleHint suspects what sender reports of its own site, and starts to check that.
-func (d *detector) handleHint(view component.View, sender *Peer, hint *wire.Suspicion) {
+// HandleSuspicion suspects what sender reports of its own site, and starts to check that.
+func (d *detector) HandleSuspicion(view component.View, sender *Peer, hint *wire.Suspicion) {
 	if hint.EpochNumber != d.epoch.Number || sender.index == component.NoValidator ||
-		d.avoided.Has(sender.index) || !sender.mayHint(view.Now) {
+		d.avoided.Has(sender.index) || sender.hintDebtUntil > view.Now+wrongHintCost {
 		return
 	}
 	senderSite := d.epoch.GetSiteIndex(sender.index)
 	for _, index := range d.epoch.GetSiteMembers(senderSite) {
 		if p := d.members[index]; p != nil && hint.Validators.Has(index) && !p.hasFailedProbe {
-			p.hasFailedProbe, p.suspectedFrom, p.reporter = true, view.Now, sender
-			d.needsEvaluation = true
+			d.suspectPeer(p, view.Now, sender)
 			d.checkPeer(view, p)
 		}
 	}

@@ -15,9 +15,6 @@ const (
 	sampleCount = 4
 	// maxSamples bounds the probes remembered per site.
 	maxSamples = 64
-
-	// A slow link stays out of use for holdDown after it recovers, since it may be slow only under load.
-	holdDown = time.Second
 )
 
 // probe is a request whose answer shows that a peer is alive, and measures the round trip to its site.
@@ -65,15 +62,6 @@ func (l *link) addSample(sent *probe) {
 	l.samples = slices.Delete(l.samples, 0, max(0, len(l.samples)-maxSamples))
 }
 
-func (l *link) findSample(id uint32) *probe {
-	for _, sent := range slices.Backward(l.samples) {
-		if sent.id == id {
-			return sent
-		}
-	}
-	return nil
-}
-
 func (l *link) measureRoundTrip() {
 	shortest, answerCount := component.Never, 0
 	for _, sent := range slices.Backward(l.samples) {
@@ -118,7 +106,7 @@ func (l *link) updateState(now time.Duration) {
 	case slowCount >= sampleCount || l.measured >= SlowRoundTrip:
 		l.state = linkSlow
 		l.reporter = nil
-		l.heldUntil = now + holdDown
+		l.heldUntil = now + SlowRoundTrip // It may be slow only under load.
 	case now < l.heldUntil:
 	case overdueCount >= sampleCount:
 		l.state, l.reporter = linkLate, nil

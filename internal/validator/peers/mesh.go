@@ -23,9 +23,9 @@ type Mesh struct {
 	epoch      *chain.Epoch
 	self, site int
 	members    []*Peer // By index in epoch; nil unless connected.
-	// A suspected validator seems to have failed. An avoided one is alive, but stopping, not voting or catching up.
-	suspected, avoided chain.Bitmap
-	revision           uint64
+	// An avoided validator may be alive, but is stopping, not voting or catching up.
+	avoided  chain.Bitmap
+	revision uint64
 }
 
 // GetRevision returns a number that changes whenever a choice of a member may.
@@ -68,9 +68,9 @@ func (m *Mesh) GetQuorumRoundTrip() time.Duration {
 	return 0
 }
 
-// IsAlive reports whether the validator with index is this one, or is connected and not suspected.
+// IsAlive reports whether the validator with index is this one, or is connected and answers probes.
 func (m *Mesh) IsAlive(index int) bool {
-	return index == m.self || m.members[index] != nil && !m.suspected.Has(index)
+	return index == m.self || m.members[index] != nil && !m.members[index].hasFailedProbe
 }
 
 // IsPreferred reports whether the validator with index is alive and not avoided.

@@ -8,9 +8,8 @@ import (
 )
 
 const (
-	// A peer may request servedBytesPerSecond, and servedBurst's worth at once.
+	// servedBytesPerSecond limits the answers to one peer.
 	servedBytesPerSecond = 32 << 20
-	servedBurst          = 300 * time.Millisecond
 	// wastedCheckCost allows 100 wasted checks a second in each budget, and wasteBurst's worth at once.
 	wastedCheckCost = 10 * time.Millisecond
 	wasteBurst      = time.Second
@@ -56,8 +55,6 @@ type RateLimits struct {
 	hintDebtUntil, lastWrongHint time.Duration
 }
 
-func (l *RateLimits) mayHint(now time.Duration) bool { return l.hintDebtUntil <= now+hintBurst }
-
 // chargeWrongHint charges once for the hint that arrived at arrivedAt, however many failures it reported.
 func (l *RateLimits) chargeWrongHint(now, arrivedAt time.Duration) {
 	if arrivedAt != l.lastWrongHint {
@@ -67,11 +64,7 @@ func (l *RateLimits) chargeWrongHint(now, arrivedAt time.Duration) {
 
 // TryServe reports whether the peer may have an answer of byteCount bytes now, and if so charges it.
 func (l *RateLimits) TryServe(now time.Duration, byteCount int) bool {
-	if l.served.IsSpent(now, servedBurst) {
-		return false
-	}
-	l.ChargeServedBytes(now, byteCount)
-	return true
+	return l.served.TryCharge(now, byteCount, servedBytesPerSecond)
 }
 
 // ChargeServedBytes charges an answer that is already sent.

@@ -13,7 +13,7 @@ import (
 )
 
 func TestServedBytesAreLimitedToTheRateAndSurviveAReconnection(t *testing.T) {
-	const answerBytes, duration = 1 << 20, 10 * time.Second
+	const answerBytes, duration, servedBurst = 1 << 20, 10 * time.Second, 300 * time.Millisecond
 	f := componenttest.New(t, 1, 4)
 	table := connectAll(f)
 	p, servedBytes := table.ListPeers()[0], 0

@@ -1,7 +1,6 @@
 package peers
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -38,9 +37,9 @@ func (l *Links) ListRoundTrips() []time.Duration { return l.roundTrips[l.site] }
 // GetRoundTrip returns the direct round trip to site, or 0 if it is unknown.
 func (l *Links) GetRoundTrip(site int) time.Duration { return l.roundTrips[l.site][site] }
 
-// GetLongestRoundTrip returns the longest direct round trip to a site that is not slow.
-func (l *Links) GetLongestRoundTrip() (longest time.Duration) {
-	for _, roundTrip := range l.roundTrips[l.site] {
+// findLongestHealthy returns the longest of roundTrips that stands for no late or slow link, or 0.
+func findLongestHealthy(roundTrips []time.Duration) (longest time.Duration) {
+	for _, roundTrip := range roundTrips {
 		if roundTrip < LateRoundTrip {
 			longest = max(longest, roundTrip)
 		}
@@ -59,20 +58,26 @@ func (l *Links) CopyRoundTrips() (matrix [][]time.Duration) {
 // BuildRoute returns the parent of each site on the way from the local one: on the fastest route, or else avoiding
 // transit sites. Sites beyond SlowRoundTrip are left out unless includeSlow is set.
 func (l *Links) BuildRoute(isFastest, includeSlow bool) []byte {
+	transitPenalty := directTransitPenalty
 	if isFastest {
-		return l.buildRoute(fastestTransitPenalty, includeSlow)
+		transitPenalty = fastestTransitPenalty
 	}
-	return l.buildRoute(directTransitPenalty, includeSlow)
+	route, costs := l.findShortestPaths(l.site, transitPenalty)
+	for site, cost := range costs {
+		if cost >= SlowRoundTrip && !includeSlow {
+			route[site] = wire.NoSite
+		}
+	}
+	return route
 }
 
-// buildRoute returns the shortest-path tree from the local site, in which each transit costs transitPenalty.
-func (l *Links) buildRoute(transitPenalty time.Duration, includeSlow bool) []byte {
-	costs := slices.Clone(l.roundTrips[l.site])
-	route, isFinal := make([]byte, len(costs)), make([]bool, len(costs))
-	for site := range route {
-		route[site] = byte(l.site)
-	}
-	route[l.site], isFinal[l.site] = wire.NoSite, true
+// findShortestPaths returns each site's parent and round trip from source. Each transit costs transitPenalty.
+func (l *Links) findShortestPaths(source int, transitPenalty time.Duration) (route []byte, costs []time.Duration) {
+	costs = slices.Clone(l.roundTrips[source])
+	route = slices.Repeat([]byte{byte(source)}, len(costs))
+	route[source] = wire.NoSite
+	isFinal := make([]bool, len(costs))
+	isFinal[source] = true
 	for range len(costs) - 1 {
 		nearest := -1
 		for site, cost := range costs {
@@ -81,9 +86,6 @@ func (l *Links) buildRoute(transitPenalty time.Duration, includeSlow bool) []byt
 			}
 		}
 		isFinal[nearest] = true
-		if costs[nearest] >= SlowRoundTrip && !includeSlow {
-			route[nearest] = wire.NoSite
-		}
 		if costs[nearest] == 0 || costs[nearest] >= SlowRoundTrip {
 			continue
 		}
@@ -94,7 +96,7 @@ func (l *Links) buildRoute(transitPenalty time.Duration, includeSlow bool) []byt
 			}
 		}
 	}
-	return route
+	return route, costs
 }
 
 // FindHandoverSite returns the nearest other site if the links to all of them are slow, or else -1.
@@ -112,24 +114,12 @@ func (l *Links) FindHandoverSite() int {
 	return nearest
 }
 
-// ComputeShortestRoundTrips returns the round trips between all sites over their fastest routes. An
-// unknown one is taken from the opposite direction, or else is 0.
-func (l *Links) ComputeShortestRoundTrips() [][]time.Duration {
-	matrix := l.CopyRoundTrips()
-	for source, row := range matrix {
-		for target := range row {
-			row[target] = cmp.Or(row[target], l.roundTrips[target][source])
-		}
-		row[source] = 0
+// computeDiameter returns the longest round trip between two sites over their fastest route, unless that is slow.
+func (l *Links) computeDiameter() (diameter time.Duration) {
+	for source := range l.roundTrips {
+		_, costs := l.findShortestPaths(source, fastestTransitPenalty)
+		costs[source] = 0
+		diameter = max(diameter, findLongestHealthy(costs))
 	}
-	for transit := range matrix {
-		for _, row := range matrix {
-			for target, leg := range matrix[transit] {
-				if row[transit] > 0 && leg > 0 {
-					row[target] = min(row[target], row[transit]+leg+fastestTransitPenalty)
-				}
-			}
-		}
-	}
-	return matrix
+	return diameter
 }

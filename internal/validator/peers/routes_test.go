@@ -21,18 +21,18 @@ func buildLinks(toFirstMs, toSecondMs, betweenMs int) *Links {
 
 func TestRouteUsesATransitSiteOnlyIfItGainsMoreThanThePenalty(t *testing.T) {
 	direct, transit := []byte{wire.NoSite, 0, 0}, []byte{wire.NoSite, 0, 1}
-	require.Equal(t, transit, buildLinks(160, 280, 70).buildRoute(fastestTransitPenalty, false))
-	require.Equal(t, direct, buildLinks(160, 280, 70).buildRoute(directTransitPenalty, false))
-	require.Equal(t, transit, buildLinks(160, 5000, 70).buildRoute(directTransitPenalty, false))
-	require.Equal(t, direct, buildLinks(0, 280, 70).buildRoute(fastestTransitPenalty, false),
+	require.Equal(t, transit, buildLinks(160, 280, 70).BuildRoute(true, false))
+	require.Equal(t, direct, buildLinks(160, 280, 70).BuildRoute(false, false))
+	require.Equal(t, transit, buildLinks(160, 5000, 70).BuildRoute(false, false))
+	require.Equal(t, direct, buildLinks(0, 280, 70).BuildRoute(true, false),
 		"an unmeasured link is no transit")
 }
 
 func TestSlowSiteIsLeftOutOfRoutesAndHandsItsBatchesToTheNearest(t *testing.T) {
 	links := buildLinks(100, 5000, 5000)
-	require.Equal(t, []byte{wire.NoSite, 0, wire.NoSite}, links.buildRoute(fastestTransitPenalty, false))
-	require.Equal(t, []byte{wire.NoSite, 0, 0}, links.buildRoute(fastestTransitPenalty, true))
-	require.Equal(t, 100*time.Millisecond, links.GetLongestRoundTrip())
+	require.Equal(t, []byte{wire.NoSite, 0, wire.NoSite}, links.BuildRoute(true, false))
+	require.Equal(t, []byte{wire.NoSite, 0, 0}, links.BuildRoute(true, true))
+	require.Equal(t, 100*time.Millisecond, findLongestHealthy(links.ListRoundTrips()))
 	require.Equal(t, -1, links.FindHandoverSite())
 	require.Equal(t, 2, buildLinks(5000, 4000, 100).FindHandoverSite())
 }

@@ -38,6 +38,11 @@ type Peer struct {
 	index int // In the epoch after the tip, or component.NoValidator.
 }
 
+// NewDetachedPeer returns a peer with its own rate limits that belongs to no Table, and so has no part in consensus.
+func NewDetachedPeer(env *component.Environment, name string) *Peer {
+	return &Peer{Name: name, RateLimits: &RateLimits{env: env, peerName: name}, index: component.NoValidator}
+}
+
 // BlockLog tells which blocks this validator can serve.
 type BlockLog interface {
 	GetRange() (base, height uint64)
@@ -45,15 +50,13 @@ type BlockLog interface {
 
 // Table holds the connected peers.
 type Table struct {
-	env      *component.Environment
-	blockLog BlockLog
+	detector
+	// Mesh is usable after the first UpdateRelays.
+	Mesh *Mesh
 
 	byName     map[string]*Peer
 	sorted     []*Peer                // The values of byName, sorted by name.
 	rateLimits map[string]*RateLimits // They outlast connections.
-	detector   detector
-	// Mesh is usable after the first UpdateRelays.
-	Mesh *Mesh
 	// Participation tracks who votes and proposes.
 	Participation *Participation
 	// HasOnlyLocalPeers is set on an observer, which measures no round trips.
@@ -63,15 +66,13 @@ type Table struct {
 	heightProof                  heightProof
 	isAnyWaiting                 bool
 	networkRoundTrip             time.Duration
-	// fencedHeight is the last height at which this validator was below its fence.
-	fencedHeight uint64
 }
 
 // NewTable returns a table without peers.
 func NewTable(env *component.Environment, blockLog BlockLog) *Table {
-	t := &Table{env: env, blockLog: blockLog, byName: map[string]*Peer{}, rateLimits: map[string]*RateLimits{}}
-	t.Participation = &Participation{env: env, peersByName: t.byName, detector: &t.detector}
-	t.detector = detector{Mesh: Mesh{env: env}, buildProbe: t.buildProbe}
+	t := &Table{byName: map[string]*Peer{}, rateLimits: map[string]*RateLimits{}}
+	t.detector = detector{Mesh: Mesh{env: env}, blockLog: blockLog}
+	t.Participation = &Participation{table: t}
 	t.Mesh = &t.detector.Mesh
 	return t
 }
@@ -84,7 +85,7 @@ func (t *Table) AddPeer(view component.View, name string) *Peer {
 		return cmp.Compare(p.Name, name)
 	})
 	t.byName[name], t.sorted = p, slices.Insert(t.sorted, index, p)
-	t.detector.addPeer(p)
+	t.addPeer(p)
 	t.SendProbe(view, name)
 	return p
 }
@@ -93,7 +94,11 @@ func (t *Table) AddPeer(view component.View, name string) *Peer {
 func (t *Table) RemovePeer(p *Peer) {
 	delete(t.byName, p.Name)
 	t.sorted = slices.DeleteFunc(t.sorted, func(other *Peer) bool { return other == p })
-	t.detector.removePeer(p)
+	if p.index != component.NoValidator {
+		t.members[p.index] = nil
+		p.index = component.NoValidator
+	}
+	t.recordChange()
 }
 
 // FindPeer returns the connected peer with name, or nil.
@@ -106,38 +111,14 @@ func (t *Table) ListPeers() []*Peer { return t.sorted }
 func (t *Table) RecordFrame(view component.View, sender *Peer, height uint64) {
 	sender.Height, sender.HasHeight = height, true
 	t.claimedHeight = max(t.claimedHeight, height)
-	t.detector.recordFrame(view, sender)
-}
-
-// Advance sends the heartbeats and probes that are due, and acts on those that are overdue.
-func (t *Table) Advance(view component.View) { t.detector.advance(view) }
-
-// HandleSuspicion takes a peer's hint that validators or links have failed.
-func (t *Table) HandleSuspicion(view component.View, sender *Peer, hint *wire.Suspicion) {
-	t.detector.handleHint(view, sender, hint)
+	t.recordFrame(view, sender)
 }
 
 // RunTick recomputes what depends on all peers.
 func (t *Table) RunTick(view component.View) {
-	if view.Fence > view.Height {
-		t.fencedHeight = view.Height
-	}
-	t.detector.runTick(view)
-	t.updateSummary(view)
-	t.networkRoundTrip = 0
-	for _, roundTrip := range slices.Concat(t.Mesh.Links.ComputeShortestRoundTrips()...) {
-		if roundTrip < LateRoundTrip {
-			t.networkRoundTrip = max(t.networkRoundTrip, min(roundTrip, MaxRoundTrip))
-		}
-	}
-}
-
-func (t *Table) buildProbe(view component.View) wire.Probe {
-	baseHeight, _ := t.blockLog.GetRange()
-	return wire.Probe{
-		ClockMs: t.env.GetWallMs(), BaseHeight: baseHeight, FenceHeight: view.Fence, IsStopping: view.IsStopping,
-		RoundTrips: t.Mesh.Links.ListRoundTrips(),
-	}
+	t.runTick(view)
+	t.RefreshClaims(view)
+	t.networkRoundTrip = min(t.Links.computeDiameter(), MaxRoundTrip)
 }
 
 // SendProbe tells one peer this validator's state.
@@ -152,7 +133,7 @@ func (t *Table) AnnounceState(view component.View) {
 	for _, p := range t.sorted {
 		t.env.SendControl(p.Name, &probe)
 	}
-	t.updateSummary(view)
+	t.RefreshClaims(view)
 }
 
 // HandleProbe records and answers a probe. It reports whether sender has started or stopped waiting
@@ -169,21 +150,21 @@ func (t *Table) HandleProbe(view component.View, sender *Peer, probe *wire.Probe
 		t.env.SendControl(sender.Name, &reply)
 	}
 	if hasChanged = t.isWaiting(view, sender.IsStopping, sender.FenceHeight) != wasWaiting; hasChanged {
-		t.updateSummary(view)
+		t.RefreshClaims(view)
 	}
 	return hasChanged
 }
 
 func (t *Table) recordRoundTrips(view component.View, sender *Peer, probe *wire.Probe) {
-	if site := view.Epoch.GetSiteIndex(sender.index); site != t.detector.site &&
+	if site := view.Epoch.GetSiteIndex(sender.index); site != t.site &&
 		len(probe.RoundTrips) == len(view.Epoch.Sites) {
-		t.detector.handleRoundTripReport(sender, site, probe.RoundTrips)
+		t.handleRoundTripReport(sender, site, probe.RoundTrips)
 	}
 	if probe.ReplyID == 0 {
 		return
 	}
 	// The offset's error is up to half the round trip, so a pause at either end would look like a wrong clock.
-	roundTrip := t.detector.handleAnswer(view, sender, probe.ReplyID)
+	roundTrip := t.handleAnswer(view, sender, probe.ReplyID)
 	if roundTrip > 0 && roundTrip < SlowRoundTrip {
 		sender.ClockOffset = time.UnixMilli(probe.ClockMs).Sub(t.env.Clock.GetWallTime().Add(-roundTrip / 2))
 	}
@@ -193,7 +174,8 @@ func (t *Table) isWaiting(view component.View, isStopping bool, fence uint64) bo
 	return isStopping || fence > view.Height && fence <= view.Height+2*t.env.PipelineDepth+2
 }
 
-func (t *Table) updateSummary(view component.View) {
+// RefreshClaims recomputes the heights that the peers claim. An observer calls it in place of Advance and RunTick.
+func (t *Table) RefreshClaims(view component.View) {
 	t.claimedHeight, t.networkHeight = 0, 0
 	t.isAnyWaiting = t.isWaiting(view, view.IsStopping, view.Fence)
 	var stake uint64
@@ -251,12 +233,12 @@ func (t *Table) GetRoundTrip(view component.View, p *Peer) time.Duration {
 	if t.HasOnlyLocalPeers || view.Self != component.NoValidator && site == view.Epoch.GetSiteIndex(view.Self) {
 		assumed = localRoundTrip
 	}
-	return cmp.Or(t.Mesh.Links.GetRoundTrip(site), assumed)
+	return cmp.Or(t.Links.GetRoundTrip(site), assumed)
 }
 
-// GetLongestRoundTrip returns the longest round trip from this site to one that is not slow.
+// GetLongestRoundTrip returns the longest direct round trip from this site to one that is not slow.
 func (t *Table) GetLongestRoundTrip() time.Duration {
-	return min(cmp.Or(t.Mesh.Links.GetLongestRoundTrip(), MaxRoundTrip), MaxRoundTrip)
+	return min(cmp.Or(findLongestHealthy(t.Links.ListRoundTrips()), MaxRoundTrip), MaxRoundTrip)
 }
 
 // GetNetworkRoundTrip returns the longest round trip between any two sites that are not slow.
@@ -265,10 +247,10 @@ func (t *Table) GetNetworkRoundTrip() time.Duration { return t.networkRoundTrip 
 // UpdateRelays keeps relay work away from the validators that are excluded, stopping, not voting or rate-limited.
 func (t *Table) UpdateRelays(view component.View, excluded chain.Bitmap) {
 	avoided := slices.Clone(excluded)
-	if t.detector.epoch != view.Epoch {
-		t.detector.setEpoch(view, t.byName)
+	if t.epoch != view.Epoch {
+		t.setEpoch(view, t.byName)
 	}
-	for index, p := range t.detector.members {
+	for index, p := range t.members {
 		// A validator that is not connected now is avoided too, since it will be behind when it returns.
 		isPoorRelay := p == nil || p.IsStopping || t.Participation.hasStoppedVoting(view, index) ||
 			p.isIgnoredAsRelay(view.Now)
@@ -280,9 +262,9 @@ func (t *Table) UpdateRelays(view component.View, excluded chain.Bitmap) {
 			avoided.Set(index)
 		}
 	}
-	if !slices.Equal(t.detector.avoided, avoided) {
-		t.detector.avoided = avoided
-		t.detector.revision++
+	if !slices.Equal(t.avoided, avoided) {
+		t.avoided = avoided
+		t.revision++
 	}
 }
 

@@ -1,7 +1,7 @@
 package peers
 
 import (
-	"time"
+	"slices"
 
 	"github.com/wickerline/wickerline/internal/validator/component"
 )
@@ -18,9 +18,6 @@ const (
 	VerdictFailed
 )
 
-// minReportedSilence separates, for operators, a peer that has stopped from one that answered a probe late.
-const minReportedSilence = 2 * time.Second
-
 // GetVerdict returns the verdict on the validator with index in the epoch of view.
 func (t *Table) GetVerdict(view component.View, index int) Verdict {
 	p := t.byName[view.Epoch.Validators[index].Name] // The detector may still have the previous epoch.
@@ -29,26 +26,40 @@ func (t *Table) GetVerdict(view component.View, index int) Verdict {
 		return VerdictHealthy
 	case p == nil || p.hasFailedProbe && p.reporter == nil:
 		return VerdictFailed
-	case p.hasFailedProbe || t.detector.epoch == view.Epoch &&
-		(t.Participation.hasStoppedVoting(view, index) || t.Participation.isSiteSlow(view, index)):
+	case p.hasFailedProbe || t.epoch == view.Epoch &&
+		(t.Participation.hasStoppedVoting(view, index) || t.isBehindFailedLink(index)):
 		return VerdictSuspected
 	}
 	return VerdictHealthy
 }
 
-// IsSilent reports whether the peer has failed a probe and has sent nothing for a while.
-func (p *Peer) IsSilent(view component.View) bool {
-	return p.hasFailedProbe && view.Now-p.heardAt >= minReportedSilence
+func (t *Table) isBehindFailedLink(index int) bool {
+	return t.links[t.epoch.GetSiteIndex(index)].state != linkHealthy
 }
 
-// GetMargin returns how late an answer may be, at the present load of the machines, before that means a failure.
-func (t *Table) GetMargin() time.Duration { return t.detector.getMargin() }
+// IsSilent reports whether the peer has failed a probe and has sent nothing since the one before. For operators that
+// separates a peer that has stopped from one that answered late.
+func (p *Peer) IsSilent(view component.View) bool {
+	return p.hasFailedProbe && view.Now-p.heardAt >= backgroundInterval
+}
 
 // HasResponsiveQuorum reports whether the validators that have not failed form a quorum.
 func (t *Table) HasResponsiveQuorum(view component.View) bool {
+	return t.hasQuorumOf(view, VerdictHealthy, VerdictSuspected)
+}
+
+// IsCutOff reports whether the chain can commit without this validator learning of it: it is no member, or it has
+// stopped committing and the validators that it does not hear form a quorum. In a stall with more than a third of stake
+// connected, it is current.
+func (t *Table) IsCutOff(view component.View) bool {
+	return view.Self == component.NoValidator ||
+		view.Now >= view.ProgressAt+MaxRoundTrip && t.hasQuorumOf(view, VerdictSuspected, VerdictFailed)
+}
+
+func (t *Table) hasQuorumOf(view component.View, verdicts ...Verdict) bool {
 	var stake uint64
 	for index, validator := range view.Epoch.Validators {
-		if t.GetVerdict(view, index) != VerdictFailed {
+		if slices.Contains(verdicts, t.GetVerdict(view, index)) {
 			stake += validator.Stake
 		}
 	}

@@ -23,10 +23,6 @@ func (d *detector) isActive(view component.View) bool {
 	return d.self != component.NoValidator && !d.avoided.Has(d.self) && view.Now < view.ProgressAt+activeDuration
 }
 
-// canWatch reports whether the validator with index takes part in the ring and the monitors. One that is catching up
-// is too busy to tell another's silence from its own.
-func (d *detector) canWatch(index int) bool { return d.isResponsive(index) && !d.avoided.Has(index) }
-
 func (d *detector) advanceLinks(view component.View) {
 	for site := range d.links {
 		l := &d.links[site]
@@ -60,19 +56,20 @@ func (d *detector) isMonitor(view component.View, site int) bool {
 	members := d.epoch.GetSiteMembers(d.site)
 	first := uint64(site*max(1, len(members)/len(d.links))) + view.Height/monitorTermHeights
 	for offset := range uint64(len(members)) {
-		if index := members[(first+offset)%uint64(len(members))]; d.canWatch(index) {
+		if index := members[(first+offset)%uint64(len(members))]; d.IsPreferred(index) {
 			return index == d.self
 		}
 	}
 	return false
 }
 
-// findNeighbor returns the next validator of the site's ring in direction 1 or -1, or nil.
+// findNeighbor returns the next validator of the site's ring in direction 1 or -1, or nil. One that is catching up is
+// too busy to tell another's silence from its own, and is neither in the ring nor a monitor.
 func (d *detector) findNeighbor(direction int) *Peer {
 	members := d.epoch.GetSiteMembers(d.site)
 	own := slices.Index(members, d.self) + len(members)
 	for distance := 1; distance < len(members); distance++ {
-		if index := members[(own+direction*distance)%len(members)]; d.canWatch(index) {
+		if index := members[(own+direction*distance)%len(members)]; d.IsPreferred(index) {
 			return d.members[index]
 		}
 	}
@@ -91,7 +88,7 @@ func (d *detector) advanceRing(view component.View) {
 		d.env.Outbox.SendHeartbeat(d.findNeighbor(1).Name)
 	}
 	d.hasReached(view.Now, d.nextBeat)
-	silentAt := max(d.watched.heardAt, d.watchedAt) + watchInterval + d.getMargin()/2
+	silentAt := max(d.watched.heardAt, d.watchedAt) + watchInterval + d.GetMargin()/2
 	if p := d.watched; p.check != nil && !p.check.isAnswered && !p.check.isOverdue ||
 		!d.hasReached(view.Now, silentAt) {
 		return
