@@ -176,7 +176,12 @@ func (a assembler) acceptExecution(view component.View, c *candidate) {
 	c.Execution = c.job.Result
 	c.executedAt.Set(a.env.Clock.GetMonotonic())
 	a.env.Emit(event.BlockExecuted{Height: c.Height, Hash: c.Hash, ParentHash: c.block.Header.ParentHash})
-	c.IsFull = c.CountBytes()+chain.MaxBatchBytes+blockOverheadBytes > view.Epoch.Parameters.MaxBlockBytes
+	c.IsFull = isFullBlock(c, view.Epoch)
+}
+
+// isFullBlock reports whether c may have had no capacity for a pending batch.
+func isFullBlock(c *candidate, epoch *chain.Epoch) bool {
+	return c.CountBytes()+chain.MaxBatchBytes+blockOverheadBytes > epoch.Parameters.MaxBlockBytes
 }
 
 // saveEarly starts to save a block of round 0, so that it is durable by the time of a precommit. Later

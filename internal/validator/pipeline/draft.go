@@ -5,24 +5,29 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger"
+	"github.com/wickerline/wickerline/internal/monotonic"
 	"github.com/wickerline/wickerline/internal/validator/commitlog"
 	"github.com/wickerline/wickerline/internal/validator/component"
 )
 
-// draft is a block that this validator has selected, and is executing. Its header lacks the results.
+// draft is a block that this validator has selected, and is executing. Its header lacks the parent and the results.
 type draft struct {
 	block *chain.Block
 	job   *commitlog.ExecutionJob
+	// awaitsParentSince is when the execution was found done while the parent's proposal was missing.
+	awaitsParentSince monotonic.Optional
 }
 
 // buildBlockIfDue takes a new block through its selection and execution, and returns it once its header is complete.
+// The selection is repeated if the parent's proposal differs from its order, or is so late that the block would be stale.
 func (p *proposer) buildBlockIfDue(view component.View, heights window, state *heightState) *candidate {
-	parent, ancestors, isComplete := heights.findParent(state.height, p.log.GetTip())
-	if !isComplete {
+	parent, ancestors, isKnown := heights.findExpectedParent(state.height, p.log.GetTip())
+	if !isKnown {
 		return nil
 	}
+	_, _, hasParent := heights.findParent(state.height, p.log.GetTip())
 	if d := state.draft; d == nil || d.block.Header.Round != state.machine.GetRound() ||
-		d.block.Header.ParentHash != parent.Hash || d.job.Parent != parent.Execution {
+		d.job.Parent != parent.Execution || hasParent && view.Now > d.awaitsParentSince.GetOr(view.Now)+processingMargin {
 		state.draft = p.startDraftIfDue(view, state, parent, ancestors)
 		if state.draft != nil {
 			p.sendOrder(view, heights, state)
@@ -31,7 +36,11 @@ func (p *proposer) buildBlockIfDue(view component.View, heights window, state *h
 	if state.draft == nil || !state.draft.job.IsDone {
 		return nil
 	}
-	return p.finishDraft(view, state)
+	if !hasParent {
+		state.draft.awaitsParentSince.SetIfAbsent(view.Now)
+		return nil
+	}
+	return p.finishDraft(view, state, parent.Hash)
 }
 
 func (p *proposer) startDraftIfDue(
@@ -63,7 +72,7 @@ func (p *proposer) startDraftIfDue(
 	manifest := &chain.Manifest{Evidence: input.Evidence, BatchIDs: chain.ListBatchIDs(input.Batches)}
 	manifest.Header = &chain.Header{
 		ChainID: p.env.ChainID, Height: state.height, Round: state.machine.GetRound(), Proposer: state.self,
-		TimeMs: timeMs, ParentHash: parent.Hash, DataHash: chain.ComputeDataHash(manifest.BatchIDs, input.Evidence),
+		TimeMs: timeMs, DataHash: chain.ComputeDataHash(manifest.BatchIDs, input.Evidence),
 		EpochHash: state.epoch.GetHash(),
 	}
 	if !state.epoch.Parameters.GetProtocol().HasRankedProposers {
@@ -72,7 +81,7 @@ func (p *proposer) startDraftIfDue(
 	return &draft{block: &chain.Block{Manifest: manifest, Batches: input.Batches}, job: job}
 }
 
-func (p *proposer) finishDraft(view component.View, state *heightState) *candidate {
+func (p *proposer) finishDraft(view component.View, state *heightState, parentHash chain.Hash) *candidate {
 	block, job := state.draft.block, state.draft.job
 	state.draft = nil
 	if job.Err != nil {
@@ -80,6 +89,7 @@ func (p *proposer) finishDraft(view component.View, state *heightState) *candida
 		return nil
 	}
 	header := block.Header
+	header.ParentHash = parentHash
 	header.OperationCount = len(job.Result.Results)
 	header.ResultsRoot = job.Result.Tree.GetRoot()
 	header.StateHash = job.Result.StateHash

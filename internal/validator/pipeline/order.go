@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/wickerline/wickerline/chain"
@@ -13,7 +14,7 @@ import (
 
 // A proposer must execute its parent before it can select, and a header holds the results. So each would wait first for
 // its predecessor's execution of the parent, and then for its own. With the predecessor's order, the two run at the same
-// time. A false order costs its receiver one execution. See journal/orders.md.
+// time, and it selects on the result. A false order costs its receiver two executions. See journal/orders.md.
 
 // sendOrder sends the draft of state to the proposer that follows this validator's run. That needs the orders of the
 // whole run, or its ledger would fall behind by the first.
@@ -36,6 +37,9 @@ func (p *Pipeline) HandleOrder(view component.View, sender *peers.Peer, order *w
 	}
 	state.order = &candidate{Assembly: p.assembler.pool.OpenAssembly()}
 	state.order.SetCompactBlock(order.CompactBlock)
+	state.order.Height = state.height
+	state.order.TimeMs = order.Header.TimeMs
+	state.order.ProposedAt = commitlog.EstimateProposalTime(p.env, view.Now, order.Header.TimeMs)
 }
 
 // advanceOrder starts to execute the order of state once its batches and its parent are there. It follows the turns
@@ -50,10 +54,32 @@ func (a assembler) advanceOrder(heights window, state *heightState) {
 		return
 	}
 	order.ResolveCompactBlock(false)
-	parent, _, isComplete := heights.findParent(state.height, a.log.GetTip())
-	if order.block = order.BuildBlock(); order.block != nil && isComplete && order.block.Header.ParentHash == parent.Hash {
+	parent, _, isKnown := heights.findExpectedParent(state.height, a.log.GetTip())
+	if order.block = order.BuildBlock(); order.block != nil && isKnown {
+		order.IsFull = isFullBlock(order, state.epoch)
 		order.job = a.startExecution(state, order, parent, a.log.StartExecution)
 	}
+}
+
+// findExpectedParent is findParent, except that the parent's proposal may still be on its way. The parent is then this
+// validator's block whose proposal waits for its sync, or an executed order, which has no hash. The grandparent always
+// has its proposal, so orders cannot outrun proposals.
+func (w window) findExpectedParent(
+	height uint64, tip commitlog.BlockReference,
+) (parent commitlog.BlockReference, ancestors []*candidate, isKnown bool) {
+	lower := w.findHeight(height - 1)
+	if lower == nil || lower.getProposal() != nil || lower.findLikelyWinner() != nil {
+		return w.findParent(height, tip)
+	}
+	grandparent, ancestors, isComplete := w.findParent(height-1, tip)
+	c := cmp.Or(lower.findCandidate(lower.unsentProposal), lower.order)
+	if !isComplete || c == nil || c.job == nil || c.job.Result == nil || c.job.Parent != grandparent.Execution ||
+		c.block.Header.Round != lower.machine.GetRound() {
+		return parent, nil, false
+	}
+	parent = c.BlockReference
+	parent.Execution = c.job.Result
+	return parent, append(ancestors, c), true
 }
 
 // findOrderJob returns the execution of the order if that has had every input of the block with header, or nil.

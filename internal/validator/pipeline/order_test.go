@@ -3,6 +3,7 @@ package pipeline
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -31,6 +32,7 @@ func newOrderFixture(t *testing.T) (*fixture, *chain.CommittedBlock) {
 // receiveOrder passes the order of block, changed by change, and runs what it starts.
 func (f *fixture) receiveOrder(sender int, block *chain.CommittedBlock, change func(*chain.Header)) {
 	header := *block.Header
+	header.ParentHash = chain.Hash{}
 	header.ResultsRoot = chain.Hash{}
 	header.StateHash = chain.Hash{}
 	header.NextEpochHash = chain.Hash{}
@@ -57,7 +59,6 @@ func TestBlockUsesTheExecutionOfItsOrderOnlyIfEveryInputIsEqual(t *testing.T) {
 		"equal":        {func(*chain.Header) {}, 1},
 		"other time":   {func(h *chain.Header) { h.TimeMs++ }, 2},
 		"other data":   {func(h *chain.Header) { h.DataHash[0]++ }, 1},
-		"other parent": {func(h *chain.Header) { h.ParentHash[0]++ }, 1},
 		"no proposer":  {func(h *chain.Header) { h.Proposer = 4000 }, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -92,4 +93,73 @@ func TestOnlyTheFirstOrderOfTheExpectedProposerIsExecuted(t *testing.T) {
 		f.receiveOrder(proposer, block, func(h *chain.Header) { h.TimeMs += offsetMs })
 	}
 	require.Equal(t, countBefore+1, f.countExecutions())
+}
+
+// takeOrders runs the turns of height, and returns the orders that they have sent.
+func (f *fixture) takeOrders(height uint64) []*wire.Order {
+	f.advanceHeight(height)
+	orders, _ := componenttest.ListMessages[*wire.Order](f.TakeSent())
+	return orders
+}
+
+func (f *fixture) findOwnProposal(height uint64) *chain.Header {
+	state := f.pipeline.heights.findHeight(height)
+	if proposal := state.getProposal(); proposal != nil {
+		return state.findHeader(proposal.BlockHash)
+	}
+	return nil
+}
+
+func TestProposerSelectsOnAnOrderAndAgainIfTheProposalDiffersOrIsLate(t *testing.T) {
+	for name, test := range map[string]struct {
+		timeOffsetMs    int64
+		proposalDelay   time.Duration
+		isSelectedAgain bool
+	}{
+		"equal":       {0, processingMargin, false},
+		"false order": {1, 0, true},
+		"late":        {0, processingMargin + time.Millisecond, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, parent := newOrderFixture(t)
+			height := parent.Header.Height + 1
+			f.TakeSent()
+			f.receiveOrder(f.getProposer(parent), parent, func(h *chain.Header) { h.TimeMs += test.timeOffsetMs })
+			f.View.Now += chain.IdleBlockIntervalMs * time.Millisecond
+			orders := f.takeOrders(height)
+			require.Len(t, orders, 1)
+			require.Nil(t, f.findOwnProposal(height))
+			require.Empty(t, f.takeOrders(height+1), "the grandparent has no proposal")
+
+			f.View.Now += test.proposalDelay
+			f.receiveBlock(parent)
+			if test.isSelectedAgain {
+				f.View.Now += chain.IdleBlockIntervalMs * time.Millisecond
+			}
+			require.Equal(t, test.isSelectedAgain, len(f.takeOrders(height)) > 0)
+			header := f.findOwnProposal(height)
+			require.Equal(t, parent.Header.ComputeHash(), header.ParentHash)
+			require.Equal(t, test.isSelectedAgain, header.TimeMs != orders[0].Header.TimeMs)
+		})
+	}
+}
+
+func TestSecondBlockOfARunIsSelectedWhileTheFirstProposalIsSynced(t *testing.T) {
+	f, parent := newOrderFixture(t)
+	height := parent.Header.Height + 1
+	f.receiveBlock(parent)
+	f.View.Now += chain.IdleBlockIntervalMs * time.Millisecond
+	f.pipeline.AdvanceHeight(f.View, height)
+	f.RunJobs()
+	unsynced := f.pipeline.AdvanceHeight(f.View, height).Unsigned
+	require.Len(t, unsynced, 1)
+	f.TakeSent()
+
+	f.View.Now += chain.IdleBlockIntervalMs * time.Millisecond
+	require.Len(t, f.takeOrders(height+1), 1)
+	require.Nil(t, f.findOwnProposal(height+1))
+	f.releaseMessages(unsynced)
+	f.advanceHeight(height)
+	require.Empty(t, f.takeOrders(height+1))
+	require.Equal(t, unsynced[0].Vote.BlockHash, f.findOwnProposal(height+1).ParentHash)
 }

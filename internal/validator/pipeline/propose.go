@@ -49,9 +49,6 @@ func (p *proposer) proposeIfDue(view component.View, heights window, state *heig
 	if entitled != state.self {
 		return nil
 	}
-	if _, _, isComplete := heights.findParent(state.height, p.log.GetTip()); !isComplete {
-		return nil // Even a block of an earlier round needs a parent that is likely to win.
-	}
 	quorum, c := state.machine.GetValidQuorum(), heights.findExtendedBlockV1(state)
 	if quorum != nil {
 		c = state.findCandidate(quorum.BlockHash)
@@ -63,6 +60,8 @@ func (p *proposer) proposeIfDue(view component.View, heights window, state *heig
 		if c = p.buildBlockIfDue(view, heights, state); c == nil {
 			return nil
 		}
+	} else if _, _, isComplete := heights.findParent(state.height, p.log.GetTip()); !isComplete {
+		return nil // Even a block of an earlier round needs a parent that is likely to win.
 	}
 	state.unsentProposal = c.Hash
 	vote := chain.Vote{Ballot: state.machine.ClaimProposal(c.Hash)}
