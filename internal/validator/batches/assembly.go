@@ -1,6 +1,7 @@
 package batches
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -8,55 +9,6 @@ import (
 	"github.com/wickerline/wickerline/internal/monotonic"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
-
-// batchSet collects the batches that a list of IDs names.
-type batchSet[ID comparable] struct {
-	batches      map[ID]*chain.Batch // The value is nil until the batch arrives.
-	missingCount int
-	byteCount    int
-}
-
-func newBatchSet[ID comparable](ids []ID) batchSet[ID] {
-	batches := make(map[ID]*chain.Batch, len(ids))
-	for _, id := range ids {
-		batches[id] = nil
-	}
-	return batchSet[ID]{batches: batches, missingCount: len(batches)}
-}
-
-func (s *batchSet[ID]) isMissing(id ID) bool {
-	if s.missingCount == 0 {
-		return false
-	}
-	batch, isNamed := s.batches[id]
-	return isNamed && batch == nil
-}
-
-func (s *batchSet[ID]) isOversized() bool { return s.byteCount > chain.MaxBlockBytesLimit }
-
-func (s *batchSet[ID]) addBatch(id ID, batch *chain.Batch) {
-	if !s.isOversized() && s.isMissing(id) {
-		s.batches[id] = batch
-		s.missingCount--
-		s.byteCount += len(batch.Encoded)
-	}
-}
-
-func (s *batchSet[ID]) listMissingIndexes(ids []ID) (indexes []uint32) {
-	for index, id := range ids {
-		if s.isMissing(id) {
-			indexes = append(indexes, uint32(index))
-		}
-	}
-	return indexes
-}
-
-func (s *batchSet[ID]) listBatches(ids []ID) (batches []*chain.Batch) {
-	for _, id := range ids {
-		batches = append(batches, s.batches[id])
-	}
-	return batches
-}
 
 // Assembly collects the batches of one proposed block, from its compact block or its manifest.
 //
@@ -71,11 +23,44 @@ type Assembly struct {
 	// local site.
 	LateAt monotonic.Optional
 
-	pool      *Pool
-	isClosed  bool
-	compact   *wire.CompactBlock // Only until Manifest is known.
-	byShortID batchSet[chain.ShortID]
-	byID      batchSet[chain.Hash]
+	pool     *Pool
+	isClosed bool
+	compact  *wire.CompactBlock // Only until Manifest is known.
+	// keys names the batches in block order: by ID, or for a compact block by padShortID.
+	keys []chain.Hash
+	// batches has an element for each key, which is nil until the batch arrives.
+	batches      map[chain.Hash]*chain.Batch
+	missingCount int
+	byteCount    int
+}
+
+func padShortID(id chain.ShortID) (key chain.Hash) {
+	binary.BigEndian.PutUint64(key[:], uint64(id))
+	return key
+}
+
+func (a *Assembly) getKey(id chain.Hash) chain.Hash {
+	if a.compact != nil {
+		return padShortID(chain.Shorten(id))
+	}
+	return id
+}
+
+// setKeys starts again with the list keys, and takes the pending batches that it names.
+func (a *Assembly) setKeys(compact *wire.CompactBlock, keys []chain.Hash) {
+	a.compact = compact
+	a.keys = keys
+	a.batches = make(map[chain.Hash]*chain.Batch, len(keys))
+	for _, key := range keys {
+		a.batches[key] = nil
+	}
+	a.missingCount = len(a.batches)
+	a.byteCount = 0
+	for _, key := range keys {
+		if batch := a.pool.mempool.GetByShortID(chain.Shorten(key)); batch != nil {
+			a.addBatch(batch)
+		}
+	}
 }
 
 // SetCompactBlock starts to match the short IDs of compact. It reports false, and does nothing, if the
@@ -84,35 +69,35 @@ func (a *Assembly) SetCompactBlock(compact *wire.CompactBlock) bool {
 	if a.Manifest != nil || a.compact != nil {
 		return false
 	}
-	a.compact, a.byShortID = compact, newBatchSet(compact.ShortIDs)
-	for _, id := range compact.ShortIDs {
-		if batch := a.pool.mempool.GetByShortID(id); batch != nil {
-			a.addBatch(batch)
-		}
+	keys := make([]chain.Hash, len(compact.ShortIDs))
+	for index, id := range compact.ShortIDs {
+		keys[index] = padShortID(id)
 	}
+	a.setKeys(compact, keys)
 	return true
 }
 
 // ResolveCompactBlock sets Manifest, and reports true, if the compact block is complete and matches its
 // header. It drops one that does not match, and with shouldDrop also one that is incomplete.
 func (a *Assembly) ResolveCompactBlock(shouldDrop bool) bool {
-	compact, matched := a.compact, a.byShortID
-	if compact == nil || matched.missingCount > 0 && !matched.isOversized() && !shouldDrop {
+	compact := a.compact
+	if compact == nil || a.missingCount > 0 && !a.isOversized() && !shouldDrop {
 		return false
 	}
-	a.compact, a.byShortID = nil, batchSet[chain.ShortID]{}
-	if matched.missingCount > 0 {
-		return false
+	if a.missingCount == 0 {
+		batches := a.listBatches()
+		if ids := chain.ListBatchIDs(batches); chain.ComputeDataHash(ids, compact.Evidence) == compact.Header.DataHash {
+			manifest := &chain.Manifest{Header: compact.Header, Evidence: compact.Evidence, BatchIDs: ids}
+			return a.SetBlock(&chain.Block{Manifest: manifest, Batches: batches})
+		}
 	}
-	batches := matched.listBatches(compact.ShortIDs)
-	manifest := &chain.Manifest{Header: compact.Header, Evidence: compact.Evidence, BatchIDs: chain.ListBatchIDs(batches)}
-	return chain.ComputeDataHash(manifest.BatchIDs, manifest.Evidence) == manifest.Header.DataHash &&
-		a.SetBlock(&chain.Block{Manifest: manifest, Batches: batches})
+	a.setKeys(nil, nil)
+	return false
 }
 
 // SetBlock completes the assembly from block, and reports whether Manifest was unknown.
 func (a *Assembly) SetBlock(block *chain.Block) bool {
-	isNew := a.setManifest(block.Manifest)
+	isNew := a.SetManifest(block.Manifest)
 	for _, batch := range block.Batches {
 		a.addBatch(batch)
 	}
@@ -121,27 +106,14 @@ func (a *Assembly) SetBlock(block *chain.Block) bool {
 
 // SetManifest takes the pending batches that manifest names, and reports whether Manifest was unknown.
 func (a *Assembly) SetManifest(manifest *chain.Manifest) bool {
-	if !a.setManifest(manifest) {
-		return false
-	}
-	for _, id := range manifest.BatchIDs {
-		if batch := a.pool.mempool.Get(id); batch != nil {
-			a.addBatch(batch)
-		}
-	}
-	return true
-}
-
-func (a *Assembly) setManifest(manifest *chain.Manifest) bool {
 	if a.Manifest != nil {
 		return false
 	}
-	a.Manifest, a.compact, a.byShortID = manifest, nil, batchSet[chain.ShortID]{}
+	a.Manifest = manifest
 	if len(manifest.BatchIDs) > wire.MaxBlockBatches {
 		a.Err = fmt.Errorf("manifest names %d batches, more than any block holds", len(manifest.BatchIDs))
-		return true
-	}
-	if a.byID = newBatchSet(manifest.BatchIDs); a.byID.missingCount != len(manifest.BatchIDs) {
+		a.setKeys(nil, nil)
+	} else if a.setKeys(nil, manifest.BatchIDs); len(a.batches) != len(a.keys) {
 		a.Err = errors.New("manifest names a batch twice")
 	}
 	return true
@@ -154,56 +126,63 @@ func (a *Assembly) addBatch(batch *chain.Batch) {
 	if e := a.pool.entries[batch.GetShortID()]; e != nil {
 		e.assembly = a
 	}
-	switch {
-	case a.compact != nil:
-		a.byShortID.addBatch(batch.GetShortID(), batch)
-	case a.Err == nil:
-		if a.byID.addBatch(batch.ID, batch); a.byID.isOversized() {
-			a.Err = fmt.Errorf("batches exceed %d bytes", chain.MaxBlockBytesLimit)
-		}
+	a.batches[a.getKey(batch.ID)] = batch
+	a.missingCount--
+	a.byteCount += len(batch.Encoded)
+	if a.isOversized() && a.compact == nil {
+		a.Err = fmt.Errorf("batches exceed %d bytes", chain.MaxBlockBytesLimit)
 	}
+}
+
+func (a *Assembly) isOversized() bool { return a.byteCount > chain.MaxBlockBytesLimit }
+
+func (a *Assembly) isWaitingForBatches() bool {
+	return a.missingCount > 0 && a.Err == nil && !a.isOversized()
 }
 
 func (a *Assembly) isMissing(id chain.Hash) bool {
-	return a.byShortID.isMissing(chain.Shorten(id)) || a.Err == nil && a.byID.isMissing(id)
-}
-
-func (a *Assembly) isWaitingForBatches() bool {
-	return a.byID.missingCount > 0 || a.byShortID.missingCount > 0
+	if !a.isWaitingForBatches() {
+		return false
+	}
+	batch, isNamed := a.batches[a.getKey(id)]
+	return isNamed && batch == nil
 }
 
 // ListMissingIndexes returns the indexes in the block of the batches that the assembly knows it lacks.
-func (a *Assembly) ListMissingIndexes() []uint32 {
-	switch {
-	case a.compact != nil:
-		return a.byShortID.listMissingIndexes(a.compact.ShortIDs)
-	case a.Manifest != nil:
-		return a.byID.listMissingIndexes(a.Manifest.BatchIDs)
+func (a *Assembly) ListMissingIndexes() (indexes []uint32) {
+	for index, key := range a.keys {
+		if a.batches[key] == nil {
+			indexes = append(indexes, uint32(index))
+		}
 	}
-	return nil
+	return indexes
 }
 
 // FindBatch returns the batch with id if Manifest names it and it has arrived, and otherwise nil.
-func (a *Assembly) FindBatch(id chain.Hash) *chain.Batch { return a.byID.batches[id] }
+func (a *Assembly) FindBatch(id chain.Hash) *chain.Batch { return a.batches[id] }
 
 // FindBatchAt returns the batch with index in the block if it has arrived, and otherwise nil.
 func (a *Assembly) FindBatchAt(index uint32) *chain.Batch {
-	switch {
-	case a.compact != nil && uint64(index) < uint64(len(a.compact.ShortIDs)):
-		return a.byShortID.batches[a.compact.ShortIDs[index]]
-	case a.Manifest != nil && uint64(index) < uint64(len(a.Manifest.BatchIDs)):
-		return a.FindBatch(a.Manifest.BatchIDs[index])
+	if uint64(index) >= uint64(len(a.keys)) {
+		return nil
 	}
-	return nil
+	return a.batches[a.keys[index]]
 }
 
-// CountBytes returns the size of the batches of Manifest that have arrived.
-func (a *Assembly) CountBytes() int { return a.byID.byteCount }
+// CountBytes returns the size of the batches that have arrived.
+func (a *Assembly) CountBytes() int { return a.byteCount }
+
+func (a *Assembly) listBatches() (batches []*chain.Batch) {
+	for _, key := range a.keys {
+		batches = append(batches, a.batches[key])
+	}
+	return batches
+}
 
 // BuildBlock returns the block, or nil while Manifest or a batch is missing.
 func (a *Assembly) BuildBlock() *chain.Block {
-	if a.Manifest == nil || a.Err != nil || a.byID.missingCount > 0 {
+	if a.Manifest == nil || a.Err != nil || a.missingCount > 0 {
 		return nil
 	}
-	return &chain.Block{Manifest: a.Manifest, Batches: a.byID.listBatches(a.Manifest.BatchIDs)}
+	return &chain.Block{Manifest: a.Manifest, Batches: a.listBatches()}
 }

@@ -244,7 +244,8 @@ func (r *Reporter) selectDue(view component.View) []*entry {
 	selectedCounts := map[string]int{}
 	due := slices.DeleteFunc(slices.Clone(r.missing), func(e *entry) bool {
 		// The fetch of a proposed block takes over.
-		isDue := view.Now >= e.pullAt && e.asked.CountIndexes() < e.holders.CountIndexes() && !r.pool.isShortIDMissing(e.id)
+		isDue := view.Now >= e.pullAt && e.asked.CountIndexes() < e.holders.CountIndexes() &&
+			!r.pool.isMissing(padShortID(e.id))
 		if isDue {
 			selectedCounts[e.firstReporter] = 0
 		}

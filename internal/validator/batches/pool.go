@@ -138,10 +138,6 @@ func (p *Pool) isMissing(id chain.Hash) bool {
 	return slices.ContainsFunc(p.assemblies, func(assembly *Assembly) bool { return assembly.isMissing(id) })
 }
 
-func (p *Pool) isShortIDMissing(id chain.ShortID) bool {
-	return slices.ContainsFunc(p.assemblies, func(assembly *Assembly) bool { return assembly.byShortID.isMissing(id) })
-}
-
 func (p *Pool) isAdmissible(view component.View, batch *chain.Batch) bool {
 	return !p.mempool.IsKnown(batch.GetShortID()) && batch.DeadlineMs >= view.TimeMs &&
 		p.registry.CheckSigner(batch.Signer, batch.Key)

@@ -11,6 +11,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/prepared"
 	"github.com/wickerline/wickerline/internal/ledger/quota"
+	"github.com/wickerline/wickerline/internal/recent"
 )
 
 // Reasons to refuse a batch. Only ErrFull may end with a retry of the same batch.
@@ -66,14 +67,14 @@ type Pool struct {
 	// nextSigner is the index in signers at which takeOldest starts.
 	nextSigner int
 	// committed keeps late copies of recently committed batches from being proposed again.
-	committed [2]map[chain.ShortID]struct{}
+	committed recent.Set[chain.ShortID]
 }
 
 // New returns an empty pool.
 func New() *Pool {
 	return &Pool{
 		batches: map[chain.ShortID]*chain.Batch{}, queues: map[string]*signerQueue{},
-		bySignature: map[signatureSuffix]*chain.Batch{}, committed: [2]map[chain.ShortID]struct{}{{}, {}},
+		bySignature: map[signatureSuffix]*chain.Batch{},
 	}
 }
 
@@ -110,11 +111,7 @@ func getSignatureSuffix(encoded []byte) (suffix signatureSuffix) {
 }
 
 // IsKnown reports whether a batch is pending or was committed recently.
-func (p *Pool) IsKnown(id chain.ShortID) bool {
-	_, inNewer := p.committed[0][id]
-	_, inOlder := p.committed[1][id]
-	return inNewer || inOlder || p.batches[id] != nil
-}
+func (p *Pool) IsKnown(id chain.ShortID) bool { return p.batches[id] != nil || p.committed.Has(id) }
 
 // Add inserts a batch whose signature and key the caller has verified. A pending batch is ignored.
 func (p *Pool) Add(batch *chain.Batch, limits Limits, isRelayed bool) error {
@@ -192,12 +189,9 @@ func (p *Pool) removeBatch(queue *signerQueue, batch *chain.Batch) {
 
 // Update removes the batches of a committed block, and those whose deadline precedes its time.
 func (p *Pool) Update(committedIDs []chain.Hash, blockTimeMs int64) {
-	if len(p.committed[0]) >= committedGenerationSize {
-		clear(p.committed[1])
-		p.committed[0], p.committed[1] = p.committed[1], p.committed[0]
-	}
+	p.committed.Rotate(committedGenerationSize)
 	for _, id := range committedIDs {
-		p.committed[0][chain.Shorten(id)] = struct{}{}
+		p.committed.Put(chain.Shorten(id), struct{}{})
 		if batch := p.batches[chain.Shorten(id)]; batch != nil {
 			delete(p.batches, chain.Shorten(id))
 			p.queues[batch.Signer].hasCommitted = true
