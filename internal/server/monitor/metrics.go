@@ -138,6 +138,7 @@ func (s metricSink) addReplicaCounters(c replica.Counters) {
 	s.addCounter("batches_fetched", c.BatchesFetched,
 		"Batches requested because they had not arrived before their proposal.")
 	s.addCounter("batches_pulled", c.BatchesPulled, "Batches requested because a peer had reported them.")
+	s.addCounter("batches_taken_over", c.BatchesTakenOver, "Batches carried because their carrier was overdue.")
 	s.addCounter("direct_exchanges", c.DirectExchanges, "Times that lost votes made this validator bypass the relays.")
 	s.addCounter("retransmissions", c.Retransmissions, "Retransmissions of consensus messages.")
 	s.addCounter("rejected_frames", c.RejectedFrames, "Malformed or invalid frames from peers.")

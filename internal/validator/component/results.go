@@ -6,7 +6,7 @@ import "github.com/wickerline/wickerline/chain"
 type Broadcast struct {
 	// Accepted batches are sent for the first time.
 	Accepted, Repeated []*chain.Batch
-	// IsHighLoad means that a second copy of a small batch would cost more time than it saves.
+	// IsHighLoad means that even small bundles are too many for one carrier.
 	IsHighLoad bool
 }
 

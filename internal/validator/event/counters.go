@@ -33,6 +33,8 @@ type Counters struct {
 	CommittedBatchBytes uint64
 	// BatchesPulled counts the batches requested after a peer's report, and DirectExchanges the starts of one.
 	BatchesPulled, DirectExchanges uint64
+	// BatchesTakenOver counts the batches carried as a backup.
+	BatchesTakenOver uint64
 	// CrossSiteBatchBytes counts the batch bytes sent to other sites. The router counts these.
 	CrossSiteBatchBytes uint64
 }
@@ -65,6 +67,8 @@ func (c *Counters) CountEvent(reported Event) {
 		c.BatchesFetched += uint64(e.Count)
 	case BatchesPulled:
 		c.BatchesPulled += uint64(e.Count)
+	case BatchesTakenOver:
+		c.BatchesTakenOver += uint64(e.Count)
 	case DirectExchangeStarted:
 		c.DirectExchanges++
 	case Retransmitted:

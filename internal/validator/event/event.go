@@ -31,6 +31,8 @@ type (
 	DirectExchangeStarted struct{ Height uint64 }
 	// BatchesPulled reports a request for batches that a peer has reported.
 	BatchesPulled struct{ Count int }
+	// BatchesTakenOver reports batches that a backup carries because their carrier is overdue.
+	BatchesTakenOver struct{ Count int }
 	// PeerFaulty reports a peer that vouched for an invalid signature.
 	PeerFaulty struct{ Peer string }
 )

@@ -101,9 +101,8 @@ func (m *Mesh) ChoosePreferred(site int, seed uint64) int {
 // sites, and no placement of faulty firms makes it fail in all sites at once.
 func DrawSeed(key uint64, site int) uint64 { return rand.NewPCG(key, uint64(site)).Uint64() >> 1 }
 
-// ListHubs returns the hubs of site in this term and in the previous one; either may be component.NoValidator. The
-// second copy of each bundle enters the site at the first, so they hold what a carrier may have dropped. They are the
-// site's first source of missing batches, and exchange reports of holdings with the other sites' hubs.
+// ListHubs returns the hubs of site in this term and in the previous one; either may be component.NoValidator. They
+// are the site's first source of missing batches, and exchange reports of holdings with the other sites' hubs.
 func (m *Mesh) ListHubs(site int) [2]int {
 	term := uint64(m.env.Clock.GetWallTime().UnixNano() / int64(hubTerm))
 	current := m.ChoosePreferred(site, DrawSeed(term, site))

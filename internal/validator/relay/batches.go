@@ -28,20 +28,22 @@ type collectorState struct {
 	handedTurn   uint64
 	handedBytes  int
 	originBudget component.Budget
+	isHighLoad   bool
 }
 
 // SendBatches sends this validator's batches to everyone.
 func (r *Router) SendBatches(broadcast component.Broadcast) {
+	r.collector.isHighLoad = broadcast.IsHighLoad
 	for _, batch := range broadcast.Accepted {
-		r.sendAccepted(batch, !broadcast.IsHighLoad)
+		r.sendAccepted(batch)
 	}
-	r.broadcastStriped(broadcast.Repeated)
+	r.broadcastOnPath(pathStriped, broadcast.Repeated)
 }
 
 // sendAccepted broadcasts a batch that this validator has accepted. A small one goes to one collector for each path.
 // The site's validators take turns at that, so consecutive bundles use different connections and a lost packet delays
 // one.
-func (r *Router) sendAccepted(batch *chain.Batch, hasSecondPath bool) {
+func (r *Router) sendAccepted(batch *chain.Batch) {
 	state, batches := &r.collector, []*chain.Batch{batch}
 	turn := uint64(r.env.Clock.GetWallTime().UnixNano() / int64(r.bundleInterval))
 	if turn != state.handedTurn {
@@ -49,28 +51,26 @@ func (r *Router) sendAccepted(batch *chain.Batch, hasSecondPath bool) {
 		state.handedBytes = 0
 	}
 	state.handedBytes += len(batch.Encoded)
-	switch isStriped := state.handedBytes >= component.StripedBytes; {
-	case len(batch.Encoded) >= component.BulkBytes, // The origin's own bulk connections keep their congestion windows.
-		isStriped && state.originBudget.TryCharge(r.env.Clock.GetMonotonic(), len(batch.Encoded), originBytesPerSecond):
-		r.broadcastStriped(batches)
-	case isStriped:
-		request := wire.Relayed{Hop: wire.HopCollect, Path: pathStriped}
-		r.sendBatchRequest(request, batches, func() int { return r.chooseByID(r.site, batch) })
-	default:
-		for path := range uint8(pathStriped) {
-			if request := (wire.Relayed{Hop: wire.HopCollect, Path: path}); path == pathFastest || hasSecondPath {
-				r.sendBatchRequest(request, batches, func() int { return r.chooseRelay(r.site, turn, path) })
-			}
+	isStriped := state.handedBytes >= component.StripedBytes
+	isSentByOrigin := len(batch.Encoded) >= component.BulkBytes || // Its bulk connections keep their congestion windows.
+		isStriped && state.originBudget.TryCharge(r.env.Clock.GetMonotonic(), len(batch.Encoded), originBytesPerSecond)
+	for path, stripedPath := range stripedPaths {
+		switch {
+		case isSentByOrigin:
+			r.broadcastOnPath(stripedPath, batches)
+		case isStriped:
+			request := wire.Relayed{Hop: wire.HopCollect, Path: stripedPath}
+			r.sendBatchRequest(request, batches, func() int { return r.chooseByID(r.site, batch, stripedPath) })
+		default:
+			request := wire.Relayed{Hop: wire.HopCollect, Path: uint8(path)}
+			r.sendBatchRequest(request, batches, func() int { return r.chooseRelay(r.site, turn, request.Path) })
 		}
 	}
 }
 
-// broadcastStriped sends one copy of batches to their carriers in every site, without a collector.
-func (r *Router) broadcastStriped(batches []*chain.Batch) { r.broadcastOnPath(pathStriped, batches) }
-
 func (r *Router) collectBatches(path uint8, batches []*chain.Batch) {
-	if path == pathStriped {
-		r.broadcastStriped(batches)
+	if path >= pathStriped {
+		r.broadcastOnPath(path, batches)
 		return
 	}
 	state := &r.collector
@@ -89,17 +89,14 @@ func (s *collectorState) isEmpty() bool {
 	return s.bundles[pathFastest].byteCount+s.bundles[pathDirect].byteCount == 0
 }
 
-// flushBundles sends what this validator has collected. Of a large bundle only the first path's collector sends a copy,
-// and divides one that exceeds the initial congestion window among the lanes.
+// flushBundles sends what this validator has collected. Large bundles would overload one carrier.
 func (r *Router) flushBundles() {
 	bundles := r.collector.bundles
 	clear(r.collector.bundles[:])
 	for path, collected := range bundles {
-		switch {
-		case collected.byteCount >= component.StripedBytes && path != pathFastest:
-		case collected.byteCount >= component.BulkBytes:
-			r.broadcastStriped(collected.batches)
-		default:
+		if r.collector.isHighLoad || collected.byteCount >= component.StripedBytes {
+			r.broadcastOnPath(stripedPaths[path], collected.batches)
+		} else {
 			r.broadcastOnPath(uint8(path), collected.batches)
 		}
 	}
@@ -109,17 +106,13 @@ func (r *Router) broadcastOnPath(path uint8, batches []*chain.Batch) {
 	if len(batches) == 0 {
 		return
 	}
-	if site := r.mesh.Links.FindHandoverSite(); site >= 0 && path != pathDirect {
+	if site := r.mesh.Links.FindHandoverSite(); site >= 0 && !isSecondPath(path) {
 		// One copy leaves the slow site. It then reaches all other sites at about the same time, so no
 		// proposer names a batch that the others cannot have.
 		r.sendToCarriers(site, wire.Relayed{Hop: wire.HopHandover, Path: path}, batches)
 	}
 	r.sendToOtherSites(wire.Relayed{Path: path}, batches)
-	local := wire.Relayed{Hop: wire.HopDistribute, Path: path, OriginSite: uint8(r.site)}
-	r.sendToCarriers(r.site, local, batches)
-	if hub := r.mesh.FindMember(r.mesh.ListHubs(r.site)[0]); path == pathDirect && hub != nil {
-		r.env.Outbox.Send(hub.Name, component.ClassData, wire.NewBatches(batches))
-	}
+	r.sendToCarriers(r.site, wire.Relayed{Hop: wire.HopDistribute, Path: path, OriginSite: uint8(r.site)}, batches)
 }
 
 // sendToOtherSites sends batches from the local site along the route of the path of request.
@@ -131,16 +124,8 @@ func (r *Router) sendToOtherSites(request wire.Relayed, batches []*chain.Batch) 
 	request.Route = r.mesh.Links.BuildRoute(request.Path == pathFastest, includeSlow)
 	for site, parent := range request.Route {
 		if int(parent) == r.site {
-			r.sendIntoSite(site, request, batches)
+			r.sendToCarriers(site, request, batches)
 		}
-	}
-}
-
-func (r *Router) sendIntoSite(site int, request wire.Relayed, batches []*chain.Batch) {
-	if request.Path != pathDirect {
-		r.sendToCarriers(site, request, batches)
-	} else if len(batches) > 0 {
-		r.sendBatchRequest(request, batches, func() int { return r.mesh.ListHubs(site)[0] })
 	}
 }
 

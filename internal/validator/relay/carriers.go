@@ -11,16 +11,16 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
-// In each site only a batch's carrier multiplies it, and only once. The carrier follows from the batch's signed content
-// and the term, so a requester cannot choose it, and a replayed batch meets a validator that has done its work.
+// In each site only a batch's carrier or its backup multiplies it, once. They follow from the batch's signed content
+// and the term, so a requester cannot choose them, and a replayed batch meets a validator that has done its work.
 
 const (
 	// A carrier sends up to carrierBytesPerSecond for any signers, and beyond that each signer's equal share of as much.
 	// A faulty firm that grinds its batch IDs onto one carrier so displaces nobody.
 	carrierBytesPerSecond = 96 << 20
 	// distributionDelay is how long small batches wait for others on their way to a validator that is not about to
-	// propose. A proposal ends the wait. Large ones wait largeBatchDelay, so that they are verified ahead of it.
-	distributionDelay, largeBatchDelay = 150 * time.Millisecond, 25 * time.Millisecond
+	// propose. A proposal ends the wait. Striped ones wait stripedDelay, so that they are verified ahead of it.
+	distributionDelay, stripedDelay = 150 * time.Millisecond, 25 * time.Millisecond
 )
 
 // task is one way to pass on a batch.
@@ -28,10 +28,11 @@ type task int
 
 const (
 	taskDistribute task = iota
+	taskHold
 	// taskCollect and taskRedirect are offset by the path, and taskForward by the index of the receiving site.
 	taskCollect
-	taskRedirect = taskCollect + pathStriped + 1
-	taskForward  = taskRedirect + pathStriped + 1
+	taskRedirect = taskCollect + pathBackup + 1
+	taskForward  = taskRedirect + pathBackup + 1
 )
 
 // taskRecord holds the tasks performed for one batch. They may be repeated from endHeight, for the validators whose
@@ -79,7 +80,9 @@ func (r *Router) sendToCarriers(site int, request wire.Relayed, batches []*chain
 	for len(batches) > 0 {
 		carrier := choose(batches[0])
 		group, remaining := partitionBatches(batches, func(batch *chain.Batch) bool { return choose(batch) == carrier })
-		r.sendBatchRequest(r.adaptRequest(carrier, request, group), group, func() int { return choose(group[0]) })
+		if request.Path != pathBackup || !r.isLegacy(carrier) {
+			r.sendBatchRequest(r.adaptRequest(carrier, request, group), group, func() int { return choose(group[0]) })
+		}
 		batches = remaining
 	}
 }
@@ -102,7 +105,9 @@ func (r *Router) HandleBatches(peer string, request *wire.Relayed, batches []*ch
 	if !isValid {
 		return
 	}
-	request.Path = min(request.Path, pathStriped)
+	if request.Path != pathBackup {
+		request.Path = min(request.Path, pathStriped)
+	}
 	isLocal := r.epoch.GetSiteIndex(sender) == r.site
 	carried, others := partitionBatches(batches, func(batch *chain.Batch) bool {
 		isCarrierAt := func(height uint64) bool {
@@ -111,7 +116,7 @@ func (r *Router) HandleBatches(peer string, request *wire.Relayed, batches []*ch
 		switch {
 		case !isLocal:
 			return isCarrierAt(r.height)
-		case request.Hop == wire.HopCollect && r.chooseByID(r.site, batch) == r.self:
+		case request.Hop == wire.HopCollect && r.chooseByID(r.site, batch, request.Path) == r.self:
 			return true
 		case request.Hop != wire.HopCollect &&
 			(isCarrierAt(r.height+termHeights/2) || isCarrierAt(r.height-min(r.height, termHeights/2))):
@@ -132,8 +137,12 @@ func (r *Router) carryBatches(request wire.Relayed, batches []*chain.Batch) {
 		r.collectBatches(request.Path, r.claimTask(taskCollect+task(request.Path), batches, siteCount))
 		return
 	}
+	if isSecondPath(request.Path) {
+		r.holdBatches(request, r.claimTask(taskHold, batches, 1))
+		return
+	}
 	claimed := r.claimTask(taskDistribute, batches, len(r.epoch.GetSiteMembers(r.site)))
-	r.distributeBatches(claimed)
+	r.distributeBatches(request.Path, claimed)
 	isHandover := request.Hop == wire.HopHandover
 	if request.Hop == wire.HopCross {
 		r.forwardBatches(request, batches)
@@ -151,19 +160,19 @@ func (r *Router) carryBatches(request wire.Relayed, batches []*chain.Batch) {
 func (r *Router) forwardBatches(request wire.Relayed, batches []*chain.Batch) {
 	for site, parent := range request.Route {
 		if int(parent) == r.site {
-			r.sendIntoSite(site, request, r.claimTask(taskForward+task(site), batches, 1))
+			r.sendToCarriers(site, request, r.claimTask(taskForward+task(site), batches, 1))
 		}
 	}
 }
 
 // distributeBatches sends batches to the other members of the local site.
-func (r *Router) distributeBatches(batches []*chain.Batch) {
+func (r *Router) distributeBatches(path uint8, batches []*chain.Batch) {
 	if len(batches) == 0 {
 		return
 	}
 	encoded, delay := wire.EncodeMessage(wire.NewBatches(batches)), distributionDelay
-	if len(encoded) >= component.StripedBytes {
-		delay = largeBatchDelay
+	if path == pathStriped {
+		delay = stripedDelay
 	}
 	deadline := r.env.Clock.GetMonotonic() + delay
 	for _, validator := range r.epoch.GetSiteMembers(r.site) {
@@ -172,6 +181,11 @@ func (r *Router) distributeBatches(batches []*chain.Batch) {
 			if slices.Contains(r.upcomingProposers, validator) {
 				r.env.Outbox.Expedite(member.Name)
 			}
+		}
+	}
+	if path == pathFastest { // The backup would take over before distributionDelay ends.
+		if backup := r.mesh.FindMember(r.chooseCarrier(r.site, batches[0], pathDirect, r.height)); backup != nil {
+			r.env.Outbox.Expedite(backup.Name)
 		}
 	}
 }

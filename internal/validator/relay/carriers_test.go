@@ -90,7 +90,7 @@ func TestLegacyNeighborIsServedByAnyMemberAndGetsNoRouteFromItsSite(t *testing.T
 	const remote, byteCount = siteSize, 100_000
 	m := newMesh(t)
 	batch := m.buildBatch(remote, byteCount)
-	legacy := m.routers[0].chooseByID(0, batch)
+	legacy := m.routers[0].chooseByID(0, batch, pathStriped)
 	member := (legacy + 1) % siteSize
 	m.tables[member].FindPeer(m.getName(legacy)).IsLegacy = true
 

@@ -22,13 +22,19 @@ const (
 	pathFastest = iota
 	// pathDirect avoids transit sites unless a link is slow, so one failing site rarely delays both copies.
 	pathDirect
-	// pathStriped is the only copy of a large batch or bundle.
+	// pathStriped and pathBackup replace those two for a large batch or bundle.
 	pathStriped
-	// The further paths of votes and proposals. Their relays are that far around the site from pathFastest's.
+	// pathQuarter and pathThreeQuarters are the further paths of votes and proposals. Their relays are that far around
+	// the site from pathFastest's.
 	pathQuarter
-	_
+	pathBackup
 	pathThreeQuarters
 )
+
+var stripedPaths = [...]uint8{pathFastest: pathStriped, pathDirect: pathBackup}
+
+// isSecondPath reports whether batches on path go to backups.
+func isSecondPath(path uint8) bool { return path == pathDirect || path == pathBackup }
 
 var consensusPaths = [...]uint8{pathFastest, pathDirect, pathQuarter, pathThreeQuarters}
 
@@ -59,6 +65,7 @@ type Router struct {
 	requests  requestFilter
 	collector collectorState
 	carrier   carrierState
+	backup    backupState
 	votes     voteState
 	direct    directExchange
 	// recentSends holds the requests of the last resendWindow, oldest first.
@@ -85,8 +92,9 @@ func (r *Router) SetTip(view component.View) {
 		r.epoch = view.Epoch
 		r.self = view.Self
 		r.site = r.mesh.GetSite()
-		// Both hold indexes of the previous epoch.
+		// These hold indexes of the previous epoch.
 		r.recentSends = nil
+		r.backup.requests = nil
 		r.upcomingProposers = nil
 	}
 	r.height = view.Height
@@ -104,6 +112,7 @@ func (r *Router) Advance(now time.Duration) {
 		r.resendToNewRelays()
 	}
 	r.flushVotes(now)
+	r.carryOverdueBatches(now)
 	if !r.collector.isEmpty() && r.env.HasReached(now, r.collector.deadline) {
 		r.flushBundles()
 	}

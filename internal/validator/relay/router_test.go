@@ -133,6 +133,8 @@ func (m *mesh) deliverFrame(sender int, sent sentFrame) {
 		case *wire.Relayed:
 			m.handleRequest(sender, receiver, *typed)
 			message = typed.Content
+		case *wire.Batches:
+			m.routers[receiver].RecordDistribution(m.tables[receiver].FindPeer(m.getName(sender)), typed)
 		case *wire.DirectRequest:
 			m.routers[receiver].HandleDirectRequest(m.getName(sender))
 			continue
@@ -175,7 +177,7 @@ func (m *mesh) requireDeliveryToAll(origin int, expected wire.Message) {
 // sendBatch returns the message in which the other validators receive the batch.
 func (m *mesh) sendBatch(origin, byteCount int) wire.Message {
 	batch := m.buildBatch(origin, byteCount)
-	m.routers[origin].sendAccepted(batch, true)
+	m.routers[origin].sendAccepted(batch)
 	return wire.NewBatches([]*chain.Batch{batch})
 }
 
@@ -193,14 +195,14 @@ func buildPrevote(validator int, round int32) chain.Vote {
 }
 
 func TestBatchReachesEveryoneAndCrossesIntoEachSiteAtMostTwice(t *testing.T) {
-	for byteCount, maxCrossingCount := range map[int]int{300: 2, component.StripedBytes: 1, component.BulkBytes: 1} {
+	for _, byteCount := range []int{300, component.StripedBytes, component.BulkBytes} {
 		for origin := range siteSize {
 			m := newMesh(t)
 			expected := m.sendBatch(origin, byteCount)
 			m.runFor(200 * time.Millisecond)
 			m.requireDeliveryToAll(origin, expected)
 			require.Zero(t, m.crossingCounts[0])
-			require.LessOrEqual(t, slices.Max(m.crossingCounts[:]), maxCrossingCount)
+			require.LessOrEqual(t, slices.Max(m.crossingCounts[:]), 2)
 		}
 	}
 }
@@ -406,13 +408,4 @@ func TestBatchesLeaveTheSiteAfterTheConfiguredBundleInterval(t *testing.T) {
 	require.Zero(t, m.crossingCounts)
 	m.runFor(2 * distributionDelay)
 	m.requireDeliveryToAll(0, batch)
-}
-
-func TestSmallBatchCrossesOnceUnderHighLoad(t *testing.T) {
-	m := newMesh(t)
-	batches := []*chain.Batch{m.buildBatch(0, 300)}
-	m.routers[0].SendBatches(component.Broadcast{Accepted: batches, IsHighLoad: true})
-	m.runFor(200 * time.Millisecond)
-	m.requireDeliveryToAll(0, wire.NewBatches(batches))
-	require.Equal(t, [siteCount]int{0, 1, 1}, m.crossingCounts)
 }

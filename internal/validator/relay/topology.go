@@ -32,9 +32,9 @@ func (t *topology) getName(index int) string { return t.epoch.Validators[index].
 func (t *topology) chooseRelay(site int, seed uint64, path uint8) int {
 	first, memberCount := t.mesh.ChoosePreferred(site, seed), len(t.epoch.GetSiteMembers(site))
 	switch path {
-	case pathFastest:
+	case pathFastest, pathStriped:
 		return first
-	case pathDirect:
+	case pathDirect, pathBackup:
 		return t.mesh.ChooseMember(site, seed+uint64(memberCount/2), first, t.mesh.IsPreferred)
 	}
 	return t.mesh.ChooseMember(site, seed+uint64(memberCount*int(path-pathStriped)/4), first, t.mesh.IsAlive)
@@ -49,24 +49,24 @@ func (t *topology) chooseEntry(site int, request *wire.Relayed) int {
 	return t.chooseRelay(site, t.getCarrierSeed(site, int(request.OriginSite), t.height), request.Path)
 }
 
-func (t *topology) chooseByID(site int, batch *chain.Batch) int {
-	return t.mesh.ChoosePreferred(site, peers.DrawSeed(uint64(batch.GetShortID()), site))
+func (t *topology) chooseByID(site int, batch *chain.Batch, path uint8) int {
+	return t.chooseRelay(site, peers.DrawSeed(uint64(batch.GetShortID()), site), path)
 }
 
-// chooseCarrier returns the carrier of batch in site, on path, in the term of height.
+// chooseCarrier returns the carrier of batch in site, or on a second path its backup, in the term of height.
 func (t *topology) chooseCarrier(site int, batch *chain.Batch, path uint8, height uint64) int {
 	if len(batch.Encoded) >= component.StripedBytes {
-		return t.chooseByID(site, batch)
+		return t.chooseByID(site, batch, path)
 	}
 	var homeSite int
 	if signer, isMember := t.epoch.FindValidator(batch.Signer); isMember {
 		homeSite = t.epoch.GetSiteIndex(signer)
 	}
 	seed := t.getCarrierSeed(site, homeSite, height)
-	if path == pathStriped {
+	if path >= pathStriped {
 		seed += uint64(batch.GetShortID()) % laneCount * uint64(max(1, len(t.epoch.GetSiteMembers(site))/laneCount))
 	}
-	return t.mesh.ChoosePreferred(site, seed)
+	return t.chooseRelay(site, seed, path)
 }
 
 func (t *topology) getCarrierSeed(site, homeSite int, height uint64) uint64 {

@@ -127,6 +127,7 @@ func (r *Replica) handleMessage(sender *peers.Peer, message wire.Message, arriva
 		r.peers.Participation.RecordVoters(view, message.Height, message.Validators)
 	case *wire.Batches:
 		r.receiver.HandleBatches(view, sender, message)
+		r.router.RecordDistribution(sender, message)
 	case *wire.Holdings:
 		r.reporter.HandleHoldings(view, sender, message)
 	case *wire.Pull:

@@ -1,0 +1,50 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/internal/validator/component"
+)
+
+var batchKinds = []struct {
+	byteCount  int
+	isHighLoad bool
+}{{300, false}, {300, true}, {component.StripedBytes, false}, {component.BulkBytes, false}}
+
+func (m *mesh) setHighLoad(isHighLoad bool) {
+	for _, router := range m.routers {
+		router.SendBatches(component.Broadcast{IsHighLoad: isHighLoad})
+	}
+}
+
+func TestBatchReachesEveryoneWithoutAVerdictWhicheverRelayIsSilent(t *testing.T) {
+	for _, kind := range batchKinds {
+		for silent := 1; silent < validatorCount; silent++ {
+			m := newMesh(t)
+			m.isDown[silent] = true
+			m.setHighLoad(kind.isHighLoad)
+			expected := m.sendBatch(0, kind.byteCount)
+			m.runFor(defaultBundleInterval + 2*stripedDelay + distributionDelay)
+			for validator := 1; validator < validatorCount; validator++ {
+				// In the origin's site, one path's collector can be the other path's carrier.
+				if validator != silent && max(validator, silent) >= siteSize {
+					require.Contains(t, m.received[validator], expected, "validator %d, silent %d", validator, silent)
+				}
+			}
+		}
+	}
+}
+
+func TestBackupAddsNoCopyInsideTheSiteWhileTheCarrierIsTimely(t *testing.T) {
+	for _, kind := range batchKinds {
+		m := newMesh(t)
+		m.setHighLoad(kind.isHighLoad)
+		m.sendBatch(0, kind.byteCount)
+		m.runFor(time.Second)
+		require.Equal(t, [siteCount]int{0, 2, 2}, m.crossingCounts)
+		require.Equal(t, siteSize+1, m.countSiteCopies(1), "one copy for each member, and the backup's own")
+	}
+}
