@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"container/heap"
 	"math/rand/v2"
 	"time"
 )
@@ -12,21 +11,40 @@ type task struct {
 	run      func()
 }
 
-type taskHeap []*task
-
-func (h taskHeap) Len() int      { return len(h) }
-func (h taskHeap) Swap(a, b int) { h[a], h[b] = h[b], h[a] }
-func (h *taskHeap) Push(e any)   { *h = append(*h, e.(*task)) }
-
-func (h taskHeap) Less(a, b int) bool {
-	return h[a].at < h[b].at || h[a].at == h[b].at && h[a].sequence < h[b].sequence
+func (t *task) precedes(other *task) bool {
+	return t.at < other.at || t.at == other.at && t.sequence < other.sequence
 }
 
-func (h *taskHeap) Pop() any {
-	last := len(*h) - 1
-	e := (*h)[last]
-	(*h)[last], *h = nil, (*h)[:last]
-	return e
+// taskHeap is a binary heap. It holds values, unlike container/heap, whose pointers cost a cache miss per comparison.
+type taskHeap []task
+
+func (h *taskHeap) pushTask(added task) {
+	*h = append(*h, added)
+	tasks, index := *h, len(*h)-1
+	for ; index > 0 && added.precedes(&tasks[(index-1)/2]); index = (index - 1) / 2 {
+		tasks[index] = tasks[(index-1)/2]
+	}
+	tasks[index] = added
+}
+
+func (h *taskHeap) popTask() task {
+	tasks, count := *h, len(*h)-1
+	first, last := tasks[0], tasks[count]
+	index := 0
+	for child := 1; child < count; child = 2*index + 1 {
+		if child+1 < count && tasks[child+1].precedes(&tasks[child]) {
+			child++
+		}
+		if last.precedes(&tasks[child]) {
+			break
+		}
+		tasks[index] = tasks[child]
+		index = child
+	}
+	tasks[index] = last
+	tasks[count] = task{}
+	*h = tasks[:count]
+	return first
 }
 
 // scheduler is the simulated time and the only source of randomness of a run.
@@ -39,7 +57,7 @@ type scheduler struct {
 
 func (s *scheduler) scheduleAfter(delay time.Duration, run func()) {
 	s.taskCount++
-	heap.Push(&s.tasks, &task{s.now + max(delay, 0), s.taskCount, run})
+	s.tasks.pushTask(task{s.now + max(delay, 0), s.taskCount, run})
 }
 
 // runNextTask runs one task. If none is due by deadline, it moves the time there and returns false.
@@ -48,7 +66,7 @@ func (s *scheduler) runNextTask(deadline time.Duration) bool {
 		s.now = deadline
 		return false
 	}
-	next := heap.Pop(&s.tasks).(*task)
+	next := s.tasks.popTask()
 	s.now = next.at
 	next.run()
 	return true
