@@ -32,8 +32,8 @@ type Batch struct {
 	ID               Hash   // Covers the body and the signature.
 	OperationDigests []Hash // Operation.ComputeDigest of each operation.
 	Encoded          []byte
-	// RequiresProtocolV2 means that the batch is invalid in a block of protocol 1.
-	RequiresProtocolV2 bool
+	// RequiresProtocolV2 and RequiresProtocolV3 mean that the batch is invalid in a block of an earlier protocol.
+	RequiresProtocolV2, RequiresProtocolV3 bool
 	// Prepared is nil, or a cache of values that a validator derives from the batch.
 	Prepared   any
 	bodyDigest Hash
@@ -95,12 +95,13 @@ func ReadBatch(r *codec.Reader) *Batch {
 		if err := operation.Validate(); err != nil {
 			r.Fail("%v", err)
 		}
-		if operation.Approvals == "" {
+		if operation.Approvals == "" && operation.Precondition == "" {
 			b.OperationDigests[index] = hasher.ComputeDigest(append(digestPrefix, r.GetBytesFrom(operationStart)...))
 		} else {
 			b.OperationDigests[index] = operation.ComputeDigest(b.Signer)
 		}
 		b.RequiresProtocolV2 = b.RequiresProtocolV2 || operation.RequiresProtocolV2()
+		b.RequiresProtocolV3 = b.RequiresProtocolV3 || operation.Precondition != ""
 	}
 	b.bodyDigest = ComputeHash(tagBatchBody, r.GetBytesFrom(start))
 	b.Signature = ReadSignature(r)

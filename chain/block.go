@@ -202,7 +202,7 @@ func (b *CommittedBlock) BuildReceipt(index int) *Receipt {
 	for _, batch := range b.Batches {
 		if offset >= 0 && offset < len(batch.Operations) {
 			return &Receipt{
-				Signer: batch.Signer, Operation: batch.Operations[offset], Result: b.Results[index],
+				Signer: batch.Signer, Operation: batch.Operations[offset].GetContent(), Result: b.Results[index],
 				Index: index, Path: b.GetTree().BuildPath(index), Commit: b.GetCommit(),
 			}
 		}

@@ -44,8 +44,9 @@ const (
 
 // The flags of the encoded kind.
 const (
-	flagEncrypted = 0x80
-	flagApproved  = 0x40
+	flagEncrypted   = 0x80
+	flagApproved    = 0x40
+	flagConditional = 0x20
 )
 
 type kindLayout struct {
@@ -97,11 +98,13 @@ type Operation struct {
 	Payload          string
 	// Approvals holds the signatures of further keys; see AddApproval. It is not part of the digest.
 	Approvals string
+	// Precondition is empty, or set by SetPrecondition. It is not part of the digest.
+	Precondition string
 }
 
 // RequiresProtocolV2 reports whether protocol 1 cannot decode the operation.
 func (o *Operation) RequiresProtocolV2() bool {
-	return o.Kind >= KindHold || o.EncryptedDetails != "" || o.Approvals != ""
+	return o.Kind >= KindHold || o.EncryptedDetails != "" || o.Approvals != "" || o.Precondition != ""
 }
 
 // Validate checks the form of every field. It consults no state.
@@ -145,7 +148,7 @@ func (o *Operation) Validate() error {
 	return nil
 }
 
-// validatePaymentFields checks the fields that protocol 2 adds.
+// validatePaymentFields checks the fields that protocols 2 and 3 add.
 func (o *Operation) validatePaymentFields() (err error) {
 	switch size := len(o.EncryptedDetails); {
 	case size > 0 && (o.Memo != "" || o.Details != nil):
@@ -167,6 +170,9 @@ func (o *Operation) validatePaymentFields() (err error) {
 	case err == nil && o.Kind.HasOriginal():
 		err = o.validateOriginal()
 	}
+	if err == nil && o.Precondition != "" {
+		_, err = o.decodePrecondition()
+	}
 	return err
 }
 
@@ -178,9 +184,13 @@ func (o *Operation) EncodeTo(w *codec.Writer) {
 		w.Buffer[start] |= flagApproved
 		w.PutString16(o.Approvals)
 	}
+	if o.Precondition != "" {
+		w.Buffer[start] |= flagConditional
+		w.PutString16(o.Precondition)
+	}
 }
 
-// encodeContent appends the encoding of the operation without its approvals.
+// encodeContent appends the encoding of the operation without its approvals and its precondition.
 func (o *Operation) encodeContent(w *codec.Writer) {
 	layout, kind, memo := &kindLayouts[o.Kind], uint8(o.Kind), o.Memo
 	if o.EncryptedDetails != "" {
@@ -225,7 +235,7 @@ func ReadOperation(r *codec.Reader) (o Operation) {
 // decodeFields is ReadOperation without the validation, into a zero Operation.
 func (o *Operation) decodeFields(r *codec.Reader) {
 	kind := r.ReadUint8()
-	o.Kind = Kind(kind &^ (flagEncrypted | flagApproved))
+	o.Kind = Kind(kind &^ (flagEncrypted | flagApproved | flagConditional))
 	layout := &kindLayouts[o.Kind]
 	o.ID = aliasString(r.ReadBytes8())
 	o.CreatedAtMs = r.ReadInt64()
@@ -260,10 +270,16 @@ func (o *Operation) decodeFields(r *codec.Reader) {
 			r.Fail("operation has the approval flag but no approvals")
 		}
 	}
+	if kind&flagConditional != 0 {
+		o.Precondition = aliasString(r.ReadBytes16())
+		if o.Precondition == "" {
+			r.Fail("operation has the precondition flag but no precondition")
+		}
+	}
 }
 
 // ComputeDigest returns the hash that identifies the operation's signer and content. It omits the
-// approvals, so a copy with other approvals is the same operation.
+// approvals and the precondition, so a copy with others is the same operation.
 func (o *Operation) ComputeDigest(signer string) Hash {
 	w := codec.Writer{Buffer: appendDigestPrefix(make([]byte, 0, typicalDigestInputBytes), signer)}
 	o.encodeContent(&w)

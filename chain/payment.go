@@ -70,11 +70,11 @@ func (o *Operation) validateEncodable() error {
 	return o.Validate()
 }
 
-// readOperationContent decodes an operation that must have no approvals.
+// readOperationContent decodes an operation that must have no approvals and no precondition.
 func readOperationContent(r *codec.Reader) Operation {
 	operation := ReadOperation(r)
-	if operation.Approvals != "" {
-		r.Fail("operation %q has approvals, which its digest does not cover", operation.ID)
+	if operation.Approvals != "" || operation.Precondition != "" {
+		r.Fail("operation %q has approvals or a precondition, which its digest does not cover", operation.ID)
 	}
 	return operation
 }
@@ -101,8 +101,8 @@ func (o *Operation) validateEmbedded(isKindAllowed bool, outer Kind) error {
 	if !isKindAllowed {
 		return fmt.Errorf("%s cannot embed operation %.40q, which is of kind %s", outer, o.ID, o.Kind)
 	}
-	if o.Approvals != "" {
-		return fmt.Errorf("%s cannot embed the approvals of operation %.40q", outer, o.ID)
+	if o.Approvals != "" || o.Precondition != "" {
+		return fmt.Errorf("%s cannot embed the approvals or the precondition of operation %.40q", outer, o.ID)
 	}
 	if err := o.Validate(); err != nil {
 		return fmt.Errorf("operation %.40q in %s: %w", o.ID, outer, err)

@@ -20,12 +20,13 @@ const (
 	ReasonHoldAccepted
 	ReasonHoldRejected
 	ReasonWithdrawn
-	// ReasonDailyLimitExceeded comes with OutcomeRefused, unlike the others, so it consumes no ID.
+	// The following come with OutcomeRefused, unlike the others, so they consume no ID.
 	ReasonDailyLimitExceeded
+	ReasonPreconditionFailed
 )
 
 var paymentReasonNames = []string{
 	"hold_required", "hold_not_open", "hold_limit", "expired", "unknown_original", "return_exceeds_original",
 	"return_limit", "leg_id_used", "leg_too_old", "key_limit_exceeded", "approval_required", "invalid_approval",
-	"hold_accepted", "hold_rejected", "withdrawn", "daily_limit_exceeded",
+	"hold_accepted", "hold_rejected", "withdrawn", "daily_limit_exceeded", "precondition_failed",
 }

@@ -88,6 +88,13 @@ func addApproval(t *testing.T, operation chain.Operation, signer, approver strin
 	return operation
 }
 
+func addPrecondition(t *testing.T, operation chain.Operation, secondKeys ...string) chain.Operation {
+	digest := operation.ComputeDigest("FIRM-0")
+	require.NoError(t, operation.SetPrecondition(chain.Precondition{Height: 17, SecondKeys: secondKeys}))
+	require.Equal(t, digest, operation.ComputeDigest("FIRM-0"))
+	return operation
+}
+
 func generatePaymentOperations(t *testing.T) (vectors []paymentOperationVector) {
 	// add encrypts details, if any, between FIRM-0 and FIRM-1.
 	add := func(signer string, o chain.Operation, details *chain.Details) chain.Operation {
@@ -128,6 +135,9 @@ func generatePaymentOperations(t *testing.T) (vectors []paymentOperationVector) 
 		add("FIRM-1", chain.Operation{Kind: kind, ID: kind.String(), CreatedAtMs: paymentTimeMs, Credit: "FIRM-1/main"},
 			nil)
 	}
+	secondKey := chain.ComputeIDKey("FIRM-0", "tx-1")
+	add("FIRM-0", addPrecondition(t, buildHold(), secondKey), &chain.Details{Memo: "invoice 18"})
+	add("FIRM-0", addPrecondition(t, addApproval(t, group, "FIRM-0", "FIRM-1"), secondKey, ""), nil)
 	return vectors
 }
 
@@ -162,6 +172,19 @@ func generateInvalidPayments(t *testing.T) (vectors []encodingVector) {
 	add("repeated leg ID", embed(chain.KindGroup, transfer, transfer))
 	add("leg with the ID of its group", embed(chain.KindGroup, buildPayment("outer", "A/a", "B/b", "EUR")))
 	add("leg with approvals", embed(chain.KindGroup, approved))
+	conditional := addPrecondition(t, transfer, "")
+	add("leg with a precondition", embed(chain.KindGroup, conditional))
+	addBytes("operation", "precondition flag without a precondition",
+		slices.Concat([]byte{0x21}, codec.Encode(&transfer)[1:], []byte{0, 0}))
+	add("cancel with a precondition",
+		chain.Operation{Kind: chain.KindCancel, ID: "a", CreatedAtMs: 1, Precondition: conditional.Precondition})
+	height := conditional.Precondition[:8]
+	conditional.Precondition = height
+	add("precondition without a second key", conditional)
+	conditional.Precondition = height + "\x00\x00"
+	add("precondition with two second keys for one payment", conditional)
+	conditional.Precondition = height + "\x01k"
+	add("second key of one byte", conditional)
 	transfer.CreatedAtMs++
 	add("leg created after its group", embed(chain.KindGroup, transfer))
 	approved.Approvals += approved.Approvals
@@ -208,6 +231,7 @@ func TestPaymentVectorsDecodeAndDecrypt(t *testing.T) {
 		require.Equal(t, vector.Digest, batch.OperationDigests[0])
 		require.Equal(t, operation, batch.Operations[0])
 		require.True(t, batch.RequiresProtocolV2)
+		require.Equal(t, operation.Precondition != "", batch.RequiresProtocolV3)
 		for _, firm := range []string{"FIRM-0", "FIRM-1"} {
 			require.Equal(t, vector.Details, mustGet(buildKeyring(firm).Decrypt(vector.Signer, &operation)), vector.ID)
 		}

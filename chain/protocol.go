@@ -59,6 +59,8 @@ type Protocol struct {
 	HasKeyControls bool
 	// HasQuotaRelief admits the cancels of a member that is at its quota, and leaves no debt when a limit is lowered.
 	HasQuotaRelief bool
+	// HasPreconditions allows an operation to carry a Precondition.
+	HasPreconditions bool
 
 	// HasPaddedDetails makes clients pad the details that they encrypt. Validators check neither form.
 	HasPaddedDetails bool
@@ -78,7 +80,7 @@ var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
 			HasMemberSettings: isV2, HasStrictValidation: isV2,
 
 			HasPaymentRecords: isV3, FreezesHolds: isV3, HasFinalGroups: isV3, HasKeyControls: isV3,
-			HasQuotaRelief: isV3, HasPaddedDetails: isV3,
+			HasQuotaRelief: isV3, HasPreconditions: isV3, HasPaddedDetails: isV3,
 		}
 	}
 	return table

@@ -46,7 +46,7 @@ func (r *Receipt) VerifyInclusion() error {
 func (r *Receipt) EncodeTo(w *codec.Writer) {
 	w.PutUint8(FormatVersion)
 	w.PutString8(r.Signer)
-	r.Operation.encodeContent(w) // The results tree does not cover approvals.
+	r.Operation.encodeContent(w) // The results tree covers neither approvals nor a precondition.
 	r.Result.EncodeTo(w)
 	w.PutUint32(uint32(r.Index))
 	codec.PutList(w, r.Path)

@@ -119,7 +119,7 @@ const (
 	contentDifferent
 )
 
-// IsSameOperation reports whether retry differs from signer's original at most in its approvals and in
+// IsSameOperation reports whether retry differs from signer's original at most in its approvals, its precondition and
 // how its memo and details are encrypted. Both are in their signed form. The error is ErrUnreadableOriginal
 // if the answer depends on details that the client cannot decrypt.
 func (c *Client) IsSameOperation(signer string, original, retry Operation) (bool, error) {
@@ -140,7 +140,9 @@ func compareOperations(keyring *Keyring, signer string, original, retry Operatio
 		result = max(result, compareOperations(keyring, leg.GetPayer(), leg, retryLegs[index]))
 	}
 	for _, operation := range []*Operation{&original, &retry} {
-		operation.Memo, operation.EncryptedDetails, operation.Approvals = "", "", ""
+		*operation = operation.GetContent()
+		operation.Memo = ""
+		operation.EncryptedDetails = ""
 		if operation.Kind == KindGroup {
 			operation.Payload = ""
 		}

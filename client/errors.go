@@ -63,6 +63,8 @@ var refusedCopyAdvice = map[Reason]string{
 	ReasonUnknownKey: "submit it again unchanged, with a current payment key",
 	ReasonDailyLimitExceeded: "its ID is not consumed; " +
 		"submit it again unchanged on a later UTC day or with another key, or cancel it",
+	ReasonPreconditionFailed: "its ID is not consumed, and the same payment may have executed under another ID; " +
+		"compare it with the later blocks, as a repeat of the command does",
 }
 
 func (e *PendingError) Unwrap() error { return e.Cause }

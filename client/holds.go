@@ -187,7 +187,7 @@ func indexHolds(block *CommittedBlock) map[Hash]*Operation {
 
 // copyContent returns hold without its approvals, and with strings that do not retain its block.
 func copyContent(hold Operation) Operation {
-	hold.Approvals = ""
+	hold = hold.GetContent()
 	texts := []*string{&hold.ID, &hold.Debit, &hold.Credit, &hold.Currency, &hold.Memo, &hold.EncryptedDetails}
 	for _, text := range texts {
 		*text = strings.Clone(*text)

@@ -122,6 +122,7 @@ const (
 	ReasonHoldRejected          = chain.ReasonHoldRejected
 	ReasonWithdrawn             = chain.ReasonWithdrawn
 	ReasonDailyLimitExceeded    = chain.ReasonDailyLimitExceeded
+	ReasonPreconditionFailed    = chain.ReasonPreconditionFailed
 )
 
 // LookupKey identifies an operation. CreatedAtMs is optional; with it, a query for an ID beyond the

@@ -176,7 +176,8 @@ No small fix exists for the remaining case. A payment has up to three forms (`UE
 both shares an identifier with each of the others, so no choice of one ledger ID covers them: two IDs must be consumed in one
 step. A `cancel` of the `TxId` in the same batch would not stop the transfer beside it; a separate one before it doubles the
 operations, has a quota of 2 a second, and makes every later file that reuses a counter such as `TxId` 1 a conflict. A
-second identifier in the signed operation is sound, and needs a protocol version.
+second identifier in the signed operation is sound, and needs a protocol version. Protocol 3 has one: see
+[payment-preconditions](payment-preconditions.md).
 
 ### Pruned blocks
 

@@ -88,7 +88,9 @@ var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
 
 // appendAssociatedData binds details to their signer and to every other field of their operation.
 func appendAssociatedData(buffer []byte, signer string, operation chain.Operation) []byte {
-	operation.Memo, operation.EncryptedDetails, operation.Approvals = "", "", ""
+	operation = operation.GetContent()
+	operation.Memo = ""
+	operation.EncryptedDetails = ""
 	w := codec.Writer{Buffer: buffer}
 	w.PutString8(signer)
 	operation.EncodeTo(&w)

@@ -254,15 +254,21 @@ func (o *clientOptions) findSentPayments(
 	return payments, isCurrent && s.index.GetState().StartsAtGenesis, err
 }
 
-// checkPreparedPayments fails if another form of one of the signer's payments in operations has been submitted.
+// checkPreparedPayments fails if another form of one of the signer's payments in operations has been submitted,
+// and otherwise advances their preconditions.
 func (o *submitOptions) checkPreparedPayments(
 	command *cobra.Command, session *clientSession, operations []client.Operation,
 ) error {
 	s := &indexSession{clientSession: session, command: command, options: &indexOptions{clientOptions: o.clientOptions}}
 	defer s.closeIndex()
+	latest, err := session.GetCommit(command.Context(), 0)
+	if err != nil {
+		return err
+	}
 	return importer.CheckPrepared(importer.PreparedCheck{
 		Signer: session.profile.Signer, Keyring: session.GetKeyring(),
 		AcceptsIncompleteHistory: o.acceptsIncompleteHistory,
+		Verifier:                 session.verifier, Height: latest.Header.Height,
 		OpenIndex: func() (*history.Index, bool, error) {
 			isCurrent, err := s.openForLookups()
 			return s.index, isCurrent, err

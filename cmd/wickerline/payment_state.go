@@ -63,7 +63,7 @@ func (s *clientSession) findRelatedHoldState(ctx context.Context, receipt *clien
 	case outcome != client.OutcomeSettled || operation.Kind != client.KindHold && operation.Kind != client.KindCancel:
 		return nil
 	}
-	operation.Approvals = ""
+	operation = operation.GetContent()
 	state := s.findPaymentState(ctx, key)
 	if state == nil || state.Operation.Kind != client.KindHold ||
 		operation.Kind == client.KindHold && state.Operation != operation {

@@ -44,12 +44,13 @@ func (l *Ledger) CheckBatch(batch *chain.Batch) error {
 }
 
 // CheckPending reports why batch may not join its signer's pending batches, which cost pending:
-// ErrRequiresProtocolV2 or a *quota.ExceededError. A backlog that the quotas will not pay for soon would
+// ErrRequiresLaterProtocol or a *quota.ExceededError. A backlog that the quotas will not pay for soon would
 // only fill every validator's mempool.
 func (l *Ledger) CheckPending(batch *chain.Batch, pending quota.Cost) error {
 	committed := l.getContents()
-	if !committed.state.getProtocol().HasPaymentOperations {
-		return checkBatchV1(batch)
+	protocol := committed.state.getProtocol()
+	if err := CheckBatchProtocol(batch, *protocol); err != nil || !protocol.HasQuotas {
+		return err
 	}
 	rules := committed.state.registry.governance
 	cost := committed.state.computeLeastCost(batch)

@@ -32,6 +32,8 @@ type generator struct {
 	groupCount int
 	// isPlain leaves out payment operations, approvals and keys with roles, which would dilute the other rules.
 	isPlain bool
+	// hasPreconditions gives some payments a precondition.
+	hasPreconditions bool
 }
 
 var modelSigners = []string{firmA, firmB, ledgertest.Issuer}
@@ -85,6 +87,9 @@ func (g *generator) buildInput(height uint64, timeMs int64) Input {
 		for index := range operations {
 			if operations[index] = g.buildOperation(signer, timeMs); !g.isPlain {
 				operations[index] = g.addRandomApprovals(signer, operations[index])
+			}
+			if g.hasPreconditions && g.random.IntN(3) == 0 {
+				g.addRandomPrecondition(signer, &operations[index], height)
 			}
 		}
 		batch := buildBatch(signer, operations...)
@@ -243,6 +248,8 @@ func TestPaymentsMatchModelAcrossBranchesAndCrashes(t *testing.T) {
 		t.Parallel()
 		checkAgainstModel(t, chain.ProtocolV3, false, slices.Concat(expectedResults, []string{
 			"accept hold_accepted", "group withdrawn", "transfer daily_limit_exceeded",
+			"transfer precondition_failed", "hold precondition_failed", "return precondition_failed",
+			"group precondition_failed",
 		}))
 	})
 }
@@ -263,6 +270,7 @@ func checkAgainstModel(t *testing.T, protocolVersion uint32, isPlain bool, expec
 			seenResults: seenResults,
 		}
 		m.generator.chainID, m.generator.isPlain = m.chainID, isPlain
+		m.generator.hasPreconditions = !isPlain && genesis.Parameters.GetProtocol().HasPreconditions
 		m.registerTestKeys()
 		m.committed = &branchNode{input: m.blocks[0].input, model: ledgermodel.New(genesis, new(chain.Ed25519Verifier))}
 		for _, firm := range []string{firmA, firmB} {

@@ -27,8 +27,17 @@ func (r *blockRun) executeOnce(
 	if !isConsumed && r.mayBeOpenHold(r.keys[index]) {
 		record, isConsumed = r.records.findOpenHoldID(signer, operation.ID)
 	}
+	var aliases paymentAliases
+	// The answer "cancelled" is final for the payment, so it has the same precondition as an execution.
+	if operation.Precondition != "" && (!isConsumed || record.Outcome == chain.OutcomeCancelled) {
+		var isMet bool
+		if aliases, isMet = checkPrecondition(r, signer, operation); !isMet {
+			return chain.Result{Outcome: chain.OutcomeRefused, Reason: chain.ReasonPreconditionFailed}
+		}
+	}
 	switch {
 	case isConsumed && (isCancel || record.Outcome == chain.OutcomeCancelled || record.Content == content):
+		aliases.addRecords(r.tables[idLog], r.getPosition(), record.Outcome)
 		return chain.Result{Outcome: record.Outcome, Reason: record.Reason, Original: record.Position}
 	case isConsumed:
 		return chain.Result{Outcome: chain.OutcomeConflict, Original: record.Position}
@@ -54,6 +63,7 @@ func (r *blockRun) executeOnce(
 			r.rejectedChangeBytes[signer] += len(operation.Payload)
 		}
 	}
+	aliases.addRecords(r.tables[idLog], r.getPosition(), record.Outcome)
 	r.tables[log].Add(&record)
 	return chain.Result{Outcome: record.Outcome, Reason: record.Reason}
 }

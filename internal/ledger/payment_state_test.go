@@ -62,12 +62,10 @@ func (h *harness) buildReceipt(position chain.Position) *chain.Receipt {
 	offset := position.Index
 	for _, batch := range block.input.Batches {
 		if offset < len(batch.Operations) {
-			receipt := &chain.Receipt{
-				Signer: batch.Signer, Operation: batch.Operations[offset], Result: block.results[position.Index],
+			return &chain.Receipt{
+				Signer: batch.Signer, Operation: batch.Operations[offset].GetContent(), Result: block.results[position.Index],
 				Index: position.Index, Commit: chain.Commit{Header: block.header},
 			}
-			receipt.Operation.Approvals = ""
-			return receipt
 		}
 		offset -= len(batch.Operations)
 	}

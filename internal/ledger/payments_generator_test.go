@@ -172,3 +172,17 @@ func (g *generator) addRandomApprovals(signer string, operation chain.Operation)
 	}
 	return operation
 }
+
+// addRandomPrecondition draws second IDs among the signer's latest and next IDs. It covers only the block at height, in
+// which the ledger cannot have forgotten a record that the model keeps.
+func (g *generator) addRandomPrecondition(signer string, operation *chain.Operation, height uint64) {
+	precondition := chain.Precondition{Height: height - uint64(g.random.IntN(2))}
+	for range operation.ListPayments() {
+		key := chain.ComputeIDKey(signer, fmt.Sprint(len(g.sent[signer])+g.random.IntN(6)-3))
+		precondition.SecondKeys = append(precondition.SecondKeys, pickElement(g.random, "", key))
+	}
+	if len(precondition.SecondKeys) > 0 {
+		err := operation.SetPrecondition(precondition)
+		*operation = mustBuild(*operation, err)
+	}
+}

@@ -276,7 +276,7 @@ func TestLedgerRefusesOnlyBatchesInWhichNothingCanExecute(t *testing.T) {
 		transfer.Kind, transfer.ExpiresAtMs = chain.KindHold, h.timeMs+dayMs
 		return transfer
 	})
-	require.ErrorIs(t, h.CheckPending(private, quota.Cost{}), ErrRequiresProtocolV2)
+	require.ErrorIs(t, h.CheckPending(private, quota.Cost{}), ErrRequiresLaterProtocol)
 	require.ErrorIs(t, h.checkProposal(private), ErrInvalidBlock)
 	h.commitUntil(h.voteForProtocolV2())
 	require.NoError(t, h.CheckPending(private, quota.Cost{}))

@@ -14,9 +14,20 @@ import (
 var (
 	// ErrInvalidBlock means that a block has a batch that its protocol or a quota does not allow.
 	ErrInvalidBlock = errors.New("invalid block")
-	// ErrRequiresProtocolV2 means that protocol 1 applies and cannot decode a batch.
-	ErrRequiresProtocolV2 = errors.New("batch has an operation that requires protocol 2")
+	// ErrRequiresLaterProtocol means that the protocol in force cannot decode a batch.
+	ErrRequiresLaterProtocol = errors.New("batch has an operation that requires protocol")
 )
+
+// CheckBatchProtocol returns ErrRequiresLaterProtocol, followed by the version, if protocol cannot decode batch.
+func CheckBatchProtocol(batch *chain.Batch, protocol chain.Protocol) error {
+	switch {
+	case batch.RequiresProtocolV3 && !protocol.HasPreconditions:
+		return fmt.Errorf("%w %d", ErrRequiresLaterProtocol, chain.ProtocolV3)
+	case batch.RequiresProtocolV2 && !protocol.HasPaymentOperations:
+		return fmt.Errorf("%w %d", ErrRequiresLaterProtocol, chain.ProtocolV2)
+	}
+	return nil
+}
 
 // Selection decides which batches a block may hold. A proposer adds batches to it in block order, and
 // Execute applies the same rules to a proposal. It is valid until the next Commit.
@@ -140,11 +151,10 @@ func (s *Selection) computeCharge(batch *chain.Batch) (charge batchCharge, err e
 	return charge, nil
 }
 
-func (s *Selection) checkCharge(batch *chain.Batch, charge batchCharge) (err error) {
-	if s.meter != nil {
+func (s *Selection) checkCharge(batch *chain.Batch, charge batchCharge) error {
+	err := CheckBatchProtocol(batch, *s.state.getProtocol())
+	if err == nil && s.meter != nil {
 		err = s.meter.Check(charge.payer, charge.cost, charge.operationCount)
-	} else {
-		err = checkBatchV1(batch)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidBlock, err)

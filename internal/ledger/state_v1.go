@@ -17,10 +17,3 @@ func (s *state) computeHashV1() chain.Hash {
 	idsHash := s.logs[idLog].ComputeHash()
 	return chain.ComputeHash(tagStateV1, s.registry.digest[:], idsHash[:], w.Buffer)
 }
-
-func checkBatchV1(batch *chain.Batch) error {
-	if batch.RequiresProtocolV2 {
-		return ErrRequiresProtocolV2
-	}
-	return nil
-}

@@ -45,7 +45,7 @@ func (v transferResolver) ResolveTransfers(transfers []prepared.Transfer, batch 
 func (v transferResolver) resolveTransfer(
 	signer string, operation *chain.Operation, candidates []accountRecord,
 ) prepared.Transfer {
-	if operation.Kind != chain.KindTransfer || operation.Approvals != "" ||
+	if operation.Kind != chain.KindTransfer || operation.Approvals != "" || operation.Precondition != "" ||
 		chain.GetAccountFirm(operation.Debit) != signer ||
 		!v.registry.isMember(v.registry.governance, chain.GetAccountFirm(operation.Credit)) {
 		return prepared.Transfer{}

@@ -76,7 +76,7 @@ func VerifyRange(
 	receipts := make([]chain.Receipt, len(results))
 	for index, result := range results {
 		receipts[index] = chain.Receipt{
-			Signer: batch.Signer, Operation: batch.Operations[offset+index], Result: result,
+			Signer: batch.Signer, Operation: batch.Operations[offset+index].GetContent(), Result: result,
 			Index: firstIndex + index, Commit: commit,
 		}
 		if err := receipts[index].CheckTime(); err != nil {

@@ -25,12 +25,14 @@ export type { HoldPage, HoldQuery, HoldRecord } from "./holds.js";
 export { Keyring } from "./keyring.js";
 export { SigningKey } from "./keys.js";
 export {
+  computeIdKey,
   signBatch,
   type Approval,
   type Batch,
   type Group,
   type Hold,
   type Operation,
+  type Precondition,
   type Transfer,
 } from "./operation.js";
 export type { PaymentState, PaymentStatus } from "./payment_state.js";

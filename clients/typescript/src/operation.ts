@@ -45,7 +45,17 @@ interface Money extends Remittance {
   amount: bigint;
 }
 
-type Common = Identity & { approvals?: readonly Approval[] };
+/**
+ * Makes the ledger refuse a transfer, hold, return or group if another form of one of its payments may have executed
+ * above height. It requires protocol 3, and changes neither the operation's digest nor its approvals.
+ */
+export interface Precondition {
+  height: bigint;
+  /** One element for the operation, or one for each leg: no bytes, or the computeIdKey of its second ID. */
+  secondKeys: readonly Uint8Array[];
+}
+
+type Common = Identity & { approvals?: readonly Approval[]; precondition?: Precondition };
 
 export type Transfer = Common & Money & { kind: "transfer"; debit: string; credit: string };
 export type Hold = Common & Money & { kind: "hold"; debit: string; credit: string; expiresAtMs: bigint };
@@ -104,6 +114,8 @@ const LAYOUTS: readonly { kind: Operation["kind"]; fields: readonly Field[] }[] 
 
 const FLAG_ENCRYPTED = 0x80;
 const FLAG_APPROVED = 0x40;
+const FLAG_CONDITIONAL = 0x20;
+const ID_KEY_BYTES = 16;
 const MAX_MEMO_BYTES = 500;
 const MAX_ENCRYPTED_DETAILS_BYTES = 16 << 10;
 const MAX_PAYLOAD_BYTES = 128 << 10;
@@ -221,7 +233,7 @@ function encodeField(operation: OperationFields, field: Field): Buffer {
   }
 }
 
-/** Validates and encodes operation without its approvals, as in its digest and its receipt. */
+/** Validates and encodes operation without its approvals and its precondition, as in its digest and its receipt. */
 export function encodeContent(operation: OperationFields): Buffer {
   const { kind, memo, details, encryptedDetails } = operation;
   const layout = LAYOUTS.find((candidate) => candidate.kind === kind);
@@ -251,14 +263,53 @@ function identifyApprovalKey({ approver, key }: Approval): string {
   return `${approver}/${Buffer.from(key).toString("hex")}`;
 }
 
-/** Validates and encodes operation. */
-export function encodeOperation(operation: Operation): Buffer {
-  const [content, approvals] = [encodeContent(operation), operation.approvals ?? []];
-  if (approvals.length === 0) return content;
+/** Returns the hash under which the ledger records id for signer. */
+export function computeIdKey(signer: string, id: string): Buffer {
+  const digest = computeHash(encodeTag("id-key"), encodeString8(validateName("signer", signer)), Buffer.from(id));
+  return digest.subarray(0, ID_KEY_BYTES);
+}
+
+function encodePrecondition({ kind, legs }: OperationFields, { height, secondKeys }: Precondition): Buffer {
+  const paymentCount = kind === "group" ? legs!.length : 1;
+  requireFormat(["transfer", "hold", "return", "group"].includes(kind), `${kind} cannot have a precondition`);
+  requireFormat(
+    typeof height === "bigint" && height === BigInt.asUintN(64, height),
+    `precondition height ${height} must be a bigint of 64 bits without a sign`,
+  );
+  requireFormat(
+    secondKeys.length === paymentCount && secondKeys.every(({ length }) => length === 0 || length === ID_KEY_BYTES),
+    `precondition must have ${paymentCount} secondKeys, each of 0 or ${ID_KEY_BYTES} bytes`,
+  );
+  const keys = secondKeys.map((key) => encodeBytes(1, key));
+  return encodeBytes(2, Buffer.concat([encodeInt64(BigInt.asIntN(64, height)), ...keys]));
+}
+
+function encodeApprovals(approvals: readonly Approval[]): Buffer {
   requireFormat(approvals.length <= MAX_APPROVALS, `operation has more than ${MAX_APPROVALS} approvals`);
   requireFormat(new Set(approvals.map(identifyApprovalKey)).size === approvals.length, "a key has approved twice");
-  content[0]! |= FLAG_APPROVED;
-  return Buffer.concat([content, encodeBytes(2, Buffer.concat(approvals.map(encodeApproval)))]);
+  return encodeBytes(2, Buffer.concat(approvals.map(encodeApproval)));
+}
+
+/** Validates and encodes operation. */
+export function encodeOperation(operation: Operation): Buffer {
+  const content = encodeContent(operation);
+  const parts = [content];
+  if (operation.approvals?.length) {
+    content[0]! |= FLAG_APPROVED;
+    parts.push(encodeApprovals(operation.approvals));
+  }
+  if (operation.precondition) {
+    content[0]! |= FLAG_CONDITIONAL;
+    parts.push(encodePrecondition(operation, operation.precondition));
+  }
+  return parts.length === 1 ? content : Buffer.concat(parts);
+}
+
+function readPrecondition(reader: Reader): Precondition {
+  const encoded = reader.readBytes(2);
+  requireFormat(encoded.length > 8, `precondition has ${encoded.length} bytes; expected at least 9`);
+  const secondKeys = decodeSequence(encoded.subarray(8), (inner) => inner.readBytes(1));
+  return { height: encoded.readBigUInt64BE(), secondKeys };
 }
 
 function readApproval(reader: Reader): Approval {
@@ -269,6 +320,7 @@ function readEmbedded(reader: Reader, outerKind: Operation["kind"]): Operation[]
   return decodeSequence(reader.readBytes(4), (inner) => {
     const embedded = readFields(inner, listEmbeddedKinds(outerKind));
     requireFormat(!embedded.approvals, `${outerKind} cannot embed approvals`);
+    requireFormat(!embedded.precondition, `${outerKind} cannot embed a precondition`);
     return embedded;
   });
 }
@@ -276,7 +328,7 @@ function readEmbedded(reader: Reader, outerKind: Operation["kind"]): Operation[]
 /** Reads an operation without validating its values. allowedKinds bounds the recursion. */
 function readFields(reader: Reader, allowedKinds?: Operation["kind"][]): Operation {
   const flaggedKind = reader.readUnsigned(1);
-  const layout = LAYOUTS[(flaggedKind & ~(FLAG_ENCRYPTED | FLAG_APPROVED)) - 1];
+  const layout = LAYOUTS[(flaggedKind & ~(FLAG_ENCRYPTED | FLAG_APPROVED | FLAG_CONDITIONAL)) - 1];
   requireFormat(
     layout && (allowedKinds?.includes(layout.kind) ?? true),
     `operation kind ${flaggedKind} is not allowed here`,
@@ -300,6 +352,7 @@ function readFields(reader: Reader, allowedKinds?: Operation["kind"][]): Operati
     fields.approvals = decodeSequence(reader.readBytes(2), readApproval);
     requireFormat(fields.approvals.length > 0, "operation has the approval flag but no approvals");
   }
+  if (flaggedKind & FLAG_CONDITIONAL) fields.precondition = readPrecondition(reader);
   return fields as Operation;
 }
 

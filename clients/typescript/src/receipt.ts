@@ -24,7 +24,7 @@ const FIRST_PAYMENT_REASON = 32;
 const PAYMENT_REASONS = [
   "hold_required", "hold_not_open", "hold_limit", "expired", "unknown_original", "return_exceeds_original",
   "return_limit", "leg_id_used", "leg_too_old", "key_limit_exceeded", "approval_required", "invalid_approval",
-  "hold_accepted", "hold_rejected", "withdrawn", "daily_limit_exceeded",
+  "hold_accepted", "hold_rejected", "withdrawn", "daily_limit_exceeded", "precondition_failed",
 ] as const;
 
 export type Outcome = (typeof OUTCOMES)[number];
@@ -69,7 +69,10 @@ export function computeLeaf({ signer, operation, result }: Pick<Receipt, "signer
 
 function readContent(reader: Reader): Operation {
   const operation = readOperation(reader);
-  requireFormat(!operation.approvals, "receipt has approvals, which its proof does not cover");
+  requireFormat(
+    !operation.approvals && !operation.precondition,
+    "receipt has approvals or a precondition, which its proof does not cover",
+  );
   return operation;
 }
 

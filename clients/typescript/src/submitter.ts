@@ -44,7 +44,7 @@ function hasOnlyCancels({ operations }: Submission): boolean {
   return operations.every(({ kind }) => kind === "cancel");
 }
 
-function removeApprovals({ approvals: _approvals, ...content }: Operation): Operation {
+function getContent({ approvals: _approvals, precondition: _precondition, ...content }: Operation): Operation {
   return content as Operation;
 }
 
@@ -152,7 +152,7 @@ export class Submitter {
     const response = await this.network.callMethod<SubmitResponse>(attempt, "Submit", { batch });
     if (response.state !== "STATE_COMMITTED")
       throw new Error(`validator answered ${JSON.stringify([response.state, response.message])}`);
-    const receipts = expandReceipts(response, this.signer, operations.map(removeApprovals));
+    const receipts = expandReceipts(response, this.signer, operations.map(getContent));
     await this.network.verifyReceipts(attempt, receipts);
     const latencyMs = performance.now() - sentAtMs;
     this.#meanLatencyMs = (7 * (this.#meanLatencyMs ?? latencyMs) + latencyMs) / 8;

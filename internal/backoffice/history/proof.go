@@ -74,8 +74,8 @@ func buildBlockProof(block *client.CommittedBlock, entries []client.Entry) *bloc
 		}
 		leaves = append(leaves, treeNode{index: index})
 		proof.receipts = append(proof.receipts, client.Receipt{
-			Signer: batches[0].Signer, Operation: batches[0].Operations[index-batchStart], Result: block.Results[index],
-			Index: index,
+			Signer: batches[0].Signer, Operation: batches[0].Operations[index-batchStart].GetContent(),
+			Result: block.Results[index], Index: index,
 		})
 	}
 	visitMissingSiblings(leaves, len(block.Results), func(level, index int) chain.Hash {

@@ -32,7 +32,7 @@ func (v *validator) loadAnsweredHolds(searches []*originalSearch) error {
 			return err
 		}
 		hold := receipt.Operation
-		hold.Approvals = ""
+		hold = hold.GetContent()
 		s.original = &hold
 		s.Operation.ID = hold.ID
 		s.setTerms(hold.GetTerms())
@@ -43,7 +43,8 @@ func (v *validator) loadAnsweredHolds(searches []*originalSearch) error {
 
 // checkAnswer applies the checks of a file to an answer whose hold is known.
 func (v *validator) checkAnswer(i *instruction) {
-	v.checkIsUnique(i.Line, i.original.GetPayer()+" "+i.original.ID+" of "+formatTime(i.original.CreatedAtMs))
+	v.identifiers.checkIsUnique(i.Line,
+		i.original.GetPayer()+" "+i.original.ID+" of "+formatTime(i.original.CreatedAtMs))
 	if i.own.hold.status != client.HoldOpen {
 		return
 	}

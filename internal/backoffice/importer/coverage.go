@@ -11,9 +11,9 @@ import (
 // IncompleteHistoryFlag is the command line's name of Options.AcceptsIncompleteHistory.
 const IncompleteHistoryFlag = "accept-incomplete-history"
 
-// coverage says how much of the firm's earlier payments an import knows. The ledger forgets IDs and never learns second
-// identifiers, and a journal has only its own machine's imports, so only an index of every block shows that a payment
-// is new.
+// coverage says how much of the firm's earlier payments an import knows. The ledger forgets IDs and cannot compare
+// payments, and a journal has only its own machine's imports, so only an index of every block shows that a payment is
+// new.
 type coverage struct {
 	// acceptedUntilMs is the time up to which the operator has accepted payments that cannot be compared.
 	acceptedUntilMs int64

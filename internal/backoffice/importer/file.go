@@ -3,13 +3,12 @@
 // The ledger's rule of one outcome per ID makes a second import of a file return the first one's results, on any
 // machine. A payment that comes again with another ID or date is found through the firm's index, which has what any
 // machine has committed, and the Journal, which has what this one was about to submit. They only supply candidate IDs:
-// the answer for each is the ledger's.
+// the answer for each is the ledger's. A precondition covers what another machine commits after the validation.
 package importer
 
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -20,7 +19,6 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/history"
-	"github.com/wickerline/wickerline/internal/backoffice/identity"
 	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
 	"github.com/wickerline/wickerline/money"
 )
@@ -97,6 +95,8 @@ type File struct {
 	coverage        coverage
 	// blockTimeMs is the time of the latest block at validation, before which nothing can settle.
 	blockTimeMs int64
+	// comparedHeight is the height of that block, or 0 if the chain's protocol has no preconditions.
+	comparedHeight uint64
 	// hasPublicMemos means that the client publishes memos, and sends no elements.
 	hasPublicMemos bool
 }
@@ -112,9 +112,8 @@ type validator struct {
 	// and horizonMs are zero.
 	nowMs, horizonMs int64
 	retention        time.Duration
-	// linesByID holds a 128-bit hash of each identifier, which takes half the memory of the text.
-	linesByID map[[16]byte]int32
-	accounts  map[accountUse]*accountDemand
+	identifiers      identifierLines
+	accounts         map[accountUse]*accountDemand
 	// oldestNewMs is the earliest creation time of a new payment that is no return, or 0.
 	oldestNewMs int64
 	// newAmounts holds the minor units of the new payments by currency, until they exceed the key's daily limit.
@@ -137,9 +136,10 @@ func Validate(ctx context.Context, input io.Reader, options Options) (*File, err
 			Totals: make(money.Totals), options: options, blockTimeMs: nowMs,
 			screenedAccounts: make(map[string]bool), fundedAccounts: make(map[string]bool),
 		},
-		ctx: ctx, nowMs: nowMs, linesByID: make(map[[16]byte]int32),
+		ctx: ctx, nowMs: nowMs,
 		accounts: make(map[accountUse]*accountDemand), newAmounts: make(map[string]uint64),
 	}
+	v.identifiers = identifierLines{lines: make(map[[16]byte]int32), reportProblem: v.reportProblem}
 	if options.Client != nil {
 		if err := v.readNetworkState(); err != nil {
 			return nil, err
@@ -186,6 +186,7 @@ func (v *validator) readNetworkState() error {
 		return err
 	}
 	v.blockTimeMs = latest.Header.TimeMs
+	v.comparedHeight = selectComparedHeight(v.options.Verifier, latest.Header.Height)
 	v.nowMs = max(time.Now().UnixMilli(), v.blockTimeMs)
 	v.retention = time.Duration(v.options.Verifier.GetLatestEpoch().Parameters.IDRetentionMs) * time.Millisecond
 	v.horizonMs = v.nowMs - v.retention.Milliseconds()
@@ -305,16 +306,6 @@ func (v *validator) describeKeyRoleProblem(currency string, amount int64) string
 		return "needs a second signature; import the file with --prepare FILE"
 	}
 	return ""
-}
-
-func (v *validator) checkIsUnique(line int, identifier string) {
-	normalized, _ := identity.NormalizeIdentifier(identifier)
-	digest := sha256.Sum256([]byte(normalized))
-	if earlierLine, isRepeated := v.linesByID[[16]byte(digest[:])]; isRepeated {
-		v.reportProblem(line, "id %q is already used on line %d", identifier, earlierLine)
-	} else {
-		v.linesByID[[16]byte(digest[:])] = int32(line)
-	}
 }
 
 func formatTime(timeMs int64) string { return time.UnixMilli(timeMs).UTC().Format(time.RFC3339) }

@@ -85,6 +85,9 @@ func (f *File) buildGroup(
 		expiresAtMs := limitExpiry(createdAtMs+chain.MaxExpiryMs, createdAtMs, deadlineMs)
 		group, err = chain.BuildGroup(f.getGroupID(), createdAtMs, expiresAtMs, legs)
 	}
+	if err == nil {
+		err = f.addPrecondition(&group, instructions...)
+	}
 	return instructions, group, err
 }
 

@@ -107,13 +107,13 @@ func (i *instruction) identify() identity.Identity {
 }
 
 // listTextFields and listNumberFields give the fields that the spool holds, for both directions.
-func (i *instruction) listTextFields() [11]*string {
+func (i *instruction) listTextFields() [12]*string {
 	operation := &i.Operation
 	references := &i.References
 	return [...]*string{
 		&operation.ID, &operation.Debit, &operation.Credit, &operation.Currency, &operation.Memo,
 		&references.MessageID, &references.MessageName, &references.InstructionID, &references.EndToEndID,
-		&references.TransactionID, &references.UETR,
+		&references.TransactionID, &references.UETR, &i.SecondID,
 	}
 }
 

@@ -78,8 +78,11 @@ func (v *validator) startInquiry(q *inquiry) error {
 	}
 	for _, identifier := range q.listIdentifiers() {
 		if q.Original == nil || identifier == q.Operation.ID {
-			v.checkIsUnique(q.Line, identifier)
+			v.identifiers.checkIsUnique(q.Line, identifier)
 		}
+	}
+	if q.original != nil {
+		v.identifiers.checkReturnForms(q.instruction)
 	}
 	v.checkAccountsOfPayment(q.instruction)
 	return v.findCandidates(q)

@@ -75,8 +75,7 @@ func (c *checker) readBlock(block *client.CommittedBlock) error {
 	}
 	block.VisitEntries("firm-001", func(entry chain.Entry, operation *client.Operation) {
 		original := operation.GetOriginal()
-		payment := *operation
-		payment.Approvals = ""
+		payment := operation.GetContent()
 		switch entry.Kind {
 		case chain.KindTransfer:
 			c.moveCounts[c.getPaymentName(operation)]++
@@ -119,8 +118,9 @@ func (c *checker) noteResult(name string, result *Result) {
 	c.checkChain()
 }
 
-// checkResult checks an answer now, and keeps a final one for the later checks.
-func (c *checker) checkResult(name string, result *Result) {
+// checkResult checks an answer now, and keeps a final one for the later checks. isConcurrent means that another machine
+// may have paid the payment, for the first time, since the import's validation.
+func (c *checker) checkResult(name string, result *Result, isConcurrent bool) {
 	c.noteResult(name, result)
 	switch result.Outcome {
 	case "settled":
@@ -129,7 +129,8 @@ func (c *checker) checkResult(name string, result *Result) {
 		c.failures[name] = true
 		c.checkChain()
 	case "conflict":
-		if result.Reason != ReasonPossibleDuplicate {
+		// A conflict is about one ID, and the payment may be paid under another after it.
+		if result.Reason != ReasonPossibleDuplicate && !isConcurrent {
 			require.Zero(c.t, c.moveCounts[name], "%s was paid, and is reported as rejected for its ID", name)
 		}
 	case OutcomeHeld:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -48,8 +49,10 @@ type modelPayment struct {
 	keepsUETR bool
 	// createdAt is the time in the first file that had the payment.
 	createdAt time.Time
-	// lockedMachine has a form of the payment in flight, which no other machine can know of.
+	// lockedMachine has a form of the payment in flight without a precondition, as before protocol 3.
 	lockedMachine string
+	// activeMachines may have a form of the payment in flight.
+	activeMachines []string
 	// withdrawnOn is the machine that prepared a group with this payment, which the checker then cancelled.
 	withdrawnOn string
 }
@@ -74,6 +77,8 @@ type model struct {
 	isDrained bool
 	// pruning decides when validators prune, apart from random, so that a seed without pruning keeps its steps.
 	pruning *rand.Rand
+	// racing decides, also apart from random, when another machine imports between a validation and its submission.
+	racing *rand.Rand
 	// delayedCount is the number of pending batches that wait for the next one, or -1 while no block may be committed.
 	delayedCount atomic.Int64
 }
@@ -111,7 +116,10 @@ func TestModel(t *testing.T) {
 	})
 	t.Log(outcomeCounts)
 	if *seedCount >= 32 && !t.Failed() {
-		for _, outcome := range []string{"settled", "rejected", "cancelled", "conflict", "held", "pending", "invalid"} {
+		for _, outcome := range []string{
+			"settled", "rejected", "cancelled", "conflict", "held", "pending", "invalid",
+			"refused",
+		} {
 			require.NotZero(t, outcomeCounts[outcome], outcome)
 		}
 	}
@@ -123,6 +131,7 @@ func startModel(t *testing.T, seed uint64) *model {
 		ProtocolVersion: chain.ProtocolV2 + random.Uint32N(2), Store: store.Options{SegmentBytes: 4096},
 	})
 	m := &model{fixture: newFixture(t, network), random: random, machines: []string{t.TempDir(), t.TempDir()}}
+	m.racing = rand.New(rand.NewPCG(seed, 2))
 	if seed%2 == 1 {
 		m.pruning = rand.New(rand.NewPCG(seed, 1))
 	}
@@ -208,6 +217,7 @@ func (m *model) runStep() {
 		m.delayedCount.Store(0)
 		for _, payment := range m.payments {
 			payment.lockedMachine = ""
+			payment.activeMachines = nil
 		}
 	}
 }
@@ -306,9 +316,27 @@ func (m *model) importPayments() {
 			payments = append(payments, payment)
 		}
 	}
-	if len(payments) == 0 {
-		return
+	if len(payments) > 0 {
+		m.importOnMachine(payments, m.racing.IntN(3) == 0)
 	}
+}
+
+// importOnOtherMachine imports some of payments, in a form of their own, while the present machine's import waits.
+func (m *model) importOnOtherMachine(payments []*modelPayment) {
+	options := m.options
+	machine := m.machine
+	m.machine = m.machines[1-slices.Index(m.machines, machine)]
+	payments = slices.DeleteFunc(slices.Clone(payments[:1+m.racing.IntN(len(payments))]),
+		func(payment *modelPayment) bool { return payment.lockedMachine != "" })
+	if len(payments) > 0 {
+		m.importOnMachine(payments, false)
+	}
+	m.t.Log("continue on", machine)
+	m.options = options
+	m.machine = machine
+}
+
+func (m *model) importOnMachine(payments []*modelPayment, isOvertaken bool) {
 	keys := drawElement(m, m.keys, m.keys, m.keys, m.keys, m.keys, m.keys[len(m.keys)-1:], nil)
 	m.useClient(0, func(config *client.Config) { config.EncryptionKeys = keys })
 	defer m.options.Client.Close()
@@ -322,8 +350,17 @@ func (m *model) importPayments() {
 	if m.checker.noteProblems(file) {
 		return
 	}
+	m.checker.checkChain()
+	earlierMoveCounts := maps.Clone(m.checker.moveCounts)
 	for _, payment := range payments {
-		payment.lockedMachine = m.machine
+		payment.activeMachines = append(payment.activeMachines, m.machine)
+	}
+	if file.comparedHeight == 0 {
+		for _, payment := range payments {
+			payment.lockedMachine = m.machine
+		}
+	} else if isOvertaken {
+		m.importOnOtherMachine(payments)
 	}
 	if m.options.IsPrepared {
 		m.prepareFile(file, payments)
@@ -331,7 +368,9 @@ func (m *model) importPayments() {
 	}
 	for index, result := range m.submitFile(file) {
 		payment := payments[index]
-		m.checker.checkResult(fmt.Sprint(privateText, payment.number), &result)
+		name := fmt.Sprint(privateText, payment.number)
+		isActiveElsewhere := slices.ContainsFunc(payment.activeMachines, func(other string) bool { return other != m.machine })
+		m.checker.checkResult(name, &result, isActiveElsewhere && earlierMoveCounts[name] == 0)
 		isPaidNow := !result.IsRepeat && (result.Outcome == "settled" || result.Outcome == OutcomeHeld)
 		require.False(m.t, isPaidNow && payment.withdrawnOn == m.machine, "paid a payment of a cancelled group")
 	}

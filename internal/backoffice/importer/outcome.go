@@ -322,6 +322,9 @@ func (r *run) findEarlierResult(ctx context.Context, i *instruction) (result Res
 			keepBest(&c, found)
 		}
 	}
+	if i.copyRefusal == chain.ReasonPreconditionFailed && best.precedence <= sameAndFailed {
+		return Result{Payment: &i.Payment, Outcome: OutcomeRefused, Reason: i.copyRefusal.String()}, true, err
+	}
 	// Without the copy no other machine learns that the second identifier has failed too, and one could pay it.
 	if i.copyRefusal != chain.ReasonNone && best.hasFailed() && !isBestIndexed && i.hasSecondIdentifier() {
 		return Result{

@@ -92,53 +92,90 @@ type PreparedCheck struct {
 	OpenIndex func() (index *history.Index, isCurrent bool, err error)
 	// AcceptsIncompleteHistory is as in Options.
 	AcceptsIncompleteHistory bool
+	// Verifier has verified Height, which is that of a block before the call of OpenIndex.
+	Verifier *client.Verifier
+	Height   uint64
 }
 
 // CheckPrepared fails if, while operations waited for their approvals, one of the signer's payments among them was
-// submitted under another of its identifiers, or may have been. The ledger would execute both.
-func CheckPrepared(check PreparedCheck, operations []client.Operation) (err error) {
-	v := &validator{File: new(File)}
-	var isCurrent bool
-	for _, operation := range operations {
-		for _, payment := range append(operation.ListLegs(), operation) {
-			q := buildPreparedInquiry(check.Signer, check.Keyring, payment)
-			if q == nil {
-				continue
-			}
-			if v.options.Index == nil {
-				if v.options.Index, isCurrent, err = check.OpenIndex(); err != nil {
-					return err
-				}
-			}
-			// Its preparation, which is no earlier than its creation, has checked the time before.
-			gap := describeGap(v.options.Index.GetState(), isCurrent, payment.CreatedAtMs)
-			if gap != "" && !check.AcceptsIncompleteHistory {
-				return fmt.Errorf("cannot tell whether payment %q was made under another ID: %s", payment.ID, gap)
-			}
-			if err := v.checkPreparedPayment(q); err != nil {
-				return err
-			}
+// submitted under another of its identifiers, or may have been. Otherwise it advances the preconditions of operations
+// to check.Height, so that the ledger covers the time from then on.
+func CheckPrepared(check PreparedCheck, operations []client.Operation) error {
+	checker := &preparedChecker{PreparedCheck: check, validator: &validator{File: new(File)}}
+	for index := range operations {
+		if err := checker.checkOperation(&operations[index]); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// buildPreparedInquiry returns nil unless payment is one of signer's that can have a form with another ID.
-func buildPreparedInquiry(signer string, keyring *client.Keyring, payment client.Operation) *inquiry {
-	isPayment := payment.Kind == chain.KindTransfer || payment.Kind == chain.KindHold ||
-		payment.Kind == chain.KindReturn
-	if !isPayment || chain.GetAccountFirm(payment.GetTerms().Debit) != signer {
-		return nil
+type preparedChecker struct {
+	PreparedCheck
+	validator      *validator
+	isIndexCurrent bool
+}
+
+func (c *preparedChecker) checkOperation(operation *client.Operation) error {
+	payments := operation.ListPayments()
+	identifiers := make([]string, len(payments))
+	hasHiddenForm := false
+	for index, payment := range payments {
+		if chain.GetAccountFirm(payment.GetTerms().Debit) != c.Signer {
+			continue
+		}
+		details, _ := c.Keyring.Decrypt(c.Signer, &payment) // Without details, the ID is the only identifier.
+		q := buildPreparedInquiry(payment, details)
+		identifiers[index] = q.getSharedIdentifier()
+		if identifiers[index] == "" {
+			continue
+		}
+		mayBeHidden, err := c.checkPayment(q)
+		if err != nil {
+			return err
+		}
+		hasHiddenForm = hasHiddenForm || mayBeHidden
 	}
-	details, _ := keyring.Decrypt(signer, &payment) // Without details, the ID is the only identifier.
+	advanced := *operation
+	err := setPrecondition(&advanced, c.Signer, selectComparedHeight(c.Verifier, c.Height), identifiers)
+	// What this check cannot read stays covered by the precondition of the preparation.
+	if operation.Precondition == "" ||
+		!hasHiddenForm && slices.Equal(advanced.GetPrecondition().SecondKeys, operation.GetPrecondition().SecondKeys) {
+		*operation = advanced
+	}
+	return err
+}
+
+// checkPayment also reports whether the index has a payment whose unreadable or missing details may hide an identifier
+// of this one.
+func (c *preparedChecker) checkPayment(q *inquiry) (mayBeHidden bool, err error) {
+	v := c.validator
+	if v.options.Index == nil {
+		if v.options.Index, c.isIndexCurrent, err = c.OpenIndex(); err != nil {
+			return false, err
+		}
+	}
+	// Its preparation, which is no earlier than its creation, has checked the time before.
+	v.coverage.acceptedUntilMs = q.Operation.CreatedAtMs
+	gap := describeGap(v.options.Index.GetState(), c.isIndexCurrent, v.coverage.acceptedUntilMs)
+	if gap != "" && !c.AcceptsIncompleteHistory {
+		return false, fmt.Errorf("cannot tell whether payment %q was made under another ID: %s", q.Operation.ID, gap)
+	}
+	if err := v.checkPreparedPayment(q); err != nil {
+		return false, err
+	}
+	q.records = nil
+	err = cmp.Or(v.findPublicRecords(q), v.findUnreadablePayment(q))
+	return len(q.records) > 0 || q.unreadable != nil, err
+}
+
+// buildPreparedInquiry takes the details of payment, or nil if it has no readable ones.
+func buildPreparedInquiry(payment client.Operation, details *chain.Details) *inquiry {
 	q := &inquiry{instruction: new(instruction), payment: identity.IdentifyOperation(&payment, details)}
 	q.Operation = payment
 	q.SecondID = details.GetText("PmtId/TxId")
 	if original := payment.GetOriginal(); payment.Kind == chain.KindReturn {
 		q.SecondID = identity.DeriveReturnID(original.GetPayer(), original.ID, payment.Amount)
-	}
-	if _, isUETR := identity.NormalizeIdentifier(cmp.Or(q.SecondID, payment.ID)); isUETR {
-		return nil
 	}
 	return q
 }

@@ -258,7 +258,7 @@ func (v *validator) checkOriginal(s *originalSearch, state *client.PaymentState)
 	default:
 		s.problem = s.describeMismatch(original.ID, original.GetTerms(), details)
 	}
-	original.Approvals = ""
+	original = original.GetContent()
 	if s.problem == "" {
 		s.original = &original
 	}

@@ -106,6 +106,8 @@ func (f *fixture) runIndex() (isCurrent bool) {
 
 // checkPrepared is the check of `wickerline prepared submit`.
 func (f *fixture) checkPrepared(operations []client.Operation) error {
+	latest, err := f.options.Client.GetCommit(f.t.Context(), 0)
+	require.NoError(f.t, err)
 	isCurrent := f.runIndex()
 	index := f.openIndex()
 	defer index.Close()
@@ -113,7 +115,8 @@ func (f *fixture) checkPrepared(operations []client.Operation) error {
 	openIndex := func() (*history.Index, bool, error) { return index, isCurrent, index.PrepareLookups() }
 	return CheckPrepared(PreparedCheck{
 		Signer: f.options.Signer, Keyring: f.options.Client.GetKeyring(), OpenIndex: openIndex,
-		AcceptsIncompleteHistory: f.options.AcceptsIncompleteHistory,
+		AcceptsIncompleteHistory: f.options.AcceptsIncompleteHistory, Verifier: f.options.Verifier,
+		Height: latest.Header.Height,
 	}, operations)
 }
 
@@ -413,7 +416,8 @@ func TestPreparedPaymentCannotSettleAfterAChangedCopyHas(t *testing.T) {
 	group := f.prepareText(buildCreditTransfer(now, transactionID+firstUETR, ""))[0]
 	f.options.IsAtomic = false
 	require.Equal(t, "settled", f.importText(buildCreditTransfer(now, transactionID, "<Cdtr><Nm>Grace</Nm></Cdtr>")))
-	require.Equal(t, client.OutcomeRejected, f.commitOperation(0, group).Outcome)
+	require.Equal(t, client.ReasonPreconditionFailed, f.commitOperation(0, group).Reason)
+	require.Equal(t, client.OutcomeRejected, f.commitOperation(0, group.GetContent()).Outcome)
 	f.requireCredited(25)
 }
 

@@ -205,13 +205,22 @@ func (f *File) buildOperation(i *instruction) (client.Operation, error) {
 		expiresAtMs := max(time.Now().UnixMilli(), f.blockTimeMs) + f.options.HoldLifetime.Milliseconds()
 		operation.ExpiresAtMs = limitExpiry(expiresAtMs, operation.CreatedAtMs, i.DeadlineMs)
 	}
-	return i.attachOriginal(operation)
+	return f.completeOperation(i, operation)
+}
+
+// completeOperation adds the original and the precondition to the transfer or hold of an instruction.
+func (f *File) completeOperation(i *instruction, operation client.Operation) (client.Operation, error) {
+	operation, err := i.attachOriginal(operation)
+	if err == nil {
+		err = f.addPrecondition(&operation, i)
+	}
+	return operation, err
 }
 
 // submitCancelledCopy submits an instruction whose ID is cancelled. A cancel names only the ID, and the copy lets the
-// index of every machine learn the other identifiers. It returns no receipt for a copy that is too old to execute.
+// index of every machine learn the other identifiers. It returns no receipt for a copy that the ledger refuses.
 func (r *run) submitCancelledCopy(ctx context.Context, i *instruction) (*client.Receipt, error) {
-	operation, err := i.attachOriginal(r.file.buildTransfer(i))
+	operation, err := r.file.completeOperation(i, r.file.buildTransfer(i))
 	if err != nil {
 		return nil, err
 	}

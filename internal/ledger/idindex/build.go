@@ -1,6 +1,7 @@
 package idindex
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -89,13 +90,29 @@ func (x *Index) rebuildRun(candidates [][2]uint64, ordinal uint64) (*run, error)
 	return x.writeRun(ordinal, lastDigest, entries)
 }
 
-// appendEntries appends the entries of records, which follow those already in entries.
+// appendEntries appends the entries of one segment's records, which follow those already in entries.
 func appendEntries(entries []uint64, records []byte) []uint64 {
 	entries = slices.Grow(entries, len(records)/RecordBytes)
+	segment := records
+	firstIndex := len(entries)
+	aliasIndexes := map[Key]int{}
 	for ; len(records) > 0; records = records[RecordBytes:] {
+		if isAlias(records) {
+			if index, found := aliasIndexes[Key(records)]; found {
+				entries[index] = getSupersededPrefix(segment[(index-firstIndex)*RecordBytes:])<<ordinalBits | uint64(index)
+			}
+			aliasIndexes[Key(records)] = len(entries)
+		}
 		entries = append(entries, getPrefix(records)<<ordinalBits|uint64(len(entries)))
 	}
 	return entries
+}
+
+// getSupersededPrefix replaces the prefix of an alias record whose segment has a newer one with its key. A search reads
+// every record with its prefix, so a key must have at most one entry per segment.
+func getSupersededPrefix(record []byte) uint64 {
+	digest := sha256.Sum256(record[:RecordBytes])
+	return getPrefix(digest[:])
 }
 
 func (x *Index) writeRun(first uint64, lastDigest chain.Hash, entries []uint64) (*run, error) {

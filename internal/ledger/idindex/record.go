@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	tagKey     = "wickerline/1/id-key\x00"
+	tagKey     = chain.IDKeyTag
 	tagSegment = "wickerline/1/id-segment\x00"
 	tagLog     = "wickerline/1/id-log\x00"
 	tagSealed  = "wickerline/1/id-sealed\x00"
@@ -25,7 +25,7 @@ const (
 
 // The layout of a record.
 const (
-	keyBytes       = 16
+	keyBytes       = chain.IDKeyBytes
 	heightOffset   = keyBytes + len(ContentDigest{})
 	indexOffset    = heightOffset + 6
 	outcomeOffset  = indexOffset + 4
@@ -97,6 +97,10 @@ func (r *Record) appendTo(data []byte) []byte {
 func decodeHeight(record []byte) uint64 { return binary.BigEndian.Uint64(record[heightOffset:]) >> 16 }
 
 func isRenewal(record []byte) bool { return record[outcomeOffset]&renewalFlag != 0 }
+
+// isAlias reports whether an encoded record is that of an alias, whose key a signer can repeat at will. No ID has its
+// outcome.
+func isAlias(record []byte) bool { return chain.Outcome(record[outcomeOffset]) == chain.OutcomeRefused }
 
 func decodeRecord(record []byte, ordinal uint64) Record {
 	return Record{

@@ -74,7 +74,8 @@ func (s *diskSearch) readRecord(ordinal, expectedPrefix uint64) (record Record, 
 	if err := readExactly(s.file, s.path, data, int64(index)*int64(RecordBytes)); err != nil {
 		return Record{}, err
 	}
-	if !hasValidChecksum(data) || getPrefix(data) != expectedPrefix {
+	hasPrefix := getPrefix(data) == expectedPrefix || isAlias(data) && getSupersededPrefix(data) == expectedPrefix
+	if !hasValidChecksum(data) || !hasPrefix {
 		return Record{}, &damageError{s.path, fmt.Sprintf("record %d fails its checksum", index)}
 	}
 	return decodeRecord(data, ordinal), nil

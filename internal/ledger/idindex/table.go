@@ -63,7 +63,7 @@ func (t *Table) getKey(index int) *Key { return (*Key)(t.data[index*RecordBytes:
 
 func (t *Table) getFilterWord(hash keyHash) *uint64 { return &t.filter[int(hash)&(len(t.filter)-1)] }
 
-// Add appends a record whose key is not in the table.
+// Add appends a record, which supersedes any earlier one with its key.
 func (t *Table) Add(record *Record) {
 	t.data = record.appendTo(t.data)
 	if count := t.GetCount(); t.hasRoomFor(count) {
@@ -107,22 +107,25 @@ func (t *Table) insertKey(hash keyHash, index int) {
 	*t.getFilterWord(hash) |= hash.getFilterBits()
 	mask := uint32(len(t.buckets) - 1)
 	bucket := uint32(hash) & mask
-	for t.buckets[bucket] != 0 {
+	for t.buckets[bucket] != 0 && !t.hasKeyAt(bucket, t.getKey(index), hash) {
 		bucket = (bucket + 1) & mask
 	}
 	t.buckets[bucket] = uint32(hash)&^bucketIndexMask | uint32(index+1)
 }
 
-// findIndex returns the index of the record of key, unless its ordinal is below firstLive.
+// hasKeyAt reports whether a bucket that is not empty holds key.
+func (t *Table) hasKeyAt(bucket uint32, key *Key, hash keyHash) bool {
+	value := t.buckets[bucket]
+	return (value^uint32(hash))&^bucketIndexMask == 0 && *t.getKey(int(value&bucketIndexMask) - 1) == *key
+}
+
+// findIndex returns the index of the newest record of key, unless its ordinal is below firstLive.
 func (t *Table) findIndex(key *Key, hash keyHash, firstLive uint64) (index int, found bool) {
 	mask := uint32(len(t.buckets) - 1)
 	for bucket := uint32(hash) & mask; t.buckets[bucket] != 0; bucket = (bucket + 1) & mask {
-		if (t.buckets[bucket]^uint32(hash))&^bucketIndexMask != 0 {
-			continue
-		}
-		index = int(t.buckets[bucket]&bucketIndexMask) - 1
-		if *t.getKey(index) == *key && t.first+uint64(index) >= firstLive {
-			return index, true
+		if t.hasKeyAt(bucket, key, hash) {
+			index = int(t.buckets[bucket]&bucketIndexMask) - 1
+			return index, t.first+uint64(index) >= firstLive
 		}
 	}
 	return 0, false

@@ -56,6 +56,7 @@ type Model struct {
 	// holdEnds holds the ends that the ledger records. A hold that protocol 3 opens starts with its expiry.
 	holdEnds    map[chain.Operation]holdEnd
 	dailyTotals map[dailyKey]int64
+	aliasUses   map[alias]aliasUse
 	// rejectedChangeBytes holds each signer's total in the current block.
 	rejectedChangeBytes map[string]int
 }
@@ -67,7 +68,7 @@ func New(genesis *chain.Genesis, verifier chain.Verifier) *Model {
 		genesis: genesis, chainID: genesis.ComputeChainID(), verifier: verifier, closed: map[string]string{},
 		openHolds: map[chain.Operation]bool{}, payments: map[chain.Operation]payment{},
 		holdEnds: map[chain.Operation]holdEnd{}, dailyTotals: map[dailyKey]int64{},
-		ProtocolVersion: genesis.Parameters.ProtocolVersion,
+		aliasUses: map[alias]aliasUse{}, ProtocolVersion: genesis.Parameters.ProtocolVersion,
 	}
 	for _, account := range genesis.Accounts {
 		m.Accounts[account.Account] = Account{Currency: account.Currency, Balance: account.Balance}
@@ -94,6 +95,7 @@ func (m *Model) Clone() *Model {
 	clone.openHolds, clone.payments = maps.Clone(m.openHolds), maps.Clone(m.payments)
 	clone.holdEnds = maps.Clone(m.holdEnds)
 	clone.dailyTotals = maps.Clone(m.dailyTotals)
+	clone.aliasUses = maps.Clone(m.aliasUses)
 	return &clone
 }
 
@@ -129,9 +131,10 @@ func (m *Model) canSignKind(member string, key chain.PublicKey, kind chain.Kind)
 func (m *Model) executeOperation(
 	batch *chain.Batch, approved chain.Operation, position chain.Position, actualReason chain.Reason,
 ) chain.Result {
-	operation, id := approved, ID{batch.Signer, approved.ID}
-	operation.Approvals = ""
+	operation := approved.GetContent()
+	id := ID{batch.Signer, approved.ID}
 	original, isConsumed := m.Records[id]
+	hasNoExecution := !isConsumed || original.Operation.Kind == chain.KindCancel
 	result := chain.Result{Outcome: chain.OutcomeRefused}
 	switch isCancel := operation.Kind == chain.KindCancel; {
 	case !m.canSign(batch.Signer, batch.Key):
@@ -144,6 +147,8 @@ func (m *Model) executeOperation(
 		result.Reason = chain.ReasonCreatedTooLongAgo
 	case operation.CreatedAtMs > m.timeMs+maxClockSkewMs:
 		result.Reason = chain.ReasonCreatedInFuture
+	case hasNoExecution && m.violatesPrecondition(batch.Signer, approved):
+		result.Reason = chain.ReasonPreconditionFailed
 	case isConsumed && (operation == original.Operation && !original.IsForeignGroup || isCancel ||
 		original.Operation.Kind == chain.KindCancel):
 		result, result.Original = original.Result, original.Position
@@ -166,6 +171,9 @@ func (m *Model) executeOperation(
 			result.Outcome = chain.OutcomeRejected
 		}
 	}
+	if hasNoExecution && result.Outcome != chain.OutcomeRefused {
+		m.recordAliases(batch.Signer, approved, result.Outcome, position.Height)
+	}
 	if !isConsumed && result.Outcome != chain.OutcomeRefused {
 		m.Records[id] = Record{Operation: operation, Result: result, Position: position}
 	}
@@ -183,8 +191,7 @@ func (m *Model) authorizeAndApply(batch *chain.Batch, o chain.Operation, positio
 	previousTotals := maps.Clone(m.dailyTotals)
 	keys, reason := m.authorizeOperation(batch, o)
 	if reason == chain.ReasonNone {
-		o.Approvals = ""
-		reason = m.applyAuthorized(batch, o, keys, position)
+		reason = m.applyAuthorized(batch, o.GetContent(), keys, position)
 	}
 	if reason != chain.ReasonNone {
 		m.dailyTotals = previousTotals

@@ -225,7 +225,7 @@ func (m *Model) applyFinalGroup(batch *chain.Batch, group chain.Operation, posit
 		}
 	}
 	reason := m.authorizeAndApply(batch, group, position)
-	group.Approvals = ""
+	group = group.GetContent()
 	for _, leg := range legs {
 		payer := leg.GetPayer()
 		_, hasUsedGroupID := m.Records[ID{payer, group.ID}]

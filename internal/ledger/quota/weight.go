@@ -10,7 +10,7 @@ const (
 	// The following count toward Load only. A signature check takes as long as several transfers.
 	signatureWeight = 2048
 	treeWeight      = 1024 // An operation that changes the name tree or the records.
-	repeatWeight    = 512  // An ID that has an outcome, which may need two disk reads.
+	repeatWeight    = 512  // An ID that has an outcome, or a second key, which may need two disk reads.
 	// ListedHoldWeight counts toward Load from protocol 3 on, for the further records of a hold and of its end.
 	ListedHoldWeight = 3072
 	// changeWeight counts toward Governance. Each change validates the whole registry.
@@ -27,7 +27,8 @@ type Cost [BucketCount]int64
 
 // ComputeCost returns the cost of batch to its signer, and its number of operations and legs.
 func ComputeCost(batch *chain.Batch) (cost Cost, operationCount int) {
-	changeCount, operationCount := 0, len(batch.Operations)
+	var changeCount, secondKeyCount int
+	operationCount = len(batch.Operations)
 	for index := range batch.Operations {
 		operation := &batch.Operations[index]
 		switch operation.Kind {
@@ -45,13 +46,25 @@ func ComputeCost(batch *chain.Batch) (cost Cost, operationCount int) {
 		if operation.Approvals != "" {
 			cost[Load] += signatureWeight * int64(operation.CountApprovals())
 		}
+		if operation.Precondition != "" {
+			secondKeyCount += countSecondKeys(operation)
+		}
 	}
 	if changeCount == len(batch.Operations) {
 		return Cost{Governance: cost[Governance]}, operationCount
 	}
-	cost[Volume] = int64(len(batch.Encoded) + operationWeight*(1+operationCount))
-	cost[Load] += signatureWeight + cost[Volume]
+	cost[Volume] = int64(len(batch.Encoded) + operationWeight*(1+operationCount+secondKeyCount))
+	cost[Load] += signatureWeight + cost[Volume] + repeatWeight*int64(secondKeyCount)
 	return cost, operationCount
+}
+
+func countSecondKeys(operation *chain.Operation) (count int) {
+	for _, key := range operation.GetPrecondition().SecondKeys {
+		if key != "" {
+			count++
+		}
+	}
+	return count
 }
 
 // Add adds other, times factor.

@@ -62,7 +62,7 @@ func (p *entryPage) addBlock(block *chain.CommittedBlock) {
 }
 
 func convertEntry(entry chain.Entry, operation chain.Operation) *apiv1.Entry {
-	operation.Approvals = ""
+	operation = operation.GetContent()
 	return &apiv1.Entry{
 		Cursor: entry.Cursor.String(), TimeMs: entry.TimeMs, Kind: entry.Kind.String(), Account: entry.Account,
 		Counterparty: entry.Counterparty, Currency: entry.Currency, Amount: entry.Amount, Signer: entry.Signer,

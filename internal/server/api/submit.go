@@ -159,11 +159,12 @@ func (s *Server) convertSubmitError(batch *chain.Batch, err error) *apiv1.Refusa
 	switch _, isAtQuota := errors.AsType[*ledgerquota.ExceededError](err); {
 	case isAtQuota:
 		return newRefusal(codeOverloaded, "%v; the batch can be sent again once the quota has refilled", err)
-	case errors.Is(err, ledger.ErrRequiresProtocolV2) &&
-		s.backend.Ledger.GetNextEpoch().Parameters.GetProtocol().HasPaymentOperations:
+	case errors.Is(err, ledger.ErrRequiresLaterProtocol) &&
+		ledger.CheckBatchProtocol(batch, s.backend.Ledger.GetNextEpoch().Parameters.GetProtocol()) == nil:
 		return newRefusal(codeBehind, "%v, which starts within a few heights", err)
-	case errors.Is(err, ledger.ErrRequiresProtocolV2):
-		return newRefusal(codeMalformed, "%v, and this chain runs protocol 1", err)
+	case errors.Is(err, ledger.ErrRequiresLaterProtocol):
+		return newRefusal(codeMalformed, "%v, and this chain runs protocol %d", err,
+			s.backend.Ledger.GetNextEpoch().Parameters.ProtocolVersion)
 	case errors.Is(err, mempool.ErrFull):
 		return newRefusal(codeOverloaded, "mempool has no space for signer %s", batch.Signer)
 	case errors.Is(err, mempool.ErrExpired):
