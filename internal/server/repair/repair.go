@@ -24,10 +24,10 @@ import (
 
 const (
 	// The scan reads scanBytesPerSecond, or faster if a pass would otherwise exceed maxScanDuration.
-	scanBytesPerSecond = 1 << 20
+	scanBytesPerSecond = 128 << 10
 	maxScanDuration    = 24 * time.Hour
 	// minScannedBytes is the charge for the reads that locate a small block.
-	minScannedBytes = 4 << 10
+	minScannedBytes = 512
 	// minScanSleep keeps the scan's wake-ups rare.
 	minScanSleep = 100 * time.Millisecond
 	// The first pass waits for the validator's start and catch-up.
