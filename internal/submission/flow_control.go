@@ -5,7 +5,7 @@ import "time"
 const (
 	// A validator's credit counts only within these bounds, so that a faulty one cannot stop the client.
 	minCreditBytes = 2 * maxOperationsBytes
-	maxBatchGap    = 60 * time.Millisecond
+	maxBatchGap    = 200 * time.Millisecond
 	// batchOverheadBytes is about the size of a batch's header and signature.
 	batchOverheadBytes = 160
 	// stallTimeoutCount result timeouts in a row suggest that the whole network is stalled.

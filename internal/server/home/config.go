@@ -128,6 +128,9 @@ type ConsensusConfig struct {
 	// BundleInterval is how long a site collects batches for the other sites. Zero is the default, 10 ms. A longer
 	// interval saves frames and adds latency; raise it where CPU is scarce. See journal/launcher-settings.md.
 	BundleInterval Duration `toml:"bundle_interval,omitempty"`
+	// BatchGap is the gap between batches that clients are asked for while 1 MiB is pending. Zero is the default, 14 ms.
+	// A longer gap saves signatures and adds latency; raise it where CPU is scarce. See journal/launcher-settings.md.
+	BatchGap Duration `toml:"batch_gap,omitempty"`
 	// MaxCreditTargetBytes limits the pending batches of all firms, so that a backlog waits in the clients. It is off
 	// because it also limits the rate; set it where CPU is scarce. See journal/launcher-settings.md.
 	MaxCreditTargetBytes uint32 `toml:"max_credit_target_bytes,omitempty"`

@@ -26,6 +26,7 @@ import (
 	"github.com/wickerline/wickerline/internal/server/transport"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/validator/mempool"
 	"github.com/wickerline/wickerline/internal/validator/relay"
 	"github.com/wickerline/wickerline/internal/validator/replica"
 	"github.com/wickerline/wickerline/internal/validator/statesync"
@@ -145,9 +146,11 @@ func (n *node) openReplica(directory disk.FS, watermark disk.File, bootNonce uin
 
 func buildReplicaOptions(config home.Config) replica.Options {
 	return replica.Options{
-		ProposeTimeout:       config.Consensus.ProposeTimeout.Duration,
-		BlockPace:            config.Consensus.BlockPace.Duration,
-		MaxCreditTargetBytes: int(config.Consensus.MaxCreditTargetBytes),
+		ProposeTimeout: config.Consensus.ProposeTimeout.Duration,
+		BlockPace:      config.Consensus.BlockPace.Duration,
+		Credit: mempool.Options{
+			MaxTargetBytes: int(config.Consensus.MaxCreditTargetBytes), UnitBatchGap: config.Consensus.BatchGap.Duration,
+		},
 		Relay: relay.Options{
 			VotePathCount: config.Consensus.VotePaths, BundleInterval: config.Consensus.BundleInterval.Duration,
 		},

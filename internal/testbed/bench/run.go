@@ -44,7 +44,6 @@ func Run(ctx context.Context, plan Plan, dataDirectory string, options RunOption
 	if err = errors.Join(err, prepareOutput(options.OutputDirectory)); err != nil {
 		return nil, err
 	}
-	plan.BatchGap = cmp.Or(plan.BatchGap, networkOptions.SelectBatchGap())
 	networkDirectory, err := os.MkdirTemp(cmp.Or(dataDirectory, options.OutputDirectory), "network-")
 	if err != nil {
 		return nil, err

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -68,12 +69,18 @@ type Scheduling struct {
 	Policy string `json:"policy"`
 	// CoreCount is the number of cores on which the process may run.
 	CoreCount int `json:"cores"`
+	// TimerSlackNs is 0 if the load generator may not read it.
+	TimerSlackNs int64 `json:"timer_slack_ns,omitempty"`
 	// Environment holds the variables that configure the Go runtime.
 	Environment string `json:"environment"`
 }
 
 func (s Scheduling) String() string {
-	return strings.TrimSpace(fmt.Sprintf("nice %d, policy %s, cores %d %s", s.Nice, s.Policy, s.CoreCount, s.Environment))
+	text := fmt.Sprintf("nice %d, policy %s, cores %d", s.Nice, s.Policy, s.CoreCount)
+	if s.TimerSlackNs > 0 {
+		text += fmt.Sprintf(", timer slack %s", time.Duration(s.TimerSlackNs))
+	}
+	return strings.TrimSpace(text + " " + s.Environment)
 }
 
 // countSchedulings returns the number of processes for each role and Scheduling.

@@ -2,6 +2,8 @@ package bench
 
 import (
 	"cmp"
+	"fmt"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,6 +24,7 @@ type usageMeter struct {
 	sampleOffsetMs    int64
 	hasSample         bool
 	environment       string
+	timerSlackNs      int64
 
 	cpuSeconds   float64
 	spanMs       int64
@@ -45,10 +48,11 @@ func (m *usageMeter) addSample(processID int, offsetMs int64, isCounted bool) {
 		m.processID = processID
 		m.processCPUSeconds = 0
 		m.environment = readRuntimeVariables(process)
+		m.timerSlackNs = readTimerSlack(processID)
 	}
 	scheduling := Scheduling{
 		Nice: stat.Nice, Policy: cmp.Or(policyNames[stat.Policy], strconv.Itoa(int(stat.Policy))),
-		CoreCount: len(status.CpusAllowedList), Environment: m.environment,
+		CoreCount: len(status.CpusAllowedList), TimerSlackNs: m.timerSlackNs, Environment: m.environment,
 	}
 	if !slices.Contains(m.schedulings, scheduling) {
 		m.schedulings = append(m.schedulings, scheduling)
@@ -69,6 +73,13 @@ func readRuntimeVariables(process procfs.Proc) string {
 		name, _, _ := strings.Cut(variable, "=")
 		return !slices.Contains(runtimeVariables, name)
 	}), " ")
+}
+
+// readTimerSlack returns nanoseconds, or 0 without CAP_SYS_NICE.
+func readTimerSlack(processID int) int64 {
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/timerslack_ns", processID))
+	slackNs, _ := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64)
+	return slackNs
 }
 
 func (m *usageMeter) getCores() float64 { return divide(1000*m.cpuSeconds, float64(m.spanMs)) }

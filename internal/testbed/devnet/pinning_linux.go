@@ -6,6 +6,7 @@ import (
 	"os"
 	"strconv"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -36,6 +37,11 @@ func pinProcess(processID, slot int) error {
 		niceness += spareNiceness
 	}
 	return changeThreads(processID, func(threadID int) error { return pinThread(threadID, &cores, niceness) })
+}
+
+// setTimerSlack lets the kernel delay the timers of the calling thread, and of the programs that it starts, by slack.
+func setTimerSlack(slack time.Duration) error {
+	return unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0)
 }
 
 // raiseOwnPriority applies launcherNiceness to this process, if it may. No thread loses priority.

@@ -21,7 +21,9 @@ type process struct {
 
 // startProcess starts command through runOnThread, which may put the calling thread into a namespace.
 // onExit runs after the process has ended, before the exit is visible to other methods.
-func startProcess(command *exec.Cmd, runOnThread func(func() error) error, onExit func(*process)) (*process, error) {
+func startProcess(
+	command *exec.Cmd, timerSlack time.Duration, runOnThread func(func() error) error, onExit func(*process),
+) (*process, error) {
 	command.SysProcAttr = buildProcessAttributes()
 	p := &process{command: command, exited: make(chan struct{})}
 	started := make(chan error, 2)
@@ -32,6 +34,9 @@ func startProcess(command *exec.Cmd, runOnThread func(func() error) error, onExi
 			runtime.LockOSThread()
 			if err := restrictChildPrivileges(); err != nil {
 				return fmt.Errorf("drop privileges: %w", err)
+			}
+			if err := setTimerSlack(timerSlack); err != nil {
+				return fmt.Errorf("set the timer slack to %s: %w", timerSlack, err)
 			}
 			if err := command.Start(); err != nil {
 				return err

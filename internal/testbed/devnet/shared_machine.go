@@ -13,10 +13,12 @@ import (
 const (
 	minSharedValidatorsPerCore = 2
 
-	sharedBlockPace      = 150 * time.Millisecond
-	sharedBundleInterval = 20 * time.Millisecond
+	sharedBlockPace      = 170 * time.Millisecond
+	sharedBundleInterval = 30 * time.Millisecond
 	sharedVotePaths      = 2
-	sharedBatchGap       = 45 * time.Millisecond
+	sharedBatchGap       = 110 * time.Millisecond
+	// sharedTimerSlack lengthens the sleeps of the Go runtime's monitor thread, which otherwise wakes every 70 µs.
+	sharedTimerSlack = 400 * time.Microsecond
 	// sharedCreditTargetBytes is about what the machine commits in a second. More only lengthens every queue.
 	sharedCreditTargetBytes = 3 << 20
 )
@@ -32,6 +34,7 @@ func (o Options) selectConsensusConfig() (config home.ConsensusConfig) {
 	if o.sharesCores() {
 		config.BlockPace.Duration = sharedBlockPace
 		config.BundleInterval.Duration = sharedBundleInterval
+		config.BatchGap.Duration = sharedBatchGap
 		config.VotePaths = sharedVotePaths
 		if o.Parameters.MinBlockIntervalMs == 0 { // A fixed cadence needs several whole blocks pending.
 			config.MaxCreditTargetBytes = sharedCreditTargetBytes
@@ -40,10 +43,10 @@ func (o Options) selectConsensusConfig() (config home.ConsensusConfig) {
 	return config
 }
 
-// SelectBatchGap returns the client.Config.MinBatchGap for a load on this network. Zero is the SDK's default.
-func (o Options) SelectBatchGap() time.Duration {
-	if o.sharesCores() {
-		return sharedBatchGap
+// selectTimerSlack returns the timer slack of a validator's process. Zero is the kernel's default.
+func (n *Network) selectTimerSlack() time.Duration {
+	if n.shouldPin() {
+		return sharedTimerSlack
 	}
 	return 0
 }

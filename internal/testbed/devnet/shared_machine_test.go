@@ -19,12 +19,11 @@ func TestSettingsForSharedCoresApplyOnlyOnOneMachineAndYieldToOverrides(t *testi
 	}
 	shared := Options{ValidatorCount: minPinnedValidators * runtime.NumCPU()}
 	require.Equal(t, sharedBlockPace, buildConsensusConfig(shared).BlockPace.Duration)
-	require.Equal(t, sharedBatchGap, shared.SelectBatchGap())
+	require.Equal(t, sharedBatchGap, buildConsensusConfig(shared).BatchGap.Duration)
 
 	separate := Options{ValidatorCount: shared.ValidatorCount, Hosts: []string{"alpha.example"}}
 	for _, options := range []Options{{ValidatorCount: 4}, separate} {
 		require.Zero(t, buildConsensusConfig(options))
-		require.Zero(t, options.SelectBatchGap())
 	}
 
 	shared.ConfigOverrides = []string{`consensus.block_pace = "70ms"`}

@@ -128,7 +128,7 @@ func (v *Validator) Start() error {
 			}
 			command.Env = append([]string{limit}, os.Environ()...) // A later duplicate takes precedence.
 		}
-		started, err := startProcess(command,
+		started, err := startProcess(command, v.network.selectTimerSlack(),
 			func(action func() error) error { return v.network.RunInSite(v.Site, action) }, v.recordExit)
 		if err == nil {
 			v.process, v.isPaused = started, false

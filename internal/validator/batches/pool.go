@@ -37,9 +37,8 @@ type Pool struct {
 	// offeredBefore is the time before which a batch must have arrived here to be offered to the latest proposer.
 	offeredBefore time.Duration
 	marks         map[string]backoff.Period // By signer.
-	// MaxTargetBytes is that of mempool.Network.
-	MaxTargetBytes int
-	isHighLoad     bool
+	CreditOptions mempool.Options
+	isHighLoad    bool
 	// IsProposerSoon means that this validator builds one of the next blocks. The pipeline sets it.
 	IsProposerSoon bool
 }
@@ -158,6 +157,6 @@ func (p *Pool) describeNetwork(view component.View) mempool.Network {
 		MaxBlockBytes: view.Epoch.Parameters.MaxBlockBytes, ValidatorCount: len(view.Epoch.Validators),
 		MinBlockInterval: time.Duration(view.Epoch.Parameters.MinBlockIntervalMs) * time.Millisecond,
 		FeedbackDelay:    p.peers.GetNetworkRoundTrip()/2 + arrivalMargin,
-		MaxTargetBytes:   p.MaxTargetBytes,
+		Options:          p.CreditOptions,
 	}
 }

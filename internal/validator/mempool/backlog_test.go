@@ -144,10 +144,14 @@ func TestOnlyLastingDelayShrinksTheTargetAndItRecovers(t *testing.T) {
 }
 
 func TestBatchGapGrowsWithTheSquareRootOfThePendingBytes(t *testing.T) {
-	for batchCount, expected := range map[int]time.Duration{0: 0, 64: unitBatchGap / 4, 1024: unitBatchGap} {
+	for batchCount, expected := range map[int]time.Duration{0: 0, 64: defaultUnitBatchGap / 4, 1024: defaultUnitBatchGap} {
 		pool := New()
 		addBatches(pool, "firm", batchCount, 1024, largeLimits, true)
 		require.Equal(t, expected, NewBacklog(pool).Controller.updateCredits(time.Second, testNetwork).BatchGap)
+
+		configured := testNetwork
+		configured.UnitBatchGap = 8 * defaultUnitBatchGap
+		require.Equal(t, 8*expected, NewBacklog(pool).Controller.updateCredits(time.Second, configured).BatchGap)
 	}
 }
 

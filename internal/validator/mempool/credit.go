@@ -26,10 +26,17 @@ const (
 	// After stallTimeout without a commit of pending batches, every credit is the initial one.
 	stallTimeout = time.Second
 
-	// Clients are asked for a gap between batches of unitBatchGap times the square root of the pending MiB. The wait
-	// and the number of signatures then both grow with the square root of the load.
-	unitBatchGap = 14 * time.Millisecond
+	defaultUnitBatchGap = 14 * time.Millisecond
 )
+
+// Options are the configured limits of the credits. Zero selects the default.
+type Options struct {
+	// MaxTargetBytes limits Credits.TargetBytes.
+	MaxTargetBytes int
+	// UnitBatchGap times the square root of the pending MiB is Credits.BatchGap. The wait and the number of signatures
+	// then both grow with the square root of the load.
+	UnitBatchGap time.Duration
+}
 
 // Network is what a CreditController needs to know of the validators.
 type Network struct {
@@ -38,8 +45,7 @@ type Network struct {
 	MinBlockInterval time.Duration
 	// FeedbackDelay is the time in which a broadcast batch reaches every pool. It must be positive.
 	FeedbackDelay time.Duration
-	// MaxTargetBytes, if not 0, is the configured limit of Credits.TargetBytes.
-	MaxTargetBytes int
+	Options
 }
 
 // Credits says how much each signer may have pending during one interval. It is immutable.
@@ -126,6 +132,7 @@ func (c *CreditController) updateCredits(now time.Duration, network Network) *Cr
 	}
 	maxBytes := min(network.GetPoolLimits().SharedBytes, cmp.Or(network.MaxTargetBytes, math.MaxInt))
 	baseBytes := min(baseTargetBlocks*network.MaxBlockBytes, maxBytes)
+	unitBatchGap := cmp.Or(network.UnitBatchGap, defaultUnitBatchGap)
 	credits := &Credits{
 		TargetBytes:  c.congestion.limitBytes(min(baseBytes+c.committedBytes, maxBytes)),
 		BatchGap:     time.Duration(float64(unitBatchGap) * math.Sqrt(float64(c.pool.bytes)/(1<<20))),

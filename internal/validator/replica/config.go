@@ -11,6 +11,7 @@ import (
 	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
+	"github.com/wickerline/wickerline/internal/validator/mempool"
 	"github.com/wickerline/wickerline/internal/validator/relay"
 )
 
@@ -20,8 +21,7 @@ type Options struct {
 	ProposeTimeout time.Duration
 	// BlockPace fixes the least interval between proposals instead of deriving it from measured delay.
 	BlockPace time.Duration
-	// MaxCreditTargetBytes limits the pending batches that the credits of all signers aim at.
-	MaxCreditTargetBytes int
+	Credit    mempool.Options
 	// LogVotes logs each own vote and proposal as it leaves, for audits.
 	LogVotes bool
 	// Archive keeps every block and never skips blocks by a snapshot. It is off because the block log

@@ -90,7 +90,7 @@ func (r *Replica) startComponents() error {
 	options := r.config.Options
 	_, storedHeight := log.Store.GetRange()
 	pool := batches.NewPool(r.peers, log.Ledger)
-	pool.MaxTargetBytes = options.MaxCreditTargetBytes
+	pool.CreditOptions = options.Credit
 	selector := proposers.NewSelector(r.env, r.peers, r.config.Keys)
 	r.components = components{
 		log: log, voter: r.voter.Renew(), pool: pool,
