@@ -8,9 +8,9 @@
  */
 
 #ifndef ROUND_LIMIT
-#define ROUND_LIMIT 6
+#define ROUND_LIMIT 10
 #endif
-#define SHORTCUT_ROUNDS 3 /* The rounds that any quorum of nil precommits ends at once. */
+#define SHORTCUT_ROUNDS 8 /* The rounds that any quorum of nil precommits ends at once. */
 
 #define BYZANTINE 3
 #define NIL 0

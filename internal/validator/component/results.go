@@ -14,7 +14,7 @@ type Broadcast struct {
 type Turn struct {
 	// RepeatedVotes are this validator's votes at a stalled height and above. They go to every site's relays.
 	RepeatedVotes []chain.Vote
-	// AreVotesLost means that such a repeat has not sufficed.
+	// AreVotesLost means that such a repeat has not sufficed, or that the local relays deliver no quorums.
 	AreVotesLost bool
 	// UpcomingProposers build the next blocks. It is nil unless the prediction is new.
 	UpcomingProposers []int

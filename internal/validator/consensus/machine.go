@@ -211,7 +211,7 @@ func (m *Machine) applyRule() bool {
 		m.startRound(round)
 		return true
 	}
-	if current.precommits.hasNilQuorum() && (current.prevotes.hasNilQuorum() || m.round < FilteredRoundCount) &&
+	if current.precommits.hasNilQuorum() && (current.prevotes.hasNilQuorum() || m.round < ShortcutRoundCount) &&
 		m.round < chain.MaxRound {
 		// No block can be decided in this round. In later rounds the timeout of line 47 still runs
 		// unless nobody can have locked, since it lets the next proposer learn of a lock.

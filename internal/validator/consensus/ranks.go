@@ -15,7 +15,7 @@ func (m *Machine) ReplaceProposal(proposal Proposal) bool {
 // a quorum from the validators that have yet to vote and are expected to. The step's timeout then waits for nothing.
 func (m *Machine) IsQuorumImpossible(step chain.Step, isExpected func(validator int) bool) bool {
 	counted := m.findTally(m.round, step)
-	if m.round >= FilteredRoundCount || len(counted.blockHashes) < 2 || counted.quorum != nil {
+	if m.round >= ShortcutRoundCount || len(counted.blockHashes) < 2 || counted.quorum != nil {
 		return false
 	}
 	outstandingStake := counted.sumOutstandingStake(m.epoch, isExpected)

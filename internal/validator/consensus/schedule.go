@@ -10,6 +10,9 @@ const (
 	// FilteredRoundCount is the number of rounds whose proposer can be replaced. Later rounds rotate over all
 	// validators, so that no wrong view of who is down can stop the chain.
 	FilteredRoundCount = 3
+	// ShortcutRoundCount is the number of rounds that end as soon as they cannot decide. Later ones run their timeouts, so
+	// that the next proposer learns of every lock. A third of the stake rarely proposes that many rounds in a row.
+	ShortcutRoundCount = 8
 	// MaxRank is the rank of a round's last candidate. The scheduled proposer has rank 0.
 	MaxRank = 15
 	// RunLength consecutive heights have the same candidates under protocol 2. Within a run, a block need not wait until

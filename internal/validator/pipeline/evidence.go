@@ -8,6 +8,7 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/proposers"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
@@ -35,7 +36,8 @@ func (p *Pipeline) HandleEvidence(
 	view component.View, sender peers.Source, evidence chain.Evidence,
 ) (ownVotes []chain.Vote, err error) {
 	hasKey := func(validator chain.Validator) bool { return validator.ConsensusKey == evidence.Key }
-	if !slices.ContainsFunc(view.Epoch.Validators, hasKey) || !p.evidence.isNew(evidence.Key) {
+	signer := slices.IndexFunc(view.Epoch.Validators, hasKey)
+	if signer < 0 || !p.evidence.isNew(evidence.Key) {
 		return nil, nil
 	}
 	if err := evidence.Verify(p.env.ChainID, p.env.Verifier); err != nil {
@@ -43,6 +45,8 @@ func (p *Pipeline) HandleEvidence(
 		return nil, err
 	}
 	p.evidence.addEvidence(evidence)
+	// A skip needs a quorum, and few validators receive both messages themselves.
+	p.selector.Penalties.RecordOutcome(view, view.Epoch.Validators[signer].Name, proposers.OutcomeFaulty)
 	return []chain.Vote{evidence.First, evidence.Second}, nil
 }
 

@@ -15,13 +15,20 @@ import (
 // HandleVotes verifies the votes of message that their height still needs.
 func (p *Pipeline) HandleVotes(view component.View, sender peers.Source, message *wire.Votes, arrivalMs int64) error {
 	p.peers.Participation.RecordVoters(view, message.Height, message.Signers)
+	isAggregate, isRemote := sender.IsFirstHand && len(message.Signatures) > 1, p.peers.Mesh.IsRemote(sender.Peer)
+	if isAggregate && !isRemote {
+		p.retransmitter.siteDeliveredAt = view.Now
+	}
 	state := p.findOrQueue(sender, message, message.Height, message.Signers, arrivalMs)
 	if state == nil {
 		return nil
 	}
+	hadQuorum := state.machine.GetQuorum(message.Round, message.Step) != nil
 	err := p.addVotes(view.Now, sender, state, message.Certificate)
 	if err != nil {
 		sender.ChargeFailedChecks(view.Now, len(message.Signatures))
+	} else if isAggregate && isRemote && !hadQuorum && state.machine.GetQuorum(message.Round, message.Step) != nil {
+		p.retransmitter.recordRemoteQuorum(state)
 	}
 	return err
 }
@@ -193,8 +200,11 @@ func (p *Pipeline) SendOwnMessage(now time.Duration, message component.OwnMessag
 		p.sendAbstention(vote.Ballot)
 		return
 	}
-	// Later rounds must succeed even if the relays are faulty, and retransmission is slower than their timeouts.
-	isLateRound := vote.Round >= consensus.FilteredRoundCount
+	// Later rounds must succeed even if the relays are faulty, and retransmission is slower than their timeouts. A
+	// validator that has the certificate enters them only while it fetches the block.
+	state := p.heights.findHeight(vote.Height)
+	isLateRound := vote.Round >= consensus.FilteredRoundCount &&
+		state != nil && state.machine.GetCommitCertificate() == nil
 	if message.Proposal != nil {
 		message.Proposal.Vote = vote
 		if isLateRound {
@@ -207,7 +217,7 @@ func (p *Pipeline) SendOwnMessage(now time.Duration, message component.OwnMessag
 			p.peers.Mesh.SendToAll(&wire.Votes{Certificate: message.Lock})
 		}
 	}
-	if state := p.heights.findHeight(vote.Height); state != nil {
+	if state != nil {
 		state.stall.votedAt = now
 		p.countOwnMessage(state, message)
 	}

@@ -56,10 +56,10 @@ func TestBlockUsesTheExecutionOfItsOrderOnlyIfEveryInputIsEqual(t *testing.T) {
 		change        func(*chain.Header)
 		expectedCount int
 	}{
-		"equal":        {func(*chain.Header) {}, 1},
-		"other time":   {func(h *chain.Header) { h.TimeMs++ }, 2},
-		"other data":   {func(h *chain.Header) { h.DataHash[0]++ }, 1},
-		"no proposer":  {func(h *chain.Header) { h.Proposer = 4000 }, 1},
+		"equal":       {func(*chain.Header) {}, 1},
+		"other time":  {func(h *chain.Header) { h.TimeMs++ }, 2},
+		"other data":  {func(h *chain.Header) { h.DataHash[0]++ }, 1},
+		"no proposer": {func(h *chain.Header) { h.Proposer = 4000 }, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, block := newOrderFixture(t)

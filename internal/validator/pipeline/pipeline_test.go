@@ -31,8 +31,10 @@ type fixture struct {
 	ownBallots []chain.Ballot
 }
 
-func newFixture(t *testing.T) *fixture {
-	f := &fixture{Fixture: componenttest.New(t, 1, 4), t: t}
+func newFixture(t *testing.T) *fixture { return newFixtureWithSites(t, 1) }
+
+func newFixtureWithSites(t *testing.T, siteCount int) *fixture {
+	f := &fixture{Fixture: componenttest.New(t, siteCount, 4/siteCount), t: t}
 	storage, err := commitlog.OpenStorage(f.Env, f.Disk, f.Genesis, commitlog.Options{})
 	require.NoError(t, err)
 	f.log, err = commitlog.New(storage)
@@ -244,7 +246,7 @@ func TestTimeoutsGrowWithTheRoundUpToTheirLimits(t *testing.T) {
 		chain.StepPropose: maxProposeTimeout, chain.StepPrevote: maxVoteTimeout,
 	} {
 		first := policy.getTimeout(step, 0, chain.Parameters{}, trips, 0)
-		require.Equal(t, first*3/2, policy.getTimeout(step, 1, chain.Parameters{}, trips, 0))
+		require.Equal(t, first*5/4, policy.getTimeout(step, 1, chain.Parameters{}, trips, 0))
 		require.Equal(t, limit, policy.getTimeout(step, chain.MaxRound, chain.Parameters{}, trips, 0))
 	}
 }

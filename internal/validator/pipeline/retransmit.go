@@ -41,6 +41,18 @@ type retransmitter struct {
 	selector *proposers.Selector
 	// certificates holds those of the last decidedCandidateCount heights.
 	certificates []*chain.Certificate
+	// siteDeliveredAt is when a validator of the local site last delivered aggregated votes.
+	siteDeliveredAt time.Duration
+	// isSiteSilent holds the result of recordRemoteQuorum until the next turn.
+	isSiteSilent bool
+}
+
+// recordRemoteQuorum follows a new quorum of state that another site has sent on request. If the local relays have
+// delivered nothing during the stall, they drop what this validator needs, and every further height would stall too.
+func (r *retransmitter) recordRemoteQuorum(state *heightState) {
+	if state.stall.count > 0 && r.siteDeliveredAt < state.dueAt.GetOr(0) {
+		r.isSiteSilent = true
+	}
 }
 
 func (r *retransmitter) keepCertificate(certificate *chain.Certificate) {
@@ -64,6 +76,13 @@ func (r *retransmitter) sendCertificates(now time.Duration, peer *peers.Peer, he
 // and transit validators that may have lost them, and then directly to everyone.
 func (r *retransmitter) retransmitIfStalled(view component.View, heights window) (turn component.Turn) {
 	r.requestSkippedProposals(view.Now, heights)
+	if r.isSiteSilent {
+		r.isSiteSilent = false
+		turn.AreVotesLost = true
+		for _, state := range heights {
+			r.requestMessages(state)
+		}
+	}
 	state := heights.getActive()
 	if !state.dueAt.IsSet() {
 		return turn
@@ -96,12 +115,12 @@ func (r *retransmitter) retransmitIfStalled(view component.View, heights window)
 	r.env.Emit(event.Retransmitted{Height: state.height})
 	r.requestMessages(state)
 	switch {
-	case state.stall.count == 1 && (isDecided || isOvertaken):
+	case isDecided && hasCertificate(state), state.stall.count == 1 && (isDecided || isOvertaken):
 		return turn // The others need no vote, unless nearly all who claim that are faulty.
 	case state.stall.count == 1:
 		repeatVotes(heights, func(vote chain.Vote) { turn.RepeatedVotes = append(turn.RepeatedVotes, vote) })
 	case state.stall.count == 2:
-		turn.AreVotesLost = r.areVotesLost(view, state)
+		turn.AreVotesLost = turn.AreVotesLost || r.areVotesLost(view, state)
 		repeatVotes(heights, r.sendToAll)
 	default:
 		repeatVotes(heights[:1], r.sendToAll) // In a long stall the higher heights would only fill slow links.

@@ -15,10 +15,11 @@ import (
 const maxClockCorrection = 500 * time.Millisecond
 
 type stepTimer struct {
-	isSet      bool
-	isExtended bool
-	round      int32
-	deadline   monotonic.Optional // Set once the timer starts.
+	isSet    bool
+	round    int32
+	deadline monotonic.Optional // Set once the timer starts.
+	// proposal is the last one for which deadline allows a fetch. Only a higher rank replaces it.
+	proposal *consensus.Proposal
 }
 
 // timekeeper applies the timing policy to the heights in flight.
@@ -75,10 +76,10 @@ func (t *timekeeper) expireTimers(view component.View, state *heightState) {
 			parameters := state.epoch.Parameters
 			deadline = view.Now + t.policy.getTimeout(step, timer.round, parameters, t.getRoundTrips(), t.env.GetLateness())
 		}
-		canExtend := step == chain.StepPropose && !timer.isExtended && t.policy.options.ProposeTimeout == 0
-		if canExtend && view.Now >= deadline && state.getProposal() != nil {
-			deadline = view.Now + fetchExtension
-			timer.isExtended = true
+		if proposal := state.getProposal(); proposal != nil && proposal != timer.proposal &&
+			step == chain.StepPropose && t.policy.options.ProposeTimeout == 0 {
+			deadline = max(deadline, view.Now+fetchTimeout+t.env.GetLateness())
+			timer.proposal = proposal
 		}
 		timer.deadline.Set(deadline)
 		if t.env.HasReached(view.Now, deadline) {

@@ -14,8 +14,8 @@ const (
 	maxVoteTimeout    = 2 * time.Second
 	// processingMargin covers execution and syncs on a loaded machine.
 	processingMargin = 200 * time.Millisecond
-	// fetchExtension is added once to the propose timeout while a proposal's data is on its way.
-	fetchExtension = time.Second
+	// fetchTimeout is the least time from a proposal's arrival to the propose timeout, since its data may be on its way.
+	fetchTimeout = time.Second
 
 	// clockTolerance bounds the difference between a new block's time and the local clock in round 0.
 	// It doubles with each round, up to maxToleranceDoublings times.
@@ -64,9 +64,9 @@ func (t *timingPolicy) getTimeout(
 		base, limit = cmp.Or(t.options.ProposeTimeout, derived), max(maxProposeTimeout, t.options.ProposeTimeout)
 	}
 	for count := int32(0); count < round && base < limit; count++ {
-		base += base / 2
+		base += base / 4
 	}
-	if step == chain.StepPrecommit && round >= consensus.FilteredRoundCount {
+	if step == chain.StepPrecommit && round >= consensus.ShortcutRoundCount {
 		return 2 * min(base, limit) // A peer may lock until its prevote timeout, and must then be heard.
 	}
 	return min(base, limit)

@@ -239,13 +239,17 @@ func (w *turnWatcher) getRoundTripToExpected(view component.View, state *heightS
 // computeDeadline returns when the expected proposer is overdue. c is the block of the round's proposal, or nil.
 func (w *turnWatcher) computeDeadline(view component.View, state *heightState, c *candidate) time.Duration {
 	deadline := w.computeExpectedArrival(view, state) + w.getSlack()
-	if c != nil && state.getProposal().Validator == state.turn.expected {
-		// Its batches may need one fetch from its site, which began soon after it arrived.
-		dueAt := state.turn.dueAt.GetOr(view.Now)
-		fetchStart := min(deadline, max(dueAt, c.arrivedAt.GetOr(dueAt))+firstFetchDelay)
-		deadline = max(deadline, fetchStart+w.getRoundTripToExpected(view, state)+2*w.env.GetLateness())
+	if c == nil {
+		return deadline
 	}
-	return deadline
+	dueAt := state.turn.dueAt.GetOr(view.Now)
+	arrivedAt, roundTrip := max(dueAt, c.arrivedAt.GetOr(dueAt)), w.getRoundTripToExpected(view, state)
+	if state.getProposal().Validator == state.turn.expected {
+		// Its batches may need one fetch from its site, which began soon after it arrived.
+		return max(deadline, min(deadline, arrivedAt+firstFetchDelay)+roundTrip+2*w.env.GetLateness())
+	}
+	// A substitute has no certificate until the farthest validators have tried that fetch and sent their requests.
+	return max(deadline, arrivedAt+3*w.peers.GetNetworkRoundTrip()/2+roundTrip/2+w.getSlack())
 }
 
 func (w *turnWatcher) skipExpected(view component.View, state *heightState) {

@@ -67,3 +67,42 @@ func TestLateRoundWaitsOnlyForAConnectedProposer(t *testing.T) {
 		require.Equal(t, !isConnected, slices.Contains(f.ownBallots, nilPrevote), "connected: %t", isConnected)
 	}
 }
+
+// enterRound moves the active height to the first round from minRound that another validator proposes.
+func (f *fixture) enterRound(minRound int32) (*heightState, int32) {
+	state := f.pipeline.heights.getActive()
+	for state.machine.GetRound() < minRound || state.getProposer() == state.self {
+		state.machine.HandleTimeout(state.machine.GetRound(), chain.StepPrecommit)
+	}
+	return state, state.machine.GetRound()
+}
+
+func TestSplitPrevotesEndOnlyAShortcutRoundWithoutItsTimeout(t *testing.T) {
+	for _, minRound := range []int32{consensus.FilteredRoundCount, consensus.ShortcutRoundCount} {
+		f := newFixture(t)
+		state, round := f.enterRound(minRound)
+		state.machine.HandleTimeout(round, chain.StepPropose)
+		for voter := 1; voter <= 2; voter++ {
+			prevote := chain.Ballot{Step: chain.StepPrevote, Height: 1, Round: round, BlockHash: chain.Hash{byte(voter)}}
+			require.NoError(t, f.pipeline.HandleVotes(f.View, f.getSource(), wire.NewSingleVote(f.SignVote(voter, prevote)), 0))
+		}
+		f.advanceHeight(1)
+		nilPrecommit := chain.Ballot{Step: chain.StepPrecommit, Height: 1, Round: round}
+		require.Equal(t, round < consensus.ShortcutRoundCount, slices.Contains(f.ownBallots, nilPrecommit), "round %d", round)
+	}
+}
+
+func TestEvidenceFromAPeerSkipsTheEquivocatorInAdvance(t *testing.T) {
+	f, block := newOrderFixture(t)
+	height, proposer := block.Header.Height, f.getProposer(block)
+	signProposal := func(hash chain.Hash) chain.Vote {
+		return f.SignVote(proposer, chain.Ballot{Step: chain.StepPropose, Height: 1, BlockHash: hash, ValidRound: chain.NoRound})
+	}
+	_, err := f.pipeline.HandleEvidence(f.View, f.getSource(), chain.Evidence{
+		Key:   f.View.Epoch.Validators[proposer].ConsensusKey,
+		First: signProposal(chain.Hash{1}), Second: signProposal(chain.Hash{2}),
+	})
+	require.NoError(t, err)
+	f.pipeline.FinishTurn(f.View)
+	require.NotEqual(t, proposer, f.pipeline.selector.FindRound(f.View, height, 0).GetExpected())
+}
