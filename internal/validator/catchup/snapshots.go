@@ -220,6 +220,7 @@ func (s *Snapshots) Advance(view component.View, isIdle bool) {
 	if s.need.minHeight == 0 || s.isInstalling || s.syncer == nil && !s.createSyncer() {
 		return
 	}
+	s.env.RecordFailure(s.syncer.TrustChanges(s.config.BlockLog.ListEpochChanges(0)))
 	if height := s.getProgress().Height; height != 0 && !s.isAllowed(view, height) {
 		s.syncer.Stop()
 	}

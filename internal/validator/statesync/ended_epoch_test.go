@@ -63,3 +63,26 @@ func TestSnapshotFileOfAnEndedEpochIsRefused(t *testing.T) {
 		require.Equal(t, honest.getHeight(), target.ledger.GetHeight())
 	}
 }
+
+// The validator first needs a snapshot in the genesis epoch, and then downloads the block that ends that epoch.
+func TestOfferIsForgottenWhenTheValidatorSeesItsEpochEnd(t *testing.T) {
+	honest, forged := newDivergentChains(t, 1, 2)
+	stored := honest.nodes[0].blockLog.ListEpochChanges(0)
+	for _, source := range []*testChain{honest, forged} {
+		node := source.nodes[0]
+		message, err := buildOffer(node.ledger.TakeSnapshot().Manifest, node.blockLog, 0)
+		require.NoError(t, err)
+		syncer, err := NewSyncer(Config{
+			Genesis: honest.genesis, ChainID: honest.chainID, Ledger: newTestChain(t, honest.genesis, 10).nodes[0].ledger,
+			Verifier: honest.verifier, Logger: testLogger, RunAsync: func(func() func()) {},
+		})
+		require.NoError(t, err)
+		syncer.askedPeer = node.name
+		syncer.HandleOffer(0, node.name, message)
+		require.NotNil(t, syncer.download)
+
+		require.NoError(t, syncer.TrustChanges(stored))
+		require.Equal(t, source == honest, syncer.download != nil)
+		require.Equal(t, stored[0].Epoch.GetHash(), syncer.GetLatestEpoch().GetHash())
+	}
+}

@@ -101,6 +101,18 @@ func (s *Syncer) Advance(now time.Duration, minHeight uint64, sources []blocksyn
 	return nil, nil
 }
 
+// TrustChanges takes the epoch changes of the block log, which may have grown since NewSyncer. Unless offers have proved
+// the same ones, it forgets those offers: they may rest on keys that the validator has since seen leave.
+func (s *Syncer) TrustChanges(stored []chain.EpochChange) (err error) {
+	if slices.ContainsFunc(stored, func(change chain.EpochChange) bool {
+		return s.offerVerifier.history.GetAt(change.Epoch.StartHeight).GetHash() != change.Epoch.GetHash()
+	}) {
+		s.Stop()
+		s.offerVerifier, err = newOfferVerifier(s.config.Genesis, s.config.ChainID, stored, s.config.Verifier)
+	}
+	return err
+}
+
 // GetNextRequestTime returns when a peer that is paced or penalized may get a request again.
 func (s *Syncer) GetNextRequestTime() (next monotonic.Optional) {
 	for _, record := range s.peers {
