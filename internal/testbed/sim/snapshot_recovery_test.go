@@ -71,7 +71,9 @@ func startLeadScenario(t *testing.T, config config, usesSnapshot bool, leadHeigh
 // startJoiner returns once joiner has obtained leadHeight from source.
 func (s leadScenario) startJoiner(expectsSnapshot bool) {
 	s.joiner.start()
-	s.waitUntil("joiner is at leadHeight", time.Minute, func() bool { return s.joiner.getHeight() == s.leadHeight })
+	s.waitUntil("joiner is at leadHeight", time.Minute, func() bool {
+		return s.joiner.getHeight() == s.leadHeight && !s.joiner.process.isInstalling
+	})
 	require.Equal(s.t, expectsSnapshot, countSnapshots(s.joiner) > 0)
 	require.Equal(s.t, s.commonHeight, s.machines[1].getHeight())
 }

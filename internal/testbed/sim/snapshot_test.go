@@ -300,10 +300,14 @@ func TestDamagedLedgerAfterPruningIsReplacedInAStall(t *testing.T) {
 	damaged.kill()
 	s.runFor(2 * time.Second)
 	require.NoError(t, damaged.disk.FlipBit("ledger/checkpoint", 100))
+	damaged.hasDamage = true // Until the snapshot, its disk cannot serve its height.
 	damaged.start()
 	require.Zero(t, damaged.getHeight())
 	s.waitForBlocks(5, recoveryTimeout)
 	require.EqualValues(t, 1, countSnapshots(damaged))
+	require.NoError(t, damaged.exitError)
+	require.Zero(t, s.countEvents(event.BlockLogDamaged{}))
+	damaged.hasDamage = false
 	s.startAll()
 	s.requireRecovery()
 }
