@@ -66,6 +66,7 @@ type Table struct {
 	heightProof                  heightProof
 	isAnyWaiting                 bool
 	networkRoundTrip             time.Duration
+	announcedFence               uint64
 }
 
 // NewTable returns a table without peers.
@@ -127,8 +128,16 @@ func (t *Table) SendProbe(view component.View, name string) {
 	t.env.SendControl(name, &state)
 }
 
-// AnnounceState tells all peers that this validator's fence has changed or that it is stopping.
+// AnnounceChanges calls AnnounceState if the fence has changed, unless both are behind the tip.
+func (t *Table) AnnounceChanges(view component.View) {
+	if max(view.Fence, view.Height) != max(t.announcedFence, view.Height) {
+		t.AnnounceState(view)
+	}
+}
+
+// AnnounceState tells all peers this validator's fence and blocks, and whether it is stopping.
 func (t *Table) AnnounceState(view component.View) {
+	t.announcedFence = view.Fence
 	probe := t.buildProbe(view)
 	for _, p := range t.sorted {
 		t.env.SendControl(p.Name, &probe)

@@ -156,7 +156,7 @@ func (r *Replica) handleMessage(sender *peers.Peer, message wire.Message, arriva
 		return r.handleMessage(sender, &wire.RoundAnswer{RejoinAnswer: *message}, arrivalMs)
 	case *wire.RoundAnswer:
 		r.voter.Rejoin.HandleAnswer(view, sender, message)
-		r.applyRejoinChanges()
+		r.updateSigning()
 	case *wire.Abstention:
 		r.pipeline.HandleAbstention(view, sender, message)
 	default:
@@ -227,7 +227,6 @@ func (r *Replica) handleConsensusMessage(sender peers.Source, message wire.Messa
 	case *wire.Evidence:
 		ownVotes, err = r.pipeline.HandleEvidence(r.getView(), sender, message.Evidence)
 	}
-	r.checkOwnVotes(ownVotes)
-	r.applyRejoinChanges()
+	r.updateSigning(ownVotes...)
 	return err
 }

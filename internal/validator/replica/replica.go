@@ -104,7 +104,7 @@ func (r *Replica) Advance() (time.Duration, error) {
 	r.snapshots.Advance(r.getView(), r.log.IsIdle() && r.voter.IsIdle())
 	if !r.snapshots.IsSuspended() {
 		r.voter.Rejoin.Advance(r.getView(), r.peers)
-		r.applyRejoinChanges()
+		r.updateSigning()
 		r.voter.AdvanceRemoteSigner(r.getView())
 		r.receiver.Advance(r.getView())
 		for !r.hasStopped() && r.advanceHeights() {
@@ -155,14 +155,15 @@ func (r *Replica) advanceHeights() (hasChanged bool) {
 			return false
 		}
 		r.voter.QueueMessages(step.Unsigned)
-		r.checkOwnVotes(step.OwnVotes)
+		if len(step.OwnVotes) > 0 {
+			r.updateSigning(step.OwnVotes...)
+		}
 		if step.Decision != nil {
 			r.peers.Participation.RecordVoters(view, height, r.router.ListVoters(height))
 			r.appendDecision(step.Decision)
 			return true
 		}
 		hasChanged = hasChanged || step.HasChanged
-		r.applyRejoinChanges()
 		r.sendOwnMessages()
 	}
 	turn := r.pipeline.FinishTurn(view)
@@ -185,7 +186,7 @@ func (r *Replica) advanceCatchUp() {
 			break
 		}
 		r.voter.CheckOwnSignature(r.getView(), nil, downloaded.Commit.GetCertificate())
-		r.applyRejoinChanges()
+		r.updateSigning()
 		switch step := r.pipeline.DecideCertified(r.getView(), downloaded.Block, downloaded.Commit); {
 		case step.Decision != nil:
 			r.appendDecision(step.Decision)
@@ -221,7 +222,6 @@ func (r *Replica) moveWindow() {
 	r.updateRelays()
 	r.voter.Rejoin.Advance(view, r.peers)
 	r.updateSigning()
-	r.applyRejoinChanges()
 	for _, message := range futureMessages {
 		if err := r.handleConsensusMessage(message.Sender, message.DecodeMessage(), message.ArrivalMs); err != nil {
 			message.Sender.RejectMessage(r.now, err)
@@ -241,25 +241,17 @@ func (r *Replica) updateRelays() {
 	r.router.SetTip(r.getView())
 }
 
-func (r *Replica) updateSigning() {
-	for _, change := range r.voter.UpdateSigning(r.getView()) {
-		r.voter.RepeatVotes(r.pipeline.ApplySigningChange(change))
-	}
-}
-
-// checkOwnVotes shows the voter the votes that may be its own.
-func (r *Replica) checkOwnVotes(votes []chain.Vote) {
-	for _, vote := range votes {
+// updateSigning shows the voter ownVotes, which may be by its key. It then starts or stops signing at each height as
+// the fences allow, and tells the peers of a new fence.
+func (r *Replica) updateSigning(ownVotes ...chain.Vote) {
+	for _, vote := range ownVotes {
 		r.voter.Rejoin.CheckOwnVote(r.getView(), vote)
 	}
-}
-
-// applyRejoinChanges acts on a changed fence.
-func (r *Replica) applyRejoinChanges() {
-	if r.voter.Rejoin.TakeChange() {
-		r.updateSigning()
-		r.peers.AnnounceState(r.getView())
+	view := r.getView()
+	for _, change := range r.voter.UpdateSigning(view) {
+		r.voter.RepeatVotes(r.pipeline.ApplySigningChange(change))
 	}
+	r.peers.AnnounceChanges(view)
 }
 
 func (r *Replica) sendOwnMessages() {
@@ -298,7 +290,7 @@ func (r *Replica) handleJobResults() {
 		r.host.OnCommit(block)
 	}
 	if r.config.RemoteSigner != nil {
-		r.applyRejoinChanges() // A new session may have brought locks, which the next vote must respect.
+		r.updateSigning() // A new session may have brought locks, which the next vote must respect.
 	}
 	r.sendOwnMessages()
 }

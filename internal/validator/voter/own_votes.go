@@ -81,7 +81,6 @@ func (r *Rejoin) CheckOwnVote(view component.View, vote chain.Vote) (isForged bo
 	reason := fmt.Sprintf("a peer holds this key's %s at height %d, round %d, which the log lacks",
 		vote.Step, vote.Height, vote.Round)
 	r.sync.RequestSync(r.signer.MarkRestored(reason))
-	r.hasChanged = true
 	switch {
 	case isAboveFences:
 		r.sync.RequestSync(r.signer.MarkLost(reason))

@@ -56,7 +56,6 @@ type Rejoin struct {
 	// cleanSequence, until it is synced, is the sequence number of the record that ended the lost state.
 	cleanSequence signer.Sequence
 	futureVotes   []futureVote
-	hasChanged    bool
 }
 
 // StartAttempt stops signing and asks the peers anew.
@@ -68,13 +67,6 @@ func (r *Rejoin) StartAttempt() {
 	if r.signer.IsLost() {
 		r.env.Emit(event.SigningLogLost{Reason: r.signer.GetLossReason()})
 	}
-}
-
-// TakeChange reports whether a fence may have changed since the last call.
-func (r *Rejoin) TakeChange() bool {
-	hasChanged := r.hasChanged
-	r.hasChanged = false
-	return hasChanged
 }
 
 func (r *Rejoin) hasRejoined() bool { return r.phase >= phaseFenced }
@@ -148,11 +140,14 @@ func (r *Rejoin) buildChain(view component.View) rejoin.Chain {
 // Advance derives the fences and the phase from the answers so far.
 func (r *Rejoin) Advance(view component.View, table *peers.Table) {
 	r.checkFutureVotes(view)
-	defer r.boundChain(view)
 	// The validator counts itself toward a quorum, so it must first know how far its key has signed.
-	if !r.isCollectingAnswers(view) || !r.remote.coversHeight(view.Height+1) {
-		return
+	if r.isCollectingAnswers(view) && r.remote.coversHeight(view.Height+1) {
+		r.updateFences(view, table)
 	}
+	r.boundChain(view)
+}
+
+func (r *Rejoin) updateFences(view component.View, table *peers.Table) {
 	chainView := r.buildChain(view)
 	if r.fence == 0 {
 		if fence, found := r.attempt.FindFence(chainView); found {
@@ -162,7 +157,7 @@ func (r *Rejoin) Advance(view component.View, table *peers.Table) {
 			r.env.Emit(event.Rejoined{Height: view.Height, Fence: r.fence})
 		}
 	} else if fence := rejoin.LowerFence(chainView, r.foundFence); fence < r.fence && !r.signer.IsLost() {
-		r.fence, r.hasChanged = fence, true
+		r.fence = fence
 	}
 	if view.Epoch.Parameters.GetProtocol().HasRoundFence {
 		r.updateRoundFence(view, chainView)
@@ -182,7 +177,7 @@ func (r *Rejoin) Advance(view component.View, table *peers.Table) {
 
 // enterPhase raises the phase to at least next.
 func (r *Rejoin) enterPhase(view component.View, next phase) {
-	if r.hasChanged = true; r.phase < next {
+	if r.phase < next {
 		r.phase, r.readyHeight = next, view.Height
 	}
 }
@@ -213,7 +208,7 @@ func (r *Rejoin) updateRoundFence(view component.View, chainView rejoin.Chain) {
 	round, found := r.attempt.FindFirstRound(chainView)
 	switch {
 	case !found && r.roundFenceHeight != 0:
-		r.roundFenceHeight, r.hasChanged = 0, true
+		r.roundFenceHeight = 0
 	case found && (r.roundFenceHeight != view.Height+1 || r.firstRound != round):
 		r.roundFenceHeight, r.firstRound = view.Height+1, round
 		r.enterFencedPhase(view)

@@ -130,7 +130,6 @@ func (v *Voter) importRecords(view component.View, records []byte) error {
 	v.remote.isOpen = true
 	v.remote.hasOpened = true
 	v.remote.floor = max(summary.Floor, v.signer.GetFloor())
-	v.Rejoin.hasChanged = true
 	v.env.Emit(event.SignerSessionOpened{Floor: summary.Floor})
 	v.followSignerLoss(summary)
 	if v.remote.unknownVote != nil {
@@ -159,7 +158,9 @@ func (v *Voter) followSignerLoss(summary signer.Summary) {
 // closeSession stops signing until the next session.
 func (r *Rejoin) closeSession(cause error) {
 	if r.remote.isOpen {
-		r.remote.isOpen, r.remote.failure, r.remote.nextCallAt, r.hasChanged = false, cause, 0, true
+		r.remote.isOpen = false
+		r.remote.failure = cause
+		r.remote.nextCallAt = 0
 		r.env.Emit(event.SignerSessionEnded{Err: cause})
 	}
 }
@@ -258,16 +259,8 @@ func (v *Voter) handleCallFailure(view component.View, err error, hadBallots boo
 		v.remote.nextCallAt = view.Now + sessionRetryInterval
 	}
 	if hadBallots {
-		v.setBallotFailure(err)
+		v.remote.ballotFailure = err
 	}
-}
-
-// setBallotFailure takes the outcome of a ballot, which is nil for a signature.
-func (v *Voter) setBallotFailure(err error) {
-	if v.remote.isFailing() != (err != nil) {
-		v.Rejoin.hasChanged = true // The peers learn of it through the fence.
-	}
-	v.remote.ballotFailure = err
 }
 
 // acceptResult queues a message that the signer has synced, so it waits for no sync of the local log.
@@ -275,7 +268,7 @@ func (v *Voter) acceptResult(message queuedMessage, result component.SigningResu
 	var sequence signer.Sequence
 	switch {
 	case result.Refusal != "":
-		v.setBallotFailure(errors.New(result.Refusal))
+		v.remote.ballotFailure = errors.New(result.Refusal)
 		v.env.Emit(event.SignerRefused{Ballot: message.Vote.Ballot, Err: v.remote.ballotFailure})
 		return
 	case message.IsAbstention:
@@ -287,7 +280,7 @@ func (v *Voter) acceptResult(message queuedMessage, result component.SigningResu
 		if proposal := message.Proposal; proposal != nil && proposal.Authorization != nil {
 			proposal.Authorization.Signature = result.StatementSignature
 		}
-		v.setBallotFailure(nil)
+		v.remote.ballotFailure = nil
 		message.Vote.Signature = result.Signature
 		sequence = v.signer.RecordVote(message.Vote)
 		v.env.Emit(event.VoteSigned{Ballot: message.Vote.Ballot})
