@@ -41,6 +41,8 @@ type Pool struct {
 	isHighLoad    bool
 	// IsProposerSoon means that this validator builds one of the next blocks. The pipeline sets it.
 	IsProposerSoon bool
+	// LocalAnswerAt is when a member of the local site last delivered a batch that a proposed block lacked.
+	LocalAnswerAt time.Duration
 }
 
 // NewPool returns an empty pool.

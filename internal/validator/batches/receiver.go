@@ -213,6 +213,9 @@ func (r *Receiver) admitBatches(view component.View, batches []unverifiedBatch, 
 		}
 		if e := r.pool.entries[batch.GetShortID()]; e != nil && len(e.asked) > 0 || r.pool.isMissing(batch.ID) {
 			batch.sender.RecordAnswer(view.Now)
+			if !r.pool.peers.Mesh.IsRemote(batch.sender) {
+				r.pool.LocalAnswerAt = view.Now
+			}
 		}
 		if r.canPool(view, batch.Batch) { // A full pool drops the batch; its origin sends it again.
 			_ = r.pool.addBatch(view, batch.Batch, true, batch.isDeferred)

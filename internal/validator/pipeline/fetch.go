@@ -50,7 +50,10 @@ type fetchWaiter struct {
 type fetcher struct {
 	env     *component.Environment
 	peers   *peers.Table
+	pool    *batches.Pool
 	decided []*candidate
+	// unansweredSince is when the latest fetch that had to be repeated became late.
+	unansweredSince time.Duration
 }
 
 func (f *fetcher) keepDecided(c *candidate) {
@@ -69,6 +72,7 @@ func (f *fetcher) fetchCandidate(view component.View, state *heightState, c *can
 	for _, source := range c.fetch.sources {
 		source.RecordUnansweredRequest(view.Now)
 	}
+	f.unansweredSince = max(f.unansweredSince, c.LateAt.GetOr(0))
 	holders, roundTrip := f.listHolders(view, state, c), f.peers.GetLongestRoundTrip()
 	if len(holders) > 0 { // The hub asks that holder too.
 		roundTrip = min(roundTrip, f.peers.GetRoundTrip(view, holders[c.fetch.attemptCount%len(holders)]))
@@ -127,8 +131,9 @@ func (f *fetcher) chooseSources(
 	for _, hub := range hubs {
 		addSource(f.peers.Mesh.FindMember(hub))
 	}
-	hasGoodHub := slices.ContainsFunc(sources, func(hub *peers.Peer) bool { return !hub.IsPoorSource(view.Now) })
-	asksOtherSites := !hasGoodHub || hubs[0] == view.Self || attempt > 1 || isSmall && attempt > 0
+	// A site that is only overloaded still delivers, late. In one whose members drop, each new hub would cost an attempt.
+	isSiteSilent := len(sources) == 0 || f.pool.LocalAnswerAt < f.unansweredSince
+	asksOtherSites := isSiteSilent || hubs[0] == view.Self || attempt > 1 || isSmall && attempt > 0
 	if asksOtherSites && len(holders) > 0 {
 		addSource(holders[attempt%len(holders)])
 	}

@@ -55,7 +55,7 @@ func New(
 ) *Pipeline {
 	p := &Pipeline{
 		env: env, peers: table, future: futureQueue{bytesByPeer: map[*peers.Peer]int{}},
-		assembler: assembler{env, log, pool}, fetcher: fetcher{env: env, peers: table}, retransmitter: retransmitter{env: env, peers: table, selector: selector},
+		assembler: assembler{env, log, pool}, fetcher: fetcher{env: env, peers: table, pool: pool}, retransmitter: retransmitter{env: env, peers: table, selector: selector},
 		timekeeper: &timekeeper{env, table, timingPolicy{options: options}}, evidence: &evidencePool{env: env, mesh: table.Mesh, ledger: log.Ledger},
 	}
 	p.selector, p.authenticator = selector, newAuthenticator(env)
