@@ -136,25 +136,20 @@ func (r *Reporter) Advance(view component.View, listProposers func(component.Vie
 }
 
 // listReceivers returns the validators that get reports in this round. A hub reports to the next proposers and to the
-// other sites' hubs. Inside a site, reports only lead to pulls, and pass between its hubs and its members less often.
+// other sites' hubs. The other members report to their own hubs, less often, since that only leads to pulls.
 // If every validator reported to the proposers, the frames would take half of their CPU in a backlog.
 func (r *Reporter) listReceivers(view component.View, listProposers func(component.View) []int) (receivers []int) {
 	mesh := r.pool.peers.Mesh
-	isHub := r.pool.isHub(mesh.GetSite(), view.Self)
-	if isHub {
+	localHubs := mesh.ListHubs(mesh.GetSite())
+	if slices.Contains(localHubs[:], view.Self) {
 		receivers = listProposers(view)
 		for site := range view.Epoch.Sites {
 			hubs := mesh.ListHubs(site)
 			receivers = append(receivers, hubs[:]...)
 		}
-	}
-	if view.Now >= r.nextLocalRoundAt {
+	} else if view.Now >= r.nextLocalRoundAt {
 		r.nextLocalRoundAt = view.Now + pullDelay/2 + r.env.GetLateness()
-		hubs := mesh.ListHubs(mesh.GetSite())
-		receivers = append(receivers, hubs[:]...)
-		if isHub {
-			receivers = append(receivers, view.Epoch.GetSiteMembers(mesh.GetSite())...)
-		}
+		receivers = localHubs[:]
 	}
 	return slices.DeleteFunc(receivers, func(index int) bool {
 		receiver := mesh.FindMember(index)

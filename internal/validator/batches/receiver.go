@@ -37,6 +37,8 @@ type Receiver struct {
 	// unverifiedIDs also holds the batches whose verification is running.
 	unverifiedIDs map[chain.Hash]bool
 	isVerifying   bool
+	// pulled holds the pulled batches that have joined the pool since the last Advance.
+	pulled []*chain.Batch
 }
 
 type unverifiedBatch struct {
@@ -118,10 +120,13 @@ func (r *Receiver) listNewBatches(sender *peers.Peer, message *wire.Batches) *re
 // HasUnverified reports whether decoded batches wait for their verification to start.
 func (r *Receiver) HasUnverified() bool { return len(r.unverified) > 0 }
 
-// Advance starts the decoding and the verification that are due.
-func (r *Receiver) Advance(view component.View) {
+// Advance starts the decoding and the verification that are due. It returns the batches that pulls have brought.
+func (r *Receiver) Advance(view component.View) (pulled []*chain.Batch) {
 	r.startDecoding()
 	r.verifyBatches(view)
+	pulled = r.pulled
+	r.pulled = nil
+	return pulled
 }
 
 // startDecoding decodes the queued messages, in one job at a time.
@@ -211,7 +216,12 @@ func (r *Receiver) admitBatches(view component.View, batches []unverifiedBatch, 
 			r.rejectBatch(view.Now, batch)
 			continue
 		}
-		if e := r.pool.entries[batch.GetShortID()]; e != nil && len(e.asked) > 0 || r.pool.isMissing(batch.ID) {
+		e := r.pool.entries[batch.GetShortID()]
+		isPulled := e != nil && e.source == batch.sender
+		if isPulled {
+			r.pulled = append(r.pulled, batch.Batch)
+		}
+		if isPulled || r.pool.isMissing(batch.ID) {
 			batch.sender.RecordAnswer(view.Now)
 			if !r.pool.peers.Mesh.IsRemote(batch.sender) {
 				r.pool.LocalAnswerAt = view.Now

@@ -40,6 +40,14 @@ func (r *Router) SendBatches(broadcast component.Broadcast) {
 	r.broadcastOnPath(pathStriped, broadcast.Repeated)
 }
 
+// DistributePulled sends batches that this validator has had to pull to the local site, which probably lacks them too.
+// A site thus holds what its hubs report. A carrier that has distributed them already ignores the request.
+func (r *Router) DistributePulled(batches []*chain.Batch) {
+	for _, path := range stripedPaths {
+		r.sendToCarriers(r.site, wire.Relayed{Hop: wire.HopDistribute, Path: path}, batches)
+	}
+}
+
 // sendAccepted broadcasts a batch that this validator has accepted. A small one goes to one collector for each path.
 // The site's validators take turns at that, so consecutive bundles use different connections and a lost packet delays
 // one.

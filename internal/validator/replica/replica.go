@@ -106,7 +106,7 @@ func (r *Replica) Advance() (time.Duration, error) {
 		r.voter.Rejoin.Advance(r.getView(), r.peers)
 		r.updateSigning()
 		r.voter.AdvanceRemoteSigner(r.getView())
-		r.receiver.Advance(r.getView())
+		r.router.DistributePulled(r.receiver.Advance(r.getView()))
 		for !r.hasStopped() && r.advanceHeights() {
 		}
 		r.advanceCatchUp()
