@@ -88,6 +88,10 @@ func (f *fetcher) fetchCandidate(view component.View, state *heightState, c *can
 	nextAt := view.Now + backoff.ComputeDelay(delay, maxFetchDelay, c.fetch.attemptCount/2)
 	c.fetch.nextAt.Set(nextAt)
 	c.fetch.attemptCount++
+	if proposal := state.getProposal(); proposal != nil && state.self != component.NoValidator &&
+		state.epoch.GetSiteIndex(proposal.Validator) == state.epoch.GetSiteIndex(state.self) {
+		c.LateAt.SetIfAbsent(view.Now) // What the proposer's own site lacks, the others must fetch across a link.
+	}
 	c.LateAt.SetIfAbsent(view.Now + firstFetchDelay + lateness)
 	f.env.WakeAt(nextAt)
 }
