@@ -11,10 +11,6 @@ import (
 // defaultBundleInterval is the default, and the least, Options.BundleInterval.
 const defaultBundleInterval = 10 * time.Millisecond
 
-// An origin sends originBytesPerSecond of large batches to the other sites itself, so that no collector can drop their
-// only copy. More would wait for TCP slow start on its own connections to a site of twenty.
-const originBytesPerSecond = 1 << 20
-
 // bundle is the batches that a collector holds for one path.
 type bundle struct {
 	batches   []*chain.Batch
@@ -25,10 +21,9 @@ type collectorState struct {
 	bundles  [pathStriped]bundle
 	deadline time.Duration
 	// handedBytes counts the bytes of this validator's own batches in the bundle interval handedTurn.
-	handedTurn   uint64
-	handedBytes  int
-	originBudget component.Budget
-	isHighLoad   bool
+	handedTurn  uint64
+	handedBytes int
+	isHighLoad  bool
 }
 
 // SendBatches sends this validator's batches to everyone.
@@ -37,7 +32,9 @@ func (r *Router) SendBatches(broadcast component.Broadcast) {
 	for _, batch := range broadcast.Accepted {
 		r.sendAccepted(batch)
 	}
-	r.broadcastOnPath(pathStriped, broadcast.Repeated)
+	for _, path := range stripedPaths {
+		r.broadcastOnPath(path, broadcast.Repeated)
+	}
 }
 
 // DistributePulled sends batches that this validator has had to pull to the local site, which probably lacks them too.
@@ -59,14 +56,11 @@ func (r *Router) sendAccepted(batch *chain.Batch) {
 		state.handedBytes = 0
 	}
 	state.handedBytes += len(batch.Encoded)
-	isStriped := state.handedBytes >= component.StripedBytes
-	isSentByOrigin := len(batch.Encoded) >= component.BulkBytes || // Its bulk connections keep their congestion windows.
-		isStriped && state.originBudget.TryCharge(r.env.Clock.GetMonotonic(), len(batch.Encoded), originBytesPerSecond)
 	for path, stripedPath := range stripedPaths {
 		switch {
-		case isSentByOrigin:
+		case len(batch.Encoded) >= component.BulkBytes: // The origin's own bulk connections keep their congestion windows.
 			r.broadcastOnPath(stripedPath, batches)
-		case isStriped:
+		case state.handedBytes >= component.StripedBytes:
 			request := wire.Relayed{Hop: wire.HopCollect, Path: stripedPath}
 			r.sendBatchRequest(request, batches, func() int { return r.chooseByID(r.site, batch, stripedPath) })
 		default:
