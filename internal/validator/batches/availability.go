@@ -63,9 +63,13 @@ func (p *Pool) isHub(site, index int) bool {
 // buildConfirmationTest returns the test of whether sites with enough stake hold a pending batch. A site holds what one
 // of its hubs has reported, since its other members can fetch that without crossing a link. The own site holds every
 // batch, and so does one with a hub of peer protocol 1, which sends no reports.
-func (p *Pool) buildConfirmationTest(view component.View) func(*entry) bool {
+//
+// A quorum suffices, except for a signer whose backlog exceeds all others together. Its megabytes reach the last site
+// up to a second later while TCP is in slow start, and that site's clients and proposers would wait for them.
+func (p *Pool) buildConfirmationTest(view component.View) func(e *entry, signer string) bool {
 	mesh := p.peers.Mesh
-	var assumedStake uint64
+	_, pendingBytes := p.GetSize()
+	var assumedStake, reportingStake uint64
 	stakesBySite := make([]uint64, len(view.Epoch.Sites))
 	for site := range stakesBySite {
 		hubs := mesh.ListHubs(site)
@@ -80,8 +84,11 @@ func (p *Pool) buildConfirmationTest(view component.View) func(*entry) bool {
 				stakesBySite[site] += view.Epoch.Validators[index].Stake
 			}
 		}
+		if hub := hubs[0]; hub != component.NoValidator && mesh.IsPreferred(hub) && !mesh.IsBehindSlowLink(hub) {
+			reportingStake += stakesBySite[site]
+		}
 	}
-	return func(e *entry) bool {
+	return func(e *entry, signer string) bool {
 		stake := assumedStake
 		for site, siteStake := range stakesBySite {
 			if e.holderSites.Has(site) {
@@ -89,7 +96,9 @@ func (p *Pool) buildConfirmationTest(view component.View) func(*entry) bool {
 			}
 		}
 		remainingShare := 1 - float64(view.Now-e.createdAt)/float64(confirmationTimeout)
-		return 3*float64(stake) > 2*float64(view.Epoch.GetTotalStake())*remainingShare
+		isDominant := 2*p.mempool.GetSignerBytes(signer) > pendingBytes+4*maxUnconfirmedBytes
+		return 3*float64(stake) > 2*float64(view.Epoch.GetTotalStake())*remainingShare &&
+			(!isDominant || float64(stake) >= float64(assumedStake+reportingStake)*remainingShare)
 	}
 }
 
@@ -102,7 +111,7 @@ func (p *Pool) SelectBatches(
 	unconfirmedBytes := map[string]int{}
 	return p.mempool.SelectWith(maxBytes, height, isEligible, func(batch *chain.Batch) bool {
 		e := p.entries[batch.GetShortID()]
-		if isConfirmed(e) {
+		if isConfirmed(e, batch.Signer) {
 			return tryAdd(batch)
 		}
 		byteCount := unconfirmedBytes[batch.Signer] + len(batch.Encoded)

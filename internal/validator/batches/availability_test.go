@@ -84,6 +84,27 @@ func TestSilentValidatorsOnlyDelayLargeBatchesAndLegacyPeersCountAsHolders(t *te
 	require.Equal(t, len(large), f.countSelected())
 }
 
+func TestBacklogThatExceedsAllOthersWaitsForTheLastSite(t *testing.T) {
+	for name, release := range map[string]func(f *fixture, backlog []*chain.Batch){
+		"it reports":  func(f *fixture, backlog []*chain.Batch) { f.receiveReport(3, backlog...) },
+		"time passes": func(f *fixture, _ []*chain.Batch) { f.View.Now += confirmationTimeout / 4 },
+		"it is down": func(f *fixture, _ []*chain.Batch) {
+			f.pool.peers.RemovePeer(f.sender)
+			f.pool.peers.UpdateRelays(f.View, nil)
+		},
+		"others have a backlog too": func(f *fixture, _ []*chain.Batch) { f.poolBatches(f.signLargeBatches(t, 2, 20)...) },
+	} {
+		f := newFixture(t)
+		backlog := f.signLargeBatches(t, 1, 40)
+		f.poolBatches(backlog...)
+		f.receiveReport(1, backlog...)
+		f.receiveReport(2, backlog...)
+		require.Equal(t, maxUnconfirmedBytes/len(backlog[0].Encoded), f.countSelected(), name)
+		release(f, backlog)
+		require.GreaterOrEqual(t, f.countSelected(), len(backlog), name)
+	}
+}
+
 func TestSignerOfALateBatchHasNoAllowanceForAWhile(t *testing.T) {
 	f := newFixture(t)
 	hidden := f.SignBatch(1, "hidden")
