@@ -165,7 +165,7 @@ func TestSnapshotReplacesStoredBlocksOnlyIfOverOneThirdOfStakeHasPrunedTheNextOn
 		f.reportState(test.prunedPeerCount, 50, 100)
 		snapshots.RunTick(f.View)
 		require.Empty(t, snapshots.DescribeProgress(f.View), name)
-		f.View.Now += prunedTimeout
+		f.View.Now += progressTimeout
 		snapshots.RunTick(f.View)
 		require.Equal(t, test.expected, snapshots.DescribeProgress(f.View), name)
 	}

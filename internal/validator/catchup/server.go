@@ -14,12 +14,8 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
-// What requests count in a peer's budget.
-const (
-	blockRequestCostBytes = 256 << 10 // Bounds the reads in progress until their size is known.
-	offerCostBytes        = 4 << 20
-	minPartCostBytes      = 16 << 10
-)
+// offerCostBytes is what an offer of a snapshot counts in a peer's budget.
+const offerCostBytes = 4 << 20
 
 // Server answers requests for blocks and snapshots. It reads off the validator's thread, and sends on
 // the bulk connection.
@@ -44,7 +40,8 @@ func (s *Server) RunTick(now time.Duration) { s.snapshots.ExpireLeases(now) }
 
 // AnswerBlockRequest sends the applied blocks that request names.
 func (s *Server) AnswerBlockRequest(view component.View, sender *peers.Peer, request *wire.BlocksRequest) {
-	if !sender.TryServe(view.Now, blockRequestCostBytes) {
+	// This charge bounds the reads in progress until their size is known.
+	if !sender.TryServe(view.Now, peers.RequestCostBytes) {
 		return
 	}
 	s.env.Outbox.FrameCounts[component.ClassData]++
@@ -89,7 +86,7 @@ func (s *Server) AnswerSnapshotRequest(view component.View, sender *peers.Peer, 
 
 // AnswerPartRequest sends a chunk of an offered snapshot.
 func (s *Server) AnswerPartRequest(view component.View, sender *peers.Peer, request *wire.PartRequest) {
-	if sender.TryServe(view.Now, int(min(max(request.Length, minPartCostBytes), statesync.ChunkBytes))) {
+	if sender.TryServe(view.Now, int(min(max(request.Length, component.BulkBytes), statesync.ChunkBytes))) {
 		s.sendAnswer(view, sender, s.snapshots.AnswerPartRequest(view.Now, sender.Name, request))
 	}
 }

@@ -10,9 +10,9 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/peers"
 )
 
-// A validator stops relying on its own site for sharingWindow if that gave it fewer than sharedHeights blocks in the
-// previous window. Validators within sharedHeights of each other count as level, so the leader seldom changes.
-const sharingWindow, sharedHeights = 2 * time.Second, 30
+// A validator stops relying on its own site for progressTimeout if that gave it fewer than sharedHeights blocks in
+// as long. Validators within sharedHeights of each other count as level, so the leader seldom changes.
+const sharedHeights = 30
 
 // siteSharing lets a site that is far behind download each block once: the first of its validators at
 // the site's highest height asks other sites, and the rest ask each other.
@@ -33,7 +33,7 @@ func (s *siteSharing) preferOwnSite(
 	}
 	if !s.windowEnd.IsSet() || s.windowEnd.IsReached(view.Now) {
 		s.isSiteTooSlow = s.windowEnd.IsSet() && !s.isSiteTooSlow && view.Height < s.windowHeight+sharedHeights
-		s.windowEnd.Set(view.Now + sharingWindow)
+		s.windowEnd.Set(view.Now + progressTimeout)
 		s.windowHeight = view.Height
 	}
 	isReportDue := view.Now >= s.nextHeightReport

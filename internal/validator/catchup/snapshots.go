@@ -23,13 +23,12 @@ const (
 	defaultSnapshotGap = 10_000
 	// A snapshot that only saves time discards at most historyPerGap blocks per block that it skips.
 	historyPerGap = 10
-	// prunedTimeout is how long catch-up may make no progress, while peers report the next block as
-	// pruned, before a snapshot is requested.
-	prunedTimeout = 2 * time.Second
+	// progressTimeout is how long a way to catch up may yield nothing before another is tried: a snapshot in place of
+	// blocks that peers report as pruned, or other sites in place of the own.
+	progressTimeout = 2 * time.Second
 	// After stallTimeout without a block, one peer's height is reason to ask for a snapshot. The only honest validator
 	// at that height may lack the blocks, or most validators of an old epoch may have left.
-	stallTimeout           = 10 * time.Second
-	snapshotReportInterval = 5 * time.Second
+	stallTimeout = 10 * time.Second
 
 	archiveGapDetail = "no peer supplies the next block, and storage.archive forbids a snapshot, which would skip " +
 		"blocks: wait for an archive peer, or copy the blocks directory elsewhere and import a snapshot file"
@@ -128,7 +127,7 @@ func (s *Snapshots) RunTick(view component.View) {
 	default:
 		return
 	}
-	s.nextReport = view.Now + snapshotReportInterval
+	s.nextReport = view.Now + stallTimeout
 }
 
 func (s *Snapshots) countStoredBlocks() uint64 {
@@ -182,7 +181,7 @@ func (s *Snapshots) findNeed(view component.View) snapshotNeed {
 	switch {
 	case s.config.IsArchive:
 		isStalled = isStalled && len(s.listSources(view)) > 0
-	case hasLasted(view, s.prunedSince, prunedTimeout):
+	case hasLasted(view, s.prunedSince, progressTimeout):
 		return snapshotNeed{minHeight: view.Height + 1}
 	case s.getProgress().Height > view.Height+gap/2, peerHeight >= view.Height+gap:
 		// Half of the gap suffices, since catch-up continues until an offer arrives.
@@ -211,7 +210,7 @@ func (s *Snapshots) listSources(view component.View) []blocksync.Source {
 
 func (s *Snapshots) hasArchiveGap(view component.View) bool {
 	return s.config.IsArchive && s.need.minHeight == 0 && (s.config.IsLedgerMissing ||
-		hasLasted(view, s.prunedSince, prunedTimeout) || hasLasted(view, s.behindSince, stallTimeout))
+		hasLasted(view, s.prunedSince, progressTimeout) || hasLasted(view, s.behindSince, stallTimeout))
 }
 
 // Advance drives the download. It starts the installation once the download is complete and isIdle, which means that

@@ -7,7 +7,8 @@ const (
 	budgetBurst = 300 * time.Millisecond
 	// messageCostBytes is charged on top of each message's content.
 	messageCostBytes = 256
-	maxBudgetDebt    = 10 * time.Second
+	// MaxBudgetDebt caps the charges, so that a budget recovers within a bounded time.
+	MaxBudgetDebt = 10 * time.Second
 )
 
 // Budget is a token bucket. A charge is the time in which the permitted rate would spend it.
@@ -16,9 +17,9 @@ type Budget struct{ spentUntil time.Duration }
 // IsSpent reports whether the charges are more than burst ahead of now.
 func (b *Budget) IsSpent(now, burst time.Duration) bool { return b.spentUntil > now+burst }
 
-// Charge adds cost. The debt is capped, so that a budget recovers within a bounded time.
+// Charge adds cost.
 func (b *Budget) Charge(now, cost time.Duration) {
-	b.spentUntil = min(max(b.spentUntil, now)+cost, now+maxBudgetDebt)
+	b.spentUntil = min(max(b.spentUntil, now)+cost, now+MaxBudgetDebt)
 }
 
 // TryCharge charges a message of byteCount bytes and reports true, unless the budget is spent.

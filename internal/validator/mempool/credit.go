@@ -20,9 +20,8 @@ const (
 	// connections to carry them. See journal/quotas.md.
 	maxInitialBytes = 72 << 10
 	// A credit exceeds the recent peak of the signer's pending bytes by the initial credit, and by twice that peak or,
-	// if less, by a quarter of it plus maxGrowthBytes. The peak decays with demandHalfLife.
+	// if less, by a quarter of it plus maxGrowthBytes. The peak halves in targetHorizon.
 	maxGrowthBytes = 768 << 10
-	demandHalfLife = time.Second
 	// After stallTimeout without a commit of pending batches, every credit is the initial one.
 	stallTimeout = time.Second
 
@@ -141,7 +140,7 @@ func (c *CreditController) updateCredits(now time.Duration, network Network) *Cr
 	if now < c.progressAt+stallTimeout+2*network.MinBlockInterval {
 		credits.bySigner = c.shareTarget(credits)
 	}
-	decay := math.Exp2(-elapsed.Seconds() / demandHalfLife.Seconds())
+	decay := math.Exp2(-elapsed.Seconds() / targetHorizon.Seconds())
 	for signer := range c.demands {
 		c.demands[signer] = int(float64(c.demands[signer]) * decay)
 	}

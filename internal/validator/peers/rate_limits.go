@@ -10,11 +10,11 @@ import (
 const (
 	// servedBytesPerSecond limits the answers to one peer.
 	servedBytesPerSecond = 32 << 20
+	// RequestCostBytes is what an answer counts at least if it takes a search or a read from the disk.
+	RequestCostBytes = 256 << 10
 	// wastedCheckCost allows 100 wasted checks a second in each budget, and wasteBurst's worth at once.
 	wastedCheckCost = 10 * time.Millisecond
 	wasteBurst      = time.Second
-	// faultPenalty is the charge for an invalid first-hand signature, which proves its sender faulty.
-	faultPenalty = 10 * time.Second
 	// ignoredRelayDuration is how long a peer that has spent a budget gets no relay work.
 	ignoredRelayDuration = time.Minute
 )
@@ -125,7 +125,7 @@ func (s Source) ChargeUselessChecks(now time.Duration, checkCount int) {
 func (s Source) ChargeFailedChecks(now time.Duration, checkCount int) {
 	s.ChargeUselessChecks(now, 2*checkCount)
 	if s.IsFirstHand {
-		s.firstHandChecks.budget.Charge(now, faultPenalty)
+		s.firstHandChecks.budget.Charge(now, component.MaxBudgetDebt) // The signature proves its sender faulty.
 		s.env.Emit(event.PeerFaulty{Peer: s.Name})
 	}
 }

@@ -45,8 +45,8 @@ func TestOneInvalidFirstHandSignatureLimitsItsSenderForThePenalty(t *testing.T) 
 	source, now := Source{Peer: connectAll(f).ListPeers()[0], IsFirstHand: true}, f.View.Now
 	source.ChargeFailedChecks(now, 1)
 	require.Equal(t, []event.PeerFaulty{{Peer: source.Name}}, componenttest.ListEvents[event.PeerFaulty](f))
-	require.True(t, source.IsRateLimited(now+faultPenalty/2))
-	require.False(t, source.IsRateLimited(now+faultPenalty))
+	require.True(t, source.IsRateLimited(now+component.MaxBudgetDebt/2))
+	require.False(t, source.IsRateLimited(now+component.MaxBudgetDebt))
 }
 
 func TestOnlyOneRejectionOfAPeerIsLoggedInEachTick(t *testing.T) {

@@ -16,8 +16,7 @@ const (
 	// farBehindHeights is the lag, beyond the heights in flight, from which a validator is not ready.
 	farBehindHeights = 12
 	// MaxRoundTrip caps a measured round trip in timeouts; a slower link counts as failed.
-	MaxRoundTrip   = 400 * time.Millisecond
-	localRoundTrip = 10 * time.Millisecond
+	MaxRoundTrip = 400 * time.Millisecond
 )
 
 // Peer is a connected peer. Apart from RateLimits, everything in it is the peer's own claim.
@@ -238,11 +237,11 @@ func (t *Table) GetRoundTrip(view component.View, p *Peer) time.Duration {
 	if !isMember {
 		return MaxRoundTrip
 	}
-	site, assumed := view.Epoch.GetSiteIndex(index), MaxRoundTrip
+	site := view.Epoch.GetSiteIndex(index)
 	if t.HasOnlyLocalPeers || view.Self != component.NoValidator && site == view.Epoch.GetSiteIndex(view.Self) {
-		assumed = localRoundTrip
+		return t.Links.GetRoundTrip(site)
 	}
-	return cmp.Or(t.Links.GetRoundTrip(site), assumed)
+	return cmp.Or(t.Links.GetRoundTrip(site), MaxRoundTrip)
 }
 
 // GetLongestRoundTrip returns the longest direct round trip from this site to one that is not slow.
