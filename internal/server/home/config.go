@@ -125,6 +125,9 @@ type ConsensusConfig struct {
 	BlockPace Duration `toml:"block_pace,omitempty"`
 	// VotePaths is the number of paths on which this validator's votes and proposals enter each site. Zero is the default.
 	VotePaths int `toml:"vote_paths,omitempty"`
+	// BatchPaths is that of its batches. Zero is the default, 2. One saves frames and copies, and a lost packet or a slow
+	// relay then costs a fetch; set it where CPU is scarce. See journal/launcher-settings.md.
+	BatchPaths int `toml:"batch_paths,omitempty"`
 	// BundleInterval is how long a site collects batches for the other sites. Zero is the default, 10 ms. A longer
 	// interval saves frames and adds latency; raise it where CPU is scarce. See journal/launcher-settings.md.
 	BundleInterval Duration `toml:"bundle_interval,omitempty"`
@@ -208,6 +211,7 @@ func (c *Config) Validate() error {
 		c.validateObserver(),
 		c.Consensus.validateBundleInterval(),
 		validateChoice("consensus.vote_paths", fmt.Sprint(cmp.Or(c.Consensus.VotePaths, 3)), "2", "3", "4"),
+		validateChoice("consensus.batch_paths", fmt.Sprint(cmp.Or(c.Consensus.BatchPaths, 2)), "1", "2"),
 		validateChoice("consensus.vote_routing", cmp.Or(c.Consensus.VoteRouting, "relay"), "relay"),
 		validateChoice("consensus.block_routing", cmp.Or(c.Consensus.BlockRouting, "batches"), "batches"),
 	)

@@ -39,6 +39,7 @@ func TestParseConfigNamesTheCause(t *testing.T) {
 		minimalConfig + "consensus.propose_timeout = 500":      "with a unit",
 		minimalConfig + "consensus.propose_timeout = '-500ms'": "zero or more",
 		minimalConfig + "log.level = 'loud'":                   "loud",
+		minimalConfig + "consensus.batch_paths = 3":            "consensus.batch_paths",
 		minimalConfig + "consensus.bundle_interval = '1ms'":    "1ms must be from 10ms to 100ms",
 	} {
 		_, err := ParseConfig([]byte(document))

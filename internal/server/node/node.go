@@ -152,7 +152,8 @@ func buildReplicaOptions(config home.Config) replica.Options {
 			MaxTargetBytes: int(config.Consensus.MaxCreditTargetBytes), UnitBatchGap: config.Consensus.BatchGap.Duration,
 		},
 		Relay: relay.Options{
-			VotePathCount: config.Consensus.VotePaths, BundleInterval: config.Consensus.BundleInterval.Duration,
+			VotePathCount: config.Consensus.VotePaths, BatchPathCount: config.Consensus.BatchPaths,
+			BundleInterval: config.Consensus.BundleInterval.Duration,
 		},
 		Archive:        config.Storage.Archive,
 		BlockRetention: config.Storage.BlockRetention.Duration,

@@ -16,6 +16,7 @@ const (
 	sharedBlockPace      = 170 * time.Millisecond
 	sharedBundleInterval = 30 * time.Millisecond
 	sharedVotePaths      = 2
+	sharedBatchPaths     = 1
 	sharedBatchGap       = 110 * time.Millisecond
 	// sharedTimerSlack lengthens the sleeps of the Go runtime's monitor thread, which otherwise wakes every 70 µs.
 	sharedTimerSlack = 400 * time.Microsecond
@@ -35,6 +36,7 @@ func (o Options) selectConsensusConfig() (config home.ConsensusConfig) {
 		config.BlockPace.Duration = sharedBlockPace
 		config.BundleInterval.Duration = sharedBundleInterval
 		config.BatchGap.Duration = sharedBatchGap
+		config.BatchPaths = sharedBatchPaths
 		config.VotePaths = sharedVotePaths
 		if o.Parameters.MinBlockIntervalMs == 0 { // A fixed cadence needs several whole blocks pending.
 			config.MaxCreditTargetBytes = sharedCreditTargetBytes

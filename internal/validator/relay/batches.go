@@ -56,7 +56,7 @@ func (r *Router) sendAccepted(batch *chain.Batch) {
 		state.handedBytes = 0
 	}
 	state.handedBytes += len(batch.Encoded)
-	for path, stripedPath := range stripedPaths {
+	for path, stripedPath := range stripedPaths[:r.batchPathCount] {
 		switch {
 		case len(batch.Encoded) >= component.BulkBytes: // The origin's own bulk connections keep their congestion windows.
 			r.broadcastOnPath(stripedPath, batches)

@@ -45,6 +45,8 @@ const defaultPathCount = 3
 type Options struct {
 	// VotePathCount is the number of paths of this validator's votes and proposals.
 	VotePathCount int
+	// BatchPathCount is that of its batches. With one, backups get no copy, and pulls and fetches repair every loss.
+	BatchPathCount int
 	// BundleInterval is one collector's turn. It then sends the site's batches to the other sites.
 	BundleInterval time.Duration
 }
@@ -55,6 +57,7 @@ type Router struct {
 	env *component.Environment
 	// paths are those of this validator's votes and proposals.
 	paths          []uint8
+	batchPathCount int
 	bundleInterval time.Duration
 
 	// revision is that of mesh at the last Advance.
@@ -78,6 +81,7 @@ func NewRouter(env *component.Environment, mesh *peers.Mesh, options Options) *R
 	r := &Router{
 		topology: topology{mesh: mesh}, env: env,
 		paths:          consensusPaths[:cmp.Or(options.VotePathCount, defaultPathCount)],
+		batchPathCount: cmp.Or(options.BatchPathCount, len(stripedPaths)),
 		bundleInterval: cmp.Or(options.BundleInterval, defaultBundleInterval),
 		carrier:        carrierState{signerBudgets: map[string]component.Budget{}},
 		direct:         directExchange{endTimes: map[string]time.Duration{}},

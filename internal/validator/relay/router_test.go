@@ -375,6 +375,20 @@ func TestVotesTakeTheConfiguredNumberOfPaths(t *testing.T) {
 	}
 }
 
+func TestBatchOnOnePathReachesEveryoneAndCrossesIntoEachSiteOnce(t *testing.T) {
+	for _, byteCount := range []int{300, component.StripedBytes, component.BulkBytes} {
+		m := newMesh(t)
+		for index, router := range m.routers {
+			m.routers[index] = NewRouter(router.env, router.mesh, Options{BatchPathCount: 1})
+		}
+		m.setHeight(0)
+		expected := m.sendBatch(0, byteCount)
+		m.runFor(200 * time.Millisecond)
+		m.requireDeliveryToAll(0, expected)
+		require.Equal(t, [siteCount]int{0, 1, 1}, m.crossingCounts)
+	}
+}
+
 func TestDirectExchangeConcernsOnlyItsRequesterAndEnds(t *testing.T) {
 	const requester, voter, bystander = 0, siteSize, 2 * siteSize
 	m := newMesh(t)
