@@ -14,7 +14,7 @@ const (
 	minSharedValidatorsPerCore = 2
 
 	sharedBlockPace      = 170 * time.Millisecond
-	sharedBundleInterval = 30 * time.Millisecond
+	sharedBundleInterval = 20 * time.Millisecond
 	sharedVotePaths      = 2
 	sharedBatchPaths     = 1
 	sharedBatchGap       = 110 * time.Millisecond
