@@ -2,7 +2,7 @@
 // clients. Each directory in testdata holds one version's files. A released set
 // never changes. This command writes the set of the current version, and replaces an unreleased one:
 //
-//	go test ./test/compatibility -run GenerateFixtures -generate v3
+//	go test ./test/compatibility -run GenerateFixtures -generate v4
 //
 // The upgrade tests also run the earlier releases, if $WICKERLINE_FIRST_BINARY and $WICKERLINE_PREVIOUS_BINARY name
 // their programs.

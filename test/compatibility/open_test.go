@@ -82,6 +82,7 @@ func checkFixtures(t *testing.T, directory string) {
 	}
 	if genesis.Parameters.ProtocolVersion >= chain.ProtocolV3 {
 		t.Run("change with key controls", func(t *testing.T) { checkV3Change(t, directory) })
+		t.Run("prepared import", func(t *testing.T) { checkConditionalFile(t, genesis, directory) })
 	}
 }
 

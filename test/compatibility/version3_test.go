@@ -1,9 +1,13 @@
 package compatibility
 
 import (
+	"fmt"
 	"math"
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,14 +17,17 @@ import (
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 )
 
-const changeV3FileName = "change-v3.json"
+const (
+	changeV3FileName    = "change-v3.json"
+	conditionalFileName = "prepared-import.json"
+)
 
 var rolesV3 = []chain.KeyRole{
 	{Limits: []chain.KeyLimit{{Currency: "USD", DailyAmount: 5000}}}, {IsScreeningOnly: true},
 }
 
 // generateV3Operations commits the records that protocol 3 adds to those of generateV2Operations: key controls, a daily
-// total and an expired hold.
+// total and an expired hold. It also prepares an import, which has a precondition.
 func generateV3Operations(current program, network *devnet.Network, directory string) {
 	payer := network.Members[3]
 	path := filepath.Join(directory, changeV3FileName)
@@ -35,6 +42,18 @@ func generateV3Operations(current program, network *devnet.Network, directory st
 	current.signChange(path, network.Members...)
 	current.runAs(network.Members[0], "governance", "submit", path)
 	current.runAs(payer, "hold", "firm-003/USD", "firm-002/USD", "4", "USD", "--id", "expired", "--expires-in", "3s")
+
+	paymentPath := filepath.Join(current.t.TempDir(), "payment.xml")
+	payment := strings.NewReplacer("wages", "bonus", "0b9f2d4e", "1b9f2d4e").Replace(paymentFormat)
+	require.NoError(current.t,
+		os.WriteFile(paymentPath, fmt.Appendf(nil, payment, time.Now().Format(time.RFC3339)), 0o600))
+	current.runAs(network.Members[0], "import", paymentPath, "--agents", filepath.Join(directory, "agents.csv"),
+		"--prepare", filepath.Join(directory, conditionalFileName))
+}
+
+func checkConditionalFile(t *testing.T, genesis *chain.Genesis, directory string) {
+	operation := importPrepared(t, genesis, readFile(t, directory, conditionalFileName)).Operation
+	require.Equal(t, []string{chain.ComputeIDKey(firmName, "bonus")}, operation.GetPrecondition().SecondKeys)
 }
 
 func checkV3Change(t *testing.T, directory string) {
