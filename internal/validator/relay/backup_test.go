@@ -48,3 +48,15 @@ func TestBackupAddsNoCopyInsideTheSiteWhileTheCarrierIsTimely(t *testing.T) {
 		require.Equal(t, siteSize+1, m.countSiteCopies(1), "one copy for each member, and the backup's own")
 	}
 }
+
+func TestOriginSendsOneCopyBeyondItsBudgetOfBackups(t *testing.T) {
+	const batchCount = 100
+	m := newMesh(t)
+	for range batchCount {
+		m.sendBatch(0, component.BulkBytes)
+	}
+	m.runFor(time.Second)
+	require.Greater(t, m.crossingCounts[1], batchCount)
+	require.Less(t, m.crossingCounts[1], batchCount+backupBytesPerSecond/2/component.BulkBytes)
+	require.Equal(t, m.crossingCounts[1]+batchCount*(siteSize-1), m.countSiteCopies(1))
+}

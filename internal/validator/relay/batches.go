@@ -11,6 +11,10 @@ import (
 // defaultBundleInterval is the default, and the least, Options.BundleInterval.
 const defaultBundleInterval = 10 * time.Millisecond
 
+// backupBytesPerSecond of one origin's large batches get a second copy. Two copies of a payroll for each site would
+// fill the origin's interface, and delay its votes and proposals. Reports and pulls cover the rest.
+const backupBytesPerSecond = 2 << 20
+
 // bundle is the batches that a collector holds for one path.
 type bundle struct {
 	batches   []*chain.Batch
@@ -21,9 +25,10 @@ type collectorState struct {
 	bundles  [pathStriped]bundle
 	deadline time.Duration
 	// handedBytes counts the bytes of this validator's own batches in the bundle interval handedTurn.
-	handedTurn  uint64
-	handedBytes int
-	isHighLoad  bool
+	handedTurn   uint64
+	handedBytes  int
+	isHighLoad   bool
+	backupBudget component.Budget
 }
 
 // SendBatches sends this validator's batches to everyone.
@@ -58,6 +63,8 @@ func (r *Router) sendAccepted(batch *chain.Batch) {
 	state.handedBytes += len(batch.Encoded)
 	for path, stripedPath := range stripedPaths[:r.batchPathCount] {
 		switch {
+		case stripedPath == pathBackup && state.handedBytes >= component.StripedBytes &&
+			!state.backupBudget.TryCharge(r.env.Clock.GetMonotonic(), len(batch.Encoded), backupBytesPerSecond):
 		case len(batch.Encoded) >= component.BulkBytes: // The origin's own bulk connections keep their congestion windows.
 			r.broadcastOnPath(stripedPath, batches)
 		case state.handedBytes >= component.StripedBytes:
