@@ -10,6 +10,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/ed25519batch"
 )
 
 // PublicKey is an Ed25519 public key.
@@ -138,6 +139,7 @@ var zip215Options = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 // Ed25519Verifier applies the ZIP-215 rules, under which single and batch verification agree. The
 // zero value is ready for use and safe for concurrent use.
 type Ed25519Verifier struct {
+	batches      ed25519batch.Verifier
 	mutex        sync.Mutex
 	expandedKeys map[PublicKey]*ed25519.ExpandedPublicKey
 }
@@ -147,10 +149,18 @@ func (v *Ed25519Verifier) VerifyEach(checks []SignatureCheck) []bool {
 	if len(checks) == 0 {
 		return nil
 	}
-	if len(checks) == 1 {
-		check := &checks[0]
-		key := v.expandKey(check.Key)
-		signature := check.Signature[:]
+	// The vector code is faster for one signature too, since the batches keep it in the CPU cache.
+	isBatched := len(checks) > 1 || ed25519batch.IsVectorized()
+	if isBatched && v.batches.ConfirmAll(len(checks), func(index int) ed25519batch.Check {
+		check := &checks[index]
+		return ed25519batch.Check{
+			Key: (*[32]byte)(&check.Key), Message: check.Message, Signature: (*[64]byte)(&check.Signature),
+		}
+	}) {
+		return slices.Repeat([]bool{true}, len(checks))
+	}
+	if check := &checks[0]; len(checks) == 1 {
+		key, signature := v.expandKey(check.Key), check.Signature[:]
 		return []bool{key != nil && ed25519.VerifyExpandedWithOptions(key, check.Message, signature, zip215Options)}
 	}
 	batch := ed25519.NewBatchVerifierWithCapacity(len(checks))

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ed25519batch"
 )
 
 var corpusPath = flag.String("signature-corpus", "", "write the corpus to this file, for the TypeScript client")
@@ -44,6 +45,7 @@ func listCorpusChecks(random *rand.Rand) []chain.SignatureCheck {
 	return checks
 }
 
+// Run it again with GODEBUG=cpu.avx512ifma=off for the portable backend.
 func TestVerifierAgreesWithReferenceOnTheCorpusAtEveryBatchSize(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	checks := listCorpusChecks(random)
@@ -59,7 +61,7 @@ func TestVerifierAgreesWithReferenceOnTheCorpusAtEveryBatchSize(t *testing.T) {
 			"key": check.Key, "message": hex.EncodeToString(check.Message), "signature": check.Signature, "valid": isValid,
 		})
 	}
-	t.Logf("%d signatures, of which %d are valid", len(checks), len(valid))
+	t.Logf("vectorized: %t; %d signatures, of which %d are valid", ed25519batch.IsVectorized(), len(checks), len(valid))
 	for iteration := range 3000 {
 		batch := make([]chain.SignatureCheck, 1+iteration%130)
 		for index := range batch {

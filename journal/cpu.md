@@ -56,7 +56,7 @@ one key share a term, which also helps without IFMA. From `BenchmarkConfirmAll` 
 | 81, 81 | 22 | 21 | 6.7 |
 | 256, 90 | 17 | 13 | 4.4 |
 
-That package has [since been removed](fewer-controllers.md). With it, checks took 18%. No run was made on a processor without IFMA, where 120 validators should need about a third more CPU.
+It was removed once, and [restored for its gain on separate machines](own-signature-code.md). Checks now take 18%. No run was made on a processor without IFMA, where 120 validators should need about a third more CPU.
 
 ## Repairs that feed an overload
 

@@ -26,6 +26,7 @@ var pureImports = strings.Fields(`
 	encoding/hex encoding/json errors fmt hash hash/crc32 hash/maphash io io/fs iter log/slog maps math math/big
 	math/bits math/rand/v2 path regexp runtime slices sort strconv strings sync sync/atomic time unicode
 	unicode/utf8 unsafe reflect encoding github.com/oasisprotocol/curve25519-voi/primitives/ed25519
+	github.com/oasisprotocol/curve25519-voi/curve github.com/oasisprotocol/curve25519-voi/curve/scalar
 	github.com/go-json-experiment/json github.com/go-json-experiment/json/jsontext github.com/pelletier/go-toml/v2
 	github.com/pelletier/go-toml/v2/unstable golang.org/x/text/encoding/unicode golang.org/x/text/transform`)
 
@@ -51,6 +52,9 @@ var exceptions = map[string][]string{
 	"internal/validator/statesync/file.go": {"os"},
 	// GeneratePrivateKey, which no validator calls.
 	"chain/signature.go": {"crypto/rand"},
+	// The coefficients of a batch check and the choice of instructions change no result.
+	"internal/ed25519batch/field_amd64.go": {"golang.org/x/sys/cpu"},
+	"internal/ed25519batch/verifier.go":    {"crypto/rand"},
 	// GenerateSalt, which the simulator replaces with Options.Salt.
 	"internal/storage/recordlog/frame.go": {"crypto/rand"},
 }
