@@ -52,6 +52,33 @@ A keyed hash would need a secret that survives a key rotation on every machine, 
 - **A receipt has no precondition.** Not in its encoding, but one built from a block had it, and then differed from the original
   that a return embeds. The ledger's model found it. Receipts now take the operation's content.
 
+## Results
+
+Two processes with separate journals and indexes imported the same 20,000 payments of one cent at once, one with `UETR` and `TxId` and
+one with `TxId` alone, on four real validators. Before, the payee got 400.00. With commit 62e7a71 it got 200.00: one import exited with 3
+and 20,000 refusals, and its repeat reported them all as settled.
+
+`TestModel` now locks a payment to one machine only before protocol 3, and in a third of its imports another machine runs between
+the validation and the submission. Seeds 1100 to 2599 pass.
+
+| Fault put back | Seeds of 1 to 100 that fail | Scripted tests that fail |
+|---|---|---|
+| The importer sends no precondition | 8, the first being 13 | 5 |
+| The ledger checks none for a cancelled ID | 0 | 1 |
+
+One check of the model had to change. A form whose `TxId` belongs to another payment is a `conflict`, and the checker required that
+such a payment was unpaid at the answer. Another machine can now pay it under its `UETR` between the validation and the answer, which
+equals the permitted order of a conflict and then a payment. In that case alone the checker looks at the time of the validation.
+
+| Cost, alternating, on a shared machine | Before | After |
+|---|---|---|
+| `BenchmarkTransfers -ids 100000` on one core, ns per ordinary transfer: median (range) of 30 | 3,612 (2,498 to 5,289) | 3,590 (2,239 to 6,610) |
+| The same process with a million IDs, its generator included, CPU seconds: median (range) of 5 | 7.1 (6.5 to 7.6) | 7.5 (6.8 to 8.3) |
+| An import of 400,000 CSV rows with memos, each with a precondition, in seconds | 14.0, 11.8, 12.7 | 12.4, 12.7, 12.4 |
+
+The noise hides any difference of a few percent; runs on twelve other busy machines were noisier still. An ordinary transfer has no further
+hash, lookup or record, and its decoded form is 16 bytes larger.
+
 ## A forgotten ID with a new time
 
 The SDKs have no index, so a program that repeats an ID after the retention period, with a later creation time, pays again. This
