@@ -5,15 +5,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wickerline/wickerline/internal/monotonic"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
-// An answer may be late by minMargin plus the recent peak of the delays inside the site, which follows
-// the load of the machines. A delay above maxPeakDelay is a failure and not load.
-const minMargin, maxPeakDelay = 50 * time.Millisecond, 250 * time.Millisecond
+// An answer may be late by minMargin, and by more while this validator's own timers are late.
+const minMargin = 50 * time.Millisecond
 
 // liveness is the detector's record of one connected peer.
 type liveness struct {
@@ -49,10 +47,9 @@ type detector struct {
 	Mesh
 	blockLog BlockLog
 
-	links     []link // By site. The own site's gives only its round trip.
-	pending   []*probe
-	lastID    uint32
-	peakDelay time.Duration
+	links   []link // By site. The own site's gives only its round trip.
+	pending []*probe
+	lastID  uint32
 
 	// watched is the predecessor in the ring, since watchedAt.
 	watched                        *Peer
@@ -60,9 +57,6 @@ type detector struct {
 	// nextDeadline is the earliest timer. needsEvaluation means that the state has changed since it was computed.
 	nextDeadline    time.Duration
 	needsEvaluation bool
-	// dueAt is the latest time at which the next advance was expected.
-	dueAt      monotonic.Optional
-	graceUntil time.Duration
 	// hint gathers the failures that this validator has found since the last advance.
 	hint wire.Suspicion
 }
@@ -111,40 +105,14 @@ func (d *detector) suspectPeer(p *Peer, from time.Duration, reporter *Peer) {
 
 // GetMargin returns how late an answer may be, at the present load of the machines, before that means a failure.
 func (d *detector) GetMargin() time.Duration {
-	return minMargin + d.peakDelay + 2*d.env.GetPeakSchedulingDelay()
+	return minMargin + 2*d.env.GetPeakSchedulingDelay()
 }
 
 // recordFrame takes a frame from p as a heartbeat, and as a reason to check a suspicion again.
 func (d *detector) recordFrame(view component.View, p *Peer) {
-	d.noticePause(view.Now)
-	if p == d.watched && p.heardAt >= d.watchedAt && d.isActive(view) {
-		d.recordDelay(view, p, view.Now-p.heardAt-watchInterval)
-	}
 	p.heardAt = view.Now
 	if p.hasFailedProbe && p.index != component.NoValidator && view.Now >= p.check.deadline+d.GetMargin() {
 		d.checkPeer(view, p)
-	}
-}
-
-// noticePause discards the probes in flight if this validator has not run for a while, since they would measure that.
-func (d *detector) noticePause(now time.Duration) {
-	if now <= d.dueAt.GetOr(now)+maxPeakDelay {
-		return
-	}
-	d.dueAt.Clear()
-	d.graceUntil = now + 2*maxPeakDelay // It works through its queues, and suspects nobody meanwhile.
-	for site := range d.links {
-		l := &d.links[site]
-		l.samples = slices.DeleteFunc(l.samples, func(sent *probe) bool {
-			return !sent.isAnswered && !sent.isOverdue
-		})
-	}
-}
-
-// recordDelay ignores a peer that is catching up, whose delays say nothing of the others.
-func (d *detector) recordDelay(view component.View, p *Peer, delay time.Duration) {
-	if delay <= maxPeakDelay && p.Height+d.env.PipelineDepth >= view.AppliedHeight {
-		d.peakDelay = max(d.peakDelay, delay)
 	}
 }
 
@@ -212,9 +180,6 @@ func (d *detector) handleAnswer(view component.View, p *Peer, id uint32) time.Du
 	sent.isAnswered = true
 	sent.roundTrip = max(view.Now-sent.sentAt, 1) // The peer protocol encodes an unknown round trip as 0.
 	p.answeredProbeAt = max(p.answeredProbeAt, sent.sentAt)
-	if site == d.site && l.measured != 0 {
-		d.recordDelay(view, p, sent.roundTrip-l.measured)
-	}
 	if sampleIndex >= 0 {
 		l.answeredAt = view.Now
 		l.measureRoundTrip()
@@ -258,18 +223,10 @@ func (d *detector) updateLink(view component.View, site int) {
 	if l.state == linkSlow || previous == linkSlow {
 		d.env.Emit(event.LinkChanged{Site: d.epoch.Sites[site], IsSlow: l.state == linkSlow})
 	}
-	// Each connection recovers from a failure of its link in its own time, and must show that it has.
-	for _, index := range d.epoch.GetSiteMembers(site) {
-		if p := d.members[index]; p != nil && previous == linkSlow && p.heardAt+SlowRoundTrip < view.Now {
-			d.suspectPeer(p, view.Now, p.reporter)
-			d.checkPeer(view, p)
-		}
-	}
 }
 
-// runTick lets the margin decay, and checks the suspects whose last probe may have been dropped.
+// runTick checks the suspects whose last probe may have been dropped.
 func (d *detector) runTick(view component.View) {
-	d.peakDelay -= d.peakDelay / 16
 	for _, p := range d.members {
 		if p != nil && p.hasFailedProbe && view.Now >= p.check.sentAt+backgroundInterval {
 			d.checkPeer(view, p)
@@ -280,7 +237,6 @@ func (d *detector) runTick(view component.View) {
 
 // Advance sends the heartbeats and probes that are due, and acts on those that are overdue.
 func (d *detector) Advance(view component.View) {
-	d.noticePause(view.Now)
 	if d.needsEvaluation || view.Now >= d.nextDeadline {
 		d.needsEvaluation = false
 		d.nextDeadline = component.Never
@@ -292,12 +248,10 @@ func (d *detector) Advance(view component.View) {
 		d.sendHint()
 	}
 	if d.needsEvaluation {
-		d.dueAt.Set(view.Now)
 		d.env.RequestAdvance(view.Now)
-		return
+	} else {
+		d.env.WakeAt(d.nextDeadline)
 	}
-	d.dueAt.Set(min(d.nextDeadline, view.Now+component.TickInterval))
-	d.env.WakeAt(d.nextDeadline)
 }
 
 func (d *detector) hasReached(now, deadline time.Duration) bool {
@@ -310,13 +264,14 @@ func (d *detector) hasReached(now, deadline time.Duration) bool {
 func (d *detector) expireProbes(view component.View) {
 	now, expired, isSiteSilent := view.Now, []*probe{}, d.isSiteSilent()
 	d.pending = slices.DeleteFunc(d.pending, func(sent *probe) bool {
-		sent.deadline = max(sent.deadline, d.graceUntil)
 		switch {
 		case now < sent.deadline || sent.isExtended:
 		case isSiteSilent && sent.site == d.site:
-			sent.deadline, sent.isExtended = now+maxPeakDelay, true
+			sent.deadline = now + component.TickInterval
+			sent.isExtended = true
 		case now > sent.deadline+watchInterval/2: // The answer may wait in this validator's own queue.
-			sent.deadline, sent.isExtended = now+minMargin, true
+			sent.deadline = now + d.GetMargin()
+			sent.isExtended = true
 		}
 		if sent.isAnswered || !d.hasReached(now, sent.deadline) {
 			return sent.isAnswered

@@ -104,6 +104,7 @@ func (s *detectorFixture) runFor(duration time.Duration) {
 		if s.View.Now%(300*time.Millisecond) == 0 {
 			s.table.RunTick(s.View)
 		}
+		s.Env.ClearDeadline()
 		s.table.Advance(s.View)
 		for _, sent := range s.TakeSent() {
 			validator, _ := s.View.Epoch.FindValidator(sent.Peer)
