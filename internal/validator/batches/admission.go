@@ -47,7 +47,7 @@ type localBatch struct {
 
 // NewAdmission returns an admission queue in front of pool.
 func NewAdmission(env *component.Environment, pool *Pool) *Admission {
-	return &Admission{env: env, pool: pool, backlog: mempool.NewBacklog(pool.mempool)}
+	return &Admission{env: env, pool: pool, backlog: pool.backlog}
 }
 
 // GetSize returns the number of batches that have yet to be broadcast, and their bytes.
@@ -90,8 +90,6 @@ func (a *Admission) Submit(view component.View, batch *chain.Batch) (component.B
 // ReleaseBatches moves the batches whose signers have credit from the backlog to the pool.
 func (a *Admission) ReleaseBatches(view component.View) (broadcast component.Broadcast) {
 	network := a.pool.describeNetwork(view)
-	a.pool.isHighLoad = a.backlog.Controller.GetCommitRate() >= highLoadRate
-	broadcast.IsHighLoad = a.pool.isHighLoad
 	for batch := a.backlog.Release(view.Now, network); batch != nil; batch = a.backlog.Release(view.Now, network) {
 		if a.pool.mempool.Get(batch.ID) != nil {
 			broadcast.Repeated = append(broadcast.Repeated, a.trackResubmission(view, batch)...)

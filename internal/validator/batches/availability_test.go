@@ -226,7 +226,7 @@ func TestHighLoadKeepsEvenASmallBatchOutOfBlocksUntilItCanHaveArrived(t *testing
 	require.Equal(t, 1, f.countSelected())
 
 	f.admission.RecordCommit(f.View, Commit{BatchBytes: 2 * highLoadRate, TimeMs: f.View.TimeMs})
-	require.True(t, f.admission.ReleaseBatches(f.View).IsHighLoad)
+	require.True(t, f.pool.IsHighLoad())
 	require.NoError(t, f.pool.addBatch(f.View, f.SignBatch(2, "high load"), true, false))
 	require.Equal(t, 1, f.countSelected())
 	f.View.Now += 2 * arrivalMargin

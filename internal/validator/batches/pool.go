@@ -29,6 +29,7 @@ type Pool struct {
 	peers    *peers.Table
 	registry Registry
 	mempool  *mempool.Pool
+	backlog  *mempool.Backlog
 
 	assemblies []*Assembly
 	// entries has one element for each batch of mempool, and for each that a peer has reported lately.
@@ -38,7 +39,6 @@ type Pool struct {
 	offeredBefore time.Duration
 	marks         map[string]backoff.Period // By signer.
 	CreditOptions mempool.Options
-	isHighLoad    bool
 	// IsProposerSoon means that this validator builds one of the next blocks. The pipeline sets it.
 	IsProposerSoon bool
 	// LocalAnswerAt is when a member of the local site last delivered a batch that a proposed block lacked.
@@ -47,8 +47,9 @@ type Pool struct {
 
 // NewPool returns an empty pool.
 func NewPool(table *peers.Table, registry Registry) *Pool {
+	pending := mempool.New()
 	return &Pool{
-		peers: table, registry: registry, mempool: mempool.New(),
+		peers: table, registry: registry, mempool: pending, backlog: mempool.NewBacklog(pending),
 		entries: map[chain.ShortID]*entry{}, marks: map[string]backoff.Period{},
 	}
 }
@@ -60,6 +61,9 @@ func (p *Pool) GetSize() (batchCount, byteCount int) { return p.mempool.GetSize(
 func (p *Pool) HasEligible(isEligible func(*chain.Batch) bool) bool {
 	return p.mempool.HasEligible(isEligible)
 }
+
+// IsHighLoad reports whether the rate of commits has reached highLoadRate. Only decided blocks raise that rate.
+func (p *Pool) IsHighLoad() bool { return p.backlog.Controller.GetCommitRate() >= highLoadRate }
 
 // addBatch inserts a verified batch. With isDeferred it stays out of this validator's blocks for arrivalMargin, unless
 // it is confirmed. Under high load every batch does, for twice as long.
@@ -74,7 +78,7 @@ func (p *Pool) addBatch(view component.View, batch *chain.Batch, isRelayed, isDe
 		added.asked = reported.asked
 	}
 	switch {
-	case p.isHighLoad:
+	case p.IsHighLoad():
 		added.deferredUntil = view.Now + min(2*arrivalMargin, p.peers.GetNetworkRoundTrip())
 	case isDeferred:
 		added.deferredUntil = view.Now + min(arrivalMargin, p.peers.GetNetworkRoundTrip())

@@ -159,10 +159,11 @@ func TestSnapshotReplacesStoredBlocksOnlyIfOverOneThirdOfStakeHasPrunedTheNextOn
 		"archive":   {2, true, archiveGapDetail},
 	} {
 		f := newFixture(t)
-		snapshots := NewSnapshots(f.Env, f.table, SnapshotConfig{
+		snapshots, err := NewSnapshots(f.Env, f.table, SnapshotConfig{
 			Genesis: f.Genesis, BlockLog: f.server.blockLog, Ledger: f.OpenLedger(), IsArchive: test.isArchive,
 		})
 		f.reportState(test.prunedPeerCount, 50, 100)
+		require.NoError(t, err)
 		snapshots.RunTick(f.View)
 		require.Empty(t, snapshots.DescribeProgress(f.View), name)
 		f.View.Now += progressTimeout

@@ -16,7 +16,6 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/statesync"
-	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
 const (
@@ -63,7 +62,8 @@ type Snapshots struct {
 	env    *component.Environment
 	peers  *peers.Table
 	config SnapshotConfig
-	syncer *statesync.Syncer // Nil until first needed.
+	// Syncer takes the peers' offers and chunks.
+	Syncer *statesync.Syncer
 	need   snapshotNeed
 	// behindSince is when a peer first claimed a height above the tip, if one does, and prunedSince is when peers first
 	// reported the next block as pruned.
@@ -73,39 +73,26 @@ type Snapshots struct {
 }
 
 // NewSnapshots returns a component that needs no snapshot until RunTick finds otherwise.
-func NewSnapshots(env *component.Environment, table *peers.Table, config SnapshotConfig) *Snapshots {
-	s := &Snapshots{env: env, peers: table, config: config}
+func NewSnapshots(env *component.Environment, table *peers.Table, config SnapshotConfig) (*Snapshots, error) {
 	if config.IsLedgerMissing {
 		baseHeight, _ := config.BlockLog.GetRange()
 		env.Emit(event.LedgerMissing{Height: config.Ledger.GetHeight(), BaseHeight: baseHeight})
 	}
-	return s
+	syncer, err := statesync.NewSyncer(statesync.Config{
+		Genesis: config.Genesis, ChainID: env.ChainID, StoredChanges: config.BlockLog.ListEpochChanges(0),
+		Ledger: config.Ledger, Verifier: env.Verifier, Logger: config.Logger, Send: env.SendControl,
+		RunAsync: func(job func() func()) {
+			env.RunAsync(func() func(component.View) {
+				completion := job()
+				return func(component.View) { completion() }
+			})
+		},
+	})
+	return &Snapshots{env: env, peers: table, config: config, Syncer: syncer}, err
 }
 
 // IsSuspended returns View.IsSuspended.
 func (s *Snapshots) IsSuspended() bool { return s.config.IsLedgerMissing || s.isInstalling }
-
-// HandleOffer takes a peer's answer to a request for a snapshot.
-func (s *Snapshots) HandleOffer(now time.Duration, sender *peers.Peer, offer *wire.SnapshotOffer) {
-	if s.syncer != nil {
-		s.syncer.HandleOffer(now, sender.Name, offer)
-	}
-}
-
-// HandleChunk takes a peer's answer to a request for a part.
-func (s *Snapshots) HandleChunk(now time.Duration, sender *peers.Peer, chunk *wire.PartChunk) {
-	if s.syncer != nil {
-		s.syncer.HandleChunk(now, sender.Name, chunk)
-	}
-}
-
-// GetOfferedEpoch returns the latest epoch that an offer has proved, or nil.
-func (s *Snapshots) GetOfferedEpoch() *chain.Epoch {
-	if s.syncer == nil {
-		return nil
-	}
-	return s.syncer.GetLatestEpoch()
-}
 
 // RunTick decides whether a snapshot is needed.
 func (s *Snapshots) RunTick(view component.View) {
@@ -114,8 +101,8 @@ func (s *Snapshots) RunTick(view component.View) {
 	}
 	s.recordClaims(view)
 	s.need = s.findNeed(view)
-	if s.need.minHeight == 0 && s.syncer != nil {
-		s.syncer.Stop()
+	if s.need.minHeight == 0 {
+		s.Syncer.Stop()
 	}
 	switch {
 	case view.Now < s.nextReport:
@@ -183,7 +170,7 @@ func (s *Snapshots) findNeed(view component.View) snapshotNeed {
 		isStalled = isStalled && len(s.listSources(view)) > 0
 	case hasLasted(view, s.prunedSince, progressTimeout):
 		return snapshotNeed{minHeight: view.Height + 1}
-	case s.getProgress().Height > view.Height+gap/2, peerHeight >= view.Height+gap:
+	case s.Syncer.GetProgress().Height > view.Height+gap/2, peerHeight >= view.Height+gap:
 		// Half of the gap suffices, since catch-up continues until an offer arrives.
 		return snapshotNeed{minHeight: view.Height + gap/2 + 1}
 	}
@@ -216,18 +203,18 @@ func (s *Snapshots) hasArchiveGap(view component.View) bool {
 // Advance drives the download. It starts the installation once the download is complete and isIdle, which means that
 // no job writes to the block log or signs.
 func (s *Snapshots) Advance(view component.View, isIdle bool) {
-	if s.need.minHeight == 0 || s.isInstalling || s.syncer == nil && !s.createSyncer() {
+	if s.need.minHeight == 0 || s.isInstalling {
 		return
 	}
-	s.env.RecordFailure(s.syncer.TrustChanges(s.config.BlockLog.ListEpochChanges(0)))
-	if height := s.getProgress().Height; height != 0 && !s.isAllowed(view, height) {
-		s.syncer.Stop()
+	s.env.RecordFailure(s.Syncer.TrustChanges(s.config.BlockLog.ListEpochChanges(0)))
+	if height := s.Syncer.GetProgress().Height; height != 0 && !s.isAllowed(view, height) {
+		s.Syncer.Stop()
 	}
-	offer, err := s.syncer.Advance(view.Now, max(s.need.minHeight, view.Height+1), s.listSources(view))
+	offer, err := s.Syncer.Advance(view.Now, max(s.need.minHeight, view.Height+1), s.listSources(view))
 	if err != nil {
 		s.env.RecordFailure(fmt.Errorf("download snapshot: %w", err))
 	}
-	if next, isSet := s.syncer.GetNextRequestTime().Get(); isSet {
+	if next, isSet := s.Syncer.GetNextRequestTime().Get(); isSet {
 		s.env.WakeAt(next)
 	}
 	if offer == nil || !isIdle {
@@ -248,41 +235,18 @@ func (s *Snapshots) Advance(view component.View, isIdle bool) {
 	})
 }
 
-func (s *Snapshots) createSyncer() (isCreated bool) {
-	var err error
-	s.syncer, err = statesync.NewSyncer(statesync.Config{
-		Genesis: s.config.Genesis, ChainID: s.env.ChainID, StoredChanges: s.config.BlockLog.ListEpochChanges(0),
-		Ledger: s.config.Ledger, Verifier: s.env.Verifier, Logger: s.config.Logger, Send: s.env.SendControl,
-		RunAsync: func(job func() func()) {
-			s.env.RunAsync(func() func(component.View) {
-				if completion := job(); completion != nil {
-					return func(component.View) { completion() }
-				}
-				return nil
-			})
-		},
-	})
-	s.env.RecordFailure(err)
-	return err == nil
-}
-
 // IsInstalled reports whether a snapshot has replaced the ledger. The driver must then build all components anew.
 func (s *Snapshots) IsInstalled() bool { return s.isInstalled }
 
 // ReplacesBlocks reports whether parts are being downloaded instead of blocks, which would use up the peers' budgets
 // for nothing.
-func (s *Snapshots) ReplacesBlocks() bool { return s.getProgress().Height != 0 && !s.need.isFallback }
-
-func (s *Snapshots) getProgress() statesync.Progress {
-	if s.syncer == nil {
-		return statesync.Progress{}
-	}
-	return s.syncer.GetProgress()
+func (s *Snapshots) ReplacesBlocks() bool {
+	return s.Syncer.GetProgress().Height != 0 && !s.need.isFallback
 }
 
 // DescribeProgress returns the progress toward a snapshot, or "" if none is needed.
 func (s *Snapshots) DescribeProgress(view component.View) string {
-	progress := s.getProgress()
+	progress := s.Syncer.GetProgress()
 	switch {
 	case s.isInstalling:
 		return fmt.Sprintf("installing the snapshot of height %d", progress.Height)

@@ -53,6 +53,9 @@ type Credits struct {
 	TargetBytes int
 	// BatchGap is the least time between two batches of a client, unless they are full.
 	BatchGap time.Duration
+	// CommitRate, in bytes per second, and BaseDelay, from proposal to decision, are what TargetBytes follows.
+	CommitRate int
+	BaseDelay  time.Duration
 
 	initialBytes int
 	bySigner     map[string]int
@@ -135,6 +138,8 @@ func (c *CreditController) updateCredits(now time.Duration, network Network) *Cr
 	credits := &Credits{
 		TargetBytes:  c.congestion.limitBytes(min(baseBytes+c.committedBytes, maxBytes)),
 		BatchGap:     time.Duration(float64(unitBatchGap) * math.Sqrt(float64(c.pool.bytes)/(1<<20))),
+		CommitRate:   c.committedBytes,
+		BaseDelay:    c.congestion.baseDelay,
 		initialBytes: min(baseBytes/network.ValidatorCount, maxInitialBytes),
 	}
 	if now < c.progressAt+stallTimeout+2*network.MinBlockInterval {

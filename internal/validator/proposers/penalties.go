@@ -61,6 +61,9 @@ func (p *Penalties) isPenalized(epoch *chain.Epoch, validator int) bool {
 	return len(p.penalized) > 0 && p.penalized[epoch.Validators[validator].Name]
 }
 
+// CountPenalized returns the number of validators that are skipped although they are up.
+func (p *Penalties) CountPenalized() int { return len(p.penalized) }
+
 // RecordOutcome takes a turn of the validator with name.
 func (p *Penalties) RecordOutcome(view component.View, name string, outcome Outcome) {
 	index := slices.IndexFunc(p.records, func(r *record) bool { return r.name == name })

@@ -11,7 +11,10 @@ import (
 type Estimates struct {
 	Lateness, SchedulingDelay, ProbeMargin time.Duration
 	BlockInterval, BatchGap                time.Duration
-	TargetBytes                            int
+	BaseDelay                              time.Duration
+	TargetBytes, CommitRate                int
+	// PenalizedCount proposers are skipped although they are up.
+	PenalizedCount int
 	// UnhealthyCount is the number of validators that the failure detector suspects or has found failed.
 	UnhealthyCount int
 	// MarkedSignerCount signers have no allowance of unconfirmed batches in this validator's blocks.
@@ -24,6 +27,7 @@ func (c *components) getEstimates(view component.View, env *component.Environmen
 	estimates := Estimates{
 		Lateness: env.GetLateness(), SchedulingDelay: env.GetPeakSchedulingDelay(), ProbeMargin: table.GetMargin(),
 		BlockInterval: c.pipeline.GetBlockInterval(), MarkedSignerCount: c.pool.CountMarkedSigners(view.Now),
+		PenalizedCount: c.penalties.CountPenalized(),
 	}
 	for _, p := range table.ListPeers() {
 		if p.IsPoorSource(view.Now) {
@@ -32,6 +36,8 @@ func (c *components) getEstimates(view component.View, env *component.Environmen
 	}
 	if credits := c.admission.GetCredits(); credits != nil {
 		estimates.BatchGap = credits.BatchGap
+		estimates.CommitRate = credits.CommitRate
+		estimates.BaseDelay = credits.BaseDelay
 		estimates.TargetBytes = credits.TargetBytes
 	}
 	for index := range view.Epoch.Validators {

@@ -21,7 +21,7 @@ func (r *Replica) Submit(batch *chain.Batch) error {
 		return ErrNotReady
 	}
 	broadcast, err := r.admission.Submit(r.getView(), batch)
-	r.router.SendBatches(broadcast)
+	r.sendBatches(broadcast)
 	return err
 }
 
@@ -103,10 +103,10 @@ func (r *Replica) handleStateless(sender *peers.Peer, message wire.Message) bool
 	case *wire.PartRequest:
 		r.server.AnswerPartRequest(r.getView(), sender, message)
 	case *wire.SnapshotOffer:
-		r.snapshots.HandleOffer(r.now, sender, message)
+		r.snapshots.Syncer.HandleOffer(r.now, sender.Name, message)
 		r.updatePeerEpochs()
 	case *wire.PartChunk:
-		r.snapshots.HandleChunk(r.now, sender, message)
+		r.snapshots.Syncer.HandleChunk(r.now, sender.Name, message)
 	default:
 		return false
 	}

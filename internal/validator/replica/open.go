@@ -89,11 +89,19 @@ func (r *Replica) startComponents() error {
 	}
 	options := r.config.Options
 	_, storedHeight := log.Store.GetRange()
+	snapshots, err := catchup.NewSnapshots(r.env, r.peers, catchup.SnapshotConfig{
+		Genesis: r.config.Genesis, BlockLog: log.Store, Ledger: log.Ledger, Logger: r.host.Logger,
+		IsArchive: options.Archive, Gap: options.SnapshotGap, IsObserver: r.config.IsObserver,
+		IsLedgerMissing: log.GetTip().Height < storedHeight,
+	})
+	if err != nil {
+		return err
+	}
 	pool := batches.NewPool(r.peers, log.Ledger)
 	pool.CreditOptions = options.Credit
 	selector := proposers.NewSelector(r.env, r.peers, r.config.Keys)
 	r.components = components{
-		log: log, voter: r.voter.Renew(), pool: pool,
+		log: log, voter: r.voter.Renew(), pool: pool, penalties: selector.Penalties,
 		admission: batches.NewAdmission(r.env, pool), receiver: batches.NewReceiver(r.env, pool),
 		reporter: batches.NewReporter(r.env, pool),
 		router:   relay.NewRouter(r.env, r.peers.Mesh, options.Relay),
@@ -101,11 +109,7 @@ func (r *Replica) startComponents() error {
 			ProposeTimeout: options.ProposeTimeout, BlockInterval: options.BlockPace,
 		}),
 		downloader: catchup.NewDownloader(r.env, r.peers, log.Ledger, int(computeNameHash(r.config.Name)>>16)),
-		snapshots: catchup.NewSnapshots(r.env, r.peers, catchup.SnapshotConfig{
-			Genesis: r.config.Genesis, BlockLog: log.Store, Ledger: log.Ledger, Logger: r.host.Logger,
-			IsArchive: options.Archive, Gap: options.SnapshotGap, IsObserver: r.config.IsObserver,
-			IsLedgerMissing: log.GetTip().Height < storedHeight,
-		}),
+		snapshots:  snapshots,
 	}
 	r.sharedAdmission.Store(r.admission)
 	r.readClock()

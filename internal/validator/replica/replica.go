@@ -23,6 +23,7 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/observation"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/pipeline"
+	"github.com/wickerline/wickerline/internal/validator/proposers"
 	"github.com/wickerline/wickerline/internal/validator/relay"
 	"github.com/wickerline/wickerline/internal/validator/voter"
 )
@@ -37,6 +38,7 @@ type components struct {
 	router     *relay.Router
 	reporter   *batches.Reporter
 	pipeline   *pipeline.Pipeline
+	penalties  *proposers.Penalties
 	downloader *catchup.Downloader
 	snapshots  *catchup.Snapshots
 }
@@ -110,7 +112,7 @@ func (r *Replica) Advance() (time.Duration, error) {
 		for !r.hasStopped() && r.advanceHeights() {
 		}
 		r.advanceCatchUp()
-		r.router.SendBatches(r.admission.ReleaseBatches(r.getView()))
+		r.sendBatches(r.admission.ReleaseBatches(r.getView()))
 		r.reporter.Advance(r.getView(), r.pipeline.ListNextProposers)
 	}
 	if r.feed.IsAnnouncementDue(r.now, r.log.GetApplied().Height) {
@@ -132,7 +134,7 @@ func (r *Replica) runTick() {
 	r.nextTick = r.now + component.TickInterval
 	view := r.getView()
 	r.peers.RunTick(view)
-	r.router.SendBatches(r.admission.ResendBatches(view))
+	r.sendBatches(r.admission.ResendBatches(view))
 	r.pool.RunTick(r.now)
 	r.voter.Rejoin.RepeatRequests(view, r.peers)
 	r.forks.RepeatGreeting(view, r.peers.ListPeers(), r.log.GetApplied().Hash)
@@ -210,7 +212,7 @@ func (r *Replica) appendDecision(decision *commitlog.Decision) {
 	})
 	r.downloader.RecordDecision(decision.Height)
 	r.moveWindow()
-	r.router.SendBatches(broadcast)
+	r.sendBatches(broadcast)
 }
 
 // moveWindow tells the components of a new tip.
@@ -230,7 +232,7 @@ func (r *Replica) moveWindow() {
 }
 
 func (r *Replica) updatePeerEpochs() {
-	if epochs := r.log.ListPeerEpochs(r.snapshots.GetOfferedEpoch()); !slices.Equal(epochs, r.peerEpochs) {
+	if epochs := r.log.ListPeerEpochs(r.snapshots.Syncer.GetLatestEpoch()); !slices.Equal(epochs, r.peerEpochs) {
 		r.peerEpochs = epochs
 		r.host.OnEpochs(epochs...)
 	}
@@ -252,6 +254,11 @@ func (r *Replica) updateSigning(ownVotes ...chain.Vote) {
 		r.voter.RepeatVotes(r.pipeline.ApplySigningChange(change))
 	}
 	r.peers.AnnounceChanges(view)
+}
+
+func (c *components) sendBatches(broadcast component.Broadcast) {
+	broadcast.IsHighLoad = c.pool.IsHighLoad()
+	c.router.SendBatches(broadcast)
 }
 
 func (r *Replica) sendOwnMessages() {
