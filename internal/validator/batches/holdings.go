@@ -97,12 +97,14 @@ func (r *Reporter) AnswerPull(now time.Duration, sender *peers.Peer, request *wi
 			batches = append(batches, batch)
 		}
 	}
-	ServeBatches(r.env, now, sender, batches)
+	ServeBatches(r.env, r.pool.peers.Mesh, now, sender, batches)
 }
 
 // ServeBatches sends batches to receiver, as far as its budget allows. Each message stays below the size of the bulk
 // connection's, so the first batches are usable early.
-func ServeBatches(env *component.Environment, now time.Duration, receiver *peers.Peer, batches []*chain.Batch) {
+func ServeBatches(
+	env *component.Environment, mesh *peers.Mesh, now time.Duration, receiver *peers.Peer, batches []*chain.Batch,
+) {
 	for len(batches) > 0 {
 		batchCount, byteCount := 0, 0
 		for ; batchCount < len(batches) && byteCount < chain.MaxBatchBytes/2; batchCount++ {
@@ -110,6 +112,9 @@ func ServeBatches(env *component.Environment, now time.Duration, receiver *peers
 		}
 		if !receiver.TryServe(now, byteCount) {
 			return
+		}
+		if mesh.IsRemote(receiver) {
+			env.Outbox.CrossSiteBatchBytes += uint64(byteCount)
 		}
 		env.Outbox.Send(receiver.Name, component.ClassData, wire.NewBatches(batches[:batchCount]))
 		batches = batches[batchCount:]

@@ -1,7 +1,6 @@
 package batches
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -52,13 +51,10 @@ type receivedMessage struct {
 	sender  *peers.Peer
 	message *wire.Batches
 	batches []*chain.Batch
-	// known holds the batches that the pool had already, which message omits.
-	known []*chain.Batch
-	err   error
+	err     error
 }
 
-// decodeBatches keeps the well-formed batches. A relay of release 0.1.0 forwards what it has not checked, so one bad
-// batch does not discard the others.
+// decodeBatches keeps the well-formed batches.
 func (m *receivedMessage) decodeBatches(env *component.Environment, registry Registry) {
 	for _, encoded := range m.message.Encoded {
 		switch batch, err := env.DecodeBatch(encoded); {
@@ -71,17 +67,6 @@ func (m *receivedMessage) decodeBatches(env *component.Environment, registry Reg
 			m.batches = append(m.batches, batch)
 		}
 	}
-}
-
-// takeBatch removes and returns the batch with the bytes encoded, or nil. Calls follow the order of the peer's message.
-func (m *receivedMessage) takeBatch(encoded []byte) *chain.Batch {
-	for _, batches := range []*[]*chain.Batch{&m.batches, &m.known} {
-		if remaining := *batches; len(remaining) > 0 && bytes.Equal(remaining[0].Encoded, encoded) {
-			*batches = remaining[1:]
-			return remaining[0]
-		}
-	}
-	return nil
 }
 
 // NewReceiver returns a receiver that feeds pool.
@@ -97,7 +82,8 @@ func (r *Receiver) HandleBatches(view component.View, sender *peers.Peer, messag
 	received := r.listNewBatches(sender, message)
 	byteCount := received.message.CountBytes()
 	if byteCount >= component.StripedBytes && r.undecodedBytes+byteCount <= maxUndecodedBytes {
-		r.undecoded, r.undecodedBytes = append(r.undecoded, received), r.undecodedBytes+byteCount
+		r.undecoded = append(r.undecoded, received)
+		r.undecodedBytes += byteCount
 		return
 	}
 	received.decodeBatches(r.env, r.pool.registry)
@@ -108,9 +94,7 @@ func (r *Receiver) HandleBatches(view component.View, sender *peers.Peer, messag
 func (r *Receiver) listNewBatches(sender *peers.Peer, message *wire.Batches) *receivedMessage {
 	received := &receivedMessage{sender: sender, message: new(wire.Batches)}
 	for _, encoded := range message.Encoded {
-		if batch := r.pool.mempool.FindEncoded(encoded); batch != nil {
-			received.known = append(received.known, batch)
-		} else {
+		if r.pool.mempool.FindEncoded(encoded) == nil {
 			received.message.Encoded = append(received.message.Encoded, encoded)
 		}
 	}
@@ -135,13 +119,15 @@ func (r *Receiver) startDecoding() {
 		return
 	}
 	messages, byteCount := r.undecoded, r.undecodedBytes
-	r.undecoded, r.isDecoding = nil, true
+	r.undecoded = nil
+	r.isDecoding = true
 	r.env.RunAsync(func() func(component.View) {
 		for _, received := range messages {
 			received.decodeBatches(r.env, r.pool.registry)
 		}
 		return func(view component.View) {
-			r.undecodedBytes, r.isDecoding = r.undecodedBytes-byteCount, false
+			r.undecodedBytes -= byteCount
+			r.isDecoding = false
 			for _, received := range messages {
 				r.queueUnverified(view, received)
 			}
@@ -162,7 +148,8 @@ func (r *Receiver) queueUnverified(view component.View, received *receivedMessag
 		if len(r.unverified) == 0 {
 			r.unverifiedSince = view.Now
 		}
-		r.unverified, r.unverifiedIDs[batch.ID] = append(r.unverified, unverifiedBatch{batch, sender, isDeferred}), true
+		r.unverified = append(r.unverified, unverifiedBatch{batch, sender, isDeferred})
+		r.unverifiedIDs[batch.ID] = true
 		if len(r.unverified) >= maxUnverifiedBatches {
 			r.verifyBatches(view)
 		}
@@ -266,7 +253,7 @@ func (r *Receiver) SelectRelayable(
 		r.admitBatches(view, unverified, r.env.Verifier.VerifyEach(listChecks(unverified)))
 	}
 	for _, encoded := range message.Encoded {
-		if batch := received.takeBatch(encoded); batch != nil && r.pool.mempool.Get(batch.ID) != nil {
+		if batch := r.pool.mempool.FindEncoded(encoded); batch != nil {
 			relayable = append(relayable, batch)
 		}
 	}

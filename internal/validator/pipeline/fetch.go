@@ -236,7 +236,7 @@ func (f *fetcher) serveWaiters(now time.Duration, c *candidate) {
 			}
 			return batch != nil || c.block != nil
 		})
-		batches.ServeBatches(f.env, now, waiter.peer, held)
+		batches.ServeBatches(f.env, f.peers.Mesh, now, waiter.peer, held)
 		return len(waiter.request.Indexes) == 0
 	})
 }
