@@ -56,3 +56,15 @@ func TestMachineThatStallsRepeatedlyAddsLittleTraffic(t *testing.T) {
 		}
 	}
 }
+
+func TestShortageOfProcessorTimeAddsFewCopies(t *testing.T) {
+	options := newOptions(t, workload.ScenarioSteady, 4*time.Second)
+	options.Scenario.Rate = 12_000
+	options.SampleRate = 0
+	healthy := runSweep(t, options)
+	options.CostFactor = 10
+	overloaded := runSweep(t, options)
+	require.Greater(t, p50.getMedian(overloaded), 3*p50.getMedian(healthy)/2, "the processors are not the limit")
+	limit := 1.25 * crossSiteBytes.getMedian(healthy)
+	crossSiteBytes.assertAtMost(overloaded, limit, limit)
+}

@@ -24,8 +24,6 @@ type Admission struct {
 	backlog *mempool.Backlog
 	local   []localBatch
 	resends component.Budget
-	// fullAt is the time of the last full block.
-	fullAt time.Duration
 }
 
 // Commit describes a decided block.
@@ -33,7 +31,6 @@ type Commit struct {
 	BatchIDs   []chain.Hash
 	BatchBytes int
 	TimeMs     int64
-	IsFull     bool
 	// Delay is the time since its proposal. It is 0 for a downloaded block.
 	Delay time.Duration
 }
@@ -60,9 +57,6 @@ func (a *Admission) GetCredits() *mempool.Credits { return a.backlog.Controller.
 func (a *Admission) RecordCommit(view component.View, commit Commit) component.Broadcast {
 	a.backlog.Controller.RecordCommit(view.Now, commit.BatchBytes, commit.Delay, a.pool.describeNetwork(view))
 	a.pool.removeCommitted(view, commit)
-	if commit.IsFull {
-		a.fullAt = view.Now
-	}
 	return a.ResendBatches(view)
 }
 
@@ -125,7 +119,7 @@ func (a *Admission) tryResend(view component.View, batch *chain.Batch) bool {
 		a.resends.TryCharge(view.Now, len(batch.Encoded), resendBytesPerSecond)
 }
 
-// ResendBatches returns the accepted batches that blocks with spare capacity have passed over.
+// ResendBatches returns the accepted batches that blocks have passed over.
 func (a *Admission) ResendBatches(view component.View) (broadcast component.Broadcast) {
 	a.local = slices.DeleteFunc(a.local, func(local localBatch) bool { return a.pool.mempool.Get(local.batch.ID) == nil })
 	if a.pool.peers.IsFarBehind(view) {
@@ -133,9 +127,8 @@ func (a *Admission) ResendBatches(view component.View) (broadcast component.Broa
 	}
 	for index, local := range a.local {
 		delay := backoff.ComputeDelay(firstResendDelay, maxResendDelay, local.resendCount)
-		// A full block has had no space for the batch, and one that most sites have reported needs no copy.
-		siteCount := a.pool.entries[local.batch.GetShortID()].holderSites.CountIndexes()
-		if a.fullAt > local.sentAt || 2*siteCount > len(view.Epoch.Sites) {
+		// In a backlog or an overload the batch is more likely late than lost, and hubs pull one that is lost.
+		if _, pendingBytes := a.pool.GetSize(); pendingBytes > view.Epoch.Parameters.MaxBlockBytes {
 			delay = maxResendDelay
 		}
 		isPassedOver := local.sentAt < a.pool.offeredBefore

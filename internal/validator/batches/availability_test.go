@@ -160,6 +160,17 @@ func TestReportedBatchIsPulledFromOneHolderAtATimeUntilItArrives(t *testing.T) {
 	require.Equal(t, [][]byte{batch.Encoded}, answers[0].Encoded)
 }
 
+func TestOnlyAPulledBatchIsReturnedForTheLocalSite(t *testing.T) {
+	f := newFixture(t)
+	pulled, pushed := f.SignBatch(1, "pulled"), f.SignBatch(1, "pushed")
+	f.receiveReport(len(f.View.Epoch.Validators)-1, pulled)
+	require.NotEmpty(t, f.runRound(pullDelay))
+	f.pool.IsProposerSoon = true // Verification is then immediate.
+	f.receiver.HandleBatches(f.View, f.sender, wire.NewBatches([]*chain.Batch{pulled, pushed}))
+	require.Equal(t, []chain.Hash{pulled.ID}, chain.ListBatchIDs(f.receiver.Advance(f.View)))
+	require.Empty(t, f.receiver.Advance(f.View))
+}
+
 func TestFalseReportsTakeBoundedMemoryAndExpire(t *testing.T) {
 	f := newFixture(t)
 	for id := range chain.ShortID(10 * wire.MaxListedIDs) {

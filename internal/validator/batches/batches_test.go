@@ -93,6 +93,18 @@ func TestAcceptedBatchIsSentAgainOnlyAfterABlockHasOmittedItAndUntilItIsCommitte
 	require.Zero(t, f.countPooled(), "a late copy of a committed batch is dropped")
 }
 
+func TestAcceptedBatchIsSentAgainLaterWhileMoreThanABlockIsPending(t *testing.T) {
+	f := newFixture(t)
+	f.poolBatches(f.signLargeBatches(t, 1, f.View.Epoch.Parameters.MaxBlockBytes/component.StripedBytes)...)
+	_, err := f.admission.Submit(f.View, f.SignBatch(0, "transfer"))
+	require.NoError(t, err)
+	for _, isResent := range []bool{false, true} {
+		f.View.Now += maxResendDelay / 2
+		f.pool.RecordProposal(f.View.Now, f.View.Now)
+		require.Equal(t, isResent, len(f.admission.ResendBatches(f.View).Repeated) > 0)
+	}
+}
+
 func TestBatchWithAnUnknownKeyOrAPastDeadlineIsRefused(t *testing.T) {
 	f := newFixture(t)
 	batch := f.SignBatch(0, "transfer")

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/validator/component"
 )
 
@@ -59,4 +60,18 @@ func TestOriginSendsOneCopyBeyondItsBudgetOfBackups(t *testing.T) {
 	require.Greater(t, m.crossingCounts[1], batchCount)
 	require.Less(t, m.crossingCounts[1], batchCount+backupBytesPerSecond/2/component.BulkBytes)
 	require.Equal(t, m.crossingCounts[1]+batchCount*(siteSize-1), m.countSiteCopies(1))
+}
+
+func TestPulledBatchReachesTheLocalSiteOnceHoweverManyMembersHavePulledIt(t *testing.T) {
+	m := newMesh(t)
+	batches := []*chain.Batch{m.buildBatch(siteSize, component.StripedBytes)}
+	for _, router := range m.routers[:2] {
+		router.DistributePulled(batches)
+	}
+	m.runFor(time.Second)
+	for member := 2; member < siteSize; member++ {
+		require.NotEmpty(t, m.received[member], "member %d", member)
+	}
+	require.LessOrEqual(t, m.countSiteCopies(0), siteSize-1+2*len(stripedPaths))
+	require.Zero(t, m.crossingCounts)
 }

@@ -37,7 +37,7 @@ func (r *Router) SendBatches(broadcast component.Broadcast) {
 	for _, batch := range broadcast.Accepted {
 		r.sendAccepted(batch)
 	}
-	for _, path := range stripedPaths {
+	for _, path := range stripedPaths[:r.batchPathCount] {
 		r.broadcastOnPath(path, broadcast.Repeated)
 	}
 }

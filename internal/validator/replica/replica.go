@@ -208,7 +208,7 @@ func (r *Replica) appendDecision(decision *commitlog.Decision) {
 	}
 	broadcast := r.admission.RecordCommit(r.getView(), batches.Commit{
 		BatchIDs: decision.Block.BatchIDs, BatchBytes: decision.BatchBytes, TimeMs: decision.TimeMs,
-		IsFull: decision.IsFull, Delay: decision.Delay,
+		Delay: decision.Delay,
 	})
 	r.downloader.RecordDecision(decision.Height)
 	r.moveWindow()
