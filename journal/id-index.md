@@ -44,3 +44,22 @@ cost of this design, and it breaks the 5 s restart at full size.
   (alternated, two runs each). Opening the file had been three quarters of the cost.
 - **No lookup at batch arrival.** The design proposed it, to take disk reads off execution. At 0.1 to 0.5 µs
   per absent key it would save little. It would still help with a cold page cache, which was not measured.
+
+## A secret salt in the prefix
+
+A run entry held the first 37 bits of a key, and a search reads every record with those bits until it finds its key. From protocol 2 on,
+a signer can renew one ID in every segment, which at 4,000/s takes one operation per 16 s. Two IDs with the same 37 bits take about 400,000
+hashes to find, and the second key of a precondition takes none. Each lookup of the other key then opens every segment. With the 220 segments
+of one hour, the 8,192 lookups that one signer may put into a block took 30.9 s on a busy machine with the files in memory; a week has
+37,000 segments. So one member could stop the chain within its quotas. The promise audit found this by reading the index.
+
+| Option | Result |
+|---|---|
+| Remember the records read for a prefix during a block | Rejected: a signer can keep thousands of keys in every segment |
+| Drop superseded entries when runs merge | Rejected: distinct keys with one prefix cost 2^37 hashes each, which a GPU does in seconds |
+| Charge for the records read | Rejected: that depends on local merges, and would change protocol 2 |
+| Derive the prefix from the key and a secret of the validator | Chosen: the same lookups take 5 ms |
+
+The salt is in the run file, version 2, and a new run takes that of its predecessor, since only runs with one salt can merge. Runs of
+version 1 stay in use until they expire, because a rebuild would read every record before the start. Release 0.2.0 does rebuild the runs of version 2. A key
+that is in every segment can still match another by chance, on one validator and with a probability of 2^-37.

@@ -35,6 +35,7 @@ type stateFiles struct {
 	fs      disk.FS
 	chainID chain.Hash
 	logger  *slog.Logger
+	salt    uint64
 
 	checkpoint atomic.Pointer[StateManifest] // Nil until there is an intact one.
 	pinMutex   sync.Mutex
@@ -244,6 +245,7 @@ func (f *stateFiles) openIndexes(logs logSet) (indexes indexSet, err error) {
 	for kind, log := range logs {
 		config := idindex.Config{
 			FS: f.fs, RunDirectory: runDirectories[kind], GetSegmentPath: getPartPath, Logger: f.logger,
+			Salt: f.salt,
 		}
 		if indexes[kind], err = idindex.Open(config, log); err != nil {
 			return indexSet{}, errors.Join(err, indexes.close())

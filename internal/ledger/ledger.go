@@ -17,6 +17,7 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/ledger/idindex"
 	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/storage/recordlog"
 )
 
 const (
@@ -42,6 +43,8 @@ type Options struct {
 	CheckpointOperations int
 	CheckpointBlocks     int
 	StaggerSeed          uint64
+	// Salt replaces recordlog.GenerateSalt, for reproducible run files of the ID index.
+	Salt uint64
 
 	// SegmentRecords and SharedAccountLimit replace consensus constants, so that tests reach them.
 	// They must be equal on all validators.
@@ -59,6 +62,7 @@ func (o *Options) applyDefaults() {
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}
+	o.Salt = cmp.Or(o.Salt, recordlog.GenerateSalt())
 	o.CheckpointOperations = cmp.Or(o.CheckpointOperations, defaultCheckpointOperations)
 	o.CheckpointBlocks = cmp.Or(o.CheckpointBlocks, defaultCheckpointBlocks)
 	o.SegmentRecords = cmp.Or(o.SegmentRecords, defaultSegmentRecords)
@@ -102,7 +106,8 @@ type Ledger struct {
 func Open(fs disk.FS, genesis *chain.Genesis, chainID chain.Hash, options Options) (*Ledger, error) {
 	options.applyDefaults()
 	l := &Ledger{
-		files: stateFiles{fs: fs, chainID: chainID, logger: options.Logger}, chainID: chainID, options: options,
+		files:   stateFiles{fs: fs, chainID: chainID, logger: options.Logger, salt: options.Salt},
+		chainID: chainID, options: options,
 	}
 	l.recordReader = recordReader{l.getContents}
 	for _, directory := range append([]string{partDirectory}, runDirectories[:]...) {

@@ -76,6 +76,7 @@ func (x *Index) loadLongestRun(candidates [][2]uint64, ordinal uint64) *run {
 func (x *Index) rebuildRun(candidates [][2]uint64, ordinal uint64) (*run, error) {
 	var entries []uint64
 	var lastDigest chain.Hash
+	salt := x.selectSalt()
 	for _, segment := range x.log.Sealed[x.log.findSealed(ordinal):] {
 		startsRun := func(candidate [2]uint64) bool { return candidate[0] == segment.First }
 		if len(entries) >= maxRebuildRecords || len(entries) > 0 && slices.ContainsFunc(candidates, startsRun) {
@@ -85,13 +86,24 @@ func (x *Index) rebuildRun(candidates [][2]uint64, ordinal uint64) (*run, error)
 		if err != nil {
 			return nil, err
 		}
-		entries, lastDigest = appendEntries(entries, records), segment.Digest
+		entries = appendEntries(entries, records, salt)
+		lastDigest = segment.Digest
 	}
-	return x.writeRun(ordinal, lastDigest, entries)
+	return x.writeRun(ordinal, lastDigest, salt, entries)
+}
+
+// selectSalt returns the salt of a run that follows the present ones. Only runs with one salt can merge.
+func (x *Index) selectSalt() runSalt {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	if len(x.runs) > 0 && x.runs[len(x.runs)-1].salt != 0 {
+		return x.runs[len(x.runs)-1].salt
+	}
+	return runSalt(x.config.Salt)
 }
 
 // appendEntries appends the entries of one segment's records, which follow those already in entries.
-func appendEntries(entries []uint64, records []byte) []uint64 {
+func appendEntries(entries []uint64, records []byte, salt runSalt) []uint64 {
 	entries = slices.Grow(entries, len(records)/RecordBytes)
 	segment := records
 	firstIndex := len(entries)
@@ -99,25 +111,26 @@ func appendEntries(entries []uint64, records []byte) []uint64 {
 	for ; len(records) > 0; records = records[RecordBytes:] {
 		if isAlias(records) {
 			if index, found := aliasIndexes[Key(records)]; found {
-				entries[index] = getSupersededPrefix(segment[(index-firstIndex)*RecordBytes:])<<ordinalBits | uint64(index)
+				entries[index] = salt.getSupersededPrefix(segment[(index-firstIndex)*RecordBytes:])<<ordinalBits | uint64(index)
 			}
 			aliasIndexes[Key(records)] = len(entries)
 		}
-		entries = append(entries, getPrefix(records)<<ordinalBits|uint64(len(entries)))
+		entries = append(entries, salt.getPrefix(records)<<ordinalBits|uint64(len(entries)))
 	}
 	return entries
 }
 
 // getSupersededPrefix replaces the prefix of an alias record whose segment has a newer one with its key. A search reads
 // every record with its prefix, so a key must have at most one entry per segment.
-func getSupersededPrefix(record []byte) uint64 {
+func (s runSalt) getSupersededPrefix(record []byte) uint64 {
 	digest := sha256.Sum256(record[:RecordBytes])
-	return getPrefix(digest[:])
+	return s.getPrefix(digest[:])
 }
 
-func (x *Index) writeRun(first uint64, lastDigest chain.Hash, entries []uint64) (*run, error) {
+func (x *Index) writeRun(first uint64, lastDigest chain.Hash, salt runSalt, entries []uint64) (*run, error) {
 	entries = sortEntries(entries)
 	r := newRun(x.config.RunDirectory, first, first+uint64(len(entries)), lastDigest)
+	r.salt = salt
 	return r, r.write(x.config.FS, func(destination []uint64) error {
 		entries = entries[copy(destination, entries):]
 		return nil

@@ -38,7 +38,7 @@ func selectMerge(runs []*run, firstLive uint64) []*run {
 	for start, oldest := range runs {
 		for last := start + 1; last < len(runs) && oldest.first >= firstLive; last++ {
 			count := int(runs[last].end - oldest.first)
-			if count > maxMergedRecords {
+			if count > maxMergedRecords || runs[last].salt != oldest.salt {
 				break
 			}
 			if 2*count >= 7*oldest.getCount() {
@@ -71,6 +71,7 @@ func (c *runCursor) refillEntries(buffer []byte) (err error) {
 func (x *Index) mergeRuns(inputs []*run) error {
 	last := inputs[len(inputs)-1]
 	merged := newRun(x.config.RunDirectory, inputs[0].first, last.end, last.lastDigest)
+	merged.salt = last.salt
 	buffer := make([]byte, min(bufferPages, merged.getPageCount())*pageBytes)
 	cursors := make([]runCursor, len(inputs))
 	for index, input := range inputs {

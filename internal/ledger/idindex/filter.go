@@ -33,10 +33,10 @@ func (f filter) add(prefix uint64) {
 }
 
 // prefetch reads the block of each of keys, in a loop short enough for the cache misses to overlap.
-func (f filter) prefetch(keys []Key) {
+func (f filter) prefetch(keys []Key, salt runSalt) {
 	var sum byte
 	for index := range keys {
-		block, _ := f.locateBlock(getPrefix(keys[index][:]))
+		block, _ := f.locateBlock(salt.getPrefix(keys[index][:]))
 		sum += block[0]
 	}
 	runtime.KeepAlive(sum)

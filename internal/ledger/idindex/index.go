@@ -19,6 +19,8 @@ type Config struct {
 	// GetSegmentPath names the file of a segment. The caller writes and removes those files.
 	GetSegmentPath func(digest chain.Hash) string
 	Logger         *slog.Logger
+	// Salt is secret, random and not 0. It affects no result; see runSalt.
+	Salt uint64
 }
 
 // Index finds committed records. Commit and Freeze are called from one thread; Flush and Compact
@@ -142,10 +144,11 @@ func (x *Index) Flush(frozen []SegmentData) error {
 	}
 	first, last := sealed[0].First, sealed[len(sealed)-1]
 	entries := make([]uint64, 0, last.getEnd()-first)
+	salt := x.selectSalt()
 	for _, segment := range sealed {
-		entries = appendEntries(entries, segment.Records)
+		entries = appendEntries(entries, segment.Records, salt)
 	}
-	r, err := x.writeRun(first, last.Digest, entries)
+	r, err := x.writeRun(first, last.Digest, salt, entries)
 	if err != nil {
 		return err
 	}

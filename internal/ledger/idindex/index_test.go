@@ -16,6 +16,8 @@ import (
 	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
+const testSalt = 0x6a09e667f3bcc908
+
 // testIndex commits blocks one millisecond apart, and writes segment files as the ledger does.
 type testIndex struct {
 	*Index
@@ -32,6 +34,7 @@ func newTestIndex(t testing.TB, fs disk.FS, segmentRecords int) *testIndex {
 		t: t, limits: Limits{SegmentRecords: segmentRecords, SegmentSpanMs: math.MaxInt64},
 		config: Config{
 			FS: fs, RunDirectory: "runs", GetSegmentPath: chain.Hash.String, Logger: slog.New(slog.DiscardHandler),
+			Salt: testSalt,
 		},
 	}
 	x.reopen()
@@ -106,6 +109,8 @@ func TestRecordsSurviveMergesOfLargeRunsAndRebuilds(t *testing.T) {
 
 func TestKeysWithOnePrefixSpanPages(t *testing.T) {
 	x, keys := newTestIndex(t, disk.NewMemory(), 1), generateKeys(1, 4*pageEntries)
+	x.config.Salt = 0 // As in version 1, where a key starts with its prefix.
+	x.reopen()
 	for index := range keys[:3*pageEntries] {
 		copy(keys[index][:], "prefix")
 	}
@@ -142,10 +147,10 @@ func TestFilterPassesFewAbsentKeys(t *testing.T) {
 	const keyCount = 200_000
 	f, passedCount := make(filter, getFilterBytes(keyCount)), 0
 	for _, key := range generateKeys(1, keyCount) {
-		f.add(getPrefix(key[:]))
+		f.add(runSalt(testSalt).getPrefix(key[:]))
 	}
 	for _, key := range generateKeys(2, keyCount) {
-		if f.mayContain(getPrefix(key[:])) {
+		if f.mayContain(runSalt(testSalt).getPrefix(key[:])) {
 			passedCount++
 		}
 	}
@@ -210,8 +215,8 @@ func TestRunHasOneEntryPerSegmentUnderTheKeyOfAnAlias(t *testing.T) {
 	newest, _ := Find([]*Table{table}, key, 0)
 	require.EqualValues(t, recordCount-1, newest.Ordinal)
 	var ordinals []uint64
-	for _, entry := range appendEntries(appendEntries(nil, table.getData()), table.getData()) {
-		if entry>>ordinalBits == getPrefix(key[:]) {
+	for _, entry := range appendEntries(appendEntries(nil, table.getData(), testSalt), table.getData(), testSalt) {
+		if entry>>ordinalBits == runSalt(testSalt).getPrefix(key[:]) {
 			ordinals = append(ordinals, entry&ordinalMask)
 		}
 	}

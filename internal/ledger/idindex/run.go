@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"math/bits"
+	"slices"
 	"sort"
 
 	"github.com/wickerline/wickerline/chain"
@@ -12,21 +14,23 @@ import (
 	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
-// A run file holds one 8-byte entry per record of consecutive segments, sorted: the first prefixBits
+// A run file holds one 8-byte entry per record of consecutive segments, sorted: the prefix
 // of the key, then the record's ordinal relative to the run. The file consists of
 //
 //	pages    pageEntries entries, the page index and a CRC-32C; the last page is padded
 //	fences   the first entry of each page
 //	filter
 //	trailer  version, first and end ordinal, digest of the last segment, CRC-32C from the fences on
+//	salt     from version 2 on; the CRC-32C ends with it
 const (
-	runVersion   = 1
+	runVersion   = 2
 	ordinalBits  = 27
 	prefixBits   = 64 - ordinalBits
 	ordinalMask  = 1<<ordinalBits - 1
 	pageBytes    = 1024
 	pageEntries  = pageBytes/8 - 1
 	trailerBytes = 1 + 8 + 8 + len(chain.Hash{}) + 4
+	saltBytes    = 8
 	runNameForm  = "%016x-%016x"
 	// bufferPages is the unit of sequential reads and writes.
 	bufferPages = 256
@@ -34,15 +38,27 @@ const (
 	syncPages = 32 * bufferPages
 )
 
-func getPrefix(key []byte) uint64 { return binary.BigEndian.Uint64(key) >> ordinalBits }
+// runSalt is the secret on which the prefixes of a run depend. A search reads every record with its prefix, and a
+// signer can put a key into every segment, so it must not be able to choose another key with that prefix. The salt of
+// version 1 is 0, and its prefix is the start of the key.
+type runSalt uint64
+
+func (s runSalt) getPrefix(key []byte) uint64 {
+	if s == 0 {
+		return binary.BigEndian.Uint64(key) >> ordinalBits
+	}
+	const oddMultiplier = 0x9e3779b97f4a7c15
+	return uint64(hashWithSeeds((*Key)(key), uint64(s), bits.ReverseBytes64(uint64(s)*oddMultiplier))) >> ordinalBits
+}
 
 // run is an open, immutable run file over the ordinals from first to end-1.
 type run struct {
 	first, end uint64
 	lastDigest chain.Hash
+	salt       runSalt
 	path       string
 	file       disk.File
-	metadata   []byte // The file from the fences on.
+	metadata   []byte // The file from the fences to the end of the trailer.
 	fences     []byte
 	filter     filter
 }
@@ -53,7 +69,8 @@ func newRun(directory string, first, end uint64, lastDigest chain.Hash) *run {
 	}
 	// The filter starts on a cache line of the allocation.
 	fenceBytes := (r.getPageCount()*8/filterBlockBytes + 1) * filterBlockBytes
-	r.metadata = make([]byte, fenceBytes+getFilterBytes(r.getCount())+trailerBytes)
+	metadataBytes := fenceBytes + getFilterBytes(r.getCount()) + trailerBytes
+	r.metadata = make([]byte, metadataBytes, metadataBytes+saltBytes)
 	r.fences, r.filter = r.metadata[:fenceBytes], r.metadata[fenceBytes:len(r.metadata)-trailerBytes]
 	return r
 }
@@ -64,15 +81,21 @@ func (r *run) getPageCount() int { return (r.getCount() + pageEntries - 1) / pag
 
 func (r *run) getFence(page int) uint64 { return binary.BigEndian.Uint64(r.fences[page*8:]) }
 
-func (r *run) buildTrailer() []byte {
+// buildTrailer returns the trailer, and the bytes that follow it.
+func (r *run) buildTrailer() (trailer, encodedSalt []byte) {
 	var w codec.Writer
-	w.PutUint8(runVersion)
+	if r.salt == 0 {
+		w.PutUint8(1)
+	} else {
+		w.PutUint8(runVersion)
+		encodedSalt = binary.BigEndian.AppendUint64(nil, uint64(r.salt))
+	}
 	w.PutUint64(r.first)
 	w.PutUint64(r.end)
 	r.lastDigest.EncodeTo(&w)
 	w.PutUint32(crc32.Update(crc32.Checksum(r.metadata[:len(r.metadata)-trailerBytes], checksumTable), checksumTable,
-		w.Buffer))
-	return w.Buffer
+		slices.Concat(w.Buffer, encodedSalt)))
+	return w.Buffer, encodedSalt
 }
 
 // load opens the file and reads its fences and filter.
@@ -80,8 +103,15 @@ func (r *run) load(fs disk.FS) (err error) {
 	if r.file, err = fs.Open(r.path); err != nil {
 		return err
 	}
-	_, err = r.file.ReadAt(r.metadata, int64(r.getPageCount())*pageBytes)
-	if err == nil && string(r.buildTrailer()) != string(r.metadata[len(r.metadata)-trailerBytes:]) {
+	offset := int64(r.getPageCount()) * pageBytes
+	_, err = r.file.ReadAt(r.metadata, offset)
+	stored := r.metadata[len(r.metadata)-trailerBytes:]
+	if err == nil && stored[0] == runVersion {
+		var encodedSalt [saltBytes]byte
+		_, err = r.file.ReadAt(encodedSalt[:], offset+int64(len(r.metadata)))
+		r.salt = runSalt(binary.BigEndian.Uint64(encodedSalt[:]))
+	}
+	if expected, _ := r.buildTrailer(); err == nil && string(expected) != string(stored) {
 		err = &damageError{r.path, "its trailer does not match"}
 	}
 	if err != nil {
@@ -107,7 +137,7 @@ func (r *run) readPages(firstPage int, buffer []byte, entries []uint64) ([]uint6
 	return entries, nil
 }
 
-// listOrdinals returns the ordinals of the records whose keys start with prefix.
+// listOrdinals returns the ordinals of the records whose keys have prefix.
 func (r *run) listOrdinals(prefix uint64, pageBuffer []byte) (ordinals []uint64, err error) {
 	var entryBuffer [pageEntries]uint64
 	pageCount := r.getPageCount()
@@ -161,8 +191,9 @@ func (r *run) writeContents(readEntries func(entries []uint64) error) error {
 			return err
 		}
 	}
-	copy(r.metadata[len(r.metadata)-trailerBytes:], r.buildTrailer())
-	if _, err := r.file.WriteAt(r.metadata, int64(pageCount)*pageBytes); err != nil {
+	trailer, encodedSalt := r.buildTrailer()
+	copy(r.metadata[len(r.metadata)-trailerBytes:], trailer)
+	if _, err := r.file.WriteAt(append(r.metadata, encodedSalt...), int64(pageCount)*pageBytes); err != nil {
 		return err
 	}
 	return r.file.Sync()

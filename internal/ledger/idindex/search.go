@@ -23,9 +23,9 @@ type diskSearch struct {
 func (s *diskSearch) searchRuns(runs []*run, keys []Key, found map[int]Record) (err error) {
 	defer func() { err = errors.Join(err, s.closeSegment()) }()
 	for _, r := range slices.Backward(runs) {
-		r.filter.prefetch(keys)
+		r.filter.prefetch(keys, r.salt)
 		for index := range keys {
-			if !r.filter.mayContain(getPrefix(keys[index][:])) {
+			if !r.filter.mayContain(r.salt.getPrefix(keys[index][:])) {
 				continue
 			}
 			if _, hasNewer := found[index]; hasNewer {
@@ -47,20 +47,20 @@ func (s *diskSearch) searchRun(r *run, key Key) (record Record, isFound bool, er
 	if s.buffer == nil {
 		s.buffer = make([]byte, pageBytes)
 	}
-	prefix := getPrefix(key[:])
+	prefix := r.salt.getPrefix(key[:])
 	ordinals, err := r.listOrdinals(prefix, s.buffer)
 	for _, ordinal := range slices.Backward(ordinals) {
 		if ordinal < s.firstLive {
 			continue
 		}
-		if record, err = s.readRecord(ordinal, prefix); err != nil || record.Key == key {
+		if record, err = s.readRecord(ordinal, r.salt, prefix); err != nil || record.Key == key {
 			return record, err == nil, err
 		}
 	}
 	return Record{}, false, err
 }
 
-func (s *diskSearch) readRecord(ordinal, expectedPrefix uint64) (record Record, err error) {
+func (s *diskSearch) readRecord(ordinal uint64, salt runSalt, expectedPrefix uint64) (record Record, err error) {
 	if segment := s.log.Sealed[s.log.findSealed(ordinal)]; segment != s.segment {
 		if err := s.closeSegment(); err != nil {
 			return Record{}, err
@@ -74,7 +74,7 @@ func (s *diskSearch) readRecord(ordinal, expectedPrefix uint64) (record Record, 
 	if err := readExactly(s.file, s.path, data, int64(index)*int64(RecordBytes)); err != nil {
 		return Record{}, err
 	}
-	hasPrefix := getPrefix(data) == expectedPrefix || isAlias(data) && getSupersededPrefix(data) == expectedPrefix
+	hasPrefix := salt.getPrefix(data) == expectedPrefix || isAlias(data) && salt.getSupersededPrefix(data) == expectedPrefix
 	if !hasValidChecksum(data) || !hasPrefix {
 		return Record{}, &damageError{s.path, fmt.Sprintf("record %d fails its checksum", index)}
 	}

@@ -21,10 +21,10 @@ const (
 // keyHash selects a key's bucket and filter word by its lowest bits, and its filter bits by its highest.
 type keyHash uint64
 
-func hashKey(key *Key) keyHash {
-	high, low := bits.Mul64(
-		binary.LittleEndian.Uint64(key[:])^tableSeeds[0], binary.LittleEndian.Uint64(key[8:])^tableSeeds[1],
-	)
+func hashKey(key *Key) keyHash { return hashWithSeeds(key, tableSeeds[0], tableSeeds[1]) }
+
+func hashWithSeeds(key *Key, firstSeed, secondSeed uint64) keyHash {
+	high, low := bits.Mul64(binary.LittleEndian.Uint64(key[:])^firstSeed, binary.LittleEndian.Uint64(key[8:])^secondSeed)
 	return keyHash(high ^ low)
 }
 

@@ -61,6 +61,7 @@ func (m *machine) checkHeightCanBeServed(image *disk.Memory, storedHeight uint64
 	c.coverage["checks that a height can be served"]++
 	config := replica.Config{Name: m.name, Genesis: m.genesis, ChainID: c.chainID, Options: m.options}
 	config.Options.Store.Salt, config.Options.Signer.Salt = 1, 1
+	config.Options.Ledger.Salt = 1
 	var jobs []func() func()
 	started, err := replica.Open(config, replica.Environment{
 		Clock: newProcess(m), Network: discardingNetwork{}, Disk: image, Verifier: fakeVerifier{},
