@@ -32,6 +32,8 @@ var allChecks = map[string]func(*record, reporter){
 	"payment states follow from the chain":   checkPaymentStates,
 	"lists of holds follow from the chain":   checkHoldLists,
 	"quotas bound a member":                  checkQuotas,
+	"one form of a payment settles":          checkPaymentForms,
+	"an honest firm is included":             checkInclusion,
 	"no validator crashes":                   checkCrashes,
 	"the record is complete":                 checkCompleteness,
 }
@@ -44,7 +46,7 @@ func listViolations(r *record, check string) (violations []string) {
 }
 
 func (b block) getReceipt(index int) receipt {
-	return receipt{b.Operations[index].removeApprovals(), b.Results[index], position{b.Height, index}, b.Hash}
+	return receipt{b.Operations[index].getContent(), b.Results[index], position{b.Height, index}, b.Hash}
 }
 
 // listConsumers returns the first receipt in the chain that consumed each ID. For a leg, that is its group's.
@@ -116,7 +118,7 @@ func checkReceipts(r *record, report reporter) {
 			continue
 		}
 		at := s.Receipt.Position
-		if s.Receipt.Operation != s.Operation.removeApprovals() {
+		if s.Receipt.Operation != s.Operation.getContent() {
 			report("%s answered %v with a receipt for %v", s.Via, s.Operation, s.Receipt.Operation)
 		}
 		if at.Height > uint64(len(r.Chain)) || at.Index >= len(r.Chain[at.Height-1].Operations) ||

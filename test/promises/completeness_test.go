@@ -8,14 +8,17 @@ import (
 
 func listMissingObservations(r *record) []string {
 	counts := countObservations(r)
-	return slices.DeleteFunc(
-		[]string{"settled", "rejected", "cancelled", "conflict", "repeats", "issues", "redemptions",
-			"lookups", "balance reads", "height reads", "streamed blocks", "starts", "holds", "accepts", "rejects",
-			"returns",
-			"groups", "approved", "encrypted", "reads with open holds", "state reads", "fresh reads", "entries",
-			"hold_not_open", "expired", "return_exceeds_original", "key_limit_exceeded", "approval_required",
-			"state settled",
-		}, func(name string) bool { return counts[name] > 0 })
+	names := []string{"settled", "rejected", "cancelled", "conflict", "repeats", "issues", "redemptions",
+		"lookups", "balance reads", "height reads", "streamed blocks", "starts", "holds", "accepts", "rejects",
+		"returns",
+		"groups", "approved", "encrypted", "reads with open holds", "state reads", "fresh reads", "entries",
+		"hold_not_open", "expired", "return_exceeds_original", "key_limit_exceeded", "approval_required",
+		"state settled",
+	}
+	if getProtocolVersion(r, uint64(len(r.Chain))) >= 3 {
+		names = append(names, "precondition_failed", "daily_limit_exceeded")
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return counts[name] > 0 })
 }
 
 // checkCompleteness fails a run in which another check would pass for lack of input.
@@ -25,6 +28,12 @@ func checkCompleteness(r *record, report reporter) {
 	}
 	if len(r.Floods) > 0 && countObservations(r)["flood held back"] == 0 {
 		report("no flood exceeded its quota")
+	}
+	for _, a := range r.Attacks {
+		if blockCount, victimBatchCount := countCensoredBlocks(r, a); len(a.Censors) > 0 &&
+			(blockCount == 0 || victimBatchCount > 0) {
+			report("the censors %v proposed %d blocks, with %d batches of the victim", a.Censors, blockCount, victimBatchCount)
+		}
 	}
 	if len(r.ObserverKeys) > 0 && len(r.ObserverReads) == 0 {
 		report("no observer answered")
@@ -50,6 +59,11 @@ func countObservations(r *record) map[string]int {
 		if v.Source == sourceDuplicateLog {
 			counts["votes of second processes"]++
 		}
+	}
+	for _, a := range r.Attacks {
+		blockCount, _ := countCensoredBlocks(r, a)
+		counts["censored blocks"] += blockCount
+		counts["transfers under attack"] += len(a.Waits)
 	}
 	consumers := listConsumers(r)
 	for _, s := range r.Submissions {
@@ -111,7 +125,8 @@ var reasonNames = map[uint8]string{reasonHoldRequired: "hold_required", reasonHo
 	reasonReturnExceedsOriginal: "return_exceeds_original", reasonLegIDUsed: "leg_id_used",
 	reasonKeyLimitExceeded: "key_limit_exceeded", reasonApprovalRequired: "approval_required",
 	reasonInvalidApproval: "invalid_approval", reasonHoldAccepted: "hold_accepted", reasonHoldRejected: "hold_rejected",
-	reasonWithdrawn: "withdrawn"}
+	reasonWithdrawn: "withdrawn", reasonPreconditionFailed: "precondition_failed",
+	reasonDailyLimitExceeded: "daily_limit_exceeded"}
 
 // countChainedPrecommits counts the precommits that were logged before a quorum had logged those of the height below.
 func countChainedPrecommits(r *record) (count int) {

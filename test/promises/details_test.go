@@ -112,7 +112,7 @@ func (a *audit) encryptMemo(o operation) operation {
 	keys := a.getPairKeys(o.Signer, counterparty)
 	details := encoder{}.addString16(memo).addString8("Dbtr").addString16("").
 		addString8("Nm").addString16(debtorName).addUint8(0).addUint8(0)
-	associated := encoder{}.addString8(o.Signer).addOperation(o.removeApprovals())
+	associated := encoder{}.addString8(o.Signer).addOperation(o.getContent())
 	encrypt := keys.encryptWithGCM
 	if a.padsDetails() {
 		encrypt = keys.encryptPadded

@@ -99,6 +99,14 @@ func (a *audit) runEpisode(random *rand.Rand, faults ...fault) bool {
 		switch f.scope {
 		case scopeAny:
 			count = min(len(free), 1+random.IntN(len(a.validators)/2))
+		case scopeCensors:
+			// The victim's own validator is honest, and as many others censor as the promise allows.
+			if index := slices.IndexFunc(free, func(v *devnet.Validator) bool { return v.Name == victim }); index >= 0 {
+				free[index], free[len(free)-1] = free[len(free)-1], free[index]
+			}
+			for ; count < len(free)-1 && a.getStake(free[count]) <= faultyBudget; count++ {
+				faultyBudget -= a.getStake(free[count])
+			}
 		case scopeFaulty:
 			for limit := min(len(free), 1+random.IntN(len(a.validators)/2)); count < limit &&
 				a.getStake(free[count]) <= faultyBudget; count++ {

@@ -29,6 +29,7 @@ type faultScope int
 const (
 	scopeAny     faultScope = iota // Up to half of the validators: a crash is safe in any number.
 	scopeFaulty                    // Less than a third of stake in an episode: these may forget or repeat votes.
+	scopeCensors                   // As much stake as stays below a third.
 	scopeNetwork                   // Every running validator; only link faults share its episode.
 	scopeLinks                     // No validator; it needs a topology.
 	scopeClients                   // No validator.
@@ -80,6 +81,8 @@ var optionalFaults = []fault{
 	{"start-minority", scopeNetwork, (*injection).startMinority},
 	{"cut-site", scopeLinks, (*injection).cutSite},
 	{"flood", scopeClients, (*injection).floodBeyondQuota},
+	{"flood-at-full-rate", scopeClients, (*injection).floodAtFullRate},
+	{"censor", scopeCensors, (*injection).censorVictim},
 	{"upgrade", scopeNetwork, (*injection).upgradeBinaries},
 	{"upgrade-some", scopeAny, func(i *injection) { i.replaceBinaries(i.targets, i.upgradeCount+1) }},
 	{"downgrade", scopeNetwork, (*injection).downgradeBinary},

@@ -173,6 +173,17 @@ var allForgeries = []forgery{
 			}
 		}
 	}},
+	{"second form of a payment", "one form of a payment settles", func(r *record) {
+		for _, form := range []string{"a", "b"} {
+			appendToChain(r, operation{Signer: "firm-000", ID: "forged" + formMarker + form, Kind: kindTransfer})
+		}
+	}},
+	{"refusal without a precondition", "one outcome per ID", refuseLastOperation(reasonPreconditionFailed)},
+	{"refusal without a daily limit", "one outcome per ID", refuseLastOperation(reasonDailyLimitExceeded)},
+	{"censored transfer", "an honest firm is included", func(r *record) {
+		r.Attacks = []attack{{Waits: []time.Duration{inclusionLimit + 1}}}
+	}},
+	{"censor without a block", "the record is complete", func(r *record) { r.Attacks = []attack{{Censors: []int{1}}} }},
 	{"crash", "no validator crashes", func(r *record) { r.Crashes = []string{"panic"} }},
 	{"no logged votes", "the record is complete", func(r *record) { r.Votes = nil }},
 	{"no lookups", "the record is complete", func(r *record) { r.Lookups = nil }},
@@ -190,6 +201,13 @@ func findSettled(r *record) *submission {
 func appendToChain(r *record, o operation) {
 	r.Chain = append(r.Chain, block{header{Height: uint64(len(r.Chain) + 1)}, []operation{o},
 		[]result{{Outcome: outcomeSettled}}, []batch{{Signer: o.Signer, OperationCount: 1}}})
+}
+
+func refuseLastOperation(reason uint8) func(*record) {
+	return func(r *record) {
+		appendToChain(r, findSettled(r).Operation)
+		r.Chain[len(r.Chain)-1].Results[0] = result{Outcome: outcomeRefused, Reason: reason}
+	}
 }
 
 // appendCopy settles the chain's first settled operation of a kind again, under a new ID and after change.

@@ -30,8 +30,9 @@ const (
 	kindRequireHolds   = 13
 	kindAllowTransfers = 14
 
-	flagEncrypted = 0x80
-	flagApprovals = 0x40
+	flagEncrypted    = 0x80
+	flagApprovals    = 0x40
+	flagPrecondition = 0x20
 
 	outcomeSettled   = 1
 	outcomeRejected  = 2
@@ -60,6 +61,8 @@ const (
 	reasonHoldAccepted          = 44
 	reasonHoldRejected          = 45
 	reasonWithdrawn             = 46
+	reasonDailyLimitExceeded    = 47
+	reasonPreconditionFailed    = 48
 
 	stepPrecommit = 3
 )
@@ -72,7 +75,7 @@ type operation struct {
 	Debit, Credit, Currency, Memo    string
 	IsEncrypted                      bool   // Memo holds encrypted details.
 	Payload                          string // A governance change, an original or the legs.
-	Approvals                        string
+	Approvals, Precondition          string
 }
 
 // fieldsByKind lists the fields that follow created_at.
@@ -107,7 +110,7 @@ type result struct {
 type header struct {
 	Height                                       uint64
 	TimeMs                                       int64
-	OperationCount                               int
+	Proposer, OperationCount                     int
 	Hash, ChainID, Parent, DataHash, ResultsRoot hash
 	StateHash, EpochHash, NextEpochHash          hash
 }
@@ -136,14 +139,15 @@ func getOwner(account string) string {
 	return owner
 }
 
-// removeApprovals returns o as a digest, a receipt or another operation holds it.
-func (o operation) removeApprovals() operation {
+// getContent returns o as a digest, a receipt or another operation holds it.
+func (o operation) getContent() operation {
 	o.Approvals = ""
+	o.Precondition = ""
 	return o
 }
 
 func (o operation) computeDigest() hash {
-	return computeTaggedHash("operation", encoder{}.addString8(o.Signer).addOperation(o.removeApprovals()))
+	return computeTaggedHash("operation", encoder{}.addString8(o.Signer).addOperation(o.getContent()))
 }
 
 // listEmbedded returns the legs of a group, or the original of an accept, reject or return.
@@ -169,7 +173,7 @@ func (o operation) listLegs() []operation {
 func encodeEmbedded(operations ...operation) string {
 	var e encoder
 	for _, o := range operations {
-		e = e.addOperation(o.removeApprovals())
+		e = e.addOperation(o.getContent())
 	}
 	return string(e)
 }
@@ -208,6 +212,9 @@ func (e encoder) addOperation(o operation) encoder {
 	if o.Approvals != "" {
 		kind |= flagApprovals
 	}
+	if o.Precondition != "" {
+		kind |= flagPrecondition
+	}
 	e = e.addUint8(kind).addString8(o.ID).addInt64(o.CreatedAtMs)
 	for _, field := range fieldsByKind[o.Kind] {
 		switch field {
@@ -229,6 +236,9 @@ func (e encoder) addOperation(o operation) encoder {
 	}
 	if o.Approvals != "" {
 		e = e.addString16(o.Approvals)
+	}
+	if o.Precondition != "" {
+		e = e.addString16(o.Precondition)
 	}
 	return e
 }
@@ -304,8 +314,8 @@ func (d *decoder) readString16() string {
 
 func (d *decoder) readOperation(signer string) operation {
 	kind := d.readUint8()
-	o := operation{Signer: signer, Kind: kind &^ (flagEncrypted | flagApprovals), IsEncrypted: kind&flagEncrypted != 0,
-		ID: d.readString8(), CreatedAtMs: int64(d.readUint64())}
+	o := operation{Signer: signer, Kind: kind &^ (flagEncrypted | flagApprovals | flagPrecondition),
+		IsEncrypted: kind&flagEncrypted != 0, ID: d.readString8(), CreatedAtMs: int64(d.readUint64())}
 	fields, isKnown := fieldsByKind[o.Kind]
 	d.require(isKnown, "no client sent kind %d", o.Kind)
 	for _, field := range fields {
@@ -330,6 +340,9 @@ func (d *decoder) readOperation(signer string) operation {
 		o.Approvals = d.readString16()
 		d.require(o.Approvals != "", "operation %q has the approval flag and no approval", o.ID)
 	}
+	if kind&flagPrecondition != 0 {
+		o.Precondition = d.readString16()
+	}
 	return o
 }
 
@@ -347,7 +360,8 @@ func (d *decoder) readHeader() header {
 	start := d.data
 	d.readVersion()
 	h := header{ChainID: d.readHash(), Height: d.readUint64()}
-	d.readBytes(4 + 2) // round, proposer
+	d.readUint32() // round
+	h.Proposer = int(binary.BigEndian.Uint16(d.readBytes(2)))
 	h.TimeMs = int64(d.readUint64())
 	h.Parent, h.DataHash, h.OperationCount, h.ResultsRoot = d.readHash(), d.readHash(), d.readUint32(), d.readHash()
 	h.StateHash, h.EpochHash, h.NextEpochHash = d.readHash(), d.readHash(), d.readHash()

@@ -139,9 +139,9 @@ func (c *httpClient) submitBatch(ctx context.Context, validator int, key ed25519
 	knownHeight := c.getKnownHeight()
 	batch := signBatch(c.record.ChainID, key, time.Now().Add(30*time.Second).UnixMilli(), operations)
 	body := request{"batch": batch, "wait_ms": 3000}
-	if !key.Equal(c.key) {
-		// A validator that has not yet registered the key must refuse it as BEHIND, and not permanently.
-		body["min_height"] = c.clerkKeysHeight.Load()
+	if !key.Equal(c.key) || operations[0].Precondition != "" {
+		// A validator that does not yet know the key or the protocol must refuse it as BEHIND, and not permanently.
+		body["min_height"] = max(c.clerkKeysHeight.Load(), c.protocolV3Height.Load())
 	}
 	err := c.callMethod(ctx, validator, "Submit", body, &answer)
 	var receipts []receipt

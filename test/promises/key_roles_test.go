@@ -13,17 +13,19 @@ const (
 	clerkApprovalThreshold = maxAmount / 3
 )
 
+// firmsPerChange keeps a change within its limited size.
+const firmsPerChange = 20
+
 type paymentKey struct {
-	Member  string
-	IsClerk bool
+	Member                 string
+	IsClerk, HasDailyLimit bool
 }
 
 // signingKeys holds, for each member that has signed an operation, its distinct keys among the signatures.
 type signingKeys map[string]map[hash]paymentKey
 
-// enablePayments gives each firm its clerk key, and lets the workload use the operations of protocol 2.
+// enablePayments gives each firm its further keys, and lets the workload use the operations of protocol 2.
 func (a *audit) enablePayments() {
-	const firmsPerChange = 30 // A change has a limited size.
 	a.changeMutex.Lock()
 	defer a.changeMutex.Unlock()
 	for members := range slices.Chunk(a.members, firmsPerChange) {
@@ -37,10 +39,10 @@ func (a *audit) enablePayments() {
 			actions = append(actions,
 				action{
 					Kind: "set_payment_keys", Name: member.Name,
-					PaymentKeys: []hash{getPublicKey(clients.http.key), clerkKey},
+					PaymentKeys: []hash{getPublicKey(clients.http.key), clerkKey, getPublicKey(clients.dailyKey)},
 				},
 				action{Kind: "set_key_role", Name: member.Name, Suffix: role})
-			newKeys = append(newKeys, clients.clerkKey)
+			newKeys = append(newKeys, clients.clerkKey, clients.dailyKey)
 		}
 		a.clerkKeysHeight.Store(a.submitChange(actions, newKeys...))
 	}

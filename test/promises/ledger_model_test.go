@@ -3,6 +3,7 @@ package promises
 import (
 	"cmp"
 	"maps"
+	"strings"
 	"time"
 
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
@@ -21,10 +22,13 @@ type ledgerModel struct {
 	currencies   map[string]string
 	supply       map[string]int64
 	consumed     map[operationKey]receipt
+	idsByKey     map[string]operationKey // By id_key, the consumed IDs that a precondition may name.
 	openHolds    map[operation]bool
 	returnable   map[operation]*returnablePayment
 	holdEnds     map[operation]holdEnd // Those that the ledger records. A hold of protocol 3 starts with its expiry.
-	entries      []entry               // Those of the current block that change a balance.
+	aliases      map[alias]aliasRecord
+	dailySums    map[dailySumKey]int64
+	entries      []entry // Those of the current block that change a balance.
 }
 
 type returnablePayment struct {
@@ -43,7 +47,8 @@ func newLedgerModel(r *record) *ledgerModel {
 	m := &ledgerModel{record: r, retentionMs: retention.Milliseconds(), accounts: map[string]account{},
 		currencies: map[string]string{}, supply: map[string]int64{}, consumed: map[operationKey]receipt{},
 		openHolds: map[operation]bool{}, returnable: map[operation]*returnablePayment{},
-		holdEnds: map[operation]holdEnd{}}
+		holdEnds: map[operation]holdEnd{}, aliases: map[alias]aliasRecord{}, dailySums: map[dailySumKey]int64{},
+		idsByKey: map[string]operationKey{}}
 	for _, opening := range r.Genesis.Accounts {
 		m.openAccount(opening.Account, opening.Currency, opening.Balance)
 	}
@@ -80,21 +85,33 @@ func (m *ledgerModel) executeBlock(b block) (expected []result) {
 	return expected
 }
 
-// executeOperation recomputes every result but a refusal for a cause other than the operation's age.
+// executeOperation recomputes every result but a refusal of the batch, or of a creation time in the future.
 func (m *ledgerModel) executeOperation(signed operation, batchKey hash, actual receipt) result {
-	o := signed.removeApprovals()
-	if actual.Result.Outcome == outcomeRefused && actual.Result.Reason != reasonCreatedTooLongAgo {
+	o := signed.getContent()
+	if actual.Result.Outcome == outcomeRefused && !isModelledRefusal(actual.Result.Reason) {
 		return actual.Result
 	}
 	if m.isTooOld(o.CreatedAtMs) {
 		return result{Outcome: outcomeRefused, Reason: reasonCreatedTooLongAgo}
 	}
-	if original, found := m.consumed[o.getKey()]; found {
+	original, isConsumed := m.consumed[o.getKey()]
+	isCancelled := isConsumed && original.Result.Outcome == outcomeCancelled
+	if (!isConsumed || isCancelled) && !m.isPreconditionMet(signed) {
+		return result{Outcome: outcomeRefused, Reason: reasonPreconditionFailed}
+	}
+	if isCancelled {
+		m.recordAliases(signed, actual.Position.Height, true)
+	}
+	if isConsumed {
 		if original.Operation == o || original.Operation.Kind == kindCancel || o.Kind == kindCancel {
 			return result{original.Result.Outcome, original.Result.Reason, original.Position}
 		}
 		return result{Outcome: outcomeConflict, Original: original.Position}
 	}
+	if m.exceedsDailyLimit(o, batchKey) {
+		return result{Outcome: outcomeRefused, Reason: reasonDailyLimitExceeded}
+	}
+	m.recordAliases(signed, actual.Position.Height, false)
 	expected := result{Outcome: outcomeSettled}
 	keys, reason := m.listSigningKeys(signed, batchKey)
 	switch reason = cmp.Or(m.findLegIDReason(o), reason, findRoleReason(o, keys), m.findReason(o, keys)); {
@@ -104,14 +121,28 @@ func (m *ledgerModel) executeOperation(signed operation, batchKey hash, actual r
 		expected = result{Outcome: outcomeRejected, Reason: reason}
 	default:
 		m.applyOperation(o)
+		m.dailySums[m.getDailySumKey(batchKey)] += o.Amount
 	}
 	for _, consumed := range listGroupIDs(o, expected, m.version) {
 		if _, found := m.consumed[consumed.getKey()]; !found {
-			m.consumed[consumed.getKey()] = receipt{consumed, expected, actual.Position, actual.BlockHash}
+			m.consumeID(receipt{consumed, expected, actual.Position, actual.BlockHash})
 		}
 	}
-	m.consumed[o.getKey()] = receipt{o, expected, actual.Position, actual.BlockHash}
+	m.consumeID(receipt{o, expected, actual.Position, actual.BlockHash})
 	return expected
+}
+
+// isModelledRefusal reports whether the workload provokes refusals with reason.
+func isModelledRefusal(reason uint8) bool {
+	return reason == reasonCreatedTooLongAgo || reason == reasonDailyLimitExceeded || reason == reasonPreconditionFailed
+}
+
+func (m *ledgerModel) consumeID(r receipt) {
+	key := r.Operation.getKey()
+	m.consumed[key] = r
+	if strings.Contains(key.ID, formMarker) {
+		m.idsByKey[computeIDKey(key)] = key
+	}
 }
 
 // listGroupIDs returns an operation for each further ID that a group with r consumes, unless that ID is used already.

@@ -210,7 +210,7 @@ func checkPaymentInvariants(r *record, report reporter) {
 			if b.Results[index] != (result{Outcome: outcomeSettled}) {
 				continue
 			}
-			o, embedded := signed.removeApprovals(), signed.listEmbedded()
+			o, embedded := signed.getContent(), signed.listEmbedded()
 			for _, settled := range append(o.listLegs(), o) {
 				if isPaid[settled.getKey()] {
 					report("%v settled again in block %d", settled, b.Height)

@@ -75,6 +75,7 @@ type audit struct {
 	clients    map[string]signerClients
 	random     *rand.Rand // Used only to derive other sources.
 
+	censorPath     string // Empty unless a fault is censor.
 	submitters     sync.WaitGroup
 	httpSlots      chan struct{}
 	idCounts       map[string]int
@@ -86,10 +87,12 @@ type audit struct {
 	downValidators []*devnet.Validator // Killed by kill-minority or swap-minority; no recovery starts them.
 	savedReceipts  []*client.Receipt   // A sample, for a new verifier at the end.
 
+	attackCount         atomic.Int64
 	backlogCount        atomic.Int64  // SDK submissions without a result.
 	activatesProtocolV3 atomic.Bool   // Each SDK changes the form of its details when it next reads the members.
 	usesProtocolV2      atomic.Bool   // The clients may use the operations of protocol 2.
 	clerkKeysHeight     atomic.Uint64 // The height from which every clerk key is registered.
+	protocolV3Height    atomic.Uint64 // The height from which daily limits apply, or 0 before protocol 3.
 	cipherKeys          sync.Map      // The keys of each pair of members.
 	observerMutex       sync.Mutex    // Serializes the faults of observers.
 	changeMutex         sync.Mutex    // Serializes governance changes, and guards the fields below.
@@ -165,6 +168,9 @@ func newAudit(t *testing.T) *audit {
 	a.record = record{Genesis: genesis, ChainID: network.ChainID, Streams: map[string][]uint64{},
 		Duplicated: map[int]bool{},
 		Plaintexts: map[string]string{}, PaymentKeys: map[hash]paymentKey{}}
+	if strings.Contains(*script+*faultNames, "censor") {
+		a.censorPath = buildCensor(t)
+	}
 	a.members, a.validators = network.Members[:*validatorCount], network.Validators[:*validatorCount]
 	for _, v := range a.validators {
 		v.SetBinary(getBinary(0))
@@ -193,7 +199,9 @@ func (a *audit) newSDK(config client.Config) *client.Client {
 func (a *audit) addClients(config client.Config) {
 	_, clerkKey, err := ed25519.GenerateKey(nil)
 	require.NoError(a.t, err)
-	clients := signerClients{sdk: a.newSDK(config), http: newHTTPClient(a, config), clerkKey: clerkKey}
+	_, dailyKey, err := ed25519.GenerateKey(nil)
+	require.NoError(a.t, err)
+	clients := signerClients{sdk: a.newSDK(config), http: newHTTPClient(a, config), clerkKey: clerkKey, dailyKey: dailyKey}
 	if *earlierBinaryPaths != "" {
 		config.PublicMemos = true
 		clients.publicSDK = a.newSDK(config)
@@ -201,6 +209,7 @@ func (a *audit) addClients(config client.Config) {
 	a.clients[config.Signer] = clients
 	a.record.PaymentKeys[getPublicKey(clients.http.key)] = paymentKey{Member: config.Signer}
 	a.record.PaymentKeys[getPublicKey(clerkKey)] = paymentKey{Member: config.Signer, IsClerk: true}
+	a.record.PaymentKeys[getPublicKey(dailyKey)] = paymentKey{Member: config.Signer, HasDailyLimit: true}
 }
 
 func deriveRandom(parent *rand.Rand) *rand.Rand {
@@ -230,6 +239,7 @@ func (a *audit) recordRun() {
 	a.resolvePending(func(o operation) operation { return o })
 	if *earlierBinaryPaths == "" {
 		a.enablePayments()
+		a.enableControls()
 		a.admitObservers()
 	}
 	for _, v := range a.validators {

@@ -244,7 +244,7 @@ func (v *proofVerifier) verifyRanges(
 		d := decoder{data: r.Results}
 		for len(d.data) > 0 && d.err == nil && len(receipts) < len(operations) {
 			at := position{h.Height, r.FirstIndex + len(leaves)}
-			next := receipt{operations[len(receipts)].removeApprovals(), d.readResult(), at, h.Hash}
+			next := receipt{operations[len(receipts)].getContent(), d.readResult(), at, h.Hash}
 			receipts, leaves = append(receipts, next), append(leaves, computeLeaf(next.Operation, next.Result))
 		}
 		if len(leaves) == 1 {

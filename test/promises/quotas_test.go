@@ -62,7 +62,9 @@ func (i *injection) floodBeyondQuota() {
 	}()
 	for batchCount, isDone := 0, false; !isDone; batchCount++ {
 		validator := i.random.IntN(len(i.members))
-		senders.Go(func() { i.sendFloodBatch(validator, fmt.Sprintf("flood-%d-%d", f.FromHeight, batchCount)) })
+		senders.Go(func() {
+			i.sendFloodBatch(validator, fmt.Sprintf("flood-%d-%d", f.FromHeight, batchCount), floodBatchOperations)
+		})
 		select {
 		case <-isHonestDone:
 			isDone = true
@@ -74,10 +76,10 @@ func (i *injection) floodBeyondQuota() {
 	addEntry(&i.recorder, &i.record.Floods, f)
 }
 
-func (a *audit) sendFloodBatch(validator int, idPrefix string) {
+func (a *audit) sendFloodBatch(validator int, idPrefix string, operationCount int) {
 	c := a.clients[devnet.IssuerName].http
 	var operations []operation
-	for index := range floodBatchOperations {
+	for index := range operationCount {
 		o := operation{Signer: devnet.IssuerName, ID: fmt.Sprint(idPrefix, "-", index), Kind: kindIssue,
 			CreatedAtMs: time.Now().UnixMilli(), Credit: devnet.IssuerName + "/EUR", Currency: "EUR", Amount: 1}
 		operations = append(operations, o)

@@ -33,6 +33,7 @@ type record struct {
 	// PaymentKeys holds the member of each payment key, and its role.
 	PaymentKeys   map[hash]paymentKey
 	Floods        []flood
+	Attacks       []attack
 	Streams       map[string][]uint64 // The heights that each block stream delivered.
 	Starts        []processStart
 	LostIntervals []lostInterval

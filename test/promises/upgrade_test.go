@@ -108,6 +108,7 @@ func (i *injection) activateProtocolV3() {
 		declarations = append(declarations, action{Kind: "declare_protocol", Name: member.Name, Value: 3})
 	}
 	i.activateProtocol(3, declarations...)
+	i.enableControls()
 }
 
 func (a *audit) getCandidate() *devnet.Validator { return a.network.Validators[len(a.validators)] }

@@ -33,6 +33,7 @@ type signerClients struct {
 	publicSDK *client.Client // It sends the plaintext memos of protocol 1, and is nil on a newer chain.
 	http      *httpClient
 	clerkKey  ed25519.PrivateKey // A second payment key, with limits.
+	dailyKey  ed25519.PrivateKey // A third, with a daily limit.
 }
 
 func (a *audit) addSubmission(s submission) {
@@ -65,7 +66,7 @@ func convertReceipt(r *client.Receipt) *receipt {
 func (a *audit) convertOperation(o operation) client.Operation {
 	converted := client.Operation{Kind: client.Kind(o.Kind), ID: o.ID, CreatedAtMs: o.CreatedAtMs, Debit: o.Debit,
 		Credit: o.Credit, Currency: o.Currency, Amount: o.Amount, ExpiresAtMs: o.ExpiresAtMs, Payload: o.Payload,
-		Approvals: o.Approvals}
+		Approvals: o.Approvals, Precondition: o.Precondition}
 	switch {
 	case !o.IsEncrypted:
 		converted.Memo = o.Memo
@@ -116,7 +117,7 @@ func (a *audit) submitBySDK(o operation) <-chan submission {
 			a.saveReceipt(r)
 		}
 		_, isPending := errors.AsType[*client.PendingError](err)
-		if err != nil && (!isPending || isRefused) && (r == nil || r.Result.Reason != reasonCreatedTooLongAgo) {
+		if err != nil && (!isPending || isRefused) && (r == nil || !isModelledRefusal(uint8(r.Result.Reason))) {
 			s.Failure = err.Error()
 		}
 		if isRefused && !isPending {
@@ -213,6 +214,10 @@ func (a *audit) pickSubmitted(random *rand.Rand) (o operation) {
 func (a *audit) submitScenario(random *rand.Rand) {
 	if a.usesProtocolV2.Load() && random.IntN(100) < paymentScenarioPercent {
 		a.startPaymentScenario(random)
+		return
+	}
+	if a.protocolV3Height.Load() > 0 && random.IntN(100) < controlScenarioPercent {
+		a.startControlScenario(random)
 		return
 	}
 	o := a.buildOperation(random)
