@@ -3,8 +3,15 @@ package submission
 import "time"
 
 const (
+	// A batch of smallBatchBytes crosses between sites within one initial congestion window. From a gap of busyBatchGap
+	// the validators' CPU time for each batch matters more, and the limit grows with the network's pending bytes, which
+	// are the square of the gap, up to largeBatchBytes. See journal/batch-size.md.
+	smallBatchBytes, largeBatchBytes = 12 << 10, 48 << 10
+	busyBatchGap                     = 25 * time.Millisecond
+	// minBatchesPerCredit keeps small the batches of a firm that sends too little to keep its connections warm.
+	minBatchesPerCredit = 48
 	// A validator's credit counts only within these bounds, so that a faulty one cannot stop the client.
-	minCreditBytes = 2 * maxOperationsBytes
+	minCreditBytes = 2 * smallBatchBytes
 	maxBatchGap    = 200 * time.Millisecond
 	// batchOverheadBytes is about the size of a batch's header and signature.
 	batchOverheadBytes = 160
@@ -39,6 +46,13 @@ func (f *flowControl) getSendTime(canGrow bool) time.Time {
 		return f.pausedUntil
 	}
 	return getLater(f.pausedUntil, f.lastBatchAt.Add(max(f.minGap, min(f.credit.BatchGap, maxBatchGap))))
+}
+
+// getMaxBatchBytes returns the size of the operations at which a batch ends.
+func (f *flowControl) getMaxBatchBytes() int {
+	ratio := max(1, float64(f.credit.BatchGap)/float64(busyBatchGap))
+	byteCount := min(smallBatchBytes*ratio*ratio, float64(f.credit.ByteCount/minBatchesPerCredit), largeBatchBytes)
+	return max(smallBatchBytes, int(byteCount))
 }
 
 // hasCapacity reports whether a further batch may be outstanding. A stall or a full refusal allows only one batch.

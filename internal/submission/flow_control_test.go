@@ -1,6 +1,8 @@
 package submission
 
 import (
+	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -115,5 +117,33 @@ func TestAdvertisedGapIsKeptUpToItsBound(t *testing.T) {
 		}
 		n.finishLoad()
 		require.InDelta(t, float64(1200*time.Millisecond/expected), n.validators[0].batchCount, 3)
+	}
+}
+
+func TestBatchesGrowOnlyForABusyFirmInABusyNetwork(t *testing.T) {
+	for name, test := range map[string]struct {
+		credit        Credit
+		expectedBytes int
+	}{
+		"idle network":  {Credit{ByteCount: 8 << 20, BatchGap: busyBatchGap}, smallBatchBytes},
+		"small firm":    {Credit{ByteCount: 256 << 10, BatchGap: 4 * busyBatchGap}, smallBatchBytes},
+		"busy":          {Credit{ByteCount: 8 << 20, BatchGap: 3 * busyBatchGap / 2}, 27 << 10},
+		"faulty credit": {Credit{ByteCount: math.MaxUint64, BatchGap: math.MaxInt64}, largeBatchBytes},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newCreditedNetwork(t, test.credit)
+			n.isStalled = true
+			for index := range 3000 {
+				cancel := chain.Operation{Kind: chain.KindCancel, ID: fmt.Sprintf("%036d", index), CreatedAtMs: 1}
+				require.NoError(t, n.machine.Enqueue(n.now, cancel, n.now))
+				n.advanceMachine()
+			}
+			n.runFor(commitDelay)
+			var largestBytes int
+			for _, batch := range n.sessions[0].waiting {
+				largestBytes = max(largestBytes, len(batch.Encoded))
+			}
+			require.InDelta(t, test.expectedBytes, largestBytes, 2*batchOverheadBytes)
+		})
 	}
 }

@@ -53,7 +53,7 @@ func (m *Machine[Token]) Enqueue(now time.Time, operation chain.Operation, token
 	case m.queue.pendingCount == 0:
 		m.Connect(now)
 	}
-	m.queue.addOperation(now, &m.config, operation, token)
+	m.queue.addOperation(now, &m.config, m.flow.getMaxBatchBytes(), operation, token)
 	return nil
 }
 

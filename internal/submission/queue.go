@@ -11,10 +11,6 @@ import (
 	"github.com/wickerline/wickerline/internal/codec"
 )
 
-// maxOperationsBytes lets a batch cross between sites within one initial congestion window. A larger
-// batch would save under a microsecond of signature checking per transfer.
-const maxOperationsBytes = 12 << 10
-
 // submission is a group of operations that is signed, sent and resent as one batch.
 type submission[Token any] struct {
 	operations []chain.Operation
@@ -66,7 +62,9 @@ type queue[Token any] struct {
 
 // addOperation appends to the last submission while that is unsigned and has space, or else to a new one. Cancels have
 // submissions of their own, ahead of the others.
-func (q *queue[Token]) addOperation(now time.Time, config *Config, operation chain.Operation, token Token) {
+func (q *queue[Token]) addOperation(
+	now time.Time, config *Config, maxBatchBytes int, operation chain.Operation, token Token,
+) {
 	q.scratch.Buffer = q.scratch.Buffer[:0]
 	operation.EncodeTo(&q.scratch)
 	var last *submission[Token]
@@ -78,7 +76,7 @@ func (q *queue[Token]) addOperation(now time.Time, config *Config, operation cha
 		last = q.unsent[endIndex-1]
 	}
 	if last == nil || last.element == nil || last.batches != nil || len(last.operations) >= config.MaxBatchOperations ||
-		last.byteCount+len(q.scratch.Buffer) > maxOperationsBytes || now.Sub(last.openedAt) > config.Timeout/16 {
+		last.byteCount+len(q.scratch.Buffer) > maxBatchBytes || now.Sub(last.openedAt) > config.Timeout/16 {
 		last = &submission[Token]{openedAt: now, batchLoad: batchLoad{hasOnlyCancels: isCancel}}
 		last.element = q.waiting.PushBack(last)
 		q.unsent = slices.Insert(q.unsent, endIndex, last)
