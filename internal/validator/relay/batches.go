@@ -65,7 +65,9 @@ func (r *Router) sendAccepted(batch *chain.Batch) {
 		switch {
 		case stripedPath == pathBackup && state.handedBytes >= component.StripedBytes &&
 			!state.backupBudget.TryCharge(r.env.Clock.GetMonotonic(), len(batch.Encoded), backupBytesPerSecond):
-		case len(batch.Encoded) >= component.BulkBytes: // The origin's own bulk connections keep their congestion windows.
+		case len(batch.Encoded) >= component.BulkBytes && !state.isHighLoad:
+			// The origin's own bulk connections keep their congestion windows. Under high load the collectors' do too,
+			// and a busy origin could not send a copy to every site.
 			r.broadcastOnPath(stripedPath, batches)
 		case state.handedBytes >= component.StripedBytes:
 			request := wire.Relayed{Hop: wire.HopCollect, Path: stripedPath}
