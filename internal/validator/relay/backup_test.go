@@ -75,3 +75,21 @@ func TestPulledBatchReachesTheLocalSiteOnceHoweverManyMembersHavePulledIt(t *tes
 	require.LessOrEqual(t, m.countSiteCopies(0), siteSize-1+2*len(stripedPaths))
 	require.Zero(t, m.crossingCounts)
 }
+
+func TestBulkBatchesGoThroughCollectorsUnderHighLoad(t *testing.T) {
+	var remoteFrameCount int
+	m := newMesh(t)
+	m.setHighLoad(true)
+	const batchCount = 8
+	for extraBytes := range batchCount {
+		expected := m.sendBatch(0, component.BulkBytes+extraBytes)
+		for _, frame := range m.sent[0] {
+			if receiver, _ := m.epoch.FindValidator(frame.peer); receiver >= siteSize {
+				remoteFrameCount++
+			}
+		}
+		m.runFor(200 * time.Millisecond)
+		m.requireDeliveryToAll(0, expected)
+	}
+	require.LessOrEqual(t, remoteFrameCount, batchCount*(siteCount-1), "only as the collector of one of two paths")
+}
