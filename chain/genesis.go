@@ -12,7 +12,7 @@ import (
 
 // Limits and defaults of the genesis file.
 const (
-	DefaultPipelineDepth = 6
+	DefaultPipelineDepth = 8
 	MaxPipelineDepth     = 8
 	MaxPaymentKeys       = 16
 )

@@ -243,6 +243,7 @@ func (l *vectorLedger) listHoldPageVectors(header *chain.Header) (vectors []hold
 
 func TestPaymentStateVectorsAreCurrent(t *testing.T) {
 	genesis := ledgertest.NewGenesis(4, 4)
+	genesis.PipelineDepth = 6 // The published vectors do not follow the default.
 	genesis.Parameters.ProtocolVersion = chain.ProtocolV3
 	l := &vectorLedger{
 		Ledger: mustGet(ledger.Open(disk.NewMemory(), genesis, chainID, ledger.Options{})), t: t,

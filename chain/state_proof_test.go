@@ -69,6 +69,7 @@ func (v *stateProofVector) verifyProof() (answer stateProofAnswer) {
 func buildStateProofVectors(t *testing.T) (vectors []stateProofVector) {
 	const owner, closed = "firm-001", "firm-001/account-2"
 	genesis := ledgertest.NewGenesis(4, 160)
+	genesis.PipelineDepth = 6 // The published vectors do not follow the default.
 	genesis.Parameters.ProtocolVersion = chain.ProtocolV2
 	for index := range genesis.Accounts {
 		genesis.Accounts[index].Balance = int64(index-9) * int64(index-9) << 46
