@@ -17,7 +17,9 @@ func claimAbstention(view component.View, table *peers.Table, state *heightState
 			(state.stall.count == 0 || state.epoch != view.Epoch || table.GetVerdict(view, validator) != peers.VerdictFailed)
 	})
 	round := state.machine.GetRound()
-	isOptional := round == 0 && state.height <= view.Fence && state.stall.count == 0
+	// A validator that has just started stalls at a height whose certificate has preceded its connections.
+	isStalled := state.stall.count > 0 && table.GetNetworkHeight() < state.height
+	isOptional := round == 0 && state.height <= view.Fence && !isStalled
 	if !state.machine.CanAbstain() || isOptional && table.CanPeersCommit(view) {
 		return nil
 	}
