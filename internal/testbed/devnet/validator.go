@@ -20,7 +20,7 @@ import (
 
 const (
 	stopTimeout = 20 * time.Second
-	// With fewer than sharedCoreThreshold cores per validator, each gets GOMAXPROCS=2: more threads
+	// On one machine with fewer than sharedCoreThreshold cores per validator, each gets GOMAXPROCS=2: more threads
 	// would only add wake-ups.
 	sharedCoreThreshold = 4
 	logTailBytes        = 2000
@@ -121,7 +121,7 @@ func (v *Validator) Start() error {
 		defer logFile.Close()
 		command := exec.Command(v.binaryPath, append(slices.Clip(v.arguments), "--home", v.Directory)...)
 		command.Stdout, command.Stderr = logFile, logFile
-		if runtime.NumCPU() < sharedCoreThreshold*len(v.network.Validators) {
+		if !v.network.HasHosts && runtime.NumCPU() < sharedCoreThreshold*len(v.network.Validators) {
 			limit := "GOMAXPROCS=2"
 			if v.network.shouldPin() {
 				limit = "GOMAXPROCS=1" // A second thread on the same core only adds wake-ups.
