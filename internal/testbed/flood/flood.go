@@ -22,8 +22,9 @@ import (
 )
 
 const (
-	senderCount = 3
-	retryDelay  = 20 * time.Millisecond
+	// Enough senders for inFlightOperations reach the quota. More would only add refusals.
+	inFlightOperations, maxSenderCount = 3000, 16
+	retryDelay                         = 20 * time.Millisecond
 	// repeatedPairCount exceeds what a validator's ID index holds in memory, so most repeats need disk reads.
 	repeatedPairCount = 150_000
 )
@@ -71,10 +72,14 @@ func (f *Flood) SubmitBatches(ctx context.Context) error {
 	if Kinds[f.Kind] == nil {
 		return fmt.Errorf("flood kind %q is unknown; expected settled, rejected, refused or repeated", f.Kind)
 	}
+	if f.BatchOperations < 1 {
+		return fmt.Errorf("a batch must have at least 1 operation, not %d", f.BatchOperations)
+	}
 	certificate, err := credential.BuildCertificate(f.Firm.Name, f.Firm.PaymentKey)
 	if err != nil {
 		return err
 	}
+	senderCount := min(max(inFlightOperations/f.BatchOperations, 1), maxSenderCount)
 	transport := &http.Transport{
 		DialContext: f.Network.GetDialer(f.Firm.Site), MaxIdleConnsPerHost: senderCount,
 		TLSClientConfig: &tls.Config{Certificates: []tls.Certificate{certificate}, InsecureSkipVerify: true},
