@@ -32,16 +32,11 @@ const (
 // getAllowance returns the bytes of unconfirmed batches of signer that a block may hold. Under a minimum block
 // interval a block has more time for a fetch, and a batch that it omits waits longer.
 func (p *Pool) getAllowance(view component.View, signer string) int {
-	if view.Now < p.marks[signer].Until || signer == p.FindDominantSigner() {
+	if view.Now < p.marks[signer].Until {
 		return 0
 	}
 	return maxUnconfirmedBytes * int(1+2*view.Epoch.Parameters.MinBlockIntervalMs/time.Second.Milliseconds())
 }
-
-// FindDominantSigner returns the signer with a backlog that exceeds all other pending batches together, or "". While TCP
-// is in slow start its batches reach the last site up to a second late, and that site would wait for a block that names
-// one. So it has no allowance, and needs the report of every reachable site. See journal/quotas.md.
-func (p *Pool) FindDominantSigner() string { return p.mempool.FindMajoritySigner(4 * maxUnconfirmedBytes) }
 
 func (p *Pool) markSigner(now time.Duration, signer string) {
 	if mark := p.marks[signer]; now >= mark.Until {
@@ -69,9 +64,11 @@ func (p *Pool) isHub(site, index int) bool {
 // of its hubs has reported, since its other members can fetch that without crossing a link. The own site holds every
 // batch, and so does one with a hub of peer protocol 1, which sends no reports.
 //
-// A quorum suffices, except for a dominant signer.
+// A quorum suffices, except for a signer whose backlog exceeds all others together. Its megabytes reach the last site
+// up to a second later while TCP is in slow start, and that site's clients and proposers would wait for them.
 func (p *Pool) buildConfirmationTest(view component.View) func(e *entry, signer string) bool {
 	mesh := p.peers.Mesh
+	_, pendingBytes := p.GetSize()
 	var assumedStake, reportingStake uint64
 	stakesBySite := make([]uint64, len(view.Epoch.Sites))
 	for site := range stakesBySite {
@@ -99,8 +96,9 @@ func (p *Pool) buildConfirmationTest(view component.View) func(e *entry, signer 
 			}
 		}
 		remainingShare := 1 - float64(view.Now-e.createdAt)/float64(confirmationTimeout)
+		isDominant := 2*p.mempool.GetSignerBytes(signer) > pendingBytes+4*maxUnconfirmedBytes
 		return 3*float64(stake) > 2*float64(view.Epoch.GetTotalStake())*remainingShare &&
-			(signer != p.FindDominantSigner() || float64(stake) >= float64(assumedStake+reportingStake)*remainingShare)
+			(!isDominant || float64(stake) >= float64(assumedStake+reportingStake)*remainingShare)
 	}
 }
 

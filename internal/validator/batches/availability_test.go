@@ -92,14 +92,14 @@ func TestBacklogThatExceedsAllOthersWaitsForTheLastSite(t *testing.T) {
 			f.pool.peers.RemovePeer(f.sender)
 			f.pool.peers.UpdateRelays(f.View, nil)
 		},
-		"others have a backlog too": func(f *fixture, _ []*chain.Batch) { f.poolBatches(f.signLargeBatches(t, 2, 41)...) },
+		"others have a backlog too": func(f *fixture, _ []*chain.Batch) { f.poolBatches(f.signLargeBatches(t, 2, 20)...) },
 	} {
 		f := newFixture(t)
 		backlog := f.signLargeBatches(t, 1, 40)
 		f.poolBatches(backlog...)
 		f.receiveReport(1, backlog...)
 		f.receiveReport(2, backlog...)
-		require.Zero(t, f.countSelected(), name)
+		require.Equal(t, maxUnconfirmedBytes/len(backlog[0].Encoded), f.countSelected(), name)
 		release(f, backlog)
 		require.GreaterOrEqual(t, f.countSelected(), len(backlog), name)
 	}

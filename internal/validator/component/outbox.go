@@ -75,7 +75,7 @@ func (o *Outbox) SendHeartbeat(peer string) { o.Enqueue(peer, ClassControl, nil,
 // Enqueue queues an encoded message for the first Flush at or after deadline.
 func (o *Outbox) Enqueue(peer string, class Class, message []byte, deadline time.Duration) {
 	if class == ClassData && len(message) >= BulkBytes {
-		o.SendBulk(peer, message)
+		o.sendBulk(peer, message)
 		return
 	}
 	queue := o.queues[peer]
@@ -90,8 +90,7 @@ func (o *Outbox) Enqueue(peer string, class Class, message []byte, deadline time
 	}
 }
 
-// SendBulk sends an encoded message at once on the bulk connection, where it delays no vote.
-func (o *Outbox) SendBulk(peer string, message []byte) {
+func (o *Outbox) sendBulk(peer string, message []byte) {
 	o.FrameCounts[ClassData]++
 	o.network.Send(peer, true, wire.JoinFrame(o.SenderHeight, message))
 }

@@ -64,8 +64,6 @@ type Pool struct {
 	queues      map[string]*signerQueue
 	signers     []string // The keys of queues, in insertion order.
 	bytes       int
-	// majoritySigner is the last signer that had more than half of bytes after an Add.
-	majoritySigner string
 	// nextSigner is the index in signers at which takeOldest starts.
 	nextSigner int
 	// committed keeps late copies of recently committed batches from being proposed again.
@@ -132,9 +130,6 @@ func (p *Pool) Add(batch *chain.Batch, limits Limits, isRelayed bool) error {
 	queue.bytes, queue.earliestDeadlineMs = queue.bytes+len(batch.Encoded), min(queue.earliestDeadlineMs,
 		batch.DeadlineMs)
 	p.bytes += len(batch.Encoded)
-	if 2*queue.bytes > p.bytes {
-		p.majoritySigner = batch.Signer
-	}
 	p.bySignature[getSignatureSuffix(batch.Encoded)] = batch
 	cost, _ := prepared.GetCost(batch)
 	queue.cost.Add(cost, 1)
@@ -155,15 +150,6 @@ func (p *Pool) GetSignerBytes(signer string) int {
 		return queue.bytes
 	}
 	return 0
-}
-
-// FindMajoritySigner returns the signer that has more than minBytes pending, and more than all others together, or "".
-// One that gets there by the removal of others' batches counts from its next Add.
-func (p *Pool) FindMajoritySigner(minBytes int) string {
-	if p.GetSignerBytes(p.majoritySigner) > max(minBytes, p.bytes/2) {
-		return p.majoritySigner
-	}
-	return ""
 }
 
 // GetSignerCost returns the sum of the costs of a signer's pending batches.

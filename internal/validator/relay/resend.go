@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"slices"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
@@ -49,11 +48,6 @@ func (r *Router) deliverRequest(sent recentSend) {
 	case sent.batches != nil:
 		if r.epoch.GetSiteIndex(sent.relay) != r.site {
 			r.env.Outbox.CrossSiteBatchBytes += uint64(countBytes(sent.batches))
-			isOfOther := func(batch *chain.Batch) bool { return batch.Signer != r.DominantSigner }
-			if !slices.ContainsFunc(sent.batches, isOfOther) {
-				r.env.Outbox.SendBulk(r.getName(sent.relay), wire.EncodeMessage(sent.request))
-				return
-			}
 		}
 		r.env.Outbox.Send(r.getName(sent.relay), component.ClassData, sent.request)
 	default:

@@ -72,11 +72,8 @@ type Router struct {
 	votes     voteState
 	direct    directExchange
 	// recentSends holds the requests of the last resendWindow, oldest first.
-	// DominantSigner is that of package batches, or "". Its batches cross links on the bulk connections, since many small
-	// ones would fill the congestion windows of those that carry votes.
-	DominantSigner string
-	recentSends    []recentSend
-	resendBudget   component.Budget
+	recentSends  []recentSend
+	resendBudget component.Budget
 }
 
 // NewRouter returns a router. Call SetTip before any other method.

@@ -26,17 +26,14 @@ type emptyBlockLog struct{}
 func (emptyBlockLog) GetRange() (base, height uint64) { return 1, 0 }
 
 type sentFrame struct {
-	peer   string
-	isBulk bool
-	data   []byte
+	peer string
+	data []byte
 }
 
 // frameLog is a component.Network that records the frames.
 type frameLog []sentFrame
 
-func (l *frameLog) Send(peer string, isBulk bool, frame []byte) {
-	*l = append(*l, sentFrame{peer, isBulk, frame})
-}
+func (l *frameLog) Send(peer string, _ bool, frame []byte) { *l = append(*l, sentFrame{peer, frame}) }
 
 // mesh connects routers without delay. Validator i is in site i / siteSize.
 type mesh struct {
@@ -425,18 +422,4 @@ func TestBatchesLeaveTheSiteAfterTheConfiguredBundleInterval(t *testing.T) {
 	require.Zero(t, m.crossingCounts)
 	m.runFor(2 * distributionDelay)
 	m.requireDeliveryToAll(0, batch)
-}
-
-func TestOnlyADominantSignersSmallBatchesLeaveTheConsensusConnections(t *testing.T) {
-	m := newMesh(t)
-	isSentInBulk := func(batches ...*chain.Batch) bool {
-		m.sent[0] = nil
-		m.routers[0].broadcastOnPath(pathFastest, batches)
-		return slices.ContainsFunc(m.sent[0], func(frame sentFrame) bool { return frame.isBulk })
-	}
-	require.False(t, isSentInBulk(m.buildBatch(1, 300)))
-	m.routers[0].DominantSigner = m.getName(1)
-	require.True(t, isSentInBulk(m.buildBatch(1, 300)))
-	require.False(t, isSentInBulk(m.buildBatch(2, 300)))
-	require.False(t, isSentInBulk(m.buildBatch(1, 300), m.buildBatch(2, 300)), "the other batch would queue behind")
 }

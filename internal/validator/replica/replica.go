@@ -112,7 +112,6 @@ func (r *Replica) Advance() (time.Duration, error) {
 		for !r.hasStopped() && r.advanceHeights() {
 		}
 		r.advanceCatchUp()
-		r.router.DominantSigner = r.pool.FindDominantSigner()
 		r.sendBatches(r.admission.ReleaseBatches(r.getView()))
 		r.reporter.Advance(r.getView(), r.pipeline.ListNextProposers)
 	}
