@@ -15,7 +15,7 @@ const (
 	Invalid
 )
 
-// Action is work for the caller: Sign, ScheduleTimeout or Decide.
+// Action is work for the caller: Sign, ScheduleTimeout, Decide or ReportEvidence.
 type Action interface{ isAction() }
 
 // Sign asks for a vote to be signed, persisted and sent.
@@ -36,6 +36,12 @@ type Decide struct {
 	Certificate *chain.Certificate
 }
 
+// ReportEvidence passes on an equivocation, at most one per validator.
+type ReportEvidence struct {
+	Evidence chain.Evidence
+}
+
+func (ReportEvidence) isAction()  {}
 func (Sign) isAction()            {}
 func (ScheduleTimeout) isAction() {}
 func (Decide) isAction()          {}
@@ -61,7 +67,6 @@ type Machine struct {
 	hasAbstained bool
 	// isScheduled, indexed by step, implements the paper's "for the first time" in the current round.
 	isScheduled [chain.StepPrecommit + 1]bool
-	actions     []Action
 }
 
 // NewMachine returns the state of height in round 0, inactive and not signing.

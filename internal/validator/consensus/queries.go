@@ -130,12 +130,5 @@ func (m *Machine) ListVotesOf(validator int) (votes []chain.Vote) {
 	return votes
 }
 
-// TakeEvidence returns the equivocations found since the last call, at most one per validator.
-func (m *Machine) TakeEvidence() []chain.Evidence {
-	evidence := m.evidence
-	m.evidence = nil
-	return evidence
-}
-
 // GetLock returns the prevote quorum behind the last precommit for a block, or nil.
 func (m *Machine) GetLock() *chain.Certificate { return m.lock }

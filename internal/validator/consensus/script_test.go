@@ -259,17 +259,13 @@ func (s *script) performActions() {
 				s.printLine("schedule %s timeout of round %d", action.Step, action.Round)
 			case consensus.Decide:
 				s.printLine("decide %s", formatGroup(action.Certificate))
+			case consensus.ReportEvidence:
+				first, second := action.Evidence.First, action.Evidence.Second
+				require.Equal(s.t, s.epoch.Validators[first.Validator].ConsensusKey, action.Evidence.Key)
+				s.printLine("evidence against %d: %s and %s",
+					first.Validator, formatBallot(first.Ballot), formatBallot(second.Ballot))
 			}
 		}
-	}
-	for _, evidence := range s.machine.TakeEvidence() {
-		require.Equal(s.t, s.epoch.Validators[evidence.First.Validator].ConsensusKey, evidence.Key)
-		s.printLine(
-			"evidence against %d: %s and %s",
-			evidence.First.Validator,
-			formatBallot(evidence.First.Ballot),
-			formatBallot(evidence.Second.Ballot),
-		)
 	}
 }
 

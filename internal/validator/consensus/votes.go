@@ -62,7 +62,8 @@ type voteKeeper struct {
 	// blockQuorums holds the highest prevote quorum of each block, by decreasing round.
 	blockQuorums      []*chain.Certificate
 	commitCertificate *chain.Certificate
-	evidence          []chain.Evidence
+	// actions is the result of the next Advance.
+	actions []Action
 }
 
 // getRound returns nil for a round outside the retained range.
@@ -173,10 +174,8 @@ func (k *voteKeeper) recordQuorum(quorum *chain.Certificate) {
 func (k *voteKeeper) checkConflict(first, second chain.Vote) {
 	if voter := &k.voters[first.Validator]; first.ConflictsWith(second.Ballot) && !voter.isEquivocator {
 		voter.isEquivocator = true
-		k.evidence = append(
-			k.evidence,
-			chain.Evidence{Key: k.epoch.Validators[first.Validator].ConsensusKey, First: first, Second: second},
-		)
+		key := k.epoch.Validators[first.Validator].ConsensusKey
+		k.actions = append(k.actions, ReportEvidence{chain.Evidence{Key: key, First: first, Second: second}})
 	}
 }
 

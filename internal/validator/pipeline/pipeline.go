@@ -126,15 +126,15 @@ func (p *Pipeline) AdvanceHeight(view component.View, height uint64) (step Step)
 			step.HasChanged = true
 		case consensus.Decide:
 			certificate = action.Certificate
+		case consensus.ReportEvidence:
+			evidence := action.Evidence
+			if p.evidence.reportEvidence(evidence) {
+				step.OwnVotes = append(step.OwnVotes, evidence.First, evidence.Second)
+			}
+			p.selector.Penalties.RecordOutcome(view, state.getName(evidence.First.Validator), proposers.OutcomeFaulty)
 		}
 	}
 	step.Unsigned = append(step.Unsigned, claimAbstention(view, p.peers, state)...)
-	for _, evidence := range state.machine.TakeEvidence() {
-		if p.evidence.reportEvidence(evidence) {
-			step.OwnVotes = append(step.OwnVotes, evidence.First, evidence.Second)
-		}
-		p.selector.Penalties.RecordOutcome(view, state.getName(evidence.First.Validator), proposers.OutcomeFaulty)
-	}
 	if certificate != nil {
 		step.Decision = p.decideHeight(view, state, certificate)
 	} else if proposal := p.proposer.proposeIfDue(view, p.heights, state); proposal != nil {
