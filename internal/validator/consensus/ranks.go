@@ -11,8 +11,9 @@ func (m *Machine) ReplaceProposal(proposal Proposal) bool {
 	return m.AddProposal(proposal)
 }
 
-// IsQuorumImpossible reports whether the votes of step, in one of the first rounds, are split so that no value can get
-// a quorum from the validators that have yet to vote and are expected to. The step's timeout then waits for nothing.
+// IsQuorumImpossible reports whether the votes of step, in one of the first rounds, are split so that no block can get
+// a quorum from the validators that have yet to vote and are expected to. The step's timeout then waits for nothing: a
+// quorum for nil would have the same effect.
 func (m *Machine) IsQuorumImpossible(step chain.Step, isExpected func(validator int) bool) bool {
 	counted := m.findTally(m.round, step)
 	if m.round >= ShortcutRoundCount || len(counted.blockHashes) < 2 || counted.quorum != nil {
@@ -20,7 +21,7 @@ func (m *Machine) IsQuorumImpossible(step chain.Step, isExpected func(validator 
 	}
 	outstandingStake := counted.sumOutstandingStake(m.epoch, isExpected)
 	for _, blockHash := range counted.blockHashes {
-		if m.epoch.IsQuorum(counted.stakeByBlock[blockHash] + outstandingStake) {
+		if !blockHash.IsZero() && m.epoch.IsQuorum(counted.stakeByBlock[blockHash]+outstandingStake) {
 			return false
 		}
 	}

@@ -17,7 +17,7 @@ func (p *Pipeline) HandleVotes(view component.View, sender peers.Source, message
 	p.peers.Participation.RecordVoters(view, message.Height, message.Signers)
 	isAggregate, isRemote := sender.IsFirstHand && len(message.Signatures) > 1, p.peers.Mesh.IsRemote(sender.Peer)
 	if isAggregate && !isRemote {
-		p.retransmitter.siteDeliveredAt = view.Now
+		p.retransmitter.recordSiteDelivery(view.Now)
 	}
 	state := p.findOrQueue(sender, message, message.Height, message.Signers, arrivalMs)
 	if state == nil {
@@ -28,7 +28,7 @@ func (p *Pipeline) HandleVotes(view component.View, sender peers.Source, message
 	if err != nil {
 		sender.ChargeFailedChecks(view.Now, len(message.Signatures))
 	} else if isAggregate && isRemote && !hadQuorum && state.machine.GetQuorum(message.Round, message.Step) != nil {
-		p.retransmitter.recordRemoteQuorum(state)
+		p.retransmitter.recordRemoteQuorum(view, p.heights, state)
 	}
 	return err
 }

@@ -246,7 +246,7 @@ func TestTimeoutsGrowWithTheRoundUpToTheirLimits(t *testing.T) {
 		chain.StepPropose: maxProposeTimeout, chain.StepPrevote: maxVoteTimeout,
 	} {
 		first := policy.getTimeout(step, 0, chain.Parameters{}, trips, 0)
-		require.Equal(t, first*5/4, policy.getTimeout(step, 1, chain.Parameters{}, trips, 0))
+		require.Equal(t, first*3/2, policy.getTimeout(step, 1, chain.Parameters{}, trips, 0))
 		require.Equal(t, limit, policy.getTimeout(step, chain.MaxRound, chain.Parameters{}, trips, 0))
 	}
 }

@@ -25,10 +25,14 @@ const (
 type stallState struct {
 	nextAt time.Duration
 	count  int
+	// repeatCount counts the retransmissions in repeatRound. A new round shows that votes have arrived.
+	repeatCount int
+	repeatRound int32
 	// votedAt is when this validator's last vote at the height first left.
 	votedAt time.Duration
-	// overtakenAt is when a higher height first had a certificate.
-	overtakenAt monotonic.Optional
+	// overtakenAt is when the height was first known to have a certificate that the relays have not delivered.
+	overtakenAt             monotonic.Optional
+	hasRequestedCertificate bool
 	// gapAt is when another validator was first known to hold the missing proposal.
 	gapAt           monotonic.Optional
 	hasRequestedGap bool
@@ -43,15 +47,26 @@ type retransmitter struct {
 	certificates []*chain.Certificate
 	// siteDeliveredAt is when a validator of the local site last delivered aggregated votes.
 	siteDeliveredAt time.Duration
-	// isSiteSilent holds the result of recordRemoteQuorum until the next turn.
+	// isSiteSilent lasts from recordRemoteQuorum until the next such delivery, and so does the direct exchange.
 	isSiteSilent bool
+}
+
+func (r *retransmitter) recordSiteDelivery(now time.Duration) {
+	r.siteDeliveredAt = now
+	r.isSiteSilent = false
 }
 
 // recordRemoteQuorum follows a new quorum of state that another site has sent on request. If the local relays have
 // delivered nothing during the stall, they drop what this validator needs, and every further height would stall too.
-func (r *retransmitter) recordRemoteQuorum(state *heightState) {
-	if state.stall.count > 0 && r.siteDeliveredAt < state.dueAt.GetOr(0) {
-		r.isSiteSilent = true
+func (r *retransmitter) recordRemoteQuorum(view component.View, heights window, state *heightState) {
+	hasRequested := state.stall.count > 0 || state.stall.hasRequestedCertificate
+	hasNeighbors := len(view.Epoch.GetSiteMembers(r.peers.Mesh.GetSite())) > 1
+	if r.isSiteSilent || !hasRequested || !hasNeighbors || r.siteDeliveredAt >= state.dueAt.GetOr(0) {
+		return
+	}
+	r.isSiteSilent = true
+	for _, other := range heights {
+		r.requestMessages(other)
 	}
 }
 
@@ -76,25 +91,22 @@ func (r *retransmitter) sendCertificates(now time.Duration, peer *peers.Peer, he
 // and transit validators that may have lost them, and then directly to everyone.
 func (r *retransmitter) retransmitIfStalled(view component.View, heights window) (turn component.Turn) {
 	r.requestSkippedProposals(view.Now, heights)
-	if r.isSiteSilent {
-		r.isSiteSilent = false
-		turn.AreVotesLost = true
-		for _, state := range heights {
-			r.requestMessages(state)
-		}
-	}
+	turn.AreVotesLost = r.isSiteSilent
 	state := heights.getActive()
 	if !state.dueAt.IsSet() {
 		return turn
 	}
-	// The signers of a higher height's certificate have precommitted this one, so the relays have lost its certificate.
+	// The signers of a higher height's certificate have precommitted this one.
 	hasCertificate := func(other *heightState) bool { return other.machine.GetCommitCertificate() != nil }
-	isOvertaken := !hasCertificate(state) && slices.ContainsFunc(heights, hasCertificate)
+	isDecided := r.peers.GetNetworkHeight() >= state.height || slices.ContainsFunc(heights[1:], hasCertificate)
+	isRepairable := !r.peers.IsFarBehind(view) && len(r.peers.ListPeers()) > 0
+	if isDecided && isRepairable && !hasCertificate(state) && !state.stall.hasRequestedCertificate &&
+		r.env.HasReached(view.Now, state.stall.overtakenAt.SetIfAbsent(view.Now)+r.peers.GetMargin()) {
+		state.stall.hasRequestedCertificate = true
+		r.requestMessages(state)
+	}
 	if state.stall.count == 0 {
 		state.stall.nextAt = r.computeFirstDeadline(view, state)
-		if isOvertaken {
-			state.stall.nextAt = min(state.stall.nextAt, state.stall.overtakenAt.SetIfAbsent(view.Now)+r.peers.GetMargin())
-		}
 	}
 	if !r.env.HasReached(view.Now, state.stall.nextAt) {
 		return turn
@@ -105,21 +117,25 @@ func (r *retransmitter) retransmitIfStalled(view component.View, heights window)
 		return turn
 	}
 	state.stall.count++
-	interval := retransmitInterval * time.Duration(min(state.stall.count/2, 3))
+	if round := state.machine.GetRound(); round != state.stall.repeatRound {
+		state.stall.repeatRound = round
+		state.stall.repeatCount = 0
+	}
+	state.stall.repeatCount++
+	interval := retransmitInterval * time.Duration(min(state.stall.repeatCount/2, 3))
 	state.stall.nextAt = view.Now + max(roundTrip+r.getMargin(), interval)
 	r.env.WakeAt(state.stall.nextAt)
-	isDecided := r.peers.GetNetworkHeight() >= state.height
-	if isDecided && r.peers.IsFarBehind(view) || len(r.peers.ListPeers()) == 0 {
+	if !isRepairable {
 		return turn
 	}
 	r.env.Emit(event.Retransmitted{Height: state.height})
 	r.requestMessages(state)
 	switch {
-	case isDecided && hasCertificate(state), state.stall.count == 1 && (isDecided || isOvertaken):
+	case isDecided && (hasCertificate(state) || state.stall.count == 1):
 		return turn // The others need no vote, unless nearly all who claim that are faulty.
-	case state.stall.count == 1:
+	case state.stall.repeatCount == 1:
 		repeatVotes(heights, func(vote chain.Vote) { turn.RepeatedVotes = append(turn.RepeatedVotes, vote) })
-	case state.stall.count == 2:
+	case state.stall.repeatCount == 2:
 		turn.AreVotesLost = turn.AreVotesLost || r.areVotesLost(view, state)
 		repeatVotes(heights, r.sendToAll)
 	default:
@@ -164,7 +180,7 @@ func (r *retransmitter) requestSkippedProposals(now time.Duration, heights windo
 		state.stall.hasRequestedGap = r.env.HasReached(now, gapAt+r.peers.GetMargin())
 		if state.stall.hasRequestedGap {
 			request := &wire.Stalled{Height: state.height, Round: state.machine.GetRound()}
-			sendRequest(r.env, request, append(holders, r.chooseNeighbor(state.height)))
+			sendRequest(r.env, request, append(slices.Concat(holders, state.drawPeers(r.peers, 0)), r.chooseNeighbor(state.height)))
 		}
 	}
 }
@@ -177,6 +193,9 @@ func (r *retransmitter) requestOverdueProposal(state *heightState) {
 		var holders []*peers.Peer
 		for offset := range uint64(askedPeerCount) {
 			holders = append(holders, r.chooseNeighbor(state.drawPeerSeed(offset)))
+		}
+		if t.skipCount > 1 { // No substitute has proposed either, so perhaps only this site lacks the proposal.
+			holders = append(holders, state.drawPeers(r.peers, t.skipCount)...)
 		}
 		sendRequest(r.env, &wire.Stalled{Height: state.height, Round: t.round}, holders)
 	}

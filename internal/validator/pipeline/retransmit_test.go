@@ -46,7 +46,11 @@ func TestQuorumFromAnotherSiteStartsADirectExchangeOnlyIfTheLocalSiteWasSilentDu
 				f.receiveVotes(neighbor, f.SignCertificate(chain.Ballot{Step: chain.StepPrevote, Height: 2}, 1, 2, 3))
 			}
 			f.receiveVotes(test.sender, f.SignCertificate(chain.Ballot{Step: chain.StepPrevote, Height: 1}, 1, 2, 3))
-			require.Equal(t, test.expectsExchange, f.pipeline.FinishTurn(f.View).AreVotesLost)
+			for range 2 {
+				require.Equal(t, test.expectsExchange, f.pipeline.FinishTurn(f.View).AreVotesLost)
+			}
+			f.receiveVotes(neighbor, f.SignCertificate(chain.Ballot{Step: chain.StepPrevote, Height: 3}, 1, 2, 3))
+			require.False(t, f.pipeline.FinishTurn(f.View).AreVotesLost, "a local delivery ends the renewals")
 		})
 	}
 }
@@ -69,4 +73,55 @@ func TestValidatorThatLacksOnlyTheDecidedBlockRepeatsNoVotes(t *testing.T) {
 		hasRepeated := slices.ContainsFunc(sent, func(votes *wire.Votes) bool { return votes.Signers.Has(0) })
 		require.Equal(t, !hasCertificate, hasRepeated, "has the certificate: %t", hasCertificate)
 	}
+}
+
+// takeStalledReceivers returns the peers that have been asked for the messages of height since the last call.
+func (f *fixture) takeStalledReceivers(height uint64) (receivers []string) {
+	f.View.Now += 10 * time.Millisecond
+	requests, names := componenttest.ListMessages[*wire.Stalled](f.TakeSent())
+	for index, request := range requests {
+		if request.Height == height {
+			receivers = append(receivers, names[index])
+		}
+	}
+	return receivers
+}
+
+func TestCertificateThatTheNetworkHasIsRequestedBeforeTheNextRetransmission(t *testing.T) {
+	f := newFixture(t)
+	f.waitForStallCount(4)
+	f.TakeSent()
+	for _, peer := range f.table.ListPeers() {
+		f.table.RecordFrame(f.View, peer, 1)
+	}
+	f.table.RunTick(f.View)
+	f.pipeline.FinishTurn(f.View)
+	f.View.Now += f.table.GetMargin()
+	f.pipeline.FinishTurn(f.View)
+	require.Equal(t, 4, f.pipeline.heights.getActive().stall.count)
+	require.NotEmpty(t, f.takeStalledReceivers(1))
+}
+
+func TestFirstRepeatOfEachRoundGoesToTheRelays(t *testing.T) {
+	f := newFixture(t)
+	state := f.pipeline.heights.getActive()
+	f.waitForStallCount(2)
+	state.machine.HandleTimeout(0, chain.StepPrecommit)
+	state.machine.HandleTimeout(1, chain.StepPropose)
+	f.advanceHeight(1)
+	f.View.Now += time.Minute
+	require.NotEmpty(t, f.pipeline.FinishTurn(f.View).RepeatedVotes)
+}
+
+func TestProposalThatItsChildHasOvertakenIsAlsoRequestedFromOtherPeersThanTheChildsProposer(t *testing.T) {
+	f := newFixtureWithSites(t, 4)
+	blocks := f.BuildChain(make([]*chain.Batch, f.Env.PipelineDepth)...)
+	index := slices.IndexFunc(blocks[1:], func(block *chain.CommittedBlock) bool { return f.getProposer(block) != 0 })
+	child := blocks[index+1]
+	child.Header.Proposer = f.getProposer(child)
+	f.receiveProposal(child.Manifest)
+	f.pipeline.FinishTurn(f.View)
+	f.View.Now += f.table.GetMargin()
+	f.pipeline.FinishTurn(f.View)
+	require.Len(t, f.takeStalledReceivers(child.Header.Height-1), askedPeerCount)
 }

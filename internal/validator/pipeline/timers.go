@@ -77,7 +77,7 @@ func (t *timekeeper) expireTimers(view component.View, state *heightState) {
 			deadline = view.Now + t.policy.getTimeout(step, timer.round, parameters, t.getRoundTrips(), t.env.GetLateness())
 		}
 		if proposal := state.getProposal(); proposal != nil && proposal != timer.proposal &&
-			step == chain.StepPropose && t.policy.options.ProposeTimeout == 0 {
+			step == chain.StepPropose && (t.policy.options.ProposeTimeout == 0 || timer.round > 0) {
 			deadline = max(deadline, view.Now+fetchTimeout+t.env.GetLateness())
 			timer.proposal = proposal
 		}

@@ -57,14 +57,18 @@ func (t *timingPolicy) getTimeout(
 	step chain.Step, round int32, parameters chain.Parameters, trips roundTrips, lateness time.Duration,
 ) time.Duration {
 	base, limit := processingMargin/2+trips.local/2, maxVoteTimeout
-	if step == chain.StepPropose {
+	switch step {
+	case chain.StepPrevote:
+		base += trips.network // The missing voters may be fetching the block. A split round ends without this timeout.
+	case chain.StepPropose:
 		// The proposer may start its round one way later, and its proposal takes one way to arrive.
 		// All sites use the same round trip, so that they time out together and the round does not split.
 		derived := processingMargin + trips.network + getMinBlockInterval(parameters)/2 + lateness
 		base, limit = cmp.Or(t.options.ProposeTimeout, derived), max(maxProposeTimeout, t.options.ProposeTimeout)
+	default:
 	}
 	for count := int32(0); count < round && base < limit; count++ {
-		base += base / 4
+		base += base / 2
 	}
 	if step == chain.StepPrecommit && round >= consensus.ShortcutRoundCount {
 		return 2 * min(base, limit) // A peer may lock until its prevote timeout, and must then be heard.

@@ -92,6 +92,15 @@ func TestSplitPrevotesEndOnlyAShortcutRoundWithoutItsTimeout(t *testing.T) {
 	}
 }
 
+func TestPrevotesThatOnlyNilCanWinEndTheStepWithoutItsTimeout(t *testing.T) {
+	f := newFixture(t)
+	f.pipeline.heights.getActive().machine.HandleTimeout(0, chain.StepPropose)
+	f.receiveVotes(1, f.SignCertificate(chain.Ballot{Step: chain.StepPrevote, Height: 1}, 1))
+	f.receiveVotes(2, f.SignCertificate(chain.Ballot{Step: chain.StepPrevote, Height: 1, BlockHash: chain.Hash{1}}, 2))
+	f.advanceHeight(1)
+	require.Contains(t, f.ownBallots, chain.Ballot{Step: chain.StepPrecommit, Height: 1})
+}
+
 func TestEvidenceFromAPeerSkipsTheEquivocatorInAdvance(t *testing.T) {
 	f, block := newOrderFixture(t)
 	height, proposer := block.Header.Height, f.getProposer(block)

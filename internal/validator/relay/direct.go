@@ -21,9 +21,10 @@ type directExchange struct {
 	budget   component.Budget
 }
 
-// startDirectExchange asks every validator for direct copies, and sends them this validator's, unless it does already.
+// startDirectExchange asks every validator for direct copies, and sends them this validator's. It renews an exchange
+// only in the second half of its duration.
 func (r *Router) startDirectExchange() {
-	if r.direct.endTimes[r.env.Name] <= r.env.Clock.GetMonotonic() {
+	if r.direct.endTimes[r.env.Name] <= r.env.Clock.GetMonotonic()+directDuration/2 {
 		r.env.Emit(event.DirectExchangeStarted{Height: r.height + 1})
 		r.HandleDirectRequest(r.env.Name)
 		r.mesh.SendToMatching(new(wire.DirectRequest), func(index, _ int) bool { return !r.mesh.FindMember(index).IsLegacy })
