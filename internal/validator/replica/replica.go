@@ -157,13 +157,16 @@ func (r *Replica) advanceHeights() (hasChanged bool) {
 			return false
 		}
 		r.voter.QueueMessages(step.Unsigned)
-		if len(step.OwnVotes) > 0 {
-			r.updateSigning(step.OwnVotes...)
+		for _, vote := range step.OwnVotes {
+			r.voter.Rejoin.CheckOwnVote(view, vote)
 		}
 		if step.Decision != nil {
 			r.peers.Participation.RecordVoters(view, height, r.router.ListVoters(height))
 			r.appendDecision(step.Decision)
 			return true
+		}
+		if len(step.OwnVotes) > 0 { // After a decision the voter has a height that the pipeline lacks, until moveWindow.
+			r.updateSigning()
 		}
 		hasChanged = hasChanged || step.HasChanged
 		r.sendOwnMessages()
