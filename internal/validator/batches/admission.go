@@ -29,6 +29,7 @@ type Admission struct {
 // Commit describes a decided block.
 type Commit struct {
 	BatchIDs   []chain.Hash
+	Batches    []*chain.Batch
 	BatchBytes int
 	TimeMs     int64
 	// Delay is the time since its proposal. It is 0 for a downloaded block.
@@ -56,6 +57,7 @@ func (a *Admission) GetCredits() *mempool.Credits { return a.backlog.Controller.
 // RecordCommit adapts the credits to a decided block, removes its batches from the pool, and calls ResendBatches.
 func (a *Admission) RecordCommit(view component.View, commit Commit) component.Broadcast {
 	a.backlog.Controller.RecordCommit(view.Now, commit.BatchBytes, commit.Delay, a.pool.describeNetwork(view))
+	a.backlog.Controller.RecordMajority(commit.Batches)
 	a.pool.removeCommitted(view, commit)
 	return a.ResendBatches(view)
 }

@@ -62,8 +62,9 @@ func (p *Pool) HasEligible(isEligible func(*chain.Batch) bool) bool {
 	return p.mempool.HasEligible(isEligible)
 }
 
-// IsHighLoad reports whether the rate of commits has reached highLoadRate. Only decided blocks raise that rate.
-func (p *Pool) IsHighLoad() bool { return p.backlog.Controller.GetCommitRate() >= highLoadRate }
+// IsHighLoad reports whether the rate of commits has reached highLoadRate. Only decided blocks raise that rate, and no
+// single firm: its flood or payroll would delay every other firm's batches.
+func (p *Pool) IsHighLoad() bool { return p.backlog.Controller.GetSharedRate() >= highLoadRate }
 
 // addBatch inserts a verified batch. With isDeferred it stays out of this validator's blocks for arrivalMargin, unless
 // it is confirmed. Under high load every batch does, for twice as long.

@@ -83,8 +83,8 @@ type CreditController struct {
 	intervalStart, intervalEnd time.Duration
 	// demands holds the decaying peak of each signer's pending bytes.
 	demands map[string]int
-	// committedBytes decays with the time constant targetHorizon.
-	committedBytes int
+	// committedBytes, and majorityBytes of them, decay with the time constant targetHorizon.
+	committedBytes, majorityBytes int
 	// progressAt is the time of the last commit, or the last time at which nothing was pending.
 	progressAt time.Duration
 }
@@ -96,8 +96,31 @@ func newCreditController(pool *Pool) *CreditController {
 // GetCredits returns the current credits, or nil before the first are computed. It is safe from any goroutine.
 func (c *CreditController) GetCredits() *Credits { return c.credits.Load() }
 
-// GetCommitRate returns the recent rate of commits in bytes per second.
-func (c *CreditController) GetCommitRate() int { return c.committedBytes }
+// GetSharedRate returns the recent rate of commits in bytes per second, without each block's majority signer.
+func (c *CreditController) GetSharedRate() int { return c.committedBytes - c.majorityBytes }
+
+// RecordMajority takes the batches of a decided block, and records the bytes of a signer that has more than half.
+func (c *CreditController) RecordMajority(batches []*chain.Batch) {
+	var leader string // By the majority vote of Boyer and Moore.
+	var leadBytes, leaderBytes, totalBytes int
+	for _, batch := range batches {
+		if batch.Signer == leader {
+			leadBytes += len(batch.Encoded)
+		} else if leadBytes -= len(batch.Encoded); leadBytes < 0 {
+			leader = batch.Signer
+			leadBytes = -leadBytes
+		}
+	}
+	for _, batch := range batches {
+		totalBytes += len(batch.Encoded)
+		if batch.Signer == leader {
+			leaderBytes += len(batch.Encoded)
+		}
+	}
+	if 2*leaderBytes > totalBytes {
+		c.majorityBytes += leaderBytes
+	}
+}
 
 // GetIntervalEnd returns the time at which the credits change.
 func (c *CreditController) GetIntervalEnd() time.Duration { return c.intervalEnd }
@@ -128,7 +151,9 @@ func (c *CreditController) updateCredits(now time.Duration, network Network) *Cr
 	}
 	elapsed := now - c.intervalStart
 	c.intervalStart, c.intervalEnd = now, now+network.FeedbackDelay
-	c.committedBytes = int(float64(c.committedBytes) * math.Exp(-elapsed.Seconds()/targetHorizon.Seconds()))
+	remainingShare := math.Exp(-elapsed.Seconds() / targetHorizon.Seconds())
+	c.committedBytes = int(float64(c.committedBytes) * remainingShare)
+	c.majorityBytes = int(float64(c.majorityBytes) * remainingShare)
 	if c.pool.bytes == 0 {
 		c.progressAt = now
 	}

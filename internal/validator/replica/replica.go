@@ -211,7 +211,7 @@ func (r *Replica) appendDecision(decision *commitlog.Decision) {
 	}
 	broadcast := r.admission.RecordCommit(r.getView(), batches.Commit{
 		BatchIDs: decision.Block.BatchIDs, BatchBytes: decision.BatchBytes, TimeMs: decision.TimeMs,
-		Delay: decision.Delay,
+		Batches: decision.Block.Batches, Delay: decision.Delay,
 	})
 	r.downloader.RecordDecision(decision.Height)
 	r.moveWindow()
