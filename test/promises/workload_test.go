@@ -37,6 +37,11 @@ type signerClients struct {
 }
 
 func (a *audit) addSubmission(s submission) {
+	// Submit passes on only 1 KiB a second of batches that are too old. The ID still needs a receipt from a retry.
+	if strings.Contains(s.Failure, "created_too_long_ago: every operation") &&
+		time.Since(time.UnixMilli(s.Operation.CreatedAtMs)) > *idRetention {
+		s.Failure = ""
+	}
 	if s.Receipt != nil {
 		a.addSighting(s.Via, s.Receipt.Position.Height, s.Receipt.BlockHash)
 		s.IsTooOld = s.Receipt.Result.Reason == reasonCreatedTooLongAgo
