@@ -17,9 +17,7 @@ const (
 	MaxRank = 15
 	// RunLength consecutive heights have the same candidates under protocol 2. Within a run, a block need not wait until
 	// its parent has crossed a link and has been executed again. See journal/throughput.md.
-	RunLength = 2
-	// runsPerSite consecutive runs have their proposers in one site.
-	runsPerSite = 2
+	RunLength = 4
 
 	goldenRatio = 0x9E3779B97F4A7C15 // 2^64 divided by the golden ratio.
 	// lapsPerRound keeps round 1 from reusing the proposer of the next height.
@@ -87,10 +85,8 @@ func (s Schedule) GetCandidate(round int32, rank int) int {
 		return s.getEarlyProposerV1(round)
 	}
 	siteCount := uint64(len(s.epoch.Sites))
-	step = s.height/RunLength/runsPerSite + uint64(round)
 	lap := step / siteCount
 	phase := mixBits(lap/lapsPerPhase*siteCount + step%siteCount)
-	phase += s.height / RunLength % runsPerSite << 63
 	offset := phase + (lap+uint64(round)*lapsPerRound+uint64(rank))*goldenRatio
 	// The first substitute is in the same site, so that each of the two learns at once of what the other does.
 	return findValidator(s.epoch, nil, computeFraction(step+uint64(max(rank-1, 0)), siteCount, offset))
