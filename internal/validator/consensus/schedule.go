@@ -17,7 +17,7 @@ const (
 	MaxRank = 15
 	// RunLength consecutive heights have the same candidates under protocol 2. Within a run, a block need not wait until
 	// its parent has crossed a link and has been executed again. See journal/throughput.md.
-	RunLength = 4
+	RunLength = 2
 
 	goldenRatio = 0x9E3779B97F4A7C15 // 2^64 divided by the golden ratio.
 	// lapsPerRound keeps round 1 from reusing the proposer of the next height.
