@@ -21,7 +21,7 @@ func runInParallel(jobCount int, job func(index int)) {
 			unfinished.Done()
 		}
 	}
-	for range min(jobCount, max(1, runtime.GOMAXPROCS(0)-1), maxParallelWorkers) - 1 {
+	for range min(jobCount, runtime.GOMAXPROCS(0), maxParallelWorkers) - 1 {
 		go takeJobs()
 	}
 	takeJobs()

@@ -80,7 +80,7 @@ func (p *Pool) addBatch(view component.View, batch *chain.Batch, isRelayed, isDe
 	}
 	switch {
 	case p.IsHighLoad():
-		added.deferredUntil = view.Now + min(130*time.Millisecond, p.peers.GetNetworkRoundTrip())
+		added.deferredUntil = view.Now + min(2*arrivalMargin, p.peers.GetNetworkRoundTrip())
 	case isDeferred:
 		added.deferredUntil = view.Now + min(arrivalMargin, p.peers.GetNetworkRoundTrip())
 	}
