@@ -33,9 +33,9 @@ type turn struct {
 	// expected is the candidate that has been awaited since expectedAt.
 	expected   int
 	expectedAt monotonic.Optional
-	// skipCount counts the candidates skipped as overdue, the last of them, skipped, at skippedAt.
-	skipCount, skipped int
-	skippedAt          time.Duration
+	// skipCount counts the candidates skipped as overdue, the last of them at skippedAt.
+	skipCount int
+	skippedAt time.Duration
 	// requestedSkipCount was skipCount when the local site was last asked for the proposal.
 	requestedSkipCount int
 	isEnded            bool
@@ -254,11 +254,8 @@ func (w *turnWatcher) computeDeadline(view component.View, state *heightState, c
 
 func (w *turnWatcher) skipExpected(view component.View, state *heightState) {
 	t := &state.turn
-	if expected := t.selection.GetExpected(); !t.wasIdle {
-		state.overdue.Set(expected)
-	}
+	state.overdue.Set(t.selection.GetExpected())
 	t.skipCount++
-	t.skipped = t.selection.GetExpected()
 	t.skippedAt = view.Now
 	w.selector.SkipOverdue(view, t.selection)
 	w.env.WakeAt(view.Now)
