@@ -87,9 +87,10 @@ func (s *Selector) notifySkipped(view component.View, r *Round) {
 		if isNear && peer.FenceHeight != component.InfiniteFence || !s.cannotPropose(view, r, validator) {
 			r.notified = append(r.notified, peer)
 			s.sendSkip(view, r, validator, r.certificate)
+			roundTrip := s.peers.GetRoundTrip(view, peer)
 			if r.suspected.Has(validator) && !r.overdue.Has(validator) && r.epoch == view.Epoch &&
-				s.peers.GetVerdict(view, validator) != peers.VerdictFailed {
-				r.answeredAt.Set(max(r.answeredAt.GetOr(view.Now), view.Now+s.peers.GetRoundTrip(view, peer)))
+				s.peers.GetVerdict(view, validator) != peers.VerdictFailed && roundTrip < peers.LateRoundTrip {
+				r.answeredAt.Set(max(r.answeredAt.GetOr(view.Now), view.Now+roundTrip))
 			}
 		}
 	}

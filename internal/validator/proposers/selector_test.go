@@ -209,3 +209,26 @@ func TestReplacedProposerCannotRaceLaterInItsRun(t *testing.T) {
 	require.Equal(t, second.GetCandidate(1), second.GetExpected())
 	require.True(t, f.IsPenalized(second, second.GetCandidate(0)))
 }
+
+func TestSubstituteAwaitsASuspectedCandidateOnlyOverAHealthyLink(t *testing.T) {
+	const siteSize, rank = validatorCount / 2, 2 // The candidates of the lower ranks are in the other site.
+	for _, isLinkLate := range []bool{false, true} {
+		f, round := newFixture(t, func(schedule consensus.Schedule) bool { return schedule.GetCandidate(0, rank) == 0 })
+		f.table.UpdateRelays(f.View, nil)
+		reporter, hint := siteSize, new(wire.Suspicion)
+		if isLinkLate {
+			reporter = 1
+			hint.Sites.Set(1)
+		} else {
+			hint.Validators.Set(round.GetCandidate(0))
+			hint.Validators.Set(round.GetCandidate(1))
+		}
+		f.table.HandleSuspicion(f.View, f.table.FindPeer(ledgertest.GetFirmName(reporter)), hint)
+		f.RequestSkips(f.View, round)
+		for signer := 1; signer < quorumCount; signer++ {
+			require.NoError(t, f.receiveSkip(signer, f.signSkip(rank, signer)))
+		}
+		require.Zero(t, round.GetEntitled())
+		require.Equal(t, !isLinkLate, f.IsAwaitingSuspected(f.View, round), "isLinkLate is %t", isLinkLate)
+	}
+}
