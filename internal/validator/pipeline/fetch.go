@@ -75,7 +75,7 @@ func (f *fetcher) fetchCandidate(view component.View, state *heightState, c *can
 	f.unansweredSince = max(f.unansweredSince, c.LateAt.GetOr(0))
 	holders, roundTrip := f.listHolders(view, state, c), f.peers.GetLongestRoundTrip()
 	if len(holders) > 0 { // The hub asks that holder too.
-		roundTrip = min(roundTrip, f.peers.GetRoundTrip(view, holders[c.fetch.attemptCount%len(holders)]))
+		roundTrip = min(roundTrip, f.peers.GetRoundTrip(view, holders[0]))
 	}
 	c.fetch.sources = f.chooseSources(view, state, c.fetch.attemptCount, holders, len(request.Indexes))
 	f.env.Emit(event.BatchesFetched{Count: len(request.Indexes)})
@@ -139,7 +139,7 @@ func (f *fetcher) chooseSources(
 	isSiteSilent := len(sources) == 0 || f.pool.LocalAnswerAt < f.unansweredSince
 	asksOtherSites := isSiteSilent || hubs[0] == view.Self || attempt > 1 || isSmall && attempt > 0
 	if asksOtherSites && len(holders) > 0 {
-		addSource(holders[attempt%len(holders)])
+		addSource(holders[0])
 	}
 	if isSmall && (asksOtherSites || hubs[1] == view.Self) {
 		addSource(f.findNearestRemotePeer(view, state))
@@ -177,8 +177,7 @@ func sendRequest(env *component.Environment, request wire.Message, receivers []*
 	}
 }
 
-// listHolders returns the connected peers that should hold c: those that voted for it, nearest first,
-// with its proposer after the nearest.
+// listHolders returns the connected peers that should hold c: its voters and its proposer, best source first.
 func (f *fetcher) listHolders(view component.View, state *heightState, c *candidate) (holders []*peers.Peer) {
 	for _, group := range state.machine.ListRetransmission(0) {
 		if group.BlockHash != c.Hash {
@@ -191,12 +190,12 @@ func (f *fetcher) listHolders(view component.View, state *heightState, c *candid
 			}
 		}
 	}
-	slices.SortStableFunc(holders, func(a, b *peers.Peer) int { return f.peers.CompareSources(view, a, b) })
 	if proposal := state.getProposal(); proposal != nil && proposal.BlockHash == c.Hash {
 		if proposer := f.peers.FindPeer(state.getName(proposal.Validator)); proposer != nil {
-			holders = slices.Insert(holders, min(1, len(holders)), proposer)
+			holders = append(holders, proposer)
 		}
 	}
+	slices.SortStableFunc(holders, func(a, b *peers.Peer) int { return f.peers.CompareSources(view, a, b) })
 	return holders
 }
 
