@@ -43,8 +43,8 @@ type entry struct {
 
 func (e *entry) isProposed() bool { return e.assembly != nil && !e.assembly.isClosed }
 
-// Reporter tells peers which batches this validator holds, and pulls those that it lacks. Delivery so depends on no
-// relay, and a proposer knows what the others can assemble.
+// Reporter tells peers which batches this validator holds, and as a hub pulls those that it lacks.
+// Delivery so depends on no relay, and a proposer knows what the others can assemble.
 type Reporter struct {
 	env  *component.Environment
 	pool *Pool
@@ -238,8 +238,9 @@ func (r *Reporter) pullMissing(view component.View) {
 // Each reporter has an equal share, so that false reports displace few others.
 func (r *Reporter) selectDue(view component.View) []*entry {
 	batchCount, byteCount := r.pool.GetSize()
-	if byteCount >= r.pool.describeNetwork(view).GetPoolLimits().SharedBytes {
-		return nil // The pool might drop the answer.
+	if !r.pool.isHub(r.pool.peers.Mesh.GetSite(), view.Self) ||
+		byteCount >= r.pool.describeNetwork(view).GetPoolLimits().SharedBytes { // The pool might drop the answer.
+		return nil
 	}
 	selectedCounts := map[string]int{}
 	due := slices.DeleteFunc(slices.Clone(r.missing), func(e *entry) bool {

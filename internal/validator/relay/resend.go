@@ -32,7 +32,8 @@ type recentSend struct {
 func (r *Router) sendToRelay(sent recentSend) {
 	sent.sentAt = r.env.Clock.GetMonotonic()
 	sent.relay = sent.choose()
-	if len(r.recentSends) < maxRecentSends {
+	isBackup := sent.batches != nil && isSecondPath(sent.request.Path) // Repeating the first copy suffices.
+	if !isBackup && len(r.recentSends) < maxRecentSends {
 		r.recentSends = append(r.recentSends, sent)
 	}
 	r.deliverRequest(sent)
