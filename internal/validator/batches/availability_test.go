@@ -140,6 +140,7 @@ func TestOnlyBatchesThatNeedAConfirmationAreReportedAndEachOncePerPeer(t *testin
 
 func TestReportedBatchIsPulledFromOneHolderAtATimeUntilItArrives(t *testing.T) {
 	f := newFixtureOfSites(t, 1, 4)
+	f.pool.peers.UpdateRelays(f.View, chain.Bitmap{0b1110}) // The others are excluded, so this validator is the hub.
 	batch := f.SignBatch(1, "missing")
 	for reporter := 1; reporter <= 3; reporter++ {
 		f.receiveReport(reporter, batch)
@@ -211,6 +212,13 @@ func TestValidatorThatIsNoHubReportsOnlyInsideItsSite(t *testing.T) {
 	_, receivers := componenttest.ListMessages[*wire.Holdings](f.TakeSent())
 	hubs := f.pool.peers.Mesh.ListHubs(0)
 	require.ElementsMatch(t, []string{ledgertest.GetFirmName(hubs[0]), ledgertest.GetFirmName(hubs[1])}, receivers)
+}
+
+func TestValidatorThatIsNoHubPullsNothing(t *testing.T) {
+	f := newFixtureOfSites(t, 1, 4)
+	f.pool.peers.UpdateRelays(f.View, chain.Bitmap{1})
+	f.receiveReport(1, f.SignBatch(1, "missing"))
+	require.Empty(t, f.runRound(pullDelay))
 }
 
 func TestRoundOfPullsIsBoundedAndSharedAmongReporters(t *testing.T) {

@@ -141,6 +141,9 @@ func (f *fetcher) chooseSources(
 	if asksOtherSites && len(holders) > 0 {
 		addSource(holders[0])
 	}
+	if proposal := state.getProposal(); proposal != nil && isSmall && asksOtherSites {
+		addSource(f.peers.FindPeer(state.getName(proposal.Validator))) // The nearest voters may be faulty.
+	}
 	if isSmall && (asksOtherSites || hubs[1] == view.Self) {
 		addSource(f.findNearestRemotePeer(view, state))
 	}
