@@ -10,12 +10,8 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/mempool"
 )
 
-const (
-	firstResendDelay = 300 * time.Millisecond
-	maxResendDelay   = 8 * time.Second
-	// resendBytesPerSecond keeps a site that was cut off from sending all that it holds at once.
-	resendBytesPerSecond = 256 << 10
-)
+// resendBytesPerSecond keeps a site that was cut off from sending all that it holds at once.
+const resendBytesPerSecond = 256 << 10
 
 // Admission takes batches from this validator's clients, and broadcasts each until a block holds it.
 type Admission struct {
@@ -121,17 +117,18 @@ func (a *Admission) tryResend(view component.View, batch *chain.Batch) bool {
 		a.resends.TryCharge(view.Now, len(batch.Encoded), resendBytesPerSecond)
 }
 
-// ResendBatches returns the accepted batches that blocks have passed over.
+// ResendBatches returns the accepted batches that blocks have passed over. The delay grows
+// from one tick to confirmationTimeout, after which a proposer that holds a batch needs no other copy of it.
 func (a *Admission) ResendBatches(view component.View) (broadcast component.Broadcast) {
 	a.local = slices.DeleteFunc(a.local, func(local localBatch) bool { return a.pool.mempool.Get(local.batch.ID) == nil })
 	if a.pool.peers.IsFarBehind(view) {
 		return broadcast // The blocks still to be downloaded may hold them.
 	}
 	for index, local := range a.local {
-		delay := backoff.ComputeDelay(firstResendDelay, maxResendDelay, local.resendCount)
+		delay := backoff.ComputeDelay(component.TickInterval, confirmationTimeout, local.resendCount)
 		// In a backlog or an overload the batch is more likely late than lost, and hubs pull one that is lost.
 		if _, pendingBytes := a.pool.GetSize(); pendingBytes > view.Epoch.Parameters.MaxBlockBytes {
-			delay = maxResendDelay
+			delay = confirmationTimeout
 		}
 		isPassedOver := local.sentAt < a.pool.offeredBefore
 		if view.Now >= local.sentAt+delay+a.env.GetLateness() && isPassedOver && a.tryResend(view, local.batch) {

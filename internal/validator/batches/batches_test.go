@@ -78,15 +78,15 @@ func TestAcceptedBatchIsSentAgainOnlyAfterABlockHasOmittedItAndUntilItIsCommitte
 	require.NoError(t, err)
 	require.Equal(t, component.Broadcast{Accepted: []*chain.Batch{batch}}, broadcast)
 
-	f.View.Now += 2 * firstResendDelay
+	f.View.Now += 2 * component.TickInterval
 	require.Empty(t, f.admission.ResendBatches(f.View).Repeated, "the chain has not moved")
-	f.pool.RecordProposal(f.View.Now, f.View.Now-2*firstResendDelay)
+	f.pool.RecordProposal(f.View.Now, f.View.Now-2*component.TickInterval)
 	require.Empty(t, f.admission.ResendBatches(f.View).Repeated, "the block was proposed before the batch could arrive")
 	f.pool.RecordProposal(f.View.Now, f.View.Now)
 	require.NotEmpty(t, f.admission.ResendBatches(f.View).Repeated)
 
 	f.admission.RecordCommit(f.View, Commit{BatchIDs: []chain.Hash{batch.ID}, TimeMs: f.View.TimeMs})
-	f.View.Now += maxResendDelay
+	f.View.Now += confirmationTimeout
 	f.pool.RecordProposal(f.View.Now, f.View.Now)
 	require.Empty(t, f.admission.ResendBatches(f.View).Repeated)
 	f.receiveBatches(batch.Encoded)
@@ -99,7 +99,7 @@ func TestAcceptedBatchIsSentAgainLaterWhileMoreThanABlockIsPending(t *testing.T)
 	_, err := f.admission.Submit(f.View, f.SignBatch(0, "transfer"))
 	require.NoError(t, err)
 	for _, isResent := range []bool{false, true} {
-		f.View.Now += maxResendDelay / 2
+		f.View.Now += confirmationTimeout / 2
 		f.pool.RecordProposal(f.View.Now, f.View.Now)
 		require.Equal(t, isResent, len(f.admission.ResendBatches(f.View).Repeated) > 0)
 	}

@@ -13,8 +13,8 @@ const (
 	// The base delay is the least mean delay, and rises by one part in baseDriftDivisor of the time that passes. A
 	// lasting change of the network so ends the congestion.
 	baseDriftDivisor = 200
-	// Each height takes this part from the limit while consensus is congested, and adds that part otherwise.
-	decreaseDivisor, increaseDivisor = 12, 24
+	// Each height takes this part from the limit while consensus is congested, and adds half as much otherwise.
+	decreaseDivisor = 12
 )
 
 // congestionDetector limits the pending bytes by the time from a proposal to its decision. That time rises for every
@@ -44,7 +44,7 @@ func (d *congestionDetector) recordDelay(now, delay time.Duration, pendingBytes 
 	if d.isCongested = slices.Min(d.samples) > d.baseDelay+maxQueueingDelay; d.isCongested {
 		limit := d.limitBytes(pendingBytes)
 		d.maxBytes = max(limit-limit/decreaseDivisor, network.MaxBlockBytes)
-	} else if d.maxBytes += d.maxBytes / increaseDivisor; d.maxBytes >= network.GetPoolLimits().SharedBytes {
+	} else if d.maxBytes += d.maxBytes / (2 * decreaseDivisor); d.maxBytes >= network.GetPoolLimits().SharedBytes {
 		d.maxBytes = 0
 	}
 }

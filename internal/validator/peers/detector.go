@@ -262,22 +262,17 @@ func (d *detector) hasReached(now, deadline time.Duration) bool {
 }
 
 func (d *detector) expireProbes(view component.View) {
-	now, expired, isSiteSilent := view.Now, []*probe{}, d.isSiteSilent()
+	var expired []*probe
 	d.pending = slices.DeleteFunc(d.pending, func(sent *probe) bool {
-		switch {
-		case now < sent.deadline || sent.isExtended:
-		case isSiteSilent && sent.site == d.site:
-			sent.deadline = now + component.TickInterval
-			sent.isExtended = true
-		case now > sent.deadline+watchInterval/2: // The answer may wait in this validator's own queue.
-			sent.deadline = now + d.GetMargin()
+		if !sent.isExtended && view.Now > sent.deadline+watchInterval/2 {
+			sent.deadline = view.Now + d.GetMargin() // The answer may wait in this validator's own queue.
 			sent.isExtended = true
 		}
-		if sent.isAnswered || !d.hasReached(now, sent.deadline) {
-			return sent.isAnswered
+		if !sent.isAnswered && d.hasReached(view.Now, sent.deadline) {
+			sent.isOverdue = true
+			expired = append(expired, sent)
 		}
-		sent.isOverdue, expired = true, append(expired, sent)
-		return true
+		return sent.isAnswered || sent.isOverdue
 	})
 	for _, sent := range expired {
 		d.updateLink(view, sent.site)

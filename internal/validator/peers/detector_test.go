@@ -184,15 +184,12 @@ func TestValidatorSuspectsNobodyForItsOwnPause(t *testing.T) {
 	require.Empty(t, s.hints)
 }
 
-func TestWholeSiteIsSuspectedOnlyAfterALongerSilence(t *testing.T) {
+func TestWholeSilentSiteIsSuspectedAsSoonAsOneNeighbor(t *testing.T) {
 	s := newDetectorFixture(t)
 	for validator := range siteSize {
 		s.roundTrips[validator] = neverAnswered
 	}
-	s.runFor(300 * time.Millisecond)
-	require.Empty(t, s.hints, "the cause may be this validator's own network interface")
-	require.Empty(t, s.listSuspected())
-	s.runFor(200 * time.Millisecond)
+	s.runFor(150 * time.Millisecond)
 	require.Len(t, s.listSuspected(), siteSize-1)
 }
 

@@ -13,8 +13,6 @@ const (
 	// backgroundInterval separates all other probes: of a site, of a silent suspect, and of the whole own site.
 	backgroundInterval = 1500 * time.Millisecond
 	monitorTermHeights = 64
-	// minSilentCount exempts small sites, where one or two failures are a majority.
-	minSilentCount = 4
 	// Heartbeats and monitors rest after activeDuration without a block; background probes continue.
 	activeDuration = 10 * time.Second
 )
@@ -103,16 +101,4 @@ func (d *detector) advanceRing(view component.View) {
 			d.checkPeer(view, p)
 		}
 	}
-}
-
-// isSiteSilent reports whether most of the own site has yet to answer a probe. This validator's own network interface
-// is then a more likely cause than all of theirs.
-func (d *detector) isSiteSilent() bool {
-	members, silentCount := d.epoch.GetSiteMembers(d.site), 0
-	for _, index := range members {
-		if p := d.members[index]; p != nil && !p.hasFailedProbe && p.check != nil && !p.check.isAnswered {
-			silentCount++
-		}
-	}
-	return silentCount >= minSilentCount && 2*silentCount > len(members)
 }

@@ -6,13 +6,11 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/consensus"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/proposers"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
-
-// upcomingProposerCount proposers get batches without delay.
-const upcomingProposerCount = 2
 
 // proposer builds this validator's proposals, and predicts who builds the next ones.
 type proposer struct {
@@ -81,7 +79,7 @@ func buildEligibility(timeMs int64, ancestors []*candidate) func(*chain.Batch) b
 	}
 }
 
-// updateUpcomingProposers returns who builds the next blocks if that prediction is new, and tells the pool.
+// updateUpcomingProposers returns who builds the next run of blocks if that prediction is new, and tells the pool.
 func (p *proposer) updateUpcomingProposers(view component.View, heights window) []int {
 	active := heights.getActive()
 	next := active.height
@@ -96,7 +94,7 @@ func (p *proposer) updateUpcomingProposers(view component.View, heights window) 
 		return nil
 	}
 	p.predictedFrom = key
-	upcoming := p.predictProposers(view, heights, next, upcomingProposerCount)
+	upcoming := p.predictProposers(view, heights, next, consensus.RunLength)
 	p.pool.IsProposerSoon = slices.Contains(upcoming, active.self)
 	return upcoming
 }
@@ -119,6 +117,6 @@ func (p *proposer) predictProposers(view component.View, heights window, first, 
 func (p *Pipeline) ListNextProposers(view component.View) []int {
 	// This validator learns of a proposal one way late, and its report takes one way.
 	roundTripHeights := uint64(3 * p.peers.GetNetworkRoundTrip() / 2 / max(p.GetBlockInterval(), time.Millisecond))
-	heightCount := upcomingProposerCount + min(roundTripHeights, p.env.PipelineDepth)
+	heightCount := consensus.RunLength + min(roundTripHeights, p.env.PipelineDepth)
 	return p.proposer.predictProposers(view, p.heights, p.proposer.predictedFrom.nextHeight, heightCount)
 }

@@ -17,8 +17,8 @@ const (
 	// Faults that prove nothing penalize at most one part in unprovenStakeDivisor of the stake. A faulty proposer
 	// can make its successor late, and so a third of the stake must leave the others most of the blocks.
 	unprovenStakeDivisor = 5
-	// A late turn adds 1 to a validator's score, a missed one missedScore, and a timely one takes 1 away.
-	missedScore, penaltyScore = 2, 4
+	// A late turn adds 1 to a validator's score, a missed one half of penaltyScore, and a timely one takes 1 away.
+	penaltyScore = 4
 )
 
 // Outcome is how a validator has used its turn to propose.
@@ -83,7 +83,7 @@ func (p *Penalties) RecordOutcome(view component.View, name string, outcome Outc
 	case OutcomeLate:
 		r.score++
 	case OutcomeMissed:
-		r.score += missedScore
+		r.score += penaltyScore / 2
 	case OutcomeFailed, OutcomeFaulty:
 		r.score, r.isProven = penaltyScore, r.isProven || outcome == OutcomeFaulty
 	}
@@ -93,13 +93,13 @@ func (p *Penalties) RecordOutcome(view component.View, name string, outcome Outc
 		p.env.Emit(event.ProposerPenalized{Name: name, Duration: duration})
 	}
 	if r.score >= penaltyScore {
-		r.score = missedScore // One more missed turn renews the penalty.
+		r.score = penaltyScore / 2 // One more missed turn renews the penalty.
 	}
-	p.update(view)
+	p.updatePenalized(view)
 }
 
-// update ends the penalties that have expired, and applies the limit on stake. The most frequent offenders come first.
-func (p *Penalties) update(view component.View) {
+// updatePenalized ends the expired penalties, and applies the limit on stake. The most frequent offenders come first.
+func (p *Penalties) updatePenalized(view component.View) {
 	p.records = slices.DeleteFunc(p.records, func(r *record) bool {
 		return view.TimeMs > r.untilMs+maxPenalty.Milliseconds() ||
 			component.FindIndex(view.Epoch, r.name) == component.NoValidator

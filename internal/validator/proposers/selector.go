@@ -54,8 +54,6 @@ type Round struct {
 	earlyRank int
 	// overdue holds the candidates whose proposal this validator has stopped waiting for.
 	overdue chain.Bitmap
-	// replaced holds the candidates that a certificate has skipped at an earlier height of the run.
-	replaced chain.Bitmap
 	// certificate is the verified one of the highest rank, or nil.
 	certificate *wire.Skip
 	// notified holds the skipped candidates to which this validator has sent its certificate.
@@ -126,7 +124,7 @@ func (s *Selector) CountExpectations() uint64 { return s.expectationCount }
 func (s *Selector) Advance(view component.View) {
 	if view.Height != s.checkedHeight {
 		maps.DeleteFunc(s.rounds, func(id roundID, _ *Round) bool { return id.height <= view.Height })
-		s.Penalties.update(view)
+		s.Penalties.updatePenalized(view)
 	} else if view.Now < s.nextLookaheadAt {
 		return
 	}
@@ -158,10 +156,10 @@ func (s *Selector) SkipAbstainer(view component.View, r *Round, validator int) {
 	s.RequestSkips(view, r)
 }
 
-// IsPenalized reports whether this validator has requested to skip validator in r for a penalty, or because it has lost
-// an earlier height of its run. That one may still propose, to race with its substitute.
+// IsPenalized reports whether this validator has requested to skip validator in r for a penalty. That one may still
+// propose, to race with its substitute.
 func (s *Selector) IsPenalized(r *Round, validator int) bool {
-	return r.GetExpected() != validator && (s.Penalties.isPenalized(r.epoch, validator) || r.replaced.Has(validator))
+	return r.GetExpected() != validator && s.Penalties.isPenalized(r.epoch, validator)
 }
 
 // RequestSkips requests every rank of r up to the first candidate that is worth waiting for. The lower ranks are
@@ -203,7 +201,7 @@ func (s *Selector) shouldSkip(view component.View, r *Round, validator int) bool
 	if validator == r.self {
 		return view.IsStopping || r.isFenced(view.Fence) || r.overdue.Has(validator)
 	}
-	return s.cannotPropose(view, r, validator) || r.overdue.Has(validator) || r.replaced.Has(validator) ||
+	return s.cannotPropose(view, r, validator) || r.overdue.Has(validator) ||
 		s.Penalties.isPenalized(r.epoch, validator)
 }
 
@@ -257,11 +255,4 @@ func (s *Selector) AddCertificate(r *Round, certificate *wire.Skip) {
 	}
 	r.certificate = certificate
 	s.expectationCount++
-	for height := r.height + 1; height <= consensus.GetRunEnd(r.height) && r.round == 0; height++ {
-		if later := s.rounds[roundID{height, 0}]; later != nil && later.epoch == r.epoch {
-			for rank := range certificate.Rank {
-				later.replaced.Set(r.GetCandidate(rank))
-			}
-		}
-	}
 }

@@ -202,14 +202,6 @@ func TestOverdueProposerIsSkippedForTheRestOfItsRunOnly(t *testing.T) {
 	require.Equal(t, next.GetCandidate(0), next.GetExpected())
 }
 
-func TestReplacedProposerCannotRaceLaterInItsRun(t *testing.T) {
-	f, first, second := findFirstRoundsOfRun(t)
-	f.AddCertificate(first, f.signSkip(1, 1, 2, 3, 4, 5, 6, 7, 8, 9))
-	f.Advance(f.View)
-	require.Equal(t, second.GetCandidate(1), second.GetExpected())
-	require.True(t, f.IsPenalized(second, second.GetCandidate(0)))
-}
-
 func TestSubstituteAwaitsASuspectedCandidateOnlyOverAHealthyLink(t *testing.T) {
 	const siteSize, rank = validatorCount / 2, 2 // The candidates of the lower ranks are in the other site.
 	for _, isLinkLate := range []bool{false, true} {
