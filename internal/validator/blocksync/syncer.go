@@ -25,9 +25,11 @@ const (
 	// asked too.
 	baseTimeout       = 500 * time.Millisecond
 	timeoutRoundTrips = 10
-	// hedgeDelay, after two round trips, is ample for the few blocks that a validator near the tip lacks.
-	hedgeDelay       = 100 * time.Millisecond
-	maxBufferedBytes = 32 << 20
+	// hedgeDelay is ample for the few blocks that a validator near the tip lacks. It follows two round trips, and one
+	// more for each bytesPerRoundTrip of a block, which an idle connection needs for TCP slow start.
+	hedgeDelay        = 100 * time.Millisecond
+	bytesPerRoundTrip = 256 << 10
+	maxBufferedBytes  = 32 << 20
 )
 
 // Source is a connected peer and the blocks that it claims to hold.
@@ -37,6 +39,9 @@ type Source struct {
 	Height     uint64
 	// RoundTrip is that of the peer's site, so the peers of one site take turns.
 	RoundTrip time.Duration
+	// IsSlow sources get one request at a time between them, and no hedge. A response that is no longer needed still
+	// occupies the link, and further ones would keep it slow.
+	IsSlow bool
 }
 
 func (s Source) hasBlock(height uint64) bool { return s.BaseHeight <= height && height <= s.Height }
@@ -56,8 +61,10 @@ type Block struct {
 type pendingRequest struct {
 	Request
 	hedgeAt, deadline time.Duration
-	isOverdue         bool
+	isOverdue, isSlow bool
 }
+
+func (r *pendingRequest) occupiesSlowLink() bool { return r.isSlow && !r.isOverdue }
 
 func (r *pendingRequest) coversHeight(height uint64) bool {
 	return height >= r.Message.Height && height < r.Message.Height+uint64(r.Message.Count)
@@ -75,6 +82,8 @@ type Syncer struct {
 	requestLimit     int
 	blocksPerRequest int
 	rotation         int
+	// TipBytes is the size of the latest block, and the estimate for the next.
+	TipBytes int
 }
 
 // New returns an idle Syncer. rotation makes validators start with different sources.
@@ -103,6 +112,9 @@ func (s *Syncer) PlanRequests(now time.Duration, height uint64, sources []Source
 		for count < s.blocksPerRequest && s.isNeeded(first+uint64(count)) {
 			count++
 		}
+		if slices.ContainsFunc(s.pending, (*pendingRequest).occupiesSlowLink) {
+			sources = slices.DeleteFunc(sources, func(source Source) bool { return source.IsSlow })
+		}
 		index := s.chooseSource(sources, first, count)
 		if index < 0 {
 			break
@@ -120,7 +132,7 @@ func (s *Syncer) PlanHedge(now time.Duration, height uint64, sources []Source) [
 	var lateCount int
 	for _, request := range s.pending {
 		if request.coversHeight(height+1) && !request.isOverdue {
-			if now < request.hedgeAt {
+			if now < request.hedgeAt && !request.isSlow {
 				return nil
 			}
 			lateCount++
@@ -130,7 +142,7 @@ func (s *Syncer) PlanHedge(now time.Duration, height uint64, sources []Source) [
 		return nil
 	}
 	sources = slices.DeleteFunc(slices.Clone(sources), func(source Source) bool {
-		return !source.hasBlock(height+1) || !s.isAvailable(now, source.Peer)
+		return source.IsSlow || !source.hasBlock(height+1) || !s.isAvailable(now, source.Peer)
 	})
 	if len(sources) == 0 {
 		return nil
@@ -154,7 +166,8 @@ func (s *Syncer) addRequest(now time.Duration, source Source, first uint64, coun
 	request := Request{Peer: source.Peer, Message: wire.BlocksRequest{Height: first, Count: count}}
 	s.removeRequest(source.Peer)
 	s.pending = append(s.pending, &pendingRequest{
-		Request: request, hedgeAt: now + hedgeDelay + 2*source.RoundTrip,
+		Request: request, isSlow: source.IsSlow,
+		hedgeAt:  now + hedgeDelay + time.Duration(2+s.TipBytes/bytesPerRoundTrip)*source.RoundTrip,
 		deadline: now + baseTimeout + timeoutRoundTrips*source.RoundTrip,
 	})
 	return request

@@ -161,6 +161,33 @@ func TestLateRequestForTheNextBlockIsRepeatedToALimitedNumberOfSources(t *testin
 	require.True(t, hasBlock(s, 1))
 }
 
+func TestHedgeWaitsForTheSlowStartOfALargeBlock(t *testing.T) {
+	s, other := New(0), farSource
+	other.Peer = "other"
+	s.TipBytes = 4 * bytesPerRoundTrip
+	planOneRequest(t, s, startTime, 0, farSource)
+	hedgeAt := startTime + hedgeDelay + 6*farSource.RoundTrip
+	require.Empty(t, s.PlanHedge(hedgeAt-1, 0, []Source{other}))
+	require.Len(t, s.PlanHedge(hedgeAt, 0, []Source{other}), 1)
+}
+
+func TestOneRequestAtATimeCrossesSlowLinks(t *testing.T) {
+	s := New(0)
+	slowSources := slices.Repeat([]Source{{BaseHeight: 1, Height: 1000, RoundTrip: time.Second, IsSlow: true}}, 3)
+	for index := range slowSources {
+		slowSources[index].Peer = strconv.Itoa(index)
+	}
+	first := planOneRequest(t, s, startTime, 0, slowSources...)
+	now := startTime + 5*time.Second
+	require.Empty(t, s.PlanHedge(now, 0, slowSources))
+	require.Empty(t, s.PlanRequests(now, 1, slowSources), "consensus has decided height 1, but its response is on the link")
+	require.Equal(t, nearSource.Peer, planOneRequest(t, s, now, 1, append(slowSources, nearSource)...).Peer)
+
+	answerRequest(s, now, 2, first, []byte{1})
+	planOneRequest(t, s, now, 2, slowSources...)
+	require.Len(t, s.PlanHedge(now, 2, []Source{farSource}), 1, "a source on a healthy link is asked at once")
+}
+
 func TestOnlySourceIsAskedAgainAfterALostRequest(t *testing.T) {
 	s := New(0)
 	planOneRequest(t, s, startTime, 0, nearSource)

@@ -53,8 +53,9 @@ func (d *Downloader) HandleResponse(view component.View, sender *peers.Peer, res
 	d.nextPlan = view.Now
 }
 
-// RecordDecision takes the height of a new tip, whether it was downloaded or not.
-func (d *Downloader) RecordDecision(height uint64) {
+// RecordDecision takes the height and the size of a new tip, whether it was downloaded or not.
+func (d *Downloader) RecordDecision(height uint64, byteCount int) {
+	d.requests.TipBytes = byteCount
 	d.behindSince.Clear()
 	d.requests.RemoveBlock(height)
 }
@@ -124,9 +125,10 @@ func (d *Downloader) selectSources(view component.View) []blocksync.Source {
 
 func listSources(view component.View, table *peers.Table) (sources []blocksync.Source) {
 	for _, p := range table.ListPeers() {
+		roundTrip := min(table.GetRoundTrip(view, p), 2*peers.SlowRoundTrip)
 		sources = append(sources, blocksync.Source{
-			Peer: p.Name, BaseHeight: p.BaseHeight, Height: p.Height,
-			RoundTrip: min(table.GetRoundTrip(view, p), peers.MaxRoundTrip),
+			Peer: p.Name, BaseHeight: p.BaseHeight, Height: p.Height, RoundTrip: roundTrip,
+			IsSlow: roundTrip >= peers.SlowRoundTrip && !table.IsFarBehind(view), // Far behind, a site shares its download.
 		})
 	}
 	return sources

@@ -213,7 +213,7 @@ func (r *Replica) appendDecision(decision *commitlog.Decision) {
 		BatchIDs: decision.Block.BatchIDs, BatchBytes: decision.BatchBytes, TimeMs: decision.TimeMs,
 		Batches: decision.Block.Batches, Delay: decision.Delay,
 	})
-	r.downloader.RecordDecision(decision.Height)
+	r.downloader.RecordDecision(decision.Height, decision.BatchBytes)
 	r.moveWindow()
 	r.sendBatches(broadcast)
 }
