@@ -156,6 +156,10 @@ func (f *fetcher) chooseSources(
 			addSource(drawn)
 		}
 	}
+	if !isSmall && hubs[0] != view.Self && attempt < 2*maxCompactFetches { // A copy per member would keep a link slow.
+		isSlow := func(p *peers.Peer) bool { return f.peers.GetRoundTrip(view, p) >= peers.SlowRoundTrip }
+		return slices.DeleteFunc(sources, isSlow)
+	}
 	return sources
 }
 

@@ -38,3 +38,20 @@ func TestFirstFetchAsksAnotherSiteOnlyWhileTheLocalOneIsSilent(t *testing.T) {
 	f.receiver.Advance(f.View)
 	require.False(t, isRemoteAsked())
 }
+
+func TestOnlyTheFirstHubFetchesManyBatchesAcrossASlowLink(t *testing.T) {
+	f := newFixtureWithSites(t, 2)
+	remote := f.table.Mesh.FindMember(2)
+	f.table.Mesh.Links.ListRoundTrips()[1] = peers.SlowRoundTrip
+	isRemoteAsked := func(attempt, missingCount int) bool {
+		state := f.pipeline.heights.getActive()
+		sources := f.pipeline.fetcher.chooseSources(f.View, state, attempt, []*peers.Peer{remote}, missingCount)
+		return slices.Contains(sources, remote)
+	}
+	require.True(t, isRemoteAsked(2, maxSmallFetchBatches+1))
+
+	f.table.UpdateRelays(f.View, chain.Bitmap{1}) // This validator is excluded, and so is not the first hub.
+	require.False(t, isRemoteAsked(2, maxSmallFetchBatches+1))
+	require.True(t, isRemoteAsked(2, maxSmallFetchBatches))
+	require.True(t, isRemoteAsked(2*maxCompactFetches, maxSmallFetchBatches+1), "the hub may be faulty")
+}
