@@ -12,7 +12,7 @@ const (
 	minBatchesPerCredit = 48
 	// A validator's credit counts only within these bounds, so that a faulty one cannot stop the client.
 	minCreditBytes = 2 * smallBatchBytes
-	maxBatchGap    = 200 * time.Millisecond
+	maxBatchGap    = 500 * time.Millisecond
 	// batchOverheadBytes is about the size of a batch's header and signature.
 	batchOverheadBytes = 160
 	// stallTimeoutCount result timeouts in a row suggest that the whole network is stalled.
