@@ -10,7 +10,7 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
-// An answer may be late by minMargin, and by more while this validator's own timers are late.
+// An answer may be late by minMargin, and by more while this validator's own timers or its neighbors are late.
 const minMargin = 50 * time.Millisecond
 
 // liveness is the detector's record of one connected peer.
@@ -50,6 +50,8 @@ type detector struct {
 	links   []link // By site. The own site's gives only its round trip.
 	pending []*probe
 	lastID  uint32
+	// peakDelay is the decaying peak of the delays inside the site, which follows the load of the machines.
+	peakDelay time.Duration
 
 	// watched is the predecessor in the ring, since watchedAt.
 	watched                        *Peer
@@ -105,14 +107,24 @@ func (d *detector) suspectPeer(p *Peer, from time.Duration, reporter *Peer) {
 
 // GetMargin returns how late an answer may be, at the present load of the machines, before that means a failure.
 func (d *detector) GetMargin() time.Duration {
-	return minMargin + 2*d.env.GetPeakSchedulingDelay()
+	return minMargin + d.peakDelay + 2*d.env.GetPeakSchedulingDelay()
 }
 
 // recordFrame takes a frame from p as a heartbeat, and as a reason to check a suspicion again.
 func (d *detector) recordFrame(view component.View, p *Peer) {
+	if p == d.watched && p.heardAt >= d.watchedAt && d.isActive(view) {
+		d.recordDelay(view, p, view.Now-p.heardAt-watchInterval)
+	}
 	p.heardAt = view.Now
 	if p.hasFailedProbe && p.index != component.NoValidator && view.Now >= p.check.deadline+d.GetMargin() {
 		d.checkPeer(view, p)
+	}
+}
+
+// recordDelay ignores a peer that is catching up, and a delay of a whole tick, which is a failure and not load.
+func (d *detector) recordDelay(view component.View, p *Peer, delay time.Duration) {
+	if delay < component.TickInterval && p.Height+d.env.PipelineDepth >= view.AppliedHeight {
+		d.peakDelay = max(d.peakDelay, delay)
 	}
 }
 
@@ -180,6 +192,9 @@ func (d *detector) handleAnswer(view component.View, p *Peer, id uint32) time.Du
 	sent.isAnswered = true
 	sent.roundTrip = max(view.Now-sent.sentAt, 1) // The peer protocol encodes an unknown round trip as 0.
 	p.answeredProbeAt = max(p.answeredProbeAt, sent.sentAt)
+	if site == d.site && l.measured != 0 {
+		d.recordDelay(view, p, sent.roundTrip-l.measured)
+	}
 	if sampleIndex >= 0 {
 		l.answeredAt = view.Now
 		l.measureRoundTrip()
@@ -225,8 +240,9 @@ func (d *detector) updateLink(view component.View, site int) {
 	}
 }
 
-// runTick checks the suspects whose last probe may have been dropped.
+// runTick lets the margin decay, and checks the suspects whose last probe may have been dropped.
 func (d *detector) runTick(view component.View) {
+	d.peakDelay -= d.peakDelay / 16
 	for _, p := range d.members {
 		if p != nil && p.hasFailedProbe && view.Now >= p.check.sentAt+backgroundInterval {
 			d.checkPeer(view, p)
