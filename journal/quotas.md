@@ -108,3 +108,54 @@ little steal and a third of the CPU idle. Its median rose from 379 to 481 ms: a 
 execution took 26 ms instead of 3, and syncs three times as long on the shared disk. Its p99 comes from one stall of 4 s
 after 205 s, during which idle time rose. The repeated flood had a like one after 165 s. Neither was traced. The simulator,
 with batches of 1,000, gives 561 ms against 488 with 6 validators. Separate machines were not tried, nor the refused flood.
+
+## On separate machines
+
+Twelve two-core validators in the six sites, with the reference round trips, carry the benchmark's 4,000 transfers/s. One firm floods through its own
+validator, whose API limits are off; [the manual](../docs/internals/benchmark.md#flood) has the commands. All figures are the other firms' p99 in ms, which is 500 to 530
+without a flood. The flood's transfers come in pairs that change no balance, so the audit runs as usual.
+
+Two guesses from the shared machine were wrong. With cores of their own, the validators held the steady flood at 1.13 times, and repeated IDs cost no more than
+new ones: the lookups took 3% of a core. And the first seconds, at 1,000 to 1,300, did not come from the quota's burst. They had three causes in the data path.
+
+| Cause | Change |
+|---|---|
+| A quorum's reports confirmed megabytes that TCP slow start had yet to bring to the sixth site. Its clients and proposers then waited for each block | A signer with more pending than all others together, by 256 KiB, needs the report of every reachable site. That requirement falls with age like the quorum's |
+| Backup carriers, which came during this work, made the origin send ten copies of 9 MB/s. Its own proposals and votes were then late | An origin's large batches get a second copy up to 2 MiB/s |
+| The flood alone exceeded the rate of high load, which keeps everyone's batches out of blocks for 40 ms | A signer with most of a block does not count toward that rate |
+
+Each line is one run of 12 to 16 s from the start of a flood of batches of 1,000, so the start sets its p99. The three groups had different builds.
+
+| Variant | p50 | p99 | Typical later second |
+|---|---|---|---|
+| Without changes, two runs | 523, 514 | 1,216, 861 | 620 to 750 |
+| Only a slower growth of the credit (64 KiB and an eighth per step) | 502 | 950 | 710 |
+| Every site | 478 | 833 | 660 |
+| Every site, and a cap on one signer's share of a block | 481 | 787 | 630 |
+| **Every site, and bounded backups**; the prototype, and as committed | 444, 463 | 600, 682 | 600 |
+| Those two and the cap | 458 | 662 | 600 |
+| Those three and a slower growth of the credit (256 KiB per step) | 447 | 607 | 600 |
+| Every site and bounded backups, with eight heights in flight | 470 | 648 | 610 |
+| **The same without high load** | 423 | 660 | 565 |
+| The same without high load, and with the cap | 429 | 614 | 570 |
+
+The cap was a fifth of a block plus twice the others' bytes. Neither it nor the slower credit gained more than the noise, and both would slow a payroll, so they were dropped.
+The flood gets its whole quota, 38,000 operations a second, before and after.
+
+**What an honest firm pays.** In `burst` one firm sends half of 16,000 transfers/s, and sometimes waits for the sixth site. Over eight simulated runs with 12 and 24 validators and
+real sizes, the p99 rose by 0 to 60 ms, 26 in the mean. With three dropping firms of twelve, ten of twelve seeds were unchanged, and one went from 1,455 to 1,721.
+
+**Small batches still disturb the first two seconds.** Below 13 KiB they share connections with the votes, and each block names 64 KiB of them that are still queued.
+
+| Batches of 40 | First seconds, simulated | Real | p99 of `burst`, simulated |
+|---|---|---|---|
+| As committed | 810 to 890 | 700 to 1,170 | 550 to 630 |
+| A signer's small batches take the bulk connections beyond 256 KiB/s | 780 to 910 | | |
+| The signer with most of the pending bytes has no allowance | 840 to 910 | | |
+| Both | 570 to 970 | 651 | 910 to 1,330 |
+| No allowance, and the bulk connections for that signer alone (d53fd6f) | 540 to 570 | 712 | 870 to 1,330 |
+| The same from two thirds of the pending bytes | 600 to 690 | | 1,270 in one seed of four |
+| The same from three quarters | 630 to 1,480 | | 1,270 in one seed of four |
+
+Only both halves together work. But in its first second an honest burst looks the same, and then waits for slow start on idle connections. A burst is the common case, so ed71aac removed
+the change. A member that pauses its flood can repeat the start; `pulse` does, and stays within its target below.
