@@ -38,6 +38,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [heuristics](heuristics.md) | Which heuristics measurably help, and which ideas were merged? |
 | [latency-distributions](latency-distributions.md) | How is latency tested so that a change of timing is no regression? |
 | [fewer-controllers](fewer-controllers.md) | What did the deletion of each controller cost? |
+| [mechanism-ablation](mechanism-ablation.md) | What is each remaining mechanism worth, and why did the code not get shorter? |
 | [own-signature-code](own-signature-code.md) | Do raw system calls and our own signature assembly gain over 10% on separate machines? |
 | [replica-split](replica-split.md) | How was the validator split into components with its behaviour unchanged? |
 | **Storage and ledger** | |
