@@ -10,6 +10,7 @@ func (s metricSink) addEstimates(e replica.Estimates) {
 	s.addGauge("batch_gap_seconds", e.BatchGap.Seconds(), "Interval between batches that clients are asked for.")
 	s.addGauge("credit_target_bytes", float64(e.TargetBytes), "Size of the pending batches that all signers may have.")
 	s.addGauge("commit_bytes_per_second", float64(e.CommitRate), "Recent rate at which blocks take batches.")
+	s.addGauge("shared_commit_bytes_per_second", float64(e.SharedRate), "Commit rate without majority signers.")
 	s.addGauge("base_delay_seconds", e.BaseDelay.Seconds(), "Time from proposal to decision without congestion.")
 	s.addGauge("penalized_proposers", float64(e.PenalizedCount), "Validators that are skipped although they are up.")
 	s.addGauge("marked_signers", float64(e.MarkedSignerCount), "Signers whose batches all need a confirmation.")

@@ -56,6 +56,7 @@ type Credits struct {
 	// CommitRate, in bytes per second, and BaseDelay, from proposal to decision, are what TargetBytes follows.
 	CommitRate int
 	BaseDelay  time.Duration
+	SharedRate int // As of GetSharedRate.
 
 	initialBytes int
 	bySigner     map[string]int
@@ -164,6 +165,7 @@ func (c *CreditController) updateCredits(now time.Duration, network Network) *Cr
 		TargetBytes:  c.congestion.limitBytes(min(baseBytes+c.committedBytes, maxBytes)),
 		BatchGap:     time.Duration(float64(unitBatchGap) * math.Sqrt(float64(c.pool.bytes)/(1<<20))),
 		CommitRate:   c.committedBytes,
+		SharedRate:   c.GetSharedRate(),
 		BaseDelay:    c.congestion.baseDelay,
 		initialBytes: min(baseBytes/network.ValidatorCount, maxInitialBytes),
 	}

@@ -13,7 +13,7 @@ func TestAnswerAfterAPauseShowsNoClockOffset(t *testing.T) {
 	s := newDetectorFixture(t)
 	peer := s.getPeer(neighbor)
 	for _, delay := range []time.Duration{time.Millisecond, 5 * time.Second} {
-		sent := s.table.detector.checkPeer(s.View, peer)
+		sent := s.table.checkPeer(s.View, peer)
 		s.View.Now += delay
 		s.table.HandleProbe(s.View, peer, &wire.Probe{ReplyID: sent.id, ClockMs: s.Env.GetWallMs()})
 		require.True(t, sent.isAnswered)

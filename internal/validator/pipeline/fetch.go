@@ -37,10 +37,6 @@ type fetchState struct {
 	waiters []fetchWaiter
 }
 
-func (c *candidate) wasFetchedRemotely() bool {
-	return c.LateAt.IsReached(c.assembledAt.GetOr(c.ProposedAt))
-}
-
 type fetchWaiter struct {
 	peer    *peers.Peer
 	request *wire.Fetch

@@ -16,8 +16,6 @@ import (
 const (
 	// retransmitInterval separates the retransmissions of a height that stays undecided.
 	retransmitInterval = 700 * time.Millisecond
-	// stalledAnswerCostBytes is what an answer to wire.Stalled counts in a peer's budget.
-	stalledAnswerCostBytes = 256 << 10
 	// askedPeerCount peers are asked for what is missing, since a faulty one leaves a request unanswered.
 	askedPeerCount = 3
 )
@@ -78,7 +76,7 @@ func (r *retransmitter) keepCertificate(certificate *chain.Certificate) {
 // sendCertificates lets a peer that is stalled at height decide it and the next ones without a download.
 func (r *retransmitter) sendCertificates(now time.Duration, peer *peers.Peer, height uint64) {
 	index := slices.IndexFunc(r.certificates, func(kept *chain.Certificate) bool { return kept.Height == height })
-	if index < 0 || !peer.TryServe(now, stalledAnswerCostBytes) {
+	if index < 0 || !peer.TryServe(now, peers.RequestCostBytes) {
 		return
 	}
 	for _, certificate := range r.certificates[index:min(index+int(r.env.PipelineDepth), len(r.certificates))] {
@@ -280,7 +278,7 @@ func (r *retransmitter) answerStalled(view component.View, heights window, sende
 		r.sendCertificates(view.Now, sender, request.Height)
 		return
 	}
-	if !sender.TryServe(view.Now, stalledAnswerCostBytes) {
+	if !sender.TryServe(view.Now, peers.RequestCostBytes) {
 		return
 	}
 	for _, group := range state.machine.ListRetransmission(request.Round) {

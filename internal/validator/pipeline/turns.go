@@ -27,9 +27,8 @@ type turn struct {
 	// dueAt is when this validator could have proposed a child of parentHash.
 	dueAt      monotonic.Optional
 	parentHash chain.Hash
-	// wasIdle means that the block had to wait for work, which reaches each validator at another time. So does a
-	// parent that was fetched from another site.
-	wasIdle, wasParentFetched bool
+	// wasIdle means that the block had to wait for work, which reaches each validator at another time.
+	wasIdle bool
 	// expected is the candidate that has been awaited since expectedAt.
 	expected   int
 	expectedAt monotonic.Optional
@@ -201,7 +200,6 @@ func (w *turnWatcher) updateDueTime(view component.View, heights window, state *
 		}
 		t.dueAt.Set(view.Now)
 		t.parentHash = parent.Hash
-		t.wasParentFetched = len(ancestors) > 0 && ancestors[len(ancestors)-1].wasFetchedRemotely()
 		t.expected = t.selection.GetExpected()
 		t.expectedAt.Clear()
 		w.selector.RepeatEarlyRequests(view, t.selection)
@@ -222,7 +220,7 @@ func (w *turnWatcher) computeExpectedArrival(view component.View, state *heightS
 		// A substitute needs the requests of the farthest validators. Those that are later skip it later too.
 		startAt = max(startAt, t.expectedAt.GetOr(startAt)) + roundTrip/2
 	}
-	if t.wasIdle || t.wasParentFetched && state.getProposal() == nil {
+	if t.wasIdle {
 		startAt += roundTrip
 	}
 	return startAt + w.getRoundTripToExpected(view, state)/2

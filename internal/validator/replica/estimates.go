@@ -12,7 +12,7 @@ type Estimates struct {
 	Lateness, SchedulingDelay, ProbeMargin time.Duration
 	BlockInterval, BatchGap                time.Duration
 	BaseDelay                              time.Duration
-	TargetBytes, CommitRate                int
+	TargetBytes, CommitRate, SharedRate    int
 	// PenalizedCount proposers are skipped although they are up.
 	PenalizedCount int
 	// UnhealthyCount is the number of validators that the failure detector suspects or has found failed.
@@ -37,6 +37,7 @@ func (c *components) getEstimates(view component.View, env *component.Environmen
 	if credits := c.admission.GetCredits(); credits != nil {
 		estimates.BatchGap = credits.BatchGap
 		estimates.CommitRate = credits.CommitRate
+		estimates.SharedRate = credits.SharedRate
 		estimates.BaseDelay = credits.BaseDelay
 		estimates.TargetBytes = credits.TargetBytes
 	}
