@@ -138,6 +138,18 @@ func TestOnlyBatchesThatNeedAConfirmationAreReportedAndEachOncePerPeer(t *testin
 	require.Equal(t, []chain.ShortID{small.GetShortID()}, reports[0].ShortIDs, "a proposal has passed it over")
 }
 
+func TestUnderAFixedCadenceASignerIsReportedBeforeItExceedsItsAllowance(t *testing.T) {
+	f := newFixture(t)
+	f.View.Epoch.Parameters.MinBlockIntervalMs = 2000
+	large := f.signLargeBatches(t, 1, 40)
+	f.poolBatches(large...)
+	require.Less(t, f.countSelected(), len(large))
+	reports, _ := componenttest.ListMessages[*wire.Holdings](f.runRound(time.Millisecond))
+	require.NotEmpty(t, reports)
+	require.Len(t, reports[0].ShortIDs, len(large))
+	require.Zero(t, f.pool.CountMarkedSigners(f.View.Now))
+}
+
 func TestReportedBatchIsPulledFromOneHolderAtATimeUntilItArrives(t *testing.T) {
 	f := newFixtureOfSites(t, 1, 4)
 	f.pool.peers.UpdateRelays(f.View, chain.Bitmap{0b1110}) // The others are excluded, so this validator is the hub.

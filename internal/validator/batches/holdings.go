@@ -163,7 +163,8 @@ func (r *Reporter) listReceivers(view component.View, listProposers func(compone
 }
 
 // listReportable returns the entries of the batches that may need a confirmation or that had to be pulled, with a fair
-// share for each signer. A signer that uses its allowance has a block of it pending at each height in flight.
+// share for each signer. A signer that uses its allowance has a block of it pending at each height in flight. A fixed
+// cadence has one such height, and a larger allowance.
 func (r *Reporter) listReportable(view component.View) (entries []*entry) {
 	pool := r.pool
 	passedOverAt := pool.offeredBefore - r.env.GetLateness()
@@ -173,7 +174,7 @@ func (r *Reporter) listReportable(view component.View) (entries []*entry) {
 			return !e.isProposed()
 		}
 		allowance := pool.getAllowance(view, batch.Signer)
-		if len(batch.Encoded) > allowance || pool.mempool.GetSignerBytes(batch.Signer) > 4*allowance {
+		if len(batch.Encoded) > allowance || pool.mempool.GetSignerBytes(batch.Signer) > 4*maxUnconfirmedBytes {
 			return true
 		}
 		isPassedOver := e.createdAt < passedOverAt
