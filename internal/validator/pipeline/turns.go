@@ -6,6 +6,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/monotonic"
+	"github.com/wickerline/wickerline/internal/validator/commitlog"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/consensus"
 	"github.com/wickerline/wickerline/internal/validator/peers"
@@ -27,6 +28,7 @@ type turn struct {
 	// dueAt is when this validator could have proposed a child of parentHash.
 	dueAt      monotonic.Optional
 	parentHash chain.Hash
+	loadMargin time.Duration
 	// wasIdle means that the block had to wait for work, which reaches each validator at another time.
 	wasIdle bool
 	// expected is the candidate that has been awaited since expectedAt.
@@ -200,6 +202,7 @@ func (w *turnWatcher) updateDueTime(view component.View, heights window, state *
 		}
 		t.dueAt.Set(view.Now)
 		t.parentHash = parent.Hash
+		t.loadMargin = computeLoadMargin(state.epoch.Parameters, parent, ancestors)
 		t.expected = t.selection.GetExpected()
 		t.expectedAt.Clear()
 		w.selector.RepeatEarlyRequests(view, t.selection)
@@ -210,6 +213,21 @@ func (w *turnWatcher) updateDueTime(view component.View, heights window, state *
 		t.expectedAt.Set(view.Now)
 	}
 	return true
+}
+
+// computeLoadMargin returns the additional time for a child of parent, in proportion to the largest block in flight.
+// The lateness is a low quantile of the past, so it covers neither a slow machine nor the first large blocks.
+func computeLoadMargin(
+	parameters chain.Parameters, parent commitlog.BlockReference, ancestors []*candidate,
+) time.Duration {
+	if parent.IsFull {
+		return processingMargin
+	}
+	var byteCount int
+	for _, c := range ancestors {
+		byteCount = max(byteCount, c.CountBytes())
+	}
+	return processingMargin * time.Duration(byteCount) / time.Duration(parameters.MaxBlockBytes)
 }
 
 // computeExpectedArrival returns when the awaited proposal should arrive.
@@ -236,7 +254,7 @@ func (w *turnWatcher) getRoundTripToExpected(view component.View, state *heightS
 
 // computeDeadline returns when the expected proposer is overdue. c is the block of the round's proposal, or nil.
 func (w *turnWatcher) computeDeadline(view component.View, state *heightState, c *candidate) time.Duration {
-	deadline := w.computeExpectedArrival(view, state) + w.getSlack()
+	deadline := w.computeExpectedArrival(view, state) + w.getSlack() + state.turn.loadMargin
 	if c == nil {
 		return deadline
 	}
@@ -244,7 +262,7 @@ func (w *turnWatcher) computeDeadline(view component.View, state *heightState, c
 	arrivedAt, roundTrip := max(dueAt, c.arrivedAt.GetOr(dueAt)), w.getRoundTripToExpected(view, state)
 	if state.getProposal().Validator == state.turn.expected {
 		// Its batches may need one fetch from its site, which began soon after it arrived.
-		return max(deadline, min(deadline, arrivedAt+firstFetchDelay)+roundTrip+2*w.env.GetLateness())
+		return max(deadline, min(deadline, arrivedAt+firstFetchDelay)+roundTrip+2*w.env.GetLateness()+state.turn.loadMargin)
 	}
 	// A substitute has no certificate until the farthest validators have tried that fetch and sent their requests.
 	return max(deadline, arrivedAt+3*w.peers.GetNetworkRoundTrip()/2+roundTrip/2+w.getSlack())

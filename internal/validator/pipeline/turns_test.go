@@ -115,3 +115,19 @@ func TestEvidenceFromAPeerSkipsTheEquivocatorInAdvance(t *testing.T) {
 	f.pipeline.FinishTurn(f.View)
 	require.NotEqual(t, proposer, f.pipeline.selector.FindRound(f.View, height, 0).GetExpected())
 }
+
+func TestProposerOfAFullBlocksChildIsSkippedLater(t *testing.T) {
+	measureWait := func(isParentFull bool) time.Duration {
+		f, block := newOrderFixture(t)
+		height := block.Header.Height
+		f.pipeline.heights.findHeight(height - 1).findLikelyWinner().IsFull = isParentFull
+		turn := &f.pipeline.heights.findHeight(height).turn
+		for turn.skipCount == 0 {
+			require.Less(t, f.View.Now, time.Minute, "no skip")
+			f.View.Now += 10 * time.Millisecond
+			f.advanceHeight(height)
+		}
+		return turn.skippedAt - turn.dueAt.GetOr(0)
+	}
+	require.Equal(t, measureWait(false)+processingMargin, measureWait(true))
+}
