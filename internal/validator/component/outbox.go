@@ -15,12 +15,12 @@ const Never = time.Duration(math.MaxInt64)
 // each site once, at changing validators, and is decoded off the validator's thread.
 const StripedBytes = 8 << 10
 
-// BulkBytes is just below the initial congestion window. Data of this size leaves at once, on the bulk
+// BulkBytes is just below the initial congestion window. Data of this size takes the bulk
 // connection, and may need several round trips to cross a link.
 const BulkBytes = 13 << 10
 
 // maxQueueBytes is the size at which a peer's queue leaves before its deadline.
-const maxQueueBytes = 48 << 10
+const maxQueueBytes = 128 << 10
 
 // Class is the kind of a message. A frame counts as the highest class that it holds.
 type Class uint8
@@ -64,9 +64,13 @@ func NewOutbox(network Network) *Outbox {
 	return &Outbox{network: network, queues: map[string]*peerQueue{}}
 }
 
-// Send queues message for the next Flush.
+// Send queues message for the next Flush. Data of BulkBytes leaves at once.
 func (o *Outbox) Send(peer string, class Class, message wire.Message) {
-	o.Enqueue(peer, class, wire.EncodeMessage(message), 0)
+	if encoded := wire.EncodeMessage(message); class == ClassData && len(encoded) >= BulkBytes {
+		o.SendBulk(peer, encoded)
+	} else {
+		o.Enqueue(peer, class, encoded, 0)
+	}
 }
 
 // SendHeartbeat makes a frame leave for peer at the next Flush, with no message unless one is queued.
@@ -74,10 +78,6 @@ func (o *Outbox) SendHeartbeat(peer string) { o.Enqueue(peer, ClassControl, nil,
 
 // Enqueue queues an encoded message for the first Flush at or after deadline.
 func (o *Outbox) Enqueue(peer string, class Class, message []byte, deadline time.Duration) {
-	if class == ClassData && len(message) >= BulkBytes {
-		o.sendBulk(peer, message)
-		return
-	}
 	queue := o.queues[peer]
 	if queue == nil {
 		queue = &peerQueue{peer: peer, deadline: Never}
@@ -90,7 +90,8 @@ func (o *Outbox) Enqueue(peer string, class Class, message []byte, deadline time
 	}
 }
 
-func (o *Outbox) sendBulk(peer string, message []byte) {
+// SendBulk sends an encoded message of ClassData at once, on the bulk connection.
+func (o *Outbox) SendBulk(peer string, message []byte) {
 	o.FrameCounts[ClassData]++
 	o.network.Send(peer, true, wire.JoinFrame(o.SenderHeight, message))
 }

@@ -40,13 +40,14 @@ func TestMessagesForOnePeerShareAFrameAtTheEarliestDeadline(t *testing.T) {
 	require.Equal(t, [3]uint64{ClassData: 1, ClassConsensus: 1}, outbox.FrameCounts)
 }
 
-func TestOnlyLargeDataTakesTheBulkLane(t *testing.T) {
+func TestOnlyLargeDataThatIsDueTakesTheBulkLane(t *testing.T) {
 	var sent frameLog
 	outbox := NewOutbox(&sent)
-	outbox.Enqueue("data", ClassData, make([]byte, BulkBytes), time.Hour)
-	outbox.Enqueue("votes", ClassConsensus, make([]byte, BulkBytes), 0)
-	outbox.Flush(0)
-	require.Len(t, sent, 2)
+	outbox.Send("data", ClassData, &wire.Batches{Encoded: [][]byte{make([]byte, BulkBytes)}})
+	outbox.Enqueue("queued", ClassData, make([]byte, BulkBytes), time.Millisecond)
+	outbox.Send("votes", ClassConsensus, &wire.Batches{Encoded: [][]byte{make([]byte, BulkBytes)}})
+	outbox.Flush(time.Millisecond)
+	require.Len(t, sent, 3)
 	for _, frame := range sent {
 		require.Equal(t, frame.peer == "data", frame.isBulk)
 	}

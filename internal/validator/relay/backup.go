@@ -55,6 +55,9 @@ func (r *Router) holdBatches(request wire.Relayed, batches []*chain.Batch) {
 // waits longer, so overload adds few copies.
 func (r *Router) carryOverdueBatches(now time.Duration) {
 	state, timeout := &r.backup, 3*stripedDelay/2+r.env.GetPeakSchedulingDelay()
+	if r.collector.isHighLoad {
+		timeout += highLoadDelay - stripedDelay
+	}
 	for len(state.requests) > 0 {
 		held := &state.requests[0]
 		held.batches = slices.DeleteFunc(held.batches, func(batch *chain.Batch) bool {

@@ -21,6 +21,9 @@ const (
 	// distributionDelay is how long small batches wait for others on their way to a validator that is not about to
 	// propose. A proposal ends the wait. Striped ones wait stripedDelay, so that they are verified ahead of it.
 	distributionDelay, stripedDelay = 150 * time.Millisecond, 25 * time.Millisecond
+	// Under high load every member carries at all times, and frames cost more than bytes. Batches of any size then wait
+	// highLoadDelay, or stripedDelay for the next proposers, which bounds the frames at any rate.
+	highLoadDelay = 60 * time.Millisecond
 )
 
 // task is one way to pass on a batch.
@@ -170,17 +173,26 @@ func (r *Router) distributeBatches(path uint8, batches []*chain.Batch) {
 	if len(batches) == 0 {
 		return
 	}
-	encoded, delay := wire.EncodeMessage(wire.NewBatches(batches)), distributionDelay
-	if path == pathStriped {
-		delay = stripedDelay
+	encoded, now := wire.EncodeMessage(wire.NewBatches(batches)), r.env.Clock.GetMonotonic()
+	var deadline, proposerDeadline time.Duration
+	switch {
+	case r.collector.isHighLoad:
+		deadline = now + highLoadDelay
+		proposerDeadline = now + stripedDelay
+	case path == pathStriped:
+		deadline = now + stripedDelay
+	default:
+		deadline = now + distributionDelay
 	}
-	deadline := r.env.Clock.GetMonotonic() + delay
 	for _, validator := range r.epoch.GetSiteMembers(r.site) {
-		if member := r.mesh.FindMember(validator); member != nil {
+		switch member := r.mesh.FindMember(validator); {
+		case member == nil:
+		case len(encoded) >= component.BulkBytes && !r.collector.isHighLoad:
+			r.env.Outbox.SendBulk(member.Name, encoded)
+		case slices.Contains(r.upcomingProposers, validator):
+			r.env.Outbox.Enqueue(member.Name, component.ClassData, encoded, proposerDeadline)
+		default:
 			r.env.Outbox.Enqueue(member.Name, component.ClassData, encoded, deadline)
-			if slices.Contains(r.upcomingProposers, validator) {
-				r.env.Outbox.Expedite(member.Name)
-			}
 		}
 	}
 	if path == pathFastest { // The backup would take over before distributionDelay ends.

@@ -107,3 +107,21 @@ func TestLegacyNeighborIsServedByAnyMemberAndGetsNoRouteFromItsSite(t *testing.T
 	m.runFor(200 * time.Millisecond)
 	require.Equal(t, batchCount*(siteSize-1), m.countSiteCopies(0))
 }
+
+func TestCarrierSendsFewFramesUnderHighLoadWhateverTheSizeOfTheBatches(t *testing.T) {
+	const messageInterval, duration, proposer = 10 * time.Millisecond, 600 * time.Millisecond, 1
+	for _, byteCount := range []int{300, component.BulkBytes} {
+		m := newMesh(t)
+		m.setHighLoad(true)
+		carrier := m.routers[0]
+		carrier.HandleTurn(component.Turn{UpcomingProposers: []int{proposer}})
+		for range duration / messageInterval {
+			carrier.distributeBatches(pathStriped, []*chain.Batch{m.buildBatch(0, byteCount)})
+			m.runFor(messageInterval)
+		}
+		maxFrameCount := (siteSize-2)*(duration/highLoadDelay) + duration/stripedDelay
+		require.LessOrEqual(t, carrier.env.Outbox.FrameCounts[component.ClassData], uint64(maxFrameCount))
+		m.runFor(highLoadDelay)
+		require.Equal(t, (siteSize-1)*int(duration/messageInterval), m.countSiteCopies(0))
+	}
+}

@@ -11,7 +11,7 @@ const (
 	// termHeights is how long one validator carries the small batches of a site's firms.
 	termHeights = 32
 	// laneCount carriers share a site's small batches on pathStriped. More would split a bundle into more frames.
-	laneCount = 4
+	laneCount = 2
 )
 
 // topology says which validator has which role. Validators compute that alike while they agree on who is available.
