@@ -5,10 +5,11 @@ audit, `test/promises`, was written from the guarantees, the documentation and t
 Under the same rule it was twice repeated and extended, and then repeated on the first release, `706f28e`. Its extension to
 [protocol 2](#protocol-2) took the ledger model and the checks from the documentation; product code was read only afterwards, to review
 tests and to fix the findings. The last extension added remote signers and observers, reviewed the later changes of tests, and
-checked the [runs of release 0.2.0](#the-audit-of-release-020).
+checked the [runs of release 0.2.0](#the-audit-of-release-020). The [audit of release 0.3.0](#the-audit-of-release-030) added censors and
+the rest of protocol 3.
 
     go test -count=1 ./test/promises                   # 4 validators, and a live upgrade from b0af144; no root
-    sudo test/promises/run-matrix OUTPUT 1 3           # 33 profiles, seeds 1 to 3
+    sudo test/promises/run-matrix OUTPUT 1 3           # 35 profiles, seeds 1 to 3
     sudo JOBS=1 test/promises/run-matrix OUTPUT 1 1 large large-disks large-backlog   # 120 validators
 
 ## Promises and checks
@@ -25,11 +26,13 @@ checked the [runs of release 0.2.0](#the-audit-of-release-020).
 | A change applies `pipeline_depth` heights later, and clients follow it | Each epoch's start, keys and currencies are recomputed from the changes. Certificates verify against their epoch. The SDK lists a currency once it has the receipt |
 | A refused copy is an unknown outcome | The SDK returns it as a `PendingError` |
 | Progress after healing | Within 45 s (the promised 30 s, and 15 s for a few rounds) a new transfer has a receipt and every validator signs. Every ID ends with a definite answer |
-| One outcome per ID; repeats, conflicts, cancels and the order of reasons as documented | A model of the ledger recomputes every result except `refused`. The chain holds only what clients sent |
+| One outcome per ID; repeats, conflicts, cancels and the order of reasons as documented | A model of the ledger recomputes every result except the refusal of a batch or of a future time. The chain holds only what clients sent |
+| Two forms of a payment settle once | At most one form of each has settled, by the chain alone; two real imports at once change a balance by one file's sum |
+| No member keeps a firm out | While up to a third of stake censors it, or a member floods, each of its transfers has a receipt within 45 s |
 | Money is conserved | Every list of balances equals the model's at its height, and sums to the supply |
 | Restarts need no operator | No validator exits by itself, except to refuse a damaged disk (seen only for runs of the ID index). A validator that has detected its duplicate gets one restart |
 
-Two more checks guard the audit. A run fails if it lacks any kind of observation. A clean run ends by applying 44
+Two more checks guard the audit. A run fails if it lacks any kind of observation. A clean run ends by applying 52
 forgeries to its record, at least one per check, and by changing each byte of a receipt; each must be reported.
 
 ## Method
@@ -53,8 +56,8 @@ the episodes, so that a slow network reaches all of them.
 | `long-stall`, `long-partition` | Leaves no quorum for 45 s, beyond the batch lifetime. At 4,000 scenarios/s about 250,000 submissions wait in the SDK. From the first commit on, three waves each kill up to a sixth of stake |
 | `govern` | Rotates a consensus key and adds a currency in one vote, and kills up to half of the validators on its receipt |
 
-**Not covered.** SIGKILL keeps the page cache, so the audit does not test a power loss or a missing sync. It has no
-Byzantine validator other than a duplicate and a flooding client, so of promise 7 it checks two quotas and not censorship. It has
+**Not covered.** SIGKILL keeps the page cache, so the audit does not test a power loss or a missing sync. Its only
+Byzantine validators are duplicates and censors, and it measures no validator's memory or CPU under a flood. It has
 no change of stake, no transfer in an added currency, no rotation of an encryption key, no read-only key, no clock skew and no
 full disk. Of the state hash it recomputes only the balance tree, and it takes the chain ID from the devnet. Of the details in
 `docs/reference/guarantees.md`, it does not check the exact fence (only that no vote is at or below the quorum's height), that a
@@ -414,3 +417,49 @@ The audit was repeated with new seeds after the last fixes. No run violated a ch
 The first three rows each include one run with `-race`. The 21.2 s followed the loss of two chains and a kill, with 7 validators and emulated links;
 its cause was not examined. One import run on `7b6e6a4` gave no result, because the script used up its 30 attempts within the one second
 in which all validators were down. It now waits between attempts.
+
+## The audit of release 0.3.0
+
+The promises were compared with the checks again. Four had none on real validators:
+
+| Gap | Addition |
+|---|---|
+| Promise 7: censorship | The fault `censor` restarts as much stake as stays below a third with a faulty program, which a build overlay makes from the checkout. It votes, but neither proposes, reports, broadcasts, relays nor serves a batch of the busiest firm, and helps to skip nobody. Forty transfers of that firm need receipts while the attack lasts. The run is incomplete unless the censors have proposed blocks, all without that firm |
+| Promise 7: a flood within the default quotas | `flood-at-full-rate` offers 20,000 operations a second of one member to all validators, with the same forty transfers |
+| Preconditions, and daily limits: the model had taken both refusals on trust | Up to three forms of a payment race as transfers, holds and groups, with cancels. A third key of each firm has a daily limit. The model recomputes both refusals from the reference pages |
+| Concurrent imports were a script outside the repository, with one form of each payment | `TestConcurrentImportsPayOnce`: two machines import the forms with and without a `UETR`, while the imports and up to all validators are killed |
+
+With the ledger's lookup of an alias removed, the import test paid 12,805 payments for 10,000, and the audit reported eight kinds of violation.
+
+### Findings
+
+**One member could stop the chain through the ID index.** It was found by reading, and is fixed in `2ff6a1e`;
+[id-index.md](id-index.md#a-secret-salt-in-the-prefix) has it. Release 0.2.0 has the fault.
+
+These suspicions were wrong:
+
+| Suspicion | Result |
+|---|---|
+| Validators disagree on an alias, by whether its record is in memory, on disk or from a snapshot | Tables and runs both return the newest record, and expiry is by segment. Every profile with snapshots and pruning now has aliases |
+| A member blocks another firm's payment with a precondition | An alias is in its signer's scope, and a second ID is only read |
+| A false order ends its receiver, which now selects on the result | Eight block times from the least to the greatest 64-bit value left no failure, and the proposer selected again |
+| A dialer with an unknown key moves a current validator to false peers | It needs a quorum of an epoch that the validator has not seen end. It can use up the ten verifications a second, as stated |
+
+One cost remains unmeasured: the lookups of preconditions, like those of accepts and returns, run one after another. A member's load quota
+allows about 14,000 a second, each for an old ID of its choice, which on a disk with a cold cache could take all of the ledger's thread.
+
+### Further strategies in the simulator
+
+Four were tried in a scratch build on `dcbb9b9`, against the carriers, their backups and the reports. None left a transfer pending or did
+clearly more harm than `drop`, so none was kept. Each cell has the p99 in ms of seeds 1 to 3, for 15 s.
+
+| Faulty firms | 39 of 120, at 4,000/s | 7 of 24, at 12,000/s without sampling |
+|---|---|---|
+| `drop` | 1,587, 1,837, 2,072 | 2,203, 4,558, 3,136 |
+| Distribute only to the likely backups, which then do not take over | 1,278, 1,823, 1,792 | 936, 3,114, 1,510 |
+| Pass everything on to half of each site | 1,528, 1,010, 1,242 | 1,117, 988, 956 |
+| Pass batches on to all but the next proposers | 902, 757, 885 | 787, 988, 922 |
+| `drop`, and report 1,280 IDs a second that nobody has | No result in 600 s of real time, 1,438, 1,949 | 3,961, 1,958, 4,008 |
+
+The last one is slow to simulate because it costs real CPU, which the simulator does not charge. 39 firms keep 58,500 entries alive, and
+every round of reports scans them: 4 ms of each 50 on a busy machine, and 10 ms on a hub. That is bounded, and was left.
