@@ -236,10 +236,14 @@ func (p *Pool) SelectWith(
 	type cursor struct {
 		remaining   []*chain.Batch
 		creditBytes int
+		// prepaidShare is the part of a batch that creditBytes must cover. It is uniform over the rotations, so that the
+		// mean share of a block does not depend on the size of the batches.
+		prepaidShare float64
 	}
 	cursors := make([]cursor, len(p.signers))
 	for index := range cursors {
 		cursors[index].remaining = p.queues[p.signers[(int(rotation%uint64(len(cursors)))+index)%len(cursors)]].batches
+		_, cursors[index].prepaidShare = math.Modf(float64(index) * math.Phi)
 	}
 	for len(cursors) > 0 {
 		for index := range cursors {
@@ -254,7 +258,7 @@ func (p *Pool) SelectWith(
 					break
 				}
 				// The first signer may always start, so small batches cannot starve a large one.
-				if len(batch.Encoded) > c.creditBytes && len(selected) > 0 {
+				if int(c.prepaidShare*float64(len(batch.Encoded))) > c.creditBytes && len(selected) > 0 {
 					break
 				}
 				if !tryAdd(batch) {

@@ -110,6 +110,20 @@ func TestBackloggedSignersGetEqualBytesWhateverTheirBatchSize(t *testing.T) {
 	}
 }
 
+func TestSignerWhoseBatchesExceedItsShareOfABlockGetsThatShareOnAverage(t *testing.T) {
+	const signerCount, shareBytes = 40, 24 << 10
+	pool := New()
+	addBatches(pool, "large", 4, 2*shareBytes, largeLimits, true)
+	for index := 1; index < signerCount; index++ {
+		addBatches(pool, fmt.Sprint("small-", index), 40, 1<<10, largeLimits, true)
+	}
+	var largeBytes int
+	for rotation := range uint64(signerCount) {
+		largeBytes += sumBytes(filterBySigner(pool.Select(signerCount*shareBytes, rotation, isAlwaysEligible), "large"))
+	}
+	require.InEpsilon(t, signerCount*shareBytes, largeBytes, 0.15)
+}
+
 func TestLargestBatchIsSelectedWithinOneRotation(t *testing.T) {
 	const signerCount = 8
 	pool := New()
