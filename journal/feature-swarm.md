@@ -154,6 +154,18 @@ signer's floor is below the local one, as that of a copy from before the loss wo
 Two earlier changes to checks had a second reading. The exemption below a remote signer's floor now covers only a process whose session another
 has held since. The block log's power-loss test allowed a base one height too high after a skip of one height, and no longer does.
 
+After those fixes, while consensus timing and the data path kept changing:
+
+| Code, first seed | Seeds | Failures |
+|---|---|---|
+| The changes of c736597, 11,000,000 | 64,000 | 0 |
+| 55e650c, 11,200,000 | 51,000 | 0 |
+| Soon after 48caf94, 11,400,000 | 87,000 | 2: a panic that this commit had introduced |
+
+The panic needed a duplicate instance to be found in the turn that decided the height: the driver stopped signing at a height that the
+pipeline had just dropped. 5d72514 has the fix and a script. Each sweep ran in twelve parts of consecutive seeds, 16,000 apart, and was
+stopped when newer code was ready.
+
 One seed of the first sweep ran for minutes. Faulty firms held exactly a third of stake and abstained far ahead, so an honest validator passed
 thousands of rounds at network speed. Progress is not promised there.
 
