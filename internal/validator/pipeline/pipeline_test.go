@@ -251,6 +251,12 @@ func TestTimeoutsGrowWithTheRoundUpToTheirLimits(t *testing.T) {
 	}
 }
 
+func TestFetchTimeoutGrowsWithTheRoundUpToItsLimit(t *testing.T) {
+	require.Equal(t, fetchTimeout, getFetchTimeout(0))
+	require.InDelta(t, 2*fetchTimeout, getFetchTimeout(3), float64(time.Millisecond))
+	require.Equal(t, maxProposeTimeout, getFetchTimeout(chain.MaxRound))
+}
+
 func TestBlockIntervalIsAPartOfTheDecisionTimeWithinItsBounds(t *testing.T) {
 	epoch := newFixture(t).View.Epoch
 	for decisionTime, expected := range map[time.Duration]time.Duration{

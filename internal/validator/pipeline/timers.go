@@ -78,7 +78,7 @@ func (t *timekeeper) expireTimers(view component.View, state *heightState) {
 		}
 		if proposal := state.getProposal(); proposal != nil && proposal != timer.proposal &&
 			step == chain.StepPropose && (t.policy.options.ProposeTimeout == 0 || timer.round > 0) {
-			deadline = max(deadline, view.Now+fetchTimeout+t.env.GetLateness())
+			deadline = max(deadline, view.Now+getFetchTimeout(timer.round)+t.env.GetLateness())
 			timer.proposal = proposal
 		}
 		timer.deadline.Set(deadline)

@@ -76,6 +76,11 @@ func (t *timingPolicy) getTimeout(
 	return min(base, limit)
 }
 
+// getFetchTimeout grows with round, since a fetch over a slow link takes several round trips.
+func getFetchTimeout(round int32) time.Duration {
+	return min(fetchTimeout+time.Duration(round)*(fetchTimeout/3), maxProposeTimeout)
+}
+
 func (t *timingPolicy) observeDecisionTime(sample time.Duration) {
 	const gainDivisor = 8
 	t.decisionTime += (min(sample, pacedHeights*maxInterval) - t.decisionTime) / gainDivisor
