@@ -90,7 +90,9 @@ func (s *Selector) notifySkipped(view component.View, r *Round) {
 			roundTrip := s.peers.GetRoundTrip(view, peer)
 			if r.suspected.Has(validator) && !r.overdue.Has(validator) && r.epoch == view.Epoch &&
 				s.peers.GetVerdict(view, validator) != peers.VerdictFailed && roundTrip < peers.LateRoundTrip {
-				r.answeredAt.Set(max(r.answeredAt.GetOr(view.Now), view.Now+roundTrip))
+				// The others allow a substitute no more, and would skip each in turn while it waits.
+				wait := min(roundTrip, s.peers.GetLongestRoundTrip()/2)
+				r.answeredAt.Set(max(r.answeredAt.GetOr(view.Now), view.Now+wait))
 			}
 		}
 	}

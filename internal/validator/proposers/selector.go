@@ -60,7 +60,7 @@ type Round struct {
 	notified []*peers.Peer
 	// suspected holds the candidates that seemed unable to propose when this validator requested to skip them.
 	suspected chain.Bitmap
-	// answeredAt is one round trip after the certificate was sent to those. A proposal of theirs arrives by then.
+	// answeredAt is up to one round trip after the certificate was sent to those, and ends the wait for their proposal.
 	answeredAt monotonic.Optional
 	// requests holds, for each rank of this validator, the requests that it has received.
 	requests map[int]*tally

@@ -222,5 +222,7 @@ func TestSubstituteAwaitsASuspectedCandidateOnlyOverAHealthyLink(t *testing.T) {
 		}
 		require.Zero(t, round.GetEntitled())
 		require.Equal(t, !isLinkLate, f.IsAwaitingSuspected(f.View, round), "isLinkLate is %t", isLinkLate)
+		f.View.Now += f.table.GetLongestRoundTrip() / 2
+		require.False(t, f.IsAwaitingSuspected(f.View, round), "the others skip a substitute that waits longer")
 	}
 }
