@@ -18,6 +18,8 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [catch-up](catch-up.md) | How does a validator that is behind get its blocks? |
 | [throughput](throughput.md) | What limits the transfer rate, and what raised it? |
 | [orders](orders.md) | How does a proposer stop waiting for its predecessor's execution, and what limits the rate then? |
+| [full-blocks](full-blocks.md) | Which levers raise the rate of full blocks, and where is the rest of the gap to the roofline? |
+| [batch-size](batch-size.md) | How large should a client's batch be? |
 | [separate-machines](separate-machines.md) | Where does the time go with one validator per machine? |
 | [scale](scale.md) | How do larger networks and unequal sites and stakes behave? |
 | [peer-transport](peer-transport.md) | Which connections and TCP settings suit long links? |

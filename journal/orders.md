@@ -11,12 +11,12 @@ stopped near 80,000 transfers/s with 0.8 of two cores in use. Each execution als
 | Option | Result |
 |---|---|
 | Send the block's order to the next proposer before executing it | Chosen. No signed byte, lock or stored format changes. Arithmetic promised 131 to 144 ms per run. |
-| Prevotes sign the order, and precommits the header with its results | Not built, and its bound was not measured on real machines. It changes locks, the signer and the models, and saves no CPU, which is now the limit. |
+| Prevotes sign the order, and precommits the header with its results | Not built: [its upper bound](full-blocks.md#the-upper-bound-of-prevotes-on-the-order) is 5% more. It changes locks, the signer and the models, and saves no CPU, which is now the limit. |
 | Results in the next block's header | Not built. A receipt would wait for a second block. |
 
 An order is a hint. Its receiver executes the first one of a height, from the expected proposer only, after all proposed blocks.
 The block uses that execution only if parent, data hash, time and proposer are equal, so a false order costs one execution.
-The receiver does not yet select on an order's result: it still waits for the parent's proposal.
+In the measurements below, the receiver still waited for the parent's proposal. [Full blocks](full-blocks.md) has the later work.
 
 ## Measurements
 
@@ -78,4 +78,4 @@ includes the wait for batches, took 43 to 72 ms against 12 to 35 in the sites ou
 its routes pass through other sites' carriers. Every block has a batch of every carrier, so the slowest carrier sets the site's pace, and the site's proposers set
 the chain's. Under `freeze` the quorum needs that site.
 
-Levers that were not built: choosing carriers by their measured delay; selecting on an order's result; two runs per site; prevotes on the order.
+Levers that were not built at that time: choosing carriers by their measured delay; selecting on an order's result; two runs per site; prevotes on the order.
