@@ -161,10 +161,12 @@ After those fixes, while consensus timing and the data path kept changing:
 | The changes of c736597, 11,000,000 | 64,000 | 0 |
 | 55e650c, 11,200,000 | 51,000 | 0 |
 | Soon after 48caf94, 11,400,000 | 87,000 | 2: a panic that this commit had introduced |
+| 5d72514, 11,600,000 | 122,000 | 0 |
 
 The panic needed a duplicate instance to be found in the turn that decided the height: the driver stopped signing at a height that the
 pipeline had just dropped. 5d72514 has the fix and a script. Each sweep ran in twelve parts of consecutive seeds, 16,000 apart, and was
-stopped when newer code was ready.
+stopped when newer code was ready, after the current thousand seeds. Seed 11,762,556, with 120 validators of which many equivocate, passes but takes
+five minutes and over 5 GB.
 
 One seed of the first sweep ran for minutes. Faulty firms held exactly a third of stake and abstained far ahead, so an honest validator passed
 thousands of rounds at network speed. Progress is not promised there.
