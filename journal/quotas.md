@@ -159,3 +159,19 @@ real sizes, the p99 rose by 0 to 60 ms, 26 in the mean. With three dropping firm
 
 Only both halves together work. But in its first second an honest burst looks the same, and then waits for slow start on idle connections. A burst is the common case, so ed71aac removed
 the change. A member that pauses its flood can repeat the start; `pulse` does, and stays within its target below.
+
+### Five minutes
+
+The build is 6550650 before its rebase. Each row is one run, with 20 s before the flood and 5 s after it. Disk growth includes the other firms' 0.4 GB; the bound for the flood alone is 8.9 GB.
+
+| Flood | Operations/s | Others' p99 before / during / after | During over before | Slowest | Disk growth |
+|---|---|---|---|---|---|
+| Settled, batches of 1,000 | 37,780 | 550 / 592 / 526 | 1.08 | 908 | 3.5 GB |
+| Settled, batches of 40 | 32,709 | 516 / 583 / 513 | 1.13 | 1,068 | 3.2 GB |
+| Repeated IDs | 10,473 | 512 / 609 / 625 | 1.19 | 1,173 | 0.8 GB |
+| Rejected | 5,923 | 522 / 563 / 527 | 1.08 | 852 | 0.9 GB |
+| Refused | 5,920 | 528 / 587 / 524 | 1.11 | 924 | 0.8 GB |
+
+The last three spend the firm's `volume`, and 30,000 to 92,000 of its own benchmark transfers then stayed pending; no other firm's did. No audit found a wrong answer. That of the rejected
+flood is incomplete, since it timed out while searching the blocks for those transfers. The flooding validator was an unmodified binary, so it still followed its credit; `multiply-batches` and
+`hide-blocks` in the simulator do not. Not run: 120 machines, and batches of 12 for five minutes, whose first ten seconds gave 918 on an earlier build.

@@ -22,7 +22,7 @@ runs the clients and the link emulator.
 
 A flood therefore raises the other firms' p99 by 1.4 to 4.3 times on such a machine. It is usually near 700 ms, but the first and
 the last run each had one stall of about 4 s, whose cause is unknown. The simulator, in which each validator has its own cores
-and disk, gives about 1.1 times. With twelve validators the run needs 40 GB of free disk.
+and disk, gives about 1.1 times. With twelve validators the run needs 40 GB of free disk. [Separate machines](quotas.md#five-minutes) later gave 1.1 to 1.2 times.
 
 ## The ledger
 
