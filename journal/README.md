@@ -109,4 +109,5 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [catch-up-on-one-machine](catch-up-on-one-machine.md) | How do resumed validators catch up without taking the others' cores? |
 | [catch-up-without-modes](catch-up-without-modes.md) | Which of the mechanisms of block and snapshot downloads earn their constants? |
 | [cpu](cpu.md) | Where does a validator's CPU go at a low rate, and what keeps an overload from growing? |
+| [one-machine-scenarios](one-machine-scenarios.md) | What did it take for every scenario to pass with 120 validators on one machine? |
 | [launcher-settings](launcher-settings.md) | What does the launcher set for validators that share cores, and what does it gain? |

@@ -9,13 +9,16 @@ same three values as ordinary configuration, and the report records them.
 
 | Setting, from two validators per core | Default | Shared cores |
 |---|---|---|
-| `block_pace` | From measured delay | 150 ms |
+| `block_pace` | From measured delay | 170 ms, at first 150 |
 | `bundle_interval` | 10 ms | 20 ms |
 | `vote_paths` | 3 | 2 |
-| The clients' least batch gap | 5 ms | 45 ms, at first 30 |
+| `batch_paths` | 2 | 1, at first 2 |
+| `batch_gap`, at 1 MiB pending | 14 ms | 110 ms; at first a fixed gap of 30 and then 45 ms in the clients |
+| Timer slack of the process | 50 µs | 400 µs, at first 50 |
 | `max_credit_target_bytes` | 12 blocks | 3 MiB, unless the chain has a minimum block interval |
 
-The first two are about the values of the deleted controllers. No setting but the last was timed by itself.
+The first values were about those of the deleted controllers. This entry measures them; [one-machine-scenarios](one-machine-scenarios.md)
+has the later ones, and the runs that this entry leaves open.
 
 Unless noted, runs have 120 validators on the reference network and a 32-vCPU EPYC guest that runs nothing else, with seed 1 and two
 commits in turn. Figures are p50 / p99 in ms. The host has other tenants: *steal* is the seconds for which the guest's cores waited for

@@ -36,7 +36,8 @@ A chain that has not activated protocol 2 is thus repaired too.
 ## The scan's rate
 
 A week at 4,000 transfers/s is some hundreds of gigabytes. A fixed rate that covers that in a day would, with 120
-validators on one disk, read about 500 MB/s. So the rate is 1 MiB/s, and rises only if a pass would exceed a day. A pass
+validators on one disk, read about 500 MB/s. So the rate is 128 KiB/s, and rises only if a pass would exceed a day. (The first
+choice, 1 MiB/s, still read 100 to 340 MB/s there.) A pass
 starts at a random height; from the base, a validator that restarts daily would never reach the newest blocks.
 
 ## What the tests showed

@@ -1,0 +1,112 @@
+# Every scenario on one machine
+
+## Problem
+
+With 120 validators on 32 cores, every scenario must end with no transfer pending. `steady` needs a p99 under 800 ms, and covered firms
+under 2 s in faults. `burst` and `late-proposal` must be no slower than in release 0.1.0, and `late-proposal` may send 5,000 vote and
+proposal messages per height. [launcher-settings](launcher-settings.md) left `burst` at twice the release's p99, most faults unmeasured,
+and one report of wrong balances untraced.
+
+All runs have seed 1 and the reference network, on a 32-vCPU EPYC guest. Figures are p99 in ms unless stated.
+
+- **Quiet:** a guest that runs nothing else, two commits in turn, three runs each.
+- **Busy:** single runs beside other work of 2 to 10 cores, mostly with shortened faults and warm-up.
+
+*Steal* is the time for which the guest's cores waited for the host.
+
+## The machine decides more than the code
+
+| Busy, at 7903b98 | Steal of 10 to 15%, no priority | No steal, priority |
+|---|---|---|
+| `restarts-together` | 22,960 | 860 |
+| `crawl-site`, covered | 7,867 | 883 |
+| `burst` | Not run | 1,242 |
+
+The kernel's autogroups give each login session one weight. A process of another session then takes most of a core from the four
+validators that are pinned to it. In the first run, 7 of the 90 remaining validators voted seconds late, and the chain stalled for 11 s.
+The second column, and every later busy run, had a session of its own at autogroup nice -17. The launcher does not set that: it would
+change the priority of its caller's whole session. I changed both conditions at once, so their shares are unknown. **With that much CPU
+missing, faults still collapse for tens of seconds**, although no row stayed pending.
+
+## CPU
+
+For some hours main lacked the vector code for signatures, which raised them from about 15% of a validator to 35%. The settings below
+were chosen to pay for that. They were kept when the code returned, as a reserve for hosts that steal.
+
+| Busy `burst`, without the vector code | p99 | Before the burst | Cores |
+|---|---|---|---|
+| Pace 150 ms, fixed gap 45 ms | 4,561 | About 660 | 0.19 |
+| Pace 200 ms, fixed gap 90 ms, bundles 30 ms | 1,900 | About 745 | 0.17 |
+| Pace 170 ms, gap of 110 ms × √(pending MiB), bundles 30 ms, and the new backup carriers | 2,014 | About 715 | 0.18 |
+
+A fixed gap charges the healthy network for the overload. Validators already advertise a gap that follows the pending bytes, so
+`batch_gap` scales that one: about 70 ms in `steady` and 190 ms in a backlog. It reads nothing of the machine. The third row has two
+changes, so the gain of the rule alone is not measured.
+
+| Change | Method | Result |
+|---|---|---|
+| One path for batches (5c06a73) | Quiet `burst`, 23 s, without the vector code | 1,032, 1,152, 1,012 against 4,266 (the guest's first run), 1,951, 1,125. CPU -3%, copies per site 1.05 against 2.1 |
+| Timer slack, which lengthens the sleeps of Go's monitor thread | One busy run, a third of the validators each | 50 µs: 0.1912 cores. 400 µs: 0.1871. 1.5 ms: 0.1868 |
+| Bundles of 30 ms | Busy `steady`, against 18 ms | 202,000 data frames against 192,000, since more bundles are striped. Not kept |
+| The block log's scan at 128 KiB/s, not 1 MiB/s | `vmstat` in `burst` | Disk reads of 100 to 340 MB/s fell to under 100. It had taken 0.6% of a validator |
+| A credit target of 5 MiB, not 3 | Busy `burst` | 1,433 against 1,390. **My guess that the limit binds the bursting firm was wrong** |
+
+One path has a price: a lost packet costs a fetch, and single seconds of a healthy network reach 800 to 1,000 ms. Profile-guided
+optimization was not tried, since every build of the program would recompile all its packages.
+
+### `burst` against the release
+
+| Quiet, full length | Three runs | p50 | Cores |
+|---|---|---|---|
+| 0.1.0 | 4,813 (the guest's first run), 2,038, 1,614 | 1,538, 697, 672 | 0.20 to 0.21 |
+| 1a57514 | 1,373, 1,538, 2,985 | 607, 605, 631 | 0.16 |
+
+The median is lower, and the ranges overlap. The third run had one episode of 4 s at the burst's end, which I did not trace. The bursting
+firm now waits about 350 ms longer than the others, and earlier commits gave 1,012 to 1,152 in shorter runs. Larger batches and a
+stricter confirmation of a dominant signer arrived between them, for higher rates; I did not separate those.
+
+## `late-proposal`
+
+### A site that never recovered
+
+Runs of 36 s had hidden this. At full length the delayed site was still behind 60 s after the heal.
+
+| Quiet, full length | p99, s | Pending rows | MB between sites | Vote and proposal messages per height |
+|---|---|---|---|---|
+| 0.1.0 | 56.4, 59.2, infinite | 0, 0, 18,600 | 2,072 to 2,511 | 9,795, 8,246, 11,284 |
+| 45e3858 | 73.2, 67.7, 66.9 | 6,361, 6,017, 1,097 | 5,347 to 5,689 | 4,449, 4,342, 4,319 |
+
+Timeouts counted a round trip as at most 400 ms, and the site's were 1.4 s. Each of its 20 validators so asked a further peer for the
+same 2 MB block every 0.9 s, and also fetched all of its batches from another site. Responses took 10 to 40 s. They saturated the link
+emulator's thread for that site (packets were up to 4 s late), so the links stayed slow after the heal, and the requests went on. A real
+link of that capacity would do the same.
+
+- Near the tip, one block request at a time crosses slow links, with a timeout from the real round trip and no hedge. Elsewhere the hedge
+  waits for the slow start of a large block (7d365ca).
+- Only a site's first hub fetches many batches across a slow link, until the eighth attempt (1c9c97e).
+
+Together, in busy runs of 60 s: no row pending instead of 2,352, 1,730 MB instead of 3,268, and the site was level within 5 s of the heal.
+
+### The remaining p99 is one firm's backlog
+
+Blocks hold exactly the offered load, and two episodes of split rounds lose about six of them. Fair shares leave that backlog of 50,000
+transfers to the busiest firm until the load ends. Release 0.1.0 loses more blocks but spreads the backlog, so its p50 is 5 to 8 s against
+3 to 4 s, at about the same p99. The target of 2 s for covered firms cannot hold here, since the cadence alone is 2 s.
+
+| Busy, full length, each with the rows above | p99, s | Reason |
+|---|---|---|
+| The SDK follows a gap of 500 ms, not 200 (181eb2f) | 59.4 | Batch headers took about 7% of a block, by arithmetic |
+| Report a signer before it exceeds its allowance (5b632f4) | 58.8 | The threshold assumed four heights in flight. Blocks before the fault now hold 7,900 transfers, not 6,600 to 7,900 |
+| Remove the bias of the round robin (1a57514) | 57.9 | A signer lost half a batch per block, and got nothing while its share was below one batch |
+
+These steps are within the noise of single runs; I expected 4 s from the last. Its unit test shows the bias, 5% of the fair share before.
+Some blocks still leave 5 to 10% unused in a backlog, and a half while only the busiest firm drains. Proposers without reports explain
+the blocks after a failed round; the others were not traced.
+
+## The wrong balances
+
+They were the audit's fault, as far as a test can show without that run's data. If the final read of the balances failed part of the way,
+the search of the blocks for pending rows was skipped. The model then lacked those transfers, and reported the balances that had been read
+as wrong. A test of the merge reproduces that. The audit now gets the first height that was not searched. From there on it compares no
+outcome or balance with the model, and reports their number as `incomplete`, which still fails the run. Retries, positions and the
+supply are checked at every height.
