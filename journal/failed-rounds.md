@@ -142,5 +142,5 @@ That changes the liveness argument, and I did not try it.
 
 - A faulty proposer whose substitute in its own site is faulty too can still race with the next one, at the cost of one round.
 - If round 1 loses as well, the heights above it fail that round in series.
-- From round 3 of a height, each faulty proposer costs seconds.
+- From round 3 of a height, each faulty proposer costs seconds. [A later change](faulty-rounds.md) removed most of that.
 - None of this has been measured with full blocks on real machines.
