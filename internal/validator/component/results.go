@@ -6,7 +6,7 @@ import "github.com/wickerline/wickerline/chain"
 type Broadcast struct {
 	// Accepted batches are sent for the first time.
 	Accepted, Repeated []*chain.Batch
-	// IsHighLoad means that even small bundles are too many for one carrier.
+	// IsHighLoad means that frames are the limit: batches take one path, and carriers hold them longer.
 	IsHighLoad bool
 }
 

@@ -10,10 +10,7 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/component"
 )
 
-var batchKinds = []struct {
-	byteCount  int
-	isHighLoad bool
-}{{300, false}, {300, true}, {component.StripedBytes, false}, {component.BulkBytes, false}}
+var batchByteCounts = []int{300, component.StripedBytes, component.BulkBytes}
 
 func (m *mesh) setHighLoad(isHighLoad bool) {
 	for _, router := range m.routers {
@@ -22,12 +19,11 @@ func (m *mesh) setHighLoad(isHighLoad bool) {
 }
 
 func TestBatchReachesEveryoneWithoutAVerdictWhicheverRelayIsSilent(t *testing.T) {
-	for _, kind := range batchKinds {
+	for _, byteCount := range batchByteCounts {
 		for silent := 1; silent < validatorCount; silent++ {
 			m := newMesh(t)
 			m.isDown[silent] = true
-			m.setHighLoad(kind.isHighLoad)
-			expected := m.sendBatch(0, kind.byteCount)
+			expected := m.sendBatch(0, byteCount)
 			m.runFor(defaultBundleInterval + 2*stripedDelay + distributionDelay)
 			for validator := 1; validator < validatorCount; validator++ {
 				// In the origin's site, one path's collector can be the other path's carrier.
@@ -40,10 +36,9 @@ func TestBatchReachesEveryoneWithoutAVerdictWhicheverRelayIsSilent(t *testing.T)
 }
 
 func TestBackupAddsNoCopyInsideTheSiteWhileTheCarrierIsTimely(t *testing.T) {
-	for _, kind := range batchKinds {
+	for _, byteCount := range batchByteCounts {
 		m := newMesh(t)
-		m.setHighLoad(kind.isHighLoad)
-		m.sendBatch(0, kind.byteCount)
+		m.sendBatch(0, byteCount)
 		m.runFor(time.Second)
 		require.Equal(t, [siteCount]int{0, 2, 2}, m.crossingCounts)
 		require.Equal(t, siteSize+1, m.countSiteCopies(1), "one copy for each member, and the backup's own")
@@ -92,4 +87,15 @@ func TestBulkBatchesGoThroughCollectorsUnderHighLoad(t *testing.T) {
 		m.requireDeliveryToAll(0, expected)
 	}
 	require.LessOrEqual(t, remoteFrameCount, batchCount*(siteCount-1), "only as the collector of one of two paths")
+}
+
+func TestBatchCrossesOnceUnderHighLoad(t *testing.T) {
+	for _, byteCount := range batchByteCounts {
+		m := newMesh(t)
+		m.setHighLoad(true)
+		expected := m.sendBatch(0, byteCount)
+		m.runFor(200 * time.Millisecond)
+		m.requireDeliveryToAll(0, expected)
+		require.Equal(t, [siteCount]int{0, 1, 1}, m.crossingCounts)
+	}
 }

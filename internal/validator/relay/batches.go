@@ -37,9 +37,18 @@ func (r *Router) SendBatches(broadcast component.Broadcast) {
 	for _, batch := range broadcast.Accepted {
 		r.sendAccepted(batch)
 	}
-	for _, path := range stripedPaths[:r.batchPathCount] {
+	for _, path := range r.listBatchPaths() {
 		r.broadcastOnPath(path, broadcast.Repeated)
 	}
+}
+
+// listBatchPaths returns the paths of this validator's large batches. Under high load a second copy costs more CPU time
+// than its backups save. See journal/backup-carriers.md.
+func (r *Router) listBatchPaths() []uint8 {
+	if r.collector.isHighLoad {
+		return stripedPaths[:1]
+	}
+	return stripedPaths[:r.batchPathCount]
 }
 
 // DistributePulled sends batches that this validator has had to pull to the local site, which probably lacks them too.
@@ -61,7 +70,7 @@ func (r *Router) sendAccepted(batch *chain.Batch) {
 		state.handedBytes = 0
 	}
 	state.handedBytes += len(batch.Encoded)
-	for path, stripedPath := range stripedPaths[:r.batchPathCount] {
+	for path, stripedPath := range r.listBatchPaths() {
 		switch {
 		case stripedPath == pathBackup && state.handedBytes >= component.StripedBytes &&
 			!state.backupBudget.TryCharge(r.env.Clock.GetMonotonic(), len(batch.Encoded), backupBytesPerSecond):
