@@ -201,7 +201,7 @@ func (o *Operation) AppendPlaintext(buffer []byte) ([]byte, error) {
 
 // isIdentifyingElement reports whether name is that of a party, an account, an agent or the payment's references.
 func isIdentifyingElement(name string) bool {
-	switch name = strings.TrimRight(strings.TrimSuffix(name, "Acct"), "123"); name {
+	switch strings.TrimRight(strings.TrimSuffix(name, "Acct"), "123") {
 	case "PmtId", "Dbtr", "Cdtr", "UltmtDbtr", "UltmtCdtr", "InitgPty", "DbtrAgt", "CdtrAgt", "InstgAgt", "InstdAgt",
 		"IntrmyAgt", "PrvsInstgAgt":
 		return true

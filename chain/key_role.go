@@ -35,8 +35,8 @@ func (k KeyRole) IsRestricted() bool { return k.IsReadOnly || k.IsScreeningOnly 
 // HasKeyControls reports whether the role is screening-only or has a daily limit, which protocol 2 cannot decode.
 func (k KeyRole) HasKeyControls() bool { return k.getForm() >= roleScreeningOnly }
 
-// withoutKeyControls returns the role as a client of protocol 2 sees it.
-func (k KeyRole) withoutKeyControls() KeyRole {
+// copyWithoutKeyControls returns the role as a client of protocol 2 sees it.
+func (k KeyRole) copyWithoutKeyControls() KeyRole {
 	role := KeyRole{IsReadOnly: k.IsReadOnly || k.IsScreeningOnly, Limits: slices.Clone(k.Limits)}
 	for index := range role.Limits {
 		role.Limits[index].DailyAmount = 0

@@ -46,7 +46,7 @@ func (m Member) EncodeTo(w *codec.Writer) {
 	codec.PutList(w, m.PaymentKeys)
 	codec.PutEach(w, m.Currencies, w.PutString8)
 	for _, role := range m.Roles {
-		role.withoutKeyControls().EncodeTo(w)
+		role.copyWithoutKeyControls().EncodeTo(w)
 	}
 	m.EncryptionKey.EncodeTo(w)
 }

@@ -42,7 +42,8 @@ func hashAncestors(levels [][]Hash, start, end int) {
 	for level, parents := range levels[1:] {
 		children := levels[level]
 		for index := start; index+1 < end; index += 2 {
-			parents[index/2] = hasher.ComputeDigest(appendInterior(hasher.GetBuffer(), &children[index], &children[index+1]))
+			input := appendInterior(hasher.GetBuffer(), &children[index], &children[index+1])
+			parents[index/2] = hasher.ComputeDigest(input)
 		}
 		if end%2 == 1 {
 			parents[end/2] = children[end-1]

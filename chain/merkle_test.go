@@ -82,8 +82,10 @@ func TestResultsTreeOfSeveralSubtreesMatchesRFC6962(t *testing.T) {
 				batches = append(batches, &chain.Batch{OperationDigests: batchDigests})
 			}
 			tree := chain.BuildResultsTreeInParallel(batches, results, runBackward)
-			require.Equal(t, computeRecursiveRoot(leaves), tree.GetRoot(), "%d leaves in batches of %d", count, batchSize)
-			require.True(t, chain.VerifyMerklePath(tree.GetRoot(), leaves[count-1], count-1, count, tree.BuildPath(count-1)))
+			require.Equal(t, computeRecursiveRoot(leaves), tree.GetRoot(), "%d leaves in batches of %d", count,
+				batchSize)
+			require.True(t, chain.VerifyMerklePath(tree.GetRoot(), leaves[count-1], count-1, count,
+				tree.BuildPath(count-1)))
 		}
 	}
 }

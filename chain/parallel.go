@@ -4,10 +4,11 @@ package chain
 // and returns when all calls have. The nil value calls them in order on the caller's thread.
 type ParallelRunner func(jobCount int, job func(index int))
 
-// rangeLength elements take long enough to hash to outweigh the cost of scheduling on another core.
 const (
 	rangeLengthBits = 9
-	rangeLength     = 1 << rangeLengthBits
+	// rangeLength elements take long enough to hash to outweigh the cost of scheduling on another core. It is a power
+	// of 2, so that a range of leaves is a whole subtree.
+	rangeLength = 1 << rangeLengthBits
 )
 
 // RunJobs runs jobs that together process elementCount elements.

@@ -103,7 +103,8 @@ func (l *vectorLedger) commitPayments() {
 	transfer := l.buildPayment("transfer", 0)
 	accepted := l.buildPayment("accepted", 9000)
 	rejected := l.buildPayment("rejected", 9000)
-	l.commit(vectorPayer, transfer, accepted, rejected, l.buildPayment("expired", 500), l.buildPayment("expired 2", 900),
+	l.commit(vectorPayer, transfer, accepted, rejected, l.buildPayment("expired", 500),
+		l.buildPayment("expired 2", 900),
 		l.buildPayment("open", 9000), l.buildPayment("open 2", 9000), l.buildPayment("open 3", 9000),
 		chain.Operation{Kind: chain.KindCancel, ID: "cancelled", CreatedAtMs: l.timeMs})
 	l.commit(vectorPayee, mustGet(chain.BuildAccept("a", l.timeMs, accepted)),
@@ -232,7 +233,8 @@ func (l *vectorLedger) listHoldPageVectors(header *chain.Header) (vectors []hold
 	}
 	outgoing := chain.HoldList{Firm: vectorPayer}
 	expired := chain.HoldList{Firm: vectorPayee, IsIncoming: true, IsExpired: true}
-	for _, list := range []chain.HoldList{outgoing, {Firm: vectorPayee, IsIncoming: true}, {Firm: vectorPayee}, expired} {
+	lists := []chain.HoldList{outgoing, {Firm: vectorPayee, IsIncoming: true}, {Firm: vectorPayee}, expired}
+	for _, list := range lists {
 		addVector(true, list, "", mustGet(l.ProveHolds(list, "", 2)).Encoded)
 	}
 	laterProof := mustGet(l.ProveHolds(outgoing, "open 2", 2)).Encoded
@@ -260,7 +262,8 @@ func TestPaymentStateVectorsAreCurrent(t *testing.T) {
 	header := members.Header
 	require.Equal(t, roles, mustGet(chain.VerifyMembers(header, members.Encoded))[vectorPayer].Roles)
 	vectors := paymentStateVectors{
-		Height: header.Height, TimeMs: header.TimeMs, StateHash: header.StateHash, Payments: l.listPaymentVectors(header),
+		Height: header.Height, TimeMs: header.TimeMs, StateHash: header.StateHash,
+		Payments:  l.listPaymentVectors(header),
 		HoldPages: l.listHoldPageVectors(header), MembersProof: hex.EncodeToString(members.Encoded), Roles: roles,
 	}
 	for _, role := range roles {

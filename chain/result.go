@@ -145,7 +145,8 @@ func BuildResultsTree(batches []*Batch, results []Result) *MerkleTree {
 
 // BuildResultsTreeInParallel is BuildResultsTree with the hashing given to runner.
 func BuildResultsTreeInParallel(batches []*Batch, results []Result, runner ParallelRunner) *MerkleTree {
-	batchEnds, count := make([]int, len(batches)), 0
+	batchEnds := make([]int, len(batches))
+	count := 0
 	for index, batch := range batches {
 		count += len(batch.OperationDigests)
 		batchEnds[index] = count

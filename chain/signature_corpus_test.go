@@ -58,7 +58,8 @@ func TestVerifierAgreesWithReferenceOnTheCorpusAtEveryBatchSize(t *testing.T) {
 			valid = append(valid, check)
 		}
 		records = append(records, map[string]any{
-			"key": check.Key, "message": hex.EncodeToString(check.Message), "signature": check.Signature, "valid": isValid,
+			"key": check.Key, "message": hex.EncodeToString(check.Message), "signature": check.Signature,
+			"valid": isValid,
 		})
 	}
 	t.Logf("vectorized: %t; %d signatures, of which %d are valid", ed25519batch.IsVectorized(), len(checks), len(valid))

@@ -118,9 +118,62 @@ func (a *answerChecker) acceptProofTip(
 		return nil, err
 	}
 	if header == nil {
-		return nil, fmt.Errorf("answer from height %d has no commit for its proof", tip.GetHeight())
+		return nil, newMissingCommitError(tip)
 	}
 	return header, nil
+}
+
+// acceptCertifiedTip is acceptTip for a tip that must carry its commit.
+func (a *answerChecker) acceptCertifiedTip(
+	ctx context.Context, e *endpoint, tip *apiv1.Tip, minHeight uint64,
+) (*Header, error) {
+	header, err := a.acceptTip(ctx, e, tip, minHeight)
+	if header == nil && err == nil {
+		err = newMissingCommitError(tip)
+	}
+	return header, err
+}
+
+func newMissingCommitError(tip *apiv1.Tip) error {
+	return fmt.Errorf("answer from height %d has no commit for its proof", tip.GetHeight())
+}
+
+// acceptReceipt decodes and verifies a receipt from e.
+func (a *answerChecker) acceptReceipt(ctx context.Context, e *endpoint, encoded []byte) (*Receipt, error) {
+	receipt, err := codec.Decode(encoded, chain.ReadReceipt)
+	if err != nil {
+		return nil, fmt.Errorf("decode receipt: %w", err)
+	}
+	if err := receipt.VerifyInclusion(); err != nil {
+		return nil, err
+	}
+	if err := a.acceptCommit(ctx, e, receipt.Commit); err != nil {
+		return nil, err
+	}
+	a.verifier.published.addOperation(&receipt.Operation)
+	return receipt, nil
+}
+
+// acceptStatus verifies e's response to a request for key with minHeight.
+func (a *answerChecker) acceptStatus(
+	ctx context.Context, e *endpoint, key LookupKey, response *apiv1.GetOperationStatusResponse, minHeight uint64,
+) (status operationStatus, err error) {
+	switch {
+	case response.GetState() == apiv1.State_STATE_PRUNED:
+		return status, fmt.Errorf("%w: %s", ErrPruned, response.GetMessage())
+	case response.GetState() != apiv1.State_STATE_COMMITTED:
+		_, err := a.acceptTip(ctx, e, response.GetTip(), minHeight)
+		return operationStatus{height: response.GetTip().GetHeight()}, err
+	}
+	receipt, err := a.acceptReceipt(ctx, e, response.GetReceipt())
+	if err != nil {
+		return status, err
+	}
+	protocol := a.verifier.getProtocol(receipt.Commit.Header.Height)
+	if _, err := chain.NewPaymentState(protocol, key.Signer, key.ID, receipt); err != nil {
+		return status, err
+	}
+	return operationStatus{receipt: receipt}, nil
 }
 
 func (a *answerChecker) acceptBlockCommit(ctx context.Context, e *endpoint, message *apiv1.Block) (Commit, error) {

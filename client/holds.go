@@ -46,7 +46,7 @@ type Hold struct {
 // out. An open hold whose ExpiresAtMs is not after TimeMs has expired, and leaves the list within a few blocks.
 type HoldPage struct {
 	Holds []Hold
-	// Next is the After of the next page, and IsLast means that this page would be empty at Height.
+	// Next is the After of the next page, and IsLast means that the next page would be empty at Height.
 	Next   string
 	IsLast bool
 	// MayOmitHolds means, for open holds, that some from before protocol 3 are still open; only StreamEntries finds
@@ -185,7 +185,7 @@ func indexHolds(block *CommittedBlock) map[Hash]*Operation {
 	return byDigest
 }
 
-// copyContent returns hold without its approvals, and with strings that do not retain its block.
+// copyContent returns the GetContent of hold, with strings that do not retain its block.
 func copyContent(hold Operation) Operation {
 	hold = hold.GetContent()
 	texts := []*string{&hold.ID, &hold.Debit, &hold.Credit, &hold.Currency, &hold.Memo, &hold.EncryptedDetails}

@@ -3,10 +3,8 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
@@ -50,7 +48,7 @@ func (c *Client) GetPaymentState(ctx context.Context, key LookupKey) (*PaymentSt
 	case err != nil:
 		return nil, &PendingError{Key: key, Cause: err}
 	case proven == nil:
-		return nil, &PendingError{Key: key, Cause: errors.New("the validator has no result for it")}
+		return nil, &PendingError{Key: key, Cause: errNoResult}
 	}
 	state := &PaymentState{PaymentState: *proven}
 	if answer := state.Answer; answer != nil {
@@ -93,31 +91,4 @@ func (a *answerChecker) fetchPaymentState(
 		proof.Events = append(proof.Events, event)
 	}
 	return state, state.ApplyProof(proof, getProtocol)
-}
-
-// acceptCertifiedTip is acceptTip for a tip that must carry its commit.
-func (a *answerChecker) acceptCertifiedTip(
-	ctx context.Context, e *endpoint, tip *apiv1.Tip, minHeight uint64,
-) (*Header, error) {
-	header, err := a.acceptTip(ctx, e, tip, minHeight)
-	if header == nil && err == nil {
-		err = fmt.Errorf("answer from height %d has no commit for its proof", tip.GetHeight())
-	}
-	return header, err
-}
-
-// acceptReceipt decodes and verifies a receipt from e.
-func (a *answerChecker) acceptReceipt(ctx context.Context, e *endpoint, encoded []byte) (*Receipt, error) {
-	receipt, err := codec.Decode(encoded, chain.ReadReceipt)
-	if err != nil {
-		return nil, fmt.Errorf("decode receipt: %w", err)
-	}
-	if err := receipt.VerifyInclusion(); err != nil {
-		return nil, err
-	}
-	if err := a.acceptCommit(ctx, e, receipt.Commit); err != nil {
-		return nil, err
-	}
-	a.verifier.published.addOperation(&receipt.Operation)
-	return receipt, nil
 }

@@ -12,6 +12,9 @@ import (
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
+// errNoResult is the Cause of a PendingError for an ID that a current validator does not know.
+var errNoResult = errors.New("the validator has no result for it")
+
 // operationStatus is a receipt, or else the height through which a validator knows none.
 type operationStatus struct {
 	receipt *Receipt
@@ -37,7 +40,7 @@ func (c *Client) GetOperationStatus(ctx context.Context, key LookupKey) (*Receip
 			return status.receipt, err
 		}
 	}
-	return nil, &PendingError{Key: key, Cause: cmp.Or(err, errors.New("the validator has no result for it"))}
+	return nil, &PendingError{Key: key, Cause: cmp.Or(err, errNoResult)}
 }
 
 func (c *Client) fetchStatus(ctx context.Context, e *endpoint, key LookupKey) (status operationStatus, err error) {
@@ -49,28 +52,6 @@ func (c *Client) fetchStatus(ctx context.Context, e *endpoint, key LookupKey) (s
 		return status, err
 	}
 	return c.answers.acceptStatus(ctx, e, key, response, request.MinHeight)
-}
-
-// acceptStatus verifies e's response to a request for key with minHeight.
-func (a *answerChecker) acceptStatus(
-	ctx context.Context, e *endpoint, key LookupKey, response *apiv1.GetOperationStatusResponse, minHeight uint64,
-) (status operationStatus, err error) {
-	switch {
-	case response.GetState() == apiv1.State_STATE_PRUNED:
-		return status, fmt.Errorf("%w: %s", ErrPruned, response.GetMessage())
-	case response.GetState() != apiv1.State_STATE_COMMITTED:
-		_, err := a.acceptTip(ctx, e, response.GetTip(), minHeight)
-		return operationStatus{height: response.GetTip().GetHeight()}, err
-	}
-	receipt, err := a.acceptReceipt(ctx, e, response.GetReceipt())
-	if err != nil {
-		return status, err
-	}
-	protocol := a.verifier.getProtocol(receipt.Commit.Header.Height)
-	if _, err := chain.NewPaymentState(protocol, key.Signer, key.ID, receipt); err != nil {
-		return status, err
-	}
-	return operationStatus{receipt: receipt}, nil
 }
 
 // FetchLatestEpoch verifies the latest commit and the epochs up to the one that it announces. It returns

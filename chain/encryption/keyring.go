@@ -54,7 +54,7 @@ func (k *Keyring) getPairSchemes(ownIndex int, peerKey PublicKey) (*pairSchemes,
 	if pair != nil {
 		return pair, nil
 	}
-	pair, err := k.agreeOnSchemes(ownIndex, peerKey)
+	pair, err := k.deriveSchemes(ownIndex, peerKey)
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +67,7 @@ func (k *Keyring) getPairSchemes(ownIndex int, peerKey PublicKey) (*pairSchemes,
 	return pair, nil
 }
 
-func (k *Keyring) agreeOnSchemes(ownIndex int, peerKey PublicKey) (*pairSchemes, error) {
+func (k *Keyring) deriveSchemes(ownIndex int, peerKey PublicKey) (*pairSchemes, error) {
 	peer, err := ecdh.X25519().NewPublicKey(peerKey[:])
 	if err != nil {
 		return nil, err

@@ -119,7 +119,8 @@ func (s paddedScheme) decrypt(input, encrypted []byte) ([]byte, bool) {
 	mac := encrypted[:sha256.Size]
 	input = append(slices.Grow(input, len(encrypted)), encrypted[sha256.Size:]...)
 	padded := input[len(input)-paddedSize:]
-	if s.applyKeyStream(mac, padded); !s.hasMAC(input, mac) {
+	s.applyKeyStream(mac, padded)
+	if !s.hasMAC(input, mac) {
 		return nil, false
 	}
 	plaintext, hasMarker := bytes.CutSuffix(bytes.TrimRight(padded, "\x00"), []byte{paddingMarker})

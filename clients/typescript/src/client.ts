@@ -345,11 +345,11 @@ export class Client {
   /** Before protocol 3 the ledger would forget the ID of an open hold, and then cancel it or use it again. */
   async #checkHoldLifetime({ createdAtMs, expiresAtMs }: Hold, deadlineMs: number): Promise<void> {
     const getParameters = () => this.#options.verifier.getLatestEpoch().parameters;
-    const isKept = () =>
+    const isIdRetained = () =>
       getParameters().protocolVersion >= 3 || expiresAtMs - createdAtMs <= getParameters().idRetentionMs;
-    if (!isKept()) await this.#network.confirmHeight(deadlineMs);
+    if (!isIdRetained()) await this.#network.confirmHeight(deadlineMs);
     requireFormat(
-      isKept(),
+      isIdRetained(),
       `before protocol 3, a hold must expire within the ID retention of ${getParameters().idRetentionMs} ms`,
     );
   }

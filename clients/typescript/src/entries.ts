@@ -182,7 +182,7 @@ export async function fetchEntries(
     endpoint: attempt.endpoint,
   }));
   const { next, endpoint, ...shortest } = pages.toSorted((left, right) => compareCursors(left.next, right.next))[0]!;
-  // A validator that returns short pages would otherwise delay the reader for good.
+  // A validator that returns short pages would otherwise delay the reader indefinitely.
   if (shortest.hasMore && shortest.entries.length < limit && pages.some((page) => page.next !== next))
     endpoint.recordFailure();
   const entriesByCursor = new Map(pages.flatMap((page) => page.entries).map((entry) => [entry.cursor, entry]));

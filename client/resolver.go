@@ -55,7 +55,8 @@ func (r receiptResolver) submitEncrypted(operation Operation, onResult resultCal
 // resolveLateAnswer takes the receipt of an accept or reject with the reason expired, which the ledger also gives for
 // an answered hold whose record it no longer has, or never had. It returns late only if the hold never paid.
 func (r receiptResolver) resolveLateAnswer(late *Receipt) (*Receipt, error) {
-	c, hold := r.client, late.Operation.GetOriginal()
+	c := r.client
+	hold := late.Operation.GetOriginal()
 	ctx, cancel := context.WithTimeout(c.ctx, c.config.Timeout)
 	defer cancel()
 	ended := &HoldEndedError{Receipt: late}
