@@ -76,7 +76,8 @@ func (t *balanceTree) truncate(count int) {
 
 // takeDirtyLeaves returns the changed leaves in order, in one list per job, and marks them as unchanged.
 func (t *balanceTree) takeDirtyLeaves() (jobs [][]uint32, leafCount int) {
-	leaves, jobStart := t.dirtyBuffer[:0], 0
+	leaves := t.dirtyBuffer[:0]
+	jobStart := 0
 	for wordIndex, word := range t.dirtyLeaves {
 		if wordIndex%(subtreeLeaves/64) == 0 && len(leaves)-jobStart >= jobLeaves {
 			jobs = append(jobs, leaves[jobStart:])
@@ -94,7 +95,8 @@ func (t *balanceTree) takeDirtyLeaves() (jobs [][]uint32, leafCount int) {
 // computeRoots rehashes the changed paths and returns the concatenated root of each group.
 func (t *balanceTree) computeRoots(runner chain.ParallelRunner) []byte {
 	for level := range treeDepth {
-		parents, parentBytes := t.levels[level+1], (len(t.levels[level])+nodeBytes-1)/nodeBytes*hashBytes
+		parents := t.levels[level+1]
+		parentBytes := (len(t.levels[level]) + nodeBytes - 1) / nodeBytes * hashBytes
 		t.levels[level+1] = slices.Grow(parents, max(0, parentBytes-len(parents)))[:parentBytes]
 	}
 	jobs, leafCount := t.takeDirtyLeaves()
@@ -115,7 +117,8 @@ func (t *balanceTree) hashLevels(nodes []uint32, firstLevel, endLevel int) []uin
 		for index, node := range nodes {
 			if start := int(node) * nodeBytes; start < len(children) {
 				data := children[start:min(start+nodeBytes, len(children))]
-				*(*[hashBytes]byte)(parents[int(node)*hashBytes:]) = hasher.ComputeDigest(append(hasher.GetBuffer(), data...))
+				parent := (*[hashBytes]byte)(parents[int(node)*hashBytes:])
+				*parent = hasher.ComputeDigest(append(hasher.GetBuffer(), data...))
 			}
 			nodes[index] = node / (nodeBytes / hashBytes)
 		}

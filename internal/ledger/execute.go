@@ -165,7 +165,8 @@ func (b *operationBuffers) fillFromBatches(
 		firstBatch, _ := slices.BinarySearch(b.batchStarts, start)
 		endBatch, _ := slices.BinarySearch(b.batchStarts, end)
 		for index := firstBatch; index < endBatch; index++ {
-			batch, batchStart := batches[index], b.batchStarts[index]
+			batch := batches[index]
+			batchStart := b.batchStarts[index]
 			prepared.CopyKeys(b.keys[batchStart:], batch)
 			prepared.CopyTransfers(b.transfers[batchStart:], batch, resolver)
 			for offset := range batch.OperationDigests {
@@ -247,13 +248,15 @@ func (r *blockRun) executeBatch(batch *chain.Batch) {
 	} else if batch.DeadlineMs < r.timeMs {
 		batchRefusal = chain.ReasonBatchExpired
 	}
-	role, buffers := r.rules.GetKeyRole(batch.Signer, batch.Key), &r.ledger.buffers
+	role := r.rules.GetKeyRole(batch.Signer, batch.Key)
+	buffers := &r.ledger.buffers
 	isUnconditional := batchRefusal == chain.ReasonNone && !role.IsRestricted() &&
 		prepared.GetEarliestCreationMs(batch) >= r.state.horizonMs &&
 		prepared.GetLatestCreationMs(batch) <= r.timeMs+MaxClockSkewMs
 	for index := range batch.Operations {
 		if position := len(r.Results); position%prefetchOperations == 0 {
-			r.accounts.balances.prefetchBalances(buffers.transfers[position:min(position+prefetchOperations, len(r.keys))])
+			end := min(position+prefetchOperations, len(r.keys))
+			r.accounts.balances.prefetchBalances(buffers.transfers[position:end])
 		}
 		if isUnconditional && r.settleTransfer() {
 			r.Results = append(r.Results, chain.Result{Outcome: chain.OutcomeSettled})

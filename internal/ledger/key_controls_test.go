@@ -73,7 +73,8 @@ func TestPaymentAboveTheDailyLimitKeepsItsIDsAndSettlesOnTheNextDay(t *testing.T
 	require.True(t, h.submitWithKey(firmA, 1, h.buildTransfer("first", 100)).IsApplied())
 	leg := h.buildTransfer("leg of a group that is not repeated", 1)
 	operations := []chain.Operation{
-		h.buildTransfer("transfer", 1), h.buildHold("hold", 1, 60_000), h.buildGroup("group", h.buildTransfer("leg", 1)),
+		h.buildTransfer("transfer", 1), h.buildHold("hold", 1, 60_000),
+		h.buildGroup("group", h.buildTransfer("leg", 1)),
 	}
 	refusal := chain.Result{Outcome: chain.OutcomeRefused, Reason: chain.ReasonDailyLimitExceeded}
 	for _, operation := range append(operations, h.buildGroup("other group", leg)) {

@@ -72,7 +72,7 @@ func buildHoldRenewal(hold chain.Hold) idindex.Record {
 
 // countUnlistedHolds records, in the first block of protocol 3, how many holds are open.
 func (l paymentLists) countUnlistedHolds() {
-	l.records.addInteger(chain.UnlistedHoldsKey, int64(l.records.count(chain.OpenHoldPrefix)))
+	l.records.addInteger(chain.UnlistedHoldsKey, int64(l.records.countRecords(chain.OpenHoldPrefix)))
 }
 
 func (l paymentLists) setReturnedAmount(keys chain.PaymentKeys, amount int64) {
@@ -106,7 +106,7 @@ func (l paymentLists) trimLists(horizonMs int64) {
 	var dropped []chain.StateEntry
 	for _, prefix := range slices.Sorted(maps.Keys(l.grownPrefixes)) {
 		records := l.records.list(prefix, prefix+chain.EncodeRecordInteger(horizonMs), maxOutdatedDrops)
-		if excessCount := l.records.count(prefix) - maxListRecords; excessCount > len(records) {
+		if excessCount := l.records.countRecords(prefix) - maxListRecords; excessCount > len(records) {
 			records = l.records.list(prefix, prefix+"\xff", excessCount)
 		}
 		dropped = append(dropped, records...)

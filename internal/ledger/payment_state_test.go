@@ -63,8 +63,9 @@ func (h *harness) buildReceipt(position chain.Position) *chain.Receipt {
 	for _, batch := range block.input.Batches {
 		if offset < len(batch.Operations) {
 			return &chain.Receipt{
-				Signer: batch.Signer, Operation: batch.Operations[offset].GetContent(), Result: block.results[position.Index],
-				Index: position.Index, Commit: chain.Commit{Header: block.header},
+				Signer: batch.Signer, Operation: batch.Operations[offset].GetContent(),
+				Result: block.results[position.Index],
+				Index:  position.Index, Commit: chain.Commit{Header: block.header},
 			}
 		}
 		offset -= len(batch.Operations)

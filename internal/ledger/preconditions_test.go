@@ -50,7 +50,8 @@ func TestPreconditionSeesTheLatestUseOfASecondID(t *testing.T) {
 		h := newHarness(t, disk.NewMemory(), genesis, Options{SegmentRecords: segmentRecords, CheckpointOperations: 1})
 		submitAt := func(height uint64, id, secondKey string) chain.Reason {
 			transfer := h.buildConditionalTransfer(firmA, id, secondKey)
-			require.NoError(t, transfer.SetPrecondition(chain.Precondition{Height: height, SecondKeys: []string{secondKey}}))
+			require.NoError(t, transfer.SetPrecondition(chain.Precondition{Height: height,
+				SecondKeys: []string{secondKey}}))
 			defer h.runJobs()
 			return h.submit(firmA, transfer).Reason
 		}

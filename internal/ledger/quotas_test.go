@@ -123,7 +123,7 @@ func TestBlockBeyondAQuotaIsInvalidAndGovernanceStillWorks(t *testing.T) {
 	}
 	first, second := signTransfers("a"), signTransfers("b")
 	require.ErrorIs(t, h.checkProposal(first, second), ErrInvalidBlock)
-	require.Len(t, h.proposeBlock(first), 1, "a batch larger than the burst is not excluded for good")
+	require.Len(t, h.proposeBlock(first), 1, "a batch larger than the burst is not excluded permanently")
 	h.writeCheckpoint()
 	h.restart()
 	require.EqualError(t, h.checkProposal(second), "invalid block: firm-000 is at its quota volume")

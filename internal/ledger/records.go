@@ -47,8 +47,8 @@ func (w *recordWriter) addInteger(key string, change int64) {
 	}
 }
 
-// count returns the number of records whose keys start with prefix. It costs as much as list.
-func (w *recordWriter) count(prefix string) int {
+// countRecords returns the number of records whose keys start with prefix. It costs as much as list.
+func (w *recordWriter) countRecords(prefix string) int {
 	tree := w.applyChanges()
 	return statetree.Records.FindIndex(tree, prefix+"\xff") - statetree.Records.FindIndex(tree, prefix)
 }

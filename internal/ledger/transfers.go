@@ -13,8 +13,12 @@ import (
 // Most operations are transfers that settle. The checks of their names are made when the batch arrives, so that the
 // serial part of a block reads neither operations nor names. Every other case takes the general path.
 
-// prefetchOperations is the number of operations whose accounts are loaded into the CPU cache at once.
-const prefetchOperations = 64
+const (
+	// prefetchOperations is the number of operations whose accounts are loaded into the CPU cache at once.
+	prefetchOperations = 64
+	// typicalNameRecordBytes is how much of a name record is loaded with it.
+	typicalNameRecordBytes = 32
+)
 
 // transferResolver is a prepared.Resolver. An account's slot, name and currency never change, so its results hold on
 // every branch that has its registry.
@@ -91,8 +95,6 @@ func (t *nameTable) findCandidates(candidates []accountRecord, hashes []uint64) 
 	runtime.KeepAlive(sum)
 }
 
-const typicalNameRecordBytes = 32
-
 // confirmCandidate returns the slot of the account with name, if it has currency.
 func (t *nameTable) confirmCandidate(candidate accountRecord, name, currency string) (slot int, found bool) {
 	if candidate.record == nil {
@@ -110,8 +112,10 @@ func (t *nameTable) confirmCandidate(candidate accountRecord, name, currency str
 // settleTransfer settles the executing operation if it is a resolved transfer with a new ID that needs no record of
 // its accounts' attributes. Otherwise it changes nothing. The batch's key is unrestricted and its times are valid.
 func (r *blockRun) settleTransfer() (isSettled bool) {
-	index, buffers := len(r.Results), &r.ledger.buffers
-	transfer, key := &buffers.transfers[index], &buffers.keys[index]
+	index := len(r.Results)
+	buffers := &r.ledger.buffers
+	transfer := &buffers.transfers[index]
+	key := &buffers.keys[index]
 	if transfer.Amount <= 0 || r.rules != r.state.registry.governance ||
 		r.logs[idLog].mayContain(index, key) || r.logs[cancelLog].mayContain(index, key) || r.mayBeOpenHold(*key) {
 		return false
@@ -135,7 +139,8 @@ func (r *blockRun) settleTransfer() (isSettled bool) {
 func (t *balanceTree) prefetchBalances(transfers []prepared.Transfer) {
 	var sum byte
 	for index := 0; index < len(transfers) && len(t.levels[0]) > 0; index++ {
-		sum += t.levels[0][transfers[index].DebitSlot*balanceBytes] + t.levels[0][transfers[index].CreditSlot*balanceBytes]
+		transfer := &transfers[index]
+		sum += t.levels[0][transfer.DebitSlot*balanceBytes] + t.levels[0][transfer.CreditSlot*balanceBytes]
 	}
 	runtime.KeepAlive(sum)
 }

@@ -4,10 +4,11 @@ import "time"
 
 const (
 	// A batch of smallBatchBytes crosses between sites within one initial congestion window. From a gap of busyBatchGap
-	// the validators' CPU time for each batch matters more, and the limit grows with the network's pending bytes, which
-	// are the square of the gap, up to largeBatchBytes. See journal/batch-size.md.
-	smallBatchBytes, largeBatchBytes = 12 << 10, 48 << 10
-	busyBatchGap                     = 25 * time.Millisecond
+	// the validators' CPU time for each batch matters more, and the limit grows up to largeBatchBytes. It follows the
+	// square of the gap, which is proportional to the network's pending bytes.
+	smallBatchBytes = 12 << 10
+	largeBatchBytes = 48 << 10
+	busyBatchGap    = 25 * time.Millisecond
 	// minBatchesPerCredit keeps small the batches of a firm that sends too little to keep its connections warm.
 	minBatchesPerCredit = 48
 	// A validator's credit counts only within these bounds, so that a faulty one cannot stop the client.

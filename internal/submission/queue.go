@@ -68,7 +68,8 @@ func (q *queue[Token]) addOperation(
 	q.scratch.Buffer = q.scratch.Buffer[:0]
 	operation.EncodeTo(&q.scratch)
 	var last *submission[Token]
-	isCancel, endIndex := operation.Kind == chain.KindCancel, len(q.unsent)
+	isCancel := operation.Kind == chain.KindCancel
+	endIndex := len(q.unsent)
 	if isCancel {
 		endIndex = sort.Search(len(q.unsent), func(index int) bool { return !q.unsent[index].hasOnlyCancels })
 	}

@@ -137,13 +137,13 @@ func generateSetupFiles(t *testing.T, directory string) {
 	require.NoError(t, client.WriteProfile(filepath.Join(directory, profileFileName), profile))
 
 	consensusKey, paymentKey := chain.GeneratePrivateKey(), chain.GeneratePrivateKey()
-	descriptor, err := governance.SignDescriptor(&chain.Firm{
+	descriptor := &governance.Descriptor{Version: governance.FormatVersion, Firm: &chain.Firm{
 		Validator: chain.Validator{
 			Name: applicantName, Site: "london", Stake: 1, ConsensusKey: consensusKey.GetPublicKey(),
 			PeerAddress: "acme.example:7400",
 		},
 		PaymentKeys: []chain.PublicKey{paymentKey.GetPublicKey()},
-	}, nil, consensusKey, paymentKey)
-	require.NoError(t, err)
+	}}
+	require.NoError(t, descriptor.Sign(consensusKey, paymentKey))
 	require.NoError(t, operator.WriteJSON(filepath.Join(directory, descriptorFileName), descriptor))
 }

@@ -299,12 +299,12 @@ func TestAnySequenceOfChangesLeavesAValidState(t *testing.T) {
 
 func TestDescriptorNeedsEveryKeyAndRevealsEdits(t *testing.T) {
 	firm := buildFirm("e", 1)
-	_, err := SignDescriptor(&firm, nil, deriveKey("e"))
-	require.ErrorContains(t, err, "has not signed")
-	_, err = SignDescriptor(nil, nil)
-	require.ErrorContains(t, err, "either a firm or an issuer")
-	descriptor, err := SignDescriptor(&firm, nil, deriveKey("e"), deriveKey("e-payment"))
-	require.NoError(t, err)
+	descriptor := &Descriptor{Version: FormatVersion}
+	require.ErrorContains(t, descriptor.Sign(), "either a firm or an issuer")
+	descriptor.Firm = &firm
+	require.ErrorContains(t, descriptor.Sign(deriveKey("e")), "has not signed")
+	descriptor.Signatures = nil
+	require.NoError(t, descriptor.Sign(deriveKey("e"), deriveKey("e-payment")))
 	descriptor.Firm.PeerAddress = "elsewhere:7400"
 	require.ErrorContains(t, descriptor.Verify(testVerifier), "is invalid")
 }

@@ -23,12 +23,6 @@ type Descriptor struct {
 	Signatures    []KeySignature  `json:"signatures"`
 }
 
-// SignDescriptor returns the descriptor of either firm or issuer, signed by keys.
-func SignDescriptor(firm *chain.Firm, issuer *chain.Issuer, keys ...chain.SigningKey) (*Descriptor, error) {
-	descriptor := &Descriptor{Version: FormatVersion, Firm: firm, Issuer: issuer}
-	return descriptor, descriptor.Sign(keys...)
-}
-
 // Sign adds the signatures of keys, which must be all that the descriptor names.
 func (d *Descriptor) Sign(keys ...chain.SigningKey) error {
 	if err := d.validate(); err != nil {

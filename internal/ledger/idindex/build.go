@@ -111,7 +111,8 @@ func appendEntries(entries []uint64, records []byte, salt runSalt) []uint64 {
 	for ; len(records) > 0; records = records[RecordBytes:] {
 		if isAlias(records) {
 			if index, found := aliasIndexes[Key(records)]; found {
-				entries[index] = salt.getSupersededPrefix(segment[(index-firstIndex)*RecordBytes:])<<ordinalBits | uint64(index)
+				superseded := segment[(index-firstIndex)*RecordBytes:]
+				entries[index] = salt.getSupersededPrefix(superseded)<<ordinalBits | uint64(index)
 			}
 			aliasIndexes[Key(records)] = len(entries)
 		}
@@ -141,7 +142,8 @@ func (x *Index) writeRun(first uint64, lastDigest chain.Hash, salt runSalt, entr
 // leaves a few entries per bucket.
 func sortEntries(entries []uint64) []uint64 {
 	bucketBits := min(bits.Len(uint(len(entries))), maxSortBucketBits)
-	offsets, shift := make([]uint32, 1<<bucketBits+1), 64-bucketBits
+	offsets := make([]uint32, 1<<bucketBits+1)
+	shift := 64 - bucketBits
 	for _, entry := range entries {
 		offsets[entry>>shift+1]++
 	}

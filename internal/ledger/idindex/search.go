@@ -74,7 +74,8 @@ func (s *diskSearch) readRecord(ordinal uint64, salt runSalt, expectedPrefix uin
 	if err := readExactly(s.file, s.path, data, int64(index)*int64(RecordBytes)); err != nil {
 		return Record{}, err
 	}
-	hasPrefix := salt.getPrefix(data) == expectedPrefix || isAlias(data) && salt.getSupersededPrefix(data) == expectedPrefix
+	hasPrefix := salt.getPrefix(data) == expectedPrefix ||
+		isAlias(data) && salt.getSupersededPrefix(data) == expectedPrefix
 	if !hasValidChecksum(data) || !hasPrefix {
 		return Record{}, &damageError{s.path, fmt.Sprintf("record %d fails its checksum", index)}
 	}

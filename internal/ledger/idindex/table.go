@@ -24,7 +24,8 @@ type keyHash uint64
 func hashKey(key *Key) keyHash { return hashWithSeeds(key, tableSeeds[0], tableSeeds[1]) }
 
 func hashWithSeeds(key *Key, firstSeed, secondSeed uint64) keyHash {
-	high, low := bits.Mul64(binary.LittleEndian.Uint64(key[:])^firstSeed, binary.LittleEndian.Uint64(key[8:])^secondSeed)
+	high, low := bits.Mul64(binary.LittleEndian.Uint64(key[:])^firstSeed,
+		binary.LittleEndian.Uint64(key[8:])^secondSeed)
 	return keyHash(high ^ low)
 }
 

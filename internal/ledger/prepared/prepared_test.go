@@ -13,13 +13,15 @@ import (
 
 func TestPreparationChangesNoValue(t *testing.T) {
 	batch := &chain.Batch{Signer: "firm", Encoded: make([]byte, 500), Operations: []chain.Operation{
-		{Kind: chain.KindTransfer, ID: "first", CreatedAtMs: 20}, {Kind: chain.KindCancel, ID: "second", CreatedAtMs: 10},
+		{Kind: chain.KindTransfer, ID: "first", CreatedAtMs: 20},
+		{Kind: chain.KindCancel, ID: "second", CreatedAtMs: 10},
 	}}
 	expectedCost, expectedCount := quota.ComputeCost(batch)
 	for range 2 {
 		keys := make([]idindex.Key, 3)
 		prepared.CopyKeys(keys, batch)
-		require.Equal(t, []idindex.Key{idindex.ComputeKey("firm", "first"), idindex.ComputeKey("firm", "second"), {}}, keys)
+		require.Equal(t, []idindex.Key{idindex.ComputeKey("firm", "first"), idindex.ComputeKey("firm", "second"), {}},
+			keys)
 		cost, operationCount := prepared.GetCost(batch)
 		require.Equal(t, expectedCost, cost)
 		require.Equal(t, expectedCount, operationCount)

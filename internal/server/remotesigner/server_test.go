@@ -163,8 +163,8 @@ func TestNoOtherRequestSignsABallotAChangeADescriptorOrABatch(t *testing.T) {
 	require.NoError(t, err)
 	change.Sign(recorder)
 	issuer := &chain.Issuer{Name: "issuer", Currencies: []string{"EUR"}, PaymentKeys: []chain.PublicKey{key}}
-	_, err = governance.SignDescriptor(nil, issuer, recorder)
-	require.NoError(t, err)
+	descriptor := &governance.Descriptor{Version: governance.FormatVersion, Issuer: issuer}
+	require.NoError(t, descriptor.Sign(recorder))
 	_, err = chain.SignBatch(
 		testChainID,
 		"a",
