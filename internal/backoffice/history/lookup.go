@@ -21,8 +21,8 @@ type Payment struct {
 	Failed *client.Operation
 }
 
-// Identify returns the identity of a payment that the firm has sent.
-func (p *Payment) Identify() identity.Identity {
+// ComputeIdentity returns the identity of a payment that the firm has sent.
+func (p *Payment) ComputeIdentity() identity.Identity {
 	if p.Failed != nil {
 		return identity.IdentifyOperation(p.Failed, p.Details)
 	}
@@ -138,7 +138,8 @@ func (c *changes) addFailedOperation(
 		addPayment(operation, "")
 	}
 	for index, leg := range operation.ListLegs() {
-		if cursor.Leg = index + 1; leg.GetPayer() == c.state.Firm {
+		cursor.Leg = index + 1
+		if leg.GetPayer() == c.state.Firm {
 			addPayment(&leg, operation.ID)
 		}
 	}

@@ -23,7 +23,7 @@ type accountDemand struct {
 	debitSum int64
 }
 
-func (v *validator) recordAccountUse(line int, name, currency string, debitAmount int64) {
+func (v *fileValidator) recordAccountUse(line int, name, currency string, debitAmount int64) {
 	use := accountUse{name, currency}
 	demand := v.accounts[use]
 	if demand == nil {
@@ -35,7 +35,7 @@ func (v *validator) recordAccountUse(line int, name, currency string, debitAmoun
 
 // checkAccounts reports the accounts for which the ledger would reject a payment, and so consume its
 // ID. It walks the network's sorted account list, and skips the parts that the file does not use.
-func (v *validator) checkAccounts() error {
+func (v *fileValidator) checkAccounts() error {
 	uses := slices.SortedFunc(maps.Keys(v.accounts), func(a, b accountUse) int {
 		return cmp.Or(strings.Compare(a.name, b.name), strings.Compare(a.currency, b.currency))
 	})

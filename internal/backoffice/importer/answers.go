@@ -15,7 +15,7 @@ import (
 func (i *instruction) isAnswer() bool { return i.Operation.Kind.IsHoldAnswer() }
 
 // loadAnsweredHolds completes each answer from the hold that the index has found for it.
-func (v *validator) loadAnsweredHolds(searches []*originalSearch) error {
+func (v *fileValidator) loadAnsweredHolds(searches []*originalSearch) error {
 	searches = slices.DeleteFunc(slices.Clone(searches), func(s *originalSearch) bool {
 		if s.isAnswer() && s.indexed == nil {
 			s.problem = cmp.Or(s.problem, "is not among the holds to this firm in its index; check its references")
@@ -31,8 +31,7 @@ func (v *validator) loadAnsweredHolds(searches []*originalSearch) error {
 		if err != nil {
 			return err
 		}
-		hold := receipt.Operation
-		hold = hold.GetContent()
+		hold := receipt.Operation.GetContent()
 		s.original = &hold
 		s.Operation.ID = hold.ID
 		s.setTerms(hold.GetTerms())
@@ -42,7 +41,7 @@ func (v *validator) loadAnsweredHolds(searches []*originalSearch) error {
 }
 
 // checkAnswer applies the checks of a file to an answer whose hold is known.
-func (v *validator) checkAnswer(i *instruction) {
+func (v *fileValidator) checkAnswer(i *instruction) {
 	v.identifiers.checkIsUnique(i.Line,
 		i.original.GetPayer()+" "+i.original.ID+" of "+formatTime(i.original.CreatedAtMs))
 	if i.own.hold.status != client.HoldOpen {
@@ -74,8 +73,8 @@ func (r *run) buildAnswerResult(i *instruction, state holdState, isRepeat bool) 
 	return result
 }
 
-// judgeAnswer returns the result of a submitted answer.
-func (r *run) judgeAnswer(ctx context.Context, i *instruction, receipt *client.Receipt) (Result, error) {
+// evaluateAnswer returns the result of a submitted answer.
+func (r *run) evaluateAnswer(ctx context.Context, i *instruction, receipt *client.Receipt) (Result, error) {
 	if receipt.Result.Outcome == client.OutcomeSettled {
 		state := holdState{status: client.HoldAccepted}
 		if i.Operation.Kind == chain.KindReject {

@@ -22,7 +22,7 @@ type coverage struct {
 }
 
 // updateIndex brings the index to latestHeight, as far as the validators still have the blocks.
-func (v *validator) updateIndex(latestHeight uint64) error {
+func (v *fileValidator) updateIndex(latestHeight uint64) error {
 	index := v.options.Index
 	if index == nil {
 		return nil
@@ -39,7 +39,7 @@ func (v *validator) updateIndex(latestHeight uint64) error {
 }
 
 // findCoverage sets the coverage at the block with latestHeight.
-func (v *validator) findCoverage(latestHeight uint64) (err error) {
+func (v *fileValidator) findCoverage(latestHeight uint64) (err error) {
 	if v.options.AcceptsIncompleteHistory {
 		v.coverage.acceptedUntilMs = v.blockTimeMs
 		return nil
@@ -75,7 +75,7 @@ func describeGap(state history.State, isCurrent bool, sinceMs int64) string {
 }
 
 // checkCoverage refuses a file with new payments if they could repeat payments that no record shows.
-func (v *validator) checkCoverage() {
+func (v *fileValidator) checkCoverage() {
 	if v.coverage.gap != "" && v.firstNewLine != 0 {
 		v.reportProblem(v.firstNewLine, "cannot tell whether this payment was made before: %s", v.coverage.gap)
 	}

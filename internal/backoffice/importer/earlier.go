@@ -19,8 +19,8 @@ type record struct {
 	indexed *history.Payment
 }
 
-// inquiry is an instruction during the search for its earlier forms.
-type inquiry struct {
+// paymentQuery is an instruction during the search for its earlier forms.
+type paymentQuery struct {
 	*instruction
 	payment        identity.Identity
 	encodedDetails []byte
@@ -30,7 +30,7 @@ type inquiry struct {
 }
 
 // listIdentifiers returns the identifiers under which the payment is searched and recorded.
-func (q *inquiry) listIdentifiers() []string {
+func (q *paymentQuery) listIdentifiers() []string {
 	if q.SecondID == "" || q.SecondID == q.Operation.ID {
 		return []string{q.Operation.ID}
 	}
@@ -55,7 +55,7 @@ func (i *instruction) addCandidate(id string) *candidate {
 	return i.findCandidate(id)
 }
 
-func (v *validator) findRecords(q *inquiry, identifier string) error {
+func (v *fileValidator) findRecords(q *paymentQuery, identifier string) error {
 	addRecord := func(earlier identity.Identity, indexed *history.Payment) {
 		// Two RtrIds say that there are two returns.
 		if !identity.IsDerivedReturnID(identifier) || identifier == q.Operation.ID || identifier == earlier.ID {
@@ -76,20 +76,20 @@ func (v *validator) findRecords(q *inquiry, identifier string) error {
 	}
 	indexed, err := v.options.Index.FindSentPayments(identifier, q.Operation.Amount)
 	for _, payment := range indexed {
-		addRecord(payment.Identify(), payment)
+		addRecord(payment.ComputeIdentity(), payment)
 	}
 	return err
 }
 
 // findPublicRecords adds, for a transaction without a UETR, the payments that may have had its TxId beside their UETR.
 // A public memo leaves the TxId only in the journal of the machine that sent it.
-func (v *validator) findPublicRecords(q *inquiry) error {
+func (v *fileValidator) findPublicRecords(q *paymentQuery) error {
 	if v.options.Index == nil || q.Original != nil || q.payment.UETR != 0 || q.payment.Content == 0 {
 		return nil
 	}
 	payments, err := v.options.Index.FindPublicPayments(q.Operation.GetTerms(), q.Operation.Memo)
 	for _, payment := range payments {
-		earlier := payment.Identify()
+		earlier := payment.ComputeIdentity()
 		var journaled []identity.Identity
 		if v.options.Journal != nil && err == nil {
 			journaled, err = v.options.Journal.findPayments(payment.ID, &earlier)
@@ -102,7 +102,7 @@ func (v *validator) findPublicRecords(q *inquiry) error {
 }
 
 // findCandidates collects, from the journal and the index, the IDs under which a payment may have an outcome.
-func (v *validator) findCandidates(q *inquiry) error {
+func (v *fileValidator) findCandidates(q *paymentQuery) error {
 	q.own.id = q.Operation.ID
 	q.submittedAtMs = q.Operation.CreatedAtMs
 	identifiers := q.listIdentifiers()
@@ -130,8 +130,8 @@ func (v *validator) findCandidates(q *inquiry) error {
 
 // adoptJournaledID submits a payment that the journal knows under its earlier ID and time. The ledger then executes
 // only one of the two, also if the first is still in flight.
-func (q *inquiry) adoptJournaledID(horizonMs int64) {
-	hasLookalike := false
+func (q *paymentQuery) adoptJournaledID(horizonMs int64) {
+	hasIDCollision := false
 	for _, earlier := range q.records {
 		switch {
 		case earlier.indexed != nil || earlier.CreatedAtMs < horizonMs:
@@ -141,13 +141,14 @@ func (q *inquiry) adoptJournaledID(horizonMs int64) {
 			q.submittedAtMs = earlier.CreatedAtMs
 			return
 		case earlier.ID == q.own.id && q.payment.Content != 0:
-			hasLookalike = hasLookalike || earlier.Amount == q.payment.Amount && earlier.Summary == q.payment.Summary
+			hasIDCollision = hasIDCollision ||
+				earlier.Amount == q.payment.Amount && earlier.Summary == q.payment.Summary
 		}
 	}
-	q.hasLookalike = hasLookalike
+	q.hasIDCollision = hasIDCollision
 }
 
-func (v *validator) addRecordedCandidate(q *inquiry, earlier *record) error {
+func (v *fileValidator) addRecordedCandidate(q *paymentQuery, earlier *record) error {
 	if earlier.relation == identity.Different && q.findCandidate(earlier.ID) == nil {
 		return nil
 	}
@@ -170,13 +171,13 @@ func (v *validator) addRecordedCandidate(q *inquiry, earlier *record) error {
 	return nil
 }
 
-func (v *validator) findUnreadablePayment(q *inquiry) (err error) {
+func (v *fileValidator) findUnreadablePayment(q *paymentQuery) (err error) {
 	if v.options.Index == nil || q.Original != nil {
 		return nil
 	}
 	_, hasOnlyUETR := identity.NormalizeIdentifier(cmp.Or(q.SecondID, q.Operation.ID))
 	mayBeSame := func(payment *history.Payment) bool {
-		earlier := payment.Identify()
+		earlier := payment.ComputeIdentity()
 		return payment.TimeMs > v.coverage.acceptedUntilMs && q.findCandidate(payment.ID) == nil &&
 			(!hasOnlyUETR || earlier.UETR == 0) && q.payment.CompareWith(&earlier) != identity.Different
 	}
@@ -185,8 +186,8 @@ func (v *validator) findUnreadablePayment(q *inquiry) (err error) {
 	return err
 }
 
-func (v *validator) spoolJournalRecords(q *inquiry) error {
-	if q.hasLookalike || v.options.Journal == nil {
+func (v *fileValidator) spoolJournalRecords(q *paymentQuery) error {
+	if q.hasIDCollision || v.options.Journal == nil {
 		return nil
 	}
 	submitted := q.payment
@@ -201,7 +202,7 @@ func (v *validator) spoolJournalRecords(q *inquiry) error {
 }
 
 // isForgotten reports whether the ledger no longer answers for the payment of a record.
-func (v *validator) isForgotten(q *inquiry, earlier *record) bool {
+func (v *fileValidator) isForgotten(q *paymentQuery, earlier *record) bool {
 	c := q.findCandidate(earlier.ID)
 	switch indexed := earlier.indexed; {
 	case indexed == nil || c == nil:
@@ -215,15 +216,16 @@ func (v *validator) isForgotten(q *inquiry, earlier *record) bool {
 
 // isStillAnswered reports whether the ledger has the outcome of a record's payment, as it does beyond the horizon for
 // a hold or a cancel. A cancel can also be a later use of the ID of a forgotten payment.
-func (q *inquiry) isStillAnswered(earlier *record) bool {
-	c, indexed := q.findCandidate(earlier.ID), earlier.indexed
+func (q *paymentQuery) isStillAnswered(earlier *record) bool {
+	c := q.findCandidate(earlier.ID)
+	indexed := earlier.indexed
 	return c != nil && c.isConsumed() &&
 		(indexed == nil || indexed.Failed != nil || indexed.GetPosition() == c.position)
 }
 
 // describeUnknownHistory returns why nobody can tell whether a payment was made before, or "". It follows the lookup of
 // the candidates.
-func (v *validator) describeUnknownHistory(q *inquiry) string {
+func (v *fileValidator) describeUnknownHistory(q *paymentQuery) string {
 	isTooOld := q.submittedAtMs < v.horizonMs
 	if isTooOld && !q.own.isConsumed() {
 		return "" // It cannot execute, and has no result.
@@ -254,9 +256,10 @@ func (v *validator) describeUnknownHistory(q *inquiry) string {
 }
 
 // narrowCandidates keeps the other candidates that matter, and adds what the index knows about the consumed ones.
-func (v *validator) narrowCandidates(q *inquiry) error {
+func (v *fileValidator) narrowCandidates(q *paymentQuery) error {
 	for _, earlier := range q.records {
-		c, indexed := q.findCandidate(earlier.ID), earlier.indexed
+		c := q.findCandidate(earlier.ID)
+		indexed := earlier.indexed
 		if c != nil && indexed != nil && indexed.Kind == chain.KindHold && indexed.Failed == nil &&
 			c.position == indexed.GetPosition() {
 			var err error

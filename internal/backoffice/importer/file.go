@@ -104,8 +104,8 @@ type File struct {
 // Close removes the temporary files.
 func (f *File) Close() error { return errors.Join(f.instructions.close(), f.journalRecords.close()) }
 
-// validator is the paymentfile.Handler that builds a File.
-type validator struct {
+// fileValidator is the paymentfile.Handler that builds a File.
+type fileValidator struct {
 	*File
 	ctx context.Context
 	// nowMs is the later of blockTimeMs and the local clock. Without a client, both are the local clock, and retention
@@ -123,7 +123,7 @@ type validator struct {
 	// firstPrivateLine is that of the first payment with a memo or details, firstNewLine that of the first whose ID is
 	// not known to be consumed, and firstPartyLine that of the first such payment with parties. Each may be 0.
 	firstPrivateLine, firstNewLine, firstPartyLine int
-	queue                                          []*inquiry
+	queue                                          []*paymentQuery
 	buffer                                         []byte
 }
 
@@ -131,7 +131,7 @@ type validator struct {
 // could not be checked. The caller closes the result.
 func Validate(ctx context.Context, input io.Reader, options Options) (*File, error) {
 	nowMs := time.Now().UnixMilli()
-	v := &validator{
+	v := &fileValidator{
 		File: &File{
 			Totals: make(money.Totals), options: options, blockTimeMs: nowMs,
 			screenedAccounts: make(map[string]bool), fundedAccounts: make(map[string]bool),
@@ -173,7 +173,7 @@ func Validate(ctx context.Context, input io.Reader, options Options) (*File, err
 	return v.File, nil
 }
 
-func (v *validator) readNetworkState() error {
+func (v *fileValidator) readNetworkState() error {
 	payer := v.options.Client
 	if v.options.Index != nil {
 		payer.AdvanceHeight(v.options.Index.GetState().Height)
@@ -193,19 +193,19 @@ func (v *validator) readNetworkState() error {
 	return v.findCoverage(latest.Header.Height)
 }
 
-func (v *validator) HandleNotice(notice string) { v.Notices = append(v.Notices, notice) }
+func (v *fileValidator) HandleNotice(notice string) { v.Notices = append(v.Notices, notice) }
 
-func (v *validator) HandleProblem(problem paymentfile.Problem) {
+func (v *fileValidator) HandleProblem(problem paymentfile.Problem) {
 	if v.ProblemCount++; v.ProblemCount <= maxProblems {
 		v.Problems = append(v.Problems, problem)
 	}
 }
 
-func (v *validator) reportProblem(line int, format string, arguments ...any) {
+func (v *fileValidator) reportProblem(line int, format string, arguments ...any) {
 	v.HandleProblem(paymentfile.Problem{Line: line, Message: fmt.Sprintf(format, arguments...)})
 }
 
-func (v *validator) HandlePayment(payment *paymentfile.Payment) error {
+func (v *fileValidator) HandlePayment(payment *paymentfile.Payment) error {
 	if v.PaymentCount == maxPayments {
 		return &paymentfile.Problem{
 			Line: payment.Line, Message: fmt.Sprintf("the file has more than %d payments; split it", maxPayments),
@@ -227,7 +227,7 @@ func (v *validator) HandlePayment(payment *paymentfile.Payment) error {
 }
 
 // checkAccountsOfPayment follows the search for originals, which may supply the accounts.
-func (v *validator) checkAccountsOfPayment(i *instruction) {
+func (v *fileValidator) checkAccountsOfPayment(i *instruction) {
 	operation := &i.Operation
 	if operation.Debit == "" || operation.Credit == "" {
 		return
@@ -245,7 +245,7 @@ func (v *validator) checkAccountsOfPayment(i *instruction) {
 }
 
 // checkNewPayment applies the checks that a payment with an outcome has no need of.
-func (v *validator) checkNewPayment(i *instruction) {
+func (v *fileValidator) checkNewPayment(i *instruction) {
 	v.firstNewLine = cmp.Or(v.firstNewLine, i.Line)
 	if i.Original == nil {
 		v.oldestNewMs = min(cmp.Or(v.oldestNewMs, i.submittedAtMs), i.submittedAtMs)
@@ -263,7 +263,7 @@ func (v *validator) checkNewPayment(i *instruction) {
 
 // checkDailyLimit reports the payment with which the new ones exceed the key's daily limit. The ledger would pay
 // only a part of the file. For a prepared file, the approver's limits may apply instead.
-func (v *validator) checkDailyLimit(i *instruction) {
+func (v *fileValidator) checkDailyLimit(i *instruction) {
 	currency := i.Operation.Currency
 	limit, _ := v.options.KeyRole.FindLimit(currency)
 	total := v.newAmounts[currency]
@@ -278,7 +278,7 @@ func (v *validator) checkDailyLimit(i *instruction) {
 	}
 }
 
-func (v *validator) describeNewPaymentProblem(i *instruction) string {
+func (v *fileValidator) describeNewPaymentProblem(i *instruction) string {
 	switch createdAtMs := i.Operation.CreatedAtMs; {
 	case i.NotBeforeMs > v.blockTimeMs:
 		return fmt.Sprintf("must not settle before %s, and payments settle at once; import the file from then on",
@@ -296,7 +296,7 @@ func (v *validator) describeNewPaymentProblem(i *instruction) string {
 }
 
 // describeKeyRoleProblem keeps the ledger from consuming the ID of a payment that the key may not sign alone.
-func (v *validator) describeKeyRoleProblem(currency string, amount int64) string {
+func (v *fileValidator) describeKeyRoleProblem(currency string, amount int64) string {
 	switch limit, isPermitted := v.options.KeyRole.FindLimit(currency); {
 	case v.options.KeyRole.IsReadOnly || v.options.KeyRole.IsScreeningOnly:
 		return "needs another key, since this one is read-only or screening-only"
@@ -311,7 +311,7 @@ func (v *validator) describeKeyRoleProblem(currency string, amount int64) string
 func formatTime(timeMs int64) string { return time.UnixMilli(timeMs).UTC().Format(time.RFC3339) }
 
 // checkWithNetwork finds, before anything is submitted, what would otherwise stop the import part of the way.
-func (v *validator) checkWithNetwork() error {
+func (v *fileValidator) checkWithNetwork() error {
 	if err := cmp.Or(v.checkAccounts(), v.findEarlierGroup()); err != nil {
 		return err
 	}
@@ -334,7 +334,7 @@ func (v *validator) checkWithNetwork() error {
 }
 
 // checkHoldLifetime finds out whether the client sends holds of the file's lifetime.
-func (v *validator) checkHoldLifetime() {
+func (v *fileValidator) checkHoldLifetime() {
 	probe := client.NewHold(v.options.Signer+"/a", v.options.Signer+"/b", 1, "EUR", v.options.HoldLifetime)
 	probe.CreatedAtMs = min(probe.CreatedAtMs, v.oldestNewMs)
 	if _, err := v.options.Client.EncryptDetails(v.ctx, probe); errors.Is(err, client.ErrHoldOutlivesID) {
@@ -343,7 +343,7 @@ func (v *validator) checkHoldLifetime() {
 }
 
 // checkEncryption finds out how the client sends details.
-func (v *validator) checkEncryption() {
+func (v *fileValidator) checkEncryption() {
 	probe := client.NewTransfer(v.options.Signer+"/a", v.options.Signer+"/b", 1, "EUR")
 	probe.Memo = "probe"
 	probe, err := v.options.Client.EncryptDetails(v.ctx, probe)
@@ -363,7 +363,7 @@ func (v *validator) checkEncryption() {
 }
 
 // checkGroupTotals applies the key's role to the sum per currency, as the ledger does for a group.
-func (v *validator) checkGroupTotals() {
+func (v *fileValidator) checkGroupTotals() {
 	for currency, total := range v.Totals {
 		sum := total.ConvertToUnits(client.Currency{}).Num()
 		if !sum.IsInt64() {

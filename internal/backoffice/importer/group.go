@@ -29,7 +29,7 @@ func (f *File) getGroupID() string { return hashLegIDs(slices.Sorted(slices.Valu
 
 // findEarlierGroup looks for an outcome of the file as one group, also under the ID of release 0.2.0, which depended on
 // the order of the rows.
-func (v *validator) findEarlierGroup() error {
+func (v *fileValidator) findEarlierGroup() error {
 	if len(v.legIDs) == 0 || len(v.legIDs) > chain.MaxGroupLegs {
 		return nil
 	}
@@ -46,9 +46,9 @@ func (v *validator) findEarlierGroup() error {
 // hasGroupFailed reports whether the receipt of a group's ID denies payment to all its legs. A group that met a used or
 // old ID says nothing about the other legs.
 func hasGroupFailed(receipt *client.Receipt) bool {
-	reason := receipt.Result.Reason
-	return receipt.Result.Outcome == client.OutcomeCancelled || receipt.Result.Outcome == client.OutcomeRejected &&
-		reason != chain.ReasonLegIDUsed && reason != chain.ReasonLegTooOld
+	result := receipt.Result
+	return result.Outcome == client.OutcomeCancelled ||
+		result.Outcome == client.OutcomeRejected && result.Reason.ConsumesLegs()
 }
 
 // findFailedGroup returns the receipt of a rejected or cancelled group that had the ID of c as a leg, or nil.

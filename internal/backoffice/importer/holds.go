@@ -2,11 +2,11 @@ package importer
 
 import (
 	"cmp"
-	"strings"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/history"
+	"github.com/wickerline/wickerline/internal/backoffice/iso20022"
 )
 
 // holdState is the state of a hold, with the payee's reason for a rejection. The zero value is unknown.
@@ -27,9 +27,8 @@ func newRejectedState(details *chain.Details) holdState {
 	if code := details.GetText("StsRsnInf/Rsn/Cd"); len(code) <= codeLength {
 		state.reasonCode = code
 	}
-	state.reasonText = cmp.Or(details.Memo, details.GetText("StsRsnInf/AddtlInf"),
-		details.GetText("StsRsnInf/Rsn/Prtry"))
-	state.reasonText = strings.ToValidUTF8(state.reasonText[:min(len(state.reasonText), chain.MaxMemoBytes)], "")
+	state.reasonText = iso20022.TruncateMemo(
+		cmp.Or(details.Memo, details.GetText("StsRsnInf/AddtlInf"), details.GetText("StsRsnInf/Rsn/Prtry")))
 	return state
 }
 

@@ -18,9 +18,9 @@ type instruction struct {
 	submittedAtMs int64
 	// others holds the further IDs under which the payment may have an outcome.
 	others []candidate
-	// hasLookalike means that an earlier import had another payment with this ID, which the ledger cannot tell from
+	// hasIDCollision means that an earlier import had another payment with this ID, which the ledger cannot tell from
 	// this one without private details.
-	hasLookalike bool
+	hasIDCollision bool
 	// original is the payment that a return pays back, or the hold that an accept or reject answers.
 	original *chain.Operation
 	// copyRefusal is why the ledger has refused the copy for the index during this run, if it has. It is not spooled.
@@ -94,8 +94,8 @@ func (i *instruction) attachOriginal(operation client.Operation) (client.Operati
 	return refund, err
 }
 
-// identify returns the identity of the payment as its file states it.
-func (i *instruction) identify() identity.Identity {
+// computeIdentity returns the identity of the payment as its file states it.
+func (i *instruction) computeIdentity() identity.Identity {
 	operation, _ := i.attachOriginal(i.Operation) // An error recurs in buildOperation.
 	details := chain.Details{Memo: operation.Memo}
 	if operation.Details != nil {
@@ -131,7 +131,7 @@ func (i *instruction) appendEncoding(buffer, encodedDetails []byte) []byte {
 	for _, field := range i.listNumberFields() {
 		w.PutInt64(*field)
 	}
-	w.PutBool(i.hasLookalike)
+	w.PutBool(i.hasIDCollision)
 	i.own.EncodeTo(w)
 	codec.PutList(w, i.others)
 	w.PutBool(i.original != nil)
@@ -152,7 +152,7 @@ func decodeInstruction(record []byte) (i *instruction, err error) {
 	for _, field := range i.listNumberFields() {
 		*field = r.ReadInt64()
 	}
-	i.hasLookalike = r.ReadBool()
+	i.hasIDCollision = r.ReadBool()
 	i.own = readCandidate(r)
 	i.others = codec.ReadList(r, 1, readCandidate)
 	if r.ReadBool() {

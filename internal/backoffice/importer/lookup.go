@@ -15,8 +15,8 @@ import (
 // maxQueuedInstructions wait for one round of lookups, which costs two round trips to a second validator.
 const maxQueuedInstructions = 4 * chain.MaxLookupIDs
 
-func (v *validator) queueInstruction(i *instruction) error {
-	v.queue = append(v.queue, &inquiry{instruction: i})
+func (v *fileValidator) queueInstruction(i *instruction) error {
+	v.queue = append(v.queue, &paymentQuery{instruction: i})
 	if len(v.queue) < maxQueuedInstructions {
 		return nil
 	}
@@ -24,15 +24,15 @@ func (v *validator) queueInstruction(i *instruction) error {
 }
 
 // flushInstructions completes the queued instructions from the journal, the index and the ledger, and spools them.
-func (v *validator) flushInstructions() error {
+func (v *fileValidator) flushInstructions() error {
 	if err := v.findOriginals(); err != nil {
 		return err
 	}
-	if err := v.digestQueue(); err != nil {
+	if err := v.identifyQueuedPayments(); err != nil {
 		return err
 	}
 	for _, q := range v.queue {
-		if err := v.startInquiry(q); err != nil {
+		if err := v.startQuery(q); err != nil {
 			return err
 		}
 	}
@@ -40,7 +40,7 @@ func (v *validator) flushInstructions() error {
 		return err
 	}
 	for _, q := range v.queue {
-		if err := v.finishInquiry(q); err != nil {
+		if err := v.finishQuery(q); err != nil {
 			return err
 		}
 	}
@@ -48,15 +48,16 @@ func (v *validator) flushInstructions() error {
 	return nil
 }
 
-// digestQueue computes, on several cores, the identity and the encoded details of each queued payment.
-func (v *validator) digestQueue() error {
+// identifyQueuedPayments computes, on several cores, the identity and the encoded details of each queued payment.
+func (v *fileValidator) identifyQueuedPayments() error {
 	const paymentsPerJob = 1000
 	var jobs errgroup.Group
-	for share := range slices.Chunk(v.queue, paymentsPerJob) {
+	for chunk := range slices.Chunk(v.queue, paymentsPerJob) {
 		jobs.Go(func() (err error) {
-			for index := 0; index < len(share) && err == nil; index++ {
-				q := share[index]
-				if q.payment = q.identify(); q.Operation.Details != nil {
+			for index := 0; index < len(chunk) && err == nil; index++ {
+				q := chunk[index]
+				q.payment = q.computeIdentity()
+				if q.Operation.Details != nil {
 					q.encodedDetails, err = q.Operation.Details.Encode()
 				}
 			}
@@ -66,7 +67,7 @@ func (v *validator) digestQueue() error {
 	return jobs.Wait()
 }
 
-func (v *validator) startInquiry(q *inquiry) error {
+func (v *fileValidator) startQuery(q *paymentQuery) error {
 	if q.Operation.Currency != "" {
 		v.Totals.Add(q.Operation.Currency, q.Operation.Amount)
 	}
@@ -88,7 +89,7 @@ func (v *validator) startInquiry(q *inquiry) error {
 	return v.findCandidates(q)
 }
 
-func (v *validator) finishInquiry(q *inquiry) error {
+func (v *fileValidator) finishQuery(q *paymentQuery) error {
 	if q.isAnswer() {
 		return v.spoolInstruction(q)
 	}
@@ -110,21 +111,21 @@ func (v *validator) finishInquiry(q *inquiry) error {
 	return v.spoolInstruction(q)
 }
 
-func (v *validator) spoolInstruction(q *inquiry) error {
+func (v *fileValidator) spoolInstruction(q *paymentQuery) error {
 	v.buffer = q.appendEncoding(v.buffer[:0], q.encodedDetails)
 	return v.instructions.appendRecord(v.buffer)
 }
 
 // needsOwnLookup reports whether validation must know if the ID of a payment is consumed. For a payment that nothing
 // suggests is known, submitting it finds that out.
-func (v *validator) needsOwnLookup(q *inquiry) bool {
+func (v *fileValidator) needsOwnLookup(q *paymentQuery) bool {
 	return len(q.records) > 0 || q.unreadable != nil || v.options.IsAtomic || v.options.IsPrepared ||
 		v.coverage.gap != "" || v.describeNewPaymentProblem(q.instruction) != "" ||
 		slices.ContainsFunc(q.others, func(c candidate) bool { return c.isConsumed() })
 }
 
 // findConsumedIDs sets the positions of the queue's candidates, and drops the IDs of groups that have no outcome.
-func (v *validator) findConsumedIDs() error {
+func (v *fileValidator) findConsumedIDs() error {
 	if v.options.Client == nil {
 		return nil
 	}
@@ -156,7 +157,7 @@ func (v *validator) findConsumedIDs() error {
 	return cmp.Or(err, v.locateCandidates(owns))
 }
 
-func (v *validator) locateCandidates(candidates []*candidate) error {
+func (v *fileValidator) locateCandidates(candidates []*candidate) error {
 	ids := make([]string, len(candidates))
 	for index, c := range candidates {
 		ids[index] = c.id
@@ -169,7 +170,7 @@ func (v *validator) locateCandidates(candidates []*candidate) error {
 }
 
 // findPositions returns the positions of those ids that are consumed.
-func (v *validator) findPositions(ids []string) (map[string]client.Position, error) {
+func (v *fileValidator) findPositions(ids []string) (map[string]client.Position, error) {
 	positions, err := v.options.Client.FindConsumedIDs(v.ctx, v.options.Signer, ids)
 	if err != nil {
 		return nil, fmt.Errorf("look for earlier payments: %w", err)

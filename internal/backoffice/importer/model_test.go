@@ -369,7 +369,8 @@ func (m *model) importOnMachine(payments []*modelPayment, isOvertaken bool) {
 	for index, result := range m.submitFile(file) {
 		payment := payments[index]
 		name := fmt.Sprint(privateText, payment.number)
-		isActiveElsewhere := slices.ContainsFunc(payment.activeMachines, func(other string) bool { return other != m.machine })
+		isActiveElsewhere := slices.ContainsFunc(payment.activeMachines,
+			func(other string) bool { return other != m.machine })
 		m.checker.checkResult(name, &result, isActiveElsewhere && earlierMoveCounts[name] == 0)
 		isPaidNow := !result.IsRepeat && (result.Outcome == "settled" || result.Outcome == OutcomeHeld)
 		require.False(m.t, isPaidNow && payment.withdrawnOn == m.machine, "paid a payment of a cancelled group")

@@ -100,7 +100,7 @@ func (r *run) compareWithLedger(
 ) (relation identity.Relation, isRetry bool) {
 	details, _ := r.payer.GetKeyring().Decrypt(r.file.options.Signer, operation) // The identity notes a failure.
 	earlier := identity.IdentifyOperation(operation, details)
-	payment := i.identify()
+	payment := i.computeIdentity()
 	isOwnID := c.id == i.own.id
 	if isOwnID {
 		payment.CreatedAtMs = i.submittedAtMs
@@ -111,7 +111,7 @@ func (r *run) compareWithLedger(
 		relation = c.relation
 	case operation.Kind == chain.KindCancel: // A cancel has no content to compare.
 		relation = identity.Unclear
-	case (isOwnID && i.hasLookalike || !isOwnID && c.isRecorded && c.relation != identity.Same) &&
+	case (isOwnID && i.hasIDCollision || !isOwnID && c.isRecorded && c.relation != identity.Same) &&
 		!payment.IsComparableWith(&earlier):
 		relation = min(relation, identity.Unclear)
 	}
@@ -174,8 +174,8 @@ func (r *Result) applyHoldState(state holdState) {
 	}
 }
 
-// judgeReceipt returns what the operation that consumed the ID of c says about an instruction.
-func (r *run) judgeReceipt(
+// evaluateReceipt returns what the operation that consumed the ID of c says about an instruction.
+func (r *run) evaluateReceipt(
 	ctx context.Context, i *instruction, c *candidate, receipt *client.Receipt,
 ) (finding, error) {
 	operation, _ := receipt.FindOperation(r.file.options.Signer, c.id)
@@ -211,8 +211,8 @@ func (r *run) judgeReceipt(
 	return finding{conflict, unclearAndPaid}, err
 }
 
-// judgeSubmission returns what the receipt of an operation or cancel with the ID of c says about an instruction.
-func (r *run) judgeSubmission(
+// evaluateSubmission returns what the receipt of an operation or cancel with the ID of c says about an instruction.
+func (r *run) evaluateSubmission(
 	ctx context.Context, i *instruction, c *candidate, receipt *client.Receipt,
 ) (found finding, err error) {
 	// After a conflict or a cancel, the receipt has other content than the operation that consumed the ID.
@@ -226,11 +226,11 @@ func (r *run) judgeSubmission(
 			return found, err
 		}
 	}
-	return r.judgeReceipt(ctx, i, c, receipt)
+	return r.evaluateReceipt(ctx, i, c, receipt)
 }
 
-// judgeCandidate returns what the ID of c says about an instruction.
-func (r *run) judgeCandidate(ctx context.Context, i *instruction, c *candidate) (found finding, err error) {
+// evaluateCandidate returns what the ID of c says about an instruction.
+func (r *run) evaluateCandidate(ctx context.Context, i *instruction, c *candidate) (found finding, err error) {
 	group, err := r.findFailedGroup(ctx, i, c)
 	if err != nil {
 		return found, err
@@ -254,7 +254,7 @@ func (r *run) judgeCandidate(ctx context.Context, i *instruction, c *candidate) 
 		}
 		receipt = cmp.Or(copyReceipt, receipt)
 	}
-	found, err = r.judgeSubmission(ctx, i, c, receipt)
+	found, err = r.evaluateSubmission(ctx, i, c, receipt)
 	if group != nil && group.Result.Outcome == client.OutcomeRejected &&
 		found.Outcome == client.OutcomeCancelled.String() {
 		found.Result, err = r.buildResult(ctx, i, c, group)
@@ -278,7 +278,7 @@ func (r *run) fenceCandidate(ctx context.Context, i *instruction, c *candidate) 
 	case err != nil:
 		return finding{}, err
 	case receipt.Result.IsRepeat():
-		return r.judgeSubmission(ctx, i, c, receipt)
+		return r.evaluateSubmission(ctx, i, c, receipt)
 	case c.id == i.own.id:
 		_, err = r.submitCancelledCopy(ctx, i)
 	}
@@ -291,7 +291,7 @@ func (r *run) findEarlierResult(ctx context.Context, i *instruction) (result Res
 	if i.isAnswer() {
 		return r.buildAnswerResult(i, i.own.hold, true), i.own.hold.status != client.HoldOpen, nil
 	}
-	best, err := r.judgeCandidate(ctx, i, &i.own)
+	best, err := r.evaluateCandidate(ctx, i, &i.own)
 	isBestIndexed := i.own.isIndexed
 	keepBest := func(c *candidate, found finding) {
 		if found.precedence > best.precedence {
@@ -301,7 +301,7 @@ func (r *run) findEarlierResult(ctx context.Context, i *instruction) (result Res
 	}
 	for index := 0; index < len(i.others) && err == nil && best.precedence < sameAndPaid; index++ {
 		var found finding
-		found, err = r.judgeCandidate(ctx, i, &i.others[index])
+		found, err = r.evaluateCandidate(ctx, i, &i.others[index])
 		keepBest(&i.others[index], found)
 	}
 	isFinalFailure := best.hasFailed() || best.Outcome == client.OutcomeConflict.String() && best.Reason == ""

@@ -23,11 +23,12 @@ func TestConcurrentFormsOnTwoMachinesPayOnce(t *testing.T) {
 	withoutUETR := buildCreditTransfer(now, transactionID, "")
 	row := csvHeader + buildRow("1", now, debitAccount, creditAccount, "0.25,EUR")
 	for name, test := range map[string]struct{ first, second, expectedRepeat string }{
-		"UETR first":   {withUETR, withoutUETR, "settled earlier"},
-		"UETR second":  {withoutUETR, withUETR, "settled earlier"},
-		"another UETR": {withUETR, buildCreditTransfer(now, transactionID+secondUETR, ""), "conflict possible_duplicate"},
-		"CSV first":    {row, withUETR, "conflict possible_duplicate"},
-		"CSV second":   {withUETR, row, "conflict possible_duplicate"},
+		"UETR first":  {withUETR, withoutUETR, "settled earlier"},
+		"UETR second": {withoutUETR, withUETR, "settled earlier"},
+		"another UETR": {withUETR, buildCreditTransfer(now, transactionID+secondUETR, ""),
+			"conflict possible_duplicate"},
+		"CSV first":  {row, withUETR, "conflict possible_duplicate"},
+		"CSV second": {withUETR, row, "conflict possible_duplicate"},
 	} {
 		for _, kind := range []string{"transfer", "hold", "group"} {
 			t.Run(name+" as "+kind, func(t *testing.T) {
@@ -107,7 +108,8 @@ func TestConcurrentFormsOfAReturnPayOnce(t *testing.T) {
 
 func TestPreconditionCoversWhatThePreparedCheckCannotSee(t *testing.T) {
 	now := time.Now()
-	forms := []string{buildCreditTransfer(now, transactionID+firstUETR, ""), buildCreditTransfer(now, transactionID, "")}
+	forms := []string{buildCreditTransfer(now, transactionID+firstUETR, ""),
+		buildCreditTransfer(now, transactionID, "")}
 	for index := range 2 * len(forms) {
 		f := startXMLFixture(t)
 		f.publishEncryptionKey(0, encryptionKey)

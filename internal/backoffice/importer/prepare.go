@@ -39,7 +39,8 @@ func (f *File) Prepare(
 		return err
 	}
 	err = f.readInstructions(func(i *instruction, _ int) error {
-		if pending = append(pending, i); len(pending) < maxSearches {
+		pending = append(pending, i)
+		if len(pending) < maxSearches {
 			return nil
 		}
 		return flushPending()
@@ -101,7 +102,7 @@ type PreparedCheck struct {
 // submitted under another of its identifiers, or may have been. Otherwise it advances the preconditions of operations
 // to check.Height, so that the ledger covers the time from then on.
 func CheckPrepared(check PreparedCheck, operations []client.Operation) error {
-	checker := &preparedChecker{PreparedCheck: check, validator: &validator{File: new(File)}}
+	checker := &preparedChecker{PreparedCheck: check, fileValidator: &fileValidator{File: new(File)}}
 	for index := range operations {
 		if err := checker.checkOperation(&operations[index]); err != nil {
 			return err
@@ -112,7 +113,7 @@ func CheckPrepared(check PreparedCheck, operations []client.Operation) error {
 
 type preparedChecker struct {
 	PreparedCheck
-	validator      *validator
+	fileValidator  *fileValidator
 	isIndexCurrent bool
 }
 
@@ -125,7 +126,7 @@ func (c *preparedChecker) checkOperation(operation *client.Operation) error {
 			continue
 		}
 		details, _ := c.Keyring.Decrypt(c.Signer, &payment) // Without details, the ID is the only identifier.
-		q := buildPreparedInquiry(payment, details)
+		q := buildPreparedQuery(payment, details)
 		identifiers[index] = q.getSharedIdentifier()
 		if identifiers[index] == "" {
 			continue
@@ -148,8 +149,8 @@ func (c *preparedChecker) checkOperation(operation *client.Operation) error {
 
 // checkPayment also reports whether the index has a payment whose unreadable or missing details may hide an identifier
 // of this one.
-func (c *preparedChecker) checkPayment(q *inquiry) (mayBeHidden bool, err error) {
-	v := c.validator
+func (c *preparedChecker) checkPayment(q *paymentQuery) (mayBeHidden bool, err error) {
+	v := c.fileValidator
 	if v.options.Index == nil {
 		if v.options.Index, c.isIndexCurrent, err = c.OpenIndex(); err != nil {
 			return false, err
@@ -169,9 +170,9 @@ func (c *preparedChecker) checkPayment(q *inquiry) (mayBeHidden bool, err error)
 	return len(q.records) > 0 || q.unreadable != nil, err
 }
 
-// buildPreparedInquiry takes the details of payment, or nil if it has no readable ones.
-func buildPreparedInquiry(payment client.Operation, details *chain.Details) *inquiry {
-	q := &inquiry{instruction: new(instruction), payment: identity.IdentifyOperation(&payment, details)}
+// buildPreparedQuery takes the details of payment, or nil if it has no readable ones.
+func buildPreparedQuery(payment client.Operation, details *chain.Details) *paymentQuery {
+	q := &paymentQuery{instruction: new(instruction), payment: identity.IdentifyOperation(&payment, details)}
 	q.Operation = payment
 	q.SecondID = details.GetText("PmtId/TxId")
 	if original := payment.GetOriginal(); payment.Kind == chain.KindReturn {
@@ -180,7 +181,7 @@ func buildPreparedInquiry(payment client.Operation, details *chain.Details) *inq
 	return q
 }
 
-func (v *validator) checkPreparedPayment(q *inquiry) (err error) {
+func (v *fileValidator) checkPreparedPayment(q *paymentQuery) (err error) {
 	for _, identifier := range q.listIdentifiers() {
 		if err := v.findRecords(q, identifier); err != nil {
 			return err

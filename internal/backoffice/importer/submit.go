@@ -243,7 +243,7 @@ func (r *run) sendOperation(ctx context.Context, s *submission) {
 			r.finishSubmission(s, Result{}, err, OutcomePending)
 		case s.isAnswer():
 			go func() {
-				result, err := r.judgeAnswer(ctx, s.instruction, receipt)
+				result, err := r.evaluateAnswer(ctx, s.instruction, receipt)
 				r.finishSubmission(s, result, err, OutcomePending)
 			}()
 		case !receipt.Result.IsRepeat() && receipt.GetPosition().Height > r.startHeight:
@@ -268,7 +268,7 @@ func (r *run) sendOperation(ctx context.Context, s *submission) {
 }
 
 func (r *run) finishAfterLookup(ctx context.Context, s *submission, receipt *client.Receipt) {
-	found, err := r.judgeSubmission(ctx, s.instruction, &s.own, receipt)
+	found, err := r.evaluateSubmission(ctx, s.instruction, &s.own, receipt)
 	r.finishSubmission(s, found.Result, err, OutcomePending)
 }
 

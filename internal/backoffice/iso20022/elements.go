@@ -115,5 +115,10 @@ func DeriveMemo(transaction []chain.Element) string {
 		}
 	}
 	memo := cmp.Or(strings.Join(words, " "), strings.Join(referenceWords, " "), GetText(parent, "PmtId/EndToEndId"))
-	return strings.ToValidUTF8(memo[:min(len(memo), chain.MaxMemoBytes)], "")
+	return TruncateMemo(memo)
+}
+
+// TruncateMemo returns the whole characters in the first chain.MaxMemoBytes of text.
+func TruncateMemo(text string) string {
+	return strings.ToValidUTF8(text[:min(len(text), chain.MaxMemoBytes)], "")
 }

@@ -25,8 +25,7 @@ func (m *message) readAnswer(transaction *chain.Element, payment *Payment) error
 	switch {
 	case !isKnown:
 		err = fmt.Errorf("TxSts is %.10q; expected ACCP, ACSP, ACSC, ACCC or ACWP to accept a hold, RJCT to reject "+
-			"it, or "+
-			"RCVD, PDNG or ACTC to leave it open", status)
+			"it, or RCVD, PDNG or ACTC to leave it open", status)
 	case kind == chain.KindAccept && iso20022.GetText(m.originalGroup, "GrpSts") == "RJCT":
 		err = fmt.Errorf("TxSts is %s, and GrpSts is RJCT", status)
 	case kind == 0:
@@ -57,6 +56,5 @@ func joinAdditionalInformation(reason *chain.Element) string {
 			lines = append(lines, child.Text)
 		}
 	}
-	text := strings.Join(lines, " ")
-	return strings.ToValidUTF8(text[:min(len(text), chain.MaxMemoBytes)], "")
+	return iso20022.TruncateMemo(strings.Join(lines, " "))
 }

@@ -86,7 +86,7 @@ func readXML(source textSource, options Options, handler Handler) error {
 	case r.messageCount == 0:
 		return &Problem{
 			1, "the XML has no element FIToFICstmrCdtTrf, PmtRtr or FIToFIPmtStsRpt, so it is not a " +
-				" pacs.008, pacs.004 or pacs.002 message",
+				"pacs.008, pacs.004 or pacs.002 message",
 		}
 	case r.businessHeader != nil:
 		return &Problem{line, "an AppHdr has no message after it"}
@@ -148,8 +148,7 @@ func (r *xmlReader) getParentName() string {
 
 func newOtherMessageProblem(line int, name string) *Problem {
 	return &Problem{line, fmt.Sprintf("%.60s is not a pacs.008, pacs.004 or pacs.002 message, and the import would "+
-		"skip it; "+
-		"remove it from the file", name)}
+		"skip it; remove it from the file", name)}
 }
 
 func (r *xmlReader) openElement(start *xml.StartElement, line int) error {

@@ -139,7 +139,8 @@ func (m *message) queueTransaction(line int) error {
 	}
 	text = append(append(append(text, "</"...), name...), '>')
 	m.batch = append(m.batch, rawTransaction{text: text, line: line, contentLine: contentLine})
-	if m.batchBytes += cap(text); m.batchBytes < maxBatchBytes {
+	m.batchBytes += cap(text)
+	if m.batchBytes < maxBatchBytes {
 		return nil
 	}
 	return m.flushTransactions()

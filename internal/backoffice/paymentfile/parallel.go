@@ -42,7 +42,8 @@ var opaqueSections = [][2]string{{"!--", "-->"}, {"![CDATA[", "]]>"}, {"?", "?>"
 func (s *xmlSource) appendThrough(text []byte, end string) ([]byte, error) {
 	for start := len(text); !bytes.HasSuffix(text[start:], []byte(end)); {
 		piece, err := s.ReadSlice(end[len(end)-1])
-		if text = append(text, piece...); err != nil && !errors.Is(err, bufio.ErrBufferFull) {
+		text = append(text, piece...)
+		if err != nil && !errors.Is(err, bufio.ErrBufferFull) {
 			return text, err
 		}
 	}
@@ -109,10 +110,10 @@ type rawTransaction struct {
 // parseTransactions sets the tree or an error of each transaction.
 func parseTransactions(transactions []rawTransaction, typeName string) {
 	var parsers sync.WaitGroup
-	for share := range slices.Chunk(transactions, 1+len(transactions)/min(runtime.GOMAXPROCS(0), maxParsers)) {
+	for chunk := range slices.Chunk(transactions, 1+len(transactions)/min(runtime.GOMAXPROCS(0), maxParsers)) {
 		parsers.Go(func() {
-			for index := range share {
-				share[index].parseText(typeName)
+			for index := range chunk {
+				chunk[index].parseText(typeName)
 			}
 		})
 	}

@@ -66,7 +66,7 @@ type Amount struct {
 	Currency   string
 }
 
-// Original is what a return says about the payment that it returns. It has at least one reference.
+// Original is what a return or an answer says about its payment. It has at least one reference.
 type Original struct {
 	UETR, TransactionID, EndToEndID, InstructionID string
 	// ClearingReference is HEIGHT-INDEX if the file has it from a statement or a status report of this network.

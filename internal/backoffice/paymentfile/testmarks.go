@@ -125,7 +125,8 @@ func findTestMarkColumns(rows *table) testMarkColumns {
 
 func (c testMarkColumns) checkRow() error {
 	for _, offset := range c.offsets {
-		name, value := c.rows.ignoredColumns[offset], strings.TrimSpace(c.rows.cells[c.rows.ignoredIndexes[offset]])
+		name := c.rows.ignoredColumns[offset]
+		value := strings.TrimSpace(c.rows.cells[c.rows.ignoredIndexes[offset]])
 		if value != "" && isTestMark("", name, value) {
 			return newTestMarkError(name, value)
 		}

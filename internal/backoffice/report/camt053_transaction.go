@@ -109,10 +109,14 @@ func (w camt053Writer) writeTransaction(row *statementRow) {
 	}
 	w.writeElement("AddtlTxInf", row.payer+" "+row.paymentID)
 	if hasContent(own.Element) && !w.IsVersion2 {
-		w.writeMarkup(`<SplmtryData><Envlp><Details xmlns="`, supplementNamespace, `">`)
-		w.writeChildren(own.Children)
-		w.writeMarkup("</Details></Envlp></SplmtryData>")
+		w.writeSupplement(own.Children)
 	}
+}
+
+func (w xmlWriter) writeSupplement(elements []chain.Element) {
+	w.writeMarkup(`<SplmtryData><Envlp><Details xmlns="`, supplementNamespace, `">`)
+	w.writeChildren(elements)
+	w.writeMarkup("</Details></Envlp></SplmtryData>")
 }
 
 // addGenericID repeats the identifier of an agent, which may be nil, as Othr/Id unless it has that or version 02's BIC.

@@ -60,9 +60,8 @@ func WriteCSVHolds(output io.Writer, readHolds HoldReader) error {
 	err := readHolds(func(hold HoldRow) error {
 		cells := []string{
 			hold.Reference, escapeText(hold.Payer), escapeText(hold.ID), escapeText(hold.Debit),
-			escapeText(hold.Credit),
-			hold.Amount, hold.Currency, hold.OpenedAt, hold.ExpiresAt, strconv.FormatBool(hold.HasUnreadableDetails),
-			escapeMemo(hold.Memo),
+			escapeText(hold.Credit), hold.Amount, hold.Currency, hold.OpenedAt, hold.ExpiresAt,
+			strconv.FormatBool(hold.HasUnreadableDetails), escapeMemo(hold.Memo),
 		}
 		references := readReferences(hold.ID, hold.Details)
 		for _, text := range []string{
@@ -140,9 +139,7 @@ func (w xmlWriter) writeHoldTransaction(hold *HoldRow) {
 		}
 	}
 	if hasContent(stated.Element) {
-		w.writeMarkup(`<SplmtryData><Envlp><Details xmlns="`, supplementNamespace, `">`)
-		w.writeChildren(renameTransactionElements(stated.Children))
-		w.writeMarkup("</Details></Envlp></SplmtryData>")
+		w.writeSupplement(renameTransactionElements(stated.Children))
 	}
 	w.writeMarkup("</CdtTrfTxInf>\n")
 }

@@ -111,9 +111,11 @@ func (w pacs002Results) WriteResult(result *importer.Result) error {
 		// A return without RtrId may have no other references than those of its original.
 		references.InstructionID = cmp.Or(references.InstructionID, result.Operation.Details.GetText("OrgnlInstrId"))
 		references.TransactionID = cmp.Or(references.TransactionID, result.Operation.Details.GetText("OrgnlTxId"))
-	} else if references = deriveReferences(result.Operation.ID); references.UETR == "" &&
-		references.TransactionID != result.Operation.ID {
-		longID = "id " + result.Operation.ID
+	} else {
+		references = deriveReferences(result.Operation.ID)
+		if references.UETR == "" && references.TransactionID != result.Operation.ID {
+			longID = "id " + result.Operation.ID
+		}
 	}
 	w.writeElement("OrgnlInstrId", references.InstructionID)
 	w.writeElement("OrgnlEndToEndId", references.EndToEndID)

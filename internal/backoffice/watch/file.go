@@ -75,7 +75,8 @@ func (w *Watcher) recoverPosition(file *os.File) (*Position, error) {
 	if err != nil {
 		return nil, err
 	}
-	if position.BlockHash = last.BlockHash; last.BlockHash == (client.Hash{}) {
+	position.BlockHash = last.BlockHash
+	if last.BlockHash == (client.Hash{}) {
 		position.lastEntry = findLastEntry(complete)
 	}
 	return &position, file.Truncate(size - int64(len(tail)-len(complete)))

@@ -75,7 +75,8 @@ func (w *Watcher) checkBranch(ctx context.Context, position Position) (client.Ha
 
 // checkLastEntry requires the chain to have the entry that a position without a block hash names.
 func (w *Watcher) checkLastEntry(ctx context.Context, position Position) (err error) {
-	cursor, line := position.Cursor, position.lastEntry
+	cursor := position.Cursor
+	line := position.lastEntry
 	if line != nil {
 		if cursor, err = client.ParseCursor(line.Cursor); err != nil {
 			return err

@@ -29,8 +29,8 @@ type originalSearch struct {
 	problem string
 }
 
-// findOriginals sets the original of each queued return, and the identifier that follows from it.
-func (v *validator) findOriginals() error {
+// findOriginals sets the original of each queued return or answer, and the identifier of a return that follows from it.
+func (v *fileValidator) findOriginals() error {
 	var searches []*originalSearch
 	for _, q := range v.queue {
 		if q.Original != nil && v.options.Client != nil {
@@ -72,12 +72,13 @@ func (v *validator) findOriginals() error {
 // reference is a text by which a return names its original, and the path of that text in the original's details.
 type reference struct{ text, path string }
 
-// holdReference matches what `wickerline holds` writes as InstrId. It has no path, since a payer could state it too.
-var holdReference = regexp.MustCompile(`^` + history.HoldReferencePrefix + `\d+-\d+$`)
+// holdReferencePattern matches what `wickerline holds` writes as InstrId. That reference has no path, since a payer
+// could state it too.
+var holdReferencePattern = regexp.MustCompile(`^` + history.HoldReferencePrefix + `\d+-\d+$`)
 
 // listReferences returns the stated references, the most selective first.
 func listReferences(stated *paymentfile.Original) []reference {
-	if holdReference.MatchString(stated.InstructionID) {
+	if holdReferencePattern.MatchString(stated.InstructionID) {
 		return []reference{{text: stated.InstructionID}}
 	}
 	return slices.DeleteFunc([]reference{
@@ -96,7 +97,7 @@ func (r reference) isReferenceOf(payment *history.Payment) bool {
 }
 
 // searchIndex finds the payment by any of its references, of which the ledger knows only the one that is its ID.
-func (v *validator) searchIndex(s *originalSearch) error {
+func (v *fileValidator) searchIndex(s *originalSearch) error {
 	if v.options.Index == nil {
 		return nil
 	}
@@ -124,7 +125,7 @@ func (v *validator) searchIndex(s *originalSearch) error {
 	}
 	matches, err := v.narrowMatches(s, matches)
 	if err == nil && len(matches) <= 1 && s.Original.UETR == "" &&
-		!holdReference.MatchString(s.Original.InstructionID) {
+		!holdReferencePattern.MatchString(s.Original.InstructionID) {
 		err = v.checkUnreadableOriginals(s, matches)
 	}
 	switch {
@@ -135,7 +136,8 @@ func (v *validator) searchIndex(s *originalSearch) error {
 		s.problem = fmt.Sprintf("fits %d payments, such as %q and %q; add OrgnlUETR, OrgnlTxId or OrgnlMsgId",
 			len(matches), matches[0].ID, matches[1].ID)
 	default:
-		if s.indexed = matches[0]; s.indexed.Kind == chain.KindHold {
+		s.indexed = matches[0]
+		if s.indexed.Kind == chain.KindHold {
 			s.hold, err = findIndexedHoldState(v.options.Index, s.indexed)
 		}
 	}
@@ -144,8 +146,8 @@ func (v *validator) searchIndex(s *originalSearch) error {
 
 // narrowMatches tells payments with equal references apart: by what intermediaries may change, and by leaving out the
 // holds that were released.
-func (v *validator) narrowMatches(s *originalSearch, matches []*history.Payment) (_ []*history.Payment, err error) {
-	keep := func(isKept func(*history.Payment) bool) {
+func (v *fileValidator) narrowMatches(s *originalSearch, matches []*history.Payment) (_ []*history.Payment, err error) {
+	filterMatches := func(isKept func(*history.Payment) bool) {
 		if len(matches) < 2 {
 			return
 		}
@@ -159,15 +161,15 @@ func (v *validator) narrowMatches(s *originalSearch, matches []*history.Payment)
 		{s.Original.MessageID, "MsgId"}, {s.Original.InstructionID, "PmtId/InstrId"},
 		{s.Original.SettlementDate, "IntrBkSttlmDt"},
 	} {
-		keep(func(payment *history.Payment) bool {
+		filterMatches(func(payment *history.Payment) bool {
 			actual := payment.Details.GetText(r.path)
 			return r.text == "" || actual == "" || actual == r.text
 		})
 	}
-	keep(func(payment *history.Payment) bool {
+	filterMatches(func(payment *history.Payment) bool {
 		return s.Original.ClearingReference == fmt.Sprintf("%d-%d", payment.Cursor.Height, payment.Cursor.Index)
 	})
-	keep(func(payment *history.Payment) bool {
+	filterMatches(func(payment *history.Payment) bool {
 		// For an answer, a released hold may be the one that the same file has rejected before.
 		if payment.Kind != chain.KindHold || s.isAnswer() || err != nil {
 			return true
@@ -180,7 +182,7 @@ func (v *validator) narrowMatches(s *originalSearch, matches []*history.Payment)
 }
 
 // checkUnreadableOriginals sets a problem if a recent payment with unreadable details may have the stated references.
-func (v *validator) checkUnreadableOriginals(s *originalSearch, matches []*history.Payment) error {
+func (v *fileValidator) checkUnreadableOriginals(s *originalSearch, matches []*history.Payment) error {
 	refund := &s.Operation
 	terms := chain.Terms{Debit: refund.Credit, Credit: refund.Debit}
 	if len(matches) == 1 {
@@ -203,7 +205,7 @@ func (v *validator) checkUnreadableOriginals(s *originalSearch, matches []*histo
 }
 
 // searchLedger sets the original from the ledger's answer for its ID.
-func (v *validator) searchLedger(ctx context.Context, s *originalSearch) error {
+func (v *fileValidator) searchLedger(ctx context.Context, s *originalSearch) error {
 	payer := chain.GetAccountFirm(s.Operation.Credit)
 	ids := []string{s.Original.UETR, s.Original.TransactionID}
 	if s.indexed != nil {
@@ -235,12 +237,12 @@ func (v *validator) searchLedger(ctx context.Context, s *originalSearch) error {
 	return nil
 }
 
-func (v *validator) describeOldOriginal() string {
+func (v *fileValidator) describeOldOriginal() string {
 	return fmt.Sprintf("is older than the %v for which a payment can be returned; if it was not returned yet, pay it "+
 		"back as a new one", v.retention)
 }
 
-func (v *validator) checkOriginal(s *originalSearch, state *client.PaymentState) {
+func (v *fileValidator) checkOriginal(s *originalSearch, state *client.PaymentState) {
 	original := state.Operation
 	// Without readable details, the ID alone names the payment.
 	details, _ := v.options.Client.GetKeyring().Decrypt(original.GetPayer(), &original)
@@ -258,9 +260,8 @@ func (v *validator) checkOriginal(s *originalSearch, state *client.PaymentState)
 	default:
 		s.problem = s.describeMismatch(original.ID, original.GetTerms(), details)
 	}
-	original = original.GetContent()
 	if s.problem == "" {
-		s.original = &original
+		s.original = new(original.GetContent())
 	}
 }
 
