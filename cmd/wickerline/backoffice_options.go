@@ -13,7 +13,6 @@ import (
 
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/history"
-	"github.com/wickerline/wickerline/internal/backoffice/importer"
 	"github.com/wickerline/wickerline/money"
 )
 
@@ -236,44 +235,6 @@ func (o *periodOptions) preparePeriod(session *indexSession) (history.Period, er
 		session.command.PrintErrf("the period is not complete; this report ends at %s\n", formatTimeMs(period.ToMs))
 	}
 	return requested, err
-}
-
-// findSentPayments returns the signer's transfers, holds, legs and returns with id, oldest first and failed ones last,
-// from its index, which it first brings up to date. The ledger forgets an ID after the retention period, and the index
-// never does. Unless isComplete, the index lacks some blocks, so that an empty result proves nothing.
-func (o *clientOptions) findSentPayments(
-	command *cobra.Command, session *clientSession, id string,
-) (payments []*history.Payment, isComplete bool, err error) {
-	s := &indexSession{clientSession: session, command: command, options: &indexOptions{clientOptions: *o}}
-	defer s.closeIndex()
-	isCurrent, err := s.openForLookups()
-	if err != nil {
-		return nil, false, err
-	}
-	payments, err = s.index.FindSentPaymentsByID(id)
-	return payments, isCurrent && s.index.GetState().StartsAtGenesis, err
-}
-
-// checkPreparedPayments fails if another form of one of the signer's payments in operations has been submitted,
-// and otherwise advances their preconditions.
-func (o *submitOptions) checkPreparedPayments(
-	command *cobra.Command, session *clientSession, operations []client.Operation,
-) error {
-	s := &indexSession{clientSession: session, command: command, options: &indexOptions{clientOptions: o.clientOptions}}
-	defer s.closeIndex()
-	latest, err := session.GetCommit(command.Context(), 0)
-	if err != nil {
-		return err
-	}
-	return importer.CheckPrepared(importer.PreparedCheck{
-		Signer: session.profile.Signer, Keyring: session.GetKeyring(),
-		AcceptsIncompleteHistory: o.acceptsIncompleteHistory,
-		Verifier:                 session.verifier, Height: latest.Header.Height,
-		OpenIndex: func() (*history.Index, bool, error) {
-			isCurrent, err := s.openForLookups()
-			return s.index, isCurrent, err
-		},
-	}, operations)
 }
 
 // openForLookups opens the index, brings it as far up to date as the validators' blocks allow, and reports whether it

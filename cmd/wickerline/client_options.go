@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/credential"
 	"github.com/wickerline/wickerline/internal/pkcs11"
@@ -91,6 +92,11 @@ type clientSession struct {
 	key      crypto.Signer // nil without a payment key.
 	// keyring is nil, and reads no details, until connect or loadKeyring.
 	keyring *client.Keyring
+}
+
+// getLatestProtocol returns the rules of the latest verified epoch. It uses no network.
+func (s *clientSession) getLatestProtocol() chain.Protocol {
+	return s.verifier.GetLatestEpoch().Parameters.GetProtocol()
 }
 
 // openOffline reads the profile and the genesis file.

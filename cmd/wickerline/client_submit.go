@@ -200,6 +200,26 @@ func parseCreationTime(text string) (int64, error) {
 	return instant.UnixMilli(), nil
 }
 
+// checkAndEncrypt returns the signed form of operation, or why the ledger would refuse or reject it.
+func (s *clientSession) checkAndEncrypt(ctx context.Context, operation client.Operation) (client.Operation, error) {
+	if _, err := s.checkOwnKey(ctx, operation.Kind); err != nil {
+		return operation, err
+	}
+	encrypted, err := s.EncryptDetails(ctx, operation)
+	if err != nil {
+		return operation, err
+	}
+	if encrypted.RequiresProtocolV2() && !s.getLatestProtocol().HasPaymentOperations {
+		return operation, fmt.Errorf("%w, which has no holds, returns, groups or approvals", client.ErrProtocolV1)
+	}
+	payers := listMissingApprovers(client.PreparedOperation{Submitter: s.profile.Signer, Operation: operation})
+	if payers != nil {
+		return operation, fmt.Errorf("the group needs the approval of %s; save it with --prepare, and have each "+
+			`run "wickerline prepared approve"`, strings.Join(payers, ", "))
+	}
+	return encrypted, nil
+}
+
 func (o *submitOptions) submitOperation(
 	command *cobra.Command, session *clientSession, operation client.Operation,
 ) error {
@@ -212,23 +232,9 @@ func (o *submitOptions) submitOperation(
 	if err := o.requireCreationTime(session, operation, latest.Header.TimeMs); err != nil {
 		return err
 	}
-	if _, err := session.checkOwnKey(ctx, operation.Kind); err != nil {
-		return fmt.Errorf("nothing was sent: %w", err)
-	}
-	encrypted, err := session.EncryptDetails(ctx, operation)
+	encrypted, err := session.checkAndEncrypt(ctx, operation)
 	if err != nil {
 		return fmt.Errorf("nothing was sent: %w", err)
-	}
-	if encrypted.RequiresProtocolV2() &&
-		!session.verifier.GetLatestEpoch().Parameters.GetProtocol().HasPaymentOperations {
-		return fmt.Errorf("nothing was sent: %w, which has no holds, returns, groups or approvals",
-			client.ErrProtocolV1)
-	}
-	if payers := listMissingApprovers(client.PreparedOperation{Submitter: session.profile.Signer,
-		Operation: operation}); payers != nil {
-		return fmt.Errorf("nothing was sent: the group needs the approval of %s; save it with --prepare, "+
-			"and have each "+
-			"run \"wickerline prepared approve\"", strings.Join(payers, ", "))
 	}
 	key := client.LookupKey{Signer: session.profile.Signer, ID: operation.ID, CreatedAtMs: operation.CreatedAtMs}
 	file, err := session.openReceiptFile(o.receiptPath, key)
@@ -281,21 +287,27 @@ func (o *submitOptions) submitOperation(
 			receipt.Result.Outcome, formatLookupFlags(operation.ID, receipt.Operation.CreatedAtMs), err)
 		return exitCodeError{err, exitPending}
 	}
-	expected := client.OutcomeSettled
-	if operation.Kind == client.KindCancel {
-		expected = client.OutcomeCancelled
-	}
-	if receipt.Result.Outcome != expected {
-		return exitCodeError{
-			fmt.Errorf("the outcome of operation %q is %s, not %s", operation.ID, receipt.Result.Outcome, expected),
-			exitNotSettled,
-		}
+	if err := checkOutcome(operation, receipt.Result.Outcome); err != nil {
+		return err
 	}
 	if view.IsRepeat && operation.Kind == client.KindHold && isReleasedHold(state) {
 		return exitCodeError{fmt.Errorf("hold %q is %s", operation.ID, holdStateDescriptions[view.HoldState]),
 			exitNotSettled}
 	}
 	return nil
+}
+
+// checkOutcome returns the error with exitNotSettled, unless outcome is the one that operation requests.
+func checkOutcome(operation client.Operation, outcome client.Outcome) error {
+	expected := client.OutcomeSettled
+	if operation.Kind == client.KindCancel {
+		expected = client.OutcomeCancelled
+	}
+	if outcome == expected {
+		return nil
+	}
+	err := fmt.Errorf("the outcome of operation %q is %s, not %s", operation.ID, outcome, expected)
+	return exitCodeError{err, exitNotSettled}
 }
 
 // reportSubmitError gives every error after which the operation may have executed the exit code for pending.

@@ -54,7 +54,8 @@ Send the first transfer from another terminal:
   %[3]s account list
 
 Press Ctrl-C to stop.
-`, filepath.Join(directory, "FIRM", "node.log"), network.Members[0].GetProfilePath(), os.Args[0], debit, credit, sampleAmount)
+`, filepath.Join(directory, "FIRM", "node.log"), network.Members[0].GetProfilePath(), os.Args[0], debit, credit,
+		sampleAmount)
 }
 
 func runDemo(ctx context.Context, output io.Writer, network *devnet.Network) error {
@@ -81,7 +82,8 @@ Receipt after %v
   position  height %d, index %d
   block     %s
   verified  against the genesis file, with precommits from %d of %d validators
-`, time.Since(start).Round(time.Millisecond), receipt.Result.Outcome, receipt.Operation.ID, certificate.Height, receipt.Index,
+`, time.Since(start).Round(time.Millisecond), receipt.Result.Outcome, receipt.Operation.ID, certificate.Height,
+		receipt.Index,
 		certificate.BlockHash, len(certificate.Signatures), len(network.Genesis.Firms))
 	return err
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/importer"
 )
 
@@ -34,7 +35,7 @@ func (o *submitOptions) requireCreationTime(
 ) error {
 	switch {
 	case o.createdAt != "":
-	case operation.Kind == client.KindCancel && !session.verifier.GetLatestEpoch().Parameters.GetProtocol().RenewsIDs:
+	case operation.Kind == client.KindCancel && !session.getLatestProtocol().RenewsIDs:
 		return errors.New("pass the original's --created-at: under protocol 1 a cancel does not cover a later " +
 			"creation time")
 	case session.findHorizonMs(blockTimeMs) == 0:
@@ -77,7 +78,7 @@ func (o *submitOptions) checkForgottenID(
 	if horizonMs == 0 || operation.CreatedAtMs < horizonMs || isGeneratedAfter(operation.ID, horizonMs) {
 		return nil
 	}
-	if isConsumed, err := session.isRemembered(command.Context(), operation.ID); isConsumed || err != nil {
+	if isConsumed, err := session.isIDConsumed(command.Context(), operation.ID); isConsumed || err != nil {
 		return err
 	}
 	if operation.Kind == client.KindIssue || operation.Kind == client.KindRedeem { // No index lists them by ID.
@@ -88,7 +89,7 @@ func (o *submitOptions) checkForgottenID(
 		return fmt.Errorf("nothing was sent: search the firm's index for id %q: %w", operation.ID, err)
 	}
 	if len(payments) > 0 { // An earlier attempt may have committed during the search.
-		if isConsumed, err := session.isRemembered(command.Context(), operation.ID); isConsumed || err != nil {
+		if isConsumed, err := session.isIDConsumed(command.Context(), operation.ID); isConsumed || err != nil {
 			return err
 		}
 	}
@@ -114,11 +115,27 @@ func (o *submitOptions) refuseIncompleteHistory(id string, horizonMs int64) erro
 		importer.IncompleteHistoryFlag)
 }
 
-// isRemembered reports whether the ledger itself answers for the signer's id.
-func (s *clientSession) isRemembered(ctx context.Context, id string) (bool, error) {
+// isIDConsumed reports whether the ledger itself answers for the signer's id.
+func (s *clientSession) isIDConsumed(ctx context.Context, id string) (bool, error) {
 	positions, err := s.FindConsumedIDs(ctx, s.profile.Signer, []string{id})
 	if err != nil {
 		return false, fmt.Errorf("nothing was sent: %w", err)
 	}
 	return positions[0] != client.Position{}, nil
+}
+
+// findSentPayments returns the signer's transfers, holds, legs and returns with id, oldest first and failed ones last,
+// from its index, which it first brings up to date. The ledger forgets an ID after the retention period, and the index
+// never does. Unless isComplete, the index lacks some blocks, so that an empty result proves nothing.
+func (o *clientOptions) findSentPayments(
+	command *cobra.Command, session *clientSession, id string,
+) (payments []*history.Payment, isComplete bool, err error) {
+	s := &indexSession{clientSession: session, command: command, options: &indexOptions{clientOptions: *o}}
+	defer s.closeIndex()
+	isCurrent, err := s.openForLookups()
+	if err != nil {
+		return nil, false, err
+	}
+	payments, err = s.index.FindSentPaymentsByID(id)
+	return payments, isCurrent && s.index.GetState().StartsAtGenesis, err
 }

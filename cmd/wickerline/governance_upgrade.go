@@ -65,9 +65,9 @@ func refuseUnknownProtocol(command *cobra.Command, session *clientSession, chang
 		if _, err := session.GetCommit(command.Context(), 0); err != nil {
 			return err
 		}
-		if !session.verifier.GetLatestEpoch().Parameters.GetProtocol().HasMemberSettings {
+		if !session.getLatestProtocol().HasMemberSettings {
 			return fmt.Errorf(
-				"protocol version %d would stop the chain for good; this release implements versions up to %d",
+				"protocol version %d would stop the chain permanently; this release implements versions up to %d",
 				action.Value,
 				chain.LatestProtocolVersion,
 			)

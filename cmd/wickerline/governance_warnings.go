@@ -65,7 +65,8 @@ func (s *clientSession) readFundedAccounts(ctx context.Context, member string) (
 	err := s.visitAccountPages(ctx, member+"/", func(views []accountView) error {
 		for _, view := range views {
 			if view.MinorUnits != 0 {
-				funded.AddAccount(monitor.FundedAccount{Name: view.Account, Balance: view.Balance, Currency: view.Currency})
+				account := monitor.FundedAccount{Name: view.Account, Balance: view.Balance, Currency: view.Currency}
+				funded.AddAccount(account)
 			}
 		}
 		return nil

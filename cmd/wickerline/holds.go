@@ -23,8 +23,8 @@ func newHoldsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "holds",
 		Short: "List the open holds that wait for the firm's answer, as CSV or pacs.008",
-		Long: `List the open holds to the firm's accounts, with their details. To answer them, import a pacs.002 file that names
-each hold by its reference in OrgnlInstrId, or by its UETR, TxId or EndToEndId.`,
+		Long: `List the open holds to the firm's accounts, with their details. To answer them, import a
+pacs.002 file that names each hold by its reference in OrgnlInstrId, or by its UETR, TxId or EndToEndId.`,
 		Example: `  wickerline holds
   wickerline holds --output holds.xml && wickerline import answers.xml`,
 		Args: requireArguments(0),

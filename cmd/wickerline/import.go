@@ -337,8 +337,8 @@ func (o *importOptions) submitFile(
 func (o *importOptions) prepareFile(
 	command *cobra.Command, session *clientSession, file *importer.File,
 ) (preparedCount int, err error) {
-	if _, err := os.Lstat(o.preparedPath); err == nil {
-		return 0, fmt.Errorf("%s: %w", o.preparedPath, fs.ErrExist)
+	if err := refuseExistingFile(o.preparedPath); err != nil {
+		return 0, err
 	}
 	signer := session.profile.Signer
 	err = writeOutput(command, o.preparedPath, func(output io.Writer) error {
@@ -348,12 +348,9 @@ func (o *importOptions) prepareFile(
 			if err != nil {
 				return err
 			}
-			data, err := session.ExportPrepared(client.PreparedOperation{Submitter: signer, Operation: approved})
-			if err == nil {
-				preparedCount++
-				_, err = buffered.Write(data)
-			}
-			return err
+			preparedCount++
+			prepared := client.PreparedOperation{Submitter: signer, Operation: approved}
+			return session.writePreparedOperation(buffered, prepared)
 		})
 		if err == nil && preparedCount == 0 {
 			return errors.New("every payment already has an outcome; import the file without --prepare for the results")

@@ -31,6 +31,11 @@ type outcomeTally struct {
 	pendingCause error
 }
 
+type submissionResult struct {
+	receipt *client.Receipt
+	err     error
+}
+
 func (s *clientSession) submitOperations(
 	ctx context.Context, operations []client.Operation, expected client.Outcome,
 ) *outcomeTally {
@@ -60,19 +65,18 @@ func (s *clientSession) submitOperations(
 	submissions.SetLimit(maxPendingPreparedOperations)
 	for _, operation := range operations {
 		// SubmitAsync keeps the order of the file, which a goroutine that submits would not.
-		results := make(chan func() (*client.Receipt, error), 1)
-		onResult := func(receipt *client.Receipt, err error) {
-			results <- func() (*client.Receipt, error) { return receipt, err }
-		}
+		results := make(chan submissionResult, 1)
+		onResult := func(receipt *client.Receipt, err error) { results <- submissionResult{receipt, err} }
 		if err := ctx.Err(); err != nil {
 			onResult(nil, err)
 		} else if err := s.SubmitAsync(operation, onResult); err != nil {
 			onResult(nil, err)
 		}
 		submissions.Go(func() error {
-			receipt, err := (<-results)()
-			if err != nil || !concernsEarlierPayment(receipt, startHeight) {
-				return recordResult(receipt, nil, err)
+			result := <-results
+			receipt := result.receipt
+			if result.err != nil || !concernsEarlierPayment(receipt, startHeight) {
+				return recordResult(receipt, nil, result.err)
 			}
 			stateReads.Go(func() error {
 				if receipt.Operation.Kind == client.KindCancel {
@@ -112,8 +116,8 @@ func getTallyKey(receipt *client.Receipt, state *client.PaymentState) string {
 	return receipt.Result.Outcome.String()
 }
 
-// report prints the tally and returns the error that has its exit status.
-func (t *outcomeTally) report(command *cobra.Command, isJSON bool) (err error) {
+// writeSummary prints the tally and returns the error that has its exit status.
+func (t *outcomeTally) writeSummary(command *cobra.Command, isJSON bool) (err error) {
 	var fields []any
 	for _, view := range t.Unexpected {
 		description := view.describeOutcome()

@@ -54,7 +54,8 @@ func (s *clientSession) findPaymentState(ctx context.Context, key client.LookupK
 // findRelatedHoldState returns the state of the hold that a submitted operation has repeated, or has failed to answer
 // or to cancel, or nil.
 func (s *clientSession) findRelatedHoldState(ctx context.Context, receipt *client.Receipt) *client.PaymentState {
-	operation, outcome := receipt.Operation, receipt.Result.Outcome
+	operation := receipt.Operation
+	outcome := receipt.Result.Outcome
 	key := client.LookupKey{Signer: receipt.Signer, ID: operation.ID, CreatedAtMs: operation.CreatedAtMs}
 	switch {
 	case operation.Kind.IsHoldAnswer() && outcome == client.OutcomeRejected:

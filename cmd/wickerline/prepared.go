@@ -63,7 +63,7 @@ func newPreparedShowCommand() *cobra.Command {
 	command := options.attachPrepared("show FILE", "Show what an approval of the file would sign",
 		func(command *cobra.Command, session *clientSession, file *preparedFile) error {
 			view := session.buildPreparedView(command.Context(), file)
-			return view.write(command.OutOrStdout(), options.isJSON, listsAll)
+			return view.writeFormatted(command.OutOrStdout(), options.isJSON, listsAll)
 		})
 	command.Flags().BoolVar(&listsAll, "all", false, "list every payment of a large file, besides the totals")
 	return command
@@ -144,8 +144,8 @@ func (s *clientSession) readPreparedFile(path string) (*preparedFile, error) {
 func (s *clientSession) prepareOperation(
 	command *cobra.Command, path string, operation client.Operation, isJSON bool,
 ) error {
-	if _, err := os.Lstat(path); err == nil {
-		return fmt.Errorf("%s: %w", path, fs.ErrExist)
+	if err := refuseExistingFile(path); err != nil {
+		return err
 	}
 	file := &preparedFile{path, []client.PreparedOperation{{Submitter: s.profile.Signer, Operation: operation}}}
 	if operation.Kind == client.KindTransfer {
@@ -170,15 +170,27 @@ func (s *clientSession) approveOperations(file *preparedFile) error {
 	return nil
 }
 
+func refuseExistingFile(path string) error {
+	if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("%s: %w", path, fs.ErrExist)
+	}
+	return nil
+}
+
+// writePreparedOperation writes one document of a preparedFile.
+func (s *clientSession) writePreparedOperation(w io.Writer, prepared client.PreparedOperation) error {
+	data, err := s.ExportPrepared(prepared)
+	if err == nil {
+		_, err = w.Write(data)
+	}
+	return err
+}
+
 // savePreparedFile replaces the file, and prints what it holds.
 func (s *clientSession) savePreparedFile(command *cobra.Command, file *preparedFile, isJSON bool) error {
 	if err := writeOutput(command, file.path, func(w io.Writer) error {
 		for _, prepared := range file.operations {
-			data, err := s.ExportPrepared(prepared)
-			if err != nil {
-				return err
-			}
-			if _, err := w.Write(data); err != nil {
+			if err := s.writePreparedOperation(w, prepared); err != nil {
 				return err
 			}
 		}
@@ -186,7 +198,7 @@ func (s *clientSession) savePreparedFile(command *cobra.Command, file *preparedF
 	}); err != nil {
 		return err
 	}
-	return s.buildPreparedView(command.Context(), file).write(command.OutOrStdout(), isJSON, false)
+	return s.buildPreparedView(command.Context(), file).writeFormatted(command.OutOrStdout(), isJSON, false)
 }
 
 // readLegs returns the transfers of the files at paths, none of which can settle outside a group.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/importer"
 	"github.com/wickerline/wickerline/internal/externalkey"
 )
@@ -36,15 +37,37 @@ func newPreparedSubmitCommand() *cobra.Command {
 				return fmt.Errorf("--receipt holds one receipt, and %s has %d operations", file.path, len(operations))
 			}
 			return session.submitOperations(command.Context(), operations, client.OutcomeSettled).
-				report(command, options.isJSON)
+				writeSummary(command, options.isJSON)
 		})
 	command.Long = command.Short + ". To retry, submit the same file: it never pays twice.\n" +
-		"A hold is counted by its state: hold_open has paid nothing yet, and a rejected or expired one gives status 4." +
-		exitStatusHelp
+		"A hold is counted by its state: hold_open has paid nothing yet, and a rejected or expired one gives " +
+		"status 4." + exitStatusHelp
 	command.Flags().StringVar(&options.receiptPath, "receipt", "", "save the receipt to `FILE`")
 	command.Flags().BoolVar(&options.acceptsIncompleteHistory, importer.IncompleteHistoryFlag, false,
 		"submit although the firm's index lacks blocks that may have paid the same payments under other IDs")
 	return command
+}
+
+// checkPreparedPayments fails if another form of one of the signer's payments in operations has been submitted,
+// and otherwise advances their preconditions.
+func (o *submitOptions) checkPreparedPayments(
+	command *cobra.Command, session *clientSession, operations []client.Operation,
+) error {
+	s := &indexSession{clientSession: session, command: command, options: &indexOptions{clientOptions: o.clientOptions}}
+	defer s.closeIndex()
+	latest, err := session.GetCommit(command.Context(), 0)
+	if err != nil {
+		return err
+	}
+	return importer.CheckPrepared(importer.PreparedCheck{
+		Signer: session.profile.Signer, Keyring: session.GetKeyring(),
+		AcceptsIncompleteHistory: o.acceptsIncompleteHistory,
+		Verifier:                 session.verifier, Height: latest.Header.Height,
+		OpenIndex: func() (*history.Index, bool, error) {
+			isCurrent, err := s.openForLookups()
+			return s.index, isCurrent, err
+		},
+	}, operations)
 }
 
 // listAuthorizedOperations returns the file's operations without the approvals of keys that cannot sign. It fails if
@@ -157,7 +180,7 @@ func newPreparedWithdrawCommand() *cobra.Command {
 					session.checkGroupIsUnsettled(ctx, prepared, tally)
 				}
 			}
-			return tally.report(command, options.isJSON)
+			return tally.writeSummary(command, options.isJSON)
 		})
 	command.Long = command.Short + `.
 
@@ -192,9 +215,7 @@ func (s *clientSession) buildWithdrawal(prepared client.PreparedOperation) (canc
 }
 
 // canWithdrawByGroupID reports whether a cancel of a group's ID by any of its firms rejects the group.
-func (s *clientSession) canWithdrawByGroupID() bool {
-	return s.verifier.GetLatestEpoch().Parameters.GetProtocol().HasFinalGroups
-}
+func (s *clientSession) canWithdrawByGroupID() bool { return s.getLatestProtocol().HasFinalGroups }
 
 // checkGroupIsUnsettled adds another firm's group to tally if it settled before the cancel of a firm that pays no leg.
 func (s *clientSession) checkGroupIsUnsettled(

@@ -135,14 +135,14 @@ func (v *preparedView) addApprovals(approvals []chain.Approval) {
 	}
 }
 
-func (t *preparedTotal) describe() string {
+func (t *preparedTotal) formatLine() string {
 	amount := cmp.Or(t.Amount, t.MinorUnits+" minor units of")
 	return fmt.Sprintf("%s %s from %s to %s; kind %s, count %d", amount, t.Currency, cmp.Or(t.Payer, "-"),
 		cmp.Or(t.Payee, "-"), t.Kind, t.Count)
 }
 
-// write prints the view. Its JSON form always has every payment.
-func (v *preparedView) write(w io.Writer, isJSON, listsAll bool) error {
+// writeFormatted prints the view. Its JSON form always has every payment.
+func (v *preparedView) writeFormatted(w io.Writer, isJSON, listsAll bool) error {
 	if isJSON {
 		return writeJSON(w, v)
 	}
@@ -150,10 +150,12 @@ func (v *preparedView) write(w io.Writer, isJSON, listsAll bool) error {
 	for _, total := range v.Totals {
 		paymentCount += total.Count
 	}
-	summary, operations := v.operationView, v.Operations
+	summary := v.operationView
+	operations := v.Operations
 	var omission string
 	if paymentCount > maxListedPayments && !listsAll {
-		summary.Legs, operations = nil, nil
+		summary.Legs = nil
+		operations = nil
 		omission = fmt.Sprintf(`%d; "wickerline prepared show --all" lists them`, paymentCount)
 	}
 	var fields []any
@@ -163,7 +165,7 @@ func (v *preparedView) write(w io.Writer, isJSON, listsAll bool) error {
 	fields = append(append(fields, summary.listFields()...), "payments", omission)
 	if paymentCount > 1 {
 		for _, total := range v.Totals {
-			fields = append(fields, "total", total.describe())
+			fields = append(fields, "total", total.formatLine())
 		}
 		if v.UnreadableCount > 0 {
 			fields = append(fields, "unreadable", fmt.Sprintf("%d have details for other keys", v.UnreadableCount))

@@ -39,7 +39,7 @@ func newIndexCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "index",
 		Short: "Bring the firm's local index of account entries up to date, verify it or back it up",
-		Long: `Read verified blocks into the firm's local index, which keeps its entries and their proofs for good.
+		Long: `Read verified blocks into the firm's local index, which never drops an entry or its proof.
 history, statement and positions use it, and catch up by themselves. Run this command with --follow, so that they
 never have to wait and no block is pruned before it is indexed.`,
 		Example: `  wickerline index --follow

@@ -51,7 +51,7 @@ func TestFirstUpgradeIsCheckedAgainstTheRunningVersions(t *testing.T) {
 	c := startCluster(t, devnet.Options{Parameters: parameters})
 	c.waitUntilVoting(c.Validators...)
 	_, err := c.submitChange(c.signByAll(c.proposeChange(governance.ActivateProtocol, "4", "1000000")))
-	require.ErrorContains(t, err, "would stop the chain for good")
+	require.ErrorContains(t, err, "would stop the chain permanently")
 
 	height := c.waitForReport(c.Validators[0], "connected", func(r *monitor.Report) bool {
 		return r.Quorum.VotingStake == r.Quorum.TotalStake
