@@ -68,5 +68,31 @@ a firm builds the SDK with its own toolchain. The package now checks one digest 
 
 ## Duplicates and dead code
 
-Outside generated files, the pairs of similar lines that were looked at are import lists and field lists. `deadcode` finds four functions
+Outside generated files, the pairs of similar lines that were looked at are import lists and field lists. `deadcode` found four functions
 that only tests call: three of the public package `chain`, and `governance.SignDescriptor`. No handwritten file exceeds 600 lines.
+
+## The clients, the ledger and the back office
+
+Another model read every changed line outside tests since commit 2ddda01, about 19,500 lines of diff, in `chain`, `client`,
+the TypeScript client, the command line, the ledger, the back office, `submission` and `operator`, and compared the firms' and the format pages
+with it. It found no fault that gives a wrong answer. This was reading, not a search with new tests.
+
+| Found | Change |
+|---|---|
+| The format page said that encrypted details XOR and hash the two *Ed25519* keys. Both clients and the vectors use the X25519 forms, so a reader built from the page decrypted nothing. The error came with a rewording, in commit ebf238e | Corrected, and checked against the first 32 bytes of a vector |
+| The API page had no step for `daily_limit_exceeded`. One comment cited a journal file that was never written, and one the wrong file | Corrected. The reason for batches of up to 48 KiB is only in commit 9336815: a tenth less CPU time per transfer at 110,000 transfers/s |
+| Only tests called `governance.SignDescriptor` | Removed |
+| Written twice or more: the cut of a text to a memo, the supplement of camt.053 and pacs.008, the reasons for which a rejected group consumes its legs, and the export of a prepared operation | One function each. `duplicates` reported none of them, since each has under six lines |
+| The command that submits had 96 lines. Checks of answers and of prepared files were in files with other jobs | Split or moved |
+| The importer had a type `validator`, and names such as "judge", "inquiry" and "lookalike" | `fileValidator`, "evaluate", "query", "ID collision" |
+
+Left as it is:
+
+- `blockRun` has 50 methods, `Ledger` and the importer's `fileValidator` 49 each. `checkPrecondition`, `isIssuer` and `recordReader` are outside them only for the limit.
+  A split by state would move the order of consensus-critical checks, which is no change for the day of a release.
+- A firm that only receives in a group withdraws by cancelling the group's ID, which succeeds even after the group has settled. `prepared withdraw` then asks
+  for the group's receipt, and its absence is one validator's word. A payer's withdrawal is proven, since it cancels the legs.
+- The sum of a payer's legs is computed in the ledger and again in `prepared submit`, and an ID's key in `chain` and again in `idindex`, which avoids an allocation.
+  Sharing them needs a new public function.
+- `answerHold` rebuilds an open hold's record where it could decode it. Decoding would make the mutation `end-hold-twice` panic on an absent record instead of paying twice.
+- `VerifyMember`, `VerifyRecord` and `NewMerkleTree` have no caller outside tests, and are public.
