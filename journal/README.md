@@ -29,6 +29,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [proposer-schedule](proposer-schedule.md) | How is a dead proposer skipped at once, without letting a few firms steer? |
 | [dropping-relays](dropping-relays.md) | What helps against relays that alter or drop content? |
 | [data-path](data-path.md) | How do batches and votes survive faulty relays without a global mode? |
+| [backup-carriers](backup-carriers.md) | How does a site get its batches past a slow, frozen or dropping carrier, and what does that cost? |
 | [further-strategies](further-strategies.md) | What did a second search for strategies of faulty members find? |
 | [chained-precommits](chained-precommits.md) | May a height precommit before its parent is decided, and how fast should blocks follow? |
 | [failed-rounds](failed-rounds.md) | What does a lost block cost the heights built on it? |

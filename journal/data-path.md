@@ -13,6 +13,8 @@ Two facts were missing: who is meant to multiply a batch, and who holds it. [The
 All figures are the simulator's p99 in seconds, unless noted. Runs last 5 to 16 s, so that is about the worst incident.
 A pair of figures includes the other changes made between its two runs, except where a table compares settings.
 
+[Backup carriers](backup-carriers.md) have since replaced the copy through the hub and the members' pulls, and have later figures.
+
 ## Carriers
 
 | Option | Result |
