@@ -162,6 +162,7 @@ After those fixes, while consensus timing and the data path kept changing:
 | 55e650c, 11,200,000 | 51,000 | 0 |
 | Soon after 48caf94, 11,400,000 | 87,000 | 2: a panic that this commit had introduced |
 | 5d72514, 11,600,000 | 122,000 | 0 |
+| 57724aa, 11,800,000 | 51,000, when it was last read | 0 |
 
 The panic needed a duplicate instance to be found in the turn that decided the height: the driver stopped signing at a height that the
 pipeline had just dropped. 5d72514 has the fix and a script. Each sweep ran in twelve parts of consecutive seeds, 16,000 apart, and was
