@@ -47,5 +47,5 @@ bytes. In `flood`, decoding and hashing took 27% of the time, the block log 11% 
 | Summing the rejoin answers from a slice instead of a map | Chosen. That sum was 22% of the start, and is 3%. |
 | Fewer calls of `Advance` | Not built: it would add delay to every hop. |
 
-The changes were made together. A run of 6 s now needs at most 3.3 GB and took, on busy two-threaded cores, 100 to 130 s for `flood` with one firm and about 300 s with 6 or 39.
+The changes were made together. With six heights in flight a run of 6 s then needed at most 3.3 GB and took, on busy two-threaded cores, 100 to 130 s for `flood` with one firm and about 300 s with 6 or 39.
 The other strategies gained little. They take 60 to 90 s for 10 s, a third of it for the start and the warm-up, and no function has over 5% of their profile.

@@ -175,3 +175,15 @@ The build is 6550650 before its rebase. Each row is one run, with 20 s before th
 The last three spend the firm's `volume`, and 30,000 to 92,000 of its own benchmark transfers then stayed pending; no other firm's did. No audit found a wrong answer. That of the rejected
 flood is incomplete, since it timed out while searching the blocks for those transfers. The flooding validator was an unmodified binary, so it still followed its credit; `multiply-batches` and
 `hide-blocks` in the simulator do not. Not run: 120 machines, and batches of 12 for five minutes, whose first ten seconds gave 918 on an earlier build.
+
+## Floods of 1, 6 and 39 firms, simulated
+
+120 validators, seeds 101 to 120, by `scripts/sweep-strategies`. A cell has the p99 in seconds of the median and of the worst seed, and the lowest share of honest blocks. No run misses its target.
+
+| Strategy | 1 firm: under 1 s | 6 firms: under 1.5 s, 90% | 39 firms: under 5 s, 55% |
+|---|---|---|---|
+| `flood` | 0.53 / 0.57 | 0.73 / 0.85, 91% | 0.74 / 0.84, 58% |
+| `pulse` | 0.70 / 0.78 | 0.94 / 1.00, 90% | 0.93 / 1.11, 56% |
+
+`flood` with 6 and 39 firms ran for 4 s at 1a57514, and the others for 6 s at ed71aac. Once new chains had eight heights in flight, 33 of those 40 runs ran out of 3.8 GB or of time at 6 s; the
+seven that ended gave at most 0.75. Seven runs of the table were repeated with the same seed after a timeout or a lack of memory; `pulse` with 39 firms and seed 111 needs 3.9 GB.
