@@ -56,6 +56,9 @@ and the ledger cannot tell the same firm with new keys from another firm. But on
 | An action that states the balances that it takes over | A new signed format, which protocols 1 and 2 also lack |
 | Show the balances to the voters | Chosen. `propose` and `sign` work offline and state the rule. `check` reads the balances from the voter's own validator, and `submit` lists them too. |
 
+The first version served them to every local user. The path now requires the export token, as `/snapshot` does, so `check` needs `--home`
+and otherwise warns.
+
 The same lists now appear for `remove_issuer` and `set_issuer`, which freeze and hand over accounts in the same way.
 
 ## A new member's first heights

@@ -23,6 +23,8 @@ func init() {
 type adminOptions struct {
 	directory, address string
 	isJSON             bool
+	// dataDirectory is that of the home at directory, or "".
+	dataDirectory string
 }
 
 // attach adds the flags to command and makes it call run with the admin address.
@@ -43,6 +45,7 @@ func (o *adminOptions) attach(
 		if err != nil {
 			return err
 		}
+		o.dataDirectory = home.ResolvePath(o.directory, config.DataDirectory)
 		return run(command, config.Admin.ListenAddress, arguments)
 	}
 	return command

@@ -186,10 +186,13 @@ func newGovernanceCheckCommand() *cobra.Command {
 			return exitCodeError{err, exitNegativeAnswer}
 		}
 		readAccounts := func(member string) (monitor.FundedAccounts, error) {
-			return monitor.FetchFundedAccounts(command.Context(), address, member)
+			if options.dataDirectory == "" {
+				return monitor.FundedAccounts{}, errors.New("balances require --home, as the validator's user or root")
+			}
+			return monitor.FetchFundedAccounts(command.Context(), address, options.dataDirectory, member)
 		}
 		if err := warnOfAffectedBalances(command, change, readAccounts); err != nil {
-			command.PrintErrln("warning:", err) // A validator of release 0.2.0 does not serve them.
+			command.PrintErrln("warning:", err) // The rest of the check needs neither the token nor release 0.3.0.
 		}
 		if err := warnOfLostQuorum(command, address, snapshot, change); err != nil {
 			return err

@@ -16,7 +16,7 @@ func describeRisk(action governance.Action) string {
 	switch action.Kind {
 	case governance.AdmitFirm, governance.SetIssuer:
 		return fmt.Sprintf("the keys named here get any accounts that a present or removed member named %s has, with "+
-			`their money; "wickerline governance check" lists them`, action.Name)
+			`their money; "wickerline governance check --home DIRECTORY" lists them`, action.Name)
 	case governance.RemoveFirm, governance.RemoveIssuer:
 		return fmt.Sprintf("any money in the accounts of %[1]s is frozen until a firm of that name is admitted, and "+
 			`then belongs to it; see "wickerline account list %[1]s/", and have them emptied first`, action.Name)

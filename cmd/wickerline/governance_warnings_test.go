@@ -1,6 +1,7 @@
 package main
 
 import (
+	"net/http"
 	"path/filepath"
 	"testing"
 
@@ -23,7 +24,7 @@ func TestVotersSeeTheBalancesThatAnAdmittedNameInherits(t *testing.T) {
 	}
 	// checkChange returns the error output of the check of an unsigned change.
 	checkChange := func(path string) string {
-		_, err := devnettest.RunCommand(t, "governance", "check", path, "--admin", voter.AdminAddress)
+		_, err := devnettest.RunCommand(t, "governance", "check", path, "--home", voter.Directory)
 		require.Error(t, err)
 		return err.Error()
 	}
@@ -36,6 +37,18 @@ func TestVotersSeeTheBalancesThatAnAdmittedNameInherits(t *testing.T) {
 	const balance = "firm-003/EUR holds 1000000.00 EUR"
 	removalPath, _ := proposeChange("remove_firm", "firm-003")
 	require.Contains(t, checkChange(removalPath), balance)
+	for _, authorization := range []string{"", "Bearer ", "Bearer wrong"} {
+		url := "http://" + voter.AdminAddress + "/governance/funded-accounts?member=firm-003"
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
+		require.NoError(t, err)
+		request.Header.Set("Authorization", authorization)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusForbidden, response.StatusCode, "a local user has read balances with %q", authorization)
+	}
+	_, err := devnettest.RunCommand(t, "governance", "check", removalPath, "--admin", voter.AdminAddress)
+	require.ErrorContains(t, err, "read the accounts of firm-003: balances require --home")
 	for _, member := range network.Members {
 		keyPath := filepath.Join(member.Directory, home.ConsensusKeyPath)
 		requireCommand(t, "governance", "sign", removalPath, "--key", keyPath)
@@ -45,7 +58,7 @@ func TestVotersSeeTheBalancesThatAnAdmittedNameInherits(t *testing.T) {
 	admissionPath, output := proposeAdmission("firm-003")
 	require.Contains(t, output, "removed member named firm-003")
 	require.Regexp(t, balance+`(?s:.*)gives the money in \d+ existing accounts of firm-003`, checkChange(admissionPath))
-	_, err := devnettest.RunCommand(t, "governance", "submit", admissionPath, "--profile", voter.GetProfilePath())
+	_, err = devnettest.RunCommand(t, "governance", "submit", admissionPath, "--profile", voter.GetProfilePath())
 	require.ErrorContains(t, err, balance)
 
 	unusedNamePath, _ := proposeAdmission("firm-00")

@@ -41,7 +41,7 @@ func (s GovernanceSnapshot) EncodeTo(w *codec.Writer) {
 
 // FetchGovernance reads the governance state from the admin listener at address.
 func FetchGovernance(ctx context.Context, address string) (GovernanceSnapshot, error) {
-	body, err := fetchPath(ctx, address, governancePath)
+	body, err := fetchPath(ctx, address, governancePath, nil)
 	if err != nil {
 		return GovernanceSnapshot{}, err
 	}
@@ -53,7 +53,7 @@ func FetchGovernance(ctx context.Context, address string) (GovernanceSnapshot, e
 
 // FetchReport reads the report from the admin listener at address.
 func FetchReport(ctx context.Context, address string) (*Report, error) {
-	body, err := fetchPath(ctx, address, reportPath)
+	body, err := fetchPath(ctx, address, reportPath, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -68,10 +68,10 @@ func FetchReport(ctx context.Context, address string) (*Report, error) {
 	return report, nil
 }
 
-func fetchPath(ctx context.Context, address, path string) ([]byte, error) {
+func fetchPath(ctx context.Context, address, path string, header http.Header) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	body, err := openPath(ctx, address, path, nil)
+	body, err := openPath(ctx, address, path, header)
 	if err != nil {
 		return nil, err
 	}

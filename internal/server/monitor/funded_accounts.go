@@ -58,9 +58,15 @@ func (m *Monitor) serveFundedAccounts(w http.ResponseWriter, request *http.Reque
 	_ = json.NewEncoder(w).Encode(funded)
 }
 
-// FetchFundedAccounts reads the accounts of member that hold money from the admin listener at address.
-func FetchFundedAccounts(ctx context.Context, address, member string) (funded FundedAccounts, err error) {
-	body, err := fetchPath(ctx, address, fundedAccountsPath+"?member="+url.QueryEscape(member))
+// FetchFundedAccounts reads the accounts of member that hold money from the admin listener at address. The caller must
+// be able to read that validator's dataDirectory.
+func FetchFundedAccounts(ctx context.Context, address, dataDirectory, member string) (FundedAccounts, error) {
+	var funded FundedAccounts
+	header, err := readAuthorization(dataDirectory)
+	if err != nil {
+		return funded, err
+	}
+	body, err := fetchPath(ctx, address, fundedAccountsPath+"?member="+url.QueryEscape(member), header)
 	if err != nil {
 		return funded, err
 	}

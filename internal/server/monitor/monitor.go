@@ -56,7 +56,7 @@ type Sources struct {
 	GetGovernance func() (*governance.State, uint64)
 	// ListAccounts returns up to limit committed accounts whose names start with prefix and sort after after.
 	ListAccounts func(prefix, after string, limit int) ([]ledger.Account, uint64)
-	// ExportSnapshot writes a snapshot file of the committed state. It is optional.
+	// ExportSnapshot writes a snapshot file of the committed state. If it is nil, no path shows balances.
 	ExportSnapshot func(io.Writer) error
 }
 
@@ -89,9 +89,10 @@ func New(sources Sources) *Monitor {
 	m.mux.HandleFunc("GET "+readinessPath, m.serveReadiness)
 	m.mux.HandleFunc("GET "+reportPath, m.serveReport)
 	m.mux.HandleFunc("GET "+governancePath, m.serveGovernance)
-	m.mux.HandleFunc("GET "+fundedAccountsPath, m.serveFundedAccounts)
 	if sources.ExportSnapshot != nil {
-		m.mux.Handle("GET "+snapshotPath, m.newSnapshotHandler())
+		token := writeExportToken(sources.DataDirectory)
+		m.mux.Handle("GET "+snapshotPath, token.guardHandler(m.serveSnapshot))
+		m.mux.Handle("GET "+fundedAccountsPath, token.guardHandler(m.serveFundedAccounts))
 	}
 	m.mux.Handle("GET "+metricsPath,
 		promhttp.HandlerFor(m.newRegistry(), promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 4}))
