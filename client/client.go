@@ -205,7 +205,9 @@ func (c *Client) Submit(ctx context.Context, operation Operation) (*Receipt, err
 }
 
 // Cancel consumes id unless an operation already has. The receipt is the definite answer: cancelled,
-// or the outcome of the original. createdAtMs is the original's creation time.
+// or the outcome of the original. createdAtMs is the original's creation time. The answer covers only the signer's
+// IDs: a firm that pays no leg of another firm's group gets cancelled even if the group has settled, which only its
+// entries show.
 func (c *Client) Cancel(ctx context.Context, id string, createdAtMs int64) (*Receipt, error) {
 	// The ledger refuses a future time. Under protocol 2 a cancel of any time covers its ID forever.
 	if nowMs := time.Now().UnixMilli(); createdAtMs > nowMs {

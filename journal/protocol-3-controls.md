@@ -20,6 +20,18 @@ payer, so a late cancel says `settled`. It does not consume it for a mere payee:
 could otherwise use up its IDs. If a payer has used the ID for something else, the group still settles, since firms that
 number their IDs from 1 would collide all the time.
 
+**A payee's withdrawal needs its own proof.** Its cancel succeeds even after the group has settled. `prepared withdraw` first
+asked one validator for the group's receipt and took "pending" for a no: behind a proxy that hides receipts, it printed
+`cancelled` with status 0 for a settled group. It now reads the verified blocks from 5 s before the group's creation to the
+cancel or the expiry, whose heights it finds by binary search over commits. Without those blocks it exits with 3 and names the
+height after which the group cannot settle. A second validator's answer would still be no proof. The firm's index has no key
+for a group's ID, and a new index would read the chain from genesis. The cost is the download of those blocks, once per group;
+it was not measured under load.
+
+A plain `cancel` by a payee still says `cancelled`, which is true of the payee's own ID. It knows no submitter, and a search
+by ID alone would report another firm's group as the outcome of the firm's own payment wherever IDs collide. So `prepared show`
+omits the group's ID for a mere payee, as it does for every counterparty under protocol 2.
+
 ## Holds per payee
 
 One silent payee used up all 20,000 holds of a payer. A limit per pair alone allows 120 × 119 × 50,000 holds of 1 KB. So a

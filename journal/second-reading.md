@@ -90,8 +90,6 @@ Left as it is:
 
 - `blockRun` has 50 methods, `Ledger` and the importer's `fileValidator` 49 each. `checkPrecondition`, `isIssuer` and `recordReader` are outside them only for the limit.
   A split by state would move the order of consensus-critical checks, which is no change for the day of a release.
-- A firm that only receives in a group withdraws by cancelling the group's ID, which succeeds even after the group has settled. `prepared withdraw` then asks
-  for the group's receipt, and its absence is one validator's word. A payer's withdrawal is proven, since it cancels the legs.
 - The sum of a payer's legs is computed in the ledger and again in `prepared submit`, and an ID's key in `chain` and again in `idindex`, which avoids an allocation.
   Sharing them needs a new public function.
 - `answerHold` rebuilds an open hold's record where it could decode it. Decoding would make the mutation `end-hold-twice` panic on an absent record instead of paying twice.

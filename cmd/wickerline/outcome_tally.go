@@ -29,6 +29,8 @@ type outcomeTally struct {
 	Unexpected   []operationView `json:"unexpected,omitempty"`
 	expected     client.Outcome
 	pendingCause error
+	// cancelHeights has, by ID, the height of the cancel of each operation whose outcome is cancelled.
+	cancelHeights map[string]uint64
 }
 
 type submissionResult struct {
@@ -39,7 +41,7 @@ type submissionResult struct {
 func (s *clientSession) submitOperations(
 	ctx context.Context, operations []client.Operation, expected client.Outcome,
 ) *outcomeTally {
-	tally := &outcomeTally{Outcomes: map[string]int{}, expected: expected}
+	tally := &outcomeTally{Outcomes: map[string]int{}, expected: expected, cancelHeights: map[string]uint64{}}
 	startHeight := s.GetVerifiedHeight()
 	var mutex sync.Mutex
 	var submissions, stateReads errgroup.Group
@@ -52,6 +54,9 @@ func (s *clientSession) submitOperations(
 			return err
 		}
 		tally.Outcomes[getTallyKey(receipt, state)]++
+		if receipt.Result.Outcome == client.OutcomeCancelled {
+			tally.cancelHeights[receipt.Operation.ID] = receipt.GetPosition().Height
+		}
 		if receipt.Result.Outcome != expected || isReleasedHold(state) {
 			view := s.buildReceiptView(ctx, receipt)
 			s.addPaymentState(ctx, &view, state)

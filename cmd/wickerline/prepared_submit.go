@@ -7,7 +7,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -156,77 +155,4 @@ func sumAmountsByPayer(signer string, operation client.Operation) map[string]map
 		addTerms(leg.GetPayer(), leg.GetTerms())
 	}
 	return totals
-}
-
-func newPreparedWithdrawCommand() *cobra.Command {
-	options := new(clientOptions)
-	command := options.attachPrepared("withdraw FILE", "Cancel your firm's part of the file, so that it never settles",
-		func(command *cobra.Command, session *clientSession, file *preparedFile) error {
-			ctx := command.Context()
-			if _, err := session.checkOwnKey(ctx, client.KindCancel); err != nil {
-				return fmt.Errorf("nothing was sent: %w", err)
-			}
-			var cancels []client.Operation
-			for _, prepared := range file.operations {
-				own, err := session.buildWithdrawal(prepared)
-				if err != nil {
-					return fmt.Errorf("nothing was sent: %w", err)
-				}
-				cancels = append(cancels, own...)
-			}
-			tally := session.submitOperations(ctx, cancels, client.OutcomeCancelled)
-			for _, prepared := range file.operations {
-				if prepared.Submitter != session.profile.Signer && len(tally.Unexpected) == 0 {
-					session.checkGroupIsUnsettled(ctx, prepared, tally)
-				}
-			}
-			return tally.writeSummary(command, options.isJSON)
-		})
-	command.Long = command.Short + `.
-
-Exit status: 0 cancelled; 4 an operation or leg already had another outcome; 1 an error, with nothing sent;
-3 or any other, outcome unknown.`
-	return command
-}
-
-// buildWithdrawal returns the cancels of the IDs in prepared that belong to the session's firm. A cancelled leg rejects
-// every group that holds it.
-func (s *clientSession) buildWithdrawal(prepared client.PreparedOperation) (cancels []client.Operation, err error) {
-	addCancel := func(operation client.Operation) {
-		cancels = append(cancels, client.Operation{
-			Kind: client.KindCancel, ID: operation.ID, CreatedAtMs: min(operation.CreatedAtMs, time.Now().UnixMilli()),
-		})
-	}
-	isPayee := false
-	for _, leg := range prepared.Operation.ListLegs() {
-		isPayee = isPayee || chain.GetAccountFirm(leg.Credit) == s.profile.Signer
-		if leg.GetPayer() == s.profile.Signer {
-			addCancel(leg)
-		}
-	}
-	if prepared.Submitter == s.profile.Signer || len(cancels) == 0 && isPayee && s.canWithdrawByGroupID() {
-		addCancel(prepared.Operation)
-	}
-	if len(cancels) == 0 {
-		return nil, fmt.Errorf("%s %q has no ID that %s can cancel", prepared.Operation.Kind, prepared.Operation.ID,
-			s.profile.Signer)
-	}
-	return cancels, nil
-}
-
-// canWithdrawByGroupID reports whether a cancel of a group's ID by any of its firms rejects the group.
-func (s *clientSession) canWithdrawByGroupID() bool { return s.getLatestProtocol().HasFinalGroups }
-
-// checkGroupIsUnsettled adds another firm's group to tally if it settled before the cancel of a firm that pays no leg.
-func (s *clientSession) checkGroupIsUnsettled(
-	ctx context.Context, group client.PreparedOperation, tally *outcomeTally,
-) {
-	key := client.LookupKey{Signer: group.Submitter, ID: group.Operation.ID, CreatedAtMs: group.Operation.CreatedAtMs}
-	receipt, err := s.GetOperationStatus(ctx, key)
-	if _, isPending := errors.AsType[*client.PendingError](err); err != nil && !isPending {
-		tally.pendingCause = err
-	} else if err == nil && receipt.Result.Outcome == client.OutcomeSettled {
-		tally.Outcomes = map[string]int{client.OutcomeSettled.String(): 1}
-		tally.Unexpected = append(tally.Unexpected, s.buildReceiptView(ctx, receipt))
-	}
 }

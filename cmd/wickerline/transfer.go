@@ -27,6 +27,7 @@ func newCancelCommand() *cobra.Command {
 		Short: "Get a definite answer for an operation whose outcome is unknown",
 		Long: `Consume an ID unless an operation already has. The receipt says "cancelled", after which the
 operation can never execute, or it shows the original's outcome. A cancel reverses nothing.
+The answer covers only your firm's IDs. For another firm's group, use "wickerline prepared withdraw".
 
 Exit status: 0 cancelled; 4 the original had settled or was rejected; 1 an error, with nothing sent;
 3 or any other, outcome unknown.`,
