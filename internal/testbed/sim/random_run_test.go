@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"io"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,4 +44,18 @@ func TestSeedDeterminesTheRun(t *testing.T) {
 		digests[result.Digest] = true
 	}
 	require.Len(t, digests, 20)
+}
+
+func TestSeedDeterminesTheTrace(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		var first, second strings.Builder
+		RunSeed(seed, &first)
+		RunSeed(seed, &second)
+		firstLines, secondLines := strings.Split(first.String(), "\n"), strings.Split(second.String(), "\n")
+		require.Equal(t, len(firstLines), len(secondLines), "seed %d", seed)
+		for index, line := range firstLines {
+			require.Equal(t, line, secondLines[index], "seed %d", seed)
+		}
+	}
 }

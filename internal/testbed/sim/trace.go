@@ -13,6 +13,10 @@ func describeBallot(ballot chain.Ballot) string {
 	return fmt.Sprintf("%s %d/%d %.6s", ballot.Step, ballot.Height, ballot.Round, ballot.BlockHash)
 }
 
+func describeHeader(header *chain.Header) string {
+	return fmt.Sprintf("%d/%d %.6s", header.Height, header.Round, header.ComputeHash())
+}
+
 func describeMessage(message wire.Message) string {
 	switch message := message.(type) {
 	case *wire.Relayed:
@@ -25,6 +29,15 @@ func describeMessage(message wire.Message) string {
 		return fmt.Sprintf("%d batches", len(message.Encoded))
 	case *wire.BlocksResponse:
 		return fmt.Sprintf("%d blocks from %d", len(message.Blocks), message.Height)
+	// fmt would print the addresses in the next four, which differ between runs.
+	case *wire.Order:
+		return "order of " + describeHeader(message.Header)
+	case *wire.Manifest:
+		return "manifest of " + describeHeader(message.Manifest.Header)
+	case *wire.ConflictingCommit:
+		return "conflicting commit of " + describeHeader(message.Commit.Header)
+	case *wire.Fork:
+		return fmt.Sprintf("fork of %s and %s", describeHeader(message.First.Header), describeHeader(message.Second.Header))
 	}
 	return fmt.Sprintf("%T%.100s", message, fmt.Sprint(message))
 }
