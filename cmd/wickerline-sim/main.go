@@ -43,7 +43,8 @@ func main() {
 	flags.IntVar(&o.workerCount, "workers", runtime.GOMAXPROCS(0), "seeds that run in parallel")
 	flags.IntVar(&o.maxViolations, "max-violations", 10, "stop after this many failing seeds")
 	flags.BoolVar(&o.printTrace, "trace", false, "print every fault, frame, vote, commit and log line of one seed")
-	flags.BoolVar(&o.printCoverage, "coverage", false, "print how often each fault, situation and pair of features occurred")
+	flags.BoolVar(&o.printCoverage, "coverage", false,
+		"print how often each fault, situation and pair of features occurred")
 	debug.SetGCPercent(800) // A run's heap is small, so the default would collect very often.
 	cobra.CheckErr(commandline.CheckFlags(command, os.Args[1:]))
 	if command.Execute() != nil {

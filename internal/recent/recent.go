@@ -1,8 +1,16 @@
-// Package recent remembers the latest keys in bounded memory, without a cost for each eviction.
+// Package recent keeps the latest keys or values in bounded memory.
 package recent
 
-// Map holds two generations of entries. Rotate drops the older one once the newer one is full, so an entry lasts
-// for at least one generation of further insertions. The zero value is empty.
+import "slices"
+
+// Append appends value to list, and drops the oldest elements beyond maxCount. It reuses the array of list.
+func Append[T any](list []T, value T, maxCount int) []T {
+	list = append(list, value)
+	return slices.Delete(list, 0, max(0, len(list)-maxCount))
+}
+
+// Map holds two generations of entries, so an eviction costs nothing. Rotate drops the older one once the newer one is
+// full, so an entry lasts for at least one generation of further insertions. The zero value is empty.
 type Map[K comparable, V any] struct {
 	newer, older map[K]V
 }

@@ -33,3 +33,11 @@ func TestNewerGenerationHidesTheOlderValue(t *testing.T) {
 	value, _ := entries.Get("key")
 	require.Equal(t, 2, value)
 }
+
+func TestAppendKeepsTheLatestValuesInOrder(t *testing.T) {
+	var list []int
+	for value, expected := range [][]int{{0}, {0, 1}, {1, 2}, {2, 3}} {
+		list = recent.Append(list, value, 2)
+		require.Equal(t, expected, list)
+	}
+}

@@ -24,7 +24,7 @@ type callMemory struct {
 	signers   map[*quota]*signerMemory
 }
 
-// signerMemory is the share of one signer that has calls in progress.
+// signerMemory is the share of one signer. Like its quota, it remains after the last call.
 type signerMemory struct {
 	usedBytes   int
 	bytesByCall map[*caller]int

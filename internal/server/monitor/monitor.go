@@ -22,6 +22,7 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/ledger/quota"
+	"github.com/wickerline/wickerline/internal/recent"
 	"github.com/wickerline/wickerline/internal/server/transport"
 	"github.com/wickerline/wickerline/internal/validator/replica"
 )
@@ -116,10 +117,10 @@ func (m *Monitor) ObserveCommit(block *chain.CommittedBlock) {
 	m.lastCommitAt = now
 	m.hasCommitted = m.hasCommitted || block.Header.TimeMs >= m.startedAt.UnixMilli()
 	m.growth.addSample(now, m.sources.GetBlockLogBytes)
-	m.recentBlocks = append(m.recentBlocks[max(0, len(m.recentBlocks)-recentBlockCount+1):], BlockReport{
+	m.recentBlocks = recent.Append(m.recentBlocks, BlockReport{
 		Height: block.Header.Height, Round: block.Certificate.Round, TimeMs: block.Header.TimeMs,
 		OperationCount: block.Header.OperationCount, LatencyMs: latency.Milliseconds(),
-	})
+	}, recentBlockCount)
 }
 
 func (m *Monitor) serveLiveness(w http.ResponseWriter, _ *http.Request) {

@@ -44,7 +44,8 @@ func (s metricSink) addRoles(r *Report) {
 		return
 	}
 	s.addGauge("signing", convertBool(r.Signing), "1 if the validator votes.")
-	s.addGauge("signing_delay_seconds", float64(r.SigningDelayMs)/1000, "Least wait of the latest ballots for a signature.")
+	s.addGauge("signing_delay_seconds", float64(r.SigningDelayMs)/1000,
+		"Least wait of the latest ballots for a signature.")
 	s.addGauge("spare_stake", float64(r.Quorum.SpareStake), "Voting stake beyond the quorum.")
 	s.addGauge("observers_connected", float64(r.ObserverCount), "Observers that this validator serves.")
 	if r.HasRemoteSigner {

@@ -66,7 +66,8 @@ func Run(ctx context.Context, validatorHome *home.Home, log *slog.Logger) (err e
 	case err != nil:
 		return err
 	case watermark == nil:
-		log.Warn("the home directory is not writable, so a rollback of the data directory's volume will not be detected", "file", home.WatermarkFileName)
+		log.Warn("the home directory is not writable, so a rollback of the data directory's volume will not be detected",
+			"file", home.WatermarkFileName)
 	default:
 		defer func() { err = errors.Join(err, watermark.Close()) }()
 	}
@@ -179,10 +180,9 @@ func (n *node) serve(ctx context.Context) error {
 	apiConfig := api.Config{Keys: n.credentialKeys, RequireTLS: config.API.RequireTLS,
 		Limits: api.Limits(config.API.Limits), Logger: n.log}
 	n.api = api.NewServer(apiConfig, api.Backend{
-		ChainID: n.home.ChainID, Genesis: n.home.Genesis, Store: n.loop.replica.GetStore(), Ledger: ledger, Verifier: n.verifier,
-		GetCredits: n.loop.replica.GetCredits,
-		Submit:     n.loop.submit, GetStatus: n.loop.getStatus, GetTransportCounters: func() any { return n.mesh.GetCounters() },
-		ListAPIAddresses: n.mesh.ListAPIAddresses,
+		ChainID: n.home.ChainID, Genesis: n.home.Genesis, Store: n.loop.replica.GetStore(), Ledger: ledger,
+		Verifier: n.verifier, GetCredits: n.loop.replica.GetCredits, Submit: n.loop.submit, GetStatus: n.loop.getStatus,
+		GetTransportCounters: func() any { return n.mesh.GetCounters() }, ListAPIAddresses: n.mesh.ListAPIAddresses,
 	})
 	n.monitor = monitor.New(monitor.Sources{
 		ChainID: n.home.ChainID, DataDirectory: n.home.DataDirectory, GetStatus: n.loop.waitForStatus,
@@ -197,14 +197,18 @@ func (n *node) serve(ctx context.Context) error {
 	running, stop := context.WithCancel(ctx)
 	defer stop()
 	listenerErrors := make(chan error, 2)
-	for _, serveListener := range []func() error{func() error { return n.api.Serve(apiListener) }, func() error { return admin.Serve(adminListener) }} {
+	for _, serveListener := range []func() error{
+		func() error { return n.api.Serve(apiListener) },
+		func() error { return admin.Serve(adminListener) },
+	} {
 		go func() {
 			listenerErrors <- serveListener()
 			stop()
 		}()
 	}
 	n.log.Info("validator started", "name", config.Name, "chain_id", n.home.ChainID, "height", ledger.GetHeight(),
-		"peer_address", n.mesh.GetAddress(), "api_address", apiListener.Addr().String(), "admin_address", adminListener.Addr().String())
+		"peer_address", n.mesh.GetAddress(), "api_address", apiListener.Addr().String(),
+		"admin_address", adminListener.Addr().String())
 	n.logHostLimits()
 	n.loop.jobs.Go(func() { n.repair.Run(n.loop.ended, n.loop.replica.GetStore()) })
 	if err = n.loop.run(running); err == nil && len(listenerErrors) > 0 {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/recent"
 )
 
 // peerRecord is what the admitted epochs say about a peer.
@@ -119,8 +120,7 @@ func (p *peer) installSession(c *connection, id uint64) (installed *session, sta
 	if current := p.session.Load(); current != nil {
 		current.reset(errors.New("replaced by a new connection"))
 		if p.lastBootNonce != c.remote.bootNonce {
-			p.displacedNonces = append(p.displacedNonces[max(0, len(p.displacedNonces)-maxDisplacedNonces+1):],
-				p.lastBootNonce)
+			p.displacedNonces = recent.Append(p.displacedNonces, p.lastBootNonce, maxDisplacedNonces)
 		}
 	}
 	installed = newSession(c, id)

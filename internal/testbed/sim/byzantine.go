@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/recent"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/signer"
 	"github.com/wickerline/wickerline/internal/validator/wire"
@@ -230,8 +231,7 @@ func (p *attacker) learnProposal(proposal *wire.Proposal) {
 		return manifest.Header.ComputeHash() == vote.BlockHash
 	}) {
 		c.adversary.proposals[vote.Height] = append(known, c.adversary.expandCompactBlock(proposal.CompactBlock))
-		headers := append(c.adversary.headers, proposal.CompactBlock.Header)
-		c.adversary.headers = headers[max(0, len(headers)-maxKeptHeaders):]
+		c.adversary.headers = recent.Append(c.adversary.headers, proposal.CompactBlock.Header, maxKeptHeaders)
 	}
 	delete(c.adversary.proposals, c.history.getHeight())
 	if p.behavior&(equivocates|forgetsLocks) != 0 && p.attackedProposal != vote.Ballot {

@@ -115,7 +115,7 @@ func (s *clients) submitRandomTransfer() {
 	c.scheduleAfter(c.drawSkewedDuration(8*time.Second), func() { s.submitAnywhere(s.signBatch(firm, second)) })
 }
 
-// drawEndpoint returns a random machine. Like the SDK, it passes over those that are down for good.
+// drawEndpoint returns a random machine. Like the SDK, it skips those that are down permanently.
 func (s *clients) drawEndpoint() *machine {
 	machines := s.cluster.machines
 	first := s.cluster.random.IntN(len(machines))

@@ -30,8 +30,8 @@ func (p *attacker) isKeyRetired(key chain.PublicKey, height uint64) bool {
 	})
 }
 
-// attackWithEndedEpochs sends votes of an ended epoch to each validator that does not know the latest one, and sends them
-// again once it does. Other validators get such votes, and false evidence, only sometimes.
+// attackWithEndedEpochs sends votes of an ended epoch to each validator that does not know the latest one, and sends
+// them again once it does. Other validators get such votes, and false evidence, only sometimes.
 func (p *attacker) attackWithEndedEpochs() {
 	c := p.cluster
 	latest := c.history.epochs[len(c.history.epochs)-1]

@@ -54,9 +54,9 @@ func combineFunctions(functions ...func()) func() {
 	}
 }
 
-// leaveBehind stops or disconnects an honest firm, and starts the planned changes. It returns nil if none runs, and
-// otherwise the machine and the function that brings it back.
-func (r *randomRun) leaveBehind(excluded *machine) (absent *machine, bringBack func()) {
+// suspendFirm stops or disconnects an honest firm, and starts the planned changes. It returns nil if none
+// runs, and otherwise the machine and the function that reconnects and starts it.
+func (r *randomRun) suspendFirm(excluded *machine) (absent *machine, resumeFirm func()) {
 	absent = r.drawRunningMachine(func(m *machine) bool { return m.isHonest() && m != excluded }, (*machine).isMember)
 	if absent == nil {
 		return nil, func() {}
@@ -64,12 +64,12 @@ func (r *randomRun) leaveBehind(excluded *machine) (absent *machine, bringBack f
 	r.startChanges()
 	r.runForHeights(drawElement(r.random, 0, r.random.Uint64N(uint64(r.config.pipelineDepth)+3)), episodeTimeout)
 	r.writeTrace("%s is left behind", absent)
-	bringBack = r.isolateFirm(absent.firm)
+	resumeFirm = r.isolateFirm(absent.firm)
 	if r.drawChance(0.5) {
 		absent.kill()
-		bringBack = combineFunctions(bringBack, absent.start)
+		resumeFirm = combineFunctions(resumeFirm, absent.start)
 	}
-	return absent, bringBack
+	return absent, resumeFirm
 }
 
 // runPastSnapshotGap runs until a validator that has stopped now needs or prefers a snapshot.
@@ -108,9 +108,9 @@ func (r *randomRun) runForHeights(count uint64, timeout time.Duration) bool {
 // playAbsence lets a validator return to a chain that has moved on. Its block downloads may be lost, so that it needs
 // the snapshot that they would otherwise overtake.
 func (r *randomRun) playAbsence() func() {
-	absent, bringBack := r.leaveBehind(nil)
+	absent, resumeFirm := r.suspendFirm(nil)
 	if absent == nil {
-		return bringBack
+		return resumeFirm
 	}
 	release := func() {}
 	if r.drawEpochTarget() {
@@ -132,7 +132,7 @@ func (r *randomRun) playAbsence() func() {
 		return dropsBlocks && to.firm == absent.firm
 	})
 	height := r.history.getHeight()
-	bringBack()
+	resumeFirm()
 	r.runUntil(episodeTimeout, func() bool { return r.getFirmHeight(absent.firm) >= height })
 	r.runFor(r.drawDuration(0, time.Second))
 	if r.drawChance(0.7) {
@@ -150,9 +150,9 @@ func (r *randomRun) confineDecision() func() {
 	if source == nil {
 		return func() {}
 	}
-	joiner, bringBack := (*machine)(nil), func() {}
+	joiner, resumeFirm := (*machine)(nil), func() {}
 	if hasJoiner {
-		joiner, bringBack = r.leaveBehind(source)
+		joiner, resumeFirm = r.suspendFirm(source)
 	}
 	depth := uint64(r.config.pipelineDepth)
 	commonHeight := r.history.getHeight() + depth
@@ -184,7 +184,7 @@ func (r *randomRun) confineDecision() func() {
 	if r.waitForDecision(source, leadHeight, losesDecision) {
 		r.recordFeature(featureConfinedDecision)
 	}
-	if bringBack(); joiner != nil {
+	if resumeFirm(); joiner != nil {
 		r.runUntil(2*episodeTimeout, func() bool { return r.getFirmHeight(joiner.firm) > commonHeight })
 		r.runFor(r.drawSkewedDuration(8 * time.Second))
 	}
@@ -228,7 +228,8 @@ func (r *randomRun) restartSome(matches func(*machine) bool) {
 // orphanLocks lets one validator alone lock on a block and on its descendants. The others then restart, and may decide
 // another block at that height.
 func (r *randomRun) orphanLocks() func() {
-	locked := r.drawRunningMachine(func(m *machine) bool { return m.isHonest() && m.isMember() }, (*machine).hasRemoteSigner)
+	isHonestMember := func(m *machine) bool { return m.isHonest() && m.isMember() }
+	locked := r.drawRunningMachine(isHonestMember, (*machine).hasRemoteSigner)
 	if locked == nil {
 		return func() {}
 	}

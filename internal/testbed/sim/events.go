@@ -59,9 +59,6 @@ func (p *process) handleEvent(reported event.Event) {
 
 func getCoverageName(reported event.Event) string { return reflect.TypeOf(reported).String() }
 
-// countEvents returns how many events of the type of sample the honest validators have emitted.
-func (c *cluster) countEvents(sample event.Event) int { return c.coverage[getCoverageName(sample)] }
-
 func (p *process) checkPeerIsFaulty(peer string) {
 	c := p.cluster
 	if p.isHonest() && c.machines[c.firmsByName[peer]].isHonest() {

@@ -13,9 +13,9 @@ func omitProposal(*coalition, *process, *machine, *wire.Proposal) (*wire.Proposa
 	return nil, 0
 }
 
-// abstainAndAccuse claims a round fence at every height in flight. The coalition also reports honest validators silent
-// about once a second, so that the others seem to lack a quorum.
-func abstainAndAccuse(c *coalition, p *process) {
+// abstainAndReportFailures claims a round fence at every height in flight. The coalition also reports honest
+// validators silent about once a second, so that the others seem to lack a quorum.
+func abstainAndReportFailures(c *coalition, p *process) {
 	const lastRound, callsPerHint = 2, 25
 	var messages []wire.Message
 	for offset := range uint64(c.config.pipelineDepth) + 1 {
@@ -60,7 +60,7 @@ func (c *coalition) buildFalseProbe() *wire.Probe {
 // claimShortRoundTrips attracts all routes to the member's site, and shortens the timeouts.
 func claimShortRoundTrips(c *coalition, p *process) { c.injectToHonestFirms(p, c.buildFalseProbe()) }
 
-// delayProbeAnswer makes the member fail and recover all the time. The short delay widens its neighbours' margins, and
+// delayProbeAnswer makes the member fail and recover all the time. The short delay widens its neighbors' margins, and
 // the long one makes a link look slow.
 func delayProbeAnswer(c *coalition, message wire.Message) time.Duration {
 	if probe, isProbe := message.(*wire.Probe); isProbe && probe.ReplyID != 0 {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/validator/consensus"
+	"github.com/wickerline/wickerline/internal/validator/event"
 )
 
 var traceFlag = flag.Bool("sim.trace", false, "print the trace of each scenario")
@@ -85,3 +86,6 @@ func getProposer(t *testing.T, config config, height uint64, round int32) int {
 }
 
 func getRound(m *machine) int32 { return m.process.replica.GetStatus().Round }
+
+// countEvents returns how many events of the type of sample the honest validators have emitted.
+func (c *cluster) countEvents(sample event.Event) int { return c.coverage[getCoverageName(sample)] }

@@ -76,8 +76,8 @@ func mutateField(random *rand.Rand, field reflect.Value) {
 	}
 }
 
-// mutateMessage returns a copy of message with up to two changed fields. A proposal, vote or skip request then has valid
-// signatures of sender.
+// mutateMessage returns a copy of message with up to two changed fields. A proposal, vote or skip request then has
+// valid signatures of sender.
 func mutateMessage(random *rand.Rand, sender *machine, message wire.Message) wire.Message {
 	frame, err := wire.DecodeFrame(wire.EncodeFrame(0, message))
 	if err != nil {

@@ -22,7 +22,7 @@ const (
 
 var errNoSession = errors.New("no session with the remote signer")
 
-// signerHost is the machine of a firm's remote signer. It runs the production rules for ballots, and models the session.
+// signerHost is a firm's remote signer. It runs the production rules for ballots, and models the session.
 type signerHost struct {
 	cluster *cluster
 	disk    *disk.Memory
@@ -233,7 +233,8 @@ func (r *randomRun) failBackPeriodically() {
 	previousHeight := r.history.getHeight()
 	r.scheduleAfter(failbackInterval, func() {
 		standbys := r.selectMachines((*machine).isStandingBy)
-		if index := slices.IndexFunc(standbys, (*machine).hasOnlyCopy); index >= 0 && r.history.getHeight() == previousHeight {
+		index := slices.IndexFunc(standbys, (*machine).hasOnlyCopy)
+		if index >= 0 && r.history.getHeight() == previousHeight {
 			r.writeTrace("the operator returns to %s, which has the only copy of a block", standbys[index])
 			r.coverage["failbacks to the only copy of a block"]++
 			standbys[index].partner.restart()

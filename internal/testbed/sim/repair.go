@@ -14,8 +14,8 @@ const (
 	maxRepairedBlocks = 8
 )
 
-// repairer stands in for package repair, which runs on goroutines. It makes that package's calls to the block log between
-// the steps of the replica, with a delay between the fetch and the write in which the log may be pruned or skip heights.
+// repairer models package repair, which runs on goroutines. It makes that package's calls to the block log between the
+// replica's steps, with a delay between the fetch and the write in which the log may be pruned or skip heights.
 type repairer struct {
 	*process
 	repairedHeights []uint64
@@ -45,7 +45,7 @@ func (p *repairer) scheduleRepair() {
 	})
 }
 
-// fetchUnreadableBlocks fetches the highest damaged or skipped block, or else the blocks below the base, from a random peer.
+// fetchUnreadableBlocks asks a random peer for the highest damaged or skipped block, or else those below the base.
 func (p *repairer) fetchUnreadableBlocks() {
 	c, blocks := p.cluster, p.replica.GetStore()
 	baseHeight, storedHeight := blocks.GetRange()

@@ -43,11 +43,8 @@ func rollBackUnobserved(m *machine) func() {
 	}
 }
 
-// submitActivation asks for protocol 2.
-func (c *cluster) submitActivation() { c.submitActivationOf(chain.ProtocolV2) }
-
-// submitActivationOf asks for version from a height that the change can still reach in time.
-func (c *cluster) submitActivationOf(version uint32) {
+// submitActivation asks for version from a height that the change can still reach in time.
+func (c *cluster) submitActivation(version uint32) {
 	height := c.history.getHeight() + 2*uint64(c.config.pipelineDepth) + 3 + c.random.Uint64N(6)
 	c.clients.submitChanges([]governance.Action{
 		{Kind: governance.ActivateProtocol, Value: uint64(version), Height: height},
@@ -59,7 +56,7 @@ func (r *randomRun) activateProtocols() {
 	const retryInterval = 6 * time.Second
 	version := r.history.epochs[len(r.history.epochs)-1].Parameters.ProtocolVersion
 	if version < chain.LatestProtocolVersion && r.clients.isLoadOn {
-		r.submitActivationOf(version + 1 + r.random.Uint32N(chain.LatestProtocolVersion-version))
+		r.submitActivation(version + 1 + r.random.Uint32N(chain.LatestProtocolVersion-version))
 		r.scheduleAfter(retryInterval, r.activateProtocols)
 	}
 }

@@ -235,7 +235,7 @@ func TestChainOfProtocol1CarriesOnlyItsOwnMessagesAndGetsTheRoundFenceAtActivati
 	s.waitForBlocks(10, recoveryTimeout)
 	undo()
 
-	s.submitActivation()
+	s.submitActivation(chain.ProtocolV2)
 	for !s.history.getEpoch(s.history.getHeight() + 1).Parameters.GetProtocol().HasRoundFence {
 		require.Zero(t, s.countEvents(event.AbstentionSent{}))
 		s.killAll()

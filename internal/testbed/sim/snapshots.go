@@ -69,7 +69,7 @@ func (m *machine) damageLedger() {
 	}
 }
 
-// corruptSnapshotAnswer alters or withholds some of a lying sync peer's offers and chunks.
+// corruptSnapshotAnswer alters or withholds some of a faulty sync peer's offers and chunks.
 func (c *cluster) corruptSnapshotAnswer(message wire.Message) wire.Message {
 	var fields []*[]byte
 	switch message := message.(type) {

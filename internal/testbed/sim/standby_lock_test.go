@@ -113,7 +113,7 @@ func TestNewValidatorWithARemoteSignerAnswersARejoinRequestOnAnUpgradedChain(t *
 	}
 	s.clients.startLoad(100 * time.Millisecond)
 	s.waitForBlocks(8, recoveryTimeout)
-	s.submitActivation()
+	s.submitActivation(chain.ProtocolV2)
 	s.waitForBlocks(50, recoveryTimeout)
 	require.True(t, s.history.getEpoch(s.history.getHeight()).Parameters.GetProtocol().ChainsPrecommits)
 	// Its first download takes longer than the connection of a peer that has just restarted.

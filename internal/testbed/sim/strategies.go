@@ -14,7 +14,7 @@ import (
 // strategies holds what a coalition can do. A latency run has one epoch, in which a firm's index is its number.
 //
 //   - steer: proposes empty blocks, asks to skip the honest candidates before its own, reports honest firms silent, and
-//     lies about round trips.
+//     reports false round trips.
 //   - censor: leaves one firm's batches out.
 //   - late: delays its proposals.
 //   - race: proposes when the substitute does, to split the prevotes.
@@ -42,7 +42,7 @@ import (
 //   - mixed: uses several of these.
 var strategies = map[string]*strategy{
 	"steer": {
-		actPeriodically: accuseHonestFirms, interval: 200 * time.Millisecond,
+		actPeriodically: sendFalseReports, interval: 200 * time.Millisecond,
 		isCensored: func(*coalition, *chain.Batch) bool { return true },
 	},
 	"censor":       {isCensored: func(c *coalition, batch *chain.Batch) bool { return batch.Signer == c.victim }},
@@ -61,7 +61,7 @@ var strategies = map[string]*strategy{
 	"untimely":    {changeProposal: setClockAhead},
 	"hide-blocks": {actPeriodically: sendBlockToProposer, interval: 200 * time.Millisecond, isExpensive: true},
 	"abstain": {
-		actPeriodically: abstainAndAccuse, interval: 40 * time.Millisecond,
+		actPeriodically: abstainAndReportFailures, interval: 40 * time.Millisecond,
 		changeProposal: omitProposal, isSent: isNoOwnVote,
 	},
 	"mute":         {actPeriodically: claimVotes, interval: 200 * time.Millisecond, isSent: isOwnButNoVote},
@@ -77,6 +77,9 @@ var strategies = map[string]*strategy{
 	},
 	"multiply-batches": {actPeriodically: requestFreshBatchEverywhere, interval: 40 * time.Millisecond, isExpensive: true},
 	"false-holdings":   {actPeriodically: sendBlockWithFalseReports, interval: 200 * time.Millisecond, isExpensive: true},
+	"false-orders":     {changeOrder: sendFalseOrder},
+	"late-orders":      {changeOrder: delayOrder},
+	"repeated-orders":  {changeOrder: repeatOrder},
 	"hide-from-sites": {
 		actPeriodically: sendBatchesToMostSites, interval: 200 * time.Millisecond, isSent: isNoOwnVote, isExpensive: true,
 	},
@@ -86,9 +89,9 @@ func (c *coalition) getSchedule(height uint64) consensus.Schedule {
 	return consensus.NewSchedule(height, c.history.getEpoch(height), nil)
 }
 
-// accuseHonestFirms asks to skip the honest candidates before each member, denies the honest firms' votes, reports
-// them silent, and lies about round trips.
-func accuseHonestFirms(c *coalition, p *process) {
+// sendFalseReports asks to skip the honest candidates before each member, denies the honest firms' votes, reports
+// them silent, and reports false round trips.
+func sendFalseReports(c *coalition, p *process) {
 	const heightsPerCall, maxRank = 4, 4
 	tip, depth := p.getHeight(), uint64(c.config.pipelineDepth)
 	for height := tip + depth; height < tip+depth+heightsPerCall; height++ {

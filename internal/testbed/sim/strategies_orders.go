@@ -6,13 +6,6 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
-// The strategies that misuse orders. Each also sends its proposals as usual.
-func init() {
-	strategies["false-orders"] = &strategy{changeOrder: sendFalseOrder}
-	strategies["late-orders"] = &strategy{changeOrder: delayOrder}
-	strategies["repeated-orders"] = &strategy{changeOrder: repeatOrder}
-}
-
 // buildFalseOrder returns an order that is valid, and whose execution no proposal will use.
 func buildFalseOrder(own *wire.Order, offsetMs int64) *wire.Order {
 	compact := *own.CompactBlock

@@ -22,16 +22,6 @@ type Admission struct {
 	resends component.Budget
 }
 
-// Commit describes a decided block.
-type Commit struct {
-	BatchIDs   []chain.Hash
-	Batches    []*chain.Batch
-	BatchBytes int
-	TimeMs     int64
-	// Delay is the time since its proposal. It is 0 for a downloaded block.
-	Delay time.Duration
-}
-
 // localBatch is a pending batch that a client gave to this validator.
 type localBatch struct {
 	batch       *chain.Batch
@@ -50,11 +40,11 @@ func (a *Admission) GetSize() (batchCount, byteCount int) { return a.backlog.Get
 // GetCredits returns the credits to advertise, or nil before the first ReleaseBatches. It is safe from any goroutine.
 func (a *Admission) GetCredits() *mempool.Credits { return a.backlog.Controller.GetCredits() }
 
-// RecordCommit adapts the credits to a decided block, removes its batches from the pool, and calls ResendBatches.
-func (a *Admission) RecordCommit(view component.View, commit Commit) component.Broadcast {
-	a.backlog.Controller.RecordCommit(view.Now, commit.BatchBytes, commit.Delay, a.pool.describeNetwork(view))
-	a.backlog.Controller.RecordMajority(commit.Batches)
-	a.pool.removeCommitted(view, commit)
+// RecordCommit adapts the credits to the new tip of view, removes its batches from the pool, and calls ResendBatches.
+// delay is the time since its proposal, or 0 for a downloaded block.
+func (a *Admission) RecordCommit(view component.View, batches []*chain.Batch, delay time.Duration) component.Broadcast {
+	a.backlog.Controller.RecordCommit(view.Now, batches, delay, a.pool.describeNetwork(view))
+	a.pool.removeCommitted(view, chain.ListBatchIDs(batches))
 	return a.ResendBatches(view)
 }
 

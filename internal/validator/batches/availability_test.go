@@ -256,7 +256,8 @@ func TestHighLoadKeepsEvenASmallBatchOutOfBlocksUntilItCanHaveArrived(t *testing
 	require.NoError(t, f.pool.addBatch(f.View, f.SignBatch(1, "usual load"), true, false))
 	require.Equal(t, 1, f.countSelected())
 
-	f.admission.RecordCommit(f.View, Commit{BatchBytes: 2 * highLoadRate, TimeMs: f.View.TimeMs})
+	encoded := make([]byte, highLoadRate)
+	f.admission.RecordCommit(f.View, []*chain.Batch{{Signer: "a", Encoded: encoded}, {Signer: "b", Encoded: encoded}}, 0)
 	require.True(t, f.pool.IsHighLoad())
 	require.NoError(t, f.pool.addBatch(f.View, f.SignBatch(2, "high load"), true, false))
 	require.Equal(t, 1, f.countSelected())

@@ -85,7 +85,7 @@ func TestAcceptedBatchIsSentAgainOnlyAfterABlockHasOmittedItAndUntilItIsCommitte
 	f.pool.RecordProposal(f.View.Now, f.View.Now)
 	require.NotEmpty(t, f.admission.ResendBatches(f.View).Repeated)
 
-	f.admission.RecordCommit(f.View, Commit{BatchIDs: []chain.Hash{batch.ID}, TimeMs: f.View.TimeMs})
+	f.admission.RecordCommit(f.View, []*chain.Batch{batch}, 0)
 	f.View.Now += confirmationTimeout
 	f.pool.RecordProposal(f.View.Now, f.View.Now)
 	require.Empty(t, f.admission.ResendBatches(f.View).Repeated)

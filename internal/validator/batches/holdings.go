@@ -100,8 +100,8 @@ func (r *Reporter) AnswerPull(now time.Duration, sender *peers.Peer, request *wi
 	ServeBatches(r.env, r.pool.peers.Mesh, now, sender, batches)
 }
 
-// ServeBatches sends batches to receiver, as far as its budget allows. Each message stays below the size of the bulk
-// connection's, so the first batches are usable early.
+// ServeBatches sends batches to receiver, as far as its budget allows. A message ends once it has half of
+// chain.MaxBatchBytes, so the first batches are usable early.
 func ServeBatches(
 	env *component.Environment, mesh *peers.Mesh, now time.Duration, receiver *peers.Peer, batches []*chain.Batch,
 ) {

@@ -88,10 +88,10 @@ func (p *Pool) addBatch(view component.View, batch *chain.Batch, isRelayed, isDe
 	return nil
 }
 
-// removeCommitted removes the batches of a decided block, and those whose deadline precedes its time. view follows it.
-func (p *Pool) removeCommitted(view component.View, commit Commit) {
-	p.mempool.Update(commit.BatchIDs, commit.TimeMs)
-	for _, id := range commit.BatchIDs {
+// removeCommitted removes the batches with ids, which the tip of view holds, and those that its time has expired.
+func (p *Pool) removeCommitted(view component.View, ids []chain.Hash) {
+	p.mempool.Update(ids, view.TimeMs)
+	for _, id := range ids {
 		delete(p.entries, chain.Shorten(id))
 	}
 	if p.epoch != view.Epoch {

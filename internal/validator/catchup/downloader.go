@@ -40,7 +40,8 @@ type Downloader struct {
 
 // NewDownloader returns an idle downloader. rotation makes validators start with different sources.
 func NewDownloader(env *component.Environment, table *peers.Table, state *ledger.Ledger, rotation int) *Downloader {
-	return &Downloader{env: env, peers: table, requests: blocksync.New(rotation), checker: blockChecker{env: env, state: state}}
+	checker := blockChecker{env: env, state: state}
+	return &Downloader{env: env, peers: table, requests: blocksync.New(rotation), checker: checker}
 }
 
 // ForgetPeer drops the request to a peer that has disconnected.

@@ -28,7 +28,8 @@ type Server struct {
 
 // NewServer returns a server of blockLog and state.
 func NewServer(
-	env *component.Environment, network component.Network, blockLog *store.Store, state *ledger.Ledger, logger *slog.Logger,
+	env *component.Environment, network component.Network, blockLog *store.Store, state *ledger.Ledger,
+	logger *slog.Logger,
 ) *Server {
 	return &Server{
 		env: env, network: network, blockLog: blockLog, snapshots: statesync.NewServer(state, blockLog, logger),

@@ -13,6 +13,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger"
+	"github.com/wickerline/wickerline/internal/recent"
 	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
@@ -85,8 +86,7 @@ type Log struct {
 // GetView returns the fields of the view that describe the chain.
 func (l *Log) GetView(now time.Duration) component.View {
 	return component.View{
-		Now: now, Height: l.tip.Height, TimeMs: l.tip.TimeMs, IsFull: l.tip.IsFull,
-		ProposedAt: l.tip.ProposedAt, ProgressAt: l.progressAt,
+		Now: now, Height: l.tip.Height, TimeMs: l.tip.TimeMs, IsFull: l.tip.IsFull, ProgressAt: l.progressAt,
 		TipSequence: l.tipSequence, SyncedSequence: l.sync.Synced, AppliedHeight: l.applied.Height,
 		Epoch: l.nextEpoch, Self: l.self, Epochs: l.epochs,
 	}
@@ -139,7 +139,7 @@ func (l *Log) HasCapacity() bool {
 	return l.isVersionSupported() && !l.isExecuting && len(l.unapplied) < maxUnappliedBlocks
 }
 
-// checkCommit refuses a decision unless the epoch of the height after the tip has certified its block as the tip's child.
+// checkCommit refuses a decision unless nextEpoch has certified its block as the tip's child.
 func (l *Log) checkCommit(decision *Decision) error {
 	switch header := decision.Commit.GetHeader(); {
 	case header == nil || decision.Commit.GetCertificate().BlockHash != decision.Block.Header.ComputeHash():
@@ -165,8 +165,7 @@ func (l *Log) AppendDecision(now time.Duration, decision *Decision) error {
 	sequence := l.Store.AppendCommit(block, l.recordEpoch(execution.NextEpoch))
 	l.sync.RequestSync(sequence)
 	l.unapplied = append(l.unapplied, unappliedBlock{decision.BlockReference, block, sequence})
-	l.headers = append(l.headers, block.Header)
-	l.headers = slices.Delete(l.headers, 0, max(0, len(l.headers)-recentHeaderCount))
+	l.headers = recent.Append(l.headers, block.Header, recentHeaderCount)
 	l.storedBlocks = slices.DeleteFunc(l.storedBlocks, func(stored *chain.Block) bool {
 		return stored.Header.Height <= decision.Height
 	})

@@ -3,6 +3,8 @@ package component
 import (
 	"slices"
 	"time"
+
+	"github.com/wickerline/wickerline/internal/recent"
 )
 
 const (
@@ -28,8 +30,7 @@ type latenessEstimate struct {
 
 // RecordProposalLateness takes the time by which a valid proposal has followed its expected arrival.
 func (e *latenessEstimate) RecordProposalLateness(lateness time.Duration) {
-	e.samples = append(e.samples, lateness)
-	e.samples = slices.Delete(e.samples, 0, max(0, len(e.samples)-latenessSampleCount))
+	e.samples = recent.Append(e.samples, lateness, latenessSampleCount)
 	sorted := slices.Sorted(slices.Values(e.samples))
 	e.usualLateness = sorted[len(sorted)*latenessPercent/100]
 }

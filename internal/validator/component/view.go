@@ -18,7 +18,7 @@ const (
 	InfiniteFence = math.MaxUint64
 	// StandbyFence replaces it while an earlier process with the validator's remote signer may have applied more.
 	StandbyFence = InfiniteFence - 1
-	// FutureHeightRange is how far above the heights in flight a validator heeds proposals and votes.
+	// FutureHeightRange is how far above the heights in flight a validator accepts proposals and votes.
 	FutureHeightRange = 6
 	// TickInterval is the period of probes and of other work that is not urgent.
 	TickInterval = 300 * time.Millisecond
@@ -32,8 +32,8 @@ type View struct {
 	Height uint64
 	TimeMs int64
 	IsFull bool
-	// ProposedAt is when the tip was proposed, and ProgressAt when it became the tip.
-	ProposedAt, ProgressAt time.Duration
+	// ProgressAt is when that block became the tip.
+	ProgressAt time.Duration
 	// TipSequence covers the tip's certificate in the block log, which is durable through SyncedSequence.
 	TipSequence, SyncedSequence store.Sequence
 	// AppliedHeight is the last block that is synced and visible to clients.

@@ -35,7 +35,7 @@ type Counters struct {
 	BatchesPulled, DirectExchanges uint64
 	// BatchesTakenOver counts the batches carried as a backup.
 	BatchesTakenOver uint64
-	// CrossSiteBatchBytes counts the batch bytes sent to other sites. The router counts these.
+	// CrossSiteBatchBytes counts the batch bytes sent to other sites. The outbox counts these.
 	CrossSiteBatchBytes uint64
 }
 

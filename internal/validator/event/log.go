@@ -16,7 +16,8 @@ func Log(logger *slog.Logger, reported Event) {
 	case PeerFaulty:
 		logger.Warn("faulty peer: it vouched for an invalid signature, and is rate-limited", "peer", e.Peer)
 	case ForkDetected:
-		logger.Error("the chain has forked; this validator signs and answers nothing; keep its data and follow the runbook for forks",
+		logger.Error("the chain has forked; this validator signs and answers nothing; "+
+			"keep its data and follow the runbook for forks",
 			"height", e.Height, "first_block", e.BlockHashes[0], "second_block", e.BlockHashes[1])
 	case PeerSuspected:
 		logger.Info("peer does not answer", "peer", e.Peer)

@@ -125,7 +125,7 @@ func TestEvidenceSurvivesAPowerLossAndOutlastsItsResolution(t *testing.T) {
 		&Summary{Height: 5, BlockHashes: [2]chain.Hash{evidence.First.Certificate.BlockHash, {2}}},
 		reopen().GetSummary(),
 	)
-	require.NoError(t, view.Verify(reopen().GetEvidence()))
+	require.NoError(t, view.Verify(reopen().evidence))
 
 	damaged := memory.Clone()
 	require.NoError(t, damaged.FlipBit(buildPath(5, evidenceSuffix), 99))

@@ -98,9 +98,6 @@ func (l *Log) setEvidence(evidence *wire.Fork) error {
 	return err
 }
 
-// GetEvidence returns the proof of the fork that is not resolved, or nil.
-func (l *Log) GetEvidence() *wire.Fork { return l.evidence }
-
 // GetSummary returns the fork that is not resolved, or nil. The caller must not change it.
 func (l *Log) GetSummary() *Summary { return l.summary }
 

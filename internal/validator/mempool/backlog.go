@@ -18,7 +18,7 @@ type Backlog struct {
 
 // NewBacklog returns a backlog whose caller adds each released batch to pool.
 func NewBacklog(pool *Pool) *Backlog {
-	return &Backlog{pool: pool, waiting: New(), Controller: newCreditController(pool)}
+	return &Backlog{pool: pool, waiting: New(), Controller: &CreditController{pool: pool, demands: map[string]int{}}}
 }
 
 // GetSize returns the number of waiting batches and their bytes.

@@ -51,7 +51,7 @@ func (o *backloggedOrigin) runInterval(t *testing.T) (byteCount int) {
 func (o *backloggedOrigin) runHeights(t *testing.T, heightCount, blockBytes int, delay time.Duration) {
 	for range heightCount {
 		batches := o.pool.Select(blockBytes, 0, func(batch *chain.Batch) bool { return batch.Signer == o.signer })
-		o.Controller.RecordCommit(o.now, sumBytes(batches), delay, testNetwork)
+		o.Controller.RecordCommit(o.now, batches, delay, testNetwork)
 		o.pool.Update(chain.ListBatchIDs(batches), 0)
 		o.runInterval(t)
 	}
@@ -168,8 +168,8 @@ func TestFullPoolLimitsTheQueueToTwiceTheCredit(t *testing.T) {
 func TestConfiguredLimitBoundsTheTargetAndTheInitialCredits(t *testing.T) {
 	network := testNetwork
 	network.MaxTargetBytes = 150_000
-	controller := newCreditController(New())
-	controller.RecordCommit(time.Second, 1_000_000, healthyDelay, network)
+	controller := NewBacklog(New()).Controller
+	controller.RecordCommit(time.Second, []*chain.Batch{{Encoded: make([]byte, 1_000_000)}}, healthyDelay, network)
 	credits := controller.updateCredits(time.Second, network)
 	require.Equal(t, network.MaxTargetBytes, credits.TargetBytes)
 	require.Equal(t, network.MaxTargetBytes/network.ValidatorCount, credits.getPendingLimit("idle"))

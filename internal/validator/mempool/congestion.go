@@ -3,6 +3,8 @@ package mempool
 import (
 	"slices"
 	"time"
+
+	"github.com/wickerline/wickerline/internal/recent"
 )
 
 const (
@@ -29,8 +31,7 @@ type congestionDetector struct {
 }
 
 func (d *congestionDetector) recordDelay(now, delay time.Duration, pendingBytes int, network Network) {
-	d.samples = append(d.samples, delay)
-	d.samples = slices.Delete(d.samples, 0, max(0, len(d.samples)-delaySampleCount))
+	d.samples = recent.Append(d.samples, delay, delaySampleCount)
 	var sum time.Duration
 	for _, sample := range d.samples {
 		sum += sample

@@ -84,14 +84,10 @@ type CreditController struct {
 	intervalStart, intervalEnd time.Duration
 	// demands holds the decaying peak of each signer's pending bytes.
 	demands map[string]int
-	// committedBytes, and majorityBytes of them, decay with the time constant targetHorizon.
+	// committedBytes, and the majorityBytes of signers with over half of a block, decay with time constant targetHorizon.
 	committedBytes, majorityBytes int
 	// progressAt is the time of the last commit, or the last time at which nothing was pending.
 	progressAt time.Duration
-}
-
-func newCreditController(pool *Pool) *CreditController {
-	return &CreditController{pool: pool, demands: map[string]int{}}
 }
 
 // GetCredits returns the current credits, or nil before the first are computed. It is safe from any goroutine.
@@ -100,36 +96,26 @@ func (c *CreditController) GetCredits() *Credits { return c.credits.Load() }
 // GetSharedRate returns the recent rate of commits in bytes per second, without each block's majority signer.
 func (c *CreditController) GetSharedRate() int { return c.committedBytes - c.majorityBytes }
 
-// RecordMajority takes the batches of a decided block, and records the bytes of a signer that has more than half.
-func (c *CreditController) RecordMajority(batches []*chain.Batch) {
-	var leader string // By the majority vote of Boyer and Moore.
-	var leadBytes, leaderBytes, totalBytes int
-	for _, batch := range batches {
-		if batch.Signer == leader {
-			leadBytes += len(batch.Encoded)
-		} else if leadBytes -= len(batch.Encoded); leadBytes < 0 {
-			leader = batch.Signer
-			leadBytes = -leadBytes
-		}
-	}
-	for _, batch := range batches {
-		totalBytes += len(batch.Encoded)
-		if batch.Signer == leader {
-			leaderBytes += len(batch.Encoded)
-		}
-	}
-	if 2*leaderBytes > totalBytes {
-		c.majorityBytes += leaderBytes
-	}
-}
-
 // GetIntervalEnd returns the time at which the credits change.
 func (c *CreditController) GetIntervalEnd() time.Duration { return c.intervalEnd }
 
-// RecordCommit takes the batch bytes of a decided block, which are still in the pool, and the time from its proposal to
-// its decision. That is 0 for a downloaded block.
-func (c *CreditController) RecordCommit(now time.Duration, byteCount int, delay time.Duration, network Network) {
-	c.committedBytes, c.progressAt = c.committedBytes+byteCount, now
+// RecordCommit takes the batches of a decided block, which are still in the pool, and the time from its proposal to its
+// decision. That is 0 for a downloaded block.
+func (c *CreditController) RecordCommit(
+	now time.Duration, batches []*chain.Batch, delay time.Duration, network Network,
+) {
+	bytesBySigner := map[string]int{}
+	var totalBytes, largestBytes int
+	for _, batch := range batches {
+		totalBytes += len(batch.Encoded)
+		bytesBySigner[batch.Signer] += len(batch.Encoded)
+		largestBytes = max(largestBytes, bytesBySigner[batch.Signer])
+	}
+	c.committedBytes += totalBytes
+	if 2*largestBytes > totalBytes {
+		c.majorityBytes += largestBytes
+	}
+	c.progressAt = now
 	if delay > 0 {
 		c.congestion.recordDelay(now, delay, c.pool.bytes, network)
 	}

@@ -127,8 +127,8 @@ func (p *Pool) Add(batch *chain.Batch, limits Limits, isRelayed bool) error {
 		return ErrFull
 	}
 	p.batches[batch.GetShortID()], queue.batches = batch, append(queue.batches, batch)
-	queue.bytes, queue.earliestDeadlineMs = queue.bytes+len(batch.Encoded), min(queue.earliestDeadlineMs,
-		batch.DeadlineMs)
+	queue.bytes += len(batch.Encoded)
+	queue.earliestDeadlineMs = min(queue.earliestDeadlineMs, batch.DeadlineMs)
 	p.bytes += len(batch.Encoded)
 	p.bySignature[getSignatureSuffix(batch.Encoded)] = batch
 	cost, _ := prepared.GetCost(batch)

@@ -41,8 +41,8 @@ type liveness struct {
 //   - Each link to another site has a monitor at this end, which probes it every watchInterval.
 //
 // Whoever finds a failure sends a hint to everyone. A receiver acts on the hint at once and checks it
-// with its own probes, so a false report lasts one round trip, and its sender is soon ignored. Everyone also probes each
-// site now and then, which covers a watcher that stays silent. See journal/failure-detector.md.
+// with its own probes, so a false report lasts one round trip, and its sender is soon ignored. Everyone also probes
+// each site every backgroundInterval, which covers a silent watcher. See journal/failure-detector.md.
 type detector struct {
 	Mesh
 	blockLog BlockLog

@@ -29,7 +29,9 @@ func (d *detector) HandleSuspicion(view component.View, sender *Peer, hint *wire
 		case senderSite != d.site:
 			d.Links.roundTrips[senderSite][site] = LateRoundTrip
 		case l.state == linkHealthy:
-			l.reporter, l.reportedAt, l.nextProbe = sender, view.Now, view.Now+component.TickInterval
+			l.reporter = sender
+			l.reportedAt = view.Now
+			l.nextProbe = view.Now + component.TickInterval
 			for range sampleCount {
 				d.probeSite(view, site)
 			}

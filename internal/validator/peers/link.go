@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wickerline/wickerline/internal/recent"
 	"github.com/wickerline/wickerline/internal/validator/component"
 )
 
@@ -41,12 +42,12 @@ const (
 	linkSlow
 )
 
-// link is what this validator's own probes and its neighbours' hints say of the way to one site.
+// link is what this validator's own probes and its neighbors' hints say of the way to one site.
 type link struct {
 	samples []*probe // Oldest first.
 	// measured is the round trip by the latest answers, or 0.
 	measured time.Duration
-	// reporter is the neighbour whose hint makes the link count as failed, until samples since reportedAt decide.
+	// reporter is the neighbor whose hint makes the link count as failed, until samples since reportedAt decide.
 	reporter   *Peer
 	reportedAt time.Duration
 
@@ -57,20 +58,17 @@ type link struct {
 	probeCount            int
 }
 
-func (l *link) addSample(sent *probe) {
-	l.samples = append(l.samples, sent)
-	l.samples = slices.Delete(l.samples, 0, max(0, len(l.samples)-maxSamples))
-}
+func (l *link) addSample(sent *probe) { l.samples = recent.Append(l.samples, sent, maxSamples) }
 
+// measureRoundTrip follows the answer to a sample.
 func (l *link) measureRoundTrip() {
-	shortest, answerCount := component.Never, 0
+	l.measured = component.Never
+	var answerCount int
 	for _, sent := range slices.Backward(l.samples) {
 		if sent.isAnswered && answerCount < sampleCount {
-			shortest, answerCount = min(shortest, sent.roundTrip), answerCount+1
+			l.measured = min(l.measured, sent.roundTrip)
+			answerCount++
 		}
-	}
-	if answerCount > 0 {
-		l.measured = shortest
 	}
 }
 
@@ -109,7 +107,8 @@ func (l *link) updateState(now time.Duration) {
 		l.heldUntil = now + SlowRoundTrip // It may be slow only under load.
 	case now < l.heldUntil:
 	case overdueCount >= sampleCount:
-		l.state, l.reporter = linkLate, nil
+		l.state = linkLate
+		l.reporter = nil
 	case l.reporter != nil:
 		l.state = linkLate
 	default:

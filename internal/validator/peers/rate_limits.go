@@ -15,7 +15,7 @@ const (
 	// wastedCheckCost allows 100 wasted checks a second in each budget, and wasteBurst's worth at once.
 	wastedCheckCost = 10 * time.Millisecond
 	wasteBurst      = time.Second
-	// ignoredRelayDuration is how long a peer that has spent a budget gets no relay work.
+	// ignoredRelayDuration is how long a peer that has spent a budget gets no relay work, or stays a poor source.
 	ignoredRelayDuration = time.Minute
 )
 

@@ -19,11 +19,10 @@ const (
 	MaxRoundTrip = 400 * time.Millisecond
 )
 
-// Peer is a connected peer. Apart from RateLimits, everything in it is the peer's own claim.
+// Peer is a connected peer. Its heights, IsStopping, IsLegacy and ClockOffset rest on its own claims.
 type Peer struct {
 	Name        string
 	Height      uint64
-	HasHeight   bool
 	BaseHeight  uint64
 	FenceHeight uint64
 	IsStopping  bool
@@ -109,7 +108,7 @@ func (t *Table) ListPeers() []*Peer { return t.sorted }
 
 // RecordFrame takes a frame from sender, with the height in its header.
 func (t *Table) RecordFrame(view component.View, sender *Peer, height uint64) {
-	sender.Height, sender.HasHeight = height, true
+	sender.Height = height
 	t.claimedHeight = max(t.claimedHeight, height)
 	t.recordFrame(view, sender)
 }
@@ -137,9 +136,8 @@ func (t *Table) AnnounceChanges(view component.View) {
 // AnnounceState tells all peers this validator's fence and blocks, and whether it is stopping.
 func (t *Table) AnnounceState(view component.View) {
 	t.announcedFence = view.Fence
-	probe := t.buildProbe(view)
 	for _, p := range t.sorted {
-		t.env.SendControl(p.Name, &probe)
+		t.SendProbe(view, p.Name)
 	}
 	t.RefreshClaims(view)
 }

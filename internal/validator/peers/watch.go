@@ -51,14 +51,8 @@ func (d *detector) isMonitor(view component.View, site int) bool {
 	if site == d.site || !d.isActive(view) {
 		return false
 	}
-	members := d.epoch.GetSiteMembers(d.site)
-	first := uint64(site*max(1, len(members)/len(d.links))) + view.Height/monitorTermHeights
-	for offset := range uint64(len(members)) {
-		if index := members[(first+offset)%uint64(len(members))]; d.IsPreferred(index) {
-			return index == d.self
-		}
-	}
-	return false
+	spacing := max(1, len(d.epoch.GetSiteMembers(d.site))/len(d.links))
+	return d.ChoosePreferred(d.site, uint64(site*spacing)+view.Height/monitorTermHeights) == d.self
 }
 
 // findNeighbor returns the next validator of the site's ring in direction 1 or -1, or nil. One that is catching up is

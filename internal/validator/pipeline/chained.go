@@ -22,9 +22,8 @@ func (w window) applyChainingRules(state *heightState, tipHash chain.Hash) {
 	}
 	// A precommit that has left is durable with its lock and block, and by induction so are those below it. One
 	// that is only queued may never be signed.
-	precommit, parentHash := lower.sentVotes[chain.StepPrecommit], state.findCandidate(
-		quorum.BlockHash,
-	).Manifest.Header.ParentHash
+	precommit := lower.sentVotes[chain.StepPrecommit]
+	parentHash := state.findCandidate(quorum.BlockHash).Manifest.Header.ParentHash
 	if precommit != nil && precommit.Round == 0 && precommit.BlockHash == parentHash {
 		state.machine.PermitChainedPrecommit(quorum.BlockHash)
 	}

@@ -19,7 +19,7 @@ type draft struct {
 }
 
 // buildBlockIfDue takes a new block through its selection and execution, and returns it once its header is complete.
-// The selection is repeated if the parent's proposal differs from its order, or is so late that the block would be stale.
+// It selects again if the parent's proposal differs from its order, or is so late that the block would be stale.
 func (p *proposer) buildBlockIfDue(view component.View, heights window, state *heightState) *candidate {
 	parent, ancestors, isKnown := heights.findExpectedParent(state.height, p.log.GetTip())
 	if !isKnown {

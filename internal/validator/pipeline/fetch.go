@@ -52,11 +52,6 @@ type fetcher struct {
 	unansweredSince time.Duration
 }
 
-func (f *fetcher) keepDecided(c *candidate) {
-	f.decided = append(f.decided, c)
-	f.decided = slices.Delete(f.decided, 0, max(0, len(f.decided)-decidedCandidateCount))
-}
-
 // fetchCandidate asks for what c lacks. It first asks the site's hubs, which ask another site for all members. Further
 // attempts also ask validators that should hold the block.
 func (f *fetcher) fetchCandidate(view component.View, state *heightState, c *candidate) {

@@ -163,11 +163,6 @@ func (p *Pipeline) isTimely(view component.View, state *heightState, message *wi
 	return isTimely(header.TimeMs, arrivalMs, view.TimeMs+int64(p.env.PipelineDepth)+forcedStepMs, vote.Round)
 }
 
-// HandleSkip takes a skip request or certificate.
-func (p *Pipeline) HandleSkip(view component.View, sender peers.Source, message *wire.Skip) error {
-	return p.selector.HandleSkip(view, sender, message)
-}
-
 // HandleManifest takes the answer to a fetch.
 func (p *Pipeline) HandleManifest(now time.Duration, manifest *chain.Manifest) {
 	if state := p.heights.findHeight(manifest.Header.Height); state != nil {

@@ -32,7 +32,8 @@ func (w window) isParentLosing(state *heightState, parentHash, tipHash chain.Has
 		return false
 	}
 	leadingBlock := lower.findLeadingBlock()
-	return lower.getVerdict(parentHash) == consensus.Invalid || leadingBlock != nil && leadingBlock.Hash != parentHash
+	return lower.getEffectiveValidity(parentHash) == consensus.Invalid ||
+		leadingBlock != nil && leadingBlock.Hash != parentHash
 }
 
 // findLeadingBlock returns the likely winner if it is valid and has a quorum, or is proposed in a round above 0.
@@ -41,7 +42,7 @@ func (s *heightState) findLeadingBlock() *candidate {
 	c := s.findLikelyWinner()
 	isConfirmed := s.machine.GetRound() > 0 || s.machine.GetQuorum(0, chain.StepPrevote) != nil ||
 		s.machine.GetCommitCertificate() != nil
-	if c == nil || !isConfirmed || s.getVerdict(c.Hash) != consensus.Valid {
+	if c == nil || !isConfirmed || s.getEffectiveValidity(c.Hash) != consensus.Valid {
 		return nil
 	}
 	return c

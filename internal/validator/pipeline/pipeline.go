@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/recent"
 	"github.com/wickerline/wickerline/internal/validator/batches"
 	"github.com/wickerline/wickerline/internal/validator/commitlog"
 	"github.com/wickerline/wickerline/internal/validator/component"
@@ -54,17 +55,16 @@ func New(
 	selector *proposers.Selector, options Options,
 ) *Pipeline {
 	p := &Pipeline{
-		env: env, peers: table, future: futureQueue{bytesByPeer: map[*peers.Peer]int{}},
-		assembler: assembler{env, log, pool}, fetcher: fetcher{env: env, peers: table, pool: pool}, retransmitter: retransmitter{env: env, peers: table, selector: selector},
-		timekeeper: &timekeeper{env, table, timingPolicy{options: options}}, evidence: &evidencePool{env: env, mesh: table.Mesh, ledger: log.Ledger},
+		env: env, peers: table, selector: selector, future: futureQueue{bytesByPeer: map[*peers.Peer]int{}},
+		assembler: assembler{env, log, pool}, fetcher: fetcher{env: env, peers: table, pool: pool},
+		retransmitter: retransmitter{env: env, peers: table, selector: selector}, authenticator: newAuthenticator(env),
+		timekeeper: &timekeeper{env, table, timingPolicy{options: options}},
+		evidence:   &evidencePool{env: env, mesh: table.Mesh, ledger: log.Ledger},
 	}
-	p.selector, p.authenticator = selector, newAuthenticator(env)
 	p.proposer = proposer{
 		assembler: p.assembler, peers: table, timekeeper: p.timekeeper, evidence: p.evidence, selector: selector,
 	}
-	p.watcher = &turnWatcher{
-		assembler: p.assembler, peers: table, timekeeper: p.timekeeper, selector: selector,
-	}
+	p.watcher = &turnWatcher{assembler: p.assembler, peers: table, timekeeper: p.timekeeper, selector: selector}
 	return p
 }
 
@@ -160,7 +160,10 @@ func (p *Pipeline) FinishTurn(view component.View) component.Turn {
 func (p *Pipeline) updateCandidates(view component.View, state *heightState) (conflict *chain.Commit) {
 	hashes := state.machine.ListBlockHashes()
 	kept := slices.Concat(hashes, state.prevotedHashes, []chain.Hash{state.unsentProposal})
-	p.assembler.keepCandidates(state, state.listProposedHashes(kept)...)
+	for _, proposal := range state.proposals { // They include those that a higher rank has replaced.
+		kept = append(kept, proposal.Vote.BlockHash)
+	}
+	p.assembler.keepCandidates(state, kept...)
 	for _, hash := range hashes {
 		p.assembler.getCandidate(view.Now, state, hash)
 	}
@@ -308,13 +311,15 @@ func (p *Pipeline) endActiveHeight(commit chain.VerifiedCommit) *commitlog.Decis
 	certificate := commit.GetCertificate()
 	c := state.findCandidate(certificate.BlockHash)
 	c.job = nil // It would retain the parent.
-	p.fetcher.keepDecided(c)
-	p.retransmitter.keepCertificate(certificate)
+	p.fetcher.decided = recent.Append(p.fetcher.decided, c, decidedCandidateCount)
+	p.retransmitter.certificates = recent.Append(p.retransmitter.certificates, certificate, decidedCandidateCount)
 	p.evidence.removeCommitted(c.block.Evidence)
 	p.assembler.keepCandidates(state)
 	if state.order != nil {
 		p.assembler.pool.CloseAssembly(state.order.Assembly)
 	}
 	p.heights = slices.Delete(p.heights, 0, 1)
-	return &commitlog.Decision{BlockReference: c.BlockReference, Block: c.block, Commit: commit, BatchBytes: c.CountBytes()}
+	return &commitlog.Decision{
+		BlockReference: c.BlockReference, Block: c.block, Commit: commit, BatchBytes: c.CountBytes(),
+	}
 }

@@ -68,11 +68,6 @@ func (r *retransmitter) recordRemoteQuorum(view component.View, heights window, 
 	}
 }
 
-func (r *retransmitter) keepCertificate(certificate *chain.Certificate) {
-	r.certificates = append(r.certificates, certificate)
-	r.certificates = slices.Delete(r.certificates, 0, max(0, len(r.certificates)-decidedCandidateCount))
-}
-
 // sendCertificates lets a peer that is stalled at height decide it and the next ones without a download.
 func (r *retransmitter) sendCertificates(now time.Duration, peer *peers.Peer, height uint64) {
 	index := slices.IndexFunc(r.certificates, func(kept *chain.Certificate) bool { return kept.Height == height })
@@ -178,7 +173,8 @@ func (r *retransmitter) requestSkippedProposals(now time.Duration, heights windo
 		state.stall.hasRequestedGap = r.env.HasReached(now, gapAt+r.peers.GetMargin())
 		if state.stall.hasRequestedGap {
 			request := &wire.Stalled{Height: state.height, Round: state.machine.GetRound()}
-			sendRequest(r.env, request, append(slices.Concat(holders, state.drawPeers(r.peers, 0)), r.chooseNeighbor(state.height)))
+			holders = append(holders, state.drawPeers(r.peers, 0)...)
+			sendRequest(r.env, request, append(holders, r.chooseNeighbor(state.height)))
 		}
 	}
 }

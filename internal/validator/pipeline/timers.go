@@ -29,13 +29,11 @@ type timekeeper struct {
 	policy timingPolicy
 }
 
-func (t *timekeeper) getRoundTrips() roundTrips {
-	return roundTrips{local: t.peers.GetLongestRoundTrip(), network: t.peers.GetNetworkRoundTrip()}
-}
-
 // isBlockDue reports whether a child of parent is due: after the block interval if there is work, and
 // after the idle interval otherwise.
-func (t *timekeeper) isBlockDue(now time.Duration, state *heightState, parent commitlog.BlockReference, hasWork func() bool) bool {
+func (t *timekeeper) isBlockDue(
+	now time.Duration, state *heightState, parent commitlog.BlockReference, hasWork func() bool,
+) bool {
 	// With a minimum interval, a block time that is ahead stays ahead unless the next blocks wait longer.
 	if interval := getMinBlockInterval(state.epoch.Parameters); interval > 0 {
 		lead := time.Duration(parent.TimeMs-t.env.GetWallMs())*time.Millisecond + now - parent.ProposedAt
@@ -73,8 +71,8 @@ func (t *timekeeper) expireTimers(view component.View, state *heightState) {
 		}
 		deadline, isRunning := timer.deadline.Get()
 		if !isRunning {
-			parameters := state.epoch.Parameters
-			deadline = view.Now + t.policy.getTimeout(step, timer.round, parameters, t.getRoundTrips(), t.env.GetLateness())
+			trips := roundTrips{local: t.peers.GetLongestRoundTrip(), network: t.peers.GetNetworkRoundTrip()}
+			deadline = view.Now + t.policy.getTimeout(step, timer.round, state.epoch.Parameters, trips, t.env.GetLateness())
 		}
 		if proposal := state.getProposal(); proposal != nil && proposal != timer.proposal &&
 			step == chain.StepPropose && (t.policy.options.ProposeTimeout == 0 || timer.round > 0) {
@@ -89,18 +87,21 @@ func (t *timekeeper) expireTimers(view component.View, state *heightState) {
 	}
 }
 
-// isProposerDown reports, under protocol 1, whether waiting for the current round's proposal is pointless. Later rounds
-// always wait, so a wrong view of who is down costs a bounded number of rounds.
+// isProposerDown reports whether waiting for the current round's proposal is pointless: its proposer has abstained or,
+// in the first rounds of protocol 1, seems down. A wrong view of who is down so costs a bounded number of rounds.
 func (t *timekeeper) isProposerDown(view component.View, state *heightState) bool {
-	if round := state.machine.GetRound(); state.getProposal() == nil && state.machine.HasAbstained(state.getProposer(), round) {
+	round, proposer := state.machine.GetRound(), state.getProposer()
+	switch {
+	case state.getProposal() != nil:
+		return false
+	case state.machine.HasAbstained(proposer, round):
 		// In the first rounds a substitute proposes, or a faulty validator could end each of its rounds unpenalized.
 		return round >= consensus.FilteredRoundCount || state.machine.IsBlockedByAbstentions(round)
-	}
-	if state.machine.GetRound() >= consensus.FilteredRoundCount || state.getProposer() == state.self || state.getProposal() != nil {
+	case round >= consensus.FilteredRoundCount || proposer == state.self:
 		return false
 	}
 	return !state.epoch.Parameters.GetProtocol().HasRankedProposers &&
-		t.peers.Participation.IsProposerDown(view, state.height, state.epoch, state.getProposer(), state.dueAt.IsSet())
+		t.peers.Participation.IsProposerDown(view, state.height, state.epoch, proposer, state.dueAt.IsSet())
 }
 
 // observeDecision adapts the policy to a height that decided c in round.

@@ -23,7 +23,7 @@ const (
 	maxToleranceDoublings = 5
 
 	// The block interval is a part of the time from a proposal to its decision, so that pacedHeights heights are in
-	// flight. A deeper pipeline is left for full blocks. Under protocol 1 the precommits, one step of three, run in series.
+	// flight. A deeper pipeline is left for full blocks. Under protocol 1 one step of three, the precommit, is serial.
 	pacedHeights   = 6
 	pacedHeightsV1 = 3
 	// intervalPerValidator bounds the CPU time that votes take where delays are short.

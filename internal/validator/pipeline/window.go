@@ -66,7 +66,8 @@ func newHeightState(
 		height: height, epoch: epoch, self: component.FindIndex(epoch, env.Name), proposerRound: chain.NoRound,
 		schedule: consensus.NewSchedule(height, epoch, absenceHeaders).ExcludeNewcomers(earlierEpoch),
 	}
-	state.machine, state.turn.round = consensus.NewMachine(height, epoch, state.getVerdict), chain.NoRound
+	state.machine = consensus.NewMachine(height, epoch, state.getEffectiveValidity)
+	state.turn.round = chain.NoRound
 	return state
 }
 
@@ -134,16 +135,8 @@ func (s *heightState) addProposal(message *wire.Proposal, proposal consensus.Pro
 	return isStored
 }
 
-// listProposedHashes returns the blocks of proposals, which include those that a higher rank has replaced.
-func (s *heightState) listProposedHashes(hashes []chain.Hash) []chain.Hash {
-	for _, proposal := range s.proposals {
-		hashes = append(hashes, proposal.Vote.BlockHash)
-	}
-	return hashes
-}
-
-// getVerdict is getValidity as the machine sees it.
-func (s *heightState) getVerdict(hash chain.Hash) consensus.Validity {
+// getEffectiveValidity is getValidity as the machine sees it.
+func (s *heightState) getEffectiveValidity(hash chain.Hash) consensus.Validity {
 	if hash == s.turn.deferredHash {
 		return consensus.Unknown
 	}

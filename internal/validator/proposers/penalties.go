@@ -53,10 +53,6 @@ type record struct {
 	isProven            bool
 }
 
-func newPenalties(env *component.Environment) *Penalties {
-	return &Penalties{env: env, penalized: map[string]bool{}}
-}
-
 func (p *Penalties) isPenalized(epoch *chain.Epoch, validator int) bool {
 	return len(p.penalized) > 0 && p.penalized[epoch.Validators[validator].Name]
 }

@@ -68,7 +68,8 @@ type Round struct {
 
 // NewSelector returns a selector that signs with the one of keys that an epoch names.
 func NewSelector(env *component.Environment, table *peers.Table, keys []chain.SigningKey) *Selector {
-	return &Selector{env: env, peers: table, keys: keys, Penalties: newPenalties(env), rounds: map[roundID]*Round{}}
+	penalties := &Penalties{env: env, penalized: map[string]bool{}}
+	return &Selector{env: env, peers: table, keys: keys, Penalties: penalties, rounds: map[roundID]*Round{}}
 }
 
 // FindRound returns nil for a round without further candidates, or at a height that is not near the tip.

@@ -222,8 +222,8 @@ func (a *Attempt) hasWaited(view Chain) bool {
 //
 // The signers of a certificate more than W heights further had synced a higher block. The quorum includes one of
 // them that is honest and has its data, unless more than a third of stake is Byzantine or lost. Even then one of
-// them has answered, unless a responder lies. Each known epoch must confirm the height, since a quorum of a later one
-// can continue the chain without any validator of the present one.
+// them has answered, unless a responder is faulty. Each known epoch must confirm the height, since a quorum of a later
+// one can continue the chain without any validator of the present one.
 func (a *Attempt) CanServeReads(view Chain, isCaughtUpWith func(peer string) bool) bool {
 	if view.Log != LogIntact || view.Now < view.ProgressAt+stallTimeout {
 		return false

@@ -18,7 +18,7 @@ func (m *mesh) countReceived() (count int) {
 }
 
 func TestRequestsThatNoHonestPeerMakesAreNotRelayed(t *testing.T) {
-	const receiver, neighbour, remote = 0, 1, siteSize
+	const receiver, neighbor, remote = 0, 1, siteSize
 	m := newMesh(t)
 	small := wire.NewBatches([]*chain.Batch{m.buildBatch(remote, 200)})
 	proposal := &wire.Proposal{CompactBlock: &wire.CompactBlock{Header: new(chain.Header)}}
@@ -30,7 +30,7 @@ func TestRequestsThatNoHonestPeerMakesAreNotRelayed(t *testing.T) {
 		"collection for another site":   {remote, wire.HopCollect, small},
 		"distribution for another site": {remote, wire.HopDistribute, small},
 		"vote of another site":          {remote, wire.HopCollect, wire.NewSingleVote(buildPrevote(remote, 0))},
-		"proposal without a route":      {neighbour, wire.HopCollect, proposal},
+		"proposal without a route":      {neighbor, wire.HopCollect, proposal},
 	} {
 		m.handleRequest(request.sender, receiver, wire.Relayed{Hop: request.hop, Content: request.content})
 		m.runFor(300 * time.Millisecond)

@@ -151,6 +151,7 @@ func (r *Router) sendToOtherSites(request wire.Relayed, batches []*chain.Batch) 
 
 // sendBatchRequest sends request for batches to the validator that choose returns.
 func (r *Router) sendBatchRequest(request wire.Relayed, batches []*chain.Batch, choose func() int) {
-	request.Content = wire.NewBatches(batches)
-	r.sendToRelay(recentSend{request: &request, batches: batches, choose: choose})
+	content := wire.NewBatches(batches)
+	request.Content = content
+	r.sendToRelay(recentSend{request: &request, batches: batches, batchBytes: content.CountBytes(), choose: choose})
 }

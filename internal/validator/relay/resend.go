@@ -22,10 +22,11 @@ const (
 type recentSend struct {
 	request *wire.Relayed
 	// batches is the decoded content of request, or nil for votes and proposals.
-	batches []*chain.Batch
-	choose  func() int
-	sentAt  time.Duration
-	relay   int
+	batches    []*chain.Batch
+	batchBytes int
+	choose     func() int
+	sentAt     time.Duration
+	relay      int
 }
 
 // sendToRelay sends a request to the validator that its choose returns, and again if that one soon fails.
@@ -48,19 +49,12 @@ func (r *Router) deliverRequest(sent recentSend) {
 		r.performRequest(sent.request)
 	case sent.batches != nil:
 		if r.epoch.GetSiteIndex(sent.relay) != r.site {
-			r.env.Outbox.CrossSiteBatchBytes += uint64(countBytes(sent.batches))
+			r.env.Outbox.CrossSiteBatchBytes += uint64(sent.batchBytes)
 		}
 		r.env.Outbox.Send(r.getName(sent.relay), component.ClassData, sent.request)
 	default:
 		r.env.Outbox.Send(r.getName(sent.relay), component.ClassConsensus, sent.request)
 	}
-}
-
-func countBytes(batches []*chain.Batch) (byteCount int) {
-	for _, batch := range batches {
-		byteCount += len(batch.Encoded)
-	}
-	return byteCount
 }
 
 // resendToNewRelays follows each change of who is available.
@@ -79,7 +73,7 @@ func (r *Router) resendToNewRelays() {
 
 func (r *Router) takeResendBudget(sent recentSend) bool {
 	return sent.batches == nil || r.mesh.FindMember(sent.relay) == nil ||
-		r.resendBudget.TryCharge(r.env.Clock.GetMonotonic(), countBytes(sent.batches), resendBytesPerSecond)
+		r.resendBudget.TryCharge(r.env.Clock.GetMonotonic(), sent.batchBytes, resendBytesPerSecond)
 }
 
 // shouldReconsider reports whether sent goes again if the choice of its relay has changed. Any relay that

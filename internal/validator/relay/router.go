@@ -69,8 +69,9 @@ type Router struct {
 	collector collectorState
 	carrier   carrierState
 	backup    backupState
-	votes     voteState
 	direct    directExchange
+	// aggregations is this validator's work as a relay of votes.
+	aggregations []*voteAggregation
 	// recentSends holds the requests of the last resendWindow, oldest first.
 	recentSends  []recentSend
 	resendBudget component.Budget
@@ -103,7 +104,9 @@ func (r *Router) SetTip(view component.View) {
 	}
 	r.height = view.Height
 	r.reportLateVoters()
-	r.votes.prune(view.Height)
+	r.aggregations = slices.DeleteFunc(r.aggregations, func(a *voteAggregation) bool {
+		return a.height < r.height && len(a.unsent) == 0
+	})
 	maps.DeleteFunc(r.requests.proposalCounts, func(p proposalRequest, _ int) bool { return p.ballot.Height <= r.height })
 	maps.DeleteFunc(r.direct.endTimes, func(_ string, endTime time.Duration) bool { return endTime <= view.Now })
 }

@@ -273,7 +273,7 @@ func TestForgedAndFutureVotesOfOneMemberDoNotDisplaceItsNeighbours(t *testing.T)
 	for round := range int32(10 * maxAggregations) {
 		sendAsFaulty(buildPrevote(faulty, round+1))
 	}
-	require.LessOrEqual(t, len(m.routers[localRelay].votes.aggregations), maxAggregations)
+	require.LessOrEqual(t, len(m.routers[localRelay].aggregations), maxAggregations)
 	m.runFor(20 * time.Millisecond)
 	require.Equal(t, []int{faulty, 2}, slices.Collect(m.listReceivedVoters(remoteRelay).IterateIndexes()))
 }

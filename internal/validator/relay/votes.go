@@ -36,16 +36,6 @@ type voteAggregation struct {
 	reportedCount  int // The voters at height that the local site has been told of.
 }
 
-type voteState struct {
-	aggregations []*voteAggregation
-}
-
-func (s *voteState) prune(decidedHeight uint64) {
-	s.aggregations = slices.DeleteFunc(s.aggregations, func(a *voteAggregation) bool {
-		return a.height < decidedHeight && len(a.unsent) == 0
-	})
-}
-
 // sendVote sends this validator's vote to its site's relays.
 func (r *Router) sendVote(vote chain.Vote) {
 	votes := wire.NewSingleVote(vote)
@@ -72,7 +62,7 @@ func (r *Router) handleVotes(message *wire.Relayed, votes *wire.Votes) {
 		r.sendToLocalRelay(wire.HopDistribute, message.Path, votes)
 		return
 	}
-	a := r.votes.findAggregation(votes.Ballot, message.Path, r.height)
+	a := r.findAggregation(votes.Ballot, message.Path)
 	if a == nil {
 		return
 	}
@@ -116,31 +106,29 @@ func isEarlyBundleCount(voteCount, memberCount int) bool {
 	return voteCount == (memberCount+5)/6 || voteCount == memberCount*3/4
 }
 
-func (s *voteState) findAggregation(ballot chain.Ballot, path uint8, decidedHeight uint64) *voteAggregation {
-	for _, a := range s.aggregations {
+func (r *Router) findAggregation(ballot chain.Ballot, path uint8) *voteAggregation {
+	for _, a := range r.aggregations {
 		if a.height == ballot.Height && a.round == ballot.Round && a.step == ballot.Step && a.path == path {
 			return a
 		}
 	}
-	if ballot.Height < decidedHeight || ballot.Height > decidedHeight+aggregationHeightRange {
+	if ballot.Height < r.height || ballot.Height > r.height+aggregationHeightRange {
 		return nil
 	}
 	a := &voteAggregation{height: ballot.Height, round: ballot.Round, step: ballot.Step, path: path}
-	s.aggregations = append(s.aggregations, a)
-	if len(s.aggregations) > maxAggregations {
+	r.aggregations = append(r.aggregations, a)
+	if len(r.aggregations) > maxAggregations {
 		// Drop the aggregation with the fewest voters from this site: a faulty validator's has at most its own.
-		evicted := slices.MinFunc(s.aggregations[:maxAggregations], func(a, b *voteAggregation) int {
+		evicted := slices.MinFunc(r.aggregations[:maxAggregations], func(a, b *voteAggregation) int {
 			return cmp.Or(a.localVoters.CountIndexes()-b.localVoters.CountIndexes(), int(b.round-a.round))
 		})
-		s.aggregations = slices.DeleteFunc(s.aggregations, func(other *voteAggregation) bool {
-			return other == evicted
-		})
+		r.aggregations = slices.DeleteFunc(r.aggregations, func(other *voteAggregation) bool { return other == evicted })
 	}
 	return a
 }
 
 func (r *Router) flushVotes(now time.Duration) {
-	for _, a := range r.votes.aggregations {
+	for _, a := range r.aggregations {
 		if len(a.unsent) == 0 || !r.env.HasReached(now, a.deadline) {
 			continue
 		}
@@ -156,7 +144,8 @@ func groupVotes(votes []chain.Vote) (groups []*chain.Certificate) {
 	for _, vote := range votes {
 		index := slices.IndexFunc(groups, func(group *chain.Certificate) bool { return group.Ballot == vote.Ballot })
 		if index < 0 {
-			index, groups = len(groups), append(groups, &chain.Certificate{Ballot: vote.Ballot})
+			index = len(groups)
+			groups = append(groups, &chain.Certificate{Ballot: vote.Ballot})
 		}
 		groups[index].Signers.Set(vote.Validator)
 		groups[index].Signatures = append(groups[index].Signatures, vote.Signature)
@@ -167,7 +156,7 @@ func groupVotes(votes []chain.Vote) (groups []*chain.Certificate) {
 // DeliverQuorums sends the local site each quorum for which this validator is a relay. If the votes are split, it sends
 // all of them, and again as more arrive. findTally returns nil for a height that is not in flight.
 func (r *Router) DeliverQuorums(findTally func(height uint64) *consensus.Machine) {
-	for _, a := range r.votes.aggregations {
+	for _, a := range r.aggregations {
 		tally := findTally(a.height)
 		if tally == nil || a.isDelivered || !tally.HasAnyQuorum(a.round, a.step) {
 			continue
@@ -198,7 +187,7 @@ func (r *Router) reportVoters(a *voteAggregation) {
 // reportLateVoters tells the local site of the votes that arrived after their height was decided. A far
 // site that no quorum needs would otherwise count as absent.
 func (r *Router) reportLateVoters() {
-	for _, a := range r.votes.aggregations {
+	for _, a := range r.aggregations {
 		if a.height < r.height && a.isDelivered && a.step == chain.StepPrecommit && a.path == pathFastest {
 			r.reportVoters(a)
 		}
@@ -207,7 +196,7 @@ func (r *Router) reportLateVoters() {
 
 // ListVoters returns the validators whose votes at height this validator has seen as a relay.
 func (r *Router) ListVoters(height uint64) (voters chain.Bitmap) {
-	for _, a := range r.votes.aggregations {
+	for _, a := range r.aggregations {
 		if a.height == height {
 			for validator := range a.voters.IterateIndexes() {
 				voters.Set(validator)

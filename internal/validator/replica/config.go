@@ -66,7 +66,7 @@ type Environment struct {
 	RunAsync func(job func() (completion func()))
 	// OnCommit is called for each block, in order, once it is synced and applied. It must not block.
 	OnCommit func(*chain.CommittedBlock)
-	// OnEpochs names the current epoch, then the neighbouring ones whose validators are also peers.
+	// OnEpochs names the current epoch, then the adjacent ones whose validators are also peers.
 	OnEpochs func(epochs ...*chain.Epoch)
 	// IsLegacyPeer, if not nil, reports whether a connected peer implements only peer protocol 1.
 	IsLegacyPeer func(name string) bool

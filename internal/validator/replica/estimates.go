@@ -27,7 +27,7 @@ func (c *components) getEstimates(view component.View, env *component.Environmen
 	estimates := Estimates{
 		Lateness: env.GetLateness(), SchedulingDelay: env.GetPeakSchedulingDelay(), ProbeMargin: table.GetMargin(),
 		BlockInterval: c.pipeline.GetBlockInterval(), MarkedSignerCount: c.pool.CountMarkedSigners(view.Now),
-		PenalizedCount: c.penalties.CountPenalized(),
+		PenalizedCount: c.selector.Penalties.CountPenalized(),
 	}
 	for _, p := range table.ListPeers() {
 		if p.IsPoorSource(view.Now) {

@@ -223,7 +223,7 @@ func (r *Replica) handleConsensusMessage(sender peers.Source, message wire.Messa
 		r.peers.RecordQuorum(r.getView(), sender.Peer, message.Certificate)
 		err = r.pipeline.HandleVotes(r.getView(), sender, message, arrivalMs)
 	case *wire.Skip:
-		err = r.pipeline.HandleSkip(r.getView(), sender, message)
+		err = r.selector.HandleSkip(r.getView(), sender, message)
 	case *wire.Evidence:
 		ownVotes, err = r.pipeline.HandleEvidence(r.getView(), sender, message.Evidence)
 	}

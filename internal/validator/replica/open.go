@@ -101,7 +101,7 @@ func (r *Replica) startComponents() error {
 	pool.CreditOptions = options.Credit
 	selector := proposers.NewSelector(r.env, r.peers, r.config.Keys)
 	r.components = components{
-		log: log, voter: r.voter.Renew(), pool: pool, penalties: selector.Penalties,
+		log: log, voter: r.voter.Renew(), pool: pool, selector: selector,
 		admission: batches.NewAdmission(r.env, pool), receiver: batches.NewReceiver(r.env, pool),
 		reporter: batches.NewReporter(r.env, pool),
 		router:   relay.NewRouter(r.env, r.peers.Mesh, options.Relay),

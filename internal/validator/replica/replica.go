@@ -38,7 +38,7 @@ type components struct {
 	router     *relay.Router
 	reporter   *batches.Reporter
 	pipeline   *pipeline.Pipeline
-	penalties  *proposers.Penalties
+	selector   *proposers.Selector
 	downloader *catchup.Downloader
 	snapshots  *catchup.Snapshots
 }
@@ -72,7 +72,8 @@ type Replica struct {
 // getView returns the view for the next call of a component.
 func (r *Replica) getView() component.View {
 	view := r.log.GetView(r.now)
-	view.IsStopping, view.IsSuspended = r.stopDeadline.IsSet(), r.snapshots.IsSuspended() || r.hasForked()
+	view.IsStopping = r.stopDeadline.IsSet()
+	view.IsSuspended = r.snapshots.IsSuspended() || r.hasForked()
 	view.Fence = r.voter.Rejoin.GetFence(view)
 	return view
 }
@@ -209,10 +210,7 @@ func (r *Replica) appendDecision(decision *commitlog.Decision) {
 		r.env.RecordFailure(err)
 		return
 	}
-	broadcast := r.admission.RecordCommit(r.getView(), batches.Commit{
-		BatchIDs: decision.Block.BatchIDs, BatchBytes: decision.BatchBytes, TimeMs: decision.TimeMs,
-		Batches: decision.Block.Batches, Delay: decision.Delay,
-	})
+	broadcast := r.admission.RecordCommit(r.getView(), decision.Block.Batches, decision.Delay)
 	r.downloader.RecordDecision(decision.Height, decision.BatchBytes)
 	r.moveWindow()
 	r.sendBatches(broadcast)

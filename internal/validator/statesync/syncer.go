@@ -101,8 +101,8 @@ func (s *Syncer) Advance(now time.Duration, minHeight uint64, sources []blocksyn
 	return nil, nil
 }
 
-// TrustChanges takes the epoch changes of the block log, which may have grown since NewSyncer. Unless offers have proved
-// the same ones, it forgets those offers: they may rest on keys that the validator has since seen leave.
+// TrustChanges takes the epoch changes of the block log, which may have grown since NewSyncer. Unless offers have
+// proved the same ones, it forgets those offers: they may rest on keys that the validator has since seen retired.
 func (s *Syncer) TrustChanges(stored []chain.EpochChange) (err error) {
 	if slices.ContainsFunc(stored, func(change chain.EpochChange) bool {
 		return s.offerVerifier.history.GetAt(change.Epoch.StartHeight).GetHash() != change.Epoch.GetHash()

@@ -204,7 +204,7 @@ func (v *Voter) signRemotely(view component.View) {
 	}
 }
 
-// awaitsParentV1 reports whether the message would pass a round of protocol 1 before its parent's certificate is synced.
+// awaitsParentV1 reports whether m would pass a round of protocol 1 before its parent's certificate is synced.
 // After a crash the signer would then hold a round that no rejoin answer of that protocol can express.
 func (m *queuedMessage) awaitsParentV1(view component.View) bool {
 	passesRound := m.Vote.Step == chain.StepPrecommit || m.Vote.Round > 0

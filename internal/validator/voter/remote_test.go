@@ -184,7 +184,7 @@ func TestStandbyGivesNoAnswerThatCannotHoldItsPassedRounds(t *testing.T) {
 	}
 }
 
-// One peer answers, and may lie. The other does not answer, and its frames name the local height.
+// One peer answers, and may be faulty. The other does not answer, and its frames name the local height.
 func TestInAStallAPeerWithALostLogConfirmsTheHeightButAStandbyDoesNot(t *testing.T) {
 	for name, test := range map[string]struct {
 		probe       *wire.Probe

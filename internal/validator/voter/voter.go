@@ -70,7 +70,7 @@ type queuedMessage struct {
 	signingSequence signer.Sequence
 }
 
-// Open opens the signing log. The voter signs nothing until Rejoin.Start has been called and has succeeded.
+// Open opens the signing log. The voter signs nothing until Rejoin.StartAttempt has led to a fence.
 func Open(env *component.Environment, fs disk.FS, config Config) (*Voter, error) {
 	config.Signer.IsReplica = env.RemoteSigner != nil
 	log, err := signer.Open(fs, env.ChainID, config.Signer)

@@ -6,7 +6,7 @@ import (
 )
 
 // PeerProtocol is the version of the set of messages. It is independent of the chain's protocol version. Releases up to
-// 0.2.0 implement version 1, and drop a whole frame that holds a message of this file.
+// 0.2.0 implement version 1, and drop a whole frame that holds a message of version 2.
 const PeerProtocol = 2
 
 // The message types of peer protocol 2.
@@ -55,7 +55,7 @@ func (*Pull) GetType() Type { return TypePull }
 // EncodeTo implements Message.
 func (m *Pull) EncodeTo(w *codec.Writer) { putShortIDs(w, m.ShortIDs) }
 
-// DirectRequest asks the receiver for a direct copy of its own votes and proposals at the next heights.
+// DirectRequest asks the receiver for a direct copy of its own votes and proposals, for a few seconds.
 type DirectRequest struct{}
 
 // GetType implements Message.

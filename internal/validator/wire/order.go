@@ -9,8 +9,8 @@ func init() {
 	registerReader(TypeOrder, func(r *codec.Reader) *Order { return &Order{readCompactBlock(r)} })
 }
 
-// Order is a block that the sender has selected and has yet to execute. The header's operation count, results root,
-// state hash and next epoch hash are zero. It is an unsigned hint for the next proposer, and nobody votes on it.
+// Order is a block that the sender has selected and has yet to execute. The header's parent hash, operation count,
+// results root, state hash and next epoch hash are zero. It is an unsigned hint for the next proposer.
 type Order struct{ *CompactBlock }
 
 // GetType implements Message.

@@ -209,22 +209,16 @@ func (n *Network) commitBlockAt(timeMs int64, extraBatches []*chain.Batch) *chai
 	n.pool.Update(batchIDs, header.TimeMs)
 	n.poolMutex.Unlock()
 
-	input, epoch := ledger.Input{
-		Height:  header.Height,
-		TimeMs:  header.TimeMs,
-		Batches: batches,
-	}, n.history.GetAt(
-		header.Height,
-	)
+	epoch := n.history.GetAt(header.Height)
+	input := ledger.Input{Height: header.Height, TimeMs: header.TimeMs, Batches: batches}
 	execution, err := n.ledger.Execute(nil, input)
 	require.NoError(n.t, err)
-	header.DataHash, header.OperationCount, header.ResultsRoot = chain.ComputeDataHash(
-		batchIDs,
-		nil,
-	), len(
-		execution.Results,
-	), execution.Tree.GetRoot()
-	header.StateHash, header.EpochHash, header.NextEpochHash = execution.StateHash, epoch.GetHash(), execution.NextEpoch.GetHash()
+	header.DataHash = chain.ComputeDataHash(batchIDs, nil)
+	header.OperationCount = len(execution.Results)
+	header.ResultsRoot = execution.Tree.GetRoot()
+	header.StateHash = execution.StateHash
+	header.EpochHash = epoch.GetHash()
+	header.NextEpochHash = execution.NextEpoch.GetHash()
 	require.NoError(n.t, n.ledger.Commit(execution, header))
 	n.parent = header
 	var nextEpoch *chain.Epoch
