@@ -102,6 +102,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [release-faults](release-faults.md) | Do the regression tests fail on the release that had the fault? |
 | [review](review.md) | What did two reads of the changes since release 0.1.0 find? |
 | [second-reading](second-reading.md) | Are the unread consensus changes safe, and are the changed tests as strict? |
+| [maintainer-read](maintainer-read.md) | What did a read of the validator, storage, server and simulator before 0.3.0 find? |
 | [library-assumptions](library-assumptions.md) | Do the kernel and the libraries promise what safety needs? |
 | [separate-machine-faults](separate-machine-faults.md) | Do receipts survive real power loss and replaced machines? |
 | [benchmark-design](benchmark-design.md) | How does the benchmark load, observe and audit a network? |

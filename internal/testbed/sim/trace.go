@@ -33,9 +33,9 @@ func describeMessage(message wire.Message) string {
 	case *wire.Order:
 		return "order of " + describeHeader(message.Header)
 	case *wire.Manifest:
-		return "manifest of " + describeHeader(message.Manifest.Header)
+		return "manifest of " + describeHeader(message.Header)
 	case *wire.ConflictingCommit:
-		return "conflicting commit of " + describeHeader(message.Commit.Header)
+		return "conflicting commit of " + describeHeader(message.Header)
 	case *wire.Fork:
 		return fmt.Sprintf("fork of %s and %s", describeHeader(message.First.Header), describeHeader(message.Second.Header))
 	}

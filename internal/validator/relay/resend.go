@@ -89,10 +89,3 @@ func (r *Router) shouldReconsider(sent recentSend) bool {
 	}
 	return sent.relay == component.NoValidator || !r.mesh.IsAlive(sent.relay)
 }
-
-func (r *Router) forgetOldSends(now time.Duration) {
-	for len(r.recentSends) > 0 && r.recentSends[0].sentAt+resendWindow < now {
-		r.recentSends[0] = recentSend{}
-		r.recentSends = r.recentSends[1:]
-	}
-}

@@ -113,7 +113,10 @@ func (r *Router) SetTip(view component.View) {
 
 // Advance sends the bundles that are due, and again what a failed relay may not have passed on.
 func (r *Router) Advance(now time.Duration) {
-	r.forgetOldSends(now)
+	for len(r.recentSends) > 0 && r.recentSends[0].sentAt+resendWindow < now {
+		r.recentSends[0] = recentSend{}
+		r.recentSends = r.recentSends[1:]
+	}
 	if r.revision != r.mesh.GetRevision() {
 		r.revision = r.mesh.GetRevision()
 		r.resendToNewRelays()
