@@ -1,6 +1,7 @@
 package commitlog
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,8 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
+	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/validator/component/componenttest"
 	"github.com/wickerline/wickerline/internal/validator/event"
 )
@@ -138,6 +141,25 @@ func TestRestartReplaysDecidedBlocksAndKeepsTheSavedUndecidedOne(t *testing.T) {
 	require.Equal(t, blocks[1].BatchIDs, f.log.FindStoredBlock(2, lockedHash).BatchIDs)
 	f.decideBlocks(blocks[1])
 	require.Nil(t, f.log.FindStoredBlock(2, lockedHash))
+}
+
+func TestReplayStopsAtADamagedRestoredBlockInAGap(t *testing.T) {
+	f := newFixture(t)
+	f.decideBlocks(f.BuildChain(f.SignBatch(0, "decided"))...)
+	f.RunJobs()
+	require.NoError(t, f.log.Store.SkipTo(store.Skip{Height: 2}))
+	require.NoError(t, f.log.Store.RestoreBlocks(2, []store.StoredBlock{{Block: []byte("restored")}}))
+	require.NoError(t, f.log.Close())
+	path := fmt.Sprintf("%s/restored/%020d-%020d", store.Directory, 2, 2)
+	content, err := disk.ReadFile(f.Disk, path)
+	require.NoError(t, err)
+	content[len(content)-1] ^= 1
+	require.NoError(t, disk.ReplaceFile(f.Disk, path, content))
+
+	f.openLog()
+	require.EqualValues(t, 1, f.log.GetApplied().Height)
+	_, err = f.log.Store.ReadBlock(2)
+	require.ErrorIs(t, err, store.ErrDamaged)
 }
 
 func TestBlockLogBelowAHeightThatWasAppliedIsALoss(t *testing.T) {

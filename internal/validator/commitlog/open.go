@@ -124,7 +124,7 @@ func (s *Storage) discardCheckpoint() error {
 	return s.openFiles()
 }
 
-// New applies the stored blocks above the ledger's height, until one is pruned or skipped, and returns the chain that
+// New applies the stored blocks above the ledger's height, until one is unavailable, and returns the chain that
 // ends at the ledger's last block. No sync of storage may be running.
 func New(storage *Storage) (*Log, error) {
 	epochs, err := storage.Store.BuildEpochHistory(storage.genesis)
@@ -151,7 +151,8 @@ func New(storage *Storage) (*Log, error) {
 func (l *Log) replayBlocks() error {
 	baseHeight, storedHeight := l.Store.GetRange()
 	for height := l.Ledger.GetHeight() + 1; height >= baseHeight && height <= storedHeight; height++ {
-		if err := l.replayBlock(height); errors.Is(err, store.ErrSkipped) {
+		// Opening the store has verified the segments, so the damaged block is a restored one in a gap.
+		if err := l.replayBlock(height); errors.Is(err, store.ErrSkipped) || errors.Is(err, store.ErrDamaged) {
 			break
 		} else if err != nil {
 			return fmt.Errorf("replay block %d: %w", height, err)
