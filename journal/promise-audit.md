@@ -463,3 +463,59 @@ clearly more harm than `drop`, so none was kept. Each cell has the p99 in ms of 
 
 The last one is slow to simulate because it costs real CPU, which the simulator does not charge. 39 firms keep 58,500 entries alive, and
 every round of reports scans them: 4 ms of each 50 on a busy machine, and 10 ms on a hub. That is bounded, and was left.
+
+### Runs
+
+All ran on 4 to 6 cores of a shared machine, at a load average of 40 to 155, with 4 to 13 validators.
+
+| Commit | Seed | Passed | Submissions | Longest wait for a receipt; until all signed | Not passed |
+|---|---|---|---|---|---|
+| `2f0635f`, before the additions | 701 | 2 of 5 | Not counted | Not counted | Progress, in `quorum-wan`, `wan-13` and `signers-wan` |
+| `e3635d7` | 701 | 20 of 21, those three included | 1,793,114 | 20.2 s; 20.9 s | `quorum`: a mistake of the audit |
+| `9290f32` | 702 | 15 of 16 | 1,786,531 | 12.3 s; 14.0 s | Progress, in `backlog-wan` |
+| `c746589`, after the last change of timing | 801 | 17 profiles | 1,097,850 | 14.6 s; 20.9 s | Progress, in the first attempts of `rollback-wan`, `governance` and `censors-wan` |
+
+**No completed run violated a check of safety.** The failures of progress are attributed to a lack of CPU:
+
+- The first three ran together at a load average of up to 155. Prevotes followed their proposal by up to 2.5 s, and one receipt took 45.2 s.
+- `backlog-wan` shared six cores with another profile, and took 108 s to a receipt. Alone on them, with the earlier workload, `49f935c` took 21.3 s
+  and `7903b98` 21.2 s. The profile was not repeated with preconditions in its workload.
+- The last three began to fail when 120 other validators started on the machine. Three of their processes had run for 15 s each, and waited
+  for a core for over 400 s. Two were ended before their checks, after 57 and 60 s for a recovery. All three then passed one at a time with the same seed.
+
+In `quorum`, whose retention is 20 s, a retry got the documented permanent refusal of a batch that is too old, which the audit did not expect. It now
+accepts that one refusal for an operation older than the retention, and still needs a receipt for the ID.
+
+The 17 runs of `c746589` held 12,232 blocks, 232 recoveries and 798 starts. The other 18 profiles, among them every one with a backlog, a high rate
+or more than 13 validators, did not run on it. On `e64a0ed`, after a refactoring and one fix of the replay, the five tests of
+`go test` passed.
+
+| Promise | Evidence |
+|---|---|
+| 1. One block per height | Every hash from every source, 36,694 streamed blocks included |
+| 2. Only a certificate saves a transfer | Every receipt is in the chain; 154,788 lookups. Not a power loss |
+| 3. Increasing heights | 153,600 heights |
+| 4. No conflicting votes; catch-up first | 202,643 votes, 947 of them by standbys or duplicates |
+| 5. Progress | The table above |
+| 6. One outcome; conservation | 47,476 repeats, 4,747 conflicts, 105,666 lists of balances; 8,029 holds, 8,988 returns and 3,854 groups; 27,152 failed preconditions and 1,024 daily limits. 16,000 payments that two machines imported were paid once |
+| 7. Inclusion; no exhaustion | 150 blocks of censors, and 556,260 flooded operations. The victim's 440 transfers waited at most 1.5 s, and 8.8 s with both censors and a full flood among 13 validators |
+
+### Second reading of changed tests
+
+| Test or checker | Result |
+|---|---|
+| The importer model's check of `conflict` | Looser, and rightly: it skips a payment only if another machine may have had it in flight and it was unpaid at the validation. The check of double payments is unchanged, and now meets concurrent machines |
+| `TestPreparedPaymentCannotSettleAfterAChangedCopyHas` | Stricter: it asserts the refusal, and the earlier rejection without the precondition |
+| The base in the store's power-loss test | Stricter by one height after a skip of one |
+| The chained-precommit checker | Below the log's floor it now takes a release of the parent's precommit as proof. That was a false violation, and nothing is accepted without a release |
+| The lock of a late vote; the minimal quorum | Stricter: only a superseded process is exempt, and no known peer is kept alive |
+| `startJoiner` | As strict: it waits for the installation, and has the same assertions |
+| `TestDamagedLedgerAfterPruningIsReplacedInAStall` | While the damage lasts, the checkers of retention and of failed reads are off for that machine. It asserts the exit and the block log itself |
+| The order's case "other parent", removed | An order no longer has a parent hash. A new test covers a false order and the second selection |
+| Vector generators with depth 6; consensus scripts with round 8 for 3, and evidence before the vote | As strict |
+| Crossings of a large batch | Looser by design: two in place of one. One is asserted under high load and with one path |
+| A silent relay under high load | No longer covered in `relay`: there is no backup then, and delivery depends on pulls |
+| The bulk lane; pulls by a hub | As strict for the new rules, with tests of the opposite cases |
+| `TestReplacedProposerCannotRaceLaterInItsRun`; the wait for a silent site | Removed or inverted with their mechanisms. No unit test bounds that race now |
+| `test/flood` | The same assertions. The simulator's padded transfer weighs less in the quotas, so it floods no less |
+| `test/latency` | Two tests were added, and no limit changed |
