@@ -14,6 +14,40 @@ All runs have seed 1 and the reference network, on a 32-vCPU EPYC guest. Figures
 
 *Steal* is the time for which the guest's cores waited for the host.
 
+## Result
+
+Every scenario once at full length, at ee58d9b, on the busy machine. Steal is the mean and the maximum of `vmstat`'s samples during the load.
+
+| Scenario | Covered p50 / p99 | p99 of all rows | Pending | Violations | Vote and proposal messages per height | Cores | Steal, % |
+|---|---|---|---|---|---|---|---|
+| `steady` | 658 / 1,344 | 1,344 | 0 | 0 | 1,899 | 0.16 | 22 / 35 |
+| `burst` | 1,071 / 6,370 | 6,370 | 0 | 0 | 2,032 | 0.17 | 20 / 29 |
+| `restarts` | 806 / 3,739 | 3,739 | 0 | 0 | 1,965 | 0.16 | 23 / 39 |
+| `restarts-together` | 570 / 1,627 | 1,627 | 0 | 0 | 1,473 | 0.15 | 4 / 10 |
+| `crawl-site` | 591 / 1,553 | 119,034 | 0 | 0 | 1,385 | 0.16 | 1 / 13 |
+| `crawl-link` | 1,061 / 3,807 | 3,807 | 0 | 0 | 2,070 | 0.17 | 21 / 40 |
+| `lossy` | 973 / 4,330 | 4,330 | 0 | 0 | 1,939 | 0.16 | 20 / 39 |
+| `partition` | 487 / 662 | 128,777 | 0 | 0 | 4,634 | 0.09 | 10 / 42 |
+| `late-proposal` | 2,002 / 27,275 | 58,009 | 0 | 0 | 3,926 | 0.11 | 22 / 53 |
+| `freeze` | 789 / 2,120 | 2,120 | 0 | 0 | 1,861 | 0.15 | 28 / 44 |
+| `patch-day` | 1,118 / 4,793 | 4,793 | 0 | 0 | 1,812 | 0.16 | 21 / 40 |
+| `site-outage` | 1,187 / 4,030 | 35,730 | 0 | 0 | 1,833 | 0.16 | 29 / 46 |
+| `random-faults` | 686 / 7,103 | 18,691 | 0 | 0 | 1,977 | 0.17 | 7 / 20 |
+
+No run left a row pending or had a violation. **Most missed their latency target**: `steady`, `burst` (against the release's quiet runs) and
+seven fault scenarios besides `late-proposal`. In all but `random-faults` the host took a fifth of the machine or more. Those runs were not repeated.
+The covered rows of `partition` all precede the cut. Other runs suggest that steal explains the misses, but only three scenarios have quiet
+runs at full length:
+
+| Scenario | Covered p99 | Run |
+|---|---|---|
+| `random-faults` | 1,483, 1,239, 1,351 | Quiet, ee58d9b. 7903b98 gave 7,017 (much steal), 1,387, 1,330, with 9% more CPU |
+| `burst`, `late-proposal` | [Below](#burst-against-the-release) | Quiet |
+| `steady` | About 660 to 700 in most seconds | Only the seconds before other scenarios' faults |
+| `lossy`, `freeze`, `site-outage`, `crawl-link` | 1,312, 1,231, 1,145, 782 | Busy, faults of 20 s, 45e3858 |
+| `patch-day` | 836 | Busy, a fault of 20 s, 3ae4c9a |
+| `restarts` | None | |
+
 ## The machine decides more than the code
 
 | Busy, at 7903b98 | Steal of 10 to 15%, no priority | No steal, priority |
@@ -102,6 +136,14 @@ transfers to the busiest firm until the load ends. Release 0.1.0 loses more bloc
 These steps are within the noise of single runs; I expected 4 s from the last. Its unit test shows the bias, 5% of the fair share before.
 Some blocks still leave 5 to 10% unused in a backlog, and a half while only the busiest firm drains. Proposers without reports explain
 the blocks after a failed round; the others were not traced.
+
+| Quiet, full length | p99, s | p50, s | Pending rows | Vote and proposal messages per height |
+|---|---|---|---|---|
+| 0.1.0 | 66.6, 68.1, infinite | 12.3, 10.9, 10.6 | 0, 1,885, 8,399 | 14,679, 13,051, 13,202 |
+| 3d4407d | 53.4, 54.6, 55.7 | 3.1, 2.8, 3.4 | 0 | 3,022, 2,659, 2,367 |
+
+The release was 10 s slower here than in the first comparison, and the new runs are below both of its sets. Their covered p99 is 20 to 24 s,
+since the busiest firm still has its backlog when coverage resumes.
 
 ## The wrong balances
 
