@@ -94,6 +94,8 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | **Testing and measuring** | |
 | [simulator](simulator.md) | What does the simulator model, and what did it find? |
 | [feature-swarm](feature-swarm.md) | How do random seeds reach faults that need several features at once? |
+| [strategy-sweep](strategy-sweep.md) | Which strategies of faulty members still exceed their limits? |
+| [figures-before-0.3.0](figures-before-0.3.0.md) | What do separate machines show of the new data path, an upgrade, power loss and a long run? |
 | [unknown-peers](unknown-peers.md) | How does a validator that knows no running firm find one? |
 | [latency-simulator](latency-simulator.md) | How well does simulated latency match real processes, and at what cost? |
 | [event-loop-timer](event-loop-timer.md) | Why did a restarted quorum sleep, and how is the real event loop tested? |

@@ -146,9 +146,9 @@ such a series, of 1 to 2.5 s each. The other four sites then decide heights 58 t
 proposals, batches and certificates. A commit gap of 3.2 s follows, probably because the quorum needs a validator of those sites, or because
 the next proposers are there. The trace was not read beyond height 66.
 
-### Latency tests that fail
+### Latency tests that failed
 
-Two of the eight-seed tests fail, with their limits unchanged, and so CI does not run `make test-latency` yet.
+At that commit two of the eight-seed tests failed. [Cheaper rounds](faulty-rounds.md) and [backup carriers](backup-carriers.md) later made them pass.
 
 - `mute` with 7 of 24 firms reaches 5.08 in seed 5, against 5: again a series of split prevotes.
 - Three dropping firms of twelve reach 2.17 and 2.48 in seeds 1 and 7, against 2. Ten seeds had stayed below 2 before hubs reported for their sites.

@@ -163,11 +163,18 @@ After those fixes, while consensus timing and the data path kept changing:
 | Soon after 48caf94, 11,400,000 | 87,000 | 2: a panic that this commit had introduced |
 | 5d72514, 11,600,000 | 122,000 | 0 |
 | 57724aa, 11,800,000 | 51,000, when it was last read | 0 |
+| 8629df8, 19,000,000 | 100,000 | 1: a validator that could not start again |
+| 10a9108, 19,200,000 | 102,000 | 0 |
 
 The panic needed a duplicate instance to be found in the turn that decided the height: the driver stopped signing at a height that the
 pipeline had just dropped. 5d72514 has the fix and a script. Each sweep ran in twelve parts of consecutive seeds, 16,000 apart, and was
 stopped when newer code was ready, after the current thousand seeds. Seed 11,762,556, with 120 validators of which many equivocate, passes but takes
 five minutes and over 5 GB.
+
+In seed 19,057,118 a snapshot left a gap, the backfill filled it, and then both the ledger's checkpoint and a fetched block were damaged. A start
+verified the segments and the fetched blocks below them, but not those in a gap, so every replay ended the process. The chain went on without
+that validator. A replay now stops there as it does at an empty gap (10a9108). The last sweep had 25 parts, 5,000 seeds apart, and was stopped
+once 102 of its 125 thousands had ended.
 
 One seed of the first sweep ran for minutes. Faulty firms held exactly a third of stake and abstained far ahead, so an honest validator passed
 thousands of rounds at network speed. Progress is not promised there.
