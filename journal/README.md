@@ -34,6 +34,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [chained-precommits](chained-precommits.md) | May a height precommit before its parent is decided, and how fast should blocks follow? |
 | [failed-rounds](failed-rounds.md) | What does a lost block cost the heights built on it? |
 | [faulty-rounds](faulty-rounds.md) | Why did a faulty third, a slow link or a large block make rounds slow? |
+| [remaining-tails](remaining-tails.md) | Why do three simulator seeds miss their latency limits, and which fixes were tried? |
 | [round-fence](round-fence.md) | How does a rolled-back validator vote in a stall without signing twice? |
 | [forks](forks.md) | What should a validator do beyond the fault limit? |
 | [verified-certificates](verified-certificates.md) | How did a cache fork the chain, and what makes that impossible? |
