@@ -152,3 +152,8 @@ the search of the blocks for pending rows was skipped. The model then lacked tho
 as wrong. A test of the merge reproduces that. The audit now gets the first height that was not searched. From there on it compares no
 outcome or balance with the model, and reports their number as `incomplete`, which still fails the run. Retries, positions and the
 supply are checked at every height.
+
+## `steady` on a quiet machine
+
+Three alternating runs of 20 s, p50 / p99 in ms: ab145b0 gave 510 / 767, 505 / 677 and 500 / 666 with 0.16 cores per validator, and 2ddda01 gave 529 / 726,
+514 / 685 and 516 / 700 with 0.20. The earlier ca6c4e9 had given 485 / 642 on another guest, before the launcher's longer pace and batch gap.
