@@ -31,8 +31,10 @@ const (
 	// frameFormat takes the width. Chromium's window is at least 500 px wide, so the page gets its viewport from a frame.
 	frameFormat = `<!doctype html><iframe src="/" style="width: %dpx; height: 900px; border: 0"></iframe><pre></pre>
 <script>
-setTimeout(() => frames[0].document.querySelector("button")?.focus(), 1200);
-setTimeout(() => {
+// The times count from the frame's load. On a busy machine the browser's time advances before that.
+const runAfterLoad = (callback, delayMs) => addEventListener("load", () => setTimeout(callback, delayMs));
+runAfterLoad(() => frames[0].document.querySelector("button")?.focus(), 1200);
+runAfterLoad(() => {
   const view = frames[0], root = view.document.documentElement;
   const visible = [root, ...root.querySelectorAll("body *")].filter((element) => element.getClientRects().length);
   const isClipped = (element) => element.scrollWidth > element.clientWidth + 1 && !element.hasAttribute("tabindex") &&
@@ -88,7 +90,7 @@ func RenderPage(t testing.TB, handler http.Handler, width int) string {
 	}))
 	defer server.Close()
 	arguments := strings.Fields("--headless --disable-gpu --no-first-run --disable-background-networking " +
-		"--disable-component-update --disable-sync --hide-scrollbars --virtual-time-budget=2600 --dump-dom")
+		"--disable-component-update --disable-sync --hide-scrollbars --virtual-time-budget=10000 --dump-dom")
 	if os.Geteuid() == 0 {
 		arguments = append(arguments, "--no-sandbox")
 	}
