@@ -6,10 +6,12 @@ const (
 	ProtocolV1 = 1
 	// ProtocolV2 is the protocol of release 0.2.0.
 	ProtocolV2 = 2
-	// ProtocolV3 is the protocol on which new chains start. It changes only rules of the ledger.
+	// ProtocolV3 changes only rules of the ledger.
 	ProtocolV3 = 3
+	// ProtocolV4 is the protocol on which new chains start.
+	ProtocolV4 = 4
 	// LatestProtocolVersion is the highest version that this release implements.
-	LatestProtocolVersion = ProtocolV3
+	LatestProtocolVersion = ProtocolV4
 )
 
 // Protocol is the rules in which the versions differ. Code asks for a rule, never for a version number.
@@ -64,12 +66,18 @@ type Protocol struct {
 
 	// HasPaddedDetails makes clients pad the details that they encrypt. Validators check neither form.
 	HasPaddedDetails bool
+
+	// The rules from protocol 4 on.
+
+	// ChecksKeyPerOperation checks a batch's key and its role again after each change in the batch.
+	ChecksKeyPerOperation bool
 }
 
 var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
 	for version := range uint32(len(table)) {
 		isV2 := version >= ProtocolV2
 		isV3 := version >= ProtocolV3
+		isV4 := version >= ProtocolV4
 		table[version] = Protocol{
 			Version: version,
 
@@ -81,6 +89,8 @@ var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
 
 			HasPaymentRecords: isV3, FreezesHolds: isV3, HasFinalGroups: isV3, HasKeyControls: isV3,
 			HasQuotaRelief: isV3, HasPreconditions: isV3, HasPaddedDetails: isV3,
+
+			ChecksKeyPerOperation: isV4,
 		}
 	}
 	return table

@@ -241,14 +241,19 @@ func (l *Ledger) beginBlock(base *state, branch []*Execution, input Input) *bloc
 	return run
 }
 
-func (r *blockRun) executeBatch(batch *chain.Batch) {
-	batchRefusal := chain.ReasonNone
-	if !r.rules.HasPaymentKey(batch.Signer, batch.Key) {
-		batchRefusal = chain.ReasonUnknownKey
-	} else if batch.DeadlineMs < r.timeMs {
-		batchRefusal = chain.ReasonBatchExpired
+// checkBatchKey returns the role of the batch's key at this point of the block, or the reason to refuse its operations.
+func (r *blockRun) checkBatchKey(batch *chain.Batch) (role chain.KeyRole, refusal chain.Reason) {
+	switch {
+	case !r.rules.HasPaymentKey(batch.Signer, batch.Key):
+		refusal = chain.ReasonUnknownKey
+	case batch.DeadlineMs < r.timeMs:
+		refusal = chain.ReasonBatchExpired
 	}
-	role := r.rules.GetKeyRole(batch.Signer, batch.Key)
+	return r.rules.GetKeyRole(batch.Signer, batch.Key), refusal
+}
+
+func (r *blockRun) executeBatch(batch *chain.Batch) {
+	role, batchRefusal := r.checkBatchKey(batch)
 	buffers := &r.ledger.buffers
 	isUnconditional := batchRefusal == chain.ReasonNone && !role.IsRestricted() &&
 		prepared.GetEarliestCreationMs(batch) >= r.state.horizonMs &&
@@ -276,6 +281,10 @@ func (r *blockRun) executeBatch(batch *chain.Batch) {
 			result = r.executeOnce(batch, operation, buffers.contents[len(r.Results)])
 		}
 		r.Results = append(r.Results, result)
+		if operation.Kind == chain.KindGovern && result.IsApplied() && r.protocol.ChecksKeyPerOperation {
+			role, batchRefusal = r.checkBatchKey(batch)
+			isUnconditional = false
+		}
 	}
 }
 

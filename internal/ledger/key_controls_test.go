@@ -141,3 +141,43 @@ func TestKeyControlsNeedProtocolV3AndLeaveTheMemberRecordReadable(t *testing.T) 
 		[]chain.KeyRole{{}, {Limits: []chain.KeyLimit{{Currency: "EUR", MaxAmount: 5}}}, {IsReadOnly: true}},
 		member.Roles[:len(roles)])
 }
+
+// buildRevocation returns a vote that leaves firmA only its first key.
+func (h *harness) buildRevocation() chain.Operation {
+	return h.buildGovernance("revocation", nil, governance.Action{
+		Kind: governance.SetPaymentKeys, Name: firmA, PaymentKeys: []chain.PublicKey{testKeys[firmA][0].GetPublicKey()},
+	})
+}
+
+func TestChangeAppliesToTheKeyOfItsOwnBatch(t *testing.T) {
+	for _, test := range []struct {
+		name        string
+		version     uint32
+		buildChange func(*harness) chain.Operation
+		expected    chain.Reason
+	}{
+		{"revoked", chain.ProtocolV4, (*harness).buildRevocation, chain.ReasonUnknownKey},
+		{"replay of protocol 3", chain.ProtocolV3, (*harness).buildRevocation, chain.ReasonNone},
+		{"read-only", chain.ProtocolV4, func(h *harness) chain.Operation {
+			return h.buildRoleChange(firmA, 1, chain.KeyRole{IsReadOnly: true})
+		}, chain.ReasonUnknownKey},
+		{"screening-only", chain.ProtocolV4, func(h *harness) chain.Operation {
+			return h.buildRoleChange(firmA, 1, chain.KeyRole{IsScreeningOnly: true})
+		}, chain.ReasonNotAuthorized},
+		{"firm removed", chain.ProtocolV4, func(h *harness) chain.Operation {
+			return h.buildGovernance("removal", nil, governance.Action{Kind: governance.RemoveFirm, Name: firmA})
+		}, chain.ReasonUnknownKey},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			h := newSmallHarnessAt(t, test.version)
+			h.registerTestKeys()
+			role := chain.KeyRole{Limits: []chain.KeyLimit{{Currency: "EUR", MaxAmount: 10}}}
+			h.requireReason(chain.ReasonNone, firmA, h.buildRoleChange(firmA, 1, role))
+			batch := ledgertest.BuildUnsignedBatch(firmA, testKeys[firmA][1].GetPublicKey(), math.MaxInt64,
+				test.buildChange(h), h.buildTransfer("above the limit", 1000))
+			results := h.commitInput(Input{Batches: []*chain.Batch{batch}}).Results
+			require.True(t, results[0].IsApplied())
+			require.Equal(t, test.expected, results[1].Reason)
+		})
+	}
+}
