@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"strings"
@@ -41,6 +43,26 @@ type caller struct {
 	response *http.ResponseController
 	// connection carries this request, and possibly others of the same signer.
 	connection net.Conn
+	// streamBody is the body of an HTTP/2 request, and nil for HTTP/1.
+	streamBody io.Closer
+	// responseTimer is nil until beginResponse.
+	responseTimer *time.Timer
+}
+
+// discardRequest frees what an HTTP/2 connection has buffered of the request.
+func (c *caller) discardRequest() {
+	if c.streamBody != nil {
+		_ = c.streamBody.Close()
+	}
+}
+
+// beginResponse gives the client ioTimeout to read the rest of the response. A write deadline would not end a write
+// on an HTTP/2 connection whose socket is full.
+func (c *caller) beginResponse() {
+	if c.responseTimer == nil {
+		c.discardRequest()
+		c.responseTimer = time.AfterFunc(ioTimeout, c.closeConnection)
+	}
 }
 
 // closeConnection never blocks: it skips the TLS alert, which the client may not read.
@@ -63,47 +85,81 @@ func attachConnection(ctx context.Context, connection net.Conn) context.Context 
 
 func getCaller(ctx context.Context) *caller { return ctx.Value(callerContextKey{}).(*caller) }
 
-// admitRequests authenticates each request and holds its slots until its response is written.
+// admitRequests authenticates each request, and holds its slots until its handler returns.
 func (s *Server) admitRequests(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		refuse := func(refusal *apiv1.Refusal) { _ = s.errorWriter.Write(w, request, convertRefusal(refusal)) }
 		c, refusal := s.identifyCaller(request)
-		if refusal != nil {
-			refuse(refusal)
-			return
-		}
 		c.response = http.NewResponseController(w)
 		c.connection = request.Context().Value(connectionContextKey{}).(net.Conn)
-		writer := &meteredWriter{ResponseWriter: w, caller: c, memory: s.calls}
-		slots, slotName := &c.quota.concurrentRequests, "concurrent requests"
-		if bulkProcedures[request.URL.Path] {
-			slots, slotName = &c.quota.subscriptions, "subscriptions and large reads"
-			_ = c.response.SetWriteDeadline(time.Now().Add(ioTimeout))
-			writer.memory = nil
-			defer s.reads.memory.release(c)
+		if request.ProtoMajor > 1 {
+			c.streamBody = request.Body
 		}
-		if !slots.tryAcquire() {
-			refuse(
-				newRefusal(codeOverloaded, "the limit of %d %s for %s is reached", slots.limit, slotName, c.quota.name),
-			)
-			return
+		defer c.endCall(w, s.calls)
+		if refusal = cmp.Or(refusal, s.calls.beginCall(c, computeCallBytes(request))); refusal == nil {
+			refusal = s.serveCall(next, w, request, c)
 		}
-		defer slots.release()
-		defer s.calls.endCall(c)
-		if refusal := s.calls.beginCall(c); refusal != nil {
-			refuse(refusal)
-			return
+		if refusal != nil {
+			c.beginResponse()
+			_ = s.errorWriter.Write(w, request, convertRefusal(refusal))
 		}
-		request = request.WithContext(context.WithValue(request.Context(), callerContextKey{}, c))
-		c.body = s.limitBody(w, request, c)
-		request.Body = c.body
-		next.ServeHTTP(writer, request)
 	})
 }
 
+// serveCall passes request to next, unless it returns a refusal.
+func (s *Server) serveCall(next http.Handler, w http.ResponseWriter, request *http.Request, c *caller) *apiv1.Refusal {
+	writer := &meteredWriter{ResponseWriter: w, caller: c, memory: s.calls}
+	slots, slotName := c.quota.concurrentRequests, "concurrent requests"
+	switch {
+	case bulkProcedures[request.URL.Path]:
+		slots, slotName = c.quota.subscriptions, "subscriptions and large reads"
+		_ = c.response.SetWriteDeadline(time.Now().Add(ioTimeout))
+		writer.memory = nil
+		writer.beforeWrite = c.discardRequest
+		defer s.reads.memory.release(c)
+	case isReflection(request):
+		_ = c.response.SetWriteDeadline(time.Now().Add(ioTimeout))
+	case request.URL.Path != apiv1.SettlementServiceSubmitStreamProcedure:
+		writer.beforeWrite = c.beginResponse
+	}
+	if !slots.tryAcquire() {
+		return newRefusal(codeOverloaded, "the limit of %d %s for %s is reached", slots.limit, slotName, c.quota.name)
+	}
+	defer slots.release()
+	request = request.WithContext(context.WithValue(request.Context(), callerContextKey{}, c))
+	c.body = c.limitBody(w, request, s.calls)
+	request.Body = c.body
+	next.ServeHTTP(writer, request)
+	return nil
+}
+
+func isReflection(request *http.Request) bool {
+	return strings.HasPrefix(request.URL.Path, "/grpc.reflection.")
+}
+
+// endCall releases the memory of c once its response is written. net/http writes the end of a response after the
+// handler has returned, and an HTTP/2 client can delay that for every stream of each of its connections.
+func (c *caller) endCall(w http.ResponseWriter, memory *callMemory) {
+	c.beginResponse()
+	release := func() {
+		c.responseTimer.Stop()
+		memory.endCall(c)
+	}
+	if c.streamBody == nil {
+		_ = c.response.SetWriteDeadline(time.Now().Add(ioTimeout))
+		release()
+		return
+	}
+	//nolint:staticcheck // The request's context ends before the last write; only CloseNotify follows it.
+	streamClosed := w.(http.CloseNotifier).CloseNotify()
+	go func() {
+		<-streamClosed
+		release()
+	}()
+}
+
 // limitBody bounds the size of a request's body and the time for which it is read.
-func (s *Server) limitBody(w http.ResponseWriter, request *http.Request, c *caller) *meteredBody {
-	body := &meteredBody{ReadCloser: request.Body, caller: c, memory: s.calls}
+func (c *caller) limitBody(w http.ResponseWriter, request *http.Request, memory *callMemory) *meteredBody {
+	body := &meteredBody{ReadCloser: request.Body, caller: c, memory: memory}
 	if request.URL.Path != apiv1.SettlementServiceSubmitStreamProcedure {
 		// Connect would read an oversized body without Content-Length to its end.
 		body.ReadCloser = http.MaxBytesReader(w, request.Body, maxRequestBytes)
@@ -118,22 +174,22 @@ func (s *Server) limitBody(w http.ResponseWriter, request *http.Request, c *call
 	return body
 }
 
+// identifyCaller returns the caller with a refusal too, since writing that takes memory.
 func (s *Server) identifyCaller(request *http.Request) (*caller, *apiv1.Refusal) {
-	c, quotaName := new(caller), localQuotaName
+	c := new(caller)
+	var err error
 	if request.TLS != nil {
-		var err error
-		if c.signer, c.key, err = s.authenticatePeer(*request.TLS); err != nil {
-			return nil, newRefusal(codeNotAuthorized, "%v", err)
-		}
-		quotaName = c.signer
+		c.signer, c.key, err = s.authenticatePeer(*request.TLS) // The handshake has accepted the same key.
 	} else if !credential.IsLoopbackHost(strings.Trim(getHost(request.Host), "[]")) {
 		// A web page could otherwise reach the plaintext API through a name that resolves to loopback.
-		return nil, newRefusal(codeNotAuthorized,
-			"plaintext request has Host %.64q; expected localhost or a loopback address", request.Host)
+		err = fmt.Errorf("plaintext request has Host %.64q; expected localhost or a loopback address", request.Host)
 	}
-	c.quota = s.getQuota(quotaName)
+	c.quota = s.getQuota(cmp.Or(c.signer, localQuotaName), c.key)
+	if err != nil {
+		return c, newRefusal(codeNotAuthorized, "%v", err)
+	}
 	if request.ContentLength > maxRequestBytes {
-		return nil, newRefusal(
+		return c, newRefusal(
 			codeTooLarge,
 			"request has %d bytes; the limit is %d",
 			request.ContentLength,
@@ -144,7 +200,7 @@ func (s *Server) identifyCaller(request *http.Request) (*caller, *apiv1.Refusal)
 }
 
 func (s *Server) chargeRequest(q *quota) *apiv1.Refusal {
-	if !q.requests.Allow() {
+	if !q.requests.tryCharge(1) {
 		return newRefusal(
 			codeOverloaded,
 			"the limit of %d requests per second for %s is reached",

@@ -9,6 +9,9 @@ import (
 	"connectrpc.com/connect"
 )
 
+// envelopeBytes precede each message of a stream.
+const envelopeBytes = 5
+
 // meteredBody charges a request body to callMemory as it arrives, and turns its timeout into a refusal.
 type meteredBody struct {
 	io.ReadCloser
@@ -21,6 +24,10 @@ type meteredBody struct {
 }
 
 func (b *meteredBody) Read(buffer []byte) (int, error) {
+	// Connect would read an oversized message of a stream to its end.
+	if b.chargedBytes > (maxRequestBytes+envelopeBytes)*memoryPerMessageByte {
+		return 0, newRefusalError(codeTooLarge, "message exceeds the limit of %d bytes", maxRequestBytes)
+	}
 	byteCount, err := b.ReadCloser.Read(buffer)
 	if refusal := b.memory.chargeBytes(b.caller, byteCount*memoryPerMessageByte); refusal != nil {
 		return 0, convertRefusal(refusal)
@@ -49,6 +56,8 @@ type meteredWriter struct {
 	caller *caller
 	// memory is nil for a call whose responses responseMemory counts.
 	memory *callMemory
+	// beforeWrite, if not nil, precedes each write.
+	beforeWrite func()
 	// isBodyReplaced means that the handler's own error text is dropped.
 	isBodyReplaced bool
 }
@@ -62,6 +71,7 @@ var httpErrorCauses = map[int]string{
 }
 
 func (w *meteredWriter) WriteHeader(status int) {
+	w.prepareWrite()
 	cause, isHTTPError := httpErrorCauses[status]
 	if !isHTTPError || w.Header().Get("Content-Type") == "application/json" {
 		w.ResponseWriter.WriteHeader(status)
@@ -74,6 +84,7 @@ func (w *meteredWriter) WriteHeader(status int) {
 }
 
 func (w *meteredWriter) Write(data []byte) (int, error) {
+	w.prepareWrite()
 	if w.isBodyReplaced {
 		return len(data), nil
 	}
@@ -87,7 +98,16 @@ func (w *meteredWriter) Write(data []byte) (int, error) {
 	return w.ResponseWriter.Write(data)
 }
 
-func (w *meteredWriter) Flush() { _ = w.caller.response.Flush() }
+func (w *meteredWriter) Flush() {
+	w.prepareWrite()
+	_ = w.caller.response.Flush()
+}
+
+func (w *meteredWriter) prepareWrite() {
+	if w.beforeWrite != nil {
+		w.beforeWrite()
+	}
+}
 
 // fixedStatusWriter replaces the status of a response.
 type fixedStatusWriter struct {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"maps"
 	"sync/atomic"
 	"time"
 
@@ -50,41 +51,96 @@ const (
 // localQuotaName owns the connections and reads on plaintext loopback. It is not a valid signer name.
 const localQuotaName = "local clients"
 
-// quota is one signer's use of its Limits.
-type quota struct {
-	name                 string
-	requests, operations *rate.Limiter
+// signerQuota is one signer's use of its Limits.
+type signerQuota struct {
+	name                             string
+	signerRequests, signerOperations *rate.Limiter
 	// refusedBytes limits the batches in which nothing can execute.
-	refusedBytes                                                   *rate.Limiter
-	readTime, originalTime                                         timeBudget
-	readSlot                                                       *semaphore.Weighted
-	connections, concurrentRequests, subscriptions, waitingBatches slotCounter
+	refusedBytes           *rate.Limiter
+	readTime, originalTime timeBudget
+	readSlot               *semaphore.Weighted
+	// The counts are the sums over all keys.
+	connectionCount, requestCount, subscriptionCount, waitingBatchCount atomic.Int64
+	// keys is guarded by Server.quotaMutex.
+	keys map[chain.PublicKey]*quota
 }
 
-// getQuota is called with authenticated names only, which bounds s.quotas.
-func (s *Server) getQuota(name string) *quota {
+// quota is one key's use of its signer's Limits. A key may exceed those within its reserve, so that no key can
+// exclude another.
+type quota struct {
+	*signerQuota
+	requests, operations                                           rateLimit
+	connections, concurrentRequests, subscriptions, waitingBatches *slotCounter
+	// keyReadSlot gives each key one waiter for readSlot.
+	keyReadSlot *semaphore.Weighted
+}
+
+// computeReserve returns the part of limit that each key has whatever the other keys use.
+func computeReserve(limit uint32) uint32 {
+	const minReserve = 4 // Covers the concurrent calls of one command.
+	return max(limit/chain.MaxPaymentKeys, min(limit, minReserve))
+}
+
+// getQuota is called with authenticated names and keys only, which bounds s.quotas.
+func (s *Server) getQuota(name string, key chain.PublicKey) *quota {
 	s.quotaMutex.Lock()
 	defer s.quotaMutex.Unlock()
-	q := s.quotas[name]
-	if q == nil {
-		limits := s.config.Limits
-		q = &quota{
-			name:     name,
-			requests: rate.NewLimiter(rate.Limit(limits.RequestsPerSecond), int(limits.RequestsPerSecond)),
-			operations: rate.NewLimiter(
-				rate.Limit(limits.OperationsPerSecond),
-				max(int(limits.OperationsPerSecond), chain.MaxBatchOperations),
-			),
-			refusedBytes: rate.NewLimiter(refusedBytesPerSecond, chain.MaxBatchBytes),
-			readTime:     newTimeBudget(readTimePerSecond, readTimeBurst),
-			originalTime: newTimeBudget(originalTimePerSecond, originalTimeBurst),
-			readSlot:     semaphore.NewWeighted(1),
-		}
-		q.connections.limit, q.concurrentRequests.limit = int64(limits.Connections), int64(limits.ConcurrentRequests)
-		q.subscriptions.limit, q.waitingBatches.limit = int64(limits.Subscriptions), int64(limits.WaitingBatches)
-		s.quotas[name] = q
+	signer := s.quotas[name]
+	if signer == nil {
+		signer = newSignerQuota(name, s.config.Limits)
+		s.quotas[name] = signer
 	}
-	return q
+	if signer.keys[key] == nil {
+		maps.DeleteFunc(signer.keys, func(other chain.PublicKey, _ *quota) bool {
+			return !s.backend.Ledger.CheckReader(name, other)
+		})
+		signer.keys[key] = newKeyQuota(signer, s.config.Limits)
+	}
+	return signer.keys[key]
+}
+
+func newSignerQuota(name string, limits Limits) *signerQuota {
+	return &signerQuota{
+		name:             name,
+		signerRequests:   newLimiter(limits.RequestsPerSecond, 1),
+		signerOperations: newLimiter(limits.OperationsPerSecond, chain.MaxBatchOperations),
+		refusedBytes:     rate.NewLimiter(refusedBytesPerSecond, chain.MaxBatchBytes),
+		readTime:         newTimeBudget(readTimePerSecond, readTimeBurst),
+		originalTime:     newTimeBudget(originalTimePerSecond, originalTimeBurst),
+		readSlot:         semaphore.NewWeighted(1),
+		keys:             map[chain.PublicKey]*quota{},
+	}
+}
+
+func newKeyQuota(signer *signerQuota, limits Limits) *quota {
+	return &quota{
+		signerQuota: signer,
+		requests:    rateLimit{signer.signerRequests, newLimiter(computeReserve(limits.RequestsPerSecond), 1)},
+		operations: rateLimit{
+			signer.signerOperations, newLimiter(computeReserve(limits.OperationsPerSecond), chain.MaxBatchOperations),
+		},
+		connections:        &slotCounter{signerCount: &signer.connectionCount, limit: limits.Connections},
+		concurrentRequests: &slotCounter{signerCount: &signer.requestCount, limit: limits.ConcurrentRequests},
+		subscriptions:      &slotCounter{signerCount: &signer.subscriptionCount, limit: limits.Subscriptions},
+		waitingBatches:     &slotCounter{signerCount: &signer.waitingBatchCount, limit: limits.WaitingBatches},
+		keyReadSlot:        semaphore.NewWeighted(1),
+	}
+}
+
+func newLimiter(perSecond uint32, minBurst int) *rate.Limiter {
+	return rate.NewLimiter(rate.Limit(perSecond), max(int(perSecond), minBurst))
+}
+
+// rateLimit is a signer's rate, and one key's reserve of it.
+type rateLimit struct {
+	signer, reserve *rate.Limiter
+}
+
+// tryCharge charges both limiters, so that the reserve adds no burst for a signer that uses one key.
+func (l rateLimit) tryCharge(count int) bool {
+	now := time.Now()
+	isWithinReserve := l.reserve.AllowN(now, count)
+	return l.signer.AllowN(now, count) || isWithinReserve
 }
 
 // timeBudget is a token bucket of microseconds that is charged after the work, and so can go negative.
@@ -102,18 +158,23 @@ func (b timeBudget) chargeSince(start time.Time) {
 
 func (b timeBudget) isExhausted() bool { return b.limiter.Tokens() <= 0 }
 
-// slotCounter is a counting semaphore that never blocks.
+// slotCounter is one key's counting semaphore, which never blocks.
 type slotCounter struct {
-	used  atomic.Int64
-	limit int64
+	keyCount    atomic.Int64
+	signerCount *atomic.Int64
+	limit       uint32
 }
 
 func (c *slotCounter) tryAcquire() bool {
-	if c.used.Add(1) > c.limit {
-		c.used.Add(-1)
+	isWithinReserve := c.keyCount.Add(1) <= int64(computeReserve(c.limit))
+	if c.signerCount.Add(1) > int64(c.limit) && !isWithinReserve {
+		c.release()
 		return false
 	}
 	return true
 }
 
-func (c *slotCounter) release() { c.used.Add(-1) }
+func (c *slotCounter) release() {
+	c.keyCount.Add(-1)
+	c.signerCount.Add(-1)
+}

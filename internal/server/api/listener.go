@@ -145,11 +145,12 @@ func (l *admittingListener) admitConnection(counted *countedConnection) (err err
 		connection = tlsConnection
 	}
 	l.handshakes.TrustAddress(signer, counted.RemoteAddr())
-	slots := &l.server.getQuota(signer).connections
+	slots := l.server.getQuota(signer, key).connections
 	if !slots.tryAcquire() {
 		return fmt.Errorf("the limit of %d connections for %s is reached", slots.limit, signer)
 	}
-	closed, poolSlot := make(chan struct{}), l.connections.Add(counted.Conn, connlimit.Group{Owner: signer})
+	closed := make(chan struct{})
+	poolSlot := l.connections.AddWithKey(counted.Conn, connlimit.Group{Owner: signer}, string(key[:]))
 	counted.release = sync.OnceFunc(func() {
 		poolSlot.Release()
 		slots.release()

@@ -37,7 +37,12 @@ func (s *readScheduler) beginLargeRead(ctx context.Context) (endRead func(), err
 func (s *readScheduler) beginRead(ctx context.Context, reservesMemory bool) (endRead func(), err error) {
 	c := getCaller(ctx)
 	q := c.quota
-	if err := q.readSlot.Acquire(ctx, 1); err != nil {
+	if err := q.keyReadSlot.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	err = q.readSlot.Acquire(ctx, 1)
+	q.keyReadSlot.Release(1)
+	if err != nil {
 		return nil, err
 	}
 	if err = q.readTime.limiter.Wait(ctx); err == nil && reservesMemory {

@@ -87,13 +87,13 @@ func (m *responseMemory) selectVictim() *caller {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	var candidates []*caller
-	retainedBytes, signerBytes := 0, map[*quota]int{}
+	retainedBytes, signerBytes := 0, map[*signerQuota]int{}
 	for c, response := range m.responses {
 		if response.isEvicted || response.builtAt.IsZero() {
 			continue
 		}
 		retainedBytes += response.byteCount
-		if signerBytes[c.quota] += response.byteCount; time.Since(response.builtAt) >= evictionAge {
+		if signerBytes[c.quota.signerQuota] += response.byteCount; time.Since(response.builtAt) >= evictionAge {
 			candidates = append(candidates, c)
 		}
 	}
@@ -102,7 +102,7 @@ func (m *responseMemory) selectVictim() *caller {
 	}
 	victim := slices.MinFunc(candidates, func(a, b *caller) int {
 		return cmp.Or(
-			cmp.Compare(signerBytes[b.quota], signerBytes[a.quota]),
+			cmp.Compare(signerBytes[b.quota.signerQuota], signerBytes[a.quota.signerQuota]),
 			m.responses[a].builtAt.Compare(m.responses[b].builtAt),
 		)
 	})

@@ -82,7 +82,7 @@ type Server struct {
 	reads      *readScheduler
 	calls      *callMemory
 	quotaMutex sync.Mutex
-	quotas     map[string]*quota
+	quotas     map[string]*signerQuota
 }
 
 // NewServer returns a Server that does not listen yet.
@@ -94,7 +94,7 @@ func NewServer(config Config, backend Backend) *Server {
 	s := &Server{
 		config: config, backend: backend, feed: newCommitFeed(), errorWriter: connect.NewErrorWriter(),
 		stopping: make(chan struct{}), reads: newReadScheduler(), calls: newCallMemory(),
-		quotas: map[string]*quota{},
+		quotas: map[string]*signerQuota{},
 	}
 	s.paymentService = paymentService{s}
 	s.errorLogLimit.First, s.errorLogLimit.Interval = 10, 10*time.Second

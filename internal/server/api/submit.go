@@ -68,9 +68,9 @@ func (s *Server) submitBatches(c *caller, b *inbox, submissions []*submission) {
 			sub.refusal = newRefusal(codeBadSignature, "batch signature is not valid for key %s", sub.batch.Key)
 			continue
 		}
-		q := s.getQuota(sub.batch.Signer)
+		q := s.getQuota(sub.batch.Signer, sub.batch.Key)
 		if sub.refusal = s.chargeBatch(q, sub.batch); sub.refusal == nil &&
-			s.feed.addWaiter(b, sub.batch, &q.waitingBatches) {
+			s.feed.addWaiter(b, sub.batch, q.waitingBatches) {
 			admitted, batches = append(admitted, sub), append(batches, sub.batch)
 		}
 	}
@@ -133,7 +133,7 @@ func (s *Server) checkBatch(c *caller, batch *chain.Batch, minHeight uint64) *ap
 
 // chargeBatch charges the operations and acquires a slot of q.waitingBatches, or returns a refusal.
 func (s *Server) chargeBatch(q *quota, batch *chain.Batch) *apiv1.Refusal {
-	if !q.operations.AllowN(time.Now(), len(batch.Operations)) {
+	if !q.operations.tryCharge(len(batch.Operations)) {
 		return newRefusal(
 			codeOverloaded,
 			"the limit of %d operations per second for %s is reached",
@@ -186,6 +186,9 @@ func (s *Server) Submit(ctx context.Context, request *apiv1.SubmitRequest) (*api
 	c, b := getCaller(ctx), newInbox()
 	defer s.feed.closeInbox(b)
 	batch, refusal := decodeBatch(request.GetBatch())
+	if refusal == nil {
+		refusal = s.calls.chargeBytes(c, computeDecodedBytes(batch))
+	}
 	sub := &submission{batch: batch, minHeight: request.GetMinHeight(), refusal: refusal}
 	if s.submitBatches(c, b, []*submission{sub}); sub.refusal != nil {
 		return nil, convertRefusal(sub.refusal)

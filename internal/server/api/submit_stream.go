@@ -54,6 +54,7 @@ func (s *Server) SubmitStream(
 	ss.writer = newStreamWriter(s, stream.Send, ss.hasUnansweredBatches)
 	ss.writer.signer.Store(new(ss.caller.signer))
 	defer ss.writer.close()
+	defer ss.caller.beginResponse() // The last write may block, while nothing reads the request.
 	defer s.feed.closeInbox(ss.inbox)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -99,18 +100,37 @@ func (ss *submitStream) readRequests(ctx context.Context) error {
 		if err := s.checkCredential(ss.caller); err != nil {
 			return err
 		}
+		if refusal := s.calls.chargeBytes(ss.caller, computeDecodedBytes(batch)); refusal != nil {
+			return convertRefusal(refusal)
+		}
 		ss.queuedCount.Add(1)
 		ss.writer.signer.Store(new(batch.Signer))
 		ss.writer.startHeartbeats()
-		if err := ss.queuedBytes.Acquire(ctx, int64(len(batch.Encoded))); err != nil {
-			return err
-		}
-		ss.submissions <- &submission{
+		sub := &submission{
 			batch: batch, minHeight: request.GetMinHeight(), refusal: s.chargeRequest(ss.caller.quota),
-			chargedBytes: chargedBytes,
+			chargedBytes: chargedBytes + computeDecodedBytes(batch),
+		}
+		if err := ss.queueSubmission(ctx, sub); err != nil {
+			return err
 		}
 	}
 	return ctx.Err()
+}
+
+// queueSubmission waits until the queue has space. The connection buffers the following requests meanwhile, which
+// only the charge for large queued batches covers.
+func (ss *submitStream) queueSubmission(ctx context.Context, sub *submission) error {
+	if err := ss.queuedBytes.Acquire(ctx, int64(len(sub.batch.Encoded))); err != nil {
+		return err
+	}
+	if len(ss.submissions) == cap(ss.submissions) {
+		if refusal := ss.server.calls.chargeBytes(ss.caller, receiveWindowBytes); refusal != nil {
+			return convertRefusal(refusal)
+		}
+		defer ss.server.calls.releaseBytes(ss.caller, receiveWindowBytes)
+	}
+	ss.submissions <- sub
+	return nil
 }
 
 // queueProbe waits until the previous probe is handled. The connection buffers the following requests meanwhile.

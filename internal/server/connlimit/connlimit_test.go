@@ -130,3 +130,13 @@ func TestSilentConnectionsDoNotEvictAHandshakeFromTheSameAddress(t *testing.T) {
 	require.NoError(t, listener.Close())
 	<-served
 }
+
+func TestFullPoolEvictsFromTheLargestKeyOfAGroup(t *testing.T) {
+	pool, group := NewPool(4), Group{Owner: "firm"}
+	oldest := pool.AddWithKey(io.NopCloser(nil), group, "payment")
+	for range 10 {
+		pool.AddWithKey(io.NopCloser(nil), group, "read-only")
+	}
+	require.EqualValues(t, 7, pool.CountEvictions())
+	require.NotNil(t, oldest.element)
+}

@@ -19,7 +19,8 @@ type Group struct {
 }
 
 // Pool holds a bounded number of connections. It never refuses a new one: when it is full, it closes the
-// oldest connection of the largest group. A group thus loses connections only to smaller groups and to itself.
+// oldest connection of the key with the most in the largest group. A group thus loses connections only to smaller
+// groups and to itself.
 type Pool struct {
 	capacity int
 
@@ -34,6 +35,7 @@ type Pool struct {
 type Slot struct {
 	pool       *Pool
 	connection io.Closer
+	key        string
 	// evicted is closed when the pool closes the connection.
 	evicted chan struct{}
 
@@ -48,7 +50,12 @@ func NewPool(capacity int) *Pool { return &Pool{capacity: capacity, groups: map[
 
 // Add puts connection in group. If another must make room for it, that one is closed before Add returns.
 func (p *Pool) Add(connection io.Closer, group Group) *Slot {
-	slot := &Slot{pool: p, connection: connection, evicted: make(chan struct{})}
+	return p.AddWithKey(connection, group, "")
+}
+
+// AddWithKey is Add for a group whose part is shared among keys.
+func (p *Pool) AddWithKey(connection io.Closer, group Group, key string) *Slot {
+	slot := &Slot{pool: p, connection: connection, key: key, evicted: make(chan struct{})}
 	p.mutex.Lock()
 	p.insertSlot(slot, group)
 	var victim *Slot
@@ -99,6 +106,16 @@ func (p *Pool) findVictim() (victim *Slot) {
 		}
 		if size > largestSize || size == largestSize && oldest.sequence < victim.sequence {
 			victim, largestSize = oldest, size
+		}
+	}
+	if victim.key == "" {
+		return victim
+	}
+	countsByKey := map[string]int{}
+	for element := p.groups[victim.group].Back(); element != nil; element = element.Prev() {
+		slot := element.Value.(*Slot)
+		if countsByKey[slot.key]++; countsByKey[slot.key] >= countsByKey[victim.key] {
+			victim = slot
 		}
 	}
 	return victim

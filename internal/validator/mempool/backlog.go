@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"math"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
@@ -33,12 +34,16 @@ func (b *Backlog) GetSignerCost(signer string) quota.Cost {
 
 // Add queues a verified batch, or returns ErrFull. A signer may queue twice its credit, which bounds the wait by
 // twice the time of a commit. While the pool is below its target, the queue also takes up to one block from any
-// signer, for clients that read no credit.
+// signer, for clients that read no credit. It always takes one batch of each key, so that no key can keep out its own
+// revocation.
 func (b *Backlog) Add(now time.Duration, batch *chain.Batch, network Network) error {
 	credits := b.Controller.updateCredits(now, network)
 	limits := Limits{SignerBytes: 2 * credits.getPendingLimit(batch.Signer)}
 	if b.pool.bytes < credits.TargetBytes {
 		limits.SharedBytes = network.MaxBlockBytes
+	}
+	if !b.waiting.HasCapacity(batch.Signer, limits, false) && !b.waiting.hasKey(batch.Signer, batch.Key) {
+		limits.SignerBytes = math.MaxInt
 	}
 	return b.waiting.Add(batch, limits, false)
 }

@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"testing"
@@ -173,4 +174,19 @@ func TestConfiguredLimitBoundsTheTargetAndTheInitialCredits(t *testing.T) {
 	credits := controller.updateCredits(time.Second, network)
 	require.Equal(t, network.MaxTargetBytes, credits.TargetBytes)
 	require.Equal(t, network.MaxTargetBytes/network.ValidatorCount, credits.getPendingLimit("idle"))
+}
+
+func TestFullBacklogTakesOneBatchOfAnotherKey(t *testing.T) {
+	backlog, network := NewBacklog(New()), Network{MaxBlockBytes: 1 << 20, ValidatorCount: 4}
+	var sequence uint64
+	addBatch := func(key chain.PublicKey) error {
+		sequence++
+		batch := &chain.Batch{Signer: "firm", Key: key, Encoded: make([]byte, 64<<10)}
+		binary.BigEndian.PutUint64(batch.ID[:], sequence)
+		return backlog.Add(0, batch, network)
+	}
+	for addBatch(chain.PublicKey{1}) == nil {
+	}
+	require.NoError(t, addBatch(chain.PublicKey{2}))
+	require.ErrorIs(t, addBatch(chain.PublicKey{2}), ErrFull)
 }

@@ -51,6 +51,8 @@ type signerQueue struct {
 	batches []*chain.Batch // In arrival order.
 	bytes   int
 	cost    quota.Cost
+	// countsByKey holds the number of batches of each key that has any.
+	countsByKey map[chain.PublicKey]int
 	// Update skips a queue unless it hasCommitted batches or its earliestDeadlineMs has passed.
 	hasCommitted       bool
 	earliestDeadlineMs int64
@@ -120,7 +122,7 @@ func (p *Pool) Add(batch *chain.Batch, limits Limits, isRelayed bool) error {
 	}
 	queue := p.queues[batch.Signer]
 	if queue == nil {
-		queue = new(signerQueue)
+		queue = &signerQueue{countsByKey: map[chain.PublicKey]int{}}
 		p.queues[batch.Signer], p.signers = queue, append(p.signers, batch.Signer)
 	}
 	if !p.HasCapacity(batch.Signer, limits, isRelayed) {
@@ -128,6 +130,7 @@ func (p *Pool) Add(batch *chain.Batch, limits Limits, isRelayed bool) error {
 	}
 	p.batches[batch.GetShortID()], queue.batches = batch, append(queue.batches, batch)
 	queue.bytes += len(batch.Encoded)
+	queue.countsByKey[batch.Key]++
 	queue.earliestDeadlineMs = min(queue.earliestDeadlineMs, batch.DeadlineMs)
 	p.bytes += len(batch.Encoded)
 	p.bySignature[getSignatureSuffix(batch.Encoded)] = batch
@@ -142,6 +145,12 @@ func (p *Pool) HasCapacity(signer string, limits Limits, isRelayed bool) bool {
 		limits = Limits{limits.SignerBytes * relayedLimitFactor, limits.SharedBytes * relayedLimitFactor}
 	}
 	return p.bytes < limits.SharedBytes || p.GetSignerBytes(signer) < limits.SignerBytes
+}
+
+// hasKey reports whether key has signed a pending batch of signer.
+func (p *Pool) hasKey(signer string, key chain.PublicKey) bool {
+	queue := p.queues[signer]
+	return queue != nil && queue.countsByKey[key] > 0
 }
 
 // GetSignerBytes returns the size of the pending batches of signer.
@@ -182,6 +191,9 @@ func (p *Pool) removeBatch(queue *signerQueue, batch *chain.Batch) {
 	delete(p.batches, batch.GetShortID())
 	delete(p.bySignature, getSignatureSuffix(batch.Encoded))
 	queue.bytes -= len(batch.Encoded)
+	if queue.countsByKey[batch.Key]--; queue.countsByKey[batch.Key] == 0 {
+		delete(queue.countsByKey, batch.Key)
+	}
 	p.bytes -= len(batch.Encoded)
 	cost, _ := prepared.GetCost(batch)
 	queue.cost.Add(cost, -1)
