@@ -47,7 +47,7 @@ func MoveKeysToSigner(validatorDirectory, signerDirectory, address, listenAddres
 		return nil, err
 	}
 	// The open log keeps the validator from starting. Its keys are deleted last, so a crash loses none.
-	if err := validatorHome.UseSigningLog(signer.Options{}, func(log *signer.Signer) error {
+	if err := validatorHome.UseSigningLog(buildSignerOptions(validatorHome), func(log *signer.Signer) error {
 		if err := move.createSignerHome(log); err != nil {
 			return err
 		}

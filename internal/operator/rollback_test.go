@@ -92,6 +92,36 @@ func TestValidatorRolledBackInAStallSignsNothingTwiceAndTheChainResumes(t *testi
 	}
 }
 
+func TestRestoredFounderWaitsForTheFirmsThatItAdmitted(t *testing.T) {
+	t.Parallel()
+	c := &cluster{Network: devnettest.Create(t, devnet.Options{ValidatorCount: 1, CandidateCount: 1}), t: t}
+	founder, admitted := c.Validators[0], c.Validators[1]
+	image := readHome(t, founder)
+	c.applyToEach(startValidator, founder, admitted)
+	c.waitUntilVoting(founder)
+	c.admitCandidate(admitted)
+	c.waitUntilVoting(admitted)
+	c.applyToEach(killValidator, founder, admitted)
+
+	restoreHome(t, founder, image, false)
+	require.NoError(t, founder.Start())
+	report := c.waitForFinding(founder, "not_signing")
+	require.Contains(t, report.SigningDetail, "a backup from before the first start")
+	require.False(t, report.Ready)
+	require.NoError(t, admitted.Start())
+	c.waitUntilVoting(founder, admitted)
+}
+
+func TestCopiedHomeOfASoleFounderStartsAfterTheNamedCommand(t *testing.T) {
+	t.Parallel()
+	c := &cluster{Network: devnettest.Create(t, devnet.Options{ValidatorCount: 1}), t: t}
+	founder := c.Validators[0]
+	restoreHome(t, founder, readHome(t, founder), false)
+	runCommand(t, "accept-signing-loss", "--home", founder.Directory, "--stall-height", "0")
+	require.NoError(t, founder.Start())
+	c.waitUntilVoting(founder)
+}
+
 func TestRunbookFork(t *testing.T) {
 	c := startIdleCluster(t)
 	rolledBack, holder, lagging := c.Validators[:2], c.Validators[2], c.Validators[3]

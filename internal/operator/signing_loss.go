@@ -11,6 +11,7 @@ import (
 	"github.com/wickerline/wickerline/internal/storage/signer"
 	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/storage/waiver"
+	"github.com/wickerline/wickerline/internal/validator/rejoin"
 )
 
 // AcceptSigningLoss lets a stopped validator with a lost signing log sign above
@@ -45,7 +46,8 @@ func AcceptSigningLoss(validatorHome *home.Home, stallHeight uint64) (err error)
 	} else if watermark != nil {
 		defer func() { err = errors.Join(err, watermark.Close()) }()
 	}
-	options := signer.Options{Watermark: watermark}
+	options := buildSignerOptions(validatorHome)
+	options.Watermark = watermark
 	log, err := signer.Open(directory, validatorHome.ChainID, options)
 	if err != nil {
 		return err
@@ -72,6 +74,11 @@ func AcceptSigningLoss(validatorHome *home.Home, stallHeight uint64) (err error)
 	}
 	log.AcceptLoss(stallHeight)
 	return log.Close()
+}
+
+// buildSignerOptions returns the options with which a start of the validator detects a copied signing log.
+func buildSignerOptions(validatorHome *home.Home) signer.Options {
+	return signer.Options{IsGenesisQuorum: rejoin.IsGenesisQuorum(validatorHome.Genesis, validatorHome.Config.Name)}
 }
 
 // hasLockWithoutBlock checks every height above stallHeight, since chained precommits lock at each one in flight.

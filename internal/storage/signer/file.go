@@ -33,6 +33,9 @@ type Options struct {
 	// AcceptsCopy skips the check of the file's identity, but not the watermark. It is off because a copy
 	// may be old; turn it on only when all validators were copied together. See journal/restored-signing-log.md.
 	AcceptsCopy bool
+	// IsGenesisQuorum means that the key alone is a quorum of the first epoch. It needs no peer to sign a second chain
+	// from height 1, so a copy of a log without votes counts as restored too. See journal/restored-founder-forks.md.
+	IsGenesisQuorum bool
 	// IsReplica means that the log follows a remote signer's, from which ImportRecords completes it before any ballot
 	// is signed. Open then does not mark it lost for being missing, damaged, a copy or older than the watermark.
 	IsReplica bool
@@ -52,13 +55,9 @@ func Create(fs disk.FS) error {
 	if !errors.Is(err, iofs.ErrNotExist) {
 		return err
 	}
-	log, err := recordlog.Create(
-		fs,
-		LogPath,
-		recordlog.GenerateSalt(),
-		new(contents).appendAllRecords(recordlog.NewFrame(0)),
-	)
-	return errors.Join(err, log.Close())
+	s := &Signer{fs: fs, options: Options{Salt: recordlog.GenerateSalt()}}
+	err = s.replaceLog(s.contents.appendAllRecords(recordlog.NewFrame(0)), 0)
+	return errors.Join(err, s.log.Close())
 }
 
 // Open replays the log and makes it durable. A torn tail is cut. A missing or damaged log is replaced

@@ -85,7 +85,7 @@ func (h heightRecords) findVote(ballot chain.Ballot) (index int, found bool) {
 type contents struct {
 	status
 	heights map[uint64]heightRecords
-	// origin is the file that the log was written to; nil before the first Open.
+	// origin is the file that the log was written to; nil in an unused log of format versions 1 to 3.
 	origin *disk.Identity
 	// voteCount counts the votes, proposals and abstentions ever logged, pruned ones included.
 	voteCount uint64

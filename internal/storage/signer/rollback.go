@@ -44,19 +44,24 @@ func readOrigin(r *codec.Reader) origin {
 }
 
 // detectCopy marks the log lost if it was read from another file than its origin. A log that has never
-// been used may be copied, since that is how a new home reaches its machine.
+// been used may be copied, since that is how a new home reaches its machine, unless Options.IsGenesisQuorum is set.
 func (s *Signer) detectCopy(identity disk.Identity) {
 	c := &s.contents
-	if isUsed := c.voteCount > 0 || c.floor > 0; isUsed && c.origin != nil && !c.origin.Matches(identity) {
+	switch isUsed := c.voteCount > 0 || c.floor > 0; {
+	case c.origin != nil && c.origin.Matches(identity):
+	case isUsed && c.origin != nil:
 		s.MarkRestored(LogPath + " is a copy, so it may lack later votes")
+	case !isUsed && s.options.IsGenesisQuorum: // Create of format versions 1 to 3 wrote no origin.
+		s.MarkRestored(LogPath + " may be a backup from before the first start; if the chain has no block yet, " +
+			`stop the validator and run "wickerline accept-signing-loss --home HOME --stall-height 0"`)
 	}
 }
 
-// IsCopy reports whether Open would mark an otherwise intact log lost for being a copy. It writes nothing.
+// IsCopy reports whether Open can mark an otherwise intact log lost for being a copy. It writes nothing.
 func IsCopy(fs disk.FS) bool {
 	s := &Signer{
 		fs:       fs,
-		options:  Options{Logger: slog.New(slog.DiscardHandler)},
+		options:  Options{IsGenesisQuorum: true, Logger: slog.New(slog.DiscardHandler)},
 		contents: contents{heights: map[uint64]heightRecords{}},
 	}
 	return s.replayLog() == nil && s.sequence > 0 // Only detectCopy appends a record.

@@ -32,6 +32,17 @@ const (
 	answerTimeout = 1500 * time.Millisecond
 )
 
+// IsGenesisQuorum reports whether the firm with name alone is a quorum of the first epoch. At height 0 it then gets
+// its fences without an answer from any peer.
+func IsGenesisQuorum(genesis *chain.Genesis, name string) bool {
+	epoch, err := genesis.BuildEpoch()
+	if err != nil {
+		return false
+	}
+	index, isMember := epoch.FindValidator(name)
+	return isMember && epoch.IsQuorum(epoch.Validators[index].Stake)
+}
+
 // LogState is what a validator knows about its signing log.
 type LogState uint8
 

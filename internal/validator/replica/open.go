@@ -15,6 +15,7 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/pipeline"
 	"github.com/wickerline/wickerline/internal/validator/proposers"
+	"github.com/wickerline/wickerline/internal/validator/rejoin"
 	"github.com/wickerline/wickerline/internal/validator/relay"
 	"github.com/wickerline/wickerline/internal/validator/voter"
 )
@@ -52,6 +53,7 @@ func (r *Replica) openStorage() (err error) {
 	options, logger := r.config.Options, r.host.Logger
 	options.Signer.Logger, options.Store.Logger, options.Ledger.Logger = logger, logger, logger
 	options.Ledger.StaggerSeed = uint64(computeNameHash(r.config.Name))
+	options.Signer.IsGenesisQuorum = rejoin.IsGenesisQuorum(r.config.Genesis, r.config.Name)
 	r.voter, err = voter.Open(r.env, r.host.Disk, voter.Config{
 		Keys: r.config.Keys, BootNonce: r.config.BootNonce, Signer: options.Signer,
 	})
