@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -92,6 +93,7 @@ func TestDeploymentGuide(t *testing.T) {
 	require.NoError(t, json.Unmarshal([]byte(transferOutput), &private))
 	lookUp := "status " + private.ID + " --of acme --profile ./bravo.toml"
 	require.Contains(t, run("%s", lookUp), "secret")
+	checkIndexOfDeploymentGuide(t, root, endpoint)
 	// A payment key in a token decrypts nothing, so the encryption key alone must, and the payment key must not.
 	require.NoError(t, os.Rename(filepath.Join(root, "bravo-encryption.key"), filepath.Join(root, "moved.key")))
 	require.NotContains(t, run("%s", lookUp), "secret")
@@ -100,6 +102,23 @@ func TestDeploymentGuide(t *testing.T) {
 		joinPaths(root, "transfer --profile ./bravo.toml acme/main bravo/main 1.00 EUR")...)
 	require.Error(t, err)
 	require.Contains(t, output, "not_authorized")
+}
+
+// checkIndexOfDeploymentGuide gives bravo's index only the files that the guide installs.
+func checkIndexOfDeploymentGuide(t *testing.T, root, endpoint string) {
+	guide, err := os.ReadFile("../../docs/operators/deployment.md")
+	require.NoError(t, err)
+	installed := regexp.MustCompile(`install -o wickerline-index -m 600 (.*) /var`).FindSubmatch(guide)
+	directory := t.TempDir()
+	for _, name := range strings.Fields(string(installed[1])) {
+		if suffix, isKey := strings.CutPrefix(name, "payment"); isKey {
+			require.NoError(t, os.Link(filepath.Join(root, "bravo"+suffix), filepath.Join(directory, name)))
+		}
+	}
+	runCommand(t, joinPaths(directory, "profile create ./client.toml --signer bravo --key ./payment.key --genesis "+
+		filepath.Join(root, "acme", "genesis.json")+" --endpoint https://"+endpoint)...)
+	runCommand(t, joinPaths(directory, "index --profile ./client.toml")...)
+	require.Contains(t, runCommand(t, joinPaths(directory, "history bravo/main --json --profile ./client.toml")...), "secret")
 }
 
 // joinPaths splits commandLine into words, and resolves those that start with "./" against root.
