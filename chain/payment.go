@@ -183,13 +183,21 @@ func (o *Operation) GetTerms() Terms {
 // ConsumesLegs reports whether a group that protocol 3 rejects for the reason consumes the IDs of its submitter's legs.
 func (r Reason) ConsumesLegs() bool { return r != ReasonLegIDUsed && r != ReasonLegTooOld }
 
-// FindOperation is FindConsumer under the latest protocol. It suits a receipt that is known to have consumed the ID.
+// ComputeWithdrawalID returns the ID whose cancel by a payer or payee rejects submitter's group, and no other. It
+// requires protocol 4.
+func (o *Operation) ComputeWithdrawalID(submitter string) string {
+	digest := o.ComputeDigest(submitter)
+	return fmt.Sprintf("wdr-%x", digest[:IDKeyBytes])
+}
+
+// FindOperation is FindConsumer under protocol 3, which consumes the most IDs. It suits a receipt that is known to have
+// consumed the ID.
 func (r *Receipt) FindOperation(signer, id string) (operation Operation, found bool) {
-	return r.FindConsumer(GetProtocol(LatestProtocolVersion), signer, id)
+	return r.FindConsumer(GetProtocol(ProtocolV3), signer, id)
 }
 
 // FindConsumer returns the operation for which the receipt's operation consumes signer's id under protocol: itself, a
-// leg of its group, its settled group for another payer, or the hold that it accepts.
+// leg of its group, the hold that it accepts, or under protocol 3 its settled group for another payer.
 func (r *Receipt) FindConsumer(protocol Protocol, signer, id string) (operation Operation, found bool) {
 	if r.Signer == signer && r.Operation.ID == id {
 		return r.Operation, true
@@ -207,7 +215,7 @@ func (r *Receipt) FindConsumer(protocol Protocol, signer, id string) (operation 
 		case leg.GetPayer() != signer:
 		case leg.ID == id && (isSettled || rejectsLegs):
 			return leg, true
-		case r.Operation.ID == id && isSettled && protocol.HasFinalGroups:
+		case r.Operation.ID == id && isSettled && protocol.HasFinalGroups && !protocol.SeparatesGroupIDs:
 			return r.Operation, true
 		}
 	}

@@ -61,11 +61,15 @@ func (s *PaymentState) HasRecords() bool {
 // block follows protocol.
 func NewPaymentState(protocol Protocol, signer, id string, receipt *Receipt) (*PaymentState, error) {
 	operation, found := receipt.FindConsumer(protocol, signer, id)
-	if !found || receipt.Result.IsRepeat() || receipt.Result.Outcome > OutcomeCancelled {
+	result := receipt.Result
+	if operation.Kind == KindCancel && result.Outcome == OutcomeConflict {
+		result = Result{Outcome: OutcomeCancelled} // The conflict is with another member's group.
+	}
+	if !found || result.IsRepeat() || result.Outcome > OutcomeCancelled {
 		return nil, fmt.Errorf("receipt is not that of the operation that consumed id %q of signer %s", id, signer)
 	}
 	state := &PaymentState{
-		Status: PaymentStatus(receipt.Result.Outcome), Reason: receipt.Result.Reason, Operation: operation,
+		Status: PaymentStatus(result.Outcome), Reason: result.Reason, Operation: operation,
 		Receipt: receipt, IsReturnedAmountExact: true,
 		Height: receipt.Commit.Header.Height, TimeMs: receipt.Commit.Header.TimeMs,
 	}

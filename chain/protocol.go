@@ -71,6 +71,10 @@ type Protocol struct {
 
 	// ChecksKeyPerOperation checks a batch's key and its role again after each change in the batch.
 	ChecksKeyPerOperation bool
+	// SeparatesGroupIDs keeps a group's ID out of the scopes of its other parties, whose cancels name it by its time.
+	SeparatesGroupIDs bool
+	// BoundsPreconditions refuses a precondition whose height is below a forgotten ID, and checks both aliases.
+	BoundsPreconditions bool
 }
 
 var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
@@ -91,6 +95,8 @@ var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
 			HasQuotaRelief: isV3, HasPreconditions: isV3, HasPaddedDetails: isV3,
 
 			ChecksKeyPerOperation: isV4,
+			SeparatesGroupIDs:     isV4,
+			BoundsPreconditions:   isV4,
 		}
 	}
 	return table

@@ -49,18 +49,20 @@ Exit status: 0 cancelled; 4 an operation or leg already had another outcome; 1 a
 // buildWithdrawal returns the cancels of the IDs in prepared that belong to the session's firm. A cancelled leg rejects
 // every group that holds it.
 func (s *clientSession) buildWithdrawal(prepared client.PreparedOperation) (cancels []client.Operation, err error) {
-	addCancel := func(operation client.Operation) {
+	addCancel := func(id string, createdAtMs int64) {
 		cancels = append(cancels, client.Operation{
-			Kind: client.KindCancel, ID: operation.ID, CreatedAtMs: min(operation.CreatedAtMs, time.Now().UnixMilli()),
+			Kind: client.KindCancel, ID: id, CreatedAtMs: min(createdAtMs, time.Now().UnixMilli()),
 		})
 	}
 	for _, leg := range prepared.Operation.ListLegs() {
 		if leg.GetPayer() == s.profile.Signer {
-			addCancel(leg)
+			addCancel(leg.ID, leg.CreatedAtMs)
 		}
 	}
-	if prepared.Submitter == s.profile.Signer || s.isPayeeOnly(prepared) && s.canWithdrawByGroupID() {
-		addCancel(prepared.Operation)
+	if prepared.Submitter == s.profile.Signer {
+		addCancel(prepared.Operation.ID, prepared.Operation.CreatedAtMs)
+	} else if s.isPayeeOnly(prepared) && s.canWithdrawByGroupID() {
+		addCancel(s.getPayeeCancelID(prepared), prepared.Operation.CreatedAtMs)
 	}
 	if len(cancels) == 0 {
 		return nil, fmt.Errorf("%s %q has no ID that %s can cancel", prepared.Operation.Kind, prepared.Operation.ID,
@@ -71,6 +73,14 @@ func (s *clientSession) buildWithdrawal(prepared client.PreparedOperation) (canc
 
 // canWithdrawByGroupID reports whether a cancel of a group's ID by any of its firms rejects the group.
 func (s *clientSession) canWithdrawByGroupID() bool { return s.getLatestProtocol().HasFinalGroups }
+
+// getPayeeCancelID returns the ID that a payee cancels to reject group. Under protocol 4 that is none of its own IDs.
+func (s *clientSession) getPayeeCancelID(group client.PreparedOperation) string {
+	if s.getLatestProtocol().SeparatesGroupIDs {
+		return group.Operation.ComputeWithdrawalID(group.Submitter)
+	}
+	return group.Operation.ID
+}
 
 // isPayeeOnly reports whether prepared is another firm's group in which the session's firm receives and pays no leg.
 // Such a group does not consume its ID for that firm, so a cancel of the ID succeeds even after the group has settled.
@@ -87,11 +97,15 @@ func (s *clientSession) isPayeeOnly(prepared client.PreparedOperation) bool {
 func (s *clientSession) verifyPayeeWithdrawal(
 	ctx context.Context, group client.PreparedOperation, tally *outcomeTally,
 ) {
-	cancelHeight, isCancelled := tally.cancelHeights[group.Operation.ID]
+	// The session may have learned of protocol 4 since it built the cancel.
+	cancelHeight, isCancelled := tally.cancelHeights[group.Operation.ComputeWithdrawalID(group.Submitter)]
+	if !isCancelled {
+		cancelHeight, isCancelled = tally.cancelHeights[group.Operation.ID]
+	}
 	if !isCancelled {
 		return
 	}
-	// A cancel stops a group only from protocol 3 on, which is known to apply from the start of the latest epoch.
+	// A cancel stops a group only under the protocol that is known to apply from the start of the latest epoch.
 	lastHeight := max(cancelHeight+1, s.verifier.GetLatestEpoch().StartHeight) - 1
 	receipt, err := s.findGroupSettlement(ctx, group, lastHeight)
 	switch {

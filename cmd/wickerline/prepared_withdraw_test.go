@@ -104,7 +104,8 @@ func TestPayeeWithdrawalDoesNotTrustAPendingStatus(t *testing.T) {
 	})
 	t.Run("without blocks the outcome is unknown", func(t *testing.T) {
 		requireWithdrawal(t, map[string]any{"pending": 1.0}, exitPending, prunedEndpoint, settledPath)
-		cancel, err := devnettest.NewClient(t, network, 1).Cancel(t.Context(), settled.ID, settled.CreatedAtMs)
+		cancel, err := devnettest.NewClient(t, network, 1).Cancel(t.Context(), settled.ComputeWithdrawalID("firm-000"),
+			settled.CreatedAtMs)
 		require.NoError(t, err)
 		requireCommandError(t, fmt.Sprintf("cannot settle after height %d,", cancel.GetPosition().Height), payee,
 			"prepared", "withdraw", settledPath, "--endpoint", prunedEndpoint)
@@ -120,6 +121,20 @@ func TestPayeeWithdrawalDoesNotTrustAPendingStatus(t *testing.T) {
 		require.Equal(t, client.OutcomeSettled, submitGroup(second).Outcome)
 		requireWithdrawal(t, map[string]any{"settled": 2.0, "cancelled": 1.0}, exitNotSettled, address,
 			writeGroups(settled, buildGroup(), second))
+	})
+	t.Run("a cancel of the group's own ID does not say cancelled", func(t *testing.T) {
+		output, exitCode := runClientCommand(t, payee, "cancel", settled.ID, "--created-at", formatTimeMs(settled.CreatedAtMs))
+		require.Equal(t, "conflict", output["outcome"])
+		require.Equal(t, exitNotSettled, exitCode)
+	})
+	t.Run("a withdrawal leaves the payee's own ID unused", func(t *testing.T) {
+		group := buildGroup()
+		requireWithdrawal(t, map[string]any{"cancelled": 1.0}, 0, address, writeGroups(group))
+		transfer := client.NewTransfer("firm-001/EUR", "firm-000/EUR", 1, "EUR")
+		transfer.ID = group.ID
+		receipt, err := devnettest.NewClient(t, network, 1).Submit(t.Context(), transfer)
+		require.NoError(t, err)
+		require.Equal(t, client.OutcomeSettled, receipt.Result.Outcome)
 	})
 	t.Run("show gives the payee no ID to cancel", func(t *testing.T) {
 		shown, _ := runClientCommand(t, payee, "prepared", "show", settledPath)

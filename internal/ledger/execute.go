@@ -112,6 +112,9 @@ func (l *Ledger) Execute(parent *Execution, input Input) (*Execution, error) {
 	l.workspace.loadRecords(l.state.records)
 	run.oldHoldIDs = l.workspace.openHoldIDs.listForgettable(run.state.horizonMs)
 	run.hasDroppedAncestorIDs = run.logs[idLog].firstLive > l.state.logs[idLog].GetEnd()
+	if run.protocol.BoundsPreconditions {
+		run.forgottenHeight = updateForgottenHeight(&run.records, base, run.state)
+	}
 	run.lists = paymentLists{records: &run.records, grownPrefixes: map[string]bool{}}
 	if run.protocol.HasPaymentRecords && !base.getProtocol().HasPaymentRecords {
 		run.lists.countUnlistedHolds()
@@ -196,6 +199,8 @@ type blockRun struct {
 	oldHoldIDs map[idindex.Key]struct{}
 	// hasDroppedAncestorIDs means that idLog has forgotten records of uncommitted blocks, after a long halt.
 	hasDroppedAncestorIDs bool
+	// forgottenHeight is a height above which idLog has every record. It is 0 before protocol 4.
+	forgottenHeight uint64
 	// readError is a failed read of an index while an operation executed.
 	readError error
 	selection *Selection
@@ -242,7 +247,7 @@ func (l *Ledger) beginBlock(base *state, branch []*Execution, input Input) *bloc
 }
 
 // checkBatchKey returns the role of the batch's key at this point of the block, or the reason to refuse its operations.
-func (r *blockRun) checkBatchKey(batch *chain.Batch) (role chain.KeyRole, refusal chain.Reason) {
+func checkBatchKey(r *blockRun, batch *chain.Batch) (role chain.KeyRole, refusal chain.Reason) {
 	switch {
 	case !r.rules.HasPaymentKey(batch.Signer, batch.Key):
 		refusal = chain.ReasonUnknownKey
@@ -253,7 +258,7 @@ func (r *blockRun) checkBatchKey(batch *chain.Batch) (role chain.KeyRole, refusa
 }
 
 func (r *blockRun) executeBatch(batch *chain.Batch) {
-	role, batchRefusal := r.checkBatchKey(batch)
+	role, batchRefusal := checkBatchKey(r, batch)
 	buffers := &r.ledger.buffers
 	isUnconditional := batchRefusal == chain.ReasonNone && !role.IsRestricted() &&
 		prepared.GetEarliestCreationMs(batch) >= r.state.horizonMs &&
@@ -277,12 +282,14 @@ func (r *blockRun) executeBatch(batch *chain.Batch) {
 			result.Reason = chain.ReasonCreatedTooLongAgo
 		case operation.CreatedAtMs > r.timeMs+MaxClockSkewMs:
 			result.Reason = chain.ReasonCreatedInFuture
+		case operation.Kind == chain.KindCancel && r.protocol.SeparatesGroupIDs:
+			result = executeCancel(r, batch, operation, buffers.contents[len(r.Results)])
 		default:
 			result = r.executeOnce(batch, operation, buffers.contents[len(r.Results)])
 		}
 		r.Results = append(r.Results, result)
 		if operation.Kind == chain.KindGovern && result.IsApplied() && r.protocol.ChecksKeyPerOperation {
-			role, batchRefusal = r.checkBatchKey(batch)
+			role, batchRefusal = checkBatchKey(r, batch)
 			isUnconditional = false
 		}
 	}

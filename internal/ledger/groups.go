@@ -74,12 +74,16 @@ func (r *blockRun) settleGroup(
 	if reason != chain.ReasonNone {
 		return reason
 	}
+	parties := listGroupParties(batch.Signer, legs)
 	var unusedPayerKeys []idindex.Key
-	if r.protocol.HasFinalGroups {
-		var isWithdrawn bool
-		if unusedPayerKeys, isWithdrawn = r.lookUpGroupID(batch.Signer, group.ID, legs); isWithdrawn {
-			return chain.ReasonWithdrawn
-		}
+	var isWithdrawn bool
+	if r.protocol.SeparatesGroupIDs {
+		isWithdrawn = isGroupWithdrawn(r, batch.Signer, group, parties)
+	} else if r.protocol.HasFinalGroups {
+		unusedPayerKeys, isWithdrawn = r.lookUpGroupID(group.ID, parties)
+	}
+	if isWithdrawn {
+		return chain.ReasonWithdrawn
 	}
 	if group.ExpiresAtMs <= r.timeMs {
 		return chain.ReasonExpired
@@ -98,7 +102,9 @@ func (r *blockRun) settleGroup(
 		r.setBalance(position.accountView, position.newBalance.Int64())
 	}
 	r.dailyTotals.addCharges(granted.dailyCharges)
-	if len(unusedPayerKeys) > 0 {
+	if r.protocol.SeparatesGroupIDs {
+		recordSettledGroup(r, group, parties)
+	} else if len(unusedPayerKeys) > 0 {
 		digest := group.ComputeDigest(batch.Signer)
 		for _, key := range unusedPayerKeys {
 			r.addRecord(key, idindex.ContentDigest(digest[:]), chain.ReasonNone)
@@ -107,34 +113,24 @@ func (r *blockRun) settleGroup(
 	return chain.ReasonNone
 }
 
-// lookUpGroupID looks up a group's id in the scope of each payer and payee but submitter. It reports whether one has
-// cancelled it, and returns the keys of the payers that have not used it, in order of their first legs.
-func (r *blockRun) lookUpGroupID(
-	submitter, id string, legs []chain.Operation,
-) (unusedPayerKeys []idindex.Key, isWithdrawn bool) {
-	var parties []string
-	var keys []idindex.Key
-	isListed := map[string]bool{submitter: true}
-	addParty := func(account string) {
-		if party := chain.GetAccountFirm(account); !isListed[party] {
-			isListed[party] = true
-			parties = append(parties, party)
-			keys = append(keys, idindex.ComputeKey(party, id))
-		}
+// findPartyIDs returns the records of id in the scopes of parties, by index in parties.
+func findPartyIDs(r *blockRun, parties []groupParty, id string) map[int]idindex.Record {
+	keys := make([]idindex.Key, len(parties))
+	for index, party := range parties {
+		keys[index] = idindex.ComputeKey(party.name, id)
 	}
-	for index := range legs {
-		addParty(legs[index].Debit)
-	}
-	payerCount := len(parties)
-	for index := range legs {
-		addParty(legs[index].Credit)
-	}
-	records := r.findIDs(keys, func(index int) (string, string) { return parties[index], id })
-	for index, key := range keys {
+	return r.findIDs(keys, func(index int) (string, string) { return parties[index].name, id })
+}
+
+// lookUpGroupID applies protocol 3. It reports whether one of parties has cancelled a group's id, and returns the keys
+// of the payers that have not used it.
+func (r *blockRun) lookUpGroupID(id string, parties []groupParty) (unusedPayerKeys []idindex.Key, isWithdrawn bool) {
+	records := findPartyIDs(r, parties, id)
+	for index, party := range parties {
 		record, isUsed := records[index]
 		isWithdrawn = isWithdrawn || record.Outcome == chain.OutcomeCancelled
-		if !isUsed && index < payerCount {
-			unusedPayerKeys = append(unusedPayerKeys, key)
+		if !isUsed && party.isPayer {
+			unusedPayerKeys = append(unusedPayerKeys, idindex.ComputeKey(party.name, id))
 		}
 	}
 	return unusedPayerKeys, isWithdrawn

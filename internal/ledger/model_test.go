@@ -29,7 +29,10 @@ type generator struct {
 	payments []chain.Operation
 	chainID  chain.Hash
 	// groupCount numbers the groups, whose IDs also count in the scopes of their other parties.
-	groupCount int
+	groupCount       int
+	groupCreatedAtMs int64 // That of the last group.
+	// cancelsGroups adds cancels of groups that may have settled.
+	cancelsGroups bool
 	// isPlain leaves out payment operations, approvals and keys with roles, which would dilute the other rules.
 	isPlain bool
 	// hasPreconditions gives some payments a precondition.
@@ -71,6 +74,12 @@ func (g *generator) buildOperation(signer string, timeMs int64) chain.Operation 
 	}
 	if !g.isPlain && g.random.IntN(40) == 0 { // A withdrawal from the next group.
 		return chain.Operation{Kind: chain.KindCancel, ID: fmt.Sprint("group-", g.groupCount+1), CreatedAtMs: timeMs}
+	}
+	if g.cancelsGroups && g.groupCount > 0 && g.random.IntN(10) == 0 { // A cancel that may follow the last group.
+		return chain.Operation{
+			Kind: chain.KindCancel, ID: fmt.Sprint("group-", g.groupCount),
+			CreatedAtMs: g.groupCreatedAtMs - pickElement[int64](g.random, 0, 1, MaxClockSkewMs+1),
+		}
 	}
 	if !g.isPlain && g.random.IntN(3) > 0 {
 		operation = g.buildPaymentOperation(signer, operation)
@@ -252,6 +261,12 @@ func TestPaymentsMatchModelAcrossBranchesAndCrashes(t *testing.T) {
 			"group precondition_failed",
 		}))
 	})
+	t.Run("protocol 4", func(t *testing.T) {
+		t.Parallel()
+		checkAgainstModel(t, chain.ProtocolV4, false, slices.Concat(expectedResults, []string{
+			"group withdrawn", "cancel conflict", "cancel settled", "transfer precondition_failed",
+		}))
+	})
 }
 
 func checkAgainstModel(t *testing.T, protocolVersion uint32, isPlain bool, expectedResults []string) {
@@ -271,6 +286,7 @@ func checkAgainstModel(t *testing.T, protocolVersion uint32, isPlain bool, expec
 		}
 		m.generator.chainID, m.generator.isPlain = m.chainID, isPlain
 		m.generator.hasPreconditions = !isPlain && genesis.Parameters.GetProtocol().HasPreconditions
+		m.generator.cancelsGroups = !isPlain && genesis.Parameters.GetProtocol().SeparatesGroupIDs
 		m.registerTestKeys()
 		m.committed = &branchNode{input: m.blocks[0].input, model: ledgermodel.New(genesis, new(chain.Ed25519Verifier))}
 		for _, firm := range []string{firmA, firmB} {

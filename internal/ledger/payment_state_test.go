@@ -42,10 +42,12 @@ func (h *harness) buildActivation(version uint32, height uint64) chain.Operation
 	return h.buildGovernance("activate", nil, actions...)
 }
 
-// activateProtocolV3 commits the blocks up to the first one of protocol 3.
-func (h *harness) activateProtocolV3() {
+func (h *harness) activateProtocolV3() { h.activateProtocol(chain.ProtocolV3) }
+
+// activateProtocol commits the blocks up to the first one of version.
+func (h *harness) activateProtocol(version uint32) {
 	height := h.GetHeight() + 10
-	h.requireReason(chain.ReasonNone, firmA, h.buildActivation(chain.ProtocolV3, height))
+	h.requireReason(chain.ReasonNone, firmA, h.buildActivation(version, height))
 	h.commitUntil(height)
 }
 

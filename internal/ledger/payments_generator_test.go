@@ -147,6 +147,7 @@ func (g *generator) buildPaymentOperation(signer string, base chain.Operation) c
 func (g *generator) buildGroup(base chain.Operation, expiresAtMs int64) chain.Operation {
 	var legs []chain.Operation
 	g.groupCount++
+	g.groupCreatedAtMs = base.CreatedAtMs
 	base.ID = fmt.Sprint("group-", g.groupCount)
 	for range 1 + g.random.IntN(4) {
 		payer := pickElement(g.random, firmA, firmB)

@@ -19,6 +19,7 @@ type paymentAlias struct {
 	ownKey, sharedKey idindex.Key
 	// recordKey is in the signer's scope, whatever sharedKey is, so no member can write the records of another.
 	recordKey idindex.Key
+	amount    int64
 }
 
 func (a *paymentAlias) hasSecondID() bool { return a.sharedKey != a.ownKey }
@@ -30,18 +31,22 @@ func (a *paymentAlias) getRecordContent() (content idindex.ContentDigest) {
 
 type paymentAliases []paymentAlias
 
+func computeAliasKey(signer string, idKey idindex.Key, amount int64) idindex.Key {
+	digest := chain.ComputeHash(tagAliasKey, []byte{byte(len(signer))}, []byte(signer), idKey[:],
+		binary.BigEndian.AppendUint64(nil, uint64(amount)))
+	return idindex.Key(digest[:])
+}
+
 // listAliases returns the aliases of the payments in operation that signer pays.
 func listAliases(signer string, operation *chain.Operation, secondKeys []string) (aliases paymentAliases) {
 	for index, payment := range operation.ListPayments() {
 		if operation.Kind == chain.KindGroup && payment.GetPayer() != signer {
 			continue
 		}
-		alias := paymentAlias{ownKey: idindex.ComputeKey(signer, payment.ID)}
+		alias := paymentAlias{ownKey: idindex.ComputeKey(signer, payment.ID), amount: payment.Amount}
 		alias.sharedKey = alias.ownKey
 		copy(alias.sharedKey[:], secondKeys[index])
-		digest := chain.ComputeHash(tagAliasKey, []byte{byte(len(signer))}, []byte(signer), alias.sharedKey[:],
-			binary.BigEndian.AppendUint64(nil, uint64(payment.Amount)))
-		alias.recordKey = idindex.Key(digest[:])
+		alias.recordKey = computeAliasKey(signer, alias.sharedKey, payment.Amount)
 		aliases = append(aliases, alias)
 	}
 	return aliases
@@ -51,6 +56,9 @@ func listAliases(signer string, operation *chain.Operation, secondKeys []string)
 func checkPrecondition(r *blockRun, signer string, operation *chain.Operation) (aliases paymentAliases, isMet bool) {
 	precondition := operation.GetPrecondition()
 	aliases = listAliases(signer, operation, precondition.SecondKeys)
+	if len(aliases) > 0 && precondition.Height < r.forgottenHeight { // The ledger cannot tell what followed that height.
+		return nil, false
+	}
 	var keys []idindex.Key
 	var owners []*paymentAlias
 	for index := range aliases {
@@ -64,9 +72,14 @@ func checkPrecondition(r *blockRun, signer string, operation *chain.Operation) (
 			keys = append(keys, alias.recordKey)
 			owners = append(owners, alias)
 		}
+		// Another form may have this payment's ID as its second ID.
+		if alias.hasSecondID() && operation.Kind != chain.KindReturn && r.protocol.BoundsPreconditions {
+			keys = append(keys, computeAliasKey(signer, alias.ownKey, alias.amount))
+			owners = append(owners, alias)
+		}
 	}
 	for index, record := range r.findRecords(idLog, keys) {
-		isOwnRecord := record.Key == owners[index].recordKey && record.Content == owners[index].getRecordContent()
+		isOwnRecord := record.Key != owners[index].sharedKey && record.Content == owners[index].getRecordContent()
 		if record.Position.Height > precondition.Height && !isOwnRecord {
 			return nil, false
 		}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -61,5 +62,46 @@ func TestPreconditionSeesTheLatestUseOfASecondID(t *testing.T) {
 			require.Equal(t, chain.ReasonPreconditionFailed, submitAt(height, "shared", ""))
 		}
 		require.Equal(t, chain.ReasonNone, submitAt(h.GetHeight(), "shared", ""))
+	}
+}
+
+func TestPreconditionFailsIfALaterIDIsForgotten(t *testing.T) {
+	for _, openingVersion := range []uint32{chain.ProtocolV3, chain.ProtocolV4} {
+		h := newShortRetentionHarness(t, openingVersion)
+		retentionMs := h.genesis.Parameters.IDRetentionMs
+		h.advanceTime(0)
+		comparedHeight := h.GetHeight()
+		h.requireReason(chain.ReasonNone, firmA, h.buildHold("TX-17", 1, 10*retentionMs))
+		if openingVersion == chain.ProtocolV3 {
+			h.activateProtocol(chain.ProtocolV4)
+		}
+		submitAt := func(height uint64) chain.Result {
+			secondKey := chain.ComputeIDKey(firmA, "TX-17")
+			transfer := h.buildConditionalTransfer(firmA, "UETR-17", secondKey)
+			require.NoError(t, transfer.SetPrecondition(chain.Precondition{Height: height, SecondKeys: []string{secondKey}}))
+			return h.submit(firmA, transfer)
+		}
+		refusal := chain.Result{Outcome: chain.OutcomeRefused, Reason: chain.ReasonPreconditionFailed}
+		var recentHeights []uint64
+		for step := range 12 {
+			require.Equal(t, refusal, submitAt(comparedHeight), "step %d", step)
+			h.requireReason(chain.ReasonNone, firmA, h.buildTransfer(fmt.Sprint(step), 1))
+			recentHeights = append(recentHeights, h.GetHeight())
+			h.advanceTime(retentionMs / 4)
+		}
+		h.writeCheckpoint()
+		h.restart()
+		require.Len(t, h.ListRecords(idHeightPrefix, idHeightPrefix+"\xff", 100), len(h.state.logs[idLog].Sealed)+1)
+		require.True(t, submitAt(recentHeights[len(recentHeights)-3]).IsApplied())
+	}
+}
+
+func TestPreconditionSeesAFormWhoseSecondIDIsThePaymentsID(t *testing.T) {
+	for version, expected := range map[uint32]chain.Reason{
+		chain.ProtocolV3: chain.ReasonNone, chain.ProtocolV4: chain.ReasonPreconditionFailed,
+	} {
+		h := startHarnessOfProtocol(t, version)
+		h.requireReason(chain.ReasonNone, firmA, h.buildConditionalTransfer(firmA, "A", chain.ComputeIDKey(firmA, "a")))
+		h.requireReason(expected, firmA, h.buildConditionalTransfer(firmA, "a", chain.ComputeIDKey(firmA, "tx")))
 	}
 }

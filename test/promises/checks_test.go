@@ -54,7 +54,8 @@ func listConsumers(r *record) map[operationKey]receipt {
 	consumers := map[operationKey]receipt{}
 	for _, b := range r.Chain {
 		for index, o := range b.Operations {
-			if _, found := consumers[o.getKey()]; !found && b.Results[index].Outcome != outcomeRefused {
+			if _, found := consumers[o.getKey()]; !found && b.Results[index].Outcome != outcomeRefused &&
+				(o.Kind != kindCancel || b.Results[index].Outcome != outcomeSettled) { // A payer's cancel of a group.
 				consumers[o.getKey()] = b.getReceipt(index)
 				for _, consumed := range listGroupIDs(o, b.Results[index], getProtocolVersion(r, b.Height)) {
 					if _, found := consumers[consumed.getKey()]; !found {

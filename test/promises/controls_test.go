@@ -126,11 +126,16 @@ func decodeConditionalPayment(o operation) conditionalPayment {
 	}
 }
 
-func (m *ledgerModel) isPreconditionMet(o operation) bool {
+func (m *ledgerModel) isPreconditionMet(o operation, actual result) bool {
 	if o.Precondition == "" {
 		return true
 	}
 	p := decodeConditionalPayment(o)
+	// Protocol 4 also refuses a height after which it may have forgotten an ID, which it does in segments.
+	if m.version >= 4 && actual.Reason == reasonPreconditionFailed &&
+		m.isTooOld(m.record.Chain[p.comparedHeight].TimeMs+maxSkewMs-max(m.retentionMs/16, 1000)) {
+		return false
+	}
 	second := m.consumed[m.idsByKey[p.sharedKey]]
 	if p.hasSecondID && second.Position.Height > p.comparedHeight && second.Result.Outcome != outcomeCancelled {
 		return false

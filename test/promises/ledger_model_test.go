@@ -9,6 +9,8 @@ import (
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 )
 
+const maxSkewMs = 5000
+
 // ledgerModel executes operations by the rules of docs/reference/ledger.md, docs/firms/payments.md and
 // docs/reference/formats.md.
 type ledgerModel struct {
@@ -28,7 +30,20 @@ type ledgerModel struct {
 	holdEnds     map[operation]holdEnd // Those that the ledger records. A hold of protocol 3 starts with its expiry.
 	aliases      map[alias]aliasRecord
 	dailySums    map[dailySumKey]int64
-	entries      []entry // Those of the current block that change a balance.
+	// cancels and foreignGroups hold what protocol 4 records about the IDs of other members' groups.
+	cancels       map[operationKey]cancelTimes
+	foreignGroups map[operationKey]foreignGroup
+	entries       []entry // Those of the current block that change a balance.
+}
+
+// cancelTimes holds the latest creation time and block time among the cancels of an ID.
+type cancelTimes struct{ createdAtMs, timeMs int64 }
+
+// foreignGroup is a settled group as a party other than its submitter sees it. The workload reuses no group ID.
+type foreignGroup struct {
+	isPayer     bool
+	createdAtMs int64
+	position    position
 }
 
 type returnablePayment struct {
@@ -48,7 +63,8 @@ func newLedgerModel(r *record) *ledgerModel {
 		currencies: map[string]string{}, supply: map[string]int64{}, consumed: map[operationKey]receipt{},
 		openHolds: map[operation]bool{}, returnable: map[operation]*returnablePayment{},
 		holdEnds: map[operation]holdEnd{}, aliases: map[alias]aliasRecord{}, dailySums: map[dailySumKey]int64{},
-		idsByKey: map[string]operationKey{}}
+		idsByKey: map[string]operationKey{}, cancels: map[operationKey]cancelTimes{},
+		foreignGroups: map[operationKey]foreignGroup{}}
 	for _, opening := range r.Genesis.Accounts {
 		m.openAccount(opening.Account, opening.Currency, opening.Balance)
 	}
@@ -96,7 +112,12 @@ func (m *ledgerModel) executeOperation(signed operation, batchKey hash, actual r
 	}
 	original, isConsumed := m.consumed[o.getKey()]
 	isCancelled := isConsumed && original.Result.Outcome == outcomeCancelled
-	if (!isConsumed || isCancelled) && !m.isPreconditionMet(signed) {
+	if o.Kind == kindCancel && m.version >= 4 {
+		if expected, concernsGroup := m.applyCancelToGroups(o, actual); concernsGroup {
+			return expected
+		}
+	}
+	if (!isConsumed || isCancelled) && !m.isPreconditionMet(signed, actual.Result) {
 		return result{Outcome: outcomeRefused, Reason: reasonPreconditionFailed}
 	}
 	if isCancelled {
@@ -121,6 +142,7 @@ func (m *ledgerModel) executeOperation(signed operation, batchKey hash, actual r
 		expected = result{Outcome: outcomeRejected, Reason: reason}
 	default:
 		m.applyOperation(o)
+		m.recordForeignGroup(o, actual.Position)
 		m.dailySums[m.getDailySumKey(batchKey)] += o.Amount
 	}
 	for _, consumed := range listGroupIDs(o, expected, m.version) {
@@ -130,6 +152,48 @@ func (m *ledgerModel) executeOperation(signed operation, batchKey hash, actual r
 	}
 	m.consumeID(receipt{o, expected, actual.Position, actual.BlockHash})
 	return expected
+}
+
+func (m *ledgerModel) recordForeignGroup(group operation, at position) {
+	for _, leg := range group.listLegs() {
+		for _, party := range []string{leg.Signer, getOwner(leg.Credit)} {
+			if key := (operationKey{party, group.ID}); m.version >= 4 && party != group.Signer {
+				isPayer := m.foreignGroups[key].isPayer || party == leg.Signer
+				m.foreignGroups[key] = foreignGroup{isPayer, group.CreatedAtMs, at}
+			}
+		}
+	}
+}
+
+// applyCancelToGroups applies protocol 4, and returns the result of a cancel that can mean another's settled group.
+func (m *ledgerModel) applyCancelToGroups(cancel operation, actual receipt) (expected result, concernsGroup bool) {
+	key := cancel.getKey()
+	original, isConsumed := m.consumed[key]
+	if _, hasTimes := m.cancels[key]; hasTimes || original.Result.Outcome != outcomeCancelled {
+		m.cancels[key] = cancelTimes{max(m.cancels[key].createdAtMs, cancel.CreatedAtMs), m.timeMs}
+	}
+	switch group, found := m.foreignGroups[key]; {
+	case group.isPayer && group.createdAtMs == cancel.CreatedAtMs:
+		return result{Outcome: outcomeSettled, Original: group.position}, true
+	case !found || group.createdAtMs > cancel.CreatedAtMs+maxSkewMs,
+		isConsumed && original.Result.Outcome != outcomeCancelled:
+		return result{}, false
+	case !isConsumed:
+		m.consumeID(receipt{cancel, result{Outcome: outcomeCancelled}, actual.Position, actual.BlockHash})
+	}
+	return result{Outcome: outcomeConflict, Original: m.foreignGroups[key].position}, true
+}
+
+func (m *ledgerModel) isWithdrawnBy(party string, isPayer bool, group operation) bool {
+	key := operationKey{party, group.ID}
+	switch cancel, hasTimes := m.cancels[key]; {
+	case !hasTimes:
+		return m.consumed[key].Result.Outcome == outcomeCancelled
+	case isPayer:
+		return group.CreatedAtMs <= cancel.timeMs+m.retentionMs+maxSkewMs
+	default:
+		return group.CreatedAtMs <= cancel.createdAtMs+maxSkewMs
+	}
 }
 
 // isModelledRefusal reports whether the workload provokes refusals with reason.
@@ -154,7 +218,7 @@ func listGroupIDs(group operation, r result, version int) (consumed []operation)
 		if isSettled || isFinal && leg.Signer == group.Signer {
 			consumed = append(consumed, leg)
 		}
-		if version >= 3 && isSettled && leg.Signer != group.Signer {
+		if version == 3 && isSettled && leg.Signer != group.Signer {
 			consumed = append(consumed, operation{Signer: leg.Signer, ID: group.ID, Kind: kindGroup})
 		}
 	}
@@ -257,7 +321,7 @@ func (m *ledgerModel) findReturnReason(o operation) uint8 {
 func (m *ledgerModel) findGroupReason(group operation, keys signingKeys) uint8 {
 	for _, leg := range group.listLegs() {
 		for _, party := range []string{leg.Signer, getOwner(leg.Credit)} {
-			if m.version >= 3 && m.consumed[operationKey{party, group.ID}].Result.Outcome == outcomeCancelled {
+			if m.version >= 3 && party != group.Signer && m.isWithdrawnBy(party, party == leg.Signer, group) {
 				return reasonWithdrawn
 			}
 		}

@@ -102,8 +102,8 @@ export function encodeReceipt({ signer, operation, result, index, path, commit }
 
 /**
  * Returns the operation for which that of receipt consumes signer's id: itself or a leg of its group, and from
- * protocol 3 on its settled group for another payer, or the hold that it accepts. The default version suits a receipt
- * that is known to have consumed the ID.
+ * protocol 3 on the hold that it accepts, and only under protocol 3 its settled group for another payer. The default
+ * version suits a receipt that is known to have consumed the ID.
  */
 export function findOperation(
   receipt: Receipt,
@@ -120,7 +120,7 @@ export function findOperation(
   }
   if (operation.kind !== "group") return undefined;
   const ownLegs = operation.legs.filter((leg) => getAccountOwner(leg.debit) === signer);
-  if (operation.id === id) return isSettled && protocolVersion >= 3 && ownLegs.length > 0 ? operation : undefined;
+  if (operation.id === id) return isSettled && protocolVersion === 3 && ownLegs.length > 0 ? operation : undefined;
   const rejectsLegs =
     protocolVersion >= 3 &&
     result.outcome === "rejected" &&

@@ -33,6 +33,8 @@ type Record struct {
 	Position  chain.Position
 	// IsForeignGroup means that another member submitted Operation, in which this one pays a leg.
 	IsForeignGroup bool
+
+	version uint32 // The protocol under which a cancel executed.
 }
 
 // Model is the state after one block.
@@ -57,6 +59,11 @@ type Model struct {
 	holdEnds    map[chain.Operation]holdEnd
 	dailyTotals map[dailyKey]int64
 	aliasUses   map[alias]aliasUse
+	// timedCancels and foreignGroups are in order of execution.
+	timedCancels  []timedCancel
+	foreignGroups []foreignGroup
+	// blockTimes holds the block time by height.
+	blockTimes map[uint64]int64
 	// rejectedChangeBytes holds each signer's total in the current block.
 	rejectedChangeBytes map[string]int
 }
@@ -68,7 +75,8 @@ func New(genesis *chain.Genesis, verifier chain.Verifier) *Model {
 		genesis: genesis, chainID: genesis.ComputeChainID(), verifier: verifier, closed: map[string]string{},
 		openHolds: map[chain.Operation]bool{}, payments: map[chain.Operation]payment{},
 		holdEnds: map[chain.Operation]holdEnd{}, dailyTotals: map[dailyKey]int64{},
-		aliasUses: map[alias]aliasUse{}, ProtocolVersion: genesis.Parameters.ProtocolVersion,
+		aliasUses: map[alias]aliasUse{}, blockTimes: map[uint64]int64{},
+		ProtocolVersion: genesis.Parameters.ProtocolVersion,
 	}
 	for _, account := range genesis.Accounts {
 		m.Accounts[account.Account] = Account{Currency: account.Currency, Balance: account.Balance}
@@ -96,6 +104,9 @@ func (m *Model) Clone() *Model {
 	clone.holdEnds = maps.Clone(m.holdEnds)
 	clone.dailyTotals = maps.Clone(m.dailyTotals)
 	clone.aliasUses = maps.Clone(m.aliasUses)
+	clone.timedCancels = slices.Clip(m.timedCancels)
+	clone.foreignGroups = slices.Clip(m.foreignGroups)
+	clone.blockTimes = maps.Clone(m.blockTimes)
 	return &clone
 }
 
@@ -105,6 +116,7 @@ func (m *Model) ExecuteBlock(
 	height uint64, timeMs int64, batches []*chain.Batch, actual []chain.Result,
 ) []chain.Result {
 	m.timeMs = timeMs
+	m.blockTimes[height] = timeMs
 	m.rejectedChangeBytes = map[string]int{}
 	m.releaseExpiredHolds()
 	results := []chain.Result{}
@@ -147,7 +159,8 @@ func (m *Model) executeOperation(
 		result.Reason = chain.ReasonCreatedTooLongAgo
 	case operation.CreatedAtMs > m.timeMs+maxClockSkewMs:
 		result.Reason = chain.ReasonCreatedInFuture
-	case hasNoExecution && m.violatesPrecondition(batch.Signer, approved):
+	case hasNoExecution && m.violatesPrecondition(batch.Signer, approved),
+		hasNoExecution && actualReason == chain.ReasonPreconditionFailed && m.mayBeUndecidable(approved):
 		result.Reason = chain.ReasonPreconditionFailed
 	case isConsumed && (operation == original.Operation && !original.IsForeignGroup || isCancel ||
 		original.Operation.Kind == chain.KindCancel):
@@ -174,8 +187,16 @@ func (m *Model) executeOperation(
 	if hasNoExecution && result.Outcome != chain.OutcomeRefused {
 		m.recordAliases(batch.Signer, approved, result.Outcome, position.Height)
 	}
-	if !isConsumed && result.Outcome != chain.OutcomeRefused {
-		m.Records[id] = Record{Operation: operation, Result: result, Position: position}
+	record := Record{Operation: operation, Result: result, Position: position, version: m.ProtocolVersion}
+	consumesID := !isConsumed && result.Outcome != chain.OutcomeRefused
+	if operation.Kind == chain.KindCancel && result.Outcome != chain.OutcomeRefused &&
+		m.ProtocolVersion >= chain.ProtocolV4 {
+		var isOwn bool
+		result, isOwn = m.applyCancelToGroups(id, operation.CreatedAtMs, result)
+		consumesID = consumesID && isOwn
+	}
+	if consumesID {
+		m.Records[id] = record
 	}
 	return result
 }

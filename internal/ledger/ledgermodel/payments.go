@@ -213,7 +213,7 @@ func (m *Model) applyReturn(signer string, o chain.Operation) chain.Reason {
 	return reason
 }
 
-// applyFinalGroup applies a group under protocol 3.
+// applyFinalGroup applies a group from protocol 3 on.
 func (m *Model) applyFinalGroup(batch *chain.Batch, group chain.Operation, position chain.Position) chain.Reason {
 	legs := group.ListLegs()
 	if slices.ContainsFunc(legs, func(leg chain.Operation) bool { return leg.CreatedAtMs < m.getHorizonMs() }) {
@@ -234,22 +234,21 @@ func (m *Model) applyFinalGroup(batch *chain.Batch, group chain.Operation, posit
 		case reason != chain.ReasonNone && payer == batch.Signer:
 			result := chain.Result{Outcome: chain.OutcomeRejected, Reason: reason}
 			m.Records[ID{payer, leg.ID}] = Record{Operation: leg, Result: result, Position: position}
-		case reason == chain.ReasonNone && payer != batch.Signer && !hasUsedGroupID:
-			m.Records[ID{payer, group.ID}] = Record{group, chain.Result{Outcome: chain.OutcomeSettled}, position, true}
-		}
-	}
-	return reason
-}
-
-func (m *Model) isWithdrawn(submitter string, group chain.Operation) bool {
-	for _, leg := range group.ListLegs() {
-		for _, party := range []string{leg.GetPayer(), chain.GetAccountFirm(leg.Credit)} {
-			if party != submitter && m.Records[ID{party, group.ID}].Operation.Kind == chain.KindCancel {
-				return true
+		case reason == chain.ReasonNone && payer != batch.Signer && !hasUsedGroupID &&
+			m.ProtocolVersion == chain.ProtocolV3:
+			m.Records[ID{payer, group.ID}] = Record{
+				Operation: group, Result: chain.Result{Outcome: chain.OutcomeSettled}, Position: position,
+				IsForeignGroup: true,
 			}
 		}
 	}
-	return false
+	for party, isPayer := range mapOtherParties(batch.Signer, group) {
+		if reason == chain.ReasonNone && m.ProtocolVersion >= chain.ProtocolV4 {
+			m.foreignGroups = append(m.foreignGroups,
+				foreignGroup{ID{party, group.ID}, isPayer, group.CreatedAtMs, position})
+		}
+	}
+	return reason
 }
 
 func (m *Model) applyGroup(

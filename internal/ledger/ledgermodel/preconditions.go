@@ -36,6 +36,10 @@ func (m *Model) violatesPrecondition(signer string, o chain.Operation) (isViolat
 		if use.height > height && use.id != id && (o.Kind != chain.KindReturn || !hasSecondID) {
 			isViolated = true
 		}
+		own := m.aliasUses[alias{signer, chain.ComputeIDKey(signer, id), shared.amount}]
+		if own.height > height && own.id != id && o.Kind != chain.KindReturn && m.ProtocolVersion >= chain.ProtocolV4 {
+			isViolated = true
+		}
 		for consumed, record := range m.Records {
 			if hasSecondID && record.Position.Height > height && record.Operation.Kind != chain.KindCancel &&
 				chain.ComputeIDKey(consumed.Signer, consumed.ID) == shared.idKey {
@@ -44,6 +48,14 @@ func (m *Model) violatesPrecondition(signer string, o chain.Operation) (isViolat
 		}
 	})
 	return isViolated
+}
+
+// mayBeUndecidable reports whether the ledger may have forgotten an ID from above the height of o's precondition. It
+// forgets IDs in segments, each of which spans a 16th of the retention period or 1 s.
+func (m *Model) mayBeUndecidable(o chain.Operation) bool {
+	spanMs := max(m.genesis.Parameters.IDRetentionMs/16, 1000)
+	return m.ProtocolVersion >= chain.ProtocolV4 && o.Precondition != "" &&
+		m.blockTimes[o.GetPrecondition().Height+1] < m.getHorizonMs()-maxClockSkewMs+spanMs
 }
 
 func (m *Model) recordAliases(signer string, o chain.Operation, outcome chain.Outcome, height uint64) {

@@ -1,0 +1,164 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/idindex"
+)
+
+// From protocol 4 on, a group consumes its ID only for its submitter. The other parties may use the same ID for their
+// own operations, and name the group by its ID and its creation time. Both what their cancels cover and the groups that
+// have settled have records apart from those of IDs. See journal/group-identity.md.
+
+const tagPartyKey = "wickerline/4/party-key\x00"
+
+// partyRecordKind selects one of the records that relate a party's ID to other members' groups.
+type partyRecordKind byte
+
+const (
+	// withdrawalRecord is in cancelLog. It holds the latest creation times of the groups that the party's cancels
+	// cover: as a payee, and as a payer.
+	withdrawalRecord partyRecordKind = iota
+	// payerRecord and payeeRecord are in idLog. They hold the earliest creation time of the settled groups in which the
+	// party has that role, and the creation time of the one at their position.
+	payerRecord
+	payeeRecord
+)
+
+// groupParty is a payer or payee of a group, other than its submitter.
+type groupParty struct {
+	name    string
+	isPayer bool
+}
+
+// listGroupParties returns the payers and then the other payees, each in order of their first legs.
+func listGroupParties(submitter string, legs []chain.Operation) (parties []groupParty) {
+	isListed := map[string]bool{submitter: true}
+	addParty := func(account string, isPayer bool) {
+		if name := chain.GetAccountFirm(account); !isListed[name] {
+			isListed[name] = true
+			parties = append(parties, groupParty{name, isPayer})
+		}
+	}
+	for index := range legs {
+		addParty(legs[index].Debit, true)
+	}
+	for index := range legs {
+		addParty(legs[index].Credit, false)
+	}
+	return parties
+}
+
+func computePartyKey(kind partyRecordKind, party, id string) idindex.Key {
+	idKey := idindex.ComputeKey(party, id)
+	digest := chain.ComputeHash(tagPartyKey, []byte{byte(kind)}, idKey[:])
+	return idindex.Key(digest[:])
+}
+
+// buildPartyRecord returns a record of two times. Its outcome marks it as one whose key can repeat.
+func buildPartyRecord(key idindex.Key, position chain.Position, firstMs, secondMs int64) *idindex.Record {
+	record := &idindex.Record{Key: key, Position: position, Outcome: chain.OutcomeRefused}
+	binary.BigEndian.PutUint64(record.Content[:], uint64(firstMs))
+	binary.BigEndian.PutUint64(record.Content[8:], uint64(secondMs))
+	return record
+}
+
+// decodePartyRecord returns zeros for the zero record.
+func decodePartyRecord(record idindex.Record) (firstMs, secondMs int64) {
+	return int64(binary.BigEndian.Uint64(record.Content[:])), int64(binary.BigEndian.Uint64(record.Content[8:]))
+}
+
+// isGroupWithdrawn reports whether one of parties has a cancel that covers submitter's group.
+func isGroupWithdrawn(r *blockRun, submitter string, group *chain.Operation, parties []groupParty) bool {
+	withdrawalID := group.ComputeWithdrawalID(submitter)
+	ownRecords := findPartyIDs(r, parties, group.ID)
+	var keys []idindex.Key
+	for _, party := range parties {
+		keys = append(keys, computePartyKey(withdrawalRecord, party.name, group.ID),
+			idindex.ComputeKey(party.name, withdrawalID))
+	}
+	records := r.findRecords(cancelLog, keys)
+	for index, party := range parties {
+		withdrawal, hasLimits := records[2*index]
+		limitMs, payerLimitMs := decodePartyRecord(withdrawal)
+		if party.isPayer {
+			limitMs = payerLimitMs
+		}
+		_, hasCancelledDigest := records[2*index+1]
+		isUnlimited := !hasLimits && ownRecords[index].Outcome == chain.OutcomeCancelled // From before protocol 4.
+		if hasCancelledDigest || isUnlimited || group.CreatedAtMs <= limitMs {
+			return true
+		}
+	}
+	return false
+}
+
+// recordSettledGroup makes group visible to the cancels of parties.
+func recordSettledGroup(r *blockRun, group *chain.Operation, parties []groupParty) {
+	keys := make([]idindex.Key, len(parties))
+	for index, party := range parties {
+		kind := payeeRecord
+		if party.isPayer {
+			kind = payerRecord
+		}
+		keys[index] = computePartyKey(kind, party.name, group.ID)
+	}
+	records := r.findRecords(idLog, keys)
+	for index, key := range keys {
+		earliestMs := group.CreatedAtMs
+		if previous, found := records[index]; found {
+			previousMs, _ := decodePartyRecord(previous)
+			earliestMs = min(earliestMs, previousMs)
+		}
+		r.tables[idLog].Add(buildPartyRecord(key, r.getPosition(), earliestMs, group.CreatedAtMs))
+	}
+}
+
+// executeCancel executes a cancel under protocol 4. Its result is never "cancelled" if it can mean a settled group.
+func executeCancel(
+	r *blockRun, batch *chain.Batch, cancel *chain.Operation, content idindex.ContentDigest,
+) chain.Result {
+	settledGroups := r.findRecords(idLog, []idindex.Key{
+		computePartyKey(payerRecord, batch.Signer, cancel.ID), computePartyKey(payeeRecord, batch.Signer, cancel.ID),
+	})
+	// Only a payer has approved the group. Any member can give a payee a group with the ID and time of its operation.
+	if _, createdAtMs := decodePartyRecord(settledGroups[0]); createdAtMs == cancel.CreatedAtMs {
+		result := chain.Result{Outcome: chain.OutcomeSettled, Original: settledGroups[0].Position}
+		recordWithdrawal(r, batch.Signer, cancel, findPartyIDs(r, []groupParty{{name: batch.Signer}}, cancel.ID)[0].Outcome)
+		return result
+	}
+	result := r.executeOnce(batch, cancel, content)
+	var previousOutcome chain.Outcome
+	if result.IsRepeat() {
+		previousOutcome = result.Outcome
+	}
+	recordWithdrawal(r, batch.Signer, cancel, previousOutcome)
+	candidates := []idindex.Record{settledGroups[0], settledGroups[1]}
+	index := slices.IndexFunc(candidates, func(record idindex.Record) bool {
+		earliestMs, _ := decodePartyRecord(record)
+		return earliestMs != 0 && earliestMs <= cancel.CreatedAtMs+MaxClockSkewMs
+	})
+	if result.Outcome != chain.OutcomeCancelled || index < 0 {
+		return result
+	}
+	renewal := candidates[index] // The record must last for as long as the cancel can execute.
+	renewal.IsRenewal = true
+	r.tables[idLog].Add(&renewal)
+	return chain.Result{Outcome: chain.OutcomeConflict, Original: renewal.Position}
+}
+
+// recordWithdrawal extends what signer's cancels of an ID cover. previousOutcome is that of the ID before cancel, or 0.
+// A payer's cancel also covers later groups, since it cannot name a creation time in the future.
+func recordWithdrawal(r *blockRun, signer string, cancel *chain.Operation, previousOutcome chain.Outcome) {
+	key := computePartyKey(withdrawalRecord, signer, cancel.ID)
+	previous, hasLimits := r.findRecords(cancelLog, []idindex.Key{key})[0]
+	if !hasLimits && previousOutcome == chain.OutcomeCancelled {
+		return // A cancel from before protocol 4 covers every group.
+	}
+	payeeLimitMs, payerLimitMs := decodePartyRecord(previous)
+	payeeLimitMs = max(payeeLimitMs, cancel.CreatedAtMs+MaxClockSkewMs)
+	payerLimitMs = max(payerLimitMs, r.timeMs+MaxClockSkewMs+r.rules.Parameters.IDRetentionMs)
+	r.tables[cancelLog].Add(buildPartyRecord(key, r.getPosition(), payeeLimitMs, payerLimitMs))
+}

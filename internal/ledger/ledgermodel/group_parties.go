@@ -1,0 +1,85 @@
+package ledgermodel
+
+import (
+	"slices"
+
+	"github.com/wickerline/wickerline/chain"
+)
+
+// timedCancel is a cancel that executed under protocol 4, whatever its result.
+type timedCancel struct {
+	id                  ID
+	createdAtMs, timeMs int64
+}
+
+// foreignGroup is a group that settled under protocol 4, as a party other than its submitter names it.
+type foreignGroup struct {
+	id          ID
+	isPayer     bool
+	createdAtMs int64
+	position    chain.Position
+}
+
+// mapOtherParties returns for each party of group but submitter whether it pays a leg.
+func mapOtherParties(submitter string, group chain.Operation) map[string]bool {
+	isPayer := map[string]bool{}
+	for _, leg := range group.ListLegs() {
+		isPayer[chain.GetAccountFirm(leg.Credit)] = false
+	}
+	for _, leg := range group.ListLegs() {
+		isPayer[leg.GetPayer()] = true
+	}
+	delete(isPayer, submitter)
+	return isPayer
+}
+
+func (m *Model) isWithdrawn(submitter string, group chain.Operation) bool {
+	content := group.GetContent()
+	for party, isPayer := range mapOtherParties(submitter, group) {
+		id := ID{party, group.ID}
+		if record := m.Records[id]; record.Operation.Kind == chain.KindCancel && record.version < chain.ProtocolV4 {
+			return true
+		}
+		if m.ProtocolVersion >= chain.ProtocolV4 &&
+			m.Records[ID{party, content.ComputeWithdrawalID(submitter)}].Operation.Kind == chain.KindCancel {
+			return true
+		}
+		if slices.ContainsFunc(m.timedCancels, func(cancel timedCancel) bool {
+			limitMs := cancel.createdAtMs
+			if isPayer {
+				limitMs = cancel.timeMs + m.genesis.Parameters.IDRetentionMs
+			}
+			return cancel.id == id && group.CreatedAtMs <= limitMs+maxClockSkewMs
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
+// findForeignGroup returns the last settled group with id in the given role, and whether one of those groups was created
+// by latestMs.
+func (m *Model) findForeignGroup(id ID, isPayer bool, latestMs int64) (last foreignGroup, isCandidate bool) {
+	for _, group := range m.foreignGroups {
+		if group.id == id && group.isPayer == isPayer {
+			last = group
+			isCandidate = isCandidate || group.createdAtMs <= latestMs
+		}
+	}
+	return last, isCandidate
+}
+
+// applyCancelToGroups takes the result of a cancel for its signer's own ID under protocol 4. It returns the final
+// result, and whether the cancel concerns that ID.
+func (m *Model) applyCancelToGroups(id ID, createdAtMs int64, own chain.Result) (result chain.Result, isOwn bool) {
+	m.timedCancels = append(m.timedCancels, timedCancel{id, createdAtMs, m.timeMs})
+	for _, isPayer := range []bool{true, false} {
+		switch group, isCandidate := m.findForeignGroup(id, isPayer, createdAtMs+maxClockSkewMs); {
+		case isPayer && group.createdAtMs == createdAtMs:
+			return chain.Result{Outcome: chain.OutcomeSettled, Original: group.position}, false
+		case isCandidate && own.Outcome == chain.OutcomeCancelled:
+			return chain.Result{Outcome: chain.OutcomeConflict, Original: group.position}, true
+		}
+	}
+	return own, true
+}
