@@ -16,6 +16,7 @@ validators preferred the nearest source, so all of them downloaded the same bloc
 "Prefer a source in the own site" was already the rule, and did nothing: all twenty were equally far behind. Now the first
 of them leads and the others ask only their own site, and they tell each other their heights every 150 ms. If that yields
 fewer than 30 blocks in 2 s, a validator asks everyone for the next 2 s, so a faulty leader can at most halve the rate.
+That was [wrong](site-leader-throttles-catch-up.md).
 
 With that, the site was level 33.7 s after a 120 s crawl: 0.28 s per second of crawl instead of 0.69. The link was no
 longer the limit. Each validator had to execute 640,000 transfers on a core that it shared with three others, so the

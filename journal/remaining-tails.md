@@ -2,8 +2,8 @@
 
 ## Problem
 
-Three seeds of `wickerline-sim latency` miss their limits at 70a4896. This entry is a diagnosis: **none of the changes below is in the code**,
-and no test was run with them. Each was a scratch patch. The traces are the replicas' events with their times, printed from `process.handleEvent`.
+Three seeds of `wickerline-sim latency` miss their limits at 70a4896. This entry is a diagnosis: **none of the changes below is in the code** as written,
+and no test was run with them. The first defect has since been [fixed](site-leader-throttles-catch-up.md) in another way. Each was a scratch patch. The traces are the replicas' events with their times, printed from `process.handleEvent`.
 Times are seconds from the start of the load. A change of timing reshuffles a run, so one better seed is weak evidence for a fix.
 
 | Arguments | p99 | Limit | Cause | p99 with the trial fix |

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -10,17 +11,46 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/peers"
 )
 
-// A validator stops relying on its own site for progressTimeout if that gave it fewer than sharedHeights blocks in
-// as long. Validators within sharedHeights of each other count as level, so the leader seldom changes.
-const sharedHeights = 30
+const (
+	// Validators within sharedHeights of each other count as level, so the leader seldom changes. A site that gives
+	// fewer blocks in a window of progressTimeout is too slow.
+	sharedHeights = 30
+	// maxWindowCount windows in a row use the same sources before the others are measured again.
+	maxWindowCount = 5
+)
 
 // siteSharing lets a site that is far behind download each block once: the first of its validators at
 // the site's highest height asks other sites, and the rest ask each other.
+//
+// The leader's height is only its claim, and it may pass blocks on slowly. So a follower measures its progress with its
+// own site and with all peers, in separate windows, and prefers the faster.
 type siteSharing struct {
-	windowEnd        monotonic.Optional
-	windowHeight     uint64
-	isSiteTooSlow    bool
+	windowEnd    monotonic.Optional
+	windowHeight uint64
+	// usesAllPeers has held for windowCount complete windows.
+	usesAllPeers bool
+	windowCount  int
+	// otherProgress is the heights gained in the last window before usesAllPeers changed.
+	otherProgress    uint64
 	nextHeightReport time.Duration
+}
+
+// endWindow chooses the sources of the next window. lag is the distance to the network's height, and isSiteAhead means
+// that a local peer claims a block above height.
+func (s *siteSharing) endWindow(height, lag uint64, isSiteAhead bool) {
+	progress := height - min(height, s.windowHeight)
+	s.windowCount++
+	shouldSwitch := progress < s.otherProgress || s.windowCount >= maxWindowCount
+	if s.usesAllPeers {
+		shouldSwitch = shouldSwitch && isSiteAhead
+	} else {
+		shouldSwitch = progress < sharedHeights || shouldSwitch && progress < lag
+	}
+	if shouldSwitch {
+		s.usesAllPeers = !s.usesAllPeers
+		s.windowCount = 0
+		s.otherProgress = progress
+	}
 }
 
 // preferOwnSite returns only the local sources while another local validator leads the download.
@@ -31,17 +61,12 @@ func (s *siteSharing) preferOwnSite(
 		*s = siteSharing{}
 		return sources
 	}
-	if !s.windowEnd.IsSet() || s.windowEnd.IsReached(view.Now) {
-		s.isSiteTooSlow = s.windowEnd.IsSet() && !s.isSiteTooSlow && view.Height < s.windowHeight+sharedHeights
-		s.windowEnd.Set(view.Now + progressTimeout)
-		s.windowHeight = view.Height
-	}
 	isReportDue := view.Now >= s.nextHeightReport
 	if isReportDue {
 		s.nextHeightReport = view.Now + planInterval
 	}
 	var localNames []string
-	hasLeader := false
+	var hasLeader, isSiteAhead bool
 	for _, index := range view.Epoch.GetSiteMembers(view.Epoch.GetSiteIndex(view.Self)) {
 		p := table.FindPeer(view.Epoch.Validators[index].Name)
 		if p == nil {
@@ -50,11 +75,21 @@ func (s *siteSharing) preferOwnSite(
 		localNames = append(localNames, p.Name)
 		hasLeader = hasLeader || p.Height > view.Height+sharedHeights ||
 			index < view.Self && p.Height+sharedHeights >= view.Height
+		isSiteAhead = isSiteAhead || p.Height > view.Height
 		if isReportDue {
 			table.SendProbe(view, p.Name)
 		}
 	}
-	if !hasLeader || s.isSiteTooSlow {
+	if !s.windowEnd.IsSet() || s.windowEnd.IsReached(view.Now) {
+		if s.windowEnd.IsSet() {
+			s.endWindow(view.Height, table.GetNetworkHeight()-view.Height, isSiteAhead)
+		} else {
+			s.otherProgress = math.MaxUint64 // All peers have not been measured.
+		}
+		s.windowEnd.Set(view.Now + progressTimeout)
+		s.windowHeight = view.Height
+	}
+	if !hasLeader || s.usesAllPeers {
 		return sources
 	}
 	return slices.DeleteFunc(sources, func(source blocksync.Source) bool {
