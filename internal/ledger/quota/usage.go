@@ -133,9 +133,15 @@ const pendingMs = 500
 // CheckPending reports why signer cannot add a batch with cost to pending batches that cost pending: a
 // bucket will be empty before the batch could commit. It decides nothing in consensus.
 func (u Usage) CheckPending(rules Rules, signer string, cost, pending Cost) error {
+	return u.CheckPayable(rules, signer, cost, pending, pendingMs)
+}
+
+// CheckPayable is CheckPending for a batch that may wait for periodMs.
+func (u Usage) CheckPayable(rules Rules, signer string, cost, pending Cost, periodMs int64) error {
 	b := u.getBuckets(rules, signer, u.timeMs)
 	for bucket := range BucketCount {
-		if cost[bucket] > 0 && pending[bucket]*scale >= b.getLevel(bucket)+b.getRate(bucket)*pendingMs {
+		refill := min(b.getRate(bucket), maxValue*scale/periodMs) * periodMs
+		if cost[bucket] > 0 && pending[bucket]*scale >= b.getLevel(bucket)+refill {
 			return &ExceededError{signer, bucket.String()}
 		}
 	}

@@ -29,6 +29,8 @@ type entry struct {
 	// createdAt is the batch's arrival, or while it is missing its first report.
 	createdAt     time.Duration
 	deferredUntil time.Duration
+	// reviewCount is the number of times that evictUnpayable has found the batch pending.
+	reviewCount int
 	// assembly is the latest block that has taken the batch, or nil.
 	assembly *Assembly
 	// The bitmaps hold indexes in Pool.epoch. Each holder is asked once for a missing batch.

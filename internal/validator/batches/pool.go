@@ -20,6 +20,7 @@ import (
 type Registry interface {
 	CheckSigner(signer string, key chain.PublicKey) bool
 	CheckPending(batch *chain.Batch, pending quota.Cost) error
+	BuildPayabilityTest(periodMs int64) func(*chain.Batch) bool
 	// PrepareBatch is safe from any goroutine.
 	PrepareBatch(batch *chain.Batch)
 }
@@ -38,6 +39,7 @@ type Pool struct {
 	// offeredBefore is the time before which a batch must have arrived here to be offered to the latest proposer.
 	offeredBefore time.Duration
 	marks         map[string]backoff.Period // By signer.
+	nextReviewAt  time.Duration
 	CreditOptions mempool.Options
 	// IsProposerSoon means that this validator builds one of the next blocks. The pipeline sets it.
 	IsProposerSoon bool
@@ -88,17 +90,20 @@ func (p *Pool) addBatch(view component.View, batch *chain.Batch, isRelayed, isDe
 	return nil
 }
 
-// removeCommitted removes the batches with ids, which the tip of view holds, and those that its time has expired.
+// removeCommitted removes the batches with ids, which the tip of view holds, those that its time has expired, and
+// those that cannot be paid for.
 func (p *Pool) removeCommitted(view component.View, ids []chain.Hash) {
 	p.mempool.Update(ids, view.TimeMs)
 	for _, id := range ids {
 		delete(p.entries, chain.Shorten(id))
 	}
+	p.evictUnpayable(view.Now)
 	if p.epoch != view.Epoch {
 		for _, e := range p.entries {
 			e.holders = nil
 			e.holderSites = nil
 			e.reportedTo = nil
+			e.asked = nil
 		}
 	}
 	p.epoch = view.Epoch

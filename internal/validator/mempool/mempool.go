@@ -134,8 +134,7 @@ func (p *Pool) Add(batch *chain.Batch, limits Limits, isRelayed bool) error {
 	queue.earliestDeadlineMs = min(queue.earliestDeadlineMs, batch.DeadlineMs)
 	p.bytes += len(batch.Encoded)
 	p.bySignature[getSignatureSuffix(batch.Encoded)] = batch
-	cost, _ := prepared.GetCost(batch)
-	queue.cost.Add(cost, 1)
+	queue.cost.Add(prepared.GetMaxCost(batch), 1)
 	return nil
 }
 
@@ -195,8 +194,7 @@ func (p *Pool) removeBatch(queue *signerQueue, batch *chain.Batch) {
 		delete(queue.countsByKey, batch.Key)
 	}
 	p.bytes -= len(batch.Encoded)
-	cost, _ := prepared.GetCost(batch)
-	queue.cost.Add(cost, -1)
+	queue.cost.Add(prepared.GetMaxCost(batch), -1)
 }
 
 // Update removes the batches of a committed block, and those whose deadline precedes its time.
@@ -222,6 +220,20 @@ func (p *Pool) Update(committedIDs []chain.Hash, blockTimeMs int64) {
 			}
 			p.removeBatch(queue, batch)
 			return true
+		})
+	}
+}
+
+// DeleteFunc passes each signer's batches to shouldDelete in arrival order, and removes those for which it is true.
+func (p *Pool) DeleteFunc(shouldDelete func(*chain.Batch) bool) {
+	for _, signer := range p.signers {
+		queue := p.queues[signer]
+		queue.batches = slices.DeleteFunc(queue.batches, func(batch *chain.Batch) bool {
+			isDeleted := shouldDelete(batch)
+			if isDeleted {
+				p.removeBatch(queue, batch)
+			}
+			return isDeleted
 		})
 	}
 }
