@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"github.com/wickerline/wickerline/internal/server/inbox"
 	"github.com/wickerline/wickerline/internal/server/repair"
 	"github.com/wickerline/wickerline/internal/server/transport"
@@ -39,7 +41,7 @@ func (n *node) newRepairService() *repair.Service {
 		Send:       func(peer string, frame []byte) { n.mesh.Send(peer, transport.LaneBulk, frame) },
 		GetOldestTimeMs: func() int64 {
 			state, tipTimeMs := n.loop.replica.GetLedger(), n.loop.getStatus().BlockTimeMs
-			return commitlog.ComputeOldestTimeMs(state, tipTimeMs, storage.BlockRetention.Duration)
+			return commitlog.ComputeOldestTimeMs(state, tipTimeMs, time.Now().UnixMilli(), storage.BlockRetention.Duration)
 		},
 	})
 }

@@ -1,5 +1,5 @@
 // Package repair keeps a validator's block log complete. It reads every stored block in the background,
-// fetches from peers the ones that it cannot read, and after a join by snapshot fetches the earlier blocks
+// fetches from peers the ones that it cannot read, and after a snapshot fetches the skipped blocks
 // of the retention period. It also answers such requests.
 //
 // It runs beside the replica, on goroutines of its own, and never uses the consensus thread. Each fetched
@@ -67,7 +67,7 @@ type Status struct {
 	RepairedBlocks     uint64 `json:"repaired_blocks"`
 	ScannedBlocks      uint64 `json:"scanned_blocks"`
 	BackfilledBlocks   uint64 `json:"backfilled_blocks"`
-	// BackfillBelow is the first stored height while earlier blocks of the retention period are missing, or 0.
+	// BackfillBelow is the height above the newest missing blocks of the retention period, or 0 if none is missing.
 	BackfillBelow uint64 `json:"backfill_below,omitempty"`
 }
 
@@ -165,11 +165,10 @@ func (s *Service) listDamagedHeights() []uint64 {
 	return slices.Sorted(maps.Keys(s.damaged))
 }
 
-// isDamaged reads the block at height again, and forgets it if it is readable or pruned.
+// isDamaged reads the block at height again, and forgets it if it is readable, pruned or skipped.
 func (s *Service) isDamaged(blocks *store.Store, height uint64) bool {
 	_, err := blocks.ReadStored(height)
-	isOutsideLog := errors.Is(err, store.ErrPruned) || errors.Is(err, store.ErrNotCommitted)
-	if err != nil && !isOutsideLog || errors.Is(err, store.ErrSkipped) {
+	if err != nil && !errors.Is(err, store.ErrPruned) && !errors.Is(err, store.ErrNotCommitted) {
 		return true
 	}
 	s.mutex.Lock()
@@ -188,7 +187,10 @@ func (s *Service) scanBlocks(ctx context.Context, blocks *store.Store) {
 	count := last - base + 1
 	start, owedSleep := rand.N(count), time.Duration(0)
 	for index := range count {
-		block, _ := blocks.ReadStored(base + (start+index)%count)
+		block, err := blocks.ReadStored(base + (start+index)%count)
+		if errors.Is(err, store.ErrSkipped) && ctx.Err() == nil {
+			continue
+		}
 		s.updateStatus(func(status *Status) { status.ScannedBlocks++ })
 		readTime := time.Duration(max(block.CountBytes(), minScannedBytes)) * time.Second / scanBytesPerSecond
 		if owedSleep += min(readTime, maxScanDuration/time.Duration(count)); owedSleep >= minScanSleep {

@@ -78,7 +78,7 @@ func (f *fixture) openStore(fs disk.FS, firstHeight uint64, onReadError func(uin
 	)
 	require.NoError(f.t, err)
 	if firstHeight > 1 {
-		require.NoError(f.t, blocks.SkipTo(store.Skip{Height: firstHeight - 1, DiscardsBlocks: true}))
+		require.NoError(f.t, blocks.SkipTo(store.Skip{Height: firstHeight - 1}))
 	}
 	for _, block := range f.chain[firstHeight-1:] {
 		blocks.AppendCommit(block, nil)
@@ -204,7 +204,21 @@ func TestBlocksThatASnapshotSkippedAreFetched(t *testing.T) {
 		}
 		_, err = f.blocks.Sync()
 		require.NoError(t, err)
-		require.EqualValues(t, lastSkipped-firstSkipped+1, f.runFor(time.Minute).RepairedBlocks)
+		status := f.runFor(time.Minute)
+		require.Equal(t, Status{BackfilledBlocks: lastSkipped - firstSkipped + 1, ScannedBlocks: status.ScannedBlocks},
+			status)
+		f.requireCompleteFrom(1)
+	})
+}
+
+func TestBackfillStartsFromTheCertificateOfASnapshotThatNoBlockFollows(t *testing.T) {
+	runWithFixture(t, 1, 0, func(f *fixture) {
+		f.peers = map[string]func(*response) bool{"honest": answerHonestly}
+		var err error
+		f.blocks, err = store.Open(disk.NewMemory(), f.genesis.ComputeChainID(), store.Options{})
+		require.NoError(t, err)
+		require.NoError(t, f.blocks.SkipTo(store.Skip{Height: blockCount, Certificate: f.chain[blockCount-1].Certificate}))
+		require.Zero(t, f.runFor(time.Second).BackfillBelow)
 		f.requireCompleteFrom(1)
 	})
 }

@@ -69,27 +69,49 @@ func (s *Service) repairDamage(ctx context.Context, blocks *store.Store) (repair
 	return repairedCount
 }
 
-// backfillBlocks extends the log backward by one extent, if it lacks blocks that this validator should keep.
+// backfillBlocks stores one extent of the newest blocks that this validator lacks, should keep and can obtain. They lie
+// in a gap or below the base.
 func (s *Service) backfillBlocks(ctx context.Context, blocks *store.Store) (count int, isIncomplete bool) {
-	base, _ := blocks.GetRange()
-	oldestTimeMs, backfillBelow := s.config.GetOldestTimeMs(), uint64(0)
-	var child *chain.Header
-	if base > 1 {
-		child, _ = blocks.ReadHeader(base) // The log is empty just after a snapshot is installed.
+	gaps := blocks.ListGaps()
+	if base, _ := blocks.GetRange(); base > 1 {
+		gaps = slices.Insert(gaps, 0, store.Gap{First: 1, Last: base - 1})
 	}
-	if child != nil && child.TimeMs >= oldestTimeMs {
-		backfillBelow = base
-	}
-	s.updateStatus(func(status *Status) { status.BackfillBelow = backfillBelow })
+	retainedFromMs, backfillBelow := s.config.GetOldestTimeMs(), uint64(0)
+	oldestTimeMs := retainedFromMs
 	if s.config.IsArchive {
 		oldestTimeMs = math.MinInt64
 	}
-	if child == nil || child.TimeMs < oldestTimeMs {
-		return 0, false
+	publishStatus := func() { s.updateStatus(func(status *Status) { status.BackfillBelow = backfillBelow }) }
+	defer publishStatus()
+	for _, gap := range slices.Backward(gaps) {
+		child := findChild(blocks, gap.Last)
+		if child == nil || child.TimeMs < oldestTimeMs {
+			continue
+		}
+		isIncomplete = true
+		if backfillBelow == 0 && child.TimeMs >= retainedFromMs {
+			backfillBelow = child.Height
+			publishStatus()
+		}
+		if count = s.restoreAncestors(ctx, blocks, child, gap.First, oldestTimeMs); count > 0 {
+			s.updateStatus(func(status *Status) { status.BackfilledBlocks += uint64(count) })
+			break
+		}
 	}
-	count = s.restoreAncestors(ctx, blocks, child, 1, oldestTimeMs)
-	s.updateStatus(func(status *Status) { status.BackfilledBlocks += uint64(count) })
-	return count, true
+	return count, isIncomplete
+}
+
+// findChild returns a header whose ParentHash identifies the block at height, or nil. Until a block follows a
+// snapshot, that hash comes from the snapshot's certificate.
+func findChild(blocks *store.Store, height uint64) *chain.Header {
+	if child, err := blocks.ReadHeader(height + 1); err == nil {
+		return child
+	}
+	certificate, err := blocks.ReadCertificate(height)
+	if err != nil {
+		return nil
+	}
+	return &chain.Header{Height: height + 1, TimeMs: math.MaxInt64, ParentHash: certificate.BlockHash}
 }
 
 // restoreAncestors fetches and stores up to one extent of the blocks below child. It stops at firstHeight,

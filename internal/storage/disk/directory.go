@@ -204,3 +204,9 @@ func (f *systemFile) GetIdentity() (Identity, error) {
 	}
 	return Identity{Inode: information.Sys().(*syscall.Stat_t).Ino, BirthTimeNs: readBirthTimeNs(f.File)}, nil
 }
+
+// IsUnreadable reports whether err, from a read, means that the stored bytes are lost: EIO for a bad sector or a
+// failed checksum of btrfs or ZFS, and EBADMSG for one of ext4 or XFS.
+func IsUnreadable(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
+}

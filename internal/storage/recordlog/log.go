@@ -84,9 +84,17 @@ func Open(fs disk.FS, name string) (*Log, error) {
 		log.salt, err = decodeFileHeader(name, header)
 	}
 	if err != nil {
-		return nil, errors.Join(err, file.Close())
+		return nil, errors.Join(ClassifyReadError(name, err), file.Close())
 	}
 	return log, nil
+}
+
+// ClassifyReadError returns the error of a read of the file at name, which wraps ErrDamaged if the bytes are lost.
+func ClassifyReadError(name string, err error) error {
+	if disk.IsUnreadable(err) {
+		return fmt.Errorf("%s is %w: %w", name, ErrDamaged, err)
+	}
+	return err
 }
 
 // Visitor receives a frame, header included, that is valid only during the call. Its error ends the
@@ -102,8 +110,8 @@ func (l *Log) Scan(visit Visitor) error {
 	}
 	var frame []byte
 	for {
-		if frame, err = l.readFrame(frame, l.endOffset, size); err != nil {
-			return err
+		if frame, err = readFrame(l.file, l.salt, frame, l.endOffset, size); err != nil {
+			return ClassifyReadError(l.name, err)
 		}
 		if len(frame) <= FrameHeaderBytes {
 			break
@@ -119,7 +127,7 @@ func (l *Log) Scan(visit Visitor) error {
 	if err == nil && (isFollowed || !l.HasFrames()) {
 		return l.newDamageError(l.endOffset)
 	}
-	return err
+	return ClassifyReadError(l.name, err)
 }
 
 // ReadFirstFrame returns the frame that Create wrote, header included.
@@ -128,11 +136,11 @@ func (l *Log) ReadFirstFrame() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	frame, err := l.readFrame(nil, FirstFrameOffset, size)
+	frame, err := readFrame(l.file, l.salt, nil, FirstFrameOffset, size)
 	if err == nil && frame == nil {
 		err = l.newDamageError(FirstFrameOffset)
 	}
-	return frame, err
+	return frame, ClassifyReadError(l.name, err)
 }
 
 func (l *Log) newDamageError(offset int64) error {
@@ -140,20 +148,20 @@ func (l *Log) newDamageError(offset int64) error {
 }
 
 // readFrame reads the frame at offset into buffer. It returns nil if the frame is invalid.
-func (l *Log) readFrame(buffer []byte, offset, fileSize int64) ([]byte, error) {
+func readFrame(file io.ReaderAt, salt uint64, buffer []byte, offset, fileSize int64) ([]byte, error) {
 	if offset+FrameHeaderBytes > fileSize {
 		return nil, nil
 	}
 	frame := slices.Grow(buffer[:0], FrameHeaderBytes)[:FrameHeaderBytes]
-	if _, err := l.file.ReadAt(frame, offset); err != nil {
+	if _, err := file.ReadAt(frame, offset); err != nil {
 		return nil, err
 	}
 	length := int64(binary.BigEndian.Uint32(frame[8:]))
-	if !isFrameHeader(frame, l.salt, offset) || offset+FrameHeaderBytes+length > fileSize {
+	if !isFrameHeader(frame, salt, offset) || offset+FrameHeaderBytes+length > fileSize {
 		return nil, nil
 	}
 	frame = slices.Grow(frame, int(length))[:FrameHeaderBytes+length]
-	if _, err := l.file.ReadAt(frame[FrameHeaderBytes:], offset+FrameHeaderBytes); err != nil {
+	if _, err := file.ReadAt(frame[FrameHeaderBytes:], offset+FrameHeaderBytes); err != nil {
 		return nil, err
 	}
 	if ComputeChecksum(frame[FrameHeaderBytes:]) != binary.BigEndian.Uint32(frame[12:]) {

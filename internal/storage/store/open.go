@@ -37,18 +37,15 @@ type Options struct {
 	SegmentBytes int64
 	// CacheBytes bounds the memory of cached blocks.
 	CacheBytes int
-	// VerifyFromHeight makes Open check every block from this height, and not only the last segment.
-	// Set it to the first height that the ledger replays, so that the replay meets no damage.
-	VerifyFromHeight uint64
 	// Salt replaces recordlog.GenerateSalt, for reproducible files.
 	Salt   uint64
 	Logger *slog.Logger
-	// OnReadError, if set, is called for each failed read of a stored block, on the reader's goroutine.
+	// OnReadError, if set, is called for each failed read of a height outside the gaps, on the reader's goroutine.
 	OnReadError func(height uint64, err error)
 }
 
-// Open recovers the block log and makes it durable. A torn tail is cut. At damage the log is cut too,
-// and WasDamaged reports it.
+// Open recovers the block log and makes it durable. It scans only the last segment, and cuts a torn tail. At damage
+// it keeps every valid frame, and WasDamaged reports it.
 func Open(fs disk.FS, chainID chain.Hash, options Options) (*Store, error) {
 	options.SegmentBytes = cmp.Or(options.SegmentBytes, defaultSegmentBytes)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
@@ -60,16 +57,20 @@ func Open(fs disk.FS, chainID chain.Hash, options Options) (*Store, error) {
 		cache:    newBlockCache(cmp.Or(options.CacheBytes, defaultCacheBytes)),
 		appended: make(map[chain.Hash]appendedBlock),
 		active:   new(segment),
+
+		indexChecksums: make(map[uint64]uint32),
 	}
-	if err := errors.Join(s.recoverFiles(), s.listExtents()); err != nil {
+	var err error
+	if s.extents, err = listExtents(fs); err == nil {
+		err = s.recoverFiles()
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open block log: %w", err), s.closeFiles())
 	}
 	s.appendedHeight = s.active.getNextHeight() - 1
 	s.setLogBase(s.logBase)
-	if err := s.removeDamagedExtents(); err != nil {
-		return nil, errors.Join(fmt.Errorf("open block log: %w", err), s.closeFiles())
-	}
 	s.publishView()
+	s.loadGaps()
 	return s, nil
 }
 
@@ -83,7 +84,11 @@ func (s *Store) recoverFiles() error {
 	if len(s.segments) == 0 {
 		return s.startLog(1)
 	}
-	if err := s.scanSegments(); err != nil {
+	if err := s.recoverLastSegment(); err != nil {
+		return err
+	}
+	var err error
+	if s.logBase, err = readBase(s.fs, s.segments[0]); err != nil && !errors.Is(err, ErrDamaged) {
 		return err
 	}
 	if s.active.start.isFirst { // Completes an interrupted SkipTo.
@@ -96,13 +101,13 @@ func (s *Store) recoverFiles() error {
 	if err := s.fs.Remove(getIndexPath(s.active.firstHeight)); err != nil && !errors.Is(err, iofs.ErrNotExist) {
 		return err
 	}
-	if s.logBase > s.active.getNextHeight() { // A cut left only commits of pruned blocks.
+	if s.logBase > s.active.getNextHeight() { // Damage left only commits of pruned blocks.
 		return s.startLog(s.active.getNextHeight())
 	}
 	return s.loadTentativeBlocks()
 }
 
-// listFiles finds the segments and removes what an interrupted operation left.
+// listFiles finds the segments and the ends of the gaps, and removes what an interrupted operation left.
 func (s *Store) listFiles() error {
 	if err := s.fs.MakeDirectory(Directory); err != nil {
 		return err
@@ -118,6 +123,9 @@ func (s *Store) listFiles() error {
 				return fmt.Errorf("file %s/%s is not named by a 20-digit height", Directory, name)
 			}
 			s.segments = append(s.segments, height)
+			if _, hasGap := slices.BinarySearch(names, stem+gapSuffix); hasGap {
+				s.gaps = append(s.gaps, Gap{Last: height - 1})
+			}
 		}
 		suffix := path.Ext(name)
 		_, hasSegment := slices.BinarySearch(names, strings.TrimSuffix(name, suffix)+segmentSuffix)
@@ -132,89 +140,56 @@ func (s *Store) listFiles() error {
 	return s.fs.SyncDirectory(Directory)
 }
 
-// scanSegments checks the segments from Options.VerifyFromHeight and activates the last valid one.
-func (s *Store) scanSegments() (err error) {
-	if s.logBase, err = readBase(s.fs, s.segments[0]); err != nil && !errors.Is(err, ErrDamaged) {
+// recoverLastSegment makes the last segment, or a new one after it, the active one.
+func (s *Store) recoverLastSegment() error {
+	firstHeight := s.segments[len(s.segments)-1]
+	damage := s.scanSegment(firstHeight)
+	if damage == nil {
+		return s.active.log.Recover()
+	} else if !errors.Is(damage, ErrDamaged) {
+		return damage
+	}
+	if err := s.recordDamage(damage); err != nil {
 		return err
 	}
-	index := len(s.segments) - 1
-	for index > 0 && s.options.VerifyFromHeight > 0 && s.segments[index] > s.options.VerifyFromHeight {
-		index--
+	salvaged, err := salvageSegment(s.fs, firstHeight)
+	switch {
+	case err != nil:
+		return err
+	case len(salvaged.commits) > 0:
+		return s.sealSalvagedSegment(salvaged)
+	case s.active.log != nil && s.active.log.HasFrames():
+		return s.active.log.Recover()
 	}
-	for {
-		damage := s.scanSegment(s.segments[index])
-		if damage != nil && !errors.Is(damage, ErrDamaged) {
-			return damage
-		}
-		if damage == nil && index+1 < len(s.segments) {
-			if damage, err = s.checkSealedSegment(s.segments[index+1]); err != nil {
-				return err
-			}
-			if damage == nil {
-				index++
-				continue
-			}
-		}
-		if damage != nil {
-			if err := s.recordDamage(damage); err != nil {
-				return err
-			}
-			if err := s.removeSegmentsFrom(index + 1); err != nil {
-				return err
-			}
-		}
-		switch {
-		case s.active.log != nil && s.active.log.HasFrames():
-			return s.active.log.Recover()
-		case index == 0:
-			return s.startLog(s.segments[0])
-		}
-		if err := s.removeSegmentsFrom(index); err != nil {
-			return err
-		}
-		index--
+	return s.startSegment(firstHeight, segmentStart{chainID: s.chainID})
+}
+
+// sealSalvagedSegment leaves the damaged bytes in place. No later Open scans them, since the segment is sealed.
+func (s *Store) sealSalvagedSegment(salvaged *segment) error {
+	file, err := s.fs.Open(getSegmentPath(salvaged.firstHeight))
+	if err != nil {
+		return err
 	}
+	if err := errors.Join(file.Sync(), file.Close()); err != nil { // The last frame may be only in the page cache.
+		return err
+	}
+	salvaged.log = s.active.log
+	s.active = salvaged
+	return s.sealSegment(salvaged.getNextHeight())
 }
 
 func (s *Store) scanSegment(firstHeight uint64) (err error) {
-	if err := s.active.log.Close(); err != nil {
-		return err
-	}
 	s.active = &segment{firstHeight: firstHeight}
 	if s.active.log, err = recordlog.Open(s.fs, getSegmentPath(firstHeight)); err != nil {
 		return err
 	}
 	err = s.active.log.Scan(func(frameOffset int64, frame []byte) error {
-		return s.active.replayFrame(s.fs, s.logBase, frameOffset, frame)
+		return s.active.replayFrame(frameOffset, frame, false)
 	})
 	if stored := s.active.start.chainID; s.active.log.HasFrames() && stored != s.chainID {
 		return fmt.Errorf("%s belongs to chain %s; expected chain %s", getSegmentPath(firstHeight), stored, s.chainID)
 	}
 	return err
-}
-
-// checkSealedSegment checks that nextSegment continues the scanned segment or its gap, and rebuilds the index.
-func (s *Store) checkSealedSegment(nextSegment uint64) (damage, err error) {
-	if nextHeight := s.active.getNextHeight(); nextHeight == nextSegment || isSkipped(s.fs, nextSegment, nextHeight) {
-		return nil, s.active.writeIndex(s.fs)
-	}
-	start, err := readSegmentStart(s.fs, nextSegment)
-	if start.isFirst || err != nil && !errors.Is(err, ErrDamaged) {
-		return nil, err
-	}
-	return fmt.Errorf("%s is %w: it ends at height %d, but the next segment starts at height %d",
-		getSegmentPath(s.active.firstHeight), ErrDamaged, s.active.getNextHeight()-1, nextSegment), nil
-}
-
-// removeSegmentsFrom removes segments from the end, so that a crash leaves no gap.
-func (s *Store) removeSegmentsFrom(index int) error {
-	for len(s.segments) > index {
-		if err := s.removeSegmentFiles(s.segments[len(s.segments)-1]); err != nil {
-			return err
-		}
-		s.segments = s.segments[:len(s.segments)-1]
-	}
-	return nil
 }
 
 // loadTentativeBlocks reads the blocks of ListUncommitted.
@@ -249,7 +224,7 @@ func (s *Store) loadTentativeBlocks() error {
 	return nil
 }
 
-// recordDamage durably marks the log before the evidence of the damage is cut away.
+// recordDamage durably marks the log before the damaged segment is sealed or cut.
 func (s *Store) recordDamage(damage error) error {
 	s.options.Logger.Error("the block log is damaged; the affected blocks will be fetched from peers", "error", damage)
 	s.mutex.Lock()
@@ -258,7 +233,7 @@ func (s *Store) recordDamage(damage error) error {
 	return disk.ReplaceFile(s.fs, Directory+"/"+damageMarkerName, []byte(damage.Error()+"\n"))
 }
 
-// WasDamaged reports whether Open, in this process or an earlier one, discarded synced blocks. The
+// WasDamaged reports whether Open, in this process or an earlier one, found synced records lost. The
 // validator may then lack a block that it precommitted, and the ledger may be ahead of the log.
 func (s *Store) WasDamaged() bool {
 	s.mutex.Lock()

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	iofs "io/fs"
 	"slices"
+
+	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
 // Prune removes the segments that no block from belowHeight depends on. It never removes the last
@@ -24,12 +26,16 @@ func (s *Store) Prune(belowHeight uint64) error {
 
 func (s *Store) pruneSegments(segments []uint64, belowHeight uint64) error {
 	count, _ := slices.BinarySearch(segments, belowHeight+1)
-	for index := count - 1; index > 0; index-- {
+	for index := min(count, len(segments)-1); index > 0; index-- {
+		isAfterGap := s.isObsoleteGap(segments[index], belowHeight)
+		if index == count && !isAfterGap {
+			continue
+		}
 		base, err := readBase(s.fs, segments[index])
 		if err != nil && !errors.Is(err, ErrDamaged) {
 			return fmt.Errorf("prune block log: %w", err)
 		}
-		if err == nil && base <= belowHeight {
+		if err == nil && (base <= belowHeight || isAfterGap && base == segments[index]) {
 			s.mutex.Lock()
 			s.setLogBase(max(s.logBase, base))
 			s.mutex.Unlock()
@@ -45,23 +51,25 @@ func (s *Store) removeSegmentsBefore(firstKept uint64) error {
 	count, _ := slices.BinarySearch(s.segments, firstKept)
 	obsolete := s.segments[:count]
 	s.segments = s.segments[count:]
+	s.gaps = slices.DeleteFunc(slices.Clone(s.gaps), func(gap Gap) bool { return gap.Last < firstKept })
 	s.mutex.Unlock()
 	for _, segment := range obsolete {
-		if err := s.removeSegmentFiles(segment); err != nil {
+		delete(s.indexChecksums, segment)
+		if err := removeSegmentFiles(s.fs, segment); err != nil {
 			return s.recordFailure(fmt.Errorf("remove block log segment: %w", err))
 		}
 	}
 	return nil
 }
 
-func (s *Store) removeSegmentFiles(segment uint64) error {
+func removeSegmentFiles(fs disk.FS, segment uint64) error {
 	for _, name := range []string{getSegmentPath(segment), getIndexPath(segment), getGapPath(segment)} {
-		if err := s.fs.Remove(name); errors.Is(err, iofs.ErrNotExist) {
+		if err := fs.Remove(name); errors.Is(err, iofs.ErrNotExist) {
 			continue
 		} else if err != nil {
 			return err
 		}
-		if err := s.fs.SyncDirectory(Directory); err != nil {
+		if err := fs.SyncDirectory(Directory); err != nil {
 			return err
 		}
 	}

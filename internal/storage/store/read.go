@@ -17,7 +17,7 @@ var (
 	ErrPruned = errors.New("block is pruned")
 	// ErrNotCommitted means that the height is above the last synced commit.
 	ErrNotCommitted = errors.New("block is not committed")
-	// ErrDamaged means that stored bytes are missing or fail their checksum.
+	// ErrDamaged means that stored bytes are missing, are unreadable or fail their checksum.
 	ErrDamaged = recordlog.ErrDamaged
 )
 
@@ -101,7 +101,7 @@ func (s *Store) ReadStored(height uint64) (StoredBlock, error) {
 	if rangeErr := s.checkRange(height); rangeErr != nil { // Prune removed the segment during the read.
 		return StoredBlock{}, rangeErr
 	}
-	if s.options.OnReadError != nil {
+	if s.options.OnReadError != nil && !errors.Is(err, ErrSkipped) {
 		s.options.OnReadError(height, err)
 	}
 	return StoredBlock{}, fmt.Errorf("read block %d: %w", height, err)
@@ -117,11 +117,40 @@ func (s *Store) readFromSegment(height uint64) (StoredBlock, error) {
 }
 
 func (s *Store) readCommitBody(height uint64) (commitBody, error) {
-	entry, err := s.findCommit(height)
+	s.mutex.Lock()
+	segments, activeCommits, gaps := s.segments, s.activeCommits, s.gaps
+	s.mutex.Unlock()
+	count, _ := slices.BinarySearch(segments, height+1)
+	switch {
+	case count == 0:
+		return commitBody{}, ErrPruned
+	case slices.ContainsFunc(gaps, func(gap Gap) bool { return gap.Contains(height) }):
+		return commitBody{}, ErrSkipped
+	case count == len(segments):
+		return readCommitAt(s.fs, activeCommits[height-segments[count-1]], height)
+	}
+	commit, err := readSealedCommit(s.fs, segments[count-1], height)
+	if errors.Is(err, ErrDamaged) {
+		s.rebuildIndex(segments[count-1])
+		commit, err = readSealedCommit(s.fs, segments[count-1], height)
+	}
+	return commit, err
+}
+
+func readSealedCommit(fs disk.FS, segment, height uint64) (commitBody, error) {
+	entry, err := readSealedEntry(fs, segment, height)
 	if err != nil {
 		return commitBody{}, err
 	}
-	body, err := entry.readBody(s.fs)
+	if entry == (location{}) {
+		return commitBody{}, fmt.Errorf("%s is %w: the frame of commit %d is invalid", getSegmentPath(segment),
+			ErrDamaged, height)
+	}
+	return readCommitAt(fs, entry, height)
+}
+
+func readCommitAt(fs disk.FS, entry location, height uint64) (commitBody, error) {
+	body, err := entry.readBody(fs)
 	if err != nil {
 		return commitBody{}, err
 	}
@@ -133,24 +162,6 @@ func (s *Store) readCommitBody(height uint64) (commitBody, error) {
 	return commit, nil
 }
 
-func (s *Store) findCommit(height uint64) (location, error) {
-	s.mutex.Lock()
-	segments, activeCommits := s.segments, s.activeCommits
-	s.mutex.Unlock()
-	switch count, _ := slices.BinarySearch(segments, height+1); count {
-	case 0:
-		return location{}, ErrPruned
-	case len(segments):
-		return activeCommits[height-segments[count-1]], nil
-	default:
-		entry, err := readSealedEntry(s.fs, segments[count-1], height)
-		if err != nil && isSkipped(s.fs, segments[count], height) {
-			err = ErrSkipped
-		}
-		return entry, err
-	}
-}
-
 // readSealedEntry locates the commit at height in the index of segment. If that index ends below height with a whole
 // entry, the error names the segment that should follow it.
 func readSealedEntry(fs disk.FS, segment, height uint64) (location, error) {
@@ -158,9 +169,9 @@ func readSealedEntry(fs disk.FS, segment, height uint64) (location, error) {
 	if !errors.Is(err, io.EOF) {
 		return entry, err
 	}
-	if index, readErr := disk.ReadFile(fs, getIndexPath(segment)); readErr == nil && len(index)%locationBytes == 1 {
+	if index := readIndex(fs, segment); len(index)%locationBytes == 1 {
 		err = fmt.Errorf("%s is %w: it is missing, unless %s is truncated",
-			getSegmentPath(segment+uint64(len(index)/locationBytes)), ErrDamaged, getIndexPath(segment))
+			getSegmentPath(segment+uint64(len(index)/locationBytes)), ErrDamaged, getSegmentPath(segment))
 	}
 	return entry, err
 }

@@ -68,7 +68,7 @@ func readRange(fs disk.FS, name string, offset int64, length uint32) ([]byte, er
 	if errors.Is(err, iofs.ErrNotExist) || errors.Is(err, io.EOF) {
 		err = fmt.Errorf("%s is %w: read %d bytes at byte %d: %w", name, ErrDamaged, length, offset, err)
 	}
-	return data, err
+	return data, recordlog.ClassifyReadError(name, err)
 }
 
 func (l location) readBody(fs disk.FS) ([]byte, error) {

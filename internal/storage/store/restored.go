@@ -49,48 +49,21 @@ func (e extent) readBlock(fs disk.FS, height uint64) (StoredBlock, error) {
 }
 
 // listExtents finds the extents and removes what an interrupted write left.
-func (s *Store) listExtents() error {
-	names, err := s.fs.ListDirectory(restoredDirectory)
+func listExtents(fs disk.FS) (extents []extent, err error) {
+	names, err := fs.ListDirectory(restoredDirectory)
 	if errors.Is(err, iofs.ErrNotExist) {
-		return nil
+		return nil, nil
 	}
 	for _, name := range names {
 		var e extent
 		path := restoredDirectory + "/" + name
 		if strings.HasSuffix(name, disk.TemporarySuffix) {
-			err = errors.Join(err, s.fs.Remove(path))
+			err = errors.Join(err, fs.Remove(path))
 		} else if _, scanErr := fmt.Sscanf(name, "%d-%d", &e.first, &e.last); scanErr == nil && e.getPath() == path {
-			s.extents = append(s.extents, e)
+			extents = append(extents, e)
 		}
 	}
-	return err
-}
-
-// removeDamagedExtents raises the base above any unreadable block that lies between Options.VerifyFromHeight and the
-// segments. The ledger then takes a snapshot instead of a replay, and the backfill fetches those blocks again.
-func (s *Store) removeDamagedExtents() error {
-	firstHeight := s.options.VerifyFromHeight
-	for height := firstHeight; firstHeight >= max(s.base, 1) && height < s.logBase; height++ {
-		_, damage := s.readRestored(height, nil)
-		if damage == nil {
-			continue
-		} else if !errors.Is(damage, ErrDamaged) {
-			return damage
-		}
-		s.options.Logger.Error("restored blocks are damaged and are removed", "height", height, "error", damage)
-		holdsHeight := func(e extent) bool { return e.first <= height && height <= e.last }
-		for _, e := range s.extents {
-			if !holdsHeight(e) {
-				continue
-			}
-			if err := s.fs.Remove(e.getPath()); err != nil {
-				return err
-			}
-		}
-		s.extents = slices.DeleteFunc(s.extents, holdsHeight)
-		s.setLogBase(s.logBase)
-	}
-	return nil
+	return extents, err
 }
 
 // RestoreBlocks durably stores committed blocks of consecutive heights from firstHeight, which the caller
@@ -128,15 +101,20 @@ func (s *Store) RestoreBlocks(firstHeight uint64, blocks []StoredBlock) error {
 	return nil
 }
 
-// setLogBase sets the first height of the segments, and lowers the base from there through the extents that
-// leave no gap. The caller holds mutex.
+// setLogBase sets the first height of the segments, and the base. The caller holds mutex.
 func (s *Store) setLogBase(height uint64) {
-	s.logBase, s.base = height, height
-	for _, e := range slices.Backward(s.extents) {
-		if e.last+1 >= s.base {
-			s.base = min(s.base, e.first)
+	s.logBase = height
+	s.base = extendDownward(s.extents, height)
+}
+
+// extendDownward returns the lowest height from which extents hold every block below height.
+func extendDownward(extents []extent, height uint64) uint64 {
+	for _, e := range slices.Backward(extents) {
+		if e.last+1 >= height {
+			height = min(height, e.first)
 		}
 	}
+	return height
 }
 
 // readRestored returns the first intact copy of the block at height, or cause if no extent holds it.

@@ -34,7 +34,7 @@ func TestRestoredBlocksReplaceALostSegmentAndADamagedCopyOfThemselves(t *testing
 	options.OnReadError = func(height uint64, _ error) { reportedHeights = append(reportedHeights, height) }
 	s := openStore(t, fs, options)
 	commitBlocks(t, s, 20)
-	require.NoError(t, fs.Remove(getIndexPath(1)))
+	require.NoError(t, fs.Remove(getSegmentPath(1)))
 	_, err := s.ReadBlock(1)
 	require.ErrorIs(t, err, ErrDamaged)
 	require.Equal(t, []uint64{1}, reportedHeights)

@@ -2,7 +2,6 @@ package store
 
 import (
 	"encoding/binary"
-	"fmt"
 	"slices"
 
 	"github.com/wickerline/wickerline/chain"
@@ -19,7 +18,7 @@ type segment struct {
 	firstHeight uint64
 	log         *recordlog.Log
 	start       segmentStart
-	commits     []location // Of each height from firstHeight. Only appended to, so readers share it.
+	commits     []location // Of each height from firstHeight, or zero if lost. Only appended to, so readers share it.
 	tentative   []tentativeBlock
 	// frameBuffer is nil or an empty frame, which the next append reuses.
 	frameBuffer []byte
@@ -79,8 +78,8 @@ func (s *segment) appendRecord(w *codec.Writer, kind uint8, record pendingRecord
 	return newLocation(s.firstHeight, s.log.GetSize()+int64(bodyOffset), body)
 }
 
-// replayFrame applies a stored frame, wholly or not at all. Blocks below base may have been pruned.
-func (s *segment) replayFrame(fs disk.FS, base uint64, frameOffset int64, frame []byte) (err error) {
+// replayFrame applies a stored frame, wholly or not at all. isSalvage means that earlier frames may be lost.
+func (s *segment) replayFrame(frameOffset int64, frame []byte, isSalvage bool) (err error) {
 	if frameOffset == recordlog.FirstFrameOffset {
 		s.start, err = decodeSegmentStart(frame)
 		s.tentative = slices.Clone(s.start.inherited)
@@ -92,6 +91,10 @@ func (s *segment) replayFrame(fs disk.FS, base uint64, frameOffset int64, frame 
 	r.ReadFixed(recordlog.FrameHeaderBytes)
 	for r.CountRemainingBytes() > 0 {
 		kind, height, hash, body := r.ReadUint8(), r.ReadUint64(), chain.ReadHash(r), r.ReadBytes32()
+		// The bytes before the frame bound the number of lost commits.
+		for isSalvage && kind == recordCommit && height > next.getNextHeight() && len(next.commits) < int(frameOffset) {
+			next.addCommit(location{})
+		}
 		if kind != recordBlock && (kind != recordCommit || height != next.getNextHeight()) {
 			r.Fail("record has kind %d and height %d; the next commit is at height %d",
 				kind, height, next.getNextHeight())
@@ -108,50 +111,16 @@ func (s *segment) replayFrame(fs disk.FS, base uint64, frameOffset int64, frame 
 			next.tentative = append(next.tentative, tentativeBlock{height, hash, bodyLocation})
 			continue
 		}
-		if err := s.verifyInheritedBlock(fs, body); err != nil && height >= base {
-			return fmt.Errorf("commit %d: %w", height, err)
-		}
 		next.addCommit(bodyLocation)
 	}
 	*s = next
 	return nil
 }
 
-// verifyInheritedBlock checks a commit's block if the checksums of this segment do not cover it.
-func (s *segment) verifyInheritedBlock(fs disk.FS, body []byte) error {
-	commit, err := codec.Decode(body, readCommitBody)
-	if err != nil || commit.block.segment == s.firstHeight {
-		return err
-	}
-	_, err = commit.block.readBody(fs)
-	return err
-}
-
-// writeIndex stores the location of each commit, so that the sealed segment is never scanned.
-func (s *segment) writeIndex(fs disk.FS) error {
-	w := &codec.Writer{Buffer: make([]byte, 0, 1+len(s.commits)*locationBytes)}
-	w.PutUint8(indexVersion)
-	for _, commit := range s.commits {
-		commit.EncodeTo(w)
-	}
-	return disk.ReplaceFile(fs, getIndexPath(s.firstHeight), w.Buffer)
-}
-
-func readIndexEntry(fs disk.FS, name string, index uint64) (location, error) {
-	version, err := readRange(fs, name, 0, 1)
-	if err != nil {
-		return location{}, err
-	}
-	if version[0] != indexVersion {
-		return location{}, fmt.Errorf("%s has version %d; this release supports %d", name, version[0], indexVersion)
-	}
-	data, err := readRange(fs, name, 1+int64(index)*locationBytes, locationBytes)
-	if err != nil {
-		return location{}, err
-	}
-	entry, err := codec.Decode(data, readLocation)
-	if err != nil {
-		err = fmt.Errorf("%s is %w: %w", name, ErrDamaged, err)
-	}
-	return entry, err
+// salvageSegment returns the state that all valid frames of a segment produce. Its log is not open.
+func salvageSegment(fs disk.FS, firstHeight uint64) (*segment, error) {
+	salvaged := &segment{firstHeight: firstHeight}
+	return salvaged, recordlog.Salvage(fs, getSegmentPath(firstHeight), func(frameOffset int64, frame []byte) error {
+		return salvaged.replayFrame(frameOffset, frame, true)
+	})
 }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	iofs "io/fs"
@@ -20,14 +19,6 @@ const (
 	previousCertificatePath = snapshotCertificatePath + "-previous"
 )
 
-// ErrSkipped is the ErrPruned of a height in a gap between stored blocks. RestoreBlocks can fill the gap.
-var ErrSkipped = fmt.Errorf("%w: a snapshot has skipped it", ErrPruned)
-
-// getGapPath names the file that holds the first height of the gap before segment.
-func getGapPath(segment uint64) string {
-	return fmt.Sprintf("%s/%020d%s", Directory, segment, gapSuffix)
-}
-
 // Skip describes a height that the ledger has reached without the blocks that lead to it.
 type Skip struct {
 	Height uint64
@@ -35,12 +26,11 @@ type Skip struct {
 	Certificate *chain.Certificate
 	// Changes extends the stored epoch changes.
 	Changes []chain.EpochChange
-	// DiscardsBlocks allows the removal of the committed blocks. Otherwise the skipped heights become a gap.
-	DiscardsBlocks bool
 }
 
-// SkipTo atomically and durably continues the log after skip.Height. Tentative blocks above that height always
-// remain, since the validator may be locked on them. The caller must not append during the call.
+// SkipTo atomically and durably continues the log after skip.Height. The committed blocks remain, and the skipped
+// heights become a gap. Tentative blocks above that height remain too, since the validator may be locked on them.
+// The caller must not append during the call.
 func (s *Store) SkipTo(skip Skip) error {
 	if _, err := s.Sync(); err != nil {
 		return err
@@ -63,43 +53,39 @@ func (s *Store) writeSkip(skip Skip) error {
 		return err
 	}
 	if skip.Certificate != nil {
-		if err := s.saveCertificate(skip.Certificate); err != nil {
+		if err := saveCertificate(s.fs, s.active.getNextHeight()-1, skip.Certificate); err != nil {
 			return err
 		}
 	}
-	inherited := slices.DeleteFunc(slices.Clone(s.active.tentative), func(block tentativeBlock) bool {
-		return block.height <= skip.Height
-	})
-	if skip.DiscardsBlocks && len(inherited) == 0 {
+	isInherited := func(block tentativeBlock) bool { return block.height > skip.Height }
+	if base, height := s.GetRange(); base > height && !slices.ContainsFunc(s.active.tentative, isInherited) {
 		return s.startLog(skip.Height + 1)
 	}
-	firstSkipped := binary.BigEndian.AppendUint64(nil, s.active.getNextHeight())
-	if err := disk.ReplaceFile(s.fs, getGapPath(skip.Height+1), firstSkipped); err != nil {
+	gap := Gap{First: s.active.getNextHeight(), Last: skip.Height}
+	if err := gap.writeFile(s.fs); err != nil {
 		return err
 	}
-	if err := s.active.writeIndex(s.fs); err != nil {
-		return err
-	}
-	if err := s.startSegment(skip.Height+1, segmentStart{chainID: s.chainID, inherited: inherited}); err != nil {
+	if err := s.sealSegment(skip.Height + 1); err != nil {
 		return err
 	}
 	s.mutex.Lock()
+	s.gaps = append(slices.Clip(s.gaps), gap)
 	s.advanceAppendedHeight(skip.Height)
 	s.publishView()
 	s.mutex.Unlock()
 	return s.loadTentativeBlocks()
 }
 
-func (s *Store) saveCertificate(certificate *chain.Certificate) error {
-	if current := readSnapshotCertificate(s.fs, s.active.getNextHeight()-1); current != nil {
-		if err := disk.ReplaceFile(s.fs, previousCertificatePath, codec.Encode(current)); err != nil {
+func saveCertificate(fs disk.FS, storedHeight uint64, certificate *chain.Certificate) error {
+	if current := readSnapshotCertificate(fs, storedHeight); current != nil {
+		if err := disk.ReplaceFile(fs, previousCertificatePath, codec.Encode(current)); err != nil {
 			return err
 		}
 	}
-	return disk.ReplaceFile(s.fs, snapshotCertificatePath, codec.Encode(certificate))
+	return disk.ReplaceFile(fs, snapshotCertificatePath, codec.Encode(certificate))
 }
 
-// startLog discards all blocks and continues at firstHeight. No record may be pending.
+// startLog continues a log that holds no committed block at firstHeight. No record may be pending.
 func (s *Store) startLog(firstHeight uint64) error {
 	if err := s.startSegment(firstHeight, segmentStart{chainID: s.chainID, isFirst: true}); err != nil {
 		return err
@@ -110,12 +96,6 @@ func (s *Store) startLog(firstHeight uint64) error {
 	s.publishView()
 	s.mutex.Unlock()
 	return s.removeSegmentsBefore(firstHeight)
-}
-
-// isSkipped reports whether height lies in a gap before nextSegment.
-func isSkipped(fs disk.FS, nextSegment, height uint64) bool {
-	data, err := disk.ReadFile(fs, getGapPath(nextSegment))
-	return err == nil && len(data) == 8 && height >= binary.BigEndian.Uint64(data)
 }
 
 // HasSkippedTo reports whether the last SkipTo of the log in fs, which need not be open, led to header.

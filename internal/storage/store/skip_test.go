@@ -25,7 +25,7 @@ func TestSkipKeepsTheTentativeBlocksAboveItThroughAPowerLossAtEveryWrite(t *test
 		commitBlocks(t, s, height)
 		skipped := buildBlock(height + 1)
 		memory.FailAfter(writeCount)
-		err := s.SkipTo(Skip{Height: height + 1, Certificate: skipped.Certificate, DiscardsBlocks: true})
+		err := s.SkipTo(Skip{Height: height + 1, Certificate: skipped.Certificate})
 		if isInterrupted = err != nil; !isInterrupted {
 			require.Equal(t, []uint64{height + 2}, listUncommittedHeights(s))
 		}
@@ -67,7 +67,7 @@ func TestSkippedHeightsAreAGapThatCanBeRestoredAndPruned(t *testing.T) {
 
 func TestLastHeightKeepsItsCertificateThroughInterruptedSkips(t *testing.T) {
 	buildSkip := func(height uint64) Skip {
-		return Skip{Height: height, Certificate: buildBlock(height).Certificate, DiscardsBlocks: true}
+		return Skip{Height: height, Certificate: buildBlock(height).Certificate}
 	}
 	for writeCount, height := 0, uint64(0); height <= 10; writeCount++ {
 		memory := disk.NewMemory()
@@ -91,12 +91,12 @@ func TestSkipStoresItsEpochChangesAndCertificate(t *testing.T) {
 	commitBlocks(t, s, 6)
 	block := buildBlock(10)
 	changes := append(s.ListEpochChanges(0), chain.EpochChange{Commit: block.GetCommit(), Epoch: buildEpochAt(10)})
-	skip := Skip{Height: 10, Certificate: block.Certificate, Changes: changes, DiscardsBlocks: true}
+	skip := Skip{Height: 10, Certificate: block.Certificate, Changes: changes}
 	require.NoError(t, s.SkipTo(skip))
 	require.ErrorContains(t, s.SkipTo(Skip{Height: 10}), "already at height 10")
 
 	s = openStore(t, memory, smallOptions)
-	requireBase(t, s, 11)
+	require.Equal(t, []uint64{7, 8, 9, 10}, listUnreadableHeights(t, s, 10))
 	require.Len(t, s.ListEpochChanges(0), 2)
 	certificate, err := s.ReadCertificate(10)
 	require.NoError(t, err)

@@ -57,6 +57,8 @@ type Store struct {
 	options Options
 
 	pruneMutex sync.Mutex // Held while segments are removed, which therefore never delays Sync.
+	// indexChecksums holds the checksum of each index after its last rebuildIndex.
+	indexChecksums map[uint64]uint32
 
 	syncMutex      sync.Mutex // Held while the log is written.
 	active         *segment
@@ -76,6 +78,7 @@ type Store struct {
 	base, height  uint64
 	logBase       uint64   // The base without extents.
 	extents       []extent // Sorted. Replaced on each change, so readers share it.
+	gaps          []Gap    // Sorted, including the heights that extents hold. Replaced on each change.
 	segments      []uint64 // The first height of each segment; the last one is active.
 	activeCommits []location
 	activeBytes   int64
@@ -180,15 +183,22 @@ func (s *Store) writeRecords(records []pendingRecord) error {
 	// rotation at the same height.
 	limit := s.options.SegmentBytes - int64(s.options.Salt%uint64(s.options.SegmentBytes/4+1))
 	if s.active.log.GetSize() >= limit && len(s.active.commits) > 0 {
-		if err := s.active.writeIndex(s.fs); err != nil {
-			return err
-		}
-		if err := s.startSegment(s.active.getNextHeight(),
-			segmentStart{chainID: s.chainID, inherited: s.active.tentative}); err != nil {
+		if err := s.sealSegment(s.active.getNextHeight()); err != nil {
 			return err
 		}
 	}
 	return s.active.appendRecords(records)
+}
+
+// sealSegment continues the log in a new segment at firstHeight, which inherits the tentative blocks from that height.
+func (s *Store) sealSegment(firstHeight uint64) error {
+	if err := s.active.writeIndex(s.fs); err != nil {
+		return err
+	}
+	inherited := slices.DeleteFunc(slices.Clone(s.active.tentative), func(block tentativeBlock) bool {
+		return block.height < firstHeight
+	})
+	return s.startSegment(firstHeight, segmentStart{chainID: s.chainID, inherited: inherited})
 }
 
 func (s *Store) startSegment(firstHeight uint64, start segmentStart) error {

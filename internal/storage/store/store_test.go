@@ -217,7 +217,6 @@ func TestPowerLossAtEveryWriteKeepsSyncedCommits(t *testing.T) {
 		var skippedHeights []uint64
 		for range 4 {
 			memory.FailAfter(random.IntN(90))
-			options.VerifyFromHeight = random.Uint64N(syncedHeight + 1)
 			s, err := Open(memory, testChainID, options)
 			if err == nil {
 				base, height := verifyContents(t, s, skippedHeights...)
@@ -234,14 +233,20 @@ func TestPowerLossAtEveryWriteKeepsSyncedCommits(t *testing.T) {
 				switch action := random.IntN(12); {
 				case action == 0:
 					maxBase = max(maxBase, random.Uint64N(syncedHeight+1))
-					err = s.Prune(maxBase)
+					belowHeight := maxBase
+					for slices.Contains(skippedHeights, maxBase) {
+						maxBase++
+					}
+					err = s.Prune(belowHeight)
 				case action == 1 && syncedHeight%5 < 3:
 					skippedCount := max(1, random.Uint64N(3))
-					maxBase = max(maxBase, syncedHeight+skippedCount+1)
-					if skippedCount == 1 { // A tentative block lies above that height, which becomes a gap.
-						skippedHeights = append(skippedHeights, syncedHeight+1)
+					if base, _ := s.GetRange(); base > syncedHeight { // An empty log starts again.
+						maxBase = max(maxBase, syncedHeight+skippedCount+1)
 					}
-					err = s.SkipTo(Skip{Height: syncedHeight + skippedCount, DiscardsBlocks: true})
+					for offset := range skippedCount {
+						skippedHeights = append(skippedHeights, syncedHeight+1+offset)
+					}
+					err = s.SkipTo(Skip{Height: syncedHeight + skippedCount})
 				case action == 2:
 					memory.FailNextSync()
 				default:
@@ -254,73 +259,6 @@ func TestPowerLossAtEveryWriteKeepsSyncedCommits(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestEveryFlippedBitIsReportedOrHarmless(t *testing.T) {
-	memory := disk.NewMemory()
-	s := openStore(t, memory, smallOptions)
-	commitBlocks(t, s, 9)
-	options := smallOptions
-	options.VerifyFromHeight = 1
-	for _, segment := range s.segments {
-		name := getSegmentPath(segment)
-		for offset := range int64(len(readFile(t, memory, name)) - recordlog.FrameHeaderBytes) {
-			if offset > 200 && offset%7 != 0 {
-				continue
-			}
-			clone := memory.Clone()
-			require.NoError(t, clone.FlipBit(name, 8*offset+offset%8))
-			damaged := openStore(t, clone, options)
-			require.True(t, damaged.WasDamaged(), "%s, byte %d", name, offset)
-			_, height := verifyContents(t, damaged)
-			commitBlocks(t, damaged, 12-int(height))
-			clone.Crash(nil)
-			damaged = openStore(t, clone, options)
-			require.True(t, damaged.WasDamaged())
-			require.NoError(t, damaged.ClearDamage())
-			repaired := openStore(t, clone, options)
-			require.False(t, repaired.WasDamaged())
-			requireHeight(t, repaired, 12)
-		}
-	}
-}
-
-func TestDamageInSealedSegmentOrIndexFailsTheRead(t *testing.T) {
-	for name, bitIndex := range map[string]int64{getSegmentPath(1): 8 * 300, getIndexPath(1): 8 * 16} {
-		memory := disk.NewMemory()
-		commitBlocks(t, openStore(t, memory, smallOptions), 15)
-		require.NoError(t, memory.FlipBit(name, bitIndex))
-		s := openStore(t, memory, smallOptions)
-		_, err := s.ReadBlock(1)
-		require.ErrorIs(t, err, ErrDamaged)
-		_, _, err = s.ReadEncoded(1)
-		require.ErrorIs(t, err, ErrDamaged)
-		_, err = s.ReadBlock(2)
-		require.NoError(t, err)
-	}
-}
-
-func TestIndexOfAnotherVersionFailsTheRead(t *testing.T) {
-	memory := disk.NewMemory()
-	commitBlocks(t, openStore(t, memory, smallOptions), 15)
-	index := readFile(t, memory, getIndexPath(1))
-	index[0] = indexVersion + 1
-	require.NoError(t, disk.ReplaceFile(memory, getIndexPath(1), index))
-	_, err := openStore(t, memory, smallOptions).ReadBlock(1)
-	require.ErrorContains(t, err, getIndexPath(1)+" has version 2")
-}
-
-func TestMissingSegmentIsDamage(t *testing.T) {
-	memory := disk.NewMemory()
-	s := openStore(t, memory, smallOptions)
-	commitBlocks(t, s, 15)
-	require.NoError(t, memory.Remove(getSegmentPath(s.segments[1])))
-	damaged := openStore(t, memory, Options{VerifyFromHeight: 1})
-	require.True(t, damaged.WasDamaged())
-	requireHeight(t, damaged, s.segments[1]-1)
-	// The ledger's checkpoint is ahead of the cut.
-	require.NoError(t, damaged.SkipTo(Skip{Height: 15, DiscardsBlocks: true}))
-	requireHeight(t, damaged, 15)
 }
 
 func TestEpochChangesSurviveDamageToOneCopy(t *testing.T) {

@@ -44,8 +44,6 @@ type cluster struct {
 	occurredFeatures feature
 	// interruptsInstallations makes the power fail during most installations of a snapshot.
 	interruptsInstallations bool
-	// convertsArchives enables handleArchiveGap.
-	convertsArchives bool
 }
 
 // newCluster returns a cluster whose machines are all stopped.

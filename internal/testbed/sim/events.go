@@ -32,8 +32,6 @@ func (p *process) handleEvent(reported event.Event) {
 		if p.isHonest() {
 			p.cluster.recordFeature(featureSnapshot)
 		}
-	case event.ArchiveGap:
-		p.handleArchiveGap()
 	case event.Equivocation:
 		p.checkEvidence(reported.Evidence)
 	case event.Resumed:

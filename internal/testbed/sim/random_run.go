@@ -69,7 +69,6 @@ func (r *randomRun) startNetwork() {
 	}
 	if r.config.features.has(featureSnapshot) && r.drawChance(0.25) {
 		drawElement(r.random, r.machines...).options.Archive = true
-		r.convertsArchives = true
 	}
 	r.startAll()
 	r.clients.maxPendingCount = drawElement(r.random, 20, 20, 20, 0)

@@ -66,7 +66,6 @@ func TestDamagedCheckpointCostsNoBlockAboveAGap(t *testing.T) {
 	damaged.flipBit("ledger/checkpoint")
 	damaged.start()
 	require.EqualValues(t, s.commonHeight, damaged.getHeight())
-	// The snapshot that follows may be far above these blocks. It then replaces them, as after any long absence.
 	for height := s.leadHeight + 1; height <= appliedHeight; height++ {
 		_, err := damaged.process.replica.GetStore().ReadBlock(height)
 		require.NoError(t, err)

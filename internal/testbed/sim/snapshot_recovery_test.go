@@ -28,6 +28,8 @@ type leadScenario struct {
 	commonHeight, leadHeight uint64
 	// restoreDelivery removes the link faults that keep the others at commonHeight.
 	restoreDelivery func()
+	// serveRecentBlocks makes snapshots come with their last blocks, which peers of earlier releases do not send.
+	serveRecentBlocks func()
 }
 
 // startLeadScenario stops joiner, with usesSnapshot until it needs a snapshot. It keeps as many further firms down as
@@ -59,6 +61,12 @@ func startLeadScenario(t *testing.T, config config, usesSnapshot bool, leadHeigh
 		s.dropMessages(wire.TypeBlocksResponse, func(_, to *machine) bool { return to != s.joiner }),
 		s.dropMessages(wire.TypeSnapshotOffer, func(from, _ *machine) bool { return from != s.source }),
 	}
+	s.serveRecentBlocks = s.rewriteTo(s.joiner, func(_ *machine, message wire.Message) wire.Message {
+		if chunk, isChunk := message.(*wire.PartChunk); isChunk && slices.Contains(s.history.hashes, chunk.Request.Digest) {
+			chunk.Data = nil
+		}
+		return message
+	})
 	s.restoreDelivery = func() {
 		for _, remove := range removals {
 			remove()
@@ -105,7 +113,23 @@ func TestChainResumesWhenOnlyASnapshotHoldsTheLastDecidedHeight(t *testing.T) {
 	}
 }
 
-// The power fails after joiner has reset its block log to leadHeight, and before that state becomes its checkpoint. Its
+// Only source has the certificates of the last blocks, which the other two have stored. It then loses its disk.
+func TestBlocksThatOnlyTheOriginOfASnapshotHasDecidedSurviveIt(t *testing.T) {
+	t.Parallel()
+	s := startLeadScenario(t, newConfig(1, 4, 2), true, chain.DefaultPipelineDepth)
+	s.serveRecentBlocks()
+	s.startJoiner(true)
+	s.stopSourceAndRestoreDelivery()
+	s.waitForBlocks(1, time.Minute)
+	for _, m := range []*machine{s.joiner, s.machines[1], s.machines[3]} {
+		for height := s.commonHeight + 1; height <= s.leadHeight; height++ {
+			_, err := m.process.replica.GetStore().ReadBlock(height)
+			require.NoError(t, err, "%s", m)
+		}
+	}
+}
+
+// The power fails after joiner has skipped its block log to leadHeight, and before that state becomes its checkpoint. Its
 // disk holds the manifest, every part and the certificate, and no running peer has that height.
 func TestChainResumesAfterAnInterruptedInstallationOfTheLastDecidedHeight(t *testing.T) {
 	t.Parallel()
@@ -114,7 +138,7 @@ func TestChainResumesAfterAnInterruptedInstallationOfTheLastDecidedHeight(t *tes
 	first := s.joiner.process
 	s.joiner.disk.SetFaultInjector(func(operation disk.Operation, name string) error {
 		isRunning := s.joiner.process == first
-		if isRunning && name == "ledger/checkpoint"+disk.TemporarySuffix && getBaseHeight(s.joiner) == s.leadHeight+1 {
+		if isRunning && name == "ledger/checkpoint"+disk.TemporarySuffix && getStoredHeight(s.joiner) == s.leadHeight {
 			first.isPowerCut, s.joiner.isKeptDown = true, true
 		}
 		return s.joiner.countDiskOperation(operation, name)

@@ -26,6 +26,11 @@ func getBaseHeight(m *machine) uint64 {
 	return baseHeight
 }
 
+func getStoredHeight(m *machine) uint64 {
+	_, storedHeight := m.process.replica.GetStore().GetRange()
+	return storedHeight
+}
+
 func countSnapshots(m *machine) uint64 {
 	return m.process.replica.GetStatus().Counters.SnapshotsInstalled
 }
@@ -118,7 +123,7 @@ func TestOnePeerCannotMakeAValidatorDiscardItsBlocks(t *testing.T) {
 	require.EqualValues(t, 1, getBaseHeight(laggard))
 }
 
-func TestArchiveWaitsForBlocksInsteadOfTakingASnapshot(t *testing.T) {
+func TestArchiveBehindItsPeersPruningTakesASnapshotAndKeepsItsBlocks(t *testing.T) {
 	t.Parallel()
 	s := newScenario(t, newPruningConfig(4, 7))
 	laggard, other := s.machines[5], s.machines[6]
@@ -126,19 +131,42 @@ func TestArchiveWaitsForBlocksInsteadOfTakingASnapshot(t *testing.T) {
 	s.startAll()
 	s.clients.startLoad(100 * time.Millisecond)
 	s.waitForBlocks(8, 10*time.Second)
+	keptHeight := laggard.getHeight()
 	laggard.kill()
 	s.waitForPruning(s.history.getHeight() + 3)
 	other.kill()
 	laggard.start()
-	s.runFor(10 * time.Second)
-	require.False(t, laggard.isReady())
-	require.Contains(t, laggard.process.replica.GetStatus().SigningDetail, "storage.archive forbids a snapshot")
+	s.waitUntil("the archive is ready", 10*time.Second, laggard.isReady)
+	require.EqualValues(t, 1, countSnapshots(laggard))
+	for height := uint64(1); height <= keptHeight; height++ {
+		_, err := laggard.process.replica.GetStore().ReadBlock(height)
+		require.NoError(t, err)
+	}
+}
 
-	other.start()
-	s.waitUntil("the archive has the other archive's blocks", 10*time.Second, func() bool {
-		return laggard.getHeight() == other.getHeight()
-	})
-	require.EqualValues(t, 1, getBaseHeight(laggard))
+func TestSnapshotThatSavesTimeOrReplacesADamagedLedgerKeepsTheStoredBlocks(t *testing.T) {
+	t.Parallel()
+	for _, hasDamagedLedger := range []bool{false, true} {
+		config := newPruningConfig(4, 4)
+		config.options.SnapshotGap = 8
+		s := startScenario(t, config)
+		s.waitForPruning(0)
+		keeper := s.machines[0]
+		baseHeight, keptHeight := keeper.process.replica.GetStore().GetRange()
+		keeper.kill()
+		keeper.options.BlockRetention = time.Hour
+		if hasDamagedLedger {
+			keeper.flipBit("ledger/checkpoint")
+		}
+		s.waitForBlocks(30, time.Minute)
+		s.dropMessages(wire.TypeBlocksResponse, func(_, to *machine) bool { return to == keeper })
+		keeper.start()
+		s.waitUntil("a snapshot is installed", time.Minute, func() bool { return countSnapshots(keeper) > 0 })
+		for height := baseHeight; height <= keptHeight; height++ {
+			_, err := keeper.process.replica.GetStore().ReadBlock(height)
+			require.NoError(t, err)
+		}
+	}
 }
 
 // The chain stops at the snapshot's height until the restored validator votes, so each offset is exact.

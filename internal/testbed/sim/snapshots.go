@@ -37,19 +37,6 @@ func (c *config) drawSnapshotOptions(random *rand.Rand) {
 	}
 }
 
-// handleArchiveGap is the operator of an archive that needs a snapshot above the heights in flight, which it refuses.
-// An archive that is less far behind must catch up by itself.
-func (m *machine) handleArchiveGap() {
-	c := m.cluster
-	lastHeightInFlight := m.getHeight() + uint64(c.config.pipelineDepth)
-	isFarAhead := func(other *machine) bool { return other.getHeight() > lastHeightInFlight }
-	if c.convertsArchives && (m.hasDamage || slices.ContainsFunc(c.listHonestMembers(), isFarAhead)) {
-		c.writeTrace("the operator turns off the archive of %s", m)
-		m.options.Archive = false
-		c.scheduleAfter(0, m.restart)
-	}
-}
-
 func (m *machine) removeBlockFiles() {
 	m.kill()
 	m.cluster.writeTrace("%s loses its block log", m)

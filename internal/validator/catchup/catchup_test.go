@@ -148,7 +148,7 @@ func TestBlockThatConsensusHoldsGetsTheGracePeriodAtAnyLag(t *testing.T) {
 	require.NotEmpty(t, componenttest.ListEvents[event.BlocksRequested](f.Fixture))
 }
 
-func TestSnapshotReplacesStoredBlocksOnlyIfOverOneThirdOfStakeHasPrunedTheNextOne(t *testing.T) {
+func TestSnapshotIsNeededOnlyIfOverOneThirdOfStakeHasPrunedTheNextOne(t *testing.T) {
 	for name, test := range map[string]struct {
 		prunedPeerCount int
 		isArchive       bool
@@ -156,7 +156,7 @@ func TestSnapshotReplacesStoredBlocksOnlyIfOverOneThirdOfStakeHasPrunedTheNextOn
 	}{
 		"one peer":  {1, false, ""},
 		"two peers": {2, false, "asking peers for a snapshot"},
-		"archive":   {2, true, archiveGapDetail},
+		"archive":   {2, true, "asking peers for a snapshot"},
 	} {
 		f := newFixture(t)
 		snapshots, err := NewSnapshots(f.Env, f.table, SnapshotConfig{

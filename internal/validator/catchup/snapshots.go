@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/monotonic"
 	"github.com/wickerline/wickerline/internal/storage/store"
-	"github.com/wickerline/wickerline/internal/validator/blocksync"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/peers"
@@ -20,7 +18,8 @@ import (
 
 const (
 	defaultSnapshotGap = 10_000
-	// A snapshot that only saves time discards at most historyPerGap blocks per block that it skips.
+	// A validator with a long history prefers blocks, which leave no gap: a snapshot that only saves time skips at
+	// least one block per historyPerGap stored ones.
 	historyPerGap = 10
 	// progressTimeout is how long a way to catch up may yield nothing before another is tried: a snapshot in place of
 	// blocks that peers report as pruned, or other sites in place of the own.
@@ -28,9 +27,6 @@ const (
 	// After stallTimeout without a block, one peer's height is reason to ask for a snapshot. The only honest validator
 	// at that height may lack the blocks, or most validators of an old epoch may have left.
 	stallTimeout = 10 * time.Second
-
-	archiveGapDetail = "no peer supplies the next block, and storage.archive forbids a snapshot, which would skip " +
-		"blocks: wait for an archive peer, or copy the blocks directory elsewhere and import a snapshot file"
 )
 
 // SnapshotConfig is what Snapshots works on.
@@ -39,9 +35,9 @@ type SnapshotConfig struct {
 	BlockLog *store.Store
 	Ledger   *ledger.Ledger
 	Logger   *slog.Logger
-	// IsLedgerMissing means that the replay has ended at a pruned or skipped block: the checkpoint was damaged.
+	// IsLedgerMissing means that the replay has ended at a pruned, skipped or damaged block.
 	IsLedgerMissing bool
-	// IsArchive forbids a snapshot above the heights in flight.
+	// IsArchive forbids a snapshot that only saves time.
 	IsArchive bool
 	// IsObserver makes the connected peers stand for all, since an observer has only those of one site.
 	IsObserver bool
@@ -52,8 +48,8 @@ type SnapshotConfig struct {
 // snapshotNeed is the snapshot that a validator looks for. The zero value is none.
 type snapshotNeed struct {
 	minHeight uint64
-	// isFallback means that the need rests on claims that a faulty peer can make alone. Such a snapshot discards no
-	// stored block, and does not interrupt the download of blocks.
+	// isFallback means that the need rests on claims that a faulty peer can make alone. Such a snapshot does not
+	// interrupt the download of blocks.
 	isFallback bool
 }
 
@@ -103,18 +99,10 @@ func (s *Snapshots) RunTick(view component.View) {
 	s.need = s.findNeed(view)
 	if s.need.minHeight == 0 {
 		s.Syncer.Stop()
-	}
-	switch {
-	case view.Now < s.nextReport:
-		return
-	case s.need.minHeight != 0:
+	} else if view.Now >= s.nextReport {
 		s.env.Emit(event.SnapshotNeeded{Height: view.Height, Detail: s.DescribeProgress(view)})
-	case s.hasArchiveGap(view):
-		s.env.Emit(event.ArchiveGap{Height: view.Height, Detail: archiveGapDetail})
-	default:
-		return
+		s.nextReport = view.Now + stallTimeout
 	}
-	s.nextReport = view.Now + stallTimeout
 }
 
 func (s *Snapshots) countStoredBlocks() uint64 {
@@ -122,7 +110,7 @@ func (s *Snapshots) countStoredBlocks() uint64 {
 	return storedHeight + 1 - baseHeight
 }
 
-// recordClaims counts a report of pruning only if more than one third of stake makes it, or no block is at risk.
+// recordClaims counts a report of pruning only if more than one third of stake makes it, or no block is stored.
 func (s *Snapshots) recordClaims(view component.View) {
 	prunedStake := s.peers.SumStake(view.Epoch, func(p *peers.Peer) bool { return p.BaseHeight > view.Height+1 })
 	isPruned := view.Epoch.ExceedsOneThird(prunedStake) || prunedStake > 0 && s.countStoredBlocks() == 0
@@ -147,57 +135,32 @@ func hasLasted(view component.View, since monotonic.Optional, timeout time.Durat
 	return since.IsSet() && view.Now >= max(since.GetOr(0), view.ProgressAt)+timeout
 }
 
-// findNeed decides whether to obtain a snapshot. No faulty peer alone can cause one that discards the stored blocks:
+// findNeed decides whether to obtain a snapshot. No faulty peer alone can interrupt the download of blocks:
 // the snapshot's certificate proves a lag, and recordClaims requires an honest report of pruning.
 func (s *Snapshots) findNeed(view component.View) snapshotNeed {
 	blockCount := s.countStoredBlocks()
 	if s.config.IsLedgerMissing {
-		if s.config.IsArchive && blockCount > 0 {
-			return snapshotNeed{}
-		}
 		// In a stall this validator may be ahead of every peer by the heights in flight; it then replays those blocks.
 		_, storedHeight := s.config.BlockLog.GetRange()
 		return snapshotNeed{minHeight: max(view.Height+1, storedHeight-min(blockCount, s.env.PipelineDepth))}
 	}
 	gap := max(cmp.Or(s.config.Gap, defaultSnapshotGap), blockCount/historyPerGap)
-	isStalled := hasLasted(view, s.behindSince, stallTimeout)
 	peerHeight := s.peers.GetNetworkHeight()
 	if s.config.IsObserver {
 		peerHeight = s.peers.GetClaimedHeight()
 	}
 	switch {
-	case s.config.IsArchive:
-		isStalled = isStalled && len(s.listSources(view)) > 0
 	case hasLasted(view, s.prunedSince, progressTimeout):
 		return snapshotNeed{minHeight: view.Height + 1}
+	case s.config.IsArchive:
 	case s.Syncer.GetProgress().Height > view.Height+gap/2, peerHeight >= view.Height+gap:
 		// Half of the gap suffices, since catch-up continues until an offer arrives.
 		return snapshotNeed{minHeight: view.Height + gap/2 + 1}
 	}
-	if isStalled {
+	if hasLasted(view, s.behindSince, stallTimeout) {
 		return snapshotNeed{minHeight: view.Height + 1, isFallback: true}
 	}
 	return snapshotNeed{}
-}
-
-// isInFlight reports whether this validator may have voted at height, and so may be needed for the next ones.
-func (s *Snapshots) isInFlight(view component.View, height uint64) bool {
-	return height > view.Height && height <= view.Height+s.env.PipelineDepth
-}
-
-func (s *Snapshots) isAllowed(view component.View, height uint64) bool {
-	return !s.config.IsArchive || s.config.IsLedgerMissing || s.isInFlight(view, height)
-}
-
-func (s *Snapshots) listSources(view component.View) []blocksync.Source {
-	return slices.DeleteFunc(listSources(view, s.peers), func(source blocksync.Source) bool {
-		return !s.isAllowed(view, source.Height)
-	})
-}
-
-func (s *Snapshots) hasArchiveGap(view component.View) bool {
-	return s.config.IsArchive && s.need.minHeight == 0 && (s.config.IsLedgerMissing ||
-		hasLasted(view, s.prunedSince, progressTimeout) || hasLasted(view, s.behindSince, stallTimeout))
 }
 
 // Advance drives the download. It starts the installation once the download is complete and isIdle, which means that
@@ -207,10 +170,7 @@ func (s *Snapshots) Advance(view component.View, isIdle bool) {
 		return
 	}
 	s.env.RecordFailure(s.Syncer.TrustChanges(s.config.BlockLog.ListEpochChanges(0)))
-	if height := s.Syncer.GetProgress().Height; height != 0 && !s.isAllowed(view, height) {
-		s.Syncer.Stop()
-	}
-	offer, err := s.Syncer.Advance(view.Now, max(s.need.minHeight, view.Height+1), s.listSources(view))
+	offer, err := s.Syncer.Advance(view.Now, max(s.need.minHeight, view.Height+1), listSources(view, s.peers))
 	if err != nil {
 		s.env.RecordFailure(fmt.Errorf("download snapshot: %w", err))
 	}
@@ -222,10 +182,8 @@ func (s *Snapshots) Advance(view component.View, isIdle bool) {
 	}
 	s.isInstalling = true
 	s.env.Emit(event.SnapshotInstalling{Height: offer.GetHeight()})
-	// All running validators may skip the heights in flight together, and would then have no history left.
-	discardsBlocks := s.countStoredBlocks() == 0 || !s.need.isFallback && !s.isInFlight(view, offer.GetHeight())
 	s.env.RunAsync(func() func(component.View) {
-		err := offer.Install(s.config.Ledger, s.config.BlockLog, discardsBlocks)
+		err := offer.Install(s.config.Ledger, s.config.BlockLog)
 		return func(component.View) {
 			if err != nil {
 				s.env.RecordFailure(fmt.Errorf("install snapshot: %w", err))
@@ -245,15 +203,13 @@ func (s *Snapshots) ReplacesBlocks() bool {
 }
 
 // DescribeProgress returns the progress toward a snapshot, or "" if none is needed.
-func (s *Snapshots) DescribeProgress(view component.View) string {
+func (s *Snapshots) DescribeProgress(component.View) string {
 	progress := s.Syncer.GetProgress()
 	switch {
 	case s.isInstalling:
 		return fmt.Sprintf("installing the snapshot of height %d", progress.Height)
 	case progress.Height != 0:
 		return "downloading the " + progress.String()
-	case s.hasArchiveGap(view):
-		return archiveGapDetail
 	case s.config.IsLedgerMissing || s.need.minHeight != 0:
 		return "asking peers for a snapshot"
 	}

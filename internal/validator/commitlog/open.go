@@ -69,9 +69,7 @@ func (s *Storage) openFiles() error {
 	if err != nil {
 		return fmt.Errorf("open ledger: %w", err)
 	}
-	options := s.options.Store
-	options.VerifyFromHeight = state.GetHeight() + 1
-	blockLog, err := store.Open(s.fs, s.env.ChainID, options)
+	blockLog, err := store.Open(s.fs, s.env.ChainID, s.options.Store)
 	if err != nil {
 		return errors.Join(fmt.Errorf("open block log: %w", err), state.Close())
 	}
@@ -101,7 +99,7 @@ func (s *Storage) RepairLoss() error {
 	switch ledgerHeight := s.Ledger.GetHeight(); {
 	case storedHeight >= ledgerHeight:
 	case s.hasLedgerEpoch():
-		err = s.Store.SkipTo(store.Skip{Height: ledgerHeight, DiscardsBlocks: true})
+		err = s.Store.SkipTo(store.Skip{Height: ledgerHeight})
 	default:
 		// Peers supply epoch changes only with the blocks or the snapshot that a lower ledger needs.
 		err = s.discardCheckpoint()
@@ -151,7 +149,6 @@ func New(storage *Storage) (*Log, error) {
 func (l *Log) replayBlocks() error {
 	baseHeight, storedHeight := l.Store.GetRange()
 	for height := l.Ledger.GetHeight() + 1; height >= baseHeight && height <= storedHeight; height++ {
-		// Opening the store has verified the segments, so the damaged block is a restored one in a gap.
 		if err := l.replayBlock(height); errors.Is(err, store.ErrSkipped) || errors.Is(err, store.ErrDamaged) {
 			break
 		} else if err != nil {

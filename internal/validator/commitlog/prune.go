@@ -2,6 +2,7 @@ package commitlog
 
 import (
 	"fmt"
+	"slices"
 	"sort"
 	"time"
 
@@ -13,12 +14,22 @@ import (
 // The block log is pruned prunesPerRetention times per ID retention period, within these bounds.
 const (
 	prunesPerRetention = 16
-	maxPruneInterval   = time.Minute
+	maxPruneInterval   = 10 * time.Minute
 )
 
 type pruner struct {
 	nextAt    time.Duration
 	isRunning bool
+	// previousTimeMs is the result of ComputeOldestTimeMs one interval ago, or 0 in the first interval.
+	previousTimeMs int64
+}
+
+// confirmOldestTime returns the lower of timeMs and the previous call's, so that clocks that are wrong for less than
+// one interval remove nothing.
+func (p *pruner) confirmOldestTime(timeMs int64) int64 {
+	confirmedMs := min(timeMs, p.previousTimeMs)
+	p.previousTimeMs = timeMs
+	return confirmedMs
 }
 
 // PruneBlocks removes, if that is due, the blocks that a restart does not replay and that hold no
@@ -30,7 +41,8 @@ func (l *Log) PruneBlocks(view component.View) {
 	}
 	retention := time.Duration(view.Epoch.Parameters.IDRetentionMs) * time.Millisecond
 	p.nextAt = view.Now + min(retention/prunesPerRetention, maxPruneInterval)
-	oldestTimeMs := ComputeOldestTimeMs(l.Ledger, l.applied.TimeMs, l.options.BlockRetention)
+	oldestTimeMs := p.confirmOldestTime(
+		ComputeOldestTimeMs(l.Ledger, l.applied.TimeMs, l.env.GetWallMs(), l.options.BlockRetention))
 	if oldestTimeMs <= l.genesis.Time.UnixMilli() {
 		return
 	}
@@ -47,20 +59,29 @@ func (l *Log) PruneBlocks(view component.View) {
 }
 
 // ComputeOldestTimeMs returns the time from which blocks are kept: those that may hold the receipt of an ID
-// that state remembers, and those within blockRetention of the last one.
-func ComputeOldestTimeMs(state *ledger.Ledger, lastBlockTimeMs int64, blockRetention time.Duration) int64 {
-	return min(state.GetIDHorizonMs()-ledger.MaxClockSkewMs, lastBlockTimeMs-blockRetention.Milliseconds())
+// that state remembers, and those within blockRetention of the last one. Both periods end at wallTimeMs, the local
+// clock, if the last block's time is ahead of it.
+func ComputeOldestTimeMs(state *ledger.Ledger, lastBlockTimeMs, wallTimeMs int64, blockRetention time.Duration) int64 {
+	aheadMs := max(0, lastBlockTimeMs-wallTimeMs)
+	return min(state.GetIDHorizonMs()-ledger.MaxClockSkewMs, lastBlockTimeMs-blockRetention.Milliseconds()) - aheadMs
 }
 
-// findFirstBlockSince returns the lowest stored height whose time is at least timeMs, or maxHeight if
-// that is lower. An unreadable block counts as recent, so that the result errs toward keeping blocks.
+// findFirstBlockSince returns the height after the last readable block that is older than timeMs, or maxHeight if
+// that is lower. A skipped or damaged height has the time of the next readable block, which is an upper bound.
 func findFirstBlockSince(blockLog *store.Store, timeMs int64, maxHeight uint64) uint64 {
-	baseHeight, _ := blockLog.GetRange()
+	baseHeight, storedHeight := blockLog.GetRange()
 	if maxHeight <= baseHeight {
 		return maxHeight
 	}
+	gaps := blockLog.ListGaps()
 	return baseHeight + uint64(sort.Search(int(maxHeight-baseHeight), func(offset int) bool {
-		header, err := blockLog.ReadHeader(baseHeight + uint64(offset))
-		return err != nil || header.TimeMs >= timeMs
+		for height := baseHeight + uint64(offset); height <= storedHeight; height++ {
+			if index := slices.IndexFunc(gaps, func(gap store.Gap) bool { return gap.Contains(height) }); index >= 0 {
+				height = gaps[index].Last
+			} else if header, err := blockLog.ReadHeader(height); err == nil {
+				return header.TimeMs >= timeMs
+			}
+		}
+		return true
 	}))
 }

@@ -189,11 +189,6 @@ type (
 		Height uint64
 		Detail string
 	}
-	// ArchiveGap repeats while an archive lacks a block that its peers have pruned.
-	ArchiveGap struct {
-		Height uint64
-		Detail string
-	}
 	// SnapshotInstalling reports the start of an installation.
 	SnapshotInstalling struct{ Height uint64 }
 	// SnapshotInstalled reports that consensus continues above Height.

@@ -89,8 +89,6 @@ func Log(logger *slog.Logger, reported Event) {
 		logger.Info("interrupted snapshot installation completed", "height", e.Height)
 	case SnapshotNeeded:
 		logger.Info("snapshot needed", "height", e.Height, "detail", e.Detail)
-	case ArchiveGap:
-		logger.Error("archive cannot catch up", "height", e.Height, "detail", e.Detail)
 	case SnapshotInstalling:
 		logger.Info("snapshot installation started", "height", e.Height)
 	case SnapshotInstalled:

@@ -88,6 +88,7 @@ func (s *Syncer) beginDownload(origin string, offer *Offer) {
 				d.originParts = append(d.originParts, part)
 			}
 		}
+		d.originParts = append(d.originParts, offer.buildRecentBlocksPart())
 		s.config.Logger.Info("snapshot download started", "peer", origin, "height", d.progress.Height,
 			"total_bytes", d.progress.TotalBytes, "stored_bytes", d.progress.StoredBytes)
 	})
@@ -199,7 +200,14 @@ func (s *Syncer) HandleChunk(now time.Duration, peer string, chunk *wire.PartChu
 	if t == nil || !t.expectedAt.IsSet() || chunk.Request != t.buildRequest() {
 		return
 	}
-	if len(chunk.Data) != int(chunk.Request.Length) {
+	if d.isRecentBlocks(t) && len(t.data) == 0 {
+		if len(chunk.Data) == 0 {
+			d.removeTransfer(t)
+			return
+		}
+		t.part.Size = readRecentBlocksSize(chunk.Data)
+	}
+	if len(chunk.Data) != int(t.buildRequest().Length) {
 		s.failTransfer(d, t, fmt.Errorf("peer lacks part %s", t.part.Digest))
 		return
 	}
@@ -208,6 +216,10 @@ func (s *Syncer) HandleChunk(now time.Duration, peer string, chunk *wire.PartChu
 	record.lag = max(0, record.lag+now-t.expectedAt.GetOr(now))
 	t.expectedAt.Clear()
 	if !t.isReceived() {
+		return
+	}
+	if d.isRecentBlocks(t) {
+		s.handleRecentBlocks(d, t)
 		return
 	}
 	s.runJob(func() error { return s.config.Ledger.StorePart(t.part, t.data) }, func(err error) {

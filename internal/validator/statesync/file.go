@@ -175,7 +175,7 @@ func (f *FileReader) Import(target *ledger.Ledger, blockLog *store.Store) error 
 	if err != nil {
 		return err
 	}
-	return f.Offer.Install(target, blockLog, true)
+	return f.Offer.Install(target, blockLog)
 }
 
 // ImportDirectory is Import into a validator's data directory, which it creates if needed.
@@ -191,8 +191,7 @@ func (f *FileReader) ImportDirectory(path string) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, target.Close()) }()
-	options := store.Options{VerifyFromHeight: max(f.Offer.GetHeight(), target.GetHeight()) + 1}
-	blockLog, err := store.Open(directory, chainID, options)
+	blockLog, err := store.Open(directory, chainID, store.Options{})
 	if err != nil {
 		return err
 	}

@@ -285,5 +285,5 @@ func (j *joiner) installSnapshot() error {
 	if err != nil {
 		return err
 	}
-	return offer.Install(j.ledger, j.blockLog, true)
+	return offer.Install(j.ledger, j.blockLog)
 }

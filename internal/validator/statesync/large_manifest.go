@@ -61,7 +61,12 @@ func (held *lease) readManifest(request *wire.PartRequest) []byte {
 	if manifest == nil || manifest.digest != request.Digest {
 		return nil
 	}
-	data := manifest.data[min(int(request.Offset), len(manifest.data)):]
+	return sliceChunk(manifest.data, request)
+}
+
+// sliceChunk returns the bytes of data that request names.
+func sliceChunk(data []byte, request *wire.PartRequest) []byte {
+	data = data[min(int(request.Offset), len(data)):]
 	return data[:min(int(min(request.Length, ChunkBytes)), len(data))]
 }
 

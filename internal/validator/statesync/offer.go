@@ -26,6 +26,8 @@ type Offer struct {
 	changes []chain.EpochChange
 	// history has verified the manifest's header.
 	history *chain.EpochHistory
+	// recentBlocks end at the manifest's height, once the download has verified them.
+	recentBlocks []store.StoredBlock
 }
 
 // GetHeight returns the height of the snapshot.
@@ -74,20 +76,17 @@ func (o *Offer) checkExtends(blockLog *store.Store) error {
 }
 
 // Install makes the snapshot, whose parts are stored, the state of target, and continues blockLog after it unless
-// that already reaches its height. discardsBlocks is store.Skip.DiscardsBlocks. After a crash in between,
-// ledger.ResumeInstallation completes the work.
-func (o *Offer) Install(target *ledger.Ledger, blockLog *store.Store, discardsBlocks bool) error {
+// that already reaches its height. After a crash in between, ledger.ResumeInstallation completes the work.
+func (o *Offer) Install(target *ledger.Ledger, blockLog *store.Store) error {
 	if err := o.checkIsNewer(target, blockLog); err != nil {
 		return err
 	}
 	_, storedHeight := blockLog.GetRange()
 	return target.InstallSnapshot(o.Manifest, func() error {
-		if o.GetHeight() <= storedHeight {
-			return nil
+		if err := o.storeRecentBlocks(blockLog); err != nil || o.GetHeight() <= storedHeight {
+			return err
 		}
-		return blockLog.SkipTo(store.Skip{
-			Height: o.GetHeight(), Certificate: o.certificate, Changes: o.changes, DiscardsBlocks: discardsBlocks,
-		})
+		return blockLog.SkipTo(store.Skip{Height: o.GetHeight(), Certificate: o.certificate, Changes: o.changes})
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +32,8 @@ type lease struct {
 	peers           []string
 	takenAt, usedAt time.Duration
 	largeManifest   atomic.Pointer[largeManifest]
+	// getRecentBlocks returns the result of encodeRecentBlocks, which it reads once.
+	getRecentBlocks func() []byte
 }
 
 // Server answers peers' requests. It takes a snapshot of the committed state when one is requested.
@@ -68,7 +71,7 @@ func (s *Server) AnswerSnapshotRequest(
 			})
 			s.releaseLeases(func(held *lease) bool { return held == leastRecentlyUsed })
 		}
-		s.leases = append(s.leases, &lease{snapshot: s.ledger.TakeSnapshot(), takenAt: now})
+		s.leases = append(s.leases, s.takeLease(now))
 	}
 	newest := s.leases[len(s.leases)-1]
 	newest.peers, newest.usedAt = append(newest.peers, peer), now
@@ -89,6 +92,14 @@ func (s *Server) AnswerSnapshotRequest(
 	}
 }
 
+func (s *Server) takeLease(now time.Duration) *lease {
+	snapshot := s.ledger.TakeSnapshot()
+	rules, _ := s.ledger.GetGovernance()
+	return &lease{snapshot: snapshot, takenAt: now, getRecentBlocks: sync.OnceValue(func() []byte {
+		return encodeRecentBlocks(s.blockLog, snapshot.Manifest.GetHeader(), rules.PipelineDepth)
+	})}
+}
+
 // AnswerPartRequest returns the job that reads the chunk, from the peer's snapshot or from any file.
 func (s *Server) AnswerPartRequest(now time.Duration, peer string, request *wire.PartRequest) func() wire.Message {
 	var snapshot *ledger.Snapshot
@@ -97,6 +108,11 @@ func (s *Server) AnswerPartRequest(now time.Duration, peer string, request *wire
 			snapshot, held.usedAt = held.snapshot, now
 			if data := held.readManifest(request); data != nil {
 				return func() wire.Message { return &wire.PartChunk{Request: *request, Data: data} }
+			}
+			if request.Digest == snapshot.Manifest.GetHeader().ComputeHash() {
+				return func() wire.Message {
+					return &wire.PartChunk{Request: *request, Data: sliceChunk(held.getRecentBlocks(), request)}
+				}
 			}
 		}
 	}

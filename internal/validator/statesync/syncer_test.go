@@ -41,6 +41,28 @@ func TestLargePartsArriveInChunksFromSeveralPeers(t *testing.T) {
 	c.requireChainState(j.testNode)
 }
 
+func TestDownloadStoresTheLastBlocksOfAnHonestOriginOnly(t *testing.T) {
+	c := newBusyChain(t)
+	blockHash := c.blocks[len(c.blocks)-1].Header.ComputeHash()
+	j := newJoiner(c, disk.NewMemory())
+	j.alterAnswer = func(peer string, answer wire.Message) wire.Message {
+		if chunk, isChunk := answer.(*wire.PartChunk); isChunk && peer == nearestPeer && chunk.Request.Digest == blockHash {
+			chunk.Data[len(chunk.Data)-1]++
+		}
+		return answer
+	}
+	require.NoError(t, j.installSnapshot())
+	require.Equal(t, 2, j.receivedParts[blockHash])
+	baseHeight, storedHeight := j.blockLog.GetRange()
+	require.EqualValues(t, c.genesis.PipelineDepth, storedHeight+1-baseHeight)
+	for height := baseHeight; height <= storedHeight; height++ {
+		expected, _ := c.nodes[0].blockLog.ReadStored(height)
+		stored, err := j.blockLog.ReadStored(height)
+		require.NoError(t, err)
+		require.Equal(t, expected, stored)
+	}
+}
+
 func TestManyEpochChangesTakeSeveralOffers(t *testing.T) {
 	c := newTestChain(t, ledgertest.NewGenesis(testFirmCount, 8), 10)
 	c.commitTransfers(1, 5)

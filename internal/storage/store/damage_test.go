@@ -1,0 +1,172 @@
+package store
+
+import (
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/storage/recordlog"
+)
+
+// listUnreadableHeights reads the blocks from 1 to lastHeight, and requires that each readable one is right.
+func listUnreadableHeights(t *testing.T, s *Store, lastHeight uint64) (heights []uint64) {
+	t.Helper()
+	for height := uint64(1); height <= lastHeight; height++ {
+		block, err := s.ReadBlock(height)
+		if err != nil {
+			heights = append(heights, height)
+			continue
+		}
+		require.Equal(t, codec.Encode(buildBlock(height).GetCommit()), codec.Encode(block.GetCommit()))
+	}
+	return heights
+}
+
+// A frame of commitBlocks holds one commit and one later block, and the first one holds three blocks.
+func TestFlippedBitCostsOnlyTheBlocksOfItsFrame(t *testing.T) {
+	const height = 19
+	memory := disk.NewMemory()
+	options := smallOptions
+	options.SegmentBytes = 7000
+	s := openStore(t, memory, options)
+	commitBlocks(t, s, height)
+	require.Greater(t, len(s.active.commits), 3)
+	for _, segment := range s.segments {
+		name := getSegmentPath(segment)
+		for offset := range int64(len(readFile(t, memory, name)) - recordlog.FrameHeaderBytes) {
+			isActive := segment == s.active.firstHeight
+			if offset > 200 && offset%7 != 0 || isActive && offset >= s.active.log.GetSize() {
+				continue
+			}
+			clone := memory.Clone()
+			require.NoError(t, clone.FlipBit(name, 8*offset+offset%8))
+			damaged := openStore(t, clone, options)
+			require.Equal(t, isActive, damaged.WasDamaged(), "%s, byte %d", name, offset)
+			unreadable := listUnreadableHeights(t, damaged, height)
+			require.LessOrEqual(t, len(unreadable), 2, "%s, byte %d", name, offset)
+			_, storedHeight := damaged.GetRange()
+			commitBlocks(t, damaged, height+3-int(storedHeight))
+			clone.Crash(nil)
+			damaged = openStore(t, clone, options)
+			require.Equal(t, isActive, damaged.WasDamaged())
+			require.NoError(t, damaged.ClearDamage())
+
+			reopened := openStore(t, clone, options)
+			require.False(t, reopened.WasDamaged(), "the same damage is reported once")
+			require.Subset(t, unreadable, listUnreadableHeights(t, reopened, height+3), "%s, byte %d", name, offset)
+		}
+	}
+}
+
+func TestPowerLossAtEveryWriteOfASalvageKeepsItsBlocksAndItsReport(t *testing.T) {
+	memory := disk.NewMemory()
+	s := openStore(t, memory, Options{})
+	commitBlocks(t, s, 9)
+	require.NoError(t, memory.FlipBit(getSegmentPath(1), 8*s.active.commits[3].offset))
+	for writeCount, isInterrupted := 0, true; isInterrupted; writeCount++ {
+		clone := memory.Clone()
+		clone.FailAfter(writeCount)
+		_, err := Open(clone, testChainID, Options{})
+		isInterrupted = err != nil
+		clone.Crash(nil)
+		reopened := openStore(t, clone, Options{})
+		require.True(t, reopened.WasDamaged())
+		require.Equal(t, []uint64{4}, listUnreadableHeights(t, reopened, 9))
+		require.Equal(t, []uint64{10, 11}, listUncommittedHeights(reopened))
+	}
+}
+
+func TestDamagedIndexIsRebuiltFromItsSegment(t *testing.T) {
+	memory := disk.NewMemory()
+	commitBlocks(t, openStore(t, memory, smallOptions), 15)
+	name := getIndexPath(1)
+	index := readFile(t, memory, name)
+	damages := []func(*disk.Memory) error{
+		func(fs *disk.Memory) error { return fs.Remove(name) },
+		func(fs *disk.Memory) error { return disk.ReplaceFile(fs, name, index[:1+locationBytes]) },
+	}
+	for offset := range int64(len(index)) {
+		damages = append(damages, func(fs *disk.Memory) error { return fs.FlipBit(name, 8*offset+offset%8) })
+	}
+	for _, damage := range damages {
+		clone := memory.Clone()
+		require.NoError(t, damage(clone))
+		requireHeight(t, openStore(t, clone, smallOptions), 15)
+		require.Equal(t, index, readFile(t, clone, name))
+	}
+}
+
+func TestMissingSegmentCostsNoLaterOne(t *testing.T) {
+	memory := disk.NewMemory()
+	s := openStore(t, memory, smallOptions)
+	commitBlocks(t, s, 15)
+	require.NoError(t, memory.Remove(getSegmentPath(s.segments[1])))
+	unreadable := listUnreadableHeights(t, openStore(t, memory, smallOptions), 15)
+	require.Equal(t, s.segments[1], unreadable[0])
+	require.Equal(t, s.segments[2]+1, slices.Max(unreadable), "the last two blocks were inherited")
+}
+
+func TestDamagedGapFileHidesNoBlock(t *testing.T) {
+	memory := disk.NewMemory()
+	s := openStore(t, memory, smallOptions)
+	commitBlocks(t, s, 6)
+	require.NoError(t, s.SkipTo(Skip{Height: 9}))
+	commitBlocks(t, s, 3)
+	for bitIndex := range int64(64) {
+		clone := memory.Clone()
+		require.NoError(t, clone.FlipBit(getGapPath(10), bitIndex))
+		require.Equal(t, []Gap{{7, 9}}, openStore(t, clone, smallOptions).ListGaps())
+	}
+}
+
+// badSectorFS fails each read of the file at name that covers offset.
+type badSectorFS struct {
+	disk.FS
+	name   string
+	offset int64
+}
+
+type badSectorFile struct {
+	disk.File
+	offset int64
+}
+
+func (fs badSectorFS) Open(name string) (disk.File, error) {
+	file, err := fs.FS.Open(name)
+	if err == nil && name == fs.name {
+		file = badSectorFile{file, fs.offset}
+	}
+	return file, err
+}
+
+func (f badSectorFile) ReadAt(data []byte, offset int64) (int, error) {
+	if offset <= f.offset && f.offset < offset+int64(len(data)) {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(data, offset)
+}
+
+func TestUnreadableSectorIsDamage(t *testing.T) {
+	const height, pageBytes = 60, 4096
+	memory := disk.NewMemory()
+	options := Options{SegmentBytes: 24_000, Salt: smallOptions.Salt}
+	s := openStore(t, memory, options)
+	commitBlocks(t, s, height)
+	lastSegment := getSegmentPath(s.active.firstHeight)
+	require.Greater(t, s.active.log.GetSize(), int64(3*pageBytes))
+	for _, sector := range []badSectorFS{
+		{nil, epochLogPaths[0], 0}, {nil, getSegmentPath(1), 0}, {nil, lastSegment, 0}, {nil, lastSegment, pageBytes},
+	} {
+		sector.FS = memory.Clone()
+		damaged := openStore(t, sector, options)
+		require.Equal(t, sector.name == lastSegment, damaged.WasDamaged())
+		unreadable := listUnreadableHeights(t, damaged, height)
+		require.LessOrEqual(t, len(unreadable), 8, "%s, byte %d", sector.name, sector.offset)
+		require.NotContains(t, unreadable, uint64(height))
+		require.NoError(t, damaged.Prune(height))
+	}
+}

@@ -1,0 +1,74 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/wickerline/wickerline/internal/storage/disk"
+)
+
+// ErrSkipped is the ErrPruned of a height in a Gap.
+var ErrSkipped = fmt.Errorf("%w: a snapshot has skipped it", ErrPruned)
+
+// Gap is a range of heights that SkipTo has left between two segments. RestoreBlocks can fill it.
+type Gap struct{ First, Last uint64 }
+
+// Contains reports whether height is in the gap.
+func (g Gap) Contains(height uint64) bool { return g.First <= height && height <= g.Last }
+
+// getGapPath names the file that holds the first height of the gap before segment.
+func getGapPath(segment uint64) string {
+	return fmt.Sprintf("%s/%020d%s", Directory, segment, gapSuffix)
+}
+
+func (g Gap) writeFile(fs disk.FS) error {
+	return disk.ReplaceFile(fs, getGapPath(g.Last+1), binary.BigEndian.AppendUint64(nil, g.First))
+}
+
+// loadGaps reads the gaps that listFiles has found. A gap file has no checksum, so the index of the preceding segment
+// gives a lower limit: no gap hides a stored block.
+func (s *Store) loadGaps() {
+	var gaps []Gap
+	for _, gap := range s.gaps {
+		index, found := slices.BinarySearch(s.segments, gap.Last+1)
+		if !found || index == 0 {
+			continue
+		}
+		data, err := disk.ReadFile(s.fs, getGapPath(gap.Last+1))
+		if err == nil && len(data) == 8 && binary.BigEndian.Uint64(data) <= gap.Last {
+			gap.First = binary.BigEndian.Uint64(data)
+		}
+		previous := s.segments[index-1]
+		findIndexEnd := func() uint64 { return previous + uint64(len(readIndex(s.fs, previous))/locationBytes) }
+		if findIndexEnd() != gap.First {
+			s.rebuildIndex(previous)
+			gap.First = max(gap.First, findIndexEnd())
+		}
+		gaps = append(gaps, gap)
+	}
+	s.gaps = gaps
+}
+
+// ListGaps returns, in increasing order, the part of each gap that RestoreBlocks has not filled from above.
+func (s *Store) ListGaps() (gaps []Gap) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, gap := range s.gaps {
+		unfilled := Gap{First: max(gap.First, s.base), Last: extendDownward(s.extents, gap.Last+1) - 1}
+		if unfilled.First <= unfilled.Last {
+			gaps = append(gaps, unfilled)
+		}
+	}
+	return gaps
+}
+
+// isObsoleteGap reports whether the log holds no block from belowHeight that would leave its range if segment were its
+// first, because belowHeight lies in the gap before segment.
+func (s *Store) isObsoleteGap(segment, belowHeight uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	base := extendDownward(s.extents, segment)
+	return slices.ContainsFunc(s.gaps, func(gap Gap) bool { return gap.Last+1 == segment && gap.Contains(belowHeight) }) &&
+		!slices.ContainsFunc(s.extents, func(e extent) bool { return belowHeight <= e.last && e.last < base })
+}
