@@ -32,8 +32,8 @@ func ReadEpochChange(r *codec.Reader) EpochChange {
 	return EpochChange{Commit: ReadCommit(r), Epoch: ReadEpoch(r)}
 }
 
-// maxCreationLeadMs is how far the creation time of an executed operation may lie after its block's time.
-const maxCreationLeadMs = 5000
+// MaxCreationLeadMs is how far the creation time of an executed operation may lie after its block's time.
+const MaxCreationLeadMs = 5000
 
 // EpochHistory is the sequence of epochs from a trusted one. It remembers what verified headers say about
 // that sequence, so that the keys of an epoch that it has seen end cannot extend it. It is not safe for
@@ -202,7 +202,7 @@ func (h *EpochHistory) VerifyCommit(commit Commit, verifier Verifier) error {
 // FindEpoch bounds the times of an ended epoch's blocks, so its keys cannot answer a new operation.
 func (r *Receipt) CheckTime() error {
 	header := r.Commit.Header
-	if r.Result.Outcome != OutcomeRefused && r.Operation.CreatedAtMs-maxCreationLeadMs > header.TimeMs {
+	if r.Result.Outcome != OutcomeRefused && r.Operation.CreatedAtMs-MaxCreationLeadMs > header.TimeMs {
 		return fmt.Errorf("operation %q was created at %d ms, after block %d at %d ms",
 			r.Operation.ID, r.Operation.CreatedAtMs, header.Height, header.TimeMs)
 	}

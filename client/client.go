@@ -31,6 +31,12 @@ type Config struct {
 	EncryptionKeys []*PrivateKey
 	// PublicMemos sends Operation.Memo as plaintext, which every member can read, and refuses Details.Elements.
 	PublicMemos bool
+	// IDHistory finds the earlier use of an ID that GenerateID did not return for the operation's creation time. Once
+	// the chain forgets IDs, such an operation fails without it with ErrNoIDHistory. SubmitAsync may call it.
+	IDHistory IDHistory
+	// AcceptsIncompleteHistory sends such operations without an IDHistory. Set it only if every retry and cancel has
+	// the original's creation time.
+	AcceptsIncompleteHistory bool
 	// Endpoints lists validators in order of preference, each as HOST:PORT. A loopback host is reached
 	// in plaintext and any other by mutual TLS; the prefix https:// forces TLS.
 	Endpoints []string

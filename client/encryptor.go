@@ -146,14 +146,17 @@ func (e *encryptor) tryPrepare(operation *Operation, receivedAt time.Time) (isDo
 	return e.tryEncrypt(operation, receivedAt)
 }
 
-// checkHoldLifetime applies the latest verified epoch, which fetchDirectory brings up to date.
+// checkHoldLifetime applies the rules of the verified height, which fetchDirectory brings up to date. An epoch that is
+// only announced may have changed the ID retention already, but not the protocol.
 func (e *encryptor) checkHoldLifetime(operation *Operation) error {
 	if operation.Kind != KindHold {
 		return nil
 	}
-	parameters := e.client.config.Verifier.GetLatestEpoch().Parameters
+	verifier := e.client.config.Verifier
+	parameters := verifier.GetLatestEpoch().Parameters
 	lifetimeMs := operation.ExpiresAtMs - operation.CreatedAtMs
-	if parameters.GetProtocol().HasPaymentRecords || lifetimeMs <= parameters.IDRetentionMs {
+	if verifier.getProtocol(verifier.getLatestHeight()+1).HasPaymentRecords ||
+		lifetimeMs <= parameters.IDRetentionMs {
 		return nil
 	}
 	return fmt.Errorf("%w of %s", ErrHoldOutlivesID, time.Duration(parameters.IDRetentionMs)*time.Millisecond)

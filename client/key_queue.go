@@ -31,16 +31,37 @@ type keyQueue struct {
 func (c *Client) encryptAndEnqueue(operation Operation, onResult resultCallback) error {
 	now, queue := time.Now(), &c.keyQueue
 	if !queue.isDraining.Load() {
-		switch isDone, err := c.encryptor.tryPrepare(&operation, now); {
+		switch isDone, err := c.tryPrepare(&operation, now); {
 		case err != nil:
 			return err
 		case isDone:
 			return c.resolver.submitEncrypted(operation, onResult)
-		case c.encryptor.getDirectory(now) != nil && operation.Approvals == "":
+		case c.encryptor.getDirectory(now) != nil && operation.Approvals == "" && !c.needsEpochs(&operation, now):
 			queue = &c.unknownRecipientQueue
 		}
 	}
 	return queue.enqueue(queuedOperation{operation, onResult, now})
+}
+
+// tryPrepare checks and encrypts a valid operation. It uses no network, and reports false if it needs
+// fetchPrerequisites first.
+func (c *Client) tryPrepare(operation *Operation, receivedAt time.Time) (isDone bool, err error) {
+	if c.needsEpochs(operation, receivedAt) {
+		return false, nil
+	}
+	deadline := receivedAt.Add(c.config.Timeout + c.config.BatchLifetime)
+	if err := c.checkIDReuse(c.config.Signer, operation, deadline); err != nil {
+		return true, err
+	}
+	return c.encryptor.tryPrepare(operation, receivedAt)
+}
+
+func (c *Client) fetchPrerequisites(ctx context.Context, operation *Operation, receivedAt time.Time) error {
+	if c.needsEpochs(operation, receivedAt) {
+		_, err := c.FetchLatestEpoch(ctx)
+		return err
+	}
+	return c.encryptor.fetchPrerequisites(ctx, operation)
 }
 
 func (q *keyQueue) enqueue(next queuedOperation) error {
@@ -105,11 +126,11 @@ func (q *keyQueue) forwardOperation(next queuedOperation) error {
 	defer cancel()
 	var cause error
 	for failureCount := 0; ctx.Err() == nil; {
-		isDone, err := c.encryptor.tryPrepare(&next.operation, next.receivedAt)
+		isDone, err := c.tryPrepare(&next.operation, next.receivedAt)
 		if isDone && err == nil {
 			err = c.resolver.submitEncrypted(next.operation, next.onResult)
 		} else if !isDone {
-			err = c.encryptor.fetchPrerequisites(ctx, &next.operation)
+			err = c.fetchPrerequisites(ctx, &next.operation, next.receivedAt)
 		}
 		switch {
 		case errors.Is(err, ErrClosed):

@@ -40,7 +40,11 @@ func (c *Client) GetPaymentState(ctx context.Context, key LookupKey) (*PaymentSt
 		return nil, err
 	}
 	proven, err := readCurrent(ctx, c, func(ctx context.Context, e *endpoint) (*chain.PaymentState, error) {
-		return c.answers.fetchPaymentState(ctx, e, key)
+		state, err := c.answers.fetchPaymentState(ctx, e, key)
+		if err == nil && state != nil && state.Status != HoldOpen { // The ledger remembers an open hold's ID.
+			err = c.checkEarlierUse(ctx, key, state.Receipt)
+		}
+		return state, err
 	})
 	switch {
 	case errors.Is(err, ErrPruned):

@@ -48,7 +48,8 @@ func NewGroup(lifetime time.Duration, legs ...Operation) (Operation, error) {
 		}
 		group.CreatedAtMs = max(group.CreatedAtMs, leg.CreatedAtMs) // Another payer's clock may be ahead.
 	}
-	return chain.BuildGroup(group.ID, group.CreatedAtMs, group.CreatedAtMs+lifetime.Milliseconds(), legs)
+	return chain.BuildGroup(GenerateID(group.CreatedAtMs), group.CreatedAtMs,
+		group.CreatedAtMs+lifetime.Milliseconds(), legs)
 }
 
 // Approve returns operation with the signature of the client's key: as a second signature, or as its
@@ -60,6 +61,11 @@ func (c *Client) Approve(submitter string, operation Operation) (Operation, erro
 	}
 	if err := c.validateSignedForm(submitter, &operation); err != nil {
 		return Operation{}, err
+	}
+	if submitter != c.config.Signer { // The submitter can send the client's legs until the group expires.
+		if err := c.checkIDReuse(submitter, &operation, time.UnixMilli(operation.ExpiresAtMs)); err != nil {
+			return Operation{}, err
+		}
 	}
 	message := chain.BuildApprovalMessage(c.config.Verifier.GetChainID(), operation.ComputeDigest(submitter),
 		c.config.Signer)

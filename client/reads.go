@@ -29,7 +29,13 @@ func (c *Client) GetOperationStatus(ctx context.Context, key LookupKey) (*Receip
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
 	defer cancel()
-	attempt := func(ctx context.Context, e *endpoint) (operationStatus, error) { return c.fetchStatus(ctx, e, key) }
+	attempt := func(ctx context.Context, e *endpoint) (operationStatus, error) {
+		status, err := c.fetchStatus(ctx, e, key)
+		if status.receipt != nil {
+			err = c.checkEarlierUse(ctx, key, status.receipt)
+		}
+		return status, err
+	}
 	// A receipt does not age, so only its absence needs a current validator.
 	status, err := readWithFailover(ctx, c, attempt)
 	if err != nil || status.receipt != nil {

@@ -5,8 +5,6 @@ import (
 	"os"
 	"time"
 
-	"github.com/google/uuid"
-
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/money"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
@@ -159,10 +157,11 @@ func FormatAmount(minorUnits int64, currency Currency) string {
 	return money.FormatAmount(minorUnits, currency)
 }
 
-// NewOperation returns an operation of kind with a random ID, created now. To survive its own crash,
+// NewOperation returns an operation of kind with an ID from GenerateID, created now. To survive its own crash,
 // the caller stores the complete operation before it submits it.
 func NewOperation(kind Kind) Operation {
-	return Operation{Kind: kind, ID: uuid.NewString(), CreatedAtMs: time.Now().UnixMilli()}
+	createdAtMs := time.Now().UnixMilli()
+	return Operation{Kind: kind, ID: GenerateID(createdAtMs), CreatedAtMs: createdAtMs}
 }
 
 // NewTransfer returns NewOperation for a transfer of amount minor units.

@@ -20,6 +20,8 @@ type Verifier struct {
 	precommits *signaturecache.Cache
 
 	published publishedPayments
+	// genesisTimeMs is 0 for a checkpoint, and firstRetentionMs is the ID retention of the trusted epoch.
+	genesisTimeMs, firstRetentionMs int64
 
 	mutex   sync.Mutex
 	history *chain.EpochHistory
@@ -38,12 +40,14 @@ func NewVerifier(genesis *Genesis) (*Verifier, error) {
 	}
 	verifier := NewCheckpointVerifier(genesis.ComputeChainID(), epoch)
 	verifier.history.SetPipelineDepth(genesis.PipelineDepth)
+	verifier.genesisTimeMs = genesis.Time.UnixMilli()
 	return verifier, nil
 }
 
 // NewCheckpointVerifier returns a Verifier that trusts epoch, and so verifies no earlier block.
 func NewCheckpointVerifier(chainID Hash, epoch *Epoch) *Verifier {
 	v := &Verifier{chainID: chainID, history: chain.NewEpochHistory(chainID, epoch)}
+	v.firstRetentionMs = epoch.Parameters.IDRetentionMs
 	v.precommits = signaturecache.New(&v.signatures)
 	return v
 }
@@ -130,6 +134,14 @@ func (v *Verifier) getLatestCommit() Commit {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	return v.latest
+}
+
+// getLatestHeight returns that of the highest verified commit, or 0.
+func (v *Verifier) getLatestHeight() uint64 {
+	if header := v.getLatestCommit().Header; header != nil {
+		return header.Height
+	}
+	return 0
 }
 
 // getProtocol returns the rules of the verified epoch of height.

@@ -136,6 +136,7 @@ func (o *clientOptions) connect() (*clientSession, error) {
 		return nil, fmt.Errorf("--timeout %s must be positive", o.timeout)
 	}
 	session.key, config.Timeout, config.OnRetry = config.KeySigner, o.timeout, o.onRetry
+	config.AcceptsIncompleteHistory = true // Each command checks its IDs against the firm's index.
 	if config.Key != nil {
 		session.key = credential.ConvertKey(config.Key)
 	}

@@ -8,12 +8,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/google/uuid"
 	"github.com/spf13/cobra"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/backoffice/importer"
 	"github.com/wickerline/wickerline/internal/commandline"
 	"github.com/wickerline/wickerline/internal/externalkey"
 )
@@ -94,9 +92,8 @@ func newOperationCommand(command *cobra.Command, kind client.Kind, build operati
 		flags.StringVar(&options.reasonCode, "reason", "",
 			"ISO 20022 reason `CODE`, such as AC04, encrypted like the memo")
 	}
-	if checksForgottenID(kind) {
-		flags.BoolVar(&options.acceptsIncompleteHistory, importer.IncompleteHistoryFlag, false,
-			"send it although the firm's index lacks blocks whose IDs the chain has forgotten")
+	if client.IsHarmfulToRepeat(kind) {
+		options.addIncompleteHistoryFlag(command)
 	}
 	flags.StringVar(&options.createdAt, "created-at", "",
 		"creation `TIME` in RFC 3339; a retry or a cancel passes the original's (default: now)")
@@ -117,9 +114,6 @@ func newOperationCommand(command *cobra.Command, kind client.Kind, build operati
 		if err == nil {
 			err = options.addDetails(&operation, session.profile.PublicMemos)
 		}
-		if err == nil {
-			err = options.checkForgottenID(command, session, operation)
-		}
 		switch {
 		case err != nil:
 			return err
@@ -135,12 +129,12 @@ func (o *submitOptions) startOperation(
 	command *cobra.Command, kind client.Kind,
 ) (operation client.Operation, err error) {
 	operation = client.NewOperation(kind)
-	operation.ID = uuid.Must(uuid.NewV7()).String() // Its time spares a retry the search of checkForgottenID.
-	if command.Flags().Changed("id") {
-		operation.ID = o.id
-	}
 	if command.Flags().Changed("created-at") {
 		operation.CreatedAtMs, err = parseCreationTime(o.createdAt)
+		operation.ID = client.GenerateID(operation.CreatedAtMs)
+	}
+	if command.Flags().Changed("id") {
+		operation.ID = o.id
 	}
 	return operation, err
 }
@@ -170,12 +164,17 @@ func (o *submitOptions) addDetails(operation *client.Operation, hasPublicMemos b
 	return operation.Validate()
 }
 
-// writeUnsent serves --sign-only and --prepare. It contacts a validator only for the key of a memo's recipient.
+// writeUnsent serves --sign-only and --prepare. It contacts a validator only for the key of a memo's recipient, and to
+// update the index for a chosen ID.
 func (o *submitOptions) writeUnsent(command *cobra.Command, session *clientSession, operation client.Operation) error {
-	if err := o.requireCreationTime(session, operation, 0); err != nil {
+	if err := o.requireCreationTime(session, operation); err != nil {
 		return err
 	}
-	operation, err := session.EncryptDetails(command.Context(), operation)
+	err := o.checkForgottenIDs(command, session, session.profile.Signer, o.computeDeadline(), operation)
+	if err != nil {
+		return err
+	}
+	operation, err = session.EncryptDetails(command.Context(), operation)
 	if err != nil {
 		return err
 	}
@@ -229,10 +228,10 @@ func (o *submitOptions) submitOperation(
 	if err != nil {
 		return fmt.Errorf("nothing was sent: %w", err)
 	}
-	if err := o.requireCreationTime(session, operation, latest.Header.TimeMs); err != nil {
-		return err
-	}
 	encrypted, err := session.checkAndEncrypt(ctx, operation)
+	if err == nil {
+		err = o.checkIDsBeforeSending(command, session, operation)
+	}
 	if err != nil {
 		return fmt.Errorf("nothing was sent: %w", err)
 	}

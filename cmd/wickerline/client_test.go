@@ -183,7 +183,7 @@ func TestAnOldLatestBlockDoesNotHideTheChainsAge(t *testing.T) {
 	verifier, err := client.NewVerifier(genesis)
 	require.NoError(t, err)
 	err = (&submitOptions{id: "old"}).requireCreationTime(&clientSession{genesis: genesis, verifier: verifier},
-		client.Operation{}, genesis.Time.UnixMilli())
+		client.Operation{})
 	require.ErrorContains(t, err, "has forgotten old IDs")
 }
 

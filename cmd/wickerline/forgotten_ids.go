@@ -1,44 +1,41 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
-	"github.com/google/uuid"
 	"github.com/spf13/cobra"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/importer"
+	"github.com/wickerline/wickerline/internal/submission"
 )
 
-// findHorizonMs returns a time before which the chain may have forgotten IDs, or 0 if it has forgotten none.
-func (s *clientSession) findHorizonMs(blockTimeMs int64) int64 {
-	nowMs := max(blockTimeMs, time.Now().UnixMilli()) // A validator can present an old block as the latest.
-	retentionMs := s.genesis.Parameters.IDRetentionMs
-	for _, change := range s.verifier.ListEpochChanges(math.MaxUint64) {
-		retentionMs = min(retentionMs, change.Epoch.Parameters.IDRetentionMs)
+func (o *submitOptions) addIncompleteHistoryFlag(command *cobra.Command) {
+	command.Flags().BoolVar(&o.acceptsIncompleteHistory, importer.IncompleteHistoryFlag, false,
+		"continue although the firm's index lacks blocks whose IDs the chain has forgotten")
+}
+
+// computeDeadline returns the time after which no block executes an operation that the command sends now.
+func (o *submitOptions) computeDeadline() time.Time {
+	if o.isSignOnly {
+		return time.Now().Add(signOnlyLifetime)
 	}
-	if nowMs-retentionMs <= s.genesis.Time.UnixMilli() {
-		return 0
-	}
-	return nowMs - retentionMs
+	return time.Now().Add(o.timeout + submission.GetDefaultConfig().BatchLifetime)
 }
 
 // requireCreationTime refuses a chosen ID without --created-at once the chain may have forgotten IDs.
 // Only the original's creation time lets the ledger refuse a repeat that it no longer recognizes.
-func (o *submitOptions) requireCreationTime(
-	session *clientSession, operation client.Operation, blockTimeMs int64,
-) error {
+func (o *submitOptions) requireCreationTime(session *clientSession, operation client.Operation) error {
 	switch {
 	case o.createdAt != "":
 	case operation.Kind == client.KindCancel && !session.getLatestProtocol().RenewsIDs:
 		return errors.New("pass the original's --created-at: under protocol 1 a cancel does not cover a later " +
 			"creation time")
-	case session.findHorizonMs(blockTimeMs) == 0:
+	case session.verifier.ComputeIDHorizonMs(o.computeDeadline().UnixMilli()) == 0:
 	case operation.Kind == client.KindCancel:
 		return errors.New("pass the original's --created-at: this chain has forgotten old IDs, and would report one " +
 			"that settled as cancelled")
@@ -49,93 +46,129 @@ func (o *submitOptions) requireCreationTime(
 	return nil
 }
 
-// checksForgottenID reports whether checkForgottenID applies to an operation of kind. The legs of a group are checked
-// when they are prepared, and a hold is answered at most once.
-func checksForgottenID(kind client.Kind) bool {
-	return kind == client.KindCancel || kind.HasMemo() && kind != client.KindReject
-}
-
-// isGeneratedAfter reports whether id is a UUID of version 7 that did not exist before timeMs.
-func isGeneratedAfter(id string, timeMs int64) bool {
-	parsed, err := uuid.Parse(id)
-	return err == nil && parsed.Version() == 7 && time.Unix(parsed.Time().UnixTime()).UnixMilli() >= timeMs
-}
-
-// checkForgottenID refuses a chosen ID that may belong to a payment which the ledger has forgotten. With a later
-// creation time than the original's, the ledger would pay it again, or report it as cancelled.
-func (o *submitOptions) checkForgottenID(
-	command *cobra.Command, session *clientSession, operation client.Operation,
+// checkIDsBeforeSending is the last step before the signer's operations are sent.
+func (o *submitOptions) checkIDsBeforeSending(
+	command *cobra.Command, session *clientSession, operations ...client.Operation,
 ) error {
-	if o.createdAt == "" || !checksForgottenID(operation.Kind) {
-		return nil // The ID is generated, or requireCreationTime decides.
-	}
-	if !o.isSignOnly && o.preparedPath == "" { // A vote may have shortened the retention.
-		if _, err := session.FetchLatestEpoch(command.Context()); err != nil {
-			return fmt.Errorf("nothing was sent: %w", err)
-		}
-	}
-	horizonMs := session.findHorizonMs(0)
-	if horizonMs == 0 || operation.CreatedAtMs < horizonMs || isGeneratedAfter(operation.ID, horizonMs) {
-		return nil
-	}
-	if isConsumed, err := session.isIDConsumed(command.Context(), operation.ID); isConsumed || err != nil {
+	if _, err := session.FetchLatestEpoch(command.Context()); err != nil { // A vote may have shortened the retention.
 		return err
 	}
-	if operation.Kind == client.KindIssue || operation.Kind == client.KindRedeem { // No index lists them by ID.
-		return o.refuseIncompleteHistory(operation.ID, horizonMs)
-	}
-	payments, isComplete, err := o.findSentPayments(command, session, operation.ID)
-	if err != nil {
-		return fmt.Errorf("nothing was sent: search the firm's index for id %q: %w", operation.ID, err)
-	}
-	if len(payments) > 0 { // An earlier attempt may have committed during the search.
-		if isConsumed, err := session.isIDConsumed(command.Context(), operation.ID); isConsumed || err != nil {
+	if len(operations) == 1 {
+		if err := o.requireCreationTime(session, operations[0]); err != nil {
 			return err
 		}
 	}
-	for _, payment := range payments {
-		if payment.Failed == nil || operation.Kind != client.KindCancel {
-			return fmt.Errorf("nothing was sent: id %q belongs to the %s of %s (entry %s), which the chain has "+
-				`forgotten; see "wickerline history", and give another payment a new ID`,
-				operation.ID, payment.Kind, formatTimeMs(payment.TimeMs), payment.Cursor)
-		}
+	return o.checkForgottenIDs(command, session, session.profile.Signer, o.computeDeadline(), operations...)
+}
+
+// checkIDsBeforeApproving covers the signer's legs in another firm's group, which can be sent until it expires.
+func (o *submitOptions) checkIDsBeforeApproving(
+	command *cobra.Command, session *clientSession, group client.PreparedOperation,
+) error {
+	if _, err := session.FetchLatestEpoch(command.Context()); err != nil {
+		return err
 	}
-	if !isComplete {
-		return o.refuseIncompleteHistory(operation.ID, horizonMs)
+	deadline := time.UnixMilli(group.Operation.ExpiresAtMs)
+	return o.checkForgottenIDs(command, session, group.Submitter, deadline, group.Operation)
+}
+
+// checkForgottenIDs refuses the signer's chosen IDs in submitter's operations if a block up to deadline could execute
+// them a second time, or report a settled one as cancelled. It applies the session's verified epochs.
+func (o *submitOptions) checkForgottenIDs(
+	command *cobra.Command, session *clientSession, submitter string, deadline time.Time,
+	operations ...client.Operation,
+) error {
+	search := &idSearch{acceptsIncompleteHistory: o.acceptsIncompleteHistory, session: &indexSession{
+		clientSession: session, command: command, options: &indexOptions{clientOptions: o.clientOptions},
+	}}
+	defer search.session.closeIndex()
+	for index := range operations {
+		operation := &operations[index]
+		keys := client.ListChosenIDs(session.profile.Signer, submitter, operation)
+		err := session.verifier.CheckIDReuse(keys, deadline,
+			func(key client.LookupKey) (int64, error) { return search.findLastUse(key, operation.Kind) })
+		if use := search.lastUse; errors.Is(err, client.ErrForgottenID) {
+			return fmt.Errorf("id %q belongs to the %s of %s (block %d), which the chain forgets; see "+
+				`"wickerline history", and give another payment a new ID`,
+				search.lastID, use.Kind, formatTimeMs(use.TimeMs), use.Cursor.Height)
+		} else if err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-func (o *submitOptions) refuseIncompleteHistory(id string, horizonMs int64) error {
-	if o.acceptsIncompleteHistory {
-		return nil
-	}
-	return fmt.Errorf("nothing was sent: the chain has forgotten the IDs from before %s, and no index covers that "+
-		"time, so id %q may have paid; pass --%s if the ID is new", formatTimeMs(horizonMs), id,
-		importer.IncompleteHistoryFlag)
+// idSearch finds the earlier uses of IDs in the signer's index, which never forgets. It opens the index on first use.
+type idSearch struct {
+	session                  *indexSession
+	acceptsIncompleteHistory bool
+	isIndexCurrent           bool
+	// lastID and lastUse are the argument and the result of the latest findLastUse.
+	lastID  string
+	lastUse history.IDUse
 }
 
-// isIDConsumed reports whether the ledger itself answers for the signer's id.
-func (s *clientSession) isIDConsumed(ctx context.Context, id string) (bool, error) {
-	positions, err := s.FindConsumedIDs(ctx, s.profile.Signer, []string{id})
+// findLastUse is a client.IDHistory for an operation of kind. It returns the latest creation time that the last use can
+// have had, since the ledger remembers that use for as long.
+func (s *idSearch) findLastUse(key client.LookupKey, kind client.Kind) (int64, error) {
+	use, isComplete, err := s.searchIndex(key.ID, kind)
 	if err != nil {
-		return false, fmt.Errorf("nothing was sent: %w", err)
+		return 0, fmt.Errorf("search the firm's index for id %q: %w", key.ID, err)
 	}
-	return positions[0] != client.Position{}, nil
+	isNew := use.TimeMs == 0 && (isComplete || s.acceptsIncompleteHistory)
+	if isNew {
+		return 0, nil
+	}
+	if use.TimeMs+chain.MaxCreationLeadMs < key.CreatedAtMs {
+		if proven := s.fetchProvenUse(key); proven.TimeMs > use.TimeMs {
+			use = proven
+		}
+	}
+	if use.TimeMs == 0 {
+		return 0, fmt.Errorf("the chain forgets old IDs, and no index covers that time, so id %q may have paid; "+
+			"pass --%s if the ID is new", key.ID, importer.IncompleteHistoryFlag)
+	}
+	s.lastID = key.ID
+	s.lastUse = use
+	return use.TimeMs + chain.MaxCreationLeadMs, nil
 }
 
-// findSentPayments returns the signer's transfers, holds, legs and returns with id, oldest first and failed ones last,
-// from its index, which it first brings up to date. The ledger forgets an ID after the retention period, and the index
-// never does. Unless isComplete, the index lacks some blocks, so that an empty result proves nothing.
-func (o *clientOptions) findSentPayments(
-	command *cobra.Command, session *clientSession, id string,
-) (payments []*history.Payment, isComplete bool, err error) {
-	s := &indexSession{clientSession: session, command: command, options: &indexOptions{clientOptions: *o}}
-	defer s.closeIndex()
-	isCurrent, err := s.openForLookups()
-	if err != nil {
-		return nil, false, err
+// searchIndex returns the last use of id that concerns an operation of kind, or the zero IDUse. Unless isComplete, the
+// index may lack one.
+func (s *idSearch) searchIndex(id string, kind client.Kind) (last history.IDUse, isComplete bool, err error) {
+	if s.session.index == nil {
+		if s.isIndexCurrent, err = s.session.openForLookups(); err != nil {
+			return last, false, err
+		}
 	}
-	payments, err = s.index.FindSentPaymentsByID(id)
-	return payments, isCurrent && s.index.GetState().StartsAtGenesis, err
+	uses, err := s.session.index.ListIDUses(id)
+	isCancel := kind == client.KindCancel
+	for _, use := range uses {
+		// "Cancelled" is true of a failed payment, and only a cancel names another firm's group.
+		isIrrelevant := isCancel && use.IsFailed || !isCancel && use.IsOtherFirms
+		if !isIrrelevant && use.TimeMs > last.TimeMs {
+			last = use
+		}
+	}
+	state := s.session.index.GetState()
+	_, isFirm := s.session.verifier.GetLatestEpoch().FindValidator(state.Firm)
+	return last, s.isIndexCurrent && state.StartsAtGenesis && (isFirm || state.HasAllIssues()), err
+}
+
+// fetchProvenUse returns the use of key's ID that a validator proves, or the zero IDUse. A validator can withhold or
+// replay a proof, which only makes the command refuse.
+func (s *idSearch) fetchProvenUse(key client.LookupKey) history.IDUse {
+	key.CreatedAtMs = 0
+	state, err := s.session.GetPaymentState(s.session.command.Context(), key)
+	if err != nil {
+		return history.IDUse{}
+	}
+	header := state.Receipt.Commit.Header
+	use := history.IDUse{
+		Kind: state.Operation.Kind, Cursor: client.Cursor{Height: header.Height}, TimeMs: header.TimeMs,
+	}
+	if state.Status == client.HoldOpen && s.session.verifier.RetainsOpenHold(state.Receipt) {
+		use.TimeMs = state.TimeMs // The ledger remembers the ID from the hold's end.
+	}
+	return use
 }

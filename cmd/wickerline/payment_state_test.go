@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/google/uuid"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -91,7 +90,7 @@ func TestForgottenIDIsNeitherPaidAgainNorCancelled(t *testing.T) {
 
 			const refusal = `id "invoice-1" belongs to the transfer`
 			requireCommandError(t, refusal, profile, buildPayment("transfer", "invoice-1")...)
-			requireCommandError(t, refusal, profile, buildPayment("hold", "invoice-1")...)
+			requireCommandError(t, refusal, profile, append(buildPayment("hold", "invoice-1"), "--expires-in", "3s")...)
 			requireCommandError(t, refusal, profile, addPresentTime("cancel", "invoice-1")...)
 			requireCommandError(t, refusal, profile,
 				append(buildPayment("transfer", "invoice-1"), "--prepare", filepath.Join(t.TempDir(), "leg.json"))...)
@@ -136,5 +135,8 @@ func TestChosenIDIsRefusedWhereNoIndexCoversTheForgottenBlocks(t *testing.T) {
 		addKey("issue-1", "account", "issue", "firm-000/EUR", "10", "EUR")...)
 	requireOutcome(t, "settled", 0, profile, append(addKey("invoice-1", transfer...), "--accept-incomplete-history")...)
 	// The retry of a generated ID that never arrived.
-	requireOutcome(t, "settled", 0, profile, addKey(uuid.Must(uuid.NewV7()).String(), transfer...)...)
+	createdAtMs := time.Now().UnixMilli()
+	generated := append(transfer, "--id", client.GenerateID(createdAtMs), "--created-at")
+	requireCommandError(t, refusal, profile, append(generated, formatTimeMs(createdAtMs+1))...)
+	requireOutcome(t, "settled", 0, profile, append(generated, formatTimeMs(createdAtMs))...)
 }

@@ -70,8 +70,8 @@ func newPreparedShowCommand() *cobra.Command {
 }
 
 func newPreparedApproveCommand() *cobra.Command {
-	options := new(clientOptions)
-	return options.attachPrepared("approve FILE", "Add your key's signature to the file; this submits nothing",
+	options := new(submitOptions)
+	command := options.attachPrepared("approve FILE", "Add your key's signature to the file; this submits nothing",
 		func(command *cobra.Command, session *clientSession, file *preparedFile) error {
 			if _, err := session.checkOwnKey(command.Context(), file.listKinds()...); err != nil {
 				return fmt.Errorf("nothing was approved: %w", err)
@@ -83,6 +83,9 @@ func newPreparedApproveCommand() *cobra.Command {
 							"for a trade, approve the group's file", prepared.Operation.Kind, prepared.Operation.ID,
 							file.getSubmitter(), signer)
 					}
+					if err := options.checkIDsBeforeApproving(command, session, prepared); err != nil {
+						return fmt.Errorf("nothing was approved: %w", err)
+					}
 				}
 			}
 			if err := session.approveOperations(file); err != nil {
@@ -90,6 +93,8 @@ func newPreparedApproveCommand() *cobra.Command {
 			}
 			return session.savePreparedFile(command, file, options.isJSON)
 		})
+	options.addIncompleteHistoryFlag(command)
+	return command
 }
 
 // checkOwnKey returns the members once it has found that the session's key can sign operations of kinds. Protocol 1 has

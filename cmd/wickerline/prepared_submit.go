@@ -35,6 +35,9 @@ func newPreparedSubmitCommand() *cobra.Command {
 			case options.receiptPath != "":
 				return fmt.Errorf("--receipt holds one receipt, and %s has %d operations", file.path, len(operations))
 			}
+			if err := options.checkIDsBeforeSending(command, session, operations...); err != nil {
+				return fmt.Errorf("nothing was sent: %w", err)
+			}
 			return session.submitOperations(command.Context(), operations, client.OutcomeSettled).
 				writeSummary(command, options.isJSON)
 		})

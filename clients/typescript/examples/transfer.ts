@@ -1,7 +1,6 @@
 // Settles one transfer and prints its receipt file.
-import { randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
-import { Client, parseGenesis, SigningKey, Verifier } from "../src/index.js";
+import { Client, generateIdentity, parseGenesis, SigningKey, Verifier } from "../src/index.js";
 
 const [genesisFile, keyFile, endpoints, debit, credit, minorUnits, currency] = process.argv.slice(2);
 if (!genesisFile || !keyFile || !endpoints || !debit || !credit || !minorUnits || !currency) {
@@ -14,7 +13,7 @@ const key = SigningKey.parsePem(readFileSync(keyFile, "utf8"));
 const client = new Client({ verifier, signer: debit.split("/")[0]!, key, endpoints: endpoints.split(",") });
 
 // A real caller stores id and createdAtMs before it submits, and repeats them after a crash.
-const identity = { id: randomUUID(), createdAtMs: BigInt(Date.now()) };
+const identity = generateIdentity();
 const receipt = await client.submitOperation({
   kind: "transfer",
   ...identity,

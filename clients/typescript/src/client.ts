@@ -18,12 +18,14 @@ import {
 } from "./errors.js";
 import type { Attempt } from "./failover.js";
 import { fetchHolds, type HoldPage, type HoldQuery, type HoldRecord } from "./holds.js";
+import { checkEarlierUse, checkIdReuse, listChosenIds, type Identity, type IdHistory } from "./id_reuse.js";
 import { mergeDetails } from "./keyring.js";
 import type { SigningKey } from "./keys.js";
 import { Network } from "./network.js";
 import {
   addApproval,
   encodeContent,
+  encodeOperation,
   getAccountOwner,
   validateId,
   type Hold,
@@ -34,7 +36,7 @@ import { fetchPaymentState, fetchReceipt, type PaymentState } from "./payment_st
 import { findOperation, type Receipt } from "./receipt.js";
 import { getKeyRange, getPrefixRange } from "./state_proof.js";
 import { fetchAccounts, fetchMembers, type Account, type Member } from "./state_reads.js";
-import { Submitter } from "./submitter.js";
+import { BATCH_LIFETIME_MS, Submitter } from "./submitter.js";
 import type { Verifier } from "./verifier.js";
 
 export interface ClientOptions {
@@ -48,6 +50,10 @@ export interface ClientOptions {
   encryptionKeys?: readonly SigningKey[];
   /** Sends memos as plaintext, which every member can read, and refuses the elements of details. Default false. */
   publicMemos?: boolean;
+  /** Finds the earlier use of an ID that is not from generateIdentity. It is required once the chain forgets IDs. */
+  idHistory?: IdHistory;
+  /** Sends such IDs without idHistory. Set it only if every retry and cancel has the original's creation time. */
+  acceptsIncompleteHistory?: boolean;
   /** The public keys, in hexadecimal, of the observers among endpoints. Any other server needs a consensus key. */
   observerKeys?: readonly string[];
   /** Contacts only endpoints, and no address that a firm has published. Default false. */
@@ -63,6 +69,7 @@ export interface ClientOptions {
 const DEFAULT_OPTIONS = {
   encryptionKeys: [],
   publicMemos: false,
+  acceptsIncompleteHistory: false,
   observerKeys: [],
   disableFallback: false,
   timeoutMs: 60_000,
@@ -72,13 +79,17 @@ const DEFAULT_OPTIONS = {
 const ACCOUNT_PAGE_SIZE = 1000;
 const STREAM_WAIT_MS = 2000;
 const EXPIRY_POLL_INTERVAL_MS = 1000;
+/** The age of the latest verified block beyond which the client reads the ID retention again. */
+const MAX_EPOCH_AGE_MS = 60_000;
 
-function completeOptions(options: ClientOptions): Required<ClientOptions> {
+type CompleteOptions = Required<Omit<ClientOptions, "idHistory">> & Pick<ClientOptions, "idHistory">;
+
+function completeOptions(options: ClientOptions): CompleteOptions {
   const stated = Object.entries(options).filter(([, value]) => value !== undefined);
   const complete = { ...DEFAULT_OPTIONS, ...(Object.fromEntries(stated) as ClientOptions) };
   for (const [name, value] of stated) {
     requireFormat(
-      name in DEFAULT_OPTIONS || ["verifier", "signer", "key", "endpoints"].includes(name),
+      name in DEFAULT_OPTIONS || ["verifier", "signer", "key", "endpoints", "idHistory"].includes(name),
       `option ${name} is unknown`,
     );
     const defaultValue = DEFAULT_OPTIONS[name as keyof typeof DEFAULT_OPTIONS] ?? value;
@@ -92,7 +103,7 @@ function completeOptions(options: ClientOptions): Required<ClientOptions> {
 
 /** Submits operations and reads the ledger. It returns only what it has verified. */
 export class Client {
-  readonly #options: Required<ClientOptions>;
+  readonly #options: CompleteOptions;
   readonly #directory: Directory;
   readonly #network: Network;
   readonly #submitter: Submitter;
@@ -116,9 +127,8 @@ export class Client {
   async submitBatch(operations: readonly Operation[]): Promise<Receipt[]> {
     operations = structuredClone(operations); // The caller may reuse its objects while keys are fetched.
     const deadlineMs = this.#computeDeadlineMs();
-    const prepared = Promise.all(operations.map((operation) => this.#prepareOperation(operation, deadlineMs)));
     // An earlier call with the same IDs may have been sent.
-    const ready = await prepared.catch((error) =>
+    const ready = await this.#prepareOperations(operations, deadlineMs).catch((error) =>
       throwWithIds(
         error,
         operations.map(({ id }) => id),
@@ -164,6 +174,11 @@ export class Client {
       publicMemos || ![operation, ...legs].some(mergeDetails),
       "operation has a plaintext memo or details; call encryptDetails first",
     );
+    if (operation.kind === "group" && submitter !== signer) {
+      // The submitter can send the client's legs until the group expires.
+      const chosenIds = this.#listCheckedIds(submitter, operation);
+      checkIdReuse(verifier, chosenIds, operation.expiresAtMs, this.#options.idHistory);
+    }
     return addApproval(verifier.chainId, validateName("submitter", submitter), operation, signer, key);
   }
 
@@ -196,9 +211,15 @@ export class Client {
   ): Promise<PaymentState | undefined> {
     const key = { signer: validateName("signer", signer), id: validateId(id), createdAtMs };
     const deadlineMs = this.#computeDeadlineMs();
-    const fetchOnce = (attempt: Attempt) => fetchPaymentState(this.#network, attempt, key);
+    const fetchOnce = async (attempt: Attempt) => {
+      const state = await fetchPaymentState(this.#network, attempt, key);
+      // The ledger remembers an open hold's ID.
+      if (state && state.status !== "hold_open") checkEarlierUse(this.#options.verifier, createdAtMs, state.receipt);
+      return state;
+    };
     try {
       await this.#network.confirmHeight(deadlineMs);
+      if (createdAtMs !== undefined) await this.#confirmEpochs(deadlineMs);
       const state =
         (await this.#network.fetchAnswer(deadlineMs, fetchOnce)) ??
         (await this.#network.collectAnswers({ deadlineMs, needsWitness: true }, fetchOnce)).find(Boolean);
@@ -315,6 +336,42 @@ export class Client {
     return performance.now() + this.#options.timeoutMs;
   }
 
+  #listCheckedIds(submitter: string, operation: Operation): Identity[] {
+    const { signer, idHistory, acceptsIncompleteHistory } = this.#options;
+    return acceptsIncompleteHistory && !idHistory ? [] : listChosenIds(signer, submitter, operation);
+  }
+
+  /** A vote may have shortened the ID retention. */
+  async #confirmEpochs(deadlineMs: number): Promise<void> {
+    const { verifier, maxBlockAgeMs } = this.#options;
+    const hasCurrentEpochs = () => verifier.hasCurrentEpochs(Math.max(MAX_EPOCH_AGE_MS, maxBlockAgeMs));
+    if (!hasCurrentEpochs()) await this.#network.confirmHeight(deadlineMs);
+    if (!hasCurrentEpochs()) {
+      await this.#network.fetchAnswer(deadlineMs, async (attempt) => {
+        await this.#network.fetchEpochChanges(attempt);
+        await this.#network.confirmHeight(deadlineMs);
+        requireProof(hasCurrentEpochs(), "the validator does not supply the epoch that the latest block announces");
+      });
+    }
+  }
+
+  /** Covers every block that can execute operations. */
+  async #checkChosenIds(operations: readonly Operation[], deadlineMs: number): Promise<void> {
+    const { verifier, signer, idHistory, timeoutMs } = this.#options;
+    const chosenIds = operations.flatMap((operation) => this.#listCheckedIds(signer, operation));
+    if (chosenIds.length === 0) return;
+    const lastBlockTimeMs = BigInt(Math.ceil(Date.now() + timeoutMs + BATCH_LIFETIME_MS));
+    if (!idHistory) await this.#confirmEpochs(deadlineMs);
+    checkIdReuse(verifier, chosenIds, lastBlockTimeMs, idHistory);
+  }
+
+  async #prepareOperations(operations: readonly Operation[], deadlineMs: number): Promise<Operation[]> {
+    const prepared = await Promise.all(operations.map((operation) => this.#prepareOperation(operation, deadlineMs)));
+    prepared.forEach(encodeOperation); // An invalid operation fails before a read.
+    await this.#checkChosenIds(operations, deadlineMs);
+    return prepared;
+  }
+
   async #prepareOperation(operation: Operation, deadlineMs: number): Promise<Operation> {
     if (operation.kind !== "cancel" || !(operation.createdAtMs > Date.now())) {
       return this.#checkAndEncrypt(operation, deadlineMs);
@@ -345,8 +402,10 @@ export class Client {
   /** Before protocol 3 the ledger would forget the ID of an open hold, and then cancel it or use it again. */
   async #checkHoldLifetime({ createdAtMs, expiresAtMs }: Hold, deadlineMs: number): Promise<void> {
     const getParameters = () => this.#options.verifier.getLatestEpoch().parameters;
+    // An epoch that is only announced may have changed the ID retention already, but not the protocol.
     const isIdRetained = () =>
-      getParameters().protocolVersion >= 3 || expiresAtMs - createdAtMs <= getParameters().idRetentionMs;
+      this.#network.getProtocolVersion(this.#network.verifiedHeight + 1n) >= 3 ||
+      expiresAtMs - createdAtMs <= getParameters().idRetentionMs;
     if (!isIdRetained()) await this.#network.confirmHeight(deadlineMs);
     requireFormat(
       isIdRetained(),

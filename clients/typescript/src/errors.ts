@@ -121,6 +121,30 @@ export class HoldEndedError extends Error {
   }
 }
 
+/** The chain may have forgotten an earlier use of a chosen ID, and nothing else records one. Nothing was sent. */
+export class NoIdHistoryError extends Error {
+  override name = "NoIdHistoryError";
+
+  constructor(id: string) {
+    super(
+      `the chain forgets old IDs, so ${JSON.stringify(id)} may have been used; ` +
+        "pass an ID of generateIdentity with its own creation time, or set idHistory",
+    );
+  }
+}
+
+/** An earlier operation has used the ID, and the ledger may forget it before this one executes. Nothing was sent. */
+export class ForgottenIdError extends Error {
+  override name = "ForgottenIdError";
+
+  constructor(id: string) {
+    super(
+      `id ${JSON.stringify(id)} has an earlier use that the chain forgets; ` +
+        "repeat that operation unchanged, and give another one a new ID",
+    );
+  }
+}
+
 /** A stored cursor is on a branch that was abandoned after a fork. */
 export class OtherBranchError extends Error {
   override name = "OtherBranchError";

@@ -21,6 +21,7 @@ import { parseStrictJson, type JsonValue } from "./strict_json.js";
 export interface Genesis {
   chainId: Buffer;
   epoch: Epoch;
+  timeMs: bigint;
   pipelineDepth: number;
 }
 
@@ -198,10 +199,11 @@ export function parseGenesis(text: string): Genesis {
   const firms = genesis.firms.readList().map((firm) => records.encodeFirm(firm));
   const issuers = genesis.issuers.readList().map((issuer) => records.encodeIssuer(issuer));
   const encryptionKeys = genesis.encryption_keys.readList().map((key) => records.encodeEncryptionKey(key));
+  const timeMs = genesis.time.parseString(parseTimeMs);
   const chainId = computeHash(
     encodeTag("genesis"),
     encodeString8(readName("name", genesis.name)),
-    encodeInt64(genesis.time.parseString(parseTimeMs)),
+    encodeInt64(timeMs),
     encodeUnsigned(1, pipelineDepth),
     parameters,
     encodeList(sites.map(encodeString8)),
@@ -222,5 +224,5 @@ export function parseGenesis(text: string): Genesis {
     encodeList(firms.map(({ encodedValidator }) => encodedValidator)),
     currencies,
   ]);
-  return { chainId, pipelineDepth, epoch: genesis.firms.runCheck(() => decode(encodedEpoch, readEpoch)) };
+  return { chainId, timeMs, pipelineDepth, epoch: genesis.firms.runCheck(() => decode(encodedEpoch, readEpoch)) };
 }

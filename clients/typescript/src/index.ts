@@ -4,10 +4,12 @@ export { findElement, type Details, type Element } from "./details.js";
 export { listReceiptEntries, type Entry, type EntryPage, type EntryQuery } from "./entries.js";
 export type { Currency, Epoch, Validator } from "./epoch.js";
 export {
+  ForgottenIdError,
   FormatError,
   HoldEndedError,
   KeyCannotSignError,
   NoEncryptionKeyError,
+  NoIdHistoryError,
   OtherBranchError,
   PendingError,
   PrunedError,
@@ -22,6 +24,7 @@ export {
 } from "./errors.js";
 export { parseGenesis, type Genesis } from "./genesis.js";
 export type { HoldPage, HoldQuery, HoldRecord } from "./holds.js";
+export { generateIdentity, type Identity, type IdHistory } from "./id_reuse.js";
 export { Keyring } from "./keyring.js";
 export { SigningKey } from "./keys.js";
 export {

@@ -16,7 +16,7 @@ import type { Receipt } from "./receipt.js";
 
 /** A retry after this time signs the same operations again, with a later deadline. */
 const BATCH_REUSE_MS = 20_000;
-const BATCH_LIFETIME_MS = 60_000;
+export const BATCH_LIFETIME_MS = 60_000;
 /** The bytes of a batch without its operations and the name of its signer. */
 const BATCH_OVERHEAD_BYTES = 142;
 /** An eighth of a firm's default limit of concurrent requests, which its other clients share. */

@@ -1,5 +1,5 @@
 import { decode } from "./codec.js";
-import { readEpochChange, verifyCertificate, type Commit } from "./commit.js";
+import { readEpochChange, verifyCertificate, type Commit, type Header } from "./commit.js";
 import type { Epoch } from "./epoch.js";
 import { EpochHistory } from "./epoch_history.js";
 import { requireFormat, requireProof } from "./errors.js";
@@ -11,7 +11,7 @@ import { parseStrictJson } from "./strict_json.js";
 
 const RECEIPT_FILE_VERSION = 1;
 /** How far the creation time of an executed operation may lie after its block's time. */
-const MAX_CREATION_LEAD_MS = 5000n;
+export const MAX_CREATION_LEAD_MS = 5000n;
 const CACHED_HEADER_COUNT = 16;
 
 /** Follows the epochs from genesis and verifies receipts, without network access. */
@@ -24,8 +24,13 @@ export class Verifier {
   readonly #changes: Buffer[] = [];
   /** Many receipts share a commit, whose signatures dominate the cost. Newest first. */
   #verifiedCommits: { encoded: Buffer; epoch: Epoch }[] = [];
+  readonly #genesisTimeMs: bigint;
+  /** The ledger's horizon at the last epoch change. */
+  #passedHorizonMs = 0n;
+  #latestHeader: Header | undefined;
 
   constructor(genesis: Genesis) {
+    this.#genesisTimeMs = genesis.timeMs;
     this.chainId = genesis.chainId;
     this.#history = new EpochHistory(genesis.epoch, genesis.pipelineDepth);
   }
@@ -45,6 +50,8 @@ export class Verifier {
     if (epoch.number <= this.getLatestEpoch().number) return;
     this.#history.checkChange(commit.header, epoch);
     this.verifyCommit(commit);
+    // A retention applies from the block that announces its epoch, and the horizon never moves back.
+    this.#passedHorizonMs = this.#advanceHorizon(commit.header.timeMs);
     this.#history.appendEpoch(epoch);
     this.#changes.push(Buffer.from(encoded));
   }
@@ -82,6 +89,29 @@ export class Verifier {
       this.#verifiedCommits = [verified, ...this.#verifiedCommits.slice(0, CACHED_HEADER_COUNT - 1)];
     }
     this.#history.recordHeader(header);
+    if (header.height > (this.#latestHeader?.height ?? 0n)) this.#latestHeader = header;
+  }
+
+  /**
+   * @internal Returns the ledger's horizon at a block time of timeMs or at the latest verified block, whichever is
+   * later, or undefined while it precedes the genesis time.
+   */
+  computeIdHorizonMs(timeMs: bigint): bigint | undefined {
+    const latestMs = this.#latestHeader?.timeMs ?? timeMs;
+    const horizonMs = this.#advanceHorizon(latestMs > timeMs ? latestMs : timeMs);
+    return horizonMs > this.#genesisTimeMs ? horizonMs : undefined;
+  }
+
+  /** @internal Reports whether a verified block of at most maxAgeMs announces the latest verified epoch. */
+  hasCurrentEpochs(maxAgeMs: number): boolean {
+    const header = this.#latestHeader;
+    const isRecent = header !== undefined && Date.now() - Number(header.timeMs) <= maxAgeMs;
+    return isRecent && header.nextEpochHash.equals(this.getLatestEpoch().hash);
+  }
+
+  #advanceHorizon(timeMs: bigint): bigint {
+    const horizonMs = timeMs - BigInt(this.getLatestEpoch().parameters.idRetentionMs);
+    return horizonMs > this.#passedHorizonMs ? horizonMs : this.#passedHorizonMs;
   }
 
   /** @internal Returns the height of a block to verify before one at height, if there is one. */

@@ -18,7 +18,9 @@ type Case = Record<
 /** Returns a client that knows nothing but the genesis file and endpoints. */
 function createNewClient({ genesis, signer, key_seed: seed }: Case, endpoints: string[], timeoutMs: number) {
   const [verifier, key] = [new Verifier(parseGenesis(genesis)), SigningKey.deriveFromSeed(decodeHex(seed))];
-  return new Client({ verifier, signer, key, endpoints, timeoutMs, disableFallback: true });
+  // Without a check of its chosen ID, a submission is the client's first call.
+  const options = { disableFallback: true, acceptsIncompleteHistory: true };
+  return new Client({ verifier, signer, key, endpoints, timeoutMs, ...options });
 }
 
 /** Returns a client that is current. */

@@ -40,6 +40,7 @@ func (c *changes) isFull() bool {
 // commit stores the changes with their state in one durable transaction.
 func (c *changes) commit() error {
 	c.state.HasLookupKeys = c.state.HasLookupKeys || !c.state.HasBalances
+	c.state.HasIDUses = c.state.HasIDUses || !c.state.HasBalances
 	c.state.HasBalances = true
 	for name, account := range c.accounts {
 		c.batch.Put(buildAccountKey(name), encodeAccount(*account))
@@ -90,6 +91,7 @@ func (c *changes) addBlock(block *client.CommittedBlock, blockEntries []client.E
 	if c.state.Height, c.state.TimeMs = header.Height, header.TimeMs; header.Height == 1 {
 		c.state.StartMs, c.state.StartsAtGenesis = header.TimeMs, true
 	}
+	c.addBlockIDUses(block)
 	if len(blockEntries) == 0 {
 		return nil
 	}
@@ -126,6 +128,7 @@ func (c *changes) addEntries(entries []Entry) error {
 			c.addHoldEvent(entry)
 		}
 		c.addLookupKeys(&entry.Entry, prefixIdentifier)
+		c.addEntryIDUse(&entry.Entry)
 	}
 	first := &entries[0]
 	c.batch.Put(buildNumberKey(prefixBlockTime, first.TimeMs), binary.BigEndian.AppendUint64(nil, first.Cursor.Height))

@@ -55,6 +55,10 @@ type State struct {
 	EpochNumber uint64 `json:"epoch_number"`
 	// HasLookupKeys is false if an earlier release has written the index, which stored fewer of them.
 	HasLookupKeys bool `json:"has_lookup_keys,omitempty"`
+	// HasIDUses is false if an earlier release has written the index. HasRestoredIDUses means that those of its blocks
+	// were derived from the entries.
+	HasIDUses         bool `json:"has_id_uses,omitempty"`
+	HasRestoredIDUses bool `json:"has_restored_id_uses,omitempty"`
 	// TriedKeys is a digest of the keyring that has failed on every unreadable payment, or 0.
 	TriedKeys uint64 `json:"tried_keys,omitempty"`
 }

@@ -21,6 +21,7 @@ const (
 	prefixFailedID   = 'j' // Hash of an identifier, cursor: the account of a failed payment.
 	prefixFailed     = 'k' // Cursor: the block time, the group's ID and the operation of a failed payment.
 	prefixUnreadable = 'u' // Hash of the accounts, amount, cursor: 'i' or 'j', and the account.
+	prefixIDUse      = 'o' // Hash of an ID, cursor: the ID, signer, kind and block time of an operation but a payment.
 	prefixHold       = 'h' // Account name, 0, expiry, signer, 0, ID, 0, cursor: the time and kind of a hold's event.
 	prefixProof      = 'p' // Height: the blockProof.
 	prefixEpoch      = 'c' // Epoch number: the epoch change.

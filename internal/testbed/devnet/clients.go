@@ -67,6 +67,7 @@ func (n *Network) GetClientConfig(index int) client.Config {
 	return client.Config{
 		Verifier: n.Verifier, Signer: member.Name, Key: member.PaymentKey,
 		Endpoints: n.ListEndpoints(index), DialContext: n.GetDialer(member.Site),
+		AcceptsIncompleteHistory: true, // The workloads repeat an ID only with its creation time.
 	}
 }
 

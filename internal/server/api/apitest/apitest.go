@@ -366,6 +366,7 @@ func (n *Network) GetClientConfig(firmIndex int) client.Config {
 	config := client.Config{Verifier: verifier, Signer: signer, Key: ledgertest.GetPaymentKey(signer), Timeout: Timeout}
 	// A test chooses the servers that its client asks, and may leave the chain without a block for any time.
 	config.DisableFallback, config.MaxBlockAge = true, time.Hour
+	config.AcceptsIncompleteHistory = true // A test also chooses the IDs that it repeats.
 	for index, v := range n.Validators {
 		validators[fmt.Sprintf("localhost:%d", index)] = v
 		config.Endpoints = append(config.Endpoints, n.getEndpointURL(index))

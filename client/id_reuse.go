@@ -1,0 +1,193 @@
+package client
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/wickerline/wickerline/chain"
+)
+
+// The ledger forgets an ID after the retention period, and then takes it, with a later creation time, for a new
+// operation. A generated ID is bound to its one creation time. Any other needs a history of the signer's IDs.
+
+const (
+	tagGeneratedID = "wickerline/generated-id\x00"
+	// generatedIDRandomBytes of a generated ID precede its checksum.
+	generatedIDRandomBytes = 12
+	// maxEpochAge is the age of the latest verified block beyond which the client reads the ID retention again.
+	maxEpochAge = time.Minute
+)
+
+var (
+	// ErrNoIDHistory means that the chain may have forgotten an earlier use of a chosen ID, and that nothing else
+	// records one. Nothing was sent.
+	ErrNoIDHistory = errors.New("the chain forgets old IDs, so this one may have been used")
+	// ErrForgottenID means that an operation with an earlier creation time has used the ID, and that the ledger may
+	// have forgotten it before this one executes. Nothing was sent.
+	ErrForgottenID = errors.New("the ID has an earlier use that the chain forgets")
+)
+
+// IDHistory returns the creation time with which the signer has last used key.ID, or 0 if it never has. A program that
+// stores each operation before it submits it returns the stored time.
+type IDHistory func(key LookupKey) (createdAtMs int64, err error)
+
+// GenerateID returns a random UUID of version 4 that is bound to createdAtMs by a checksum. With that creation time it
+// needs no IDHistory.
+func GenerateID(createdAtMs int64) string { return bindID(uuid.New(), createdAtMs).String() }
+
+func bindID(id uuid.UUID, createdAtMs int64) uuid.UUID {
+	checksum := chain.ComputeHash(tagGeneratedID, id[:generatedIDRandomBytes],
+		binary.BigEndian.AppendUint64(nil, uint64(createdAtMs)))
+	copy(id[generatedIDRandomBytes:], checksum[:])
+	return id
+}
+
+func isGeneratedID(id string, createdAtMs int64) bool {
+	parsed, err := uuid.Parse(id)
+	return err == nil && bindID(parsed, createdAtMs) == parsed
+}
+
+// IsHarmfulToRepeat reports whether a second use of an ID by an operation of kind can move money or misreport the
+// first. A hold is answered at most once, and the other kinds set a state.
+func IsHarmfulToRepeat(kind Kind) bool {
+	switch kind {
+	case KindTransfer, KindHold, KindReturn, KindGroup, KindIssue, KindRedeem, KindCancel:
+		return true
+	}
+	return false
+}
+
+// ListChosenIDs returns the IDs of signer in submitter's operation that need an IDHistory.
+func ListChosenIDs(signer, submitter string, operation *Operation) (keys []LookupKey) {
+	addKey := func(use *Operation) {
+		if IsHarmfulToRepeat(use.Kind) && !isGeneratedID(use.ID, use.CreatedAtMs) {
+			keys = append(keys, LookupKey{signer, use.ID, use.CreatedAtMs})
+		}
+	}
+	if signer == submitter {
+		addKey(operation)
+	}
+	for _, leg := range operation.ListLegs() {
+		if leg.GetPayer() == signer {
+			addKey(&leg)
+		}
+	}
+	return keys
+}
+
+// ComputeIDHorizonMs returns the ledger's horizon at a block time of timeMs or at the latest verified block, whichever
+// is later. It returns 0 while the horizon precedes the genesis time. It knows the votes of the verified epochs.
+func (v *Verifier) ComputeIDHorizonMs(timeMs int64) int64 {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.latest.Header != nil {
+		timeMs = max(timeMs, v.latest.Header.TimeMs)
+	}
+	// A retention applies from the block that announces its epoch, and the horizon never moves back.
+	var horizonMs int64
+	retentionMs := v.firstRetentionMs
+	for _, change := range v.changes {
+		horizonMs = max(horizonMs, change.Commit.Header.TimeMs-retentionMs)
+		retentionMs = change.Epoch.Parameters.IDRetentionMs
+		timeMs = max(timeMs, change.Commit.Header.TimeMs)
+	}
+	horizonMs = max(horizonMs, timeMs-retentionMs)
+	if horizonMs <= v.genesisTimeMs {
+		return 0
+	}
+	return horizonMs
+}
+
+// CheckIDReuse fails if a block up to deadline could execute one of keys as a second use of its ID. The error matches
+// ErrForgottenID, or ErrNoIDHistory if history is needed and nil.
+func (v *Verifier) CheckIDReuse(keys []LookupKey, deadline time.Time, history IDHistory) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	horizonMs := v.ComputeIDHorizonMs(deadline.UnixMilli())
+	if horizonMs == 0 {
+		return nil
+	}
+	if history == nil {
+		return fmt.Errorf("id %q: %w; pass a generated ID with its own creation time, or set Config.IDHistory",
+			keys[0].ID, ErrNoIDHistory)
+	}
+	return checkHistory(keys, horizonMs, history)
+}
+
+func checkHistory(keys []LookupKey, horizonMs int64, history IDHistory) error {
+	for _, key := range keys {
+		usedAtMs, err := history(key)
+		if err != nil {
+			return err
+		}
+		// The ledger remembers that use until the horizon passes it, and refuses key once the horizon passes key.
+		if usedAtMs != 0 && usedAtMs < min(key.CreatedAtMs, horizonMs) {
+			return fmt.Errorf("id %q: %w; repeat that operation unchanged, and give another one a new ID",
+				key.ID, ErrForgottenID)
+		}
+	}
+	return nil
+}
+
+// hasCurrentEpochs reports whether a recent verified block announces a verified epoch.
+func (v *Verifier) hasCurrentEpochs(now time.Time, maxAge time.Duration) bool {
+	header := v.getLatestCommit().Header
+	return header != nil && now.Sub(time.UnixMilli(header.TimeMs)) <= maxAge &&
+		v.findLatestEpoch(func(epoch *Epoch) bool { return epoch.GetHash() == header.NextEpochHash }) != nil
+}
+
+// checkEarlierUse fails if receipt may belong to an earlier use of key's ID that the ledger has forgotten, after which
+// the operation of key has an outcome of its own. A faulty validator can keep and replay such a receipt.
+func (c *Client) checkEarlierUse(ctx context.Context, key LookupKey, receipt *Receipt) error {
+	verifier := c.config.Verifier
+	header := receipt.Commit.Header
+	usedAtMs := header.TimeMs + chain.MaxCreationLeadMs
+	isPermanent := receipt.Result.Outcome == OutcomeCancelled && verifier.getProtocol(header.Height).RenewsIDs
+	if isPermanent || usedAtMs >= key.CreatedAtMs {
+		return nil
+	}
+	if _, err := c.FetchLatestEpoch(ctx); err != nil { // A vote may have shortened the ID retention.
+		return err
+	}
+	if usedAtMs >= verifier.ComputeIDHorizonMs(time.Now().UnixMilli()) {
+		return nil
+	}
+	return fmt.Errorf("%w: the receipt of block %d is that of an earlier use of id %q", ErrPruned, header.Height,
+		key.ID)
+}
+
+// RetainsOpenHold reports whether the ledger remembers the ID of a hold until its end, given its opening receipt.
+func (v *Verifier) RetainsOpenHold(opening *Receipt) bool {
+	return v.getProtocol(opening.Commit.Header.Height).HasPaymentRecords
+}
+
+// listCheckedIDs returns the client's IDs in submitter's operation to which CheckIDReuse applies.
+func (c *Client) listCheckedIDs(submitter string, operation *Operation) []LookupKey {
+	if c.config.AcceptsIncompleteHistory && c.config.IDHistory == nil {
+		return nil
+	}
+	return ListChosenIDs(c.config.Signer, submitter, operation)
+}
+
+// needsEpochs reports whether FetchLatestEpoch must precede checkIDReuse: a vote may have shortened the ID retention.
+func (c *Client) needsEpochs(operation *Operation, receivedAt time.Time) bool {
+	return c.config.IDHistory == nil && len(c.listCheckedIDs(c.config.Signer, operation)) > 0 &&
+		!c.config.Verifier.hasCurrentEpochs(receivedAt, max(maxEpochAge, c.config.MaxBlockAge))
+}
+
+// checkIDReuse checks the client's IDs in submitter's operation, which no block after deadline executes. With a history
+// it refuses every earlier use, so that no later vote on the retention matters.
+func (c *Client) checkIDReuse(submitter string, operation *Operation, deadline time.Time) error {
+	keys := c.listCheckedIDs(submitter, operation)
+	if c.config.IDHistory != nil {
+		return checkHistory(keys, math.MaxInt64, c.config.IDHistory)
+	}
+	return c.config.Verifier.CheckIDReuse(keys, deadline, nil)
+}

@@ -1,0 +1,184 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
+	"github.com/wickerline/wickerline/internal/server/api/apitest"
+	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
+)
+
+const dayDuration = 24 * time.Hour
+
+func commitActions(t *testing.T, network *apitest.Network, actions ...governance.Action) *chain.CommittedBlock {
+	timeMs := time.Now().UnixMilli() + network.ClockOffsetMs.Load()
+	change, err := ledgertest.BuildGovernance(network.ChainID, client.GenerateID(timeMs), timeMs, 4, nil, actions...)
+	require.NoError(t, err)
+	block := network.CommitBlock(network.SignBatch(0, change))
+	require.Equal(t, client.OutcomeSettled, block.Results[0].Outcome)
+	return block
+}
+
+func commitRetention(t *testing.T, network *apitest.Network, retention time.Duration) *chain.CommittedBlock {
+	return commitActions(t, network, governance.Action{
+		Kind: governance.SetParameter, Name: governance.ParameterIDRetentionMs, Value: uint64(retention.Milliseconds()),
+	})
+}
+
+// commitPastTransfer commits a transfer with id at the network's present block time.
+func commitPastTransfer(network *apitest.Network, id string, amount int64) client.Operation {
+	transfer := apitest.NewTransfer(0, amount)
+	transfer.CreatedAtMs += network.ClockOffsetMs.Load()
+	transfer.ID = id
+	network.CommitBlock(network.SignBatch(0, transfer))
+	return transfer
+}
+
+func advanceToPresent(network *apitest.Network) {
+	network.ClockOffsetMs.Store(0)
+	network.CommitBlock()
+	network.CommitBlock()
+}
+
+func newClientWithHistory(t *testing.T, network *apitest.Network, history client.IDHistory) *client.Client {
+	config := network.GetClientConfig(0)
+	config.AcceptsIncompleteHistory = false
+	config.IDHistory = history
+	return apitest.NewClient(t, config)
+}
+
+func TestGeneratedIDIsBoundToItsCreationTime(t *testing.T) {
+	countChosen := func(id string, createdAtMs int64) int {
+		operation := client.Operation{Kind: client.KindTransfer, ID: id, CreatedAtMs: createdAtMs}
+		return len(client.ListChosenIDs("firm-000", "firm-000", &operation))
+	}
+	const createdAtMs = 1_800_000_000_000
+	for _, id := range []string{client.GenerateID(createdAtMs), "0b7e5c1a-93d4-4f26-8a51-6c2efa84fca4"} {
+		require.Equal(t, 0, countChosen(id, createdAtMs))
+		require.Equal(t, 1, countChosen(id, createdAtMs+1))
+	}
+	require.Equal(t, 1, countChosen("d81289d466d877f8f90b43ebe47d8241", createdAtMs), "a digest that looks like a UUID")
+}
+
+func TestForgottenIDIsNeitherPaidAgainNorCancelled(t *testing.T) {
+	network := apitest.Start(t, apitest.Options{Age: 9 * dayDuration})
+	original := commitPastTransfer(network, "invoice-17", 5)
+	advanceToPresent(network)
+	network.CommitContinuously(10 * time.Millisecond)
+	withoutHistory := newClientWithHistory(t, network, nil)
+	withHistory := newClientWithHistory(t, network, func(key client.LookupKey) (int64, error) {
+		return map[string]int64{original.ID: original.CreatedAtMs}[key.ID], nil
+	})
+
+	repeat := original
+	repeat.CreatedAtMs = time.Now().UnixMilli()
+	group, err := client.NewGroup(time.Hour, repeat)
+	require.NoError(t, err)
+	cancel := client.Operation{Kind: client.KindCancel, ID: repeat.ID, CreatedAtMs: repeat.CreatedAtMs}
+	for _, operation := range []client.Operation{repeat, group, cancel} {
+		_, err := withHistory.Submit(t.Context(), operation)
+		require.ErrorIs(t, err, client.ErrForgottenID, operation.Kind)
+		_, err = withoutHistory.Submit(t.Context(), operation)
+		require.ErrorIs(t, err, client.ErrNoIDHistory, operation.Kind)
+	}
+	_, err = withHistory.Approve("firm-001", group)
+	require.ErrorIs(t, err, client.ErrForgottenID)
+
+	repeat.ID = "invoice-18"
+	requireSettled(t, startSubmission(t, withHistory, repeat))
+	requireSettled(t, startSubmission(t, withoutHistory, apitest.NewTransfer(0, 1)))
+}
+
+func TestNewClientLearnsAShortenedRetentionBeforeItSendsAChosenID(t *testing.T) {
+	network := apitest.Start(t, apitest.Options{Age: dayDuration})
+	repeat := commitPastTransfer(network, "invoice-17", 5)
+	advanceToPresent(network)
+	network.CommitContinuously(10 * time.Millisecond)
+	repeat.CreatedAtMs = time.Now().UnixMilli()
+	receipt, err := newClientWithHistory(t, network, nil).Submit(t.Context(), repeat)
+	require.NoError(t, err)
+	require.Equal(t, client.OutcomeConflict, receipt.Result.Outcome)
+
+	commitRetention(t, network, time.Hour)
+	_, err = newClientWithHistory(t, network, nil).Submit(t.Context(), repeat)
+	require.ErrorIs(t, err, client.ErrNoIDHistory)
+}
+
+func TestHorizonStandsStillAfterTheRetentionIsLengthened(t *testing.T) {
+	network := apitest.Start(t, apitest.Options{Age: 9 * dayDuration})
+	advanceToPresent(network)
+	voteMs := commitRetention(t, network, 30*dayDuration).Header.TimeMs
+	config := network.GetClientConfig(0)
+	_, err := apitest.NewClient(t, config).FetchLatestEpoch(t.Context())
+	require.NoError(t, err)
+	dayMs := dayDuration.Milliseconds()
+	require.Equal(t, voteMs-7*dayMs, config.Verifier.ComputeIDHorizonMs(voteMs+10*dayMs))
+	require.Equal(t, voteMs-5*dayMs, config.Verifier.ComputeIDHorizonMs(voteMs+25*dayMs))
+}
+
+// replayingServer answers every status request with one stored response.
+type replayingServer struct {
+	apiv1.UnimplementedSettlementServiceHandler
+	status *apiv1.GetOperationStatusResponse
+}
+
+func (s *replayingServer) GetOperationStatus(
+	context.Context, *apiv1.GetOperationStatusRequest,
+) (*apiv1.GetOperationStatusResponse, error) {
+	return s.status, nil
+}
+
+func TestReceiptOfAForgottenUseDoesNotAnswerForALaterOne(t *testing.T) {
+	network := apitest.Start(t, apitest.Options{Age: 9 * dayDuration})
+	commitPastTransfer(network, "rent", 1<<40)
+	key := client.LookupKey{Signer: "firm-000", ID: "rent"}
+	rejection, err := apitest.NewClient(t, network.GetClientConfig(0)).GetOperationStatus(t.Context(), key)
+	require.NoError(t, err)
+	advanceToPresent(network)
+	key.CreatedAtMs = commitPastTransfer(network, "rent", 5).CreatedAtMs
+
+	server := &replayingServer{status: &apiv1.GetOperationStatusResponse{
+		State: apiv1.State_STATE_COMMITTED, Receipt: codec.Encode(rejection),
+	}}
+	receipt, err := newClientOfFaultyValidator(t, network, server).GetOperationStatus(t.Context(), key)
+	require.NoError(t, err)
+	require.Equal(t, client.OutcomeSettled, receipt.Result.Outcome)
+}
+
+func TestLongHoldIsRefusedUntilProtocol3HasStarted(t *testing.T) {
+	network := apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV2})
+	const activationHeight = 20
+	actions := []governance.Action{
+		{Kind: governance.ActivateProtocol, Value: chain.ProtocolV3, Height: activationHeight},
+	}
+	for index := range 4 {
+		actions = append(actions, governance.Action{
+			Kind: governance.DeclareProtocol, Name: ledgertest.GetFirmName(index), Value: chain.ProtocolV3,
+		})
+	}
+	commitActions(t, network, actions...)
+	for header := network.CommitBlock().Header; header.NextEpochHash == header.EpochHash; {
+		header = network.CommitBlock().Header
+	}
+	c := apitest.NewClient(t, network.GetClientConfig(0))
+	epoch, err := c.FetchLatestEpoch(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(t, chain.ProtocolV3, epoch.Parameters.ProtocolVersion)
+	hold := client.NewHold("firm-000/account-0", "firm-001/account-0", 1, "EUR", 8*dayDuration)
+	_, err = c.EncryptDetails(t.Context(), hold)
+	require.ErrorIs(t, err, client.ErrHoldOutlivesID)
+
+	for network.CommitBlock().Header.Height < epoch.StartHeight {
+		continue
+	}
+	_, err = c.EncryptDetails(t.Context(), hold)
+	require.NoError(t, err)
+}

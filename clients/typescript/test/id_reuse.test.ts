@@ -1,0 +1,48 @@
+// IDs that the ledger has forgotten.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as waitForDelay } from "node:timers/promises";
+import { checkEarlierUse, listChosenIds } from "../src/id_reuse.js";
+import { ForgottenIdError, generateIdentity, NoIdHistoryError, PrunedError } from "../src/index.js";
+import { createTransfer, startDevnet } from "./devnet.js";
+
+test("an ID of the Go SDK is bound to its creation time", () => {
+  const transfer = createTransfer(1n, { id: "0b7e5c1a-93d4-4f26-8a51-6c2efa84fca4", createdAtMs: 1_800_000_000_000n });
+  assert.deepEqual(listChosenIds("firm-000", "firm-000", transfer), []);
+  assert.equal(listChosenIds("firm-000", "firm-000", { ...transfer, createdAtMs: 1_800_000_000_001n }).length, 1);
+});
+
+test("a forgotten ID is neither paid again nor cancelled", { timeout: 120_000 }, async (context) => {
+  const devnet = await startDevnet();
+  context.after(() => devnet.stop());
+  const stored = new Map<string, bigint>();
+  const verifier = devnet.createVerifier();
+  const payer = devnet.createClient("firm-000", { verifier, idHistory: (id) => stored.get(id) });
+  let withoutHistory = devnet.createClient("firm-000");
+  const [chosen, generated] = [createTransfer(5n, { id: "invoice-17" }), createTransfer(7n, generateIdentity())];
+  stored.set(chosen.id, chosen.createdAtMs);
+  const receipt = await payer.submitOperation(chosen);
+  assert.equal((await withoutHistory.submitOperation(generated)).result.outcome, "settled");
+  const consensusKeys = ["firm-000", "firm-001", "firm-002"].map((firm) => devnet.getKeyFile(firm, "consensus"));
+  await devnet.applyChange(consensusKeys, "set_parameter", "id_retention_ms", "5000");
+  const isRemembered = () => payer.getReceipt(generated.id).catch(() => undefined);
+  while (await isRemembered()) await waitForDelay(200);
+
+  withoutHistory = devnet.createClient("firm-000"); // It knows only the retention of the genesis file.
+  const createdAtMs = BigInt(Date.now());
+  for (const repeat of [{ ...chosen, createdAtMs }, { kind: "cancel", id: chosen.id, createdAtMs } as const]) {
+    await assert.rejects(payer.submitOperation(repeat), ForgottenIdError);
+    await assert.rejects(withoutHistory.submitOperation(repeat), NoIdHistoryError);
+  }
+  await assert.rejects(withoutHistory.submitOperation({ ...generated, createdAtMs }), NoIdHistoryError);
+  const legs = [{ ...chosen, createdAtMs }];
+  const group = { kind: "group", ...generateIdentity(createdAtMs), expiresAtMs: createdAtMs + 1000n, legs } as const;
+  await assert.rejects(payer.submitOperation(group), ForgottenIdError);
+  assert.throws(() => payer.approveOperation(group, "firm-001"), ForgottenIdError);
+  assert.equal((await payer.submitOperation(createTransfer(1n, { id: "invoice-18" }))).result.outcome, "settled");
+
+  // A replayed receipt answers only for its own use of the ID.
+  await payer.getPaymentState("invoice-18", "firm-000", createdAtMs);
+  checkEarlierUse(verifier, chosen.createdAtMs, receipt);
+  assert.throws(() => checkEarlierUse(verifier, createdAtMs, receipt), PrunedError);
+});
