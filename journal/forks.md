@@ -15,8 +15,8 @@ receipt. The other three never learned anything and kept answering.
 | The tip's hash once per connection | A height that the peer has pruned | Kept. Branches grow while validators are apart, so a new connection is the moment to compare. |
 
 Evidence is two certified headers, of one height or of two successive ones, so the first option needs no further request. It
-names the lower of two tips, not the first height at which the branches differ. If both branches have also changed their validator
-set since then, neither can verify the other's certificate, and the fork shows only as rejected downloads.
+names the lower of two tips. A [search](fork-height-above-divergence.md) then lowers it to the first height at which the branches
+differ, also [across changes of the validator set](forks-across-epochs.md).
 
 Evidence stops a validator, which makes it a weapon for whoever obtains the keys of an old epoch. It is therefore accepted only if
 its signers' keys hold more than one third of the current stake.
@@ -31,6 +31,7 @@ its signers' keys hold more than one third of the current stake.
 
 A resolution is a height through which conflicts are ignored, not the hash of one piece of evidence: the abandoned branch has a
 certificate at each of its heights, and any of them could stop the network again. `resolve-fork` refuses on the abandoned branch.
+That height alone was [not enough](resolved-fork-halts-chain-again.md).
 
 The first version also refused if the block log was above the given last height. `diagnose` prints the applied height, and the log
 can be higher by the blocks that waited for the disk. The test with real processes failed once at that step, so the check went,

@@ -21,7 +21,8 @@ func newResolveForkCommand() *cobra.Command {
 		Long: `Let a stopped validator run again on the branch that the members keep.
 
 A validator that holds certificates of two conflicting blocks signs and answers nothing until this has run.
-All members must pass the same values; the runbook for forks says how to find them. The evidence is kept.`,
+All members must pass the same values; the runbook for forks says how to find them. The command adds them
+to config.toml, and keeps the evidence.`,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := resolution.KeptBlock.UnmarshalText([]byte(keptBlock)); err != nil {
 				return fmt.Errorf("--keep-block: %w", err)
@@ -48,7 +49,7 @@ All members must pass the same values; the runbook for forks says how to find th
 		&resolution.KeptHeight,
 		"keep-height",
 		0,
-		"the lowest `HEIGHT` at which a validator reports the fork",
+		"the `HEIGHT` at which the branches first differ, as diagnose reports it",
 	)
 	flags.StringVar(&keptBlock, "keep-block", "", "the `HASH` of the kept branch's block at that height")
 	flags.Uint64Var(

@@ -92,17 +92,40 @@ func TestValidatorRolledBackInAStallSignsNothingTwiceAndTheChainResumes(t *testi
 	}
 }
 
-func TestRestoredFounderWaitsForTheFirmsThatItAdmitted(t *testing.T) {
+// admitAndStopFounder returns a stopped sole founder, the firm that it has admitted, and its home from before its start.
+func admitAndStopFounder(t *testing.T) (c *cluster, founder, admitted *devnet.Validator, image homeImage) {
 	t.Parallel()
-	c := &cluster{Network: devnettest.Create(t, devnet.Options{ValidatorCount: 1, CandidateCount: 1}), t: t}
-	founder, admitted := c.Validators[0], c.Validators[1]
-	image := readHome(t, founder)
+	c = &cluster{Network: devnettest.Create(t, devnet.Options{ValidatorCount: 1, CandidateCount: 1}), t: t}
+	founder, admitted = c.Validators[0], c.Validators[1]
+	image = readHome(t, founder)
 	c.applyToEach(startValidator, founder, admitted)
 	c.waitUntilVoting(founder)
 	c.admitCandidate(admitted)
 	c.waitUntilVoting(admitted)
 	c.applyToEach(killValidator, founder, admitted)
+	return c, founder, admitted, image
+}
 
+func TestRolledBackFounderLearnsOfItsForkFromAFirmThatItDoesNotKnow(t *testing.T) {
+	c, founder, admitted, image := admitAndStopFounder(t)
+	restoreHome(t, founder, image, false)
+	// With this the log passes every local check, as after a snapshot of the whole machine.
+	runCommand(t, "accept-signing-loss", "--home", founder.Directory, "--stall-height", "0")
+	require.NoError(t, admitted.Start())
+	height := c.waitForReport(admitted, "runs", func(*monitor.Report) bool { return true }).Height
+	require.NoError(t, admitted.Kill())
+	require.NoError(t, founder.Start())
+	for c.waitForReport(founder, "votes", func(r *monitor.Report) bool { return r.Ready }).Height < height {
+		for _, verb := range [][]string{{"open", "firm-000/new", "EUR"}, {"close", "firm-000/new"}} {
+			runCommand(t, append([]string{"account", "--profile", founder.GetProfilePath()}, verb...)...)
+		}
+	}
+	require.NoError(t, admitted.Start())
+	require.False(t, c.waitForFinding(founder, "fork").Ready)
+}
+
+func TestRestoredFounderWaitsForTheFirmsThatItAdmitted(t *testing.T) {
+	c, founder, admitted, image := admitAndStopFounder(t)
 	restoreHome(t, founder, image, false)
 	require.NoError(t, founder.Start())
 	report := c.waitForFinding(founder, "not_signing")
@@ -141,7 +164,8 @@ func TestRunbookFork(t *testing.T) {
 	require.NoError(t, holder.Start())
 	var highest uint64
 	for _, validator := range c.Validators {
-		report := c.waitForFinding(validator, "fork")
+		c.waitForFinding(validator, "fork")
+		report := c.waitForReport(validator, "has searched", func(r *monitor.Report) bool { return r.Fork.IsFirstDifference })
 		require.False(t, report.Ready || report.Signing)
 		highest = max(highest, report.Height)
 	}
@@ -190,4 +214,13 @@ func TestRunbookFork(t *testing.T) {
 	c.applyToEach(resolve, c.Validators...)
 	c.applyToEach(startValidator, c.Validators...)
 	c.waitUntilVoting(c.Validators...)
+
+	// With a backup of the abandoned branch and no peer, only config.toml has the resolution.
+	c.applyToEach(stopValidator, c.Validators...)
+	require.NoError(t, os.RemoveAll(dataDirectory))
+	require.NoError(t, os.Rename(dataDirectory+".abandoned", dataDirectory))
+	require.NoError(t, holder.Start())
+	require.True(t, c.waitForFinding(holder, "fork").Fork.IsAbandoned)
+	c.applyToEach(startValidator, majority...)
+	c.waitUntilVoting(majority...)
 }

@@ -129,7 +129,8 @@ func generateV2ValidatorFiles(current program, network *devnet.Network, director
 
 // generateForkEvidence pairs commit with an altered copy. Stored evidence is not verified again.
 func generateForkEvidence(t *testing.T, data disk.FS, commit chain.Commit) {
-	require.NoError(t, fork.Resolve(data, commit.Header.Height-1))
+	require.NoError(t, data.MakeDirectory(fork.Directory))
+	require.NoError(t, disk.ReplaceFile(data, fmt.Sprintf("%s/%020d.resolved", fork.Directory, commit.Header.Height-1), nil))
 	log, err := fork.Open(data)
 	require.NoError(t, err)
 	header := *commit.Header

@@ -34,6 +34,27 @@ type Config struct {
 
 	RemoteSigner *RemoteSignerConfig `toml:"remote_signer,omitempty"`
 	Observer     *ObserverConfig     `toml:"observer,omitempty"`
+
+	ResolvedForks []ResolvedFork `toml:"resolved_forks,omitempty"`
+}
+
+// ResolvedFork is an entry that "wickerline resolve-fork" writes. wire.Resolution documents the fields.
+type ResolvedFork struct {
+	Height        uint64     `toml:"height"`
+	BlockHash     chain.Hash `toml:"block_hash"`
+	ThroughHeight uint64     `toml:"through_height"`
+}
+
+func (c *Config) validateResolvedForks() error {
+	var previousHeight uint64
+	for _, resolved := range c.ResolvedForks {
+		if resolved.Height <= previousHeight || resolved.ThroughHeight < resolved.Height || resolved.BlockHash.IsZero() {
+			return newValueError("resolved_forks", "entry of height %d must have a height above %d, a block_hash, and "+
+				"a through_height of at least its height", resolved.Height, previousHeight)
+		}
+		previousHeight = resolved.Height
+	}
+	return nil
 }
 
 // PeerConfig configures the connections between validators.
@@ -209,6 +230,7 @@ func (c *Config) Validate() error {
 		c.Storage.validateRanges(),
 		c.RemoteSigner.validateValues(),
 		c.validateObserver(),
+		c.validateResolvedForks(),
 		c.Consensus.validateBundleInterval(),
 		validateChoice("consensus.vote_paths", fmt.Sprint(cmp.Or(c.Consensus.VotePaths, 3)), "2", "3", "4"),
 		validateChoice("consensus.batch_paths", fmt.Sprint(cmp.Or(c.Consensus.BatchPaths, 2)), "1", "2"),

@@ -62,6 +62,11 @@ func (r *Report) isBehind() bool {
 // diagnose returns the findings, critical ones first.
 func (r *Report) diagnose() []Finding {
 	findings := findingList{}
+	if r.Fork != nil && r.Fork.IsAbandoned {
+		findings.add(SeverityCritical, "fork", "This validator has stopped because %s. Stop it, rename its data "+
+			"directory, and start it with an empty one. Its firm's books need the runbook for forks.", r.Fork)
+		return findings
+	}
 	if r.Fork != nil { // Every other finding would be its consequence.
 		findings.add(SeverityCritical, "fork",
 			"This validator has stopped because %s. More than one third of stake was "+

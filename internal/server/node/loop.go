@@ -133,6 +133,14 @@ func (l *loop) submit(batches []*chain.Batch) []error {
 	})
 }
 
+// handleRejectedChange is transport.Config.OnRejectedChange. It waits, so each connection queues one input at most.
+func (l *loop) handleRejectedChange(commit chain.Commit) {
+	callOnLoop(l, false, func() bool {
+		l.replica.HandleRejectedChange(commit)
+		return true
+	})
+}
+
 // waitForStatus returns a current status. It blocks while the loop does, which the liveness check uses.
 func (l *loop) waitForStatus() replica.Status {
 	if l.getStatusAge(l.clock.GetMonotonic()) < currentStatusAge {

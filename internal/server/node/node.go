@@ -30,6 +30,7 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/relay"
 	"github.com/wickerline/wickerline/internal/validator/replica"
 	"github.com/wickerline/wickerline/internal/validator/statesync"
+	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
 // apiShutdownTimeout bounds the wait for clients to take their last answers.
@@ -90,7 +91,7 @@ func Run(ctx context.Context, validatorHome *home.Home, log *slog.Logger) (err e
 		ChainID:       validatorHome.ChainID, Name: validatorHome.Config.Name,
 		Keys: n.credentialKeys, BootNonce: bootNonce, Logger: log, Handler: peerHandler{n.loop, n.repair},
 		PeerAddresses: validatorHome.Config.Peer.Addresses, APIAddresses: apiAddresses,
-		OnlySite: validatorHome.Config.GetObserverSite(),
+		OnlySite: validatorHome.Config.GetObserverSite(), OnRejectedChange: n.loop.handleRejectedChange,
 	}); err != nil {
 		return fmt.Errorf("peer.listen_address: %w", err)
 	}
@@ -122,13 +123,16 @@ func (n *node) openReplica(directory disk.FS, watermark disk.File, bootNonce uin
 	for _, key := range n.home.ConsensusKeys {
 		config.Keys = append(config.Keys, key)
 	}
+	for _, resolved := range n.home.Config.ResolvedForks {
+		config.Resolutions = append(config.Resolutions, wire.Resolution(resolved))
+	}
 	if n.remoteSigner != nil {
 		config.RemoteSigner = n.remoteSigner
 	}
 	if n.loop.replica, err = replica.Open(config, replica.Environment{
 		Clock: n.loop.clock, Network: meshNetwork{n.mesh}, Disk: directory, Verifier: n.verifier, Logger: n.log,
 		RunAsync: n.loop.runAsync, OnCommit: n.publishCommit, OnEpochs: n.mesh.SetPeers,
-		IsLegacyPeer: n.mesh.IsLegacyPeer,
+		IsLegacyPeer: n.mesh.IsLegacyPeer, AcceptsResolutions: n.mesh.AcceptsResolutions,
 	}); err != nil {
 		return err
 	}

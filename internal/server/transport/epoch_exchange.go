@@ -175,5 +175,9 @@ func (m *Mesh) receiveEpochChange(c *connection, length uint32, expectedNumber u
 	if change.Epoch.Number != expectedNumber {
 		return fmt.Errorf("change proves epoch %d; expected epoch %d", change.Epoch.Number, expectedNumber)
 	}
-	return exchange.addChange(ctx, change)
+	err = exchange.addChange(ctx, change)
+	if err != nil && ctx.Err() == nil && m.config.OnRejectedChange != nil {
+		m.config.OnRejectedChange(change.Commit)
+	}
+	return err
 }

@@ -64,6 +64,9 @@ type Config struct {
 	OnlySite string
 	Logger   *slog.Logger
 	Handler  Handler
+	// OnRejectedChange, if not nil, takes the commit of an epoch change that an unknown dialer has sent, and that does
+	// not continue the local chain. It is not verified.
+	OnRejectedChange func(chain.Commit)
 	// dialInNamespace, if set, replaces dialer.DialContext, so that one process can hold meshes in several sites.
 	dialInNamespace func(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error)
 }

@@ -52,9 +52,12 @@ func parseSubject(subject pkix.Name) Version {
 	return version
 }
 
-// IsLegacyPeer reports whether a peer lacks the messages of the current peer protocol, or has no session.
-func (m *Mesh) IsLegacyPeer(name string) bool {
-	return m.GetPeerVersion(name).PeerProtocol < wire.PeerProtocol
+// IsLegacyPeer reports whether a peer implements only peer protocol 1, or has no session.
+func (m *Mesh) IsLegacyPeer(name string) bool { return m.GetPeerVersion(name).PeerProtocol <= 1 }
+
+// AcceptsResolutions reports whether a peer has a session and implements wire.Resolutions.
+func (m *Mesh) AcceptsResolutions(name string) bool {
+	return m.GetPeerVersion(name).PeerProtocol >= wire.ResolutionsPeerProtocol
 }
 
 // GetPeerVersion returns the version of a peer that has a session, and otherwise the zero value.

@@ -64,6 +64,29 @@ func (s scenario) requireStoppedByFork(m *machine) {
 	require.Equal(s.t, status.Height, m.getHeight())
 }
 
+// findFirstDifference returns the resolution that keeps the branch of kept, through the lower of both tips.
+func (s scenario) findFirstDifference(abandoned, kept *machine) wire.Resolution {
+	for height := uint64(1); ; height++ {
+		abandonedCertificate, err := abandoned.process.replica.GetStore().ReadCertificate(height)
+		require.NoError(s.t, err)
+		keptCertificate, err := kept.process.replica.GetStore().ReadCertificate(height)
+		require.NoError(s.t, err)
+		if keptCertificate.BlockHash != abandonedCertificate.BlockHash {
+			return wire.Resolution{
+				Height: height, BlockHash: keptCertificate.BlockHash,
+				ThroughHeight: min(abandoned.getHeight(), kept.getHeight()),
+			}
+		}
+	}
+}
+
+func (s scenario) requireFirstDifference(m, first, second *machine) {
+	summary := m.process.replica.GetStatus().Fork
+	require.NotNil(s.t, summary, m.name)
+	require.Equal(s.t, s.findFirstDifference(first, second).Height, summary.Height, m.name)
+	require.True(s.t, summary.IsFirstDifference, m.name)
+}
+
 func TestForkStopsEveryValidatorAndSurvivesRestarts(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
@@ -82,7 +105,14 @@ func TestForkStopsEveryValidatorAndSurvivesRestarts(t *testing.T) {
 			height := holder.getHeight()
 			s.runDespiteViolations(3 * time.Second)
 			for _, m := range s.machines {
+				require.NotNil(t, m.process.replica.GetStatus().Fork, m.name)
+			}
+			s.runDespiteViolations(5 * time.Second)
+			for _, m := range s.machines {
 				s.requireStoppedByFork(m)
+				if test.droppedType != wire.TypeTip {
+					s.requireFirstDifference(m, holder, s.machines[0])
+				}
 			}
 			holder.cutPower()
 			holder.start()
@@ -99,7 +129,10 @@ func TestForkUnderProtocol1StopsTheValidatorThatFindsIt(t *testing.T) {
 	s, holder := buildFork(t, config, 3*time.Second, 2*time.Minute)
 	holder.start()
 	s.runDespiteViolations(3 * time.Second)
+	require.NotNil(t, holder.process.replica.GetStatus().Fork)
+	s.runDespiteViolations(5 * time.Second)
 	s.requireStoppedByFork(holder)
+	s.requireFirstDifference(holder, holder, s.machines[0])
 }
 
 func TestFaultyThirdCannotForgeAFork(t *testing.T) {

@@ -73,15 +73,23 @@ func (d *Downloader) TakeBlock(view component.View) *CheckedBlock {
 	d.nextPlan = view.Now
 	d.env.WakeAt(view.Now)
 	if block.err != nil {
-		d.env.Emit(event.DownloadRejected{Peer: block.encoded.Peer, Height: block.height, Err: block.err})
-		d.requests.Reject(view.Now, block.encoded.Peer)
-		d.checker.checked = nil
+		d.RejectBlock(view.Now, block, block.err)
 		return nil
 	}
 	d.lastHeight = block.height
 	d.env.Emit(event.BlockDownloaded{Height: block.height})
 	return block
 }
+
+// RejectBlock discards block, and all others from its sender.
+func (d *Downloader) RejectBlock(now time.Duration, block *CheckedBlock, cause error) {
+	d.env.Emit(event.DownloadRejected{Peer: block.encoded.Peer, Height: block.height, Err: cause})
+	d.requests.Reject(now, block.encoded.Peer)
+	d.checker.checked = nil
+}
+
+// GetPeerName returns the sender of b.
+func (b *CheckedBlock) GetPeerName() string { return b.encoded.Peer }
 
 // RequestBlocks sends the requests that are due. isHeld means that consensus has the whole block that is likely to
 // follow the tip.

@@ -47,6 +47,9 @@ type View struct {
 		GetAt(height uint64) *chain.Epoch
 	}
 
+	// KeptBlocks holds, by height, the block that the resolution of a fork has kept. No other block is valid there.
+	KeptBlocks map[uint64]chain.Hash
+
 	// Fence is the height through which this validator signs nothing in round 0.
 	Fence      uint64
 	IsStopping bool

@@ -1,6 +1,6 @@
 // Package fork keeps the proof that two conflicting blocks have commit certificates, which takes more than one
 // third of stake faulty. A validator that holds such a proof cannot know which branch the members will keep. It
-// keeps its data, signs and answers nothing, and passes the proof on, until an operator records a resolution.
+// keeps its data, signs and answers nothing, and passes the proof on, until the members resolve the fork.
 package fork
 
 import (
@@ -22,20 +22,34 @@ type Summary struct {
 	BlockHashes [2]chain.Hash `json:"block_hashes"`
 	// LocalBlock is the block that this validator has stored at Height; zero if it has none.
 	LocalBlock chain.Hash `json:"local_block,omitzero"`
+	// IsFirstDifference means that both blocks have one parent, so the branches agree below Height.
+	IsFirstDifference bool `json:"is_first_difference"`
+	// IsAbandoned means that the members have resolved the fork, and kept the first block, which is not LocalBlock.
+	IsAbandoned bool `json:"is_abandoned,omitempty"`
 }
 
 func (s Summary) String() string {
+	if s.IsAbandoned {
+		return fmt.Sprintf("the chain has forked at height %d, the members have kept block %s, and this validator "+
+			"is on the abandoned branch, with block %s", s.Height, s.BlockHashes[0], s.LocalBlock)
+	}
 	local := "neither"
 	if !s.LocalBlock.IsZero() {
 		local = s.LocalBlock.String()
 	}
+	position := "the branches first differ there"
+	if !s.IsFirstDifference {
+		position = "the search for the first height at which the branches differ has not ended"
+	}
 	return fmt.Sprintf(
-		"the chain has forked: blocks %s and %s are both certified at height %d, and this validator holds %s",
-		s.BlockHashes[0],
-		s.BlockHashes[1],
-		s.Height,
-		local,
-	)
+		"the chain has forked: blocks %s and %s are both certified at height %d, this validator holds %s, and %s",
+		s.BlockHashes[0], s.BlockHashes[1], s.Height, local, position)
+}
+
+// isFirstDifference reports whether the headers of evidence have one height and one parent.
+func isFirstDifference(evidence *wire.Fork) bool {
+	first, second := evidence.First.Header, evidence.Second.Header
+	return first.Height == second.Height && first.ParentHash == second.ParentHash
 }
 
 // Summarize returns the two blocks at the height of evidence.First, or an error if the headers do not conflict. A
@@ -43,6 +57,7 @@ func (s Summary) String() string {
 func Summarize(evidence *wire.Fork) (Summary, error) {
 	first, second := evidence.First.Header, evidence.Second.Header
 	summary := Summary{Height: first.Height, BlockHashes: [2]chain.Hash{first.ComputeHash(), second.ComputeHash()}}
+	summary.IsFirstDifference = isFirstDifference(evidence)
 	if second.Height == first.Height+1 {
 		summary.BlockHashes[1] = second.ParentHash
 	} else if second.Height != first.Height {
@@ -62,8 +77,9 @@ type Chain struct {
 	Verifier chain.Verifier
 }
 
-// Verify checks both certificates, and that keys of the current epoch are at fault.
-func (c Chain) Verify(evidence *wire.Fork) error {
+// Verify checks both certificates, and that keys of the current epoch are at fault. It returns ErrRetiredKeys only for
+// two valid certificates.
+func (c Chain) Verify(evidence *wire.Fork) (keyErr error) {
 	if _, err := Summarize(evidence); err != nil {
 		return err
 	}
@@ -76,10 +92,10 @@ func (c Chain) Verify(evidence *wire.Fork) error {
 			return fmt.Errorf("fork evidence: %w", err)
 		}
 		if !c.isQuorumOfCurrentKeys(epoch, commit.Certificate.Signers) {
-			return fmt.Errorf("fork evidence at height %d: %w", commit.Header.Height, ErrRetiredKeys)
+			keyErr = fmt.Errorf("fork evidence at height %d: %w", commit.Header.Height, ErrRetiredKeys)
 		}
 	}
-	return nil
+	return keyErr
 }
 
 // isQuorumOfCurrentKeys reports whether signers exceed two thirds when each counts with the smaller of its key's shares

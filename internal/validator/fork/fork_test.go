@@ -132,11 +132,17 @@ func TestEvidenceSurvivesAPowerLossAndOutlastsItsResolution(t *testing.T) {
 	_, err := Open(damaged)
 	require.ErrorIs(t, err, recordlog.ErrDamaged)
 
-	require.NoError(t, Resolve(memory, 4))
+	require.NoError(t, Resolve(memory, wire.Resolution{Height: 6, BlockHash: chain.Hash{3}, ThroughHeight: 9}))
 	require.NotNil(t, reopen().GetSummary())
-	require.NoError(t, Resolve(memory, 9))
-	require.False(t, reopen().NeedsEvidence(9))
-	require.True(t, reopen().NeedsEvidence(10))
-	_, err = disk.ReadFile(memory, buildPath(5, evidenceSuffix))
+	backup := memory.Clone()
+	resolution := wire.Resolution{Height: 5, BlockHash: chain.Hash{2}, ThroughHeight: 9}
+	require.NoError(t, Resolve(memory, resolution))
+	require.Nil(t, reopen().GetSummary())
+	require.Equal(t, []wire.Resolution{resolution}, reopen().resolutions)
+	_, err = disk.ReadFile(memory, buildPath(5, resolvedEvidenceSuffix))
 	require.NoError(t, err)
+
+	restored, err := Open(backup, resolution)
+	require.NoError(t, err)
+	require.Nil(t, restored.GetSummary(), "the configuration resolves the evidence of a backup")
 }

@@ -1,10 +1,12 @@
 package fork
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -15,95 +17,113 @@ import (
 )
 
 const (
-	// Directory holds one file per fork and per resolution, named by height, relative to the data directory.
+	// Directory holds the evidence of forks and their resolutions, named by height, relative to the data directory.
 	Directory = "forks"
 
-	evidenceSuffix   = ".evidence"
-	resolutionSuffix = ".resolved"
-	evidenceVersion  = 1
-	checksumBytes    = 4
+	evidenceSuffix         = ".evidence"
+	resolvedEvidenceSuffix = ".resolved-evidence"
+	resolutionSuffix       = ".resolution"
+	// legacyResolutionSuffix names an empty file of format versions 2 and 3: forks through its height are resolved.
+	legacyResolutionSuffix = ".resolved"
+	fileVersion            = 1
+	checksumBytes          = 4
 )
 
-// Log is the content of Directory. No file in it is ever replaced or removed.
+// Log is the content of Directory.
 type Log struct {
 	fs disk.FS
-	// resolvedHeight is the height through which an operator has resolved forks.
-	resolvedHeight uint64
-	evidence       *wire.Fork
-	summary        *Summary
+	// legacyHeight is the height through which forks are resolved, with no record of the kept block.
+	legacyHeight uint64
+	resolutions  []wire.Resolution // In ascending order of height.
+	// evidence is the lowest that is not resolved, and firstEvidence the highest, which stopped the validator. A peer
+	// that has not stopped may accept only the latter, if keys have changed in between.
+	evidence, firstEvidence *wire.Fork
+	summary                 *Summary
 }
 
 func buildPath(height uint64, suffix string) string {
 	return fmt.Sprintf("%s/%020d%s", Directory, height, suffix)
 }
 
-func parseHeight(name, suffix string) uint64 {
-	digits, hasSuffix := strings.CutSuffix(name, suffix)
-	if height, err := strconv.ParseUint(digits, 10, 64); hasSuffix && err == nil {
-		return height
-	}
-	return 0
-}
-
-// Open reads the lowest fork that is not resolved.
-func Open(directory disk.FS) (*Log, error) {
+// listHeights returns the heights of the files with suffix that are at least minHeight, in ascending order.
+func listHeights(directory disk.FS, suffix string, minHeight uint64) (heights []uint64, err error) {
 	names, err := directory.ListDirectory(Directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("list %s: %w", Directory, err)
 	}
-	l := &Log{fs: directory}
 	for _, name := range names {
-		l.resolvedHeight = max(l.resolvedHeight, parseHeight(name, resolutionSuffix))
+		digits, hasSuffix := strings.CutSuffix(name, suffix)
+		if height, err := strconv.ParseUint(digits, 10, 64); hasSuffix && err == nil && height >= minHeight {
+			heights = append(heights, height)
+		}
 	}
-	for _, name := range names {
-		if height := parseHeight(name, evidenceSuffix); height > l.resolvedHeight {
-			if err := l.readEvidence(buildPath(height, evidenceSuffix)); err != nil {
-				return nil, fmt.Errorf(
-					"read fork evidence %s/%s; follow the runbook for forks: %w",
-					Directory,
-					name,
-					err,
-				)
+	return heights, nil
+}
+
+// Open reads the resolutions and the fork that is not resolved. It first applies those of configured that the directory
+// lacks, as an empty or restored one does.
+func Open(directory disk.FS, configured ...wire.Resolution) (*Log, error) {
+	l := &Log{fs: directory}
+	if err := l.readResolutions(); err != nil {
+		return nil, err
+	}
+	for _, resolution := range configured {
+		if !slices.Contains(l.resolutions, resolution) {
+			if err := l.addResolution(resolution); err != nil {
+				return nil, err
 			}
-			break
+		}
+	}
+	heights, err := listHeights(directory, evidenceSuffix, l.legacyHeight+1)
+	if err != nil {
+		return nil, err
+	}
+	for _, height := range slices.Backward(heights) {
+		path := buildPath(height, evidenceSuffix)
+		evidence, err := readFile(directory, path, wire.ReadFork)
+		if err == nil {
+			err = l.setEvidence(evidence)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("read fork evidence %s; follow the runbook for forks: %w", path, err)
 		}
 	}
 	return l, nil
 }
 
-func (l *Log) readEvidence(path string) error {
-	data, err := disk.ReadFile(l.fs, path)
+// readResolutions skips a damaged file, since the configuration or the peers supply its resolution again.
+func (l *Log) readResolutions() error {
+	heights, err := listHeights(l.fs, legacyResolutionSuffix, 0)
 	if err != nil {
 		return err
 	}
-	length := len(data) - checksumBytes
-	if length < 0 || recordlog.ComputeChecksum(data[:length]) != binary.BigEndian.Uint32(data[length:]) {
-		return recordlog.ErrDamaged
+	l.legacyHeight = slices.Max(append(heights, 0))
+	heights, err = listHeights(l.fs, resolutionSuffix, 0)
+	for _, height := range heights {
+		if resolution, err := readFile(l.fs, buildPath(height, resolutionSuffix), wire.ReadResolution); err == nil {
+			l.resolutions = append(l.resolutions, resolution)
+		}
 	}
-	evidence, err := codec.Decode(data[:length], func(r *codec.Reader) *wire.Fork {
-		r.ReadVersion("fork evidence", evidenceVersion)
-		return wire.ReadFork(r)
-	})
-	if err != nil {
-		return err
-	}
-	return l.setEvidence(evidence)
+	return err
 }
 
 func (l *Log) setEvidence(evidence *wire.Fork) error {
 	summary, err := Summarize(evidence)
-	if err == nil {
-		l.evidence, l.summary = evidence, &summary
+	if err != nil {
+		return err
 	}
-	return err
+	l.evidence = evidence
+	l.firstEvidence = cmp.Or(l.firstEvidence, evidence)
+	l.summary = &summary
+	return nil
 }
 
 // GetSummary returns the fork that is not resolved, or nil. The caller must not change it.
 func (l *Log) GetSummary() *Summary { return l.summary }
 
-// NeedsEvidence reports whether a fork at height would be new, and so is worth verifying.
+// NeedsEvidence reports whether a commit at height can be part of evidence that is new or lower than the recorded one.
 func (l *Log) NeedsEvidence(height uint64) bool {
-	return l.evidence == nil && height > l.resolvedHeight
+	return height > l.legacyHeight && (l.evidence == nil || height < l.evidence.Second.Header.Height)
 }
 
 // Record durably stores verified evidence.
@@ -111,21 +131,67 @@ func (l *Log) Record(evidence *wire.Fork) error {
 	if err := l.setEvidence(evidence); err != nil {
 		return err
 	}
-	w := &codec.Writer{Buffer: []byte{evidenceVersion}}
-	evidence.EncodeTo(w)
-	w.PutUint32(recordlog.ComputeChecksum(w.Buffer))
-	return writeFile(l.fs, buildPath(l.summary.Height, evidenceSuffix), w.Buffer)
+	return writeFile(l.fs, buildPath(l.summary.Height, evidenceSuffix), evidence)
 }
 
-// Resolve records that the members have chosen a branch, so that conflicts at heights up to throughHeight no
-// longer stop the validator. The evidence stays.
-func Resolve(directory disk.FS, throughHeight uint64) error {
-	return writeFile(directory, buildPath(throughHeight, resolutionSuffix), nil)
+// addResolution durably stores resolution. Evidence at and above its height stays on disk under another name.
+func (l *Log) addResolution(resolution wire.Resolution) error {
+	heights, err := listHeights(l.fs, evidenceSuffix, resolution.Height)
+	for _, height := range heights {
+		err = errors.Join(err, l.fs.Rename(buildPath(height, evidenceSuffix), buildPath(height, resolvedEvidenceSuffix)))
+	}
+	if err == nil && len(heights) > 0 {
+		err = l.fs.SyncDirectory(Directory)
+	}
+	if err == nil {
+		err = writeFile(l.fs, buildPath(resolution.Height, resolutionSuffix), resolution)
+	}
+	if err != nil {
+		return fmt.Errorf("save the resolution of the fork at height %d: %w", resolution.Height, err)
+	}
+	if l.summary != nil && l.summary.Height >= resolution.Height {
+		*l = Log{fs: l.fs, legacyHeight: l.legacyHeight, resolutions: l.resolutions}
+	}
+	l.resolutions = slices.DeleteFunc(l.resolutions, func(r wire.Resolution) bool { return r.Height == resolution.Height })
+	l.resolutions = append(l.resolutions, resolution)
+	slices.SortFunc(l.resolutions, func(a, b wire.Resolution) int { return cmp.Compare(a.Height, b.Height) })
+	return nil
 }
 
-func writeFile(directory disk.FS, path string, data []byte) error {
+// Resolve records an operator's resolution. It replaces those at and above its height, whose kept blocks may be on the
+// branch that it abandons.
+func Resolve(directory disk.FS, resolution wire.Resolution) error {
+	heights, err := listHeights(directory, resolutionSuffix, resolution.Height)
+	for _, height := range heights {
+		err = errors.Join(err, directory.Remove(buildPath(height, resolutionSuffix)))
+	}
+	if err != nil {
+		return err
+	}
+	return (&Log{fs: directory}).addResolution(resolution)
+}
+
+func readFile[T any](directory disk.FS, path string, read func(*codec.Reader) T) (value T, err error) {
+	data, err := disk.ReadFile(directory, path)
+	if err != nil {
+		return value, err
+	}
+	length := len(data) - checksumBytes
+	if length < 0 || recordlog.ComputeChecksum(data[:length]) != binary.BigEndian.Uint32(data[length:]) {
+		return value, recordlog.ErrDamaged
+	}
+	return codec.Decode(data[:length], func(r *codec.Reader) T {
+		r.ReadVersion("fork file", fileVersion)
+		return read(r)
+	})
+}
+
+func writeFile(directory disk.FS, path string, value codec.Encoder) error {
 	if err := directory.MakeDirectory(Directory); err != nil {
 		return err
 	}
-	return disk.ReplaceFile(directory, path, data)
+	w := &codec.Writer{Buffer: []byte{fileVersion}}
+	value.EncodeTo(w)
+	w.PutUint32(recordlog.ComputeChecksum(w.Buffer))
+	return disk.ReplaceFile(directory, path, w.Buffer)
 }

@@ -104,6 +104,10 @@ func (a assembler) validateCandidate(
 	if c.Manifest == nil {
 		return consensus.Unknown
 	}
+	if keptHash, isKeptHeight := view.KeptBlocks[c.Height]; isKeptHeight && keptHash != c.Hash {
+		c.Err = errParentLost // Like a block with another parent, it is of another branch and proves no divergence.
+		return consensus.Invalid
+	}
 	if c.block == nil {
 		c.block = c.BuildBlock()
 		c.assembledAt.Set(a.env.Clock.GetMonotonic())

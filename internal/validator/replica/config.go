@@ -13,6 +13,7 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/mempool"
 	"github.com/wickerline/wickerline/internal/validator/relay"
+	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
 // Options affect speed and storage, never which blocks are valid. The zero value is the default.
@@ -24,7 +25,7 @@ type Options struct {
 	Credit    mempool.Options
 	// LogVotes logs each own vote and proposal as it leaves, for audits.
 	LogVotes bool
-	// Archive keeps every block and never skips blocks by a snapshot. It is off because the block log
+	// Archive keeps every block and takes no snapshot to save time. It is off because the block log
 	// then grows without bound; it suits a firm that serves old receipts. See journal/snapshots.md.
 	Archive bool
 	// BlockRetention keeps blocks for longer than the ID retention period.
@@ -49,6 +50,8 @@ type Config struct {
 	RemoteSigner component.RemoteSigner
 	// IsObserver makes the replica follow the chain by catch-up alone.
 	IsObserver bool
+	// Resolutions are the operator's resolutions of forks.
+	Resolutions []wire.Resolution
 	// BootNonce is random and differs on every start.
 	BootNonce uint64
 	Options   Options
@@ -70,6 +73,8 @@ type Environment struct {
 	OnEpochs func(epochs ...*chain.Epoch)
 	// IsLegacyPeer, if not nil, reports whether a connected peer implements only peer protocol 1.
 	IsLegacyPeer func(name string) bool
+	// AcceptsResolutions, if not nil, reports whether a connected peer implements wire.Resolutions.
+	AcceptsResolutions func(name string) bool
 	// DecodeBatch, if not nil, replaces chain.DecodeBatchCopy, so that the replicas of one thread can share batches.
 	DecodeBatch func(encoded []byte) (*chain.Batch, error)
 	// OnEvent, if not nil, is called for each event of a component. It must not block.

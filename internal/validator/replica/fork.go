@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/catchup"
 	"github.com/wickerline/wickerline/internal/validator/commitlog"
 	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/fork"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
@@ -21,35 +23,68 @@ func (r *Replica) advanceForked() time.Duration {
 	if r.now >= r.nextTick {
 		r.nextTick = r.now + component.TickInterval
 		r.peers.RunTick(r.getView())
+		r.forks.RepeatGreeting(r.getView(), r.peers.ListPeers(), r.log.GetApplied().Hash)
 	}
 	r.env.WakeAt(r.nextTick)
-	r.forks.BroadcastEvidence(r.getView(), r.peers.Mesh)
 	r.env.WakeAt(r.env.Outbox.Flush(r.now))
 	return r.env.GetDeadline()
 }
 
-// recordConflict takes a certified block that does not extend the tip.
+// recordConflict takes a certified block that does not extend the tip, or that a resolution has replaced.
 func (r *Replica) recordConflict(child chain.Commit) {
-	if tip, err := r.log.ReadTipCommit(); err != nil || !r.forks.RecordConflict(tip, child) {
+	if r.forks.IsResolvedBlock(child, r.log.GetTip().Hash, "") {
+		return
+	}
+	if tip, err := r.log.ReadTipCommit(); err != nil {
 		cause := errors.Join(errors.New("the block extends another branch of the chain"), err)
 		r.env.RecordFailure(commitlog.NewDivergenceError(child.Header.Height, cause))
+	} else {
+		r.forks.RecordConflict(r.getView(), tip, child)
 	}
 	r.env.WakeAt(r.now)
 }
 
-// handleForkMessage reports whether message needs no further handling, as does any but a probe after a fork.
+// HandleRejectedChange takes the commit of an epoch change that does not continue the local chain, from a dialer whose
+// key is unknown. It proves a fork to a validator whose branch lacks the admission of all its peers.
+func (r *Replica) HandleRejectedChange(commit chain.Commit) {
+	r.readClock()
+	r.forks.HandleAnonymousCommit(r.getView(), commit)
+}
+
+// rejectAbandonedBlock reports whether a resolution excludes downloaded, which then costs only its sender. It precedes
+// the search for own votes, since this key may have signed the abandoned branch.
+func (r *Replica) rejectAbandonedBlock(downloaded *catchup.CheckedBlock) bool {
+	commit := chain.Commit{Header: downloaded.Block.Header, Certificate: downloaded.Commit.GetCertificate()}
+	if !r.forks.IsResolvedBlock(commit, r.log.GetTip().Hash, downloaded.GetPeerName()) {
+		return false
+	}
+	r.downloader.RejectBlock(r.now, downloaded, fork.ErrAbandonedBranch)
+	r.forks.RecordResolvedBlock(r.getView(), downloaded.GetPeerName())
+	return true
+}
+
+// handleForkMessage reports whether message needs no further handling. After a fork that is true of all but probes, and
+// for a peer that may be on an abandoned branch, of all but probes and requests to catch up.
 func (r *Replica) handleForkMessage(sender *peers.Peer, message wire.Message) bool {
 	switch message := message.(type) {
 	case *wire.Probe:
 		return false
+	case *wire.BlocksRequest, *wire.SnapshotRequest, *wire.PartRequest:
+		return r.hasForked()
 	case *wire.Tip:
 		r.forks.HandleTip(r.getView(), sender, message)
 	case *wire.ConflictingCommit:
 		r.forks.HandleConflictingCommit(r.getView(), sender, message.Commit)
 	case *wire.Fork:
 		r.forks.HandleEvidence(r.getView(), sender, message)
+	case *wire.Resolutions:
+		for _, adopted := range r.forks.HandleResolutions(r.getView(), sender, message) {
+			r.host.Logger.Warn("more than one third of stake has resolved a fork, and this validator adopts that",
+				"height", adopted.Height, "kept_block", adopted.BlockHash)
+			r.handleJobResults() // It does nothing while a fork stops the validator.
+		}
 	default:
-		return r.hasForked()
+		return r.hasForked() || r.forks.IsDistrusted(sender.Name, r.log.GetTip().Height)
 	}
 	return true
 }

@@ -40,10 +40,11 @@ func (r *Replica) HandlePeerUp(name string) {
 		r.feed.AddObserver(name)
 		return
 	}
+	r.forks.AddPeer(name, r.host.AcceptsResolutions == nil || r.host.AcceptsResolutions(name))
 	peer := r.peers.AddPeer(view, name)
 	peer.IsLegacy = r.host.IsLegacyPeer != nil && r.host.IsLegacyPeer(name)
 	r.voter.Rejoin.RequestAnswer(view, peer)
-	r.forks.GreetPeer(view, name, r.log.GetApplied().Hash)
+	r.forks.GreetPeer(view, peer, r.log.GetApplied().Hash)
 }
 
 // HandlePeerDown records a lost connection.
@@ -51,6 +52,7 @@ func (r *Replica) HandlePeerDown(name string) {
 	r.readClock()
 	r.feed.RemoveObserver(name)
 	r.follower.ForgetSource(name)
+	r.forks.ForgetPeer(name)
 	if p := r.peers.FindPeer(name); p != nil {
 		r.pipeline.ForgetPeer(p)
 		r.peers.RemovePeer(p)
@@ -72,6 +74,9 @@ func (r *Replica) HandleFrame(peerName string, data []byte) {
 	if err != nil {
 		sender.RejectMessage(r.now, err)
 		return
+	}
+	if r.forks.IsDistrusted(peerName, r.log.GetTip().Height) {
+		frame.SenderHeight = 0
 	}
 	r.peers.RecordFrame(r.getView(), sender, frame.SenderHeight)
 	arrivalMs := r.env.GetWallMs()

@@ -43,6 +43,7 @@ func Open(config Config, host Environment) (*Replica, error) {
 	if err := r.startComponents(); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
+	r.forks.CheckBranch(r.getView())
 	return r, nil
 }
 
@@ -74,7 +75,7 @@ func (r *Replica) openStorage() (err error) {
 			return err
 		}
 	}
-	forkLog, err := fork.Open(r.host.Disk)
+	forkLog, err := fork.Open(r.host.Disk, r.config.Resolutions...)
 	if err != nil {
 		return err
 	}

@@ -74,6 +74,7 @@ func (r *Replica) getView() component.View {
 	view := r.log.GetView(r.now)
 	view.IsStopping = r.stopDeadline.IsSet()
 	view.IsSuspended = r.snapshots.IsSuspended() || r.hasForked()
+	view.KeptBlocks = r.forks.GetKeptBlocks()
 	view.Fence = r.voter.Rejoin.GetFence(view)
 	return view
 }
@@ -91,6 +92,9 @@ func (r *Replica) Advance() (time.Duration, error) {
 	r.readClock()
 	r.env.ClearDeadline()
 	r.announceStop()
+	if r.forks.HasWork() {
+		r.forks.Advance(r.getView(), r.peers)
+	}
 	if r.hasForked() {
 		return r.advanceForked(), nil
 	}
@@ -189,6 +193,9 @@ func (r *Replica) advanceCatchUp() {
 		}
 		downloaded := r.downloader.TakeBlock(r.getView())
 		if downloaded == nil {
+			break
+		}
+		if r.rejectAbandonedBlock(downloaded) {
 			break
 		}
 		r.voter.CheckOwnSignature(r.getView(), nil, downloaded.Commit.GetCertificate())

@@ -1,0 +1,227 @@
+package fork
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/event"
+	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+// ErrAbandonedBranch refuses a certified block of a branch that a resolution has left.
+var ErrAbandonedBranch = errors.New("it is on the abandoned branch of a resolved fork")
+
+// Resolver keeps a validator on the kept branch of each resolved fork. Validators tell each other the resolutions that
+// they follow, and adopt one that more than a third of stake follows. So a resolution reaches a new member, a restored
+// home, and a validator that was down throughout, which stops if it is on the abandoned branch.
+type Resolver struct {
+	*Log
+	env      *component.Environment
+	blockLog *store.Store
+	peers    map[string]*peerState
+
+	keptBlocks map[uint64]chain.Hash
+	// checkedHeights holds the heights of the resolutions that have been compared with the block log.
+	checkedHeights map[uint64]bool
+	// abandonment is set if the block log has another block than a resolution keeps.
+	abandonment *Summary
+	// isAgreed means that more than one third of stake follows the latest resolution, so that every peer can adopt it.
+	isAgreed         bool
+	nextAnnouncement time.Duration
+}
+
+func newResolver(env *component.Environment, log *Log, blockLog *store.Store) *Resolver {
+	r := &Resolver{
+		Log: log, env: env, blockLog: blockLog, peers: map[string]*peerState{},
+		keptBlocks: map[uint64]chain.Hash{}, checkedHeights: map[uint64]bool{},
+	}
+	for _, resolution := range log.resolutions {
+		r.keptBlocks[resolution.Height] = resolution.BlockHash
+	}
+	return r
+}
+
+// GetSummary returns the fork that stops the validator, or nil. The caller must not change it.
+func (r *Resolver) GetSummary() *Summary {
+	if r.abandonment != nil && (r.summary == nil || r.summary.Height >= r.abandonment.Height) {
+		return r.abandonment
+	}
+	return r.summary
+}
+
+// reportFork logs the fork that stops the validator, if there is one.
+func (r *Resolver) reportFork() {
+	if summary := r.GetSummary(); summary != nil {
+		r.env.Emit(event.ForkDetected{Height: summary.Height, BlockHashes: summary.BlockHashes})
+	}
+}
+
+// GetKeptBlocks returns the value of component.View.KeptBlocks.
+func (r *Resolver) GetKeptBlocks() map[uint64]chain.Hash { return r.keptBlocks }
+
+// AddPeer records a new connection, and announces the resolutions on it.
+func (r *Resolver) AddPeer(name string, acceptsResolutions bool) {
+	r.peers[name] = &peerState{acceptsResolutions: acceptsResolutions}
+	r.sendResolutions(name)
+}
+
+// ForgetPeer records a lost connection.
+func (r *Resolver) ForgetPeer(name string) { delete(r.peers, name) }
+
+// getPeerState returns a state that is not kept for a sender without a connection.
+func (r *Resolver) getPeerState(name string) *peerState {
+	if state := r.peers[name]; state != nil {
+		return state
+	}
+	return new(peerState)
+}
+
+func (r *Resolver) sumStake(epoch *chain.Epoch, matches func(*peerState) bool) (stake uint64) {
+	for _, validator := range epoch.Validators {
+		if state := r.peers[validator.Name]; state != nil && matches(state) {
+			stake += validator.Stake
+		}
+	}
+	return stake
+}
+
+func (s *peerState) followsResolution(resolution wire.Resolution) bool {
+	return slices.ContainsFunc(s.resolutions, resolution.HasSameBlock)
+}
+
+// isFollower reports whether a peer follows the latest resolution, whose kept block descends from all earlier ones.
+func (r *Resolver) isFollower(state *peerState) bool {
+	return len(r.resolutions) == 0 || state.followsResolution(r.resolutions[len(r.resolutions)-1])
+}
+
+// isResolvedHeight reports whether a conflicting block at height may be of an abandoned branch. A validator that was
+// down may hold more of that branch than the members knew, so ThroughHeight applies only to a sender that follows the
+// resolution, or is unknown (nil).
+func (r *Resolver) isResolvedHeight(height uint64, sender *peerState) bool {
+	return height <= r.legacyHeight || slices.ContainsFunc(r.resolutions, func(resolution wire.Resolution) bool {
+		return height >= resolution.Height &&
+			(height <= resolution.ThroughHeight || sender != nil && !r.isFollower(sender))
+	})
+}
+
+// IsResolvedBlock reports whether a resolution explains why commit, which is verified and follows the height of the
+// tip, cannot be decided. name is its sender, or "".
+func (r *Resolver) IsResolvedBlock(commit chain.Commit, tipHash chain.Hash, name string) bool {
+	header := commit.Header
+	if header.ParentHash != tipHash {
+		return r.isResolvedHeight(header.Height-1, r.peers[name])
+	}
+	keptHash, isKeptHeight := r.keptBlocks[header.Height]
+	return isKeptHeight && keptHash != commit.Certificate.BlockHash
+}
+
+// IsDistrusted reports whether the blocks, votes, snapshots and height of a peer may be those of an abandoned branch,
+// which has valid certificates. Such a peer is still served, since it may have to catch up before it can adopt the
+// resolution.
+func (r *Resolver) IsDistrusted(name string, tipHeight uint64) bool {
+	if len(r.resolutions) == 0 && r.legacyHeight == 0 {
+		return false
+	}
+	state := r.getPeerState(name)
+	return state.hasAbandonedBlock || state.acceptsResolutions && !r.isFollower(state) &&
+		(r.isAgreed || tipHeight <= r.resolutions[len(r.resolutions)-1].ThroughHeight)
+}
+
+// listFollowed returns the latest resolutions whose kept branch this validator is on.
+func (r *Resolver) listFollowed() []wire.Resolution {
+	summary := r.GetSummary()
+	followed := slices.DeleteFunc(slices.Clone(r.resolutions), func(resolution wire.Resolution) bool {
+		return !r.checkedHeights[resolution.Height] || summary != nil && summary.Height <= resolution.Height
+	})
+	return followed[max(0, len(followed)-wire.MaxResolutions):]
+}
+
+func (r *Resolver) sendResolutions(name string) {
+	if len(r.resolutions) > 0 && r.getPeerState(name).acceptsResolutions {
+		r.env.SendControl(name, &wire.Resolutions{List: r.listFollowed()})
+	}
+}
+
+func (r *Resolver) advanceResolutions(view component.View, table *peers.Table) {
+	if len(r.resolutions) == 0 {
+		return
+	}
+	if r.CheckBranch(view); view.Now < r.nextAnnouncement {
+		return
+	}
+	r.nextAnnouncement = view.Now + broadcastInterval
+	r.updateAgreement(view)
+	for _, p := range table.ListPeers() {
+		r.sendResolutions(p.Name)
+	}
+}
+
+func (r *Resolver) updateAgreement(view component.View) {
+	stake := r.sumStake(view.Epoch, r.isFollower)
+	if view.Self != component.NoValidator {
+		stake += view.Epoch.Validators[view.Self].Stake
+	}
+	r.isAgreed = view.Epoch.ExceedsOneThird(stake)
+}
+
+// CheckBranch compares each new resolution with the block log. Blocks that are decided later are checked by
+// View.KeptBlocks. If the block is pruned, only witnesses can show that this validator is on the abandoned branch.
+func (r *Resolver) CheckBranch(view component.View) {
+	for _, resolution := range r.resolutions {
+		if r.checkedHeights[resolution.Height] {
+			continue
+		}
+		_, storedHeight := r.blockLog.GetRange()
+		certificate, err := r.blockLog.ReadCertificate(resolution.Height)
+		if err != nil && view.AppliedHeight < resolution.Height && max(view.Height, storedHeight) >= resolution.Height {
+			continue // The block is on its way to the disk.
+		}
+		r.checkedHeights[resolution.Height] = true
+		r.nextAnnouncement = view.Now
+		if err == nil && certificate.BlockHash != resolution.BlockHash && r.abandonment == nil {
+			r.abandonment = &Summary{
+				Height: resolution.Height, BlockHashes: [2]chain.Hash{resolution.BlockHash, certificate.BlockHash},
+				LocalBlock: certificate.BlockHash, IsAbandoned: true,
+			}
+			r.reportFork()
+		}
+	}
+}
+
+// HandleResolutions records a peer's list, and returns the resolutions that this validator has adopted from it. It never
+// replaces a resolution at the same height, which only an operator can correct.
+func (r *Resolver) HandleResolutions(
+	view component.View, sender *peers.Peer, message *wire.Resolutions,
+) (adopted []wire.Resolution) {
+	r.getPeerState(sender.Name).resolutions = message.List
+	if !sender.TryServe(view.Now, peers.RequestCostBytes) {
+		return nil
+	}
+	for _, resolution := range message.List {
+		isFollowing := func(state *peerState) bool { return state.followsResolution(resolution) }
+		if keptHash, isKnown := r.keptBlocks[resolution.Height]; isKnown && keptHash != resolution.BlockHash {
+			sender.RejectMessage(view.Now, fmt.Errorf("the peer keeps block %s at height %d, and this validator block %s; "+
+				"one of them must run resolve-fork again", resolution.BlockHash, resolution.Height, keptHash))
+		} else if !isKnown && view.Epoch.ExceedsOneThird(r.sumStake(view.Epoch, isFollowing)) {
+			r.adoptResolution(view, resolution)
+			adopted = append(adopted, resolution)
+		}
+	}
+	r.updateAgreement(view)
+	return adopted
+}
+
+func (r *Resolver) adoptResolution(view component.View, resolution wire.Resolution) {
+	r.env.RecordFailure(r.addResolution(resolution))
+	r.keptBlocks[resolution.Height] = resolution.BlockHash
+	for _, state := range r.peers {
+		state.isWitness = false
+	}
+	r.CheckBranch(view)
+}
