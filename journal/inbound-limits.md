@@ -51,3 +51,4 @@ largest group. The choice of group decided the rest.
   ones are queued, so evicted connections would have built up unbounded debt; they queue on a channel in front of it.
 
 Not solved: a flood of well-formed handshakes from the member's own address, faster than the pool turns over in one round trip.
+That was [fixed later](handshakes-from-own-address.md).

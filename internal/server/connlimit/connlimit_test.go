@@ -7,8 +7,10 @@ import (
 	"net"
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 )
 
 type testConnection struct{ isClosed bool }
@@ -97,38 +99,46 @@ func TestAMemberHasABoundedNumberOfTrustedSources(t *testing.T) {
 	require.Equal(t, GetSource(parseAddress("[2001:db8::1]:1")), GetSource(parseAddress("[2001:db8::2:3]:2")))
 }
 
-func TestSilentConnectionsDoNotEvictAHandshakeFromTheSameAddress(t *testing.T) {
-	const capacity = 8
+// serveEcho serves gate with an authentication that echoes its input, and returns a function that connects to it.
+func serveEcho(t *testing.T, gate *Gate) (dial func() net.Conn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	served := make(chan struct{})
 	go func() {
-		NewGate(capacity).Serve(listener, slog.Default(), func(tcp *net.TCPConn) { _, _ = io.Copy(tcp, tcp) })
+		gate.Serve(listener, slog.Default(), func(tcp *net.TCPConn) { _, _ = io.Copy(tcp, tcp) })
 		close(served)
 	}()
-	dial := func() net.Conn {
+	t.Cleanup(func() {
+		require.NoError(t, listener.Close())
+		<-served
+	})
+	return func() net.Conn {
 		connection, err := net.Dial("tcp", listener.Addr().String())
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = connection.Close() })
 		return connection
 	}
+}
+
+func requireEcho(t *testing.T, connection net.Conn) {
+	_, err := connection.Write([]byte{1})
+	require.NoError(t, err)
+	_, err = connection.Read(make([]byte, 1))
+	require.NoError(t, err)
+}
+
+func TestSilentConnectionsDoNotEvictAHandshakeFromTheSameAddress(t *testing.T) {
+	const capacity = 8
+	dial := serveEcho(t, NewGate(capacity))
 	member := dial()
-	requireEcho := func() {
-		_, err := member.Write([]byte{1})
-		require.NoError(t, err)
-		_, err = member.Read(make([]byte, 1))
-		require.NoError(t, err)
-	}
-	requireEcho()
+	requireEcho(t, member)
 	var silent []net.Conn
 	for range 5 * capacity {
 		silent = append(silent, dial())
 	}
-	_, err = silent[len(silent)-capacity].Read(make([]byte, 1))
+	_, err := silent[len(silent)-capacity].Read(make([]byte, 1))
 	require.ErrorIs(t, err, io.EOF)
-	requireEcho()
-	require.NoError(t, listener.Close())
-	<-served
+	requireEcho(t, member)
 }
 
 func TestFullPoolEvictsFromTheLargestKeyOfAGroup(t *testing.T) {
@@ -139,4 +149,23 @@ func TestFullPoolEvictsFromTheLargestKeyOfAGroup(t *testing.T) {
 	}
 	require.EqualValues(t, 7, pool.CountEvictions())
 	require.NotNil(t, oldest.element)
+}
+
+func TestWaitingHandshakesDoNotEvictAStartedOneFromTheSameAddress(t *testing.T) {
+	const capacity = 8
+	gate := NewGate(capacity)
+	gate.untrustedQueue.limiter = rate.NewLimiter(rate.Every(time.Hour), 1)
+	dial := serveEcho(t, gate)
+	member := dial()
+	requireEcho(t, member)
+	for range 5 * capacity {
+		_, _ = dial().Write([]byte{1}) // It fails if the gate has closed the connection.
+		require.Eventually(t, func() bool {
+			gate.Pool.mutex.Lock()
+			defer gate.Pool.mutex.Unlock()
+			return gate.groups[Group{Owner: "127.0.0.1"}] == nil
+		}, time.Minute, time.Millisecond)
+	}
+	require.Eventually(t, func() bool { return gate.CountEvictions() > 4*capacity }, time.Minute, time.Millisecond)
+	requireEcho(t, member)
 }

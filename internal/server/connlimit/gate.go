@@ -51,6 +51,7 @@ func (q handshakeQueue) waitForTurn(ctx context.Context, slot *Slot) error {
 	select {
 	case q.turn <- struct{}{}:
 		defer func() { <-q.turn }()
+		slot.moveToGroup(true, true)
 		return q.limiter.Wait(ctx)
 	case <-slot.evicted:
 		return net.ErrClosed
@@ -140,7 +141,6 @@ func (g *Gate) Serve(listener net.Listener, log *slog.Logger, authenticate func(
 				_ = tcp.Close()
 				return
 			}
-			slot.SetActive(true)
 			authenticate(tcp)
 		})
 	}

@@ -16,6 +16,8 @@ type Group struct {
 	// IsActive separates an owner's connections that make progress from those that send nothing.
 	IsActive  bool
 	IsTrusted bool
+	// isStarted separates the handshakes that have had their turn from the waiting ones, which arrive at any rate.
+	isStarted bool
 }
 
 // Pool holds a bounded number of connections. It never refuses a new one: when it is full, it closes the
@@ -101,6 +103,9 @@ func (p *Pool) findVictim() (victim *Slot) {
 	largestSize := 0
 	for group, slots := range p.groups {
 		size, oldest := slots.Len(), slots.Front().Value.(*Slot)
+		if group.isStarted { // Its part must outlast a round trip at the rate of handshakes.
+			size = (size + 1) / 2
+		}
 		if !group.IsTrusted {
 			size *= trustedWeight
 		}
@@ -122,12 +127,14 @@ func (p *Pool) findVictim() (victim *Slot) {
 }
 
 // SetActive makes the connection the newest of its owner's active or inactive ones.
-func (s *Slot) SetActive(isActive bool) {
+func (s *Slot) SetActive(isActive bool) { s.moveToGroup(isActive, false) }
+
+func (s *Slot) moveToGroup(isActive, isStarted bool) {
 	s.pool.mutex.Lock()
 	defer s.pool.mutex.Unlock()
 	if s.element != nil {
 		s.pool.removeSlot(s)
-		s.pool.insertSlot(s, Group{s.group.Owner, isActive, s.group.IsTrusted})
+		s.pool.insertSlot(s, Group{s.group.Owner, isActive, s.group.IsTrusted, isStarted})
 	}
 }
 
