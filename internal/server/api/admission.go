@@ -38,6 +38,7 @@ var bulkProcedures = map[string]bool{
 type caller struct {
 	signer   string // Empty on plaintext loopback.
 	key      chain.PublicKey
+	tlsState *tls.ConnectionState // Nil on plaintext loopback.
 	quota    *quota
 	body     *meteredBody
 	response *http.ResponseController
@@ -176,7 +177,7 @@ func (c *caller) limitBody(w http.ResponseWriter, request *http.Request, memory 
 
 // identifyCaller returns the caller with a refusal too, since writing that takes memory.
 func (s *Server) identifyCaller(request *http.Request) (*caller, *apiv1.Refusal) {
-	c := new(caller)
+	c := &caller{tlsState: request.TLS}
 	var err error
 	if request.TLS != nil {
 		c.signer, c.key, err = s.authenticatePeer(*request.TLS) // The handshake has accepted the same key.
@@ -211,15 +212,13 @@ func (s *Server) chargeRequest(q *quota) *apiv1.Refusal {
 	return nil
 }
 
-// checkCredential ends a stream whose key has been revoked since it began.
+// checkCredential ends a stream whose key has been revoked, or whose certificate has expired, since it began.
 func (s *Server) checkCredential(c *caller) error {
-	if c.signer != "" && !s.backend.Ledger.CheckReader(c.signer, c.key) {
-		return newRefusalError(
-			codeNotAuthorized,
-			"certificate key %s is no longer a payment key of signer %s",
-			c.key,
-			c.signer,
-		)
+	if c.tlsState == nil {
+		return nil
+	}
+	if _, _, err := s.authenticatePeer(*c.tlsState); err != nil {
+		return newRefusalError(codeNotAuthorized, "%v", err)
 	}
 	return nil
 }

@@ -148,13 +148,14 @@ func (f *commitFeed) hasWaiters(b *inbox) bool {
 }
 
 // addWaiter makes b receive one event for batch, and takes over a slot acquired from slots. It returns
-// false if the batch need not be submitted: it has committed, or b already waits for it or is closed.
+// false if the batch need not be submitted: it has committed, or b is closed. A batch for which b already waits is
+// submitted again, since the mempool may have dropped it.
 func (f *commitFeed) addWaiter(b *inbox, batch *chain.Batch, slots *slotCounter) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if b.isClosed || b.slots[batch.ID] != nil {
 		slots.release()
-		return false
+		return slices.Contains(f.waiters[batch.ID].inboxes, b)
 	}
 	b.slots[batch.ID] = slots
 	if location, found := f.locations.Get(getLocationKey(batch.ID)); found {

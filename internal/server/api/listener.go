@@ -156,8 +156,8 @@ func (l *admittingListener) admitConnection(counted *countedConnection) (err err
 		slots.release()
 		close(closed)
 	})
-	if l.tlsConfig != nil {
-		go l.closeOnRevocation(counted, signer, key, closed)
+	if tlsConnection, isTLS := connection.(*tls.Conn); isTLS {
+		go l.closeOnRevocation(counted, tlsConnection.ConnectionState(), closed)
 	}
 	select {
 	case l.admitted <- connection:
@@ -167,21 +167,16 @@ func (l *admittingListener) admitConnection(counted *countedConnection) (err err
 	}
 }
 
-// closeOnRevocation closes connection once key is no longer a payment key of signer. Otherwise the idle
+// closeOnRevocation closes connection once its key is revoked or its certificate has expired. Otherwise the idle
 // connections and streams of a stolen key would hold the signer's slots until the validator restarts.
-func (l *admittingListener) closeOnRevocation(
-	connection net.Conn,
-	signer string,
-	key chain.PublicKey,
-	closed <-chan struct{},
-) {
+func (l *admittingListener) closeOnRevocation(connection net.Conn, state tls.ConnectionState, closed <-chan struct{}) {
 	for ticks := time.Tick(revocationCheckInterval); ; {
 		select {
 		case <-closed:
 			return
 		case <-ticks:
 		}
-		if !l.server.backend.Ledger.CheckReader(signer, key) {
+		if _, _, err := l.server.authenticatePeer(state); err != nil {
 			connection.Close()
 		}
 	}

@@ -58,6 +58,8 @@ func (a *Admission) Submit(view component.View, batch *chain.Batch) (component.B
 		return component.Broadcast{}, mempool.ErrExpired
 	case a.pool.mempool.Get(batch.ID) != nil:
 		return component.Broadcast{Repeated: a.trackResubmission(view, batch)}, nil
+	case a.backlog.IsWaiting(batch.ID):
+		return a.ReleaseBatches(view), nil
 	}
 	a.pool.registry.PrepareBatch(batch)
 	if err := a.pool.registry.CheckPending(batch, a.backlog.GetSignerCost(batch.Signer)); err != nil {

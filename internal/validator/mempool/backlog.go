@@ -25,6 +25,9 @@ func NewBacklog(pool *Pool) *Backlog {
 // GetSize returns the number of waiting batches and their bytes.
 func (b *Backlog) GetSize() (batchCount, bytes int) { return b.waiting.GetSize() }
 
+// IsWaiting reports whether the batch with id has been added and not released.
+func (b *Backlog) IsWaiting(id chain.Hash) bool { return b.waiting.Get(id) != nil }
+
 // GetSignerCost returns the sum of the costs of a signer's batches, here and in the pool.
 func (b *Backlog) GetSignerCost(signer string) quota.Cost {
 	cost := b.waiting.GetSignerCost(signer)
