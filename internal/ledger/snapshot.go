@@ -72,6 +72,21 @@ func (s *Snapshot) findPartData(digest chain.Hash) []byte {
 	return nil
 }
 
+// CountEncodedBytes returns how many bytes ReadPart encodes for any request for the part with digest.
+func (s *Snapshot) CountEncodedBytes(digest chain.Hash) int {
+	for _, group := range s.Manifest.state.groups {
+		if group.balanceRoot == digest {
+			return groupAccounts * balanceBytes
+		}
+	}
+	for _, part := range s.Manifest.state.recordParts {
+		if part.digest == digest {
+			return part.byteCount
+		}
+	}
+	return 0
+}
+
 // ReadPart returns up to maxBytes from offset of the part with digest, unverified, from snapshot
 // (which may be nil) or from the files. It returns nothing if neither has the part.
 func (l *Ledger) ReadPart(snapshot *Snapshot, digest chain.Hash, offset int64, maxBytes int) (data []byte, err error) {

@@ -28,10 +28,19 @@ type Assembly struct {
 	compact  *wire.CompactBlock // Only until Manifest is known.
 	// keys names the batches in block order: by ID, or for a compact block by padShortID.
 	keys []chain.Hash
-	// batches has an element for each key, which is nil until the batch arrives.
-	batches      map[chain.Hash]*chain.Batch
+	// batches has an element for each key.
+	batches      map[chain.Hash]assemblySlot
 	missingCount int
 	byteCount    int
+	// arrivals holds the indexes of the batches in order of arrival. It follows arrivalOffset arrivals for earlier lists.
+	arrivals      []uint32
+	arrivalOffset int
+}
+
+// assemblySlot is an index in the block, and its batch or nil.
+type assemblySlot struct {
+	batch *chain.Batch
+	index uint32
 }
 
 func padShortID(id chain.ShortID) (key chain.Hash) {
@@ -50,10 +59,12 @@ func (a *Assembly) getKey(id chain.Hash) chain.Hash {
 func (a *Assembly) setKeys(compact *wire.CompactBlock, keys []chain.Hash) {
 	a.compact = compact
 	a.keys = keys
-	a.batches = make(map[chain.Hash]*chain.Batch, len(keys))
-	for _, key := range keys {
-		a.batches[key] = nil
+	a.batches = make(map[chain.Hash]assemblySlot, len(keys))
+	for index, key := range keys {
+		a.batches[key] = assemblySlot{index: uint32(index)}
 	}
+	a.arrivalOffset += len(a.arrivals)
+	a.arrivals = nil
 	a.missingCount = len(a.batches)
 	a.byteCount = 0
 	for _, key := range keys {
@@ -126,7 +137,10 @@ func (a *Assembly) addBatch(batch *chain.Batch) {
 	if e := a.pool.entries[batch.GetShortID()]; e != nil {
 		e.assembly = a
 	}
-	a.batches[a.getKey(batch.ID)] = batch
+	key := a.getKey(batch.ID)
+	index := a.batches[key].index
+	a.batches[key] = assemblySlot{batch, index}
+	a.arrivals = append(a.arrivals, index)
 	a.missingCount--
 	a.byteCount += len(batch.Encoded)
 	if a.isOversized() && a.compact == nil {
@@ -144,14 +158,14 @@ func (a *Assembly) isMissing(id chain.Hash) bool {
 	if !a.isWaitingForBatches() {
 		return false
 	}
-	batch, isNamed := a.batches[a.getKey(id)]
-	return isNamed && batch == nil
+	slot, isNamed := a.batches[a.getKey(id)]
+	return isNamed && slot.batch == nil
 }
 
 // ListMissingIndexes returns the indexes in the block of the batches that the assembly knows it lacks.
 func (a *Assembly) ListMissingIndexes() (indexes []uint32) {
 	for index, key := range a.keys {
-		if a.batches[key] == nil {
+		if a.batches[key].batch == nil {
 			indexes = append(indexes, uint32(index))
 		}
 	}
@@ -159,14 +173,20 @@ func (a *Assembly) ListMissingIndexes() (indexes []uint32) {
 }
 
 // FindBatch returns the batch with id if Manifest names it and it has arrived, and otherwise nil.
-func (a *Assembly) FindBatch(id chain.Hash) *chain.Batch { return a.batches[id] }
+func (a *Assembly) FindBatch(id chain.Hash) *chain.Batch { return a.batches[id].batch }
 
 // FindBatchAt returns the batch with index in the block if it has arrived, and otherwise nil.
 func (a *Assembly) FindBatchAt(index uint32) *chain.Batch {
 	if uint64(index) >= uint64(len(a.keys)) {
 		return nil
 	}
-	return a.batches[a.keys[index]]
+	return a.batches[a.keys[index]].batch
+}
+
+// ListArrivals returns the indexes in the block of the batches that have arrived since the call that returned cursor,
+// or of all for 0.
+func (a *Assembly) ListArrivals(cursor int) (indexes []uint32, nextCursor int) {
+	return a.arrivals[max(cursor-a.arrivalOffset, 0):], a.arrivalOffset + len(a.arrivals)
 }
 
 // CountBytes returns the size of the batches that have arrived.
@@ -174,7 +194,7 @@ func (a *Assembly) CountBytes() int { return a.byteCount }
 
 func (a *Assembly) listBatches() (batches []*chain.Batch) {
 	for _, key := range a.keys {
-		batches = append(batches, a.batches[key])
+		batches = append(batches, a.batches[key].batch)
 	}
 	return batches
 }

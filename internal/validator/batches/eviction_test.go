@@ -11,18 +11,25 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger/quota"
 )
 
-// buildCancelBatches returns count batches of one cancel each, with a deadline in a year and invalid signatures.
-func (f *fixture) buildCancelBatches(t *testing.T, count int) []*chain.Batch {
+// signCancel returns a batch of one cancel, with a deadline in a year.
+func (f *fixture) signCancel(t *testing.T, id string) *chain.Batch {
 	const yearMs = 365 * 86_400_000
 	name := ledgertest.GetFirmName(1)
-	cancel := chain.Operation{Kind: chain.KindCancel, ID: "id", CreatedAtMs: f.View.TimeMs}
-	template, err := chain.SignBatch(
+	cancel := chain.Operation{Kind: chain.KindCancel, ID: id, CreatedAtMs: f.View.TimeMs}
+	batch, err := chain.SignBatch(
 		f.Env.ChainID, name, ledgertest.GetPaymentKey(name), f.View.TimeMs+yearMs, []chain.Operation{cancel})
 	require.NoError(t, err)
+	return batch
+}
+
+// buildCancelBatches returns count batches like that of signCancel, with distinct invalid signatures.
+func (f *fixture) buildCancelBatches(t *testing.T, count int) []*chain.Batch {
+	template := f.signCancel(t, "id")
 	batches := make([]*chain.Batch, count)
 	for index := range batches {
 		suffix := fmt.Sprintf("%016d", index)
 		prefix := string(template.Encoded[:len(template.Encoded)-len(suffix)])
+		var err error
 		batches[index], err = chain.DecodeBatch([]byte(prefix + suffix))
 		require.NoError(t, err)
 	}

@@ -19,6 +19,13 @@ const (
 	// Beyond these bounds the validator's thread does the work itself, which slows the senders.
 	maxUnverifiedBatches = 512
 	maxUndecodedBytes    = 4 << 20
+	// A frame occupies the thread until its end, so its batches beyond these bounds are dropped. An honest peer's frames
+	// are far smaller.
+	maxFrameBatches = 4096
+	maxFrameBytes   = 2 << 20
+	// wastedBytesPerSecond of a peer's batches may be decoded off the thread in vain. Its messages are then decoded on
+	// the thread, where the time counts toward its share.
+	wastedBytesPerSecond = 2 << 20
 )
 
 // Receiver holds peers' batches on their way to the pool. Decoding and verification run off the
@@ -38,6 +45,31 @@ type Receiver struct {
 	isVerifying   bool
 	// pulled holds the pulled batches that have joined the pool since the last Advance.
 	pulled []*chain.Batch
+
+	frame        frameUsage
+	wasteBudgets map[string]component.Budget // By peer.
+}
+
+// frameUsage counts the batches of the latest frame, whose messages share their sender and their time.
+type frameUsage struct {
+	sender                *peers.Peer
+	receivedAt            time.Duration
+	batchCount, byteCount int
+}
+
+// truncateMessage returns the part of message that is within the bounds of its frame.
+func (u *frameUsage) truncateMessage(now time.Duration, sender *peers.Peer, message *wire.Batches) *wire.Batches {
+	if u.sender != sender || u.receivedAt != now {
+		*u = frameUsage{sender: sender, receivedAt: now}
+	}
+	for index, encoded := range message.Encoded {
+		if u.batchCount >= maxFrameBatches || u.byteCount >= maxFrameBytes {
+			return &wire.Batches{Encoded: message.Encoded[:index]}
+		}
+		u.batchCount++
+		u.byteCount += len(encoded)
+	}
+	return message
 }
 
 type unverifiedBatch struct {
@@ -71,7 +103,9 @@ func (m *receivedMessage) decodeBatches(env *component.Environment, registry Reg
 
 // NewReceiver returns a receiver that feeds pool.
 func NewReceiver(env *component.Environment, pool *Pool) *Receiver {
-	return &Receiver{env: env, pool: pool, unverifiedIDs: map[chain.Hash]bool{}}
+	return &Receiver{
+		env: env, pool: pool, unverifiedIDs: map[chain.Hash]bool{}, wasteBudgets: map[string]component.Budget{},
+	}
 }
 
 // HandleBatches queues the batches of message.
@@ -79,9 +113,10 @@ func (r *Receiver) HandleBatches(view component.View, sender *peers.Peer, messag
 	if r.pool.peers.IsFarBehind(view) {
 		return // These batches will be in the blocks that catch-up downloads.
 	}
-	received := r.listNewBatches(sender, message)
-	byteCount := received.message.CountBytes()
-	if byteCount >= component.StripedBytes && r.undecodedBytes+byteCount <= maxUndecodedBytes {
+	received := r.listNewBatches(sender, r.frame.truncateMessage(view.Now, sender, message))
+	byteCount, waste := received.message.CountBytes(), r.wasteBudgets[sender.Name]
+	if byteCount >= component.StripedBytes && r.undecodedBytes+byteCount <= maxUndecodedBytes &&
+		!waste.IsSpent(view.Now, time.Second) {
 		r.undecoded = append(r.undecoded, received)
 		r.undecodedBytes += byteCount
 		return
@@ -129,14 +164,17 @@ func (r *Receiver) startDecoding() {
 			r.undecodedBytes -= byteCount
 			r.isDecoding = false
 			for _, received := range messages {
-				r.queueUnverified(view, received)
+				wastedBytes := received.message.CountBytes() - r.queueUnverified(view, received)
+				waste := r.wasteBudgets[received.sender.Name]
+				waste.Charge(view.Now, time.Duration(wastedBytes)*time.Second/wastedBytesPerSecond)
+				r.wasteBudgets[received.sender.Name] = waste
 			}
 		}
 	})
 }
 
-// queueUnverified queues the useful batches for verification.
-func (r *Receiver) queueUnverified(view component.View, received *receivedMessage) {
+// queueUnverified queues the useful batches for verification, and returns their size.
+func (r *Receiver) queueUnverified(view component.View, received *receivedMessage) (usefulBytes int) {
 	sender, isDeferred := received.sender, received.message.CountBytes() >= component.StripedBytes
 	if received.err != nil {
 		sender.RejectMessage(view.Now, received.err)
@@ -150,10 +188,12 @@ func (r *Receiver) queueUnverified(view component.View, received *receivedMessag
 		}
 		r.unverified = append(r.unverified, unverifiedBatch{batch, sender, isDeferred})
 		r.unverifiedIDs[batch.ID] = true
+		usefulBytes += len(batch.Encoded)
 		if len(r.unverified) >= maxUnverifiedBatches {
 			r.verifyBatches(view)
 		}
 	}
+	return usefulBytes
 }
 
 // shouldVerify reports whether batch is useful and its sender may cause a check.
@@ -232,25 +272,27 @@ func (r *Receiver) rejectBatch(now time.Duration, batch unverifiedBatch) {
 
 // SelectRelayable verifies the batches of message at once, and returns those that the pool then holds. No honest
 // validator passes on an invalid batch, so the next hop can blame the peer that sends one. isAwaited means that a
-// proposal has preceded one of them.
+// proposal has preceded one of them. The budgets and the quotas are tested again after each verifyBatchCount checks.
 func (r *Receiver) SelectRelayable(
 	view component.View, sender *peers.Peer, message *wire.Batches,
 ) (relayable []*chain.Batch, isAwaited bool) {
+	message = r.frame.truncateMessage(view.Now, sender, message)
 	received := r.listNewBatches(sender, message)
 	if received.decodeBatches(r.env, r.pool.registry); received.err != nil {
 		sender.RejectMessage(view.Now, received.err)
 	}
 	var unverified []unverifiedBatch
 	isListed, isDeferred := map[chain.Hash]bool{}, message.CountBytes() >= component.StripedBytes
-	for _, batch := range received.batches {
+	for index, batch := range received.batches {
 		if !isListed[batch.ID] && r.shouldVerify(view, sender, batch) {
 			unverified = append(unverified, unverifiedBatch{batch, sender, isDeferred})
 			isListed[batch.ID] = true
 			isAwaited = isAwaited || r.pool.isMissing(batch.ID)
 		}
-	}
-	if len(unverified) > 0 {
-		r.admitBatches(view, unverified, r.env.Verifier.VerifyEach(listChecks(unverified)))
+		if len(unverified) == verifyBatchCount || len(unverified) > 0 && index == len(received.batches)-1 {
+			r.admitBatches(view, unverified, r.env.Verifier.VerifyEach(listChecks(unverified)))
+			unverified = nil
+		}
 	}
 	for _, encoded := range message.Encoded {
 		if batch := r.pool.mempool.FindEncoded(encoded); batch != nil {

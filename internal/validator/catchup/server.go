@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/wickerline/wickerline/internal/ledger"
@@ -14,8 +15,13 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
-// offerCostBytes is what an offer of a snapshot counts in a peer's budget.
-const offerCostBytes = 4 << 20
+const (
+	// offerCostBytes is what an offer of a snapshot counts in a peer's budget.
+	offerCostBytes = 4 << 20
+	// maxAnswerJobs bounds the offers and chunks that are being built for one peer. An honest one awaits one at a time,
+	// but may have given up on earlier ones.
+	maxAnswerJobs = 3
+)
 
 // Server answers requests for blocks and snapshots. It reads off the validator's thread, and sends on
 // the bulk connection.
@@ -24,6 +30,10 @@ type Server struct {
 	network   component.Network
 	blockLog  *store.Store
 	snapshots *statesync.Server
+	// jobCounts holds the number of answers about snapshots that are being built, by peer.
+	jobCounts map[string]int
+	// encodingMutex keeps the encoding of parts to one core, whatever the number of peers.
+	encodingMutex sync.Mutex
 }
 
 // NewServer returns a server of blockLog and state.
@@ -33,6 +43,7 @@ func NewServer(
 ) *Server {
 	return &Server{
 		env: env, network: network, blockLog: blockLog, snapshots: statesync.NewServer(state, blockLog, logger),
+		jobCounts: map[string]int{},
 	}
 }
 
@@ -80,21 +91,35 @@ func (s *Server) readBlocks(
 
 // AnswerSnapshotRequest offers a snapshot.
 func (s *Server) AnswerSnapshotRequest(view component.View, sender *peers.Peer, request *wire.SnapshotRequest) {
-	if !view.IsSuspended && sender.TryServe(view.Now, offerCostBytes) {
+	if !view.IsSuspended && s.jobCounts[sender.Name] < maxAnswerJobs && sender.TryServe(view.Now, offerCostBytes) {
 		s.sendAnswer(view, sender, s.snapshots.AnswerSnapshotRequest(view.Now, sender.Name, request))
 	}
 }
 
 // AnswerPartRequest sends a chunk of an offered snapshot.
 func (s *Server) AnswerPartRequest(view component.View, sender *peers.Peer, request *wire.PartRequest) {
-	if sender.TryServe(view.Now, int(min(max(request.Length, component.BulkBytes), statesync.ChunkBytes))) {
-		s.sendAnswer(view, sender, s.snapshots.AnswerPartRequest(view.Now, sender.Name, request))
+	// A part in memory is encoded whole for each request. A larger share of that would exhaust the budget of an honest
+	// peer, which paces its requests by their length.
+	encodedBytes := s.snapshots.CountEncodedBytes(sender.Name, request.Digest)
+	costBytes := max(int(min(request.Length, statesync.ChunkBytes)), component.BulkBytes, encodedBytes/4)
+	if s.jobCounts[sender.Name] >= maxAnswerJobs || !sender.TryServe(view.Now, costBytes) {
+		return
 	}
+	readChunk := s.snapshots.AnswerPartRequest(view.Now, sender.Name, request)
+	s.sendAnswer(view, sender, func() wire.Message {
+		if encodedBytes > 0 {
+			s.encodingMutex.Lock()
+			defer s.encodingMutex.Unlock()
+		}
+		return readChunk()
+	})
 }
 
 func (s *Server) sendAnswer(view component.View, receiver *peers.Peer, buildMessage func() wire.Message) {
 	s.env.Outbox.FrameCounts[component.ClassData]++
-	s.env.RunInBackground(func() {
+	s.jobCounts[receiver.Name]++
+	s.env.RunAsync(func() func(component.View) {
 		s.network.Send(receiver.Name, true, wire.EncodeFrame(view.AppliedHeight, buildMessage()))
+		return func(component.View) { s.jobCounts[receiver.Name]-- }
 	})
 }

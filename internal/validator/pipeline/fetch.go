@@ -34,12 +34,17 @@ type fetchState struct {
 	// sources are the peers of the last attempt.
 	sources []*peers.Peer
 	// waiters are the requests, one per peer across its connections, for data that the candidate does not hold yet.
-	waiters []fetchWaiter
+	waiters []*fetchWaiter
 }
 
 type fetchWaiter struct {
-	peer    *peers.Peer
-	request *wire.Fetch
+	peer          *peers.Peer
+	isForManifest bool
+	// indexes names the requested batches, of which missingCount are not in served.
+	indexes, served chain.Bitmap
+	missingCount    int
+	// cursor is that of Assembly.ListArrivals.
+	cursor int
 }
 
 // fetcher asks peers for what candidates lack, and answers their requests.
@@ -211,29 +216,49 @@ func (f *fetcher) answerFetch(now time.Duration, heights window, sender *peers.P
 	if c.Err != nil && (!errors.Is(c.Err, errParentLost) || len(request.Indexes) > 0) {
 		return
 	}
-	c.fetch.waiters = slices.DeleteFunc(c.fetch.waiters, func(w fetchWaiter) bool { return w.peer.Name == sender.Name })
-	c.fetch.waiters = append(c.fetch.waiters, fetchWaiter{sender, request})
-	f.serveWaiters(now, c)
+	waiter := &fetchWaiter{peer: sender, isForManifest: len(request.Indexes) == 0}
+	for _, index := range request.Indexes {
+		if index < wire.MaxBlockBatches && !waiter.indexes.Has(int(index)) {
+			waiter.indexes.Set(int(index))
+			waiter.missingCount++
+		}
+	}
+	c.fetch.waiters = slices.DeleteFunc(c.fetch.waiters, func(w *fetchWaiter) bool { return w.peer.Name == sender.Name })
+	_, waiter.cursor = c.ListArrivals(0)
+	if !f.serveWaiter(now, c, waiter, request.Indexes) {
+		c.fetch.waiters = append(c.fetch.waiters, waiter)
+	}
 }
 
-// serveWaiters sends each waiter what c holds of its request.
+// serveWaiters sends each waiter what c has gained of its request. It runs in every turn, which no peer pays for, so
+// its work depends on the arrivals alone.
 func (f *fetcher) serveWaiters(now time.Duration, c *candidate) {
-	c.fetch.waiters = slices.DeleteFunc(c.fetch.waiters, func(waiter fetchWaiter) bool {
-		if len(waiter.request.Indexes) == 0 {
-			if c.Manifest != nil && waiter.peer.TryServe(now, len(c.Manifest.BatchIDs)*len(chain.Hash{})) {
-				f.env.Outbox.Send(waiter.peer.Name, component.ClassData, &wire.Manifest{Manifest: c.Manifest})
-			}
-			return c.Manifest != nil
-		}
-		var held []*chain.Batch
-		waiter.request.Indexes = slices.DeleteFunc(waiter.request.Indexes, func(index uint32) bool {
-			batch := c.FindBatchAt(index)
-			if batch != nil {
-				held = append(held, batch)
-			}
-			return batch != nil || c.block != nil
-		})
-		batches.ServeBatches(f.env, f.peers.Mesh, now, waiter.peer, held)
-		return len(waiter.request.Indexes) == 0
+	c.fetch.waiters = slices.DeleteFunc(c.fetch.waiters, func(waiter *fetchWaiter) bool {
+		var arrivals []uint32
+		arrivals, waiter.cursor = c.ListArrivals(waiter.cursor)
+		return f.serveWaiter(now, c, waiter, arrivals)
 	})
+}
+
+// serveWaiter sends the manifest, or those batches with indexes that c holds and waiter lacks.
+func (f *fetcher) serveWaiter(now time.Duration, c *candidate, waiter *fetchWaiter, indexes []uint32) (isDone bool) {
+	if waiter.isForManifest {
+		if c.Manifest != nil && waiter.peer.TryServe(now, len(c.Manifest.BatchIDs)*len(chain.Hash{})) {
+			f.env.Outbox.Send(waiter.peer.Name, component.ClassData, &wire.Manifest{Manifest: c.Manifest})
+		}
+		return c.Manifest != nil
+	}
+	var held []*chain.Batch
+	for _, index := range indexes {
+		if !waiter.indexes.Has(int(index)) || waiter.served.Has(int(index)) {
+			continue
+		}
+		if batch := c.FindBatchAt(index); batch != nil {
+			held = append(held, batch)
+			waiter.served.Set(int(index))
+			waiter.missingCount--
+		}
+	}
+	batches.ServeBatches(f.env, f.peers.Mesh, now, waiter.peer, held)
+	return waiter.missingCount == 0 || c.block != nil
 }

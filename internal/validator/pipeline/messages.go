@@ -129,10 +129,20 @@ func (p *Pipeline) HandleProposal(
 	if state.stall.hasRequestedGap && p.peers.Mesh.IsRemote(sender.Peer) {
 		p.peers.Mesh.SendToSite(message) // Only the site's relays see the prevotes that reveal a missing proposal.
 	}
-	if c := p.assembler.getCandidate(view.Now, state, vote.BlockHash); c.SetCompactBlock(message.CompactBlock) {
+	c := p.assembler.getCandidate(view.Now, state, vote.BlockHash)
+	if canFitBlock(len(message.CompactBlock.ShortIDs), state.epoch) && c.SetCompactBlock(message.CompactBlock) {
+		if header.Round < vote.Round {
+			// The block's own proposer has not signed this list. A false one would displace the true one for five fetches.
+			c.ResolveCompactBlock(true)
+		}
 		p.assembler.recordArrival(view.Now, c, header)
 	}
 	return ownVotes, nil
+}
+
+// canFitBlock reports whether a valid block of epoch can hold batchCount batches.
+func canFitBlock(batchCount int, epoch *chain.Epoch) bool {
+	return batchCount*chain.MinBatchBytes <= epoch.Parameters.MaxBlockBytes
 }
 
 // verifyProposer checks that the signer of message has the right to propose, and has signed it.
@@ -168,6 +178,10 @@ func (p *Pipeline) HandleManifest(now time.Duration, manifest *chain.Manifest) {
 	if state := p.heights.findHeight(manifest.Header.Height); state != nil {
 		if c := state.findCandidate(manifest.Header.ComputeHash()); c != nil && c.SetManifest(manifest) {
 			p.assembler.recordArrival(now, c, manifest.Header)
+			if !canFitBlock(len(manifest.BatchIDs), state.epoch) {
+				c.Err = fmt.Errorf("manifest names %d batches, more than a block of %d bytes holds",
+					len(manifest.BatchIDs), state.epoch.Parameters.MaxBlockBytes)
+			}
 		}
 	}
 }

@@ -31,6 +31,7 @@ func (p *proposer) sendOrder(view component.View, heights window, state *heightS
 func (p *Pipeline) HandleOrder(view component.View, sender *peers.Peer, order *wire.Order) {
 	state := p.heights.findHeight(order.Header.Height)
 	if state == nil || state.order != nil || state.getProposal() != nil ||
+		!canFitBlock(len(order.ShortIDs), state.epoch) ||
 		state.getName(state.getProposer()) != sender.Name ||
 		!slices.Contains(p.proposer.predictProposers(view, p.heights, state.height+1, consensus.RunLength), view.Self) {
 		return

@@ -72,6 +72,8 @@ type Router struct {
 	direct    directExchange
 	// aggregations is this validator's work as a relay of votes.
 	aggregations []*voteAggregation
+	// evictedDeliveries holds the evicted aggregations that had delivered a quorum, so that none delivers it again.
+	evictedDeliveries []*voteAggregation
 	// recentSends holds the requests of the last resendWindow, oldest first.
 	recentSends  []recentSend
 	resendBudget component.Budget
@@ -106,6 +108,9 @@ func (r *Router) SetTip(view component.View) {
 	r.reportLateVoters()
 	r.aggregations = slices.DeleteFunc(r.aggregations, func(a *voteAggregation) bool {
 		return a.height < r.height && len(a.unsent) == 0
+	})
+	r.evictedDeliveries = slices.DeleteFunc(r.evictedDeliveries, func(a *voteAggregation) bool {
+		return a.height < r.height
 	})
 	maps.DeleteFunc(r.requests.proposalCounts, func(p proposalRequest, _ int) bool { return p.ballot.Height <= r.height })
 	maps.DeleteFunc(r.direct.endTimes, func(_ string, endTime time.Duration) bool { return endTime <= view.Now })

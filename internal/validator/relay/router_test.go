@@ -423,3 +423,25 @@ func TestBatchesLeaveTheSiteAfterTheConfiguredBundleInterval(t *testing.T) {
 	m.runFor(2 * distributionDelay)
 	m.requireDeliveryToAll(0, batch)
 }
+
+func TestEvictedAggregationDoesNotDeliverItsQuorumAgain(t *testing.T) {
+	m := newMesh(t)
+	router, ballot := m.routers[0], buildPrevote(0, 0).Ballot
+	tally := consensus.NewMachine(ballot.Height, m.epoch, func(chain.Hash) consensus.Validity { return consensus.Valid })
+	for validator := range validatorCount {
+		tally.AddVote(buildPrevote(validator, 0))
+	}
+	requestDelivery := func() (frameCount int) {
+		router.findAggregation(ballot, pathFastest)
+		router.DeliverQuorums(func(uint64) *consensus.Machine { return tally })
+		router.env.Outbox.Flush(m.now)
+		frameCount = len(m.sent[0])
+		m.sent[0] = nil
+		return frameCount
+	}
+	require.Positive(t, requestDelivery())
+	for round := range int32(maxAggregations) {
+		router.findAggregation(buildPrevote(0, round+1).Ballot, pathFastest).localVoters.Set(1)
+	}
+	require.Zero(t, requestDelivery())
+}

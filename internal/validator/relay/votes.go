@@ -107,15 +107,20 @@ func isEarlyBundleCount(voteCount, memberCount int) bool {
 }
 
 func (r *Router) findAggregation(ballot chain.Ballot, path uint8) *voteAggregation {
-	for _, a := range r.aggregations {
-		if a.height == ballot.Height && a.round == ballot.Round && a.step == ballot.Step && a.path == path {
-			return a
-		}
+	isMatch := func(a *voteAggregation) bool {
+		return a.height == ballot.Height && a.round == ballot.Round && a.step == ballot.Step && a.path == path
+	}
+	if index := slices.IndexFunc(r.aggregations, isMatch); index >= 0 {
+		return r.aggregations[index]
 	}
 	if ballot.Height < r.height || ballot.Height > r.height+aggregationHeightRange {
 		return nil
 	}
 	a := &voteAggregation{height: ballot.Height, round: ballot.Round, step: ballot.Step, path: path}
+	if index := slices.IndexFunc(r.evictedDeliveries, isMatch); index >= 0 {
+		a = r.evictedDeliveries[index]
+		r.evictedDeliveries = slices.Delete(r.evictedDeliveries, index, index+1)
+	}
 	r.aggregations = append(r.aggregations, a)
 	if len(r.aggregations) > maxAggregations {
 		// Drop the aggregation with the fewest voters from this site: a faulty validator's has at most its own.
@@ -123,6 +128,9 @@ func (r *Router) findAggregation(ballot chain.Ballot, path uint8) *voteAggregati
 			return cmp.Or(a.localVoters.CountIndexes()-b.localVoters.CountIndexes(), int(b.round-a.round))
 		})
 		r.aggregations = slices.DeleteFunc(r.aggregations, func(other *voteAggregation) bool { return other == evicted })
+		if evicted.deliveredCount > 0 {
+			r.evictedDeliveries = append(r.evictedDeliveries, evicted)
+		}
 	}
 	return a
 }
