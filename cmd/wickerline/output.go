@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"github.com/wickerline/wickerline/internal/backoffice/btree"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/terminal"
 )
@@ -76,13 +77,34 @@ func (p *progressPrinter) printProgress(format string, arguments ...any) {
 }
 
 // writeOutput calls write with standard output or, if path is set, with a file that appears only
-// once write has succeeded.
+// once write has succeeded. It never replaces an index or a journal.
 func writeOutput(command *cobra.Command, path string, write func(io.Writer) error) error {
 	if path == "" {
 		return write(command.OutOrStdout())
 	}
+	if err := checkRegularOutput(path); err != nil {
+		return err
+	}
+	if btree.IsTreeFile(path) {
+		return fmt.Errorf("the output would replace the index or journal %s", path)
+	}
+	return disk.StreamSystemFile(path, 0o600, write)
+}
+
+func checkRegularOutput(path string) error {
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf("output %s exists and is not a regular file", path)
+	}
+	return nil
+}
+
+// writeBackup may replace an earlier backup of the index at sourcePath.
+func writeBackup(path, sourcePath string, write func(io.Writer) error) error {
+	if isSameFile(path, sourcePath) {
+		return fmt.Errorf("--backup would replace the index %s", sourcePath)
+	}
+	if err := checkRegularOutput(path); err != nil {
+		return err
 	}
 	return disk.StreamSystemFile(path, 0o600, write)
 }

@@ -64,7 +64,7 @@ never have to wait and no block is pruned before it is indexed.`,
 		case isVerifying:
 			err = session.index.Verify()
 		case backupPath != "":
-			err = writeOutput(command, backupPath, session.index.WriteBackup)
+			err = writeBackup(backupPath, session.path, session.index.WriteBackup)
 		case isFollowing:
 			return followChain(session)
 		default:
@@ -235,9 +235,6 @@ func newStatementCommand() *cobra.Command {
 	return options.attachIndex(command, func(session *indexSession, arguments []string) error {
 		if options.isJSON {
 			return errors.New("a statement is CSV or camt.053; for JSON use `wickerline history`")
-		}
-		if isSameFile(outputPath, session.path) {
-			return fmt.Errorf("--output would replace the index %s", session.path)
 		}
 		if camtVersion != "08" && camtVersion != "02" {
 			return fmt.Errorf("--camt-version %q must be 08 or 02", camtVersion)

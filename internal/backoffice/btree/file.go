@@ -118,6 +118,18 @@ func LockFile(ctx context.Context, path string, onWait func()) (*os.File, error)
 	}
 }
 
+// IsTreeFile reports whether either header page of the file at path starts like that of a Tree.
+func IsTreeFile(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	pages := make([]byte, headerCopyCount*pageBytes)
+	_, _ = file.ReadAt(pages, 0) // What is not read stays zero.
+	return bytes.HasPrefix(pages, []byte(magic)) || bytes.HasPrefix(pages[pageBytes:], []byte(magic))
+}
+
 // OpenFile is Open for a file on disk. It makes the name of a new file durable.
 func OpenFile(file *os.File) (*Tree, error) {
 	tree, err := Open(file)

@@ -5,6 +5,7 @@ import (
 	"hash/fnv"
 	"io"
 	"os"
+	"slices"
 )
 
 // Release 0.1.0 stored the index with bbolt, which follows the offsets in its pages without bounds checks and so
@@ -31,22 +32,51 @@ type boltFile struct {
 	lastTransaction uint64
 }
 
-// readBoltMeta returns the valid meta page with the latest transaction, or nil.
-func readBoltMeta(file io.ReaderAt) (latest []byte) {
-	// The second meta page follows the first at the page size of the machine that created the file.
-	for _, offset := range []int64{0, 4 << 10, 16 << 10, 64 << 10} {
-		meta, checksum := make([]byte, boltMetaBytes), fnv.New64a()
-		_, _ = file.ReadAt(meta, offset+boltPageHeaderBytes) // A failure shows in the checksum.
-		checksum.Write(meta[:56])
-		isValid := binary.LittleEndian.Uint32(meta) == boltMagic &&
-			binary.LittleEndian.Uint64(meta[56:]) == checksum.Sum64() &&
-			(offset == 0 || offset == int64(binary.LittleEndian.Uint32(meta[8:])))
-		if isValid &&
-			(latest == nil || binary.LittleEndian.Uint64(meta[48:]) > binary.LittleEndian.Uint64(latest[48:])) {
-			latest = meta
+// readBoltMetaAt returns the meta page at offset, or nil if there is no valid one.
+func readBoltMetaAt(file io.ReaderAt, offset int64) []byte {
+	meta, checksum := make([]byte, boltMetaBytes), fnv.New64a()
+	_, _ = file.ReadAt(meta, offset+boltPageHeaderBytes) // A failure shows in the checksum.
+	checksum.Write(meta[:56])
+	isValid := binary.LittleEndian.Uint32(meta) == boltMagic &&
+		binary.LittleEndian.Uint64(meta[56:]) == checksum.Sum64() &&
+		(offset == 0 || offset == int64(binary.LittleEndian.Uint32(meta[8:])))
+	if !isValid {
+		return nil
+	}
+	return meta
+}
+
+// findSecondBoltMeta searches a file whose first meta page is damaged. The second follows it at the page size of the
+// machine that created the file, after nothing but zeros. In a file of format version 2, those offsets can hold the
+// bytes of a payer, but only after the B-tree's own.
+func findSecondBoltMeta(file io.ReaderAt) []byte {
+	const paddingStart = boltPageHeaderBytes + boltMetaBytes
+	if meta := readBoltMetaAt(file, 4<<10); meta != nil {
+		return meta
+	}
+	for _, offset := range []int64{16 << 10, 64 << 10} {
+		padding := make([]byte, offset-paddingStart)
+		if _, err := file.ReadAt(padding, paddingStart); err != nil || slices.Max(padding) != 0 {
+			return nil
+		}
+		if meta := readBoltMetaAt(file, offset); meta != nil {
+			return meta
 		}
 	}
-	return latest
+	return nil
+}
+
+// readBoltMeta returns the valid meta page with the latest transaction, or nil.
+func readBoltMeta(file io.ReaderAt) []byte {
+	first := readBoltMetaAt(file, 0)
+	if first == nil {
+		return findSecondBoltMeta(file)
+	}
+	second := readBoltMetaAt(file, int64(binary.LittleEndian.Uint32(first[8:])))
+	if second != nil && binary.LittleEndian.Uint64(second[48:]) > binary.LittleEndian.Uint64(first[48:]) {
+		return second
+	}
+	return first
 }
 
 func isVersion1(file *os.File) bool { return readBoltMeta(file) != nil }
