@@ -1,29 +1,38 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/btree"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
-// maxReceiptFileBytes exceeds a receipt with a long history of epoch changes.
-const maxReceiptFileBytes = 256 << 20
+const (
+	// maxReceiptFileBytes exceeds a receipt with a long history of epoch changes.
+	maxReceiptFileBytes = 256 << 20
+	// receiptLockTimeout bounds the wait for another command, which holds the lock for one read and one write.
+	receiptLockTimeout = 30 * time.Second
+)
 
-// receiptFile is the target of --receipt. It is opened before anything is sent, so that a bad path cannot
-// fail a command whose payment has settled. Its methods accept nil, which means that there is no file.
+// receiptFile is the target of --receipt. It is checked before anything is sent, so that a bad path cannot
+// fail a command whose payment has settled. Other commands may use the file meanwhile, so each step locks it and
+// reads it again. Its methods accept nil, which means that there is no file.
 type receiptFile struct {
-	file      *os.File
-	verifier  *client.Verifier
-	existing  *client.Receipt
-	isRegular bool
-	isUnused  bool // Created by this command and still empty.
+	path     string
+	key      client.LookupKey
+	verifier *client.Verifier
+	// stream is open if path names a pipe or a device.
+	stream    *os.File
+	isCreated bool
 }
 
 // openReceiptFile refuses a file that holds anything but a receipt for key.
@@ -32,34 +41,55 @@ func (s *clientSession) openReceiptFile(path string, key client.LookupKey) (*rec
 		return nil, nil
 	}
 	information, err := os.Stat(path)
-	f := &receiptFile{verifier: s.verifier, isUnused: errors.Is(err, fs.ErrNotExist)}
-	f.isRegular = f.isUnused || err == nil && information.Mode().IsRegular()
-	if f.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o644); err != nil {
+	f := &receiptFile{path: path, key: key, verifier: s.verifier, isCreated: errors.Is(err, fs.ErrNotExist)}
+	isRegular := f.isCreated || err == nil && information.Mode().IsRegular()
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o644)
+	if err != nil {
 		return nil, fmt.Errorf("--receipt: %w", err)
 	}
-	if f.isRegular && !f.isUnused && information.Size() > 0 {
-		if err := f.readExisting(key); err != nil {
-			f.close()
-			return nil, fmt.Errorf("--receipt would replace %s, %w; choose another file", path, err)
-		}
+	if !isRegular {
+		f.stream = file
+		return f, nil
+	}
+	if err := errors.Join(file.Close(), f.runLocked(func(*os.File, *client.Receipt) error { return nil })); err != nil {
+		f.close()
+		return nil, err
 	}
 	return f, nil
 }
 
-func (f *receiptFile) readExisting(key client.LookupKey) error {
-	data, err := io.ReadAll(io.NewSectionReader(f.file, 0, maxReceiptFileBytes))
+// runLocked calls action with the locked file and its receipt, which is nil if the file is empty.
+func (f *receiptFile) runLocked(action func(file *os.File, existing *client.Receipt) error) error {
+	ctx, cancel := context.WithTimeout(context.Background(), receiptLockTimeout)
+	defer cancel()
+	file, err := btree.LockFile(ctx, f.path, func() {})
 	if err != nil {
-		return fmt.Errorf("which cannot be read: %w", err)
+		return fmt.Errorf("--receipt %s: %w", f.path, err)
+	}
+	defer file.Close()
+	existing, err := f.readExisting(file)
+	if err != nil {
+		return fmt.Errorf("--receipt would replace %s, %w; choose another file", f.path, err)
+	}
+	return action(file, existing)
+}
+
+func (f *receiptFile) readExisting(file *os.File) (*client.Receipt, error) {
+	data, err := io.ReadAll(io.NewSectionReader(file, 0, maxReceiptFileBytes))
+	if err != nil {
+		return nil, fmt.Errorf("which cannot be read: %w", err)
+	}
+	if len(data) == 0 {
+		return nil, nil
 	}
 	existing, err := f.verifier.ImportReceipt(data)
 	if err != nil {
-		return errors.New("which is not a receipt of this chain")
+		return nil, errors.New("which is not a receipt of this chain")
 	}
-	if existing.Signer != key.Signer || existing.Operation.ID != key.ID {
-		return fmt.Errorf("the receipt of operation %q of %s", existing.Operation.ID, existing.Signer)
+	if existing.Signer != f.key.Signer || existing.Operation.ID != f.key.ID {
+		return nil, fmt.Errorf("the receipt of operation %q of %s", existing.Operation.ID, existing.Signer)
 	}
-	f.existing = existing
-	return nil
+	return existing, nil
 }
 
 // rankReceipt orders the receipts of one ID by how much they prove about the operation that consumed it.
@@ -80,46 +110,55 @@ func (f *receiptFile) saveReceipt(receipt *client.Receipt) error {
 	if f == nil {
 		return nil
 	}
-	if f.existing != nil {
-		if rankReceipt(f.existing) > 0 && f.existing.GetPosition() != receipt.GetPosition() {
-			return fmt.Errorf("%s holds the receipt of an earlier use of this ID; choose another file", f.file.Name())
-		}
-		if rankReceipt(receipt) <= rankReceipt(f.existing) {
+	data, err := f.verifier.ExportReceipt(receipt)
+	if err != nil {
+		return err
+	}
+	if f.stream != nil { // It cannot be synced.
+		_, err := f.stream.Write(data)
+		return errors.Join(err, f.stream.Close())
+	}
+	return f.runLocked(func(file *os.File, existing *client.Receipt) error {
+		switch {
+		case existing == nil:
+		case rankReceipt(existing) > 0 && existing.GetPosition() != receipt.GetPosition():
+			return fmt.Errorf("%s holds the receipt of an earlier use of this ID; choose another file", f.path)
+		case rankReceipt(receipt) <= rankReceipt(existing):
 			return nil
 		}
-	}
-	data, err := f.verifier.ExportReceipt(receipt)
-	if err == nil {
-		err = f.writeDurably(data)
-	}
-	f.isUnused = f.isUnused && err != nil
-	return err
+		return writeDurably(file, data)
+	})
 }
 
-// writeDurably leaves an existing receipt intact if it fails. A pipe or a device cannot be synced.
-func (f *receiptFile) writeDurably(data []byte) error {
-	if !f.isRegular {
-		_, err := f.file.Write(data)
-		return errors.Join(err, f.file.Close())
-	}
-	information, statErr := f.file.Stat()
-	path, err := filepath.EvalSymlinks(f.file.Name())
+// writeDurably leaves the file as it was if it fails.
+func writeDurably(file *os.File, data []byte) error {
+	information, statErr := file.Stat()
+	path, err := filepath.EvalSymlinks(file.Name())
 	if err := errors.Join(statErr, err); err != nil {
 		return err
 	}
-	if f.existing != nil {
+	if information.Size() > 0 {
 		return disk.ReplaceSystemFile(path, data, information.Mode().Perm())
 	}
-	_, err = f.file.Write(data)
-	return errors.Join(err, f.file.Sync(), f.file.Close(), disk.SyncParentDirectory(path))
+	if _, err := file.Write(data); err != nil {
+		return errors.Join(err, file.Truncate(0))
+	}
+	return errors.Join(file.Sync(), disk.SyncParentDirectory(path))
 }
 
-// close removes a file that received no receipt. saveReceipt has reported any error that matters.
+// close removes a file that the command has created, unless any command has written to it. saveReceipt has reported any
+// error that matters.
 func (f *receiptFile) close() {
-	if f != nil {
-		_ = f.file.Close()
-		if f.isUnused {
-			_ = os.Remove(f.file.Name())
-		}
+	switch {
+	case f == nil:
+	case f.stream != nil:
+		_ = f.stream.Close()
+	case f.isCreated:
+		_ = f.runLocked(func(_ *os.File, existing *client.Receipt) error {
+			if existing != nil {
+				return nil
+			}
+			return os.Remove(f.path)
+		})
 	}
 }

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/server/api/apitest"
+)
+
+func TestOverlappingCommandsKeepThePaymentsReceipt(t *testing.T) {
+	network := apitest.Start(t, apitest.Options{})
+	transfer := apitest.NewTransfer(0, 1)
+	cancel := client.Operation{Kind: client.KindCancel, ID: transfer.ID, CreatedAtMs: transfer.CreatedAtMs}
+	block := network.CommitBlock(network.SignBatch(0, transfer, cancel))
+	session := &clientSession{verifier: network.GetClientConfig(0).Verifier}
+	key := client.LookupKey{Signer: "firm-000", ID: transfer.ID}
+
+	for name, saveReceipts := range map[string]func(first, second *receiptFile){
+		"the creator times out last": func(first, second *receiptFile) {
+			require.NoError(t, second.saveReceipt(block.BuildReceipt(0)))
+		},
+		"the creator times out first": func(first, second *receiptFile) {
+			first.close()
+			require.NoError(t, second.saveReceipt(block.BuildReceipt(0)))
+		},
+		"a late cancel saves last": func(first, second *receiptFile) {
+			require.NoError(t, first.saveReceipt(block.BuildReceipt(0)))
+			require.NoError(t, second.saveReceipt(block.BuildReceipt(1)))
+		},
+	} {
+		path := filepath.Join(t.TempDir(), "receipt.json")
+		first, err := session.openReceiptFile(path, key)
+		require.NoError(t, err)
+		second, err := session.openReceiptFile(path, key)
+		require.NoError(t, err)
+		saveReceipts(first, second)
+		second.close()
+		first.close()
+		data, err := os.ReadFile(path)
+		require.NoError(t, err, name)
+		saved, err := session.verifier.ImportReceipt(data)
+		require.NoError(t, err, name)
+		require.Equal(t, client.KindTransfer, saved.Operation.Kind, name)
+	}
+}
