@@ -38,6 +38,22 @@ type Element struct {
 	Children []Element `json:"children,omitempty"`
 }
 
+// Clone returns a deep copy. d may be nil.
+func (d *Details) Clone() *Details {
+	if d == nil {
+		return nil
+	}
+	return &Details{Memo: d.Memo, Elements: cloneElements(d.Elements)}
+}
+
+func cloneElements(elements []Element) []Element {
+	elements = slices.Clone(elements)
+	for index := range elements {
+		elements[index].Children = cloneElements(elements[index].Children)
+	}
+	return elements
+}
+
 // FindElement returns the first element at path, such as "Dbtr/PstlAdr", or nil. d may be nil.
 func (d *Details) FindElement(path string) *Element {
 	if d == nil {

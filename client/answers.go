@@ -13,12 +13,19 @@ import (
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
+// epochStartTimeout bounds fetchEpochStarts, which delays a verified answer.
+const epochStartTimeout = time.Second
+
 // answerChecker verifies the commits and blocks in validators' answers, and owns the client's verified height. It
 // asks the same validator for the epochs that the verifier lacks.
 type answerChecker struct {
 	verifier *Verifier
 	timeout  time.Duration // Of each such request.
 	height   atomic.Uint64
+	// hasCacheFile means that an offline verifier may rely on what the client has verified. fetchEpochStarts has then
+	// tried the epochs that start up to triedStartHeight.
+	hasCacheFile     bool
+	triedStartHeight atomic.Uint64
 }
 
 func (a *answerChecker) advanceHeight(height uint64) {
@@ -55,8 +62,31 @@ func (a *answerChecker) acceptCommit(ctx context.Context, e *endpoint, commit Co
 	}
 	if err == nil {
 		a.advanceHeight(commit.Header.Height)
+		a.fetchEpochStarts(ctx, e, commit.Header.Height)
 	}
 	return err
+}
+
+// fetchEpochStarts verifies the first block of each epoch up to height, whose time is the end of the epoch before. An
+// offline verifier cannot ask for it later. After a failure, as for a pruned block, a later block is the bound until
+// the next process tries again.
+func (a *answerChecker) fetchEpochStarts(ctx context.Context, e *endpoint, height uint64) {
+	if !a.hasCacheFile {
+		return
+	}
+	triedHeight := a.triedStartHeight.Load()
+	startHeights := a.verifier.listUntimedStarts(triedHeight, height)
+	if len(startHeights) == 0 || !a.triedStartHeight.CompareAndSwap(triedHeight, startHeights[0]) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, epochStartTimeout)
+	defer cancel()
+	for _, startHeight := range startHeights {
+		query := blockQuery{height: startHeight, isHeaderOnly: true}
+		if _, err := fetchBlock(ctx, e, query, a.acceptEpochStart); err != nil {
+			return
+		}
+	}
 }
 
 // acceptEpochStart verifies a commit of a known epoch. Unlike acceptBlockCommit it makes no further call, which a

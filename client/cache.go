@@ -18,6 +18,7 @@ import (
 type cacheContents struct {
 	EpochChanges [][]byte        `json:"epoch_changes"`
 	Commit       []byte          `json:"commit"`
+	FirstCommits [][]byte        `json:"first_commits"`
 	Addresses    []cachedAddress `json:"addresses"`
 }
 
@@ -26,7 +27,7 @@ type cachedAddress struct {
 	RoundTripUs int64  `json:"round_trip_us"`
 }
 
-// LoadCache adds the epochs and the latest commit of a client's Config.CacheFile, so that v refuses what the keys of
+// LoadCache adds the epochs and the commits of a client's Config.CacheFile, so that v refuses what the keys of
 // those epochs have signed since they ended. It skips whatever is missing, damaged or of another chain.
 func (v *Verifier) LoadCache(path string) { v.loadCache(path) }
 
@@ -35,8 +36,10 @@ func (v *Verifier) loadCache(path string) (contents cacheContents) {
 	if err != nil || json.Unmarshal(data, &contents) != nil || v.addEncodedChanges(contents.EpochChanges) != nil {
 		return cacheContents{}
 	}
-	if commit, err := codec.Decode(contents.Commit, chain.ReadCommit); err == nil {
-		_ = v.VerifyCommit(commit) // An invalid one is not recorded.
+	for _, encoded := range append(contents.FirstCommits, contents.Commit) {
+		if commit, err := codec.Decode(encoded, chain.ReadCommit); err == nil {
+			_ = v.VerifyCommit(commit) // An invalid one is not recorded.
+		}
 	}
 	return contents
 }
@@ -79,6 +82,10 @@ func (f *cacheFile) save() {
 	contents.EpochChanges = nil
 	for _, change := range config.Verifier.ListEpochChanges(math.MaxUint64) {
 		contents.EpochChanges = append(contents.EpochChanges, codec.Encode(change))
+	}
+	contents.FirstCommits = nil
+	for _, commit := range config.Verifier.listFirstCommits() {
+		contents.FirstCommits = append(contents.FirstCommits, codec.Encode(commit))
 	}
 	if commit := config.Verifier.getLatestCommit(); commit.Header != nil {
 		contents.Commit = codec.Encode(commit)

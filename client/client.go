@@ -124,6 +124,7 @@ func New(config Config) (*Client, error) {
 	c := &Client{config: config}
 	c.resolver = receiptResolver{c, semaphore.NewWeighted(maxResolverLookups)}
 	c.answers.verifier, c.answers.timeout = config.Verifier, config.Timeout
+	c.answers.hasCacheFile = config.CacheFile != ""
 	c.freshness.turn = make(chan struct{}, 1)
 	var err error
 	if c.key, err = newPaymentKey(config); err != nil {

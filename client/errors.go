@@ -18,7 +18,7 @@ import (
 var (
 	// ErrQueueFull means that Config.MaxPending operations have no result yet. Nothing was sent.
 	ErrQueueFull = errors.New("the client has MaxPending operations without a result; retry later")
-	// ErrClosed means that Close was called.
+	// ErrClosed means that Close was called before the call. Nothing was sent.
 	ErrClosed = errors.New("the client is closed")
 	// ErrStale means that no validator has shown a block younger than Config.MaxBlockAge, so that the present
 	// state is unknown. Receipts and blocks of a given height can still be read.
@@ -67,7 +67,21 @@ var refusedCopyAdvice = map[Reason]string{
 		"compare it with the later blocks, as a repeat of the command does",
 }
 
-func (e *PendingError) Unwrap() error { return e.Cause }
+// Unwrap hides a Cause that by itself means that nothing was sent, so that errors.Is never says so of this operation.
+func (e *PendingError) Unwrap() error {
+	_, isSigningError := errors.AsType[signingError](e.Cause)
+	if isSigningError || errors.Is(e.Cause, ErrClosed) || errors.Is(e.Cause, ErrQueueFull) {
+		return nil
+	}
+	return e.Cause
+}
+
+// signingError is a failure of Config.KeySigner.
+type signingError struct{ cause error }
+
+func (e signingError) Error() string { return "KeySigner could not sign the batch: " + e.cause.Error() }
+
+func (e signingError) Unwrap() error { return e.cause }
 
 // RefusalError is a validator's statement that it did not act on a request. Unlike a receipt it is
 // not a proof.

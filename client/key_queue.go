@@ -40,6 +40,7 @@ func (c *Client) encryptAndEnqueue(operation Operation, onResult resultCallback)
 			queue = &c.unknownRecipientQueue
 		}
 	}
+	operation.Details = operation.Details.Clone() // The caller may change its own before they are encrypted.
 	return queue.enqueue(queuedOperation{operation, onResult, now})
 }
 

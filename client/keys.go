@@ -72,7 +72,7 @@ func (k *paymentKey) signBatch(chainID Hash, signer string, deadlineMs int64, op
 	var attempt externalkey.Attempt
 	batch, err := chain.SignBatch(chainID, signer, attempt.Wrap(k.signer), deadlineMs, operations)
 	if attempt.Err != nil {
-		return nil, fmt.Errorf("KeySigner could not sign the batch: %w", attempt.Err)
+		return nil, signingError{attempt.Err}
 	}
 	return batch, err
 }

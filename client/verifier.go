@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -28,6 +29,9 @@ type Verifier struct {
 	changes []EpochChange
 	// timedStartHeight is the highest StartHeight of an epoch whose first block is verified.
 	timedStartHeight uint64
+	// firstCommits holds the lowest verified commit of each epoch but that of genesis, by StartHeight. Its time bounds
+	// what the keys of the earlier epochs can claim.
+	firstCommits map[uint64]Commit
 	// latest is the highest verified commit.
 	latest Commit
 }
@@ -47,6 +51,7 @@ func NewVerifier(genesis *Genesis) (*Verifier, error) {
 // NewCheckpointVerifier returns a Verifier that trusts epoch, and so verifies no earlier block.
 func NewCheckpointVerifier(chainID Hash, epoch *Epoch) *Verifier {
 	v := &Verifier{chainID: chainID, history: chain.NewEpochHistory(chainID, epoch)}
+	v.firstCommits = map[uint64]Commit{}
 	v.firstRetentionMs = epoch.Parameters.IDRetentionMs
 	v.precommits = signaturecache.New(&v.signatures)
 	return v
@@ -109,6 +114,10 @@ func (v *Verifier) VerifyCommit(commit Commit) error {
 	if commit.Header.Height == epoch.StartHeight {
 		v.timedStartHeight = max(v.timedStartHeight, epoch.StartHeight)
 	}
+	first, hasFirst := v.firstCommits[epoch.StartHeight]
+	if epoch.StartHeight > 1 && (!hasFirst || commit.Header.Height < first.Header.Height) {
+		v.firstCommits[epoch.StartHeight] = commit
+	}
 	if v.latest.Header == nil || commit.Header.Height > v.latest.Header.Height {
 		v.latest = commit
 	}
@@ -128,6 +137,33 @@ func (v *Verifier) findUntimedStart(height uint64) uint64 {
 		return 0
 	}
 	return startHeight
+}
+
+// listFirstCommits returns the values of firstCommits in order of height.
+func (v *Verifier) listFirstCommits() (commits []Commit) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for _, startHeight := range slices.Sorted(maps.Keys(v.firstCommits)) {
+		commits = append(commits, v.firstCommits[startHeight])
+	}
+	return commits
+}
+
+// listUntimedStarts returns the first heights of the epochs that start after afterHeight and not after lastHeight, if
+// their blocks are not verified. The highest comes first.
+func (v *Verifier) listUntimedStarts(afterHeight, lastHeight uint64) (heights []uint64) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for _, change := range slices.Backward(v.changes) {
+		height := change.Epoch.StartHeight
+		if height <= afterHeight {
+			break
+		}
+		if first, exists := v.firstCommits[height]; height <= lastHeight && (!exists || first.Header.Height > height) {
+			heights = append(heights, height)
+		}
+	}
+	return heights
 }
 
 func (v *Verifier) getLatestCommit() Commit {

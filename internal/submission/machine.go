@@ -209,7 +209,8 @@ func (m *Machine[Token]) sendSubmissions(now time.Time, sendAlarm *alarm) {
 			return
 		}
 		if err := m.signIfNeeded(now, next); err != nil {
-			m.finishSubmission(next, Completion[Token]{Cause: err, IsPending: next.sendCount > next.refusalCount})
+			// A refusal is no proof: a faulty validator can refuse a batch and still forward it.
+			m.finishSubmission(next, Completion[Token]{Cause: err, IsPending: next.sendCount > 0})
 		} else {
 			m.sendSubmission(now, next, m.selector.getSession(now, m.selector.current))
 		}
