@@ -75,6 +75,12 @@ type Protocol struct {
 	SeparatesGroupIDs bool
 	// BoundsPreconditions refuses a precondition whose height is below a forgotten ID, and checks both aliases.
 	BoundsPreconditions bool
+	// ReservesOwnChanges keeps a payment key from spending or blocking what its member needs to revoke it.
+	ReservesOwnChanges bool
+	// RecordsRejectedChanges makes the rejection of a change with all its signatures final.
+	RecordsRejectedChanges bool
+	// HasNetworkLimits bounds what all members together add to the disk and the memory.
+	HasNetworkLimits bool
 }
 
 var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
@@ -94,9 +100,12 @@ var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
 			HasPaymentRecords: isV3, FreezesHolds: isV3, HasFinalGroups: isV3, HasKeyControls: isV3,
 			HasQuotaRelief: isV3, HasPreconditions: isV3, HasPaddedDetails: isV3,
 
-			ChecksKeyPerOperation: isV4,
-			SeparatesGroupIDs:     isV4,
-			BoundsPreconditions:   isV4,
+			ChecksKeyPerOperation:  isV4,
+			SeparatesGroupIDs:      isV4,
+			BoundsPreconditions:    isV4,
+			ReservesOwnChanges:     isV4,
+			RecordsRejectedChanges: isV4,
+			HasNetworkLimits:       isV4,
 		}
 	}
 	return table

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -44,8 +45,8 @@ func (l *Ledger) CheckBatch(batch *chain.Batch) error {
 }
 
 // CheckPending reports why batch may not join its signer's pending batches, which cost pending:
-// ErrRequiresLaterProtocol or a *quota.ExceededError. A backlog that the quotas will not pay for soon would
-// only fill every validator's mempool.
+// ErrRequiresLaterProtocol, ErrUnacceptableBatch or a *quota.ExceededError. A backlog that the quotas will not pay for
+// soon would only fill every validator's mempool.
 func (l *Ledger) CheckPending(batch *chain.Batch, pending quota.Cost) error {
 	committed := l.getContents()
 	protocol := committed.state.getProtocol()
@@ -53,27 +54,57 @@ func (l *Ledger) CheckPending(batch *chain.Batch, pending quota.Cost) error {
 		return err
 	}
 	rules := committed.state.registry.governance
+	if err := cmp.Or(checkAcceptable(batch, rules), committed.checkGroupIDs(batch)); err != nil {
+		return err
+	}
 	cost := committed.state.computeLeastCost(batch)
+	usage := committed.state.usage
+	if canPay, isReserved := canPayChanges(l, committed.state, batch, pending, usage.GetTimeMs()); !canPay {
+		return &quota.ExceededError{Member: batch.Signer, Quota: quota.Governance.String()}
+	} else if isReserved {
+		// Other changes that several validators have accepted at once may exceed what they can take from the bucket.
+		pending[quota.Governance] /= 2
+	}
 	if pending.ConvertToReplay()[quota.Replay] > pendingReplayBytes {
-		// Execute reports a failed read.
-		records, _ := committed.indexes[selectBatchLog(batch)].FindAll([]idindex.Key{getBatchKey(batch)}, 0)
-		if len(records) > 0 || prepared.GetLatestCreationMs(batch) < committed.state.horizonMs {
+		if committed.isCharged(batch) || prepared.GetLatestCreationMs(batch) < committed.state.horizonMs {
 			return &quota.ExceededError{Member: batch.Signer, Quota: quota.Replay.String()}
 		}
 	}
-	return committed.state.usage.CheckPending(rules, batch.Signer, cost, pending)
+	return usage.CheckPending(rules, batch.Signer, cost, pending)
+}
+
+// isCharged reports whether a committed block has charged the signer of batch for it. Execute reports a failed read.
+func (c contents) isCharged(batch *chain.Batch) bool {
+	records, _ := c.indexes[selectBatchLog(batch)].FindAll([]idindex.Key{getBatchKey(batch)}, 0)
+	return len(records) > 0
 }
 
 // BuildQuotaTest returns a function that reports whether a batch's signer can pay for it in a block with timeMs on top
 // of parent, or of the committed state if parent is nil. It is cheaper than a Selection, and decides nothing in
-// consensus.
+// consensus. It is false for a batch that the proposer pays for, unless every proposer can.
 func (l *Ledger) BuildQuotaTest(parent *Execution, timeMs int64) func(*chain.Batch) bool {
 	base := l.state
 	if parent != nil {
 		base = parent.state
 	}
+	rules := base.registry.governance
+	isReplayScarce := base.usage.IsReplayScarce(rules)
 	return func(batch *chain.Batch) bool {
-		return base.usage.CanPay(base.registry.governance, batch.Signer, base.computeLeastCost(batch), timeMs)
+		cost := base.computeLeastCost(batch)
+		switch {
+		case !rules.Protocol.HasQuotas:
+			return true
+		case checkAcceptable(batch, rules) != nil:
+			return false
+		case isObsolete(batch, rules, timeMs, base.horizonMs):
+			return !isReplayScarce && cost.ConvertToReplay()[quota.Replay] <= maxOverdraftCost
+		case isReplayScarce && l.isCharged(batch),
+			rules.Protocol.HasNetworkLimits && cost[quota.Volume] > 0 &&
+				!base.usage.HasNetworkVolume(rules, batch.Signer, timeMs):
+			return false
+		}
+		canPay, _ := canPayChanges(l, base, batch, quota.Cost{}, timeMs)
+		return canPay && base.usage.CanPay(rules, batch.Signer, cost, timeMs)
 	}
 }
 
@@ -91,7 +122,8 @@ func (l *Ledger) ListQuotaStatuses() []quota.Status {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
 	rules := l.state.registry.governance
-	statuses := l.state.usage.ListStatuses(rules)
+	statuses := slices.DeleteFunc(l.state.usage.ListStatuses(rules),
+		func(status quota.Status) bool { return quota.IsShare(status.Member) })
 	for name := range rules.IterateMembers() {
 		if count := l.names.firmCounts[name]; count != nil && rules.Protocol.HasQuotas {
 			fraction := float64(*count) / float64(rules.GetQuotas(name)[quota.Accounts])

@@ -116,6 +116,7 @@ func (l *Ledger) Execute(parent *Execution, input Input) (*Execution, error) {
 		run.forgottenHeight = updateForgottenHeight(&run.records, base, run.state)
 	}
 	run.lists = paymentLists{records: &run.records, grownPrefixes: map[string]bool{}}
+	run.payerHoldLimit, run.lists.maxRecords = selectPayerLimits(base, run.state, l.options.SharedRecordLimit)
 	if run.protocol.HasPaymentRecords && !base.getProtocol().HasPaymentRecords {
 		run.lists.countUnlistedHolds()
 	}
@@ -134,6 +135,7 @@ func (l *Ledger) Execute(parent *Execution, input Input) (*Execution, error) {
 // goroutine, while no other uses batch.
 func (l *Ledger) PrepareBatch(batch *chain.Batch) {
 	prepared.PrepareBatch(batch)
+	prepared.StoreOwnChange(batch, l.options.Verifier)
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
 	prepared.StoreTransfers(batch, transferResolver{l.names, l.state.registry})
@@ -195,6 +197,8 @@ type blockRun struct {
 	records     recordWriter
 	lists       paymentLists
 	dailyTotals dailyTotals
+	// payerHoldLimit bounds the open holds of each payer.
+	payerHoldLimit int64
 	// oldHoldIDs holds at least the IDs of the committed open holds that idLog has forgotten.
 	oldHoldIDs map[idindex.Key]struct{}
 	// hasDroppedAncestorIDs means that idLog has forgotten records of uncommitted blocks, after a long halt.

@@ -59,7 +59,8 @@ func (r *blockRun) isAtHoldLimit(hold *chain.Operation) bool {
 		return payerCount >= maxOpenHoldsV2
 	}
 	payeeCount := r.records.getInteger(getPayeeCountKey(hold.Debit, hold.Credit))
-	return payeeCount >= MaxPayeeHolds || payerCount >= sharedHoldLimit && payeeCount >= reservedPayeeHolds
+	return payerCount >= r.payerHoldLimit || payeeCount >= MaxPayeeHolds ||
+		payerCount >= sharedHoldLimit && payeeCount >= reservedPayeeHolds
 }
 
 func (r *blockRun) applyHold(signer string, hold *chain.Operation) chain.Reason {

@@ -46,10 +46,11 @@ type Options struct {
 	// Salt replaces recordlog.GenerateSalt, for reproducible run files of the ID index.
 	Salt uint64
 
-	// SegmentRecords and SharedAccountLimit replace consensus constants, so that tests reach them.
+	// SegmentRecords and the shared limits replace consensus constants, so that tests reach them.
 	// They must be equal on all validators.
 	SegmentRecords     int
 	SharedAccountLimit int
+	SharedRecordLimit  int
 }
 
 func (o *Options) applyDefaults() {
@@ -67,6 +68,7 @@ func (o *Options) applyDefaults() {
 	o.CheckpointBlocks = cmp.Or(o.CheckpointBlocks, defaultCheckpointBlocks)
 	o.SegmentRecords = cmp.Or(o.SegmentRecords, defaultSegmentRecords)
 	o.SharedAccountLimit = cmp.Or(o.SharedAccountLimit, SharedAccountLimit)
+	o.SharedRecordLimit = cmp.Or(o.SharedRecordLimit, sharedRecordLimit)
 }
 
 // contents is everything that loading a checkpoint or installing a snapshot replaces.
@@ -90,7 +92,8 @@ type Ledger struct {
 	mutex sync.RWMutex
 	contents
 	recordReader
-	buffers operationBuffers
+	buffers      operationBuffers
+	replayShares replayShares
 
 	schedule        checkpointSchedule
 	isCheckpointing atomic.Bool
@@ -107,7 +110,7 @@ func Open(fs disk.FS, genesis *chain.Genesis, chainID chain.Hash, options Option
 	options.applyDefaults()
 	l := &Ledger{
 		files:   stateFiles{fs: fs, chainID: chainID, logger: options.Logger, salt: options.Salt},
-		chainID: chainID, options: options,
+		chainID: chainID, options: options, replayShares: replayShares{},
 	}
 	l.recordReader = recordReader{l.getContents}
 	for _, directory := range append([]string{partDirectory}, runDirectories[:]...) {

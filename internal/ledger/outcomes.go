@@ -41,7 +41,8 @@ func (r *blockRun) executeOnce(
 		return chain.Result{Outcome: record.Outcome, Reason: record.Reason, Original: record.Position}
 	case isConsumed:
 		return chain.Result{Outcome: chain.OutcomeConflict, Original: record.Position}
-	case operation.Kind == chain.KindGovern && r.rejectedChangeBytes[signer] >= maxRejectedChangeBytes:
+	case operation.Kind == chain.KindGovern && r.rejectedChangeBytes[signer] >= maxRejectedChangeBytes &&
+		(!r.protocol.ReservesOwnChanges || !isOwnChange(r.ledger, batch, r.rules, r.timeMs)):
 		return chain.Result{Outcome: chain.OutcomeRefused, Reason: chain.ReasonChangeLimit}
 	}
 	record = idindex.Record{

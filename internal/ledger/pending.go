@@ -17,7 +17,8 @@ func (l *Ledger) BuildPayabilityTest(periodMs int64) func(*chain.Batch) bool {
 			return true
 		}
 		pending := pendingCosts[batch.Signer]
-		if isObsolete(batch, rules, 0, committed.horizonMs) ||
+		canPay, _ := canPayChanges(l, committed, batch, pending, committed.usage.GetTimeMs()+periodMs)
+		if !canPay || checkAcceptable(batch, rules) != nil || isObsolete(batch, rules, 0, committed.horizonMs) ||
 			committed.usage.CheckPayable(rules, batch.Signer, committed.computeLeastCost(batch), pending, periodMs) != nil {
 			return false
 		}

@@ -281,3 +281,23 @@ func TestLedgerRefusesOnlyBatchesInWhichNothingCanExecute(t *testing.T) {
 	h.commitUntil(h.voteForProtocolV2())
 	require.NoError(t, h.CheckPending(private, quota.Cost{}))
 }
+
+func TestOneSignerCannotEmptyAProposersReplayBucket(t *testing.T) {
+	h := newSmallHarness(t, Options{})
+	h.setQuota("", "replay_burst", 4*400_000)
+	h.setQuota("", "replay_per_second", 4*1000)
+	signOldTransfers := func(signer string, count int) *chain.Batch {
+		return h.signBatch(signer, count, func(index int) chain.Operation {
+			transfer := h.buildTransfer(fmt.Sprint(index), 1)
+			transfer.CreatedAtMs -= 8 * dayMs
+			return transfer
+		})
+	}
+	for _, count := range []int{1000, 100, 1} {
+		for len(h.proposeBlock(signOldTransfers(firmA, count))) > 0 {
+			require.Less(t, h.getUsedFraction(firmB, quota.Replay), 0.7)
+		}
+	}
+	require.False(t, h.BuildQuotaTest(nil, h.timeMs)(signOldTransfers(firmA, 1)), "it would make empty blocks due")
+	require.Len(t, h.proposeBlock(signOldTransfers(firmC, 1)), 1)
+}

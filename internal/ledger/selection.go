@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -64,8 +65,23 @@ func (l *Ledger) newSelection(next *state, branch []*Execution, input Input, ope
 	return s
 }
 
-// Add appends batch to the block, or changes nothing and returns why it is not allowed.
-func (s *Selection) Add(batch *chain.Batch) error { return s.addBatch(batch, true) }
+// Add appends batch to the block, or changes nothing and returns why it is invalid or an honest proposer leaves it out.
+func (s *Selection) Add(batch *chain.Batch) error {
+	rules := s.state.registry.governance
+	charge, err := s.computeCharge(batch)
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(s.checkCharge(batch, charge), checkAcceptable(batch, rules), s.checkReserve(batch, charge)); err != nil {
+		return err
+	}
+	if cost := charge.cost[quota.Replay]; cost > 0 &&
+		!s.ledger.replayShares.tryCharge(s.meter, charge.payer, batch.Signer, cost, rules.CountMembers(), s.input.TimeMs) {
+		return &quota.ExceededError{Member: batch.Signer, Quota: quota.Replay.String()}
+	}
+	s.applyCharge(batch, charge)
+	return nil
+}
 
 // addInput adds the batches of the block. It looks them up together, so that the cache misses overlap.
 func (s *Selection) addInput() (err error) {
@@ -75,9 +91,14 @@ func (s *Selection) addInput() (err error) {
 		}
 	}
 	for _, batch := range s.input.Batches {
-		if err := s.addBatch(batch, s.input.IsProposal); err != nil {
+		charge, err := s.computeCharge(batch)
+		if err == nil && s.input.IsProposal {
+			err = s.checkCharge(batch, charge)
+		}
+		if err != nil {
 			return err
 		}
+		s.applyCharge(batch, charge)
 	}
 	return nil
 }
@@ -108,15 +129,18 @@ func (s *Selection) lookUpBatches(batches []*chain.Batch) (isCommitted []bool, e
 	return isCommitted, nil
 }
 
-func (s *Selection) addBatch(batch *chain.Batch, isChecked bool) error {
-	charge, err := s.computeCharge(batch)
-	if err == nil && isChecked {
-		err = s.checkCharge(batch, charge)
-	}
-	if err != nil || s.meter == nil {
-		return err
+func (s *Selection) applyCharge(batch *chain.Batch, charge batchCharge) {
+	if s.meter == nil {
+		return
 	}
 	s.meter.Charge(charge.payer, charge.cost, charge.operationCount)
+	if s.state.getProtocol().HasNetworkLimits && charge.cost[quota.Volume] > 0 {
+		recordCount := prepared.CountRecords(batch)
+		if selectBatchLog(batch) == idLog {
+			recordCount++
+		}
+		s.meter.ChargeNetwork(charge.payer, charge.cost, recordCount)
+	}
 	if charge.cost[quota.Replay] > 0 {
 		charge.cost = quota.Cost{}
 	} else {
@@ -124,7 +148,6 @@ func (s *Selection) addBatch(batch *chain.Batch, isChecked bool) error {
 		s.logs[selectBatchLog(batch)].getBlockTable().Add(&record)
 	}
 	s.signerCosts = append(s.signerCosts, charge.cost)
-	return nil
 }
 
 type batchCharge struct {
@@ -144,7 +167,11 @@ func (s *Selection) computeCharge(batch *chain.Batch) (charge batchCharge, err e
 	} else if isReplay {
 		charge.payer, charge.cost = s.input.Proposer, charge.cost.ConvertToReplay()
 	} else if s.state.getProtocol().HasQuotaRelief && charge.cost.HasOnlyCancels(charge.operationCount) {
-		charge.cost = s.meter.SelectCancelCost(charge.payer, charge.cost)
+		if s.lacksNetworkVolume(charge) {
+			charge.cost = charge.cost.ConvertToCancels()
+		} else {
+			charge.cost = s.meter.SelectCancelCost(charge.payer, charge.cost)
+		}
 	} else if s.state.getProtocol().HasPaymentRecords {
 		charge.cost[quota.Load] += quota.ListedHoldWeight * int64(prepared.CountHolds(batch))
 	}
@@ -156,16 +183,38 @@ func (s *Selection) checkCharge(batch *chain.Batch, charge batchCharge) error {
 	if err == nil && s.meter != nil {
 		err = s.meter.Check(charge.payer, charge.cost, charge.operationCount)
 	}
+	if err == nil && s.lacksNetworkVolume(charge) {
+		err = &quota.ExceededError{Member: charge.payer, Quota: "network_volume"}
+	}
+	if err == nil && s.state.getProtocol().ReservesOwnChanges {
+		err = s.checkReserve(batch, charge)
+	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidBlock, err)
 	}
 	return nil
 }
 
+func (s *Selection) lacksNetworkVolume(charge batchCharge) bool {
+	return s.state.getProtocol().HasNetworkLimits && charge.cost[quota.Volume] > 0 &&
+		!s.meter.HasNetworkVolume(charge.payer)
+}
+
+// checkReserve refuses a batch that would take from the reserve for its signer's own changes.
+func (s *Selection) checkReserve(batch *chain.Batch, charge batchCharge) error {
+	if amount := charge.cost[quota.Governance]; amount == 0 || s.meter.LeavesReserve(charge.payer, amount) ||
+		isOwnChange(s.ledger, batch, s.state.registry.governance, s.input.TimeMs) {
+		return nil
+	}
+	return &quota.ExceededError{Member: charge.payer, Quota: quota.Governance.String()}
+}
+
 // isReplay reports whether the proposer pays for batch. A signer pays once for each batch that it has
 // signed and that can still execute; otherwise a proposer could empty its buckets with its old batches.
 func (s *Selection) isReplay(batch *chain.Batch) (bool, error) {
-	if isObsolete(batch, s.state.registry.governance, s.input.TimeMs, s.state.horizonMs) {
+	rules := s.state.registry.governance
+	if isObsolete(batch, rules, s.input.TimeMs, s.state.horizonMs) ||
+		rules.Protocol.ReservesOwnChanges && misusesScreeningKey(batch, rules) {
 		return true, nil
 	}
 	log := s.logs[selectBatchLog(batch)]

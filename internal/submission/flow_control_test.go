@@ -69,6 +69,18 @@ func TestCancelLeavesAloneAndAheadOfABacklog(t *testing.T) {
 	require.Equal(t, []chain.Operation{cancel}, waiting[len(waiting)-1].Operations)
 }
 
+func TestChangeLeavesInABatchOfItsOwn(t *testing.T) {
+	n := newCreditedNetwork(t, Credit{ByteCount: minCreditBytes})
+	n.isStalled = true
+	n.submitOperations(2)
+	change := chain.Operation{Kind: chain.KindGovern, ID: "change", CreatedAtMs: 1}
+	require.NoError(t, n.machine.Enqueue(n.now, change, n.now))
+	n.submitOperations(2)
+	n.runFor(commitDelay)
+	waiting := n.sessions[0].waiting
+	require.Equal(t, []chain.Operation{change}, waiting[len(waiting)-2].Operations)
+}
+
 // Behind a standing queue every batch leaves just before its timeout, so only late results can end a stall.
 func TestResultsAfterTheTimeoutEndAStall(t *testing.T) {
 	const batchCount = 50

@@ -61,7 +61,7 @@ type queue[Token any] struct {
 }
 
 // addOperation appends to the last submission while that is unsigned and has space, or else to a new one. Cancels have
-// submissions of their own, ahead of the others.
+// submissions of their own, ahead of the others. A change is alone in its submission, since it may replace the key.
 func (q *queue[Token]) addOperation(
 	now time.Time, config *Config, maxBatchBytes int, operation chain.Operation, token Token,
 ) {
@@ -73,7 +73,8 @@ func (q *queue[Token]) addOperation(
 	if isCancel {
 		endIndex = sort.Search(len(q.unsent), func(index int) bool { return !q.unsent[index].hasOnlyCancels })
 	}
-	if endIndex > 0 && q.unsent[endIndex-1].hasOnlyCancels == isCancel {
+	if endIndex > 0 && q.unsent[endIndex-1].hasOnlyCancels == isCancel && operation.Kind != chain.KindGovern &&
+		q.unsent[endIndex-1].operations[0].Kind != chain.KindGovern {
 		last = q.unsent[endIndex-1]
 	}
 	if last == nil || last.element == nil || last.batches != nil || len(last.operations) >= config.MaxBatchOperations ||

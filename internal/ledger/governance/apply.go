@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
@@ -19,13 +20,18 @@ const (
 	minRecordLifetime = 24 * time.Hour
 	// maxAuthorSignatures bounds the signature checks that one member can cause with one change.
 	maxAuthorSignatures = 64
+	// rejectedPrefix precedes the author in the record of a rejected change.
+	rejectedPrefix = "!"
 )
 
 // ErrInsufficientApproval is wrapped by the errors for missing and invalid signatures.
 var ErrInsufficientApproval = errors.New("insufficient approval")
 
+// errInvalidActions is wrapped by the error for a change that has every signature and cannot apply.
+var errInvalidActions = errors.New("invalid actions")
+
 // Apply executes the payload of a chain.KindGovern operation in the block with height and timeMs.
-// It returns the new state and chain.ReasonNone, or s and the reason for the rejection.
+// It returns the new state and chain.ReasonNone, or the reason for the rejection with s and at most a record of it.
 func (s *State) Apply(
 	chainID chain.Hash,
 	payload string,
@@ -40,6 +46,8 @@ func (s *State) Apply(
 	switch next, err := s.ApplyChange(chainID, change, height, timeMs, verifier); {
 	case errors.Is(err, ErrInsufficientApproval):
 		return s, chain.ReasonInsufficientApproval
+	case errors.Is(err, errInvalidActions) && s.Protocol.RecordsRejectedChanges:
+		return s.recordRejection(change, timeMs), chain.ReasonInvalidChange
 	case err != nil:
 		return s, chain.ReasonInvalidChange
 	default:
@@ -74,10 +82,41 @@ func (s *State) ApplyChange(
 	}
 	next, err := s.PreviewActions(change.Actions, height)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", errInvalidActions, err)
 	}
 	next.applied = applied
 	return next, nil
+}
+
+// IsAuthorized reports whether change, whose signatures are valid, is new and has every signer that it needs at timeMs.
+func (s *State) IsAuthorized(change *Change, timeMs int64) bool {
+	if s.checkSigners(change) != nil {
+		return false
+	}
+	_, err := s.recordChange(change, timeMs)
+	return err == nil
+}
+
+// recordRejection returns the state in which change can no longer apply. An author has at most maxAuthorRecords such
+// records, apart from those of its applied changes.
+func (s *State) recordRejection(change *Change, timeMs int64) *State {
+	next := *s
+	next.applied = nil
+	rejection := appliedChange{change.ComputeDigest(), rejectedPrefix + change.Author, change.ExpiresAt.UnixMilli()}
+	authorCount := 0
+	for _, record := range s.applied {
+		if record.retainUntilMs >= timeMs {
+			next.applied = append(next.applied, record)
+			if record.author == rejection.author {
+				authorCount++
+			}
+		}
+	}
+	if change.Author != "" && authorCount >= maxAuthorRecords {
+		return s
+	}
+	next.applied = append(next.applied, rejection)
+	return &next
 }
 
 // PreviewActions returns the state that valid actions would produce at height, whoever signs them.
@@ -137,6 +176,9 @@ func (s *State) recordChange(change *Change, timeMs int64) ([]appliedChange, err
 	var records []appliedChange
 	authorCount := 0
 	for _, record := range s.applied {
+		if record.digest == digest && strings.HasPrefix(record.author, rejectedPrefix) {
+			return nil, fmt.Errorf("change %s was rejected, which is final; propose it again", digest)
+		}
 		if record.digest == digest {
 			return nil, fmt.Errorf("change %s is already applied", digest)
 		}

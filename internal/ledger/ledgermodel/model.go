@@ -169,7 +169,9 @@ func (m *Model) executeOperation(
 		result = chain.Result{Outcome: chain.OutcomeConflict, Original: original.Position}
 	case isCancel:
 		result.Outcome = chain.OutcomeCancelled
-	case operation.Kind == chain.KindGovern && m.rejectedChangeBytes[batch.Signer] >= maxRejectedChangeBytes:
+	case operation.Kind == chain.KindGovern && m.rejectedChangeBytes[batch.Signer] >= maxRejectedChangeBytes &&
+		// Protocol 4 exempts a member's own change, which the model does not read.
+		(m.ProtocolVersion < chain.ProtocolV4 || len(batch.Operations) > 1 || actualReason == chain.ReasonChangeLimit):
 		result.Reason = chain.ReasonChangeLimit
 	default:
 		result = chain.Result{Outcome: chain.OutcomeSettled, Reason: actualReason}

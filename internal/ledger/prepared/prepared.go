@@ -7,6 +7,7 @@ import (
 	"math"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/ledger/idindex"
 	"github.com/wickerline/wickerline/internal/ledger/quota"
 )
@@ -33,6 +34,9 @@ type derivedValues struct {
 	operationCount     int
 	holdCount          int
 	latestCreationMs   int64
+	recordCount        int
+	ownChange          *governance.Change
+	isOwnChangeKnown   bool
 }
 
 // PrepareBatch sets batch.Prepared. No other goroutine may use that field meanwhile.
@@ -44,6 +48,7 @@ func PrepareBatch(batch *chain.Batch) {
 	CopyKeys(values.keys, batch)
 	values.earliestCreationMs = GetEarliestCreationMs(batch)
 	values.cost, values.operationCount = GetCost(batch)
+	values.recordCount = CountRecords(batch)
 	values.holdCount = CountHolds(batch)
 	values.latestCreationMs = GetLatestCreationMs(batch)
 	batch.Prepared = values
@@ -82,6 +87,14 @@ func GetCost(batch *chain.Batch) (cost quota.Cost, operationCount int) {
 		return values.cost, values.operationCount
 	}
 	return quota.ComputeCost(batch)
+}
+
+// CountRecords returns the result of quota.CountRecords.
+func CountRecords(batch *chain.Batch) int {
+	if values, isPrepared := batch.Prepared.(*derivedValues); isPrepared {
+		return values.recordCount
+	}
+	return quota.CountRecords(batch)
 }
 
 // CountHolds returns the number of holds among the operations of batch.

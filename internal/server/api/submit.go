@@ -159,6 +159,8 @@ func (s *Server) convertSubmitError(batch *chain.Batch, err error) *apiv1.Refusa
 	switch _, isAtQuota := errors.AsType[*ledgerquota.ExceededError](err); {
 	case isAtQuota:
 		return newRefusal(codeOverloaded, "%v; the batch can be sent again once the quota has refilled", err)
+	case errors.Is(err, ledger.ErrUnacceptableBatch):
+		return newRefusal(codeMalformed, "%v", err)
 	case errors.Is(err, ledger.ErrRequiresLaterProtocol) &&
 		ledger.CheckBatchProtocol(batch, s.backend.Ledger.GetNextEpoch().Parameters.GetProtocol()) == nil:
 		return newRefusal(codeBehind, "%v, which starts within a few heights", err)
