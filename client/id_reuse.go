@@ -144,8 +144,15 @@ func (v *Verifier) hasCurrentEpochs(now time.Time, maxAge time.Duration) bool {
 }
 
 // checkEarlierUse fails if receipt may belong to an earlier use of key's ID that the ledger has forgotten, after which
-// the operation of key has an outcome of its own. A faulty validator can keep and replay such a receipt.
+// the operation of key has an outcome of its own. A faulty validator can keep and replay such a receipt, or that of
+// another member's group with the same ID.
 func (c *Client) checkEarlierUse(ctx context.Context, key LookupKey, receipt *Receipt) error {
+	// Under protocol 3 a group consumes its ID only for a payer that has not used it, which its receipt does not show.
+	if group := receipt.Operation; receipt.Signer != key.Signer && group.Kind == KindGroup && group.ID == key.ID &&
+		key.CreatedAtMs != 0 && key.CreatedAtMs != group.CreatedAtMs {
+		return fmt.Errorf("the receipt is that of the group %q of %s, which has another creation time", key.ID,
+			receipt.Signer)
+	}
 	verifier := c.config.Verifier
 	header := receipt.Commit.Header
 	usedAtMs := header.TimeMs + chain.MaxCreationLeadMs

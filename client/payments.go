@@ -66,6 +66,11 @@ func (c *Client) Approve(submitter string, operation Operation) (Operation, erro
 		if err := c.checkIDReuse(submitter, &operation, time.UnixMilli(operation.ExpiresAtMs)); err != nil {
 			return Operation{}, err
 		}
+		leadMs := c.config.Verifier.GetLatestEpoch().Parameters.IDRetentionMs + chain.MaxCreationLeadMs
+		if operation.CreatedAtMs > time.Now().UnixMilli()+leadMs {
+			return Operation{}, fmt.Errorf("operation %q is dated over %d ms ahead, so a cancel of its id would not stop it; "+
+				"approve it later", operation.ID, leadMs)
+		}
 	}
 	message := chain.BuildApprovalMessage(c.config.Verifier.GetChainID(), operation.ComputeDigest(submitter),
 		c.config.Signer)

@@ -34,11 +34,15 @@ the own ID, stops the group, and answers `conflict` if the group has settled.
 | Reject a group whose ID a party has used | Two firms with serial IDs could not trade |
 | Cover only groups created before the cancel | A cancel cannot be dated ahead, so a payer could not stop a scheduled group that it has approved |
 
+Under protocol 3, honest validators refuse a new group whose ID one of its approvers has used, and the SDKs refuse another firm's group as the status of
+an ID with another creation time. The other cases remain there until the activation.
+
 ## What remains
 
 A cancel has only an ID and a time, so some remain ambiguous.
 
-- A payer's cancel of its own ID stops a group with that ID for one retention period. The group is rejected, and moves nothing.
+- A payer's cancel of its own ID stops a group with that ID for one retention period. The group is rejected, and moves nothing. The SDKs
+  refuse to approve a group that is dated further ahead than a cancel reaches.
 - A cancel from before the activation still stops every group with its ID, as it promised.
 - If a party's own operation has executed under the ID, the cancel gives that outcome, unless the party is a payer and names the group's time.
 - If a payer approves a group with the ID and the millisecond of its own operation, its cancel means the group.
@@ -49,4 +53,4 @@ A cancel writes two permanent records instead of one. A payer's `status` of anot
 
 ## Tests
 
-`internal/ledger/groups_test.go`, the model test under protocol 4, and `TestPayeeWithdrawalDoesNotTrustAPendingStatus`.
+`groups_test.go` of `internal/ledger` and `client`, `groups.test.ts`, the model test under protocol 4, and `TestPayeeWithdrawalDoesNotTrustAPendingStatus`.

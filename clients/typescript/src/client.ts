@@ -37,7 +37,7 @@ import { findOperation, type Receipt } from "./receipt.js";
 import { getKeyRange, getPrefixRange } from "./state_proof.js";
 import { fetchAccounts, fetchMembers, type Account, type Member } from "./state_reads.js";
 import { BATCH_LIFETIME_MS, Submitter } from "./submitter.js";
-import type { Verifier } from "./verifier.js";
+import { MAX_CREATION_LEAD_MS, type Verifier } from "./verifier.js";
 
 export interface ClientOptions {
   verifier: Verifier;
@@ -178,6 +178,11 @@ export class Client {
       // The submitter can send the client's legs until the group expires.
       const chosenIds = this.#listCheckedIds(submitter, operation);
       checkIdReuse(verifier, chosenIds, operation.expiresAtMs, this.#options.idHistory);
+      const leadMs = verifier.getLatestEpoch().parameters.idRetentionMs + Number(MAX_CREATION_LEAD_MS);
+      requireFormat(
+        operation.createdAtMs <= Date.now() + leadMs,
+        `group is dated over ${leadMs} ms ahead, so a cancel of its id would not stop it; approve it later`,
+      );
     }
     return addApproval(verifier.chainId, validateName("submitter", submitter), operation, signer, key);
   }

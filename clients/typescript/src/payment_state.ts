@@ -102,9 +102,19 @@ export function verifyPaymentRecords(
 }
 
 /** Returns the state of key directly after a verified receipt, whose block follows protocolVersion. */
-export function buildInitialState(protocolVersion: number, { signer, id }: LookupKey, receipt: Receipt): PaymentState {
+export function buildInitialState(protocolVersion: number, key: LookupKey, receipt: Receipt): PaymentState {
+  const { signer, id, createdAtMs } = key;
   const operation = findOperation(receipt, signer, id, protocolVersion);
-  const { outcome, reason, original } = receipt.result;
+  // The conflict of a cancel is with another member's group, and its own ID is cancelled.
+  const isCancelled = operation?.kind === "cancel" && receipt.result.outcome === "conflict";
+  const { outcome, reason, original } = isCancelled
+    ? { ...receipt.result, outcome: "cancelled" as const, original: undefined }
+    : receipt.result;
+  // Under protocol 3 a group consumes its ID only for a payer that has not used it, which its receipt does not show.
+  requireProof(
+    operation?.kind !== "group" || receipt.signer === signer || !createdAtMs || createdAtMs === operation.createdAtMs,
+    `the receipt is that of the group ${JSON.stringify(id)} of ${receipt.signer}, which has another creation time`,
+  );
   requireProof(
     operation && !original && outcome !== "refused" && outcome !== "conflict",
     `validator sent a receipt that did not consume ${JSON.stringify(id)}`,

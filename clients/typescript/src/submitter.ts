@@ -44,6 +44,10 @@ function hasOnlyCancels({ operations }: Submission): boolean {
   return operations.every(({ kind }) => kind === "cancel");
 }
 
+function hasChange({ operations }: Submission): boolean {
+  return operations.some(({ kind }) => kind === "govern");
+}
+
 function getContent({ approvals: _approvals, precondition: _precondition, ...content }: Operation): Operation {
   return content as Operation;
 }
@@ -113,7 +117,9 @@ export class Submitter {
 
   #takeSubmissions(queue: Submission[]): Submission[] {
     let [operationCount, byteCount] = [0, 0];
-    const excessIndex = queue.findIndex((next) => {
+    const excessIndex = queue.findIndex((next, index) => {
+      // A change may replace the key, so its call has a batch of its own.
+      if (index > 0 && (hasChange(next) || hasChange(queue[0]!))) return true;
       operationCount += next.operations.length;
       byteCount += next.byteCount;
       return operationCount > MAX_BATCH_OPERATIONS || byteCount > this.#maxOperationBytes;

@@ -1,0 +1,56 @@
+// A group's ID in the scope of another party, and the batch of a change.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { generateIdentity, type Client, type Group, type Operation } from "../src/index.js";
+import { createTransfer, startDevnet } from "./devnet.js";
+
+function createGroup(leadMs = 0): Group {
+  const identity = generateIdentity();
+  const createdAtMs = identity.createdAtMs + BigInt(leadMs);
+  const leg = createTransfer(1n, { ...generateIdentity(), debit: "firm-001/EUR", credit: "firm-000/EUR", createdAtMs });
+  return { kind: "group", id: identity.id, createdAtMs, expiresAtMs: createdAtMs + 3_600_000n, legs: [leg] };
+}
+
+async function settleGroup(submitter: Client, payer: Client): Promise<Group> {
+  const group = payer.approveOperation(createGroup(), "firm-000");
+  assert.equal((await submitter.submitOperation(group)).result.outcome, "settled");
+  return group;
+}
+
+test("a cancel that can mean a settled group has cancelled the own ID", { timeout: 120_000 }, async (context) => {
+  const devnet = await startDevnet();
+  context.after(() => devnet.stop());
+  const payer = devnet.createClient("firm-001");
+  const { id, createdAtMs } = await settleGroup(devnet.createClient("firm-000"), payer);
+  assert.equal(await payer.getReceipt(id), undefined);
+  assert.equal((await payer.submitOperation({ kind: "cancel", id, createdAtMs })).result.outcome, "settled");
+  const earlier: Operation = { kind: "cancel", id, createdAtMs: createdAtMs - 1n };
+  assert.equal((await payer.submitOperation(earlier)).result.outcome, "conflict");
+  assert.equal((await payer.getPaymentState(id))?.status, "cancelled");
+
+  const clientWithHistory = devnet.createClient("firm-001", { idHistory: () => undefined });
+  assert.throws(
+    () => clientWithHistory.approveOperation(createGroup(8 * 24 * 3_600_000), "firm-000"),
+    /approve it later/,
+  );
+});
+
+test("under protocol 3, a group is not the state of an own operation", { timeout: 120_000 }, async (context) => {
+  const devnet = await startDevnet("--protocol-version", "3");
+  context.after(() => devnet.stop());
+  const payer = devnet.createClient("firm-001");
+  const { id, createdAtMs } = await settleGroup(devnet.createClient("firm-000"), payer);
+  assert.equal((await payer.getPaymentState(id, "firm-001", createdAtMs))?.status, "settled");
+  const shortTimeoutClient = devnet.createClient("firm-001", { timeoutMs: 1000 });
+  await assert.rejects(shortTimeoutClient.getPaymentState(id, "firm-001", createdAtMs - 1n));
+
+  // Validators refuse a batch in which a key with limits pays after a change, so concurrent calls must not share one.
+  const keyFiles = [devnet.getKeyFile("firm-001"), devnet.getKeyFile("firm-001", "consensus")];
+  const key = devnet.readKey(keyFiles[0]!).publicKey.toString("hex");
+  await devnet.applyChange(keyFiles, "--author", "firm-001", "set_key_role", "firm-001", key, "EUR:max=10");
+  const [change, transfer] = await Promise.all([
+    payer.submitOperation({ kind: "govern", ...generateIdentity(), payload: new Uint8Array(1) }),
+    payer.submitOperation(createTransfer(1n, { debit: "firm-001/EUR", credit: "firm-000/EUR" })),
+  ]);
+  assert.deepEqual([change.result.reason, transfer.result.outcome], ["invalid_change", "settled"]);
+});
