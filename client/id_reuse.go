@@ -176,25 +176,25 @@ func (v *Verifier) RetainsOpenHold(opening *Receipt) bool {
 }
 
 // listCheckedIDs returns the client's IDs in submitter's operation to which CheckIDReuse applies.
-func (c *Client) listCheckedIDs(submitter string, operation *Operation) []LookupKey {
-	if c.config.AcceptsIncompleteHistory && c.config.IDHistory == nil {
+func (c *Config) listCheckedIDs(submitter string, operation *Operation) []LookupKey {
+	if c.AcceptsIncompleteHistory && c.IDHistory == nil {
 		return nil
 	}
-	return ListChosenIDs(c.config.Signer, submitter, operation)
+	return ListChosenIDs(c.Signer, submitter, operation)
 }
 
 // needsEpochs reports whether FetchLatestEpoch must precede checkIDReuse: a vote may have shortened the ID retention.
-func (c *Client) needsEpochs(operation *Operation, receivedAt time.Time) bool {
-	return c.config.IDHistory == nil && len(c.listCheckedIDs(c.config.Signer, operation)) > 0 &&
-		!c.config.Verifier.hasCurrentEpochs(receivedAt, max(maxEpochAge, c.config.MaxBlockAge))
+func (c *Config) needsEpochs(operation *Operation, receivedAt time.Time) bool {
+	return c.IDHistory == nil && len(c.listCheckedIDs(c.Signer, operation)) > 0 &&
+		!c.Verifier.hasCurrentEpochs(receivedAt, max(maxEpochAge, c.MaxBlockAge))
 }
 
 // checkIDReuse checks the client's IDs in submitter's operation, which no block after deadline executes. With a history
 // it refuses every earlier use, so that no later vote on the retention matters.
-func (c *Client) checkIDReuse(submitter string, operation *Operation, deadline time.Time) error {
+func (c *Config) checkIDReuse(submitter string, operation *Operation, deadline time.Time) error {
 	keys := c.listCheckedIDs(submitter, operation)
-	if c.config.IDHistory != nil {
-		return checkHistory(keys, math.MaxInt64, c.config.IDHistory)
+	if c.IDHistory != nil {
+		return checkHistory(keys, math.MaxInt64, c.IDHistory)
 	}
-	return c.config.Verifier.CheckIDReuse(keys, deadline, nil)
+	return c.Verifier.CheckIDReuse(keys, deadline, nil)
 }

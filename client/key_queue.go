@@ -36,7 +36,8 @@ func (c *Client) encryptAndEnqueue(operation Operation, onResult resultCallback)
 			return err
 		case isDone:
 			return c.resolver.submitEncrypted(operation, onResult)
-		case c.encryptor.getDirectory(now) != nil && operation.Approvals == "" && !c.needsEpochs(&operation, now):
+		case c.encryptor.getDirectory(now) != nil && operation.Approvals == "" &&
+			!c.config.needsEpochs(&operation, now):
 			queue = &c.unknownRecipientQueue
 		}
 	}
@@ -47,18 +48,18 @@ func (c *Client) encryptAndEnqueue(operation Operation, onResult resultCallback)
 // tryPrepare checks and encrypts a valid operation. It uses no network, and reports false if it needs
 // fetchPrerequisites first.
 func (c *Client) tryPrepare(operation *Operation, receivedAt time.Time) (isDone bool, err error) {
-	if c.needsEpochs(operation, receivedAt) {
+	if c.config.needsEpochs(operation, receivedAt) {
 		return false, nil
 	}
 	deadline := receivedAt.Add(c.config.Timeout + c.config.BatchLifetime)
-	if err := c.checkIDReuse(c.config.Signer, operation, deadline); err != nil {
+	if err := c.config.checkIDReuse(c.config.Signer, operation, deadline); err != nil {
 		return true, err
 	}
 	return c.encryptor.tryPrepare(operation, receivedAt)
 }
 
 func (c *Client) fetchPrerequisites(ctx context.Context, operation *Operation, receivedAt time.Time) error {
-	if c.needsEpochs(operation, receivedAt) {
+	if c.config.needsEpochs(operation, receivedAt) {
 		_, err := c.FetchLatestEpoch(ctx)
 		return err
 	}

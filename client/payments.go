@@ -63,7 +63,7 @@ func (c *Client) Approve(submitter string, operation Operation) (Operation, erro
 		return Operation{}, err
 	}
 	if submitter != c.config.Signer { // The submitter can send the client's legs until the group expires.
-		if err := c.checkIDReuse(submitter, &operation, time.UnixMilli(operation.ExpiresAtMs)); err != nil {
+		if err := c.config.checkIDReuse(submitter, &operation, time.UnixMilli(operation.ExpiresAtMs)); err != nil {
 			return Operation{}, err
 		}
 		leadMs := c.config.Verifier.GetLatestEpoch().Parameters.IDRetentionMs + chain.MaxCreationLeadMs
