@@ -17,8 +17,10 @@ import (
 type Payment struct {
 	// Entry is the payment's entry or, for a failed one, the debit entry that it would have made.
 	client.Entry
-	// Failed is the operation or leg of a payment that was rejected or cancelled, and otherwise nil.
+	// Failed is the operation or leg of a payment that was rejected, cancelled or in conflict, and otherwise nil.
 	Failed *client.Operation
+	// IsConflict means that another operation had consumed the ID, so that the payment has no outcome of its own.
+	IsConflict bool
 }
 
 // ComputeIdentity returns the identity of a payment that the firm has sent.
@@ -86,8 +88,9 @@ func buildUnreadablePrefix(side client.Side, terms chain.Terms) []byte {
 	return buildIdentifierPrefix(prefixUnreadable, side.String()+"\x00"+terms.Debit+"\x00"+terms.Credit)
 }
 
-// addLookupKeys makes the payment of an entry findable. prefix is prefixIdentifier or prefixFailedID. Unreadable
-// details may hide any identifier, so such a payment is also listed by its accounts and amount.
+// addLookupKeys makes the payment of an entry findable. prefix is prefixIdentifier, prefixFailedID or
+// prefixConflictID. Unreadable details may hide any identifier, so such a payment is also listed by its accounts and
+// amount.
 func (c *changes) addLookupKeys(entry *client.Entry, prefix byte) {
 	isSentReturn := entry.Kind == chain.KindReturn && entry.Cursor.Side == client.SideDebit
 	if entry.Kind != client.KindTransfer && entry.Kind != chain.KindHold && !isSentReturn {
@@ -102,46 +105,6 @@ func (c *changes) addLookupKeys(entry *client.Entry, prefix byte) {
 		key := binary.BigEndian.AppendUint64(buildUnreadablePrefix(entry.Cursor.Side, terms), uint64(terms.Amount))
 		c.batch.Put(appendCursor(key, entry.Cursor), append([]byte{prefix}, account...))
 		c.state.TriedKeys = 0
-	}
-}
-
-// addFailedPayments records the firm's own payments and legs that a block rejected or found cancelled. They have no
-// entries, and their outcome binds every other form of the same payment.
-func (c *changes) addFailedPayments(block *client.CommittedBlock, keyring *client.Keyring) {
-	batchStart := 0
-	for _, batch := range block.Batches {
-		results := block.Results[batchStart:]
-		for offset := 0; offset < len(batch.Operations) && batch.Signer == c.state.Firm; offset++ {
-			result := results[offset]
-			isRejected := result.Outcome == chain.OutcomeRejected && !result.IsRepeat()
-			if isRejected || result.Outcome == chain.OutcomeCancelled {
-				cursor := client.Cursor{Height: block.Header.Height, Index: batchStart + offset, Side: client.SideDebit}
-				c.addFailedOperation(&batch.Operations[offset], cursor, block.Header.TimeMs, keyring)
-			}
-		}
-		batchStart += len(batch.Operations)
-	}
-}
-
-func (c *changes) addFailedOperation(
-	operation *client.Operation, cursor client.Cursor, timeMs int64, keyring *client.Keyring,
-) {
-	addPayment := func(payment *client.Operation, groupID string) {
-		var w codec.Writer
-		w.PutInt64(timeMs)
-		w.PutString8(groupID)
-		payment.EncodeTo(&w)
-		c.batch.Put(appendCursor([]byte{prefixFailed}, cursor), w.Buffer)
-		c.addLookupKeys(&buildFailedPayment(c.state.Firm, payment, cursor, keyring).Entry, prefixFailedID)
-	}
-	if operation.Kind == client.KindTransfer || operation.Kind == chain.KindHold || operation.Kind == chain.KindReturn {
-		addPayment(operation, "")
-	}
-	for index, leg := range operation.ListLegs() {
-		cursor.Leg = index + 1
-		if leg.GetPayer() == c.state.Firm {
-			addPayment(&leg, operation.ID)
-		}
 	}
 }
 
@@ -185,6 +148,7 @@ func (x *Index) loadPayment(prefix byte, account []byte, cursor client.Cursor) (
 	payment := buildFailedPayment(x.state.Firm, &operation, cursor, x.keyring)
 	payment.TimeMs = timeMs
 	payment.GroupID = groupID
+	payment.IsConflict = prefix == prefixConflictID
 	return payment, nil
 }
 
@@ -273,10 +237,10 @@ func (x *Index) findPayments(text string, prefixes ...byte) (payments []*Payment
 	return payments, nil
 }
 
-// FindSentPayments returns the firm's own payments, failed ones included, that have identifier as their ID, UETR or
-// TxId, or as the identity.DeriveReturnID of a return. Unless it is a UETR, they also have amount.
+// FindSentPayments returns the firm's own payments, failed ones and conflicts included, that have identifier as their
+// ID, UETR or TxId, or as the identity.DeriveReturnID of a return. Unless it is a UETR, they also have amount.
 func (x *Index) FindSentPayments(identifier string, amount int64) ([]*Payment, error) {
-	return x.findPayments(buildSentText(identifier, amount), prefixIdentifier, prefixFailedID)
+	return x.findPayments(buildSentText(identifier, amount), prefixIdentifier, prefixFailedID, prefixConflictID)
 }
 
 // FindSentPaymentsByID returns the firm's own payments, failed ones included, that have id.

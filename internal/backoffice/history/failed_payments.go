@@ -1,0 +1,148 @@
+package history
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"sort"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/codec"
+)
+
+// The first bytes of further keys.
+const (
+	prefixConflictID = 'l' // As prefixFailedID, for a payment whose ID another operation had consumed.
+	prefixRestored   = 'r' // Nothing: the last height that RestoreFailedPayments has read, or allHeights.
+)
+
+const allHeights uint64 = math.MaxUint64
+
+// addFailedPayments records the firm's own payments and legs that a block rejected, found cancelled or found in
+// conflict. They have no entries, and their outcome binds every other form of the same payment.
+func (c *changes) addFailedPayments(block *client.CommittedBlock, keyring *client.Keyring) {
+	if block.Header.Height == 1 && c.state.Height == 0 {
+		c.setRestoredHeight(allHeights)
+	}
+	batchStart := 0
+	for _, batch := range block.Batches {
+		results := block.Results[batchStart:]
+		for offset := 0; offset < len(batch.Operations) && batch.Signer == c.state.Firm; offset++ {
+			result := results[offset]
+			operation := &batch.Operations[offset]
+			cursor := client.Cursor{Height: block.Header.Height, Index: batchStart + offset, Side: client.SideDebit}
+			switch {
+			case result.Outcome == chain.OutcomeRejected && !result.IsRepeat(),
+				result.Outcome == chain.OutcomeCancelled:
+				c.addFailedOperation(operation, cursor, block.Header.TimeMs, keyring, prefixFailedID)
+			case result.Outcome == chain.OutcomeConflict && operation.Kind != chain.KindGroup:
+				c.addFailedOperation(operation, cursor, block.Header.TimeMs, keyring, prefixConflictID)
+			}
+		}
+		batchStart += len(batch.Operations)
+	}
+}
+
+func (c *changes) addFailedOperation(
+	operation *client.Operation, cursor client.Cursor, timeMs int64, keyring *client.Keyring, prefix byte,
+) {
+	addPayment := func(payment *client.Operation, groupID string) {
+		var w codec.Writer
+		w.PutInt64(timeMs)
+		w.PutString8(groupID)
+		payment.EncodeTo(&w)
+		c.batch.Put(appendCursor([]byte{prefixFailed}, cursor), w.Buffer)
+		c.addLookupKeys(&buildFailedPayment(c.state.Firm, payment, cursor, keyring).Entry, prefix)
+	}
+	if operation.Kind == client.KindTransfer || operation.Kind == chain.KindHold || operation.Kind == chain.KindReturn {
+		addPayment(operation, "")
+	}
+	for index, leg := range operation.ListLegs() {
+		cursor.Leg = index + 1
+		if leg.GetPayer() == c.state.Firm {
+			addPayment(&leg, operation.ID)
+		}
+	}
+}
+
+func (c *changes) setRestoredHeight(height uint64) {
+	c.batch.Put([]byte{prefixRestored}, binary.BigEndian.AppendUint64(nil, height))
+}
+
+// RestoreFailedPayments reads, once, the indexed blocks that an endpoint still has. Releases 0.1.0 and 0.2.0 recorded
+// no failed payments, and may have written the index of any chain that started before protocol 3. If it fails, it keeps
+// the blocks that it has read.
+func (x *Index) RestoreFailedPayments(ctx context.Context, source Source) error {
+	if !x.state.HasBalances || source.Genesis.Parameters.ProtocolVersion >= chain.ProtocolV3 {
+		return nil
+	}
+	var restoredHeight uint64
+	value, err := x.tree.Get([]byte{prefixRestored})
+	if value != nil {
+		restoredHeight, err = codec.Decode(value, (*codec.Reader).ReadUint64)
+	}
+	if err != nil || restoredHeight == allHeights {
+		return explainDamage(err)
+	}
+	pending := x.startChanges()
+	lastHeight := x.state.Height
+	addBlock := func(block *client.CommittedBlock) error {
+		pending.addFailedPayments(block, source.Client.GetKeyring())
+		restoredHeight = block.Header.Height
+		if source.OnProgress != nil {
+			source.OnProgress(restoredHeight, lastHeight)
+		}
+		if !pending.isFull() && restoredHeight%maxBufferedBlocks != 0 {
+			return nil
+		}
+		pending.setRestoredHeight(restoredHeight)
+		return pending.commit()
+	}
+	for err == nil && restoredHeight < lastHeight {
+		err = source.Client.ReadBlocks(ctx, restoredHeight+1, lastHeight, addBlock)
+		if errors.Is(err, client.ErrPruned) {
+			restoredHeight, err = findLastPrunedHeight(ctx, source.Client, restoredHeight+1, lastHeight)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("read the failed payments that an earlier release did not index: %w", explainDamage(err))
+	}
+	pending.setRestoredHeight(allHeights)
+	return explainDamage(pending.commit())
+}
+
+// findLastPrunedHeight returns the end, up to lastHeight, of the pruned blocks that start at firstHeight.
+func findLastPrunedHeight(ctx context.Context, c *client.Client, firstHeight, lastHeight uint64) (_ uint64, err error) {
+	prunedCount := sort.Search(int(lastHeight-firstHeight), func(offset int) bool {
+		_, readErr := c.GetBlock(ctx, firstHeight+1+uint64(offset))
+		if errors.Is(readErr, client.ErrPruned) {
+			return false
+		}
+		err = errors.Join(err, readErr)
+		return true
+	})
+	return firstHeight + uint64(prunedCount), err
+}
+
+// FindBalanceBefore returns the balance that the operation at position has met in account.
+func (x *Index) FindBalanceBefore(account string, position client.Position) (balance int64, err error) {
+	err = x.runQuery(func() error {
+		latest, err := x.findAccount(account)
+		if err != nil {
+			return err
+		}
+		balance = latest.Balance
+		first := buildEntryKey(account, client.Cursor{Height: position.Height, Index: position.Index})
+		return x.tree.Ascend(buildAccountPrefix(prefixEntry, account), first, func(key, value []byte) (bool, error) {
+			entry, err := decodeEntry(account, key, value, false)
+			if err == nil {
+				balance = entry.Balance - entry.Amount
+			}
+			return false, err
+		})
+	})
+	return balance, err
+}
