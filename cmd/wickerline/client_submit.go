@@ -50,6 +50,8 @@ type submitOptions struct {
 	receiptPath, preparedPath            string
 	isSignOnly, acceptsIncompleteHistory bool
 	reasonCode                           string
+	// reusableIDs is true for the IDs whose earlier uses importer.CheckPrepared has found to be other payments.
+	reusableIDs map[string]bool
 }
 
 // newSubmitCommand completes command. fill copies the arguments into the operation, and returns the

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -84,7 +85,8 @@ func (o *submitOptions) checkForgottenIDs(
 	defer search.session.closeIndex()
 	for index := range operations {
 		operation := &operations[index]
-		keys := client.ListChosenIDs(session.profile.Signer, submitter, operation)
+		keys := slices.DeleteFunc(client.ListChosenIDs(session.profile.Signer, submitter, operation),
+			func(key client.LookupKey) bool { return o.reusableIDs[key.ID] })
 		err := session.verifier.CheckIDReuse(keys, deadline,
 			func(key client.LookupKey) (int64, error) { return search.findLastUse(key, operation.Kind) })
 		if use := search.lastUse; errors.Is(err, client.ErrForgottenID) {

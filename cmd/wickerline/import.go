@@ -48,6 +48,7 @@ type importOptions struct {
 	holdLifetime                                        time.Duration
 	isDryRun, skipsNetworkChecks, allowsNumericIDs      bool
 	acceptsIncompleteHistory                            bool
+	acceptedUntil                                       time.Time
 }
 
 // importView is the printed summary of an import.
@@ -81,8 +82,8 @@ optionally, memo. A pacs.008 file needs --agents, a CSV file with the columns ag
 file returns payments, and a pacs.002 file accepts or rejects holds. Memos, parties and remittance data are
 encrypted for the payee.
 
-Exit status: 0 all settled; 4 some rejected, cancelled or in conflict; 3 some held or without an outcome, or results
-not written; 1 any other error, with nothing submitted.`,
+Exit status: 0 all settled; 4 some rejected, cancelled or in conflict; 3 some held, possible duplicates or without
+an outcome, or results not written; 1 any other error, with nothing submitted.`,
 		Example: `  wickerline import payments.csv --dry-run
   wickerline import payments.csv --results results.csv
   wickerline import pacs008.xml --agents agents.csv --results pacs002.xml`,
@@ -111,7 +112,9 @@ not written; 1 any other error, with nothing submitted.`,
 	flags.StringVar(&o.indexPath, "index", "",
 		"index `FILE` that shows the firm's earlier payments (default FIRM.index beside the profile)")
 	flags.BoolVar(&o.acceptsIncompleteHistory, importer.IncompleteHistoryFlag, false,
-		"pay although payments up to now are missing from the index or unreadable; the journal remembers the time")
+		"pay this file although earlier payments are missing from the index or unreadable")
+	flags.TimeVar(&o.acceptedUntil, importer.AcceptedUntilFlag, time.Time{}, []string{time.RFC3339},
+		"accept that only for the payments up to `TIME`, in RFC 3339, such as the start of the index")
 	flags.StringVar(&o.preparedPath, "prepare", "",
 		"write the payments to `FILE` for a second signature, and submit nothing")
 	command.MarkFlagsMutuallyExclusive("atomic", "hold")
@@ -188,7 +191,8 @@ func (o *importOptions) buildOptions(
 		},
 		Signer: session.profile.Signer, SkipsAccounts: o.skipsNetworkChecks, IsKeyless: session.key == nil,
 		Genesis: session.genesis, AcceptsIncompleteHistory: o.acceptsIncompleteHistory,
-		IsAtomic: o.isAtomic, IsPrepared: o.preparedPath != "",
+		AcceptedUntilMs: max(o.acceptedUntil.UnixMilli(), 0),
+		IsAtomic:        o.isAtomic, IsPrepared: o.preparedPath != "",
 		IsHeld: o.isHeld, HoldLifetime: o.holdLifetime, DeadlineMargin: o.timeout + batchLifetimeMargin,
 	}
 	if !o.isDryRun || !o.skipsNetworkChecks {
@@ -271,10 +275,12 @@ func (o *importOptions) validateFile(
 	defer input.Close()
 	indexPath, progress := o.getIndexPath(options.Signer), newProgressPrinter(command)
 	if options.Client != nil {
-		ctx, onWait, stop := o.startLockWait(command, indexPath)
-		defer stop()
-		options.Index, err = history.Open(ctx, indexPath, session.verifier.GetChainID(), options.Signer, onWait)
-		if err != nil {
+		options.ReopenIndex = func() (*history.Index, error) {
+			ctx, onWait, stop := o.startLockWait(command, indexPath)
+			defer stop()
+			return history.Open(ctx, indexPath, session.verifier.GetChainID(), options.Signer, onWait)
+		}
+		if options.Index, err = options.ReopenIndex(); err != nil {
 			return nil, fmt.Errorf("%w; --index names another file", err)
 		}
 		defer options.Index.Close()
@@ -291,6 +297,7 @@ func (o *importOptions) submitFile(
 	command *cobra.Command, session *clientSession, currencies money.Currencies, file *importer.File,
 ) (summary importer.Summary, err error) {
 	progress, resultCount, unsettledCount := newProgressPrinter(command), 0, 0
+	possibleDuplicateCount := 0
 	err = writeOutput(command, o.resultsPath, func(output io.Writer) (err error) {
 		if o.resultsPath == "" {
 			output = io.Discard
@@ -302,6 +309,9 @@ func (o *importOptions) submitFile(
 		summary, err = file.Submit(command.Context(), session.Client, func(result *importer.Result) error {
 			resultCount++
 			progress.printProgress("finished %d of %d payments", resultCount, file.PaymentCount)
+			if result.Reason == importer.ReasonPossibleDuplicate {
+				possibleDuplicateCount++
+			}
 			if !result.IsAsRequested() && (result.IsFinal() || result.Reason != "") {
 				if unsettledCount++; unsettledCount <= maxPrintedProblems {
 					command.PrintErrf("line %d: id %q: %s\n", result.Line, result.Operation.ID, describeResult(result))
@@ -321,6 +331,10 @@ func (o *importOptions) submitFile(
 			errors.Join(fmt.Errorf("%d payments have no outcome; importing the same file again is safe", unknownCount),
 				summary.StopCause), exitPending,
 		}
+	case possibleDuplicateCount > 0:
+		return summary, exitCodeError{fmt.Errorf(
+			"%d payments may be duplicates, and have no outcome; check a statement, and give new identifiers to "+
+				"those that are other payments", possibleDuplicateCount), exitPending}
 	case summary.Outcomes[importer.OutcomeHeld] > 0:
 		return summary, exitCodeError{fmt.Errorf(
 			"%d payments are held until their payees accept them; import the same file again for their outcomes",
@@ -367,8 +381,8 @@ func (o *importOptions) prepareFile(
 
 func describeResult(result *importer.Result) string {
 	if result.Reason == importer.ReasonPossibleDuplicate {
-		return fmt.Sprintf("conflict (%s): nothing moved, because the payment in block %d at index %d, which is %s, "+
-			"has its identifier and amount; if this is another payment, give it new identifiers",
+		return fmt.Sprintf("conflict (%s): nothing moved, because the operation in block %d at index %d, which is %s, "+
+			"has its identifier and may be this payment; if this is another one, give it new identifiers",
 			result.Reason, result.Position.Height, result.Position.Index, result.ReasonText)
 	}
 	description := operationView{Outcome: result.Outcome, Reason: result.Reason}.describeOutcome()

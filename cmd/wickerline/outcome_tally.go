@@ -5,13 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/importer"
 )
 
 const (
@@ -45,10 +48,16 @@ func (s *clientSession) submitOperations(
 	startHeight := s.GetVerifiedHeight()
 	var mutex sync.Mutex
 	var submissions, stateReads errgroup.Group
+	var unrecorded sync.WaitGroup
+	order := importer.NewFundingOrder(s.profile.Signer, s.findFundedAccounts(ctx, operations))
 	// recordResult takes a nil state for an operation that concerns no earlier hold.
-	recordResult := func(receipt *client.Receipt, state *client.PaymentState, err error) error {
+	recordResult := func(credit string, receipt *client.Receipt, state *client.PaymentState, err error) error {
 		mutex.Lock()
 		defer mutex.Unlock()
+		defer unrecorded.Done()
+		if err != nil || getTallyKey(receipt, state) == client.HoldOpen.String() {
+			order.MarkUndecided(credit)
+		}
 		if err != nil {
 			tally.Outcomes["pending"]++
 			return err
@@ -72,8 +81,15 @@ func (s *clientSession) submitOperations(
 		// SubmitAsync keeps the order of the file, which a goroutine that submits would not.
 		results := make(chan submissionResult, 1)
 		onResult := func(receipt *client.Receipt, err error) { results <- submissionResult{receipt, err} }
+		terms := operation.GetTerms()
+		isAdmitted := expected != client.OutcomeSettled || operation.Kind.IsHoldAnswer() ||
+			order.AdmitPayment(terms, unrecorded.Wait)
+		unrecorded.Add(1)
 		if err := ctx.Err(); err != nil {
 			onResult(nil, err)
+		} else if !isAdmitted {
+			onResult(nil, fmt.Errorf("%s %q was not sent: an earlier payment to %s has no final outcome",
+				operation.Kind, operation.ID, terms.Debit))
 		} else if err := s.SubmitAsync(operation, onResult); err != nil {
 			onResult(nil, err)
 		}
@@ -81,21 +97,41 @@ func (s *clientSession) submitOperations(
 			result := <-results
 			receipt := result.receipt
 			if result.err != nil || !concernsEarlierPayment(receipt, startHeight) {
-				return recordResult(receipt, nil, result.err)
+				return recordResult(terms.Credit, receipt, nil, result.err)
 			}
 			stateReads.Go(func() error {
 				if receipt.Operation.Kind == client.KindCancel {
-					return recordResult(receipt, s.findRelatedHoldState(ctx, receipt), nil)
+					return recordResult(terms.Credit, receipt, s.findRelatedHoldState(ctx, receipt), nil)
 				}
 				key := client.LookupKey{Signer: receipt.Signer, ID: operation.ID, CreatedAtMs: operation.CreatedAtMs}
 				state, err := s.GetPaymentState(ctx, key)
-				return recordResult(receipt, state, err)
+				return recordResult(terms.Credit, receipt, state, err)
 			})
 			return nil
 		})
 	}
 	tally.pendingCause = errors.Join(submissions.Wait(), stateReads.Wait())
 	return tally
+}
+
+// findFundedAccounts returns, of the accounts that operations both credit and debit, those whose available balance is
+// known to cover all their debits.
+func (s *clientSession) findFundedAccounts(ctx context.Context, operations []client.Operation) map[string]bool {
+	debitSums := map[string]int64{}
+	isCredited := map[string]bool{}
+	for _, operation := range operations {
+		terms := operation.GetTerms()
+		debitSums[terms.Debit] += min(terms.Amount, math.MaxInt64-debitSums[terms.Debit])
+		isCredited[terms.Credit] = true
+	}
+	isFunded := map[string]bool{}
+	for name, debitSum := range debitSums {
+		if isCredited[name] && chain.GetAccountFirm(name) == s.profile.Signer {
+			account, _, err := s.GetAccount(ctx, name)
+			isFunded[name] = err == nil && debitSum <= account.Balance-account.Held
+		}
+	}
+	return isFunded
 }
 
 // concernsEarlierPayment reports whether receipt repeats a hold that may have ended since it opened, or is a cancel

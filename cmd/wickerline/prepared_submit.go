@@ -12,7 +12,6 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/importer"
 	"github.com/wickerline/wickerline/internal/externalkey"
 )
@@ -57,19 +56,25 @@ func (o *submitOptions) checkPreparedPayments(
 ) error {
 	s := &indexSession{clientSession: session, command: command, options: &indexOptions{clientOptions: o.clientOptions}}
 	defer s.closeIndex()
-	latest, err := session.GetCommit(command.Context(), 0)
-	if err != nil {
+	if !slices.ContainsFunc(operations, func(operation client.Operation) bool {
+		payments, err := importer.ListOwnPayments(session.profile.Signer, &operation)
+		return len(payments) > 0 || err != nil
+	}) {
+		return nil
+	}
+	if err := s.openIndex(); err != nil {
 		return err
 	}
-	return importer.CheckPrepared(importer.PreparedCheck{
-		Signer: session.profile.Signer, Keyring: session.GetKeyring(),
-		AcceptsIncompleteHistory: o.acceptsIncompleteHistory,
-		Verifier:                 session.verifier, Height: latest.Header.Height,
-		OpenIndex: func() (*history.Index, bool, error) {
-			isCurrent, err := s.openForLookups()
-			return s.index, isCurrent, err
+	progress := newProgressPrinter(command)
+	var err error
+	o.reusableIDs, err = importer.CheckPrepared(command.Context(), importer.Options{
+		Signer: session.profile.Signer, Client: session.Client, Verifier: session.verifier, Genesis: session.genesis,
+		Index: s.index, AcceptsIncompleteHistory: o.acceptsIncompleteHistory,
+		OnIndexProgress: func(height, lastHeight uint64) {
+			progress.printProgress("indexed %d of %d blocks", height, lastHeight)
 		},
 	}, operations)
+	return err
 }
 
 // listAuthorizedOperations returns the file's operations without the approvals of keys that cannot sign. It fails if

@@ -12,6 +12,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/importer"
 	"github.com/wickerline/wickerline/internal/ledger"
 )
 
@@ -32,6 +33,7 @@ func newPreparedWithdrawCommand() *cobra.Command {
 				cancels = append(cancels, own...)
 			}
 			tally := session.submitOperations(ctx, cancels, client.OutcomeCancelled)
+			tally.pendingCause = errors.Join(tally.pendingCause, session.recordWithdrawnPayments(ctx, file, tally))
 			for _, prepared := range file.operations {
 				if session.isPayeeOnly(prepared) {
 					session.verifyPayeeWithdrawal(ctx, prepared, tally)
@@ -44,6 +46,32 @@ func newPreparedWithdrawCommand() *cobra.Command {
 Exit status: 0 cancelled; 4 an operation or leg already had another outcome; 1 an error, with nothing sent;
 3 or any other, outcome unknown.`
 	return command
+}
+
+// recordWithdrawnPayments submits the firm's payments in file whose IDs are permanently cancelled. A cancel names only
+// an ID. These copies show every index of the firm which payment it was, and so bind its forms under other IDs.
+func (s *clientSession) recordWithdrawnPayments(ctx context.Context, file *preparedFile, tally *outcomeTally) error {
+	if !s.getLatestProtocol().RenewsIDs {
+		return nil
+	}
+	var copies []client.Operation
+	for _, prepared := range file.operations {
+		payments, err := importer.ListOwnPayments(s.profile.Signer, &prepared.Operation)
+		if err != nil {
+			return err
+		}
+		for _, payment := range payments {
+			if _, isCancelled := tally.cancelHeights[payment.ID]; isCancelled {
+				payment.Approvals = ""
+				copies = append(copies, payment)
+			}
+		}
+	}
+	if err := s.submitOperations(ctx, copies, client.OutcomeCancelled).pendingCause; err != nil {
+		return fmt.Errorf("the IDs are cancelled, but a payment may have been made under another ID; import its "+
+			"file for the results: %w", err)
+	}
+	return nil
 }
 
 // buildWithdrawal returns the cancels of the IDs in prepared that belong to the session's firm. A cancelled leg rejects

@@ -16,9 +16,14 @@ import (
 	"github.com/wickerline/wickerline/internal/backoffice/iso20022"
 )
 
-// regenerationWindowMs is the longest time between two exports of one payment that has neither a UETR nor a settlement
-// date. After it, the same ID and content may be the next payment of a daily series.
-const regenerationWindowMs = 12 * 3600 * 1000
+const (
+	// regenerationWindowMs is the longest time between two exports of one payment that has an EndToEndId, and neither a
+	// UETR nor a settlement date. After it, the same ID and content may be the next payment of a daily series.
+	regenerationWindowMs = 12 * 3600 * 1000
+	// reexportWindowMs is the time within which the same TxId and content under another UETR may be another export of
+	// one payment. It exceeds a weekend with two holidays, and is below the period of a weekly series.
+	reexportWindowMs = 6 * 24 * 3600 * 1000
+)
 
 // Relation is what two payments that share an identifier are to each other.
 type Relation uint8
@@ -84,6 +89,8 @@ type Identity struct {
 	// isTimeUpperBound means that CreatedAtMs is the time of the block that executed the payment.
 	isTimeUpperBound bool
 	isUnreadable     bool
+	// hasEndToEndID means that the payment has an EndToEndId that is no placeholder.
+	hasEndToEndID bool
 }
 
 // Digests is the part of an Identity that an import journal stores.
@@ -163,6 +170,7 @@ func computeIdentity(id string, createdAtMs int64, terms chain.Terms, details *c
 	i.Customers = emptyDigest
 	if reference := details.GetText("PmtId/EndToEndId"); reference != "" && !iso20022.IsPlaceholder(reference) {
 		i.Customers = i.Customers.addTexts(reference)
+		i.hasEndToEndID = true
 		return i
 	}
 	for _, path := range customerPaths {
@@ -242,15 +250,25 @@ func (i *Identity) IsComparableWith(earlier *Identity) bool {
 // areDifferent reports whether both digests are known and unequal.
 func areDifferent(a, b Digest) bool { return a != 0 && b != 0 && a != b }
 
-func (i *Identity) mayHaveSameDay(earlier *Identity) bool {
-	if i.Date != 0 && earlier.Date != 0 {
-		return i.Date == earlier.Date
-	}
+// isWithinWindow reports whether less than windowMs may separate the creation times of the two payments.
+func (i *Identity) isWithinWindow(earlier *Identity, windowMs int64) bool {
 	isNear := func(timeMs int64) bool {
-		return timeMs < earlier.CreatedAtMs+regenerationWindowMs &&
-			(earlier.isTimeUpperBound || timeMs > earlier.CreatedAtMs-regenerationWindowMs)
+		return timeMs < earlier.CreatedAtMs+windowMs &&
+			(earlier.isTimeUpperBound || timeMs > earlier.CreatedAtMs-windowMs)
 	}
 	return isNear(i.CreatedAtMs) || isNear(i.WrittenAtMs)
+}
+
+// hasTimeOf reports whether the times of two payments with equal content, and no common UETR, show that they are one.
+// Without an EndToEndId, only the creation time tells a payment from another with a reused ID.
+func (i *Identity) hasTimeOf(earlier *Identity) bool {
+	switch {
+	case areDifferent(i.Date, earlier.Date):
+		return false
+	case i.isPayment() && !i.hasEndToEndID:
+		return i.isWithinWindow(earlier, 1)
+	}
+	return i.Date != 0 && earlier.Date != 0 || i.isWithinWindow(earlier, regenerationWindowMs)
 }
 
 // CompareWith returns the relation of i to an earlier payment with which it shares an identifier, or may share one.
@@ -258,17 +276,19 @@ func (i *Identity) CompareWith(earlier *Identity) Relation {
 	if i.Amount != earlier.Amount || areDifferent(i.kind, earlier.kind) {
 		return Different
 	}
-	mayBeEqual := (earlier.isUnreadable || i.Summary == earlier.Summary && !areDifferent(i.Content, earlier.Content)) &&
-		(i.SharesUETR(earlier) || i.mayHaveSameDay(earlier))
+	mayBeEqual := earlier.isUnreadable || i.Summary == earlier.Summary && !areDifferent(i.Content, earlier.Content)
+	if areDifferent(i.UETR, earlier.UETR) { // Some systems draw a new UETR for each export.
+		if mayBeEqual && (i.Date != 0 && i.Date == earlier.Date || i.isWithinWindow(earlier, reexportWindowMs)) {
+			return Unclear
+		}
+		return Different
+	}
 	// Where only one side has elements, a UETR or the exact creation time shows that both come from one file.
 	isProven := i.IsComparableWith(earlier) || !earlier.isUnreadable &&
 		(i.SharesUETR(earlier) || i.CreatedAtMs == earlier.CreatedAtMs || i.WrittenAtMs == earlier.CreatedAtMs)
-	switch hasOtherUETR := areDifferent(i.UETR, earlier.UETR); {
-	case hasOtherUETR && mayBeEqual: // Some systems draw a new UETR for each export.
-		return Unclear
-	case hasOtherUETR:
-		return Different
-	case mayBeEqual && isProven && !areDifferent(i.message, earlier.message):
+	switch {
+	case mayBeEqual && isProven && (i.SharesUETR(earlier) || i.hasTimeOf(earlier)) &&
+		!areDifferent(i.message, earlier.message):
 		return Same
 	case !i.SharesUETR(earlier) && areDifferent(i.Customers, earlier.Customers) &&
 		(i.isPayment() || earlier.kind == 0):

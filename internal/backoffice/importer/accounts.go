@@ -68,16 +68,20 @@ func (v *fileValidator) checkAccounts() error {
 		if exists && debitSum > 0 && debitSum <= page[index].Balance-page[index].Held {
 			v.fundedAccounts[use.name] = true
 		}
-		if !exists {
+		isUsable := exists && page[index].Currency == use.currency
+		isScreened := isUsable && page[index].RequiresHolds && chain.GetAccountFirm(use.name) != v.options.Signer
+		if isScreened {
+			v.screenedAccounts[use.name] = true
+		}
+		switch {
+		case isScreened && v.options.IsAtomic && (!v.options.SkipsAccounts || v.firstNewLine != 0):
+			v.reportProblem(line, "account %s requires holds, which an all-or-nothing file cannot have", use.name)
+		case isUsable || v.options.SkipsAccounts:
+		case !exists:
 			v.reportProblem(line, "account %s does not exist (names are case-sensitive)", use.name)
-		} else if page[index].Currency != use.currency {
+		default:
 			v.reportProblem(line, "account %s holds %s, and the payment is in %s", use.name,
 				page[index].Currency, use.currency)
-		} else if page[index].RequiresHolds && chain.GetAccountFirm(use.name) != v.options.Signer {
-			if v.screenedAccounts[use.name] = true; v.options.IsAtomic {
-				v.reportProblem(line, "account %s requires holds, which an all-or-nothing file cannot have",
-					use.name)
-			}
 		}
 	}
 	return nil

@@ -18,6 +18,8 @@ const (
 	maxLookups = 32
 	// maxCachedBlocks covers the blocks between which a file's payments alternate. Each takes up to about 6 MB.
 	maxCachedBlocks = 8
+	// maxPinnedOperations bounds the blocks that are read twice and then kept, at about 200 bytes for each operation.
+	maxPinnedOperations = 2_000_000
 )
 
 // consumerReader reads the operations that have consumed a signer's IDs.
@@ -31,28 +33,26 @@ type consumerReader struct {
 	mutex  sync.Mutex
 	blocks map[uint64]*client.CommittedBlock
 	groups map[string]*client.Receipt
+	// evictedBlocks has the heights that have left blocks. The rows of a sorted file alternate between all blocks, so
+	// one that is read again stays here. pinnedOperationCount counts the operations of those.
+	evictedBlocks        map[uint64]*client.CommittedBlock
+	pinnedOperationCount int
 }
 
 func newConsumerReader(payer *client.Client, options *Options) *consumerReader {
 	return &consumerReader{
 		client: payer, verifier: options.Verifier, signer: options.Signer, lookups: semaphore.NewWeighted(maxLookups),
 		blocks: make(map[uint64]*client.CommittedBlock), groups: make(map[string]*client.Receipt),
+		evictedBlocks: make(map[uint64]*client.CommittedBlock),
 	}
 }
 
-// readFromBlock returns the receipt of the operation at the position of c, or nil if that block is unreadable or says
+// readFromBlock returns the receipt of the operation at the position of c, or nil if that block is unavailable or says
 // that it has not consumed the ID. For a repeated file, reading blocks is much faster than one request per payment.
 func (r *consumerReader) readFromBlock(ctx context.Context, c *candidate) *client.Receipt {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	block, isCached := r.blocks[c.position.Height]
-	if !isCached {
-		if len(r.blocks) == maxCachedBlocks {
-			delete(r.blocks, slices.Min(slices.Collect(maps.Keys(r.blocks))))
-		}
-		block, _ = r.client.GetBlock(ctx, c.position.Height) // fetchReceipt reports a lasting failure.
-		r.blocks[c.position.Height] = block
-	}
+	block := r.loadBlock(ctx, c.position.Height)
 	if block == nil {
 		return nil
 	}
@@ -67,8 +67,37 @@ func (r *consumerReader) readFromBlock(ctx context.Context, c *candidate) *clien
 	return receipt
 }
 
+// loadBlock returns nil for a block that is unreadable, or for which the caches have no room. fetchReceipt reports a
+// lasting failure. The caller holds the mutex.
+func (r *consumerReader) loadBlock(ctx context.Context, height uint64) *client.CommittedBlock {
+	if block, isCached := r.blocks[height]; isCached {
+		return block
+	}
+	block, wasEvicted := r.evictedBlocks[height]
+	if block != nil || wasEvicted && r.pinnedOperationCount >= maxPinnedOperations {
+		return block
+	}
+	block, _ = r.client.GetBlock(ctx, height)
+	if wasEvicted && block != nil {
+		r.evictedBlocks[height] = block
+		r.pinnedOperationCount += len(block.Results)
+		return block
+	}
+	if len(r.blocks) == maxCachedBlocks {
+		oldestHeight := slices.Min(slices.Collect(maps.Keys(r.blocks)))
+		delete(r.blocks, oldestHeight)
+		r.evictedBlocks[oldestHeight] = nil
+	}
+	r.blocks[height] = block
+	return block
+}
+
 // findReceipt returns the receipt of the operation that consumed the ID of c.
 func (r *consumerReader) findReceipt(ctx context.Context, c *candidate) (*client.Receipt, error) {
+	if c.indexedOperation != nil {
+		result := client.Result{Outcome: client.OutcomeSettled, Original: c.position}
+		return &client.Receipt{Signer: r.signer, Operation: *c.indexedOperation, Result: result}, nil
+	}
 	if receipt := r.readFromBlock(ctx, c); receipt != nil {
 		return receipt, nil
 	}

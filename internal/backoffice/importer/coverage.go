@@ -3,13 +3,17 @@ package importer
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/history"
 )
 
-// IncompleteHistoryFlag is the command line's name of Options.AcceptsIncompleteHistory.
-const IncompleteHistoryFlag = "accept-incomplete-history"
+// The command line's names of Options.AcceptsIncompleteHistory and Options.AcceptedUntilMs.
+const (
+	IncompleteHistoryFlag = "accept-incomplete-history"
+	AcceptedUntilFlag     = "accept-incomplete-history-until"
+)
 
 // coverage says how much of the firm's earlier payments an import knows. The ledger forgets IDs and cannot compare
 // payments, and a journal has only its own machine's imports, so only an index of every block shows that a payment is
@@ -32,36 +36,34 @@ func (v *fileValidator) updateIndex(latestHeight uint64) error {
 		Client: v.options.Client, Verifier: v.options.Verifier, Genesis: v.options.Genesis,
 		OnProgress: v.options.OnIndexProgress,
 	}
+	if err := index.RestoreFailedPayments(v.ctx, source); err != nil {
+		return err
+	}
 	if err := index.CatchUp(v.ctx, source, latestHeight); err != nil && !errors.Is(err, client.ErrPruned) {
 		return fmt.Errorf("update the index, which shows the firm's earlier payments: %w", err)
 	}
 	return index.PrepareLookups()
 }
 
-// findCoverage sets the coverage at the block with latestHeight.
-func (v *fileValidator) findCoverage(latestHeight uint64) (err error) {
+// findCoverage sets the coverage at the latest block.
+func (v *fileValidator) findCoverage() {
 	if v.options.AcceptsIncompleteHistory {
 		v.coverage.acceptedUntilMs = v.blockTimeMs
-		return nil
+		return
 	}
-	if v.options.Journal != nil {
-		if v.coverage.acceptedUntilMs, err = v.options.Journal.readAcceptedUntilMs(); err != nil {
-			return err
-		}
-	}
+	v.coverage.acceptedUntilMs = v.options.AcceptedUntilMs
 	var state history.State
 	if v.options.Index != nil {
 		state = v.options.Index.GetState()
 	}
-	v.coverage.gap = describeGap(state, state.Height >= latestHeight, v.coverage.acceptedUntilMs)
-	return nil
+	v.coverage.gap = describeGap(state, state.Height >= v.latestHeight, v.coverage.acceptedUntilMs)
 }
 
 // describeGap returns which blocks after sinceMs an index lacks and how to get them, or "" if it has them all.
 func describeGap(state history.State, isCurrent bool, sinceMs int64) string {
 	const remedy = "; use the firm's complete index or an archive validator as --endpoint, or else check a " +
 		"statement and pass --" + IncompleteHistoryFlag
-	const restart = " each time, or once after starting a new index with `wickerline index --snapshot FILE`"
+	const restart = "; `wickerline index --snapshot FILE` starts a new index that has the later blocks"
 	switch {
 	case !isCurrent && state.HasBalances:
 		return "the index ends at " + formatTime(state.TimeMs) + ", and no endpoint has the next block" + remedy +
@@ -69,7 +71,8 @@ func describeGap(state history.State, isCurrent bool, sinceMs int64) string {
 	case !isCurrent:
 		return "the firm has no index here, and no endpoint has the first blocks" + remedy + restart
 	case !state.StartsAtGenesis && state.StartMs > sinceMs+1:
-		return "the index starts only at " + formatTime(state.StartMs) + remedy
+		return "the index starts only at " + formatTime(state.StartMs) + remedy + ", or --" + AcceptedUntilFlag +
+			" " + formatTime(state.StartMs+time.Second.Milliseconds())
 	}
 	return ""
 }

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -17,6 +18,8 @@ type record struct {
 	relation identity.Relation
 	// indexed is nil for a record of the journal.
 	indexed *history.Payment
+	// identifier is the one by which it was found, or "".
+	identifier string
 }
 
 // paymentQuery is an instruction during the search for its earlier forms.
@@ -27,6 +30,8 @@ type paymentQuery struct {
 	records        []record
 	// unreadable is a payment in the index whose details could hide an identifier of this one, or nil.
 	unreadable *history.Payment
+	// isPaid means that the index has the same payment as settled or held, and that the ledger still has that outcome.
+	isPaid bool
 }
 
 // listIdentifiers returns the identifiers under which the payment is searched and recorded.
@@ -58,9 +63,14 @@ func (i *instruction) addCandidate(id string) *candidate {
 func (v *fileValidator) findRecords(q *paymentQuery, identifier string) error {
 	addRecord := func(earlier identity.Identity, indexed *history.Payment) {
 		// Two RtrIds say that there are two returns.
-		if !identity.IsDerivedReturnID(identifier) || identifier == q.Operation.ID || identifier == earlier.ID {
-			q.records = append(q.records, record{earlier, q.payment.CompareWith(&earlier), indexed})
+		if identity.IsDerivedReturnID(identifier) && identifier != q.Operation.ID && identifier != earlier.ID {
+			return
 		}
+		relation := q.payment.CompareWith(&earlier)
+		if earlier.ID != q.Operation.ID && q.payment.SharesUETR(&earlier) { // No other payment has this UETR.
+			relation = max(relation, identity.Unclear)
+		}
+		q.records = append(q.records, record{earlier, relation, indexed, identifier})
 	}
 	if v.options.Journal != nil {
 		journaled, err := v.options.Journal.findPayments(identifier, &q.payment)
@@ -81,71 +91,105 @@ func (v *fileValidator) findRecords(q *paymentQuery, identifier string) error {
 	return err
 }
 
-// findPublicRecords adds, for a transaction without a UETR, the payments that may have had its TxId beside their UETR.
-// A public memo leaves the TxId only in the journal of the machine that sent it.
+// findPublicRecords adds, for a payment with a TxId, the payments that may have had it beside their UETR. A public memo
+// leaves the TxId only in the journal of the machine that sent it.
 func (v *fileValidator) findPublicRecords(q *paymentQuery) error {
-	if v.options.Index == nil || q.Original != nil || q.payment.UETR != 0 || q.payment.Content == 0 {
+	hasTransactionID := q.payment.UETR == 0 || q.SecondID != ""
+	if v.options.Index == nil || q.Original != nil || q.payment.Content == 0 || !hasTransactionID {
 		return nil
 	}
 	payments, err := v.options.Index.FindPublicPayments(q.Operation.GetTerms(), q.Operation.Memo)
+	if err != nil {
+		return err
+	}
 	for _, payment := range payments {
 		earlier := payment.ComputeIdentity()
-		var journaled []identity.Identity
-		if v.options.Journal != nil && err == nil {
-			journaled, err = v.options.Journal.findPayments(payment.ID, &earlier)
+		if q.payment.SharesUETR(&earlier) || q.payment.CompareWith(&earlier) == identity.Different {
+			continue
 		}
-		if len(journaled) == 0 {
-			q.records = append(q.records, record{earlier, identity.Unclear, payment})
+		if isExplained, err := v.isExplainedByJournal(q, &earlier); err != nil {
+			return err
+		} else if !isExplained {
+			q.records = append(q.records, record{Identity: earlier, relation: identity.Unclear, indexed: payment})
 		}
 	}
-	return err
+	return nil
+}
+
+// isExplainedByJournal reports whether the journal has the TxId of a payment with a public memo, under which
+// findRecords finds it, or shows that it is another payment.
+func (v *fileValidator) isExplainedByJournal(q *paymentQuery, public *identity.Identity) (bool, error) {
+	journal := v.options.Journal
+	if journal == nil {
+		return false, nil
+	}
+	if hasTransactionID, err := journal.hasTransactionID(public.ID); hasTransactionID || err != nil {
+		return hasTransactionID, err
+	}
+	sharing, err := journal.findPayments(cmp.Or(q.SecondID, q.Operation.ID), &q.payment)
+	if err != nil || slices.ContainsFunc(sharing, func(form identity.Identity) bool { return form.ID == public.ID }) {
+		return err == nil, err
+	}
+	forms, err := journal.findPayments(public.ID, public)
+	return len(forms) > 0 && !slices.ContainsFunc(forms, func(form identity.Identity) bool {
+		return q.payment.CompareWith(&form) != identity.Different
+	}), err
 }
 
 // findCandidates collects, from the journal and the index, the IDs under which a payment may have an outcome.
 func (v *fileValidator) findCandidates(q *paymentQuery) error {
 	q.own.id = q.Operation.ID
 	q.submittedAtMs = q.Operation.CreatedAtMs
-	identifiers := q.listIdentifiers()
-	for _, identifier := range identifiers {
+	for _, identifier := range q.listIdentifiers() {
 		if err := v.findRecords(q, identifier); err != nil {
 			return err
 		}
-	}
-	if err := v.findPublicRecords(q); err != nil {
-		return err
-	}
-	q.adoptJournaledID(v.horizonMs)
-	for _, identifier := range identifiers {
 		if chain.ValidateID(identifier) == nil {
 			q.addCandidate(identifier)
 		}
 	}
+	q.adoptJournaledTime(v.horizonMs)
 	for index := range q.records {
 		if err := v.addRecordedCandidate(q, &q.records[index]); err != nil {
 			return err
 		}
 	}
-	return cmp.Or(v.findUnreadablePayment(q), v.spoolJournalRecords(q))
+	return v.findUnreadablePayment(q)
 }
 
-// adoptJournaledID submits a payment that the journal knows under its earlier ID and time. The ledger then executes
-// only one of the two, also if the first is still in flight.
-func (q *paymentQuery) adoptJournaledID(horizonMs int64) {
+// adoptJournaledTime submits a payment that the journal has under its own ID with its earlier creation time, so that
+// both imports send one operation.
+func (q *paymentQuery) adoptJournaledTime(horizonMs int64) {
 	hasIDCollision := false
 	for _, earlier := range q.records {
 		switch {
-		case earlier.indexed != nil || earlier.CreatedAtMs < horizonMs:
-		// Under another ID, only details can carry the payment's own identifier to the index.
-		case earlier.relation == identity.Same && (earlier.ID == q.own.id || q.payment.Content != 0):
-			q.own.id = earlier.ID
+		case earlier.indexed != nil || earlier.CreatedAtMs < horizonMs || earlier.ID != q.own.id:
+		case earlier.relation == identity.Same:
 			q.submittedAtMs = earlier.CreatedAtMs
 			return
-		case earlier.ID == q.own.id && q.payment.Content != 0:
+		case q.payment.Content != 0:
 			hasIDCollision = hasIDCollision ||
 				earlier.Amount == q.payment.Amount && earlier.Summary == q.payment.Summary
 		}
 	}
 	q.hasIDCollision = hasIDCollision
+}
+
+// adoptJournaledID submits a payment under the unused ID of a form that the journal has, which may be in flight. It
+// replaces the precondition on a chain that has none. Only details can carry the payment's own ID to the index.
+func (q *paymentQuery) adoptJournaledID(horizonMs int64) {
+	if q.own.isConsumed() || q.own.relation == identity.Same || q.payment.Content == 0 {
+		return
+	}
+	for _, earlier := range q.records {
+		c := q.findCandidate(earlier.ID)
+		if earlier.indexed == nil && earlier.relation == identity.Same && earlier.CreatedAtMs >= horizonMs &&
+			!c.isConsumed() {
+			q.own, *c = *c, q.own
+			q.submittedAtMs = earlier.CreatedAtMs
+			return
+		}
+	}
 }
 
 func (v *fileValidator) addRecordedCandidate(q *paymentQuery, earlier *record) error {
@@ -156,12 +200,14 @@ func (v *fileValidator) addRecordedCandidate(q *paymentQuery, earlier *record) e
 	c.isRecorded = true
 	c.relation = max(c.relation, earlier.relation)
 	c.isRetry = c.isRetry || q.payment.IsRetryOf(&earlier.Identity) || earlier.IsRetryOf(&q.payment)
-	switch {
+	c.sharesUETR = c.sharesUETR || earlier.ID != q.Operation.ID && q.payment.SharesUETR(&earlier.Identity)
+	switch indexed := earlier.indexed; {
 	case earlier.relation == identity.Different:
-	case earlier.indexed != nil:
-		c.isIndexed = true
-		if earlier.indexed.Failed != nil && earlier.indexed.GroupID != "" {
-			c.groupIDs = append(c.groupIDs, earlier.indexed.GroupID)
+	case indexed != nil:
+		c.hasConflict = c.hasConflict ||
+			indexed.IsConflict && earlier.relation == identity.Same && q.payment.UETR == 0 && earlier.UETR != 0
+		if indexed.Failed != nil && indexed.GroupID != "" {
+			c.groupIDs = append(c.groupIDs, indexed.GroupID)
 		}
 	default:
 		ids, err := v.options.Journal.findGroupIDs(&earlier.Identity)
@@ -190,6 +236,12 @@ func (v *fileValidator) spoolJournalRecords(q *paymentQuery) error {
 	if q.hasIDCollision || v.options.Journal == nil {
 		return nil
 	}
+	if q.Original == nil && q.SecondID != "" && v.hasPublicMemos {
+		encoded := v.options.Journal.buildTransactionIDRecord(q.Operation.ID)
+		if err := v.journalRecords.appendRecord(encoded); err != nil {
+			return err
+		}
+	}
 	submitted := q.payment
 	submitted.ID = q.own.id
 	submitted.CreatedAtMs = q.submittedAtMs
@@ -208,7 +260,8 @@ func (v *fileValidator) isForgotten(q *paymentQuery, earlier *record) bool {
 	case indexed == nil || c == nil:
 		return earlier.CreatedAtMs < v.horizonMs
 	case indexed.Failed != nil:
-		return indexed.TimeMs < v.horizonMs || !c.isConsumed() && indexed.GroupID == ""
+		isAnsweredByGroup := indexed.GroupID != "" && (len(c.groupIDs) > 0 || earlier.relation == identity.Different)
+		return indexed.TimeMs < v.horizonMs || !c.isConsumed() && !isAnsweredByGroup
 	default:
 		return indexed.TimeMs < v.horizonMs || c.position != indexed.GetPosition()
 	}
@@ -223,12 +276,19 @@ func (q *paymentQuery) isStillAnswered(earlier *record) bool {
 		(indexed == nil || indexed.Failed != nil || indexed.GetPosition() == c.position)
 }
 
+func (q *paymentQuery) hasSettledUnderOwnID() bool {
+	return slices.ContainsFunc(q.records, func(earlier record) bool {
+		return earlier.relation != identity.Different && earlier.indexed != nil && earlier.indexed.Failed == nil &&
+			earlier.indexed.GetPosition() == q.own.position
+	})
+}
+
 // describeUnknownHistory returns why nobody can tell whether a payment was made before, or "". It follows the lookup of
 // the candidates.
 func (v *fileValidator) describeUnknownHistory(q *paymentQuery) string {
 	isTooOld := q.submittedAtMs < v.horizonMs
-	if isTooOld && !q.own.isConsumed() {
-		return "" // It cannot execute, and has no result.
+	if isTooOld && !q.own.isConsumed() || q.isPaid {
+		return "" // It cannot execute, and has no result or a certain one.
 	}
 	for index := range q.records {
 		earlier := &q.records[index]
@@ -242,11 +302,7 @@ func (v *fileValidator) describeUnknownHistory(q *paymentQuery) string {
 				q.Operation.ID, earlier.ID, formatTime(earlier.CreatedAtMs))
 		}
 	}
-	hasSettledUnderOwnID := slices.ContainsFunc(q.records, func(earlier record) bool {
-		return earlier.relation != identity.Different && earlier.indexed != nil && earlier.indexed.Failed == nil &&
-			earlier.indexed.GetPosition() == q.own.position
-	})
-	if q.unreadable != nil && !hasSettledUnderOwnID {
+	if q.unreadable != nil && !q.hasSettledUnderOwnID() {
 		return fmt.Sprintf("id %q may be the payment %q of %s, which has its accounts and amount, and details that no "+
 			"configured key decrypts; add that key with --encryption-key or, if it is lost and this is another "+
 			"payment, pass --%s",
@@ -255,35 +311,73 @@ func (v *fileValidator) describeUnknownHistory(q *paymentQuery) string {
 	return ""
 }
 
+// applyIndexedRecord adds what the index knows about a consumed candidate.
+func (v *fileValidator) applyIndexedRecord(q *paymentQuery, c *candidate, earlier *record) (err error) {
+	indexed := earlier.indexed
+	isSame := earlier.relation == identity.Same
+	c.isIndexed = c.isIndexed || isSame && !slices.ContainsFunc(q.listIdentifiers(), func(identifier string) bool {
+		return !slices.ContainsFunc(q.records, func(other record) bool {
+			return other.identifier == identifier && other.indexed != nil && other.indexed.Cursor == indexed.Cursor
+		})
+	})
+	if c.position != indexed.GetPosition() {
+		return nil
+	}
+	q.isAnswered = q.isAnswered || isSame
+	if indexed.Failed != nil {
+		return nil
+	}
+	if indexed.Kind == chain.KindHold {
+		if c.hold, err = findIndexedHoldState(v.options.Index, indexed); err != nil {
+			return err
+		}
+	}
+	q.isPaid = q.isPaid || isSame && c.hold.status != client.HoldRejected && c.hold.status != client.HoldExpired
+	if indexed.TimeMs >= v.horizonMs {
+		return nil
+	}
+	receipt, err := v.options.Index.GetReceipt(indexed.Cursor)
+	if errors.Is(err, history.ErrNoProof) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if operation, isFound := receipt.FindOperation(v.options.Signer, c.id); isFound {
+		c.indexedOperation = &operation
+	}
+	return nil
+}
+
+// isOtherPayment reports whether the index shows that a payment which is not related has consumed the ID of c, or was
+// sent after its cancel.
+func (v *fileValidator) isOtherPayment(c *candidate) (bool, error) {
+	if c.relation != identity.Different || v.options.Index == nil {
+		return false, nil
+	}
+	payments, err := v.options.Index.FindSentPaymentsByID(c.id)
+	return slices.ContainsFunc(payments, func(payment *history.Payment) bool {
+		return payment.GetPosition() == c.position ||
+			payment.Failed != nil && payment.Cursor.Height >= c.position.Height
+	}), err
+}
+
 // narrowCandidates keeps the other candidates that matter, and adds what the index knows about the consumed ones.
 func (v *fileValidator) narrowCandidates(q *paymentQuery) error {
-	for _, earlier := range q.records {
-		c := q.findCandidate(earlier.ID)
-		indexed := earlier.indexed
-		if c != nil && indexed != nil && indexed.Kind == chain.KindHold && indexed.Failed == nil &&
-			c.position == indexed.GetPosition() {
-			var err error
-			if c.hold, err = findIndexedHoldState(v.options.Index, indexed); err != nil {
+	for index := range q.records {
+		earlier := &q.records[index]
+		if c := q.findCandidate(earlier.ID); c != nil && c.isConsumed() && earlier.indexed != nil {
+			if err := v.applyIndexedRecord(q, c, earlier); err != nil {
 				return err
 			}
 		}
 	}
-	for index := range q.others {
-		c := &q.others[index]
-		if c.isRecorded || !c.isConsumed() || v.options.Index == nil {
-			continue
+	var err error
+	q.others = slices.DeleteFunc(q.others, func(c candidate) (isUnrelated bool) {
+		if !c.isConsumed() || err != nil {
+			return c.relation == identity.Different
 		}
-		// The search by amount has not found these, so they are different payments.
-		payments, err := v.options.Index.FindSentPaymentsByID(c.id)
-		if err != nil {
-			return err
-		}
-		c.isRecorded = slices.ContainsFunc(payments, func(payment *history.Payment) bool {
-			return payment.Failed != nil || payment.GetPosition() == c.position
-		})
-	}
-	q.others = slices.DeleteFunc(q.others, func(c candidate) bool {
-		return !c.isConsumed() && c.relation == identity.Different
+		isUnrelated, err = v.isOtherPayment(&c)
+		return isUnrelated
 	})
-	return nil
+	return err
 }

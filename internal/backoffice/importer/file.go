@@ -43,10 +43,13 @@ type Options struct {
 	Journal *Journal
 	Index   *history.Index
 	Genesis *client.Genesis
-	// AcceptsIncompleteHistory pays although some payments up to now are missing or unreadable, and the journal stores
-	// that time. It is off because one of them may be repeated; turn it on after a check against statements. See
-	// journal/payment-identity.md.
+	// ReopenIndex, if not nil, opens Index after the caller has closed it, to explain the rejection of a group.
+	ReopenIndex func() (*history.Index, error)
+	// AcceptsIncompleteHistory pays although earlier payments are missing from Index or unreadable. It is off because
+	// one of them may be repeated; turn it on after a check of the file against statements. AcceptedUntilMs accepts
+	// only the payments up to that time.
 	AcceptsIncompleteHistory bool
+	AcceptedUntilMs          int64
 	// IsAtomic settles all payments or none. IsPrepared means that the caller will use Prepare, not Submit.
 	IsAtomic, IsPrepared bool
 	// KeyRole is that of the key that signs. IsKeyless means that there is none, which a dry run allows.
@@ -88,14 +91,19 @@ type File struct {
 	// fundedAccounts holds the debit accounts whose available balance covers all their payments.
 	fundedAccounts map[string]bool
 	// legIDs and legTimesMs hold the submitted IDs and creation times, up to one more than a group can have.
-	// consumedGroupID is an ID of the file as one group that has an outcome, or "".
-	legIDs          []string
-	legTimesMs      []int64
-	consumedGroupID string
-	coverage        coverage
+	// groupID is the ID of the file as one group, and consumedGroupIDs are its IDs that have an outcome.
+	legIDs           []string
+	legTimesMs       []int64
+	groupID          string
+	consumedGroupIDs []string
+	coverage         coverage
 	// blockTimeMs is the time of the latest block at validation, before which nothing can settle.
 	blockTimeMs int64
-	// comparedHeight is the height of that block, or 0 if the chain's protocol has no preconditions.
+	// horizonMs is the time before which the ledger may have forgotten IDs, or 0.
+	horizonMs int64
+	// protocol has the rules of the next block.
+	protocol chain.Protocol
+	// comparedHeight is the height of the latest block, or 0 if the chain's protocol has no preconditions.
 	comparedHeight uint64
 	// hasPublicMemos means that the client publishes memos, and sends no elements.
 	hasPublicMemos bool
@@ -109,15 +117,19 @@ type fileValidator struct {
 	*File
 	ctx context.Context
 	// nowMs is the later of blockTimeMs and the local clock. Without a client, both are the local clock, and retention
-	// and horizonMs are zero.
-	nowMs, horizonMs int64
-	retention        time.Duration
-	identifiers      identifierLines
-	accounts         map[accountUse]*accountDemand
+	// is zero.
+	nowMs int64
+	// latestHeight is that of the block with blockTimeMs.
+	latestHeight uint64
+	retention    time.Duration
+	identifiers  identifierLines
+	accounts     map[accountUse]*accountDemand
 	// oldestNewMs is the earliest creation time of a new payment that is no return, or 0.
 	oldestNewMs int64
 	// newAmounts holds the minor units of the new payments by currency, until they exceed the key's daily limit.
 	newAmounts map[string]uint64
+	// encryptionErr is why the client cannot send a memo, or nil.
+	encryptionErr error
 	// lateCount counts the payments whose settlement date is over.
 	lateCount int
 	// firstPrivateLine is that of the first payment with a memo or details, firstNewLine that of the first whose ID is
@@ -144,6 +156,7 @@ func Validate(ctx context.Context, input io.Reader, options Options) (*File, err
 		if err := v.readNetworkState(); err != nil {
 			return nil, err
 		}
+		v.probeEncryption()
 	}
 	var err error
 	if v.instructions, err = createSpool(); err == nil {
@@ -179,18 +192,26 @@ func (v *fileValidator) readNetworkState() error {
 		payer.AdvanceHeight(v.options.Index.GetState().Height)
 	}
 	latest, err := payer.GetCommit(v.ctx, 0)
+	if err == nil {
+		_, err = payer.FetchLatestEpoch(v.ctx) // A vote may have changed the ID retention.
+	}
 	if err != nil {
 		return fmt.Errorf("read the latest block: %w", err)
 	}
 	if err := v.updateIndex(latest.Header.Height); err != nil {
 		return err
 	}
+	v.latestHeight = latest.Header.Height
 	v.blockTimeMs = latest.Header.TimeMs
-	v.comparedHeight = selectComparedHeight(v.options.Verifier, latest.Header.Height)
+	v.protocol = v.options.findProtocol(v.latestHeight + 1)
+	if v.protocol.HasPreconditions {
+		v.comparedHeight = v.latestHeight
+	}
 	v.nowMs = max(time.Now().UnixMilli(), v.blockTimeMs)
 	v.retention = time.Duration(v.options.Verifier.GetLatestEpoch().Parameters.IDRetentionMs) * time.Millisecond
-	v.horizonMs = v.nowMs - v.retention.Milliseconds()
-	return v.findCoverage(latest.Header.Height)
+	v.horizonMs = max(v.nowMs-v.retention.Milliseconds(), v.options.Verifier.ComputeIDHorizonMs(v.nowMs))
+	v.findCoverage()
+	return nil
 }
 
 func (v *fileValidator) HandleNotice(notice string) { v.Notices = append(v.Notices, notice) }
@@ -238,7 +259,7 @@ func (v *fileValidator) checkAccountsOfPayment(i *instruction) {
 	} else if operation.Debit == operation.Credit {
 		v.reportProblem(i.Line, "id %q debits and credits the same account, %s", operation.ID, operation.Debit)
 	}
-	if v.options.Client != nil && !v.options.SkipsAccounts {
+	if v.options.Client != nil {
 		v.recordAccountUse(i.Line, operation.Debit, operation.Currency, operation.Amount)
 		v.recordAccountUse(i.Line, operation.Credit, operation.Currency, 0)
 	}
@@ -287,8 +308,9 @@ func (v *fileValidator) describeNewPaymentProblem(i *instruction) string {
 		return fmt.Sprintf("must settle before %s, which is past or less than %v away; a statement shows whether an "+
 			"earlier import paid it", formatTime(i.DeadlineMs), v.options.DeadlineMargin)
 	case createdAtMs < v.horizonMs && !v.options.SkipsAccounts:
-		return fmt.Sprintf("is dated %s, more than the network's ID retention of %v ago; an earlier import may have "+
-			"paid it, so check a statement before you give it a new date", formatTime(createdAtMs), v.retention)
+		return fmt.Sprintf("is dated %s, and the network's ID retention of %v has forgotten the IDs before %s; an "+
+			"earlier import may have paid it, so check a statement before you give it a new date",
+			formatTime(createdAtMs), v.retention, formatTime(v.horizonMs))
 	case createdAtMs > v.nowMs:
 		return fmt.Sprintf("has the creation time %s, which is in the future", formatTime(createdAtMs))
 	}
@@ -312,7 +334,7 @@ func formatTime(timeMs int64) string { return time.UnixMilli(timeMs).UTC().Forma
 
 // checkWithNetwork finds, before anything is submitted, what would otherwise stop the import part of the way.
 func (v *fileValidator) checkWithNetwork() error {
-	if err := cmp.Or(v.checkAccounts(), v.findEarlierGroup()); err != nil {
+	if err := cmp.Or(v.checkAccounts(), v.findEarlierGroups()); err != nil {
 		return err
 	}
 	v.checkCoverage()
@@ -322,13 +344,15 @@ func (v *fileValidator) checkWithNetwork() error {
 	if (v.options.IsHeld || len(v.screenedAccounts) > 0) && v.oldestNewMs != 0 {
 		v.checkHoldLifetime()
 	}
-	if v.options.IsAtomic && v.ProblemCount == 0 && v.PaymentCount > 0 {
-		if _, _, err := v.buildGroup(v.ctx, v.options.Client); err != nil {
+	if v.options.IsAtomic && v.ProblemCount == 0 && v.firstNewLine != 0 {
+		instructions, err := v.listInstructions()
+		if err != nil {
+			return err
+		}
+		if _, err := v.buildGroup(v.ctx, v.options.Client, instructions); err != nil {
 			v.reportProblem(1, "the file cannot settle as one group: %v", err)
 		}
-		if v.firstNewLine != 0 {
-			v.checkGroupTotals()
-		}
+		v.checkGroupTotals()
 	}
 	return nil
 }
@@ -342,15 +366,20 @@ func (v *fileValidator) checkHoldLifetime() {
 	}
 }
 
-// checkEncryption finds out how the client sends details.
-func (v *fileValidator) checkEncryption() {
+// probeEncryption finds out how the client sends details.
+func (v *fileValidator) probeEncryption() {
 	probe := client.NewTransfer(v.options.Signer+"/a", v.options.Signer+"/b", 1, "EUR")
 	probe.Memo = "probe"
-	probe, err := v.options.Client.EncryptDetails(v.ctx, probe)
+	probe, v.encryptionErr = v.options.Client.EncryptDetails(v.ctx, probe)
+	v.hasPublicMemos = v.encryptionErr == nil && probe.Memo != ""
+}
+
+// checkEncryption applies to a file with a memo or details.
+func (v *fileValidator) checkEncryption() {
+	err := v.encryptionErr
 	if errors.Is(err, client.ErrNoPrivateDetails) || errors.Is(err, client.ErrNoEncryptionKey) && !v.options.IsKeyless {
 		v.reportProblem(v.firstPrivateLine, "%v", err)
 	}
-	v.hasPublicMemos = err == nil && probe.Memo != ""
 	if !v.hasPublicMemos || v.firstPartyLine == 0 {
 		return
 	}

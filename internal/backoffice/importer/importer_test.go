@@ -69,6 +69,8 @@ func (f *fixture) validate(text string) *File {
 	f.t.Cleanup(func() { require.NoError(f.t, journal.Close()) })
 	options.Journal = journal
 	options.Index = f.openIndex()
+	machine := *f
+	options.ReopenIndex = func() (*history.Index, error) { return machine.openIndex(), nil }
 	defer options.Index.Close()
 	file, err := Validate(f.t.Context(), strings.NewReader(text), options)
 	require.NoError(f.t, err)

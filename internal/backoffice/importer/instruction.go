@@ -23,8 +23,10 @@ type instruction struct {
 	hasIDCollision bool
 	// original is the payment that a return pays back, or the hold that an accept or reject answers.
 	original *chain.Operation
-	// copyRefusal is why the ledger has refused the copy for the index during this run, if it has. It is not spooled.
-	copyRefusal chain.Reason
+	// isAnswered means that the index and the ledger show an outcome of the payment, so that it is never submitted.
+	isAnswered bool
+	// preparedIdentity is set for a payment of a prepared file, whose details are encrypted. It is not spooled.
+	preparedIdentity *identity.Identity
 }
 
 // candidate is an ID under which a payment may have an outcome.
@@ -35,14 +37,23 @@ type candidate struct {
 	// relation is the closest one to a payment that the journal or the index has under id, if isRecorded.
 	relation   identity.Relation
 	isRecorded bool
-	// isIndexed means that the index has such a payment.
+	// isIndexed means that the index finds the same payment under id by each of its identifiers.
 	isIndexed bool
+	// sharesUETR means that id is not the payment's own, and that a record under it has the payment's UETR.
+	sharesUETR bool
+	// hasConflict means that the payment has had a conflict under id, a UETR that it now lacks.
+	hasConflict bool
 	// isRetry means that one of the two payments may be a new attempt after the failure of the other.
 	isRetry bool
 	// groupIDs holds the consumed IDs of the groups that had this payment as a leg.
 	groupIDs []string
 	// hold is the state of the hold at position, if the index has it.
 	hold holdState
+	// indexedOperation is the settled operation at position, from the index, if validators may have pruned its block.
+	indexedOperation *chain.Operation
+	// consumedAtMs is the time of the block at position, and isCancelled its outcome. A run sets them when it reads it.
+	consumedAtMs int64
+	isCancelled  bool
 }
 
 func (c *candidate) isConsumed() bool { return c.position.Height != 0 }
@@ -54,25 +65,45 @@ func (c candidate) EncodeTo(w *codec.Writer) {
 	w.PutUint8(uint8(c.relation))
 	w.PutBool(c.isRecorded)
 	w.PutBool(c.isIndexed)
+	w.PutBool(c.sharesUETR)
+	w.PutBool(c.hasConflict)
 	w.PutBool(c.isRetry)
 	codec.PutEach(w, c.groupIDs, w.PutString8)
 	w.PutUint8(uint8(c.hold.status))
 	w.PutString8(c.hold.reasonCode)
 	w.PutString16(c.hold.reasonText)
+	putOptionalOperation(w, c.indexedOperation)
+}
+
+func putOptionalOperation(w *codec.Writer, operation *chain.Operation) {
+	w.PutBool(operation != nil)
+	if operation != nil {
+		operation.EncodeTo(w)
+	}
+}
+
+func readOptionalOperation(r *codec.Reader) *chain.Operation {
+	if !r.ReadBool() {
+		return nil
+	}
+	return new(chain.ReadOperation(r))
 }
 
 func readCandidate(r *codec.Reader) candidate {
 	return candidate{
-		id:         r.ReadString8(),
-		position:   chain.Position{Height: r.ReadUint64(), Index: int(r.ReadUint32())},
-		relation:   identity.Relation(r.ReadUint8()),
-		isRecorded: r.ReadBool(),
-		isIndexed:  r.ReadBool(),
-		isRetry:    r.ReadBool(),
-		groupIDs:   codec.ReadList(r, 1, (*codec.Reader).ReadString8),
+		id:          r.ReadString8(),
+		position:    chain.Position{Height: r.ReadUint64(), Index: int(r.ReadUint32())},
+		relation:    identity.Relation(r.ReadUint8()),
+		isRecorded:  r.ReadBool(),
+		isIndexed:   r.ReadBool(),
+		sharesUETR:  r.ReadBool(),
+		hasConflict: r.ReadBool(),
+		isRetry:     r.ReadBool(),
+		groupIDs:    codec.ReadList(r, 1, (*codec.Reader).ReadString8),
 		hold: holdState{
 			status: client.PaymentStatus(r.ReadUint8()), reasonCode: r.ReadString8(), reasonText: r.ReadString16(),
 		},
+		indexedOperation: readOptionalOperation(r),
 	}
 }
 
@@ -96,6 +127,9 @@ func (i *instruction) attachOriginal(operation client.Operation) (client.Operati
 
 // computeIdentity returns the identity of the payment as its file states it.
 func (i *instruction) computeIdentity() identity.Identity {
+	if i.preparedIdentity != nil {
+		return *i.preparedIdentity
+	}
 	operation, _ := i.attachOriginal(i.Operation) // An error recurs in buildOperation.
 	details := chain.Details{Memo: operation.Memo}
 	if operation.Details != nil {
@@ -132,12 +166,10 @@ func (i *instruction) appendEncoding(buffer, encodedDetails []byte) []byte {
 		w.PutInt64(*field)
 	}
 	w.PutBool(i.hasIDCollision)
+	w.PutBool(i.isAnswered)
 	i.own.EncodeTo(w)
 	codec.PutList(w, i.others)
-	w.PutBool(i.original != nil)
-	if i.original != nil {
-		i.original.EncodeTo(w)
-	}
+	putOptionalOperation(w, i.original)
 	return append(w.Buffer, encodedDetails...)
 }
 
@@ -153,11 +185,10 @@ func decodeInstruction(record []byte) (i *instruction, err error) {
 		*field = r.ReadInt64()
 	}
 	i.hasIDCollision = r.ReadBool()
+	i.isAnswered = r.ReadBool()
 	i.own = readCandidate(r)
 	i.others = codec.ReadList(r, 1, readCandidate)
-	if r.ReadBool() {
-		i.original = new(chain.ReadOperation(r))
-	}
+	i.original = readOptionalOperation(r)
 	if details := r.ReadFixed(r.CountRemainingBytes()); len(details) > 0 {
 		if i.Operation.Details, err = chain.DecodeDetails(details); err != nil {
 			return nil, err

@@ -124,7 +124,14 @@ func TestSecondFileWithASharedIdentifier(t *testing.T) {
 		{"regenerated elsewhere with a new MsgId", plain,
 			strings.Replace(buildCreditTransfer(later, id, ""), ">m<", ">n<", 1),
 			"settled earlier", (*fixture).moveToAnotherMachine},
-		{"CSV regenerated", buildCSV(now), buildCSV(later), "settled earlier", (*fixture).moveToAnotherMachine},
+		{"CSV with another creation time", buildCSV(now), buildCSV(later), "conflict possible_duplicate", nil},
+		{"no EndToEndId and another creation time", strings.Replace(plain, "customer-a", "NOTPROVIDED", 1),
+			strings.Replace(buildCreditTransfer(later, id, ""), "customer-a", "NOTPROVIDED", 1),
+			"conflict possible_duplicate", (*fixture).moveToAnotherMachine},
+		{"UETR drawn again on the next day", buildCreditTransfer(yesterday, id+firstUETR, ""),
+			buildCreditTransfer(now, id+secondUETR, ""), "conflict possible_duplicate", nil},
+		{"next payment of a weekly series", buildCreditTransfer(now.Add(-160*time.Hour), id+firstUETR, ""),
+			buildCreditTransfer(now, id+secondUETR, ""), "settled", nil},
 		{"CSV of the next day", buildCSV(yesterday), buildCSV(now), "conflict possible_duplicate", nil},
 		{"UETR on the next day", buildCreditTransfer(yesterday, firstUETR, ""), buildCreditTransfer(now, firstUETR, ""),
 			"settled earlier", nil},
@@ -304,7 +311,7 @@ func TestAtomicFileSettlesWholeOrNotAtAll(t *testing.T) {
 	tooLarge := text + buildRow("large", now, debitAccount, creditAccount, "10000,EUR")
 	require.Equal(t, strings.TrimSuffix(strings.Repeat("rejected insufficient_funds, ", 3), ", "),
 		f.importText(tooLarge))
-	require.Equal(t, "rejected group_rejected earlier, rejected group_rejected earlier", f.importText(text))
+	require.Equal(t, "rejected insufficient_funds earlier, rejected insufficient_funds earlier", f.importText(text))
 	f.requireCredited(0)
 	text = strings.ReplaceAll(text, "row-", "second-")
 	tooLarge = text + buildRow("second-large", now, debitAccount, creditAccount, "10000,EUR")

@@ -61,22 +61,27 @@ func (j *Journal) explainError(err error) error {
 	return nil
 }
 
-// The keys of payments continue keyPrefix with 0 or a printable character, and all others with one of these.
+// The keys of payments continue keyPrefix with 0 or a printable character, and all others with one of these. Earlier
+// releases stored an accepted gap of the history under 1, which is ignored.
 const (
-	prefixAccepted = 1 // Nothing: coverage.acceptedUntilMs.
-	prefixGroup    = 2 // A leg's ID, 0, its creation time and the ID of a group that had it: the latter.
+	prefixGroup         = 2 // A leg's ID, 0, its creation time and the ID of a group that had it: the latter.
+	prefixTransactionID = 3 // The UETR of a payment with a public memo that is also recorded under a TxId: 1.
 )
 
 func (j *Journal) buildKey(prefix byte, id string) []byte {
 	return append(append(slices.Clip(j.keyPrefix), prefix), id...)
 }
 
-func (j *Journal) readAcceptedUntilMs() (timeMs int64, err error) {
-	value, err := j.tree.Get(j.buildKey(prefixAccepted, ""))
-	if value != nil {
-		timeMs, err = codec.Decode(value, (*codec.Reader).ReadInt64)
-	}
-	return timeMs, j.explainError(err)
+// buildTransactionIDRecord returns, in the form of buildRecord, the record that hasTransactionID finds.
+func (j *Journal) buildTransactionIDRecord(uetr string) []byte {
+	key := j.buildKey(prefixTransactionID, uetr)
+	return slices.Concat([]byte{byte(len(key))}, key, []byte{1})
+}
+
+// hasTransactionID reports whether the journal has the TxId of the payment with a public memo and uetr.
+func (j *Journal) hasTransactionID(uetr string) (bool, error) {
+	value, err := j.tree.Get(j.buildKey(prefixTransactionID, uetr))
+	return value != nil, j.explainError(err)
 }
 
 func (j *Journal) buildLegPrefix(id string, createdAtMs int64) []byte {
@@ -149,12 +154,11 @@ func (j *Journal) findPayments(identifier string, payment *identity.Identity) (f
 	return found, j.explainError(err)
 }
 
-// storeFile durably stores the accepted time, the payments and the group of a file.
+// storeFile durably stores the payments and the group of a file.
 func (j *Journal) storeFile(f *File) error {
 	var batch btree.Batch
-	batch.Put(j.buildKey(prefixAccepted, ""), binary.BigEndian.AppendUint64(nil, uint64(f.coverage.acceptedUntilMs)))
 	if f.options.IsAtomic {
-		groupID := []byte(f.getGroupID())
+		groupID := []byte(f.groupID)
 		for index, id := range f.legIDs {
 			batch.Put(append(j.buildLegPrefix(id, f.legTimesMs[index]), groupID...), groupID)
 		}

@@ -86,6 +86,9 @@ func (v *fileValidator) startQuery(q *paymentQuery) error {
 		v.identifiers.checkReturnForms(q.instruction)
 	}
 	v.checkAccountsOfPayment(q.instruction)
+	if err := v.findPublicRecords(q); err != nil {
+		return err
+	}
 	return v.findCandidates(q)
 }
 
@@ -93,15 +96,18 @@ func (v *fileValidator) finishQuery(q *paymentQuery) error {
 	if q.isAnswer() {
 		return v.spoolInstruction(q)
 	}
+	if v.options.Client != nil && v.comparedHeight == 0 {
+		q.adoptJournaledID(v.horizonMs)
+	}
+	if err := cmp.Or(v.narrowCandidates(q), v.spoolJournalRecords(q)); err != nil {
+		return err
+	}
 	if v.options.Client != nil {
 		if problem := v.describeUnknownHistory(q); problem != "" {
 			v.reportProblem(q.Line, "%s", problem)
 		}
 	}
-	if err := v.narrowCandidates(q); err != nil {
-		return err
-	}
-	if !q.own.isConsumed() {
+	if !q.own.isConsumed() && !q.isAnswered {
 		v.checkNewPayment(q.instruction)
 	}
 	if len(v.legIDs) <= chain.MaxGroupLegs {

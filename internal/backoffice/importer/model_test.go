@@ -55,6 +55,7 @@ type modelPayment struct {
 	activeMachines []string
 	// withdrawnOn is the machine that prepared a group with this payment, which the checker then cancelled.
 	withdrawnOn string
+	paymentVariation
 }
 
 // preparedFile is the result of `import --prepare`.
@@ -81,23 +82,30 @@ type model struct {
 	racing *rand.Rand
 	// delayedCount is the number of pending batches that wait for the next one, or -1 while no block may be committed.
 	delayedCount atomic.Int64
+	// hasVariations adds the steps and forms of model_variations_test.go.
+	hasVariations bool
 }
 
 // TestModel checks that no payment moves money twice, that every final answer stays true, and that no private text
 // reaches a block. For a long run: go test -run TestModel -seeds 2000 -first-seed 100000
-func TestModel(t *testing.T) {
+func TestModel(t *testing.T) { runModel(t, regressionSeeds, false) }
+
+func runModel(t *testing.T, fixedSeeds []uint64, hasVariations bool) {
 	var mutex sync.Mutex
 	outcomeCounts := make(map[string]int)
 	t.Run("seed", func(t *testing.T) {
-		seeds := slices.Clone(regressionSeeds)
+		seeds := slices.Clone(fixedSeeds)
 		for offset := range *seedCount {
 			seeds = append(seeds, *firstSeed+offset)
 		}
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
-				m := startModel(t, seed)
+				m := startModel(t, seed, hasVariations)
 				for range modelStepCount {
+					if hasVariations {
+						m.runVariationStep()
+					}
 					m.runStep()
 					m.checker.checkChain()
 					if m.pruning != nil && m.pruning.IntN(16) == 0 {
@@ -125,11 +133,13 @@ func TestModel(t *testing.T) {
 	}
 }
 
-func startModel(t *testing.T, seed uint64) *model {
+func startModel(t *testing.T, seed uint64, hasVariations bool) *model {
 	random := rand.New(rand.NewPCG(seed, 0))
-	network := apitest.Start(t, apitest.Options{
-		ProtocolVersion: chain.ProtocolV2 + random.Uint32N(2), Store: store.Options{SegmentBytes: 4096},
-	})
+	version := chain.ProtocolV2 + random.Uint32N(2)
+	if hasVariations && random.IntN(2) == 0 {
+		version = chain.LatestProtocolVersion
+	}
+	network := apitest.Start(t, apitest.Options{ProtocolVersion: version, Store: store.Options{SegmentBytes: 4096}})
 	m := &model{fixture: newFixture(t, network), random: random, machines: []string{t.TempDir(), t.TempDir()}}
 	m.racing = rand.New(rand.NewPCG(seed, 2))
 	if seed%2 == 1 {
@@ -142,6 +152,9 @@ func startModel(t *testing.T, seed uint64) *model {
 			number: number, uetr: fmt.Sprintf("0b9f2d4e-1c3a-4e5f-8a7b-%012d", number), keepsUETR: random.IntN(4) == 0,
 			transactionID: fmt.Sprint("t", number%(modelPaymentCount-1)), // Two payments share a TxId.
 		})
+	}
+	if hasVariations {
+		m.startVariations(version)
 	}
 	opening := m.newOperation(client.KindOpenAccount)
 	opening.Credit = sinkAccount
@@ -293,15 +306,20 @@ func (m *model) buildPaymentFile(payments []*modelPayment) string {
 		} else {
 			identifiers += drawElement(m, "", uetr)
 		}
+		amount := "0.25"
+		if m.hasVariations {
+			id, identifiers, amount = m.varyForm(payment, id, identifiers)
+		}
 		memo := fmt.Sprint(privateText, payment.number)
-		rows = append(rows, buildRow(id, createdAt, debitAccount, creditAccount, "0.25,EUR,"+memo))
+		rows = append(rows, buildRow(id, createdAt, debitAccount, creditAccount, amount+",EUR,"+memo))
 		name := drawElement(m, "a", "a", "a", "a", "a", "a", "a", "corrected")
 		transaction := buildTransaction(identifiers, "<Cdtr><Nm>"+privateText+name+"</Nm></Cdtr>")
-		transactions = append(transactions, strings.NewReplacer("customer-a", memo, "Fee", memo).Replace(transaction))
-		m.t.Log("  payment", payment.number, identifiers, name)
+		transactions = append(transactions,
+			strings.NewReplacer("customer-a", memo, "Fee", memo, "0.25", amount).Replace(transaction))
+		m.t.Log("  payment", payment.number, identifiers, name, id, amount)
 	}
 	m.t.Log("  dated", createdAt)
-	if m.drawChance(8) {
+	if m.drawChance(8) || m.hasVariations && m.drawChance(12) {
 		m.t.Log("  as CSV")
 		return strings.Replace(csvHeader, "\n", ",memo\n", 1) + strings.Join(rows, "")
 	}
@@ -372,6 +390,9 @@ func (m *model) importOnMachine(payments []*modelPayment, isOvertaken bool) {
 		isActiveElsewhere := slices.ContainsFunc(payment.activeMachines,
 			func(other string) bool { return other != m.machine })
 		m.checker.checkResult(name, &result, isActiveElsewhere && earlierMoveCounts[name] == 0)
+		if m.hasVariations {
+			m.noteFinalResult(payment, name, &result)
+		}
 		isPaidNow := !result.IsRepeat && (result.Outcome == "settled" || result.Outcome == OutcomeHeld)
 		require.False(m.t, isPaidNow && payment.withdrawnOn == m.machine, "paid a payment of a cancelled group")
 	}
@@ -449,7 +470,9 @@ func (m *model) finishPrepared() {
 	m.useClient(0, func(config *client.Config) { config.EncryptionKeys = m.keys })
 	if err := m.checkPrepared(file.operations); err != nil {
 		m.t.Log("refuse prepared:", err)
-		m.requireRefusal(err, "may be the one that was submitted", "cannot tell whether")
+		if !m.hasVariations || !strings.Contains(err.Error(), "was already imported") {
+			m.requireRefusal(err, "may be the one that was submitted", "cannot tell whether")
+		}
 		return
 	}
 	for _, operation := range file.operations {

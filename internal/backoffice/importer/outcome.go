@@ -1,9 +1,10 @@
 package importer
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
@@ -23,7 +24,8 @@ const (
 
 // The reasons of a Result, besides those of client.Reason.
 const (
-	// ReasonPossibleDuplicate marks a conflict with a paid or held payment that may be this one.
+	// ReasonPossibleDuplicate marks a conflict with a paid, held or cancelled payment that may be this one. It is
+	// not final.
 	ReasonPossibleDuplicate = "possible_duplicate"
 	// ReasonHoldReleased marks a hold that the payee rejected or let expire.
 	ReasonHoldReleased = "hold_released"
@@ -33,6 +35,10 @@ const (
 	ReasonIncompleteHistory = "incomplete_history"
 	// ReasonDeadline marks a payment that could have settled after the time that its file allows.
 	ReasonDeadline = "deadline"
+	// ReasonFundingPending marks a payment that may need the funds of an earlier one without a final outcome.
+	ReasonFundingPending = "funding_pending"
+	// ReasonPruned marks a payment whose outcome depends on a block that no endpoint has.
+	ReasonPruned = "pruned"
 )
 
 // reasonCodeTimeout is the ISO 20022 status reason for a creditor agent that did not answer in time.
@@ -50,11 +56,14 @@ type Result struct {
 	Position client.Position
 	// IsRepeat means that this operation preceded the import, so the import moved nothing.
 	IsRepeat bool
+	// group is the rejected group of a result with ReasonGroupRejected.
+	group *client.Operation
 }
 
 // IsFinal reports whether the payment has an outcome that will never change.
 func (r *Result) IsFinal() bool {
-	return r.Position.Height != 0 && r.Outcome != OutcomeHeld && r.Outcome != OutcomePending
+	return r.Position.Height != 0 && r.Outcome != OutcomeHeld && r.Outcome != OutcomePending &&
+		r.Reason != ReasonPossibleDuplicate
 }
 
 // IsAsRequested reports whether the payment has settled or, for the reject of a hold, whether that is released.
@@ -76,6 +85,8 @@ type precedence uint8
 const (
 	// irrelevant is another payment under another ID.
 	irrelevant precedence = iota
+	// unknownCancel is a cancel of the payment's other identifier, for a payment that no record shows.
+	unknownCancel
 	// usedOwnID is another payment or a cancel under the payment's own ID.
 	usedOwnID
 	unclearAndFailed
@@ -91,14 +102,30 @@ const (
 type finding struct {
 	Result
 	precedence precedence
+	// candidate has the ID, and operation has consumed it. Both are nil for an irrelevant finding.
+	candidate *candidate
+	operation *client.Operation
+	// isRecorded means that operation is the same payment, and has each of its identifiers.
+	isRecorded bool
+}
+
+// isFinalFailure reports whether the finding says that the payment is not paid.
+func (f *finding) isFinalFailure() bool {
+	return f.IsFinal() && f.Outcome != client.OutcomeSettled.String()
+}
+
+// keepBest replaces f by other if that has a higher precedence.
+func (f *finding) keepBest(other finding) {
+	if other.precedence > f.precedence {
+		*f = other
+	}
 }
 
 // compareWithLedger returns the relation of an instruction to the operation that consumed the ID of c, and whether the
-// instruction may be paid if that operation has failed.
-func (r *run) compareWithLedger(
-	i *instruction, c *candidate, operation *client.Operation,
+// instruction may be paid if that operation has failed. details are the operation's, or nil.
+func compareWithLedger(
+	i *instruction, c *candidate, operation *client.Operation, details *chain.Details,
 ) (relation identity.Relation, isRetry bool) {
-	details, _ := r.payer.GetKeyring().Decrypt(r.file.options.Signer, operation) // The identity notes a failure.
 	earlier := identity.IdentifyOperation(operation, details)
 	payment := i.computeIdentity()
 	isOwnID := c.id == i.own.id
@@ -115,6 +142,9 @@ func (r *run) compareWithLedger(
 		!payment.IsComparableWith(&earlier):
 		relation = min(relation, identity.Unclear)
 	}
+	if c.sharesUETR && !isOwnID {
+		return max(relation, identity.Unclear), false
+	}
 	return relation, !isOwnID && payment.IsRetryOf(&earlier)
 }
 
@@ -129,6 +159,7 @@ func (r *run) buildResult(ctx context.Context, i *instruction, c *candidate, rec
 	case kind == chain.KindGroup && receipt.Result.Outcome == client.OutcomeRejected:
 		result.ReasonText = result.Reason
 		result.Reason = ReasonGroupRejected
+		result.group = &receipt.Operation
 	case kind == chain.KindHold && receipt.Result.Outcome == client.OutcomeSettled:
 		result.Outcome = OutcomeHeld
 		if result.IsRepeat {
@@ -179,36 +210,53 @@ func (r *run) evaluateReceipt(
 	ctx context.Context, i *instruction, c *candidate, receipt *client.Receipt,
 ) (finding, error) {
 	operation, _ := receipt.FindOperation(r.file.options.Signer, c.id)
-	relation, isRetry := r.compareWithLedger(i, c, &operation)
+	details, _ := r.payer.GetKeyring().Decrypt(r.file.options.Signer, &operation) // The identity notes a failure.
+	relation, isRetry := compareWithLedger(i, c, &operation, details)
 	isOwnID := c.id == i.own.id
-	if relation == identity.Different && !isOwnID {
+	isUnknownCancel := operation.Kind == chain.KindCancel && !isOwnID && !c.isRecorded
+	if relation == identity.Different && !isOwnID && !c.hasConflict ||
+		isUnknownCancel && c.consumedAtMs < r.file.horizonMs {
 		return finding{}, nil
 	}
 	result, err := r.buildResult(ctx, i, c, receipt)
-	conflict := Result{
-		Payment: &i.Payment, Outcome: client.OutcomeConflict.String(), Position: result.Position,
-		IsRepeat: result.IsRepeat,
+	found := finding{
+		candidate: c, operation: &operation,
+		isRecorded: relation == identity.Same && i.hasIdentifiersIn(&operation, details),
+		Result: Result{
+			Payment: &i.Payment, Outcome: client.OutcomeConflict.String(), Position: result.Position,
+			IsRepeat: result.IsRepeat,
+		},
 	}
+	// A copy records a failure whose reason is that of another operation.
+	isSame := relation == identity.Same && (!isExpiredCopy(&operation) || !result.hasFailed())
 	switch {
-	case relation == identity.Same && result.hasFailed():
-		return finding{result, sameAndFailed}, err
-	case relation == identity.Same:
-		return finding{result, sameAndPaid}, err
+	case isSame && result.hasFailed():
+		found.Result = result
+		found.precedence = sameAndFailed
+	case isSame:
+		found.Result = result
+		found.precedence = sameAndPaid
 	case isOwnID && receipt.Result.Outcome == client.OutcomeCancelled:
-		return finding{result, usedOwnID}, err
+		found.Result = result
+		found.precedence = usedOwnID
 	case relation == identity.Different:
-		return finding{conflict, usedOwnID}, err
+		found.precedence = usedOwnID
+	case isUnknownCancel:
+		found.precedence = unknownCancel
 	case result.hasFailed() && isRetry:
 		return finding{}, err
 	case result.hasFailed():
-		return finding{conflict, unclearAndFailed}, err
+		found.precedence = unclearAndFailed
+	case isRetry:
+		found.precedence = retryAndPaid
+	default:
+		found.precedence = unclearAndPaid
 	}
-	conflict.Reason = ReasonPossibleDuplicate
-	conflict.ReasonText = result.Outcome
-	if isRetry {
-		return finding{conflict, retryAndPaid}, err
+	if slices.Contains([]precedence{unknownCancel, retryAndPaid, unclearAndPaid}, found.precedence) {
+		found.Reason = ReasonPossibleDuplicate
+		found.ReasonText = result.Outcome
 	}
-	return finding{conflict, unclearAndPaid}, err
+	return found, err
 }
 
 // evaluateSubmission returns what the receipt of an operation or cancel with the ID of c says about an instruction.
@@ -238,7 +286,10 @@ func (r *run) evaluateCandidate(ctx context.Context, i *instruction, c *candidat
 	var receipt *client.Receipt
 	switch {
 	case c.isConsumed():
-		receipt, err = r.consumers.findReceipt(ctx, c)
+		receipt, err = r.findConsumer(ctx, i, c)
+	case group != nil && r.isReadOnly:
+		result := client.Result{Outcome: client.OutcomeCancelled, Original: group.GetPosition()}
+		receipt = &client.Receipt{Signer: group.Signer, Result: result} // What the cancel below would return.
 	case group != nil:
 		// The group's outcome is the leg's. The ledger enforces that only once the leg's own ID is consumed.
 		receipt, err = r.cancelCandidate(ctx, i, c)
@@ -246,20 +297,40 @@ func (r *run) evaluateCandidate(ctx context.Context, i *instruction, c *candidat
 	if receipt == nil || err != nil {
 		return found, err
 	}
-	c.position = receipt.GetPosition()
-	if receipt.Result.Outcome == client.OutcomeCancelled && c.id == i.own.id && !c.isIndexed && !r.isGroupSubmitted {
-		copyReceipt, err := r.submitCancelledCopy(ctx, i)
-		if err != nil {
-			return found, err
-		}
-		receipt = cmp.Or(copyReceipt, receipt)
-	}
+	c.noteReceipt(receipt)
 	found, err = r.evaluateSubmission(ctx, i, c, receipt)
 	if group != nil && group.Result.Outcome == client.OutcomeRejected &&
 		found.Outcome == client.OutcomeCancelled.String() {
 		found.Result, err = r.buildResult(ctx, i, c, group)
 	}
 	return found, err
+}
+
+// findConsumer returns a receipt with the outcome of the consumed ID of c, or nil if it is another payment's.
+func (r *run) findConsumer(ctx context.Context, i *instruction, c *candidate) (*client.Receipt, error) {
+	receipt, err := r.consumers.findReceipt(ctx, c)
+	switch {
+	case !errors.Is(err, client.ErrPruned):
+	case c.id != i.own.id && c.relation == identity.Different && r.file.coverage.gap == "":
+		return nil, nil // The index has that block, and no related payment in it.
+	case c.id == i.own.id && !r.isReadOnly && r.canSendExpiredCopy(i):
+		// A cancel outlives its block, and the result of a copy proves it.
+		if copied, copyErr := r.submitCopy(ctx, i, c); copyErr == nil &&
+			copied.Result.Outcome == client.OutcomeCancelled {
+			c.isIndexed = true
+			return copied, nil
+		}
+	}
+	return receipt, err
+}
+
+// noteReceipt takes a receipt with the outcome of the candidate's ID.
+func (c *candidate) noteReceipt(receipt *client.Receipt) {
+	c.position = receipt.GetPosition()
+	c.isCancelled = receipt.Result.Outcome == client.OutcomeCancelled
+	if !receipt.Result.IsRepeat() {
+		c.consumedAtMs = receipt.Commit.Header.TimeMs
+	}
 }
 
 func (r *run) cancelCandidate(ctx context.Context, i *instruction, c *candidate) (*client.Receipt, error) {
@@ -274,15 +345,42 @@ func (r *run) cancelCandidate(ctx context.Context, i *instruction, c *candidate)
 // fenceCandidate cancels the ID of c, and returns what it says about an instruction if it was consumed in the meantime.
 func (r *run) fenceCandidate(ctx context.Context, i *instruction, c *candidate) (finding, error) {
 	receipt, err := r.cancelCandidate(ctx, i, c)
-	switch {
-	case err != nil:
+	if err != nil {
 		return finding{}, err
-	case receipt.Result.IsRepeat():
-		return r.evaluateSubmission(ctx, i, c, receipt)
-	case c.id == i.own.id:
-		_, err = r.submitCancelledCopy(ctx, i)
 	}
-	return finding{}, err
+	c.noteReceipt(receipt)
+	if !receipt.Result.IsRepeat() {
+		return finding{}, nil
+	}
+	return r.evaluateSubmission(ctx, i, c, receipt)
+}
+
+// compareCandidates returns the finding with the highest precedence among the IDs of an instruction.
+func (r *run) compareCandidates(ctx context.Context, i *instruction) (best finding, err error) {
+	best, err = r.evaluateCandidate(ctx, i, &i.own)
+	i.own.isIndexed = i.own.isIndexed || best.isRecorded
+	for index := 0; index < len(i.others) && err == nil && best.precedence < sameAndPaid; index++ {
+		var found finding
+		found, err = r.evaluateCandidate(ctx, i, &i.others[index])
+		best.keepBest(found)
+	}
+	return best, err
+}
+
+// fenceJournaledForms replaces the preconditions on a chain that has none. An earlier form without an outcome may be in
+// flight, or wait for a second signature. It must not execute after this form has been paid, or reported as failed.
+func (r *run) fenceJournaledForms(ctx context.Context, i *instruction, best *finding) error {
+	for index := range i.others {
+		c := &i.others[index]
+		if !c.isConsumed() && (best.precedence == irrelevant || best.hasFailed() && !c.isRetry) {
+			found, err := r.fenceCandidate(ctx, i, c)
+			if err != nil {
+				return err
+			}
+			best.keepBest(found)
+		}
+	}
+	return nil
 }
 
 // findEarlierResult returns the result of an instruction that has an outcome, or may have one, under any of its IDs.
@@ -291,52 +389,26 @@ func (r *run) findEarlierResult(ctx context.Context, i *instruction) (result Res
 	if i.isAnswer() {
 		return r.buildAnswerResult(i, i.own.hold, true), i.own.hold.status != client.HoldOpen, nil
 	}
-	best, err := r.evaluateCandidate(ctx, i, &i.own)
-	isBestIndexed := i.own.isIndexed
-	keepBest := func(c *candidate, found finding) {
-		if found.precedence > best.precedence {
-			best = found
-			isBestIndexed = c.isIndexed
-		}
+	best, err := r.compareCandidates(ctx, i)
+	// The missing blocks may have paid another form.
+	if gap := r.file.coverage.gap; gap != "" && best.isFinalFailure() {
+		return i.buildPendingResult(ReasonIncompleteHistory, gap), true, err
 	}
-	for index := 0; index < len(i.others) && err == nil && best.precedence < sameAndPaid; index++ {
-		var found finding
-		found, err = r.evaluateCandidate(ctx, i, &i.others[index])
-		keepBest(&i.others[index], found)
+	if err == nil && r.file.comparedHeight == 0 {
+		err = r.fenceJournaledForms(ctx, i, &best)
 	}
-	isFinalFailure := best.hasFailed() || best.Outcome == client.OutcomeConflict.String() && best.Reason == ""
-	if gap := r.file.coverage.gap; gap != "" && isFinalFailure { // The missing blocks may have paid another form.
-		return Result{
-			Payment: &i.Payment, Outcome: OutcomePending, Reason: ReasonIncompleteHistory, ReasonText: gap,
-		}, true, err
+	switch {
+	case err != nil:
+		return Result{}, false, err
+	case best.precedence == irrelevant && (i.isAnswered || i.own.isConsumed()):
+		return Result{}, false, fmt.Errorf("the earlier outcome of id %q has changed", i.Operation.ID)
+	case best.precedence == irrelevant || r.file.options.IsPrepared: // A preparation reports no result.
+		return best.Result, best.precedence != irrelevant, nil
 	}
-	// An earlier form without an outcome may be in flight, or wait for a second signature. It must not execute after
-	// this form has been paid, or reported as failed. Nor must this form, if only the journal knows of the failure.
-	for _, c := range append([]candidate{i.own}, i.others...) {
-		isOwnID := c.id == i.own.id
-		isLive := !c.isConsumed() && (c.relation != identity.Different || isOwnID && !isBestIndexed)
-		needsFence := best.precedence == irrelevant && !isOwnID || best.hasFailed() && !c.isRetry
-		if err == nil && isLive && needsFence {
-			var found finding
-			found, err = r.fenceCandidate(ctx, i, &c)
-			keepBest(&c, found)
-		}
-	}
-	if i.copyRefusal == chain.ReasonPreconditionFailed && best.precedence <= sameAndFailed {
-		return Result{Payment: &i.Payment, Outcome: OutcomeRefused, Reason: i.copyRefusal.String()}, true, err
-	}
-	// Without the copy no other machine learns that the second identifier has failed too, and one could pay it.
-	if i.copyRefusal != chain.ReasonNone && best.hasFailed() && !isBestIndexed && i.hasSecondIdentifier() {
-		return Result{
-			Payment: &i.Payment, Outcome: OutcomePending, Reason: i.copyRefusal.String(),
-			ReasonText: "its ID is cancelled, but a copy with a later date could settle under its other identifier",
-		}, true, err
-	}
-	return best.Result, best.precedence != irrelevant, err
+	result, err = r.recordFinding(ctx, i, best)
+	return result, true, err
 }
 
-// hasSecondIdentifier reports whether another form of the payment can have another ID, as a return always can.
-func (i *instruction) hasSecondIdentifier() bool {
-	return i.original != nil || i.own.id != i.Operation.ID ||
-		len(identity.ListIdentifiers(i.own.id, i.Operation.Details, "PmtId/UETR", "PmtId/TxId")) > 1
+func (i *instruction) buildPendingResult(reason, text string) Result {
+	return Result{Payment: &i.Payment, Outcome: OutcomePending, Reason: reason, ReasonText: text}
 }

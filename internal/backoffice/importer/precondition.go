@@ -2,42 +2,47 @@ package importer
 
 import (
 	"cmp"
+	"math"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/identity"
 )
 
-// selectComparedHeight returns height, or 0 if the protocol of the latest epoch has no preconditions.
-func selectComparedHeight(verifier *client.Verifier, height uint64) uint64 {
-	if !verifier.GetLatestEpoch().Parameters.GetProtocol().HasPreconditions {
-		return 0
+// findProtocol returns the rules of the block at height. An epoch that is only announced does not apply yet.
+func (o *Options) findProtocol(height uint64) chain.Protocol {
+	parameters := o.Genesis.Parameters
+	for _, change := range o.Verifier.ListEpochChanges(math.MaxUint64) {
+		if change.Epoch.StartHeight <= height {
+			parameters = change.Epoch.Parameters
+		}
 	}
-	return height
+	return parameters.GetProtocol()
 }
 
-// getSharedIdentifier returns the identifier that the payment shares with its forms under other IDs. It returns "" for
-// a payment with only a UETR, since every form that has this UETR has it as its ID.
-func (i *instruction) getSharedIdentifier() string {
-	identifier := cmp.Or(i.SecondID, i.Operation.ID)
-	if _, isUETR := identity.NormalizeIdentifier(identifier); isUETR {
-		return ""
+// getSharedIdentifier returns the identifier that the payment, submitted under id, shares with its forms under other
+// IDs. That is its other identifier or, if it has only one, that one. A UUID is in lower case.
+func (i *instruction) getSharedIdentifier(id string) string {
+	identifier := i.Operation.ID
+	if i.SecondID != "" && i.SecondID != id {
+		identifier = i.SecondID
 	}
-	return identifier
+	normalized, _ := identity.NormalizeIdentifier(identifier)
+	return normalized
 }
 
 // addPrecondition lets operation, which has the payments of instructions, execute only if no block after the validation
 // has another form of one of them.
 func (f *File) addPrecondition(operation *client.Operation, instructions ...*instruction) error {
 	identifiers := make([]string, len(instructions))
-	for index, i := range instructions {
-		identifiers[index] = i.getSharedIdentifier()
+	for index, payment := range operation.ListPayments() {
+		identifiers[index] = instructions[index].getSharedIdentifier(payment.ID)
 	}
 	return setPrecondition(operation, f.options.Signer, f.comparedHeight, identifiers)
 }
 
-// setPrecondition takes the shared identifier of each payment in signer's operation. It changes nothing if height is 0
-// or no payment has one.
+// setPrecondition takes the shared identifier of each payment in signer's operation, or "" for another firm's leg. It
+// changes nothing if height is 0 or the signer has no payment.
 func setPrecondition(operation *client.Operation, signer string, height uint64, identifiers []string) error {
 	if height == 0 || cmp.Or(identifiers...) == "" {
 		return nil

@@ -61,7 +61,7 @@ func (f *fixture) activateProtocol(version uint64) {
 
 // runForEachProtocol runs test on a chain of each protocol that has holds and groups.
 func runForEachProtocol(t *testing.T, name string, test func(*fixture)) {
-	for _, version := range []uint32{chain.ProtocolV2, chain.ProtocolV3} {
+	for _, version := range []uint32{chain.ProtocolV2, chain.ProtocolV3, chain.ProtocolV4} {
 		t.Run(fmt.Sprint(name, " under protocol ", version), func(t *testing.T) {
 			t.Parallel()
 			test(startXMLFixtureWith(t, apitest.Options{ProtocolVersion: version}))
@@ -106,18 +106,11 @@ func (f *fixture) runIndex() (isCurrent bool) {
 
 // checkPrepared is the check of `wickerline prepared submit`.
 func (f *fixture) checkPrepared(operations []client.Operation) error {
-	latest, err := f.options.Client.GetCommit(f.t.Context(), 0)
-	require.NoError(f.t, err)
-	isCurrent := f.runIndex()
-	index := f.openIndex()
-	defer index.Close()
-	index.UseKeyring(f.options.Client.GetKeyring())
-	openIndex := func() (*history.Index, bool, error) { return index, isCurrent, index.PrepareLookups() }
-	return CheckPrepared(PreparedCheck{
-		Signer: f.options.Signer, Keyring: f.options.Client.GetKeyring(), OpenIndex: openIndex,
-		AcceptsIncompleteHistory: f.options.AcceptsIncompleteHistory, Verifier: f.options.Verifier,
-		Height: latest.Header.Height,
-	}, operations)
+	options := f.options
+	options.Index = f.openIndex()
+	defer options.Index.Close()
+	_, err := CheckPrepared(f.t.Context(), options, operations)
+	return err
 }
 
 // answerHold commits the payee's accept or reject of the hold with id.
@@ -391,6 +384,10 @@ func TestOnlyTheLegsWithoutFundsGetInsufficientFunds(t *testing.T) {
 	text := buildFile(1) + buildRow("unfunded", time.Now(), emptyAccount, creditAccount, "1,EUR")
 	require.Equal(t, "rejected group_rejected, rejected insufficient_funds", f.importText(text))
 	require.Equal(t, "rejected group_rejected earlier, rejected insufficient_funds earlier", f.importText(text))
+	transfer := client.NewTransfer(debitAccount, emptyAccount, ledgertest.OpeningBalance, "EUR")
+	require.Equal(t, client.OutcomeSettled, f.commitOperation(0, transfer).Outcome)
+	f.moveToAnotherMachine()
+	require.Equal(t, "rejected group_rejected earlier, rejected insufficient_funds earlier", f.importText(text))
 }
 
 func TestRejectionIsFinalWhenAnIdentifierIsAddedOrDropped(t *testing.T) {
@@ -410,14 +407,22 @@ func TestRejectionIsFinalWhenAnIdentifierIsAddedOrDropped(t *testing.T) {
 }
 
 func TestPreparedPaymentCannotSettleAfterAChangedCopyHas(t *testing.T) {
-	f := startXMLFixture(t)
+	runForEachProtocol(t, "group", checkPreparedGroupAfterChangedCopy)
+}
+
+func checkPreparedGroupAfterChangedCopy(f *fixture) {
+	t := f.t
 	now := time.Now()
 	f.options.IsAtomic = true
 	group := f.prepareText(buildCreditTransfer(now, transactionID+firstUETR, ""))[0]
 	f.options.IsAtomic = false
 	require.Equal(t, "settled", f.importText(buildCreditTransfer(now, transactionID, "<Cdtr><Nm>Grace</Nm></Cdtr>")))
-	require.Equal(t, client.ReasonPreconditionFailed, f.commitOperation(0, group).Reason)
-	require.Equal(t, client.OutcomeRejected, f.commitOperation(0, group.GetContent()).Outcome)
+	if group.Precondition == "" {
+		require.Equal(t, client.OutcomeRejected, f.commitOperation(0, group).Outcome)
+	} else {
+		require.Equal(t, client.ReasonPreconditionFailed, f.commitOperation(0, group).Reason)
+		require.ErrorContains(t, f.checkPrepared([]client.Operation{group.GetContent()}), "may be the one")
+	}
 	f.requireCredited(25)
 }
 

@@ -43,6 +43,9 @@ type run struct {
 	searches       *semaphore.Weighted
 	// isGroupSubmitted means that a block has the file's group, and so the content of each leg.
 	isGroupSubmitted bool
+	// isReadOnly means that the run only compares, and submits no cancel or copy.
+	isReadOnly bool
+	blockClock blockClock
 }
 
 // submission has its result once done is closed.
@@ -51,6 +54,8 @@ type submission struct {
 	byteCount int64
 	result    Result
 	done      chan struct{}
+	// lacksFunding means that an earlier payment to its debit account has no final outcome.
+	lacksFunding bool
 }
 
 // Submit settles the payments of a file without problems, and calls onResult for each, in the file's order. When ctx
@@ -95,6 +100,7 @@ func (f *File) startRun(ctx context.Context, payer *client.Client) (*run, error)
 		file: f, payer: payer, startHeight: start.Header.Height,
 		consumers: newConsumerReader(payer, &f.options), searches: semaphore.NewWeighted(maxSearches),
 	}
+	r.blockClock.timeMs = start.Header.TimeMs
 	r.submitCtx, r.stopSubmitting = context.WithCancelCause(ctx)
 	return r, nil
 }
@@ -113,22 +119,16 @@ func (f *File) recordPayments() error {
 
 func (r *run) submitEach(ctx context.Context, handleResult func(*Result)) (readErr error) {
 	window, freeBytes := make(chan *submission, windowSize), semaphore.NewWeighted(windowBytes)
+	order := NewFundingOrder(r.file.options.Signer, r.file.fundedAccounts)
+	waitForEmptyWindow := func() {
+		_ = freeBytes.Acquire(context.Background(), windowBytes) // That context never ends.
+		freeBytes.Release(windowBytes)
+	}
 	go func() {
 		defer close(window)
-		// creditedAccounts holds the firm's own accounts that payments in the window may credit.
-		creditedAccounts := make(map[string]bool)
 		readErr = r.file.readInstructions(func(i *instruction, byteCount int) error {
-			// Batches may execute in any order, so a payment that may need an earlier one's funds waits for an empty
-			// window.
-			if debit := i.Operation.Debit; creditedAccounts[debit] && !r.file.fundedAccounts[debit] {
-				_ = freeBytes.Acquire(context.Background(), windowBytes) // That context never ends.
-				freeBytes.Release(windowBytes)
-				clear(creditedAccounts)
-			}
-			if chain.GetAccountFirm(i.Operation.Credit) == r.file.options.Signer && !i.isAnswer() {
-				creditedAccounts[i.Operation.Credit] = true
-			}
 			s := &submission{instruction: i, byteCount: int64(byteCount), done: make(chan struct{})}
+			s.lacksFunding = !i.isAnswer() && !order.AdmitPayment(i.Operation.GetTerms(), waitForEmptyWindow)
 			_ = freeBytes.Acquire(context.Background(), s.byteCount) // That context never ends.
 			r.startSubmission(ctx, s)
 			window <- s
@@ -136,7 +136,11 @@ func (r *run) submitEach(ctx context.Context, handleResult func(*Result)) (readE
 		})
 	}()
 	for s := range window {
-		handleResult(s.waitForResult(ctx))
+		result := s.waitForResult(ctx)
+		if !result.IsFinal() {
+			order.MarkUndecided(s.Operation.Credit)
+		}
+		handleResult(result)
 		freeBytes.Release(s.byteCount)
 	}
 	return readErr
@@ -160,12 +164,19 @@ func (r *run) explainFailure(i *instruction, err error, outcome string) Result {
 	if errors.Is(err, errDeadline) {
 		return Result{Payment: &i.Payment, Outcome: OutcomeNotSubmitted, Reason: ReasonDeadline}
 	}
+	if errors.Is(err, client.ErrPruned) {
+		return i.buildPendingResult(ReasonPruned, "pass an archive validator as --endpoint, or check a statement")
+	}
+	if errors.Is(err, errNoCopy) {
+		return i.buildPendingResult(client.OutcomeConflict.String(), err.Error())
+	}
 	r.stopSubmitting(err)
 	return Result{Payment: &i.Payment, Outcome: outcome}
 }
 
 func (r *run) startSubmission(ctx context.Context, s *submission) {
-	if len(s.others) == 0 && !s.own.isConsumed() && len(s.own.groupIDs) == 0 && r.file.consumedGroupID == "" {
+	if len(s.others) == 0 && !s.own.isConsumed() && len(s.own.groupIDs) == 0 && !s.isAnswered &&
+		len(r.file.consumedGroupIDs) == 0 {
 		r.sendOperation(ctx, s)
 		return
 	}
@@ -217,26 +228,16 @@ func (f *File) completeOperation(i *instruction, operation client.Operation) (cl
 	return operation, err
 }
 
-// submitCancelledCopy submits an instruction whose ID is cancelled. A cancel names only the ID, and the copy lets the
-// index of every machine learn the other identifiers. It returns no receipt for a copy that the ledger refuses.
-func (r *run) submitCancelledCopy(ctx context.Context, i *instruction) (*client.Receipt, error) {
-	operation, err := r.file.completeOperation(i, r.file.buildTransfer(i))
-	if err != nil {
-		return nil, err
-	}
-	receipt, err := r.payer.Submit(ctx, operation)
-	if refusal, isRefused := errors.AsType[*client.RefusedCopyError](err); isRefused {
-		i.copyRefusal = refusal.Receipt.Result.Reason
-		return nil, nil
-	}
-	return receipt, err
-}
-
 func limitExpiry(expiresAtMs, createdAtMs, deadlineMs int64) int64 {
 	return min(expiresAtMs, createdAtMs+chain.MaxExpiryMs, cmp.Or(deadlineMs, expiresAtMs))
 }
 
 func (r *run) sendOperation(ctx context.Context, s *submission) {
+	if s.lacksFunding {
+		r.finishSubmission(s, Result{Payment: &s.Payment, Outcome: OutcomeNotSubmitted, Reason: ReasonFundingPending},
+			nil, "")
+		return
+	}
 	onReceipt := func(receipt *client.Receipt, err error) {
 		switch {
 		case err != nil:
@@ -269,6 +270,9 @@ func (r *run) sendOperation(ctx context.Context, s *submission) {
 
 func (r *run) finishAfterLookup(ctx context.Context, s *submission, receipt *client.Receipt) {
 	found, err := r.evaluateSubmission(ctx, s.instruction, &s.own, receipt)
+	if found.precedence == usedOwnID && s.own.id != s.Operation.ID { // A repeat pays it under the file's ID.
+		found.Result = s.buildPendingResult(found.Outcome, "another payment has used the ID of its earlier form")
+	}
 	r.finishSubmission(s, found.Result, err, OutcomePending)
 }
 

@@ -90,3 +90,17 @@ func checkReleasedPayments(f *fixture) {
 	}
 	f.requireCredited(25 + 2 - 5 - 11)
 }
+
+func TestReleasedIndexLearnsTheFailedPaymentsThatItLacks(t *testing.T) {
+	f := startReleasedFixture(t)
+	require.NoError(t, os.Remove(filepath.Join(f.machine, "journal")))
+	f.useClient(0, func(config *client.Config) {
+		config.MaxBlockAge = math.MaxInt64
+		config.BatchLifetime = 0
+		addEncryptionKey(config)
+	})
+	rows := strings.SplitAfter(readReleasedFile(t, "group.csv"), "\n")
+	for _, row := range rows[1:3] {
+		require.Equal(t, "rejected group_rejected earlier", f.importText(rows[0]+row))
+	}
+}

@@ -1,0 +1,88 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+)
+
+const testUETR = "<UETR>0b9f2d4e-1c3a-4e5f-8a7b-6c5d4e3f2a1b</UETR>"
+
+func writeImportFile(t *testing.T, text string) (path string) {
+	path = filepath.Join(t.TempDir(), "payments")
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+	return path
+}
+
+// buildImportArguments returns the command that imports a payment of 100 EUR to firm-001, with a new journal.
+func buildImportArguments(t *testing.T, reference, identifiers string, flags ...string) []string {
+	const message = `<FIToFICstmrCdtTrf><GrpHdr><MsgId>m</MsgId><CreDtTm>%s</CreDtTm><NbOfTxs>1</NbOfTxs></GrpHdr>
+<CdtTrfTxInf><PmtId><EndToEndId>%s</EndToEndId>%s</PmtId><IntrBkSttlmAmt Ccy="EUR">100</IntrBkSttlmAmt>
+<DbtrAgt><FinInstnId><BICFI>PAYRDEFF</BICFI></FinInstnId></DbtrAgt>
+<CdtrAgt><FinInstnId><BICFI>PAYEFRPP</BICFI></FinInstnId></CdtrAgt></CdtTrfTxInf></FIToFICstmrCdtTrf>`
+	agents := writeImportFile(t, "agent,currency,account\nPAYRDEFF,EUR,firm-000/EUR\nPAYEFRPP,EUR,firm-001/EUR\n")
+	path := writeImportFile(t, fmt.Sprintf(message, time.Now().Format(time.RFC3339), reference, identifiers))
+	return append([]string{"import", path, "--agents", agents, "--journal", path + ".imports"}, flags...)
+}
+
+func requireOutcomeCounts(
+	t *testing.T, expected map[string]any, expectedCode int, profile string, arguments ...string,
+) {
+	t.Helper()
+	output, exitCode := runClientCommand(t, profile, arguments...)
+	require.Equal(t, expected, output["outcomes"], output)
+	require.Equal(t, expectedCode, exitCode)
+}
+
+func TestPossibleDuplicateIsNotFinal(t *testing.T) {
+	profile := startMemberPair(t, chain.LatestProtocolVersion, 0).Members[0].GetProfilePath()
+	requireOutcomeCounts(t, map[string]any{"held": 1.0}, exitPending, profile,
+		buildImportArguments(t, "a", "<TxId>1</TxId>"+testUETR, "--hold")...)
+	requireOutcomeCounts(t, map[string]any{"conflict": 1.0}, exitPending, profile,
+		buildImportArguments(t, "a", "<TxId>1</TxId>"+strings.Replace(testUETR, "0b", "1b", 1))...)
+}
+
+func TestWithdrawalBindsThePaymentsOtherIdentifiers(t *testing.T) {
+	profile := startMemberPair(t, chain.LatestProtocolVersion, 0).Members[0].GetProfilePath()
+	path := filepath.Join(t.TempDir(), "group.json")
+	runClientCommand(t, profile,
+		buildImportArguments(t, "a", "<TxId>1</TxId>"+testUETR, "--atomic", "--prepare", path)...)
+	requireOutcomeCounts(t, map[string]any{"cancelled": 2.0}, 0, profile, "prepared", "withdraw", path)
+	requireOutcomeCounts(t, map[string]any{"cancelled": 1.0}, exitNotSettled, profile,
+		buildImportArguments(t, "a", "<TxId>1</TxId>")...)
+}
+
+func TestPreparedFileWaitsForTheRowsThatFundIt(t *testing.T) {
+	profile := startMemberPair(t, chain.LatestProtocolVersion, 0).Members[0].GetProfilePath()
+	requireOutcome(t, "settled", 0, profile, "account", "open", "firm-000/payout", "EUR")
+	now := time.Now().Format(time.RFC3339)
+	rows := writeImportFile(t, "id,created_at,debit_account,credit_account,amount,currency\n"+
+		"funding,"+now+",firm-000/EUR,firm-000/payout,5,EUR\nfunded,"+now+",firm-000/payout,firm-001/EUR,5,EUR\n")
+	runClientCommand(t, profile, "import", rows, "--hold", "--prepare", rows+".json")
+	requireOutcomeCounts(t, map[string]any{"hold_open": 1.0, "pending": 1.0}, exitPending, profile,
+		"prepared", "submit", rows+".json")
+	requireOutcome(t, "settled", 0, profile, "accept", "firm-000", "funding")
+	requireOutcomeCounts(t, map[string]any{"hold_accepted": 1.0, "hold_open": 1.0}, 0, profile,
+		"prepared", "submit", rows+".json")
+}
+
+func TestPreparedFileReusesTheForgottenTransactionIDOfAnotherPayment(t *testing.T) {
+	const retention = 10 * time.Second
+	profile := startMemberPair(t, chain.LatestProtocolVersion, retention).Members[0].GetProfilePath()
+	requireOutcomeCounts(t, map[string]any{"settled": 1.0}, 0, profile,
+		buildImportArguments(t, "december", "<TxId>1</TxId>", "--atomic")...)
+	path := filepath.Join(t.TempDir(), "group.json")
+	require.Eventually(t, func() bool { // The preparation succeeds once the ledger has forgotten the ID.
+		_, exitCode := runClientCommand(t, profile,
+			buildImportArguments(t, "january", "<TxId>1</TxId>", "--atomic", "--prepare", path)...)
+		return exitCode == 0
+	}, 2*time.Minute, time.Second)
+	requireOutcome(t, "settled", 0, profile, "prepared", "submit", path)
+}

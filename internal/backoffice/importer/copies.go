@@ -1,0 +1,157 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/identity"
+)
+
+// A result that comes from another operation is only this import's inference, and no other machine could repeat it for
+// a later form of the payment. So before such a result is reported, a block gets a copy of the payment that has all its
+// identifiers and cannot move money. Every index of the firm records that copy. See journal/final-results.md.
+
+// expiredCopyLifetimeMs is the lifetime of the hold that is the copy of a transfer or hold.
+const expiredCopyLifetimeMs = 1
+
+// blockTimePollInterval separates the reads of the latest block while a copy waits for its expiry.
+const blockTimePollInterval = 100 * time.Millisecond
+
+var errNoCopy = errors.New("no copy of the payment is certain to move nothing")
+
+func isExpiredCopy(operation *client.Operation) bool {
+	return operation.Kind == chain.KindHold && operation.ExpiresAtMs == operation.CreatedAtMs+expiredCopyLifetimeMs
+}
+
+// hasIdentifiersIn reports whether the index finds operation, which has details, by each identifier of the instruction.
+func (i *instruction) hasIdentifiersIn(operation *client.Operation, details *chain.Details) bool {
+	listNormalized := func(id string, details *chain.Details) []string {
+		identifiers := identity.ListIdentifiers(id, details, "PmtId/UETR", "PmtId/TxId")
+		for index, identifier := range identifiers {
+			identifiers[index], _ = identity.NormalizeIdentifier(identifier)
+		}
+		return identifiers
+	}
+	recorded := listNormalized(operation.ID, details)
+	return operation.Kind != chain.KindCancel &&
+		!slices.ContainsFunc(listNormalized(i.Operation.ID, i.Operation.Details),
+			func(identifier string) bool { return !slices.Contains(recorded, identifier) })
+}
+
+// hasSecondIdentifier reports whether another form of the payment can have another ID, as a return always can.
+func (i *instruction) hasSecondIdentifier() bool { return i.original != nil || i.SecondID != "" }
+
+// recordFinding returns the result of best, once a block has the instruction with each of its identifiers.
+func (r *run) recordFinding(ctx context.Context, i *instruction, best finding) (Result, error) {
+	if best.isFinalFailure() {
+		return r.recordFailure(ctx, i, best)
+	}
+	if best.precedence != sameAndPaid || best.isRecorded || best.candidate.isIndexed || r.file.hasPublicMemos {
+		return best.Result, nil
+	}
+	// The copy has the ID that is paid, so that a lookup of the instruction's own ID never says that it has failed.
+	_, err := r.submitCopy(ctx, i, best.candidate)
+	if _, isRefused := errors.AsType[*client.RefusedCopyError](err); isRefused || errors.Is(err, errNoCopy) ||
+		errors.Is(err, client.ErrPruned) {
+		err = nil // The payment is paid in any case.
+	}
+	return best.Result, err
+}
+
+// recordFailure consumes the instruction's own ID with a copy. Its precondition fails if another form has executed
+// since the validation, and its outcome fails the preconditions of the forms that are in flight.
+func (r *run) recordFailure(ctx context.Context, i *instruction, best finding) (Result, error) {
+	if i.own.isIndexed || r.isGroupSubmitted && i.own.isConsumed() {
+		return best.Result, nil
+	}
+	if !i.own.isConsumed() && !r.canSendExpiredCopy(i) {
+		found, err := r.fenceCandidate(ctx, i, &i.own)
+		if best.keepBest(found); err != nil || !best.isFinalFailure() {
+			return best.Result, err
+		}
+	}
+	receipt, err := r.submitCopy(ctx, i, &i.own)
+	refusal, isRefused := errors.AsType[*client.RefusedCopyError](err)
+	switch {
+	case isRefused && refusal.Receipt.Result.Reason == chain.ReasonPreconditionFailed:
+		return Result{}, err
+	case isRefused && i.own.isCancelled && !i.hasSecondIdentifier():
+		return best.Result, nil
+	case isRefused:
+		return i.buildPendingResult(refusal.Receipt.Result.Reason.String(),
+			"it cannot settle in this form, but a copy with a later date could; import that for the result"), nil
+	case err != nil:
+		return Result{}, err
+	case i.own.isConsumed() || !receipt.Result.IsRepeat():
+		return best.Result, nil
+	}
+	found, err := r.evaluateSubmission(ctx, i, &i.own, receipt) // Another import has consumed the ID meanwhile.
+	best.keepBest(found)
+	return best.Result, err
+}
+
+func (r *run) canSendExpiredCopy(i *instruction) bool {
+	return i.original == nil && r.file.protocol.HasPaymentOperations
+}
+
+// submitCopy submits an instruction under the ID of c, in a form that moves no money even if the ledger has just
+// forgotten that ID. That is a hold that has expired. A return, or a transfer under protocol 1, instead has a consumed
+// ID and a creation time that is too old once the ID is forgotten.
+func (r *run) submitCopy(ctx context.Context, i *instruction, c *candidate) (*client.Receipt, error) {
+	operation := r.file.buildTransfer(i)
+	operation.ID = c.id
+	switch {
+	case r.canSendExpiredCopy(i):
+		if c != &i.own && operation.CreatedAtMs < r.file.horizonMs { // The ledger would refuse it.
+			operation.CreatedAtMs = r.file.blockTimeMs - expiredCopyLifetimeMs
+		}
+		operation.Kind = chain.KindHold
+		operation.ExpiresAtMs = operation.CreatedAtMs + expiredCopyLifetimeMs
+		if err := r.blockClock.waitUntil(ctx, r.payer, operation.ExpiresAtMs); err != nil {
+			return nil, err
+		}
+	case c.isCancelled && r.file.protocol.RenewsIDs:
+	case c.consumedAtMs != 0:
+		operation.CreatedAtMs = min(operation.CreatedAtMs, c.consumedAtMs)
+	default:
+		return nil, errNoCopy
+	}
+	operation, err := r.file.completeOperation(i, operation)
+	if err != nil {
+		return nil, err
+	}
+	return r.payer.Submit(ctx, operation)
+}
+
+// blockClock is the time of the latest block that a run has read.
+type blockClock struct {
+	mutex  sync.Mutex
+	timeMs int64
+}
+
+// waitUntil returns once a block has timeMs or a later time. It does not wait for a time that is in the future.
+func (c *blockClock) waitUntil(ctx context.Context, payer *client.Client, timeMs int64) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for delay := time.Duration(0); c.timeMs < timeMs; delay = blockTimePollInterval {
+		if timeMs > max(c.timeMs, time.Now().UnixMilli())+expiredCopyLifetimeMs {
+			return fmt.Errorf("%w before its creation time %s", errNoCopy, formatTime(timeMs))
+		}
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+		}
+		latest, err := payer.GetCommit(ctx, 0)
+		if err != nil {
+			return err
+		}
+		c.timeMs = latest.Header.TimeMs
+	}
+	return nil
+}
