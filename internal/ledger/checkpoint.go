@@ -34,6 +34,17 @@ func (l *Ledger) compactIndexes(indexes indexSet) {
 	l.isCompacting.Store(false)
 }
 
+// replaceUnsaltedRuns lets a compaction run between any two replacements.
+func replaceUnsaltedRuns(l *Ledger, index *idindex.Index) {
+	for isReplaced := true; isReplaced; {
+		var err error
+		l.runsMutex.Lock()
+		isReplaced, err = index.ReplaceUnsaltedRun()
+		l.runsMutex.Unlock()
+		l.recordFailure("rebuild a run of the ID index", err)
+	}
+}
+
 func (l *Ledger) writeCheckpoint(snapshot *Snapshot, indexes indexSet) error {
 	l.partsMutex.Lock()
 	defer l.partsMutex.Unlock()

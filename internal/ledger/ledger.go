@@ -45,6 +45,8 @@ type Options struct {
 	StaggerSeed          uint64
 	// Salt replaces recordlog.GenerateSalt, for reproducible run files of the ID index.
 	Salt uint64
+	// ReplacesUnsaltedRuns makes Open start a job that rebuilds the runs of the ID index that release 0.2.0 wrote.
+	ReplacesUnsaltedRuns bool
 
 	// SegmentRecords and the shared limits replace consensus constants, so that tests reach them.
 	// They must be equal on all validators.
@@ -131,6 +133,11 @@ func Open(fs disk.FS, genesis *chain.Genesis, chainID chain.Hash, options Option
 		return nil, fmt.Errorf("open ledger: %w", err)
 	}
 	l.replaceContents(loaded)
+	for _, index := range l.indexes {
+		if options.ReplacesUnsaltedRuns && index.HasUnsaltedRun() {
+			options.Executor(func() { replaceUnsaltedRuns(l, index) })
+		}
+	}
 	return l, nil
 }
 

@@ -34,7 +34,10 @@ func (x *Index) openRuns() error {
 	for ordinal := x.log.GetFirstLive(); ordinal < x.log.Active.First; ordinal = x.runs[len(x.runs)-1].end {
 		r := x.loadLongestRun(candidates, ordinal)
 		if r == nil {
-			if r, err = x.rebuildRun(candidates, ordinal); err != nil {
+			startsRun := func(first uint64) bool {
+				return slices.ContainsFunc(candidates, func(candidate [2]uint64) bool { return candidate[0] == first })
+			}
+			if r, err = x.rebuildRun(x.log, ordinal, startsRun); err != nil {
 				return err
 			}
 		}
@@ -72,14 +75,13 @@ func (x *Index) loadLongestRun(candidates [][2]uint64, ordinal uint64) *run {
 	return nil
 }
 
-// rebuildRun indexes segments from ordinal until another run file starts.
-func (x *Index) rebuildRun(candidates [][2]uint64, ordinal uint64) (*run, error) {
+// rebuildRun indexes segments of log from ordinal until another run starts.
+func (x *Index) rebuildRun(log Log, ordinal uint64, startsRun func(first uint64) bool) (*run, error) {
 	var entries []uint64
 	var lastDigest chain.Hash
 	salt := x.selectSalt()
-	for _, segment := range x.log.Sealed[x.log.findSealed(ordinal):] {
-		startsRun := func(candidate [2]uint64) bool { return candidate[0] == segment.First }
-		if len(entries) >= maxRebuildRecords || len(entries) > 0 && slices.ContainsFunc(candidates, startsRun) {
+	for _, segment := range log.Sealed[log.findSealed(ordinal):] {
+		if len(entries) >= maxRebuildRecords || len(entries) > 0 && startsRun(segment.First) {
 			break
 		}
 		records, err := x.readSegment(segment)

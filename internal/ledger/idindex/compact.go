@@ -119,6 +119,9 @@ func (x *Index) replaceRuns(obsolete []*run, replacement ...*run) (err error) {
 	x.mutex.Unlock()
 	for _, r := range obsolete {
 		err = errors.Join(err, r.file.Close())
+		if slices.ContainsFunc(replacement, func(other *run) bool { return other.path == r.path }) {
+			continue
+		}
 		if removeErr := x.config.FS.Remove(r.path); !errors.Is(removeErr, iofs.ErrNotExist) {
 			err = errors.Join(err, removeErr)
 		}

@@ -1,6 +1,7 @@
 package idindex
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -64,5 +65,57 @@ func TestRunsOfEarlierSaltsStayReadableAndMergeOnlyWithTheirOwn(t *testing.T) {
 	require.Equal(t, []runSalt{0, testSalt}, slices.Compact(salts))
 	for height := range x.height {
 		x.requireHeight(generateKeys(height+1, blockKeys), height+1)
+	}
+}
+
+func TestUnsaltedRunsAreReplacedAcrossExpiriesAndCrashes(t *testing.T) {
+	const segmentCount = 40
+	for failAfter := range 60 {
+		memory := disk.NewMemory()
+		fs := &openCounter{FS: memory}
+		x := newTestIndex(t, fs, 1)
+		x.config.Salt = 0
+		x.reopen()
+		planted := ComputeKey("A", "planted")
+		for height := range uint64(segmentCount) {
+			x.commitKeys(append(generateKeys(height+1, 3), planted)...)
+			x.flushSegments()
+		}
+		x.limits.ExpiryTimeMs = int64(failAfter % 20)
+		x.commitKeys()
+		x.flushSegments()
+		colliding := planted
+		colliding[keyBytes-1]++
+		countOpens := func() int {
+			fs.openCount = 0
+			x.requireHeight([]Key{colliding}, 0)
+			return fs.openCount
+		}
+		require.Greater(t, countOpens(), segmentCount/2)
+		replaceRuns := func() (err error) {
+			for isReplaced := true; isReplaced && err == nil; {
+				isReplaced, err = x.ReplaceUnsaltedRun()
+			}
+			return err
+		}
+		x.config.Salt = testSalt
+		x.reopen()
+		memory.FailAfter(failAfter)
+		if replaceRuns() != nil {
+			memory.Crash(rand.New(rand.NewPCG(uint64(failAfter), 0)))
+			memory.SetFaultInjector(nil)
+			x.reopen()
+		}
+		memory.SetFaultInjector(nil)
+		require.NoError(t, replaceRuns())
+		for range 2 {
+			require.False(t, x.HasUnsaltedRun())
+			require.Zero(t, countOpens())
+			x.requireHeight([]Key{planted}, segmentCount)
+			for height := max(1, uint64(x.limits.ExpiryTimeMs)); height <= segmentCount; height++ {
+				x.requireHeight(generateKeys(height, 3), height)
+			}
+			x.reopen()
+		}
 	}
 }
