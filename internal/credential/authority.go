@@ -34,7 +34,8 @@ type Authority struct {
 	consensusKey crypto.Signer
 	// serverKey serves the clients that do not accept Ed25519.
 	serverKey *ecdsa.PrivateKey
-	// endorsements is empty unless consensusKey is a RemoteKey.
+	// remoteKey and endorsements are nil unless consensusKey is a RemoteKey.
+	remoteKey    *handshakeKey
 	endorsements []*url.URL
 }
 
@@ -48,8 +49,10 @@ func NewAuthority(name string, consensusKey crypto.Signer) (*Authority, error) {
 	if a.serverKey, err = ecdsa.GenerateKey(elliptic.P256(), rand.Reader); err != nil {
 		return nil, err
 	}
-	if _, isRemote := consensusKey.(RemoteKey); isRemote {
-		endorsement, err := endorseServerKey(consensusKey, a.serverKey.Public())
+	if remote, isRemote := consensusKey.(RemoteKey); isRemote {
+		a.remoteKey = newHandshakeKey(remote)
+		a.consensusKey = a.remoteKey
+		endorsement, err := endorseServerKey(a.consensusKey, a.serverKey.Public())
 		if err != nil {
 			return nil, fmt.Errorf("endorse the API's server key: %w", err)
 		}
@@ -88,8 +91,9 @@ func deriveAuthorityKey(consensusKey crypto.Signer) (*ecdsa.PrivateKey, error) {
 // IssueCertificate returns the certificate for hello, followed by the authority's. It holds the consensus
 // key if the client accepts Ed25519. A validator does not know the names under which clients reach it, so
 // the certificate is valid for the name that the client asks for, the address that it connected to, and the
-// firm's name. The authority, not the name, identifies the validator.
-func (a *Authority) IssueCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+// firm's name. The authority, not the name, identifies the validator. isTrustedSource means that a member has
+// authenticated from the client's address.
+func (a *Authority) IssueCertificate(hello *tls.ClientHelloInfo, isTrustedSource bool) (*tls.Certificate, error) {
 	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: "wickerline-validator"}, DNSNames: []string{a.name},
 		NotBefore: validFrom, NotAfter: validUntil,
@@ -104,10 +108,11 @@ func (a *Authority) IssueCertificate(hello *tls.ClientHelloInfo) (*tls.Certifica
 		template.IPAddresses = append(template.IPAddresses, local.IP)
 	}
 	key := crypto.Signer(a.serverKey)
-	if remote, isRemote := a.consensusKey.(RemoteKey); isRemote && !remote.IsAvailable() {
-		template.URIs = a.endorsements
-	} else if slices.Contains(hello.SignatureSchemes, tls.Ed25519) {
+	if slices.Contains(hello.SignatureSchemes, tls.Ed25519) &&
+		(a.remoteKey == nil || a.remoteKey.tryReserve(isTrustedSource)) {
 		key = a.consensusKey
+	} else {
+		template.URIs = a.endorsements
 	}
 	encoded, err := x509.CreateCertificate(rand.Reader, template, a.certificate, key.Public(), a.key)
 	return &tls.Certificate{Certificate: [][]byte{encoded, a.certificate.Raw}, PrivateKey: key}, err

@@ -9,7 +9,8 @@ import (
 )
 
 // FetchAuthority returns the CA certificate, in DER, and the consensus key of the validator whose API is at
-// address. The handshake proves that the holder of that key sent the certificate; the caller must check the key.
+// address. The handshake proves that the holder of that key, or of one that it has endorsed, sent the certificate. The
+// caller must check the key.
 func FetchAuthority(
 	ctx context.Context,
 	address string,
@@ -24,7 +25,7 @@ func FetchAuthority(
 	}
 	defer connection.Close()
 	state := connection.(*tls.Conn).ConnectionState()
-	if _, key, err = ReadPeer(state); err != nil {
+	if key, err = ReadServerKey(state); err != nil {
 		return nil, key, fmt.Errorf("%s: %w", address, err)
 	}
 	if len(state.PeerCertificates) < 2 {

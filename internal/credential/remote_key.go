@@ -19,8 +19,8 @@ const (
 	endorsementScheme = "wickerline-key"
 )
 
-// RemoteKey is a consensus key in another process. While it is not available, the API presents its P-256 server key
-// with the consensus key's endorsement, so that the SDK still connects.
+// RemoteKey is a consensus key in another process. While it is unavailable or busy, the API presents its P-256 server
+// key with the consensus key's endorsement, so that the SDK still connects.
 type RemoteKey interface {
 	crypto.Signer
 	IsAvailable() bool

@@ -42,7 +42,7 @@ func (s *Server) newAdmittingListener(listener net.Listener) (*admittingListener
 	}
 	if s.config.RequireTLS || !credential.IsLoopbackHost(getHost(listener.Addr().String())) {
 		var err error
-		if l.tlsConfig, err = s.buildTLSConfig(); err != nil {
+		if l.tlsConfig, err = s.buildTLSConfig(l.handshakes); err != nil {
 			return nil, fmt.Errorf("API on %s requires TLS: %w", listener.Addr(), err)
 		}
 	}
@@ -68,7 +68,7 @@ func getHost(address string) string {
 	return address
 }
 
-func (s *Server) buildTLSConfig() (*tls.Config, error) {
+func (s *Server) buildTLSConfig(handshakes *connlimit.Gate) (*tls.Config, error) {
 	if len(s.config.Keys) == 0 {
 		return nil, errors.New("no consensus key is configured")
 	}
@@ -90,7 +90,7 @@ func (s *Server) buildTLSConfig() (*tls.Config, error) {
 					authority = cmp.Or(authorities[status.Epoch.Validators[index].ConsensusKey], authority)
 				}
 			}
-			return authority.IssueCertificate(hello)
+			return authority.IssueCertificate(hello, handshakes.IsTrusted(connlimit.GetSource(hello.Conn.RemoteAddr())))
 		},
 		// This runs before the client has proved that it holds the key, so it must charge nothing.
 		VerifyConnection: func(state tls.ConnectionState) error {

@@ -95,7 +95,7 @@ func TestAMemberHasABoundedNumberOfTrustedSources(t *testing.T) {
 		gate.TrustAddress("faulty", parseAddress(fmt.Sprintf("127.0.0.%d:1", host)))
 	}
 	require.Len(t, gate.memberCounts, maxSourcesPerMember+1)
-	require.True(t, gate.isTrusted("127.0.0.1"))
+	require.True(t, gate.IsTrusted("127.0.0.1"))
 	require.Equal(t, GetSource(parseAddress("[2001:db8::1]:1")), GetSource(parseAddress("[2001:db8::2:3]:2")))
 }
 

@@ -97,7 +97,8 @@ func (g *Gate) TrustAddress(member string, address net.Addr) {
 	g.memberCounts[source]++
 }
 
-func (g *Gate) isTrusted(source string) bool {
+// IsTrusted reports whether a member has authenticated from source.
+func (g *Gate) IsTrusted(source string) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	return g.memberCounts[source] > 0
@@ -124,7 +125,7 @@ func (g *Gate) Serve(listener net.Listener, log *slog.Logger, authenticate func(
 			continue
 		}
 		tcp, source := accepted.(*net.TCPConn), GetSource(accepted.RemoteAddr())
-		group, queue := Group{Owner: source, IsTrusted: g.isTrusted(source)}, g.untrustedQueue
+		group, queue := Group{Owner: source, IsTrusted: g.IsTrusted(source)}, g.untrustedQueue
 		if group.IsTrusted {
 			queue = g.trustedQueue
 		}
