@@ -119,10 +119,10 @@ groups:
         annotations:
           summary: "Stored blocks are unreadable, and no peer has supplied them. Follow the runbook for damaged data."
       - alert: WickerlineBlocksRepaired
-        expr: increase(wickerline_repaired_blocks_total[1h]) > 0
+        expr: increase(wickerline_repaired_blocks_total[1h]) > 0 or increase(wickerline_damaged_files_total[1h]) > 0
         labels: {severity: warning}
         annotations:
-          summary: "Damaged blocks were repaired from peers. Check the disk."
+          summary: "Damaged blocks or files were repaired. Check the disk."
       - alert: WickerlinePeerFlooding
         expr: wickerline_peer_rate_limited == 1
         for: 5m

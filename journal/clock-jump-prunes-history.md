@@ -13,6 +13,9 @@ the one with a right clock and a `block_retention` of 90 days.
 while their clocks were wrong, and a process that starts under a wrong clock cannot notice a step. So a block must also have expired at two
 successive checks, which are up to 10 minutes of monotonic time apart. Backfill uses the same limit.
 
+**Failed attempt.** The first version fixed the time of the next check in advance, so a vote that shortened the retention took effect only
+10 minutes later. The interval now follows the current retention.
+
 **Limit.** A validator whose own clock stays wrong together with the chain's for longer than that has no evidence against them, and prunes.
 
 **Cost.** Up to 20 minutes of further blocks on disk, and no pruning in the first 10 minutes after a start.

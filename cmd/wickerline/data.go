@@ -28,7 +28,7 @@ Exit status: 0 intact; 2 damaged; 1 the check could not run.`,
 	dataDirectory := verify.Flags().String("data", "", "data `DIRECTORY`, in place of the home's")
 	isJSON := verify.Flags().Bool("json", false, "print JSON")
 	verify.RunE = func(command *cobra.Command, _ []string) error {
-		validatorHome, err := home.LoadWithoutAccounts(*homeDirectory)
+		validatorHome, err := home.LoadReadOnly(*homeDirectory)
 		if err != nil {
 			return err
 		}
@@ -64,6 +64,9 @@ func writeDataReport(w io.Writer, report operator.DataReport) {
 		blocks = "No blocks"
 	}
 	fmt.Fprintf(w, "%s; ledger checkpoint at height %d.\n", blocks, report.CheckpointHeight)
+	for _, gap := range report.Gaps {
+		fmt.Fprintf(w, "A snapshot has skipped blocks %d to %d.\n", gap.First, gap.Last)
+	}
 	for _, problem := range report.Problems {
 		fmt.Fprintln(w, problem)
 	}

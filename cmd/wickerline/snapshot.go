@@ -55,8 +55,11 @@ none of the validators in the genesis file is still a member.`
 		func(command *cobra.Command, validatorHome *home.Home, path string) (*statesync.Offer, error) {
 			return readSnapshotFile(command, validatorHome, path, (*statesync.FileReader).Verify)
 		})
-	addCommand("import", "Replace a stopped validator's ledger and blocks with a newer snapshot", "Imported",
+	addCommand("import", "Replace a stopped validator's ledger with a newer snapshot", "Imported",
 		func(command *cobra.Command, validatorHome *home.Home, path string) (*statesync.Offer, error) {
+			if err := disk.CheckOwner(validatorHome.DataDirectory); err != nil {
+				return nil, err
+			}
 			return readSnapshotFile(command, validatorHome, path, func(file *statesync.FileReader) error {
 				return file.ImportDirectory(validatorHome.DataDirectory)
 			})

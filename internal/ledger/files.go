@@ -152,6 +152,8 @@ func (f *stateFiles) readManifestFile(path string) (*StateManifest, error) {
 	data, err := disk.ReadFile(f.fs, path)
 	if errors.Is(err, iofs.ErrNotExist) {
 		return nil, nil
+	} else if disk.IsUnreadable(err) {
+		return nil, fmt.Errorf("%w %s: %w", idindex.ErrDamaged, path, err)
 	} else if err != nil {
 		return nil, err
 	}
@@ -232,10 +234,12 @@ func (f *stateFiles) readPartFile(part Part) ([]byte, error) {
 	data, err := disk.ReadFile(f.fs, path)
 	if errors.Is(err, iofs.ErrNotExist) {
 		return nil, fmt.Errorf("%w %s: %w", idindex.ErrDamaged, path, err)
-	} else if err != nil {
+	} else if err == nil {
+		err = part.Verify(data)
+	} else if !disk.IsUnreadable(err) {
 		return nil, err
 	}
-	if err := part.Verify(data); err != nil {
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("%w %s: %w", idindex.ErrDamaged, path, err), f.fs.Remove(path))
 	}
 	return data, nil

@@ -43,3 +43,9 @@ func (f *stateFiles) readIntactManifest(path string) (*StateManifest, error) {
 func RemoveCheckpoint(fs disk.FS) error {
 	return errors.Join(fs.Remove(checkpointPath), fs.SyncDirectory("ledger"))
 }
+
+// HasCheckpoint reports whether a checkpoint file exists, which may be damaged.
+func HasCheckpoint(fs disk.FS) bool {
+	file, err := fs.Open(checkpointPath)
+	return err == nil && file.Close() == nil
+}

@@ -108,6 +108,7 @@ func TestDamagedFileNeverGivesAWrongAnswer(t *testing.T) {
 		damages := []func(*disk.Memory) error{
 			func(fs *disk.Memory) error { return fs.Remove(path) },
 			func(fs *disk.Memory) error { return disk.ReplaceFile(fs, path, data[:len(data)/2]) },
+			func(fs *disk.Memory) error { return fs.MarkUnreadable(path, 0) },
 		}
 		for bit := 0; bit < 8*len(data); bit += len(data)/4*2 + 1 {
 			damages = append(damages, func(fs *disk.Memory) error { return fs.FlipBit(path, int64(bit)) })

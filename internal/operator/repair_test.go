@@ -130,6 +130,25 @@ func TestRunbookDamagedData(t *testing.T) {
 	}
 }
 
+func TestImportKeepsTheStoredBlocksAndTheirGapIsNoDamage(t *testing.T) {
+	c := startCluster(t, devnet.Options{ConfigOverrides: smallSegments})
+	validator, donor := c.Validators[3], c.Validators[0]
+	c.waitForFiles(validator, "blocks/*.log", 2)
+	require.NoError(t, validator.Stop())
+	stoppedHeight := c.waitForReport(donor, "running", func(*monitor.Report) bool { return true }).Height
+	c.waitForReport(donor, "ahead", func(r *monitor.Report) bool { return r.Height > stoppedHeight+10 })
+	path := filepath.Join(t.TempDir(), "state.snapshot")
+	runCommand(t, "snapshot", "export", "--home", donor.Directory, path)
+	runCommand(t, "snapshot", "import", "--home", validator.Directory, path)
+	cachePath := filepath.Join(validator.Directory, "data", "genesis-cache")
+	require.NoError(t, os.Remove(cachePath))
+
+	output := runCommand(t, "data", "verify", "--home", validator.Directory)
+	require.Contains(t, output, "Blocks 1 to")
+	require.Contains(t, output, "A snapshot has skipped blocks")
+	require.NoFileExists(t, cachePath)
+}
+
 func TestReceiptsSurviveTheReplacementOfEveryDiskInTurn(t *testing.T) {
 	c := startCluster(t, devnet.Options{ConfigOverrides: smallSegments})
 	operation := client.NewTransfer("firm-000/EUR", "firm-000/EUR", 1, "EUR")

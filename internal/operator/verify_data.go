@@ -7,6 +7,7 @@ import (
 	iofs "io/fs"
 	"log/slog"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 
@@ -36,6 +37,8 @@ type DataReport struct {
 	CheckpointHeight uint64   `json:"checkpoint_height"`
 	ProblemCount     int      `json:"problem_count"`
 	Problems         []string `json:"problems"`
+	// Gaps are the heights that snapshots have skipped and backfill has not supplied. They are no damage.
+	Gaps []store.Gap `json:"gaps,omitempty"`
 }
 
 // dataVerifier is also the slog.Handler by which the stores report the damage that they repair when they open.
@@ -49,11 +52,13 @@ type dataVerifier struct {
 
 	mutex  sync.Mutex
 	report DataReport
+	// accessError is the first failure that says nothing about the data.
+	accessError error
 }
 
 // VerifyData checks the data directory of a stopped validator, or a copy of one, and changes none of its data.
 // It verifies each block's batches, results, certificate and link to its child, the ledger's files, the
-// checksums of the signing log, and that no file is missing. onProgress is called with the heights in increasing order.
+// checksums of every frame, and that no file is missing. onProgress is called with the heights in increasing order.
 func VerifyData(
 	ctx context.Context,
 	validatorHome *home.Home,
@@ -74,10 +79,14 @@ func VerifyData(
 	}
 	v.addProblems(v.verifyFileNames())
 	v.addProblems(v.verifySigningLog())
+	_, err = ledger.ResumeInstallation(v.fs, validatorHome.ChainID, func(header *chain.Header) (bool, error) {
+		return store.HasSkippedTo(v.fs, header)
+	})
+	v.addProblems(err)
 	checkpoint, err := v.verifyLedger()
 	v.addProblems(err)
 	v.addProblems(v.verifyBlockLog(ctx, checkpoint, onProgress))
-	return v.report, ctx.Err()
+	return v.report, errors.Join(v.accessError, ctx.Err())
 }
 
 func (v *dataVerifier) addProblems(err error) {
@@ -86,6 +95,9 @@ func (v *dataVerifier) addProblems(err error) {
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
+	if v.accessError == nil && errors.Is(err, iofs.ErrPermission) {
+		v.accessError = fmt.Errorf("run the command as the owner of the data directory: %w", err)
+	}
 	for line := range strings.SplitSeq(err.Error(), "\n") {
 		if v.report.ProblemCount++; v.report.ProblemCount <= maxListedProblems {
 			v.report.Problems = append(v.report.Problems, line)
@@ -98,12 +110,16 @@ func (*dataVerifier) Enabled(_ context.Context, level slog.Level) bool {
 }
 
 func (v *dataVerifier) Handle(_ context.Context, record slog.Record) error {
-	text := record.Message
+	problem := errors.New(record.Message)
 	record.Attrs(func(attribute slog.Attr) bool {
-		text += ": " + attribute.Value.String()
+		if cause, isError := attribute.Value.Any().(error); isError {
+			problem = fmt.Errorf("%w: %w", problem, cause)
+		} else {
+			problem = fmt.Errorf("%w: %s", problem, attribute.Value)
+		}
 		return true
 	})
-	v.addProblems(errors.New(text))
+	v.addProblems(problem)
 	return nil
 }
 
@@ -167,11 +183,14 @@ func (v *dataVerifier) verifyBlockLog(
 	defer blocks.Close()
 	base, last := blocks.GetRange()
 	v.report.FirstHeight, v.report.LastHeight = base, last
+	v.report.Gaps = blocks.ListGaps()
+	v.addProblems(store.CheckFrames(blocks, func() bool { return ctx.Err() != nil }))
 	if last < v.appliedHeight {
 		v.addProblems(fmt.Errorf("blocks %d to %d are missing, which the signing log records as applied",
 			last+1, v.appliedHeight))
 	}
-	if height := v.report.CheckpointHeight; height > last || height+1 < base {
+	if height := v.report.CheckpointHeight; height > last || height+1 < base ||
+		slices.ContainsFunc(v.report.Gaps, func(gap store.Gap) bool { return gap.Last > height }) {
 		v.addProblems(
 			fmt.Errorf(
 				"the ledger is at height %d, which the stored blocks %d to %d do not continue",
@@ -210,6 +229,8 @@ func (v *dataVerifier) verifyBlocks(blocks *store.Store, epochs *chain.EpochHist
 		} else if child, err = block.Verify(v.home.ChainID, child, epochs, v.verifier); err != nil {
 			err = fmt.Errorf("verify block %d: %w", height, err)
 		}
-		v.addProblems(err)
+		if !errors.Is(err, store.ErrSkipped) {
+			v.addProblems(err)
+		}
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
-// ErrDamaged means that a file is missing, truncated or fails its checksum.
+// ErrDamaged means that a file is missing, truncated, unreadable or fails its checksum.
 var ErrDamaged = errors.New("damaged file")
 
 type damageError struct{ path, detail string }
@@ -22,6 +22,8 @@ func readExactly(file disk.File, path string, buffer []byte, offset int64) error
 	_, err := file.ReadAt(buffer, offset)
 	if errors.Is(err, io.EOF) {
 		return &damageError{path, fmt.Sprintf("it has fewer than %d bytes", offset+int64(len(buffer)))}
+	} else if disk.IsUnreadable(err) {
+		return &damageError{path, err.Error()}
 	}
 	return err
 }

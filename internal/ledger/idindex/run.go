@@ -166,6 +166,7 @@ func (r *run) write(fs disk.FS, readEntries func(entries []uint64) error) (err e
 		err = fs.Rename(r.path+disk.TemporarySuffix, r.path)
 	}
 	if err != nil {
+		_ = fs.Remove(r.path + disk.TemporarySuffix) // On a full disk it holds the space that a restart needs.
 		return errors.Join(err, r.file.Close())
 	}
 	return nil

@@ -99,6 +99,18 @@ func summarizeBlock(header *chain.Header, commit []byte) *apiv1.Block {
 	}
 }
 
+// findLatestBlockHeight returns ledgerHeight, or 1 at genesis. After a snapshot that block may still be missing,
+// which ends with the next block at the latest.
+func findLatestBlockHeight(ledgerHeight uint64, blockLog *store.Store) (uint64, error) {
+	height := max(ledgerHeight, 1)
+	base, _ := blockLog.GetRange()
+	isSkipped := slices.ContainsFunc(blockLog.ListGaps(), func(gap store.Gap) bool { return gap.Contains(height) })
+	if height < base || isSkipped {
+		return 0, newRefusalError(codeNotReady, "validator does not hold the block of its height %d", height)
+	}
+	return height, nil
+}
+
 // GetBlock implements the RPC.
 func (s *Server) GetBlock(ctx context.Context, request *apiv1.GetBlockRequest) (*apiv1.GetBlockResponse, error) {
 	height, admit := request.GetHeight(), s.admitHistoryRead
@@ -109,7 +121,10 @@ func (s *Server) GetBlock(ctx context.Context, request *apiv1.GetBlockRequest) (
 		return nil, err
 	}
 	if height == 0 {
-		height = s.backend.Ledger.GetHeight()
+		var err error
+		if height, err = findLatestBlockHeight(s.backend.Ledger.GetHeight(), s.backend.Store); err != nil {
+			return nil, err
+		}
 	}
 	block, err := s.buildBlockMessage(ctx, height, request.GetHeaderOnly())
 	return &apiv1.GetBlockResponse{Block: block}, err
@@ -130,7 +145,10 @@ func (s *Server) StreamBlocks(
 		return err
 	}
 	if height == 0 {
-		height = max(s.backend.Ledger.GetHeight(), 1)
+		var err error
+		if height, err = findLatestBlockHeight(s.backend.Ledger.GetHeight(), s.backend.Store); err != nil {
+			return err
+		}
 	}
 	for ; ; height++ {
 		_ = c.response.SetWriteDeadline(time.Time{})

@@ -23,7 +23,12 @@ const (
 
 // LoadWithoutAccounts is Load for a starting validator. Genesis.Accounts is nil, so only ChainID
 // identifies the chain; ReadAccounts returns the accounts and retains none of them.
-func LoadWithoutAccounts(directory string) (*Home, error) {
+func LoadWithoutAccounts(directory string) (*Home, error) { return loadThroughCache(directory, true) }
+
+// LoadReadOnly is LoadWithoutAccounts, but does not write the cache.
+func LoadReadOnly(directory string) (*Home, error) { return loadThroughCache(directory, false) }
+
+func loadThroughCache(directory string, writesCache bool) (*Home, error) {
 	loaded, err := loadWithoutGenesis(directory)
 	if err != nil {
 		return nil, err
@@ -40,7 +45,7 @@ func LoadWithoutAccounts(directory string) (*Home, error) {
 		}
 		parsed, loaded.Genesis.Accounts = loaded.Genesis.Accounts, nil
 		// A file that changed after it was hashed is not cached. Without the cache a start is only slower.
-		if digestAfter, err := hashFile(genesisPath); err == nil && digestAfter == digest {
+		if digestAfter, err := hashFile(genesisPath); writesCache && err == nil && digestAfter == digest {
 			_ = loaded.writeGenesisCache(cachePath, digest)
 		}
 	}

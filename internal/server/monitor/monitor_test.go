@@ -20,6 +20,7 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger/quota"
 	"github.com/wickerline/wickerline/internal/server/repair"
 	"github.com/wickerline/wickerline/internal/server/transport"
+	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/testbed/browsertest"
 	"github.com/wickerline/wickerline/internal/validator/fork"
 	"github.com/wickerline/wickerline/internal/validator/replica"
@@ -164,6 +165,10 @@ func TestDiagnosisNamesTheCause(t *testing.T) {
 		},
 		"damage": {func(f *fixture) { f.resources.Repair = repair.Status{DamagedBlocks: 2, FirstDamagedHeight: 7} },
 			map[string]string{"blocks_damaged": "2, the first at height 7"}},
+		"damaged file": {func(f *fixture) { f.resources.Repair.DamagedFiles = 1 },
+			map[string]string{"blocks_repaired": "Damaged files"}},
+		"archive gap": {func(f *fixture) { f.resources.Repair.ArchiveGaps = []store.Gap{{First: 7, Last: 9}} },
+			map[string]string{"archive_gap": "blocks 7 to 9"}},
 		"flood": {
 			func(f *fixture) { f.resources.RateLimitedPeers = []string{"firm-3"} },
 			map[string]string{"peer_rate_limited": "firm-3"},

@@ -97,10 +97,20 @@ func (r *Report) checkResources(findings *findingList) {
 			"Damaged blocks were repaired from peers since this validator started: %d. Check the disk.",
 			log.RepairedBlocks,
 		)
+	case log.DamagedFiles > 0:
+		findings.add(SeverityWarning, "blocks_repaired",
+			"Damaged files were recovered since this validator started: %d. Its log names them. Check the disk.",
+			log.DamagedFiles)
 	}
 	if height := r.Repair.BackfillBelow; height > 0 {
 		findings.add(SeverityWarning, "backfilling",
-			"The blocks of the retention period below height %d are still being fetched from peers.", height)
+			"Blocks of the retention period below height %d are missing. The validator is asking its peers for them.",
+			height)
+	}
+	if gaps := r.Repair.ArchiveGaps; len(gaps) > 0 {
+		findings.add(SeverityWarning, "archive_gap",
+			"This archive lacks blocks %d to %d, which a snapshot has skipped. It fetches them from any peer that has them.",
+			gaps[0].First, gaps[0].Last)
 	}
 	if len(r.RateLimitedPeers) > 0 {
 		findings.add(SeverityWarning, "peer_rate_limited",
@@ -146,10 +156,11 @@ func (s metricSink) addResources(r *Report) {
 	)
 	s.addCounter("scanned_blocks", r.Repair.ScannedBlocks, "Blocks that the background scan has read.")
 	s.addCounter("repaired_blocks", r.Repair.RepairedBlocks, "Damaged blocks that were fetched again from peers.")
+	s.addCounter("damaged_files", r.Repair.DamagedFiles, "Files of the block log or the ledger that were recovered.")
 	s.addCounter(
 		"backfilled_blocks",
 		r.Repair.BackfilledBlocks,
-		"Blocks below the first stored one that were fetched from peers.",
+		"Blocks that a snapshot had skipped and that were fetched from peers.",
 	)
 	s <- prometheus.MustNewConstMetric(congestionMetric, prometheus.GaugeValue, 1,
 		"consensus", r.CongestionControl.Consensus)

@@ -67,8 +67,12 @@ type Status struct {
 	RepairedBlocks     uint64 `json:"repaired_blocks"`
 	ScannedBlocks      uint64 `json:"scanned_blocks"`
 	BackfilledBlocks   uint64 `json:"backfilled_blocks"`
+	// DamagedFiles is store.Store.DamagedFiles.
+	DamagedFiles uint64 `json:"damaged_files"`
 	// BackfillBelow is the height above the newest missing blocks of the retention period, or 0 if none is missing.
 	BackfillBelow uint64 `json:"backfill_below,omitempty"`
+	// ArchiveGaps are the heights between its stored blocks that an archive lacks.
+	ArchiveGaps []store.Gap `json:"archive_gaps,omitempty"`
 }
 
 // Service is safe for concurrent use.

@@ -17,6 +17,7 @@ const maxExtentBytes = 16 << 20
 // restoreUntilDone alternates between repair and backfill. It polls for the latter, which costs one read.
 func (s *Service) restoreUntilDone(ctx context.Context, blocks *store.Store) {
 	for failureCount := 0; ctx.Err() == nil; {
+		s.updateStatus(func(status *Status) { status.DamagedFiles = blocks.DamagedFiles.Load() })
 		repairedCount := s.repairDamage(ctx, blocks)
 		backfilledCount, isIncomplete := s.backfillBlocks(ctx, blocks)
 		if repairedCount+backfilledCount > 0 {
@@ -73,6 +74,9 @@ func (s *Service) repairDamage(ctx context.Context, blocks *store.Store) (repair
 // in a gap or below the base.
 func (s *Service) backfillBlocks(ctx context.Context, blocks *store.Store) (count int, isIncomplete bool) {
 	gaps := blocks.ListGaps()
+	if s.config.IsArchive {
+		s.updateStatus(func(status *Status) { status.ArchiveGaps = slices.Clone(gaps) })
+	}
 	if base, _ := blocks.GetRange(); base > 1 {
 		gaps = slices.Insert(gaps, 0, store.Gap{First: 1, Last: base - 1})
 	}

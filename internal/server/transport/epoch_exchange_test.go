@@ -30,7 +30,7 @@ func newTestChain(t *testing.T) *testChain {
 	return &testChain{t: t, genesis: genesis, latest: epoch}
 }
 
-func (c *testChain) GetRange() (base, height uint64) { return 1, c.height }
+func (c *testChain) GetEpochHeight() uint64 { return c.height }
 
 func (c *testChain) ListEpochChanges(afterNumber uint64) []chain.EpochChange {
 	return c.changes[min(afterNumber, uint64(len(c.changes))):]

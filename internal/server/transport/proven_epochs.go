@@ -8,7 +8,8 @@ import (
 
 // BlockLog holds the epoch changes that a validator has verified. It is safe for concurrent use.
 type BlockLog interface {
-	GetRange() (base, height uint64)
+	// GetEpochHeight returns the height through which ListEpochChanges is complete.
+	GetEpochHeight() uint64
 	ListEpochChanges(afterNumber uint64) []chain.EpochChange
 }
 
@@ -38,7 +39,7 @@ func NewProvenEpochs(
 // buildHistory returns the stored epochs and the proven ones after them. The stored ones take precedence, and no change
 // can be announced at a stored height.
 func (e *ProvenEpochs) buildHistory() *chain.EpochHistory {
-	_, storedHeight := e.blockLog.GetRange()
+	storedHeight := e.blockLog.GetEpochHeight()
 	history := chain.NewEpochHistory(e.chainID, e.genesisEpoch)
 	history.SetPipelineDepth(e.pipelineDepth)
 	for _, change := range e.blockLog.ListEpochChanges(0) {
@@ -73,7 +74,7 @@ func (e *ProvenEpochs) AddChange(change chain.EpochChange) error {
 // ListPeerEpochs returns the epochs that start above the block log and may still have to decide a height, the latest
 // first. The signers of the last change had synced the height that is the pipeline depth below it.
 func (e *ProvenEpochs) ListPeerEpochs() (epochs []*chain.Epoch) {
-	_, storedHeight := e.blockLog.GetRange()
+	storedHeight := e.blockLog.GetEpochHeight()
 	history := e.buildHistory()
 	for _, epoch := range history.IterateBackward() {
 		if epoch.StartHeight <= storedHeight || epoch == e.genesisEpoch {

@@ -33,6 +33,9 @@ func OpenDirectory(root string) (*Directory, error) {
 	if err := MakeDirectoryDurably(root); err != nil {
 		return nil, err
 	}
+	if err := CheckOwner(filepath.Join(root, lockFileName)); err != nil {
+		return nil, err
+	}
 	lockFile, err := os.OpenFile(filepath.Join(root, lockFileName), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
@@ -209,4 +212,17 @@ func (f *systemFile) GetIdentity() (Identity, error) {
 // failed checksum of btrfs or ZFS, and EBADMSG for one of ext4 or XFS.
 func IsUnreadable(err error) bool {
 	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
+}
+
+// CheckOwner refuses to run as root if name exists and belongs to another user, who could not open root's files.
+func CheckOwner(name string) error {
+	info, err := os.Stat(name)
+	if err != nil || os.Geteuid() != 0 {
+		return nil //nolint:nilerr // The caller creates name, or fails to open it.
+	}
+	if status, isUnix := info.Sys().(*syscall.Stat_t); isUnix && status.Uid != 0 {
+		return fmt.Errorf("%s belongs to user %d, who could not open files that root creates; run the command with "+
+			"sudo -u '#%d', or, if the service runs as root, chown -R root its data directory", name, status.Uid, status.Uid)
+	}
+	return nil
 }

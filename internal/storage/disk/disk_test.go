@@ -4,6 +4,8 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -128,4 +130,16 @@ func TestFullDiskGivesShortWrite(t *testing.T) {
 	require.ErrorIs(t, err, syscall.ENOSPC)
 	require.Equal(t, 2, count)
 	require.EqualValues(t, 3, memory.GetUsedBytes())
+}
+
+func TestRootCannotOpenTheDirectoryOfAnotherUser(t *testing.T) {
+	root := t.TempDir()
+	directory, err := OpenDirectory(root)
+	require.NoError(t, err)
+	require.NoError(t, directory.Close())
+	if os.Chown(filepath.Join(root, lockFileName), os.Geteuid()+1, -1) != nil {
+		t.Skip("changing a file's owner needs root")
+	}
+	_, err = OpenDirectory(root)
+	require.ErrorContains(t, err, "sudo -u '#1'")
 }

@@ -168,7 +168,7 @@ func (m *Memory) Clone() *Memory {
 		if _, found := copies[node]; !found {
 			copies[node] = &inode{
 				node.number, node.data.cloneExtents(), node.durableData.cloneExtents(),
-				slices.Clone(node.unsyncedChanges),
+				slices.Clone(node.unsyncedChanges), slices.Clone(node.badOffsets),
 			}
 		}
 		return copies[node]
@@ -217,6 +217,18 @@ func (m *Memory) FlipBit(name string, bitIndex int64) error {
 			contents.writeAt(data, int(bitIndex/8))
 		}
 	}
+	return nil
+}
+
+// MarkUnreadable makes each read of a file that covers offset fail with EIO, as a bad sector does.
+func (m *Memory) MarkUnreadable(name string, offset int64) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	node := m.files[path.Clean(name)]
+	if node == nil {
+		return newPathError("mark unreadable", name, fs.ErrNotExist)
+	}
+	node.badOffsets = append(node.badOffsets, offset)
 	return nil
 }
 

@@ -13,6 +13,8 @@ type inode struct {
 	number            uint64
 	data, durableData extentList
 	unsyncedChanges   []dataChange
+	// badOffsets fail each read that covers one.
+	badOffsets []int64
 }
 
 // dataChange is a write of data at offset, or a truncation to offset.
@@ -71,7 +73,7 @@ func (n *inode) buildCrashImage(random *rand.Rand) *inode {
 		}
 		change.applyTo(&contents)
 	}
-	return &inode{number: n.number, data: contents, durableData: contents.cloneExtents()}
+	return &inode{number: n.number, data: contents, durableData: contents.cloneExtents(), badOffsets: n.badOffsets}
 }
 
 type memoryFile struct {
@@ -107,6 +109,10 @@ func (f *memoryFile) ReadAt(destination []byte, offset int64) (count int, err er
 	}
 	if offset < 0 {
 		return 0, newPathError("read", f.name, fs.ErrInvalid)
+	}
+	isCovered := func(bad int64) bool { return offset <= bad && bad < offset+int64(len(destination)) }
+	if slices.ContainsFunc(f.inode.badOffsets, isCovered) {
+		return 0, newPathError("read", f.name, syscall.EIO)
 	}
 	if count = f.inode.data.readAt(destination, int(offset)); count < len(destination) {
 		return count, io.EOF

@@ -67,14 +67,16 @@ func IsCopy(fs disk.FS) bool {
 	return s.replayLog() == nil && s.sequence > 0 // Only detectCopy appends a record.
 }
 
-// detectRollback marks the log lost if the watermark counts more votes. A watermark that is torn, or
+// detectRollback marks the log lost if the watermark counts more votes. A watermark that is torn or unreadable, or
 // that belongs to another chain, proves nothing.
 func (s *Signer) detectRollback(chainID chain.Hash) error {
 	if s.options.Watermark == nil || s.options.IsReplica {
 		return nil
 	}
 	data := make([]byte, watermarkBytes)
-	if _, err := s.options.Watermark.ReadAt(data, 0); err != nil && !errors.Is(err, io.EOF) {
+	if _, err := s.options.Watermark.ReadAt(data, 0); disk.IsUnreadable(err) {
+		return nil
+	} else if err != nil && !errors.Is(err, io.EOF) {
 		return fmt.Errorf("read signing watermark: %w", err)
 	}
 	r := codec.NewReader(data)

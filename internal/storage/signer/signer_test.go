@@ -162,6 +162,13 @@ func TestEveryFlippedBitMarksTheLogLost(t *testing.T) {
 	}
 }
 
+func TestUnreadableLogIsLost(t *testing.T) {
+	memory, s := createSigner(t)
+	require.NoError(t, signAndSync(s, buildPrevote(1, 0, 1)))
+	require.NoError(t, memory.MarkUnreadable(LogPath, s.log.GetSize()-1))
+	require.ErrorIs(t, signAndSync(openSigner(t, memory), buildPrevote(1, 0, 2)), ErrFenced)
+}
+
 func TestPowerLossAtEveryWriteNeverPermitsAConflict(t *testing.T) {
 	for seed := range uint64(300) {
 		random := rand.New(rand.NewPCG(seed, 0))

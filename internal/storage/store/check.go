@@ -6,7 +6,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/storage/recordlog"
 )
 
 // CheckFileNames reports the files that the listing of a block log shows to be missing, one error each. Open would
@@ -38,4 +40,31 @@ func CheckFileNames(fs disk.FS) error {
 		}
 	}
 	return err
+}
+
+// CheckFrames reports each sealed segment with an invalid frame that no block's read shows. Open has checked the last
+// segment, and other damage fails the read of a block until that is repaired.
+func CheckFrames(s *Store, isCancelled func() bool) (problems error) {
+	s.mutex.Lock()
+	segments := s.segments
+	s.mutex.Unlock()
+	base, lastHeight := s.GetRange()
+	for index := 0; index+1 < len(segments) && !isCancelled(); index++ {
+		log, err := recordlog.Open(s.fs, getSegmentPath(segments[index]))
+		if err == nil {
+			err = errors.Join(log.Scan(func(int64, []byte) error { return nil }), log.Close())
+		}
+		// The first commits of the next segment may refer to blocks in this one.
+		last := min(segments[index+1]+chain.MaxPipelineDepth, lastHeight)
+		for height := max(segments[index], base); errors.Is(err, ErrDamaged) && height <= last; height++ {
+			if _, readErr := s.readFromSegment(height); errors.Is(readErr, ErrDamaged) {
+				err = nil
+			}
+		}
+		if errors.Is(err, ErrDamaged) {
+			err = fmt.Errorf("%w; it affects no committed block", err)
+		}
+		problems = errors.Join(problems, err)
+	}
+	return problems
 }

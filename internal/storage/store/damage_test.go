@@ -1,8 +1,9 @@
 package store
 
 import (
+	"log/slog"
 	"slices"
-	"syscall"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -46,6 +47,7 @@ func TestFlippedBitCostsOnlyTheBlocksOfItsFrame(t *testing.T) {
 			require.NoError(t, clone.FlipBit(name, 8*offset+offset%8))
 			damaged := openStore(t, clone, options)
 			require.Equal(t, isActive, damaged.WasDamaged(), "%s, byte %d", name, offset)
+			require.Equal(t, isActive, damaged.DamagedFiles.Load() > 0)
 			unreadable := listUnreadableHeights(t, damaged, height)
 			require.LessOrEqual(t, len(unreadable), 2, "%s, byte %d", name, offset)
 			_, storedHeight := damaged.GetRange()
@@ -123,33 +125,6 @@ func TestDamagedGapFileHidesNoBlock(t *testing.T) {
 	}
 }
 
-// badSectorFS fails each read of the file at name that covers offset.
-type badSectorFS struct {
-	disk.FS
-	name   string
-	offset int64
-}
-
-type badSectorFile struct {
-	disk.File
-	offset int64
-}
-
-func (fs badSectorFS) Open(name string) (disk.File, error) {
-	file, err := fs.FS.Open(name)
-	if err == nil && name == fs.name {
-		file = badSectorFile{file, fs.offset}
-	}
-	return file, err
-}
-
-func (f badSectorFile) ReadAt(data []byte, offset int64) (int, error) {
-	if offset <= f.offset && f.offset < offset+int64(len(data)) {
-		return 0, syscall.EIO
-	}
-	return f.File.ReadAt(data, offset)
-}
-
 func TestUnreadableSectorIsDamage(t *testing.T) {
 	const height, pageBytes = 60, 4096
 	memory := disk.NewMemory()
@@ -158,15 +133,41 @@ func TestUnreadableSectorIsDamage(t *testing.T) {
 	commitBlocks(t, s, height)
 	lastSegment := getSegmentPath(s.active.firstHeight)
 	require.Greater(t, s.active.log.GetSize(), int64(3*pageBytes))
-	for _, sector := range []badSectorFS{
-		{nil, epochLogPaths[0], 0}, {nil, getSegmentPath(1), 0}, {nil, lastSegment, 0}, {nil, lastSegment, pageBytes},
-	} {
-		sector.FS = memory.Clone()
-		damaged := openStore(t, sector, options)
+	for _, sector := range []struct {
+		name   string
+		offset int64
+	}{{epochLogPaths[0], 0}, {getSegmentPath(1), 0}, {lastSegment, 0}, {lastSegment, pageBytes}} {
+		clone := memory.Clone()
+		require.NoError(t, clone.MarkUnreadable(sector.name, sector.offset))
+		damaged := openStore(t, clone, options)
 		require.Equal(t, sector.name == lastSegment, damaged.WasDamaged())
 		unreadable := listUnreadableHeights(t, damaged, height)
 		require.LessOrEqual(t, len(unreadable), 8, "%s, byte %d", sector.name, sector.offset)
 		require.NotContains(t, unreadable, uint64(height))
 		require.NoError(t, damaged.Prune(height))
 	}
+}
+
+func TestCheckFramesReportsDamageThatNoReadShows(t *testing.T) {
+	isCancelled := func() bool { return false }
+	memory := disk.NewMemory()
+	commitBlocks(t, openStore(t, memory, smallOptions), 15)
+	require.NoError(t, CheckFrames(openStore(t, memory, smallOptions), isCancelled))
+	for _, offset := range []int64{10, recordlog.FirstFrameOffset + 12} {
+		clone := memory.Clone()
+		require.NoError(t, clone.FlipBit(getSegmentPath(1), 8*offset))
+		damaged := openStore(t, clone, smallOptions)
+		requireHeight(t, damaged, 15)
+		require.ErrorContains(t, CheckFrames(damaged, isCancelled), getSegmentPath(1)+" is damaged")
+	}
+}
+
+func TestTruncatedCopyOfTheEpochChangesIsReported(t *testing.T) {
+	memory := disk.NewMemory()
+	commitBlocks(t, openStore(t, memory, smallOptions), 11)
+	data := readFile(t, memory, epochLogPaths[0])
+	require.NoError(t, disk.ReplaceFile(memory, epochLogPaths[0], data[:len(data)-100]))
+	var output strings.Builder
+	requireHeight(t, openStore(t, memory, Options{Logger: slog.New(slog.NewTextHandler(&output, nil))}), 11)
+	require.Contains(t, output.String(), "truncated")
 }

@@ -2,8 +2,11 @@ package store
 
 import (
 	"errors"
-	"fmt"
 	iofs "io/fs"
+	"log/slog"
+	"math"
+	"sync"
+	"sync/atomic"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
@@ -11,16 +14,25 @@ import (
 	"github.com/wickerline/wickerline/internal/storage/recordlog"
 )
 
-// Epoch changes outlive the pruning of their blocks and cannot be rebuilt, so they have two copies.
+// Epoch changes outlive the pruning of their blocks, so they have two copies.
 var epochLogPaths = [2]string{Directory + "/epochs-a", Directory + "/epochs-b"}
 
-// epochLog holds every epoch change. A change is synced before its commit, so after a crash the log
+// epochLossMarkerPath exists while the copies may lack changes of stored heights.
+const epochLossMarkerPath = Directory + "/EPOCHS-LOST"
+
+// EpochLog holds every epoch change. A change is synced before its commit, so after a crash the log
 // may be ahead of the segments; that is harmless, because a change carries its own certificate.
-type epochLog struct {
-	fs      disk.FS
-	salt    uint64
-	copies  [2]*recordlog.Log // Nil until the first change.
-	changes []chain.EpochChange
+// It is safe for concurrent use.
+type EpochLog struct {
+	fs   disk.FS
+	salt uint64
+
+	writeMutex sync.Mutex
+	copies     [2]*recordlog.Log // Nil until the first change.
+	synced     atomic.Pointer[[]chain.EpochChange]
+	isLost     atomic.Bool
+	// minCopyLength is the number of changes in the shorter of the valid copies that Open found.
+	minCopyLength int
 }
 
 type epochChanges []chain.EpochChange
@@ -44,31 +56,54 @@ func readEpochLogCopy(fs disk.FS, name string) (changes []chain.EpochChange, err
 	return changes, errors.Join(err, log.Close())
 }
 
-// loadCopies reads the longer valid copy and rewrites both from it.
-func (e *epochLog) loadCopies(options Options) error {
-	var damage error
+// loadCopies reads the longer valid copy and rewrites both from it. Without one it keeps the changes before the damage.
+func (e *EpochLog) loadCopies(logger *slog.Logger, damagedFiles *atomic.Uint64) error {
+	var longest []chain.EpochChange
+	var hasDamagedCopy, hasValidCopy bool
+	e.minCopyLength = math.MaxInt
 	for _, name := range epochLogPaths {
-		switch changes, err := readEpochLogCopy(e.fs, name); {
+		changes, err := readEpochLogCopy(e.fs, name)
+		switch {
+		case err == nil:
+			hasValidCopy = true
+			e.minCopyLength = min(e.minCopyLength, len(changes))
 		case errors.Is(err, ErrDamaged):
-			options.Logger.Warn("a copy of the epoch changes is damaged", "error", err)
-			damage = err
-		case err != nil && !errors.Is(err, iofs.ErrNotExist):
+			logger.Warn("a copy of the epoch changes is damaged", "error", err)
+			damagedFiles.Add(1)
+			hasDamagedCopy = true
+		case !errors.Is(err, iofs.ErrNotExist):
 			return err
-		case len(changes) > len(e.changes):
-			e.changes = changes
+		}
+		if len(changes) > len(longest) {
+			longest = changes
 		}
 	}
-	if len(e.changes) > 0 {
-		return e.writeCopies(e.changes)
+	e.synced.Store(&longest)
+	if hasDamagedCopy && !hasValidCopy {
+		if err := e.SetLost(true); err != nil {
+			return err
+		}
 	}
-	if damage != nil {
-		return fmt.Errorf("no copy of the epoch changes is valid; keep the data directory and follow the runbook for "+
-			"a diverged validator: %w", damage)
+	if len(longest) == 0 && !hasDamagedCopy {
+		return nil
 	}
-	return nil
+	return e.writeCopies(longest)
 }
 
-func (e *epochLog) writeCopies(changes epochChanges) (err error) {
+// SetLost durably records whether changes of stored heights may be missing. A replay or a snapshot supplies them again.
+func (e *EpochLog) SetLost(isLost bool) error {
+	switch {
+	case e.isLost.Swap(isLost) == isLost:
+		return nil
+	case isLost:
+		return disk.ReplaceFile(e.fs, epochLossMarkerPath, []byte("epochs-a and epochs-b may lack changes\n"))
+	}
+	return errors.Join(e.fs.Remove(epochLossMarkerPath), e.fs.SyncDirectory(Directory))
+}
+
+func (e *EpochLog) listChanges() []chain.EpochChange { return *e.synced.Load() }
+
+func (e *EpochLog) writeCopies(changes epochChanges) (err error) {
 	frame := buildFrame(changes)
 	for index, name := range epochLogPaths {
 		if e.copies[index] == nil {
@@ -83,18 +118,25 @@ func (e *epochLog) writeCopies(changes epochChanges) (err error) {
 	return nil
 }
 
-// appendChanges durably adds the changes that the log does not hold yet.
-func (e *epochLog) appendChanges(changes []chain.EpochChange) error {
-	oldCount := len(e.changes)
+// AppendChanges durably adds the changes that the log does not hold yet. The caller has verified them.
+func (e *EpochLog) AppendChanges(changes []chain.EpochChange) error {
+	e.writeMutex.Lock()
+	defer e.writeMutex.Unlock()
+	extended := e.listChanges()
+	oldCount := len(extended)
 	for _, change := range changes {
-		if len(e.changes) == 0 || change.Epoch.Number > e.changes[len(e.changes)-1].Epoch.Number {
-			e.changes = append(e.changes, change)
+		if len(extended) == 0 || change.Epoch.Number > extended[len(extended)-1].Epoch.Number {
+			extended = append(extended, change)
 		}
 	}
-	if len(e.changes) == oldCount {
+	if len(extended) == oldCount {
 		return nil
 	}
-	return e.writeCopies(e.changes[oldCount:])
+	if err := e.writeCopies(extended[oldCount:]); err != nil {
+		return err
+	}
+	e.synced.Store(&extended)
+	return nil
 }
 
-func (e *epochLog) closeCopies() error { return errors.Join(e.copies[0].Close(), e.copies[1].Close()) }
+func (e *EpochLog) closeCopies() error { return errors.Join(e.copies[0].Close(), e.copies[1].Close()) }

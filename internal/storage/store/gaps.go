@@ -12,7 +12,10 @@ import (
 var ErrSkipped = fmt.Errorf("%w: a snapshot has skipped it", ErrPruned)
 
 // Gap is a range of heights that SkipTo has left between two segments. RestoreBlocks can fill it.
-type Gap struct{ First, Last uint64 }
+type Gap struct {
+	First uint64 `json:"first_height"`
+	Last  uint64 `json:"last_height"`
+}
 
 // Contains reports whether height is in the gap.
 func (g Gap) Contains(height uint64) bool { return g.First <= height && height <= g.Last }

@@ -91,6 +91,7 @@ func (s *Store) rebuildIndex(firstHeight uint64) {
 	salvaged.mergeIndex(stored)
 	if err == nil && !bytes.Equal(salvaged.encodeIndex(), stored) {
 		s.options.Logger.Warn("an index is damaged, and is rebuilt from its segment", "file", getIndexPath(firstHeight))
+		s.DamagedFiles.Add(1)
 		if err := salvaged.writeIndex(s.fs); err != nil {
 			s.options.Logger.Error("cannot write an index", "error", err)
 			return

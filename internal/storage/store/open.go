@@ -53,7 +53,7 @@ func Open(fs disk.FS, chainID chain.Hash, options Options) (*Store, error) {
 		options.Salt = recordlog.GenerateSalt()
 	}
 	s := &Store{
-		fs: fs, chainID: chainID, options: options, epochs: epochLog{fs: fs, salt: options.Salt},
+		fs: fs, chainID: chainID, options: options, Epochs: &EpochLog{fs: fs, salt: options.Salt},
 		cache:    newBlockCache(cmp.Or(options.CacheBytes, defaultCacheBytes)),
 		appended: make(map[chain.Hash]appendedBlock),
 		active:   new(segment),
@@ -70,7 +70,12 @@ func Open(fs disk.FS, chainID chain.Hash, options Options) (*Store, error) {
 	s.appendedHeight = s.active.getNextHeight() - 1
 	s.setLogBase(s.logBase)
 	s.publishView()
+	s.sealedBytes.Store(int64(len(s.segments)-1) * options.SegmentBytes)
 	s.loadGaps()
+	if expectedCount := len(s.ListEpochChanges(0)); s.Epochs.minCopyLength < expectedCount {
+		options.Logger.Warn("a copy of the epoch changes is truncated", "files", epochLogPaths)
+		s.DamagedFiles.Add(1)
+	}
 	return s, nil
 }
 
@@ -78,7 +83,7 @@ func (s *Store) recoverFiles() error {
 	if err := s.listFiles(); err != nil {
 		return err
 	}
-	if err := s.epochs.loadCopies(s.options); err != nil {
+	if err := s.Epochs.loadCopies(s.options.Logger, &s.DamagedFiles); err != nil {
 		return err
 	}
 	if len(s.segments) == 0 {
@@ -137,6 +142,7 @@ func (s *Store) listFiles() error {
 		}
 		s.wasDamaged = s.wasDamaged || name == damageMarkerName
 	}
+	s.Epochs.isLost.Store(slices.Contains(names, path.Base(epochLossMarkerPath)))
 	return s.fs.SyncDirectory(Directory)
 }
 
@@ -227,6 +233,7 @@ func (s *Store) loadTentativeBlocks() error {
 // recordDamage durably marks the log before the damaged segment is sealed or cut.
 func (s *Store) recordDamage(damage error) error {
 	s.options.Logger.Error("the block log is damaged; the affected blocks will be fetched from peers", "error", damage)
+	s.DamagedFiles.Add(1)
 	s.mutex.Lock()
 	s.wasDamaged = true
 	s.mutex.Unlock()

@@ -55,6 +55,7 @@ func (s *Store) removeSegmentsBefore(firstKept uint64) error {
 	s.mutex.Unlock()
 	for _, segment := range obsolete {
 		delete(s.indexChecksums, segment)
+		s.sealedBytes.Add(-readFileSize(s.fs, getSegmentPath(segment)))
 		if err := removeSegmentFiles(s.fs, segment); err != nil {
 			return s.recordFailure(fmt.Errorf("remove block log segment: %w", err))
 		}
@@ -74,4 +75,15 @@ func removeSegmentFiles(fs disk.FS, segment uint64) error {
 		}
 	}
 	return nil
+}
+
+// readFileSize returns 0 if the file at name cannot be opened.
+func readFileSize(fs disk.FS, name string) int64 {
+	file, err := fs.Open(name)
+	if err != nil {
+		return 0
+	}
+	defer file.Close()
+	size, _ := file.GetSize()
+	return size
 }

@@ -28,13 +28,12 @@ func (s *Store) GetRange() (base, height uint64) {
 	return s.base, s.height
 }
 
-// GetSize returns the size of the log in bytes. Sealed segments count at their nominal size, and the blocks
-// below them at the same mean, so that the call needs no I/O.
+// GetSize returns the size of the log in bytes, without I/O. The sealed segments that Open found count at their nominal
+// size and its extents not at all, so only the difference between two results is exact.
 func (s *Store) GetSize() int64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	size := int64(len(s.segments)-1)*s.options.SegmentBytes + s.activeBytes
-	return size + size/int64(max(s.height+1, s.logBase+1)-s.logBase)*int64(s.logBase-s.base)
+	return s.sealedBytes.Load() + s.activeBytes
 }
 
 func (s *Store) checkRange(height uint64) error {
@@ -178,19 +177,32 @@ func readSealedEntry(fs disk.FS, segment, height uint64) (location, error) {
 
 // GetLatestEpochNumber returns the number of the last stored epoch, whose change may be above the last commit.
 func (s *Store) GetLatestEpochNumber() uint64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if len(s.epochChanges) == 0 {
+	changes := s.Epochs.listChanges()
+	if len(changes) == 0 {
 		return 0
 	}
-	return s.epochChanges[len(s.epochChanges)-1].Epoch.Number
+	return changes[len(changes)-1].Epoch.Number
+}
+
+// GetEpochHeight returns the height through which ListEpochChanges is complete. That is the last stored height, unless
+// changes are lost.
+func (s *Store) GetEpochHeight() uint64 {
+	if !s.Epochs.isLost.Load() {
+		_, height := s.GetRange()
+		return height
+	}
+	changes := s.ListEpochChanges(0)
+	if len(changes) == 0 {
+		return 0
+	}
+	return changes[len(changes)-1].Commit.Header.Height
 }
 
 // ListEpochChanges returns the synced changes to epochs after afterNumber, in order.
 func (s *Store) ListEpochChanges(afterNumber uint64) (changes []chain.EpochChange) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, change := range s.epochChanges {
+	for _, change := range s.Epochs.listChanges() {
 		if change.Epoch.Number > afterNumber && change.Commit.Header.Height <= s.height {
 			changes = append(changes, change)
 		}

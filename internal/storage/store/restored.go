@@ -89,9 +89,11 @@ func (s *Store) RestoreBlocks(firstHeight uint64, blocks []StoredBlock) error {
 	if err := s.fs.MakeDirectory(restoredDirectory); err != nil {
 		return err
 	}
+	replacedBytes := readFileSize(s.fs, added.getPath())
 	if err := disk.ReplaceFile(s.fs, added.getPath(), append(index.Buffer, bodies.Buffer...)); err != nil {
 		return err
 	}
+	s.sealedBytes.Add(int64(len(index.Buffer)+len(bodies.Buffer)) - replacedBytes)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if index, found := slices.BinarySearchFunc(s.extents, added, compareExtents); !found {
@@ -147,6 +149,7 @@ func (s *Store) pruneExtents(belowHeight uint64) error {
 		if e.last >= belowHeight {
 			continue
 		}
+		s.sealedBytes.Add(-readFileSize(s.fs, e.getPath()))
 		if err := s.fs.Remove(e.getPath()); err != nil && !errors.Is(err, iofs.ErrNotExist) {
 			return fmt.Errorf("prune restored blocks: %w", err)
 		}

@@ -98,3 +98,15 @@ func TestReadOfABlockInAMissingSegmentNamesThatSegment(t *testing.T) {
 	require.ErrorIs(t, err, ErrDamaged)
 	require.ErrorContains(t, err, getSegmentPath(missing)+" is damaged")
 }
+
+func TestGrowthOfTheSizeIsThatOfTheFilesAfterASnapshotAndBackfill(t *testing.T) {
+	fs := disk.NewMemory()
+	s := openStore(t, fs, Options{})
+	require.NoError(t, s.SkipTo(Skip{Height: 100}))
+	require.NoError(t, restoreFrom(t, s, 1, 100))
+	s = openStore(t, fs, Options{})
+	size, usedBytes := s.GetSize(), fs.GetUsedBytes()
+	s.AppendCommit(buildBlock(101), nil)
+	require.NoError(t, s.SkipTo(Skip{Height: 200}))
+	require.InDelta(t, fs.GetUsedBytes()-usedBytes, s.GetSize()-size, 100)
+}

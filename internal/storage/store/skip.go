@@ -49,7 +49,7 @@ func (s *Store) SkipTo(skip Skip) error {
 }
 
 func (s *Store) writeSkip(skip Skip) error {
-	if err := s.epochs.appendChanges(skip.Changes); err != nil {
+	if err := s.Epochs.AppendChanges(skip.Changes); err != nil {
 		return err
 	}
 	if skip.Certificate != nil {

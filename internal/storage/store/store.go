@@ -13,6 +13,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/storage/disk"
@@ -52,9 +53,15 @@ type appendedBlock struct {
 
 // Store is an open block log. It is safe for concurrent use. The mutexes are taken in field order.
 type Store struct {
+	Epochs *EpochLog
+	// DamagedFiles counts the files that were found damaged and were recovered since the process started.
+	DamagedFiles atomic.Uint64
+
 	fs      disk.FS
 	chainID chain.Hash
 	options Options
+	// sealedBytes is the part of GetSize that is not in the active segment.
+	sealedBytes atomic.Int64
 
 	pruneMutex sync.Mutex // Held while segments are removed, which therefore never delays Sync.
 	// indexChecksums holds the checksum of each index after its last rebuildIndex.
@@ -62,7 +69,6 @@ type Store struct {
 
 	syncMutex      sync.Mutex // Held while the log is written.
 	active         *segment
-	epochs         epochLog
 	syncedSequence Sequence
 
 	mutex sync.Mutex // Never held during I/O.
@@ -82,7 +88,6 @@ type Store struct {
 	segments      []uint64 // The first height of each segment; the last one is active.
 	activeCommits []location
 	activeBytes   int64
-	epochChanges  []chain.EpochChange
 	cache         *blockCache
 }
 
@@ -176,7 +181,7 @@ func (s *Store) writeRecords(records []pendingRecord) error {
 			changes = append(changes, chain.EpochChange{Commit: record.commit.GetCommit(), Epoch: record.nextEpoch})
 		}
 	}
-	if err := s.epochs.appendChanges(changes); err != nil {
+	if err := s.Epochs.AppendChanges(changes); err != nil {
 		return err
 	}
 	// Validators store the same bytes. The salt varies the limit, so that a quorum never pays for a
@@ -198,6 +203,7 @@ func (s *Store) sealSegment(firstHeight uint64) error {
 	inherited := slices.DeleteFunc(slices.Clone(s.active.tentative), func(block tentativeBlock) bool {
 		return block.height < firstHeight
 	})
+	s.sealedBytes.Add(readFileSize(s.fs, getSegmentPath(s.active.firstHeight)))
 	return s.startSegment(firstHeight, segmentStart{chainID: s.chainID, inherited: inherited})
 }
 
@@ -217,7 +223,8 @@ func (s *Store) publishView() {
 	if count := len(s.segments); count == 0 || s.segments[count-1] != s.active.firstHeight {
 		s.segments = append(s.segments, s.active.firstHeight)
 	}
-	s.height, s.activeCommits, s.epochChanges = s.active.getNextHeight()-1, s.active.commits, s.epochs.changes
+	s.height = s.active.getNextHeight() - 1
+	s.activeCommits = s.active.commits
 	s.activeBytes = s.active.log.GetSize()
 }
 
@@ -237,4 +244,4 @@ func (s *Store) Close() error {
 	return errors.Join(err, s.closeFiles())
 }
 
-func (s *Store) closeFiles() error { return errors.Join(s.active.log.Close(), s.epochs.closeCopies()) }
+func (s *Store) closeFiles() error { return errors.Join(s.active.log.Close(), s.Epochs.closeCopies()) }

@@ -273,8 +273,9 @@ func TestEpochChangesSurviveDamageToOneCopy(t *testing.T) {
 	for _, name := range epochLogPaths {
 		require.NoError(t, memory.FlipBit(name, 800))
 	}
-	_, err := Open(memory, testChainID, smallOptions)
-	require.ErrorContains(t, err, "keep the data directory")
+	for range 2 { // The loss is durable.
+		require.Zero(t, openStore(t, memory, smallOptions).GetEpochHeight())
+	}
 }
 
 func TestFailedSyncIsPermanent(t *testing.T) {

@@ -17,15 +17,19 @@ import (
 func (m *machine) checkRetention() {
 	hasChanged := m.hasChangedBlockFiles
 	m.hasChangedBlockFiles = false
-	if !hasChanged || !m.isHonest() || m.hasDamage || m.record.isImpaired || m.cluster.config.isLatencyRun() {
+	if !hasChanged || !m.isHonest() || m.cluster.config.isLatencyRun() {
 		return
 	}
 	m.cluster.coverage["checks of retention"]++
 	image := m.buildCrashImage()
 	blocks := m.openStore(image)
+	checkStoredBlocksAreKept(m, blocks)
+	if m.record.isImpaired {
+		return
+	}
 	baseHeight, storedHeight := blocks.GetRange()
 	m.checkLockedBlocksAreKept(storedHeight, blocks.ListUncommitted())
-	if storedHeight == 0 {
+	if storedHeight == 0 || m.hasDamage { // A damaged ledger needs a peer's snapshot.
 		return
 	}
 	// A snapshot leaves no block at storedHeight. Pruning is far more frequent, so only a sample of it is checked.
@@ -42,7 +46,8 @@ func (m *machine) checkLockedBlocksAreKept(storedHeight uint64, uncommitted []*c
 	for _, height := range slices.Sorted(maps.Keys(m.record.locks)) {
 		lock := m.record.locks[height]
 		decided, _ := c.getDecidable(height)
-		if height <= storedHeight || c.isLockVoid(lock) || !decided.IsZero() && decided != lock.BlockHash {
+		if height <= storedHeight || c.isLockVoid(lock) || !decided.IsZero() && decided != lock.BlockHash ||
+			isBlockDamaged(m, lock.BlockHash) {
 			continue
 		}
 		if !slices.ContainsFunc(uncommitted, func(block *chain.Block) bool {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/ledger/idindex"
 	"github.com/wickerline/wickerline/internal/storage/store"
 )
 
@@ -181,9 +182,10 @@ func (m *machine) readOutcome(signerName string, operation chain.Operation) bool
 	case errors.Is(err, store.ErrPruned):
 		c.coverage["outcomes in pruned blocks"]++
 		return true
-	case err != nil && !m.hasDamage:
-		c.reportViolation(promiseDurability, "%s cannot read the outcome of %s: %v", m, operation.ID, err)
+	case m.hasDamage && errors.Is(err, idindex.ErrDamaged):
+	case errors.Is(err, store.ErrDamaged) && isBlockDamaged(m, c.history.hashes[position.Height-1]):
 	case err != nil:
+		c.reportViolation(promiseDurability, "%s cannot read the outcome of %s: %v", m, operation.ID, err)
 	case found:
 		receipt := block.BuildReceipt(position.Index)
 		if receipt.VerifyInclusion() != nil || receipt.Result.Outcome != expected.outcome ||

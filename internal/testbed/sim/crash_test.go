@@ -215,6 +215,7 @@ func TestValidatorWithAnAlteredBalanceStopsAndNamesTheHeight(t *testing.T) {
 	s := newScenario(t, newConfig(7, 4, 2))
 	altered := s.machines[0]
 	altered.genesis, altered.hasDamage = s.config.buildGenesis(), true
+	altered.hasOtherGenesis = true
 	altered.genesis.Accounts[0].Balance++
 	s.startAll()
 	s.clients.startLoad(100 * time.Millisecond)

@@ -15,8 +15,9 @@
 //     votes, a copy of the disk loses power and must still hold the commit, or the block and lock behind the precommit.
 //     Receipts match the chain.
 //   - Retention: after every step that changes the files of a block log, a copy of the disk loses power. It must hold
-//     the block of each lock, and so of each undecided certificate. After a snapshot, and a sample of prunings, a
-//     validator started on that copy must export a snapshot of its height.
+//     the block of each lock, and so of each undecided certificate, and each committed block that it has held, unless
+//     that has expired or lies in a damaged frame. After a snapshot, and a sample of prunings, a validator started on
+//     an undamaged copy must export a snapshot of its height.
 //   - Order: a validator's heights increase, across restarts too, unless it has lost data.
 //   - Signing: no two different sent ballots share a height, round and step. The disk copy holds each sent vote. A
 //     validator becomes ready at most one block below the height that the chain had at its start; W blocks in a stall

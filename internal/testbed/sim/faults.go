@@ -3,7 +3,6 @@ package sim
 import (
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -99,10 +98,7 @@ var dataLossFaults = []fault{
 	{"wiped disk", loseData((*machine).wipeDisk)},
 	{"removed signing log", loseData((*machine).removeSigningLog)},
 	{"damaged file", loseData(func(m *machine) {
-		// Damage to both copies of the epoch changes needs an operator, so one copy is spared.
-		files := slices.DeleteFunc(listFiles(m.disk, "."), func(name string) bool {
-			return strings.HasSuffix(name, "epochs-b")
-		})
+		files := listFiles(m.disk, ".")
 		if len(files) > 0 {
 			m.flipBit(drawElement(m.cluster.random, files...))
 		}

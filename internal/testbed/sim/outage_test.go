@@ -100,6 +100,7 @@ func TestCatchUpPassesOverPeersThatDoNotServeBlocks(t *testing.T) {
 	laggard.kill()
 	s.waitForBlocks(100, 2*time.Minute)
 	require.NoError(t, pruned.Prune(s.machines[prunedFirm].process.replica.GetLedger().GetCheckpointHeight()))
+	s.machines[prunedFirm].storedBlocks = storedBlockRecord{} // That was within the retention.
 	base, _ := pruned.GetRange()
 	require.Greater(t, base, uint64(90))
 	s.dropMessages(wire.TypeBlocksResponse, func(from, _ *machine) bool { return from.firm == byzantineFirm })

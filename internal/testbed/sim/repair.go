@@ -31,7 +31,7 @@ func damageStoredBlock(m *machine) func() {
 	})
 	if len(segments) > 1 && m.canBecomeFaulty() {
 		m.damageFile(drawElement(c.random, segments[:len(segments)-1]...))
-		m.recordSigningLogLoss() // A start that replays the block cuts the log there.
+		m.recordSigningLogLoss() // The segment may hold a locked block.
 	}
 	return nil
 }
@@ -90,15 +90,16 @@ func (p *repairer) restoreBlocks(firstHeight uint64, fetched []store.StoredBlock
 }
 
 // checkStoredBlocks checks that the honest machines hold the committed chain throughout their ranges, except in the
-// gaps that snapshots leave. On a damaged disk it checks the blocks that the process has repaired.
+// gaps that snapshots leave. A block in a damaged frame may be unreadable, unless the process has repaired it.
 func (r *randomRun) checkStoredBlocks() {
 	for _, m := range r.selectMachines(func(m *machine) bool { return m.isHonest() && m.process != nil }) {
+		checkAllStoredBlocks(m)
 		blocks := m.process.replica.GetStore()
 		baseHeight, storedHeight := blocks.GetRange()
 		for height := baseHeight; height <= min(storedHeight, r.history.getHeight()); height++ {
 			header, err := blocks.ReadHeader(height)
 			isRepaired := slices.Contains(m.process.repairer.repairedHeights, height)
-			if errors.Is(err, store.ErrSkipped) || m.hasDamage && !isRepaired {
+			if errors.Is(err, store.ErrSkipped) || err != nil && !isRepaired && isBlockDamaged(m, r.history.hashes[height-1]) {
 				continue
 			}
 			if err == nil && header.ComputeHash() != r.history.hashes[height-1] {

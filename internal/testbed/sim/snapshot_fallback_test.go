@@ -130,19 +130,42 @@ func TestValidatorWithADamagedLedgerAheadOfAllPeersReplaysItsLastBlocks(t *testi
 	s.waitForBlocks(1, time.Minute)
 }
 
-func TestStartWithoutTheEpochChangesOfAnIntactBlockLogNamesTheFiles(t *testing.T) {
+func TestLostEpochChangesAreRecoveredAndNoBlockIsRemoved(t *testing.T) {
 	t.Parallel()
-	config := newConfig(1, 4, 2)
-	config.options.Ledger.CheckpointBlocks = 4
-	s := startScenario(t, config)
-	s.commitChange(governance.Action{Kind: governance.SetAddress, Name: getFirmName(3), PeerAddress: "new.invalid:7400"})
-	s.waitForBlocks(30, time.Minute)
-	damaged := s.machines[1]
-	damaged.kill()
-	for _, name := range []string{"blocks/epochs-a", "blocks/epochs-b"} {
-		require.NoError(t, damaged.disk.Remove(name))
+	for _, test := range []struct{ isPruned, isRemoved bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			t.Parallel()
+			config := newConfig(1, 4, 2)
+			config.options.Ledger.CheckpointBlocks = 4
+			if test.isPruned {
+				config.enablePruning()
+			}
+			s := startScenario(t, config)
+			s.commitChange(governance.Action{Kind: governance.SetStake, Name: getFirmName(3), Stake: 2})
+			if s.waitForBlocks(30, time.Minute); test.isPruned {
+				s.waitForPruning(s.history.getHeight())
+			}
+			damaged := s.machines[1]
+			baseHeight := getBaseHeight(damaged)
+			damaged.kill()
+			damaged.options.BlockRetention = time.Hour
+			for _, name := range []string{"blocks/epochs-a", "blocks/epochs-b"} {
+				if test.isRemoved {
+					require.NoError(t, damaged.disk.Remove(name))
+				} else {
+					require.NoError(t, damaged.disk.FlipBit(name, 800))
+				}
+			}
+			damaged.hasDamage = true
+			targetHeight := s.history.getHeight() + 10
+			damaged.start()
+			s.waitUntil("it commits again", time.Minute, func() bool { return damaged.getHeight() >= targetHeight })
+			require.NoError(t, damaged.exitError)
+			require.False(t, damaged.process.replica.GetStatus().IsSigningLogLost)
+			blocks := damaged.process.replica.GetStore()
+			require.Len(t, blocks.ListEpochChanges(0), 1)
+			require.Equal(t, getStoredHeight(damaged), blocks.GetEpochHeight())
+			require.Equal(t, baseHeight, getBaseHeight(damaged))
+		})
 	}
-	damaged.hasDamage = true
-	damaged.start()
-	require.ErrorContains(t, damaged.exitError, "blocks/epochs-a and blocks/epochs-b lack an epoch change")
 }

@@ -239,6 +239,7 @@ func TestValidatorWhoseBlockLogEndsBelowAnEpochChangeOfItsLedgerRejoins(t *testi
 			if removeBlockLog(t, damaged.disk); !test.isLogEmpty {
 				copyBlockLog(t, damaged.disk, olderDisk)
 			}
+			damaged.storedBlocks = storedBlockRecord{}
 			damaged.recordDataLoss(false)
 			damaged.hasDamage = true
 			targetHeight := s.history.getHeight() + 30

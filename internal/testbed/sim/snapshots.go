@@ -16,6 +16,7 @@ import (
 var stateLossFaults = []fault{
 	{"wiped disk", loseData((*machine).wipeDisk)},
 	{"damaged ledger", loseData((*machine).damageLedger)},
+	{"damaged epoch changes", loseData(damageEpochCopies)},
 	{"removed block log", loseData((*machine).removeBlockFiles)},
 }
 
@@ -45,7 +46,16 @@ func (m *machine) removeBlockFiles() {
 			m.cluster.checkSetup(errors.Join(err, m.disk.SyncDirectory(path.Dir(name))))
 		}
 	}
+	m.storedBlocks = storedBlockRecord{}
 	m.recordDataLoss(true) // Before its first checkpoint, nothing shows the loss of a locked block.
+}
+
+func damageEpochCopies(m *machine) {
+	for _, name := range listFiles(m.disk, store.Directory) {
+		if strings.Contains(name, "epochs-") {
+			m.flipBit(name)
+		}
+	}
 }
 
 func (m *machine) damageLedger() {

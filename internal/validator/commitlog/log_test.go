@@ -195,3 +195,12 @@ func TestWrongBlockTimeMovesTheEstimateOfItsProposalByABoundedAmount(t *testing.
 		require.Equal(t, f.View.Now-expectedAge, EstimateProposalTime(f.Env, f.View.Now, f.Env.GetWallMs()-ageMs))
 	}
 }
+
+func TestDamagedCheckpointIsCounted(t *testing.T) {
+	f := newFixture(t)
+	require.Zero(t, f.log.Store.DamagedFiles.Load())
+	require.NoError(t, f.log.Close())
+	require.NoError(t, disk.ReplaceFile(f.Disk, "ledger/checkpoint", []byte("damaged")))
+	f.openLog()
+	require.EqualValues(t, 1, f.log.Store.DamagedFiles.Load())
+}

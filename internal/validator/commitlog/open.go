@@ -13,8 +13,7 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/event"
 )
 
-var errEpochMissing = errors.New("blocks/epochs-a and blocks/epochs-b lack an epoch change; " +
-	"keep the data directory and follow the runbook for a diverged validator")
+var errEpochMissing = errors.New("blocks/epochs-a and blocks/epochs-b lack an epoch change")
 
 // Options configure storage. The zero value is the default.
 type Options struct {
@@ -61,6 +60,15 @@ func OpenStorage(env *component.Environment, fs disk.FS, genesis *chain.Genesis,
 	if err := s.openFiles(); err != nil {
 		return nil, err
 	}
+	if _, storedHeight := s.Store.GetRange(); storedHeight >= s.Ledger.GetHeight() && !s.hasLedgerEpoch() {
+		// A replay from genesis or a snapshot supplies the lost changes.
+		if err := s.Store.Epochs.SetLost(true); err != nil {
+			return nil, errors.Join(err, s.Close())
+		}
+		if err := s.discardCheckpoint(); err != nil {
+			return nil, err
+		}
+	}
 	return s, nil
 }
 
@@ -75,6 +83,9 @@ func (s *Storage) openFiles() error {
 	}
 	if blockLog.WasDamaged() {
 		s.env.Emit(event.BlockLogDamaged{})
+	}
+	if state.GetHeight() == 0 && ledger.HasCheckpoint(s.fs) {
+		blockLog.DamagedFiles.Add(1)
 	}
 	s.Store = blockLog
 	s.Ledger = state
@@ -158,7 +169,10 @@ func (l *Log) replayBlocks() error {
 	if !l.hasLedgerEpoch() {
 		return fmt.Errorf("%w: the ledger is at epoch %d", errEpochMissing, l.Ledger.GetNextEpoch().Number)
 	}
-	return nil
+	if l.Ledger.GetHeight() < storedHeight {
+		return nil
+	}
+	return l.Store.Epochs.SetLost(false)
 }
 
 func (l *Log) replayBlock(height uint64) error {
@@ -176,6 +190,12 @@ func (l *Log) replayBlock(height uint64) error {
 	}
 	if err := CheckExecution(block.Header, execution); err != nil {
 		return NewDivergenceError(height, err)
+	}
+	if next := execution.NextEpoch; next.Number > l.epochs.GetLatest().Number { // Its change was lost.
+		if err := l.Store.Epochs.AppendChanges([]chain.EpochChange{{Commit: block.GetCommit(), Epoch: next}}); err != nil {
+			return err
+		}
+		l.epochs.AppendTrusted(next)
 	}
 	return l.Ledger.Commit(execution, block.Header)
 }

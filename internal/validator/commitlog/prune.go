@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/internal/ledger"
+	"github.com/wickerline/wickerline/internal/monotonic"
 	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/validator/component"
 )
@@ -18,7 +19,7 @@ const (
 )
 
 type pruner struct {
-	nextAt    time.Duration
+	checkedAt monotonic.Optional
 	isRunning bool
 	// previousTimeMs is the result of ComputeOldestTimeMs one interval ago, or 0 in the first interval.
 	previousTimeMs int64
@@ -36,11 +37,13 @@ func (p *pruner) confirmOldestTime(timeMs int64) int64 {
 // receipt of an operation that may still be retried.
 func (l *Log) PruneBlocks(view component.View) {
 	p := &l.pruner
-	if l.options.IsArchive || p.isRunning || view.IsSuspended || view.Now < p.nextAt {
+	retention := time.Duration(view.Epoch.Parameters.IDRetentionMs) * time.Millisecond
+	interval := min(retention/prunesPerRetention, maxPruneInterval)
+	checkedAt, hasChecked := p.checkedAt.Get()
+	if l.options.IsArchive || p.isRunning || view.IsSuspended || hasChecked && view.Now < checkedAt+interval {
 		return
 	}
-	retention := time.Duration(view.Epoch.Parameters.IDRetentionMs) * time.Millisecond
-	p.nextAt = view.Now + min(retention/prunesPerRetention, maxPruneInterval)
+	p.checkedAt.Set(view.Now)
 	oldestTimeMs := p.confirmOldestTime(
 		ComputeOldestTimeMs(l.Ledger, l.applied.TimeMs, l.env.GetWallMs(), l.options.BlockRetention))
 	if oldestTimeMs <= l.genesis.Time.UnixMilli() {

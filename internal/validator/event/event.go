@@ -50,7 +50,7 @@ type (
 	}
 	// BlockApplied reports a block that clients may now see.
 	BlockApplied struct{ *chain.CommittedBlock }
-	// ForkDetected reports, once per process, that both blocks are certified at Height.
+	// ForkDetected reports, and again for each lower height, that both blocks are certified at Height.
 	ForkDetected struct {
 		Height      uint64
 		BlockHashes [2]chain.Hash

@@ -48,7 +48,7 @@ func TestOfferOfAnEndedEpochIsRefused(t *testing.T) {
 			Ledger: target.ledger, Verifier: honest.verifier, Logger: testLogger,
 		})
 		require.NoError(t, err)
-		syncer.askedPeer = source.name
+		syncer.offerRequests = []*offerRequest{{peer: source.name}}
 		syncer.HandleOffer(0, source.name, message)
 		require.Equal(t, uint64(1), syncer.GetLatestEpoch().Number)
 		require.Nil(t, syncer.download)
@@ -77,7 +77,7 @@ func TestOfferIsForgottenWhenTheValidatorSeesItsEpochEnd(t *testing.T) {
 			Verifier: honest.verifier, Logger: testLogger, RunAsync: func(func() func()) {},
 		})
 		require.NoError(t, err)
-		syncer.askedPeer = node.name
+		syncer.offerRequests = []*offerRequest{{peer: node.name}}
 		syncer.HandleOffer(0, node.name, message)
 		require.NotNil(t, syncer.download)
 

@@ -70,7 +70,7 @@ func sliceChunk(data []byte, request *wire.PartRequest) []byte {
 	return data[:min(int(min(request.Length, ChunkBytes)), len(data))]
 }
 
-// manifestFetch is an offer of the Syncer's askedPeer whose Manifest is still arriving.
+// manifestFetch is an offer whose Manifest is still arriving.
 type manifestFetch struct {
 	reference   manifestReference
 	offer       wire.SnapshotOffer
@@ -89,48 +89,46 @@ func (f *manifestFetch) buildRequest() wire.PartRequest {
 
 func isReference(manifest []byte) bool { return len(manifest) > 0 && manifest[0] == referenceMarker }
 
-func (s *Syncer) beginManifestFetch(offer *wire.SnapshotOffer) {
+func (s *Syncer) beginManifestFetch(request *offerRequest, offer *wire.SnapshotOffer) {
 	reference, err := codec.Decode(offer.Manifest, readManifestReference)
 	if err != nil {
-		s.failOffer(err)
+		s.failOffer(request, err)
 		return
 	}
-	s.manifestFetch = &manifestFetch{reference: reference, offer: *offer, deadline: s.now + manifestTimeout}
-	s.manifestFetch.offer.Manifest = nil
-	s.requestManifestChunk()
+	request.manifestFetch = &manifestFetch{reference: reference, offer: *offer, deadline: s.now + manifestTimeout}
+	request.manifestFetch.offer.Manifest = nil
+	s.requestManifestChunk(request)
 }
 
 // requestManifestChunk sends the next request, if there is one and the peer's rate allows it.
-func (s *Syncer) requestManifestChunk() {
-	f := s.manifestFetch
-	if f == nil || f.isRequested || s.askedPeer == "" || s.now < s.getPeer(s.askedPeer).availableAt {
+func (s *Syncer) requestManifestChunk(request *offerRequest) {
+	f := request.manifestFetch
+	if f == nil || f.isRequested || s.now < s.getPeer(request.peer).availableAt {
 		return
 	}
-	f.isRequested, s.offerDeadline = true, min(s.now+s.offerTimeout, f.deadline)
-	s.sendPartRequest(s.askedPeer, f.buildRequest())
+	f.isRequested = true
+	request.deadline = min(s.now+request.timeout, f.deadline)
+	s.sendPartRequest(request.peer, f.buildRequest())
 }
 
 // handleManifestChunk reports whether chunk answers the request for a manifest.
 func (s *Syncer) handleManifestChunk(peer string, chunk *wire.PartChunk) bool {
-	f := s.manifestFetch
-	if f == nil || peer != s.askedPeer || chunk.Request != f.buildRequest() {
+	request := s.findOfferRequest(peer)
+	if request == nil || request.manifestFetch == nil || chunk.Request != request.manifestFetch.buildRequest() {
 		return false
 	}
+	f := request.manifestFetch
 	switch f.offer.Manifest = append(f.offer.Manifest, chunk.Data...); {
 	case len(chunk.Data) != int(chunk.Request.Length):
-		s.failOffer(fmt.Errorf("peer lacks manifest %s", f.reference.digest))
+		s.failOffer(request, fmt.Errorf("peer lacks manifest %s", f.reference.digest))
 	case len(f.offer.Manifest) < f.reference.byteCount:
-		f.isRequested, s.offerDeadline = false, min(s.now+s.offerTimeout, f.deadline)
+		f.isRequested = false
+		request.deadline = min(s.now+request.timeout, f.deadline)
 	case isReference(f.offer.Manifest):
-		s.failOffer(errors.New("manifest is itself a reference"))
+		s.failOffer(request, errors.New("manifest is itself a reference"))
 	default:
-		s.manifestFetch = nil
+		request.manifestFetch = nil
 		s.HandleOffer(s.now, peer, &f.offer)
 	}
 	return true
-}
-
-func (s *Syncer) failOffer(cause error) {
-	s.penalizePeer(s.askedPeer, cause)
-	s.askedPeer, s.manifestFetch = "", nil
 }

@@ -55,16 +55,34 @@ func TestManifestOfSeveralChunksIsReassembled(t *testing.T) {
 	var requests []*wire.PartRequest
 	s := newJoiner(newTestChain(t, ledgertest.NewGenesis(testFirmCount, 8), 10), disk.NewMemory()).syncer
 	s.config.Send = func(_ string, message wire.Message) { requests = append(requests, message.(*wire.PartRequest)) }
-	s.askedPeer, s.offerTimeout = nearestPeer, time.Second
+	request := &offerRequest{peer: nearestPeer, timeout: time.Second}
+	s.offerRequests = []*offerRequest{request}
 	s.HandleOffer(0, nearestPeer, offer)
-	fetch := s.manifestFetch
+	fetch := request.manifestFetch
 	for now := time.Duration(0); len(requests) > 0; requests = requests[1:] {
 		s.HandleChunk(now, nearestPeer, &wire.PartChunk{Request: *requests[0], Data: held.readManifest(requests[0])})
 		now += 50 * time.Millisecond
-		if s.manifestFetch != nil {
+		if request.manifestFetch != nil {
 			_, err := s.Advance(now, 1, []blocksync.Source{{Peer: nearestPeer}})
 			require.NoError(t, err)
 		}
 	}
 	require.Equal(t, manifest, fetch.offer.Manifest)
+}
+
+func TestTrickledManifestDoesNotDelayTheNextOffer(t *testing.T) {
+	c := newBusyChain(t)
+	j := newJoiner(c, disk.NewMemory())
+	j.chunkDelays = map[string]time.Duration{nearestPeer: justInTime}
+	j.alterAnswer = func(peer string, answer wire.Message) wire.Message {
+		if offer, isOffer := answer.(*wire.SnapshotOffer); isOffer && peer == nearestPeer {
+			offer.Manifest = codec.Encode(manifestReference{byteCount: maxManifestBytes})
+		} else if chunk, isChunk := answer.(*wire.PartChunk); isChunk && peer == nearestPeer && chunk.Request.Digest.IsZero() {
+			chunk.Data = make([]byte, chunk.Request.Length)
+		}
+		return answer
+	}
+	_, err := j.downloadUntil(func() bool { return j.syncer.GetProgress().Height != 0 })
+	require.NoError(t, err)
+	require.Less(t, j.now, maxLag)
 }

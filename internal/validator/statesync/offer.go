@@ -49,8 +49,7 @@ func (o *Offer) checkIsNewer(target *ledger.Ledger, blockLog *store.Store) error
 // checkExtends refuses a snapshot whose epochs differ from those of blockLog, through the last height that both
 // cover. An offer that was verified from genesis may rest on keys that this validator has seen leave.
 func (o *Offer) checkExtends(blockLog *store.Store) error {
-	_, storedHeight := blockLog.GetRange()
-	commonHeight, storedNumber := min(storedHeight, o.GetHeight()), uint64(0)
+	commonHeight, storedNumber := min(blockLog.GetEpochHeight(), o.GetHeight()), uint64(0)
 	for _, stored := range blockLog.ListEpochChanges(0) {
 		if height := stored.Commit.Header.Height; height <= commonHeight {
 			if o.history.GetAt(stored.Epoch.StartHeight).GetHash() != stored.Epoch.GetHash() {
@@ -83,8 +82,11 @@ func (o *Offer) Install(target *ledger.Ledger, blockLog *store.Store) error {
 	}
 	_, storedHeight := blockLog.GetRange()
 	return target.InstallSnapshot(o.Manifest, func() error {
-		if err := o.storeRecentBlocks(blockLog); err != nil || o.GetHeight() <= storedHeight {
+		if err := o.storeRecentBlocks(blockLog); err != nil {
 			return err
+		}
+		if o.GetHeight() <= storedHeight {
+			return blockLog.Epochs.AppendChanges(o.changes)
 		}
 		return blockLog.SkipTo(store.Skip{Height: o.GetHeight(), Certificate: o.certificate, Changes: o.changes})
 	})

@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/validator/blocksync"
+	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
 // justInTime is far below maxLag, so no single chunk times out.
@@ -65,4 +67,25 @@ func TestDownloadCompletesWhenEveryChunkTakesLongerThanTheFirstTimeout(t *testin
 	}
 	require.NoError(t, j.installSnapshot())
 	c.requireChainState(j.testNode)
+}
+
+func TestSilentNearestThirdOfTheSourcesDelaysAnOfferByAFewSeconds(t *testing.T) {
+	const sourceCount, silentCount = 119, 39
+	c := newTestChain(t, ledgertest.NewGenesis(testFirmCount, 8), 10)
+	var sources []blocksync.Source
+	for index := range sourceCount {
+		sources = append(sources, blocksync.Source{Peer: strconv.Itoa(index), Height: 1, RoundTrip: time.Duration(index)})
+	}
+	for startTime := range time.Duration(50) {
+		s, isHonestAsked := newJoiner(c, disk.NewMemory()).syncer, false
+		s.config.Send = func(peer string, _ wire.Message) {
+			index, _ := strconv.Atoi(peer)
+			isHonestAsked = index >= silentCount
+		}
+		for now := startTime; !isHonestAsked; now += 50 * time.Millisecond {
+			require.Less(t, now, 15*time.Second)
+			_, err := s.Advance(now, 1, sources)
+			require.NoError(t, err)
+		}
+	}
 }

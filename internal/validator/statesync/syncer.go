@@ -63,10 +63,12 @@ type Syncer struct {
 	rateHalvings int
 	failure      error
 
-	askedPeer                   string // The peer whose offer is awaited.
-	offerTimeout, offerDeadline time.Duration
-	manifestFetch               *manifestFetch
-	download                    *download
+	// offerRequests are the requests whose offer or manifest is awaited, oldest first.
+	offerRequests []*offerRequest
+	// nextOfferAt is when another peer is asked although requests are outstanding.
+	nextOfferAt time.Duration
+	originCount uint64 // The results of chooseOrigin so far.
+	download    *download
 	// runningJobs counts unfinished writes. A new download waits for them, since it lists the files.
 	runningJobs int
 }
@@ -92,7 +94,9 @@ func (s *Syncer) Advance(now time.Duration, minHeight uint64, sources []blocksyn
 		return nil, s.failure
 	case s.download == nil:
 		s.requestOffer(sources)
-		s.requestManifestChunk()
+		for _, request := range s.offerRequests {
+			s.requestManifestChunk(request)
+		}
 	case s.download.isComplete():
 		return s.download.offer, nil
 	default:
@@ -124,7 +128,10 @@ func (s *Syncer) GetNextRequestTime() (next monotonic.Optional) {
 }
 
 // Stop ends the download. Its stored parts remain for the next one.
-func (s *Syncer) Stop() { s.download, s.askedPeer = nil, "" }
+func (s *Syncer) Stop() {
+	s.download = nil
+	s.offerRequests = nil
+}
 
 // GetProgress returns the state of the download.
 func (s *Syncer) GetProgress() Progress {
@@ -160,63 +167,8 @@ func (s *Syncer) penalizePeer(peer string, cause error) {
 	}
 }
 
-// requestOffer asks the nearest of the peers that were asked least, so a faulty one cannot hold the
-// validator to old snapshots.
-func (s *Syncer) requestOffer(sources []blocksync.Source) {
-	if s.askedPeer != "" && s.now >= s.offerDeadline {
-		s.penalizePeer(s.askedPeer, errors.New("snapshot request timed out"))
-		s.recordSlowOrigin(s.askedPeer, sources)
-		s.askedPeer = ""
-	}
-	if s.askedPeer != "" && isConnected(sources, s.askedPeer) || s.runningJobs > 0 {
-		return
-	}
-	s.askedPeer = ""
-	candidates := slices.DeleteFunc(slices.Clone(sources), func(source blocksync.Source) bool {
-		return !s.isAvailable(source)
-	})
-	if len(candidates) == 0 {
-		return
-	}
-	source := slices.MinFunc(candidates, func(a, b blocksync.Source) int {
-		return cmp.Or(cmp.Compare(s.getPeer(a.Peer).offerRequests, s.getPeer(b.Peer).offerRequests),
-			cmp.Compare(a.RoundTrip, b.RoundTrip))
-	})
-	s.getPeer(source.Peer).offerRequests++
-	s.askedPeer = source.Peer
-	s.offerTimeout = s.estimateAnswerTime(source, ChunkBytes) + maxLag
-	s.offerDeadline = s.now + s.offerTimeout
-	s.manifestFetch = nil
-	s.config.Send(source.Peer, &wire.SnapshotRequest{MinHeight: s.minHeight, EpochNumber: s.GetLatestEpoch().Number})
-}
-
 func isConnected(sources []blocksync.Source, peer string) bool {
 	return slices.ContainsFunc(sources, func(source blocksync.Source) bool { return source.Peer == peer })
-}
-
-// HandleOffer verifies a requested offer and starts its download.
-func (s *Syncer) HandleOffer(now time.Duration, peer string, message *wire.SnapshotOffer) {
-	if s.now = now; peer != s.askedPeer || s.manifestFetch != nil {
-		return
-	}
-	if isReference(message.Manifest) {
-		s.beginManifestFetch(message)
-		return
-	}
-	s.askedPeer = ""
-	previousEpoch := s.GetLatestEpoch()
-	for _, header := range s.config.Ledger.GetRecentHeaders() {
-		s.offerVerifier.history.RecordHeader(header)
-	}
-	offer, err := s.offerVerifier.verifyOffer(message)
-	switch {
-	case err != nil:
-		s.penalizePeer(peer, err)
-	case offer != nil && offer.GetHeight() >= s.minHeight:
-		s.beginDownload(peer, offer)
-	case s.GetLatestEpoch() == previousEpoch:
-		s.penalizePeer(peer, errors.New("peer offers no recent snapshot"))
-	}
 }
 
 // runJob runs job in the background and passes its error to complete.
