@@ -81,6 +81,8 @@ type Protocol struct {
 	RecordsRejectedChanges bool
 	// HasNetworkLimits bounds what all members together add to the disk and the memory.
 	HasNetworkLimits bool
+	// RejectsLateSchedules rejects a vote that names the active version when no activation is pending.
+	RejectsLateSchedules bool
 }
 
 var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
@@ -106,6 +108,7 @@ var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
 			ReservesOwnChanges:     isV4,
 			RecordsRejectedChanges: isV4,
 			HasNetworkLimits:       isV4,
+			RejectsLateSchedules:   isV4,
 		}
 	}
 	return table

@@ -260,7 +260,7 @@ func (o *submitOptions) submitOperation(
 		return o.reportSubmitError(command, key, err)
 	}
 	isConflict := receipt.Result.Outcome == client.OutcomeConflict
-	if isConflict && o.createdAt == "" {
+	if isConflict && o.createdAt == "" && operation.Kind != client.KindCancel {
 		if receipt, err = session.findEqualOriginal(ctx, receipt, operation); err != nil {
 			// A conflict would invite a new ID for a payment that may have settled under this one.
 			err = fmt.Errorf("outcome unknown: id %q is consumed, possibly by the same operation: %w", key.ID, err)
@@ -308,6 +308,10 @@ func checkOutcome(operation client.Operation, outcome client.Outcome) error {
 		return nil
 	}
 	err := fmt.Errorf("the outcome of operation %q is %s, not %s", operation.ID, outcome, expected)
+	if operation.Kind == client.KindCancel && outcome == client.OutcomeConflict {
+		err = fmt.Errorf("your firm's own id %q is cancelled, but another firm's group with that id, "+
+			"in which your firm pays or receives, has settled", operation.ID)
+	}
 	return exitCodeError{err, exitNotSettled}
 }
 

@@ -2,8 +2,6 @@ package main
 
 import (
 	"cmp"
-	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -228,6 +226,10 @@ func newGovernanceSubmitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		id, applied := selectChangeID(command.Context(), session, change)
+		if applied != nil {
+			return reportAppliedChange(command, session, options, applied)
+		}
 		readAccounts := func(member string) (monitor.FundedAccounts, error) {
 			return session.readFundedAccounts(command.Context(), member)
 		}
@@ -237,22 +239,9 @@ func newGovernanceSubmitCommand() *cobra.Command {
 		}
 		operation := client.NewOperation(client.KindGovern)
 		operation.Payload = change.EncodePayload()
-		operation.ID = session.selectChangeID(command.Context(), operation.Payload)
+		operation.ID = id
 		return options.submitOperation(command, session, operation)
 	})
-}
-
-// selectChangeID derives the operation's ID from payload, so that a command that is run again after an unknown outcome
-// reports the first outcome. Only a rejected change, which may be valid by now, gets the next ID.
-func (s *clientSession) selectChangeID(ctx context.Context, payload string) string {
-	digest := sha256.Sum256([]byte(payload))
-	for attemptNumber := 1; ; attemptNumber++ {
-		id := fmt.Sprintf("change-%x-%d", digest[:10], attemptNumber)
-		receipt, err := s.GetOperationStatus(ctx, client.LookupKey{Signer: s.profile.Signer, ID: id})
-		if err != nil || receipt.Result.Outcome == client.OutcomeSettled {
-			return id
-		}
-	}
 }
 
 func saveChange(w io.Writer, path string, change *governance.Change) error {

@@ -123,9 +123,9 @@ func TestPayeeWithdrawalDoesNotTrustAPendingStatus(t *testing.T) {
 			writeGroups(settled, buildGroup(), second))
 	})
 	t.Run("a cancel of the group's own ID does not say cancelled", func(t *testing.T) {
-		output, exitCode := runClientCommand(t, payee, "cancel", settled.ID, "--created-at", formatTimeMs(settled.CreatedAtMs))
-		require.Equal(t, "conflict", output["outcome"])
-		require.Equal(t, exitNotSettled, exitCode)
+		requireOutcome(t, "conflict", exitNotSettled, payee, "cancel", settled.ID)
+		requireCommandError(t, "another firm's group with that id", payee, "cancel", settled.ID,
+			"--created-at", formatTimeMs(settled.CreatedAtMs))
 	})
 	t.Run("a withdrawal leaves the payee's own ID unused", func(t *testing.T) {
 		group := buildGroup()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
@@ -17,6 +18,8 @@ var (
 	ErrInvalidBlock = errors.New("invalid block")
 	// ErrRequiresLaterProtocol means that the protocol in force cannot decode a batch.
 	ErrRequiresLaterProtocol = errors.New("batch has an operation that requires protocol")
+
+	errActivationInProgress = errors.New("changes wait until the announced protocol version has started")
 )
 
 // CheckBatchProtocol returns ErrRequiresLaterProtocol, followed by the version, if protocol cannot decode batch.
@@ -42,6 +45,8 @@ type Selection struct {
 	signerCosts []quota.Cost
 	// isCommitted is indexed like input.Batches once addInput has looked them up.
 	isCommitted []bool
+	// isActivating means that the epoch of a later protocol is announced, and has not started.
+	isActivating bool
 }
 
 // BeginSelection starts the block that input describes, without its batches, on top of parent.
@@ -50,8 +55,10 @@ func (l *Ledger) BeginSelection(parent *Execution, input Input) (*Selection, err
 	if err != nil {
 		return nil, err
 	}
-	next, _ := l.beginState(base, input)
-	return l.newSelection(next, branch, input, 0), nil
+	next, rules := l.beginState(base, input)
+	s := l.newSelection(next, branch, input, 0)
+	s.isActivating = rules.Parameters.ProtocolVersion > rules.Protocol.Version
+	return s, nil
 }
 
 func (l *Ledger) newSelection(next *state, branch []*Execution, input Input, operationCount int) *Selection {
@@ -74,6 +81,10 @@ func (s *Selection) Add(batch *chain.Batch) error {
 	}
 	if err := cmp.Or(s.checkCharge(batch, charge), checkAcceptable(batch, rules), s.checkReserve(batch, charge)); err != nil {
 		return err
+	}
+	// A change could neither postpone the activation any more, nor have its stake counted for the declarations.
+	if s.isActivating && slices.ContainsFunc(batch.Operations, isChange) {
+		return errActivationInProgress
 	}
 	if cost := charge.cost[quota.Replay]; cost > 0 &&
 		!s.ledger.replayShares.tryCharge(s.meter, charge.payer, batch.Signer, cost, rules.CountMembers(), s.input.TimeMs) {

@@ -113,3 +113,21 @@ func TestPortOfProtocolV1SurvivesTheActivation(t *testing.T) {
 	setAddress(chain.ReasonInvalidChange, firmB, "host:65536")
 	setAddress(chain.ReasonNone, firmB, "host:65535")
 }
+
+func TestChangesWaitForAnAnnouncedProtocolWhichRejectsALatePostponement(t *testing.T) {
+	const activationHeight = 20
+	h := newSmallHarnessAt(t, chain.ProtocolV3)
+	h.requireReason(chain.ReasonNone, firmA, h.buildActivation(chain.ProtocolV4, activationHeight))
+	h.commitUntil(activationHeight - chain.DefaultPipelineDepth - 1)
+	votes := h.signWithKey(0,
+		h.buildGovernance("postpone", nil,
+			governance.Action{Kind: governance.ActivateProtocol, Value: chain.ProtocolV4, Height: 1000}),
+		h.buildGovernance("stake", nil, governance.Action{Kind: governance.SetStake, Name: firmA, Stake: 3}))
+	for h.GetHeight() < activationHeight-1 {
+		require.Empty(t, h.proposeBlock(votes))
+	}
+	require.Len(t, h.proposeBlock(votes), 1)
+	results := h.blocks[activationHeight-1].results
+	require.Equal(t, chain.ReasonInvalidChange, results[0].Reason)
+	require.True(t, results[1].IsApplied())
+}

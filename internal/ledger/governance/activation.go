@@ -37,6 +37,8 @@ func activateProtocol(s *State, a *Action, height uint64) error {
 	case a.Value < activeVersion || a.Value > math.MaxUint32:
 		return fmt.Errorf("protocol version %d must be from the active version %d to %d",
 			a.Value, activeVersion, uint32(math.MaxUint32))
+	case a.Value == activeVersion && s.PendingProtocol.Version == 0 && s.Protocol.RejectsLateSchedules:
+		return fmt.Errorf("protocol version %d is active or about to start, and no later one is scheduled", a.Value)
 	case a.Value == activeVersion:
 		s.PendingProtocol = Activation{}
 	case a.Height < earliestHeight:

@@ -1,0 +1,79 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
+)
+
+const maxChangeLookups = 16
+
+// findChangeAttempt returns the ID under which signer has applied the change with digest, and its receipt, or else the
+// ID of signer's next attempt. The IDs follow from the digest, which no further signature changes.
+func findChangeAttempt(
+	ctx context.Context, c *client.Client, signer string, digest chain.Hash,
+) (id string, applied *client.Receipt) {
+	for attemptNumber := 1; ; attemptNumber++ {
+		id = fmt.Sprintf("change-%x-%d", digest[:10], attemptNumber)
+		receipt, err := c.GetOperationStatus(ctx, client.LookupKey{Signer: signer, ID: id})
+		if err != nil {
+			return id, nil
+		}
+		change, err := governance.DecodePayload(receipt.Operation.Payload)
+		if err == nil && receipt.Operation.Kind == client.KindGovern && receipt.Result.IsApplied() &&
+			change.ComputeDigest() == digest {
+			return id, receipt
+		}
+	}
+}
+
+// selectChangeID returns the ID of the session's next attempt to submit change, or the receipt with which any member
+// has applied it. The ledger rejects a repeat like an invalid change.
+func selectChangeID(
+	ctx context.Context, session *clientSession, change *governance.Change,
+) (id string, applied *client.Receipt) {
+	digest := change.ComputeDigest()
+	if id, applied = findChangeAttempt(ctx, session.Client, session.profile.Signer, digest); applied != nil {
+		return id, applied
+	}
+	members, _ := session.ListMembers(ctx) // Protocol 1 lists none, and the submission reports any other failure.
+	delete(members, session.profile.Signer)
+	receipts := make([]*client.Receipt, len(members))
+	ctx, cancel := context.WithTimeout(ctx, optionalStateTimeout)
+	defer cancel()
+	var group errgroup.Group
+	group.SetLimit(maxChangeLookups)
+	for index, name := range slices.Sorted(maps.Keys(members)) {
+		group.Go(func() error {
+			_, receipts[index] = findChangeAttempt(ctx, session.Client, name, digest)
+			return nil
+		})
+	}
+	_ = group.Wait() // No lookup returns an error.
+	return id, cmp.Or(receipts...)
+}
+
+// reportAppliedChange saves and prints the receipt of a change that has applied earlier.
+func reportAppliedChange(
+	command *cobra.Command, session *clientSession, options *submitOptions, receipt *client.Receipt,
+) error {
+	file, err := session.openReceiptFile(options.receiptPath,
+		client.LookupKey{Signer: receipt.Signer, ID: receipt.Operation.ID, CreatedAtMs: receipt.Operation.CreatedAtMs})
+	if err != nil {
+		return fmt.Errorf("nothing was sent: %w", err)
+	}
+	defer file.close()
+	view := session.buildReceiptView(command.Context(), receipt)
+	view.IsRepeat = true
+	return errors.Join(file.saveReceipt(receipt), writeReceiptView(command.OutOrStdout(), view, receipt, options.isJSON))
+}

@@ -1,0 +1,36 @@
+package main
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/internal/server/home"
+	"github.com/wickerline/wickerline/internal/testbed/devnet"
+	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
+)
+
+func TestAppliedChangeIsARepeatWithMoreSignaturesAndForAnotherMember(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Start(t, devnet.Options{})
+	path := filepath.Join(t.TempDir(), "change.json")
+	_, err := devnettest.RunCommand(t, "governance", "propose", "--genesis", network.GetGenesisPath(), "--output", path,
+		"add_currency", "KWD", "3")
+	require.NoError(t, err)
+	var position any
+	for index, expected := range []string{"", "rejected", "settled", "settled"} {
+		_, err := devnettest.RunCommand(t, "governance", "sign", path,
+			"--key", filepath.Join(network.Members[index].Directory, home.ConsensusKeyPath))
+		require.NoError(t, err)
+		if expected == "" {
+			continue
+		}
+		output, _ := runClientCommand(t, network.Members[0].GetProfilePath(), "governance", "submit", path)
+		require.Equal(t, expected, output["outcome"])
+		position = output["position"]
+	}
+	output := requireOutcome(t, "settled", 0, network.Members[1].GetProfilePath(), "governance", "submit", path)
+	require.NotNil(t, position)
+	require.Equal(t, position, output["position"])
+}

@@ -1,0 +1,15 @@
+# Changes in the last heights before an activation
+
+An independent test of the operator's tools, by a model, found `postponed-activation-starts-anyway` and `activation-counts-previous-stake`.
+
+**How they showed.** A vote that postponed an activation settled a few heights before it, and the protocol started anyway. A change of stake in the block that
+announced the protocol made it start with half of the stake declared.
+
+**Cause.** An activation is final `pipeline_depth` heights before it starts. From then on the rules take the new version for the active one, so a postponement
+matched "naming the active version cancels the schedule" and did nothing. The declarations were counted before that block's changes.
+
+**Fix.** Proposers leave changes out of those heights, which changes no rule of an old protocol. Protocol 4 rejects a vote for the active version when nothing is scheduled.
+
+**What remains.** A faulty or older proposer can still include such a change, and protocols 2 and 3 still settle the late postponement without effect.
+
+**Test.** `TestChangesWaitForAnAnnouncedProtocolWhichRejectsALatePostponement`.
