@@ -19,6 +19,9 @@ another package is named.
 | `prepared-pays-rejected-group-leg` | Under protocol 2 it paid a leg of a rejected group | `TestPreparedLegOfARejectedGroupIsNotPaid` |
 | `prepared-public-memo-pays-twice`, `prepared-without-encryption-key-pays-twice` | It took hidden identifiers for absent ones | `TestPreparedPaymentWithHiddenIdentifiersIsPaidOnce` |
 | `public-memo-new-uetr-pays-twice`, `public-memo-repeat-hides-txid` | The `TxId` behind a public memo was not considered for a payment with a `UETR`, or was assumed to be in the journal | `TestPublicMemoHidesNoTransactionID` |
+| `public-memo-other-customer-reported-paid` | The start of a settlement date passed for the time of one file | `TestSettlementDateProvesNothingAboutAPublicPayment` |
+| `prepared-repeat-reported-conflict` | `prepared submit` said `conflict` for a paid payment | `TestPreparedPaymentThatWasPaidWithAnotherTimeIsNoConflict` |
+| `return-repeat-refused` | The age of its original was checked before a return's own outcome | `TestSettledReturnIsRepeatedAfterItsOriginalIsOld` |
 | `upgraded-index-forgets-rejections` | An index of 0.2.0 lacked rejections, and counted as complete | `TestReleasedIndexLearnsTheFailedPaymentsThatItLacks` |
 | `incomplete-history-flag-persists` | One override applied to every later file | `TestAcceptedHistoryAppliesToOneImport` |
 | `longer-retention-pays-failed-group` | The import's horizon moved back, and the ledger's did not | `TestFailedGroupStaysFailedAfterTheRetentionIsLengthened` |
@@ -48,6 +51,7 @@ also reads the alias of a payment's own ID, which closes the race with a form th
 the precondition of its preparation. Without one, any other payment of the same accounts and amount since its creation refuses it.
 
 **A public memo may hide any `TxId`,** unless the journal has recorded that `TxId`, or details that show another payment.
+Without a `UETR`, only the time of its file or the journal of the machine that sent it shows that it is the same.
 
 **Doubt is doubt.** The same `TxId` and content under another `UETR` are a possible duplicate for 6 days: more than a weekend with two
 holidays, less than a weekly series. Without an `EndToEndId`, only the exact creation time shows that two payments are one.
@@ -74,3 +78,4 @@ A copy costs the load of a hold, and the volume of a failure. It is sent once fo
 unchanged repeat. A payment with only a `UETR` now has a precondition, and `prepared submit` opens the index for it. A CSV row or a
 transaction without an `EndToEndId` that returns with another creation time is `PDNG`, where it was `ACSC`. A daily series needs a
 reference that changes, such as its `TxId`, `EndToEndId` or remittance text.
+A forward-dated file with public memos and no `UETR` gets `PDNG` for its paid payments on a second machine.

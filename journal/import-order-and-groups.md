@@ -12,6 +12,8 @@ another package is named.
 | `withdrawn-file-rejects-other-firms-file` | One firm's withdrawal rejected another's file with the same row IDs | The group's ID did not depend on the firm | It does. The IDs of earlier releases are still looked up. | `TestGroupIDDependsOnTheSigner` |
 | `atomic-file-blames-wrong-leg` | A repeat gave `AM04` to another leg | It compared the file's rows with the present balances | It compares the rejected group's legs with the index's balances at that group | `TestOnlyTheLegsWithoutFundsGetInsufficientFunds` |
 | `settled-atomic-file-invalid-after-activation` | A settled file became invalid, since protocol 3 pads its details | The group was built although every leg had an outcome | It is built only to be sent | `TestSettledGroupIsRepeatedAlthoughItsLegsHaveGrown` |
+| `prepared-hold-expires-before-approval` | `prepared submit` had an expired hold rejected, and so consumed its ID | It checked only signatures | It refuses the file. The expiry is signed, so the wait for approval still counts toward the lifetime. | In `cmd/wickerline`, `TestPreparedHoldThatHasExpiredConsumesNoID` |
+| `holds-above-limit-consume-ids` | Holds above the limit passed the dry run, and were rejected | Nothing counted them | The new holds and the index's open ones are checked against the ledger's fixed limits | `TestHoldsAboveTheLimitAreFoundBeforeTheyConsumeTheirIDs` |
 | `sorted-file-repeat-stalls` | The repeat of a sorted file read a block for almost every row | Its rows alternate between more blocks than the cache had | A block that is needed again stays, up to 2 million operations | `TestRepeatReadsEachBlockAtMostTwice` |
 
 The first fix for the sorted file asked for one receipt per row once its block had left the cache. That finished 56,000 of 100,000

@@ -86,3 +86,14 @@ func TestPreparedFileReusesTheForgottenTransactionIDOfAnotherPayment(t *testing.
 	}, 2*time.Minute, time.Second)
 	requireOutcome(t, "settled", 0, profile, "prepared", "submit", path)
 }
+
+func TestPreparedHoldThatHasExpiredConsumesNoID(t *testing.T) {
+	profile := startMemberPair(t, chain.LatestProtocolVersion, 0).Members[0].GetProfilePath()
+	path := filepath.Join(t.TempDir(), "hold.json")
+	runClientCommand(t, profile,
+		buildImportArguments(t, "a", testUETR, "--hold", "--hold-for", "1s", "--prepare", path)...)
+	time.Sleep(time.Second) // The expiry follows the clock.
+	requireCommandError(t, "the hold expired", profile, "prepared", "submit", path)
+	requireOutcomeCounts(t, map[string]any{"held": 1.0}, exitPending, profile,
+		buildImportArguments(t, "a", testUETR, "--hold")...)
+}

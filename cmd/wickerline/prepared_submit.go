@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -78,7 +79,8 @@ func (o *submitOptions) checkPreparedPayments(
 }
 
 // listAuthorizedOperations returns the file's operations without the approvals of keys that cannot sign. It fails if
-// the ledger would reject one for its signatures, because that would consume an ID that others have approved.
+// the ledger would reject one for its signatures, or a hold for its expiry, because that would consume an ID that
+// others have approved.
 func (s *clientSession) listAuthorizedOperations(ctx context.Context, file *preparedFile) ([]client.Operation, error) {
 	if file.getSubmitter() != s.profile.Signer {
 		return nil, fmt.Errorf("%s was prepared by %s, and only that firm can submit it", file.path,
@@ -97,6 +99,10 @@ func (s *clientSession) listAuthorizedOperations(ctx context.Context, file *prep
 				prepared.Operation.ID)
 		}
 		operation, err := s.authorizeOperation(members, prepared.Operation)
+		if err == nil && operation.Kind == client.KindHold && operation.ExpiresAtMs <= time.Now().UnixMilli() {
+			err = fmt.Errorf("the hold expired at %s; prepare it again, with a lifetime that covers the wait for its "+
+				"approval", formatTimeMs(operation.ExpiresAtMs))
+		}
 		if err != nil {
 			problems[operation.ID] = fmt.Errorf("operation %q: %w", operation.ID, err)
 		}

@@ -53,14 +53,20 @@ func (r *blockRun) addHeldAmount(hold openHold, countChange int64) {
 	r.records.addInteger(holdCountPrefix+chain.GetAccountFirm(hold.debit), countChange)
 }
 
-func (r *blockRun) isAtHoldLimit(hold *chain.Operation) bool {
-	payerCount := r.records.getInteger(holdCountPrefix + hold.GetPayer())
-	if !r.protocol.HasPaymentRecords {
+// IsAtHoldLimit reports whether a fixed limit rejects the next hold of a payer that has payerCount open holds, and
+// payeeCount of them to that hold's payee.
+func IsAtHoldLimit(protocol chain.Protocol, payerCount, payeeCount int64) bool {
+	if !protocol.HasPaymentRecords {
 		return payerCount >= maxOpenHoldsV2
 	}
+	return payeeCount >= MaxPayeeHolds || payerCount >= sharedHoldLimit && payeeCount >= reservedPayeeHolds
+}
+
+func (r *blockRun) isAtHoldLimit(hold *chain.Operation) bool {
+	payerCount := r.records.getInteger(holdCountPrefix + hold.GetPayer())
 	payeeCount := r.records.getInteger(getPayeeCountKey(hold.Debit, hold.Credit))
-	return payerCount >= r.payerHoldLimit || payeeCount >= MaxPayeeHolds ||
-		payerCount >= sharedHoldLimit && payeeCount >= reservedPayeeHolds
+	return IsAtHoldLimit(*r.protocol, payerCount, payeeCount) ||
+		r.protocol.HasPaymentRecords && payerCount >= r.payerHoldLimit
 }
 
 func (r *blockRun) applyHold(signer string, hold *chain.Operation) chain.Reason {

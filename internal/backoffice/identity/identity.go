@@ -283,9 +283,10 @@ func (i *Identity) CompareWith(earlier *Identity) Relation {
 		}
 		return Different
 	}
-	// Where only one side has elements, a UETR or the exact creation time shows that both come from one file.
+	// Where only one side has elements, a UETR or the exact time of the file shows that both come from that file. The
+	// creation time of a forward-dated payment shows nothing, since all files for its date have it.
 	isProven := i.IsComparableWith(earlier) || !earlier.isUnreadable &&
-		(i.SharesUETR(earlier) || i.CreatedAtMs == earlier.CreatedAtMs || i.WrittenAtMs == earlier.CreatedAtMs)
+		(i.SharesUETR(earlier) || i.WrittenAtMs == earlier.CreatedAtMs)
 	switch {
 	case mayBeEqual && isProven && (i.SharesUETR(earlier) || i.hasTimeOf(earlier)) &&
 		!areDifferent(i.message, earlier.message):

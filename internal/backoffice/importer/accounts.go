@@ -10,6 +10,8 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/history"
+	"github.com/wickerline/wickerline/internal/ledger"
 )
 
 const minAccountPageSize, maxAccountPageSize = 64, 1000
@@ -21,6 +23,8 @@ type accountUse struct{ name, currency string }
 type accountDemand struct {
 	line     int
 	debitSum int64
+	// newCreditCount counts the new payments to the account.
+	newCreditCount int64
 }
 
 func (v *fileValidator) recordAccountUse(line int, name, currency string, debitAmount int64) {
@@ -82,6 +86,45 @@ func (v *fileValidator) checkAccounts() error {
 		default:
 			v.reportProblem(line, "account %s holds %s, and the payment is in %s", use.name,
 				page[index].Currency, use.currency)
+		}
+	}
+	return nil
+}
+
+// checkHoldCounts reports the payees for which the new and the open holds together exceed a limit of the ledger.
+func (v *fileValidator) checkHoldCounts() error {
+	payeeCounts := make(map[string]int64)
+	firstLines := make(map[string]int)
+	var payerCount int64
+	for use, demand := range v.accounts {
+		if demand.newCreditCount > 0 && (v.options.IsHeld || v.screenedAccounts[use.name]) {
+			payee := chain.GetAccountFirm(use.name)
+			payeeCounts[payee] += demand.newCreditCount
+			firstLines[payee] = min(cmp.Or(firstLines[payee], demand.line), demand.line)
+			payerCount += demand.newCreditCount
+		}
+	}
+	if index := v.options.Index; index != nil && index.GetState().HasBalances {
+		open, err := index.ListOpenHolds(client.SideDebit)
+		if err != nil {
+			return err
+		}
+		payerCount += int64(open.GetCount())
+		if ledger.IsAtHoldLimit(v.protocol, payerCount-1, payerCount-1) { // Otherwise no payee can be at its limit.
+			err = open.ReadEntries(func(hold *history.Entry) error {
+				payeeCounts[chain.GetAccountFirm(hold.Counterparty)]++
+				return nil
+			})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for payee, line := range firstLines {
+		if ledger.IsAtHoldLimit(v.protocol, payerCount-1, payeeCounts[payee]-1) {
+			v.reportProblem(line, "the firm would have %d open holds to %s and %d in all, which exceeds the ledger's "+
+				"limit; split the file, and import each part once the payee has answered the last",
+				payeeCounts[payee], payee, payerCount)
 		}
 	}
 	return nil

@@ -22,6 +22,9 @@ type record struct {
 	identifier string
 }
 
+// recordSearch finds the earlier forms of the payments of a file in its journal and its index.
+type recordSearch struct{ *File }
+
 // paymentQuery is an instruction during the search for its earlier forms.
 type paymentQuery struct {
 	*instruction
@@ -60,7 +63,7 @@ func (i *instruction) addCandidate(id string) *candidate {
 	return i.findCandidate(id)
 }
 
-func (v *fileValidator) findRecords(q *paymentQuery, identifier string) error {
+func (s recordSearch) findRecords(q *paymentQuery, identifier string) error {
 	addRecord := func(earlier identity.Identity, indexed *history.Payment) {
 		// Two RtrIds say that there are two returns.
 		if identity.IsDerivedReturnID(identifier) && identifier != q.Operation.ID && identifier != earlier.ID {
@@ -72,8 +75,8 @@ func (v *fileValidator) findRecords(q *paymentQuery, identifier string) error {
 		}
 		q.records = append(q.records, record{earlier, relation, indexed, identifier})
 	}
-	if v.options.Journal != nil {
-		journaled, err := v.options.Journal.findPayments(identifier, &q.payment)
+	if s.options.Journal != nil {
+		journaled, err := s.options.Journal.findPayments(identifier, &q.payment)
 		if err != nil {
 			return err
 		}
@@ -81,10 +84,10 @@ func (v *fileValidator) findRecords(q *paymentQuery, identifier string) error {
 			addRecord(earlier, nil)
 		}
 	}
-	if v.options.Index == nil {
+	if s.options.Index == nil {
 		return nil
 	}
-	indexed, err := v.options.Index.FindSentPayments(identifier, q.Operation.Amount)
+	indexed, err := s.options.Index.FindSentPayments(identifier, q.Operation.Amount)
 	for _, payment := range indexed {
 		addRecord(payment.ComputeIdentity(), payment)
 	}
@@ -93,12 +96,12 @@ func (v *fileValidator) findRecords(q *paymentQuery, identifier string) error {
 
 // findPublicRecords adds, for a payment with a TxId, the payments that may have had it beside their UETR. A public memo
 // leaves the TxId only in the journal of the machine that sent it.
-func (v *fileValidator) findPublicRecords(q *paymentQuery) error {
+func (s recordSearch) findPublicRecords(q *paymentQuery) error {
 	hasTransactionID := q.payment.UETR == 0 || q.SecondID != ""
-	if v.options.Index == nil || q.Original != nil || q.payment.Content == 0 || !hasTransactionID {
+	if s.options.Index == nil || q.Original != nil || q.payment.Content == 0 || !hasTransactionID {
 		return nil
 	}
-	payments, err := v.options.Index.FindPublicPayments(q.Operation.GetTerms(), q.Operation.Memo)
+	payments, err := s.options.Index.FindPublicPayments(q.Operation.GetTerms(), q.Operation.Memo)
 	if err != nil {
 		return err
 	}
@@ -107,7 +110,7 @@ func (v *fileValidator) findPublicRecords(q *paymentQuery) error {
 		if q.payment.SharesUETR(&earlier) || q.payment.CompareWith(&earlier) == identity.Different {
 			continue
 		}
-		if isExplained, err := v.isExplainedByJournal(q, &earlier); err != nil {
+		if isExplained, err := s.isExplainedByJournal(q, &earlier); err != nil {
 			return err
 		} else if !isExplained {
 			q.records = append(q.records, record{Identity: earlier, relation: identity.Unclear, indexed: payment})
@@ -118,8 +121,8 @@ func (v *fileValidator) findPublicRecords(q *paymentQuery) error {
 
 // isExplainedByJournal reports whether the journal has the TxId of a payment with a public memo, under which
 // findRecords finds it, or shows that it is another payment.
-func (v *fileValidator) isExplainedByJournal(q *paymentQuery, public *identity.Identity) (bool, error) {
-	journal := v.options.Journal
+func (s recordSearch) isExplainedByJournal(q *paymentQuery, public *identity.Identity) (bool, error) {
+	journal := s.options.Journal
 	if journal == nil {
 		return false, nil
 	}
@@ -137,24 +140,24 @@ func (v *fileValidator) isExplainedByJournal(q *paymentQuery, public *identity.I
 }
 
 // findCandidates collects, from the journal and the index, the IDs under which a payment may have an outcome.
-func (v *fileValidator) findCandidates(q *paymentQuery) error {
+func (s recordSearch) findCandidates(q *paymentQuery) error {
 	q.own.id = q.Operation.ID
 	q.submittedAtMs = q.Operation.CreatedAtMs
 	for _, identifier := range q.listIdentifiers() {
-		if err := v.findRecords(q, identifier); err != nil {
+		if err := s.findRecords(q, identifier); err != nil {
 			return err
 		}
 		if chain.ValidateID(identifier) == nil {
 			q.addCandidate(identifier)
 		}
 	}
-	q.adoptJournaledTime(v.horizonMs)
+	q.adoptJournaledTime(s.horizonMs)
 	for index := range q.records {
-		if err := v.addRecordedCandidate(q, &q.records[index]); err != nil {
+		if err := s.addRecordedCandidate(q, &q.records[index]); err != nil {
 			return err
 		}
 	}
-	return v.findUnreadablePayment(q)
+	return s.findUnreadablePayment(q)
 }
 
 // adoptJournaledTime submits a payment that the journal has under its own ID with its earlier creation time, so that
@@ -166,6 +169,7 @@ func (q *paymentQuery) adoptJournaledTime(horizonMs int64) {
 		case earlier.indexed != nil || earlier.CreatedAtMs < horizonMs || earlier.ID != q.own.id:
 		case earlier.relation == identity.Same:
 			q.submittedAtMs = earlier.CreatedAtMs
+			q.isJournaled = true
 			return
 		case q.payment.Content != 0:
 			hasIDCollision = hasIDCollision ||
@@ -192,7 +196,7 @@ func (q *paymentQuery) adoptJournaledID(horizonMs int64) {
 	}
 }
 
-func (v *fileValidator) addRecordedCandidate(q *paymentQuery, earlier *record) error {
+func (s recordSearch) addRecordedCandidate(q *paymentQuery, earlier *record) error {
 	if earlier.relation == identity.Different && q.findCandidate(earlier.ID) == nil {
 		return nil
 	}
@@ -210,35 +214,40 @@ func (v *fileValidator) addRecordedCandidate(q *paymentQuery, earlier *record) e
 			c.groupIDs = append(c.groupIDs, indexed.GroupID)
 		}
 	default:
-		ids, err := v.options.Journal.findGroupIDs(&earlier.Identity)
+		ids, err := s.options.Journal.findGroupIDs(&earlier.Identity)
 		c.groupIDs = append(c.groupIDs, ids...)
 		return err
 	}
 	return nil
 }
 
-func (v *fileValidator) findUnreadablePayment(q *paymentQuery) (err error) {
-	if v.options.Index == nil || q.Original != nil {
+func (s recordSearch) findUnreadablePayment(q *paymentQuery) (err error) {
+	if s.options.Index == nil || q.Original != nil {
 		return nil
 	}
 	_, hasOnlyUETR := identity.NormalizeIdentifier(cmp.Or(q.SecondID, q.Operation.ID))
 	mayBeSame := func(payment *history.Payment) bool {
 		earlier := payment.ComputeIdentity()
-		return payment.TimeMs > v.coverage.acceptedUntilMs && q.findCandidate(payment.ID) == nil &&
+		return payment.TimeMs > s.coverage.acceptedUntilMs && q.findCandidate(payment.ID) == nil &&
 			(!hasOnlyUETR || earlier.UETR == 0) && q.payment.CompareWith(&earlier) != identity.Different
 	}
-	q.unreadable, err = v.options.Index.FindUnreadablePayment(client.SideDebit, q.Operation.GetTerms(),
+	q.unreadable, err = s.options.Index.FindUnreadablePayment(client.SideDebit, q.Operation.GetTerms(),
 		q.Operation.Amount, mayBeSame)
 	return err
 }
 
-func (v *fileValidator) spoolJournalRecords(q *paymentQuery) error {
-	if q.hasIDCollision || v.options.Journal == nil {
+func (s recordSearch) spoolJournalRecords(q *paymentQuery) error {
+	// A record would later pass for proof that the operation without details under this ID is this payment.
+	isUnproven := q.own.isConsumed() && !q.isJournaled && slices.ContainsFunc(q.records, func(earlier record) bool {
+		return earlier.ID == q.own.id && earlier.relation == identity.Unclear &&
+			!q.payment.IsComparableWith(&earlier.Identity)
+	})
+	if q.hasIDCollision || isUnproven || s.options.Journal == nil {
 		return nil
 	}
-	if q.Original == nil && q.SecondID != "" && v.hasPublicMemos {
-		encoded := v.options.Journal.buildTransactionIDRecord(q.Operation.ID)
-		if err := v.journalRecords.appendRecord(encoded); err != nil {
+	if q.Original == nil && q.SecondID != "" && s.hasPublicMemos {
+		encoded := s.options.Journal.buildTransactionIDRecord(q.Operation.ID)
+		if err := s.journalRecords.appendRecord(encoded); err != nil {
 			return err
 		}
 	}
@@ -246,7 +255,7 @@ func (v *fileValidator) spoolJournalRecords(q *paymentQuery) error {
 	submitted.ID = q.own.id
 	submitted.CreatedAtMs = q.submittedAtMs
 	for _, identifier := range q.listIdentifiers() {
-		if err := v.journalRecords.appendRecord(v.options.Journal.buildRecord(identifier, &submitted)); err != nil {
+		if err := s.journalRecords.appendRecord(s.options.Journal.buildRecord(identifier, &submitted)); err != nil {
 			return err
 		}
 	}
@@ -254,16 +263,16 @@ func (v *fileValidator) spoolJournalRecords(q *paymentQuery) error {
 }
 
 // isForgotten reports whether the ledger no longer answers for the payment of a record.
-func (v *fileValidator) isForgotten(q *paymentQuery, earlier *record) bool {
+func (s recordSearch) isForgotten(q *paymentQuery, earlier *record) bool {
 	c := q.findCandidate(earlier.ID)
 	switch indexed := earlier.indexed; {
 	case indexed == nil || c == nil:
-		return earlier.CreatedAtMs < v.horizonMs
+		return earlier.CreatedAtMs < s.horizonMs
 	case indexed.Failed != nil:
 		isAnsweredByGroup := indexed.GroupID != "" && (len(c.groupIDs) > 0 || earlier.relation == identity.Different)
-		return indexed.TimeMs < v.horizonMs || !c.isConsumed() && !isAnsweredByGroup
+		return indexed.TimeMs < s.horizonMs || !c.isConsumed() && !isAnsweredByGroup
 	default:
-		return indexed.TimeMs < v.horizonMs || c.position != indexed.GetPosition()
+		return indexed.TimeMs < s.horizonMs || c.position != indexed.GetPosition()
 	}
 }
 
@@ -285,8 +294,8 @@ func (q *paymentQuery) hasSettledUnderOwnID() bool {
 
 // describeUnknownHistory returns why nobody can tell whether a payment was made before, or "". It follows the lookup of
 // the candidates.
-func (v *fileValidator) describeUnknownHistory(q *paymentQuery) string {
-	isTooOld := q.submittedAtMs < v.horizonMs
+func (s recordSearch) describeUnknownHistory(q *paymentQuery) string {
+	isTooOld := q.submittedAtMs < s.horizonMs
 	if isTooOld && !q.own.isConsumed() || q.isPaid {
 		return "" // It cannot execute, and has no result or a certain one.
 	}
@@ -296,7 +305,7 @@ func (v *fileValidator) describeUnknownHistory(q *paymentQuery) string {
 			continue
 		}
 		if (earlier.relation != identity.Different || q.payment.SharesUETR(&earlier.Identity)) &&
-			v.isForgotten(q, earlier) {
+			s.isForgotten(q, earlier) {
 			return fmt.Sprintf("id %q was already imported as id %q, dated %s, and the network has forgotten the "+
 				"outcome; check a statement, and give the payment new identifiers only if it is to be paid now",
 				q.Operation.ID, earlier.ID, formatTime(earlier.CreatedAtMs))
@@ -312,7 +321,7 @@ func (v *fileValidator) describeUnknownHistory(q *paymentQuery) string {
 }
 
 // applyIndexedRecord adds what the index knows about a consumed candidate.
-func (v *fileValidator) applyIndexedRecord(q *paymentQuery, c *candidate, earlier *record) (err error) {
+func (s recordSearch) applyIndexedRecord(q *paymentQuery, c *candidate, earlier *record) (err error) {
 	indexed := earlier.indexed
 	isSame := earlier.relation == identity.Same
 	c.isIndexed = c.isIndexed || isSame && !slices.ContainsFunc(q.listIdentifiers(), func(identifier string) bool {
@@ -328,21 +337,21 @@ func (v *fileValidator) applyIndexedRecord(q *paymentQuery, c *candidate, earlie
 		return nil
 	}
 	if indexed.Kind == chain.KindHold {
-		if c.hold, err = findIndexedHoldState(v.options.Index, indexed); err != nil {
+		if c.hold, err = findIndexedHoldState(s.options.Index, indexed); err != nil {
 			return err
 		}
 	}
 	q.isPaid = q.isPaid || isSame && c.hold.status != client.HoldRejected && c.hold.status != client.HoldExpired
-	if indexed.TimeMs >= v.horizonMs {
+	if indexed.TimeMs >= s.horizonMs {
 		return nil
 	}
-	receipt, err := v.options.Index.GetReceipt(indexed.Cursor)
+	receipt, err := s.options.Index.GetReceipt(indexed.Cursor)
 	if errors.Is(err, history.ErrNoProof) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	if operation, isFound := receipt.FindOperation(v.options.Signer, c.id); isFound {
+	if operation, isFound := receipt.FindOperation(s.options.Signer, c.id); isFound {
 		c.indexedOperation = &operation
 	}
 	return nil
@@ -350,11 +359,11 @@ func (v *fileValidator) applyIndexedRecord(q *paymentQuery, c *candidate, earlie
 
 // isOtherPayment reports whether the index shows that a payment which is not related has consumed the ID of c, or was
 // sent after its cancel.
-func (v *fileValidator) isOtherPayment(c *candidate) (bool, error) {
-	if c.relation != identity.Different || v.options.Index == nil {
+func (s recordSearch) isOtherPayment(c *candidate) (bool, error) {
+	if c.relation != identity.Different || s.options.Index == nil {
 		return false, nil
 	}
-	payments, err := v.options.Index.FindSentPaymentsByID(c.id)
+	payments, err := s.options.Index.FindSentPaymentsByID(c.id)
 	return slices.ContainsFunc(payments, func(payment *history.Payment) bool {
 		return payment.GetPosition() == c.position ||
 			payment.Failed != nil && payment.Cursor.Height >= c.position.Height
@@ -362,11 +371,11 @@ func (v *fileValidator) isOtherPayment(c *candidate) (bool, error) {
 }
 
 // narrowCandidates keeps the other candidates that matter, and adds what the index knows about the consumed ones.
-func (v *fileValidator) narrowCandidates(q *paymentQuery) error {
+func (s recordSearch) narrowCandidates(q *paymentQuery) error {
 	for index := range q.records {
 		earlier := &q.records[index]
 		if c := q.findCandidate(earlier.ID); c != nil && c.isConsumed() && earlier.indexed != nil {
-			if err := v.applyIndexedRecord(q, c, earlier); err != nil {
+			if err := s.applyIndexedRecord(q, c, earlier); err != nil {
 				return err
 			}
 		}
@@ -376,7 +385,7 @@ func (v *fileValidator) narrowCandidates(q *paymentQuery) error {
 		if !c.isConsumed() || err != nil {
 			return c.relation == identity.Different
 		}
-		isUnrelated, err = v.isOtherPayment(&c)
+		isUnrelated, err = s.isOtherPayment(&c)
 		return isUnrelated
 	})
 	return err

@@ -114,7 +114,7 @@ func (f *File) Close() error { return errors.Join(f.instructions.close(), f.jour
 
 // fileValidator is the paymentfile.Handler that builds a File.
 type fileValidator struct {
-	*File
+	recordSearch
 	ctx context.Context
 	// nowMs is the later of blockTimeMs and the local clock. Without a client, both are the local clock, and retention
 	// is zero.
@@ -144,10 +144,10 @@ type fileValidator struct {
 func Validate(ctx context.Context, input io.Reader, options Options) (*File, error) {
 	nowMs := time.Now().UnixMilli()
 	v := &fileValidator{
-		File: &File{
+		recordSearch: recordSearch{&File{
 			Totals: make(money.Totals), options: options, blockTimeMs: nowMs,
 			screenedAccounts: make(map[string]bool), fundedAccounts: make(map[string]bool),
-		},
+		}},
 		ctx: ctx, nowMs: nowMs,
 		accounts: make(map[accountUse]*accountDemand), newAmounts: make(map[string]uint64),
 	}
@@ -270,6 +270,9 @@ func (v *fileValidator) checkNewPayment(i *instruction) {
 	v.firstNewLine = cmp.Or(v.firstNewLine, i.Line)
 	if i.Original == nil {
 		v.oldestNewMs = min(cmp.Or(v.oldestNewMs, i.submittedAtMs), i.submittedAtMs)
+		if demand := v.accounts[accountUse{i.Operation.Credit, i.Operation.Currency}]; demand != nil {
+			demand.newCreditCount++
+		}
 	}
 	if details := i.Operation.Details; details.FindElement("Dbtr") != nil || details.FindElement("Cdtr") != nil {
 		v.firstPartyLine = cmp.Or(v.firstPartyLine, i.Line)
@@ -301,6 +304,8 @@ func (v *fileValidator) checkDailyLimit(i *instruction) {
 
 func (v *fileValidator) describeNewPaymentProblem(i *instruction) string {
 	switch createdAtMs := i.Operation.CreatedAtMs; {
+	case i.hasOldOriginal:
+		return fmt.Sprintf("returns the payment %q, which %s", i.Original.GetReference(), v.describeOldOriginal())
 	case i.NotBeforeMs > v.blockTimeMs:
 		return fmt.Sprintf("must not settle before %s, and payments settle at once; import the file from then on",
 			formatTime(i.NotBeforeMs))
@@ -343,6 +348,9 @@ func (v *fileValidator) checkWithNetwork() error {
 	}
 	if (v.options.IsHeld || len(v.screenedAccounts) > 0) && v.oldestNewMs != 0 {
 		v.checkHoldLifetime()
+		if err := v.checkHoldCounts(); err != nil {
+			return err
+		}
 	}
 	if v.options.IsAtomic && v.ProblemCount == 0 && v.firstNewLine != 0 {
 		instructions, err := v.listInstructions()

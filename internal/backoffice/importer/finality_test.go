@@ -335,3 +335,27 @@ func TestAcceptedHistoryAppliesToOneImport(t *testing.T) {
 	f.options.AcceptedUntilMs = f.getTime().UnixMilli()
 	require.Equal(t, "settled", importRow("other"))
 }
+
+func TestSettledReturnIsRepeatedAfterItsOriginalIsOld(t *testing.T) {
+	f := startXMLFixture(t)
+	require.Equal(t, "settled", f.importText(f.buildPayment("a", transactionID, "1")))
+	f.passTime(6 * day)
+	f.useClient(1, nil)
+	text := buildReturn(f.getTime(), "<RtrId>r</RtrId><OrgnlTxId>1</OrgnlTxId>", "0.05")
+	require.Equal(t, "settled", f.importText(text))
+	for _, duration := range []time.Duration{25 * time.Hour, 3 * day} { // The ledger then forgets the original.
+		f.advanceTime(duration)
+		f.useClient(1, nil)
+		require.Equal(t, "settled earlier", f.importText(text))
+		require.Contains(t, f.importText(strings.Replace(text, ">r<", ">s<", 1)), "is older than")
+	}
+}
+
+func TestHoldsAboveTheLimitAreFoundBeforeTheyConsumeTheirIDs(t *testing.T) {
+	const holdLimit = 20_000
+	f := startXMLFixtureWith(t, apitest.Options{ProtocolVersion: chain.ProtocolV2})
+	f.options.IsHeld = true
+	require.Equal(t, "held", f.importText(f.buildPayment("a", transactionID, "1")))
+	require.Contains(t, f.importText(buildFile(holdLimit)), "would have 20001 open holds")
+	require.Empty(t, f.validate(buildFile(holdLimit-1)).Problems)
+}

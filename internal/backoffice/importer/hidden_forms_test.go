@@ -91,3 +91,18 @@ func TestSettledGroupIsRepeatedAlthoughItsLegsHaveGrown(t *testing.T) {
 	require.Contains(t, f.importText(strings.ReplaceAll(text, "row-", "new-")), "the limit is")
 	require.Equal(t, chain.MaxGroupLegs, strings.Count(f.importText(text), "settled earlier"))
 }
+
+func TestSettlementDateProvesNothingAboutAPublicPayment(t *testing.T) {
+	f := startXMLFixtureWith(t, apitest.Options{ProtocolVersion: chain.ProtocolV1})
+	f.publishMemos()
+	date := "<IntrBkSttlmDt>" + time.Now().UTC().Format(time.DateOnly) + "</IntrBkSttlmDt>"
+	first := buildCreditTransfer(time.Now().Add(-3*day), transactionID, date)
+	second := buildCreditTransfer(time.Now().Add(-4*day), transactionID, date)
+	require.Equal(t, "settled", f.importText(first))
+	require.Equal(t, "settled earlier", f.importText(first))
+	f.moveToAnotherMachine()
+	for range 2 {
+		require.Equal(t, "conflict possible_duplicate",
+			f.importText(strings.Replace(second, "customer-a", "customer-b", 1)))
+	}
+}

@@ -23,6 +23,10 @@ type instruction struct {
 	hasIDCollision bool
 	// original is the payment that a return pays back, or the hold that an accept or reject answers.
 	original *chain.Operation
+	// hasOldOriginal means that original can no longer be returned. It is not spooled.
+	hasOldOriginal bool
+	// isJournaled means that the journal has the same payment with own.id and submittedAtMs.
+	isJournaled bool
 	// isAnswered means that the index and the ledger show an outcome of the payment, so that it is never submitted.
 	isAnswered bool
 	// preparedIdentity is set for a payment of a prepared file, whose details are encrypted. It is not spooled.
@@ -166,6 +170,7 @@ func (i *instruction) appendEncoding(buffer, encodedDetails []byte) []byte {
 		w.PutInt64(*field)
 	}
 	w.PutBool(i.hasIDCollision)
+	w.PutBool(i.isJournaled)
 	w.PutBool(i.isAnswered)
 	i.own.EncodeTo(w)
 	codec.PutList(w, i.others)
@@ -185,6 +190,7 @@ func decodeInstruction(record []byte) (i *instruction, err error) {
 		*field = r.ReadInt64()
 	}
 	i.hasIDCollision = r.ReadBool()
+	i.isJournaled = r.ReadBool()
 	i.isAnswered = r.ReadBool()
 	i.own = readCandidate(r)
 	i.others = codec.ReadList(r, 1, readCandidate)

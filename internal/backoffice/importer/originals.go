@@ -52,6 +52,11 @@ func (v *fileValidator) findOriginals() error {
 		return err
 	}
 	for _, s := range searches {
+		if s.hasOldOriginal && s.original == nil && s.problem == "" {
+			if err := v.loadOldOriginal(s); err != nil {
+				return err
+			}
+		}
 		if s.problem != "" {
 			v.reportProblem(s.Line, "the transaction names the payment %q, which %s", s.Original.GetReference(),
 				s.problem)
@@ -230,10 +235,24 @@ func (v *fileValidator) searchLedger(ctx context.Context, s *originalSearch) err
 			return nil
 		}
 	}
-	s.problem = "the network does not know; check its references"
-	if s.indexed != nil {
-		s.problem = v.describeOldOriginal()
+	s.hasOldOriginal = s.indexed != nil
+	if !s.hasOldOriginal {
+		s.problem = "the network does not know; check its references"
 	}
+	return nil
+}
+
+// loadOldOriginal sets an original that only the index still has. A return of it may have an outcome.
+func (v *fileValidator) loadOldOriginal(s *originalSearch) error {
+	receipt, err := v.options.Index.GetReceipt(s.indexed.Cursor)
+	if errors.Is(err, history.ErrNoProof) {
+		s.problem = v.describeOldOriginal()
+		return nil
+	} else if err != nil {
+		return err
+	}
+	original, _ := receipt.FindOperation(s.indexed.Signer, s.indexed.ID)
+	s.original = new(original.GetContent())
 	return nil
 }
 
@@ -255,9 +274,8 @@ func (v *fileValidator) checkOriginal(s *originalSearch, state *client.PaymentSt
 		s.problem = "is a hold that was rejected or has expired, and has paid nothing"
 	case !status.IsPaid() || original.Kind != chain.KindTransfer && !isHold:
 		s.problem = fmt.Sprintf("is a %s with the status %s", original.Kind, status)
-	case cmp.Or(hold.acceptedAtMs, original.CreatedAtMs) < v.horizonMs:
-		s.problem = v.describeOldOriginal()
 	default:
+		s.hasOldOriginal = cmp.Or(hold.acceptedAtMs, original.CreatedAtMs) < v.horizonMs
 		s.problem = s.describeMismatch(original.ID, original.GetTerms(), details)
 	}
 	if s.problem == "" {

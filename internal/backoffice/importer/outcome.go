@@ -132,6 +132,9 @@ func compareWithLedger(
 	if isOwnID {
 		payment.CreatedAtMs = i.submittedAtMs
 	}
+	if isOwnID && i.isJournaled && i.submittedAtMs == operation.CreatedAtMs { // This machine has sent that operation.
+		payment.WrittenAtMs = i.submittedAtMs
+	}
 	relation = payment.CompareWith(&earlier)
 	switch {
 	case operation.Kind == chain.KindCancel && c.isRecorded:

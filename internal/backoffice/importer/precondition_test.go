@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/codec"
 )
@@ -146,4 +147,11 @@ func TestTransactionIDBesideAUETRStaysPrivate(t *testing.T) {
 	operation := &block.Batches[0].Operations[0]
 	require.NotEmpty(t, operation.GetPrecondition().SecondKeys[0])
 	require.NotContains(t, string(codec.Encode(operation)), privateText)
+}
+
+// Expected: no other member can confirm a guess at a TxId that has a UETR beside it. See journal/private-txid.md.
+func TestKnownIssueTransactionIDCanBeGuessed(t *testing.T) {
+	f := startXMLFixture(t)
+	operation := f.prepareText(buildCreditTransfer(time.Now(), transactionID+firstUETR, ""))[0]
+	require.Equal(t, chain.ComputeIDKey("firm-000", "1"), operation.GetPrecondition().SecondKeys[0])
 }

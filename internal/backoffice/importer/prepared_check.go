@@ -77,7 +77,7 @@ func CheckPrepared(
 	ctx context.Context, options Options, operations []client.Operation,
 ) (reusableIDs map[string]bool, err error) {
 	options.IsPrepared = true
-	v := &fileValidator{File: &File{options: options}, ctx: ctx}
+	v := &fileValidator{recordSearch: recordSearch{&File{options: options}}, ctx: ctx}
 	if err := v.readNetworkState(); err != nil {
 		return nil, err
 	}
