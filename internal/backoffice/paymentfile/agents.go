@@ -106,3 +106,41 @@ func (m AgentMap) hasFirm(firm string) bool {
 	}
 	return false
 }
+
+// Agent holds the identifiers of an agent element. Each may be empty.
+type Agent struct{ BIC, ClearingSystem, MemberID, LEI, OtherID, Name string }
+
+// ReadAgent returns the identifiers of element, which may be nil.
+func ReadAgent(element *chain.Element) Agent {
+	getText := func(path string) string {
+		if text := iso20022.GetText(element, "FinInstnId/"+path); !iso20022.IsPlaceholder(text) {
+			return text
+		}
+		return ""
+	}
+	return Agent{
+		BIC:            cmp.Or(getText("BICFI"), getText("BIC")),
+		ClearingSystem: cmp.Or(getText("ClrSysMmbId/ClrSysId/Cd"), getText("ClrSysMmbId/ClrSysId/Prtry")),
+		MemberID:       getText("ClrSysMmbId/MmbId"), LEI: getText("LEI"), OtherID: getText("Othr/Id"),
+		Name: getText("Nm"),
+	}
+}
+
+// GetIdentifier returns the most specific identifier of the agent, or "".
+func (a Agent) GetIdentifier() string { return cmp.Or(a.BIC, a.MemberID, a.LEI, a.OtherID) }
+
+// CompareWith judges by the most specific identifier that both agents have. Without one, both results are false.
+func (a Agent) CompareWith(other Agent) (isSame, isOther bool) {
+	if a.ClearingSystem != "" && other.ClearingSystem != "" && a.ClearingSystem != other.ClearingSystem {
+		a.MemberID = ""
+	}
+	for _, pair := range [][2]string{
+		{a.BIC, other.BIC}, {a.MemberID, other.MemberID}, {a.LEI, other.LEI}, {a.OtherID, other.OtherID},
+	} {
+		if pair[0] != "" && pair[1] != "" {
+			isSame = newAgentKey(pair[0], "") == newAgentKey(pair[1], "")
+			return isSame, !isSame
+		}
+	}
+	return false, false
+}

@@ -3,6 +3,7 @@ package paymentfile
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/wickerline/wickerline/chain"
@@ -19,15 +20,17 @@ var answerKinds = map[string]chain.Kind{
 
 // readAnswer passes on the accept or reject of a TxInfAndSts element. The hold supplies its ID, accounts and amount.
 func (m *message) readAnswer(transaction *chain.Element, payment *Payment) error {
-	status := cmp.Or(iso20022.GetText(transaction, "TxSts"), iso20022.GetText(m.originalGroup, "GrpSts"))
+	group := m.findOriginalGroup(transaction)
+	status := cmp.Or(iso20022.GetText(transaction, "TxSts"), iso20022.GetText(group, "GrpSts"))
 	kind, isKnown := answerKinds[status]
 	original, err := m.readOriginal(transaction)
 	switch {
 	case !isKnown:
 		err = fmt.Errorf("TxSts is %.10q; expected ACCP, ACSP, ACSC, ACCC or ACWP to accept a hold, RJCT to reject "+
 			"it, or RCVD, PDNG or ACTC to leave it open", status)
-	case kind == chain.KindAccept && iso20022.GetText(m.originalGroup, "GrpSts") == "RJCT":
-		err = fmt.Errorf("TxSts is %s, and GrpSts is RJCT", status)
+	case kind == chain.KindAccept && slices.ContainsFunc(m.listOriginalGroups(transaction), isRejectedGroup):
+		err = fmt.Errorf("TxSts is %s, and GrpSts is RJCT; if that is the status of another message, add OrgnlGrpInf",
+			status)
 	case kind == 0:
 		m.reader.addNotice("left the holds with the status %s open", status)
 		return nil
@@ -36,18 +39,22 @@ func (m *message) readAnswer(transaction *chain.Element, payment *Payment) error
 		return reportPayment(m.reader.handler, payment, fmt.Errorf("transaction %d: %w", m.transactionCount, err))
 	}
 	payment.Operation.Kind = kind
+	original.PayerAgent = ReadAgent(iso20022.FindChild(transaction, "OrgnlTxRef/DbtrAgt"))
+	original.PayeeAgent = ReadAgent(iso20022.FindChild(transaction, "OrgnlTxRef/CdtrAgt"))
 	payment.Original = original
 	payment.References = References{
 		MessageID: m.id, MessageName: m.name, InstructionID: original.InstructionID, EndToEndID: original.EndToEndID,
 		TransactionID: original.TransactionID, UETR: original.UETR,
 	}
-	reason := cmp.Or(iso20022.FindChild(transaction, "StsRsnInf"), iso20022.FindChild(m.originalGroup, "StsRsnInf"))
+	reason := cmp.Or(iso20022.FindChild(transaction, "StsRsnInf"), iso20022.FindChild(group, "StsRsnInf"))
 	if kind == chain.KindReject && reason != nil {
 		payment.Operation.Details = &chain.Details{Elements: []chain.Element{*reason}}
 		payment.Operation.Memo = joinAdditionalInformation(reason)
 	}
 	return m.reader.handler.HandlePayment(payment)
 }
+
+func isRejectedGroup(group *chain.Element) bool { return iso20022.GetText(group, "GrpSts") == "RJCT" }
 
 func joinAdditionalInformation(reason *chain.Element) string {
 	var lines []string

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/wickerline/wickerline/client"
@@ -17,27 +18,41 @@ var csvColumns = []string{"id", "created_at", "debit_account", "credit_account",
 
 const amountColumn = 4
 
-// instructionColumn matches the normalized names of columns that say when or whether to pay.
-var instructionColumn = regexp.MustCompile(
-	`^((requested)?(value|execution|settlement|payment|pay|due|release|send)(date|day|time|at|on)|` +
-		`due|(execute|settle)(at|on)|notbefore|scheduled?\w*|(payment)?status|` +
-		`(is)?(cancell?ed|approved|paid|onhold|hold|skip|test))$`)
-
 // amountRemainder matches what follows the comma in 12,50 or 1,234.50.
 var amountRemainder = regexp.MustCompile(`^(\d{1,3}|\d{3}\.\d+)$`)
 
 // checkSplitAmount detects an unquoted comma in an amount where the row also omits its last cell, so that the count
 // of cells is right.
-func checkSplitAmount(rows *table) error {
+func (o Options) checkSplitAmount(rows *table) error {
 	index := rows.cellIndexes[amountColumn]
-	if rows.reader.Comma != ',' || index+1 == len(rows.cells) ||
-		index != slices.Max(rows.cellIndexes[:len(csvColumns)-1]) {
+	lastRequiredIndex := slices.Max(rows.cellIndexes[:len(csvColumns)-1])
+	// Of the required columns, only id can take the remainder as its value, and pass its own to the next cell.
+	mayShiftID := lastRequiredIndex == index+1 && lastRequiredIndex == rows.cellIndexes[0] &&
+		index+2 < len(rows.cells) && strings.TrimSpace(rows.cells[index+2]) != ""
+	if rows.reader.Comma != ',' || index+1 == len(rows.cells) || index != lastRequiredIndex && !mayShiftID {
 		return nil
 	}
-	amount, next := strings.TrimSpace(rows.cells[index]), rows.cells[index+1]
-	if hasOnlyDigits(amount) && amountRemainder.MatchString(next) {
-		return fmt.Errorf(`amount %.40[1]q and the next cell may be the one amount "%.40[1]s,%[2]s"; quote that, or `+
-			`write %.40[1]s.0`, amount, next)
+	amount := strings.TrimSpace(rows.cells[index])
+	next := strings.TrimSpace(rows.cells[index+1])
+	separator := cmp.Or(o.DecimalSeparator, ".")
+	whole, isValid := normalizeAmount(amount, ",")
+	// An amount with a comma was quoted, and one with the decimal point is complete.
+	if !isValid || strings.ContainsAny(amount, ","+o.DecimalSeparator) || !amountRemainder.MatchString(next) {
+		return nil
+	}
+	return fmt.Errorf(`amount %.40[1]q and the next cell may be the one amount "%.40[1]s,%[2]s"; quote that, or `+
+		`write "%.40[3]s%[4]s0"`, amount, next, whole, separator)
+}
+
+// commentMarker matches how text editors and query tools start a comment.
+var commentMarker = regexp.MustCompile(`^(#|//|/\*|--|[;%]|(?i:rem)\s)`)
+
+// checkCommentMarker refuses a row that may be commented out. CSV has no comments, and a value may start that way too,
+// so the row can be neither paid nor skipped.
+func checkCommentMarker(rows *table) error {
+	if marker := commentMarker.FindString(strings.TrimSpace(rows.cells[0])); marker != "" {
+		return fmt.Errorf("the row starts with %q, and may be commented out; delete it or, if it is a payment, make "+
+			"created_at the first column", marker)
 	}
 	return nil
 }
@@ -46,11 +61,11 @@ func checkSplitAmount(rows *table) error {
 // detected afterwards, and a payment with a changed id is paid again.
 func (o Options) checkCSVID(id string) error {
 	switch {
-	case iso20022.IsPlaceholder(id):
+	case iso20022.IsPlaceholder(id) || spreadsheetError.MatchString(id):
 		return fmt.Errorf("id %.64q is a placeholder, which cannot identify a payment", id)
 	case strings.Contains(id, "+") && scientificNotation.MatchString(id):
 		return fmt.Errorf("id %.64q looks like a number that a spreadsheet has rounded; format the column as text", id)
-	case !o.AllowsNumericIDs && IsChangedBySpreadsheet(id):
+	case !o.AllowsNumericIDs && isIDChangedBySpreadsheet(id):
 		return fmt.Errorf("id %.64q would change if a spreadsheet saved this file, and be paid again; give new "+
 			"payments an id such as \"inv-%.32s\", "+
 			"or pass --allow-numeric-ids if no spreadsheet opens the file", id, id)
@@ -63,13 +78,11 @@ func readCSV(source textSource, options Options, handler Handler) error {
 	if err != nil {
 		return err
 	}
-	for _, column := range rows.ignoredColumns {
-		if instructionColumn.MatchString(normalizeColumnName(column)) {
-			return &Problem{rows.headerLine,
-				fmt.Sprintf("the column %.40q may say when or whether to pay, and the import pays "+
-					"every row at once; remove the rows that are not to be paid now, and then the column", column)}
-		}
+	if err := checkIgnoredColumnNames(rows); err != nil {
+		return err
 	}
+	options.NowMs = cmp.Or(options.NowMs, time.Now().UnixMilli())
+	ignoredCells := newIgnoredCellChecker(rows, options.NowMs, handler)
 	if rows.ignoredColumns != nil {
 		handler.HandleNotice(fmt.Sprintf("ignored the columns %.40q", rows.ignoredColumns))
 	}
@@ -81,7 +94,10 @@ func readCSV(source textSource, options Options, handler Handler) error {
 		}
 		idErr := options.checkCSVID(operation.ID)
 		var timeErr, memoErr error
-		if operation.CreatedAtMs, timeErr = times.parse(values[1]); timeErr != nil {
+		if operation.CreatedAtMs, timeErr = times.parse(values[1]); timeErr == nil {
+			timeErr = times.checkLocalTime(options.TimeZone, options.NowMs)
+		}
+		if timeErr != nil {
 			timeErr = fmt.Errorf("created_at %w", timeErr)
 		}
 		if !utf8.ValidString(operation.Memo) {
@@ -93,7 +109,7 @@ func readCSV(source textSource, options Options, handler Handler) error {
 				currency)
 		}
 		payment := &Payment{Line: line, Operation: operation, WrittenAtMs: operation.CreatedAtMs}
-		return reportPayment(handler, payment, idErr, timeErr, cmp.Or(amountErr, checkSplitAmount(rows)), memoErr,
-			markColumns.checkRow())
+		return reportPayment(handler, payment, cmp.Or(idErr, checkCommentMarker(rows)), timeErr,
+			cmp.Or(amountErr, options.checkSplitAmount(rows)), memoErr, markColumns.checkRow(), ignoredCells.checkRow())
 	}, handler.HandleProblem)
 }

@@ -1,6 +1,7 @@
 package paymentfile
 
 import (
+	"cmp"
 	"strings"
 	"testing"
 	"time"
@@ -43,6 +44,7 @@ func (c *contents) listOperations() (operations []client.Operation) {
 func readText(t testing.TB, text string, options Options) *contents {
 	result := new(contents)
 	options.Currencies = testCurrencies
+	options.NowMs = cmp.Or(options.NowMs, time.Date(2027, 2, 1, 12, 0, 0, 0, time.UTC).UnixMilli())
 	require.NoError(t, Read(strings.NewReader(text), options, result))
 	return result
 }

@@ -54,6 +54,8 @@ type xmlReader struct {
 	notices        []string
 	// clearingSystems holds the clearing system with which the file first used a member ID.
 	clearingSystems map[string]string
+	// encodingLabel names the declared encoding from which input decodes the rest of the file, or is "".
+	encodingLabel string
 }
 
 func readXML(source textSource, options Options, handler Handler) error {
@@ -63,13 +65,15 @@ func readXML(source textSource, options Options, handler Handler) error {
 		clearingSystems: make(map[string]string),
 	}
 	r.decoder.CharsetReader = func(label string, _ io.Reader) (io.Reader, error) {
-		if strings.EqualFold(label, "UTF-16") { // The source has decoded it, by its byte order mark.
+		// A byte order mark overrides the declaration, and UTF-16 without one does not get here.
+		if source.hasByteOrderMark || r.encodingLabel != "" || strings.HasPrefix(strings.ToUpper(label), "UTF-16") {
 			return input, nil
 		}
 		encoding, err := htmlindex.Get(label)
 		if err != nil {
 			return nil, &Problem{1, fmt.Sprintf("the encoding %.40q is not supported; use UTF-8", label)}
 		}
+		r.encodingLabel = label
 		input.Reader = bufio.NewReader(encoding.NewDecoder().Reader(input.Reader))
 		return input, nil
 	}
@@ -132,6 +136,12 @@ func (r *xmlReader) readEnvelope() error {
 			r.envelope = r.envelope[:len(r.envelope)-1]
 		case xml.CharData:
 			err = r.checkEnvelopeText(string(bytes.TrimSpace(token)), line)
+		case xml.ProcInst:
+			if token.Target == "xml" &&
+				!strings.Contains(strings.ToUpper(string(token.Inst)), strings.ToUpper(r.encodingLabel)) {
+				err = &Problem{line, fmt.Sprintf("the file joins a document in %.40s and one in another encoding; "+
+					"import them apart", r.encodingLabel)}
+			}
 		}
 		if err != nil {
 			return err
@@ -213,7 +223,7 @@ func (r *xmlReader) checkTestMark(text string, line int) error {
 
 // isInstructionElement leaves out test indicators, which are judged by their value.
 func isInstructionElement(name string) bool {
-	normalized := normalizeColumnName(name)
+	normalized := normalizeInstructionName(name)
 	isNamedLikeColumn := instructionColumn.MatchString(normalized) && !testFlagName.MatchString(normalized)
 	return isNamedLikeColumn || settlementTime.MatchString(name)
 }

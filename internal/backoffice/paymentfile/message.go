@@ -19,6 +19,9 @@ import (
 // maxDecimals is the most decimal places that a currency has.
 const maxDecimals = 18
 
+// maxOriginalGroups bounds the messages that one pacs.002 message answers.
+const maxOriginalGroups = 200
+
 // messageKind holds the names in which pacs.008, pacs.004 and pacs.002 differ.
 type messageKind struct {
 	// defaultName stands in for the version of a message without a namespace.
@@ -59,10 +62,12 @@ type message struct {
 	kind   *messageKind
 	name   string
 	line   int
-	// businessHeader and originalGroup may be nil.
-	businessHeader, header, originalGroup *chain.Element
-	id                                    string
-	writtenAtMs                           int64
+	// businessHeader may be nil.
+	businessHeader, header *chain.Element
+	// originalGroups has several elements only in pacs.002.
+	originalGroups []*chain.Element
+	id             string
+	writtenAtMs    int64
 
 	// batch holds the transactions that are not parsed yet, which have batchBytes of text.
 	batch      []rawTransaction
@@ -82,8 +87,14 @@ func (m *message) readChild(start *xml.StartElement, line int) (err error) {
 		if err == nil && contentErr == nil {
 			contentErr = m.checkHeader()
 		}
-	case name == m.kind.originalGroup && m.originalGroup == nil && m.transactionCount+len(m.batch) == 0:
-		m.originalGroup, contentErr, err = readKnownElement(m.reader.decoder, start, name)
+	case name == m.kind.originalGroup && m.transactionCount+len(m.batch) == 0 &&
+		(len(m.originalGroups) == 0 || m.kind == statusKind):
+		if len(m.originalGroups) == maxOriginalGroups {
+			return &Problem{line, fmt.Sprintf("the message has more than %d %s; split it", maxOriginalGroups, name)}
+		}
+		var group *chain.Element
+		group, contentErr, err = readKnownElement(m.reader.decoder, start, name)
+		m.originalGroups = append(m.originalGroups, group)
 	case name == m.kind.transaction && m.header != nil:
 		return m.queueTransaction(line)
 	case refusedElements[name] != "":
@@ -96,6 +107,25 @@ func (m *message) readChild(start *xml.StartElement, line int) (err error) {
 		return &Problem{line, contentErr.Error()}
 	}
 	return err
+}
+
+// listOriginalGroups returns the groups to which transaction may belong, by its OrgnlMsgId.
+func (m *message) listOriginalGroups(transaction *chain.Element) []*chain.Element {
+	id := iso20022.GetText(transaction, "OrgnlGrpInf/OrgnlMsgId")
+	if id == "" {
+		return m.originalGroups
+	}
+	return slices.DeleteFunc(slices.Clone(m.originalGroups), func(group *chain.Element) bool {
+		return iso20022.GetText(group, "OrgnlMsgId") != id
+	})
+}
+
+// findOriginalGroup returns the group of transaction, or nil if it may belong to none or several.
+func (m *message) findOriginalGroup(transaction *chain.Element) *chain.Element {
+	if groups := m.listOriginalGroups(transaction); len(groups) == 1 {
+		return groups[0]
+	}
+	return nil
 }
 
 func (m *message) checkHeader() (err error) {

@@ -34,10 +34,13 @@ type Options struct {
 	// AllowsNumericIDs accepts CSV IDs such as 007. It is off because a spreadsheet changes them, which pays
 	// twice; turn it on for a file that no spreadsheet opens. See journal/back-office.md.
 	AllowsNumericIDs bool
-	// Agents is required for pacs.008, and for a pacs.004 that names agents.
+	// Agents is required for pacs.008.
 	Agents AgentMap
-	// TimeZone is that of settlement dates and times without a zone. If it is nil, such a time is an error.
+	// TimeZone is that of dates and times without a zone. If it is nil, such a time of settlement is an error, and the
+	// machine's zone applies to a CSV row.
 	TimeZone *time.Location
+	// NowMs is the time after which a date in a CSV row is in the future. 0 means the present.
+	NowMs int64
 }
 
 // Payment is one CSV row or ISO 20022 transaction.
@@ -73,6 +76,8 @@ type Original struct {
 	ClearingReference         string
 	MessageID, SettlementDate string
 	Amount                    Amount
+	// PayerAgent and PayeeAgent are the stated agents of the payment whose accounts the reader does not know.
+	PayerAgent, PayeeAgent Agent
 }
 
 // GetReference returns the reference that names the payment best.
@@ -115,6 +120,11 @@ func Read(input io.Reader, options Options, handler Handler) error {
 	if bytes.HasPrefix(bytes.TrimSpace(prefix), []byte("<")) {
 		read = readXML
 	}
+	if bytes.IndexByte(prefix, 0) >= 0 {
+		handler.HandleProblem(Problem{1, "the file contains NUL bytes, as a workbook or UTF-16 without a byte order mark " +
+			"does; save it as UTF-8 text"})
+		return nil
+	}
 	pipeline := startPipeline(handler)
 	err := read(source, options, pipeline)
 	err = cmp.Or(pipeline.finish(), err)
@@ -129,12 +139,17 @@ func Read(input io.Reader, options Options, handler Handler) error {
 type textSource struct {
 	*bufio.Reader
 	limit *recordLimit
+	// hasByteOrderMark means that the mark has determined the encoding.
+	hasByteOrderMark bool
 }
 
 var errRecordTooLong = fmt.Errorf("the record has more than %d bytes", maxRecordBytes)
 
+// endOfFileMarker is Ctrl-Z, which Windows tools such as `copy` append to a text file.
+const endOfFileMarker = 0x1a
+
 type recordLimit struct {
-	input     io.Reader
+	input     *bufio.Reader
 	byteCount int
 }
 
@@ -144,14 +159,22 @@ func (l *recordLimit) Read(buffer []byte) (int, error) {
 	}
 	count, err := l.input.Read(buffer)
 	l.byteCount += count
+	if count > 0 && buffer[count-1] == endOfFileMarker {
+		if _, peekErr := l.input.Peek(1); peekErr != nil {
+			return count - 1, peekErr
+		}
+	}
 	return count, err
 }
 
 func newTextSource(input io.Reader) textSource {
-	limit := &recordLimit{
-		input: transform.NewReader(bufio.NewReaderSize(input, 1<<16), unicode.BOMOverride(transform.Nop)),
-	}
-	return textSource{bufio.NewReader(limit), limit}
+	encoded := bufio.NewReaderSize(input, 1<<16)
+	prefix, _ := encoded.Peek(len("\ufeff")) // A read error recurs in the next read.
+	hasMark := slices.ContainsFunc([]string{"\ufeff", "\xff\xfe", "\xfe\xff"}, func(mark string) bool {
+		return bytes.HasPrefix(prefix, []byte(mark))
+	})
+	limit := &recordLimit{input: bufio.NewReader(transform.NewReader(encoded, unicode.BOMOverride(transform.Nop)))}
+	return textSource{bufio.NewReader(limit), limit, hasMark}
 }
 
 func (s textSource) startRecord() { s.limit.byteCount = 0 }

@@ -11,11 +11,13 @@ var scientificNotation = regexp.MustCompile(`^\d([.,]\d+)?[eE][+-]\d+$`)
 // stableInteger matches the numbers that a spreadsheet saves unchanged; its precision is 15 digits.
 var stableInteger = regexp.MustCompile(`^(0|[1-9]\d{0,14})$`)
 
+const monthNames = `(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|` +
+	`(nov|dec)(ember)?)`
+
 // spreadsheetValue matches text that a spreadsheet reads as a number, a date, a time of day or a Boolean.
 var spreadsheetValue = regexp.MustCompile(`(?i)^([+-]?[.,]?\d[\d.,]*(e[+-]?\d{1,3}|%)?|` +
 	`\d{1,4}[-/]\d{1,2}([-/]\d{1,4})?|\d{1,2}[-/]\d{4}|\d{1,2}(:\d{1,2}){1,2}|(\d{1,2}[-/ ]?)?` +
-	`(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|` +
-	`(nov|dec)(ember)?)([-/ ]?\d{1,4}| \d{1,2}, \d{4})?|true|false)$`)
+	monthNames + `([-/ ]?\d{1,4}| \d{1,2}, \d{4})?|true|false)$`)
 
 // IsChangedBySpreadsheet reports whether a spreadsheet converts a CSV cell with text to a value that it
 // shows and saves as other text.
@@ -30,4 +32,30 @@ func IsChangedBySpreadsheet(text string) bool {
 		return false
 	}
 	return spreadsheetValue.MatchString(text) && !stableInteger.MatchString(text)
+}
+
+// spreadsheetError matches what a spreadsheet saves for a formula that has failed.
+var spreadsheetError = regexp.MustCompile(`^(#(NAME\?|(REF|VALUE|NUM|NULL|DIV/0|SPILL|CALC)!|#+)|Err:\d{3})$`)
+
+// convertedIDForms are the forms of an ID that a spreadsheet converts, besides those of spreadsheetValue.
+var convertedIDForms = regexp.MustCompile(`(?i)^(` + strings.Join([]string{
+	// A formula, or text that the apostrophe marks as such.
+	`[=+@'-].*`,
+	// A number with a currency sign, parentheses, a trailing sign or a percent sign.
+	`[$( ]+[+-]?[$ ]*[.,]?\d[\d.,]*(e[+-]?\d+)?[$)%+ -]*`, `[.,]?\d[\d.,]*(e[+-]?\d+)?[$%+ -]+`,
+	// A number with spaces between groups of digits, and a mixed fraction.
+	`\d{1,3}( \d{3})+([.,]\d+)?`, `\d+ +\d+/\d+`,
+	// A duration or a time of day, which may follow a date.
+	`((\d{1,4}[-/.]\w{1,9}([-/.]\d{1,4})?|\d{8}|\d\d? \w{3,9} \d{2,4}|[a-z]{3,9} \d\d?,? \d{4})[T ]+)?` +
+		`(\d+( ?: ?\d*){1,2}([.,]\d*)? *([ap]m|z|[+-]\d\d:?\d\d)?|\d{1,3} *[ap]m)`,
+	// A number with any exponent.
+	`[\d.,]+ *e *[+-]?\d+`,
+	// A date with a month in words and a dot, or with both a day and a year after the month.
+	`\d\d?\. ?` + monthNames + `[. ]*(\d{2,4})?`,
+	`(\d{4}[-/ ])?` + monthNames + `([-/. ]?\d\d?([-/. ]\d{2,4})?|\.\d{4})`,
+}, "|") + `)$`)
+
+// isIDChangedBySpreadsheet is IsChangedBySpreadsheet for a cell that nothing protects from evaluation.
+func isIDChangedBySpreadsheet(id string) bool {
+	return IsChangedBySpreadsheet(id) || convertedIDForms.MatchString(id)
 }

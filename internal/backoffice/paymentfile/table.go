@@ -27,6 +27,8 @@ type table struct {
 	ignoredColumns []string
 	// ignoredIndexes holds the index in a row of each of ignoredColumns.
 	ignoredIndexes []int
+	// unnamedIndexes holds the indexes of the columns whose header is empty.
+	unnamedIndexes []int
 	// cells is the current row, and values its requested columns.
 	cells, values []string
 }
@@ -117,6 +119,8 @@ func (t *table) assignColumns(cells, columns []string, requiredCount int) error 
 		case strings.TrimSpace(cell) != "":
 			t.ignoredColumns = append(t.ignoredColumns, cell)
 			t.ignoredIndexes = append(t.ignoredIndexes, index)
+		default:
+			t.unnamedIndexes = append(t.unnamedIndexes, index)
 		}
 	}
 	var missing []string
@@ -133,18 +137,24 @@ func (t *table) assignColumns(cells, columns []string, requiredCount int) error 
 	return nil
 }
 
-// hasSwallowedRow reports whether a cell has several lines, one of which has an account name after a delimiter, or
-// nearly the cells of a row.
+// hasSwallowedRow reports whether a cell has several lines, one of which has nearly the cells of a row or, after a
+// delimiter, an account of a firm that the current row names.
 func (t *table) hasSwallowedRow(cell string) bool {
 	if !strings.ContainsAny(cell, "\r\n") {
 		return false
+	}
+	rowFirms := make(map[string]bool)
+	for _, index := range t.cellIndexes {
+		if index >= 0 && index < len(t.cells) && chain.ValidateAccount("", strings.TrimSpace(t.cells[index])) == nil {
+			rowFirms[chain.GetAccountFirm(strings.TrimSpace(t.cells[index]))] = true
+		}
 	}
 	for line := range strings.FieldsFuncSeq(cell,
 		func(character rune) bool { return character == '\r' || character == '\n' }) {
 		parts := strings.Split(line, string(t.reader.Comma))
 		isAccount := func(part string) bool {
-			return chain.ValidateAccount("", strings.TrimSpace(part)) == nil &&
-				strings.ContainsFunc(part, unicode.IsLetter)
+			firm, _, isQualified := strings.Cut(strings.TrimSpace(part), "/")
+			return isQualified && strings.ContainsFunc(firm, unicode.IsLetter) && rowFirms[firm]
 		}
 		if len(parts) >= max(t.cellCount-1, 2) || len(parts) >= 3 && slices.ContainsFunc(parts[1:], isAccount) {
 			return true

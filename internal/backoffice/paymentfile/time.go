@@ -1,6 +1,7 @@
 package paymentfile
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -8,7 +9,9 @@ import (
 
 // earliestZone is the first time zone to reach any date. A time without a zone is read there, which
 // gives the earliest instant that it can denote: whatever zone was meant, the result is not in the future.
-var earliestZone = time.FixedZone("UTC+14", 14*3600)
+var earliestZone = time.FixedZone("UTC+14", earliestOffsetSeconds)
+
+const earliestOffsetSeconds = 14 * 3600
 
 var (
 	dateLayouts = []string{
@@ -27,6 +30,8 @@ type creationTimeParser struct {
 	clockLayout string
 	lastText    string
 	lastMs      int64
+	// lastClockLayout is the suffix of lastText.
+	lastClockLayout string
 }
 
 // parse returns text as Unix milliseconds. A date whose day and month could be swapped is an error.
@@ -52,7 +57,26 @@ func (p *creationTimeParser) parse(text string) (int64, error) {
 			instants[1].Format(time.DateOnly))
 	}
 	p.lastText, p.lastMs = text, instants[0].UnixMilli()
+	p.lastClockLayout = p.clockLayout
 	return p.lastMs, nil
+}
+
+// checkLocalTime returns an error if the text that parse has read last has no zone, and is after nowMs in zone. If zone
+// is nil, that of the machine applies, and for a time of day also UTC, in which databases keep timestamps.
+func (p *creationTimeParser) checkLocalTime(zone *time.Location, nowMs int64) error {
+	if strings.Contains(p.lastClockLayout, "Z") {
+		return nil
+	}
+	now := time.UnixMilli(nowMs).In(cmp.Or(zone, time.Local))
+	_, offsetSeconds := now.Zone()
+	if zone == nil && p.lastClockLayout != "" {
+		offsetSeconds = max(offsetSeconds, 0)
+	}
+	if p.lastMs+int64(earliestOffsetSeconds-offsetSeconds)*1000 <= nowMs {
+		return nil
+	}
+	return fmt.Errorf("%.40q is in the future, since it is now %s, and payments settle at once; import the file "+
+		"from then on, or name its zone with --time-zone", p.lastText, now.Format("2006-01-02 15:04 MST"))
 }
 
 func parseWithEachDateLayout(text, clockLayout string) (instants []time.Time) {

@@ -33,9 +33,24 @@ func (m *message) convertTransaction(transaction *chain.Element, payment *Paymen
 	operation.Amount, operation.Currency = amount.MinorUnits, amount.Currency
 	m.totals.Add(amount.Currency, amount.MinorUnits)
 	fieldErrors = append(fieldErrors, m.findAccounts(transaction, operation))
+	if m.kind == returnKind && operation.Credit == "" {
+		payment.Original.PayerAgent = m.readFirstAgent(transaction, "InstdAgt", m.kind.creditAgents)
+	}
+	if m.kind == returnKind && operation.Debit == "" {
+		payment.Original.PayeeAgent = m.readFirstAgent(transaction, "InstgAgt", m.kind.debitAgents)
+	}
 	operation.Details = m.buildDetails(transaction)
 	operation.Memo = iso20022.DeriveMemo(operation.Details.Elements)
 	return fieldErrors
+}
+
+// readFirstAgent returns the agent with name of the transaction or the group header, or else the first of lastAgents.
+func (m *message) readFirstAgent(transaction *chain.Element, name string, lastAgents []string) Agent {
+	agent := cmp.Or(iso20022.FindChild(transaction, name), iso20022.FindChild(m.header, name))
+	for _, path := range lastAgents {
+		agent = cmp.Or(agent, iso20022.FindChild(transaction, path))
+	}
+	return ReadAgent(agent)
 }
 
 func (m *message) parseAmount(element *chain.Element, name string) (Amount, error) {
@@ -64,7 +79,9 @@ func (m *message) buildDetails(transaction *chain.Element) *chain.Details {
 	for _, name := range inheritedElements {
 		inherit(m.header, name)
 	}
-	inherit(m.originalGroup, "RtrRsnInf")
+	if m.kind == returnKind && len(m.originalGroups) > 0 {
+		inherit(m.originalGroups[0], "RtrRsnInf")
+	}
 	iso20022.GetType(m.kind.transaction).SortElements(details.Elements)
 	return details
 }
@@ -135,9 +152,12 @@ func (m *message) readOriginal(transaction *chain.Element) (*Original, error) {
 		UETR: getReference("OrgnlUETR"), TransactionID: getReference("OrgnlTxId"),
 		EndToEndID: getReference("OrgnlEndToEndId"), InstructionID: getReference("OrgnlInstrId"),
 		MessageID: cmp.Or(getReference("OrgnlGrpInf/OrgnlMsgId"),
-			iso20022.GetText(m.originalGroup, "OrgnlMsgId")),
+			iso20022.GetText(m.findOriginalGroup(transaction), "OrgnlMsgId")),
 		ClearingReference: getReference("OrgnlClrSysRef"),
 		SettlementDate:    getReference("OrgnlIntrBkSttlmDt", "OrgnlTxRef/IntrBkSttlmDt"),
+	}
+	if isPlaceholderID(original.MessageID) {
+		original.MessageID = ""
 	}
 	err := checkReferences(original.EndToEndID, original.TransactionID, original.InstructionID)
 	switch element := cmp.Or(iso20022.FindChild(transaction, "OrgnlIntrBkSttlmAmt"),
