@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"regexp"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -15,8 +14,6 @@ import (
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/identity"
-	"github.com/wickerline/wickerline/internal/backoffice/iso20022"
-	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
 )
 
 // originalSearch finds the received payment that a return or an answer names.
@@ -74,63 +71,28 @@ func (v *fileValidator) findOriginals() error {
 	return nil
 }
 
-// reference is a text by which a return names its original, and the path of that text in the original's details.
-type reference struct{ text, path string }
-
-// holdReferencePattern matches what `wickerline holds` writes as InstrId. That reference has no path, since a payer
-// could state it too.
-var holdReferencePattern = regexp.MustCompile(`^` + history.HoldReferencePrefix + `\d+-\d+$`)
-
-// listReferences returns the stated references, the most selective first.
-func listReferences(stated *paymentfile.Original) []reference {
-	if holdReferencePattern.MatchString(stated.InstructionID) {
-		return []reference{{text: stated.InstructionID}}
-	}
-	return slices.DeleteFunc([]reference{
-		{stated.UETR, "PmtId/UETR"}, {stated.EndToEndID, "PmtId/EndToEndId"}, {stated.TransactionID, "PmtId/TxId"},
-		{stated.InstructionID, "PmtId/InstrId"},
-	}, func(r reference) bool { return r.text == "" || iso20022.IsPlaceholder(r.text) })
-}
-
-// isReferenceOf reports whether a payment has the reference. Its ID stands in for an element that it lacks.
-func (r reference) isReferenceOf(payment *history.Payment) bool {
-	if r.path == "" {
-		return r.text == history.FormatHoldReference(payment.Cursor)
-	}
-	uetr, transactionID := identity.DeriveReferences(payment.ID)
-	return r.text == cmp.Or(payment.Details.GetText(r.path), uetr, transactionID)
-}
-
-// searchIndex finds the payment by any of its references, of which the ledger knows only the one that is its ID.
+// searchIndex finds the payment by its references, of which the ledger knows only the one that is its ID.
 func (v *fileValidator) searchIndex(s *originalSearch) error {
 	if v.options.Index == nil {
 		return nil
 	}
-	var matches []*history.Payment
-	var mismatch string
-	for _, r := range listReferences(s.Original) {
-		payments, err := v.options.Index.FindReceivedPayments(r.text)
-		if err != nil {
-			return err
-		}
-		for _, payment := range payments {
-			if !r.isReferenceOf(payment) || s.isAnswer() && payment.Kind != chain.KindHold {
-				continue
-			}
-			terms := identity.GetEntryTerms(&payment.Entry)
-			if found := s.describeMismatch(payment.ID, terms, payment.Details); found != "" {
-				mismatch = cmp.Or(mismatch, found)
-			} else {
-				matches = append(matches, payment)
-			}
-		}
-		if len(matches) > 0 {
-			break
-		}
+	references := listRequiredReferences(s.Original)
+	texts := make([]string, len(references))
+	for index, r := range references {
+		texts[index] = r.text
 	}
-	matches, err := v.narrowMatches(s, matches)
-	if err == nil && len(matches) <= 1 && s.Original.UETR == "" &&
-		!holdReferencePattern.MatchString(s.Original.InstructionID) {
+	payments, err := v.options.Index.FindReceivedCandidates(texts...)
+	if err != nil {
+		return err
+	}
+	matches, mismatch := s.selectOriginals(slices.DeleteFunc(payments, func(payment *history.Payment) bool {
+		return s.isAnswer() && payment.Kind != chain.KindHold
+	}))
+	// For an answer, a released hold may be the one that the same file has rejected before.
+	if !s.isAnswer() {
+		matches, err = v.removeReleasedHolds(matches)
+	}
+	if err == nil && len(matches) <= 1 && !references[0].isUnique() {
 		err = v.checkUnreadableOriginals(s, matches)
 	}
 	switch {
@@ -138,8 +100,9 @@ func (v *fileValidator) searchIndex(s *originalSearch) error {
 	case len(matches) == 0:
 		s.problem = mismatch
 	case len(matches) > 1:
-		s.problem = fmt.Sprintf("fits %d payments, such as %q and %q; add OrgnlUETR, OrgnlTxId or OrgnlMsgId",
-			len(matches), matches[0].ID, matches[1].ID)
+		s.problem = fmt.Sprintf("fits %d payments, such as %q at %s and %q at %s; add OrgnlUETR or OrgnlTxId or, if "+
+			"those are equal too, %s", len(matches), matches[0].ID, formatClearingReference(matches[0]), matches[1].ID,
+			formatClearingReference(matches[1]), s.describeUniqueReference())
 	default:
 		s.indexed = matches[0]
 		if s.indexed.Kind == chain.KindHold {
@@ -149,34 +112,10 @@ func (v *fileValidator) searchIndex(s *originalSearch) error {
 	return err
 }
 
-// narrowMatches tells payments with equal references apart: by what intermediaries may change, and by leaving out the
-// holds that were released.
-func (v *fileValidator) narrowMatches(s *originalSearch, matches []*history.Payment) (_ []*history.Payment, err error) {
-	filterMatches := func(isKept func(*history.Payment) bool) {
-		if len(matches) < 2 {
-			return
-		}
-		kept := slices.DeleteFunc(slices.Clone(matches),
-			func(payment *history.Payment) bool { return !isKept(payment) })
-		if len(kept) > 0 {
-			matches = kept
-		}
-	}
-	for _, r := range []reference{
-		{s.Original.MessageID, "MsgId"}, {s.Original.InstructionID, "PmtId/InstrId"},
-		{s.Original.SettlementDate, "IntrBkSttlmDt"},
-	} {
-		filterMatches(func(payment *history.Payment) bool {
-			actual := payment.Details.GetText(r.path)
-			return r.text == "" || actual == "" || actual == r.text
-		})
-	}
-	filterMatches(func(payment *history.Payment) bool {
-		return s.Original.ClearingReference == fmt.Sprintf("%d-%d", payment.Cursor.Height, payment.Cursor.Index)
-	})
-	filterMatches(func(payment *history.Payment) bool {
-		// For an answer, a released hold may be the one that the same file has rejected before.
-		if payment.Kind != chain.KindHold || s.isAnswer() || err != nil {
+// removeReleasedHolds leaves out the holds that were rejected or have expired, unless matches has only such.
+func (v *fileValidator) removeReleasedHolds(matches []*history.Payment) (_ []*history.Payment, err error) {
+	matches = narrowPayments(matches, func(payment *history.Payment) bool {
+		if payment.Kind != chain.KindHold || err != nil {
 			return true
 		}
 		var state holdState
@@ -263,8 +202,6 @@ func (v *fileValidator) describeOldOriginal() string {
 
 func (v *fileValidator) checkOriginal(s *originalSearch, state *client.PaymentState) {
 	original := state.Operation
-	// Without readable details, the ID alone names the payment.
-	details, _ := v.options.Client.GetKeyring().Decrypt(original.GetPayer(), &original)
 	isHold := original.Kind == chain.KindHold
 	hold := resolveHoldState(state, s.hold)
 	switch status := hold.status; {
@@ -276,35 +213,25 @@ func (v *fileValidator) checkOriginal(s *originalSearch, state *client.PaymentSt
 		s.problem = fmt.Sprintf("is a %s with the status %s", original.Kind, status)
 	default:
 		s.hasOldOriginal = cmp.Or(hold.acceptedAtMs, original.CreatedAtMs) < v.horizonMs
-		s.problem = s.describeMismatch(original.ID, original.GetTerms(), details)
+		if s.indexed == nil {
+			_, s.problem = s.selectOriginals([]*history.Payment{v.buildReceivedPayment(state)})
+		}
 	}
 	if s.problem == "" {
 		s.original = new(original.GetContent())
 	}
 }
 
-// describeMismatch returns how the payment with id, terms and details contradicts the return, or "".
-func (i *instruction) describeMismatch(id string, terms chain.Terms, details *chain.Details) string {
-	stated := i.Original
-	refund := &i.Operation
-	differs := func(stated, actual string) bool {
-		return stated != "" && actual != "" && stated != actual && !iso20022.IsPlaceholder(stated) &&
-			!iso20022.IsPlaceholder(actual)
-	}
-	uetr := details.GetText("PmtId/UETR")
-	if normalized, isUETR := identity.NormalizeIdentifier(id); isUETR && uetr == "" {
-		uetr = normalized
-	}
-	switch amount := (paymentfile.Amount{MinorUnits: terms.Amount, Currency: terms.Currency}); {
-	case terms.Debit != cmp.Or(refund.Credit, terms.Debit) || terms.Credit != cmp.Or(refund.Debit, terms.Credit):
-		return fmt.Sprintf("went from %s to %s", terms.Debit, terms.Credit)
-	case terms.Currency != cmp.Or(refund.Currency, terms.Currency) || terms.Amount < refund.Amount:
-		return "has a smaller amount or another currency"
-	case stated.Amount.Currency != "" && stated.Amount != amount:
-		return "has another amount than OrgnlIntrBkSttlmAmt"
-	case differs(stated.UETR, uetr), differs(stated.TransactionID, details.GetText("PmtId/TxId")),
-		differs(stated.EndToEndID, details.GetText("PmtId/EndToEndId")):
-		return "has another UETR, TxId or EndToEndId"
-	}
-	return ""
+// buildReceivedPayment returns the payment of state as the index would have it.
+func (v *fileValidator) buildReceivedPayment(state *client.PaymentState) *history.Payment {
+	operation := &state.Operation
+	terms := operation.GetTerms()
+	position := state.Receipt.GetPosition()
+	// Without readable details, the ID alone names the payment.
+	details, _ := v.options.Client.GetKeyring().Decrypt(operation.GetPayer(), operation)
+	return &history.Payment{Entry: client.Entry{
+		Cursor: client.Cursor{Height: position.Height, Index: position.Index, Side: client.SideCredit},
+		TimeMs: state.Receipt.Commit.Header.TimeMs, Kind: operation.Kind, ID: operation.ID, Details: details,
+		Account: terms.Credit, Counterparty: terms.Debit, Currency: terms.Currency, Amount: terms.Amount,
+	}}
 }

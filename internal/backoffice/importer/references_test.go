@@ -1,0 +1,115 @@
+package importer
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	bothReferences = "<OrgnlEndToEndId>customer-a</OrgnlEndToEndId><OrgnlTxId>TX-77</OrgnlTxId>"
+	forwardedGroup = "<OrgnlGrpInf><OrgnlMsgId>forwarded</OrgnlMsgId></OrgnlGrpInf>"
+)
+
+// buildBareReturn returns a message with one return, which names no agents unless content does.
+func buildBareReturn(createdAt time.Time, content, amount string) string {
+	return buildMessage("PmtRtr", createdAt,
+		"<TxInf>"+content+`<RtrdIntrBkSttlmAmt Ccy="EUR">`+amount+"</RtrdIntrBkSttlmAmt></TxInf>")
+}
+
+// sendSimilarPayments sends 0.25 EUR from firm-000 with the EndToEndId customer-a, and 5 EUR from firm-002 with that
+// ID. It leaves f with the payee's client.
+func (f *fixture) sendSimilarPayments(expectedOutcome string) {
+	now := time.Now()
+	require.Equal(f.t, expectedOutcome, f.importText(buildCreditTransfer(now, "<TxId>TX-77</TxId>"+firstUETR, "")))
+	f.useClient(2, nil)
+	f.moveToAnotherMachine()
+	require.Equal(f.t, expectedOutcome,
+		f.importText(csvHeader+buildRow("customer-a", now, "firm-002/account-0", creditAccount, "5,EUR")))
+	f.useClient(1, nil)
+	f.moveToAnotherMachine()
+}
+
+func TestAnswerEndsOnlyTheHoldWithAllItsReferences(t *testing.T) {
+	f := startXMLFixture(t)
+	f.options.IsHeld = true
+	f.sendSimilarPayments("held")
+	require.Contains(t, f.importText(buildAnswers("<OrgnlEndToEndId>other</OrgnlEndToEndId>"+
+		buildAnswer("customer-a", "ACCP"))), "has no EndToEndId")
+	require.Equal(t, "settled", f.importText(buildAnswers(forwardedGroup+bothReferences+"<TxSts>ACCP</TxSts>")))
+	f.requireCredited(25)
+}
+
+func TestReturnNeverFallsBackOnAPaymentWithFewerReferences(t *testing.T) {
+	f, now := startXMLFixture(t), time.Now()
+	f.sendSimilarPayments("settled")
+	for _, references := range []string{
+		bothReferences + strings.ReplaceAll(firstUETR, "UETR", "OrgnlUETR"), bothReferences,
+		"<OrgnlEndToEndId>customer-a</OrgnlEndToEndId>",
+	} {
+		require.Contains(t, f.importText(buildBareReturn(now, references, "0.26")), "has a smaller amount")
+	}
+	unknownUETR := strings.ReplaceAll(secondUETR, "UETR", "OrgnlUETR")
+	require.Contains(t, f.importText(buildBareReturn(now, "<OrgnlTxId>customer-a</OrgnlTxId>"+unknownUETR, "0.25")),
+		"has no UETR")
+	f.requireCredited(525)
+
+	file := f.validate(buildBareReturn(now, forwardedGroup+bothReferences, "0.25"))
+	require.Empty(t, file.Problems)
+	_, results := f.submit(t.Context(), file)
+	require.Equal(t, "settled", results[0].Outcome)
+	require.Equal(t, debitAccount, results[0].Operation.Credit)
+}
+
+func TestReturnWithoutAgentFileAgreesWithItsPayment(t *testing.T) {
+	f, now := startXMLFixture(t), time.Now()
+	today := now.UTC().Format(time.DateOnly)
+	require.Equal(t, "settled",
+		f.importText(buildCreditTransfer(now, "<TxId>17</TxId>", "<IntrBkSttlmDt>"+today+"</IntrBkSttlmDt>")))
+	require.Equal(t, "settled", f.importText(buildFile(1)))
+	f.useClient(1, nil)
+	f.options.Agents = nil
+	const byID, otherAgent = "<OrgnlTxId>17</OrgnlTxId>", "<FinInstnId><BICFI>OTHRDEFF</BICFI></FinInstnId>"
+	for extra, expected := range map[string]string{
+		"<InstdAgt>" + otherAgent + "</InstdAgt>":                        `came from another agent than "OTHRDEFF"`,
+		"<InstgAgt>" + otherAgent + "</InstgAgt>":                        `went to another agent than "OTHRDEFF"`,
+		"<OrgnlTxRef><DbtrAgt>" + otherAgent + "</DbtrAgt></OrgnlTxRef>": "came from another agent",
+		forwardedGroup: `OrgnlMsgId is "forwarded"`,
+		"<OrgnlClrSysRef>999999-1</OrgnlClrSysRef>":           `OrgnlClrSysRef is "999999-1"`,
+		"<OrgnlIntrBkSttlmDt>2020-01-01</OrgnlIntrBkSttlmDt>": `OrgnlIntrBkSttlmDt is "2020-01-01"`,
+		"<OrgnlInstrId>i</OrgnlInstrId>":                      "has no InstrId",
+	} {
+		require.Contains(t, f.importText(buildBareReturn(now, byID+extra, "0.25")), expected)
+	}
+	agents := "<InstgAgt>" + payeeAgent + "</InstgAgt><InstdAgt>" + payerAgent + "</InstdAgt>"
+	returnOfRow := buildBareReturn(now, "<OrgnlTxId>row-0</OrgnlTxId>"+agents, "0.01")
+	require.Contains(t, f.importText(returnOfRow), "pass --agents")
+	f.requireCredited(26)
+
+	require.Equal(t, "settled", f.importText(buildBareReturn(now, strings.Replace(forwardedGroup, "forwarded", "m", 1)+
+		byID+"<OrgnlIntrBkSttlmDt>"+today+"</OrgnlIntrBkSttlmDt>"+agents, "0.25")))
+	f.options.Agents = readAgents(t)
+	require.Equal(t, "settled", f.importText(returnOfRow))
+	f.requireCredited(0)
+}
+
+func TestSearchLoadsOnlyThePaymentsWithTheRarestReference(t *testing.T) {
+	f := startXMLFixture(t)
+	var transactions []string
+	for _, letter := range "abcdefghijklmnopqrst" {
+		transactions = append(transactions, buildTransaction("<TxId>TX-"+string(letter)+"</TxId>", ""))
+	}
+	f.importText(buildMessage("FIToFICstmrCdtTrf", time.Now(), transactions...))
+	f.useClient(1, nil)
+	require.Equal(t, "settled", f.importText(buildBareReturn(time.Now(),
+		"<OrgnlEndToEndId>customer-a</OrgnlEndToEndId><OrgnlTxId>TX-c</OrgnlTxId>", "0.25")))
+	index := f.openIndex()
+	defer index.Close()
+	for reference, expectedCount := range map[string]int{"TX-c": 1, "unknown": len(transactions)} {
+		payments, err := index.FindReceivedCandidates("customer-a", reference)
+		require.NoError(t, err)
+		require.Len(t, payments, expectedCount)
+	}
+}
