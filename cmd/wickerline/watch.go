@@ -21,7 +21,7 @@ func newWatchCommand() *cobra.Command {
 Every line has a cursor. To continue without a gap or a repeat, pass the last handled one to --after
 as CURSOR@BLOCK_HASH, or use --output, which resumes where its file ends. Both refuse a branch that a fork has left.`,
 		Example: `  wickerline watch
-  wickerline watch --after 120-5-credit
+  wickerline watch --after 120-5-credit@BLOCK_HASH
   wickerline watch --output entries.jsonl`,
 		Args: requireArguments(0),
 	}
@@ -38,6 +38,10 @@ as CURSOR@BLOCK_HASH, or use --output, which resumes where its file ends. Both r
 		after, err := watch.ParsePosition(cmp.Or(afterText, "0"))
 		if err != nil {
 			return err
+		}
+		if after.LacksBlockHash() && outputPath == "" {
+			command.PrintErrf("note: --after %s does not identify the branch after a fork; "+
+				"to resume, pass the last line's CURSOR@BLOCK_HASH\n", afterText)
 		}
 		watcher.OnUnknownHolds = func() {
 			command.PrintErrln("note: the ledger does not list every hold that was open at the cursor, so " +

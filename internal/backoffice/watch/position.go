@@ -29,6 +29,9 @@ type Position struct {
 func ParsePosition(text string) (position Position, err error) {
 	text, hashText, hasHash := strings.Cut(text, "@")
 	if hasHash {
+		if cursorHash, lineHash, _ := strings.Cut(hashText, "@"); cursorHash == lineHash { // A checkpoint has both.
+			hashText = lineHash
+		}
 		if err := position.BlockHash.UnmarshalText([]byte(hashText)); err != nil {
 			return position, fmt.Errorf("block hash after the cursor: %w", err)
 		}
@@ -53,6 +56,17 @@ func (p Position) formatCursor() string {
 	}
 	return fmt.Sprintf("%d-%d%s", p.Cursor.Height+1, p.ExpiryCount-1, expirySuffix)
 }
+
+// formatWithHash returns the form that ParsePosition checks against the chain.
+func (p Position) formatWithHash() string {
+	if p.BlockHash == (client.Hash{}) {
+		return p.formatCursor()
+	}
+	return p.formatCursor() + "@" + p.BlockHash.String()
+}
+
+// LacksBlockHash reports whether p names a block without identifying its branch.
+func (p Position) LacksBlockHash() bool { return p.getHeight() > 0 && p.BlockHash == (client.Hash{}) }
 
 // getHeight returns the height of the block that the last line names.
 func (p Position) getHeight() uint64 { return p.Cursor.Height + uint64(min(p.ExpiryCount, 1)) }

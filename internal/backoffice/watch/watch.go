@@ -150,7 +150,7 @@ func (w *Watcher) Run(ctx context.Context, after Position, output io.Writer) (er
 
 func (w *Watcher) buildCheckpoint(position Position) Line {
 	return Line{
-		Type: TypeCheckpoint, Cursor: position.formatCursor(), BlockHash: position.BlockHash, Version: formatVersion,
+		Type: TypeCheckpoint, Cursor: position.formatWithHash(), BlockHash: position.BlockHash, Version: formatVersion,
 		ChainID: w.Verifier.GetChainID().String(), Firm: w.Firm,
 	}
 }

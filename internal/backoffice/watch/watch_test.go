@@ -171,6 +171,21 @@ func TestOnlyLinesThatMoveMoneyAreCreditsOrDebits(t *testing.T) {
 	}, descriptions)
 }
 
+func TestCheckpointCursorOfAnAbandonedBranchIsRefused(t *testing.T) {
+	abandoned := apitest.Start(t, apitest.Options{})
+	kept := apitest.Start(t, apitest.Options{Genesis: abandoned.Genesis})
+	block := abandoned.CommitBlock(abandoned.SignBatch(1, client.NewTransfer(otherAccount, mainAccount, 3, "EUR")))
+	kept.CommitBlock(kept.SignBatch(1, client.NewTransfer(otherAccount, mainAccount, 4, "EUR")))
+	end := Position{Cursor: client.Cursor{Height: block.Header.Height}, BlockHash: block.Certificate.BlockHash}
+	checkpoint := newWatcher(t, abandoned).buildCheckpoint(end)
+	for _, text := range []string{checkpoint.Cursor, checkpoint.Cursor + "@" + checkpoint.BlockHash.String()} {
+		position, err := ParsePosition(text)
+		require.NoError(t, err)
+		require.Equal(t, end, position)
+		require.ErrorIs(t, newWatcher(t, kept).Run(t.Context(), position, new(bytes.Buffer)), client.ErrOtherBranch)
+	}
+}
+
 func TestFileOfAnAbandonedBranchIsRefused(t *testing.T) {
 	abandoned, path := apitest.Start(t, apitest.Options{}), filepath.Join(t.TempDir(), "entries.jsonl")
 	kept := apitest.Start(t, apitest.Options{Genesis: abandoned.Genesis})
@@ -184,7 +199,7 @@ func TestFileOfAnAbandonedBranchIsRefused(t *testing.T) {
 
 	current, err := os.ReadFile(path)
 	require.NoError(t, err)
-	withoutHashes := regexp.MustCompile(`"block_hash":"\w+",`).ReplaceAll(current, nil) // As release 0.2.0 wrote it.
+	withoutHashes := regexp.MustCompile(`"block_hash":"\w+",|@\w+`).ReplaceAll(current, nil) // As release 0.2.0 wrote it.
 	for _, content := range [][]byte{current, withoutHashes} {
 		require.NoError(t, os.WriteFile(path, content, 0o600))
 		watcher := newWatcher(t, kept)
