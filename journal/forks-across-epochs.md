@@ -1,10 +1,11 @@
 # A fork across a change of keys or stake went unreported
 
-Known from [the first entry on forks](forks.md), and from an independent test of a [restored founder](restored-founder-forks.md), by a model.
+Case: `fork-hidden-by-one-epoch-change`, found by an independent test of forks, by a model. Other forms were known from
+[the first entry on forks](forks.md) and from the [restored founder](restored-founder-forks.md).
 
 ## How it showed
 
-If both branches had changed their validator set, neither could verify the other's tip, and both went on. Evidence from before a change
+If a branch had started an epoch, even for a new currency, neither could verify the other's tip, and both went on. Evidence from before a change
 was refused too. A founder whose branch lacked the admission of all other firms refused their connections, and stayed healthy.
 
 ## Cause

@@ -81,20 +81,14 @@ func checkEvidence(directory disk.FS, resolution ForkResolution) error {
 	return nil
 }
 
-// checkBranch accepts a log that ends below KeptHeight, since the branches agree there.
+// checkBranch accepts a log that ends below KeptHeight, since the branches agree there. It also accepts one that lacks
+// that block: the validator then stays stopped until a peer on the kept branch has confirmed a later one.
 func checkBranch(blocks *store.Store, resolution ForkResolution) error {
-	const advice = "Rename its data directory, which may hold the only copy of that branch, and run this command again"
-	if _, height := blocks.GetRange(); height < resolution.KeptHeight {
-		return nil
-	}
 	certificate, err := blocks.ReadCertificate(resolution.KeptHeight)
-	if err != nil {
-		return fmt.Errorf("this validator may be on the abandoned branch: its block %d is unreadable (%w). %s",
-			resolution.KeptHeight, err, advice)
-	}
-	if hash := certificate.BlockHash; hash != resolution.KeptBlock {
-		return fmt.Errorf("this validator is on the abandoned branch: its block %d is %s. %s",
-			resolution.KeptHeight, hash, advice)
+	if err == nil && certificate.BlockHash != resolution.KeptBlock {
+		return fmt.Errorf("this validator is on the abandoned branch: its block %d is %s. Rename its data directory, "+
+			"which may hold the only copy of that branch, and run this command again",
+			resolution.KeptHeight, certificate.BlockHash)
 	}
 	return nil
 }

@@ -67,6 +67,11 @@ func (r *Report) diagnose() []Finding {
 			"directory, and start it with an empty one. Its firm's books need the runbook for forks.", r.Fork)
 		return findings
 	}
+	if r.Fork != nil && r.Fork.IsBranchUnknown {
+		findings.add(SeverityCritical, "fork", "This validator has stopped because %s. If such a peer is connected and "+
+			"that lasts, stop this validator, rename its data directory, and start it with an empty one.", r.Fork)
+		return findings
+	}
 	if r.Fork != nil { // Every other finding would be its consequence.
 		findings.add(SeverityCritical, "fork",
 			"This validator has stopped because %s. More than one third of stake was "+

@@ -81,6 +81,69 @@ func TestResolutionReachesEveryValidatorAndStopsOnlyTheAbandonedBranch(t *testin
 	}
 }
 
+func newPrunableConfig() config {
+	config := newConfig(1, 4, 2)
+	config.options.Store.SegmentBytes = 4000
+	config.options.Ledger.CheckpointBlocks = 4
+	return config
+}
+
+// pruneAboveFork makes m, which runs, lose the blocks through height.
+func (s scenario) pruneAboveFork(m *machine, height uint64) {
+	blockLog := m.process.replica.GetStore()
+	require.NoError(s.t, blockLog.Prune(m.process.replica.GetLedger().GetCheckpointHeight()))
+	baseHeight, _ := blockLog.GetRange()
+	require.Greater(s.t, baseHeight, height, m.name)
+}
+
+func TestValidatorThatHasPrunedTheForkRunsOnlyOnceAPeerConfirmsItsBranch(t *testing.T) {
+	t.Parallel()
+	s, holder := buildFork(t, newPrunableConfig(), 10*time.Second, time.Minute)
+	resolution := s.resolveFork(holder)
+	holder.start()
+	for _, m := range s.machines[:3] {
+		s.pruneAboveFork(m, resolution.Height)
+	}
+	s.killAll()
+	for _, m := range s.machines {
+		require.NoError(t, fork.Resolve(m.disk, resolution))
+	}
+	for _, m := range s.machines[:3] {
+		m.start()
+	}
+	s.runDespiteViolations(10 * time.Second)
+	for _, m := range s.machines[:3] {
+		require.True(t, m.process.replica.GetStatus().Fork.IsBranchUnknown, m.name)
+	}
+	s.machines[3].start()
+	s.requireKeptBranchCommits(holder)
+	require.NotNil(t, holder.process.replica.GetStatus().Fork)
+
+	s.pruneAboveFork(s.machines[3], resolution.Height)
+	s.killAll()
+	for _, m := range s.machines {
+		m.start()
+	}
+	s.requireKeptBranchCommits(holder)
+}
+
+// This is a known bug: nothing that outlasts pruning commits to the hashes of earlier blocks.
+func TestExpectedFailureForkBelowEveryPeersFirstBlockIsNotReported(t *testing.T) {
+	t.Parallel()
+	s, holder := buildFork(t, newPrunableConfig(), 5*time.Second, 3*time.Minute)
+	holder.start()
+	holderHeight := holder.getHeight()
+	holder.kill()
+	for _, m := range s.machines {
+		if m != holder {
+			s.pruneAboveFork(m, holderHeight+1)
+		}
+	}
+	holder.start()
+	s.runDespiteViolations(time.Minute)
+	require.Nil(t, holder.process.replica.GetStatus().Fork, "the bug is fixed; require the fork to be reported")
+}
+
 // The holder claims to follow the resolution, and sends evidence and blocks of the abandoned branch.
 func TestFalseFollowerCannotStopTheKeptBranch(t *testing.T) {
 	t.Parallel()

@@ -166,7 +166,7 @@ func (d *Detector) startSearch(state *peerState, height uint64, isFirstDifferenc
 // GreetPeer sends a new peer the evidence, and the applied block for comparison.
 func (d *Detector) GreetPeer(view component.View, p *peers.Peer, appliedHash chain.Hash) {
 	d.sendEvidence(view, p)
-	isDue := view.Epoch.Parameters.GetProtocol().HasFaultMessages || d.evidence != nil
+	isDue := view.Epoch.Parameters.GetProtocol().HasFaultMessages || d.GetSummary() != nil
 	if isDue && acceptsForkMessages(view, p) && view.AppliedHeight > 0 {
 		d.env.SendControl(p.Name, &wire.Tip{Height: view.AppliedHeight, BlockHash: appliedHash})
 	}
@@ -188,7 +188,7 @@ func (d *Detector) HandleTip(view component.View, sender *peers.Peer, tip *wire.
 	d.findConflict(view, sender, *tip, func(_ component.View, state *peerState, local chain.Commit) {
 		d.env.SendControl(sender.Name, &wire.ConflictingCommit{Commit: local})
 		d.startSearch(state, tip.Height, false)
-	})
+	}, func(view component.View) { d.confirmBranch(view, sender.Name, tip) })
 }
 
 // HandleConflictingCommit takes the answer to a wire.Tip, which is a block of the sender's own chain.
@@ -214,7 +214,7 @@ func (d *Detector) compareCommit(view component.View, sender *peers.Peer, other 
 		if isSameEpoch && (!isResolved || isOnSenderChain && d.isFollower(state)) {
 			d.verifyEvidence(view, sender, evidence, isResolved)
 		}
-	})
+	}, nil)
 }
 
 // HandleAnonymousCommit takes a commit from a sender that is not a peer.
@@ -223,17 +223,22 @@ func (d *Detector) HandleAnonymousCommit(view component.View, other chain.Commit
 }
 
 // findConflict reads the block log off the validator's thread, and calls onConflict if it holds another block at
-// the height of tip. A block that cannot be read proves nothing.
+// the height of tip, or else onAgreement, which may be nil. A block that cannot be read proves nothing.
 func (d *Detector) findConflict(view component.View, sender *peers.Peer, tip wire.Tip,
-	onConflict func(component.View, *peerState, chain.Commit)) {
+	onConflict func(component.View, *peerState, chain.Commit), onAgreement func(component.View)) {
 	if tip.Height > view.AppliedHeight || !sender.TryServe(view.Now, readCostBytes) {
 		return
 	}
 	state := d.getPeerState(sender.Name)
+	if len(d.resolutions) == 0 {
+		onAgreement = nil // It has no effect then, and a completion costs a turn of the validator's thread.
+	}
 	d.env.RunAsync(func() func(component.View) {
 		certificate, err := d.blockLog.ReadCertificate(tip.Height)
-		if err != nil || certificate.BlockHash == tip.BlockHash {
+		if err != nil {
 			return nil
+		} else if certificate.BlockHash == tip.BlockHash {
+			return onAgreement
 		}
 		block, err := d.blockLog.ReadBlock(tip.Height)
 		if err != nil {

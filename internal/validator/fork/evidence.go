@@ -26,12 +26,18 @@ type Summary struct {
 	IsFirstDifference bool `json:"is_first_difference"`
 	// IsAbandoned means that the members have resolved the fork, and kept the first block, which is not LocalBlock.
 	IsAbandoned bool `json:"is_abandoned,omitempty"`
+	// IsBranchUnknown means that they have kept the first block, and that this validator cannot read its own at Height.
+	IsBranchUnknown bool `json:"is_branch_unknown,omitempty"`
 }
 
 func (s Summary) String() string {
 	if s.IsAbandoned {
 		return fmt.Sprintf("the chain has forked at height %d, the members have kept block %s, and this validator "+
 			"is on the abandoned branch, with block %s", s.Height, s.BlockHashes[0], s.LocalBlock)
+	}
+	if s.IsBranchUnknown {
+		return fmt.Sprintf("the chain has forked at height %d, the members have kept block %s, and this validator, which "+
+			"lacks that height, waits for a peer on the kept branch to confirm a later block", s.Height, s.BlockHashes[0])
 	}
 	local := "neither"
 	if !s.LocalBlock.IsZero() {

@@ -23,6 +23,8 @@ const (
 	evidenceSuffix         = ".evidence"
 	resolvedEvidenceSuffix = ".resolved-evidence"
 	resolutionSuffix       = ".resolution"
+	// checkedSuffix names a copy of a resolution whose kept branch the block log is known to be on.
+	checkedSuffix = ".checked"
 	// legacyResolutionSuffix names an empty file of format versions 2 and 3: forks through its height are resolved.
 	legacyResolutionSuffix = ".resolved"
 	fileVersion            = 1
@@ -156,6 +158,16 @@ func (l *Log) addResolution(resolution wire.Resolution) error {
 	l.resolutions = append(l.resolutions, resolution)
 	slices.SortFunc(l.resolutions, func(a, b wire.Resolution) int { return cmp.Compare(a.Height, b.Height) })
 	return nil
+}
+
+// isChecked reports whether markChecked has stored resolution.
+func (l *Log) isChecked(resolution wire.Resolution) bool {
+	stored, err := readFile(l.fs, buildPath(resolution.Height, checkedSuffix), wire.ReadResolution)
+	return err == nil && stored.HasSameBlock(resolution)
+}
+
+func (l *Log) markChecked(resolution wire.Resolution) error {
+	return writeFile(l.fs, buildPath(resolution.Height, checkedSuffix), resolution)
 }
 
 // Resolve records an operator's resolution. It replaces those at and above its height, whose kept blocks may be on the

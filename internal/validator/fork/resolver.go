@@ -1,6 +1,7 @@
 package fork
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,6 +32,8 @@ type Resolver struct {
 	checkedHeights map[uint64]bool
 	// abandonment is set if the block log has another block than a resolution keeps.
 	abandonment *Summary
+	// unknownBranch is set while the block log lacks the height of the latest resolution, and no peer has confirmed it.
+	unknownBranch *Summary
 	// isAgreed means that more than one third of stake follows the latest resolution, so that every peer can adopt it.
 	isAgreed         bool
 	nextAnnouncement time.Duration
@@ -43,6 +46,7 @@ func newResolver(env *component.Environment, log *Log, blockLog *store.Store) *R
 	}
 	for _, resolution := range log.resolutions {
 		r.keptBlocks[resolution.Height] = resolution.BlockHash
+		r.checkedHeights[resolution.Height] = log.isChecked(resolution)
 	}
 	return r
 }
@@ -52,7 +56,7 @@ func (r *Resolver) GetSummary() *Summary {
 	if r.abandonment != nil && (r.summary == nil || r.summary.Height >= r.abandonment.Height) {
 		return r.abandonment
 	}
-	return r.summary
+	return cmp.Or(r.summary, r.unknownBranch)
 }
 
 // reportFork logs the fork that stops the validator, if there is one.
@@ -171,26 +175,58 @@ func (r *Resolver) updateAgreement(view component.View) {
 }
 
 // CheckBranch compares each new resolution with the block log. Blocks that are decided later are checked by
-// View.KeptBlocks. If the block is pruned, only witnesses can show that this validator is on the abandoned branch.
+// View.KeptBlocks. If the block is pruned, a validator waits for confirmBranch, and a node that does not vote goes on.
 func (r *Resolver) CheckBranch(view component.View) {
-	for _, resolution := range r.resolutions {
+	for index, resolution := range r.resolutions {
 		if r.checkedHeights[resolution.Height] {
 			continue
 		}
 		_, storedHeight := r.blockLog.GetRange()
 		certificate, err := r.blockLog.ReadCertificate(resolution.Height)
-		if err != nil && view.AppliedHeight < resolution.Height && max(view.Height, storedHeight) >= resolution.Height {
+		switch {
+		case err == nil && certificate.BlockHash != resolution.BlockHash:
+			if r.abandonment == nil {
+				r.abandonment = &Summary{
+					Height: resolution.Height, BlockHashes: [2]chain.Hash{resolution.BlockHash, certificate.BlockHash},
+					LocalBlock: certificate.BlockHash, IsAbandoned: true,
+				}
+				r.reportFork()
+			}
+		case err == nil || max(view.Height, storedHeight) < resolution.Height:
+			r.recordKeptBranch(view, resolution)
+		case view.AppliedHeight < resolution.Height:
 			continue // The block is on its way to the disk.
+		case index == len(r.resolutions)-1 && view.Self != component.NoValidator:
+			r.unknownBranch = &Summary{
+				Height: resolution.Height, BlockHashes: [2]chain.Hash{resolution.BlockHash}, IsBranchUnknown: true,
+			}
 		}
 		r.checkedHeights[resolution.Height] = true
 		r.nextAnnouncement = view.Now
-		if err == nil && certificate.BlockHash != resolution.BlockHash && r.abandonment == nil {
-			r.abandonment = &Summary{
-				Height: resolution.Height, BlockHashes: [2]chain.Hash{resolution.BlockHash, certificate.BlockHash},
-				LocalBlock: certificate.BlockHash, IsAbandoned: true,
-			}
-			r.reportFork()
-		}
+	}
+}
+
+func (r *Resolver) recordKeptBranch(view component.View, resolution wire.Resolution) {
+	if r.unknownBranch != nil && r.unknownBranch.Height <= resolution.Height {
+		r.unknownBranch = nil
+	}
+	r.nextAnnouncement = view.Now
+	r.env.RecordFailure(r.markChecked(resolution))
+}
+
+// confirmBranch takes a peer's tip that is also a local block. From a follower it ends unknownBranch; should that peer be
+// faulty, the honest ones become witnesses. To a peer that may wait for it, a follower returns the tip.
+func (r *Resolver) confirmBranch(view component.View, name string, tip *wire.Tip) {
+	if len(r.resolutions) == 0 {
+		return
+	}
+	latest, state := r.resolutions[len(r.resolutions)-1], r.getPeerState(name)
+	switch {
+	case tip.Height < latest.Height:
+	case r.isFollower(state) && r.unknownBranch != nil:
+		r.recordKeptBranch(view, latest)
+	case !r.isFollower(state) && state.acceptsResolutions && r.checkedHeights[latest.Height] && r.GetSummary() == nil:
+		r.env.SendControl(name, tip)
 	}
 }
 
