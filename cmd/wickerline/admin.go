@@ -103,12 +103,13 @@ func newSafeToStopCommand() *cobra.Command {
 		Long: `Say whether the chain keeps its quorum if this validator stops now.
 
 Before it answers "safe", it observes 12 further blocks, which take about 25 s on an idle chain.
+Meanwhile, and for 30 s after that answer, the other firms' calls count this validator as stopped.
 
 Exit status: 0 safe; 2 not safe; 1 the validator does not answer.`,
 		Example: "  wickerline safe-to-stop --wait 30m && systemctl restart wickerline",
 	}
 	command.Flags().Uint64Var(&marginStake, "margin", 0,
-		"spare `STAKE` that must remain, for firms that stop at the same moment")
+		"spare `STAKE` that must remain, for validators that fail or stop without this check")
 	command.Flags().DurationVar(&timeout, "wait", 0, "wait up to this long for the stop to become safe")
 	return options.attach(command, func(command *cobra.Command, address string, _ []string) error {
 		verdict, err := operator.ConfirmSafeToStop(command.Context(), address, marginStake, timeout)

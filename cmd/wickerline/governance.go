@@ -176,6 +176,9 @@ func newGovernanceCheckCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := operator.CheckChangeSize(change); err != nil {
+			return exitCodeError{err, exitNegativeAnswer}
+		}
 		snapshot, err := monitor.FetchGovernance(command.Context(), address)
 		if err != nil {
 			return err
@@ -245,6 +248,9 @@ func newGovernanceSubmitCommand() *cobra.Command {
 }
 
 func saveChange(w io.Writer, path string, change *governance.Change) error {
+	if err := operator.CheckChangeSize(change); err != nil {
+		return err
+	}
 	if err := operator.WriteJSON(path, change); err != nil {
 		return err
 	}

@@ -60,6 +60,15 @@ func ReadDescriptor(path string) (*governance.Descriptor, error) {
 	return descriptor, nil
 }
 
+// CheckChangeSize refuses a change that does not fit into an operation with its present signatures.
+func CheckChangeSize(change *governance.Change) error {
+	if size := len(change.EncodePayload()); size > chain.MaxPayloadBytes {
+		return fmt.Errorf("the change has %d bytes with its %d signatures, and the limit is %d; "+
+			"propose its actions in several changes", size, len(change.Signatures), chain.MaxPayloadBytes)
+	}
+	return nil
+}
+
 // ReadChange reads copies of one change, verifies their signatures and merges them.
 func ReadChange(paths ...string) (merged *governance.Change, err error) {
 	if len(paths) == 0 {

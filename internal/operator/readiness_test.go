@@ -22,6 +22,7 @@ func TestRemovedValidatorIsNotReadyAndItsClientsReadElsewhere(t *testing.T) {
 		func(r *monitor.Report) bool { return r.FindValidator(removed.Name) == nil },
 	)
 	require.Error(t, removed.CheckReady(t.Context()))
+	runCommand(t, "safe-to-stop", "--admin", removed.AdminAddress)
 
 	profile := network.Members[0].GetProfilePath()
 	runCommand(t, "transfer", "firm-000/EUR", "firm-001/EUR", "1.00", "EUR", "--profile", profile)

@@ -13,6 +13,8 @@ const (
 	// confirmationHeights is how many commits it takes at most until a frozen peer counts as absent: the
 	// peer may be one height ahead, may have voted in every height in flight, and must then miss three.
 	confirmationHeights = 1 + chain.MaxPipelineDepth + 3
+	// reservationDelay exceeds the time in which a reservation reaches the peers, and a concurrent one this validator.
+	reservationDelay = time.Second
 	// maxPollInterval bounds a random interval, so that waiting firms do not all stop together.
 	maxPollInterval = 2 * time.Second
 )
@@ -20,15 +22,34 @@ const (
 // ConfirmSafeToStop is monitor.WaitUntilSafeToStop, except that a safe verdict rests on votes that were
 // cast after the call: it must hold confirmationHeights after the first safe one. That may exceed
 // timeout. A stalled chain ends the wait, since it makes the verdict unsafe.
+//
+// From the first safe verdict it reserves the stop, so of two concurrent callers at least one counts the other as
+// stopped. A caller whose verdict turns unsafe ends its reservation, and waits for a random time.
 func ConfirmSafeToStop(
 	ctx context.Context, address string, marginStake uint64, timeout time.Duration,
 ) (monitor.StopVerdict, error) {
 	deadline := time.Now().Add(timeout)
 	var requiredHeight uint64
+	var reservedAt time.Time
 	for isConfirmed := false; ; {
-		verdict, err := monitor.WaitUntilSafeToStop(ctx, address, marginStake, time.Until(deadline))
-		if err != nil || !verdict.Safe || isConfirmed {
+		waitDuration := time.Until(deadline)
+		if !reservedAt.IsZero() {
+			waitDuration = 0
+		}
+		verdict, err := monitor.WaitUntilSafeToStop(ctx, address, marginStake, waitDuration)
+		if err != nil || !verdict.Safe && reservedAt.IsZero() {
 			return verdict, err
+		}
+		if err := monitor.ReserveStop(ctx, address, verdict.Safe); err != nil {
+			return monitor.StopVerdict{}, err
+		}
+		switch {
+		case verdict.Safe && isConfirmed, !verdict.Safe && !time.Now().Before(deadline):
+			return verdict, nil
+		case !verdict.Safe:
+			reservedAt = time.Time{}
+		case reservedAt.IsZero():
+			reservedAt = time.Now()
 		}
 		report, err := monitor.FetchReport(ctx, address)
 		if err != nil {
@@ -37,8 +58,9 @@ func ConfirmSafeToStop(
 		if requiredHeight == 0 {
 			requiredHeight = report.Height + confirmationHeights
 		}
+		isObserved := report.Height >= requiredHeight && time.Since(reservedAt) >= reservationDelay
 		// The verdict for a validator outside the set depends on no vote.
-		if isConfirmed = report.Height >= requiredHeight || report.FindValidator(report.Name) == nil; isConfirmed {
+		if isConfirmed = verdict.Safe && (isObserved || report.FindValidator(report.Name) == nil); isConfirmed {
 			continue
 		}
 		select {

@@ -1,10 +1,15 @@
 package operator_test
 
 import (
+	"context"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/operator"
 	"github.com/wickerline/wickerline/internal/server/monitor"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
@@ -21,4 +26,45 @@ func TestStopIsNotSafeRightAfterAPeerOfAnIdleChainFreezes(t *testing.T) {
 	_, err := devnettest.RunCommand(t, "safe-to-stop", "--admin", observer.AdminAddress)
 	require.NoError(t, peer.Resume())
 	require.ErrorContains(t, err, "not safe to stop")
+}
+
+func TestOnlyOneOfTwoConcurrentCallersMayStop(t *testing.T) {
+	c := startCluster(t, devnet.Options{})
+	c.waitUntilVoting(c.Validators...)
+	callers, safeIndexes := c.Validators[:2], make(chan int, 2)
+	ctx, cancel := context.WithCancel(devnettest.NewContext(t))
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer cancel()
+	for index, validator := range callers {
+		group.Go(func() {
+			if verdict, _ := operator.ConfirmSafeToStop(ctx, validator.AdminAddress, 0, time.Hour); verdict.Safe {
+				safeIndexes <- index
+			}
+		})
+	}
+	waitUntil(t, "one caller may stop", func() bool { return len(safeIndexes) > 0 })
+	report, err := monitor.FetchReport(ctx, callers[1-<-safeIndexes].AdminAddress)
+	require.NoError(t, err)
+	require.False(t, report.EvaluateStop(0).Safe)
+	require.Empty(t, safeIndexes)
+}
+
+func TestChecksRefuseAMemberThatHasNotReachedItsAdmission(t *testing.T) {
+	t.Parallel()
+	c := &cluster{Network: devnettest.Create(t, devnet.Options{ValidatorCount: 1, CandidateCount: 1}), t: t}
+	founder, admitted := c.Validators[0], c.Validators[1]
+	require.NoError(t, founder.Start())
+	c.waitUntilVoting(founder)
+	currencyPath := c.signByAll(c.proposeChange(governance.AddCurrency, "GBP", "2"))
+	c.applyChange(currencyPath)
+	c.admitCandidate(admitted)
+	require.NoError(t, founder.Kill())
+	require.NoError(t, admitted.Start())
+	c.waitForFinding(admitted, "not_signing")
+
+	_, err := devnettest.RunCommand(t, "safe-to-stop", "--admin", admitted.AdminAddress)
+	require.ErrorContains(t, err, "a later block may have admitted it")
+	_, err = devnettest.RunCommand(t, "governance", "check", "--admin", admitted.AdminAddress, currencyPath)
+	require.ErrorContains(t, err, "may be outdated")
 }

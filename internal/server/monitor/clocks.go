@@ -2,7 +2,16 @@ package monitor
 
 import "slices"
 
-const maxClockOffsetMs = 500
+const (
+	maxClockOffsetMs = 500
+	// maxVotingClockOffsetMs is half of the largest tolerance for a proposal's time. Beyond it a validator prevotes nil
+	// in the first five rounds of each height, and beyond twice that in all.
+	maxVotingClockOffsetMs = 32_000
+)
+
+func (v ValidatorReport) getClockDistanceMs(offsetMs int64) int64 {
+	return max(v.ClockOffsetMs-offsetMs, offsetMs-v.ClockOffsetMs)
+}
 
 // getMedianClockOffsetMs returns the median clock of the reachable validators minus the local clock.
 func (r *Report) getMedianClockOffsetMs() int64 {
@@ -24,7 +33,7 @@ func (r *Report) getMedianClockOffsetMs() int64 {
 func (r *Report) checkClocks(findings *findingList) {
 	median := r.getMedianClockOffsetMs()
 	isOutlier := func(v ValidatorReport) bool {
-		return v.isReachable() && max(v.ClockOffsetMs-median, median-v.ClockOffsetMs) > maxClockOffsetMs
+		return v.isReachable() && v.getClockDistanceMs(median) > maxClockOffsetMs
 	}
 	reachableCount, _ := r.countValidators(ValidatorReport.isReachable)
 	if outlierCount, _ := r.countValidators(isOutlier); outlierCount > 0 && 2*outlierCount >= reachableCount {

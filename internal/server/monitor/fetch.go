@@ -79,9 +79,8 @@ func fetchPath(ctx context.Context, address, path string, header http.Header) ([
 	return io.ReadAll(io.LimitReader(body, maxResponseBytes))
 }
 
-// openPath returns the body of a successful GET request.
-func openPath(ctx context.Context, address, path string, header http.Header) (io.ReadCloser, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+path, nil)
+func sendRequest(ctx context.Context, method, address, path string, header http.Header) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+address+path, nil)
 	if err != nil {
 		return nil, fmt.Errorf("admin address %q: %w", address, err)
 	}
@@ -89,6 +88,15 @@ func openPath(ctx context.Context, address, path string, header http.Header) (io
 	response, err := adminClient.Do(request)
 	if err != nil {
 		return nil, fmt.Errorf("no validator answers on the admin address %s: %w", address, err)
+	}
+	return response, nil
+}
+
+// openPath returns the body of a successful GET request.
+func openPath(ctx context.Context, address, path string, header http.Header) (io.ReadCloser, error) {
+	response, err := sendRequest(ctx, http.MethodGet, address, path, header)
+	if err != nil {
+		return nil, err
 	}
 	if response.StatusCode != http.StatusOK {
 		defer response.Body.Close()

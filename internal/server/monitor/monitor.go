@@ -57,6 +57,8 @@ type Sources struct {
 	GetGovernance func() (*governance.State, uint64)
 	// ListAccounts returns up to limit committed accounts whose names start with prefix and sort after after.
 	ListAccounts func(prefix, after string, limit int) ([]ledger.Account, uint64)
+	// ReserveStop is replica.Replica.ReserveStop.
+	ReserveStop func(isActive bool)
 	// ExportSnapshot writes a snapshot file of the committed state. If it is nil, no path shows balances.
 	ExportSnapshot func(io.Writer) error
 }
@@ -89,11 +91,13 @@ func New(sources Sources) *Monitor {
 		"the consensus thread does not answer\n"))
 	m.mux.HandleFunc("GET "+readinessPath, m.serveReadiness)
 	m.mux.HandleFunc("GET "+reportPath, m.serveReport)
-	m.mux.HandleFunc("GET "+governancePath, m.serveGovernance)
+	m.mux.HandleFunc("GET "+governancePath, m.requireReadiness(m.serveGovernance))
+	m.mux.HandleFunc("PUT "+stopReservationPath, m.serveStopReservation)
+	m.mux.HandleFunc("DELETE "+stopReservationPath, m.serveStopReservation)
 	if sources.ExportSnapshot != nil {
 		token := writeExportToken(sources.DataDirectory)
 		m.mux.Handle("GET "+snapshotPath, token.guardHandler(m.serveSnapshot))
-		m.mux.Handle("GET "+fundedAccountsPath, token.guardHandler(m.serveFundedAccounts))
+		m.mux.Handle("GET "+fundedAccountsPath, token.guardHandler(m.requireReadiness(m.serveFundedAccounts)))
 	}
 	m.mux.Handle("GET "+metricsPath,
 		promhttp.HandlerFor(m.newRegistry(), promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 4}))
@@ -139,6 +143,18 @@ func (m *Monitor) serveReadiness(w http.ResponseWriter, _ *http.Request) {
 		return
 	}
 	_, _ = fmt.Fprintf(w, "ready at height %d\n", status.Height)
+}
+
+// requireReadiness guards a handler that presents the ledger as current.
+func (m *Monitor) requireReadiness(serve http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, request *http.Request) {
+		if status := m.sources.GetStatus(); !status.Ready {
+			http.Error(w, fmt.Sprintf("this node is not ready, so its state of height %d may be outdated; "+
+				`see "wickerline diagnose", or ask another firm`, status.Height), http.StatusServiceUnavailable)
+			return
+		}
+		serve(w, request)
+	}
 }
 
 func (m *Monitor) serveReport(w http.ResponseWriter, _ *http.Request) {

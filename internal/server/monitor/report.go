@@ -26,6 +26,8 @@ type Report struct {
 	// SigningDelayMs is the least that each of the latest ballots has waited for the remote signer or the disk.
 	SigningDelayMs int64 `json:"signing_delay_ms"`
 	Roles
+	// IsRemoved means that this validator has committed its own removal from the validator set.
+	IsRemoved bool `json:"removed,omitempty"`
 	// Fork, if present, has stopped the validator.
 	Fork *fork.Summary `json:"fork,omitempty"`
 
@@ -77,8 +79,10 @@ type ValidatorReport struct {
 	Silent bool `json:"silent"`
 	// MayStop means that the other voting validators are a quorum.
 	MayStop bool `json:"may_stop"`
+	// HasReservedStop means that its operator is asking whether it is safe to stop, or has just been told so.
+	HasReservedStop bool `json:"stop_reserved,omitempty"`
 	// Voting means that the validator says that it signs and its recent votes have arrived, or that it has voted in
-	// the round in which the chain is stalled.
+	// the round in which the chain is stalled. It is false if its clock makes it refuse proposals.
 	Voting        bool   `json:"voting"`
 	Prevoted      bool   `json:"prevoted"`
 	Precommitted  bool   `json:"precommitted"`
@@ -115,7 +119,7 @@ func (m *Monitor) buildReport(status replica.Status) *Report {
 	r := &Report{
 		Version: reportVersion, Name: status.Name, ChainID: m.sources.ChainID,
 		Ready: status.Ready, Signing: status.Signing, SigningDetail: status.SigningDetail, Fork: status.Fork,
-		IsCutOff: status.IsCutOff, SigningDelayMs: status.SigningDelay.Milliseconds(),
+		IsCutOff: status.IsCutOff, SigningDelayMs: status.SigningDelay.Milliseconds(), IsRemoved: status.IsRemoved,
 		Roles: Roles{
 			IsObserver: status.IsObserver, Staleness: status.Staleness, ObserverCount: status.ObserverCount,
 			HasRemoteSigner: status.HasRemoteSigner, SignerFailure: status.SignerFailure,
@@ -166,6 +170,7 @@ func (r *Report) addValidators(status *replica.Status) {
 			peer := status.Peers[index]
 			v.Connected, v.Height, v.ClockOffsetMs = peer.Connected, peer.Height, peer.ClockOffset.Milliseconds()
 			v.Silent = peer.IsSilent
+			v.HasReservedStop = peer.HasReservedStop
 			v.Voting = !v.Silent && peer.Signing && !status.Absent.Has(index)
 		}
 		if index == status.Proposer {
@@ -181,6 +186,10 @@ func (r *Report) addQuorum(status *replica.Status) {
 		v := &r.Validators[index]
 		hasVotedInStall := r.isStalled() && (peer.Signing || peer.HasFence) && (v.Prevoted || v.Precommitted)
 		v.Voting = v.Voting || hasVotedInStall && !v.Silent
+	}
+	medianOffsetMs := r.getMedianClockOffsetMs()
+	for index, v := range r.Validators {
+		r.Validators[index].Voting = v.Voting && v.getClockDistanceMs(medianOffsetMs) <= maxVotingClockOffsetMs
 	}
 	r.Quorum.TotalStake = int64(status.Epoch.GetTotalStake())
 	r.Quorum.RequiredStake = 2*r.Quorum.TotalStake/3 + 1

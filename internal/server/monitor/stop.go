@@ -2,11 +2,15 @@ package monitor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"net/http"
 	"time"
 )
+
+const stopReservationPath = "/stop-reservation"
 
 // StopVerdict says whether the chain keeps its quorum if the reporting validator stops now.
 type StopVerdict struct {
@@ -20,17 +24,22 @@ type StopVerdict struct {
 	isFinal bool
 }
 
-// EvaluateStop returns the verdict. marginStake is the spare stake that must remain, which covers other
-// firms that stop at the same moment.
+// EvaluateStop returns the verdict. marginStake is the spare stake that must remain, beyond that of the
+// validators that have reserved a stop.
 func (r *Report) EvaluateStop(marginStake int64) StopVerdict {
 	verdict := StopVerdict{Quorum: r.Quorum, SpareStakeAfterStop: r.Quorum.SpareStake}
 	self := r.FindValidator(r.Name)
 	if self != nil && self.Voting {
 		verdict.SpareStakeAfterStop -= int64(self.Stake)
 	}
+	_, reservedStake := r.countValidators(func(v ValidatorReport) bool { return v.Voting && v.HasReservedStop })
+	verdict.SpareStakeAfterStop -= reservedStake
 	switch {
-	case self == nil: // It signs nothing, whatever it has yet to learn.
+	case self == nil && (r.IsObserver || r.IsRemoved):
 		verdict.Safe, verdict.Reason = true, fmt.Sprintf("%s is not in the validator set.", r.Name)
+	case self == nil:
+		verdict.Reason = fmt.Sprintf("%s is not in the validator set at height %d, but a later block may have admitted it. "+
+			`If "wickerline governance show" at another firm does not list it, stop it without this check.`, r.Name, r.Height)
 	case r.isStalled():
 		verdict.Reason = fmt.Sprintf("No block has committed for %s, and the chain may need this validator to resume.",
 			formatMs(r.CommitAgeMs))
@@ -42,6 +51,9 @@ func (r *Report) EvaluateStop(marginStake int64) StopVerdict {
 			"Stake %d of %d votes and a quorum is %d. Without %s the spare stake is %d; the required margin is %d.",
 			r.Quorum.VotingStake, r.Quorum.TotalStake, r.Quorum.RequiredStake, r.Name, verdict.SpareStakeAfterStop,
 			marginStake)
+		if reservedStake > 0 {
+			verdict.Reason += fmt.Sprintf(" That leaves out stake %d of other firms that are about to stop.", reservedStake)
+		}
 		if maxSpareStake := r.Quorum.TotalStake - int64(self.Stake) -
 			r.Quorum.RequiredStake; maxSpareStake < marginStake {
 			verdict.isFinal = true
@@ -73,4 +85,28 @@ func WaitUntilSafeToStop(
 		case <-time.After(min(rand.N(maxPollInterval), time.Until(deadline))):
 		}
 	}
+}
+
+// serveStopReservation takes PUT and DELETE, which a page of another origin cannot send.
+func (m *Monitor) serveStopReservation(_ http.ResponseWriter, request *http.Request) {
+	m.sources.ReserveStop(request.Method == http.MethodPut)
+}
+
+// ReserveStop starts or renews the reservation of the validator at the admin address, or ends it. It does nothing on a
+// validator of an earlier release.
+func ReserveStop(ctx context.Context, address string, isActive bool) error {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	method := http.MethodDelete
+	if isActive {
+		method = http.MethodPut
+	}
+	response, err := sendRequest(ctx, method, address, stopReservationPath, nil)
+	if err != nil {
+		return err
+	}
+	if response.StatusCode != http.StatusOK && response.StatusCode != http.StatusMethodNotAllowed {
+		err = fmt.Errorf("the admin address %s answers %s for %s", address, response.Status, stopReservationPath)
+	}
+	return errors.Join(err, response.Body.Close())
 }

@@ -141,6 +141,13 @@ func (l *loop) handleRejectedChange(commit chain.Commit) {
 	})
 }
 
+func (l *loop) reserveStop(isActive bool) {
+	callOnLoop(l, false, func() bool {
+		l.replica.ReserveStop(isActive)
+		return true
+	})
+}
+
 // waitForStatus returns a current status. It blocks while the loop does, which the liveness check uses.
 func (l *loop) waitForStatus() replica.Status {
 	if l.getStatusAge(l.clock.GetMonotonic()) < currentStatusAge {

@@ -132,7 +132,7 @@ func (n *node) openReplica(directory disk.FS, watermark disk.File, bootNonce uin
 	if n.loop.replica, err = replica.Open(config, replica.Environment{
 		Clock: n.loop.clock, Network: meshNetwork{n.mesh}, Disk: directory, Verifier: n.verifier, Logger: n.log,
 		RunAsync: n.loop.runAsync, OnCommit: n.publishCommit, OnEpochs: n.mesh.SetPeers,
-		IsLegacyPeer: n.mesh.IsLegacyPeer, AcceptsResolutions: n.mesh.AcceptsResolutions,
+		IsLegacyPeer: n.mesh.IsLegacyPeer, GetPeerProtocol: n.mesh.GetPeerProtocol,
 	}); err != nil {
 		return err
 	}
@@ -193,6 +193,7 @@ func (n *node) serve(ctx context.Context) error {
 		GetTransportCounters: n.mesh.GetCounters, GetGovernance: ledger.GetGovernance, ListAccounts: ledger.ListAccounts,
 		GetPeerVersion: n.mesh.GetPeerVersion, ListQuotaStatuses: ledger.ListQuotaStatuses,
 		GetResourceState: n.getResourceState, GetBlockLogBytes: n.loop.replica.GetStore().GetSize,
+		ReserveStop:    n.loop.reserveStop,
 		ExportSnapshot: func(output io.Writer) error { return statesync.Export(ledger, n.loop.replica.GetStore(), output) },
 	})
 	admin := n.monitor.NewServer(connlimit.GetBudget().AdminConnections, n.log)

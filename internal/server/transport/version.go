@@ -53,12 +53,10 @@ func parseSubject(subject pkix.Name) Version {
 }
 
 // IsLegacyPeer reports whether a peer implements only peer protocol 1, or has no session.
-func (m *Mesh) IsLegacyPeer(name string) bool { return m.GetPeerVersion(name).PeerProtocol <= 1 }
+func (m *Mesh) IsLegacyPeer(name string) bool { return m.GetPeerProtocol(name) <= 1 }
 
-// AcceptsResolutions reports whether a peer has a session and implements wire.Resolutions.
-func (m *Mesh) AcceptsResolutions(name string) bool {
-	return m.GetPeerVersion(name).PeerProtocol >= wire.ResolutionsPeerProtocol
-}
+// GetPeerProtocol returns the peer protocol of a peer that has a session, and otherwise 0.
+func (m *Mesh) GetPeerProtocol(name string) uint32 { return m.GetPeerVersion(name).PeerProtocol }
 
 // GetPeerVersion returns the version of a peer that has a session, and otherwise the zero value.
 func (m *Mesh) GetPeerVersion(name string) Version {

@@ -28,6 +28,10 @@ type Peer struct {
 	IsStopping  bool
 	// IsLegacy means that the peer implements only peer protocol 1.
 	IsLegacy bool
+	// Protocol is its peer protocol.
+	Protocol uint32
+	// StopReservedUntil is the end of the period in which its operator may stop it.
+	StopReservedUntil time.Duration
 	// ClockOffset is the peer's clock minus the local clock, from the last probe.
 	ClockOffset time.Duration
 

@@ -73,8 +73,8 @@ type Environment struct {
 	OnEpochs func(epochs ...*chain.Epoch)
 	// IsLegacyPeer, if not nil, reports whether a connected peer implements only peer protocol 1.
 	IsLegacyPeer func(name string) bool
-	// AcceptsResolutions, if not nil, reports whether a connected peer implements wire.Resolutions.
-	AcceptsResolutions func(name string) bool
+	// GetPeerProtocol, if not nil, returns the peer protocol of a connected peer. The default is wire.PeerProtocol.
+	GetPeerProtocol func(name string) uint32
 	// DecodeBatch, if not nil, replaces chain.DecodeBatchCopy, so that the replicas of one thread can share batches.
 	DecodeBatch func(encoded []byte) (*chain.Batch, error)
 	// OnEvent, if not nil, is called for each event of a component. It must not block.

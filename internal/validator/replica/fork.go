@@ -53,13 +53,15 @@ func (r *Replica) HandleRejectedChange(commit chain.Commit) {
 
 // rejectAbandonedBlock reports whether a resolution excludes downloaded, which then costs only its sender. It precedes
 // the search for own votes, since this key may have signed the abandoned branch.
-func (r *Replica) rejectAbandonedBlock(downloaded *catchup.CheckedBlock) bool {
+func (c *components) rejectAbandonedBlock(
+	view component.View, forks *fork.Detector, downloaded *catchup.CheckedBlock,
+) bool {
 	commit := chain.Commit{Header: downloaded.Block.Header, Certificate: downloaded.Commit.GetCertificate()}
-	if !r.forks.IsResolvedBlock(commit, r.log.GetTip().Hash, downloaded.GetPeerName()) {
+	if !forks.IsResolvedBlock(commit, c.log.GetTip().Hash, downloaded.GetPeerName()) {
 		return false
 	}
-	r.downloader.RejectBlock(r.now, downloaded, fork.ErrAbandonedBranch)
-	r.forks.RecordResolvedBlock(r.getView(), downloaded.GetPeerName())
+	c.downloader.RejectBlock(view.Now, downloaded, fork.ErrAbandonedBranch)
+	forks.RecordResolvedBlock(view, downloaded.GetPeerName())
 	return true
 }
 

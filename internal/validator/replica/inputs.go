@@ -40,8 +40,13 @@ func (r *Replica) HandlePeerUp(name string) {
 		r.feed.AddObserver(name)
 		return
 	}
-	r.forks.AddPeer(name, r.host.AcceptsResolutions == nil || r.host.AcceptsResolutions(name))
+	protocol := uint32(wire.PeerProtocol)
+	if r.host.GetPeerProtocol != nil {
+		protocol = r.host.GetPeerProtocol(name)
+	}
+	r.forks.AddPeer(name, protocol >= wire.ResolutionsPeerProtocol)
 	peer := r.peers.AddPeer(view, name)
+	peer.Protocol = protocol
 	peer.IsLegacy = r.host.IsLegacyPeer != nil && r.host.IsLegacyPeer(name)
 	r.voter.Rejoin.RequestAnswer(view, peer)
 	r.forks.GreetPeer(view, peer, r.log.GetApplied().Hash)
@@ -100,6 +105,11 @@ func (r *Replica) handleStateless(sender *peers.Peer, message wire.Message) bool
 	case *wire.Probe:
 		if r.peers.HandleProbe(r.getView(), sender, message) {
 			r.updateRelays()
+		}
+	case *wire.StopReservation:
+		sender.StopReservedUntil = 0
+		if message.IsActive {
+			sender.StopReservedUntil = r.now + stopReservationDuration
 		}
 	case *wire.Suspicion:
 		r.peers.HandleSuspicion(r.getView(), sender, message)

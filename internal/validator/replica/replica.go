@@ -195,7 +195,7 @@ func (r *Replica) advanceCatchUp() {
 		if downloaded == nil {
 			break
 		}
-		if r.rejectAbandonedBlock(downloaded) {
+		if r.rejectAbandonedBlock(r.getView(), r.forks, downloaded) {
 			break
 		}
 		r.voter.CheckOwnSignature(r.getView(), nil, downloaded.Commit.GetCertificate())

@@ -44,6 +44,8 @@ type Status struct {
 	Staleness  string
 	// ObserverCount is the number of observers that are connected to this validator.
 	ObserverCount int
+	// IsRemoved means that the firm is not in Epoch, and was in an earlier one.
+	IsRemoved bool
 	// Fork, if not nil, has stopped the validator.
 	Fork *fork.Summary
 
@@ -84,7 +86,9 @@ type PeerStatus struct {
 	IsSilent bool
 	// Signing means that the peer has applied the block at its fence and is not stopping.
 	Signing bool
-	Height  uint64
+	// HasReservedStop means that its operator has asked whether it is safe to stop, and may do so now.
+	HasReservedStop bool
+	Height          uint64
 	// ClockOffset is the peer's clock minus the local clock, from the last probe.
 	ClockOffset time.Duration
 }
@@ -110,6 +114,16 @@ func (r *Replica) hasCaughtUp(view component.View) bool {
 		!r.hasFailed()
 }
 
+func isRemoved(view component.View, name string) bool {
+	for epoch := view.Epoch; view.Self == component.NoValidator && epoch.Number > 0; {
+		epoch = view.Epochs.GetAt(epoch.StartHeight - 1)
+		if _, isMember := epoch.FindValidator(name); isMember {
+			return true
+		}
+	}
+	return false
+}
+
 // GetStatus returns a snapshot that shares no mutable state with the replica.
 func (r *Replica) GetStatus() Status {
 	view, applied, progress := r.getView(), r.log.GetApplied(), r.pipeline.GetProgress()
@@ -129,13 +143,14 @@ func (r *Replica) GetStatus() Status {
 	} else if !status.Signing {
 		status.SigningDetail = cmp.Or(r.snapshots.DescribeProgress(view), r.voter.DescribeSigning(view))
 	}
+	status.IsRemoved = isRemoved(view, r.config.Name)
 	status.SigningDelay = r.voter.GetSigningDelay()
 	status.IsCutOff = !status.Ready && r.hasCaughtUp(view)
 	for index, validator := range view.Epoch.Validators {
 		if p := r.peers.FindPeer(validator.Name); p != nil {
 			status.Peers[index] = PeerStatus{
 				Connected: true, Signing: p.FenceHeight <= p.Height && !p.IsStopping, Height: p.Height,
-				ClockOffset: p.ClockOffset, IsSilent: p.IsSilent(view),
+				ClockOffset: p.ClockOffset, IsSilent: p.IsSilent(view), HasReservedStop: view.Now < p.StopReservedUntil,
 				HasFence: p.FenceHeight != component.InfiniteFence && !p.IsStopping,
 			}
 		}

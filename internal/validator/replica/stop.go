@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
 // stopTimeout bounds a graceful stop when the chain does not move.
@@ -11,6 +12,18 @@ const stopTimeout = 3 * time.Second
 
 // maxAnnouncementDelay exceeds the time from a proposal to its prevote quorum.
 const maxAnnouncementDelay = 500 * time.Millisecond
+
+// stopReservationDuration covers the time from the last renewal of a reservation to the operator's stop.
+const stopReservationDuration = 30 * time.Second
+
+// ReserveStop tells the peers that this validator may stop within stopReservationDuration, or that it will not.
+func (r *Replica) ReserveStop(isActive bool) {
+	for _, p := range r.peers.ListPeers() {
+		if p.Protocol >= wire.StopReservationPeerProtocol {
+			r.env.SendControl(p.Name, &wire.StopReservation{IsActive: isActive})
+		}
+	}
+}
 
 // BeginStop announces a shutdown. The validator refuses submissions but keeps voting until
 // the schedule excludes it, so that its exit fails no round.
