@@ -1,7 +1,7 @@
 # Forgotten IDs paid twice
 
 Cases: `hexadecimal-id-pays-twice`, `prepared-pays-forgotten-id`, `lengthened-retention-pays-twice`,
-`shortened-retention-pays-twice`, `id-forgotten-after-check`, `replayed-receipt-pays-twice`, `slow-witness-pays-twice` and
+`shortened-retention-pays-twice`, `id-forgotten-after-check`, `sign-only-pays-forgotten-id`, `replayed-receipt-pays-twice`, `slow-witness-pays-twice` and
 `cancel-misses-forgotten-kinds`. Found by independent tests of the command line, by a model, on real processes.
 
 ## How it showed

@@ -14,6 +14,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/internal/codec"
 )
 
 var errPowerLoss = errors.New("power loss")
@@ -161,6 +163,31 @@ func TestDamageAnywhereGivesAnErrorOrTheSameContent(t *testing.T) {
 		checkContent(writeSlice(bytes.Clone(storage.data), outdated[offset:offset+pageBytes], offset))
 	}
 	require.NotZero(t, errorCount)
+}
+
+func TestCommitSurvivesTheLossOfBothHeaderWrites(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 3))
+	earlierRelease := writeSlice(nil, codec.Encode(header{pageCount: headerCopyCount}), 0)
+	for name, initial := range map[string][]byte{"a new file": nil, "a file of an earlier release": earlierRelease} {
+		storage := &memoryStorage{data: initial}
+		model := map[string]string{}
+		tree, err := Open(storage)
+		require.NoError(t, err)
+		if initial != nil {
+			require.NoError(t, tree.Commit(buildRandomBatch(random, model, 20)))
+		}
+		outdated := bytes.Clone(storage.data[:headerCopyCount*pageBytes])
+		for range 5 {
+			require.NoError(t, tree.Commit(buildRandomBatch(random, model, 20)))
+			copy(storage.data, outdated)
+			tree, err = Open(storage)
+			require.NoError(t, err)
+			actual, err := readAll(tree)
+			require.NoError(t, err)
+			require.True(t, maps.Equal(model, actual), name)
+			requireEveryPageIsUsedOnce(t, tree)
+		}
+	}
 }
 
 func TestSmallCommitsReuseAndFillPages(t *testing.T) {

@@ -77,6 +77,10 @@ func (t *Tree) commitChanges(changes []change) error {
 	x := &transaction{
 		tree: t, next: header{commitCount: t.header.commitCount + 1, pageCount: t.header.pageCount}, free: free,
 	}
+	var newMirror mirrorPointer
+	if t.mirror == 0 {
+		newMirror = x.reserveMirror()
+	}
 	children, level := x.rewriteNode(t.header.root, changes)
 	for len(children) > 1 {
 		level++
@@ -85,6 +89,15 @@ func (t *Tree) commitChanges(changes []change) error {
 	if len(children) == 1 {
 		x.next.root = decodeReference(children[0].value)
 	}
+	if err := x.finish(); err != nil || newMirror == 0 {
+		return err
+	}
+	return t.startMirror(newMirror)
+}
+
+// finish makes the written pages durable, and then the header.
+func (x *transaction) finish() error {
+	t := x.tree
 	x.writeFreeList()
 	if x.flushPages(); x.err != nil {
 		return x.err

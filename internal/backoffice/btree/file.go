@@ -8,6 +8,7 @@ package btree
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -77,6 +78,7 @@ type Storage interface {
 type Tree struct {
 	storage Storage
 	header  header
+	mirror  mirrorPointer
 	cache   map[reference]node
 	// hasOutdatedCopy means that a crash or damage has left the second copy of the header different.
 	hasOutdatedCopy bool
@@ -133,7 +135,7 @@ func IsTreeFile(path string) bool {
 // OpenFile is Open for a file on disk. It makes the name of a new file durable.
 func OpenFile(file *os.File) (*Tree, error) {
 	tree, err := Open(file)
-	if err == nil && tree.header.commitCount == 0 {
+	if err == nil && tree.header.root == (reference{}) {
 		err = disk.SyncParentDirectory(file.Name())
 	}
 	return tree, err
@@ -148,12 +150,21 @@ func Open(storage Storage) (*Tree, error) {
 		return nil, err
 	}
 	if byteCount == 0 {
-		return tree, tree.writeHeader(header{pageCount: headerCopyCount})
+		if err := tree.writeHeader(header{pageCount: headerCopyCount}); err != nil {
+			return nil, err
+		}
+		return tree, tree.createMirror()
 	}
-	for offset := 0; offset < len(pages); offset += pageBytes {
-		r := codec.NewReader(pages[offset+len(magic):])
+	tree.mirror = cmp.Or(decodeMirrorPointer(pages), decodeMirrorPointer(pages[pageBytes:]))
+	mirrorPage, err := tree.readMirror()
+	if err != nil {
+		return nil, err
+	}
+	// Of equal commits the last wins, since an earlier release does not update the mirror.
+	for _, page := range [][]byte{mirrorPage, pages, pages[pageBytes:]} {
+		r := codec.NewReader(page[len(magic):])
 		candidate := header{r.ReadUint64(), r.ReadUint64(), readReference(r), readReference(r)}
-		if bytes.HasPrefix(pages[offset:], codec.Encode(candidate)) &&
+		if bytes.HasPrefix(page, codec.Encode(candidate)) &&
 			candidate.commitCount >= tree.header.commitCount {
 			tree.header = candidate
 		}
@@ -173,7 +184,10 @@ func (t *Tree) writeHeader(next header) error {
 		return err
 	}
 	t.header = next
-	return t.writeSecondCopy()
+	if err := t.writeSecondCopy(); err != nil {
+		return err
+	}
+	return t.writeMirror()
 }
 
 // writeSecondCopy does not sync: each commit does so before it overwrites the first copy.

@@ -35,6 +35,7 @@ func requireEveryPageIsUsedOnce(t require.TestingT, tree *Tree) {
 	addNode(tree.header.root)
 	addPages(tree.header.freeList)
 	ranges = append(ranges, pageRange{0, headerCopyCount})
+	ranges = append(ranges, pageRange{uint64(tree.mirror), min(uint64(tree.mirror), 1)})
 	ranges = slices.DeleteFunc(ranges, func(r pageRange) bool { return r.count == 0 })
 	require.Equal(t, []pageRange{{0, tree.header.pageCount}}, mergeRanges(ranges))
 }
