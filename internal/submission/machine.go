@@ -45,6 +45,11 @@ func (m *Machine[Token]) Connect(now time.Time) {
 
 // Enqueue accepts a valid operation, for which exactly one Completion follows, or returns ErrQueueFull or ErrClosed.
 func (m *Machine[Token]) Enqueue(now time.Time, operation chain.Operation, token Token) error {
+	return m.EnqueueReceived(now, now, operation, token)
+}
+
+// EnqueueReceived is Enqueue for an operation whose timeout has started at receivedAt, which is not after now.
+func (m *Machine[Token]) EnqueueReceived(now, receivedAt time.Time, operation chain.Operation, token Token) error {
 	switch {
 	case m.isClosed:
 		return ErrClosed
@@ -53,7 +58,8 @@ func (m *Machine[Token]) Enqueue(now time.Time, operation chain.Operation, token
 	case m.queue.pendingCount == 0:
 		m.Connect(now)
 	}
-	m.queue.addOperation(now, &m.config, m.flow.getMaxBatchBytes(), operation, token)
+	m.queue.addOperation(receivedAt, &m.config, m.flow.getMaxBatchBytes(), operation, token)
+	m.checkAlarm.schedule(receivedAt.Add(m.config.Timeout))
 	return nil
 }
 

@@ -11,6 +11,9 @@ import (
 	"github.com/wickerline/wickerline/internal/codec"
 )
 
+// maxOpenDuration bounds how long after its own timeout an operation may be signed, along with a later one.
+const maxOpenDuration = 4 * time.Second
+
 // submission is a group of operations that is signed, sent and resent as one batch.
 type submission[Token any] struct {
 	operations []chain.Operation
@@ -63,7 +66,7 @@ type queue[Token any] struct {
 // addOperation appends to the last submission while that is unsigned and has space, or else to a new one. Cancels have
 // submissions of their own, ahead of the others. A change is alone in its submission, since it may replace the key.
 func (q *queue[Token]) addOperation(
-	now time.Time, config *Config, maxBatchBytes int, operation chain.Operation, token Token,
+	receivedAt time.Time, config *Config, maxBatchBytes int, operation chain.Operation, token Token,
 ) {
 	q.scratch.Buffer = q.scratch.Buffer[:0]
 	operation.EncodeTo(&q.scratch)
@@ -78,15 +81,28 @@ func (q *queue[Token]) addOperation(
 		last = q.unsent[endIndex-1]
 	}
 	if last == nil || last.element == nil || last.batches != nil || len(last.operations) >= config.MaxBatchOperations ||
-		last.byteCount+len(q.scratch.Buffer) > maxBatchBytes || now.Sub(last.openedAt) > config.Timeout/16 {
-		last = &submission[Token]{openedAt: now, batchLoad: batchLoad{hasOnlyCancels: isCancel}}
-		last.element = q.waiting.PushBack(last)
+		last.byteCount+len(q.scratch.Buffer) > maxBatchBytes || receivedAt.Before(last.openedAt) ||
+		receivedAt.Sub(last.openedAt) > min(config.Timeout/16, maxOpenDuration) {
+		last = &submission[Token]{openedAt: receivedAt, batchLoad: batchLoad{hasOnlyCancels: isCancel}}
+		q.insertWaiting(last)
 		q.unsent = slices.Insert(q.unsent, endIndex, last)
 	}
 	last.operations, last.tokens = append(last.operations, operation), append(last.tokens, token)
 	last.byteCount += len(q.scratch.Buffer)
-	last.expiresAt = now.Add(config.Timeout)
+	if expiresAt := receivedAt.Add(config.Timeout); expiresAt.After(last.expiresAt) {
+		last.expiresAt = expiresAt
+	}
 	q.pendingCount++
+}
+
+func (q *queue[Token]) insertWaiting(sub *submission[Token]) {
+	for element := q.waiting.Back(); element != nil; element = element.Prev() {
+		if !element.Value.(*submission[Token]).openedAt.After(sub.openedAt) {
+			sub.element = q.waiting.InsertAfter(sub, element)
+			return
+		}
+	}
+	sub.element = q.waiting.PushFront(sub)
 }
 
 // getFirst returns the first submission of source, or nil.
