@@ -40,14 +40,19 @@ type Profile struct {
 	CacheFile string `toml:"cache_file,omitempty"`
 }
 
-// WriteProfile writes profile with the current version.
+// WriteProfile writes profile with the current version, and syncs the file.
 func WriteProfile(path string, profile Profile) error {
 	profile.Version = profileVersion
 	data, err := toml.Marshal(profile)
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, data, 0o644)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o644)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // ReadProfile reads a profile and resolves its paths. An error names its line.

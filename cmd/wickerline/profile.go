@@ -10,6 +10,7 @@ import (
 
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/pkcs11"
+	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
 func init() { commandConstructors = append(commandConstructors, newProfileCommand) }
@@ -72,5 +73,8 @@ func createProfile(path string, profile client.Profile) error {
 			return err
 		}
 	}
-	return client.WriteProfile(path, profile)
+	if err := client.WriteProfile(path, profile); err != nil {
+		return err
+	}
+	return disk.SyncParentDirectory(path)
 }

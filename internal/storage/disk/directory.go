@@ -7,6 +7,8 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"syscall"
 )
@@ -150,11 +152,37 @@ func ReplaceSystemFile(name string, data []byte, mode os.FileMode) error {
 
 // StreamSystemFile is ReplaceSystemFile with the content that write produces. If write fails, name is unchanged.
 func StreamSystemFile(name string, mode os.FileMode, write func(io.Writer) error) error {
+	removeAbandonedFiles(name)
 	// No lock excludes other processes here, so each has a temporary name of its own.
 	temporaryName := fmt.Sprintf("%s.%d%s", name, os.Getpid(), TemporarySuffix)
 	return replaceThrough(systemFiles{mode}, name, temporaryName, func(file File) error {
+		// Without locks, removeAbandonedFiles fails to take one too, and removes nothing.
+		_ = syscall.Flock(int(file.(*systemFile).Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
 		return write(io.NewOffsetWriter(file, 0))
 	})
+}
+
+// removeAbandonedFiles removes the temporary files that killed processes have left for name. The lock protects the
+// file of a writer whose process ID belongs to another container or machine. A failure only leaves a file.
+func removeAbandonedFiles(name string) {
+	entries, _ := os.ReadDir(filepath.Dir(name))
+	for _, entry := range entries {
+		suffix, hasName := strings.CutPrefix(entry.Name(), filepath.Base(name)+".")
+		digits, isTemporary := strings.CutSuffix(suffix, TemporarySuffix)
+		if !hasName || !isTemporary || !entry.Type().IsRegular() {
+			continue
+		}
+		processID, err := strconv.ParseUint(digits, 10, 31)
+		if err != nil || !errors.Is(syscall.Kill(int(processID), 0), syscall.ESRCH) {
+			continue
+		}
+		if file, err := os.Open(name + "." + suffix); err == nil {
+			if syscall.Flock(int(file.Fd()), syscall.LOCK_SH|syscall.LOCK_NB) == nil {
+				_ = os.Remove(file.Name())
+			}
+			_ = file.Close()
+		}
+	}
 }
 
 // systemFiles is a replacingFS for the operating system's paths. It creates files with mode.
