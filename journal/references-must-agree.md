@@ -11,8 +11,10 @@ had too small an amount or another `MsgId`. Agents were dropped without `--agent
 
 ## Fix
 
-`selectOriginals` is the one comparison, for the index and the ledger. The payment must have every identifier. References select first; amounts, accounts and agents can then only remove a payment. The index
+`selectOriginals` is the one comparison, for the index and the ledger. The payment must have every identifier. References select first; amounts and accounts can then only remove a payment. The index
 loads the payments of the rarest reference, which it finds by counting keys.
+
+A first version let a contradicting `MsgId` remove one of several payments, which again left the one without details. Only agreement selects now, and a contradiction refuses.
 
 Requiring every stated element to be equal would refuse ordinary files, so there are three exceptions:
 

@@ -105,6 +105,7 @@ func (v *fileValidator) searchIndex(s *originalSearch) error {
 			formatClearingReference(matches[1]), s.describeUniqueReference())
 	default:
 		s.indexed = matches[0]
+		s.problem = s.describeContradiction(s.indexed)
 		if s.indexed.Kind == chain.KindHold {
 			s.hold, err = findIndexedHoldState(v.options.Index, s.indexed)
 		}
@@ -214,7 +215,9 @@ func (v *fileValidator) checkOriginal(s *originalSearch, state *client.PaymentSt
 	default:
 		s.hasOldOriginal = cmp.Or(hold.acceptedAtMs, original.CreatedAtMs) < v.horizonMs
 		if s.indexed == nil {
-			_, s.problem = s.selectOriginals([]*history.Payment{v.buildReceivedPayment(state)})
+			payment := v.buildReceivedPayment(state)
+			_, mismatch := s.selectOriginals([]*history.Payment{payment})
+			s.problem = cmp.Or(mismatch, s.describeContradiction(payment))
 		}
 	}
 	if s.problem == "" {

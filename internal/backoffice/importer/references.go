@@ -121,7 +121,7 @@ func narrowPayments(payments []*history.Payment, isKept func(*history.Payment) b
 }
 
 // selectOriginals returns the payments that a return or an answer may name or, if there are none, the reason. The
-// references select first, so that a wrong amount or agent never leads to a payment that has fewer of them.
+// references select first, so that a wrong amount or account never leads to a payment that has fewer of them.
 func (i *instruction) selectOriginals(payments []*history.Payment) (matches []*history.Payment, mismatch string) {
 	references := listRequiredReferences(i.Original)
 	if references[0].isUnique() {
@@ -150,18 +150,25 @@ func (i *instruction) selectOriginals(payments []*history.Payment) (matches []*h
 	for _, r := range listTransmissionReferences(i.Original) {
 		payments = narrowPayments(payments, r.isReferenceOf)
 	}
+	payments = narrowPayments(payments, func(payment *history.Payment) bool {
+		isPayer, _ := comparePayerAgent(i.Original, payment)
+		return isPayer
+	})
 	hasAllReferences := func(payment *history.Payment) bool {
 		return !slices.ContainsFunc(references, func(r reference) bool { return !r.isReferenceOf(payment) })
 	}
 	hasExactMatch := slices.ContainsFunc(payments, hasAllReferences)
-	removeMismatches(func(payment *history.Payment) string {
-		return cmp.Or(i.describeTermsMismatch(payment), i.describeAgentMismatch(payment),
-			i.describeTransmissionMismatch(payment))
-	})
+	removeMismatches(i.describeTermsMismatch)
 	if len(payments) == 0 || hasExactMatch && !slices.ContainsFunc(payments, hasAllReferences) {
 		return nil, mismatch
 	}
 	return payments, ""
+}
+
+// describeContradiction checks the only selected payment. It must not select among several, since that would prefer
+// a payment without details, which contradicts nothing.
+func (i *instruction) describeContradiction(payment *history.Payment) string {
+	return cmp.Or(i.describeAgentMismatch(payment), i.describeTransmissionMismatch(payment))
 }
 
 // transmissionReference is a stated reference that belongs to one transmission of a payment. A payment may lack it.
@@ -170,6 +177,8 @@ type transmissionReference struct{ element, path, text string }
 const (
 	clearingReferencePath = "PmtId/ClrSysRef"
 	settlementDatePath    = "IntrBkSttlmDt"
+	// maxNoonDistance is the longest time between noon UTC of a date and an instant of that date in any zone.
+	maxNoonDistance = 26 * time.Hour
 )
 
 func listTransmissionReferences(stated *paymentfile.Original) []transmissionReference {
@@ -193,9 +202,12 @@ func (r transmissionReference) isReferenceOf(payment *history.Payment) bool {
 	case clearingReferencePath:
 		return r.text == formatClearingReference(payment) ||
 			r.text == actual && !clearingReferencePattern.MatchString(actual)
-	case settlementDatePath: // Either date may have a zone.
-		actual = cmp.Or(actual, time.UnixMilli(payment.TimeMs).UTC().Format(time.DateOnly))
-		return strings.HasPrefix(r.text, actual[:min(len(actual), len(time.DateOnly))])
+	case settlementDatePath:
+		day := r.text[:min(len(r.text), len(time.DateOnly))] // Either date may have a zone.
+		if start, err := time.Parse(time.DateOnly, day); err == nil && actual == "" {
+			return time.UnixMilli(payment.TimeMs).Sub(start.Add(12*time.Hour)).Abs() <= maxNoonDistance
+		}
+		return strings.HasPrefix(actual, day)
 	}
 	return r.text == actual
 }
@@ -216,29 +228,38 @@ func (i *instruction) describeTransmissionMismatch(payment *history.Payment) str
 	return ""
 }
 
+// compareAgent compares stated with the elements of the details of payment that have names, and with account.
+func compareAgent(
+	stated paymentfile.Agent, payment *history.Payment, account string, names ...string,
+) (isSame, isOther bool) {
+	isSame = stated.Name == account // `wickerline holds` names an agent so.
+	for _, name := range names {
+		same, other := stated.CompareWith(paymentfile.ReadAgent(payment.Details.FindElement(name)))
+		isSame = isSame || same
+		isOther = isOther || other
+	}
+	return isSame, isOther && !isSame
+}
+
+func comparePayerAgent(stated *paymentfile.Original, payment *history.Payment) (isSame, isOther bool) {
+	return compareAgent(stated.PayerAgent, payment, payment.Counterparty, "InstgAgt", "DbtrAgt")
+}
+
 // describeAgentMismatch compares the stated agents that have no account with those in the details of payment.
 func (i *instruction) describeAgentMismatch(payment *history.Payment) string {
-	const advice = "check the agents, or name InstgAgt and InstdAgt and pass --agents"
-	compareAgent := func(stated paymentfile.Agent, account string, names ...string) (isSame, isOther bool) {
-		isSame = stated.Name == account // `wickerline holds` names an agent so.
-		for _, name := range names {
-			same, other := stated.CompareWith(paymentfile.ReadAgent(payment.Details.FindElement(name)))
-			isSame = isSame || same
-			isOther = isOther || other
-		}
-		return isSame, isOther && !isSame
+	advice := "check the agents, or name InstgAgt and InstdAgt and pass --agents"
+	if i.isAnswer() {
+		advice = "correct or remove the agents in OrgnlTxRef"
 	}
 	payer := i.Original.PayerAgent
-	isPayer, isOtherPayer := compareAgent(payer, payment.Counterparty, "InstgAgt", "DbtrAgt")
-	_, isOtherPayee := compareAgent(i.Original.PayeeAgent, payment.Account, "InstdAgt", "CdtrAgt")
+	isPayer, isOtherPayer := comparePayerAgent(i.Original, payment)
+	_, isOtherPayee := compareAgent(i.Original.PayeeAgent, payment, payment.Account, "InstdAgt", "CdtrAgt")
 	switch {
-	case (isOtherPayer || isOtherPayee) && i.isAnswer():
-		return "has other agents than OrgnlTxRef"
 	case isOtherPayer:
 		return fmt.Sprintf("came from another agent than %.40q; %s", payer.GetIdentifier(), advice)
 	case isOtherPayee:
 		return fmt.Sprintf("went to another agent than %.40q; %s", i.Original.PayeeAgent.GetIdentifier(), advice)
-	case !isPayer && payer.GetIdentifier() != "" && !i.isAnswer() && !hasUniqueReference(i.Original):
+	case !isPayer && payer.GetIdentifier() != "" && !hasUniqueReference(i.Original):
 		return fmt.Sprintf("came from %s, and does not say whether that is the agent %.40q; %s", payment.Counterparty,
 			payer.GetIdentifier(), advice)
 	}

@@ -95,6 +95,25 @@ func TestReturnWithoutAgentFileAgreesWithItsPayment(t *testing.T) {
 	f.requireCredited(0)
 }
 
+func TestContradictionOfOnePaymentDoesNotSelectAnother(t *testing.T) {
+	f, now := startXMLFixture(t), time.Now()
+	require.Equal(t, "settled", f.importText(buildCreditTransfer(now, "<TxId>17</TxId>", "")))
+	f.useClient(2, nil)
+	f.moveToAnotherMachine()
+	require.Equal(t, "settled",
+		f.importText(csvHeader+buildRow("17", now, "firm-002/account-0", creditAccount, "5,EUR")))
+	f.useClient(1, nil)
+	f.moveToAnotherMachine()
+	f.options.Agents = nil
+	const byID = "<OrgnlTxId>17</OrgnlTxId>"
+	require.Contains(t, f.importText(buildBareReturn(now, forwardedGroup+byID, "0.25")), "fits 2 payments")
+	byAgent := byID + "<InstdAgt>" + payerAgent + "</InstdAgt>"
+	require.Contains(t, f.importText(buildBareReturn(now, byAgent, "0.26")), "has a smaller amount")
+	_, results := f.submit(t.Context(), f.validate(buildBareReturn(now, byAgent, "0.25")))
+	require.Equal(t, debitAccount, results[0].Operation.Credit)
+	f.requireCredited(500)
+}
+
 func TestSearchLoadsOnlyThePaymentsWithTheRarestReference(t *testing.T) {
 	f := startXMLFixture(t)
 	var transactions []string
