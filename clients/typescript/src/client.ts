@@ -9,6 +9,7 @@ import type { Currency } from "./epoch.js";
 import {
   FormatError,
   HoldEndedError,
+  KeyCannotSignError,
   PendingError,
   PrunedError,
   UnpublishedMemoError,
@@ -18,7 +19,14 @@ import {
 } from "./errors.js";
 import type { Attempt } from "./failover.js";
 import { fetchHolds, type HoldPage, type HoldQuery, type HoldRecord } from "./holds.js";
-import { checkEarlierUse, checkIdReuse, listChosenIds, type Identity, type IdHistory } from "./id_reuse.js";
+import {
+  checkEarlierUse,
+  checkIdReuse,
+  getHoldEndMs,
+  listChosenIds,
+  type Identity,
+  type IdHistory,
+} from "./id_reuse.js";
 import { mergeDetails } from "./keyring.js";
 import type { SigningKey } from "./keys.js";
 import { Network } from "./network.js";
@@ -32,7 +40,7 @@ import {
   type Operation,
   type OperationFields,
 } from "./operation.js";
-import { fetchPaymentState, fetchReceipt, type PaymentState } from "./payment_state.js";
+import { fetchPaymentState, fetchReceipt, type LookupKey, type PaymentState } from "./payment_state.js";
 import { findOperation, type Receipt } from "./receipt.js";
 import { getKeyRange, getPrefixRange } from "./state_proof.js";
 import { fetchAccounts, fetchMembers, type Account, type Member } from "./state_reads.js";
@@ -134,16 +142,21 @@ export class Client {
         operations.map(({ id }) => id),
       ),
     );
-    const receipts = await this.#submitter.submitOperations(ready, deadlineMs);
-    const finalReceipts: Receipt[] = [];
     const unresolvedIds: string[] = [];
     let cause: unknown;
+    const receipts = await this.#submitter.submitOperations(ready, deadlineMs).catch((error: unknown) => {
+      if (!(error instanceof PendingError)) throw error;
+      unresolvedIds.push(...error.ids);
+      cause = error.cause;
+      return error.receipts;
+    });
+    const finalReceipts: Receipt[] = [];
     for (const receipt of receipts) {
       try {
-        finalReceipts.push(await this.#resolveReceipt(receipt));
+        finalReceipts.push(await this.#resolveReceipt(receipt, deadlineMs));
       } catch (error) {
         unresolvedIds.push(receipt.operation.id);
-        cause = error instanceof PendingError ? error.cause : error;
+        cause ??= error instanceof PendingError ? error.cause : error;
       }
     }
     if (unresolvedIds.length > 0) throw new PendingError(unresolvedIds, cause, finalReceipts);
@@ -192,16 +205,18 @@ export class Client {
    * know none. That proves nothing: only the receipt of a cancel shows that an operation will never execute.
    */
   async getReceipt(id: string, signer = this.#options.signer): Promise<Receipt | undefined> {
-    const request = { signer: validateName("signer", signer), id: validateId(id) };
-    const deadlineMs = this.#computeDeadlineMs();
-    const fetchOnce = (attempt: Attempt) => fetchReceipt(this.#network, attempt, request);
+    return this.#findReceipt({ signer: validateName("signer", signer), id: validateId(id) }, this.#computeDeadlineMs());
+  }
+
+  async #findReceipt(key: LookupKey, deadlineMs: number): Promise<Receipt | undefined> {
+    const fetchOnce = (attempt: Attempt) => fetchReceipt(this.#network, attempt, key);
     try {
       const receipt = await this.#network.fetchAnswer(deadlineMs, fetchOnce);
       if (receipt) return receipt; // A receipt does not age, so only its absence needs current validators.
       await this.#network.confirmHeight(deadlineMs);
       return (await this.#network.collectAnswers({ deadlineMs, needsWitness: true }, fetchOnce)).find(Boolean);
     } catch (error) {
-      throwWithIds(error, [id]);
+      throwWithIds(error, [key.id]);
     }
   }
 
@@ -215,11 +230,14 @@ export class Client {
     createdAtMs?: bigint,
   ): Promise<PaymentState | undefined> {
     const key = { signer: validateName("signer", signer), id: validateId(id), createdAtMs };
-    const deadlineMs = this.#computeDeadlineMs();
+    return this.#findPaymentState(key, this.#computeDeadlineMs());
+  }
+
+  async #findPaymentState(key: LookupKey, deadlineMs: number): Promise<PaymentState | undefined> {
+    const { createdAtMs } = key;
     const fetchOnce = async (attempt: Attempt) => {
       const state = await fetchPaymentState(this.#network, attempt, key);
-      // The ledger remembers an open hold's ID.
-      if (state && state.status !== "hold_open") checkEarlierUse(this.#options.verifier, createdAtMs, state.receipt);
+      if (state) checkEarlierUse(this.#options.verifier, createdAtMs, state.receipt, getHoldEndMs(state));
       return state;
     };
     try {
@@ -232,7 +250,7 @@ export class Client {
       const { answer } = state;
       return { ...state, answerDetails: answer && this.decryptDetails(answer.signer, answer.operation) };
     } catch (error) {
-      throwWithIds(error, [id]);
+      throwWithIds(error, [key.id]);
     }
   }
 
@@ -387,17 +405,23 @@ export class Client {
   }
 
   async #checkAndEncrypt(operation: Operation, deadlineMs: number): Promise<Operation> {
-    if (this.#options.verifier.published.hasUnprovenMemo(operation)) await this.#proveOriginal(operation);
+    if (this.#options.verifier.published.hasUnprovenMemo(operation)) await this.#proveOriginal(operation, deadlineMs);
     if (operation.kind === "hold") await this.#checkHoldLifetime(operation, deadlineMs);
-    await this.#encryptor.checkApprovalKeys(operation, deadlineMs);
+    await this.#encryptor.checkApprovalKeys(operation, deadlineMs).catch(async (error: unknown) => {
+      // The ledger answers a consumed ID without a check of its approvals, whose keys may have changed since.
+      const key = { signer: this.#options.signer, id: operation.id, createdAtMs: operation.createdAtMs };
+      const original = error instanceof KeyCannotSignError && (await this.#findReceipt(key, deadlineMs));
+      if (!original) throw error;
+      checkEarlierUse(this.#options.verifier, operation.createdAtMs, original);
+    });
     return this.#encryptor.encryptDetails(operation, deadlineMs);
   }
 
   /** Looks up the original of answer by its ID alone, which reveals nothing about its memo. */
-  async #proveOriginal(answer: OperationFields): Promise<void> {
+  async #proveOriginal(answer: OperationFields, deadlineMs: number): Promise<void> {
     const { id, debit } = answer.original!;
     let cause: unknown = "no block has it in this form";
-    await this.getReceipt(id, getAccountOwner(debit)).catch((error: unknown) => {
+    await this.#findReceipt({ id, signer: getAccountOwner(debit) }, deadlineMs).catch((error: unknown) => {
       if (!(error instanceof PendingError && error.cause instanceof PrunedError)) throw error;
       cause = error.cause;
     });
@@ -418,15 +442,22 @@ export class Client {
     );
   }
 
-  async #resolveReceipt(receipt: Receipt): Promise<Receipt> {
-    const { operation, result } = receipt;
-    if (result.outcome === "conflict") return this.#resolveConflict(receipt);
-    if (result.reason !== "expired" || (operation.kind !== "accept" && operation.kind !== "reject")) return receipt;
-    // The ledger also gives this reason for an answered hold whose record it no longer has, or never had.
+  async #resolveReceipt(receipt: Receipt, deadlineMs: number): Promise<Receipt> {
+    const { operation, result, commit } = receipt;
+    if (result.outcome === "conflict") return this.#resolveConflict(receipt, deadlineMs);
+    // The ledger also gives these reasons for an answered hold whose record it no longer has, or never had.
+    const isLate = result.reason === "expired" || result.reason === "hold_not_open";
+    if (!isLate || (operation.kind !== "accept" && operation.kind !== "reject")) return receipt;
     const hold = operation.original;
-    const state = await this.getPaymentState(hold.id, getAccountOwner(hold.debit), hold.createdAtMs);
+    const key = { signer: getAccountOwner(hold.debit), id: hold.id, createdAtMs: hold.createdAtMs };
+    const state = await this.#findPaymentState(key, deadlineMs).catch(() => {
+      throw new HoldEndedError(receipt, undefined);
+    });
     const isSameHold = state !== undefined && encodeContent(state.operation).equals(encodeContent(hold));
     if (isSameHold && !state.isPaid && state.status !== "hold_ended") return receipt;
+    // The ledger still remembers every operation of that time, so this hold has never opened.
+    const horizonMs = this.#options.verifier.computeIdHorizonMs(commit.header.timeMs) ?? 0n;
+    if (!isSameHold && result.reason === "hold_not_open" && hold.createdAtMs >= horizonMs) return receipt;
     throw new HoldEndedError(receipt, isSameHold ? state : undefined);
   }
 
@@ -434,11 +465,11 @@ export class Client {
    * The ledger compares bytes, so to it a retry under other encryption keys is a conflict. The client compares
    * plaintext, and throws if it cannot read the original.
    */
-  async #resolveConflict(conflict: Receipt): Promise<Receipt> {
+  async #resolveConflict(conflict: Receipt, deadlineMs: number): Promise<Receipt> {
     const { signer, operation } = conflict;
     const { memo, encryptedDetails, legs }: OperationFields = operation;
     if (!memo && !encryptedDetails && !legs) return conflict;
-    const original = await this.getReceipt(operation.id);
+    const original = await this.#findReceipt({ signer, id: operation.id }, deadlineMs);
     const { height, index } = conflict.result.original!;
     if (original?.commit.header.height !== height || original.index !== index)
       throw new Error("no validator shows the operation that consumed the ID");

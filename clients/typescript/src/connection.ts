@@ -8,11 +8,22 @@ import { readServerKey } from "./server_key.js";
 
 const SERVICE_PATH = "/wickerline.v1.SettlementService/";
 const MAX_RESPONSE_BYTES = 24 << 20;
+/** Bounds the objects that JSON.parse allocates. A full page of entries with memos of commas has fewer. */
+const MAX_JSON_SEPARATORS = 1 << 20;
+const [COMMA, OPENING_BRACKET, OPENING_BRACE] = Buffer.from(",[{");
 const WINDOW_BYTES = 4 << 20;
 const IDLE_TIMEOUT_MS = 30_000;
 const PING_INTERVAL_MS = 50;
 /** The silence after which a connection is replaced, since a lost route may never report an error. */
 const ABANDON_TIMEOUT_MS = 5000;
+
+function countSeparators(json: Buffer): number {
+  let count = 0;
+  for (let index = 0; index < json.length; index++) {
+    if (json[index] === COMMA || json[index] === OPENING_BRACKET || json[index] === OPENING_BRACE) count++;
+  }
+  return count;
+}
 
 /**
  * A connection to one validator: plaintext without credential, otherwise mutual TLS. It keeps no idle process alive.
@@ -59,6 +70,11 @@ export class Connection {
     return this.#session.connecting;
   }
 
+  /** Whether TCP has connected. The TLS handshake may still be in progress. */
+  get isAccepted(): boolean {
+    return this.isUsable && !this.#session.socket.connecting;
+  }
+
   /** Returns for how long the server has owed a handshake or a ping reply. Callers that wait poll it, and it pings. */
   measureSilenceMs(): number {
     const nowMs = performance.now();
@@ -102,6 +118,10 @@ export class Connection {
     this.#session.destroy();
   }
 
+  closeWhenIdle(): void {
+    this.#session.close();
+  }
+
   async #exchangeMessages(method: string, body: object, signal: AbortSignal) {
     const headers = { ":method": "POST", ":path": SERVICE_PATH + method, "content-type": "application/json" };
     const stream = this.#session.request({ ...headers, "connect-protocol-version": "1" }, { signal });
@@ -109,11 +129,13 @@ export class Connection {
     let status = 0;
     stream.once("response", (response) => (status = response[":status"] ?? 0)).end(JSON.stringify(body));
     const chunks: Buffer[] = [];
-    let byteCount = 0;
+    let [byteCount, separatorCount] = [0, 0];
     for await (const chunk of stream as AsyncIterable<Buffer>) {
       this.#arrivalAtMs = performance.now();
       byteCount += chunk.length;
       requireProof(byteCount <= MAX_RESPONSE_BYTES, `response exceeds ${MAX_RESPONSE_BYTES} bytes`);
+      separatorCount += countSeparators(chunk);
+      requireProof(separatorCount <= MAX_JSON_SEPARATORS, `response exceeds ${MAX_JSON_SEPARATORS} JSON values`);
       chunks.push(chunk);
     }
     if (status === 0) throw Object.assign(new Error("the connection ended without a response"), { code: "ECONNRESET" });

@@ -4,7 +4,6 @@ import { PrunedError, RefusalError, requireFormat, VerificationError } from "./e
 
 /** The Connect codes with which the same request fails on every validator. */
 const FINAL_CODES = ["invalid_argument", "permission_denied", "unauthenticated"];
-const PRUNED_CODE = "out_of_range";
 const MIN_RESPONSE_TIMEOUT_MS = 100;
 const MIN_HANDSHAKE_TIMEOUT_MS = 300;
 const MIN_DEMOTION_MS = 1000;
@@ -13,6 +12,23 @@ const MAX_DEMOTION_MS = 30_000;
 /** The server's key is no known consensus key. It may belong to a later epoch. */
 export class UnknownServerError extends VerificationError {
   override name = "UnknownServerError";
+}
+
+/** A server states that it cannot serve the request now, as an observer does for every submission. */
+export class UnavailableError extends Error {}
+
+/** A server states that the firm has exceeded one of its limits, so a later request can succeed. */
+export class OverloadError extends Error {}
+
+const ERROR_CLASSES = new Map<string, new (message: string) => Error>([
+  ["out_of_range", PrunedError],
+  ["unavailable", UnavailableError],
+  ["resource_exhausted", OverloadError],
+]);
+
+/** Returns the number of distinct validators among endpoints. An observer lags, so it is no witness. */
+export function countWitnesses(endpoints: Iterable<Endpoint>): number {
+  return new Set([...endpoints].filter(({ isObserver }) => !isObserver).map(({ serverId }) => serverId)).size;
 }
 
 export function isLoopbackHost(host: string): boolean {
@@ -41,10 +57,17 @@ export class Endpoint {
   estimatedRoundTripMs = 0;
   /** Until this time, on the clock of performance.now, other endpoints come first. */
   demotedUntilMs = 0;
+  /** The same for submissions only. */
+  submissionDemotedUntilMs = 0;
+  /** Until this time, a call that has one answer waits only briefly for this endpoint's. */
+  unresponsiveUntilMs = 0;
+  /** What a plaintext server calls itself, or "" if it has not said. */
+  serverName: string | undefined;
+  isObserver = false;
   readonly #credential: Credential | undefined;
   #connection: Connection | undefined;
-  /** That of the last TLS server that has answered. */
-  #serverKey: Buffer | undefined;
+  /** That of the last TLS server that has answered, in hexadecimal. */
+  serverKey: string | undefined;
   #demotionCount = 0;
 
   constructor(
@@ -62,6 +85,8 @@ export class Endpoint {
     isTrustedKey: (key: Buffer) => boolean,
   ): Promise<Response> {
     signal.throwIfAborted();
+    // A rotation drops no connection, and only a new handshake shows the server's new key.
+    if (this.#connection?.serverKey && !isTrustedKey(this.#connection.serverKey)) this.#connection.closeWhenIdle();
     if (!this.#connection?.isUsable) this.#connection = new Connection(this.url, this.#credential);
     const [connection, { origin }] = [this.#connection, this.url];
     const checkServer = () => {
@@ -71,20 +96,23 @@ export class Endpoint {
     const { status, text } = await connection.sendRequest(method, body, signal, checkServer).catch((error) => {
       throw this.#explainError(error);
     });
-    this.#serverKey = connection.serverKey;
+    this.serverKey = connection.serverKey?.toString("hex");
     if (!text.startsWith("{")) throw new Error(`${origin} answered ${method} with HTTP status ${status} and no JSON`);
     const message = JSON.parse(text);
     if (status === 200) return message;
     const [code, description] = [String(message.code), JSON.stringify(message.message)];
     if (FINAL_CODES.includes(code)) throw new RefusalError(origin, code, description);
-    throw new (code === PRUNED_CODE ? PrunedError : Error)(
-      `${origin} answered ${JSON.stringify(code)}: ${description}`,
-    );
+    throw new (ERROR_CLASSES.get(code) ?? Error)(`${origin} answered ${JSON.stringify(code)}: ${description}`);
   }
 
-  /** Reports whether TLS has shown that this and other are two addresses of one validator. */
-  hasSameServer(other: Endpoint): boolean {
-    return this.#serverKey !== undefined && other.#serverKey?.equals(this.#serverKey) === true;
+  /** Equal for two addresses of one server. */
+  get serverId(): string {
+    return this.serverKey ?? (this.serverName || this.url.href);
+  }
+
+  /** Whether the server has accepted a TCP connection, and has not recently left a call without its second answer. */
+  get isReachable(): boolean {
+    return this.#connection?.isAccepted === true && performance.now() >= this.unresponsiveUntilMs;
   }
 
   /** Reports whether the validator's process or the route to it seems frozen. Callers poll it while they wait. */

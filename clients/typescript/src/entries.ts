@@ -1,5 +1,7 @@
+import { fetchBlockReceipts } from "./block.js";
 import { decode } from "./codec.js";
 import type { Details } from "./details.js";
+import { countWitnesses } from "./endpoint.js";
 import { OtherBranchError, requireFormat, requireProof } from "./errors.js";
 import type { Attempt } from "./failover.js";
 import type { Keyring } from "./keyring.js";
@@ -12,6 +14,10 @@ const SIDES = ["debit", "credit"] as const;
 const MAX_WAIT_MS = 15_000;
 /** The time that a validator has for a page, besides the requested wait. */
 const PAGE_HEDGE_DELAY_MS = 1500;
+/** The blocks of a page that no second validator confirms. They are read at once. */
+const PROVEN_BLOCK_COUNT = 16n;
+/** The one spelling of a cursor that validators accept. */
+const CURSOR_PATTERN = /^(0|[1-9]\d{0,18})(?:-(0|[1-9]\d{0,9})(?:\.([1-9]\d{0,9}))?-(debit|credit))?$/;
 
 /** The effect of one settled operation, or of one leg of a group, on one account. An expiry has none. */
 export interface Entry {
@@ -68,11 +74,17 @@ export interface EntryPage {
 
 /** Returns a string that orders cursors. A height alone is the end of its block. */
 function getSortKey(cursor: string): string {
-  const [, height, index, leg = "0", side] =
-    /^(\d{1,19})(?:-(\d{1,10})(?:\.(\d{1,10}))?-(debit|credit))?$/.exec(cursor) ?? [];
-  requireFormat(height, `cursor ${JSON.stringify(cursor)} must be HEIGHT or HEIGHT-INDEX-SIDE, such as "120-5-credit"`);
+  const [, height, index, leg = "0", side] = CURSOR_PATTERN.exec(cursor) ?? [];
+  requireFormat(
+    height && BigInt(height) < 2n ** 63n && Math.max(Number(index ?? 0), Number(leg)) < 2 ** 31,
+    `cursor ${JSON.stringify(cursor.slice(0, 64))} must be HEIGHT or HEIGHT-INDEX-SIDE, such as "120-5-credit"`,
+  );
   const position = index ? index.padStart(10, "0") + leg.padStart(10, "0") + (side === "debit" ? 1 : 2) : "~";
   return height.padStart(19, "0") + position;
+}
+
+function getCursorHeight(cursor: string): bigint {
+  return BigInt(getSortKey(cursor).slice(0, 19));
 }
 
 function compareCursors(left: string, right: string): number {
@@ -130,6 +142,14 @@ function isIncoming({ side, currency, operation }: Entry): boolean {
   return side === "credit" && currency !== undefined && operation.kind !== "open_account";
 }
 
+/** Returns the distinct entries that query selects up to the cursor next, in order. */
+function selectEntries(entries: readonly Entry[], { after, incomingOnly }: CompleteQuery, next: string): Entry[] {
+  return [...new Map(entries.map((entry) => [entry.cursor, entry])).values()]
+    .filter((entry) => !incomingOnly || isIncoming(entry))
+    .filter(({ cursor }) => compareCursors(cursor, after) > 0 && compareCursors(cursor, next) <= 0)
+    .sort((left, right) => compareCursors(left.cursor, right.cursor));
+}
+
 async function fetchPage(
   network: Network,
   attempt: Attempt,
@@ -147,15 +167,42 @@ async function fetchPage(
     isAtEnd || (progress > 0 && hasMore),
     `page ends at ${next}, and neither advances nor reaches height ${minHeight}`,
   );
-  const receipts = (response.receipts ?? []).map((encoded) => decode(decodeBase64(encoded), readReceipt));
+  const { receipts: encodings = [] } = response;
+  requireProof(encodings.length <= limit, `page has ${encodings.length} receipts; the limit is ${limit}`);
+  const receipts = encodings.map((encoded) => decode(decodeBase64(encoded), readReceipt));
   await network.verifyReceipts(attempt, receipts);
   const entries = receipts.flatMap((receipt) => listReceiptEntries(receipt, firm, keyring));
-  return { entries: incomingOnly ? entries.filter(isIncoming) : entries, next, hasMore };
+  return { entries: selectEntries(entries, query, next), next, hasMore };
+}
+
+/** Returns a page from whole blocks up to the verified height, from which no validator can omit an entry. */
+async function provePage(
+  network: Network,
+  deadlineMs: number,
+  keyring: Keyring,
+  query: CompleteQuery,
+): Promise<EntryPage> {
+  const { firm, after, limit } = query;
+  const { verifiedHeight } = network;
+  const afterHeight = getCursorHeight(after);
+  const firstHeight = after.includes("-") && afterHeight > 0n ? afterHeight : afterHeight + 1n;
+  const listEntries = (receipt: Receipt) => listReceiptEntries(receipt, firm, keyring);
+  const reads: Promise<Receipt[]>[] = [];
+  let next = after;
+  for (let height = firstHeight; height <= verifiedHeight && height < firstHeight + PROVEN_BLOCK_COUNT; height++) {
+    const fetchOnce = (attempt: Attempt) =>
+      fetchBlockReceipts(network, attempt, height, (receipt) => listEntries(receipt).length > 0);
+    reads.push(network.fetchAnswer(deadlineMs, fetchOnce));
+    next = String(height);
+  }
+  const entries = selectEntries((await Promise.all(reads)).flat().flatMap(listEntries), query, next);
+  if (entries.length > limit) next = entries[limit - 1]!.cursor;
+  return { entries: entries.slice(0, limit), next, hasMore: compareCursors(next, String(verifiedHeight)) < 0 };
 }
 
 /**
  * Receipts prove entries, but not that none is missing. So a page is the union of two validators' pages, as far as
- * both reach, and one validator cannot hide an entry while another is reachable.
+ * both reach. Without a second page it comes from whole blocks, unless the client knows only one endpoint.
  */
 export async function fetchEntries(
   network: Network,
@@ -174,6 +221,7 @@ export async function fetchEntries(
   const policy = {
     deadlineMs: deadlineMs + waitMs,
     needsWitness: true,
+    canProveAnswer: true,
     hedgeDelayMs: waitMs + PAGE_HEDGE_DELAY_MS,
     attemptTimeoutMs: waitMs + network.attemptTimeoutMs,
   };
@@ -181,20 +229,20 @@ export async function fetchEntries(
     ...(await fetchPage(network, attempt, keyring, query)),
     endpoint: attempt.endpoint,
   }));
+  const endpoints = pages.map((page) => page.endpoint);
+  if (countWitnesses(endpoints) < 2 && !network.hasSingleEndpoint)
+    return provePage(network, policy.deadlineMs, keyring, query);
   const { next, endpoint, ...shortest } = pages.toSorted((left, right) => compareCursors(left.next, right.next))[0]!;
   // A validator that returns short pages would otherwise delay the reader indefinitely.
   if (shortest.hasMore && shortest.entries.length < limit && pages.some((page) => page.next !== next))
     endpoint.recordFailure();
-  const entriesByCursor = new Map(pages.flatMap((page) => page.entries).map((entry) => [entry.cursor, entry]));
-  const entries = [...entriesByCursor.values()]
-    .filter(({ cursor }) => compareCursors(cursor, after) > 0 && compareCursors(cursor, next) <= 0)
-    .sort((left, right) => compareCursors(left.cursor, right.cursor));
-  return { entries, next, hasMore: pages.some((page) => page.hasMore) };
+  const entries = pages.flatMap((page) => page.entries);
+  return { entries: selectEntries(entries, query, next), next, hasMore: pages.some((page) => page.hasMore) };
 }
 
 /** Throws an OtherBranchError unless the block of cursor has blockHash. */
 export async function checkBranch(network: Network, deadlineMs: number, cursor: string, blockHash: Uint8Array) {
-  const height = BigInt(getSortKey(cursor).slice(0, 19));
+  const height = getCursorHeight(cursor);
   const { hash } = await network.fetchAnswer(deadlineMs, (attempt) => network.fetchHeader(attempt, height));
   if (hash.equals(blockHash)) return;
   throw new OtherBranchError(`cursor ${cursor} is on another branch of the chain; follow the runbook for a fork`);

@@ -1,13 +1,15 @@
 import { setImmediate as waitForPendingInput } from "node:timers/promises";
-import type { Endpoint } from "./endpoint.js";
-import { NonRetryableError, PendingError, RefusalError } from "./errors.js";
+import { countWitnesses, OverloadError, UnavailableError, type Endpoint } from "./endpoint.js";
+import { NonRetryableError, PendingError, PrunedError, RefusalError } from "./errors.js";
 
 const POLL_INTERVAL_MS = 20;
 const MAX_BACKOFF_MS = 1000;
 /** How many validators must give a NonRetryableError, since one may be misconfigured or faulty. */
 const NON_RETRYABLE_LIMIT = 3;
-/** How long a call that has one answer looks for a second. */
+/** How long a call that has one answer asks further endpoints for a second, once its attempts are overdue. */
 const WITNESS_TIMEOUT_MS = 1000;
+/** How long an endpoint that has not given such a second answer, or has refused a submission, is remembered. */
+const FAILURE_MEMORY_MS = 30_000;
 
 /** One try on one validator. */
 export interface Attempt {
@@ -32,6 +34,9 @@ export interface FailoverPolicy {
   hedgeDelayMs: number;
   /** Whether to return the answers of two validators, if two are reachable. */
   needsWitness?: boolean;
+  /** The caller proves an answer that lacks a witness, so the call does not wait for a slow one. */
+  canProveAnswer?: boolean;
+  isSubmission?: boolean;
 }
 
 interface RunningAttempt {
@@ -52,7 +57,9 @@ export class FailoverCall<T> {
   readonly #nonRetryable = new Map<Endpoint, NonRetryableError>();
   #isEveryFailureARefusal = true;
   #lastError: unknown = new Error("no validator has answered in time");
-  #firstAnswerAtMs = Infinity;
+  readonly #overloaded = new Set<Endpoint>();
+  /** When the call first had an answer and no timely attempt for a second. */
+  #witnessSearchAtMs = Infinity;
   #overdueCount = 0;
   #roundCount = 0;
   #nextRoundAtMs: number | undefined;
@@ -65,7 +72,7 @@ export class FailoverCall<T> {
   ) {}
 
   /**
-   * Returns one or two answers, or throws a PendingError without IDs. It throws a RefusalError only if nothing but
+   * Returns at least one answer, or throws a PendingError without IDs. It throws a RefusalError only if nothing but
    * refusals happened, since any other attempt may have executed.
    */
   async collectAnswers(): Promise<T[]> {
@@ -77,6 +84,12 @@ export class FailoverCall<T> {
         });
         await waitForPendingInput(); // After a pause of this process, replies are read before silence is judged.
       }
+      if (this.#lacksWitness() && !this.policy.canProveAnswer)
+        for (const endpoint of this.#running.keys()) this.#recordUnresponsive(endpoint);
+      const pruned = [...this.#nonRetryable.values()].find((error) => error instanceof PrunedError);
+      const isAbsent = [...this.#answers.values()].every((answer) => answer === undefined);
+      // One validator's word that it knows no such record does not override another's that it has pruned it.
+      if (pruned && isAbsent && this.#lacksWitness()) throw new PendingError([], pruned);
       return [...this.#answers.values()];
     } finally {
       const abandoned = [...this.#running];
@@ -90,16 +103,17 @@ export class FailoverCall<T> {
 
   /** Starts the attempts that are due, and reports whether the call has its answers. */
   #advance(nowMs: number): boolean {
-    const missingCount = (this.policy.needsWitness ? 2 : 1) - this.#answers.size;
+    const answerCount = this.policy.needsWitness ? countWitnesses(this.#answers.keys()) - 1 : this.#answers.size;
+    const missingCount = 1 - answerCount;
     if (missingCount <= 0) return true;
-    if (nowMs >= this.policy.deadlineMs) {
-      if (this.#answers.size > 0) return true;
-      throw new PendingError([], this.#lastError);
-    }
+    if (nowMs >= this.policy.deadlineMs) throw new PendingError([], this.#lastError);
     let timelyCount = this.#checkAttempts(nowMs);
+    if (this.#answers.size > 0 && timelyCount < missingCount)
+      this.#witnessSearchAtMs = Math.min(this.#witnessSearchAtMs, nowMs);
+    const mayEnd = this.#answers.size > 0 && !this.#expectsWitness(nowMs);
+    if (mayEnd && nowMs > this.#witnessSearchAtMs + WITNESS_TIMEOUT_MS) return true;
     if (timelyCount >= missingCount) return false;
-    if (nowMs > this.#firstAnswerAtMs + WITNESS_TIMEOUT_MS) return true;
-    const endpoints = this.source.listEndpoints();
+    const endpoints = this.#listEndpoints(nowMs);
     const requiredCount = Math.min(NON_RETRYABLE_LIMIT, this.source.isSearching ? Infinity : endpoints.length);
     if (this.#answers.size === 0 && this.#nonRetryable.size >= requiredCount) {
       if (this.#running.size > 0) return false;
@@ -118,10 +132,37 @@ export class FailoverCall<T> {
       }
     }
     if (timelyCount > 0) return false;
-    if (this.#answers.size > 0) return !this.source.isSearching;
-    this.source.reportOutage();
+    if (this.#answers.size === 0) this.source.reportOutage();
+    else if (this.#overloaded.size < 2 || this.policy.canProveAnswer) return mayEnd && !this.source.isSearching;
     this.#nextRoundAtMs ??= nowMs + Math.min(50 * 2 ** this.#roundCount++, MAX_BACKOFF_MS) * (1 - Math.random() / 4);
     return false;
+  }
+
+  #listEndpoints(nowMs: number): readonly Endpoint[] {
+    const endpoints = this.source.listEndpoints();
+    if (!this.policy.isSubmission) return endpoints;
+    const getRank = ({ submissionDemotedUntilMs }: Endpoint) => Number(submissionDemotedUntilMs > nowMs);
+    return endpoints.toSorted((left, right) => getRank(left) - getRank(right));
+  }
+
+  #lacksWitness(): boolean {
+    return Boolean(this.policy.needsWitness) && this.#answers.size > 0 && countWitnesses(this.#answers.keys()) < 2;
+  }
+
+  #recordUnresponsive(endpoint: Endpoint): void {
+    if (performance.now() >= endpoint.unresponsiveUntilMs)
+      endpoint.unresponsiveUntilMs = performance.now() + FAILURE_MEMORY_MS;
+  }
+
+  /**
+   * Reports whether a reachable validator may still answer. A single one may be the faulty one, so it gets at most half
+   * of the remaining time.
+   */
+  #expectsWitness(nowMs: number): boolean {
+    if (this.policy.canProveAnswer) return false;
+    const slow = [...this.#running.keys()].filter((endpoint) => endpoint.isReachable);
+    if (countWitnesses([...slow, ...this.#overloaded]) >= 2) return true;
+    return countWitnesses(slow) === 1 && !(nowMs > (this.#witnessSearchAtMs + this.policy.deadlineMs) / 2);
   }
 
   /** Applies the timeouts, and returns the number of attempts that are not overdue. */
@@ -134,8 +175,9 @@ export class FailoverCall<T> {
       attempt.isOverdue ||= isSilent || nowMs >= attempt.hedgeAtMs;
       if (!attempt.isOverdue) timelyCount++;
       const { attemptTimeoutMs } = this.policy;
-      if (nowMs >= attempt.startedAtMs + attemptTimeoutMs)
-        attempt.controller.abort(new Error(`no answer in ${attemptTimeoutMs} ms`));
+      if (nowMs < attempt.startedAtMs + attemptTimeoutMs) continue;
+      attempt.controller.abort(new Error(`no answer in ${attemptTimeoutMs} ms`));
+      if (this.#lacksWitness()) this.#recordUnresponsive(endpoint);
     }
     return timelyCount;
   }
@@ -154,10 +196,12 @@ export class FailoverCall<T> {
   }
 
   #recordAnswer(endpoint: Endpoint, answer: T): void {
-    const isAlias = [...this.#answers.keys()].some((answered) => answered.hasSameServer(endpoint));
-    if (isAlias) return endpoint.recordFailure(); // A validator is not its own witness.
+    if ([...this.#answers.keys()].some(({ serverId }) => serverId === endpoint.serverId)) {
+      endpoint.recordFailure(); // A validator is not its own witness.
+      if (endpoint.serverKey) return; // A plaintext answer is kept, since the first server may have claimed its name.
+    }
     this.#answers.set(endpoint, answer);
-    this.#firstAnswerAtMs = Math.min(this.#firstAnswerAtMs, performance.now());
+    this.#overloaded.delete(endpoint);
     endpoint.recordSuccess();
     for (const contradicted of this.#nonRetryable.keys()) contradicted.recordFailure();
   }
@@ -165,7 +209,11 @@ export class FailoverCall<T> {
   #recordError(endpoint: Endpoint, error: unknown): void {
     this.#lastError = error;
     this.#isEveryFailureARefusal &&= error instanceof RefusalError;
+    if (error instanceof OverloadError) this.#overloaded.add(endpoint);
+    else this.#overloaded.delete(endpoint);
     if (error instanceof NonRetryableError) this.#nonRetryable.set(endpoint, error);
+    else if (error instanceof UnavailableError && this.policy.isSubmission)
+      endpoint.submissionDemotedUntilMs = performance.now() + FAILURE_MEMORY_MS;
     else endpoint.recordFailure();
   }
 }

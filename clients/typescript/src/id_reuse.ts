@@ -4,6 +4,7 @@ import { randomUUID } from "node:crypto";
 import { computeHash, encodeInt64 } from "./codec.js";
 import { ForgottenIdError, NoIdHistoryError, PrunedError } from "./errors.js";
 import { getAccountOwner, type Operation, type OperationFields } from "./operation.js";
+import type { PaymentState } from "./payment_state.js";
 import type { Receipt } from "./receipt.js";
 import { MAX_CREATION_LEAD_MS, type Verifier } from "./verifier.js";
 
@@ -61,17 +62,29 @@ export function checkIdReuse(
   }
 }
 
+/** Returns the proven time from which the ledger counts the retention of a hold's ID. */
+export function getHoldEndMs({ status, operation, answer, timeMs }: PaymentState): bigint | undefined {
+  if (status === "hold_open") return timeMs;
+  if (status === "hold_expired" && operation.kind === "hold") return operation.expiresAtMs;
+  return answer?.commit.header.timeMs;
+}
+
 /**
  * Throws if receipt may belong to an earlier use of its ID that the ledger has forgotten, after which the operation
  * with createdAtMs has an outcome of its own. A faulty validator can keep and replay such a receipt.
  */
-export function checkEarlierUse(verifier: Verifier, createdAtMs: bigint | undefined, receipt: Receipt): void {
+export function checkEarlierUse(
+  verifier: Verifier,
+  createdAtMs: bigint | undefined,
+  receipt: Receipt,
+  holdEndMs?: bigint,
+): void {
   const { height, timeMs } = receipt.commit.header;
   const horizonMs = verifier.computeIdHorizonMs(BigInt(Date.now()));
   const isPermanent =
     receipt.result.outcome === "cancelled" && verifier.getEpochAt(height).parameters.protocolVersion >= 2;
   if (isPermanent || createdAtMs === undefined || horizonMs === undefined) return;
-  const usedAtMs = timeMs + MAX_CREATION_LEAD_MS;
+  const usedAtMs = (holdEndMs ?? timeMs) + MAX_CREATION_LEAD_MS;
   if (usedAtMs < createdAtMs && usedAtMs < horizonMs)
     throw new PrunedError(`the receipt of block ${height} is that of an earlier use of the ID`);
 }

@@ -63,3 +63,18 @@ export function buildRangePaths(
     listSiblings(firstIndex + offset, leafCount).map(({ level, index }) => getNode(level, index)),
   );
 }
+
+/** Returns the root of at least one leaf, and a function that returns the path of a leaf. */
+export function buildTree(leaves: readonly Buffer[]): { root: Buffer; getPath: (leafIndex: number) => Buffer[] } {
+  const levels = [leaves];
+  for (let nodes = leaves; nodes.length > 1; levels.push(nodes)) {
+    const children = nodes;
+    nodes = Array.from({ length: Math.ceil(children.length / 2) }, (_, index) => {
+      const [left, right] = [children[2 * index]!, children[2 * index + 1]];
+      return right ? hashInterior(left, right) : left;
+    });
+  }
+  const getPath = (leafIndex: number) =>
+    listSiblings(leafIndex, leaves.length).map(({ level, index }) => levels[level]![index]!);
+  return { root: levels.at(-1)![0]!, getPath };
+}

@@ -1,10 +1,13 @@
 // The JSON form of the responses in proto/wickerline/v1/api.proto.
-import { decode, decodeSequence } from "./codec.js";
+import { decode, decodeSequence, HASH_BYTES } from "./codec.js";
 import { readCommit } from "./commit.js";
 import { requireProof } from "./errors.js";
 import { buildRangePaths } from "./merkle.js";
 import type { Operation } from "./operation.js";
 import { computeLeaf, readResult, type Receipt } from "./receipt.js";
+
+/** An index has 32 bits. */
+const MAX_PATH_BYTES = 32 * HASH_BYTES;
 
 interface ResultRange {
   commit_index?: number;
@@ -40,7 +43,7 @@ export interface GetPaymentStateResponse {
 }
 
 export interface GetBlockResponse {
-  block?: { commit?: string };
+  block?: { commit?: string; block?: string; results?: string };
 }
 
 export interface UnprovenAccount {
@@ -72,10 +75,12 @@ export interface ListEpochChangesResponse {
 }
 
 export function decodeBase64(text = ""): Buffer {
+  requireProof(typeof text === "string", "a field of bytes is not a string"); // Buffer.from allocates { length }.
   return Buffer.from(text, "base64");
 }
 
 function decodePath(text?: string): Buffer[] {
+  requireProof((text?.length ?? 0) <= 2 * MAX_PATH_BYTES, `path exceeds ${MAX_PATH_BYTES} bytes`);
   return decodeSequence(decodeBase64(text), (reader) => reader.readHash());
 }
 
@@ -85,11 +90,13 @@ export function expandReceipts(response: SubmitResponse, signer: string, operati
   for (const { commit_index: commitIndex = 0, first_index: firstIndex = 0, ...range } of response.result?.ranges ??
     []) {
     const commit = decode(decodeBase64(response.commits?.[commitIndex]), readCommit);
-    const entries = decodeSequence(decodeBase64(range.results), readResult).map((result, offset) => {
+    let offset = 0;
+    const entries = decodeSequence(decodeBase64(range.results), (reader) => {
       const operation = operations[receipts.length + offset];
       requireProof(operation, `response has more than ${operations.length} results`);
-      return { signer, operation, result, index: firstIndex + offset, commit };
+      return { signer, operation, result: readResult(reader), index: firstIndex + offset++, commit };
     });
+    requireProof(entries.length > 0, "response has a range without results");
     const paths = buildRangePaths(
       entries.map(computeLeaf),
       firstIndex,

@@ -1,6 +1,7 @@
+import { setTimeout as waitForDelay } from "node:timers/promises";
 import { decode } from "./codec.js";
 import { readCommit, type Header } from "./commit.js";
-import { UnknownServerError } from "./endpoint.js";
+import { UnknownServerError, type Endpoint } from "./endpoint.js";
 import { NonRetryableError, requireProof, StaleError, UnknownEpochError } from "./errors.js";
 import { FailoverCall, type Attempt, type EndpointSource, type FailoverPolicy } from "./failover.js";
 import { decodeBase64, type GetBlockResponse, type ListEpochChangesResponse } from "./messages.js";
@@ -8,6 +9,8 @@ import type { Receipt } from "./receipt.js";
 import type { Verifier } from "./verifier.js";
 
 const READ_HEDGE_DELAY_MS = 1000;
+/** How long after its answer a plaintext server may take to state its name. */
+const IDENTIFICATION_TIMEOUT_MS = 200;
 
 export interface NetworkOptions {
   verifier: Verifier;
@@ -32,6 +35,10 @@ export class Network {
     this.attemptTimeoutMs = options.attemptTimeoutMs;
   }
 
+  get hasSingleEndpoint(): boolean {
+    return this.source.listEndpoints().length === 1;
+  }
+
   /** Returns the protocol version of the block at height, which the client has verified. */
   getProtocolVersion(height = this.verifiedHeight): number {
     return this.verifier.getEpochAt(height).parameters.protocolVersion;
@@ -42,7 +49,18 @@ export class Network {
     call: (attempt: Attempt) => Promise<T>,
   ): Promise<T[]> {
     const defaults = { attemptTimeoutMs: this.attemptTimeoutMs, hedgeDelayMs: READ_HEDGE_DELAY_MS };
-    return new FailoverCall(this.source, { ...defaults, ...policy }, call).collectAnswers();
+    const callWitness = async (attempt: Attempt) => {
+      const identification = this.#fetchServerName(attempt);
+      const answer = await call(attempt);
+      await Promise.race([identification, waitForDelay(IDENTIFICATION_TIMEOUT_MS, undefined, { ref: false })]);
+      this.#updateObserverRole(attempt.endpoint);
+      return answer;
+    };
+    return new FailoverCall(
+      this.source,
+      { ...defaults, ...policy },
+      policy.needsWitness ? callWitness : call,
+    ).collectAnswers();
   }
 
   async fetchAnswer<T>(deadlineMs: number, call: (attempt: Attempt) => Promise<T>): Promise<T> {
@@ -65,9 +83,10 @@ export class Network {
     const { verifier } = this;
     // The latest epoch may not have started yet, so the one before its start is accepted too.
     const isTrustedKey = (key: Buffer) => {
-      if (this.options.observerKeys.some((text) => text.toLowerCase() === key.toString("hex"))) return true;
+      if (this.#isObserverKey(key.toString("hex"))) return true;
       const latest = verifier.getLatestEpoch();
-      const current = this.verifiedHeight >= latest.startHeight ? latest : verifier.getEpochAt(latest.startHeight - 1n);
+      const current =
+        verifier.getLatestHeight() >= latest.startHeight ? latest : verifier.getEpochAt(latest.startHeight - 1n);
       return [latest, current].some(({ validators }) =>
         validators.some(({ consensusKey }) => consensusKey.equals(key)),
       );
@@ -123,6 +142,27 @@ export class Network {
     return header;
   }
 
+  #isObserverKey(key: string): boolean {
+    return this.options.observerKeys.some((text) => text.toLowerCase() === key);
+  }
+
+  /** A plaintext server shows no key, so only its name tells an observer or a second address of one validator. */
+  async #fetchServerName({ endpoint, signal }: Attempt): Promise<void> {
+    if (endpoint.url.protocol !== "http:" || endpoint.serverName !== undefined) return;
+    const status = await endpoint
+      .callMethod<{ name?: unknown }>("GetNodeStatus", {}, signal, () => true)
+      .catch(() => {});
+    if (status) endpoint.serverName = typeof status.name === "string" ? status.name.slice(0, 64) : "";
+  }
+
+  #updateObserverRole(endpoint: Endpoint): void {
+    const { serverKey, serverName } = endpoint;
+    const { validators } = this.verifier.getEpochAt(this.verifiedHeight);
+    endpoint.isObserver = serverKey
+      ? this.#isObserverKey(serverKey)
+      : Boolean(serverName) && !validators.some(({ name }) => name === serverName);
+  }
+
   async #verifyEpochStart(attempt: Attempt, startHeight: bigint): Promise<void> {
     await this.fetchHeader(attempt, startHeight).catch((cause: unknown) => {
       if (!(cause instanceof NonRetryableError)) throw cause;
@@ -131,12 +171,12 @@ export class Network {
     });
   }
 
-  async #checkLatestBlock(attempt: Attempt): Promise<void> {
+  async #checkLatestBlock(attempt: Attempt): Promise<bigint> {
     const minHeight = this.verifiedHeight;
     const { block } = await this.callMethod<GetBlockResponse>(attempt, "GetBlock", { header_only: true });
     const { height, timeMs } = await this.verifyCommit(attempt, block?.commit, minHeight);
     const ageMs = Date.now() - Number(timeMs);
-    if (ageMs <= this.options.maxBlockAgeMs) return;
+    if (ageMs <= this.options.maxBlockAgeMs) return height;
     const causes = "it is cut off, the chain is stalled, or this clock is ahead";
     throw new StaleError(
       `the latest block of ${attempt.endpoint.url.origin}, ${height}, is ${ageMs} ms old; ${causes}`,

@@ -362,6 +362,11 @@ export function readOperation(reader: Reader): Operation {
   return operation;
 }
 
+/** Returns the part of an operation that a receipt proves. */
+export function getContent({ approvals: _approvals, precondition: _precondition, ...content }: Operation): Operation {
+  return content as Operation;
+}
+
 export function computeOperationDigest(signer: string, operation: Operation): Buffer {
   return computeHash(encodeTag("operation"), encodeString8(signer), encodeContent(operation));
 }

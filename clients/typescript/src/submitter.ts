@@ -6,6 +6,7 @@ import { expandReceipts, type SubmitResponse } from "./messages.js";
 import type { Network } from "./network.js";
 import {
   encodeOperation,
+  getContent,
   MAX_BATCH_BYTES,
   MAX_BATCH_OPERATIONS,
   readOperation,
@@ -24,6 +25,8 @@ const MAX_OUTSTANDING_BATCHES = 32;
 const MAX_PENDING_OPERATIONS = 65_536;
 const MIN_HEDGE_DELAY_MS = 300;
 const INITIAL_LATENCY_MS = 1000;
+/** setTimeout fires at once for a longer delay. */
+const MAX_TIMER_MS = 2 ** 31 - 1;
 
 /** The operations of one call, which stay together in one batch. */
 interface Submission {
@@ -32,6 +35,10 @@ interface Submission {
   deadlineMs: number;
   /** The best receipt so far of each operation: a final one, or else that of a refused copy. */
   receipts: Receipt[];
+  /** Whether its caller has had an answer. */
+  isFinished: boolean;
+  /** The failure of its latest attempt. */
+  lastError: unknown;
   resolve: (receipts: Receipt[]) => void;
   reject: (error: unknown) => void;
 }
@@ -40,16 +47,16 @@ function isFinal(receipt: Receipt | undefined): boolean {
   return receipt !== undefined && receipt.result.outcome !== "refused";
 }
 
+function listOperations(submissions: readonly Submission[]): Operation[] {
+  return submissions.flatMap(({ operations }) => operations);
+}
+
 function hasOnlyCancels({ operations }: Submission): boolean {
   return operations.every(({ kind }) => kind === "cancel");
 }
 
 function hasChange({ operations }: Submission): boolean {
   return operations.some(({ kind }) => kind === "govern");
-}
-
-function getContent({ approvals: _approvals, precondition: _precondition, ...content }: Operation): Operation {
-  return content as Operation;
 }
 
 /** Signs the operations that are waiting as one batch, with a bounded number of batches outstanding. */
@@ -89,14 +96,22 @@ export class Submitter {
       );
     }
     this.#pendingOperationCount += count;
+    let timer: NodeJS.Timeout | undefined;
     try {
       return await new Promise<Receipt[]>((resolve, reject) => {
         const canonical = encodings.map((encoded) => decode(encoded, readOperation));
-        const submission = { operations: canonical, byteCount, deadlineMs, receipts: [], resolve, reject };
+        const state = { receipts: [], isFinished: false, lastError: new Error("no validator has answered in time") };
+        const submission: Submission = { ...state, operations: canonical, byteCount, deadlineMs, resolve, reject };
+        // The calls that share a batch have different deadlines.
+        timer = setTimeout(
+          () => this.#rejectSubmission(submission, new PendingError([], submission.lastError)),
+          Math.min(Math.ceil(deadlineMs - performance.now()) + 1, MAX_TIMER_MS),
+        );
         (hasOnlyCancels(submission) ? this.#cancelQueue : this.#queue).push(submission);
         this.#scheduleFlush();
       });
     } finally {
+      clearTimeout(timer);
       this.#pendingOperationCount -= count;
     }
   }
@@ -132,18 +147,21 @@ export class Submitter {
     const { minBlockIntervalMs } = verifier.getLatestEpoch().parameters;
     const hedgeDelayMs =
       Math.max(2 * (this.#meanLatencyMs ?? INITIAL_LATENCY_MS), MIN_HEDGE_DELAY_MS) + minBlockIntervalMs;
-    const policy = { deadlineMs: Math.min(...submissions.map(({ deadlineMs }) => deadlineMs)), hedgeDelayMs };
-    const operations = submissions.flatMap((submission) => submission.operations);
-    let [batch, signedAtMs] = ["", -Infinity];
+    const deadlineMs = Math.max(...submissions.map((submission) => submission.deadlineMs));
+    let signed = { submissions, batch: "", atMs: -Infinity };
     this.#outstandingBatchCount++;
     try {
-      await this.network.collectAnswers(policy, async (attempt) => {
-        if (Date.now() > signedAtMs + BATCH_REUSE_MS) {
-          signedAtMs = Date.now();
-          const deadlineMs = BigInt(signedAtMs + BATCH_LIFETIME_MS);
-          batch = signBatch(verifier.chainId, this.signer, this.key, deadlineMs, operations).encoded.toString("base64");
+      await this.network.collectAnswers({ deadlineMs, hedgeDelayMs, isSubmission: true }, async (attempt) => {
+        if (submissions.every(({ isFinished }) => isFinished)) return;
+        if (Date.now() > signed.atMs + BATCH_REUSE_MS) signed = this.#signSubmissions(submissions);
+        const sent = signed;
+        try {
+          const receipts = await this.#fetchReceipts(attempt, sent.batch, listOperations(sent.submissions));
+          this.#deliverReceipts(sent.submissions, receipts);
+        } catch (error) {
+          for (const submission of sent.submissions) submission.lastError = error;
+          throw error;
         }
-        this.#deliverReceipts(submissions, await this.#fetchReceipts(attempt, batch, operations));
       });
     } catch (error) {
       for (const submission of submissions) this.#rejectSubmission(submission, error);
@@ -151,6 +169,15 @@ export class Submitter {
       this.#outstandingBatchCount--;
       this.#scheduleFlush();
     }
+  }
+
+  /** A call that has timed out gets no later batch deadline. */
+  #signSubmissions(all: readonly Submission[]) {
+    const [submissions, atMs] = [all.filter(({ isFinished }) => !isFinished), Date.now()];
+    const deadlineMs = BigInt(atMs + BATCH_LIFETIME_MS);
+    const { chainId } = this.network.verifier;
+    const { encoded } = signBatch(chainId, this.signer, this.key, deadlineMs, listOperations(submissions));
+    return { submissions, batch: encoded.toString("base64"), atMs };
   }
 
   async #fetchReceipts(attempt: Attempt, batch: string, operations: readonly Operation[]): Promise<Receipt[]> {
@@ -177,7 +204,9 @@ export class Submitter {
         (_, index) => (isFinal(previous[index]) ? previous[index] : receipts[offset + index])!,
       );
       offset += submission.operations.length;
-      if (submission.receipts.every(isFinal)) submission.resolve(submission.receipts);
+      if (!submission.receipts.every(isFinal)) continue;
+      submission.isFinished = true;
+      submission.resolve(submission.receipts);
     }
     const refused = submissions.flatMap((submission) => submission.receipts).find((receipt) => !isFinal(receipt));
     if (refused?.result.reason === "batch_expired")
@@ -185,7 +214,9 @@ export class Submitter {
     if (refused) throw new RefusedCopyError(refused);
   }
 
-  #rejectSubmission({ operations, receipts, reject }: Submission, error: unknown): void {
+  #rejectSubmission(submission: Submission, error: unknown): void {
+    const { operations, receipts, reject } = submission;
+    submission.isFinished = true;
     if (!(error instanceof PendingError)) return reject(error);
     const ids = operations.filter((_, index) => !isFinal(receipts[index])).map(({ id }) => id);
     const refused = receipts.find((receipt) => !isFinal(receipt));

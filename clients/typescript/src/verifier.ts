@@ -39,6 +39,11 @@ export class Verifier {
     return this.#history.getLatestEpoch();
   }
 
+  /** @internal Returns the height of the highest verified commit, or 0. */
+  getLatestHeight(): bigint {
+    return this.#latestHeader?.height ?? 0n;
+  }
+
   /** Returns the last known epoch that starts at or below height. */
   getEpochAt(height: bigint): Epoch {
     return this.#history.getEpochAt(height);

@@ -1,0 +1,61 @@
+// Whole blocks, which prove that no operation is omitted.
+import { decode, type Reader } from "./codec.js";
+import { readCommit, readHeader } from "./commit.js";
+import { requireProof } from "./errors.js";
+import type { Attempt } from "./failover.js";
+import { buildTree } from "./merkle.js";
+import { decodeBase64, type GetBlockResponse } from "./messages.js";
+import type { Network } from "./network.js";
+import { getContent, readOperation, type Operation } from "./operation.js";
+import { computeLeaf, readResult, type Receipt } from "./receipt.js";
+
+/** A key and two votes. The results root does not cover evidence. */
+const EVIDENCE_BYTES = 32 + 2 * 111;
+const SIGNATURE_BYTES = 64;
+
+/** Returns the operations of a block, and throws as soon as they exceed operationCount. */
+function readOperations(reader: Reader, operationCount: number): { signer: string; operation: Operation }[] {
+  readHeader(reader);
+  reader.readFixed(reader.readUnsigned(4) * EVIDENCE_BYTES);
+  const operations = [];
+  for (let batchCount = reader.readUnsigned(4); batchCount > 0; batchCount--) {
+    reader.readVersion("batch");
+    reader.readHash(); // The chain ID.
+    const signer = reader.readString();
+    reader.readFixed(32 + 8); // The key and the deadline.
+    const count = reader.readUnsigned(4);
+    requireProof(
+      count > 0 && operations.length + count <= operationCount,
+      `batch of ${count} operations does not fit a block of ${operationCount}`,
+    );
+    for (let index = 0; index < count; index++)
+      operations.push({ signer, operation: getContent(readOperation(reader)) });
+    reader.readFixed(SIGNATURE_BYTES);
+  }
+  requireProof(operations.length === operationCount, `block has fewer than ${operationCount} operations`);
+  return operations;
+}
+
+/** Verifies the whole block at height, and returns the verified receipts for which isSelected holds. */
+export async function fetchBlockReceipts(
+  network: Network,
+  attempt: Attempt,
+  height: bigint,
+  isSelected: (receipt: Receipt) => boolean,
+): Promise<Receipt[]> {
+  const request = { height: String(height), min_height: String(height) };
+  const { block = {} } = await network.callMethod<GetBlockResponse>(attempt, "GetBlock", request);
+  const header = await network.verifyCommit(attempt, block.commit, height);
+  requireProof(header.height === height, `received block ${header.height}; expected block ${height}`);
+  if (header.operationCount === 0) return [];
+  const commit = decode(decodeBase64(block.commit), readCommit);
+  const operations = decode(decodeBase64(block.block), (reader) => readOperations(reader, header.operationCount));
+  const receipts = decode(decodeBase64(block.results), (reader) =>
+    operations.map((fields, index) => ({ ...fields, result: readResult(reader), index, path: [], commit })),
+  );
+  const { root, getPath } = buildTree(receipts.map(computeLeaf));
+  requireProof(root.equals(header.resultsRoot), `operations or results of block ${height} do not match its commit`);
+  const selected = receipts.filter(isSelected).map((receipt) => ({ ...receipt, path: getPath(receipt.index) }));
+  await network.verifyReceipts(attempt, selected);
+  return selected;
+}
