@@ -71,12 +71,20 @@ func TestIDsThatASpreadsheetEvaluatesAreRefused(t *testing.T) {
 	}
 	for _, id := range []string{
 		"2027-01-08 09:30:00", `="inv-1"`, "'inv-2", "$1003", "2027-01-08T09:30:00Z", "100:30", "1001+", "=inv1",
-		"#NAME?", "#REF!", "#VALUE!", "(12)", "1 1/2", "9:30 AM", "8-Jan-2027 9:30", "-inv1", "1 234",
+		"#NAME?", "#REF!", "#VALUE!", "(12)", "1 1/2", "9:30 AM", "8-Jan-2027 9:30", "-inv1", "1 234", "1-PM",
+		"30 08:", "12e1230", "12.Jan",
 	} {
 		require.Empty(t, readID(id).payments, id)
 	}
 	for _, id := range []string{"inv-2027-01-08T09:30:00Z", "2027-01-08-17", "1001-A", "A$1", "17:A", "PO 1001"} {
 		require.Len(t, readID(id).payments, 1, id)
+	}
+}
+
+// Expected: these IDs are refused, since Gnumeric or LibreOffice saves them as a fraction or a date.
+func TestKnownIssueSomeIDsThatASpreadsheetChangesAreAccepted(t *testing.T) {
+	for _, id := range []string{"08 08/ 30", "Jan/12/", "Jan.12123"} {
+		require.NoError(t, Options{}.checkCSVID(id))
 	}
 }
 

@@ -48,6 +48,8 @@ var convertedIDForms = regexp.MustCompile(`(?i)^(` + strings.Join([]string{
 	// A duration or a time of day, which may follow a date.
 	`((\d{1,4}[-/.]\w{1,9}([-/.]\d{1,4})?|\d{8}|\d\d? \w{3,9} \d{2,4}|[a-z]{3,9} \d\d?,? \d{4})[T ]+)?` +
 		`(\d+( ?: ?\d*){1,2}([.,]\d*)? *([ap]m|z|[+-]\d\d:?\d\d)?|\d{1,3} *[ap]m)`,
+	// LibreOffice reads nearly any digits with a colon, AM or PM as a time.
+	`\d[\d.,+ -]*:[\d.,:+ -]*([ap]m)?`, `\.?\d[\d.,+ -]*[ap]m`,
 	// A number with any exponent.
 	`[\d.,]+ *e *[+-]?\d+`,
 	// A date with a month in words and a dot, or with both a day and a year after the month.
