@@ -35,7 +35,7 @@ func (c *Client) encryptAndEnqueue(operation Operation, onResult resultCallback)
 		case err != nil:
 			return err
 		case isDone:
-			return c.resolver.submitEncrypted(operation, onResult)
+			return c.resolver.submitEncrypted(operation, now, onResult)
 		case c.encryptor.getDirectory(now) != nil && operation.Approvals == "" &&
 			!c.config.needsEpochs(&operation, now):
 			queue = &c.unknownRecipientQueue
@@ -130,7 +130,7 @@ func (q *keyQueue) forwardOperation(next queuedOperation) error {
 	for failureCount := 0; ctx.Err() == nil; {
 		isDone, err := c.tryPrepare(&next.operation, next.receivedAt)
 		if isDone && err == nil {
-			err = c.resolver.submitEncrypted(next.operation, next.onResult)
+			err = c.resolver.submitEncrypted(next.operation, next.receivedAt, next.onResult)
 		} else if !isDone {
 			err = c.fetchPrerequisites(ctx, &next.operation, next.receivedAt)
 		}

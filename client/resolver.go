@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -33,14 +34,14 @@ type receiptResolver struct {
 	lookups *semaphore.Weighted
 }
 
-// submitEncrypted queues an operation that is ready for signing.
-func (r receiptResolver) submitEncrypted(operation Operation, onResult resultCallback) error {
+// submitEncrypted queues an operation that is ready for signing. Its timeout has started at receivedAt.
+func (r receiptResolver) submitEncrypted(operation Operation, receivedAt time.Time, onResult resultCallback) error {
 	hasDetails := operation.EncryptedDetails != "" || operation.Memo != "" || operation.Kind == KindGroup
 	isAnswer := operation.Kind.IsHoldAnswer()
 	if !hasDetails && !isAnswer {
-		return r.client.submitter.enqueue(operation, onResult)
+		return r.client.submitter.enqueue(operation, receivedAt, onResult)
 	}
-	return r.client.submitter.enqueue(operation, func(receipt *Receipt, err error) {
+	return r.client.submitter.enqueue(operation, receivedAt, func(receipt *Receipt, err error) {
 		switch {
 		case err == nil && hasDetails && receipt.Result.Outcome == OutcomeConflict:
 			go func() { onResult(r.resolveConflict(receipt)) }()

@@ -87,9 +87,9 @@ func convertMachineError(err error) error {
 	return err
 }
 
-func (s *submitter) enqueue(operation Operation, onResult resultCallback) (err error) {
+func (s *submitter) enqueue(operation Operation, receivedAt time.Time, onResult resultCallback) (err error) {
 	s.client.directory.start()
-	s.applyInput(func(now time.Time) { err = s.machine.Enqueue(now, operation, onResult) })
+	s.applyInput(func(now time.Time) { err = s.machine.EnqueueReceived(now, receivedAt, operation, onResult) })
 	return convertMachineError(err)
 }
 
