@@ -4,6 +4,6 @@
 //
 //	go test ./test/compatibility -run GenerateFixtures -generate v4
 //
-// The upgrade tests also run the earlier releases, if $WICKERLINE_FIRST_BINARY and $WICKERLINE_PREVIOUS_BINARY name
-// their programs.
+// The upgrade tests also run the earlier releases, if $WICKERLINE_FIRST_BINARY, $WICKERLINE_PREVIOUS_BINARY and
+// $WICKERLINE_THIRD_BINARY name their programs.
 package compatibility

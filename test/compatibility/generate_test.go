@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -46,7 +47,7 @@ func TestGenerateFixtures(t *testing.T) {
 // directory has a checkpoint, sealed block and ID segments, and an epoch change.
 func generateFixtures(t *testing.T) string {
 	parameters := chain.GetDefaultParameters()
-	parameters.MinBlockIntervalMs, parameters.IDRetentionMs = 250, 64_000
+	parameters.MinBlockIntervalMs, parameters.IDRetentionMs = 250, 192_000
 	network := devnettest.Start(t, devnet.Options{
 		Parameters:      parameters,
 		ConfigOverrides: []string{"storage.segment_bytes = 4096", "storage.checkpoint_blocks = 10"},
@@ -57,6 +58,8 @@ func generateFixtures(t *testing.T) string {
 	runAsFirm := func(arguments ...string) { current.runAs(validator.Member, arguments...) }
 
 	runAsFirm("account", "open", "firm-000/savings", "EUR")
+	// An ID segment is sealed after a sixteenth of the retention period.
+	sealedAt := time.Now().Add(time.Duration(parameters.IDRetentionMs) * time.Millisecond / 16)
 	runCommand("account", "issue", "firm-000/savings", "500.00", "EUR", "--profile", network.GetIssuerProfilePath())
 	runAsFirm("cancel", cancelledID)
 	changePath := filepath.Join(directory, changeFileName)
@@ -66,7 +69,8 @@ func generateFixtures(t *testing.T) string {
 	generateV2Operations(current, network, directory)
 	generatePreparedTransfer(current, network, directory)
 	generateV3Operations(current, network, directory)
-	// An ID segment is sealed after a sixteenth of the retention period, which is 16 block intervals.
+	generateV4Operations(current, network, directory)
+	time.Sleep(time.Until(sealedAt))
 	for range fillerCount {
 		runAsFirm("transfer", "firm-000/JPY", "firm-002/JPY", "1", "JPY")
 	}

@@ -79,7 +79,7 @@ func generateV2Change(current program, network *devnet.Network, directory string
 		"set_payment_keys", "firm-002", paymentKey.String()+","+publicKeys["clerk"],
 		"set_key_role", "firm-002", publicKeys["clerk"], "EUR:max=500:approval=100",
 		"set_quota", "firm-002", "accounts", fmt.Sprint(accountQuota),
-		"declare_protocol", "firm-002", "3",
+		"declare_protocol", "firm-002", "4",
 		"admit_observer", observerName, "local", publicKeys["observer"])
 	current.run(signArguments...)
 	current.signChange(path, network.Members...)

@@ -84,6 +84,9 @@ func checkFixtures(t *testing.T, directory string) {
 		t.Run("change with key controls", func(t *testing.T) { checkV3Change(t, directory) })
 		t.Run("prepared import", func(t *testing.T) { checkConditionalFile(t, genesis, directory) })
 	}
+	if genesis.Parameters.ProtocolVersion >= chain.ProtocolV4 {
+		t.Run("records of protocol 4", func(t *testing.T) { checkV4Records(t, directory) })
+	}
 }
 
 // checkDataDirectory returns the warnings of opening, which recovers from an unreadable checkpoint or log.
@@ -238,5 +241,8 @@ func checkLedger(t *testing.T, state *ledger.Ledger, receipt *client.Receipt) {
 	}
 	if state.GetNextEpoch().Parameters.ProtocolVersion >= chain.ProtocolV3 {
 		checkV3Ledger(t, state)
+	}
+	if state.GetNextEpoch().Parameters.ProtocolVersion >= chain.ProtocolV4 {
+		checkV4Ledger(t, state)
 	}
 }

@@ -88,6 +88,7 @@ var optionalFaults = []fault{
 	{"downgrade", scopeNetwork, (*injection).downgradeBinary},
 	{"activate", scopeClients, (*injection).activateProtocolV2},
 	{"activate-3", scopeClients, (*injection).activateProtocolV3},
+	{"activate-4", scopeClients, (*injection).activateProtocolV4},
 	{"admit", scopeClients, (*injection).admitCandidate},
 	{"remove", scopeClients, (*injection).removeCandidate},
 	{"kill-signer", scopeAny, forEachTarget((*injection).killSigner)},

@@ -52,7 +52,8 @@ var (
 	settings           = flag.String("set", "", "semicolon-separated TOML lines for every config.toml")
 	binaryPath         = flag.String("binary", "", "wickerline program to audit; by default it is built")
 	earlierBinaryPaths = flag.String("earlier-binaries", "",
-		"comma-separated programs, oldest first, which -script must upgrade in turn; the chain starts with protocol 1")
+		"comma-separated programs, oldest first, which -script must upgrade in turn")
+	firstProtocol    = flag.Uint("first-protocol", 1, "protocol of the genesis file with -earlier-binaries: 1 or 3")
 	hasRemoteSigners = flag.Bool("remote-signers", false, "give each validator a remote signer")
 	hasMinimalQuorum = flag.Bool("minimal-quorum", false, "run kill-minority before the random episodes")
 	observersPerSite = flag.Int("observers-per-site", 0, "number of observers in each site")
@@ -131,7 +132,7 @@ func buildNetworkOptions(t *testing.T) devnet.Options {
 	options.Parameters.MinBlockIntervalMs, options.Parameters.IDRetentionMs = minBlockInterval.Milliseconds(),
 		idRetention.Milliseconds()
 	if *earlierBinaryPaths != "" {
-		options.Parameters.ProtocolVersion = 1
+		options.Parameters.ProtocolVersion = uint32(*firstProtocol)
 	}
 	for text := range strings.SplitSeq(*stakes, ",") {
 		stake, err := strconv.ParseUint(text, 10, 64)
@@ -202,7 +203,7 @@ func (a *audit) addClients(config client.Config) {
 	_, dailyKey, err := ed25519.GenerateKey(nil)
 	require.NoError(a.t, err)
 	clients := signerClients{sdk: a.newSDK(config), http: newHTTPClient(a, config), clerkKey: clerkKey, dailyKey: dailyKey}
-	if *earlierBinaryPaths != "" {
+	if a.network.Genesis.Parameters.ProtocolVersion == 1 {
 		config.PublicMemos = true
 		clients.publicSDK = a.newSDK(config)
 	}
@@ -237,7 +238,7 @@ func (a *audit) recordRun() {
 			CreatedAtMs: time.Now().UnixMilli(), Credit: devnet.IssuerName + "/" + currency, Currency: currency})
 	}
 	a.resolvePending(func(o operation) operation { return o })
-	if *earlierBinaryPaths == "" {
+	if a.network.Genesis.Parameters.ProtocolVersion >= 3 {
 		a.enablePayments()
 		a.enableControls()
 		a.admitObservers()

@@ -1,9 +1,11 @@
 package promises
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"encoding/hex"
 	"flag"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -30,6 +32,13 @@ func TestLiveUpgradeThroughEveryReleaseKeepsThePromises(t *testing.T) {
 	paths := append(devnettest.ListEarlierBinaries(), current, current)[:2]
 	setFlag(t, "earlier-binaries", strings.Join(paths, ","))
 	setFlag(t, "script", "upgrade,activate,upgrade-some,kill,downgrade,upgrade,admit,pause+kill,activate-3,kill")
+	runAudit(t)
+}
+
+func TestLiveUpgradeFromProtocolV3KeepsThePromises(t *testing.T) {
+	setFlag(t, "earlier-binaries", cmp.Or(os.Getenv("WICKERLINE_THIRD_BINARY"), devnettest.BuildBinary(t)))
+	setFlag(t, "first-protocol", "3")
+	setFlag(t, "script", "upgrade-some,kill,downgrade,upgrade,activate-4+pause,kill")
 	runAudit(t)
 }
 
@@ -103,12 +112,18 @@ func (i *injection) activateProtocolV2() {
 // activateProtocolV3 runs while holds and groups of protocol 2 are in flight.
 func (i *injection) activateProtocolV3() {
 	i.activatesProtocolV3.Store(true)
-	var declarations []action
-	for _, member := range i.members {
-		declarations = append(declarations, action{Kind: "declare_protocol", Name: member.Name, Value: 3})
-	}
-	i.activateProtocol(3, declarations...)
+	i.activateProtocol(3, i.listDeclarations(3)...)
 	i.enableControls()
+}
+
+// activateProtocolV4 runs while groups, their withdrawals and preconditions of protocol 3 are in flight.
+func (i *injection) activateProtocolV4() { i.activateProtocol(4, i.listDeclarations(4)...) }
+
+func (i *injection) listDeclarations(version int64) (declarations []action) {
+	for _, member := range i.members {
+		declarations = append(declarations, action{Kind: "declare_protocol", Name: member.Name, Value: version})
+	}
+	return declarations
 }
 
 func (a *audit) getCandidate() *devnet.Validator { return a.network.Validators[len(a.validators)] }

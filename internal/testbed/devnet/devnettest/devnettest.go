@@ -56,9 +56,13 @@ func BuildBinary(t testing.TB) string {
 }
 
 // ListEarlierBinaries returns the absolute paths of the programs that scripts/build-previous-release builds, oldest
-// first: $WICKERLINE_FIRST_BINARY and $WICKERLINE_PREVIOUS_BINARY. It omits a variable that is not set.
+// first: $WICKERLINE_FIRST_BINARY, $WICKERLINE_PREVIOUS_BINARY and $WICKERLINE_THIRD_BINARY. It omits a variable that
+// is not set.
 func ListEarlierBinaries() []string {
-	paths := []string{os.Getenv("WICKERLINE_FIRST_BINARY"), os.Getenv("WICKERLINE_PREVIOUS_BINARY")}
+	paths := []string{
+		os.Getenv("WICKERLINE_FIRST_BINARY"), os.Getenv("WICKERLINE_PREVIOUS_BINARY"),
+		os.Getenv("WICKERLINE_THIRD_BINARY"),
+	}
 	return slices.DeleteFunc(paths, func(path string) bool { return path == "" })
 }
 
