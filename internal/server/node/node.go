@@ -164,8 +164,10 @@ func buildReplicaOptions(config home.Config) replica.Options {
 		BlockRetention: config.Storage.BlockRetention.Duration,
 		SnapshotGap:    config.Storage.SnapshotGap,
 		Store:          store.Options{SegmentBytes: config.Storage.SegmentBytes},
-		Ledger:         ledger.Options{Parallel: runInParallel, CheckpointBlocks: config.Storage.CheckpointBlocks},
-		LogVotes:       config.Log.Votes,
+		Ledger: ledger.Options{
+			Parallel: runInParallel, CheckpointBlocks: config.Storage.CheckpointBlocks, ReplacesUnsaltedRuns: true,
+		},
+		LogVotes: config.Log.Votes,
 	}
 }
 
