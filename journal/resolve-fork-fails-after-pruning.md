@@ -19,11 +19,12 @@ The cost is a file per resolution, and a wait of a few seconds. The test is
 ## A fork that every peer has pruned is not reported
 
 The only holder of a branch returned after all peers had pruned its height. It took a snapshot of the other branch, deleted its blocks and
-voted. A snapshot [no longer deletes blocks](snapshots-keep-blocks.md), so the branch stays on disk until its retention ends. The fork is still not reported.
+voted. A snapshot [no longer deletes blocks](snapshots-keep-blocks.md), so the branch stays on disk until its retention ends. The fork is still not reported,
+and until then the validator serves those blocks.
 
 No validator has the data for it. The holder's peers have no block or certificate at any height that it holds, and a header commits only
 to its parent and to a state that forgets old operations. A holder on the common prefix and one on another branch therefore receive the
 same bytes. Refusing the snapshot would stop every validator that was merely down for a week. One archive among the peers finds the fork.
 
 A fix needs an accumulator of all block hashes in the state, with proofs for old heights, which means keeping 32 bytes per block
-permanently. That was not built. `TestExpectedFailureForkBelowEveryPeersFirstBlockIsNotReported` in `internal/testbed/sim` shows the bug.
+permanently. That was not built. `TestKnownIssueForkBelowEveryPeersFirstBlockIsNotReported` in `internal/testbed/sim` shows the bug.

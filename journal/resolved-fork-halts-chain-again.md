@@ -37,7 +37,7 @@ Validators that signed them stop signing until they restart. A vote does not nam
 ## Cost
 
 Peer protocol 3, with one message that is sent only after a resolution: to each peer every 3 s. Earlier releases cannot announce, so they
-are trusted until they send an abandoned block. They also refuse a `config.toml` with `resolved_forks`. `resolve-fork` rewrites that file
+are trusted until they send an abandoned block, and then get the evidence, which stops them. They also refuse a `config.toml` with `resolved_forks`. `resolve-fork` rewrites that file
 without the operator's comments.
 
 ## Tests

@@ -127,8 +127,8 @@ func TestValidatorThatHasPrunedTheForkRunsOnlyOnceAPeerConfirmsItsBranch(t *test
 	s.requireKeptBranchCommits(holder)
 }
 
-// This is a known bug: nothing that outlasts pruning commits to the hashes of earlier blocks.
-func TestExpectedFailureForkBelowEveryPeersFirstBlockIsNotReported(t *testing.T) {
+// The holder is expected to report the fork, but nothing that outlasts pruning commits to the hashes of earlier blocks.
+func TestKnownIssueForkBelowEveryPeersFirstBlockIsNotReported(t *testing.T) {
 	t.Parallel()
 	s, holder := buildFork(t, newPrunableConfig(), 5*time.Second, 3*time.Minute)
 	holder.start()

@@ -209,6 +209,9 @@ func (d *Detector) compareCommit(view component.View, sender *peers.Peer, other 
 			d.startSearch(state, tip.Height, isFirstDifference(evidence))
 			state.hasAbandonedBlock = state.hasAbandonedBlock || isResolved
 		}
+		if isOnSenderChain && isKeptHeight && !state.acceptsResolutions { // Only evidence stops an earlier release.
+			d.env.SendControl(sender.Name, &wire.Fork{First: other, Second: local})
+		}
 		// If a branch has changed its validators, the search continues to a height whose epoch both share.
 		isSameEpoch := local.Header.EpochHash == other.Header.EpochHash
 		if isSameEpoch && (!isResolved || isOnSenderChain && d.isFollower(state)) {
