@@ -24,6 +24,8 @@ const (
 	recentHeaderCount = 16
 	// maxUnappliedBlocks bounds the downloaded blocks that wait for the disk.
 	maxUnappliedBlocks = 16
+	// maxBacklogBlocks bounds all blocks that wait for the disk, and so the memory that a hung sync costs.
+	maxBacklogBlocks = 64
 	// previousEpochHeights is how long the previous epoch's validators remain peers.
 	previousEpochHeights = 20
 	// maxProposalAge bounds the effect of a wrong clock on the estimate of when a block was proposed.
@@ -138,6 +140,9 @@ func (l *Log) IsIdle() bool { return !l.sync.IsRunning && !l.isExecuting }
 func (l *Log) HasCapacity() bool {
 	return l.isVersionSupported() && !l.isExecuting && len(l.unapplied) < maxUnappliedBlocks
 }
+
+// IsBacklogFull reports whether so many decided blocks wait for the disk that no further one may be executed.
+func (l *Log) IsBacklogFull() bool { return len(l.unapplied) >= maxBacklogBlocks }
 
 // checkCommit refuses a decision unless nextEpoch has certified its block as the tip's child.
 func (l *Log) checkCommit(decision *Decision) error {

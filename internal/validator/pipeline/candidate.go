@@ -142,12 +142,12 @@ func (a assembler) validateCandidate(
 	return consensus.Valid
 }
 
-// startExecution returns nil if the ledger is busy, or if it sets c.Err.
+// startExecution returns nil if the ledger is busy or the disk far behind, or if it sets c.Err.
 func (a assembler) startExecution(
 	state *heightState, c *candidate, parent commitlog.BlockReference, execute executeFunction,
 ) *commitlog.ExecutionJob {
 	orderJob := state.findOrderJob(c.block.Header, parent)
-	if orderJob == nil && a.log.IsExecuting() {
+	if orderJob == nil && a.log.IsExecuting() || a.log.IsBacklogFull() {
 		return nil
 	}
 	if c.Err = a.checkBlock(state, c, parent); c.Err != nil {
