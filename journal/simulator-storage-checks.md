@@ -16,3 +16,6 @@ The mutation `snapshot-discards-blocks` shows that the check can fail.
 
 One excuse stays. A damaged machine need not be able to export a snapshot without peers: a damaged ledger over a pruned log has no local
 source, and the machine counts toward the fault limit.
+
+The first version of the check used the clock's present reading. One seed of 8,000 then reported a block that was 7.9 s old under a retention of 2 s,
+because a fault had just set that clock back. It now uses the latest time that the clock has shown.

@@ -17,6 +17,8 @@ type storedBlockRecord struct {
 	disk       *disk.Memory
 	headers    map[uint64]*chain.Header
 	lastHeight uint64
+	// maxWallTimeMs is the latest time that the clock has shown after a step. The clock may have been set back since.
+	maxWallTimeMs int64
 	// mayHaveShrunk means that a file of the block log was removed, cut or damaged since headers were last read.
 	mayHaveShrunk bool
 }
@@ -26,7 +28,9 @@ type storedBlockRecord struct {
 func checkStoredBlocksAreKept(m *machine, blocks *store.Store) {
 	record := &m.storedBlocks
 	if record.disk != m.disk {
-		*record = storedBlockRecord{disk: m.disk, headers: map[uint64]*chain.Header{}}
+		*record = storedBlockRecord{
+			disk: m.disk, headers: map[uint64]*chain.Header{}, maxWallTimeMs: record.maxWallTimeMs,
+		}
 	}
 	baseHeight, storedHeight := blocks.GetRange()
 	firstHeight := max(baseHeight, record.lastHeight+1)
@@ -65,9 +69,8 @@ func checkAllStoredBlocks(m *machine) {
 
 // hasExpired reports whether a block is older than both retention periods by the machine's own clock.
 func hasExpired(m *machine, header *chain.Header) bool {
-	c := m.cluster
-	retentionMs := max(c.config.parameters.IDRetentionMs, m.options.BlockRetention.Milliseconds())
-	return !m.options.Archive && header.TimeMs < startTime.Add(c.now+m.clockOffset).UnixMilli()-retentionMs
+	retentionMs := max(m.cluster.config.parameters.IDRetentionMs, m.options.BlockRetention.Milliseconds())
+	return !m.options.Archive && header.TimeMs < m.storedBlocks.maxWallTimeMs-retentionMs
 }
 
 // recordDamagedBytes precedes damage at offset of the file at name, which holds data. The unit of damage is a frame of
