@@ -58,7 +58,7 @@ func (r *run) recordFinding(ctx context.Context, i *instruction, best finding) (
 	// The copy has the ID that is paid, so that a lookup of the instruction's own ID never says that it has failed.
 	_, err := r.submitCopy(ctx, i, best.candidate)
 	if _, isRefused := errors.AsType[*client.RefusedCopyError](err); isRefused || errors.Is(err, errNoCopy) ||
-		errors.Is(err, client.ErrPruned) {
+		errors.Is(err, client.ErrPruned) || errors.Is(err, client.ErrUnreadableOriginal) {
 		err = nil // The payment is paid in any case.
 	}
 	return best.Result, err
@@ -86,6 +86,10 @@ func (r *run) recordFailure(ctx context.Context, i *instruction, best finding) (
 	case isRefused:
 		return i.buildPendingResult(refusal.Receipt.Result.Reason.String(),
 			"it cannot settle in this form, but a copy with a later date could; import that for the result"), nil
+	case errors.Is(err, client.ErrUnreadableOriginal) && i.own.isConsumed(): // A block has the copy, as a conflict.
+		return best.Result, nil
+	case errors.Is(err, client.ErrUnreadableOriginal):
+		return i.buildPendingResult(client.OutcomeConflict.String(), "another import has just used its ID"), nil
 	case err != nil:
 		return Result{}, err
 	case i.own.isConsumed() || !receipt.Result.IsRepeat():

@@ -340,8 +340,12 @@ func (s recordSearch) applyIndexedRecord(q *paymentQuery, c *candidate, earlier 
 		if c.hold, err = findIndexedHoldState(s.options.Index, indexed); err != nil {
 			return err
 		}
+		if c.hold.status == client.HoldOpen && s.options.Index.GetState().Height < s.latestHeight {
+			c.hold = holdState{} // A block that the index lacks may have ended it.
+		}
 	}
-	q.isPaid = q.isPaid || isSame && c.hold.status != client.HoldRejected && c.hold.status != client.HoldExpired
+	isPaid := indexed.Kind != chain.KindHold || c.hold.status == client.HoldOpen || c.hold.status == client.HoldAccepted
+	q.isPaid = q.isPaid || isSame && isPaid
 	if indexed.TimeMs >= s.horizonMs {
 		return nil
 	}

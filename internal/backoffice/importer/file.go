@@ -99,11 +99,13 @@ type File struct {
 	coverage         coverage
 	// blockTimeMs is the time of the latest block at validation, before which nothing can settle.
 	blockTimeMs int64
+	// latestHeight is the height of that block.
+	latestHeight uint64
 	// horizonMs is the time before which the ledger may have forgotten IDs, or 0.
 	horizonMs int64
 	// protocol has the rules of the next block.
 	protocol chain.Protocol
-	// comparedHeight is the height of the latest block, or 0 if the chain's protocol has no preconditions.
+	// comparedHeight is latestHeight, or 0 if the chain's protocol has no preconditions.
 	comparedHeight uint64
 	// hasPublicMemos means that the client publishes memos, and sends no elements.
 	hasPublicMemos bool
@@ -118,12 +120,10 @@ type fileValidator struct {
 	ctx context.Context
 	// nowMs is the later of blockTimeMs and the local clock. Without a client, both are the local clock, and retention
 	// is zero.
-	nowMs int64
-	// latestHeight is that of the block with blockTimeMs.
-	latestHeight uint64
-	retention    time.Duration
-	identifiers  identifierLines
-	accounts     map[accountUse]*accountDemand
+	nowMs       int64
+	retention   time.Duration
+	identifiers identifierLines
+	accounts    map[accountUse]*accountDemand
 	// oldestNewMs is the earliest creation time of a new payment that is no return, or 0.
 	oldestNewMs int64
 	// newAmounts holds the minor units of the new payments by currency, until they exceed the key's daily limit.
@@ -343,6 +343,12 @@ func (v *fileValidator) checkWithNetwork() error {
 		return err
 	}
 	v.checkCoverage()
+	if (v.options.IsHeld || v.options.IsAtomic || v.options.IsPrepared) && !v.protocol.HasPaymentOperations &&
+		v.firstNewLine != 0 {
+		v.reportProblem(v.firstNewLine, "%v, which has no holds, groups or approvals; import the file without --hold, "+
+			"--atomic and --prepare", client.ErrProtocolV1)
+		return nil
+	}
 	if v.firstPrivateLine != 0 {
 		v.checkEncryption()
 	}

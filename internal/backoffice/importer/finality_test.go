@@ -341,7 +341,7 @@ func TestSettledReturnIsRepeatedAfterItsOriginalIsOld(t *testing.T) {
 	require.Equal(t, "settled", f.importText(f.buildPayment("a", transactionID, "1")))
 	f.passTime(6 * day)
 	f.useClient(1, nil)
-	text := buildReturn(f.getTime(), "<RtrId>r</RtrId><OrgnlTxId>1</OrgnlTxId>", "0.05")
+	text := buildReturn(f.getTime().Add(-time.Minute), "<RtrId>r</RtrId><OrgnlTxId>1</OrgnlTxId>", "0.05")
 	require.Equal(t, "settled", f.importText(text))
 	for _, duration := range []time.Duration{25 * time.Hour, 3 * day} { // The ledger then forgets the original.
 		f.advanceTime(duration)
@@ -358,4 +358,13 @@ func TestHoldsAboveTheLimitAreFoundBeforeTheyConsumeTheirIDs(t *testing.T) {
 	require.Equal(t, "held", f.importText(f.buildPayment("a", transactionID, "1")))
 	require.Contains(t, f.importText(buildFile(holdLimit)), "would have 20001 open holds")
 	require.Empty(t, f.validate(buildFile(holdLimit-1)).Problems)
+}
+
+func TestProtocol1RefusesHoldsAndGroupsAtValidation(t *testing.T) {
+	f := startXMLFixtureWith(t, apitest.Options{ProtocolVersion: chain.ProtocolV1})
+	for _, option := range []*bool{&f.options.IsHeld, &f.options.IsAtomic} {
+		*option = true
+		require.Contains(t, f.importText(buildFile(1)), "has no holds, groups or approvals")
+		*option = false
+	}
 }

@@ -226,6 +226,11 @@ func (m *model) runStep() {
 		m.CommitBlock()
 		m.advanceTime(duration)
 	}
+	m.finishStep()
+}
+
+// finishStep lets blocks and other machines proceed if the step has committed the batches of a crashed import.
+func (m *model) finishStep() {
 	if m.GetPendingCount() == 0 {
 		m.delayedCount.Store(0)
 		for _, payment := range m.payments {

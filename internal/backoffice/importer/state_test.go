@@ -258,9 +258,9 @@ func (f *fixture) pruneHistory() {
 
 func TestImportRefusesWhatPrunedBlocksCouldHide(t *testing.T) {
 	f := startXMLFixtureWith(t, apitest.Options{Store: store.Options{SegmentBytes: 4096}})
+	createdAt := f.getTime().Add(-time.Minute) // A row is the same payment only with the same creation time.
 	importRow := func(id string) string {
-		return f.importText(csvHeader +
-			buildRow(id, f.getTime().Add(-time.Minute), debitAccount, creditAccount, "1,EUR"))
+		return f.importText(csvHeader + buildRow(id, createdAt, debitAccount, creditAccount, "1,EUR"))
 	}
 	const refusal = "cannot tell whether this payment was made before"
 	require.Equal(t, "settled", importRow("rent"))
@@ -268,6 +268,7 @@ func TestImportRefusesWhatPrunedBlocksCouldHide(t *testing.T) {
 	f.moveToAnotherMachine()
 	require.Equal(t, "settled", importRow("fee"))
 	f.advanceTime(month)
+	createdAt = createdAt.Add(month)
 	f.pruneHistory()
 
 	f.machine = firstMachine
