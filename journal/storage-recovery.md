@@ -20,6 +20,6 @@ A validator normally refuses a change that was announced at a stored height and 
 installation in memory as a start does, exits with 1 if it may not read a file, and no longer writes `genesis-cache`.
 
 Reading showed that memory grew without limit while a sync hung, since consensus went on deciding blocks that could not be applied. It now pauses at 64
-such blocks, and catches up afterwards (`TestDecisionsPauseWhileTooManyBlocksWaitForTheDisk`). That was not reproduced on real processes.
+such blocks, and catches up afterwards (`TestDecisionsPauseWhileTooManyBlocksWaitForTheDisk`).
 
 **Cost.** Lost epoch changes cost a ledger rebuild. `data verify` reads each segment twice. A read error that would have passed now costs a rebuild too.

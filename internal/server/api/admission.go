@@ -232,12 +232,15 @@ func (s *Server) checkReady() *apiv1.Refusal {
 	}
 	if status := s.backend.GetStatus(); status.Fork != nil {
 		return newRefusal(codeNotReady, "validator %s has stopped because %s", status.Name, status.Fork)
-	} else if status.IsObserver && !status.Ready || status.IsStaleAt(time.Now()) {
+	} else if status.IsObserver && !status.Ready {
 		return newRefusal(codeNotReady, "observer %s is not current at height %d: %s",
-			status.Name, status.Height, cmp.Or(status.Staleness, "its latest block is too old"))
+			status.Name, status.Height, status.Staleness)
 	} else if status.IsCutOff {
 		return newRefusal(codeNotReady, "validator %s is not ready: since height %d it is cut off from the others, "+
 			"or is no longer in the validator set", status.Name, status.Height)
+	} else if status.IsDiskBehind {
+		return newRefusal(codeNotReady, "validator %s is not ready: its disk has not stored block %d for seconds",
+			status.Name, status.Height+1)
 	} else if !status.Ready {
 		return newRefusal(codeNotReady, "validator %s is not ready: it is at height %d and its peers at %d",
 			status.Name, status.Height, status.NetworkHeight)
@@ -258,7 +261,8 @@ func (s *Server) admitRead(ctx context.Context, minHeight uint64) error {
 
 // admitHistoryRead is admitRead for an answer that does not age, which a cut-off validator gives if it has height.
 func (s *Server) admitHistoryRead(ctx context.Context, height uint64) error {
-	if s.backend.GetStatus().IsCutOff && s.backend.Ledger.GetHeight() >= height {
+	if status := s.backend.GetStatus(); (status.IsCutOff || status.IsDiskBehind) &&
+		s.backend.Ledger.GetHeight() >= height {
 		return nil
 	}
 	return s.admitRead(ctx, height)

@@ -182,18 +182,6 @@ func TestAWaitThatEndsFirstIsPendingWithTheLookupKey(t *testing.T) {
 	require.Equal(t, "settled", response.GetOperations()[0].GetOutcome())
 }
 
-func TestAnObserverChecksTheAgeOfItsBlockAtEachReadEvenIfItsStatusIsReady(t *testing.T) {
-	t.Parallel()
-	observer := apitest.Start(t, apitest.Options{}).Validators[0]
-	readAtAge := func(age time.Duration) error {
-		observer.ObservedBlockTimeMs.Store(time.Now().Add(-age).UnixMilli())
-		_, err := newService(t, observer, "", nil).ListAccounts(t.Context(), &apiv1.ListAccountsRequest{})
-		return err
-	}
-	require.NoError(t, readAtAge(-time.Hour)) // A future time keeps a slow machine from failing this read.
-	requireRefusal(t, readAtAge(5*time.Second+time.Millisecond), apiv1.RefusalCode_REFUSAL_CODE_NOT_READY, true)
-}
-
 func TestAValidatorThatIsNotReadyAnswersNoReads(t *testing.T) {
 	t.Parallel()
 	network := apitest.Start(t, apitest.Options{})

@@ -74,10 +74,18 @@ func (l *loop) run(ctx context.Context) error {
 		now := l.clock.GetMonotonic()
 		inputTime = min(max(now-startedAt, minInputTime), maxInputTime)
 		timer.Reset(deadline - now) // Unconditional: no turn may end without a running timer.
-		if l.getStatusAge(now) >= statusInterval || l.replica.IsReady() != l.status.Load().Ready {
+		if l.isStatusDue(now) {
 			l.publishStatus()
 		}
 	}
+}
+
+// isStatusDue reports whether the published status is old, has another readiness, or would expire before the next one.
+func (l *loop) isStatusDue(now time.Duration) bool {
+	published := l.status.Load()
+	age := l.getStatusAge(now)
+	return age >= statusInterval || l.replica.IsReady() != published.Ready ||
+		published.Ready && age >= currentStatusAge && published.ExpiresAt < now+statusInterval
 }
 
 func (l *loop) publishStatus() {
@@ -93,7 +101,12 @@ func (l *loop) getStatusAge(now time.Duration) time.Duration {
 	return now - time.Duration(l.statusAt.Load())
 }
 
-func (l *loop) getStatus() replica.Status { return *l.status.Load() }
+// getStatus returns the published status, with its readiness at the time of the call.
+func (l *loop) getStatus() replica.Status {
+	status := *l.status.Load()
+	status.ApplyExpiry(l.clock.GetMonotonic())
+	return status
+}
 
 func (l *loop) handleInput(input inbox.Input) {
 	if input.Run != nil {

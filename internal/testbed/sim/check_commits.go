@@ -263,13 +263,7 @@ func (p *process) checkReadiness() {
 	if p.isObserver() { // Its answers may be as old as docs/operators/observers.md allows.
 		return
 	}
-	// Only a minority may know the certificate of the last block. Without a quorum's answers, that holds for all
-	// the heights that chained precommits can have certified.
-	maxLag := uint64(1)
-	if p.servesReadsInStall && c.history.getEpoch(p.networkHeightAtStart).Parameters.GetProtocol().ChainsPrecommits {
-		maxLag = uint64(c.config.pipelineDepth)
-	}
-	if height+maxLag < p.networkHeightAtStart {
+	if height < p.networkHeightAtStart {
 		c.reportViolation(promiseSigning, "%s answers at height %d, but the chain had reached %d before it started",
 			p, height, p.networkHeightAtStart)
 	}

@@ -36,8 +36,6 @@ func (p *process) handleEvent(reported event.Event) {
 		p.checkEvidence(reported.Evidence)
 	case event.Resumed:
 		p.recordResume()
-	case event.ReadsServedInStall:
-		p.servesReadsInStall = true
 	case event.BlockExecuted:
 		p.cluster.signing.getHeight(reported.Height).parents[reported.Hash] = reported.ParentHash
 	case event.ExecutionStarted:

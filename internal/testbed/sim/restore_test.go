@@ -71,7 +71,7 @@ func TestValidatorReportsSigningOnlyOnceItsLogIsCleanOnDisk(t *testing.T) {
 func TestIntactValidatorsServeReadsInAStallWithLostLogs(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t, newConfig(5, 4, 2))
-	s.clients.stopLoad()
+	s.waitUntilIdle()
 	for _, m := range s.machines {
 		m.kill()
 	}

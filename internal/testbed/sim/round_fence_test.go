@@ -98,6 +98,7 @@ func TestChainStallsWhenMoreThanAThirdIsKnownToBeRestored(t *testing.T) {
 	s.machines[0].takeBackup()
 	s.machines[1].takeBackup()
 	s.waitForBlocks(5, recoveryTimeout)
+	s.waitUntilIdle()
 	s.killAll()
 	s.machines[0].restoreFiles()
 	s.machines[1].restoreFiles()

@@ -18,6 +18,15 @@ type LogSync[Sequence ~uint64] struct {
 
 	Requested, Synced Sequence
 	IsRunning         bool
+	startedAt         time.Duration
+}
+
+// GetRunningTime returns how long the running sync has taken at now, or 0 if there is none.
+func (l *LogSync[Sequence]) GetRunningTime(now time.Duration) time.Duration {
+	if !l.IsRunning {
+		return 0
+	}
+	return now - l.startedAt
 }
 
 // RequestSync makes Synced reach sequence number.
@@ -27,7 +36,7 @@ func (l *LogSync[Sequence]) RequestSync(sequence Sequence) {
 		return
 	}
 	l.IsRunning = true
-	startedAt := l.Environment.Clock.GetMonotonic()
+	l.startedAt = l.Environment.Clock.GetMonotonic()
 	l.Environment.RunAsync(func() func(View) {
 		synced, err := l.Sync()
 		return func(view View) {
@@ -36,7 +45,7 @@ func (l *LogSync[Sequence]) RequestSync(sequence Sequence) {
 			}
 			if l.Environment.GetFailure() == nil {
 				l.Synced, l.IsRunning = synced, false
-				l.Environment.Emit(l.BuildEvent(view.Now - startedAt))
+				l.Environment.Emit(l.BuildEvent(view.Now - l.startedAt))
 				l.RequestSync(0)
 			}
 		}

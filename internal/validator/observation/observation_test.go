@@ -21,7 +21,8 @@ func TestObserverIsCurrentOnlyWithARecentBlockAndARecentAppliedAnnouncement(t *t
 	follower := NewFollower(f.Env)
 	isCurrent := func() bool { return follower.IsCurrent(f.View, f.Env.GetWallMs()) }
 	announce := func(name string, height uint64) {
-		follower.RecordAnnouncement(f.View, &peers.Peer{Name: name, Height: height})
+		f.View.ProgressAt = f.View.Now
+		follower.RecordAnnouncement(f.View, &peers.Peer{Name: name, Height: height}, f.Env.GetWallMs())
 	}
 	require.False(t, isCurrent())
 	announce("honest", 5)
@@ -41,11 +42,47 @@ func TestObserverIsCurrentOnlyWithARecentBlockAndARecentAppliedAnnouncement(t *t
 	f.View.AppliedHeight = 11
 	announce("honest", 11)
 	require.True(t, isCurrent())
-	follower.RecordAnnouncement(f.View, &peers.Peer{Name: "honest", Height: 11, IsStopping: true})
+	follower.RecordAnnouncement(f.View, &peers.Peer{Name: "honest", Height: 11, IsStopping: true}, f.Env.GetWallMs())
 	require.False(t, isCurrent())
 	announce("honest", 11)
 	f.View.Now += announcementTimeout + time.Millisecond
 	require.Contains(t, follower.DescribeStaleness(f.View, f.Env.GetWallMs()), "no ready validator")
+}
+
+func TestAnnouncementsThatWaitedInTheSocketCountFromWhenTheyWereSent(t *testing.T) {
+	f := componenttest.New(t, 1, 4)
+	follower, sender := NewFollower(f.Env), &peers.Peer{Name: "validator"}
+	isCurrent := func() bool {
+		f.View.ProgressAt = f.View.Now
+		return follower.IsCurrent(f.View, f.Env.GetWallMs())
+	}
+	clockMs := f.Env.GetWallMs() - time.Hour.Milliseconds()
+	follower.RecordAnnouncement(f.View, sender, clockMs)
+	require.True(t, isCurrent(), "the clocks need not agree")
+	require.Equal(t, f.View.Now+maxLag, follower.GetExpiry(f.View, f.Env.GetWallMs()))
+
+	f.View.Now += 3 * time.Second
+	for _, elapsedMs := range []int64{300, 900, 1500} {
+		follower.RecordAnnouncement(f.View, sender, clockMs+elapsedMs)
+		require.False(t, isCurrent(), "%d ms", elapsedMs)
+	}
+	follower.RecordAnnouncement(f.View, sender, clockMs+2900)
+	require.True(t, isCurrent())
+
+	f.View.Now += 2 * maxLag
+	follower.RecordAnnouncement(f.View, sender, clockMs-time.Hour.Milliseconds())
+	require.True(t, isCurrent(), "the validator's clock has stepped back")
+}
+
+func TestBlockDatedInTheFutureAgesFromItsArrival(t *testing.T) {
+	f := componenttest.New(t, 1, 4)
+	follower, blockTimeMs := NewFollower(f.Env), f.Env.GetWallMs()+time.Hour.Milliseconds()
+	f.View.ProgressAt = f.View.Now
+	for _, isCurrent := range []bool{true, false} {
+		follower.RecordAnnouncement(f.View, &peers.Peer{Name: "validator"}, f.Env.GetWallMs())
+		require.Equal(t, isCurrent, follower.IsCurrent(f.View, blockTimeMs))
+		f.View.Now += MaxBlockAge + time.Millisecond
+	}
 }
 
 func TestFeedTakesNoConsensusMessageAndLimitsRequestsAcrossConnections(t *testing.T) {

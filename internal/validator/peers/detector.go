@@ -28,6 +28,9 @@ type liveness struct {
 	reporter *Peer
 	// reportedRoundTrips holds, by site, the last round trip below LateRoundTrip that the peer has reported.
 	reportedRoundTrips []time.Duration
+	// confirmedID is the latest detector.confirmation.id that the peer has answered, at confirmedHeight.
+	confirmedID     uint32
+	confirmedHeight uint64
 }
 
 // detector is the one failure detector. It works by time, so a stalled chain does not blind it.
@@ -61,6 +64,8 @@ type detector struct {
 	needsEvaluation bool
 	// hint gathers the failures that this validator has found since the last advance.
 	hint wire.Suspicion
+
+	confirmation confirmation
 }
 
 func (d *detector) setEpoch(view component.View, byName map[string]*Peer) {
@@ -180,6 +185,10 @@ func (d *detector) probeSite(view component.View, site int) {
 
 // handleAnswer returns the round trip of the probe with id to p, or 0 if there is no such probe.
 func (d *detector) handleAnswer(view component.View, p *Peer, id uint32) time.Duration {
+	if id == d.confirmation.id && id != p.confirmedID {
+		p.confirmedID = id
+		p.confirmedHeight = p.Height
+	}
 	site := d.epoch.GetSiteIndex(p.index)
 	l, sent := &d.links[site], p.check
 	sampleIndex := slices.IndexFunc(l.samples, func(sample *probe) bool { return sample.id == id })
@@ -243,6 +252,7 @@ func (d *detector) updateLink(view component.View, site int) {
 // runTick lets the margin decay, and checks the suspects whose last probe may have been dropped.
 func (d *detector) runTick(view component.View) {
 	d.peakDelay -= d.peakDelay / 16
+	d.requestConfirmations(view)
 	for _, p := range d.members {
 		if p != nil && p.hasFailedProbe && view.Now >= p.check.sentAt+backgroundInterval {
 			d.checkPeer(view, p)

@@ -120,6 +120,7 @@ func (t *Table) RecordFrame(view component.View, sender *Peer, height uint64) {
 // RunTick recomputes what depends on all peers.
 func (t *Table) RunTick(view component.View) {
 	t.runTick(view)
+	t.probeFutureMembers(view)
 	t.RefreshClaims(view)
 	t.networkRoundTrip = min(t.Links.computeDiameter(), MaxRoundTrip)
 }

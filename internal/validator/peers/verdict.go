@@ -48,14 +48,6 @@ func (t *Table) HasResponsiveQuorum(view component.View) bool {
 	return t.hasQuorumOf(view, VerdictHealthy, VerdictSuspected)
 }
 
-// IsCutOff reports whether the chain can commit without this validator learning of it: it is no member, or it has
-// stopped committing and the validators that it does not hear form a quorum. In a stall with more than a third of stake
-// connected, it is current.
-func (t *Table) IsCutOff(view component.View) bool {
-	return view.Self == component.NoValidator ||
-		view.Now >= view.ProgressAt+MaxRoundTrip && t.hasQuorumOf(view, VerdictSuspected, VerdictFailed)
-}
-
 func (t *Table) hasQuorumOf(view component.View, verdicts ...Verdict) bool {
 	var stake uint64
 	for index, validator := range view.Epoch.Validators {

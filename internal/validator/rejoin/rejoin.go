@@ -231,10 +231,11 @@ func (a *Attempt) hasWaited(view Chain) bool {
 // few peers answer for a fence. Peers with lost logs do not answer; isCaughtUpWith reports whether one has
 // claimed, since this start, a height of at most view.Height.
 //
-// The signers of a certificate more than W heights further had synced a higher block. The quorum includes one of
-// them that is honest and has its data, unless more than a third of stake is Byzantine or lost. Even then one of
-// them has answered, unless a responder is faulty. Each known epoch must confirm the height, since a quorum of a later
-// one can continue the chain without any validator of the present one.
+// The caller has checked that its key has precommitted no block at view.Height+1, and a responder counts only if it has
+// passed no round there. The signers of a certificate at that height would share a validator with the quorum that is
+// honest and has its data, unless more than a third of stake is Byzantine or lost. Even then one of them has answered,
+// unless a responder is faulty. Each known epoch must confirm the height, since a quorum of a later one can continue
+// the chain without any validator of the present one.
 func (a *Attempt) CanServeReads(view Chain, isCaughtUpWith func(peer string) bool) bool {
 	if view.Log != LogIntact || view.Now < view.ProgressAt+stallTimeout {
 		return false
@@ -246,11 +247,10 @@ func (a *Attempt) CanServeReads(view Chain, isCaughtUpWith func(peer string) boo
 }
 
 func (a *Attempt) isHeightConfirmed(view Chain, epoch *chain.Epoch, isCaughtUpWith func(peer string) bool) bool {
-	stake := a.sumStake(
-		epoch,
-		true,
-		func(answer Answer) bool { return answer.Height <= view.Height && !answer.IsRestored },
-	)
+	stake := a.sumStake(epoch, true, func(answer Answer) bool {
+		roundCount, isKnown := answer.countPassedRounds(view, view.Height+1)
+		return isKnown && roundCount == 0 && !answer.IsRestored
+	})
 	if !epoch.ExceedsOneThird(stake) {
 		return false
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/validator/observation"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
@@ -51,7 +50,7 @@ func (r *Replica) handleAsObserver(sender *peers.Peer, message wire.Message) {
 	case *wire.Probe:
 		sender.BaseHeight, sender.FenceHeight = message.BaseHeight, message.FenceHeight
 		sender.IsStopping = message.IsStopping
-		r.follower.RecordAnnouncement(r.getView(), sender)
+		r.follower.RecordAnnouncement(r.getView(), sender, message.ClockMs)
 	case *wire.SnapshotOffer, *wire.PartChunk:
 		r.handleStateless(sender, message)
 	case *wire.BlocksResponse:
@@ -67,17 +66,12 @@ func (r *Replica) isObserverCurrent() bool {
 		!r.hasFailed()
 }
 
-// IsStaleAt reports whether an observer's latest block is too old at now. Ready may be true all the same, because
-// a process that was paused or is overloaded has an old Status.
-func (s *Status) IsStaleAt(now time.Time) bool {
-	return s.IsObserver && now.Sub(time.UnixMilli(s.BlockTimeMs)) > observation.MaxBlockAge
-}
-
 // addObserverStatus replaces what only a validator has.
 func (r *Replica) addObserverStatus(status *Status) {
 	view := r.getView()
 	status.IsObserver, status.IsCutOff, status.IsSigningLogLost, status.Absent = true, false, false, nil
 	status.SigningDetail, status.NetworkHeight = "this node is an observer", r.peers.GetClaimedHeight()
+	status.ExpiresAt = r.follower.GetExpiry(view, status.BlockTimeMs)
 	if !status.Ready {
 		status.Staleness = cmp.Or(
 			r.snapshots.DescribeProgress(

@@ -79,7 +79,13 @@ func (r *Replica) getView() component.View {
 	return view
 }
 
-func (r *Replica) readClock() { r.now = r.env.Clock.GetMonotonic() }
+func (r *Replica) readClock() {
+	previous := r.now
+	r.now = r.env.Clock.GetMonotonic()
+	if hasAdvanced := r.nextTick > 0; hasAdvanced && r.now > previous+maxPause {
+		r.peers.RecordPause(r.now)
+	}
+}
 
 func (r *Replica) hasFailed() bool { return r.env.GetFailure() != nil }
 

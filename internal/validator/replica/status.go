@@ -11,10 +11,14 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/fork"
+	"github.com/wickerline/wickerline/internal/validator/peers"
 )
 
 // ErrNotReady refuses a submission while the validator rejoins, catches up, is cut off or shuts down.
 var ErrNotReady = errors.New("validator is not ready")
+
+// maxPause is the longest time without a turn, several ticks, after which a validator's readiness still holds.
+const maxPause = 2 * time.Second
 
 // Counters are totals since the process started.
 type Counters = event.Counters
@@ -25,9 +29,13 @@ type Status struct {
 	// Ready means that the validator has established that it has caught up with its peers, and is neither cut off nor
 	// stopping.
 	Ready bool
+	// ExpiresAt is the monotonic time through which Ready holds without another turn. See ApplyExpiry.
+	ExpiresAt time.Duration
 	// IsCutOff means that it would be ready, but the chain can commit without its knowledge. Its blocks are
 	// valid, and its state may be stale.
 	IsCutOff bool
+	// IsDiskBehind means that others have applied a block that has waited for seconds for this validator's disk.
+	IsDiskBehind bool
 	// Signing means that the validator votes, with a signing log that is not lost on disk. Otherwise
 	// SigningDetail says why not and what to do.
 	Signing       bool
@@ -77,6 +85,19 @@ type Status struct {
 	Estimates      Estimates
 }
 
+// ApplyExpiry withdraws the readiness if it has expired at now, as in a process that was paused or is overloaded.
+func (s *Status) ApplyExpiry(now time.Duration) {
+	if !s.Ready || now <= s.ExpiresAt {
+		return
+	}
+	s.Ready = false
+	if s.IsObserver {
+		s.Staleness = "its latest block or announcement is too old"
+	} else {
+		s.IsCutOff = true
+	}
+}
+
 // PeerStatus is what a validator knows of one peer.
 type PeerStatus struct {
 	Connected bool
@@ -105,7 +126,16 @@ func (r *Replica) IsReady() bool {
 		return r.isObserverCurrent()
 	}
 	view := r.getView()
-	return r.hasCaughtUp(view) && !r.peers.IsCutOff(view)
+	return r.hasCaughtUp(view) && !r.isCutOff(view, r.peers) && !r.isDiskBehind(view, r.peers)
+}
+
+func (c *components) isCutOff(view component.View, table *peers.Table) bool {
+	return table.IsCutOff(view) || table.IsIsolated(view) && c.voter.Rejoin.HasPrecommittedBlock(view.Height+1)
+}
+
+// isDiskBehind returns Status.IsDiskBehind. If every disk is slow, the validator is as current as the others.
+func (c *components) isDiskBehind(view component.View, table *peers.Table) bool {
+	return c.log.IsApplyOverdue(view.Now) && table.GetClaimedHeight() > view.AppliedHeight
 }
 
 func (r *Replica) hasCaughtUp(view component.View) bool {
@@ -145,7 +175,9 @@ func (r *Replica) GetStatus() Status {
 	}
 	status.IsRemoved = isRemoved(view, r.config.Name)
 	status.SigningDelay = r.voter.GetSigningDelay()
-	status.IsCutOff = !status.Ready && r.hasCaughtUp(view)
+	status.IsCutOff = !status.Ready && r.hasCaughtUp(view) && r.isCutOff(view, r.peers)
+	status.IsDiskBehind = r.isDiskBehind(view, r.peers)
+	status.ExpiresAt = r.now + maxPause
 	for index, validator := range view.Epoch.Validators {
 		if p := r.peers.FindPeer(validator.Name); p != nil {
 			status.Peers[index] = PeerStatus{

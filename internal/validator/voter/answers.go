@@ -30,7 +30,7 @@ func (r *Rejoin) RepeatRequests(view component.View, table *peers.Table) {
 
 // RequestAnswer asks p, if its answer is still of use.
 func (r *Rejoin) RequestAnswer(view component.View, p *peers.Peer) {
-	isNeeded := r.isCollectingAnswers(view) || r.awaitsChainBound()
+	isNeeded := r.isCollectingAnswers(view) || r.awaitsChainBound(view)
 	if isNeeded && r.attempt.ShouldRequest(r.buildChain(view), p.Name, p.Height) {
 		r.attempt.RecordRequest(p.Name)
 		r.env.SendControl(p.Name, &wire.RejoinRequest{Nonce: r.attempt.Nonce})

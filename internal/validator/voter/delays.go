@@ -10,6 +10,9 @@ import (
 // delaySampleCount is small, since an idle chain may give only one sample per block.
 const delaySampleCount = 5
 
+// hungSyncTime is the time after which a running sync of the signing log counts as a failure of the disk.
+const hungSyncTime = 10 * time.Second
+
 // signingDelays holds how long the latest ballots have waited for the remote signer or the signing log's sync.
 type signingDelays struct{ samples []time.Duration }
 
@@ -24,4 +27,9 @@ func (v *Voter) GetSigningDelay() time.Duration {
 		return 0
 	}
 	return slices.Min(v.delays.samples)
+}
+
+// isLogHung reports whether no vote can leave because the signing log's sync does not return.
+func (v *Voter) isLogHung() bool {
+	return v.sync.GetRunningTime(v.env.Clock.GetMonotonic()) > hungSyncTime
 }

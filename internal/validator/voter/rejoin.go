@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
@@ -16,8 +17,6 @@ type phase uint8
 const (
 	// phaseAsking: too few peers have answered. The key signs nothing.
 	phaseAsking phase = iota
-	// phaseReading: as phaseAsking, but the validator has caught up with a stalled chain and answers clients.
-	phaseReading
 	// phaseFenced: the key signs above the height fence, and below it from each height's round fence.
 	phaseFenced
 	// phaseResumed: as phaseFenced, but a stall has made the key sign from its log at heights of protocol 1.
@@ -47,11 +46,12 @@ type Rejoin struct {
 	// firstRound is the round fence of roundFenceHeight, which is the active height or 0.
 	roundFenceHeight uint64
 	firstRound       int32
-	// readyHeight is the block that must be applied before clients get answers.
+	// readyHeight is the highest block that may have had a certificate at the start. Clients get answers once it is
+	// applied.
 	readyHeight uint64
 	// passedHeight is the highest height at which the key had passed a round when the validator rejoined.
 	passedHeight uint64
-	// isChainBounded means that the answers have shown a height above passedHeight to have had no certificate.
+	// isChainBounded means that the answers have shown a height to have had no certificate, which sets readyHeight.
 	isChainBounded bool
 	// cleanSequence, until it is synced, is the sequence number of the record that ended the lost state.
 	cleanSequence signer.Sequence
@@ -73,8 +73,7 @@ func (r *Rejoin) hasRejoined() bool { return r.phase >= phaseFenced }
 
 // CanAnswerClients reports whether the validator has established that it has caught up with its peers.
 func (r *Rejoin) CanAnswerClients(view component.View) bool {
-	hasHeightBound := r.phase != phaseAsking && !r.awaitsChainBound()
-	return hasHeightBound && view.AppliedHeight >= r.readyHeight && !r.remote.mayBeAhead(view.AppliedHeight)
+	return r.isChainBounded && view.AppliedHeight >= r.readyHeight && !r.remote.mayBeAhead(view.AppliedHeight)
 }
 
 // GetFence returns the height through which this validator signs nothing in round 0.
@@ -144,7 +143,7 @@ func (r *Rejoin) Advance(view component.View, table *peers.Table) {
 	if r.isCollectingAnswers(view) && r.remote.coversHeight(view.Height+1) {
 		r.updateFences(view, table)
 	}
-	r.boundChain(view)
+	r.boundChain(view, table)
 }
 
 func (r *Rejoin) updateFences(view component.View, table *peers.Table) {
@@ -153,7 +152,7 @@ func (r *Rejoin) updateFences(view component.View, table *peers.Table) {
 		if fence, found := r.attempt.FindFence(chainView); found {
 			r.foundFence = fence
 			r.setFence(rejoin.LowerFence(chainView, fence))
-			r.enterFencedPhase(view)
+			r.enterPhase(view, phaseFenced)
 			r.env.Emit(event.Rejoined{Height: view.Height, Fence: r.fence})
 		}
 	} else if fence := rejoin.LowerFence(chainView, r.foundFence); fence < r.fence && !r.signer.IsLost() {
@@ -164,44 +163,59 @@ func (r *Rejoin) updateFences(view component.View, table *peers.Table) {
 	} else {
 		r.resumeIfStalledV1(view, chainView, table)
 	}
+}
+
+// enterPhase raises the phase to at least next, in which the key may sign.
+func (r *Rejoin) enterPhase(view component.View, next phase) {
+	if !r.hasRejoined() {
+		r.passedHeight = r.findHighestPassedHeight(view)
+	}
+	r.phase = max(r.phase, next)
+}
+
+// awaitsChainBound reports whether further answers may let the validator answer clients sooner.
+func (r *Rejoin) awaitsChainBound(view component.View) bool {
+	return !r.isChainBounded || view.Height < r.readyHeight
+}
+
+// boundChain looks for a height that had no certificate at the start. A fence does not show one: the heights in flight
+// may have certificates that the responders lack, and a quorum of the next epoch may have continued without them.
+// Clients get answers from the block below it, which a single validator may have decided and shown to a client.
+func (r *Rejoin) boundChain(view component.View, table *peers.Table) {
+	if !r.awaitsChainBound(view) || !r.remote.coversHeight(view.Height+1) {
+		return
+	}
+	chainView := r.buildChain(view)
+	if r.hasRejoined() {
+		if height, found := r.attempt.FindUnpassedHeight(chainView, r.passedHeight); found {
+			r.setChainBound(height - 1)
+			return
+		}
+	}
 	isCaughtUpWith := func(name string) bool {
 		p := table.FindPeer(name)
 		hasSentProbe := p != nil && p.BaseHeight > 0
 		return hasSentProbe && p.FenceHeight != component.StandbyFence && p.Height <= view.Height
 	}
-	if r.phase == phaseAsking && r.attempt.CanServeReads(chainView, isCaughtUpWith) {
-		r.enterPhase(view, phaseReading)
+	if !r.HasPrecommittedBlock(view.Height+1) && r.attempt.CanServeReads(chainView, isCaughtUpWith) {
+		r.setChainBound(view.Height)
 		r.env.Emit(event.ReadsServedInStall{Height: view.Height})
 	}
 }
 
-// enterPhase raises the phase to at least next.
-func (r *Rejoin) enterPhase(view component.View, next phase) {
-	if r.phase < next {
-		r.phase, r.readyHeight = next, view.Height
+// setChainBound records that no block above height had a certificate at the start.
+func (r *Rejoin) setChainBound(height uint64) {
+	if !r.isChainBounded || height < r.readyHeight {
+		r.readyHeight = height
 	}
+	r.isChainBounded = true
 }
 
-func (r *Rejoin) enterFencedPhase(view component.View) {
-	if !r.hasRejoined() {
-		r.passedHeight = r.findHighestPassedHeight(view)
-	}
-	r.enterPhase(view, phaseFenced)
-}
-
-func (r *Rejoin) awaitsChainBound() bool { return r.phase == phaseFenced && !r.isChainBounded }
-
-// boundChain looks for a height that had no certificate at the start. A fence does not show one: the heights in flight
-// may have certificates that the responders lack, and a quorum of the next epoch may have continued without them.
-// Clients get answers from two blocks below it, since only a minority may know the last certificate.
-func (r *Rejoin) boundChain(view component.View) {
-	if !r.awaitsChainBound() {
-		return
-	}
-	if height, found := r.attempt.FindUnpassedHeight(r.buildChain(view), r.passedHeight); found {
-		r.isChainBounded = true
-		r.readyHeight = max(r.readyHeight, max(height, 2)-2)
-	}
+// HasPrecommittedBlock reports whether a certificate at height may include a vote in the signing log.
+func (r *Rejoin) HasPrecommittedBlock(height uint64) bool {
+	return slices.ContainsFunc(r.signer.ListVotes(height), func(vote chain.Vote) bool {
+		return vote.Step == chain.StepPrecommit && !vote.BlockHash.IsZero()
+	})
 }
 
 func (r *Rejoin) updateRoundFence(view component.View, chainView rejoin.Chain) {
@@ -211,7 +225,7 @@ func (r *Rejoin) updateRoundFence(view component.View, chainView rejoin.Chain) {
 		r.roundFenceHeight = 0
 	case found && (r.roundFenceHeight != view.Height+1 || r.firstRound != round):
 		r.roundFenceHeight, r.firstRound = view.Height+1, round
-		r.enterFencedPhase(view)
+		r.enterPhase(view, phaseFenced)
 		r.env.Emit(event.RoundFenceSet{Height: r.roundFenceHeight, FirstRound: round})
 	}
 }

@@ -18,6 +18,9 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/peers"
 )
 
+// maxQueuedHeights is how far below the tip a message still waits for a slow disk. A late vote shows participation.
+const maxQueuedHeights = 256
+
 // Config identifies the signer.
 type Config struct {
 	// Keys are the firm's consensus keys. The epoch of each height selects the one that signs. They are empty
@@ -150,6 +153,9 @@ func (v *Voter) IsIdle() bool { return v.remote == nil || !v.remote.isCalling }
 // logged locks of the heights that it opens.
 func (v *Voter) MoveWindow(view component.View) (locks []*chain.Certificate) {
 	v.heights = slices.DeleteFunc(v.heights, func(state *heightState) bool { return state.height <= view.Height })
+	isExpired := func(message queuedMessage) bool { return message.state.height+maxQueuedHeights < view.Height }
+	v.unsigned = slices.DeleteFunc(v.unsigned, isExpired)
+	v.unsent = slices.DeleteFunc(v.unsent, isExpired)
 	for uint64(len(v.heights)) < v.env.PipelineDepth {
 		state := &heightState{height: view.Height + uint64(len(v.heights)) + 1, openSequence: view.TipSequence}
 		state.keyIndex = -1
@@ -235,7 +241,7 @@ func (v *Voter) ReleaseMessages(view component.View) (released []component.OwnMe
 }
 
 func (v *Voter) canSignNext(view component.View) bool {
-	return len(v.unsigned) > 0 && v.unsigned[0].DataSequence <= view.SyncedSequence
+	return len(v.unsigned) > 0 && v.unsigned[0].DataSequence <= view.SyncedSequence && !v.isLogHung()
 }
 
 // takeUnsigned removes the first unsigned message, and reports whether the fences allow it.
@@ -325,7 +331,7 @@ func (v *Voter) IsSigning() bool {
 
 // IsSigningDurably reports whether the validator votes at the height after the tip, and would after a restart.
 func (v *Voter) IsSigningDurably() bool {
-	return v.IsSigning() && v.Rejoin.isLogClean() && !v.remote.isFailing()
+	return v.IsSigning() && v.Rejoin.isLogClean() && !v.remote.isFailing() && !v.isLogHung()
 }
 
 // IsLogLost reports whether the signing log may lack ballots that the key has signed.
@@ -336,6 +342,8 @@ func (v *Voter) DescribeSigning(view component.View) string {
 	switch {
 	case v.IsSigningDurably():
 		return ""
+	case v.isLogHung():
+		return fmt.Sprintf("a sync of the signing log has not returned for over %s: check the disk", hungSyncTime)
 	case v.IsSigning() && !v.remote.isFailing():
 		return "the chain has passed the fence; the signing log is being marked clean"
 	case v.Rejoin.phase == phaseDuplicate:

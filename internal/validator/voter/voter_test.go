@@ -3,6 +3,7 @@ package voter
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -175,14 +176,57 @@ func TestOwnVoteAboveTheHeightsInFlightCountsOnlyOnceItsEpochNamesItsKey(t *test
 	}
 }
 
-func TestClientsWaitForAllButTheLastHeightThatChainedPrecommitsMayHaveCertified(t *testing.T) {
+func TestClientsWaitForEveryHeightThatChainedPrecommitsMayHaveCertified(t *testing.T) {
 	f := newFixture(t, 2)
 	require.False(t, f.voter.Rejoin.CanAnswerClients(f.View))
 	f.answerRejoin(1, 1, 1)
-	f.View.AppliedHeight = 1
-	require.False(t, f.voter.Rejoin.CanAnswerClients(f.View))
 	f.View.AppliedHeight = 2
+	require.False(t, f.voter.Rejoin.CanAnswerClients(f.View))
+	f.View.AppliedHeight = 3
 	require.True(t, f.voter.Rejoin.CanAnswerClients(f.View))
+}
+
+func TestInAStallNoClientGetsAnAnswerBelowAHeightThatMayHaveACertificate(t *testing.T) {
+	for name, test := range map[string]struct {
+		ownBlockHash    chain.Hash
+		peerRoundCount  int32
+		isAnswerAllowed bool
+	}{
+		"own precommit for nil":     {isAnswerAllowed: true},
+		"own precommit for a block": {ownBlockHash: chain.Hash{1}},
+		"round that a peer passed":  {peerRoundCount: 1},
+	} {
+		f := newFixture(t, chain.ProtocolV2)
+		f.voter.signer.RecordVote(
+			f.SignVote(0, chain.Ballot{Step: chain.StepPrecommit, Height: 1, BlockHash: test.ownBlockHash}))
+		answer := &wire.RoundAnswer{PassedRounds: []int32{test.peerRoundCount}}
+		f.voter.Rejoin.HandleAnswer(f.View, &peers.Peer{Name: ledgertest.GetFirmName(1)}, answer)
+		f.table.Participation.UpdateEpoch(f.View)
+		f.table.UpdateRelays(f.View, nil)
+		lost := f.table.AddPeer(f.View, ledgertest.GetFirmName(2))
+		f.table.HandleProbe(f.View, lost, &wire.Probe{BaseHeight: 1, FenceHeight: component.InfiniteFence})
+		f.View.Now += time.Minute
+		f.voter.Rejoin.Advance(f.View, f.table)
+		require.Equal(t, test.isAnswerAllowed, f.voter.Rejoin.CanAnswerClients(f.View), name)
+	}
+}
+
+func TestHungSigningLogIsReportedAndQueuesABoundedNumberOfVotes(t *testing.T) {
+	f := newFixture(t, chain.ProtocolV2)
+	f.answerRejoin(0)
+	f.decideThrough(f.Env.PipelineDepth)
+	require.True(t, f.voter.IsSigningDurably())
+	for range 4 * maxQueuedHeights { // No job runs, so the first sync never returns.
+		ballot := chain.Ballot{Step: chain.StepPrevote, Height: f.View.Height + 1}
+		f.voter.QueueMessages([]component.OwnMessage{{Vote: chain.Vote{Ballot: ballot}}})
+		require.Empty(t, f.voter.ReleaseMessages(f.View))
+		f.View.Now += time.Second
+		f.decideThrough(ballot.Height)
+	}
+	require.False(t, f.voter.IsSigningDurably())
+	require.Contains(t, f.voter.DescribeSigning(f.View), "check the disk")
+	require.LessOrEqual(t, len(f.voter.unsigned)+len(f.voter.unsent), maxQueuedHeights+1)
+	require.Less(t, f.voter.signer.CountHeldVotes(), 20)
 }
 
 // Every height in flight may have a certificate, so a later epoch may have continued without the responders.

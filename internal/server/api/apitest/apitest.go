@@ -93,8 +93,6 @@ type Validator struct {
 	IsFull        atomic.Bool
 	// IsCutOff makes the validator accept batches without forwarding them, and receive no blocks.
 	IsCutOff atomic.Bool
-	// ObservedBlockTimeMs, if not zero, makes its status that of an observer whose latest block has that time.
-	ObservedBlockTimeMs atomic.Int64
 
 	network *Network
 	ledger  *ledger.Ledger
@@ -315,11 +313,10 @@ func (v *Validator) Start() {
 		Submit:           v.submitBatches,
 		ListAPIAddresses: n.listAPIAddresses,
 		GetStatus: func() replica.Status {
-			height, blockTimeMs := v.ledger.GetHeight(), v.ObservedBlockTimeMs.Load()
+			height := v.ledger.GetHeight()
 			return replica.Status{
 				Name: v.Name, Ready: !v.IsNotReady.Load(), IsCutOff: v.ReportsCutOff.Load(), Height: height,
 				Epoch: v.epoch.Load(), Counters: replica.Counters{HeightsDecided: height},
-				IsObserver: blockTimeMs != 0, BlockTimeMs: blockTimeMs,
 			}
 		},
 	})

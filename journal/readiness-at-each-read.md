@@ -1,0 +1,29 @@
+# Paused and cut-off nodes stayed ready
+
+Cases: `paused-validator-serves-old-state`, `observer-stale-after-pause` and `cut-off-at-epoch-end-stays-ready`.
+
+**Found by** independent tests of reads under faults, by a model, on real processes.
+
+**How it showed.** A validator that resumed after 15 s, and an observer after 3 s, answered waiting reads with the balance from before a settled
+payment. A validator that was cut off after its last vote of an epoch stayed ready while the next epoch ran without it.
+
+**Causes and fixes.**
+
+| Cause | Fix |
+|---|---|
+| The API took readiness from the last published status, whatever its age. | A status carries the monotonic time at which its readiness expires, and each read applies it. |
+| After a pause, the frames in the sockets look new, so the next status was ready too. | After 2 s without a turn, the validator probes its peers. It is cut off until it has applied the heights in enough answers that the rest is no quorum. |
+| An observer dated an announcement by when it read it. | It dates it by the differences of the sender's clock, so the two clocks need not agree. |
+| "Cut off" looked only at the active epoch. | It looks at every known epoch. Firms that only a later one names are probed at each tick. |
+| Without an epoch change, peers below a quorum can still complete a certificate with the validator's last precommit. | One that has precommitted the next block and hears nobody is cut off. |
+
+**Rejected.** The failure detector's own probes would have confirmed the height, but their answers queue behind the frames of the pause, so the
+validator would have reported its healthy peers as failed. The confirmation has its own probe, without a deadline.
+
+**Cost.** A consensus thread that stands still for 2 s, also for lack of CPU, refuses reads and submissions for about a tick and a round trip more.
+A shorter pause is not noticed, nor one in which the monotonic clock stops.
+
+**Tests.** `TestReadinessOfThePublishedStatusIsCheckedAtEachRead`, which replaces a test of the observer's block age alone,
+`TestValidatorThatResumesFromAPauseIsReadyOnlyOnceItHasCaughtUp`, `TestAfterAPauseOnlyAnswersToALaterProbeConfirmTheHeight`,
+`TestAnnouncementsThatWaitedInTheSocketCountFromWhenTheyWereSent`, `TestValidatorIsCutOffIfTheSilentOnesAreAQuorumOfTheNextEpoch` and
+`TestValidatorThatHearsNobodyAfterItsPrecommitIsNotReady`.
