@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wickerline/wickerline/internal/commandline"
+	"github.com/wickerline/wickerline/internal/server/logqueue"
 	"github.com/wickerline/wickerline/internal/terminal"
 
 	"github.com/wickerline/wickerline/internal/release"
@@ -49,6 +50,9 @@ func runProgram(arguments []string) int {
 	err := commandline.CheckFlags(root, arguments)
 	if err == nil {
 		err = root.ExecuteContext(ctx)
+	}
+	if queue, isQueued := root.ErrOrStderr().(*logqueue.Writer); isQueued {
+		defer queue.Flush()
 	}
 	return reportExit(root.ErrOrStderr(), cmp.Or(err, output.getError()))
 }

@@ -28,29 +28,29 @@ No flag is needed after a crash, a restore from backup or the loss of the data d
 After a restore or a loss it votes again once the others have committed a few blocks without it.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			prepareService(command)
 			validatorHome, err := home.LoadWithoutAccounts(directory)
 			if err != nil {
 				return err
 			}
 			node.TuneRuntime(command.Context())
-			return runService(command, validatorHome.Config.Log.Level, func(log *slog.Logger) error {
-				return node.Run(command.Context(), validatorHome, log)
-			})
+			return node.Run(command.Context(), validatorHome, newServiceLog(command, validatorHome.Config.Log.Level))
 		},
 	}
 	command.Flags().StringVar(&directory, "home", ".", "the validator's home `DIRECTORY`")
 	return command
 }
 
-// runService calls run with a JSON log on standard error that never blocks, and ignores SIGHUP.
-func runService(command *cobra.Command, level slog.Level, run func(*slog.Logger) error) error {
+// prepareService ignores SIGHUP, and makes standard error never block, also for the error that ends the process.
+func prepareService(command *cobra.Command) {
 	signal.Ignore(syscall.SIGHUP)
-	output := command.ErrOrStderr()
 	// A file needs no reader, and writing it directly keeps the last lines before a crash.
 	if information, err := os.Stderr.Stat(); err == nil && !information.Mode().IsRegular() {
-		queue := logqueue.NewWriter(output)
-		defer queue.Flush()
-		output = queue
+		command.Root().SetErr(logqueue.NewWriter(command.ErrOrStderr()))
 	}
-	return run(slog.New(slog.NewJSONHandler(output, &slog.HandlerOptions{Level: level})))
+}
+
+// newServiceLog returns a JSON log on standard error.
+func newServiceLog(command *cobra.Command, level slog.Level) *slog.Logger {
+	return slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
 }

@@ -76,13 +76,12 @@ func newSignerRunCommand() *cobra.Command {
 	command := &cobra.Command{Use: "run", Short: "Run a remote signer", Args: cobra.NoArgs}
 	directory := command.Flags().String("home", ".", signerHomeUsage)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		return runService(command, slog.LevelInfo, func(log *slog.Logger) error {
-			err := remotesigner.Run(command.Context(), *directory, log)
-			if errors.Is(err, pkcs11.ErrPINRejected) {
-				return exitCodeError{err, exitPINRejected}
-			}
-			return err
-		})
+		prepareService(command)
+		err := remotesigner.Run(command.Context(), *directory, newServiceLog(command, slog.LevelInfo))
+		if errors.Is(err, pkcs11.ErrPINRejected) {
+			return exitCodeError{err, exitPINRejected}
+		}
+		return err
 	}
 	return command
 }

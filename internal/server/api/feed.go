@@ -36,8 +36,9 @@ type batchEvent struct {
 // inbox collects the events of one Submit or SubmitStream call. commitFeed.mutex guards it.
 type inbox struct {
 	signal chan struct{}
-	events []batchEvent
-	// slots holds the counter to release for each batch that is waited for or among events.
+	// resubmissions holds the events whose block may take long to read, and events all others.
+	events, resubmissions []batchEvent
+	// slots holds the counter to release for each batch that is waited for or has an event.
 	slots    map[chain.Hash]*slotCounter
 	isClosed bool
 }
@@ -47,7 +48,11 @@ func newInbox() *inbox {
 }
 
 func (b *inbox) addEvent(event batchEvent) {
-	b.events = append(b.events, event)
+	if event.isResubmission {
+		b.resubmissions = append(b.resubmissions, event)
+	} else {
+		b.events = append(b.events, event)
+	}
 	select {
 	case b.signal <- struct{}{}:
 	default:
@@ -64,6 +69,8 @@ type commitFeed struct {
 	mutex        sync.Mutex
 	recentBlocks [recentBlockCount]*chain.CommittedBlock
 	latestBlock  *chain.CommittedBlock
+	// firstHeader begins the blocks that have been published without a gap, since the start or a snapshot.
+	firstHeader  *chain.Header
 	commitSignal chan struct{} // nil unless a call waits for the next commit.
 	waiters      map[chain.Hash]batchWaiters
 	// locations is keyed by the first 8 bytes of the batch ID; its reader checks the full ID.
@@ -81,6 +88,9 @@ func (f *commitFeed) publishBlock(block *chain.CommittedBlock) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	header := block.Header
+	if f.latestBlock == nil || header.Height != f.latestBlock.Header.Height+1 {
+		f.firstHeader = header
+	}
 	f.recentBlocks[header.Height%recentBlockCount], f.latestBlock = block, block
 	f.locations.Rotate(locationGenerationSize)
 	firstIndex := 0
@@ -111,6 +121,21 @@ func (f *commitFeed) notifyWaiters(event batchEvent) {
 		}
 		delete(f.waiters, event.batchID)
 	}
+}
+
+// getFirstHeader returns firstHeader, which is nil until a block is published.
+func (f *commitFeed) getFirstHeader() *chain.Header {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.firstHeader
+}
+
+// publishEarlierBatch ends the waits for a batch of a block that has not been published.
+func (f *commitFeed) publishEarlierBatch(batchID chain.Hash, location batchLocation) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.locations.Put(getLocationKey(batchID), location)
+	f.notifyWaiters(batchEvent{batchID: batchID, location: location, isResubmission: true})
 }
 
 // getCommitSignal returns a channel that the next block closes.
@@ -192,18 +217,24 @@ func (f *commitFeed) detachInbox(b *inbox, batchID chain.Hash) bool {
 	return true
 }
 
-// takeEvents removes b's oldest events that share one height, and releases their slots.
-func (f *commitFeed) takeEvents(b *inbox) []batchEvent {
+// takeEvents removes the oldest events that share one height from queue, which is one of b's, and releases their slots.
+func (f *commitFeed) takeEvents(b *inbox, queue *[]batchEvent) []batchEvent {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	count := 0
-	for ; count < len(b.events) && b.events[count].location.height == b.events[0].location.height; count++ {
-		b.slots[b.events[count].batchID].release()
-		delete(b.slots, b.events[count].batchID)
+	events, count := *queue, 0
+	for ; count < len(events) && events[count].location.height == events[0].location.height; count++ {
+		b.slots[events[count].batchID].release()
+		delete(b.slots, events[count].batchID)
 	}
-	events := b.events[:count:count]
-	b.events = b.events[count:]
-	return events
+	*queue = events[count:]
+	return events[:count:count]
+}
+
+// hasResubmissions reports whether b holds such an event.
+func (f *commitFeed) hasResubmissions(b *inbox) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return len(b.resubmissions) > 0
 }
 
 func (f *commitFeed) closeInbox(b *inbox) {
@@ -214,4 +245,5 @@ func (f *commitFeed) closeInbox(b *inbox) {
 		slots.release()
 	}
 	b.isClosed, b.slots, b.events = true, nil, nil
+	b.resubmissions = nil
 }

@@ -59,6 +59,8 @@ type signerQuota struct {
 	refusedBytes           *rate.Limiter
 	readTime, originalTime timeBudget
 	readSlot               *semaphore.Weighted
+	// searchSlots bounds the searches of searchEarlierBlocks.
+	searchSlots *semaphore.Weighted
 	// The counts are the sums over all keys.
 	connectionCount, requestCount, subscriptionCount, waitingBatchCount atomic.Int64
 	// keys is guarded by Server.quotaMutex.
@@ -108,6 +110,7 @@ func newSignerQuota(name string, limits Limits) *signerQuota {
 		readTime:         newTimeBudget(readTimePerSecond, readTimeBurst),
 		originalTime:     newTimeBudget(originalTimePerSecond, originalTimeBurst),
 		readSlot:         semaphore.NewWeighted(1),
+		searchSlots:      semaphore.NewWeighted(maxSearchCount),
 		keys:             map[chain.PublicKey]*quota{},
 	}
 }

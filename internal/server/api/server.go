@@ -4,6 +4,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto"
 	"errors"
@@ -58,6 +59,8 @@ type Backend struct {
 	// duplicate), mempool.ErrFull, mempool.ErrExpired, mempool.ErrUnknownKey or replica.ErrNotReady.
 	Submit    func([]*chain.Batch) []error
 	GetStatus func() replica.Status
+	// Running optionally ends when the validator begins to stop, which releases the waiting requests before Shutdown.
+	Running context.Context
 	// GetCredits optionally returns the credits to advertise, or nil.
 	GetCredits func() *mempool.Credits
 	// GetTransportCounters optionally returns a struct of uint64 totals to add to the node status.
@@ -76,8 +79,8 @@ type Server struct {
 	errorWriter *connect.ErrorWriter
 	// errorLogLimit keeps a client that retries a failing read from filling the log.
 	errorLogLimit rate.Sometimes
-	stopping      chan struct{}
-	stopOnce      sync.Once
+	stopping      <-chan struct{}
+	beginStop     context.CancelFunc
 
 	reads      *readScheduler
 	calls      *callMemory
@@ -93,9 +96,12 @@ func NewServer(config Config, backend Backend) *Server {
 	}
 	s := &Server{
 		config: config, backend: backend, feed: newCommitFeed(), errorWriter: connect.NewErrorWriter(),
-		stopping: make(chan struct{}), reads: newReadScheduler(), calls: newCallMemory(),
+		reads: newReadScheduler(), calls: newCallMemory(),
 		quotas: map[string]*signerQuota{},
 	}
+	running, beginStop := context.WithCancel(cmp.Or(backend.Running, context.Background()))
+	s.stopping = running.Done()
+	s.beginStop = beginStop
 	s.paymentService = paymentService{s}
 	s.errorLogLimit.First, s.errorLogLimit.Interval = 10, 10*time.Second
 	s.httpServer = &http.Server{
@@ -140,7 +146,7 @@ func (s *Server) Serve(listener net.Listener) error {
 
 // Shutdown releases every waiting request with a retryable answer and closes the connections.
 func (s *Server) Shutdown(ctx context.Context) error {
-	s.stopOnce.Do(func() { close(s.stopping) })
+	s.beginStop()
 	ctx, cancel := context.WithTimeout(ctx, shutdownGrace)
 	defer cancel()
 	if s.httpServer.Shutdown(ctx) != nil {

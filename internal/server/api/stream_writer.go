@@ -20,6 +20,8 @@ type streamWriter struct {
 	interval      atomic.Int64 // A time.Duration; 0 until the client asks for heartbeats.
 	timer         *time.Timer
 	isTimerActive atomic.Bool
+	// timerMutex keeps an earlier interval from replacing a later one in timer.
+	timerMutex sync.Mutex
 	// signer is the one whose credit the responses advertise: that of the last batch, or else of the credential.
 	signer atomic.Pointer[string]
 
@@ -38,15 +40,24 @@ func newStreamWriter(s *Server, send func(*apiv1.SubmitStreamResponse) error, is
 
 // setHeartbeatInterval ignores an intervalMs of 0.
 func (w *streamWriter) setHeartbeatInterval(intervalMs uint32) {
-	if intervalMs > 0 {
-		w.interval.Store(int64(max(time.Duration(intervalMs)*time.Millisecond, minHeartbeatInterval)))
+	interval := max(time.Duration(intervalMs)*time.Millisecond, minHeartbeatInterval)
+	if intervalMs > 0 && w.interval.Swap(int64(interval)) != int64(interval) {
+		w.resetTimer(0) // An answer may be owed already.
 	}
+}
+
+// resetTimer starts an interval of which elapsed has passed.
+func (w *streamWriter) resetTimer(elapsed time.Duration) {
+	w.timerMutex.Lock()
+	defer w.timerMutex.Unlock()
+	w.isTimerActive.Store(true)
+	w.timer.Reset(time.Duration(w.interval.Load()) - elapsed)
 }
 
 // startHeartbeats follows a change that makes isAnswerOwed true. It never waits for a write.
 func (w *streamWriter) startHeartbeats() {
-	if interval := time.Duration(w.interval.Load()); interval > 0 && w.isTimerActive.CompareAndSwap(false, true) {
-		w.timer.Reset(interval)
+	if w.interval.Load() > 0 && !w.isTimerActive.Load() {
+		w.resetTimer(0)
 	}
 }
 
@@ -60,8 +71,7 @@ func (w *streamWriter) handleTimer() {
 	if time.Since(w.writtenAt) >= interval && w.writeLocked(new(apiv1.SubmitStreamResponse)) != nil {
 		return
 	}
-	w.isTimerActive.Store(true)
-	w.timer.Reset(interval - time.Since(w.writtenAt))
+	w.resetTimer(time.Since(w.writtenAt))
 }
 
 // writeResponse adds the validator's height, readiness and credit to response.

@@ -18,6 +18,8 @@ import (
 const (
 	defaultWait = 10 * time.Second
 	maxWait     = time.Minute
+	// minReadTimeout is how long a call that has no time left waits for its turn to read a resubmitted batch's block.
+	minReadTimeout = 50 * time.Millisecond
 	// maxSubmitLag is how far below min_height a validator still accepts a batch. A batch executes
 	// above every committed height, so waiting for min_height would only add latency.
 	maxSubmitLag = 16
@@ -50,7 +52,8 @@ type submission struct {
 
 // submitBatches hands the batches to the mempool in order, with one signature verification for all. It
 // sets the refusal of each submission that fails; b receives the event of every other one.
-func (s *Server) submitBatches(c *caller, b *inbox, submissions []*submission) {
+func (s *Server) submitBatches(ctx context.Context, b *inbox, submissions []*submission) {
+	c := getCaller(ctx)
 	var checked, admitted []*submission
 	var checks []chain.SignatureCheck
 	for _, sub := range submissions {
@@ -80,6 +83,8 @@ func (s *Server) submitBatches(c *caller, b *inbox, submissions []*submission) {
 	for index, err := range s.backend.Submit(batches) {
 		if batch := batches[index]; err != nil && s.feed.removeWaiter(b, batch.ID) {
 			admitted[index].refusal = s.convertSubmitError(batch, err)
+		} else if err == nil {
+			searchEarlierBlocks(ctx, s, batch)
 		}
 	}
 }
@@ -186,19 +191,24 @@ func (s *Server) convertSubmitError(batch *chain.Batch, err error) *apiv1.Refusa
 // Submit implements the RPC.
 func (s *Server) Submit(ctx context.Context, request *apiv1.SubmitRequest) (*apiv1.SubmitResponse, error) {
 	c, b := getCaller(ctx), newInbox()
+	timeout := min(cmp.Or(time.Duration(request.GetWaitMs())*time.Millisecond, defaultWait), maxWait)
+	if request.GetNoWait() {
+		timeout = 0
+	}
+	deadline := time.Now().Add(timeout)
 	defer s.feed.closeInbox(b)
 	batch, refusal := decodeBatch(request.GetBatch())
 	if refusal == nil {
 		refusal = s.calls.chargeBytes(c, computeDecodedBytes(batch))
 	}
 	sub := &submission{batch: batch, minHeight: request.GetMinHeight(), refusal: refusal}
-	if s.submitBatches(c, b, []*submission{sub}); sub.refusal != nil {
+	if s.submitBatches(ctx, b, []*submission{sub}); sub.refusal != nil {
 		return nil, convertRefusal(sub.refusal)
 	}
 	if !request.GetNoWait() {
 		select {
 		case <-b.signal:
-		case <-time.After(min(cmp.Or(time.Duration(request.GetWaitMs())*time.Millisecond, defaultWait), maxWait)):
+		case <-time.After(time.Until(deadline)):
 		case <-s.stopping:
 		case <-ctx.Done():
 			return nil, ctx.Err()
@@ -208,7 +218,9 @@ func (s *Server) Submit(ctx context.Context, request *apiv1.SubmitRequest) (*api
 	for index := range batch.Operations {
 		response.Operations = append(response.Operations, summarizeOperation(batch.Signer, &batch.Operations[index]))
 	}
-	if events := s.feed.takeEvents(b); len(events) > 0 {
+	if events := append(s.feed.takeEvents(b, &b.events), s.feed.takeEvents(b, &b.resubmissions)...); len(events) > 0 {
+		ctx, cancel := context.WithTimeout(ctx, max(time.Until(deadline), minReadTimeout))
+		defer cancel()
 		builder := s.newResultBuilder(c.quota)
 		if response.Result, refusal = builder.buildBatchResult(ctx, events[0], response.Operations); refusal != nil {
 			response.Message = refusal.GetMessage()

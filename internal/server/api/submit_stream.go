@@ -22,7 +22,7 @@ const (
 )
 
 // submitStream is one SubmitStream call. One goroutine reads batches, one submits them, and the
-// handler's own writes.
+// handler's own writes. A further one writes the results of resubmissions, so that their reads delay no other result.
 type submitStream struct {
 	server *Server
 	caller *caller
@@ -159,7 +159,7 @@ func (ss *submitStream) submitQueued(ctx context.Context) {
 		for range len(ss.submissions) {
 			group = append(group, <-ss.submissions)
 		}
-		ss.server.submitBatches(ss.caller, ss.inbox, group)
+		ss.server.submitBatches(ctx, ss.inbox, group)
 		for _, sub := range group {
 			if sub.refusal != nil {
 				batchID := sub.batch.ID // A slice of the field would retain the whole batch.
@@ -180,13 +180,20 @@ func (ss *submitStream) writeResponses(ctx context.Context) (err error) {
 	var probeHeight uint64
 	var probeCommitSignal <-chan struct{} // nil unless a probe is unanswered.
 	inputEnded := ss.inputEnded           // nil once it is closed.
+	var resubmissionsWritten chan error   // nil unless their goroutine runs.
 	for err == nil && (inputEnded != nil || probeCommitSignal != nil ||
-		len(ss.probes) > 0 || ss.hasUnansweredBatches()) {
+		len(ss.probes) > 0 || ss.hasUnansweredBatches() || resubmissionsWritten != nil) {
+		if resubmissionsWritten == nil && s.feed.hasResubmissions(ss.inbox) {
+			resubmissionsWritten = make(chan error, 1)
+			go func(written chan<- error) { written <- ss.writeResults(ctx, &ss.inbox.resubmissions) }(resubmissionsWritten)
+		}
 		select {
+		case err = <-resubmissionsWritten:
+			resubmissionsWritten = nil
 		case <-inputEnded:
 			inputEnded = nil
 		case <-ss.inbox.signal:
-			err = ss.writeResults(ctx)
+			err = ss.writeResults(ctx, &ss.inbox.events)
 		case refusal := <-ss.refusals:
 			response := &apiv1.SubmitStreamResponse{Refusals: []*apiv1.BatchRefusal{refusal}}
 			for range len(ss.refusals) {
@@ -213,11 +220,12 @@ func (ss *submitStream) writeResponses(ctx context.Context) (err error) {
 	return err
 }
 
-// writeResults writes one response per height.
-func (ss *submitStream) writeResults(ctx context.Context) error {
+// writeResults writes one response per height for the events of queue.
+func (ss *submitStream) writeResults(ctx context.Context, queue *[]batchEvent) error {
+	feed := ss.server.feed
 	ss.queuedCount.Add(1) // Heartbeats continue while an event that has left the inbox waits for its block.
 	defer ss.queuedCount.Add(-1)
-	for events := ss.server.feed.takeEvents(ss.inbox); len(events) > 0; events = ss.server.feed.takeEvents(ss.inbox) {
+	for events := feed.takeEvents(ss.inbox, queue); len(events) > 0; events = feed.takeEvents(ss.inbox, queue) {
 		response, builder := new(apiv1.SubmitStreamResponse), ss.server.newResultBuilder(ss.caller.quota)
 		for index := range events {
 			if result, refusal := builder.buildBatchResult(ctx, events[index], nil); refusal != nil {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/credential"
 	"github.com/wickerline/wickerline/internal/server/monitor"
@@ -25,6 +26,7 @@ import (
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 	"github.com/wickerline/wickerline/internal/validator/wire"
+	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
 // setShellPrelude makes the validator's later starts run a shell command first.
@@ -164,6 +166,53 @@ func TestAValidatorSurvivesSIGHUPAndAClosedOrUnreadStandardError(t *testing.T) {
 			require.NoError(t, command.Wait())
 		})
 	}
+}
+
+func TestAValidatorThatFailsExitsAlthoughItsStandardErrorIsNotRead(t *testing.T) {
+	t.Parallel()
+	validator := devnettest.Create(t, devnet.Options{ValidatorCount: 1}).Validators[0]
+	occupied, err := net.Listen("tcp", validator.AdminAddress)
+	require.NoError(t, err)
+	defer occupied.Close()
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	defer reader.Close()
+	require.NoError(t, writer.SetWriteDeadline(time.Now().Add(time.Second)))
+	_, err = writer.Write(make([]byte, 1<<20))
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded, "the pipe is full")
+	writer.Fd() // The child's writes block.
+	binary := devnettest.BuildBinary(t)
+	command := exec.CommandContext(devnettest.NewContext(t), binary, "node", "--home", validator.Directory)
+	command.Stderr = writer
+	require.EqualError(t, command.Run(), "exit status 1")
+}
+
+func TestAWaitingSubmitIsAnsweredBeforeAGracefulStopInAStallEnds(t *testing.T) {
+	t.Parallel()
+	network, ctx := devnettest.Start(t, devnet.Options{}), devnettest.NewContext(t)
+	target := network.Validators[0]
+	require.NoError(t, network.Validators[2].Pause())
+	require.NoError(t, network.Validators[3].Pause())
+	key := network.GetClientConfig(0).Key
+	batch, err := chain.SignBatch(network.ChainID, target.Name, key, time.Now().Add(time.Hour).UnixMilli(),
+		[]chain.Operation{buildTransfer("in-a-stall")})
+	require.NoError(t, err)
+	service := apiv1.NewSettlementServiceClient(http.DefaultClient, "http://"+target.APIAddress)
+	states := make(chan apiv1.State)
+	go func() {
+		response, _ := service.Submit(ctx, &apiv1.SubmitRequest{Batch: batch.Encoded, WaitMs: 60_000})
+		states <- response.GetState()
+	}()
+	require.Eventually(t, func() bool {
+		report, err := monitor.FetchReport(ctx, target.AdminAddress)
+		return err == nil && report.MempoolBytes > 0
+	}, devnettest.Timeout, pollInterval)
+
+	require.NoError(t, syscall.Kill(target.GetPID(), syscall.SIGTERM))
+	require.Equal(t, apiv1.State_STATE_PENDING, <-states)
+	// The API closes its listener at once when the replica has stopped.
+	_, err = service.GetNodeStatus(ctx, new(apiv1.GetNodeStatusRequest))
+	require.NoError(t, err)
 }
 
 func TestValidatorsInFIPSModeWorkWithEachOtherAndWithOthers(t *testing.T) {

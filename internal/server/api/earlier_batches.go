@@ -1,0 +1,59 @@
+package api
+
+import (
+	"context"
+
+	"github.com/wickerline/wickerline/chain"
+)
+
+// maxSearchCount bounds one signer's searches that wait for their turn to read. A further batch needs a resend.
+const maxSearchCount = 256
+
+// searchEarlierBlocks ends the waits for batch if it has committed before the start or a snapshot. The feed does not
+// know those blocks, and the other validators drop the batch, so no later block would hold it.
+func searchEarlierBlocks(ctx context.Context, s *Server, batch *chain.Batch) {
+	first, q := s.feed.getFirstHeader(), getCaller(ctx).quota
+	var height uint64
+	// An operation that is a repeat or is refused does not lead to the batch's block, so two are tried.
+	for _, operation := range []*chain.Operation{&batch.Operations[0], &batch.Operations[len(batch.Operations)-1]} {
+		if first != nil && operation.CreatedAtMs > first.TimeMs+chain.MaxCreationLeadMs {
+			continue
+		}
+		position, found, err := s.backend.Ledger.LookUpID(batch.Signer, operation.ID)
+		if found && err == nil && (first == nil || position.Height < first.Height) {
+			height = max(height, position.Height)
+		}
+	}
+	if height == 0 || !q.searchSlots.TryAcquire(1) {
+		return
+	}
+	go func(batchID chain.Hash) {
+		defer q.searchSlots.Release(1)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), maxWait) // The next call may use the location.
+		defer cancel()
+		if location, found := findBatch(ctx, s, batchID, height); found {
+			s.feed.publishEarlierBatch(batchID, location)
+		}
+	}(batch.ID)
+}
+
+// findBatch returns the location of a batch in the block at height, if that holds it and can be read.
+func findBatch(ctx context.Context, s *Server, batchID chain.Hash, height uint64) (batchLocation, bool) {
+	endRead, err := s.reads.beginCostlyRead(ctx)
+	if err != nil {
+		return batchLocation{}, false
+	}
+	defer endRead()
+	block, refusal := s.readBlock(height)
+	if refusal != nil {
+		return batchLocation{}, false
+	}
+	firstIndex := 0
+	for batchIndex, batch := range block.Batches {
+		if batch.ID == batchID {
+			return batchLocation{height, uint32(batchIndex), uint32(firstIndex)}, true
+		}
+		firstIndex += len(batch.Operations)
+	}
+	return batchLocation{}, false
+}

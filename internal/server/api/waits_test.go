@@ -1,0 +1,120 @@
+package api_test
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/server/api/apitest"
+	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/storage/store"
+	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
+)
+
+func TestUnchangedRetryAfterARestartGetsItsResultWithoutAFurtherBlock(t *testing.T) {
+	t.Parallel()
+	for _, laterBlockCount := range []int{0, 1} {
+		network := apitest.Start(t, apitest.Options{})
+		validator, batch := network.Validators[0], network.SignBatch(0, apitest.NewTransfer(0, 1))
+		height := network.CommitBlock(network.SignBatch(1, apitest.NewTransfer(1, 1)), batch).Header.Height
+		validator.Stop()
+		validator.Start()
+		for range laterBlockCount {
+			network.CommitBlock()
+		}
+		response, err := newService(t, validator, "", nil).Submit(t.Context(), &apiv1.SubmitRequest{Batch: batch.Encoded})
+		require.NoError(t, err)
+		require.Equal(t, apiv1.State_STATE_COMMITTED, response.GetState())
+		require.Equal(t, height, response.GetOperations()[0].GetHeight())
+		require.EqualValues(t, 1, response.GetOperations()[0].GetIndex())
+	}
+}
+
+func TestLaterHeartbeatIntervalAppliesToABatchThatIsAlreadyUnanswered(t *testing.T) {
+	t.Parallel()
+	for _, firstIntervalMs := range []uint32{0, 3_600_000} {
+		network := apitest.Start(t, apitest.Options{})
+		stream := openGRPCStream(t, network.Validators[0])
+		require.NoError(t, stream.Send(&apiv1.SubmitStreamRequest{
+			Batch: network.SignBatch(0, apitest.NewTransfer(0, 1)).Encoded, HeartbeatIntervalMs: firstIntervalMs,
+		}))
+		require.NoError(t, stream.Send(&apiv1.SubmitStreamRequest{HeartbeatIntervalMs: 20}))
+		for range 4 {
+			_, err := stream.Receive()
+			require.NoError(t, err)
+		}
+	}
+}
+
+func TestResubmissionThatCannotReadItsBlockKeepsItsWaitAndDelaysNoOtherResult(t *testing.T) {
+	t.Parallel()
+	var blocker readBlocker
+	wrapDisk := func(fs disk.FS) disk.FS { return blockingDisk{fs, &blocker} }
+	network := apitest.Start(t, apitest.Options{WrapDisk: wrapDisk, Store: store.Options{CacheBytes: 1}})
+	validator, resent := network.Validators[0], network.SignBatch(0, apitest.NewTransfer(0, 1))
+	network.CommitBlock(resent)
+	for range 20 { // More than a server keeps in memory.
+		network.CommitBlock()
+	}
+	blocker.mutex.Lock()
+	unblockReads := sync.OnceFunc(blocker.mutex.Unlock)
+	defer unblockReads()
+	readCount := blocker.readCount.Load()
+	stream := openGRPCStream(t, validator)
+	require.NoError(t, stream.Send(&apiv1.SubmitStreamRequest{Batch: resent.Encoded}))
+	apitest.WaitUntil(t, func() bool { return blocker.readCount.Load() > readCount })
+
+	for _, request := range []*apiv1.SubmitRequest{{WaitMs: 10}, {NoWait: true}} {
+		request.Batch = resent.Encoded
+		response, err := newService(t, validator, "", nil).Submit(t.Context(), request)
+		require.NoError(t, err)
+		require.Equal(t, apiv1.State_STATE_PENDING, response.GetState())
+	}
+	next := network.SignBatch(0, apitest.NewTransfer(0, 2))
+	require.NoError(t, stream.Send(&apiv1.SubmitStreamRequest{Batch: next.Encoded}))
+	require.NoError(t, stream.CloseRequest())
+	apitest.WaitUntil(t, func() bool { return network.GetPendingCount() == 1 })
+	network.CommitBlock()
+	for _, expected := range []*chain.Batch{next, resent} {
+		response, err := stream.Receive()
+		require.NoError(t, err)
+		require.Equal(t, expected.ID[:], response.GetResults()[0].GetBatchId())
+		unblockReads()
+	}
+}
+
+// readBlocker makes the reads of a block log wait while its mutex is held.
+type readBlocker struct {
+	mutex     sync.RWMutex
+	readCount atomic.Int64
+}
+
+type blockingDisk struct {
+	disk.FS
+	blocker *readBlocker
+}
+
+type blockingFile struct {
+	disk.File
+	blocker *readBlocker
+}
+
+func (d blockingDisk) Create(name string) (disk.File, error) {
+	file, err := d.FS.Create(name)
+	return blockingFile{file, d.blocker}, err
+}
+
+func (d blockingDisk) Open(name string) (disk.File, error) {
+	file, err := d.FS.Open(name)
+	return blockingFile{file, d.blocker}, err
+}
+
+func (f blockingFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	f.blocker.readCount.Add(1)
+	f.blocker.mutex.RLock()
+	defer f.blocker.mutex.RUnlock()
+	return f.File.ReadAt(buffer, offset)
+}

@@ -1,0 +1,20 @@
+# Submissions that waited too long
+
+Cases: `retry-after-restart-stays-pending`, `retry-ignores-wait-limit`, `submit-waits-after-sigterm` and `heartbeat-interval-ignored`.
+
+**Found by** independent tests of the API, by a model, on real processes.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| After a restart, the unchanged retry of a settled batch stayed pending for minutes. | The API knew only the blocks that it had published itself, and every peer dropped the batch as committed. | If the first or last operation's ID was consumed before those blocks, the API looks for the batch in that block, as a costly read, while the batch is submitted as usual. That covers a snapshot's gap too, once it is filled. | `TestUnchangedRetryAfterARestartGetsItsResultWithoutAFurtherBlock` |
+| A resent batch was answered after 2.4 s with `wait_ms` 100. On a stream it delayed all later results. | Its block is a costly read, which queued after the timed wait had ended. | One deadline covers both. A stream reads such blocks on a goroutine of their own. | `TestResubmissionThatCannotReadItsBlockKeepsItsWaitAndDelaysNoOtherResult` |
+| In a stall, a waiting `Submit` was answered 3 s after SIGTERM. | Calls were released only after the replica's graceful stop. | They are released at the signal. | `TestAWaitingSubmitIsAnsweredBeforeAGracefulStopInAStallEnds` |
+| A heartbeat interval had no effect on a batch that was already unanswered. | Only a new batch started the timer, and never restarted it. | A new interval restarts it. | `TestLaterHeartbeatIntervalAppliesToABatchThatIsAlreadyUnanswered` |
+
+**Rejected.** Answering `EXPIRED` when the earlier block is missing: a newly signed retry has the same IDs, so it would never have got its result.
+
+**Limit.** No ID leads to a batch whose first and last operations were both repeats or refused. After a restart its unchanged retry, like one whose
+block is missing, waits for this validator's own proposal. A lookup or a newly signed batch gets the result, and the SDKs sign anew within 20 s.
+
+**Cost.** Two ID lookups for each batch whose operations were created before the validator's start. A `Submit` that would have committed during a
+graceful stop is now answered `STATE_PENDING`, as documented.
