@@ -85,6 +85,7 @@ func sendRequest(ctx context.Context, method, address, path string, header http.
 		return nil, fmt.Errorf("admin address %q: %w", address, err)
 	}
 	maps.Copy(request.Header, header)
+	request.Host = "localhost" // address may have a name, which the listener cannot tell from that of a web page.
 	response, err := adminClient.Do(request)
 	if err != nil {
 		return nil, fmt.Errorf("no validator answers on the admin address %s: %w", address, err)
