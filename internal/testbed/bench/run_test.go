@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -75,6 +76,19 @@ func TestRunPlaysAWorkloadWithEveryValidatorFault(t *testing.T) {
 
 // One machine runs two validators and their clients, one runs only a validator, one runs only
 // clients, and the fourth validator is started by hand.
+// reserveConsecutivePorts returns the first port of an unstarted network of four that has skipped no port in use.
+func reserveConsecutivePorts(t *testing.T) int {
+	const portsPerValidator = 3
+	for {
+		members := devnettest.Create(t, devnet.Options{}).Members
+		firstPort := int(netip.MustParseAddrPort(members[0].PeerAddress).Port())
+		lastPort := int(netip.MustParseAddrPort(members[len(members)-1].AdminAddress).Port())
+		if lastPort == firstPort+portsPerValidator*len(members)-1 {
+			return firstPort
+		}
+	}
+}
+
 func TestSeparateMachinesMergeIntoOneReport(t *testing.T) {
 	t.Parallel()
 	probe, err := net.Listen("tcp", "127.0.0.2:0")
@@ -83,17 +97,13 @@ func TestSeparateMachinesMergeIntoOneReport(t *testing.T) {
 	}
 	require.NoError(t, probe.Close())
 	ctx, binaryPath, root := devnettest.NewContext(t), devnettest.BuildBinary(t), t.TempDir()
-	// An unstarted network reserves the ports.
-	_, firstPort, err := net.SplitHostPort(devnettest.Create(t, devnet.Options{}).Members[0].PeerAddress)
-	require.NoError(t, err)
 	plan := Plan{
 		ValidatorCount: 4, Topology: "none", Hosts: []string{"127.0.0.2", "127.0.0.2", "127.0.0.3", "127.0.0.4"},
 		Scenario: workload.Scenario{
 			Name: workload.ScenarioSteady, Rate: 200, Duration: 2 * time.Second, AccountCount: 40,
 		},
 	}
-	plan.FirstPort, err = net.LookupPort("tcp", firstPort)
-	require.NoError(t, err)
+	plan.FirstPort = reserveConsecutivePorts(t)
 	for _, machine := range []string{"a", "b", "c", "d"} {
 		_, err := Prepare(plan, "seed", filepath.Join(root, machine), io.Discard)
 		require.NoError(t, err)
