@@ -78,18 +78,21 @@ func (c *Client) GetAccount(ctx context.Context, name string) (Account, uint64, 
 }
 
 // ListAccounts returns up to limit accounts (0: 1,000; at most 10,000) whose names start with prefix and follow after,
-// in order of name, with a proof that none is omitted. An empty page ends the list. The height is current; where the
-// range holds closed accounts, the end of the page may be from a later one.
+// in order of name, with a proof that none is omitted, and the current height at which all of them were read. Closed
+// accounts can shorten a page, and only an empty page ends the list.
 func (c *Client) ListAccounts(ctx context.Context, prefix, after string, limit int) ([]Account, uint64, error) {
 	limit = min(cmp.Or(max(limit, 0), defaultAccountPageSize), maxAccountPageSize)
-	page, err := readCurrent(ctx, c, func(ctx context.Context, e *endpoint) (page accountPage, err error) {
-		for next, size := after, limit; ; next, size = page.lastName, max(limit, defaultAccountPageSize) {
-			part, err := c.fetchAccountPage(ctx, e, prefix, next, size)
-			page = accountPage{append(page.accounts, part.accounts...), cmp.Or(page.height, part.height), part.lastName}
-			if err != nil || page.lastName == "" || len(page.accounts) >= limit {
-				return page, err
-			}
+	page, err := readCurrent(ctx, c, func(ctx context.Context, e *endpoint) (accountPage, error) {
+		page, err := c.fetchAccountPage(ctx, e, prefix, after, limit)
+		// Each answer has its own height, so a short one is replaced and not continued.
+		size := min(2*max(limit, defaultAccountPageSize), maxAccountPageSize)
+		if err == nil && page.lastName != "" && len(page.accounts) < limit && size > limit {
+			page, err = c.fetchAccountPage(ctx, e, prefix, after, size)
 		}
+		for err == nil && page.lastName != "" && len(page.accounts) == 0 {
+			page, err = c.fetchAccountPage(ctx, e, prefix, page.lastName, size)
+		}
+		return page, err
 	})
 	return page.accounts[:min(len(page.accounts), limit)], page.height, err
 }

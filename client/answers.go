@@ -184,26 +184,26 @@ func (a *answerChecker) acceptReceipt(ctx context.Context, e *endpoint, encoded 
 	return receipt, nil
 }
 
-// acceptStatus verifies e's response to a request for key with minHeight.
+// acceptStatus verifies e's response to a request for key with minHeight. It returns nil if e knows no receipt.
 func (a *answerChecker) acceptStatus(
 	ctx context.Context, e *endpoint, key LookupKey, response *apiv1.GetOperationStatusResponse, minHeight uint64,
-) (status operationStatus, err error) {
+) (*Receipt, error) {
 	switch {
 	case response.GetState() == apiv1.State_STATE_PRUNED:
-		return status, fmt.Errorf("%w: %s", ErrPruned, response.GetMessage())
+		return nil, fmt.Errorf("%w: %s", ErrPruned, response.GetMessage())
 	case response.GetState() != apiv1.State_STATE_COMMITTED:
 		_, err := a.acceptTip(ctx, e, response.GetTip(), minHeight)
-		return operationStatus{height: response.GetTip().GetHeight()}, err
+		return nil, err
 	}
 	receipt, err := a.acceptReceipt(ctx, e, response.GetReceipt())
 	if err != nil {
-		return status, err
+		return nil, err
 	}
 	protocol := a.verifier.getProtocol(receipt.Commit.Header.Height)
 	if _, err := chain.NewPaymentState(protocol, key.Signer, key.ID, receipt); err != nil {
-		return status, err
+		return nil, err
 	}
-	return operationStatus{receipt: receipt}, nil
+	return receipt, nil
 }
 
 func (a *answerChecker) acceptBlockCommit(ctx context.Context, e *endpoint, message *apiv1.Block) (Commit, error) {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -37,4 +38,17 @@ func checkApprovalKeys(members map[string]Member, operation *Operation) error {
 		}
 	}
 	return nil
+}
+
+// excuseConsumedID returns keyErr, a failure of checkApprovalKeys, unless a receipt proves that the operation's ID is
+// consumed. The ledger answers a repeat without a check of its approvals, whose keys may have changed since.
+func excuseConsumedID(ctx context.Context, c *Client, operation *Operation, keyErr error) error {
+	_, err := c.GetOperationStatus(ctx, LookupKey{c.config.Signer, operation.ID, operation.CreatedAtMs})
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, errNoResult):
+		return keyErr
+	}
+	return c.newPendingError(operation, fmt.Errorf("an approval has a key that cannot sign; look the ID up: %w", err))
 }

@@ -21,6 +21,8 @@ const (
 	minBlockTimeout   = 1500 * time.Millisecond
 	maxBlockTimeout   = 24 * time.Second
 	idleBlockInterval = chain.IdleBlockIntervalMs * time.Millisecond
+	// maxStreamLag is how far the waits for one endpoint may put a stream further behind the chain.
+	maxStreamLag = 3 * time.Second
 	// noEndHeight is the last height of a stream that follows the chain.
 	noEndHeight = math.MaxUint64
 )
@@ -181,6 +183,7 @@ func (s *blockStream[T]) readFrom(ctx context.Context, e *endpoint) error {
 		cancel(nil) // Close would otherwise wait for the stream's end.
 		stream.Close()
 	}()
+	var pace streamPace
 	for requestedAt := time.Now(); stream.Receive(); requestedAt = time.Now() {
 		message, waitDuration := stream.Msg().GetBlock(), time.Since(requestedAt)
 		if err := checkBlockHeight(message, s.nextHeight, request.MinHeight); err != nil {
@@ -200,11 +203,37 @@ func (s *blockStream[T]) readFrom(ctx context.Context, e *endpoint) error {
 		if s.deliverErr != nil || s.nextHeight > s.endHeight {
 			return nil
 		}
-		// A validator that waits before it sends an old block is itself behind.
-		if waitDuration > minBlockTimeout/2 && s.client.checkBlockAge(message.GetHeight(), message.GetTimeMs()) != nil {
-			return fmt.Errorf("%w: it has sent the old block %d late", ErrStale, message.GetHeight())
+		isOld := s.client.checkBlockAge(commit.Header.Height, commit.Header.TimeMs) != nil
+		if err := pace.checkBlock(commit.Header, waitDuration, isOld); err != nil {
+			return err
 		}
 		timer.Reset(s.computeBlockTimeout())
 	}
 	return cmp.Or(context.Cause(ctx), stream.Err(), io.EOF)
+}
+
+// streamPace compares the waits for one endpoint's blocks with the chain time that those blocks cover.
+type streamPace struct {
+	lastTimeMs int64
+	lag        time.Duration
+}
+
+// checkBlock fails if the endpoint is itself behind, or delivers blocks more slowly than the chain commits them. Old
+// blocks must come twice as fast, so that the stream catches up.
+func (p *streamPace) checkBlock(header *Header, waitDuration time.Duration, isOld bool) error {
+	covered := time.Duration(header.TimeMs-p.lastTimeMs) * time.Millisecond
+	if isOld {
+		covered /= 2
+	}
+	if p.lastTimeMs != 0 {
+		p.lag = max(p.lag+waitDuration-covered, 0)
+	}
+	p.lastTimeMs = header.TimeMs
+	switch {
+	case isOld && waitDuration > minBlockTimeout/2:
+		return fmt.Errorf("%w: it has sent the old block %d late", ErrStale, header.Height)
+	case p.lag > maxStreamLag:
+		return fmt.Errorf("%w: it has fallen behind the chain by block %d", ErrStale, header.Height)
+	}
+	return nil
 }

@@ -61,7 +61,7 @@ func (f *cacheFile) load() {
 		if record, err := codec.Decode(address.Record, chain.ReadAPIAddress); err == nil {
 			entries = append(
 				entries,
-				directoryEntry{record, time.Duration(max(address.RoundTripUs, 0)) * time.Microsecond},
+				directoryEntry{record, time.Duration(max(address.RoundTripUs, 0)) * time.Microsecond, true},
 			)
 		}
 	}

@@ -52,6 +52,9 @@ type Config struct {
 	MaxBlockAge time.Duration
 	// OnRetry, if not nil, receives the causes each time that a stream or a slow read has tried its endpoints in vain.
 	OnRetry func(error)
+	// OnBatchSigned, if not nil, receives the ID of each batch before it is sent. A repeat gets the original's receipt,
+	// so only the batch at a receipt's position shows which client executed it. It must not block or call the client.
+	OnBatchSigned func(batchID Hash)
 
 	// Timeout bounds a submission or a read, with all its retries. Default 60 s.
 	Timeout time.Duration
@@ -165,13 +168,7 @@ func (c *Client) AdvanceHeight(height uint64) { c.answers.advanceHeight(height) 
 //
 // Memo and Details are encrypted for the two parties, and the receipt has them in that form; see GetKeyring.
 func (c *Client) SubmitAsync(operation Operation, onResult func(*Receipt, error)) error {
-	if c.key == nil {
-		return errors.New("client configuration has no Key, so it cannot submit")
-	}
-	if err := c.validateOperation(&operation); err != nil {
-		return err
-	}
-	return c.encryptAndEnqueue(operation, onResult)
+	return c.encryptAndEnqueue(operation, time.Now(), onResult)
 }
 
 // WaitForCapacity blocks while SubmitAsync would return ErrQueueFull.
@@ -190,15 +187,22 @@ func (c *Client) WaitForCapacity(ctx context.Context) error {
 // Submit is the blocking form of SubmitAsync. If ctx ends first, it returns a *PendingError, and the
 // submission continues until Config.Timeout; or ErrQueueFull, if the operation was not yet queued.
 func (c *Client) Submit(ctx context.Context, operation Operation) (*Receipt, error) {
+	return submitAndWait(ctx, c, operation, time.Now())
+}
+
+// submitAndWait is Submit for a call whose timeout has started at receivedAt.
+func submitAndWait(ctx context.Context, c *Client, operation Operation, receivedAt time.Time) (*Receipt, error) {
 	var receipt *Receipt
 	done := make(chan error, 1)
 	onResult := func(result *Receipt, err error) {
 		receipt = result
 		done <- err
 	}
-	err := c.SubmitAsync(operation, onResult)
-	for errors.Is(err, ErrQueueFull) && c.WaitForCapacity(ctx) == nil {
-		err = c.SubmitAsync(operation, onResult)
+	queueCtx, cancel := context.WithDeadline(ctx, receivedAt.Add(c.config.Timeout))
+	defer cancel()
+	err := c.encryptAndEnqueue(operation, receivedAt, onResult)
+	for errors.Is(err, ErrQueueFull) && c.WaitForCapacity(queueCtx) == nil {
+		err = c.encryptAndEnqueue(operation, receivedAt, onResult)
 	}
 	if err != nil {
 		return nil, err
@@ -217,13 +221,14 @@ func (c *Client) Submit(ctx context.Context, operation Operation) (*Receipt, err
 // entries show.
 func (c *Client) Cancel(ctx context.Context, id string, createdAtMs int64) (*Receipt, error) {
 	// The ledger refuses a future time. Under protocol 2 a cancel of any time covers its ID forever.
-	if nowMs := time.Now().UnixMilli(); createdAtMs > nowMs {
+	receivedAt := time.Now()
+	if nowMs := receivedAt.UnixMilli(); createdAtMs > nowMs {
 		latest, err := c.GetCommit(ctx, 0)
 		if err == nil && c.config.Verifier.getProtocol(latest.Header.Height).RenewsIDs {
 			createdAtMs = nowMs
 		}
 	}
-	return c.Submit(ctx, Operation{Kind: KindCancel, ID: id, CreatedAtMs: createdAtMs})
+	return submitAndWait(ctx, c, Operation{Kind: KindCancel, ID: id, CreatedAtMs: createdAtMs}, receivedAt)
 }
 
 // WaitUntilReady waits until a validator is ready, and then opens the submission streams, so that the

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -75,14 +76,14 @@ type positionAnswer struct {
 	positions []Position
 }
 
-// mergePositions asks each validator for the receipt of every position that the other does not confirm. After one
+// mergePositions asks each validator for the receipt of every position that another does not confirm. After one
 // that it fails to prove, the validator's unconfirmed positions do not count.
 func (l positionLookup) mergePositions(ctx context.Context, answers []positionAnswer) ([]Position, error) {
 	merged := make([]Position, len(l.ids))
-	for answerIndex, answer := range answers {
-		otherPositions, hasFailed := answers[len(answers)-1-answerIndex].positions, false
+	for _, answer := range answers {
+		hasFailed := false
 		for index, position := range answer.positions {
-			if position == otherPositions[index] {
+			if !slices.ContainsFunc(answers, func(other positionAnswer) bool { return other.positions[index] != position }) {
 				merged[index] = position
 			} else if position.Height != 0 && !hasFailed {
 				proven, _ := l.fetchProvenPosition(ctx, answer.endpoint, l.ids[index])
@@ -120,11 +121,11 @@ func (l positionLookup) fetchPositions(ctx context.Context, e *endpoint) ([]Posi
 // fetchProvenPosition returns the zero Position unless e shows the receipt that consumed id.
 func (l positionLookup) fetchProvenPosition(ctx context.Context, e *endpoint, id string) (Position, error) {
 	// Without a creation time, an unknown ID counts as pruned once the chain has forgotten any.
-	status, err := l.client.fetchStatus(ctx, e, LookupKey{
+	receipt, err := l.client.fetchStatus(ctx, e, LookupKey{
 		Signer: l.signer, ID: id, CreatedAtMs: time.Now().UnixMilli(),
 	})
-	if err != nil || status.receipt == nil {
+	if err != nil || receipt == nil {
 		return Position{}, err
 	}
-	return status.receipt.GetPosition(), nil
+	return receipt.GetPosition(), nil
 }

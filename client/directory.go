@@ -40,6 +40,16 @@ const (
 type directoryEntry struct {
 	record    *chain.APIAddress
 	roundTrip time.Duration
+	// isCached marks an entry of the cache file that no validator has listed to this process.
+	isCached bool
+}
+
+// isReplacedBy reports whether next, another valid entry of the firm, is the later one. The time of a record comes from
+// the firm's clock, which may have been ahead, so it decides only between records that validators list now, and only
+// if it has passed.
+func (e directoryEntry) isReplacedBy(next directoryEntry) bool {
+	return e.record == nil || e.isCached || e.record.IssuedAtMs < next.record.IssuedAtMs ||
+		e.record.IssuedAtMs > time.Now().UnixMilli()
 }
 
 // directory learns the API addresses that firms have published: from the cache file, from any validator's API, or,
@@ -153,7 +163,7 @@ func (d *directory) fetchList(ctx context.Context, refreshCount int) (isAnswered
 		if record, err := codec.Decode(address.GetRecord(), chain.ReadAPIAddress); err == nil {
 			entries = append(
 				entries,
-				directoryEntry{record, time.Duration(address.GetRoundTripUs()) * time.Microsecond},
+				directoryEntry{record: record, roundTrip: time.Duration(address.GetRoundTripUs()) * time.Microsecond},
 			)
 		}
 	}
@@ -245,8 +255,7 @@ func (d *directory) addEntries(entries []directoryEntry) bool {
 	}
 	for index, isValid := range verifier.signatures.VerifyEach(checks) {
 		entry := unverified[index]
-		if known := d.entries[entry.record.Firm].record; isValid &&
-			(known == nil || known.IssuedAtMs < entry.record.IssuedAtMs) {
+		if isValid && d.entries[entry.record.Firm].isReplacedBy(entry) {
 			d.entries[entry.record.Firm], isAnyValid = entry, true
 		}
 	}

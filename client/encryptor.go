@@ -236,6 +236,8 @@ func publishMemo(operation *Operation) error {
 // client's firm and the other party. Submit does that by itself. Call it for a leg of a group, and
 // before an approval.
 func (c *Client) EncryptDetails(ctx context.Context, operation Operation) (Operation, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
+	defer cancel()
 	err := c.validateOperation(&operation)
 	for receivedAt := time.Now(); err == nil; err = c.encryptor.fetchPrerequisites(ctx, &operation) {
 		if isDone, err := c.encryptor.tryPrepare(&operation, receivedAt); isDone {

@@ -37,14 +37,15 @@ type endpoint struct {
 	getService func() apiv1.SettlementServiceClient
 	// demotedAt is when it last failed a read.
 	demotedAt atomic.Pointer[time.Time]
-	// serverKey is that of its last TLS handshake, or nil.
-	serverKey atomic.Pointer[PublicKey]
-}
-
-// hasSameServer reports whether TLS has shown that e and other are two addresses of one validator.
-func (e *endpoint) hasSameServer(other *endpoint) bool {
-	key, otherKey := e.serverKey.Load(), other.serverKey.Load()
-	return key != nil && otherKey != nil && *key == *otherKey
+	// unresponsiveAt is when it last left a round without its witness.
+	unresponsiveAt atomic.Pointer[time.Time]
+	// serverKey is that of its last TLS handshake, or nil. serverName is what a plaintext server calls itself, or nil.
+	serverKey  atomic.Pointer[PublicKey]
+	serverName atomic.Pointer[string]
+	// connectionCount counts its open TCP connections.
+	connectionCount atomic.Int64
+	// refusesSubmissions means that its submission stream last said that it is not ready.
+	refusesSubmissions atomic.Bool
 }
 
 // endpointSet creates and holds a client's endpoints.
@@ -119,18 +120,25 @@ func (s *endpointSet) newEndpoint(address string) (*endpoint, error) {
 	}
 	switch isLoopback := credential.IsLoopbackHost(host); {
 	case isLoopback && scheme != "https":
-		url := "http://" + hostPort
-		return &endpoint{url: url, getService: s.deferService(url, nil, nil)}, nil
+		e := &endpoint{url: "http://" + hostPort}
+		e.getService = s.deferService(e, nil, nil)
+		return e, nil
 	case scheme == "http":
 		return nil, fmt.Errorf("endpoint %q is not on loopback, so it requires https://", address)
 	case s.tlsConfig == nil:
 		return nil, fmt.Errorf("endpoint %q requires TLS, and so a signer and its payment key", address)
 	}
-	url := "https://" + hostPort
+	e := &endpoint{url: "https://" + hostPort}
+	e.getService = s.deferPinnedService(e)
+	return e, nil
+}
+
+// deferPinnedService returns the getService of a TLS endpoint. A rotation drops no connection, so once the server's key
+// has retired, it returns a new service, which has to pass a new handshake.
+func (s *endpointSet) deferPinnedService(e *endpoint) func() apiv1.SettlementServiceClient {
 	// Epoch changes prove themselves, so they can come from a server whose key is not yet trusted.
-	getUnpinned := s.deferService(url, s.tlsConfig, func(context.Context, tls.ConnectionState) error { return nil })
-	e := &endpoint{url: url}
-	e.getService = s.deferService(url, s.tlsConfig, func(ctx context.Context, state tls.ConnectionState) error {
+	getUnpinned := s.deferService(e, s.tlsConfig, func(context.Context, tls.ConnectionState) error { return nil })
+	checkPeer := func(ctx context.Context, state tls.ConnectionState) error {
 		key, err := credential.ReadServerKey(state)
 		if err == nil {
 			err = s.checkValidatorKey(ctx, key, getUnpinned())
@@ -139,15 +147,30 @@ func (s *endpointSet) newEndpoint(address string) (*endpoint, error) {
 			e.serverKey.Store(&key)
 		}
 		return err
-	})
-	return e, nil
+	}
+	var mutex sync.Mutex
+	var service apiv1.SettlementServiceClient
+	return func() apiv1.SettlementServiceClient {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if key := e.serverKey.Load(); service == nil || key != nil && !s.isTrustedKey(*key) {
+			e.serverKey.Store(nil)
+			service = s.newService(e, s.tlsConfig, checkPeer)
+		}
+		return service
+	}
+}
+
+func (s *endpointSet) isTrustedKey(key PublicKey) bool {
+	c := s.client
+	return slices.Contains(c.config.ObserverKeys, key) || c.config.Verifier.isValidatorKey(key, c.GetVerifiedHeight())
 }
 
 // deferService returns a function that calls newService once.
 func (s *endpointSet) deferService(
-	url string, tlsConfig *tls.Config, checkPeer func(context.Context, tls.ConnectionState) error,
+	e *endpoint, tlsConfig *tls.Config, checkPeer func(context.Context, tls.ConnectionState) error,
 ) func() apiv1.SettlementServiceClient {
-	return sync.OnceValue(func() apiv1.SettlementServiceClient { return s.newService(url, tlsConfig, checkPeer) })
+	return sync.OnceValue(func() apiv1.SettlementServiceClient { return s.newService(e, tlsConfig, checkPeer) })
 }
 
 // checkValidatorKey accepts a server that holds a consensus key or one of Config.ObserverKeys. An unknown key may
@@ -158,11 +181,11 @@ func (s *endpointSet) checkValidatorKey(
 	unpinnedService apiv1.SettlementServiceClient,
 ) error {
 	c := s.client
-	if slices.Contains(c.config.ObserverKeys, key) || c.config.Verifier.isValidatorKey(key, c.GetVerifiedHeight()) {
+	if s.isTrustedKey(key) {
 		return nil
 	}
 	err := c.answers.fetchEpochChanges(ctx, unpinnedService)
-	if c.config.Verifier.isValidatorKey(key, c.GetVerifiedHeight()) {
+	if s.isTrustedKey(key) {
 		return nil
 	}
 	if err != nil {
@@ -177,23 +200,32 @@ func (s *endpointSet) checkValidatorKey(
 		key, c.config.Verifier.chainID)
 }
 
-// newService returns an HTTP/2 client for url: plaintext if tlsConfig is nil.
+// newService returns an HTTP/2 client for e: plaintext if tlsConfig is nil.
 func (s *endpointSet) newService(
-	url string,
+	e *endpoint,
 	tlsConfig *tls.Config,
 	checkPeer func(context.Context, tls.ConnectionState) error,
 ) apiv1.SettlementServiceClient {
+	dialCounted := func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := s.dialConnection(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		e.connectionCount.Add(1)
+		connection.onClose = sync.OnceFunc(func() { e.connectionCount.Add(-1) })
+		return connection, nil
+	}
 	transport := &http.Transport{
 		Protocols: new(http.Protocols), DisableCompression: true, IdleConnTimeout: time.Minute,
 		HTTP2:       &http.HTTP2Config{SendPingTimeout: keepaliveTimeout, PingTimeout: keepaliveTimeout},
-		DialContext: s.dialConnection,
+		DialContext: dialCounted,
 	}
 	transport.Protocols.SetUnencryptedHTTP2(tlsConfig == nil)
 	transport.Protocols.SetHTTP2(tlsConfig != nil)
 	transport.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 		defer cancel()
-		connection, err := s.dialConnection(ctx, network, address)
+		connection, err := dialCounted(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
@@ -214,26 +246,28 @@ func (s *endpointSet) newService(
 	refuseRedirect := func(*http.Request, []*http.Request) error {
 		return errors.New("the validator answered with a redirect, which is never followed")
 	}
-	return apiv1.NewSettlementServiceClient(&http.Client{Transport: transport, CheckRedirect: refuseRedirect}, url,
+	return apiv1.NewSettlementServiceClient(&http.Client{Transport: transport, CheckRedirect: refuseRedirect}, e.url,
 		connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil))
 }
 
 // dialConnection opens a connection that Client.Close closes.
-func (s *endpointSet) dialConnection(ctx context.Context, network, address string) (net.Conn, error) {
+func (s *endpointSet) dialConnection(ctx context.Context, network, address string) (*ownedConnection, error) {
 	connection, err := s.client.config.DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
-	return &ownedConnection{connection, context.AfterFunc(s.client.ctx, func() { connection.Close() })}, nil
+	return &ownedConnection{connection, context.AfterFunc(s.client.ctx, func() { connection.Close() }), func() {}}, nil
 }
 
 type ownedConnection struct {
 	net.Conn
 	unregister func() bool
+	onClose    func()
 }
 
 func (c *ownedConnection) Close() error {
 	c.unregister()
+	c.onClose()
 	return c.Conn.Close()
 }
 

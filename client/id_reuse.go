@@ -145,8 +145,8 @@ func (v *Verifier) hasCurrentEpochs(now time.Time, maxAge time.Duration) bool {
 
 // checkEarlierUse fails if receipt may belong to an earlier use of key's ID that the ledger has forgotten, after which
 // the operation of key has an outcome of its own. A faulty validator can keep and replay such a receipt, or that of
-// another member's group with the same ID.
-func (c *Client) checkEarlierUse(ctx context.Context, key LookupKey, receipt *Receipt) error {
+// another member's group with the same ID. holdEndMs is the result of getHoldEndMs, or 0.
+func (c *Client) checkEarlierUse(ctx context.Context, key LookupKey, receipt *Receipt, holdEndMs int64) error {
 	// Under protocol 3 a group consumes its ID only for a payer that has not used it, which its receipt does not show.
 	if group := receipt.Operation; receipt.Signer != key.Signer && group.Kind == KindGroup && group.ID == key.ID &&
 		key.CreatedAtMs != 0 && key.CreatedAtMs != group.CreatedAtMs {
@@ -155,7 +155,7 @@ func (c *Client) checkEarlierUse(ctx context.Context, key LookupKey, receipt *Re
 	}
 	verifier := c.config.Verifier
 	header := receipt.Commit.Header
-	usedAtMs := header.TimeMs + chain.MaxCreationLeadMs
+	usedAtMs := max(header.TimeMs, holdEndMs) + chain.MaxCreationLeadMs
 	isPermanent := receipt.Result.Outcome == OutcomeCancelled && verifier.getProtocol(header.Height).RenewsIDs
 	if isPermanent || usedAtMs >= key.CreatedAtMs {
 		return nil
@@ -168,6 +168,19 @@ func (c *Client) checkEarlierUse(ctx context.Context, key LookupKey, receipt *Re
 	}
 	return fmt.Errorf("%w: the receipt of block %d is that of an earlier use of id %q", ErrPruned, header.Height,
 		key.ID)
+}
+
+// getHoldEndMs returns the proven time from which the ledger counts the retention of a hold's ID, or 0.
+func getHoldEndMs(state *chain.PaymentState) int64 {
+	switch {
+	case state.Answer != nil:
+		return state.Answer.Commit.Header.TimeMs
+	case state.Status == HoldOpen:
+		return state.TimeMs
+	case state.Status == HoldExpired:
+		return state.Operation.ExpiresAtMs
+	}
+	return 0
 }
 
 // RetainsOpenHold reports whether the ledger remembers the ID of a hold until its end, given its opening receipt.

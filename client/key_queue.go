@@ -25,24 +25,30 @@ type keyQueue struct {
 	drained chan struct{} // Closed when drainQueue ends.
 }
 
-// encryptAndEnqueue passes a valid operation to the submitter. While one operation waits for the members'
+// encryptAndEnqueue passes an operation to the submitter. While one operation waits for the members'
 // keys, later ones wait behind it, to keep the caller's order. An operation whose recipient or original is unknown
 // waits apart: it is most likely to fail, and would delay all others by a read.
-func (c *Client) encryptAndEnqueue(operation Operation, onResult resultCallback) error {
+func (c *Client) encryptAndEnqueue(operation Operation, receivedAt time.Time, onResult resultCallback) error {
+	if c.key == nil {
+		return errors.New("client configuration has no Key, so it cannot submit")
+	}
+	if err := c.validateOperation(&operation); err != nil {
+		return err
+	}
 	now, queue := time.Now(), &c.keyQueue
 	if !queue.isDraining.Load() {
-		switch isDone, err := c.tryPrepare(&operation, now); {
+		switch isDone, err := c.tryPrepare(&operation, receivedAt); {
 		case err != nil:
 			return err
 		case isDone:
-			return c.resolver.submitEncrypted(operation, now, onResult)
+			return c.resolver.submitEncrypted(operation, receivedAt, onResult)
 		case c.encryptor.getDirectory(now) != nil && operation.Approvals == "" &&
 			!c.config.needsEpochs(&operation, now):
 			queue = &c.unknownRecipientQueue
 		}
 	}
 	operation.Details = operation.Details.Clone() // The caller may change its own before they are encrypted.
-	return queue.enqueue(queuedOperation{operation, onResult, now})
+	return queue.enqueue(queuedOperation{operation, onResult, receivedAt})
 }
 
 // tryPrepare checks and encrypts a valid operation. It uses no network, and reports false if it needs
@@ -129,6 +135,9 @@ func (q *keyQueue) forwardOperation(next queuedOperation) error {
 	var cause error
 	for failureCount := 0; ctx.Err() == nil; {
 		isDone, err := c.tryPrepare(&next.operation, next.receivedAt)
+		if errors.Is(err, ErrKeyCannotSign) {
+			err = excuseConsumedID(ctx, c, &next.operation, err)
+		}
 		if isDone && err == nil {
 			err = c.resolver.submitEncrypted(next.operation, next.receivedAt, next.onResult)
 		} else if !isDone {

@@ -39,13 +39,19 @@ func (c *Client) GetPaymentState(ctx context.Context, key LookupKey) (*PaymentSt
 	if err := errors.Join(chain.ValidateName("signer", key.Signer), chain.ValidateID(key.ID)); err != nil {
 		return nil, err
 	}
-	proven, err := readCurrent(ctx, c, func(ctx context.Context, e *endpoint) (*chain.PaymentState, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
+	defer cancel()
+	attempt := func(ctx context.Context, e *endpoint) (*chain.PaymentState, error) {
 		state, err := c.answers.fetchPaymentState(ctx, e, key)
-		if err == nil && state != nil && state.Status != HoldOpen { // The ledger remembers an open hold's ID.
-			err = c.checkEarlierUse(ctx, key, state.Receipt)
+		if err == nil && state != nil {
+			err = c.checkEarlierUse(ctx, key, state.Receipt, getHoldEndMs(state))
 		}
 		return state, err
-	})
+	}
+	proven, err := readCurrent(ctx, c, attempt)
+	if err == nil && proven == nil {
+		proven, err = readAgainstDenial(ctx, c, attempt)
+	}
 	switch {
 	case errors.Is(err, ErrPruned):
 		return nil, err
@@ -73,13 +79,12 @@ func (a *answerChecker) fetchPaymentState(
 	if err != nil {
 		return nil, err
 	}
-	status, err := a.acceptStatus(ctx, e, key, response.GetOperationStatus(), request.MinHeight)
-	if err != nil || status.receipt == nil {
+	receipt, err := a.acceptStatus(ctx, e, key, response.GetOperationStatus(), request.MinHeight)
+	if err != nil || receipt == nil {
 		return nil, err
 	}
 	getProtocol := a.verifier.getProtocol
-	state, err := chain.NewPaymentState(getProtocol(status.receipt.Commit.Header.Height), key.Signer, key.ID,
-		status.receipt)
+	state, err := chain.NewPaymentState(getProtocol(receipt.Commit.Header.Height), key.Signer, key.ID, receipt)
 	if err != nil || !state.HasRecords() {
 		return state, err
 	}

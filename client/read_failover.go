@@ -15,9 +15,6 @@ const (
 	// second hedge, so that a large answer on a slow link is not requested from many.
 	minHedgeDelay = 200 * time.Millisecond
 	maxHedgeDelay = 2 * time.Second
-	// witnessTimeout is how long a round that has its first answer waits for a second. It is counted in ticks, which a
-	// paused or starved client misses, so that its own delay does not make the second validator look unreachable.
-	witnessTimeout, witnessTickCount = time.Second, 20
 	// maxPublishedAttempts bounds the published endpoints of one round. It exceeds the size of a site.
 	maxPublishedAttempts = 32
 	// demotionDuration is how long an endpoint is asked last after it has failed a read or was too slow.
@@ -41,8 +38,10 @@ func readWithFailover[T any](ctx context.Context, c *Client, attempt readAttempt
 // readRound asks each endpoint at most once.
 type readRound[T any] struct {
 	client *Client
-	// needsWitness makes the round ask two endpoints at once, and continue for a while after its first answer.
+	// needsWitness makes the round ask two endpoints at once, and continue after its first answer; see witnessSearch.
 	needsWitness bool
+	// isProof, if not nil, selects the answers that need no witness. The others deny that a record exists.
+	isProof func(T) bool
 	// firstIndex is the position of the endpoint to ask first.
 	firstIndex int
 	// isDirectory marks the directory's own read, which must not wait for the directory.
@@ -139,7 +138,7 @@ func (r readRound[T]) run(ctx context.Context, attempt readAttempt[T]) (values [
 	defer cancel()
 	neededCount, hedgeCount := 1, 0
 	if r.needsWitness {
-		neededCount = 2
+		neededCount, attempt = 2, addIdentification(attempt)
 	}
 	answers, running := make(chan readAnswer[T]), map[*endpoint]time.Time{}
 	defer func() {
@@ -151,15 +150,14 @@ func (r readRound[T]) run(ctx context.Context, attempt readAttempt[T]) (values [
 	}()
 	hedgeTimer := time.NewTimer(minHedgeDelay)
 	defer hedgeTimer.Stop()
-	var firstEndpoint *endpoint
+	witnesses := witnessSearch{client: r.client}
 	var witnessTicks <-chan time.Time
-	tickCount := 0
-	for len(values) < neededCount {
+	for {
 		var directoryChange <-chan struct{}
 		if !r.isDirectory && !r.isConfiguredOnly {
 			directoryChange = r.client.directory.getChangeSignal()
 		}
-		for len(values)+len(running) < neededCount+hedgeCount {
+		for witnesses.countValidators(witnesses.answered)+len(running) < neededCount+hedgeCount {
 			e := r.takeEndpoint()
 			if e == nil {
 				break
@@ -169,25 +167,33 @@ func (r readRound[T]) run(ctx context.Context, attempt readAttempt[T]) (values [
 			go sendAnswer(ctx, answers, e, attempt)
 		}
 		if len(running) == 0 && directoryChange == nil {
-			break
+			return r.filterUnconfirmed(&witnesses, values, failures), failures
 		}
 		select {
 		case answer := <-answers:
 			if delete(running, answer.endpoint); answer.err != nil {
 				answer.endpoint.demote()
 				failures = append(failures, convertError(answer.endpoint.url, answer.err))
-			} else if firstEndpoint != nil && answer.endpoint.hasSameServer(firstEndpoint) {
-				answer.endpoint.demote() // A validator is not its own witness.
-			} else if values = append(values, answer.value); len(values) < neededCount {
-				firstEndpoint, witnessTicks = answer.endpoint, time.Tick(witnessTimeout/witnessTickCount)
+				witnesses.recordFailure(answer.endpoint, failures[len(failures)-1])
+			} else if r.isProof != nil && r.isProof(answer.value) {
+				for _, denier := range witnesses.answered {
+					denier.demote()
+				}
+				return []T{answer.value}, failures
+			} else if witnesses.recordAnswer(answer.endpoint) {
+				if values = append(values, answer.value); !r.needsWitness || witnesses.isComplete() {
+					return values, failures
+				} else if witnessTicks == nil {
+					witnessTicks = time.Tick(witnessTickInterval)
+				}
 			}
 		case <-hedgeTimer.C:
 			hedgeCount++
 			hedgeTimer.Reset(minHedgeDelay)
 		case <-directoryChange:
 		case <-witnessTicks:
-			if tickCount++; tickCount == witnessTickCount {
-				return values, failures
+			if witnesses.countTick(ctx, running) {
+				return r.filterUnconfirmed(&witnesses, values, failures), failures
 			}
 		case <-ctx.Done():
 			for _, e := range r.tried {
@@ -196,11 +202,22 @@ func (r readRound[T]) run(ctx context.Context, attempt readAttempt[T]) (values [
 					failures = append(failures, fmt.Errorf("%s has not answered for %s", e.url, duration))
 				}
 			}
-			return values, append([]error{ctx.Err()}, failures...)
+			if witnesses.isOutnumbered(running) {
+				values = nil
+			}
+			return r.filterUnconfirmed(&witnesses, values, failures), append([]error{ctx.Err()}, failures...)
 		}
 		hedgeCount = min(hedgeCount, len(r.tried))
 	}
-	return values, failures
+}
+
+// filterUnconfirmed takes answers without a witness. It returns none if other validators will answer a retry, or if
+// they deny a record that another has pruned.
+func (r readRound[T]) filterUnconfirmed(witnesses *witnessSearch, values []T, failures []error) []T {
+	if witnesses.isOutnumbered(nil) || r.isProof != nil && errors.Is(errors.Join(failures...), ErrPruned) {
+		return nil
+	}
+	return values
 }
 
 func sendAnswer[T any](ctx context.Context, answers chan<- readAnswer[T], e *endpoint, attempt readAttempt[T]) {
@@ -216,7 +233,7 @@ func (e *endpoint) demote() { e.demotedAt.Store(new(time.Now())) }
 // listReadEndpoints returns the endpoints in order of preference, those that have recently failed last.
 func (c *Client) listReadEndpoints() (endpoints []*endpoint) {
 	var demoted []*endpoint
-	for _, e := range c.submitter.listEndpoints() {
+	for _, e := range c.endpoints.restoreReadOnly(c.submitter.listEndpoints()) {
 		if demotedAt := e.demotedAt.Load(); demotedAt != nil && time.Since(*demotedAt) < demotionDuration {
 			demoted = append(demoted, e)
 		} else {
@@ -224,6 +241,22 @@ func (c *Client) listReadEndpoints() (endpoints []*endpoint) {
 		}
 	}
 	return append(endpoints, demoted...)
+}
+
+// restoreReadOnly undoes the submitter's demotion of each configured endpoint that answers but takes no submission, as
+// an observer does. If it serves no read either, its refusal demotes it for reads.
+func (s *endpointSet) restoreReadOnly(endpoints []*endpoint) []*endpoint {
+	for rank, url := range s.configuredURLs {
+		index := slices.IndexFunc(endpoints, func(e *endpoint) bool { return e.url == url })
+		if index < 0 || !endpoints[index].refusesSubmissions.Load() {
+			continue
+		}
+		restored := endpoints[index]
+		target := slices.IndexFunc(endpoints,
+			func(e *endpoint) bool { return !slices.Contains(s.configuredURLs[:rank], e.url) })
+		endpoints = slices.Insert(slices.Delete(endpoints, index, index+1), target, restored)
+	}
+	return endpoints
 }
 
 // waitForDelay reports whether duration passed before ctx ended.

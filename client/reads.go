@@ -12,14 +12,8 @@ import (
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
-// errNoResult is the Cause of a PendingError for an ID that a current validator does not know.
+// errNoResult is the Cause of a PendingError for an ID that current validators do not know.
 var errNoResult = errors.New("the validator has no result for it")
-
-// operationStatus is a receipt, or else the height through which a validator knows none.
-type operationStatus struct {
-	receipt *Receipt
-	height  uint64
-}
 
 // GetOperationStatus returns the verified receipt of the operation that consumed key's ID. Otherwise
 // it returns a *PendingError, which proves nothing, or an error that matches ErrPruned.
@@ -29,33 +23,34 @@ func (c *Client) GetOperationStatus(ctx context.Context, key LookupKey) (*Receip
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
 	defer cancel()
-	attempt := func(ctx context.Context, e *endpoint) (operationStatus, error) {
-		status, err := c.fetchStatus(ctx, e, key)
-		if status.receipt != nil {
-			err = c.checkEarlierUse(ctx, key, status.receipt)
+	attempt := func(ctx context.Context, e *endpoint) (*Receipt, error) {
+		receipt, err := c.fetchStatus(ctx, e, key)
+		if receipt != nil {
+			err = c.checkEarlierUse(ctx, key, receipt, 0)
 		}
-		return status, err
+		return receipt, err
 	}
-	// A receipt does not age, so only its absence needs a current validator.
-	status, err := readWithFailover(ctx, c, attempt)
-	if err != nil || status.receipt != nil {
-		return status.receipt, err
+	// A receipt does not age, so only its absence needs current validators.
+	receipt, err := readWithFailover(ctx, c, attempt)
+	if err != nil || receipt != nil {
+		return receipt, err
 	}
-	if err = c.confirmHeight(ctx); err == nil && status.height < c.GetVerifiedHeight() {
-		if status, err = readWithFailover(ctx, c, attempt); status.receipt != nil || errors.Is(err, ErrPruned) {
-			return status.receipt, err
+	if err = c.confirmHeight(ctx); err == nil {
+		if receipt, err = readAgainstDenial(ctx, c, attempt); receipt != nil || errors.Is(err, ErrPruned) {
+			return receipt, err
 		}
 	}
 	return nil, &PendingError{Key: key, Cause: cmp.Or(err, errNoResult)}
 }
 
-func (c *Client) fetchStatus(ctx context.Context, e *endpoint, key LookupKey) (status operationStatus, err error) {
+// fetchStatus returns nil if e knows no operation with the ID.
+func (c *Client) fetchStatus(ctx context.Context, e *endpoint, key LookupKey) (*Receipt, error) {
 	request := &apiv1.GetOperationStatusRequest{
 		Signer: key.Signer, Id: key.ID, CreatedAtMs: key.CreatedAtMs, MinHeight: c.GetVerifiedHeight(),
 	}
 	response, err := e.getService().GetOperationStatus(ctx, request)
 	if err != nil {
-		return status, err
+		return nil, err
 	}
 	return c.answers.acceptStatus(ctx, e, key, response, request.MinHeight)
 }

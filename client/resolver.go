@@ -13,8 +13,8 @@ import (
 // maxResolverLookups bounds the concurrent reads of a receiptResolver.
 const maxResolverLookups = 16
 
-// HoldEndedError is the Cause of a PendingError for an accept or reject that came after the expiry of a hold which has
-// paid or may have. Its Receipt says "rejected (expired)", and that operation moved nothing.
+// HoldEndedError is the Cause of a PendingError for an accept or reject that came after the end of a hold which has
+// paid or may have. Its Receipt has the reason expired or hold_not_open, and that operation moved nothing.
 type HoldEndedError struct {
 	Receipt *Receipt
 	// State is the hold's, with the accept as its Answer if that is proven. It is nil if it could not be read.
@@ -41,24 +41,26 @@ func (r receiptResolver) submitEncrypted(operation Operation, receivedAt time.Ti
 	if !hasDetails && !isAnswer {
 		return r.client.submitter.enqueue(operation, receivedAt, onResult)
 	}
+	deadline := receivedAt.Add(r.client.config.Timeout)
 	return r.client.submitter.enqueue(operation, receivedAt, func(receipt *Receipt, err error) {
 		switch {
 		case err == nil && hasDetails && receipt.Result.Outcome == OutcomeConflict:
-			go func() { onResult(r.resolveConflict(receipt)) }()
-		case err == nil && isAnswer && receipt.Result.Reason == ReasonExpired:
-			go func() { onResult(r.resolveLateAnswer(receipt)) }()
+			go func() { onResult(r.resolveConflict(receipt, deadline)) }()
+		case err == nil && isAnswer && (receipt.Result.Reason == ReasonExpired || receipt.Result.Reason == ReasonHoldNotOpen):
+			go func() { onResult(r.resolveLateAnswer(receipt, deadline)) }()
 		default:
 			onResult(receipt, err)
 		}
 	})
 }
 
-// resolveLateAnswer takes the receipt of an accept or reject with the reason expired, which the ledger also gives for
-// an answered hold whose record it no longer has, or never had. It returns late only if the hold never paid.
-func (r receiptResolver) resolveLateAnswer(late *Receipt) (*Receipt, error) {
+// resolveLateAnswer takes the receipt of an accept or reject with the reason expired or hold_not_open, which the ledger
+// also gives for an answered hold whose record it no longer has, or never had. It returns late only if the hold never
+// paid.
+func (r receiptResolver) resolveLateAnswer(late *Receipt, deadline time.Time) (*Receipt, error) {
 	c := r.client
 	hold := late.Operation.GetOriginal()
-	ctx, cancel := context.WithTimeout(c.ctx, c.config.Timeout)
+	ctx, cancel := context.WithDeadline(c.ctx, deadline)
 	defer cancel()
 	ended := &HoldEndedError{Receipt: late}
 	if r.lookups.Acquire(ctx, 1) == nil {
@@ -66,6 +68,9 @@ func (r receiptResolver) resolveLateAnswer(late *Receipt) (*Receipt, error) {
 		state, err := c.GetPaymentState(ctx, LookupKey{hold.GetPayer(), hold.ID, hold.CreatedAtMs})
 		if err == nil && state.Operation == hold {
 			ended.State = state
+		} else if (err == nil || errors.Is(err, errNoResult)) && late.Result.Reason == ReasonHoldNotOpen &&
+			hold.CreatedAtMs >= c.config.Verifier.ComputeIDHorizonMs(late.Commit.Header.TimeMs) {
+			return late, nil // The ledger still remembers every operation of that time, so this hold has never opened.
 		}
 	}
 	if state := ended.State; state != nil && !state.Status.IsPaid() && state.Status != HoldEnded {
@@ -76,9 +81,9 @@ func (r receiptResolver) resolveLateAnswer(late *Receipt) (*Receipt, error) {
 
 // resolveConflict compares plaintext. The ledger compares bytes, so to it a retry under other encryption keys is a
 // conflict. Such a retry gets the original's receipt.
-func (r receiptResolver) resolveConflict(conflict *Receipt) (*Receipt, error) {
+func (r receiptResolver) resolveConflict(conflict *Receipt, deadline time.Time) (*Receipt, error) {
 	c := r.client
-	ctx, cancel := context.WithTimeout(c.ctx, c.config.Timeout)
+	ctx, cancel := context.WithDeadline(c.ctx, deadline)
 	defer cancel()
 	original, err := r.fetchOriginal(ctx, conflict)
 	if err != nil { // Also for ErrPruned: without the original, the conflict may be a retry of a settled payment.

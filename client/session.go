@@ -75,7 +75,8 @@ func (ss *session) writeRequests(ctx context.Context, send func(*apiv1.SubmitStr
 }
 
 func (ss *session) run(ctx context.Context) error {
-	stream, err := ss.endpoint.getService().SubmitStream(ctx)
+	service := ss.endpoint.getService()
+	stream, err := service.SubmitStream(ctx)
 	if err != nil {
 		return err
 	}
@@ -88,6 +89,12 @@ func (ss *session) run(ctx context.Context) error {
 		if response, err = stream.Receive(); err == nil {
 			err = ss.handleResponse(ctx, response)
 		}
+		if err == nil && ss.endpoint.getService() != service {
+			err = errors.New("the server's key has retired since the handshake")
+		}
+	}
+	if ctx.Err() == nil { // The server has ended the stream, so it may be down.
+		ss.endpoint.refusesSubmissions.Store(false)
 	}
 	ss.cancel(err)
 	_ = stream.CloseResponse()
@@ -104,6 +111,7 @@ func (ss *session) handleResponse(ctx context.Context, message *apiv1.SubmitStre
 			ByteCount: message.GetCreditBytes(), BatchGap: time.Duration(message.GetBatchGapMs()) * time.Millisecond,
 		},
 	}
+	ss.endpoint.refusesSubmissions.Store(response.IsNotReady)
 	if len(message.GetCommits()) > 0 || len(message.GetResults()) > 0 {
 		if response.Results, err = ss.verifyResults(ctx, message); err != nil {
 			return err

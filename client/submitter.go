@@ -170,7 +170,14 @@ func (s *submitter) CloseSession(id submission.SessionID) {
 
 func (s *submitter) SignBatch(deadlineMs int64, operations []Operation) (*Batch, error) {
 	config := &s.client.config
-	return s.client.key.signBatch(config.Verifier.chainID, config.Signer, deadlineMs, operations)
+	if config.OnBatchSigned != nil { // Two processes that sign in one millisecond would otherwise have one batch ID.
+		deadlineMs -= rand.Int64N(config.BatchLifetime.Milliseconds()/8 + 1)
+	}
+	batch, err := s.client.key.signBatch(config.Verifier.chainID, config.Signer, deadlineMs, operations)
+	if err == nil && config.OnBatchSigned != nil {
+		config.OnBatchSigned(batch.ID)
+	}
+	return batch, err
 }
 
 func (s *submitter) GetVerifiedHeight() uint64 { return s.client.GetVerifiedHeight() }

@@ -224,12 +224,15 @@ func (v *Verifier) findKeyOwner(key PublicKey) string {
 	return epoch.Validators[slices.IndexFunc(epoch.Validators, hasKey)].Name
 }
 
-// isValidatorKey reports whether key is a consensus key at height or in the latest epoch, which may
-// not have started yet.
+// isValidatorKey reports whether key is a consensus key at height or at the latest verified block, whichever is
+// higher, or in the latest epoch, which may not have started yet.
 func (v *Verifier) isValidatorKey(key PublicKey, height uint64) bool {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	latest := v.history.GetLatest()
+	if v.latest.Header != nil {
+		height = max(height, v.latest.Header.Height)
+	}
 	if count := len(v.changes); count > 0 {
 		height = max(height, v.changes[count-1].Commit.Header.Height)
 	}

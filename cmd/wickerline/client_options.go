@@ -91,7 +91,8 @@ type clientSession struct {
 	verifier *client.Verifier
 	key      crypto.Signer // nil without a payment key.
 	// keyring is nil, and reads no details, until connect or loadKeyring.
-	keyring *client.Keyring
+	keyring       *client.Keyring
+	signedBatches *batchLog // nil until connect.
 }
 
 // getLatestProtocol returns the rules of the latest verified epoch. It uses no network.
@@ -137,6 +138,8 @@ func (o *clientOptions) connect() (*clientSession, error) {
 	}
 	session.key, config.Timeout, config.OnRetry = config.KeySigner, o.timeout, o.onRetry
 	config.AcceptsIncompleteHistory = true // Each command checks its IDs against the firm's index.
+	session.signedBatches = new(batchLog)
+	config.OnBatchSigned = session.signedBatches.addBatch
 	if config.Key != nil {
 		session.key = credential.ConvertKey(config.Key)
 	}

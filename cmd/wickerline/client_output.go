@@ -160,11 +160,6 @@ func (v operationView) describeOutcome() string {
 	return description
 }
 
-// writeReceipt prints a verified receipt.
-func (s *clientSession) writeReceipt(ctx context.Context, w io.Writer, receipt *client.Receipt, isJSON bool) error {
-	return writeReceiptView(w, s.buildReceiptView(ctx, receipt), receipt, isJSON)
-}
-
 func (s *clientSession) buildReceiptView(ctx context.Context, receipt *client.Receipt) operationView {
 	return s.buildOperationView(ctx, receipt.Signer, &receipt.Operation, receipt.Result, receipt.GetPosition())
 }

@@ -247,6 +247,7 @@ func (o *submitOptions) submitOperation(
 		// After a crash, this line is the only record of the generated values.
 		command.PrintErrln("sending with", formatLookupFlags(key.ID, key.CreatedAtMs))
 	}
+	session.signedBatches.isEnabled.Store(true)
 	var receipt *client.Receipt
 	if operation.Kind == client.KindCancel {
 		receipt, err = session.Cancel(ctx, operation.ID, operation.CreatedAtMs)
@@ -268,7 +269,13 @@ func (o *submitOptions) submitOperation(
 			return reportUnknownOutcome(command.OutOrStdout(), "pending", key, o.isJSON, err)
 		}
 	}
-	state := session.findRelatedHoldState(ctx, receipt)
+	isRepeat := isConflict || hasEnded || receipt.GetPosition().Height <= latest.Header.Height
+	var originErr error
+	// With a generated ID or creation time, only this command's own failover can have sent an equal copy.
+	if !isRepeat && o.createdAt != "" && (o.id != "" || operation.Kind == client.KindCancel) {
+		isRepeat, originErr = session.isFromOtherProcess(ctx, receipt.GetPosition())
+	}
+	state, stateErr := session.findRelatedHoldState(ctx, receipt, isRepeat)
 	isRepeatedAnswer := state != nil && state.Answer != nil && state.Answer.Operation.Kind == operation.Kind
 	if isRepeatedAnswer {
 		receipt = state.Answer
@@ -277,10 +284,7 @@ func (o *submitOptions) submitOperation(
 	view := session.buildReceiptView(ctx, receipt)
 	session.addPaymentState(ctx, &view, state)
 	if receipt.Result.Outcome != client.OutcomeConflict && !view.isLateCancel() {
-		// A validator may answer a repeat with the original's receipt, which has no mark of its own.
-		isEarlier := isConflict || isRepeatedAnswer || hasEnded || view.Position.Height <= latest.Header.Height
-		// With a generated creation time, only this command's own failover can have sent an equal copy.
-		view.IsRepeat = isEarlier || view.IsRepeat && o.createdAt != ""
+		view.IsRepeat = isRepeat || isRepeatedAnswer || originErr != nil && view.IsRepeat
 	}
 	if err := errors.Join(saveError, writeReceiptView(command.OutOrStdout(), view, receipt, o.isJSON)); err != nil {
 		// Status 1 would invite a retry with a new ID.
@@ -291,9 +295,11 @@ func (o *submitOptions) submitOperation(
 	if err := checkOutcome(operation, receipt.Result.Outcome); err != nil {
 		return err
 	}
-	if view.IsRepeat && operation.Kind == client.KindHold && isReleasedHold(state) {
-		return exitCodeError{fmt.Errorf("hold %q is %s", operation.ID, holdStateDescriptions[view.HoldState]),
-			exitNotSettled}
+	if originErr != nil {
+		command.PrintErrln("warning: another run of this command may have executed the operation first:", originErr)
+	}
+	if view.IsRepeat && operation.Kind == client.KindHold {
+		return checkRepeatedHold(operation.ID, state, stateErr)
 	}
 	return nil
 }

@@ -101,7 +101,8 @@ func (s *clientSession) submitOperations(
 			}
 			stateReads.Go(func() error {
 				if receipt.Operation.Kind == client.KindCancel {
-					return recordResult(terms.Credit, receipt, s.findRelatedHoldState(ctx, receipt), nil)
+					state, _ := s.findRelatedHoldState(ctx, receipt, true) // It only adds to the cancel's outcome.
+					return recordResult(terms.Credit, receipt, state, nil)
 				}
 				key := client.LookupKey{Signer: receipt.Signer, ID: operation.ID, CreatedAtMs: operation.CreatedAtMs}
 				state, err := s.GetPaymentState(ctx, key)

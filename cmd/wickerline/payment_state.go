@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"time"
@@ -28,8 +29,25 @@ func isReleasedHold(state *client.PaymentState) bool {
 	return state != nil && (state.Status == client.HoldRejected || state.Status == client.HoldExpired)
 }
 
+// checkRepeatedHold fails unless the state of a repeated hold, or else readErr, shows that it is open or has paid.
+func checkRepeatedHold(id string, state *client.PaymentState, readErr error) error {
+	if state == nil {
+		err := fmt.Errorf(`hold %q was opened earlier, and its present state is unknown; see "wickerline status"`, id)
+		return exitCodeError{errors.Join(err, readErr), exitPending}
+	}
+	err := fmt.Errorf("hold %q is %s", id, holdStateDescriptions[state.Status.String()])
+	switch {
+	case isReleasedHold(state):
+		return exitCodeError{err, exitNotSettled}
+	case state.Status == client.HoldEnded:
+		return exitCodeError{err, exitPending}
+	}
+	return nil
+}
+
 // readCurrentState returns the state of the transfer or hold whose ID receipt has consumed, or nil for any other
-// operation. It fails only for a hold, whose receipt alone says nothing about the payment.
+// operation. It fails only for a hold, whose receipt alone says nothing about the payment. A transfer whose state cannot
+// be read has that of its receipt, with the lower bound 0 for its returns.
 func (s *clientSession) readCurrentState(
 	ctx context.Context, key client.LookupKey, receipt *client.Receipt,
 ) (*client.PaymentState, error) {
@@ -38,39 +56,49 @@ func (s *clientSession) readCurrentState(
 	case operation.Kind == client.KindHold:
 		return s.GetPaymentState(ctx, key)
 	case operation.Kind == client.KindTransfer:
-		return s.findPaymentState(ctx, key), nil
+		state, err := s.findPaymentState(ctx, key)
+		if err != nil {
+			state = new(client.PaymentState)
+			state.Status, state.Operation, state.Receipt = client.PaymentSettled, operation, receipt
+		}
+		return state, nil
 	}
 	return nil, nil
 }
 
-// findPaymentState returns nil if the state cannot be read within optionalStateTimeout.
-func (s *clientSession) findPaymentState(ctx context.Context, key client.LookupKey) *client.PaymentState {
+// findPaymentState is GetPaymentState within optionalStateTimeout.
+func (s *clientSession) findPaymentState(ctx context.Context, key client.LookupKey) (*client.PaymentState, error) {
 	ctx, cancel := context.WithTimeout(ctx, optionalStateTimeout)
 	defer cancel()
-	state, _ := s.GetPaymentState(ctx, key)
-	return state
+	return s.GetPaymentState(ctx, key)
 }
 
-// findRelatedHoldState returns the state of the hold that a submitted operation has repeated, or has failed to answer
-// or to cancel, or nil.
-func (s *clientSession) findRelatedHoldState(ctx context.Context, receipt *client.Receipt) *client.PaymentState {
+// findRelatedHoldState returns the state of the hold that a submitted operation has opened, or has failed to answer or
+// to cancel, or nil. The state decides the exit status of a repeated hold and of an answer, so those get the full
+// timeout.
+func (s *clientSession) findRelatedHoldState(
+	ctx context.Context, receipt *client.Receipt, isRepeat bool,
+) (*client.PaymentState, error) {
 	operation := receipt.Operation
 	outcome := receipt.Result.Outcome
 	key := client.LookupKey{Signer: receipt.Signer, ID: operation.ID, CreatedAtMs: operation.CreatedAtMs}
+	readState := s.GetPaymentState
 	switch {
 	case operation.Kind.IsHoldAnswer() && outcome == client.OutcomeRejected:
 		operation = operation.GetOriginal()
 		key = client.LookupKey{Signer: operation.GetPayer(), ID: operation.ID, CreatedAtMs: operation.CreatedAtMs}
 	case outcome != client.OutcomeSettled || operation.Kind != client.KindHold && operation.Kind != client.KindCancel:
-		return nil
+		return nil, nil
+	case !isRepeat || operation.Kind == client.KindCancel:
+		readState = s.findPaymentState
 	}
 	operation = operation.GetContent()
-	state := s.findPaymentState(ctx, key)
-	if state == nil || state.Operation.Kind != client.KindHold ||
+	state, err := readState(ctx, key)
+	if err != nil || state.Operation.Kind != client.KindHold ||
 		operation.Kind == client.KindHold && state.Operation != operation {
-		return nil
+		return nil, err
 	}
-	return state
+	return state, nil
 }
 
 // addPaymentState completes view with state, which may be nil.
@@ -84,7 +112,7 @@ func (s *clientSession) addPaymentState(ctx context.Context, view *operationView
 	if state.Answer != nil && state.Answer.Operation.ID != view.ID {
 		view.Answer = new(s.buildReceiptView(ctx, state.Answer))
 	}
-	if state.ReturnedAmount == 0 {
+	if state.ReturnedAmount == 0 && state.IsReturnedAmountExact {
 		return
 	}
 	if currency, err := s.findCurrency(ctx, state.Operation.Currency); err == nil {

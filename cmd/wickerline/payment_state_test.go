@@ -39,12 +39,16 @@ func TestEveryCommandGivesAHoldsState(t *testing.T) {
 
 			require.Subset(t, requireOutcome(t, "settled", 0, payee, "accept", "firm-000", "accepted"),
 				map[string]any{"repeat": true, "id": accept["id"]})
-			requireOutcome(t, "hold_open", 0, payer, "status", "open")
+			receiptPath := filepath.Join(t.TempDir(), "hold.json")
+			requireOutcome(t, "hold_open", 0, payer, "status", "open", "--receipt", receiptPath)
+			requireOutcome(t, "hold_opened", 0, payer, "receipt", "verify", receiptPath)
 			require.Equal(t, "2.50", requireOutcome(t, "hold_accepted", 0, payer, "status", "accepted")["returned"])
 			require.Equal(t, "hold_accepted",
 				requireOutcome(t, "settled", exitNotSettled, payer, "cancel", "accepted")["hold_state"])
 			if version == chain.ProtocolV2 { // It records neither a reject nor an expiry.
 				requireOutcome(t, "hold_ended", exitPending, payer, "status", "rejected")
+				requireOutcome(t, "settled", exitPending, payer, "hold", "firm-000/EUR", "firm-001/EUR", "10", "EUR",
+					"--id", "rejected", "--expires-in", "1h")
 				requireOutcome(t, "hold_ended", exitPending, payer, "status", "expired")
 				requireOutcome(t, "pending", exitPending, payee, "accept", "firm-000", "expired")
 				requireOutcome(t, "pending", exitPending, payee, "reject", "firm-000", "accepted")

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -91,7 +90,6 @@ func (s *clientSession) listAuthorizedOperations(ctx context.Context, file *prep
 		return nil, err
 	}
 	var operations []client.Operation
-	problems := map[string]error{}
 	for _, prepared := range file.operations {
 		if prepared.MayBeLeg {
 			return nil, fmt.Errorf("transfer %q is not approved as a payment of its own, and may be a leg that must "+
@@ -99,22 +97,67 @@ func (s *clientSession) listAuthorizedOperations(ctx context.Context, file *prep
 				prepared.Operation.ID)
 		}
 		operation, err := s.authorizeOperation(members, prepared.Operation)
+		if err == nil && members != nil {
+			err = s.checkScreenedAccounts(ctx, members, operation)
+		}
 		if err == nil && operation.Kind == client.KindHold && operation.ExpiresAtMs <= time.Now().UnixMilli() {
 			err = fmt.Errorf("the hold expired at %s; prepare it again, with a lifetime that covers the wait for its "+
 				"approval", formatTimeMs(operation.ExpiresAtMs))
 		}
 		if err != nil {
-			problems[operation.ID] = fmt.Errorf("operation %q: %w", operation.ID, err)
+			// A repeat needs no signatures, so a retry gets its outcome also after a key has changed.
+			key := client.LookupKey{Signer: s.profile.Signer, ID: operation.ID, CreatedAtMs: operation.CreatedAtMs}
+			if _, lookupErr := s.GetOperationStatus(ctx, key); errors.Is(lookupErr, client.ErrPruned) {
+				return nil, fmt.Errorf("operation %q: %w; it may have executed earlier: %w", operation.ID, err, lookupErr)
+			} else if lookupErr != nil {
+				return nil, fmt.Errorf("operation %q: %w", operation.ID, err)
+			}
 		}
 		operations = append(operations, operation)
 	}
-	// A repeat needs no signatures, so a retry gets its outcome also after a key has changed.
-	ids := slices.Sorted(maps.Keys(problems))
-	positions, err := s.FindConsumedIDs(ctx, s.profile.Signer, ids)
-	if index := slices.Index(positions, client.Position{}); index >= 0 {
-		return nil, problems[ids[index]]
+	return operations, nil
+}
+
+// checkScreenedAccounts fails if operation lacks a signature that an account's hold requirement needs: that of a
+// group's payee, or the second one with which a limited key ends the requirement.
+func (s *clientSession) checkScreenedAccounts(
+	ctx context.Context, members map[string]client.Member, operation client.Operation,
+) error {
+	ownKey, hasSecondKey := externalkey.GetPublicKey(s.key), false
+	isCleared := map[string]bool{s.profile.Signer: true} // Has firms that sign, and accounts that are checked.
+	for _, approval := range operation.ListApprovals() {
+		isCleared[approval.Approver] = true
+		hasSecondKey = hasSecondKey || approval.Approver == s.profile.Signer && approval.Key != ownKey
 	}
-	return operations, err
+	checkAccount := func(name string, problem error) error {
+		account, _, err := s.GetAccount(ctx, name)
+		if account.RequiresHolds {
+			return problem
+		} else if errors.Is(err, client.ErrAccountNotFound) {
+			return nil
+		}
+		return err
+	}
+	for _, leg := range operation.ListLegs() {
+		if payee := chain.GetAccountFirm(leg.Credit); !isCleared[payee] && !isCleared[leg.Credit] {
+			isCleared[leg.Credit] = true
+			problem := fmt.Errorf("it needs the approval of %s, whose account %s requires holds", payee, leg.Credit)
+			if err := checkAccount(leg.Credit, problem); err != nil {
+				return err
+			}
+		}
+	}
+	role, _ := client.FindSigningRole(members, s.profile.Signer, ownKey, operation.Kind) // checkOwnKey has found it.
+	problem := fmt.Errorf(`a limited key ends a hold requirement only after "wickerline prepared approve" with a `+
+		"further key of %s", s.profile.Signer)
+	switch {
+	case hasSecondKey || !role.IsRestricted():
+	case operation.Kind == client.KindAllowTransfers:
+		return problem
+	case operation.Kind == client.KindCloseAccount:
+		return checkAccount(operation.Debit, problem)
+	}
+	return nil
 }
 
 // authorizeOperation removes the approvals of keys that cannot sign, and checks that the others suffice.

@@ -5,6 +5,8 @@ import (
 	"os"
 
 	"github.com/spf13/cobra"
+
+	"github.com/wickerline/wickerline/client"
 )
 
 func init() { commandConstructors = append(commandConstructors, newReceiptCommand) }
@@ -15,6 +17,7 @@ func newReceiptCommand() *cobra.Command {
 		Use:   "verify FILE",
 		Short: "Verify a saved receipt offline, from the genesis file alone",
 		Long: `Verify a receipt that --receipt saved, from the genesis file alone, and print what it proves.
+A hold has the outcome hold_opened, which says nothing about its payment.
 
 Exit status: 0 the receipt is genuine, whatever its outcome; 1 it is not.`,
 		Example: "  wickerline receipt verify receipt.json --genesis genesis.json",
@@ -35,7 +38,11 @@ Exit status: 0 the receipt is genuine, whatever its outcome; 1 it is not.`,
 			if err := session.loadKeyring(); err != nil { // The verdict needs no key.
 				command.PrintErrln("encrypted details are not shown:", err)
 			}
-			return session.writeReceipt(command.Context(), command.OutOrStdout(), receipt, options.isJSON)
+			view := session.buildReceiptView(command.Context(), receipt)
+			if receipt.Operation.Kind == client.KindHold && receipt.Result.Outcome == client.OutcomeSettled {
+				view.Outcome = "hold_opened" // The receipt does not show whether the hold has paid since.
+			}
+			return writeReceiptView(command.OutOrStdout(), view, receipt, options.isJSON)
 		},
 	}
 	options.addOfflineFlags(verify)

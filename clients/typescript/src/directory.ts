@@ -31,6 +31,12 @@ export interface DirectoryOptions {
   disableFallback: boolean;
 }
 
+/** A time that has not passed comes from a clock that was ahead, and does not order the records of a firm. */
+function isReplacedBy(known: ApiAddress, next: ApiAddress): boolean {
+  if (known.body.equals(next.body)) return false;
+  return known.issuedAtMs < next.issuedAtMs || known.issuedAtMs > Date.now() || !known.key.equals(next.key);
+}
+
 /** The configured endpoints, followed by those that the firms have published, nearest first. It runs no timer. */
 export class Directory implements EndpointSource {
   readonly #configured: Endpoint[];
@@ -130,7 +136,7 @@ export class Directory implements EndpointSource {
   #addRecord(record: ApiAddress, roundTripMs: number): void {
     const { verifier } = this.options;
     let entry = this.#published.get(record.firm);
-    if (!entry || entry.record.issuedAtMs < record.issuedAtMs || !entry.record.key.equals(record.key)) {
+    if (!entry || isReplacedBy(entry.record, record)) {
       let url: URL;
       try {
         url = verifyApiAddress(record, verifier.chainId, verifier.getLatestEpoch());

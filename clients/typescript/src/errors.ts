@@ -107,12 +107,12 @@ export class KeyCannotSignError extends Error {
   override name = "KeyCannotSignError";
 }
 
-/** The cause of a PendingError if an accept or reject came after the expiry of a hold that has paid or may have. */
+/** The cause of a PendingError if an accept or reject came after the end of a hold that has paid or may have. */
 export class HoldEndedError extends Error {
   override name = "HoldEndedError";
 
   constructor(
-    /** It says "rejected (expired)", and that operation moved nothing. */
+    /** Its reason is expired or hold_not_open, and that operation moved nothing. */
     readonly receipt: Receipt,
     /** The hold's state, with the accept as its answer if that is proven. */
     readonly state: PaymentState | undefined,

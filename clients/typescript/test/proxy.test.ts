@@ -56,10 +56,8 @@ describe("proxies", { timeout: 300_000 }, () => {
   }
 
   test("a cursor that validators refuse is not adopted", async (context) => {
-    const ListEntries: Rule = async (forward) => {
-      const page = (await omitEntries(forward, {}))!;
-      return { ...page, next: `0${page.next}` };
-    };
+    const next = `0${credits[0]!.commit.header.height}-0-debit`;
+    const ListEntries: Rule = async (_, { after }) => (after === next ? { next: "1000000" } : { next, has_more: true });
     await checkCredits([await startProxy(context, 0, { ListEntries }), addresses[1]!]);
   });
 

@@ -1,0 +1,95 @@
+package main
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/testbed/devnet"
+	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
+)
+
+// startMethodProxy returns the address of a proxy for the first validator. It calls admit before each call of method,
+// and refuses the call if that reports false.
+func startMethodProxy(t *testing.T, network *devnet.Network, method string, admit func() bool) string {
+	protocols := new(http.Protocols)
+	protocols.SetUnencryptedHTTP2(true)
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: network.Members[0].APIAddress})
+	proxy.Transport, proxy.FlushInterval = &http.Transport{Protocols: protocols}, -1
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if strings.HasSuffix(request.URL.Path, "/"+method) && !admit() {
+			w.WriteHeader(http.StatusBadGateway)
+		} else {
+			proxy.ServeHTTP(w, request)
+		}
+	}))
+	server.Config.Protocols = protocols
+	server.Start()
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func buildPaymentArguments(kind, id string) []string {
+	return []string{
+		kind, "firm-000/EUR", "firm-001/EUR", "10", "EUR", "--id", id,
+		"--created-at", formatTimeMs(time.Now().UnixMilli()),
+	}
+}
+
+func TestUnreadableStateIsNeverReportedAsUnchanged(t *testing.T) {
+	network := startMemberPair(t, chain.LatestProtocolVersion, 0)
+	payer, payee := network.Members[0].GetProfilePath(), network.Members[1].GetProfilePath()
+	hold := buildPaymentArguments("hold", "rejected")
+	requireOutcome(t, "settled", 0, payer, hold...)
+	requireOutcome(t, "settled", 0, payee, "reject", "firm-000", "rejected")
+	requireOutcome(t, "settled", 0, payer, buildPaymentArguments("transfer", "returned")...)
+	requireOutcome(t, "settled", 0, payee, "return", "firm-000", "returned", "10")
+
+	proxy := startMethodProxy(t, network, "GetPaymentState", func() bool { return false })
+	requireOutcome(t, "settled", exitPending, payer, append(hold, "--endpoint", proxy)...)
+	status := requireOutcome(t, "settled", 0, payer, "status", "returned", "--endpoint", proxy)
+	require.Equal(t, true, status["returned_is_lower_bound"])
+}
+
+func TestRunThatAnotherOvertakesIsMarkedAsARepeat(t *testing.T) {
+	network := startMemberPair(t, chain.LatestProtocolVersion, 0)
+	profile, transfer := network.Members[0].GetProfilePath(), buildPaymentArguments("transfer", "invoice-1")
+	outputs := make(chan string, 1)
+	proxy := startMethodProxy(t, network, "SubmitStream", sync.OnceValue(func() bool {
+		output, err := devnettest.RunCommand(t, append(slices.Clone(transfer), "--profile", profile, "--json")...)
+		outputs <- output
+		return err == nil
+	}))
+	overtaken := requireOutcome(t, "settled", 0, profile, append(transfer, "--endpoint", proxy)...)
+	require.Equal(t, true, overtaken["repeat"])
+	require.NotContains(t, <-outputs, "repeat")
+}
+
+func TestSignatureForAHoldRequirementIsCheckedBeforeSending(t *testing.T) {
+	network := startMemberPair(t, chain.LatestProtocolVersion, 0)
+	payer, payee := network.Members[0].GetProfilePath(), network.Members[1].GetProfilePath()
+	requireOutcome(t, "settled", 0, payee, "account", "require-holds", "firm-001/EUR")
+	path := filepath.Join(t.TempDir(), "group")
+	requireCommand(t, "transfer", "firm-000/EUR", "firm-001/EUR", "10", "EUR", "--prepare", path+"-leg", "--profile", payer)
+	requireCommand(t, "group", path+"-leg", "--prepare", path, "--profile", payer)
+	requireCommandError(t, "needs the approval of firm-001", payer, "prepared", "submit", path)
+	requireCommand(t, "prepared", "approve", path, "--profile", payee)
+	requireOutcome(t, "settled", 0, payer, "prepared", "submit", path)
+
+	clerk := addPaymentKeys(t, network.Members[1], "EUR:approval=100")[0]
+	path += "-allow"
+	requireCommand(t, "account", "allow-transfers", "firm-001/EUR", "--prepare", path, "--key", clerk, "--profile", payee)
+	requireCommandError(t, "further key of firm-001", payee, "prepared", "submit", path, "--key", clerk)
+	requireCommand(t, "prepared", "approve", path, "--profile", payee)
+	requireOutcome(t, "settled", 0, payee, "prepared", "submit", path, "--key", clerk)
+}
