@@ -60,6 +60,19 @@ holidays, less than a weekly series. Without an `EndToEndId`, only the exact cre
 result of a copy proves an old cancel. On a chain that started before protocol 3, the first import reads the indexed blocks that an
 endpoint still has, for their failed payments.
 
+## The model
+
+`TestModelWithVariations` adds counters that restart, changed `TxId`s, both cases of a UUID, discarded and withdrawn prepared files,
+changes of the retention and protocol 4. It takes a conflict for a failure after which the firm has paid again. On the earlier code, 21 of
+the seeds 1 to 150 failed: 8 paid twice, 12 paid or held a payment that was reported as failed, and 1 consumed the ID of a return.
+
+In seeds 10000 to 11199 it found two faults of the new code, and its suite keeps their seeds. An index that was stuck at a pruned block
+reported an accepted hold as `held`. A copy that met another machine's copy, under a key that this one lacked, ended an all-or-nothing
+import with an error. Five further seeds timed out, because the model's new steps left its block producer waiting. After the fixes, seeds
+20000 to 21049 passed, and 30000 to 30749 of `TestModel`.
+
+`TestOrdinaryMonthNeedsNoOverride` guards against refusals of ordinary use.
+
 ## Rejected options
 
 | Option | Objection |
