@@ -1,0 +1,100 @@
+// Retries, late answers and connections across changes of keys.
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { after, before, describe, test } from "node:test";
+import { buildCredential } from "../src/credential.js";
+import { Endpoint, parseEndpoint } from "../src/endpoint.js";
+import { checkEarlierUse, getHoldEndMs } from "../src/id_reuse.js";
+import {
+  generateIdentity,
+  HoldEndedError,
+  KeyCannotSignError,
+  PendingError,
+  PrunedError,
+  SigningKey,
+  type Group,
+  type Hold,
+} from "../src/index.js";
+import { createTransfer, startDevnet, type Devnet } from "./devnet.js";
+import { startValidator } from "./mock_validator.js";
+
+function createHold(): Hold {
+  return { ...createTransfer(1n), kind: "hold", expiresAtMs: BigInt(Date.now() + 3_600_000) };
+}
+
+test("a connection whose key has retired gets a new handshake", async (context) => {
+  const [serverKey, clientKey] = [1, 2].map((byte) => SigningKey.deriveFromSeed(Buffer.alloc(32, byte)));
+  const { address } = await startValidator(context, () => ({}), serverKey);
+  const endpoint = new Endpoint(parseEndpoint(address), buildCredential("firm-000", clientKey!));
+  const { signal } = new AbortController();
+  let firstKey: Buffer | undefined;
+  await endpoint.callMethod("GetBlock", {}, signal, (key) => Boolean((firstKey = key)));
+  // Each handshake yields another Buffer, which stands for the server's new key.
+  await endpoint.callMethod("GetBlock", {}, signal, (key) => key !== firstKey);
+});
+
+test("a second accept of a paid hold is no final rejection", { timeout: 120_000 }, async (context) => {
+  const devnet = await startDevnet("--protocol-version", "2");
+  context.after(() => devnet.stop());
+  const [payee, original] = [devnet.createClient("firm-001"), createHold()];
+  const acceptHold = () => payee.submitOperation({ kind: "accept", ...generateIdentity(), original });
+  assert.equal((await acceptHold()).result.reason, "hold_not_open");
+  await devnet.createClient("firm-000").submitOperation(original);
+  assert.equal((await acceptHold()).result.outcome, "settled");
+  await assert.rejects(acceptHold(), ({ cause }) => cause instanceof HoldEndedError && cause.state?.isPaid === true);
+});
+
+describe("retries", { timeout: 300_000 }, () => {
+  let devnet: Devnet;
+  before(async () => (devnet = await startDevnet()));
+  after(() => devnet.stop());
+
+  /** Applies a change of firm that names a new key last, and returns once a client sees that key. */
+  async function replaceKey(firm: string, action: string): Promise<void> {
+    const path = join(devnet.workDirectory, `${firm}.key`);
+    const key = (await devnet.runCommand("keys", "generate", path)).trim();
+    const keyFiles = [devnet.getKeyFile(firm), devnet.getKeyFile(firm, "consensus"), path];
+    await devnet.applyChange(keyFiles, "--author", firm, action, firm, key);
+    const client = devnet.createClient();
+    for (let keys: Buffer[] = []; !keys.some((known) => known.toString("hex") === key);) {
+      const member = (await client.listMembers()).get(firm)!;
+      keys = [member.encryptionKey, ...member.paymentKeys.map((paymentKey) => paymentKey.key)];
+    }
+  }
+
+  test("a hold's ID is remembered from the hold's end", async () => {
+    const [client, verifier, hold] = [devnet.createClient(), devnet.createVerifier(), createHold()];
+    await client.submitOperation(hold);
+    const state = (await client.getPaymentState(hold.id))!;
+    verifier.computeIdHorizonMs = () => hold.expiresAtMs - 1n;
+    const checkUse = (holdEndMs?: bigint) => checkEarlierUse(verifier, hold.expiresAtMs * 2n, state.receipt, holdEndMs);
+    assert.throws(() => checkUse(), PrunedError);
+    assert.doesNotThrow(() => checkUse(getHoldEndMs({ ...state, status: "hold_expired" })));
+  });
+
+  test("the receipts of a PendingError show a retry under another encryption key as settled", async () => {
+    const refused = createTransfer(1n, generateIdentity(BigInt(Date.now() + 3_600_000)));
+    const batch = [createTransfer(1n, { credit: "firm-002/EUR", memo: "invoice 17" }), refused];
+    for (const isRetry of [false, true]) {
+      if (isRetry) await replaceKey("firm-002", "set_encryption_key");
+      const error = await devnet
+        .createClient()
+        .submitBatch(batch)
+        .catch((cause) => cause);
+      assert.ok(error instanceof PendingError);
+      assert.deepEqual([error.ids, error.receipts.map(({ result }) => result.outcome)], [[refused.id], ["settled"]]);
+    }
+  });
+
+  test("a settled group needs no current approval", async () => {
+    const [settled, unsent] = [0, 1].map(() => {
+      const legs = [createTransfer(1n, { debit: "firm-003/EUR" })];
+      const group: Group = { kind: "group", ...generateIdentity(), expiresAtMs: createHold().expiresAtMs, legs };
+      return devnet.createClient("firm-003").approveOperation(group, "firm-000");
+    });
+    await devnet.createClient().submitOperation(settled!);
+    await replaceKey("firm-003", "set_payment_keys");
+    assert.equal((await devnet.createClient().submitOperation(settled!)).result.outcome, "settled");
+    await assert.rejects(devnet.createClient().submitOperation(unsent!), KeyCannotSignError);
+  });
+});
