@@ -243,8 +243,16 @@ func newGovernanceSubmitCommand() *cobra.Command {
 		operation := client.NewOperation(client.KindGovern)
 		operation.Payload = change.EncodePayload()
 		operation.ID = id
+		operation.CreatedAtMs += computeChangeLeadMs(session.verifier.GetLatestEpoch().Parameters.IDRetentionMs)
 		return options.submitOperation(command, session, operation)
 	})
+}
+
+// computeChangeLeadMs returns how far ahead a change is dated. Under a retention that is shorter than the wait for a
+// block, no operation with the present time executes, and so none that lengthens the retention.
+func computeChangeLeadMs(retentionMs int64) int64 {
+	const minLifetimeMs, maxClockErrorMs = 10_000, 1000
+	return min(max(0, minLifetimeMs-retentionMs), chain.MaxCreationLeadMs-maxClockErrorMs)
 }
 
 func saveChange(w io.Writer, path string, change *governance.Change) error {

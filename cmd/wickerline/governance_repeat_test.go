@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/server/home"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
@@ -33,4 +34,22 @@ func TestAppliedChangeIsARepeatWithMoreSignaturesAndForAnotherMember(t *testing.
 	output := requireOutcome(t, "settled", 0, network.Members[1].GetProfilePath(), "governance", "submit", path)
 	require.NotNil(t, position)
 	require.Equal(t, position, output["position"])
+}
+
+func TestVoteUndoesARetentionThatIsShorterThanTheBlockInterval(t *testing.T) {
+	t.Parallel()
+	parameters := chain.GetDefaultParameters()
+	parameters.IDRetentionMs = 1000
+	parameters.MinBlockIntervalMs = chain.IdleBlockIntervalMs
+	network := devnettest.Start(t, devnet.Options{ValidatorCount: 1, Parameters: parameters})
+	member := network.Members[0]
+	path := filepath.Join(t.TempDir(), "change.json")
+	for _, arguments := range [][]string{
+		{"propose", "--genesis", network.GetGenesisPath(), "--output", path, "set_parameter", "id_retention_ms", "60000"},
+		{"sign", path, "--key", filepath.Join(member.Directory, home.ConsensusKeyPath)},
+	} {
+		_, err := devnettest.RunCommand(t, append([]string{"governance"}, arguments...)...)
+		require.NoError(t, err)
+	}
+	requireOutcome(t, "settled", 0, member.GetProfilePath(), "governance", "submit", path)
 }
