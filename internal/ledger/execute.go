@@ -107,6 +107,9 @@ func (l *Ledger) Execute(parent *Execution, input Input) (*Execution, error) {
 			return nil, fmt.Errorf("look up the IDs of block %d: %w", input.Height, err)
 		}
 	}
+	if run.prefetched, err = prefetchRecords(run, input.Batches); err != nil {
+		return nil, fmt.Errorf("look up the related IDs of block %d: %w", input.Height, err)
+	}
 	l.workspace.switchBranch(branch)
 	l.workspace.applied = append(branch, run.Execution)
 	l.workspace.loadRecords(l.state.records)
@@ -205,6 +208,7 @@ type blockRun struct {
 	hasDroppedAncestorIDs bool
 	// forgottenHeight is a height above which idLog has every record. It is 0 before protocol 4.
 	forgottenHeight uint64
+	prefetched      prefetchedRecords
 	// readError is a failed read of an index while an operation executed.
 	readError error
 	selection *Selection

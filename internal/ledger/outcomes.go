@@ -126,7 +126,9 @@ func (r *blockRun) findIDs(keys []idindex.Key, getID func(index int) (signer, id
 // findRecords returns the live records of keys in a log, by index in keys. A failed read fails the block.
 func (r *blockRun) findRecords(kind int, keys []idindex.Key) map[int]idindex.Record {
 	log, records := *r.logs[kind], map[int]idindex.Record{}
-	if err := log.lookUpEarlier(r.ledger.indexes[kind], keys, r.ledger.options.Parallel); err != nil {
+	if earlier, isComplete := r.prefetched.selectRecords(keys); isComplete && kind == idLog {
+		log.earlier = earlier
+	} else if err := log.lookUpEarlier(r.ledger.indexes[kind], keys, r.ledger.options.Parallel); err != nil {
 		r.readError = err
 	}
 	for index, key := range keys {

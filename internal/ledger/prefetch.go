@@ -1,0 +1,80 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/idindex"
+	"github.com/wickerline/wickerline/internal/ledger/prepared"
+)
+
+// prefetchedRecords holds the newest record before a block of the keys in idLog that its operations read besides their
+// own IDs, or nil for a key without one. Each may cost two disk reads, which would otherwise run in series.
+type prefetchedRecords map[idindex.Key]*idindex.Record
+
+// listRelatedKeys returns the keys in idLog that signer's operation reads for its payments.
+func listRelatedKeys(signer string, operation *chain.Operation) (keys []idindex.Key) {
+	if operation.Precondition != "" {
+		for _, alias := range listAliases(signer, operation, operation.GetPrecondition().SecondKeys) {
+			keys = append(keys, alias.recordKey)
+			if alias.hasSecondID() {
+				keys = append(keys, alias.sharedKey, computeAliasKey(signer, alias.ownKey, alias.amount))
+			}
+		}
+	}
+	for _, leg := range operation.ListLegs() {
+		keys = append(keys, idindex.ComputeKey(leg.GetPayer(), leg.ID))
+	}
+	if operation.Kind.HasOriginal() {
+		original := operation.GetOriginal()
+		digest := original.ComputeDigest(original.GetPayer())
+		if operation.Kind != chain.KindReturn {
+			return append(keys, computeReturnKey(digest, 0))
+		}
+		keys = append(append(keys, idindex.ComputeKey(original.GetPayer(), original.ID)), listReturnKeys(digest)...)
+	}
+	return keys
+}
+
+// prefetchRecords looks up the related keys of batches in parallel.
+func prefetchRecords(r *blockRun, batches []*chain.Batch) (prefetchedRecords, error) {
+	runner := r.ledger.options.Parallel
+	keysByBatch := make([][]idindex.Key, len(batches))
+	runner.RunJobs(len(r.keys), len(batches), func(index int) {
+		batch := batches[index]
+		if !batch.RequiresProtocolV3 && prepared.CountRecords(batch) == len(batch.Operations) {
+			return // No operation has a related key.
+		}
+		for offset := range batch.Operations {
+			keysByBatch[index] = append(keysByBatch[index], listRelatedKeys(batch.Signer, &batch.Operations[offset])...)
+		}
+	})
+	keys := slices.Concat(keysByBatch...)
+	log := *r.logs[idLog]
+	if err := log.lookUpEarlier(r.ledger.indexes[idLog], keys, runner); err != nil {
+		return nil, err
+	}
+	records := make(prefetchedRecords, len(keys))
+	for _, key := range keys {
+		records[key] = nil
+	}
+	for index, record := range log.earlier {
+		records[keys[index]] = &record
+	}
+	return records, nil
+}
+
+// selectRecords returns the records of keys by index, unless one of keys was not prefetched.
+func (p prefetchedRecords) selectRecords(keys []idindex.Key) (records map[int]idindex.Record, isComplete bool) {
+	records = map[int]idindex.Record{}
+	for index, key := range keys {
+		record, isPrefetched := p[key]
+		if !isPrefetched {
+			return nil, false
+		}
+		if record != nil {
+			records[index] = *record
+		}
+	}
+	return records, true
+}
