@@ -36,6 +36,14 @@ func (a *audit) enableControls() {
 		height = a.submitChange(actions)
 	}
 	a.protocolV3Height.Store(height)
+	// A slow machine may not reach any limit by the sums of the workload.
+	random := rand.New(rand.NewPCG(*seed, height))
+	for _, member := range a.members[:min(len(a.members), 4)] {
+		s := &paymentScenario{audit: a, random: deriveRandom(random), transfer: a.buildTransfer(random, member.Name)}
+		s.transfer.Memo = ""
+		s.transfer.Amount = dailyAmount + 1
+		s.submitWithDailyLimit()
+	}
 }
 
 func (a *audit) startControlScenario(random *rand.Rand) {
