@@ -298,6 +298,8 @@ func (o *importOptions) submitFile(
 ) (summary importer.Summary, err error) {
 	progress, resultCount, unsettledCount := newProgressPrinter(command), 0, 0
 	possibleDuplicateCount := 0
+	session.signedBatches.isEnabled.Store(true)
+	marker := repeatMarker{command: command, session: session}
 	err = writeOutput(command, o.resultsPath, func(output io.Writer) (err error) {
 		if o.resultsPath == "" {
 			output = io.Discard
@@ -308,6 +310,7 @@ func (o *importOptions) submitFile(
 		}
 		summary, err = file.Submit(command.Context(), session.Client, func(result *importer.Result) error {
 			resultCount++
+			marker.markResult(result)
 			progress.printProgress("finished %d of %d payments", resultCount, file.PaymentCount)
 			if result.Reason == importer.ReasonPossibleDuplicate {
 				possibleDuplicateCount++
@@ -321,6 +324,7 @@ func (o *importOptions) submitFile(
 		})
 		return errors.Join(err, results.Finish())
 	})
+	summary.RepeatCount += marker.settledCount
 	unknownCount := summary.Outcomes[importer.OutcomePending] + summary.Outcomes[importer.OutcomeNotSubmitted] +
 		summary.Outcomes[importer.OutcomeRefused]
 	switch {
@@ -345,6 +349,31 @@ func (o *importOptions) submitFile(
 		}
 	}
 	return summary, nil
+}
+
+// repeatMarker marks the results whose operation another process has submitted since the start of the import.
+type repeatMarker struct {
+	command *cobra.Command
+	session *clientSession
+	// settledCount counts the settled ones among them. hasFailed means that a block was unreadable.
+	settledCount int
+	hasFailed    bool
+}
+
+func (m *repeatMarker) markResult(result *importer.Result) {
+	// The position of an answer's result is that of its hold.
+	if m.hasFailed || result.IsRepeat || result.Position.Height == 0 || result.Operation.Kind.IsHoldAnswer() {
+		return
+	}
+	var err error
+	if result.IsRepeat, err = m.session.isFromOtherProcess(m.command.Context(), result.Position); err != nil {
+		m.hasFailed = true
+		m.command.PrintErrf("note: from line %d on, payments of a concurrent import are not marked as repeats: %v\n",
+			result.Line, err)
+	}
+	if result.IsRepeat && result.Outcome == client.OutcomeSettled.String() {
+		m.settledCount++
+	}
 }
 
 // prepareFile writes the operations of file, each with the session's approval, to a new file.

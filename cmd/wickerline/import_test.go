@@ -4,13 +4,16 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 )
 
 const testUETR = "<UETR>0b9f2d4e-1c3a-4e5f-8a7b-6c5d4e3f2a1b</UETR>"
@@ -96,4 +99,20 @@ func TestPreparedHoldThatHasExpiredConsumesNoID(t *testing.T) {
 	requireCommandError(t, "the hold expired", profile, "prepared", "submit", path)
 	requireOutcomeCounts(t, map[string]any{"held": 1.0}, exitPending, profile,
 		buildImportArguments(t, "a", testUETR, "--hold")...)
+}
+
+func TestImportThatAnotherOvertakesIsMarkedAsARepeat(t *testing.T) {
+	network := startMemberPair(t, chain.LatestProtocolVersion, 0)
+	profile := network.Members[0].GetProfilePath()
+	arguments := buildImportArguments(t, "a", testUETR)
+	outputs := make(chan string, 1)
+	proxy := startMethodProxy(t, network, "SubmitStream", sync.OnceValue(func() bool {
+		output, err := devnettest.RunCommand(t, append(slices.Clone(arguments), "--profile", profile, "--json")...)
+		outputs <- output
+		return err == nil
+	}))
+	overtaken, exitCode := runClientCommand(t, profile, append(slices.Clone(arguments), "--endpoint", proxy)...)
+	require.Zero(t, exitCode)
+	require.Regexp(t, `"settled_earlier": ?0`, <-outputs)
+	require.InDelta(t, 1, overtaken["settled_earlier"], 0)
 }
