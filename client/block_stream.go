@@ -27,6 +27,10 @@ const (
 	noEndHeight = math.MaxUint64
 )
 
+// ErrBlockTimeout means that ReadBlocks has waited in vain for an endpoint that may still supply the block. The error
+// also matches ErrPruned if another endpoint has pruned it.
+var ErrBlockTimeout = errors.New("no validator has supplied block")
+
 // StreamBlocks calls onBlock with every verified block from fromHeight (0: the latest) on, in order,
 // without gaps or repeats across failover. It returns when ctx ends, onBlock fails, or every endpoint
 // refuses permanently, for example with ErrPruned. Config.OnRetry learns why it is waiting.
@@ -34,8 +38,8 @@ func (c *Client) StreamBlocks(ctx context.Context, fromHeight uint64, onBlock fu
 	return c.newBlockStream(fromHeight, noEndHeight, onBlock).run(ctx)
 }
 
-// ReadBlocks is StreamBlocks for the blocks from fromHeight through toHeight. It also fails once no validator
-// has supplied the next block for Config.Timeout.
+// ReadBlocks is StreamBlocks for the blocks from fromHeight through toHeight. It fails with ErrBlockTimeout once
+// no validator has supplied the next block for Config.Timeout. A block that is arriving on a slow link gets longer.
 func (c *Client) ReadBlocks(
 	ctx context.Context,
 	fromHeight, toHeight uint64,
@@ -67,6 +71,7 @@ type blockStream[T any] struct {
 	progressAt time.Time
 	// idleRoundCount counts the rounds over the endpoints since the last block.
 	idleRoundCount int
+	transfer       transferLimit
 }
 
 func (c *Client) newBlockStream(from, to uint64, onBlock func(*CommittedBlock) error) *blockStream[*CommittedBlock] {
@@ -107,8 +112,8 @@ func (s *blockStream[T]) run(ctx context.Context) error {
 		c.directory.reportOutage()
 		delay := computeRetryDelay(s.idleRoundCount)
 		if delay >= s.getRemainingTime() {
-			return fmt.Errorf("no validator has supplied block %d within %s: %w",
-				s.nextHeight, c.config.Timeout, joinFailures(failures))
+			return fmt.Errorf("%w %d within %s: %w",
+				ErrBlockTimeout, s.nextHeight, c.config.Timeout, joinFailures(failures))
 		}
 		if c.config.OnRetry != nil {
 			c.config.OnRetry(joinFailures(failures))
@@ -171,11 +176,21 @@ func (s *blockStream[T]) readFrom(ctx context.Context, e *endpoint) error {
 		func() { cancel(errors.New("it has sent no further block in time")) },
 	)
 	defer timer.Stop()
+	s.transfer.startBlock()
+	defer s.transfer.endAttempt()
+	streamCtx := observeResponseBytes(ctx, func(byteCount int) {
+		if ctx.Err() == nil && s.transfer.addBytes(byteCount) {
+			if !s.transfer.isExhausted() {
+				s.progressAt = time.Now()
+			}
+			timer.Reset(s.computeBlockTimeout())
+		}
+	})
 	request := &apiv1.StreamBlocksRequest{FromHeight: s.nextHeight, HeaderOnly: s.isHeaderOnly}
 	if s.nextHeight == 0 {
 		request.MinHeight = s.client.GetVerifiedHeight()
 	}
-	stream, err := e.getService().StreamBlocks(ctx, request)
+	stream, err := e.getService().StreamBlocks(streamCtx, request)
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
@@ -198,6 +213,7 @@ func (s *blockStream[T]) readFrom(ctx context.Context, e *endpoint) error {
 			return fmt.Errorf("block %d is not a child of the block that was delivered before it", message.GetHeight())
 		}
 		timer.Stop()
+		s.transfer.endBlock()
 		s.lastHash, s.deliverErr = commit.Certificate.BlockHash, s.deliver(value)
 		s.nextHeight, s.progressAt = message.GetHeight()+1, time.Now()
 		if s.deliverErr != nil || s.nextHeight > s.endHeight {
@@ -207,6 +223,7 @@ func (s *blockStream[T]) readFrom(ctx context.Context, e *endpoint) error {
 		if err := pace.checkBlock(commit.Header, waitDuration, isOld); err != nil {
 			return err
 		}
+		s.transfer.startBlock()
 		timer.Reset(s.computeBlockTimeout())
 	}
 	return cmp.Or(context.Cause(ctx), stream.Err(), io.EOF)

@@ -246,7 +246,8 @@ func (s *endpointSet) newService(
 	refuseRedirect := func(*http.Request, []*http.Request) error {
 		return errors.New("the validator answered with a redirect, which is never followed")
 	}
-	return apiv1.NewSettlementServiceClient(&http.Client{Transport: transport, CheckRedirect: refuseRedirect}, e.url,
+	httpClient := &http.Client{Transport: observedTransport{transport}, CheckRedirect: refuseRedirect}
+	return apiv1.NewSettlementServiceClient(httpClient, e.url,
 		connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil))
 }
 

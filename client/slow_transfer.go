@@ -1,0 +1,83 @@
+package client
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"time"
+)
+
+const (
+	// minProgressBytes must arrive within each block timeout for a transfer to continue.
+	minProgressBytes = 4096
+	// maxTransferLevel allows 384 s for a block, which is 44 kbit/s for 2 MB.
+	maxTransferLevel = 4
+)
+
+// transferLimit extends the timeout of a block while its bytes arrive. The first attempt gets no extension, so that one
+// slow validator does not hold a stream. Each attempt that ends in the middle of a block gives the next, at
+// another endpoint, four times as long.
+type transferLimit struct {
+	level     int
+	startedAt time.Time
+	// byteCount counts the bytes since startedAt.
+	byteCount int
+}
+
+func (l *transferLimit) startBlock() { l.startedAt, l.byteCount = time.Now(), 0 }
+
+// addBytes reports whether the block's timeout starts again.
+func (l *transferLimit) addBytes(byteCount int) bool {
+	isProgress := (l.byteCount+byteCount)/minProgressBytes > l.byteCount/minProgressBytes
+	l.byteCount += byteCount
+	return isProgress && time.Since(l.startedAt)+minBlockTimeout < minBlockTimeout<<(2*min(l.level, maxTransferLevel))
+}
+
+// isExhausted reports whether an attempt has failed at the highest level. Bytes then no longer delay ErrBlockTimeout.
+func (l *transferLimit) isExhausted() bool { return l.level > maxTransferLevel }
+
+// endBlock keeps the level only while blocks need it.
+func (l *transferLimit) endBlock() {
+	if l.level = min(l.level, maxTransferLevel); time.Since(l.startedAt) < minBlockTimeout {
+		l.level = 0
+	}
+	l.byteCount = 0
+}
+
+// endAttempt raises the level if the attempt ended in the middle of a block.
+func (l *transferLimit) endAttempt() {
+	if l.byteCount >= minProgressBytes {
+		l.level++
+	}
+}
+
+type responseObserverKey struct{}
+
+// observeResponseBytes returns a context whose requests report each read of their response, on the reading goroutine.
+func observeResponseBytes(ctx context.Context, onRead func(byteCount int)) context.Context {
+	return context.WithValue(ctx, responseObserverKey{}, onRead)
+}
+
+// observedTransport implements observeResponseBytes.
+type observedTransport struct{ http.RoundTripper }
+
+func (t observedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := t.RoundTripper.RoundTrip(request)
+	if onRead, isObserved := request.Context().Value(responseObserverKey{}).(func(int)); isObserved && err == nil {
+		response.Body = observedBody{response.Body, onRead}
+	}
+	return response, err
+}
+
+type observedBody struct {
+	io.ReadCloser
+	onRead func(byteCount int)
+}
+
+func (b observedBody) Read(buffer []byte) (int, error) {
+	byteCount, err := b.ReadCloser.Read(buffer)
+	if err == nil {
+		b.onRead(byteCount)
+	}
+	return byteCount, err
+}
