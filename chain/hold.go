@@ -45,6 +45,20 @@ func DecodeHold(value string) Hold {
 	}
 }
 
+// BuildEntry returns the entry that opened side of the hold, without its block time, memo and details.
+func (h Hold) BuildEntry(side Side) Entry {
+	entry := Entry{
+		Cursor: Cursor{Height: h.Position.Height, Index: h.Position.Index, Side: side}, Kind: KindHold,
+		Account: h.Debit, Counterparty: h.Credit, Currency: h.Currency, Signer: GetAccountFirm(h.Debit), ID: h.ID,
+		HeldAmount: -h.Amount, ExpiresAtMs: h.ExpiresAtMs,
+	}
+	if side == SideCredit {
+		entry.Account, entry.Counterparty = h.Credit, h.Debit
+		entry.HeldAmount = h.Amount
+	}
+	return entry
+}
+
 // HoldList names the open or the expired holds of which Firm is the payer or, with IsIncoming, the payee.
 type HoldList struct {
 	Firm                  string

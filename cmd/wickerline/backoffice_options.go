@@ -136,11 +136,20 @@ func (s *indexSession) catchUp(endMs int64) error {
 		s.command.PrintErrf("offline: the index ends at height %d, at %s\n", state.Height, formatTimeMs(state.TimeMs))
 		return nil
 	}
+	lastHeight, err := s.findLastHeight(endMs)
+	if err != nil {
+		return err
+	}
+	return s.readBlocks(lastHeight)
+}
+
+// findLastHeight returns the height for catchUp. The index may be closed.
+func (s *indexSession) findLastHeight(endMs int64) (uint64, error) {
 	if s.connectErr != nil {
-		return s.connectErr
+		return 0, s.connectErr
 	}
 	s.AdvanceHeight(s.index.GetState().Height)
-	ctx, progress := s.command.Context(), newProgressPrinter(s.command)
+	ctx := s.command.Context()
 	latest, err := s.GetCommit(ctx, 0)
 	if err == nil && latest.Header.TimeMs+1 < endMs && endMs <= time.Now().UnixMilli() {
 		latest, err = s.WaitForBlockTime(ctx, time.UnixMilli(endMs))
@@ -150,13 +159,18 @@ func (s *indexSession) catchUp(endMs int64) error {
 		_, err = s.FetchLatestEpoch(ctx)
 	}
 	if err != nil {
-		return err
+		return 0, err
 	}
+	return latest.Header.Height, nil
+}
+
+func (s *indexSession) readBlocks(lastHeight uint64) error {
+	progress := newProgressPrinter(s.command)
 	onProgress := func(height, lastHeight uint64) {
 		progress.printProgress("indexed %d of %d blocks", height, lastHeight)
 	}
 	source := history.Source{Client: s.Client, Verifier: s.verifier, Genesis: s.genesis, OnProgress: onProgress}
-	return s.index.CatchUp(ctx, source, latest.Header.Height)
+	return s.index.CatchUp(s.command.Context(), source, lastHeight)
 }
 
 // catchUpUntil contacts the validators only while isHeld says that the index lacks something that a query needs.

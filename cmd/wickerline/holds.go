@@ -14,6 +14,8 @@ import (
 	"github.com/wickerline/wickerline/money"
 )
 
+const unknownHoldsNote = "note: holds from before the start of the index may be open, and are not listed"
+
 func init() { commandConstructors = append(commandConstructors, newHoldsCommand) }
 
 func newHoldsCommand() *cobra.Command {
@@ -40,7 +42,7 @@ pacs.002 file that names each hold by its reference in OrgnlInstrId, or by its U
 			return err
 		}
 		if !session.index.HasAllOpenHolds() {
-			command.PrintErrln("note: holds from before the start of the index may be open, and are not listed")
+			command.PrintErrln(unknownHoldsNote)
 		}
 		return writeOutput(command, outputPath, func(output io.Writer) error {
 			return session.writeHolds(output, side, strings.EqualFold(filepath.Ext(outputPath), ".xml"))

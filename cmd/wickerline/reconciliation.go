@@ -25,6 +25,8 @@ const (
 	// followInterval is the time for which `index --follow` leaves the index to other commands.
 	followInterval     = 2 * time.Second
 	maxHistoryPageSize = 10_000
+	// maxPageReceiptBytes ends a page early. The receipt of each leg has its whole group.
+	maxPageReceiptBytes = 32 << 20
 )
 
 func init() {
@@ -85,32 +87,49 @@ never have to wait and no block is pruned before it is indexed.`,
 	return command
 }
 
-// followChain ends at Ctrl-C, at an error that a retry cannot cure, or if it cannot even start the index.
+// followChain ends at Ctrl-C, at an error that a retry cannot cure, or if it cannot even start the index. It waits for
+// validators with the index closed, so that other commands can use it during an outage.
 func followChain(session *indexSession) error {
 	ctx := session.command.Context()
-	for {
-		err := session.catchUp(0)
-		switch {
-		case errors.Is(ctx.Err(), context.Canceled):
-			return nil
-		case err != nil && (session.Client == nil || !session.index.GetState().HasBalances),
-			errors.Is(err, client.ErrPruned), errors.Is(err, history.ErrDamaged):
-			return err
-		case err != nil:
-			session.command.PrintErrln("will retry:", formatError(err))
-		}
+	for hasFailed := false; ; {
 		session.closeIndex()
-		for isOpen := false; !isOpen; isOpen = err == nil {
-			select {
-			case <-ctx.Done():
-				return nil
-			case <-time.After(followInterval):
-			}
-			if err = session.openIndex(); err != nil && ctx.Err() == nil && !errors.Is(err, context.DeadlineExceeded) {
+		lastHeight, err := findReadableHeight(session, hasFailed)
+		if err == nil {
+			if err = session.openIndex(); err == nil {
+				err = session.readBlocks(lastHeight)
+			} else if ctx.Err() == nil && !errors.Is(err, context.DeadlineExceeded) {
 				return err
 			}
+			session.closeIndex()
+		}
+		switch hasFailed = err != nil; {
+		case errors.Is(ctx.Err(), context.Canceled):
+			return nil
+		case hasFailed && (session.Client == nil || !session.index.GetState().HasBalances),
+			history.IsPrunedEverywhere(err), errors.Is(err, history.ErrDamaged):
+			return err
+		case hasFailed:
+			session.command.PrintErrln("will retry:", formatError(err))
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(followInterval):
 		}
 	}
+}
+
+// findReadableHeight returns the latest height. After a failure, it also waits for the index's next block.
+func findReadableHeight(session *indexSession, hasFailed bool) (uint64, error) {
+	lastHeight, err := session.findLastHeight(0)
+	if nextHeight := session.index.GetState().Height + 1; err == nil && hasFailed && nextHeight <= lastHeight {
+		discardBlock := func(*client.CommittedBlock) error { return nil }
+		readErr := session.ReadBlocks(session.command.Context(), nextHeight, nextHeight, discardBlock)
+		if errors.Is(readErr, client.ErrBlockTimeout) {
+			return 0, readErr
+		}
+	}
+	return lastHeight, err
 }
 
 func newHistoryCommand() *cobra.Command {
@@ -142,24 +161,42 @@ func newHistoryCommand() *cobra.Command {
 		if err := session.catchUpUntil(0, isHeld); err != nil {
 			return err
 		}
-		entries, hasMore, err := session.index.ListEntries(arguments[0], before, limit)
+		page, err := buildHistoryPage(session, arguments[0], before, limit, hasReceipts)
 		if err != nil {
 			return err
-		}
-		page := historyPage{Entries: make([]historyLine, len(entries))}
-		for index, entry := range entries {
-			if page.Entries[index], err = buildHistoryLine(session, entry, hasReceipts); err != nil {
-				return err
-			}
-			if hasMore {
-				page.NextBefore = entry.Cursor.String()
-			}
 		}
 		if options.isJSON || hasReceipts {
 			return writeJSON(command.OutOrStdout(), page)
 		}
 		return page.writeTable(command.OutOrStdout())
 	})
+}
+
+func buildHistoryPage(
+	session *indexSession, account string, before *client.Cursor, limit int, hasReceipts bool,
+) (historyPage, error) {
+	page := historyPage{Entries: []historyLine{}}
+	entries, next, err := session.index.ListPage(account, before, limit)
+	if err != nil {
+		return page, err
+	}
+	receiptBytes := 0
+	for index, entry := range entries {
+		if receiptBytes >= maxPageReceiptBytes {
+			next = &entries[index-1].Cursor
+			break
+		}
+		line, err := buildHistoryLine(session, entry, hasReceipts)
+		if err != nil {
+			return page, err
+		}
+		page.Entries = append(page.Entries, line)
+		receiptBytes += len(line.Receipt)
+	}
+	if next != nil {
+		page.NextBefore = next.String()
+	}
+	return page, nil
 }
 
 func buildHistoryLine(session *indexSession, entry *history.Entry, hasReceipt bool) (historyLine, error) {
@@ -253,8 +290,7 @@ func newStatementCommand() *cobra.Command {
 			return err
 		}
 		if !statement.HasAllHolds {
-			command.PrintErrln(
-				"the statement lists no open holds, since the index starts less than 30 days before its end")
+			command.PrintErrln(unknownHoldsNote)
 		}
 		write := report.WriteCSVStatement
 		if strings.EqualFold(filepath.Ext(outputPath), ".xml") {

@@ -1,9 +1,19 @@
 package ledger
 
-// AccountCollector finds one firm's open accounts in the parts of a manifest, without a ledger.
+import (
+	"strings"
+
+	"github.com/wickerline/wickerline/chain"
+)
+
+// AccountCollector finds one firm's open accounts and holds in the parts of a manifest, without a ledger.
 type AccountCollector struct {
 	Firm     string
 	Accounts []Account
+	// OutgoingHolds and IncomingHolds omit the holds from before protocol 3, whose records name no payee and no ID.
+	OutgoingHolds, IncomingHolds []chain.Hold
+	// UnlistedExpiryMs is the latest expiry of such a hold of any payer, or 0.
+	UnlistedExpiryMs int64
 
 	// pending holds the accounts whose names have been read and whose balances have not, by slot.
 	pending                 []slotAccount
@@ -39,6 +49,25 @@ func (c *AccountCollector) AddPart(part Part, data []byte) error {
 				c.Accounts = append(c.Accounts, account)
 			}
 		}
+	case partRecords:
+		return c.addHolds(data)
 	}
 	return nil
+}
+
+func (c *AccountCollector) addHolds(data []byte) error {
+	records, err := chain.AppendStateEntries(nil, data)
+	outgoingPrefix := chain.HoldList{Firm: c.Firm}.GetPrefix()
+	incomingPrefix := chain.HoldList{Firm: c.Firm, IsIncoming: true}.GetPrefix()
+	for _, record := range records {
+		switch suffix, isOpenHold := strings.CutPrefix(record.Key, chain.OpenHoldPrefix); {
+		case strings.HasPrefix(record.Key, outgoingPrefix):
+			c.OutgoingHolds = append(c.OutgoingHolds, chain.DecodeHold(strings.Clone(record.Value)))
+		case strings.HasPrefix(record.Key, incomingPrefix):
+			c.IncomingHolds = append(c.IncomingHolds, chain.DecodeHold(strings.Clone(record.Value)))
+		case isOpenHold && decodeOpenHold(record.Value).id == "":
+			c.UnlistedExpiryMs = max(c.UnlistedExpiryMs, chain.DecodeRecordInteger(suffix))
+		}
+	}
+	return err
 }

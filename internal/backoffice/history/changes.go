@@ -101,8 +101,9 @@ func (c *changes) addBlock(block *client.CommittedBlock, blockEntries []client.E
 		if err != nil {
 			return err
 		}
-		// An account name keeps its currency for ever, also while it is closed.
-		if account.Balance += entry.Amount; entry.Kind == client.KindOpenAccount {
+		// An account name keeps its currency for ever, also while it is closed. A snapshot omits closed accounts, and
+		// a reject is the only other entry that they can have.
+		if account.Balance += entry.Amount; entry.Kind == client.KindOpenAccount || entry.Kind == chain.KindReject {
 			account.Currency = strings.Clone(entry.Currency)
 		}
 		if account.Currency == "" {

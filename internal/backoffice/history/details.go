@@ -1,13 +1,14 @@
 package history
 
 import (
-	"slices"
-
 	"github.com/wickerline/wickerline/client"
 )
 
 // UseKeyring lets queries decrypt, from the stored proofs, the details whose key was missing when they were indexed.
-func (x *Index) UseKeyring(keyring *client.Keyring) { x.keyring = keyring }
+func (x *Index) UseKeyring(keyring *client.Keyring) {
+	x.keyring = keyring
+	x.decrypted.values = nil
+}
 
 // decodeWholeEntry decodes an entry with its details.
 func (x *Index) decodeWholeEntry(account string, key, value []byte) (*Entry, error) {
@@ -15,16 +16,62 @@ func (x *Index) decodeWholeEntry(account string, key, value []byte) (*Entry, err
 	if err != nil || !entry.HasUnreadableDetails || x.keyring == nil {
 		return entry, err
 	}
-	receipt, err := x.GetReceipt(entry.Cursor)
+	completed, err := x.decrypted.loadValue(entry.Cursor.Height, x.decryptBlock)
+	if value := completed[entry.Cursor]; value != nil {
+		return decodeEntry(account, key, value, true)
+	}
+	return entry, err
+}
+
+// decryptBlock returns the encoded entries at height to which the keyring adds details, and their size. Details that
+// no key decrypts take no memory, so their number cannot exhaust the cache.
+func (x *Index) decryptBlock(height uint64) (completed map[client.Cursor][]byte, byteCount int, err error) {
+	receipts, _, err := x.decodeProof(height)
+	if err != nil {
+		return nil, 0, err
+	}
+	completed = make(map[client.Cursor][]byte)
+	for index := range receipts {
+		for _, decrypted := range client.DecryptEntries(&receipts[index], x.state.Firm, x.keyring) {
+			encoded, err := x.completeEntry(&decrypted)
+			if err != nil {
+				return nil, 0, err
+			} else if encoded != nil {
+				completed[decrypted.Cursor] = encoded
+				byteCount += cacheSlotBytes + len(encoded)
+			}
+		}
+	}
+	return completed, byteCount, nil
+}
+
+// completeEntry encodes the stored entry with the details that only decrypted has. It returns nil if there are none.
+func (x *Index) completeEntry(decrypted *client.Entry) ([]byte, error) {
+	if decrypted.Details == nil && decrypted.OriginalDetails == nil {
+		return nil, nil
+	}
+	key := buildEntryKey(decrypted.Account, decrypted.Cursor)
+	value, err := x.tree.Get(key)
 	if err != nil {
 		return nil, err
 	}
-	decrypted := client.DecryptEntries(receipt, x.state.Firm, x.keyring)
-	index := slices.IndexFunc(decrypted, func(other client.Entry) bool { return other.Cursor == entry.Cursor })
-	if index >= 0 {
-		entry.Entry = decrypted[index]
+	entry, err := decodeEntry(decrypted.Account, key, value, true)
+	if err != nil {
+		return nil, err
 	}
-	return entry, nil
+	addsOwn := entry.Details == nil && decrypted.Details != nil
+	addsOriginal := entry.OriginalDetails == nil && decrypted.OriginalDetails != nil
+	if !addsOwn && !addsOriginal {
+		return nil, nil
+	}
+	if addsOwn {
+		entry.Details, entry.Memo = decrypted.Details, decrypted.Memo
+	}
+	if addsOriginal {
+		entry.OriginalDetails = decrypted.OriginalDetails
+	}
+	entry.HasUnreadableDetails = decrypted.HasUnreadableDetails && (entry.Details == nil || entry.OriginalDetails == nil)
+	return encodeEntry(entry)
 }
 
 func (x *Index) getEntry(account string, cursor client.Cursor) (*Entry, error) {

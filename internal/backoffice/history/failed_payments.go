@@ -103,7 +103,7 @@ func (x *Index) RestoreFailedPayments(ctx context.Context, source Source) error 
 	}
 	for err == nil && restoredHeight < lastHeight {
 		err = source.Client.ReadBlocks(ctx, restoredHeight+1, lastHeight, addBlock)
-		if errors.Is(err, client.ErrPruned) {
+		if IsPrunedEverywhere(err) {
 			restoredHeight, err = findLastPrunedHeight(ctx, source.Client, restoredHeight+1, lastHeight)
 		}
 	}

@@ -34,8 +34,10 @@ type fixture struct {
 	path     string
 }
 
-func startFixture(t *testing.T) *fixture {
-	network := apitest.Start(t, apitest.Options{})
+func startFixture(t *testing.T) *fixture { return startFixtureWith(t, apitest.Options{}) }
+
+func startFixtureWith(t *testing.T, options apitest.Options) *fixture {
+	network := apitest.Start(t, options)
 	config := network.GetClientConfig(0)
 	return &fixture{network, t, apitest.NewClient(t, config), config.Verifier, filepath.Join(t.TempDir(), "index")}
 }

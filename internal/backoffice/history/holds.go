@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -20,6 +21,41 @@ func (c *changes) addHoldEvent(entry *Entry) {
 	key := buildHoldPrefix(entry.Account, entry.ExpiresAtMs, signer, id)
 	value := append(binary.BigEndian.AppendUint64(nil, uint64(entry.TimeMs)), byte(entry.Kind))
 	c.batch.Put(appendCursor(key, entry.Cursor), value)
+}
+
+// addSnapshotHolds records the holds that were open at the snapshot, which has neither their details nor their block
+// time. They are not among the account's entries.
+func (c *changes) addSnapshotHolds(holds []chain.Hold, side client.Side) error {
+	for _, hold := range holds {
+		entry := &Entry{Entry: hold.BuildEntry(side)}
+		entry.TimeMs = min(hold.CreatedAtMs, c.state.TimeMs)
+		entry.HasUnreadableDetails = true
+		account, err := c.loadAccount(entry.Account)
+		if err != nil {
+			return err
+		}
+		account.Currency = hold.Currency // The payee may have closed the account.
+		encoded, err := encodeEntry(entry)
+		if err != nil {
+			return err
+		}
+		c.batch.Put(appendCursor([]byte{prefixOpening}, entry.Cursor), encoded)
+		c.addHoldEvent(entry)
+	}
+	return nil
+}
+
+// getHold returns the entry that opened a hold, also if that precedes the index.
+func (x *Index) getHold(account string, cursor client.Cursor) (*Entry, error) {
+	key := appendCursor([]byte{prefixOpening}, cursor)
+	value, err := x.tree.Get(key)
+	switch {
+	case err != nil:
+		return nil, err
+	case value == nil:
+		return x.getEntry(account, cursor)
+	}
+	return decodeEntry(account, key, value, true)
 }
 
 func buildHoldPrefix(account string, expiresAtMs int64, signer, id string) []byte {
@@ -50,7 +86,7 @@ func (x *Index) FindHoldEnd(hold *client.Entry) (end HoldEnd, err error) {
 }
 
 // FindPaymentPosition returns the position of the operation that consumed the ID of an entry's payment, which for an
-// accept is its hold. The position is zero if that hold precedes the index.
+// accept is its hold. The position is zero if the index lacks that hold.
 func (s *Statement) FindPaymentPosition(entry *Entry) (position client.Position, err error) {
 	if entry.Kind != chain.KindAccept {
 		return client.Position{Height: entry.Cursor.Height, Index: entry.Cursor.Index}, nil
@@ -87,15 +123,12 @@ func (x *Index) listOpenHolds(account string, endMs int64) (cursors []client.Cur
 // addOpenHolds sets the holds of the statement.
 func (s *Statement) addOpenHolds() error {
 	s.HasAllHolds = s.index.hasAllHolds(s.Period.ToMs)
-	if !s.HasAllHolds {
-		return nil
-	}
 	cursors, err := s.index.listOpenHolds(s.Account, s.Period.ToMs)
 	if err != nil {
 		return err
 	}
 	for _, cursor := range cursors {
-		hold, err := s.index.getEntry(s.Account, cursor)
+		hold, err := s.index.getHold(s.Account, cursor)
 		if err != nil {
 			return err
 		}
@@ -105,9 +138,10 @@ func (s *Statement) addOpenHolds() error {
 }
 
 // hasAllHolds reports whether the index has every hold that is open at the last instant before endMs. A snapshot does
-// not list the holds that were open at its height. Release 0.1.0 had none.
+// not list the holds from before protocol 3. Release 0.1.0 had none.
 func (x *Index) hasAllHolds(endMs int64) bool {
-	return x.state.StartsAtGenesis || x.state.MigratedHeight > 0 || endMs > x.state.StartMs+chain.MaxExpiryMs
+	return x.state.StartsAtGenesis || x.state.MigratedHeight > 0 ||
+		endMs > cmp.Or(x.state.AllHoldsFromMs, x.state.StartMs+chain.MaxExpiryMs)
 }
 
 // HasAllOpenHolds reports whether ListOpenHolds is complete.
@@ -166,7 +200,7 @@ func (o *OpenHolds) GetCount() int { return len(o.holds) }
 // ReadEntries calls onHold for each hold.
 func (o *OpenHolds) ReadEntries(onHold func(*Entry) error) error {
 	for _, key := range o.holds {
-		hold, err := o.index.getEntry(key.account, key.cursor)
+		hold, err := o.index.getHold(key.account, key.cursor)
 		if err == nil {
 			err = onHold(hold)
 		}

@@ -51,6 +51,9 @@ type State struct {
 	ActiveBlockCount uint64 `json:"active_block_count"`
 	// MigratedHeight is the last height that release 0.1.0 indexed. Entries up to it have no proofs.
 	MigratedHeight uint64 `json:"migrated_height,omitempty"`
+	// AllHoldsFromMs is the block time from which an index that starts at a snapshot has every open hold. It is 0 if an
+	// earlier release read the snapshot, and skipped its holds.
+	AllHoldsFromMs int64 `json:"all_holds_from_ms,omitempty"`
 	// EpochNumber is that of the last stored epoch change.
 	EpochNumber uint64 `json:"epoch_number"`
 	// HasLookupKeys is false if an earlier release has written the index, which stored fewer of them.
@@ -75,8 +78,9 @@ type Index struct {
 	tree    *btree.Tree
 	state   State
 	keyring *client.Keyring
-	// lastReceipts caches the receipts of one block.
-	lastReceipts []client.Receipt
+	// receipts holds the decoded proofs of blocks, and decrypted the results of decryptBlock.
+	receipts  blockCache[[]client.Receipt]
+	decrypted blockCache[map[client.Cursor][]byte]
 }
 
 // Open opens or creates the index of firm at path, and migrates one of release 0.1.0. It calls onWait once if

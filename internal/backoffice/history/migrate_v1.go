@@ -49,10 +49,11 @@ func (x *Index) migrateVersion1() error {
 	}
 	probe, err := os.OpenFile(path, os.O_WRONLY, 0)
 	isReadOnly, directory := errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS), filepath.Dir(path)
+	permissions := renameio.WithExistingPermissions()
 	if _ = probe.Close(); isReadOnly {
-		directory = os.TempDir()
+		directory, permissions = os.TempDir(), renameio.WithPermissions(0o600)
 	}
-	target, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory), renameio.WithExistingPermissions())
+	target, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory), permissions)
 	if err != nil {
 		return err
 	}

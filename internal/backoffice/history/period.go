@@ -51,10 +51,11 @@ func (x *Index) HoldsPeriod(period Period) bool {
 	return x.state.HasBalances && period.ToMs != 0 && period.ToMs <= x.state.TimeMs+1
 }
 
+func formatTime(timeMs int64) string { return time.UnixMilli(timeMs).UTC().Format(time.RFC3339Nano) }
+
 // LimitPeriod ends period at the last indexed block, after which entries may still come. A zero FromMs
 // selects the index's start, and a zero ToMs its end.
 func (x *Index) LimitPeriod(period Period) (Period, error) {
-	formatTime := func(timeMs int64) string { return time.UnixMilli(timeMs).UTC().Format(time.RFC3339Nano) }
 	endMs := x.state.TimeMs + 1
 	limited := Period{ToMs: min(cmp.Or(period.ToMs, endMs), endMs)}
 	limited.FromMs = cmp.Or(period.FromMs, min(x.state.StartMs, limited.ToMs))

@@ -131,20 +131,25 @@ func readReceipts(r *codec.Reader) []client.Receipt {
 	return receipts
 }
 
+// decodeProof returns the receipts of the firm's operations at height, and an estimate of their size.
+func (x *Index) decodeProof(height uint64) (receipts []client.Receipt, byteCount int, err error) {
+	const receiptBytes = 1024 // With its Merkle path.
+	value, err := x.tree.Get(buildNumberKey(prefixProof, height))
+	if value != nil {
+		receipts, err = codec.Decode(value, readReceipts)
+	}
+	return receipts, len(value) + len(receipts)*receiptBytes, err
+}
+
 // GetReceipt returns the receipt of the operation behind the entry at cursor. The caller verifies it.
 func (x *Index) GetReceipt(cursor client.Cursor) (*client.Receipt, error) {
-	if len(x.lastReceipts) == 0 || x.lastReceipts[0].Commit.Header.Height != cursor.Height {
-		value, err := x.tree.Get(buildNumberKey(prefixProof, cursor.Height))
-		if x.lastReceipts = nil; value != nil {
-			x.lastReceipts, err = codec.Decode(value, readReceipts)
-		}
-		if err != nil {
-			return nil, explainDamage(err)
-		}
+	receipts, err := x.receipts.loadValue(cursor.Height, x.decodeProof)
+	if err != nil {
+		return nil, explainDamage(err)
 	}
 	compareIndex := func(receipt client.Receipt, index int) int { return receipt.Index - index }
-	if offset, exists := slices.BinarySearchFunc(x.lastReceipts, cursor.Index, compareIndex); exists {
-		return &x.lastReceipts[offset], nil
+	if offset, exists := slices.BinarySearchFunc(receipts, cursor.Index, compareIndex); exists {
+		return &receipts[offset], nil
 	}
 	return nil, fmt.Errorf("%w of entry %s", ErrNoProof, cursor)
 }

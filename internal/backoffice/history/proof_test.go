@@ -72,11 +72,12 @@ func TestStoredEpochsVerifyReceiptsAndNameCurrenciesOffline(t *testing.T) {
 // countingStorage counts the reads of a file.
 type countingStorage struct {
 	btree.Storage
-	readCount int
+	readCount, byteCount int
 }
 
 func (s *countingStorage) ReadAt(buffer []byte, offset int64) (int, error) {
 	s.readCount++
+	s.byteCount += len(buffer)
 	return s.Storage.ReadAt(buffer, offset)
 }
 

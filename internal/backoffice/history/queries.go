@@ -66,6 +66,25 @@ func (x *Index) ListEntries(
 	return entries, hasMore, err
 }
 
+// ListPage is ListEntries for a reader that pages to the start of the chain. next is the cursor of the following page,
+// or nil if no older entry exists. An index that starts at a snapshot refuses the page before its oldest entry.
+func (x *Index) ListPage(
+	account string, before *client.Cursor, limit int,
+) (entries []*Entry, next *client.Cursor, err error) {
+	entries, hasMore, err := x.ListEntries(account, before, limit)
+	switch {
+	case err != nil || !hasMore && x.state.StartsAtGenesis:
+		return entries, nil, err
+	case len(entries) > 0:
+		return entries, &entries[len(entries)-1].Cursor, nil
+	case before == nil:
+		return nil, &client.Cursor{Height: x.state.Height}, nil
+	}
+	return nil, nil, fmt.Errorf("the entries of %s before %s are unknown, since the index starts at a snapshot of %s; "+
+		"name an older index with --index, or build one from an archive validator",
+		account, before, formatTime(x.state.StartMs))
+}
+
 // Statement is one account over one period. OpeningBalance plus the entries equals ClosingBalance.
 type Statement struct {
 	ChainID           client.Hash
@@ -76,7 +95,7 @@ type Statement struct {
 	OpeningBalance, ClosingBalance int64
 	Credits, Debits                money.Total // Both sums are positive.
 	// OpenHolds holds the outgoing and incoming holds that are open at the period's end, and HeldAmount the sum of the
-	// outgoing ones. Unless HasAllHolds, the index starts too late to know them.
+	// outgoing ones. Unless HasAllHolds, further holds from before the start of the index may be open.
 	OpenHolds   []*Entry
 	HeldAmount  int64
 	HasAllHolds bool

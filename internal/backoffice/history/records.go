@@ -23,6 +23,7 @@ const (
 	prefixUnreadable = 'u' // Hash of the accounts, amount, cursor: 'i' or 'j', and the account.
 	prefixIDUse      = 'o' // Hash of an ID, cursor: the ID, signer, kind and block time of an operation but a payment.
 	prefixHold       = 'h' // Account name, 0, expiry, signer, 0, ID, 0, cursor: the time and kind of a hold's event.
+	prefixOpening    = 'b' // Cursor: the Entry of a hold that was open at the snapshot at which the index starts.
 	prefixProof      = 'p' // Height: the blockProof.
 	prefixEpoch      = 'c' // Epoch number: the epoch change.
 )

@@ -61,13 +61,19 @@ func (x *Index) CatchUp(ctx context.Context, source Source, lastHeight uint64) e
 	switch {
 	case writeErr != nil:
 		return explainDamage(writeErr)
-	case errors.Is(err, client.ErrPruned):
+	case IsPrunedEverywhere(err):
 		return fmt.Errorf(
 			"no endpoint still has the blocks after height %d; name an archive validator with --endpoint, "+
 				"or keep this file for its periods and start another with `wickerline index --snapshot FILE`: %w",
 			x.state.Height, err)
 	}
 	return err
+}
+
+// IsPrunedEverywhere reports whether a read of blocks has failed for good. While an endpoint, such as an archive, does
+// not answer, it is unknown whether that still has the blocks.
+func IsPrunedEverywhere(err error) bool {
+	return errors.Is(err, client.ErrPruned) && !errors.Is(err, client.ErrBlockTimeout)
 }
 
 // checkBranch fails if the chain has another block at height, which is the index's last. addBlock checks later blocks.
@@ -106,7 +112,7 @@ func (x *Index) RestoreEpochs(verifier *client.Verifier) error {
 }
 
 // StartAtSnapshot starts a new index at the height of a snapshot file, for when earlier blocks are pruned.
-// The file proves the opening balances from genesis.
+// The file proves the opening balances and open holds from genesis.
 func (x *Index) StartAtSnapshot(input io.Reader, genesis *client.Genesis) error {
 	if x.state.HasBalances {
 		return fmt.Errorf("the index already reaches height %d; a new one needs a new file", x.state.Height)
@@ -115,15 +121,21 @@ func (x *Index) StartAtSnapshot(input io.Reader, genesis *client.Genesis) error 
 	if err != nil {
 		return err
 	}
-	accounts, err := snapshot.ReadAccounts(x.state.Firm)
+	contents, err := snapshot.ReadAccounts(x.state.Firm)
 	if err != nil {
 		return err
 	}
 	pending, header := x.startChanges(), snapshot.Offer.Manifest.GetHeader()
-	for _, account := range accounts {
+	for _, account := range contents.Accounts {
 		pending.addAccount(client.Account{Name: account.Name, Currency: account.Currency, Balance: account.Balance})
 	}
 	pending.state.Height, pending.state.TimeMs, pending.state.StartMs = header.Height, header.TimeMs, header.TimeMs+1
 	pending.state.BlockHash = header.ComputeHash()
+	pending.state.AllHoldsFromMs = max(contents.UnlistedExpiryMs, header.TimeMs)
+	err = errors.Join(pending.addSnapshotHolds(contents.OutgoingHolds, client.SideDebit),
+		pending.addSnapshotHolds(contents.IncomingHolds, client.SideCredit))
+	if err != nil {
+		return explainDamage(err)
+	}
 	return explainDamage(pending.commit())
 }

@@ -111,7 +111,8 @@ func buildTextCheck(name string) func(string) bool {
 			return err == nil
 		}
 	}
-	const datePattern, timePattern = `\d{4}-\d\d-\d\d`, `\d\d:\d\d:\d\d(?:\.\d+)?`
+	// A schema validator may limit the fraction. libxml2 rounds a longer one up, and then refuses second 60.
+	const datePattern, timePattern = `\d{4}-\d\d-\d\d`, `\d\d:\d\d:\d\d(?:\.\d{1,12})?`
 	switch name {
 	case "amount":
 		return IsAmount
@@ -136,8 +137,11 @@ func IsDecimal(text string, maxDigits, maxFractionDigits int) bool {
 		len(significant) <= maxFractionDigits && len(strings.TrimLeft(whole, "0"))+len(significant) <= maxDigits
 }
 
+// MaxAmountDecimals is the number of decimal places that an amount may have.
+const MaxAmountDecimals = 5
+
 // IsAmount reports whether text fits the amounts of ISO 20022.
-func IsAmount(text string) bool { return IsDecimal(text, 18, 5) }
+func IsAmount(text string) bool { return IsDecimal(text, 18, MaxAmountDecimals) }
 
 // FindField returns the index of the field with name, or -1.
 func (t *Type) FindField(name string) int { return t.fieldNumbers[name] - 1 }

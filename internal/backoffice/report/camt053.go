@@ -63,21 +63,25 @@ func WriteCamt053(output io.Writer, statement *history.Statement, format Stateme
 	}
 	err := cmp.Or(w.writeBalance("OPBD", statement.OpeningBalance, firstTime),
 		w.writeBalance(bookedCode, statement.ClosingBalance, lastTime))
-	if err == nil && statement.HeldAmount > 0 {
+	if err == nil && statement.HeldAmount > 0 && statement.HasAllHolds {
 		err = w.writeBalance(availableCode, statement.ClosingBalance-statement.HeldAmount, lastTime)
 	}
 	if err != nil {
 		return err
 	}
+	credits, debits, err := sumRoundedEntries(statement, w.Currency)
+	if err != nil {
+		return err
+	}
 	w.writeMarkup("<TxsSummry><TtlNtries><NbOfNtries>", strconv.Itoa(statement.Credits.Count+statement.Debits.Count))
 	w.writeMarkup("</NbOfNtries></TtlNtries>")
-	w.writeTotal("TtlCdtNtries", &statement.Credits)
-	w.writeTotal("TtlDbtNtries", &statement.Debits)
+	w.writeTotal("TtlCdtNtries", credits)
+	w.writeTotal("TtlDbtNtries", debits)
 	w.writeMarkup("</TxsSummry>\n")
 	if err := readStatementRows(statement, w.writeEntry); err != nil {
 		return err
 	}
-	w.writeOpenHolds(statement.OpenHolds)
+	w.writeElement("AddtlStmtInf", w.describeStatement(statement))
 	w.writeMarkup("</Stmt>\n")
 	return w.finishDocument(camt053Root)
 }
@@ -97,13 +101,13 @@ func (w camt053Writer) writeLedgerAccount(account string) {
 	w.writeMarkup("<Ccy>", w.Currency.Code, "</Ccy><Nm>", account, "</Nm>")
 }
 
-func (w camt053Writer) writeAmount(minorUnits int64) error {
-	decimal, indicator := money.FormatAmount(max(minorUnits, -minorUnits), w.Currency), "CRDT"
-	if minorUnits < 0 {
+func (w camt053Writer) writeAmount(magnitude int64, isDebit bool) error {
+	decimal, indicator := money.FormatAmount(magnitude, w.Currency), "CRDT"
+	if isDebit {
 		indicator = "DBIT"
 	}
 	if !iso20022.IsAmount(decimal) {
-		return fmt.Errorf("camt.053 cannot hold the amount %s %s, as it allows 18 digits and 5 decimal places; use CSV",
+		return fmt.Errorf("camt.053 cannot hold the amount %s %s, as it allows 18 digits; use CSV",
 			decimal, w.Currency.Code)
 	}
 	w.writeMarkup(`<Amt Ccy="`, w.Currency.Code, `">`, decimal, "</Amt><CdtDbtInd>", indicator, "</CdtDbtInd>")
@@ -112,7 +116,7 @@ func (w camt053Writer) writeAmount(minorUnits int64) error {
 
 func (w camt053Writer) writeBalance(code string, balance int64, formattedTime string) error {
 	w.writeMarkup("<Bal><Tp><CdOrPrtry><Cd>", code, "</Cd></CdOrPrtry></Tp>")
-	err := w.writeAmount(balance)
+	err := w.writeAmount(roundDown(max(balance, -balance), w.Currency), balance < 0)
 	w.writeMarkup("<Dt><DtTm>", formattedTime, "</DtTm></Dt></Bal>\n")
 	return err
 }
@@ -125,28 +129,39 @@ func (w camt053Writer) writeTotal(element string, total *money.Total) {
 	w.writeMarkup("</", element, ">")
 }
 
-// writeOpenHolds writes no entries: camt.053 lists booked ones only, and readers that ignore the status would book
-// these.
-func (w camt053Writer) writeOpenHolds(holds []*history.Entry) {
+// describeStatement returns what the balances and entries do not show. Open holds are no entries: camt.053 lists booked
+// ones only, and readers that ignore the status would book these.
+func (f StatementFormat) describeStatement(statement *history.Statement) string {
+	var facts []string
 	var outgoing, incoming money.Total
-	for _, hold := range holds {
+	for _, hold := range statement.OpenHolds {
 		if hold.HeldAmount < 0 {
 			outgoing.Add(-hold.HeldAmount)
 		} else {
 			incoming.Add(hold.HeldAmount)
 		}
 	}
-	if len(holds) > 0 {
-		w.writeElement("AddtlStmtInf", fmt.Sprintf("Open holds: %d outgoing of %s, %d incoming of %s",
-			outgoing.Count, outgoing.FormatSum(w.Currency), incoming.Count, incoming.FormatSum(w.Currency)))
+	if len(statement.OpenHolds) > 0 {
+		facts = append(facts, fmt.Sprintf("Open holds: %d outgoing of %s, %d incoming of %s",
+			outgoing.Count, outgoing.FormatSum(f.Currency), incoming.Count, incoming.FormatSum(f.Currency)))
 	}
+	if !statement.HasAllHolds {
+		facts = append(facts, "Holds from before the start of the index may be open")
+	}
+	opening, closing := statement.OpeningBalance, statement.ClosingBalance
+	if roundDown(opening, f.Currency) != opening || roundDown(closing, f.Currency) != closing {
+		facts = append(facts, fmt.Sprintf("Exact balances: opening %s, closing %s",
+			money.FormatAmount(opening, f.Currency), money.FormatAmount(closing, f.Currency)))
+	}
+	return strings.Join(facts, "; ")
 }
 
 func (w camt053Writer) writeEntry(row *statementRow) error {
 	entry := row.Entry
 	cursor := entry.Cursor.String()
 	w.writeMarkup("<Ntry><NtryRef>", cursor, "</NtryRef>")
-	if err := w.writeAmount(entry.Amount); err != nil {
+	magnitude := roundEntry(entry, w.Currency)
+	if err := w.writeAmount(magnitude, entry.Amount < 0); err != nil {
 		return err
 	}
 	// A return belongs to the family of the payment that it returns.
@@ -168,7 +183,7 @@ func (w camt053Writer) writeEntry(row *statementRow) error {
 		"</Cd></Prtry></BkTxCd><NtryDtls><TxDtls>")
 	w.writeTransaction(row)
 	w.writeMarkup("</TxDtls></NtryDtls>")
-	w.writeElement("AddtlNtryInf", describeEntry(entry))
+	w.writeElement("AddtlNtryInf", w.describeEntry(entry))
 	_, err := w.WriteString("</Ntry>\n")
 	return err
 }
@@ -178,7 +193,7 @@ func isOriginalPayer(entry *history.Entry) bool {
 }
 
 // describeEntry returns what the ledger has verified about an entry, as opposed to the details that its sender states.
-func describeEntry(entry *history.Entry) string {
+func (f StatementFormat) describeEntry(entry *history.Entry) string {
 	var facts []string
 	if entry.Counterparty != "" {
 		facts = append(facts, "counterparty "+entry.Counterparty)
@@ -191,6 +206,9 @@ func describeEntry(entry *history.Entry) string {
 	}
 	if entry.HasUnreadableDetails {
 		facts = append(facts, "details unreadable")
+	}
+	if roundDown(entry.Amount, f.Currency) != entry.Amount {
+		facts = append(facts, "exact amount "+money.FormatAmount(entry.Amount, f.Currency))
 	}
 	return strings.Join(facts, "; ")
 }

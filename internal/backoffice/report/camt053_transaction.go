@@ -45,6 +45,14 @@ func (d *pendingDetails) takeText(path, typeName string) string {
 	return ""
 }
 
+// omitDerivedMemo returns memo, or "" if it only repeats the details. It precedes every takeElement.
+func (d *pendingDetails) omitDerivedMemo(memo string) string {
+	if memo == iso20022.DeriveMemo(d.Children) {
+		return ""
+	}
+	return memo
+}
+
 func (w camt053Writer) startDetails(details *chain.Details) *pendingDetails {
 	pending := &pendingDetails{isVersion2: w.IsVersion2}
 	if details != nil {
@@ -73,9 +81,7 @@ func (w camt053Writer) writeTransaction(row *statementRow) {
 		own = w.startDetails(entry.Details)
 		memo = cmp.Or(details, new(chain.Details)).Memo
 	}
-	if memo == iso20022.DeriveMemo(payment.Children) {
-		memo = ""
-	}
+	memo = payment.omitDerivedMemo(memo)
 	w.writeReferences(row, payment.takeReferences(paymentID))
 	w.writeNested(payment.takeElement("InstdAmt", "amount"), "AmtDtls", "InstdAmt", "Amt")
 	w.writeParties(payment, entry)
@@ -192,7 +198,7 @@ func (w camt053Writer) writeParties(payment *pendingDetails, entry *history.Entr
 }
 
 // writeRemittance cuts text that is too long for a line into several.
-func (w camt053Writer) writeRemittance(payment *pendingDetails, memo string) {
+func (w xmlWriter) writeRemittance(payment *pendingDetails, memo string) {
 	remittance := chain.Element{Children: splitText("Ustrd", memo, maxRemittanceRunes)}
 	for line := payment.takeText("RmtInf/Ustrd", "2048"); line != ""; line = payment.takeText("RmtInf/Ustrd", "2048") {
 		remittance.Children = append(remittance.Children, splitText("Ustrd", line, maxRemittanceRunes)...)

@@ -31,14 +31,18 @@ type HoldRow struct {
 	Memo                 string         `json:"memo,omitempty"`
 	Details              *chain.Details `json:"details,omitempty"`
 	HasUnreadableDetails bool           `json:"details_unreadable,omitempty"`
+
+	// xmlAmount is Amount, rounded down to the decimal places of ISO 20022.
+	xmlAmount string
 }
 
 // FormatHold returns the row of the entry that opened a hold.
 func FormatHold(hold *history.Entry, currencies money.Currencies) HoldRow {
+	amount, currency := max(hold.HeldAmount, -hold.HeldAmount), currencies[hold.Currency]
 	row := HoldRow{
 		Reference: history.FormatHoldReference(hold.Cursor), Payer: hold.Signer, ID: hold.ID,
 		Debit: hold.Counterparty, Credit: hold.Account, Currency: hold.Currency,
-		Amount:   money.FormatAmount(max(hold.HeldAmount, -hold.HeldAmount), currencies[hold.Currency]),
+		Amount: money.FormatAmount(amount, currency), xmlAmount: money.FormatAmount(roundDown(amount, currency), currency),
 		OpenedAt: FormatTime(hold.TimeMs), ExpiresAt: FormatTime(hold.ExpiresAtMs),
 		Memo: hold.Memo, Details: hold.Details, HasUnreadableDetails: hold.HasUnreadableDetails,
 	}
@@ -84,7 +88,7 @@ func WritePacs008Holds(output io.Writer, holdCount int, readHolds HoldReader) er
 	w.writeElement("NbOfTxs", strconv.Itoa(holdCount))
 	w.writeMarkup("<SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>\n")
 	err := readHolds(func(hold HoldRow) error {
-		if !iso20022.IsAmount(hold.Amount) {
+		if !iso20022.IsAmount(hold.xmlAmount) {
 			return fmt.Errorf("the amount %s of hold %q has more digits than pacs.008 allows; use CSV", hold.Amount,
 				hold.ID)
 		}
@@ -111,11 +115,11 @@ func (w xmlWriter) writeHoldTransaction(hold *HoldRow) {
 	if hold.Details != nil {
 		stated.Children = cloneElements(hold.Details.Elements)
 	}
-	hasOwnMemo := hold.Memo != iso20022.DeriveMemo(stated.Children)
+	memo := stated.omitDerivedMemo(hold.Memo)
 	w.writeMarkup("<CdtTrfTxInf>")
 	w.writeHoldIdentifiers(hold, stated)
 	verified := map[string]*chain.Element{
-		"IntrBkSttlmAmt": {Text: hold.Amount, Children: []chain.Element{{Name: "@Ccy", Text: hold.Currency}}},
+		"IntrBkSttlmAmt": {Text: hold.xmlAmount, Children: []chain.Element{{Name: "@Ccy", Text: hold.Currency}}},
 		"InstgAgt":       nestElement(hold.Debit, "InstgAgt", "FinInstnId", "Nm"),
 		"InstdAgt":       nestElement(hold.Credit, "InstdAgt", "FinInstnId", "Nm"),
 	}
@@ -130,8 +134,8 @@ func (w xmlWriter) writeHoldTransaction(hold *HoldRow) {
 		if field.Name == "InstrForCdtrAgt" {
 			w.writeHoldInstructions(hold)
 		}
-		if field.Name == "RmtInf" && hasOwnMemo {
-			w.writeNested(&chain.Element{Children: splitText("Ustrd", hold.Memo, maxRemittanceRunes)}, "RmtInf")
+		if field.Name == "RmtInf" {
+			w.writeRemittance(stated, memo)
 		} else if verified[field.Name] != nil {
 			w.writeNested(verified[field.Name], field.Name)
 		} else if w.writeStatedElements(stated, field) == 0 {
@@ -155,9 +159,15 @@ func (w xmlWriter) writeHoldIdentifiers(hold *HoldRow, stated *pendingDetails) {
 }
 
 func (w xmlWriter) writeHoldInstructions(hold *HoldRow) {
-	w.writeNested(nestElement("Answer before "+hold.ExpiresAt, "InstrForCdtrAgt", "InstrInf"), "InstrForCdtrAgt")
+	instructions := []string{"Answer before " + hold.ExpiresAt}
 	if hold.HasUnreadableDetails {
-		w.writeNested(nestElement("The details are unreadable", "InstrForCdtrAgt", "InstrInf"), "InstrForCdtrAgt")
+		instructions = append(instructions, "The details are unreadable")
+	}
+	if hold.xmlAmount != hold.Amount {
+		instructions = append(instructions, "The exact amount is "+hold.Amount)
+	}
+	for _, text := range instructions {
+		w.writeNested(nestElement(text, "InstrForCdtrAgt", "InstrInf"), "InstrForCdtrAgt")
 	}
 }
 

@@ -22,13 +22,13 @@ func WriteCSVStatement(output io.Writer, statement *history.Statement, format St
 	currency := format.Currency
 	// A write error recurs at the end.
 	_ = writer.Write(statementColumns)
-	writeBalance := func(record string, timeMs, balance int64, kind string) {
+	writeSummary := func(record string, timeMs int64, balance, kind string) {
 		cells := make([]string, len(statementColumns))
-		copy(cells, []string{
-			record, format.formatTime(timeMs), account, currency.Code, "", money.FormatAmount(balance, currency), "",
-			kind,
-		})
+		copy(cells, []string{record, format.formatTime(timeMs), account, currency.Code, "", balance, "", kind})
 		_ = writer.Write(cells)
+	}
+	writeBalance := func(record string, timeMs, balance int64, kind string) {
+		writeSummary(record, timeMs, money.FormatAmount(balance, currency), kind)
 	}
 	cells := make([]string, 0, len(statementColumns))
 	writeRow := func(record string, row *statementRow, amount string, balance int64) error {
@@ -52,7 +52,9 @@ func WriteCSVStatement(output io.Writer, statement *history.Statement, format St
 		}
 		_ = writeRow("held", row, "", hold.HeldAmount)
 	}
-	if statement.HeldAmount > 0 {
+	if !statement.HasAllHolds {
+		writeSummary("available", statement.Period.ToMs, "", "unknown")
+	} else if statement.HeldAmount > 0 {
 		writeBalance("available", statement.Period.ToMs, statement.ClosingBalance-statement.HeldAmount, "")
 	}
 	closingKind := "interim"

@@ -146,13 +146,13 @@ func (f *FileReader) readParts(consume func(ledger.Part, []byte) error) error {
 // Verify reads and verifies the rest of the file.
 func (f *FileReader) Verify() error { return f.readParts(ledger.Part.Verify) }
 
-// ReadAccounts is Verify, and returns the open accounts of firm.
-func (f *FileReader) ReadAccounts(firm string) ([]ledger.Account, error) {
-	collector := ledger.AccountCollector{Firm: firm}
+// ReadAccounts is Verify, and returns the open accounts and holds of firm.
+func (f *FileReader) ReadAccounts(firm string) (*ledger.AccountCollector, error) {
+	collector := &ledger.AccountCollector{Firm: firm}
 	if err := f.readParts(collector.AddPart); err != nil {
 		return nil, err
 	}
-	return collector.Accounts, nil
+	return collector, nil
 }
 
 // Import stores the rest of the file and installs it. The validator is stopped. After an error its
