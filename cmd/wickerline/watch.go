@@ -44,8 +44,8 @@ as CURSOR@BLOCK_HASH, or use --output, which resumes where its file ends. Both r
 				"to resume, pass the last line's CURSOR@BLOCK_HASH\n", afterText)
 		}
 		watcher.OnUnknownHolds = func() {
-			command.PrintErrln("note: the ledger does not list every hold that was open at the cursor, so " +
-				"one of them can expire without a line; protocol 3 lists those that it opens")
+			command.PrintErrln("note: the ledger does not list every hold that was open at the cursor, so one that " +
+				"has no line in this output can expire without a line; `wickerline holds` lists the open ones")
 		}
 		watcher.Client, watcher.Verifier, watcher.FindCurrency = session.Client, session.verifier, session.findCurrency
 		if watcher.Firm, err = session.selectFirm(watcher.Firm); err != nil {

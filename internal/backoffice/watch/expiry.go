@@ -72,10 +72,12 @@ func (h *openHolds) takeExpired(timeMs int64) (expired []client.Entry) {
 	return expired
 }
 
-// loadOpenHolds returns the holds that were open after the block with height and that are still open or have expired.
-// The ledger lists only the holds of protocol 3; isComplete is false if any other may be missing.
-func (w *Watcher) loadOpenHolds(ctx context.Context, height uint64) (holds *openHolds, isComplete bool, err error) {
+// loadOpenHolds returns the holds that were open at position and that are still open or have expired. The ledger lists
+// only those of protocol 3, and drops expired ones, so the lines before position complete its lists. isComplete is
+// false if a hold may be missing.
+func (w *Watcher) loadOpenHolds(ctx context.Context, position Position) (holds *openHolds, isComplete bool, err error) {
 	holds = newOpenHolds()
+	height := position.Cursor.Height
 	if height == 0 {
 		return holds, true, nil
 	}
@@ -86,42 +88,44 @@ func (w *Watcher) loadOpenHolds(ctx context.Context, height uint64) (holds *open
 	if err != nil {
 		return nil, false, err
 	}
-	isComplete = commit.Header.Height == height
-	expiredAfter := hex.EncodeToString([]byte(chain.EncodeRecordInteger(commit.Header.TimeMs + 1)))
+	isComplete, err = w.addListedHolds(ctx, holds, height, commit.Header.TimeMs)
+	isComplete = isComplete && commit.Header.Height == height
+	if err == nil && !isComplete && position.lines != nil {
+		isComplete, err = w.addWrittenHolds(ctx, holds, position, commit.Header)
+	}
+	return holds, isComplete, err
+}
+
+// addListedHolds adds the holds of the ledger's lists that were opened up to height and expire after timeMs.
+func (w *Watcher) addListedHolds(
+	ctx context.Context, holds *openHolds, height uint64, timeMs int64,
+) (isComplete bool, err error) {
+	isComplete = true
+	expiredAfter := hex.EncodeToString([]byte(chain.EncodeRecordInteger(timeMs + 1)))
 	// A hold moves from the open list to the expired one, so this order misses none.
 	for _, query := range []client.HoldQuery{
 		{}, {IsIncoming: true}, {IsExpired: true, After: expiredAfter},
 		{IsExpired: true, IsIncoming: true, After: expiredAfter},
 	} {
 		query.Firm = w.Firm
+		side := client.SideDebit
+		if query.IsIncoming {
+			side = client.SideCredit
+		}
 		for page := (client.HoldPage{Next: query.After}); !page.IsLast; {
 			query.After = page.Next
 			if page, err = w.Client.ListHolds(ctx, query); errors.Is(err, client.ErrProtocolTooOld) {
-				return holds, !w.Verifier.GetLatestEpoch().Parameters.GetProtocol().HasPaymentOperations, nil
+				return !w.Verifier.GetLatestEpoch().Parameters.GetProtocol().HasPaymentOperations, nil
 			} else if err != nil {
-				return nil, false, fmt.Errorf("read the holds of %s: %w", w.Firm, err)
+				return false, fmt.Errorf("read the holds of %s: %w", w.Firm, err)
 			}
 			isComplete = isComplete && !page.MayOmitHolds
 			for _, hold := range page.Holds {
-				if hold.Position.Height <= height && hold.ExpiresAtMs > commit.Header.TimeMs {
-					holds.applyEntry(convertHold(hold, query.IsIncoming))
+				if hold.Position.Height <= height && hold.ExpiresAtMs > timeMs {
+					holds.applyEntry(new(hold.BuildEntry(side)))
 				}
 			}
 		}
 	}
-	return holds, isComplete, nil
-}
-
-func convertHold(hold client.Hold, isIncoming bool) *client.Entry {
-	entry := &client.Entry{
-		Cursor: client.Cursor{Side: client.SideDebit}, Kind: client.KindHold, Account: hold.Debit,
-		Counterparty: hold.Credit, Currency: hold.Currency, Signer: chain.GetAccountFirm(hold.Debit), ID: hold.ID,
-		HeldAmount: -hold.Amount, ExpiresAtMs: hold.ExpiresAtMs,
-	}
-	if isIncoming {
-		entry.Cursor.Side = client.SideCredit
-		entry.Account, entry.Counterparty = hold.Credit, hold.Debit
-		entry.HeldAmount = hold.Amount
-	}
-	return entry
+	return isComplete, nil
 }

@@ -68,11 +68,12 @@ func (w *Watcher) recoverPosition(file *os.File) (*Position, error) {
 	if err != nil {
 		return nil, err
 	}
+	position.lines = io.NewSectionReader(file, 0, end)
 	return position, file.Truncate(end)
 }
 
 // findIntactEnd returns the offset of the first line that the last write left incomplete, or else size. That write
-// holds the lines of one block, and after a power loss any of its pages may read as zeros.
+// holds lines of one block, and after a power loss any of its pages may read as zeros.
 func findIntactEnd(file *os.File, size int64) (end int64, err error) {
 	if end, err = findLineStart(file, size); err != nil {
 		return 0, err

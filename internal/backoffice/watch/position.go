@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 
@@ -23,6 +24,8 @@ type Position struct {
 	BlockHash client.Hash
 	// lastEntry is the latest entry of a file without block hashes, or nil.
 	lastEntry *Line
+	// lines holds the output up to this position, or is nil.
+	lines *io.SectionReader
 }
 
 // ParsePosition takes the cursor of a line, optionally followed by "@" and the line's block_hash.

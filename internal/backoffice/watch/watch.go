@@ -5,6 +5,8 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"io"
 	"time"
 
@@ -25,6 +27,10 @@ const TypeExpiry = "expiry"
 const (
 	formatVersion      = 1
 	checkpointInterval = time.Minute
+	typeHold           = "hold"
+	// maxBufferedBytes bounds a write, apart from its last line. The receipt of each leg has its whole group, so the
+	// lines of one block can take gigabytes.
+	maxBufferedBytes = 4 << 20
 )
 
 // Line is one line of output. Type is "credit" or "debit" if money moved, "hold" or "release" if a hold started or was
@@ -84,7 +90,7 @@ func NewLine(entry *client.Entry, currency client.Currency) Line {
 	}
 	switch entry.Kind {
 	case chain.KindHold:
-		line.Type = "hold"
+		line.Type = typeHold
 	case chain.KindReject:
 		line.Type = "release"
 	}
@@ -104,13 +110,30 @@ type Watcher struct {
 	OnUnknownHolds func()
 }
 
-// Run writes a checkpoint and then every entry and expiry after the position, with one write per block, until an
-// error or the end of ctx. It writes nothing if the position is not on the chain.
-func (w *Watcher) Run(ctx context.Context, after Position, output io.Writer) (err error) {
-	if after.BlockHash, err = w.checkBranch(ctx, after); err != nil {
-		return err
+// prepareStart checks the branch of after, completes its hash, and returns the result of loadOpenHolds. That some
+// validators have pruned its block is final only once every endpoint says so.
+func (w *Watcher) prepareStart(ctx context.Context, after *Position) (holds *openHolds, isComplete bool, err error) {
+	errAvailable := errors.New("the block is available")
+	for {
+		blockHash, err := w.checkBranch(ctx, *after)
+		if err == nil {
+			after.BlockHash = blockHash
+			holds, isComplete, err = w.loadOpenHolds(ctx, *after)
+		}
+		if !errors.Is(err, client.ErrPruned) {
+			return holds, isComplete, err
+		}
+		err = w.Client.StreamCommits(ctx, after.Cursor.Height+1, func(client.Commit) error { return errAvailable })
+		if !errors.Is(err, errAvailable) {
+			return nil, false, fmt.Errorf("cannot continue after cursor %s: %w", after.formatCursor(), err)
+		}
 	}
-	holds, isComplete, err := w.loadOpenHolds(ctx, after.Cursor.Height)
+}
+
+// Run writes a checkpoint and then every entry and expiry after the position, until an error or the end of ctx. Each
+// write has whole lines of one block. It writes nothing if the position is not on the chain.
+func (w *Watcher) Run(ctx context.Context, after Position, output io.Writer) error {
+	holds, isComplete, err := w.prepareStart(ctx, &after)
 	if err != nil {
 		return err
 	} else if !isComplete && w.OnUnknownHolds != nil {
@@ -120,10 +143,9 @@ func (w *Watcher) Run(ctx context.Context, after Position, output io.Writer) (er
 	if err := json.NewEncoder(output).Encode(w.buildCheckpoint(after)); err != nil {
 		return err
 	}
-	var buffer bytes.Buffer
-	lastWrite := time.Now()
+	lines := &lineWriter{output: output, lastLineAt: time.Now()}
 	writeBlock := func(block *client.CommittedBlock, entries []client.Entry) error {
-		encoder := &blockEncoder{w, json.NewEncoder(&buffer), block}
+		encoder := &blockEncoder{watcher: w, lines: lines, block: block}
 		if err := encoder.encodeExpiries(ctx, holds.takeExpired(block.Header.TimeMs), after); err != nil {
 			return err
 		}
@@ -133,17 +155,13 @@ func (w *Watcher) Run(ctx context.Context, after Position, output io.Writer) (er
 				return err
 			}
 		}
-		if buffer.Len() == 0 && time.Since(lastWrite) >= checkpointInterval {
+		if time.Since(lines.lastLineAt) >= checkpointInterval {
 			end := Position{Cursor: client.Cursor{Height: block.Header.Height}, BlockHash: block.Certificate.BlockHash}
-			if err := encoder.lines.Encode(w.buildCheckpoint(end)); err != nil {
+			if err := lines.addLine(w.buildCheckpoint(end)); err != nil {
 				return err
 			}
 		}
-		if buffer.Len() > 0 {
-			lastWrite = time.Now()
-		}
-		_, err := buffer.WriteTo(output)
-		return err
+		return lines.flushLines()
 	}
 	return w.Client.StreamEntries(ctx, w.Firm, after.Cursor, writeBlock)
 }
@@ -155,11 +173,34 @@ func (w *Watcher) buildCheckpoint(position Position) Line {
 	}
 }
 
+// lineWriter buffers whole lines, up to maxBufferedBytes.
+type lineWriter struct {
+	output     io.Writer
+	buffer     bytes.Buffer
+	lastLineAt time.Time
+}
+
+func (w *lineWriter) addLine(line Line) error {
+	w.lastLineAt = time.Now()
+	if err := json.NewEncoder(&w.buffer).Encode(line); err != nil || w.buffer.Len() < maxBufferedBytes {
+		return err
+	}
+	return w.flushLines()
+}
+
+func (w *lineWriter) flushLines() error {
+	_, err := w.buffer.WriteTo(w.output)
+	return err
+}
+
 // blockEncoder writes the lines of one block.
 type blockEncoder struct {
 	watcher *Watcher
-	lines   *json.Encoder
+	lines   *lineWriter
 	block   *client.CommittedBlock
+	// receipt is that of the operation at receiptIndex, which all legs of a group share, or nil.
+	receipt      json.RawMessage
+	receiptIndex int
 }
 
 // encodeExpiries skips those that precede start.
@@ -178,7 +219,7 @@ func (e *blockEncoder) encodeExpiries(ctx context.Context, expired []client.Entr
 		line.Type = TypeExpiry
 		line.Cursor = position.formatCursor()
 		line.OriginalSigner, line.OriginalID = hold.Signer, hold.ID
-		if err := e.lines.Encode(line); err != nil {
+		if err := e.lines.addLine(line); err != nil {
 			return err
 		}
 	}
@@ -197,11 +238,13 @@ func (e *blockEncoder) encodeEntry(ctx context.Context, entry *client.Entry) err
 		return nil
 	}
 	line, err := e.buildLine(ctx, entry)
-	if err == nil && e.watcher.HasReceipts {
-		line.Receipt, err = e.watcher.Verifier.ExportReceipt(e.block.BuildReceipt(entry.Cursor.Index))
+	if index := entry.Cursor.Index; err == nil && e.watcher.HasReceipts && (e.receipt == nil || index != e.receiptIndex) {
+		e.receiptIndex = index
+		e.receipt, err = e.watcher.Verifier.ExportReceipt(e.block.BuildReceipt(index))
 	}
 	if err != nil {
 		return err
 	}
-	return e.lines.Encode(line)
+	line.Receipt = e.receipt
+	return e.lines.addLine(line)
 }

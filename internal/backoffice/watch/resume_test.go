@@ -1,0 +1,155 @@
+package watch
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
+	"github.com/wickerline/wickerline/internal/server/api/apitest"
+	"github.com/wickerline/wickerline/internal/storage/store"
+)
+
+type writerFunc func(data []byte) error
+
+func (f writerFunc) Write(data []byte) (int, error) { return len(data), f(data) }
+
+var errComplete = errors.New("the output is complete")
+
+// watchUntilCredit returns the output after position, up to the first credit.
+func watchUntilCredit(t *testing.T, watcher *Watcher, position Position) (output string) {
+	require.ErrorIs(t, watcher.Run(t.Context(), position, writerFunc(func(data []byte) error {
+		if output += string(data); strings.Contains(output, `"type":"credit"`) {
+			return errComplete
+		}
+		return nil
+	})), errComplete)
+	return output
+}
+
+// commitDroppedExpiries writes a file with two open holds and a rejected one. Then the two expire, the ledger drops
+// them from its lists, and a credit follows.
+func commitDroppedExpiries(t *testing.T) (watcher *Watcher, path string) {
+	const age = time.Hour
+	genesis := ledgertest.NewGenesis(4, 4)
+	genesis.Time = time.Now().Add(-age - time.Second)
+	genesis.Parameters.IDRetentionMs = time.Minute.Milliseconds()
+	network := apitest.Start(t, apitest.Options{Genesis: genesis, Age: age})
+	buildHold := func(debit, credit string, lifetime time.Duration) client.Operation {
+		hold := client.NewHold(debit, credit, 7, "EUR", lifetime)
+		hold.CreatedAtMs += network.ClockOffsetMs.Load()
+		hold.ExpiresAtMs += network.ClockOffsetMs.Load()
+		return hold
+	}
+	rejected := buildHold(otherAccount, mainAccount, time.Minute)
+	reject, err := client.NewReject(rejected)
+	require.NoError(t, err)
+	reject.CreatedAtMs = rejected.CreatedAtMs
+	network.CommitBlock(network.SignBatch(1, rejected, buildHold(otherAccount, mainAccount, time.Minute)),
+		network.SignBatch(0, reject, buildHold(mainAccount, otherAccount, 2*time.Minute)))
+	watcher, path = newWatcher(t, network), filepath.Join(t.TempDir(), "entries.jsonl")
+	stop := startWatching(t, watcher, path)
+	waitForEntries(t, path, 4)
+	stop()
+	for range 8 {
+		network.ClockOffsetMs.Add(5 * time.Minute.Milliseconds())
+		network.CommitBlock()
+		network.CommitBlock(network.SignBatch(1, buildHold(otherAccount, "firm-002/account-0", time.Minute)))
+	}
+	network.ClockOffsetMs.Store(0)
+	network.CommitBlock()
+	network.CommitBlock(network.SignBatch(1, client.NewTransfer(otherAccount, mainAccount, 1, "EUR")))
+	network.CommitContinuously(50 * time.Millisecond)
+	return watcher, path
+}
+
+func TestResumedFileHasTheExpiriesThatTheLedgerHasDropped(t *testing.T) {
+	watcher, path := commitDroppedExpiries(t)
+	watcher.OnUnknownHolds = func() { t.Error("the file has every hold") }
+	resumeFile := func() []Line {
+		defer startWatching(t, watcher, path)()
+		apitest.WaitUntil(t, func() bool {
+			lines := readEntryLines(t, path)
+			return lines[len(lines)-1].Type == "credit"
+		})
+		return readEntryLines(t, path)
+	}
+	expected := resumeFile()
+	var summaries []string
+	for _, line := range expected[4:] {
+		summaries = append(summaries, line.Type+" "+line.HeldAmount)
+	}
+	require.Equal(t, []string{"expiry 0.07", "expiry -0.07", "credit "}, summaries)
+
+	complete, err := os.ReadFile(path)
+	require.NoError(t, err)
+	start := bytes.Index(complete, []byte(`"type":"expiry"`))
+	require.NoError(t, os.Truncate(path, int64(start+bytes.IndexByte(complete[start:], '\n')+1)))
+	require.Equal(t, expected, resumeFile())
+}
+
+// The expected output has both expiries, as it does when the file is resumed.
+func TestKnownIssueCursorWithoutAFileOmitsADroppedExpiry(t *testing.T) {
+	watcher, path := commitDroppedExpiries(t)
+	position, err := ParsePosition(readEntryLines(t, path)[3].Cursor)
+	require.NoError(t, err)
+	hasWarned := false
+	watcher.OnUnknownHolds = func() { hasWarned = true }
+	require.NotContains(t, watchUntilCredit(t, watcher, position), `"type":"expiry"`)
+	require.True(t, hasWarned)
+}
+
+func TestLinesOfALargeBlockAreWrittenInBoundedParts(t *testing.T) {
+	network := apitest.Start(t, apitest.Options{})
+	legs := make([]client.Operation, 200)
+	for index := range legs {
+		legs[index] = client.NewTransfer(otherAccount, mainAccount, 1, "EUR")
+		legs[index].Memo = strings.Repeat("m", chain.MaxMemoBytes)
+	}
+	group, err := client.NewGroup(time.Hour, legs...)
+	require.NoError(t, err)
+	network.CommitBlock(network.SignBatch(1, group))
+	watcher := newWatcher(t, network)
+	watcher.HasReceipts = true
+	var receiptCount, byteCount, maxWriteBytes int
+	require.ErrorIs(t, watcher.Run(t.Context(), Position{}, writerFunc(func(data []byte) error {
+		byteCount, maxWriteBytes = byteCount+len(data), max(maxWriteBytes, len(data))
+		if receiptCount += bytes.Count(data, []byte(`"receipt":{`)); receiptCount >= len(legs) {
+			return errComplete
+		}
+		return nil
+	})), errComplete)
+	require.Greater(t, byteCount, 2*maxBufferedBytes)
+	require.Less(t, maxWriteBytes, 2*maxBufferedBytes)
+}
+
+func TestCursorWaitsForAStoppedArchive(t *testing.T) {
+	network := apitest.Start(t, apitest.Options{Store: store.Options{SegmentBytes: 1}})
+	position := Position{Cursor: client.Cursor{Height: network.CommitBlock().Header.Height}}
+	network.CommitBlock(network.SignBatch(1, client.NewTransfer(otherAccount, mainAccount, 1, "EUR")))
+	for range 20 {
+		network.CommitBlock()
+	}
+	archive := network.Validators[0]
+	for _, validator := range network.Validators[1:] {
+		require.NoError(t, validator.Store.Prune(10))
+	}
+	archive.Stop()
+	network.CommitContinuously(50 * time.Millisecond)
+	retryCtx, reportRetry := context.WithCancel(t.Context())
+	defer context.AfterFunc(retryCtx, archive.Start)()
+	config := network.GetClientConfig(0)
+	config.OnRetry = func(error) { reportRetry() }
+	watcher := newWatcher(t, network)
+	watcher.Client, watcher.Verifier = apitest.NewClient(t, config), config.Verifier
+	require.Contains(t, watchUntilCredit(t, watcher, position), `"amount":"0.01"`)
+}
