@@ -12,8 +12,9 @@ import (
 // InitializeObserver creates the home of the observer that config describes, and returns its new key.
 func InitializeObserver(directory string, config home.Config) (chain.PublicKey, error) {
 	for _, path := range []string{home.ConfigFileName, home.ConsensusKeyPath} {
-		if _, err := os.Stat(filepath.Join(directory, path)); err == nil {
-			return chain.PublicKey{}, fmt.Errorf("%s is already a home: it has %s", directory, path)
+		if _, err := os.Stat(filepath.Join(directory, path)); err == nil && !home.IsIncomplete(directory) {
+			return chain.PublicKey{}, fmt.Errorf(`%s is already a home: it has %s; "wickerline keys show %s" prints its key`,
+				directory, path, filepath.Join(directory, home.ConsensusKeyPath))
 		}
 	}
 	key := chain.GeneratePrivateKey()

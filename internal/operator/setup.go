@@ -107,7 +107,8 @@ func InitializeFirm(
 	switch {
 	case isNew:
 		err = config.Validate()
-		if _, statErr := os.Stat(filepath.Join(directory, home.ConsensusKeyPath)); statErr == nil {
+		if _, statErr := os.Stat(filepath.Join(directory, home.ConsensusKeyPath)); statErr == nil &&
+			!home.IsIncomplete(directory) {
 			err = fmt.Errorf("%s holds a consensus key but no %s; restore that file, since a key that may have "+
 				"signed must not get a clean signing log", directory, home.ConfigFileName)
 		}

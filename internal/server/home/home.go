@@ -79,7 +79,8 @@ func (h *Home) loadGenesis() (err error) {
 }
 
 // Create makes a home for a consensus key that has never signed: config.toml, the key file and the
-// data directory with a clean signing log. The caller supplies the genesis file.
+// data directory with a clean signing log. The caller supplies the genesis file. It starts anew in a directory for
+// which IsIncomplete is true.
 func Create(directory string, config Config, newKey *chain.PrivateKey) error {
 	data, err := encodeConfig(config)
 	if err != nil {
@@ -90,13 +91,49 @@ func Create(directory string, config Config, newKey *chain.PrivateKey) error {
 		disk.MakeDirectoryDurably(dataDirectory)); err != nil {
 		return err
 	}
-	if err := createFile(filepath.Join(directory, ConfigFileName), data, 0o644); err != nil {
+	configPath, keyPath := filepath.Join(directory, ConfigFileName), filepath.Join(directory, ConsensusKeyPath)
+	pendingPath := filepath.Join(directory, pendingConfigFileName)
+	logPath := filepath.Join(dataDirectory, signer.LogPath)
+	if IsIncomplete(directory) {
+		err = os.RemoveAll(keyPath)
+	} else {
+		err = errors.Join(requireAbsent(configPath), requireAbsent(keyPath), requireAbsent(logPath))
+	}
+	if err != nil {
 		return err
 	}
-	if err := WriteKey(filepath.Join(directory, ConsensusKeyPath), newKey); err != nil {
+	if err := disk.ReplaceSystemFile(pendingPath, data, 0o644); err != nil {
 		return err
 	}
-	return CreateSigningLog(dataDirectory)
+	if err := WriteKey(keyPath, newKey); err != nil {
+		return err
+	}
+	if err := CreateSigningLog(dataDirectory); err != nil && !errors.Is(err, fs.ErrExist) { // The interrupted call's.
+		return err
+	}
+	if err := os.Rename(pendingPath, configPath); err != nil {
+		return err
+	}
+	return disk.SyncParentDirectory(configPath)
+}
+
+// pendingConfigFileName holds the configuration until Create has written everything else.
+const pendingConfigFileName = ConfigFileName + ".pending"
+
+// IsIncomplete reports whether Create was interrupted in directory. No process can have signed with its key.
+func IsIncomplete(directory string) bool {
+	_, err := os.Stat(filepath.Join(directory, pendingConfigFileName))
+	return err == nil && requireAbsent(filepath.Join(directory, ConfigFileName)) == nil
+}
+
+func requireAbsent(path string) error {
+	_, err := os.Lstat(path)
+	if err == nil {
+		return &fs.PathError{Op: "create", Path: path, Err: syscall.EEXIST}
+	} else if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
 // CreateSigningLog creates dataDirectory with a clean signing log, which asserts that its keys have never signed.
@@ -202,13 +239,15 @@ func WriteGenesis(path string, genesis *chain.Genesis) error {
 
 // createFile writes a new file and syncs it and its directory.
 func createFile(path string, data []byte, mode fs.FileMode) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	parent, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+	defer parent.Close()
+	// The rename leaves no partial file after a kill. The lock keeps two commands from both finding path absent.
+	_ = syscall.Flock(int(parent.Fd()), syscall.LOCK_EX)
+	if err := requireAbsent(path); err != nil {
 		return err
 	}
-	return disk.SyncParentDirectory(path)
+	return disk.ReplaceSystemFile(path, data, mode)
 }
