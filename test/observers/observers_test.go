@@ -183,3 +183,35 @@ func TestObserverWhoseNextBlockIsPrunedInstallsASnapshot(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, string(log), "snapshot installed")
 }
+
+func TestValidatorThatMissedThePromotionOfAnObserverTreatsItAsAValidator(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Start(t, devnet.Options{CandidateCount: 1})
+	ctx, behind, promoted := devnettest.NewContext(t), network.Validators[3], network.Validators[4]
+	key, err := promoted.ReadConsensusKey()
+	require.NoError(t, err)
+	observerKey := chain.GeneratePrivateKey()
+	require.NoError(t, network.ApplyVote(ctx, governance.Action{
+		Kind: governance.AdmitObserver, Name: promoted.Name, Site: promoted.Site, Key: observerKey.GetPublicKey(),
+	}, observerKey))
+	require.Eventually(t, func() bool {
+		snapshot, err := monitor.FetchGovernance(ctx, behind.AdminAddress)
+		return err == nil && snapshot.State.FindObserver(promoted.Name) != nil
+	}, time.Minute, 10*time.Millisecond)
+	require.NoError(t, behind.Stop())
+
+	require.NoError(t, network.ApplyVote(ctx, governance.Action{Kind: governance.RemoveObserver, Name: promoted.Name}))
+	require.NoError(t, network.ApplyVote(ctx, governance.Action{
+		Kind: governance.AdmitFirm, Name: promoted.Name, Site: promoted.Site, Stake: 1, ConsensusKey: key.GetPublicKey(),
+		PeerAddress: promoted.PeerAddress, PaymentKeys: []chain.PublicKey{promoted.PaymentKey.GetPublicKey()},
+	}, key, promoted.PaymentKey))
+	require.NoError(t, promoted.Start())
+	devnettest.WaitForReport(t, promoted, "it signs", func(r *monitor.Report) bool { return r.Signing })
+
+	// The promoted firm is now the only source of the block that admits it.
+	for _, validator := range network.Validators[:3] {
+		require.NoError(t, validator.Kill())
+	}
+	require.NoError(t, behind.Start())
+	devnettest.WaitForReport(t, behind, "it has the new epoch", func(r *monitor.Report) bool { return r.Epoch == 1 })
+}

@@ -5,7 +5,7 @@ import "github.com/wickerline/wickerline/chain"
 // ListAPIAddresses returns the unverified records of the local validator, or of a peer's latest session.
 func (m *Mesh) ListAPIAddresses(name string) []*chain.APIAddress {
 	if name == m.config.Name {
-		return m.config.APIAddresses
+		return m.local.Load().apiAddresses
 	}
 	p := m.findPeer(name)
 	if p == nil {

@@ -30,6 +30,7 @@ type connection struct {
 	socket               *socket
 	tls                  *tls.Conn
 	peer                 *peer
+	local                *localIdentity
 	remote               *identity
 	acceptsServiceFrames bool
 	// Only the goroutine that is writing frames uses these.
@@ -103,10 +104,10 @@ func (m *Mesh) openConnection(ctx context.Context, tcp *net.TCPConn, expectedPee
 		return nil, err
 	}
 	_ = tcp.SetDeadline(time.Now().Add(handshakeTimeout))
-	c := &connection{socket: &socket{TCPConn: tcp, raw: raw}}
-	var refusal error // Of a dialer that may be able to prove a later epoch.
+	c := &connection{socket: &socket{TCPConn: tcp, raw: raw}, local: m.local.Load()}
+	var refusal error // Of a remote end that may be able to prove a later epoch.
 	config := &tls.Config{
-		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{m.certificate},
+		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{c.local.certificate},
 		// The hybrid post-quantum exchange would double the size of a handshake. FIPS mode leaves only P-256.
 		CurvePreferences:       []tls.CurveID{tls.X25519, tls.CurveP256},
 		NextProtos:             []string{serviceFramesProtocol},
@@ -115,8 +116,9 @@ func (m *Mesh) openConnection(ctx context.Context, tcp *net.TCPConn, expectedPee
 		ClientAuth: tls.RequireAnyClientCert, InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) (err error) {
 			c.peer, c.remote, err = m.authenticate(state.PeerCertificates[0])
-			if errors.As(err, new(unknownKeyError)) && expectedPeer == nil && m.exchange.Load() != nil &&
-				parseSubject(state.PeerCertificates[0].Subject).PeerProtocol > 1 {
+			protocol := parseSubject(state.PeerCertificates[0].Subject).PeerProtocol
+			canProveEpochs := protocol >= standbyPeerProtocol || protocol > 1 && expectedPeer == nil
+			if errors.As(err, new(unknownKeyError)) && canProveEpochs && m.exchange.Load() != nil {
 				refusal = err
 				return nil
 			}
@@ -135,7 +137,7 @@ func (m *Mesh) openConnection(ctx context.Context, tcp *net.TCPConn, expectedPee
 		return nil, err
 	}
 	if refusal != nil {
-		if err := m.receiveEpochChanges(c); !errors.Is(err, io.EOF) {
+		if err := m.receiveEpochChanges(c, expectedPeer == nil); !errors.Is(err, io.EOF) {
 			return nil, fmt.Errorf("%w, and has not proved an epoch: %s", refusal, err.Error())
 		}
 		return nil, refusal

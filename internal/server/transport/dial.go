@@ -146,14 +146,17 @@ func (p *peer) dialSession(attempt int) error {
 	}
 	ctx, cancel := p.beginDial()
 	defer cancel()
-	if !record.gate.tryEnter(p, 0) {
+	return p.dialSessionAt(ctx, record.gate, record.addresses[attempt%len(record.addresses)])
+}
+
+func (p *peer) dialSessionAt(ctx context.Context, gate *dialGate, address string) error {
+	if !gate.tryEnter(p, 0) {
 		return errCongested
 	}
-	defer record.gate.leave(p)
+	defer gate.leave(p)
 	var opened *session
 	var resolvedAddress string
-	address := record.addresses[attempt%len(record.addresses)]
-	err := p.dialLane(ctx, address, LaneConsensus, record.gate, func(c *connection) (err error) {
+	err := p.dialLane(ctx, address, LaneConsensus, gate, func(c *connection) (err error) {
 		resolvedAddress = c.socket.RemoteAddr().String()
 		opened, err = c.greetAsDialer()
 		if refusal, isRefused := errors.AsType[notAdmittedError](err); isRefused {
@@ -163,7 +166,7 @@ func (p *peer) dialSession(attempt int) error {
 	})
 	// The session depends on its bulk lane, so a lost packet or a slow link gets a second attempt.
 	for bulkAttempt := 0; opened != nil && opened.ctx.Err() == nil; bulkAttempt++ {
-		err = p.dialLane(ctx, resolvedAddress, LaneBulk, record.gate, func(c *connection) error {
+		err = p.dialLane(ctx, resolvedAddress, LaneBulk, gate, func(c *connection) error {
 			if err := c.writeGreeting(greeting{greetingBulk, opened.id}); err != nil {
 				return err
 			}

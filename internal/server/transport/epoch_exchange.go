@@ -19,8 +19,10 @@ import (
 // A listener that does not know a dialer's key may be behind the epoch that names it. It answers the dialer's first
 // greeting with greetingUnknown and the number of its latest epoch. The dialer sends the next epoch change, if it has
 // one, and both repeat. The connection never starts a session: the listener admits the proven epochs, and dials.
+// A dialer that does not know the listener's key does the same, with greetingUnknown as its first greeting. Nobody
+// dials a standby, so it has no other source.
 //
-// The dialer is not authenticated, so the following bound the memory and the signature checks of all dialers together.
+// The sender is not authenticated, so the following bound the memory and the signature checks of all senders together.
 const (
 	// maxEpochChangeBytes exceeds a change with chain.MaxValidators.
 	maxEpochChangeBytes  = 2 << 20
@@ -37,7 +39,7 @@ func (e unknownKeyError) Error() string {
 		e.remote.name, e.remote.listKeys())
 }
 
-// notAdmittedError is greetingUnknown, as the dialer sees it.
+// notAdmittedError is greetingUnknown, as its receiver sees it.
 type notAdmittedError struct{ epochNumber uint64 }
 
 func (e notAdmittedError) Error() string {
@@ -113,7 +115,7 @@ func (m *Mesh) sendEpochChanges(c *connection, refusal notAdmittedError) error {
 		if len(changes) == 0 {
 			break
 		}
-		c.socket.handshakeByteCount = 0 // The listener is authenticated.
+		c.socket.handshakeByteCount = 0 // The remote end is authenticated.
 		var w codec.Writer
 		w.PutBytes32(codec.Encode(changes[0]))
 		if _, err := c.tls.Write(w.Buffer); err != nil {
@@ -129,11 +131,13 @@ func (m *Mesh) sendEpochChanges(c *connection, refusal notAdmittedError) error {
 	return refusal
 }
 
-// receiveEpochChanges serves a dialer with an unknown key until it closes the connection.
-func (m *Mesh) receiveEpochChanges(c *connection) error {
+// receiveEpochChanges serves a remote end with an unknown key until it closes the connection.
+func (m *Mesh) receiveEpochChanges(c *connection, isListener bool) error {
 	exchange := m.exchange.Load()
-	if _, err := io.ReadFull(c.tls, make([]byte, greetingBytes)); err != nil {
-		return err
+	if isListener {
+		if _, err := io.ReadFull(c.tls, make([]byte, greetingBytes)); err != nil {
+			return err
+		}
 	}
 	for {
 		number := exchange.getLatestNumber()

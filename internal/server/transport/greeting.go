@@ -19,7 +19,7 @@ import (
 //
 // A connection from another process of the same firm replaces the session at once, because a peer
 // that lost power sends no reset. If the displaced process connects again, both are alive; it gets
-// greetingDuplicate for as long as its successor stays connected.
+// greetingDuplicate for as long as its successor stays connected, unless it holds a remote signer's session.
 //
 // A dialer's first greeting names the lane: greetingBulk, or one of the above. An arbiter that dials
 // sends greetingOpen for that purpose.
@@ -70,8 +70,7 @@ func (c *connection) readGreeting(expectedKinds ...greetingKind) (greeting, erro
 	case g.kind == greetingUnknown:
 		return g, notAdmittedError{g.sessionID}
 	case g.kind == greetingDuplicate:
-		c.peer.mesh.counters.refusedAsDuplicate.Add(1)
-		c.peer.mesh.refusedAsDuplicateAt.Store(new(time.Now()))
+		c.recordRefusal()
 		return g, errRefusedAsDuplicate
 	default:
 		return g, fmt.Errorf("greeting has kind %d; expected one of %d", g.kind, expectedKinds)
@@ -100,7 +99,10 @@ func (c *connection) greetAsListener() error {
 		expectedKind = greetingOffer
 	}
 	first, err := c.readGreeting(expectedKind, greetingBulk)
+	refusal, isDialerBehind := errors.AsType[notAdmittedError](err)
 	switch {
+	case isDialerBehind:
+		err = c.peer.mesh.sendEpochChanges(c, refusal)
 	case err != nil:
 	case first.kind == greetingBulk:
 		err = c.joinSession(first.sessionID)

@@ -10,11 +10,11 @@ import (
 	"fmt"
 	"math/big"
 	"net/url"
+	"strings"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/apiaddress"
 	"github.com/wickerline/wickerline/internal/codec"
-	"github.com/wickerline/wickerline/internal/externalkey"
 )
 
 // wireVersion is the version of the identity, the greeting and the framing.
@@ -38,6 +38,8 @@ type identity struct {
 	proofs    []keyProof
 	// apiAddresses travel in an extension of the certificate, which release 0.1.0 ignores.
 	apiAddresses []*chain.APIAddress
+	// listenAddress is the locality of the certificate's subject, if the keys are in a remote signer.
+	listenAddress string
 }
 
 type keyProof struct {
@@ -88,34 +90,15 @@ func (i *identity) listKeys() (keys []chain.PublicKey) {
 	return keys
 }
 
-func createCertificate(config Config) (tls.Certificate, error) {
-	if len(config.Keys) == 0 || len(config.Keys) > MaxIdentityKeys {
-		return tls.Certificate{}, fmt.Errorf("validator has %d consensus keys; expected 1 to %d",
-			len(config.Keys), MaxIdentityKeys)
-	}
-	tlsKey, privateKey, err := ed25519.GenerateKey(nil)
-	if err != nil {
-		return tls.Certificate{}, err
-	}
-	local := &identity{
-		chainID: config.ChainID, name: config.Name, bootNonce: config.BootNonce, apiAddresses: config.APIAddresses,
-	}
-	for _, key := range config.Keys {
-		signature, err := externalkey.SignMessage(key, local.buildSignedMessage(tlsKey))
-		if err != nil {
-			return tls.Certificate{}, fmt.Errorf("sign the peer identity: %w", err)
-		}
-		local.proofs = append(local.proofs, keyProof{externalkey.GetPublicKey(key), signature})
-	}
-	return wrapIdentity(local, privateKey)
-}
-
 // wrapIdentity returns a self-signed certificate with the identity as its one URI.
 func wrapIdentity(local *identity, privateKey ed25519.PrivateKey) (tls.Certificate, error) {
 	uri := &url.URL{Scheme: identityScheme, Opaque: base64.RawURLEncoding.EncodeToString(codec.Encode(local))}
 	template := &x509.Certificate{SerialNumber: big.NewInt(1), URIs: []*url.URL{uri}}
 	template.ExtraExtensions = append(template.ExtraExtensions, apiaddress.BuildExtension(local.apiAddresses))
 	template.Subject = GetLocalVersion().buildSubject()
+	if local.listenAddress != "" {
+		template.Subject.Locality = []string{local.listenAddress}
+	}
 	encoded, err := x509.CreateCertificate(rand.Reader, template, template, privateKey.Public(), privateKey)
 	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: privateKey}, err
 }
@@ -150,5 +133,6 @@ func (m *Mesh) authenticate(certificate *x509.Certificate) (*peer, *identity, er
 		}
 	}
 	remote.apiAddresses = apiaddress.ReadCertificate(certificate)
+	remote.listenAddress = strings.Join(certificate.Subject.Locality, "")
 	return p, remote, nil
 }

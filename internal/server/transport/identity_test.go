@@ -44,7 +44,7 @@ func TestOnlyAdmittedKeysOfThisChainConnect(t *testing.T) {
 func TestIdentityIsValidOnlyWithItsOwnTLSKey(t *testing.T) {
 	node, member := startNode(t, "node"), startNode(t, "member")
 	node.SetPeers(buildEpoch(t, member.describe()))
-	original, err := x509.ParseCertificate(member.certificate.Certificate[0])
+	original, err := x509.ParseCertificate(member.local.Load().certificate.Certificate[0])
 	require.NoError(t, err)
 	_, remote, err := node.authenticate(original)
 	require.NoError(t, err)

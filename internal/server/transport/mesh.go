@@ -9,7 +9,6 @@ package transport
 import (
 	"context"
 	"crypto"
-	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
@@ -54,7 +53,7 @@ type Config struct {
 	Name          string
 	// Keys are the consensus keys, current and staged. A peer admits the validator if it knows any.
 	Keys []crypto.Signer
-	// BootNonce is random per process. It tells a restart from a reconnection.
+	// BootNonce is random per process. It tells a restart from a reconnection. See also maintainIdentity.
 	BootNonce uint64
 	// APIAddresses are published in the certificate.
 	APIAddresses []*chain.APIAddress
@@ -106,7 +105,7 @@ type counters struct {
 // Mesh maintains a session with every peer. It is safe for concurrent use.
 type Mesh struct {
 	config      Config
-	certificate tls.Certificate
+	local       atomic.Pointer[localIdentity]
 	listener    net.Listener
 	inboundGate *connlimit.Gate
 	ctx         context.Context // Cancelled by Close.
@@ -115,6 +114,8 @@ type Mesh struct {
 	counters    counters
 	// refusedAsDuplicateAt is when a peer last refused this process as a duplicate, or nil.
 	refusedAsDuplicateAt atomic.Pointer[time.Time]
+	// refusals passes such a refusal to maintainIdentity.
+	refusals chan struct{}
 	// lastSessionID numbers the sessions that this process arbitrates.
 	lastSessionID   atomic.Uint64
 	lastSessionDone sync.Map                      // See swapLastSession.
@@ -135,9 +136,8 @@ func Listen(config Config) (*Mesh, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	certificate, err := createCertificate(config)
-	if err != nil {
-		return nil, err
+	if len(config.Keys) == 0 || len(config.Keys) > MaxIdentityKeys {
+		return nil, fmt.Errorf("validator has %d consensus keys; expected 1 to %d", len(config.Keys), MaxIdentityKeys)
 	}
 	listenConfig := net.ListenConfig{KeepAlive: -1, Control: buildSocketControl(LaneConsensus)}
 	listenConfig.SetMultipathTCP(false) // MPTCP sockets lack options that the lanes set.
@@ -145,12 +145,22 @@ func Listen(config Config) (*Mesh, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the peer port: %w", err)
 	}
-	m := &Mesh{config: config, certificate: certificate, listener: listener, dialGates: map[string]*dialGate{}}
+	m := &Mesh{config: config, listener: listener, dialGates: map[string]*dialGate{}, refusals: make(chan struct{}, 1)}
+	local, err := m.createIdentity(config.BootNonce)
+	if err != nil {
+		_ = listener.Close()
+		return nil, err
+	}
+	m.local.Store(local)
 	m.inboundGate = connlimit.NewGate(connlimit.GetBudget().PeerHandshakes)
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.peers.Store(&map[string]*peer{})
 	m.goroutines.Go(m.acceptConnections)
 	m.goroutines.Go(m.monitorLinks)
+	if key := config.getRemoteKey(); key != nil {
+		m.goroutines.Go(func() { m.maintainIdentity(key) })
+		m.goroutines.Go(m.requestLocationsPeriodically)
+	}
 	return m, nil
 }
 

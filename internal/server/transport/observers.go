@@ -12,6 +12,12 @@ func (m *Mesh) SetObservers(keys map[string]chain.PublicKey) {
 	}
 }
 
+// IsValidator reports whether the mesh admits name as a validator. A session ends when that changes.
+func (m *Mesh) IsValidator(name string) bool {
+	p := m.findPeer(name)
+	return p != nil && !p.getRecord().isObserver
+}
+
 // SetStale says whether an observer is behind the chain. It may then have missed a rotation of its validators' keys, so
 // it admits any key at the addresses that it dials. That is safe because it sends only requests, verifies every block
 // and answers no client. When it is current again, the sessions of keys that the chain does not name end.

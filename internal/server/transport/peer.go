@@ -37,7 +37,9 @@ type peer struct {
 	cancel  context.CancelFunc
 	session atomic.Pointer[session] // Replaced under mutex.
 	// inboundLimiter bounds the sessions, and so the events and log lines, that a faulty peer causes.
-	inboundLimiter *rate.Limiter
+	inboundLimiter     *rate.Limiter
+	locationLimiter    *rate.Limiter
+	isDialingLocations atomic.Bool
 	// unansweredSince is when dials began to get no prompt answer, or nil.
 	unansweredSince atomic.Pointer[time.Time]
 	// duplicateRefusedAt is when a second process of the peer was last refused, or nil.
@@ -65,7 +67,8 @@ func newPeer(mesh *Mesh, name string) *peer {
 	const connectionsPerSecond, connectionBurst = 4, 32
 	p := &peer{
 		mesh: mesh, name: name, changed: make(chan struct{}), redial: make(chan struct{}, 1), cancelDial: func() {},
-		inboundLimiter: rate.NewLimiter(connectionsPerSecond, connectionBurst),
+		inboundLimiter:  rate.NewLimiter(connectionsPerSecond, connectionBurst),
+		locationLimiter: rate.NewLimiter(rate.Every(locationRequestInterval/2), locationRequestBurst),
 	}
 	p.ctx, p.cancel = context.WithCancel(mesh.ctx)
 	return p

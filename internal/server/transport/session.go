@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -24,6 +25,8 @@ type session struct {
 	drainOnce sync.Once
 	// announced is closed after HandlePeerUp, and done after HandlePeerDown.
 	announced, done chan struct{}
+	// locationRequestCount counts the location requests that have no answer yet.
+	locationRequestCount atomic.Int64
 
 	mutex      sync.Mutex
 	hasBulk    bool
@@ -87,7 +90,9 @@ func (s *session) run(previousDone <-chan struct{}) {
 func (s *session) deliverFrame(frame []byte) {
 	if mesh := s.peer.mesh; mesh.ctx.Err() == nil && s.ctx.Err() == nil {
 		mesh.counters.received.addFrame(frame)
-		mesh.config.Handler.HandleFrame(s.peer.name, frame)
+		if !s.handleLocationFrame(frame) {
+			mesh.config.Handler.HandleFrame(s.peer.name, frame)
+		}
 	}
 }
 

@@ -81,6 +81,11 @@ func (p *process) setPeerEpochs(epochs ...*chain.Epoch) {
 	p.cluster.transport.updateConnections(p.machine)
 }
 
+// isValidatorPeer is transport.Mesh.IsValidator for a connected peer.
+func (c *cluster) isValidatorPeer(name string) bool {
+	return !slices.ContainsFunc(c.machines, func(m *machine) bool { return m.name == name && m.isObserver() })
+}
+
 // getTwinMask returns the bit of network.twinSeed that connects m to the second copy of firm.
 func getTwinMask(m *machine, firm int) uint64 { return 1 << ((m.index + 7*firm) % 64) }
 

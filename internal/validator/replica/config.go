@@ -75,6 +75,9 @@ type Environment struct {
 	IsLegacyPeer func(name string) bool
 	// GetPeerProtocol, if not nil, returns the peer protocol of a connected peer. The default is wire.PeerProtocol.
 	GetPeerProtocol func(name string) uint32
+	// IsValidatorPeer, if not nil, reports whether a connected peer was admitted as a validator, not as an observer. The
+	// host ends a connection when that changes. The default is true.
+	IsValidatorPeer func(name string) bool
 	// DecodeBatch, if not nil, replaces chain.DecodeBatchCopy, so that the replicas of one thread can share batches.
 	DecodeBatch func(encoded []byte) (*chain.Batch, error)
 	// OnEvent, if not nil, is called for each event of a component. It must not block.

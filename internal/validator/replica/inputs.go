@@ -36,7 +36,7 @@ func (r *Replica) HandlePeerUp(name string) {
 	if r.config.IsObserver {
 		r.peers.AddPeer(view, name)
 		return
-	} else if r.isObserverName(name) {
+	} else if r.host.IsValidatorPeer != nil && !r.host.IsValidatorPeer(name) {
 		r.feed.AddObserver(name)
 		return
 	}

@@ -3,26 +3,14 @@ package replica
 import (
 	"cmp"
 	"errors"
-	"slices"
 	"time"
 
-	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
 // ErrObserver refuses a submission to an observer.
 var ErrObserver = errors.New("this node is an observer, which takes no submissions")
-
-// isObserverName reports whether a peer is an observer. A firm that has become one is a validator for as long as an
-// epoch makes it a peer, as in package transport.
-func (r *Replica) isObserverName(name string) bool {
-	state, _ := r.log.Ledger.GetGovernance()
-	return state.FindObserver(name) != nil && !slices.ContainsFunc(r.peerEpochs, func(epoch *chain.Epoch) bool {
-		_, isMember := epoch.FindValidator(name)
-		return isMember
-	})
-}
 
 // advanceObserver is Advance for an observer, which runs only catch-up.
 func (r *Replica) advanceObserver() time.Duration {
