@@ -29,9 +29,12 @@ type token struct {
 	session cryptoki.SessionHandle
 }
 
+// errLoginCounted marks a failed login that may have used up one of the PIN's attempts, whatever its return code.
+var errLoginCounted = errors.New("the token may count this as a wrong PIN")
+
 func isPINRejected(err error) bool {
 	code, _ := errors.AsType[cryptoki.Error](err)
-	return slices.Contains([]cryptoki.Error{
+	return errors.Is(err, errLoginCounted) || slices.Contains([]cryptoki.Error{
 		cryptoki.CKR_PIN_INCORRECT, cryptoki.CKR_PIN_INVALID, cryptoki.CKR_PIN_LEN_RANGE, cryptoki.CKR_PIN_EXPIRED,
 		cryptoki.CKR_PIN_LOCKED, cryptoki.CKR_USER_PIN_NOT_INITIALIZED,
 	}, code)
@@ -59,13 +62,31 @@ func openToken(uri pkcs11.URI) (*token, error) {
 		return nil, err
 	}
 	if t.session, err = t.module.OpenSession(slot, cryptoki.CKF_SERIAL_SESSION); err == nil {
-		err = t.module.Login(t.session, cryptoki.CKU_USER, pin)
+		err = t.logIn(slot, pin)
 	}
-	// Some tokens share one login among all processes.
-	if err != nil && !errors.Is(err, cryptoki.Error(cryptoki.CKR_USER_ALREADY_LOGGED_IN)) {
+	if err != nil {
 		return nil, fmt.Errorf("log in with the PIN of %s: %w", uri.PINPath, err)
 	}
 	return t, nil
+}
+
+// logIn takes a vendor's own return code for a rejection, since the token has just opened a session. So it does any
+// other failure after which the token reports wrong PINs.
+func (t *token) logIn(slot uint, pin string) error {
+	const wrongPINFlags = cryptoki.CKF_USER_PIN_COUNT_LOW | cryptoki.CKF_USER_PIN_FINAL_TRY | cryptoki.CKF_USER_PIN_LOCKED
+	err := t.module.Login(t.session, cryptoki.CKU_USER, pin)
+	code, _ := errors.AsType[cryptoki.Error](err)
+	switch {
+	case err == nil || code == cryptoki.CKR_USER_ALREADY_LOGGED_IN: // Some tokens share one login among all processes.
+		return nil
+	case isPINRejected(err):
+		return err
+	}
+	information, informationErr := t.module.GetTokenInfo(slot)
+	if code >= cryptoki.CKR_VENDOR_DEFINED || informationErr == nil && information.Flags&wrongPINFlags != 0 {
+		return fmt.Errorf("%w; %w", err, errLoginCounted)
+	}
+	return err
 }
 
 func (t *token) closeModule() { _ = t.module.Finalize() }

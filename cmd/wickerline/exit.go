@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/wickerline/wickerline/internal/pkcs11"
 )
 
 // Exit codes, beside 0 for success.
@@ -23,6 +25,8 @@ const (
 	exitPending = 3
 	// exitNotSettled means that a verified receipt has a final outcome other than the requested one.
 	exitNotSettled = 4
+	// exitPINRejected tells a service manager or scheduler not to repeat the command, which would lock the token.
+	exitPINRejected = 5
 	// exitClosedOutput is what a shell reports for a process that SIGPIPE ended.
 	exitClosedOutput = 128 + int(syscall.SIGPIPE)
 )
@@ -46,6 +50,8 @@ func reportExit(errorOutput io.Writer, err error) int {
 	fmt.Fprintln(errorOutput, "wickerline:", formatError(err))
 	if hasCode {
 		return coded.code
+	} else if errors.Is(err, pkcs11.ErrPINRejected) {
+		return exitPINRejected
 	}
 	return exitError
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -10,17 +9,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wickerline/wickerline/internal/operator"
-	"github.com/wickerline/wickerline/internal/pkcs11"
 	"github.com/wickerline/wickerline/internal/server/remotesigner"
 )
 
 func init() { commandConstructors = append(commandConstructors, newSignerCommand) }
 
-const (
-	signerHomeUsage = "the signer's home `DIRECTORY`"
-	// exitPINRejected tells a service manager not to restart the signer, which would lock the token.
-	exitPINRejected = 5
-)
+const signerHomeUsage = "the signer's home `DIRECTORY`"
 
 func newSignerCommand() *cobra.Command {
 	return newCommandGroup("signer", "Keep a validator's consensus keys in a separate process or an HSM",
@@ -77,11 +71,7 @@ func newSignerRunCommand() *cobra.Command {
 	directory := command.Flags().String("home", ".", signerHomeUsage)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		prepareService(command)
-		err := remotesigner.Run(command.Context(), *directory, newServiceLog(command, slog.LevelInfo))
-		if errors.Is(err, pkcs11.ErrPINRejected) {
-			return exitCodeError{err, exitPINRejected}
-		}
-		return err
+		return remotesigner.Run(command.Context(), *directory, newServiceLog(command, slog.LevelInfo))
 	}
 	return command
 }
@@ -91,7 +81,8 @@ func newSignerAcceptLossCommand() *cobra.Command {
 		Use: "accept-loss", Args: cobra.NoArgs,
 		Short: "Let a stopped signer with a lost signing log sign in a stalled chain",
 		Long: "Let a stopped signer with a lost signing log sign in a stalled chain.\n" +
-			"The warnings of \"wickerline accept-signing-loss\" apply. Any other loss repairs itself.",
+			"The warnings of \"wickerline accept-signing-loss\" apply. Any other loss repairs itself.\n" +
+			"To correct a height that is too high, repeat the command.",
 	}
 	directory := command.Flags().String("home", "", signerHomeUsage)
 	stallHeight := command.Flags().Uint64("stall-height", 0, "the highest `HEIGHT` that any validator has committed")

@@ -25,7 +25,7 @@ func TestVendorLibraryMayPrintShareALoginOrLockItsPIN(t *testing.T) {
 	resultPath := filepath.Join(directory, "result")
 	t.Setenv("LOGIN_RESULT", resultPath)
 	for name, code := range map[string]string{
-		"CKR_PIN_LOCKED": "a4", "CKR_PIN_EXPIRED": "a3", "CKR_PIN_LEN_RANGE": "a2",
+		"CKR_PIN_LOCKED": "a4", "CKR_PIN_EXPIRED": "a3", "CKR_PIN_LEN_RANGE": "a2", "0x80000A01": "80000a01",
 	} {
 		logPath := filepath.Join(directory, name)
 		t.Setenv("LOGIN_LOG", logPath)

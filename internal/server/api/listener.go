@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/credential"
-	"github.com/wickerline/wickerline/internal/externalkey"
 	"github.com/wickerline/wickerline/internal/server/connlimit"
 )
 
@@ -72,24 +70,21 @@ func (s *Server) buildTLSConfig(handshakes *connlimit.Gate) (*tls.Config, error)
 	if len(s.config.Keys) == 0 {
 		return nil, errors.New("no consensus key is configured")
 	}
-	authorities := map[chain.PublicKey]*credential.Authority{}
-	for _, key := range s.config.Keys {
-		authority, err := credential.NewAuthority(s.backend.GetStatus().Name, key)
-		if err != nil {
-			return nil, err
-		}
-		authorities[externalkey.GetPublicKey(key)] = authority
+	authorities, err := newAuthoritySet(s.backend.GetStatus().Name, s.config.Keys)
+	if err != nil {
+		return nil, err
 	}
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, NextProtos: []string{"h2", "http/1.1"}, SessionTicketsDisabled: true,
 		ClientAuth: tls.RequireAnyClientCert, DynamicRecordSizingDisabled: true,
 		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-			authority := authorities[externalkey.GetPublicKey(s.config.Keys[0])]
+			var activeKey chain.PublicKey
 			if status := s.backend.GetStatus(); status.Epoch != nil {
 				if index, found := status.Epoch.FindValidator(status.Name); found {
-					authority = cmp.Or(authorities[status.Epoch.Validators[index].ConsensusKey], authority)
+					activeKey = status.Epoch.Validators[index].ConsensusKey
 				}
 			}
+			authority := authorities.selectAuthority(activeKey)
 			return authority.IssueCertificate(hello, handshakes.IsTrusted(connlimit.GetSource(hello.Conn.RemoteAddr())))
 		},
 		// This runs before the client has proved that it holds the key, so it must charge nothing.

@@ -50,6 +50,10 @@ type Client struct {
 	// The mutex of session guards these. nextToken stays the same until the signer confirms it.
 	token, nextToken sessionToken
 	lastCallAt       time.Time
+	// lacksRecords means that a heartbeat has opened the session, so the validator has not received its records.
+	lacksRecords bool
+	// isReplaced means that the signer's last answer gave the session to another process.
+	isReplaced bool
 }
 
 // channel is a connection with one call at a time.
@@ -151,10 +155,21 @@ func (c *Client) OpenSession() ([]byte, error) {
 	return response.records, err
 }
 
-func (c *Client) openSession() (response sessionResponse, err error) {
+func (c *Client) openSession() (sessionResponse, error) {
 	c.session.mutex.Lock()
 	defer c.session.mutex.Unlock()
-	defer func() { c.hasSession.Store(err == nil) }()
+	response, err := c.requestSession()
+	c.lacksRecords = c.lacksRecords && err != nil
+	return response, err
+}
+
+// requestSession is called under the mutex of session.
+func (c *Client) requestSession() (response sessionResponse, err error) {
+	defer func() {
+		c.hasSession.Store(err == nil)
+		c.isReplaced = errors.Is(err, component.ErrSignerInUse)
+		c.lastCallAt = time.Now()
+	}()
 	if c.nextToken == c.token {
 		_, _ = rand.Read(c.nextToken[:])
 	}
@@ -172,7 +187,7 @@ func (c *Client) openSession() (response sessionResponse, err error) {
 	if err != nil {
 		return response, err
 	}
-	c.token, c.lastCallAt = c.nextToken, time.Now()
+	c.token = c.nextToken
 	return codec.Decode(body, readSessionResponse)
 }
 
@@ -180,6 +195,9 @@ func (c *Client) openSession() (response sessionResponse, err error) {
 func (c *Client) SignBallots(request *component.SigningRequest) ([]component.SigningResult, error) {
 	c.session.mutex.Lock()
 	defer c.session.mutex.Unlock()
+	if c.lacksRecords {
+		return nil, errNoSession
+	}
 	return c.signBallots(request)
 }
 
@@ -202,17 +220,22 @@ func (c *Client) signBallots(request *component.SigningRequest) (results []compo
 	return results, err
 }
 
-// sendHeartbeats keeps the session while the validator makes no call, as during the replay of its blocks.
+// sendHeartbeats keeps the session while the validator makes no call, as during the replay of its blocks. It reopens
+// one that has ended, so that a restart of the signer gives it to no standby.
 func (c *Client) sendHeartbeats() {
 	for {
 		select {
 		case <-c.ctx.Done():
 			return
-		case <-time.After(heartbeatInterval):
+		case <-time.After(standbyPollInterval):
 		}
 		c.session.mutex.Lock()
-		if time.Since(c.lastCallAt) >= heartbeatInterval {
-			_, _ = c.signBallots(new(component.SigningRequest)) // The validator's next call reports a failure.
+		switch idleTime := time.Since(c.lastCallAt); { // The validator's next call reports a failure.
+		case c.session.connection != nil && idleTime >= heartbeatInterval:
+			_, _ = c.signBallots(new(component.SigningRequest))
+		case c.session.connection == nil && idleTime >= standbyPollInterval && !c.isReplaced:
+			c.lacksRecords = true
+			_, _ = c.requestSession()
 		}
 		c.session.mutex.Unlock()
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -14,6 +15,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/credential"
 	"github.com/wickerline/wickerline/internal/externalkey"
+	"github.com/wickerline/wickerline/internal/pkcs11"
 	"github.com/wickerline/wickerline/internal/storage/signer"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/voter"
@@ -36,6 +38,11 @@ const (
 // errLogFailed ends the signer.
 var errLogFailed = errors.New("the signing log has failed")
 
+// isFatal reports whether err ends the signer, because only its operator can correct the cause.
+func isFatal(err error) bool {
+	return errors.Is(err, errLogFailed) || errors.Is(err, pkcs11.ErrPINRejected)
+}
+
 // signFunction signs a message with one consensus key.
 type signFunction func(message []byte) (chain.Signature, error)
 
@@ -50,6 +57,8 @@ type keeper struct {
 	publicKeys []chain.PublicKey
 	logger     *slog.Logger
 	logSampler *rate.Sometimes
+	// pinRejection stops all keys, since several may share a token that counts each wrong PIN. It ends the signer.
+	pinRejection atomic.Pointer[error]
 
 	// mutex is held for a whole request of the session, so the records that start a session lack nothing that an
 	// earlier one has obtained.
@@ -70,7 +79,14 @@ func (k *keeper) signMessage(publicKey chain.PublicKey, message []byte) (chain.S
 	if sign == nil {
 		return chain.Signature{}, fmt.Errorf("the signer does not have the key %s", publicKey)
 	}
-	return sign(message)
+	if rejection := k.pinRejection.Load(); rejection != nil {
+		return chain.Signature{}, *rejection
+	}
+	signature, err := sign(message)
+	if errors.Is(err, pkcs11.ErrPINRejected) {
+		k.pinRejection.Store(&err)
+	}
+	return signature, err
 }
 
 func (k *keeper) signStatement(request statementRequest) (chain.Signature, error) {
@@ -84,15 +100,15 @@ func (k *keeper) signStatement(request statementRequest) (chain.Signature, error
 func (k *keeper) checkKeys() (failures error) {
 	for _, key := range k.publicKeys {
 		_, err := k.signMessage(key, []byte(credential.TagAuthorityKey))
-		if err == nil {
-			return nil
+		if err == nil || isFatal(err) {
+			return err
 		}
 		failures = errors.Join(failures, err)
 	}
 	return failures
 }
 
-func (k *keeper) openSession(connection io.Closer, request sessionRequest, hasHeaders bool) (sessionResponse, error) {
+func (k *keeper) openSession(connection io.Closer, request sessionRequest, protocol string) (sessionResponse, error) {
 	if request.chainID != k.chainID {
 		return sessionResponse{}, fmt.Errorf("the signer belongs to chain %s, not %s", k.chainID, request.chainID)
 	}
@@ -105,6 +121,9 @@ func (k *keeper) openSession(connection io.Closer, request sessionRequest, hasHe
 	}
 	// This follows the refusals, so that a standby's requests take none of a token's time.
 	if err := k.checkKeys(); err != nil {
+		if !isNewProcess {
+			k.lastRequestAt = time.Time{} // The previous holder is alive, so the session has not been free.
+		}
 		return sessionResponse{}, err
 	}
 	if k.holder != nil && k.holder != connection {
@@ -113,10 +132,14 @@ func (k *keeper) openSession(connection io.Closer, request sessionRequest, hasHe
 	k.holder, k.token = connection, request.token
 	k.isReserved = true
 	k.lastRequestAt = time.Time{}
-	if !hasHeaders {
-		return sessionResponse{k.publicKeys, k.log.ExportRecordsWithoutHeaders()}, k.syncLog()
+	exportRecords := k.log.ExportRecordsWithoutHeaders
+	switch protocol {
+	case protocolV2:
+		exportRecords = k.log.ExportRecordsWithoutAppliedHeight
+	case protocolV3:
+		exportRecords = k.log.ExportRecords
 	}
-	return sessionResponse{k.publicKeys, k.log.ExportRecords()}, k.syncLog()
+	return sessionResponse{k.publicKeys, exportRecords()}, k.syncLog()
 }
 
 // admitNewProcess reports whether new processes have found the session free throughout reconnectPeriod. A gap in their
@@ -164,7 +187,7 @@ func (k *keeper) signBallots(
 	if wasLost && request.Fence != 0 {
 		k.log.SetFence(request.Fence)
 	}
-	k.log.Prune(request.AppliedHeight)
+	k.log.RecordAppliedHeight(request.AppliedHeight)
 	results = make([]component.SigningResult, len(request.Ballots))
 	for index, ballot := range request.Ballots {
 		if results[index], err = k.signBallot(ballot); err != nil {

@@ -22,8 +22,10 @@ import (
 
 const (
 	// TLS negotiates the protocol. Version 2 adds the locked block's header to requests and to the signer's records.
+	// In version 3 the records have an applied height, and a floor below it.
 	protocolV1 = "wickerline-signer/1"
 	protocolV2 = "wickerline-signer/2"
+	protocolV3 = "wickerline-signer/3"
 
 	maxRequestBytes  = 4 << 20
 	maxResponseBytes = 64 << 20
@@ -99,9 +101,10 @@ func readStatementRequest(r *codec.Reader) statementRequest {
 	return statementRequest{chain.ReadPublicKey(r), r.ReadBytes32()}
 }
 
-// hasLockHeaders reports whether both ends of connection implement protocolV2.
+// hasLockHeaders reports whether both ends of connection implement protocolV2 or a later one.
 func hasLockHeaders(connection *tls.Conn) bool {
-	return connection.ConnectionState().NegotiatedProtocol == protocolV2
+	protocol := connection.ConnectionState().NegotiatedProtocol
+	return protocol == protocolV2 || protocol == protocolV3
 }
 
 func encodeSigningRequest(request *component.SigningRequest, hasHeaders bool) []byte {
@@ -217,7 +220,7 @@ func buildTLSConfig(ownKey *chain.PrivateKey, peerKeys []chain.PublicKey) (*tls.
 	certificate, err := credential.BuildCertificate("wickerline", ownKey)
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}, SessionTicketsDisabled: true,
-		NextProtos: []string{protocolV2, protocolV1}, ClientAuth: tls.RequireAnyClientCert,
+		NextProtos: []string{protocolV3, protocolV2, protocolV1}, ClientAuth: tls.RequireAnyClientCert,
 		InsecureSkipVerify: true, // There is no certificate authority: VerifyConnection pins the key.
 		VerifyConnection: func(state tls.ConnectionState) error {
 			_, key, err := credential.ReadPeer(state)

@@ -17,9 +17,7 @@ func TestLockHeaderReachesTheStandbyOnlyIfBothSessionsUseProtocol2(t *testing.T)
 		openSession := func(protocol string) (*Client, []byte) {
 			c := f.newIdleClient(f.config)
 			c.dialer.Config.NextProtos = []string{protocol}
-			records, err := c.OpenSession()
-			require.NoError(t, err)
-			return c, records
+			return c, f.waitForSession(c)
 		}
 		request := f.buildRequest(chain.StepPrecommit, 0, header.ComputeHash())
 		request.Ballots[0].LockHeader = header

@@ -50,7 +50,8 @@ type server struct {
 	connections *semaphore.Weighted
 }
 
-// Serve answers the validator on a TCP listener until ctx ends or the log fails. It closes listener.
+// Serve answers the validator on a TCP listener until ctx ends, the log fails or a PIN is rejected.
+// It closes listener.
 func Serve(ctx context.Context, listener net.Listener, config ServerConfig) error {
 	defer listener.Close()
 	tlsConfig, err := buildTLSConfig(config.TLSKey, config.ValidatorKeys)
@@ -66,7 +67,7 @@ func Serve(ctx context.Context, listener net.Listener, config ServerConfig) erro
 		k.keys[publicKey] = newSignFunction(key)
 		k.publicKeys = append(k.publicKeys, publicKey)
 	}
-	k.isReserved = config.Log.GetFloor() > 0
+	k.isReserved = config.Log.GetFloor() > 0 || config.Log.GetHighestHeight() > 0 || config.Log.IsLost()
 	s := &server{
 		keeper: k, tlsConfig: tlsConfig, logger: config.Logger, logSampler: newLogSampler(),
 		handshakes: connlimit.NewGate(maxHandshakes), connections: semaphore.NewWeighted(maxConnections),
@@ -79,7 +80,7 @@ func Serve(ctx context.Context, listener net.Listener, config ServerConfig) erro
 	<-ctx.Done()
 	// This waits for the connections, which close with ctx.
 	_ = s.connections.Acquire(context.WithoutCancel(ctx), maxConnections)
-	if cause := context.Cause(ctx); errors.Is(cause, errLogFailed) {
+	if cause := context.Cause(ctx); isFatal(cause) {
 		return cause
 	}
 	return nil
@@ -112,7 +113,7 @@ func (s *server) admitConnection(ctx context.Context, stop context.CancelCauseFu
 		defer tcp.Close()
 		defer context.AfterFunc(ctx, func() { _ = tcp.Close() })()
 		err := s.serveConnection(connection)
-		if errors.Is(err, errLogFailed) {
+		if isFatal(err) {
 			stop(err)
 		}
 		if s.keeper.closeSession(tcp) && ctx.Err() == nil {
@@ -158,7 +159,7 @@ func (s *server) answerRequest(connection *tls.Conn, kind byte, body []byte) ([]
 		if err != nil {
 			return nil, err
 		}
-		response, err := s.keeper.openSession(tcp, request, hasLockHeaders(connection))
+		response, err := s.keeper.openSession(tcp, request, connection.ConnectionState().NegotiatedProtocol)
 		return codec.Encode(response), err
 	case kindSignBallots:
 		request, err := codec.Decode(body, func(r *codec.Reader) *component.SigningRequest {

@@ -1,6 +1,7 @@
 package remotesigner
 
 import (
+	"cmp"
 	"context"
 	"crypto"
 	"crypto/ed25519"
@@ -30,7 +31,10 @@ type fixture struct {
 	consensusKey *chain.PrivateKey
 	config       ClientConfig
 	signerKey    *chain.PrivateKey
-	stop         func()
+	// keys, if not nil, replace consensusKey in the next server.
+	keys        []crypto.Signer
+	stop        func()
+	serveErrors chan error
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -53,16 +57,21 @@ func newFixture(t *testing.T) *fixture {
 func (f *fixture) startServer() {
 	log, err := signer.Open(f.disk, testChainID, signer.Options{})
 	require.NoError(f.t, err)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", cmp.Or(f.config.Address, "127.0.0.1:0"))
 	require.NoError(f.t, err)
 	ctx, cancel := context.WithCancel(f.t.Context())
 	ended, config := make(chan struct{}), ServerConfig{
 		ChainID: testChainID, ConsensusKeys: []crypto.Signer{credential.ConvertKey(f.consensusKey)}, Log: log,
 		TLSKey: f.signerKey, ValidatorKeys: []chain.PublicKey{f.config.TLSKey.GetPublicKey()}, Logger: f.config.Logger,
 	}
+	if f.keys != nil {
+		config.ConsensusKeys = f.keys
+	}
+	serveErrors := make(chan error, 1)
+	f.serveErrors = serveErrors
 	go func() {
 		defer close(ended)
-		_ = Serve(ctx, listener, config)
+		serveErrors <- Serve(ctx, listener, config)
 	}()
 	f.config.Address, f.stop = listener.Addr().String(), func() {
 		cancel()
@@ -111,6 +120,7 @@ func TestBallotsLocksAndAbstentionsOutlastTheSignerAndReachTheNextProcess(t *tes
 	abstention := f.buildRequest(chain.StepPrevote, 3, chain.Hash{})
 	abstention.Ballots[0].IsAbstention = true
 	f.signBallot(first, abstention)
+	first.Close()
 	f.stop()
 	f.startServer()
 
@@ -134,7 +144,7 @@ func TestBallotsLocksAndAbstentionsOutlastTheSignerAndReachTheNextProcess(t *tes
 	require.EqualValues(t, 4, emptyLog.CountPassedRounds(5))
 
 	pruned := f.buildRequest(chain.StepPrecommit, 1, chain.Hash{8})
-	pruned.AppliedHeight = 5
+	pruned.AppliedHeight = 5 + chain.MaxPipelineDepth
 	require.Contains(t, f.signBallot(second, pruned).Refusal, signer.ErrFenced.Error())
 }
 

@@ -22,6 +22,8 @@ const (
 	recordRestoredStatus = 6
 	// recordLockHeader follows the recordLock of its block, only at heights of protocol 2.
 	recordLockHeader = 7
+	// recordAppliedHeight exists only in a remote signer's log.
+	recordAppliedHeight = 8
 )
 
 // status is the part of the log that belongs to no height. The latest status record is in force.
@@ -64,6 +66,11 @@ func (a abstention) EncodeTo(w *codec.Writer) {
 	w.PutInt32(a.roundCount)
 }
 
+// appliedHeight is the highest height that a validator has reported to its remote signer as applied.
+type appliedHeight uint64
+
+func (h appliedHeight) EncodeTo(w *codec.Writer) { w.PutUint64(uint64(h)) }
+
 // heightRecords is what the log holds for one height.
 type heightRecords struct {
 	votes []chain.Vote // In increasing order of round and step.
@@ -84,7 +91,8 @@ func (h heightRecords) findVote(ballot chain.Ballot) (index int, found bool) {
 // contents is the result of applying a log's records in order.
 type contents struct {
 	status
-	heights map[uint64]heightRecords
+	heights       map[uint64]heightRecords
+	appliedHeight appliedHeight
 	// origin is the file that the log was written to; nil in an unused log of format versions 1 to 3.
 	origin *disk.Identity
 	// voteCount counts the votes, proposals and abstentions ever logged, pruned ones included.
@@ -154,6 +162,10 @@ func (c *contents) applyRecords(payload []byte) error {
 			if record := (abstention{r.ReadUint64(), r.ReadInt32()}); r.GetError() == nil {
 				c.applyAbstention(record)
 			}
+		case recordAppliedHeight:
+			if height := appliedHeight(r.ReadUint64()); r.GetError() == nil {
+				c.appliedHeight = height
+			}
 		case recordOrigin:
 			if record := readOrigin(r); r.GetError() == nil {
 				c.origin, c.voteCount = &record.identity, record.voteCount
@@ -178,6 +190,9 @@ func (c *contents) appendAllRecords(frame []byte) []byte {
 		if header := c.heights[height].lockHeader; header != nil {
 			frame = appendRecord(frame, recordLockHeader, header)
 		}
+	}
+	if uint64(c.appliedHeight) > c.floor {
+		frame = appendRecord(frame, recordAppliedHeight, c.appliedHeight)
 	}
 	return frame
 }

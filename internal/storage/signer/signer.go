@@ -178,6 +178,10 @@ func (s *Signer) GetHighestHeight() (highest uint64) {
 func (s *Signer) Prune(height uint64) Sequence {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	return s.raiseFloor(height)
+}
+
+func (s *Signer) raiseFloor(height uint64) Sequence {
 	next := s.contents.status
 	next.floor = max(next.floor, height)
 	if next.isLost && s.isFenceCurrent && height >= next.fence {

@@ -12,9 +12,51 @@ import (
 
 // Summary is the part of exported records that ImportRecords leaves to its caller.
 type Summary struct {
-	Floor      uint64
-	IsLost     bool
-	LossReason string
+	// Floor is the height through which the log permits no ballot.
+	Floor uint64
+	// AppliedHeight is the highest height that a validator is known to have applied. It is at least Floor.
+	AppliedHeight uint64
+	IsLost        bool
+	LossReason    string
+}
+
+func (c *contents) buildSummary() Summary {
+	floor := c.floor
+	if !c.isLost {
+		floor = max(floor, c.fence) // See AcceptLossAbove.
+	}
+	return Summary{floor, max(floor, uint64(c.appliedHeight)), c.isLost, c.lossReason}
+}
+
+// RecordAppliedHeight is Prune for a remote signer, whose validator may be replaced by one without its blocks. That
+// validator alone may have decided the last heights of a pipeline, so their records stay, and its standby can vote there.
+func (s *Signer) RecordAppliedHeight(height uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	c := &s.contents
+	if c.isLost {
+		s.raiseFloor(height)
+		return
+	}
+	s.raiseFloor(max(height-min(height, chain.MaxPipelineDepth), min(height, c.fence)))
+	if appliedHeight(height) > c.appliedHeight {
+		c.appliedHeight = appliedHeight(height)
+		s.appendRecord(recordAppliedHeight, c.appliedHeight)
+	}
+}
+
+// AcceptLossAbove is AcceptLoss for a remote signer, which has no blocks to check height against. It stores height as
+// the fence and drops no record, so a further call can correct it until the validator has applied it. It reports
+// whether the log was lost or had such a fence.
+func (s *Signer) AcceptLossAbove(height uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	c := &s.contents
+	if !c.isLost && c.fence <= c.floor {
+		return false
+	}
+	s.updateStatus(status{chainID: c.chainID, floor: c.floor, fence: height})
+	return true
 }
 
 // CheckBallot is the first half of Sign, for a key whose signing can block or fail. It returns the logged vote for
@@ -53,11 +95,27 @@ func (s *Signer) ExportRecords() []byte {
 	return s.contents.appendAllRecords(nil)
 }
 
-// ExportRecordsWithoutHeaders is ExportRecords for a reader that does not know the headers of locks.
+// pruneCopy returns the contents with one height as both the floor and the applied height.
+func (c *contents) pruneCopy() *contents {
+	pruned := &contents{heights: maps.Clone(c.heights)}
+	next := c.status
+	next.floor = c.buildSummary().AppliedHeight
+	pruned.applyStatus(next)
+	return pruned
+}
+
+// ExportRecordsWithoutAppliedHeight is ExportRecords for a reader that takes the floor for the applied height.
+func (s *Signer) ExportRecordsWithoutAppliedHeight() []byte {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.contents.pruneCopy().appendAllRecords(nil)
+}
+
+// ExportRecordsWithoutHeaders is ExportRecordsWithoutAppliedHeight for a reader that does not know the headers of locks.
 func (s *Signer) ExportRecordsWithoutHeaders() []byte {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.contents.appendRecordsWithoutHeaders(nil)
+	return s.contents.pruneCopy().appendRecordsWithoutHeaders(nil)
 }
 
 // ImportRecords adds the votes, locks and abstentions that another log of the same keys has exported.
@@ -81,5 +139,5 @@ func (s *Signer) ImportRecords(records []byte) (Summary, error) {
 			s.Abstain(height, imported.abstainedRounds-1)
 		}
 	}
-	return Summary{Floor: other.floor, IsLost: other.isLost, LossReason: other.lossReason}, nil
+	return other.buildSummary(), nil
 }

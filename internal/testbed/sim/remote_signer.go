@@ -244,7 +244,8 @@ func (r *randomRun) failBackPeriodically() {
 }
 
 // hasOnlyCopy reports whether the standby holds its partner's next block, which no honest peer of the partner has. A
-// block that it has only locked on counts once those peers have caught up with the partner.
+// block that it has locked on counts once those peers have caught up with the partner. One that it has decided counts
+// unless a running machine is locked on it and the signer lets the partner vote at that height.
 func (m *machine) hasOnlyCopy() bool {
 	height := m.partner.getHeight() + 1
 	hasPeer := func(matches func(*machine) bool) bool {
@@ -254,7 +255,14 @@ func (m *machine) hasOnlyCopy() bool {
 		})
 	}
 	if m.record.finalHeight >= height {
-		return !hasPeer(func(peer *machine) bool { return peer.getHeight() >= height })
+		isLockedOnIt := func(other *machine) bool {
+			return other.record.locks[height].BlockHash == m.cluster.history.hashes[height-1]
+		}
+		// No rejoin answer of protocol 1 can express rounds that the key has passed above the next height.
+		hasRoundFence := m.cluster.history.getEpoch(height).Parameters.GetProtocol().HasRoundFence
+		canDecideAgain := hasRoundFence && !m.signerHost.dropsLockHeaders && height > m.signerHost.log.GetFloor() &&
+			(isLockedOnIt(m.partner) || hasPeer(isLockedOnIt))
+		return !canDecideAgain && !hasPeer(func(peer *machine) bool { return peer.getHeight() >= height })
 	}
 	lock, isLocked := m.record.locks[height]
 	hasBlock := func(other *machine) bool { return other.record.locks[height].BlockHash == lock.BlockHash }

@@ -132,20 +132,43 @@ func TestStandbyObtainsItsLockedBlockFromTheValidatorsThatPrevotedIt(t *testing.
 	for _, round := range []int32{0, 1} {
 		for _, areOthersRestarted := range []bool{false, true} {
 			t.Run(fmt.Sprintf("round %d, others restarted: %t", round, areOthersRestarted), func(t *testing.T) {
-				runMissingLockedBlockScenario(t, round, areOthersRestarted)
+				s := startMissingLockedBlockScenario(t, round, func(m *machine) {
+					if areOthersRestarted {
+						m.kill()
+					}
+				})
+				s.waitForBlocks(1, 10*time.Minute)
 			})
 		}
 	}
 }
 
-func runMissingLockedBlockScenario(t *testing.T, lockRound int32, areOthersRestarted bool) {
+// The prevoters are replaced by standbys too, so no running machine has the locked block, and signers keep no blocks.
+// Expected: blocks commit, since three of four firms run.
+func TestKnownIssueLockWithoutItsBlockStallsTheChainIfEveryPrevoterFailsOver(t *testing.T) {
+	t.Parallel()
+	s := startMissingLockedBlockScenario(t, 0, (*machine).restoreBackup, 1, 2, 3)
+	height := s.history.getHeight()
+	s.runFor(2 * time.Minute)
+	require.Equal(t, height, s.history.getHeight())
+}
+
+// startMissingLockedBlockScenario applies fault to both prevoters before the standby starts. signerFirms have remote
+// signers too.
+func startMissingLockedBlockScenario(t *testing.T, lockRound int32, fault func(*machine), signerFirms ...int) scenario {
 	config := newConfig(2, 4, 1)
 	s := newScenario(t, config)
 	locked := s.machines[0]
 	attachRemoteSigner(locked)
+	for _, firm := range signerFirms {
+		attachRemoteSigner(s.machines[firm])
+	}
 	s.startAll()
 	s.waitForBlocks(20, recoveryTimeout)
 	locked.takeBackup()
+	for _, firm := range signerFirms {
+		s.machines[firm].takeBackup()
+	}
 	height := s.history.getHeight() + uint64(config.pipelineDepth) + 1
 	others := slices.Clone(s.machines[1:])
 	if consensus.NewSchedule(height, s.history.getEpoch(height), nil).GetProposer(lockRound) == others[2].firm {
@@ -191,8 +214,10 @@ func runMissingLockedBlockScenario(t *testing.T, lockRound int32, areOthersResta
 	})
 	for _, m := range others {
 		m.isKeptDown = m == others[2]
-		if m.isKeptDown || areOthersRestarted {
+		if m.isKeptDown {
 			m.kill()
+		} else {
+			fault(m)
 		}
 	}
 	require.Equal(t, height-1, s.history.getHeight())
@@ -203,7 +228,7 @@ func runMissingLockedBlockScenario(t *testing.T, lockRound int32, areOthersResta
 			m.start()
 		}
 	}
-	s.waitForBlocks(1, 10*time.Minute)
+	return s
 }
 
 // One machine learns that the signer has lost its log, and the other brings the signer past its fence. The first then
@@ -228,4 +253,33 @@ func TestStandbyVotesInAStallAfterItsPartnerHasRepairedTheSignersLog(t *testing.
 	first.start()
 	s.waitForBlocks(20, recoveryTimeout)
 	require.True(t, first.process.replica.GetStatus().Signing)
+}
+
+// One of four firms is down. Another alone decides some heights, since its precommits are lost, and is then replaced.
+func TestStandbyVotesAtHeightsThatOnlyTheReplacedMachineHasDecided(t *testing.T) {
+	t.Parallel()
+	for _, protocol := range []uint32{chain.ProtocolV1, chain.LatestProtocolVersion} {
+		t.Run(fmt.Sprintf("protocol %d", protocol), func(t *testing.T) {
+			config := newConfig(1, 4, 1)
+			config.parameters.ProtocolVersion = protocol
+			config.remoteSignerFirms = []int{0}
+			s := startScenario(t, config)
+			replaced, other := s.machines[0], s.machines[1]
+			s.machines[3].kill()
+			s.waitForBlocks(20, recoveryTimeout)
+			undo := s.dropVotes(func(to *machine, vote chain.Vote) bool {
+				return to != replaced && vote.Step == chain.StepPrecommit
+			})
+			stopBlocks := s.dropMessages(wire.TypeBlocksResponse, selectAllLinks)
+			s.runFor(5 * time.Second)
+			decidedHeight := replaced.getHeight()
+			require.Greater(t, decidedHeight, other.getHeight())
+			replaced.isKeptDown = true
+			replaced.kill()
+			s.runFor(time.Second)
+			undo()
+			stopBlocks()
+			s.waitUntil("blocks commit", time.Minute, func() bool { return other.getHeight() > decidedHeight+10 })
+		})
+	}
 }

@@ -33,7 +33,7 @@ const (
 type remoteSession struct {
 	signer component.RemoteSigner
 	isOpen bool
-	// hasOpened means that floor is known.
+	// hasOpened means that floor and appliedHeight are known.
 	hasOpened bool
 	// failure is why the session is not open.
 	failure error
@@ -45,6 +45,8 @@ type remoteSession struct {
 	// floor is the higher of both logs' floors when the session opened.
 	// Another process may have raised it above the local tip.
 	floor uint64
+	// appliedHeight is the highest height that a process with these keys had reported as applied by then.
+	appliedHeight uint64
 	// unknownVote is a vote of these keys that the local log lacked, to check again with the signer's records.
 	unknownVote *chain.Vote
 }
@@ -57,7 +59,7 @@ func (s *remoteSession) coversHeight(height uint64) bool {
 
 // mayBeAhead reports whether another process with these keys may have applied a block above height.
 func (s *remoteSession) mayBeAhead(height uint64) bool {
-	return s != nil && (!s.hasOpened || height < s.floor)
+	return s != nil && (!s.hasOpened || height < s.appliedHeight)
 }
 
 // isFailing reports whether the signer did not sign the last ballot that it was asked for.
@@ -130,6 +132,7 @@ func (v *Voter) importRecords(view component.View, records []byte) error {
 	v.remote.isOpen = true
 	v.remote.hasOpened = true
 	v.remote.floor = max(summary.Floor, v.signer.GetFloor())
+	v.remote.appliedHeight = max(summary.AppliedHeight, v.remote.floor)
 	v.env.Emit(event.SignerSessionOpened{Floor: summary.Floor})
 	v.followSignerLoss(summary)
 	if v.remote.unknownVote != nil {
@@ -141,7 +144,7 @@ func (v *Voter) importRecords(view component.View, records []byte) error {
 
 // followSignerLoss makes the local log lost while the signer's is. Another process may have brought the signer past
 // its fence since, and this one would otherwise withhold its votes and answers for a loss that has ended. A signer
-// whose floor is below the local one may be a copy from before the loss.
+// whose applied height is below the local floor may be a copy from before the loss.
 func (v *Voter) followSignerLoss(summary signer.Summary) {
 	switch {
 	case v.Rejoin.phase == phaseDuplicate:
@@ -149,7 +152,7 @@ func (v *Voter) followSignerLoss(summary signer.Summary) {
 		v.sync.RequestSync(v.signer.MarkLost(signerLossPrefix + summary.LossReason))
 		v.remote.ballotFailure = nil // No ballot could clear it before the fence, which the peers need to know.
 		v.Rejoin.StartAttempt()
-	case strings.HasPrefix(v.signer.GetLossReason(), signerLossPrefix) && summary.Floor >= v.signer.GetFloor():
+	case strings.HasPrefix(v.signer.GetLossReason(), signerLossPrefix) && summary.AppliedHeight >= v.signer.GetFloor():
 		v.signer.AcceptLoss(0) // Nothing is signed through remote.floor. Until a sync, each session repeats this.
 		v.env.Emit(event.SigningLogClean{Fence: summary.Floor})
 	}
