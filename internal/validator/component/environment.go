@@ -38,6 +38,7 @@ type Environment struct {
 	RunAsync func(job func() (completion func(View)))
 
 	latenessEstimate
+	syncDelayEstimate
 	deadline     monotonic.Optional
 	isAdvanceDue bool
 	failure      error

@@ -287,7 +287,9 @@ func (w *turnWatcher) recordLateness(view component.View, state *heightState) {
 	w.env.RecordProposalLateness(lateness)
 }
 
-func (w *turnWatcher) getSlack() time.Duration { return overdueMargin + w.env.GetLateness() }
+func (w *turnWatcher) getSlack() time.Duration {
+	return overdueMargin + w.env.GetLateness() + w.env.GetSyncDelay()
+}
 
 // recordOutcomes reports the turns of a height that has decided the block c in decidedRound.
 func (w *turnWatcher) recordOutcomes(view component.View, state *heightState, c *candidate, decidedRound int32) {
