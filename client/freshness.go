@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
@@ -17,6 +18,39 @@ const defaultMaxBlockAge = 10 * time.Second
 type freshnessCheck struct {
 	turn      chan struct{} // Holds one element during a check.
 	startedAt time.Time     // Of the last successful check; guarded by turn.
+
+	mutex sync.Mutex
+	// futureTips holds the tip of each endpoint that has shown a block with a time in the future.
+	futureTips map[*endpoint]futureTip
+}
+
+// futureTip is a latest block whose time says nothing about its age.
+type futureTip struct {
+	height uint64
+	// seenAt is when it was last asked for, and createdAfter when a lower one was.
+	seenAt, createdAfter time.Time
+}
+
+// checkProgress takes the tip of e, as asked for at askedAt, and fails unless e has shown a lower one within maxAge.
+func (f *freshnessCheck) checkProgress(e *endpoint, height uint64, askedAt time.Time, maxAge time.Duration) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	tip := f.futureTips[e]
+	if height > tip.height {
+		tip = futureTip{height: height, createdAfter: tip.seenAt}
+	}
+	if height == tip.height {
+		tip.seenAt = askedAt
+	}
+	if f.futureTips == nil {
+		f.futureTips = map[*endpoint]futureTip{}
+	}
+	f.futureTips[e] = tip
+	if height < tip.height || tip.createdAfter.IsZero() || time.Since(tip.createdAfter) > maxAge {
+		return fmt.Errorf("%w: its latest block, %d, has a time in the future, and no new block has followed; "+
+			"it is cut off or the chain is stalled, and the chain's time is ahead or this clock is behind", ErrStale, height)
+	}
+	return nil
 }
 
 // readCurrent is readWithFailover for an answer that ages. attempt must demand the verified height.
@@ -31,7 +65,7 @@ func readCurrent[T any](ctx context.Context, c *Client, attempt readAttempt[T]) 
 
 // confirmHeight raises the verified height to the chain's. A validator's own word that it is ready proves nothing,
 // so the height is the higher of two validators', and its certified time must be recent. If only one validator is
-// reachable, the time alone decides.
+// reachable, the time alone decides. A block whose time is in the future is recent only if it is seen to arrive.
 func (c *Client) confirmHeight(ctx context.Context) error {
 	calledAt := time.Now()
 	select {
@@ -49,11 +83,16 @@ func (c *Client) confirmHeight(ctx context.Context) error {
 	}
 	startedAt, round := time.Now(), readRound[tip]{client: c, needsWitness: true}
 	tips, err := round.repeat(ctx, func(ctx context.Context, e *endpoint) (tip, error) {
+		askedAt := time.Now()
 		commit, err := fetchBlock(ctx, e, blockQuery{isHeaderOnly: true}, c.answers.acceptBlockCommit)
 		if err != nil {
 			return tip{}, err
 		}
-		return tip{e, commit.Header.Height}, c.checkBlockAge(commit.Header.Height, commit.Header.TimeMs)
+		height, maxAge := commit.Header.Height, c.config.MaxBlockAge
+		if time.Until(time.UnixMilli(commit.Header.TimeMs)) > maxAge/2 {
+			return tip{e, height}, c.freshness.checkProgress(e, height, askedAt, maxAge)
+		}
+		return tip{e, height}, c.checkBlockAge(height, commit.Header.TimeMs)
 	})
 	if err != nil {
 		return err
@@ -110,3 +149,17 @@ func (c *Client) WaitForBlockTime(ctx context.Context, instant time.Time) (Commi
 		}
 	}
 }
+
+// GetClockLag returns how far the local clock is behind the latest verified block's time, if that exceeds the usual
+// difference of clocks, and otherwise 0. Either this clock is wrong, or the validators' clocks were. The ledger goes by
+// block time, so the client adds the lag to its batches' deadlines.
+func (v *Verifier) GetClockLag() time.Duration {
+	header := v.getLatestCommit().Header
+	if header == nil || header.TimeMs <= time.Now().UnixMilli()+chain.MaxCreationLeadMs {
+		return 0
+	}
+	return time.Until(time.UnixMilli(header.TimeMs))
+}
+
+// GetClockLag implements submission.Environment.
+func (s *submitter) GetClockLag() time.Duration { return s.client.config.Verifier.GetClockLag() }

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -61,6 +62,53 @@ func TestStalledChainGivesReceiptsAndStatusButNoBalance(t *testing.T) {
 	status, err := c.GetNodeStatus(t.Context())
 	require.NoError(t, err)
 	require.False(t, status.GetReady())
+}
+
+func TestBlockDatedInTheFutureIsCurrentOnlyIfItIsSeenToArrive(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, apitest.Options{})
+	network.ClockOffsetMs.Store(time.Hour.Milliseconds())
+	network.CommitBlock()
+	config := network.GetClientConfig(0)
+	ctx, cancel := context.WithCancel(t.Context())
+	var retryCount atomic.Int32
+	config.MaxBlockAge = 10 * time.Minute
+	config.OnRetry = func(error) {
+		if retryCount.Add(1) == 3 {
+			cancel()
+		}
+	}
+	c := apitest.NewClient(t, config)
+	_, _, err := c.GetAccount(ctx, debitAccount)
+	require.ErrorIs(t, err, client.ErrStale)
+
+	network.CommitBlock()
+	_, _, err = c.GetAccount(t.Context(), debitAccount)
+	require.NoError(t, err)
+}
+
+func TestTransferSettlesWhileTheBlockTimeIsAhead(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, apitest.Options{})
+	network.ClockOffsetMs.Store(time.Hour.Milliseconds())
+	network.CommitBlock()
+	network.CommitContinuously(20 * time.Millisecond)
+	receipt, err := apitest.NewClient(t, network.GetClientConfig(0)).Submit(t.Context(), apitest.NewTransfer(0, 1))
+	require.NoError(t, err)
+	require.Equal(t, client.OutcomeSettled, receipt.Result.Outcome)
+}
+
+// Expected: the transfer settles, as it does after a smaller lead. Its creation time is that of the local clock, which
+// the ledger's horizon has passed.
+func TestKnownIssueBlockTimeAheadByMoreThanTheIDRetentionRefusesNewTransfers(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, apitest.Options{})
+	network.ClockOffsetMs.Store(2 * network.Genesis.Parameters.IDRetentionMs)
+	network.CommitBlock()
+	network.CommitContinuously(20 * time.Millisecond)
+	transfer := client.NewTransfer(debitAccount, "firm-001/account-1", 1, "EUR")
+	_, err := apitest.NewClient(t, network.GetClientConfig(0)).Submit(t.Context(), transfer)
+	require.ErrorContains(t, err, "created_too_long_ago")
 }
 
 func TestAccountPagesAreFullInSpiteOfClosedAccounts(t *testing.T) {

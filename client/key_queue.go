@@ -57,7 +57,7 @@ func (c *Client) tryPrepare(operation *Operation, receivedAt time.Time) (isDone 
 	if c.config.needsEpochs(operation, receivedAt) {
 		return false, nil
 	}
-	deadline := receivedAt.Add(c.config.Timeout + c.config.BatchLifetime)
+	deadline := receivedAt.Add(c.config.Verifier.GetClockLag() + c.config.Timeout + c.config.BatchLifetime)
 	if err := c.config.checkIDReuse(c.config.Signer, operation, deadline); err != nil {
 		return true, err
 	}

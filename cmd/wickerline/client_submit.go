@@ -172,7 +172,7 @@ func (o *submitOptions) writeUnsent(command *cobra.Command, session *clientSessi
 	if err := o.requireCreationTime(session, operation); err != nil {
 		return err
 	}
-	err := o.checkForgottenIDs(command, session, session.profile.Signer, o.computeDeadline(), operation)
+	err := o.checkForgottenIDs(command, session, session.profile.Signer, o.computeDeadline(session), operation)
 	if err != nil {
 		return err
 	}
@@ -183,7 +183,7 @@ func (o *submitOptions) writeUnsent(command *cobra.Command, session *clientSessi
 	if !o.isSignOnly {
 		return session.prepareOperation(command, o.preparedPath, operation, o.isJSON)
 	}
-	deadlineMs := time.Now().Add(signOnlyLifetime).UnixMilli()
+	deadlineMs := o.computeDeadline(session).UnixMilli()
 	var attempt externalkey.Attempt
 	batch, err := chain.SignBatch(session.verifier.GetChainID(), session.profile.Signer, attempt.Wrap(session.key),
 		deadlineMs, []client.Operation{operation})

@@ -21,11 +21,12 @@ func (o *submitOptions) addIncompleteHistoryFlag(command *cobra.Command) {
 }
 
 // computeDeadline returns the time after which no block executes an operation that the command sends now.
-func (o *submitOptions) computeDeadline() time.Time {
+func (o *submitOptions) computeDeadline(session *clientSession) time.Time {
+	chainTime := time.Now().Add(session.verifier.GetClockLag())
 	if o.isSignOnly {
-		return time.Now().Add(signOnlyLifetime)
+		return chainTime.Add(signOnlyLifetime)
 	}
-	return time.Now().Add(o.timeout + submission.GetDefaultConfig().BatchLifetime)
+	return chainTime.Add(o.timeout + submission.GetDefaultConfig().BatchLifetime)
 }
 
 // requireCreationTime refuses a chosen ID without --created-at once the chain may have forgotten IDs.
@@ -36,7 +37,7 @@ func (o *submitOptions) requireCreationTime(session *clientSession, operation cl
 	case operation.Kind == client.KindCancel && !session.getLatestProtocol().RenewsIDs:
 		return errors.New("pass the original's --created-at: under protocol 1 a cancel does not cover a later " +
 			"creation time")
-	case session.verifier.ComputeIDHorizonMs(o.computeDeadline().UnixMilli()) == 0:
+	case session.verifier.ComputeIDHorizonMs(o.computeDeadline(session).UnixMilli()) == 0:
 	case operation.Kind == client.KindCancel:
 		return errors.New("pass the original's --created-at: this chain has forgotten old IDs, and would report one " +
 			"that settled as cancelled")
@@ -59,7 +60,7 @@ func (o *submitOptions) checkIDsBeforeSending(
 			return err
 		}
 	}
-	return o.checkForgottenIDs(command, session, session.profile.Signer, o.computeDeadline(), operations...)
+	return o.checkForgottenIDs(command, session, session.profile.Signer, o.computeDeadline(session), operations...)
 }
 
 // checkIDsBeforeApproving covers the signer's legs in another firm's group, which can be sent until it expires.

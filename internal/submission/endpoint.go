@@ -59,6 +59,8 @@ type session struct {
 	// pingHeight was the verified height at pingedAt.
 	pingHeight    uint64
 	isPingPending bool
+	// needsCommit makes the next ping ask for the latest commit, whose time may explain an expired batch.
+	needsCommit bool
 
 	hasResponded bool
 	credit       Credit // That of its last response.

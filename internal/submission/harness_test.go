@@ -122,7 +122,9 @@ func (n *fakeNetwork) SignBatch(deadlineMs int64, operations []chain.Operation) 
 	return chain.SignBatch(chain.Hash{}, "firm", unsignedKey{}, deadlineMs, operations)
 }
 
-func (n *fakeNetwork) GetVerifiedHeight() uint64          { return n.verifiedHeight }
+func (n *fakeNetwork) GetVerifiedHeight() uint64  { return n.verifiedHeight }
+func (n *fakeNetwork) GetClockLag() time.Duration { return 0 }
+
 func (n *fakeNetwork) GetMinBlockInterval() time.Duration { return 0 }
 
 func (n *fakeNetwork) advanceMachine() {

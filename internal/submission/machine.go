@@ -225,12 +225,13 @@ func (m *Machine[Token]) sendSubmissions(now time.Time, sendAlarm *alarm) {
 
 // signIfNeeded keeps the batch's bytes while its deadline is far, so that validators drop a resent duplicate.
 func (m *Machine[Token]) signIfNeeded(now time.Time, sub *submission[Token]) error {
+	chainTime := now.Add(m.environment.GetClockLag())
 	if sub.batches != nil && !sub.isExpired &&
-		sub.getBatch().DeadlineMs >= now.Add(m.config.BatchLifetime/3).UnixMilli() {
+		sub.getBatch().DeadlineMs >= chainTime.Add(m.config.BatchLifetime/3).UnixMilli() {
 		return nil
 	}
 	// The deadline moves until the ID is unused: signing is deterministic, and two submissions may be equal.
-	for deadlineMs := now.Add(m.config.BatchLifetime).UnixMilli(); ; deadlineMs++ {
+	for deadlineMs := chainTime.Add(m.config.BatchLifetime).UnixMilli(); ; deadlineMs++ {
 		batch, err := m.environment.SignBatch(deadlineMs, sub.operations)
 		if err != nil {
 			return err

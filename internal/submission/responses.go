@@ -87,6 +87,8 @@ func (m *Machine[Token]) handleRefusal(now time.Time, sender *session, sub *subm
 	sub.receivers = slices.DeleteFunc(sub.receivers, func(receiver *session) bool { return receiver == sender })
 	if refusal.Kind == RefusalExpired {
 		sub.isExpired = true
+		sender.needsCommit = true
+		m.selector.sendPing(now, sender)
 	} else {
 		sub.refusalCount++
 	}

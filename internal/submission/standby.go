@@ -112,6 +112,10 @@ func (s *selector) sendPing(now time.Time, open *session) {
 	if e := s.current; e != nil && e.session != nil && e.session != open && e.session.outstandingBatches > 0 {
 		request.CommitFromHeight = max(e.session.height+maxLagHeights, request.MinHeight) + 1
 	}
+	if open.needsCommit {
+		request.CommitFromHeight = request.MinHeight + 1
+		open.needsCommit = false
+	}
 	open.recordRequest(now)
 	open.isPingPending, open.pingedAt, open.pingHeight = true, now, request.MinHeight
 	s.alarm.schedule(open.silentSince.Add(open.computeResponseTimeout()))

@@ -60,6 +60,8 @@ type Environment interface {
 	SignBatch(deadlineMs int64, operations []chain.Operation) (*chain.Batch, error)
 	// GetVerifiedHeight returns the highest height whose commit the driver has verified.
 	GetVerifiedHeight() uint64
+	// GetClockLag returns how far the local clock is behind the time of that commit, or 0 if the difference is usual.
+	GetClockLag() time.Duration
 	// GetMinBlockInterval returns that parameter of the latest verified epoch.
 	GetMinBlockInterval() time.Duration
 }

@@ -385,7 +385,7 @@ export class Client {
     if (chosenIds.length === 0) return;
     const lastBlockTimeMs = BigInt(Math.ceil(Date.now() + timeoutMs + BATCH_LIFETIME_MS));
     if (!idHistory) await this.#confirmEpochs(deadlineMs);
-    checkIdReuse(verifier, chosenIds, lastBlockTimeMs, idHistory);
+    checkIdReuse(verifier, chosenIds, lastBlockTimeMs + BigInt(verifier.getClockLagMs()), idHistory);
   }
 
   async #prepareOperations(operations: readonly Operation[], deadlineMs: number): Promise<Operation[]> {

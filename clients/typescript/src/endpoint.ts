@@ -20,7 +20,11 @@ export class UnavailableError extends Error {}
 /** A server states that the firm has exceeded one of its limits, so a later request can succeed. */
 export class OverloadError extends Error {}
 
+/** A validator states that the batch's deadline precedes the block time. */
+export class BatchExpiredError extends Error {}
+
 const ERROR_CLASSES = new Map<string, new (message: string) => Error>([
+  ["failed_precondition", BatchExpiredError],
   ["out_of_range", PrunedError],
   ["unavailable", UnavailableError],
   ["resource_exhausted", OverloadError],

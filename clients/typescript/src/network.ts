@@ -26,6 +26,8 @@ export class Network {
   verifiedHeight = 0n;
   /** The check of confirmHeight that has not started yet, which concurrent reads share. */
   #nextHeightCheck: Promise<void> | undefined;
+  /** The latest block of each endpoint that has shown one with a time in the future. */
+  readonly #futureTips = new WeakMap<Endpoint, { height: bigint; seenAtMs: number; createdAfterMs: number }>();
 
   constructor(
     private readonly options: NetworkOptions,
@@ -142,6 +144,13 @@ export class Network {
     return header;
   }
 
+  /** Returns the verified header of the endpoint's latest block. */
+  async fetchLatestHeader(attempt: Attempt): Promise<Header> {
+    const minHeight = this.verifiedHeight;
+    const { block } = await this.callMethod<GetBlockResponse>(attempt, "GetBlock", { header_only: true });
+    return this.verifyCommit(attempt, block?.commit, minHeight);
+  }
+
   #isObserverKey(key: string): boolean {
     return this.options.observerKeys.some((text) => text.toLowerCase() === key);
   }
@@ -171,11 +180,23 @@ export class Network {
     });
   }
 
+  /** A block whose time is in the future is recent only if its endpoint has shown a lower one within the age limit. */
+  #checkProgress(endpoint: Endpoint, height: bigint, askedAtMs: number): void {
+    let tip = this.#futureTips.get(endpoint) ?? { height, seenAtMs: askedAtMs, createdAfterMs: -Infinity };
+    if (height > tip.height) tip = { ...tip, height, createdAfterMs: tip.seenAtMs };
+    if (height === tip.height) tip.seenAtMs = askedAtMs;
+    this.#futureTips.set(endpoint, tip);
+    if (height === tip.height && performance.now() - tip.createdAfterMs <= this.options.maxBlockAgeMs) return;
+    throw new StaleError(
+      `the latest block of ${endpoint.url.origin}, ${height}, has a time in the future, and no new block has followed`,
+    );
+  }
+
   async #checkLatestBlock(attempt: Attempt): Promise<bigint> {
-    const minHeight = this.verifiedHeight;
-    const { block } = await this.callMethod<GetBlockResponse>(attempt, "GetBlock", { header_only: true });
-    const { height, timeMs } = await this.verifyCommit(attempt, block?.commit, minHeight);
+    const askedAtMs = performance.now();
+    const { height, timeMs } = await this.fetchLatestHeader(attempt);
     const ageMs = Date.now() - Number(timeMs);
+    if (-ageMs > this.options.maxBlockAgeMs / 2) this.#checkProgress(attempt.endpoint, height, askedAtMs);
     if (ageMs <= this.options.maxBlockAgeMs) return height;
     const causes = "it is cut off, the chain is stalled, or this clock is ahead";
     throw new StaleError(

@@ -1,5 +1,6 @@
 import { decode } from "./codec.js";
 import { PendingError, QueueFullError, RefusedCopyError, requireFormat } from "./errors.js";
+import { BatchExpiredError } from "./endpoint.js";
 import type { Attempt } from "./failover.js";
 import type { SigningKey } from "./keys.js";
 import { expandReceipts, type SubmitResponse } from "./messages.js";
@@ -153,13 +154,16 @@ export class Submitter {
     try {
       await this.network.collectAnswers({ deadlineMs, hedgeDelayMs, isSubmission: true }, async (attempt) => {
         if (submissions.every(({ isFinished }) => isFinished)) return;
-        if (Date.now() > signed.atMs + BATCH_REUSE_MS) signed = this.#signSubmissions(submissions);
+        const chainTimeMs = Date.now() + verifier.getClockLagMs();
+        if (chainTimeMs > signed.atMs + BATCH_REUSE_MS) signed = this.#signSubmissions(submissions, chainTimeMs);
         const sent = signed;
         try {
           const receipts = await this.#fetchReceipts(attempt, sent.batch, listOperations(sent.submissions));
           this.#deliverReceipts(sent.submissions, receipts);
         } catch (error) {
           for (const submission of sent.submissions) submission.lastError = error;
+          // The latest block's time may explain an expired batch.
+          if (error instanceof BatchExpiredError) await this.network.fetchLatestHeader(attempt).catch(() => {});
           throw error;
         }
       });
@@ -172,8 +176,8 @@ export class Submitter {
   }
 
   /** A call that has timed out gets no later batch deadline. */
-  #signSubmissions(all: readonly Submission[]) {
-    const [submissions, atMs] = [all.filter(({ isFinished }) => !isFinished), Date.now()];
+  #signSubmissions(all: readonly Submission[], atMs: number) {
+    const submissions = all.filter(({ isFinished }) => !isFinished);
     const deadlineMs = BigInt(atMs + BATCH_LIFETIME_MS);
     const { chainId } = this.network.verifier;
     const { encoded } = signBatch(chainId, this.signer, this.key, deadlineMs, listOperations(submissions));

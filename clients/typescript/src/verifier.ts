@@ -9,6 +9,8 @@ import { PublishedPayments } from "./published.js";
 import { computeLeaf, encodeReceipt, readReceipt, type Receipt } from "./receipt.js";
 import { parseStrictJson } from "./strict_json.js";
 
+const MAX_USUAL_CLOCK_LAG_MS = 5000;
+
 const RECEIPT_FILE_VERSION = 1;
 /** How far the creation time of an executed operation may lie after its block's time. */
 export const MAX_CREATION_LEAD_MS = 5000n;
@@ -107,10 +109,19 @@ export class Verifier {
     return horizonMs > this.#genesisTimeMs ? horizonMs : undefined;
   }
 
+  /**
+   * @internal Returns how far the local clock is behind the latest verified block's time, if that exceeds the usual
+   * difference of clocks, and otherwise 0. The ledger goes by block time, so batch deadlines include the lag.
+   */
+  getClockLagMs(): number {
+    const lagMs = Number(this.#latestHeader?.timeMs ?? 0n) - Date.now();
+    return lagMs > MAX_USUAL_CLOCK_LAG_MS ? lagMs : 0;
+  }
+
   /** @internal Reports whether a verified block of at most maxAgeMs announces the latest verified epoch. */
   hasCurrentEpochs(maxAgeMs: number): boolean {
     const header = this.#latestHeader;
-    const isRecent = header !== undefined && Date.now() - Number(header.timeMs) <= maxAgeMs;
+    const isRecent = header !== undefined && Math.abs(Date.now() - Number(header.timeMs)) <= maxAgeMs;
     return isRecent && header.nextEpochHash.equals(this.getLatestEpoch().hash);
   }
 

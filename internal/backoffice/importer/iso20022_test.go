@@ -378,3 +378,16 @@ func BenchmarkValidatePacs008(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.N*transactionCount)/b.Elapsed().Seconds(), "transactions/s")
 }
+
+func TestPaymentIsNotSentIfTheBlockTimeHasPassedItsDeadline(t *testing.T) {
+	t.Parallel()
+	f, now := startXMLFixture(t), time.Now().UTC()
+	deadline := now.Add(time.Hour)
+	file := f.validate(buildCreditTransfer(now, "<TxId>1</TxId>", fmt.Sprintf(
+		"<IntrBkSttlmDt>%s</IntrBkSttlmDt><SttlmTmReq><RjctTm>%sZ</RjctTm></SttlmTmReq>",
+		deadline.Format(time.DateOnly), deadline.Format(time.TimeOnly))))
+	f.ClockOffsetMs.Store(2 * time.Hour.Milliseconds())
+	require.NoError(t, f.options.Verifier.VerifyCommit(f.CommitBlock().GetCommit()))
+	_, results := f.submit(t.Context(), file)
+	require.Equal(t, []string{OutcomeNotSubmitted, ReasonDeadline}, []string{results[0].Outcome, results[0].Reason})
+}

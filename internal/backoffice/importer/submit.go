@@ -259,7 +259,8 @@ func (r *run) sendOperation(ctx context.Context, s *submission) {
 		if err = cmp.Or(r.submitCtx.Err(), r.payer.WaitForCapacity(r.submitCtx)); err != nil {
 			break
 		}
-		if err = errDeadline; !r.file.options.isTooLate(s.DeadlineMs, time.Now().UnixMilli()) {
+		chainTime := time.Now().Add(r.file.options.Verifier.GetClockLag())
+		if err = errDeadline; !r.file.options.isTooLate(s.DeadlineMs, chainTime.UnixMilli()) {
 			err = r.payer.SubmitAsync(operation, onReceipt)
 		}
 	}

@@ -7,6 +7,8 @@ const (
 	// maxVotingClockOffsetMs is half of the largest tolerance for a proposal's time. Beyond it a validator prevotes nil
 	// in the first five rounds of each height, and beyond twice that in all.
 	maxVotingClockOffsetMs = 32_000
+	// maxBlockLeadMs exceeds what a faulty proposer can add to the block time in the first rounds.
+	maxBlockLeadMs = 10_000
 )
 
 func (v ValidatorReport) getClockDistanceMs(offsetMs int64) int64 {
@@ -32,6 +34,11 @@ func (r *Report) getMedianClockOffsetMs() int64 {
 // unless a majority agrees with the median.
 func (r *Report) checkClocks(findings *findingList) {
 	median := r.getMedianClockOffsetMs()
+	if leadMs := r.BlockLeadMs - median; r.BlockLeadMs > 0 && leadMs > maxBlockLeadMs {
+		findings.add(SeverityWarning, "block_time_ahead",
+			"The block time is %s ahead of the validators' clocks, and never moves back. Until they reach it, new holds "+
+				"and groups must expire after it.", formatMs(leadMs))
+	}
 	isOutlier := func(v ValidatorReport) bool {
 		return v.isReachable() && v.getClockDistanceMs(median) > maxClockOffsetMs
 	}

@@ -150,6 +150,10 @@ func TestDiagnosisNamesTheCause(t *testing.T) {
 			func(f *fixture) { f.status.Peers[3].ClockOffset = -2 * time.Second },
 			map[string]string{"clock_offset": "firm-3 is 2s behind"},
 		},
+		"block time": {
+			func(f *fixture) { f.status.BlockTimeMs = time.Now().Add(time.Hour).UnixMilli() },
+			map[string]string{"block_time_ahead": "ahead of the validators' clocks"},
+		},
 		"local clock": {func(f *fixture) {
 			for index := range f.status.Peers {
 				f.status.Peers[index].ClockOffset = -3 * time.Second

@@ -35,6 +35,8 @@ type Report struct {
 	NetworkHeight uint64 `json:"network_height"`
 	// BlockAgeMs is the age of the block at Height by its own time.
 	BlockAgeMs int64 `json:"block_age_ms"`
+	// BlockLeadMs is how far that time is ahead of the local clock.
+	BlockLeadMs int64 `json:"block_lead_ms,omitempty"`
 	// StartingForMs is the time since the process started, or absent once it has committed a new block.
 	StartingForMs *int64 `json:"starting_for_ms,omitempty"`
 	// CommitAgeMs is the time since the last commit. If that block is older than this process and the network has no
@@ -131,6 +133,7 @@ func (m *Monitor) buildReport(status replica.Status) *Report {
 	}
 	if status.Height > 0 && status.BlockTimeMs > 0 {
 		r.BlockAgeMs = max(time.Now().UnixMilli()-status.BlockTimeMs, 0)
+		r.BlockLeadMs = max(status.BlockTimeMs-time.Now().UnixMilli(), 0)
 	}
 	m.mutex.Lock()
 	r.RecentBlocks, r.CommitAgeMs = slices.Clone(m.recentBlocks), time.Since(m.lastCommitAt).Milliseconds()

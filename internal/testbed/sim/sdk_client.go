@@ -124,6 +124,9 @@ func (c *sdkClient) SignBatch(deadlineMs int64, operations []chain.Operation) (*
 // GetVerifiedHeight implements submission.Environment.
 func (c *sdkClient) GetVerifiedHeight() uint64 { return c.verifiedHeight }
 
+// GetClockLag implements submission.Environment. Simulated clients have right clocks.
+func (c *sdkClient) GetClockLag() time.Duration { return 0 }
+
 // GetMinBlockInterval implements submission.Environment.
 func (c *sdkClient) GetMinBlockInterval() time.Duration {
 	return time.Duration(c.run.config.parameters.MinBlockIntervalMs) * time.Millisecond

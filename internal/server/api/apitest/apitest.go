@@ -362,8 +362,9 @@ func (n *Network) GetClientConfig(firmIndex int) client.Config {
 	signer, validators := ledgertest.GetFirmName(firmIndex), map[string]*Validator{}
 	config := client.Config{Verifier: verifier, Signer: signer, Key: ledgertest.GetPaymentKey(signer), Timeout: Timeout}
 	// A test chooses the servers that its client asks, and may leave the chain without a block for any time.
-	config.DisableFallback, config.MaxBlockAge = true, time.Hour
-	config.AcceptsIncompleteHistory = true // A test also chooses the IDs that it repeats.
+	config.DisableFallback = true
+	config.MaxBlockAge = 10 * 365 * 24 * time.Hour // Tests move the block time, and commit blocks only on demand.
+	config.AcceptsIncompleteHistory = true         // A test also chooses the IDs that it repeats.
 	for index, v := range n.Validators {
 		validators[fmt.Sprintf("localhost:%d", index)] = v
 		config.Endpoints = append(config.Endpoints, n.getEndpointURL(index))
