@@ -26,6 +26,8 @@ type answerChecker struct {
 	// tried the epochs that start up to triedStartHeight.
 	hasCacheFile     bool
 	triedStartHeight atomic.Uint64
+	// confirmCommit is confirmEndedEpoch, for the commit of a single receipt.
+	confirmCommit func(context.Context, Commit) error
 }
 
 func (a *answerChecker) advanceHeight(height uint64) {
@@ -178,6 +180,9 @@ func (a *answerChecker) acceptReceipt(ctx context.Context, e *endpoint, encoded 
 		return nil, err
 	}
 	if err := a.acceptCommit(ctx, e, receipt.Commit); err != nil {
+		return nil, err
+	}
+	if err := a.confirmCommit(ctx, receipt.Commit); err != nil {
 		return nil, err
 	}
 	a.verifier.published.addOperation(&receipt.Operation)

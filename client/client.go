@@ -128,6 +128,7 @@ func New(config Config) (*Client, error) {
 	c.resolver = receiptResolver{c, semaphore.NewWeighted(maxResolverLookups)}
 	c.answers.verifier, c.answers.timeout = config.Verifier, config.Timeout
 	c.answers.hasCacheFile = config.CacheFile != ""
+	c.answers.confirmCommit = func(ctx context.Context, commit Commit) error { return confirmEndedEpoch(ctx, c, commit) }
 	c.freshness.turn = make(chan struct{}, 1)
 	var err error
 	if c.key, err = newPaymentKey(config); err != nil {

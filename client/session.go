@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -151,6 +152,14 @@ func (ss *session) verifyResults(
 	for index, encoded := range message.GetCommits() {
 		if commits[index], err = c.answers.acceptEncodedCommit(ctx, ss.endpoint, encoded); err != nil {
 			return nil, err
+		}
+	}
+	// A ping's reply has a commit that proves only a height.
+	if slices.ContainsFunc(batches, func(batch *Batch) bool { return batch != nil }) {
+		for _, commit := range commits {
+			if err := c.answers.confirmCommit(ctx, commit); err != nil {
+				return nil, err
+			}
 		}
 	}
 	origins := resultOriginChecker{client: c, endpoint: ss.endpoint}

@@ -59,6 +59,18 @@ var faults = map[string]fault{
 	"ended epoch rewrites its last block with its old time": onBatch(func(c *Case, batch *chain.Batch) batchAnswer {
 		return buildAnswer(batch, c.forgeByGenesisEpoch(batch, c.oldBlock.Header.Height, c.oldBlock.Header.TimeMs))
 	}),
+	"ended epoch misstates an older operation in a retry": {CallSubmit, func(c *Case, s *faultyServer) {
+		header := c.oldBlock.Header
+		c.Operation.CreatedAtMs = header.TimeMs
+		s.answerBatch = func(batch *chain.Batch) batchAnswer {
+			return buildAnswer(batch, c.forgeByGenesisEpoch(batch, header.Height, header.TimeMs))
+		}
+	}},
+	"ended epoch misstates an older operation in a lookup": onLookup(func(c *Case) *chain.Receipt {
+		header, operation := c.oldBlock.Header, c.GetOperation()
+		operation.CreatedAtMs = header.TimeMs
+		return c.forgeByGenesisEpoch(c.network.SignBatch(0, operation), header.Height, header.TimeMs).BuildReceipt(0)
+	}),
 	"ended epoch names an epoch far ahead":     onForgedEpoch(func(*Case) (uint64, uint64) { return 1, 1_000_000 }),
 	"ended epoch's last block names an epoch":  onForgedEpoch(getLastGenesisChange),
 	"false permanent refusal":                  onRefusal(apiv1.RefusalCode_REFUSAL_CODE_BAD_SIGNATURE, false),

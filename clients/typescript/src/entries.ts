@@ -1,8 +1,9 @@
 import { fetchBlockReceipts } from "./block.js";
 import { decode } from "./codec.js";
 import type { Details } from "./details.js";
+import { confirmEndedEpochs } from "./ended_epochs.js";
 import { countWitnesses } from "./endpoint.js";
-import { OtherBranchError, requireFormat, requireProof } from "./errors.js";
+import { OtherBranchError, PendingError, requireFormat, requireProof } from "./errors.js";
 import type { Attempt } from "./failover.js";
 import type { Keyring } from "./keyring.js";
 import { decodeBase64, type ListEntriesResponse } from "./messages.js";
@@ -175,6 +176,13 @@ async function fetchPage(
   return { entries: selectEntries(entries, query, next), next, hasMore };
 }
 
+/** Returns the receipts of those entries whose block one of pages lacks. */
+function listUnconfirmedReceipts(entries: readonly Entry[], pages: readonly EntryPage[]): Receipt[] {
+  const hashSets = pages.map((page) => new Set(page.entries.map(({ blockHash }) => blockHash.toString("hex"))));
+  const isUnconfirmed = ({ blockHash }: Entry) => hashSets.some((hashes) => !hashes.has(blockHash.toString("hex")));
+  return entries.filter(isUnconfirmed).map(({ receipt }) => receipt);
+}
+
 /** Returns a page from whole blocks up to the verified height, from which no validator can omit an entry. */
 async function provePage(
   network: Network,
@@ -236,8 +244,17 @@ export async function fetchEntries(
   // A validator that returns short pages would otherwise delay the reader indefinitely.
   if (shortest.hasMore && shortest.entries.length < limit && pages.some((page) => page.next !== next))
     endpoint.recordFailure();
-  const entries = pages.flatMap((page) => page.entries);
-  return { entries: selectEntries(entries, query, next), next, hasMore: pages.some((page) => page.hasMore) };
+  const entries = selectEntries(
+    pages.flatMap((page) => page.entries),
+    query,
+    next,
+  );
+  await confirmEndedEpochs(network, listUnconfirmedReceipts(entries, pages), policy.deadlineMs).catch(
+    (cause: unknown) => {
+      throw new PendingError([], cause);
+    },
+  );
+  return { entries, next, hasMore: pages.some((page) => page.hasMore) };
 }
 
 /** Throws an OtherBranchError unless the block of cursor has blockHash. */

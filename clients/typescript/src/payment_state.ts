@@ -2,6 +2,7 @@
 import { decode, encodeInt64 } from "./codec.js";
 import type { Header } from "./commit.js";
 import type { Details } from "./details.js";
+import { confirmEndedEpochs } from "./ended_epochs.js";
 import { PrunedError, requireProof } from "./errors.js";
 import type { Attempt } from "./failover.js";
 import { decodeBase64, type GetOperationStatusResponse, type GetPaymentStateResponse } from "./messages.js";
@@ -187,6 +188,7 @@ async function acceptStatus(network: Network, attempt: Attempt, key: LookupKey, 
   if (response.state === "STATE_PRUNED") throw new PrunedError(JSON.stringify(response.message));
   const receipt = decode(decodeBase64(response.receipt), readReceipt);
   await network.verifyReceipts(attempt, [receipt]);
+  await confirmEndedEpochs(network, [receipt]);
   return buildInitialState(network.getProtocolVersion(receipt.commit.header.height), key, receipt);
 }
 
@@ -213,6 +215,7 @@ export async function fetchPaymentState(
   const header = await network.verifyCommit(attempt, response.tip?.commit, minHeight);
   const events = (response.event_receipts ?? []).map((encoded) => decode(decodeBase64(encoded), readReceipt));
   await network.verifyReceipts(attempt, events);
+  await confirmEndedEpochs(network, events);
   const proof = { header, events, records: decodeBase64(response.proof) };
   return applyPaymentProof(initial, proof, (height) => network.getProtocolVersion(height));
 }

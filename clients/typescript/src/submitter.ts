@@ -1,4 +1,5 @@
 import { decode } from "./codec.js";
+import { confirmEndedEpochs } from "./ended_epochs.js";
 import { PendingError, QueueFullError, RefusedCopyError, requireFormat } from "./errors.js";
 import { BatchExpiredError } from "./endpoint.js";
 import type { Attempt } from "./failover.js";
@@ -193,6 +194,7 @@ export class Submitter {
     await this.network.verifyReceipts(attempt, receipts);
     const latencyMs = performance.now() - sentAtMs;
     this.#meanLatencyMs = (7 * (this.#meanLatencyMs ?? latencyMs) + latencyMs) / 8;
+    await confirmEndedEpochs(this.network, receipts);
     return receipts;
   }
 

@@ -1,0 +1,38 @@
+package client
+
+import (
+	"context"
+	"fmt"
+)
+
+// confirmEndedEpoch compares a verified commit of an ended epoch with the block that two validators have at its height.
+// The keys of that epoch may have been disclosed, and can then certify any block of its time. If no validator keeps
+// the block, the certificate alone decides.
+func confirmEndedEpoch(ctx context.Context, c *Client, commit Commit) error {
+	height := commit.Header.Height
+	if !c.config.Verifier.hasEpochEnded(height) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
+	defer cancel()
+	round := readRound[Commit]{client: c, needsWitness: true}
+	commits, failures := round.run(ctx, func(ctx context.Context, e *endpoint) (Commit, error) {
+		return fetchBlock(ctx, e, blockQuery{height: height, isHeaderOnly: true}, c.answers.acceptBlockCommit)
+	})
+	if len(commits) == 0 && ctx.Err() != nil {
+		return fmt.Errorf("confirm block %d of an ended epoch: %w", height, joinFailures(failures))
+	}
+	for _, other := range commits {
+		if other.Certificate.BlockHash != commit.Certificate.BlockHash {
+			return fmt.Errorf("the keys of an ended epoch have certified two blocks at height %d", height)
+		}
+	}
+	return nil
+}
+
+// hasEpochEnded reports whether a block of a later epoch than that of height is verified.
+func (v *Verifier) hasEpochEnded(height uint64) bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.latest.Header != nil && height < v.history.GetAt(v.latest.Header.Height).StartHeight
+}
