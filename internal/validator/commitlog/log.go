@@ -183,7 +183,6 @@ func (l *Log) setTip(now time.Duration, tip BlockReference, sequence store.Seque
 	l.tip, l.tipSequence, l.progressAt = tip, sequence, now
 	l.nextEpoch = l.epochs.GetAt(tip.Height + 1)
 	l.self = component.FindIndex(l.nextEpoch, l.env.Name)
-	l.stopIfUnsupported()
 }
 
 // recordEpoch returns epoch if it is new, and otherwise nil.
@@ -210,7 +209,6 @@ func (l *Log) ApplyNextBlock() *chain.CommittedBlock {
 	l.unapplied = slices.Delete(l.unapplied, 0, 1)
 	l.setApplied(next.reference)
 	l.env.Emit(event.BlockApplied{CommittedBlock: next.block})
-	l.stopIfUnsupported()
 	return next.block
 }
 
@@ -222,9 +220,13 @@ func (l *Log) isVersionSupported() bool {
 	return l.nextEpoch.Parameters.ProtocolVersion <= chain.LatestProtocolVersion
 }
 
-// stopIfUnsupported ends the validator once the last block that it understands is applied.
-func (l *Log) stopIfUnsupported() {
-	if !l.isVersionSupported() && len(l.unapplied) == 0 {
+// unsupportedDrainPeriod is how long a validator still serves its peers after the last block that it understands. If
+// all exited at once, one that lacks that block's certificate would wait for it forever.
+const unsupportedDrainPeriod = 5 * time.Second
+
+// stopIfUnsupported ends the validator once the last block that it understands is applied, and was decided by decidedBy.
+func (l *Log) stopIfUnsupported(decidedBy time.Duration) {
+	if !l.isVersionSupported() && len(l.unapplied) == 0 && l.progressAt <= decidedBy {
 		l.env.RecordFailure(fmt.Errorf("%w: protocol version %d is active from height %d, and this binary implements "+
 			"up to version %d; upgrade wickerline and start it again",
 			ErrBinaryTooOld, l.nextEpoch.Parameters.ProtocolVersion, l.tip.Height+1, chain.LatestProtocolVersion))

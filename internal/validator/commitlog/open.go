@@ -153,6 +153,7 @@ func New(storage *Storage) (*Log, error) {
 	now := l.env.Clock.GetMonotonic()
 	tip.ProposedAt = EstimateProposalTime(l.env, now, tip.TimeMs)
 	l.setTip(now, tip, 0)
+	l.stopIfUnsupported(now)
 	l.setApplied(tip)
 	return l, l.env.GetFailure()
 }

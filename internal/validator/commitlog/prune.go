@@ -34,8 +34,9 @@ func (p *pruner) confirmOldestTime(timeMs int64) int64 {
 }
 
 // PruneBlocks removes, if that is due, the blocks that a restart does not replay and that hold no
-// receipt of an operation that may still be retried.
+// receipt of an operation that may still be retried. As the log's periodic work, it also ends a binary that is too old.
 func (l *Log) PruneBlocks(view component.View) {
+	l.stopIfUnsupported(view.Now - unsupportedDrainPeriod)
 	p := &l.pruner
 	retention := time.Duration(view.Epoch.Parameters.IDRetentionMs) * time.Millisecond
 	interval := min(retention/prunesPerRetention, maxPruneInterval)
