@@ -3,7 +3,11 @@ package client
 import (
 	"crypto"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
+	"io"
+	"slices"
+	"time"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/credential"
@@ -49,13 +53,17 @@ type paymentKey struct {
 	signer    crypto.Signer
 	publicKey PublicKey
 	local     *PrivateKey // nil for Config.KeySigner.
+	// abandonedCall is closed when the last signature of a batch that has timed out returns. Only signBatch uses it.
+	abandonedCall chan struct{}
 }
 
 // newPaymentKey returns nil if config has no key.
 func newPaymentKey(config Config) (*paymentKey, error) {
 	switch {
 	case config.Key != nil:
-		return &paymentKey{credential.ConvertKey(config.Key), config.Key.GetPublicKey(), config.Key}, nil
+		return &paymentKey{
+			signer: credential.ConvertKey(config.Key), publicKey: config.Key.GetPublicKey(), local: config.Key,
+		}, nil
 	case config.KeySigner == nil:
 		return nil, nil
 	}
@@ -69,12 +77,47 @@ func newPaymentKey(config Config) (*paymentKey, error) {
 	return &paymentKey{signer: config.KeySigner, publicKey: PublicKey(publicKey)}, nil
 }
 
-func (k *paymentKey) signBatch(chainID Hash, signer string, deadlineMs int64, operations []Operation) (*Batch, error) {
+// timedSigner is a paymentKey whose signature fails at expiresAt, and at once while such a signature has not returned.
+type timedSigner struct {
+	key       *paymentKey
+	expiresAt time.Time
+}
+
+func (s timedSigner) Public() crypto.PublicKey { return s.key.signer.Public() }
+
+func (s timedSigner) Sign(random io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
+	if s.key.abandonedCall != nil {
+		select {
+		case <-s.key.abandonedCall:
+		default:
+			return nil, errors.New("it has not answered an earlier request, which has timed out")
+		}
+	}
+	var signature []byte
+	var err error
+	done, ownMessage := make(chan struct{}), slices.Clone(message)
+	go func() {
+		defer close(done)
+		signature, err = s.key.signer.Sign(random, ownMessage, options)
+	}()
+	select {
+	case <-done:
+		return signature, err
+	case <-time.After(time.Until(s.expiresAt)):
+		s.key.abandonedCall = done
+		return nil, errors.New("it did not answer within the operation's timeout")
+	}
+}
+
+// signBatch waits for Config.KeySigner until expiresAt. It is not safe for concurrent use.
+func (k *paymentKey) signBatch(
+	chainID Hash, signer string, deadlineMs int64, operations []Operation, expiresAt time.Time,
+) (*Batch, error) {
 	if k.local != nil {
 		return chain.SignBatch(chainID, signer, k.local, deadlineMs, operations)
 	}
 	var attempt externalkey.Attempt
-	batch, err := chain.SignBatch(chainID, signer, attempt.Wrap(k.signer), deadlineMs, operations)
+	batch, err := chain.SignBatch(chainID, signer, attempt.Wrap(timedSigner{k, expiresAt}), deadlineMs, operations)
 	if attempt.Err != nil {
 		return nil, signingError{attempt.Err}
 	}

@@ -168,12 +168,12 @@ func (s *submitter) CloseSession(id submission.SessionID) {
 	delete(s.sessions, id)
 }
 
-func (s *submitter) SignBatch(deadlineMs int64, operations []Operation) (*Batch, error) {
+func (s *submitter) SignBatch(deadlineMs int64, operations []Operation, expiresAt time.Time) (*Batch, error) {
 	config := &s.client.config
 	if config.OnBatchSigned != nil { // Two processes that sign in one millisecond would otherwise have one batch ID.
 		deadlineMs -= rand.Int64N(config.BatchLifetime.Milliseconds()/8 + 1)
 	}
-	batch, err := s.client.key.signBatch(config.Verifier.chainID, config.Signer, deadlineMs, operations)
+	batch, err := s.client.key.signBatch(config.Verifier.chainID, config.Signer, deadlineMs, operations, expiresAt)
 	if err == nil && config.OnBatchSigned != nil {
 		config.OnBatchSigned(batch.ID)
 	}

@@ -232,7 +232,7 @@ func (m *Machine[Token]) signIfNeeded(now time.Time, sub *submission[Token]) err
 	}
 	// The deadline moves until the ID is unused: signing is deterministic, and two submissions may be equal.
 	for deadlineMs := chainTime.Add(m.config.BatchLifetime).UnixMilli(); ; deadlineMs++ {
-		batch, err := m.environment.SignBatch(deadlineMs, sub.operations)
+		batch, err := m.environment.SignBatch(deadlineMs, sub.operations, sub.expiresAt)
 		if err != nil {
 			return err
 		}

@@ -57,7 +57,8 @@ type Environment interface {
 	// Send queues request, also while the session connects. Requests arrive in order.
 	Send(session SessionID, request Request)
 	CloseSession(session SessionID)
-	SignBatch(deadlineMs int64, operations []chain.Operation) (*chain.Batch, error)
+	// SignBatch returns by expiresAt, when the operations time out.
+	SignBatch(deadlineMs int64, operations []chain.Operation, expiresAt time.Time) (*chain.Batch, error)
 	// GetVerifiedHeight returns the highest height whose commit the driver has verified.
 	GetVerifiedHeight() uint64
 	// GetClockLag returns how far the local clock is behind the time of that commit, or 0 if the difference is usual.
