@@ -20,15 +20,24 @@ Earlier validators get the applied height as the floor.
 
 **Tests.** `TestStandbyVotesAtHeightsThatOnlyTheReplacedMachineHasDecided`,
 `TestStandbyGetsTheVotesOfTheLastAppliedHeightsOnlyWithProtocol3` and
-`TestAcceptedLossCanBeCorrectedUntilTheValidatorHasAppliedItsHeight`. The simulator's operator no longer returns to a machine for
-a decided block that a running one is locked on. Without that operator for any decided block, random seeds stalled: so many firms had
-failed over at once that no running machine had the block. It also stays for chain protocol 1, whose rejoin answers cannot
-express a precommit two heights above the standby's.
+`TestAcceptedLossCanBeCorrectedUntilTheValidatorHasAppliedItsHeight`.
+
+## The only copy of a block
+
+With the lower floor I removed the simulator's operator, who restarted a standby that lacked a block. Random seeds then stalled:
+so many firms had failed over at once that no running machine had the block. A lock without its block
+([permanent stalls](permanent-stalls.md)) is the same situation. Now the process does what the operator did. After 15 s without
+progress and without such a block it asks the signer for a failover, and exits if another process waits. The operator remains
+only for a signer of the first protocol.
+
+**Cost.** The stall lasts 15 s, or 45 s if a peer claims the block. If both machines lack it, they alternate until one finds a source.
+
+**Tests.** `TestStandbysWithoutBlocksReturnTheSignersToTheReplacedMachines`, `TestStandbyWithoutItsLockedBlockReturnsTheSigner` and
+`TestRequestForAFailoverEndsTheSessionOnlyIfAStandbyWaits`.
 
 ## Still open
 
-- **A lock without its block** ([permanent stalls](permanent-stalls.md)). Releasing the lock is unsafe, and the block is on
-  no running machine. The signer would have to store every locked block, which was not attempted.
-  `TestKnownIssueLockWithoutItsBlockStallsTheChainIfEveryPrevoterFailsOver` shows it.
+- **A locked block whose every copy is lost** with the replaced machines. Releasing the lock is unsafe. The signer would have to
+  store every locked block, which was not attempted. `TestKnownIssueLockWithoutItsBlockStallsTheChainIfEveryPrevoterIsLost` shows it.
 - **A false applied height** from a compromised validator. A limit on each step only slows the intruder, so the signer would
   have to verify certificates and epochs, which was not attempted. `TestKnownIssueFalseAppliedHeightRaisesTheFloor` shows it.

@@ -205,6 +205,13 @@ func (c *Client) signBallots(request *component.SigningRequest) (results []compo
 	if c.session.connection == nil {
 		return nil, errNoSession
 	}
+	if request.RequestsFailover && c.session.connection.ConnectionState().NegotiatedProtocol == protocolV3 {
+		if _, err := c.callSigner(&c.session, kindRequestFailover, nil); err != nil {
+			c.isReplaced = errors.Is(err, component.ErrSignerInUse)
+			c.hasSession.Store(false)
+			return nil, err
+		}
+	}
 	encoded := encodeSigningRequest(request, hasLockHeaders(c.session.connection))
 	response, err := c.callSigner(&c.session, kindSignBallots, encoded)
 	if err == nil {

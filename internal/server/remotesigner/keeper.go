@@ -70,6 +70,8 @@ type keeper struct {
 	// by new processes that have found the session free since.
 	isReserved                    bool
 	firstRequestAt, lastRequestAt time.Time
+	// standbyRefusedAt is when a new process last found the session in use.
+	standbyRefusedAt time.Time
 	// unsyncedRequestCount counts the requests since the last sync. They can only have raised the floor.
 	unsyncedRequestCount int
 }
@@ -117,6 +119,9 @@ func (k *keeper) openSession(connection io.Closer, request sessionRequest, proto
 	isNewProcess := request.previous == sessionToken{} && request.token != k.token
 	if k.holder == nil && isNewProcess && !k.admitNewProcess(time.Now()) ||
 		k.holder != nil && k.token != request.previous && k.token != request.token {
+		if isNewProcess && k.holder != nil {
+			k.standbyRefusedAt = time.Now()
+		}
 		return sessionResponse{}, component.ErrSignerInUse
 	}
 	// This follows the refusals, so that a standby's requests take none of a token's time.
@@ -150,6 +155,20 @@ func (k *keeper) admitNewProcess(now time.Time) bool {
 	}
 	k.lastRequestAt = now
 	return !k.isReserved || now.Sub(k.firstRequestAt) >= reconnectPeriod
+}
+
+// releaseToStandby ends the session of connection with component.ErrSignerInUse if a standby waits. It does not reserve
+// the session, so the standby gets it before the released process has restarted.
+func (k *keeper) releaseToStandby(connection io.Closer) error {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.holder != connection || time.Since(k.standbyRefusedAt) > reconnectPeriod {
+		return nil
+	}
+	k.logger.Warn("the validator lacks a block that no peer supplies; passing the session to its standby")
+	k.holder = nil
+	k.isReserved = false
+	return component.ErrSignerInUse
 }
 
 // closeSession reports whether connection was the session.

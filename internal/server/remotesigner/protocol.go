@@ -22,7 +22,7 @@ import (
 
 const (
 	// TLS negotiates the protocol. Version 2 adds the locked block's header to requests and to the signer's records.
-	// In version 3 the records have an applied height, and a floor below it.
+	// In version 3 the records have an applied height, and a floor below it. It adds kindRequestFailover.
 	protocolV1 = "wickerline-signer/1"
 	protocolV2 = "wickerline-signer/2"
 	protocolV3 = "wickerline-signer/3"
@@ -42,6 +42,8 @@ const (
 	kindOpenSession byte = iota + 1
 	kindSignBallots
 	kindSignStatement
+	// kindRequestFailover has no body. If a standby waits, the answer is statusInUse, and the session is that standby's.
+	kindRequestFailover
 )
 
 // The first byte of a response. Any but statusOK precedes a text, and the server then closes the connection.

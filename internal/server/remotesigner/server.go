@@ -170,6 +170,8 @@ func (s *server) answerRequest(connection *tls.Conn, kind byte, body []byte) ([]
 		}
 		results, err := s.keeper.signBallots(tcp, request)
 		return encodeResults(body, results), err
+	case kindRequestFailover:
+		return nil, s.keeper.releaseToStandby(tcp)
 	case kindSignStatement:
 		request, err := codec.Decode(body, readStatementRequest)
 		if err != nil {

@@ -160,6 +160,21 @@ func TestAcceptedLossCanBeCorrectedUntilTheValidatorHasAppliedItsHeight(t *testi
 	require.ErrorIs(t, checkHeight(log, 16), signer.ErrFenced)
 }
 
+func TestRequestForAFailoverEndsTheSessionOnlyIfAStandbyWaits(t *testing.T) {
+	f := newFixture(t)
+	holder, standby := f.connect(), f.newIdleClient(f.config)
+	request := &component.SigningRequest{RequestsFailover: true}
+	_, err := holder.SignBallots(request)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		_, _ = standby.OpenSession()
+		_, err := holder.SignBallots(request)
+		return errors.Is(err, component.ErrSignerInUse)
+	}, time.Minute, 10*time.Millisecond)
+	_, err = standby.OpenSession()
+	require.NoError(t, err)
+}
+
 // The signer verifies no certificate, so it cannot tell a false applied height. Expected: it still signs at height 5.
 func TestKnownIssueFalseAppliedHeightRaisesTheFloor(t *testing.T) {
 	f := newFixture(t)

@@ -167,6 +167,12 @@ func (s signerClient) SignBallots(request *component.SigningRequest) ([]componen
 	if !s.hasSession() {
 		return nil, errNoSession
 	}
+	if standby := s.process.partner; request.RequestsFailover && !s.host.dropsLockHeaders && standby != nil &&
+		standby.isPollingSigner && !standby.isKeptDown {
+		s.host.cluster.coverage["requested failovers"]++
+		s.host.isOpen = false
+		return nil, component.ErrSignerInUse
+	}
 	results, err := s.host.rules.SignBallots(request)
 	if err != nil {
 		s.host.cluster.reportViolation(promiseLiveness, "the remote signer refused a request of %s: %v", s.process, err)
@@ -227,12 +233,12 @@ func applyToSignerHolder(inject func(*machine) func()) func(*cluster) func() {
 	}
 }
 
-// failBackPeriodically is the operator of a stalled chain. A remote signer holds no blocks, so a failover can leave the
-// only reachable copy of the next block on the machine that now stands by.
+// failBackPeriodically is the operator of a signer of the first protocol, which takes no request for a failover. The
+// only reachable copy of the next block can be on the machine that now stands by.
 func (r *randomRun) failBackPeriodically() {
 	previousHeight := r.history.getHeight()
 	r.scheduleAfter(failbackInterval, func() {
-		standbys := r.selectMachines((*machine).isStandingBy)
+		standbys := r.selectMachines(func(m *machine) bool { return m.isStandingBy() && m.signerHost.dropsLockHeaders })
 		index := slices.IndexFunc(standbys, (*machine).hasOnlyCopy)
 		if index >= 0 && r.history.getHeight() == previousHeight {
 			r.writeTrace("the operator returns to %s, which has the only copy of a block", standbys[index])
@@ -244,8 +250,7 @@ func (r *randomRun) failBackPeriodically() {
 }
 
 // hasOnlyCopy reports whether the standby holds its partner's next block, which no honest peer of the partner has. A
-// block that it has locked on counts once those peers have caught up with the partner. One that it has decided counts
-// unless a running machine is locked on it and the signer lets the partner vote at that height.
+// block that it has locked on counts once those peers have caught up with the partner.
 func (m *machine) hasOnlyCopy() bool {
 	height := m.partner.getHeight() + 1
 	hasPeer := func(matches func(*machine) bool) bool {
@@ -255,17 +260,10 @@ func (m *machine) hasOnlyCopy() bool {
 		})
 	}
 	if m.record.finalHeight >= height {
-		isLockedOnIt := func(other *machine) bool {
-			return other.record.locks[height].BlockHash == m.cluster.history.hashes[height-1]
-		}
-		// No rejoin answer of protocol 1 can express rounds that the key has passed above the next height.
-		hasRoundFence := m.cluster.history.getEpoch(height).Parameters.GetProtocol().HasRoundFence
-		canDecideAgain := hasRoundFence && !m.signerHost.dropsLockHeaders && height > m.signerHost.log.GetFloor() &&
-			(isLockedOnIt(m.partner) || hasPeer(isLockedOnIt))
-		return !canDecideAgain && !hasPeer(func(peer *machine) bool { return peer.getHeight() >= height })
+		return !hasPeer(func(peer *machine) bool { return peer.getHeight() >= height })
 	}
 	lock, isLocked := m.record.locks[height]
 	hasBlock := func(other *machine) bool { return other.record.locks[height].BlockHash == lock.BlockHash }
-	return isLocked && (m.signerHost.dropsLockHeaders || !m.cluster.isLockVoid(lock)) && !hasBlock(m.partner) &&
+	return isLocked && !hasBlock(m.partner) &&
 		!hasPeer(func(peer *machine) bool { return peer.getHeight()+1 != height || hasBlock(peer) })
 }

@@ -143,9 +143,9 @@ func TestStandbyObtainsItsLockedBlockFromTheValidatorsThatPrevotedIt(t *testing.
 	}
 }
 
-// The prevoters are replaced by standbys too, so no running machine has the locked block, and signers keep no blocks.
+// The prevoters are replaced too, and no replaced machine returns. Only those have the locked block; signers keep none.
 // Expected: blocks commit, since three of four firms run.
-func TestKnownIssueLockWithoutItsBlockStallsTheChainIfEveryPrevoterFailsOver(t *testing.T) {
+func TestKnownIssueLockWithoutItsBlockStallsTheChainIfEveryPrevoterIsLost(t *testing.T) {
 	t.Parallel()
 	s := startMissingLockedBlockScenario(t, 0, (*machine).restoreBackup, 1, 2, 3)
 	height := s.history.getHeight()
@@ -282,4 +282,44 @@ func TestStandbyVotesAtHeightsThatOnlyTheReplacedMachineHasDecided(t *testing.T)
 			s.waitUntil("blocks commit", time.Minute, func() bool { return other.getHeight() > decidedHeight+10 })
 		})
 	}
+}
+
+// Every firm fails over at once to a standby without blocks, and the replaced machines stand by again.
+func TestStandbysWithoutBlocksReturnTheSignersToTheReplacedMachines(t *testing.T) {
+	t.Parallel()
+	config := newConfig(1, 4, 1)
+	config.remoteSignerFirms = []int{0, 1, 2, 3}
+	s := startScenario(t, config)
+	s.waitForBlocks(20, recoveryTimeout)
+	for _, m := range s.machines[:4] {
+		m.restart()
+		require.True(t, m.isStandingBy())
+	}
+	s.waitForBlocks(20, time.Minute)
+}
+
+// As in the known issue, every prevoter is replaced too, but the replaced machines stand by again.
+func TestStandbyWithoutItsLockedBlockReturnsTheSigner(t *testing.T) {
+	t.Parallel()
+	config := newConfig(1, 4, 1)
+	config.remoteSignerFirms = []int{0, 1, 2, 3}
+	s := startScenario(t, config)
+	s.clients.stopLoad()
+	s.waitUntilIdle()
+	for _, m := range s.machines[:4] {
+		m.partner.disk = m.disk.Clone()
+	}
+	undo := s.dropStep(chain.StepPrecommit)
+	s.clients.startLoad(100 * time.Millisecond)
+	s.runFor(3 * time.Second)
+	for _, m := range s.machines[:4] {
+		m.restart()
+	}
+	undo()
+	s.runFor(5 * time.Second)
+	for _, m := range s.machines[:4] {
+		require.GreaterOrEqual(t, m.partner.getHeight(), m.record.finalHeight, "only the locked block is missing")
+	}
+	s.waitForBlocks(20, 2*time.Minute)
+	require.Positive(t, s.coverage["requested failovers"])
 }

@@ -25,11 +25,14 @@ type RemoteSigner interface {
 
 // SigningRequest is one round trip to a RemoteSigner.
 type SigningRequest struct {
-	// AppliedHeight is durably committed, so the signer drops its records and signs nothing through it.
+	// AppliedHeight is durably committed, so the signer may drop its records and sign nothing through it.
 	AppliedHeight uint64
 	// Fence, if not 0, is a height fence that was found after the session opened. A lost log needs one.
 	Fence   uint64
 	Ballots []BallotRequest
+	// RequestsFailover means that the validator lacks a block that only another process with these keys may have. If
+	// one stands by, the signer signs nothing and fails with ErrSignerInUse.
+	RequestsFailover bool
 }
 
 // BallotRequest is an OwnMessage for a RemoteSigner.

@@ -44,3 +44,14 @@ func (s *heightState) findHeader(hash chain.Hash) *chain.Header {
 	}
 	return nil
 }
+
+// LacksLockedBlock reports whether the validator is locked at the active height on a block that it does not have.
+func (p *Pipeline) LacksLockedBlock() bool {
+	state := p.heights.getActive()
+	lock := state.machine.GetLock()
+	if lock == nil {
+		return false
+	}
+	c := state.findCandidate(lock.BlockHash)
+	return c == nil || c.block == nil
+}

@@ -118,7 +118,7 @@ func (r *Replica) Advance() (time.Duration, error) {
 	if !r.snapshots.IsSuspended() {
 		r.voter.Rejoin.Advance(r.getView(), r.peers)
 		r.updateSigning()
-		r.voter.AdvanceRemoteSigner(r.getView())
+		r.advanceRemoteSigner()
 		r.router.DistributePulled(r.receiver.Advance(r.getView()))
 		for !r.hasStopped() && r.advanceHeights() {
 		}
@@ -325,4 +325,16 @@ func (r *Replica) emitEvent(reported event.Event) {
 	if r.host.OnEvent != nil {
 		r.host.OnEvent(reported)
 	}
+}
+
+func (r *Replica) advanceRemoteSigner() {
+	if r.env.RemoteSigner == nil {
+		return
+	}
+	view, snapshot := r.getView(), r.snapshots.Syncer.GetProgress()
+	r.voter.UpdateFailoverTimer(view, voter.BlockAvailability{
+		LacksLockedBlock: r.pipeline.LacksLockedBlock(), SnapshotBytes: snapshot.StoredBytes,
+		HasSource: snapshot.Height > 0 || r.peers.GetClaimedHeight() > view.Height,
+	})
+	r.voter.AdvanceRemoteSigner(view)
 }

@@ -47,6 +47,7 @@ type remoteSession struct {
 	floor uint64
 	// appliedHeight is the highest height that a process with these keys had reported as applied by then.
 	appliedHeight uint64
+	failoverTimer failoverTimer
 	// unknownVote is a vote of these keys that the local log lacked, to check again with the signer's records.
 	unknownVote *chain.Vote
 }
@@ -217,6 +218,7 @@ func (m *queuedMessage) awaitsParentV1(view component.View) bool {
 
 func (v *Voter) callRemoteSigner(view component.View, messages []queuedMessage) {
 	request := &component.SigningRequest{AppliedHeight: view.AppliedHeight, Fence: v.Rejoin.fence}
+	request.RequestsFailover = v.remote.failoverTimer.isExpired
 	if v.Rejoin.phase == phaseDuplicate {
 		request.Fence = 0 // It bounds nothing while another process signs.
 	}
@@ -258,6 +260,10 @@ func (v *Voter) callRemoteSigner(view component.View, messages []queuedMessage) 
 // handleCallFailure ends the session. The next one opens at once, unless the previous ballot has failed too.
 func (v *Voter) handleCallFailure(view component.View, err error, hadBallots bool) {
 	v.Rejoin.closeSession(err)
+	if errors.Is(err, component.ErrSignerInUse) {
+		v.env.RecordFailure(fmt.Errorf("no peer supplies a block that this process lacks, so it has asked for a failover: %w",
+			err))
+	}
 	if v.remote.isFailing() {
 		v.remote.nextCallAt = view.Now + sessionRetryInterval
 	}
