@@ -107,3 +107,23 @@ func TestOneKeyCannotExhaustTheCallMemoryOfItsFirmsOtherKeys(t *testing.T) {
 	_, err = newFirmService(t, network, 1).Submit(t.Context(), request)
 	require.NoError(t, err)
 }
+
+func TestBatchesThatAnotherKeySendsDoNotUseTheReserveOfTheKeyThatSignedThem(t *testing.T) {
+	t.Parallel()
+	network := startTLSNetwork(t, api.Limits{WaitingBatches: 4})
+	relay := newService(t, network.Validators[0], "firm-001", addSecondKey(t, network))
+	buildRequest := func() *apiv1.SubmitRequest {
+		return &apiv1.SubmitRequest{Batch: network.SignBatch(1, apitest.NewTransfer(1, 1)).Encoded, WaitMs: 60_000}
+	}
+	for waitingCount := range 4 {
+		request := buildRequest()
+		go func() { _, _ = relay.Submit(t.Context(), request) }()
+		apitest.WaitUntil(t, func() bool { return network.GetPendingCount() > waitingCount })
+	}
+	request := buildRequest()
+	request.NoWait = true
+	_, err := relay.Submit(t.Context(), request)
+	require.ErrorContains(t, err, "waiting batches")
+	_, err = newFirmService(t, network, 1).Submit(t.Context(), request)
+	require.NoError(t, err)
+}

@@ -71,7 +71,10 @@ func (s *Server) submitBatches(ctx context.Context, b *inbox, submissions []*sub
 			sub.refusal = newRefusal(codeBadSignature, "batch signature is not valid for key %s", sub.batch.Key)
 			continue
 		}
-		q := s.getQuota(sub.batch.Signer, sub.batch.Key)
+		q := c.quota // Any key of the signer can read and resend a batch, so the key that signed it is not charged.
+		if c.signer == "" {
+			q = s.getQuota(sub.batch.Signer, sub.batch.Key)
+		}
 		if sub.refusal = s.chargeBatch(q, sub.batch); sub.refusal == nil &&
 			s.feed.addWaiter(b, sub.batch, q.waitingBatches) {
 			admitted, batches = append(admitted, sub), append(batches, sub.batch)
