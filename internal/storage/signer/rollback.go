@@ -25,6 +25,11 @@ import (
 const (
 	watermarkVersion = 1
 	watermarkBytes   = 1 + len(chain.Hash{}) + 8 + 4
+
+	unusedCopyReason = LogPath + " may be a backup from before the first start; if the chain has no block yet, " +
+		`stop the validator and run "wickerline accept-signing-loss --home HOME --stall-height 0"`
+	// unusedReplicaReason is stored, and compared by resolveUnusedReplica.
+	unusedReplicaReason = LogPath + " is missing or an unused copy, and the remote signer has not sent its log yet"
 )
 
 // origin is the last record of a file's first frame.
@@ -47,14 +52,51 @@ func readOrigin(r *codec.Reader) origin {
 // been used may be copied, since that is how a new home reaches its machine, unless Options.IsGenesisQuorum is set.
 func (s *Signer) detectCopy(identity disk.Identity) {
 	c := &s.contents
-	switch isUsed := c.voteCount > 0 || c.floor > 0; {
+	switch isUsed := c.isUsed(); {
 	case c.origin != nil && c.origin.Matches(identity):
 	case isUsed && c.origin != nil:
 		s.MarkRestored(LogPath + " is a copy, so it may lack later votes")
 	case !isUsed && s.options.IsGenesisQuorum: // Create of format versions 1 to 3 wrote no origin.
-		s.MarkRestored(LogPath + " may be a backup from before the first start; if the chain has no block yet, " +
-			`stop the validator and run "wickerline accept-signing-loss --home HOME --stall-height 0"`)
+		s.MarkRestored(unusedCopyReason)
 	}
+}
+
+func (c *contents) isUsed() bool { return c.voteCount > 0 || c.floor > 0 }
+
+// detectUnusedReplica applies Options.IsGenesisQuorum to a replica, since a remote signer has no genesis file, and
+// accepts an unused copy of its log. The mark is stored with the new origin, and lasts until resolveUnusedReplica.
+func (s *Signer) detectUnusedReplica() error {
+	if !s.options.IsGenesisQuorum || s.options.AcceptsCopy || s.contents.isUsed() {
+		return nil
+	}
+	if s.contents.origin != nil {
+		log, err := recordlog.Open(s.fs, LogPath)
+		if err != nil {
+			return err
+		}
+		identity, err := log.GetIdentity()
+		if err = errors.Join(err, log.Close()); err != nil || s.contents.origin.Matches(identity) {
+			return err
+		}
+	}
+	s.MarkRestored(unusedReplicaReason)
+	return nil
+}
+
+// resolveUnusedReplica ends the mark of detectUnusedReplica if remote is used, since the remote signer then detects a
+// copy itself. Otherwise the loss becomes durable first, because catching up raises the floor of remote.
+func (s *Signer) resolveUnusedReplica(remote *contents) error {
+	if s.getStatus().lossReason != unusedReplicaReason {
+		return nil
+	} else if remote.isUsed() {
+		s.AcceptLoss(0)
+		return nil
+	}
+	s.mutex.Lock()
+	s.markLost(unusedCopyReason, true)
+	s.mutex.Unlock()
+	_, err := s.Sync()
+	return err
 }
 
 // IsCopy reports whether Open can mark an otherwise intact log lost for being a copy. It writes nothing.
@@ -70,7 +112,9 @@ func IsCopy(fs disk.FS) bool {
 // detectRollback marks the log lost if the watermark counts more votes. A watermark that is torn or unreadable, or
 // that belongs to another chain, proves nothing.
 func (s *Signer) detectRollback(chainID chain.Hash) error {
-	if s.options.Watermark == nil || s.options.IsReplica {
+	if s.options.IsReplica {
+		return s.detectUnusedReplica()
+	} else if s.options.Watermark == nil {
 		return nil
 	}
 	data := make([]byte, watermarkBytes)
