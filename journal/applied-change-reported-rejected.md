@@ -9,6 +9,6 @@ An independent test of the operator's tools, by a model, found `applied-change-r
 **Fix.** The ID follows from the change's digest. The command looks it up for its own firm and then for every member, and prints the receipt that has applied the change.
 A new rejection reason would have helped only under protocol 4.
 
-**Cost.** One lookup per member, for at most 3 s. A change that another program, or an earlier release, submitted under another ID is still reported as rejected; `governance check` says that it has applied.
+**Cost.** One lookup per member, for at most 3 s. A change that another program, or an [earlier release](change-of-previous-release-reported-rejected.md) with other signatures, submitted under another ID is still reported as rejected; `governance check` says that it has applied.
 
 **Test.** `TestAppliedChangeIsARepeatWithMoreSignaturesAndForAnotherMember`.

@@ -39,14 +39,19 @@ func newGovernanceShowCommand() *cobra.Command {
 	command := &cobra.Command{Use: "show", Short: "Show the current members and parameters", Args: cobra.NoArgs}
 	return options.attach(command, func(command *cobra.Command, address string, _ []string) error {
 		snapshot, err := monitor.FetchGovernance(command.Context(), address)
-		if err != nil {
-			return err
+		mayBeOutdated := err != nil
+		if mayBeOutdated {
+			var storedErr error
+			if snapshot, storedErr = monitor.FetchStoredGovernance(command.Context(), address); storedErr != nil {
+				return err
+			}
+			command.PrintErrf("warning: this node is not ready, so its state of height %d may be outdated\n", snapshot.Height)
 		}
 		if state := snapshot.State; options.isJSON {
 			return writeJSON(command.OutOrStdout(), map[string]any{
 				"chain_id": snapshot.ChainID, "height": snapshot.Height, "parameters": state.Parameters,
-				"pending_protocol": state.PendingProtocol,
-				"firms":            state.Firms, "issuers": state.Issuers, "currencies": state.Currencies,
+				"pending_protocol": state.PendingProtocol, "may_be_outdated": mayBeOutdated,
+				"firms": state.Firms, "issuers": state.Issuers, "currencies": state.Currencies,
 				"quotas": state.ListQuotas(), "declarations": state.Declarations, "observers": state.Observers,
 			})
 		}

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -18,13 +19,24 @@ import (
 
 const maxChangeLookups = 16
 
-// findChangeAttempt returns the ID under which signer has applied the change with digest, and its receipt, or else the
-// ID of signer's next attempt. The IDs follow from the digest, which no further signature changes.
+// findChangeAttempt returns the receipt with which signer has applied change, or else the ID of signer's next attempt.
+// The IDs follow from the digest, which no further signature changes. Earlier releases derived them from the payload.
 func findChangeAttempt(
-	ctx context.Context, c *client.Client, signer string, digest chain.Hash,
+	ctx context.Context, c *client.Client, signer string, change *governance.Change,
+) (id string, applied *client.Receipt) {
+	digest := change.ComputeDigest()
+	if id, applied = scanChangeIDs(ctx, c, signer, digest, digest); applied == nil {
+		_, applied = scanChangeIDs(ctx, c, signer, sha256.Sum256([]byte(change.EncodePayload())), digest)
+	}
+	return id, applied
+}
+
+// scanChangeIDs returns the first ID from idHash that signer has not used, or that has applied the change with digest.
+func scanChangeIDs(
+	ctx context.Context, c *client.Client, signer string, idHash, digest chain.Hash,
 ) (id string, applied *client.Receipt) {
 	for attemptNumber := 1; ; attemptNumber++ {
-		id = fmt.Sprintf("change-%x-%d", digest[:10], attemptNumber)
+		id = fmt.Sprintf("change-%x-%d", idHash[:10], attemptNumber)
 		receipt, err := c.GetOperationStatus(ctx, client.LookupKey{Signer: signer, ID: id})
 		if err != nil {
 			return id, nil
@@ -42,8 +54,7 @@ func findChangeAttempt(
 func selectChangeID(
 	ctx context.Context, session *clientSession, change *governance.Change,
 ) (id string, applied *client.Receipt) {
-	digest := change.ComputeDigest()
-	if id, applied = findChangeAttempt(ctx, session.Client, session.profile.Signer, digest); applied != nil {
+	if id, applied = findChangeAttempt(ctx, session.Client, session.profile.Signer, change); applied != nil {
 		return id, applied
 	}
 	members, _ := session.ListMembers(ctx) // Protocol 1 lists none, and the submission reports any other failure.
@@ -55,7 +66,7 @@ func selectChangeID(
 	group.SetLimit(maxChangeLookups)
 	for index, name := range slices.Sorted(maps.Keys(members)) {
 		group.Go(func() error {
-			_, receipts[index] = findChangeAttempt(ctx, session.Client, name, digest)
+			_, receipts[index] = findChangeAttempt(ctx, session.Client, name, change)
 			return nil
 		})
 	}

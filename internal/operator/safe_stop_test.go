@@ -67,4 +67,8 @@ func TestChecksRefuseAMemberThatHasNotReachedItsAdmission(t *testing.T) {
 	require.ErrorContains(t, err, "a later block may have admitted it")
 	_, err = devnettest.RunCommand(t, "governance", "check", "--admin", admitted.AdminAddress, currencyPath)
 	require.ErrorContains(t, err, "may be outdated")
+	output, err := devnettest.RunCommand(t, "governance", "show", "--admin", admitted.AdminAddress, "--json")
+	require.NoError(t, err)
+	require.Regexp(t, `"may_be_outdated": ?true`, output)
+	require.Contains(t, output, founder.Name)
 }

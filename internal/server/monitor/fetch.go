@@ -41,7 +41,16 @@ func (s GovernanceSnapshot) EncodeTo(w *codec.Writer) {
 
 // FetchGovernance reads the governance state from the admin listener at address.
 func FetchGovernance(ctx context.Context, address string) (GovernanceSnapshot, error) {
-	body, err := fetchPath(ctx, address, governancePath, nil)
+	return fetchGovernancePath(ctx, address, governancePath)
+}
+
+// FetchStoredGovernance is FetchGovernance for a node that is not ready, whose state may be outdated.
+func FetchStoredGovernance(ctx context.Context, address string) (GovernanceSnapshot, error) {
+	return fetchGovernancePath(ctx, address, storedGovernancePath)
+}
+
+func fetchGovernancePath(ctx context.Context, address, path string) (GovernanceSnapshot, error) {
+	body, err := fetchPath(ctx, address, path, nil)
 	if err != nil {
 		return GovernanceSnapshot{}, err
 	}

@@ -37,6 +37,8 @@ const (
 	metricsPath    = "/metrics"
 	reportPath     = "/status.json"
 	governancePath = "/governance"
+	// storedGovernancePath serves governancePath also while the node is not ready.
+	storedGovernancePath = "/governance/stored"
 )
 
 //go:embed page
@@ -92,6 +94,7 @@ func New(sources Sources) *Monitor {
 	m.mux.HandleFunc("GET "+readinessPath, m.serveReadiness)
 	m.mux.HandleFunc("GET "+reportPath, m.serveReport)
 	m.mux.HandleFunc("GET "+governancePath, m.requireReadiness(m.serveGovernance))
+	m.mux.HandleFunc("GET "+storedGovernancePath, m.serveGovernance)
 	m.mux.HandleFunc("PUT "+stopReservationPath, m.serveStopReservation)
 	m.mux.HandleFunc("DELETE "+stopReservationPath, m.serveStopReservation)
 	if sources.ExportSnapshot != nil {
