@@ -63,6 +63,8 @@ type Table struct {
 	Participation *Participation
 	// HasOnlyLocalPeers is set on an observer, which measures no round trips.
 	HasOnlyLocalPeers bool
+	// OwnStopReservedUntil is this validator's Peer.StopReservedUntil.
+	OwnStopReservedUntil time.Duration
 
 	claimedHeight, networkHeight uint64
 	heightProof                  heightProof

@@ -44,6 +44,9 @@ func (r *Replica) HandlePeerUp(name string) {
 	if r.host.GetPeerProtocol != nil {
 		protocol = r.host.GetPeerProtocol(name)
 	}
+	if r.now < r.peers.OwnStopReservedUntil { // It precedes the probe by which the peer counts this validator.
+		sendStopReservation(r.env, name, protocol, true)
+	}
 	r.forks.AddPeer(name, protocol >= wire.ResolutionsPeerProtocol)
 	peer := r.peers.AddPeer(view, name)
 	peer.Protocol = protocol

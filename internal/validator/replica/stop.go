@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
@@ -18,10 +19,19 @@ const stopReservationDuration = 30 * time.Second
 
 // ReserveStop tells the peers that this validator may stop within stopReservationDuration, or that it will not.
 func (r *Replica) ReserveStop(isActive bool) {
+	r.readClock()
+	r.peers.OwnStopReservedUntil = 0
+	if isActive {
+		r.peers.OwnStopReservedUntil = r.now + stopReservationDuration
+	}
 	for _, p := range r.peers.ListPeers() {
-		if p.Protocol >= wire.StopReservationPeerProtocol {
-			r.env.SendControl(p.Name, &wire.StopReservation{IsActive: isActive})
-		}
+		sendStopReservation(r.env, p.Name, p.Protocol, isActive)
+	}
+}
+
+func sendStopReservation(env *component.Environment, name string, protocol uint32, isActive bool) {
+	if protocol >= wire.StopReservationPeerProtocol {
+		env.SendControl(name, &wire.StopReservation{IsActive: isActive})
 	}
 }
 
