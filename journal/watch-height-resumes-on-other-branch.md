@@ -26,3 +26,4 @@ A program that parses a checkpoint's cursor must cut it at `@`.
 ## Test
 
 `TestCheckpointCursorOfAnAbandonedBranchIsRefused` in `internal/backoffice/watch`.
+`TestKnownIssuePositionWithoutABlockHashResumesOnAnotherBranch` shows what remains.

@@ -186,6 +186,22 @@ func TestCheckpointCursorOfAnAbandonedBranchIsRefused(t *testing.T) {
 	}
 }
 
+// Both positions are expected to be refused, but neither identifies the branch on which it was printed.
+func TestKnownIssuePositionWithoutABlockHashResumesOnAnotherBranch(t *testing.T) {
+	abandoned := apitest.Start(t, apitest.Options{})
+	kept := apitest.Start(t, apitest.Options{Genesis: abandoned.Genesis})
+	block := abandoned.CommitBlock(abandoned.SignBatch(1, client.NewTransfer(otherAccount, mainAccount, 3, "EUR")))
+	other := kept.CommitBlock(kept.SignBatch(1, client.NewTransfer(otherAccount, mainAccount, 4, "EUR")))
+	require.NotEqual(t, block.Certificate.BlockHash, other.Certificate.BlockHash)
+	height := block.Header.Height
+	for _, cursor := range []client.Cursor{{Height: height}, {Height: height, Side: client.SideCredit}} {
+		position, err := ParsePosition(cursor.String())
+		require.NoError(t, err)
+		_, err = newWatcher(t, kept).checkBranch(t.Context(), position)
+		require.NoError(t, err, "the bug is fixed; require a refusal of %s", cursor)
+	}
+}
+
 func TestFileOfAnAbandonedBranchIsRefused(t *testing.T) {
 	abandoned, path := apitest.Start(t, apitest.Options{}), filepath.Join(t.TempDir(), "entries.jsonl")
 	kept := apitest.Start(t, apitest.Options{Genesis: abandoned.Genesis})

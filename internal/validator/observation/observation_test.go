@@ -114,3 +114,14 @@ func TestFeedTakesNoConsensusMessageAndLimitsRequestsAcrossConnections(t *testin
 	f.View.Now += time.Second
 	require.True(t, f.TakeSent()[0].Message.(*wire.Probe).IsStopping)
 }
+
+func TestExpiryIsFiveSecondsAfterTheBlockTimeDespiteARecentAnnouncement(t *testing.T) {
+	f := componenttest.New(t, 1, 4)
+	follower := NewFollower(f.Env)
+	f.View.ProgressAt = f.View.Now
+	follower.RecordAnnouncement(f.View, &peers.Peer{Name: "validator"}, f.Env.GetWallMs())
+	for _, age := range []time.Duration{4500 * time.Millisecond, 6 * time.Second} {
+		expiry := follower.GetExpiry(f.View, f.Env.GetWallMs()-age.Milliseconds())
+		require.InDelta(t, f.View.Now+5*time.Second-age, expiry, float64(time.Millisecond))
+	}
+}
