@@ -44,3 +44,5 @@ without the operator's comments.
 
 `TestResolutionReachesEveryValidatorAndStopsOnlyTheAbandonedBranch`, `TestFalseFollowerCannotStopTheKeptBranch` and
 `TestNewForkWithinTheHeightsOfAResolvedOneIsFound` in `internal/testbed/sim`; `TestRunbookFork` in `internal/operator`.
+`TestKnownIssueReplayedVotesOfTheAbandonedBranchStopAValidatorFromSigning` shows the replay. Ignoring a key's unknown votes through the
+resolved heights would end it, but would also hide a second instance or a restored log there, so it stays open.

@@ -58,7 +58,7 @@ func ResolveFork(validatorHome *home.Home, resolution ForkResolution) (err error
 	}
 	config := validatorHome.Config
 	config.ResolvedForks = append(slices.DeleteFunc(slices.Clone(config.ResolvedForks), func(r home.ResolvedFork) bool {
-		return r.Height >= resolved.Height
+		return fork.IsReplaced(wire.Resolution(r), wire.Resolution(resolved))
 	}), resolved)
 	if err := home.WriteConfig(validatorHome.Directory, config); err != nil {
 		return fmt.Errorf("record the resolution in %s, which must be writable: %w", home.ConfigFileName, err)
@@ -74,7 +74,12 @@ func checkEvidence(directory disk.FS, resolution ForkResolution) error {
 	} else if err != nil {
 		return err
 	}
-	if summary := log.GetSummary(); summary != nil && summary.Height < resolution.KeptHeight {
+	switch summary := log.GetSummary(); {
+	case summary == nil:
+	case summary.Height > resolution.KeptHeight && slices.Contains(summary.BlockHashes[:], resolution.KeptBlock):
+		return fmt.Errorf("block %s has height %d, not the kept height %d; correct --keep-height or --keep-block",
+			resolution.KeptBlock, summary.Height, resolution.KeptHeight)
+	case summary.Height < resolution.KeptHeight:
 		return fmt.Errorf("this validator has evidence that the branches differ at height %d, below the kept height %d; "+
 			"all members must pass the lowest height that any validator reports", summary.Height, resolution.KeptHeight)
 	}

@@ -6,13 +6,16 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/server/home"
 	"github.com/wickerline/wickerline/internal/server/monitor"
+	"github.com/wickerline/wickerline/internal/storage/signer"
 	"github.com/wickerline/wickerline/internal/testbed/audit"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
@@ -145,6 +148,58 @@ func TestCopiedHomeOfASoleFounderStartsAfterTheNamedCommand(t *testing.T) {
 	c.waitUntilVoting(founder)
 }
 
+func TestFounderRestoredWithItsRemoteSignerWaitsForTheFirmsThatItAdmitted(t *testing.T) {
+	t.Parallel()
+	options := devnet.Options{ValidatorCount: 1, CandidateCount: 1, HasRemoteSigners: true}
+	c := &cluster{Network: devnettest.Create(t, options), t: t}
+	founder, admitted := c.Validators[0], c.Validators[1]
+	image, signerImage := readHome(t, founder), readHome(t, founder.Signer)
+	c.applyToEach(startValidator, founder, admitted)
+	c.waitUntilVoting(founder)
+	c.waitForFinding(admitted, "not_signing")
+	for _, validator := range c.Validators { // admitCandidate reads the keys from the validators' homes.
+		require.NoError(t, os.Link(filepath.Join(validator.Signer.Directory, home.ConsensusKeyPath),
+			filepath.Join(validator.Directory, home.ConsensusKeyPath)))
+	}
+	c.admitCandidate(admitted)
+	require.NoError(t, os.Remove(filepath.Join(admitted.Directory, home.ConsensusKeyPath)))
+	c.waitUntilVoting(admitted)
+	c.applyToEach(killValidator, founder, founder.Signer, admitted)
+	restoreHome(t, founder, image, false)
+	restoreHome(t, founder.Signer, signerImage, false)
+	for range 2 { // The first start rewrites both logs.
+		require.NoError(t, founder.Kill())
+		require.NoError(t, founder.Start())
+		report := c.waitForReport(founder, "names the backup or is ready", func(r *monitor.Report) bool {
+			return r.Ready || strings.Contains(r.SigningDetail, "a backup from before the first start")
+		})
+		require.False(t, report.Ready)
+	}
+	require.NoError(t, admitted.Start())
+	c.waitUntilVoting(founder, admitted)
+}
+
+func TestCopiedHomeOfASoleFounderWithARemoteSignerStartsAfterTheNamedCommand(t *testing.T) {
+	t.Parallel()
+	c := &cluster{Network: devnettest.Create(t, devnet.Options{ValidatorCount: 1, HasRemoteSigners: true}), t: t}
+	founder := c.Validators[0]
+	restoreHome(t, founder, readHome(t, founder), false)
+	restoreHome(t, founder.Signer, readHome(t, founder.Signer), false)
+	require.NoError(t, founder.Start())
+	c.waitForReport(founder, "names the command", func(r *monitor.Report) bool {
+		return strings.Contains(r.SigningDetail, "--stall-height 0")
+	})
+	require.NoError(t, founder.Kill())
+	runCommand(t, "accept-signing-loss", "--home", founder.Directory, "--stall-height", "0")
+	require.NoError(t, founder.Start())
+	c.waitUntilVoting(founder)
+
+	require.NoError(t, founder.Kill())
+	require.NoError(t, os.Remove(filepath.Join(founder.Directory, "data", signer.LogPath)))
+	require.NoError(t, founder.Start())
+	c.waitUntilVoting(founder) // The remote signer's log is used, and completes the missing one.
+}
+
 func TestRunbookFork(t *testing.T) {
 	c := startIdleCluster(t)
 	rolledBack, holder, lagging := c.Validators[:2], c.Validators[2], c.Validators[3]
@@ -191,6 +246,9 @@ func TestRunbookFork(t *testing.T) {
 	if keptHash == holderReport.Fork.LocalBlock {
 		keptHash = holderReport.Fork.BlockHashes[1]
 	}
+	_, err = devnettest.RunCommand(t, "resolve-fork", "--home", holder.Directory, "--keep-block", keptHash.String(),
+		"--keep-height", fmt.Sprint(holderReport.Fork.Height-1), "--through-height", fmt.Sprint(highest))
+	require.ErrorContains(t, err, "correct --keep-height")
 	resolve := func(validator *devnet.Validator) error {
 		_, err := devnettest.RunCommand(
 			t,

@@ -231,3 +231,106 @@ func TestForkIsFoundAfterBothBranchesHaveChangedKeys(t *testing.T) {
 	s.requireFirstDifference(s.machines[2], s.machines[2], s.machines[3])
 	s.requireStoppedByFork(s.machines[2])
 }
+
+// The others hold the kept block, but have no resolution that names it, as after the command of an earlier release.
+func TestValidatorCatchesUpFromPeersThatHaveNotRecordedItsResolution(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, newConfig(1, 4, 2))
+	s.clients.stopLoad()
+	first, err := s.machines[0].process.replica.GetStore().ReadCertificate(1)
+	require.NoError(t, err)
+	emptied := s.machines[3]
+	emptied.kill()
+	emptied.wipeDisk()
+	resolution := wire.Resolution{Height: 1, BlockHash: first.BlockHash, ThroughHeight: 1e6}
+	require.NoError(t, fork.Resolve(emptied.disk, resolution))
+	emptied.start()
+	s.requireKeptBranchCommits(nil)
+}
+
+func TestStopReservationIsRepeatedOnANewConnection(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, newConfig(1, 4, 2))
+	reserving, peer := s.machines[0].process, s.machines[1]
+	reserving.deliverInput(func() { reserving.replica.ReserveStop(true) })
+	for _, isExpected := range []bool{true, false} {
+		peer.kill()
+		peer.start()
+		s.runFor(5 * time.Second)
+		require.Equal(t, isExpected, peer.process.replica.GetStatus().Peers[0].HasReservedStop)
+		s.runFor(30 * time.Second)
+	}
+}
+
+// The founder is expected to wait for the other firms. No local state outlasts a rollback of the whole machine.
+func TestKnownIssueFounderWithAQuorumForksAfterARollbackOfItsMachine(t *testing.T) {
+	t.Parallel()
+	config := newConfig(1, 4, 2)
+	config.stakes = []uint64{7, 1, 1, 1}
+	s := startScenario(t, config)
+	s.clients.stopLoad()
+	founder, witness := s.machines[0], s.machines[1]
+	founder.kill()
+	founder.takeBackup()
+	founder.start()
+	s.runFor(20 * time.Second)
+	height := witness.getHeight()
+	committed, err := witness.process.replica.GetStore().ReadCertificate(height)
+	require.NoError(t, err)
+	s.killAll()
+	founder.restoreBackup()
+	founder.start()
+	s.runDespiteViolations(time.Minute)
+	replaced, err := founder.process.replica.GetStore().ReadCertificate(height)
+	require.NoError(t, err, "the bug is fixed; require the founder to wait")
+	require.NotEqual(t, committed.BlockHash, replaced.BlockHash)
+}
+
+// The validator is expected to keep signing. A vote does not name its branch, so it shows a second instance of the key.
+func TestKnownIssueReplayedVotesOfTheAbandonedBranchStopAValidatorFromSigning(t *testing.T) {
+	t.Parallel()
+	s, holder := buildFork(t, newConfig(1, 4, 2), time.Minute, 10*time.Second)
+	s.resolveFork(holder, s.machines[0], s.machines[1], s.machines[3])
+	s.requireKeptBranchCommits(holder)
+	holder.start()
+	victim := s.machines[0]
+	abandoned, err := holder.process.replica.GetStore().ReadCertificate(victim.getHeight() + 2)
+	require.NoError(t, err)
+	holder.kill()
+	deliverMessages(s.machines[3], victim, &wire.Votes{Certificate: abandoned})
+	s.runDespiteViolations(30 * time.Second)
+	require.False(t, victim.process.replica.GetStatus().Signing, "the bug is fixed; require the validator to sign")
+}
+
+// The validator is expected to catch up, since it is on the kept branch. Like one that has imported an old snapshot, it
+// shares no block with a peer, so none can confirm that.
+func TestKnownIssueValidatorWithoutTheForkHeightStopsIfItsPeersHavePrunedItsTip(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, newPrunableConfig())
+	s.runFor(5 * time.Second)
+	s.clients.stopLoad()
+	lagging := s.machines[3]
+	first, err := lagging.process.replica.GetStore().ReadCertificate(1)
+	require.NoError(t, err)
+	s.pruneAboveFork(lagging, 1)
+	height := lagging.getHeight()
+	s.killAll()
+	for _, m := range s.machines {
+		require.NoError(t, fork.Resolve(m.disk, wire.Resolution{Height: 1, BlockHash: first.BlockHash, ThroughHeight: 9}))
+	}
+	for _, m := range s.machines[:3] {
+		m.start()
+	}
+	s.runFor(3 * time.Minute)
+	for _, m := range s.machines[:3] {
+		s.pruneAboveFork(m, height+1)
+	}
+	lagging.start()
+	s.runDespiteViolations(30 * time.Second)
+	summary := lagging.process.replica.GetStatus().Fork
+	require.True(t, summary != nil && summary.IsBranchUnknown, "the bug is fixed; require the validator to catch up")
+	lagging.kill()
+	lagging.wipeDisk() // The step that diagnose names.
+	lagging.start()
+	s.requireKeptBranchCommits(nil)
+}

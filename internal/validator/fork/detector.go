@@ -28,6 +28,8 @@ type peerState struct {
 	// acceptsResolutions means that the peer implements wire.Resolutions, and resolutions is its latest list.
 	acceptsResolutions bool
 	resolutions        []wire.Resolution
+	// confirmation is the peer's resolution that Resolver.confirmResolution has confirmed, or zero.
+	confirmation wire.Resolution
 	// hasAbandonedBlock means that it has sent a block of a branch that a resolution has left.
 	hasAbandonedBlock bool
 }

@@ -170,12 +170,24 @@ func (l *Log) markChecked(resolution wire.Resolution) error {
 	return writeFile(l.fs, buildPath(resolution.Height, checkedSuffix), resolution)
 }
 
-// Resolve records an operator's resolution. It replaces those at and above its height, whose kept blocks may be on the
-// branch that it abandons.
+// IsReplaced reports whether an operator's resolution replaces earlier. A kept block at or above its height may be on
+// the branch that it abandons, and its own block at a lower height comes from a mistyped height.
+func IsReplaced(earlier, resolution wire.Resolution) bool {
+	return earlier.Height >= resolution.Height || earlier.BlockHash == resolution.BlockHash
+}
+
+// Resolve records an operator's resolution, and deletes those for which IsReplaced is true.
 func Resolve(directory disk.FS, resolution wire.Resolution) error {
-	heights, err := listHeights(directory, resolutionSuffix, resolution.Height)
+	heights, err := listHeights(directory, resolutionSuffix, 0)
 	for _, height := range heights {
-		err = errors.Join(err, directory.Remove(buildPath(height, resolutionSuffix)))
+		path := buildPath(height, resolutionSuffix)
+		earlier, readErr := readFile(directory, path, wire.ReadResolution)
+		if readErr != nil {
+			earlier = wire.Resolution{Height: height}
+		}
+		if IsReplaced(earlier, resolution) {
+			err = errors.Join(err, directory.Remove(path))
+		}
 	}
 	if err != nil {
 		return err

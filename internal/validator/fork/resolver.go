@@ -147,9 +147,40 @@ func (r *Resolver) listFollowed() []wire.Resolution {
 }
 
 func (r *Resolver) sendResolutions(name string) {
-	if len(r.resolutions) > 0 && r.getPeerState(name).acceptsResolutions {
-		r.env.SendControl(name, &wire.Resolutions{List: r.listFollowed()})
+	state := r.getPeerState(name)
+	if !state.acceptsResolutions || len(r.resolutions) == 0 && state.confirmation.Height == 0 {
+		return
 	}
+	list := r.listFollowed()
+	if state.confirmation.Height > 0 && r.GetSummary() == nil {
+		list = append(list[max(0, len(list)-wire.MaxResolutions+1):], state.confirmation)
+	}
+	r.env.SendControl(name, &wire.Resolutions{List: list})
+}
+
+// confirmResolution tells sender that this validator is on the kept branch of resolution, which it has not adopted. If
+// at most a third of stake has recorded resolution, sender has no other peer to catch up from.
+func (r *Resolver) confirmResolution(view component.View, sender *peers.Peer, resolution wire.Resolution) {
+	state := r.getPeerState(sender.Name)
+	if _, isKnown := r.keptBlocks[resolution.Height]; isKnown || state.confirmation.HasSameBlock(resolution) ||
+		resolution.Height > view.AppliedHeight || !sender.TryServe(view.Now, readCostBytes) {
+		return
+	}
+	// The command of an earlier release has compared the block, which may be pruned since.
+	certificate, err := r.blockLog.ReadCertificate(resolution.Height)
+	if err == nil && certificate.BlockHash == resolution.BlockHash || err != nil && resolution.Height <= r.legacyHeight {
+		state.confirmation = wire.Resolution{Height: resolution.Height, BlockHash: resolution.BlockHash}
+		r.sendResolutions(sender.Name)
+	}
+}
+
+// isConfirmation reports whether resolution comes from confirmResolution. It counts toward no agreement or adoption.
+func isConfirmation(resolution wire.Resolution) bool { return resolution.ThroughHeight == 0 }
+
+func (s *peerState) hasRecordedResolution(resolution wire.Resolution) bool {
+	return slices.ContainsFunc(s.resolutions, func(listed wire.Resolution) bool {
+		return listed.HasSameBlock(resolution) && !isConfirmation(listed)
+	})
 }
 
 func (r *Resolver) advanceResolutions(view component.View, table *peers.Table) {
@@ -167,7 +198,9 @@ func (r *Resolver) advanceResolutions(view component.View, table *peers.Table) {
 }
 
 func (r *Resolver) updateAgreement(view component.View) {
-	stake := r.sumStake(view.Epoch, r.isFollower)
+	stake := r.sumStake(view.Epoch, func(state *peerState) bool {
+		return len(r.resolutions) == 0 || state.hasRecordedResolution(r.resolutions[len(r.resolutions)-1])
+	})
 	if view.Self != component.NoValidator {
 		stake += view.Epoch.Validators[view.Self].Stake
 	}
@@ -239,8 +272,9 @@ func (r *Resolver) HandleResolutions(
 	if !sender.TryServe(view.Now, peers.RequestCostBytes) {
 		return nil
 	}
-	for _, resolution := range message.List {
-		isFollowing := func(state *peerState) bool { return state.followsResolution(resolution) }
+	recorded := slices.DeleteFunc(slices.Clone(message.List), isConfirmation)
+	for _, resolution := range recorded {
+		isFollowing := func(state *peerState) bool { return state.hasRecordedResolution(resolution) }
 		if keptHash, isKnown := r.keptBlocks[resolution.Height]; isKnown && keptHash != resolution.BlockHash {
 			sender.RejectMessage(view.Now, fmt.Errorf("the peer keeps block %s at height %d, and this validator block %s; "+
 				"one of them must run resolve-fork again", resolution.BlockHash, resolution.Height, keptHash))
@@ -248,6 +282,9 @@ func (r *Resolver) HandleResolutions(
 			r.adoptResolution(view, resolution)
 			adopted = append(adopted, resolution)
 		}
+	}
+	if len(recorded) > 0 {
+		r.confirmResolution(view, sender, recorded[len(recorded)-1])
 	}
 	r.updateAgreement(view)
 	return adopted
