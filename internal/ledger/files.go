@@ -173,6 +173,9 @@ func (f *stateFiles) readManifestFile(path string) (*StateManifest, error) {
 
 // loadCheckpoint returns nil if there is no checkpoint.
 func (f *stateFiles) loadCheckpoint() (*contents, error) {
+	if err := disk.RestoreReadableFiles(f.fs, partDirectory); err != nil {
+		return nil, err
+	}
 	manifest, err := f.readManifestFile(checkpointPath)
 	if manifest == nil {
 		return nil, err
@@ -227,7 +230,7 @@ func (f *stateFiles) loadContents(manifest *StateManifest) (*contents, error) {
 	return c, err
 }
 
-// readPartFile returns a verified part. It removes a damaged file, so that the part is written or
+// readPartFile returns a verified part. It discards a damaged file, so that the part is written or
 // downloaded again.
 func (f *stateFiles) readPartFile(part Part) ([]byte, error) {
 	path := getPartPath(part.Digest)
@@ -240,7 +243,7 @@ func (f *stateFiles) readPartFile(part Part) ([]byte, error) {
 		return nil, err
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("%w %s: %w", idindex.ErrDamaged, path, err), f.fs.Remove(path))
+		return nil, errors.Join(fmt.Errorf("%w %s: %w", idindex.ErrDamaged, path, err), disk.DiscardFile(f.fs, path, err))
 	}
 	return data, nil
 }

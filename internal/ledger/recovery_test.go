@@ -130,6 +130,28 @@ func TestDamagedFileNeverGivesAWrongAnswer(t *testing.T) {
 	}
 }
 
+func TestTemporaryReadErrorCostsNoLedgerFile(t *testing.T) {
+	original := disk.NewMemory()
+	h := newHarness(t, original, ledgertest.NewGenesis(testFirmCount, 8), Options{SegmentRecords: 10})
+	h.commitTransfers(11)
+	h.writeCheckpoint()
+	for _, path := range append(listFiles(t, original, partDirectory), checkpointPath) {
+		memory := original.Clone()
+		require.NoError(t, memory.MarkUnreadable(path, 0))
+		for range 2 {
+			opened, err := Open(memory, h.genesis, h.chainID, Options{SegmentRecords: 10})
+			require.NoError(t, err)
+			if h.Ledger = opened; opened.GetHeight() > 0 { // Only a lookup reads a sealed ID segment.
+				require.ErrorIs(t, h.executeRetries(), idindex.ErrDamaged)
+			}
+		}
+		memory.ClearReadErrors()
+		h.fs = memory
+		require.EqualValues(t, 11, h.restart(), path)
+		require.NoError(t, h.executeRetries())
+	}
+}
+
 func TestCheckpointOfAnotherChainIsRefused(t *testing.T) {
 	h := newSmallHarness(t, Options{})
 	h.commitTransfers(1)

@@ -23,7 +23,7 @@ func readExactly(file disk.File, path string, buffer []byte, offset int64) error
 	if errors.Is(err, io.EOF) {
 		return &damageError{path, fmt.Sprintf("it has fewer than %d bytes", offset+int64(len(buffer)))}
 	} else if disk.IsUnreadable(err) {
-		return &damageError{path, err.Error()}
+		return fmt.Errorf("%w: %w", &damageError{path, "it is unreadable"}, err)
 	}
 	return err
 }
@@ -38,10 +38,10 @@ func openSegment(fs disk.FS, path string) (disk.File, error) {
 	return file, nil
 }
 
-// removeIfDamaged removes the file that err reports as damaged, so that the next start rebuilds it.
+// removeIfDamaged discards the file that err reports as damaged, so that the next start restores or rebuilds it.
 func removeIfDamaged(fs disk.FS, err error) error {
 	if damage, isDamage := errors.AsType[*damageError](err); isDamage {
-		if removeErr := fs.Remove(damage.path); !errors.Is(removeErr, iofs.ErrNotExist) {
+		if removeErr := disk.DiscardFile(fs, damage.path, err); !errors.Is(removeErr, iofs.ErrNotExist) {
 			return errors.Join(err, removeErr)
 		}
 	}

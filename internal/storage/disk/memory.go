@@ -232,6 +232,15 @@ func (m *Memory) MarkUnreadable(name string, offset int64) error {
 	return nil
 }
 
+// ClearReadErrors undoes every MarkUnreadable, as the end of a temporary fault does.
+func (m *Memory) ClearReadErrors() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, node := range m.files {
+		node.badOffsets = nil
+	}
+}
+
 func newPathError(operation Operation, name string, err error) error {
 	return &fs.PathError{Op: string(operation), Path: name, Err: err}
 }

@@ -67,9 +67,11 @@ func (o *Overlay) copyToMemory(name string) error {
 	return errors.Join(err, file.Close())
 }
 
-// Rename implements FS.
+// Rename implements FS. A file of lower that is unreadable is only removed.
 func (o *Overlay) Rename(oldName, newName string) error {
-	if err := o.copyToMemory(oldName); err != nil {
+	if err := o.copyToMemory(oldName); IsUnreadable(err) {
+		return o.Remove(oldName)
+	} else if err != nil {
 		return err
 	}
 	o.hidden.Store(newName, nil)

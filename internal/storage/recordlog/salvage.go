@@ -10,10 +10,11 @@ import (
 )
 
 // Salvage passes every valid frame of the file at name to visit, also those after damage. It changes nothing.
-func Salvage(fs disk.FS, name string, visit Visitor) error {
-	data, err := readIntactPages(fs, name)
+// isComplete is false if a page was unreadable or the salt is unknown, so that the file may hold further frames.
+func Salvage(fs disk.FS, name string, visit Visitor) (isComplete bool, err error) {
+	data, hasUnreadablePage, err := readIntactPages(fs, name)
 	if err != nil {
-		return err
+		return false, err
 	}
 	salt := findSalt(data)
 	for offset := FirstFrameOffset; salt != nil && offset < len(data); {
@@ -25,40 +26,41 @@ func Salvage(fs disk.FS, name string, visit Visitor) error {
 		frame := findFrame(data, offset)
 		if len(frame) > FrameHeaderBytes {
 			if err := visit(int64(offset), frame); err != nil {
-				return err
+				return false, err
 			}
 		}
 		offset += max(len(frame), 1)
 	}
-	return nil
+	return salt != nil && !hasUnreadablePage, nil
 }
 
 // readIntactPages returns the contents of a file, with zeros for each page that the disk cannot read.
-func readIntactPages(fs disk.FS, name string) (data []byte, err error) {
+func readIntactPages(fs disk.FS, name string) (data []byte, hasUnreadablePage bool, err error) {
 	file, err := fs.Open(name)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	size, err := file.GetSize()
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	data = make([]byte, size)
 	offset := int64(0)
 	for page := range slices.Chunk(data, pageBytes) {
 		if _, err := file.ReadAt(page, offset); disk.IsUnreadable(err) {
 			clear(page)
+			hasUnreadablePage = true
 		} else if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		offset += pageBytes
 	}
-	return data, nil
+	return data, hasUnreadablePage, nil
 }
 
-// findSalt returns the salt of the file header, of the first frame or of the end marker, or nil if all are invalid.
-// It tries no other offset, since a payload could imitate a frame with a salt of its own.
+// findSalt returns the salt of the file header, of the first frame or of the end marker, or else that of
+// findCommonSalt.
 func findSalt(data []byte) []byte {
 	if len(data) < fileHeaderBytes {
 		return nil
@@ -73,7 +75,26 @@ func findSalt(data []byte) []byte {
 			return data[offset : offset+8]
 		}
 	}
-	return nil
+	return findCommonSalt(data)
+}
+
+// findCommonSalt returns the salt of all valid frames that lie in no other one. The payload of a damaged frame could
+// imitate a frame with a salt of its own, so the result is nil if two salts occur.
+func findCommonSalt(data []byte) (salt []byte) {
+	for offset := FirstFrameOffset; offset+FrameHeaderBytes <= len(data); {
+		var frame []byte
+		if isFrameHeader(data[offset:], binary.BigEndian.Uint64(data[offset:]), int64(offset)) {
+			frame = findFrame(data, offset)
+		}
+		if frame != nil {
+			if salt != nil && !bytes.HasPrefix(frame, salt) {
+				return nil
+			}
+			salt = data[offset : offset+8]
+		}
+		offset += max(len(frame), 1)
+	}
+	return salt
 }
 
 // findFrame returns the frame at offset if it is valid under the salt with which it starts, and otherwise nil.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	iofs "io/fs"
 	"log/slog"
 	"math"
@@ -57,9 +58,11 @@ func readEpochLogCopy(fs disk.FS, name string) (changes []chain.EpochChange, err
 }
 
 // loadCopies reads the longer valid copy and rewrites both from it. Without one it keeps the changes before the damage.
+// It then fails after a read error, which may be temporary: a loss of the changes also discards the ledger.
 func (e *EpochLog) loadCopies(logger *slog.Logger, damagedFiles *atomic.Uint64) error {
 	var longest []chain.EpochChange
 	var hasDamagedCopy, hasValidCopy bool
+	var readErr error
 	e.minCopyLength = math.MaxInt
 	for _, name := range epochLogPaths {
 		changes, err := readEpochLogCopy(e.fs, name)
@@ -71,12 +74,19 @@ func (e *EpochLog) loadCopies(logger *slog.Logger, damagedFiles *atomic.Uint64) 
 			logger.Warn("a copy of the epoch changes is damaged", "error", err)
 			damagedFiles.Add(1)
 			hasDamagedCopy = true
+			if disk.IsUnreadable(err) {
+				readErr = err
+			}
 		case !errors.Is(err, iofs.ErrNotExist):
 			return err
 		}
 		if len(changes) > len(longest) {
 			longest = changes
 		}
+	}
+	if readErr != nil && !hasValidCopy {
+		return fmt.Errorf("no copy of the epoch changes is readable: %w; start again when the disk works, or, if the "+
+			"error is permanent, move %s and %s out of the data directory", readErr, epochLogPaths[0], epochLogPaths[1])
 	}
 	e.synced.Store(&longest)
 	if hasDamagedCopy && !hasValidCopy {

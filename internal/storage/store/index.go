@@ -87,9 +87,10 @@ func (s *Store) rebuildIndex(firstHeight uint64) {
 	if checksum, found := s.indexChecksums[firstHeight]; found && checksum == recordlog.ComputeChecksum(stored) {
 		return
 	}
-	salvaged, err := salvageSegment(s.fs, firstHeight)
+	salvaged, isComplete, err := salvageSegment(s.fs, getSegmentPath(firstHeight), firstHeight)
 	salvaged.mergeIndex(stored)
-	if err == nil && !bytes.Equal(salvaged.encodeIndex(), stored) {
+	isInformative := isComplete || len(salvaged.commits) > 0 // Otherwise both files may be intact but unreadable.
+	if err == nil && isInformative && !bytes.Equal(salvaged.encodeIndex(), stored) {
 		s.options.Logger.Warn("an index is damaged, and is rebuilt from its segment", "file", getIndexPath(firstHeight))
 		s.DamagedFiles.Add(1)
 		if err := salvaged.writeIndex(s.fs); err != nil {

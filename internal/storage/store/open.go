@@ -72,6 +72,9 @@ func Open(fs disk.FS, chainID chain.Hash, options Options) (*Store, error) {
 	s.publishView()
 	s.sealedBytes.Store(int64(len(s.segments)-1) * options.SegmentBytes)
 	s.loadGaps()
+	if err := recoverRetainedSegments(s); err != nil {
+		return nil, errors.Join(fmt.Errorf("open block log: %w", err), s.closeFiles())
+	}
 	if expectedCount := len(s.ListEpochChanges(0)); s.Epochs.minCopyLength < expectedCount {
 		options.Logger.Warn("a copy of the epoch changes is truncated", "files", epochLogPaths)
 		s.DamagedFiles.Add(1)
@@ -158,20 +161,29 @@ func (s *Store) recoverLastSegment() error {
 	if err := s.recordDamage(damage); err != nil {
 		return err
 	}
-	salvaged, err := salvageSegment(s.fs, firstHeight)
+	salvaged, isComplete, err := salvageSegment(s.fs, getSegmentPath(firstHeight), firstHeight)
 	switch {
 	case err != nil:
 		return err
 	case len(salvaged.commits) > 0:
-		return s.sealSalvagedSegment(salvaged)
-	case s.active.log != nil && s.active.log.HasFrames():
+		return s.sealSalvagedSegment(salvaged, isComplete)
+	case isComplete && s.active.log != nil && s.active.log.HasFrames():
 		return s.active.log.Recover()
 	}
-	return s.startSegment(firstHeight, segmentStart{chainID: s.chainID})
+	if err := retainSegment(s.fs, firstHeight); err != nil {
+		return err
+	}
+	salvaged.start.chainID = s.chainID
+	return s.startSegment(firstHeight, salvaged.start)
 }
 
-// sealSalvagedSegment leaves the damaged bytes in place. No later Open scans them, since the segment is sealed.
-func (s *Store) sealSalvagedSegment(salvaged *segment) error {
+// sealSalvagedSegment leaves the damaged bytes in place. If isComplete, no later Open scans them.
+func (s *Store) sealSalvagedSegment(salvaged *segment, isComplete bool) error {
+	if !isComplete {
+		if err := disk.ReplaceFile(s.fs, getPartialPath(salvaged.firstHeight), nil); err != nil {
+			return err
+		}
+	}
 	file, err := s.fs.Open(getSegmentPath(salvaged.firstHeight))
 	if err != nil {
 		return err

@@ -117,10 +117,12 @@ func (s *segment) replayFrame(frameOffset int64, frame []byte, isSalvage bool) (
 	return nil
 }
 
-// salvageSegment returns the state that all valid frames of a segment produce. Its log is not open.
-func salvageSegment(fs disk.FS, firstHeight uint64) (*segment, error) {
-	salvaged := &segment{firstHeight: firstHeight}
-	return salvaged, recordlog.Salvage(fs, getSegmentPath(firstHeight), func(frameOffset int64, frame []byte) error {
+// salvageSegment returns the state that all valid frames of the file at name produce. Its log is not open.
+// isComplete is that of recordlog.Salvage.
+func salvageSegment(fs disk.FS, name string, firstHeight uint64) (salvaged *segment, isComplete bool, err error) {
+	salvaged = &segment{firstHeight: firstHeight}
+	isComplete, err = recordlog.Salvage(fs, name, func(frameOffset int64, frame []byte) error {
 		return salvaged.replayFrame(frameOffset, frame, true)
 	})
+	return salvaged, isComplete, err
 }

@@ -81,12 +81,13 @@ func recordDamagedBytes(m *machine, name string, data []byte, offset int64) {
 	if strings.Contains(name, store.Directory+"/restored/") {
 		m.damagedBytes = append(m.damagedBytes, data)
 	} else if strings.Contains(name, store.Directory+"/") && strings.HasSuffix(name, ".log") {
-		m.cluster.checkSetup(recordlog.Salvage(m.disk, name, func(frameOffset int64, frame []byte) error {
+		_, err := recordlog.Salvage(m.disk, name, func(frameOffset int64, frame []byte) error {
 			if frameOffset <= offset && offset < frameOffset+int64(len(frame)) {
 				m.damagedBytes = append(m.damagedBytes, frame)
 			}
 			return nil
-		}))
+		})
+		m.cluster.checkSetup(err)
 	}
 }
 
