@@ -43,6 +43,7 @@ func (n *node) newRepairService() *repair.Service {
 			state, tipTimeMs := n.loop.replica.GetLedger(), n.loop.getStatus().BlockTimeMs
 			return commitlog.ComputeOldestTimeMs(state, tipTimeMs, time.Now().UnixMilli(), storage.BlockRetention.Duration)
 		},
+		GetResolvedForkHeight: func() uint64 { return n.loop.getStatus().ResolvedForkHeight },
 	})
 }
 

@@ -72,24 +72,36 @@ func (f *fetcher) listSources() []string {
 func (f *fetcher) fetchAncestors(
 	ctx context.Context, child *chain.Header, count int, epochs *chain.EpochHistory,
 ) (ancestors []store.StoredBlock, lowest *chain.Header) {
+	query := request{child.Height - 1, uint16(count)}
+	ancestors = f.fetchBlocks(ctx, query, func(received []store.StoredBlock) (err error) {
+		lowest, err = f.verifyAncestors(received, child, epochs)
+		return err
+	})
+	return ancestors, lowest
+}
+
+// fetchBlocks returns the first answer to query that has a block and passes verify, or nil.
+func (f *fetcher) fetchBlocks(
+	ctx context.Context, query request, verify func([]store.StoredBlock) error,
+) (blocks []store.StoredBlock) {
 	for _, peer := range f.listSources() {
 		requestedAt := time.Now()
-		received := f.requestBlocks(ctx, peer, request{child.Height - 1, uint16(count)})
+		received := f.requestBlocks(ctx, peer, query)
 		receivedAt := time.Now()
-		ancestors = received[:min(len(received), count)]
-		var err error
-		if lowest, err = f.verifyAncestors(ancestors, child, epochs); err != nil {
-			f.config.Logger.Warn("peer sent an invalid block for repair", "peer", peer, "error", err)
-			ancestors = nil
+		if blocks = received[:min(len(received), int(query.count))]; len(blocks) > 0 {
+			if err := verify(blocks); err != nil {
+				f.config.Logger.Warn("peer sent an invalid block for repair", "peer", peer, "error", err)
+				blocks = nil
+			}
 		}
-		if len(ancestors) == 0 || receivedAt.Sub(requestedAt) > slowResponseTime {
+		if len(blocks) == 0 || receivedAt.Sub(requestedAt) > slowResponseTime {
 			f.demotedAt[peer] = receivedAt
 		}
-		if !sleep(ctx, verificationIdleFactor*time.Since(receivedAt)) || len(ancestors) > 0 {
+		if !sleep(ctx, verificationIdleFactor*time.Since(receivedAt)) || len(blocks) > 0 {
 			break
 		}
 	}
-	return ancestors, lowest
+	return blocks
 }
 
 func (f *fetcher) requestBlocks(ctx context.Context, peer string, q request) []store.StoredBlock {

@@ -3,7 +3,8 @@
 // of the retention period. It also answers such requests.
 //
 // It runs beside the replica, on goroutines of its own, and never uses the consensus thread. Each fetched
-// block is verified as the parent of a block that the log already holds, so no peer is trusted.
+// block is verified as the parent of a block that the log already holds, or by its certificate as the child of one, so
+// no peer is trusted.
 package repair
 
 import (
@@ -55,6 +56,8 @@ type Config struct {
 	GetOldestTimeMs func() int64
 	// IsArchive continues the backfill beyond that time, as far as peers have blocks.
 	IsArchive bool
+	// GetResolvedForkHeight returns the height of the last resolved fork, or 0. Only an archive needs it.
+	GetResolvedForkHeight func() uint64
 	// IsObserver refuses every request. Validators send an observer none, and its peers may be unauthenticated.
 	IsObserver bool
 }

@@ -211,6 +211,79 @@ func TestBlocksThatASnapshotSkippedAreFetched(t *testing.T) {
 	})
 }
 
+const firstSkippedHeight, lastSourceHeight, lastSkippedHeight = 20, 150, 200
+
+// openArchiveWithGap gives the service a gap, and its peers only the blocks through lastSourceHeight.
+func (f *fixture) openArchiveWithGap(resolvedForkHeight uint64, changes ...chain.EpochChange) {
+	f.service.config.IsArchive = true
+	f.service.config.GetResolvedForkHeight = func() uint64 { return resolvedForkHeight }
+	f.peers = map[string]func(*response) bool{"honest": answerHonestly}
+	whole := f.chain
+	f.chain = whole[:lastSourceHeight]
+	f.source = f.openStore(disk.NewMemory(), 1, nil)
+	f.chain = whole[:firstSkippedHeight-1]
+	f.blocks = f.openStore(disk.NewMemory(), 1, nil)
+	f.chain = whole
+	require.NoError(f.t, f.blocks.SkipTo(store.Skip{
+		Height: lastSkippedHeight, Certificate: whole[lastSkippedHeight-1].Certificate, Changes: changes,
+	}))
+}
+
+func TestArchiveFillsItsGapFromBelowAndNoForgeryEntersIt(t *testing.T) {
+	runWithFixture(t, 1, 0, func(f *fixture) {
+		f.openArchiveWithGap(firstSkippedHeight - 1)
+		replaceBlocks := func(buildBlock func(height uint64) *chain.CommittedBlock) func(*response) bool {
+			return func(answer *response) bool {
+				if len(answer.blocks) > 0 {
+					block := buildBlock(answer.height)
+					answer.blocks[0].Block, answer.blocks[0].Certificate = codec.Encode(block.Block), codec.Encode(block.Certificate)
+				}
+				return true
+			}
+		}
+		f.peers = map[string]func(*response) bool{
+			"wrong-height": replaceBlocks(func(height uint64) *chain.CommittedBlock { return f.chain[height] }),
+			"wrong-parent": replaceBlocks(func(height uint64) *chain.CommittedBlock {
+				return f.buildBlock(height, chain.Hash{1}, "forged")
+			}),
+			"wrong-signature": replaceBlocks(func(height uint64) *chain.CommittedBlock {
+				block := f.buildBlock(height, f.chain[height-1].Header.ParentHash, "forged")
+				block.Certificate.Signatures[0][0]++
+				return block
+			}),
+		}
+		require.Zero(t, f.runFor(time.Minute).BackfilledBlocks)
+
+		f.peers["honest"] = func(answer *response) bool {
+			answer.blocks = answer.blocks[:min(len(answer.blocks), 5)] // As large blocks would.
+			return true
+		}
+		require.Equal(t, []store.Gap{{First: lastSourceHeight + 1, Last: lastSkippedHeight}},
+			f.runFor(time.Minute).ArchiveGaps)
+		for height := uint64(1); height <= lastSourceHeight; height++ {
+			header, err := f.blocks.ReadHeader(height)
+			require.NoError(t, err)
+			require.Equal(t, f.chain[height-1].Header.ComputeHash(), header.ComputeHash())
+		}
+	})
+}
+
+// Expected: the archive fetches the blocks that its peer has. Their certificates alone do not prove them, since retired
+// keys or an abandoned branch could have produced others.
+func TestKnownIssueGapBeforeAnEpochChangeOrAForkIsNotFilledFromBelow(t *testing.T) {
+	runWithFixture(t, 1, 0, func(f *fixture) {
+		f.openArchiveWithGap(firstSkippedHeight)
+		require.Zero(t, f.runFor(time.Minute).BackfilledBlocks)
+
+		first, err := f.genesis.BuildEpoch()
+		require.NoError(t, err)
+		next, err := chain.NewEpoch(1, lastSkippedHeight, first.Parameters, nil, first.Validators)
+		require.NoError(t, err)
+		f.openArchiveWithGap(0, chain.EpochChange{Commit: f.chain[lastSourceHeight].GetCommit(), Epoch: next})
+		require.Zero(t, f.runFor(time.Minute).BackfilledBlocks)
+	})
+}
+
 func TestBackfillStartsFromTheCertificateOfASnapshotThatNoBlockFollows(t *testing.T) {
 	runWithFixture(t, 1, 0, func(f *fixture) {
 		f.peers = map[string]func(*response) bool{"honest": answerHonestly}

@@ -97,7 +97,11 @@ func (s *Service) backfillBlocks(ctx context.Context, blocks *store.Store) (coun
 			backfillBelow = child.Height
 			publishStatus()
 		}
-		if count = s.restoreAncestors(ctx, blocks, child, gap.First, oldestTimeMs); count > 0 {
+		count = s.restoreAncestors(ctx, blocks, child, gap.First, oldestTimeMs)
+		if count == 0 && s.config.IsArchive {
+			count = s.restoreDescendants(ctx, blocks, gap)
+		}
+		if count > 0 {
 			s.updateStatus(func(status *Status) { status.BackfilledBlocks += uint64(count) })
 			break
 		}

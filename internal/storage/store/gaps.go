@@ -53,12 +53,17 @@ func (s *Store) loadGaps() {
 	s.gaps = gaps
 }
 
-// ListGaps returns, in increasing order, the part of each gap that RestoreBlocks has not filled from above.
+// ListGaps returns, in increasing order, the part of each gap that RestoreBlocks has not filled from either end.
 func (s *Store) ListGaps() (gaps []Gap) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, gap := range s.gaps {
 		unfilled := Gap{First: max(gap.First, s.base), Last: extendDownward(s.extents, gap.Last+1) - 1}
+		for _, e := range s.extents {
+			if e.first <= unfilled.First {
+				unfilled.First = max(unfilled.First, e.last+1)
+			}
+		}
 		if unfilled.First <= unfilled.Last {
 			gaps = append(gaps, unfilled)
 		}

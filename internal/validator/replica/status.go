@@ -56,6 +56,8 @@ type Status struct {
 	IsRemoved bool
 	// Fork, if not nil, has stopped the validator.
 	Fork *fork.Summary
+	// ResolvedForkHeight is the height of the last resolved fork, or 0.
+	ResolvedForkHeight uint64
 
 	Height      uint64 // The last committed block that is synced and applied.
 	BlockHash   chain.Hash
@@ -167,6 +169,9 @@ func (r *Replica) GetStatus() Status {
 		Peers: make([]PeerStatus, len(view.Epoch.Validators)), SiteRoundTrips: r.peers.Mesh.Links.CopyRoundTrips(),
 		Counters: r.counters, Estimates: r.getEstimates(view, r.env, r.peers),
 		HasRemoteSigner: r.config.RemoteSigner != nil, SignerFailure: r.voter.DescribeSignerFailure(),
+	}
+	for height := range r.forks.GetKeptBlocks() {
+		status.ResolvedForkHeight = max(status.ResolvedForkHeight, height)
 	}
 	if status.Fork != nil {
 		status.SigningDetail = status.Fork.String()
