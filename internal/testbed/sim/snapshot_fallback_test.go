@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
@@ -45,6 +48,18 @@ func TestSnapshotOfAHeightInFlightDiscardsNoStoredBlock(t *testing.T) {
 			}
 			require.Zero(t, s.countEvents(event.BlockLogDamaged{}))
 		})
+	}
+}
+
+// Expected: some running validator serves every committed block. The snapshot's origin sends no blocks with it, as an
+// earlier release does, and then stops.
+func TestKnownIssueSnapshotWithoutItsLastBlocksLeavesThemOnItsOriginOnly(t *testing.T) {
+	t.Parallel()
+	s := startSnapshotStall(t, 1, chain.DefaultPipelineDepth)
+	s.waitForBlocks(1, time.Minute)
+	for _, m := range []*machine{s.joiner, s.machines[1], s.machines[3]} {
+		_, err := m.process.replica.GetStore().ReadBlock(s.commonHeight + 1)
+		require.ErrorIs(t, err, store.ErrPruned, "%s", m)
 	}
 }
 
@@ -130,6 +145,40 @@ func TestValidatorWithADamagedLedgerAheadOfAllPeersReplaysItsLastBlocks(t *testi
 	s.waitForBlocks(1, time.Minute)
 }
 
+// No validator serves a snapshot while its own replay is incomplete.
+func TestReplayContinuesOnceItsDamagedBlockIsRepaired(t *testing.T) {
+	t.Parallel()
+	config := newConfig(1, 4, 2)
+	config.options.Store.SegmentBytes, config.options.Ledger.CheckpointBlocks = 4000, 1_000_000
+	s := startScenario(t, config)
+	s.waitForBlocks(30, time.Minute)
+	const damagedHeight = 1
+	var intactBlocks []store.StoredBlock
+	for _, m := range s.machines {
+		block, err := m.process.replica.GetStore().ReadStored(damagedHeight)
+		require.NoError(t, err)
+		intactBlocks = append(intactBlocks, block)
+		m.kill()
+		const name = store.Directory + "/00000000000000000001.log"
+		data, err := disk.ReadFile(m.disk, name)
+		require.NoError(t, err)
+		offset := int64(bytes.Index(data, block.Block))
+		recordDamagedBytes(m, name, data, offset)
+		require.NoError(t, m.disk.FlipBit(name, 8*offset))
+		m.hasDamage = true
+	}
+	for _, m := range s.machines {
+		m.start()
+	}
+	s.runFor(5 * time.Second)
+	for index, m := range s.machines {
+		require.Zero(t, m.getHeight())
+		require.NoError(t, m.process.replica.GetStore().RestoreBlocks(damagedHeight, intactBlocks[index:index+1]))
+	}
+	s.waitForBlocks(5, time.Minute)
+	require.Zero(t, s.countEvents(event.SnapshotInstalled{}))
+}
+
 func TestLostEpochChangesAreRecoveredAndNoBlockIsRemoved(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct{ isPruned, isRemoved bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
@@ -168,4 +217,20 @@ func TestLostEpochChangesAreRecoveredAndNoBlockIsRemoved(t *testing.T) {
 			require.Equal(t, baseHeight, getBaseHeight(damaged))
 		})
 	}
+}
+
+// Expected: no block is pruned within an hour of real time. All clocks stay two hours ahead for several pruning checks.
+func TestKnownIssueClocksThatStayWrongTogetherPruneRetainedBlocks(t *testing.T) {
+	t.Parallel()
+	config := newConfig(1, 4, 2)
+	config.enablePruning()
+	config.options.BlockRetention = time.Hour
+	s := startScenario(t, config)
+	s.waitForBlocks(30, time.Minute)
+	for _, m := range s.machines {
+		m.kill()
+		m.clockOffset = 2 * time.Hour
+		m.start()
+	}
+	s.waitForPruning(1)
 }

@@ -27,6 +27,8 @@ const (
 	// After stallTimeout without a block, one peer's height is reason to ask for a snapshot. The only honest validator
 	// at that height may lack the blocks, or most validators of an old epoch may have left.
 	stallTimeout = 10 * time.Second
+	// replayCheckInterval is the time between two reads of the block at which the replay has ended.
+	replayCheckInterval = time.Second
 )
 
 // SnapshotConfig is what Snapshots works on.
@@ -66,6 +68,9 @@ type Snapshots struct {
 	behindSince, prunedSince  monotonic.Optional
 	nextReport                time.Duration
 	isInstalling, isInstalled bool
+	// These apply while the ledger is missing.
+	nextReplayCheck                   time.Duration
+	isCheckingReplay, canResumeReplay bool
 }
 
 // NewSnapshots returns a component that needs no snapshot until RunTick finds otherwise.
@@ -169,6 +174,9 @@ func (s *Snapshots) Advance(view component.View, isIdle bool) {
 	if s.need.minHeight == 0 || s.isInstalling {
 		return
 	}
+	if s.config.IsLedgerMissing && isIdle && !s.isCheckingReplay && view.Now >= s.nextReplayCheck {
+		s.checkReplay(view.Height + 1)
+	}
 	s.env.RecordFailure(s.Syncer.TrustChanges(s.config.BlockLog.ListEpochChanges(0)))
 	offer, err := s.Syncer.Advance(view.Now, max(s.need.minHeight, view.Height+1), listSources(view, s.peers))
 	if err != nil {
@@ -193,7 +201,24 @@ func (s *Snapshots) Advance(view component.View, isIdle bool) {
 	})
 }
 
-// IsInstalled reports whether a snapshot has replaced the ledger. The driver must then build all components anew.
+// checkReplay reads the block at which the replay has ended. Repair or backfill may have supplied it, while no peer
+// has a snapshot. A suspended validator that is idle stays so, except for the jobs of the download.
+func (s *Snapshots) checkReplay(height uint64) {
+	s.isCheckingReplay = true
+	s.env.RunAsync(func() func(component.View) {
+		_, err := s.config.BlockLog.ReadStored(height)
+		return func(view component.View) {
+			s.isCheckingReplay, s.nextReplayCheck = false, view.Now+replayCheckInterval
+			s.canResumeReplay = err == nil && !s.isInstalling && s.Syncer.IsIdle()
+		}
+	})
+}
+
+// IsRebuildDue reports whether a snapshot has replaced the ledger, or the replay can continue. The driver must then
+// build all components anew.
+func (s *Snapshots) IsRebuildDue() bool { return s.isInstalled || s.canResumeReplay }
+
+// IsInstalled reports whether a snapshot has replaced the ledger.
 func (s *Snapshots) IsInstalled() bool { return s.isInstalled }
 
 // ReplacesBlocks reports whether parts are being downloaded instead of blocks, which would use up the peers' budgets

@@ -120,13 +120,17 @@ func (r *Replica) startComponents() error {
 	return r.env.GetFailure()
 }
 
+// resumeFromSnapshot also continues a replay whose next block has become readable.
 func (r *Replica) resumeFromSnapshot() error {
+	isInstalled := r.snapshots.IsInstalled()
 	if err := r.startComponents(); err != nil {
 		return err
 	}
 	view := r.getView()
 	r.peers.AnnounceState(view)
-	r.env.Emit(event.SnapshotInstalled{Height: view.Height})
+	if isInstalled {
+		r.env.Emit(event.SnapshotInstalled{Height: view.Height})
+	}
 	return nil
 }
 

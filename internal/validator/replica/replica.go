@@ -299,7 +299,7 @@ func (r *Replica) runAsync(job func() func(component.View)) {
 
 // handleJobResults acts on what a sync or an installation may have made durable.
 func (r *Replica) handleJobResults() {
-	if r.snapshots.IsInstalled() && !r.hasFailed() {
+	if r.snapshots.IsRebuildDue() && !r.hasFailed() {
 		r.env.RecordFailure(r.resumeFromSnapshot())
 	}
 	if r.hasStopped() || r.snapshots.IsSuspended() {

@@ -133,6 +133,9 @@ func (s *Syncer) Stop() {
 	s.offerRequests = nil
 }
 
+// IsIdle reports whether no job writes to the ledger's files.
+func (s *Syncer) IsIdle() bool { return s.runningJobs == 0 }
+
 // GetProgress returns the state of the download.
 func (s *Syncer) GetProgress() Progress {
 	if s.download == nil {
