@@ -16,13 +16,13 @@ below the ledger, it was discarded whole. Indexes were written only by that scan
   a snapshot follows.
 - At damage in the last segment, the start finds the later frames by their salt and their offset's checksum, and seals the segment with an
   empty index entry for each lost commit. Repair fetches those. The signing log is still marked lost, since the frame may have held a locked block.
-- If the file header is damaged, the salt comes from the first frame or the end marker. Other offsets are not tried, since a memo could hold a
-  frame with a salt of its own.
+- If the file header is damaged, the salt comes from the first frame or the end marker. Other offsets count
+  [only if they agree](temporary-read-errors.md), since a memo could hold a frame with a salt of its own.
 - A failed read rebuilds the segment's index, once per content of that index. Entries whose frame is damaged are kept from the old index.
 - A damaged file of restored blocks is no longer removed at a start: its other blocks are readable.
 
 **Limit.** In the last segment a commit has no checksum but its frame's, so all commits of a damaged frame must come from peers. That is usually
-one, and up to 16 during catch-up. Accepting them unchecked could serve a wrong signature.
+one, and up to 16 during catch-up. Accepting them unchecked could serve a wrong signature (`TestKnownIssueFlippedBitCostsEveryCommitOfItsFrame`).
 
 **Cost.** Damage above the checkpoint now takes a snapshot, which reuses the local parts, where it took a download of the cut blocks.
 

@@ -20,7 +20,8 @@ certificate. Backfill right after the installation is a race with the origin's f
 extra round trip kept `TestDownloadCompletesWhenEveryChunkTakesLongerThanTheFirstTimeout` from completing; the first chunk now holds the length.
 
 **Limit.** An origin that is faulty or of an earlier release may send no blocks, and a snapshot file holds none. Refusing such a snapshot would
-stall a chain whose only copy of its last height is that snapshot. The receiver then fetches them by backfill while any peer has them.
+stall a chain whose only copy of its last height is that snapshot. The receiver then fetches them by backfill while any peer has them
+(`TestKnownIssueSnapshotWithoutItsLastBlocksLeavesThemOnItsOriginOnly`).
 
 **Cost.** Eight more blocks per snapshot by default. At most 32 MiB are sent, which holds eight full blocks of the default size.
 

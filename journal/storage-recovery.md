@@ -22,4 +22,4 @@ installation in memory as a start does, exits with 1 if it may not read a file, 
 Reading showed that memory grew without limit while a sync hung, since consensus went on deciding blocks that could not be applied. It now pauses at 64
 such blocks, and catches up afterwards (`TestDecisionsPauseWhileTooManyBlocksWaitForTheDisk`).
 
-**Cost.** Lost epoch changes cost a ledger rebuild. `data verify` reads each segment twice. A read error that would have passed now costs a rebuild too.
+**Cost.** Lost epoch changes cost a ledger rebuild. `data verify` reads each segment twice. Treating every read error as permanent [deleted intact files](temporary-read-errors.md), which was corrected.

@@ -219,3 +219,21 @@ func TestAStallByPausedValidatorsIsReportedAsOne(t *testing.T) {
 	c.waitUntilVoting(c.Validators...)
 	c.auditRun(c.Validators)
 }
+
+func TestVerifyExitsWith1IfItMayNotReadAFile(t *testing.T) {
+	c := startCluster(t, devnet.Options{ConfigOverrides: smallSegments})
+	validator := c.Validators[3]
+	segments := c.waitForFiles(validator, "blocks/*.log", 2)
+	require.NoError(t, validator.Stop())
+	require.NoError(t, os.Chmod(segments[0], 0))
+	command := []string{devnettest.BuildBinary(t), "data", "verify", "--home", validator.Directory}
+	if os.Geteuid() == 0 { // Root ignores file modes, except in a user namespace that does not map it.
+		if _, err := devnettest.RunProgram(t, "unshare", "--user", "true"); err != nil {
+			t.Skipf("root cannot create a user namespace: %v", err)
+		}
+		command = append([]string{"unshare", "--user"}, command...)
+	}
+	_, err := devnettest.RunProgram(t, command[0], command[1:]...)
+	require.ErrorContains(t, err, "exit status 1")
+	require.ErrorContains(t, err, "run the command as the owner of the data directory")
+}

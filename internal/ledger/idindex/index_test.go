@@ -222,3 +222,20 @@ func TestRunHasOneEntryPerSegmentUnderTheKeyOfAnAlias(t *testing.T) {
 	}
 	require.Equal(t, []uint64{recordCount - 1, 2*recordCount - 1}, ordinals)
 }
+
+func TestRunThatFillsTheDiskLeavesNoTemporaryFile(t *testing.T) {
+	memory := disk.NewMemory()
+	x := newTestIndex(t, memory, 1)
+	x.commitKeys(Key{1})
+	x.commitKeys(Key{2})
+	memory.SetFaultInjector(func(operation disk.Operation, _ string) error {
+		if operation == disk.OperationWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	require.ErrorIs(t, x.Flush(x.Freeze()), syscall.ENOSPC)
+	names, err := memory.ListDirectory(x.config.RunDirectory)
+	require.NoError(t, err)
+	require.Empty(t, names)
+}

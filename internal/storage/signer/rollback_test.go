@@ -134,3 +134,15 @@ func TestAcceptedCopyStillRefusesToContradictItsVotes(t *testing.T) {
 	require.ErrorIs(t, signAndSync(s, buildPrevote(5, 0, 2)), ErrConflict)
 	require.NoError(t, signAndSync(s, buildPrevote(5, 1, 2)))
 }
+
+func TestUnreadableWatermarkProvesNothing(t *testing.T) {
+	memory, _ := createSigner(t)
+	watermarkDisk := disk.NewMemory()
+	watermark, err := watermarkDisk.Create("watermark")
+	require.NoError(t, err)
+	require.NoError(t, watermarkDisk.MarkUnreadable("watermark", 0))
+	s, err := Open(memory, testChainID, Options{Watermark: watermark})
+	require.NoError(t, err)
+	require.False(t, s.IsLost())
+	require.NoError(t, signAndSync(s, buildPrevote(1, 0, 1)))
+}

@@ -171,3 +171,17 @@ func TestTruncatedCopyOfTheEpochChangesIsReported(t *testing.T) {
 	requireHeight(t, openStore(t, memory, Options{Logger: slog.New(slog.NewTextHandler(&output, nil))}), 11)
 	require.Contains(t, output.String(), "truncated")
 }
+
+// Expected: a flipped bit costs one block. The commits of one frame in the last segment share its checksum.
+func TestKnownIssueFlippedBitCostsEveryCommitOfItsFrame(t *testing.T) {
+	memory := disk.NewMemory()
+	s := openStore(t, memory, Options{})
+	for height := uint64(1); height <= 4; height++ {
+		s.AppendCommit(buildBlock(height), nil)
+	}
+	_, err := s.Sync()
+	require.NoError(t, err)
+	commitBlocks(t, s, 2)
+	require.NoError(t, memory.FlipBit(getSegmentPath(1), 8*s.active.commits[1].offset))
+	require.Equal(t, []uint64{1, 2, 3, 4}, listUnreadableHeights(t, openStore(t, memory, Options{}), 6))
+}
