@@ -13,3 +13,5 @@ These alternatives were considered, and none was built:
 | It warns before it prunes what no index has read. | An index reads from any endpoint, and whole blocks, so a validator cannot tell what it has read. A warning also keeps no entry. |
 
 The history survives if the firm runs `index --follow`, as deployment step 6 says, or if any member runs an archive.
+
+Test, expected to fail once this changes: `TestKnownIssueHistoryIsLostWithoutAnIndex` in `internal/backoffice/history`.

@@ -31,7 +31,7 @@ that shortened the retention. With a history, the check now depends on no epoch.
 
 This is a deliberate break: a program that chooses its IDs must supply a history, generate its IDs, or state that its retries are unchanged.
 Its first chosen ID costs a read, and waits in the client if the chain has stalled. A caller whose history is wrong, or who
-signs batches without an SDK, can still pay twice; only IDs kept forever would prevent that.
+signs batches without an SDK, can still pay twice; only IDs kept forever would prevent that (`TestKnownIssueForgottenIDPaysAgainWithoutAClientsCheck`).
 
 ## Tests
 
