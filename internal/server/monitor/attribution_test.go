@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"regexp"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -76,4 +77,18 @@ func TestClockFindingNamesNobodyWithoutAMajority(t *testing.T) {
 	require.Len(t, findings, 1)
 	require.Equal(t, "clock_offset", findings[0].Code)
 	require.NotContains(t, findings[0].Text, "firm-")
+}
+
+func TestPeerWithAnIntactLogIsNamedOnlyIfAQuorumCanAnswerIt(t *testing.T) {
+	for lostCount, isNamed := range map[int]bool{1: true, 2: false} {
+		f := newSizedFixture(t, 4)
+		f.stall()
+		f.status.Peers[1] = replica.PeerStatus{Connected: true, HasIntactLog: true, Height: 100}
+		for offset := range lostCount {
+			f.status.Peers[2+offset].Signing = false
+		}
+		text := fmt.Sprint(f.buildReport(f.status).Findings)
+		require.Contains(t, text, "firm-2")
+		require.Equal(t, isNamed, strings.Contains(text, "firm-1"), text)
+	}
 }

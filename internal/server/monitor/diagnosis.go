@@ -167,7 +167,7 @@ func (r *Report) checkProgress(findings *findingList) {
 
 // isAtFault reports whether v is unreachable, or does not vote although nothing that this validator knows prevents it.
 func (r *Report) isAtFault(v ValidatorReport) bool {
-	return !v.isReachable() || !v.Voting && r.isQuorumReachable() && !r.isBehind()
+	return !v.isReachable() || !v.Voting && !v.IsWaiting && r.isQuorumReachable() && !r.isBehind()
 }
 
 func (r *Report) checkProcess(findings *findingList) {

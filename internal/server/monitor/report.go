@@ -93,6 +93,8 @@ type ValidatorReport struct {
 	// Release and SupportedProtocol are the validator's own claims, and empty unless it is connected.
 	Release           string `json:"release,omitempty"`
 	SupportedProtocol uint32 `json:"supported_protocol,omitempty"`
+	// IsWaiting means that it has its signing log, and cannot rejoin because too few others have theirs.
+	IsWaiting bool `json:"waiting,omitempty"`
 }
 
 func (v ValidatorReport) isReachable() bool { return v.Connected && !v.Silent }
@@ -150,6 +152,7 @@ func (m *Monitor) buildReport(status replica.Status) *Report {
 			r.CommitAgeMs = max(r.CommitAgeMs, r.BlockAgeMs+r.getMedianClockOffsetMs())
 		}
 		r.addQuorum(&status)
+		r.markWaitingValidators(&status)
 		r.addLinks(&status)
 		r.addVersions(m.sources.GetPeerVersion)
 	}
@@ -205,6 +208,25 @@ func (r *Report) addQuorum(status *replica.Status) {
 	}
 	for index, v := range r.Validators {
 		r.Validators[index].MayStop = !v.Voting || int64(v.Stake) <= r.Quorum.SpareStake
+	}
+}
+
+// markWaitingValidators sets IsWaiting unless a quorum can answer a validator that rejoins.
+func (r *Report) markWaitingValidators(status *replica.Status) {
+	var answeringStake int64
+	var waiting []*ValidatorReport
+	for index, peer := range status.Peers {
+		v := &r.Validators[index]
+		hasIntactLog := peer.HasIntactLog || v.Name == r.Name && !status.IsSigningLogLost
+		if v.isReachable() && (hasIntactLog || peer.Signing || v.Voting) {
+			answeringStake += int64(v.Stake)
+		}
+		if v.isReachable() && hasIntactLog && !peer.HasFence && !v.Voting {
+			waiting = append(waiting, v)
+		}
+	}
+	for _, v := range waiting {
+		v.IsWaiting = r.isStalled() && answeringStake < r.Quorum.RequiredStake
 	}
 }
 

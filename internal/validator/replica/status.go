@@ -105,6 +105,8 @@ type PeerStatus struct {
 	Connected bool
 	// HasFence means that the peer knows where it may sign, which below its fence is only in later rounds.
 	HasFence bool
+	// HasIntactLog means that the peer had no fence in a stall, and has just answered a rejoin request.
+	HasIntactLog bool
 	// IsSilent means that the peer is connected but does not answer.
 	IsSilent bool
 	// Signing means that the peer has applied the block at its fence and is not stopping.
@@ -188,7 +190,8 @@ func (r *Replica) GetStatus() Status {
 			status.Peers[index] = PeerStatus{
 				Connected: true, Signing: p.FenceHeight <= p.Height && !p.IsStopping, Height: p.Height,
 				ClockOffset: p.ClockOffset, IsSilent: p.IsSilent(view), HasReservedStop: view.Now < p.StopReservedUntil,
-				HasFence: p.FenceHeight != component.InfiniteFence && !p.IsStopping,
+				HasFence:     p.FenceHeight != component.InfiniteFence && !p.IsStopping,
+				HasIntactLog: r.voter.Rejoin.HasIntactLog(view, p.Name),
 			}
 		}
 		if r.peers.Participation.IsAbsent(view, index) {

@@ -16,6 +16,10 @@ const (
 	rejoinRetryInterval = 900 * time.Millisecond
 	// rejoinAnswerCostBytes is what an answer counts in a peer's budget.
 	rejoinAnswerCostBytes = 2 << 20
+	// logCheckStallAge is the stall from which checkPeerLog asks. It is shorter than the one that a diagnosis reports.
+	logCheckStallAge = 2 * chain.IdleBlockIntervalMs * time.Millisecond
+	// logCheckLifetime is how long an answer to checkPeerLog holds.
+	logCheckLifetime = 4 * rejoinRetryInterval
 )
 
 // RepeatRequests asks the peers that have no answer that stands, if that is due.
@@ -24,8 +28,26 @@ func (r *Rejoin) RepeatRequests(view component.View, table *peers.Table) {
 		r.nextRequest = view.Now + rejoinRetryInterval
 		for _, p := range table.ListPeers() {
 			r.RequestAnswer(view, p)
+			r.checkPeerLog(view, p)
 		}
 	}
+}
+
+// getLogCheckNonce returns a nonce that no present or later attempt has, so that its answers set no fence.
+func (r *Rejoin) getLogCheckNonce() uint64 { return r.attempt.Nonce - 1 }
+
+// checkPeerLog asks a peer without a fence in a stall. Its probes do not tell a peer that waits for answers from one
+// that has lost its log, but only the former answers.
+func (r *Rejoin) checkPeerLog(view component.View, p *peers.Peer) {
+	if p.FenceHeight == component.InfiniteFence && view.Now >= view.ProgressAt+logCheckStallAge {
+		r.env.SendControl(p.Name, &wire.RejoinRequest{Nonce: r.getLogCheckNonce()})
+	}
+}
+
+// HasIntactLog reports whether the peer with name has just shown to checkPeerLog that it has its signing log.
+func (r *Rejoin) HasIntactLog(view component.View, name string) bool {
+	answeredAt, hasAnswered := r.answeredAt[name]
+	return hasAnswered && view.Now < answeredAt+logCheckLifetime
 }
 
 // RequestAnswer asks p, if its answer is still of use.
@@ -98,6 +120,9 @@ func (r *Rejoin) AnswerRequest(
 
 // HandleAnswer records a peer's answer to the current attempt. One of protocol 1 has no PassedRounds.
 func (r *Rejoin) HandleAnswer(view component.View, sender *peers.Peer, answer *wire.RoundAnswer) {
+	if answer.Nonce == r.getLogCheckNonce() && !answer.IsRestored {
+		r.answeredAt[sender.Name] = view.Now
+	}
 	if answer.Nonce != r.attempt.Nonce || len(answer.Votes) > maxAnswerVotes {
 		return
 	}

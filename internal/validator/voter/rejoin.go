@@ -38,6 +38,8 @@ type Rejoin struct {
 	attempt     *rejoin.Attempt
 	nextNonce   uint64
 	nextRequest time.Duration
+	// answeredAt is when each peer last answered a request of checkPeerLog with a log that is not restored.
+	answeredAt map[string]time.Duration
 
 	phase phase
 	fence uint64 // The height fence; 0 until enough peers have answered.
@@ -62,6 +64,7 @@ type Rejoin struct {
 func (r *Rejoin) StartAttempt() {
 	r.attempt = rejoin.NewAttempt(r.env.Name, r.nextNonce)
 	r.nextNonce++
+	r.answeredAt = map[string]time.Duration{}
 	r.phase, r.fence, r.roundFenceHeight, r.nextRequest = phaseAsking, 0, 0, 0
 	r.isChainBounded = false
 	if r.signer.IsLost() {
