@@ -11,5 +11,6 @@ matched "naming the active version cancels the schedule" and did nothing. The de
 **Fix.** Proposers leave changes out of those heights, which changes no rule of an old protocol. Protocol 4 rejects a vote for the active version when nothing is scheduled.
 
 **What remains.** A faulty or older proposer can still include such a change, and protocols 2 and 3 still settle the late postponement without effect.
+Their results are frozen. `TestKnownIssueLatePostponementOfProtocolV2OrV3SettlesWithoutEffect` shows it.
 
 **Test.** `TestChangesWaitForAnAnnouncedProtocolWhichRejectsALatePostponement`.

@@ -18,9 +18,17 @@ the other checks for the same mistake gave more.
 **At fault** means unreachable, or not voting while a quorum is reachable and this validator is not behind. A test draws 200 stalls and
 checks that no working firm appears in any text.
 
-One case is left. If a quorum is connected but a third has lost its signing logs, a healthy validator that restarts cannot rejoin, and
-its probes look like theirs. All are listed as not voting, which is true, and the text says that some may only wait. Telling them apart
-needs a reason in the probe.
+## A third of the signing logs is lost
+
+Found by a model's trial with real processes. A healthy validator that restarts then cannot rejoin, and `diagnose` listed it as not voting, beside
+the firms that had lost their logs. Their probes are the same.
+
+Only a validator with a log answers a rejoin request. After 4 s of stall, each validator therefore sends one to every peer without a fence, under a nonce
+that sets no fence. A peer that answers is `waiting`, and is named only if the stake that can answer is a quorum. A reason in the probe would have needed a new
+message; every release answers this request. The cost is one request and answer per such peer every 0.9 s, in a stall only.
+
+`TestDiagnosisNamesOnlyTheFirmsThatHaveLostTheirSigningLogs` runs real processes, and failed before the fix.
+`TestPeerWithAnIntactLogIsNamedOnlyIfAQuorumCanAnswerIt` covers the rule.
 
 ## The page
 
@@ -40,3 +48,7 @@ It knew only the old keys of its site, refused the validators, and reported that
 The observer verifies every block, and ends those sessions before it reports that it is current. The first version would have leaked the
 chain: the repair service answered any peer's requests for blocks. An observer now answers none and accepts no inbound connection. A missed
 change of every address still needs `peer.addresses` or a snapshot, and the finding says so.
+
+An observer that has missed the replacement of every validator of its site stays stale until it imports a snapshot, as
+`TestKnownIssueObserverThatMissedTheReplacementOfItsSiteStaysStale` shows. It knows no address of the new ones, and the validators of other sites prove
+epochs only to peers that they admit. A fix needs them to admit every observer for that exchange alone; it was not tried.

@@ -62,6 +62,18 @@ The second column, and every later busy run, had a session of its own at autogro
 change the priority of its caller's whole session. I changed both conditions at once, so their shares are unknown. **With that much CPU
 missing, faults still collapse for tens of seconds**, although no row stayed pending.
 
+The simulator shows the collapse without a fault. With 24 validators, 4,000 transfers a second and seed 1:
+
+| `--cpu-factor` | Heights in 15 s | Longest gap | Frames per height |
+|---|---|---|---|
+| 15 | 192 | 0.2 s | 962 |
+| 20 | 67 | 0.7 s | 1,429 |
+| 25 | 13 | 7 s | 3,502 |
+| 30 | 4 | 10 s | 4,309 |
+
+The frames per height grow as the processors fall behind; their source is not traced. `TestKnownIssueChainCollapsesWhenProcessorTimeIsShort`
+asserts the difference between 20 and 30.
+
 ## CPU
 
 For some hours main lacked the vector code for signatures, which raised them from about 15% of a validator to 35%. The settings below
@@ -135,7 +147,8 @@ transfers to the busiest firm until the load ends. Release 0.1.0 loses more bloc
 
 These steps are within the noise of single runs; I expected 4 s from the last. Its unit test shows the bias, 5% of the fair share before.
 Some blocks still leave 5 to 10% unused in a backlog, and a half while only the busiest firm drains. Proposers without reports explain
-the blocks after a failed round; the others were not traced.
+the blocks after a failed round; the others were not traced. `TestKnownIssueLateProposalsLeaveABacklogThatOutlastsEveryStall` shows the backlog
+with six simulated validators: a transfer waits 19 s, while no gap between blocks exceeds 5.4 s. It does not measure how full the blocks are.
 
 | Quiet, full length | p99, s | p50, s | Pending rows | Vote and proposal messages per height |
 |---|---|---|---|---|

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
 )
 
 // Expected: the transfer is cancelled, as it is if the cancel executes or is repeated after the activation.
@@ -24,4 +25,20 @@ func TestKnownIssuePayersRecentCancelRejectsAnUnrelatedGroup(t *testing.T) {
 	h.advanceTime(dayMs)
 	group, _, _ := h.buildTrade("17", 2)
 	h.requireReason(chain.ReasonWithdrawn, firmA, group)
+}
+
+// Expected: the vote is rejected, as it is under protocol 4, since the activation that it would postpone is final.
+func TestKnownIssueLatePostponementOfProtocolV2OrV3SettlesWithoutEffect(t *testing.T) {
+	const activationHeight = 20
+	for _, version := range []uint32{chain.ProtocolV2, chain.ProtocolV3} {
+		h := newSmallHarnessAt(t, version-1)
+		h.requireReason(chain.ReasonNone, firmA, h.buildActivation(version, activationHeight))
+		h.commitUntil(activationHeight - 1)
+		epoch := h.GetNextEpoch()
+		require.EqualValues(t, activationHeight, epoch.StartHeight)
+		postponement := governance.Action{Kind: governance.ActivateProtocol, Value: uint64(version), Height: 1000}
+		require.Equal(t, settledResult, h.submit(firmA, h.buildGovernance("postpone", nil, postponement)))
+		require.Equal(t, epoch, h.GetNextEpoch())
+		require.Equal(t, version, epoch.Parameters.ProtocolVersion)
+	}
 }

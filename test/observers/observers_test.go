@@ -215,3 +215,35 @@ func TestValidatorThatMissedThePromotionOfAnObserverTreatsItAsAValidator(t *test
 	require.NoError(t, behind.Start())
 	devnettest.WaitForReport(t, behind, "it has the new epoch", func(r *monitor.Report) bool { return r.Epoch == 1 })
 }
+
+// Expected: the observer finds the validator that has replaced the only one of its site, and becomes current.
+func TestKnownIssueObserverThatMissedTheReplacementOfItsSiteStaysStale(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Start(t, devnet.Options{
+		Sites: []string{"near", "far", "far", "far"}, ObserversPerSite: 1, CandidateCount: 1,
+	})
+	ctx, observer := devnettest.NewContext(t), network.ObserverNodes[0]
+	removed, admitted := network.Validators[0], network.Validators[4]
+	waitForState(t, observer, true)
+	require.NoError(t, observer.Stop())
+	key, err := admitted.ReadConsensusKey()
+	require.NoError(t, err)
+	require.NoError(t, network.ApplyVote(ctx, governance.Action{
+		Kind: governance.AdmitFirm, Name: admitted.Name, Site: removed.Site, Stake: 1, ConsensusKey: key.GetPublicKey(),
+		PeerAddress: admitted.PeerAddress, PaymentKeys: []chain.PublicKey{admitted.PaymentKey.GetPublicKey()},
+	}, key, admitted.PaymentKey))
+	require.NoError(t, admitted.Start())
+	devnettest.WaitForReport(t, admitted, "it signs", func(r *monitor.Report) bool { return r.Signing })
+	require.NoError(t, network.ApplyVote(ctx, governance.Action{Kind: governance.RemoveFirm, Name: removed.Name}))
+	require.NoError(t, removed.Stop())
+
+	require.NoError(t, observer.Start())
+	height := waitForState(t, admitted, true).Height
+	source := devnettest.WaitForReport(t, admitted, "it commits", func(r *monitor.Report) bool {
+		return r.Height > height+3
+	})
+	require.Zero(t, source.ObserverCount)
+	report := waitForState(t, observer, false)
+	require.Zero(t, report.Epoch)
+	require.Contains(t, report.Staleness, "no ready validator of its site answers")
+}

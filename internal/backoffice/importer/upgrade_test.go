@@ -15,6 +15,7 @@ import (
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/codec"
 	"github.com/wickerline/wickerline/internal/server/api/apitest"
+	"github.com/wickerline/wickerline/internal/storage/store"
 )
 
 // releasedDirectory is frozen. The back office of release 0.2.0 wrote it on a chain of protocol 2, whose IDs are kept
@@ -30,7 +31,9 @@ func readReleasedFile(t *testing.T, name string) string {
 }
 
 // startReleasedFixture continues the released chain from the time of its last block.
-func startReleasedFixture(t *testing.T) *fixture {
+func startReleasedFixture(t *testing.T) *fixture { return startReleasedFixtureWith(t, store.Options{}) }
+
+func startReleasedFixtureWith(t *testing.T, storeOptions store.Options) *fixture {
 	genesis, err := chain.ParseGenesis([]byte(readReleasedFile(t, "genesis.json")))
 	require.NoError(t, err)
 	blocks, err := codec.Decode([]byte(readReleasedFile(t, "blocks.bin")), func(r *codec.Reader) []*chain.Block {
@@ -38,7 +41,7 @@ func startReleasedFixture(t *testing.T) *fixture {
 	})
 	require.NoError(t, err)
 	age := time.Since(time.UnixMilli(blocks[len(blocks)-1].Header.TimeMs))
-	f := startXMLFixtureWith(t, apitest.Options{Genesis: genesis, Blocks: blocks, Age: age})
+	f := startXMLFixtureWith(t, apitest.Options{Genesis: genesis, Blocks: blocks, Age: age, Store: storeOptions})
 	require.NoError(t, os.CopyFS(f.machine, os.DirFS(releasedDirectory)))
 	return f
 }
