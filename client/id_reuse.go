@@ -139,7 +139,7 @@ func checkHistory(keys []LookupKey, horizonMs int64, history IDHistory) error {
 // hasCurrentEpochs reports whether a recent verified block announces a verified epoch.
 func (v *Verifier) hasCurrentEpochs(now time.Time, maxAge time.Duration) bool {
 	header := v.getLatestCommit().Header
-	return header != nil && now.Sub(time.UnixMilli(header.TimeMs)).Abs() <= maxAge &&
+	return header != nil && now.Sub(time.UnixMilli(header.TimeMs)) <= maxAge && v.GetClockLag() <= maxAge &&
 		v.findLatestEpoch(func(epoch *Epoch) bool { return epoch.GetHash() == header.NextEpochHash }) != nil
 }
 

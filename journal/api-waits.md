@@ -6,7 +6,7 @@ Cases: `retry-after-restart-stays-pending`, `retry-ignores-wait-limit`, `submit-
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| After a restart, the unchanged retry of a settled batch stayed pending for minutes. | The API knew only the blocks that it had published itself, and every peer dropped the batch as committed. | If the first or last operation's ID was consumed before those blocks, the API looks for the batch in that block, as a costly read, while the batch is submitted as usual. That covers a snapshot's gap too, once it is filled. | `TestUnchangedRetryAfterARestartGetsItsResultWithoutAFurtherBlock` |
+| After a restart, the unchanged retry of a settled batch stayed pending for minutes. | The API knew only the blocks that it had published itself, and every peer dropped the batch as committed. | If the first or last operation's ID was consumed before those blocks, the batch is submitted as usual, and unless it commits within a second the API looks for it in that block, as a costly read. That covers a snapshot's gap too, once it is filled. | `TestUnchangedRetryAfterARestartGetsItsResultWithoutAFurtherBlock` |
 | A resent batch was answered after 2.4 s with `wait_ms` 100. On a stream it delayed all later results. | Its block is a costly read, which queued after the timed wait had ended. | One deadline covers both. A stream reads such blocks on a goroutine of their own. | `TestResubmissionThatCannotReadItsBlockKeepsItsWaitAndDelaysNoOtherResult` |
 | In a stall, a waiting `Submit` was answered 3 s after SIGTERM. | Calls were released only after the replica's graceful stop. | They are released at the signal. | `TestAWaitingSubmitIsAnsweredBeforeAGracefulStopInAStallEnds` |
 | A heartbeat interval had no effect on a batch that was already unanswered. | Only a new batch started the timer, and never restarted it. | A new interval restarts it. | `TestLaterHeartbeatIntervalAppliesToABatchThatIsAlreadyUnanswered` |

@@ -2,12 +2,17 @@ package api
 
 import (
 	"context"
+	"time"
 
 	"github.com/wickerline/wickerline/chain"
 )
 
-// maxSearchCount bounds one signer's searches that wait for their turn to read. A further batch needs a resend.
-const maxSearchCount = 256
+const (
+	// maxSearchCount bounds one signer's searches that wait for their turn to read. A further batch needs a resend.
+	maxSearchCount = 256
+	// searchDelay lets a block answer a newly signed retry first, for which a search finds nothing.
+	searchDelay = time.Second
+)
 
 // searchEarlierBlocks ends the waits for batch if it has committed before the start or a snapshot. The feed does not
 // know those blocks, and the other validators drop the batch, so no later block would hold it.
@@ -27,14 +32,20 @@ func searchEarlierBlocks(ctx context.Context, s *Server, batch *chain.Batch) {
 	if height == 0 || !q.searchSlots.TryAcquire(1) {
 		return
 	}
-	go func(batchID chain.Hash) {
+	batchID := batch.ID
+	time.AfterFunc(searchDelay, func() {
 		defer q.searchSlots.Release(1)
+		q.searchMutex.Lock()
+		defer q.searchMutex.Unlock()
+		if s.feed.hasLocation(batchID) {
+			return
+		}
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), maxWait) // The next call may use the location.
 		defer cancel()
 		if location, found := findBatch(ctx, s, batchID, height); found {
 			s.feed.publishEarlierBatch(batchID, location)
 		}
-	}(batch.ID)
+	})
 }
 
 // findBatch returns the location of a batch in the block at height, if that holds it and can be read.

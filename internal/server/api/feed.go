@@ -130,6 +130,14 @@ func (f *commitFeed) getFirstHeader() *chain.Header {
 	return f.firstHeader
 }
 
+// hasLocation reports whether the batch is known to have committed.
+func (f *commitFeed) hasLocation(batchID chain.Hash) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	_, found := f.locations.Get(getLocationKey(batchID))
+	return found
+}
+
 // publishEarlierBatch ends the waits for a batch of a block that has not been published.
 func (f *commitFeed) publishEarlierBatch(batchID chain.Hash, location batchLocation) {
 	f.mutex.Lock()

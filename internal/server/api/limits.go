@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"maps"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -61,6 +62,8 @@ type signerQuota struct {
 	readSlot               *semaphore.Weighted
 	// searchSlots bounds the searches of searchEarlierBlocks.
 	searchSlots *semaphore.Weighted
+	// searchMutex lets one of them run, so that any other read waits for one at most.
+	searchMutex sync.Mutex
 	// The counts are the sums over all keys.
 	connectionCount, requestCount, subscriptionCount, waitingBatchCount atomic.Int64
 	// keys is guarded by Server.quotaMutex.
