@@ -246,4 +246,12 @@ func TestKnownIssueObserverThatMissedTheReplacementOfItsSiteStaysStale(t *testin
 	report := waitForState(t, observer, false)
 	require.Zero(t, report.Epoch)
 	require.Contains(t, report.Staleness, "no ready validator of its site answers")
+
+	// The step of the runbook works.
+	path := filepath.Join(t.TempDir(), "snapshot")
+	_, err = devnettest.RunCommand(t, "snapshot", "export", "--home", admitted.Directory, path)
+	require.NoError(t, errors.Join(err, observer.Stop()))
+	_, err = devnettest.RunCommand(t, "snapshot", "import", "--home", observer.Directory, path)
+	require.NoError(t, errors.Join(err, observer.Start()))
+	waitForState(t, observer, true)
 }
