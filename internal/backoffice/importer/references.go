@@ -147,22 +147,50 @@ func (i *instruction) selectOriginals(payments []*history.Payment) (matches []*h
 	removeMismatches(func(payment *history.Payment) string {
 		return describeReferenceMismatch(references, payment, isIdentified)
 	})
-	for _, r := range listTransmissionReferences(i.Original) {
-		payments = narrowPayments(payments, r.isReferenceOf)
+	comparisons := listComparisons(i.Original)
+	// A payer writes its own details, so their agreement removes only the payments that contradict.
+	for _, compare := range comparisons {
+		if compare.hasMatchIn(payments) {
+			payments = slices.DeleteFunc(payments, func(payment *history.Payment) bool {
+				_, isOther := compare(payment)
+				return isOther
+			})
+		}
 	}
-	payments = narrowPayments(payments, func(payment *history.Payment) bool {
-		isPayer, _ := comparePayerAgent(i.Original, payment)
-		return isPayer
+	comparisons = append(comparisons, func(payment *history.Payment) (isSame, isOther bool) {
+		return !slices.ContainsFunc(references, func(r reference) bool { return !r.isReferenceOf(payment) }), false
 	})
-	hasAllReferences := func(payment *history.Payment) bool {
-		return !slices.ContainsFunc(references, func(r reference) bool { return !r.isReferenceOf(payment) })
-	}
-	hasExactMatch := slices.ContainsFunc(payments, hasAllReferences)
+	matched := slices.DeleteFunc(comparisons, func(compare comparison) bool { return !compare.hasMatchIn(payments) })
 	removeMismatches(i.describeTermsMismatch)
-	if len(payments) == 0 || hasExactMatch && !slices.ContainsFunc(payments, hasAllReferences) {
+	if len(payments) == 0 ||
+		slices.ContainsFunc(matched, func(compare comparison) bool { return !compare.hasMatchIn(payments) }) {
 		return nil, mismatch
 	}
 	return payments, ""
+}
+
+// comparison compares a payment with one stated element. Both results are false if the payment lacks the element.
+type comparison func(*history.Payment) (isSame, isOther bool)
+
+func (compare comparison) hasMatchIn(payments []*history.Payment) bool {
+	return slices.ContainsFunc(payments, func(payment *history.Payment) bool {
+		isSame, _ := compare(payment)
+		return isSame
+	})
+}
+
+// listComparisons covers the payer's account, the transmission references and the payer's agent, in that order.
+func listComparisons(stated *paymentfile.Original) []comparison {
+	comparisons := []comparison{func(payment *history.Payment) (isSame, isOther bool) {
+		isSame = stated.PayerAgent.Name == payment.Counterparty
+		return isSame, !isSame
+	}}
+	for _, r := range listTransmissionReferences(stated) {
+		comparisons = append(comparisons, r.compareWith)
+	}
+	return append(comparisons, func(payment *history.Payment) (isSame, isOther bool) {
+		return comparePayerAgent(stated, payment)
+	})
 }
 
 // describeContradiction checks the only selected payment. It must not select among several, since that would prefer
@@ -212,6 +240,15 @@ func (r transmissionReference) isReferenceOf(payment *history.Payment) bool {
 	return r.text == actual
 }
 
+// compareWith is a comparison. Every payment has a position and a date, which its block supplies.
+func (r transmissionReference) compareWith(payment *history.Payment) (isSame, isOther bool) {
+	actual := payment.Details.GetText(r.path)
+	isComparable := actual != "" && !iso20022.IsPlaceholder(actual) || r.path == settlementDatePath ||
+		r.path == clearingReferencePath && clearingReferencePattern.MatchString(r.text)
+	isSame = r.isReferenceOf(payment)
+	return isSame, isComparable && !isSame
+}
+
 // describeTransmissionMismatch returns the first transmission reference that contradicts payment, or "".
 func (i *instruction) describeTransmissionMismatch(payment *history.Payment) string {
 	for _, r := range listTransmissionReferences(i.Original) {
@@ -228,7 +265,8 @@ func (i *instruction) describeTransmissionMismatch(payment *history.Payment) str
 	return ""
 }
 
-// compareAgent compares stated with the elements of the details of payment that have names, and with account.
+// compareAgent compares stated with the elements of the details of payment that have names, and with account. For a
+// settling agent, the first comparable element decides.
 func compareAgent(
 	stated paymentfile.Agent, payment *history.Payment, account string, names ...string,
 ) (isSame, isOther bool) {
@@ -237,6 +275,9 @@ func compareAgent(
 		same, other := stated.CompareWith(paymentfile.ReadAgent(payment.Details.FindElement(name)))
 		isSame = isSame || same
 		isOther = isOther || other
+		if isOther && stated.IsSettlingAgent {
+			break
+		}
 	}
 	return isSame, isOther && !isSame
 }

@@ -109,9 +109,54 @@ func TestContradictionOfOnePaymentDoesNotSelectAnother(t *testing.T) {
 	require.Contains(t, f.importText(buildBareReturn(now, forwardedGroup+byID, "0.25")), "fits 2 payments")
 	byAgent := byID + "<InstdAgt>" + payerAgent + "</InstdAgt>"
 	require.Contains(t, f.importText(buildBareReturn(now, byAgent, "0.26")), "has a smaller amount")
-	_, results := f.submit(t.Context(), f.validate(buildBareReturn(now, byAgent, "0.25")))
+	require.Contains(t, f.importText(buildBareReturn(now, byAgent, "0.25")), "fits 2 payments")
+	f.options.Agents = readAgents(t)
+	_, results := f.submit(t.Context(), f.validate(buildReturn(now, byID, "0.25")))
 	require.Equal(t, debitAccount, results[0].Operation.Credit)
 	f.requireCredited(500)
+}
+
+func TestDetailsOfOnePayerDoNotExcludeAPaymentWithoutDetails(t *testing.T) {
+	const byID = "<OrgnlTxId>customer-a</OrgnlTxId>"
+	messageID := strings.Replace(forwardedGroup, "forwarded", "m", 1)
+	for _, isHeld := range []bool{false, true} {
+		f, now := startXMLFixture(t), time.Now()
+		f.options.IsHeld = isHeld
+		f.importText(buildCreditTransfer(now, "<InstrId>customer-a</InstrId><TxId>customer-a</TxId>", ""))
+		f.useClient(2, nil)
+		f.moveToAnotherMachine()
+		f.importText(csvHeader + buildRow("customer-a", now, "firm-002/account-0", creditAccount, "5,EUR"))
+		f.useClient(1, nil)
+		f.moveToAnotherMachine()
+		f.options.IsHeld = false
+		f.options.Agents = nil
+		for _, stated := range []string{
+			byID + "<OrgnlTxRef><DbtrAgt>" + payerAgent + "</DbtrAgt></OrgnlTxRef>", messageID + byID,
+			"<OrgnlInstrId>customer-a</OrgnlInstrId>",
+		} {
+			if isHeld {
+				require.Contains(t, f.importText(buildAnswers(stated+"<TxSts>ACCP</TxSts>")), "fits 2 payments")
+				continue
+			}
+			require.Contains(t, f.importText(buildBareReturn(now, stated, "0.25")), "fits 2 payments")
+			require.Contains(t, f.importText(buildBareReturn(now, stated, "0.26")), "has a smaller amount")
+		}
+	}
+}
+
+func TestInstructedAgentOfAReturnIsNotTheDebtorAgentOfAForwardedPayment(t *testing.T) {
+	const customerAgent = "<FinInstnId><BICFI>OTHRDEFF</BICFI></FinInstnId>"
+	f, now := startXMLFixture(t), time.Now()
+	forwarded := strings.Replace(buildCreditTransfer(now, transactionID, ""), "<DbtrAgt>"+payerAgent,
+		"<InstgAgt>"+payerAgent+"</InstgAgt><DbtrAgt>"+customerAgent, 1)
+	require.Equal(t, "settled", f.importText(forwarded))
+	f.useClient(1, nil)
+	f.options.Agents = nil
+	importReturn := func(agent string) string {
+		return f.importText(buildBareReturn(now, "<OrgnlTxId>1</OrgnlTxId><InstdAgt>"+agent+"</InstdAgt>", "0.25"))
+	}
+	require.Contains(t, importReturn(customerAgent), "came from another agent")
+	require.Equal(t, "settled", importReturn(payerAgent))
 }
 
 func TestSearchLoadsOnlyThePaymentsWithTheRarestReference(t *testing.T) {

@@ -108,7 +108,11 @@ func (m AgentMap) hasFirm(firm string) bool {
 }
 
 // Agent holds the identifiers of an agent element. Each may be empty.
-type Agent struct{ BIC, ClearingSystem, MemberID, LEI, OtherID, Name string }
+type Agent struct {
+	BIC, ClearingSystem, MemberID, LEI, OtherID, Name string
+	// IsSettlingAgent marks the InstgAgt or InstdAgt of a return, as opposed to the agent of a customer.
+	IsSettlingAgent bool
+}
 
 // ReadAgent returns the identifiers of element, which may be nil.
 func ReadAgent(element *chain.Element) Agent {

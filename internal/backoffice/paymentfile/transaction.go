@@ -47,10 +47,13 @@ func (m *message) convertTransaction(transaction *chain.Element, payment *Paymen
 // readFirstAgent returns the agent with name of the transaction or the group header, or else the first of lastAgents.
 func (m *message) readFirstAgent(transaction *chain.Element, name string, lastAgents []string) Agent {
 	agent := cmp.Or(iso20022.FindChild(transaction, name), iso20022.FindChild(m.header, name))
+	isSettlingAgent := agent != nil
 	for _, path := range lastAgents {
 		agent = cmp.Or(agent, iso20022.FindChild(transaction, path))
 	}
-	return ReadAgent(agent)
+	stated := ReadAgent(agent)
+	stated.IsSettlingAgent = isSettlingAgent
+	return stated
 }
 
 func (m *message) parseAmount(element *chain.Element, name string) (Amount, error) {
