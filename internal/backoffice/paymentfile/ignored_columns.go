@@ -22,15 +22,19 @@ var (
 	statusColumn = regexp.MustCompile(`status(code)?$|^(payment|approval|transfer|payout)state$|^approval$|` +
 		`^(is)?(rejected|declined|void(ed)?|blocked|authori[sz]ed|released|excluded?|draft|donotpay|(ok|ready)topay)$`)
 	// periodColumn matches the names of columns whose future dates end a period, and say nothing about the payment.
-	periodColumn   = regexp.MustCompile(`period|expir|end(date)?$|maturity|valid(to|until)`)
+	periodColumn = regexp.MustCompile(
+		`period|expir|(week|month|quarter|year|term|contract)end(date)?$|maturity|valid(to|until)`)
+	// endColumn matches, before normalization, a name whose last word but "date" is "end", and so not "send".
+	endColumn      = regexp.MustCompile(`((^|\PL)(?i:end)|\p{Ll}End)\PL*(?i:date)?\PL*(\(.*\)|\[.*\])?$`)
 	nameDecoration = regexp.MustCompile(`\(.*?\)|\[.*?\]|[^\pL]`)
 
 	// withheldStatus matches the values that say not to pay.
 	withheldStatus = regexp.MustCompile(`(?i)^(rejected|declined|denied|cancell?ed|void(ed)?|draft|blocked|suspended|` +
-		`pending([ _-]?approval)?|on[ _-]?hold|(un|not[ _-]?)approved|do[ _-]?not[ _-]?pay|(already[ _-]?)?paid)$`)
+		`pending|(pending|awaiting)[ _-]?approval|on[ _-]?hold|(un|not[ _-]?)approved|do[ _-]?not[ _-]?pay|` +
+		`(already[ _-]?)?paid)$`)
 	// leadingDate matches the start of a value that may be in one of dateLayouts.
 	leadingDate = regexp.MustCompile(`^(\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/. ](\d\d?|[A-Za-z]{3,9})[-/. ]\d{4}|` +
-		`[A-Za-z]{3,9} \d\d?, \d{4})(?:$|[T ]\d)`)
+		`[A-Za-z]{3,9} \d\d?, \d{4})(?:Z?$|[T ]\d|[+-]\d\d:\d\d$)`)
 )
 
 // normalizeInstructionName makes "Value Date (UTC)" equal to "valuedate".
@@ -73,7 +77,7 @@ func newIgnoredCellChecker(rows *table, nowMs int64, handler Handler) *ignoredCe
 		name := rows.ignoredColumns[offset]
 		checker.columns = append(checker.columns, ignoredColumn{
 			index: index, label: fmt.Sprintf("%.40q", name),
-			isPeriodEnd: periodColumn.MatchString(normalizeInstructionName(name)),
+			isPeriodEnd: periodColumn.MatchString(normalizeInstructionName(name)) || endColumn.MatchString(name),
 		})
 	}
 	for _, index := range rows.unnamedIndexes {

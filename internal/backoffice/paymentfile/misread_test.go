@@ -40,12 +40,15 @@ func TestColumnsThatSayWhenOrWhetherToPayAreRefused(t *testing.T) {
 	}
 	for name, value := range map[string]string{
 		"state": "Rejected", "": "2027-03-01", "Ausführung": "01.03.2027 09:00", "note": "do not pay",
+		"date_to_send": "2027-03-01", "SEND": "2027-03-01Z", "dividendDate": "2027-03-01+01:00",
+		"stage": "awaiting approval",
 	} {
 		requireProblems(t, readColumn(name, value), "line 2: the value")
 	}
 	for name, value := range map[string]string{
 		"state": "CA", "invoice_date": "02/01/2027", "approved_by": "Held", "payee": "A", "period_end": "2027-03-31",
 		"payment_method": "wire", "updated_at": "2027-01-07T09:30:00Z", "credit_note": "2027-03-01-A", "": "x",
+		"lease_end": "2027-03-31", "leaseEndDate": "2027-03-31", "End Date (UTC)": "2027-03-31",
 	} {
 		actual := readColumn(name, value)
 		requireProblems(t, actual)
