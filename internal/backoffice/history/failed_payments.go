@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"sort"
 
 	"github.com/wickerline/wickerline/chain"
@@ -16,17 +15,12 @@ import (
 // The first bytes of further keys.
 const (
 	prefixConflictID = 'l' // As prefixFailedID, for a payment whose ID another operation had consumed.
-	prefixRestored   = 'r' // Nothing: the last height that RestoreFailedPayments has read, or allHeights.
+	prefixRestored   = 'r' // Nothing: the height through which failed payments and conflicts are recorded.
 )
-
-const allHeights uint64 = math.MaxUint64
 
 // addFailedPayments records the firm's own payments and legs that a block rejected, found cancelled or found in
 // conflict. They have no entries, and their outcome binds every other form of the same payment.
 func (c *changes) addFailedPayments(block *client.CommittedBlock, keyring *client.Keyring) {
-	if block.Header.Height == 1 && c.state.Height == 0 {
-		c.setRestoredHeight(allHeights)
-	}
 	batchStart := 0
 	for _, batch := range block.Batches {
 		results := block.Results[batchStart:]
@@ -72,20 +66,23 @@ func (c *changes) setRestoredHeight(height uint64) {
 	c.batch.Put([]byte{prefixRestored}, binary.BigEndian.AppendUint64(nil, height))
 }
 
-// RestoreFailedPayments reads, once, the indexed blocks that an endpoint still has. Releases 0.1.0 and 0.2.0 recorded
-// no failed payments, and may have written the index of any chain that started before protocol 3. If it fails, it keeps
-// the blocks that it has read.
-func (x *Index) RestoreFailedPayments(ctx context.Context, source Source) error {
-	if !x.state.HasBalances || source.Genesis.Parameters.ProtocolVersion >= chain.ProtocolV3 {
-		return nil
-	}
-	var restoredHeight uint64
+// loadRestoredHeight returns less than the index's height if an earlier release has added blocks, since that leaves the
+// key unchanged.
+func (x *Index) loadRestoredHeight() (height uint64, err error) {
 	value, err := x.tree.Get([]byte{prefixRestored})
 	if value != nil {
-		restoredHeight, err = codec.Decode(value, (*codec.Reader).ReadUint64)
+		height, err = codec.Decode(value, (*codec.Reader).ReadUint64)
 	}
-	if err != nil || restoredHeight == allHeights {
-		return explainDamage(err)
+	return height, explainDamage(err)
+}
+
+// RestoreFailedPayments reads the blocks that an earlier release has indexed, as far as an endpoint still has them.
+// None of those releases recorded conflicts, and 0.1.0 and 0.2.0 recorded no failed payments. If it fails, it keeps the
+// blocks that it has read.
+func (x *Index) RestoreFailedPayments(ctx context.Context, source Source) error {
+	restoredHeight, err := x.loadRestoredHeight()
+	if err != nil || restoredHeight >= x.state.Height {
+		return err
 	}
 	pending := x.startChanges()
 	lastHeight := x.state.Height
@@ -110,7 +107,7 @@ func (x *Index) RestoreFailedPayments(ctx context.Context, source Source) error 
 	if err != nil {
 		return fmt.Errorf("read the failed payments that an earlier release did not index: %w", explainDamage(err))
 	}
-	pending.setRestoredHeight(allHeights)
+	pending.setRestoredHeight(lastHeight)
 	return explainDamage(pending.commit())
 }
 

@@ -29,6 +29,11 @@ func (x *Index) CatchUp(ctx context.Context, source Source, lastHeight uint64) e
 	if x.state.Height >= lastHeight {
 		return x.checkBranch(ctx, source, lastHeight)
 	}
+	restoredHeight, err := x.loadRestoredHeight()
+	if err != nil {
+		return err
+	}
+	hasAllFailedPayments := restoredHeight >= x.state.Height
 	pending := x.startChanges()
 	if !x.state.HasBalances {
 		for _, account := range source.Genesis.Accounts {
@@ -40,11 +45,14 @@ func (x *Index) CatchUp(ctx context.Context, source Source, lastHeight uint64) e
 		}
 	}
 	commit := func() error {
+		if hasAllFailedPayments {
+			pending.setRestoredHeight(pending.state.Height)
+		}
 		pending.addEpochChanges(source.Verifier)
 		return pending.commit()
 	}
 	var writeErr error
-	err := source.Client.ReadBlocks(ctx, x.state.Height+1, lastHeight, func(block *client.CommittedBlock) error {
+	err = source.Client.ReadBlocks(ctx, x.state.Height+1, lastHeight, func(block *client.CommittedBlock) error {
 		entries := client.DecryptEntries(block, x.state.Firm, source.Client.GetKeyring())
 		pending.addFailedPayments(block, source.Client.GetKeyring())
 		if writeErr = pending.addBlock(block, entries); writeErr == nil && pending.isFull() {
@@ -131,6 +139,7 @@ func (x *Index) StartAtSnapshot(input io.Reader, genesis *client.Genesis) error 
 	}
 	pending.state.Height, pending.state.TimeMs, pending.state.StartMs = header.Height, header.TimeMs, header.TimeMs+1
 	pending.state.BlockHash = header.ComputeHash()
+	pending.setRestoredHeight(header.Height)
 	pending.state.AllHoldsFromMs = max(contents.UnlistedExpiryMs, header.TimeMs)
 	err = errors.Join(pending.addSnapshotHolds(contents.OutgoingHolds, client.SideDebit),
 		pending.addSnapshotHolds(contents.IncomingHolds, client.SideCredit))
