@@ -57,7 +57,7 @@ Without a `UETR`, only the time of its file or the journal of the machine that s
 holidays, less than a weekly series. Without an `EndToEndId`, only the exact creation time shows that two payments are one.
 
 **The index answers for pruned blocks.** It has the proof of a hold, and shows whether a consumed `TxId` belongs to another payment. The
-result of a copy proves an old cancel. On a chain that started before protocol 3, the first import reads the indexed blocks that an
+result of a copy proves an old cancel. An import first reads the blocks that an earlier release has indexed and that an
 endpoint still has, for their failed payments.
 
 ## The model

@@ -54,27 +54,35 @@ func newPreparedSubmitCommand() *cobra.Command {
 func (o *submitOptions) checkPreparedPayments(
 	command *cobra.Command, session *clientSession, operations []client.Operation,
 ) error {
-	s := &indexSession{clientSession: session, command: command, options: &indexOptions{clientOptions: o.clientOptions}}
-	defer s.closeIndex()
 	if !slices.ContainsFunc(operations, func(operation client.Operation) bool {
 		payments, err := importer.ListOwnPayments(session.profile.Signer, &operation)
 		return len(payments) > 0 || err != nil
 	}) {
 		return nil
 	}
+	return o.compareWithIndex(command, session, func(options importer.Options) (err error) {
+		o.reusableIDs, err = importer.CheckPrepared(command.Context(), options, operations)
+		return err
+	})
+}
+
+// compareWithIndex calls compare with options that have the firm's open index.
+func (o *submitOptions) compareWithIndex(
+	command *cobra.Command, session *clientSession, compare func(importer.Options) error,
+) error {
+	s := &indexSession{clientSession: session, command: command, options: &indexOptions{clientOptions: o.clientOptions}}
+	defer s.closeIndex()
 	if err := s.openIndex(); err != nil {
 		return err
 	}
 	progress := newProgressPrinter(command)
-	var err error
-	o.reusableIDs, err = importer.CheckPrepared(command.Context(), importer.Options{
+	return compare(importer.Options{
 		Signer: session.profile.Signer, Client: session.Client, Verifier: session.verifier, Genesis: session.genesis,
 		Index: s.index, AcceptsIncompleteHistory: o.acceptsIncompleteHistory,
 		OnIndexProgress: func(height, lastHeight uint64) {
 			progress.printProgress("indexed %d of %d blocks", height, lastHeight)
 		},
-	}, operations)
-	return err
+	})
 }
 
 // listAuthorizedOperations returns the file's operations without the approvals of keys that cannot sign. It fails if

@@ -17,7 +17,7 @@ import (
 )
 
 func newPreparedWithdrawCommand() *cobra.Command {
-	options := new(clientOptions)
+	options := new(submitOptions)
 	command := options.attachPrepared("withdraw FILE", "Cancel your firm's part of the file, so that it never settles",
 		func(command *cobra.Command, session *clientSession, file *preparedFile) error {
 			ctx := command.Context()
@@ -33,7 +33,8 @@ func newPreparedWithdrawCommand() *cobra.Command {
 				cancels = append(cancels, own...)
 			}
 			tally := session.submitOperations(ctx, cancels, client.OutcomeCancelled)
-			tally.pendingCause = errors.Join(tally.pendingCause, session.recordWithdrawnPayments(ctx, file, tally))
+			tally.pendingCause = errors.Join(tally.pendingCause,
+				options.recordWithdrawnPayments(command, session, file, tally))
 			for _, prepared := range file.operations {
 				if session.isPayeeOnly(prepared) {
 					session.verifyPayeeWithdrawal(ctx, prepared, tally)
@@ -45,12 +46,17 @@ func newPreparedWithdrawCommand() *cobra.Command {
 
 Exit status: 0 cancelled; 4 an operation or leg already had another outcome; 1 an error, with nothing sent;
 3 or any other, outcome unknown.`
+	command.Flags().BoolVar(&options.acceptsIncompleteHistory, importer.IncompleteHistoryFlag, false,
+		"report success although the firm's index lacks blocks that may have paid the same payments under other IDs")
 	return command
 }
 
 // recordWithdrawnPayments submits the firm's payments in file whose IDs are permanently cancelled. A cancel names only
 // an ID. These copies show every index of the firm which payment it was, and so bind its forms under other IDs.
-func (s *clientSession) recordWithdrawnPayments(ctx context.Context, file *preparedFile, tally *outcomeTally) error {
+// It fails if such a form may be paid, which the precondition of a copy shows, or else the index.
+func (o *submitOptions) recordWithdrawnPayments(
+	command *cobra.Command, s *clientSession, file *preparedFile, tally *outcomeTally,
+) error {
 	if !s.getLatestProtocol().RenewsIDs {
 		return nil
 	}
@@ -67,7 +73,17 @@ func (s *clientSession) recordWithdrawnPayments(ctx context.Context, file *prepa
 			}
 		}
 	}
-	if err := s.submitOperations(ctx, copies, client.OutcomeCancelled).pendingCause; err != nil {
+	err := s.submitOperations(command.Context(), copies, client.OutcomeCancelled).pendingCause
+	uncompared := slices.DeleteFunc(copies, func(payment client.Operation) bool {
+		return payment.Precondition != "" ||
+			len(client.ListChosenIDs(s.profile.Signer, s.profile.Signer, &payment)) == 0
+	})
+	if err == nil && len(uncompared) > 0 {
+		err = o.compareWithIndex(command, s, func(options importer.Options) error {
+			return importer.CheckWithdrawn(command.Context(), options, uncompared)
+		})
+	}
+	if err != nil {
 		return fmt.Errorf("the IDs are cancelled, but a payment may have been made under another ID; import its "+
 			"file for the results: %w", err)
 	}

@@ -56,6 +56,9 @@ func listLookupTexts(entry *client.Entry) (texts []string) {
 	if entry.Kind == chain.KindReturn {
 		identifiers = append(identifiers, identity.DeriveReturnID(entry.OriginalSigner, entry.OriginalID, amount))
 	}
+	if uetr := identity.ParseCopyMemo(entry.Memo); uetr != "" {
+		identifiers = append(identifiers, uetr)
+	}
 	for _, identifier := range identifiers {
 		texts = append(texts, buildSentText(identifier, amount))
 	}

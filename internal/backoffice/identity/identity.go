@@ -155,7 +155,7 @@ func computeIdentity(id string, createdAtMs int64, terms chain.Terms, details *c
 	i.Amount = HashTexts(string(binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(terms.Amount))),
 		terms.Currency)
 	i.Summary = HashTexts(terms.Debit, terms.Credit, details.Memo)
-	for _, candidate := range []string{details.GetText("PmtId/UETR"), id} {
+	for _, candidate := range []string{ParseCopyMemo(details.Memo), details.GetText("PmtId/UETR"), id} {
 		if uetr, isUETR := NormalizeIdentifier(candidate); isUETR {
 			i.UETR = HashTexts(uetr)
 		}
@@ -187,6 +187,17 @@ func NormalizeIdentifier(identifier string) (normalized string, isUETR bool) {
 		}
 	}
 	return identifier, false
+}
+
+// CopyMemoPrefix precedes the UETR in the public memo of a copy, which has no details and the ID of a paid payment.
+const CopyMemoPrefix = "wickerline copy with UETR "
+
+// ParseCopyMemo returns the UETR in the memo of a copy, or "" for any other memo.
+func ParseCopyMemo(memo string) (uetr string) {
+	if text, isCopy := strings.CutPrefix(memo, CopyMemoPrefix); isCopy && iso20022.IsUETR(text) {
+		return text
+	}
+	return ""
 }
 
 // DeriveReferences returns the UETR or the TxId that stands for the ID of a payment in ISO 20022. Any other ID of 36

@@ -52,16 +52,35 @@ func (r *run) recordFinding(ctx context.Context, i *instruction, best finding) (
 	if best.isFinalFailure() {
 		return r.recordFailure(ctx, i, best)
 	}
-	if best.precedence != sameAndPaid || best.isRecorded || best.candidate.isIndexed || r.file.hasPublicMemos {
+	if best.precedence != sameAndPaid || best.isRecorded || best.candidate.isIndexed {
+		return best.Result, nil
+	}
+	// The index finds a payment that has a UETR as its ID and a public memo by that memo, in place of its TxId.
+	if r.file.hasPublicMemos && i.findAddedUETR(best.candidate) == "" {
 		return best.Result, nil
 	}
 	// The copy has the ID that is paid, so that a lookup of the instruction's own ID never says that it has failed.
 	_, err := r.submitCopy(ctx, i, best.candidate)
-	if _, isRefused := errors.AsType[*client.RefusedCopyError](err); isRefused || errors.Is(err, errNoCopy) ||
-		errors.Is(err, client.ErrPruned) || errors.Is(err, client.ErrUnreadableOriginal) {
-		err = nil // The payment is paid in any case.
+	_, isRefused := errors.AsType[*client.RefusedCopyError](err)
+	switch {
+	case errors.Is(err, client.ErrPruned), errors.Is(err, client.ErrUnreadableOriginal):
+		return best.Result, nil // A block has the copy, as a conflict.
+	case !isRefused && !errors.Is(err, errNoCopy):
+		return best.Result, err
+	case best.candidate == &i.own && best.operation.EncryptedDetails == "":
+		return best.Result, nil // It was paid with a public memo, as above.
 	}
-	return best.Result, err
+	return i.buildPendingResult(ReasonPossibleDuplicate, fmt.Sprintf(
+		"it is %s as id %q, and no block records its other identifier; import the file again, or the earlier one",
+		best.Outcome, best.candidate.id)), nil
+}
+
+// findAddedUETR returns the UETR of the instruction unless that is the ID of c, or "".
+func (i *instruction) findAddedUETR(c *candidate) string {
+	if uetr, isUETR := identity.NormalizeIdentifier(i.Operation.ID); isUETR && uetr != c.id && i.original == nil {
+		return uetr
+	}
+	return ""
 }
 
 // recordFailure consumes the instruction's own ID with a copy. Its precondition fails if another form has executed
@@ -110,6 +129,9 @@ func (r *run) canSendExpiredCopy(i *instruction) bool {
 func (r *run) submitCopy(ctx context.Context, i *instruction, c *candidate) (*client.Receipt, error) {
 	operation := r.file.buildTransfer(i)
 	operation.ID = c.id
+	if uetr := i.findAddedUETR(c); uetr != "" && r.file.hasPublicMemos && c != &i.own {
+		operation.Memo = identity.CopyMemoPrefix + uetr
+	}
 	switch {
 	case r.canSendExpiredCopy(i):
 		if c != &i.own && operation.CreatedAtMs < r.file.horizonMs { // The ledger would refuse it.

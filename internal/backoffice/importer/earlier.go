@@ -329,6 +329,7 @@ func (s recordSearch) applyIndexedRecord(q *paymentQuery, c *candidate, earlier 
 			return other.identifier == identifier && other.indexed != nil && other.indexed.Cursor == indexed.Cursor
 		})
 	})
+	c.isIndexed = c.isIndexed || s.hasPublicMemos && identity.ParseCopyMemo(indexed.Memo) == q.Operation.ID
 	if c.position != indexed.GetPosition() {
 		return nil
 	}

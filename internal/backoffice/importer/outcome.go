@@ -362,10 +362,14 @@ func (r *run) fenceCandidate(ctx context.Context, i *instruction, c *candidate) 
 func (r *run) compareCandidates(ctx context.Context, i *instruction) (best finding, err error) {
 	best, err = r.evaluateCandidate(ctx, i, &i.own)
 	i.own.isIndexed = i.own.isIndexed || best.isRecorded
+	// A conflict that a block records is as final as a rejection, so a payment under a new UETR is its reissue.
+	isRecordedConflict := best.precedence == usedOwnID && i.own.isIndexed
 	for index := 0; index < len(i.others) && err == nil && best.precedence < sameAndPaid; index++ {
 		var found finding
 		found, err = r.evaluateCandidate(ctx, i, &i.others[index])
-		best.keepBest(found)
+		if found.precedence != retryAndPaid || !isRecordedConflict {
+			best.keepBest(found)
+		}
 	}
 	return best, err
 }
@@ -405,7 +409,7 @@ func (r *run) findEarlierResult(ctx context.Context, i *instruction) (result Res
 		return Result{}, false, err
 	case best.precedence == irrelevant && (i.isAnswered || i.own.isConsumed()):
 		return Result{}, false, fmt.Errorf("the earlier outcome of id %q has changed", i.Operation.ID)
-	case best.precedence == irrelevant || r.file.options.IsPrepared: // A preparation reports no result.
+	case best.precedence == irrelevant, r.file.options.IsPrepared && best.isFinalFailure(): // It reports no failure.
 		return best.Result, best.precedence != irrelevant, nil
 	}
 	result, err = r.recordFinding(ctx, i, best)

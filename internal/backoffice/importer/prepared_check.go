@@ -24,7 +24,10 @@ type preparedPayment struct {
 	legIndex  int
 	// hasHiddenIdentifiers means that its details are unreadable, or that a public memo has replaced them.
 	hasHiddenIdentifiers bool
-	hasTransactionID     bool
+	// isImported means that an import has prepared it, which alone sets a precondition, or that it has a TxId or RtrId.
+	isImported bool
+	// isInNewGroup means that it is a leg of a group whose ID is unused.
+	isInNewGroup bool
 	// isUncompared means that missing or unreadable details or blocks may hide another form of the payment.
 	isUncompared bool
 }
@@ -47,10 +50,11 @@ func ListOwnPayments(signer string, operation *client.Operation) (payments []cli
 	return payments, err
 }
 
-// preparedChecker is one call of CheckPrepared.
+// preparedChecker is one call of CheckPrepared or, if isWithdrawal, of CheckWithdrawn.
 type preparedChecker struct {
 	*fileValidator
-	run *run
+	run          *run
+	isWithdrawal bool
 	// ownIDs holds the IDs of the signer's payments in the file, and oldestMs their earliest creation time.
 	ownIDs   map[string]bool
 	oldestMs int64
@@ -71,11 +75,53 @@ type laterDebit struct {
 // block, so that the ledger covers the time from then on. Of options it uses Signer, Client, Verifier, Genesis, Index,
 // OnIndexProgress and AcceptsIncompleteHistory.
 //
-// reusableIDs is true for a transaction with a TxId if every earlier use of its ID was another payment, as with a
-// counter that restarts, and for a group of such transactions.
+// reusableIDs is true for a payment of an imported file if every earlier use of its ID was another payment, as with a
+// counter that restarts, and for a group of such payments.
 func CheckPrepared(
 	ctx context.Context, options Options, operations []client.Operation,
 ) (reusableIDs map[string]bool, err error) {
+	c, err := startPreparedChecker(ctx, options, operations)
+	if err != nil {
+		return nil, err
+	}
+	for chunk := range slices.Chunk(operations, maxQueuedInstructions) {
+		payments, err := c.listPayments(chunk)
+		if err == nil {
+			err = c.comparePayments(payments)
+		}
+		if err == nil {
+			err = c.advancePreconditions(payments)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return c.reusableIDs, nil
+}
+
+// CheckWithdrawn fails if one of payments, whose IDs are cancelled, is paid or held under another ID, or may be. It
+// takes the options of CheckPrepared.
+func CheckWithdrawn(ctx context.Context, options Options, payments []client.Operation) error {
+	c, err := startPreparedChecker(ctx, options, payments)
+	if err != nil {
+		return err
+	}
+	c.isWithdrawal = true
+	for chunk := range slices.Chunk(payments, maxQueuedInstructions) {
+		withdrawn, err := c.listPayments(chunk)
+		if err == nil {
+			err = c.comparePayments(withdrawn)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func startPreparedChecker(
+	ctx context.Context, options Options, operations []client.Operation,
+) (*preparedChecker, error) {
 	options.IsPrepared = true
 	v := &fileValidator{recordSearch: recordSearch{&File{options: options}}, ctx: ctx}
 	if err := v.readNetworkState(); err != nil {
@@ -97,19 +143,7 @@ func CheckPrepared(
 			}
 		}
 	}
-	for chunk := range slices.Chunk(operations, maxQueuedInstructions) {
-		payments, err := c.listPayments(chunk)
-		if err == nil {
-			err = c.comparePayments(payments)
-		}
-		if err == nil {
-			err = c.advancePreconditions(payments)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return c.reusableIDs, nil
+	return c, nil
 }
 
 func isPaidBy(payment *client.Operation, signer string) bool {
@@ -120,12 +154,13 @@ func isPaidBy(payment *client.Operation, signer string) bool {
 func (c *preparedChecker) listPayments(operations []client.Operation) (payments []*preparedPayment, err error) {
 	for index := range operations {
 		operation := &operations[index]
+		isNewGroup := false
 		if operation.Kind == chain.KindGroup {
 			positions, err := c.findPositions([]string{operation.ID})
 			if err != nil {
 				return nil, err
 			}
-			if len(positions) > 0 {
+			if isNewGroup = len(positions) == 0; !isNewGroup {
 				if _, err := c.run.consumers.fetchReceipt(c.ctx, operation.ID); err == nil {
 					continue
 				}
@@ -136,6 +171,8 @@ func (c *preparedChecker) listPayments(operations []client.Operation) (payments 
 				p := c.buildPayment(payment)
 				p.operation = operation
 				p.legIndex = legIndex
+				p.isImported = p.isImported || operation.Precondition != ""
+				p.isInNewGroup = isNewGroup
 				payments = append(payments, p)
 			}
 		}
@@ -160,7 +197,7 @@ func (c *preparedChecker) buildPayment(payment client.Operation) *preparedPaymen
 	}
 	return &preparedPayment{
 		paymentQuery: q, hasHiddenIdentifiers: err != nil || payment.Memo != "",
-		hasTransactionID: details.GetText("PmtId/TxId") != "",
+		isImported: cmp.Or(details.GetText("PmtId/TxId"), details.GetText("RtrId")) != "",
 	}
 }
 
@@ -178,14 +215,22 @@ func (c *preparedChecker) comparePayments(payments []*preparedPayment) error {
 		return err
 	}
 	for _, p := range payments {
+		if c.isWithdrawal { // The cancel has settled what became of the payment's own ID.
+			p.own = candidate{id: p.own.id}
+			p.records = slices.DeleteFunc(p.records, func(earlier record) bool { return earlier.ID == p.own.id })
+		}
 		if err := c.checkHistory(p); err != nil {
 			return err
 		}
 	}
 	searches, ctx := errgroup.WithContext(c.ctx)
 	searches.SetLimit(maxSearches)
+	checkPayment := c.run.checkPreparedPayment
+	if c.isWithdrawal {
+		checkPayment = c.run.checkWithdrawnPayment
+	}
 	for _, p := range payments {
-		searches.Go(func() error { return c.run.checkPreparedPayment(ctx, p) })
+		searches.Go(func() error { return checkPayment(ctx, p) })
 	}
 	return searches.Wait()
 }
@@ -209,10 +254,10 @@ func (c *preparedChecker) checkHistory(p *preparedPayment) error {
 	hiddenID, err := c.findHiddenForm(p, unreadable)
 	p.isUncompared = gap != "" || hiddenID != "" || p.hasHiddenIdentifiers
 	// The precondition of the preparation covers every payment that has consumed an ID. No file has a generated ID.
-	isCovered := p.operation.Precondition != "" && (unreadable == nil || !unreadable.IsConflict) ||
-		len(client.ListChosenIDs(c.options.Signer, c.options.Signer, &p.Operation)) == 0
+	hasGeneratedID := len(client.ListChosenIDs(c.options.Signer, c.options.Signer, &p.Operation)) == 0
+	isCovered := p.operation.Precondition != "" && (unreadable == nil || !unreadable.IsConflict) || hasGeneratedID
 	switch {
-	case err != nil || c.options.AcceptsIncompleteHistory:
+	case err != nil || c.options.AcceptsIncompleteHistory || hasGeneratedID && p.SecondID == "":
 		return err
 	case gap != "":
 		return fmt.Errorf("cannot tell whether payment %q was made under another ID: %s", p.Operation.ID, gap)
@@ -234,7 +279,7 @@ func (c *preparedChecker) findHiddenForm(p *preparedPayment, unreadable *history
 		return "", err
 	}
 	for _, public := range p.records {
-		if public.indexed.TimeMs >= p.Operation.CreatedAtMs {
+		if public.indexed.TimeMs >= p.Operation.CreatedAtMs && (!c.isWithdrawal || !c.ownIDs[public.ID]) {
 			return public.ID, nil
 		}
 	}
@@ -296,8 +341,9 @@ func (r *run) checkPreparedPayment(ctx context.Context, p *preparedPayment) erro
 		return nil
 	}
 	if isConsumed {
-		isRepeat := best.candidate == &p.own && best.operation.CreatedAtMs == p.Operation.CreatedAtMs &&
-			best.operation.ExpiresAtMs == p.Operation.ExpiresAtMs
+		// The ledger rejects a new group for a used leg, although that leg is paid.
+		isRepeat := !p.isInNewGroup && best.candidate == &p.own &&
+			best.operation.CreatedAtMs == p.Operation.CreatedAtMs && best.operation.ExpiresAtMs == p.Operation.ExpiresAtMs
 		if isRepeat || best.isFinalFailure() {
 			return nil
 		}
@@ -309,6 +355,21 @@ func (r *run) checkPreparedPayment(ctx context.Context, p *preparedPayment) erro
 	}
 	return fmt.Errorf("payment %q may be the one that was submitted as %q in block %d; import its file again "+
 		"for the results, and prepare what remains", p.Operation.ID, best.candidate.id, best.Position.Height)
+}
+
+// checkWithdrawnPayment fails if another ID has paid or holds what may be the payment.
+func (r *run) checkWithdrawnPayment(ctx context.Context, p *preparedPayment) error {
+	for index := range p.others {
+		found, err := r.evaluateCandidate(ctx, p.instruction, &p.others[index])
+		if err != nil {
+			return fmt.Errorf("cannot tell whether payment %q was made before: %w", p.Operation.ID, err)
+		}
+		if slices.Contains([]precedence{retryAndPaid, unclearAndPaid, sameAndPaid}, found.precedence) {
+			return fmt.Errorf("payment %q may be the one that was submitted as %q in block %d", p.Operation.ID,
+				found.candidate.id, found.Position.Height)
+		}
+	}
+	return nil
 }
 
 // advancePreconditions takes the payments of each operation in a row. What the check could not compare stays covered
@@ -324,7 +385,7 @@ func (c *preparedChecker) advancePreconditions(payments []*preparedPayment) erro
 			p := payments[0]
 			identifiers[p.legIndex] = p.getSharedIdentifier(p.Operation.ID)
 			isUncompared = isUncompared || p.isUncompared || p.own.isConsumed()
-			c.reusableIDs[p.Operation.ID] = isComplete && p.hasTransactionID && !p.isUncompared && !p.own.isConsumed()
+			c.reusableIDs[p.Operation.ID] = isComplete && p.isImported && !p.isUncompared && !p.own.isConsumed()
 			isReusable = isReusable && c.reusableIDs[p.Operation.ID]
 		}
 		c.reusableIDs[operation.ID] = isReusable
