@@ -18,4 +18,8 @@ One excuse stays. A damaged machine need not be able to export a snapshot withou
 source, and the machine counts toward the fault limit.
 
 The first version of the check used the clock's present reading. One seed of 8,000 then reported a block that was 7.9 s old under a retention of 2 s,
-because a fault had just set that clock back. It now uses the latest time that the clock has shown.
+because a fault had just set that clock back. The latest reading of the clock, used next, let one forward step excuse early pruning for the
+rest of a run, as an independent test of these fixes, by a model, pointed out. The check now uses the latest time that the clock and the chain had both reached.
+
+With both copies of the epoch changes lost, the model of repair reported an honest peer's block of an epoch that the validator did not know yet
+(seed 7310693 at 3dc65fc). The real service only rejects that answer and retries, and so does the model now, for exactly those blocks.

@@ -15,8 +15,11 @@ import (
 // checkRetention follows every step of a process. Appends remove nothing, so it reads the disk only after a step that
 // has created, renamed, truncated or removed a file of the block log. It reads what a power loss would leave.
 func (m *machine) checkRetention() {
-	wallTimeMs := startTime.Add(m.cluster.now + m.clockOffset).UnixMilli()
-	m.storedBlocks.maxWallTimeMs = max(m.storedBlocks.maxWallTimeMs, wallTimeMs)
+	if committed := m.cluster.history.blocks; len(committed) > 0 {
+		wallTimeMs := startTime.Add(m.cluster.now + m.clockOffset).UnixMilli()
+		agreedTimeMs := min(wallTimeMs, committed[len(committed)-1].Header.TimeMs)
+		m.storedBlocks.maxAgreedTimeMs = max(m.storedBlocks.maxAgreedTimeMs, agreedTimeMs)
+	}
 	hasChanged := m.hasChangedBlockFiles
 	m.hasChangedBlockFiles = false
 	if !hasChanged || !m.isHonest() || m.cluster.config.isLatencyRun() {

@@ -17,8 +17,9 @@ type storedBlockRecord struct {
 	disk       *disk.Memory
 	headers    map[uint64]*chain.Header
 	lastHeight uint64
-	// maxWallTimeMs is the latest time that the clock has shown after a step. The clock may have been set back since.
-	maxWallTimeMs int64
+	// maxAgreedTimeMs is the latest time that both the clock and the chain had reached after one step. The clock may have
+	// been set back since.
+	maxAgreedTimeMs int64
 	// mayHaveShrunk means that a file of the block log was removed, cut or damaged since headers were last read.
 	mayHaveShrunk bool
 }
@@ -29,7 +30,7 @@ func checkStoredBlocksAreKept(m *machine, blocks *store.Store) {
 	record := &m.storedBlocks
 	if record.disk != m.disk {
 		*record = storedBlockRecord{
-			disk: m.disk, headers: map[uint64]*chain.Header{}, maxWallTimeMs: record.maxWallTimeMs,
+			disk: m.disk, headers: map[uint64]*chain.Header{}, maxAgreedTimeMs: record.maxAgreedTimeMs,
 		}
 	}
 	baseHeight, storedHeight := blocks.GetRange()
@@ -67,10 +68,10 @@ func checkAllStoredBlocks(m *machine) {
 	}
 }
 
-// hasExpired reports whether a block is older than both retention periods by the machine's own clock.
+// hasExpired reports whether a block is older than both retention periods by the machine's own clock and the chain's.
 func hasExpired(m *machine, header *chain.Header) bool {
 	retentionMs := max(m.cluster.config.parameters.IDRetentionMs, m.options.BlockRetention.Milliseconds())
-	return !m.options.Archive && header.TimeMs < m.storedBlocks.maxWallTimeMs-retentionMs
+	return !m.options.Archive && header.TimeMs < m.storedBlocks.maxAgreedTimeMs-retentionMs
 }
 
 // recordDamagedBytes precedes damage at offset of the file at name, which holds data. The unit of damage is a frame of

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
 	"github.com/wickerline/wickerline/internal/storage/store"
 )
 
@@ -67,6 +69,10 @@ func (p *repairer) fetchUnreadableBlocks() {
 		block, err := connection.remote.replica.GetStore().ReadStored(child.Height - 1)
 		if err != nil {
 			break
+		}
+		header := chain.ReadHeader(codec.NewReader(block.Block))
+		if header.Height > blocks.GetEpochHeight() && header.EpochHash != epochs.GetAt(header.Height).GetHash() {
+			break // The epoch changes are lost, and package repair retries until they are back.
 		}
 		if child, err = block.Verify(c.chainID, child, epochs, fakeVerifier{}); err != nil {
 			c.reportViolation(promiseDurability, "%s cannot verify a stored block of %s: %v", p, connection.remote, err)
