@@ -38,7 +38,9 @@ func TestUETRAddedToAPublicPaymentIsNotPaidAgain(t *testing.T) {
 func TestPreparationRecordsTheUETROfAPaidPayment(t *testing.T) {
 	runForEachProtocol(t, "preparation", func(f *fixture) {
 		require.Equal(f.t, "settled", f.importText(f.buildPayment("a", transactionID, "1")))
+		f.options.IsPrepared = true
 		require.Empty(f.t, f.prepareText(f.buildPayment("a", transactionID+firstUETR, "1")))
+		f.options.IsPrepared = false
 		f.moveToAnotherMachine()
 		require.Equal(f.t, "settled earlier", f.importText(f.buildPayment("a", firstUETR, "1")))
 		f.requireCredited(100)
