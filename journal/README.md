@@ -1,6 +1,6 @@
 # Journal
 
-One entry per design decision: the problem, the options with their numbers, and what failed. Figures are as measured at
+One entry per design decision or bug: the problem, the options with their numbers, and what failed. Figures are as measured at
 the time; [docs/performance.md](../docs/performance.md) has the current ones.
 
 | Entry | Question |
@@ -117,3 +117,103 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [cpu](cpu.md) | Where does a validator's CPU go at a low rate, and what keeps an overload from growing? |
 | [one-machine-scenarios](one-machine-scenarios.md) | What did it take for every scenario to pass with 120 validators on one machine? |
 | [launcher-settings](launcher-settings.md) | What does the launcher set for validators that share cores, and what does it gain? |
+| **Bugs** | |
+| [abandoned-temporary-files](abandoned-temporary-files.md) | Killed commands left temporary files, and a new profile was not synced |
+| [account-list-misstates-height](account-list-misstates-height.md) | A page of accounts had several heights |
+| [admin-host-name-refuses-commands](admin-host-name-refuses-commands.md) | A host name in the admin address locked out the operator's commands |
+| [api-waits](api-waits.md) | Submissions that waited too long |
+| [applied-change-reported-rejected](applied-change-reported-rejected.md) | An applied change was reported as rejected |
+| [archive-gap-not-filled-from-below](archive-gap-not-filled-from-below.md) | An archive fetched nothing of a gap whose last block was lost |
+| [block-time-ahead](block-time-ahead.md) | A block time in the future stopped payments and passed for fresh |
+| [blocked-log-prevents-exit](blocked-log-prevents-exit.md) | A failed validator with a blocked log never exited |
+| [btree-lost-headers](btree-lost-headers.md) | An index or journal lost a commit with both headers |
+| [byte-order-mark-garbles-names](byte-order-mark-garbles-names.md) | XML was decoded twice, and ordinary files were refused |
+| [change-of-previous-release-reported-rejected](change-of-previous-release-reported-rejected.md) | An earlier release's applied change was reported as rejected |
+| [changes-before-an-activation](changes-before-an-activation.md) | Changes in the last heights before an activation |
+| [client-deadlines](client-deadlines.md) | Calls that ended after or before their timeout |
+| [client-endpoints](client-endpoints.md) | Endpoints that a client kept, or lost, for too long |
+| [clock-jump-prunes-history](clock-jump-prunes-history.md) | Five seconds of a wrong year pruned the retained blocks |
+| [command-outcomes](command-outcomes.md) | Commands that took an unknown state for a known one |
+| [damage-keeps-blocks](damage-keeps-blocks.md) | One damaged frame deleted all later blocks, or all blocks |
+| [ended-epoch-misstates-older-operation](ended-epoch-misstates-older-operation.md) | Keys of an ended epoch misstated an older operation |
+| [expired-certificate-keeps-stream](expired-certificate-keeps-stream.md) | A stream outlived its client certificate |
+| [final-results](final-results.md) | Final results of an import |
+| [forgotten-ids](forgotten-ids.md) | Forgotten IDs paid twice |
+| [fork-height-above-divergence](fork-height-above-divergence.md) | The reported height of a fork was above its first block |
+| [forks-across-epochs](forks-across-epochs.md) | A fork across a change of keys or stake went unreported |
+| [go-details-read-after-return](go-details-read-after-return.md) | `SubmitAsync` sent one payee another's details |
+| [go-errclosed-after-send](go-errclosed-after-send.md) | A sent operation was reported as not sent |
+| [governance-show-refused-on-stale-observer](governance-show-refused-on-stale-observer.md) | `governance show` refused the nodes whose runbooks need it |
+| [group-identity](group-identity.md) | A group's ID in the scopes of its parties |
+| [handshakes-from-own-address](handshakes-from-own-address.md) | A flood of handshakes from a member's own address |
+| [history-lost-without-index](history-lost-without-index.md) | A firm without an index loses its history |
+| [holds-output-replaces-index](holds-output-replaces-index.md) | `holds --output` replaced the index |
+| [hung-disk](hung-disk.md) | A validator with a hung disk stayed ready, and kept every block in memory |
+| [hung-token-exceeds-timeout](hung-token-exceeds-timeout.md) | A hung token held a call for 20 s, whatever its timeout |
+| [import-order-and-groups](import-order-and-groups.md) | Order, accounts and groups in an import |
+| [importer-second-test](importer-second-test.md) | A second test of the importer |
+| [index-during-an-outage](index-during-an-outage.md) | The index with slow, stopped or stalled validators |
+| [index-from-a-snapshot](index-from-a-snapshot.md) | An index that starts at a snapshot |
+| [key-queue-settles-after-deadline](key-queue-settles-after-deadline.md) | An imported payment settled after its deadline |
+| [keyless-handshakes-occupy-token](keyless-handshakes-occupy-token.md) | Callers without a key occupied a validator's token |
+| [killed-init-cannot-be-repeated](killed-init-cannot-be-repeated.md) | A killed `init` could not be repeated |
+| [long-hold-before-activation](long-hold-before-activation.md) | A long hold was sent just before protocol 3 |
+| [members-fill-disks](members-fill-disks.md) | A few members could fill every disk |
+| [minimum-parameters](minimum-parameters.md) | No vote could undo a retention of one second |
+| [misread-csv-files](misread-csv-files.md) | CSV files that were paid otherwise than their author meant |
+| [mistyped-fork-height-stays](mistyped-fork-height-stays.md) | A mistyped kept height could not be corrected |
+| [mixed-resolution-blocks-catch-up](mixed-resolution-blocks-catch-up.md) | A validator distrusted all peers after a fork that was resolved during an upgrade |
+| [needless-takeovers](needless-takeovers.md) | A standby replaced a healthy validator |
+| [old-binary-exits-too-soon](old-binary-exits-too-soon.md) | An old binary exited before its peers had the last block |
+| [others-values-in-xml](others-values-in-xml.md) | Another firm's values in `holds.xml` and camt.053 |
+| [payment-replaces-index](payment-replaces-index.md) | One payment replaced the payee's index |
+| [planted-ids](planted-ids.md) | IDs planted under 0.2.0 slowed blocks after the upgrade |
+| [precondition-misses-open-hold](precondition-misses-open-hold.md) | A precondition passed for a forgotten ID |
+| [private-txid](private-txid.md) | A private TxId can be guessed |
+| [read-only-first-release-index](read-only-first-release-index.md) | A write-protected index of release 0.1.0 did not open |
+| [read-only-key-locks-out-firm](read-only-key-locks-out-firm.md) | One key took all connections of its firm |
+| [read-only-key-replays-lock-out-firm](read-only-key-replays-lock-out-firm.md) | A read-only key used up the payment key's reserve |
+| [read-witnesses](read-witnesses.md) | Reads that one validator decided |
+| [readiness-at-each-read](readiness-at-each-read.md) | Paused and cut-off nodes stayed ready |
+| [receipt-file-overlap](receipt-file-overlap.md) | Overlapping commands deleted or corrupted a receipt file |
+| [references-must-agree](references-must-agree.md) | Returns and answers reached a payment that they did not name |
+| [relayed-batches-block-thread](relayed-batches-block-thread.md) | Work of one peer that was not charged to it |
+| [released-hold-receipt-says-settled](released-hold-receipt-says-settled.md) | The receipt of a released hold says `settled` |
+| [replay-buckets-emptied](replay-buckets-emptied.md) | One member emptied every proposer's replay bucket |
+| [replay-not-resumed-after-repair](replay-not-resumed-after-repair.md) | A replay did not continue after its damaged block was repaired |
+| [resolve-fork-fails-after-pruning](resolve-fork-fails-after-pruning.md) | Forks below the first stored block |
+| [resolved-fork-halts-chain-again](resolved-fork-halts-chain-again.md) | A resolved fork stopped the chain again |
+| [restart-serves-older-balance](restart-serves-older-balance.md) | A restarted validator served a height below a receipt's |
+| [restored-founder-forks](restored-founder-forks.md) | A restored founder started a second chain |
+| [restored-founder-with-signer-forks](restored-founder-with-signer-forks.md) | A founder with a remote signer still started a second chain |
+| [retired-keys-forge-new-receipt](retired-keys-forge-new-receipt.md) | Retired keys forged a receipt for an offline verifier |
+| [retry-answers](retry-answers.md) | Retries and late answers with a misleading result |
+| [revoked-key-unlimited](revoked-key-unlimited.md) | A revoked key had no limits |
+| [runbook-leaves-stolen-encryption-key](runbook-leaves-stolen-encryption-key.md) | Two guides forgot the encryption key |
+| [safe-to-stop-counts-wrong-clock](safe-to-stop-counts-wrong-clock.md) | Operators' checks answered from what they did not know |
+| [screening-key-blocks-revocation](screening-key-blocks-revocation.md) | A payment key spent what its revocation costs |
+| [sdk-pays-forgotten-id](sdk-pays-forgotten-id.md) | An SDK paid a forgotten ID again |
+| [serial-lookups](serial-lookups.md) | Lookups that ran in series |
+| [signer-floor](signer-floor.md) | The signer's floor kept a key from voting where the chain needed it |
+| [simulator-storage-checks](simulator-storage-checks.md) | The simulator excused the loss of blocks |
+| [site-leader-throttles-catch-up](site-leader-throttles-catch-up.md) | A site's leader set the speed of its catch-up |
+| [slow-syncs-stall-chain](slow-syncs-stall-chain.md) | Slow syncs on every validator failed round after round |
+| [snapshot-loses-decided-blocks](snapshot-loses-decided-blocks.md) | A snapshot passed blocks whose certificates only its origin knew |
+| [snapshot-tools](snapshot-tools.md) | Smaller faults around snapshots |
+| [snapshots-keep-blocks](snapshots-keep-blocks.md) | Snapshots deleted committed blocks |
+| [standbys-and-peers](standbys-and-peers.md) | Peers did not find or accept the process that held the signer |
+| [status-replays-earlier-use](status-replays-earlier-use.md) | A replayed receipt answered for a later use of its ID |
+| [stop-reservation-lost-on-reconnect](stop-reservation-lost-on-reconnect.md) | A reconnection erased a stop reservation |
+| [storage-recovery](storage-recovery.md) | Damage that a start could not pass, or that no tool reported |
+| [stream-ignores-resend-after-snapshot](stream-ignores-resend-after-snapshot.md) | A stream ignored the resend of a dropped batch |
+| [temporary-read-errors](temporary-read-errors.md) | A start deleted files that it had merely failed to read |
+| [token-failures](token-failures.md) | Failures of a PKCS#11 token reached too far, and wrong PINs were repeated |
+| [typescript-entry-pages](typescript-entry-pages.md) | One validator moved or held the TypeScript entry cursor |
+| [typescript-large-answer-exhausts-memory](typescript-large-answer-exhausts-memory.md) | One answer exhausted the TypeScript client's memory |
+| [unpayable-batches-stay-in-pools](unpayable-batches-stay-in-pools.md) | Batches that nobody could pay for stayed in every mempool |
+| [unread-small-responses](unread-small-responses.md) | Calls held memory that nobody was charged for |
+| [unreadable-details](unreadable-details.md) | Queries that decrypt details again |
+| [watch-height-resumes-on-other-branch](watch-height-resumes-on-other-branch.md) | A checkpoint's cursor resumed on another branch |
+| [watch-omits-expiry](watch-omits-expiry.md) | A resumed `watch` omitted an expiry |
+| [watch-receipts-memory](watch-receipts-memory.md) | One block of groups ended `watch --receipts` |
+| [watch-resumes-after-hole](watch-resumes-after-hole.md) | `watch --output` resumed after a hole, and not after a long line |
