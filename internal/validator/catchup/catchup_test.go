@@ -171,3 +171,17 @@ func TestSnapshotIsNeededOnlyIfOverOneThirdOfStakeHasPrunedTheNextOne(t *testing
 		require.Equal(t, test.expected, snapshots.DescribeProgress(f.View), name)
 	}
 }
+
+func TestStalledValidatorAsksForASnapshotIfOnlyOnePeerIsAhead(t *testing.T) {
+	f := newFixture(t)
+	snapshots, err := NewSnapshots(f.Env, f.table, SnapshotConfig{
+		Genesis: f.Genesis, BlockLog: f.server.blockLog, Ledger: f.OpenLedger(),
+	})
+	require.NoError(t, err)
+	f.reportState(1, 50, 100)
+	snapshots.RunTick(f.View)
+	f.View.Now += stallTimeout - time.Millisecond
+	require.Equal(t, snapshotNeed{}, snapshots.findNeed(f.View))
+	f.View.Now += time.Millisecond
+	require.Equal(t, snapshotNeed{minHeight: f.View.Height + 1, isFallback: true}, snapshots.findNeed(f.View))
+}
