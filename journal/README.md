@@ -70,6 +70,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [typescript-client](typescript-client.md) | How does the TypeScript client connect, fail over and read entries? |
 | [exit-status](exit-status.md) | How is a crash or a repeat told from a final outcome? |
 | [strict-input](strict-input.md) | How are mistakes in files and flags caught, and which old files still open? |
+| [documented-limits](documented-limits.md) | Which passages weakened or contradicted a promise, and what became of each? |
 | [caveats](caveats.md) | Which warnings in the docs described a fault, and which remain? |
 | [back-office](back-office.md) | How does an import never pay twice, and where does history live? |
 | [private-details](private-details.md) | How do only payer and payee read a payment, at a microsecond each? |
