@@ -79,8 +79,6 @@ type Protocol struct {
 	ReservesOwnChanges bool
 	// RecordsRejectedChanges makes the rejection of a change with all its signatures final.
 	RecordsRejectedChanges bool
-	// HasNetworkLimits bounds what all members together add to the disk and the memory.
-	HasNetworkLimits bool
 	// RejectsLateSchedules rejects a vote that names the active version when no activation is pending.
 	RejectsLateSchedules bool
 }
@@ -107,7 +105,6 @@ var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
 			BoundsPreconditions:    isV4,
 			ReservesOwnChanges:     isV4,
 			RecordsRejectedChanges: isV4,
-			HasNetworkLimits:       isV4,
 			RejectsLateSchedules:   isV4,
 		}
 	}

@@ -1,27 +1,31 @@
-# A few members could fill every disk
+# A few members can fill every disk, and a common bound let them stop payments
 
-The sizing page stated this limit, and a review of the documents against the promises, by a model, listed it as a bug.
+Case: `flood-starves-network-volume`, found by an independent test of faulty members, by a model. A review of the documents, by a model, had listed the
+first fault. It is open: the bound that was tried for it is undone.
 
-**How it showed.** Quotas bounded each member, at 664 GB of disk and 7.6 GB of memory in a week, and nothing bounded their sum. With the volume quota at an
-eighth, six of seven members flooded real validators for 20 s. They added 16.5 MB, six times the quota of one. With the fix, at an eighth too, they added 3.6 MB,
-and the seventh firm's slowest transfer took 93 ms.
+**How the first showed.** Quotas bound each member, at 664 GB of disk and 7.6 GB of memory in a week, and nothing bounds their sum. With the volume quota at an
+eighth, six of seven members flooded real validators for 20 s. They added 16.5 MB, six times the quota of one.
 
-**Fix.** Protocol 4 has one bucket for all members, `network_volume`.
+**The attempt.** Protocol 4 got one bucket for all members, `network_volume`, of 3 MiB/s and 64 GiB. While it was empty, each member kept an equal share of
+the refill, 51 transfers a second among 120. From 2 million open holds, or records of expiries and returns, each payer had an equal share of those too.
 
-- An ID record counts at least 512 bytes, about what a usual transfer does, so one bucket bounds both disk and memory.
-- While it is empty, a member can use its equal share of the refill. That is charged to the common bucket too, so the total rate stays at the refill.
-- A share's burst is 10 s. With an equal share of the common burst, 39 faulty members could have run up a debt of hours, during which a busy honest firm would have had only its share.
-- Open holds and the lists of expiries and returns are in memory, 0.3 GB per payer. From 2 million of either, each payer has an equal share.
+**How it failed.** One member emptied the bucket within its own quotas, in about 2.5 hours, and 70 to 75% of three other firms' transfers then timed out.
+A leg cost its sender 182 and the network 1,024, and each of the flooder's turns overdrew the bucket by 2 MB. By reading, ten members could likewise
+reach the limit on holds, and another firm's payroll of holds then got the final rejection `hold_limit`.
 
-Lower quotas per member were no option: the busiest firm needs 1 MB/s, and an equal share is 26 KB/s.
+**Why no common bound holds.** Equal weights and max-min fair turns would stop one member, but not a coalition. At the design load the busiest firm sends
+745 transfers a second. Each of 39 faulty members can send exactly what it sends, and a rule cannot tell which of the 40 is honest. It must so admit all of them,
+33,000 transfers a second or 10 TB a week, or refuse the honest firm. A bound that fits 2.5 TB is reached by about three such members.
 
-**What remains.**
+- Shares by earlier use fail on a new chain, for a firm that grows, and for a monthly payroll. A coalition can also build up its use slowly.
+- Lower defaults for each member refuse the busiest firm, which needs 1 MB/s with private details.
 
-- A bound must admit the design load, so it is above the sizing for that load: 2.15 TB and about 20 GB of live memory. The sizing page says so.
-- A flood cannot be told from a payroll. While the bucket is empty, a firm above its share competes with the flooding members until a vote lowers their quotas.
-- Cancels are bounded only per member, at 7.8 GB a year.
-- Before the activation, nothing bounds the sum.
+Only the consortium knows which firms are large. It can state that with the quotas for single members, whose sum is then a bound that takes nothing from anyone.
 
-**Cost.** A chain whose mean exceeds 6,000 transfers a second needs a vote. A payer with over its share of 2 million open holds gets `hold_limit` while that many are open.
+**Fix.** The bucket and the common limits on holds and lists are removed, as in protocols 2 and 3. One member could stop payments with them, while filling
+a disk takes several members and between hours and days, during which an alert fires and a vote works.
 
-**Tests.** `internal/ledger/network_limits_test.go`.
+**Cost.** With the default quotas, 39 members add 335 GB at once and 147 GB an hour, until a vote lowers their quotas.
+
+**Tests.** `TestCoalitionWithinItsQuotasTakesNoQuotaFromOtherMembers` meters a flood of 39 members beside four times the design load, with the defaults.
+`TestKnownIssueCoalitionWithinItsQuotasCanFillEveryDisk` shows what is open.

@@ -98,9 +98,7 @@ func (l *Ledger) BuildQuotaTest(parent *Execution, timeMs int64) func(*chain.Bat
 			return false
 		case isObsolete(batch, rules, timeMs, base.horizonMs):
 			return !isReplayScarce && cost.ConvertToReplay()[quota.Replay] <= maxOverdraftCost
-		case isReplayScarce && l.isCharged(batch),
-			rules.Protocol.HasNetworkLimits && cost[quota.Volume] > 0 &&
-				!base.usage.HasNetworkVolume(rules, batch.Signer, timeMs):
+		case isReplayScarce && l.isCharged(batch):
 			return false
 		}
 		canPay, _ := canPayChanges(l, base, batch, quota.Cost{}, timeMs)
@@ -122,8 +120,7 @@ func (l *Ledger) ListQuotaStatuses() []quota.Status {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
 	rules := l.state.registry.governance
-	statuses := slices.DeleteFunc(l.state.usage.ListStatuses(rules),
-		func(status quota.Status) bool { return quota.IsShare(status.Member) })
+	statuses := l.state.usage.ListStatuses(rules)
 	for name := range rules.IterateMembers() {
 		if count := l.names.firmCounts[name]; count != nil && rules.Protocol.HasQuotas {
 			fraction := float64(*count) / float64(rules.GetQuotas(name)[quota.Accounts])

@@ -119,7 +119,6 @@ func (l *Ledger) Execute(parent *Execution, input Input) (*Execution, error) {
 		run.forgottenHeight = updateForgottenHeight(&run.records, base, run.state)
 	}
 	run.lists = paymentLists{records: &run.records, grownPrefixes: map[string]bool{}}
-	run.payerHoldLimit, run.lists.maxRecords = selectPayerLimits(base, run.state, l.options.SharedRecordLimit)
 	if run.protocol.HasPaymentRecords && !base.getProtocol().HasPaymentRecords {
 		run.lists.countUnlistedHolds()
 	}
@@ -200,8 +199,6 @@ type blockRun struct {
 	records     recordWriter
 	lists       paymentLists
 	dailyTotals dailyTotals
-	// payerHoldLimit bounds the open holds of each payer.
-	payerHoldLimit int64
 	// oldHoldIDs holds at least the IDs of the committed open holds that idLog has forgotten.
 	oldHoldIDs map[idindex.Key]struct{}
 	// hasDroppedAncestorIDs means that idLog has forgotten records of uncommitted blocks, after a long halt.

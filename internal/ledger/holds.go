@@ -65,8 +65,7 @@ func IsAtHoldLimit(protocol chain.Protocol, payerCount, payeeCount int64) bool {
 func (r *blockRun) isAtHoldLimit(hold *chain.Operation) bool {
 	payerCount := r.records.getInteger(holdCountPrefix + hold.GetPayer())
 	payeeCount := r.records.getInteger(getPayeeCountKey(hold.Debit, hold.Credit))
-	return IsAtHoldLimit(*r.protocol, payerCount, payeeCount) ||
-		r.protocol.HasPaymentRecords && payerCount >= r.payerHoldLimit
+	return IsAtHoldLimit(*r.protocol, payerCount, payeeCount)
 }
 
 func (r *blockRun) applyHold(signer string, hold *chain.Operation) chain.Reason {

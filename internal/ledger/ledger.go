@@ -48,11 +48,10 @@ type Options struct {
 	// ReplacesUnsaltedRuns makes Open start a job that rebuilds the runs of the ID index that release 0.2.0 wrote.
 	ReplacesUnsaltedRuns bool
 
-	// SegmentRecords and the shared limits replace consensus constants, so that tests reach them.
+	// SegmentRecords and SharedAccountLimit replace consensus constants, so that tests reach them.
 	// They must be equal on all validators.
 	SegmentRecords     int
 	SharedAccountLimit int
-	SharedRecordLimit  int
 }
 
 func (o *Options) applyDefaults() {
@@ -70,7 +69,6 @@ func (o *Options) applyDefaults() {
 	o.CheckpointBlocks = cmp.Or(o.CheckpointBlocks, defaultCheckpointBlocks)
 	o.SegmentRecords = cmp.Or(o.SegmentRecords, defaultSegmentRecords)
 	o.SharedAccountLimit = cmp.Or(o.SharedAccountLimit, SharedAccountLimit)
-	o.SharedRecordLimit = cmp.Or(o.SharedRecordLimit, sharedRecordLimit)
 }
 
 // contents is everything that loading a checkpoint or installing a snapshot replaces.

@@ -27,8 +27,6 @@ type paymentLists struct {
 	records *recordWriter
 	// grownPrefixes names the bounded lists to which the block has added.
 	grownPrefixes map[string]bool
-	// maxRecords bounds each of those lists.
-	maxRecords int
 }
 
 func getPayeeCountKey(debit, credit string) string {
@@ -102,13 +100,13 @@ func (l paymentLists) addExpiredHold(hold chain.Hold) {
 	l.grownPrefixes[outgoing.GetPrefix()] = true
 }
 
-// trimLists drops the oldest records of each list that has grown: those beyond maxRecords, or else some of those
+// trimLists drops the oldest records of each list that has grown: those beyond maxListRecords, or else some of those
 // from before the horizon. It selects them all first, so that the tree is hashed once.
 func (l paymentLists) trimLists(horizonMs int64) {
 	var dropped []chain.StateEntry
 	for _, prefix := range slices.Sorted(maps.Keys(l.grownPrefixes)) {
 		records := l.records.list(prefix, prefix+chain.EncodeRecordInteger(horizonMs), maxOutdatedDrops)
-		if excessCount := l.records.countRecords(prefix) - l.maxRecords; excessCount > len(records) {
+		if excessCount := l.records.countRecords(prefix) - maxListRecords; excessCount > len(records) {
 			records = l.records.list(prefix, prefix+"\xff", excessCount)
 		}
 		dropped = append(dropped, records...)

@@ -49,7 +49,8 @@ func (w *recordWriter) addInteger(key string, change int64) {
 
 // countRecords returns the number of records whose keys start with prefix. It costs as much as list.
 func (w *recordWriter) countRecords(prefix string) int {
-	return countPrefix(w.applyChanges(), prefix)
+	tree := w.applyChanges()
+	return statetree.Records.FindIndex(tree, prefix+"\xff") - statetree.Records.FindIndex(tree, prefix)
 }
 
 func (w *recordWriter) put(key, value string) { w.addChange(key, value, false) }

@@ -145,13 +145,6 @@ func (s *Selection) applyCharge(batch *chain.Batch, charge batchCharge) {
 		return
 	}
 	s.meter.Charge(charge.payer, charge.cost, charge.operationCount)
-	if s.state.getProtocol().HasNetworkLimits && charge.cost[quota.Volume] > 0 {
-		recordCount := prepared.CountRecords(batch)
-		if selectBatchLog(batch) == idLog {
-			recordCount++
-		}
-		s.meter.ChargeNetwork(charge.payer, charge.cost, recordCount)
-	}
 	if charge.cost[quota.Replay] > 0 {
 		charge.cost = quota.Cost{}
 	} else {
@@ -178,11 +171,7 @@ func (s *Selection) computeCharge(batch *chain.Batch) (charge batchCharge, err e
 	} else if isReplay {
 		charge.payer, charge.cost = s.input.Proposer, charge.cost.ConvertToReplay()
 	} else if s.state.getProtocol().HasQuotaRelief && charge.cost.HasOnlyCancels(charge.operationCount) {
-		if s.lacksNetworkVolume(charge) {
-			charge.cost = charge.cost.ConvertToCancels()
-		} else {
-			charge.cost = s.meter.SelectCancelCost(charge.payer, charge.cost)
-		}
+		charge.cost = s.meter.SelectCancelCost(charge.payer, charge.cost)
 	} else if s.state.getProtocol().HasPaymentRecords {
 		charge.cost[quota.Load] += quota.ListedHoldWeight * int64(prepared.CountHolds(batch))
 	}
@@ -194,9 +183,6 @@ func (s *Selection) checkCharge(batch *chain.Batch, charge batchCharge) error {
 	if err == nil && s.meter != nil {
 		err = s.meter.Check(charge.payer, charge.cost, charge.operationCount)
 	}
-	if err == nil && s.lacksNetworkVolume(charge) {
-		err = &quota.ExceededError{Member: charge.payer, Quota: "network_volume"}
-	}
 	if err == nil && s.state.getProtocol().ReservesOwnChanges {
 		err = s.checkReserve(batch, charge)
 	}
@@ -204,11 +190,6 @@ func (s *Selection) checkCharge(batch *chain.Batch, charge batchCharge) error {
 		return fmt.Errorf("%w: %w", ErrInvalidBlock, err)
 	}
 	return nil
-}
-
-func (s *Selection) lacksNetworkVolume(charge batchCharge) bool {
-	return s.state.getProtocol().HasNetworkLimits && charge.cost[quota.Volume] > 0 &&
-		!s.meter.HasNetworkVolume(charge.payer)
 }
 
 // checkReserve refuses a batch that would take from the reserve for its signer's own changes.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
 	"github.com/wickerline/wickerline/internal/ledger/quota"
 )
@@ -34,9 +33,6 @@ func setQuota(s *State, a *Action, _ uint64) error {
 	if err != nil {
 		return err
 	}
-	if limit.IsNetworkLimit() && !s.Protocol.HasNetworkLimits {
-		return fmt.Errorf("quota %s requires protocol %d", limit, chain.ProtocolV4)
-	}
 	s.Quotas = slices.DeleteFunc(slices.Clone(s.Quotas), func(q QuotaSetting) bool {
 		return q.Member == a.Member && q.Name == a.Name
 	})
@@ -45,7 +41,7 @@ func setQuota(s *State, a *Action, _ uint64) error {
 		return nil
 	case a.Member != "" && s.FindFirm(a.Member) == nil && s.FindIssuer(a.Member) == nil:
 		return fmt.Errorf("%q is neither a firm nor an issuer", a.Member)
-	case a.Member != "" && (limit == quota.BlockOperations || limit.IsNetworkLimit()):
+	case a.Member != "" && limit == quota.BlockOperations:
 		return fmt.Errorf("quota %s applies to whole blocks, not to member %s", limit, a.Member)
 	}
 	s.Quotas = append(s.Quotas, QuotaSetting{a.Member, a.Name, a.Value})
@@ -66,16 +62,10 @@ func (s *State) indexQuotas() {
 			s.limits[setting.Member][limit] = int64(setting.Value)
 		}
 	}
-	s.limits[quota.NetworkSigner], s.limits[quota.SharePrefix] = s.limits[""].DeriveNetworkLimits(s.CountMembers())
 }
 
 // GetQuotas returns the limits of a signer, or those for all signers if signer is empty.
-func (s *State) GetQuotas(signer string) *quota.Limits {
-	if quota.IsShare(signer) {
-		return s.limits[quota.SharePrefix]
-	}
-	return cmp.Or(s.limits[signer], s.limits[""])
-}
+func (s *State) GetQuotas(signer string) *quota.Limits { return cmp.Or(s.limits[signer], s.limits[""]) }
 
 // CountMembers returns the number of firms and issuers.
 func (s *State) CountMembers() int { return len(s.Firms) + len(s.Issuers) }
@@ -90,9 +80,7 @@ func (s *State) ListQuotas() (settings []QuotaSetting) {
 		return nil
 	}
 	for limit, value := range s.GetQuotas("") {
-		if s.Protocol.HasNetworkLimits || !quota.Limit(limit).IsNetworkLimit() {
-			settings = append(settings, QuotaSetting{Name: quota.Limit(limit).String(), Value: uint64(value)})
-		}
+		settings = append(settings, QuotaSetting{Name: quota.Limit(limit).String(), Value: uint64(value)})
 	}
 	return append(
 		settings,

@@ -46,10 +46,6 @@ const (
 	SignerOperations
 	// BlockOperations bounds the operations of a block. It cannot be set for one member.
 	BlockOperations
-	// NetworkVolumeRate and NetworkVolumeBurst are those of the bucket of NetworkSigner. They cannot be set for one
-	// member, and require protocol 4.
-	NetworkVolumeRate
-	NetworkVolumeBurst
 	// LimitCount is the number of limits.
 	LimitCount
 )
@@ -69,13 +65,9 @@ var definitions = [LimitCount]struct {
 	{"accounts", 2_000_000, 1},
 	{"signer_block_operations", 8192, 1},
 	{"block_operations", 32768, 1},
-	{"network_volume_per_second", 3 << 20, 1 << 10}, {"network_volume_burst", 64 << 30, 1 << 10},
 }
 
 func (l Limit) String() string { return definitions[l].name }
-
-// IsNetworkLimit reports whether the limit requires protocol 4.
-func (l Limit) IsNetworkLimit() bool { return l == NetworkVolumeRate || l == NetworkVolumeBurst }
 
 // ParseLimit returns the limit with name.
 func ParseLimit(name string) (Limit, error) {

@@ -67,6 +67,25 @@ func countSecondKeys(operation *chain.Operation) (count int) {
 	return count
 }
 
+// CountRecords returns the most ID records that the operations of batch add.
+func CountRecords(batch *chain.Batch) (count int) {
+	for index := range batch.Operations {
+		operation := &batch.Operations[index]
+		switch operation.Kind {
+		case chain.KindHold, chain.KindAccept, chain.KindReject, chain.KindReturn, chain.KindCancel:
+			count += 2
+		case chain.KindGroup:
+			count += 1 + 2*operation.CountLegs()
+		default:
+			count++
+		}
+		if operation.Precondition != "" {
+			count += countSecondKeys(operation)
+		}
+	}
+	return count
+}
+
 // Add adds other, times factor.
 func (c *Cost) Add(other Cost, factor int64) {
 	for bucket := range c {

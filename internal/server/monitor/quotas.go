@@ -30,12 +30,7 @@ func (r *Report) addQuotas(statuses []quota.Status) {
 
 func (r *Report) checkQuotas(findings *findingList) {
 	for _, q := range r.Quotas {
-		if q.UsedFraction >= exhaustedUse && q.Member == quota.NetworkSigner {
-			findings.add(SeverityWarning, "quota_exhausted",
-				"The members together have used %.0f%% of the quota network_volume. Once it is empty, those above their "+
-					"equal share wait. Lower the volume quota of a member that floods, or raise this one if every disk allows.",
-				100*min(q.UsedFraction, 1))
-		} else if q.UsedFraction >= exhaustedUse {
+		if q.UsedFraction >= exhaustedUse {
 			findings.add(
 				SeverityWarning,
 				"quota_exhausted",
