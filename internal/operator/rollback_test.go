@@ -149,6 +149,16 @@ func TestCopiedHomeOfASoleFounderStartsAfterTheNamedCommand(t *testing.T) {
 }
 
 func TestFounderRestoredWithItsRemoteSignerWaitsForTheFirmsThatItAdmitted(t *testing.T) {
+	checkFounderRestoredWithUnusedSigner(t, false)
+}
+
+func TestFounderRestoredFromALaterBackupThanItsUnusedSignerWaitsToo(t *testing.T) {
+	checkFounderRestoredWithUnusedSigner(t, true)
+}
+
+// checkFounderRestoredWithUnusedSigner restores the signer from before its first start. If isReplicaUsed is false,
+// the validator's backup is as old.
+func checkFounderRestoredWithUnusedSigner(t *testing.T, isReplicaUsed bool) {
 	t.Parallel()
 	options := devnet.Options{ValidatorCount: 1, CandidateCount: 1, HasRemoteSigners: true}
 	c := &cluster{Network: devnettest.Create(t, options), t: t}
@@ -156,6 +166,13 @@ func TestFounderRestoredWithItsRemoteSignerWaitsForTheFirmsThatItAdmitted(t *tes
 	image, signerImage := readHome(t, founder), readHome(t, founder.Signer)
 	c.applyToEach(startValidator, founder, admitted)
 	c.waitUntilVoting(founder)
+	if isReplicaUsed {
+		c.waitForReport(founder, "has committed", func(r *monitor.Report) bool { return r.Height > 0 })
+		c.applyToEach(stopValidator, founder)
+		image = readHome(t, founder)
+		require.NoError(t, founder.Start())
+		c.waitUntilVoting(founder)
+	}
 	c.waitForFinding(admitted, "not_signing")
 	for _, validator := range c.Validators { // admitCandidate reads the keys from the validators' homes.
 		require.NoError(t, os.Link(filepath.Join(validator.Signer.Directory, home.ConsensusKeyPath),

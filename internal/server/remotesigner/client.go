@@ -205,6 +205,9 @@ func (c *Client) signBallots(request *component.SigningRequest) (results []compo
 	if c.session.connection == nil {
 		return nil, errNoSession
 	}
+	if request.ReportsRollback {
+		return nil, c.reportRollback()
+	}
 	if request.RequestsFailover && c.session.connection.ConnectionState().NegotiatedProtocol == protocolV3 {
 		if _, err := c.callSigner(&c.session, kindRequestFailover, nil); err != nil {
 			c.isReplaced = errors.Is(err, component.ErrSignerInUse)
@@ -225,6 +228,16 @@ func (c *Client) signBallots(request *component.SigningRequest) (results []compo
 		c.hasSession.Store(false)
 	}
 	return results, err
+}
+
+// reportRollback is called under the mutex of session, which has a connection.
+func (c *Client) reportRollback() error {
+	if c.session.connection.ConnectionState().NegotiatedProtocol != protocolV3 {
+		return errors.New("upgrade the signer, or stop it, rename its data directory and start it")
+	}
+	_, err := c.callSigner(&c.session, kindReportRollback, nil)
+	c.hasSession.Store(err == nil)
+	return err
 }
 
 // sendHeartbeats keeps the session while the validator makes no call, as during the replay of its blocks. It reopens

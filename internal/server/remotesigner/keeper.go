@@ -197,6 +197,10 @@ func (k *keeper) signBallots(
 	if k.holder != connection {
 		return nil, errors.New("the connection has no session")
 	}
+	if request.ReportsRollback {
+		k.log.MarkRolledBack()
+		return nil, k.syncLog()
+	}
 	for _, ballot := range request.Ballots {
 		if err := checkBallotRequest(request, ballot); err != nil {
 			return nil, err

@@ -22,7 +22,8 @@ import (
 
 const (
 	// TLS negotiates the protocol. Version 2 adds the locked block's header to requests and to the signer's records.
-	// In version 3 the records have an applied height, and a floor below it. It adds kindRequestFailover.
+	// In version 3 the records have an applied height, and a floor below it. It adds kindRequestFailover and
+	// kindReportRollback.
 	protocolV1 = "wickerline-signer/1"
 	protocolV2 = "wickerline-signer/2"
 	protocolV3 = "wickerline-signer/3"
@@ -44,6 +45,8 @@ const (
 	kindSignStatement
 	// kindRequestFailover has no body. If a standby waits, the answer is statusInUse, and the session is that standby's.
 	kindRequestFailover
+	// kindReportRollback has no body. It is a component.SigningRequest with ReportsRollback.
+	kindReportRollback
 )
 
 // The first byte of a response. Any but statusOK precedes a text, and the server then closes the connection.

@@ -172,6 +172,9 @@ func (s *server) answerRequest(connection *tls.Conn, kind byte, body []byte) ([]
 		return encodeResults(body, results), err
 	case kindRequestFailover:
 		return nil, s.keeper.releaseToStandby(tcp)
+	case kindReportRollback:
+		_, err := s.keeper.signBallots(tcp, &component.SigningRequest{ReportsRollback: true})
+		return nil, err
 	case kindSignStatement:
 		request, err := codec.Decode(body, readStatementRequest)
 		if err != nil {

@@ -184,3 +184,28 @@ func TestKnownIssueFalseAppliedHeightRaisesTheFloor(t *testing.T) {
 	result := f.signBallot(c, f.buildRequest(chain.StepPrevote, 0, chain.Hash{7}))
 	require.Contains(t, result.Refusal, signer.ErrFenced.Error())
 }
+
+func TestReportedRollbackMakesOnlyAnUnusedLogLost(t *testing.T) {
+	report := &component.SigningRequest{ReportsRollback: true}
+	for _, isUsed := range []bool{false, true} {
+		f := newFixture(t)
+		c := f.newIdleClient(f.config)
+		c.dialer.Config.NextProtos = []string{protocolV2}
+		f.waitForSession(c)
+		_, err := c.SignBallots(report)
+		require.ErrorContains(t, err, "rename its data directory")
+
+		c.session.closeConnection()
+		c.dialer.Config.NextProtos = []string{protocolV3}
+		f.waitForSession(c)
+		if isUsed {
+			f.signBallot(c, f.buildRequest(chain.StepPrevote, 0, chain.Hash{7}))
+		}
+		_, err = c.SignBallots(report)
+		require.NoError(t, err)
+		f.stop()
+		f.startServer()
+		_, summary := f.importRecords(f.waitForSession(c))
+		require.Equal(t, !isUsed, summary.IsLost)
+	}
+}

@@ -32,6 +32,10 @@ const (
 	unusedReplicaReason = LogPath + " is missing or an unused copy, and the remote signer has not sent its log yet"
 )
 
+// ErrRolledBack means that a remote signer's log is unused, although its replica has counted votes.
+var ErrRolledBack = errors.New("the remote signer's log is unused, but the validator has obtained votes from it, " +
+	"so it is a backup from before the first start")
+
 // origin is the last record of a file's first frame.
 type origin struct {
 	identity  disk.Identity
@@ -63,10 +67,35 @@ func (s *Signer) detectCopy(identity disk.Identity) {
 
 func (c *contents) isUsed() bool { return c.voteCount > 0 || c.floor > 0 }
 
+// claimsNoVotes reports whether the log asserts that the key has never signed.
+func (c *contents) claimsNoVotes() bool { return !c.isUsed() && !c.isLost && c.fence == 0 }
+
+// checkRemoteLog returns ErrRolledBack if a replica disproves remote. A replica that is lost at floor 0 does not, since
+// an operator may have accepted the loss of remote at that height.
+func (s *Signer) checkRemoteLog(remote *contents) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	c := &s.contents
+	if s.options.IsReplica && remote.claimsNoVotes() && c.voteCount > 0 && (!c.isLost || c.floor > 0) {
+		return ErrRolledBack
+	}
+	return nil
+}
+
+// MarkRolledBack marks a remote signer's log lost, after ImportRecords has returned ErrRolledBack for it. It has no
+// effect on a log that is used.
+func (s *Signer) MarkRolledBack() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.contents.claimsNoVotes() {
+		s.markLost(LogPath+" is a backup from before the first start: the validator has obtained votes that it lacks", false)
+	}
+}
+
 // detectUnusedReplica applies Options.IsGenesisQuorum to a replica, since a remote signer has no genesis file, and
 // accepts an unused copy of its log. The mark is stored with the new origin, and lasts until resolveUnusedReplica.
 func (s *Signer) detectUnusedReplica() error {
-	if !s.options.IsGenesisQuorum || s.options.AcceptsCopy || s.contents.isUsed() {
+	if !s.options.IsGenesisQuorum || s.options.AcceptsCopy || s.contents.voteCount > 0 {
 		return nil
 	}
 	if s.contents.origin != nil {

@@ -127,6 +127,9 @@ func (s *Signer) ImportRecords(records []byte) (Summary, error) {
 	if chainID := s.getStatus().chainID; other.chainID != chainID {
 		return Summary{}, fmt.Errorf("signing records belong to chain %s; expected chain %s", other.chainID, chainID)
 	}
+	if err := s.checkRemoteLog(&other); err != nil {
+		return Summary{}, err
+	}
 	if err := s.resolveUnusedReplica(&other); err != nil {
 		return Summary{}, err
 	}

@@ -33,6 +33,9 @@ type SigningRequest struct {
 	// RequestsFailover means that the validator lacks a block that only another process with these keys may have. If
 	// one stands by, the signer signs nothing and fails with ErrSignerInUse.
 	RequestsFailover bool
+	// ReportsRollback means that the session's records have caused signer.ErrRolledBack. The signer marks its log lost,
+	// and ignores the other fields.
+	ReportsRollback bool
 }
 
 // BallotRequest is an OwnMessage for a RemoteSigner.

@@ -108,6 +108,23 @@ func (v *Voter) openSession() {
 			if v.remote.failure = err; errors.Is(err, component.ErrSignerInUse) {
 				// The other process has also taken over the peer connections.
 				v.env.RecordFailure(err)
+			} else if errors.Is(err, signer.ErrRolledBack) {
+				v.reportRollback()
+			}
+		}
+	})
+}
+
+// reportRollback makes the signer's log lost, so that a standby gets no signature from it either. The session stays
+// closed until then, since an applied height would make that log used.
+func (v *Voter) reportRollback() {
+	v.remote.isCalling = true
+	v.env.RunAsync(func() func(component.View) {
+		_, err := v.remote.signer.SignBallots(&component.SigningRequest{ReportsRollback: true})
+		return func(component.View) {
+			v.remote.isCalling = false
+			if err != nil {
+				v.remote.failure = fmt.Errorf("%w: %w", signer.ErrRolledBack, err)
 			}
 		}
 	})
