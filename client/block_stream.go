@@ -23,6 +23,10 @@ const (
 	idleBlockInterval = chain.IdleBlockIntervalMs * time.Millisecond
 	// maxStreamLag is how far the waits for one endpoint may put a stream further behind the chain.
 	maxStreamLag = 3 * time.Second
+	// After it has left a slow endpoint, a stream keeps the next one for minSwitchInterval, and each further one for
+	// maxSwitchInterval. If the client's own link is the limit, a switch only discards the blocks in flight.
+	minSwitchInterval = 12 * time.Second
+	maxSwitchInterval = 48 * time.Second
 	// noEndHeight is the last height of a stream that follows the chain.
 	noEndHeight = math.MaxUint64
 )
@@ -72,6 +76,7 @@ type blockStream[T any] struct {
 	// idleRoundCount counts the rounds over the endpoints since the last block.
 	idleRoundCount int
 	transfer       transferLimit
+	pace           streamPace
 }
 
 func (c *Client) newBlockStream(from, to uint64, onBlock func(*CommittedBlock) error) *blockStream[*CommittedBlock] {
@@ -198,7 +203,7 @@ func (s *blockStream[T]) readFrom(ctx context.Context, e *endpoint) error {
 		cancel(nil) // Close would otherwise wait for the stream's end.
 		stream.Close()
 	}()
-	var pace streamPace
+	s.pace.startAttempt(time.Now())
 	for requestedAt := time.Now(); stream.Receive(); requestedAt = time.Now() {
 		message, waitDuration := stream.Msg().GetBlock(), time.Since(requestedAt)
 		if err := checkBlockHeight(message, s.nextHeight, request.MinHeight); err != nil {
@@ -220,7 +225,7 @@ func (s *blockStream[T]) readFrom(ctx context.Context, e *endpoint) error {
 			return nil
 		}
 		isOld := s.client.checkBlockAge(commit.Header.Height, commit.Header.TimeMs) != nil
-		if err := pace.checkBlock(commit.Header, waitDuration, isOld); err != nil {
+		if err := s.pace.checkBlock(time.Now(), commit.Header, waitDuration, isOld); err != nil {
 			return err
 		}
 		s.transfer.startBlock()
@@ -233,11 +238,18 @@ func (s *blockStream[T]) readFrom(ctx context.Context, e *endpoint) error {
 type streamPace struct {
 	lastTimeMs int64
 	lag        time.Duration
+	startedAt  time.Time
+	// switchInterval is the time from startedAt for which checkBlock accepts any pace. It outlasts the attempt.
+	switchInterval time.Duration
+}
+
+func (p *streamPace) startAttempt(now time.Time) {
+	*p = streamPace{startedAt: now, switchInterval: p.switchInterval}
 }
 
 // checkBlock fails if the endpoint is itself behind, or delivers blocks more slowly than the chain commits them. Old
 // blocks must come twice as fast, so that the stream catches up.
-func (p *streamPace) checkBlock(header *Header, waitDuration time.Duration, isOld bool) error {
+func (p *streamPace) checkBlock(now time.Time, header *Header, waitDuration time.Duration, isOld bool) (err error) {
 	covered := time.Duration(header.TimeMs-p.lastTimeMs) * time.Millisecond
 	if isOld {
 		covered /= 2
@@ -247,10 +259,16 @@ func (p *streamPace) checkBlock(header *Header, waitDuration time.Duration, isOl
 	}
 	p.lastTimeMs = header.TimeMs
 	switch {
+	case now.Sub(p.startedAt) < p.switchInterval:
 	case isOld && waitDuration > minBlockTimeout/2:
-		return fmt.Errorf("%w: it has sent the old block %d late", ErrStale, header.Height)
+		err = fmt.Errorf("%w: it has sent the old block %d late", ErrStale, header.Height)
 	case p.lag > maxStreamLag:
-		return fmt.Errorf("%w: it has fallen behind the chain by block %d", ErrStale, header.Height)
+		err = fmt.Errorf("%w: it has fallen behind the chain by block %d", ErrStale, header.Height)
+	case !isOld && p.lag == 0:
+		p.switchInterval = 0
 	}
-	return nil
+	if err != nil {
+		p.switchInterval = min(max(4*p.switchInterval, minSwitchInterval), maxSwitchInterval)
+	}
+	return err
 }

@@ -104,6 +104,7 @@ func (c *Client) confirmHeight(ctx context.Context) error {
 		}
 	}
 	c.freshness.startedAt = startedAt
+	c.config.Verifier.heightConfirmedAt.Store(&startedAt)
 	return nil
 }
 

@@ -98,6 +98,20 @@ func TestTransferSettlesWhileTheBlockTimeIsAhead(t *testing.T) {
 	require.Equal(t, client.OutcomeSettled, receipt.Result.Outcome)
 }
 
+func TestChosenIDSettlesWhileTheBlockTimeIsAhead(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, apitest.Options{})
+	network.ClockOffsetMs.Store(time.Hour.Milliseconds())
+	network.CommitBlock()
+	network.CommitContinuously(20 * time.Millisecond)
+	config := network.GetClientConfig(0)
+	config.MaxBlockAge = 0
+	config.AcceptsIncompleteHistory = false
+	transfer := apitest.NewTransfer(0, 1)
+	transfer.ID = "invoice-1"
+	requireSettled(t, startSubmission(t, apitest.NewClient(t, config), transfer))
+}
+
 // Expected: the transfer settles, as it does after a smaller lead. Its creation time is that of the local clock, which
 // the ledger's horizon has passed.
 func TestKnownIssueBlockTimeAheadByMoreThanTheIDRetentionRefusesNewTransfers(t *testing.T) {

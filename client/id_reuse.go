@@ -136,10 +136,17 @@ func checkHistory(keys []LookupKey, horizonMs int64, history IDHistory) error {
 	return nil
 }
 
-// hasCurrentEpochs reports whether a recent verified block announces a verified epoch.
+// hasCurrentEpochs reports whether a recent verified block announces a verified epoch. The time of a block that is
+// ahead of the clock says nothing about its age, so a recent confirmHeight suffices too.
 func (v *Verifier) hasCurrentEpochs(now time.Time, maxAge time.Duration) bool {
 	header := v.getLatestCommit().Header
-	return header != nil && now.Sub(time.UnixMilli(header.TimeMs)) <= maxAge && v.GetClockLag() <= maxAge &&
+	if header == nil {
+		return false
+	}
+	confirmedAt := v.heightConfirmedAt.Load()
+	isRecent := now.Sub(time.UnixMilli(header.TimeMs)) <= maxAge &&
+		(v.GetClockLag() <= maxAge || confirmedAt != nil && now.Sub(*confirmedAt) <= maxAge)
+	return isRecent &&
 		v.findLatestEpoch(func(epoch *Epoch) bool { return epoch.GetHash() == header.NextEpochHash }) != nil
 }
 

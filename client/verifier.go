@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/signaturecache"
@@ -23,6 +25,8 @@ type Verifier struct {
 	published publishedPayments
 	// genesisTimeMs is 0 for a checkpoint, and firstRetentionMs is the ID retention of the trusted epoch.
 	genesisTimeMs, firstRetentionMs int64
+	// heightConfirmedAt is the start of a client's last successful confirmHeight, or nil.
+	heightConfirmedAt atomic.Pointer[time.Time]
 
 	mutex   sync.Mutex
 	history *chain.EpochHistory

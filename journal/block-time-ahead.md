@@ -1,6 +1,6 @@
 # A block time in the future stopped payments and passed for fresh
 
-Cases: `block-time-ahead-stops-payments` and `future-block-passes-freshness`.
+Cases: `block-time-ahead-stops-payments`, `future-block-passes-freshness` and `future-block-time-blocks-chosen-ids`.
 
 **Found by** an independent test of clocks, by a model, on real processes.
 
@@ -17,6 +17,8 @@ bound, and the report clamped a negative age to 0.
 - A block that is ahead by over half of the age limit is recent only if its validator has shown a lower one within that limit. An observer counts a
   block's age from its arrival too.
 - `diagnose` reports `block_time_ahead`.
+- The first fix judged the verified epochs by the block's time alone, so under a lead of over a minute no read made them current, and no chosen ID
+  was sent. An independent test of that fix, by a model, found this. A freshness check within the last minute now counts too.
 
 **Rejected.**
 
@@ -31,5 +33,6 @@ expired. If it exceeds the ID retention, new operations are refused as too old u
 **Cost.** While the block time is ahead it almost stands still, so a batch that a faulty validator withholds stays valid until the clocks have
 caught up, and a faulty validator that is the only one reachable can replay such blocks in order as if they were new. A first read waits for a block.
 
-**Tests.** `TestTransferSettlesWhileTheBlockTimeIsAhead`, `TestBlockDatedInTheFutureIsCurrentOnlyIfItIsSeenToArrive`,
+**Tests.** `TestTransferSettlesWhileTheBlockTimeIsAhead`, `TestChosenIDSettlesWhileTheBlockTimeIsAhead`,
+`TestBlockDatedInTheFutureIsCurrentOnlyIfItIsSeenToArrive`,
 `TestBlockDatedInTheFutureAgesFromItsArrival`, the case "block time" of the monitor's findings, and `clock.test.ts`.

@@ -77,6 +77,7 @@ export class Network {
     return (this.#nextHeightCheck ??= new Promise(setImmediate).then(async () => {
       this.#nextHeightCheck = undefined;
       await this.collectAnswers({ deadlineMs, needsWitness: true }, (attempt) => this.#checkLatestBlock(attempt));
+      this.verifier.heightConfirmedAtMs = performance.now();
     }));
   }
 

@@ -21,6 +21,8 @@ export class Verifier {
   readonly chainId: Buffer;
   /** @internal */
   readonly published = new PublishedPayments();
+  /** @internal The performance.now() at which a client's last successful confirmHeight ended. */
+  heightConfirmedAtMs = -Infinity;
   readonly #history: EpochHistory;
   /** The encoded change that proves each epoch after the first. */
   readonly #changes: Buffer[] = [];
@@ -118,10 +120,16 @@ export class Verifier {
     return lagMs > MAX_USUAL_CLOCK_LAG_MS ? lagMs : 0;
   }
 
-  /** @internal Reports whether a verified block of at most maxAgeMs announces the latest verified epoch. */
+  /**
+   * @internal Reports whether a verified block of at most maxAgeMs announces the latest verified epoch. The time of a
+   * block that is ahead of the clock says nothing about its age, so a recent confirmHeight suffices too.
+   */
   hasCurrentEpochs(maxAgeMs: number): boolean {
     const header = this.#latestHeader;
-    const isRecent = header !== undefined && Math.abs(Date.now() - Number(header.timeMs)) <= maxAgeMs;
+    if (!header) return false;
+    const ageMs = Date.now() - Number(header.timeMs);
+    const isConfirmed = performance.now() - this.heightConfirmedAtMs <= maxAgeMs;
+    const isRecent = ageMs <= maxAgeMs && (-ageMs <= maxAgeMs || isConfirmed);
     return isRecent && header.nextEpochHash.equals(this.getLatestEpoch().hash);
   }
 

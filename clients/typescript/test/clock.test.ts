@@ -15,6 +15,11 @@ test("transfers settle, and reads need a new block", { timeout: 300_000 }, async
   assert.equal(result.outcome, "settled");
   assert.ok((await client.getAccount("firm-000/EUR"))!.height > commit.header.height);
 
+  const checking = devnet.createClient("firm-000", { acceptsIncompleteHistory: false, timeoutMs: 30_000 });
+  const chosen = { ...createTransfer(1n), id: "invoice-1" };
+  assert.equal((await checking.submitOperation(chosen)).result.outcome, "settled");
+  assert.equal((await checking.getPaymentState(chosen.id, "firm-000", chosen.createdAtMs))?.status, "settled");
+
   await devnet.applyAction("kill", "firm-002");
   await devnet.applyAction("kill", "firm-003");
   const options = { endpoints: devnet.endpoints.slice(0, 1), disableFallback: true, timeoutMs: 1000 };
