@@ -16,14 +16,24 @@ The branch was checked only if the consumer added the line's `block_hash`, or if
 A checkpoint's cursor now includes the hash, so storing the cursor alone is enough. A consumer that also appends `block_hash`, as
 documented, keeps working.
 
-A bare height is still accepted, with a note: it is how a person starts a stream, and the runbook for forks needs it. The cursor of an entry
-is its identifier in statements and the SDKs, so it is unchanged. Without its hash, `watch` checks only that the chain has an entry there.
+A bare height, or the cursor of an entry, does not name a branch. `watch` therefore records the hash of each block that it prints, beside the
+client's cache file, and checks such a cursor against it. It keeps the first hash of a height, since a second consumer may still hold a cursor of
+that branch; the refusal gives the argument for the kept one. The height before a fork has one hash, so the runbook's step is unchanged.
+
+## Rejected
+
+- Refusing every cursor without a hash closes the gap on every machine. But it stops each consumer that stores only the cursor, and each start at a
+  statement's height, on chains that never fork.
+- A hash in every entry's cursor would break its comparison with the cursors of statements and the SDKs.
+
+A network that goes back to an earlier copy leaves no trace on the chain. So nothing can check a bare cursor on a machine that has not printed it,
+and `watch` only prints a note there.
 
 ## Cost
 
-A program that parses a checkpoint's cursor must cut it at `@`.
+A program that parses a checkpoint's cursor must cut it at `@`. The record is a sparse file of at most 40 MiB.
 
 ## Test
 
-`TestCheckpointCursorOfAnAbandonedBranchIsRefused` in `internal/backoffice/watch`.
-`TestKnownIssuePositionWithoutABlockHashResumesOnAnotherBranch` shows what remains.
+`TestCheckpointCursorOfAnAbandonedBranchIsRefused` and `TestPrintedCursorOfAnAbandonedBranchIsRefusedWithoutItsHash` in `internal/backoffice/watch`.
+`TestKnownIssueCursorOfAnotherMachineWithoutItsHashResumesOnAnotherBranch` shows what remains.

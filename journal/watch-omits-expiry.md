@@ -9,8 +9,13 @@ If the lists are incomplete, `watch` now also reads the holds that its file leav
 before protocol 3 too. The expiries already written for the next block count as open, so that their cursors stay the same. Cost: such a start reads up
 to 31 days of the file.
 
-Still open: `--after` without the file has no record of the hold, and prints only a note. The blocks would have it, but its height is unknown, so
-the start would have to read up to 30 days of all members' transfers, most of them pruned, and any payer could cause that. A reader can end a hold itself: it is over
-at the first line whose `time` is not before its `expires_at`.
+`--after` without the file has no such record. If a list of the firm's own expired holds proves that the ledger has dropped one after the cursor, it
+replays the blocks of the 31 days before the cursor, as far as they are kept. That was first rejected for its cost, which remains: the start
+downloads all members' transfers of that time, and a payer can cause it with 65,536 expiries while `watch` is stopped. A resumed file avoids it.
+Holds from before protocol 3 do not trigger the replay, since every start under protocol 2 would.
 
-Tests: `TestResumedFileHasTheExpiriesThatTheLedgerHasDropped` and `TestKnownIssueCursorWithoutAFileOmitsADroppedExpiry` in `internal/backoffice/watch`.
+No fix is possible without the file if the hold's block is pruned too, since no validator then has any record of it. A refusal would also withhold
+every later credit. `watch` prints a note, and a reader can end a hold itself: it is over at the first line whose `time` is not before its `expires_at`.
+
+Tests: `TestResumedFileHasTheExpiriesThatTheLedgerHasDropped`, `TestCursorWithoutAFileHasTheExpiriesThatTheLedgerHasDropped` and
+`TestKnownIssueCursorWithoutAFileOmitsTheDroppedExpiryOfAPrunedHold` in `internal/backoffice/watch`.

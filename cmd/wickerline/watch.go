@@ -39,13 +39,22 @@ as CURSOR@BLOCK_HASH, or use --output, which resumes where its file ends. Both r
 		if err != nil {
 			return err
 		}
-		if after.LacksBlockHash() && outputPath == "" {
+		if cachePath := session.profile.GetCacheFile(session.verifier.GetChainID()); cachePath != "" {
+			if watcher.Printed, err = watch.OpenPrintedBlocks(cachePath + ".watch"); err == nil {
+				defer watcher.Printed.Close()
+			}
+		}
+		if watcher.IsBranchUnknown(after) && outputPath == "" {
 			command.PrintErrf("note: --after %s does not identify the branch after a fork; "+
 				"to resume, pass the last line's CURSOR@BLOCK_HASH\n", afterText)
 		}
 		watcher.OnUnknownHolds = func() {
 			command.PrintErrln("note: the ledger does not list every hold that was open at the cursor, so one that " +
 				"has no line in this output can expire without a line; `wickerline holds` lists the open ones")
+		}
+		watcher.OnReplay = func(firstHeight, lastHeight uint64) {
+			command.PrintErrf("note: reading blocks %d to %d first, for expired holds that the ledger has dropped; "+
+				"an --output file resumes without that\n", firstHeight, lastHeight)
 		}
 		watcher.Client, watcher.Verifier, watcher.FindCurrency = session.Client, session.verifier, session.findCurrency
 		if watcher.Firm, err = session.selectFirm(watcher.Firm); err != nil {
@@ -58,6 +67,7 @@ as CURSOR@BLOCK_HASH, or use --output, which resumes where its file ends. Both r
 		}
 		if afterText == "" {
 			after.Cursor = client.Cursor{Height: latest.Header.Height}
+			after.BlockHash = latest.Certificate.BlockHash
 		}
 		if outputPath != "" {
 			file, last, err := watcher.OpenFile(outputPath)

@@ -73,8 +73,8 @@ func (h *openHolds) takeExpired(timeMs int64) (expired []client.Entry) {
 }
 
 // loadOpenHolds returns the holds that were open at position and that are still open or have expired. The ledger lists
-// only those of protocol 3, and drops expired ones, so the lines before position complete its lists. isComplete is
-// false if a hold may be missing.
+// only those of protocol 3, and drops expired ones, so the lines before position complete its lists, or without
+// them the blocks. isComplete is false if a hold may be missing.
 func (w *Watcher) loadOpenHolds(ctx context.Context, position Position) (holds *openHolds, isComplete bool, err error) {
 	holds = newOpenHolds()
 	height := position.Cursor.Height
@@ -88,19 +88,30 @@ func (w *Watcher) loadOpenHolds(ctx context.Context, position Position) (holds *
 	if err != nil {
 		return nil, false, err
 	}
-	isComplete, err = w.addListedHolds(ctx, holds, height, commit.Header.TimeMs)
-	isComplete = isComplete && commit.Header.Height == height
-	if err == nil && !isComplete && position.lines != nil {
+	omissions, err := w.addListedHolds(ctx, holds, height, commit.Header.TimeMs)
+	isComplete = omissions == listOmissions{} && commit.Header.Height == height
+	switch {
+	case err != nil || isComplete:
+	case position.lines != nil:
 		isComplete, err = w.addWrittenHolds(ctx, holds, position, commit.Header)
+	case omissions.hasDroppedExpiries && commit.Header.Height == height:
+		isComplete, err = w.addReplayedHolds(ctx, holds, commit.Header)
 	}
 	return holds, isComplete, err
+}
+
+// listOmissions says why the ledger's lists may lack a hold.
+type listOmissions struct {
+	// hasUnlistedHolds means that some member may have an open hold from before protocol 3.
+	hasUnlistedHolds bool
+	// hasDroppedExpiries means that the ledger has dropped a hold of the firm that expired after the position.
+	hasDroppedExpiries bool
 }
 
 // addListedHolds adds the holds of the ledger's lists that were opened up to height and expire after timeMs.
 func (w *Watcher) addListedHolds(
 	ctx context.Context, holds *openHolds, height uint64, timeMs int64,
-) (isComplete bool, err error) {
-	isComplete = true
+) (omissions listOmissions, err error) {
 	expiredAfter := hex.EncodeToString([]byte(chain.EncodeRecordInteger(timeMs + 1)))
 	// A hold moves from the open list to the expired one, so this order misses none.
 	for _, query := range []client.HoldQuery{
@@ -115,11 +126,13 @@ func (w *Watcher) addListedHolds(
 		for page := (client.HoldPage{Next: query.After}); !page.IsLast; {
 			query.After = page.Next
 			if page, err = w.Client.ListHolds(ctx, query); errors.Is(err, client.ErrProtocolTooOld) {
-				return !w.Verifier.GetLatestEpoch().Parameters.GetProtocol().HasPaymentOperations, nil
+				omissions.hasUnlistedHolds = w.Verifier.GetLatestEpoch().Parameters.GetProtocol().HasPaymentOperations
+				return omissions, nil
 			} else if err != nil {
-				return false, fmt.Errorf("read the holds of %s: %w", w.Firm, err)
+				return omissions, fmt.Errorf("read the holds of %s: %w", w.Firm, err)
 			}
-			isComplete = isComplete && !page.MayOmitHolds
+			omissions.hasUnlistedHolds = omissions.hasUnlistedHolds || page.MayOmitHolds && !query.IsExpired
+			omissions.hasDroppedExpiries = omissions.hasDroppedExpiries || page.MayOmitHolds && query.IsExpired
 			for _, hold := range page.Holds {
 				if hold.Position.Height <= height && hold.ExpiresAtMs > timeMs {
 					holds.applyEntry(new(hold.BuildEntry(side)))
@@ -127,5 +140,5 @@ func (w *Watcher) addListedHolds(
 			}
 		}
 	}
-	return isComplete, nil
+	return omissions, nil
 }

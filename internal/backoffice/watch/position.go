@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,8 +69,10 @@ func (p Position) formatWithHash() string {
 	return p.formatCursor() + "@" + p.BlockHash.String()
 }
 
-// LacksBlockHash reports whether p names a block without identifying its branch.
-func (p Position) LacksBlockHash() bool { return p.getHeight() > 0 && p.BlockHash == (client.Hash{}) }
+// IsBranchUnknown reports whether p names a block whose hash neither p nor w.Printed has.
+func (w *Watcher) IsBranchUnknown(p Position) bool {
+	return p.getHeight() > 0 && cmp.Or(p.BlockHash, w.Printed.findHash(p.getHeight())) == (client.Hash{})
+}
 
 // getHeight returns the height of the block that the last line names.
 func (p Position) getHeight() uint64 { return p.Cursor.Height + uint64(min(p.ExpiryCount, 1)) }
@@ -80,9 +83,16 @@ func (w *Watcher) checkBranch(ctx context.Context, position Position) (client.Ha
 	if position.getHeight() == 0 {
 		return client.Hash{}, nil
 	}
-	blockHash, err := w.Client.CheckBranch(ctx, position.getHeight(), position.BlockHash)
+	expected := position.BlockHash
+	if position.lines == nil { // A file has its own record of the branch.
+		expected = cmp.Or(expected, w.Printed.findHash(position.getHeight()))
+	}
+	blockHash, err := w.Client.CheckBranch(ctx, position.getHeight(), expected)
 	if err == nil && position.BlockHash == (client.Hash{}) {
 		err = w.checkLastEntry(ctx, position)
+	} else if errors.Is(err, client.ErrOtherBranch) && expected != position.BlockHash {
+		err = fmt.Errorf("%w, which an earlier run printed; if the cursor is from the kept branch, pass %s@%s", err,
+			position.formatCursor(), blockHash)
 	}
 	if err != nil {
 		return blockHash, fmt.Errorf("cannot continue after cursor %s: %w", position.formatCursor(), err)

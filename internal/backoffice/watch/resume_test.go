@@ -38,12 +38,12 @@ func watchUntilCredit(t *testing.T, watcher *Watcher, position Position) (output
 
 // commitDroppedExpiries writes a file with two open holds and a rejected one. Then the two expire, the ledger drops
 // them from its lists, and a credit follows.
-func commitDroppedExpiries(t *testing.T) (watcher *Watcher, path string) {
+func commitDroppedExpiries(t *testing.T) (network *apitest.Network, watcher *Watcher, path string) {
 	const age = time.Hour
 	genesis := ledgertest.NewGenesis(4, 4)
 	genesis.Time = time.Now().Add(-age - time.Second)
 	genesis.Parameters.IDRetentionMs = time.Minute.Milliseconds()
-	network := apitest.Start(t, apitest.Options{Genesis: genesis, Age: age})
+	network = apitest.Start(t, apitest.Options{Genesis: genesis, Age: age, Store: store.Options{SegmentBytes: 1}})
 	buildHold := func(debit, credit string, lifetime time.Duration) client.Operation {
 		hold := client.NewHold(debit, credit, 7, "EUR", lifetime)
 		hold.CreatedAtMs += network.ClockOffsetMs.Load()
@@ -60,6 +60,8 @@ func commitDroppedExpiries(t *testing.T) (watcher *Watcher, path string) {
 	stop := startWatching(t, watcher, path)
 	waitForEntries(t, path, 4)
 	stop()
+	network.CommitBlock()
+	network.CommitBlock()
 	for range 8 {
 		network.ClockOffsetMs.Add(5 * time.Minute.Milliseconds())
 		network.CommitBlock()
@@ -69,11 +71,11 @@ func commitDroppedExpiries(t *testing.T) (watcher *Watcher, path string) {
 	network.CommitBlock()
 	network.CommitBlock(network.SignBatch(1, client.NewTransfer(otherAccount, mainAccount, 1, "EUR")))
 	network.CommitContinuously(50 * time.Millisecond)
-	return watcher, path
+	return network, watcher, path
 }
 
 func TestResumedFileHasTheExpiriesThatTheLedgerHasDropped(t *testing.T) {
-	watcher, path := commitDroppedExpiries(t)
+	_, watcher, path := commitDroppedExpiries(t)
 	watcher.OnUnknownHolds = func() { t.Error("the file has every hold") }
 	resumeFile := func() []Line {
 		defer startWatching(t, watcher, path)()
@@ -97,14 +99,35 @@ func TestResumedFileHasTheExpiriesThatTheLedgerHasDropped(t *testing.T) {
 	require.Equal(t, expected, resumeFile())
 }
 
-// The expected output has both expiries, as it does when the file is resumed.
-func TestKnownIssueCursorWithoutAFileOmitsADroppedExpiry(t *testing.T) {
-	watcher, path := commitDroppedExpiries(t)
-	position, err := ParsePosition(readEntryLines(t, path)[3].Cursor)
-	require.NoError(t, err)
+func TestCursorWithoutAFileHasTheExpiriesThatTheLedgerHasDropped(t *testing.T) {
+	_, watcher, path := commitDroppedExpiries(t)
+	watcher.OnUnknownHolds = func() { t.Error("the validators keep every block") }
+	readLines := func(cursor string) []Line {
+		position, err := ParsePosition(cursor)
+		require.NoError(t, err)
+		outputPath := filepath.Join(t.TempDir(), "output.jsonl")
+		require.NoError(t, os.WriteFile(outputPath, []byte(watchUntilCredit(t, watcher, position)), 0o600))
+		return readEntryLines(t, outputPath)
+	}
+	expected := readLines("0")
+	require.Len(t, expected, 7)
+	require.Equal(t, readEntryLines(t, path), expected[:4])
+	for index, line := range expected[:6] {
+		require.Equal(t, expected[index+1:], readLines(line.Cursor), line.Cursor)
+	}
+}
+
+// Expected: the output has both expiries, as it does when the file is resumed. No validator has any record of the holds.
+func TestKnownIssueCursorWithoutAFileOmitsTheDroppedExpiryOfAPrunedHold(t *testing.T) {
+	network, watcher, _ := commitDroppedExpiries(t)
+	const cursorHeight = 4 // After the holds' block, and before their expiries.
+	for _, validator := range network.Validators {
+		require.NoError(t, validator.Store.Prune(cursorHeight))
+	}
 	hasWarned := false
 	watcher.OnUnknownHolds = func() { hasWarned = true }
-	require.NotContains(t, watchUntilCredit(t, watcher, position), `"type":"expiry"`)
+	output := watchUntilCredit(t, watcher, Position{Cursor: client.Cursor{Height: cursorHeight}})
+	require.NotContains(t, output, `"type":"expiry"`)
 	require.True(t, hasWarned)
 }
 

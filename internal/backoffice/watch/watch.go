@@ -108,6 +108,10 @@ type Watcher struct {
 	HasReceipts bool
 	// OnUnknownHolds, if not nil, is called if holds from before the start may expire without a line.
 	OnUnknownHolds func()
+	// OnReplay, if not nil, is called before Run reads earlier blocks for the holds that the ledger has dropped.
+	OnReplay func(firstHeight, lastHeight uint64)
+	// Printed, if not nil, supplies the hash of a position that has none.
+	Printed *PrintedBlocks
 }
 
 // prepareStart checks the branch of after, completes its hash, and returns the result of loadOpenHolds. That some
@@ -139,6 +143,7 @@ func (w *Watcher) Run(ctx context.Context, after Position, output io.Writer) err
 	} else if !isComplete && w.OnUnknownHolds != nil {
 		w.OnUnknownHolds()
 	}
+	w.Printed.addBlock(after.getHeight(), after.BlockHash)
 	output = terminal.NewWriter(output) // The file or pipe may be displayed later. Escaped JSON has the same value.
 	if err := json.NewEncoder(output).Encode(w.buildCheckpoint(after)); err != nil {
 		return err
@@ -146,7 +151,11 @@ func (w *Watcher) Run(ctx context.Context, after Position, output io.Writer) err
 	lines := &lineWriter{output: output, lastLineAt: time.Now()}
 	writeBlock := func(block *client.CommittedBlock, entries []client.Entry) error {
 		encoder := &blockEncoder{watcher: w, lines: lines, block: block}
-		if err := encoder.encodeExpiries(ctx, holds.takeExpired(block.Header.TimeMs), after); err != nil {
+		expired := holds.takeExpired(block.Header.TimeMs)
+		if len(expired)+len(entries) > 0 {
+			w.Printed.addBlock(block.Header.Height, block.Certificate.BlockHash)
+		}
+		if err := encoder.encodeExpiries(ctx, expired, after); err != nil {
 			return err
 		}
 		for index := range entries {
@@ -157,6 +166,7 @@ func (w *Watcher) Run(ctx context.Context, after Position, output io.Writer) err
 		}
 		if time.Since(lines.lastLineAt) >= checkpointInterval {
 			end := Position{Cursor: client.Cursor{Height: block.Header.Height}, BlockHash: block.Certificate.BlockHash}
+			w.Printed.addBlock(block.Header.Height, end.BlockHash)
 			if err := lines.addLine(w.buildCheckpoint(end)); err != nil {
 				return err
 			}

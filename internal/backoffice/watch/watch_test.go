@@ -186,8 +186,40 @@ func TestCheckpointCursorOfAnAbandonedBranchIsRefused(t *testing.T) {
 	}
 }
 
-// Both positions are expected to be refused, but neither identifies the branch on which it was printed.
-func TestKnownIssuePositionWithoutABlockHashResumesOnAnotherBranch(t *testing.T) {
+func TestPrintedCursorOfAnAbandonedBranchIsRefusedWithoutItsHash(t *testing.T) {
+	abandoned := apitest.Start(t, apitest.Options{})
+	kept := apitest.Start(t, apitest.Options{Genesis: abandoned.Genesis})
+	block := abandoned.CommitBlock(abandoned.SignBatch(1, client.NewTransfer(otherAccount, mainAccount, 3, "EUR")))
+	other := kept.CommitBlock(kept.SignBatch(1, client.NewTransfer(otherAccount, mainAccount, 4, "EUR")))
+	kept.CommitBlock(kept.SignBatch(1, client.NewTransfer(otherAccount, mainAccount, 5, "EUR")))
+	path := filepath.Join(t.TempDir(), "cache", "printed")
+	openWatcher := func(network *apitest.Network) *Watcher {
+		printed, err := OpenPrintedBlocks(path)
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, printed.Close()) })
+		watcher := newWatcher(t, network)
+		watcher.Printed = printed
+		return watcher
+	}
+	watchUntilCredit(t, openWatcher(abandoned), Position{})
+	require.Contains(t, watchUntilCredit(t, openWatcher(kept), Position{}), `"amount":"0.04"`) // Another consumer.
+
+	height := block.Header.Height
+	for _, cursor := range []client.Cursor{{Height: height}, {Height: height, Side: client.SideCredit}} {
+		_, err := openWatcher(kept).checkBranch(t.Context(), Position{Cursor: cursor})
+		require.ErrorIs(t, err, client.ErrOtherBranch)
+		advised := cursor.String() + "@" + other.Certificate.BlockHash.String()
+		require.ErrorContains(t, err, advised)
+		position, err := ParsePosition(advised)
+		require.NoError(t, err)
+		require.Contains(t, watchUntilCredit(t, openWatcher(kept), position), `"amount":"0.05"`)
+		_, err = openWatcher(abandoned).checkBranch(t.Context(), Position{Cursor: cursor})
+		require.NoError(t, err)
+	}
+}
+
+// Expected: both positions are refused. Another machine has printed them, and neither identifies its branch.
+func TestKnownIssueCursorOfAnotherMachineWithoutItsHashResumesOnAnotherBranch(t *testing.T) {
 	abandoned := apitest.Start(t, apitest.Options{})
 	kept := apitest.Start(t, apitest.Options{Genesis: abandoned.Genesis})
 	block := abandoned.CommitBlock(abandoned.SignBatch(1, client.NewTransfer(otherAccount, mainAccount, 3, "EUR")))
