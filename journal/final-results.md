@@ -85,21 +85,11 @@ import with an error. Five further seeds timed out, because the model's new step
 | Count the pruned part of an index of 0.2.0 as a gap | Every such firm would need an override permanently, for rejections that are older than the retention period. They stay unknown. |
 | Keep an accepted gap in the journal for a limited time | The operator has checked one file. A firm whose index starts late passes `--accept-incomplete-history-until`, which stores nothing and hides no later gap. |
 
-## What remains
-
-The author of the fix, a model, found these by reading. Each has a test that asserts the fault. No fix was tried.
-
-| Fault | Cause | Test |
-|---|---|---|
-| A second machine pays a public payment again if it returns without its `UETR` and with another remittance text | The chain lacks its `TxId`, and the index finds it only by its memo. Without the memo, every public payment with the same accounts and amount would be a possible duplicate. | `TestKnownIssuePublicPaymentWithAnotherMemoAndNoUETRIsPaidAgain` |
-| Two machines both report `ACSC`, and one payment is made, for public payments of two customers that are in flight together and have the same `TxId`, accounts, amount, memo and settlement date | Both send the same bytes, and a validator answers both with one receipt. The command marks the second as a repeat, but its journal has already recorded that operation as its own. | `TestKnownIssueConcurrentPublicPaymentsOfTwoCustomersShareOneResult` |
-| Before protocol 4, a CSV row with a UUID in upper case and a concurrent transaction with that `UETR` and a `TxId` are both paid | The ledger of protocol 3 does not read the alias of a payment's own ID, and its results are frozen | `TestKnownIssueUUIDInUpperCaseIsPaidTwiceBeforeProtocolV4` |
-| A leg of a group that release 0.2.0 reported as rejected is paid from another file | That index has no rejections, and no endpoint has the block | `TestKnownIssuePrunedRejectionOfAReleasedIndexIsPaid` |
-
 ## Cost
 
 A copy costs the load of a hold, and the volume of a failure. It is sent once for each changed form, and never for a new payment or an
 unchanged repeat. A payment with only a `UETR` now has a precondition, and `prepared submit` opens the index for it. A CSV row or a
 transaction without an `EndToEndId` that returns with another creation time is `PDNG`, where it was `ACSC`. A daily series needs a
 reference that changes, such as its `TxId`, `EndToEndId` or remittance text.
-A forward-dated file with public memos and no `UETR` gets `PDNG` for its paid payments on a second machine.
+
+The faults that remained are in [public payments](public-payments.md) and [pruned rejections](pruned-rejections.md).

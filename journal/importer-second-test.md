@@ -42,7 +42,7 @@ An index that an earlier release had advanced lacked the copies of conflicts, so
 a permanent mark of completeness. It now stores the height through which it has them, which an earlier release does not advance, and an
 import reads the blocks above that again.
 
-Cost: the first import after the upgrade reads the retained blocks once, on every chain. Blocks that are pruned by then stay unknown.
+Cost: the first import after the upgrade reads the retained blocks once, on every chain. For those that are pruned by then, see [pruned rejections](pruned-rejections.md).
 Test, in `internal/backoffice/history`: `TestConflictInABlockThatAnEarlierReleaseIndexedIsRestored`.
 
 ## `prepared-return-counter-refused`

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/btree"
 	"github.com/wickerline/wickerline/internal/codec"
 )
 
@@ -16,10 +17,12 @@ import (
 const (
 	prefixConflictID = 'l' // As prefixFailedID, for a payment whose ID another operation had consumed.
 	prefixRestored   = 'r' // Nothing: the height through which failed payments and conflicts are recorded.
+	prefixUnrestored = 'g' // Nothing: a time that is not before any block whose failed payments are unknown.
 )
 
 // addFailedPayments records the firm's own payments and legs that a block rejected, found cancelled or found in
-// conflict. They have no entries, and their outcome binds every other form of the same payment.
+// conflict. They have no entries, and their outcome binds every other form of the same payment. It also records the
+// preconditions of public payments, which entries lack.
 func (c *changes) addFailedPayments(block *client.CommittedBlock, keyring *client.Keyring) {
 	batchStart := 0
 	for _, batch := range block.Batches {
@@ -32,6 +35,9 @@ func (c *changes) addFailedPayments(block *client.CommittedBlock, keyring *clien
 			case result.Outcome == chain.OutcomeRejected && !result.IsRepeat(),
 				result.Outcome == chain.OutcomeCancelled:
 				c.addFailedOperation(operation, cursor, block.Header.TimeMs, keyring, prefixFailedID)
+				c.addPublicPayments(operation, cursor, block.Header.TimeMs, prefixFailedID)
+			case result.IsApplied():
+				c.addPublicPayments(operation, cursor, block.Header.TimeMs, prefixIdentifier)
 			case result.Outcome == chain.OutcomeConflict && operation.Kind != chain.KindGroup:
 				c.addFailedOperation(operation, cursor, block.Header.TimeMs, keyring, prefixConflictID)
 			}
@@ -68,25 +74,44 @@ func (c *changes) setRestoredHeight(height uint64) {
 
 // loadRestoredHeight returns less than the index's height if an earlier release has added blocks, since that leaves the
 // key unchanged.
-func (x *Index) loadRestoredHeight() (height uint64, err error) {
-	value, err := x.tree.Get([]byte{prefixRestored})
+func loadRestoredHeight(tree *btree.Tree) (uint64, error) { return loadNumber(tree, prefixRestored) }
+
+// loadNumber returns 0 if the index has no record with prefix.
+func loadNumber(tree *btree.Tree, prefix byte) (number uint64, err error) {
+	value, err := tree.Get([]byte{prefix})
 	if value != nil {
-		height, err = codec.Decode(value, (*codec.Reader).ReadUint64)
+		number, err = codec.Decode(value, (*codec.Reader).ReadUint64)
 	}
-	return height, explainDamage(err)
+	return number, explainDamage(err)
+}
+
+func (c *changes) setUnrestoredTime(timeMs int64) {
+	c.batch.Put([]byte{prefixUnrestored}, binary.BigEndian.AppendUint64(nil, uint64(timeMs)))
+}
+
+// LoadUnrestoredTime returns the time up to which failed payments may be missing, because RestoreFailedPayments found
+// their blocks pruned. It returns 0 if none is missing.
+func (x *Index) LoadUnrestoredTime() (timeMs int64, err error) {
+	number, err := loadNumber(x.tree, prefixUnrestored)
+	return int64(number), err
 }
 
 // RestoreFailedPayments reads the blocks that an earlier release has indexed, as far as an endpoint still has them.
 // None of those releases recorded conflicts, and 0.1.0 and 0.2.0 recorded no failed payments. If it fails, it keeps the
 // blocks that it has read.
 func (x *Index) RestoreFailedPayments(ctx context.Context, source Source) error {
-	restoredHeight, err := x.loadRestoredHeight()
+	restoredHeight, err := loadRestoredHeight(x.tree)
 	if err != nil || restoredHeight >= x.state.Height {
 		return err
 	}
 	pending := x.startChanges()
 	lastHeight := x.state.Height
+	followsPrunedBlock := false
 	addBlock := func(block *client.CommittedBlock) error {
+		if followsPrunedBlock {
+			pending.setUnrestoredTime(block.Header.TimeMs)
+			followsPrunedBlock = false
+		}
 		pending.addFailedPayments(block, source.Client.GetKeyring())
 		restoredHeight = block.Header.Height
 		if source.OnProgress != nil {
@@ -102,10 +127,14 @@ func (x *Index) RestoreFailedPayments(ctx context.Context, source Source) error 
 		err = source.Client.ReadBlocks(ctx, restoredHeight+1, lastHeight, addBlock)
 		if IsPrunedEverywhere(err) {
 			restoredHeight, err = findLastPrunedHeight(ctx, source.Client, restoredHeight+1, lastHeight)
+			followsPrunedBlock = true
 		}
 	}
 	if err != nil {
 		return fmt.Errorf("read the failed payments that an earlier release did not index: %w", explainDamage(err))
+	}
+	if followsPrunedBlock {
+		pending.setUnrestoredTime(x.state.TimeMs)
 	}
 	pending.setRestoredHeight(lastHeight)
 	return explainDamage(pending.commit())
@@ -115,7 +144,7 @@ func (x *Index) RestoreFailedPayments(ctx context.Context, source Source) error 
 func findLastPrunedHeight(ctx context.Context, c *client.Client, firstHeight, lastHeight uint64) (_ uint64, err error) {
 	prunedCount := sort.Search(int(lastHeight-firstHeight), func(offset int) bool {
 		_, readErr := c.GetBlock(ctx, firstHeight+1+uint64(offset))
-		if errors.Is(readErr, client.ErrPruned) {
+		if IsPrunedEverywhere(readErr) {
 			return false
 		}
 		err = errors.Join(err, readErr)

@@ -29,7 +29,7 @@ func (x *Index) CatchUp(ctx context.Context, source Source, lastHeight uint64) e
 	if x.state.Height >= lastHeight {
 		return x.checkBranch(ctx, source, lastHeight)
 	}
-	restoredHeight, err := x.loadRestoredHeight()
+	restoredHeight, err := loadRestoredHeight(x.tree)
 	if err != nil {
 		return err
 	}

@@ -20,9 +20,11 @@ const (
 	// regenerationWindowMs is the longest time between two exports of one payment that has an EndToEndId, and neither a
 	// UETR nor a settlement date. After it, the same ID and content may be the next payment of a daily series.
 	regenerationWindowMs = 12 * 3600 * 1000
-	// reexportWindowMs is the time within which the same TxId and content under another UETR may be another export of
+	// ReexportWindowMs is the time within which the same TxId and content under another UETR may be another export of
 	// one payment. It exceeds a weekend with two holidays, and is below the period of a weekly series.
-	reexportWindowMs = 6 * 24 * 3600 * 1000
+	ReexportWindowMs = 6 * 24 * 3600 * 1000
+	// maxContentOffsetMs bounds the offset in Identity.PublicAtMs. The date has then started in no zone up to UTC+13.
+	maxContentOffsetMs = 3600 * 1000
 )
 
 // Relation is what two payments that share an identifier are to each other.
@@ -80,6 +82,8 @@ type Identity struct {
 	ID string
 	// CreatedAtMs is the operation's creation time, and WrittenAtMs the time that its file states.
 	CreatedAtMs, WrittenAtMs int64
+	// PublicAtMs is the creation time under which a forward-dated payment is sent without details, or 0.
+	PublicAtMs int64
 	Digests
 
 	// kind covers the kind of operation and its original. It is 0 if unknown.
@@ -124,6 +128,16 @@ func IdentifyOperation(operation *chain.Operation, details *chain.Details) Ident
 		i.message = HashTexts(details.GetText("MsgId"))
 	}
 	return i
+}
+
+// SetWrittenTime takes the time that the payment's file states. All forward-dated payments for one date have the same
+// creation time, so without details those of two customers could be one operation. An offset that follows from the
+// content tells them apart, on every machine.
+func (i *Identity) SetWrittenTime(writtenAtMs int64) {
+	i.WrittenAtMs = writtenAtMs
+	if writtenAtMs < i.CreatedAtMs && i.Content != 0 {
+		i.PublicAtMs = i.CreatedAtMs + 1 + int64(i.Content%maxContentOffsetMs)
+	}
 }
 
 // IdentifyEntry returns the identity of the payment that a debit entry books or holds.
@@ -267,7 +281,7 @@ func (i *Identity) isWithinWindow(earlier *Identity, windowMs int64) bool {
 		return timeMs < earlier.CreatedAtMs+windowMs &&
 			(earlier.isTimeUpperBound || timeMs > earlier.CreatedAtMs-windowMs)
 	}
-	return isNear(i.CreatedAtMs) || isNear(i.WrittenAtMs)
+	return isNear(i.CreatedAtMs) || isNear(i.WrittenAtMs) || i.PublicAtMs != 0 && isNear(i.PublicAtMs)
 }
 
 // hasTimeOf reports whether the times of two payments with equal content, and no common UETR, show that they are one.
@@ -289,15 +303,15 @@ func (i *Identity) CompareWith(earlier *Identity) Relation {
 	}
 	mayBeEqual := earlier.isUnreadable || i.Summary == earlier.Summary && !areDifferent(i.Content, earlier.Content)
 	if areDifferent(i.UETR, earlier.UETR) { // Some systems draw a new UETR for each export.
-		if mayBeEqual && (i.Date != 0 && i.Date == earlier.Date || i.isWithinWindow(earlier, reexportWindowMs)) {
+		if mayBeEqual && (i.Date != 0 && i.Date == earlier.Date || i.isWithinWindow(earlier, ReexportWindowMs)) {
 			return Unclear
 		}
 		return Different
 	}
 	// Where only one side has elements, a UETR or the exact time of the file shows that both come from that file. The
-	// creation time of a forward-dated payment shows nothing, since all files for its date have it.
+	// creation time of a forward-dated payment shows that only with its offset, since all files for its date have it.
 	isProven := i.IsComparableWith(earlier) || !earlier.isUnreadable &&
-		(i.SharesUETR(earlier) || i.WrittenAtMs == earlier.CreatedAtMs)
+		(i.SharesUETR(earlier) || i.WrittenAtMs == earlier.CreatedAtMs || i.PublicAtMs == earlier.CreatedAtMs)
 	switch {
 	case mayBeEqual && isProven && (i.SharesUETR(earlier) || i.hasTimeOf(earlier)) &&
 		!areDifferent(i.message, earlier.message):

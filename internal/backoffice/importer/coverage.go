@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/history"
 )
@@ -23,6 +24,13 @@ type coverage struct {
 	acceptedUntilMs int64
 	// gap describes the later blocks that the index lacks, or is "".
 	gap string
+	// unrestoredUntilMs is the time up to which the index may lack failed payments, or 0 if the operator accepts that.
+	unrestoredUntilMs int64
+}
+
+// mayLackFailureOf reports whether a block whose failed payments are unknown may have the payment.
+func (c *coverage) mayLackFailureOf(i *instruction) bool {
+	return c.unrestoredUntilMs != 0 && i.Operation.CreatedAtMs <= c.unrestoredUntilMs+chain.MaxCreationLeadMs
 }
 
 // updateIndex brings the index to latestHeight, as far as the validators still have the blocks.
@@ -46,17 +54,25 @@ func (v *fileValidator) updateIndex(latestHeight uint64) error {
 }
 
 // findCoverage sets the coverage at the latest block.
-func (v *fileValidator) findCoverage() {
+func (v *fileValidator) findCoverage() error {
 	if v.options.AcceptsIncompleteHistory {
 		v.coverage.acceptedUntilMs = v.blockTimeMs
-		return
+		return nil
 	}
 	v.coverage.acceptedUntilMs = v.options.AcceptedUntilMs
 	var state history.State
 	if v.options.Index != nil {
 		state = v.options.Index.GetState()
+		unrestoredUntilMs, err := v.options.Index.LoadUnrestoredTime()
+		if err != nil {
+			return err
+		}
+		if unrestoredUntilMs > v.options.AcceptedUntilMs {
+			v.coverage.unrestoredUntilMs = unrestoredUntilMs
+		}
 	}
 	v.coverage.gap = describeGap(state, state.Height >= v.latestHeight, v.coverage.acceptedUntilMs)
+	return nil
 }
 
 // describeGap returns which blocks after sinceMs an index lacks and how to get them, or "" if it has them all.

@@ -94,55 +94,13 @@ func (s recordSearch) findRecords(q *paymentQuery, identifier string) error {
 	return err
 }
 
-// findPublicRecords adds, for a payment with a TxId, the payments that may have had it beside their UETR. A public memo
-// leaves the TxId only in the journal of the machine that sent it.
-func (s recordSearch) findPublicRecords(q *paymentQuery) error {
-	hasTransactionID := q.payment.UETR == 0 || q.SecondID != ""
-	if s.options.Index == nil || q.Original != nil || q.payment.Content == 0 || !hasTransactionID {
-		return nil
-	}
-	payments, err := s.options.Index.FindPublicPayments(q.Operation.GetTerms(), q.Operation.Memo)
-	if err != nil {
-		return err
-	}
-	for _, payment := range payments {
-		earlier := payment.ComputeIdentity()
-		if q.payment.SharesUETR(&earlier) || q.payment.CompareWith(&earlier) == identity.Different {
-			continue
-		}
-		if isExplained, err := s.isExplainedByJournal(q, &earlier); err != nil {
-			return err
-		} else if !isExplained {
-			q.records = append(q.records, record{Identity: earlier, relation: identity.Unclear, indexed: payment})
-		}
-	}
-	return nil
-}
-
-// isExplainedByJournal reports whether the journal has the TxId of a payment with a public memo, under which
-// findRecords finds it, or shows that it is another payment.
-func (s recordSearch) isExplainedByJournal(q *paymentQuery, public *identity.Identity) (bool, error) {
-	journal := s.options.Journal
-	if journal == nil {
-		return false, nil
-	}
-	if hasTransactionID, err := journal.hasTransactionID(public.ID); hasTransactionID || err != nil {
-		return hasTransactionID, err
-	}
-	sharing, err := journal.findPayments(cmp.Or(q.SecondID, q.Operation.ID), &q.payment)
-	if err != nil || slices.ContainsFunc(sharing, func(form identity.Identity) bool { return form.ID == public.ID }) {
-		return err == nil, err
-	}
-	forms, err := journal.findPayments(public.ID, public)
-	return len(forms) > 0 && !slices.ContainsFunc(forms, func(form identity.Identity) bool {
-		return q.payment.CompareWith(&form) != identity.Different
-	}), err
-}
-
 // findCandidates collects, from the journal and the index, the IDs under which a payment may have an outcome.
 func (s recordSearch) findCandidates(q *paymentQuery) error {
 	q.own.id = q.Operation.ID
 	q.submittedAtMs = q.Operation.CreatedAtMs
+	if s.hasPublicMemos && q.payment.UETR == 0 {
+		q.submittedAtMs = max(q.submittedAtMs, q.payment.PublicAtMs)
+	}
 	for _, identifier := range q.listIdentifiers() {
 		if err := s.findRecords(q, identifier); err != nil {
 			return err
@@ -316,6 +274,11 @@ func (s recordSearch) describeUnknownHistory(q *paymentQuery) string {
 			"configured key decrypts; add that key with --encryption-key or, if it is lost and this is another "+
 			"payment, pass --%s",
 			q.Operation.ID, q.unreadable.ID, formatTime(q.unreadable.TimeMs), IncompleteHistoryFlag)
+	}
+	if s.coverage.mayLackFailureOf(q.instruction) && !q.own.isConsumed() && !q.isAnswered && len(q.own.groupIDs) == 0 {
+		return fmt.Sprintf("id %q may have been rejected before %s, in blocks that an earlier release indexed and no "+
+			"endpoint has; build a new index from an archive validator, or else check the results of the earlier "+
+			"imports and pass --%s", q.Operation.ID, formatTime(s.coverage.unrestoredUntilMs), IncompleteHistoryFlag)
 	}
 	return ""
 }

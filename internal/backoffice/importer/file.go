@@ -137,6 +137,8 @@ type fileValidator struct {
 	firstPrivateLine, firstNewLine, firstPartyLine int
 	queue                                          []*paymentQuery
 	buffer                                         []byte
+	// unlinkedPayments caches the results of listUnlinkedPayments for the queue.
+	unlinkedPayments map[chain.Terms][]unlinkedPayment
 }
 
 // Validate reads input completely. Problems in the file are in the result; an error means that it
@@ -210,8 +212,7 @@ func (v *fileValidator) readNetworkState() error {
 	v.nowMs = max(time.Now().UnixMilli(), v.blockTimeMs)
 	v.retention = time.Duration(v.options.Verifier.GetLatestEpoch().Parameters.IDRetentionMs) * time.Millisecond
 	v.horizonMs = max(v.nowMs-v.retention.Milliseconds(), v.options.Verifier.ComputeIDHorizonMs(v.nowMs))
-	v.findCoverage()
-	return nil
+	return v.findCoverage()
 }
 
 func (v *fileValidator) HandleNotice(notice string) { v.Notices = append(v.Notices, notice) }
@@ -316,8 +317,8 @@ func (v *fileValidator) describeNewPaymentProblem(i *instruction) string {
 		return fmt.Sprintf("is dated %s, and the network's ID retention of %v has forgotten the IDs before %s; an "+
 			"earlier import may have paid it, so check a statement before you give it a new date",
 			formatTime(createdAtMs), v.retention, formatTime(v.horizonMs))
-	case createdAtMs > v.nowMs:
-		return fmt.Sprintf("has the creation time %s, which is in the future", formatTime(createdAtMs))
+	case max(createdAtMs, i.submittedAtMs) > v.nowMs:
+		return fmt.Sprintf("has the creation time %s, which is in the future", formatTime(max(createdAtMs, i.submittedAtMs)))
 	}
 	return v.describeKeyRoleProblem(i.Operation.Currency, i.Operation.Amount)
 }

@@ -140,7 +140,7 @@ func (i *instruction) computeIdentity() identity.Identity {
 		details.Elements = operation.Details.Elements
 	}
 	payment := identity.IdentifyOperation(&operation, &details)
-	payment.WrittenAtMs = i.WrittenAtMs
+	payment.SetWrittenTime(i.WrittenAtMs)
 	return payment
 }
 

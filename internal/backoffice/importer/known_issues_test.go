@@ -1,9 +1,6 @@
 package importer
 
 import (
-	"math"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -11,49 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/server/api/apitest"
-	"github.com/wickerline/wickerline/internal/storage/store"
 )
-
-// Expected: the second machine gives the result of the first, whose journal has the TxId, and 25 cents are paid.
-func TestKnownIssuePublicPaymentWithAnotherMemoAndNoUETRIsPaidAgain(t *testing.T) {
-	f := startXMLFixture(t)
-	f.publishMemos()
-	createdAt := time.Now()
-	require.Equal(t, "settled", f.importText(buildCreditTransfer(createdAt, transactionID+firstUETR, "")))
-	changed := strings.Replace(buildCreditTransfer(createdAt, transactionID, ""), "Fee", "Annual fee", 1)
-	require.Equal(t, "conflict possible_duplicate", f.importText(changed))
-	f.moveToAnotherMachine()
-	require.Equal(t, "settled", f.importText(changed))
-	f.requireCredited(50)
-}
-
-// Expected: one result is possible_duplicate, as it is if that machine submits after the other has paid.
-func TestKnownIssueConcurrentPublicPaymentsOfTwoCustomersShareOneResult(t *testing.T) {
-	f := startFixture(t)
-	f.options.Agents = readAgents(t)
-	f.options.DeadlineMargin = time.Minute
-	f.CommitBlock()
-	f.publishMemos()
-	date := "<IntrBkSttlmDt>" + time.Now().UTC().Format(time.DateOnly) + "</IntrBkSttlmDt>"
-	first := f.validate(buildCreditTransfer(time.Now().Add(-3*day), transactionID, date))
-	f.moveToAnotherMachine()
-	text := buildCreditTransfer(time.Now().Add(-4*day), transactionID, date)
-	second := f.validate(strings.Replace(text, "customer-a", "customer-b", 1))
-	outcomes := make(chan string, 2)
-	for index, file := range []*File{first, second} {
-		require.Empty(t, file.Problems)
-		go func() {
-			_, results := f.submit(t.Context(), file)
-			outcomes <- strings.TrimSpace(results[0].Outcome + " " + results[0].Reason)
-		}()
-		require.Eventually(t, func() bool { return f.GetPendingCount() > index }, apitest.Timeout, time.Millisecond)
-	}
-	f.CommitContinuously(5 * time.Millisecond)
-	require.Equal(t, []string{"settled", "settled"}, []string{<-outcomes, <-outcomes})
-	f.requireCredited(25)
-}
 
 // Expected: the second import fails its precondition, as it does under protocol 4.
 func TestKnownIssueUUIDInUpperCaseIsPaidTwiceBeforeProtocolV4(t *testing.T) {
@@ -67,29 +23,22 @@ func TestKnownIssueUUIDInUpperCaseIsPaidTwiceBeforeProtocolV4(t *testing.T) {
 	f.requireCredited(50)
 }
 
-// Expected: a leg of the group that release 0.2.0 reported as rejected is not paid, whether or not its block is pruned.
-func TestKnownIssuePrunedRejectionOfAReleasedIndexIsPaid(t *testing.T) {
-	for isPruned, expected := range map[bool]string{false: "rejected group_rejected earlier", true: "settled"} {
-		f := startReleasedFixtureWith(t, store.Options{SegmentBytes: 4096})
-		require.NoError(t, os.Remove(filepath.Join(f.machine, "journal")))
-		configure := func(config *client.Config) {
-			config.MaxBlockAge = math.MaxInt64
-			config.BatchLifetime = 0
-			addEncryptionKey(config)
-		}
-		f.useClient(0, configure)
-		if isPruned {
-			for range 50 {
-				f.CommitBlock()
-			}
-			indexedHeight := f.CommitBlock().Header.Height
-			f.runIndex()
-			for _, validator := range f.Validators {
-				require.NoError(t, validator.Store.Prune(indexedHeight))
-			}
-			f.useClient(0, configure)
-		}
-		rows := strings.SplitAfter(readReleasedFile(t, "group.csv"), "\n")
-		require.Equal(t, expected, f.importText(rows[0]+rows[1]))
-	}
+// Expected: the payment is not paid again. No block has its TxId, and every later payment of its amount could be it.
+func TestKnownIssuePublicPaymentOfProtocolV2IsPaidAgainAWeekLaterWithAnotherMemoAndNoUETR(t *testing.T) {
+	f := startXMLFixtureWith(t, apitest.Options{ProtocolVersion: chain.ProtocolV2})
+	f.publishMemos()
+	require.Equal(t, "settled", f.importText(buildCreditTransfer(f.getTime(), transactionID+firstUETR, "")))
+	f.passTime(7 * day)
+	f.publishMemos()
+	f.moveToAnotherMachine()
+	require.Equal(t, "settled", f.importText(changeMemo(buildCreditTransfer(f.getTime(), transactionID, ""))))
+	f.requireCredited(50)
+}
+
+// Expected: a leg of the group that release 0.2.0 reported as rejected is not paid with a later date either.
+func TestKnownIssuePrunedRejectionOfAReleasedIndexIsPaidWithALaterDate(t *testing.T) {
+	f, header, row := startPrunedReleasedFixture(t)
+	cells := strings.Split(row, ",")
+	cells[1] = f.getTime().Format(time.RFC3339)
+	require.Equal(t, "settled", f.importText(header+strings.Join(cells, ",")))
 }

@@ -31,6 +31,7 @@ func (v *fileValidator) flushInstructions() error {
 	if err := v.identifyQueuedPayments(); err != nil {
 		return err
 	}
+	v.unlinkedPayments = make(map[chain.Terms][]unlinkedPayment)
 	for _, q := range v.queue {
 		if err := v.startQuery(q); err != nil {
 			return err
@@ -89,7 +90,10 @@ func (v *fileValidator) startQuery(q *paymentQuery) error {
 	if err := v.findPublicRecords(q); err != nil {
 		return err
 	}
-	return v.findCandidates(q)
+	if err := v.findCandidates(q); err != nil {
+		return err
+	}
+	return v.findUnlinkedRecord(q)
 }
 
 func (v *fileValidator) finishQuery(q *paymentQuery) error {
@@ -126,7 +130,8 @@ func (v *fileValidator) spoolInstruction(q *paymentQuery) error {
 // suggests is known, submitting it finds that out.
 func (v *fileValidator) needsOwnLookup(q *paymentQuery) bool {
 	return len(q.records) > 0 || q.unreadable != nil || v.options.IsAtomic || v.options.IsPrepared ||
-		v.coverage.gap != "" || v.describeNewPaymentProblem(q.instruction) != "" ||
+		v.coverage.gap != "" || v.coverage.mayLackFailureOf(q.instruction) ||
+		v.describeNewPaymentProblem(q.instruction) != "" ||
 		slices.ContainsFunc(q.others, func(c candidate) bool { return c.isConsumed() })
 }
 

@@ -107,6 +107,7 @@ func CheckWithdrawn(ctx context.Context, options Options, payments []client.Oper
 		return err
 	}
 	c.isWithdrawal = true
+	c.coverage.unrestoredUntilMs = 0 // A failed form has moved no money.
 	for chunk := range slices.Chunk(payments, maxQueuedInstructions) {
 		withdrawn, err := c.listPayments(chunk)
 		if err == nil {

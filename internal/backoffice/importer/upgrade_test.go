@@ -107,3 +107,39 @@ func TestReleasedIndexLearnsTheFailedPaymentsThatItLacks(t *testing.T) {
 		require.Equal(t, "rejected group_rejected earlier", f.importText(rows[0]+row))
 	}
 }
+
+// startPrunedReleasedFixture has no journal, and has pruned the blocks of the released index a minute before its last
+// block. It returns the header and a row of the rejected group.
+func startPrunedReleasedFixture(t *testing.T) (f *fixture, header, row string) {
+	f = startReleasedFixtureWith(t, store.Options{SegmentBytes: 4096})
+	require.NoError(t, os.Remove(filepath.Join(f.machine, "journal")))
+	configure := func(config *client.Config) {
+		config.MaxBlockAge = math.MaxInt64
+		config.BatchLifetime = 0
+		addEncryptionKey(config)
+	}
+	f.useClient(0, configure)
+	for range 50 {
+		f.CommitBlock()
+	}
+	indexedHeight := f.CommitBlock().Header.Height
+	f.runIndex()
+	for _, validator := range f.Validators {
+		require.NoError(t, validator.Store.Prune(indexedHeight))
+	}
+	f.advanceTime(time.Minute)
+	f.useClient(0, configure)
+	rows := strings.SplitAfter(readReleasedFile(t, "group.csv"), "\n")
+	return f, rows[0], rows[1]
+}
+
+func TestPaymentThatAPrunedBlockOfAReleasedIndexMayHaveRejectedIsRefused(t *testing.T) {
+	f, header, row := startPrunedReleasedFixture(t)
+	for range 2 {
+		require.Contains(t, f.importText(header+row), "may have been rejected before")
+	}
+	require.Equal(t, "settled", f.importText(csvHeader+buildRow("new", f.getTime(), debitAccount, creditAccount, "1,EUR")))
+	require.Equal(t, "pending pruned", f.importText(readReleasedFile(t, "payment.xml")), "its ID is consumed")
+	f.options.AcceptsIncompleteHistory = true
+	require.Equal(t, "settled", f.importText(header+row))
+}
