@@ -39,10 +39,8 @@ as CURSOR@BLOCK_HASH, or use --output, which resumes where its file ends. Both r
 		if err != nil {
 			return err
 		}
-		if cachePath := session.profile.GetCacheFile(session.verifier.GetChainID()); cachePath != "" {
-			if watcher.Printed, err = watch.OpenPrintedBlocks(cachePath + ".watch"); err == nil {
-				defer watcher.Printed.Close()
-			}
+		if watcher.Printed = session.openPrintedBlocks(); watcher.Printed != nil {
+			defer watcher.Printed.Close()
 		}
 		if watcher.IsBranchUnknown(after) && outputPath == "" {
 			command.PrintErrf("note: --after %s does not identify the branch after a fork; "+
@@ -84,4 +82,17 @@ as CURSOR@BLOCK_HASH, or use --output, which resumes where its file ends. Both r
 		}
 		return nil
 	})
+}
+
+// openPrintedBlocks returns the record that all profiles of the user share, or else one beside the profile's cache
+// file, or nil if neither can be opened.
+func (s *clientSession) openPrintedBlocks() *watch.PrintedBlocks {
+	for _, profile := range []client.Profile{{}, s.profile} {
+		if cachePath := profile.GetCacheFile(s.verifier.GetChainID()); cachePath != "" {
+			if printed, err := watch.OpenPrintedBlocks(cachePath + ".watch"); err == nil {
+				return printed
+			}
+		}
+	}
+	return nil
 }
