@@ -7,11 +7,13 @@ A page was the union of two validators' pages, but one page counted alone whenev
 that with a cursor such as `012`, which the client adopted and honest validators refused. One slow validator did the same, because the time for a
 witness had passed before a third was asked. The guard against short pages counted copies of one old receipt as a full page.
 
-A page without a second validator's now comes from whole blocks, whose operations and results the client hashes to the certified root. That covers
-every reason for a missing witness, also `PRUNED`, so no list of tolerated errors is needed. Cursors have the validators' one spelling, the search for
-a witness starts when an attempt is overdue, and a page counts only distinct entries within its range. A client with one endpoint and no fallback
-still trusts that validator for completeness, as configured.
+The first fix took a page from whole blocks only if no second validator gave one. Two faulty validators, or the only configured one, could then still
+omit entries, which a reading of the documents against the promises showed. Every page now comes from whole blocks, whose operations and results the
+client hashes to the certified root. The client no longer calls `ListEntries`, so no validator supplies a cursor. It reads up to 8 blocks at a
+time, and keeps the entries beyond a full page for the next.
 
-Cost: while only one of several known validators answers, the client downloads every block, 16 for each page.
+Cost: the client downloads every block, and polls for new ones every 200 ms. On four local validators with 4,000 transfers/s in blocks of 150 ms, a
+reader without entries kept up with a quarter of a core, and one that received all 80,000 transfers with half of one; no entry was over 335 ms old.
+Catching up ran at 22,000 transfers/s. Certificates of 120 validators and encrypted details were not measured.
 
 Tests: `clients/typescript/test/proxy.test.ts`, the cases on cursors, pages and blocks.

@@ -11,7 +11,7 @@ const MAX_CONCURRENT_READS = 8;
  */
 export async function confirmEndedEpochs(
   network: Network,
-  receipts: readonly Receipt[],
+  receipts: readonly Pick<Receipt, "commit">[],
   deadlineMs = performance.now() + 3 * network.attemptTimeoutMs,
 ): Promise<void> {
   const { verifier } = network;

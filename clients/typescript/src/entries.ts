@@ -1,22 +1,17 @@
-import { fetchBlockReceipts } from "./block.js";
-import { decode } from "./codec.js";
+import { setTimeout as waitForDelay } from "node:timers/promises";
+import { BlockReader } from "./block.js";
 import type { Details } from "./details.js";
-import { confirmEndedEpochs } from "./ended_epochs.js";
-import { countWitnesses } from "./endpoint.js";
-import { OtherBranchError, PendingError, requireFormat, requireProof } from "./errors.js";
-import type { Attempt } from "./failover.js";
+import { OtherBranchError, requireFormat } from "./errors.js";
 import type { Keyring } from "./keyring.js";
-import { decodeBase64, type ListEntriesResponse } from "./messages.js";
 import type { Network } from "./network.js";
 import { getAccountOwner, getTerms, type Operation, type OperationFields } from "./operation.js";
-import { readReceipt, type Receipt } from "./receipt.js";
+import type { Receipt } from "./receipt.js";
 
 const SIDES = ["debit", "credit"] as const;
 const MAX_WAIT_MS = 15_000;
-/** The time that a validator has for a page, besides the requested wait. */
-const PAGE_HEDGE_DELAY_MS = 1500;
-/** The blocks of a page that no second validator confirms. They are read at once. */
-const PROVEN_BLOCK_COUNT = 16n;
+const POLL_INTERVAL_MS = 200;
+/** The time after which a page that is not full reads no further block. */
+const MAX_SCAN_MS = 2000;
 /** The one spelling of a cursor that validators accept. */
 const CURSOR_PATTERN = /^(0|[1-9]\d{0,18})(?:-(0|[1-9]\d{0,9})(?:\.([1-9]\d{0,9}))?-(debit|credit))?$/;
 
@@ -143,118 +138,80 @@ function isIncoming({ side, currency, operation }: Entry): boolean {
   return side === "credit" && currency !== undefined && operation.kind !== "open_account";
 }
 
-/** Returns the distinct entries that query selects up to the cursor next, in order. */
-function selectEntries(entries: readonly Entry[], { after, incomingOnly }: CompleteQuery, next: string): Entry[] {
-  return [...new Map(entries.map((entry) => [entry.cursor, entry])).values()]
-    .filter((entry) => !incomingOnly || isIncoming(entry))
-    .filter(({ cursor }) => compareCursors(cursor, after) > 0 && compareCursors(cursor, next) <= 0)
-    .sort((left, right) => compareCursors(left.cursor, right.cursor));
+function concernsFirm({ operation }: Receipt, firm: string): boolean {
+  return (operation.kind === "group" ? operation.legs : [operation])
+    .map(getTerms)
+    .some(({ debit, credit }) => [debit, credit].some((account) => account && getAccountOwner(account) === firm));
 }
 
-async function fetchPage(
-  network: Network,
-  attempt: Attempt,
-  keyring: Keyring,
-  query: CompleteQuery,
-): Promise<EntryPage> {
-  const { firm, after, limit, incomingOnly, waitMs } = query;
-  const minHeight = network.verifiedHeight;
-  const request = { firm, after, limit, incoming_only: incomingOnly, wait_ms: waitMs };
-  const response = await network.callMethod<ListEntriesResponse>(attempt, "ListEntries", request);
-  const [next, hasMore] = [String(response.next), response.has_more === true];
-  const progress = compareCursors(next, after);
-  const isAtEnd = progress >= 0 && !hasMore && compareCursors(next, String(minHeight)) >= 0;
-  requireProof(
-    isAtEnd || (progress > 0 && hasMore),
-    `page ends at ${next}, and neither advances nor reaches height ${minHeight}`,
-  );
-  const { receipts: encodings = [] } = response;
-  requireProof(encodings.length <= limit, `page has ${encodings.length} receipts; the limit is ${limit}`);
-  const receipts = encodings.map((encoded) => decode(decodeBase64(encoded), readReceipt));
-  await network.verifyReceipts(attempt, receipts);
-  const entries = receipts.flatMap((receipt) => listReceiptEntries(receipt, firm, keyring));
-  return { entries: selectEntries(entries, query, next), next, hasMore };
+/** The entries that a client has proven beyond its last full page, so that the next does not read their blocks again. */
+const remainders = new WeakMap<Network, { queryKey: string; entries: Entry[]; endHeight: bigint }>();
+
+function getQueryKey({ firm, incomingOnly, after }: CompleteQuery): string {
+  return `${firm} ${incomingOnly} ${after}`;
 }
 
-/** Returns the receipts of those entries whose block one of pages lacks. */
-function listUnconfirmedReceipts(entries: readonly Entry[], pages: readonly EntryPage[]): Receipt[] {
-  const hashSets = pages.map((page) => new Set(page.entries.map(({ blockHash }) => blockHash.toString("hex"))));
-  const isUnconfirmed = ({ blockHash }: Entry) => hashSets.some((hashes) => !hashes.has(blockHash.toString("hex")));
-  return entries.filter(isUnconfirmed).map(({ receipt }) => receipt);
+function takeRemainder(network: Network, query: CompleteQuery): { entries: Entry[]; endHeight: bigint } | undefined {
+  const remainder = remainders.get(network);
+  return remainder?.queryKey === getQueryKey(query) && remainders.delete(network) ? remainder : undefined;
 }
 
-/** Returns a page from whole blocks up to the verified height, from which no validator can omit an entry. */
+/** Returns a page from whole blocks up to the verified height. */
 async function provePage(
   network: Network,
   deadlineMs: number,
   keyring: Keyring,
   query: CompleteQuery,
 ): Promise<EntryPage> {
-  const { firm, after, limit } = query;
+  const { firm, after, limit, incomingOnly } = query;
   const { verifiedHeight } = network;
   const afterHeight = getCursorHeight(after);
-  const firstHeight = after.includes("-") && afterHeight > 0n ? afterHeight : afterHeight + 1n;
-  const listEntries = (receipt: Receipt) => listReceiptEntries(receipt, firm, keyring);
-  const reads: Promise<Receipt[]>[] = [];
-  let next = after;
-  for (let height = firstHeight; height <= verifiedHeight && height < firstHeight + PROVEN_BLOCK_COUNT; height++) {
-    const fetchOnce = (attempt: Attempt) =>
-      fetchBlockReceipts(network, attempt, height, (receipt) => listEntries(receipt).length > 0);
-    reads.push(network.fetchAnswer(deadlineMs, fetchOnce));
-    next = String(height);
+  const startHeight = after.includes("-") && afterHeight > 0n ? afterHeight - 1n : afterHeight;
+  let { entries, endHeight } = takeRemainder(network, query) ?? { entries: [], endHeight: startHeight };
+  const reader = new BlockReader(network, deadlineMs, (receipt) => concernsFirm(receipt, firm));
+  const scanEndMs = performance.now() + Math.min(MAX_SCAN_MS, (deadlineMs - performance.now()) / 4);
+  while (endHeight < verifiedHeight && entries.length < limit) {
+    const blocks = await reader.fetchBlocks(endHeight + 1n, verifiedHeight);
+    const selected = blocks
+      .flatMap(({ receipts }) => receipts)
+      .flatMap((receipt) => listReceiptEntries(receipt, firm, keyring))
+      .filter((entry) => (!incomingOnly || isIncoming(entry)) && compareCursors(entry.cursor, after) > 0);
+    entries = entries.concat(selected);
+    endHeight += BigInt(blocks.length);
+    if (performance.now() >= scanEndMs) break;
   }
-  const entries = selectEntries((await Promise.all(reads)).flat().flatMap(listEntries), query, next);
-  if (entries.length > limit) next = entries[limit - 1]!.cursor;
-  return { entries: entries.slice(0, limit), next, hasMore: compareCursors(next, String(verifiedHeight)) < 0 };
+  let next = endHeight > startHeight ? String(endHeight) : after;
+  if (entries.length > limit) {
+    next = entries[limit - 1]!.cursor;
+    const queryKey = getQueryKey({ ...query, after: next });
+    remainders.set(network, { queryKey, entries: entries.splice(limit), endHeight });
+  }
+  return { entries, next, hasMore: compareCursors(next, String(verifiedHeight)) < 0 };
 }
 
-/**
- * Receipts prove entries, but not that none is missing. So a page is the union of two validators' pages, as far as
- * both reach. Without a second page it comes from whole blocks, unless the client knows only one endpoint.
- */
+/** Receipts prove entries, but not that none is missing. So a page comes from whole blocks. */
 export async function fetchEntries(
   network: Network,
   deadlineMs: number,
   keyring: Keyring,
   query: CompleteQuery,
 ): Promise<EntryPage> {
-  const { after, limit, waitMs } = query;
-  getSortKey(after); // Validates it.
+  const { limit, waitMs } = query;
+  getSortKey(query.after); // Validates it.
   requireFormat(Number.isInteger(limit) && limit >= 1 && limit <= 1000, `limit ${limit} must be from 1 to 1000`);
   requireFormat(
     Number.isInteger(waitMs) && waitMs >= 0 && waitMs <= MAX_WAIT_MS,
     `waitMs ${waitMs} must be from 0 to ${MAX_WAIT_MS}`,
   );
-  await network.confirmHeight(deadlineMs);
-  const policy = {
-    deadlineMs: deadlineMs + waitMs,
-    needsWitness: true,
-    canProveAnswer: true,
-    hedgeDelayMs: waitMs + PAGE_HEDGE_DELAY_MS,
-    attemptTimeoutMs: waitMs + network.attemptTimeoutMs,
-  };
-  const pages = await network.collectAnswers(policy, async (attempt) => ({
-    ...(await fetchPage(network, attempt, keyring, query)),
-    endpoint: attempt.endpoint,
-  }));
-  const endpoints = pages.map((page) => page.endpoint);
-  if (countWitnesses(endpoints) < 2 && !network.hasSingleEndpoint)
-    return provePage(network, policy.deadlineMs, keyring, query);
-  const { next, endpoint, ...shortest } = pages.toSorted((left, right) => compareCursors(left.next, right.next))[0]!;
-  // A validator that returns short pages would otherwise delay the reader indefinitely.
-  if (shortest.hasMore && shortest.entries.length < limit && pages.some((page) => page.next !== next))
-    endpoint.recordFailure();
-  const entries = selectEntries(
-    pages.flatMap((page) => page.entries),
-    query,
-    next,
-  );
-  await confirmEndedEpochs(network, listUnconfirmedReceipts(entries, pages), policy.deadlineMs).catch(
-    (cause: unknown) => {
-      throw new PendingError([], cause);
-    },
-  );
-  return { entries, next, hasMore: pages.some((page) => page.hasMore) };
+  const waitEndMs = performance.now() + waitMs;
+  for (let { after } = query; ;) {
+    await network.confirmHeight(deadlineMs + waitMs);
+    const page = await provePage(network, deadlineMs + waitMs, keyring, { ...query, after });
+    const remainingMs = waitEndMs - performance.now();
+    if (page.entries.length > 0 || page.hasMore || remainingMs <= 0) return page;
+    after = page.next;
+    await waitForDelay(Math.min(POLL_INTERVAL_MS, remainingMs));
+  }
 }
 
 /** Throws an OtherBranchError unless the block of cursor has blockHash. */

@@ -34,8 +34,6 @@ export interface FailoverPolicy {
   hedgeDelayMs: number;
   /** Whether to return the answers of two validators, if two are reachable. */
   needsWitness?: boolean;
-  /** The caller proves an answer that lacks a witness, so the call does not wait for a slow one. */
-  canProveAnswer?: boolean;
   isSubmission?: boolean;
 }
 
@@ -84,8 +82,7 @@ export class FailoverCall<T> {
         });
         await waitForPendingInput(); // After a pause of this process, replies are read before silence is judged.
       }
-      if (this.#lacksWitness() && !this.policy.canProveAnswer)
-        for (const endpoint of this.#running.keys()) this.#recordUnresponsive(endpoint);
+      if (this.#lacksWitness()) for (const endpoint of this.#running.keys()) this.#recordUnresponsive(endpoint);
       const pruned = [...this.#nonRetryable.values()].find((error) => error instanceof PrunedError);
       const isAbsent = [...this.#answers.values()].every((answer) => answer === undefined);
       // One validator's word that it knows no such record does not override another's that it has pruned it.
@@ -133,7 +130,7 @@ export class FailoverCall<T> {
     }
     if (timelyCount > 0) return false;
     if (this.#answers.size === 0) this.source.reportOutage();
-    else if (this.#overloaded.size < 2 || this.policy.canProveAnswer) return mayEnd && !this.source.isSearching;
+    else if (this.#overloaded.size < 2) return mayEnd && !this.source.isSearching;
     this.#nextRoundAtMs ??= nowMs + Math.min(50 * 2 ** this.#roundCount++, MAX_BACKOFF_MS) * (1 - Math.random() / 4);
     return false;
   }
@@ -159,7 +156,6 @@ export class FailoverCall<T> {
    * of the remaining time.
    */
   #expectsWitness(nowMs: number): boolean {
-    if (this.policy.canProveAnswer) return false;
     const slow = [...this.#running.keys()].filter((endpoint) => endpoint.isReachable);
     if (countWitnesses([...slow, ...this.#overloaded]) >= 2) return true;
     return countWitnesses(slow) === 1 && !(nowMs > (this.#witnessSearchAtMs + this.policy.deadlineMs) / 2);

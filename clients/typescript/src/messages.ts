@@ -60,12 +60,6 @@ export interface StateResponse {
   accounts?: UnprovenAccount[];
 }
 
-export interface ListEntriesResponse {
-  receipts?: string[];
-  next?: string;
-  has_more?: boolean;
-}
-
 export interface ListApiAddressesResponse {
   addresses?: { record?: string; round_trip_us?: number }[];
 }

@@ -37,10 +37,6 @@ export class Network {
     this.attemptTimeoutMs = options.attemptTimeoutMs;
   }
 
-  get hasSingleEndpoint(): boolean {
-    return this.source.listEndpoints().length === 1;
-  }
-
   /** Returns the protocol version of the block at height, which the client has verified. */
   getProtocolVersion(height = this.verifiedHeight): number {
     return this.verifier.getEpochAt(height).parameters.protocolVersion;

@@ -70,6 +70,24 @@ describe("proxies", { timeout: 300_000 }, () => {
     });
   }
 
+  for (const faultyCount of [1, 2]) {
+    test(`${faultyCount} of ${faultyCount} endpoints cannot omit an entry`, async (context) => {
+      const indexes = [0, 1].slice(0, faultyCount);
+      const rules = { ListEntries: omitEntries };
+      await checkCredits(await Promise.all(indexes.map((index) => startProxy(context, index, rules))));
+    });
+  }
+
+  test("pages that end inside a block read it once", async (context) => {
+    let readCount = 0;
+    const GetBlock: Rule = (forward, { height }) => {
+      if (height === String(credits[0]!.commit.header.height)) readCount++;
+      return forward();
+    };
+    await checkCredits([await startProxy(context, 0, { GetBlock })]);
+    assert.equal(readCount, 1);
+  });
+
   test("a block with other results proves no page", async (context) => {
     const GetBlock: Rule = async (forward) => {
       const block = (await forward()).block as Message;
