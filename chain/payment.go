@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -188,6 +189,25 @@ func (r Reason) ConsumesLegs() bool { return r != ReasonLegIDUsed && r != Reason
 func (o *Operation) ComputeWithdrawalID(submitter string) string {
 	digest := o.ComputeDigest(submitter)
 	return fmt.Sprintf("wdr-%x", digest[:IDKeyBytes])
+}
+
+// ComputeDatedID returns the ID whose cancel by a payer or payee rejects other members' groups with id and createdAtMs,
+// which a cancel of id cannot name while it lies in the future. It requires protocol 4.
+func ComputeDatedID(id string, createdAtMs int64) string {
+	digest := ComputeHash("wickerline/4/dated-id\x00", binary.BigEndian.AppendUint64(nil, uint64(createdAtMs)), []byte(id))
+	return fmt.Sprintf("wdt-%x", digest[:IDKeyBytes])
+}
+
+// GetOwnResult returns the result for the signer's own ID. It differs from Result for a cancel in conflict with another
+// member's group: that ID is cancelled, or else rejected earlier with the result's reason.
+func (r *Receipt) GetOwnResult() Result {
+	switch {
+	case r.Operation.Kind != KindCancel || r.Result.Outcome != OutcomeConflict:
+		return r.Result
+	case r.Result.Reason == ReasonNone:
+		return Result{Outcome: OutcomeCancelled}
+	}
+	return Result{Outcome: OutcomeRejected, Reason: r.Result.Reason, Original: r.Result.Original}
 }
 
 // FindOperation is FindConsumer under protocol 3, which consumes the most IDs. It suits a receipt that is known to have

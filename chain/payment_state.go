@@ -61,10 +61,7 @@ func (s *PaymentState) HasRecords() bool {
 // block follows protocol.
 func NewPaymentState(protocol Protocol, signer, id string, receipt *Receipt) (*PaymentState, error) {
 	operation, found := receipt.FindConsumer(protocol, signer, id)
-	result := receipt.Result
-	if operation.Kind == KindCancel && result.Outcome == OutcomeConflict {
-		result = Result{Outcome: OutcomeCancelled} // The conflict is with another member's group.
-	}
+	result := receipt.GetOwnResult()
 	if !found || result.IsRepeat() || result.Outcome > OutcomeCancelled {
 		return nil, fmt.Errorf("receipt is not that of the operation that consumed id %q of signer %s", id, signer)
 	}

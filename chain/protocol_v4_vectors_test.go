@@ -24,6 +24,7 @@ type blockVector struct {
 	TimeMs       int64      `json:"time_ms"`
 	Batch        string     `json:"batch"`
 	WithdrawalID string     `json:"withdrawal_id,omitempty"`
+	DatedID      string     `json:"dated_id,omitempty"`
 	Result       string     `json:"result"`
 	StateHash    chain.Hash `json:"state_hash"`
 }
@@ -57,6 +58,7 @@ func TestProtocolV4VectorsAreCurrent(t *testing.T) {
 		}
 		if operation.Kind == chain.KindGroup {
 			block.WithdrawalID = operation.ComputeWithdrawalID(signer)
+			block.DatedID = chain.ComputeDatedID(operation.ID, operation.CreatedAtMs)
 		}
 		blocks = append(blocks, block)
 	}

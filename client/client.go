@@ -188,11 +188,14 @@ func (c *Client) WaitForCapacity(ctx context.Context) error {
 // Submit is the blocking form of SubmitAsync. If ctx ends first, it returns a *PendingError, and the
 // submission continues until Config.Timeout; or ErrQueueFull, if the operation was not yet queued.
 func (c *Client) Submit(ctx context.Context, operation Operation) (*Receipt, error) {
-	return submitAndWait(ctx, c, operation, time.Now())
+	return submitAndWait(ctx, c, operation, time.Now(), c.encryptAndEnqueue)
 }
 
 // submitAndWait is Submit for a call whose timeout has started at receivedAt.
-func submitAndWait(ctx context.Context, c *Client, operation Operation, receivedAt time.Time) (*Receipt, error) {
+func submitAndWait(
+	ctx context.Context, c *Client, operation Operation, receivedAt time.Time,
+	enqueue func(Operation, time.Time, resultCallback) error,
+) (*Receipt, error) {
 	var receipt *Receipt
 	done := make(chan error, 1)
 	onResult := func(result *Receipt, err error) {
@@ -201,9 +204,9 @@ func submitAndWait(ctx context.Context, c *Client, operation Operation, received
 	}
 	queueCtx, cancel := context.WithDeadline(ctx, receivedAt.Add(c.config.Timeout))
 	defer cancel()
-	err := c.encryptAndEnqueue(operation, receivedAt, onResult)
+	err := enqueue(operation, receivedAt, onResult)
 	for errors.Is(err, ErrQueueFull) && c.WaitForCapacity(queueCtx) == nil {
-		err = c.encryptAndEnqueue(operation, receivedAt, onResult)
+		err = enqueue(operation, receivedAt, onResult)
 	}
 	if err != nil {
 		return nil, err
@@ -214,22 +217,6 @@ func submitAndWait(ctx context.Context, c *Client, operation Operation, received
 	case <-ctx.Done():
 		return nil, c.newPendingError(&operation, errors.Join(ctx.Err(), c.submitter.getLastFailure()))
 	}
-}
-
-// Cancel consumes id unless an operation already has. The receipt is the definite answer: cancelled,
-// or the outcome of the original. createdAtMs is the original's creation time. The answer covers only the signer's
-// IDs: a firm that pays no leg of another firm's group gets cancelled even if the group has settled, which only its
-// entries show.
-func (c *Client) Cancel(ctx context.Context, id string, createdAtMs int64) (*Receipt, error) {
-	// The ledger refuses a future time. Under protocol 2 a cancel of any time covers its ID forever.
-	receivedAt := time.Now()
-	if nowMs := receivedAt.UnixMilli(); createdAtMs > nowMs {
-		latest, err := c.GetCommit(ctx, 0)
-		if err == nil && c.config.Verifier.getProtocol(latest.Header.Height).RenewsIDs {
-			createdAtMs = nowMs
-		}
-	}
-	return submitAndWait(ctx, c, Operation{Kind: KindCancel, ID: id, CreatedAtMs: createdAtMs}, receivedAt)
 }
 
 // WaitUntilReady waits until a validator is ready, and then opens the submission streams, so that the

@@ -1,7 +1,8 @@
 # A group's ID in the scopes of its parties
 
 Cases: `group-settles-after-cancel`, `group-id-settles-unpaid-payment`, `payee-cancels-settled-group`,
-`old-cancel-rejects-other-group`, `status-shows-other-firms-group`. Independent tests of the ledger and of the clients, by models, found them.
+`old-cancel-rejects-other-group`, `status-shows-other-firms-group`; and after the first fix `delayed-cancel-hides-settled-group`,
+`other-group-hides-own-cancel` and `cancel-reports-unpaid-transfer-settled`. Independent tests of the ledger and of the clients, by models, found them.
 
 ## How they showed
 
@@ -33,24 +34,49 @@ the own ID, stops the group, and answers `conflict` if the group has settled.
 | `settled` for a payee's cancel with the exact time | A payee approves nothing, so a member could copy the ID and time of its pending transfer, and make that look paid |
 | Reject a group whose ID a party has used | Two firms with serial IDs could not trade |
 | Cover only groups created before the cancel | A cancel cannot be dated ahead, so a payer could not stop a scheduled group that it has approved |
+| Accept a cancel that is dated ahead | Released verifiers refuse a receipt whose operation was created after its block |
+| `conflict` for a payer's cancel with the exact time too | It would cancel the payer's own ID, and a program that then looks the ID up, as documented for protocol 3, would read `cancelled` and pay again |
 
 Under protocol 3, honest validators refuse a new group whose ID one of its approvers has used, and the SDKs refuse another firm's group as the status of
 an ID with another creation time. The other cases remain there until the activation.
 
+## The second fix
+
+The first fix compared creation times to decide which settled groups a cancel can mean, and the SDKs replace a future time with the present.
+
+| Order | Result |
+|---|---|
+| A payer's cancel of a group that is dated ahead is delayed until the group has settled | `cancelled` |
+| A payee cancels a group that is dated ahead | `cancelled`, and the group settles |
+| A payer's transfer is rejected, a group with its ID and time settles, and it cancels | `settled`; with another time `rejected` |
+| A stranger's group has the ID of a payment that is then withdrawn | `prepared withdraw`, `status` and `import` took the `conflict` for "not cancelled", and a later file paid |
+
+Now no time decides whether a cancel may deny a payment: after any settled group with that ID in which the signer is a party, the
+result is neither `cancelled` nor `rejected`. The `conflict` carries the reason of a rejected own operation, so that no validator can present it as
+the receipt of a cancelled ID. `GetOwnResult` is the one function that reads the own ID's outcome from it. A future time goes into a second
+cancel, of an ID that is derived from the group's ID and time, which stops that group however far ahead it lies.
+
 ## What remains
 
-A cancel has only an ID and a time, so some remain ambiguous.
+A cancel of an ID has the same bytes whichever operation it means, so no rule of the ledger can separate these pairs of histories.
 
-- A payer's cancel of its own ID stops a group with that ID for one retention period. The group is rejected, and moves nothing. The SDKs
-  refuse to approve a group that is dated further ahead than a cancel reaches.
-- A cancel from before the activation still stops every group with its ID, as it promised.
-- If a party's own operation has executed under the ID, the cancel gives that outcome, unless the party is a payer and names the group's time.
-- If a payer approves a group with the ID and the millisecond of its own operation, its cancel means the group.
+| One history | The other | The ledger |
+|---|---|---|
+| A payer approves a group dated tomorrow, and cancels its ID with a released SDK or without a time | It cancels its own ID, and tomorrow approves an unrelated group with that ID | Stops the group, for one retention period. A rejected group can be made again, and a payment cannot be undone. |
+| The same for a payee | The same | Lets the group settle. Otherwise a firm's cancels would reject groups that it has never seen. Its cancel with the group's time stops it. |
+| A payer cancels a settled group | It cancels an undelivered transfer with that group's ID and millisecond | Says `settled` |
+| A firm cancels its own settled operation | It cancels a pending group with that ID | Says `settled`, and stops the group |
+
+A second kind of cancel would separate them only for new programs, and released clients could not decode its blocks. `prepared withdraw` has
+none of these cases, since it names a group by its legs or its digest. A cancel from before the activation still stops every group with its ID, as it promised.
 
 ## Cost
 
-A cancel writes two permanent records instead of one. A payer's `status` of another firm's group needs the leg's ID or the submitter as `--signer`.
+A cancel writes two permanent records instead of one, and one with a future time takes up to three blocks. An unrelated settled group turns
+`cancelled` and `rejected` into `conflict`. A payer's `status` of another firm's group needs the leg's ID or the submitter as `--signer`.
 
 ## Tests
 
 `groups_test.go` of `internal/ledger` and `client`, `groups.test.ts`, the model test under protocol 4, and `TestPayeeWithdrawalDoesNotTrustAPendingStatus`.
+`TestCancelAnswersAgreeWithThePaymentsInEveryOrder` runs random orders of a transfer, two groups and delayed cancels with one ID, and compares
+each answer with what has paid. `known_issues_test.go` of `internal/ledger` shows what remains.

@@ -44,6 +44,8 @@ type operationView struct {
 	IsReturnedInexact bool   `json:"returned_is_lower_bound,omitempty"`
 	// Position is that of the operation that consumed the ID.
 	Position *positionView `json:"position,omitempty"`
+	// SettledGroup is the position of another firm's group with the same ID, which Outcome does not cover.
+	SettledGroup *positionView `json:"settled_group,omitempty"`
 }
 
 type positionView struct {
@@ -150,6 +152,10 @@ func (v operationView) describeOutcome() string {
 		description += " (" + v.Reason + ")"
 	}
 	switch {
+	case v.SettledGroup != nil:
+		description += fmt.Sprintf(", but another firm's group with this ID has settled in block %d", v.SettledGroup.Height)
+	case v.Outcome == client.OutcomeConflict.String() && v.Kind == client.KindCancel.String():
+		description += ": no operation of this signer pays under the ID, but another firm's group with it has settled"
 	case v.Outcome == client.OutcomeConflict.String():
 		description += " (the ID was consumed by an operation with other content; this one moved nothing)"
 	case v.isLateCancel():

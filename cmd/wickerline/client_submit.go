@@ -315,7 +315,7 @@ func checkOutcome(operation client.Operation, outcome client.Outcome) error {
 	}
 	err := fmt.Errorf("the outcome of operation %q is %s, not %s", operation.ID, outcome, expected)
 	if operation.Kind == client.KindCancel && outcome == client.OutcomeConflict {
-		err = fmt.Errorf("your firm's own id %q is cancelled, but another firm's group with that id, "+
+		err = fmt.Errorf("your firm's own id %q is cancelled or rejected, but another firm's group with that id, "+
 			"in which your firm pays or receives, has settled", operation.ID)
 	}
 	return exitCodeError{err, exitNotSettled}

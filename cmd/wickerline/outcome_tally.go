@@ -63,10 +63,11 @@ func (s *clientSession) submitOperations(
 			return err
 		}
 		tally.Outcomes[getTallyKey(receipt, state)]++
-		if receipt.Result.Outcome == client.OutcomeCancelled {
+		outcome := receipt.GetOwnResult().Outcome
+		if outcome == client.OutcomeCancelled {
 			tally.cancelHeights[receipt.Operation.ID] = receipt.GetPosition().Height
 		}
-		if receipt.Result.Outcome != expected || isReleasedHold(state) {
+		if outcome != expected || isReleasedHold(state) {
 			view := s.buildReceiptView(ctx, receipt)
 			s.addPaymentState(ctx, &view, state)
 			tally.Unexpected = append(tally.Unexpected, view)
@@ -155,7 +156,7 @@ func getTallyKey(receipt *client.Receipt, state *client.PaymentState) string {
 	case receipt.Operation.Kind == client.KindReject:
 		return client.HoldRejected.String()
 	}
-	return receipt.Result.Outcome.String()
+	return receipt.GetOwnResult().Outcome.String()
 }
 
 // writeSummary prints the tally and returns the error that has its exit status.

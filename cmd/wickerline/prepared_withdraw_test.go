@@ -136,6 +136,18 @@ func TestPayeeWithdrawalDoesNotTrustAPendingStatus(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, client.OutcomeSettled, receipt.Result.Outcome)
 	})
+	t.Run("another firm's group does not hide the cancel of an own ID", func(t *testing.T) {
+		group := buildGroup()
+		require.Equal(t, client.OutcomeSettled, submitGroup(group).Outcome)
+		path := filepath.Join(t.TempDir(), "transfer.json")
+		_, exitCode := runClientCommand(t, payee, "transfer", "firm-001/EUR", "firm-000/EUR", "1", "EUR",
+			"--id", group.ID, "--prepare", path)
+		require.Zero(t, exitCode)
+		requireWithdrawal(t, map[string]any{"cancelled": 1.0}, 0, address, path)
+		status, _ := runClientCommand(t, payee, "status", group.ID)
+		require.Equal(t, "cancelled", status["outcome"])
+		require.NotEmpty(t, status["settled_group"])
+	})
 	t.Run("show gives the payee no ID to cancel", func(t *testing.T) {
 		shown, _ := runClientCommand(t, payee, "prepared", "show", settledPath)
 		require.Empty(t, shown["id"])

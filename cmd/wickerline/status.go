@@ -83,6 +83,10 @@ func (o *statusOptions) showOperationStatus(command *cobra.Command, session *cli
 		view = session.buildOperationView(ctx, key.Signer, &state.Operation, receipt.Result, receipt.GetPosition())
 		view.Outcome = state.Status.String()
 	}
+	if own := receipt.GetOwnResult(); own != receipt.Result {
+		view = session.buildOperationView(ctx, key.Signer, &receipt.Operation, own, receipt.GetPosition())
+		view.SettledGroup = &positionView{receipt.Result.Original.Height, receipt.Result.Original.Index}
+	}
 	session.addPaymentState(ctx, &view, state)
 	if err := errors.Join(saveError, writeReceiptView(command.OutOrStdout(), view, receipt, o.isJSON)); err != nil {
 		return err

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/idindex"
@@ -21,8 +20,8 @@ const (
 	// withdrawalRecord is in cancelLog. It holds the latest creation times of the groups that the party's cancels
 	// cover: as a payee, and as a payer.
 	withdrawalRecord partyRecordKind = iota
-	// payerRecord and payeeRecord are in idLog. They hold the earliest creation time of the settled groups in which the
-	// party has that role, and the creation time of the one at their position.
+	// payerRecord and payeeRecord are in idLog. They hold the position and the creation time of the last settled group
+	// in which the party has that role.
 	payerRecord
 	payeeRecord
 )
@@ -72,23 +71,26 @@ func decodePartyRecord(record idindex.Record) (firstMs, secondMs int64) {
 
 // isGroupWithdrawn reports whether one of parties has a cancel that covers submitter's group.
 func isGroupWithdrawn(r *blockRun, submitter string, group *chain.Operation, parties []groupParty) bool {
+	const keysPerParty = 3
 	withdrawalID := group.ComputeWithdrawalID(submitter)
+	datedID := chain.ComputeDatedID(group.ID, group.CreatedAtMs)
 	ownRecords := findPartyIDs(r, parties, group.ID)
 	var keys []idindex.Key
 	for _, party := range parties {
 		keys = append(keys, computePartyKey(withdrawalRecord, party.name, group.ID),
-			idindex.ComputeKey(party.name, withdrawalID))
+			idindex.ComputeKey(party.name, withdrawalID), idindex.ComputeKey(party.name, datedID))
 	}
 	records := r.findRecords(cancelLog, keys)
 	for index, party := range parties {
-		withdrawal, hasLimits := records[2*index]
+		withdrawal, hasLimits := records[keysPerParty*index]
 		limitMs, payerLimitMs := decodePartyRecord(withdrawal)
 		if party.isPayer {
 			limitMs = payerLimitMs
 		}
-		_, hasCancelledDigest := records[2*index+1]
+		_, hasCancelledDigest := records[keysPerParty*index+1]
+		_, hasCancelledDate := records[keysPerParty*index+2]
 		isUnlimited := !hasLimits && ownRecords[index].Outcome == chain.OutcomeCancelled // From before protocol 4.
-		if hasCancelledDigest || isUnlimited || group.CreatedAtMs <= limitMs {
+		if hasCancelledDigest || hasCancelledDate || isUnlimited || group.CreatedAtMs <= limitMs {
 			return true
 		}
 	}
@@ -97,37 +99,35 @@ func isGroupWithdrawn(r *blockRun, submitter string, group *chain.Operation, par
 
 // recordSettledGroup makes group visible to the cancels of parties.
 func recordSettledGroup(r *blockRun, group *chain.Operation, parties []groupParty) {
-	keys := make([]idindex.Key, len(parties))
-	for index, party := range parties {
+	for _, party := range parties {
 		kind := payeeRecord
 		if party.isPayer {
 			kind = payerRecord
 		}
-		keys[index] = computePartyKey(kind, party.name, group.ID)
-	}
-	records := r.findRecords(idLog, keys)
-	for index, key := range keys {
-		earliestMs := group.CreatedAtMs
-		if previous, found := records[index]; found {
-			previousMs, _ := decodePartyRecord(previous)
-			earliestMs = min(earliestMs, previousMs)
-		}
-		r.tables[idLog].Add(buildPartyRecord(key, r.getPosition(), earliestMs, group.CreatedAtMs))
+		key := computePartyKey(kind, party.name, group.ID)
+		r.tables[idLog].Add(buildPartyRecord(key, r.getPosition(), group.CreatedAtMs, 0))
 	}
 }
 
-// executeCancel executes a cancel under protocol 4. Its result is never "cancelled" if it can mean a settled group.
+// executeCancel executes a cancel under protocol 4. Its result is "cancelled" or "rejected" only if no group with its ID
+// has settled in which the signer is a party, whatever the creation times.
 func executeCancel(
 	r *blockRun, batch *chain.Batch, cancel *chain.Operation, content idindex.ContentDigest,
 ) chain.Result {
 	settledGroups := r.findRecords(idLog, []idindex.Key{
 		computePartyKey(payerRecord, batch.Signer, cancel.ID), computePartyKey(payeeRecord, batch.Signer, cancel.ID),
 	})
+	group, isPayer := settledGroups[0]
+	if !isPayer {
+		group = settledGroups[1]
+	}
 	// Only a payer has approved the group. Any member can give a payee a group with the ID and time of its operation.
-	if _, createdAtMs := decodePartyRecord(settledGroups[0]); createdAtMs == cancel.CreatedAtMs {
-		result := chain.Result{Outcome: chain.OutcomeSettled, Original: settledGroups[0].Position}
-		recordWithdrawal(r, batch.Signer, cancel, findPartyIDs(r, []groupParty{{name: batch.Signer}}, cancel.ID)[0].Outcome)
-		return result
+	if createdAtMs, _ := decodePartyRecord(group); isPayer && createdAtMs == cancel.CreatedAtMs {
+		own, isConsumed := findPartyIDs(r, []groupParty{{name: batch.Signer}}, cancel.ID)[0]
+		if !isConsumed || own.Outcome == chain.OutcomeCancelled {
+			recordWithdrawal(r, batch.Signer, cancel, own.Outcome)
+			return chain.Result{Outcome: chain.OutcomeSettled, Original: group.Position}
+		}
 	}
 	result := r.executeOnce(batch, cancel, content)
 	var previousOutcome chain.Outcome
@@ -135,22 +135,16 @@ func executeCancel(
 		previousOutcome = result.Outcome
 	}
 	recordWithdrawal(r, batch.Signer, cancel, previousOutcome)
-	candidates := []idindex.Record{settledGroups[0], settledGroups[1]}
-	index := slices.IndexFunc(candidates, func(record idindex.Record) bool {
-		earliestMs, _ := decodePartyRecord(record)
-		return earliestMs != 0 && earliestMs <= cancel.CreatedAtMs+MaxClockSkewMs
-	})
-	if result.Outcome != chain.OutcomeCancelled || index < 0 {
+	if len(settledGroups) == 0 || result.Outcome == chain.OutcomeSettled {
 		return result
 	}
-	renewal := candidates[index] // The record must last for as long as the cancel can execute.
-	renewal.IsRenewal = true
-	r.tables[idLog].Add(&renewal)
-	return chain.Result{Outcome: chain.OutcomeConflict, Original: renewal.Position}
+	group.IsRenewal = true // The record must last for as long as the cancel can execute.
+	r.tables[idLog].Add(&group)
+	return chain.Result{Outcome: chain.OutcomeConflict, Reason: result.Reason, Original: group.Position}
 }
 
 // recordWithdrawal extends what signer's cancels of an ID cover. previousOutcome is that of the ID before cancel, or 0.
-// A payer's cancel also covers later groups, since it cannot name a creation time in the future.
+// A payer's cancel also covers later groups: it may stand for one that is dated ahead, without a cancel of the dated ID.
 func recordWithdrawal(r *blockRun, signer string, cancel *chain.Operation, previousOutcome chain.Outcome) {
 	key := computePartyKey(withdrawalRecord, signer, cancel.ID)
 	previous, hasLimits := r.findRecords(cancelLog, []idindex.Key{key})[0]
@@ -158,7 +152,7 @@ func recordWithdrawal(r *blockRun, signer string, cancel *chain.Operation, previ
 		return // A cancel from before protocol 4 covers every group.
 	}
 	payeeLimitMs, payerLimitMs := decodePartyRecord(previous)
-	payeeLimitMs = max(payeeLimitMs, cancel.CreatedAtMs+MaxClockSkewMs)
+	payeeLimitMs = max(payeeLimitMs, r.timeMs+MaxClockSkewMs)
 	payerLimitMs = max(payerLimitMs, r.timeMs+MaxClockSkewMs+r.rules.Parameters.IDRetentionMs)
 	r.tables[cancelLog].Add(buildPartyRecord(key, r.getPosition(), payeeLimitMs, payerLimitMs))
 }

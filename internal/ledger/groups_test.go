@@ -80,15 +80,14 @@ func TestSettledGroupLeavesTheIDsOfItsPartiesAlone(t *testing.T) {
 	_, err := chain.NewPaymentState(h.getProtocolAt(h.GetHeight()), firmB, "17", receipt)
 	require.ErrorContains(t, err, "not that of the operation that consumed")
 
-	require.Equal(t, chain.OutcomeCancelled, h.submitCancel(firmB, "17", undelivered.CreatedAtMs).Outcome)
+	require.Equal(t, chain.OutcomeConflict, h.submitCancel(firmB, "17", undelivered.CreatedAtMs).Outcome)
 	require.Equal(t, chain.OutcomeCancelled, h.submit(firmB, undelivered).Outcome)
 	require.True(t, h.submit(firmC, h.buildOwnTransfer(firmC, "17", 1)).IsApplied())
 }
 
 func TestCancelThatCanMeanASettledGroupNeverSaysCancelled(t *testing.T) {
 	h := newShortRetentionHarness(t, chain.ProtocolV4)
-	h.requireReason(chain.ReasonInsufficientFunds, firmB, h.buildOwnTransfer(firmB, "used", math.MaxInt64))
-	for _, id := range []string{"used", "unused"} {
+	for _, id := range []string{"other", "unused"} {
 		group, _, _ := h.buildTrade(id, 2)
 		h.requireReason(chain.ReasonNone, firmA, group)
 		settled := chain.Result{Outcome: chain.OutcomeSettled, Original: chain.Position{Height: h.GetHeight()}}
@@ -105,6 +104,22 @@ func TestCancelThatCanMeanASettledGroupNeverSaysCancelled(t *testing.T) {
 	for createdAtMs := h.timeMs; h.timeMs < createdAtMs+retentionMs; h.advanceTime(retentionMs / 8) {
 		require.Equal(t, chain.OutcomeConflict, h.submitCancel(firmB, "unused", createdAtMs).Outcome)
 	}
+}
+
+func TestCancelOfARejectedTransferBesideASettledGroupIsAConflict(t *testing.T) {
+	h := newSmallHarness(t, Options{})
+	group, _, _ := h.buildTrade("trade", 2)
+	h.requireReason(chain.ReasonInsufficientFunds, firmB, h.buildOwnTransfer(firmB, "trade", math.MaxInt64))
+	h.requireReason(chain.ReasonNone, firmA, group)
+	expected := chain.Result{
+		Outcome: chain.OutcomeConflict, Reason: chain.ReasonInsufficientFunds,
+		Original: chain.Position{Height: h.GetHeight()},
+	}
+	require.Equal(t, expected, h.submitCancel(firmB, "trade", group.CreatedAtMs))
+	require.Equal(t, chain.PaymentRejected, h.getPaymentState(firmB, "trade").Status)
+	receipt := h.buildReceipt(chain.Position{Height: h.GetHeight()})
+	_, err := chain.NewPaymentState(h.getProtocolAt(h.GetHeight()), firmB, "trade", receipt)
+	require.ErrorContains(t, err, "not that of the operation that consumed")
 }
 
 func TestCancelCoversOnlyTheGroupsThatItCanMean(t *testing.T) {

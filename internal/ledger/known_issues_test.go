@@ -27,6 +27,31 @@ func TestKnownIssuePayersRecentCancelRejectsAnUnrelatedGroup(t *testing.T) {
 	h.requireReason(chain.ReasonWithdrawn, firmA, group)
 }
 
+// Expected: the group is withdrawn, as it is after a cancel of its dated ID, which the SDKs derive from its time.
+func TestKnownIssuePayeesCancelWithoutTheTimeMissesAGroupDatedAhead(t *testing.T) {
+	h := newSmallHarness(t, Options{})
+	h.timeMs += dayMs
+	group, _, _ := h.buildTrade("17", 2)
+	h.timeMs -= dayMs
+	require.Equal(t, chain.OutcomeCancelled, h.cancelID(firmC, "17"))
+	h.advanceTime(dayMs)
+	h.requireReason(chain.ReasonNone, firmA, group)
+}
+
+// Expected: no cancel says "settled" for the one of two operations with its ID that has not paid.
+func TestKnownIssueCancelSaysSettledForEitherOfTwoOperationsWithOneID(t *testing.T) {
+	h := newSmallHarness(t, Options{})
+	undelivered := h.buildOwnTransfer(firmB, "17", 1)
+	group, _, _ := h.buildTrade("17", 2)
+	h.requireReason(chain.ReasonNone, firmA, group)
+	require.Equal(t, chain.OutcomeSettled, h.submitCancel(firmB, "17", undelivered.CreatedAtMs).Outcome)
+
+	h.requireReason(chain.ReasonNone, firmB, h.buildOwnTransfer(firmB, "18", 1))
+	pending, _, _ := h.buildTrade("18", 2)
+	require.Equal(t, chain.OutcomeSettled, h.submitCancel(firmB, "18", pending.CreatedAtMs).Outcome)
+	h.requireReason(chain.ReasonWithdrawn, firmA, pending)
+}
+
 // Expected: the vote is rejected, as it is under protocol 4, since the activation that it would postpone is final.
 func TestKnownIssueLatePostponementOfProtocolV2OrV3SettlesWithoutEffect(t *testing.T) {
 	const activationHeight = 20

@@ -18,6 +18,7 @@ import {
   requireProof,
 } from "./errors.js";
 import type { Attempt } from "./failover.js";
+import { completeFutureCancel } from "./future_cancel.js";
 import { fetchHolds, type HoldPage, type HoldQuery, type HoldRecord } from "./holds.js";
 import {
   checkEarlierUse,
@@ -151,9 +152,12 @@ export class Client {
       return error.receipts;
     });
     const finalReceipts: Receipt[] = [];
-    for (const receipt of receipts) {
+    const futureCancels = operations.filter(({ createdAtMs }, index) => createdAtMs > ready[index]!.createdAtMs);
+    const completions = receipts.map((receipt) => this.#completeCancel(receipt, futureCancels, deadlineMs));
+    await Promise.allSettled(completions);
+    for (const [index, receipt] of receipts.entries()) {
       try {
-        finalReceipts.push(await this.#resolveReceipt(receipt, deadlineMs));
+        finalReceipts.push(await this.#resolveReceipt(await completions[index]!, deadlineMs));
       } catch (error) {
         unresolvedIds.push(receipt.operation.id);
         cause ??= error instanceof PendingError ? error.cause : error;
@@ -402,6 +406,19 @@ export class Client {
     // The ledger refuses a future time. Under protocol 2 a cancel of any time covers its ID forever.
     await this.#network.confirmHeight(deadlineMs);
     return this.#network.getProtocolVersion() >= 2 ? { ...operation, createdAtMs: BigInt(Date.now()) } : operation;
+  }
+
+  /** Returns receipt, unless it belongs to one of futureCancels, which it then removes and completes. */
+  async #completeCancel(receipt: Receipt, futureCancels: Operation[], deadlineMs: number): Promise<Receipt> {
+    const index = futureCancels.findIndex(
+      ({ kind, id }) => kind === receipt.operation.kind && id === receipt.operation.id,
+    );
+    if (index < 0 || this.#network.getProtocolVersion(receipt.commit.header.height) < 4) return receipt;
+    return completeFutureCancel(
+      futureCancels.splice(index, 1)[0]!,
+      receipt,
+      async (cancel) => (await this.#submitter.submitOperations([cancel], deadlineMs))[0]!,
+    );
   }
 
   async #checkAndEncrypt(operation: Operation, deadlineMs: number): Promise<Operation> {

@@ -106,8 +106,8 @@ export function verifyPaymentRecords(
 export function buildInitialState(protocolVersion: number, key: LookupKey, receipt: Receipt): PaymentState {
   const { signer, id, createdAtMs } = key;
   const operation = findOperation(receipt, signer, id, protocolVersion);
-  // The conflict of a cancel is with another member's group, and its own ID is cancelled.
-  const isCancelled = operation?.kind === "cancel" && receipt.result.outcome === "conflict";
+  // The conflict of a cancel is with another member's group, and its own ID is cancelled unless it has a reason.
+  const isCancelled = operation?.kind === "cancel" && receipt.result.outcome === "conflict" && !receipt.result.reason;
   const { outcome, reason, original } = isCancelled
     ? { ...receipt.result, outcome: "cancelled" as const, original: undefined }
     : receipt.result;

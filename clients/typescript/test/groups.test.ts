@@ -1,6 +1,7 @@
 // A group's ID in the scope of another party, and the batch of a change.
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as waitForDelay } from "node:timers/promises";
 import { generateIdentity, type Client, type Group, type Operation } from "../src/index.js";
 import { createTransfer, startDevnet } from "./devnet.js";
 
@@ -27,6 +28,20 @@ test("a cancel that can mean a settled group has cancelled the own ID", { timeou
   const earlier: Operation = { kind: "cancel", id, createdAtMs: createdAtMs - 1n };
   assert.equal((await payer.submitOperation(earlier)).result.outcome, "conflict");
   assert.equal((await payer.getPaymentState(id))?.status, "cancelled");
+
+  // The payee firm-002 cancels a group that is dated ahead, and the payer one that has just settled.
+  const submitter = devnet.createClient("firm-000");
+  const payee = devnet.createClient("firm-002");
+  const scheduled = createGroup(8000);
+  const leg = createTransfer(1n, { debit: "firm-000/EUR", credit: "firm-002/EUR" });
+  const cancelGroup = async (client: Client, group: Group) =>
+    (await client.submitOperation({ kind: "cancel", id: group.id, createdAtMs: group.createdAtMs })).result.outcome;
+  assert.equal(await cancelGroup(payee, scheduled), "cancelled");
+  const imminent = payer.approveOperation(createGroup(3000), "firm-000");
+  assert.equal((await submitter.submitOperation(imminent)).result.outcome, "settled");
+  assert.equal(await cancelGroup(payer, imminent), "settled");
+  await waitForDelay(Number(scheduled.createdAtMs) - 2000 - Date.now());
+  assert.equal((await submitter.submitOperation({ ...scheduled, legs: [leg] })).result.reason, "withdrawn");
 
   const clientWithHistory = devnet.createClient("firm-001", { idHistory: () => undefined });
   assert.throws(

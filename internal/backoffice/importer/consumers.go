@@ -114,6 +114,7 @@ func (r *consumerReader) fetchReceipt(ctx context.Context, id string) (*client.R
 	if err != nil {
 		return nil, fmt.Errorf("read the operation that consumed id %q: %w", id, err)
 	}
+	receipt.Result = receipt.GetOwnResult() // Another member's group with that ID is no form of the signer's payment.
 	return receipt, nil
 }
 

@@ -8,8 +8,8 @@ import (
 
 // timedCancel is a cancel that executed under protocol 4, whatever its result.
 type timedCancel struct {
-	id                  ID
-	createdAtMs, timeMs int64
+	id     ID
+	timeMs int64
 }
 
 // foreignGroup is a group that settled under protocol 4, as a party other than its submitter names it.
@@ -40,14 +40,17 @@ func (m *Model) isWithdrawn(submitter string, group chain.Operation) bool {
 		if record := m.Records[id]; record.Operation.Kind == chain.KindCancel && record.version < chain.ProtocolV4 {
 			return true
 		}
-		if m.ProtocolVersion >= chain.ProtocolV4 &&
-			m.Records[ID{party, content.ComputeWithdrawalID(submitter)}].Operation.Kind == chain.KindCancel {
-			return true
+		for _, derivedID := range []string{
+			content.ComputeWithdrawalID(submitter), chain.ComputeDatedID(group.ID, group.CreatedAtMs),
+		} {
+			if m.ProtocolVersion >= chain.ProtocolV4 && m.Records[ID{party, derivedID}].Operation.Kind == chain.KindCancel {
+				return true
+			}
 		}
 		if slices.ContainsFunc(m.timedCancels, func(cancel timedCancel) bool {
-			limitMs := cancel.createdAtMs
+			limitMs := cancel.timeMs
 			if isPayer {
-				limitMs = cancel.timeMs + m.genesis.Parameters.IDRetentionMs
+				limitMs += m.genesis.Parameters.IDRetentionMs
 			}
 			return cancel.id == id && group.CreatedAtMs <= limitMs+maxClockSkewMs
 		}) {
@@ -57,29 +60,27 @@ func (m *Model) isWithdrawn(submitter string, group chain.Operation) bool {
 	return false
 }
 
-// findForeignGroup returns the last settled group with id in the given role, and whether one of those groups was created
-// by latestMs.
-func (m *Model) findForeignGroup(id ID, isPayer bool, latestMs int64) (last foreignGroup, isCandidate bool) {
+// findForeignGroup returns the last settled group with id in which its signer pays, or else the last that pays it.
+func (m *Model) findForeignGroup(id ID) (last foreignGroup, found bool) {
 	for _, group := range m.foreignGroups {
-		if group.id == id && group.isPayer == isPayer {
+		if group.id == id && (group.isPayer || !last.isPayer) {
 			last = group
-			isCandidate = isCandidate || group.createdAtMs <= latestMs
+			found = true
 		}
 	}
-	return last, isCandidate
+	return last, found
 }
 
 // applyCancelToGroups takes the result of a cancel for its signer's own ID under protocol 4. It returns the final
 // result, and whether the cancel concerns that ID.
 func (m *Model) applyCancelToGroups(id ID, createdAtMs int64, own chain.Result) (result chain.Result, isOwn bool) {
-	m.timedCancels = append(m.timedCancels, timedCancel{id, createdAtMs, m.timeMs})
-	for _, isPayer := range []bool{true, false} {
-		switch group, isCandidate := m.findForeignGroup(id, isPayer, createdAtMs+maxClockSkewMs); {
-		case isPayer && group.createdAtMs == createdAtMs:
-			return chain.Result{Outcome: chain.OutcomeSettled, Original: group.position}, false
-		case isCandidate && own.Outcome == chain.OutcomeCancelled:
-			return chain.Result{Outcome: chain.OutcomeConflict, Original: group.position}, true
-		}
+	m.timedCancels = append(m.timedCancels, timedCancel{id, m.timeMs})
+	switch group, found := m.findForeignGroup(id); {
+	case !found || own.Outcome == chain.OutcomeSettled:
+		return own, true
+	case own.Outcome == chain.OutcomeCancelled && group.isPayer && group.createdAtMs == createdAtMs:
+		return chain.Result{Outcome: chain.OutcomeSettled, Original: group.position}, false
+	default:
+		return chain.Result{Outcome: chain.OutcomeConflict, Reason: own.Reason, Original: group.position}, true
 	}
-	return own, true
 }
