@@ -13,7 +13,11 @@ Cases: `retry-after-restart-stays-pending`, `retry-ignores-wait-limit`, `submit-
 
 **Rejected.** Answering `EXPIRED` when the earlier block is missing: a newly signed retry has the same IDs, so it would never have got its result.
 
-**Limit.** No ID leads to a batch whose first and last operations were both repeats or refused. After a restart its unchanged retry, like one whose
+**Follow-up.** Another independent test found `repeat-retry-after-restart-stays-pending`: no ID leads to a batch whose first and last operations were repeats or
+refused. The ledger already records the height at which it charged each batch, so the search now starts from that record, at one lookup per submitted batch.
+`TestUnchangedRetryOfARepeatAfterARestartGetsItsResult` shows it.
+
+**Limit.** Protocol 1 has no such record, nor has a batch that was too old when it committed. After a restart the unchanged retry of such repeats, like one whose
 block is missing, waits for this validator's own proposal. A lookup or a newly signed batch gets the result, and the SDKs sign anew within 20 s.
 
 **Cost.** Two ID lookups for each batch whose operations were created before the validator's start. A `Submit` that would have committed during a

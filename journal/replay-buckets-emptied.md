@@ -14,3 +14,19 @@ applies under every protocol. A batch that the proposer pays for makes no block 
 **Cost.** During such a flood, the receipt of an old or repeated batch can wait for the next idle block, and a large one for the refill.
 
 **Test.** `TestOneSignerCannotEmptyAProposersReplayBucket`.
+
+## The retry of a large batch then made empty blocks
+
+An independent test of that fix, by a model, found `resent-batch-commits-empty-blocks`. A committed batch of 1,000 holds was resent after a restart, and the idle
+chain committed 100 empty blocks a second.
+
+**Cause.** With 120 validators, the batch cost more than any proposer would ever pay. The test for waiting work looked for committed batches only while a replay bucket
+was scarce, and the mempool kept a batch that no block could take.
+
+**Fix.** A batch that the proposer pays for makes a block due only if every proposer is sure to take it: it costs at most a quarter of a bucket, and no bucket is scarce.
+A mempool admits none that a full bucket would refuse. If such a batch has committed, the API answers from its block. If it is too old, `Submit` refuses it as `MALFORMED`,
+where it stayed pending before. Letting a full bucket pay for any batch was rejected, since one of 5 MB would leave a debt of three hours.
+
+**Cost.** The receipt of an old batch between a quarter and a half of a bucket waits for an idle block. A larger one gets the refusal, and a receipt only in parts.
+
+**Test.** `TestBatchThatAProposerMayRefuseMakesNoBlockDue`.

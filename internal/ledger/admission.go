@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -14,6 +15,9 @@ import (
 
 // pendingReplayBytes is how much a signer may have pending when it adds a batch that a proposer pays for.
 const pendingReplayBytes = 4 * chain.MaxBatchBytes
+
+// ErrCommittedBatch means that a committed block holds a batch, and that no proposer can pay for a second copy.
+var ErrCommittedBatch = errors.New("batch has committed, and is too costly to execute again")
 
 // RefusalError means that every operation of a batch would be refused with Reason.
 type RefusalError struct {
@@ -45,8 +49,8 @@ func (l *Ledger) CheckBatch(batch *chain.Batch) error {
 }
 
 // CheckPending reports why batch may not join its signer's pending batches, which cost pending:
-// ErrRequiresLaterProtocol, ErrUnacceptableBatch or a *quota.ExceededError. A backlog that the quotas will not pay for
-// soon would only fill every validator's mempool.
+// ErrRequiresLaterProtocol, ErrUnacceptableBatch, ErrCommittedBatch, a *RefusalError or a *quota.ExceededError. A backlog
+// that the quotas will not pay for soon would only fill every validator's mempool.
 func (l *Ledger) CheckPending(batch *chain.Batch, pending quota.Cost) error {
 	committed := l.getContents()
 	protocol := committed.state.getProtocol()
@@ -65,18 +69,43 @@ func (l *Ledger) CheckPending(batch *chain.Batch, pending quota.Cost) error {
 		// Other changes that several validators have accepted at once may exceed what they can take from the bucket.
 		pending[quota.Governance] /= 2
 	}
-	if pending.ConvertToReplay()[quota.Replay] > pendingReplayBytes {
-		if committed.isCharged(batch) || prepared.GetLatestCreationMs(batch) < committed.state.horizonMs {
-			return &quota.ExceededError{Member: batch.Signer, Quota: quota.Replay.String()}
-		}
+	if err := committed.checkReplay(batch, pending); err != nil {
+		return err
 	}
 	return usage.CheckPending(rules, batch.Signer, cost, pending)
 }
 
-// isCharged reports whether a committed block has charged the signer of batch for it. Execute reports a failed read.
-func (c contents) isCharged(batch *chain.Batch) bool {
+// checkReplay refuses a batch for which a proposer would have to pay, if none ever can or if pending is too large.
+func (c contents) checkReplay(batch *chain.Batch, pending quota.Cost) error {
+	isPayable := computeReplayCost(batch) <= computeMaxReplayCost(quota.GetReplayBurst(c.state.registry.governance))
+	if isPayable && pending.ConvertToReplay()[quota.Replay] <= pendingReplayBytes {
+		return nil
+	}
+	isCharged := c.isCharged(batch)
+	switch {
+	case !isCharged && prepared.GetLatestCreationMs(batch) >= c.state.horizonMs:
+		return nil
+	case isPayable:
+		return &quota.ExceededError{Member: batch.Signer, Quota: quota.Replay.String()}
+	case isCharged:
+		return ErrCommittedBatch
+	}
+	return &RefusalError{chain.ReasonCreatedTooLongAgo, c.state.horizonMs}
+}
+
+// isCharged reports whether a committed block has charged the signer of batch for it.
+func (c contents) isCharged(batch *chain.Batch) bool { return c.findBatchHeight(batch) > 0 }
+
+// findBatchHeight returns 0 after a failed read too, which Execute reports.
+func (c contents) findBatchHeight(batch *chain.Batch) uint64 {
 	records, _ := c.indexes[selectBatchLog(batch)].FindAll([]idindex.Key{getBatchKey(batch)}, 0)
-	return len(records) > 0
+	return records[0].Position.Height
+}
+
+// FindBatchHeight returns the height of the committed block that has charged the signer for batch, or 0 if none is
+// known. Protocol 1 records none.
+func (r recordReader) FindBatchHeight(batch *chain.Batch) uint64 {
+	return r.getCommitted().findBatchHeight(batch)
 }
 
 // BuildQuotaTest returns a function that reports whether a batch's signer can pay for it in a block with timeMs on top
@@ -88,21 +117,25 @@ func (l *Ledger) BuildQuotaTest(parent *Execution, timeMs int64) func(*chain.Bat
 		base = parent.state
 	}
 	rules := base.registry.governance
-	isReplayScarce := base.usage.IsReplayScarce(rules)
+	// A bucket that is not scarce has this much above its lower half, from which any signer can take.
+	spareReplay := quota.GetReplayBurst(rules) / 4
+	if base.usage.IsReplayScarce(rules) {
+		spareReplay = 0
+	}
 	return func(batch *chain.Batch) bool {
-		cost := base.computeLeastCost(batch)
+		canProposersPay := computeReplayCost(batch) <= spareReplay
 		switch {
 		case !rules.Protocol.HasQuotas:
 			return true
 		case checkAcceptable(batch, rules) != nil:
 			return false
 		case isObsolete(batch, rules, timeMs, base.horizonMs):
-			return !isReplayScarce && cost.ConvertToReplay()[quota.Replay] <= maxOverdraftCost
-		case isReplayScarce && l.isCharged(batch):
+			return canProposersPay
+		case !canProposersPay && l.isCharged(batch):
 			return false
 		}
 		canPay, _ := canPayChanges(l, base, batch, quota.Cost{}, timeMs)
-		return canPay && base.usage.CanPay(rules, batch.Signer, cost, timeMs)
+		return canPay && base.usage.CanPay(rules, batch.Signer, base.computeLeastCost(batch), timeMs)
 	}
 }
 

@@ -301,3 +301,33 @@ func TestOneSignerCannotEmptyAProposersReplayBucket(t *testing.T) {
 	require.False(t, h.BuildQuotaTest(nil, h.timeMs)(signOldTransfers(firmA, 1)), "it would make empty blocks due")
 	require.Len(t, h.proposeBlock(signOldTransfers(firmC, 1)), 1)
 }
+
+func TestBatchThatAProposerMayRefuseMakesNoBlockDue(t *testing.T) {
+	h := newSmallHarness(t, Options{})
+	h.setQuota("", "replay_burst", testFirmCount*(256<<20)/120) // Each validator has the default share among 120.
+	signHolds := func(count int, ageMs int64) *chain.Batch {
+		return h.signBatch(firmA, count, func(index int) chain.Operation {
+			hold := h.buildTransfer(fmt.Sprint(count, "-", index), 1)
+			hold.Kind = chain.KindHold
+			hold.ExpiresAtMs = h.timeMs + dayMs
+			hold.CreatedAtMs -= ageMs
+			return hold
+		})
+	}
+	small := signHolds(10, 0)
+	medium := signHolds(800, 0)
+	large := signHolds(1000, 0)
+	require.NoError(t, h.CheckPending(large, quota.Cost{}))
+	require.True(t, h.BuildQuotaTest(nil, h.timeMs)(large))
+	require.Len(t, h.proposeBlock(small, medium, large), 3)
+
+	require.True(t, h.BuildQuotaTest(nil, h.timeMs)(small))
+	for _, batch := range []*chain.Batch{medium, large, signHolds(800, 8*dayMs)} {
+		require.False(t, h.BuildQuotaTest(nil, h.timeMs)(batch))
+	}
+	// What a mempool admits, a proposer with a full bucket takes.
+	require.ErrorIs(t, h.CheckPending(large, quota.Cost{}), ErrCommittedBatch)
+	require.ErrorContains(t, h.CheckPending(signHolds(1000, 8*dayMs), quota.Cost{}), "created_too_long_ago")
+	require.NoError(t, h.CheckPending(medium, quota.Cost{}))
+	require.Equal(t, []*chain.Batch{medium}, h.proposeBlock(large, medium))
+}

@@ -1,10 +1,22 @@
 package ledger
 
-import "github.com/wickerline/wickerline/internal/ledger/quota"
+import (
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/prepared"
+	"github.com/wickerline/wickerline/internal/ledger/quota"
+)
 
 // maxOverdraftCost exceeds the replay cost of a full batch of transfers. A full Replay bucket pays that much whatever
 // its size.
 const maxOverdraftCost = 1 << 20
+
+func computeReplayCost(batch *chain.Batch) int64 {
+	cost, _ := prepared.GetCost(batch)
+	return cost.ConvertToReplay()[quota.Replay]
+}
+
+// computeMaxReplayCost returns the highest cost that a full Replay bucket with burst pays.
+func computeMaxReplayCost(burst int64) int64 { return max(burst/2, maxOverdraftCost) }
 
 // replayShares divides this validator's Replay bucket among the signers of the batches that it pays for. Any signer can
 // use the upper half, and each has an equal share of the lower half. It decides nothing in consensus.
@@ -16,7 +28,7 @@ func (s replayShares) tryCharge(
 	meter *quota.Meter, proposer, signer string, cost int64, memberCount int, timeMs int64,
 ) bool {
 	level, burst, refillRate := meter.GetReplayLevel(proposer)
-	if level-cost >= burst/2 || level == burst && cost <= maxOverdraftCost {
+	if level-cost >= burst/2 || level == burst && cost <= computeMaxReplayCost(burst) {
 		return true
 	}
 	msPerUnit := 1000 / float64(refillRate)

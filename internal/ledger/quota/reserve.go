@@ -43,6 +43,11 @@ func (m *Meter) GetReplayLevel(name string) (level, burst, rate int64) {
 	return p.getLevel(Replay) / scale, p.getBurst(Replay), p.getRate(Replay)
 }
 
+// GetReplayBurst returns the capacity of the Replay bucket of a validator without a setting of its own.
+func GetReplayBurst(rules Rules) int64 {
+	return rules.GetQuotas("").GetBurst(Replay) / int64(rules.CountValidators())
+}
+
 // IsReplayScarce reports whether any member has used over a quarter of its Replay bucket.
 func (u Usage) IsReplayScarce(rules Rules) bool {
 	for _, usage := range u.signers {

@@ -14,20 +14,13 @@ const (
 	searchDelay = time.Second
 )
 
-// searchEarlierBlocks ends the waits for batch if it has committed before the start or a snapshot. The feed does not
-// know those blocks, and the other validators drop the batch, so no later block would hold it.
+// searchEarlierBlocks ends the waits for batch if it has committed in a block that the feed does not know, such as one
+// before the start or a snapshot. The other validators may drop the batch, so that no later block would hold it.
 func searchEarlierBlocks(ctx context.Context, s *Server, batch *chain.Batch) {
-	first, q := s.feed.getFirstHeader(), getCaller(ctx).quota
-	var height uint64
-	// An operation that is a repeat or is refused does not lead to the batch's block, so two are tried.
-	for _, operation := range []*chain.Operation{&batch.Operations[0], &batch.Operations[len(batch.Operations)-1]} {
-		if first != nil && operation.CreatedAtMs > first.TimeMs+chain.MaxCreationLeadMs {
-			continue
-		}
-		position, found, err := s.backend.Ledger.LookUpID(batch.Signer, operation.ID)
-		if found && err == nil && (first == nil || position.Height < first.Height) {
-			height = max(height, position.Height)
-		}
+	q := getCaller(ctx).quota
+	height := s.backend.Ledger.FindBatchHeight(batch)
+	if height == 0 {
+		height = findHeightByOperations(s, batch)
 	}
 	if height == 0 || !q.searchSlots.TryAcquire(1) {
 		return
@@ -46,6 +39,22 @@ func searchEarlierBlocks(ctx context.Context, s *Server, batch *chain.Batch) {
 			s.feed.publishEarlierBatch(batchID, location)
 		}
 	})
+}
+
+// findHeightByOperations returns the unpublished block that may hold a batch without a record in the ledger, or 0.
+func findHeightByOperations(s *Server, batch *chain.Batch) (height uint64) {
+	first := s.feed.getFirstHeader()
+	// An operation that is a repeat or is refused does not lead to the batch's block, so two are tried.
+	for _, operation := range []*chain.Operation{&batch.Operations[0], &batch.Operations[len(batch.Operations)-1]} {
+		if first != nil && operation.CreatedAtMs > first.TimeMs+chain.MaxCreationLeadMs {
+			continue
+		}
+		position, found, err := s.backend.Ledger.LookUpID(batch.Signer, operation.ID)
+		if found && err == nil && (first == nil || position.Height < first.Height) {
+			height = max(height, position.Height)
+		}
+	}
+	return height
 }
 
 // findBatch returns the location of a batch in the block at height, if that holds it and can be read.

@@ -84,10 +84,10 @@ func (s *Server) submitBatches(ctx context.Context, b *inbox, submissions []*sub
 		return
 	}
 	for index, err := range s.backend.Submit(batches) {
-		if batch := batches[index]; err != nil && s.feed.removeWaiter(b, batch.ID) {
-			admitted[index].refusal = s.convertSubmitError(batch, err)
-		} else if err == nil {
+		if batch := batches[index]; err == nil || errors.Is(err, ledger.ErrCommittedBatch) {
 			searchEarlierBlocks(ctx, s, batch)
+		} else if s.feed.removeWaiter(b, batch.ID) {
+			admitted[index].refusal = s.convertSubmitError(batch, err)
 		}
 	}
 }
@@ -167,7 +167,7 @@ func (s *Server) convertSubmitError(batch *chain.Batch, err error) *apiv1.Refusa
 	switch _, isAtQuota := errors.AsType[*ledgerquota.ExceededError](err); {
 	case isAtQuota:
 		return newRefusal(codeOverloaded, "%v; the batch can be sent again once the quota has refilled", err)
-	case errors.Is(err, ledger.ErrUnacceptableBatch):
+	case errors.Is(err, ledger.ErrUnacceptableBatch), errors.As(err, new(*ledger.RefusalError)):
 		return newRefusal(codeMalformed, "%v", err)
 	case errors.Is(err, ledger.ErrRequiresLaterProtocol) &&
 		ledger.CheckBatchProtocol(batch, s.backend.Ledger.GetNextEpoch().Parameters.GetProtocol()) == nil:

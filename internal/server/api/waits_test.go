@@ -33,6 +33,23 @@ func TestUnchangedRetryAfterARestartGetsItsResultWithoutAFurtherBlock(t *testing
 	}
 }
 
+func TestUnchangedRetryOfARepeatAfterARestartGetsItsResult(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, apitest.Options{})
+	validator := network.Validators[0]
+	transfer := apitest.NewTransfer(0, 1)
+	network.CommitBlock(network.SignBatch(0, transfer))
+	repeat := network.SignBatch(0, transfer, transfer)
+	height := network.CommitBlock(repeat).Header.Height
+	validator.Stop()
+	validator.Start()
+	response, err := newService(t, validator, "", nil).Submit(t.Context(), &apiv1.SubmitRequest{Batch: repeat.Encoded})
+	require.NoError(t, err)
+	require.Equal(t, apiv1.State_STATE_COMMITTED, response.GetState())
+	require.Equal(t, height, response.GetHeight())
+	require.Len(t, response.GetOperations(), 2)
+}
+
 func TestLaterHeartbeatIntervalAppliesToABatchThatIsAlreadyUnanswered(t *testing.T) {
 	t.Parallel()
 	for _, firstIntervalMs := range []uint32{0, 3_600_000} {
