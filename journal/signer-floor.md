@@ -15,7 +15,7 @@ beside the floor. The standby votes there as after a restart, but still answers 
 repeating logged votes would not do: a validator can decide a height without having precommitted. `accept-loss` stores its
 height as the fence and drops no record, so a repeat can replace it until the validator has applied it.
 
-**Cost.** A new record kind in the signer's log, which earlier releases cannot read, and version 3 of the signer's protocol.
+**Cost.** [A file](signer-cannot-return-to-previous-release.md) beside the signer's log, and version 3 of the signer's protocol.
 Earlier validators get the applied height as the floor.
 
 **Tests.** `TestStandbyVotesAtHeightsThatOnlyTheReplacedMachineHasDecided`,

@@ -90,6 +90,9 @@ func Open(fs disk.FS, chainID chain.Hash, options Options) (*Signer, error) {
 	if err := s.detectRollback(chainID); err != nil {
 		return nil, err
 	}
+	if err := s.loadAppliedHeight(chainID); err != nil {
+		return nil, fmt.Errorf("read %s: %w", appliedHeightPath, err)
+	}
 	// Rewriting cuts a torn tail and syncs records that a killed process left in the page cache.
 	s.contents.chainID, s.sequence, s.pendingFrame = chainID, 0, recordlog.NewFrame(0)
 	if err := s.replaceLog(s.contents.appendAllRecords(recordlog.NewFrame(0)), s.contents.voteCount); err != nil {
@@ -133,6 +136,16 @@ func (s *Signer) replaceLog(frame []byte, voteCount uint64) error {
 func (s *Signer) Sync() (Sequence, error) {
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
+	sequence, err := s.syncRecords()
+	if err == nil {
+		if err = s.storeAppliedHeight(); err != nil {
+			err = s.recordFailure(err)
+		}
+	}
+	return sequence, err
+}
+
+func (s *Signer) syncRecords() (Sequence, error) {
 	s.mutex.Lock()
 	frame, sequence, err := s.pendingFrame, s.sequence, s.err
 	if err != nil || sequence == s.syncedSequence {
@@ -151,8 +164,8 @@ func (s *Signer) Sync() (Sequence, error) {
 	} else {
 		err = s.log.Append(frame)
 	}
-	if err == nil {
-		err = s.writeWatermark(chainID, voteCount)
+	if err == nil && s.options.Watermark != nil {
+		err = writeCounter(s.options.Watermark, chainID, voteCount)
 	}
 	if err != nil {
 		return s.syncedSequence, s.recordFailure(fmt.Errorf("sync signing log: %w", err))
@@ -174,5 +187,8 @@ func (s *Signer) Close() error {
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
 	_ = s.recordFailure(fmt.Errorf("signing log: %w", iofs.ErrClosed))
+	if s.appliedHeightFile != nil {
+		err = errors.Join(err, s.appliedHeightFile.Close())
+	}
 	return errors.Join(err, s.log.Close())
 }

@@ -22,7 +22,7 @@ const (
 	recordRestoredStatus = 6
 	// recordLockHeader follows the recordLock of its block, only at heights of protocol 2.
 	recordLockHeader = 7
-	// recordAppliedHeight exists only in a remote signer's log.
+	// recordAppliedHeight exists only in exported records. See appliedHeightPath.
 	recordAppliedHeight = 8
 )
 
@@ -190,9 +190,6 @@ func (c *contents) appendAllRecords(frame []byte) []byte {
 		if header := c.heights[height].lockHeader; header != nil {
 			frame = appendRecord(frame, recordLockHeader, header)
 		}
-	}
-	if uint64(c.appliedHeight) > c.floor {
-		frame = appendRecord(frame, recordAppliedHeight, c.appliedHeight)
 	}
 	return frame
 }

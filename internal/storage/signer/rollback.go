@@ -138,25 +138,18 @@ func IsCopy(fs disk.FS) bool {
 	return s.replayLog() == nil && s.sequence > 0 // Only detectCopy appends a record.
 }
 
-// detectRollback marks the log lost if the watermark counts more votes. A watermark that is torn or unreadable, or
-// that belongs to another chain, proves nothing.
+// detectRollback marks the log lost if the watermark counts more votes.
 func (s *Signer) detectRollback(chainID chain.Hash) error {
 	if s.options.IsReplica {
 		return s.detectUnusedReplica()
 	} else if s.options.Watermark == nil {
 		return nil
 	}
-	data := make([]byte, watermarkBytes)
-	if _, err := s.options.Watermark.ReadAt(data, 0); disk.IsUnreadable(err) {
-		return nil
-	} else if err != nil && !errors.Is(err, io.EOF) {
+	voteCount, err := readCounter(s.options.Watermark, chainID)
+	if err != nil {
 		return fmt.Errorf("read signing watermark: %w", err)
 	}
-	r := codec.NewReader(data)
-	version, markedChainID, voteCount, checksum := r.ReadUint8(), chain.ReadHash(r), r.ReadUint64(), r.ReadUint32()
-	isValid := version == watermarkVersion && markedChainID == chainID &&
-		checksum == recordlog.ComputeChecksum(data[:watermarkBytes-4])
-	if isValid && voteCount > s.contents.voteCount {
+	if voteCount > s.contents.voteCount {
 		s.MarkRestored(fmt.Sprintf("%s was rolled back: it counts %d votes, and the watermark %d",
 			LogPath, s.contents.voteCount, voteCount))
 		s.contents.voteCount = voteCount
@@ -164,14 +157,29 @@ func (s *Signer) detectRollback(chainID chain.Hash) error {
 	return nil
 }
 
-func (s *Signer) writeWatermark(chainID chain.Hash, voteCount uint64) error {
-	if s.options.Watermark == nil {
-		return nil
+// readCounter reads a file in the format of the watermark. It returns 0 if the file is torn or unreadable, or belongs
+// to another chain.
+func readCounter(file disk.File, chainID chain.Hash) (uint64, error) {
+	data := make([]byte, watermarkBytes)
+	if _, err := file.ReadAt(data, 0); disk.IsUnreadable(err) {
+		return 0, nil
+	} else if err != nil && !errors.Is(err, io.EOF) {
+		return 0, err
 	}
+	r := codec.NewReader(data)
+	version, markedChainID, value, checksum := r.ReadUint8(), chain.ReadHash(r), r.ReadUint64(), r.ReadUint32()
+	if version != watermarkVersion || markedChainID != chainID ||
+		checksum != recordlog.ComputeChecksum(data[:watermarkBytes-4]) {
+		return 0, nil
+	}
+	return value, nil
+}
+
+func writeCounter(file disk.File, chainID chain.Hash, value uint64) error {
 	w := codec.Writer{Buffer: append(make([]byte, 0, watermarkBytes), watermarkVersion)}
 	chainID.EncodeTo(&w)
-	w.PutUint64(voteCount)
+	w.PutUint64(value)
 	w.PutUint32(recordlog.ComputeChecksum(w.Buffer))
-	_, err := s.options.Watermark.WriteAt(w.Buffer, 0)
+	_, err := file.WriteAt(w.Buffer, 0)
 	return err
 }

@@ -33,6 +33,9 @@ type Signer struct {
 	log            *recordlog.Log
 	compactionSize int64
 	syncedSequence Sequence
+	// appliedHeightFile is nil until storedAppliedHeight is first written to it.
+	appliedHeightFile   disk.File
+	storedAppliedHeight appliedHeight
 
 	mutex    sync.Mutex
 	contents contents

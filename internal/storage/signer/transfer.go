@@ -39,10 +39,7 @@ func (s *Signer) RecordAppliedHeight(height uint64) {
 		return
 	}
 	s.raiseFloor(max(height-min(height, chain.MaxPipelineDepth), min(height, c.fence)))
-	if appliedHeight(height) > c.appliedHeight {
-		c.appliedHeight = appliedHeight(height)
-		s.appendRecord(recordAppliedHeight, c.appliedHeight)
-	}
+	c.appliedHeight = max(c.appliedHeight, appliedHeight(height))
 }
 
 // AcceptLossAbove is AcceptLoss for a remote signer, which has no blocks to check height against. It stores height as
@@ -92,7 +89,11 @@ func (s *Signer) CountHeldVotes() (voteCount int) {
 func (s *Signer) ExportRecords() []byte {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.contents.appendAllRecords(nil)
+	records := s.contents.appendAllRecords(nil)
+	if uint64(s.contents.appliedHeight) > s.contents.floor {
+		records = appendRecord(records, recordAppliedHeight, s.contents.appliedHeight)
+	}
+	return records
 }
 
 // pruneCopy returns the contents with one height as both the floor and the applied height.
