@@ -1,8 +1,11 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"io"
+	"sync"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -38,14 +41,7 @@ func newBlockCommand() *cobra.Command {
 				return fmt.Errorf("height %q must be a positive integer without a leading zero", arguments[0])
 			}
 		}
-		latest, err := session.GetCommit(command.Context(), 0)
-		if err != nil {
-			return err
-		}
-		if height > latest.Header.Height {
-			return fmt.Errorf("block %d does not exist yet; the latest is %d", height, latest.Header.Height)
-		}
-		block, err := session.GetBlock(command.Context(), height)
+		block, err := readExistingBlock(command.Context(), session, height)
 		if err != nil {
 			return err
 		}
@@ -66,6 +62,27 @@ func newBlockCommand() *cobra.Command {
 		}
 		return writeBlock(command.OutOrStdout(), view)
 	})
+}
+
+// readExistingBlock is GetBlock, but fails at once for a height above the latest. That comparison runs beside the read,
+// since a stalled chain has no current block and still serves the others.
+func readExistingBlock(ctx context.Context, session *clientSession, height uint64) (*client.CommittedBlock, error) {
+	var comparison sync.WaitGroup
+	defer comparison.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if height > 0 {
+		comparison.Go(func() {
+			if latest, err := session.GetCommit(ctx, 0); err == nil && height > latest.Header.Height {
+				cancel(fmt.Errorf("block %d does not exist yet; the latest is %d", height, latest.Header.Height))
+			}
+		})
+	}
+	block, err := session.GetBlock(ctx, height)
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	return block, nil
 }
 
 // settledQualifiers marks, by name, the kinds that settle without moving their amount.

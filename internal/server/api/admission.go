@@ -241,6 +241,9 @@ func (s *Server) checkReady() *apiv1.Refusal {
 	} else if status.IsDiskBehind {
 		return newRefusal(codeNotReady, "validator %s is not ready: its disk has not stored block %d for seconds",
 			status.Name, status.Height+1)
+	} else if status.IsStalled {
+		return newRefusal(codeNotReady, "validator %s is not ready: the chain has stalled at height %d, and too few "+
+			"validators with their signing logs can confirm that no later block exists", status.Name, status.Height)
 	} else if !status.Ready {
 		return newRefusal(codeNotReady, "validator %s is not ready: it is at height %d and its peers at %d",
 			status.Name, status.Height, status.NetworkHeight)
@@ -259,9 +262,10 @@ func (s *Server) admitRead(ctx context.Context, minHeight uint64) error {
 	return s.waitForHeight(ctx, minHeight, time.After(heightWaitTimeout))
 }
 
-// admitHistoryRead is admitRead for an answer that does not age, which a cut-off validator gives if it has height.
+// admitHistoryRead is admitRead for an answer that does not age, which a cut-off or stalled validator gives if it
+// has height.
 func (s *Server) admitHistoryRead(ctx context.Context, height uint64) error {
-	if status := s.backend.GetStatus(); (status.IsCutOff || status.IsDiskBehind) &&
+	if status := s.backend.GetStatus(); (status.IsCutOff || status.IsDiskBehind || status.IsStalled) &&
 		s.backend.Ledger.GetHeight() >= height {
 		return nil
 	}

@@ -31,9 +31,10 @@ func TestNoReadsInAStallWithLostLogsIfTheNextHeightHasPrecommits(t *testing.T) {
 	s.machines[3].wipeDisk()
 	s.startAll()
 	s.runFor(time.Minute)
-	for _, m := range s.machines {
+	for index, m := range s.machines {
 		require.Equal(t, height-1, m.getHeight())
 		require.False(t, m.isReady())
+		require.Equal(t, index < 2, m.process.replica.GetStatus().IsStalled, "only intact ones serve receipts and blocks")
 	}
 }
 

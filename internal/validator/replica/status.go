@@ -36,6 +36,9 @@ type Status struct {
 	IsCutOff bool
 	// IsDiskBehind means that others have applied a block that has waited for seconds for this validator's disk.
 	IsDiskBehind bool
+	// IsStalled means that it has reached its peers in a stall, but that the next block may have a certificate which none
+	// of them holds. Its blocks are valid, as with IsCutOff.
+	IsStalled bool
 	// Signing means that the validator votes, with a signing log that is not lost on disk. Otherwise
 	// SigningDetail says why not and what to do.
 	Signing       bool
@@ -184,6 +187,8 @@ func (r *Replica) GetStatus() Status {
 	status.SigningDelay = r.voter.GetSigningDelay()
 	status.IsCutOff = !status.Ready && r.hasCaughtUp(view) && r.isCutOff(view, r.peers)
 	status.IsDiskBehind = r.isDiskBehind(view, r.peers)
+	status.IsStalled = !status.Ready && !r.config.IsObserver && !view.IsSuspended && !view.IsStopping && !r.hasFailed() &&
+		r.voter.Rejoin.IsStalledWithPeers(view, r.peers)
 	status.ExpiresAt = r.now + maxPause
 	for index, validator := range view.Epoch.Validators {
 		if p := r.peers.FindPeer(validator.Name); p != nil {

@@ -79,6 +79,17 @@ func (r *Rejoin) CanAnswerClients(view component.View) bool {
 	return r.isChainBounded && view.AppliedHeight >= r.readyHeight && !r.remote.mayBeAhead(view.AppliedHeight)
 }
 
+// IsStalledWithPeers reports whether the signing log is intact, and the chain has stalled at the applied height as far
+// as more than one third of stake knows. That suffices for the answers that do not age.
+func (r *Rejoin) IsStalledWithPeers(view component.View, table *peers.Table) bool {
+	if r.signer.IsLost() || view.Self == component.NoValidator || view.Now < view.ProgressAt+logCheckStallAge ||
+		table.GetNetworkHeight() > view.AppliedHeight || r.remote.mayBeAhead(view.AppliedHeight) {
+		return false
+	}
+	stake := table.SumStake(view.Epoch, func(p *peers.Peer) bool { return p.Height == view.AppliedHeight })
+	return view.Epoch.ExceedsOneThird(stake + view.Epoch.Validators[view.Self].Stake)
+}
+
 // GetFence returns the height through which this validator signs nothing in round 0.
 func (r *Rejoin) GetFence(view component.View) uint64 {
 	switch {

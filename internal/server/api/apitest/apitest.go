@@ -88,8 +88,9 @@ type Validator struct {
 	// SubmitCount counts the batches that the server has handed to its mempool.
 	SubmitCount atomic.Int64
 	IsNotReady  atomic.Bool
-	// ReportsCutOff makes a validator with IsNotReady give that as the cause.
+	// ReportsCutOff and ReportsStall make a validator with IsNotReady give that as the cause.
 	ReportsCutOff atomic.Bool
+	ReportsStall  atomic.Bool
 	IsFull        atomic.Bool
 	// IsCutOff makes the validator accept batches without forwarding them, and receive no blocks.
 	IsCutOff atomic.Bool
@@ -316,7 +317,7 @@ func (v *Validator) Start() {
 			height := v.ledger.GetHeight()
 			return replica.Status{
 				Name: v.Name, Ready: !v.IsNotReady.Load(), IsCutOff: v.ReportsCutOff.Load(), Height: height,
-				Epoch: v.epoch.Load(), Counters: replica.Counters{HeightsDecided: height},
+				Epoch: v.epoch.Load(), Counters: replica.Counters{HeightsDecided: height}, IsStalled: v.ReportsStall.Load(),
 			}
 		},
 	})

@@ -1,0 +1,22 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/internal/server/api/apitest"
+	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
+)
+
+func TestBlockOfAGivenHeightIsShownInAStall(t *testing.T) {
+	t.Parallel()
+	devnettest.BuildBinary(t)
+	network := apitest.Start(t, apitest.Options{})
+	network.Validators[0].IsNotReady.Store(true)
+	network.Validators[0].ReportsStall.Store(true)
+	flags := buildReaderFlags(t, network, 1)
+	require.Contains(t, requireCommand(t, append([]string{"block", "1"}, flags...)...), "verified")
+	_, err := devnettest.RunCommand(t, append([]string{"block", "--timeout", "1s"}, flags...)...)
+	require.ErrorContains(t, err, "the chain has stalled")
+}
