@@ -31,8 +31,7 @@ that file. So validators announce the resolutions that they follow, and adopt on
 The first version distrusted every peer that sent an abandoned block. The simulator showed that this includes an honest one that only
 passes the evidence on, and the chain then lacked a quorum. Only answers to probes and downloads count now.
 
-A member that falsely announces the resolution can still replay abandoned votes at heights that the kept branch has not passed.
-Validators that signed them stop signing until they restart. A vote does not name its branch, so the remedy is to remove that member.
+A member that falsely announces the resolution can still [replay abandoned votes](replayed-abandoned-votes.md).
 
 ## Cost
 
@@ -44,5 +43,3 @@ without the operator's comments.
 
 `TestResolutionReachesEveryValidatorAndStopsOnlyTheAbandonedBranch`, `TestFalseFollowerCannotStopTheKeptBranch` and
 `TestNewForkWithinTheHeightsOfAResolvedOneIsFound` in `internal/testbed/sim`; `TestRunbookFork` in `internal/operator`.
-`TestKnownIssueReplayedVotesOfTheAbandonedBranchStopAValidatorFromSigning` shows the replay. Ignoring a key's unknown votes through the
-resolved heights would end it, but would also hide a second instance or a restored log there, so it stays open.

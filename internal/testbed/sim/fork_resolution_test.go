@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/fork"
@@ -286,20 +287,34 @@ func TestKnownIssueFounderWithAQuorumForksAfterARollbackOfItsMachine(t *testing.
 	require.NotEqual(t, committed.BlockHash, replaced.BlockHash)
 }
 
-// The validator is expected to keep signing. A vote does not name its branch, so it shows a second instance of the key.
-func TestKnownIssueReplayedVotesOfTheAbandonedBranchStopAValidatorFromSigning(t *testing.T) {
+func TestReplayedVotesOfTheAbandonedBranchDoNotStopAValidatorFromSigning(t *testing.T) {
 	t.Parallel()
 	s, holder := buildFork(t, newConfig(1, 4, 2), time.Minute, 10*time.Second)
-	s.resolveFork(holder, s.machines[0], s.machines[1], s.machines[3])
-	s.requireKeptBranchCommits(holder)
+	resolution := s.resolveFork(holder)
 	holder.start()
-	victim := s.machines[0]
-	abandoned, err := holder.process.replica.GetStore().ReadCertificate(victim.getHeight() + 2)
-	require.NoError(t, err)
-	holder.kill()
-	deliverMessages(s.machines[3], victim, &wire.Votes{Certificate: abandoned})
-	s.runDespiteViolations(30 * time.Second)
-	require.False(t, victim.process.replica.GetStatus().Signing, "the bug is fixed; require the validator to sign")
+	resolution.ThroughHeight = holder.getHeight() // The runbook asks for the highest height of any validator.
+	abandoned := map[uint64]*chain.Certificate{}
+	for height := resolution.Height; height <= resolution.ThroughHeight; height++ {
+		certificate, err := holder.process.replica.GetStore().ReadCertificate(height)
+		require.NoError(t, err)
+		abandoned[height] = certificate
+	}
+	s.killAll()
+	kept := []*machine{s.machines[0], s.machines[1], s.machines[3]}
+	for _, m := range kept {
+		require.NoError(t, fork.Resolve(m.disk, resolution))
+		m.start()
+	}
+	s.requireKeptBranchCommits(holder)
+	for range 3 {
+		replayedHeight := kept[0].getHeight() + 2
+		require.Contains(t, abandoned, replayedHeight)
+		for index, m := range kept {
+			deliverMessages(kept[(index+1)%len(kept)], m, &wire.Votes{Certificate: abandoned[replayedHeight]})
+		}
+		s.requireKeptBranchCommits(holder)
+		require.Greater(t, kept[0].getHeight(), replayedHeight)
+	}
 }
 
 // The validator is expected to catch up, since it is on the kept branch. Like one that has imported an old snapshot, it
@@ -333,4 +348,21 @@ func TestKnownIssueValidatorWithoutTheForkHeightStopsIfItsPeersHavePrunedItsTip(
 	lagging.wipeDisk() // The step that diagnose names.
 	lagging.start()
 	s.requireKeptBranchCommits(nil)
+}
+
+// The validator is expected to keep signing. The resolution's ThroughHeight is below the replayed height, so nothing
+// tells the vote from one of a second instance.
+func TestKnownIssueReplayedVotesAboveTheThroughHeightStopAValidatorFromSigning(t *testing.T) {
+	t.Parallel()
+	s, holder := buildFork(t, newConfig(1, 4, 2), time.Minute, 10*time.Second)
+	s.resolveFork(holder, s.machines[0], s.machines[1], s.machines[3])
+	s.requireKeptBranchCommits(holder)
+	holder.start()
+	victim := s.machines[0]
+	abandoned, err := holder.process.replica.GetStore().ReadCertificate(victim.getHeight() + 2)
+	require.NoError(t, err)
+	holder.kill()
+	deliverMessages(s.machines[3], victim, &wire.Votes{Certificate: abandoned})
+	s.runDespiteViolations(30 * time.Second)
+	require.False(t, victim.process.replica.GetStatus().Signing, "the bug is fixed; require the validator to sign")
 }

@@ -69,6 +69,9 @@ func (r *Resolver) reportFork() {
 // GetKeptBlocks returns the value of component.View.KeptBlocks.
 func (r *Resolver) GetKeptBlocks() map[uint64]chain.Hash { return r.keptBlocks }
 
+// HasResolvedFork returns the value of component.View.HasResolvedFork.
+func (r *Resolver) HasResolvedFork() bool { return len(r.resolutions) > 0 || r.legacyHeight > 0 }
+
 // AddPeer records a new connection, and announces the resolutions on it.
 func (r *Resolver) AddPeer(name string, acceptsResolutions bool) {
 	r.peers[name] = &peerState{acceptsResolutions: acceptsResolutions}
@@ -114,6 +117,16 @@ func (r *Resolver) isResolvedHeight(height uint64, sender *peerState) bool {
 	})
 }
 
+// HasAbandonedVotes reports whether validators may have voted at height on an abandoned branch, which they did up to
+// one pipeline above its last certificate.
+func (r *Resolver) HasAbandonedVotes(height uint64) bool {
+	lowestTip := height - min(height, r.env.PipelineDepth)
+	return r.legacyHeight > 0 && lowestTip <= r.legacyHeight ||
+		slices.ContainsFunc(r.resolutions, func(resolution wire.Resolution) bool {
+			return height >= resolution.Height && lowestTip <= resolution.ThroughHeight
+		})
+}
+
 // IsResolvedBlock reports whether a resolution explains why commit, which is verified and follows the height of the
 // tip, cannot be decided. name is its sender, or "".
 func (r *Resolver) IsResolvedBlock(commit chain.Commit, tipHash chain.Hash, name string) bool {
@@ -129,7 +142,7 @@ func (r *Resolver) IsResolvedBlock(commit chain.Commit, tipHash chain.Hash, name
 // which has valid certificates. Such a peer is still served, since it may have to catch up before it can adopt the
 // resolution.
 func (r *Resolver) IsDistrusted(name string, tipHeight uint64) bool {
-	if len(r.resolutions) == 0 && r.legacyHeight == 0 {
+	if !r.HasResolvedFork() {
 		return false
 	}
 	state := r.getPeerState(name)
@@ -274,7 +287,11 @@ func (r *Resolver) HandleResolutions(
 	}
 	recorded := slices.DeleteFunc(slices.Clone(message.List), isConfirmation)
 	for _, resolution := range recorded {
-		isFollowing := func(state *peerState) bool { return state.hasRecordedResolution(resolution) }
+		isFollowing := func(state *peerState) bool { // A faulty sender alone must not raise ThroughHeight.
+			return slices.ContainsFunc(state.resolutions, func(listed wire.Resolution) bool {
+				return listed.HasSameBlock(resolution) && listed.ThroughHeight >= resolution.ThroughHeight
+			})
+		}
 		if keptHash, isKnown := r.keptBlocks[resolution.Height]; isKnown && keptHash != resolution.BlockHash {
 			sender.RejectMessage(view.Now, fmt.Errorf("the peer keeps block %s at height %d, and this validator block %s; "+
 				"one of them must run resolve-fork again", resolution.BlockHash, resolution.Height, keptHash))

@@ -158,6 +158,9 @@ func (p *Pipeline) FinishTurn(view component.View) component.Turn {
 
 // updateCandidates keeps the candidates that the machine may need, and completes and validates them.
 func (p *Pipeline) updateCandidates(view component.View, state *heightState) (conflict *chain.Commit) {
+	if view.HasResolvedFork {
+		state.machine.DeferCommitCertificate()
+	}
 	hashes := state.machine.ListBlockHashes()
 	kept := slices.Concat(hashes, state.prevotedHashes, []chain.Hash{state.unsentProposal})
 	for _, proposal := range state.proposals { // They include those that a higher rank has replaced.

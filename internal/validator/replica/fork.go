@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
@@ -63,6 +64,17 @@ func (c *components) rejectAbandonedBlock(
 	c.downloader.RejectBlock(view.Now, downloaded, fork.ErrAbandonedBranch)
 	forks.RecordResolvedBlock(view, downloaded.GetPeerName())
 	return true
+}
+
+// mayBeAbandoned reports whether ballot may be a replay from an abandoned branch, which this key may have signed with a
+// signing log that was replaced since. Only its block can show that it is of the kept branch.
+func (c *components) mayBeAbandoned(forks *fork.Detector, ballot chain.Ballot) bool {
+	return forks.HasAbandonedVotes(ballot.Height) && !c.pipeline.IsValidBlock(ballot.Height, ballot.BlockHash)
+}
+
+// removeAbandonedVotes deletes from votes those that prove neither a second instance nor a restored signing log.
+func (c *components) removeAbandonedVotes(forks *fork.Detector, votes []chain.Vote) []chain.Vote {
+	return slices.DeleteFunc(votes, func(vote chain.Vote) bool { return c.mayBeAbandoned(forks, vote.Ballot) })
 }
 
 // handleForkMessage reports whether message needs no further handling. After a fork that is true of all but probes, and

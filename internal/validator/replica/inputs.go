@@ -173,6 +173,7 @@ func (r *Replica) handleMessage(sender *peers.Peer, message wire.Message, arriva
 	case *wire.RejoinAnswer:
 		return r.handleMessage(sender, &wire.RoundAnswer{RejoinAnswer: *message}, arrivalMs)
 	case *wire.RoundAnswer:
+		message.Votes = r.removeAbandonedVotes(r.forks, message.Votes)
 		r.voter.Rejoin.HandleAnswer(view, sender, message)
 		r.updateSigning()
 	case *wire.Abstention:
@@ -237,7 +238,9 @@ func (r *Replica) handleConsensusMessage(sender peers.Source, message wire.Messa
 	case *wire.Proposal:
 		ownVotes, err = r.pipeline.HandleProposal(r.getView(), sender, message, arrivalMs)
 	case *wire.Votes:
-		r.voter.CheckOwnSignature(r.getView(), &sender, message.Certificate)
+		if !r.mayBeAbandoned(r.forks, message.Ballot) {
+			r.voter.CheckOwnSignature(r.getView(), &sender, message.Certificate)
+		}
 		r.peers.RecordQuorum(r.getView(), sender.Peer, message.Certificate)
 		err = r.pipeline.HandleVotes(r.getView(), sender, message, arrivalMs)
 	case *wire.Skip:

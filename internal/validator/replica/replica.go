@@ -75,6 +75,7 @@ func (r *Replica) getView() component.View {
 	view.IsStopping = r.stopDeadline.IsSet()
 	view.IsSuspended = r.snapshots.IsSuspended() || r.hasForked()
 	view.KeptBlocks = r.forks.GetKeptBlocks()
+	view.HasResolvedFork = r.forks.HasResolvedFork()
 	view.Fence = r.voter.Rejoin.GetFence(view)
 	return view
 }
@@ -168,7 +169,7 @@ func (r *Replica) advanceHeights() (hasChanged bool) {
 			return false
 		}
 		r.voter.QueueMessages(step.Unsigned)
-		for _, vote := range step.OwnVotes {
+		for _, vote := range r.removeAbandonedVotes(r.forks, step.OwnVotes) {
 			r.voter.Rejoin.CheckOwnVote(view, vote)
 		}
 		if step.Decision != nil {
@@ -260,7 +261,7 @@ func (r *Replica) updateRelays() {
 // updateSigning shows the voter ownVotes, which may be by its key. It then starts or stops signing at each height as
 // the fences allow, and tells the peers of a new fence.
 func (r *Replica) updateSigning(ownVotes ...chain.Vote) {
-	for _, vote := range ownVotes {
+	for _, vote := range r.removeAbandonedVotes(r.forks, ownVotes) {
 		r.voter.Rejoin.CheckOwnVote(r.getView(), vote)
 	}
 	view := r.getView()
