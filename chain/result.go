@@ -22,11 +22,22 @@ const (
 	// OutcomeRefused means that this copy did not execute and consumed no ID. It says nothing about
 	// other copies of the operation.
 	OutcomeRefused Outcome = 5
+	// OutcomeReleased is never in a block, and is encoded as OutcomeSettled. A client gives it to the receipt of a
+	// hold that has since been rejected or has expired.
+	OutcomeReleased Outcome = 6
 )
 
-var outcomeNames = []string{"unknown", "settled", "rejected", "cancelled", "conflict", "refused"}
+var outcomeNames = []string{"unknown", "settled", "rejected", "cancelled", "conflict", "refused", "released"}
 
 func (o Outcome) String() string { return lookUpName(outcomeNames, int(o)) }
+
+// getRecorded returns the outcome that a block has for o.
+func (o Outcome) getRecorded() Outcome {
+	if o == OutcomeReleased {
+		return OutcomeSettled
+	}
+	return o
+}
 
 // Reason is the cause of OutcomeRejected or OutcomeRefused.
 type Reason uint8
@@ -99,13 +110,14 @@ type Result struct {
 func (r Result) IsRepeat() bool { return r.Original.Height != 0 }
 
 // IsApplied reports whether this operation itself changed balances or other ledger state.
-func (r Result) IsApplied() bool { return r.Outcome == OutcomeSettled && !r.IsRepeat() }
+func (r Result) IsApplied() bool { return r.Outcome.getRecorded() == OutcomeSettled && !r.IsRepeat() }
 
 // EncodeTo appends the result.
 func (r Result) EncodeTo(w *codec.Writer) { w.Buffer = r.appendEncoding(w.Buffer) }
 
 // appendEncoding uses no codec.Writer, whose buffer would escape to the heap in ComputeLeaf.
 func (r Result) appendEncoding(data []byte) []byte {
+	r.Outcome = r.Outcome.getRecorded()
 	if !r.IsRepeat() {
 		return append(data, uint8(r.Outcome), uint8(r.Reason), 0)
 	}

@@ -33,7 +33,7 @@ func (c *Client) Cancel(ctx context.Context, id string, createdAtMs int64) (*Rec
 	stop, err := submitAndWait(ctx, c, dated, receivedAt, c.submitter.enqueue)
 	if err == nil && createdAtMs <= stop.Commit.Header.TimeMs+chain.MaxCreationLeadMs {
 		// The group may have settled before stop, and the ledger now accepts its time.
-		receipt, err = submitAndWait(ctx, c, exact, receivedAt, c.submitter.enqueue)
+		receipt, err = submitAndWait(ctx, c, exact, receivedAt, c.resolver.submitEncrypted)
 	}
 	if err != nil {
 		return nil, c.newPendingError(&exact, err)

@@ -55,6 +55,8 @@ type Config struct {
 	// OnBatchSigned, if not nil, receives the ID of each batch before it is sent. A repeat gets the original's receipt,
 	// so only the batch at a receipt's position shows which client executed it. It must not block or call the client.
 	OnBatchSigned func(batchID Hash)
+	// HoldOutcomes is internal to this module's commands.
+	HoldOutcomes submission.HoldOutcomes
 
 	// Timeout bounds a submission or a read, with all its retries. Default 60 s.
 	Timeout time.Duration

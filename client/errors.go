@@ -46,6 +46,8 @@ func (e *PendingError) Error() string {
 	}
 	if _, hasEnded := errors.AsType[*HoldEndedError](e.Cause); hasEnded {
 		advice = "this answer moved nothing; look the hold up by its state or in a statement"
+	} else if hold, isHold := errors.AsType[*HoldStateError](e.Cause); isHold && hold.Cause == nil {
+		advice = "look the hold up in a statement"
 	} else if errors.Is(e.Cause, ErrUnreadableOriginal) {
 		advice = "add the earlier encryption key and submit it again, or look up that operation's outcome"
 	} else if errors.Is(e.Cause, ErrPruned) {

@@ -97,7 +97,7 @@ func (c *Client) validateSignedForm(submitter string, operation *Operation) erro
 // GetPayment returns payer's settled transfer, leg or hold with id, as an accept, reject or return
 // embeds it. Its errors are those of GetOperationStatus, or say that the ID belongs to no such payment.
 func (c *Client) GetPayment(ctx context.Context, payer, id string) (Operation, error) {
-	receipt, err := c.GetOperationStatus(ctx, LookupKey{Signer: payer, ID: id})
+	receipt, err := fetchRecordedReceipt(ctx, c, LookupKey{Signer: payer, ID: id})
 	if err != nil {
 		return Operation{}, err
 	}

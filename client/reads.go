@@ -16,8 +16,21 @@ import (
 var errNoResult = errors.New("the validator has no result for it")
 
 // GetOperationStatus returns the verified receipt of the operation that consumed key's ID. Otherwise
-// it returns a *PendingError, which proves nothing, or an error that matches ErrPruned.
+// it returns a *PendingError, which proves nothing, or an error that matches ErrPruned. A hold's receipt also takes a
+// read of its state; see OutcomeReleased and HoldStateError.
 func (c *Client) GetOperationStatus(ctx context.Context, key LookupKey) (*Receipt, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
+	defer cancel()
+	receipt, err := fetchRecordedReceipt(ctx, c, key)
+	if err != nil || receipt.Operation.Kind != KindHold || receipt.Result.Outcome != OutcomeSettled ||
+		c.config.HoldOutcomes.IsRecorded() {
+		return receipt, err
+	}
+	return applyHoldState(ctx, c, receipt, &receipt.Operation)
+}
+
+// fetchRecordedReceipt is GetOperationStatus with the outcome that the block records.
+func fetchRecordedReceipt(ctx context.Context, c *Client, key LookupKey) (*Receipt, error) {
 	if err := errors.Join(chain.ValidateName("signer", key.Signer), chain.ValidateID(key.ID)); err != nil {
 		return nil, err
 	}

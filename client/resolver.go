@@ -38,6 +38,9 @@ type receiptResolver struct {
 func (r receiptResolver) submitEncrypted(operation Operation, receivedAt time.Time, onResult resultCallback) error {
 	hasDetails := operation.EncryptedDetails != "" || operation.Memo != "" || operation.Kind == KindGroup
 	isAnswer := operation.Kind.IsHoldAnswer()
+	if operation.Kind == KindHold || operation.Kind == KindCancel {
+		onResult = r.wrapReleaseCheck(onResult, receivedAt)
+	}
 	if !hasDetails && !isAnswer {
 		return r.client.submitter.enqueue(operation, receivedAt, onResult)
 	}
@@ -107,7 +110,8 @@ func (r receiptResolver) fetchOriginal(ctx context.Context, conflict *Receipt) (
 	}
 	defer r.lookups.Release(1)
 	for failureCount := 1; ; failureCount++ {
-		original, err := r.client.GetOperationStatus(ctx, LookupKey{Signer: conflict.Signer, ID: conflict.Operation.ID})
+		key := LookupKey{Signer: conflict.Signer, ID: conflict.Operation.ID}
+		original, err := fetchRecordedReceipt(ctx, r.client, key)
 		if err == nil && original.GetPosition() != conflict.GetPosition() {
 			original, err = nil, errors.New("the receipt is that of an earlier use of the ID")
 		}

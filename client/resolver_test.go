@@ -105,11 +105,3 @@ func TestLookupAfterAConflictEndsAtTheTimeoutOfItsSubmission(t *testing.T) {
 		require.ErrorAs(t, result.err, new(*client.PendingError))
 	}
 }
-
-// Expected: the retry of a released hold has an outcome that differs from that of a paid transfer.
-func TestKnownIssueReceiptOfAReleasedHoldSaysSettled(t *testing.T) {
-	p := startHoldParties(t, chain.LatestProtocolVersion)
-	hold := p.openHold("rejected", time.Hour)
-	p.answer(client.NewReject(hold))
-	requireSettled(t, startSubmission(t, p.payer, hold))
-}

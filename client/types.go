@@ -78,6 +78,8 @@ const (
 	OutcomeRejected  = chain.OutcomeRejected
 	OutcomeCancelled = chain.OutcomeCancelled
 	OutcomeConflict  = chain.OutcomeConflict
+	// OutcomeReleased replaces OutcomeSettled for a hold that has been rejected or has expired. Nothing was paid.
+	OutcomeReleased = chain.OutcomeReleased
 	// OutcomeRefused occurs only in blocks and in a [RefusedCopyError].
 	OutcomeRefused = chain.OutcomeRefused
 )

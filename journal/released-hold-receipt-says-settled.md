@@ -5,12 +5,18 @@
 
 `receipt verify` now says `hold_opened`, at the cost of a changed output. `TestEveryCommandGivesAHoldsState` covers it.
 
-The SDKs' part is open. A receipt's outcome is hashed into its block, so it cannot follow the hold's later state. Three designs were considered and not built:
+A receipt's outcome is hashed into its block, so it cannot follow the hold's later state. Both SDKs therefore read that state for a lookup, a retry and a late
+cancel, and return the outcome `released` if the hold was rejected or has expired. A program that compares with `settled` then pays again only where nothing
+was paid. The receipt still encodes and verifies as the opening. An unknown state is a `PendingError`, whose cause has the receipt.
 
-| Design | Why not |
+| Rejected design | Why |
 |---|---|
-| Another name for a hold's outcome in the SDKs | A program that compares with `settled`, as documented, would take an open hold for a failure and pay again. |
-| An error for the retry of a released hold | It breaks the promise that a retry gets the first outcome, and a program that retries on errors never ends. |
-| A new outcome in a later protocol | It has the first design's effect on programs, and leaves all earlier receipts as they are. |
+| Another name for every hold's outcome | A program that compares with `settled`, as documented, would take an open hold for a failure and pay again. |
+| An error for the retry of a released hold | A program that retries on errors never ends. |
+| A read after every hold | It would limit holds to the rate of state proofs. A hold that opened above the client's verified height, at most 5 s before the call, needs none. |
+| The same reads in the command line and the importer | They read the state already, or take it from the index, which saves one proof for each repeated hold. They keep the recorded outcome. |
 
-`GetPaymentState` and `getPaymentState` give the hold's end. `TestKnownIssueReceiptOfAReleasedHoldSaysSettled` shows what remains.
+Cost: a hold's lookup or retry takes a read of its state, and so is pending in a stall. A late cancel takes one more lookup. While the block time is over 5 s
+ahead of the client's clock, every hold takes that read.
+
+Tests: `client/released_holds_test.go` and `clients/typescript/test/retries.test.ts`.

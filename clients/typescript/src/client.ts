@@ -43,6 +43,7 @@ import {
 } from "./operation.js";
 import { fetchPaymentState, fetchReceipt, type LookupKey, type PaymentState } from "./payment_state.js";
 import { findOperation, type Receipt } from "./receipt.js";
+import { applyHoldState, resolveReleases, type PaymentReader } from "./released_holds.js";
 import { getKeyRange, getPrefixRange } from "./state_proof.js";
 import { fetchAccounts, fetchMembers, type Account, type Member } from "./state_reads.js";
 import { BATCH_LIFETIME_MS, Submitter } from "./submitter.js";
@@ -136,6 +137,7 @@ export class Client {
   async submitBatch(operations: readonly Operation[]): Promise<Receipt[]> {
     operations = structuredClone(operations); // The caller may reuse its objects while keys are fetched.
     const deadlineMs = this.#computeDeadlineMs();
+    const start = { height: this.#network.verifiedHeight, timeMs: BigInt(Date.now()) };
     // An earlier call with the same IDs may have been sent.
     const ready = await this.#prepareOperations(operations, deadlineMs).catch((error) =>
       throwWithIds(
@@ -151,17 +153,25 @@ export class Client {
       cause = error.cause;
       return error.receipts;
     });
-    const finalReceipts: Receipt[] = [];
+    const recordFailure = ({ operation }: Receipt, error: unknown) => {
+      unresolvedIds.push(operation.id);
+      cause ??= error instanceof PendingError ? error.cause : error;
+    };
+    const recorded: Receipt[] = [];
     const futureCancels = operations.filter(({ createdAtMs }, index) => createdAtMs > ready[index]!.createdAtMs);
     const completions = receipts.map((receipt) => this.#completeCancel(receipt, futureCancels, deadlineMs));
     await Promise.allSettled(completions);
     for (const [index, receipt] of receipts.entries()) {
       try {
-        finalReceipts.push(await this.#resolveReceipt(await completions[index]!, deadlineMs));
+        recorded.push(await this.#resolveReceipt(await completions[index]!, deadlineMs));
       } catch (error) {
-        unresolvedIds.push(receipt.operation.id);
-        cause ??= error instanceof PendingError ? error.cause : error;
+        recordFailure(receipt, error);
       }
+    }
+    const finalReceipts: Receipt[] = [];
+    for (const [index, result] of (await resolveReleases(this.#createReader(deadlineMs), recorded, start)).entries()) {
+      if (result.status === "fulfilled") finalReceipts.push(result.value);
+      else recordFailure(recorded[index]!, result.reason);
     }
     if (unresolvedIds.length > 0) throw new PendingError(unresolvedIds, cause, finalReceipts);
     return finalReceipts;
@@ -209,7 +219,17 @@ export class Client {
    * know none. That proves nothing: only the receipt of a cancel shows that an operation will never execute.
    */
   async getReceipt(id: string, signer = this.#options.signer): Promise<Receipt | undefined> {
-    return this.#findReceipt({ signer: validateName("signer", signer), id: validateId(id) }, this.#computeDeadlineMs());
+    const reader = this.#createReader(this.#computeDeadlineMs());
+    const receipt = await reader.findReceipt({ signer: validateName("signer", signer), id: validateId(id) });
+    const isOpening = receipt?.operation.kind === "hold" && receipt.result.outcome === "settled";
+    return isOpening ? applyHoldState(reader, receipt, receipt.operation) : receipt;
+  }
+
+  #createReader(deadlineMs: number): PaymentReader {
+    return {
+      findReceipt: (key) => this.#findReceipt(key, deadlineMs),
+      findPaymentState: (key) => this.#findPaymentState(key, deadlineMs),
+    };
   }
 
   async #findReceipt(key: LookupKey, deadlineMs: number): Promise<Receipt | undefined> {

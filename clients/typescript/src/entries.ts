@@ -127,7 +127,7 @@ function buildEntries(
 export function listReceiptEntries(receipt: Receipt, firm: string, keyring: Keyring): Entry[] {
   const { signer, operation, result, commit, index } = receipt;
   const position = `${commit.header.height}-${index}`;
-  if (result.outcome !== "settled" || result.original) return [];
+  if (!["settled", "released"].includes(result.outcome) || result.original) return [];
   if (operation.kind !== "group") return buildEntries(receipt, signer, operation, position, firm, keyring);
   return operation.legs.flatMap((leg, legIndex) =>
     buildEntries(receipt, getAccountOwner(leg.debit), leg, `${position}.${legIndex + 1}`, firm, keyring),

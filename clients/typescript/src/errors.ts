@@ -121,6 +121,25 @@ export class HoldEndedError extends Error {
   }
 }
 
+/** The cause of a PendingError for a hold that was opened, and whose present state is unknown. */
+export class HoldStateError extends Error {
+  override name = "HoldStateError";
+
+  constructor(
+    /** It has the recorded outcome, which proves only the opening. */
+    readonly receipt: Receipt,
+    /** The failure of the read, or undefined if the state is hold_ended. */
+    cause: unknown,
+  ) {
+    super(
+      cause === undefined
+        ? "the hold has ended, and the ledger does not show whether it has paid"
+        : `the hold was opened, and its present state cannot be read: ${String(cause)}`,
+      { cause },
+    );
+  }
+}
+
 /** The chain may have forgotten an earlier use of a chosen ID, and nothing else records one. Nothing was sent. */
 export class NoIdHistoryError extends Error {
   override name = "NoIdHistoryError";
@@ -153,6 +172,8 @@ export class OtherBranchError extends Error {
 function describeNextStep(cause: unknown): string {
   if (cause instanceof HoldEndedError)
     return "this answer moved nothing; look the hold up by its state or in a statement";
+  if (cause instanceof HoldStateError && (cause.cause === undefined || cause.cause instanceof PrunedError))
+    return "look the hold up in a statement";
   if (cause instanceof UnreadableOriginalError)
     return "add the earlier encryption key and submit it again, or look up that operation's outcome";
   if (cause instanceof PrunedError) return "look the ID up in a statement, or at a validator that keeps older blocks";

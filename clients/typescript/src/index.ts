@@ -7,6 +7,7 @@ export {
   ForgottenIdError,
   FormatError,
   HoldEndedError,
+  HoldStateError,
   KeyCannotSignError,
   NoEncryptionKeyError,
   NoIdHistoryError,

@@ -117,7 +117,7 @@ export function buildInitialState(protocolVersion: number, key: LookupKey, recei
     `the receipt is that of the group ${JSON.stringify(id)} of ${receipt.signer}, which has another creation time`,
   );
   requireProof(
-    operation && !original && outcome !== "refused" && outcome !== "conflict",
+    operation && !original && outcome !== "refused" && outcome !== "conflict" && outcome !== "released",
     `validator sent a receipt that did not consume ${JSON.stringify(id)}`,
   );
   const status = outcome === "settled" && operation.kind === "hold" ? "hold_open" : outcome;

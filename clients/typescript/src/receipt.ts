@@ -27,7 +27,8 @@ const PAYMENT_REASONS = [
   "hold_accepted", "hold_rejected", "withdrawn", "daily_limit_exceeded", "precondition_failed",
 ] as const;
 
-export type Outcome = (typeof OUTCOMES)[number];
+/** No block has "released". A Client gives it, in place of "settled", to a hold that was rejected or has expired. */
+export type Outcome = (typeof OUTCOMES)[number] | "released";
 /** Empty unless the outcome is rejected or refused; "unknown" for a reason of a later release. */
 export type Reason = (typeof REASONS)[number] | (typeof PAYMENT_REASONS)[number] | "unknown";
 

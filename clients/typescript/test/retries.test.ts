@@ -72,6 +72,24 @@ describe("retries", { timeout: 300_000 }, () => {
     assert.doesNotThrow(() => checkUse(getHoldEndMs({ ...state, status: "hold_expired" })));
   });
 
+  test("the receipt of a released hold does not say settled", async () => {
+    const [payer, payee, verifier] = [devnet.createClient(), devnet.createClient("firm-001"), devnet.createVerifier()];
+    for (const [kind, expected] of [
+      ["reject", "released"],
+      ["accept", "settled"],
+    ] as const) {
+      const hold = createHold();
+      const { id, createdAtMs } = hold;
+      assert.equal((await payer.submitOperation(hold)).result.outcome, "settled");
+      await payee.submitOperation({ kind, ...generateIdentity(), original: hold });
+      const receipts = await payer.submitBatch([hold, { kind: "cancel", id, createdAtMs }]);
+      for (const receipt of [...receipts, (await payee.getReceipt(id, "firm-000"))!]) {
+        assert.equal(receipt.result.outcome, expected);
+        assert.equal(verifier.importReceipt(verifier.exportReceipt(receipt)).result.outcome, "settled");
+      }
+    }
+  });
+
   test("the receipts of a PendingError show a retry under another encryption key as settled", async () => {
     const refused = createTransfer(1n, generateIdentity(BigInt(Date.now() + 3_600_000)));
     const batch = [createTransfer(1n, { credit: "firm-002/EUR", memo: "invoice 17" }), refused];

@@ -18,6 +18,7 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/server/api/apitest"
+	sdk "github.com/wickerline/wickerline/internal/submission"
 	"github.com/wickerline/wickerline/money"
 )
 
@@ -41,6 +42,7 @@ func startFixture(t *testing.T) *fixture { return newFixture(t, apitest.Start(t,
 
 func newFixture(t *testing.T, network *apitest.Network) *fixture {
 	config := network.GetClientConfig(0)
+	config.HoldOutcomes = sdk.SelectRecordedOutcomes() // As in the command.
 	currencies := money.Currencies{"EUR": {Code: "EUR", Decimals: 2}, "JPY": {Code: "JPY"}}
 	return &fixture{Network: network, t: t, machine: t.TempDir(), options: Options{
 		Options: paymentfile.Options{Currencies: currencies}, Signer: config.Signer,
