@@ -81,6 +81,8 @@ type Protocol struct {
 	RecordsRejectedChanges bool
 	// RejectsLateSchedules rejects a vote that names the active version when no activation is pending.
 	RejectsLateSchedules bool
+	// MigratesCancels makes the cancels of protocol 1 permanent that the ledger remembers at the activation.
+	MigratesCancels bool
 }
 
 var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
@@ -106,6 +108,7 @@ var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
 			ReservesOwnChanges:     isV4,
 			RecordsRejectedChanges: isV4,
 			RejectsLateSchedules:   isV4,
+			MigratesCancels:        isV4,
 		}
 	}
 	return table

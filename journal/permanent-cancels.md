@@ -27,9 +27,17 @@ its own link.
 Accepting a cancel that is dated in the future was planned and dropped: the receipt verifier uses "created no later than
 the block" to refuse receipts from ended epochs, and an exemption would have weakened that. The SDK dates such a cancel now.
 
+## Cancels of protocol 1
+
+A review of the open bugs, by a model, noted that such a cancel expired even after the activation unless it was repeated. Reading every retained
+record at the activation height would stop the chain for minutes, and so would reading each segment as it expires, since all expire at once after a
+long halt. So from the activation of protocol 4 on, each block searches 16,384 inherited records and copies the cancels, and a segment
+waits for its search before it expires. That costs each block a read of 850 KB until the search ends: 150,000 blocks for a week at the design load. The state
+does not show when protocol 2 started, so chains without such cancels search too. `TestCancelsOfProtocolV1BecomePermanentUnderProtocolV4` shows it.
+
 ## What remains
 
-An operation with a forgotten ID and a new creation time is new. Cancels from protocol 1 are not migrated, since that
-would read every retained record at the activation height; a repeat promotes one.
+An operation with a forgotten ID and a new creation time is new. A cancel from protocol 1 that expires before protocol 4 starts is lost
+(`TestKnownIssueCancelOfProtocolV1ExpiresBeforeProtocolV4`). No fix exists: the results of protocols 1 to 3 are frozen, and afterwards neither the state nor, after pruning, the blocks have it.
 
 `TestOperationKeepsItsFirstFinalResult` sends five operations with one ID while the retention changes.

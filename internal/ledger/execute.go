@@ -118,6 +118,9 @@ func (l *Ledger) Execute(parent *Execution, input Input) (*Execution, error) {
 	if run.protocol.BoundsPreconditions {
 		run.forgottenHeight = updateForgottenHeight(&run.records, base, run.state)
 	}
+	if err := migrateCancels(run, base); err != nil {
+		return nil, fmt.Errorf("search the inherited IDs for cancels in block %d: %w", input.Height, err)
+	}
 	run.lists = paymentLists{records: &run.records, grownPrefixes: map[string]bool{}}
 	if run.protocol.HasPaymentRecords && !base.getProtocol().HasPaymentRecords {
 		run.lists.countUnlistedHolds()
@@ -226,7 +229,8 @@ func (l *Ledger) beginState(base *state, input Input) (*state, *governance.State
 	retentionMs := rules.Parameters.IDRetentionMs
 	next.height, next.groups = input.Height, slices.Clone(base.groups)
 	next.horizonMs = max(base.horizonMs, input.TimeMs-retentionMs)
-	next.logs = base.logs.advance(input.TimeMs, next.horizonMs, retentionMs, l.options.SegmentRecords)
+	next.logs = base.logs.advance(input.TimeMs, next.horizonMs, retentionMs, l.options.SegmentRecords,
+		countRetainedRecords(base, &next))
 	return &next, rules
 }
 

@@ -9,12 +9,12 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 )
 
-// Expected: the transfer is cancelled, as it is if the cancel executes or is repeated after the activation.
-func TestKnownIssueCancelOfProtocolV1ExpiresAfterTheActivation(t *testing.T) {
+// Expected: the transfer is cancelled, as it is if protocol 4 starts within the retention of the cancel.
+func TestKnownIssueCancelOfProtocolV1ExpiresBeforeProtocolV4(t *testing.T) {
 	h := newShortRetentionHarness(t, chain.ProtocolV1)
 	require.Equal(t, chain.OutcomeCancelled, h.cancelID(firmA, "scheduled"))
-	h.activateProtocol(chain.ProtocolV4)
 	h.advanceTime(2 * shortRetentionMs)
+	h.activateProtocol(chain.ProtocolV4)
 	require.True(t, h.submit(firmA, h.buildTransfer("scheduled", 1)).IsApplied())
 }
 
@@ -52,7 +52,8 @@ func TestKnownIssueCancelSaysSettledForEitherOfTwoOperationsWithOneID(t *testing
 	h.requireReason(chain.ReasonWithdrawn, firmA, pending)
 }
 
-// Expected: the vote is rejected, as it is under protocol 4, since the activation that it would postpone is final.
+// Expected: the vote is rejected, as it is under protocol 4, since the activation that it would postpone is final. Only
+// a faulty or older proposer includes it.
 func TestKnownIssueLatePostponementOfProtocolV2OrV3SettlesWithoutEffect(t *testing.T) {
 	const activationHeight = 20
 	for _, version := range []uint32{chain.ProtocolV2, chain.ProtocolV3} {

@@ -34,12 +34,12 @@ var runDirectories = [logCount]string{runDirectory, "ledger/cancel-runs", "ledge
 
 type logSet [logCount]idindex.Log
 
-// advance returns the logs at the start of a block with timeMs.
-func (logs logSet) advance(timeMs, horizonMs, retentionMs int64, segmentRecords int) logSet {
+// advance returns the logs at the start of a block with timeMs. idLog keeps its last retainedCount records.
+func (logs logSet) advance(timeMs, horizonMs, retentionMs int64, segmentRecords int, retainedCount uint64) logSet {
 	// An operation that executed at time T was created no later than T + MaxClockSkewMs.
 	spanMs, expiryTimeMs := max(retentionMs/segmentsPerRetention, minSegmentSpanMs), horizonMs-MaxClockSkewMs
 	for kind, limits := range [logCount]idindex.Limits{
-		idLog:     {SegmentSpanMs: spanMs, ExpiryTimeMs: expiryTimeMs},
+		idLog:     {SegmentSpanMs: spanMs, ExpiryTimeMs: expiryTimeMs, RetainedCount: retainedCount},
 		cancelLog: {SegmentSpanMs: math.MaxInt64, ExpiryTimeMs: math.MinInt64},
 		batchLog: {
 			SegmentSpanMs: min(spanMs, batchRetentionMs/4), ExpiryTimeMs: max(expiryTimeMs, timeMs-batchRetentionMs),

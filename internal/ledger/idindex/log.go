@@ -63,8 +63,10 @@ type Limits struct {
 	// The active segment is sealed once it has SegmentRecords records or is SegmentSpanMs old.
 	SegmentRecords int
 	SegmentSpanMs  int64
-	// A sealed segment expires once its last record is older than ExpiryTimeMs.
-	ExpiryTimeMs int64
+	// A sealed segment expires once its last record is older than ExpiryTimeMs, unless it has one of the last
+	// RetainedCount records.
+	ExpiryTimeMs  int64
+	RetainedCount uint64
 }
 
 // Advance returns the log at the start of a block with timeMs.
@@ -75,7 +77,8 @@ func (l Log) Advance(timeMs int64, limits Limits) Log {
 		l.Sealed, l.Active = append(slices.Clip(l.Sealed), l.Active), Segment{First: l.Active.getEnd()}
 	}
 	expiredCount := 0
-	for expiredCount < len(l.Sealed) && l.Sealed[expiredCount].LastTimeMs < limits.ExpiryTimeMs {
+	for expiredCount < len(l.Sealed) && l.Sealed[expiredCount].LastTimeMs < limits.ExpiryTimeMs &&
+		l.Sealed[expiredCount].getEnd()+limits.RetainedCount <= l.GetEnd() {
 		expiredCount++
 	}
 	if isSealing || expiredCount > 0 {
