@@ -27,6 +27,13 @@ every member has the state and the operation. So a member can add a transfer wit
 payment, and see whether it is refused. That holds for any encoding of the precondition. The guess is hidden only if the ledger also
 refuses for many other IDs, which would stop ordinary imports, or never refuses, which pays twice. A double payment is the greater harm.
 
+Two ways of making the test weaker were examined, and not built.
+
+| Way | Why it does not help |
+|---|---|
+| A second key of few bits, which many IDs share | The firm's other payments then refuse the import, unless the key has well over log2 of their number in bits. A dozen payments with sequential IDs still match only the true sequence. |
+| A slow hash | Every validator would compute it for every plain transfer, so at 4,000 transfers/s a guesser with one validator's hardware tests 5 million IDs in 21 minutes |
+
 A `TxId` without a `UETR` is public in any case, and one with enough random characters cannot be guessed.
 
 ## Test

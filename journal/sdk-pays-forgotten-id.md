@@ -33,6 +33,18 @@ This is a deliberate break: a program that chooses its IDs must supply a history
 Its first chosen ID costs a read, and waits in the client if the chain has stalled. A caller whose history is wrong, or who
 signs batches without an SDK, can still pay twice; only IDs kept forever would prevent that (`TestKnownIssueForgottenIDPaysAgainWithoutAClientsCheck`).
 
+## Why the ledger cannot do it
+
+A validator that refuses every used ID and accepts every unused one can list the used set from its state, so that state needs at least a bit for each
+ID that a firm has ever chosen, and about 12 bytes for a random UUID. No bounded state suffices, and each way around that fails ordinary use.
+
+| Way | Result |
+|---|---|
+| A filter of fixed size | Fills up, and then refuses new payments |
+| Accept only IDs that are bound to their time, or increasing | Refuses every `UETR` and invoice number |
+| Keep a root hash, and require a proof that the ID is new | The caller needs its whole history, with which it can already check; every existing batch becomes invalid |
+| The API searches the firm's index | Only the firm's own machine may have one, and a batch can go to any validator |
+
 ## Tests
 
 `TestForgottenIDIsNeitherPaidAgainNorCancelled` in `client`, and `id_reuse.test.ts`. The case's script expects a receipt from every call, so it now
