@@ -9,8 +9,11 @@ announced the protocol made it start with half of the stake declared.
 matched "naming the active version cancels the schedule" and did nothing. The declarations were counted before that block's changes.
 
 **Fix.** Proposers leave changes out of those heights, which changes no rule of an old protocol. Protocol 4 rejects a vote for the active version when nothing is scheduled.
+At first, a postponement of protocol 2 or 3 that was held back still settled once that protocol had started. Now validators neither admit nor propose such a vote,
+and `governance check` fails for it. A repeat of the applied activation still gets its result.
 
-**What remains.** A faulty or older proposer can still include such a change, and protocols 2 and 3 still settle the late postponement without effect.
-Their results are frozen. `TestKnownIssueLatePostponementOfProtocolV2OrV3SettlesWithoutEffect` shows it.
+**What remains.** A faulty or older proposer can still include such a change, and protocols 2 and 3 then settle the late postponement without effect.
+Their validity and results are frozen, and the receipt equals that of a vote that cancels a later version's schedule, so a client cannot tell either.
+`TestKnownIssueLatePostponementOfProtocolV2OrV3SettlesWithoutEffect` shows it.
 
-**Test.** `TestChangesWaitForAnAnnouncedProtocolWhichRejectsALatePostponement`.
+**Tests.** `TestChangesWaitForAnAnnouncedProtocolWhichRejectsALatePostponement` and `TestLatePostponementOfProtocolV2OrV3IsNeitherAdmittedNorProposed`.

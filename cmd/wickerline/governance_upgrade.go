@@ -18,6 +18,9 @@ func checkUpgradeReadiness(
 	change *governance.Change,
 ) error {
 	for _, action := range change.Actions {
+		if err := state.CheckSchedule(&action); err != nil {
+			return exitCodeError{fmt.Errorf("do not sign the change: %w", err), exitNegativeAnswer}
+		}
 		isUpgrade := action.Kind == governance.ActivateProtocol || action.Kind == governance.DeclareProtocol
 		if !isUpgrade || action.Value <= uint64(state.Parameters.ProtocolVersion) {
 			continue

@@ -36,7 +36,11 @@ func checkAcceptable(batch *chain.Batch, rules *governance.State) error {
 	case rules.Protocol.HasQuotas && !rules.GetQuotas(batch.Signer).CanEverPay(cost):
 		return fmt.Errorf("%w: its changes cost %d, which the quota governance of %s never allows; submit them singly",
 			ErrUnacceptableBatch, cost[quota.Governance], batch.Signer)
-	case rules.Protocol.ChecksKeyPerOperation || !rules.GetKeyRole(batch.Signer, batch.Key).IsRestricted():
+	}
+	if err := checkSchedules(batch, rules); err != nil {
+		return err
+	}
+	if rules.Protocol.ChecksKeyPerOperation || !rules.GetKeyRole(batch.Signer, batch.Key).IsRestricted() {
 		return nil
 	}
 	// A change could revoke the key, which would then have no limits.
@@ -44,6 +48,23 @@ func checkAcceptable(batch *chain.Batch, rules *governance.State) error {
 	if slices.ContainsFunc(rest, func(operation chain.Operation) bool { return !isChange(operation) }) {
 		return fmt.Errorf("%w: before protocol %d, only changes may follow a change under a key with limits; "+
 			"submit the change in a batch of its own", ErrUnacceptableBatch, chain.ProtocolV4)
+	}
+	return nil
+}
+
+// checkSchedules refuses a new vote that protocol 2 or 3 would settle although it can no longer postpone them.
+func checkSchedules(batch *chain.Batch, rules *governance.State) error {
+	if !rules.Protocol.HasQuotas || rules.Parameters.GetProtocol().RejectsLateSchedules {
+		return nil
+	}
+	for _, change := range prepared.ListActivationChanges(batch) {
+		for index := range change.Actions {
+			err := rules.CheckSchedule(&change.Actions[index])
+			if err != nil && rules.IsAuthorized(change, change.ExpiresAt.UnixMilli()) {
+				return fmt.Errorf("%w: %w; propose any other actions of the change without activate_protocol",
+					ErrUnacceptableBatch, err)
+			}
+		}
 	}
 	return nil
 }

@@ -37,14 +37,23 @@ func activateProtocol(s *State, a *Action, height uint64) error {
 	case a.Value < activeVersion || a.Value > math.MaxUint32:
 		return fmt.Errorf("protocol version %d must be from the active version %d to %d",
 			a.Value, activeVersion, uint32(math.MaxUint32))
-	case a.Value == activeVersion && s.PendingProtocol.Version == 0 && s.Protocol.RejectsLateSchedules:
-		return fmt.Errorf("protocol version %d is active or about to start, and no later one is scheduled", a.Value)
+	case s.Protocol.RejectsLateSchedules && s.CheckSchedule(a) != nil:
+		return s.CheckSchedule(a)
 	case a.Value == activeVersion:
 		s.PendingProtocol = Activation{}
 	case a.Height < earliestHeight:
 		return fmt.Errorf("activation height %d must be at least %d", a.Height, earliestHeight)
 	default:
 		s.PendingProtocol = Activation{Version: uint32(a.Value), Height: a.Height}
+	}
+	return nil
+}
+
+// CheckSchedule fails if a names the active version while no activation is pending, as a late postponement does.
+// Protocols 1 to 3 settle such a vote without effect.
+func (s *State) CheckSchedule(a *Action) error {
+	if a.Kind == ActivateProtocol && a.Value == uint64(s.Parameters.ProtocolVersion) && s.PendingProtocol.Version == 0 {
+		return fmt.Errorf("protocol version %d is active or about to start, and no later one is scheduled", a.Value)
 	}
 	return nil
 }

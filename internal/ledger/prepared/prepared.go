@@ -37,6 +37,7 @@ type derivedValues struct {
 	recordCount        int
 	ownChange          *governance.Change
 	isOwnChangeKnown   bool
+	activationChanges  []*governance.Change
 }
 
 // PrepareBatch sets batch.Prepared. No other goroutine may use that field meanwhile.
@@ -46,6 +47,7 @@ func PrepareBatch(batch *chain.Batch) {
 	}
 	values := &derivedValues{keys: make([]idindex.Key, len(batch.Operations))}
 	CopyKeys(values.keys, batch)
+	values.activationChanges = ListActivationChanges(batch)
 	values.earliestCreationMs = GetEarliestCreationMs(batch)
 	values.cost, values.operationCount = GetCost(batch)
 	values.recordCount = CountRecords(batch)
