@@ -7,6 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/server/home"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
@@ -63,4 +66,15 @@ func TestVotersSeeTheBalancesThatAnAdmittedNameInherits(t *testing.T) {
 
 	unusedNamePath, _ := proposeAdmission("firm-00")
 	require.NotContains(t, checkChange(unusedNamePath), "accounts of")
+}
+
+func TestCheckFailsForALatePostponementUnderProtocolV3(t *testing.T) {
+	state := governance.NewState(ledgertest.NewGenesis(4, 4))
+	state.Parameters.ProtocolVersion = chain.ProtocolV3
+	change := &governance.Change{Actions: []governance.Action{
+		{Kind: governance.ActivateProtocol, Value: chain.ProtocolV3, Height: 1000},
+	}}
+	require.ErrorContains(t, checkUpgradeReadiness(nil, "", state, change), "active or about to start")
+	state.PendingProtocol = governance.Activation{Version: chain.ProtocolV4, Height: 1000}
+	require.NoError(t, checkUpgradeReadiness(nil, "", state, change), "the vote cancels the schedule")
 }

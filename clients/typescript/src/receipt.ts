@@ -29,7 +29,7 @@ const PAYMENT_REASONS = [
 
 /** No block has "released". A Client gives it, in place of "settled", to a hold that was rejected or has expired. */
 export type Outcome = (typeof OUTCOMES)[number] | "released";
-/** Empty unless the outcome is rejected or refused; "unknown" for a reason of a later release. */
+/** Empty unless the ID is rejected or the operation refused; "unknown" for a reason of a later release. */
 export type Reason = (typeof REASONS)[number] | (typeof PAYMENT_REASONS)[number] | "unknown";
 
 export interface Result {
