@@ -16,6 +16,16 @@ ones become [witnesses](forks-across-epochs.md) against it.
 The cost is a file per resolution, and a wait of a few seconds. The test is
 `TestValidatorThatHasPrunedTheForkRunsOnlyOnceAPeerConfirmsItsBranch` in `internal/testbed/sim`.
 
+## A validator that shared no block with a peer stayed stopped
+
+A later test of these fixes, by a model, pointed to a validator that has imported an old snapshot, or was down for longer than the retention. No
+peer could confirm a block of it, so it needed an empty data directory.
+
+It needs a snapshot on either branch. So once followers with more than one third of stake have pruned past its tip, it takes one, and is suspended
+until then. Simply ending the stop was rejected: it would announce the resolution, and serve its old blocks, although they may be abandoned. They are
+pruned with the installation. An archive, or a validator whose `block_retention` still covers them, may not do that, and stays stopped.
+The test is `TestValidatorWithoutTheForkHeightTakesASnapshotIfItsPeersHavePrunedItsTip`.
+
 ## A fork that every peer has pruned is not reported
 
 The only holder of a branch returned after all peers had pruned its height. It took a snapshot of the other branch, deleted its blocks and
@@ -26,5 +36,6 @@ No validator has the data for it. The holder's peers have no block or certificat
 to its parent and to a state that forgets old operations. A holder on the common prefix and one on another branch therefore receive the
 same bytes. Refusing the snapshot would stop every validator that was merely down for a week. One archive among the peers finds the fork.
 
-A fix needs an accumulator of all block hashes in the state, with proofs for old heights, which means keeping 32 bytes per block
-permanently. That was not built. `TestKnownIssueForkBelowEveryPeersFirstBlockIsNotReported` in `internal/testbed/sim` shows the bug.
+No fix is possible while validators keep a bounded history. The holder may return with its tip at any old height, and a peer must tell the right
+hash there from another. That takes some bits for every height ever committed. An accumulator in the state does not avoid it, since its proofs
+are built from the same hashes. Keeping everything is what an archive does. `TestKnownIssueForkBelowEveryPeersFirstBlockIsNotReported` in `internal/testbed/sim` shows the bug.

@@ -37,7 +37,10 @@ only for a signer of the first protocol.
 
 ## Still open
 
-- **A locked block whose every copy is lost** with the replaced machines. Releasing the lock is unsafe. The signer would have to
-  store every locked block, which was not attempted. `TestKnownIssueLockWithoutItsBlockStallsTheChainIfEveryPrevoterIsLost` shows it.
-- **A false applied height** from a compromised validator. A limit on each step only slows the intruder, so the signer would
-  have to verify certificates and epochs, which was not attempted. `TestKnownIssueFalseAppliedHeightRaisesTheFloor` shows it.
+- **A locked block whose every copy is lost** with the replaced machines: no rule of consensus can fix it. Of four firms one is down, one is locked, and two
+  have precommitted nil. They see the same if one of those two is dishonest, and has sent a precommit for the block to the fourth firm, which added its own,
+  decided and answered a client. That run is within the fault limit, and any other block would fork it. Only a copy of the block helps, so the signer would have to
+  receive and sync each block before its precommit, which was not attempted. `TestKnownIssueLockWithoutItsBlockStallsTheChainIfEveryPrevoterIsLost` shows it.
+- **A false applied height** from a compromised validator. A limit on each step only slows the intruder. So does dropping only the heights at which the signer
+  has signed, since the intruder can have any height signed, and the log must stay bounded. The signer would have to verify certificates and epochs,
+  for which it lacks the genesis file. That was not attempted. `TestKnownIssueFalseAppliedHeightRaisesTheFloor` shows it.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/fork"
 	"github.com/wickerline/wickerline/internal/validator/wire"
@@ -317,37 +318,61 @@ func TestReplayedVotesOfTheAbandonedBranchDoNotStopAValidatorFromSigning(t *test
 	}
 }
 
-// The validator is expected to catch up, since it is on the kept branch. Like one that has imported an old snapshot, it
-// shares no block with a peer, so none can confirm that.
-func TestKnownIssueValidatorWithoutTheForkHeightStopsIfItsPeersHavePrunedItsTip(t *testing.T) {
+// The validator shares no block with a peer, so none can confirm its branch.
+func TestValidatorWithoutTheForkHeightTakesASnapshotIfItsPeersHavePrunedItsTip(t *testing.T) {
 	t.Parallel()
-	s := startScenario(t, newPrunableConfig())
-	s.runFor(5 * time.Second)
-	s.clients.stopLoad()
-	lagging := s.machines[3]
-	first, err := lagging.process.replica.GetStore().ReadCertificate(1)
-	require.NoError(t, err)
-	s.pruneAboveFork(lagging, 1)
-	height := lagging.getHeight()
-	s.killAll()
-	for _, m := range s.machines {
-		require.NoError(t, fork.Resolve(m.disk, wire.Resolution{Height: 1, BlockHash: first.BlockHash, ThroughHeight: 9}))
+	for name, blockRetention := range map[string]time.Duration{
+		"its blocks have expired": 0, "it must still keep its blocks": 24 * time.Hour,
+	} {
+		t.Run(name, func(t *testing.T) {
+			config := newPrunableConfig()
+			config.parameters.IDRetentionMs = 30_000
+			s := startScenario(t, config)
+			s.clients.stopLoad()
+			lagging := s.machines[3]
+			first, err := lagging.process.replica.GetStore().ReadCertificate(1)
+			require.NoError(t, err)
+			resolution := wire.Resolution{Height: 1, BlockHash: first.BlockHash, ThroughHeight: 9}
+			waitForPruning := func(m *machine, height uint64) {
+				s.waitUntil("the height is pruned", 10*time.Minute, func() bool {
+					baseHeight, _ := m.process.replica.GetStore().GetRange()
+					return baseHeight > height
+				})
+			}
+			for _, m := range s.machines[:3] {
+				m.kill()
+				require.NoError(t, fork.Resolve(m.disk, resolution))
+				m.start()
+			}
+			waitForPruning(lagging, 1)
+			height := lagging.getHeight()
+			lagging.kill()
+			lagging.options.BlockRetention = blockRetention
+			// As after an import into an empty directory, no file says that the branch has been checked.
+			for _, name := range listFiles(lagging.disk, fork.Directory) {
+				require.NoError(t, lagging.disk.Remove(name))
+			}
+			require.NoError(t, fork.Resolve(lagging.disk, resolution))
+			for _, m := range s.machines[:3] {
+				waitForPruning(m, height+1)
+			}
+			lagging.start()
+			if blockRetention > 0 {
+				s.runDespiteViolations(30 * time.Second)
+				require.True(t, lagging.process.replica.GetStatus().Fork.IsBranchUnknown)
+				lagging.kill()
+				lagging.wipeDisk() // The step that diagnose names.
+				lagging.start()
+			}
+			s.waitUntil("the validator is ready", time.Minute, lagging.isReady)
+			_, err = lagging.process.replica.GetStore().ReadBlock(height)
+			require.ErrorIs(t, err, store.ErrPruned)
+			s.requireKeptBranchCommits(nil)
+			lagging.kill()
+			lagging.start()
+			require.Nil(t, lagging.process.replica.GetStatus().Fork)
+		})
 	}
-	for _, m := range s.machines[:3] {
-		m.start()
-	}
-	s.runFor(3 * time.Minute)
-	for _, m := range s.machines[:3] {
-		s.pruneAboveFork(m, height+1)
-	}
-	lagging.start()
-	s.runDespiteViolations(30 * time.Second)
-	summary := lagging.process.replica.GetStatus().Fork
-	require.True(t, summary != nil && summary.IsBranchUnknown, "the bug is fixed; require the validator to catch up")
-	lagging.kill()
-	lagging.wipeDisk() // The step that diagnose names.
-	lagging.start()
-	s.requireKeptBranchCommits(nil)
 }
 
 // The validator is expected to keep signing. The resolution's ThroughHeight is below the replayed height, so nothing

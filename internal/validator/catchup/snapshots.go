@@ -68,6 +68,7 @@ type Snapshots struct {
 	behindSince, prunedSince  monotonic.Optional
 	nextReport                time.Duration
 	isInstalling, isInstalled bool
+	isRequired                bool
 	// These apply while the ledger is missing.
 	nextReplayCheck                   time.Duration
 	isCheckingReplay, canResumeReplay bool
@@ -93,7 +94,12 @@ func NewSnapshots(env *component.Environment, table *peers.Table, config Snapsho
 }
 
 // IsSuspended returns View.IsSuspended.
-func (s *Snapshots) IsSuspended() bool { return s.config.IsLedgerMissing || s.isInstalling }
+func (s *Snapshots) IsSuspended() bool {
+	return s.config.IsLedgerMissing || s.isInstalling || s.isRequired
+}
+
+// RequireSnapshot suspends the validator until a snapshot has replaced its state.
+func (s *Snapshots) RequireSnapshot() { s.isRequired = true }
 
 // RunTick decides whether a snapshot is needed.
 func (s *Snapshots) RunTick(view component.View) {
@@ -155,7 +161,7 @@ func (s *Snapshots) findNeed(view component.View) snapshotNeed {
 		peerHeight = s.peers.GetClaimedHeight()
 	}
 	switch {
-	case hasLasted(view, s.prunedSince, progressTimeout):
+	case s.isRequired, hasLasted(view, s.prunedSince, progressTimeout):
 		return snapshotNeed{minHeight: view.Height + 1}
 	case s.config.IsArchive:
 	case s.Syncer.GetProgress().Height > view.Height+gap/2, peerHeight >= view.Height+gap:

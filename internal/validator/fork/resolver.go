@@ -34,6 +34,8 @@ type Resolver struct {
 	abandonment *Summary
 	// unknownBranch is set while the block log lacks the height of the latest resolution, and no peer has confirmed it.
 	unknownBranch *Summary
+	// unverifiedHeight is the tip at StartSnapshotWait, and 0 outside that wait.
+	unverifiedHeight uint64
 	// isAgreed means that more than one third of stake follows the latest resolution, so that every peer can adopt it.
 	isAgreed         bool
 	nextAnnouncement time.Duration
@@ -223,6 +225,9 @@ func (r *Resolver) updateAgreement(view component.View) {
 // CheckBranch compares each new resolution with the block log. Blocks that are decided later are checked by
 // View.KeptBlocks. If the block is pruned, a validator waits for confirmBranch, and a node that does not vote goes on.
 func (r *Resolver) CheckBranch(view component.View) {
+	if r.unverifiedHeight > 0 {
+		return
+	}
 	for index, resolution := range r.resolutions {
 		if r.checkedHeights[resolution.Height] {
 			continue

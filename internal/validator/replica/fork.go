@@ -66,6 +66,15 @@ func (c *components) rejectAbandonedBlock(
 	return true
 }
 
+// leaveUnknownBranch replaces a state whose branch no peer can confirm by a snapshot. A validator that must still keep
+// one of its blocks stays stopped, since it would serve that block.
+func (c *components) leaveUnknownBranch(view component.View, forks *fork.Detector, table *peers.Table) {
+	if forks.CanLeaveUnknownBranch(view, table) && c.log.HasOnlyExpiredBlocks(view) {
+		forks.StartSnapshotWait(view)
+		c.snapshots.RequireSnapshot()
+	}
+}
+
 // mayBeAbandoned reports whether ballot may be a replay from an abandoned branch, which this key may have signed with a
 // signing log that was replaced since. Only its block can show that it is of the kept branch.
 func (c *components) mayBeAbandoned(forks *fork.Detector, ballot chain.Ballot) bool {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"hash/crc32"
 
 	"github.com/wickerline/wickerline/chain"
@@ -125,6 +126,9 @@ func (r *Replica) resumeFromSnapshot() error {
 	isInstalled := r.snapshots.IsInstalled()
 	if err := r.startComponents(); err != nil {
 		return err
+	}
+	if err := r.forks.EndSnapshotWait(r.getView()); err != nil {
+		return fmt.Errorf("prune the blocks below the snapshot: %w", err)
 	}
 	view := r.getView()
 	r.peers.AnnounceState(view)

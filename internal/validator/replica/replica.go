@@ -101,6 +101,7 @@ func (r *Replica) Advance() (time.Duration, error) {
 	r.announceStop()
 	if r.forks.HasWork() {
 		r.forks.Advance(r.getView(), r.peers)
+		r.leaveUnknownBranch(r.getView(), r.forks, r.peers)
 	}
 	if r.hasForked() {
 		return r.advanceForked(), nil
