@@ -91,6 +91,14 @@ var allForgeries = []forgery{
 			{Key: s.Operation.getKey(), Height: s.Receipt.Position.Height, Status: "rejected"},
 		}
 	}},
+	{"release of a payment that is open or paid", "payment states follow from the chain", func(r *record) {
+		r.PaymentStateReads = slices.Clone(r.PaymentStateReads)
+		for index, read := range r.PaymentStateReads {
+			if read.Status == "hold_open" || read.Status == "settled" {
+				r.PaymentStateReads[index].Status = statusReleased
+			}
+		}
+	}},
 	{"wrong returned amount", "payment states follow from the chain", func(r *record) {
 		read := r.PaymentStateReads[0]
 		read.ReturnedAmount += 2 * maxAmount

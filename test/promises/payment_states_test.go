@@ -66,6 +66,18 @@ func (a *reader) pollPaymentStates(ctx context.Context, random *rand.Rand) {
 	}
 }
 
+// statusReleased is the Status of a paymentStateRead that stands for a receipt with the outcome released.
+const statusReleased = "released"
+
+// recordRelease records the outcome released as a statement about the verified height of sdk.
+func (a *audit) recordRelease(sdk *client.Client, r *client.Receipt) {
+	if r.Result.Outcome == client.OutcomeReleased {
+		addEntry(&a.recorder, &a.record.PaymentStateReads, paymentStateRead{
+			Key: operationKey{r.Signer, r.Operation.ID}, Height: sdk.GetVerifiedHeight(), Status: statusReleased,
+		})
+	}
+}
+
 // listAllowedStatuses returns the true status of the ID that consumer consumed, and hold_ended where the ledger may
 // lack the record of a hold's end.
 func (m *ledgerModel) listAllowedStatuses(consumer receipt) (statuses []string) {
@@ -93,7 +105,11 @@ func checkPaymentStates(r *record, report reporter) {
 	getHeight := func(read paymentStateRead) uint64 { return read.Height }
 	replayChain(r, r.PaymentStateReads, getHeight, func(read paymentStateRead, model *ledgerModel) {
 		consumer := model.consumed[read.Key]
-		if allowed := model.listAllowedStatuses(consumer); !slices.Contains(allowed, read.Status) {
+		allowed := model.listAllowedStatuses(consumer)
+		if slices.Contains(allowed, "hold_rejected") || slices.Contains(allowed, "hold_expired") {
+			allowed = append(allowed, statusReleased)
+		}
+		if !slices.Contains(allowed, read.Status) {
 			report("%v has status %s at height %d, expected one of %q", read.Key, read.Status, read.Height, allowed)
 		}
 		var expected int64

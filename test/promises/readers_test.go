@@ -129,6 +129,7 @@ func (a *reader) pollBySDK(ctx context.Context, random *rand.Rand, firm string) 
 			client.LookupKey{Signer: o.Signer, ID: o.ID, CreatedAtMs: o.CreatedAtMs})
 		if err == nil { // A *PendingError may be a timeout, and so states nothing.
 			l.Receipt = convertReceipt(found)
+			a.recordRelease(sdk, found)
 			addEntry(&a.recorder, &a.record.Lookups, l)
 		}
 		addHeight(sdk.GetVerifiedHeight())

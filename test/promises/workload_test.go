@@ -49,16 +49,21 @@ func (a *audit) addSubmission(s submission) {
 	addEntry(&a.recorder, &a.record.Submissions, s)
 }
 
-// convertReceipt copies the fields of a receipt that the SDK claims to have verified.
+// convertReceipt copies the fields of a receipt that the SDK claims to have verified. No block has the outcome
+// released, which recordRelease passes to the check of payment states.
 func convertReceipt(r *client.Receipt) *receipt {
 	o := r.Operation
+	outcome := r.Result.Outcome
+	if outcome == client.OutcomeReleased {
+		outcome = client.OutcomeSettled
+	}
 	return &receipt{
 		Operation: operation{Signer: r.Signer, ID: o.ID, Kind: uint8(o.Kind), CreatedAtMs: o.CreatedAtMs,
 			Amount: o.Amount,
 			Debit:  o.Debit, Credit: o.Credit, Currency: o.Currency, Memo: cmp.Or(o.EncryptedDetails, o.Memo),
 			IsEncrypted: o.EncryptedDetails != "", ExpiresAtMs: o.ExpiresAtMs, Payload: o.Payload},
 		Result: result{
-			uint8(r.Result.Outcome), uint8(r.Result.Reason),
+			uint8(outcome), uint8(r.Result.Reason),
 			position{r.Result.Original.Height, r.Result.Original.Index},
 		},
 		Position:  position{r.Commit.Header.Height, r.Index},
@@ -107,6 +112,10 @@ func (a *audit) submitBySDK(o operation) <-chan submission {
 	}
 	a.submitters.Add(1)
 	a.backlogCount.Add(1)
+	sdk := a.clients[o.Signer].sdk
+	if o.Memo != "" && !o.IsEncrypted {
+		sdk = a.clients[o.Signer].publicSDK
+	}
 	onResult := func(r *client.Receipt, err error) {
 		defer a.submitters.Done()
 		a.backlogCount.Add(-1)
@@ -117,8 +126,12 @@ func (a *audit) submitBySDK(o operation) <-chan submission {
 		if ended, hasEnded := errors.AsType[*client.HoldEndedError](err); hasEnded {
 			r = ended.Receipt
 		}
+		if unknown, isUnknown := errors.AsType[*client.HoldStateError](err); isUnknown {
+			r = unknown.Receipt
+		}
 		if r != nil {
 			s.Receipt = convertReceipt(r)
+			a.recordRelease(sdk, r)
 			a.saveReceipt(r)
 		}
 		_, isPending := errors.AsType[*client.PendingError](err)
@@ -130,10 +143,6 @@ func (a *audit) submitBySDK(o operation) <-chan submission {
 		}
 		a.addSubmission(s)
 		done <- s
-	}
-	sdk := a.clients[o.Signer].sdk
-	if o.Memo != "" && !o.IsEncrypted {
-		sdk = a.clients[o.Signer].publicSDK
 	}
 	if err := sdk.SubmitAsync(a.convertOperation(o), onResult); err != nil {
 		onResult(nil, err)

@@ -1,0 +1,43 @@
+package main
+
+import (
+	"testing"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
+)
+
+// Each call of the command is delayed by less than --timeout, and their sum by more.
+func TestTimeoutAppliesToTheSumOfACommandsCalls(t *testing.T) {
+	const timeout, callDelay = 5 * time.Second, 1500 * time.Millisecond
+	network := startMemberPair(t, chain.LatestProtocolVersion, 0)
+	proxy := startMethodProxy(t, network, "GetBlock", func() bool {
+		time.Sleep(callDelay)
+		return true
+	})
+	profile := network.Members[0].GetProfilePath()
+	arguments := append(buildPaymentArguments("transfer", "slow"), "--endpoint", proxy, "--timeout", timeout.String())
+	_, err := devnettest.RunCommand(t, append(arguments, "--profile", profile)...)
+	require.ErrorContains(t, err, "nothing was sent")
+	requireOutcome(t, "pending", exitPending, profile, "status", "slow")
+}
+
+func TestStoppedTimeDoesNotCountTowardTheDeadline(t *testing.T) {
+	command := new(cobra.Command)
+	command.SetContext(t.Context())
+	var deadline commandDeadline
+	deadline.startTimer(command, time.Hour)
+	first, _ := command.Context().Deadline()
+	resume := deadline.stopTimer(command)
+	require.Equal(t, t.Context(), command.Context())
+	time.Sleep(time.Millisecond)
+	resume()
+	defer deadline.stopTimer(command)
+	second, _ := command.Context().Deadline()
+	require.GreaterOrEqual(t, second.Sub(first), time.Millisecond)
+	require.NoError(t, command.Context().Err())
+}
