@@ -49,6 +49,6 @@ The observer verifies every block, and ends those sessions before it reports tha
 chain: the repair service answered any peer's requests for blocks. An observer now answers none and accepts no inbound connection. A missed
 change of every address still needs `peer.addresses` or a snapshot, and the finding says so.
 
-An observer that has missed the replacement of every validator of its site stays stale until it imports a snapshot, as
-`TestKnownIssueObserverThatMissedTheReplacementOfItsSiteStaysStale` shows. It knows no address of the new ones, and the validators of other sites prove
-epochs only to peers that they admit. A fix needs them to admit every observer for that exchange alone; it was not tried.
+An observer that had missed the replacement of every validator of its site knew no address of the new ones, and stayed stale until it imported a
+snapshot. While it has no session, it now dials one validator of another site every 4 s. That validator checks the observer's key, proves the later
+epochs as it would to a standby, and starts no session. `TestObserverThatMissedTheReplacementOfItsSiteBecomesCurrent` shows it.

@@ -216,8 +216,7 @@ func TestValidatorThatMissedThePromotionOfAnObserverTreatsItAsAValidator(t *test
 	devnettest.WaitForReport(t, behind, "it has the new epoch", func(r *monitor.Report) bool { return r.Epoch == 1 })
 }
 
-// Expected: the observer finds the validator that has replaced the only one of its site, and becomes current.
-func TestKnownIssueObserverThatMissedTheReplacementOfItsSiteStaysStale(t *testing.T) {
+func TestObserverThatMissedTheReplacementOfItsSiteBecomesCurrent(t *testing.T) {
 	t.Parallel()
 	network := devnettest.Start(t, devnet.Options{
 		Sites: []string{"near", "far", "far", "far"}, ObserversPerSite: 1, CandidateCount: 1,
@@ -238,20 +237,8 @@ func TestKnownIssueObserverThatMissedTheReplacementOfItsSiteStaysStale(t *testin
 	require.NoError(t, removed.Stop())
 
 	require.NoError(t, observer.Start())
-	height := waitForState(t, admitted, true).Height
-	source := devnettest.WaitForReport(t, admitted, "it commits", func(r *monitor.Report) bool {
-		return r.Height > height+3
+	require.Positive(t, waitForState(t, observer, true).Epoch)
+	devnettest.WaitForReport(t, admitted, "it serves the observer", func(r *monitor.Report) bool {
+		return r.ObserverCount == 1
 	})
-	require.Zero(t, source.ObserverCount)
-	report := waitForState(t, observer, false)
-	require.Zero(t, report.Epoch)
-	require.Contains(t, report.Staleness, "no ready validator of its site answers")
-
-	// The step of the runbook works.
-	path := filepath.Join(t.TempDir(), "snapshot")
-	_, err = devnettest.RunCommand(t, "snapshot", "export", "--home", admitted.Directory, path)
-	require.NoError(t, errors.Join(err, observer.Stop()))
-	_, err = devnettest.RunCommand(t, "snapshot", "import", "--home", observer.Directory, path)
-	require.NoError(t, errors.Join(err, observer.Start()))
-	waitForState(t, observer, true)
 }

@@ -48,9 +48,9 @@ type node struct {
 	// credentialKeys are the consensus keys, for everything but the replica.
 	credentialKeys []crypto.Signer
 	remoteSigner   *remotesigner.Client // nil with local keys.
-	// observerKeys are the admitted observers, as of observerSource.
-	observerKeys   map[string]chain.PublicKey
-	observerSource *governance.State
+	// observerKeys are the observers of this site and distantObserverKeys the others, as of observerSource.
+	observerKeys, distantObserverKeys map[string]chain.PublicKey
+	observerSource                    *governance.State
 }
 
 // Run runs the validator of validatorHome until ctx ends, and then stops it gracefully.

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -34,7 +35,9 @@ func (m *Mesh) acceptConnections() {
 
 func (m *Mesh) serveConnection(tcp *net.TCPConn) error {
 	c, err := m.openConnection(m.ctx, tcp, nil)
-	if err != nil {
+	if errors.Is(err, errEpochsServed) {
+		return tcp.Close()
+	} else if err != nil {
 		m.counters.handshakesFailed.Add(1)
 		return err
 	}

@@ -137,7 +137,14 @@ func (m *Mesh) openConnection(ctx context.Context, tcp *net.TCPConn, expectedPee
 		return nil, err
 	}
 	if refusal != nil {
-		if err := m.receiveEpochChanges(c, expectedPeer == nil); !errors.Is(err, io.EOF) {
+		if unknown, _ := errors.AsType[unknownKeyError](refusal); unknown.observer != nil && expectedPeer == nil {
+			err = m.serveDistantObserver(c, unknown.observer)
+		} else {
+			err = m.receiveEpochChanges(c, expectedPeer == nil)
+		}
+		if errors.Is(err, errEpochsServed) {
+			return nil, err
+		} else if !errors.Is(err, io.EOF) {
 			return nil, fmt.Errorf("%w, and has not proved an epoch: %s", refusal, err.Error())
 		}
 		return nil, refusal

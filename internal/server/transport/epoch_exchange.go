@@ -32,7 +32,11 @@ const (
 )
 
 // unknownKeyError is the refusal of a certificate of this chain whose keys no admitted epoch gives to its firm.
-type unknownKeyError struct{ remote *identity }
+type unknownKeyError struct {
+	remote *identity
+	// observer is not nil if remote is an observer of another site.
+	observer *distantObserver
+}
 
 func (e unknownKeyError) Error() string {
 	return fmt.Sprintf("peer %.32q with keys %v is not in the validator set, nor an observer of this site",

@@ -69,7 +69,7 @@ func (c *connection) readGreeting(expectedKinds ...greetingKind) (greeting, erro
 		return g, errRedundant
 	case g.kind == greetingUnknown:
 		return g, notAdmittedError{g.sessionID}
-	case g.kind == greetingDuplicate:
+	case g.kind == greetingDuplicate && c.peer != nil:
 		c.recordRefusal()
 		return g, errRefusedAsDuplicate
 	default:

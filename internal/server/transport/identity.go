@@ -124,15 +124,22 @@ func (m *Mesh) authenticate(certificate *x509.Certificate) (*peer, *identity, er
 	}
 	p := m.findPeer(remote.name)
 	if p == nil || !p.getRecord().admits(remote) {
-		return nil, nil, unknownKeyError{remote}
+		return nil, nil, unknownKeyError{remote, m.findDistantObserver(remote, tlsKey)}
 	}
-	message := remote.buildSignedMessage(tlsKey)
-	for _, proof := range remote.proofs {
-		if !ed25519.Verify(proof.key[:], message, proof.signature[:]) {
-			return nil, nil, fmt.Errorf("peer %q has an invalid proof for key %s", remote.name, proof.key)
-		}
+	if err := remote.verifyProofs(tlsKey); err != nil {
+		return nil, nil, err
 	}
 	remote.apiAddresses = apiaddress.ReadCertificate(certificate)
 	remote.listenAddress = strings.Join(certificate.Subject.Locality, "")
 	return p, remote, nil
+}
+
+func (i *identity) verifyProofs(tlsKey ed25519.PublicKey) error {
+	message := i.buildSignedMessage(tlsKey)
+	for _, proof := range i.proofs {
+		if !ed25519.Verify(proof.key[:], message, proof.signature[:]) {
+			return fmt.Errorf("peer %q has an invalid proof for key %s", i.name, proof.key)
+		}
+	}
+	return nil
 }

@@ -120,6 +120,8 @@ type Mesh struct {
 	lastSessionID   atomic.Uint64
 	lastSessionDone sync.Map                      // See swapLastSession.
 	exchange        atomic.Pointer[epochExchange] // nil before StartEpochExchange.
+	// distantObservers is nil before SetDistantObservers.
+	distantObservers atomic.Pointer[map[string]*distantObserver]
 
 	peers     atomic.Pointer[map[string]*peer] // Replaced under mutex.
 	hasPeers  atomic.Bool                      // Set by the first SetPeers.
@@ -157,6 +159,9 @@ func Listen(config Config) (*Mesh, error) {
 	m.peers.Store(&map[string]*peer{})
 	m.goroutines.Go(m.acceptConnections)
 	m.goroutines.Go(m.monitorLinks)
+	if config.OnlySite != "" {
+		m.goroutines.Go(m.requestEpochsPeriodically)
+	}
 	if key := config.getRemoteKey(); key != nil {
 		m.goroutines.Go(func() { m.maintainIdentity(key) })
 		m.goroutines.Go(m.requestLocationsPeriodically)

@@ -102,7 +102,7 @@ func (f *Follower) DescribeStaleness(view component.View, blockTimeMs int64) str
 		return ""
 	case !hasSource:
 		return "no ready validator of its site answers: they are down, governance has not admitted this observer " +
-			"there, or it has missed a change of their addresses or of the site's members"
+			"there, or it has missed a change of their addresses"
 	case view.Now > f.getConfirmationExpiry(view):
 		return "it is catching up with the validators of its site"
 	}
