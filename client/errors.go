@@ -59,7 +59,8 @@ func (e *PendingError) Error() string {
 // refusedCopyAdvice replaces the usual advice where an immediate repeat of the operation would be refused too.
 var refusedCopyAdvice = map[Reason]string{
 	ReasonCreatedTooLongAgo: "its creation time is beyond the ID retention period, so it can never execute again; " +
-		"check in a statement whether it once did, and if not, pay under a new ID with the present time",
+		"check in a statement whether it once did, and if not, pay under a new ID with the present time, " +
+		"or with the latest block's if that is later",
 	ReasonCreatedInFuture: "its creation time is ahead of the chain's; " +
 		"correct this machine's clock or the given time, and submit it again unchanged once that time has passed",
 	ReasonUnknownKey: "submit it again unchanged, with a current payment key",

@@ -26,9 +26,12 @@ bound, and the report clamped a negative age to 0.
 - A validator could ignore a step of its wall clock against its monotonic one. But the same step follows a suspended virtual machine or the first
   synchronization after a boot, where it is right, and a process that starts under a wrong clock, as here, sees no step.
 
-**Open.** Creation times and expiries still come from the local clock. While the lead exceeds a hold's or group's lifetime, that is rejected as
-expired. If it exceeds the ID retention, new operations are refused as too old unless they state a later creation time
-(`TestKnownIssueBlockTimeAheadByMoreThanTheIDRetentionRefusesNewTransfers`). Both answers are true.
+**Open.** The SDKs' constructors take creation times and expiries from the local clock. While the lead exceeds a hold's or group's lifetime, that is
+rejected as expired. If it exceeds the ID retention, a new operation is refused as too old
+(`TestKnownIssueBlockTimeAheadByMoreThanTheIDRetentionRefusesNewTransfers`). Both answers are true. `Submit` cannot safely move the time: the caller has
+stored it for retries, and the same call may be the retry of a payment that settled just before the lead made the ledger forget its ID. The caller adds
+`Verifier.GetClockLag` when it creates the operation. The commands that send one operation do so
+(`TestCommandsPayWhileTheBlockTimeIsAheadByMoreThanTheIDRetention`).
 
 **Cost.** While the block time is ahead it almost stands still, so a batch that a faulty validator withholds stays valid until the clocks have
 caught up, and a faulty validator that is the only one reachable can replay such blocks in order as if they were new. A first read waits for a block.

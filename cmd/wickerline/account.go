@@ -95,6 +95,7 @@ func newAccountShowCommand() *cobra.Command {
 	options := new(clientOptions)
 	command := &cobra.Command{Use: "show FIRM/NAME", Short: "Show an account's balance", Args: requireArguments(1)}
 	return options.attach(command, func(command *cobra.Command, session *clientSession, arguments []string) error {
+		session.deadline.startTimer(command, options.timeout)
 		account, height, err := session.GetAccount(command.Context(), arguments[0])
 		if err != nil {
 			return err

@@ -252,8 +252,9 @@ func (o *periodOptions) preparePeriod(session *indexSession) (history.Period, er
 }
 
 // openForLookups opens the index, brings it as far up to date as the validators' blocks allow, and reports whether it
-// has reached the latest.
+// has reached the latest. That time does not count toward the command's deadline, which gets a new context.
 func (s *indexSession) openForLookups() (isCurrent bool, err error) {
+	defer s.deadline.stopTimer(s.command)()
 	if err := s.openIndex(); err != nil {
 		return false, err
 	}

@@ -94,6 +94,7 @@ type clientSession struct {
 	// keyring is nil, and reads no details, until connect or loadKeyring.
 	keyring       *client.Keyring
 	signedBatches *batchLog // nil until connect.
+	deadline      commandDeadline
 }
 
 // getLatestProtocol returns the rules of the latest verified epoch. It uses no network.
@@ -187,6 +188,7 @@ func (o *clientOptions) attach(
 			return err
 		}
 		defer session.Close()
+		defer session.deadline.stopTimer(command)
 		return run(command, session, arguments)
 	}
 	return command

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,6 +53,8 @@ type submitOptions struct {
 	reasonCode                           string
 	// reusableIDs is true for the IDs whose earlier uses importer.CheckPrepared has found to be other payments.
 	reusableIDs map[string]bool
+	// buildOperation, if not nil, builds the operation from the flags and the chain's time.
+	buildOperation func() (client.Operation, error)
 }
 
 // newSubmitCommand completes command. fill copies the arguments into the operation, and returns the
@@ -109,13 +112,18 @@ func newOperationCommand(command *cobra.Command, kind client.Kind, build operati
 		if session.key == nil {
 			return errNoPaymentKey
 		}
-		operation, err := options.startOperation(command, kind)
-		if err == nil {
-			err = build(command.Context(), session, &operation, arguments)
+		session.deadline.startTimer(command, options.timeout)
+		options.buildOperation = func() (client.Operation, error) {
+			operation, err := options.startOperation(command, kind, session.verifier.GetClockLag())
+			if err == nil {
+				err = build(command.Context(), session, &operation, arguments)
+			}
+			if err == nil {
+				err = options.addDetails(&operation, session.profile.PublicMemos)
+			}
+			return operation, err
 		}
-		if err == nil {
-			err = options.addDetails(&operation, session.profile.PublicMemos)
-		}
+		operation, err := options.buildOperation()
 		switch {
 		case err != nil:
 			return err
@@ -126,15 +134,16 @@ func newOperationCommand(command *cobra.Command, kind client.Kind, build operati
 	})
 }
 
-// startOperation returns an operation with the ID and the creation time of the flags.
+// startOperation returns an operation with the ID and the creation time of the flags. The default time includes
+// clockLag, since the ledger judges creation times and expiries by block time.
 func (o *submitOptions) startOperation(
-	command *cobra.Command, kind client.Kind,
+	command *cobra.Command, kind client.Kind, clockLag time.Duration,
 ) (operation client.Operation, err error) {
-	operation = client.NewOperation(kind)
+	operation = client.Operation{Kind: kind, CreatedAtMs: time.Now().Add(clockLag).UnixMilli()}
 	if command.Flags().Changed("created-at") {
 		operation.CreatedAtMs, err = parseCreationTime(o.createdAt)
-		operation.ID = client.GenerateID(operation.CreatedAtMs)
 	}
+	operation.ID = client.GenerateID(operation.CreatedAtMs)
 	if command.Flags().Changed("id") {
 		operation.ID = o.id
 	}
@@ -224,17 +233,21 @@ func (s *clientSession) checkAndEncrypt(ctx context.Context, operation client.Op
 func (o *submitOptions) submitOperation(
 	command *cobra.Command, session *clientSession, operation client.Operation,
 ) error {
-	ctx := command.Context()
+	session.deadline.startTimer(command, o.timeout)
 	// This read turns an unreachable or foreign network into a definite error instead of "outcome unknown".
-	latest, err := session.GetCommit(ctx, 0)
+	latest, err := session.GetCommit(command.Context(), 0)
+	if err == nil && o.buildOperation != nil && o.createdAt == "" && session.verifier.GetClockLag() > 0 {
+		operation, err = o.buildOperation()
+	}
 	if err != nil {
 		return fmt.Errorf("nothing was sent: %w", err)
 	}
-	encrypted, err := session.checkAndEncrypt(ctx, operation)
+	encrypted, err := session.checkAndEncrypt(command.Context(), operation)
 	if err == nil {
 		err = o.checkIDsBeforeSending(command, session, operation)
 	}
-	if err != nil {
+	ctx := command.Context()
+	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return fmt.Errorf("nothing was sent: %w", err)
 	}
 	key := client.LookupKey{Signer: session.profile.Signer, ID: operation.ID, CreatedAtMs: operation.CreatedAtMs}

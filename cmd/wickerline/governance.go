@@ -234,6 +234,7 @@ func newGovernanceSubmitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		session.deadline.startTimer(command, options.timeout)
 		id, applied := selectChangeID(command.Context(), session, change)
 		if applied != nil {
 			return reportAppliedChange(command, session, options, applied)

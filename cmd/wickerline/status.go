@@ -38,6 +38,7 @@ Exit status: 0 a receipt or a status was printed; 3 outcome unknown, pruned or h
 		"the operation's creation `TIME`, to tell a forgotten ID from a pending one")
 	command.Flags().StringVar(&options.receiptPath, "receipt", "", "save the receipt to `FILE`")
 	return options.attach(command, func(command *cobra.Command, session *clientSession, arguments []string) error {
+		session.deadline.startTimer(command, options.timeout)
 		if len(arguments) == 0 {
 			if cmp.Or(options.owner, options.createdAt, options.receiptPath) != "" {
 				return errors.New("--of, --created-at and --receipt need the ID of an operation")
