@@ -188,7 +188,7 @@ func (o *clientOptions) attach(
 			return err
 		}
 		defer session.Close()
-		defer session.deadline.stopTimer(command)
+		defer func() { session.deadline.stopTimer(command) }()
 		return run(command, session, arguments)
 	}
 	return command

@@ -36,7 +36,7 @@ func TestStoppedTimeDoesNotCountTowardTheDeadline(t *testing.T) {
 	require.Equal(t, t.Context(), command.Context())
 	time.Sleep(time.Millisecond)
 	resume()
-	defer deadline.stopTimer(command)
+	t.Cleanup(func() { deadline.stopTimer(command) })
 	second, _ := command.Context().Deadline()
 	require.GreaterOrEqual(t, second.Sub(first), time.Millisecond)
 	require.NoError(t, command.Context().Err())
