@@ -49,6 +49,8 @@ func (r receiptResolver) submitEncrypted(operation Operation, receivedAt time.Ti
 		switch {
 		case err == nil && hasDetails && receipt.Result.Outcome == OutcomeConflict:
 			go func() { onResult(r.resolveConflict(receipt, deadline)) }()
+		case err == nil && isAnswer && provesUnpaidHold(r.client.config.Verifier, receipt, receivedAt):
+			onResult(receipt, nil)
 		case err == nil && isAnswer && (receipt.Result.Reason == ReasonExpired || receipt.Result.Reason == ReasonHoldNotOpen):
 			go func() { onResult(r.resolveLateAnswer(receipt, deadline)) }()
 		default:

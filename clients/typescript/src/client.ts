@@ -47,6 +47,7 @@ import { applyHoldState, resolveReleases, type PaymentReader } from "./released_
 import { getKeyRange, getPrefixRange } from "./state_proof.js";
 import { fetchAccounts, fetchMembers, type Account, type Member } from "./state_reads.js";
 import { BATCH_LIFETIME_MS, Submitter } from "./submitter.js";
+import { provesUnpaidHold } from "./unpaid_holds.js";
 import { MAX_CREATION_LEAD_MS, type Verifier } from "./verifier.js";
 
 export interface ClientOptions {
@@ -163,7 +164,7 @@ export class Client {
     await Promise.allSettled(completions);
     for (const [index, receipt] of receipts.entries()) {
       try {
-        recorded.push(await this.#resolveReceipt(await completions[index]!, deadlineMs));
+        recorded.push(await this.#resolveReceipt(await completions[index]!, start.timeMs, deadlineMs));
       } catch (error) {
         recordFailure(receipt, error);
       }
@@ -479,13 +480,16 @@ export class Client {
     );
   }
 
-  async #resolveReceipt(receipt: Receipt, deadlineMs: number): Promise<Receipt> {
+  async #resolveReceipt(receipt: Receipt, startMs: bigint, deadlineMs: number): Promise<Receipt> {
     const { operation, result, commit } = receipt;
     if (result.outcome === "conflict") return this.#resolveConflict(receipt, deadlineMs);
     // The ledger also gives these reasons for an answered hold whose record it no longer has, or never had.
     const isLate = result.reason === "expired" || result.reason === "hold_not_open";
     if (!isLate || (operation.kind !== "accept" && operation.kind !== "reject")) return receipt;
     const hold = operation.original;
+    const horizonMs = this.#options.verifier.computeIdHorizonMs(commit.header.timeMs) ?? 0n;
+    const protocolVersion = this.#network.getProtocolVersion(commit.header.height);
+    if (provesUnpaidHold(receipt, hold, { startMs, horizonMs, protocolVersion })) return receipt;
     const key = { signer: getAccountOwner(hold.debit), id: hold.id, createdAtMs: hold.createdAtMs };
     const state = await this.#findPaymentState(key, deadlineMs).catch(() => {
       throw new HoldEndedError(receipt, undefined);
@@ -493,8 +497,8 @@ export class Client {
     const isSameHold = state !== undefined && encodeContent(state.operation).equals(encodeContent(hold));
     if (isSameHold && !state.isPaid && state.status !== "hold_ended") return receipt;
     // The ledger still remembers every operation of that time, so this hold has never opened.
-    const horizonMs = this.#options.verifier.computeIdHorizonMs(commit.header.timeMs) ?? 0n;
-    if (!isSameHold && result.reason === "hold_not_open" && hold.createdAtMs >= horizonMs) return receipt;
+    const laterHorizonMs = this.#options.verifier.computeIdHorizonMs(commit.header.timeMs) ?? 0n;
+    if (!isSameHold && result.reason === "hold_not_open" && hold.createdAtMs >= laterHorizonMs) return receipt;
     throw new HoldEndedError(receipt, isSameHold ? state : undefined);
   }
 

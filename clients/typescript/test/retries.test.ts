@@ -62,6 +62,19 @@ describe("retries", { timeout: 300_000 }, () => {
     }
   }
 
+  test("an answer to an unopened hold needs a read only when it is repeated", async (context) => {
+    const payee = devnet.createClient("firm-001");
+    const original = createHold();
+    const early = { kind: "accept", ...generateIdentity(), original } as const;
+    const calls = context.mock.method(Endpoint.prototype, "callMethod").mock;
+    assert.equal((await payee.submitOperation(early)).result.reason, "hold_not_open");
+    assert.ok(!calls.calls.some((call) => call.arguments[0] === "GetPaymentState"));
+    await devnet.createClient("firm-000").submitOperation(original);
+    await payee.submitOperation({ kind: "accept", ...generateIdentity(), original });
+    await assert.rejects(payee.submitOperation(early), ({ cause }) => cause instanceof HoldEndedError);
+    assert.ok(calls.calls.some((call) => call.arguments[0] === "GetPaymentState"));
+  });
+
   test("a hold's ID is remembered from the hold's end", async () => {
     const [client, verifier, hold] = [devnet.createClient(), devnet.createVerifier(), createHold()];
     await client.submitOperation(hold);
