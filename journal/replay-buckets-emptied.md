@@ -24,7 +24,8 @@ chain committed 100 empty blocks a second.
 was scarce, and the mempool kept a batch that no block could take.
 
 **Fix.** A batch that the proposer pays for makes a block due only if every proposer is sure to take it: it costs at most a quarter of a bucket, and no bucket is scarce.
-A mempool admits none that a full bucket would refuse. If such a batch has committed, the API answers from its block. If it is too old, `Submit` refuses it as `MALFORMED`,
+A mempool admits none that a full bucket would refuse. If such a batch has committed, the API answers from its block, as it does for any committed batch of a signer with
+much pending, which it refused as `OVERLOADED` before. If it is too old, `Submit` refuses it as `MALFORMED`,
 where it stayed pending before. Letting a full bucket pay for any batch was rejected, since one of 5 MB would leave a debt of three hours.
 
 **Cost.** The receipt of an old batch between a quarter and a half of a bucket waits for an idle block. A larger one gets the refusal, and a receipt only in parts.

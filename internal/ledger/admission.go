@@ -16,8 +16,8 @@ import (
 // pendingReplayBytes is how much a signer may have pending when it adds a batch that a proposer pays for.
 const pendingReplayBytes = 4 * chain.MaxBatchBytes
 
-// ErrCommittedBatch means that a committed block holds a batch, and that no proposer can pay for a second copy.
-var ErrCommittedBatch = errors.New("batch has committed, and is too costly to execute again")
+// ErrCommittedBatch means that a committed block holds a batch, and that no mempool takes a second copy.
+var ErrCommittedBatch = errors.New("batch has committed, and the quota replay has no space for it")
 
 // RefusalError means that every operation of a batch would be refused with Reason.
 type RefusalError struct {
@@ -81,14 +81,13 @@ func (c contents) checkReplay(batch *chain.Batch, pending quota.Cost) error {
 	if isPayable && pending.ConvertToReplay()[quota.Replay] <= pendingReplayBytes {
 		return nil
 	}
-	isCharged := c.isCharged(batch)
 	switch {
-	case !isCharged && prepared.GetLatestCreationMs(batch) >= c.state.horizonMs:
+	case c.isCharged(batch):
+		return ErrCommittedBatch
+	case prepared.GetLatestCreationMs(batch) >= c.state.horizonMs:
 		return nil
 	case isPayable:
 		return &quota.ExceededError{Member: batch.Signer, Quota: quota.Replay.String()}
-	case isCharged:
-		return ErrCommittedBatch
 	}
 	return &RefusalError{chain.ReasonCreatedTooLongAgo, c.state.horizonMs}
 }

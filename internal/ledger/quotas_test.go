@@ -329,5 +329,6 @@ func TestBatchThatAProposerMayRefuseMakesNoBlockDue(t *testing.T) {
 	require.ErrorIs(t, h.CheckPending(large, quota.Cost{}), ErrCommittedBatch)
 	require.ErrorContains(t, h.CheckPending(signHolds(1000, 8*dayMs), quota.Cost{}), "created_too_long_ago")
 	require.NoError(t, h.CheckPending(medium, quota.Cost{}))
+	require.ErrorIs(t, h.CheckPending(small, quota.Cost{quota.Load: 2 * pendingReplayBytes}), ErrCommittedBatch)
 	require.Equal(t, []*chain.Batch{medium}, h.proposeBlock(large, medium))
 }
