@@ -71,8 +71,7 @@ The simulator shows the collapse without a fault. With 24 validators, 4,000 tran
 | 25 | 13 | 7 s | 3,502 |
 | 30 | 4 | 10 s | 4,309 |
 
-The frames per height grow as the processors fall behind; their source is not traced. `TestKnownIssueChainCollapsesWhenProcessorTimeIsShort`
-asserts the difference between 20 and 30.
+These runs sample the transfers, so no block size applies. [slow-processors](slow-processors.md) traces the collapse with real sizes.
 
 ## CPU
 
@@ -147,8 +146,10 @@ transfers to the busiest firm until the load ends. Release 0.1.0 loses more bloc
 
 These steps are within the noise of single runs; I expected 4 s from the last. Its unit test shows the bias, 5% of the fair share before.
 Some blocks still leave 5 to 10% unused in a backlog, and a half while only the busiest firm drains. Proposers without reports explain
-the blocks after a failed round; the others were not traced. `TestKnownIssueLateProposalsLeaveABacklogThatOutlastsEveryStall` shows the backlog
-with six simulated validators: a transfer waits 19 s, while no gap between blocks exceeds 5.4 s. It does not measure how full the blocks are.
+the blocks after a failed round; the others were not traced. With six simulated validators a transfer waits 19 s, while no gap between blocks exceeds 5.4 s.
+A trace shows no fault of logic there. The scenario sets a block interval of 2 s, and blocks hold about 8,100 transfers, so the chain's capacity is the
+offered load. Failed rounds lose 11 s, and every later block is full, with 7,768 to 8,281. Only a shorter `min_block_interval` or larger blocks drain
+that backlog sooner. `TestBlocksAreFullAfterLateProposals` replaces a test that expected it to drain.
 
 | Quiet, full length | p99, s | p50, s | Pending rows | Vote and proposal messages per height |
 |---|---|---|---|---|

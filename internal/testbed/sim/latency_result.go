@@ -67,6 +67,8 @@ func computeLatency(rows []latencyRow, isIncluded func(latencyRow) bool) (l Late
 type TimelineSecond struct {
 	Latency                       Latency
 	HeightCount, FailedRoundCount int
+	// OperationCount is the sum over the blocks that commit in the second.
+	OperationCount int
 	// Faults summarizes the actions of the second, such as "pause x24".
 	Faults string
 }
@@ -139,6 +141,7 @@ func (r *latencyRun) addHeights(result *LatencyResult, duration time.Duration) {
 		recordGap(offset)
 		second, roundCount := &result.Timeline[offset/time.Second], int(block.Certificate.Round)
 		second.HeightCount, second.FailedRoundCount = second.HeightCount+1, second.FailedRoundCount+roundCount
+		second.OperationCount += block.Header.OperationCount
 		result.HeightCount, result.FailedRoundCount = result.HeightCount+1, result.FailedRoundCount+roundCount
 		proposer := r.history.getEpoch(block.Header.Height).Validators[block.Header.Proposer]
 		if r.machines[r.firmsByName[proposer.Name]].isHonest() {

@@ -23,11 +23,13 @@ func (l *Log) IsExecuting() bool { return l.isExecuting }
 func (l *Log) StartExecution(parent *ledger.Execution, input ledger.Input) *ExecutionJob {
 	job := &ExecutionJob{Parent: parent}
 	l.isExecuting = true
+	startedAt := l.env.Clock.GetMonotonic()
 	l.env.Emit(event.ExecutionStarted{Batches: input.Batches, IsInBackground: true})
 	l.env.RunAsync(func() func(component.View) {
 		result, err := l.Ledger.Execute(parent, input)
-		return func(component.View) {
+		return func(view component.View) {
 			l.isExecuting = false
+			l.ExecutionTimes.recordExecution(input.Batches, view.Now-startedAt)
 			*job = ExecutionJob{Parent: parent, IsDone: true, Result: result, Err: err}
 		}
 	})

@@ -83,6 +83,8 @@ type Log struct {
 	// storedBlocks holds the undecided blocks that the block log held at New.
 	storedBlocks []*chain.Block
 	isExecuting  bool
+	// ExecutionTimes holds the speed of the recent calls of StartExecution.
+	ExecutionTimes ExecutionTimes
 }
 
 // GetView returns the fields of the view that describe the chain.

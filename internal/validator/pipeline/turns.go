@@ -202,7 +202,7 @@ func (w *turnWatcher) updateDueTime(view component.View, heights window, state *
 		}
 		t.dueAt.Set(view.Now)
 		t.parentHash = parent.Hash
-		t.loadMargin = computeLoadMargin(state.epoch.Parameters, parent, ancestors)
+		t.loadMargin = max(computeLoadMargin(state.epoch.Parameters, parent, ancestors), w.estimateExecution(state))
 		t.expected = t.selection.GetExpected()
 		t.expectedAt.Clear()
 		w.selector.RepeatEarlyRequests(view, t.selection)
@@ -228,6 +228,13 @@ func computeLoadMargin(
 		byteCount = max(byteCount, c.CountBytes())
 	}
 	return processingMargin * time.Duration(byteCount) / time.Duration(parameters.MaxBlockBytes)
+}
+
+// estimateExecution returns the time that this validator would take to execute a block of the pending batches. Where
+// that exceeds the other margins, every candidate would be skipped while it builds its block.
+func (w *turnWatcher) estimateExecution(state *heightState) time.Duration {
+	_, pendingBytes := w.pool.GetSize()
+	return w.log.ExecutionTimes.EstimateDuration(min(pendingBytes, state.epoch.Parameters.MaxBlockBytes))
 }
 
 // computeExpectedArrival returns when the awaited proposal should arrive.

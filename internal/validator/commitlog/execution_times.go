@@ -1,0 +1,41 @@
+package commitlog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/recent"
+)
+
+const (
+	// The estimate is the median of executionSampleCount blocks, so that one pause or one costly block does not count.
+	executionSampleCount = 3
+	// Below minSampleBytes the fixed costs of a block dominate its time.
+	minSampleBytes       = 64 << 10
+	maxExecutionEstimate = 2 * time.Second
+)
+
+// ExecutionTimes estimates how long this validator takes to execute a block, with the wait for a processor.
+type ExecutionTimes struct {
+	secondsPerByte []float64
+}
+
+func (e *ExecutionTimes) recordExecution(batches []*chain.Batch, duration time.Duration) {
+	byteCount := 0
+	for _, batch := range batches {
+		byteCount += len(batch.Encoded)
+	}
+	if byteCount >= minSampleBytes {
+		e.secondsPerByte = recent.Append(e.secondsPerByte, duration.Seconds()/float64(byteCount), executionSampleCount)
+	}
+}
+
+// EstimateDuration returns the time for a block with byteCount bytes of batches, or 0 without a sample.
+func (e *ExecutionTimes) EstimateDuration(byteCount int) time.Duration {
+	if len(e.secondsPerByte) == 0 {
+		return 0
+	}
+	median := slices.Sorted(slices.Values(e.secondsPerByte))[(len(e.secondsPerByte)-1)/2]
+	return min(time.Duration(median*float64(byteCount)*float64(time.Second)), maxExecutionEstimate)
+}

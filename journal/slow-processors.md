@@ -1,0 +1,27 @@
+# Slow processors made every proposer overdue
+
+Known from runs on hosts that steal processor time. A model traced it in the simulator, with the reference links and 4,000 transfers a second.
+
+**A wrong lead.** The first test sampled the transfers, so no limit in bytes applied. Its longest stall was a block of 6.6 MB, three times the limit.
+All runs below execute every transfer.
+
+**How it showed.** With 12 validators and 30 times the processor cost, one height took four rounds and 8 s, while the links were nearly idle.
+
+**Cause.** A full block took its proposer 0.65 s to execute. Each candidate was skipped as overdue after about 0.45 s, and so was its substitute, so two rounds
+had no proposal at all. The margin for large blocks was a constant 200 ms, and the measured lateness needs 15 late heights to rise.
+
+**Fix.** A validator measures its own execution time per byte, and gives the proposer at least what it would need itself for the pending batches, up to 2 s.
+It takes the median of three blocks. Silent proposers cannot raise it.
+
+| Validators, cost factor | Seeds | p99 before, s | After | Longest gap before, s | After |
+|---|---|---|---|---|---|
+| 12, 25 | 1, 2 | 5.4, 5.7 | 3.9, 6.6 | 1.6, 2.8 | 1.0, 1.2 |
+| 12, 30 | 1 to 5 | 25, 26, 18, 15, 23 | 10, 10, 18, 11, 10 | 8.2, 3.7, 2.8, 4.0, 6.5 | 1.6, 2.5, 2.7, 2.3, 1.8 |
+| 24, 30 | 1 | 22 | 30 | 2.4 | 4.2 |
+
+**What remains.** At a factor of 45, one vote takes up to 4 s to leave all validators, rounds fail, and gaps reach 6 s. By reading, their consensus threads are busy with the
+signatures of relayed batches, which have the same priority as votes. No fix was tried. The one run with 24 validators got worse, and was not traced. None of this ran on real processes.
+
+**Cost.** Where execution is slow, a silent proposer is skipped that much later. With two unshared cores a full block takes about 22 ms, below the earlier margin.
+
+**Tests.** `TestChainSlowsDownWithoutAStallWhenProcessorTimeIsShort`, and `TestKnownIssueBatchChecksDelayVotesUnderAHeavyOverload` for what remains.

@@ -1,0 +1,58 @@
+package latency
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/internal/testbed/sim"
+	"github.com/wickerline/wickerline/internal/testbed/workload"
+)
+
+const designRate = 4000
+
+// runUnsampled executes every transfer, so that the limits in bytes apply as in production.
+func runUnsampled(t *testing.T, options sim.LatencyOptions) *sim.LatencyResult {
+	options.Scenario.Rate = designRate
+	options.SampleRate = 0
+	result, err := sim.RunLatency(options)
+	require.NoError(t, err)
+	require.NoError(t, result.Violation)
+	t.Logf("%d heights, %d failed rounds, gap %v; covered: %v; uncovered: %v",
+		result.HeightCount, result.FailedRoundCount, result.MaxCommitGap, result.Covered, result.Uncovered)
+	return result
+}
+
+func runWithSlowProcessors(t *testing.T, costFactor float64) *sim.LatencyResult {
+	options := newOptions(t, workload.ScenarioSteady, 15*time.Second)
+	options.ValidatorCount = 12
+	options.CostFactor = costFactor
+	return runUnsampled(t, options)
+}
+
+// A full block takes 0.65 s to execute, which exceeds the fixed margins of a proposer's turn.
+func TestChainSlowsDownWithoutAStallWhenProcessorTimeIsShort(t *testing.T) {
+	result := runWithSlowProcessors(t, 30)
+	require.Zero(t, result.Covered.PendingCount)
+	require.Less(t, result.MaxCommitGap, 5*time.Second)
+}
+
+// The scenario's block interval of 2 s limits the chain to about the offered load, so its backlog lasts until the load
+// ends. No block may add to it.
+func TestBlocksAreFullAfterLateProposals(t *testing.T) {
+	const offeredPerBlock = 2 * designRate
+	options := newOptions(t, workload.ScenarioLateProposal, 45*time.Second)
+	options.ValidatorCount = 6
+	result := runUnsampled(t, options)
+	require.Zero(t, result.Uncovered.PendingCount)
+	first := slices.IndexFunc(result.Timeline, func(second sim.TimelineSecond) bool { return second.FailedRoundCount > 0 })
+	require.Positive(t, first)
+	var blockCount, operationCount int
+	for _, second := range result.Timeline[first+1:] {
+		blockCount += second.HeightCount
+		operationCount += second.OperationCount
+	}
+	require.Greater(t, operationCount, blockCount*offeredPerBlock*98/100)
+}
