@@ -365,3 +365,18 @@ func FuzzHandleFrame(f *testing.F) {
 		require.True(t, !isUseful || isHandled && frame[0] == kindRequest)
 	})
 }
+
+func TestBackfillDoesNotJoinTwoBranches(t *testing.T) {
+	runWithFixture(t, 1, 0, func(f *fixture) {
+		f.peers = map[string]func(*response) bool{"honest": answerHonestly}
+		whole, lastStored := f.chain, f.chain[firstSkippedHeight-2].Header
+		f.chain = append(slices.Clone(whole[:firstSkippedHeight-2]),
+			f.buildBlock(lastStored.Height, lastStored.ParentHash, "other-branch"))
+		f.blocks = f.openStore(disk.NewMemory(), 1, nil)
+		skip := store.Skip{Height: lastSkippedHeight, Certificate: whole[lastSkippedHeight-1].Certificate}
+		require.NoError(t, f.blocks.SkipTo(skip))
+		f.runFor(time.Minute)
+		_, err := f.blocks.ReadHeader(firstSkippedHeight)
+		require.ErrorIs(t, err, store.ErrSkipped)
+	})
+}

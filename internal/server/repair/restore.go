@@ -143,6 +143,13 @@ func (s *Service) restoreAncestors(
 		}
 		fetched, child = append(fetched, ancestors...), lowest
 	}
+	if len(fetched) > 0 && child.Height == firstHeight {
+		// The gap must stay, so that the replica compares the block below it with its peers and reports the fork.
+		if below, readErr := blocks.ReadHeader(firstHeight - 1); readErr == nil && below.ComputeHash() != child.ParentHash {
+			s.config.Logger.Error("the peers' blocks do not continue the stored ones", "height", firstHeight)
+			return 0
+		}
+	}
 	if len(fetched) > 0 {
 		slices.Reverse(fetched)
 		err = blocks.RestoreBlocks(child.Height, fetched)

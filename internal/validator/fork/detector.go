@@ -32,6 +32,8 @@ type peerState struct {
 	confirmation wire.Resolution
 	// hasAbandonedBlock means that it has sent a block of a branch that a resolution has left.
 	hasAbandonedBlock bool
+	// abandonment is set, at an observer, if one of resolutions keeps another block than the local one.
+	abandonment *Summary
 }
 
 // Detector finds a fork in three ways: a certified block does not extend the tip; a new connection shows that a
@@ -44,6 +46,7 @@ type Detector struct {
 	// nextGreeting and greetingCount pace RepeatGreeting, and select its peer.
 	nextGreeting  time.Duration
 	greetingCount int
+	gapProber     gapProber
 	// isSearching is set once a peer has claimed another block.
 	isSearching bool
 	// anonymous holds the budgets of all senders that are not peers.

@@ -32,6 +32,8 @@ type Resolver struct {
 	checkedHeights map[uint64]bool
 	// abandonment is set if the block log has another block than a resolution keeps.
 	abandonment *Summary
+	// reportedAbandonment is the result of updateReportedAbandonment.
+	reportedAbandonment *Summary
 	// unknownBranch is set while the block log lacks the height of the latest resolution, and no peer has confirmed it.
 	unknownBranch *Summary
 	// unverifiedHeight is the tip at StartSnapshotWait, and 0 outside that wait.
@@ -58,7 +60,7 @@ func (r *Resolver) GetSummary() *Summary {
 	if r.abandonment != nil && (r.summary == nil || r.summary.Height >= r.abandonment.Height) {
 		return r.abandonment
 	}
-	return cmp.Or(r.summary, r.unknownBranch)
+	return cmp.Or(r.reportedAbandonment, r.summary, r.unknownBranch)
 }
 
 // reportFork logs the fork that stops the validator, if there is one.
@@ -81,7 +83,12 @@ func (r *Resolver) AddPeer(name string, acceptsResolutions bool) {
 }
 
 // ForgetPeer records a lost connection.
-func (r *Resolver) ForgetPeer(name string) { delete(r.peers, name) }
+func (r *Resolver) ForgetPeer(name string) {
+	delete(r.peers, name)
+	if r.reportedAbandonment != nil {
+		r.updateReportedAbandonment()
+	}
+}
 
 // getPeerState returns a state that is not kept for a sender without a connection.
 func (r *Resolver) getPeerState(name string) *peerState {
@@ -152,8 +159,8 @@ func (r *Resolver) IsDistrusted(name string, tipHeight uint64) bool {
 		(r.isAgreed || tipHeight <= r.resolutions[len(r.resolutions)-1].ThroughHeight)
 }
 
-// listFollowed returns the latest resolutions whose kept branch this validator is on.
-func (r *Resolver) listFollowed() []wire.Resolution {
+// ListFollowed returns the latest resolutions whose kept branch this validator is on.
+func (r *Resolver) ListFollowed() []wire.Resolution {
 	summary := r.GetSummary()
 	followed := slices.DeleteFunc(slices.Clone(r.resolutions), func(resolution wire.Resolution) bool {
 		return !r.checkedHeights[resolution.Height] || summary != nil && summary.Height <= resolution.Height
@@ -166,7 +173,7 @@ func (r *Resolver) sendResolutions(name string) {
 	if !state.acceptsResolutions || len(r.resolutions) == 0 && state.confirmation.Height == 0 {
 		return
 	}
-	list := r.listFollowed()
+	list := r.ListFollowed()
 	if state.confirmation.Height > 0 && r.GetSummary() == nil {
 		list = append(list[max(0, len(list)-wire.MaxResolutions+1):], state.confirmation)
 	}
@@ -237,10 +244,7 @@ func (r *Resolver) CheckBranch(view component.View) {
 		switch {
 		case err == nil && certificate.BlockHash != resolution.BlockHash:
 			if r.abandonment == nil {
-				r.abandonment = &Summary{
-					Height: resolution.Height, BlockHashes: [2]chain.Hash{resolution.BlockHash, certificate.BlockHash},
-					LocalBlock: certificate.BlockHash, IsAbandoned: true,
-				}
+				r.abandonment = newAbandonment(resolution, certificate.BlockHash)
 				r.reportFork()
 			}
 		case err == nil || max(view.Height, storedHeight) < resolution.Height:

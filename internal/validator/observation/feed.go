@@ -21,31 +21,51 @@ type Server interface {
 	AnswerPartRequest(view component.View, sender *peers.Peer, request *wire.PartRequest)
 }
 
+// Forks lets an observer find out that its blocks are of another branch.
+type Forks interface {
+	HandleTip(view component.View, sender *peers.Peer, tip *wire.Tip)
+	ListFollowed() []wire.Resolution
+}
+
+// resolutionInterval separates the repetitions of the resolutions.
+const resolutionInterval = 3 * time.Second
+
 // Feed serves a validator's observers. They are not in its peer table, so no relay, timeout, quorum or schedule
 // depends on them, and no consensus message reaches them or is taken from them.
 type Feed struct {
 	env      *component.Environment
 	server   Server
 	blockLog peers.BlockLog
+	forks    Forks
 
 	connected []*peers.Peer
 	// known keeps the rate limits across connections.
 	known           map[string]*peers.Peer
 	announcedHeight uint64
 	nextAnnounceAt  time.Duration
+	// nextResolutionsAt is when the resolutions next precede an announcement.
+	nextResolutionsAt time.Duration
 }
 
 // NewFeed returns a feed without observers.
-func NewFeed(env *component.Environment, server Server, blockLog peers.BlockLog) *Feed {
-	return &Feed{env: env, server: server, blockLog: blockLog, known: map[string]*peers.Peer{}}
+func NewFeed(env *component.Environment, server Server, blockLog peers.BlockLog, forks Forks) *Feed {
+	return &Feed{env: env, server: server, blockLog: blockLog, forks: forks, known: map[string]*peers.Peer{}}
 }
 
-// AddObserver records a new connection.
-func (f *Feed) AddObserver(name string) {
+// AddObserver records a new connection with the observer's peer protocol.
+func (f *Feed) AddObserver(name string, protocol uint32) {
 	if f.known[name] == nil {
 		f.known[name] = peers.NewDetachedPeer(f.env, name)
 	}
 	f.connected, f.nextAnnounceAt = append(f.connected, f.known[name]), 0
+	f.known[name].Protocol = protocol
+	f.sendResolutions(f.known[name])
+}
+
+func (f *Feed) sendResolutions(observer *peers.Peer) {
+	if list := f.forks.ListFollowed(); len(list) > 0 && observer.Protocol >= wire.ResolutionsPeerProtocol {
+		f.env.SendControl(observer.Name, &wire.Resolutions{List: list})
+	}
 }
 
 // RemoveObserver records a lost connection, if name is an observer's.
@@ -77,7 +97,9 @@ func (f *Feed) HandleFrame(view component.View, name string, data []byte) {
 			f.server.AnswerSnapshotRequest(view, sender, message)
 		case *wire.PartRequest:
 			f.server.AnswerPartRequest(view, sender, message)
-		case *wire.Probe, *wire.Tip, *wire.ConflictingCommit, *wire.Fork: // Any replica may send these.
+		case *wire.Tip:
+			f.forks.HandleTip(view, sender, message)
+		case *wire.Probe, *wire.ConflictingCommit, *wire.Fork: // Any replica may send these.
 		default:
 			sender.RejectMessage(view.Now, fmt.Errorf("an observer sent message type %d", message.GetType()))
 		}
@@ -96,7 +118,14 @@ func (f *Feed) AnnounceHeight(view component.View, isReady bool) {
 	announcement := &wire.Probe{
 		ClockMs: f.env.GetWallMs(), BaseHeight: baseHeight, FenceHeight: view.Fence, IsStopping: !isReady,
 	}
+	isResolutionDue := view.Now >= f.nextResolutionsAt
+	if isResolutionDue {
+		f.nextResolutionsAt = view.Now + resolutionInterval
+	}
 	for _, observer := range f.connected {
+		if isResolutionDue {
+			f.sendResolutions(observer)
+		}
 		f.env.SendControl(observer.Name, announcement)
 	}
 	f.env.WakeAt(f.nextAnnounceAt)

@@ -12,6 +12,7 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/catchup"
 	"github.com/wickerline/wickerline/internal/validator/component/componenttest"
 	"github.com/wickerline/wickerline/internal/validator/event"
+	"github.com/wickerline/wickerline/internal/validator/fork"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
@@ -89,7 +90,10 @@ func TestFeedTakesNoConsensusMessageAndLimitsRequestsAcrossConnections(t *testin
 	f := componenttest.New(t, 1, 4)
 	blockLog, err := store.Open(f.Disk, f.Env.ChainID, store.Options{})
 	require.NoError(t, err)
-	feed := NewFeed(f.Env, catchup.NewServer(f.Env, f, blockLog, nil, slog.New(slog.DiscardHandler)), blockLog)
+	forkLog, err := fork.Open(f.Disk)
+	require.NoError(t, err)
+	server := catchup.NewServer(f.Env, f, blockLog, nil, slog.New(slog.DiscardHandler))
+	feed := NewFeed(f.Env, server, blockLog, fork.NewDetector(f.Env, forkLog, blockLog))
 	requests := wire.EncodeFrame(0, slices.Repeat([]wire.Message{&wire.BlocksRequest{Height: 1, Count: 1}}, 1000)...)
 	countAnswers := func() int {
 		feed.HandleFrame(f.View, "observer", requests)
@@ -97,10 +101,10 @@ func TestFeedTakesNoConsensusMessageAndLimitsRequestsAcrossConnections(t *testin
 		return len(f.TakeSent())
 	}
 	require.Zero(t, countAnswers(), "it is not connected")
-	feed.AddObserver("observer")
+	feed.AddObserver("observer", wire.PeerProtocol)
 	require.InDelta(t, 39, countAnswers(), 10)
 	feed.RemoveObserver("observer")
-	feed.AddObserver("observer")
+	feed.AddObserver("observer", wire.PeerProtocol)
 	require.Zero(t, countAnswers())
 
 	feed.HandleFrame(f.View, "observer", wire.EncodeFrame(0, &wire.RejoinRequest{}))

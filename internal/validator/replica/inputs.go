@@ -33,16 +33,17 @@ func (r *Replica) GetCredits() *mempool.Credits { return r.sharedAdmission.Load(
 func (r *Replica) HandlePeerUp(name string) {
 	r.HandlePeerDown(name)
 	view := r.getView()
-	if r.config.IsObserver {
-		r.peers.AddPeer(view, name)
-		return
-	} else if r.host.IsValidatorPeer != nil && !r.host.IsValidatorPeer(name) {
-		r.feed.AddObserver(name)
-		return
-	}
 	protocol := uint32(wire.PeerProtocol)
 	if r.host.GetPeerProtocol != nil {
 		protocol = r.host.GetPeerProtocol(name)
+	}
+	if r.config.IsObserver {
+		r.forks.AddPeer(name, false) // Validators take no resolutions from an observer.
+		r.peers.AddPeer(view, name)
+		return
+	} else if r.host.IsValidatorPeer != nil && !r.host.IsValidatorPeer(name) {
+		r.feed.AddObserver(name, protocol)
+		return
 	}
 	if r.now < r.peers.OwnStopReservedUntil { // It precedes the probe by which the peer counts this validator.
 		sendStopReservation(r.env, name, protocol, true)

@@ -18,6 +18,7 @@ func (r *Replica) advanceObserver() time.Duration {
 		r.nextTick = r.now + observerTickInterval
 		r.snapshots.RunTick(r.getView())
 		r.log.PruneBlocks(r.getView())
+		r.forks.ProbeGaps(r.getView(), r.peers.ListPeers())
 	}
 	r.env.WakeAt(r.nextTick)
 	r.peers.RefreshClaims(r.getView())
@@ -39,6 +40,11 @@ func (r *Replica) handleAsObserver(sender *peers.Peer, message wire.Message) {
 		sender.BaseHeight, sender.FenceHeight = message.BaseHeight, message.FenceHeight
 		sender.IsStopping = message.IsStopping
 		r.follower.RecordAnnouncement(r.getView(), sender, message.ClockMs)
+	case *wire.Resolutions:
+		r.forks.HandleResolutionsAsObserver(r.getView(), sender, message)
+		r.handleJobResults() // It does nothing while a fork stops the observer.
+	case *wire.ConflictingCommit:
+		r.forks.HandleConflictingCommit(r.getView(), sender, message.Commit)
 	case *wire.SnapshotOffer, *wire.PartChunk:
 		r.handleStateless(sender, message)
 	case *wire.BlocksResponse:

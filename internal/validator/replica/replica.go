@@ -150,6 +150,7 @@ func (r *Replica) runTick() {
 	r.sendBatches(r.admission.ResendBatches(view))
 	r.pool.RunTick(r.now)
 	r.voter.Rejoin.RepeatRequests(view, r.peers)
+	r.forks.ProbeGaps(view, r.peers.ListPeers())
 	r.forks.RepeatGreeting(view, r.peers.ListPeers(), r.log.GetApplied().Hash)
 	r.server.RunTick(r.now)
 	r.snapshots.RunTick(view)
@@ -206,7 +207,9 @@ func (r *Replica) advanceCatchUp() {
 		if r.rejectAbandonedBlock(r.getView(), r.forks, downloaded) {
 			break
 		}
-		r.voter.CheckOwnSignature(r.getView(), nil, downloaded.Commit.GetCertificate())
+		if downloaded.Block.Header.ParentHash == r.log.GetTip().Hash { // A vote of another branch is part of a fork.
+			r.voter.CheckOwnSignature(r.getView(), nil, downloaded.Commit.GetCertificate())
+		}
 		r.updateSigning()
 		switch step := r.pipeline.DecideCertified(r.getView(), downloaded.Block, downloaded.Commit); {
 		case step.Decision != nil:

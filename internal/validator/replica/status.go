@@ -195,7 +195,7 @@ func (r *Replica) GetStatus() Status {
 			status.Peers[index] = PeerStatus{
 				Connected: true, Signing: p.FenceHeight <= p.Height && !p.IsStopping, Height: p.Height,
 				ClockOffset: p.ClockOffset, IsSilent: p.IsSilent(view), HasReservedStop: view.Now < p.StopReservedUntil,
-				HasFence:     p.FenceHeight != component.InfiniteFence && !p.IsStopping,
+				HasFence:     p.FenceHeight < component.StandbyFence && !p.IsStopping,
 				HasIntactLog: r.voter.Rejoin.HasIntactLog(view, p.Name),
 			}
 		}

@@ -1,0 +1,125 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/fork"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+// startAfterSnapshot makes m take a snapshot before it has compared or downloaded any block, as an import does.
+func (s scenario) startAfterSnapshot(m *machine) {
+	isOwnLink := func(from, to *machine) bool { return from == m || to == m }
+	allowTips, allowBlocks := s.dropMessages(wire.TypeTip, isOwnLink), s.dropMessages(wire.TypeBlocksResponse, isOwnLink)
+	m.start()
+	s.runDespiteViolations(20 * time.Second)
+	require.NotZero(s.t, countSnapshots(m))
+	require.Nil(s.t, m.process.replica.GetStatus().Fork)
+	allowTips()
+	allowBlocks()
+}
+
+func TestForkBelowASnapshotIsReported(t *testing.T) {
+	t.Parallel()
+	config := newConfig(1, 4, 2)
+	config.options.SnapshotGap = 8
+	s, holder := buildFork(t, config, 5*time.Second, 2*time.Minute)
+	s.startAfterSnapshot(holder)
+	s.runDespiteViolations(20 * time.Second)
+	s.requireFirstDifference(holder, holder, s.machines[0])
+}
+
+// buildObserverFork returns a stopped observer that alone holds a branch, which all validators have left.
+func buildObserverFork(t *testing.T) (s scenario, observer *machine) {
+	config := newPrunableConfig()
+	config.options.SnapshotGap = 8
+	config.observers = []int{config.addCandidate(0)}
+	s = startScenario(t, config)
+	observer = s.machines[4]
+	s.clients.submitUntilFinal(0, s.clients.buildChange(governance.Action{
+		Kind: governance.AdmitObserver, Name: observer.name, Site: getSiteName(0),
+		Key: listConsensusKeys(observer.name)[0].GetPublicKey(),
+	}), nil)
+	s.waitUntil("the observer is ready", time.Minute, observer.isReady)
+	s.killAll()
+	for _, m := range s.machines[:4] {
+		m.takeBackup()
+	}
+	s.startAll()
+	s.runFor(10 * time.Second)
+	s.clients.stopLoad()
+	s.killAll()
+	for _, m := range s.machines[:4] {
+		m.restoreBackup()
+		m.start()
+	}
+	s.runDespiteViolations(3 * time.Minute)
+	return s, observer
+}
+
+func TestObserverReportsAForkBelowItsSnapshot(t *testing.T) {
+	t.Parallel()
+	s, observer := buildObserverFork(t)
+	s.startAfterSnapshot(observer)
+	s.runDespiteViolations(20 * time.Second)
+	s.requireFirstDifference(observer, observer, s.machines[0])
+}
+
+func TestObserverOnAnAbandonedBranchStopsAlthoughItsPeersHavePrunedTheFork(t *testing.T) {
+	t.Parallel()
+	s, observer := buildObserverFork(t)
+	observer.start()
+	resolution, height := s.findFirstDifference(observer, s.machines[0]), observer.getHeight()
+	s.killAll()
+	for _, m := range s.machines[:4] {
+		require.NoError(t, fork.Resolve(m.disk, resolution))
+		m.start()
+		s.pruneAboveFork(m, height+1)
+	}
+	observer.start()
+	s.runDespiteViolations(time.Minute)
+	status := observer.process.replica.GetStatus()
+	require.True(t, status.Fork != nil && status.Fork.IsAbandoned && !status.Ready)
+
+	observer.kill()
+	observer.wipeDisk()
+	observer.start()
+	s.runDespiteViolations(time.Minute)
+	require.True(t, observer.isReady())
+}
+
+// Protocol 1 finds the fork by a downloaded block, whose certificate has votes of the rolled-back keys.
+func TestBlockOfAnotherBranchMarksNoSigningLogLost(t *testing.T) {
+	t.Parallel()
+	config := newConfig(1, 4, 2)
+	config.parameters.ProtocolVersion = chain.ProtocolV1
+	s, holder := buildFork(t, config, 20*time.Second, 10*time.Second)
+	holder.start()
+	s.runDespiteViolations(10 * time.Second)
+	for _, m := range s.machines[:2] {
+		status := m.process.replica.GetStatus()
+		require.NotNil(t, status.Fork, m.name)
+		require.False(t, status.IsSigningLogLost, m.name)
+	}
+}
+
+func TestPeerThatWaitsBelowItsSignersHeightHasNoFence(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, newConfig(1, 4, 2))
+	receiver := s.machines[0]
+	require.True(t, receiver.process.replica.GetStatus().Peers[1].HasFence)
+	s.rewriteTo(receiver, func(_ *machine, message wire.Message) wire.Message {
+		if probe, isProbe := message.(*wire.Probe); isProbe {
+			probe.FenceHeight = component.StandbyFence
+		}
+		return message
+	})
+	s.runFor(5 * time.Second)
+	require.False(t, receiver.process.replica.GetStatus().Peers[1].HasFence)
+}
