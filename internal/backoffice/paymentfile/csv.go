@@ -82,7 +82,7 @@ func readCSV(source textSource, options Options, handler Handler) error {
 		return err
 	}
 	options.NowMs = cmp.Or(options.NowMs, time.Now().UnixMilli())
-	ignoredCells := newIgnoredCellChecker(rows, options.NowMs, handler)
+	ignoredCells := newIgnoredCellChecker(rows, options, handler)
 	if rows.ignoredColumns != nil {
 		handler.HandleNotice(fmt.Sprintf("ignored the columns %.40q", rows.ignoredColumns))
 	}

@@ -3,9 +3,7 @@ package paymentfile
 import (
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
-	"time"
 )
 
 const scheduleWords = `value|execution|execute|settlement|settle|payment|payout|pay|due|release|send|effective|` +
@@ -27,15 +25,48 @@ var (
 	// endColumn matches, before normalization, a name whose last word but "date" is "end", and so not "send".
 	endColumn      = regexp.MustCompile(`((^|\PL)(?i:end)|\p{Ll}End)\PL*(?i:date)?\PL*(\(.*\)|\[.*\])?$`)
 	nameDecoration = regexp.MustCompile(`\(.*?\)|\[.*?\]|[^\pL]`)
-
-	// withheldStatus matches the values that say not to pay.
-	withheldStatus = regexp.MustCompile(`(?i)^(rejected|declined|denied|cancell?ed|void(ed)?|draft|blocked|suspended|` +
-		`pending|(pending|awaiting)[ _-]?approval|on[ _-]?hold|(un|not[ _-]?)approved|do[ _-]?not[ _-]?pay|` +
-		`(already[ _-]?)?paid)$`)
-	// leadingDate matches the start of a value that may be in one of dateLayouts.
-	leadingDate = regexp.MustCompile(`^(\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/. ](\d\d?|[A-Za-z]{3,9})[-/. ]\d{4}|` +
-		`[A-Za-z]{3,9} \d\d?, \d{4})(?:Z?$|[T ]\d|[+-]\d\d:\d\d$)`)
+	// durationColumn matches the names that instructionColumn takes for a time of payment, and that state none.
+	durationColumn = regexp.MustCompile(`^creditdays|time(ms|millis(econds)?|s|secs?|seconds|zone|out)$`)
+	// wordBoundary matches where a word in camel case starts.
+	wordBoundary = regexp.MustCompile(`(\p{Ll})(\p{Lu})`)
 )
+
+const (
+	paymentVerbs = `pay|send|execute|release|process|settle|submit|post|run|disburse|remit`
+	fillerWords  = `is|to|be|do|should|this|in|for|of|now|today|flag|y|n|yn|row|line|payment|next|planned|requested|target|utc`
+	timeWords    = `when|date|day|time|timestamp|datetime|on|at|after|start|earliest`
+)
+
+// These match the result of splitName as a whole, so that "send_email" and "credit_note_date" are other columns.
+var (
+	// timeColumn matches the further names that say only when to pay.
+	timeColumn = regexp.MustCompile(`^(` + buildWordPattern(`when`, timeWords) + `|` +
+		buildWordPattern(`(`+paymentVerbs+`|`+scheduleWords+`) ((`+fillerWords+`) )*(`+timeWords+`)`, timeWords) + `|` +
+		buildWordPattern(`(`+timeWords+`) ((`+fillerWords+`) )*(`+paymentVerbs+`|`+scheduleWords+`)`, timeWords) + `)$`)
+	// permissionColumn and exclusionColumn match the names of flags that say to pay, and not to pay.
+	permissionColumn = regexp.MustCompile(`^` + buildWordPattern(paymentVerbs+`|payable|to be paid|included?|`+
+		`selected|select|approve|authori[sz]e|confirm(ed)?|verified|ok|ready|active|enabled`, paymentVerbs) + `$`)
+	exclusionColumn = regexp.MustCompile(`^` + buildWordPattern(`skip(ped)?|ignored?|omit(ted)?|excluded?|stop(ped)?|`+
+		`block(ed)?|(on )?hold|held|withhold|withheld|defer(red)?|suspend(ed)?|frozen|disputed?|deleted?|cancel|inactive|`+
+		`disabled|duplicate|already paid|(no|not|don t|dont) (`+paymentVerbs+`)`, paymentVerbs) + `$`)
+	// codeColumn matches the end of a name whose values are references, however much they resemble a date.
+	codeColumn = regexp.MustCompile(`(id|no|nr|num|number|ref|reference|code|account|invoice|order|po|phone|zip|` +
+		`amount|total|balance) $`)
+	// termsColumn matches the end of a name under which "Draft" and "Paid" are no status.
+	termsColumn = regexp.MustCompile(`(instrument|method|freight|shipping|carriage|postage|duty|name) $`)
+)
+
+// buildWordPattern matches requiredWords among any number of otherWords and fillerWords.
+func buildWordPattern(requiredWords, otherWords string) string {
+	others := `((` + otherWords + `|` + fillerWords + `) )*`
+	return others + `(` + requiredWords + `) ` + others
+}
+
+// splitName turns "dateToSend (UTC)" into "date to send ".
+func splitName(name string) string {
+	words := strings.Fields(nameDecoration.ReplaceAllString(wordBoundary.ReplaceAllString(name, "$1 $2"), " "))
+	return strings.ToLower(strings.Join(words, " ")) + " "
+}
 
 // normalizeInstructionName makes "Value Date (UTC)" equal to "valuedate".
 func normalizeInstructionName(name string) string {
@@ -47,68 +78,10 @@ const instructionAdvice = "may say when or whether to pay, and the import pays e
 
 func checkIgnoredColumnNames(rows *table) error {
 	for _, column := range rows.ignoredColumns {
-		if name := normalizeInstructionName(column); instructionColumn.MatchString(name) ||
-			statusColumn.MatchString(name) {
+		name := normalizeInstructionName(column)
+		if instructionColumn.MatchString(name) && !durationColumn.MatchString(name) || statusColumn.MatchString(name) {
 			return &Problem{rows.headerLine, fmt.Sprintf("the column %.40q %s", column, instructionAdvice)}
 		}
 	}
 	return nil
-}
-
-// ignoredCellChecker finds by their values the columns that say when or whether to pay, since no list of names is
-// complete.
-type ignoredCellChecker struct {
-	rows    *table
-	nowMs   int64
-	handler Handler
-	columns []ignoredColumn
-}
-
-type ignoredColumn struct {
-	index int
-	// label is the quoted name of the column or, without one, its number.
-	label                    string
-	needsNotice, isPeriodEnd bool
-}
-
-func newIgnoredCellChecker(rows *table, nowMs int64, handler Handler) *ignoredCellChecker {
-	checker := &ignoredCellChecker{rows: rows, nowMs: nowMs, handler: handler}
-	for offset, index := range rows.ignoredIndexes {
-		name := rows.ignoredColumns[offset]
-		checker.columns = append(checker.columns, ignoredColumn{
-			index: index, label: fmt.Sprintf("%.40q", name),
-			isPeriodEnd: periodColumn.MatchString(normalizeInstructionName(name)) || endColumn.MatchString(name),
-		})
-	}
-	for _, index := range rows.unnamedIndexes {
-		checker.columns = append(checker.columns,
-			ignoredColumn{index: index, label: fmt.Sprint(index + 1), needsNotice: true})
-	}
-	return checker
-}
-
-func (c *ignoredCellChecker) checkRow() error {
-	for offset := range c.columns {
-		column := &c.columns[offset]
-		value := strings.TrimSpace(c.rows.cells[column.index])
-		if withheldStatus.MatchString(value) || !column.isPeriodEnd && c.isFutureDate(value) {
-			return fmt.Errorf("the value %.40q in the column %s %s", value, column.label, instructionAdvice)
-		}
-		if value != "" && column.needsNotice {
-			column.needsNotice = false
-			c.handler.HandleNotice(fmt.Sprintf("ignored the column %s, which has no name", column.label))
-		}
-	}
-	return nil
-}
-
-// isFutureDate reports whether value starts with a date that has not begun in any zone, under any reading.
-func (c *ignoredCellChecker) isFutureDate(value string) bool {
-	match := leadingDate.FindStringSubmatch(value)
-	if match == nil {
-		return false
-	}
-	instants := parseWithEachDateLayout(match[1], "")
-	return instants != nil &&
-		!slices.ContainsFunc(instants, func(instant time.Time) bool { return instant.UnixMilli() <= c.nowMs })
 }

@@ -84,10 +84,20 @@ func TestIDsThatASpreadsheetEvaluatesAreRefused(t *testing.T) {
 	}
 }
 
-// Expected: these IDs are refused, since Gnumeric or LibreOffice saves them as a fraction or a date.
-func TestKnownIssueSomeIDsThatASpreadsheetChangesAreAccepted(t *testing.T) {
-	for _, id := range []string{"08 08/ 30", "Jan/12/", "Jan.12123"} {
-		require.NoError(t, Options{}.checkCSVID(id))
+func TestIDsOfOnlyTheTokensOfADateAreRefusedUnlessStable(t *testing.T) {
+	// Gnumeric or LibreOffice saves each of these as a fraction or a date.
+	for _, id := range []string{
+		"08 08/ 30", "Jan/12/", "Jan.12123", "MAR-204530", "26.MAR-16", "10/4.1", "10/5 2025", "11/7/00102",
+		"Mon Sept-25", ".08/27", "57-08-10-",
+	} {
+		require.ErrorContains(t, Options{}.checkCSVID(id), "--allow-numeric-ids", id)
+	}
+	for _, id := range []string{
+		"2027-000123", "2027/000123", "100001-1", "2027-01-00001", "2027-JAN-0001", "JAN-2027-001", "MAY2027-0001",
+		"DEC123456", "E-1001", "E1001", "20270108-17", "2027-01-08-17", "1001_2", "MARK-12", "inv-Jan/12/",
+		"12345678-1234-4234-8234-12345678e012", "12e45678-1234-4234-8234-123456789012",
+	} {
+		require.NoError(t, Options{}.checkCSVID(id), id)
 	}
 }
 

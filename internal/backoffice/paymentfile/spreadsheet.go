@@ -57,7 +57,29 @@ var convertedIDForms = regexp.MustCompile(`(?i)^(` + strings.Join([]string{
 	`(\d{4}[-/ ])?` + monthNames + `([-/. ]?\d\d?([-/. ]\d{2,4})?|\.\d{4})`,
 }, "|") + `)$`)
 
+// valueTokens matches an ID with digits that has only the words and symbols of dates, times and numbers. Spreadsheets
+// accept those in so many arrangements that such an ID is taken as converted, unless it matches stableValueTokens.
+var valueTokens = regexp.MustCompile(`(?i)^(` + valueWord + `?` + valueSymbol + `)*` + valueWord + `?\d` +
+	`(` + valueWord + `?(\d|` + valueSymbol + `))*` + valueWord + `?$`)
+
+const (
+	valueWord   = `(` + monthNames + `|mon(day)?|tue(sday)?|wed(nesday)?|thu(rsday)?|fri(day)?|sat(urday)?|sun(day)?|e)`
+	valueSymbol = `[-/., :+$%()]`
+	dateField   = `(\d+|` + monthNames + `\d*)`
+)
+
+// stableValueTokens matches the arrangements that are no date, unless spreadsheetValue or convertedIDForms says so.
+var stableValueTokens = regexp.MustCompile(`(?i)^(` + strings.Join([]string{
+	// No symbol, two numbers, a weekday without a date, and an E that is no exponent.
+	`\w+`, `\d+[-/]\d+`, `(mon|tue|wed|thu|fri|sat|sun)[-/.]\d+`, `e.*`, `\d+[-/.]e`,
+	// More fields than a date has.
+	`\d+([-/.]\d+){3,}`, `(` + dateField + `-){3,}\d+`,
+	// Two numbers of over two digits, of which only one could be the year.
+	`(\w+[-/.])*[a-z]*\d{3,}[-/.]((\d|\w\w+)[-/.])*\d{3,}([-/.]\w+)*`,
+}, "|") + `)$`)
+
 // isIDChangedBySpreadsheet is IsChangedBySpreadsheet for a cell that nothing protects from evaluation.
 func isIDChangedBySpreadsheet(id string) bool {
-	return IsChangedBySpreadsheet(id) || convertedIDForms.MatchString(id)
+	return IsChangedBySpreadsheet(id) || convertedIDForms.MatchString(id) ||
+		valueTokens.MatchString(id) && !stableValueTokens.MatchString(id)
 }

@@ -1,0 +1,72 @@
+package paymentfile
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// readFurtherColumn reads one row for each of values, at noon UTC on 1 February 2027.
+func readFurtherColumn(t *testing.T, name string, values ...string) *contents {
+	text := strings.TrimSpace(csvHeader) + "," + name + "\n"
+	for index, value := range values {
+		text += fmt.Sprintf("%d%s,\"%s\"\n", index, plainRow, value)
+	}
+	return readText(t, text, Options{NowMs: time.Date(2027, 2, 1, 12, 0, 0, 0, time.UTC).UnixMilli(), TimeZone: time.UTC})
+}
+
+func TestFutureDateInAnyCommonFormIsRefused(t *testing.T) {
+	for _, value := range []string{
+		"20270301", "20270301T0900", "20270301090000", "01-Mar-27", "1 MAR 27", "01MAR2027", "01Mar27", "15/3/27",
+		"3/15/27", "01.03.27", "Mar 1 2027", "Monday, March 1, 2027", "1st March 2027", "2027-Mar-01", "1. March 2027",
+		"03/03/2027, 09:00",
+	} {
+		requireProblems(t, readFurtherColumn(t, "Termin", value), "line 2: the value")
+	}
+}
+
+func TestColumnThatSaysOnlyWhenToPayHoldsOnlyPastTimes(t *testing.T) {
+	for _, name := range []string{"when", "When to pay", "dateToSend", "date_to_be_run", "next_run_date", "submit_at"} {
+		for _, value := range []string{
+			"01/03/2027", "2027-02-02", "2027-02-01T18:00:00Z", "2027-02-01 18:00", "next Friday", "46447", "2/2/27",
+		} {
+			requireProblems(t, readFurtherColumn(t, name, value), "line 2: the value")
+		}
+		requireProblems(t, readFurtherColumn(t, name, "", "ASAP", "2027-02-01", "01/02/2027", "01-Feb-27", "20270131"))
+	}
+}
+
+func TestFlagThatSaysNotToPayIsRefused(t *testing.T) {
+	for name, values := range map[string][]string{
+		"pay": {"no"}, "to_pay": {"N"}, "Pay? (Y/N)": {"Y", "N"}, "payNow": {"FALSE"}, "include_in_run": {"0"},
+		"selected": {"x", ""}, "Send": {"", "yes"}, "release": {"later"}, "ignore": {"x"}, "payment_hold": {"Y"},
+		"Don't pay": {"1"}, "is_deleted": {"true"}, "note": {"Paid"},
+	} {
+		requireProblems(t, readFurtherColumn(t, name, values...), "may say when or whether to pay")
+	}
+}
+
+func TestOrdinaryFurtherColumnsAreAccepted(t *testing.T) {
+	for name, values := range map[string][]string{
+		"credit_days": {"30"}, "processing_time_ms": {"12"}, "payment_timezone": {"CET"}, "instrument": {"Draft"},
+		"freight": {"Paid"}, "pay": {"yes", "Y"}, "Pay": {"1234.50", ""}, "ignore": {"", "no"}, "send_email": {"no"},
+		"urgent": {"no"}, "direct_debit": {"N"}, "invoice_no": {"20270301"}, "sort_code": {"20-03-27"},
+		"Konto": {"20450301", "20-12-45"}, "credit_note_date": {"01/05/2027"}, "date": {"01/05/2027", "27-01-15"},
+		"born": {"15-Mar-65"}, "card_expiry": {"01-Mar-27"}, "start_date": {"unknown"}, "payment_to": {"Acme"},
+		"payment_from": {"Acme"}, "transfer from": {"Acme"}, "pay_from": {"Savings"}, "address": {"12 High 27"},
+	} {
+		actual := readFurtherColumn(t, name, values...)
+		requireProblems(t, actual)
+		require.Len(t, actual.payments, len(values), name)
+	}
+}
+
+// Expected: these rows are refused, since their authors meant them to be paid later or not at all.
+func TestKnownIssueInstructionInAnUnknownColumnAndFormIsIgnored(t *testing.T) {
+	for name, value := range map[string]string{"zahlen": "nein", "note": "wait for the delivery", "Termin": "46447"} {
+		require.Len(t, readFurtherColumn(t, name, value).payments, 1)
+	}
+}

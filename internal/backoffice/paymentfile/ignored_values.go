@@ -1,0 +1,165 @@
+package paymentfile
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+)
+
+var (
+	// withheldStatus and withheldTerms match the values that say not to pay, the latter except in a termsColumn.
+	withheldStatus = regexp.MustCompile(`(?i)^(rejected|declined|denied|cancell?ed|void(ed)?|blocked|suspended|` +
+		`pending|(pending|awaiting)[ _-]?approval|on[ _-]?hold|(un|not[ _-]?)approved|do[ _-]?not[ _-]?pay|` +
+		`already[ _-]?paid)$`)
+	withheldTerms = regexp.MustCompile(`(?i)^(draft|paid)$`)
+
+	affirmativeValue = regexp.MustCompile(`(?i)^(y|yes|t|true|x|1|ok|on|j|ja|oui|s[ií]|wahr|vrai|✓|✔)$`)
+	decliningValue   = regexp.MustCompile(`(?i)^(n|no|f|false|0|off|nein|non|nee|falsch|faux)$`)
+	deferringValue   = regexp.MustCompile(`(?i)^(later|hold|wait|skip|stop|tomorrow|not .*|next .*)$`)
+	// immediateValue matches what a timeColumn may hold besides a past time.
+	immediateValue = regexp.MustCompile(`(?i)^(|-|n/a|null|now|today|asap|immediate(ly)?)$`)
+
+	// leadingDate matches a value that may start with a date. Its groups are the year, month and day of a date without
+	// separators, or else the three fields of any other.
+	leadingDate = regexp.MustCompile(`(?i)^(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*[., ]+)?(?:` +
+		`(20\d\d)(\d\d)(\d\d)(?:\d{6})?|(\d\d?)([a-z]{3})(\d\d|\d{4})|` +
+		`(\d{4}|\d\d?|[a-z]{3,9})(?:st|nd|rd|th)?[-/., ]+(\d\d?|[a-z]{3,9})(?:st|nd|rd|th)?[-/., ]+(\d{4}|\d\d?)` +
+		`)(?:Z?$|T\d|,? \d|[+-]\d\d:\d\d$)`)
+)
+
+// maxShortDateLeadYears bounds how far ahead a date without separators or a century counts as one.
+const maxShortDateLeadYears = 2
+
+// ignoredCellChecker finds by their values the columns that say when or whether to pay, since no list of names is
+// complete.
+type ignoredCellChecker struct {
+	rows    *table
+	now     time.Time
+	zone    *time.Location
+	handler Handler
+	columns []ignoredColumn
+}
+
+type ignoredColumn struct {
+	index int
+	// label is the quoted name of the column or, without one, its number.
+	label       string
+	needsNotice bool
+	// These say which patterns match the name.
+	isPeriodEnd, isTime, isPermission, isExclusion, isCode, isTerms bool
+	// hasMark and hasBlank mean that a row so far has an affirmativeValue, and an empty one.
+	hasMark, hasBlank bool
+	times             creationTimeParser
+	// acceptedValue is the last value that has passed, which the next row often repeats.
+	acceptedValue string
+}
+
+func newIgnoredCellChecker(rows *table, options Options, handler Handler) *ignoredCellChecker {
+	checker := &ignoredCellChecker{
+		rows: rows, now: time.UnixMilli(options.NowMs), zone: options.TimeZone, handler: handler,
+	}
+	for offset, index := range rows.ignoredIndexes {
+		name := rows.ignoredColumns[offset]
+		words := splitName(name)
+		checker.columns = append(checker.columns, ignoredColumn{
+			index: index, label: fmt.Sprintf("%.40q", name),
+			isPeriodEnd: periodColumn.MatchString(normalizeInstructionName(name)) || endColumn.MatchString(name),
+			isTime:      timeColumn.MatchString(words), isCode: codeColumn.MatchString(words),
+			isPermission: permissionColumn.MatchString(words), isExclusion: exclusionColumn.MatchString(words),
+			isTerms: termsColumn.MatchString(words),
+		})
+	}
+	for _, index := range rows.unnamedIndexes {
+		checker.columns = append(checker.columns,
+			ignoredColumn{index: index, label: fmt.Sprint(index + 1), needsNotice: true})
+	}
+	return checker
+}
+
+func (c *ignoredCellChecker) checkRow() error {
+	for offset := range c.columns {
+		column := &c.columns[offset]
+		value := strings.TrimSpace(c.rows.cells[column.index])
+		if value != "" && value == column.acceptedValue {
+			continue
+		}
+		if column.isWithholding(value) || c.isDeferring(column, value) {
+			return fmt.Errorf("the value %.40q in the column %s %s", value, column.label, instructionAdvice)
+		}
+		column.acceptedValue = value
+		if value != "" && column.needsNotice {
+			column.needsNotice = false
+			c.handler.HandleNotice(fmt.Sprintf("ignored the column %s, which has no name", column.label))
+		}
+	}
+	return nil
+}
+
+// isWithholding reports whether value, with those of the earlier rows, may say not to pay a row.
+func (c *ignoredColumn) isWithholding(value string) bool {
+	switch {
+	case withheldStatus.MatchString(value), !c.isTerms && withheldTerms.MatchString(value):
+		return true
+	case c.isExclusion:
+		return affirmativeValue.MatchString(value) || deferringValue.MatchString(value)
+	case c.isPermission:
+		c.hasMark = c.hasMark || affirmativeValue.MatchString(value)
+		c.hasBlank = c.hasBlank || value == ""
+		return c.hasMark && c.hasBlank || decliningValue.MatchString(value) || deferringValue.MatchString(value)
+	}
+	return false
+}
+
+// isDeferring reports whether value may be a later time of payment. In a timeColumn, that is whatever is not certainly
+// past. Elsewhere it is a date that has not begun in any zone, under any reading.
+func (c *ignoredCellChecker) isDeferring(column *ignoredColumn, value string) bool {
+	if column.isPeriodEnd || immediateValue.MatchString(value) {
+		return false
+	}
+	if column.isTime {
+		if timeMs, err := column.times.parse(value); err == nil {
+			return timeMs > c.now.UnixMilli() || column.times.checkLocalTime(c.zone, c.now.UnixMilli()) != nil
+		}
+	}
+	dates, isComplete := parseLeadingDate(value)
+	if column.isTime {
+		today := c.now.In(cmp.Or(c.zone, time.Local)).Format(time.DateOnly)
+		return dates == nil ||
+			slices.ContainsFunc(dates, func(date time.Time) bool { return date.Format(time.DateOnly) > today })
+	}
+	if dates == nil || slices.ContainsFunc(dates, func(date time.Time) bool { return !date.After(c.now) }) {
+		return false
+	}
+	isNear := dates[0].Before(c.now.AddDate(maxShortDateLeadYears, 0, 0))
+	return isComplete || isNear && !column.isCode
+}
+
+// parseLeadingDate returns the start at UTC+14 of each reading of the date with which value starts. isComplete means
+// that it has separators and a century. A reference or a date of birth can have the other forms too.
+func parseLeadingDate(value string) (dates []time.Time, isComplete bool) {
+	match := leadingDate.FindStringSubmatch(value)
+	if match == nil {
+		return nil, false
+	}
+	fields := slices.DeleteFunc(slices.Clone(match[1:]), func(field string) bool { return field == "" })
+	text := strings.Join(fields, " ")
+	layouts := []string{"2006 M 2", "2 M 2006", "M 2 2006"}
+	hasCentury := len(fields[0]) == len("2006") && fields[0][0] <= '9' || len(fields[2]) == len("2006")
+	if !hasCentury {
+		layouts = []string{"2 M 06", "M 2 06"}
+	}
+	if strings.HasPrefix(value, fields[0]+".") && fields[0][0] <= '9' { // No country puts the month first with dots.
+		layouts = layouts[:len(layouts)-1]
+	}
+	for _, layout := range layouts {
+		for _, month := range []string{"1", "Jan", "January"} {
+			if date, err := time.ParseInLocation(strings.Replace(layout, "M", month, 1), text, earliestZone); err == nil {
+				dates = append(dates, date)
+			}
+		}
+	}
+	return dates, hasCentury && match[1] == ""
+}
