@@ -47,6 +47,8 @@ type Selection struct {
 	isCommitted []bool
 	// isActivating means that the epoch of a later protocol is announced, and has not started.
 	isActivating bool
+	// addedAliases has the ownKey of each added payment by its recordKey. It is used under protocol 3.
+	addedAliases map[idindex.Key]idindex.Key
 }
 
 // BeginSelection starts the block that input describes, without its batches, on top of parent.
@@ -86,11 +88,16 @@ func (s *Selection) Add(batch *chain.Batch) error {
 	if s.isActivating && slices.ContainsFunc(batch.Operations, isChange) {
 		return errActivationInProgress
 	}
+	aliases, err := s.checkOwnAliases(batch)
+	if err != nil {
+		return err
+	}
 	if cost := charge.cost[quota.Replay]; cost > 0 &&
 		!s.ledger.replayShares.tryCharge(s.meter, charge.payer, batch.Signer, cost, rules.CountMembers(), s.input.TimeMs) {
 		return &quota.ExceededError{Member: batch.Signer, Quota: quota.Replay.String()}
 	}
 	s.applyCharge(batch, charge)
+	s.addAliases(aliases)
 	return nil
 }
 

@@ -37,6 +37,7 @@ type derivedValues struct {
 	recordCount        int
 	ownChange          *governance.Change
 	isOwnChangeKnown   bool
+	isSuperseded       bool
 	activationChanges  []*governance.Change
 }
 
@@ -133,4 +134,18 @@ func GetEarliestCreationMs(batch *chain.Batch) int64 {
 		earliestMs = min(earliestMs, batch.Operations[index].CreatedAtMs)
 	}
 	return earliestMs
+}
+
+// MarkSuperseded records that an earlier block has another form of a payment in batch. Only the goroutine that selects
+// batches calls it and IsSuperseded.
+func MarkSuperseded(batch *chain.Batch) {
+	if values, isPrepared := batch.Prepared.(*derivedValues); isPrepared {
+		values.isSuperseded = true
+	}
+}
+
+// IsSuperseded reports whether batch is prepared, and MarkSuperseded has been called for it.
+func IsSuperseded(batch *chain.Batch) bool {
+	values, isPrepared := batch.Prepared.(*derivedValues)
+	return isPrepared && values.isSuperseded
 }
