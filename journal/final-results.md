@@ -92,4 +92,5 @@ unchanged repeat. A payment with only a `UETR` now has a precondition, and `prep
 transaction without an `EndToEndId` that returns with another creation time is `PDNG`, where it was `ACSC`. A daily series needs a
 reference that changes, such as its `TxId`, `EndToEndId` or remittance text.
 
-The faults that remained are in [public payments](public-payments.md) and [pruned rejections](pruned-rejections.md).
+The faults that remained are in [public payments](public-payments.md), [pruned rejections](pruned-rejections.md) and
+[forms before an activation](forms-before-an-activation.md).

@@ -54,7 +54,7 @@ complete index. Tests: `TestPreparedReturnReusesAForgottenReturnID`, `TestPrepar
 ## `send-date-column-ignored`
 
 A future date under `date_to_send` was paid at once, because "send" passed for the end of a period. "End" must now be a word of the name.
-Dates with a zone and `awaiting approval` are refused too. The check remains a heuristic: `20270301`, `01-Mar-27` and `pay`=`no` pass.
+Dates with a zone and `awaiting approval` are refused too. Further forms are in [misread files](misread-csv-files.md).
 Test, in `internal/backoffice/paymentfile`: `TestColumnsThatSayWhenOrWhetherToPayAreRefused`.
 
 ## `final-conflict-becomes-pending`
@@ -76,5 +76,4 @@ of a paid payment. No command removes a precondition, and only a holder of the f
 A file from before the activation has none. `prepared submit` compares it with the index and adds one, so the client covers the time
 before that check and the ledger the time after it: `TestGroupFromBeforeTheActivationCannotSettleAfterAChangedCopy`.
 
-By reading, one window remains. A batch that was sent before the activation has no precondition until its deadline, and can execute
-after a changed form that was imported just after the activation.
+A form that the journal has without a precondition is the exception: see [forms before an activation](forms-before-an-activation.md).

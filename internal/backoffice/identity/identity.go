@@ -84,6 +84,8 @@ type Identity struct {
 	CreatedAtMs, WrittenAtMs int64
 	// PublicAtMs is the creation time under which a forward-dated payment is sent without details, or 0.
 	PublicAtMs int64
+	// HasPrecondition is what an import journal has recorded. It has no part in a comparison.
+	HasPrecondition bool
 	Digests
 
 	// kind covers the kind of operation and its original. It is 0 if unknown.

@@ -138,15 +138,16 @@ func (q *paymentQuery) adoptJournaledTime(horizonMs int64) {
 }
 
 // adoptJournaledID submits a payment under the unused ID of a form that the journal has, which may be in flight. It
-// replaces the precondition on a chain that has none. Only details can carry the payment's own ID to the index.
-func (q *paymentQuery) adoptJournaledID(horizonMs int64) {
+// replaces the precondition where the chain or that form has none. Only details can carry the payment's own ID to the
+// index.
+func (q *paymentQuery) adoptJournaledID(horizonMs int64, hasPreconditions bool) {
 	if q.own.isConsumed() || q.own.relation == identity.Same || q.payment.Content == 0 {
 		return
 	}
 	for _, earlier := range q.records {
 		c := q.findCandidate(earlier.ID)
 		if earlier.indexed == nil && earlier.relation == identity.Same && earlier.CreatedAtMs >= horizonMs &&
-			!c.isConsumed() {
+			!c.isConsumed() && (!hasPreconditions || !earlier.HasPrecondition) {
 			q.own, *c = *c, q.own
 			q.submittedAtMs = earlier.CreatedAtMs
 			return
@@ -172,6 +173,7 @@ func (s recordSearch) addRecordedCandidate(q *paymentQuery, earlier *record) err
 			c.groupIDs = append(c.groupIDs, indexed.GroupID)
 		}
 	default:
+		c.isUnconditional = c.isUnconditional || !earlier.HasPrecondition
 		ids, err := s.options.Journal.findGroupIDs(&earlier.Identity)
 		c.groupIDs = append(c.groupIDs, ids...)
 		return err
@@ -211,6 +213,7 @@ func (s recordSearch) spoolJournalRecords(q *paymentQuery) error {
 	}
 	submitted := q.payment
 	submitted.ID = q.own.id
+	submitted.HasPrecondition = s.comparedHeight != 0
 	submitted.CreatedAtMs = q.submittedAtMs
 	for _, identifier := range q.listIdentifiers() {
 		if err := s.journalRecords.appendRecord(s.options.Journal.buildRecord(identifier, &submitted)); err != nil {

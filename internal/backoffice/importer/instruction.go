@@ -49,6 +49,8 @@ type candidate struct {
 	hasConflict bool
 	// isRetry means that one of the two payments may be a new attempt after the failure of the other.
 	isRetry bool
+	// isUnconditional means that the journal has a form under id that may have been sent without a precondition.
+	isUnconditional bool
 	// groupIDs holds the consumed IDs of the groups that had this payment as a leg.
 	groupIDs []string
 	// hold is the state of the hold at position, if the index has it.
@@ -72,6 +74,7 @@ func (c candidate) EncodeTo(w *codec.Writer) {
 	w.PutBool(c.sharesUETR)
 	w.PutBool(c.hasConflict)
 	w.PutBool(c.isRetry)
+	w.PutBool(c.isUnconditional)
 	codec.PutEach(w, c.groupIDs, w.PutString8)
 	w.PutUint8(uint8(c.hold.status))
 	w.PutString8(c.hold.reasonCode)
@@ -95,15 +98,16 @@ func readOptionalOperation(r *codec.Reader) *chain.Operation {
 
 func readCandidate(r *codec.Reader) candidate {
 	return candidate{
-		id:          r.ReadString8(),
-		position:    chain.Position{Height: r.ReadUint64(), Index: int(r.ReadUint32())},
-		relation:    identity.Relation(r.ReadUint8()),
-		isRecorded:  r.ReadBool(),
-		isIndexed:   r.ReadBool(),
-		sharesUETR:  r.ReadBool(),
-		hasConflict: r.ReadBool(),
-		isRetry:     r.ReadBool(),
-		groupIDs:    codec.ReadList(r, 1, (*codec.Reader).ReadString8),
+		id:              r.ReadString8(),
+		position:        chain.Position{Height: r.ReadUint64(), Index: int(r.ReadUint32())},
+		relation:        identity.Relation(r.ReadUint8()),
+		isRecorded:      r.ReadBool(),
+		isIndexed:       r.ReadBool(),
+		sharesUETR:      r.ReadBool(),
+		hasConflict:     r.ReadBool(),
+		isRetry:         r.ReadBool(),
+		isUnconditional: r.ReadBool(),
+		groupIDs:        codec.ReadList(r, 1, (*codec.Reader).ReadString8),
 		hold: holdState{
 			status: client.PaymentStatus(r.ReadUint8()), reasonCode: r.ReadString8(), reasonText: r.ReadString16(),
 		},

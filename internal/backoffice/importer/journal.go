@@ -108,6 +108,9 @@ func (j *Journal) appendPrefix(key []byte, identifier string, payment *identity.
 	return binary.BigEndian.AppendUint64(append(append(key, identifier...), 0), uint64(payment.Amount))
 }
 
+// preconditionBit follows the bits of the digests in a record. Earlier releases neither set nor read it.
+const preconditionBit = 1 << 7
+
 // buildRecord returns the length of a key in one byte, the key and the value under which identifier finds payment.
 func (j *Journal) buildRecord(identifier string, payment *identity.Identity) []byte {
 	w := codec.Writer{Buffer: make([]byte, 0, 96)}
@@ -119,6 +122,9 @@ func (j *Journal) buildRecord(identifier string, payment *identity.Identity) []b
 	}
 	w.PutUint8(0) // One bit per digest that is present.
 	maskOffset := len(w.Buffer) - 1
+	if payment.HasPrecondition {
+		w.Buffer[maskOffset] = preconditionBit
+	}
 	for index, field := range listDigests(payment) {
 		if *field != 0 {
 			w.Buffer[maskOffset] |= 1 << index
@@ -143,6 +149,7 @@ func (j *Journal) findPayments(identifier string, payment *identity.Identity) (f
 		earlier := identity.Identity{CreatedAtMs: r.ReadInt64()}
 		earlier.ID = cmp.Or(r.ReadString8(), strings.ToLower(identifier))
 		mask := r.ReadUint8()
+		earlier.HasPrecondition = mask&preconditionBit != 0
 		for index, field := range listDigests(&earlier) {
 			if mask&(1<<index) != 0 {
 				*field = identity.Digest(r.ReadUint64())

@@ -11,8 +11,9 @@ import (
 	"github.com/wickerline/wickerline/internal/server/api/apitest"
 )
 
-// Expected: the second import fails its precondition, as it does under protocol 4.
-func TestKnownIssueUUIDInUpperCaseIsPaidTwiceBeforeProtocolV4(t *testing.T) {
+// Expected: the second import fails its precondition, as it does under protocol 4. The fixture builds blocks without a
+// ledger.Selection, which would leave it out.
+func TestKnownIssueUUIDInUpperCaseIsPaidTwiceByAnEarlierReleasesProposerOfProtocolV3(t *testing.T) {
 	f := startXMLFixtureWith(t, apitest.Options{ProtocolVersion: chain.ProtocolV3})
 	row := csvHeader + buildRow(strings.ToUpper(firstUETRText), time.Now(), debitAccount, creditAccount, "0.25,EUR")
 	concurrent := f.validate(buildCreditTransfer(time.Now(), transactionID+firstUETR, ""))
@@ -41,4 +42,15 @@ func TestKnownIssuePrunedRejectionOfAReleasedIndexIsPaidWithALaterDate(t *testin
 	cells := strings.Split(row, ",")
 	cells[1] = f.getTime().Format(time.RFC3339)
 	require.Equal(t, "settled", f.importText(header+strings.Join(cells, ",")))
+}
+
+// Expected: the conflict of a TxId is final, so the first file keeps that result after the reissue under a UETR.
+func TestKnownIssueConflictOfATransactionIDTurnsIntoItsReissuesResult(t *testing.T) {
+	f := startXMLFixture(t)
+	require.Equal(t, "settled", f.importText(f.buildPayment("a", transactionID, "1")))
+	text := f.buildPayment("b", transactionID, "2")
+	require.Equal(t, "conflict", f.importText(text))
+	require.Equal(t, "settled", f.importText(f.buildPayment("b", transactionID+firstUETR, "2")))
+	require.Equal(t, "settled earlier", f.importText(text))
+	f.requireCredited(300)
 }

@@ -100,8 +100,8 @@ func (v *fileValidator) finishQuery(q *paymentQuery) error {
 	if q.isAnswer() {
 		return v.spoolInstruction(q)
 	}
-	if v.options.Client != nil && v.comparedHeight == 0 {
-		q.adoptJournaledID(v.horizonMs)
+	if v.options.Client != nil {
+		q.adoptJournaledID(v.horizonMs, v.comparedHeight != 0)
 	}
 	if err := cmp.Or(v.narrowCandidates(q), v.spoolJournalRecords(q)); err != nil {
 		return err

@@ -342,6 +342,7 @@ func (r *run) cancelCandidate(ctx context.Context, i *instruction, c *candidate)
 	if err != nil {
 		return nil, fmt.Errorf("cancel id %q, an earlier form of the payment on line %d: %w", c.id, i.Line, err)
 	}
+	receipt.Result = receipt.GetOwnResult()
 	return receipt, nil
 }
 
@@ -374,12 +375,13 @@ func (r *run) compareCandidates(ctx context.Context, i *instruction) (best findi
 	return best, err
 }
 
-// fenceJournaledForms replaces the preconditions on a chain that has none. An earlier form without an outcome may be in
+// fenceJournaledForms replaces the precondition of each earlier form that has none. Without an outcome, it may be in
 // flight, or wait for a second signature. It must not execute after this form has been paid, or reported as failed.
 func (r *run) fenceJournaledForms(ctx context.Context, i *instruction, best *finding) error {
 	for index := range i.others {
 		c := &i.others[index]
-		if !c.isConsumed() && (best.precedence == irrelevant || best.hasFailed() && !c.isRetry) {
+		isUnconditional := r.file.comparedHeight == 0 || c.isUnconditional
+		if isUnconditional && !c.isConsumed() && (best.precedence == irrelevant || best.hasFailed() && !c.isRetry) {
 			found, err := r.fenceCandidate(ctx, i, c)
 			if err != nil {
 				return err
@@ -401,7 +403,7 @@ func (r *run) findEarlierResult(ctx context.Context, i *instruction) (result Res
 	if gap := r.file.coverage.gap; gap != "" && best.isFinalFailure() {
 		return i.buildPendingResult(ReasonIncompleteHistory, gap), true, err
 	}
-	if err == nil && r.file.comparedHeight == 0 {
+	if err == nil {
 		err = r.fenceJournaledForms(ctx, i, &best)
 	}
 	switch {

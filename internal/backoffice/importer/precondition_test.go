@@ -9,6 +9,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/server/api/apitest"
 )
 
 // requirePreconditionFailure submits file, which was validated before another form of its payment executed.
@@ -154,4 +155,19 @@ func TestKnownIssueTransactionIDCanBeGuessed(t *testing.T) {
 	f := startXMLFixture(t)
 	operation := f.prepareText(buildCreditTransfer(time.Now(), transactionID+firstUETR, ""))[0]
 	require.Equal(t, chain.ComputeIDKey("firm-000", "1"), operation.GetPrecondition().SecondKeys[0])
+}
+
+func TestFormInFlightAtTheActivationIsNotPaidBesideALaterForm(t *testing.T) {
+	for _, extra := range []string{"", "<Cdtr><Nm>Grace</Nm></Cdtr>"} {
+		f := startXMLFixtureWith(t, apitest.Options{ProtocolVersion: chain.ProtocolV2})
+		now := time.Now()
+		inFlight := f.prepareText(buildCreditTransfer(now, transactionID+firstUETR, ""))
+		f.activateProtocol(chain.ProtocolV3)
+		later := buildCreditTransfer(now, transactionID, extra)
+		require.Equal(t, "settled", f.importText(later))
+		require.False(t, f.commitOperation(0, inFlight[0]).IsApplied())
+		f.moveToAnotherMachine()
+		require.Equal(t, "settled earlier", f.importText(later))
+		f.requireCredited(25)
+	}
 }
