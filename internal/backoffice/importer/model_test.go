@@ -139,7 +139,10 @@ func startModel(t *testing.T, seed uint64, hasVariations bool) *model {
 	if hasVariations && random.IntN(2) == 0 {
 		version = chain.LatestProtocolVersion
 	}
-	network := apitest.Start(t, apitest.Options{ProtocolVersion: version, Store: store.Options{SegmentBytes: 4096}})
+	network := apitest.Start(t, apitest.Options{
+		ProtocolVersion: version, Store: store.Options{SegmentBytes: 4096},
+		MaxBlockAge: 10 * 365 * 24 * time.Hour, // The model moves the block time months ahead, and commits on demand.
+	})
 	m := &model{fixture: newFixture(t, network), random: random, machines: []string{t.TempDir(), t.TempDir()}}
 	m.racing = rand.New(rand.NewPCG(seed, 2))
 	if seed%2 == 1 {

@@ -35,6 +35,9 @@ const Timeout = 30 * time.Second
 
 const serverCount = 3
 
+// defaultMaxBlockAge exceeds the duration of a test, since most commit blocks only on demand.
+const defaultMaxBlockAge = 5 * time.Minute
+
 // TB is the part of testing.TB that a Network needs, so that a program can run one for another language's tests.
 type TB interface {
 	require.TestingT
@@ -55,6 +58,8 @@ type Options struct {
 	Age    time.Duration
 	Config api.Config
 	Store  store.Options
+	// MaxBlockAge, if not 0, is that of the clients, for a test that reads a stalled chain far from the clock's time.
+	MaxBlockAge time.Duration
 	// WrapDisk, if not nil, wraps the file system of each block log.
 	WrapDisk func(disk.FS) disk.FS
 }
@@ -362,10 +367,9 @@ func (n *Network) GetClientConfig(firmIndex int) client.Config {
 	require.NoError(n.t, err)
 	signer, validators := ledgertest.GetFirmName(firmIndex), map[string]*Validator{}
 	config := client.Config{Verifier: verifier, Signer: signer, Key: ledgertest.GetPaymentKey(signer), Timeout: Timeout}
-	// A test chooses the servers that its client asks, and may leave the chain without a block for any time.
-	config.DisableFallback = true
-	config.MaxBlockAge = 10 * 365 * 24 * time.Hour // Tests move the block time, and commit blocks only on demand.
-	config.AcceptsIncompleteHistory = true         // A test also chooses the IDs that it repeats.
+	config.DisableFallback = true          // A test chooses the servers that its client asks.
+	config.AcceptsIncompleteHistory = true // It also chooses the IDs that it repeats.
+	config.MaxBlockAge = cmp.Or(n.options.MaxBlockAge, defaultMaxBlockAge)
 	for index, v := range n.Validators {
 		validators[fmt.Sprintf("localhost:%d", index)] = v
 		config.Endpoints = append(config.Endpoints, n.getEndpointURL(index))
