@@ -1,6 +1,6 @@
 # A block time in the future stopped payments and passed for fresh
 
-Cases: `block-time-ahead-stops-payments`, `future-block-passes-freshness` and `future-block-time-blocks-chosen-ids`.
+Cases: `block-time-ahead-stops-payments`, `future-block-passes-freshness`, `future-block-time-blocks-chosen-ids` and `future-block-time-expires-holds`.
 
 **Found by** an independent test of clocks, by a model, on real processes.
 

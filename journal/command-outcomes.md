@@ -11,7 +11,8 @@ Independent tests of the command line, by a model, found these five.
 | `missing-signature-consumes-id` | `prepared submit` spent a group's IDs on `hold_required`. | Only payers' signatures were checked. | It also checks screened payees, and the second key that ends a hold requirement. Only a receipt excuses a failed check, no longer two validators' word. |
 
 Signatures are deterministic, so two runs that sign in one millisecond have one batch, and neither is a repeat to the ledger. A command therefore takes a random
-time of up to 3.75 s off its batch's deadline, which leaves one such pair in 3,750. If the block cannot be read, the command warns.
+time of up to 3.75 s off its batch's deadline, which leaves one such pair in 3,750 (`TestKnownIssueOverlappingCommandsCanSignTheSameBatch`).
+A batch has no nonce, so ending that needs a new format. If the block cannot be read, the command warns.
 
 Cost: a command with `--id` and `--created-at` downloads the block that executed it.
 

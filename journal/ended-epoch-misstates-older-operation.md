@@ -10,6 +10,10 @@ It stays open for an offline verifier, and for a block that the honest validator
 later header, and those are pruned too. An accumulator in the header would need a new protocol, and could not cover the history of running chains. Refusing
 unconfirmed receipts would refuse every one that only an archive or the firm's own files keep.
 
+That refusal was tried: with `VerifyReceipt` failing for every epoch that it has seen end, the forged receipt was refused, and so were the genuine proofs
+in the indexes of the fixtures v2 to v4. No rule can separate the two offline. Both have a quorum of the same keys and a time inside the epoch, and the
+verifier holds nothing else that depends on that block.
+
 The docs gave both one third and two thirds as the limit. Over two thirds can certify anything. Over one third can complete the certificate of a block that
 honest validators precommitted but never decided. `guarantees.md` now states both.
 

@@ -27,3 +27,6 @@ A shorter pause is not noticed, nor one in which the monotonic clock stops.
 `TestValidatorThatResumesFromAPauseIsReadyOnlyOnceItHasCaughtUp`, `TestAfterAPauseOnlyAnswersToALaterProbeConfirmTheHeight`,
 `TestAnnouncementsThatWaitedInTheSocketCountFromWhenTheyWereSent`, `TestValidatorIsCutOffIfTheSilentOnesAreAQuorumOfTheNextEpoch` and
 `TestValidatorThatHearsNobodyAfterItsPrecommitIsNotReady`.
+
+**Limit.** A pause of under 2 s is not noticed, as `TestKnownIssueValidatorIsReadyAfterAPauseOfUnderTwoSeconds` shows. A lower limit would refuse reads
+whenever a healthy validator waits for the processor. The SDKs take the higher of two validators' heights, and other callers pass `min_height`.

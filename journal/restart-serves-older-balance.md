@@ -20,6 +20,7 @@ The simulator allowed a lag of one height, and of the pipeline depth in a stall.
 **Limit.** A validator that keeps running through a stall stays ready if it hears more than a third of stake, although a dead peer may have
 completed a certificate that it lacks. Refusing there would end submissions and diagnosis in most stalls. A client that holds the receipt
 passes its height as `min_height`, and the SDKs refuse once the block is 10 s old.
+`TestKnownIssueValidatorsInAStallAreReadyWithoutABlockOfDeadPeers` shows it.
 
 **Cost.** A validator that starts while a height is in flight is ready one block later. In a stall with lost signing logs, it serves no
 reads if the next height has precommits, nor under protocol 1, whose answers do not say.
