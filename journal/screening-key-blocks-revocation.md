@@ -28,3 +28,17 @@ Honest validators apply the reserve and the refusal under every protocol with qu
 a change are verified before its batch is charged, off the consensus thread.
 
 **Tests.** `internal/ledger/own_changes_test.go`.
+
+## Stranded changes refused the revocation
+
+An independent test of the reserve, by a model, found `stranded-changes-block-revocation`. A stolen key sent each validator a bucket's worth of invalid changes at the same
+moment. Most could never execute, and stayed in the mempools. Every validator then refused the revocation as over its quota, for a minute or more.
+
+**Cause.** Admission counted half of all pending changes against an own change, although the others can never take from the reserve.
+
+**Fix.** A validator admits at most two and a half bursts of other changes, so only what is pending beyond three bursts counts against an own change. Ignoring all pending
+changes would have let a member fill the mempools with its own.
+
+**Cost.** A member with its consensus key can have about 1,000 own changes pending, instead of 500, until the next eviction.
+
+**Test.** `TestStrandedChangesDoNotRefuseARevocation`.

@@ -66,8 +66,7 @@ func (l *Ledger) CheckPending(batch *chain.Batch, pending quota.Cost) error {
 	if canPay, isReserved := canPayChanges(l, committed.state, batch, pending, usage.GetTimeMs()); !canPay {
 		return &quota.ExceededError{Member: batch.Signer, Quota: quota.Governance.String()}
 	} else if isReserved {
-		// Other changes that several validators have accepted at once may exceed what they can take from the bucket.
-		pending[quota.Governance] /= 2
+		pending[quota.Governance] = rules.GetQuotas(batch.Signer).ComputeLeastOwnCost(pending[quota.Governance])
 	}
 	if err := committed.checkReplay(batch, pending); err != nil {
 		return err

@@ -77,6 +77,31 @@ func TestPaymentKeyCannotSpendWhatItsRevocationCosts(t *testing.T) {
 	}
 }
 
+func TestStrandedChangesDoNotRefuseARevocation(t *testing.T) {
+	h := newSmallHarness(t, Options{})
+	h.registerTestKeys()
+	h.advanceTime(dayMs)
+	// The peers' batches arrive after the clients', and count two thirds.
+	var pending quota.Cost
+	invalid := h.signWithKey(0, h.buildInvalidChanges(75, 1)...)
+	cost, _ := quota.ComputeCost(invalid)
+	for _, thirdCount := range []int64{3, 2} {
+		var admitted quota.Cost
+		for h.CheckPending(invalid, quota.Cost{quota.Governance: admitted[quota.Governance] * thirdCount / 3}) == nil {
+			admitted.Add(cost, 1)
+		}
+		pending.Add(admitted, 1)
+	}
+	for len(h.proposeBlock(h.signWithKey(0, h.buildInvalidChanges(75, 1)...))) > 0 {
+		require.Less(t, h.getUsedFraction(firmA, quota.Governance), 1.0)
+	}
+	revocation := h.signWithKey(0, h.buildOwnRevocation())
+	h.PrepareBatch(revocation)
+	require.NoError(t, h.CheckPending(revocation, pending))
+	pending.Add(pending, 1)
+	require.ErrorContains(t, h.CheckPending(revocation, pending), "quota governance", "own changes are bounded too")
+}
+
 func TestRejectedChangesDoNotRefuseARevocationInTheirBlock(t *testing.T) {
 	for version, expected := range map[uint32]chain.Reason{
 		chain.ProtocolV3: chain.ReasonChangeLimit, chain.ProtocolV4: chain.ReasonNone,

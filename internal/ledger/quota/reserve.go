@@ -8,12 +8,20 @@ const (
 	reserveDivisor = 16
 	// maxChangeCost is what the largest change takes from Governance.
 	maxChangeCost = changeWeight + chain.MaxPayloadBytes
+	// Without the reserve, a validator admits one burst of changes from its clients and one and a half from its peers.
+	maxPendingBursts = 3
 )
 
 // CanEverPay reports whether a batch with cost, which may not use the reserve, fits a full Governance bucket.
 func (l *Limits) CanEverPay(cost Cost) bool {
 	burst := l.GetBurst(Governance)
 	return cost[Governance] <= max(burst-burst/reserveDivisor, maxChangeCost)
+}
+
+// ComputeLeastOwnCost returns how much of pendingCost, the Governance cost of a signer's pending batches, must be that
+// of own changes. The rest may be stranded, and can never take from the reserve.
+func (l *Limits) ComputeLeastOwnCost(pendingCost int64) int64 {
+	return max(0, pendingCost-maxPendingBursts*max(l.GetBurst(Governance), maxChangeCost))
 }
 
 // leavesReserve reports whether amount can be taken from Governance without the reserve. A full bucket pays for any one
