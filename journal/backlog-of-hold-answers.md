@@ -12,7 +12,7 @@ The audit retries only once every call has ended, so it had no time left for the
 within the retention has not paid, and both SDKs return it without a read. They still read for an older hold, under protocol 2, while an epoch is announced, and
 for a receipt from before the call, since the hold may have opened and paid since.
 
-**Runs.** Seed 901, on 5 to 8 cores of a busy machine. Before: three of four failed, with 4,438, 1 and 11,153 operations. After a first form of the fix: two of two passed.
+**Runs.** Seed 901, on 5 to 8 cores of a busy machine. Before: three of four failed, with 4,438, 1 and 11,153 operations. After: two of two passed with a first form of the fix, and two of two with the last.
 
 **Cost.** None known. A client whose clock is ahead of the block time still reads.
 

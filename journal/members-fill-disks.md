@@ -25,6 +25,9 @@ Only the consortium knows which firms are large. It can state that with the quot
 **Fix.** The bucket and the common limits on holds and lists are removed, as in protocols 2 and 3. One member could stop payments with them, while filling
 a disk takes several members and between hours and days, during which an alert fires and a vote works.
 
+The removal also ends `cancel-waits-for-network-volume`, from a later independent test: the mempools ignored the common bucket, so they filled with a firm's transfers
+that it would not pay for, and the firm's cancel and key replacement waited behind them. With the firm's own `volume` empty instead, at 128 KiB/s and at 1 KiB/s, both commit.
+
 **Cost.** With the default quotas, 39 members add 335 GB at once and 147 GB an hour, until a vote lowers their quotas.
 
 **Tests.** `TestCoalitionWithinItsQuotasTakesNoQuotaFromOtherMembers` meters a flood of 39 members beside four times the design load, with the defaults.

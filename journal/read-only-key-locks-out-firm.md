@@ -32,3 +32,15 @@ at the limit, each other key has only its reserve.
 
 `TestOneKeyCannotExhaustTheLimitsOfItsFirmsOtherKeys` and `TestOneKeyCannotExhaustTheCallMemoryOfItsFirmsOtherKeys` in `internal/server/api`,
 `TestFullPoolEvictsFromTheLargestKeyOfAGroup` in `internal/server/connlimit`, and `TestFullBacklogTakesOneBatchOfAnotherKey` in `internal/validator/mempool`.
+
+## Open: the firm's only payment key
+
+A later independent test, by a model, found `only-payment-key-locks-out-firm`. The thief of a firm's only payment key opened 256 connections to each validator, and the
+firm could not submit the revocation.
+
+No limit can fix that, since the firm and the thief present the same credential, and a connection is admitted before it shows a change. Evicting the oldest connection was
+considered and not built: the thief would reconnect and evict the firm's, or take the concurrent requests, and ordinary streams would be closed at the limit. A fix needs a further
+kind of credential, such as the consensus key.
+
+Any member can submit the signed change. That settled on real validators while the thief held every connection, and the runbook now has the step.
+`TestKnownIssueHolderOfTheOnlyPaymentKeyCanTakeEveryConnection` shows the fault.

@@ -87,6 +87,21 @@ func TestOneKeyCannotExhaustTheLimitsOfItsFirmsOtherKeys(t *testing.T) {
 	}
 }
 
+// Expected: the firm can connect to revoke its only payment key, whatever another holder of that key does.
+func TestKnownIssueHolderOfTheOnlyPaymentKeyCanTakeEveryConnection(t *testing.T) {
+	t.Parallel()
+	const connectionLimit = 8
+	network := startTLSNetwork(t, api.Limits{Connections: connectionLimit})
+	readAs := func(firm string) error {
+		return readStatus(t, newService(t, network.Validators[0], firm, ledgertest.GetPaymentKey(firm)))
+	}
+	for range connectionLimit {
+		require.NoError(t, readAs("firm-001"))
+	}
+	require.Error(t, readAs("firm-001"))
+	require.NoError(t, readAs("firm-002"))
+}
+
 func TestOneKeyCannotExhaustTheCallMemoryOfItsFirmsOtherKeys(t *testing.T) {
 	t.Parallel()
 	network := startTLSNetwork(t, api.Limits{})
