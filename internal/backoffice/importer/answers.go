@@ -3,10 +3,15 @@ package importer
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/identity"
 )
 
 // An accept or reject from a pacs.002 file needs no identity of its own. The ledger ends a hold once, so each attempt
@@ -27,15 +32,54 @@ func (v *fileValidator) loadAnsweredHolds(searches []*originalSearch) error {
 		return cmp.Compare(a.indexed.Cursor.Height, b.indexed.Cursor.Height)
 	})
 	for _, s := range searches {
+		if v.received.snapshotHolds.HasHold(s.indexed) {
+			continue
+		}
 		receipt, err := v.options.Index.GetReceipt(s.indexed.Cursor)
 		if err != nil {
 			return err
 		}
-		hold := receipt.Operation.GetContent()
-		s.original = &hold
-		s.Operation.ID = hold.ID
-		s.setTerms(hold.GetTerms())
-		s.own = candidate{id: hold.ID, position: s.indexed.GetPosition(), hold: s.hold}
+		s.setAnsweredHold(receipt.Operation.GetContent())
+	}
+	lookups, ctx := errgroup.WithContext(v.ctx)
+	lookups.SetLimit(maxLookups)
+	for _, s := range searches {
+		if s.original == nil {
+			lookups.Go(func() error { return s.loadSnapshotHold(ctx, v.options.Client) })
+		}
+	}
+	return lookups.Wait()
+}
+
+func (s *originalSearch) setAnsweredHold(hold chain.Operation) {
+	s.original = &hold
+	s.Operation.ID = hold.ID
+	s.setTerms(hold.GetTerms())
+	s.own = candidate{id: hold.ID, position: s.indexed.GetPosition(), hold: s.hold}
+}
+
+// loadSnapshotHold completes the answer to a hold that precedes the index. An answer embeds the operation of its
+// hold, which only the block has. A hold that has ended is not answered, so the snapshot's record suffices.
+func (s *originalSearch) loadSnapshotHold(ctx context.Context, payee *client.Client) error {
+	entry := &s.indexed.Entry
+	if s.hold.status != client.HoldOpen {
+		terms := identity.GetEntryTerms(entry)
+		s.setAnsweredHold(chain.Operation{
+			Kind: chain.KindHold, ID: entry.ID, ExpiresAtMs: entry.ExpiresAtMs,
+			CreatedAtMs: max(entry.TimeMs, entry.ExpiresAtMs-chain.MaxExpiryMs),
+			Debit:       terms.Debit, Credit: terms.Credit, Currency: terms.Currency, Amount: terms.Amount,
+		})
+		return nil
+	}
+	state, err := payee.GetPaymentState(ctx, client.LookupKey{Signer: entry.Signer, ID: entry.ID, CreatedAtMs: entry.TimeMs})
+	switch {
+	case errors.Is(err, client.ErrPruned) || err == nil && state.Receipt.GetPosition() != s.indexed.GetPosition():
+		s.problem = "is a hold from before the index, and no endpoint has its block; use the firm's older index or an " +
+			"archive validator as --endpoint, or pass its receipt to `wickerline accept` or `reject` with --original"
+	case err != nil:
+		return fmt.Errorf("line %d: look up the answered hold: %w", s.Line, err)
+	default:
+		s.setAnsweredHold(state.Operation.GetContent())
 	}
 	return nil
 }

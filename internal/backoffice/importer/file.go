@@ -137,6 +137,8 @@ type fileValidator struct {
 	firstPrivateLine, firstNewLine, firstPartyLine int
 	queue                                          []*paymentQuery
 	buffer                                         []byte
+	// received is nil until the first return or answer.
+	received *receivedPayments
 	// unlinkedPayments caches the results of listUnlinkedPayments for the queue.
 	unlinkedPayments map[chain.Terms][]unlinkedPayment
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -22,6 +21,12 @@ type originalSearch struct {
 	// indexed is the payment as the index has it, or nil, and hold its state if it is a hold.
 	indexed *history.Payment
 	hold    holdState
+	// selected is the only payment that fits, from the index or else the ledger, or nil.
+	selected *history.Payment
+	// hasMismatch means that the index has a payment with a stated reference, and that it does not fit.
+	hasMismatch bool
+	// isAmbiguous means that several payments of the index fit.
+	isAmbiguous bool
 	// problem completes the sentence "it names a payment, which ...".
 	problem string
 }
@@ -45,7 +50,17 @@ func (v *fileValidator) findOriginals() error {
 			lookups.Go(func() error { return v.searchLedger(ctx, search) })
 		}
 	}
-	if err := cmp.Or(lookups.Wait(), v.loadAnsweredHolds(searches)); err != nil {
+	if err := lookups.Wait(); err != nil {
+		return err
+	}
+	for _, s := range searches {
+		if !s.isAmbiguous && (s.selected == nil || s.problem == "") {
+			if err := v.received.checkCandidates(s); err != nil {
+				return err
+			}
+		}
+	}
+	if err := v.loadAnsweredHolds(searches); err != nil {
 		return err
 	}
 	for _, s := range searches {
@@ -55,6 +70,7 @@ func (v *fileValidator) findOriginals() error {
 			}
 		}
 		if s.problem != "" {
+			s.original = nil
 			v.reportProblem(s.Line, "the transaction names the payment %q, which %s", s.Original.GetReference(),
 				s.problem)
 		}
@@ -72,7 +88,12 @@ func (v *fileValidator) findOriginals() error {
 }
 
 // searchIndex finds the payment by its references, of which the ledger knows only the one that is its ID.
-func (v *fileValidator) searchIndex(s *originalSearch) error {
+func (v *fileValidator) searchIndex(s *originalSearch) (err error) {
+	if v.received == nil {
+		if v.received, err = newReceivedPayments(v.File); err != nil {
+			return err
+		}
+	}
 	if v.options.Index == nil {
 		return nil
 	}
@@ -85,6 +106,7 @@ func (v *fileValidator) searchIndex(s *originalSearch) error {
 	if err != nil {
 		return err
 	}
+	payments = append(payments, v.received.snapshotHolds.FindHolds(texts...)...)
 	matches, mismatch := s.selectOriginals(slices.DeleteFunc(payments, func(payment *history.Payment) bool {
 		return s.isAnswer() && payment.Kind != chain.KindHold
 	}))
@@ -92,19 +114,19 @@ func (v *fileValidator) searchIndex(s *originalSearch) error {
 	if !s.isAnswer() {
 		matches, err = v.removeReleasedHolds(matches)
 	}
-	if err == nil && len(matches) <= 1 && !references[0].isUnique() {
-		err = v.checkUnreadableOriginals(s, matches)
-	}
 	switch {
-	case err != nil || s.problem != "":
+	case err != nil:
 	case len(matches) == 0:
 		s.problem = mismatch
+		s.hasMismatch = mismatch != ""
 	case len(matches) > 1:
+		s.isAmbiguous = true
 		s.problem = fmt.Sprintf("fits %d payments, such as %q at %s and %q at %s; add OrgnlUETR or OrgnlTxId or, if "+
 			"those are equal too, %s", len(matches), matches[0].ID, formatClearingReference(matches[0]), matches[1].ID,
 			formatClearingReference(matches[1]), s.describeUniqueReference())
 	default:
 		s.indexed = matches[0]
+		s.selected = s.indexed
 		s.problem = s.describeContradiction(s.indexed)
 		if s.indexed.Kind == chain.KindHold {
 			s.hold, err = findIndexedHoldState(v.options.Index, s.indexed)
@@ -124,29 +146,6 @@ func (v *fileValidator) removeReleasedHolds(matches []*history.Payment) (_ []*hi
 		return state.status == client.HoldOpen || state.status == client.HoldAccepted
 	})
 	return matches, err
-}
-
-// checkUnreadableOriginals sets a problem if a recent payment with unreadable details may have the stated references.
-func (v *fileValidator) checkUnreadableOriginals(s *originalSearch, matches []*history.Payment) error {
-	refund := &s.Operation
-	terms := chain.Terms{Debit: refund.Credit, Credit: refund.Debit}
-	if len(matches) == 1 {
-		terms = identity.GetEntryTerms(&matches[0].Entry)
-	}
-	terms.Amount = cmp.Or(s.Original.Amount.MinorUnits, refund.Amount)
-	maxAmount := cmp.Or(s.Original.Amount.MinorUnits, math.MaxInt64)
-	isOther := func(payment *history.Payment) bool {
-		_, isUETR := identity.NormalizeIdentifier(payment.ID)
-		return (!s.isAnswer() || payment.Kind == chain.KindHold) &&
-			payment.TimeMs >= max(v.horizonMs, v.coverage.acceptedUntilMs) &&
-			(len(matches) == 0 || matches[0].Cursor != payment.Cursor) && (isUETR || s.Original.TransactionID == "")
-	}
-	unreadable, err := v.options.Index.FindUnreadablePayment(client.SideCredit, terms, maxAmount, isOther)
-	if unreadable != nil {
-		s.problem = fmt.Sprintf("may be the payment %q, whose details no configured key decrypts; add that key with "+
-			"--encryption-key, or name the payment by OrgnlUETR", unreadable.ID)
-	}
-	return err
 }
 
 // searchLedger sets the original from the ledger's answer for its ID.
@@ -205,6 +204,9 @@ func (v *fileValidator) checkOriginal(s *originalSearch, state *client.PaymentSt
 	original := state.Operation
 	isHold := original.Kind == chain.KindHold
 	hold := resolveHoldState(state, s.hold)
+	if s.indexed == nil {
+		s.selected = v.buildReceivedPayment(state)
+	}
 	switch status := hold.status; {
 	case status == client.HoldOpen:
 		s.problem = "is an open hold, and has paid nothing yet; reject it, or accept it first"
@@ -215,9 +217,8 @@ func (v *fileValidator) checkOriginal(s *originalSearch, state *client.PaymentSt
 	default:
 		s.hasOldOriginal = cmp.Or(hold.acceptedAtMs, original.CreatedAtMs) < v.horizonMs
 		if s.indexed == nil {
-			payment := v.buildReceivedPayment(state)
-			_, mismatch := s.selectOriginals([]*history.Payment{payment})
-			s.problem = cmp.Or(mismatch, s.describeContradiction(payment))
+			_, mismatch := s.selectOriginals([]*history.Payment{s.selected})
+			s.problem = cmp.Or(mismatch, s.describeContradiction(s.selected))
 		}
 	}
 	if s.problem == "" {

@@ -322,6 +322,11 @@ func (i *instruction) describeTermsMismatch(payment *history.Payment) string {
 	return ""
 }
 
+// computeMinAmount returns the lowest amount of a payment that describeTermsMismatch accepts.
+func (i *instruction) computeMinAmount() int64 {
+	return max(i.Operation.Amount, i.Original.Amount.MinorUnits)
+}
+
 // describeUniqueReference returns the element that tells payments with equal identifiers apart.
 func (i *instruction) describeUniqueReference() string {
 	if i.isAnswer() {

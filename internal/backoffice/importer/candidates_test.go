@@ -1,0 +1,121 @@
+package importer
+
+import (
+	"bytes"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/history"
+	"github.com/wickerline/wickerline/internal/server/api/apitest"
+	"github.com/wickerline/wickerline/internal/storage/store"
+)
+
+var suggestedElementPattern = regexp.MustCompile(`is meant, state (\w+) (\S+)$`)
+
+// extractSuggestedElement returns the XML element that problem asks for.
+func extractSuggestedElement(t *testing.T, problem string) string {
+	match := suggestedElementPattern.FindStringSubmatch(problem)
+	require.NotNil(t, match, problem)
+	return "<" + match[1] + ">" + match[2] + "</" + match[1] + ">"
+}
+
+// startPayeeIndexAtSnapshot moves f to a new machine of the payee, and returns its directory.
+func (f *fixture) startPayeeIndexAtSnapshot() string {
+	f.useClient(1, nil)
+	f.moveToAnotherMachine()
+	f.CommitBlock()
+	index := f.openIndex()
+	defer index.Close()
+	require.NoError(f.t, index.StartAtSnapshot(bytes.NewReader(f.Validators[0].ExportSnapshot()), f.Genesis))
+	return f.machine
+}
+
+// sendOtherPayersRow sends 5 EUR with id from firm-002, and leaves f with the payee's client on machine.
+func (f *fixture) sendOtherPayersRow(id, expectedOutcome, machine string) {
+	f.useClient(2, nil)
+	f.moveToAnotherMachine()
+	require.Equal(f.t, expectedOutcome,
+		f.importText(csvHeader+buildRow(id, time.Now(), "firm-002/account-0", creditAccount, "5,EUR")))
+	f.useClient(1, nil)
+	f.machine = machine
+}
+
+func TestHoldOfASnapshotIsACandidateAndCanBeAnswered(t *testing.T) {
+	for identifiers, expected := range map[string]string{
+		transactionID: "fits 2 payments", transactionID + firstUETR: "a snapshot has dropped",
+	} {
+		f := startXMLFixture(t)
+		f.options.IsHeld = true
+		_, results := f.submit(t.Context(), f.validate(buildCreditTransfer(time.Now(), identifiers, "")))
+		f.sendOtherPayersRow("1", "held", f.startPayeeIndexAtSnapshot())
+		f.options.IsHeld = false
+		f.options.AcceptsIncompleteHistory = true
+		require.Contains(t, f.importText(buildAnswers(buildAnswer("1", "ACCP"))), expected)
+		f.options.AcceptsIncompleteHistory = false
+		position := results[0].Position
+		reference := history.FormatHoldReference(client.Cursor{Height: position.Height, Index: position.Index})
+		answer := buildAnswers("<OrgnlInstrId>" + reference + "</OrgnlInstrId>" + buildAnswer("1", "ACCP"))
+		require.Equal(t, "settled", f.importText(answer))
+		require.Equal(t, "settled earlier", f.importText(answer))
+		f.requireCredited(25)
+	}
+}
+
+func TestReturnDoesNotSelectAmongThePaymentsAfterARecentSnapshot(t *testing.T) {
+	f := startXMLFixture(t)
+	require.Equal(t, "settled", f.importText(buildCreditTransfer(time.Now(), transactionID, "")))
+	f.sendOtherPayersRow("1", "settled", f.startPayeeIndexAtSnapshot())
+	f.options.AcceptedUntilMs = time.Now().Add(time.Minute).UnixMilli()
+	const byID = "<OrgnlTxId>1</OrgnlTxId>"
+	problem := f.importText(buildBareReturn(time.Now(), byID, "0.25"))
+	require.Contains(t, problem, "may precede the index")
+	f.requireCredited(525)
+	require.Equal(t, "settled", f.importText(buildBareReturn(time.Now(), byID+extractSuggestedElement(t, problem), "5")))
+	f.requireCredited(25)
+}
+
+func TestAnswerIsRefusedIfTheIndexEndsBeforePrunedBlocks(t *testing.T) {
+	f := startXMLFixtureWith(t, apitest.Options{Store: store.Options{SegmentBytes: 4096}})
+	f.options.IsHeld = true
+	require.Equal(t, "held", f.importText(buildCreditTransfer(time.Now(), transactionID+firstUETR, "")))
+	f.useClient(1, nil)
+	answer := buildAnswers(buildAnswer("1", "ACCP"))
+	require.Equal(t, "settled", f.importText(answer))
+	require.True(t, f.runIndex())
+	f.sendOtherPayersRow("1", "held", f.machine)
+	f.pruneHistory()
+	f.useClient(1, nil)
+	for _, f.options.AcceptsIncompleteHistory = range []bool{false, true} {
+		require.Contains(t, f.importText(answer), "may be in the blocks after the end of the index")
+	}
+	element := extractSuggestedElement(t, f.importText(answer))
+	require.Equal(t, "settled earlier", f.importText(buildAnswers(element+"<TxSts>ACCP</TxSts>")))
+}
+
+func TestPaymentWithAPublicMemoStaysACandidate(t *testing.T) {
+	for _, outcome := range []string{"settled", "held"} {
+		f := startXMLFixture(t)
+		f.options.IsHeld = outcome == "held"
+		f.publishMemos()
+		require.Equal(t, outcome, f.importText(buildCreditTransfer(time.Now(), transactionID+firstUETR, "")))
+		f.sendOtherPayersRow("1", outcome, t.TempDir())
+		importReferences := func(references string) string {
+			if outcome == "held" {
+				return f.importText(buildAnswers(references + "<TxSts>ACCP</TxSts>"))
+			}
+			return f.importText(buildBareReturn(time.Now(), references, "0.25"))
+		}
+		const byID = "<OrgnlTxId>1</OrgnlTxId>"
+		problem := importReferences(byID)
+		require.Contains(t, problem, firstUETRText)
+		require.Equal(t, "settled", importReferences(byID+extractSuggestedElement(t, problem)))
+		require.NotContains(t, importReferences(byID+`<OrgnlIntrBkSttlmAmt Ccy="EUR">5</OrgnlIntrBkSttlmAmt>`),
+			firstUETRText, "the amount excludes it")
+		require.Equal(t, "settled", importReferences(byID+strings.ReplaceAll(firstUETR, "UETR", "OrgnlUETR")))
+	}
+}
