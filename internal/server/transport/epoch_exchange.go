@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -29,6 +30,10 @@ const (
 	maxConcurrentChanges = 8
 	changesPerSecond     = 10
 	changeBurst          = 32
+	// A peer on another branch may have no change above the listener's. So once per comparisonInterval an exchange starts
+	// comparedChangeCount epochs lower.
+	comparisonInterval  = 5 * time.Second
+	comparedChangeCount = 8
 )
 
 // unknownKeyError is the refusal of a certificate of this chain whose keys no admitted epoch gives to its firm.
@@ -47,7 +52,7 @@ func (e unknownKeyError) Error() string {
 type notAdmittedError struct{ epochNumber uint64 }
 
 func (e notAdmittedError) Error() string {
-	return fmt.Sprintf("peer does not know this validator's keys; its latest epoch is %d", e.epochNumber)
+	return fmt.Sprintf("peer does not know this validator's keys; it asks for the epochs after %d", e.epochNumber)
 }
 
 // epochExchange is the state that the exchanges of one Mesh share.
@@ -56,6 +61,8 @@ type epochExchange struct {
 	readers  *connlimit.Pool
 	turn     chan struct{} // Held during a verification.
 	limiter  *rate.Limiter
+	// comparisons admits the exchanges that start below the latest epoch.
+	comparisons *rate.Limiter
 
 	mutex  sync.Mutex // Taken after that of the Mesh.
 	epochs *ProvenEpochs
@@ -66,6 +73,7 @@ func (m *Mesh) StartEpochExchange(epochs *ProvenEpochs) {
 	m.exchange.Store(&epochExchange{
 		blockLog: epochs.blockLog, epochs: epochs, readers: connlimit.NewPool(maxConcurrentChanges),
 		turn: make(chan struct{}, 1), limiter: rate.NewLimiter(changesPerSecond, changeBurst),
+		comparisons: rate.NewLimiter(rate.Every(comparisonInterval), 1),
 	})
 }
 
@@ -92,6 +100,10 @@ func (e *epochExchange) addChange(ctx context.Context, change chain.EpochChange)
 		defer func() { <-e.turn }()
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+	if stored := e.blockLog.ListEpochChanges(change.Epoch.Number - 1); len(stored) > 0 &&
+		stored[0].Commit.Header.ComputeHash() != change.Commit.Header.ComputeHash() {
+		return fmt.Errorf("change to epoch %d is in another block than the stored one", change.Epoch.Number)
 	}
 	if change.Epoch.Number <= e.getLatestNumber() {
 		return nil
@@ -143,8 +155,12 @@ func (m *Mesh) receiveEpochChanges(c *connection, isListener bool) error {
 			return err
 		}
 	}
+	number := exchange.getLatestNumber()
+	isComparing := number > 0 && exchange.comparisons.Allow()
+	if isComparing {
+		number -= min(number, comparedChangeCount)
+	}
 	for {
-		number := exchange.getLatestNumber()
 		if err := c.writeGreeting(greeting{greetingUnknown, number}); err != nil {
 			return err
 		}
@@ -158,6 +174,10 @@ func (m *Mesh) receiveEpochChanges(c *connection, isListener bool) error {
 		m.mutex.Lock()
 		m.updatePeers()
 		m.mutex.Unlock()
+		number++
+		if !isComparing {
+			number = exchange.getLatestNumber()
+		}
 	}
 }
 

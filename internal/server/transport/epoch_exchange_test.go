@@ -165,3 +165,22 @@ func TestRetiredKeysCannotProveAnEpochAtAStoredHeight(t *testing.T) {
 	change := newTestChain(t).addEpoch(100, describeStoppedFirm("outsider"))
 	require.ErrorContains(t, local.openEpochs().AddChange(change), "verified through height 100")
 }
+
+func TestChangeOfAnotherBranchIsReportedAlthoughBothHaveTheSameEpochNumber(t *testing.T) {
+	rejectedHeights := make(chan uint64, 100)
+	outsider := startNode(t, "outsider")
+	node := startConfiguredNode(t, Config{
+		ListenAddress: "127.0.0.1:0", ChainID: testChainID, Name: "node", Keys: convertKeys(chain.GeneratePrivateKey()),
+		OnRejectedChange: func(commit chain.Commit) { rejectedHeights <- commit.Header.Height },
+	})
+	local, other := newTestChain(t), newTestChain(t)
+	for _, branch := range []*testChain{local, other} {
+		branch.addEpoch(100, describeStoppedFirm(ledgertest.GetFirmName(1)))
+	}
+	local.addEpoch(200, node.describe())
+	other.addEpoch(210, outsider.describe(), node.describe())
+	local.attachNode(node)
+	other.attachNode(outsider)
+	waitUntil(t, "a change is rejected", func() bool { return len(rejectedHeights) > 0 })
+	require.EqualValues(t, 210, <-rejectedHeights)
+}

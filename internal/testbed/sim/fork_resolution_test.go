@@ -391,3 +391,17 @@ func TestKnownIssueReplayedVotesAboveTheThroughHeightStopAValidatorFromSigning(t
 	s.runDespiteViolations(30 * time.Second)
 	require.False(t, victim.process.replica.GetStatus().Signing, "the bug is fixed; require the validator to sign")
 }
+
+// The holder is expected to report the fork. A dialer with unknown keys can send only the commit of an epoch change, and
+// the holder has no block at that height.
+func TestKnownIssueRejectedChangeAboveTheTipShowsNoFork(t *testing.T) {
+	t.Parallel()
+	s, holder := buildFork(t, newConfig(1, 4, 2), 5*time.Second, 2*time.Minute)
+	block, err := s.machines[0].process.replica.GetStore().ReadBlock(s.machines[0].getHeight())
+	require.NoError(t, err)
+	s.killAll()
+	holder.start()
+	holder.process.deliverInput(func() { holder.process.replica.HandleRejectedChange(block.GetCommit()) })
+	s.runDespiteViolations(5 * time.Second)
+	require.Nil(t, holder.process.replica.GetStatus().Fork, "the bug is fixed; require the fork to be reported")
+}
