@@ -70,11 +70,20 @@ func TestValidatorReportsSigningOnlyOnceItsLogIsCleanOnDisk(t *testing.T) {
 
 func TestIntactValidatorsServeReadsInAStallWithLostLogs(t *testing.T) {
 	t.Parallel()
+	t.Run("idle", func(t *testing.T) { checkReadsInStallWithLostLogs(t, scenario.waitUntilIdle, (*machine).isReady) })
+	t.Run("heights in flight", func(t *testing.T) {
+		checkReadsInStallWithLostLogs(t, func(s scenario) { s.clients.stopLoad() }, servesReceipts)
+	})
+}
+
+// servesReceipts reports whether m serves at least receipts and blocks. With a height in flight that a lost log may
+// have decided, it must not serve the present state.
+func servesReceipts(m *machine) bool { return m.isReady() || m.process.replica.GetStatus().IsStalled }
+
+func checkReadsInStallWithLostLogs(t *testing.T, endLoad func(scenario), servesReads func(*machine) bool) {
 	s := startScenario(t, newConfig(5, 4, 2))
-	s.waitUntilIdle()
-	for _, m := range s.machines {
-		m.kill()
-	}
+	endLoad(s)
+	s.killAll()
 	s.machines[2].wipeDisk()
 	s.machines[3].wipeDisk()
 	intact := s.machines[0]
@@ -85,11 +94,11 @@ func TestIntactValidatorsServeReadsInAStallWithLostLogs(t *testing.T) {
 	require.False(t, intact.isReady(), "half of the stake is unreachable and may be ahead")
 
 	s.startAll()
-	s.waitUntil("both intact validators are ready", recoveryTimeout, func() bool {
-		return intact.isReady() && s.machines[1].isReady()
+	s.waitUntil("both intact validators serve reads", recoveryTimeout, func() bool {
+		return servesReads(intact) && servesReads(s.machines[1])
 	})
 	require.Empty(t, *votes)
-	require.False(t, s.machines[2].isReady())
+	require.False(t, servesReceipts(s.machines[2]))
 }
 
 // An answer with too low a height would give a rejoining peer too low a fence.

@@ -94,11 +94,16 @@ func TestRepeatedRollbacksAtOneHeightNeverRepeatARound(t *testing.T) {
 
 func TestChainStallsWhenMoreThanAThirdIsKnownToBeRestored(t *testing.T) {
 	t.Parallel()
+	t.Run("idle", func(t *testing.T) { checkStallAfterRestores(t, scenario.waitUntilIdle, (*machine).isReady) })
+	t.Run("under load", func(t *testing.T) { checkStallAfterRestores(t, func(scenario) {}, servesReceipts) })
+}
+
+func checkStallAfterRestores(t *testing.T, prepareCrash func(scenario), servesReads func(*machine) bool) {
 	s := startScenario(t, newConfig(3, 4, 2))
 	s.machines[0].takeBackup()
 	s.machines[1].takeBackup()
 	s.waitForBlocks(5, recoveryTimeout)
-	s.waitUntilIdle()
+	prepareCrash(s)
 	s.killAll()
 	s.machines[0].restoreFiles()
 	s.machines[1].restoreFiles()
@@ -106,7 +111,7 @@ func TestChainStallsWhenMoreThanAThirdIsKnownToBeRestored(t *testing.T) {
 	s.startAll()
 	s.runFor(time.Minute)
 	require.Empty(t, append(*first, *second...))
-	require.True(t, s.machines[2].isReady())
+	require.True(t, servesReads(s.machines[2]))
 }
 
 func TestCommitsResumeSoonAfterAPowerLossOnAllValidators(t *testing.T) {
