@@ -71,6 +71,9 @@ reported an accepted hold as `held`. A copy that met another machine's copy, und
 import with an error. Five further seeds timed out, because the model's new steps left its block producer waiting. After the fixes, seeds
 20000 to 21049 passed, and 30000 to 30749 of `TestModel`.
 
+Six of the seeds 8200000 to 8202999 timed out. The model's block producer waited for the pool to grow after a crash, but with the chain's time
+ahead, the next import signed the same batch as the crashed one. It now waits for a submission, and the suite keeps seed 8200702.
+
 `TestOrdinaryMonthNeedsNoOverride` guards against refusals of ordinary use.
 
 ## Rejected options

@@ -29,7 +29,7 @@ var (
 )
 
 // regressionSeeds have found faults that no scripted test covers.
-var regressionSeeds = []uint64{5138, 200768, 201354, 7310268}
+var regressionSeeds = []uint64{5138, 200768, 201354, 7310268, 8200702}
 
 const (
 	modelStepCount    = 40
@@ -80,7 +80,7 @@ type model struct {
 	pruning *rand.Rand
 	// racing decides, also apart from random, when another machine imports between a validation and its submission.
 	racing *rand.Rand
-	// delayedCount is the number of pending batches that wait for the next one, or -1 while no block may be committed.
+	// delayedCount is the countSubmissions whose batches wait for the next one, or -1 while no block may be committed.
 	delayedCount atomic.Int64
 	// hasVariations adds the steps and forms of model_variations_test.go.
 	hasVariations bool
@@ -171,7 +171,7 @@ func startModel(t *testing.T, seed uint64, hasVariations bool) *model {
 	var committer sync.WaitGroup
 	committer.Go(func() {
 		for ticks := time.Tick(time.Millisecond); ctx.Err() == nil; <-ticks {
-			if delayed := m.delayedCount.Load(); delayed >= 0 && int64(m.GetPendingCount()) > delayed {
+			if delayed := m.delayedCount.Load(); delayed >= 0 && m.countSubmissions() > delayed && m.GetPendingCount() > 0 {
 				m.CommitBlock()
 				m.delayedCount.CompareAndSwap(delayed, 0)
 			}
@@ -188,6 +188,15 @@ func (m *model) newOperation(kind client.Kind) client.Operation {
 	operation := client.NewOperation(kind)
 	operation.CreatedAtMs = m.getTime().UnixMilli()
 	return operation
+}
+
+// countSubmissions also counts a batch that the pool has already. While the chain's time is ahead and no block is
+// committed, an import signs the same bytes as a crashed one.
+func (m *model) countSubmissions() (count int64) {
+	for _, validator := range m.Validators {
+		count += validator.SubmitCount.Load()
+	}
+	return count
 }
 
 func (m *model) drawChance(percent int) bool { return m.random.IntN(100) < percent }
@@ -413,11 +422,11 @@ func (m *model) submitFile(file *File) []Result {
 	if m.drawChance(15) {
 		m.t.Log("  crash")
 		m.delayedCount.Store(-1)
-		defer func() { m.delayedCount.Store(int64(m.GetPendingCount())) }()
-		pendingCount := m.GetPendingCount()
+		defer func() { m.delayedCount.Store(m.countSubmissions()) }()
+		submissionCount := m.countSubmissions()
 		go func() {
 			defer crash()
-			for ctx.Err() == nil && m.GetPendingCount() <= pendingCount {
+			for ctx.Err() == nil && m.countSubmissions() <= submissionCount {
 				time.Sleep(time.Millisecond)
 			}
 		}()
