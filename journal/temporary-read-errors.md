@@ -26,8 +26,8 @@ validators deleted a part of each checkpoint, and so the balances. A segment wit
 **Considered.** Failing the start at any read error in the last segment: a bad sector would again keep the validator down. Choosing the salt
 that covers the most bytes: a large imitation in the damaged frame could outweigh a short segment.
 
-**Limits.** Retained blocks return at the next start, not while the validator runs. The signing log is still marked lost, so a fault that all
-validators share needs `accept-signing-loss`. An imitated frame would be accepted if no real frame or marker of its segment were valid.
+**Limits.** Retained blocks return at the next start, which the validator makes by itself only
+[while its signing log is lost](read-error-loses-signing-log.md); otherwise peers supply them. An imitated frame would be accepted if no real frame or marker of its segment were valid.
 
 **Cost.** A segment with a permanent bad sector is read again at each start. A retained file that never becomes readable stays on disk. Earlier
 releases ignore the new files.

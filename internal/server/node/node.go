@@ -54,7 +54,15 @@ type node struct {
 }
 
 // Run runs the validator of validatorHome until ctx ends, and then stops it gracefully.
-func Run(ctx context.Context, validatorHome *home.Home, log *slog.Logger) (err error) {
+func Run(ctx context.Context, validatorHome *home.Home, log *slog.Logger) error {
+	return home.RunWithRecovery(ctx, log, func(ctx context.Context, watchRecovery home.WatchRecoveryFunc) error {
+		return runValidator(ctx, validatorHome, log, watchRecovery)
+	})
+}
+
+func runValidator(
+	ctx context.Context, validatorHome *home.Home, log *slog.Logger, watchRecovery home.WatchRecoveryFunc,
+) (err error) {
 	n := &node{home: validatorHome, log: log, verifier: new(chain.Ed25519Verifier), loop: newLoop()}
 	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
 	directory, err := disk.OpenDirectory(validatorHome.DataDirectory)
@@ -105,6 +113,7 @@ func Run(ctx context.Context, validatorHome *home.Home, log *slog.Logger) (err e
 		stopInputs()
 		return err
 	}
+	watchRecovery(n.loop.replica.LossRecovery.IsRestartUseful)
 	err = n.serve(ctx)
 	stopInputs()
 	if err = errors.Join(err, n.loop.replica.Close()); err == nil {

@@ -99,12 +99,15 @@ func Run(ctx context.Context, directory string, logger *slog.Logger) error {
 		}
 		serverConfig.ConsensusKeys = append(serverConfig.ConsensusKeys, key)
 	}
-	return UseLog(directory, config.ChainID, signer.Options{Logger: logger}, func(log *signer.Signer) error {
-		listener, err := net.Listen("tcp", config.ListenAddress)
-		if err != nil {
-			return fmt.Errorf("listen_address: %w", err)
-		}
-		serverConfig.Log = log
-		return Serve(ctx, listener, serverConfig)
+	return home.RunWithRecovery(ctx, logger, func(ctx context.Context, watchRecovery home.WatchRecoveryFunc) error {
+		return UseLog(directory, config.ChainID, signer.Options{Logger: logger}, func(log *signer.Signer) error {
+			listener, err := net.Listen("tcp", config.ListenAddress)
+			if err != nil {
+				return fmt.Errorf("listen_address: %w", err)
+			}
+			watchRecovery(log.Recovery.IsRestartUseful)
+			serverConfig.Log = log
+			return Serve(ctx, listener, serverConfig)
+		})
 	})
 }

@@ -62,7 +62,7 @@ func Create(fs disk.FS) error {
 
 // Open replays the log and makes it durable. A torn tail is cut. A missing or damaged log is replaced
 // by one that is durably marked lost and keeps the records before the damage. A log that is a copy, or
-// is older than the watermark, is marked lost too.
+// is older than the watermark, is marked lost too. An unreadable log is retained; see LossRecovery.
 func Open(fs disk.FS, chainID chain.Hash, options Options) (*Signer, error) {
 	options.CompactionBytes = cmp.Or(options.CompactionBytes, defaultCompactionBytes)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
@@ -74,15 +74,27 @@ func Open(fs disk.FS, chainID chain.Hash, options Options) (*Signer, error) {
 	if err := fs.MakeDirectory(Directory); err != nil {
 		return nil, err
 	}
-	switch err := s.replayLog(); {
+	s.Recovery = &LossRecovery{signer: s}
+	if err := completeRetention(fs); err != nil {
+		return nil, fmt.Errorf("replace unreadable signing log: %w", err)
+	}
+	switch err := s.replayLog(LogPath); {
 	case options.IsReplica && (errors.Is(err, iofs.ErrNotExist) || errors.Is(err, recordlog.ErrDamaged)):
 		options.Logger.Info("the signing log will be completed from the remote signer", "cause", err)
 	case errors.Is(err, iofs.ErrNotExist):
 		s.MarkLost("the signing log " + LogPath + " is missing")
+	case disk.IsUnreadable(err):
+		if err := s.Recovery.retainLog(err); err != nil {
+			return nil, fmt.Errorf("retain unreadable signing log: %w", err)
+		}
 	case errors.Is(err, recordlog.ErrDamaged):
 		s.MarkLost(err.Error())
 	case err != nil:
 		return nil, fmt.Errorf("read signing log: %w", err)
+	}
+	obsoletePaths, err := s.Recovery.restoreRetainedLogs()
+	if err != nil {
+		return nil, fmt.Errorf("read retained signing log: %w", err)
 	}
 	if logged := s.contents.chainID; !logged.IsZero() && logged != chainID {
 		return nil, fmt.Errorf("signing log %s belongs to chain %s; expected chain %s", LogPath, logged, chainID)
@@ -98,11 +110,14 @@ func Open(fs disk.FS, chainID chain.Hash, options Options) (*Signer, error) {
 	if err := s.replaceLog(s.contents.appendAllRecords(recordlog.NewFrame(0)), s.contents.voteCount); err != nil {
 		return nil, fmt.Errorf("rewrite signing log: %w", err)
 	}
+	if err := removeRetainedLogs(fs, obsoletePaths); err != nil {
+		return nil, errors.Join(fmt.Errorf("remove retained signing log: %w", err), s.log.Close())
+	}
 	return s, nil
 }
 
-func (s *Signer) replayLog() error {
-	log, err := recordlog.Open(s.fs, LogPath)
+func (s *Signer) replayLog(name string) error {
+	log, err := recordlog.Open(s.fs, name)
 	if err != nil {
 		return err
 	}

@@ -135,7 +135,7 @@ func IsCopy(fs disk.FS) bool {
 		options:  Options{IsGenesisQuorum: true, Logger: slog.New(slog.DiscardHandler)},
 		contents: contents{heights: map[uint64]heightRecords{}},
 	}
-	return s.replayLog() == nil && s.sequence > 0 // Only detectCopy appends a record.
+	return s.replayLog(LogPath) == nil && s.sequence > 0 // Only detectCopy appends a record.
 }
 
 // detectRollback marks the log lost if the watermark counts more votes.

@@ -26,6 +26,8 @@ type Sequence uint64
 
 // Signer is an open signing log. It is safe for concurrent use.
 type Signer struct {
+	Recovery *LossRecovery
+
 	fs      disk.FS
 	options Options
 
@@ -48,6 +50,10 @@ type Signer struct {
 }
 
 func (s *Signer) appendRecord(kind uint8, value codec.Encoder) {
+	if next := s.contents.status; (kind == recordVote || kind == recordAbstention) && next.canUndoLoss() {
+		next.lossReason += ", and the key has signed above a fence since" // The retained log lacks this record.
+		s.updateStatus(next)
+	}
 	s.pendingFrame = appendRecord(s.pendingFrame, kind, value)
 	s.sequence++
 }
@@ -211,14 +217,15 @@ func (s *Signer) MarkLost(reason string) Sequence {
 }
 
 // MarkRestored is MarkLost for a log that is, or may be, an earlier state of itself. Sign then still accepts
-// rounds above 0, for which the caller must hold a round fence. It has no effect on a log that is lost already.
+// rounds above 0, for which the caller must hold a round fence. It has no effect on a log that is lost already, except
+// that a loss for an unreadable block log becomes final.
 func (s *Signer) MarkRestored(reason string) Sequence {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.contents.isLost {
+	if s.contents.isLost && s.contents.lossReason != unreadableBlocksReason {
 		return s.sequence
 	}
-	return s.markLost(reason, true)
+	return s.markLost(reason, !s.contents.isLost)
 }
 
 func (s *Signer) markLost(reason string, isRestored bool) Sequence {

@@ -50,10 +50,7 @@ func CheckFrames(s *Store, isCancelled func() bool) (problems error) {
 	s.mutex.Unlock()
 	base, lastHeight := s.GetRange()
 	for index := 0; index+1 < len(segments) && !isCancelled(); index++ {
-		log, err := recordlog.Open(s.fs, getSegmentPath(segments[index]))
-		if err == nil {
-			err = errors.Join(log.Scan(func(int64, []byte) error { return nil }), log.Close())
-		}
+		err := scanFrames(s.fs, getSegmentPath(segments[index]))
 		// The first commits of the next segment may refer to blocks in this one.
 		last := min(segments[index+1]+chain.MaxPipelineDepth, lastHeight)
 		for height := max(segments[index], base); errors.Is(err, ErrDamaged) && height <= last; height++ {
@@ -67,4 +64,13 @@ func CheckFrames(s *Store, isCancelled func() bool) (problems error) {
 		problems = errors.Join(problems, err)
 	}
 	return problems
+}
+
+// scanFrames returns the error of recordlog.Log.Scan for the file at name.
+func scanFrames(fs disk.FS, name string) error {
+	log, err := recordlog.Open(fs, name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(log.Scan(func(int64, []byte) error { return nil }), log.Close())
 }

@@ -26,6 +26,8 @@ const (
 	gapSuffix        = ".gap"
 	indexVersion     = 1
 	damageMarkerName = "DAMAGED"
+	// readErrorPrefix starts the damage marker unless the damage is final.
+	readErrorPrefix = "read error: "
 
 	defaultSegmentBytes = 64 << 20
 	defaultCacheBytes   = 24 << 20
@@ -143,7 +145,11 @@ func (s *Store) listFiles() error {
 				return err
 			}
 		}
-		s.wasDamaged = s.wasDamaged || name == damageMarkerName
+		if name == damageMarkerName {
+			cause, _ := disk.ReadFile(s.fs, Directory+"/"+name) // An unreadable marker counts as final.
+			s.wasDamaged = true
+			s.isDamageFinal = !strings.HasPrefix(string(cause), readErrorPrefix)
+		}
 	}
 	s.Epochs.isLost.Store(slices.Contains(names, path.Base(epochLossMarkerPath)))
 	return s.fs.SyncDirectory(Directory)
@@ -158,10 +164,11 @@ func (s *Store) recoverLastSegment() error {
 	} else if !errors.Is(damage, ErrDamaged) {
 		return damage
 	}
-	if err := s.recordDamage(damage); err != nil {
+	if err := s.recordDamage(damage, !disk.IsUnreadable(damage)); err != nil {
 		return err
 	}
 	salvaged, isComplete, err := salvageSegment(s.fs, getSegmentPath(firstHeight), firstHeight)
+	isComplete = isComplete && !disk.IsUnreadable(damage) // recoverRetainedSegments decides whether a record is lost.
 	switch {
 	case err != nil:
 		return err
@@ -217,7 +224,7 @@ func (s *Store) loadTentativeBlocks() error {
 	for _, tentative := range s.active.tentative {
 		body, err := tentative.location.readBody(s.fs)
 		if errors.Is(err, ErrDamaged) {
-			if err := s.recordDamage(err); err != nil {
+			if err := s.recordDamage(err, true); err != nil {
 				return err
 			}
 			continue
@@ -243,13 +250,18 @@ func (s *Store) loadTentativeBlocks() error {
 }
 
 // recordDamage durably marks the log before the damaged segment is sealed or cut.
-func (s *Store) recordDamage(damage error) error {
+func (s *Store) recordDamage(damage error, isFinal bool) error {
 	s.options.Logger.Error("the block log is damaged; the affected blocks will be fetched from peers", "error", damage)
 	s.DamagedFiles.Add(1)
 	s.mutex.Lock()
 	s.wasDamaged = true
+	s.isDamageFinal = s.isDamageFinal || isFinal
+	cause := damage.Error() + "\n"
+	if !s.isDamageFinal {
+		cause = readErrorPrefix + cause
+	}
 	s.mutex.Unlock()
-	return disk.ReplaceFile(s.fs, Directory+"/"+damageMarkerName, []byte(damage.Error()+"\n"))
+	return disk.ReplaceFile(s.fs, Directory+"/"+damageMarkerName, []byte(cause))
 }
 
 // WasDamaged reports whether Open, in this process or an earlier one, found synced records lost. The
@@ -265,6 +277,7 @@ func (s *Store) ClearDamage() error {
 	s.mutex.Lock()
 	wasDamaged := s.wasDamaged
 	s.wasDamaged = false
+	s.isDamageFinal = false
 	s.mutex.Unlock()
 	if !wasDamaged {
 		return nil

@@ -10,12 +10,13 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
 // A read error may be temporary, so a last segment that Open could not read completely is retained. Each Open salvages
-// it again, and copies the commits that the log lacks.
+// it again, and copies the commits and the tentative blocks that the log lacks.
 const (
 	// partialSuffix names an empty marker beside a segment that was sealed with unreadable pages.
 	partialSuffix = ".partial"
@@ -24,6 +25,15 @@ const (
 	// maxRecoveredCommitsPerFrame bounds the commits that later damage to one frame can cost.
 	maxRecoveredCommitsPerFrame = 16
 )
+
+// RetainedSegments describes the retained segments from which Open could not copy every record.
+type RetainedSegments struct {
+	Count int
+	// UnreadablePaths lists those that had a read error.
+	UnreadablePaths []string
+	// ExplainsLoss means that Open has found no other damage than these read errors.
+	ExplainsLoss bool
+}
 
 func getPartialPath(segment uint64) string {
 	return fmt.Sprintf("%s/%020d%s", Directory, segment, partialSuffix)
@@ -42,12 +52,14 @@ func retainSegment(fs disk.FS, segment uint64) error {
 	}
 }
 
-// recoverRetainedSegments removes each marker and retained file once the log has all of its commits.
+// recoverRetainedSegments removes each marker and retained file once the log has all of its records.
+// Damage that consists only of read errors ends with the last of them.
 func recoverRetainedSegments(s *Store) error {
 	names, err := s.fs.ListDirectory(Directory)
 	if err != nil {
 		return err
 	}
+	hasRecoveredSegment := false
 	for _, name := range names {
 		stem, _, _ := strings.Cut(name, ".")
 		firstHeight, err := strconv.ParseUint(stem, 10, 64)
@@ -59,13 +71,24 @@ func recoverRetainedSegments(s *Store) error {
 		if suffix == partialSuffix {
 			recovery.path = getSegmentPath(firstHeight)
 		}
-		isComplete, err := recovery.copyCommits()
+		isComplete, err := recovery.copyRecords()
+		if !isComplete {
+			s.Retained.Count++
+		}
+		if recovery.hasReadError {
+			s.Retained.UnreadablePaths = append(s.Retained.UnreadablePaths, recovery.path)
+		}
 		if isComplete && err == nil {
+			hasRecoveredSegment = true
 			err = s.fs.Remove(Directory + "/" + name)
 		}
 		if err != nil {
 			return fmt.Errorf("recover the blocks of %s: %w", recovery.path, err)
 		}
+	}
+	s.Retained.ExplainsLoss = !s.isDamageFinal && len(s.Retained.UnreadablePaths) > 0
+	if hasRecoveredSegment && s.Retained.Count == 0 && !s.isDamageFinal {
+		return s.ClearDamage()
 	}
 	return nil
 }
@@ -78,34 +101,92 @@ type segmentRecovery struct {
 	// pending holds the consecutive blocks through pendingLastHeight that will form the next extent.
 	pending           []StoredBlock
 	pendingLastHeight uint64
+	hasReadError      bool
+	// damage is the cause, other than a read error, for which a record of the file is lost.
+	damage error
 }
 
-// copyCommits reports whether the file holds nothing that a later call could recover.
-func (r *segmentRecovery) copyCommits() (isComplete bool, err error) {
-	salvaged, isComplete, err := salvageSegment(r.store.fs, r.path, r.firstHeight)
+// copyRecords reports whether the file holds nothing that a later call could recover.
+func (r *segmentRecovery) copyRecords() (isComplete bool, err error) {
+	s := r.store
+	salvaged, isComplete, err := salvageSegment(s.fs, r.path, r.firstHeight)
 	if errors.Is(err, iofs.ErrNotExist) { // Pruning has removed the segment.
 		return true, nil
 	} else if err != nil {
 		return false, err
 	}
-	for index, entry := range salvaged.commits {
+	r.recordError(scanFrames(s.fs, r.path))
+	isAccepted, err := r.copyCommits(salvaged.commits)
+	if err != nil {
+		return false, err
+	}
+	hasNewBlock := isAccepted && r.copyTentativeBlocks(salvaged.tentative)
+	if _, err = s.Sync(); err == nil {
+		err = r.writeExtent()
+	}
+	if err == nil && hasNewBlock {
+		err = s.loadTentativeBlocks()
+	}
+	isComplete = isComplete && isAccepted && !r.hasReadError
+	if err == nil && isComplete && r.damage != nil && !s.isDamageFinal {
+		err = s.recordDamage(r.damage, true)
+	}
+	return isComplete, err
+}
+
+func (r *segmentRecovery) recordError(err error) {
+	if disk.IsUnreadable(err) {
+		r.hasReadError = true
+	} else if err != nil {
+		r.damage = err
+	}
+}
+
+// copyCommits reports false if copyBlock does.
+func (r *segmentRecovery) copyCommits(commits []location) (isAccepted bool, err error) {
+	for index, entry := range commits {
 		height := r.firstHeight + uint64(index)
 		block, readErr := r.readBlock(entry, height)
 		if readErr != nil {
-			isComplete = isComplete && !disk.IsUnreadable(readErr)
+			if height > r.store.appendedHeight || disk.IsUnreadable(readErr) {
+				r.recordError(readErr)
+			}
 			continue
 		}
-		isAccepted, err := r.copyBlock(height, block)
-		if err != nil {
+		if isAccepted, err := r.copyBlock(height, block); !isAccepted || err != nil {
 			return false, err
 		}
-		if !isAccepted {
-			isComplete = false
-			break
+	}
+	return true, nil
+}
+
+// copyTentativeBlocks appends the blocks on which the validator may be locked, and reports whether one was missing.
+func (r *segmentRecovery) copyTentativeBlocks(blocks []tentativeBlock) (hasNewBlock bool) {
+	s := r.store
+	for _, tentative := range blocks {
+		if _, isStored := s.appended[tentative.hash]; isStored || tentative.height <= s.appendedHeight {
+			continue
+		}
+		var block *chain.Block
+		body, err := r.readBody(tentative.location)
+		if err == nil {
+			block, err = codec.Decode(body, chain.ReadBlock)
+		}
+		r.recordError(err)
+		if err == nil {
+			s.AppendBlock(block)
+			hasNewBlock = true
 		}
 	}
-	_, err = r.store.Sync()
-	return isComplete, errors.Join(err, r.writeExtent())
+	return hasNewBlock
+}
+
+// readBody reads from the retained file, or from the earlier segment of an inherited block.
+func (r *segmentRecovery) readBody(entry location) ([]byte, error) {
+	if entry.segment != r.firstHeight {
+		return entry.readBody(r.store.fs)
+	}
+	return entry.readFrom(r.store.fs, r.path)
 }
 
 func (r *segmentRecovery) readBlock(entry location, height uint64) (StoredBlock, error) {
@@ -117,11 +198,7 @@ func (r *segmentRecovery) readBlock(entry location, height uint64) (StoredBlock,
 	if err != nil || commit.height != height {
 		return StoredBlock{}, fmt.Errorf("%s is %w: it has no commit of height %d", r.path, ErrDamaged, height)
 	}
-	blockPath := r.path
-	if commit.block.segment != r.firstHeight {
-		blockPath = getSegmentPath(commit.block.segment)
-	}
-	block, err := commit.block.readFrom(r.store.fs, blockPath)
+	block, err := r.readBody(commit.block)
 	return StoredBlock{block, commit.certificate, commit.results}, err
 }
 

@@ -122,3 +122,29 @@ func TestTemporaryReadErrorCostsNoEpochChangeAndNoIndex(t *testing.T) {
 	memory.ClearReadErrors()
 	requireHeight(t, s, 11)
 }
+
+func TestTemporaryReadErrorCostsNoTentativeBlockAndHidesNoDamage(t *testing.T) {
+	for _, firstOffset := range []int64{0, 4096} {
+		memory := disk.NewMemory()
+		s := openStore(t, memory, Options{})
+		commitBlocks(t, s, retainedTestHeight)
+		markUnreadableFrom(t, memory, getSegmentPath(1), firstOffset)
+		unreadable := openStore(t, memory, Options{})
+		require.True(t, unreadable.Retained.ExplainsLoss)
+		require.NoError(t, unreadable.ClearDamage())
+		memory.ClearReadErrors()
+
+		damagedDisk := memory.Clone()
+		require.NoError(t, damagedDisk.FlipBit(unreadable.Retained.UnreadablePaths[0], 8*s.active.tentative[1].location.offset))
+		damaged := openStore(t, damagedDisk, Options{})
+		require.True(t, damaged.WasDamaged())
+		require.False(t, damaged.Retained.ExplainsLoss)
+
+		for range 2 {
+			recovered := openStore(t, memory, Options{})
+			require.Zero(t, recovered.Retained)
+			require.False(t, recovered.WasDamaged())
+			require.Equal(t, []uint64{retainedTestHeight + 1, retainedTestHeight + 2}, listUncommittedHeights(recovered))
+		}
+	}
+}

@@ -56,6 +56,8 @@ type Store struct {
 	Epochs *EpochLog
 	// DamagedFiles counts the files that were found damaged and were recovered since the process started.
 	DamagedFiles atomic.Uint64
+	// Retained is set by Open.
+	Retained RetainedSegments
 
 	fs      disk.FS
 	chainID chain.Hash
@@ -79,6 +81,7 @@ type Store struct {
 	appended       map[chain.Hash]appendedBlock // Blocks above appendedHeight.
 	uncommitted    []*chain.Block
 	wasDamaged     bool
+	isDamageFinal  bool // The damage is not only read errors of a segment that is retained.
 	err            error
 	// The state of reads, which publishView updates.
 	base, height  uint64

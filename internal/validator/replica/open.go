@@ -68,10 +68,12 @@ func (r *Replica) openStorage() (err error) {
 	if err != nil {
 		return err
 	}
-	if loss := r.storage.FindLoss(r.voter.GetFloor()); loss != "" {
-		if err := r.voter.MarkLost(loss); err != nil {
-			return err
-		}
+	r.LossRecovery = r.voter.GetLossRecovery()
+	loss := r.storage.FindLoss(r.voter.GetFloor())
+	if err := r.voter.RecordBlockLoss(loss, r.storage.Store.Retained); err != nil {
+		return err
+	}
+	if loss != "" {
 		if err := r.storage.RepairLoss(); err != nil {
 			return err
 		}

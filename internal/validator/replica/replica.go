@@ -14,6 +14,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/monotonic"
+	"github.com/wickerline/wickerline/internal/storage/signer"
 	"github.com/wickerline/wickerline/internal/validator/batches"
 	"github.com/wickerline/wickerline/internal/validator/catchup"
 	"github.com/wickerline/wickerline/internal/validator/commitlog"
@@ -45,6 +46,9 @@ type components struct {
 
 // Replica is one validator.
 type Replica struct {
+	// LossRecovery tells the host when a restart would undo a loss of the signing log.
+	LossRecovery *signer.LossRecovery
+
 	config Config
 	host   Environment
 	env    *component.Environment

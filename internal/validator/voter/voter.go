@@ -129,13 +129,24 @@ func (v *Voter) Close() error { return v.signer.Close() }
 // GetFloor returns a height that the validator had applied when the signing log last recorded one.
 func (v *Voter) GetFloor() uint64 { return v.signer.GetFloor() }
 
-// MarkLost records durably, before the rejoin starts, that the key's earlier ballots are not all known. With a
-// remote signer they are, whatever this validator's disk has lost.
-func (v *Voter) MarkLost(reason string) (err error) {
-	if v.remote != nil {
+// GetLossRecovery returns the recovery of the signing log from read errors.
+func (v *Voter) GetLossRecovery() *signer.LossRecovery { return v.signer.Recovery }
+
+// RecordBlockLoss records durably, before the rejoin starts, that the key's earlier ballots are not all known, unless
+// loss is empty. With a remote signer they are, whatever this validator's disk has lost. A loss that only read errors
+// have caused ends once no segment is retained.
+func (v *Voter) RecordBlockLoss(loss string, retained store.RetainedSegments) (err error) {
+	switch {
+	case v.remote != nil:
 		return nil
+	case loss != "" && retained.ExplainsLoss:
+		v.signer.Recovery.MarkBlocksUnreadable(loss)
+	case loss != "":
+		v.signer.MarkLost(loss)
+	case retained.Count == 0:
+		v.signer.Recovery.MarkBlocksRecovered()
 	}
-	v.signer.MarkLost(reason)
+	v.signer.Recovery.AddUnreadableFiles(retained.UnreadablePaths)
 	if v.sync.Synced, err = v.signer.Sync(); err != nil {
 		return fmt.Errorf("sync signing log: %w", err)
 	}
