@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -77,7 +78,8 @@ type positionAnswer struct {
 }
 
 // mergePositions asks each validator for the receipt of every position that another does not confirm. After one
-// that it fails to prove, the validator's unconfirmed positions do not count.
+// that it fails to prove, the validator's unconfirmed positions do not count. Nor does a position that the ledger may
+// have forgotten, but that is no failure: another validator can deny an old ID that a repeat has renewed.
 func (l positionLookup) mergePositions(ctx context.Context, answers []positionAnswer) ([]Position, error) {
 	merged := make([]Position, len(l.ids))
 	for _, answer := range answers {
@@ -86,10 +88,12 @@ func (l positionLookup) mergePositions(ctx context.Context, answers []positionAn
 			if !slices.ContainsFunc(answers, func(other positionAnswer) bool { return other.positions[index] != position }) {
 				merged[index] = position
 			} else if position.Height != 0 && !hasFailed {
-				proven, _ := l.fetchProvenPosition(ctx, answer.endpoint, l.ids[index])
+				proven, err := l.fetchProvenPosition(ctx, answer.endpoint, l.ids[index])
 				if hasFailed = proven != position; hasFailed {
 					answer.endpoint.demote()
-				} else if proven.Height > merged[index].Height { // An ID can be used again after the retention period.
+				} else if err != nil && !errors.Is(err, ErrPruned) {
+					return nil, fmt.Errorf("verify that id %q is still consumed: %w", l.ids[index], err)
+				} else if err == nil && proven.Height > merged[index].Height { // An ID can be used again.
 					merged[index] = proven
 				}
 			}
@@ -118,14 +122,22 @@ func (l positionLookup) fetchPositions(ctx context.Context, e *endpoint) ([]Posi
 	return positions, err
 }
 
-// fetchProvenPosition returns the zero Position unless e shows the receipt that consumed id.
+// fetchProvenPosition returns the zero Position unless e shows the receipt that consumed id. With a position, it
+// returns ErrPruned if the ledger may have forgotten that use.
 func (l positionLookup) fetchProvenPosition(ctx context.Context, e *endpoint, id string) (Position, error) {
 	// Without a creation time, an unknown ID counts as pruned once the chain has forgotten any.
-	receipt, err := l.client.fetchStatus(ctx, e, LookupKey{
-		Signer: l.signer, ID: id, CreatedAtMs: time.Now().UnixMilli(),
-	})
+	createdAt := time.Now().Add(l.client.config.Verifier.GetClockLag())
+	key := LookupKey{Signer: l.signer, ID: id, CreatedAtMs: createdAt.UnixMilli()}
+	receipt, err := l.client.fetchStatus(ctx, e, key)
 	if err != nil || receipt == nil {
 		return Position{}, err
 	}
-	return receipt.GetPosition(), nil
+	err = checkForgottenUse(ctx, l.client, key, receipt, 0)
+	if errors.Is(err, ErrPruned) && receipt.Operation.Kind == KindHold { // Its retention starts at its end.
+		state, stateErr := l.client.answers.fetchPaymentState(ctx, e, key)
+		if stateErr == nil && state != nil && state.Receipt.GetPosition() == receipt.GetPosition() {
+			err = checkForgottenUse(ctx, l.client, key, receipt, getHoldEndMs(state))
+		}
+	}
+	return receipt.GetPosition(), err
 }

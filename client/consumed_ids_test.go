@@ -6,9 +6,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/server/api"
 	"github.com/wickerline/wickerline/internal/server/api/apitest"
@@ -83,4 +85,52 @@ func TestTwoAddressesOfOneValidatorCountAsOneAnswer(t *testing.T) {
 	positions, err := apitest.NewClient(t, config).FindConsumedIDs(t.Context(), "firm-000", []string{paid.ID})
 	require.NoError(t, err)
 	require.Equal(t, []client.Position{{Height: block.Header.Height}}, positions)
+}
+
+// replayedLookupServer answers a lookup with consumed, and a request for a receipt with status.
+type replayedLookupServer struct {
+	falseLookupServer
+	consumed []*apiv1.ConsumedId
+	status   *apiv1.GetOperationStatusResponse
+}
+
+func (s *replayedLookupServer) FindConsumedIds(
+	ctx context.Context, request *apiv1.FindConsumedIdsRequest,
+) (*apiv1.FindConsumedIdsResponse, error) {
+	response, err := s.honest.FindConsumedIds(ctx, request)
+	return &apiv1.FindConsumedIdsResponse{Tip: response.GetTip(), Consumed: s.consumed}, err
+}
+
+func (s *replayedLookupServer) GetOperationStatus(
+	context.Context, *apiv1.GetOperationStatusRequest,
+) (*apiv1.GetOperationStatusResponse, error) {
+	return s.status, nil
+}
+
+func TestOneValidatorCannotReviveAForgottenIDOrHideAnOldHold(t *testing.T) {
+	t.Parallel()
+	const age = 10 * 24 * time.Hour
+	network, paid := apitest.Start(t, apitest.Options{Age: age}), apitest.NewTransfer(0, 1)
+	paid.CreatedAtMs -= age.Milliseconds()
+	hold := paid
+	hold.Kind = client.KindHold
+	hold.ID = "hold"
+	hold.ExpiresAtMs = hold.CreatedAtMs + 2*age.Milliseconds()
+	batch, err := chain.SignBatch(network.ChainID, "firm-000", network.GetClientConfig(0).Key,
+		paid.CreatedAtMs+time.Minute.Milliseconds(), []client.Operation{paid, hold})
+	require.NoError(t, err)
+	height := network.CommitBlock(batch).Header.Height
+	honest := apiv1.NewSettlementServiceClient(http.DefaultClient, "http://"+network.Validators[0].GetAddress())
+	status, err := honest.GetOperationStatus(t.Context(),
+		&apiv1.GetOperationStatusRequest{Signer: "firm-000", Id: paid.ID})
+	require.NoError(t, err)
+	network.ClockOffsetMs.Store(0)
+	network.CommitBlock()
+	network.CommitBlock()
+	reader := newClientOfFaultyValidator(t, network, &replayedLookupServer{
+		falseLookupServer{honest: honest}, []*apiv1.ConsumedId{{Height: height}}, status,
+	})
+	positions, err := reader.FindConsumedIDs(t.Context(), "firm-000", []string{paid.ID, hold.ID})
+	require.NoError(t, err)
+	require.Equal(t, []client.Position{{}, {Height: height, Index: 1}}, positions)
 }

@@ -160,6 +160,11 @@ func (c *Client) checkEarlierUse(ctx context.Context, key LookupKey, receipt *Re
 		return fmt.Errorf("the receipt is that of the group %q of %s, which has another creation time", key.ID,
 			receipt.Signer)
 	}
+	return checkForgottenUse(ctx, c, key, receipt, holdEndMs)
+}
+
+// checkForgottenUse returns ErrPruned if the ledger may have forgotten the use of receipt, and could execute key.
+func checkForgottenUse(ctx context.Context, c *Client, key LookupKey, receipt *Receipt, holdEndMs int64) error {
 	verifier := c.config.Verifier
 	header := receipt.Commit.Header
 	usedAtMs := max(header.TimeMs, holdEndMs) + chain.MaxCreationLeadMs
