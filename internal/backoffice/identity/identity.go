@@ -310,6 +310,12 @@ func (i *Identity) CompareWith(earlier *Identity) Relation {
 		}
 		return Different
 	}
+	// The next payment of a series has a UETR, and another remittance text or account than one that had no UETR.
+	if i.UETR != 0 && earlier.UETR == 0 && i.isPayment() && i.Content != 0 && !earlier.isUnreadable &&
+		i.Summary != earlier.Summary && (i.Date == 0 || i.Date != earlier.Date) &&
+		!i.isWithinWindow(earlier, ReexportWindowMs) {
+		return Different
+	}
 	// Where only one side has elements, a UETR or the exact time of the file shows that both come from that file. The
 	// creation time of a forward-dated payment shows that only with its offset, since all files for its date have it.
 	isProven := i.IsComparableWith(earlier) || !earlier.isUnreadable &&

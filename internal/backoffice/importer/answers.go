@@ -128,13 +128,9 @@ func (r *run) evaluateAnswer(ctx context.Context, i *instruction, receipt *clien
 		}
 		return r.buildAnswerResult(i, state, receipt.GetPosition().Height <= r.startHeight), nil
 	}
-	proven, err := r.consumers.fetchState(ctx, i.original.GetPayer(), i.original.ID)
+	state, err := r.consumers.fetchHoldState(ctx, i.original.GetPayer(), i.original.ID, i.own.position, i.own.hold)
 	if err != nil {
 		return Result{}, err
-	}
-	state := holdState{status: client.HoldEnded} // The payer has used the ID again.
-	if proven.Receipt.GetPosition() == i.own.position {
-		state = resolveHoldState(proven, i.own.hold)
 	}
 	result := r.buildAnswerResult(i, state, false)
 	if state.status == client.HoldOpen {

@@ -88,3 +88,24 @@ func TestReturnWithoutAgentsReversesTheAccountsOfItsPayment(t *testing.T) {
 	require.Equal(t, "settled earlier", f.importText(strings.Replace(text, ">m<", ">n<", 1)))
 	f.requireCredited(0)
 }
+
+func TestAnswerMayStateTheRoundedAmountOfItsHold(t *testing.T) {
+	f := startXMLFixture(t)
+	f.options.Currencies["EUR"] = client.Currency{Code: "EUR", Decimals: 6}
+	f.options.IsHeld = true
+	require.Equal(t, "held, held", f.importText(csvHeader+
+		buildRow("large", time.Now(), debitAccount, creditAccount, "0.000078,EUR")+
+		buildRow("small", time.Now(), debitAccount, creditAccount, "0.000001,EUR")))
+	f.useClient(1, nil)
+	importAnswer := func(id, amount string) string {
+		return f.importText(buildAnswers(buildAnswer(id, "ACCP") +
+			`<OrgnlTxRef><IntrBkSttlmAmt Ccy="EUR">` + amount + "</IntrBkSttlmAmt></OrgnlTxRef>"))
+	}
+	for _, amount := range []string{"0.00006", "0.00009", "0.000077"} {
+		require.Contains(t, importAnswer("large", amount), "has another amount")
+	}
+	require.Equal(t, "settled", importAnswer("large", "0.00007"))
+	require.Equal(t, "settled earlier", importAnswer("large", "0.00008"))
+	require.Equal(t, "settled", importAnswer("small", "0.00000"))
+	f.requireCredited(79)
+}

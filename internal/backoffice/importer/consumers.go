@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -101,16 +102,35 @@ func (r *consumerReader) findReceipt(ctx context.Context, c *candidate) (*client
 	if receipt := r.readFromBlock(ctx, c); receipt != nil {
 		return receipt, nil
 	}
-	return r.fetchReceipt(ctx, c.id)
+	return r.fetchReceipt(ctx, c.id, c.position.Height)
 }
 
-// fetchReceipt returns the receipt of the operation that is known to have consumed id.
-func (r *consumerReader) fetchReceipt(ctx context.Context, id string) (*client.Receipt, error) {
+// readCurrentUse calls read for the use of key's ID that is known to be at minHeight or later. Without a creation time,
+// a validator can answer with a forgotten use; with one, the client asks another validator in that case.
+func (r *consumerReader) readCurrentUse(
+	ctx context.Context, key client.LookupKey, minHeight uint64, read func(client.LookupKey) (*client.Receipt, error),
+) error {
 	if err := r.lookups.Acquire(ctx, 1); err != nil {
-		return nil, err
+		return err
 	}
 	defer r.lookups.Release(1)
-	receipt, err := r.client.GetOperationStatus(ctx, client.LookupKey{Signer: r.signer, ID: id})
+	for _, key.CreatedAtMs = range []int64{0, time.Now().Add(r.verifier.GetClockLag()).UnixMilli()} {
+		if receipt, err := read(key); err != nil || receipt.Commit.Header.Height >= minHeight {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: the validators show only a use of the ID before block %d", client.ErrPruned, minHeight)
+}
+
+// fetchReceipt returns the receipt of the operation that is known to have consumed id, at minHeight or later.
+func (r *consumerReader) fetchReceipt(
+	ctx context.Context, id string, minHeight uint64,
+) (receipt *client.Receipt, err error) {
+	err = r.readCurrentUse(ctx, client.LookupKey{Signer: r.signer, ID: id}, minHeight,
+		func(key client.LookupKey) (_ *client.Receipt, err error) {
+			receipt, err = r.client.GetOperationStatus(ctx, key)
+			return receipt, err
+		})
 	if err != nil {
 		return nil, fmt.Errorf("read the operation that consumed id %q: %w", id, err)
 	}
@@ -118,17 +138,25 @@ func (r *consumerReader) fetchReceipt(ctx context.Context, id string) (*client.R
 	return receipt, nil
 }
 
-// fetchState returns the state of the payment that is known to have consumed payer's id.
-func (r *consumerReader) fetchState(ctx context.Context, payer, id string) (*client.PaymentState, error) {
-	if err := r.lookups.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer r.lookups.Release(1)
-	state, err := r.client.GetPaymentState(ctx, client.LookupKey{Signer: payer, ID: id})
+// fetchHoldState returns the state of the hold of payer with id at position. indexed may be unknown.
+func (r *consumerReader) fetchHoldState(
+	ctx context.Context, payer, id string, position client.Position, indexed holdState,
+) (holdState, error) {
+	var state *client.PaymentState
+	err := r.readCurrentUse(ctx, client.LookupKey{Signer: payer, ID: id}, position.Height,
+		func(key client.LookupKey) (_ *client.Receipt, err error) {
+			if state, err = r.client.GetPaymentState(ctx, key); err != nil {
+				return nil, err
+			}
+			return state.Receipt, nil
+		})
 	if err != nil {
-		return nil, fmt.Errorf("read the state of payment %q: %w", id, err)
+		return holdState{}, fmt.Errorf("read the state of payment %q: %w", id, err)
 	}
-	return state, nil
+	if state.Receipt.GetPosition() != position {
+		return holdState{status: client.HoldEnded}, nil // The payer has used the ID again.
+	}
+	return resolveHoldState(state, indexed), nil
 }
 
 // fetchGroupReceipt is fetchReceipt for the ID of a group, which many payments share.
@@ -141,6 +169,6 @@ func (r *consumerReader) fetchGroupReceipt(ctx context.Context, id string) (rece
 	if len(r.groups) == maxCachedBlocks {
 		clear(r.groups)
 	}
-	r.groups[id], err = r.fetchReceipt(ctx, id)
+	r.groups[id], err = r.fetchReceipt(ctx, id, 0)
 	return r.groups[id], err
 }

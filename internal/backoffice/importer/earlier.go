@@ -155,6 +155,24 @@ func (q *paymentQuery) adoptJournaledID(horizonMs int64, hasPreconditions bool) 
 	}
 }
 
+// adoptIndexedPosition takes the outcome of a payment that is too old to execute from the index, since the ledger may
+// have forgotten its ID, or have a later use of it. A file is repeated that late for the end of a long hold.
+func (q *paymentQuery) adoptIndexedPosition(horizonMs int64) {
+	for _, earlier := range q.records {
+		indexed := earlier.indexed
+		if indexed == nil || earlier.ID != q.own.id || earlier.relation != identity.Same || indexed.TimeMs >= horizonMs {
+			continue
+		}
+		if indexed.Failed == nil {
+			q.own.position = indexed.GetPosition()
+			return
+		}
+		if !q.own.isConsumed() {
+			q.own.position = indexed.GetPosition()
+		}
+	}
+}
+
 func (s recordSearch) addRecordedCandidate(q *paymentQuery, earlier *record) error {
 	if earlier.relation == identity.Different && q.findCandidate(earlier.ID) == nil {
 		return nil

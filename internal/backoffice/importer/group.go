@@ -174,7 +174,7 @@ func (r *run) executeGroup(ctx context.Context, instructions []*instruction, res
 	}
 	receipt, err := r.payer.Submit(ctx, group)
 	if err == nil && receipt.Result.Outcome == client.OutcomeConflict {
-		receipt, err = r.consumers.fetchReceipt(ctx, group.ID)
+		receipt, err = r.consumers.fetchReceipt(ctx, group.ID, receipt.GetPosition().Height)
 	}
 	if err != nil {
 		return err

@@ -187,7 +187,8 @@ func TestImportAMonthLaterPaysNothing(t *testing.T) {
 
 	f.ClockOffsetMs.Store(31 * 24 * time.Hour.Milliseconds())
 	f.CommitBlock()
-	require.Equal(t, 10, f.validate(text).ProblemCount)
+	f.useClient(0, nil)
+	require.Equal(t, strings.Repeat(", settled earlier", 10)[2:], f.importText(text))
 	f.requireCredited(10)
 }
 

@@ -103,6 +103,9 @@ func (v *fileValidator) finishQuery(q *paymentQuery) error {
 	if v.options.Client != nil {
 		q.adoptJournaledID(v.horizonMs, v.comparedHeight != 0)
 	}
+	if q.submittedAtMs < v.horizonMs {
+		q.adoptIndexedPosition(v.horizonMs)
+	}
 	if err := cmp.Or(v.narrowCandidates(q), v.spoolJournalRecords(q)); err != nil {
 		return err
 	}

@@ -178,11 +178,10 @@ func (r *run) buildResult(ctx context.Context, i *instruction, c *candidate, rec
 func (r *run) addHoldState(ctx context.Context, c *candidate, result *Result) error {
 	state := c.hold
 	if state.status == 0 {
-		proven, err := r.consumers.fetchState(ctx, r.file.options.Signer, c.id)
-		if err != nil {
+		var err error
+		if state, err = r.consumers.fetchHoldState(ctx, r.file.options.Signer, c.id, result.Position, state); err != nil {
 			return err
 		}
-		state = resolveHoldState(proven, state)
 	}
 	result.applyHoldState(state)
 	return nil
@@ -273,7 +272,7 @@ func (r *run) evaluateSubmission(
 		cancel.Operation = client.Operation{Kind: chain.KindCancel, ID: c.id}
 		receipt = &cancel
 	} else if outcome == client.OutcomeConflict || receipt.Operation.Kind == chain.KindCancel {
-		if receipt, err = r.consumers.fetchReceipt(ctx, c.id); err != nil {
+		if receipt, err = r.consumers.fetchReceipt(ctx, c.id, receipt.GetPosition().Height); err != nil {
 			return found, err
 		}
 	}

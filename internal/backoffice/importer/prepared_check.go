@@ -162,7 +162,7 @@ func (c *preparedChecker) listPayments(operations []client.Operation) (payments 
 				return nil, err
 			}
 			if isNewGroup = len(positions) == 0; !isNewGroup {
-				if _, err := c.run.consumers.fetchReceipt(c.ctx, operation.ID); err == nil {
+				if _, err := c.run.consumers.fetchReceipt(c.ctx, operation.ID, positions[operation.ID].Height); err == nil {
 					continue
 				}
 			}

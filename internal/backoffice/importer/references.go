@@ -311,12 +311,14 @@ func (i *instruction) describeAgentMismatch(payment *history.Payment) string {
 func (i *instruction) describeTermsMismatch(payment *history.Payment) string {
 	refund := &i.Operation
 	terms := identity.GetEntryTerms(&payment.Entry)
-	switch amount := (paymentfile.Amount{MinorUnits: terms.Amount, Currency: terms.Currency}); {
+	stated := i.Original.Amount
+	switch difference := terms.Amount - stated.MinorUnits; {
 	case terms.Debit != cmp.Or(refund.Credit, terms.Debit) || terms.Credit != cmp.Or(refund.Debit, terms.Credit):
 		return fmt.Sprintf("went from %s to %s", terms.Debit, terms.Credit)
 	case terms.Currency != cmp.Or(refund.Currency, terms.Currency) || terms.Amount < refund.Amount:
 		return "has a smaller amount or another currency"
-	case i.Original.Amount.Currency != "" && i.Original.Amount != amount:
+	case stated.Currency != "" &&
+		(stated.Currency != terms.Currency || max(difference, -difference) > i.Original.MaxRoundingError):
 		return "has another amount than OrgnlIntrBkSttlmAmt"
 	}
 	return ""
@@ -324,7 +326,7 @@ func (i *instruction) describeTermsMismatch(payment *history.Payment) string {
 
 // computeMinAmount returns the lowest amount of a payment that describeTermsMismatch accepts.
 func (i *instruction) computeMinAmount() int64 {
-	return max(i.Operation.Amount, i.Original.Amount.MinorUnits)
+	return max(i.Operation.Amount, i.Original.Amount.MinorUnits-i.Original.MaxRoundingError)
 }
 
 // describeUniqueReference returns the element that tells payments with equal identifiers apart.

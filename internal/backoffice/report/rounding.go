@@ -9,11 +9,7 @@ import (
 
 // roundDown returns minorUnits without the decimal places that ISO 20022 cannot hold.
 func roundDown(minorUnits int64, currency client.Currency) int64 {
-	step := int64(1)
-	for range int(currency.Decimals) - iso20022.MaxAmountDecimals {
-		step *= 10
-	}
-	return minorUnits - minorUnits%step
+	return minorUnits - minorUnits%iso20022.ComputeAmountStep(int(currency.Decimals))
 }
 
 // roundEntry returns the magnitude by which entry changes the rounded balance, so that a statement still adds up. That

@@ -1,0 +1,76 @@
+package importer
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+)
+
+func TestLongHoldIsReportedBesidePaymentsThatTheLedgerHasForgotten(t *testing.T) {
+	f, createdAt := startXMLFixture(t), time.Now()
+	paid := buildRow("paid", createdAt, debitAccount, creditAccount, "1,EUR")
+	rejected := buildRow("rejected", createdAt, debitAccount, creditAccount, "9000000,EUR")
+	require.Equal(t, "settled, rejected insufficient_funds", f.importText(csvHeader+paid+rejected))
+	f.options.IsHeld = true
+	f.options.HoldLifetime = 20 * day
+	text := csvHeader + paid + rejected + buildRow("early", createdAt, debitAccount, creditAccount, "2,EUR") +
+		buildRow("late", createdAt, debitAccount, creditAccount, "3,EUR")
+	const forgotten = "settled earlier, rejected insufficient_funds earlier, "
+	require.Equal(t, forgotten+"held, held", f.importText(text))
+	f.answerHold("early", client.NewAccept)
+	f.passTime(10 * day)
+	require.Equal(t, forgotten+"settled earlier, held earlier", f.importText(text))
+	f.answerHold("late", func(hold client.Operation) (client.Operation, error) {
+		return chain.BuildAccept("accept", f.getTime().UnixMilli(), hold)
+	})
+	f.options.IsHeld = false
+	require.Equal(t, "settled",
+		f.importText(csvHeader+buildRow("paid", f.getTime().Add(-time.Minute), debitAccount, creditAccount, "4,EUR")))
+	f.moveToAnotherMachine()
+	require.Equal(t, forgotten+"settled earlier, settled earlier", f.importText(text))
+	require.Contains(t, f.importText(text+buildRow("new", createdAt, debitAccount, creditAccount, "1,EUR")),
+		"an earlier import may have paid it")
+	f.requireCredited(1000)
+}
+
+func TestSeriesContinuesWithAUETRAfterAPaymentWithoutOne(t *testing.T) {
+	f := startXMLFixture(t)
+	importRent := func(identifiers, month string) string {
+		return f.importText(strings.Replace(f.buildPayment("rent", identifiers, "1"), "Fee", month, 1))
+	}
+	require.Equal(t, "settled", importRent(transactionID, "January"))
+	f.passTime(2 * day)
+	require.Equal(t, "conflict possible_duplicate", importRent(transactionID+
+		"<UETR>7d2e0b51-3c8f-4a46-9b2a-6f1e8d4c3a12</UETR>", "Corrected text"))
+	f.passTime(month)
+	require.Contains(t, importRent(transactionID+firstUETR, "January"), "was already imported")
+	require.Equal(t, "settled", importRent(transactionID+firstUETR, "February"))
+	f.passTime(month)
+	f.moveToAnotherMachine()
+	require.Equal(t, "settled", importRent(transactionID+secondUETR, "March"))
+	f.requireCredited(300)
+}
+
+func TestReceiptOfAnEarlierUseIsNotTakenForTheKnownOne(t *testing.T) {
+	f := startFixture(t)
+	reader := newConsumerReader(f.options.Client, &f.options)
+	readUse := func(heights ...uint64) (keys []client.LookupKey, err error) {
+		err = reader.readCurrentUse(t.Context(), client.LookupKey{}, 9,
+			func(key client.LookupKey) (*client.Receipt, error) {
+				keys = append(keys, key)
+				return &client.Receipt{Commit: chain.Commit{Header: &chain.Header{Height: heights[len(keys)-1]}}}, nil
+			})
+		return keys, err
+	}
+	keys, err := readUse(3, 9)
+	require.NoError(t, err)
+	require.Len(t, keys, 2)
+	require.NotZero(t, keys[1].CreatedAtMs, "the client then skips a validator that shows a forgotten use")
+	_, err = readUse(3, 3)
+	require.ErrorIs(t, err, client.ErrPruned)
+}
