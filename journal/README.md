@@ -125,6 +125,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [api-waits](api-waits.md) | Submissions that waited too long |
 | [applied-change-reported-rejected](applied-change-reported-rejected.md) | An applied change was reported as rejected |
 | [archive-gap-not-filled-from-below](archive-gap-not-filled-from-below.md) | An archive fetched nothing of a gap whose last block was lost |
+| [backlog-of-hold-answers](backlog-of-hold-answers.md) | A read for each unopened hold delayed a backlog |
 | [block-time-ahead](block-time-ahead.md) | A block time in the future stopped payments and passed for fresh |
 | [blocked-log-prevents-exit](blocked-log-prevents-exit.md) | A failed validator with a blocked log never exited |
 | [btree-lost-headers](btree-lost-headers.md) | An index or journal lost a commit with both headers |
@@ -136,12 +137,15 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [clock-jump-prunes-history](clock-jump-prunes-history.md) | Five seconds of a wrong year pruned the retained blocks |
 | [command-outcomes](command-outcomes.md) | Commands that took an unknown state for a known one |
 | [damage-keeps-blocks](damage-keeps-blocks.md) | One damaged frame deleted all later blocks, or all blocks |
+| [diagnose-counts-waiting-process-as-voting](diagnose-counts-waiting-process-as-voting.md) | `diagnose` counted a process that waits below its signer's height as voting |
 | [ended-epoch-misstates-older-operation](ended-epoch-misstates-older-operation.md) | Keys of an ended epoch misstated an older operation |
 | [expired-certificate-keeps-stream](expired-certificate-keeps-stream.md) | A stream outlived its client certificate |
 | [final-results](final-results.md) | Final results of an import |
 | [forgotten-ids](forgotten-ids.md) | Forgotten IDs paid twice |
 | [fork-height-above-divergence](fork-height-above-divergence.md) | The reported height of a fork was above its first block |
+| [fork-hidden-by-key-change](fork-hidden-by-key-change.md) | A fork went unreported if one branch had new keys and the other a new epoch |
 | [forks-across-epochs](forks-across-epochs.md) | A fork across a change of keys or stake went unreported |
+| [forms-before-an-activation](forms-before-an-activation.md) | Two forms in flight before a protocol's activation |
 | [go-details-read-after-return](go-details-read-after-return.md) | `SubmitAsync` sent one payee another's details |
 | [go-errclosed-after-send](go-errclosed-after-send.md) | A sent operation was reported as not sent |
 | [governance-show-refused-on-stale-observer](governance-show-refused-on-stale-observer.md) | `governance show` refused the nodes whose runbooks need it |
@@ -153,6 +157,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [hung-token-exceeds-timeout](hung-token-exceeds-timeout.md) | A hung token held a call for 20 s, whatever its timeout |
 | [import-order-and-groups](import-order-and-groups.md) | Order, accounts and groups in an import |
 | [importer-second-test](importer-second-test.md) | A second test of the importer |
+| [incomplete-candidates](incomplete-candidates.md) | A reference selected a payment among incomplete candidates |
 | [index-during-an-outage](index-during-an-outage.md) | The index with slow, stopped or stalled validators |
 | [index-from-a-snapshot](index-from-a-snapshot.md) | An index that starts at a snapshot |
 | [key-queue-settles-after-deadline](key-queue-settles-after-deadline.md) | An imported payment settled after its deadline |
@@ -166,11 +171,15 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [mixed-resolution-blocks-catch-up](mixed-resolution-blocks-catch-up.md) | A validator distrusted all peers after a fork that was resolved during an upgrade |
 | [needless-takeovers](needless-takeovers.md) | A standby replaced a healthy validator |
 | [old-binary-exits-too-soon](old-binary-exits-too-soon.md) | An old binary exited before its peers had the last block |
+| [old-payments-in-imports](old-payments-in-imports.md) | Old payments, old receipts and rounded amounts in imports |
 | [others-values-in-xml](others-values-in-xml.md) | Another firm's values in `holds.xml` and camt.053 |
 | [payment-replaces-index](payment-replaces-index.md) | One payment replaced the payee's index |
 | [planted-ids](planted-ids.md) | IDs planted under 0.2.0 slowed blocks after the upgrade |
 | [precondition-misses-open-hold](precondition-misses-open-hold.md) | A precondition passed for a forgotten ID |
 | [private-txid](private-txid.md) | A private TxId can be guessed |
+| [pruned-rejections](pruned-rejections.md) | Rejections in pruned blocks that an earlier release indexed |
+| [public-payments](public-payments.md) | Payments with a public memo on two machines |
+| [read-error-loses-signing-log](read-error-loses-signing-log.md) | One start during temporary read errors lost an intact signing log |
 | [read-only-first-release-index](read-only-first-release-index.md) | A write-protected index of release 0.1.0 did not open |
 | [read-only-key-locks-out-firm](read-only-key-locks-out-firm.md) | One key took all connections of its firm |
 | [read-only-key-replays-lock-out-firm](read-only-key-replays-lock-out-firm.md) | A read-only key used up the payment key's reserve |
@@ -182,11 +191,13 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [released-hold-receipt-says-settled](released-hold-receipt-says-settled.md) | The receipt of a released hold says `settled` |
 | [replay-buckets-emptied](replay-buckets-emptied.md) | One member emptied every proposer's replay bucket |
 | [replay-not-resumed-after-repair](replay-not-resumed-after-repair.md) | A replay did not continue after its damaged block was repaired |
+| [replayed-abandoned-votes](replayed-abandoned-votes.md) | Replayed votes of an abandoned branch stopped the kept one |
 | [resolve-fork-fails-after-pruning](resolve-fork-fails-after-pruning.md) | Forks below the first stored block |
 | [resolved-fork-halts-chain-again](resolved-fork-halts-chain-again.md) | A resolved fork stopped the chain again |
 | [restart-serves-older-balance](restart-serves-older-balance.md) | A restarted validator served a height below a receipt's |
 | [restored-founder-forks](restored-founder-forks.md) | A restored founder started a second chain |
 | [restored-founder-with-signer-forks](restored-founder-with-signer-forks.md) | A founder with a remote signer still started a second chain |
+| [restored-founder-with-used-replica-forks](restored-founder-with-used-replica-forks.md) | A founder forked if its signer's backup was older than its own |
 | [retired-keys-forge-new-receipt](retired-keys-forge-new-receipt.md) | Retired keys forged a receipt for an offline verifier |
 | [retry-answers](retry-answers.md) | Retries and late answers with a misleading result |
 | [revoked-key-unlimited](revoked-key-unlimited.md) | A revoked key had no limits |
@@ -195,13 +206,19 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [screening-key-blocks-revocation](screening-key-blocks-revocation.md) | A payment key spent what its revocation costs |
 | [sdk-pays-forgotten-id](sdk-pays-forgotten-id.md) | An SDK paid a forgotten ID again |
 | [serial-lookups](serial-lookups.md) | Lookups that ran in series |
+| [shorter-kept-branch-stalls](shorter-kept-branch-stalls.md) | The kept branch stayed stalled if it was the shorter one |
+| [signer-cannot-return-to-previous-release](signer-cannot-return-to-previous-release.md) | An upgraded signer could not return to the previous release |
 | [signer-floor](signer-floor.md) | The signer's floor kept a key from voting where the chain needed it |
 | [simulator-storage-checks](simulator-storage-checks.md) | The simulator excused the loss of blocks |
 | [site-leader-throttles-catch-up](site-leader-throttles-catch-up.md) | A site's leader set the speed of its catch-up |
+| [slow-link-catch-up-wastes-bandwidth](slow-link-catch-up-wastes-bandwidth.md) | A stream on a slow link discarded most of what it downloaded |
+| [slow-processors](slow-processors.md) | Slow processors made every proposer overdue |
 | [slow-syncs-stall-chain](slow-syncs-stall-chain.md) | Slow syncs on every validator failed round after round |
 | [snapshot-loses-decided-blocks](snapshot-loses-decided-blocks.md) | A snapshot passed blocks whose certificates only its origin knew |
 | [snapshot-tools](snapshot-tools.md) | Smaller faults around snapshots |
+| [snapshots-hid-forks](snapshots-hid-forks.md) | A snapshot hid a fork, and the node served both branches |
 | [snapshots-keep-blocks](snapshots-keep-blocks.md) | Snapshots deleted committed blocks |
+| [stall-with-lost-logs-refuses-receipts](stall-with-lost-logs-refuses-receipts.md) | In a stall with lost signing logs no validator served a receipt |
 | [standbys-and-peers](standbys-and-peers.md) | Peers did not find or accept the process that held the signer |
 | [status-replays-earlier-use](status-replays-earlier-use.md) | A replayed receipt answered for a later use of its ID |
 | [stop-reservation-lost-on-reconnect](stop-reservation-lost-on-reconnect.md) | A reconnection erased a stop reservation |
