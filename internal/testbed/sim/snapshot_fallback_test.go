@@ -219,18 +219,24 @@ func TestLostEpochChangesAreRecoveredAndNoBlockIsRemoved(t *testing.T) {
 	}
 }
 
-// Expected: no block is pruned within an hour of real time. All clocks stay two hours ahead for several pruning checks.
-func TestKnownIssueClocksThatStayWrongTogetherPruneRetainedBlocks(t *testing.T) {
+// All clocks stay two hours ahead for many pruning checks, and across a further restart.
+func TestClocksThatStayWrongTogetherPruneNoRetainedBlock(t *testing.T) {
 	t.Parallel()
 	config := newConfig(1, 4, 2)
 	config.enablePruning()
 	config.options.BlockRetention = time.Hour
 	s := startScenario(t, config)
 	s.waitForBlocks(30, time.Minute)
-	for _, m := range s.machines {
-		m.kill()
-		m.clockOffset = 2 * time.Hour
-		m.start()
+	for range 2 {
+		for _, m := range s.machines {
+			m.kill()
+			m.clockOffset = 2 * time.Hour
+			m.start()
+		}
+		s.waitForBlocks(30, time.Minute)
+		s.runFor(3 * time.Second)
 	}
-	s.waitForPruning(1)
+	for _, m := range s.machines {
+		require.EqualValues(t, 1, getBaseHeight(m))
+	}
 }

@@ -2,10 +2,12 @@ package commitlog
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 	"time"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/monotonic"
 	"github.com/wickerline/wickerline/internal/storage/store"
@@ -51,7 +53,9 @@ func (l *Log) PruneBlocks(view component.View) {
 		return
 	}
 	p.isRunning = true
+	nowMs := min(l.applied.TimeMs, l.env.GetWallMs())
 	l.env.RunAsync(func() func(component.View) {
+		oldestTimeMs := excludePauses(l.Store, oldestTimeMs, nowMs)
 		err := l.Store.Prune(findFirstBlockSince(l.Store, oldestTimeMs, l.Ledger.GetCheckpointHeight()))
 		return func(component.View) {
 			p.isRunning = false
@@ -79,6 +83,51 @@ func ComputeOldestTimeMs(state *ledger.Ledger, lastBlockTimeMs, wallTimeMs int64
 	return min(state.GetIDHorizonMs()-ledger.MaxClockSkewMs, lastBlockTimeMs-blockRetention.Milliseconds()) - aheadMs
 }
 
+// excludePauses lowers oldestTimeMs by each pause between it and nowMs: a long interval between consecutive blocks. A
+// step of all clocks looks like one, and a real one has added no block, so pauses do not count toward the retention.
+// The bisection ends at intervals that are too short for a pause, so it reads few blocks.
+func excludePauses(blockLog *store.Store, oldestTimeMs, nowMs int64) int64 {
+	minPauseMs := max(maxPruneInterval.Milliseconds(), (nowMs-oldestTimeMs)/prunesPerRetention)
+	gaps := blockLog.ListGaps()
+	var searchBetween func(lower, upper *chain.Header)
+	searchBetween = func(lower, upper *chain.Header) {
+		intervalMs := upper.TimeMs - lower.TimeMs
+		if upper.TimeMs <= oldestTimeMs || lower.TimeMs >= nowMs || intervalMs <= minPauseMs {
+			return
+		}
+		middle := findReadableHeader(blockLog, gaps, (lower.Height+upper.Height+1)/2, upper.Height-1)
+		if middle == nil {
+			middle = findReadableHeader(blockLog, gaps, lower.Height+1, upper.Height-1)
+		}
+		if middle != nil {
+			searchBetween(middle, upper)
+			searchBetween(lower, middle)
+		} else if intervalMs/int64(upper.Height-lower.Height) > minPauseMs {
+			oldestTimeMs -= min(upper.TimeMs, nowMs) - lower.TimeMs
+		}
+	}
+	baseHeight, storedHeight := blockLog.GetRange()
+	last, err := blockLog.ReadHeader(storedHeight)
+	first := findReadableHeader(blockLog, gaps, baseHeight, storedHeight)
+	if err != nil || first == nil {
+		return math.MinInt64 // The pauses are unknown until the next block.
+	}
+	searchBetween(first, last)
+	return oldestTimeMs
+}
+
+// findReadableHeader returns the lowest readable header from firstHeight through lastHeight, or nil.
+func findReadableHeader(blockLog *store.Store, gaps []store.Gap, firstHeight, lastHeight uint64) *chain.Header {
+	for height := firstHeight; height <= lastHeight; height++ {
+		if index := slices.IndexFunc(gaps, func(gap store.Gap) bool { return gap.Contains(height) }); index >= 0 {
+			height = gaps[index].Last
+		} else if header, err := blockLog.ReadHeader(height); err == nil {
+			return header
+		}
+	}
+	return nil
+}
+
 // findFirstBlockSince returns the height after the last readable block that is older than timeMs, or maxHeight if
 // that is lower. A skipped or damaged height has the time of the next readable block, which is an upper bound.
 func findFirstBlockSince(blockLog *store.Store, timeMs int64, maxHeight uint64) uint64 {
@@ -88,13 +137,7 @@ func findFirstBlockSince(blockLog *store.Store, timeMs int64, maxHeight uint64) 
 	}
 	gaps := blockLog.ListGaps()
 	return baseHeight + uint64(sort.Search(int(maxHeight-baseHeight), func(offset int) bool {
-		for height := baseHeight + uint64(offset); height <= storedHeight; height++ {
-			if index := slices.IndexFunc(gaps, func(gap store.Gap) bool { return gap.Contains(height) }); index >= 0 {
-				height = gaps[index].Last
-			} else if header, err := blockLog.ReadHeader(height); err == nil {
-				return header.TimeMs >= timeMs
-			}
-		}
-		return true
+		header := findReadableHeader(blockLog, gaps, baseHeight+uint64(offset), storedHeight)
+		return header == nil || header.TimeMs >= timeMs
 	}))
 }

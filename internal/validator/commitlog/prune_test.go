@@ -19,22 +19,61 @@ func TestRetentionEndsAtTheLocalClockIfTheBlockTimeIsAhead(t *testing.T) {
 		nowMs-retention.Milliseconds())
 }
 
+// commitBlocks appends the heights from first to last, each with the time startMs + height * intervalMs.
+func commitBlocks(t *testing.T, blockLog *store.Store, first, last uint64, startMs, intervalMs int64) {
+	t.Helper()
+	for height := first; height <= last; height++ {
+		header := &chain.Header{Height: height, TimeMs: startMs + int64(height)*intervalMs}
+		blockLog.AppendCommit(&chain.CommittedBlock{
+			Block: &chain.Block{Manifest: &chain.Manifest{Header: header}}, Certificate: new(chain.Certificate),
+		}, nil)
+	}
+	_, err := blockLog.Sync()
+	require.NoError(t, err)
+}
+
+func TestOnlyPausesWithinTheRetentionExtendIt(t *testing.T) {
+	const minuteMs, retentionMs, pauseMs = 60_000, 100 * 60_000, 365 * 24 * 3600 * 1000
+	blockLog, err := store.Open(disk.NewMemory(), chain.Hash{1}, store.Options{})
+	require.NoError(t, err)
+	requireFirstRetained := func(expectedHeight uint64, nowMs int64) {
+		t.Helper()
+		require.Equal(t, expectedHeight,
+			findFirstBlockSince(blockLog, excludePauses(blockLog, nowMs-retentionMs, nowMs), 1000))
+	}
+	commitBlocks(t, blockLog, 1, 200, 0, minuteMs)
+	requireFirstRetained(100, 200*minuteMs)
+	commitBlocks(t, blockLog, 201, 220, pauseMs, minuteMs)
+	requireFirstRetained(119, pauseMs+220*minuteMs)
+	requireFirstRetained(100, pauseMs/2) // The local clock has made a smaller step.
+
+	require.NoError(t, blockLog.SkipTo(store.Skip{Height: 229}))
+	requireFirstRetained(1, 2*pauseMs+229*minuteMs)
+	commitBlocks(t, blockLog, 230, 240, 2*pauseMs, minuteMs)
+	requireFirstRetained(129, 2*pauseMs+240*minuteMs)
+
+	require.NoError(t, blockLog.SkipTo(store.Skip{Height: 299}))
+	commitBlocks(t, blockLog, 300, 335, 2*pauseMs, minuteMs)
+	requireFirstRetained(235, 2*pauseMs+335*minuteMs)
+}
+
+// Expected: block 100 is retained. A step of less than a sixteenth of the retention is not searched for, and clocks that
+// run fast together leave no step.
+func TestKnownIssueSmallStepOfAllClocksPrunesThatMuchEarlier(t *testing.T) {
+	const minuteMs, stepMs, nowMs = 60_000, 5 * 60_000, 205 * 60_000
+	blockLog, err := store.Open(disk.NewMemory(), chain.Hash{1}, store.Options{})
+	require.NoError(t, err)
+	commitBlocks(t, blockLog, 1, 150, 0, minuteMs)
+	commitBlocks(t, blockLog, 151, 200, stepMs, minuteMs)
+	require.EqualValues(t, 105, findFirstBlockSince(blockLog, excludePauses(blockLog, nowMs-100*minuteMs, nowMs), 200))
+}
+
 func TestPruningHeightPassesAGapThatIsLongerThanTheStoredBlocks(t *testing.T) {
 	blockLog, err := store.Open(disk.NewMemory(), chain.Hash{1}, store.Options{})
 	require.NoError(t, err)
-	commitBlocks := func(first, last uint64) {
-		for height := first; height <= last; height++ {
-			header := &chain.Header{Height: height, TimeMs: int64(height)}
-			blockLog.AppendCommit(&chain.CommittedBlock{
-				Block: &chain.Block{Manifest: &chain.Manifest{Header: header}}, Certificate: new(chain.Certificate),
-			}, nil)
-		}
-		_, err := blockLog.Sync()
-		require.NoError(t, err)
-	}
-	commitBlocks(1, 10)
+	commitBlocks(t, blockLog, 1, 10, 0, 1)
 	require.NoError(t, blockLog.SkipTo(store.Skip{Height: 1000}))
-	commitBlocks(1001, 1020)
+	commitBlocks(t, blockLog, 1001, 1020, 0, 1)
 	for timeMs, expectedHeight := range map[int64]uint64{5: 5, 500: 11, 1001: 11, 1010: 1010} {
 		require.Equal(t, expectedHeight, findFirstBlockSince(blockLog, timeMs, 1020))
 	}

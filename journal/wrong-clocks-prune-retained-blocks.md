@@ -1,0 +1,20 @@
+# Clocks that stayed wrong together pruned the retained blocks
+
+**Found by** the developer of [the first fix](clock-jump-prunes-history.md), a model, as its limit.
+
+**How it showed.** With all clocks two hours ahead for two pruning checks, validators deleted blocks that were seconds old, under a retention of one hour.
+
+**Cause.** A block's age came only from the block time and the local clock, and both were wrong.
+
+**Fix.** A running chain has a block every two seconds, so a step of the clocks stays visible in the log as a pause between consecutive blocks. A pause
+of more than 10 minutes and a sixteenth of the retention adds no age. A real stall looks the same, but has added no block, so the log holds no more
+than the retention's worth. The pauses are found by bisection at each check, so a restart forgets none.
+
+**Failed attempt.** A first version ignored a pause that ends after the local clock. It pruned everything if that clock had made a smaller step than the chain.
+
+**Limit.** A smaller step prunes that much earlier (`TestKnownIssueSmallStepOfAllClocksPrunesThatMuchEarlier`), and so may one within a gap. A lower
+threshold would only move the limit: clocks that run fast together write the same log as right ones.
+
+**Cost.** Some tens of block reads per check, in the background. After a long stall, blocks stay for that much longer.
+
+**Tests.** `TestClocksThatStayWrongTogetherPruneNoRetainedBlock` in the simulator, and `TestOnlyPausesWithinTheRetentionExtendIt`.
