@@ -40,6 +40,8 @@ type stateFiles struct {
 	checkpoint atomic.Pointer[StateManifest] // Nil until there is an intact one.
 	pinMutex   sync.Mutex
 	pinned     []*StateManifest // Those of unreleased snapshots.
+	// downloadParts tells for each part of the latest download whether its file is intact. Ledger.partsMutex guards it.
+	downloadParts map[chain.Hash]bool
 }
 
 func (f *stateFiles) getCheckpointHeight() uint64 {

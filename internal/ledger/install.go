@@ -3,7 +3,9 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"maps"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
@@ -15,7 +17,7 @@ var ErrInvalidPart = errors.New("invalid snapshot part")
 
 var errClosed = errors.New("ledger is closed")
 
-// BeginDownload returns the distinct parts of manifest that no file holds. Parts of the local state
+// BeginDownload returns the distinct parts of manifest that no intact file holds. Parts of the local state
 // and of earlier downloads are reused, and from now on kept across restarts.
 func (l *Ledger) BeginDownload(manifest *StateManifest) (missing []Part, err error) {
 	l.partsMutex.Lock()
@@ -33,12 +35,35 @@ func (l *Ledger) BeginDownload(manifest *StateManifest) (missing []Part, err err
 	if err := l.files.removeUnusedParts(stored, manifest); err != nil {
 		return nil, err
 	}
-	for _, part := range manifest.ListParts() {
-		if name := part.Digest.String(); !stored[name] {
-			missing, stored[name] = append(missing, part), true
+	return l.files.listMissingParts(manifest, stored), nil
+}
+
+// listMissingParts returns the distinct parts of manifest whose files are not in stored or fail verification. It reads
+// no part twice for successive downloads, and no ID segment of the loaded checkpoint, since those may take minutes.
+func (f *stateFiles) listMissingParts(manifest *StateManifest, stored map[string]bool) (missing []Part) {
+	trusted := map[chain.Hash]bool{}
+	maps.Copy(trusted, f.downloadParts)
+	if checkpoint := f.checkpoint.Load(); checkpoint != nil {
+		for _, part := range checkpoint.ListParts() {
+			trusted[part.Digest] = trusted[part.Digest] || part.kind == partSegment
 		}
 	}
-	return missing, nil
+	f.downloadParts = map[chain.Hash]bool{}
+	for _, part := range manifest.ListParts() {
+		if _, isListed := f.downloadParts[part.Digest]; isListed {
+			continue
+		}
+		isIntact := stored[part.Digest.String()]
+		if isIntact && !trusted[part.Digest] {
+			data, err := disk.ReadFile(f.fs, getPartPath(part.Digest))
+			isIntact = err == nil && part.Verify(data) == nil
+		}
+		f.downloadParts[part.Digest] = isIntact
+		if !isIntact {
+			missing = append(missing, part)
+		}
+	}
+	return missing
 }
 
 // StorePart verifies data and writes it as part.
@@ -51,7 +76,11 @@ func (l *Ledger) StorePart(part Part, data []byte) error {
 	if l.isClosed.Load() {
 		return errClosed
 	}
-	return disk.ReplaceFile(l.files.fs, getPartPath(part.Digest), data)
+	err := disk.ReplaceFile(l.files.fs, getPartPath(part.Digest), data)
+	if _, isListed := l.files.downloadParts[part.Digest]; isListed {
+		l.files.downloadParts[part.Digest] = err == nil
+	}
+	return err
 }
 
 // InstallSnapshot replaces the state with that of manifest, whose parts are all stored. It calls
@@ -69,6 +98,7 @@ func (l *Ledger) InstallSnapshot(manifest *StateManifest, skipLog func() error) 
 		return fmt.Errorf("snapshot of height %d is not above the ledger's height %d",
 			manifest.state.height, previous.state.height)
 	}
+	l.files.downloadParts = nil
 	previous.indexes.interrupt()
 	l.runsMutex.Lock()
 	defer l.runsMutex.Unlock()

@@ -16,11 +16,13 @@ import (
 )
 
 // A snapshot file holds fileMagic, the version, the chain ID, offers with a four-byte length of which
-// the last has the manifest, and the parts in the order of Manifest.ListParts.
+// the last has the manifest, the result of encodeRecentBlocks, and the parts in the order of Manifest.ListParts.
 const (
 	fileMagic         = "wickerline snapshot\n"
-	fileVersion       = 1
+	fileVersion       = 2
 	maxFileOfferBytes = 256 << 20
+	// fileVersionWithoutBlocks lacks the recent blocks.
+	fileVersionWithoutBlocks = 1
 )
 
 // Export writes a snapshot of the committed state of source to output. The validator may keep running.
@@ -41,7 +43,9 @@ func Export(source *ledger.Ledger, blockLog *store.Store, output io.Writer) erro
 		w.PutBytes32(codec.Encode(offer))
 		epochNumber, hasManifest = epochNumber+uint64(len(offer.EpochChanges)), offer.Manifest != nil
 	}
-	if _, err := output.Write(w.Buffer); err != nil {
+	rules, _ := source.GetGovernance()
+	recentBlocks := encodeRecentBlocks(blockLog, snapshot.Manifest.GetHeader(), rules.PipelineDepth)
+	if _, err := output.Write(append(w.Buffer, recentBlocks...)); err != nil {
 		return err
 	}
 	for _, part := range snapshot.Manifest.ListParts() {
@@ -79,7 +83,12 @@ func OpenFile(
 		return nil, errors.Join(errors.New("file is not a snapshot"), err)
 	}
 	r := codec.NewReader(prefix[len(fileMagic):])
-	r.ReadVersion("snapshot", fileVersion)
+	hasBlocks := prefix[len(fileMagic)] != fileVersionWithoutBlocks
+	if hasBlocks {
+		r.ReadVersion("snapshot", fileVersion)
+	} else {
+		r.ReadUint8()
+	}
 	if fileChainID := chain.ReadHash(r); r.GetError() != nil {
 		return nil, r.GetError()
 	} else if fileChainID != chainID {
@@ -91,6 +100,9 @@ func OpenFile(
 		if message, err = f.readOffer(); err == nil {
 			f.Offer, err = offers.verifyOffer(message)
 		}
+	}
+	if err == nil && hasBlocks {
+		f.Offer.recentBlocks, err = f.readRecentBlocks(verifier)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("invalid snapshot: %w", err)
@@ -120,6 +132,21 @@ func (f *FileReader) readOffer() (*wire.SnapshotOffer, error) {
 		return nil, err
 	}
 	return codec.Decode(data, wire.ReadSnapshotOffer)
+}
+
+func (f *FileReader) readRecentBlocks(verifier chain.Verifier) ([]store.StoredBlock, error) {
+	data, err := f.readBytes(lengthPrefixBytes)
+	if err != nil {
+		return nil, err
+	}
+	size := readRecentBlocksSize(data)
+	if size == 0 {
+		return nil, fmt.Errorf("the size of the recent blocks is invalid; the limit is %d bytes", maxRecentBlocksBytes)
+	}
+	if data, err = f.readBytes(size - lengthPrefixBytes); err != nil {
+		return nil, err
+	}
+	return f.Offer.verifyRecentBlocks(data, verifier)
 }
 
 func (f *FileReader) readParts(consume func(ledger.Part, []byte) error) error {

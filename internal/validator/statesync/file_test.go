@@ -8,6 +8,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/storage/store"
 )
 
 func (c *testChain) exportFile() []byte {
@@ -45,6 +46,54 @@ func TestImportRefusesBadFilesAndChangesNothing(t *testing.T) {
 	require.NoError(t, c.importFile(n, data))
 	c.requireChainState(n)
 	require.ErrorContains(t, c.importFile(n, data), "not newer")
+}
+
+func TestImportStoresTheLastBlocksOfTheFile(t *testing.T) {
+	c := newBusyChain(t)
+	n := c.openNode("importer", disk.NewMemory())
+	require.NoError(t, c.importFile(n, c.exportFile()))
+	for _, expected := range c.blocks[len(c.blocks)-c.genesis.PipelineDepth:] {
+		stored, err := n.blockLog.ReadBlock(expected.Header.Height)
+		require.NoError(t, err)
+		require.Equal(t, expected.Certificate, stored.Certificate)
+	}
+}
+
+// Only a gap makes a validator compare the block below it with its peers.
+func TestLastBlocksOfAnotherBranchCloseNoGap(t *testing.T) {
+	c := newBusyChain(t)
+	c.commitTransfers(3, 1)
+	n := c.openNode("importer", disk.NewMemory())
+	forkHeight := c.getHeight() - 1
+	require.NoError(t, n.blockLog.SkipTo(store.Skip{
+		Height: forkHeight - 1, Changes: c.nodes[0].blockLog.ListEpochChanges(0),
+	}))
+	n.blockLog.AppendCommit(&chain.CommittedBlock{
+		Block:       &chain.Block{Manifest: &chain.Manifest{Header: &chain.Header{Height: forkHeight}}},
+		Certificate: new(chain.Certificate),
+	}, nil)
+	_, err := n.blockLog.Sync()
+	require.NoError(t, err)
+	require.NoError(t, c.importFile(n, c.exportFile()))
+	require.Equal(t, []store.Gap{{First: forkHeight + 1, Last: c.getHeight()}}, n.blockLog.ListGaps())
+}
+
+func TestOneImportReplacesEveryDamagedPart(t *testing.T) {
+	c := newBusyChain(t)
+	memory := disk.NewMemory()
+	require.NoError(t, c.importFile(c.openNode("importer", memory), c.exportFile()))
+	names, err := memory.ListDirectory("ledger/parts")
+	require.NoError(t, err)
+	require.Greater(t, len(names), 2)
+	for _, name := range names {
+		require.NoError(t, memory.FlipBit("ledger/parts/"+name, 9))
+	}
+	n := c.openNode("importer", memory)
+	require.NoError(t, c.importFile(n, c.exportFile()))
+	c.requireChainState(n)
+	var exported bytes.Buffer
+	require.NoError(t, Export(n.ledger, n.blockLog, &exported))
+	require.NoError(t, c.verifyFile(exported.Bytes()))
 }
 
 func TestEveryByteOfAFileIsVerified(t *testing.T) {

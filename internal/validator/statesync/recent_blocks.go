@@ -59,7 +59,7 @@ func readRecentBlocksSize(chunk []byte) int {
 func (s *Syncer) handleRecentBlocks(d *download, t *transfer) {
 	var blocks []store.StoredBlock
 	s.runJob(func() (err error) {
-		if blocks, err = s.verifyRecentBlocks(d.offer, t.data[lengthPrefixBytes:]); err != nil {
+		if blocks, err = d.offer.verifyRecentBlocks(t.data[lengthPrefixBytes:], s.config.Verifier); err != nil {
 			return fmt.Errorf("%w: recent blocks: %w", ledger.ErrInvalidPart, err)
 		}
 		return nil
@@ -74,7 +74,7 @@ func (s *Syncer) handleRecentBlocks(d *download, t *transfer) {
 }
 
 // verifyRecentBlocks returns the encoded ancestors of the snapshot in increasing order of height.
-func (s *Syncer) verifyRecentBlocks(offer *Offer, encoded []byte) ([]store.StoredBlock, error) {
+func (o *Offer) verifyRecentBlocks(encoded []byte, verifier chain.Verifier) ([]store.StoredBlock, error) {
 	blocks, err := codec.Decode(encoded, func(r *codec.Reader) []store.StoredBlock {
 		var blocks []store.StoredBlock
 		count := r.ReadCount(store.MinStoredBlockBytes)
@@ -89,9 +89,9 @@ func (s *Syncer) verifyRecentBlocks(offer *Offer, encoded []byte) ([]store.Store
 	if err != nil {
 		return nil, err
 	}
-	child := &chain.Header{Height: offer.GetHeight() + 1, ParentHash: offer.certificate.BlockHash}
+	child := &chain.Header{Height: o.GetHeight() + 1, ParentHash: o.certificate.BlockHash}
 	for _, block := range blocks {
-		if child, err = block.Verify(s.config.ChainID, child, offer.history, s.config.Verifier); err != nil {
+		if child, err = block.Verify(o.Manifest.GetHeader().ChainID, child, o.history, verifier); err != nil {
 			return nil, err
 		}
 	}
@@ -99,8 +99,15 @@ func (s *Syncer) verifyRecentBlocks(offer *Offer, encoded []byte) ([]store.Store
 	return blocks, nil
 }
 
-// storeRecentBlocks adds the offer's blocks to blockLog, unless it can read them all.
+// storeRecentBlocks adds the offer's blocks to blockLog, unless it can read them all. If they do not continue its
+// blocks, the gap must stay, so that the replica compares the block below it with its peers and reports the fork.
 func (o *Offer) storeRecentBlocks(blockLog *store.Store) error {
+	for _, block := range o.recentBlocks {
+		header := chain.ReadHeader(codec.NewReader(block.Block))
+		if parent, err := blockLog.ReadHeader(header.Height - 1); err == nil && parent.ComputeHash() != header.ParentHash {
+			return nil
+		}
+	}
 	firstHeight := o.GetHeight() + 1 - uint64(len(o.recentBlocks))
 	for height := firstHeight; height <= o.GetHeight(); height++ {
 		if _, err := blockLog.ReadStored(height); err != nil {
