@@ -13,8 +13,7 @@ certificate, the others as its ancestors, and the lowest as the child of the sto
 after a complete answer and halves after any other.
 
 **Limit.** No stored descendant vouches for such blocks. Retired keys could certify other ones, and an abandoned branch has valid
-certificates too. So the ascent runs only in the latest epoch and above every resolved fork
-(`TestKnownIssueGapBeforeAnEpochChangeOrAForkIsNotFilledFromBelow`).
+certificates too. So this fix covered only the latest epoch above every resolved fork; [a later one](gap-before-an-epoch-change-or-fork.md) extends it.
 
 **Cost.** One more request to up to eight peers per minute while a gap cannot be filled. No format or message changes.
 

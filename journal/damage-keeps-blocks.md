@@ -21,8 +21,8 @@ below the ledger, it was discarded whole. Indexes were written only by that scan
 - A failed read rebuilds the segment's index, once per content of that index. Entries whose frame is damaged are kept from the old index.
 - A damaged file of restored blocks is no longer removed at a start: its other blocks are readable.
 
-**Limit.** In the last segment a commit has no checksum but its frame's, so all commits of a damaged frame must come from peers. That is usually
-one, and up to 16 during catch-up. Accepting them unchecked could serve a wrong signature (`TestKnownIssueFlippedBitCostsEveryCommitOfItsFrame`).
+**Limit.** In the last segment a commit has no checksum but its frame's, and accepting it unchecked could serve a wrong signature. So the
+commits of a damaged frame come from peers, or are [verified one by one](flipped-bit-costs-a-frame.md).
 
 **Cost.** Damage above the checkpoint now takes a snapshot, which reuses the local parts, where it took a download of the cut blocks.
 

@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/server/inbox"
 	"github.com/wickerline/wickerline/internal/server/repair"
 	"github.com/wickerline/wickerline/internal/server/transport"
@@ -30,20 +31,20 @@ func (h peerHandler) HandleFrame(peer string, frame []byte) {
 func (n *node) newRepairService() *repair.Service {
 	storage := n.home.Config.Storage
 	return repair.New(repair.Config{
-		ChainID:    n.home.ChainID,
-		Genesis:    n.home.Genesis,
-		Verifier:   n.verifier,
-		Logger:     n.log,
-		IsArchive:  storage.Archive,
-		IsObserver: n.home.Config.Observer != nil,
-		ListPeers:  func() []string { return n.mesh.ListServicePeers() },
-		IsNearby:   n.isInLocalSite,
-		Send:       func(peer string, frame []byte) { n.mesh.Send(peer, transport.LaneBulk, frame) },
+		ChainID:   n.home.ChainID,
+		Genesis:   n.home.Genesis,
+		Verifier:  n.verifier,
+		Logger:    n.log,
+		IsArchive: storage.Archive,
+		ListPeers: func() []string { return n.mesh.ListServicePeers() },
+		IsNearby:  n.isInLocalSite,
+		Send:      func(peer string, frame []byte) { n.mesh.Send(peer, transport.LaneBulk, frame) },
 		GetOldestTimeMs: func() int64 {
 			state, tipTimeMs := n.loop.replica.GetLedger(), n.loop.getStatus().BlockTimeMs
 			return commitlog.ComputeOldestTimeMs(state, tipTimeMs, time.Now().UnixMilli(), storage.BlockRetention.Duration)
 		},
-		GetResolvedForkHeight: func() uint64 { return n.loop.getStatus().ResolvedForkHeight },
+		GetKeptBlocks:   func() map[uint64]chain.Hash { return n.loop.getStatus().KeptBlocks },
+		IsAuthenticated: func(peer string) bool { return n.mesh.IsAuthenticated(peer) },
 	})
 }
 

@@ -3,30 +3,83 @@ package repair
 import (
 	"context"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
+	"sort"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/storage/store"
 )
 
-// restoreDescendants fetches and stores up to one extent from the start of gap, whose last block no peer supplies. It
-// returns the number of blocks stored. No child vouches for these blocks, so their certificates must: they have to be
-// of the latest epoch, whose keys are not retired, and to descend from the kept block of every resolved fork.
+// listKnownHashes returns the block hashes, by height, that the stored epoch changes and the resolved forks state.
+func (s *Service) listKnownHashes(blocks *store.Store) map[uint64]chain.Hash {
+	hashes := map[uint64]chain.Hash{}
+	for _, change := range blocks.ListEpochChanges(0) {
+		header := change.Commit.Header
+		hashes[header.Height-1] = header.ParentHash
+		hashes[header.Height] = header.ComputeHash()
+	}
+	maps.Copy(hashes, s.config.GetKeptBlocks())
+	return hashes
+}
+
+// restoreThroughKnownHash fetches and stores up to one extent of the blocks of gap through the lowest one whose hash is
+// known. It returns the number of blocks stored.
+func (s *Service) restoreThroughKnownHash(ctx context.Context, blocks *store.Store, gap store.Gap) int {
+	var child *chain.Header
+	for height, hash := range s.listKnownHashes(blocks) {
+		if gap.Contains(height) && (child == nil || height < child.Height) {
+			child = &chain.Header{Height: height + 1, ParentHash: hash}
+		}
+	}
+	if child == nil {
+		return 0
+	}
+	// Earlier calls may have stored the blocks directly below child.
+	lowestStored := gap.First + uint64(sort.Search(int(child.Height-gap.First), func(offset int) bool {
+		_, err := blocks.ReadStored(gap.First + uint64(offset))
+		return err == nil
+	}))
+	if header, err := blocks.ReadHeader(lowestStored); err == nil {
+		child = header
+	}
+	return s.restoreAncestors(ctx, blocks, child, gap.First, math.MinInt64)
+}
+
+// hasCurrentSigners reports whether the validators at height have the keys and stakes of the latest epoch. Otherwise
+// retired keys could certify any block there.
+func hasCurrentSigners(epochs *chain.EpochHistory, height uint64) bool {
+	epoch := epochs.GetAt(height)
+	return epoch != nil && slices.EqualFunc(epoch.Validators, epochs.GetLatest().Validators,
+		func(a, b chain.Validator) bool { return a.ConsensusKey == b.ConsensusKey && a.Stake == b.Stake })
+}
+
+// restoreDescendants fetches and stores up to one extent from the start of gap, whose last block cannot be obtained. It
+// returns the number of blocks stored. No stored child vouches for these blocks, so the highest needs a certificate of
+// current signers. The blocks between an epoch change and the start of its epoch are thus proved by a later one.
 func (s *Service) restoreDescendants(ctx context.Context, blocks *store.Store, gap store.Gap) int {
 	epochs, err := blocks.BuildEpochHistory(s.config.Genesis)
-	if err != nil || gap.First < epochs.GetLatest().StartHeight || blocks.GetEpochHeight() < gap.Last ||
-		gap.First <= s.config.GetResolvedForkHeight() {
+	if err != nil || blocks.GetEpochHeight() < gap.Last {
 		return 0
+	}
+	for keptHeight := range s.config.GetKeptBlocks() {
+		if gap.First <= keptHeight { // An abandoned branch has valid certificates, and may start below keptHeight.
+			return 0
+		}
 	}
 	parent, err := blocks.ReadHeader(gap.First - 1)
 	if err != nil {
 		return 0
 	}
 	var fetched []store.StoredBlock
+	provenCount := 0
 	// A peer answers downward from the requested height, so count adapts to the blocks that it has and to their size.
-	for count, byteCount := uint64(1), 0; count > 0 && byteCount < maxExtentBytes && ctx.Err() == nil; {
+	for count, byteCount := uint64(1), 0; (byteCount < maxExtentBytes || provenCount == 0) && ctx.Err() == nil; {
 		count = min(count, gap.Last-parent.Height, maxResponseBlocks, uint64(store.MaxRestoredBlocks-len(fetched)))
-		if count == 0 {
+		nextHeight := gap.First + uint64(provenCount)
+		isProvable := hasCurrentSigners(epochs, nextHeight) || hasCurrentSigners(epochs, nextHeight+chain.MaxPipelineDepth)
+		if count == 0 || !isProvable || len(fetched)-provenCount > chain.MaxPipelineDepth {
 			break
 		}
 		descendants, highest := s.fetcher.fetchDescendants(ctx, parent, int(count), epochs)
@@ -38,15 +91,23 @@ func (s *Service) restoreDescendants(ctx context.Context, blocks *store.Store, g
 			byteCount += block.CountBytes()
 		}
 		fetched, parent, count = append(fetched, descendants...), highest, 2*count
+		if hasCurrentSigners(epochs, highest.Height) {
+			provenCount = len(fetched)
+		}
 	}
-	if len(fetched) == 0 {
+	if child := findChild(blocks, gap.Last); parent.Height == gap.Last && child != nil &&
+		child.ParentHash != parent.ComputeHash() {
+		s.config.Logger.Error("the peers' blocks do not lead to the stored ones", "height", gap.Last)
 		return 0
 	}
-	if err := blocks.RestoreBlocks(gap.First, fetched); err != nil {
+	if provenCount == 0 {
+		return 0
+	}
+	if err := blocks.RestoreBlocks(gap.First, fetched[:provenCount]); err != nil {
 		s.config.Logger.Error("cannot store blocks from peers", "height", gap.First, "error", err)
 		return 0
 	}
-	return len(fetched)
+	return provenCount
 }
 
 // fetchDescendants returns the count verified blocks above parent, lowest first, and the header of the highest. It

@@ -67,7 +67,7 @@ func (s *Service) HandleFrame(peer string, frame []byte) (isHandled, isUseful bo
 	switch {
 	case len(frame) > 0 && frame[0] == kindRequest:
 		decoded, err := codec.Decode(frame, readRequest)
-		return true, err == nil && !s.config.IsObserver && s.server.queueRequest(peer, decoded)
+		return true, err == nil && s.config.IsAuthenticated(peer) && s.server.queueRequest(peer, decoded)
 	case len(frame) > 0 && frame[0] == kindResponse:
 		decoded, err := codec.Decode(frame, readResponse)
 		return true, err == nil && s.fetcher.deliverResponse(peer, decoded)

@@ -56,10 +56,10 @@ type Config struct {
 	GetOldestTimeMs func() int64
 	// IsArchive continues the backfill beyond that time, as far as peers have blocks.
 	IsArchive bool
-	// GetResolvedForkHeight returns the height of the last resolved fork, or 0. Only an archive needs it.
-	GetResolvedForkHeight func() uint64
-	// IsObserver refuses every request. Validators send an observer none, and its peers may be unauthenticated.
-	IsObserver bool
+	// GetKeptBlocks returns, by height, the block that the resolution of each fork has kept.
+	GetKeptBlocks func() map[uint64]chain.Hash
+	// IsAuthenticated reports whether the requests of peer may be answered. A stale observer admits peers with any key.
+	IsAuthenticated func(peer string) bool
 }
 
 // Status is the state of the block log, with totals since the process started.
@@ -86,6 +86,8 @@ type Service struct {
 	// damageFound wakes restoreUntilDone.
 	damageFound chan struct{}
 	logSampler  rate.Sometimes
+	// salvagedRanges holds the arguments of salvageBlocks. Only restoreUntilDone uses it.
+	salvagedRanges map[store.Gap]bool
 
 	mutex   sync.Mutex
 	damaged map[uint64]struct{}
@@ -97,7 +99,7 @@ func New(config Config) *Service {
 	return &Service{
 		config: config, fetcher: newFetcher(config), server: newServer(config.Send),
 		damageFound: make(chan struct{}, 1), damaged: map[uint64]struct{}{},
-		logSampler: rate.Sometimes{First: 3, Interval: time.Minute},
+		logSampler: rate.Sometimes{First: 3, Interval: time.Minute}, salvagedRanges: map[store.Gap]bool{},
 	}
 }
 

@@ -34,6 +34,7 @@ type fixture struct {
 	// peers holds the function by which each peer alters the honest response. It returns false to send none.
 	peers        map[string]func(*response) bool
 	requestCount atomic.Int64
+	keptBlocks   map[uint64]chain.Hash
 
 	fs      *disk.Memory
 	blocks  *store.Store
@@ -107,6 +108,7 @@ func runWithFixture(t *testing.T, firstHeight uint64, oldestTimeMs int64, test f
 			GetOldestTimeMs: func() int64 { return oldestTimeMs },
 			ListPeers:       func() []string { return slices.Collect(maps.Keys(f.peers)) },
 			IsNearby:        func(peer string) bool { return peer != "honest" },
+			GetKeptBlocks:   func() map[uint64]chain.Hash { return f.keptBlocks },
 		})
 		f.source, f.blocks = f.openStore(
 			disk.NewMemory(),
@@ -214,9 +216,8 @@ func TestBlocksThatASnapshotSkippedAreFetched(t *testing.T) {
 const firstSkippedHeight, lastSourceHeight, lastSkippedHeight = 20, 150, 200
 
 // openArchiveWithGap gives the service a gap, and its peers only the blocks through lastSourceHeight.
-func (f *fixture) openArchiveWithGap(resolvedForkHeight uint64, changes ...chain.EpochChange) {
+func (f *fixture) openArchiveWithGap(changes ...chain.EpochChange) {
 	f.service.config.IsArchive = true
-	f.service.config.GetResolvedForkHeight = func() uint64 { return resolvedForkHeight }
 	f.peers = map[string]func(*response) bool{"honest": answerHonestly}
 	whole := f.chain
 	f.chain = whole[:lastSourceHeight]
@@ -231,7 +232,7 @@ func (f *fixture) openArchiveWithGap(resolvedForkHeight uint64, changes ...chain
 
 func TestArchiveFillsItsGapFromBelowAndNoForgeryEntersIt(t *testing.T) {
 	runWithFixture(t, 1, 0, func(f *fixture) {
-		f.openArchiveWithGap(firstSkippedHeight - 1)
+		f.openArchiveWithGap()
 		replaceBlocks := func(buildBlock func(height uint64) *chain.CommittedBlock) func(*response) bool {
 			return func(answer *response) bool {
 				if len(answer.blocks) > 0 {
@@ -265,22 +266,6 @@ func TestArchiveFillsItsGapFromBelowAndNoForgeryEntersIt(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, f.chain[height-1].Header.ComputeHash(), header.ComputeHash())
 		}
-	})
-}
-
-// Expected: the archive fetches the blocks that its peer has. Their certificates alone do not prove them, since retired
-// keys or an abandoned branch could have produced others.
-func TestKnownIssueGapBeforeAnEpochChangeOrAForkIsNotFilledFromBelow(t *testing.T) {
-	runWithFixture(t, 1, 0, func(f *fixture) {
-		f.openArchiveWithGap(firstSkippedHeight)
-		require.Zero(t, f.runFor(time.Minute).BackfilledBlocks)
-
-		first, err := f.genesis.BuildEpoch()
-		require.NoError(t, err)
-		next, err := chain.NewEpoch(1, lastSkippedHeight, first.Parameters, nil, first.Validators)
-		require.NoError(t, err)
-		f.openArchiveWithGap(0, chain.EpochChange{Commit: f.chain[lastSourceHeight].GetCommit(), Epoch: next})
-		require.Zero(t, f.runFor(time.Minute).BackfilledBlocks)
 	})
 }
 
@@ -349,11 +334,11 @@ func TestRequestsOfAllPeersShareOneByteRate(t *testing.T) {
 	})
 }
 
-func TestObserverAnswersNoRequest(t *testing.T) {
-	for _, isObserver := range []bool{false, true} {
-		service := New(Config{IsObserver: isObserver, Logger: slog.New(slog.DiscardHandler)})
-		_, isQueued := service.HandleFrame("peer", codec.Encode(request{1, 1}))
-		require.Equal(t, !isObserver, isQueued)
+func TestOnlyAnAuthenticatedPeerIsAnswered(t *testing.T) {
+	service := New(Config{IsAuthenticated: func(peer string) bool { return peer == "validator" }})
+	for _, peer := range []string{"validator", "unknown-key"} {
+		_, isQueued := service.HandleFrame(peer, codec.Encode(request{1, 1}))
+		require.Equal(t, peer == "validator", isQueued)
 	}
 }
 
@@ -361,7 +346,7 @@ func FuzzHandleFrame(f *testing.F) {
 	f.Add(codec.Encode(request{7, 3}))
 	f.Add(codec.Encode(response{7, []store.StoredBlock{{Block: []byte{1}}}}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
-		isHandled, isUseful := New(Config{}).HandleFrame("peer", frame)
+		isHandled, isUseful := New(Config{IsAuthenticated: func(string) bool { return true }}).HandleFrame("peer", frame)
 		require.True(t, !isUseful || isHandled && frame[0] == kindRequest)
 	})
 }

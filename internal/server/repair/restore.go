@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -26,6 +27,7 @@ func (s *Service) restoreUntilDone(ctx context.Context, blocks *store.Store) {
 		}
 		if !isIncomplete && len(s.listDamagedHeights()) == 0 {
 			failureCount = 0
+			clear(s.salvagedRanges)
 		}
 		select {
 		case <-ctx.Done():
@@ -51,23 +53,28 @@ func (s *Service) repairDamage(ctx context.Context, blocks *store.Store) (repair
 			first--
 		}
 		lowestTried = first
-		child, err := blocks.ReadHeader(last + 1)
-		if err != nil {
-			continue // The last block is damaged, and has no child to verify it by yet.
-		}
-		if count := s.restoreAncestors(ctx, blocks, child, first, math.MinInt64); count > 0 {
-			s.config.Logger.Info(
-				"damaged blocks were repaired from peers",
-				"first_height",
-				last+1-uint64(count),
-				"last_height",
-				last,
-			)
+		if count := s.repairRange(ctx, blocks, store.Gap{First: first, Last: last}); count > 0 {
+			s.config.Logger.Info("damaged blocks were repaired", "block_count", count, "first_height", first,
+				"last_height", last)
 			s.updateStatus(func(status *Status) { status.RepairedBlocks += uint64(count) })
 			repairedCount += count
 		}
 	}
 	return repairedCount
+}
+
+// repairRange restores up to one extent of damaged, and returns the number of blocks stored. The log's last block has
+// to wait for a child by which a peer's copy can be verified.
+func (s *Service) repairRange(ctx context.Context, blocks *store.Store, damaged store.Gap) (count int) {
+	if child, err := blocks.ReadHeader(damaged.Last + 1); err == nil {
+		count = s.restoreAncestors(ctx, blocks, child, damaged.First, math.MinInt64)
+	} else if errors.Is(err, store.ErrSkipped) {
+		count = s.restoreDescendants(ctx, blocks, damaged)
+	}
+	if count == 0 {
+		count = s.salvageBlocks(ctx, blocks, damaged)
+	}
+	return count
 }
 
 // backfillBlocks stores one extent of the newest blocks that this validator lacks, should keep and can obtain. They lie
@@ -98,6 +105,9 @@ func (s *Service) backfillBlocks(ctx context.Context, blocks *store.Store) (coun
 			publishStatus()
 		}
 		count = s.restoreAncestors(ctx, blocks, child, gap.First, oldestTimeMs)
+		if count == 0 && s.config.IsArchive {
+			count = s.restoreThroughKnownHash(ctx, blocks, gap)
+		}
 		if count == 0 && s.config.IsArchive {
 			count = s.restoreDescendants(ctx, blocks, gap)
 		}

@@ -257,12 +257,11 @@ func (m *Mesh) Send(peer string, lane Lane, frame []byte) {
 	m.counters.dropped.addFrame(frame)
 }
 
-// ListServicePeers returns the connected validators that accept service frames, which are those that the node
-// handles outside the replica. Release 0.1.0 would reject them as malformed.
+// ListServicePeers returns the connected validators and observers that accept service frames, which are those that the
+// node handles outside the replica. Release 0.1.0 would reject them as malformed.
 func (m *Mesh) ListServicePeers() (names []string) {
 	for name, p := range *m.peers.Load() {
-		if current := p.session.Load(); current != nil && current.consensus.acceptsServiceFrames &&
-			!p.getRecord().isObserver {
+		if current := p.session.Load(); current != nil && current.consensus.acceptsServiceFrames {
 			names = append(names, name)
 		}
 	}

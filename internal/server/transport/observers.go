@@ -18,9 +18,21 @@ func (m *Mesh) IsValidator(name string) bool {
 	return p != nil && !p.getRecord().isObserver
 }
 
+// IsAuthenticated reports whether name has a session with a key that the chain names. Only a stale observer has others.
+func (m *Mesh) IsAuthenticated(name string) bool {
+	p := m.findPeer(name)
+	if p == nil {
+		return false
+	}
+	record := p.getRecord()
+	record.admitsAnyKey = false
+	current := p.session.Load()
+	return current != nil && record.admits(current.consensus.remote)
+}
+
 // SetStale says whether an observer is behind the chain. It may then have missed a rotation of its validators' keys, so
-// it admits any key at the addresses that it dials. That is safe because it sends only requests, verifies every block
-// and answers no client. When it is current again, the sessions of keys that the chain does not name end.
+// it admits any key at the addresses that it dials. That is safe because it sends them only requests, verifies every
+// block and answers no client. When it is current again, the sessions of keys that the chain does not name end.
 func (m *Mesh) SetStale(isStale bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

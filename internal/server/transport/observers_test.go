@@ -3,6 +3,8 @@ package transport
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/wickerline/wickerline/chain"
 )
 
@@ -20,6 +22,10 @@ func TestObserverAdmitsAnUnknownKeyOnlyWhileItIsStale(t *testing.T) {
 	waitUntil(t, "the observer refuses the key", func() bool { return validator.GetCounters().HandshakesFailed > 0 })
 	observer.SetStale(true)
 	observer.waitForPeer("firm", true)
+	require.False(t, observer.IsAuthenticated("firm"))
+	validator.waitForPeer("observer", true)
+	require.True(t, validator.IsAuthenticated("observer"))
+	require.Equal(t, []string{"observer"}, validator.ListServicePeers())
 	observer.SetStale(false)
 	observer.waitForPeer("firm", false)
 }

@@ -172,8 +172,8 @@ func TestTruncatedCopyOfTheEpochChangesIsReported(t *testing.T) {
 	require.Contains(t, output.String(), "truncated")
 }
 
-// Expected: a flipped bit costs one block. The commits of one frame in the last segment share its checksum.
-func TestKnownIssueFlippedBitCostsEveryCommitOfItsFrame(t *testing.T) {
+// Expected: a flipped bit costs one block. No valid record shows that the log has reached the heights of its last frame.
+func TestKnownIssueFlippedBitInTheLastFrameCostsEveryCommitOfIt(t *testing.T) {
 	memory := disk.NewMemory()
 	s := openStore(t, memory, Options{})
 	for height := uint64(1); height <= 4; height++ {
@@ -181,7 +181,6 @@ func TestKnownIssueFlippedBitCostsEveryCommitOfItsFrame(t *testing.T) {
 	}
 	_, err := s.Sync()
 	require.NoError(t, err)
-	commitBlocks(t, s, 2)
-	require.NoError(t, memory.FlipBit(getSegmentPath(1), 8*s.active.commits[1].offset))
-	require.Equal(t, []uint64{1, 2, 3, 4}, listUnreadableHeights(t, openStore(t, memory, Options{}), 6))
+	require.NoError(t, memory.FlipBit(getSegmentPath(1), 8*s.active.commits[3].offset))
+	require.Equal(t, []uint64{1, 2, 3, 4}, listUnreadableHeights(t, openStore(t, memory, Options{}), 4))
 }

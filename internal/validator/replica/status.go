@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
@@ -59,8 +60,8 @@ type Status struct {
 	IsRemoved bool
 	// Fork, if not nil, has stopped the validator.
 	Fork *fork.Summary
-	// ResolvedForkHeight is the height of the last resolved fork, or 0.
-	ResolvedForkHeight uint64
+	// KeptBlocks is a copy of component.View.KeptBlocks, or nil if no fork is resolved.
+	KeptBlocks map[uint64]chain.Hash
 
 	Height      uint64 // The last committed block that is synced and applied.
 	BlockHash   chain.Hash
@@ -175,8 +176,8 @@ func (r *Replica) GetStatus() Status {
 		Counters: r.counters, Estimates: r.getEstimates(view, r.env, r.peers),
 		HasRemoteSigner: r.config.RemoteSigner != nil, SignerFailure: r.voter.DescribeSignerFailure(),
 	}
-	for height := range r.forks.GetKeptBlocks() {
-		status.ResolvedForkHeight = max(status.ResolvedForkHeight, height)
+	if len(view.KeptBlocks) > 0 {
+		status.KeptBlocks = maps.Clone(view.KeptBlocks)
 	}
 	if status.Fork != nil {
 		status.SigningDetail = status.Fork.String()

@@ -1,0 +1,135 @@
+package repair
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/storage/store"
+)
+
+// buildEpochChange returns a change that the block at height announces.
+func (f *fixture) buildEpochChange(height uint64, rotatesKey bool) chain.EpochChange {
+	first, err := f.genesis.BuildEpoch()
+	require.NoError(f.t, err)
+	validators := slices.Clone(first.Validators)
+	if rotatesKey {
+		validators[0].ConsensusKey = chain.GeneratePrivateKey().GetPublicKey()
+	}
+	next, err := chain.NewEpoch(1, lastSkippedHeight, first.Parameters, nil, validators)
+	require.NoError(f.t, err)
+	return chain.EpochChange{Commit: f.chain[height-1].GetCommit(), Epoch: next}
+}
+
+func (f *fixture) requireGapFrom(expectedFirst uint64) {
+	f.t.Helper()
+	require.Equal(f.t, []store.Gap{{First: expectedFirst, Last: lastSkippedHeight}}, f.runFor(time.Minute).ArchiveGaps)
+}
+
+func TestGapBeforeAnEpochChangeIsFilledFromBelow(t *testing.T) {
+	runWithFixture(t, 1, 0, func(f *fixture) {
+		f.openArchiveWithGap(f.buildEpochChange(lastSourceHeight+20, false))
+		f.requireGapFrom(lastSourceHeight + 1)
+
+		f.openArchiveWithGap(f.buildEpochChange(100, true))
+		f.peers["honest"] = func(answer *response) bool {
+			answer.blocks = answer.blocks[:min(len(answer.blocks), 30)]
+			return f.requestCount.Load()%3 != 0 // Each descent is interrupted.
+		}
+		f.runFor(10 * time.Minute)
+		f.requireGapFrom(101)
+	})
+}
+
+// Expected: the archive fetches the blocks that its peer has. The peer lacks the blocks up to the key rotation or the
+// kept block, so its own cannot be told from those of retired keys or of an abandoned branch.
+func TestKnownIssueBlocksWithoutAPathToAKeyChangeOrAKeptBlockAreNotFetched(t *testing.T) {
+	runWithFixture(t, 1, 0, func(f *fixture) {
+		const height = lastSourceHeight + 20
+		f.openArchiveWithGap(f.buildEpochChange(height, true))
+		f.requireGapFrom(firstSkippedHeight)
+
+		f.keptBlocks = map[uint64]chain.Hash{height: f.chain[height-1].Header.ComputeHash()}
+		f.openArchiveWithGap()
+		f.requireGapFrom(firstSkippedHeight)
+	})
+}
+
+func TestGapBeforeAForkIsFilledFromBelowWithTheKeptBranchOnly(t *testing.T) {
+	runWithFixture(t, 1, 0, func(f *fixture) {
+		const forkHeight = 77
+		f.keptBlocks = map[uint64]chain.Hash{forkHeight: {1}}
+		f.openArchiveWithGap()
+		f.requireGapFrom(firstSkippedHeight)
+		f.keptBlocks[forkHeight] = f.chain[forkHeight-1].Header.ComputeHash()
+		f.requireGapFrom(lastSourceHeight + 1)
+	})
+}
+
+// flipBitIn damages the first segment in the middle of record.
+func (f *fixture) flipBitIn(record []byte) {
+	data, err := disk.ReadFile(f.fs, firstSegmentPath)
+	require.NoError(f.t, err)
+	require.Contains(f.t, string(data), string(record))
+	require.NoError(f.t, f.fs.FlipBit(firstSegmentPath, 8*int64(bytes.Index(data, record)+len(record)/2)))
+}
+
+// storeFrames replaces the log under test with one that has a frame through each of lastHeights.
+func (f *fixture) storeFrames(lastHeights ...int) {
+	f.fs = disk.NewMemory()
+	f.reopenStore()
+	for index, block := range f.chain[:slices.Max(lastHeights)] {
+		f.blocks.AppendCommit(block, nil)
+		if slices.Contains(lastHeights, index+1) {
+			_, err := f.blocks.Sync()
+			require.NoError(f.t, err)
+		}
+	}
+}
+
+func (f *fixture) reopenStore() {
+	var err error
+	f.blocks, err = store.Open(f.fs, f.genesis.ComputeChainID(), store.Options{OnReadError: f.service.ReportReadError})
+	require.NoError(f.t, err)
+}
+
+func TestFlippedBitCostsOneCommitOfItsFrameWithoutAnyPeer(t *testing.T) {
+	runWithFixture(t, 1, 0, func(f *fixture) {
+		f.storeFrames(4, 6)
+		f.flipBitIn(f.chain[1].Certificate.Signatures[0][:])
+		f.reopenStore()
+		status := f.runFor(time.Minute)
+		require.Equal(t, 1, status.DamagedBlocks)
+		require.EqualValues(t, 2, status.FirstDamagedHeight)
+		for _, height := range []uint64{1, 3, 4} {
+			expected, _ := f.source.ReadStored(height)
+			actual, err := f.blocks.ReadStored(height)
+			require.NoError(t, err)
+			require.Equal(t, expected, actual)
+		}
+	})
+}
+
+func TestDamagedBlockBelowAnUnfillableGapIsRepaired(t *testing.T) {
+	runWithFixture(t, 1, 0, func(f *fixture) {
+		const lastStoredHeight = firstSkippedHeight - 1
+		f.peers = map[string]func(*response) bool{"honest": func(answer *response) bool {
+			if answer.height > lastStoredHeight {
+				answer.blocks = nil
+			}
+			return true
+		}}
+		f.storeFrames(lastStoredHeight)
+		require.NoError(t, f.blocks.SkipTo(store.Skip{Height: lastSkippedHeight}))
+		f.flipBitIn(codec.Encode(f.chain[lastStoredHeight-1].Block))
+		status := f.runFor(time.Minute)
+		require.Zero(t, status.DamagedBlocks)
+		require.EqualValues(t, 1, status.RepairedBlocks)
+	})
+}
