@@ -16,3 +16,6 @@ batches pass. A faulty or older proposer can still include the batch until the a
 **Cost.** One more batch per change.
 
 **Tests.** `TestChangeAppliesToTheKeyOfItsOwnBatch`, `TestProtocolV3KeepsOutAPaymentBehindAChangeOfALimitedKey` and `TestChangeLeavesInABatchOfItsOwn`.
+
+**Script.** It took the revocation from a block that had refused it, which no longer happens, so its set-up fails. With a copy that reads the
+revocation from its file, the key pays 900,000.00 EUR on 84036ec, and nothing now.

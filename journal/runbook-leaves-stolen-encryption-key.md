@@ -28,3 +28,6 @@ None.
 
 `TestRunbookForStolenKeyFilesHidesLaterDetails` and `TestDeploymentGuide` in `internal/operator` take the commands and the file names
 from the pages themselves.
+
+**Script.** It has the earlier runbook's steps built in, and so still shows the leak. A copy that publishes a new encryption key only if the runbook
+names that step shows it on 84036ec, and not now.

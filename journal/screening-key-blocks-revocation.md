@@ -42,3 +42,6 @@ changes would have let a member fill the mempools with its own.
 **Cost.** A member with its consensus key can have about 1,000 own changes pending, instead of 500, until the next eviction.
 
 **Test.** `TestStrandedChangesDoNotRefuseARevocation`.
+
+**Script.** It takes the refusal of the screening-only key's batch for a failed set-up. With a copy that continues, the revocation times out on
+84036ec, and applies now.

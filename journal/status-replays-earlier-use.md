@@ -14,3 +14,5 @@ The first fix still failed the case in `status`: a new process knew only the epo
 receipt now makes the client read the latest epoch first.
 
 Tests: `TestReceiptOfAForgottenUseDoesNotAnswerForALaterOne` in `client`, and `id_reuse.test.ts`.
+
+**Script.** The SDK now refuses its chosen ID, so its set-up fails. A copy with `acceptsIncompleteHistory` gets `settled` from every lookup.
