@@ -116,6 +116,19 @@ func TestFlippedBitCostsOneCommitOfItsFrameWithoutAnyPeer(t *testing.T) {
 	})
 }
 
+// Expected: a flipped bit costs one block. Block 6 is intact, but the log ends before the damaged block 5.
+func TestKnownIssueDamagedCommitOfTheLastFrameCostsTheLaterOnes(t *testing.T) {
+	runWithFixture(t, 1, 0, func(f *fixture) {
+		f.storeFrames(2, 6)
+		f.flipBitIn(f.chain[4].Certificate.Signatures[0][:])
+		f.reopenStore()
+		require.NoError(t, store.RecoverLastCommits(f.blocks, f.genesis, f.service.config.Verifier))
+		f.runFor(time.Minute)
+		_, storedHeight := f.blocks.GetRange()
+		require.EqualValues(t, 4, storedHeight)
+	})
+}
+
 func TestDamagedBlockBelowAnUnfillableGapIsRepaired(t *testing.T) {
 	runWithFixture(t, 1, 0, func(f *fixture) {
 		const lastStoredHeight = firstSkippedHeight - 1

@@ -171,16 +171,3 @@ func TestTruncatedCopyOfTheEpochChangesIsReported(t *testing.T) {
 	requireHeight(t, openStore(t, memory, Options{Logger: slog.New(slog.NewTextHandler(&output, nil))}), 11)
 	require.Contains(t, output.String(), "truncated")
 }
-
-// Expected: a flipped bit costs one block. No valid record shows that the log has reached the heights of its last frame.
-func TestKnownIssueFlippedBitInTheLastFrameCostsEveryCommitOfIt(t *testing.T) {
-	memory := disk.NewMemory()
-	s := openStore(t, memory, Options{})
-	for height := uint64(1); height <= 4; height++ {
-		s.AppendCommit(buildBlock(height), nil)
-	}
-	_, err := s.Sync()
-	require.NoError(t, err)
-	require.NoError(t, memory.FlipBit(getSegmentPath(1), 8*s.active.commits[3].offset))
-	require.Equal(t, []uint64{1, 2, 3, 4}, listUnreadableHeights(t, openStore(t, memory, Options{}), 4))
-}

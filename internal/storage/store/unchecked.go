@@ -20,7 +20,8 @@ func FindUncheckedCommits(s *Store, heights Gap) iter.Seq2[uint64, StoredBlock] 
 		segments := s.segments
 		s.mutex.Unlock()
 		for index, firstHeight := range segments {
-			if firstHeight > heights.Last || index+1 < len(segments) && segments[index+1] <= heights.First {
+			// The segment after an invalid last frame starts at the first height of that frame.
+			if firstHeight > heights.Last || index+1 < len(segments) && segments[index+1] < heights.First {
 				continue
 			}
 			data, err := disk.ReadFile(s.fs, getSegmentPath(firstHeight))
@@ -40,6 +41,34 @@ func FindUncheckedCommits(s *Store, heights Gap) iter.Seq2[uint64, StoredBlock] 
 			}
 		}
 	}
+}
+
+// RecoverLastCommits appends the commits of an invalid last frame that continue the log and pass verification.
+// Nothing may have been appended since Open.
+func RecoverLastCommits(s *Store, genesis *chain.Genesis, verifier chain.Verifier) error {
+	epochs, err := s.BuildEpochHistory(genesis)
+	if err != nil {
+		return err
+	}
+	_, storedHeight := s.GetRange()
+	parent, _ := s.ReadHeader(storedHeight)
+	if parent == nil {
+		return nil
+	}
+	for _, stored := range FindUncheckedCommits(s, Gap{First: storedHeight + 1, Last: storedHeight + MaxRestoredBlocks}) {
+		header, err := stored.Verify(s.chainID, nil, epochs, verifier)
+		if err != nil || header.ParentHash != parent.ComputeHash() {
+			continue
+		}
+		block, err := stored.Decode()
+		if err != nil {
+			return err
+		}
+		s.AppendCommit(block, nil) // An epoch change was synced before its commit.
+		parent = header
+	}
+	_, err = s.Sync()
+	return err
 }
 
 // decodeUncheckedCommit decodes the record whose kind precedes data, if its height is in heights.

@@ -83,6 +83,9 @@ func (s *Storage) openFiles() error {
 	}
 	if blockLog.WasDamaged() {
 		s.env.Emit(event.BlockLogDamaged{})
+		if err := store.RecoverLastCommits(blockLog, s.genesis, s.env.Verifier); err != nil {
+			return errors.Join(fmt.Errorf("recover the last commits: %w", err), state.Close(), blockLog.Close())
+		}
 	}
 	if state.GetHeight() == 0 && ledger.HasCheckpoint(s.fs) {
 		blockLog.DamagedFiles.Add(1)
