@@ -1,6 +1,6 @@
 # Payments with a public memo on two machines
 
-The author of [final results](final-results.md), a model, found both faults by reading. Tests are in
+The author of [final results](final-results.md), a model, found the first two faults by reading, and another model the third. Tests are in
 `internal/backoffice/importer/public_test.go`.
 
 ## Paid again with another memo and no `UETR`
@@ -42,3 +42,19 @@ Any machine can compute that time, so a repeat elsewhere is now `ACSC`, where it
 
 Cost: two such payments share an offset with a chance of 1 in 3.6 million. With a `--time-zone` beyond UTC+13, the file can be
 invalid for the first hour of its date. Test: `TestConcurrentPublicPaymentsOfTwoCustomersHaveTwoResults`.
+
+## Two customers, one `CreDtTm`
+
+The same happened without a later date, if both files had the same `CreDtTm`: in flight together, or one after the other on two machines.
+
+Under protocol 1, where public memos are needed, an operation has no free field but its creation time. So that of every public transaction without a
+`UETR` now depends on its details. It is up to a minute before `CreDtTm`: the ledger refuses a time that is over 5 s ahead, and a `cancel` with the
+time of the file outlasts only a payment that is no later. A payment that would then have under a minute of the ID retention left keeps its time.
+
+Cost: two such payments share an offset with a chance of 1 in 60,000. A CSV row with the ID and time of such a transaction is now a possible duplicate.
+
+What remains is a payment without an offset, as earlier releases sent it. Its block is the same for either customer, so only the journal of its machine can tell.
+Calling it doubtful elsewhere would turn every unchanged repeat from `ACSC` into `PDNG`.
+
+Tests: `TestConcurrentPublicPaymentsOfTwoCustomersHaveTwoResults`, `TestContentOffsetMakesNoPublicPaymentTooOld`, and for the rest
+`TestKnownIssuePublicPaymentOfAnEarlierReleaseAnswersForAnotherCustomer`.

@@ -25,6 +25,9 @@ const (
 	ReexportWindowMs = 6 * 24 * 3600 * 1000
 	// maxContentOffsetMs bounds the offset in Identity.PublicAtMs. The date has then started in no zone up to UTC+13.
 	maxContentOffsetMs = 3600 * 1000
+	// maxBackdatingMs bounds that offset for a payment that is not forward-dated. It is subtracted, since the ledger
+	// refuses a future time.
+	maxBackdatingMs = 60 * 1000
 )
 
 // Relation is what two payments that share an identifier are to each other.
@@ -82,7 +85,7 @@ type Identity struct {
 	ID string
 	// CreatedAtMs is the operation's creation time, and WrittenAtMs the time that its file states.
 	CreatedAtMs, WrittenAtMs int64
-	// PublicAtMs is the creation time under which a forward-dated payment is sent without details, or 0.
+	// PublicAtMs is the creation time under which a payment that has elements is sent without them, or 0.
 	PublicAtMs int64
 	// HasPrecondition is what an import journal has recorded. It has no part in a comparison.
 	HasPrecondition bool
@@ -132,14 +135,27 @@ func IdentifyOperation(operation *chain.Operation, details *chain.Details) Ident
 	return i
 }
 
-// SetWrittenTime takes the time that the payment's file states. All forward-dated payments for one date have the same
-// creation time, so without details those of two customers could be one operation. An offset that follows from the
-// content tells them apart, on every machine.
+// SetWrittenTime takes the time that the payment's file states. Files with one such time, or for one later date, have
+// the same creation time, so without details the payments of two customers could be one operation. An offset that
+// follows from the content tells them apart, on every machine.
 func (i *Identity) SetWrittenTime(writtenAtMs int64) {
 	i.WrittenAtMs = writtenAtMs
-	if writtenAtMs < i.CreatedAtMs && i.Content != 0 {
+	switch {
+	case i.Content == 0:
+	case writtenAtMs < i.CreatedAtMs:
 		i.PublicAtMs = i.CreatedAtMs + 1 + int64(i.Content%maxContentOffsetMs)
+	case i.isPayment():
+		i.PublicAtMs = i.CreatedAtMs - 1 - int64(i.Content%maxBackdatingMs)
 	}
+}
+
+// SelectPublicTime returns the creation time under which the payment is sent without details. That is PublicAtMs,
+// unless a UETR identifies the payment, or backdating would leave it less than maxBackdatingMs above horizonMs.
+func (i *Identity) SelectPublicTime(horizonMs int64) int64 {
+	if i.UETR != 0 || i.PublicAtMs == 0 || i.PublicAtMs < min(i.CreatedAtMs, horizonMs+maxBackdatingMs) {
+		return i.CreatedAtMs
+	}
+	return i.PublicAtMs
 }
 
 // IdentifyEntry returns the identity of the payment that a debit entry books or holds.

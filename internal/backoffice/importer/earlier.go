@@ -98,8 +98,8 @@ func (s recordSearch) findRecords(q *paymentQuery, identifier string) error {
 func (s recordSearch) findCandidates(q *paymentQuery) error {
 	q.own.id = q.Operation.ID
 	q.submittedAtMs = q.Operation.CreatedAtMs
-	if s.hasPublicMemos && q.payment.UETR == 0 {
-		q.submittedAtMs = max(q.submittedAtMs, q.payment.PublicAtMs)
+	if s.hasPublicMemos {
+		q.submittedAtMs = q.payment.SelectPublicTime(s.horizonMs)
 	}
 	for _, identifier := range q.listIdentifiers() {
 		if err := s.findRecords(q, identifier); err != nil {
@@ -109,6 +109,7 @@ func (s recordSearch) findCandidates(q *paymentQuery) error {
 			q.addCandidate(identifier)
 		}
 	}
+	q.removeReissues()
 	q.adoptJournaledTime(s.horizonMs)
 	for index := range q.records {
 		if err := s.addRecordedCandidate(q, &q.records[index]); err != nil {
@@ -116,6 +117,38 @@ func (s recordSearch) findCandidates(q *paymentQuery) error {
 		}
 	}
 	return s.findUnreadablePayment(q)
+}
+
+// findConflictHeight returns the height up to which the first import that met another payment under the payment's own
+// ID has compared it with its other forms. It returns 0 if no block records such a conflict.
+func (q *paymentQuery) findConflictHeight() (height uint64) {
+	for _, earlier := range q.records {
+		switch indexed := earlier.indexed; {
+		case indexed == nil || earlier.ID != q.own.id || earlier.relation == identity.Different:
+		case !indexed.IsConflict:
+			return 0 // The ID may have the payment's own outcome.
+		case earlier.relation == identity.Same:
+			comparedHeight := cmp.Or(indexed.Failed.GetPrecondition().Height, indexed.Cursor.Height-1)
+			height = min(cmp.Or(height, comparedHeight), comparedHeight)
+		}
+	}
+	return height
+}
+
+// removeReissues drops the records of each other ID that had no outcome at the payment's conflict. A conflict is final,
+// so what follows it under a new ID is another payment. Two UETRs tell a reissue apart without this.
+func (q *paymentQuery) removeReissues() {
+	height := q.findConflictHeight()
+	if height == 0 || q.payment.UETR != 0 {
+		return
+	}
+	earlierIDs := map[string]bool{q.own.id: true}
+	for _, earlier := range q.records {
+		if earlier.indexed != nil && earlier.indexed.Cursor.Height <= height {
+			earlierIDs[earlier.ID] = true
+		}
+	}
+	q.records = slices.DeleteFunc(q.records, func(earlier record) bool { return !earlierIDs[earlier.ID] })
 }
 
 // adoptJournaledTime submits a payment that the journal has under its own ID with its earlier creation time, so that

@@ -68,6 +68,62 @@ func TestNewUETRAfterAConflictPaysOnEveryMachine(t *testing.T) {
 	})
 }
 
+func TestConflictOfATransactionIDIsFinalAfterItsReissue(t *testing.T) {
+	for _, variant := range []string{"paid", "rejected", "corrected", "atomic"} {
+		runForEachProtocol(t, variant, func(f *fixture) {
+			f.options.IsAtomic = variant == "atomic"
+			amount := "2"
+			expected := "settled"
+			if variant == "rejected" {
+				amount = "20000"
+				expected = "rejected insufficient_funds"
+			}
+			require.Equal(f.t, "settled", f.importText(f.buildPayment("a", transactionID, "1")))
+			text := f.buildPayment("b", transactionID, amount)
+			require.Equal(f.t, "conflict", f.importText(text))
+			reissued := f.buildPayment("b", transactionID+firstUETR, amount)
+			if variant == "corrected" {
+				reissued = changeMemo(reissued)
+			}
+			require.Equal(f.t, expected, f.importText(reissued))
+			for range 2 {
+				require.Equal(f.t, "conflict", f.importText(text))
+				require.Equal(f.t, expected+" earlier", f.importText(reissued))
+				f.moveToAnotherMachine()
+			}
+		})
+	}
+}
+
+func TestConflictOfAReturnIDIsFinalAfterItsReissue(t *testing.T) {
+	f := startXMLFixture(t)
+	require.Equal(t, "settled", f.importText(f.buildPayment("a", transactionID, "1")))
+	f.useClient(1, nil)
+	createdAt := time.Now()
+	importReturn := func(returnID, amount string) string {
+		return f.importText(buildReturn(createdAt, returnID+"<OrgnlTxId>1</OrgnlTxId>", amount))
+	}
+	const returnID = "<RtrId>r</RtrId>"
+	require.Equal(t, "settled", importReturn(returnID, "0.05"))
+	require.Equal(t, "conflict", importReturn(returnID, "0.07"))
+	require.Equal(t, "settled", importReturn("", "0.07"))
+	require.Equal(t, "conflict", importReturn(returnID, "0.07"))
+	f.requireCredited(88)
+}
+
+func TestUsedTransactionIDGetsTheResultOfAnEarlierFormWithAUETR(t *testing.T) {
+	for amount, expected := range map[string]string{"2": "settled", "20000": "rejected insufficient_funds"} {
+		f := startXMLFixture(t)
+		require.Equal(t, "settled", f.importText(f.buildPayment("a", transactionID, "1")))
+		require.Equal(t, expected, f.importText(f.buildPayment("b", transactionID+firstUETR, amount)))
+		text := f.buildPayment("b", transactionID, amount)
+		for range 2 {
+			require.Equal(t, expected+" earlier", f.importText(text))
+			f.moveToAnotherMachine()
+		}
+	}
+}
+
 func TestConflictOutlivesThePaymentThatCausedIt(t *testing.T) {
 	for _, isAtomic := range []bool{false, true} {
 		runForEachProtocol(t, fmt.Sprint("atomic ", isAtomic), func(f *fixture) {

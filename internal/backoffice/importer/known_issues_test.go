@@ -44,13 +44,20 @@ func TestKnownIssuePrunedRejectionOfAReleasedIndexIsPaidWithALaterDate(t *testin
 	require.Equal(t, "settled", f.importText(header+strings.Join(cells, ",")))
 }
 
-// Expected: the conflict of a TxId is final, so the first file keeps that result after the reissue under a UETR.
-func TestKnownIssueConflictOfATransactionIDTurnsIntoItsReissuesResult(t *testing.T) {
-	f := startXMLFixture(t)
-	require.Equal(t, "settled", f.importText(f.buildPayment("a", transactionID, "1")))
-	text := f.buildPayment("b", transactionID, "2")
-	require.Equal(t, "conflict", f.importText(text))
-	require.Equal(t, "settled", f.importText(f.buildPayment("b", transactionID+firstUETR, "2")))
-	require.Equal(t, "settled earlier", f.importText(text))
-	f.requireCredited(300)
+// Expected: the second customer's payment is a possible duplicate. An earlier release sent the first with the creation
+// time of its file, so the block is the same whichever of the two it has paid.
+func TestKnownIssuePublicPaymentOfAnEarlierReleaseAnswersForAnotherCustomer(t *testing.T) {
+	f := startXMLFixtureWith(t, apitest.Options{ProtocolVersion: chain.ProtocolV1})
+	f.publishMemos()
+	text := buildCreditTransfer(time.Now(), transactionID, "")
+	instructions, err := f.validate(text).listInstructions()
+	require.NoError(t, err)
+	operation := instructions[0].Operation
+	operation.Details = nil
+	require.Equal(t, chain.OutcomeSettled, f.commitOperation(0, operation).Outcome)
+	for _, text := range []string{text, changeCustomer(text)} {
+		f.moveToAnotherMachine()
+		require.Equal(t, "settled earlier", f.importText(text))
+	}
+	f.requireCredited(25)
 }

@@ -26,6 +26,8 @@ type checker struct {
 	returnedNames map[client.Position]string
 	// returnCounts counts the returns from files, by payment and RtrId.
 	returnCounts map[[2]string]int
+	// conflicts holds the final conflicts that an import has reported, by payment and ID.
+	conflicts map[[2]string]bool
 	// failures holds the payments that an import has called rejected or cancelled.
 	failures      map[string]bool
 	outcomeCounts map[string]int
@@ -36,7 +38,7 @@ func newChecker(f *fixture) *checker {
 		t: f.t, payee: apitest.NewClient(f.t, f.GetClientConfig(1)), nextHeight: 1,
 		moveCounts: make(map[string]int), openExpiries: make(map[string]int64),
 		returnedNames: make(map[client.Position]string), returnCounts: make(map[[2]string]int),
-		failures: make(map[string]bool), outcomeCounts: make(map[string]int),
+		failures: make(map[string]bool), outcomeCounts: make(map[string]int), conflicts: make(map[[2]string]bool),
 	}
 }
 
@@ -129,9 +131,12 @@ func (c *checker) checkResult(name string, result *Result, isConcurrent bool) {
 		c.failures[name] = true
 		c.checkChain()
 	case "conflict":
-		// A conflict is about one ID, and the payment may be paid under another after it.
-		if result.Reason != ReasonPossibleDuplicate && !isConcurrent {
-			require.Zero(c.t, c.moveCounts[name], "%s was paid, and is reported as rejected for its ID", name)
+		// A conflict is about one ID, and the payment may be paid under another after it. The conflict then stays.
+		key := [2]string{name, result.Operation.ID}
+		if result.Reason != ReasonPossibleDuplicate && !c.conflicts[key] {
+			require.True(c.t, isConcurrent || c.moveCounts[name] == 0,
+				"%s was paid, and is reported as rejected for its ID", name)
+			c.conflicts[key] = true
 		}
 	case OutcomeHeld:
 		require.Contains(c.t, c.openExpiries, name, "%s was reported as held", name)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/identity"
 	"github.com/wickerline/wickerline/internal/server/api/apitest"
 )
 
@@ -95,17 +96,32 @@ func TestOrdinaryMonthWithPublicMemosNeedsNoOverride(t *testing.T) {
 	}
 }
 
+func changeCustomer(text string) string { return strings.Replace(text, "customer-a", "customer-b", 1) }
+
 func TestConcurrentPublicPaymentsOfTwoCustomersHaveTwoResults(t *testing.T) {
-	f := startFixture(t)
+	date := "<IntrBkSttlmDt>" + time.Now().UTC().Format(time.DateOnly) + "</IntrBkSttlmDt>"
+	undated := buildCreditTransfer(time.Now(), transactionID, "")
+	for name, texts := range map[string][]string{
+		"one settlement date": {
+			buildCreditTransfer(time.Now().Add(-3*day), transactionID, date),
+			changeCustomer(buildCreditTransfer(time.Now().Add(-4*day), transactionID, date)),
+		},
+		"one creation time": {undated, changeCustomer(undated)},
+	} {
+		for _, version := range []uint32{chain.ProtocolV1, chain.LatestProtocolVersion} {
+			t.Run(fmt.Sprint(name, ", protocol ", version), func(t *testing.T) {
+				requireTwoResults(t, newFixture(t, apitest.Start(t, apitest.Options{ProtocolVersion: version})), texts)
+			})
+		}
+	}
+}
+
+// requireTwoResults imports both texts at the same time, on two machines.
+func requireTwoResults(t *testing.T, f *fixture, texts []string) {
 	f.options.Agents = readAgents(t)
 	f.options.DeadlineMargin = time.Minute
 	f.CommitBlock()
 	f.publishMemos()
-	date := "<IntrBkSttlmDt>" + time.Now().UTC().Format(time.DateOnly) + "</IntrBkSttlmDt>"
-	texts := []string{
-		buildCreditTransfer(time.Now().Add(-3*day), transactionID, date),
-		strings.Replace(buildCreditTransfer(time.Now().Add(-4*day), transactionID, date), "customer-a", "customer-b", 1),
-	}
 	first := f.validate(texts[0])
 	f.moveToAnotherMachine()
 	second := f.validate(texts[1])
@@ -127,4 +143,14 @@ func TestConcurrentPublicPaymentsOfTwoCustomersHaveTwoResults(t *testing.T) {
 		require.Equal(t, expected[index], strings.TrimSuffix(f.importText(text), " earlier"))
 	}
 	f.requireCredited(25)
+}
+
+func TestContentOffsetMakesNoPublicPaymentTooOld(t *testing.T) {
+	const horizonMs = 1_000_000
+	for publicAtMs, expected := range map[int64]int64{
+		0: horizonMs + 70_000, horizonMs + 20_000: horizonMs + 70_000, horizonMs + 65_000: horizonMs + 65_000,
+	} {
+		payment := identity.Identity{CreatedAtMs: horizonMs + 70_000, PublicAtMs: publicAtMs}
+		require.Equal(t, expected, payment.SelectPublicTime(horizonMs))
+	}
 }
