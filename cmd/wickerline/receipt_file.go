@@ -105,7 +105,18 @@ func rankReceipt(receipt *client.Receipt) int {
 	return 2 // Its content and outcome.
 }
 
-// saveReceipt replaces an existing receipt only with one that proves more.
+// areFromTwoBranches reports whether two receipts of one ID prove a fork: they have different blocks at one height, or
+// one creation time with outcomes at two positions.
+func areFromTwoBranches(a, b *client.Receipt) bool {
+	if a.Commit.Header.Height == b.Commit.Header.Height {
+		return a.Commit.Certificate.BlockHash != b.Commit.Certificate.BlockHash
+	}
+	return min(rankReceipt(a), rankReceipt(b)) >= 2 && a.Operation.CreatedAtMs == b.Operation.CreatedAtMs &&
+		a.GetPosition() != b.GetPosition()
+}
+
+// saveReceipt replaces an existing receipt only with one that proves more, or that is from another branch. In that case
+// it first copies the existing one to the path with the suffix ".abandoned".
 func (f *receiptFile) saveReceipt(receipt *client.Receipt) error {
 	if f == nil {
 		return nil
@@ -121,6 +132,15 @@ func (f *receiptFile) saveReceipt(receipt *client.Receipt) error {
 	return f.runLocked(func(file *os.File, existing *client.Receipt) error {
 		switch {
 		case existing == nil:
+		case areFromTwoBranches(existing, receipt):
+			information, statErr := file.Stat()
+			abandoned, err := io.ReadAll(io.NewSectionReader(file, 0, maxReceiptFileBytes))
+			if err := errors.Join(statErr, err); err != nil {
+				return err
+			}
+			if err := disk.ReplaceSystemFile(f.path+".abandoned", abandoned, information.Mode().Perm()); err != nil {
+				return err
+			}
 		case rankReceipt(existing) > 0 && existing.GetPosition() != receipt.GetPosition():
 			return fmt.Errorf("%s holds the receipt of an earlier use of this ID; choose another file", f.path)
 		case rankReceipt(receipt) <= rankReceipt(existing):

@@ -47,3 +47,32 @@ func TestOverlappingCommandsKeepThePaymentsReceipt(t *testing.T) {
 		require.Equal(t, client.KindTransfer, saved.Operation.Kind, name)
 	}
 }
+
+func TestReceiptOfTheKeptBranchReplacesThatOfTheAbandonedOne(t *testing.T) {
+	network := apitest.Start(t, apitest.Options{})
+	transfer := apitest.NewTransfer(0, 1)
+	kept := network.CommitBlock(network.SignBatch(0, transfer)).BuildReceipt(0)
+	session := &clientSession{verifier: network.GetClientConfig(0).Verifier}
+	for heightOffset := range uint64(2) {
+		header := *kept.Commit.Header
+		header.Height += heightOffset
+		header.TimeMs++
+		abandoned := *kept
+		abandoned.Commit.Header = &header
+		abandoned.Commit.Certificate = network.CertifyHeader(&header, session.verifier.GetLatestEpoch())
+		path := filepath.Join(t.TempDir(), "receipt.json")
+		for _, receipt := range []*client.Receipt{&abandoned, kept, kept} {
+			file, err := session.openReceiptFile(path, client.LookupKey{Signer: "firm-000", ID: transfer.ID})
+			require.NoError(t, err)
+			require.NoError(t, file.saveReceipt(receipt))
+			file.close()
+		}
+		for suffix, expected := range map[string]*client.Receipt{"": kept, ".abandoned": &abandoned} {
+			data, err := os.ReadFile(path + suffix)
+			require.NoError(t, err)
+			saved, err := session.verifier.ImportReceipt(data)
+			require.NoError(t, err)
+			require.Equal(t, expected.Commit.Certificate.BlockHash, saved.Commit.Certificate.BlockHash)
+		}
+	}
+}
