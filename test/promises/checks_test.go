@@ -272,7 +272,7 @@ func checkLostVotes(r *record, report reporter) {
 
 func checkProgress(r *record, report reporter) {
 	for _, recovery := range r.Recoveries {
-		if recovery.ToReceipt > recoveryLimit || recovery.ToRejoin > recoveryLimit {
+		if recovery.ToReceipt > receiptLimit || recovery.ToRejoin > recoveryLimit {
 			report("after %s: receipt in %v, all signing in %v%s",
 				recovery.Episode, recovery.ToReceipt, recovery.ToRejoin, recovery.Detail)
 		}

@@ -15,7 +15,9 @@ import (
 )
 
 const (
-	// recoveryLimit is the promised 30 s of normal delay, plus 15 s for "a few rounds".
+	// receiptLimit is the promised time of normal delay, within which a new transfer must have a receipt.
+	receiptLimit = 30 * time.Second
+	// recoveryLimit bounds what follows the first commit: catch-up, repair and the outcome of every pending ID.
 	recoveryLimit = 45 * time.Second
 	// recoveryTimeout ends the wait. It is longer, to distinguish a slow recovery from none.
 	recoveryTimeout = 2 * recoveryLimit

@@ -115,7 +115,7 @@ var allForgeries = []forgery{
 		r.Changes = []governanceChange{{Key: s.Operation.getKey(), Currency: currency{"XAA", 3}}}
 		r.Epochs = []epoch{{Number: 1, StartHeight: s.Receipt.Position.Height + r.Genesis.PipelineDepth}}
 	}},
-	{"late receipt", "progress after healing", func(r *record) { r.Recoveries[0].ToReceipt = recoveryLimit + 1 }},
+	{"late receipt", "progress after healing", func(r *record) { r.Recoveries[0].ToReceipt = receiptLimit + 1 }},
 	{"late rejoin", "progress after healing", func(r *record) { r.Recoveries[0].ToRejoin = recoveryLimit + 1 }},
 	{"permanent refusal", "progress after healing", func(r *record) { r.Submissions[0].Failure = "refused" }},
 	{"stranded transfer", "progress after healing", func(r *record) {

@@ -250,7 +250,7 @@ func (a *audit) recordRun() {
 	readerContext, stopReaders := context.WithCancel(ctx)
 	loadContext, stopLoad := context.WithCancel(ctx)
 	defer func() { stopLoad(); stopReaders(); load.Wait(); readers.Wait(); a.submitters.Wait() }()
-	r := &reader{a, map[string]int{}}
+	r := &reader{a}
 	r.startReaders(readerContext, &readers)
 	loadRandom, faultRandom := a.newRandom(), a.newRandom()
 	load.Go(func() { a.generateLoad(loadContext, loadRandom) })
@@ -272,7 +272,6 @@ func (a *audit) recordRun() {
 			a.runEpisode(faultRandom, startMinority)
 		}
 		r.readFinalState(ctx)
-		a.t.Logf("final reads without an answer: %v", r.finalErrors)
 		a.verifySavedReceipts()
 	}
 	a.submitters.Wait()

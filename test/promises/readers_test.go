@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -39,10 +40,7 @@ func (a *audit) getLocalClient(validator int) *httpClient {
 }
 
 // reader runs the clients of an audit that only read.
-type reader struct {
-	*audit
-	finalErrors map[string]int // The final reads without an answer, by cause.
-}
+type reader struct{ *audit }
 
 func (a *reader) startReaders(ctx context.Context, group *sync.WaitGroup) {
 	for validator := range a.members {
@@ -211,50 +209,67 @@ func (a *reader) followChain(ctx context.Context, random *rand.Rand, lastHeight 
 }
 
 // readFinalState asks every validator for its balances and evidence, and for samples of the earlier
-// receipts and of its stored blocks.
+// receipts and of its stored blocks. Each read needs an answer, if necessary after a repair or a backfill.
 func (a *reader) readFinalState(ctx context.Context) {
 	var group sync.WaitGroup
 	height := a.getKnownHeight()
 	for validator := range a.members {
-		random, c := a.newRandom(), a.getLocalClient(validator)
+		random := a.newRandom()
 		group.Go(func() {
-			var status nodeStatus
-			a.retryFinalRead(ctx, validator, func() (err error) {
-				if _, err = c.readBalances(ctx, validator, height); err != nil {
-					return err
-				}
-				status, err = c.getNodeStatus(ctx, validator)
-				return errors.Join(err, c.readEvidence(ctx, validator, height))
-			})
-			for range finalLookupCount / len(a.members) {
-				_, err := c.lookUpOperation(ctx, validator, a.pickSubmitted(random), height)
-				a.reportFinalError(validator, err)
-			}
-			for count := 0; count < finalBlockCount && status.BaseHeight <= status.Height; count++ {
-				_, err := c.fetchBlock(ctx, validator,
-					status.BaseHeight+random.Uint64N(status.Height-status.BaseHeight+1))
-				a.reportFinalError(validator, err)
-			}
+			assert.NoError(a.t, a.readFinalStateOf(ctx, random, validator, height), "final reads of validator %d", validator)
 		})
 	}
 	group.Wait()
 }
 
-func (a *reader) retryFinalRead(ctx context.Context, validator int, read func() error) {
+func (a *reader) readFinalStateOf(ctx context.Context, random *rand.Rand, validator int, height uint64) error {
+	c := a.getLocalClient(validator)
+	var status nodeStatus
+	err := retryFinalRead(ctx, func() (err error) {
+		if _, err = c.readBalances(ctx, validator, height); err != nil {
+			return err
+		}
+		status, err = c.getNodeStatus(ctx, validator)
+		return errors.Join(err, c.readEvidence(ctx, validator, height))
+	})
+	for count := 0; err == nil && count < finalLookupCount/len(a.members); count++ {
+		submitted := a.pickSubmitted(random)
+		err = retryFinalRead(ctx, func() error {
+			_, err := c.lookUpOperation(ctx, validator, submitted, height)
+			return err
+		})
+	}
+	for count := 0; err == nil && count < finalBlockCount && status.BaseHeight <= status.Height; count++ {
+		blockHeight := status.BaseHeight + random.Uint64N(status.Height-status.BaseHeight+1)
+		err = retryFinalRead(ctx, func() error {
+			if _, err := c.fetchBlock(ctx, validator, blockHeight); err != nil && !a.isExpectedPruning(err, blockHeight) {
+				return fmt.Errorf("block %d: %w", blockHeight, err)
+			}
+			return nil
+		})
+	}
+	return err
+}
+
+// retryFinalRead returns the last error of read if it has not succeeded within recoveryLimit.
+func retryFinalRead(ctx context.Context, read func() error) error {
 	err := read()
 	for start := time.Now(); err != nil && time.Since(start) < recoveryLimit && sleepFor(ctx, 100*time.Millisecond); {
 		err = read()
 	}
-	if err != nil {
-		a.t.Errorf("validator %d did not answer the final reads: %v", validator, err)
-	}
+	return err
 }
 
-// reportFinalError counts a missing answer, which docs/internals/storage.md allows after damage or pruning.
-func (a *reader) reportFinalError(validator int, err error) {
-	if err != nil {
-		a.update(func(*record) { a.finalErrors[fmt.Sprintf("validator %d: %.70v", validator, err)]++ })
+// isExpectedPruning reports whether err is the refusal PRUNED, and the block at height is older than -id-retention.
+func (a *reader) isExpectedPruning(err error, height uint64) (isExpired bool) {
+	var refusal *statusError
+	if !errors.As(err, &refusal) || !strings.Contains(refusal.Body, "out_of_range") {
+		return false
 	}
+	a.update(func(r *record) {
+		isExpired = height <= uint64(len(r.Chain)) && time.Since(time.UnixMilli(r.Chain[height-1].TimeMs)) > *idRetention
+	})
+	return isExpired
 }
 
 // completeChain fetches the blocks up to the highest height that any answer named.
