@@ -22,9 +22,16 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/component"
 )
 
-const standbyPollInterval = 200 * time.Millisecond
+const (
+	standbyPollInterval = 200 * time.Millisecond
+	// releasePeriod is how long a process leaves the session of a signer before protocolV3 free for a standby.
+	releasePeriod = reconnectPeriod + time.Second
+)
 
-var errNoSession = errors.New("no session with the remote signer")
+var (
+	errNoSession = errors.New("no session with the remote signer")
+	errReleased  = errors.New("no peer supplies a block that this process lacks, so it offers the session to a standby")
+)
 
 // ClientConfig is a validator's access to its signer.
 type ClientConfig struct {
@@ -54,6 +61,8 @@ type Client struct {
 	lacksRecords bool
 	// isReplaced means that the signer's last answer gave the session to another process.
 	isReplaced bool
+	// releasedUntil is the time before which this process requests no session.
+	releasedUntil time.Time
 }
 
 // channel is a connection with one call at a time.
@@ -165,6 +174,9 @@ func (c *Client) openSession() (sessionResponse, error) {
 
 // requestSession is called under the mutex of session.
 func (c *Client) requestSession() (response sessionResponse, err error) {
+	if time.Now().Before(c.releasedUntil) {
+		return response, errReleased
+	}
 	defer func() {
 		c.hasSession.Store(err == nil)
 		c.isReplaced = errors.Is(err, component.ErrSignerInUse)
@@ -208,8 +220,8 @@ func (c *Client) signBallots(request *component.SigningRequest) (results []compo
 	if request.ReportsRollback {
 		return nil, c.reportRollback()
 	}
-	if request.RequestsFailover && c.session.connection.ConnectionState().NegotiatedProtocol == protocolV3 {
-		if _, err := c.callSigner(&c.session, kindRequestFailover, nil); err != nil {
+	if request.RequestsFailover {
+		if err := c.requestFailover(); err != nil {
 			c.isReplaced = errors.Is(err, component.ErrSignerInUse)
 			c.hasSession.Store(false)
 			return nil, err
@@ -228,6 +240,18 @@ func (c *Client) signBallots(request *component.SigningRequest) (results []compo
 		c.hasSession.Store(false)
 	}
 	return results, err
+}
+
+// requestFailover returns nil if the session continues. It is called under the mutex of session, which has a
+// connection.
+func (c *Client) requestFailover() error {
+	if c.session.connection.ConnectionState().NegotiatedProtocol != protocolV3 {
+		c.session.closeConnection()
+		c.releasedUntil = time.Now().Add(releasePeriod)
+		return errReleased
+	}
+	_, err := c.callSigner(&c.session, kindRequestFailover, nil)
+	return err
 }
 
 // reportRollback is called under the mutex of session, which has a connection.

@@ -175,6 +175,24 @@ func TestRequestForAFailoverEndsTheSessionOnlyIfAStandbyWaits(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestRequestForAFailoverReleasesTheSessionOfAnEarlierSigner(t *testing.T) {
+	f := newFixture(t)
+	holder, standby := f.newIdleClient(f.config), f.newIdleClient(f.config)
+	holder.dialer.Config.NextProtos = []string{protocolV2}
+	for range 2 { // Without a standby, the holder gets the session back.
+		f.waitForSession(holder)
+		_, err := holder.SignBallots(&component.SigningRequest{RequestsFailover: true})
+		require.ErrorIs(t, err, errReleased)
+	}
+	require.Eventually(t, func() bool {
+		if _, err := holder.OpenSession(); err == nil {
+			_, _ = holder.SignBallots(&component.SigningRequest{RequestsFailover: true})
+		}
+		_, err := standby.OpenSession()
+		return err == nil
+	}, time.Minute, 10*time.Millisecond)
+}
+
 // The signer verifies no certificate, so it cannot tell a false applied height. Expected: it still signs at height 5.
 func TestKnownIssueFalseAppliedHeightRaisesTheFloor(t *testing.T) {
 	f := newFixture(t)
