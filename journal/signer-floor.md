@@ -26,11 +26,11 @@ Earlier validators get the applied height as the floor.
 
 With the lower floor I removed the simulator's operator, who restarted a standby that lacked a block. Random seeds then stalled:
 so many firms had failed over at once that no running machine had the block. A lock without its block
-([permanent stalls](permanent-stalls.md)) is the same situation. Now the process does what the operator did. After 15 s without
-progress and without such a block it asks the signer for a failover, and exits if another process waits. The operator remains
-only for a signer of the first protocol.
+([permanent stalls](permanent-stalls.md)) is the same situation. Now the process does what the operator did. After 10 s without
+progress and without such a block it asks the signer for a failover, and exits if another process waits.
+[Later fixes](failover-stalls.md) cover earlier signers and slow sources.
 
-**Cost.** The stall lasts 15 s, or 45 s if a peer claims the block. If both machines lack it, they alternate until one finds a source.
+**Cost.** The stall lasts 10 s, or 20 s if a peer claims the block. If both machines lack it, they alternate until one finds a source.
 
 **Tests.** `TestStandbysWithoutBlocksReturnTheSignersToTheReplacedMachines`, `TestStandbyWithoutItsLockedBlockReturnsTheSigner` and
 `TestRequestForAFailoverEndsTheSessionOnlyIfAStandbyWaits`.

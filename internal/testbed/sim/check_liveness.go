@@ -8,8 +8,6 @@ import (
 const (
 	// recoveryTimeout is the time of normal delay after which new blocks must commit.
 	recoveryTimeout = 30 * time.Second
-	// faultyRoundsTimeout allows a few more rounds where Byzantine or stopped proposers can waste them.
-	faultyRoundsTimeout = 30 * time.Second
 	// convergenceTimeout is the further time in which every honest validator must be level and voting,
 	// and every operation final.
 	convergenceTimeout = 120 * time.Second
@@ -18,14 +16,11 @@ const (
 // checkLiveness runs once delays are normal, and less than one third of stake is Byzantine or kept
 // down. It returns the time until the next commit.
 func (c *cluster) checkLiveness() (recoveryTime time.Duration) {
-	start, timeout := c.now, recoveryTimeout
-	if slices.ContainsFunc(c.machines, func(m *machine) bool { return !m.isHonest() || m.isKeptDown }) {
-		timeout += faultyRoundsTimeout
-	}
+	start := c.now
 	previousHeight := c.history.getHeight()
-	if !c.runUntil(timeout, func() bool { return c.history.publishedHeight > previousHeight }) {
+	if !c.runUntil(recoveryTimeout, func() bool { return c.history.publishedHeight > previousHeight }) {
 		c.reportViolation(promiseLiveness, "no block followed height %d within %v of normal delay%s",
-			previousHeight, timeout, c.describeMachines())
+			previousHeight, recoveryTimeout, c.describeMachines())
 		return 0
 	}
 	recoveryTime = c.now - start

@@ -20,11 +20,10 @@
 //     an undamaged copy must export a snapshot of its height.
 //   - Order: a validator's heights increase, across restarts too, unless it has lost data.
 //   - Signing: no two different sent ballots share a height, round and step. The disk copy holds each sent vote. A
-//     validator becomes ready at most one block below the height that the chain had at its start; W blocks in a stall
-//     without a fence.
-//   - Liveness: a block commits within 30 s of normal delay, or 60 s if Byzantine or stopped proposers can waste
-//     rounds. Within 120 s more, every honest member votes and no operation is pending. No process exits, and no
-//     signing log is marked lost, without an injected cause. No honest peer is rate-limited.
+//     validator becomes ready only at or above the height that the chain had at its start.
+//   - Liveness: a block commits within 30 s of normal delay. Within 120 s more, every honest member votes and no
+//     operation is pending. No process exits, and no signing log is marked lost, without an injected cause. No honest
+//     peer is rate-limited.
 //   - Money: a separate model gives each operation's outcome, and every balance and held amount at every height. Random
 //     runs race accepts, rejects, expiries, returns and groups.
 //

@@ -180,6 +180,9 @@ func (r *randomRun) confineDecision() func() {
 		r.dropMessages(wire.TypeSnapshotOffer, func(from, to *machine) bool {
 			return isJoiner(to) != (from == source)
 		}))
+	if joiner != nil && r.drawChance(0.5) {
+		undo = combineFunctions(undo, r.dropSnapshotBlocks(joiner.firm))
+	}
 	losesDecision := joiner == nil && r.drawChance(0.5)
 	if r.waitForDecision(source, leadHeight, losesDecision) {
 		r.recordFeature(featureConfinedDecision)
@@ -199,6 +202,19 @@ func (r *randomRun) confineDecision() func() {
 		source.restart()
 	}
 	return undo
+}
+
+// dropSnapshotBlocks makes the snapshots of firm come without their last blocks, as those of earlier releases do.
+func (c *cluster) dropSnapshotBlocks(firm int) (undo func()) {
+	return c.addLinkFault(linkFault{
+		selects: func(_, to *machine) bool { return to.firm == firm },
+		rewrite: func(_, _ *machine, message wire.Message) wire.Message {
+			if chunk, isChunk := message.(*wire.PartChunk); isChunk && slices.Contains(c.history.hashes, chunk.Request.Digest) {
+				chunk.Data = nil
+			}
+			return message
+		},
+	})
 }
 
 // waitForDecision reports whether m has decided height. With blocksJobs, its disk then stops before it has synced that.
@@ -251,7 +267,13 @@ func (r *randomRun) orphanLocks() func() {
 	for _, m := range r.selectMachines(func(m *machine) bool { return m.firm != locked.firm && m.process != nil }) {
 		m.restart()
 	}
-	releaseChild := r.dropVotes(func(_ *machine, vote chain.Vote) bool { return vote.Height > height })
+	var excludedHash chain.Hash // Without it, a later round often decides the locked block, and no lock becomes void.
+	if r.drawChance(0.7) {
+		excludedHash = locked.record.locks[height].BlockHash
+	}
+	releaseChild := r.dropVotes(func(_ *machine, vote chain.Vote) bool {
+		return vote.Height > height || !excludedHash.IsZero() && vote.BlockHash == excludedHash
+	})
 	if r.drawChance(0.8) {
 		r.runUntil(2*episodeTimeout, func() bool { return r.history.getHeight() >= height })
 	}

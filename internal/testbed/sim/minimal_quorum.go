@@ -89,7 +89,6 @@ func (r *randomRun) checkMinimalQuorum() time.Duration {
 		}
 	}
 	r.clients.isPaused = true
-	r.failBackPeriodically()
 	r.runFor(r.network.drainedAt - r.now) // Until then, new frames wait behind delayed ones.
 	recoveryTime := r.checkLiveness()
 	r.checkObservers()

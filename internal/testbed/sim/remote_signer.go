@@ -2,10 +2,10 @@ package sim
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/monotonic"
 	"github.com/wickerline/wickerline/internal/server/remotesigner"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/signer"
@@ -16,8 +16,9 @@ const (
 	// sessionTimeout is how long the signer keeps the session of a silent process.
 	sessionTimeout      = 3 * time.Second
 	standbyPollInterval = 200 * time.Millisecond
-	// failbackInterval is how long a chain stalls before an operator returns to a machine that has the next block.
-	failbackInterval = 5 * time.Second
+	// A process leaves the session of an earlier signer free for releasePeriod. A standby gets it after reconnectPeriod.
+	releasePeriod   = 2500 * time.Millisecond
+	reconnectPeriod = 1500 * time.Millisecond
 )
 
 var errNoSession = errors.New("no session with the remote signer")
@@ -32,6 +33,8 @@ type signerHost struct {
 	holder     *process
 	isOpen     bool
 	lastCallAt time.Duration
+	// releasedAt is when holder closed the session in favour of a standby.
+	releasedAt monotonic.Optional
 	// outageCount counts the faults that make the signer unreachable.
 	outageCount int
 	// lossRate is the share of the responses that are lost after the signer has acted.
@@ -83,6 +86,9 @@ func (h *signerHost) restart(name string) {
 }
 
 func (h *signerHost) isInUse() bool {
+	if releasedAt, isSet := h.releasedAt.Get(); isSet && h.cluster.now >= releasedAt+reconnectPeriod {
+		return false
+	}
 	return h.holder != nil && h.holder.isAlive() && (!h.holder.isPaused || h.cluster.now < h.lastCallAt+sessionTimeout)
 }
 
@@ -112,6 +118,7 @@ func (h *signerHost) grantSession(p *process) {
 		h.holder.wasSuperseded = true
 	}
 	h.holder = p
+	h.releasedAt.Clear()
 	h.isOpen = true
 	h.lastCallAt = h.cluster.now
 }
@@ -147,8 +154,9 @@ func (s signerClient) ListKeys() (keys []chain.PublicKey) {
 // OpenSession implements component.RemoteSigner.
 func (s signerClient) OpenSession() ([]byte, error) {
 	h := s.host
+	releasedAt, isReleased := h.releasedAt.Get()
 	switch {
-	case h.outageCount > 0:
+	case h.outageCount > 0, isReleased && h.holder == s.process && h.cluster.now < releasedAt+releasePeriod:
 		return nil, errNoSession
 	case h.holder != s.process && h.isInUse():
 		return nil, component.ErrSignerInUse
@@ -167,9 +175,16 @@ func (s signerClient) SignBallots(request *component.SigningRequest) ([]componen
 	if !s.hasSession() {
 		return nil, errNoSession
 	}
-	if standby := s.process.partner; request.RequestsFailover && !s.host.dropsLockHeaders && standby != nil &&
+	if request.RequestsFailover && s.host.dropsLockHeaders {
+		s.host.cluster.coverage["released sessions"]++
+		s.host.isOpen = false
+		s.host.releasedAt.Set(s.host.cluster.now)
+		return nil, errNoSession
+	}
+	if standby := s.process.partner; request.RequestsFailover && standby != nil &&
 		standby.isPollingSigner && !standby.isKeptDown {
 		s.host.cluster.coverage["requested failovers"]++
+		checkFailoverIsNeeded(s.process)
 		s.host.isOpen = false
 		return nil, component.ErrSignerInUse
 	}
@@ -179,6 +194,16 @@ func (s signerClient) SignBallots(request *component.SigningRequest) ([]componen
 		return nil, err
 	}
 	return results, s.host.finishCall()
+}
+
+// checkFailoverIsNeeded checks that p does not ask for the block of a void lock, which the lock's header releases. The
+// failover would hide that stall, unless the replaced machine is lost.
+func checkFailoverIsNeeded(p *process) {
+	c, height := p.cluster, p.getHeight()
+	if lock, isLocked := c.signing.getHeight(height + 1).locks[p.firm]; isLocked &&
+		height == c.history.getHeight() && c.isLockVoid(lock) {
+		c.reportViolation(promiseLiveness, "%s asks for a failover although its lock, %s, is void", p, describeBallot(lock))
+	}
 }
 
 // SignStatement implements component.RemoteSigner.
@@ -231,39 +256,4 @@ func applyToSignerHolder(inject func(*machine) func()) func(*cluster) func() {
 		c.writeTrace("the fault is on %s", m)
 		return inject(m)
 	}
-}
-
-// failBackPeriodically is the operator of a signer of the first protocol, which takes no request for a failover. The
-// only reachable copy of the next block can be on the machine that now stands by.
-func (r *randomRun) failBackPeriodically() {
-	previousHeight := r.history.getHeight()
-	r.scheduleAfter(failbackInterval, func() {
-		standbys := r.selectMachines(func(m *machine) bool { return m.isStandingBy() && m.signerHost.dropsLockHeaders })
-		index := slices.IndexFunc(standbys, (*machine).hasOnlyCopy)
-		if index >= 0 && r.history.getHeight() == previousHeight {
-			r.writeTrace("the operator returns to %s, which has the only copy of a block", standbys[index])
-			r.coverage["failbacks to the only copy of a block"]++
-			standbys[index].partner.restart()
-		}
-		r.failBackPeriodically()
-	})
-}
-
-// hasOnlyCopy reports whether the standby holds its partner's next block, which no honest peer of the partner has. A
-// block that it has locked on counts once those peers have caught up with the partner.
-func (m *machine) hasOnlyCopy() bool {
-	height := m.partner.getHeight() + 1
-	hasPeer := func(matches func(*machine) bool) bool {
-		return slices.ContainsFunc(m.partner.process.connections, func(c *connection) bool {
-			return c != nil && c.remote.isAlive() && c.remote.isHonest() && !c.remote.isObserver() &&
-				matches(c.remote.machine)
-		})
-	}
-	if m.record.finalHeight >= height {
-		return !hasPeer(func(peer *machine) bool { return peer.getHeight() >= height })
-	}
-	lock, isLocked := m.record.locks[height]
-	hasBlock := func(other *machine) bool { return other.record.locks[height].BlockHash == lock.BlockHash }
-	return isLocked && !hasBlock(m.partner) &&
-		!hasPeer(func(peer *machine) bool { return peer.getHeight()+1 != height || hasBlock(peer) })
 }

@@ -61,12 +61,7 @@ func startLeadScenario(t *testing.T, config config, usesSnapshot bool, leadHeigh
 		s.dropMessages(wire.TypeBlocksResponse, func(_, to *machine) bool { return to != s.joiner }),
 		s.dropMessages(wire.TypeSnapshotOffer, func(from, _ *machine) bool { return from != s.source }),
 	}
-	s.serveRecentBlocks = s.rewriteTo(s.joiner, func(_ *machine, message wire.Message) wire.Message {
-		if chunk, isChunk := message.(*wire.PartChunk); isChunk && slices.Contains(s.history.hashes, chunk.Request.Digest) {
-			chunk.Data = nil
-		}
-		return message
-	})
+	s.serveRecentBlocks = s.dropSnapshotBlocks(s.joiner.firm)
 	s.restoreDelivery = func() {
 		for _, remove := range removals {
 			remove()

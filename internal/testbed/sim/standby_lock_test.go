@@ -298,6 +298,52 @@ func TestStandbysWithoutBlocksReturnTheSignersToTheReplacedMachines(t *testing.T
 	s.waitForBlocks(20, time.Minute)
 }
 
+// The fourth firm announces its height in empty frames, and serves nothing.
+func TestPeerThatClaimsBlocksCannotDelayAFailoverBeyondThePromisedTime(t *testing.T) {
+	t.Parallel()
+	config := newConfig(1, 4, 1)
+	config.remoteSignerFirms = []int{0, 1, 2}
+	s := startScenario(t, config)
+	s.waitForBlocks(20, recoveryTimeout)
+	s.addLinkFault(linkFault{
+		selects: func(from, _ *machine) bool { return from.firm == 3 },
+		rewrite: func(_, _ *machine, _ wire.Message) wire.Message { return nil },
+	})
+	for _, m := range s.machines[:3] {
+		m.restart()
+	}
+	s.waitForBlocks(2*uint64(config.pipelineDepth), recoveryTimeout)
+	require.Positive(t, s.coverage["requested failovers"])
+}
+
+// The fourth firm is the standbys' only source, and serves one block every 5 s.
+func TestSlowSourceCannotDelayAFailoverBeyondThePromisedTime(t *testing.T) {
+	t.Parallel()
+	config := newConfig(1, 4, 1)
+	config.remoteSignerFirms = []int{0, 1, 2}
+	s := startScenario(t, config)
+	s.waitForBlocks(100, recoveryTimeout)
+	s.dropMessages(wire.TypeSnapshotOffer, selectAllLinks)
+	start := s.now
+	s.addLinkFault(linkFault{
+		selects: func(from, _ *machine) bool { return from.firm == 3 },
+		rewrite: func(_, to *machine, message wire.Message) wire.Message {
+			if response, isResponse := message.(*wire.BlocksResponse); isResponse {
+				response.Blocks = response.Blocks[:min(1, len(response.Blocks))]
+				if s.now < start+time.Duration(to.getHeight())*5*time.Second && to.getHeight() < 20 {
+					return nil
+				}
+			}
+			return message
+		},
+	})
+	for _, m := range s.machines[:3] {
+		m.restart()
+	}
+	s.waitForBlocks(2*uint64(config.pipelineDepth), recoveryTimeout)
+	require.Positive(t, s.machines[0].partner.record.publishedHeight)
+}
+
 // As in the known issue, every prevoter is replaced too, but the replaced machines stand by again.
 func TestStandbyWithoutItsLockedBlockReturnsTheSigner(t *testing.T) {
 	t.Parallel()

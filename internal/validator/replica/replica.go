@@ -344,6 +344,10 @@ func (r *Replica) advanceRemoteSigner() {
 	r.voter.UpdateFailoverTimer(view, voter.BlockAvailability{
 		LacksLockedBlock: r.pipeline.LacksLockedBlock(), SnapshotBytes: snapshot.StoredBytes,
 		HasSource: snapshot.Height > 0 || r.peers.GetClaimedHeight() > view.Height,
+		HasHonestSource: func(height uint64) bool {
+			stake := r.peers.SumStake(view.Epoch, func(p *peers.Peer) bool { return p.Height >= height })
+			return view.Epoch.ExceedsOneThird(stake)
+		},
 	})
 	r.voter.AdvanceRemoteSigner(view)
 }

@@ -9,9 +9,13 @@ import (
 // A remote signer keeps no blocks, so a failover can leave the only reachable copy of one on the replaced machine. A
 // process that gets no further without such a block asks the signer to pass the session on, and exits if it does.
 const (
-	failoverTimeout = 15 * time.Second
-	// failoverTimeoutWithSource leaves time for a slow download. It is finite because a peer's claim may be false.
-	failoverTimeoutWithSource = 3 * failoverTimeout
+	failoverTimeout = 10 * time.Second
+	// failoverTimeoutWithSource leaves time for a slow download. A peer's claim may be false, so the failover must still
+	// complete within the 30 s after which blocks must commit.
+	failoverTimeoutWithSource = 2 * failoverTimeout
+	// minSnapshotProgressBytes restarts the timer also without an honest source. Two machines that both need a large
+	// snapshot would otherwise interrupt each other's download.
+	minSnapshotProgressBytes = 1 << 20
 )
 
 // BlockAvailability is what the voter does not know itself about the blocks that the validator lacks.
@@ -19,6 +23,8 @@ type BlockAvailability struct {
 	LacksLockedBlock bool
 	// HasSource means that a peer claims a higher block or offers a snapshot.
 	HasSource bool
+	// HasHonestSource reports whether connected peers with more than one third of stake claim the block at height.
+	HasHonestSource func(height uint64) bool
 	// SnapshotBytes counts the stored bytes of a snapshot download.
 	SnapshotBytes int64
 }
@@ -37,7 +43,12 @@ func (v *Voter) UpdateFailoverTimer(view component.View, blocks BlockAvailabilit
 	// In each case another process with these keys had a block that this one lacks.
 	lacksBlock := v.remote.isOpen &&
 		(view.Height < v.remote.appliedHeight || blocks.LacksLockedBlock || !v.Rejoin.canReportPassedRounds(view))
-	if !lacksBlock || view.Height != timer.height || blocks.SnapshotBytes != timer.snapshotBytes {
+	hasProgress := view.Height != timer.height || blocks.SnapshotBytes != timer.snapshotBytes
+	if lacksBlock && !blocks.HasHonestSource(max(view.Height, v.remote.appliedHeight)) {
+		// A faulty peer could send one block or chunk just before each timeout.
+		hasProgress = blocks.SnapshotBytes >= timer.snapshotBytes+minSnapshotProgressBytes
+	}
+	if !lacksBlock || hasProgress {
 		*timer = failoverTimer{startedAt: view.Now, height: view.Height, snapshotBytes: blocks.SnapshotBytes}
 	}
 	timeout := failoverTimeout
