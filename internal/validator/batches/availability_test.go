@@ -118,6 +118,19 @@ func TestSignerOfALateBatchHasNoAllowanceForAWhile(t *testing.T) {
 	require.Equal(t, 2, f.countSelected())
 }
 
+// The proposer has omitted the batch because of its own mark. Expected: the mark ends after firstMarkDuration.
+func TestKnownIssueBatchOmittedDuringAMarkRenewsTheMark(t *testing.T) {
+	f := newFixture(t)
+	batch := f.SignBatch(2, "omitted")
+	f.pool.markSigner(f.View.Now, batch.Signer)
+	f.poolBatches(batch)
+	f.View.Now += firstMarkDuration
+	require.Zero(t, f.pool.CountMarkedSigners(f.View.Now))
+	f.pool.RecordProposal(f.View.Now, f.View.Now)
+	f.runRound(reportInterval)
+	require.Equal(t, 1, f.pool.CountMarkedSigners(f.View.Now+3*firstMarkDuration))
+}
+
 func TestOnlyBatchesThatNeedAConfirmationAreReportedAndEachOncePerPeer(t *testing.T) {
 	f := newFixture(t)
 	f.sender.IsLegacy = true
