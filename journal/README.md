@@ -136,16 +136,23 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [client-endpoints](client-endpoints.md) | Endpoints that a client kept, or lost, for too long |
 | [clock-jump-prunes-history](clock-jump-prunes-history.md) | Five seconds of a wrong year pruned the retained blocks |
 | [command-outcomes](command-outcomes.md) | Commands that took an unknown state for a known one |
+| [conflict-and-reissue](conflict-and-reissue.md) | A conflict turned into the result of its reissue |
 | [damage-keeps-blocks](damage-keeps-blocks.md) | One damaged frame deleted all later blocks, or all blocks |
+| [damaged-block-below-a-gap](damaged-block-below-a-gap.md) | A damaged block directly below an unfillable gap was never repaired |
+| [damaged-parts-are-reused](damaged-parts-are-reused.md) | Each damaged part that a snapshot reused cost one exit |
 | [diagnose-counts-waiting-process-as-voting](diagnose-counts-waiting-process-as-voting.md) | `diagnose` counted a process that waits below its signer's height as voting |
 | [ended-epoch-misstates-older-operation](ended-epoch-misstates-older-operation.md) | Keys of an ended epoch misstated an older operation |
+| [excused-faults](excused-faults.md) | Checks that excused a fault |
 | [expired-certificate-keeps-stream](expired-certificate-keeps-stream.md) | A stream outlived its client certificate |
+| [failover-stalls](failover-stalls.md) | Stalls after a failover that the simulator excused |
 | [final-results](final-results.md) | Final results of an import |
+| [flipped-bit-costs-a-frame](flipped-bit-costs-a-frame.md) | One flipped bit cost every commit of its frame |
 | [forgotten-ids](forgotten-ids.md) | Forgotten IDs paid twice |
 | [fork-height-above-divergence](fork-height-above-divergence.md) | The reported height of a fork was above its first block |
 | [fork-hidden-by-key-change](fork-hidden-by-key-change.md) | A fork went unreported if one branch had new keys and the other a new epoch |
 | [forks-across-epochs](forks-across-epochs.md) | A fork across a change of keys or stake went unreported |
 | [forms-before-an-activation](forms-before-an-activation.md) | Two forms in flight before a protocol's activation |
+| [gap-before-an-epoch-change-or-fork](gap-before-an-epoch-change-or-fork.md) | An archive fetched nothing below an epoch change or a fork in its gap |
 | [go-details-read-after-return](go-details-read-after-return.md) | `SubmitAsync` sent one payee another's details |
 | [go-errclosed-after-send](go-errclosed-after-send.md) | A sent operation was reported as not sent |
 | [governance-show-refused-on-stale-observer](governance-show-refused-on-stale-observer.md) | `governance show` refused the nodes whose runbooks need it |
@@ -164,12 +171,14 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [keyless-handshakes-occupy-token](keyless-handshakes-occupy-token.md) | Callers without a key occupied a validator's token |
 | [killed-init-cannot-be-repeated](killed-init-cannot-be-repeated.md) | A killed `init` could not be repeated |
 | [long-hold-before-activation](long-hold-before-activation.md) | A long hold was sent just before protocol 3 |
+| [marks-renew-each-other](marks-renew-each-other.md) | After a flood's onset, honest signers stay marked |
 | [members-fill-disks](members-fill-disks.md) | A few members could fill every disk |
 | [minimum-parameters](minimum-parameters.md) | No vote could undo a retention of one second |
 | [misread-csv-files](misread-csv-files.md) | CSV files that were paid otherwise than their author meant |
 | [mistyped-fork-height-stays](mistyped-fork-height-stays.md) | A mistyped kept height could not be corrected |
 | [mixed-resolution-blocks-catch-up](mixed-resolution-blocks-catch-up.md) | A validator distrusted all peers after a fork that was resolved during an upgrade |
 | [needless-takeovers](needless-takeovers.md) | A standby replaced a healthy validator |
+| [observer-archive-serves-no-repair](observer-archive-serves-no-repair.md) | A validator could not repair a block that only an observer held |
 | [old-binary-exits-too-soon](old-binary-exits-too-soon.md) | An old binary exited before its peers had the last block |
 | [old-payments-in-imports](old-payments-in-imports.md) | Old payments, old receipts and rounded amounts in imports |
 | [others-values-in-xml](others-values-in-xml.md) | Another firm's values in `holds.xml` and camt.053 |
@@ -185,6 +194,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [read-only-key-replays-lock-out-firm](read-only-key-replays-lock-out-firm.md) | A read-only key used up the payment key's reserve |
 | [read-witnesses](read-witnesses.md) | Reads that one validator decided |
 | [readiness-at-each-read](readiness-at-each-read.md) | Paused and cut-off nodes stayed ready |
+| [receipt-file-after-a-fork](receipt-file-after-a-fork.md) | `--receipt` kept the receipt of an abandoned branch |
 | [receipt-file-overlap](receipt-file-overlap.md) | Overlapping commands deleted or corrupted a receipt file |
 | [references-must-agree](references-must-agree.md) | Returns and answers reached a payment that they did not name |
 | [relayed-batches-block-thread](relayed-batches-block-thread.md) | Work of one peer that was not charged to it |
@@ -214,6 +224,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [slow-link-catch-up-wastes-bandwidth](slow-link-catch-up-wastes-bandwidth.md) | A stream on a slow link discarded most of what it downloaded |
 | [slow-processors](slow-processors.md) | Slow processors made every proposer overdue |
 | [slow-syncs-stall-chain](slow-syncs-stall-chain.md) | Slow syncs on every validator failed round after round |
+| [snapshot-file-lacks-last-blocks](snapshot-file-lacks-last-blocks.md) | A snapshot file lacked the blocks that only its origin may have |
 | [snapshot-loses-decided-blocks](snapshot-loses-decided-blocks.md) | A snapshot passed blocks whose certificates only its origin knew |
 | [snapshot-tools](snapshot-tools.md) | Smaller faults around snapshots |
 | [snapshots-hid-forks](snapshots-hid-forks.md) | A snapshot hid a fork, and the node served both branches |
@@ -235,3 +246,4 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [watch-omits-expiry](watch-omits-expiry.md) | A resumed `watch` omitted an expiry |
 | [watch-receipts-memory](watch-receipts-memory.md) | One block of groups ended `watch --receipts` |
 | [watch-resumes-after-hole](watch-resumes-after-hole.md) | `watch --output` resumed after a hole, and not after a long line |
+| [wrong-clocks-prune-retained-blocks](wrong-clocks-prune-retained-blocks.md) | Clocks that stayed wrong together pruned the retained blocks |
