@@ -181,6 +181,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [observer-archive-serves-no-repair](observer-archive-serves-no-repair.md) | A validator could not repair a block that only an observer held |
 | [old-binary-exits-too-soon](old-binary-exits-too-soon.md) | An old binary exited before its peers had the last block |
 | [old-payments-in-imports](old-payments-in-imports.md) | Old payments, old receipts and rounded amounts in imports |
+| [open-finds](open-finds.md) | Finds without a fix or a test |
 | [others-values-in-xml](others-values-in-xml.md) | Another firm's values in `holds.xml` and camt.053 |
 | [payment-replaces-index](payment-replaces-index.md) | One payment replaced the payee's index |
 | [planted-ids](planted-ids.md) | IDs planted under 0.2.0 slowed blocks after the upgrade |
