@@ -1,6 +1,6 @@
 # One start during temporary read errors lost an intact signing log
 
-Case: `read-error-loses-signing-log`.
+Cases: `read-error-loses-signing-log` and `read-error-after-scan-is-final`.
 
 **Found by** an independent test of the storage fixes, by a model, on real processes. It was caused by
 [the fix that made a read error damage](storage-recovery.md).
@@ -22,11 +22,21 @@ tentative blocks nor the mark on the signing log.
 **Considered.** Failing the start, as earlier releases did: one bad sector would keep the validator down. Deciding from the heights above the
 fence whether the key has signed: a later start raises the fence past those votes, so the vote itself changes the reason.
 
-**Limits.** The loss stays final if the read error hits a tentative block in an earlier segment, or while an older segment with a permanent bad
-sector is retained. An unreadable watermark counts as missing, so it does not reveal a rollback at the same start.
+**A read error after the scan.** A later test, also by a model, let the errors begin after the scan of the last segment. The second read of a
+tentative block then recorded final damage, as it did for a block in an earlier segment. Such a block now stays listed, also in later segments, and
+each start reads it again until it is stored anew or its height is committed. It needs no marker, since nothing is cut. A marker would also have
+made the loss final after a crash before its removal. Unreadable tentative blocks do not explain missing commits, so that loss stays final.
+
+**The watermark.** If it was unreadable together with the log, the first sync overwrote it with the count of the replacement, and a retained log
+that had been rolled back was later adopted as intact. A test in memory confirmed this lead. The watermark is not written during a provisional loss.
+
+**Limits.** The loss stays final while an older segment with a permanent bad sector is retained. A watermark that is unreadable at the start which
+reads the log counts as missing, like a torn one, so only the [round fence](round-fence.md) covers a rollback then.
 
 **Cost.** The files `signing/N.retained`, until the first start after the loss. No format changes; an earlier release sees an ordinary lost log.
 
 **Tests.** `TestChainContinuesAfterAStartDuringTemporaryReadErrors` in the simulator, `TestTemporaryReadErrorCostsNoVoteAndNoLock`,
 `TestPowerLossAtEveryWriteOfARetentionOrItsEndCostsNoVote`, `TestRetainedLogEndsNoOtherLoss`, `TestRecoveredBlocksEndOnlyTheLossThatTheyCaused`,
+`TestReadErrorOfATentativeBlockAfterTheScanIsNotFinal`, `TestCommitOfAnUnreadableTentativeBlockStoresItAgain`,
+`TestUnreadableTentativeBlocksDoNotExplainMissingCommits`, `TestProvisionalLossDoesNotOverwriteAnUnreadableWatermark`,
 `TestTemporaryReadErrorCostsNoTentativeBlockAndHidesNoDamage` and `TestRunIsRepeatedOnlyWhenARestartIsUseful`.

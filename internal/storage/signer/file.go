@@ -169,6 +169,8 @@ func (s *Signer) syncRecords() (Sequence, error) {
 	}
 	s.pendingFrame = recordlog.NewFrame(256)
 	chainID, voteCount, shouldCompact := s.contents.chainID, s.contents.voteCount, s.log.GetSize() >= s.compactionSize
+	// A provisional loss adds no vote, and its count may be below that of a watermark which was unreadable too.
+	shouldWriteWatermark := s.options.Watermark != nil && !s.contents.canUndoLoss()
 	if shouldCompact {
 		frame = s.contents.appendAllRecords(recordlog.NewFrame(0))
 	}
@@ -179,7 +181,7 @@ func (s *Signer) syncRecords() (Sequence, error) {
 	} else {
 		err = s.log.Append(frame)
 	}
-	if err == nil && s.options.Watermark != nil {
+	if err == nil && shouldWriteWatermark {
 		err = writeCounter(s.options.Watermark, chainID, voteCount)
 	}
 	if err != nil {

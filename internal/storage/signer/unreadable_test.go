@@ -134,3 +134,28 @@ func TestRecoveredBlocksEndOnlyTheLossThatTheyCaused(t *testing.T) {
 	s.Recovery.MarkBlocksRecovered()
 	require.True(t, s.IsLost())
 }
+
+func TestProvisionalLossDoesNotOverwriteAnUnreadableWatermark(t *testing.T) {
+	watermarkDisk := disk.NewMemory()
+	watermark, err := watermarkDisk.Create("watermark")
+	require.NoError(t, err)
+	options := Options{Watermark: watermark}
+	memory := createLockedLog(t)
+	rolledBack := memory.Clone()
+	s, err := Open(memory, testChainID, options)
+	require.NoError(t, err)
+	require.NoError(t, signAndSync(s, buildPrevote(5, 2, 1)))
+
+	require.NoError(t, watermarkDisk.MarkUnreadable("watermark", 0))
+	require.NoError(t, rolledBack.MarkUnreadable(LogPath, 0))
+	s, err = Open(rolledBack, testChainID, options)
+	require.NoError(t, err)
+	s.SetFence(12)
+	require.NoError(t, s.Close())
+
+	watermarkDisk.ClearReadErrors()
+	rolledBack.ClearReadErrors()
+	s, err = Open(rolledBack, testChainID, options)
+	require.NoError(t, err)
+	require.Contains(t, s.GetLossReason(), "was rolled back")
+}

@@ -217,13 +217,18 @@ func (s *Store) scanSegment(firstHeight uint64) (err error) {
 	return err
 }
 
-// loadTentativeBlocks reads the blocks of ListUncommitted.
+// loadTentativeBlocks reads the blocks of ListUncommitted. An unreadable one stays in the segment's state, so that each
+// Open reads it again until it is stored again or its height is committed.
 func (s *Store) loadTentativeBlocks() error {
-	var valid []tentativeBlock
+	var valid, unreadable []tentativeBlock
 	var blocks []*chain.Block
 	for _, tentative := range s.active.tentative {
 		body, err := tentative.location.readBody(s.fs)
-		if errors.Is(err, ErrDamaged) {
+		if disk.IsUnreadable(err) {
+			s.options.Logger.Error("a tentative block is unreadable", "height", tentative.height, "error", err)
+			unreadable = append(unreadable, tentative)
+			continue
+		} else if errors.Is(err, ErrDamaged) {
 			if err := s.recordDamage(err, true); err != nil {
 				return err
 			}
@@ -238,7 +243,7 @@ func (s *Store) loadTentativeBlocks() error {
 		valid = append(valid, tentative)
 		blocks = append(blocks, block)
 	}
-	s.active.tentative = valid
+	s.active.tentative = slices.Concat(valid, unreadable)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.uncommitted = blocks
@@ -282,5 +287,9 @@ func (s *Store) ClearDamage() error {
 	if !wasDamaged {
 		return nil
 	}
-	return errors.Join(s.fs.Remove(Directory+"/"+damageMarkerName), s.fs.SyncDirectory(Directory))
+	// An unreadable tentative block has no marker.
+	if err := s.fs.Remove(Directory + "/" + damageMarkerName); err != nil && !errors.Is(err, iofs.ErrNotExist) {
+		return err
+	}
+	return s.fs.SyncDirectory(Directory)
 }

@@ -33,6 +33,8 @@ type RetainedSegments struct {
 	UnreadablePaths []string
 	// ExplainsLoss means that Open has found no other damage than these read errors.
 	ExplainsLoss bool
+	// MayHoldCommits is false if only tentative blocks were unreadable.
+	MayHoldCommits bool
 }
 
 func getPartialPath(segment uint64) string {
@@ -86,11 +88,30 @@ func recoverRetainedSegments(s *Store) error {
 			return fmt.Errorf("recover the blocks of %s: %w", recovery.path, err)
 		}
 	}
-	s.Retained.ExplainsLoss = !s.isDamageFinal && len(s.Retained.UnreadablePaths) > 0
+	s.Retained.MayHoldCommits = len(s.Retained.UnreadablePaths) > 0
 	if hasRecoveredSegment && s.Retained.Count == 0 && !s.isDamageFinal {
-		return s.ClearDamage()
+		if err := s.ClearDamage(); err != nil {
+			return err
+		}
 	}
+	addUnreadableTentativeBlocks(s)
+	s.Retained.ExplainsLoss = !s.isDamageFinal && len(s.Retained.UnreadablePaths) > 0
 	return nil
+}
+
+// addUnreadableTentativeBlocks counts the segment of each block that loadTentativeBlocks could not read as retained.
+func addUnreadableTentativeBlocks(s *Store) {
+	for _, tentative := range s.active.tentative {
+		if _, isLoaded := s.appended[tentative.hash]; isLoaded {
+			continue
+		}
+		s.wasDamaged = true
+		if name := getSegmentPath(tentative.location.segment); !slices.Contains(s.Retained.UnreadablePaths, name) {
+			s.DamagedFiles.Add(1)
+			s.Retained.Count++
+			s.Retained.UnreadablePaths = append(s.Retained.UnreadablePaths, name)
+		}
+	}
 }
 
 // segmentRecovery copies commits from the file at path, which was the segment of firstHeight, to store.

@@ -148,3 +148,47 @@ func TestTemporaryReadErrorCostsNoTentativeBlockAndHidesNoDamage(t *testing.T) {
 		}
 	}
 }
+
+// openWithUnreadableTentativeBlock returns a log with a read error in each tentative block that the last segment has
+// inherited, so that the scan of that segment succeeds.
+func openWithUnreadableTentativeBlock(t *testing.T, memory *disk.Memory) *Store {
+	t.Helper()
+	s := openStore(t, memory, Options{})
+	commitBlocks(t, s, retainedTestHeight)
+	require.NoError(t, s.sealSegment(retainedTestHeight+1))
+	for _, tentative := range s.active.tentative {
+		require.NoError(t, memory.MarkUnreadable(getSegmentPath(1), tentative.location.offset))
+	}
+	return openStore(t, memory, Options{})
+}
+
+func TestReadErrorOfATentativeBlockAfterTheScanIsNotFinal(t *testing.T) {
+	for name, continueLog := range map[string]func(*Store){
+		"crash":        func(*Store) {},
+		"damage reset": func(s *Store) { require.NoError(t, s.ClearDamage()) },
+		"next segment": func(s *Store) { require.NoError(t, s.SkipTo(Skip{Height: retainedTestHeight + 1})) },
+	} {
+		memory := disk.NewMemory()
+		s := openWithUnreadableTentativeBlock(t, memory)
+		require.True(t, s.WasDamaged(), name)
+		require.True(t, s.Retained.ExplainsLoss, name)
+		require.Contains(t, s.Retained.UnreadablePaths, getSegmentPath(1), name)
+		require.Empty(t, s.ListUncommitted(), name)
+		continueLog(s)
+
+		memory.ClearReadErrors()
+		recovered := openStore(t, memory, Options{})
+		require.False(t, recovered.WasDamaged(), name)
+		require.Zero(t, recovered.Retained, name)
+		require.Contains(t, listUncommittedHeights(recovered), uint64(retainedTestHeight+2), name)
+	}
+}
+
+func TestCommitOfAnUnreadableTentativeBlockStoresItAgain(t *testing.T) {
+	memory := disk.NewMemory()
+	commitBlocks(t, openWithUnreadableTentativeBlock(t, memory), 1)
+	reopened := openStore(t, memory, Options{})
+	require.Zero(t, reopened.Retained)
+	_, err := reopened.ReadBlock(retainedTestHeight + 1)
+	require.NoError(t, err)
+}

@@ -38,6 +38,12 @@ func (s *segment) addCommit(commit location) {
 	})
 }
 
+// addTentativeBlock replaces an earlier copy, since a block is stored again if that copy was damaged or unreadable.
+func (s *segment) addTentativeBlock(added tentativeBlock) {
+	s.tentative = slices.DeleteFunc(s.tentative, func(block tentativeBlock) bool { return block.hash == added.hash })
+	s.tentative = append(s.tentative, added)
+}
+
 // appendRecords writes and syncs records as one frame.
 func (s *segment) appendRecords(records []pendingRecord) error {
 	capacity := 0
@@ -55,7 +61,7 @@ func (s *segment) appendRecords(records []pendingRecord) error {
 	for _, record := range records {
 		if record.commit == nil {
 			body := s.appendRecord(w, recordBlock, record, func() { record.block.EncodeTo(w) })
-			s.tentative = append(s.tentative, tentativeBlock{record.block.Header.Height, record.hash, body})
+			s.addTentativeBlock(tentativeBlock{record.block.Header.Height, record.hash, body})
 			continue
 		}
 		index := slices.IndexFunc(s.tentative, func(block tentativeBlock) bool { return block.hash == record.hash })
@@ -104,11 +110,7 @@ func (s *segment) replayFrame(frameOffset int64, frame []byte, isSalvage bool) (
 		}
 		bodyLocation := newLocation(s.firstHeight, frameOffset+int64(r.GetOffset()-len(body)), body)
 		if kind == recordBlock {
-			// A block is stored again if its first copy was found damaged.
-			next.tentative = slices.DeleteFunc(next.tentative, func(block tentativeBlock) bool {
-				return block.hash == hash
-			})
-			next.tentative = append(next.tentative, tentativeBlock{height, hash, bodyLocation})
+			next.addTentativeBlock(tentativeBlock{height, hash, bodyLocation})
 			continue
 		}
 		next.addCommit(bodyLocation)

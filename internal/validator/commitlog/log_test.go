@@ -204,3 +204,12 @@ func TestDamagedCheckpointIsCounted(t *testing.T) {
 	f.openLog()
 	require.EqualValues(t, 1, f.log.Store.DamagedFiles.Load())
 }
+
+func TestUnreadableTentativeBlocksDoNotExplainMissingCommits(t *testing.T) {
+	for _, mayHoldCommits := range []bool{false, true} {
+		f := newFixture(t)
+		f.log.Store.Retained = store.RetainedSegments{Count: 1, ExplainsLoss: true, MayHoldCommits: mayHoldCommits}
+		require.NotEmpty(t, f.log.FindLoss(1))
+		require.Equal(t, mayHoldCommits, f.log.Store.Retained.ExplainsLoss)
+	}
+}

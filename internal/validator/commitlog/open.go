@@ -97,11 +97,16 @@ func (s *Storage) openFiles() error {
 
 // FindLoss describes the synced records that the block log has lost, or returns "". The validator had
 // applied minHeight. After a loss it may lack a block that it precommitted, or report too low a height,
-// so the caller marks the signing log lost, durably, and then calls RepairLoss.
+// so the caller marks the signing log lost, durably, and then calls RepairLoss. FindLoss resets
+// Store.Retained.ExplainsLoss if commits are missing that no unreadable file can hold.
 func (s *Storage) FindLoss(minHeight uint64) string {
 	_, storedHeight := s.Store.GetRange()
-	if !s.Store.WasDamaged() && storedHeight >= max(s.Ledger.GetHeight(), minHeight) {
+	lacksCommits := storedHeight < max(s.Ledger.GetHeight(), minHeight)
+	if !s.Store.WasDamaged() && !lacksCommits {
 		return ""
+	}
+	if lacksCommits && !s.Store.Retained.MayHoldCommits {
+		s.Store.Retained.ExplainsLoss = false
 	}
 	return fmt.Sprintf("the block log is damaged above height %d", storedHeight)
 }
