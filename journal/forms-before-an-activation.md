@@ -23,6 +23,22 @@ for the repeat. Until its deadline it counts as work, so blocks come at the pace
 Tests: `TestProposerOfProtocolV3LeavesOutAPaymentWhoseIDIsAnotherFormsSecondID` in `internal/ledger`, and for the rest
 `TestKnownIssueUUIDInUpperCaseIsPaidTwiceByAnEarlierReleasesProposerOfProtocolV3` in `internal/backoffice/importer`.
 
+### Two faults of that policy
+
+An independent test of the core, by a model, found both on real processes.
+
+| Case | How it showed | Cause | Fix |
+|---|---|---|---|
+| `two-forms-in-one-batch-protocol-3` | One batch had `b` with the second ID `a`, and then `a`. Both settled. | A batch was compared only with other batches. | Its operations are compared in order. |
+| `settled-retry-left-out-protocol-3` | `a` settled, and then `b` with the second ID `a`. Every retry of `a` stayed pending. | A repeat checks no precondition, but the policy did. | If it finds a pair, it looks up the batch's IDs and compares again without the repeats. |
+
+Leaving out a batch with both forms is not enough, since every copy would stay pending. `Submit` refuses it, and says to send them separately. A cancelled
+ID is no repeat here: its answer would deny a payment that the other form has made. Legs of one group are not compared, as under protocol 4.
+
+Cost, under protocol 3 only: a mempool computes three hashes for each payment with a second ID. The refusal covers the batch's other operations too.
+
+Tests: `TestBatchWithTwoFormsIsNeitherAdmittedNorProposedUnderProtocolV3` and `TestProposerOfProtocolV3IncludesTheRetryOfAPaymentWithAnOutcome`.
+
 ## A form from before protocol 3
 
 Before protocol 3, an import takes the ID of an earlier form from its journal, or cancels that ID. From the activation on it relied on

@@ -37,7 +37,7 @@ the own ID, stops the group, and answers `conflict` if the group has settled.
 | Accept a cancel that is dated ahead | Released verifiers refuse a receipt whose operation was created after its block |
 | `conflict` for a payer's cancel with the exact time too | It would cancel the payer's own ID, and a program that then looks the ID up, as documented for protocol 3, would read `cancelled` and pay again |
 
-Under protocol 3, honest validators refuse a new group whose ID one of its approvers has used, and the SDKs refuse another firm's group as the status of
+Under protocol 3, honest validators [keep out](pooled-group-settles-after-cancel.md) a new group whose ID one of its approvers has used, and the SDKs refuse another firm's group as the status of
 an ID with another creation time. The other cases remain there until the activation.
 
 ## The second fix

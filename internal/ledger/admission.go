@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -58,8 +57,15 @@ func (l *Ledger) CheckPending(batch *chain.Batch, pending quota.Cost) error {
 		return err
 	}
 	rules := committed.state.registry.governance
-	if err := cmp.Or(checkAcceptable(batch, rules), committed.checkGroupIDs(batch)); err != nil {
+	if err := checkAcceptable(batch, rules); err != nil {
 		return err
+	}
+	// After a failed read, which Execute reports, a proposer checks the batch again.
+	reader := idReader{indexes: committed.indexes, state: committed.state}
+	for _, check := range []func(idReader, *chain.Batch) error{checkGroupIDs, checkFormsInBatch} {
+		if err := check(reader, batch); errors.Is(err, ErrUnacceptableBatch) {
+			return err
+		}
 	}
 	cost := committed.state.computeLeastCost(batch)
 	usage := committed.state.usage

@@ -121,6 +121,9 @@ func (l *Ledger) Execute(parent *Execution, input Input) (*Execution, error) {
 	if err := migrateCancels(run, base); err != nil {
 		return nil, fmt.Errorf("search the inherited IDs for cancels in block %d: %w", input.Height, err)
 	}
+	if run.protocol.SeparatesGroupIDs && sharesGroupIDs(base.getProtocol()) {
+		recordGroupActivation(run)
+	}
 	run.lists = paymentLists{records: &run.records, grownPrefixes: map[string]bool{}}
 	if run.protocol.HasPaymentRecords && !base.getProtocol().HasPaymentRecords {
 		run.lists.countUnlistedHolds()

@@ -13,6 +13,12 @@ import (
 
 const tagPartyKey = "wickerline/4/party-key\x00"
 
+// The records under these keys describe the first block of protocol 4, if that followed protocol 3.
+const (
+	groupActivationHeightKey = "group-activation/height"
+	groupActivationTimeKey   = "group-activation/time"
+)
+
 // partyRecordKind selects one of the records that relate a party's ID to other members' groups.
 type partyRecordKind byte
 
@@ -69,7 +75,19 @@ func decodePartyRecord(record idindex.Record) (firstMs, secondMs int64) {
 	return int64(binary.BigEndian.Uint64(record.Content[:])), int64(binary.BigEndian.Uint64(record.Content[8:]))
 }
 
-// isGroupWithdrawn reports whether one of parties has a cancel that covers submitter's group.
+func recordGroupActivation(r *blockRun) {
+	r.records.put(groupActivationHeightKey, chain.EncodeRecordInteger(int64(r.state.height)))
+	r.records.put(groupActivationTimeKey, chain.EncodeRecordInteger(r.timeMs))
+}
+
+// mayHideCancel reports whether protocol 3 can have answered a cancel of group from own, a party's record of its ID.
+// Such a cancel left no record.
+func mayHideCancel(r *blockRun, own idindex.Record, group *chain.Operation) bool {
+	return isExecuted(own.Outcome) && own.Position.Height < uint64(r.records.getInteger(groupActivationHeightKey)) &&
+		group.CreatedAtMs <= r.records.getInteger(groupActivationTimeKey)+MaxClockSkewMs
+}
+
+// isGroupWithdrawn reports whether one of parties has a cancel that covers submitter's group, or a payer may have one.
 func isGroupWithdrawn(r *blockRun, submitter string, group *chain.Operation, parties []groupParty) bool {
 	const keysPerParty = 3
 	withdrawalID := group.ComputeWithdrawalID(submitter)
@@ -90,7 +108,8 @@ func isGroupWithdrawn(r *blockRun, submitter string, group *chain.Operation, par
 		_, hasCancelledDigest := records[keysPerParty*index+1]
 		_, hasCancelledDate := records[keysPerParty*index+2]
 		isUnlimited := !hasLimits && ownRecords[index].Outcome == chain.OutcomeCancelled // From before protocol 4.
-		if hasCancelledDigest || hasCancelledDate || isUnlimited || group.CreatedAtMs <= limitMs {
+		if hasCancelledDigest || hasCancelledDate || isUnlimited || group.CreatedAtMs <= limitMs ||
+			party.isPayer && mayHideCancel(r, ownRecords[index], group) {
 			return true
 		}
 	}

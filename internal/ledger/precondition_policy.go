@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/idindex"
@@ -14,17 +15,22 @@ import (
 
 var errSupersededPayment = errors.New("a payment's ID is the second ID of a payment that its precondition does not cover")
 
-// checkOwnAliases returns errSupersededPayment for such a batch, and otherwise its aliases for addAliases.
-func (s *Selection) checkOwnAliases(batch *chain.Batch) (aliases paymentAliases, err error) {
-	if !batch.RequiresProtocolV3 || s.state.getProtocol().BoundsPreconditions {
-		return nil, nil
+// paymentForm is a payment with a second ID, whose operation has a precondition.
+type paymentForm struct {
+	paymentAlias
+	operation *chain.Operation
+	height    uint64 // That of the precondition.
+	// ownAliasKey is the record that protocol 3 does not read.
+	ownAliasKey idindex.Key
+}
+
+func (f *paymentForm) readsOwnAlias() bool { return f.operation.Kind != chain.KindReturn }
+
+// listForms returns the forms of batch in order, or nil unless protocol misses their own aliases.
+func listForms(batch *chain.Batch, protocol *chain.Protocol) (forms []paymentForm) {
+	if !batch.RequiresProtocolV3 || protocol.BoundsPreconditions {
+		return nil
 	}
-	if prepared.IsSuperseded(batch) { // Nobody pays for a batch that is left out, so it is not looked up again.
-		return nil, errSupersededPayment
-	}
-	var keys []idindex.Key
-	var owners []paymentAlias
-	var heights []uint64
 	for index := range batch.Operations {
 		operation := &batch.Operations[index]
 		if operation.Precondition == "" {
@@ -32,39 +38,115 @@ func (s *Selection) checkOwnAliases(batch *chain.Batch) (aliases paymentAliases,
 		}
 		precondition := operation.GetPrecondition()
 		for _, alias := range listAliases(batch.Signer, operation, precondition.SecondKeys) {
-			aliases = append(aliases, alias)
-			if alias.hasSecondID() && operation.Kind != chain.KindReturn {
-				keys = append(keys, computeAliasKey(batch.Signer, alias.ownKey, alias.amount))
-				owners = append(owners, alias)
-				heights = append(heights, precondition.Height)
+			if alias.hasSecondID() {
+				ownAliasKey := computeAliasKey(batch.Signer, alias.ownKey, alias.amount)
+				forms = append(forms, paymentForm{alias, operation, precondition.Height, ownAliasKey})
 			}
 		}
 	}
-	log := *s.logs[idLog]
-	if err := log.lookUpEarlier(s.ledger.indexes[idLog], keys, s.ledger.options.Parallel); err != nil {
-		return nil, err
-	}
-	for index, key := range keys {
-		record, _ := log.find(index, key)
-		if record.Position.Height > heights[index] && record.Content != owners[index].getRecordContent() {
-			prepared.MarkSuperseded(batch)
-			return nil, errSupersededPayment
-		}
-		if ownKey, isAdded := s.addedAliases[key]; isAdded && ownKey != owners[index].ownKey {
-			return nil, errSupersededPayment
-		}
-	}
-	return aliases, nil
+	return forms
 }
 
-func (s *Selection) addAliases(aliases paymentAliases) {
-	for _, alias := range aliases {
-		if !alias.hasSecondID() {
+// removeRepeats returns signer's forms without those whose operations neither check a precondition nor record an alias.
+func removeRepeats(reader idReader, signer string, forms []paymentForm) (remaining []paymentForm, err error) {
+	ids := make([]scopedID, len(forms))
+	for index := range forms {
+		ids[index] = scopedID{signer, forms[index].operation.ID}
+	}
+	outcomes, err := reader.findOutcomes(ids)
+	for index, outcome := range outcomes {
+		if !isExecuted(outcome) {
+			remaining = append(remaining, forms[index])
+		}
+	}
+	return remaining, err
+}
+
+// findFormPair returns two operations among forms of which the earlier one records the own alias of the later, or nils.
+func findFormPair(forms []paymentForm) (earlier, later *chain.Operation) {
+	firstByRecordKey := make(map[idindex.Key]*chain.Operation, len(forms))
+	for index := range forms {
+		form := &forms[index]
+		if first := firstByRecordKey[form.ownAliasKey]; first != nil && first != form.operation && form.readsOwnAlias() {
+			return first, form.operation
+		}
+		if firstByRecordKey[form.recordKey] == nil {
+			firstByRecordKey[form.recordKey] = form.operation
+		}
+	}
+	return nil, nil
+}
+
+// checkFormsInBatch returns ErrUnacceptableBatch if batch has both forms itself, so that no later copy of it could be
+// proposed either. Any other error is a failed read.
+func checkFormsInBatch(reader idReader, batch *chain.Batch) error {
+	forms := listForms(batch, reader.state.getProtocol())
+	if earlier, _ := findFormPair(forms); earlier == nil {
+		return nil
+	}
+	forms, err := removeRepeats(reader, batch.Signer, forms)
+	if earlier, later := findFormPair(forms); earlier != nil {
+		return fmt.Errorf("%w: a payment's id in operation %q is a second id in operation %q, which protocol %d cannot "+
+			"compare within a batch; submit them in separate batches", ErrUnacceptableBatch, later.ID, earlier.ID,
+			chain.ProtocolV3)
+	}
+	return err
+}
+
+// checkOwnAliases returns errSupersededPayment for such a batch, and otherwise its forms for addAliases.
+func (s *Selection) checkOwnAliases(batch *chain.Batch) (forms []paymentForm, err error) {
+	// Nobody pays for a batch that is left out, so it is not looked up again.
+	if prepared.IsSuperseded(batch) && !s.state.getProtocol().BoundsPreconditions {
+		return nil, errSupersededPayment
+	}
+	forms = listForms(batch, s.state.getProtocol())
+	if _, err = s.checkForms(forms); !errors.Is(err, errSupersededPayment) {
+		return forms, err
+	}
+	if forms, err = removeRepeats(s.reader, batch.Signer, forms); err != nil {
+		return nil, err
+	}
+	isPermanent, err := s.checkForms(forms)
+	if isPermanent {
+		prepared.MarkSuperseded(batch)
+	}
+	return forms, err
+}
+
+// checkForms returns errSupersededPayment if protocol 4 would refuse one of forms for its own alias. isPermanent means
+// that the cause is not another batch of this block.
+func (s *Selection) checkForms(forms []paymentForm) (isPermanent bool, err error) {
+	if earlier, _ := findFormPair(forms); earlier != nil {
+		return true, errSupersededPayment
+	}
+	keys := make([]idindex.Key, len(forms))
+	for index := range forms {
+		keys[index] = forms[index].ownAliasKey
+	}
+	records, err := s.reader.findRecords(idLog, keys)
+	if err != nil {
+		return false, err
+	}
+	for index := range forms {
+		form := &forms[index]
+		if !form.readsOwnAlias() {
 			continue
 		}
+		if record := records[index]; record.Position.Height > form.height && record.Content != form.getRecordContent() {
+			return true, errSupersededPayment
+		}
+		if ownKey, isAdded := s.addedAliases[form.ownAliasKey]; isAdded && ownKey != form.ownKey {
+			err = errSupersededPayment
+		}
+	}
+	return false, err
+}
+
+func (s *Selection) addAliases(forms []paymentForm) {
+	for index := range forms {
 		if s.addedAliases == nil {
 			s.addedAliases = make(map[idindex.Key]idindex.Key)
 		}
-		s.addedAliases[alias.recordKey] = alias.ownKey
+		s.addedAliases[forms[index].recordKey] = forms[index].ownKey
 	}
 }

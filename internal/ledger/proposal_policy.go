@@ -7,7 +7,6 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
-	"github.com/wickerline/wickerline/internal/ledger/idindex"
 	"github.com/wickerline/wickerline/internal/ledger/prepared"
 	"github.com/wickerline/wickerline/internal/ledger/quota"
 )
@@ -87,32 +86,4 @@ func canPayChanges(l *Ledger, s *state, batch *chain.Batch, pending quota.Cost, 
 	}
 	isReserved = isOwnChange(l, batch, rules, timeMs)
 	return isReserved, isReserved
-}
-
-// checkGroupIDs refuses a new group whose ID one of its approvers has used. Under protocol 3 that approver could not
-// cancel the group, and would get the outcome of its own operation.
-func (c contents) checkGroupIDs(batch *chain.Batch) error {
-	if protocol := c.state.getProtocol(); !protocol.HasFinalGroups || protocol.SeparatesGroupIDs {
-		return nil
-	}
-	records := recordWriter{tree: c.state.records}
-	isUsed := func(signer, id string) bool {
-		// Execute reports a failed read.
-		found, _ := c.indexes[idLog].FindAll([]idindex.Key{idindex.ComputeKey(signer, id)}, 0)
-		_, isOpenHold := records.findOpenHoldID(signer, id)
-		return len(found) > 0 || isOpenHold
-	}
-	for index := range batch.Operations {
-		group := &batch.Operations[index]
-		if group.Kind != chain.KindGroup {
-			continue
-		}
-		for _, approval := range group.ListApprovals() {
-			if approval.Approver != batch.Signer && isUsed(approval.Approver, group.ID) && !isUsed(batch.Signer, group.ID) {
-				return fmt.Errorf("%w: %s has used the id %q, so it could not cancel that group before protocol %d; "+
-					"make the group again with another id", ErrUnacceptableBatch, approval.Approver, group.ID, chain.ProtocolV4)
-			}
-		}
-	}
-	return nil
 }

@@ -49,6 +49,8 @@ type Selection struct {
 	isActivating bool
 	// addedAliases has the ownKey of each added payment by its recordKey. It is used under protocol 3.
 	addedAliases map[idindex.Key]idindex.Key
+	addedIDs     signerIDSet // It is used under protocol 3.
+	reader       idReader
 }
 
 // BeginSelection starts the block that input describes, without its batches, on top of parent.
@@ -59,6 +61,7 @@ func (l *Ledger) BeginSelection(parent *Execution, input Input) (*Selection, err
 	}
 	next, rules := l.beginState(base, input)
 	s := l.newSelection(next, branch, input, 0)
+	s.reader = idReader{indexes: l.indexes, state: next, branch: branch, runner: l.options.Parallel}
 	s.isActivating = rules.Parameters.ProtocolVersion > rules.Protocol.Version
 	return s, nil
 }
@@ -88,7 +91,10 @@ func (s *Selection) Add(batch *chain.Batch) error {
 	if s.isActivating && slices.ContainsFunc(batch.Operations, isChange) {
 		return errActivationInProgress
 	}
-	aliases, err := s.checkOwnAliases(batch)
+	if err := s.checkApprovers(batch); err != nil {
+		return err
+	}
+	forms, err := s.checkOwnAliases(batch)
 	if err != nil {
 		return err
 	}
@@ -97,7 +103,10 @@ func (s *Selection) Add(batch *chain.Batch) error {
 		return &quota.ExceededError{Member: batch.Signer, Quota: quota.Replay.String()}
 	}
 	s.applyCharge(batch, charge)
-	s.addAliases(aliases)
+	s.addAliases(forms)
+	if sharesGroupIDs(s.state.getProtocol()) {
+		s.addedIDs.addBatch(batch)
+	}
 	return nil
 }
 

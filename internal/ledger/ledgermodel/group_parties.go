@@ -40,6 +40,10 @@ func (m *Model) isWithdrawn(submitter string, group chain.Operation) bool {
 		if record := m.Records[id]; record.Operation.Kind == chain.KindCancel && record.version < chain.ProtocolV4 {
 			return true
 		}
+		if record, isUsed := m.Records[id]; isUsed && isPayer && record.Position.Height < m.activationHeight &&
+			group.CreatedAtMs <= m.blockTimes[m.activationHeight]+maxClockSkewMs {
+			return true
+		}
 		for _, derivedID := range []string{
 			content.ComputeWithdrawalID(submitter), chain.ComputeDatedID(group.ID, group.CreatedAtMs),
 		} {

@@ -46,6 +46,9 @@ type Model struct {
 
 	// ProtocolVersion applies to the next block. It starts as that of the genesis file.
 	ProtocolVersion uint32
+	previousVersion uint32
+	// activationHeight is the first height of protocol 4 if that followed protocol 3, and otherwise 0.
+	activationHeight uint64
 
 	genesis  *chain.Genesis
 	chainID  chain.Hash
@@ -117,6 +120,10 @@ func (m *Model) ExecuteBlock(
 ) []chain.Result {
 	m.timeMs = timeMs
 	m.blockTimes[height] = timeMs
+	if m.previousVersion == chain.ProtocolV3 && m.ProtocolVersion >= chain.ProtocolV4 {
+		m.activationHeight = height
+	}
+	m.previousVersion = m.ProtocolVersion
 	m.rejectedChangeBytes = map[string]int{}
 	m.releaseExpiredHolds()
 	results := []chain.Result{}

@@ -136,8 +136,8 @@ func GetEarliestCreationMs(batch *chain.Batch) int64 {
 	return earliestMs
 }
 
-// MarkSuperseded records that an earlier block has another form of a payment in batch. Only the goroutine that selects
-// batches calls it and IsSuperseded.
+// MarkSuperseded records that an earlier operation keeps batch out of the proposals of protocol 3: another form of one of
+// its payments, or one with the ID of one of its groups. Only the goroutine that selects batches calls it and IsSuperseded.
 func MarkSuperseded(batch *chain.Batch) {
 	if values, isPrepared := batch.Prepared.(*derivedValues); isPrepared {
 		values.isSuperseded = true
