@@ -54,6 +54,10 @@ var (
 		`amount|total|balance) $`)
 	// termsColumn matches the end of a name under which "Draft" and "Paid" are no status.
 	termsColumn = regexp.MustCompile(`(instrument|method|freight|shipping|carriage|postage|duty|name) $`)
+	// statusNameColumn matches the exceptions to termsColumn.
+	statusNameColumn = regexp.MustCompile(`(status|state|stage) ?((display|code) ?)?name $`)
+	// timeUnitSuffix matches the unit of a duration or Unix time at the end of a name.
+	timeUnitSuffix = regexp.MustCompile(`( |time)(ms|millis(econds)?|s|secs?|seconds) $`)
 )
 
 // buildWordPattern matches requiredWords among any number of otherWords and fillerWords.
@@ -66,6 +70,13 @@ func buildWordPattern(requiredWords, otherWords string) string {
 func splitName(name string) string {
 	words := strings.Fields(nameDecoration.ReplaceAllString(wordBoundary.ReplaceAllString(name, "$1 $2"), " "))
 	return strings.ToLower(strings.Join(words, " ")) + " "
+}
+
+// isTimeColumnWithUnit reports whether words, a result of splitName, is a payment time followed by a timeUnitSuffix.
+func isTimeColumnWithUnit(words string) bool {
+	prefix := splitName(timeUnitSuffix.ReplaceAllString(words, "$1"))
+	return prefix != words &&
+		(timeColumn.MatchString(prefix) || instructionColumn.MatchString(normalizeInstructionName(prefix)))
 }
 
 // normalizeInstructionName makes "Value Date (UTC)" equal to "valuedate".

@@ -70,3 +70,37 @@ func TestKnownIssueInstructionInAnUnknownColumnAndFormIsIgnored(t *testing.T) {
 		require.Len(t, readFurtherColumn(t, name, value).payments, 1)
 	}
 }
+
+func TestTimeColumnWithUnitRejectsFutureUnixTime(t *testing.T) {
+	for _, name := range []string{
+		"scheduled_time_ms", "execution_time_ms", "not_before_time_ms", "releaseTimeMillis", "pay_time_seconds",
+		"execute_at_ms",
+	} {
+		for _, value := range []string{"1803859200000", "1803859200", "1.80386E+12"} { // 1 March 2027
+			requireProblems(t, readFurtherColumn(t, name, value), "line 2: the value")
+		}
+		requireProblems(t, readFurtherColumn(t, name, "", "1798761600000", "1798761600")) // 1 January 2027
+	}
+	requireProblems(t, readFurtherColumn(t, "pay_after_seconds", "3600"), "line 2: the value")
+}
+
+func TestStatusNameColumnRejectsDraftAndPaid(t *testing.T) {
+	for _, value := range []string{"Draft", "Paid"} {
+		for _, name := range []string{"status_name", "payment_status_name", "stateName"} {
+			requireProblems(t, readFurtherColumn(t, name, value), "line 2: the value")
+		}
+		requireProblems(t, readFurtherColumn(t, "last_name", value))
+	}
+}
+
+func TestTimeColumnComparesTimeOfDay(t *testing.T) {
+	for _, format := range []string{
+		"20270201T%s5900Z", "20270201T%s59", "20270201%s5900", "01-Feb-27 %s:59", "Mon, 01 Feb 2027 %s:59:00 GMT",
+		"01/02/2027, %s:59",
+	} {
+		requireProblems(t, readFurtherColumn(t, "when", fmt.Sprintf(format, "12")), "line 2: the value")
+		requireProblems(t, readFurtherColumn(t, "when", fmt.Sprintf(format, "11")))
+	}
+	requireProblems(t, readFurtherColumn(t, "when", "01-Feb-27 11:00 EST"), "line 2: the value")
+	requireProblems(t, readFurtherColumn(t, "when", "30-Jan-27 11:00 EST", "2027-02-01Z", "2027-02-01+01:00"))
+}

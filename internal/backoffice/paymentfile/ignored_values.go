@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -21,6 +22,12 @@ var (
 	deferringValue   = regexp.MustCompile(`(?i)^(later|hold|wait|skip|stop|tomorrow|not .*|next .*)$`)
 	// immediateValue matches what a timeColumn may hold besides a past time.
 	immediateValue = regexp.MustCompile(`(?i)^(|-|n/a|null|now|today|asap|immediate(ly)?)$`)
+	// durationValue matches a number with too few digits for a date or Unix time.
+	durationValue = regexp.MustCompile(`^\d{1,7}([.,]\d+)?$`)
+	// unixTimeValue matches a Unix time in seconds or milliseconds. Its group is the seconds.
+	unixTimeValue = regexp.MustCompile(`^(\d{10})(?:\d{3})?(?:\.\d+)?$`)
+	// compactClock matches a time of day without separators. Its groups are the hour, minute and optional second.
+	compactClock = regexp.MustCompile(`^(\d\d)(\d\d)(\d\d)?`)
 
 	// leadingDate matches a value that may start with a date. Its groups are the year, month and day of a date without
 	// separators, or else the three fields of any other.
@@ -49,7 +56,7 @@ type ignoredColumn struct {
 	label       string
 	needsNotice bool
 	// These say which patterns match the name.
-	isPeriodEnd, isTime, isPermission, isExclusion, isCode, isTerms bool
+	isPeriodEnd, isTime, isPermission, isExclusion, isCode, isTerms, hasTimeUnit, allowsDuration bool
 	// hasMark and hasBlank mean that a row so far has an affirmativeValue, and an empty one.
 	hasMark, hasBlank bool
 	times             creationTimeParser
@@ -64,12 +71,14 @@ func newIgnoredCellChecker(rows *table, options Options, handler Handler) *ignor
 	for offset, index := range rows.ignoredIndexes {
 		name := rows.ignoredColumns[offset]
 		words := splitName(name)
+		hasTimeUnit := isTimeColumnWithUnit(words)
 		checker.columns = append(checker.columns, ignoredColumn{
 			index: index, label: fmt.Sprintf("%.40q", name),
 			isPeriodEnd: periodColumn.MatchString(normalizeInstructionName(name)) || endColumn.MatchString(name),
-			isTime:      timeColumn.MatchString(words), isCode: codeColumn.MatchString(words),
+			isTime:      hasTimeUnit || timeColumn.MatchString(words), isCode: codeColumn.MatchString(words),
 			isPermission: permissionColumn.MatchString(words), isExclusion: exclusionColumn.MatchString(words),
-			isTerms: termsColumn.MatchString(words),
+			isTerms:     termsColumn.MatchString(words) && !statusNameColumn.MatchString(words),
+			hasTimeUnit: hasTimeUnit, allowsDuration: durationColumn.MatchString(normalizeInstructionName(name)),
 		})
 	}
 	for _, index := range rows.unnamedIndexes {
@@ -116,25 +125,70 @@ func (c *ignoredColumn) isWithholding(value string) bool {
 // isDeferring reports whether value may be a later time of payment. In a timeColumn, that is whatever is not certainly
 // past. Elsewhere it is a date that has not begun in any zone, under any reading.
 func (c *ignoredCellChecker) isDeferring(column *ignoredColumn, value string) bool {
-	if column.isPeriodEnd || immediateValue.MatchString(value) {
+	if column.isPeriodEnd || immediateValue.MatchString(value) ||
+		column.allowsDuration && durationValue.MatchString(value) {
 		return false
 	}
+	if column.hasTimeUnit {
+		if match := unixTimeValue.FindStringSubmatch(value); match != nil {
+			seconds, err := strconv.ParseInt(match[1], 10, 64)
+			return err != nil || seconds > c.now.Unix()
+		}
+	}
 	if column.isTime {
-		if timeMs, err := column.times.parse(value); err == nil {
-			return timeMs > c.now.UnixMilli() || column.times.checkLocalTime(c.zone, c.now.UnixMilli()) != nil
+		if isFuture, err := c.isFutureTime(column, value); err == nil {
+			return isFuture
 		}
 	}
 	dates, isComplete := parseLeadingDate(value)
 	if column.isTime {
-		today := c.now.In(cmp.Or(c.zone, time.Local)).Format(time.DateOnly)
+		clock := extractClock(value)
 		return dates == nil ||
-			slices.ContainsFunc(dates, func(date time.Time) bool { return date.Format(time.DateOnly) > today })
+			slices.ContainsFunc(dates, func(date time.Time) bool { return c.mayBeFuture(column, date, clock) })
 	}
 	if dates == nil || slices.ContainsFunc(dates, func(date time.Time) bool { return !date.After(c.now) }) {
 		return false
 	}
 	isNear := dates[0].Before(c.now.AddDate(maxShortDateLeadYears, 0, 0))
 	return isComplete || isNear && !column.isCode
+}
+
+// isFutureTime reports whether text is after c.now. It returns an error if creationTimeParser rejects text.
+func (c *ignoredCellChecker) isFutureTime(column *ignoredColumn, text string) (bool, error) {
+	timeMs, err := column.times.parse(text)
+	if err != nil {
+		return false, err
+	}
+	return timeMs > c.now.UnixMilli() || column.times.checkLocalTime(c.zone, c.now.UnixMilli()) != nil, nil
+}
+
+// mayBeFuture reports whether clock on date may be after c.now. An unparsable clock counts as the end of date.
+func (c *ignoredCellChecker) mayBeFuture(column *ignoredColumn, date time.Time, clock string) bool {
+	day, today := date.Format(time.DateOnly), c.now.In(cmp.Or(c.zone, time.Local)).Format(time.DateOnly)
+	if clock == "" {
+		return day > today
+	}
+	if isFuture, err := c.isFutureTime(column, day+" "+clock); err == nil {
+		return isFuture
+	}
+	return day >= today
+}
+
+// extractClock returns the time of day and zone after the leadingDate of value, normalized for creationTimeParser, or
+// "" if value has no time of day.
+func extractClock(value string) string {
+	indexes := leadingDate.FindStringSubmatchIndex(value)
+	if indexes == nil {
+		return ""
+	}
+	clock := strings.TrimLeft(strings.ToUpper(value[slices.Max(indexes[2:]):]), "T, ")
+	if clock == "" || clock[0] < '0' || clock[0] > '9' {
+		return ""
+	}
+	if match := compactClock.FindStringSubmatch(clock); match != nil {
+		clock = match[1] + ":" + match[2] + ":" + cmp.Or(match[3], "00") + clock[len(match[0]):]
+	}
+	return strings.Replace(clock, " GMT", "Z", 1)
 }
 
 // parseLeadingDate returns the start at UTC+14 of each reading of the date with which value starts. isComplete means
