@@ -48,7 +48,8 @@ func bindID(id uuid.UUID, createdAtMs int64) uuid.UUID {
 	return id
 }
 
-func isGeneratedID(id string, createdAtMs int64) bool {
+// IsGeneratedID reports whether id has the checksum that GenerateID computes for createdAtMs.
+func IsGeneratedID(id string, createdAtMs int64) bool {
 	parsed, err := uuid.Parse(id)
 	return err == nil && bindID(parsed, createdAtMs) == parsed
 }
@@ -66,7 +67,7 @@ func IsHarmfulToRepeat(kind Kind) bool {
 // ListChosenIDs returns the IDs of signer in submitter's operation that need an IDHistory.
 func ListChosenIDs(signer, submitter string, operation *Operation) (keys []LookupKey) {
 	addKey := func(use *Operation) {
-		if IsHarmfulToRepeat(use.Kind) && !isGeneratedID(use.ID, use.CreatedAtMs) {
+		if IsHarmfulToRepeat(use.Kind) && !IsGeneratedID(use.ID, use.CreatedAtMs) {
 			keys = append(keys, LookupKey{signer, use.ID, use.CreatedAtMs})
 		}
 	}

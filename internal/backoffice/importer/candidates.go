@@ -71,6 +71,11 @@ func (r *receivedPayments) classifyPayment(payment *history.Payment) (class opaq
 	if payment.Details != nil || !payment.HasUnreadableDetails && payment.Memo == "" && !isUETR {
 		return class, false, nil
 	}
+	if !payment.HasUnreadableDetails && payment.Memo == "" {
+		if isGenerated, err := r.hasGeneratedID(payment); err != nil || isGenerated {
+			return class, false, err
+		}
+	}
 	class = opaqueClass{
 		debit: payment.Counterparty, credit: payment.Account, currency: payment.Currency,
 		isHold: payment.Kind == chain.KindHold, lacksKey: payment.HasUnreadableDetails && !r.snapshotHolds.HasHold(payment),
@@ -81,6 +86,17 @@ func (r *receivedPayments) classifyPayment(payment *history.Payment) (class opaq
 		class.isReleased = state.status == client.HoldRejected || state.status == client.HoldExpired
 	}
 	return class, !class.lacksKey || payment.TimeMs >= r.coverage.acceptedUntilMs, err
+}
+
+// hasGeneratedID reports whether the index proves that the ID of payment is from client.GenerateID, and so no UETR.
+func (r *receivedPayments) hasGeneratedID(payment *history.Payment) (bool, error) {
+	receipt, err := r.options.Index.GetReceipt(payment.Cursor)
+	if errors.Is(err, history.ErrNoProof) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	return client.IsGeneratedID(payment.ID, receipt.Operation.GetContent().CreatedAtMs), nil
 }
 
 func (r *receivedPayments) loadOpaquePayments() error {
@@ -183,11 +199,15 @@ func (r *receivedPayments) isIndexCurrent() bool {
 // describeMissingBlocks returns which blocks that the index lacks may have the payment of s, or "".
 func (r *receivedPayments) describeMissingBlocks(s *originalSearch) string {
 	const remedy = " (use the firm's complete index, or an archive validator as --endpoint"
+	sinceMs := r.horizonMs
+	if s.isAnswer() { // An answer has no age limit, and names a hold that was open at its CreDtTm.
+		sinceMs = min(sinceMs, s.WrittenAtMs)
+	}
 	switch index := r.options.Index; {
 	case !r.isIndexCurrent() && (s.isAnswer() || !r.options.AcceptsIncompleteHistory):
 		return "may be in the blocks after the end of the index, which no endpoint has" + remedy +
 			", or start a new index with `wickerline index --snapshot FILE`)"
-	case !r.options.AcceptsIncompleteHistory && !history.HasReceivedPaymentsSince(index, r.horizonMs):
+	case !r.options.AcceptsIncompleteHistory && !history.HasReceivedPaymentsSince(index, sinceMs):
 		return "may precede the index, which starts only at " + formatTime(index.GetState().StartMs) + remedy + ")"
 	}
 	return ""
@@ -197,7 +217,12 @@ func (r *receivedPayments) describeMissingBlocks(s *originalSearch) string {
 func (r *receivedPayments) checkCandidates(s *originalSearch) (err error) {
 	first := listRequiredReferences(s.Original)[0]
 	// A payer can repeat the UETR of a hold that has ended, and the result of an answer is the state in the index.
-	isUnique := first.name == holdReferenceName || first.name == uetrName && (r.isIndexCurrent() || !s.isAnswer())
+	// A UETR is unique only for one payer, so a return must also determine the payer's account.
+	isUETRUnique := r.options.Index == nil || s.Operation.Credit != ""
+	if s.isAnswer() {
+		isUETRUnique = r.isIndexCurrent()
+	}
+	isUnique := first.name == holdReferenceName || first.name == uetrName && isUETRUnique
 	if s.selected != nil && (isUnique || s.Original.ClearingReference == formatClearingReference(s.selected)) {
 		return nil
 	}

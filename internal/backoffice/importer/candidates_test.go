@@ -119,3 +119,43 @@ func TestPaymentWithAPublicMemoStaysACandidate(t *testing.T) {
 		require.Equal(t, "settled", importReferences(byID+strings.ReplaceAll(firstUETR, "UETR", "OrgnlUETR")))
 	}
 }
+
+func TestAnswerThatPrecedesTheIndexDoesNotAcceptALaterHold(t *testing.T) {
+	f := startXMLFixture(t)
+	answer := strings.Replace(buildAnswers(buildAnswer("1", "ACCP")), "2027-01-06T09:30:00Z",
+		time.Now().Add(-time.Minute).Format(time.RFC3339), 1)
+	machine := f.startPayeeIndexAtSnapshot()
+	f.advanceTime(month)
+	f.useClient(0, nil)
+	f.moveToAnotherMachine()
+	f.options.IsHeld = true
+	f.options.HoldLifetime = day
+	require.Equal(t, "held", f.importText(buildCreditTransfer(f.getTime(), transactionID, "")))
+	f.useClient(1, nil)
+	f.machine = machine
+	require.Contains(t, f.importText(answer), "may precede the index")
+	f.requireCredited(0)
+}
+
+func TestReturnByUETRDoesNotSelectAnotherPayerAfterASnapshot(t *testing.T) {
+	f := startXMLFixture(t)
+	require.Equal(t, "settled", f.importText(buildCreditTransfer(time.Now(), transactionID+firstUETR, "")))
+	f.sendOtherPayersRow(firstUETRText, "settled", f.startPayeeIndexAtSnapshot())
+	f.options.AcceptedUntilMs = time.Now().Add(time.Minute).UnixMilli()
+	refund := buildBareReturn(time.Now(), "<OrgnlUETR>"+firstUETRText+"</OrgnlUETR>", "0.25")
+	require.Contains(t, f.importText(refund), "may precede the index")
+	f.requireCredited(525)
+}
+
+func TestTransferWithAGeneratedIDDoesNotPreventAReturn(t *testing.T) {
+	f := startXMLFixture(t)
+	require.Equal(t, "settled", f.importText(buildCreditTransfer(time.Now(), transactionID, "")))
+	transfer := client.NewOperation(client.KindTransfer)
+	transfer.Debit, transfer.Credit = "firm-002/account-0", creditAccount
+	transfer.Currency, transfer.Amount = "EUR", 500
+	require.Equal(t, client.OutcomeSettled, f.commitOperation(2, transfer).Outcome)
+	f.useClient(1, nil)
+	f.moveToAnotherMachine()
+	require.Equal(t, "settled", f.importText(buildBareReturn(time.Now(), "<OrgnlTxId>1</OrgnlTxId>", "0.25")))
+	f.requireCredited(500)
+}
