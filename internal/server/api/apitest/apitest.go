@@ -84,6 +84,10 @@ type Network struct {
 	history *chain.EpochHistory
 	keys    map[chain.PublicKey]*chain.PrivateKey
 	parent  *chain.Header
+
+	// applyMutex delays the admission of reads while a block is applied, so that a read after any client's receipt
+	// includes its block. Only a validator with IsCutOff lags.
+	applyMutex sync.RWMutex
 }
 
 // Validator is one API server.
@@ -234,6 +238,8 @@ func (n *Network) commitBlockAt(timeMs int64, extraBatches []*chain.Batch) *chai
 		Block:       &chain.Block{Manifest: &chain.Manifest{Header: header, BatchIDs: batchIDs}, Batches: batches},
 		Certificate: n.CertifyHeader(header, epoch), Results: execution.Results, Tree: execution.Tree,
 	}
+	n.applyMutex.Lock()
+	defer n.applyMutex.Unlock()
 	for _, v := range n.Validators {
 		v.backlog = append(v.backlog, func() { v.applyBlock(block, input, epoch, nextEpoch) })
 		for ; len(v.backlog) > 0 && !v.IsCutOff.Load(); v.backlog = v.backlog[1:] {
@@ -319,6 +325,8 @@ func (v *Validator) Start() {
 		Submit:           v.submitBatches,
 		ListAPIAddresses: n.listAPIAddresses,
 		GetStatus: func() replica.Status {
+			n.applyMutex.RLock()
+			defer n.applyMutex.RUnlock()
 			height := v.ledger.GetHeight()
 			return replica.Status{
 				Name: v.Name, Ready: !v.IsNotReady.Load(), IsCutOff: v.ReportsCutOff.Load(), Height: height,
